@@ -1,0 +1,115 @@
+// Package segment holds lines in searchable form: in a Memtable while they are
+// new, then in immutable Segment files. Both are a Source.
+package segment
+
+import (
+	"errors"
+
+	"github.com/shardlight/shardlight/internal/line"
+)
+
+// ErrCorrupt is wrapped by every error that reports damaged bytes.
+var ErrCorrupt = errors.New("corrupt data")
+
+// Source is an immutable run of consecutive batches of one replica's log. It
+// is safe for concurrent use.
+type Source interface {
+	Info() Info
+	// Scan visits the lines that match, in key order, or in reverse.
+	Scan(p *Plan, r Range, descending bool) Scanner
+	// Count adds to c the matches with from <= time < to.
+	Count(p *Plan, from, to int64, c *Counts) Counter
+	// Fields calls fn with the name of each field and how many lines have it,
+	// until fn returns false. It may name a field several times, with counts
+	// that add up, and may include lines just outside from <= time < to.
+	Fields(from, to int64, fn func(name string, lines int) bool) error
+	// Find returns a batch's position, or 0 if it is not here.
+	Find(ref line.BatchRef) (line.Pos, error)
+	// Entries appends up to limit entries, starting at position first.
+	Entries(dst []Entry, first line.Pos, limit int) ([]Entry, error)
+	// Batches returns the batches at the given positions, in the order asked.
+	// A payload holds the same records as the one added, not always the same
+	// bytes. Neighbouring positions are far cheaper to read in one call.
+	Batches(positions []line.Pos) ([]*line.Batch, error)
+}
+
+// Info sums up a Source. An empty one has Last == First-1.
+type Info struct {
+	First, Last      line.Pos
+	MinTime, MaxTime int64 // both included
+	MaxArrival       int64
+	Lines            int64
+	// Diverted is the number of diverted batches.
+	Diverted int
+	// Bytes is a segment's size on disk, or a memory table's in memory.
+	Bytes int64
+}
+
+// Entry is one row of a Source's batch table. Its Batch has no Payload.
+type Entry struct {
+	Pos line.Pos
+	line.Batch
+}
+
+// Range is the keys strictly between After and Before. The times from <= t < to
+// are Range{line.FirstKey(from), line.FirstKey(to)}.
+type Range struct {
+	After, Before line.Key
+}
+
+// Step is the outcome of Scanner.Next.
+type Step uint8
+
+const (
+	// Done means that no match is left.
+	Done Step = iota
+	// Found means that Key is the next match, and Record reads it.
+	Found
+	// Advanced means that Key is a watermark: every match still to come lies
+	// strictly beyond it. Watermarks never go backwards.
+	Advanced
+)
+
+// Scanner walks the matches of one Source. It is for one goroutine at a time.
+type Scanner interface {
+	// Next does a bounded amount of work, about a millisecond at most.
+	Next() (Step, error)
+	Key() line.Key
+	// Record reads the line that Next just found into r, reusing r.Fields. The
+	// strings are valid only until the next call on the Scanner.
+	Record(r *line.Record) error
+	// Close frees the Scanner's buffers for other searches.
+	Close()
+}
+
+// Counter is a count in progress.
+type Counter interface {
+	// Next does a bounded amount of work, about a millisecond at most.
+	Next() (done bool, err error)
+	Close()
+}
+
+// Bucket names one cell of a count.
+type Bucket struct {
+	// Time is the start of the step, or 0 if the count has no step.
+	Time int64
+	// Value is the value of the By field. It is empty where the line lacks it.
+	Value string
+}
+
+// Counts gathers one count over any number of Sources.
+type Counts struct {
+	Step int64  // nanoseconds, aligned to the Unix epoch; 0 for none
+	By   string // a field's name, "message", or empty for none
+	// Buckets leaves out diverted batches. It is nil until there is a match.
+	Buckets map[Bucket]uint64
+	// Diverted lists the diverted batches that have matches.
+	Diverted []DivertedCounts
+}
+
+// DivertedCounts is the share of a count that lies in one diverted batch.
+type DivertedCounts struct {
+	line.BatchRef
+	Home    line.ShardID
+	Buckets map[Bucket]uint64
+}

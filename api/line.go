@@ -1,0 +1,42 @@
+// Package api holds the JSON shapes of Shardlight's HTTP interface. Gateways
+// write them and package client reads them.
+package api
+
+import "time"
+
+// ContentTypeLines is the media type of a stream of JSON lines.
+const ContentTypeLines = "application/x-ndjson"
+
+// Line is one saved log line. In a stream its first key is always "id", which
+// lets a reader tell it from the other records without parsing it.
+type Line struct {
+	// ID is unique, never changes, and compares bytewise in the order that
+	// breaks ties between equal timestamps.
+	ID      string            `json:"id"`
+	Shard   int               `json:"shard"`
+	Time    time.Time         `json:"time"`
+	Message string            `json:"message"`
+	Fields  map[string]string `json:"fields"`
+}
+
+// Trailer is a record of a stream that is not a line. Exactly one of its
+// members is set.
+type Trailer struct {
+	// Summary is the last record of every stream.
+	Summary *Summary `json:"summary,omitempty"`
+	// Checkpoint closes one round of a live tail.
+	Checkpoint *Checkpoint `json:"checkpoint,omitempty"`
+}
+
+// Accepted is the reply to an ingest request whose every line is saved.
+type Accepted struct {
+	Accepted int `json:"accepted"`
+}
+
+// Error is the body of a refusal.
+type Error struct {
+	Error string `json:"error"`
+	// Position is set for a mistake in the query: its offset in bytes from
+	// the start of q, encoded as UTF-8.
+	Position *int `json:"position,omitempty"`
+}

@@ -1,0 +1,220 @@
+package wire
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/msg"
+)
+
+// Handler receives a connection's messages. Its methods run on that
+// connection's reader, one at a time, and must not block.
+type Handler interface {
+	// Handle may keep m. A reply reuses id.
+	Handle(c *Conn, id uint64, m msg.Message)
+	// Closed is the last call for c. On a Link, it returns before the next
+	// connection can send anything.
+	Closed(c *Conn)
+}
+
+// Opener is a Handler that also wants to hear of each new connection.
+type Opener interface {
+	Opened(c *Conn)
+}
+
+// ErrDown means that the message was not sent, for want of a connection.
+var ErrDown = errors.New("no connection")
+
+// MaxQueuedBytes bounds what waits to be written on one connection: two of the
+// largest frames. Past it the connection closes, since dropping one message
+// would leave a gap. Senders of bulk data stay below it by watching Queued.
+const MaxQueuedBytes = 2 * MaxFrameBytes
+
+const (
+	readBufferBytes = 8 << 10
+	// A gateway has a few thousand connections, so each keeps little.
+	keptBufferBytes = 32 << 10
+)
+
+// Conn is one established connection. Its methods are safe for concurrent use.
+type Conn struct {
+	// Value is the Handler's, for state that belongs to this connection.
+	Value any
+
+	sock   *socket
+	stream net.Conn // sock, or TLS over it
+	link   *Link
+	heard  atomic.Int64 // monotonic(), at the last bytes received
+	queued atomic.Int64
+	wake   chan struct{}
+	done   chan struct{}
+
+	mu      sync.Mutex
+	pending []byte // frames that no write has taken yet
+	spare   []byte
+	writing bool // someone has the duty of emptying pending
+	closed  bool
+}
+
+var processStart = time.Now()
+
+func monotonic() int64 { return int64(time.Since(processStart)) }
+
+func newConn(sock *socket, stream net.Conn) *Conn {
+	c := &Conn{sock: sock, stream: stream, wake: make(chan struct{}, 1), done: make(chan struct{})}
+	c.heard.Store(monotonic())
+	return c
+}
+
+// Link returns the link that dialled c, or nil if c was accepted.
+func (c *Conn) Link() *Link { return c.link }
+
+// RemoteAddr returns the other end's address.
+func (c *Conn) RemoteAddr() net.Addr { return c.sock.RemoteAddr() }
+
+// Queued returns the bytes sent that the kernel has yet to take.
+func (c *Conn) Queued() int { return int(c.queued.Load()) }
+
+// Done is closed when the connection is.
+func (c *Conn) Done() <-chan struct{} { return c.done }
+
+// Send encodes m and leaves the writing to the connection's own goroutine,
+// which joins messages sent close together into one write.
+func (c *Conn) Send(id uint64, m msg.Message) error {
+	mine, err := c.enqueue(id, m)
+	if mine {
+		c.wake <- struct{}{}
+	}
+	return err
+}
+
+// SendNow is Send, except that it writes from the caller's goroutine when the
+// connection is idle. That spends a system call here to save a wake-up.
+func (c *Conn) SendNow(id uint64, m msg.Message) error {
+	mine, err := c.enqueue(id, m)
+	if !mine {
+		return err
+	}
+	c.sock.hurry(true)
+	c.writePending()
+	if behind := c.sock.hurry(false); behind || !c.finishWriting() {
+		c.wake <- struct{}{}
+	}
+	return nil
+}
+
+// enqueue reports whether the duty of writing has fallen to the caller.
+func (c *Conn) enqueue(id uint64, m msg.Message) (mine bool, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed {
+		return false, ErrDown
+	}
+	before := len(c.pending)
+	c.pending = appendFrame(c.pending, id, m)
+	size := len(c.pending) - before
+	if c.queued.Add(int64(size)) > MaxQueuedBytes || size-headerSize > MaxFrameBytes {
+		c.closeLocked()
+		return false, fmt.Errorf("%w: no room for a %T of %d bytes", ErrDown, m, size)
+	}
+	mine, c.writing = !c.writing, true
+	return mine, nil
+}
+
+func (c *Conn) writePending() {
+	c.mu.Lock()
+	out := c.pending
+	c.pending, c.spare = c.spare[:0], nil
+	c.mu.Unlock()
+	if len(out) > 0 {
+		if _, err := c.stream.Write(out); err != nil {
+			c.Close()
+		}
+		c.queued.Add(-int64(len(out)))
+	}
+	if cap(out) <= keptBufferBytes {
+		c.spare = out // only the holder of the duty touches spare
+	}
+}
+
+// finishWriting gives up the duty of writing, unless there is more to write.
+func (c *Conn) finishWriting() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.writing = len(c.pending) > 0
+	return !c.writing
+}
+
+func (c *Conn) writeLoop() {
+	for {
+		select {
+		case <-c.done:
+			return
+		case <-c.wake:
+		}
+		if err := c.sock.drain(); err != nil {
+			c.Close()
+		}
+		c.writePending()
+		for !c.finishWriting() {
+			c.writePending()
+		}
+	}
+}
+
+// Close ends the connection, dropping what is still queued.
+func (c *Conn) Close() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.closeLocked()
+}
+
+func (c *Conn) closeLocked() {
+	if !c.closed {
+		c.closed, c.pending = true, nil
+		close(c.done)
+		c.sock.Close()
+	}
+}
+
+// hearing notes when bytes arrive, so that a long frame is not silence.
+type hearing struct{ *Conn }
+
+func (h hearing) Read(p []byte) (int, error) {
+	n, err := h.stream.Read(p)
+	if n > 0 {
+		h.heard.Store(monotonic())
+	}
+	return n, err
+}
+
+// run delivers messages to h until the connection ends, and says why it did.
+func (c *Conn) run(h Handler) error {
+	var writer sync.WaitGroup
+	writer.Go(c.writeLoop)
+	defer h.Closed(c)
+	defer writer.Wait()
+	defer c.Close()
+	if opener, ok := h.(Opener); ok {
+		opener.Opened(c)
+	}
+	frames := frameReader{r: bufio.NewReaderSize(hearing{c}, readBufferBytes)}
+	for {
+		id, m, err := frames.next()
+		if err != nil {
+			return err
+		}
+		switch m.(type) {
+		case *msg.Ping:
+			_ = c.SendNow(id, &msg.Pong{}) // a closed connection ends the next read
+		case *msg.Pong:
+		default:
+			h.Handle(c, id, m)
+		}
+	}
+}

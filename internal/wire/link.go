@@ -1,0 +1,243 @@
+package wire
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/msg"
+)
+
+const (
+	dialTimeout = 2 * time.Second
+	minRedial   = 20 * time.Millisecond
+	maxRedial   = 500 * time.Millisecond
+
+	// callBit marks the IDs that Call uses. Those given to Send must lack it.
+	callBit = 1 << 63
+)
+
+// Link is a connection to one address that redials whenever it breaks.
+type Link struct {
+	pool   *Pool
+	addr   string
+	ctx    context.Context
+	cancel context.CancelFunc
+	conn   atomic.Pointer[Conn]
+
+	silentBeats int // the pool's heartbeat alone uses this
+
+	mu       sync.Mutex
+	changed  chan struct{} // closed when an attempt to connect ends
+	lastErr  error
+	lastCall uint64
+	calls    map[uint64]chan msg.Message
+}
+
+func newLink(p *Pool, addr string) *Link {
+	l := &Link{pool: p, addr: addr, changed: make(chan struct{}), calls: map[uint64]chan msg.Message{}}
+	l.ctx, l.cancel = context.WithCancel(p.ctx)
+	return l
+}
+
+// Addr returns the address that l dials.
+func (l *Link) Addr() string { return l.addr }
+
+// Conn returns the current connection, or nil.
+func (l *Link) Conn() *Conn { return l.conn.Load() }
+
+// Up reports whether l has a connection.
+func (l *Link) Up() bool { return l.conn.Load() != nil }
+
+// Silence returns the time since l last heard anything. Down, it is endless.
+func (l *Link) Silence() time.Duration {
+	if c := l.conn.Load(); c != nil {
+		return time.Duration(monotonic() - c.heard.Load())
+	}
+	return math.MaxInt64
+}
+
+// Send is Conn.Send on the current connection. The top bit of id must be 0.
+func (l *Link) Send(id uint64, m msg.Message) error {
+	if c := l.conn.Load(); c != nil {
+		return c.Send(id, m)
+	}
+	return ErrDown
+}
+
+// SendNow is Conn.SendNow on the current connection.
+func (l *Link) SendNow(id uint64, m msg.Message) error {
+	if c := l.conn.Load(); c != nil {
+		return c.SendNow(id, m)
+	}
+	return ErrDown
+}
+
+// Call sends m and waits for one reply, which the Handler does not see. On a
+// link that is down, it first waits out the next attempt to connect. A reply
+// of *msg.Error is returned as the error.
+func (l *Link) Call(ctx context.Context, m msg.Message) (msg.Message, error) {
+	c, err := l.await(ctx)
+	if err != nil {
+		return nil, err
+	}
+	replies := make(chan msg.Message, 1)
+	l.mu.Lock()
+	l.lastCall++
+	id := l.lastCall | callBit
+	l.calls[id] = replies
+	l.mu.Unlock()
+	defer l.takeCall(id)
+
+	if err := c.SendNow(id, m); err != nil {
+		return nil, err
+	}
+	select {
+	case reply := <-replies:
+		if failure, ok := reply.(*msg.Error); ok {
+			return nil, failure
+		}
+		return reply, nil
+	case <-c.done:
+		return nil, fmt.Errorf("%s: %w", l.addr, ErrDown)
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (l *Link) await(ctx context.Context) (*Conn, error) {
+	l.mu.Lock()
+	changed := l.changed
+	l.mu.Unlock()
+	if c := l.conn.Load(); c != nil {
+		return c, nil
+	}
+	select {
+	case <-changed:
+	case <-l.ctx.Done():
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	if c := l.conn.Load(); c != nil {
+		return c, nil
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.lastErr == nil {
+		return nil, fmt.Errorf("%s: %w", l.addr, ErrDown)
+	}
+	return nil, fmt.Errorf("%s: %w: %w", l.addr, ErrDown, l.lastErr)
+}
+
+func (l *Link) takeCall(id uint64) chan msg.Message {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	replies := l.calls[id]
+	delete(l.calls, id)
+	return replies
+}
+
+// maintain connects, and connects again, until the link is closed.
+func (l *Link) maintain() {
+	delay, reported := minRedial, false
+	for {
+		c, err := l.dial()
+		l.conn.Store(c)
+		l.mu.Lock()
+		l.lastErr = err
+		close(l.changed)
+		l.changed = make(chan struct{})
+		l.mu.Unlock()
+		if err == nil {
+			stop := context.AfterFunc(l.ctx, c.Close)
+			err = c.run(linkHandler{l})
+			stop()
+			delay, reported = minRedial, false
+		}
+		if delay == maxRedial && !reported && l.ctx.Err() == nil {
+			l.pool.config.Log.Warn("cannot reach member", "addr", l.addr, "error", err)
+			reported = true
+		}
+		select {
+		case <-l.ctx.Done():
+			return
+		case <-time.After(delay/2 + rand.N(delay/2)):
+		}
+		delay = min(2*delay, maxRedial)
+	}
+}
+
+func (l *Link) dial() (*Conn, error) {
+	dialer := net.Dialer{Timeout: dialTimeout}
+	tcp, err := dialer.DialContext(l.ctx, "tcp", l.addr)
+	if err != nil {
+		return nil, err
+	}
+	defer context.AfterFunc(l.ctx, func() { tcp.Close() })()
+	config := &l.pool.config
+	c, err := handshake(tcp.(*net.TCPConn), config.Security.Client, tls.Client, func(stream net.Conn) error {
+		if _, err := stream.Write(greeting(config.Lane)); err != nil {
+			return err
+		}
+		lane, err := readGreeting(stream)
+		if err == nil && lane != config.Lane {
+			return errors.New("the other end is a member with another role")
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	c.link = l
+	return c, nil
+}
+
+// beat pings a quiet connection and drops a dead one. It counts beats, not
+// time, so that a pause of this process does not condemn every connection.
+func (l *Link) beat() {
+	c, config := l.conn.Load(), &l.pool.config
+	if c == nil || l.Silence() < config.Heartbeat*3/4 {
+		l.silentBeats = 0
+		return
+	}
+	if l.Silence() < 2*config.Heartbeat {
+		l.silentBeats = 0
+	}
+	if l.silentBeats++; l.silentBeats > 2 && time.Duration(l.silentBeats)*config.Heartbeat > config.Timeout {
+		c.Close()
+	}
+	_ = c.Send(0, &msg.Ping{}) // maintain sees a closed connection
+}
+
+// linkHandler picks out the replies to calls, and passes on the rest.
+type linkHandler struct{ *Link }
+
+func (h linkHandler) Opened(c *Conn) {
+	if opener, ok := h.pool.config.Handler.(Opener); ok {
+		opener.Opened(c)
+	}
+}
+
+func (h linkHandler) Handle(c *Conn, id uint64, m msg.Message) {
+	if id&callBit != 0 {
+		if replies := h.takeCall(id); replies != nil {
+			replies <- m
+		}
+	} else if next := h.pool.config.Handler; next != nil {
+		next.Handle(c, id, m)
+	}
+}
+
+func (h linkHandler) Closed(c *Conn) {
+	h.conn.Store(nil)
+	if next := h.pool.config.Handler; next != nil {
+		next.Closed(c)
+	}
+}

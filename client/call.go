@@ -1,0 +1,50 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+)
+
+// callPatience bounds a call whose context has no deadline of its own.
+const callPatience = 2 * time.Minute
+
+// Call makes any JSON request, such as an administrator's. The path starts
+// with "/api/" and may carry a query. In, unless nil, is sent as the body, and
+// the reply is decoded into out, unless nil. Only a GET is repeated.
+func (c *Client) Call(ctx context.Context, method, path string, in, out any) error {
+	req := request{method: method, path: path, repeatable: method == http.MethodGet, patience: patienceOf(ctx)}
+	if in != nil {
+		body, err := json.Marshal(in)
+		if err != nil {
+			return err
+		}
+		req.body, req.header = body, http.Header{"Content-Type": {"application/json"}}
+	}
+	return c.do(ctx, req, decodeInto(out))
+}
+
+func patienceOf(ctx context.Context) time.Duration {
+	if deadline, ok := ctx.Deadline(); ok {
+		return time.Until(deadline) + time.Second
+	}
+	return callPatience
+}
+
+// decodeInto accepts a reply that is one JSON value.
+func decodeInto(out any) func(io.ReadCloser) error {
+	return func(body io.ReadCloser) error {
+		defer body.Close()
+		data, err := io.ReadAll(body)
+		if err != nil || out == nil {
+			return err
+		}
+		if err := json.Unmarshal(data, out); err != nil {
+			return fmt.Errorf("the reply is not a Shardlight gateway's: %w", err)
+		}
+		return nil
+	}
+}

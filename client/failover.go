@@ -1,0 +1,170 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptrace"
+	"net/url"
+	"sync/atomic"
+	"time"
+)
+
+// A long search and a slowed ingest are rightly quiet, so quiet alone says
+// nothing about a gateway. After probeAfter without a reply the client asks the
+// same gateway something trivial. If that takes probeTimeout, it is silent.
+const (
+	probeAfter   = 250 * time.Millisecond
+	probeTimeout = time.Second
+	probePath    = "/healthz"
+)
+
+var errSilent = errors.New("the gateway is silent")
+
+// request is one call, which may be made to several gateways in turn.
+type request struct {
+	method, path string
+	header       http.Header
+	body         []byte
+	// repeatable is set if sending the request twice does no harm.
+	repeatable bool
+	// patience is the longest wait for the reply's next byte.
+	patience time.Duration
+}
+
+// do sends the request to one gateway after another until accept takes a
+// successful reply. Accept owns the reply's body, whatever it returns.
+func (c *Client) do(ctx context.Context, req request, accept func(body io.ReadCloser) error) error {
+	var errs []error
+	first := int(c.current.Load())
+	for n := range c.gateways {
+		i := (first + n) % len(c.gateways)
+		sent, err := c.attempt(ctx, i, req, n < len(c.gateways)-1, accept)
+		if err == nil {
+			return nil
+		}
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		refusal, refused := errors.AsType[*Error](err)
+		if refused && refusal.StatusCode < 500 {
+			return err // every gateway would say the same, or the cluster needs less load
+		}
+		if !refused {
+			err = fmt.Errorf("%s: %w", c.gateways[i], err)
+		}
+		errs = append(errs, err)
+		c.moveOnFrom(i)
+		if sent && !req.repeatable {
+			break
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// moveOnFrom makes later requests start at the gateway after i.
+func (c *Client) moveOnFrom(i int) {
+	c.current.CompareAndSwap(int32(i), int32((i+1)%len(c.gateways)))
+}
+
+// attempt tries gateway i, and reports whether the request may have reached it.
+// If there is a spare gateway to go to, it gives up on a silent one early.
+func (c *Client) attempt(ctx context.Context, i int, req request, spare bool, accept func(io.ReadCloser) error) (sent bool, err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var connected atomic.Bool
+	if spare {
+		probeCtx, stopProbing := context.WithCancel(ctx)
+		defer stopProbing()
+		timer := time.AfterFunc(probeAfter, func() {
+			if !c.fallsSilent(probeCtx, c.gateways[i]) {
+				return
+			}
+			c.moveOnFrom(i)
+			if req.repeatable || !connected.Load() {
+				cancel(errSilent)
+			}
+		})
+		defer timer.Stop()
+	}
+
+	traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }})
+	httpReq, err := http.NewRequestWithContext(traced, req.method, c.gateways[i]+req.path, bytes.NewReader(req.body))
+	if err != nil {
+		cancel(nil)
+		return false, err
+	}
+	if req.header != nil {
+		httpReq.Header = req.header.Clone()
+	}
+	if req.repeatable && httpReq.Header.Get("Idempotency-Key") == "" {
+		httpReq.Header["Idempotency-Key"] = nil // not sent: lets net/http retry on a stale idle connection
+	}
+	if c.token != "" {
+		httpReq.Header.Set("Authorization", "Bearer "+c.token)
+	}
+
+	body := &watchedBody{cancel: cancel, patience: req.patience}
+	body.timer = time.AfterFunc(req.patience, func() { cancel(fmt.Errorf("no reply for %v", req.patience)) })
+	resp, err := c.http.Do(httpReq) //nolint:bodyclose // readRefusal or accept closes it
+	body.timer.Stop()
+	if err != nil {
+		cancel(nil)
+		if urlErr, ok := errors.AsType[*url.Error](err); ok {
+			err = urlErr.Err // the caller names the gateway
+		}
+		return connected.Load(), err
+	}
+	body.body, resp.Body = resp.Body, body
+	if resp.StatusCode/100 != 2 {
+		return true, readRefusal(c.gateways[i], resp)
+	}
+	return true, accept(body)
+}
+
+// fallsSilent probes the gateway until it fails to reply or ctx ends. Any reply
+// will do, even a refusal. So will a refused connection: a gateway that is
+// shutting down finishes its requests, and a dead one breaks them by itself.
+func (c *Client) fallsSilent(ctx context.Context, gateway string) bool {
+	for {
+		probeCtx, cancel := context.WithTimeout(ctx, probeTimeout)
+		req, err := http.NewRequestWithContext(probeCtx, http.MethodHead, gateway+probePath, nil)
+		if err == nil {
+			var resp *http.Response
+			if resp, err = c.http.Do(req); err == nil {
+				resp.Body.Close()
+			}
+		}
+		cancel()
+		if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+			return true
+		}
+		select {
+		case <-ctx.Done():
+			return false
+		case <-time.After(probeTimeout):
+		}
+	}
+}
+
+// watchedBody fails a read that waits too long. Time that the caller spends
+// between reads does not count.
+type watchedBody struct {
+	body     io.ReadCloser
+	cancel   context.CancelCauseFunc
+	timer    *time.Timer
+	patience time.Duration
+}
+
+func (b *watchedBody) Read(p []byte) (int, error) {
+	b.timer.Reset(b.patience)
+	defer b.timer.Stop()
+	return b.body.Read(p)
+}
+
+func (b *watchedBody) Close() error {
+	defer b.cancel(nil)
+	return b.body.Close()
+}

@@ -1,0 +1,42 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardlight/shardlight/client"
+)
+
+// clientFlags are the flags of every command that talks to a gateway.
+type clientFlags struct {
+	urls      []string
+	tokenFile string
+	caFile    string
+}
+
+func (f *clientFlags) register(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringSliceVar(&f.urls, "url", []string{client.DefaultURL}, "a gateway's `URL`; give several, with commas, to fail over")
+	flags.StringVar(&f.tokenFile, "token-file", "", "read the access token from `FILE` (or set SHARDLIGHT_TOKEN)")
+	flags.StringVar(&f.caFile, "ca", "", "trust the certificate authority in this PEM `FILE`")
+}
+
+// client returns a client of the gateways. A token is never a flag's value,
+// which any user of the machine could read from the process list.
+func (f *clientFlags) client() (*client.Client, error) {
+	token := os.Getenv("SHARDLIGHT_TOKEN")
+	if f.tokenFile != "" {
+		data, err := os.ReadFile(f.tokenFile)
+		if err != nil {
+			return nil, fmt.Errorf("reading the token: %w", err)
+		}
+		token = strings.TrimPrefix(string(data), "\ufeff")
+		if strings.TrimSpace(token) == "" {
+			return nil, fmt.Errorf("%s holds no token", f.tokenFile)
+		}
+	}
+	return client.New(client.Config{URLs: f.urls, Token: strings.TrimSpace(token), CAFile: f.caFile})
+}

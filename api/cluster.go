@@ -1,0 +1,89 @@
+package api
+
+import "time"
+
+// Cluster is the reply of GET /api/v1/cluster.
+type Cluster struct {
+	ID      string `json:"id"`
+	Version uint64 `json:"version"` // of the shard map
+	// Healthy means that every shard is.
+	Healthy bool `json:"healthy"`
+	// OneMachine marks a cluster started by "shardlight up".
+	OneMachine bool `json:"one_machine,omitempty"`
+	// Controller names the elected control member. It is empty when control
+	// cannot be reached; the gateway has then asked the nodes themselves.
+	Controller string `json:"controller"`
+	// Retention is how long lines are kept, such as "336h0m0s"; empty is forever.
+	Retention string `json:"retention,omitempty"`
+	// Horizon is the arrival time before which lines may have been deleted.
+	Horizon  time.Time       `json:"horizon,omitzero"`
+	Problems []Problem       `json:"problems"`
+	Controls []ControlStatus `json:"controls"`
+	Gateways []GatewayStatus `json:"gateways"`
+	Nodes    []NodeStatus    `json:"nodes"`
+	Shards   []ShardStatus   `json:"shards"`
+}
+
+// Problem is one thing that is wrong, in plain words.
+type Problem struct {
+	// Severity is "critical" (lines are out of reach), "warning" or "notice".
+	Severity string `json:"severity"`
+	Message  string `json:"message"`
+	// Action says what to do or run. It is empty when waiting is enough.
+	Action string `json:"action,omitempty"`
+}
+
+// ControlStatus describes one control member.
+type ControlStatus struct {
+	Name    string `json:"name"`
+	Address string `json:"address"`
+	Up      bool   `json:"up"`
+	// Voting is false while a member that has just returned catches up.
+	Voting bool `json:"voting"`
+}
+
+// GatewayStatus describes a gateway that control has heard from lately.
+type GatewayStatus struct {
+	Name    string `json:"name"`
+	Address string `json:"address"`
+	Up      bool   `json:"up"`
+}
+
+// NodeStatus describes one storage node.
+type NodeStatus struct {
+	Name    string `json:"name"`
+	Address string `json:"address"`
+	Zone    string `json:"zone"`
+	Machine string `json:"machine"`
+	// State is "active" or "draining".
+	State string `json:"state"`
+	Up    bool   `json:"up"`
+	// Replicas counts the shards that the node holds or is copying.
+	Replicas       int    `json:"replicas"`
+	DiskUsedBytes  uint64 `json:"disk_used_bytes"`
+	DiskTotalBytes uint64 `json:"disk_total_bytes"`
+}
+
+// ShardStatus describes one shard.
+type ShardStatus struct {
+	Shard int `json:"shard"`
+	// Replicas names the nodes that are members of the shard.
+	Replicas []string `json:"replicas"`
+	// Healthy means that 3 replicas are up and caught up.
+	Healthy bool `json:"healthy"`
+	// Available means that the shard can be written and searched.
+	Available bool   `json:"available"`
+	Epoch     uint64 `json:"epoch"`
+	// Copying names a node that is copying the shard before it becomes a member.
+	Copying string `json:"copying,omitempty"`
+	// DoubtUntil is set after a loss was accepted or a backup restored.
+	// Searches that reach back before it are partial.
+	DoubtUntil time.Time `json:"doubt_until,omitzero"`
+	// Detail says why the shard is not healthy.
+	Detail string `json:"detail,omitempty"`
+}
+
+// AdminReply is the reply of each POST /api/v1/admin/... request.
+type AdminReply struct {
+	Message string `json:"message"`
+}

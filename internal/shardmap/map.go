@@ -1,0 +1,106 @@
+// Package shardmap says where every shard lives. Control issues the map, and
+// every node and gateway holds a recent copy.
+//
+// No promise depends on a copy being fresh: replicas check the epoch of every
+// request, so a stale map costs a retry, never a wrong answer.
+package shardmap
+
+import (
+	"slices"
+)
+
+// NodeID numbers a storage node, from 1. A number is never reused.
+type NodeID uint32
+
+// NodeState is what the operator wants of a node.
+type NodeState uint8
+
+const (
+	// Active nodes take their share of the replicas.
+	Active NodeState = iota
+	// Draining nodes serve what they hold while it is moved elsewhere.
+	Draining
+	// Removed nodes have left for good. Their names are free again.
+	Removed
+)
+
+func (s NodeState) String() string {
+	switch s {
+	case Active:
+		return "active"
+	case Draining:
+		return "draining"
+	default:
+		return "removed"
+	}
+}
+
+// Node is one storage node.
+type Node struct {
+	ID      NodeID
+	Name    string
+	Address string // host:port of its wire listener
+	Zone    string
+	Machine string
+	State   NodeState
+	// Down means that control has stopped hearing from the node. It is a hint:
+	// others may still reach it, and it is stale while control is down.
+	Down bool
+}
+
+// Map is one version of the cluster's layout. It is immutable once published.
+type Map struct {
+	Cluster string // random, chosen when the cluster is created
+	Version uint64
+	// Nodes holds the node with ID i at index i-1, removed ones included.
+	Nodes []Node
+	// Shards holds shard i at index i. Its length never changes.
+	Shards []Shard
+	// Horizon is in Unix nanoseconds. Batches that arrived before it may be
+	// deleted. It only advances, and is 0 while retention is off.
+	Horizon int64
+	// Revoked lists the IDs of revoked tokens, sorted.
+	Revoked []string
+}
+
+// Node returns the node with that ID, or nil. Callers must not change it.
+func (m *Map) Node(id NodeID) *Node {
+	if id == 0 || int(id) > len(m.Nodes) {
+		return nil
+	}
+	return &m.Nodes[id-1]
+}
+
+// NodeNamed returns the node of that name that has not been removed, or nil.
+func (m *Map) NodeNamed(name string) *Node {
+	for i := range m.Nodes {
+		if n := &m.Nodes[i]; n.Name == name && n.State != Removed {
+			return n
+		}
+	}
+	return nil
+}
+
+// IsRevoked reports whether the token with that ID has been revoked.
+func (m *Map) IsRevoked(tokenID string) bool {
+	_, found := slices.BinarySearch(m.Revoked, tokenID)
+	return found
+}
+
+// Source supplies the newest map that a member knows.
+type Source interface {
+	// Current is nil until a map is known. It never blocks.
+	Current() *Map
+	// Subscribe calls f with the current map, if there is one, and then with
+	// newer ones, one call at a time. Versions may be skipped. f must not block.
+	Subscribe(f func(*Map))
+}
+
+// Fixed is a Source whose map never changes.
+type Fixed struct{ Map *Map }
+
+// Current returns the map.
+func (s Fixed) Current() *Map { return s.Map }
+
+// Subscribe calls f once.
+func (s Fixed) Subscribe(f func(*Map)) { f(s.Map) }

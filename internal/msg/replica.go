@@ -1,0 +1,85 @@
+package msg
+
+import (
+	"github.com/shardlight/shardlight/internal/line"
+	"github.com/shardlight/shardlight/internal/shardmap"
+)
+
+// Write asks a replica to save a batch. The reply, under the same request ID,
+// is a Confirm or a Refuse. Sending a batch again is always safe.
+//
+// It names no epoch. The replica confirms in its own, so a gateway whose map is
+// a little ahead or behind loses nothing.
+type Write struct {
+	Shard line.ShardID
+	Batch line.Batch
+}
+
+// Incarnation tells a replica's runs apart. A later run has a higher one.
+type Incarnation uint64
+
+// Confirm says that a batch is durable and visible on one replica. Only
+// replica.Quorum can tell when confirmations amount to an acknowledgement.
+type Confirm struct {
+	Epoch shardmap.Epoch
+	// Slot is the sender's index among the members of that epoch.
+	Slot uint32
+	// Known is the newest incarnation that the sender knows of each member.
+	Known []Incarnation
+}
+
+// Refuse says that a replica will not do what was asked.
+type Refuse struct {
+	Reason Reason
+}
+
+// Reason is why a replica refuses a write, a read or a peer.
+type Reason uint8
+
+// The zero Reason is no refusal.
+const (
+	// ReasonBusy means that a queue is full: the replica is well, so wait and retry.
+	ReasonBusy Reason = iota + 1
+	// ReasonNotMember means that the asker's map, or the node's, is stale.
+	ReasonNotMember
+	// ReasonUnproven means that the replica is still catching up after a start.
+	ReasonUnproven
+	// ReasonForming means that the shard has no quorum of members yet.
+	ReasonForming
+	// ReasonDisk means that the disk is full, failing or damaged.
+	ReasonDisk
+	// ReasonBehind means that too much is missing to fetch within a search.
+	ReasonBehind
+	// ReasonAlone means that no peer would vouch for the replica in time.
+	ReasonAlone
+	// ReasonEpoch means that two peers are in different epochs.
+	ReasonEpoch
+	// ReasonSuperseded means that the asker has a later incarnation.
+	ReasonSuperseded
+	// ReasonStopping means that the node is shutting down.
+	ReasonStopping
+	// ReasonInvalid means that the batch is malformed. A retry cannot help.
+	ReasonInvalid
+)
+
+var reasonText = [...]string{
+	0:                "ok",
+	ReasonBusy:       "busy",
+	ReasonNotMember:  "not a member of the shard",
+	ReasonUnproven:   "catching up after a restart",
+	ReasonForming:    "shard is forming",
+	ReasonDisk:       "disk is full or failing",
+	ReasonBehind:     "far behind its peers",
+	ReasonAlone:      "no second replica could be reached",
+	ReasonEpoch:      "membership is changing",
+	ReasonSuperseded: "superseded by a later start",
+	ReasonStopping:   "shutting down",
+	ReasonInvalid:    "malformed batch",
+}
+
+func (r Reason) String() string {
+	if int(r) < len(reasonText) {
+		return reasonText[r]
+	}
+	return "refused"
+}

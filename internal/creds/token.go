@@ -1,0 +1,86 @@
+package creds
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/rand"
+	"encoding/base64"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Scope is what a token permits.
+type Scope string
+
+// The scopes. Admin permits everything.
+const (
+	Ingest  Scope = "ingest"
+	Search  Scope = "search"
+	Metrics Scope = "metrics"
+	Admin   Scope = "admin"
+)
+
+// Grant is what a token or a sender's certificate states. It is no secret.
+type Grant struct {
+	ID     string    `json:"id"`
+	Name   string    `json:"name"`
+	Scope  Scope     `json:"scope"`
+	Issued time.Time `json:"issued"` // known to the authority only
+}
+
+// Allows reports whether the grant covers scope.
+func (g Grant) Allows(scope Scope) bool { return g.Scope == scope || g.Scope == Admin }
+
+// ErrBadToken reports a token that this cluster did not sign.
+var ErrBadToken = errors.New("the token is not one of this cluster's")
+
+// A token is "sl1.SCOPE.ID.NAME.SIGNATURE". The Ed25519 signature, in URL-safe
+// base64, covers all before its dot.
+const tokenVersion = "sl1"
+
+var (
+	validName     = regexp.MustCompile(`^[A-Za-z0-9_.@-]{1,64}$`)
+	signatureText = base64.RawURLEncoding.Strict()
+)
+
+func newGrant(name string, scope Scope) (Grant, error) {
+	if !slices.Contains([]Scope{Ingest, Search, Metrics, Admin}, scope) {
+		return Grant{}, fmt.Errorf("scope %q is not ingest, search, metrics or admin", scope)
+	}
+	if !validName.MatchString(name) {
+		return Grant{}, fmt.Errorf("name %q must be 1 to 64 letters, digits or characters from _.@-", name)
+	}
+	return Grant{ID: strings.ToLower(rand.Text()[:12]), Name: name, Scope: scope, Issued: time.Now().UTC().Truncate(time.Second)}, nil
+}
+
+func signToken(key ed25519.PrivateKey, g Grant) string {
+	claim := strings.Join([]string{tokenVersion, string(g.Scope), g.ID, g.Name}, ".")
+	return claim + "." + signatureText.EncodeToString(ed25519.Sign(key, []byte(claim)))
+}
+
+func verifyToken(key ed25519.PublicKey, token string) (Grant, error) {
+	dot := strings.LastIndexByte(token, '.')
+	if dot < 0 {
+		return Grant{}, ErrBadToken
+	}
+	signature, err := signatureText.DecodeString(token[dot+1:])
+	parts := strings.SplitN(token[:dot], ".", 4)
+	if err != nil || len(parts) != 4 || parts[0] != tokenVersion || !ed25519.Verify(key, []byte(token[:dot]), signature) {
+		return Grant{}, ErrBadToken
+	}
+	return Grant{Scope: Scope(parts[1]), ID: parts[2], Name: parts[3]}, nil
+}
+
+// parseKey reads a public key or a private key's seed: 32 bytes, in hex.
+func parseKey(data []byte) ([]byte, error) {
+	key, err := hex.AppendDecode(nil, bytes.TrimSpace(data))
+	if err != nil || len(key) != ed25519.SeedSize {
+		return nil, errors.New("not a token key")
+	}
+	return key, nil
+}

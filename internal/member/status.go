@@ -1,0 +1,102 @@
+package member
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/net/netutil"
+
+	"github.com/shardlight/shardlight/internal/creds"
+	"github.com/shardlight/shardlight/internal/guard"
+)
+
+// Limits on every HTTP port. Handlers set their own deadlines for bodies.
+const (
+	headerTimeout  = 10 * time.Second
+	idleTimeout    = 5 * time.Minute
+	maxHeaderBytes = 128 << 10
+
+	maxStatusConnections = 64
+)
+
+func (e *Env) newRegistry(role Role) *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	with := promauto.With(registry)
+	with.NewGauge(prometheus.GaugeOpts{
+		Name:        "shardlight_member_info",
+		Help:        "Always 1. The labels say what this member is.",
+		ConstLabels: prometheus.Labels{"role": string(role), "member": e.Name, "version": Version()},
+	}).Set(1)
+	if e.Credentials != nil {
+		with.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "shardlight_certificate_expiry_timestamp_seconds",
+			Help: "When the first of this member's certificates runs out.",
+		}, func() float64 { return float64(e.Credentials.Expiry().Unix()) })
+	}
+	return registry
+}
+
+// StatusRoutes adds /metrics, /healthz and /ready, already guarded.
+func (e *Env) StatusRoutes(mux *http.ServeMux) {
+	mux.Handle("GET /metrics", e.Guard.Wrap(creds.Metrics, promhttp.HandlerFor(e.Metrics, promhttp.HandlerOpts{})))
+	mux.Handle("GET /healthz", e.Guard.Wrap(guard.Anyone, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintln(w, "ok")
+	})))
+	mux.Handle("GET /ready", e.Guard.Wrap(guard.Anyone, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		err := errors.New("starting")
+		if check := e.ready.Load(); check != nil {
+			err = (*check)()
+		}
+		if err != nil {
+			http.Error(w, "not ready: "+err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ready")
+	})))
+}
+
+// ServeHTTP serves handler on listener, over TLS if the member has credentials.
+// The caller closes the server. The channel gives the reason that it stopped.
+func (e *Env) ServeHTTP(listener net.Listener, handler http.Handler) (*http.Server, <-chan error) {
+	server := &http.Server{
+		Handler:           handler,
+		ReadHeaderTimeout: headerTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
+		ErrorLog:          slog.NewLogLogger(e.Log.Handler(), slog.LevelDebug),
+	}
+	stopped := make(chan error, 1)
+	go func() {
+		if e.Credentials == nil {
+			stopped <- server.Serve(listener)
+			return
+		}
+		server.TLSConfig = e.Credentials.PublicTLS()
+		stopped <- server.ServeTLS(listener, "", "")
+	}()
+	return server, stopped
+}
+
+func (e *Env) serveStatus(addr string) error {
+	listener, err := e.Listen(addr)
+	if err != nil {
+		return err
+	}
+	mux := http.NewServeMux()
+	e.StatusRoutes(mux)
+	server, stopped := e.ServeHTTP(netutil.LimitListener(listener, maxStatusConnections), mux)
+	e.closers = append(e.closers, func() {
+		server.Close()
+		<-stopped
+	})
+	return nil
+}

@@ -2,8 +2,17 @@ package msg
 
 import (
 	"github.com/shardlight/shardlight/internal/line"
+	"github.com/shardlight/shardlight/internal/pb"
 	"github.com/shardlight/shardlight/internal/shardmap"
 )
+
+func init() {
+	register(
+		func() Message { return new(Write) },
+		func() Message { return new(Confirm) },
+		func() Message { return new(Refuse) },
+	)
+}
 
 // Write asks a replica to save a batch. The reply, under the same request ID,
 // is a Confirm or a Refuse. Sending a batch again is always safe.
@@ -15,6 +24,15 @@ type Write struct {
 	Batch line.Batch
 }
 
+// Kind implements Message.
+func (*Write) Kind() Kind { return 10 }
+
+// Walk implements Message.
+func (m *Write) Walk(c *pb.Codec) {
+	pb.Uint(c, 1, &m.Shard)
+	pb.Batch(c, 2, &m.Batch)
+}
+
 // Incarnation tells a replica's runs apart. A later run has a higher one.
 type Incarnation uint64
 
@@ -24,14 +42,31 @@ type Confirm struct {
 	Epoch shardmap.Epoch
 	// Slot is the sender's index among the members of that epoch.
 	Slot uint32
-	// Known is the newest incarnation that the sender knows of each member.
+	// Known is the newest incarnation that the sender knows of each of that
+	// epoch's Sources, which begin with its members.
 	Known []Incarnation
+}
+
+// Kind implements Message.
+func (*Confirm) Kind() Kind { return 11 }
+
+// Walk implements Message.
+func (m *Confirm) Walk(c *pb.Codec) {
+	pb.Uint(c, 1, &m.Epoch)
+	pb.Uint(c, 2, &m.Slot)
+	pb.Uints(c, 3, &m.Known)
 }
 
 // Refuse says that a replica will not do what was asked.
 type Refuse struct {
 	Reason Reason
 }
+
+// Kind implements Message.
+func (*Refuse) Kind() Kind { return 12 }
+
+// Walk implements Message.
+func (m *Refuse) Walk(c *pb.Codec) { pb.Uint(c, 1, &m.Reason) }
 
 // Reason is why a replica refuses a write, a read or a peer.
 type Reason uint8

@@ -1,0 +1,150 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os/signal"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/client"
+	"github.com/shardlight/shardlight/internal/highlight"
+	"github.com/shardlight/shardlight/internal/query"
+	"github.com/shardlight/shardlight/internal/term"
+)
+
+// The exit codes of answers that are not complete. An error is 1.
+const (
+	exitPartial = 3
+	exitBusy    = 4
+)
+
+const queryHelp = `
+Queries:
+  timeout  88-4123  "connection reset"   text between word boundaries, in any case
+  level:error  host:=web-17              text in one field; its whole value, exactly
+  time*  *out*  /5\d\d ms/               a word's start; a substring; an RE2 expression
+  status:>=500  trace_id:*               a number; a field that is present
+  a b   a OR b   NOT a   ( )             put -- before a query that starts with -
+
+Exit codes: 0 complete, 3 partial, 4 busy, 1 error.`
+
+// askFlags are the flags that search, count and tail share.
+type askFlags struct {
+	clientFlags
+	output term.Format
+	fields []string
+	colour string
+	utc    bool
+}
+
+func (f *askFlags) register(cmd *cobra.Command) {
+	f.clientFlags.register(cmd)
+	f.output = term.Text
+	cmd.Flags().VarP(&f.output, "output", "o", "write text, json (the API's own lines) or csv")
+	cmd.Flags().StringVar(&f.colour, "color", "auto", "`WHEN` to colour: auto (on a terminal), always or never")
+	cmd.Flags().BoolVar(&f.utc, "utc", false, "show times in UTC, not local time")
+}
+
+func (f *askFlags) registerFields(cmd *cobra.Command) {
+	cmd.Flags().StringSliceVar(&f.fields, "fields", nil, "show only these `NAMES`, in text or csv: time,host,message")
+}
+
+func registerRange(cmd *cobra.Command, from, to *string) {
+	cmd.Flags().StringVar(from, "from", "", "start at this `TIME`: RFC 3339, or a duration before now (default 30m)")
+	cmd.Flags().StringVar(to, "to", "", "stop before this `TIME` (default now)")
+}
+
+// asker is what a command needs to put one query and show its answer.
+type asker struct {
+	query   string
+	client  *client.Client
+	screen  term.Screen
+	printer *term.Printer
+	notices *term.Notices
+}
+
+// run adapts ask to cobra. The command's arguments, joined, are the query.
+func (f *askFlags) run(ask func(context.Context, *asker) error) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		a, err := f.newAsker(cmd, strings.Join(args, " "))
+		if err != nil {
+			return err
+		}
+		defer a.client.Close()
+		signal.Ignore(syscall.SIGPIPE) // a closed pipe is then an error from a write
+		err = ask(cmd.Context(), a)
+		a.notices.ClearProgress()
+		return explain(err, a.query)
+	}
+}
+
+func (f *askFlags) newAsker(cmd *cobra.Command, source string) (*asker, error) {
+	a := &asker{query: source, screen: term.NewScreen(cmd.OutOrStdout()), notices: term.NewNotices(term.NewScreen(cmd.ErrOrStderr()))}
+	switch f.colour {
+	case "auto":
+	case "always", "never":
+		a.screen.Colour = f.colour == "always"
+	default:
+		return nil, fmt.Errorf("--color is auto, always or never, not %q", f.colour)
+	}
+	if f.output == term.JSON && len(f.fields) > 0 {
+		return nil, errors.New("--fields works with text and csv; json is always the API's whole lines")
+	}
+	options := term.Options{Format: f.output, Fields: f.fields, Zone: time.Local}
+	if f.utc {
+		options.Zone = time.UTC
+	}
+	// The gateway judges the query. Here it is parsed only to highlight it.
+	if q, err := query.Parse(source); err == nil {
+		options.Highlight = highlight.New(q)
+	}
+	a.printer = term.NewPrinter(a.screen, options)
+	var err error
+	a.client, err = f.client()
+	return a, err
+}
+
+// conclude flushes the output, gives the verdict, and returns its exit code.
+func (a *asker) conclude(summary *api.Summary, lines int64) error {
+	if err := a.printer.Flush(); err != nil {
+		return err
+	}
+	a.notices.Verdict(summary, lines)
+	switch summary.Status {
+	case api.Complete:
+		return nil
+	case api.Busy:
+		return exitError{code: exitBusy}
+	}
+	return exitError{code: exitPartial}
+}
+
+// explain turns a command's error into what its user should see.
+func explain(err error, source string) error {
+	if _, decided := errors.AsType[exitError](err); decided || err == nil {
+		return err
+	}
+	if output, ok := errors.AsType[*fs.PathError](err); ok && errors.Is(output, syscall.EPIPE) {
+		return nil // the reader, such as head, has all it wants
+	}
+	text := term.SafeLines(err.Error())
+	switch refusal, refused := errors.AsType[*client.Error](err); {
+	case errors.Is(err, client.ErrBusy), refused && refusal.StatusCode == http.StatusTooManyRequests:
+		return exitError{code: exitBusy, err: errors.New(text)}
+	case refused && refusal.Position >= 0:
+		text += "\n" + term.PointAt(source, refusal.Position)
+	case refused && refusal.StatusCode == http.StatusUnauthorized:
+		text += "\nGive a token with --token-file or SHARDLIGHT_TOKEN."
+	case errors.Is(err, syscall.ECONNREFUSED):
+		text += "\nName a gateway with --url, or start a cluster with \"shardlight up\"."
+	}
+	return errors.New(text)
+}

@@ -1,0 +1,58 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/client"
+)
+
+func init() { commands = append(commands, newCountCommand) }
+
+func newCountCommand() *cobra.Command {
+	var (
+		shared  askFlags
+		request client.CountRequest
+	)
+	cmd := &cobra.Command{
+		Use:   "count QUERY",
+		Short: "Count the lines that match a query, in all or by time and field",
+		Long:  "Count the lines that match a query, exactly. On a terminal, --step and --by draw a histogram.\n" + queryHelp,
+		Example: `  shardlight count level:error --step 1m
+  shardlight count level:error --by service`,
+		RunE: shared.run(func(ctx context.Context, a *asker) error {
+			request.Query = a.query
+			return a.count(ctx, request)
+		}),
+	}
+	shared.register(cmd)
+	registerRange(cmd, &request.From, &request.To)
+	flags := cmd.Flags()
+	flags.DurationVar(&request.Step, "step", 0, "count each interval of this length apart")
+	flags.StringVar(&request.By, "by", "", "count each value of this `FIELD` apart")
+	flags.DurationVar(&request.Timeout, "timeout", 0, "the deadline (default 2s)")
+	flags.BoolVar(&request.Trace, "trace", false, "add each shard's attempts and timings to the json summary")
+	return cmd
+}
+
+func (a *asker) count(ctx context.Context, request client.CountRequest) error {
+	count, err := a.client.Count(ctx, request)
+	if err != nil {
+		return err
+	}
+	if count.Summary.Status == api.Busy {
+		err = a.printer.Value(api.Trailer{Summary: &count.Summary}) // no number, which would read as zero
+	} else {
+		err = a.printer.Count(count, request.Step, request.By)
+	}
+	if err != nil {
+		return err
+	}
+	err = a.conclude(&count.Summary, count.Total)
+	if count.Truncated {
+		a.notices.Warn("%s has too many values to list, so only the largest are shown", request.By)
+	}
+	return err
+}

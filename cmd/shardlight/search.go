@@ -1,0 +1,135 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/client"
+)
+
+func init() { commands = append(commands, newSearchCommand) }
+
+// exportTimeout is the deadline of a search for every match: the longest there is.
+const exportTimeout = time.Hour
+
+func newSearchCommand() *cobra.Command {
+	var (
+		shared  askFlags
+		request client.SearchRequest
+		around  contextFlags
+	)
+	cmd := &cobra.Command{
+		Use:   "search QUERY",
+		Short: "Print the lines that match a query",
+		Long:  "Print the lines that match a query, oldest first, and say whether the answer is whole.\n" + queryHelp,
+		Example: `  shardlight search --newest 500 level:error 88-4123
+  shardlight search --newest 5 -C 10 '"connection reset"'
+  shardlight search --from 24h -o csv --fields time,host,message status:500 > day.csv`,
+	}
+	cmd.RunE = shared.run(func(ctx context.Context, a *asker) error {
+		request.Query = a.query
+		for name, n := range map[string]int{"newest": request.Newest, "oldest": request.Oldest} {
+			if n < 1 && cmd.Flags().Changed(name) {
+				return errors.New("--" + name + " must be at least 1")
+			}
+		}
+		if around.lines != 0 {
+			return a.searchWithContext(ctx, request, around)
+		}
+		return a.search(ctx, request)
+	})
+	shared.register(cmd)
+	shared.registerFields(cmd)
+	registerRange(cmd, &request.From, &request.To)
+	around.register(cmd)
+	flags := cmd.Flags()
+	flags.IntVarP(&request.Newest, "newest", "n", 0, "keep only the newest `N` matches")
+	flags.IntVar(&request.Oldest, "oldest", 0, "keep only the oldest `N` matches")
+	flags.StringVar(&request.Order, "order", "", "`ORDER` of the output: asc (the default) or desc")
+	flags.DurationVar(&request.Timeout, "timeout", 0, "the deadline (default 2s, or 1h for every match of a healthy cluster)")
+	flags.StringVar(&request.Cursor, "cursor", "", "continue from the `NEXT` of an earlier summary")
+	flags.BoolVar(&request.Trace, "trace", false, "add each shard's attempts and timings to the json summary")
+	return cmd
+}
+
+func (a *asker) search(ctx context.Context, request client.SearchRequest) error {
+	limited := request.Newest > 0 || request.Oldest > 0
+	if !limited && request.Timeout == 0 && a.allShardsAnswer(ctx) {
+		request.Timeout = exportTimeout
+	}
+	var lines, bytes atomic.Int64
+	stopProgress := a.showProgress(&lines, &bytes)
+	defer stopProgress()
+
+	stream, err := a.client.Search(ctx, request)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	for stream.Next() {
+		err := a.printer.Line(stream.Raw())
+		if err == nil && stream.Waiting() {
+			err = a.printer.Flush()
+		}
+		if err != nil {
+			return err
+		}
+		lines.Add(1)
+		bytes.Add(int64(len(stream.Raw())))
+	}
+	stopProgress()
+	summary, err := stream.Summary()
+	if err != nil {
+		return errors.Join(err, a.printer.Flush())
+	}
+	if err := a.printer.Record(stream.Raw()); err != nil {
+		return err
+	}
+	err = a.conclude(summary, lines.Load())
+	switch {
+	case summary.Next == "":
+	case limited:
+		a.notices.Tell("More lines may match. For the next page add: --cursor %s", summary.Next)
+	default:
+		a.notices.Warn("the deadline cut the answer short. For the rest add: --cursor %s", summary.Next)
+	}
+	return err
+}
+
+// allShardsAnswer makes the cheapest search there is, with the default deadline.
+// An export needs a long one, but should not spend it waiting for a dead shard.
+func (a *asker) allShardsAnswer(ctx context.Context) bool {
+	_, summary, err := a.client.SearchAll(ctx, client.SearchRequest{From: "1ms", Newest: 1})
+	return err == nil && summary.Status != api.Partial
+}
+
+// showProgress reports on an export until stop is called. Lines that go to the
+// terminal are their own progress.
+func (a *asker) showProgress(lines, bytes *atomic.Int64) (stop func()) {
+	if a.screen.Terminal {
+		return func() {}
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() {
+		start := time.Now()
+		for wait := time.Second; ; wait = 250 * time.Millisecond {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(wait):
+				a.notices.Progress(lines.Load(), bytes.Load(), time.Since(start))
+			}
+		}
+	})
+	return func() {
+		cancel()
+		running.Wait()
+	}
+}

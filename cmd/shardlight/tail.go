@@ -1,0 +1,155 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/client"
+	"github.com/shardlight/shardlight/internal/term"
+)
+
+func init() { commands = append(commands, newTailCommand) }
+
+func newTailCommand() *cobra.Command {
+	var (
+		shared  askFlags
+		backlog client.SearchRequest
+		timeout time.Duration
+	)
+	cmd := &cobra.Command{
+		Use:   "tail QUERY",
+		Short: "Print matching lines as they arrive",
+		Long: "Print matching lines as they arrive, whatever their timestamps, until interrupted.\n" +
+			"It outlasts failures, never repeats a line, and warns of any that it skips.\n" + queryHelp,
+		Example: "  shardlight tail --newest 20 level:error service:payments",
+		RunE: shared.run(func(ctx context.Context, a *asker) error {
+			if timeout > 0 {
+				var cancel context.CancelFunc
+				ctx, cancel = context.WithTimeout(ctx, timeout)
+				defer cancel()
+			}
+			backlog.Query = a.query
+			return (&follower{asker: a, backlog: backlog}).follow(ctx)
+		}),
+	}
+	shared.register(cmd)
+	shared.registerFields(cmd)
+	cmd.Flags().IntVarP(&backlog.Newest, "newest", "n", 0, "first print the newest `N` lines already stored")
+	cmd.Flags().StringVar(&backlog.From, "from", "", "with --newest, look back to this `TIME` (default 30m)")
+	cmd.Flags().DurationVar(&timeout, "timeout", 0, "stop after this long")
+	return cmd
+}
+
+// follower prints one tail.
+type follower struct {
+	*asker
+	backlog client.SearchRequest
+
+	begun       bool
+	shown       map[string]bool // the backlog's IDs, which the tail may bring again
+	missing     []api.Missing
+	interrupted bool
+	skipped     bool
+}
+
+func (f *follower) follow(ctx context.Context) error {
+	err := f.client.Tail(ctx, client.TailRequest{Query: f.query}, func(round client.Round) error {
+		if !f.begun {
+			f.begun = true
+			// After the tail has begun, so that no line falls between the two.
+			if err := f.printBacklog(ctx); err != nil {
+				return err
+			}
+			f.notices.Tell("Following new lines. Press Ctrl-C to stop.")
+		}
+		return f.printRound(round)
+	})
+	if ctx.Err() == nil || !f.begun {
+		return err
+	}
+	if f.skipped || f.interrupted || len(f.missing) > 0 {
+		return exitError{code: exitPartial}
+	}
+	return nil
+}
+
+func (f *follower) printBacklog(ctx context.Context) error {
+	if f.backlog.Newest == 0 {
+		return nil
+	}
+	stream, err := f.client.Search(ctx, f.backlog)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	f.shown = map[string]bool{}
+	for stream.Next() {
+		line, err := stream.Line()
+		if err := errors.Join(err, f.printer.Line(stream.Raw())); err != nil {
+			return err
+		}
+		f.shown[line.ID] = true
+	}
+	summary, err := stream.Summary()
+	if err != nil {
+		return err
+	}
+	err = f.conclude(summary, summary.Lines)
+	if _, incomplete := errors.AsType[exitError](err); incomplete {
+		f.skipped, err = true, nil
+	}
+	return err
+}
+
+func (f *follower) printRound(round client.Round) error {
+	if round.Interrupted != nil {
+		if !f.interrupted {
+			f.notices.Warn("reconnecting, to resume where the tail stopped: %v", round.Interrupted)
+		}
+		f.interrupted = true
+		return nil
+	}
+	for i, line := range round.Lines {
+		if !f.shown[line.ID] {
+			if err := f.printer.Line(round.Raw[i]); err != nil {
+				return err
+			}
+		}
+	}
+	if len(round.Gaps) > 0 {
+		if err := f.printer.Value(api.Trailer{Checkpoint: &api.Checkpoint{Gaps: round.Gaps}}); err != nil {
+			return err
+		}
+	}
+	if err := f.printer.Flush(); err != nil {
+		return err
+	}
+	f.announce(round.Checkpoint)
+	return nil
+}
+
+// announce tells of gaps, and of each change in what the tail can see.
+func (f *follower) announce(checkpoint api.Checkpoint) {
+	if len(checkpoint.Gaps) > 0 {
+		f.skipped = true
+		gaps := make([]api.Missing, len(checkpoint.Gaps))
+		for i, gap := range checkpoint.Gaps {
+			gaps[i] = api.Missing(gap)
+		}
+		f.notices.Warn("GAP: the tail skipped lines, which a search still finds:%s", term.DescribeMissing(gaps))
+	}
+	unchanged := slices.EqualFunc(f.missing, checkpoint.Missing, func(a, b api.Missing) bool { return a.Shard == b.Shard })
+	switch {
+	case unchanged && !f.interrupted:
+	case len(checkpoint.Missing) > 0:
+		f.notices.Warn("lines are held up for:%s", term.DescribeMissing(checkpoint.Missing))
+	default:
+		f.notices.Warn("following every shard again")
+	}
+	f.missing, f.interrupted = checkpoint.Missing, false
+}

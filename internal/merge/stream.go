@@ -1,0 +1,83 @@
+package merge
+
+import "github.com/shardlight/shardlight/internal/line"
+
+// stream is what the merge knows of one shard.
+type stream struct {
+	// watermark is the key up to which, itself included, the shard has given
+	// every line.
+	watermark line.Key
+	done      bool // it has no line after the watermark
+	excluded  bool
+
+	front  buffered   // the frame being drained
+	behind []buffered // later frames
+	lines  int        // in all of those frames
+
+	asked bool // grant is unanswered
+	grant Grant
+	// These describe the last frame, and size the next grant.
+	replied   bool
+	gaveLines int
+	gaveBytes int
+	nextBytes int
+	window    int // lines
+}
+
+// buffered is the rest of a frame, and the memory that it pins.
+type buffered struct {
+	data []byte
+	held int
+}
+
+// open reports whether the shard can still give lines.
+func (s *stream) open() bool { return !s.done && !s.excluded }
+
+func (s *stream) push(b buffered, lines int) {
+	if s.lines == 0 {
+		s.front = b
+	} else {
+		s.behind = append(s.behind, b)
+	}
+	s.lines += lines
+}
+
+// pop removes the first line, and says how much memory that frees.
+func (s *stream) pop() (body []byte, freed int) {
+	size := lineBytes(s.front.data)
+	body, s.front.data = s.front.data[headerBytes:size:size], s.front.data[size:]
+	s.lines--
+	if len(s.front.data) == 0 {
+		freed, s.front = s.front.held, buffered{}
+		if len(s.behind) > 0 {
+			s.front, s.behind[0] = s.behind[0], buffered{}
+			s.behind = s.behind[1:]
+		}
+	}
+	return body, freed
+}
+
+func (s *stream) readHead(h *head) {
+	switch {
+	case s.lines > 0:
+		h.key, h.kind = line.KeyFromBytes(s.front.data), headLine
+	case s.open():
+		h.key, h.kind = s.watermark, headWatermark
+	default:
+		h.kind = headEnd
+	}
+}
+
+// offerAll offers c every buffered line.
+func (s *stream) offerAll(c *cutoff) {
+	offer := func(data []byte) {
+		for ; len(data) > 0; data = data[lineBytes(data):] {
+			key := line.KeyFromBytes(data)
+			c.offer(&key)
+		}
+	}
+	offer(s.front.data)
+	for _, b := range s.behind {
+		offer(b.data)
+	}
+}

@@ -1,0 +1,59 @@
+package scatter
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// Each ordinary request earns a 25th of a hedge, so over time hedges stay
+// under 4% of requests, whatever goes wrong.
+const (
+	hedgeCost = 25
+	// minSavedHedges is the least that a full budget holds. A larger cluster's
+	// holds one hedge a shard.
+	minSavedHedges = 64
+)
+
+// Fleet is what a gateway's searches share: the hedge budget, and how long a
+// shard usually takes. It is safe for concurrent use, and ready when zero.
+type Fleet struct {
+	debt    atomic.Int64 // how far the budget is from full, in requests
+	typical atomic.Int64 // a moving average of the searches' median round
+}
+
+func (f *Fleet) earn(requests int) {
+	for {
+		debt := f.debt.Load()
+		if debt == 0 || f.debt.CompareAndSwap(debt, max(0, debt-int64(requests))) {
+			return
+		}
+	}
+}
+
+func capacity(shards int) int64 { return int64(max(minSavedHedges, shards)) * hedgeCost }
+
+func (f *Fleet) spend(shards int) bool {
+	if f.debt.Add(hedgeCost) > capacity(shards) {
+		f.debt.Add(-hedgeCost)
+		return false
+	}
+	return true
+}
+
+// thrift is the factor by which hedges wait longer as the budget runs low. It
+// saves the last tokens for real stalls, which outlast mere noise.
+func (f *Fleet) thrift(shards int) time.Duration {
+	switch left := capacity(shards) - f.debt.Load(); {
+	case left > capacity(shards)/2:
+		return 1
+	case left > capacity(shards)/4:
+		return 2
+	default:
+		return 4
+	}
+}
+
+func (f *Fleet) observe(median time.Duration) {
+	typical := f.typical.Load()
+	f.typical.Store(typical + (int64(median)-typical)/8) // a lost update does no harm
+}

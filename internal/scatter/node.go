@@ -1,0 +1,93 @@
+package scatter
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// Time is a reading of a monotonic clock. It is always above zero.
+type Time = time.Duration
+
+// Node is what a gateway's searches know between them of one storage node. It
+// is safe for concurrent use. Its zero value is a node with no connection.
+type Node struct {
+	Name string
+	// Link is the driver's.
+	Link any
+
+	up           atomic.Bool
+	inFlight     atomic.Int32
+	waitingSince atomic.Int64 // when it last spoke or was first asked; 0 if it owes nothing
+	losses       atomic.Int32 // races lost in a row
+	shunnedUntil atomic.Int64
+}
+
+// SetUp notes that the node's connection has opened or closed.
+func (n *Node) SetUp(up bool) {
+	n.inFlight.Store(0)
+	n.waitingSince.Store(0)
+	n.up.Store(up)
+}
+
+// Heard notes a reply, whether or not its search still wants it. Each request
+// gets one that is final.
+func (n *Node) Heard(now Time, final bool) {
+	if final && n.inFlight.Add(-1) <= 0 {
+		now = 0
+	}
+	n.waitingSince.Store(int64(now))
+}
+
+func (n *Node) asked(now Time) {
+	n.inFlight.Add(1)
+	n.waitingSince.CompareAndSwap(0, int64(now))
+}
+
+// silence is how long the node has owed a reply and said nothing, to any search.
+func (n *Node) silence(now Time) time.Duration {
+	if since := Time(n.waitingSince.Load()); since != 0 && now > since {
+		return now - since
+	}
+	return 0
+}
+
+// A node that refuses, or keeps losing races, is passed over for a while. The
+// first request after that finds out whether it has recovered.
+const (
+	shunAfterLosses = 2
+	shunForLosing   = time.Second
+	shunForRefusing = 100 * time.Millisecond
+)
+
+func (n *Node) won() {
+	if n.losses.Load() != 0 {
+		n.losses.Store(0)
+	}
+}
+
+func (n *Node) lost(now Time) {
+	if n.losses.Add(1) >= shunAfterLosses {
+		n.shunnedUntil.Store(int64(now + shunForLosing))
+	}
+}
+
+func (n *Node) refused(now Time) { n.shunnedUntil.Store(int64(now + shunForRefusing)) }
+
+// Replicas are compared by cost, which is a guess at the extra wait.
+const (
+	costPerRequest = 500 * time.Microsecond
+	costShunned    = 40 * time.Millisecond
+	// costCold keeps a shard's searches on one replica, whose caches are warm.
+	costCold = 15 * time.Millisecond
+	// costReopen keeps a search on the replica that has its scan open.
+	costReopen = 20 * time.Millisecond
+	costTried  = 100 * time.Millisecond
+)
+
+func (n *Node) cost(now Time) time.Duration {
+	cost := n.silence(now) + time.Duration(n.inFlight.Load())*costPerRequest
+	if now < Time(n.shunnedUntil.Load()) {
+		cost += costShunned
+	}
+	return cost
+}

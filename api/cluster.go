@@ -87,3 +87,19 @@ type ShardStatus struct {
 type AdminReply struct {
 	Message string `json:"message"`
 }
+
+// AdminRequest is the body of each POST /api/v1/admin/... request.
+type AdminRequest struct {
+	// Names are the members that nodes/drain, nodes/undrain, nodes/remove and
+	// controls/remove act on.
+	Names []string `json:"names,omitempty"`
+	// ID is the token that tokens/revoke revokes.
+	ID string `json:"id,omitempty"`
+	// Shards is the shard count for create. The default is one for each node.
+	Shards int `json:"shards,omitempty"`
+	// Retention is a duration such as "14d" or "36h", or "off".
+	Retention string `json:"retention,omitempty"`
+	// Confirm must be true for accept-loss, and for a retention that deletes
+	// lines at once. Without it the reply is 409, and says what would happen.
+	Confirm bool `json:"confirm,omitempty"`
+}

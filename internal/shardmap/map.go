@@ -7,6 +7,7 @@ package shardmap
 
 import (
 	"slices"
+	"time"
 )
 
 // NodeID numbers a storage node, from 1. A number is never reused.
@@ -61,6 +62,19 @@ type Map struct {
 	Horizon int64
 	// Revoked lists the IDs of revoked tokens, sorted.
 	Revoked []string
+	// Retention is how far the horizon trails the present; 0 keeps everything.
+	Retention time.Duration
+	// Created is when the cluster was, in Unix nanoseconds.
+	Created int64
+	// OneMachine marks a cluster whose nodes only pose as separate machines.
+	OneMachine bool
+}
+
+// Clone returns a copy whose nodes and shards may be replaced.
+func (m *Map) Clone() *Map {
+	c := *m
+	c.Nodes, c.Shards = slices.Clone(m.Nodes), slices.Clone(m.Shards)
+	return &c
 }
 
 // Node returns the node with that ID, or nil. Callers must not change it.
@@ -79,6 +93,23 @@ func (m *Map) NodeNamed(name string) *Node {
 		}
 	}
 	return nil
+}
+
+// Name returns the name of the node with that ID, or "".
+func (m *Map) Name(id NodeID) string {
+	if n := m.Node(id); n != nil {
+		return n.Name
+	}
+	return ""
+}
+
+// Keepers lists the nodes that should have files of the shard, members first.
+func (s Shard) Keepers() []NodeID {
+	keepers := slices.Concat(s.Sources(), s.Retired)
+	if s.Learner != 0 && !slices.Contains(keepers, s.Learner) {
+		keepers = append(keepers, s.Learner)
+	}
+	return keepers
 }
 
 // IsRevoked reports whether the token with that ID has been revoked.

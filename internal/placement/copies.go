@@ -1,0 +1,192 @@
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/shardmap"
+)
+
+const (
+	// copyInterval is how often copies are started. That takes a pass over all
+	// nodes for each shard in need, which is too much for every round.
+	copyInterval = 500 * time.Millisecond
+
+	// A node takes part in at most this many copies, as source or target.
+	// Nodes limit the bytes a second themselves.
+	repairsPerNode = 3
+	movesPerNode   = 2
+	// At most one node in this many receives a planned move at any time.
+	nodesPerMove = 10
+)
+
+// intended returns the layout that the copies under way will lead to.
+func (r *round) intended() *layout {
+	if r.layout != nil {
+		return r.layout
+	}
+	l := newLayout(r.Map.Nodes, len(r.Map.Shards), r.View.usable)
+	r.layout = l
+	for i := range r.Map.Shards {
+		for _, n := range r.Map.Shards[i].Members {
+			l.add(i, n)
+		}
+		if learner := r.Map.Shards[i].Learner; learner != 0 && len(l.sets[i]) < shardmap.Copies {
+			l.add(i, learner)
+		}
+	}
+	for i := range r.Map.Shards {
+		if s := &r.Map.Shards[i]; s.Learner != 0 && len(s.Members) == shardmap.Copies {
+			l.remove(i, l.surplus(s.Members, s.Learner, r.draining))
+			l.add(i, s.Learner)
+		}
+	}
+	return l
+}
+
+// surplusOf returns the member that a full shard's learner is to replace.
+func (r *round) surplusOf(s shardmap.Shard) nodeID {
+	staying := r.intended().sets[s.ID]
+	return s.Members[slices.IndexFunc(s.Members, func(n nodeID) bool { return !slices.Contains(staying, n) })]
+}
+
+// copier starts copies, within the limits.
+type copier struct {
+	*round
+	copies []int // under way, by node ID
+	moves  int   // those of them that are planned moves
+}
+
+// startCopies gives learners to the shards that need them: first those that are
+// short of members, then those on draining nodes, then the unbalanced.
+func (r *round) startCopies() {
+	c := copier{round: r, copies: make([]int, len(r.Nodes))}
+	for i := range r.Map.Shards {
+		if s := &r.Map.Shards[i]; s.Learner != 0 {
+			c.note(s)
+		}
+	}
+	c.repair()
+	c.evacuate()
+	if r.calm() {
+		c.balance()
+	}
+}
+
+// calm reports whether the set of usable nodes has lately stayed the same, and
+// no shard is waiting for one that it has lost.
+func (r *round) calm() bool {
+	usable := make([]bool, len(r.Nodes))
+	for _, n := range r.Map.Nodes {
+		usable[n.ID] = r.View.usable(n.ID)
+	}
+	if !slices.Equal(usable, r.Planner.usable) {
+		r.Planner.usable, r.usableSince = usable, r.now
+	}
+	return r.now-r.usableSince >= r.policy.BalanceAfter && !slices.ContainsFunc(r.Map.Shards, func(s shardmap.Shard) bool {
+		return len(s.Members) < shardmap.Copies && s.Learner == 0 && len(r.shards[s.ID].out) == 0
+	})
+}
+
+func (c *copier) note(s *shardmap.Shard) {
+	c.copies[s.Learner]++
+	for _, n := range s.Members {
+		c.copies[n]++
+	}
+	c.moves += count(len(s.Members) == shardmap.Copies)
+}
+
+// free reports whether the shard may start a copy.
+func (c *copier) free(shard, limit int) bool {
+	s := &c.Map.Shards[shard]
+	if s.Learner != 0 || !s.Settled() || slices.ContainsFunc(s.Members, func(n nodeID) bool { return c.copies[n] >= limit }) {
+		return false
+	}
+	_, changed := c.changed[shard]
+	return !changed
+}
+
+// movable reports whether the shard may start a planned move.
+func (c *copier) movable(shard int) bool {
+	return c.moves < max(2, len(c.Map.Nodes)/nodesPerMove) && c.free(shard, movesPerNode) &&
+		len(c.Map.Shards[shard].Retired) == 0 && c.Map.Shards[shard].Healthy(c.Reports[shard])
+}
+
+// start makes to the shard's learner, in place of the member from, if not 0.
+func (c *copier) start(shard int, from, to nodeID) {
+	s, _ := c.Map.Shards[shard].Learn(to)
+	c.changed[shard] = s
+	c.note(&s)
+	if from != 0 {
+		c.intended().remove(shard, from)
+	}
+	c.intended().add(shard, to)
+}
+
+// target returns the node that should join set, or 0. When the best is busy the
+// shard waits for it, as a worse one would have to be moved from again.
+func (c *copier) target(set []nodeID, limit int) nodeID {
+	l := c.intended()
+	n := l.best(set, func(n nodeID) [3]int {
+		return [3]int{count(c.copies[n] >= limit), l.strangers(n, set), c.copies[n]}
+	})
+	if n == 0 || c.copies[n] >= limit {
+		return 0
+	}
+	return n
+}
+
+func (c *copier) repair() {
+	grace := c.policy.ReplaceAfter
+	if c.Outage() {
+		grace = max(grace, c.policy.OutageReplaceAfter)
+	}
+	for _, urgent := range []bool{true, false} {
+		for i := range c.Map.Shards {
+			s, w := &c.Map.Shards[i], &c.shards[i]
+			well := len(s.Members) - len(w.out)
+			if len(s.Members) == shardmap.Copies || well == 0 || urgent != (well == 1) || !c.free(i, repairsPerNode) {
+				continue
+			}
+			wait := grace
+			if urgent { // the shard serves nothing until it has two again
+				wait = min(c.policy.ReplaceAfter, c.policy.BalanceAfter) * time.Duration(len(w.out))
+			} else if !slices.ContainsFunc(s.Retired, func(n nodeID) bool { return !c.draining(n) }) {
+				wait = 0 // nobody is expected back
+			}
+			if c.now-w.outSince < wait {
+				continue
+			}
+			if to := c.target(s.Members, repairsPerNode); to != 0 {
+				c.start(i, 0, to)
+			}
+		}
+	}
+}
+
+// evacuate moves replicas off draining nodes, and off a machine that has come
+// to hold two of one shard.
+func (c *copier) evacuate() {
+	for i := range c.Map.Shards {
+		members := c.Map.Shards[i].Members
+		at := slices.IndexFunc(members, func(n nodeID) bool { return c.draining(n) || c.sharesMachine(n, members) })
+		if at < 0 || !c.movable(i) {
+			continue
+		}
+		from := members[at]
+		if to := c.target(without(members, from), movesPerNode); to != 0 && to != from {
+			c.start(i, from, to)
+		}
+	}
+}
+
+func (c *copier) balance() {
+	busy := func(n nodeID) bool { return c.copies[n] >= movesPerNode }
+	for {
+		m, ok := c.intended().bestMove(c.movable, busy)
+		if !ok {
+			return
+		}
+		c.start(m.shard, m.from, m.to)
+	}
+}

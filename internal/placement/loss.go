@@ -1,0 +1,56 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shardlight/shardlight/internal/shardmap"
+)
+
+// Stranded reports whether the shard can only serve again when a node returns
+// or an operator accepts the loss.
+func (v View) Stranded(s shardmap.Shard) bool {
+	if s.Forming {
+		return !slices.ContainsFunc(s.Members, func(n nodeID) bool { return v.Nodes[n].Up })
+	}
+	return s.Stranded(v.Reports[s.ID])
+}
+
+// AcceptLoss starts every stranded shard over from what the nodes that are up
+// still hold, and records the doubt. It returns the changed shards.
+func AcceptLoss(v View, doubt shardmap.Doubt) []shardmap.Shard {
+	r := round{View: v}
+	var changes []shardmap.Shard
+	for i, s := range v.Map.Shards {
+		if !v.Stranded(s) {
+			continue
+		}
+		var members []nodeID
+		for _, n := range v.survivors(s) {
+			if len(members) < shardmap.Copies && !r.sharesMachine(n, members) {
+				members = append(members, n)
+			}
+		}
+		for l := r.intended(); len(members) < shardmap.Copies; {
+			n := l.best(members, func(n nodeID) [3]int { return [3]int{l.strangers(n, members)} })
+			if n == 0 {
+				break
+			}
+			l.add(i, n)
+			members = append(members, n)
+		}
+		if next, ok := s.Accept(members, doubt); ok {
+			changes = append(changes, next)
+		}
+	}
+	return changes
+}
+
+// survivors lists the nodes that are up and have files of the shard, those
+// likely to have most first.
+func (v View) survivors(s shardmap.Shard) []nodeID {
+	up := slices.DeleteFunc(s.Keepers(), func(n nodeID) bool { return !v.Nodes[n].Up })
+	reports := v.Reports[s.ID]
+	slices.SortStableFunc(up, func(a, b nodeID) int { return cmp.Compare(count(reports[a].Lost), count(reports[b].Lost)) })
+	return up
+}

@@ -1,0 +1,228 @@
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/shardmap"
+)
+
+// Policy says how patient the planner is.
+type Policy struct {
+	// ShrinkAfter is how long one member may be out while the others are well.
+	ShrinkAfter time.Duration
+	// ReplaceAfter is how long a dropped member has to return before another
+	// node starts to copy its shard.
+	ReplaceAfter time.Duration
+	// OutageReplaceAfter takes its place while many nodes are down together,
+	// since they are likely to return together, and copying would load the rest.
+	OutageReplaceAfter time.Duration
+	// BalanceAfter is how long no node may have come or gone before balancing.
+	BalanceAfter time.Duration
+}
+
+// DefaultPolicy suits any cluster: a copy that turns out needless is dropped.
+var DefaultPolicy = Policy{
+	ShrinkAfter:        3 * time.Second,
+	ReplaceAfter:       30 * time.Second,
+	OutageReplaceAfter: 15 * time.Minute,
+	BalanceAfter:       10 * time.Second,
+}
+
+// Condition is what control hears of a node.
+type Condition struct {
+	Up bool
+	// Unfit nodes have a disk that is failing or nearly full, and get no more.
+	Unfit bool
+}
+
+// View is the cluster as control sees it.
+type View struct {
+	Map     *shardmap.Map
+	Nodes   []Condition        // by node ID; 0 is unused
+	Reports []shardmap.Reports // by shard, from the nodes that are up
+}
+
+// Outage reports whether so many nodes are down that they must share a cause.
+func (v View) Outage() bool {
+	down, total := 0, 0
+	holding := make([]bool, len(v.Nodes))
+	for i := range v.Map.Shards {
+		s := &v.Map.Shards[i]
+		for _, ids := range [][]nodeID{s.Members, s.Retired, {s.Leaving}} {
+			for _, n := range ids {
+				holding[n] = true
+			}
+		}
+	}
+	for _, n := range v.Map.Nodes {
+		if holding[n.ID] {
+			total++
+			down += count(!v.Nodes[n.ID].Up && n.State == shardmap.Active)
+		}
+	}
+	return down > 2 && down*5 > total
+}
+
+func (v View) usable(n nodeID) bool {
+	return v.Nodes[n].Up && !v.Nodes[n].Unfit && v.Map.Node(n).State == shardmap.Active
+}
+
+func (v View) draining(n nodeID) bool { return v.Map.Node(n).State != shardmap.Active }
+
+// Planner decides each shard's next step. It remembers only how long things
+// have been as they are, so a new one merely waits a little longer.
+type Planner struct {
+	policy Policy
+	shards []watch
+
+	usable      []bool // by node ID, when last looked at
+	usableSince time.Duration
+	nextCopies  time.Duration
+}
+
+// watch times one shard's present state.
+type watch struct {
+	epoch      shardmap.Epoch
+	epochSince time.Duration
+	out        []nodeID // the members that are not well
+	outSince   time.Duration
+	learnerOK  time.Duration // when the learner was last fit to go on
+}
+
+// NewPlanner returns a planner that has seen nothing yet.
+func NewPlanner(policy Policy) *Planner { return &Planner{policy: policy} }
+
+// Plan returns the shards that should change now. now may count from any
+// start, and must leave out any time for which control was not listening.
+//
+// Every wait that ends in dropping a member is timed while the shard's other
+// members are heard and well. When control itself is cut off, nobody is, so it
+// concludes nothing, however long that lasts and in whatever order nodes return.
+func (p *Planner) Plan(v View, now time.Duration) []shardmap.Shard {
+	if p.shards == nil {
+		p.shards = make([]watch, len(v.Map.Shards))
+	}
+	r := round{Planner: p, View: v, now: now, changed: map[int]shardmap.Shard{}}
+	for i := range v.Map.Shards {
+		r.observe(i)
+	}
+	for i, s := range v.Map.Shards {
+		if next, ok := r.step(s); ok {
+			r.changed[i] = next
+		}
+	}
+	if now >= p.nextCopies {
+		p.nextCopies = now + copyInterval
+		r.startCopies()
+	}
+	var changes []shardmap.Shard
+	for i := range v.Map.Shards {
+		if s, ok := r.changed[i]; ok {
+			changes = append(changes, s)
+		}
+	}
+	return changes
+}
+
+// round is one call of Plan.
+type round struct {
+	*Planner
+	View
+	now     time.Duration
+	changed map[int]shardmap.Shard
+	layout  *layout // made on demand
+}
+
+func (r *round) observe(shard int) {
+	s, w, reports := &r.Map.Shards[shard], &r.shards[shard], r.Reports[shard]
+	var out []nodeID
+	for _, n := range s.Members {
+		if s.Forming && !r.Nodes[n].Up || !s.Forming && (!s.Proven(n, reports) || reports[n].Failing) {
+			out = append(out, n)
+		}
+	}
+	if w.epoch != s.Epoch {
+		*w = watch{epoch: s.Epoch, epochSince: r.now, outSince: r.now, learnerOK: r.now}
+	}
+	if !slices.Equal(out, w.out) {
+		w.out, w.outSince = out, r.now
+	}
+	// A learner is only to blame while some member is there to copy from.
+	if s.Learner == 0 || r.View.usable(s.Learner) && !reports[s.Learner].Failing || len(out) == len(s.Members) {
+		w.learnerOK = r.now
+	}
+}
+
+// step takes the shard one transition further, except for starting a copy on a
+// node that has none of it.
+func (r *round) step(s shardmap.Shard) (shardmap.Shard, bool) {
+	w, reports := &r.shards[s.ID], r.Reports[s.ID]
+	for _, report := range reports {
+		if report.Epoch > s.Epoch {
+			return s, false // control is behind, and is about to catch up
+		}
+	}
+	oneOut := len(w.out) == 1 && r.now-w.outSince >= r.policy.ShrinkAfter
+	switch {
+	case !s.Settled():
+		return r.settle(s)
+	case len(s.Members) == shardmap.Copies && oneOut:
+		return s.Shrink(w.out[0], reports)
+	case s.Learner != 0 && r.now-w.learnerOK >= r.policy.ShrinkAfter:
+		return s.Learn(0)
+	case len(s.Members) < shardmap.Copies:
+		return r.grow(s, oneOut)
+	case s.LearnerReady(reports) && s.Healthy(reports):
+		return s.Shrink(r.surplusOf(s), reports)
+	}
+	return s.Release(reports)
+}
+
+// settle finishes a shrink or a forming, or backs out of one that is stuck.
+func (r *round) settle(s shardmap.Shard) (shardmap.Shard, bool) {
+	w, reports := &r.shards[s.ID], r.Reports[s.ID]
+	if next, ok := s.Commit(reports); ok {
+		return next, true
+	}
+	if s.Forming {
+		if len(w.out) == 0 || r.now-w.outSince < r.policy.BalanceAfter {
+			return s, false
+		}
+		return s.Reform(slices.DeleteFunc(slices.Clone(s.Members), func(n nodeID) bool { return slices.Contains(w.out, n) }))
+	}
+	// Those that stay may be up, and yet unable to reach each other.
+	stuck := len(w.out) > 0 && r.now-w.outSince >= r.policy.ShrinkAfter || r.now-w.epochSince >= r.policy.ReplaceAfter
+	if stuck && r.Nodes[s.Leaving].Up && len(w.out) < len(s.Members) {
+		return s.Restore()
+	}
+	return s, false
+}
+
+// grow brings a short shard back to full strength.
+func (r *round) grow(s shardmap.Shard, oneOut bool) (shardmap.Shard, bool) {
+	w, reports := &r.shards[s.ID], r.Reports[s.ID]
+	if next, ok := s.Add(reports); ok {
+		return next, true
+	}
+	if oneOut && s.LearnerReady(reports) {
+		return s.Shrink(w.out[0], reports)
+	}
+	// A node that still has its files catches up sooner than a new one can copy.
+	// Just after a planned move, though, the learner is only late to report.
+	if s.Learner != 0 && (slices.Contains(s.Retired, s.Learner) || s.LearnerReady(reports) || r.now-w.epochSince < r.policy.BalanceAfter) {
+		return s, false
+	}
+	for _, n := range slices.Backward(s.Retired) {
+		if r.Nodes[n].Up && !r.draining(n) && !r.Nodes[n].Unfit && !r.sharesMachine(n, s.Members) {
+			return s.Learn(n)
+		}
+	}
+	return s, false
+}
+
+func (r *round) sharesMachine(n nodeID, set []nodeID) bool {
+	return slices.ContainsFunc(set, func(other nodeID) bool {
+		return other != n && r.Map.Node(other).Machine == r.Map.Node(n).Machine
+	})
+}

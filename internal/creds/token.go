@@ -45,8 +45,12 @@ const tokenVersion = "sl1"
 
 var (
 	validName     = regexp.MustCompile(`^[A-Za-z0-9_.@-]{1,64}$`)
+	validID       = regexp.MustCompile(`^[a-z2-7]{12}$`)
 	signatureText = base64.RawURLEncoding.Strict()
 )
+
+// IsGrantID reports whether s has the form of a Grant's ID.
+func IsGrantID(s string) bool { return validID.MatchString(s) }
 
 func newGrant(name string, scope Scope) (Grant, error) {
 	if !slices.Contains([]Scope{Ingest, Search, Metrics, Admin}, scope) {

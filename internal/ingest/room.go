@@ -1,0 +1,95 @@
+package ingest
+
+import (
+	"context"
+	"slices"
+	"sync"
+)
+
+// maxWaiters bounds the requests that wait for room. Each has only its
+// headers in memory. 4,000 hosts with two requests open fit twice.
+const maxWaiters = 16384
+
+// room shares a fixed number of bytes between senders. When it is short, the
+// sender that holds least goes next, so a noisy one delays only itself.
+type room struct {
+	capacity int
+
+	mu      sync.Mutex
+	used    int
+	held    map[string]int
+	waiters []*waiter // oldest first
+}
+
+type waiter struct {
+	sender  string
+	bytes   int
+	granted chan struct{}
+}
+
+func newRoom(capacity int) *room { return &room{capacity: capacity, held: map[string]int{}} }
+
+// take waits for bytes of room. A request larger than the room runs alone.
+func (r *room) take(ctx context.Context, sender string, bytes int) (release func(), err error) {
+	w := &waiter{sender: sender, bytes: min(bytes, r.capacity), granted: make(chan struct{})}
+	release = sync.OnceFunc(func() { r.leave(w) })
+	r.mu.Lock()
+	if len(r.waiters) >= maxWaiters {
+		r.mu.Unlock()
+		return nil, ErrBusy
+	}
+	r.waiters = append(r.waiters, w)
+	r.grant()
+	r.mu.Unlock()
+
+	select {
+	case <-w.granted:
+		return release, nil
+	case <-ctx.Done():
+		release()
+		return nil, ErrBusy
+	}
+}
+
+// leave gives back what w holds, or ends its wait.
+func (r *room) leave(w *waiter) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	select {
+	case <-w.granted:
+		r.used -= w.bytes
+		if r.held[w.sender] -= w.bytes; r.held[w.sender] == 0 {
+			delete(r.held, w.sender)
+		}
+	default:
+		r.waiters = slices.DeleteFunc(r.waiters, func(o *waiter) bool { return o == w })
+	}
+	r.grant()
+}
+
+// grant admits waiters until the one whose turn it is does not fit. Nobody
+// overtakes that one, or small requests could keep a large one out for ever.
+func (r *room) grant() {
+	for len(r.waiters) > 0 {
+		next, least := 0, r.held[r.waiters[0].sender]
+		for i := 1; i < len(r.waiters) && least > 0; i++ {
+			if held := r.held[r.waiters[i].sender]; held < least {
+				next, least = i, held
+			}
+		}
+		w := r.waiters[next]
+		if r.used+w.bytes > r.capacity {
+			return
+		}
+		r.waiters = slices.Delete(r.waiters, next, next+1)
+		r.used += w.bytes
+		r.held[w.sender] += w.bytes
+		close(w.granted)
+	}
+}
+
+func (r *room) load() (usedBytes, waiters int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.used, len(r.waiters)
+}

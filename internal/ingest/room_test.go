@@ -1,0 +1,47 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestAQuietSenderOvertakesANoisyOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, admitted := newRoom(100), make(chan string, 3)
+		first, _ := r.take(t.Context(), "noisy", 50)
+		_, _ = r.take(t.Context(), "noisy", 50)
+		for _, sender := range []string{"noisy", "noisy", "quiet"} {
+			go func() {
+				if _, err := r.take(t.Context(), sender, 50); err == nil {
+					admitted <- sender
+				}
+			}()
+			synctest.Wait()
+		}
+		first()
+		synctest.Wait()
+		if len(admitted) != 1 || <-admitted != "quiet" {
+			t.Fatal("the quiet sender alone should have been let in")
+		}
+	})
+}
+
+func TestAWaitThatEndsIsBusyAndHoldsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRoom(100)
+		release, _ := r.take(t.Context(), "a", 1000)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if _, err := r.take(ctx, "b", 1); !errors.Is(err, ErrBusy) {
+			t.Fatalf("got %v", err)
+		}
+		release()
+		release()
+		if used, waiters := r.load(); used != 0 || waiters != 0 || len(r.held) != 0 {
+			t.Fatalf("%d bytes used, %d waiters", used, waiters)
+		}
+	})
+}

@@ -59,3 +59,9 @@ func DecodeBatch(payload []byte) ([]line.Record, error) {
 	}
 	return records, nil
 }
+
+// CheckPayload reports whether payload can be decoded.
+func CheckPayload(payload []byte) error {
+	_, err := DecodeBatch(payload)
+	return err
+}

@@ -93,8 +93,10 @@ type Counter interface {
 type Bucket struct {
 	// Time is the start of the step, or 0 if the count has no step.
 	Time int64
-	// Value is the value of the By field. It is empty where the line lacks it.
+	// Value is the value of the By field.
 	Value string
+	// Absent marks the lines that lack the By field.
+	Absent bool
 }
 
 // Counts gathers one count over any number of Sources.

@@ -1,0 +1,142 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/msg"
+)
+
+// reads are the searches that await a barrier.
+type reads struct {
+	waiting   []read // in order of number
+	lastRead  uint64
+	roundTrip time.Duration // a barrier's, smoothed
+}
+
+type read struct {
+	number   uint64
+	deadline time.Time
+	done     func(Verdict)
+}
+
+// Read runs the barrier, and calls done once, within budget. A snapshot of the
+// store taken inside done has what the verdict promises.
+//
+// A barrier serves only the reads that began before it was sent. It goes to one
+// peer, which costs two small messages, and to the other if the first is slow.
+func (r *Replica) Read(budget time.Duration, done func(Verdict)) {
+	r.begin()
+	if len(r.waiting) >= maxReads {
+		done(Verdict{Refusal: msg.ReasonBusy, Doubts: r.config.Doubts})
+	} else {
+		r.lastRead++
+		r.waiting = append(r.waiting, read{r.lastRead, r.now.Add(budget), done})
+	}
+	r.advance()
+}
+
+func (r *Replica) advanceReads() {
+	for _, p := range r.peers {
+		r.step(p.barrier)
+	}
+	if len(r.waiting) == 0 {
+		return
+	}
+	if refusal := r.refusal(); refusal != 0 {
+		r.settle(r.lastRead, refusal)
+		return
+	}
+	r.sendBarriers()
+
+	// A read fails once every peer has failed it, or its time is up.
+	hopeless, why := r.lastRead, msg.ReasonAlone
+	for _, p := range r.peers {
+		if r.config.IsMember(p.id) {
+			if hopeless = min(hopeless, p.failedThrough); p.failure == msg.ReasonBehind {
+				why = p.failure
+			}
+		}
+	}
+	r.settle(hopeless, why)
+	r.waiting = slices.DeleteFunc(r.waiting, func(w read) bool {
+		expired := r.due(w.deadline)
+		if expired {
+			w.done(Verdict{Refusal: msg.ReasonAlone, Doubts: r.config.Doubts})
+		}
+		return expired
+	})
+}
+
+// sendBarriers makes sure that the newest read has a barrier that is not overdue,
+// if any peer is free to take one. Peers are in order of preference.
+func (r *Replica) sendBarriers() {
+	newest := r.waiting[len(r.waiting)-1].number
+	patience := min(minHedge+3*r.roundTrip, maxHedge)
+	hedge := false
+	for _, p := range r.peers {
+		if t := p.barrier; t != nil && t.covers >= newest {
+			if hedge = true; !r.due(t.started.Add(patience)) {
+				return
+			}
+		}
+	}
+	for _, p := range r.peers {
+		if p.barrier != nil || p.failedThrough >= newest || !r.config.IsMember(p.id) || !r.due(p.askAt) {
+			continue
+		}
+		p.barrier = &transfer{peer: p, urgent: true, covers: r.lastRead, started: r.now}
+		r.ask(p.barrier, &msg.Barrier{
+			Epoch: r.config.Epoch, Members: r.config.Members, Known: r.incarnations(), Cursor: r.cursors[p.id],
+		})
+		if p.barrier != nil {
+			r.stats.Barriers++
+			if hedge {
+				r.stats.BarrierHedges++
+			}
+			r.due(r.now.Add(patience))
+			return
+		}
+	}
+}
+
+// settle gives a verdict to every read up to a number, and reports whether
+// there was one.
+func (r *Replica) settle(through uint64, refusal msg.Reason) bool {
+	n := 0
+	for ; n < len(r.waiting) && r.waiting[n].number <= through; n++ {
+		r.waiting[n].done(Verdict{Refusal: refusal, Doubts: r.config.Doubts})
+	}
+	r.waiting = slices.Delete(r.waiting, 0, n)
+	return n > 0
+}
+
+func (r *Replica) barrierPassed(t *transfer) {
+	p := t.peer
+	p.failure, p.lag = 0, 0
+	if p.synced {
+		p.pullAt = r.now.Add(p.interval)
+	}
+	if r.settle(t.covers, 0) { // it won, so it is asked first next time
+		i := slices.Index(r.peers, p)
+		r.peers[0], r.peers[i] = p, r.peers[0]
+	}
+}
+
+func (r *Replica) barrierFailed(t *transfer, why msg.Reason) {
+	p := t.peer
+	switch why {
+	case 0: // timed out: ask again
+	case msg.ReasonEpoch: // a pull brings the peer to this epoch
+		p.askAt = r.now.Add(epochRetry)
+	default:
+		p.failedThrough, p.failure = t.covers, why
+	}
+	if why == msg.ReasonEpoch || why == msg.ReasonBehind || why == msg.ReasonSuperseded {
+		p.pullAt = r.now
+	}
+}
+
+func (r *Replica) noteRoundTrip(d time.Duration) {
+	r.roundTrip += (min(d, maxHedge) - r.roundTrip) / 8
+}

@@ -1,0 +1,53 @@
+package replica
+
+import (
+	"github.com/shardlight/shardlight/internal/msg"
+)
+
+// advancePulls keeps a pull going to each peer, at its own pace.
+func (r *Replica) advancePulls() {
+	// Timeouts come first, since one may free the turn to copy.
+	r.step(r.copying)
+	for _, p := range r.peers {
+		r.step(p.pull)
+		// An incarnation is on this disk before any peer hears of it.
+		if p.pull != nil || !r.stored() || r.proven && p.id == r.config.Leaving || !r.due(p.pullAt) {
+			continue
+		}
+		p.pull = &transfer{peer: p, started: r.now}
+		r.ask(p.pull, &msg.Pull{Config: r.config, Known: r.incarnations(), Cursor: r.cursors[p.id]})
+	}
+}
+
+func (r *Replica) pullFinished(t *transfer) {
+	p, m := t.peer, t.listing
+	p.lag, p.pullAt = m.Left, r.now
+	if m.Left > 0 {
+		p.failures = 0
+		return
+	}
+	// Two lost replicas may have been the two that held a batch. Only a forming
+	// shard, which owes nothing or has had its loss accepted, goes on regardless.
+	p.pulled = p.pulled || !m.Lost || r.config.Forming
+	quick := !r.isLearner() || r.now.Sub(t.started) < caughtUpWithin
+	if p.synced = p.synced || m.Proven && quick; !p.synced {
+		r.retryPull(p)
+		return
+	}
+	p.failures = 0
+	switch {
+	case len(m.Refs) > recentBatches/4:
+		p.interval = pullInterval / 4 // keep the next barrier's listing short
+	case len(m.Refs) > 0 || r.isLearner():
+		p.interval = pullInterval
+	default:
+		p.interval = min(2*p.interval, idlePullInterval)
+	}
+	p.pullAt = r.now.Add(p.interval)
+}
+
+func (r *Replica) retryPull(p *peer) {
+	p.pullAt = r.now.Add(doubled(minRetry, p.failures, maxRetry))
+	p.failures++
+	r.due(p.pullAt)
+}

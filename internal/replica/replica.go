@@ -1,0 +1,263 @@
+package replica
+
+import (
+	"cmp"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/line"
+	"github.com/shardlight/shardlight/internal/msg"
+	"github.com/shardlight/shardlight/internal/shardmap"
+)
+
+// Config is what a replica starts from.
+type Config struct {
+	Self shardmap.NodeID
+	// Shard comes from the node's map. The disk's own counts if it is newer.
+	Shard  shardmap.Shard
+	Log    Log
+	Host   Host
+	Rand   *rand.Rand
+	Logger *slog.Logger // may be nil
+}
+
+// Replica is one node's part in one shard. Each exported method, and each
+// job's then, is an event. Events must not overlap, and the callbacks given to
+// them run inside later events, so they must not call the replica. After every
+// event the host reads Deadline, and Report if it wants to.
+type Replica struct {
+	self   shardmap.NodeID
+	log    Log
+	host   Host
+	rand   *rand.Rand
+	logger *slog.Logger
+
+	state
+	disk
+	proof
+	writes
+	reads
+
+	peers   []*peer
+	recent  recent
+	copying *transfer // the one pull that may look up and fetch
+	serving int       // peers' requests that await the disk
+	request uint64    // the last request number used
+	stopped bool
+	stats   Stats
+
+	now, wakeAt time.Time
+}
+
+// peer is what a replica knows of another, in this epoch and incarnation.
+type peer struct {
+	id            shardmap.NodeID
+	pull, barrier *transfer // under way, or nil
+
+	pullAt   time.Time
+	interval time.Duration // between pulls
+	failures int           // of pulls, in a row
+	timeouts int           // of requests, in a row
+	lag      uint64        // batches of its that are known to be missing here
+	// pulled and synced mean that a pull reached the end of the peer's log,
+	// while the peer was not lost, and while it was proven.
+	pulled, synced bool
+
+	askAt         time.Time // no barrier goes to it before this
+	failedThrough uint64    // the last read for which its barrier failed
+	failure       msg.Reason
+}
+
+// Stats counts a replica's work since it started.
+type Stats struct {
+	Barriers, BarrierHedges, BarrierFetches uint64 // requests sent
+	RepairedBatches, RepairedBytes          uint64 // fetched by pulls
+	// Lag is the batches that the replica knows itself to lack.
+	Lag uint64
+	// WriteBytes is the size of the writes that await a confirmation.
+	WriteBytes int
+}
+
+// New starts a replica, unproven. It is an event, and already uses the Host.
+func New(c Config) (*Replica, error) {
+	s, err := loadState(c.Log.State())
+	if err != nil {
+		return nil, err
+	}
+	r := &Replica{
+		self: c.Self, log: c.Log, host: c.Host, rand: c.Rand, state: s,
+		logger:  cmp.Or(c.Logger, slog.New(slog.DiscardHandler)),
+		request: c.Rand.Uint64N(1 << 34), // so that no reply to an earlier run matches
+	}
+	r.now = r.host.Now()
+	if r.end > r.log.End() {
+		r.lose("the log is shorter than its record says")
+	}
+	r.end, r.trusted = r.log.End(), r.chain.last()
+	r.reincarnate(0)
+	r.Configure(c.Shard)
+	return r, nil
+}
+
+// Configure gives the replica its shard's entry from a new map.
+func (r *Replica) Configure(s shardmap.Shard) {
+	r.begin()
+	if s.Epoch > r.config.Epoch {
+		r.adopt(s)
+	} else if r.inEpoch(s.Epoch, s.Members) {
+		wasLearner := r.isLearner()
+		r.config.Learner, r.config.Retired = s.Learner, s.Retired
+		if r.isLearner() != wasLearner {
+			r.startOver()
+		}
+	}
+	r.advance()
+}
+
+// Tick lets time pass. Call it at Deadline, and when the store reports damage.
+func (r *Replica) Tick() {
+	r.begin()
+	r.advance()
+}
+
+// Deadline is when Tick is next due. The zero time means never.
+func (r *Replica) Deadline() time.Time { return r.wakeAt }
+
+// Connected says that a connection to a node has opened or closed. Requests on
+// the one before it will get no reply.
+func (r *Replica) Connected(node shardmap.NodeID, urgent, up bool) {
+	r.begin()
+	if p := r.peer(node); p != nil {
+		t := p.pull
+		if urgent {
+			t = p.barrier
+		}
+		if !up && t != nil && t.stage == asked {
+			r.fail(t, msg.ReasonAlone)
+		}
+		if up && !urgent {
+			p.pullAt, p.failures, p.timeouts = r.now, 0, 0
+		}
+	}
+	r.advance()
+}
+
+// Stop refuses all that waits and all that follows, and stores the cursors.
+// Jobs that are under way still finish.
+func (r *Replica) Stop() {
+	r.begin()
+	r.stopped = true
+	r.startOver()
+	r.changed()
+	r.advance()
+}
+
+// Shard is the newest configuration that the replica has heard of.
+func (r *Replica) Shard() shardmap.Shard { return r.config }
+
+// Report is what control should be told.
+func (r *Replica) Report() shardmap.Report {
+	report := shardmap.Report{
+		Shard: r.config.ID, Epoch: r.storedEpoch,
+		Proven: r.proven, Synced: r.synced, Lost: r.lost, Failing: r.syncFailed || r.unwritable,
+	}
+	for _, p := range r.peers {
+		if !r.proven && !p.pulled && !r.isLearner() && report.Awaiting == 0 {
+			report.Awaiting = p.id
+		}
+		if p.lag > farBehind {
+			report.Synced = false
+		}
+	}
+	return report
+}
+
+// Stats returns the replica's counters.
+func (r *Replica) Stats() Stats {
+	s := r.stats
+	s.WriteBytes = r.writeBytes
+	for _, p := range r.peers {
+		s.Lag = max(s.Lag, p.lag)
+	}
+	return s
+}
+
+// begin opens every event. Nothing is promised on a store known to be damaged.
+func (r *Replica) begin() {
+	r.now = r.host.Now()
+	if r.damaged {
+		return
+	}
+	if err := r.log.Damage(); err != nil {
+		r.damaged = true
+		r.lose(err.Error())
+		r.reincarnate(0)
+	}
+}
+
+// advance closes every event, by starting whatever can now be done.
+func (r *Replica) advance() {
+	r.wakeAt = time.Time{}
+	r.advanceReads()
+	r.advancePulls()
+	r.advanceProof()
+	r.advanceDisk()
+}
+
+// due reports whether a time has come. If not, it asks for a Tick then.
+func (r *Replica) due(at time.Time) bool {
+	if !at.After(r.now) {
+		return true
+	}
+	if r.wakeAt.IsZero() || at.Before(r.wakeAt) {
+		r.wakeAt = at
+	}
+	return false
+}
+
+// run starts a job, whose then is an event like any other.
+func (r *Replica) run(q Queue, work, then func()) {
+	r.host.Go(q, work, func() {
+		r.begin()
+		then()
+		r.advance()
+	})
+}
+
+// refusal says why the replica may not confirm or vouch, or is 0 if it may.
+func (r *Replica) refusal() msg.Reason {
+	switch {
+	case r.stopped:
+		return msg.ReasonStopping
+	case !r.config.IsMember(r.self):
+		return msg.ReasonNotMember
+	case !r.config.Serving():
+		return msg.ReasonForming
+	case !r.proven:
+		return msg.ReasonUnproven
+	}
+	return 0
+}
+
+// vouched is the end of what peers are told of. It covers all that this replica
+// has confirmed, and nothing that a crash could take back.
+func (r *Replica) vouched() line.Pos { return min(r.durable, r.end) }
+
+func (r *Replica) inEpoch(e shardmap.Epoch, members []shardmap.NodeID) bool {
+	return e == r.config.Epoch && slices.Equal(members, r.config.Members)
+}
+
+func (r *Replica) isSource() bool { return r.config.IsMember(r.self) || r.self == r.config.Leaving }
+
+func (r *Replica) isLearner() bool { return r.self == r.config.Learner }
+
+func (r *Replica) peer(id shardmap.NodeID) *peer {
+	for _, p := range r.peers {
+		if p.id == id {
+			return p
+		}
+	}
+	return nil
+}

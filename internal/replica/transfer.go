@@ -1,0 +1,250 @@
+package replica
+
+import (
+	"errors"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/line"
+	"github.com/shardlight/shardlight/internal/msg"
+	"github.com/shardlight/shardlight/internal/store"
+)
+
+// transfer moves a cursor forward, for a pull or for a barrier. It gets a
+// listing, looks up what is not recent, and fetches and appends what is missing.
+type transfer struct {
+	peer    *peer
+	urgent  bool   // for a barrier
+	covers  uint64 // the last read that began before the barrier did
+	started time.Time
+
+	stage   stage
+	request uint64    // while asked
+	at      time.Time // while asked, the timeout; otherwise when to go on
+	listing *msg.Listing
+	missing []line.BatchRef
+	waited  bool // for copies that may be in flight
+}
+
+type stage uint8
+
+const (
+	asked    stage = iota // the peer has a request
+	toLookUp              // missing may overstate
+	toFetch
+	working // a job is running
+)
+
+// live reports whether the transfer is still wanted.
+func (t *transfer) live() bool { return t == t.peer.pull || t == t.peer.barrier }
+
+// ask sends a transfer's next request.
+func (r *Replica) ask(t *transfer, m msg.Peer) {
+	r.request++
+	*m.Header() = msg.Route{Shard: r.config.ID, Asker: r.self, Asked: t.peer.id, Request: r.request}
+	t.stage, t.request = asked, r.request
+	t.at = r.now.Add(doubled(requestTimeout, t.peer.timeouts, maxRequestTimeout))
+	if r.host.Send(m, t.urgent) {
+		r.due(t.at)
+	} else {
+		r.fail(t, msg.ReasonAlone)
+	}
+}
+
+// Receive takes a peer's reply. Late and repeated ones are ignored.
+func (r *Replica) Receive(reply msg.Peer) {
+	r.begin()
+	defer r.advance()
+	t := r.awaiting(reply.Header())
+	if t == nil {
+		return
+	}
+	switch m := reply.(type) {
+	case *msg.Listing:
+		if t.listing == nil {
+			r.onListing(t, m)
+		}
+	case *msg.Bodies:
+		if m.Taken > 0 && m.Taken <= len(t.missing) {
+			r.onBodies(t, m)
+		}
+	case *msg.Rebuff:
+		if m.Config.Epoch > r.config.Epoch {
+			r.adopt(m.Config)
+		} else {
+			r.fail(t, m.Reason)
+		}
+	}
+}
+
+func (r *Replica) awaiting(route *msg.Route) *transfer {
+	if p := r.peer(route.Asked); p != nil {
+		for _, t := range [...]*transfer{p.barrier, p.pull} {
+			if t != nil && t.stage == asked && t.request == route.Request {
+				return t
+			}
+		}
+	}
+	return nil
+}
+
+func (r *Replica) onListing(t *transfer, m *msg.Listing) {
+	r.noticeRollback(m.Knew)
+	if r.learn(m.Known); !t.live() {
+		return
+	}
+	if r.superseded(t.peer.id, m.Known) {
+		r.fail(t, msg.ReasonAlone)
+		return
+	}
+	if t.urgent {
+		r.noteRoundTrip(r.now.Sub(t.started))
+		if m.Left > 0 {
+			r.fail(t, msg.ReasonBehind)
+			return
+		}
+	}
+	t.listing, t.missing = m, r.recent.strangers(m.Refs)
+	t.stage, t.at = toLookUp, r.now
+	if len(t.missing) == 0 {
+		r.finish(t)
+	}
+}
+
+// step moves a transfer on, if it is waiting for nothing but time.
+func (r *Replica) step(t *transfer) {
+	if t == nil || t.stage == working || !r.due(t.at) {
+		return
+	}
+	switch {
+	case t.stage == asked:
+		t.peer.timeouts++
+		r.fail(t, 0)
+	case !t.urgent && r.copying != nil && r.copying != t:
+		// Both peers list the same batches. Taking turns fetches them once.
+	case t.stage == toLookUp:
+		r.lookUp(t)
+	default:
+		r.fetch(t)
+	}
+}
+
+func (r *Replica) lookUp(t *transfer) {
+	if !t.urgent {
+		r.copying = t
+	}
+	// Behind the appends, a lookup finds the batches that have just arrived.
+	queue := Appends
+	if len(t.missing) > farBehind {
+		queue = Bulk
+	}
+	refs := t.missing
+	var missing []line.BatchRef
+	var err error
+	t.stage = working
+	r.run(queue, func() {
+		for _, ref := range refs {
+			var pos line.Pos
+			if pos, err = r.log.Find(ref); err != nil {
+				return
+			} else if pos == 0 {
+				missing = append(missing, ref)
+			}
+		}
+	}, func() {
+		t.missing, t.stage = missing, toFetch
+		switch few := len(missing) <= farBehind; {
+		case !t.live():
+		case err != nil:
+			r.fail(t, msg.ReasonDisk)
+		case len(missing) == 0:
+			r.finish(t)
+		case t.urgent && !few:
+			r.fail(t, msg.ReasonBehind)
+		case !t.urgent && few && r.proven && t.peer.synced && !t.waited:
+			t.stage, t.at, t.waited = toLookUp, r.now.Add(inFlightGrace), true
+			r.copying = nil
+		}
+	})
+}
+
+func (r *Replica) fetch(t *transfer) {
+	if t.urgent {
+		r.stats.BarrierFetches++
+	} else {
+		t.peer.lag = uint64(len(t.missing)) + t.listing.Left
+		// A member copies even onto a nearly full disk, to go on answering.
+		if err := r.checkWritable(); errors.Is(err, store.ErrBusy) || r.syncFailed || err != nil && r.isLearner() {
+			t.at = r.now.Add(5 * minRetry)
+			r.due(t.at)
+			return
+		}
+	}
+	refs := t.missing[:min(len(t.missing), maxFetched)]
+	r.ask(t, &msg.Fetch{Incarnation: t.listing.Through.Incarnation, Refs: refs})
+}
+
+func (r *Replica) onBodies(t *transfer, m *msg.Bodies) {
+	t.stage, t.at, t.missing = working, r.now, t.missing[m.Taken:]
+	if !t.urgent {
+		bytes := 0
+		for _, b := range m.Batches {
+			bytes += len(b.Payload)
+		}
+		r.stats.RepairedBatches += uint64(len(m.Batches))
+		r.stats.RepairedBytes += uint64(bytes)
+		t.at = r.now.Add(r.host.Pace(bytes))
+	}
+	r.appendAll(m.Batches, func(_ line.Pos, _ bool, err error) {
+		switch t.stage = toFetch; {
+		case !t.live():
+		case err != nil:
+			r.fail(t, msg.ReasonDisk)
+		case len(t.missing) == 0:
+			r.finish(t)
+		}
+	})
+}
+
+// finish ends a transfer, all of whose listing is now in the log.
+func (r *Replica) finish(t *transfer) {
+	r.drop(t)
+	p, through := t.peer, t.listing.Through
+	p.timeouts = 0
+	if old := r.cursors[p.id]; old.Incarnation != through.Incarnation || old.Pos < through.Pos {
+		r.cursors[p.id] = through
+		if r.cursorsAt.IsZero() {
+			r.cursorsAt = r.now.Add(cursorSaveInterval)
+		}
+	}
+	if t.urgent {
+		r.barrierPassed(t)
+	} else {
+		r.pullFinished(t)
+	}
+}
+
+// fail ends a transfer early. A zero reason is a timeout.
+func (r *Replica) fail(t *transfer, why msg.Reason) {
+	r.drop(t)
+	if t.urgent {
+		r.barrierFailed(t, why)
+	} else {
+		r.retryPull(t.peer)
+	}
+}
+
+func (r *Replica) drop(t *transfer) {
+	if t.urgent {
+		t.peer.barrier = nil
+	} else {
+		t.peer.pull = nil
+	}
+	if r.copying == t {
+		r.copying = nil
+	}
+}
+
+// doubled returns d, doubled n times, up to limit.
+func doubled(d time.Duration, n int, limit time.Duration) time.Duration {
+	return min(d<<min(n, 16), limit)
+}

@@ -1,0 +1,105 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/shardlight/shardlight/internal/line"
+	"github.com/shardlight/shardlight/internal/msg"
+	"github.com/shardlight/shardlight/internal/store"
+)
+
+// writes are the batches from gateways that await a confirmation.
+type writes struct {
+	unsynced   []write
+	writeBytes int // including those still to be appended
+}
+
+type write struct {
+	pos   line.Pos
+	bytes int
+	reply func(msg.Message)
+}
+
+// Write saves a batch, which the replica keeps. It calls reply once, with a
+// *msg.Confirm or a *msg.Refuse.
+func (r *Replica) Write(b *line.Batch, reply func(msg.Message)) {
+	r.begin()
+	defer r.advance()
+	w := write{bytes: len(b.Payload) + writeOverhead, reply: reply}
+	refusal := r.refusal()
+	if refusal == msg.ReasonUnproven && r.stored() {
+		// Refuse, but keep the batch: it is one less for the proof to fetch.
+		reply(&msg.Refuse{Reason: refusal})
+		refusal, w.reply = 0, func(msg.Message) {}
+	}
+	if refusal == 0 {
+		refusal = r.room(w.bytes)
+	}
+	if refusal != 0 {
+		w.reply(&msg.Refuse{Reason: refusal})
+		return
+	}
+	r.writeBytes += w.bytes
+	r.appendAll([]*line.Batch{b}, func(pos line.Pos, same bool, err error) {
+		switch w.pos = pos; {
+		case !same:
+			r.answer(w, &msg.Refuse{Reason: msg.ReasonUnproven})
+		case err != nil:
+			r.answer(w, &msg.Refuse{Reason: r.appendRefusal(err)})
+		default:
+			r.unsynced = append(r.unsynced, w)
+			r.confirmDurable()
+		}
+	})
+}
+
+// room says why a write of that size cannot be taken now, or is 0.
+func (r *Replica) room(bytes int) msg.Reason {
+	err := r.checkWritable()
+	switch {
+	case r.syncFailed || r.unwritable:
+		return msg.ReasonDisk
+	case err != nil || r.writeBytes > 0 && r.writeBytes+bytes > maxWriteBytes:
+		return msg.ReasonBusy
+	}
+	return 0
+}
+
+func (r *Replica) appendRefusal(err error) msg.Reason {
+	if errors.Is(err, store.ErrBusy) {
+		return msg.ReasonBusy
+	}
+	if r.checkWritable() != nil {
+		return msg.ReasonDisk
+	}
+	r.logger.Error("refused a batch", "error", err)
+	return msg.ReasonInvalid
+}
+
+// confirmDurable answers the writes that can be answered. A confirmation reads
+// the epoch and the incarnations only now, when its batch is in every listing:
+// so a peer that pulls either gets the batch, or is named in the confirmation.
+func (r *Replica) confirmDurable() {
+	refusal := r.refusal()
+	if refusal == 0 && r.syncFailed {
+		refusal = msg.ReasonDisk
+	}
+	r.unsynced = slices.DeleteFunc(r.unsynced, func(w write) bool {
+		switch {
+		case refusal != 0:
+			r.answer(w, &msg.Refuse{Reason: refusal})
+		case w.pos <= r.vouched() && r.stored():
+			slot := slices.Index(r.config.Members, r.self)
+			r.answer(w, &msg.Confirm{Epoch: r.config.Epoch, Slot: uint32(slot), Known: r.incarnations()})
+		default:
+			return false
+		}
+		return true
+	})
+}
+
+func (r *Replica) answer(w write, m msg.Message) {
+	r.writeBytes -= w.bytes
+	w.reply(m)
+}

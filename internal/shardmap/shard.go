@@ -116,8 +116,8 @@ func (s Shard) Healthy(reports Reports) bool {
 		!slices.ContainsFunc(s.Members, func(n NodeID) bool { return reports[n].Failing })
 }
 
-// Stranded reports whether the shard cannot serve, and no transition but Accept
-// can change that until a silent node returns.
+// Stranded reports whether the shard cannot serve, and only an operator (Abandon,
+// Accept) or the return of a silent node can change that.
 func (s Shard) Stranded(reports Reports) bool {
 	proven, lost, silent := 0, 0, 0
 	for _, n := range s.Sources() {
@@ -133,19 +133,33 @@ func (s Shard) Stranded(reports Reports) bool {
 	if s.Forming || proven >= 2 {
 		return false
 	}
-	if proven == 1 && (len(s.Members) == 1 || s.Settled() && len(s.Members) == 2) {
-		return false // that one holds everything, so the other can be replaced
+	if len(s.Members) == 1 {
+		return proven == 0 // if proven, it holds everything and can take others in
 	}
 	return silent > 0 || lost >= 2
 }
 
-// Shrink starts to drop a member. Those that stay must be proven. A pair drops
-// a member only when a learner stands ready to take its place.
+// Shrink starts to drop one of three members. The two that stay must be proven.
 func (s Shard) Shrink(drop NodeID, reports Reports) (Shard, bool) {
-	if !s.Settled() || !s.IsMember(drop) || len(s.Members) < 2 {
+	if len(s.Members) != Copies {
 		return s, false
 	}
-	if len(s.Members) == 2 && !s.LearnerReady(reports) {
+	return s.drop(drop, reports)
+}
+
+// Abandon starts to drop one member of a pair. Nothing is lost, since the other
+// holds every saved line. Still, only an operator may ask for it, knowing the
+// dropped node to be gone for good: the one that stays is the only witness, so
+// were its disk rolled back, the two could take up the old epoch again.
+func (s Shard) Abandon(drop NodeID, reports Reports) (Shard, bool) {
+	if len(s.Members) != 2 {
+		return s, false
+	}
+	return s.drop(drop, reports)
+}
+
+func (s Shard) drop(drop NodeID, reports Reports) (Shard, bool) {
+	if !s.Settled() || !s.IsMember(drop) {
 		return s, false
 	}
 	stay := without(s.Members, drop)

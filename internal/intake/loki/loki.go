@@ -1,0 +1,225 @@
+// Package loki decodes Loki's push requests, as protobuf and as JSON.
+//
+// Labels and structured metadata become fields. So do the members of a line
+// that is itself a JSON object, as most application loggers send.
+package loki
+
+import (
+	"errors"
+	"math"
+	"strconv"
+	"strings"
+
+	"github.com/shardlight/shardlight/internal/intake/normal"
+	"github.com/shardlight/shardlight/internal/intake/scan"
+	"github.com/shardlight/shardlight/internal/intake/stamp"
+	"github.com/shardlight/shardlight/internal/line"
+)
+
+// endEntry closes a record whose labels and metadata have been added.
+func endEntry(b *normal.Builder, text string) {
+	if !b.AddJSON(text) {
+		b.SetMessage(text)
+	} else if !b.Has("message") {
+		b.SetMessage(text)
+	}
+	b.End()
+}
+
+// The protobuf messages, by field number:
+//
+//	request:   1 streams
+//	stream:    1 labels, 2 entries
+//	entry:     1 timestamp, 2 line, 3 metadata
+//	timestamp: 1 seconds, 2 nanoseconds
+//	metadata:  1 name, 2 value
+const (
+	first  = 1*scan.Field + scan.Sized
+	second = 2*scan.Field + scan.Sized
+	third  = 3*scan.Field + scan.Sized
+)
+
+// DecodeProto adds the entries of a request that has been decompressed.
+func DecodeProto(b *normal.Builder, body string) error {
+	var failed bool
+	var labels []line.Field
+	for request := scan.NewProto(body, &failed); request.Next(); {
+		if request.Tag != first {
+			continue
+		}
+		for stream := scan.NewProto(request.Data, &failed); stream.Next(); {
+			if stream.Tag == first {
+				addLabels(b, stream.Data)
+			}
+		}
+		labels = b.Take(labels[:0])
+		for stream := scan.NewProto(request.Data, &failed); stream.Next() && !failed && !b.Stopped(); {
+			if stream.Tag == second {
+				b.AddAll(labels)
+				addProtoEntry(b, stream.Data, &failed)
+			}
+		}
+	}
+	if failed {
+		return scan.ErrProto
+	}
+	return nil
+}
+
+func addProtoEntry(b *normal.Builder, data string, failed *bool) {
+	var text string
+	for entry := scan.NewProto(data, failed); entry.Next(); {
+		switch entry.Tag {
+		case first:
+			setProtoTime(b, entry.Data, failed)
+		case second:
+			text = entry.Data
+		case third:
+			var name, value string
+			for pair := scan.NewProto(entry.Data, failed); pair.Next(); {
+				switch pair.Tag {
+				case first:
+					name = pair.Data
+				case second:
+					value = pair.Data
+				}
+			}
+			b.Add(name, value)
+		}
+	}
+	endEntry(b, text)
+}
+
+func setProtoTime(b *normal.Builder, data string, failed *bool) {
+	var seconds, nanos int64
+	for t := scan.NewProto(data, failed); t.Next(); {
+		switch t.Tag {
+		case 1*scan.Field + scan.Varint:
+			seconds = int64(t.Number)
+		case 2*scan.Field + scan.Varint:
+			nanos = int64(int32(t.Number))
+		}
+	}
+	if seconds > 0 && seconds < math.MaxInt64/1_000_000_000-3 {
+		b.SetTime(seconds*1e9 + nanos)
+	} else if seconds != 0 {
+		b.Add(normal.TimeOriginal, strconv.FormatInt(seconds, 10))
+	}
+}
+
+// addLabels reads {a="b", c="d"}. What it cannot read is kept in one field.
+func addLabels(b *normal.Builder, text string) {
+	rest := strings.TrimPrefix(strings.TrimSpace(text), "{")
+	for {
+		if rest = strings.TrimLeft(rest, ", "); rest == "" || rest == "}" {
+			return
+		}
+		name, after, _ := strings.Cut(rest, "=")
+		after = strings.TrimLeft(after, " ")
+		quoted, err := strconv.QuotedPrefix(after)
+		if err != nil {
+			b.Add("labels", rest)
+			return
+		}
+		value, _ := strconv.Unquote(quoted) // QuotedPrefix has checked it
+		b.Add(strings.Trim(name, `" `), value)
+		rest = after[len(quoted):]
+	}
+}
+
+// DecodeJSON adds the entries of
+//
+//	{"streams":[{"stream":{"a":"b"},"values":[["<nanoseconds>","line",{"k":"v"}]]}]}
+func DecodeJSON(b *normal.Builder, body string) error {
+	j := scan.NewJSON(strings.TrimPrefix(body, normal.ByteOrderMark), &b.Arena)
+	var labels []line.Field
+	found := false
+	for ok := j.Enter('{'); ok; ok = j.More('}') {
+		if j.Key() != "streams" {
+			j.Raw()
+			continue
+		}
+		found = true
+		for ok := j.Enter('['); ok; ok = j.More(']') {
+			labels = addJSONStream(b, &j, labels[:0])
+		}
+	}
+	if j.Done() && !found {
+		return errors.New(`the request has no "streams"`)
+	}
+	return j.Err()
+}
+
+func addJSONStream(b *normal.Builder, j *scan.JSON, labels []line.Field) []line.Field {
+	labelled := false
+	var early string // values that came before their labels
+	for ok := j.Enter('{'); ok; ok = j.More('}') {
+		switch key := j.Key(); {
+		case key == "stream":
+			addJSONPairs(b, j)
+			labels, labelled = b.Take(labels[:0]), true
+		case key == "values" && labelled:
+			addJSONValues(b, j, labels)
+		case key == "values" && early == "":
+			early = j.Raw()
+		case key == "values", key == "entries": // lines that would go unsaved
+			j.Fail()
+		default:
+			j.Raw()
+		}
+	}
+	if early != "" {
+		values := scan.NewJSON(early, &b.Arena)
+		if addJSONValues(b, &values, labels); !values.Done() {
+			j.Fail()
+		}
+	}
+	return labels
+}
+
+func addJSONValues(b *normal.Builder, j *scan.JSON, labels []line.Field) {
+	for ok := j.Enter('['); ok; ok = j.More(']') {
+		if b.Stopped() {
+			j.Fail()
+		}
+		b.AddAll(labels)
+		if j.Peek() != '[' {
+			endEntry(b, j.Text())
+			continue
+		}
+		var text string
+		for i, ok := 0, j.Enter('['); ok; i, ok = i+1, j.More(']') {
+			switch i {
+			case 0:
+				setJSONTime(b, j.Text())
+			case 1:
+				text = j.Text()
+			default:
+				addJSONPairs(b, j)
+			}
+		}
+		endEntry(b, text)
+	}
+}
+
+func setJSONTime(b *normal.Builder, text string) {
+	if t, ok := (stamp.Context{Zone: b.Clock().Zone}).Parse(text); ok {
+		b.SetTime(t.Nanos)
+	} else if text != "" {
+		b.Add(normal.TimeOriginal, text)
+	}
+}
+
+func addJSONPairs(b *normal.Builder, j *scan.JSON) {
+	if c := j.Peek(); c != '{' && c != 'n' {
+		b.Add("labels", j.Text())
+		return
+	}
+	for ok := j.Enter('{'); ok; ok = j.More('}') {
+		if name := j.Key(); j.Peek() == 'n' {
+			j.Raw()
+		} else {
+			b.Add(name, j.Text())
+		}
+	}
+}

@@ -1,0 +1,120 @@
+package intake
+
+import (
+	"context"
+	"math"
+	"math/bits"
+	"sync"
+
+	"github.com/shardlight/shardlight/internal/ingest"
+)
+
+// reserve is the memory for requests that outgrow what they were admitted
+// with: a chunked or compressed body's size is unknown until it has been read.
+//
+// Asking the Writer for more would deadlock once every holder wanted more. A
+// request climbs the tiers instead, and waits only for a tier above the one it
+// holds. The top one waits for nothing, so something always makes progress.
+type reserve [3]tier
+
+type tier struct {
+	bytes int
+	slots chan struct{}
+}
+
+func newReserve() *reserve {
+	return &reserve{
+		{4 << 20, make(chan struct{}, 16)},
+		{24 << 20, make(chan struct{}, 4)},
+		{math.MaxInt, make(chan struct{}, 1)}, // the protocol's limit bounds this one
+	}
+}
+
+// lease is one request's memory.
+type lease struct {
+	reserve  *reserve
+	admitted int
+	release  func()
+	tier     *tier
+	used     int // the capacity of the buffers that it holds
+}
+
+func (s *Service) admit(ctx context.Context, sender string, bytes int) (*lease, error) {
+	release, err := s.config.Writer.Admit(ctx, sender, bytes)
+	if err != nil {
+		return nil, err
+	}
+	return &lease{reserve: s.reserve, admitted: bytes, release: release}, nil
+}
+
+// cover waits until the lease allows bytes more than it uses.
+func (l *lease) cover(ctx context.Context, bytes int) error {
+	beyond := l.used + bytes - l.admitted
+	if beyond <= 0 || l.tier != nil && beyond <= l.tier.bytes {
+		return nil
+	}
+	next := 0
+	for l.reserve[next].bytes < beyond {
+		next++
+	}
+	slots := l.reserve[next].slots
+	select {
+	case slots <- struct{}{}: // even if ctx has ended, as it has after a long upload
+	default:
+		select {
+		case slots <- struct{}{}:
+		case <-ctx.Done():
+			return ingest.ErrBusy
+		}
+	}
+	l.leaveTier()
+	l.tier = &l.reserve[next]
+	return nil
+}
+
+func (l *lease) leaveTier() {
+	if l.tier != nil {
+		<-l.tier.slots
+	}
+}
+
+func (l *lease) close() {
+	l.leaveTier()
+	l.release()
+}
+
+// Buffers come in powers of two between these sizes, and are reused. Larger
+// ones are rare, and are made to measure.
+const minBufferBits, maxBufferBits = 12, 23
+
+var buffers [maxBufferBits + 1]sync.Pool
+
+func bufferBytes(n int) int {
+	if n > 1<<maxBufferBits {
+		return n
+	}
+	return 1 << max(bits.Len(uint(max(n, 1)-1)), minBufferBits)
+}
+
+// buffer returns an empty buffer with room for n bytes.
+func (l *lease) buffer(ctx context.Context, n int) ([]byte, error) {
+	n = bufferBytes(n)
+	if err := l.cover(ctx, n); err != nil {
+		return nil, err
+	}
+	l.used += n
+	if n <= 1<<maxBufferBits {
+		if b, ok := buffers[bits.TrailingZeros(uint(n))].Get().(*[]byte); ok {
+			return *b, nil
+		}
+	}
+	return make([]byte, 0, n), nil
+}
+
+// free takes back a buffer, which nothing may point into any more.
+func (l *lease) free(b []byte) {
+	l.used -= cap(b)
+	if b = b[:0]; cap(b) > 0 && cap(b) <= 1<<maxBufferBits {
+		buffers[bits.TrailingZeros(uint(cap(b)))].Put(&b)
+	}
+}

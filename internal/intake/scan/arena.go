@@ -1,0 +1,57 @@
+// Package scan reads JSON and protobuf in place. The strings that it returns
+// point into the input, or into an Arena when they had to be rewritten.
+//
+// The stock decoders do not fit ingest: they allocate for every value, and
+// they refuse or alter invalid UTF-8, which logs are full of.
+package scan
+
+import "unsafe"
+
+// Arena holds many short strings in a few allocations. They stay valid until
+// Reset. The zero value is ready to use.
+type Arena struct {
+	block []byte
+}
+
+const (
+	firstBlockBytes = 4 << 10
+	maxBlockBytes   = 256 << 10
+)
+
+// Room returns an empty slice that can take n bytes. Append to it, and pass
+// the result to Keep before using the arena again.
+func (a *Arena) Room(n int) []byte {
+	if cap(a.block)-len(a.block) < n {
+		a.block = make([]byte, 0, max(n, firstBlockBytes, min(2*cap(a.block), maxBlockBytes)))
+	}
+	return a.block[len(a.block):]
+}
+
+// Keep turns what was appended to Room's slice into a string. It may have
+// outgrown the room.
+func (a *Arena) Keep(b []byte) string {
+	if cap(b) == cap(a.block)-len(a.block) {
+		a.block = a.block[:len(a.block)+len(b)]
+	}
+	return String(b)
+}
+
+// Dotted returns prefix.name.
+func (a *Arena) Dotted(prefix, name string) string {
+	b := a.Room(len(prefix) + 1 + len(name))
+	return a.Keep(append(append(append(b, prefix...), '.'), name...))
+}
+
+// Reset ends the life of every string in the arena.
+func (a *Arena) Reset() {
+	a.block = a.block[:0]
+	if cap(a.block) > maxBlockBytes {
+		a.block = nil
+	}
+}
+
+// String views b as a string, which is valid only while b is unchanged.
+func String(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
+
+// Bytes views s as bytes, which must not be changed.
+func Bytes(s string) []byte { return unsafe.Slice(unsafe.StringData(s), len(s)) }

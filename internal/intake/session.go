@@ -1,0 +1,180 @@
+package intake
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"net"
+	"net/http"
+	"os"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/intake/normal"
+	"github.com/shardlight/shardlight/internal/intake/scan"
+	"github.com/shardlight/shardlight/internal/intake/stamp"
+)
+
+const (
+	// idleBufferBytes is all that a quiet connection holds.
+	idleBufferBytes = 4 << 10
+	// busyBufferBytes is the most that one round reads, unless a frame is larger.
+	busyBufferBytes = 1 << 20
+	// frameTimeout is how long a frame beyond idleBufferBytes may take to arrive.
+	frameTimeout = time.Minute
+)
+
+// session is one syslog or RELP connection. It works in rounds: read what has
+// arrived, and save it. Nothing is read meanwhile, which slows the sender.
+type session struct {
+	service  *Service
+	port     Port
+	protocol string
+	conn     net.Conn
+	peer     Peer
+	host     string
+	// stream and round keep the connection's lines in order. They also key
+	// each round, so that saving it again cannot repeat a line.
+	stream string
+	round  uint64
+	// stopping ends when the gateway stops, and saving drainTimeout later.
+	stopping, saving context.Context
+}
+
+// frameHandler deals with the whole frames in data, and returns their length.
+// With last set, no more will come.
+type frameHandler func(c *session, data string, last bool) (int, error)
+
+var errClosed = errors.New("the sender closed the session")
+
+func (s *Service) serveSessions(ctx context.Context, port Port, protocol string, linger time.Duration, newHandler func() frameHandler) error {
+	saving, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(drainTimeout, cancel) })()
+	return port.serveConnections(ctx, func(conn net.Conn, peer Peer) {
+		c := &session{service: s, port: port, protocol: protocol, conn: conn, peer: peer, stream: rand.Text(), stopping: ctx, saving: saving}
+		c.host, _, _ = net.SplitHostPort(peer.Addr.String())
+		if err := c.run(linger, newHandler()); err != nil && !errors.Is(err, errClosed) {
+			s.config.Log.Warn("closed a sender's connection", "protocol", protocol, "sender", peer.Addr.String(), "error", err)
+		}
+	})
+}
+
+// run reads rounds until the connection ends. A round waits up to linger for
+// more, so that a steady trickle does not become a batch for each line.
+func (c *session) run(linger time.Duration, handle frameHandler) error {
+	if _, err := c.authorize(); err != nil {
+		return err
+	}
+	defer context.AfterFunc(c.stopping, func() { _ = c.conn.SetReadDeadline(time.Now()) })()
+	held := make([]byte, 0, idleBufferBytes)
+	size := idleBufferBytes
+	for last := false; !last; {
+		_ = c.conn.SetReadDeadline(time.Time{}) // a broken connection shows in Read
+		if last = c.stopping.Err() != nil; !last {
+			n, err := c.conn.Read(held[len(held):cap(held)])
+			held, last = held[:len(held)+n], err != nil
+		}
+		if len(held) == 0 {
+			continue
+		}
+		var err error
+		if held, size, last, err = c.runRound(held, size, linger, handle); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runRound returns what is left unhandled, and the size to start the next round with.
+func (c *session) runRound(held []byte, size int, linger time.Duration, handle frameHandler) (_ []byte, next int, last bool, err error) {
+	sender, err := c.authorize()
+	if err != nil {
+		return nil, 0, true, err
+	}
+	memory, err := c.service.admit(c.saving, sender, size+normal.WorkingBytes(size))
+	for err != nil && c.pause() {
+		memory, err = c.service.admit(c.saving, sender, size+normal.WorkingBytes(size))
+	}
+	if err != nil {
+		return nil, 0, true, err
+	}
+	defer memory.close()
+	data, _ := memory.buffer(c.saving, size) // admitted, so it cannot fail
+	data = append(data, held...)
+	defer func() { memory.free(data) }()
+
+	progress := time.Now()
+	for {
+		_ = c.conn.SetReadDeadline(time.Now().Add(linger))
+		ended := false
+		for err == nil && len(data) < cap(data) {
+			var n int
+			n, err = c.conn.Read(data[len(data):cap(data)])
+			data, ended = data[:len(data)+n], err != nil && !errors.Is(err, os.ErrDeadlineExceeded)
+		}
+		stuck := time.Since(progress) > frameTimeout
+		last = ended || stuck || c.stopping.Err() != nil && len(data) < cap(data)
+		next = min(bufferBytes(2*len(data)), busyBufferBytes)
+		var used int
+		if used, err = handle(c, scan.String(data), last); err != nil || last {
+			return nil, 0, true, err
+		}
+		if data = data[:copy(data, data[used:])]; len(data) < cap(held) {
+			return append(held[:0], data...), next, false, nil
+		}
+		if used > 0 {
+			progress = time.Now()
+		}
+		if len(data) == cap(data) {
+			larger, err := memory.buffer(c.saving, 2*cap(data))
+			if err != nil {
+				return nil, 0, true, err
+			}
+			larger = append(larger, data...)
+			memory.free(data)
+			data = larger
+		}
+	}
+}
+
+// authorize waits out a guard that is not ready yet.
+func (c *session) authorize() (string, error) {
+	for {
+		sender, refused := c.port.authorize(c.peer)
+		if refused == nil {
+			return sender, nil
+		}
+		if refused.status != http.StatusServiceUnavailable || !c.pause() {
+			return "", refused
+		}
+	}
+}
+
+// pause waits before another try, and reports whether there is time for one.
+func (c *session) pause() bool {
+	select {
+	case <-c.saving.Done():
+		return false
+	case <-time.After(200 * time.Millisecond):
+		return true
+	}
+}
+
+// save tries until the records are saved or the gateway stops. The sender
+// cannot be told to try again, or would repeat lines if it were.
+func (c *session) save(data string, decode func(*normal.Builder, string) error) error {
+	c.round++
+	clock := stamp.Context{Zone: c.service.config.SyslogZone, Near: time.Now().UnixNano()}
+	j := &job{protocol: c.protocol, params: params{c.stream, clock, c.stream, c.round}, hold: longHold, decode: decode}
+	for {
+		_, err := c.service.save(c.saving, j, time.Now(), data)
+		if err == nil {
+			return nil
+		}
+		refused := refusalOf(err)
+		c.service.metrics.refused(c.protocol, refused)
+		if refused.status != http.StatusServiceUnavailable || !c.pause() {
+			return err
+		}
+	}
+}

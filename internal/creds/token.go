@@ -74,7 +74,7 @@ func verifyToken(key ed25519.PublicKey, token string) (Grant, error) {
 	}
 	signature, err := signatureText.DecodeString(token[dot+1:])
 	parts := strings.SplitN(token[:dot], ".", 4)
-	if err != nil || len(parts) != 4 || parts[0] != tokenVersion || !ed25519.Verify(key, []byte(token[:dot]), signature) {
+	if err != nil || strings.ContainsAny(token, "\r\n") || len(parts) != 4 || parts[0] != tokenVersion || !ed25519.Verify(key, []byte(token[:dot]), signature) {
 		return Grant{}, ErrBadToken
 	}
 	return Grant{Scope: Scope(parts[1]), ID: parts[2], Name: parts[3]}, nil

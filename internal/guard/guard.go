@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/shardlight/shardlight/internal/creds"
@@ -22,6 +23,12 @@ import (
 type Guard struct {
 	credentials *creds.Member // nil on loopback
 	revoked     atomic.Pointer[[]string]
+	running     sync.Map // *running → nil: the HTTP requests that showed a token
+}
+
+type running struct {
+	tokenID string
+	cancel  func()
 }
 
 // Refusal says why a client may not go on.
@@ -35,33 +42,41 @@ func (r *Refusal) Error() string { return r.Text }
 // New returns a guard. With credentials, it admits nobody until SetRevoked.
 func New(credentials *creds.Member) *Guard { return &Guard{credentials: credentials} }
 
-// SetRevoked replaces the list of revoked token IDs.
-func (g *Guard) SetRevoked(ids []string) { g.revoked.Store(&ids) }
+// SetRevoked replaces the list of revoked token IDs, and ends their requests,
+// since a live tail would otherwise go on for ever.
+func (g *Guard) SetRevoked(ids []string) {
+	g.revoked.Store(&ids)
+	for key := range g.running.Range {
+		if r := key.(*running); slices.Contains(ids, r.tokenID) {
+			r.cancel()
+		}
+	}
+}
 
 // Authorize checks the value of an Authorization header, bearer or basic, and
-// returns the token's name. The error is a *Refusal.
-func (g *Guard) Authorize(header string, scope creds.Scope) (name string, err error) {
+// returns what the token states. The error is a *Refusal.
+func (g *Guard) Authorize(header string, scope creds.Scope) (creds.Grant, error) {
 	if g.credentials == nil {
-		return "", nil
+		return creds.Grant{}, nil
 	}
 	token := tokenIn(header)
 	if token == "" {
-		return "", &Refusal{http.StatusUnauthorized, "a token is needed, as a bearer token or as the password of basic credentials"}
+		return creds.Grant{}, &Refusal{http.StatusUnauthorized, "a token is needed, as a bearer token or as the password of basic credentials"}
 	}
 	grant, err := g.credentials.Verify(token)
 	if err != nil {
-		return "", &Refusal{http.StatusUnauthorized, err.Error()}
+		return creds.Grant{}, &Refusal{http.StatusUnauthorized, err.Error()}
 	}
-	return grant.Name, g.check(grant, scope)
+	return grant, g.check(grant, scope)
 }
 
 // AuthorizeSender checks a connection made under creds.Member.SenderTLS.
-func (g *Guard) AuthorizeSender(state tls.ConnectionState) (name string, err error) {
+func (g *Guard) AuthorizeSender(state tls.ConnectionState) (creds.Grant, error) {
 	if len(state.VerifiedChains) == 0 {
-		return "", &Refusal{http.StatusUnauthorized, "a sender's certificate is needed"}
+		return creds.Grant{}, &Refusal{http.StatusUnauthorized, "a sender's certificate is needed"}
 	}
 	grant := creds.SenderGrant(state.VerifiedChains[0][0])
-	return grant.Name, g.check(grant, creds.Ingest)
+	return grant, g.check(grant, creds.Ingest)
 }
 
 func (g *Guard) check(grant creds.Grant, scope creds.Scope) error {

@@ -18,8 +18,17 @@ const Anyone creds.Scope = ""
 
 type callerKey struct{}
 
-// Caller names the client of a guarded request, for fair sharing: its token's
-// name and its address, since a fleet's senders often share one token.
+// CallerName names a client, for fair sharing: by its token and its address,
+// since a fleet's senders often share one token.
+func CallerName(grant creds.Grant, remoteAddr string) string {
+	host, _, _ := net.SplitHostPort(remoteAddr)
+	if grant.Name == "" {
+		return host
+	}
+	return grant.Name + "@" + host
+}
+
+// Caller returns the CallerName of a guarded request.
 func Caller(ctx context.Context) string {
 	name, _ := ctx.Value(callerKey{}).(string)
 	return name
@@ -29,28 +38,31 @@ func Caller(ctx context.Context) string {
 func (g *Guard) Wrap(scope creds.Scope, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
-		name, err := g.admit(r, scope)
+		grant, err := g.admit(r, scope)
 		if refusal, ok := errors.AsType[*Refusal](err); ok {
 			refuse(w, r, refusal)
 			return
 		}
-		caller, _, _ := net.SplitHostPort(r.RemoteAddr)
-		if name != "" {
-			caller = name + "@" + caller
+		ctx, cancel := context.WithCancel(context.WithValue(r.Context(), callerKey{}, CallerName(grant, r.RemoteAddr)))
+		defer cancel()
+		if grant.ID != "" {
+			request := &running{grant.ID, cancel}
+			g.running.Store(request, nil)
+			defer g.running.Delete(request)
 		}
-		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, caller)))
+		next.ServeHTTP(w, r.WithContext(ctx))
 	})
 }
 
-func (g *Guard) admit(r *http.Request, scope creds.Scope) (name string, err error) {
+func (g *Guard) admit(r *http.Request, scope creds.Scope) (creds.Grant, error) {
 	if g.credentials == nil && !IsLoopback((&url.URL{Host: r.Host}).Hostname()) {
-		return "", &Refusal{http.StatusForbidden, "without credentials, only localhost and loopback addresses are served"}
+		return creds.Grant{}, &Refusal{http.StatusForbidden, "without credentials, only localhost and loopback addresses are served"}
 	}
 	if scope == Anyone {
-		return "", nil
+		return creds.Grant{}, nil
 	}
 	if fromAnotherSite(r) {
-		return "", &Refusal{http.StatusForbidden, "requests from other web sites are refused"}
+		return creds.Grant{}, &Refusal{http.StatusForbidden, "requests from other web sites are refused"}
 	}
 	return g.Authorize(r.Header.Get("Authorization"), scope)
 }

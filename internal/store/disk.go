@@ -1,0 +1,85 @@
+package store
+
+import (
+	"time"
+
+	"github.com/shardlight/shardlight/internal/vfs"
+)
+
+// A disk is low once 85% of it is used. It is full once only the reserve is
+// left, which is for sealing, for pulled batches and for the replicas' records.
+const (
+	lowPercentFree  = 15
+	reservePercent  = 5
+	maxReserveBytes = 2 << 30
+)
+
+func isLow(d vfs.Space) bool { return d.FreeBytes < d.TotalBytes/100*lowPercentFree }
+
+// isFull is false for a disk whose size is not known.
+func isFull(d vfs.Space) bool {
+	return d.TotalBytes > 0 && d.FreeBytes < min(d.TotalBytes/100*reservePercent, maxReserveBytes)
+}
+
+type diskReading struct {
+	vfs.Space
+	at time.Time
+}
+
+// space returns a recent reading of the disk that the host's stores share.
+func (h *Host) space(dir string) vfs.Space {
+	const freshFor = 250 * time.Millisecond
+	h.mu.Lock()
+	last := h.disk
+	h.mu.Unlock()
+	if !h.manual && time.Since(last.at) < freshFor {
+		return last.Space
+	}
+	now, err := h.fs.Space(dir)
+	if err != nil {
+		return last.Space // a disk that is really failing shows in the next commit
+	}
+	h.mu.Lock()
+	last, h.disk = h.disk, diskReading{now, time.Now()}
+	h.mu.Unlock()
+	switch {
+	case isFull(now) && !isFull(last.Space):
+		h.log.Error("the disk is full; refusing writes until there is room", "free_bytes", now.FreeBytes)
+	case !isFull(now) && isFull(last.Space):
+		h.log.Info("the disk has room again", "free_bytes", now.FreeBytes)
+	case isLow(now) && !isLow(last.Space):
+		h.log.Warn("the disk is filling up; add room or set a retention", "free_bytes", now.FreeBytes)
+	}
+	return now
+}
+
+// Stats sums up a store.
+type Stats struct {
+	Lines, DiskBytes, MemoryBytes int64
+	Segments                      int
+	Disk                          vfs.Space
+	// DiskLow is the early warning, which comes well before ErrDiskFull.
+	DiskLow bool
+}
+
+// Stats is cheap enough for every heartbeat.
+func (s *Store) Stats() Stats {
+	disk := s.host.space(s.dir)
+	stats := Stats{Disk: disk, DiskLow: isLow(disk)}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.view == nil {
+		return stats
+	}
+	stats.Segments, stats.DiskBytes = len(s.view.files), s.logBytes
+	for _, f := range s.view.files {
+		stats.Lines += f.info.Lines
+		stats.DiskBytes += f.bytes
+	}
+	for _, t := range s.tables() {
+		info := t.source.Info()
+		stats.Lines += info.Lines
+		stats.MemoryBytes += info.Bytes
+	}
+	return stats
+}

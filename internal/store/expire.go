@@ -1,0 +1,85 @@
+package store
+
+import (
+	"math"
+	"slices"
+)
+
+// Expire lets the store delete batches that arrived before horizon, in Unix
+// nanoseconds. They go a whole segment at a time, in the background. A horizon
+// of 0, or one lower than an earlier one, changes nothing.
+func (s *Store) Expire(horizon int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if horizon <= max(s.horizon, 0) || s.view == nil {
+		return
+	}
+	s.horizon = horizon
+	if s.activeIsOld() || slices.ContainsFunc(s.view.files, s.expired) {
+		s.start(&s.sealing)
+	}
+}
+
+// expired and the two functions below need mu held.
+func (s *Store) expired(f *file) bool { return f.info.MaxArrival < s.horizon }
+
+// maxArrivalSpan keeps the arrivals in one segment within about an eighth of
+// the time that lines are kept, so that its oldest do not long outlive that.
+func (s *Store) maxArrivalSpan() int64 {
+	if s.horizon == math.MinInt64 {
+		return math.MaxInt64
+	}
+	newest := max(s.horizon, s.active.source.Info().MaxArrival)
+	if files := s.view.files; len(files) > 0 {
+		newest = max(newest, files[len(files)-1].info.MaxArrival)
+	}
+	return (newest - s.horizon) / 8
+}
+
+func (s *Store) activeIsOld() bool {
+	oldest := s.active.minArrival
+	return len(s.active.batches) > 0 &&
+		(oldest < s.horizon || s.active.source.Info().MaxArrival-oldest > s.maxArrivalSpan())
+}
+
+// expire removes expired segments, and freezes a table that has grown old.
+func (s *Store) expire() (worked bool, err error) {
+	s.mu.Lock()
+	if err := s.usable(); err != nil {
+		s.mu.Unlock()
+		return false, err
+	}
+	var gone []string
+	kept := slices.DeleteFunc(slices.Clone(s.view.files), func(f *file) bool {
+		if s.expired(f) {
+			gone = append(gone, f.name())
+		}
+		return s.expired(f)
+	})
+	if len(gone) > 0 {
+		s.setView(kept, s.view.frozen)
+		s.obsolete, s.manifestDirty = append(s.obsolete, gone...), true
+	}
+	old := s.activeIsOld()
+	s.mu.Unlock()
+
+	if old {
+		s.appendMu.Lock()
+		s.mu.Lock()
+		if s.usable() == nil {
+			s.freeze()
+		}
+		s.mu.Unlock()
+		s.appendMu.Unlock()
+	}
+	if len(gone) == 0 {
+		return old, nil
+	}
+	s.host.metrics.expiredSegments.Add(float64(len(gone)))
+	if _, err = s.Sync(); err != nil {
+		// On a full disk this is what makes room for the commit. A crash before
+		// that one looks like damage, which is safe.
+		s.remove(gone...)
+	}
+	return true, err
+}

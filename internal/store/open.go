@@ -1,0 +1,213 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/shardlight/shardlight/internal/line"
+	"github.com/shardlight/shardlight/internal/pb"
+	"github.com/shardlight/shardlight/internal/store/wal"
+	"github.com/shardlight/shardlight/internal/vfs"
+)
+
+// Open opens or creates the store in dir. Damage does not fail it, so check
+// Store.Damage. Nor does a disk that cannot be written. onDamage, which may be
+// nil and must not block, is called on any goroutine when damage is found later.
+func (h *Host) Open(dir string, onDamage func()) (*Store, error) {
+	s := &Store{
+		host: h, dir: dir, log: h.log.With("store", dir), onDamage: onDamage,
+		done: make(chan struct{}), horizon: math.MinInt64, nextFile: 1,
+	}
+	s.sealing = job{name: "seal", slots: h.sealSlots, step: s.sealStep, paused: true}
+	s.merging = job{name: "merge", slots: h.mergeSlots, step: s.mergeStep, paused: true}
+	if err := s.recover(); err != nil {
+		if s.view != nil {
+			s.view.release()
+		}
+		return nil, fmt.Errorf("open the store in %s: %w", dir, err)
+	}
+	if s.damage != nil {
+		h.metrics.damage.Inc()
+		s.log.Error("found damage", "error", s.damage)
+	} else {
+		// What was just read may have come from the page cache alone, so it counts
+		// as durable only once rewritten. A failure shows in Writable.
+		_, _ = s.Sync()
+	}
+	h.remember(s)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.sealing.paused, s.merging.paused = false, false
+	if len(s.view.frozen) > 0 || s.diskErr != nil {
+		s.start(&s.sealing)
+	}
+	s.startMerging()
+	return s, nil
+}
+
+func (s *Store) recover() error {
+	if err := s.host.fs.MkdirAll(s.dir); err != nil {
+		return err
+	}
+	names, err := s.host.fs.List(s.dir)
+	if err != nil {
+		return err
+	}
+	var numbers []uint64 // of the segments on disk
+	for _, name := range names {
+		number, ok := fileNumber(name)
+		if ok {
+			s.nextFile = max(s.nextFile, number+1)
+		}
+		if strings.HasSuffix(name, vfs.TempSuffix) {
+			s.remove(name)
+		} else if ok && name == segmentName(number) {
+			numbers = append(numbers, number)
+		}
+	}
+
+	saved, err := s.readLog()
+	if errors.Is(err, fs.ErrNotExist) && len(numbers) == 0 {
+		err = nil // a new store
+	}
+	if err := s.noteIfDamage(logName, err); err != nil {
+		return err
+	}
+	files, err := s.openListed(saved.Segments)
+	if err == nil && s.damage != nil {
+		closeFiles(files)
+		files, err = s.salvage(numbers)
+	}
+	s.setView(files, nil)
+	if err != nil {
+		return err
+	}
+	sealed := saved.Sealed
+	kept := map[uint64]bool{}
+	for _, f := range files {
+		sealed, kept[f.number] = max(sealed, f.info.Last), true
+	}
+	for _, number := range numbers {
+		if !kept[number] && !slices.Contains(s.unreadable, segmentName(number)) {
+			s.obsolete = append(s.obsolete, segmentName(number))
+		}
+	}
+
+	s.state = bytes.Clone(saved.State)
+	s.startTable(sealed + 1)
+	for i, b := range saved.Batches {
+		if saved.First+line.Pos(i) <= sealed {
+			continue
+		}
+		b.Payload = bytes.Clone(b.Payload) // so as not to keep the whole file
+		if err := s.add(b); err != nil {
+			return s.noteIfDamage(logName, err)
+		}
+	}
+	return nil
+}
+
+// readLog returns the sum of the log's records, up to any damage.
+func (s *Store) readLog() (sum change, err error) {
+	data, err := vfs.ReadFile(s.host.fs, s.path(logName))
+	if err != nil {
+		return sum, err
+	}
+	bodies, err := wal.Decode(data)
+	for i, body := range bodies {
+		var ch change
+		if pb.Decode(body, &ch) != nil || !sum.apply(&ch) {
+			return sum, fmt.Errorf("%w: record %d makes no sense", wal.ErrCorrupt, i)
+		}
+	}
+	return sum, err
+}
+
+// apply adds next to a sum of changes, and reports whether it follows from them.
+func (ch *change) apply(next *change) bool {
+	if next.HasManifest {
+		if next.Sealed < ch.Sealed {
+			return false
+		}
+		sealed := min(next.Sealed-ch.Sealed, line.Pos(len(ch.Batches)))
+		ch.Sealed, ch.First, ch.Batches = next.Sealed, next.Sealed+1, ch.Batches[sealed:]
+		ch.HasManifest, ch.Segments = true, next.Segments
+	}
+	if !ch.HasManifest || len(next.Batches) > 0 && next.First != ch.First+line.Pos(len(ch.Batches)) {
+		return false
+	}
+	ch.Batches = append(ch.Batches, next.Batches...)
+	if next.HasState {
+		ch.State = next.State
+	}
+	return true
+}
+
+// noteIfDamage records damage found while opening, and returns any other error.
+func (s *Store) noteIfDamage(name string, err error) error {
+	if !isDamage(err) {
+		return err
+	}
+	if s.damage == nil {
+		s.damage = damageError(name, err)
+	}
+	return nil
+}
+
+// openListed opens the manifest's segments, up to the first that is damaged.
+func (s *Store) openListed(entries []SegmentInfo) (files []*file, err error) {
+	for _, e := range entries {
+		name := segmentName(e.Number)
+		s.nextFile = max(s.nextFile, e.Number+1)
+		f, err := openFile(s.host.fs, s.path(name), e.Number, s.host.cache)
+		if err == nil {
+			files = append(files, f)
+			err = f.matches(e)
+		}
+		if err != nil {
+			return files, s.noteIfDamage(name, err)
+		}
+	}
+	return files, nil
+}
+
+// salvage stands in for a manifest that cannot be trusted. Batches are durable
+// in the log before they are sealed, so every segment ever finished agrees with
+// the log about positions, and of two that overlap the wider holds the other.
+func (s *Store) salvage(numbers []uint64) (kept []*file, err error) {
+	var all []*file
+	for _, number := range numbers {
+		f, err := openFile(s.host.fs, s.path(segmentName(number)), number, s.host.cache)
+		switch {
+		case err == nil:
+			all = append(all, f)
+		case isDamage(err):
+			s.unreadable = append(s.unreadable, segmentName(number))
+		default:
+			return all, err
+		}
+	}
+	slices.SortFunc(all, func(a, b *file) int {
+		return cmp.Or(cmp.Compare(a.info.First, b.info.First), cmp.Compare(b.info.Last, a.info.Last))
+	})
+	for _, f := range all {
+		if len(kept) == 0 || f.info.First > kept[len(kept)-1].info.Last {
+			kept = append(kept, f)
+		} else {
+			closeFiles([]*file{f})
+		}
+	}
+	return kept, nil
+}
+
+func closeFiles(files []*file) {
+	for _, f := range files {
+		_ = f.handle.Close() // it was only read
+	}
+}

@@ -1,0 +1,261 @@
+// Package store keeps one replica's batches on disk, and searches them.
+//
+// A store is a log of batches, numbered by arrival. The oldest are in
+// immutable segment files and the newest in memory tables:
+//
+//	positions   1 ...... 900 | 901 .. 980 | 981 ... 1000 | 1001 .. 1007
+//	            000012.seg     000013.seg   frozen table   active table
+//	                                        '--- also in the file "log" ---'
+//
+// The file "log" is the only thing that is ever committed to. It records the
+// unsealed batches, the list of segments and the replica's state, in the order
+// they changed, so whatever a crash leaves is a state that the store once had.
+// In particular the replica's cursors never outlive the batches they cover.
+//
+// Memory is the truth while the store is open. After a failed write or sync the
+// store trusts nothing in the log, and writes a new one from memory.
+//
+// Damage stops the store: it answers nothing until the replica has called
+// Discard, and so cannot pass for whole while it lacks a batch.
+package store
+
+import (
+	"errors"
+	"log/slog"
+	"math"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/line"
+	"github.com/shardlight/shardlight/internal/segment"
+	"github.com/shardlight/shardlight/internal/store/wal"
+)
+
+var (
+	// ErrDamaged means that stored data is damaged. Until Discard is called,
+	// Append, Sync, Find, Refs, Read and Snapshot all fail with it.
+	ErrDamaged = errors.New("stored data is damaged")
+	// ErrBusy means that sealing has fallen behind. It passes by itself.
+	ErrBusy = errors.New("the disk is behind")
+	// ErrDiskFull means that the disk is too full to take new writes.
+	ErrDiskFull = errors.New("the disk is nearly full")
+	// ErrClosed means that the store was closed.
+	ErrClosed = errors.New("the store is closed")
+)
+
+// Frozen tables wait in memory to be sealed. Senders are held back at
+// busyTables, and the room up to maxTables is for batches that searches need.
+const (
+	busyTables = 3
+	maxTables  = 5
+)
+
+// Store is one replica's directory. It is safe for concurrent use.
+type Store struct {
+	host     *Host
+	dir      string
+	log      *slog.Logger
+	onDamage func()
+	done     chan struct{}  // closed by Close
+	jobs     sync.WaitGroup // background goroutines
+
+	// Locks are taken in this order. Only mu is never held across I/O.
+	appendMu sync.Mutex // the right to add to the log, or to freeze a table
+	sealMu   sync.Mutex // the right to seal
+	mergeMu  sync.Mutex // the right to merge
+	syncMu   sync.Mutex // the right to write the log file
+	mu       sync.Mutex
+
+	memtable *segment.Memtable // the active table's; under appendMu
+	wal      *wal.Writer       // nil if the log must be rewritten; under syncMu
+
+	view     *view // nil once closed
+	active   table
+	state    []byte
+	horizon  int64
+	nextFile uint64
+	closing  bool
+
+	durable       line.Pos
+	logBytes      int64
+	stateDirty    bool
+	manifestDirty bool
+	obsolete      []string // files to remove after the next commit
+	diskErr       error    // why the last commit failed
+	damage        error
+	unreadable    []string // segments that would not open, for Discard to quarantine
+
+	sealing, merging job
+	idle             *time.Timer
+}
+
+// table is a memory table, with the batches from which to rewrite the log.
+type table struct {
+	source       segment.Source
+	batches      []*line.Batch
+	payloadBytes int64
+	minArrival   int64
+}
+
+func (t *table) last() line.Pos { return t.source.Info().Last }
+
+func (s *Store) path(name string) string { return filepath.Join(s.dir, name) }
+
+// usable returns why the store answers nothing, if so. The caller holds mu.
+func (s *Store) usable() error {
+	if s.view == nil {
+		return ErrClosed
+	}
+	return s.damage
+}
+
+// Append adds a batch to the log in memory, unless it is there already, and
+// returns its position. The batch is visible at once, and durable once Sync
+// returns that position or a later one. The store keeps b.Payload.
+func (s *Store) Append(b *line.Batch) (pos line.Pos, fresh bool, err error) {
+	s.appendMu.Lock()
+	defer s.appendMu.Unlock()
+	snap, err := s.Snapshot()
+	if err != nil {
+		return 0, false, err
+	}
+	defer snap.Release()
+	if pos, err = snap.Find(b.BatchRef); pos != 0 || err != nil {
+		return pos, false, err
+	}
+	if len(snap.view.frozen) >= maxTables {
+		return 0, false, ErrBusy
+	}
+	if err := s.add(b); err != nil {
+		return 0, false, err
+	}
+	s.host.metrics.appendedLines.Add(float64(b.Lines))
+	return snap.End() + 1, true, nil
+}
+
+// add puts a batch at the end of the active table. The caller holds appendMu.
+func (s *Store) add(batch *line.Batch) error {
+	b := *batch
+	if err := s.memtable.Add(s.End()+1, &b); err != nil {
+		return err
+	}
+	source := s.memtable.Snapshot()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.active = table{
+		source:       source,
+		batches:      append(s.active.batches, &b),
+		payloadBytes: s.active.payloadBytes + int64(len(b.Payload)),
+		minArrival:   min(s.active.minArrival, b.Arrival),
+	}
+	if limit := s.host.sealLines; s.memtable.Full() || limit > 0 && source.Info().Lines >= limit {
+		s.freeze()
+	}
+	s.watchIdle()
+	return nil
+}
+
+// freeze hands the active table over to be sealed. The caller holds appendMu and mu.
+func (s *Store) freeze() {
+	if len(s.active.batches) == 0 {
+		return
+	}
+	s.setView(s.view.files, append(slices.Clip(s.view.frozen), s.active))
+	s.startTable(s.active.last() + 1)
+	s.start(&s.sealing)
+}
+
+func (s *Store) startTable(first line.Pos) {
+	s.memtable = segment.NewMemtable(first)
+	s.active = table{source: s.memtable.Snapshot(), minArrival: math.MaxInt64}
+}
+
+// Writable reports whether senders' writes should be taken: nil, ErrDiskFull,
+// ErrBusy or the last disk error. Append goes on accepting pulled batches well
+// past that, so that searches outlive a full disk.
+func (s *Store) Writable() error {
+	full := isFull(s.host.space(s.dir))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case s.usable() != nil:
+		return s.usable()
+	case full:
+		return ErrDiskFull
+	case s.diskErr != nil:
+		return s.diskErr
+	case len(s.view.frozen) < busyTables:
+		return nil
+	case s.sealing.err != nil:
+		return s.sealing.err
+	}
+	return ErrBusy
+}
+
+// End is the last position given out.
+func (s *Store) End() line.Pos {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.active.last()
+}
+
+// Durable is the last position known to be on disk.
+func (s *Store) Durable() line.Pos {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.durable
+}
+
+// SaveState replaces the replica's record. It is durable after the next Sync,
+// and never survives a crash without every batch appended before it.
+func (s *Store) SaveState(state []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.state, s.stateDirty = slices.Clone(state), true
+}
+
+// State returns the latest record, which the caller must not change. It is nil
+// in a new store, and can be nil beside many batches if the log was damaged.
+func (s *Store) State() []byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.state
+}
+
+// Close syncs and closes the store. Snapshots stay whole until they are released.
+func (s *Store) Close() error {
+	s.mu.Lock()
+	if s.closing {
+		s.mu.Unlock()
+		return ErrClosed
+	}
+	s.closing = true
+	close(s.done)
+	if s.idle != nil {
+		s.idle.Stop()
+	}
+	s.mu.Unlock()
+	s.host.forget(s)
+	s.jobs.Wait()
+
+	s.appendMu.Lock()
+	defer s.appendMu.Unlock()
+	s.syncMu.Lock()
+	defer s.syncMu.Unlock()
+	var err error
+	if s.Damage() == nil {
+		err = s.commit()
+	}
+	if s.wal != nil {
+		// An empty record proves that the one before it is not a torn tail.
+		err = errors.Join(err, s.wal.Append(func(dst []byte) []byte { return dst }), s.wal.Close())
+		s.wal = nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.view.release()
+	s.view = nil
+	return err
+}

@@ -1,0 +1,99 @@
+package store
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"sync/atomic"
+
+	"github.com/shardlight/shardlight/internal/line"
+	"github.com/shardlight/shardlight/internal/segment"
+	"github.com/shardlight/shardlight/internal/vfs"
+)
+
+// The names in a store's directory.
+const (
+	logName          = "log"
+	segmentSuffix    = ".seg"
+	quarantineSuffix = ".damaged"
+)
+
+func segmentName(number uint64) string { return fmt.Sprintf("%06d%s", number, segmentSuffix) }
+
+// fileNumber returns the number that a segment's name starts with.
+func fileNumber(name string) (uint64, bool) {
+	digits, _, _ := strings.Cut(name, ".")
+	number, err := strconv.ParseUint(digits, 10, 63)
+	return number, err == nil
+}
+
+// file is an open segment. It is closed when no view holds it, so a search can
+// go on reading one that a merge has removed.
+type file struct {
+	number  uint64
+	bytes   int64
+	handle  vfs.File
+	source  *segment.Segment
+	info    segment.Info
+	refs    atomic.Int32
+	damaged bool // under the store's mu
+}
+
+func (f *file) name() string { return segmentName(f.number) }
+
+// openFile opens the segment at path. The caller closes the handle unless a view takes the file.
+func openFile(fs vfs.FS, path string, number uint64, cache *segment.Cache) (*file, error) {
+	handle, err := fs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	f := &file{number: number, handle: handle}
+	if f.bytes, err = handle.Size(); err == nil {
+		f.source, err = segment.Open(handle, f.bytes, cache)
+	}
+	if err != nil {
+		_ = handle.Close()
+		return nil, err
+	}
+	f.info = f.source.Info()
+	return f, nil
+}
+
+// view is everything in a store but its active table. It never changes.
+type view struct {
+	files  []*file // by position, with holes where files expired or were damaged
+	frozen []table
+	refs   atomic.Int32
+}
+
+func (v *view) release() {
+	if v.refs.Add(-1) > 0 {
+		return
+	}
+	for _, f := range v.files {
+		if f.refs.Add(-1) == 0 {
+			_ = f.handle.Close() // it was only read
+		}
+	}
+}
+
+// setView publishes a new view. The caller holds mu.
+func (s *Store) setView(files []*file, frozen []table) {
+	v := &view{files: files, frozen: frozen}
+	v.refs.Store(1)
+	for _, f := range files {
+		f.refs.Add(1)
+	}
+	if s.view != nil {
+		s.view.release()
+	}
+	s.view = v
+}
+
+// tables lists the frozen tables and then the active one. The caller holds mu.
+func (s *Store) tables() []table {
+	return append(s.view.frozen[:len(s.view.frozen):len(s.view.frozen)], s.active)
+}
+
+// sealed is the position before the first one in memory. The caller holds mu.
+func (s *Store) sealed() line.Pos { return s.tables()[0].source.Info().First - 1 }

@@ -27,6 +27,7 @@ func (h *Host) Open(dir string, onDamage func()) (*Store, error) {
 	s.sealing = job{name: "seal", slots: h.sealSlots, step: s.sealStep, paused: true}
 	s.merging = job{name: "merge", slots: h.mergeSlots, step: s.mergeStep, paused: true}
 	if err := s.recover(); err != nil {
+		s.closing = true
 		if s.view != nil {
 			s.view.release()
 		}

@@ -179,7 +179,7 @@ func (n *newSegment) finish(check func(*file) error) (f *file, err error) {
 // A table of some size is sealed once writes stop, to give its memory back.
 const (
 	idleSealBytes = 1 << 20
-	idleSealAfter = 2 * time.Minute // and up to twice that, so that stores take turns
+	idleSealAfter = 10 * time.Minute // and up to twice that, so that stores take turns
 )
 
 // watchIdle runs a timer for as long as there is such a table. The caller holds mu.

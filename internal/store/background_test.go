@@ -1,0 +1,97 @@
+package store
+
+import (
+	"errors"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/shardlight/shardlight/internal/query"
+	"github.com/shardlight/shardlight/internal/vfs"
+)
+
+// Writers, searches, seals and merges all run at once, on a real disk.
+func TestConcurrentUse(t *testing.T) {
+	const batches = 400
+	dir, registry := t.TempDir(), prometheus.NewRegistry()
+	h := NewHost(HostConfig{SealLines: 40, Metrics: registry})
+	defer h.Close()
+	s, err := h.Open(dir, nil)
+	must(t, err)
+	var writers sync.WaitGroup
+	var fresh atomic.Int64
+	for range 4 { // each sends every batch
+		writers.Go(func() {
+			for n := 0; n < batches; {
+				pos, isFresh, err := s.Append(testBatch(n))
+				if errors.Is(err, ErrBusy) {
+					runtime.Gosched()
+					continue
+				}
+				if durable, syncErr := s.Sync(); err != nil || syncErr != nil || durable < pos {
+					t.Errorf("batch at %d: %v, and Sync = %d, %v", pos, err, durable, syncErr)
+				}
+				if n++; isFresh {
+					fresh.Add(1)
+				}
+			}
+		})
+	}
+	for end := 0; end < batches && !t.Failed(); {
+		n, err := s.Snapshot()
+		must(t, err)
+		end = int(n.End())
+		checkScan(t, n, upTo(end), query.MustParse("failed"), everything, true)
+		n.Release()
+	}
+	writers.Wait()
+	_, err = registry.Gather()
+	must(t, errors.Join(err, s.Close()))
+	s, err = h.Open(dir, nil)
+	must(t, err)
+	defer s.Close()
+	if checkHolds(t, s, upTo(batches)); fresh.Load() != batches {
+		t.Fatalf("%d batches were fresh", fresh.Load())
+	}
+}
+
+func TestHostRetriesAndScrubsByItself(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := filledDisk(t)
+		h := NewHost(HostConfig{FS: fs})
+		defer h.Close()
+		damaged := make(chan struct{})
+		s, err := h.Open(testDir, func() { close(damaged) })
+		must(t, err)
+		defer s.Close()
+
+		fs.SetHook(func(vfs.Op, string) error { return syscall.ENOSPC })
+		s.SaveState([]byte("new"))
+		if _, err := s.Sync(); err == nil {
+			t.Fatal("Sync worked on a broken disk")
+		}
+		time.Sleep(5 * retryAfter)
+		var operations atomic.Int64
+		fs.SetHook(func(vfs.Op, string) error { operations.Add(1); return nil })
+		time.Sleep(2 * retryAfter)
+		must(t, s.Writable())
+
+		operations.Store(0)
+		if time.Sleep(5 * time.Minute); operations.Load() != 0 {
+			t.Fatalf("an idle store did %d operations", operations.Load())
+		}
+
+		fs.FlipBit(firstSegment(fs), 999)
+		<-damaged
+		must(t, s.Discard(nil))
+		if time.Sleep(3 * scrubRest); len(s.quarantined()) != 0 {
+			t.Fatalf("%v was never removed", s.quarantined())
+		}
+	})
+}

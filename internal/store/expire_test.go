@@ -1,0 +1,53 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/shardlight/shardlight/internal/vfs"
+)
+
+func TestExpire(t *testing.T) {
+	const kept = 160
+	fs := vfs.NewMem()
+	s := openManual(t, fs)
+	for n := range 600 {
+		fill(t, s, n, n+1)
+		s.Expire(testBatch(n).Arrival - kept)
+		settle(t, s)
+		got := held(t, s)
+		if want := min(n+1, kept+1); len(got) < want || len(got) > kept*5/4 || !slices.Equal(got, upTo(n + 1)[got[0]:]) {
+			t.Fatalf("after batch %d the store has %v", n, got)
+		}
+	}
+	checkHolds(t, openManual(t, fs.Crash(nil)), held(t, s))
+
+	// A shard that has gone quiet loses even what was never sealed.
+	fill(t, s, 600, 601)
+	s.Expire(testBatch(601).Arrival)
+	settle(t, s)
+	s = openManual(t, fs.Crash(nil))
+	if got := held(t, s); got != nil || s.End() != 601 {
+		t.Fatalf("the store has %v and ends at %d", got, s.End())
+	}
+	log, err := vfs.ReadFile(fs, s.path(logName))
+	if must(t, err); len(fs.Paths()) != 1 || bytes.Contains(log, testBatch(600).Payload) {
+		t.Fatalf("expired lines are still in %v", fs.Paths())
+	}
+}
+
+func TestExpireFreesAFullDisk(t *testing.T) {
+	fs := vfs.NewMem()
+	s := openManual(t, fs)
+	s.Expire(1)
+	fill(t, s, 0, 300)
+	must(t, s.Close())
+	space, _ := fs.Space(testDir)
+	fs.SetCapacity(space.TotalBytes - space.FreeBytes)
+	s = openManual(t, fs)
+	s.Expire(testBatch(290).Arrival)
+	_, _ = s.Step()
+	settle(t, s)
+	must(t, s.Writable())
+}

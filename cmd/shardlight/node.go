@@ -1,0 +1,46 @@
+package main
+
+import (
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardlight/shardlight/internal/member"
+	"github.com/shardlight/shardlight/internal/node"
+)
+
+func init() { commands = append(commands, newNodeCommand) }
+
+func newNodeCommand() *cobra.Command {
+	var (
+		flags               member.Flags
+		config              node.Config
+		repairMiB, cacheMiB int
+	)
+	cmd := &cobra.Command{
+		Use:   "node",
+		Short: "Run one storage node",
+		Long: "A storage node holds replicas of a few shards. It may be stopped or killed at any\n" +
+			"time, and may come back with its directory intact, old or empty.",
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if repairMiB < 1 || cacheMiB < 1 {
+				return errors.New("--repair-mib and --cache-mib must be at least 1")
+			}
+			config.RepairBytes, config.CacheBytes = repairMiB<<20, int64(cacheMiB)<<20
+			env, err := member.Start(flags)
+			if err != nil {
+				return err
+			}
+			defer env.Close()
+			return node.Run(cmd.Context(), env, config)
+		},
+	}
+	set := cmd.Flags()
+	flags.Register(set, member.Node)
+	set.StringVar(&config.Zone, "zone", "", "this node's zone; a shard's replicas go in different ones")
+	set.StringVar(&config.Machine, "machine", "", "this node's machine; no two replicas of a shard share one (default: the system's machine ID)")
+	set.IntVar(&repairMiB, "repair-mib", 128, "most MiB a second to copy from peers when catching up")
+	set.IntVar(&cacheMiB, "cache-mib", 512, "MiB of memory for stored blocks")
+	return cmd
+}

@@ -15,7 +15,11 @@ import (
 // Stored indexes are built from these functions, so changing what they return
 // changes the segment format.
 
-const escape = 0x1b
+const (
+	escape = 0x1b
+	// maxEscapeParameters, in bytes, bounds the look back from each match.
+	maxEscapeParameters = 64
+)
 
 type class uint8
 
@@ -54,7 +58,7 @@ func EscapeLen(s string) int {
 		return 0
 	}
 	i := 2
-	for i < len(s) && isEscapeParameter(s[i]) {
+	for i < min(len(s), 2+maxEscapeParameters) && isEscapeParameter(s[i]) {
 		i++
 	}
 	if i < len(s) && '@' <= s[i] && s[i] <= '~' {
@@ -138,7 +142,7 @@ func escapeBefore(s string, i int) (start, end int) {
 	start = i - 1
 	if s[start] != escape {
 		// s[i-1] may be the final character, a parameter or the bracket.
-		for start--; start >= 0 && isEscapeParameter(s[start]); {
+		for start--; start >= max(0, i-1-maxEscapeParameters) && isEscapeParameter(s[start]); {
 			start--
 		}
 		if start > 0 && s[start] == '[' {

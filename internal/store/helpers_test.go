@@ -46,7 +46,7 @@ func testRecords(n int) []line.Record {
 }
 
 func batchID(n int) (id line.BatchID) {
-	binary.BigEndian.PutUint32(id[:], uint32(n)*2654435761) // not in order of arrival
+	binary.BigEndian.PutUint32(id[:], uint32(n+1)*2654435761) // not in order of arrival
 	binary.BigEndian.PutUint64(id[16:], uint64(n))
 	return id
 }

@@ -10,8 +10,10 @@ type Count struct {
 	Buckets []Bucket `json:"buckets"`
 	// Truncated is set if the by field had too many values to return. Buckets
 	// then holds the largest, and Total still counts every line.
-	Truncated bool    `json:"truncated,omitempty"`
-	Summary   Summary `json:"summary"`
+	Truncated bool `json:"truncated,omitempty"`
+	// UnlistedAtMost comes with Truncated: no value left out has more lines.
+	UnlistedAtMost int64   `json:"unlisted_at_most,omitempty"`
+	Summary        Summary `json:"summary"`
 }
 
 // Bucket counts the lines of one step, of one value, or of both.

@@ -58,9 +58,6 @@ func (c *Config) firstLines() int {
 }
 
 func (c *Config) firstBytes() int {
-	if c.KeysOnly {
-		return c.firstLines() * headerBytes
-	}
 	return frameBytes(c.firstLines()*guessLineBytes, firstRoundBytes/c.Shards)
 }
 

@@ -30,8 +30,6 @@ type Config struct {
 	Start, End line.Key
 	// Limit is the most lines to emit, or 0 for all.
 	Limit int64
-	// KeysOnly says that the lines have no bodies, so credit needs few bytes.
-	KeysOnly bool
 }
 
 // Memory is the account from which a merge's credit comes, in bytes.

@@ -36,7 +36,6 @@ func (a *Attempt) walk(c *pb.Codec) {
 // Ask begins every Request, and takes the field numbers below 8.
 type Ask struct {
 	Attempt
-	Epoch uint64
 	// Budget is how long the reply is of use, from the request's arrival.
 	Budget time.Duration
 	// LastResort lets a replica answer even if it cannot reach a peer.
@@ -51,10 +50,9 @@ func (a *Ask) Asking() *Ask { return a }
 // WalkAsk lists the fields, for the Walk of a message that embeds a.
 func (a *Ask) WalkAsk(c *pb.Codec) {
 	a.walk(c)
-	pb.Uint(c, 3, &a.Epoch)
-	pb.Uint(c, 4, &a.Budget)
-	pb.Bool(c, 5, &a.LastResort)
-	pb.Bool(c, 6, &a.Broad)
+	pb.Uint(c, 3, &a.Budget)
+	pb.Bool(c, 4, &a.LastResort)
+	pb.Bool(c, 5, &a.Broad)
 }
 
 // Request is a question for one replica of one shard.
@@ -69,6 +67,9 @@ type Answer struct {
 	// Unproven means that no peer vouched for the replica, which may
 	// therefore lack saved lines.
 	Unproven bool
+	// Doubt, if set, is why lines from before DoubtUntil may have been lost.
+	Doubt      string
+	DoubtUntil int64
 }
 
 // Answering returns a itself.
@@ -78,6 +79,8 @@ func (a *Answer) Answering() *Answer { return a }
 func (a *Answer) WalkAnswer(c *pb.Codec) {
 	a.walk(c)
 	pb.Bool(c, 3, &a.Unproven)
+	pb.String(c, 4, &a.Doubt)
+	pb.Int(c, 5, &a.DoubtUntil)
 }
 
 // Reply is a node's response to a Request.

@@ -118,7 +118,7 @@ func (s *Scatter) Replied(id line.ShardID, ticket uint32, unproven bool, now Tim
 			loser.node.lost(now)
 		}
 	}
-	if s.pace.observe(now-a.start, sh.rounds == 1) {
+	if s.pace.observe(now-sh.since, sh.rounds == 1) {
 		s.config.Fleet.observe(s.pace.half)
 	}
 	sh.slow = sh.slow || s.pace.known() && now-sh.since > 2*s.pace.delay()

@@ -1,0 +1,239 @@
+package fanout
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/line"
+	"github.com/shardlight/shardlight/internal/msg"
+	"github.com/shardlight/shardlight/internal/scatter"
+	"github.com/shardlight/shardlight/internal/shardmap"
+)
+
+// ErrDeadline means that only the reserve for the summary is left.
+var ErrDeadline = errors.New("the deadline has come")
+
+// Asker says what to ask the shards, and takes their answers. Its methods run
+// inside the Fanout's own.
+type Asker interface {
+	// Request returns the question of a shard's open round. It is called for
+	// each attempt, and the result is encoded at once, so it can be reused.
+	// The Fanout fills in the Ask, apart from Broad.
+	Request(shard line.ShardID) msg.Request
+	// Reply takes the one answer to a round. An error excludes the shard.
+	Reply(shard line.ShardID, reply msg.Reply) error
+	// Excluded says that a shard will answer no more.
+	Excluded(shard line.ShardID)
+}
+
+// Fanout is one search's traffic with the shards. It is for one goroutine.
+type Fanout struct {
+	cluster *Cluster
+	id      uint64
+	ctx     context.Context
+	budget  scatter.Budget
+	asker   Asker
+	scatter scatter.Scatter
+	inbox   inbox
+	timer   *time.Timer
+	events  []event
+	actions []scatter.Action
+	shards  []shardState
+	trace   bool
+	news    bool // the Asker has heard something since Wait began
+
+	bytes int64
+}
+
+type shardState struct {
+	lines int64
+	doubt shardmap.Doubt
+}
+
+func newFanout(c *Cluster) *Fanout {
+	f := &Fanout{cluster: c, timer: time.NewTimer(time.Hour)}
+	f.inbox.wake = make(chan struct{}, 1)
+	return f
+}
+
+// Start begins a search, once there is a Map. The caller must Close it.
+func (c *Cluster) Start(ctx context.Context, budget scatter.Budget, trace bool) *Fanout {
+	f, shards := c.spare.Get().(*Fanout), len(c.Map().Shards)
+	f.ctx, f.budget, f.trace, f.bytes = ctx, budget, trace, 0
+	f.shards = append(f.shards[:0], make([]shardState, shards)...)
+	f.scatter.Reset(scatter.Config{Fleet: &c.fleet, Shards: shards, Replicas: c.replicas, Budget: budget, Trace: trace})
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.lastID++
+	f.id = c.lastID
+	c.fanouts[f.id] = f
+	return f
+}
+
+// Close cancels what is still running.
+func (f *Fanout) Close() {
+	f.Use(nil)
+	c := f.cluster
+	c.mu.Lock()
+	delete(c.fanouts, f.id)
+	c.mu.Unlock()
+	f.timer.Stop()
+	f.events = f.inbox.take(f.events)
+	clear(f.events)
+	f.ctx = nil
+	c.spare.Put(f)
+}
+
+// Use cancels the open rounds and gives the next ones to a, which first hears
+// of the shards that are already excluded. Nodes may answer all of a Fanout's
+// scans and counts from one snapshot.
+func (f *Fanout) Use(a Asker) {
+	f.scatter.Abandon(Now())
+	f.act()
+	if f.asker = a; a == nil {
+		return
+	}
+	for i := range f.shards {
+		if f.scatter.Report(line.ShardID(i)).Excluded {
+			a.Excluded(line.ShardID(i))
+		}
+	}
+}
+
+// Shards returns the number of shards.
+func (f *Fanout) Shards() int { return len(f.shards) }
+
+// Open returns the number of rounds that await an answer.
+func (f *Fanout) Open() int { return f.scatter.Open() }
+
+// Ask starts a round on each shard that has none and is not excluded.
+func (f *Fanout) Ask(shards ...line.ShardID) {
+	if len(shards) == 0 {
+		return
+	}
+	now := Now()
+	for _, shard := range shards {
+		f.scatter.Begin(shard, now)
+	}
+	f.act()
+}
+
+// AskAll is Ask for every shard.
+func (f *Fanout) AskAll() {
+	now := Now()
+	for i := range f.shards {
+		f.scatter.Begin(line.ShardID(i), now)
+	}
+	f.act()
+}
+
+// Suspended says that the caller was away for d, which is no fault of the shards.
+func (f *Fanout) Suspended(d time.Duration) { f.scatter.Suspended(d) }
+
+// Received adds to the lines that a shard has sent, for the statistics.
+func (f *Fanout) Received(shard line.ShardID, lines, bytes int) {
+	f.shards[shard].lines += int64(lines)
+	f.bytes += int64(bytes)
+}
+
+// Wait runs the search until the Asker has heard something, or until the given
+// time. It fails with ErrDeadline, or with the context's error.
+func (f *Fanout) Wait(until scatter.Time) error {
+	f.news = false
+	for {
+		now := Now() // before the events, so that none that came by then is missed
+		f.events = f.inbox.take(f.events)
+		for i := range f.events {
+			f.handle(&f.events[i])
+		}
+		if now >= f.budget.Stop() {
+			f.scatter.Abandon(now)
+			f.act()
+			return ErrDeadline
+		}
+		next := f.scatter.Tick(now)
+		if f.act() {
+			continue
+		}
+		if f.news || now >= until {
+			return f.ctx.Err()
+		}
+		if err := f.sleep(now, min(next, until, f.budget.Stop())); err != nil {
+			return err
+		}
+	}
+}
+
+// sleep waits for an eighth of the open rounds to answer, or for a while.
+func (f *Fanout) sleep(now, until scatter.Time) error {
+	events := max(1, f.scatter.Open()/8)
+	if events > 1 {
+		until = min(until, now+min(max(time.Millisecond, (now-f.budget.Arrival)/8), 5*time.Millisecond))
+	}
+	if !f.inbox.arm(events) {
+		return nil
+	}
+	f.timer.Reset(until - now)
+	select {
+	case <-f.inbox.wake:
+	case <-f.timer.C:
+	case <-f.ctx.Done():
+		return f.ctx.Err()
+	}
+	return nil
+}
+
+func (f *Fanout) handle(e *event) {
+	if e.broken != nil {
+		f.scatter.Disconnected(e.broken, e.at)
+		return
+	}
+	a := e.reply.Answering()
+	switch reply := e.reply.(type) {
+	case *msg.Working:
+		f.scatter.Working(a.Shard, a.Ticket, e.at)
+	case *msg.ReadRefused:
+		f.scatter.Refused(a.Shard, a.Ticket, reply.Reason, e.at)
+	default:
+		if !f.scatter.Replied(a.Shard, a.Ticket, a.Unproven, e.at) {
+			return
+		}
+		f.news = true
+		if doubt := &f.shards[a.Shard].doubt; a.Doubt != "" && (doubt.Reason == "" || a.DoubtUntil > doubt.Until) {
+			*doubt = shardmap.Doubt{Until: a.DoubtUntil, Reason: a.Doubt}
+		}
+		if err := f.asker.Reply(a.Shard, reply); err != nil {
+			f.scatter.Exclude(a.Shard, err.Error(), e.at)
+		}
+	}
+}
+
+// act carries out the scatter's actions, and reports whether a send failed,
+// which changes what is due.
+func (f *Fanout) act() (failed bool) {
+	for {
+		if f.actions = append(f.actions[:0], f.scatter.Actions()...); len(f.actions) == 0 {
+			return failed
+		}
+		now := Now()
+		for _, a := range f.actions {
+			attempt := msg.Attempt{Shard: a.Shard, Ticket: a.Ticket}
+			switch a.Verb {
+			case scatter.Send:
+				request := f.asker.Request(a.Shard)
+				ask := request.Asking()
+				ask.Attempt, ask.Budget, ask.LastResort = attempt, max(0, f.budget.Stop()-now), a.LastResort
+				if link(a.Node).Send(f.id, request) != nil {
+					f.scatter.Refused(a.Shard, a.Ticket, scatter.ReasonDisconnected, now)
+					failed = true
+				}
+			case scatter.Cancel:
+				_ = link(a.Node).Send(f.id, &msg.Cancel{Attempt: attempt}) // a closed connection cancels too
+			case scatter.Exclude:
+				f.news = true
+				f.asker.Excluded(a.Shard)
+			}
+		}
+	}
+}

@@ -1,0 +1,63 @@
+package fanout
+
+import (
+	"sync"
+
+	"github.com/shardlight/shardlight/internal/msg"
+	"github.com/shardlight/shardlight/internal/scatter"
+)
+
+// event is a reply, or else a broken connection.
+type event struct {
+	reply  msg.Reply
+	broken *scatter.Node
+	at     scatter.Time
+}
+
+// inbox carries events from the connections' readers to one search. Credit
+// bounds it. The search says how many events are worth a wake-up, so that 600
+// replies cost it a few dozen.
+type inbox struct {
+	wake chan struct{}
+
+	mu     sync.Mutex
+	events []event
+	wakeAt int // 0 while the search is awake
+}
+
+func (in *inbox) put(e event, urgent bool) {
+	in.mu.Lock()
+	in.events = append(in.events, e)
+	wake := in.wakeAt > 0 && (urgent || len(in.events) >= in.wakeAt)
+	if wake {
+		in.wakeAt = 0
+	}
+	in.mu.Unlock()
+	if wake {
+		select {
+		case in.wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// take returns the events so far, and keeps spent for the next ones.
+func (in *inbox) take(spent []event) []event {
+	clear(spent)
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	events := in.events
+	in.events, in.wakeAt = spent[:0], 0
+	return events
+}
+
+// arm asks for a wake-up after n events. It reports false if some have come already.
+func (in *inbox) arm(n int) bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if len(in.events) > 0 {
+		return false
+	}
+	in.wakeAt = n
+	return true
+}

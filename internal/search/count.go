@@ -1,0 +1,242 @@
+package search
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/fanout"
+	"github.com/shardlight/shardlight/internal/line"
+	"github.com/shardlight/shardlight/internal/msg"
+)
+
+const (
+	// MaxValues is the most values of by that a count returns.
+	MaxValues = 10_000
+
+	// firstCountBytes is shared by the shards' first replies to a count by value.
+	firstCountBytes = 4 << 20
+	// secondCountBytes bounds the second replies of those that had more.
+	secondCountBytes = 48 << 20
+	// histogramBytes is reserved for a shard's reply to any other count.
+	histogramBytes = 512
+)
+
+var errTooManySteps = fmt.Errorf("more than %d steps have a match: use a longer step or a shorter range", msg.MaxCountSteps)
+
+// count serves /api/v1/count.
+func count(c *Call) error {
+	q, err := c.Query()
+	if err != nil {
+		return err
+	}
+	step, err := c.Duration("step", 0, math.MaxInt64)
+	if err != nil {
+		return err
+	}
+	if err := c.Range(); err != nil {
+		return err
+	}
+	request := msg.Count{Query: q, From: c.From, To: c.To, Step: int64(step), By: c.Form.Get("by")}
+	if request.By == "time" {
+		return errors.New("time is not a field: to count by time, give a step")
+	}
+	result, err := c.Count(request, MaxValues)
+	if err != nil {
+		return err
+	}
+	return c.FinishObject(result, &result.Summary)
+}
+
+// counter gathers one count, in one pass or two.
+//
+// The second pass goes only to shards of two kinds. The home of a diverted
+// batch counts again, and says from the same snapshot whether it has that
+// batch. A shard whose values outgrew its credit gives them all if there is
+// room, and otherwise its counts of the values that lead so far. Every count
+// that is returned is therefore exact.
+type counter struct {
+	call    *Call
+	request msg.Count
+	replies []*msg.Counts // the latest from each shard
+	owed    []bool        // the present pass has yet to hear from the shard
+	held    int           // bytes taken from the pool
+	// diverted is fixed by the first pass. A batch that turns up only later was
+	// not saved when the count began.
+	diverted map[line.BatchID]*msg.DivertedCounts
+	holds    map[line.ShardID][]line.BatchRef
+	// slack is how short the first pass may have been for any one value.
+	slack uint64
+	only  []string
+}
+
+// Count admits the call and runs a count. It returns at most maxValues values.
+func (c *Call) Count(request msg.Count, maxValues int) (*api.Count, error) {
+	request.Bytes = max(firstCountBytes/c.Shards, histogramBytes)
+	least := firstCountBytes
+	if request.By == "" {
+		request.Bytes, least = math.MaxInt32, c.Shards*histogramBytes
+	}
+	if err := c.Admit(least, false); err != nil {
+		return nil, err
+	}
+	n := &counter{call: c, request: request, replies: make([]*msg.Counts, c.Shards), owed: make([]bool, c.Shards)}
+	for i := range n.owed {
+		n.owed[i] = true
+	}
+	c.Fanout.Use(n)
+	if err := n.pass(); err != nil {
+		return nil, err
+	}
+	n.findDiverted()
+	tally, err := n.tally()
+	if err != nil {
+		return nil, err
+	}
+	var unlisted uint64
+	if again := n.planSecondPass(tally, maxValues, &unlisted); again {
+		if err := n.pass(); err != nil {
+			return nil, err
+		}
+		if tally, err = n.tally(); err != nil {
+			return nil, err
+		}
+	}
+	result := tally.result(&n.request, maxValues, unlisted)
+	result.Summary = c.Fanout.Summary(request.From, func(shard line.ShardID) string {
+		if n.owed[shard] {
+			return c.Fanout.Unfinished(shard)
+		}
+		return ""
+	})
+	return result, nil
+}
+
+func (n *counter) Request(shard line.ShardID) msg.Request {
+	n.request.Holds, n.request.Only = n.holds[shard], n.only
+	return &n.request
+}
+
+func (n *counter) Reply(shard line.ShardID, reply msg.Reply) error {
+	m, ok := reply.(*msg.Counts)
+	if !ok {
+		return fmt.Errorf("a count was answered with a %T", reply)
+	}
+	size := len(m.Table)
+	for i := range m.Diverted {
+		size += len(m.Diverted[i].Table)
+	}
+	n.call.Fanout.Received(shard, 0, size)
+	if size > n.held {
+		n.call.ticket.Force(size - n.held)
+	}
+	n.held = max(n.held-size, 0)
+	n.replies[shard], n.owed[shard] = m, false
+	// Values can grow between the passes. The counts would then be short.
+	if n.holds != nil && n.only == nil && m.Slack > 0 {
+		n.owed[shard] = true
+		return errors.New("the shard's values outgrew their credit")
+	}
+	return nil
+}
+
+func (n *counter) Excluded(line.ShardID) {}
+
+func (n *counter) pass() error {
+	c := n.call
+	shards := make([]line.ShardID, 0, len(n.owed))
+	for i, owed := range n.owed {
+		if owed {
+			shards = append(shards, line.ShardID(i))
+		}
+	}
+	c.Fanout.Ask(shards...)
+	for c.Fanout.Open() > 0 {
+		if err := c.Wait(c.Budget.Deadline()); err != nil && !errors.Is(err, fanout.ErrDeadline) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (n *counter) findDiverted() {
+	n.holds = map[line.ShardID][]line.BatchRef{}
+	n.diverted = map[line.BatchID]*msg.DivertedCounts{}
+	for _, reply := range n.replies {
+		if reply == nil {
+			continue
+		}
+		n.slack += reply.Slack
+		for i := range reply.Diverted {
+			if d := &reply.Diverted[i]; n.diverted[d.Ref.ID] == nil {
+				n.diverted[d.Ref.ID] = d
+				n.holds[d.Home] = append(n.holds[d.Home], d.Ref)
+			}
+		}
+	}
+}
+
+// planSecondPass marks the shards to ask again. If only some values can be
+// counted, it sets unlisted to the most that any other can have.
+func (n *counter) planSecondPass(first *tally, maxValues int, unlisted *uint64) (again bool) {
+	need, possible := 0, true
+	for i, reply := range n.replies {
+		if reply != nil && (reply.Slack > 0 || n.holds[line.ShardID(i)] != nil) {
+			n.owed[i], again = true, true
+			need += max(reply.NeedBytes, len(reply.Table))
+			possible = possible && (reply.Slack == 0 || reply.NeedBytes > 0)
+		}
+	}
+	n.request.Bytes = math.MaxInt32 // the need is known, give or take new lines
+	switch {
+	case n.slack == 0:
+	case possible && need <= secondCountBytes && n.call.ticket.Take(need):
+		n.held = need
+	default:
+		n.only, *unlisted = first.leaders(maxValues, min(secondCountBytes/len(n.replies), firstCountBytes))
+		*unlisted += n.slack
+	}
+	return again
+}
+
+// tally sums the latest replies, with each diverted batch once.
+func (n *counter) tally() (*tally, error) {
+	t := newTally(n.only)
+	for _, reply := range n.replies {
+		if reply == nil {
+			continue
+		}
+		if reply.TooManySteps {
+			return nil, errTooManySteps
+		}
+		t.total += reply.Total
+		if _, err := t.add(reply.Table); err != nil {
+			return nil, err
+		}
+	}
+	for home, refs := range n.holds {
+		counted := make([]bool, len(refs))
+		if int(home) < len(n.replies) && n.replies[home] != nil {
+			if n.owed[home] {
+				continue // its count may include them, and a partial count must not be too high
+			}
+			for _, i := range n.replies[home].Held {
+				counted[i] = true
+			}
+		}
+		for i, ref := range refs {
+			if !counted[i] {
+				sum, err := t.add(n.diverted[ref.ID].Table)
+				if err != nil {
+					return nil, err
+				}
+				t.total += sum
+			}
+		}
+	}
+	if len(t.absent.steps) > msg.MaxCountSteps {
+		return nil, errTooManySteps
+	}
+	return t, nil
+}

@@ -1,0 +1,91 @@
+package search
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/shardlight/shardlight/internal/fanout"
+	"github.com/shardlight/shardlight/internal/line"
+	"github.com/shardlight/shardlight/internal/merge"
+	"github.com/shardlight/shardlight/internal/msg"
+)
+
+// broadAfterLines is when a scan with no small limit has shown itself to be
+// broad. Until then it may yet be the search for one rare ID.
+const broadAfterLines = 10_000
+
+// scanner joins one merge to a call's fan-out.
+type scanner struct {
+	call    *Call
+	merge   merge.Merge
+	request msg.Scan
+	narrow  bool
+	asks    []line.ShardID
+}
+
+var scanners = sync.Pool{New: func() any { return new(scanner) }}
+
+func (c *Call) newScanner(query string, config merge.Config) *scanner {
+	s := scanners.Get().(*scanner)
+	s.call, s.narrow = c, config.Narrow()
+	s.request = msg.Scan{Query: query, Descending: bool(config.Order)}
+	s.merge.Reset(config, c.ticket)
+	c.Fanout.Use(s)
+	return s
+}
+
+func (s *scanner) close() {
+	s.call.Fanout.Use(nil)
+	s.merge.Close()
+	s.call = nil
+	scanners.Put(s)
+}
+
+func (s *scanner) Request(shard line.ShardID) msg.Request {
+	g, r := s.merge.Grant(shard), &s.request
+	r.Start, r.End, r.Lines, r.Bytes, r.Overdraw, r.Keep = g.Start, g.End, g.Lines, g.Bytes, g.Overdraw, g.Likely
+	return r
+}
+
+func (s *scanner) Reply(shard line.ShardID, reply msg.Reply) error {
+	m, ok := reply.(*msg.Lines)
+	if !ok {
+		return fmt.Errorf("a scan was answered with a %T", reply)
+	}
+	lines, err := s.merge.Add(shard, merge.Frame{Data: m.Data, Done: m.Done, Watermark: m.Watermark, NextBytes: m.NextBytes})
+	s.call.Fanout.Received(shard, lines, len(m.Data))
+	return err
+}
+
+func (s *scanner) Excluded(shard line.ShardID) { s.merge.Exclude(shard) }
+
+// run hands emit each line's body, and reports whether the deadline cut it short.
+func (s *scanner) run(emit func(body []byte) error) (cut bool, err error) {
+	c, lines := s.call, 0
+	for {
+		for !c.out.late {
+			body, ok := s.merge.Next()
+			if !ok {
+				break
+			}
+			if err := emit(body); err != nil {
+				return false, err
+			}
+			lines++
+		}
+		if s.merge.Finished() {
+			return false, nil
+		}
+		if cut || c.out.late {
+			return true, nil
+		}
+		s.request.Broad = !s.narrow && lines > broadAfterLines
+		s.asks = s.merge.Ask(s.asks[:0])
+		c.Fanout.Ask(s.asks...)
+		err := c.Wait(c.Budget.Deadline())
+		if cut = errors.Is(err, fanout.ErrDeadline); err != nil && !cut {
+			return false, err
+		}
+	}
+}

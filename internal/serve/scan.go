@@ -1,0 +1,140 @@
+package serve
+
+import (
+	"sync"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/line"
+	"github.com/shardlight/shardlight/internal/merge"
+	"github.com/shardlight/shardlight/internal/msg"
+	"github.com/shardlight/shardlight/internal/segment"
+)
+
+const (
+	stepTime = time.Millisecond
+	// sliceTime is the work after which a scan replies with what it has. The
+	// gateway then learns the watermark, and can move the cut-off or stop.
+	sliceTime = 20 * time.Millisecond
+	// linesPerLook is how many lines are rendered between looks at the clock.
+	linesPerLook = 32
+)
+
+// openScan is a scanner and its place, which can outlast a round.
+type openScan struct {
+	segment.Scanner
+	query      string
+	order      merge.Order
+	at, end    line.Key // at is the watermark
+	holdsMatch bool     // the scanner stands on a line that has not been sent
+}
+
+// scanJob fills one frame. Jobs are pooled for the sake of their buffers.
+type scanJob struct {
+	request  *msg.Scan
+	session  *session
+	reply    msg.Lines
+	lines    int
+	worked   time.Duration
+	record   line.Record
+	renderer Renderer
+}
+
+var scanJobs = sync.Pool{New: func() any { return new(scanJob) }}
+
+func newScanJob(m *msg.Scan, plan *segment.Plan, s *session) *scanJob {
+	order := merge.Order(m.Descending)
+	if o := s.scan; o == nil || o.query != m.Query || o.order != order || o.at != m.Start || order.Before(&o.end, &m.End) {
+		s.closeScan()
+		keys := segment.Range{After: m.Start, Before: m.End}
+		if m.Descending {
+			keys = segment.Range{After: m.End, Before: m.Start}
+		}
+		s.scan = &openScan{Scanner: s.snapshot.Scan(plan, keys, m.Descending), query: m.Query, order: order, at: m.Start, end: m.End}
+	}
+	j := scanJobs.Get().(*scanJob)
+	j.request, j.session = m, s
+	return j
+}
+
+func (j *scanJob) Close() {
+	clear(j.record.Fields[:cap(j.record.Fields)])
+	data := j.reply.Data[:0]
+	if cap(data) > 1<<20 {
+		data = nil
+	}
+	*j = scanJob{reply: msg.Lines{Data: data}, record: line.Record{Fields: j.record.Fields[:0]}, renderer: j.renderer}
+	scanJobs.Put(j)
+}
+
+func (j *scanJob) Step() (msg.Reply, error) {
+	scan, start := j.session.scan, time.Now()
+	for {
+		step := segment.Found
+		if !scan.holdsMatch {
+			var err error
+			if step, err = scan.Next(); err != nil {
+				return nil, err
+			}
+		}
+		if step == segment.Done {
+			return j.done(), nil
+		}
+		key := scan.Key()
+		if !scan.order.Before(&key, &j.request.End) {
+			return j.done(), nil
+		}
+		if step == segment.Found {
+			if full, err := j.add(key); err != nil {
+				return nil, err
+			} else if full {
+				return j.pause(j.request.Keep), nil
+			}
+			if j.lines%linesPerLook != 0 {
+				continue
+			}
+		} else if scan.order.Before(&scan.at, &key) {
+			scan.at = key
+		}
+		if took := time.Since(start); took >= stepTime {
+			if j.worked += took; j.worked >= sliceTime && scan.at != j.request.Start {
+				return j.pause(true), nil
+			}
+			return nil, nil
+		}
+	}
+}
+
+// add puts the scanner's line in the frame if it fits, and reports whether the
+// credit is spent.
+func (j *scanJob) add(key line.Key) (full bool, err error) {
+	scan, m := j.session.scan, j.request
+	start := len(j.reply.Data)
+	data := merge.BeginLine(j.reply.Data, key)
+	if !m.KeysOnly {
+		if err := scan.Record(&j.record); err != nil {
+			return false, err
+		}
+		data = j.renderer.Append(data, m.Shard, key.ID, &j.record)
+	}
+	if scan.holdsMatch = len(data) > m.Bytes && (start > 0 || !m.Overdraw); scan.holdsMatch {
+		j.reply.Data, j.reply.NextBytes, scan.at = data[:start], len(data)-start, scan.order.Previous(key)
+		return true, nil
+	}
+	merge.EndLine(data, start)
+	j.reply.Data, scan.at = data, key
+	j.lines++
+	return j.lines >= m.Lines, nil
+}
+
+func (j *scanJob) done() msg.Reply {
+	j.reply.Done = true
+	return &j.reply
+}
+
+func (j *scanJob) pause(keepOpen bool) msg.Reply {
+	j.reply.Watermark, j.session.park = j.session.scan.at, true
+	if !keepOpen {
+		j.session.closeScan()
+	}
+	return &j.reply
+}

@@ -1,0 +1,137 @@
+// Package serve is a storage node's side of a search.
+//
+// Each request stands alone and gets exactly one final reply. It passes the
+// read barrier, takes a snapshot, and becomes a Job, which workers run a
+// millisecond at a time, narrow searches first. A scan replies once it has
+// spent its credit or its slice of time, so a node never works far ahead of a
+// gateway that has lost interest.
+//
+// When a search may come back for more, its snapshot is parked for a moment,
+// which spares the next round the barrier. That is only a cache: it expires by
+// itself, and no message is needed to clear it.
+package serve
+
+import (
+	"cmp"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/shardlight/shardlight/internal/line"
+	"github.com/shardlight/shardlight/internal/msg"
+	"github.com/shardlight/shardlight/internal/replica"
+	"github.com/shardlight/shardlight/internal/store"
+	"github.com/shardlight/shardlight/internal/wire"
+)
+
+// Replicas is what the server needs of its node.
+type Replicas interface {
+	// Read runs a shard's barrier without blocking, and calls done once, within
+	// the budget. The store is nil if the node has none for the shard.
+	Read(shard line.ShardID, budget time.Duration, done func(*store.Store, replica.Verdict))
+}
+
+// Job is the work of one request. Its methods run on one worker at a time.
+type Job interface {
+	// Step works for about a millisecond, and returns the reply if it is ready.
+	// The server fills in the reply's Answer.
+	Step() (msg.Reply, error)
+	// Close is called once, after the reply is sent or the request dropped.
+	Close()
+}
+
+// Config describes a Server.
+type Config struct {
+	Replicas Replicas
+	Metrics  prometheus.Registerer
+	Log      *slog.Logger
+	// Jobs starts the work of a request that is not a scan or a count, or
+	// returns nil if it does not know the request. The snapshot outlives the Job.
+	Jobs func(msg.Request, *store.Snapshot) Job
+	// Each request is held for StallFor with this probability, to test hedging.
+	StallProbability float64
+	StallFor         time.Duration
+}
+
+// Server is the wire.Handler of a node's search lane.
+type Server struct {
+	config  Config
+	metrics *metrics
+	plans   planCache
+	parking parking
+	workers workers
+
+	mu      sync.Mutex
+	pending map[requestID]*request
+}
+
+const (
+	// maxPending bounds the unanswered requests. A node that is this far behind
+	// would answer few more in time, so it refuses them.
+	maxPending = 4096
+	// lastResortBarrier is the longest that a last resort waits for a peer.
+	lastResortBarrier = 50 * time.Millisecond
+)
+
+// New returns a server, which the caller must Close.
+func New(config Config) *Server {
+	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	s := &Server{config: config, metrics: newMetrics(config.Metrics), pending: map[requestID]*request{}}
+	s.workers.start()
+	return s
+}
+
+// Close drops all work and releases every snapshot.
+func (s *Server) Close() {
+	s.workers.close()
+	s.parking.close()
+}
+
+// Handle takes one message from a gateway.
+func (s *Server) Handle(c *wire.Conn, id uint64, m msg.Message) {
+	switch m := m.(type) {
+	case msg.Request:
+		s.accept(c, id, m)
+	case *msg.Cancel:
+		s.mu.Lock()
+		r := s.pending[requestID{sessionID{c, id, m.Shard}, m.Ticket}]
+		s.mu.Unlock()
+		if r != nil {
+			r.refuse(cancelled, "cancelled")
+		}
+	case *msg.Clock:
+		_ = c.SendNow(id, &msg.Clock{UnixNano: time.Now().UnixNano()}) // the gateway sees a closed connection
+	}
+}
+
+// Closed drops a connection's requests.
+func (s *Server) Closed(c *wire.Conn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for id, r := range s.pending {
+		if id.conn == c {
+			r.over.Store(true)
+			delete(s.pending, id)
+		}
+	}
+}
+
+func (s *Server) accept(c *wire.Conn, id uint64, m msg.Request) {
+	ask := m.Asking()
+	r := &request{server: s, id: requestID{sessionID{c, id, ask.Shard}, ask.Ticket}, message: m, arrival: time.Now()}
+	s.mu.Lock()
+	s.pending[r.id] = r
+	full := len(s.pending) > maxPending
+	s.mu.Unlock()
+	switch {
+	case full:
+		r.refuse(refused, "too many searches are waiting")
+	case s.config.StallProbability > 0 && rand.Float64() < s.config.StallProbability:
+		time.AfterFunc(s.config.StallFor, r.begin)
+	default:
+		r.begin()
+	}
+}

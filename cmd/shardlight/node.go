@@ -42,5 +42,6 @@ func newNodeCommand() *cobra.Command {
 	set.StringVar(&config.Machine, "machine", "", "this node's machine; no two replicas of a shard share one (default: the system's machine ID)")
 	set.IntVar(&repairMiB, "repair-mib", 128, "most MiB a second to copy from peers when catching up")
 	set.IntVar(&cacheMiB, "cache-mib", 512, "MiB of memory for stored blocks")
+	set.Var(&config.Stall, "stall", "for tests: hold each search request for D with probability P, as in 0.01:500ms")
 	return cmd
 }

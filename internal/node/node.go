@@ -23,6 +23,7 @@ import (
 	"github.com/shardlight/shardlight/internal/member"
 	"github.com/shardlight/shardlight/internal/msg"
 	"github.com/shardlight/shardlight/internal/replica"
+	"github.com/shardlight/shardlight/internal/serve"
 	"github.com/shardlight/shardlight/internal/shardmap"
 	"github.com/shardlight/shardlight/internal/store"
 	"github.com/shardlight/shardlight/internal/wire"
@@ -35,6 +36,7 @@ type Config struct {
 	RepairBytes int
 	// CacheBytes sizes the block cache; 0 means the default.
 	CacheBytes int64
+	Stall      serve.Stall
 }
 
 // Node is a running storage node.
@@ -81,10 +83,14 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	n.agent.Subscribe(func(*shardmap.Map) { n.wake() })
 	env.SetReady(n.ready)
 
+	searches := serve.New(serve.Config{Replicas: n, Metrics: env.Metrics, Log: env.Log, Stall: config.Stall})
+	defer searches.Close()
+
 	group.Go(n.agent.Wait)
 	group.Go(func() error { return n.keepShape(ctx) })
 	group.Go(func() error {
 		return wire.Serve(ctx, env.Listener, env.Security, map[wire.Lane]wire.Handler{
+			wire.Search: searches,
 			wire.Ingest: ingestHandler{n},
 			wire.Peer:   requestHandler{n, true},
 			wire.Bulk:   requestHandler{n, false},

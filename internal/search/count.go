@@ -19,6 +19,8 @@ const (
 	firstCountBytes = 4 << 20
 	// secondCountBytes bounds the second replies of those that had more.
 	secondCountBytes = 48 << 20
+	// maxLeaderBytes keeps the leading values' cells within what a node will hold.
+	maxLeaderBytes = 512 << 10
 	// histogramBytes is reserved for a shard's reply to any other count.
 	histogramBytes = 512
 )
@@ -194,7 +196,7 @@ func (n *counter) planSecondPass(first *tally, maxValues int, unlisted *uint64) 
 	case possible && need <= secondCountBytes && n.call.ticket.Take(need):
 		n.held = need
 	default:
-		n.only, *unlisted = first.leaders(maxValues, min(secondCountBytes/len(n.replies), firstCountBytes))
+		n.only, *unlisted = first.leaders(maxValues, min(secondCountBytes/len(n.replies), maxLeaderBytes))
 		*unlisted += n.slack
 	}
 	return again

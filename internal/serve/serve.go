@@ -14,7 +14,6 @@ package serve
 import (
 	"cmp"
 	"log/slog"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -50,10 +49,8 @@ type Config struct {
 	Log      *slog.Logger
 	// Jobs starts the work of a request that is not a scan or a count, or
 	// returns nil if it does not know the request. The snapshot outlives the Job.
-	Jobs func(msg.Request, *store.Snapshot) Job
-	// Each request is held for StallFor with this probability, to test hedging.
-	StallProbability float64
-	StallFor         time.Duration
+	Jobs  func(msg.Request, *store.Snapshot) Job
+	Stall Stall
 }
 
 // Server is the wire.Handler of a node's search lane.
@@ -129,8 +126,8 @@ func (s *Server) accept(c *wire.Conn, id uint64, m msg.Request) {
 	switch {
 	case full:
 		r.refuse(refused, "too many searches are waiting")
-	case s.config.StallProbability > 0 && rand.Float64() < s.config.StallProbability:
-		time.AfterFunc(s.config.StallFor, r.begin)
+	case s.config.Stall.strikes():
+		time.AfterFunc(s.config.Stall.For, r.begin)
 	default:
 		r.begin()
 	}

@@ -9,7 +9,12 @@ import (
 
 // Stranded reports whether the shard can only serve again when a node returns
 // or an operator accepts the loss.
-func (v View) Stranded(s shardmap.Shard) bool {
+// It must have been so for longer than a restart takes.
+func (p *Planner) Stranded(shard int) bool {
+	return shard < len(p.shards) && p.last-p.shards[shard].viable >= p.policy.ShrinkAfter
+}
+
+func (v View) stranded(s shardmap.Shard) bool {
 	if s.Forming {
 		return !slices.ContainsFunc(s.Members, func(n nodeID) bool { return v.Nodes[n].Up })
 	}
@@ -18,11 +23,11 @@ func (v View) Stranded(s shardmap.Shard) bool {
 
 // AcceptLoss starts every stranded shard over from what the nodes that are up
 // still hold, and records the doubt. It returns the changed shards.
-func AcceptLoss(v View, doubt shardmap.Doubt) []shardmap.Shard {
+func (p *Planner) AcceptLoss(v View, doubt shardmap.Doubt) []shardmap.Shard {
 	r := round{View: v}
 	var changes []shardmap.Shard
 	for i, s := range v.Map.Shards {
-		if !v.Stranded(s) {
+		if !p.Stranded(i) || !v.stranded(s) {
 			continue
 		}
 		var members []nodeID

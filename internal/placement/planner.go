@@ -75,6 +75,7 @@ func (v View) draining(n nodeID) bool { return v.Map.Node(n).State != shardmap.A
 type Planner struct {
 	policy Policy
 	shards []watch
+	last   time.Duration // the time of the latest Plan
 
 	usable      []bool // by node ID, when last looked at
 	usableSince time.Duration
@@ -88,6 +89,7 @@ type watch struct {
 	out        []nodeID // the members that are not well
 	outSince   time.Duration
 	learnerOK  time.Duration // when the learner was last fit to go on
+	viable     time.Duration // when the shard was last not stranded
 }
 
 // NewPlanner returns a planner that has seen nothing yet.
@@ -103,6 +105,7 @@ func (p *Planner) Plan(v View, now time.Duration) []shardmap.Shard {
 	if p.shards == nil {
 		p.shards = make([]watch, len(v.Map.Shards))
 	}
+	p.last = now
 	r := round{Planner: p, View: v, now: now, changed: map[int]shardmap.Shard{}}
 	for i := range v.Map.Shards {
 		r.observe(i)
@@ -143,10 +146,13 @@ func (r *round) observe(shard int) {
 		}
 	}
 	if w.epoch != s.Epoch {
-		*w = watch{epoch: s.Epoch, epochSince: r.now, outSince: r.now, learnerOK: r.now}
+		*w = watch{epoch: s.Epoch, epochSince: r.now, outSince: r.now, learnerOK: r.now, viable: r.now}
 	}
 	if !slices.Equal(out, w.out) {
 		w.out, w.outSince = out, r.now
+	}
+	if len(out) == 0 || !r.View.stranded(*s) {
+		w.viable = r.now
 	}
 	// A learner is only to blame while some member is there to copy from.
 	if s.Learner == 0 || r.View.usable(s.Learner) && !reports[s.Learner].Failing || len(out) == len(s.Members) {

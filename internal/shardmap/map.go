@@ -112,6 +112,18 @@ func (s Shard) Keepers() []NodeID {
 	return keepers
 }
 
+// Available reports whether the shard can be written and searched. A proof in
+// any epoch counts, since a new one is taken up in milliseconds.
+func (s Shard) Available(reports Reports) bool {
+	proven := 0
+	for _, n := range s.Members {
+		if reports[n].Proven {
+			proven++
+		}
+	}
+	return s.Serving() && proven >= 2
+}
+
 // IsRevoked reports whether the token with that ID has been revoked.
 func (m *Map) IsRevoked(tokenID string) bool {
 	_, found := slices.BinarySearch(m.Revoked, tokenID)

@@ -1,0 +1,46 @@
+package main
+
+import (
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardlight/shardlight/internal/control"
+	"github.com/shardlight/shardlight/internal/member"
+	"github.com/shardlight/shardlight/internal/placement"
+)
+
+func init() { commands = append(commands, newControlCommand) }
+
+func newControlCommand() *cobra.Command {
+	var common member.Flags
+	config := control.Config{Policy: placement.DefaultPolicy}
+	cmd := &cobra.Command{
+		Use:   "control --dir DIR --control ADDRESS,ADDRESS,ADDRESS",
+		Short: "Run one control member",
+		Long: "Control holds the shard map and plans repairs. Run 3 or 5 members, each with the same\n" +
+			"--control list, itself included. A member uses three ports: --listen and the two after it.\n" +
+			"Ingest and search go on while control is down.",
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if config.Policy.ReplaceAfter < config.Policy.ShrinkAfter {
+				return errors.New("--replace-after must be at least " + config.Policy.ShrinkAfter.String())
+			}
+			env, err := member.Start(common)
+			if err != nil {
+				return err
+			}
+			defer env.Close()
+			return control.Run(cmd.Context(), env, config)
+		},
+	}
+	flags := cmd.Flags()
+	common.Register(flags, member.Control)
+	flags.IntVar(&config.Nodes, "nodes", 0, "create the cluster once `N` nodes have joined (default: wait for \"shardlight admin create\")")
+	flags.IntVar(&config.Shards, "shards", 0, "with --nodes: create `S` shards (default: one for each node)")
+	flags.DurationVar(&config.Policy.ReplaceAfter, "replace-after", config.Policy.ReplaceAfter, "how long a node may be down before its replicas are copied elsewhere")
+	flags.DurationVar(&config.Policy.OutageReplaceAfter, "outage-replace-after", config.Policy.OutageReplaceAfter, "the same, while over a fifth of the nodes are down")
+	flags.BoolVar(&config.OneMachine, "one-machine", false, "record that the cluster runs on one machine")
+	_ = flags.MarkHidden("one-machine") // the flag exists
+	return cmd
+}

@@ -1,0 +1,197 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
+
+	"github.com/shardlight/shardlight/internal/creds"
+	"github.com/shardlight/shardlight/internal/shardmap"
+)
+
+const (
+	mapKey      = "/shardlight/map"
+	etcdTimeout = 3 * time.Second
+	// revisionsKept bounds etcd's memory and disk: each revision is a whole map.
+	revisionsKept = 64
+)
+
+var (
+	errEtcdUnusable = errors.New("this member's etcd data is of no use")
+	errSuperseded   = errors.New("another controller has changed the map")
+)
+
+func init() {
+	wal.SegmentSizeBytes = 4 << 20 // etcd preallocates two of these, by default of 64 MB
+}
+
+// etcd is a running etcd server. It has no client port: only the controller in
+// the same process uses it.
+type etcd struct {
+	*embed.Etcd
+	client *clientv3.Client
+}
+
+func (m *Member) startEtcd(d decision) (_ *etcd, err error) {
+	listen, err := url.Parse(m.listenURL)
+	if err != nil {
+		return nil, fatalError{err}
+	}
+	advertise, err := url.Parse(m.peerURL)
+	if err != nil {
+		return nil, fatalError{err}
+	}
+	c := embed.NewConfig()
+	c.Name, c.Dir = m.env.Name, m.etcdDir()
+	c.ListenPeerUrls, c.AdvertisePeerUrls = []url.URL{*listen}, []url.URL{*advertise}
+	c.ListenClientUrls, c.AdvertiseClientUrls = nil, nil
+	c.TickMs, c.ElectionMs = 100, 1000
+	c.SnapshotCount, c.SnapshotCatchUpEntries = revisionsKept, revisionsKept
+	c.MaxRequestBytes = 16 << 20
+	c.MaxLearners = 8
+	// The strict checks make a member that has just restarted wait 5 seconds.
+	// Removing a member that is down, and adding a learner, never cost a quorum.
+	c.StrictReconfigCheck = false
+	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(m.etcdLogger())
+	if credentials := m.env.Credentials; credentials != nil {
+		certificate := filepath.Join(credentials.Dir, creds.MemberCertFile) // read at each handshake
+		c.PeerTLSInfo = transport.TLSInfo{
+			CertFile: certificate, KeyFile: certificate, TrustedCAFile: filepath.Join(credentials.Dir, creds.MemberCAFile),
+			ClientCertAuth: true, ServerName: creds.MemberName, SkipClientSANVerify: true,
+		}
+		c.TlsMinVersion = "TLS1.3"
+	}
+
+	c.InitialCluster = m.env.Name + "=" + m.peerURL // unused when there is data
+	if d.entry != resume {
+		var seats []string
+		for _, seat := range d.founding.Seats {
+			seats = append(seats, seat.Name+"="+seat.PeerURL)
+			c.InitialClusterToken += seat.Nonce
+		}
+		c.InitialCluster = strings.Join(seats, ",")
+	}
+	if d.entry != found {
+		c.ClusterState = embed.ClusterStateFlagExisting
+	}
+
+	defer func() {
+		if problem := recover(); problem != nil { // how etcd reports some kinds of damage
+			err = fmt.Errorf("%w: %v", errEtcdUnusable, problem)
+		}
+	}()
+	server, err := embed.StartEtcd(c)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errEtcdUnusable, err)
+	}
+	return &etcd{Etcd: server, client: v3client.New(server.Server)}, nil
+}
+
+// etcdLogger passes on errors alone. etcd warns at length of every peer that is
+// down, which status already says.
+func (m *Member) etcdLogger() *zap.Logger {
+	encoding := zap.NewProductionEncoderConfig()
+	encoding.TimeKey, encoding.EncodeTime, encoding.EncodeLevel = "time", zapcore.RFC3339NanoTimeEncoder, zapcore.CapitalLevelEncoder
+	level := zapcore.ErrorLevel
+	if m.env.Log.Enabled(context.Background(), slog.LevelDebug) {
+		level = zapcore.InfoLevel
+	}
+	core := zapcore.NewCore(zapcore.NewJSONEncoder(encoding), zapcore.Lock(os.Stderr), level)
+	return zap.New(core, zap.WithFatalHook(zapcore.WriteThenPanic)).With(zap.String("member", m.env.Name), zap.String("part", "etcd"))
+}
+
+// stop hands over the leadership if that is quick. etcd's own way waits many
+// seconds when the others are stopping too.
+func (e *etcd) stop() {
+	ctx, cancel := context.WithTimeout(context.Background(), 300*time.Millisecond)
+	defer cancel()
+	for _, other := range e.Server.Cluster().Members() {
+		if e.leading() && !other.IsLearner && other.ID != e.Server.MemberID() && ctx.Err() == nil {
+			_ = e.Server.MoveLeader(ctx, e.Server.Lead(), uint64(other.ID)) // failing that, there is an election
+		}
+	}
+	e.client.Close()
+	e.Server.HardStop()
+	e.Close()
+}
+
+func (e *etcd) leading() bool { return e.Server.Leader() == e.Server.MemberID() }
+
+func (e *etcd) voting() bool {
+	self := e.Server.Cluster().Member(e.Server.MemberID())
+	return self != nil && !self.IsLearner
+}
+
+func (e *etcd) remove(ctx context.Context, member *membership.Member) error {
+	if member.ID == e.Server.MemberID() {
+		return fmt.Errorf("%s is the name of the leading control member", member.Name)
+	}
+	_, err := e.Server.RemoveMember(ctx, uint64(member.ID))
+	return err
+}
+
+// confirmQuorum makes a read that a majority must vouch for.
+func (e *etcd) confirmQuorum(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout*2/3)
+	defer cancel()
+	_, err := e.Server.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(mapKey), CountOnly: true})
+	return err
+}
+
+// load returns the committed map, which is nil before there is one, and the
+// revision to pass to store. A damaged map is as good as none: the nodes have it.
+func (e *etcd) load(ctx context.Context, options ...clientv3.OpOption) (*shardmap.Map, int64, error) {
+	ctx, cancel := context.WithTimeout(ctx, etcdTimeout)
+	defer cancel()
+	reply, err := e.client.Get(ctx, mapKey, options...)
+	if err != nil || len(reply.Kvs) == 0 {
+		return nil, 0, err
+	}
+	m, err := shardmap.Decode(reply.Kvs[0].Value)
+	if errors.Is(err, shardmap.ErrDamagedMap) {
+		err = nil
+	}
+	return m, reply.Kvs[0].ModRevision, err
+}
+
+// peek returns this member's own copy of the map, which may be behind.
+func (e *etcd) peek(ctx context.Context) (*shardmap.Map, error) {
+	m, _, err := e.load(ctx, clientv3.WithSerializable())
+	return m, err
+}
+
+// store commits m if the stored map is still that of the given revision.
+func (e *etcd) store(ctx context.Context, m *shardmap.Map, revision int64) (int64, error) {
+	ctx, cancel := context.WithTimeout(ctx, etcdTimeout)
+	defer cancel()
+	reply, err := e.client.Txn(ctx).
+		If(clientv3.Compare(clientv3.ModRevision(mapKey), "=", revision)).
+		Then(clientv3.OpPut(mapKey, string(m.Encode()))).
+		Commit()
+	if err != nil {
+		return 0, err
+	}
+	if !reply.Succeeded {
+		return 0, errSuperseded
+	}
+	if reply.Header.Revision%revisionsKept == 0 {
+		_, _ = e.client.Compact(ctx, reply.Header.Revision) // the next one makes up for a failure
+	}
+	return reply.Header.Revision, nil
+}

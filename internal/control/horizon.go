@@ -1,0 +1,77 @@
+package control
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/shardmap"
+)
+
+const (
+	minRetention = time.Second
+	maxRetention = 100 * 365 * day
+	day          = 24 * time.Hour
+)
+
+// horizonClock moves the retention horizon. It goes at most a quarter faster
+// than the controller's own monotonic clock: enough to make up for an outage of
+// control, while clocks that all step a year ahead cost 6 hours of lines a day.
+type horizonClock struct {
+	movedAt time.Duration
+}
+
+// advance moves the horizon about a hundred times in each retention period, and
+// at least once a minute.
+func (h *horizonClock) advance(d *draft, now time.Duration, agreedTime func() (int64, bool)) {
+	m, elapsed := d.read(), now-h.movedAt
+	if m.Retention == 0 {
+		h.movedAt = now
+		return
+	}
+	if elapsed < min(max(m.Retention/100, time.Second), time.Minute) {
+		return
+	}
+	h.movedAt = now
+	if present, ok := agreedTime(); ok {
+		moveHorizon(d, min(present-int64(m.Retention), m.Horizon+int64(elapsed+elapsed/4)))
+	}
+}
+
+func moveHorizon(d *draft, horizon int64) {
+	if horizon <= d.read().Horizon {
+		return
+	}
+	m := d.edit()
+	m.Horizon = horizon
+	// Lines lost before the horizon would have been deleted by now anyway.
+	expired := func(doubt shardmap.Doubt) bool { return doubt.Until < horizon }
+	for i, s := range m.Shards {
+		if slices.ContainsFunc(s.Doubts, expired) {
+			m.Shards[i].Doubts = slices.DeleteFunc(slices.Clone(s.Doubts), expired)
+		}
+	}
+}
+
+// ParseRetention reads "off", a number of days such as "14d", or a Go duration.
+func ParseRetention(text string) (time.Duration, error) {
+	if text == "off" {
+		return 0, nil
+	}
+	d, err := time.ParseDuration(text)
+	if number, ok := strings.CutSuffix(text, "d"); ok {
+		var days float64
+		if days, err = strconv.ParseFloat(number, 64); math.IsNaN(days) || math.Abs(days) > float64(maxRetention/day) {
+			err = errors.ErrUnsupported
+		}
+		d = time.Duration(days * float64(day))
+	}
+	if err != nil || d < minRetention || d > maxRetention {
+		return 0, fmt.Errorf(`retention %q is not "off", or a time from 1s to 100 years such as 14d or 36h`, text)
+	}
+	return d, nil
+}

@@ -1,0 +1,193 @@
+// Package control is the control member: an embedded etcd that stores the shard
+// map, and a controller, which runs on whichever member leads etcd.
+//
+// Nodes and gateways never talk to etcd. They heartbeat to the controller, which
+// plans with package placement, commits each new map, and only then hands it out.
+// The commit is a compare-and-swap on the map that the plan was made from, so two
+// controllers that overlap can never issue the same epoch twice.
+//
+// Neither ingest nor search ever waits for this package.
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"strconv"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardlight/shardlight/internal/identity"
+	"github.com/shardlight/shardlight/internal/member"
+	"github.com/shardlight/shardlight/internal/msg"
+	"github.com/shardlight/shardlight/internal/placement"
+	"github.com/shardlight/shardlight/internal/wire"
+)
+
+// Limits on a cluster. The whole map is one etcd value, of about 150 bytes for
+// each node and shard together.
+const (
+	MaxNodes  = 4096
+	MaxShards = 4096
+)
+
+// etcdPortOffset puts etcd after the member's own port and its metrics port.
+const etcdPortOffset = 2
+
+// Config holds a control member's own settings.
+type Config struct {
+	// Nodes, if not 0, creates the cluster as soon as that many nodes have
+	// joined, with Shards shards, or one for each node.
+	Nodes, Shards int
+	// OneMachine is recorded in the map at creation.
+	OneMachine bool
+	Policy     placement.Policy
+}
+
+// Member is one control member.
+type Member struct {
+	env     *member.Env
+	config  Config
+	metrics *metrics
+	peers   *wire.Pool
+	// tasks owns the goroutines that answer other members.
+	tasks sync.WaitGroup
+	ctx   context.Context
+
+	peerURL, listenURL string
+
+	etcd       atomic.Pointer[etcd]       // nil between runs
+	controller atomic.Pointer[controller] // nil unless this member leads
+	// reconfiguring makes changes to etcd's membership one at a time.
+	reconfiguring sync.Mutex
+
+	mu       sync.Mutex
+	standing msg.Standing
+	others   []msg.Standing // as last probed
+}
+
+// Run runs a control member until ctx ends.
+func Run(ctx context.Context, env *member.Env, config Config) error {
+	if err := identity.CheckName("--name", env.Name); err != nil {
+		return err
+	}
+	if config.Nodes != 0 && (config.Nodes < 3 || config.Nodes > MaxNodes) || config.Shards < 0 || config.Shards > MaxShards {
+		return fmt.Errorf("a cluster has 3 to %d nodes, and 1 to %d shards", MaxNodes, MaxShards)
+	}
+	if config.Shards != 0 && config.Nodes == 0 {
+		return errors.New("--shards needs --nodes; or leave both out, and run `shardlight admin create --shards N`")
+	}
+	id, err := identity.Load(env.Dir, string(member.Control))
+	if err != nil {
+		return err
+	}
+	m := &Member{env: env, config: config, metrics: newMetrics(env.Metrics)}
+	if m.listenURL, err = m.etcdURL(env.Listener.Addr().String()); err != nil {
+		return err
+	}
+	if m.peerURL, err = m.etcdURL(env.Advertise); err != nil {
+		return err
+	}
+	m.standing = msg.Standing{Seat: msg.Seat{Name: env.Name, Address: env.Advertise, PeerURL: m.peerURL}, Cluster: id.Cluster}
+	m.lookAfresh()
+	m.peers = wire.NewPool(wire.PoolConfig{Security: env.Security, Lane: wire.Control})
+	defer m.peers.Close()
+	env.SetReady(m.ready)
+
+	group, ctx := errgroup.WithContext(ctx)
+	m.ctx = ctx
+	group.Go(func() error {
+		return wire.Serve(ctx, env.Listener, env.Security, map[wire.Lane]wire.Handler{wire.Control: m})
+	})
+	group.Go(func() error { return m.takePart(ctx) })
+	defer m.tasks.Wait()
+	return group.Wait()
+}
+
+func (m *Member) etcdURL(addr string) (string, error) {
+	host, portText, _ := net.SplitHostPort(addr)
+	port, err := strconv.Atoi(portText)
+	if err != nil {
+		return "", fmt.Errorf("%s has no port number", addr)
+	}
+	scheme := "https://"
+	if m.env.Credentials == nil {
+		scheme = "http://"
+	}
+	return scheme + net.JoinHostPort(host, strconv.Itoa(port+etcdPortOffset)), nil
+}
+
+func (m *Member) ready() error {
+	if e := m.etcd.Load(); e == nil || !e.voting() || e.Server.Leader() == 0 {
+		return errors.New("not part of a control quorum")
+	}
+	return nil
+}
+
+// Handle implements wire.Handler.
+func (m *Member) Handle(c *wire.Conn, id uint64, request msg.Message) {
+	reply := func(reply msg.Message) { _ = c.Send(id, reply) } // the caller asks again
+	switch request := request.(type) {
+	case *msg.Probe:
+		m.tasks.Go(func() { reply(m.checkedStanding()) })
+	case *msg.Rejoin:
+		m.tasks.Go(func() { reply(m.readmit(request.Seat)) })
+	default:
+		if controller := m.controller.Load(); controller != nil {
+			controller.handle(c, id, request)
+		} else if id != 0 {
+			reply(&msg.Redirect{Controller: m.leaderAddress()})
+		}
+	}
+}
+
+// Closed implements wire.Handler.
+func (m *Member) Closed(c *wire.Conn) {
+	if controller := m.controller.Load(); controller != nil {
+		controller.closed(c)
+	}
+}
+
+// leaderAddress returns where the controller is, if that is another member.
+func (m *Member) leaderAddress() string {
+	e := m.etcd.Load()
+	if e == nil {
+		return ""
+	}
+	leader := e.Server.Cluster().Member(e.Server.Leader())
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, other := range m.others {
+		if leader != nil && other.PeerURL == leader.PeerURLs[0] {
+			return other.Address
+		}
+	}
+	return ""
+}
+
+func (m *Member) cluster() string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.standing.Cluster
+}
+
+// belongTo ties the member's directory to a cluster, for good.
+func (m *Member) belongTo(cluster string) error {
+	own := m.cluster()
+	if cluster == "" || cluster == own {
+		return nil
+	}
+	if own != "" {
+		return errors.New(identity.OtherCluster(own, cluster))
+	}
+	if err := (identity.Identity{Role: string(member.Control), Cluster: cluster, Name: m.env.Name}).Save(m.env.Dir); err != nil {
+		return err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.standing.Cluster = cluster
+	return nil
+}

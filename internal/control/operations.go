@@ -1,0 +1,163 @@
+package control
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/diagnose"
+	"github.com/shardlight/shardlight/internal/identity"
+	"github.com/shardlight/shardlight/internal/placement"
+	"github.com/shardlight/shardlight/internal/shardmap"
+)
+
+// maxRevoked bounds a list that every delta carries whole.
+const maxRevoked = 10_000
+
+func createCluster(c *controller, d *draft, request api.AdminRequest) (string, error) {
+	if request.Shards < 0 || request.Shards > MaxShards {
+		return "", badRequest{fmt.Errorf("a cluster has 1 to %d shards", MaxShards)}
+	}
+	if m := d.read(); m != nil {
+		if request.Shards != 0 && request.Shards != len(m.Shards) {
+			return "", fmt.Errorf("the cluster already exists, with %d shards, and that number cannot change", len(m.Shards))
+		}
+		return fmt.Sprintf("Cluster %s already exists, with %d shards.", m.Cluster, len(m.Shards)), nil
+	}
+	if err := c.create(d, request.Shards); err != nil {
+		return "", err
+	}
+	m := d.read()
+	return fmt.Sprintf("Created cluster %s, with %d shards on %d nodes.", m.Cluster, len(m.Shards), len(m.Nodes)), nil
+}
+
+// withState returns the map's nodes, with the named ones in a new state.
+func withState(m *shardmap.Map, names []string, state shardmap.NodeState) ([]shardmap.Node, error) {
+	if len(names) == 0 {
+		return nil, badRequest{errors.New("name at least one node")}
+	}
+	nodes := slices.Clone(m.Nodes)
+	for _, name := range names {
+		n := m.NodeNamed(name)
+		if n == nil {
+			return nil, badRequest{fmt.Errorf("there is no node named %q", name)}
+		}
+		nodes[n.ID-1].State = state
+	}
+	return nodes, nil
+}
+
+func drainNodes(_ *controller, d *draft, request api.AdminRequest) (string, error) {
+	nodes, err := withState(d.read(), request.Names, shardmap.Draining)
+	if err != nil {
+		return "", err
+	}
+	if left := placement.Machines(nodes); left < shardmap.Copies {
+		return "", fmt.Errorf("that would leave %d machines for %d replicas; add a node first", left, shardmap.Copies)
+	}
+	d.edit().Nodes = nodes
+	return diagnose.Subject("node", request.Names) + ": draining. `shardlight status` says when that is done.", nil
+}
+
+func undrainNodes(_ *controller, d *draft, request api.AdminRequest) (string, error) {
+	nodes, err := withState(d.read(), request.Names, shardmap.Active)
+	if err != nil {
+		return "", err
+	}
+	d.edit().Nodes = nodes
+	return diagnose.Subject("node", request.Names) + ": active again.", nil
+}
+
+func removeNodes(c *controller, d *draft, request api.AdminRequest) (string, error) {
+	m := d.read()
+	nodes, err := withState(m, request.Names, shardmap.Removed)
+	if err != nil {
+		return "", err
+	}
+	conditions := c.roster.conditions()
+	for _, s := range m.Shards {
+		for _, id := range s.Keepers() {
+			// The old files on a dead machine are not worth keeping its name for.
+			givenUp := int(id) < len(conditions) && !conditions[id].Up && slices.Contains(s.Retired, id) && s.Learner != id
+			if name := m.Name(id); nodes[id-1].State != m.Node(id).State && !givenUp {
+				return "", fmt.Errorf("%s still holds shard %d; run `shardlight admin drain %s`, and wait until it is drained", name, s.ID, name)
+			}
+		}
+	}
+	d.edit().Nodes = nodes
+	return diagnose.Subject("node", request.Names) + ": removed.", nil
+}
+
+func acceptLoss(c *controller, d *draft, request api.AdminRequest) (string, error) {
+	// Any clock may have stamped the lost lines, so this is no time to be early.
+	until := time.Now().UnixNano()
+	if agreed, ok := c.roster.medianClock(); ok {
+		until = max(until, agreed)
+	}
+	doubt := shardmap.Doubt{Until: until, Reason: "an operator accepted that lines may have been lost"}
+	// A shard that the planner has just changed may be on its way back.
+	changes := slices.DeleteFunc(c.planner.AcceptLoss(c.view(), doubt), func(s shardmap.Shard) bool {
+		return !d.read().Shards[s.ID].Same(&d.base.Shards[s.ID])
+	})
+	if len(changes) == 0 {
+		return "No shard is waiting for that. Nothing was changed.", nil
+	}
+	var names []string
+	for _, s := range changes {
+		names = append(names, fmt.Sprint(s.ID))
+	}
+	subject, when := diagnose.Subject("shard", names), time.Unix(0, until).UTC().Format(time.RFC3339)
+	if !request.Confirm {
+		return "", unconfirmed("%s would start over from what the nodes that are up still hold. Lines held only by the others are lost for good, "+
+			"and searches that reach back before now stay partial", subject)
+	}
+	for _, s := range changes {
+		d.edit().Shards[s.ID] = s
+	}
+	return fmt.Sprintf("%s: loss accepted. Searches that reach back before %s stay partial.", subject, when), nil
+}
+
+func unconfirmed(format string, args ...any) error {
+	return fmt.Errorf(format+`. To go ahead, add --yes (in the API, "confirm": true)`, args...)
+}
+
+// setRetention is the only way in which the horizon jumps.
+func setRetention(c *controller, d *draft, request api.AdminRequest) (string, error) {
+	retention, err := ParseRetention(request.Retention)
+	if err != nil {
+		return "", badRequest{err}
+	}
+	if retention == 0 {
+		d.edit().Retention = 0
+		return "Lines are now kept for good.", nil
+	}
+	if m := d.read(); retention != m.Retention {
+		present, ok := c.roster.agreedTime()
+		if !ok {
+			return "", errors.New("too few nodes are up to agree on the time")
+		}
+		horizon := max(1, present-int64(retention))
+		if horizon > max(m.Horizon, m.Created) && !request.Confirm {
+			return "", unconfirmed("that would at once delete the lines that arrived before %s", time.Unix(0, horizon).UTC().Format(time.RFC3339))
+		}
+		d.edit().Retention = retention
+		moveHorizon(d, horizon)
+	}
+	return fmt.Sprintf("Lines are now kept for %s after they arrive.", request.Retention), nil
+}
+
+func revokeToken(_ *controller, d *draft, request api.AdminRequest) (string, error) {
+	if err := identity.CheckName("the token ID", request.ID); err != nil {
+		return "", badRequest{errors.New(`"id" must be a token's ID, as "shardlight token list" shows it`)} // never echo what may be a secret
+	}
+	if at, found := slices.BinarySearch(d.read().Revoked, request.ID); !found {
+		if len(d.read().Revoked) >= maxRevoked {
+			return "", fmt.Errorf("%d tokens are revoked, which is the most there can be", maxRevoked)
+		}
+		m := d.edit()
+		m.Revoked = slices.Insert(slices.Clone(m.Revoked), at, request.ID)
+	}
+	return "Revoked " + request.ID + ".", nil
+}

@@ -1,0 +1,245 @@
+package control
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/identity"
+	"github.com/shardlight/shardlight/internal/msg"
+)
+
+const (
+	lookInterval  = 100 * time.Millisecond
+	probeInterval = time.Second
+	probeTimeout  = 1500 * time.Millisecond
+	// leaderlessPatience is how long a running etcd may know no leader before
+	// the member considers another way in. An election takes about 2 seconds.
+	leaderlessPatience = 8 * time.Second
+)
+
+// fatalError stops the member. After any other error it looks for a quorum again.
+type fatalError struct{ error }
+
+func (m *Member) etcdDir() string { return filepath.Join(m.env.Dir, "etcd") }
+
+// takePart enters the quorum, and enters it again whenever it falls out.
+func (m *Member) takePart(ctx context.Context) error {
+	var lastNote string
+	for ctx.Err() == nil {
+		d, err := m.look(ctx)
+		if err == nil && d.entry != wait {
+			err = m.enter(ctx, d)
+			m.lookAfresh()
+		}
+		if ctx.Err() != nil {
+			break
+		}
+		if fatal, ok := errors.AsType[fatalError](err); ok {
+			return fatal.error
+		}
+		note, pause := d.why, lookInterval
+		if err != nil {
+			note, pause = err.Error(), probeInterval
+		}
+		if note != lastNote {
+			m.env.Log.Info("outside the control quorum", "why", note)
+			lastNote = note
+		}
+		sleep(ctx, pause)
+	}
+	return nil
+}
+
+// lookAfresh voids any invitation, so that none is taken up twice.
+func (m *Member) lookAfresh() {
+	logs, _ := filepath.Glob(filepath.Join(m.etcdDir(), "member", "wal", "*.wal"))
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.standing.Nonce, m.standing.Founding = rand.Text(), msg.Founding{}
+	m.standing.Empty = m.standing.Empty || len(logs) == 0
+}
+
+// look probes every control address, and decides.
+func (m *Member) look(ctx context.Context) (decision, error) {
+	answers, failures := m.probeAll(ctx)
+	m.mu.Lock()
+	self := m.standing
+	m.mu.Unlock()
+
+	var others []msg.Standing
+	for i, s := range answers {
+		switch {
+		case s == nil || s.Nonce == self.Nonce:
+		case s.Name == self.Name || s.PeerURL == self.PeerURL:
+			return decision{}, fmt.Errorf("the control member at %s has the same --name or --advertise as this one", m.env.Control[i])
+		case s.Cluster != "" && self.Cluster != "" && s.Cluster != self.Cluster:
+			if s.Leading {
+				return decision{}, fatalError{errors.New(identity.OtherCluster(self.Cluster, s.Cluster))}
+			}
+		case !slices.ContainsFunc(others, func(o msg.Standing) bool { return o.Seat == s.Seat }):
+			others = append(others, *s)
+		}
+	}
+	m.mu.Lock()
+	m.others = others
+	m.mu.Unlock()
+
+	if !slices.ContainsFunc(answers, func(s *msg.Standing) bool { return s != nil && s.Nonce == self.Nonce }) {
+		return decision{}, fmt.Errorf("--control must list this member too, and it is not among those that answered: %w", errors.Join(failures...))
+	}
+	d := decide(self, others, len(m.env.Control))
+	if failure := errors.Join(failures...); d.entry == wait && failure != nil {
+		d.why += ": " + failure.Error()
+	}
+	return d, nil
+}
+
+func (m *Member) probeAll(ctx context.Context) ([]*msg.Standing, []error) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	answers, failures := make([]*msg.Standing, len(m.env.Control)), make([]error, len(m.env.Control))
+	var wg sync.WaitGroup
+	for i, addr := range m.env.Control {
+		wg.Go(func() {
+			reply, err := m.peers.Link(addr).Call(ctx, &msg.Probe{})
+			if answers[i], _ = reply.(*msg.Standing); err == nil && answers[i] == nil {
+				err = fmt.Errorf("%s is not a control member", addr)
+			}
+			failures[i] = err
+		})
+	}
+	wg.Wait()
+	return answers, failures
+}
+
+// checkedStanding answers a probe.
+func (m *Member) checkedStanding() *msg.Standing {
+	m.mu.Lock()
+	s := m.standing
+	m.mu.Unlock()
+	if e := m.etcd.Load(); e != nil {
+		s.Voting = e.voting()
+		s.Leading = e.leading() && e.confirmQuorum(m.ctx) == nil
+	}
+	return &s
+}
+
+// enter runs etcd, until it stops or there is a better way in.
+func (m *Member) enter(ctx context.Context, d decision) error {
+	if d.entry == rejoin {
+		m.env.Log.Info("rejoining the control quorum as a learner", "leader", d.leader.Name)
+		seats, err := m.askToRejoin(ctx, d.leader.Address)
+		if err != nil {
+			return err
+		}
+		d.founding = *seats
+	}
+	if d.entry != resume {
+		if err := os.RemoveAll(m.etcdDir()); err != nil {
+			return fatalError{err}
+		}
+	}
+	m.mu.Lock()
+	if m.standing.Empty = false; d.entry == found {
+		m.standing.Founding = d.founding
+	}
+	m.mu.Unlock()
+
+	e, err := m.startEtcd(d)
+	if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Op == "listen" {
+		return fatalError{fmt.Errorf("etcd: %w", err)}
+	}
+	if err == nil {
+		m.etcd.Store(e)
+		err = m.attend(ctx, e)
+		m.etcd.Store(nil)
+		e.stop()
+	}
+	if errors.Is(err, errEtcdUnusable) {
+		m.mu.Lock()
+		m.standing.Empty = true
+		m.mu.Unlock()
+	}
+	return err
+}
+
+func (m *Member) askToRejoin(ctx context.Context, leader string) (*msg.Founding, error) {
+	ctx, cancel := context.WithTimeout(ctx, 3*etcdTimeout)
+	defer cancel()
+	m.mu.Lock()
+	seat := m.standing.Seat
+	m.mu.Unlock()
+	reply, err := m.peers.Link(leader).Call(ctx, &msg.Rejoin{Seat: seat})
+	if seats, ok := reply.(*msg.Founding); ok {
+		return seats, nil
+	}
+	return nil, fmt.Errorf("rejoining: %w", err)
+}
+
+// attend watches over a running etcd, and runs the controller while it leads.
+func (m *Member) attend(ctx context.Context, e *etcd) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	defer cancel(nil)
+	wg.Go(func() { cancel(m.watchOthers(ctx, e)) })
+	wg.Go(func() {
+		for ; ctx.Err() == nil; sleep(ctx, lookInterval) {
+			if e.leading() {
+				if err := m.lead(ctx, e); ctx.Err() == nil {
+					m.env.Log.Info("no longer the controller", "why", err)
+				}
+			}
+		}
+	})
+	for {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-e.Server.StopNotify():
+			return fmt.Errorf("%w: the others have dropped this member", errEtcdUnusable)
+		case err := <-e.Err():
+			return fmt.Errorf("etcd: %w", err)
+		case <-time.After(lookInterval):
+			m.promoteLearners(ctx, e)
+		}
+	}
+}
+
+// watchOthers returns when the member should leave this etcd.
+func (m *Member) watchOthers(ctx context.Context, e *etcd) error {
+	var leaderless time.Duration // counted in probes, so that a pause adds nothing
+	for ; ctx.Err() == nil; sleep(ctx, probeInterval) {
+		d, err := m.look(ctx)
+		if _, fatal := errors.AsType[fatalError](err); fatal {
+			return err
+		}
+		if e.Server.Leader() != 0 {
+			leaderless = 0
+			if stored, err := e.peek(ctx); err == nil && stored != nil {
+				m.env.Guard.SetRevoked(stored.Revoked)
+				if err := m.belongTo(stored.Cluster); err != nil {
+					return fatalError{err}
+				}
+			}
+		} else if leaderless += probeInterval; leaderless > leaderlessPatience && (d.entry == rejoin || d.entry == found) {
+			return errors.New("this member's etcd cannot find a leader")
+		}
+	}
+	return nil
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}

@@ -1,0 +1,108 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/msg"
+)
+
+// readmit answers a Rejoin. The member comes back under a new etcd ID, so no
+// copy of its old disk can ever vote again.
+func (m *Member) readmit(seat msg.Seat) msg.Message {
+	founding, err := m.replaceSeat(seat)
+	if err != nil {
+		return &msg.Error{Text: err.Error()}
+	}
+	m.metrics.rejoins.Inc()
+	return founding
+}
+
+func (m *Member) replaceSeat(seat msg.Seat) (*msg.Founding, error) {
+	urls, err := types.NewURLs([]string{seat.PeerURL})
+	if err != nil {
+		return nil, err
+	}
+	m.reconfiguring.Lock()
+	defer m.reconfiguring.Unlock()
+	e := m.etcd.Load()
+	if e == nil || !e.leading() {
+		return nil, errors.New("no longer the leader")
+	}
+	ctx, cancel := context.WithTimeout(m.ctx, 2*etcdTimeout)
+	defer cancel()
+	for _, old := range e.Server.Cluster().Members() {
+		if old.Name == seat.Name || old.PeerURLs[0] == seat.PeerURL {
+			if err := e.remove(ctx, old); err != nil {
+				return nil, err
+			}
+		}
+	}
+	now := time.Now()
+	members, err := e.Server.AddMember(ctx, *membership.NewMemberAsLearner(seat.Name, urls, "", &now))
+	if err != nil {
+		return nil, err
+	}
+	founding := new(msg.Founding)
+	for _, each := range members {
+		founding.Seats = append(founding.Seats, msg.Seat{Name: each.Name, PeerURL: each.PeerURLs[0]})
+	}
+	return founding, nil
+}
+
+// promoteLearners gives a vote to each learner that has caught up.
+func (m *Member) promoteLearners(ctx context.Context, e *etcd) {
+	if !e.leading() || !m.reconfiguring.TryLock() {
+		return
+	}
+	defer m.reconfiguring.Unlock()
+	for _, each := range e.Server.Cluster().Members() {
+		if !each.IsLearner {
+			continue
+		}
+		ctx, cancel := context.WithTimeout(ctx, etcdTimeout)
+		if _, err := e.Server.PromoteMember(ctx, uint64(each.ID)); err == nil { // refused until then
+			m.env.Log.Info("a control member has caught up, and votes again", "name", each.Name)
+		}
+		cancel()
+	}
+}
+
+// removeSeat drops a control member that has been stopped for good.
+func (m *Member) removeSeat(ctx context.Context, e *etcd, name string) error {
+	if slices.ContainsFunc(m.describeSeats(e), func(c api.ControlStatus) bool { return c.Name == name && c.Up }) {
+		return fmt.Errorf("control member %s is running, and would only rejoin; stop it first", name)
+	}
+	m.reconfiguring.Lock()
+	defer m.reconfiguring.Unlock()
+	for _, each := range e.Server.Cluster().Members() {
+		if each.Name == name {
+			return e.remove(ctx, each)
+		}
+	}
+	return fmt.Errorf("there is no control member named %q", name)
+}
+
+func (m *Member) describeSeats(e *etcd) []api.ControlStatus {
+	m.mu.Lock()
+	heard := append(slices.Clone(m.others), m.standing)
+	m.mu.Unlock()
+	var seats []api.ControlStatus
+	for _, each := range e.Server.Cluster().Members() {
+		seat := api.ControlStatus{Name: each.Name, Voting: !each.IsLearner}
+		if i := slices.IndexFunc(heard, func(s msg.Standing) bool { return s.PeerURL == each.PeerURLs[0] }); i >= 0 {
+			seat.Up, seat.Address = true, heard[i].Address
+		}
+		seats = append(seats, seat)
+	}
+	slices.SortFunc(seats, func(a, b api.ControlStatus) int { return strings.Compare(a.Name, b.Name) })
+	return seats
+}

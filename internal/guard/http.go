@@ -40,7 +40,7 @@ func (g *Guard) Wrap(scope creds.Scope, next http.Handler) http.Handler {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		grant, err := g.admit(r, scope)
 		if refusal, ok := errors.AsType[*Refusal](err); ok {
-			refuse(w, r, refusal)
+			Refuse(w, r, refusal)
 			return
 		}
 		ctx, cancel := context.WithCancel(context.WithValue(r.Context(), callerKey{}, CallerName(grant, r.RemoteAddr)))
@@ -88,7 +88,8 @@ func IsLoopback(host string) bool {
 	return strings.EqualFold(host, "localhost") || err == nil && addr.IsLoopback()
 }
 
-func refuse(w http.ResponseWriter, r *http.Request, refusal *Refusal) {
+// Refuse writes the refusal as the reply to r.
+func Refuse(w http.ResponseWriter, r *http.Request, refusal *Refusal) {
 	switch refusal.Status {
 	case http.StatusUnauthorized:
 		w.Header().Add("WWW-Authenticate", `Bearer realm="shardlight"`)

@@ -3,29 +3,18 @@ package member
 import (
 	"errors"
 	"fmt"
-	"log/slog"
-	"net"
 	"net/http"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"golang.org/x/net/netutil"
 
 	"github.com/shardlight/shardlight/internal/creds"
 	"github.com/shardlight/shardlight/internal/guard"
 )
 
-// Limits on every HTTP port. Handlers set their own deadlines for bodies.
-const (
-	headerTimeout  = 10 * time.Second
-	idleTimeout    = 5 * time.Minute
-	maxHeaderBytes = 128 << 10
-
-	maxStatusConnections = 64
-)
+const maxStatusConnections = 64
 
 func (e *Env) newRegistry(role Role) *prometheus.Registry {
 	registry := prometheus.NewRegistry()
@@ -64,28 +53,6 @@ func (e *Env) StatusRoutes(mux *http.ServeMux) {
 	})))
 }
 
-// ServeHTTP serves handler on listener, over TLS if the member has credentials.
-// The caller closes the server. The channel gives the reason that it stopped.
-func (e *Env) ServeHTTP(listener net.Listener, handler http.Handler) (*http.Server, <-chan error) {
-	server := &http.Server{
-		Handler:           handler,
-		ReadHeaderTimeout: headerTimeout,
-		IdleTimeout:       idleTimeout,
-		MaxHeaderBytes:    maxHeaderBytes,
-		ErrorLog:          slog.NewLogLogger(e.Log.Handler(), slog.LevelDebug),
-	}
-	stopped := make(chan error, 1)
-	go func() {
-		if e.Credentials == nil {
-			stopped <- server.Serve(listener)
-			return
-		}
-		server.TLSConfig = e.Credentials.PublicTLS()
-		stopped <- server.ServeTLS(listener, "", "")
-	}()
-	return server, stopped
-}
-
 func (e *Env) serveStatus(addr string) error {
 	listener, err := e.Listen(addr)
 	if err != nil {
@@ -93,7 +60,7 @@ func (e *Env) serveStatus(addr string) error {
 	}
 	mux := http.NewServeMux()
 	e.StatusRoutes(mux)
-	server, stopped := e.ServeHTTP(netutil.LimitListener(listener, maxStatusConnections), mux)
+	server, stopped := e.ServeHTTP(listener, maxStatusConnections, mux)
 	e.closers = append(e.closers, func() {
 		server.Close()
 		<-stopped

@@ -1,0 +1,52 @@
+package main
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardlight/shardlight/internal/gateway"
+	"github.com/shardlight/shardlight/internal/ingest"
+	"github.com/shardlight/shardlight/internal/intake"
+	"github.com/shardlight/shardlight/internal/member"
+	"github.com/shardlight/shardlight/internal/search"
+)
+
+func init() { commands = append(commands, newGatewayCommand) }
+
+func newGatewayCommand() *cobra.Command {
+	var (
+		flags                member.Flags
+		config               gateway.Config
+		zone                 string
+		ingestMiB, searchMiB uint16
+	)
+	cmd := &cobra.Command{
+		Use:   "gateway",
+		Short: "Run a gateway, which takes logs and answers searches",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if config.SyslogZone, err = time.LoadLocation(zone); err != nil {
+				return fmt.Errorf("--syslog-zone: %w", err)
+			}
+			config.IngestMemoryBytes, config.SearchMemoryBytes = int(ingestMiB)<<20, int(searchMiB)<<20
+			env, err := member.Start(flags)
+			if err != nil {
+				return err
+			}
+			defer env.Close()
+			return gateway.Run(cmd.Context(), env, config)
+		},
+	}
+	set := cmd.Flags()
+	flags.Register(set, member.Gateway)
+	set.StringVar(&config.OTLPListen, "otlp-grpc-listen", "", "address for OTLP over gRPC, such as :4317 (default: off)")
+	set.StringVar(&config.SyslogListen, "syslog-listen", "", "address for syslog over TCP, such as :6514 (default: off)")
+	set.StringVar(&config.RELPListen, "relp-listen", "", "address for RELP, such as :2514 (default: off)")
+	set.StringVar(&zone, "syslog-zone", "UTC", "time zone of syslog times that name none, such as Europe/Berlin")
+	set.StringVar(&config.ElasticVersion, "elastic-version", intake.DefaultElasticVersion, "version that Elasticsearch clients are told")
+	set.Uint16Var(&ingestMiB, "ingest-memory-mib", ingest.DefaultMemoryBytes>>20, "memory for requests that are being saved")
+	set.Uint16Var(&searchMiB, "search-memory-mib", search.DefaultMemoryBytes>>20, "memory for lines that searches are merging")
+	return cmd
+}

@@ -1,0 +1,82 @@
+// The bar across the top: views, time zone, theme, help and signing out.
+
+import { hasToken, setToken } from '../lib/api.js';
+import { fill, h } from '../lib/dom.js';
+import { recall, remember } from '../lib/stored.js';
+import { isUTC, setUTC, zoneName } from '../lib/time.js';
+import { button, iconButton } from '../lib/widgets.js';
+import { showHelp } from './help.js';
+import { go, link, state } from './state.js';
+
+/** @import {Cluster} from '../lib/types.js' */
+
+const root = document.documentElement;
+const prefersDark = matchMedia('(prefers-color-scheme: dark)');
+
+/** Choosing the system's own theme goes back to following it. */
+function switchTheme() {
+  const dark = !(root.dataset.theme ? root.dataset.theme === 'dark' : prefersDark.matches);
+  root.dataset.theme = dark === prefersDark.matches ? '' : dark ? 'dark' : 'light';
+  remember('theme', root.dataset.theme);
+}
+
+function signOut() {
+  setToken('', 'tab');
+  remember('history', null);
+  location.assign(location.pathname);
+}
+
+export class Header {
+  #health = h('span', 'dot');
+  #tabs = [this.#tab('search', 'Search'), this.#tab('cluster', 'Cluster')];
+  #zone = h('button', { type: 'button', class: 'button quiet zone' });
+  #signOut = button('Sign out', signOut, { class: 'quiet' });
+
+  /** @param {() => void} onZoneChange */
+  constructor(onZoneChange) {
+    root.dataset.theme = recall('theme', '');
+    this.#tabs[1].append(this.#health);
+    this.#zone.addEventListener('click', () => {
+      setUTC(!isUTC());
+      this.update();
+      onZoneChange();
+    });
+    this.element = h('header', 'top',
+      h('a', { class: 'brand', href: './' }, h('img', { src: 'assets/images/logo.svg', alt: '' }), h('span', {}, 'Shardlight')),
+      h('nav', {}, this.#tabs),
+      this.#zone, iconButton('theme', 'Switch between light and dark', switchTheme), iconButton('help', 'Help (?)', showHelp), this.#signOut);
+  }
+
+  /**
+   * @param {string} view
+   * @param {string} label
+   */
+  #tab(view, label) {
+    const onclick = (/** @type {MouseEvent} */ event) => {
+      if (event.ctrlKey || event.metaKey || event.shiftKey) return;
+      event.preventDefault();
+      go({ view });
+    };
+    return h('a', { 'data-view': view, onclick }, label);
+  }
+
+  update() {
+    for (const tab of this.#tabs) {
+      tab.href = link({ view: tab.dataset.view });
+      tab.ariaCurrent = tab.dataset.view === state.view ? 'page' : null;
+    }
+    fill(this.#zone, isUTC() ? 'UTC' : `Local (${zoneName()})`);
+    this.#zone.title = `Show times in ${isUTC() ? 'local time' : 'UTC'}`;
+    this.#signOut.hidden = !hasToken();
+  }
+
+  /** @param {Cluster | null} cluster null if it cannot be read */
+  showHealth(cluster) {
+    const stranded = cluster?.shards.some((shard) => !shard.available);
+    const [tone, title] = !cluster ? ['', 'Health unknown']
+      : stranded ? ['bad', 'Some shards are out of reach']
+        : cluster.healthy ? ['good', 'Every shard is healthy'] : ['caution', 'Some shards are short of replicas'];
+    this.#health.className = `dot ${tone}`;
+    this.#tabs[1].title = title;
+  }
+}

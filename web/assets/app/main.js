@@ -1,0 +1,37 @@
+// Starts the page.
+
+import { ClusterView } from '../cluster/view.js';
+import { fill, h } from '../lib/dom.js';
+import { SearchView } from '../search/view.js';
+import { Header } from './header.js';
+import { showHelp } from './help.js';
+import { signInOnDemand } from './signin.js';
+import { onChange, state } from './state.js';
+
+const search = new SearchView();
+const header = new Header(() => search.redraw());
+const cluster = new ClusterView((status) => header.showHealth(status));
+document.body.append(header.element, h('main', {}, search.element, cluster.element));
+
+/** @param {Set<string>} [changed] absent for everything */
+function show(changed) {
+  const onCluster = state.view === 'cluster';
+  fill(/** @type {Element} */ (document.querySelector('title')), onCluster ? 'Cluster · ' : state.q && `${state.q} · `, 'Shardlight');
+  header.update();
+  search.element.hidden = onCluster;
+  cluster.element.hidden = !onCluster;
+  if (!changed || changed.has('view')) cluster.watch();
+  if (!onCluster) search.update(changed);
+}
+
+addEventListener('keydown', (event) => {
+  const typing = event.target instanceof Element && event.target.matches('input, textarea, select');
+  if (typing || event.ctrlKey || event.metaKey || event.altKey || document.querySelector('dialog[open], .menu:popover-open')) return;
+  if (event.key === '?') showHelp();
+  else if (state.view === 'cluster' || !search.handleKey(event)) return;
+  event.preventDefault();
+});
+
+signInOnDemand(show);
+onChange(show);
+show();

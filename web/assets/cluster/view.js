@@ -1,0 +1,152 @@
+// The cluster view: what is wrong, then shards, nodes by zone, and the other members.
+
+import { ask, Latest, messageOf, pause } from '../lib/api.js';
+import { fill, h, keepingFocus, styled } from '../lib/dom.js';
+import { bytes, counted, groupBy, grouped } from '../lib/format.js';
+import { key } from '../search/fanout.js';
+import { badge, banner } from '../search/verdict.js';
+
+/** @import {Cluster, Member, NodeStatus, ShardStatus} from '../lib/types.js' */
+
+/** How often to ask: while the view shows, and while only the header's dot does. */
+const shownMS = 2000, hiddenMS = 20_000;
+const maxTroubledShards = 50;
+
+/** @param {ShardStatus} shard */
+const conditionOf = (shard) => (!shard.available ? 'unavailable' : shard.copying ? 'repairing' : shard.healthy ? 'healthy' : 'degraded');
+
+export class ClusterView {
+  element = h('div', 'cluster');
+  /** @type {Cluster | null} */
+  #cluster = null;
+  #error = '';
+  /** A shard's number or a node's name, whose counterparts are picked out. @type {number | string | null} */
+  #picked = null;
+  #watching = new Latest();
+  #drawn = '';
+
+  /** @param {(cluster: Cluster | null) => void} onStatus */
+  constructor(onStatus) {
+    this.onStatus = onStatus;
+  }
+
+  async watch() {
+    const signal = this.#watching.next();
+    while (!signal.aborted) {
+      if (!document.hidden || !this.#cluster) await this.#refresh(signal);
+      await pause(this.element.hidden ? hiddenMS : shownMS, signal);
+    }
+  }
+
+  /** @param {AbortSignal} signal */
+  async #refresh(signal) {
+    try {
+      this.#cluster = await ask('cluster', null, AbortSignal.any([signal, AbortSignal.timeout(10_000)]));
+      this.#error = '';
+    } catch (error) {
+      if (signal.aborted) return;
+      this.#error = messageOf(error);
+    }
+    this.onStatus(this.#error ? null : this.#cluster);
+    // Redrawing would drop a command that the reader is selecting.
+    if (!this.element.hidden && getSelection()?.type !== 'Range') this.#draw();
+  }
+
+  /** @param {number | string} what */
+  #pick(what) {
+    this.#picked = this.#picked === what ? null : what;
+    this.#draw();
+  }
+
+  #draw() {
+    const cluster = this.#cluster;
+    const drawn = JSON.stringify([cluster, this.#error, this.#picked]);
+    if (drawn === this.#drawn) return;
+    this.#drawn = drawn;
+    keepingFocus(this.element, () => fill(this.element,
+      this.#error && banner('bad', [this.#error, cluster && ' What follows is the last state seen.']),
+      cluster && [
+        overview(cluster),
+        ...cluster.problems.map(({ severity, message, action }) =>
+          h('div', `banner ${severity === 'critical' ? 'bad' : severity === 'warning' ? 'caution' : ''}`, h('div', {}, h('strong', {}, message), action && h('p', {}, action)))),
+        this.#shards(cluster.shards),
+        this.#nodes(cluster),
+        h('div', 'zones', members('Gateways', cluster.gateways, ''), members('Control', cluster.controls, cluster.controller)),
+      ]));
+  }
+
+  /** @param {ShardStatus[]} shards */
+  #shards(shards) {
+    const picked = this.#picked;
+    const isPicked = (/** @type {ShardStatus} */ shard) => shard.shard === picked || [...shard.replicas, shard.copying].some((name) => name === picked);
+    const listed = shards.filter((shard) => (picked === null ? conditionOf(shard) !== 'healthy' : isPicked(shard)))
+      .sort((a, b) => Number(a.available) - Number(b.available));
+    return h('section', 'card',
+      h('h3', {}, 'Shards', key(['healthy', 'repairing', 'degraded', 'unavailable'].map((condition) =>
+        [condition, `${condition} ${grouped(shards.filter((shard) => conditionOf(shard) === condition).length)}`]))),
+      h('div', `shard-grid ${shards.length > 64 ? 'dense' : ''}`, shards.map((shard) => h('button', {
+        type: 'button', class: `shard is-${conditionOf(shard)}`, 'data-key': `shard ${shard.shard}`, 'aria-pressed': isPicked(shard),
+        title: `Shard ${shard.shard}: ${conditionOf(shard)}, on ${shard.replicas.join(', ')}`, onclick: () => this.#pick(shard.shard),
+      }, String(shard.shard)))),
+      listed.length > 0 && h('table', {},
+        h('tr', {}, ['Shard', 'State', 'Replicas', 'Detail'].map((title) => h('th', {}, title))),
+        listed.slice(0, maxTroubledShards).map((shard) => h('tr', {},
+          h('td', {}, String(shard.shard)),
+          h('td', {}, key([[conditionOf(shard), conditionOf(shard)]])),
+          h('td', {}, shard.replicas.join(', '), shard.copying && `; copying to ${shard.copying}`),
+          h('td', 'muted', shard.detail)))),
+      listed.length > maxTroubledShards && h('p', 'muted', `And ${grouped(listed.length - maxTroubledShards)} more. Pick one above to see it.`));
+  }
+
+  /** @param {Cluster} cluster */
+  #nodes({ nodes, shards }) {
+    const holders = shards.find((shard) => shard.shard === this.#picked)?.replicas ?? [this.#picked];
+    const zones = [...groupBy(nodes, (node) => node.zone)].sort(([a], [b]) => a.localeCompare(b, 'en', { numeric: true }));
+    return h('div', 'zones', zones.map(([zone, inZone]) => h('section', 'card',
+      h('h3', {}, zone ? `Zone ${zone}` : 'Nodes', h('span', 'key', `${upOf(inZone)} up`)),
+      h('div', `nodes ${nodes.length > 60 ? 'dense' : ''}`, inZone.map((node) => this.#node(node, holders.some((name) => name === node.name)))))));
+  }
+
+  /**
+   * @param {NodeStatus} node
+   * @param {boolean} picked
+   */
+  #node(node, picked) {
+    const used = node.disk_total_bytes ? node.disk_used_bytes / node.disk_total_bytes : 0;
+    const condition = !node.up ? 'down' : node.state === 'active' ? counted(node.replicas, 'replica') : `${node.state}, ${counted(node.replicas, 'replica')}`;
+    return h('button', {
+      type: 'button', class: `node-card ${node.up ? '' : 'down'}`, 'data-key': `node ${node.name}`, 'aria-pressed': picked, onclick: () => this.#pick(node.name),
+      title: `${node.name} at ${node.address}: ${condition}; disk ${bytes(node.disk_used_bytes)} of ${bytes(node.disk_total_bytes)}`,
+    },
+    h('strong', {}, h('span', `dot ${!node.up ? 'bad' : node.state === 'active' ? 'good' : 'caution'}`), node.name),
+    h('span', 'muted', condition),
+    used > 0 && h('span', 'disk muted', styled(h('span', `meter ${used > 0.9 ? 'full' : ''}`), { '--share': `${100 * used}%` }), `disk ${Math.round(100 * used)}%`));
+  }
+}
+
+/** @param {{up: boolean}[]} group */
+const upOf = (group) => `${grouped(group.filter((member) => member.up).length)} of ${grouped(group.length)}`;
+
+/** @param {Cluster} cluster */
+function overview({ shards, nodes, gateways, controls, retention }) {
+  const stranded = shards.filter((shard) => !shard.available).length;
+  const healthy = shards.filter((shard) => shard.healthy).length;
+  const verdict = stranded > 0 ? badge('bad', `${counted(stranded, 'shard')} out of reach`, 'so searches are partial')
+    : healthy < shards.length ? badge('caution', `${counted(shards.length - healthy, 'shard')} short of replicas`, 'but every shard can be searched')
+      : badge('good', 'Every shard is healthy');
+  return h('section', 'stack', h('div', {}, verdict), h('div', 'tiles', [
+    ['Healthy shards', `${grouped(healthy)} of ${grouped(shards.length)}`], ['Nodes up', upOf(nodes)], ['Gateways up', upOf(gateways)],
+    ['Control up', upOf(controls)], ['Lines are kept', retention?.replace(/(?<=h)0m0s$|(?<=m)0s$/, '') ?? 'forever'],
+  ].map(([label, value]) => h('div', 'tile', h('span', 'muted', label), h('strong', {}, value)))));
+}
+
+/**
+ * @param {string} title
+ * @param {Member[]} group
+ * @param {string} controller the elected member's name
+ */
+function members(title, group, controller) {
+  const roleOf = (/** @type {Member} */ member) => (!member.up ? 'down' : member.name === controller ? 'controller' : member.voting === false ? 'catching up' : 'up');
+  return h('section', 'card', h('h3', {}, title), h('table', {}, group.map((member) => h('tr', {},
+    h('td', {}, h('span', `dot ${member.up ? 'good' : 'bad'}`), ' ', member.name), h('td', 'muted', member.address), h('td', {}, roleOf(member))))));
+}

@@ -1,0 +1,156 @@
+// Calls the gateway that served the page.
+
+import { recall, remember } from './stored.js';
+
+/** @import {Checkpoint, Line, Summary} from './types.js' */
+/** @typedef {Record<string, string | number | boolean | undefined>} Params */
+
+/** A gateway's refusal. */
+export class Refusal extends Error {
+  /**
+   * @param {number} status
+   * @param {{error?: string, position?: number}} body
+   */
+  constructor(status, body) {
+    super(body.error ?? `The gateway replied with HTTP ${status}.`);
+    this.status = status;
+    /** The offset, in UTF-8 bytes, of a mistake in the query. */
+    this.position = body.position;
+  }
+}
+
+/** Fires "unauthorized" when the gateway wants a token, or a better one. */
+export const session = new EventTarget();
+
+let token = recall('token', '');
+
+export const hasToken = () => token !== '';
+
+/**
+ * @param {string} value empty to sign out
+ * @param {'device' | 'tab'} scope
+ */
+export function setToken(value, scope) {
+  token = value;
+  remember('token', value || null, scope);
+}
+
+/**
+ * @param {string} endpoint
+ * @param {Params | null} params null makes a GET
+ * @param {AbortSignal} [signal]
+ */
+async function send(endpoint, params, signal) {
+  const given = Object.entries(params ?? {}).filter(([, value]) => value !== undefined && value !== '');
+  const response = await fetch(`api/v1/${endpoint}`, {
+    method: params ? 'POST' : 'GET',
+    body: params && new URLSearchParams(given.map(([name, value]) => [name, String(value)])),
+    headers: token ? { Authorization: `Bearer ${token}` } : {},
+    signal,
+  }).catch((error) => {
+    throw signal?.aborted ? error : new Error('The gateway cannot be reached.');
+  });
+  if (response.ok) return response;
+  const body = await response.clone().json().catch(() => ({}));
+  if (body.summary?.status === 'busy') return response;
+  if (response.status === 401) session.dispatchEvent(new Event('unauthorized'));
+  throw new Refusal(response.status, body);
+}
+
+/**
+ * Makes a request whose reply is one object.
+ * @param {string} endpoint
+ * @param {Params | null} params
+ * @param {AbortSignal} [signal]
+ * @returns {Promise<any>}
+ */
+export async function ask(endpoint, params, signal) {
+  return (await send(endpoint, params, signal)).json();
+}
+
+/**
+ * Makes a request whose reply is a stream, and hands on its lines as they
+ * come. It throws if the stream ends before its summary.
+ * @param {string} endpoint
+ * @param {Params} params
+ * @param {AbortSignal} signal
+ * @param {(lines: Line[]) => void} onLines
+ * @param {(checkpoint: Checkpoint) => void} [onCheckpoint]
+ * @returns {Promise<Summary>}
+ */
+export async function stream(endpoint, params, signal, onLines, onCheckpoint) {
+  const response = await send(endpoint, params, signal);
+  const reader = /** @type {ReadableStream} */ (response.body).pipeThrough(new TextDecoderStream()).getReader();
+  for (let rest = ''; ;) {
+    const { value } = await reader.read().catch(() => ({ value: undefined }));
+    signal.throwIfAborted();
+    if (value === undefined) throw new Error('The answer broke off before its summary, so lines may be missing.');
+    const records = (rest + value).split('\n');
+    rest = records.pop() ?? '';
+    /** @type {Line[]} */
+    const lines = [];
+    for (const text of records) {
+      const record = JSON.parse(text);
+      if (record.id) {
+        // With no prototype, a field named "constructor" is present only if it was sent.
+        record.fields = Object.setPrototypeOf(record.fields ?? {}, null);
+        lines.push(record);
+        continue;
+      }
+      onLines(lines.splice(0));
+      if (record.summary) return record.summary;
+      if (record.checkpoint) onCheckpoint?.(record.checkpoint);
+    }
+    onLines(lines);
+  }
+}
+
+/**
+ * Collects a short stream.
+ * @param {string} endpoint
+ * @param {Params} params
+ * @param {AbortSignal} signal
+ */
+export async function collect(endpoint, params, signal) {
+  /** @type {Line[][]} */
+  const chunks = [];
+  const summary = await stream(endpoint, params, signal, (lines) => chunks.push(lines));
+  return { lines: chunks.flat(), summary };
+}
+
+/** Keeps only the latest of some requests alive. */
+export class Latest {
+  #controller = new AbortController();
+
+  /** Cancels the last request, and returns the signal for the next. */
+  next() {
+    this.cancel();
+    this.#controller = new AbortController();
+    return this.#controller.signal;
+  }
+
+  cancel() {
+    this.#controller.abort();
+  }
+}
+
+/** @param {unknown} error */
+export const messageOf = (error) => (error instanceof Error ? error.message : String(error));
+
+/**
+ * Resolves after a while, or as soon as the signal aborts.
+ * @param {number} ms
+ * @param {AbortSignal} signal
+ * @returns {Promise<void>}
+ */
+export function pause(ms, signal) {
+  return new Promise((resolve) => {
+    const done = () => {
+      clearTimeout(timer);
+      signal.removeEventListener('abort', done);
+      resolve();
+    };
+    const timer = setTimeout(done, signal.aborted ? 0 : ms);
+    signal.addEventListener('abort', done);
+  });
+}

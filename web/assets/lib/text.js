@@ -1,0 +1,124 @@
+// Shows log text, which is hostile, and marks what the query asked for.
+
+import { h } from './dom.js';
+
+/** @import {Term} from './types.js' */
+
+const colourCode = /\x1b\[[0-?]*m/g;
+const unsafe = /[\0-\x08\x0b-\x1f\x7f-\x9f\u2028\u2029\p{Bidi_Control}]/gu;
+
+/**
+ * Drops colour codes, and spells out the characters that would hide or reorder
+ * text. It keeps tabs and newlines.
+ * @param {string} text
+ */
+export function visible(text) {
+  return text.replaceAll('\r\n', '\n').replace(colourCode, '').replace(unsafe, (c) => {
+    const code = c.charCodeAt(0);
+    if (c === '\r') return '\\r';
+    return code < 0x80 ? `\\x${code.toString(16).padStart(2, '0')}` : `\\u${code.toString(16).padStart(4, '0')}`;
+  });
+}
+
+/**
+ * Escapes the same characters in JSON text, which keeps its meaning.
+ * @param {unknown} value
+ */
+export const safeJSON = (value) => JSON.stringify(value).replace(unsafe, (c) => `\\u${c.charCodeAt(0).toString(16).padStart(4, '0')}`);
+
+/**
+ * The start of some text, fit for one line.
+ * @param {string} text
+ * @param {number} length
+ */
+export const brief = (text, length = 200) => visible(text.slice(0, length)).replaceAll('\n', '\\n') + (text.length > length ? '…' : '');
+
+// Letters and digits join into words, apart from those that are each a word alone.
+const joining = String.raw`(?![\p{sc=Han}\p{sc=Hiragana}\p{sc=Katakana}\p{sc=Thai}])[\p{L}\p{M}\p{Nd}]`;
+const boundary = `(?:(?<!${joining})|(?!${joining}))`;
+
+// A browser's expressions backtrack where RE2's do not, so a link could freeze
+// the page. Only those with few choices are tried, and only on short text.
+const maxExpressionText = 300;
+const maxMarks = 500;
+
+/** @param {string} pattern */
+function isTame(pattern) {
+  const syntax = pattern.replace(/\\.|\[[^\]]*\]|\{\d+\}(?<!\)\{\d+\})/g, 'x');
+  const count = (/** @type {RegExp} */ operators) => syntax.match(operators)?.length ?? 0;
+  return !/\)[*+{]/.test(syntax) && count(/[*+{]/g) <= 2 && count(/[*+{?|]/g) <= 4;
+}
+
+export class Highlighter {
+  /** @type {{field?: string, regexp: RegExp, reach?: number}[]} */
+  #terms = [];
+
+  /** @param {Term[]} terms */
+  constructor(terms = []) {
+    for (const term of terms) {
+      if (term.expression && !isTame(term.pattern)) continue;
+      const source = `${term.word_start ? boundary : ''}(?:${term.pattern})${term.word_end ? boundary : ''}`;
+      try {
+        const regexp = new RegExp(source, `g${term.expression ? '' : 'u'}${term.ignore_case ? 'i' : ''}`);
+        this.#terms.push({ field: term.field, regexp, reach: term.expression ? maxExpressionText : undefined });
+      } catch {
+        // RE2 syntax that JavaScript lacks: the lines still match, unmarked.
+      }
+    }
+  }
+
+  /**
+   * @param {string} field
+   * @param {string} text
+   * @returns {[number, number][]} in order of their starts
+   */
+  spans(field, text) {
+    /** @type {[number, number][]} */
+    const spans = [];
+    for (const term of this.#terms) {
+      if (term.field && term.field !== field) continue;
+      for (const match of text.slice(0, term.reach).matchAll(term.regexp)) {
+        if (match[0] && spans.push([match.index, match.index + match[0].length]) >= maxMarks) break;
+      }
+    }
+    return spans.sort((a, b) => a[0] - b[0]);
+  }
+
+  /**
+   * @param {string} field
+   * @param {string} text that has been through visible or brief
+   * @returns {(string | HTMLElement)[]}
+   */
+  mark(field, text) {
+    const parts = [];
+    let at = 0;
+    for (const [start, end] of this.spans(field, text)) {
+      if (end <= at) continue;
+      parts.push(text.slice(at, Math.max(start, at)), h('mark', {}, text.slice(Math.max(start, at), end)));
+      at = end;
+    }
+    return [...parts, text.slice(at)];
+  }
+}
+
+/**
+ * Indents JSON without parsing its numbers, which would round long IDs.
+ * Other text comes back as it is.
+ * @param {string} text
+ */
+export function indentJSON(text) {
+  if (!/^\s*[{[]/.test(text)) return text;
+  try {
+    JSON.parse(text);
+  } catch {
+    return text;
+  }
+  let depth = 0;
+  const newline = () => `\n${'  '.repeat(Math.min(depth, 20))}`;
+  return text.replace(/"[^"\\]*(?:\\.[^"\\]*)*"|\{\s*\}|\[\s*\]|[{}[\],:]|\s+/g, (token) => {
+    if (token === '{' || token === '[') return (depth++, token + newline());
+    if (token === '}' || token === ']') return (depth--, newline() + token);
+    if (token === ',') return token + newline();
+    return token === ':' ? ': ' : token.trim();
+  });
+}

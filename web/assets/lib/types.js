@@ -1,0 +1,33 @@
+// The API's shapes. openapi.yaml describes each member.
+
+/** @typedef {{id: string, shard: number, time: string, message: string, fields: Record<string, string>}} Line */
+/** @typedef {{shard: number, reason: string}} Missing */
+/** @typedef {{node: string, start_ms: number, end_ms: number, hedge?: boolean, outcome: string, reason?: string}} Attempt */
+/** @typedef {{shard: number, elapsed_ms: number, lines: number, attempts: Attempt[]}} ShardTrace */
+/**
+ * @typedef {{elapsed_ms: number, shard_requests: number, hedges: number, failovers: number, bytes_from_shards: number,
+ *   lines_from_shards: number, hedged?: number[], slow?: number[], shards?: ShardTrace[]}} Stats
+ */
+/**
+ * @typedef {{status: 'complete' | 'partial' | 'busy', lines: number, answered: number[], missing: Missing[],
+ *   from?: string, to?: string, next?: string, stats: Stats}} Summary
+ */
+/** @typedef {{cursor?: string, missing?: Missing[], gaps?: Missing[]}} Checkpoint */
+/** @typedef {{time?: string, value?: string, count: number}} Bucket */
+/** @typedef {{total: number, buckets: Bucket[], truncated?: boolean, summary: Summary}} Count */
+/** @typedef {{names?: string[], values?: {value: string, count: number}[], total?: number, truncated?: boolean, summary: Summary}} Fields */
+/** @typedef {{field?: string, pattern: string, expression?: boolean, ignore_case?: boolean, word_start?: boolean, word_end?: boolean}} Term */
+
+/** @typedef {{name: string, address: string, up: boolean, voting?: boolean}} Member */
+/**
+ * @typedef {{name: string, address: string, zone: string, machine: string, state: string, up: boolean, replicas: number,
+ *   disk_used_bytes: number, disk_total_bytes: number}} NodeStatus
+ */
+/** @typedef {{shard: number, replicas: string[], healthy: boolean, available: boolean, copying?: string, detail?: string}} ShardStatus */
+/** @typedef {{severity: string, message: string, action?: string}} Problem */
+/**
+ * @typedef {{healthy: boolean, controller: string, retention?: string, problems: Problem[], controls: Member[],
+ *   gateways: Member[], nodes: NodeStatus[], shards: ShardStatus[]}} Cluster
+ */
+
+export {};

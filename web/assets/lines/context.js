@@ -1,0 +1,104 @@
+// The lines around one line, whatever the query was.
+
+import { go, state } from '../app/state.js';
+import { collect, Latest, messageOf } from '../lib/api.js';
+import { fill, h, keepingFocus, styled } from '../lib/dom.js';
+import { equals } from '../lib/filters.js';
+import { brief } from '../lib/text.js';
+import { button, dialog } from '../lib/widgets.js';
+import { missingList, verdictOf } from '../search/verdict.js';
+import { scopeFields } from './detail.js';
+import { gridFor, renderRow } from './row.js';
+
+/** @import {Line} from '../lib/types.js' */
+/** @import {Highlighter} from '../lib/text.js' */
+
+const firstLines = 25, moreLines = 100, maxLines = 1000;
+
+export class ContextDialog {
+  #scopes = h('div', { class: 'segments', role: 'group', 'aria-label': 'Which lines' });
+  #verdict = h('div', 'context-verdict');
+  #list = h('div', { class: 'list', role: 'listbox', 'aria-label': 'Lines around', tabindex: 0 });
+  #request = new Latest();
+  #wanted = { before: firstLines, after: firstLines };
+
+  /**
+   * @param {Line} anchor
+   * @param {Highlighter} highlighter
+   * @param {(line: Line) => void} onSelect
+   */
+  constructor(anchor, highlighter, onSelect) {
+    this.anchor = anchor;
+    this.highlighter = highlighter;
+    this.onSelect = onSelect;
+    this.element = dialog('Lines around', 'context', h('div', 'inline wrap context-bar', this.#scopes, this.#verdict), this.#list);
+    this.element.addEventListener('close', () => {
+      this.#request.cancel();
+      go({ around: '' });
+    });
+  }
+
+  /** Follows the scope in the URL. */
+  update() {
+    const { fields } = this.anchor;
+    const related = Object.keys(fields).filter((name) => /^(trace|request)[._]?id$/i.test(name));
+    keepingFocus(this.#scopes, () => fill(this.#scopes, [...scopeFields.filter((name) => name in fields), ...related, '*'].map((name) =>
+      h('button', { type: 'button', 'data-key': name, 'aria-pressed': name === state.around, onclick: () => go({ around: name }) },
+        name === '*' ? 'All lines' : [h('span', 'muted', `${name} `), brief(fields[name], 24)]))));
+    this.#wanted = { before: firstLines, after: firstLines };
+    this.#load();
+  }
+
+  /** @param {'before' | 'after'} [grown] the side that was just extended */
+  async #load(grown) {
+    const { anchor } = this;
+    const signal = this.#request.next();
+    const q = state.around in anchor.fields ? equals(state.around, anchor.fields[state.around]) : '*';
+    fill(this.#verdict, h('span', 'verdict', h('span', 'spinner'), 'Searching'));
+    try {
+      const { lines, summary } = await collect('context', { id: anchor.id, time: anchor.time, q, ...this.#wanted, timeout: '5s' }, signal);
+      const whole = summary.status === 'complete';
+      fill(this.#verdict, verdictOf(summary), !whole && button('Retry', () => this.#load(grown)),
+        summary.status === 'partial' && missingList(summary.missing));
+      this.#show(lines, whole, grown);
+    } catch (error) {
+      if (!signal.aborted) fill(this.#verdict, h('span', 'problem-text', messageOf(error)), button('Retry', () => this.#load(grown)));
+    }
+  }
+
+  /**
+   * @param {Line[]} lines
+   * @param {boolean} whole
+   * @param {'before' | 'after'} [grown]
+   */
+  #show(lines, whole, grown) {
+    const list = this.#list;
+    const columns = scopeFields.filter((name) => name !== state.around && lines.some((line) => name in line.fields));
+    const at = lines.findIndex((line) => line.id === this.anchor.id);
+    const rows = lines.map((line, i) => {
+      const row = renderRow(line, columns, this.highlighter);
+      row.ariaSelected = String(i === at);
+      row.addEventListener('click', () => getSelection()?.type !== 'Range' && this.onSelect(line));
+      return row;
+    });
+    const { scrollTop, scrollHeight } = list;
+    styled(list, { '--grid': gridFor(columns, lines) });
+    fill(list, this.#edge('before', whole && at < this.#wanted.before), rows, this.#edge('after', whole && lines.length - 1 - at < this.#wanted.after));
+    if (grown) list.scrollTop = scrollTop + (grown === 'before' ? list.scrollHeight - scrollHeight : 0);
+    else rows[at]?.scrollIntoView({ block: 'center' });
+  }
+
+  /**
+   * @param {'before' | 'after'} side
+   * @param {boolean} exhausted
+   */
+  #edge(side, exhausted) {
+    const word = side === 'before' ? 'earlier' : 'later';
+    const more = () => {
+      this.#wanted[side] = Math.min(this.#wanted[side] + moreLines, maxLines);
+      this.#load(side);
+    };
+    return h('div', 'list-footer', exhausted ? `No ${word} lines within an hour`
+      : this.#wanted[side] === maxLines ? `For ${word} lines, use a search` : button(`Show ${word} lines`, more));
+  }
+}

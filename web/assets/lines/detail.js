@@ -1,0 +1,116 @@
+// The panel that shows one line whole.
+
+import { go, link, state } from '../app/state.js';
+import { collect, Latest, messageOf } from '../lib/api.js';
+import { fill, h, keepingFocus } from '../lib/dom.js';
+import { equals } from '../lib/filters.js';
+import { bytes } from '../lib/format.js';
+import { levelKind } from '../lib/levels.js';
+import { brief, Highlighter, indentJSON, safeJSON, visible } from '../lib/text.js';
+import { exactStamp } from '../lib/time.js';
+import { button, copy, iconButton } from '../lib/widgets.js';
+import { columnButton, filterButtons } from './actions.js';
+import { lineRef, parseLineRef } from './row.js';
+
+/** @import {Line} from '../lib/types.js' */
+/** @import {Range} from '../lib/time.js' */
+
+/** Longer text waits for a click, since laying out a megabyte takes a moment. */
+const eagerLength = 20_000;
+
+/** The fields by which to look around a line, best first. */
+export const scopeFields = ['host', 'service'];
+
+export class Detail {
+  element = h('aside', { class: 'detail', 'aria-label': 'Line', hidden: true });
+  highlighter = new Highlighter();
+  /** @type {Line | null} */
+  line = null;
+  #request = new Latest();
+
+  /** @param {() => Range} searchedRange */
+  constructor(searchedRange) {
+    this.searchedRange = searchedRange;
+  }
+
+  /** @param {Line} line */
+  open(line) {
+    this.line = line;
+    go({ line: lineRef(line) });
+  }
+
+  lookAround() {
+    const { line } = this;
+    if (line) go({ around: scopeFields.find((name) => name in line.fields) ?? '*' });
+  }
+
+  /** Shows the line that the URL names, and fetches it if it came from a link. */
+  async update() {
+    const signal = this.#request.next();
+    this.element.hidden = state.line === '';
+    if (this.line && lineRef(this.line) === state.line) return this.redraw();
+    this.line = null;
+    if (state.line === '') return;
+    this.#showMessage('Fetching the line…');
+    try {
+      const { lines, summary } = await collect('context', { ...parseLineRef(state.line), before: 0, after: 0 }, signal);
+      this.line = lines[0] ?? null;
+      if (this.line) return this.redraw();
+      this.#showMessage(summary.status === 'complete'
+        ? 'This line is not stored here. It may have passed the retention period.'
+        : `The line was not found, but the answer is ${summary.status}, so it may exist. Reload to try again.`);
+    } catch (error) {
+      if (!signal.aborted) this.#showMessage(messageOf(error));
+    }
+  }
+
+  /** @param {string} text */
+  #showMessage(text) {
+    fill(this.element, h('header', {}, h('span', 'time', 'Line'), closeButton()), h('p', 'muted detail-body', text));
+  }
+
+  redraw() {
+    const { line } = this;
+    if (!line) return;
+    const { level } = line.fields;
+    keepingFocus(this.element, () => fill(this.element,
+      h('header', {},
+        level && h('span', `tag level-${levelKind(level)}`, brief(level, 12)), h('span', 'time', exactStamp(line.time)), closeButton()),
+      h('div', 'detail-body',
+        h('div', 'inline wrap',
+          button('Lines around', () => this.lookAround(), { icon: 'around', title: 'Lines around this one (c)' }),
+          button('Copy link', () => copy(link({ ...this.searchedRange(), live: '' }), 'the link'), { icon: 'link' }),
+          button('Copy JSON', () => copy(safeJSON(line), 'the line'), { icon: 'copy' })),
+        this.#text('message', line.message, 'full-message'),
+        h('dl', 'field-table', Object.keys(line.fields).sort().map((name) => this.#field(name, line.fields[name]))),
+        h('p', 'muted identity', `shard ${line.shard} · ${line.id}`))));
+  }
+
+  /**
+   * @param {string} name
+   * @param {string} value
+   */
+  #field(name, value) {
+    const follow = () => go({ q: equals(name, value), first: 'oldest', live: '' });
+    return h('div', value.includes('\n') || value.length > 120 ? 'long' : '',
+      h('dt', {}, brief(name)),
+      h('dd', {}, this.#text(name, value, 'value')),
+      h('dd', 'tools', filterButtons(name, value), columnButton(name),
+        iconButton('search', `Every line with this ${brief(name, 40)}, oldest first`, follow)));
+  }
+
+  /**
+   * @param {string} field
+   * @param {string} text
+   * @param {string} className
+   */
+  #text(field, text, className) {
+    const element = h('pre', className);
+    const show = (/** @type {string} */ part) => fill(element, this.highlighter.mark(field, visible(indentJSON(part))));
+    show(text.slice(0, eagerLength));
+    if (text.length > eagerLength) element.append('\n', button(`Show all (${bytes(text.length)})`, () => show(text)));
+    return element;
+  }
+}
+
+const closeButton = () => iconButton('close', 'Close the line (Esc)', () => go({ line: '', around: '' }));

@@ -1,0 +1,156 @@
+// A list of lines that builds only the rows in view, so its cost does not grow with its length.
+
+import { fill, h, styled } from '../lib/dom.js';
+import { brief, Highlighter } from '../lib/text.js';
+import { iconButton } from '../lib/widgets.js';
+import { columns, guessColumns, toggleColumn } from './columns.js';
+import { gridFor, renderRow } from './row.js';
+
+/** @import {Line} from '../lib/types.js' */
+
+/** Rows built beyond each edge, so that fast scrolling shows no blank. */
+const overscan = 12;
+/** How near its end, in rows, the list asks for more. */
+const nearEndRows = 100;
+const sampleLines = 200;
+
+export class LineList {
+  /** @type {Line[]} */
+  lines = [];
+  highlighter = new Highlighter();
+  footer = h('div', 'list-footer');
+
+  #head = h('div', 'row head');
+  #rows = h('div', { class: 'rows', role: 'listbox', 'aria-label': 'Lines' });
+  /** @type {Map<Line, HTMLElement>} */
+  #built = new Map();
+  #selected = '';
+  #layout = '';
+  #frame = 0;
+
+  /** @param {{onSelect: (line: Line) => void, onNearEnd: () => void}} handlers */
+  constructor(handlers) {
+    this.handlers = handlers;
+    this.element = h('div', { class: 'list', tabindex: 0, onscroll: () => this.#draw() }, this.#head, this.#rows, this.footer);
+    new ResizeObserver(() => this.drawSoon()).observe(this.element);
+  }
+
+  get #rowHeight() {
+    return parseFloat(getComputedStyle(this.element).getPropertyValue('--row-height')) || 24;
+  }
+
+  clear() {
+    this.lines = [];
+    this.element.scrollTop = 0;
+    this.drawSoon();
+  }
+
+  /** @param {Line[]} lines */
+  append(lines) {
+    for (const line of lines) this.lines.push(line);
+    this.drawSoon();
+  }
+
+  /**
+   * Adds lines at the top and keeps at most limit. The rows in view stay put,
+   * unless the reader is at the top with no line open.
+   * @param {Line[]} lines
+   * @param {number} limit
+   */
+  prepend(lines, limit) {
+    const top = this.element.scrollTop;
+    const anchored = this.lines.length > 0 && (top > 0 || this.#selected !== '');
+    this.lines = lines.concat(this.lines).slice(0, limit);
+    if (anchored) {
+      this.#resize();
+      this.element.scrollTop = top + lines.length * this.#rowHeight;
+    }
+    this.drawSoon();
+  }
+
+  /** @param {string} id empty for none */
+  select(id) {
+    this.#selected = id;
+    this.drawSoon();
+  }
+
+  /**
+   * Opens the line that is some rows away from the open one, or else the first in view.
+   * @param {number} rows
+   */
+  step(rows) {
+    const { element } = this;
+    const height = this.#rowHeight;
+    const current = this.lines.findIndex((line) => line.id === this.#selected);
+    const index = current < 0 ? Math.ceil(element.scrollTop / height) : current + rows;
+    if (!this.lines[index]) return;
+    const room = element.clientHeight - this.#head.offsetHeight - height;
+    element.scrollTop = Math.min(Math.max(element.scrollTop, index * height - room), index * height);
+    this.handlers.onSelect(this.lines[index]);
+  }
+
+  /** Builds every row again, after a change to how rows look. */
+  redraw() {
+    this.#layout = '';
+    this.drawSoon();
+  }
+
+  drawSoon() {
+    this.#frame ||= requestAnimationFrame(() => {
+      this.#frame = 0;
+      this.#draw();
+    });
+  }
+
+  #resize() {
+    this.#rows.style.height = `${this.lines.length * this.#rowHeight}px`;
+  }
+
+  #layOut() {
+    const sample = this.lines.slice(0, sampleLines);
+    guessColumns(sample);
+    const names = columns();
+    styled(this.element, { '--grid': gridFor(names, sample) });
+    this.#head.hidden = sample.length === 0;
+    if (this.#layout === JSON.stringify(names)) return;
+    this.#layout = JSON.stringify(names);
+    this.#built.clear();
+    fill(this.#rows);
+    fill(this.#head, h('span', {}, 'time'), h('span', {}, 'level'),
+      names.map((name) => h('span', 'cell', brief(name), iconButton('close', `Remove the column ${brief(name)}`, () => toggleColumn(name)))),
+      h('span', {}, 'message'));
+  }
+
+  #draw() {
+    this.#layOut();
+    this.#resize();
+    const height = this.#rowHeight;
+    const { scrollTop, clientHeight } = this.element;
+    const first = Math.max(Math.floor(scrollTop / height) - overscan, 0);
+    const inView = this.lines.slice(first, Math.ceil((scrollTop + clientHeight) / height) + overscan);
+
+    const stale = this.#built;
+    this.#built = new Map();
+    /** @type {HTMLElement | undefined} */
+    let previous;
+    for (const [i, line] of inView.entries()) {
+      const row = stale.get(line) ?? this.#build(line);
+      stale.delete(line);
+      this.#built.set(line, row);
+      row.style.top = `${(first + i) * height}px`;
+      row.ariaSelected = String(line.id === this.#selected);
+      // Rows stay in document order, so that selected text copies in order.
+      if (!row.isConnected) previous ? previous.after(row) : this.#rows.prepend(row);
+      previous = row;
+    }
+    for (const row of stale.values()) row.remove();
+    if (clientHeight > 0 && first + inView.length + nearEndRows >= this.lines.length) this.handlers.onNearEnd();
+  }
+
+  /** @param {Line} line */
+  #build(line) {
+    const row = renderRow(line, columns(), this.highlighter);
+    row.addEventListener('click', () => getSelection()?.type !== 'Range' && this.handlers.onSelect(line));
+    return row;
+  }
+}

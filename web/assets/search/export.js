@@ -1,0 +1,76 @@
+// Saves every match of the range as a file, however few the list has loaded.
+
+import { messageOf, stream } from '../lib/api.js';
+import { fill, h } from '../lib/dom.js';
+import { bytes, counted, shardRanges } from '../lib/format.js';
+import { safeJSON, visible } from '../lib/text.js';
+import { button, icon, toast } from '../lib/widgets.js';
+
+/** @import {Line} from '../lib/types.js' */
+
+/** A browser holds the file until it is whole. */
+const maxBytes = 1e9;
+
+/**
+ * Quotes a cell, and puts an apostrophe before text that a spreadsheet would run as a formula.
+ * @param {string} text
+ */
+function csvCell(text) {
+  text = visible(text);
+  const formula = /^\s*[=+\-@＝＋－＠]/.test(text) && !/^[-+]\d+(\.\d+)?$/.test(text);
+  return `"${formula ? "'" : ''}${text.replaceAll('"', '""')}"`;
+}
+
+/** @param {string[]} cells */
+const csvRow = (cells) => `${cells.map(csvCell).join(',')}\r\n`;
+
+/**
+ * @param {'jsonl' | 'csv'} format
+ * @param {import('../lib/api.js').Params} params of the search
+ * @param {string[]} columns fields that get a CSV column, besides the last one, which has them all
+ */
+export async function exportLines(format, params, columns) {
+  const controller = new AbortController();
+  const progress = h('span', {}, 'Exporting…');
+  const box = toast(h('span', 'spinner'), progress, button('Cancel', () => controller.abort(), { class: 'small' }));
+  const dismiss = button('Dismiss', () => box.remove(), { class: 'small' });
+  const spell = (/** @type {Line} */ line) => (format === 'jsonl' ? `${safeJSON(line)}\n`
+    : csvRow([line.time, line.fields.level ?? '', ...columns.map((name) => line.fields[name] ?? ''), line.message, safeJSON(line.fields)]));
+
+  // The byte order mark tells spreadsheets that the text is UTF-8.
+  const parts = [new Blob(format === 'csv' ? ['\ufeff', csvRow(['time', 'level', ...columns, 'message', 'fields'])] : [])];
+  let count = 0, size = 0;
+  try {
+    const summary = await stream('search', params, controller.signal, (lines) => {
+      const part = new Blob([lines.map(spell).join('')]);
+      parts.push(part);
+      count += lines.length;
+      size += part.size;
+      fill(progress, `Exporting: ${counted(count, 'line')}, ${bytes(size)}`);
+      if (size > maxBytes) controller.abort(new Error(`It is over ${bytes(maxBytes)}. Use “shardlight search”, which has no limit.`));
+    });
+    if (summary.status === 'busy') throw new Error('The cluster is busy.');
+    const whole = summary.status === 'complete';
+    if (format === 'jsonl') parts.push(new Blob([`${safeJSON({ summary })}\n`]));
+    save(new Blob(parts), `shardlight-${summary.to?.slice(0, 19).replaceAll(':', '')}${whole ? '' : '-PARTIAL'}.${format}`);
+    if (whole) {
+      fill(box, icon('check'), `Exported all ${counted(count, 'line')}`);
+      setTimeout(() => box.remove(), 4000);
+    } else {
+      fill(box, icon('alert'), `The export is partial: ${counted(count, 'line')}, lacking ${shardRanges(summary.missing.map((m) => m.shard))}.`, dismiss);
+    }
+  } catch (error) {
+    if (error instanceof DOMException && error.name === 'AbortError') box.remove();
+    else fill(box, icon('alert'), `Nothing was exported. ${messageOf(error)}`, dismiss);
+  }
+}
+
+/**
+ * @param {Blob} blob
+ * @param {string} name
+ */
+function save(blob, name) {
+  const href = URL.createObjectURL(blob);
+  h('a', { href, download: name }).click();
+  setTimeout(() => URL.revokeObjectURL(href), 60_000);
+}

@@ -1,0 +1,61 @@
+// Shows how a search went on each shard: which were slow, hedged or missing.
+
+import { h, styled } from '../lib/dom.js';
+import { bytes, counted, elapsed, grouped } from '../lib/format.js';
+import { dialog } from '../lib/widgets.js';
+import { missingList, verdictOf } from './verdict.js';
+
+/** @import {ShardTrace, Summary} from '../lib/types.js' */
+
+const maxTimelines = 30;
+
+/** @param {Summary} summary */
+export function showFanout(summary) {
+  const { stats, missing } = summary;
+  const traces = stats.shards ?? [];
+  const absent = new Set(missing.map((m) => m.shard)), hedged = new Set(stats.hedged), slow = new Set(stats.slow);
+  const kindOf = (/** @type {number} */ shard) => (absent.has(shard) ? 'missing' : hedged.has(shard) ? 'hedged' : slow.has(shard) ? 'slow' : 'prompt');
+  const shards = [...summary.answered, ...absent].sort((a, b) => a - b);
+  const times = new Map(traces.map((trace) => [trace.shard, `, ${elapsed(trace.elapsed_ms)}`]));
+  const eventful = (/** @type {ShardTrace} */ trace) => Number(kindOf(trace.shard) !== 'prompt' || trace.attempts.length > 1);
+  const shown = traces.toSorted((a, b) => eventful(b) - eventful(a) || b.elapsed_ms - a.elapsed_ms).slice(0, maxTimelines);
+  const span = Math.max(...shown.flatMap((trace) => [trace.elapsed_ms, ...trace.attempts.map((attempt) => attempt.end_ms)]), 0.1);
+
+  dialog('Fan-out', 'fanout stack-body',
+    h('div', {}, verdictOf(summary), missing.length > 0 && missingList(missing)),
+    h('div', 'tiles', [
+      ['Requests to shards', grouped(stats.shard_requests)], ['Hedges', grouped(stats.hedges)], ['Failovers', grouped(stats.failovers)],
+      ['Lines moved', grouped(stats.lines_from_shards)], ['Bytes moved', bytes(stats.bytes_from_shards)],
+    ].map(([label, value]) => h('div', 'tile', h('span', 'muted', label), h('strong', {}, value)))),
+    h('section', {},
+      h('h3', {}, counted(shards.length, 'shard'), key(['prompt', 'slow', 'hedged', 'missing'].map((kind) =>
+        [kind, `${kind} ${grouped(shards.filter((shard) => kindOf(shard) === kind).length)}`]))),
+      h('div', `shard-grid ${shards.length > 64 ? 'dense' : ''}`, shards.map((shard) =>
+        h('span', { class: `shard is-${kindOf(shard)}`, title: `Shard ${shard}: ${kindOf(shard)}${times.get(shard) ?? ''}` }, String(shard))))),
+    shown.length > 0 && h('section', {},
+      h('h3', {}, shown.length < traces.length ? `The ${shown.length} slowest` : 'Slowest first',
+        key([['prompt', 'answered'], ['hedged', 'a hedge that answered'], ['cancelled', 'cancelled'], ['missing', 'failed']])),
+      h('div', 'timelines', shown.map((trace) => timeline(trace, span)))),
+    h('p', 'muted', 'Each shard is on three nodes. When one is slow beside the others, the gateway hedges: it asks a second, and uses the first answer.'));
+}
+
+/** @param {string[][]} entries each a kind and its label */
+export function key(entries) {
+  return h('span', 'key', entries.map(([kind, label]) => h('span', `is-${kind}`, h('span', 'swatch'), label)));
+}
+
+/**
+ * @param {ShardTrace} trace
+ * @param {number} span milliseconds across the whole width
+ */
+function timeline(trace, span) {
+  return h('div', 'timeline',
+    h('span', {}, `shard ${trace.shard}`),
+    h('div', {}, trace.attempts.map(({ node, start_ms: start, end_ms: end, hedge, outcome, reason }) => {
+      const kind = outcome === 'failed' ? 'missing' : outcome === 'cancelled' ? 'cancelled' : hedge ? 'hedged' : 'prompt';
+      const title = `${node}: ${hedge ? 'hedge, ' : ''}${outcome} after ${elapsed(end - start)}${reason ? `: ${reason}` : ''}`;
+      return h('div', { class: `attempt is-${kind}`, title }, h('span', 'node', node),
+        h('span', 'track', styled(h('span', 'swatch'), { left: `${(100 * start) / span}%`, width: `${(100 * (end - start)) / span}%` })));
+    })),
+    h('span', 'muted', elapsed(trace.elapsed_ms)));
+}

@@ -1,0 +1,133 @@
+// The range's fields, each with its commonest values among the matching lines.
+
+import { state } from '../app/state.js';
+import { ask, Latest, messageOf } from '../lib/api.js';
+import { fill, h, keepingFocus, styled } from '../lib/dom.js';
+import { compact, counted } from '../lib/format.js';
+import { recall, remember } from '../lib/stored.js';
+import { brief } from '../lib/text.js';
+import { rangeParams } from '../lib/time.js';
+import { button, icon, iconButton } from '../lib/widgets.js';
+import { columnButton, filterBy, filterButtons } from '../lines/actions.js';
+import { countTimeout } from './histogram.js';
+import { caveat } from './verdict.js';
+
+/** @import {Fields} from '../lib/types.js' */
+
+const fewValues = 5, manyValues = 50, maxNames = 200;
+const leading = ['service', 'host', 'level'];
+
+export class FieldsPanel {
+  /** @type {string[]} */
+  names = [];
+
+  #filter = h('input', { type: 'search', placeholder: 'Find a field', 'aria-label': 'Find a field', oninput: () => this.redraw() });
+  #list = h('div', 'field-list');
+  #note = h('p', 'muted');
+  #open = new Set(recall('open-fields', ['service', 'host']));
+  #expanded = new Set();
+  /** By field, its values or why there are none. @type {Map<string, Fields | string>} */
+  #values = new Map();
+  #request = new Latest();
+  #signal = this.#request.next();
+
+  element = h('aside', { class: 'fields', 'aria-label': 'Fields' },
+    h('header', {}, this.#filter, iconButton('close', 'Close the fields', () => this.toggle())), this.#list, this.#note);
+
+  /** Shows or hides the panel where the window is too narrow to keep it. */
+  toggle() {
+    if (this.element.classList.toggle('shown')) this.#loadValues();
+  }
+
+  /** Drops values that belong to the last search. */
+  reset() {
+    this.#signal = this.#request.next();
+    this.#values.clear();
+    this.element.classList.add('stale');
+  }
+
+  async load() {
+    const signal = this.#signal;
+    try {
+      /** @type {Fields} */
+      const { names = [], truncated, summary } = await ask('fields', rangeParams(state), signal);
+      this.names = [...leading.filter((name) => names.includes(name)), ...names.filter((name) => !leading.includes(name))];
+      fill(this.#note, caveat(summary) || (truncated ? 'There are more fields than can be listed.' : names.length === 0 && 'No fields in this time range.'));
+    } catch (error) {
+      if (signal.aborted) return;
+      fill(this.#note, messageOf(error));
+    }
+    await this.#loadValues();
+  }
+
+  /** Each open field is a count over every shard, so they go one at a time, and only if they can be seen. */
+  async #loadValues() {
+    const signal = this.#signal;
+    const waited = setTimeout(() => this.#settle(signal), 300);
+    for (const name of this.names) {
+      if (this.#open.has(name) && !this.#values.has(name) && this.element.offsetWidth > 0 && !signal.aborted) await this.#loadField(name);
+    }
+    clearTimeout(waited);
+    this.#settle(signal);
+  }
+
+  /** @param {AbortSignal} signal */
+  #settle(signal) {
+    if (signal.aborted) return;
+    this.element.classList.remove('stale');
+    this.redraw();
+  }
+
+  /** @param {string} field */
+  async #loadField(field) {
+    const signal = this.#signal;
+    const params = { field, q: state.q.trim() || '*', ...rangeParams(state), limit: manyValues, timeout: countTimeout() };
+    const reply = await ask('fields', params, signal).catch(messageOf);
+    if (signal.aborted) return;
+    this.#values.set(field, reply);
+    if (!this.element.matches('.stale')) this.redraw();
+  }
+
+  redraw() {
+    const wanted = this.#filter.value.trim().toLowerCase();
+    const names = this.names.filter((name) => name.toLowerCase().includes(wanted));
+    keepingFocus(this.#list, () => fill(this.#list,
+      names.slice(0, maxNames).map((name) => this.#field(name)),
+      names.length > maxNames && h('p', 'muted', `Type above to find the other ${counted(names.length - maxNames, 'field')}.`)));
+  }
+
+  /** @param {string} name */
+  #field(name) {
+    const open = this.#open.has(name);
+    const onclick = () => {
+      if (!this.#open.delete(name)) this.#open.add(name);
+      remember('open-fields', [...this.#open]);
+      if (!open && !this.#values.has(name)) this.#loadField(name);
+      this.redraw();
+    };
+    return h('section', {},
+      h('div', 'field-name',
+        h('button', { type: 'button', 'aria-expanded': open, 'data-key': `field ${name}`, onclick }, icon(open ? 'down' : 'right'), h('span', {}, brief(name))),
+        name !== 'level' && columnButton(name)),
+      open && this.#topValues(name));
+  }
+
+  /** @param {string} name */
+  #topValues(name) {
+    const reply = this.#values.get(name);
+    if (typeof reply !== 'object') return h('p', 'muted', reply ?? 'Counting…');
+    const { values = [], total = 0, truncated, summary } = reply;
+    const shown = this.#expanded.has(name) ? values : values.slice(0, fewValues);
+    const expand = () => {
+      this.#expanded.add(name);
+      this.redraw();
+    };
+    const warning = caveat(summary);
+    return h('div', 'values',
+      shown.map(({ value, count }) => styled(h('div', 'top-value',
+        h('button', { type: 'button', title: `${brief(value)}: ${counted(count, 'line')}`, onclick: () => filterBy(name, value) }, brief(value) || '""'),
+        h('span', 'count', compact(count)), h('span', 'tools', filterButtons(name, value))), { '--share': `${(100 * count) / total}%` })),
+      shown.length < values.length ? button('More values', expand, { class: 'quiet small' }) : truncated && h('p', 'muted', `Only the commonest ${values.length}.`),
+      warning ? h('p', 'caveat', warning) : values.length === 0 && h('p', 'muted', 'No matching line has it.'));
+  }
+}

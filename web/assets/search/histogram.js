@@ -1,0 +1,79 @@
+// Counts the whole range by level, however few lines the list has loaded.
+
+import { go, state } from '../app/state.js';
+import { ask, Latest, messageOf } from '../lib/api.js';
+import { fill, h } from '../lib/dom.js';
+import { counted, grouped } from '../lib/format.js';
+import { levelKind, levelKinds } from '../lib/levels.js';
+import { brief } from '../lib/text.js';
+import { between, rangeParams, resolve } from '../lib/time.js';
+import { button } from '../lib/widgets.js';
+import { filterBy } from '../lines/actions.js';
+import { Chart, niceStep } from './chart.js';
+import { pageTimeout } from './results.js';
+import { caveat } from './verdict.js';
+
+/** @import {Count} from '../lib/types.js' */
+
+const barWidth = 14, maxLegend = 7;
+
+/** A count reads the whole range where a page of lines stops early, so it may take longer. */
+export const countTimeout = () => `${Math.min(Math.max(pageTimeout(), 10), 3600)}s`;
+
+export class Histogram {
+  /** How many lines match, if every shard has said. @type {number | null} */
+  total = null;
+  chart = new Chart((start, end) => go({ ...between(start, end), live: '' }));
+  #legend = h('div', 'legend');
+  #request = new Latest();
+
+  /** @param {() => void} onChange */
+  constructor(onChange) {
+    this.onChange = onChange;
+    this.element = h('section', { class: 'histogram', 'aria-label': 'Matching lines over time' }, this.#legend, this.chart.element);
+  }
+
+  /** @param {boolean} [quietly] true keeps the last chart undimmed meanwhile */
+  async load(quietly = false) {
+    const signal = this.#request.next();
+    const { start, end } = resolve(state);
+    const step = niceStep((end - start) / (Math.min(this.element.clientWidth || innerWidth, 2000) / barWidth));
+    this.total = null;
+    this.element.classList.toggle('stale', !quietly);
+    try {
+      /** @type {Count} */
+      const count = await ask('count', { q: state.q.trim() || '*', ...rangeParams(state), step: `${step}ms`, by: 'level', timeout: countTimeout() }, signal);
+      if (count.summary.status === 'busy') throw new Error('The cluster is busy.');
+      if (count.summary.status === 'complete') this.total = count.total;
+      this.chart.show(count, step);
+      this.#showLegend(count);
+    } catch (error) {
+      if (signal.aborted) return;
+      this.chart.show(null, step);
+      fill(this.#legend, h('span', 'muted', `No chart: ${messageOf(error)}`), this.#retry());
+    }
+    this.element.classList.remove('stale');
+    this.onChange();
+  }
+
+  #retry() {
+    return button('Count again', () => this.load(), { class: 'small' });
+  }
+
+  /** @param {Count} count */
+  #showLegend({ buckets, total, truncated, summary }) {
+    /** @type {Map<string | undefined, number>} */
+    const levels = new Map();
+    for (const { value, count } of buckets) levels.set(value, (levels.get(value) ?? 0) + count);
+    const rank = (/** @type {string | undefined} */ level) => levelKinds.indexOf(levelKind(level));
+    const warning = caveat(summary) || (truncated && 'Too many levels: the chart has only the largest');
+    fill(this.#legend,
+      h('strong', {}, `${summary.status === 'complete' ? '' : 'At least '}${counted(total, 'line')}`),
+      [...levels].sort((a, b) => b[1] - a[1]).slice(0, maxLegend).sort((a, b) => rank(a[0]) - rank(b[0])).map(([level, n]) =>
+        h('button', {
+          type: 'button', class: `level-${levelKind(level)}`, disabled: level === undefined, title: level && `Only level ${brief(level, 20)}`,
+          onclick: () => level !== undefined && filterBy('level', level),
+        }, h('span', 'swatch'), brief(level ?? 'no level', 20), h('span', 'muted', grouped(n)))),
+      warning ? [h('span', 'caveat', warning), this.#retry()] : total > 0 && h('span', 'hint', 'Drag to zoom'));
+  }
+}

@@ -1,0 +1,102 @@
+// The strip above the lines: the verdict, and what can be done with the answer.
+
+import { go, link, state } from '../app/state.js';
+import { fill, h } from '../lib/dom.js';
+import { grouped } from '../lib/format.js';
+import { rangeParams } from '../lib/time.js';
+import { button, copy, menu } from '../lib/widgets.js';
+import { columns } from '../lines/columns.js';
+import { exportLines } from './export.js';
+import { countTimeout } from './histogram.js';
+import { pageSize } from './results.js';
+
+/** @import {SearchView, Status} from './view.js' */
+
+const pageSizes = [500, 5000, 100_000];
+
+export class Toolbar {
+  #verdict = h('span', { role: 'status' });
+  #extent = h('span', 'extent');
+  #banner = h('div');
+
+  /** @param {SearchView} view */
+  constructor(view) {
+    this.view = view;
+    const quiet = 'quiet collapses';
+    this.fanout = button('Fan-out', () => view.showFanout(), { icon: 'fanout', class: quiet, title: 'How each shard answered (f)' });
+    this.order = button('Order', () => {}, { icon: 'sort', class: quiet, title: 'Order and page size' });
+    this.exporter = button('Export', () => {}, { icon: 'download', class: quiet, title: 'Export every match' });
+    this.pause = button('Pause', () => view.tail.togglePause(), { icon: 'pause', class: 'small', title: 'Pause (p)' });
+    this.resume = button('Resume', () => view.tail.togglePause(), { icon: 'play', class: 'small primary', title: 'Resume (p)' });
+    const share = () => copy(link(state.live ? {} : view.searchedRange()), 'a link to this view');
+    this.element = h('div', {}, h('div', 'toolbar',
+      this.#verdict, this.pause, this.resume, this.#extent,
+      h('div', 'inline tools-end',
+        button('Fields', () => view.fields.toggle(), { icon: 'fields', class: `${quiet} fields-toggle`, title: 'Fields' }),
+        this.fanout,
+        this.order, menu(this.order, orderMenu),
+        this.exporter, menu(this.exporter, (close) => this.#exportMenu(close)),
+        button('Copy link', share, { icon: 'link', class: quiet, title: 'Copy a link, with the time range fixed' }))),
+    this.#banner);
+  }
+
+  /** @param {Status} status */
+  show({ verdict, extent, banner, footer }) {
+    const { results, tail, list } = this.view;
+    const live = state.live !== '';
+    replaceIfChanged(this.#verdict, verdict);
+    replaceIfChanged(this.#banner, banner);
+    replaceIfChanged(list.footer, footer);
+    fill(this.#extent, extent);
+    this.order.ariaLabel = state.first === 'oldest' ? 'Oldest first' : 'Newest first';
+    fill(/** @type {Element} */ (this.order.lastElementChild), this.order.ariaLabel);
+    this.fanout.hidden = this.order.hidden = this.exporter.hidden = live;
+    this.fanout.disabled = this.exporter.disabled = !results.first || results.first.status === 'busy';
+    this.pause.hidden = !live || tail.paused;
+    this.resume.hidden = !live || !tail.paused;
+  }
+
+  /** @param {() => void} close */
+  #exportMenu(close) {
+    const { view } = this;
+    // An export may need an hour, but should not spend it waiting for a shard that is known to be missing.
+    const timeout = view.results.summary?.status === 'complete' ? '1h' : countTimeout();
+    const params = { q: state.q.trim() || '*', ...rangeParams(view.searchedRange()), timeout };
+    return [h('div', {},
+      h('p', 'menu-title', 'Every match in the range, oldest first'),
+      item('JSON lines', false, close, () => exportLines('jsonl', params, columns())),
+      item('CSV', false, close, () => exportLines('csv', params, columns())))];
+  }
+}
+
+/** @param {() => void} close */
+function orderMenu(close) {
+  return [h('div', {},
+    item('Newest first', state.first !== 'oldest', close, () => go({ first: 'newest' })),
+    item('Oldest first', state.first === 'oldest', close, () => go({ first: 'oldest' })),
+    h('p', 'menu-title', 'Load at a time'),
+    pageSizes.map((size) => item(`${grouped(size)} lines`, size === pageSize(), close, () => go({ size: String(size) }))))];
+}
+
+/**
+ * @param {string} label
+ * @param {boolean} current
+ * @param {() => void} close
+ * @param {() => unknown} action
+ */
+function item(label, current, close, action) {
+  const onclick = () => {
+    close();
+    action();
+  };
+  return h('button', { type: 'button', class: 'menu-item', 'aria-pressed': current, onclick }, label);
+}
+
+/**
+ * Leaves equal content alone, so that it keeps the focus and a screen reader says it once.
+ * @param {Element} parent
+ * @param {Node | string | undefined} content
+ */
+function replaceIfChanged(parent, content) {
+  if (!(content instanceof Node && content.isEqualNode(parent.firstChild))) fill(parent, content);
+}

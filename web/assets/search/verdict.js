@@ -1,0 +1,49 @@
+// Says plainly whether an answer is whole.
+
+import { h } from '../lib/dom.js';
+import { elapsed, groupBy, grouped, shardRanges } from '../lib/format.js';
+import { icon } from '../lib/widgets.js';
+
+/** @import {Missing, Summary} from '../lib/types.js' */
+/** @import {Child} from '../lib/dom.js' */
+
+/**
+ * @param {'good' | 'caution' | 'bad' | 'live' | ''} tone empty while waiting
+ * @param {string} word
+ * @param {string} [detail]
+ */
+export function badge(tone, word, detail) {
+  const sign = tone === '' ? h('span', 'spinner') : tone === 'live' ? h('span', 'dot good pulse') : icon(tone === 'good' ? 'check' : 'alert');
+  return h('span', `verdict ${tone}`, sign, h('span', {}, h('strong', {}, word), detail && `, ${detail}`));
+}
+
+/** @param {Summary} summary */
+export function verdictOf({ status, answered, missing, stats }) {
+  if (status === 'busy') return badge('bad', 'Busy');
+  const detail = `${grouped(answered.length)} of ${grouped(answered.length + missing.length)} shards, ${elapsed(stats.elapsed_ms)}`;
+  return status === 'complete' ? badge('good', 'Complete', detail) : badge('caution', 'Partial', detail);
+}
+
+/** @param {Missing[]} missing */
+export function missingList(missing) {
+  return h('ul', 'missing', [...groupBy(missing, (m) => m.reason)].map(([reason, group]) =>
+    h('li', {}, h('strong', {}, shardRanges(group.map((m) => m.shard))), `: ${reason}`)));
+}
+
+/**
+ * @param {'caution' | 'bad'} tone
+ * @param {Child[]} content
+ * @param {...Child} actions
+ */
+export function banner(tone, content, ...actions) {
+  return h('div', { class: `banner ${tone}`, role: 'alert' }, h('div', {}, content), h('div', 'inline wrap', actions));
+}
+
+/**
+ * A few words beside a chart or a list that is not whole, or false if it is.
+ * @param {Summary} summary
+ */
+export function caveat({ status, missing }) {
+  if (status === 'complete') return false;
+  return status === 'busy' ? 'The cluster is busy' : `Partial: lacks ${missing.length > 3 ? `${missing.length} shards` : shardRanges(missing.map((m) => m.shard))}`;
+}

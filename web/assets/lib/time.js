@@ -99,10 +99,7 @@ export const between = (start, end) => ({ from: new Date(start).toISOString(), t
  * The range as request parameters.
  * @param {Range} range
  */
-export function rangeParams(range) {
-  const [from, to] = [range.from, range.to].map((bound) => (parseDuration(bound) >= 0 ? `${parseDuration(bound)}ms` : bound));
-  return { from, to };
-}
+export const rangeParams = ({ from, to }) => ({ from, to });
 
 /** @param {Range} range */
 export function describeRange({ from, to }) {

@@ -81,6 +81,7 @@ export function menu(opener, content) {
  * @param {...Child} content
  */
 export function dialog(title, className, ...content) {
+  /** @type {HTMLDialogElement} */
   const element = h('dialog', { class: className, 'aria-label': title },
     h('header', {}, h('h2', {}, title), iconButton('close', 'Close', () => element.close())),
     h('div', { class: 'dialog-body', tabindex: -1, autofocus: true }, content));

@@ -7,7 +7,6 @@ import { rangeParams } from '../lib/time.js';
 import { button, copy, menu } from '../lib/widgets.js';
 import { columns } from '../lines/columns.js';
 import { exportLines } from './export.js';
-import { countTimeout } from './histogram.js';
 import { pageSize } from './results.js';
 
 /** @import {SearchView, Status} from './view.js' */
@@ -58,10 +57,7 @@ export class Toolbar {
 
   /** @param {() => void} close */
   #exportMenu(close) {
-    const { view } = this;
-    // An export may need an hour, but should not spend it waiting for a shard that is known to be missing.
-    const timeout = view.results.summary?.status === 'complete' ? '1h' : countTimeout();
-    const params = { q: state.q.trim() || '*', ...rangeParams(view.searchedRange()), timeout };
+    const params = { q: state.q.trim() || '*', ...rangeParams(this.view.searchedRange()), timeout: '1h' };
     return [h('div', {},
       h('p', 'menu-title', 'Every match in the range, oldest first'),
       item('JSON lines', false, close, () => exportLines('jsonl', params, columns())),

@@ -28,7 +28,10 @@ const (
 // fatalError stops the member. After any other error it looks for a quorum again.
 type fatalError struct{ error }
 
-func (m *Member) etcdDir() string { return filepath.Join(m.env.Dir, "etcd") }
+// EtcdDir holds etcd's data, within a control member's directory.
+const EtcdDir = "etcd"
+
+func (m *Member) etcdDir() string { return filepath.Join(m.env.Dir, EtcdDir) }
 
 // takePart enters the quorum, and enters it again whenever it falls out.
 func (m *Member) takePart(ctx context.Context) error {

@@ -28,6 +28,9 @@ const (
 	wantInterval = 2 * time.Second
 )
 
+// RemovedNotice is part of the error with which a removed node exits.
+const RemovedNotice = "has been removed from the cluster"
+
 var errRecovering = errors.New("control is recovering the shard map from the nodes; try again in a few seconds")
 
 // hear answers a heartbeat.
@@ -68,7 +71,7 @@ func (c *controller) refusal(conn *wire.Conn, beat *msg.Heartbeat) (why string, 
 		return "", false
 	}
 	if n := c.current.Node(beat.Node); n != nil && (n.State == shardmap.Removed || n.Name != beat.Name) {
-		return fmt.Sprintf("node %s has been removed from the cluster; to join again, start it with an empty directory", beat.Name), true
+		return fmt.Sprintf("node %s %s; to join again, start it with an empty directory", beat.Name, RemovedNotice), true
 	}
 	n := c.current.Node(c.roster.ids[beat.Name])
 	if n == nil && len(c.roster.ids) >= MaxNodes {

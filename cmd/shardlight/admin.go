@@ -1,0 +1,110 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/term"
+)
+
+func init() { commands = append(commands, newAdminCommand) }
+
+const adminTimeout = 30 * time.Second
+
+// adminCommand is one subcommand, which posts one request.
+type adminCommand struct {
+	*cobra.Command
+	connection clientFlags
+	request    api.AdminRequest
+}
+
+func newAdminCommand() *cobra.Command {
+	admin := &cobra.Command{
+		Use: "admin", Short: "Change the cluster", Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	add := func(operation, use, short string, args cobra.PositionalArgs, fill func(*adminCommand, []string) error) *adminCommand {
+		c := &adminCommand{Command: &cobra.Command{Use: use, Short: short, Args: args}}
+		c.RunE = func(_ *cobra.Command, args []string) error {
+			if fill != nil {
+				if err := fill(c, args); err != nil {
+					return err
+				}
+			}
+			return c.post(operation)
+		}
+		c.connection.register(c.Command)
+		admin.AddCommand(c.Command)
+		return c
+	}
+	names := func(c *adminCommand, args []string) error {
+		c.request.Names = args
+		return nil
+	}
+
+	create := add("create", "create", "Create the cluster from the nodes that have joined", cobra.NoArgs, nil)
+	create.Flags().IntVar(&create.request.Shards, "shards", 0, "the number of shards, which never changes (default: one for each node)")
+
+	var down bool
+	drain := add("nodes/drain", "drain NODE...", "Move every replica off some nodes", cobra.ArbitraryArgs, func(c *adminCommand, args []string) error {
+		if c.request.Names = args; down {
+			return c.addNodesThatAreDown()
+		}
+		return nil
+	})
+	drain.Flags().BoolVar(&down, "down", false, "drain every node that is down, without waiting for it to return")
+	add("nodes/undrain", "undrain NODE...", "Let drained nodes take replicas again", cobra.MinimumNArgs(1), names)
+	add("nodes/remove", "remove NODE...", "Remove drained or replaced nodes for good", cobra.MinimumNArgs(1), names)
+	add("controls/remove", "remove-control NAME", "Remove a control member that has been stopped", cobra.ExactArgs(1), names)
+
+	loss := add("accept-loss", "accept-loss", "Put every stranded shard back in service, giving up what is out of reach", cobra.NoArgs, nil)
+	loss.Flags().BoolVar(&loss.request.Confirm, "yes", false, "go ahead; without it, only say what would happen")
+
+	retention := add("retention", "retention DURATION|off", "Delete lines this long after they arrive, as in 14d", cobra.ExactArgs(1), func(c *adminCommand, args []string) error {
+		c.request.Retention = args[0]
+		return nil
+	})
+	retention.Flags().BoolVar(&retention.request.Confirm, "yes", false, "go ahead even if that deletes lines at once")
+	return admin
+}
+
+func (c *adminCommand) post(operation string) error {
+	client, err := c.connection.client()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(c.Context(), adminTimeout)
+	defer cancel()
+	var reply api.AdminReply
+	if err := client.Call(ctx, http.MethodPost, "/api/v1/admin/"+operation, c.request, &reply); err != nil {
+		return err
+	}
+	_, err = fmt.Fprintln(c.OutOrStdout(), term.Safe(reply.Message))
+	return err
+}
+
+func (c *adminCommand) addNodesThatAreDown() error {
+	client, err := c.connection.client()
+	if err != nil {
+		return err
+	}
+	cluster, err := client.Cluster(c.Context())
+	if err != nil {
+		return err
+	}
+	for _, n := range cluster.Nodes {
+		if !n.Up {
+			c.request.Names = append(c.request.Names, n.Name)
+		}
+	}
+	if len(c.request.Names) == 0 {
+		return errors.New("no node is down")
+	}
+	return nil
+}

@@ -1,0 +1,92 @@
+package local
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/client"
+	"github.com/shardlight/shardlight/internal/diagnose"
+	"github.com/shardlight/shardlight/internal/gen"
+)
+
+const (
+	pollInterval = 100 * time.Millisecond
+	// degradedAfter is how long up waits for a third replica, which may have a
+	// whole shard to copy, before it settles for shards that work.
+	degradedAfter   = 30 * time.Second
+	explainInterval = 15 * time.Second
+)
+
+// awaitReady reports true once every gateway can write and read every shard.
+func (c *Config) awaitReady(ctx context.Context, m *Manifest) bool {
+	started, explained := time.Now(), time.Now()
+	for _, gateway := range m.Gateways {
+		cl, err := client.New(client.Config{URLs: []string{gateway.URL}})
+		if err != nil {
+			panic(err) // the URL is our own
+		}
+		for {
+			ready, problems := check(ctx, cl, time.Since(started) > degradedAfter)
+			if ready {
+				break
+			}
+			if time.Since(explained) > explainInterval {
+				explained = time.Now()
+				for _, p := range problems {
+					fmt.Fprintln(c.Out, "Still waiting:", p.Message, p.Action)
+				}
+			}
+			if !pause(ctx, pollInterval) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func check(ctx context.Context, cl *client.Client, degradedWillDo bool) (bool, []api.Problem) {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	cluster, err := cl.Cluster(ctx)
+	if err != nil {
+		return false, []api.Problem{{Message: err.Error()}}
+	}
+	if !diagnose.Settled(cluster) && (!degradedWillDo || !diagnose.Working(cluster)) {
+		return false, cluster.Problems
+	}
+	var count api.Count
+	if err := cl.Call(ctx, http.MethodGet, "/api/v1/count?q=*&from=1s", nil, &count); err != nil {
+		return false, []api.Problem{{Message: err.Error()}}
+	}
+	return len(count.Summary.Answered) == len(cluster.Shards), []api.Problem{{Message: "A first search is still partial."}}
+}
+
+// feedDemo sends generated logs as any sender would.
+func (c *Config) feedDemo(ctx context.Context, url string) {
+	cl, err := client.New(client.Config{URLs: []string{url}})
+	if err == nil {
+		err = gen.Demo(ctx, func(ctx context.Context, body []byte) error {
+			for key := rand.Text(); ; {
+				if _, err := cl.Ingest(ctx, client.IngestRequest{Body: body, Key: key}); err == nil || !pause(ctx, time.Second) {
+					return err
+				}
+			}
+		})
+	}
+	if ctx.Err() == nil {
+		fmt.Fprintln(c.Out, "The demo has stopped:", err)
+	}
+}
+
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

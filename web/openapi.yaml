@@ -1,1 +1,439 @@
 openapi: 3.0.3
+info:
+  title: Shardlight
+  version: "1"
+  license: {name: Apache-2.0}
+  description: |
+    The HTTP interface of any gateway. Later releases may add members to objects
+    and kinds of record to streams: skip those that you do not know.
+
+    Each read also takes its parameters as a POSTed form. Use that for long
+    queries and for a tail's cursor, which grows with the number of shards.
+
+    A stream (application/x-ndjson) is one JSON record a line, and its schema is
+    that of one record. The last record, and only the last, is the summary. A
+    stream that ends without one has failed.
+
+    Gateways also take logs at /v1/logs (OTLP), /_bulk (Elasticsearch) and
+    /loki/api/v1/push, which those projects specify.
+servers:
+  - url: /
+security:
+  - token: []
+  - {}
+
+paths:
+  /api/v1/ingest:
+    post:
+      operationId: ingest
+      summary: Save lines
+      description: 200 means that every line is saved. Any other outcome promises nothing, and the request may be sent again.
+      parameters:
+        - {name: Idempotency-Key, in: header, schema: {type: string}, description: "The same key and content, sent again to any gateway, is stored once."}
+        - {name: Content-Encoding, in: header, schema: {type: string, enum: [gzip, zstd, identity]}}
+        - {name: sent_at, in: query, schema: {type: string}, description: The time of lines that have none and no neighbour with one.}
+        - {name: zone, in: query, schema: {type: string}, description: The zone of times that name none. The default is UTC.}
+        - {name: stream, in: query, schema: {type: string}, description: "With sequence, keeps equal timestamps in the order sent across one sender's requests."}
+        - {name: sequence, in: query, schema: {type: integer, format: int64, minimum: 0}, description: Rises with each request of a stream.}
+      requestBody:
+        required: true
+        description: One JSON object a line, at most 64 MiB once decompressed. Keys other than time and message are fields.
+        content:
+          application/x-ndjson:
+            schema: {type: string}
+            example: '{"time":"2027-01-05T10:00:00Z","message":"payment failed for order 88-4123","level":"error"}'
+      responses:
+        "200":
+          description: Every line is saved.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Accepted"}}}
+        "429": {$ref: "#/components/responses/Later"}
+        "503": {$ref: "#/components/responses/Later"}
+        default: {$ref: "#/components/responses/Refused"}
+    get:
+      operationId: ingestInfo
+      summary: Learn which cluster this gateway saves to
+      responses:
+        "200":
+          description: The cluster and its limit.
+          content: {application/json: {schema: {$ref: "#/components/schemas/IngestInfo"}}}
+        default: {$ref: "#/components/responses/Refused"}
+
+  /api/v1/search:
+    get:
+      operationId: search
+      summary: Stream the lines that match a query
+      parameters:
+        - $ref: "#/components/parameters/q"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - {name: newest, in: query, schema: {type: integer, minimum: 1}, description: "Keep only this many, from the newest end. With neither newest nor oldest, every match is streamed."}
+        - {name: oldest, in: query, schema: {type: integer, minimum: 1}, description: "Keep only this many, from the oldest end."}
+        - {name: order, in: query, schema: {type: string, enum: [asc, desc], default: asc}, description: "By time, then by ID; or exactly the reverse."}
+        - {name: cursor, in: query, schema: {type: string}, description: "The next of an earlier summary for the same search: the following page, or the rest of a stream that the deadline cut."}
+        - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/trace"
+      responses: &stream
+        "200": {$ref: "#/components/responses/Stream"}
+        "429": {$ref: "#/components/responses/Busy"}
+        default: {$ref: "#/components/responses/Refused"}
+    post: {operationId: searchByForm, summary: "The same, as a form", requestBody: &form {$ref: "#/components/requestBodies/Form"}, responses: *stream}
+
+  /api/v1/count:
+    get:
+      operationId: count
+      summary: Count the lines that match a query, exactly
+      parameters:
+        - $ref: "#/components/parameters/q"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - {name: step, in: query, schema: {type: string, example: 1m}, description: "Count each interval of this length apart, aligned to the Unix epoch."}
+        - {name: by, in: query, schema: {type: string}, description: Count each value of this field apart.}
+        - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/trace"
+      responses: &count
+        "200":
+          description: The counts, which are whole only if the summary says complete.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Count"}}}
+        "429": {$ref: "#/components/responses/Busy"}
+        default: {$ref: "#/components/responses/Refused"}
+    post: {operationId: countByForm, summary: "The same, as a form", requestBody: *form, responses: *count}
+
+  /api/v1/tail:
+    get:
+      operationId: tail
+      summary: Follow matching lines as they arrive
+      description: |
+        A tail follows arrival, whatever the timestamps. Its stream is a series of
+        rounds, each some lines and then a checkpoint, at least once a second. Hold
+        a round's lines until its checkpoint comes, and reconnect, to any gateway,
+        with the last cursor: each line then shows once, or a gap is announced.
+      parameters:
+        - $ref: "#/components/parameters/q"
+        - {name: cursor, in: query, schema: {type: string}, description: "Resume after this checkpoint. Without one, the tail starts now."}
+        - {name: timeout, in: query, schema: {type: string, default: 1m}, description: "How long the stream lasts, at most 1h. The summary's next resumes it."}
+      responses: *stream
+    post: {operationId: tailByForm, summary: "The same, as a form", requestBody: *form, responses: *stream}
+
+  /api/v1/context:
+    get:
+      operationId: context
+      summary: Stream the lines around one line
+      description: In ascending order, the lines before, the line itself if it matches q, and the lines after.
+      parameters:
+        - {name: id, in: query, required: true, schema: {type: string}, description: The line's ID.}
+        - {name: time, in: query, required: true, schema: {type: string, format: date-time}, description: "The line's time, with every digit."}
+        - {name: before, in: query, schema: {type: integer, minimum: 0, maximum: 5000, default: 20}}
+        - {name: after, in: query, schema: {type: integer, minimum: 0, maximum: 5000, default: 20}}
+        - {name: window, in: query, schema: {type: string, default: 1h}, description: How far to look on each side.}
+        - $ref: "#/components/parameters/q"
+        - $ref: "#/components/parameters/timeout"
+      responses: *stream
+    post: {operationId: contextByForm, summary: "The same, as a form", requestBody: *form, responses: *stream}
+
+  /api/v1/fields:
+    get:
+      operationId: fields
+      summary: List field names, or one field's commonest values
+      parameters:
+        - {name: field, in: query, schema: {type: string}, description: "List this field's values among the lines that match q. Without it, list names, whatever q is."}
+        - {name: prefix, in: query, schema: {type: string}, description: "Keep names or values that start with this, in any letter case."}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+        - $ref: "#/components/parameters/q"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/timeout"
+      responses: &fields
+        "200":
+          description: Names or values.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Fields"}}}
+        "429": {$ref: "#/components/responses/Busy"}
+        default: {$ref: "#/components/responses/Refused"}
+    post: {operationId: fieldsByForm, summary: "The same, as a form", requestBody: *form, responses: *fields}
+
+  /api/v1/parse:
+    get:
+      operationId: parse
+      summary: Check a query without running it, and list what to highlight
+      parameters:
+        - $ref: "#/components/parameters/q"
+      responses: &parse
+        "200":
+          description: The query is sound.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [terms]
+                properties:
+                  terms: {type: array, items: {$ref: "#/components/schemas/Term"}}
+        default: {$ref: "#/components/responses/Refused"}
+    post: {operationId: parseByForm, summary: "The same, as a form", requestBody: *form, responses: *parse}
+
+  /api/v1/cluster:
+    get:
+      operationId: cluster
+      summary: Describe members, shards, and what is wrong
+      responses:
+        "200":
+          description: The cluster as control sees it, or as this gateway does if control is down.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
+        default: {$ref: "#/components/responses/Refused"}
+
+  /api/v1/admin/{subject}/{action}:
+    post:
+      operationId: admin
+      summary: Change the cluster
+      description: Needs a token with the admin scope. The shardlight program has a command for each operation.
+      parameters:
+        - {name: subject, in: path, required: true, schema: {type: string, example: nodes}}
+        - {name: action, in: path, required: true, schema: {type: string, example: drain}}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, additionalProperties: true}}}
+      responses:
+        "200":
+          description: It is done.
+          content: {application/json: {schema: {$ref: "#/components/schemas/AdminReply"}}}
+        "503": {$ref: "#/components/responses/Later"}
+        default: {$ref: "#/components/responses/Refused"}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, description: Needed when the cluster has credentials. A missing or revoked token gets 401; one of the wrong scope gets 403.}
+
+  parameters:
+    q: {name: q, in: query, schema: {type: string, default: "*", example: "level:error 88-4123"}, description: The query.}
+    from: {name: from, in: query, schema: {type: string, default: 30m}, description: "The range's start, which is part of it: RFC 3339, or a duration before now."}
+    to: {name: to, in: query, schema: {type: string, default: now}, description: "The range's end, which is not part of it."}
+    timeout: {name: timeout, in: query, schema: {type: string, default: 2s}, description: "The deadline, counted from the request's arrival; at most 1h."}
+    trace: {name: trace, in: query, schema: {type: boolean, default: false}, description: Add each shard's attempts to the summary's stats.}
+
+  requestBodies:
+    Form:
+      description: The parameters of the GET.
+      content: {application/x-www-form-urlencoded: {schema: {type: object, additionalProperties: {type: string}}}}
+
+  headers:
+    RetryAfter: {required: true, schema: {type: integer}, description: Seconds to wait.}
+
+  responses:
+    Stream:
+      description: Lines, then a summary that says whether they are all.
+      content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Record"}}}
+    Busy:
+      description: The gateway has no room. The summary says busy, and there are no lines.
+      headers: {Retry-After: {$ref: "#/components/headers/RetryAfter"}}
+      content:
+        application/x-ndjson: {schema: {$ref: "#/components/schemas/Trailer"}}
+        application/json: {schema: {$ref: "#/components/schemas/Trailer"}}
+    Later:
+      description: Send it again after a pause.
+      headers: {Retry-After: {$ref: "#/components/headers/RetryAfter"}}
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    Refused:
+      description: A bad request (400), a token's fault (401, 403), too large a body (413), or a gateway that is not ready (503).
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+
+  schemas:
+    Record:
+      oneOf:
+        - $ref: "#/components/schemas/Line"
+        - $ref: "#/components/schemas/Trailer"
+    Line:
+      type: object
+      required: [id, shard, time, message, fields]
+      properties:
+        id: {type: string, description: "Unique and unchanging. IDs compare bytewise in the order that breaks ties."}
+        shard: {type: integer}
+        time: {type: string, format: date-time}
+        message: {type: string}
+        fields: {type: object, additionalProperties: {type: string}}
+    Trailer:
+      type: object
+      description: A record that is not a line.
+      oneOf: [{required: [summary]}, {required: [checkpoint]}]
+      properties:
+        summary: {$ref: "#/components/schemas/Summary"}
+        checkpoint: {$ref: "#/components/schemas/Checkpoint"}
+    Summary:
+      type: object
+      description: Each shard is in exactly one of answered and missing.
+      required: [status, lines, answered, missing, stats]
+      properties:
+        status: {type: string, enum: [complete, partial, busy]}
+        lines: {type: integer, format: int64}
+        answered: {type: array, items: {type: integer}, description: The shards that gave all that they owe.}
+        missing: {type: array, items: {$ref: "#/components/schemas/Missing"}}
+        from: {type: string, format: date-time}
+        to: {type: string, format: date-time}
+        next: {type: string, description: The cursor of what follows; absent when nothing can.}
+        stats: {$ref: "#/components/schemas/Stats"}
+    Missing:
+      type: object
+      required: [shard, reason]
+      properties:
+        shard: {type: integer}
+        reason: {type: string}
+    Stats:
+      type: object
+      required: [elapsed_ms, shard_requests, hedges, failovers, bytes_from_shards, lines_from_shards]
+      properties:
+        elapsed_ms: {type: number}
+        shard_requests: {type: integer, description: Hedges and failovers included.}
+        hedges: {type: integer}
+        failovers: {type: integer}
+        bytes_from_shards: {type: integer, format: int64}
+        lines_from_shards: {type: integer, format: int64}
+        hedged: {type: array, items: {type: integer}, description: The shards that were raced against another replica.}
+        slow: {type: array, items: {type: integer}, description: The shards that took far longer than the others.}
+        shards: {type: array, items: {$ref: "#/components/schemas/ShardTrace"}, description: Present with trace=true.}
+    ShardTrace:
+      type: object
+      description: Times count from the request's arrival.
+      required: [shard, elapsed_ms, lines, attempts]
+      properties:
+        shard: {type: integer}
+        elapsed_ms: {type: number}
+        lines: {type: integer, format: int64}
+        attempts: {type: array, items: {$ref: "#/components/schemas/Attempt"}}
+    Attempt:
+      type: object
+      required: [node, start_ms, end_ms, outcome]
+      properties:
+        node: {type: string}
+        start_ms: {type: number}
+        end_ms: {type: number}
+        hedge: {type: boolean, description: An earlier attempt was still running when this one began.}
+        outcome: {type: string, enum: [answered, cancelled, failed]}
+        reason: {type: string}
+    Checkpoint:
+      type: object
+      properties:
+        cursor: {type: string, description: Absent if unchanged since this stream's last checkpoint.}
+        missing: {type: array, items: {$ref: "#/components/schemas/Missing"}, description: "Shards that cannot be followed now. Their lines come later, or a gap does."}
+        gaps: {type: array, items: {$ref: "#/components/schemas/Missing"}, description: Shards of which this round skipped lines for good. A search finds them.}
+    Count:
+      type: object
+      required: [total, buckets, summary]
+      properties:
+        total: {type: integer, format: int64}
+        buckets: {type: array, items: {$ref: "#/components/schemas/Bucket"}, description: "By time, then by falling count. Empty ones are left out."}
+        truncated: {type: boolean, description: "The by field had too many values, so these are the largest. The total still counts every line."}
+        summary: {$ref: "#/components/schemas/Summary"}
+    Bucket:
+      type: object
+      required: [count]
+      properties:
+        time: {type: string, format: date-time, description: The start of the step.}
+        value: {type: string, description: Absent for the lines that lack the by field.}
+        count: {type: integer, format: int64}
+    Fields:
+      type: object
+      required: [summary]
+      properties:
+        names: {type: array, items: {type: string}, description: "Every field of the range's lines, and perhaps some of the lines stored beside them."}
+        values: {type: array, items: {$ref: "#/components/schemas/Value"}, description: Commonest first.}
+        total: {type: integer, format: int64, description: How many matching lines have a value with the prefix.}
+        truncated: {type: boolean}
+        summary: {$ref: "#/components/schemas/Summary"}
+    Value:
+      type: object
+      required: [value, count]
+      properties:
+        value: {type: string}
+        count: {type: integer, format: int64}
+    Term:
+      type: object
+      required: [pattern]
+      properties:
+        field: {type: string, description: Absent for the message and every field.}
+        pattern: {type: string, description: An RE2 expression.}
+        expression: {type: boolean, description: "The user wrote it as an expression. Otherwise it is quoted text."}
+        ignore_case: {type: boolean}
+        word_start: {type: boolean, description: The match must not begin inside a word.}
+        word_end: {type: boolean, description: The match must not end inside a word.}
+    Accepted:
+      type: object
+      required: [accepted]
+      properties:
+        accepted: {type: integer}
+    IngestInfo:
+      type: object
+      required: [cluster, max_request_bytes]
+      properties:
+        cluster: {type: string}
+        max_request_bytes: {type: integer}
+    Error:
+      type: object
+      required: [error]
+      properties:
+        error: {type: string}
+        position: {type: integer, description: "For a mistake in the query, its offset in UTF-8 bytes."}
+    AdminReply:
+      type: object
+      required: [message]
+      properties:
+        message: {type: string}
+    Cluster:
+      type: object
+      required: [id, version, healthy, controller, problems, controls, gateways, nodes, shards]
+      properties:
+        id: {type: string}
+        version: {type: integer, format: int64, description: Of the shard map.}
+        healthy: {type: boolean, description: Every shard is.}
+        one_machine: {type: boolean, description: It was started by shardlight up.}
+        controller: {type: string, description: The elected control member; empty when control cannot be reached.}
+        retention: {type: string, description: How long lines are kept; absent for ever.}
+        horizon: {type: string, format: date-time, description: Lines that arrived before this may have been deleted.}
+        problems: {type: array, items: {$ref: "#/components/schemas/Problem"}}
+        controls: {type: array, items: {$ref: "#/components/schemas/ControlStatus"}}
+        gateways: {type: array, items: {$ref: "#/components/schemas/GatewayStatus"}}
+        nodes: {type: array, items: {$ref: "#/components/schemas/NodeStatus"}}
+        shards: {type: array, items: {$ref: "#/components/schemas/ShardStatus"}}
+    Problem:
+      type: object
+      required: [severity, message]
+      properties:
+        severity: {type: string, enum: [critical, warning, notice]}
+        message: {type: string}
+        action: {type: string, description: What to do; absent when waiting is enough.}
+    ControlStatus:
+      type: object
+      required: [name, address, up, voting]
+      properties:
+        name: {type: string}
+        address: {type: string}
+        up: {type: boolean}
+        voting: {type: boolean}
+    GatewayStatus:
+      type: object
+      required: [name, address, up]
+      properties:
+        name: {type: string}
+        address: {type: string}
+        up: {type: boolean}
+    NodeStatus:
+      type: object
+      required: [name, address, zone, machine, state, up, replicas, disk_used_bytes, disk_total_bytes]
+      properties:
+        name: {type: string}
+        address: {type: string}
+        zone: {type: string}
+        machine: {type: string}
+        state: {type: string, enum: [active, draining]}
+        up: {type: boolean}
+        replicas: {type: integer, description: The shards that it holds or is copying.}
+        disk_used_bytes: {type: integer, format: int64}
+        disk_total_bytes: {type: integer, format: int64}
+    ShardStatus:
+      type: object
+      required: [shard, replicas, healthy, available, epoch]
+      properties:
+        shard: {type: integer}
+        replicas: {type: array, items: {type: string}}
+        healthy: {type: boolean, description: Three replicas are up and caught up.}
+        available: {type: boolean, description: It can be written and searched.}
+        epoch: {type: integer, format: int64}
+        copying: {type: string, description: A node that is copying the shard before it becomes a member.}
+        doubt_until: {type: string, format: date-time, description: "After an accepted loss or a restore, searches that reach back before this are partial."}
+        detail: {type: string, description: Why it is not healthy.}

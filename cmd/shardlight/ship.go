@@ -1,0 +1,170 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+	xterm "golang.org/x/term"
+
+	"github.com/shardlight/shardlight/internal/intake/stamp"
+	"github.com/shardlight/shardlight/internal/line"
+	"github.com/shardlight/shardlight/internal/ship"
+	"github.com/shardlight/shardlight/internal/term"
+)
+
+func init() { commands = append(commands, newShipCommand) }
+
+type shipFlags struct {
+	clientFlags
+	config    ship.Config
+	fields    []string
+	zone      string
+	outboxMiB int64
+}
+
+func newShipCommand() *cobra.Command {
+	var f shipFlags
+	cmd := &cobra.Command{
+		Use:   "ship [FILE...]",
+		Short: "Send log files or standard input, each line exactly once",
+		Long: "Ship reads JSON, logfmt, container logs and plain text, gzipped or not. It remembers\n" +
+			"how far it has come, so running it again sends only what is new.",
+		Example: "  shardlight ship access.log\n" +
+			"  shardlight ship --follow --field service=payments '/var/log/payments/*.log'\n" +
+			"  journalctl --output json | shardlight ship",
+		RunE: f.run,
+	}
+	f.register(cmd)
+	flags := cmd.Flags()
+	flags.BoolVarP(&f.config.Follow, "follow", "f", false, "keep sending as files grow, rotate and appear")
+	flags.StringVar(&f.config.StateDir, "state", "", "keep progress in `DIR` (default: under ~/.local/state/shardlight)")
+	flags.StringArrayVar(&f.fields, "field", nil, "add `NAME=VALUE` to lines that lack it; NAME= leaves out host or file")
+	flags.StringVar(&f.zone, "time-zone", "", "the `ZONE` of times that name none, such as Europe/Paris (default: this machine's)")
+	flags.BoolVar(&f.config.Join, "join", true, "keep each stack trace as one line")
+	flags.Int64Var(&f.outboxMiB, "outbox-mib", ship.DefaultOutboxBytes>>20, "in an outage, read ahead until this many `MiB` wait on disk")
+	return cmd
+}
+
+func (f *shipFlags) run(cmd *cobra.Command, args []string) (err error) {
+	config := f.config
+	config.Inputs, config.Stdin, config.Zone = args, cmd.InOrStdin(), time.Local
+	if len(args) == 0 {
+		config.Inputs = []string{"-"}
+	}
+	if config.OutboxBytes = f.outboxMiB << 20; config.OutboxBytes <= 0 {
+		return fmt.Errorf("--outbox-mib must be at least 1")
+	}
+	if f.zone != "" {
+		if config.Zone, err = stamp.LoadZone(f.zone); err != nil {
+			return fmt.Errorf("--time-zone: %w", err)
+		}
+	}
+	if config.Fields, err = shipFields(f.fields); err != nil {
+		return err
+	}
+	if config.Shared = config.StateDir == ""; config.Shared {
+		if config.StateDir, err = defaultShipState(); err != nil {
+			return err
+		}
+	}
+	if config.Client, err = f.client(); err != nil {
+		return err
+	}
+	defer config.Client.Close()
+
+	screen := &shipScreen{out: cmd.ErrOrStderr(), terminal: xterm.IsTerminal(int(os.Stderr.Fd())), shown: time.Now()}
+	if config.Notice = screen.say; !config.Follow || screen.terminal {
+		config.Progress = screen.progress
+	}
+	if len(args) == 0 && xterm.IsTerminal(int(os.Stdin.Fd())) {
+		screen.say("reading lines from the keyboard; Ctrl-D ends them")
+	}
+	result, err := ship.Run(cmd.Context(), config)
+	switch {
+	case result.Unsent > 0:
+		screen.say(fmt.Sprintf("saved %d lines; more wait in %s for the next run", result.Saved, result.StateDir))
+	case result.Saved == 0 && result.Read > 0 && err == nil:
+		screen.say(fmt.Sprintf("saved 0 lines: nothing is new since the run recorded in %s", result.StateDir))
+	case result.Saved == 1:
+		screen.say("saved 1 line")
+	case result.Saved > 0 || err == nil:
+		screen.say(fmt.Sprintf("saved %d lines", result.Saved))
+	}
+	return err
+}
+
+// shipFields reads the --field flags, and adds the host unless they name it.
+func shipFields(flags []string) (fields []line.Field, err error) {
+	for _, flag := range flags {
+		name, value, ok := strings.Cut(flag, "=")
+		if !ok || name == "" || name == "time" || name == "message" {
+			return nil, fmt.Errorf("--field %q: give NAME=VALUE, with a name other than time or message", flag)
+		}
+		fields = append(fields, line.Field{Name: name, Value: value})
+	}
+	if !slices.ContainsFunc(fields, func(f line.Field) bool { return f.Name == "host" }) {
+		var host string
+		host, err = os.Hostname()
+		fields = append(fields, line.Field{Name: "host", Value: host})
+	}
+	return fields, err
+}
+
+func defaultShipState() (string, error) {
+	dir := os.Getenv("XDG_STATE_HOME")
+	if !filepath.IsAbs(dir) {
+		home, err := os.UserHomeDir()
+		if err != nil {
+			return "", fmt.Errorf("%w: say where to keep progress with --state", err)
+		}
+		dir = filepath.Join(home, ".local", "state")
+	}
+	return filepath.Join(dir, "shardlight", "ship"), nil
+}
+
+// shipScreen writes notices, and progress: one line that is redrawn on a
+// terminal, and elsewhere a new line now and then.
+type shipScreen struct {
+	out      io.Writer
+	terminal bool
+
+	mu    sync.Mutex
+	shown time.Time
+	drawn bool
+	last  ship.Progress
+}
+
+func (s *shipScreen) say(text string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.drawn {
+		fmt.Fprint(s.out, "\r\x1b[K")
+	}
+	fmt.Fprintln(s.out, term.SafeLines(text))
+	s.drawn = false
+}
+
+func (s *shipScreen) progress(p ship.Progress) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	every, format := 5*time.Second, "%s\n"
+	if s.terminal {
+		every, format = 250*time.Millisecond, "\r\x1b[K%s"
+	}
+	if time.Since(s.shown) < every || p == s.last {
+		return
+	}
+	text := fmt.Sprintf("saved %d lines so far", p.Saved)
+	if p.Total > 0 {
+		text += fmt.Sprintf("; read %d%% of %.1f MB", 100*p.Read/p.Total, float64(p.Total)/1e6)
+	}
+	fmt.Fprintf(s.out, format, text)
+	s.shown, s.drawn, s.last = time.Now(), s.terminal, p
+}

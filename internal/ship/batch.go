@@ -1,0 +1,97 @@
+package ship
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/shardlight/shardlight/internal/intake/scan"
+	"github.com/shardlight/shardlight/internal/line"
+	"github.com/shardlight/shardlight/internal/ship/parse"
+)
+
+// requestBytes is where a request closes. Each costs four syncs.
+const requestBytes = 2 << 20
+
+// batch is the request being filled, and the one place where progress is made durable.
+type batch struct {
+	dir     string
+	state   *state
+	outbox  *outbox
+	parser  parse.Parser
+	encoder *zstd.Encoder
+	// describe brings the state's cursors and watches up to date.
+	describe func(*state)
+
+	text, compressed []byte
+	lines            int
+	dirty            bool // the state has changed, even if no line came of it
+	committed        time.Time
+}
+
+func newEncoder() (*zstd.Encoder, error) {
+	return zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+		zstd.WithWindowSize(256<<10), zstd.WithLowerEncoderMem(true))
+}
+
+// text is some unread text, and how to read it.
+type text struct {
+	data     []byte
+	flush    parse.Flush
+	fields   []line.Field
+	modified time.Time
+	carry    *parse.Carry
+}
+
+// add takes the lines that are ready from t. It tells advance about each
+// stretch of bytes that it has used, before any commit that includes them.
+func (b *batch) add(t text, advance func(used int)) error {
+	for len(t.data) > 0 {
+		var used, lines int
+		b.text, used, lines = b.parser.Append(b.text, requestBytes, parse.Input{
+			Data: scan.String(t.data), Flush: t.flush, Fields: t.fields, Modified: t.modified, Now: time.Now(), Carry: t.carry,
+		})
+		if used == 0 {
+			break
+		}
+		t.data, b.lines, b.dirty = t.data[used:], b.lines+lines, true
+		advance(used)
+		if len(b.text) >= requestBytes {
+			if err := b.commit(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// commit stores the request, and then the state. Saving the state is the
+// moment at which the lines pass from their files to the outbox: a crash before
+// it reads them again, and a crash after it sends the stored request again.
+func (b *batch) commit() (err error) {
+	if !b.dirty {
+		return nil
+	}
+	number, size := b.state.Next, int64(0)
+	if b.lines > 0 {
+		b.compressed = b.encoder.EncodeAll(b.text, b.compressed[:0])
+		size, err = b.outbox.write(number, b.lines, b.compressed)
+		b.state.Next++
+	}
+	if b.describe(b.state); err == nil {
+		err = b.state.save(b.dir)
+	}
+	if err != nil {
+		return fmt.Errorf("saving progress: %w", err)
+	}
+	if b.lines > 0 {
+		b.outbox.release(number, size)
+	}
+	// Memory follows the rate: a backlog's buffers go once it has been cleared.
+	if cap(b.text) > 8*len(b.text)+256<<10 {
+		b.text, b.compressed = nil, nil
+	}
+	b.text, b.lines, b.dirty, b.committed = b.text[:0], 0, false, time.Now()
+	return nil
+}

@@ -1,0 +1,140 @@
+package ship
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/shardlight/shardlight/internal/line"
+	"github.com/shardlight/shardlight/internal/ship/parse"
+)
+
+const (
+	readBytes = 256 << 10
+	// quietAfter is the silence after which a stack trace counts as complete.
+	quietAfter = time.Second
+	// staleAfter is the silence after which a line no longer borrows the
+	// previous line's time, and a rotated file's last line needs no newline.
+	staleAfter = 5 * time.Second
+)
+
+// errReplaced means that a file no longer holds what was read from it.
+var errReplaced = errors.New("the file's content was replaced")
+
+// file is an open file, and the cursor in it.
+type file struct {
+	*cursor
+	content
+	fields []line.Field
+	// rotated says that the file no longer has the name that it was found under.
+	rotated bool
+
+	// window is up to tailBytes before the cursor, and then the held bytes:
+	// those that have been read, and wait for the rest of their line or trace.
+	window []byte
+	held   int
+
+	info     os.FileInfo // as of the last scan
+	lastData time.Time
+	caughtUp bool // the last read reached the end
+	// For a packed file: the text being read, and the size at which it last ran out.
+	text    io.Reader
+	stalled int64
+}
+
+// position is how far the file has been read.
+func (f *file) position() int64 { return f.Offset + int64(f.held) }
+
+// read appends more text to work, which starts as a copy of the window.
+//
+// A plain file is read from before the position, and the overlap is compared.
+// So text is never taken from a file that was truncated and has grown again.
+func (f *file) read(work []byte) ([]byte, error) {
+	if f.packed {
+		return f.readPacked(work)
+	}
+	overlap := tail(f.window, tailBytes)
+	start := len(work) - len(overlap)
+	work = slices.Grow(work, readBytes)
+	n, err := f.handle.ReadAt(work[start:len(work)+readBytes], f.position()-int64(len(overlap)))
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	if work = work[:start+n]; !bytes.HasPrefix(work[start:], overlap) {
+		return nil, errReplaced
+	}
+	if f.Offset == 0 && isPacked(work) { // it was empty when it was opened
+		f.packed = true
+		return f.readPacked(work)
+	}
+	return work, err
+}
+
+// readPacked can only go forwards, so a file that has grown is unpacked again.
+func (f *file) readPacked(work []byte) ([]byte, error) {
+	if f.text == nil {
+		info, err := f.handle.Stat()
+		if err != nil {
+			return nil, err
+		}
+		if size := info.Size(); size == f.Finished || size == f.stalled {
+			return work, io.EOF
+		}
+		f.stalled, f.Finished = info.Size(), 0
+		before, end, text, err := f.span(f.Offset, tailBytes)
+		if err != nil {
+			return nil, err
+		}
+		if f.Offset > 0 && (end < f.Offset || xxh3.Hash(before) != f.Tail) {
+			return nil, errReplaced
+		}
+		f.text, f.window, f.held, work = text, before, 0, append(work[:0], before...)
+	}
+	work = slices.Grow(work, readBytes)
+	for limit := len(work) + readBytes; len(work) < limit; {
+		n, err := f.text.Read(work[len(work):limit])
+		if work = work[:len(work)+n]; err != nil {
+			f.text = nil
+			return work, err
+		}
+	}
+	return work, nil
+}
+
+// intact reports whether a plain file still holds what was read from it.
+func (f *file) intact() bool {
+	holds := func(data []byte, offset int64) bool {
+		var buffer [tailBytes]byte
+		n, err := f.handle.ReadAt(buffer[:len(data)], offset)
+		return err != nil && !errors.Is(err, io.EOF) || bytes.Equal(buffer[:n], data)
+	}
+	overlap := tail(f.window, tailBytes)
+	return f.packed || holds(f.Head, 0) && holds(overlap, f.position()-int64(len(overlap)))
+}
+
+// deliver passes the batch the lines that are ready in work, which is the
+// window followed by whatever was just read, and keeps the rest.
+func (f *file) deliver(b *batch, work []byte, flush parse.Flush) error {
+	at := len(f.window) - f.held
+	modified := f.info.ModTime()
+	err := b.add(text{work[at:], flush, f.fields, modified, &f.Carry}, func(used int) {
+		if len(f.Head) < headBytes {
+			f.Head = append(f.Head, work[at:at+min(used, headBytes-len(f.Head))]...)
+		}
+		at += used
+		f.Offset += int64(used)
+		f.Tail = xxh3.Hash(tail(work[:at], tailBytes))
+	})
+	f.held = len(work) - at
+	keep := work[max(at-tailBytes, 0):]
+	if cap(f.window) > 4*len(keep) {
+		f.window = nil
+	}
+	f.window = append(f.window[:0], keep...)
+	return err
+}

@@ -1,0 +1,82 @@
+package parse
+
+import "strings"
+
+// trace decides which lines continue the one before. It errs towards keeping
+// lines apart: a line with no time is joined only if it is indented under a
+// timed line, or looks like part of a Java, Python, Go, .NET, Ruby or
+// JavaScript stack trace.
+type trace struct {
+	timed    bool // the first line has a time of its own
+	frames   bool // a stack trace has begun
+	python   bool // inside a traceback, which its exception ends
+	golang   bool
+	document bool // a JSON object, printed over several lines
+	closed   bool
+}
+
+func newTrace(head *entry) trace {
+	python := strings.HasPrefix(head.text, pythonHeader)
+	golang := startsGoTrace(head.text)
+	return trace{timed: head.timed, python: python, golang: golang, frames: python || golang, document: head.text == "{"}
+}
+
+const pythonHeader = "Traceback (most recent call last):"
+
+func startsGoTrace(text string) bool {
+	return hasAnyPrefix(text, "panic: ", "fatal error: ") || strings.HasPrefix(text, "goroutine ") && strings.HasSuffix(text, "]:")
+}
+
+// takes reports whether text, which follows some blank lines, belongs to the trace.
+func (t *trace) takes(text string, blanks int) bool {
+	if t.closed || blanks > 1 || text == "" {
+		return false
+	}
+	if text[0] == ' ' || text[0] == '\t' {
+		t.frames = t.frames || hasAnyPrefix(strings.TrimLeft(text, " \t"), "at ", `File "`, "from /")
+		return t.frames || t.timed || t.document
+	}
+	switch {
+	case t.document:
+		t.closed = true
+		return text == "}"
+	case t.python:
+		t.python = false
+		return blanks == 0
+	case strings.HasPrefix(text, pythonHeader):
+		t.python = t.timed && !t.frames || t.frames && blanks > 0
+		t.frames = true
+		return t.python
+	case hasAnyPrefix(text, "Caused by: ", "During handling of the above exception", "The above exception was the direct cause"):
+		t.frames = true
+		return true
+	case strings.HasPrefix(text, "goroutine ") && strings.HasSuffix(text, "]:"):
+		t.golang, t.frames = true, true
+		return true
+	case t.golang:
+		return isGoCall(text) || hasAnyPrefix(text, "created by ", "[signal ", "exit status ", "runtime stack:", "...")
+	}
+	return t.timed && !t.frames && isException(text)
+}
+
+// isGoCall recognises main.(*T).run(0x1, {0x2, 0x3}).
+func isGoCall(text string) bool {
+	name, _, found := strings.Cut(text, "(")
+	return found && strings.HasSuffix(text, ")") && !strings.Contains(name, " ")
+}
+
+// isException recognises "java.io.IOException: closed" and "TypeError: no".
+func isException(text string) bool {
+	name, _, _ := strings.Cut(text, ":")
+	return !strings.Contains(name, " ") &&
+		(strings.HasSuffix(name, "Exception") || strings.HasSuffix(name, "Error") || strings.HasSuffix(name, "Throwable"))
+}
+
+func hasAnyPrefix(text string, prefixes ...string) bool {
+	for _, prefix := range prefixes {
+		if strings.HasPrefix(text, prefix) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,251 @@
+package drive
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/shardlight/shardlight/tools/internal/oracle"
+)
+
+const (
+	dialTimeout = 2 * time.Second
+	// sendTimeout is how long a sender waits on one gateway before it tries the next.
+	sendTimeout = 15 * time.Second
+	// replyGrace is how long past its timeout a reply may take before it is given up.
+	replyGrace = time.Second
+	// shunFor is how long searches avoid a gateway that did not answer.
+	shunFor = 10 * time.Second
+)
+
+// Access says how to reach a store.
+type Access struct {
+	URLs          []string
+	Token, CAFile string
+	// Compress sends ingest bodies as zstd.
+	Compress bool
+}
+
+// dialect is one store's way to say and answer things.
+type dialect interface {
+	ingestPath() string
+	checkAccepted(reply []byte, lines int) error
+	request(q *oracle.Question) (path string, form url.Values)
+	// read fills in the answer from a reply with status 200.
+	read(a *oracle.Answer, body io.Reader) error
+}
+
+// HTTPStore is a Store behind one or more gateways.
+type HTTPStore struct {
+	Access
+	dialect      dialect
+	tls          *tls.Config
+	client       *http.Client
+	turn         atomic.Uint64
+	shunnedUntil []atomic.Int64
+}
+
+func newHTTPStore(access Access, d dialect) (*HTTPStore, error) {
+	if len(access.URLs) == 0 {
+		return nil, errors.New("no gateway address")
+	}
+	s := &HTTPStore{Access: access, dialect: d, shunnedUntil: make([]atomic.Int64, len(access.URLs))}
+	if access.CAFile != "" {
+		pem, err := os.ReadFile(access.CAFile)
+		if err != nil {
+			return nil, err
+		}
+		s.tls = &tls.Config{RootCAs: x509.NewCertPool()}
+		if !s.tls.RootCAs.AppendCertsFromPEM(pem) {
+			return nil, fmt.Errorf("%s holds no PEM certificate", access.CAFile)
+		}
+	}
+	s.client = s.newClient(64 << 10)
+	return s, nil
+}
+
+// newClient speaks HTTP/1.1, so that requests never queue behind each other.
+func (s *HTTPStore) newClient(readBuffer int) *http.Client {
+	return &http.Client{Transport: &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		TLSClientConfig:     s.tls,
+		MaxIdleConnsPerHost: 4096,
+		DisableCompression:  true,
+		ReadBufferSize:      readBuffer,
+	}}
+}
+
+// Close drops idle connections.
+func (s *HTTPStore) Close() { s.client.CloseIdleConnections() }
+
+func (s *HTTPStore) do(ctx context.Context, client *http.Client, method string, gateway int, path string, header http.Header, body io.Reader) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, strings.TrimRight(s.URLs[gateway], "/")+path, body)
+	if err != nil {
+		return nil, err
+	}
+	request.Header = header.Clone()
+	if s.Token != "" {
+		request.Header.Set("Authorization", "Bearer "+s.Token)
+	}
+	return client.Do(request)
+}
+
+func refusal(response *http.Response) error {
+	text, _ := io.ReadAll(io.LimitReader(response.Body, 300))
+	return fmt.Errorf("%s: %q", response.Status, bytes.TrimSpace(text))
+}
+
+// Ask takes the gateways in turn, and goes on to the next if one cannot be reached.
+func (s *HTTPStore) Ask(run context.Context, q oracle.Question, bytesPerSecond int) oracle.Answer {
+	ctx, cancel := context.WithTimeout(run, q.Timeout+replyGrace)
+	defer cancel()
+	a := oracle.Answer{Question: q, Sent: now(), Floor: q.From}
+	err := s.ask(ctx, &a, bytesPerSecond)
+	if a.Done == 0 {
+		a.Done = now()
+	}
+	if err != nil {
+		a.Detail = err.Error()
+		if run.Err() != nil {
+			a.Status = oracle.Stopped
+		} else if a.Status != oracle.Busy {
+			a.Status = oracle.Failed
+		}
+	}
+	return a
+}
+
+func (s *HTTPStore) ask(ctx context.Context, a *oracle.Answer, bytesPerSecond int) error {
+	path, form := s.dialect.request(&a.Question)
+	for tries := 1; ; tries++ {
+		gateway := s.nextGateway()
+		response, err := s.do(ctx, s.client, http.MethodGet, gateway, path+"?"+form.Encode(), http.Header{}, nil)
+		if err != nil {
+			s.shunnedUntil[gateway].Store(now() + int64(shunFor))
+			if tries < len(s.URLs) && ctx.Err() == nil {
+				continue
+			}
+			return errors.Unwrap(err) // without the URL, so that equal failures read the same
+		}
+		defer response.Body.Close()
+		if response.StatusCode == http.StatusTooManyRequests {
+			a.Status = oracle.Busy
+		}
+		if response.StatusCode != http.StatusOK {
+			return refusal(response)
+		}
+		return s.dialect.read(a, &timedReader{ctx, response.Body, a, bytesPerSecond})
+	}
+}
+
+func (s *HTTPStore) nextGateway() (gateway int) {
+	for range s.URLs {
+		if gateway = int(s.turn.Add(1) % uint64(len(s.URLs))); s.shunnedUntil[gateway].Load() < now() {
+			break
+		}
+	}
+	return gateway
+}
+
+// timedReader notes the times of the first and last byte, and paces a slow reader.
+type timedReader struct {
+	ctx            context.Context
+	body           io.Reader
+	answer         *oracle.Answer
+	bytesPerSecond int
+}
+
+func (r *timedReader) Read(p []byte) (int, error) {
+	if r.bytesPerSecond > 0 {
+		p = p[:min(len(p), r.bytesPerSecond/10+1)]
+		if !sleepUntil(r.ctx, time.Now().Add(time.Second*time.Duration(len(p))/time.Duration(r.bytesPerSecond))) {
+			return 0, r.ctx.Err()
+		}
+	}
+	n, err := r.body.Read(p)
+	if n > 0 && r.answer.FirstByte == 0 {
+		r.answer.FirstByte = now()
+	}
+	if err != nil {
+		r.answer.Done = now()
+	}
+	return n, err
+}
+
+type httpSender struct {
+	store   *HTTPStore
+	client  *http.Client
+	gateway int
+}
+
+// Sender spreads connections evenly over the gateways.
+func (s *HTTPStore) Sender(n int) Sender {
+	return &httpSender{s, s.newClient(4 << 10), n % len(s.URLs)}
+}
+
+func (s *httpSender) Close() { s.client.CloseIdleConnections() }
+
+var compressor = sync.OnceValue(func() *zstd.Encoder {
+	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest)) // fails only on a bad option
+	return encoder
+})
+
+func (s *httpSender) Send(ctx context.Context, key string, body []byte, lines int) (retries int, err error) {
+	header := http.Header{"Content-Type": {"application/x-ndjson"}, "Idempotency-Key": {key}}
+	if s.store.Compress {
+		body = compressor().EncodeAll(body, make([]byte, 0, len(body)/4))
+		header.Set("Content-Encoding", "zstd")
+	}
+	for ; ; retries++ {
+		pause, err := s.attempt(ctx, header, body, lines)
+		if pause == 0 {
+			return retries, err
+		}
+		s.gateway = (s.gateway + 1) % len(s.store.URLs)
+		if !sleepUntil(ctx, time.Now().Add(pause+rand.N(pause/2))) {
+			return retries, fmt.Errorf("%w, after %w", ctx.Err(), err)
+		}
+	}
+}
+
+// attempt returns how long to pause before the next, or 0 if there should be none.
+func (s *httpSender) attempt(ctx context.Context, header http.Header, body []byte, lines int) (time.Duration, error) {
+	const shortPause = 20 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, sendTimeout)
+	defer cancel()
+	response, err := s.store.do(ctx, s.client, http.MethodPost, s.gateway, s.store.dialect.ingestPath(), header, bytes.NewReader(body))
+	if _, distrusted := errors.AsType[*tls.CertificateVerificationError](err); distrusted {
+		return 0, err
+	} else if err != nil {
+		return shortPause, err
+	}
+	defer response.Body.Close()
+	switch code := response.StatusCode; {
+	case code == http.StatusOK:
+		reply, err := io.ReadAll(response.Body)
+		if err != nil {
+			return shortPause, err
+		}
+		return 0, s.store.dialect.checkAccepted(reply, lines)
+	case code == http.StatusTooManyRequests || code == http.StatusRequestTimeout || code >= 500:
+		seconds, _ := strconv.Atoi(response.Header.Get("Retry-After"))
+		return max(shortPause, time.Duration(seconds)*time.Second), refusal(response)
+	}
+	return 0, refusal(response)
+}

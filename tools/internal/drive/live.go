@@ -1,0 +1,58 @@
+package drive
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardlight/shardlight/tools/internal/oracle"
+	"github.com/shardlight/shardlight/tools/internal/procs"
+)
+
+// Live is everything that one process does between a plan's start and end.
+type Live struct {
+	Feed     bool
+	Searches Searches
+	Floods   Floods
+	// Cluster, if set, runs on this machine. It is measured, and suffers the Faults.
+	Cluster *procs.Cluster
+	Faults  procs.Faults
+}
+
+// Run returns a record that is true even if the run failed or ctx ended.
+func (l Live) Run(ctx context.Context, store Store, plan Plan) (Record, error) {
+	var record Record
+	var floods []*Job
+	group, ctx := errgroup.WithContext(ctx)
+	if l.Feed {
+		group.Go(func() error {
+			ledger, err := Feed(ctx, store, plan)
+			record.Ledgers = []oracle.Ledger{ledger}
+			return err
+		})
+	}
+	group.Go(func() (err error) {
+		record.Jobs, err = l.Searches.Run(ctx, store, plan)
+		return err
+	})
+	group.Go(func() error {
+		floods = l.Floods.Run(ctx, store, plan)
+		return nil
+	})
+	if l.Cluster != nil {
+		timed, cancel := context.WithDeadline(ctx, plan.Start.Add(plan.Duration+100*time.Millisecond))
+		defer cancel()
+		group.Go(func() error {
+			record.Usage = l.Cluster.Watch(timed, plan.Start)
+			return nil
+		})
+		group.Go(func() (err error) {
+			record.Events, err = l.Faults.Run(timed, l.Cluster, plan.Start, plan.Logs.Seed)
+			return err
+		})
+	}
+	err := group.Wait()
+	record.Jobs = append(record.Jobs, floods...)
+	return record, err
+}

@@ -1,0 +1,80 @@
+// Package procs measures, pauses and kills the members of a cluster that runs
+// on this machine. It needs Linux.
+package procs
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"strings"
+)
+
+// Member is one process, as cluster.json describes it.
+type Member struct {
+	Name string   `json:"name"`
+	URL  string   `json:"url"`
+	PID  int      `json:"pid"`
+	Dir  string   `json:"dir"`
+	Argv []string `json:"argv"`
+}
+
+// Cluster is the content of the cluster.json that "shardlight up" writes.
+type Cluster struct {
+	Gateways []Member `json:"gateways"`
+	Nodes    []Member `json:"nodes"`
+	Controls []Member `json:"controls"`
+	path     string
+}
+
+// ReadCluster reads a cluster.json.
+func ReadCluster(path string) (*Cluster, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	c := &Cluster{path: path}
+	if err := json.Unmarshal(text, c); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return c, nil
+}
+
+// current follows members that were restarted.
+func (c *Cluster) current() *Cluster {
+	if fresh, err := ReadCluster(c.path); err == nil {
+		return fresh
+	}
+	return c
+}
+
+// URLs lists the gateways' addresses.
+func (c *Cluster) URLs() (urls []string) {
+	for _, g := range c.Gateways {
+		urls = append(urls, g.URL)
+	}
+	return urls
+}
+
+// Roles names the kinds of member.
+var Roles = [...]string{"gateway", "node", "control"}
+
+func (c *Cluster) byRole() [len(Roles)][]Member {
+	return [...][]Member{c.Gateways, c.Nodes, c.Controls}
+}
+
+func (c *Cluster) member(name string) (Member, bool) {
+	for _, members := range c.byRole() {
+		for _, m := range members {
+			if m.Name == name {
+				return m, true
+			}
+		}
+	}
+	return Member{}, false
+}
+
+// running guards against a stale file whose process ID now belongs to another program.
+func (m Member) running() bool {
+	command, err := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", m.PID))
+	return err == nil && len(m.Argv) > 1 && strings.HasSuffix(string(command), strings.Join(m.Argv[1:], "\x00")+"\x00")
+}

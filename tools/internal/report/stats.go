@@ -1,0 +1,110 @@
+// Package report turns a run's record into figures and verdicts.
+package report
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/shardlight/shardlight/tools/internal/drive"
+	"github.com/shardlight/shardlight/tools/internal/oracle"
+	"github.com/shardlight/shardlight/tools/internal/procs"
+)
+
+// Latency summarises waits, in milliseconds.
+type Latency struct {
+	P50   float64 `json:"p50_ms"`
+	P99   float64 `json:"p99_ms"`
+	Worst float64 `json:"worst_ms"`
+	waits []time.Duration
+}
+
+// finish uses the nearest rank, so each figure is a wait that happened.
+func (l *Latency) finish() {
+	if len(l.waits) == 0 {
+		return
+	}
+	slices.Sort(l.waits)
+	at := func(share float64) float64 {
+		return float64(l.waits[int(math.Ceil(share*float64(len(l.waits))))-1].Microseconds()) / 1000
+	}
+	l.P50, l.P99, l.Worst = at(0.5), at(0.99), at(1)
+}
+
+// Jobs summarises jobs.
+type Jobs struct {
+	Jobs     int `json:"jobs"`
+	Complete int `json:"complete"`
+	Busy     int `json:"busy"`
+	Latency
+	Lines           int64 `json:"lines"`
+	ShardRequests   int   `json:"shard_requests"`
+	Hedges          int   `json:"hedges"`
+	BytesFromShards int64 `json:"bytes_from_shards"`
+}
+
+func (s *Jobs) add(job *drive.Job) {
+	s.Jobs++
+	s.waits = append(s.waits, job.Wait())
+	if job.Complete() {
+		s.Complete++
+	}
+	if slices.ContainsFunc(job.Answers, func(a oracle.Answer) bool { return a.Status == oracle.Busy }) {
+		s.Busy++
+	}
+	for i := range job.Answers {
+		a := &job.Answers[i]
+		if !a.Count {
+			s.Lines += a.Lines
+		}
+		s.ShardRequests += a.ShardRequests
+		s.Hedges += a.Hedges
+		s.BytesFromShards += a.BytesFromShards
+	}
+}
+
+// Ingest summarises live requests. Their latency runs from when they were due.
+type Ingest struct {
+	Requests int `json:"requests"`
+	// Unacknowledged requests were due, but not acknowledged by the end.
+	Unacknowledged int   `json:"unacknowledged"`
+	DueLines       int64 `json:"due_lines"`
+	// SavedLines counts by the time of the acknowledgement.
+	SavedLines int64 `json:"saved_lines"`
+	Latency
+}
+
+// Role is what the members of one role used.
+type Role struct {
+	Cores     float64 `json:"cores"`
+	MemoryMB  int64   `json:"memory_mb"`  // all of them, at the peak
+	LargestMB int64   `json:"largest_mb"` // any one, at its peak
+}
+
+// Period is the figures for a stretch of a run.
+type Period struct {
+	Name    string          `json:"name,omitempty"`
+	Unix    int64           `json:"unix"`
+	Seconds int64           `json:"seconds"`
+	Jobs    Jobs            `json:"searches"`
+	Ingest  Ingest          `json:"ingest"`
+	Roles   map[string]Role `json:"roles,omitempty"`
+	Events  []string        `json:"events,omitempty"`
+	samples []procs.Sample
+}
+
+func (p *Period) holds(unix int64) bool { return unix >= p.Unix && unix < p.Unix+p.Seconds }
+
+func (p *Period) finish() {
+	p.Jobs.finish()
+	p.Ingest.finish()
+	p.Roles = map[string]Role{}
+	for _, sample := range p.samples {
+		for i, usage := range sample.Roles {
+			role := p.Roles[procs.Roles[i]]
+			role.Cores += usage.CPU.Seconds() / float64(len(p.samples))
+			role.MemoryMB, role.LargestMB = max(role.MemoryMB, usage.Memory>>20), max(role.LargestMB, usage.Largest>>20)
+			p.Roles[procs.Roles[i]] = role
+		}
+	}
+}

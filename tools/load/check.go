@@ -1,0 +1,153 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+	"github.com/zeebo/xxh3"
+
+	"github.com/shardlight/shardlight/tools/internal/drive"
+	"github.com/shardlight/shardlight/tools/internal/oracle"
+	"github.com/shardlight/shardlight/tools/internal/report"
+)
+
+const tallySuffix = ".tally"
+
+// tallyFile is one part of the oracle's pass.
+type tallyFile struct {
+	Pass oracle.Pass
+	// Records identifies the ledgers and answers that it is about.
+	Records uint64
+	Lines   int64
+	Tallies []oracle.Tally
+}
+
+func identify(record drive.Record) uint64 {
+	hash := xxh3.New()
+	for _, l := range record.Ledgers {
+		fmt.Fprintln(hash, l.Began, l.Ended)
+	}
+	for _, a := range record.Answers() {
+		fmt.Fprintln(hash, a.Sent)
+	}
+	return hash.Sum64()
+}
+
+type checkOptions struct {
+	out   string
+	since time.Time
+	slack time.Duration
+}
+
+func (o *checkOptions) register(flags *pflag.FlagSet) {
+	flags.StringVar(&o.out, "out", ".", "the directory for the results")
+	flags.DurationVar(&o.slack, "slack", 100*time.Millisecond, "how far the feeders' and searchers' clocks may disagree")
+	unixFlag(flags, &o.since, "since", "leave out the live runs that began before this")
+}
+
+// read returns every ledger, and of the rest what --since keeps.
+func (o *checkOptions) read(paths []string) (drive.Record, error) {
+	record, err := drive.ReadRecords(paths...)
+	if err == nil && len(record.Ledgers) == 0 {
+		err = fmt.Errorf("no feeder's %s file is under %v", drive.RecordSuffix, paths)
+	}
+	record.Jobs = slices.DeleteFunc(record.Jobs, func(j *drive.Job) bool { return time.Unix(0, j.Due).Before(o.since) })
+	return record, err
+}
+
+func (o *checkOptions) pass(ctx context.Context, record drive.Record, part drive.Part) (tallyFile, error) {
+	pass := oracle.Pass{Slack: o.slack, Part: part.Index, Parts: max(1, part.Count)}
+	tallies, lines, err := pass.Run(ctx, record.Ledgers, record.Answers())
+	return tallyFile{pass, identify(record), lines, tallies}, err
+}
+
+func newCheckCommand() *cobra.Command {
+	var o checkOptions
+	var part drive.Part
+	cmd := &cobra.Command{
+		Use:   "check DIR...",
+		Short: "Do one part of the oracle's pass over the records, for report to add up",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, paths []string) error {
+			record, err := o.read(paths)
+			if err != nil {
+				return err
+			}
+			file, err := o.pass(cmd.Context(), record, part)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "tallied %d lines for %d answers\n", file.Lines, len(file.Tallies))
+			return drive.WriteFile(filepath.Join(o.out, fmt.Sprintf("check-%d%s", part.Index, tallySuffix)), file)
+		},
+	}
+	o.register(cmd.Flags())
+	partFlag(cmd.Flags(), &part)
+	return cmd
+}
+
+func newReportCommand() *cobra.Command {
+	var o checkOptions
+	var phases []report.Phase
+	var check bool
+	cmd := &cobra.Command{
+		Use:   "report DIR...",
+		Short: "Judge every answer in the records, and write summary.json and seconds.csv",
+		Long:  "Report uses the tallies that check left under the directories. With none, it does the whole pass itself.",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, paths []string) error {
+			record, err := o.read(paths)
+			if err != nil {
+				return err
+			}
+			shown := record
+			shown.Ledgers = slices.DeleteFunc(slices.Clone(record.Ledgers), func(l oracle.Ledger) bool { return time.Unix(0, l.Began).Before(o.since) })
+			result := report.New(shown, phases)
+			if check {
+				whole, err := o.wholePass(cmd.Context(), record, paths)
+				if err != nil {
+					return err
+				}
+				result.Judge(record.Answers(), whole.Tallies, whole.Lines)
+			}
+			result.Print(cmd.OutOrStdout())
+			return errors.Join(result.Save(o.out), result.Err())
+		},
+	}
+	o.register(cmd.Flags())
+	phaseFlag(cmd.Flags(), &phases)
+	cmd.Flags().BoolVar(&check, "check", true, "judge the answers; --check=false gives the figures at once")
+	return cmd
+}
+
+// wholePass adds up the parts under the paths, or does the pass if there are none.
+func (o *checkOptions) wholePass(ctx context.Context, record drive.Record, paths []string) (whole tallyFile, err error) {
+	files, err := drive.ReadAll[tallyFile](tallySuffix, paths...)
+	if err != nil {
+		return whole, err
+	}
+	if len(files) == 0 {
+		return o.pass(ctx, record, drive.Part{})
+	}
+	slices.SortFunc(files, func(a, b tallyFile) int { return a.Pass.Part - b.Pass.Part })
+	whole = tallyFile{Records: identify(record), Tallies: make([]oracle.Tally, len(files[0].Tallies))}
+	for part, file := range files {
+		if file.Records != whole.Records {
+			return whole, fmt.Errorf("part %d was checked with other records, or another --since", file.Pass.Part)
+		}
+		if file.Pass.Part != part || file.Pass.Parts != len(files) {
+			return whole, fmt.Errorf("found %d tallies, which are not the %d parts once each", len(files), file.Pass.Parts)
+		}
+		whole.Lines += file.Lines
+		for i := range file.Tallies {
+			whole.Tallies[i].Add(&file.Tallies[i])
+		}
+	}
+	return whole, nil
+}

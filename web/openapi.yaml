@@ -179,17 +179,19 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
         default: {$ref: "#/components/responses/Refused"}
 
-  /api/v1/admin/{subject}/{action}:
+  /api/v1/admin/{operation}:
     post:
       operationId: admin
       summary: Change the cluster
       description: Needs a token with the admin scope. The shardlight program has a command for each operation.
       parameters:
-        - {name: subject, in: path, required: true, schema: {type: string, example: nodes}}
-        - {name: action, in: path, required: true, schema: {type: string, example: drain}}
+        - name: operation
+          in: path
+          required: true
+          schema: {type: string, enum: [create, nodes/drain, nodes/undrain, nodes/remove, controls/remove, accept-loss, retention, tokens/revoke]}
       requestBody:
         required: true
-        content: {application/json: {schema: {type: object, additionalProperties: true}}}
+        content: {application/json: {schema: {$ref: "#/components/schemas/AdminRequest"}}}
       responses:
         "200":
           description: It is done.
@@ -231,7 +233,7 @@ components:
       headers: {Retry-After: {$ref: "#/components/headers/RetryAfter"}}
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
     Refused:
-      description: A bad request (400), a token's fault (401, 403), too large a body (413), or a gateway that is not ready (503).
+      description: A bad request (400), a token's fault (401, 403), a state that forbids it (409), too large a body (413), or a gateway that is not ready (503).
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
 
   schemas:
@@ -369,6 +371,14 @@ components:
       properties:
         error: {type: string}
         position: {type: integer, description: "For a mistake in the query, its offset in UTF-8 bytes."}
+    AdminRequest:
+      type: object
+      properties:
+        names: {type: array, items: {type: string}, description: "The members to drain, undrain or remove."}
+        id: {type: string, description: The token to revoke.}
+        shards: {type: integer, description: "The shard count, for create. The default is one for each node."}
+        retention: {type: string, description: "A duration such as 14d, or off."}
+        confirm: {type: boolean, description: "Needed for accept-loss, and for a retention that deletes lines at once. Without it the reply is 409, and says what would happen."}
     AdminReply:
       type: object
       required: [message]

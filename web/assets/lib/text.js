@@ -102,20 +102,21 @@ export class Highlighter {
 }
 
 /**
- * Indents JSON without parsing its numbers, which would round long IDs.
- * Other text comes back as it is.
+ * Indents the JSON that text is or ends with, without parsing its numbers,
+ * which would round long IDs. Other text comes back as it is.
  * @param {string} text
  */
 export function indentJSON(text) {
-  if (!/^\s*[{[]/.test(text)) return text;
+  const start = Math.max(text.search(/^\s*\[\s*[{"]|\{\s*"/), 0);
+  const json = text.slice(start);
   try {
-    JSON.parse(text);
+    if (typeof JSON.parse(json) !== 'object') return text;
   } catch {
     return text;
   }
   let depth = 0;
   const newline = () => `\n${'  '.repeat(Math.min(depth, 20))}`;
-  return text.replace(/"[^"\\]*(?:\\.[^"\\]*)*"|\{\s*\}|\[\s*\]|[{}[\],:]|\s+/g, (token) => {
+  return text.slice(0, start) + json.replace(/"[^"\\]*(?:\\.[^"\\]*)*"|\{\s*\}|\[\s*\]|[{}[\],:]|\s+/g, (token) => {
     if (token === '{' || token === '[') return (depth++, token + newline());
     if (token === '}' || token === ']') return (depth--, newline() + token);
     if (token === ',') return token + newline();

@@ -7,7 +7,7 @@ import { equals } from '../lib/filters.js';
 import { brief } from '../lib/text.js';
 import { button, dialog } from '../lib/widgets.js';
 import { missingList, verdictOf } from '../search/verdict.js';
-import { scopeFields } from './detail.js';
+import { scopeFields, traceFields } from './detail.js';
 import { gridFor, renderRow } from './row.js';
 
 /** @import {Line} from '../lib/types.js' */
@@ -41,8 +41,7 @@ export class ContextDialog {
   /** Follows the scope in the URL. */
   update() {
     const { fields } = this.anchor;
-    const related = Object.keys(fields).filter((name) => /^(trace|request)[._]?id$/i.test(name));
-    keepingFocus(this.#scopes, () => fill(this.#scopes, [...scopeFields.filter((name) => name in fields), ...related, '*'].map((name) =>
+    keepingFocus(this.#scopes, () => fill(this.#scopes, [...scopeFields.filter((name) => name in fields), ...traceFields(this.anchor), '*'].map((name) =>
       h('button', { type: 'button', 'data-key': name, 'aria-pressed': name === state.around, onclick: () => go({ around: name }) },
         name === '*' ? 'All lines' : [h('span', 'muted', `${name} `), brief(fields[name], 24)]))));
     this.#wanted = { before: firstLines, after: firstLines };

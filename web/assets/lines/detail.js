@@ -21,6 +21,19 @@ const eagerLength = 20_000;
 /** The fields by which to look around a line, best first. */
 export const scopeFields = ['host', 'service'];
 
+/**
+ * The fields that tie a line to the others of its request.
+ * @param {Line} line
+ */
+export const traceFields = (line) => Object.keys(line.fields).filter((name) => /^(trace|request)[._]?id$/i.test(name)).sort().reverse();
+
+/**
+ * Lists every line with this value, in the order that things happened.
+ * @param {string} name
+ * @param {string} value
+ */
+const follow = (name, value) => go({ q: equals(name, value), first: 'oldest', live: '' });
+
 export class Detail {
   element = h('aside', { class: 'detail', 'aria-label': 'Line', hidden: true });
   highlighter = new Highlighter();
@@ -73,14 +86,16 @@ export class Detail {
     const { line } = this;
     if (!line) return;
     const { level } = line.fields;
+    const [trace] = traceFields(line);
     keepingFocus(this.element, () => fill(this.element,
       h('header', {},
         level && h('span', `tag level-${levelKind(level)}`, brief(level, 12)), h('span', 'time', exactStamp(line.time)), closeButton()),
       h('div', 'detail-body',
         h('div', 'inline wrap',
           button('Lines around', () => this.lookAround(), { icon: 'around', title: 'Lines around this one (c)' }),
-          button('Copy link', () => copy(link({ ...this.searchedRange(), live: '' }), 'the link'), { icon: 'link' }),
-          button('Copy JSON', () => copy(safeJSON(line), 'the line'), { icon: 'copy' })),
+          trace && button('Whole trace', () => follow(trace, line.fields[trace]), { icon: 'search' }),
+          iconButton('link', 'Copy a link to this line', () => copy(link({ ...this.searchedRange(), live: '' }), 'a link to this line')),
+          iconButton('copy', 'Copy the line as JSON', () => copy(safeJSON(line), 'the line'))),
         this.#text('message', line.message, 'full-message'),
         h('dl', 'field-table', Object.keys(line.fields).sort().map((name) => this.#field(name, line.fields[name]))),
         h('p', 'muted identity', `shard ${line.shard} · ${line.id}`))));
@@ -91,12 +106,11 @@ export class Detail {
    * @param {string} value
    */
   #field(name, value) {
-    const follow = () => go({ q: equals(name, value), first: 'oldest', live: '' });
     return h('div', value.includes('\n') || value.length > 120 ? 'long' : '',
       h('dt', {}, brief(name)),
       h('dd', {}, this.#text(name, value, 'value')),
-      h('dd', 'tools', filterButtons(name, value), columnButton(name),
-        iconButton('search', `Every line with this ${brief(name, 40)}, oldest first`, follow)));
+      h('dd', 'tools', filterButtons(name, value), name === 'level' ? h('span', 'icon-button') : columnButton(name),
+        iconButton('search', `Every line with this ${brief(name, 40)}, oldest first`, () => follow(name, value))));
   }
 
   /**

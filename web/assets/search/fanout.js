@@ -1,11 +1,11 @@
 // Shows how a search went on each shard: which were slow, hedged or missing.
 
 import { h, styled } from '../lib/dom.js';
-import { bytes, counted, elapsed, grouped } from '../lib/format.js';
+import { bytes, counted, elapsed, groupBy, grouped } from '../lib/format.js';
 import { dialog } from '../lib/widgets.js';
 import { missingList, verdictOf } from './verdict.js';
 
-/** @import {ShardTrace, Summary} from '../lib/types.js' */
+/** @import {Attempt, ShardTrace, Summary} from '../lib/types.js' */
 
 const maxTimelines = 30;
 
@@ -17,7 +17,7 @@ export function showFanout(summary) {
   const kindOf = (/** @type {number} */ shard) => (absent.has(shard) ? 'missing' : hedged.has(shard) ? 'hedged' : slow.has(shard) ? 'slow' : 'prompt');
   const shards = [...summary.answered, ...absent].sort((a, b) => a - b);
   const times = new Map(traces.map((trace) => [trace.shard, `, ${elapsed(trace.elapsed_ms)}`]));
-  const eventful = (/** @type {ShardTrace} */ trace) => Number(kindOf(trace.shard) !== 'prompt' || trace.attempts.length > 1);
+  const eventful = (/** @type {ShardTrace} */ trace) => Number(kindOf(trace.shard) !== 'prompt');
   const shown = traces.toSorted((a, b) => eventful(b) - eventful(a) || b.elapsed_ms - a.elapsed_ms).slice(0, maxTimelines);
   const span = Math.max(...shown.flatMap((trace) => [trace.elapsed_ms, ...trace.attempts.map((attempt) => attempt.end_ms)]), 0.1);
 
@@ -33,7 +33,7 @@ export function showFanout(summary) {
       h('div', `shard-grid ${shards.length > 64 ? 'dense' : ''}`, shards.map((shard) =>
         h('span', { class: `shard is-${kindOf(shard)}`, title: `Shard ${shard}: ${kindOf(shard)}${times.get(shard) ?? ''}` }, String(shard))))),
     shown.length > 0 && h('section', {},
-      h('h3', {}, shown.length < traces.length ? `The ${shown.length} slowest` : 'Slowest first',
+      h('h3', {}, shown.length < traces.length ? `Requests to the ${shown.length} most troubled shards` : 'Requests over time',
         key([['prompt', 'answered'], ['hedged', 'a hedge that answered'], ['cancelled', 'cancelled'], ['missing', 'failed']])),
       h('div', 'timelines', shown.map((trace) => timeline(trace, span)))),
     h('p', 'muted', 'Each shard is on three nodes. When one is slow beside the others, the gateway hedges: it asks a second, and uses the first answer.'));
@@ -51,11 +51,17 @@ export function key(entries) {
 function timeline(trace, span) {
   return h('div', 'timeline',
     h('span', {}, `shard ${trace.shard}`),
-    h('div', {}, trace.attempts.map(({ node, start_ms: start, end_ms: end, hedge, outcome, reason }) => {
-      const kind = outcome === 'failed' ? 'missing' : outcome === 'cancelled' ? 'cancelled' : hedge ? 'hedged' : 'prompt';
-      const title = `${node}: ${hedge ? 'hedge, ' : ''}${outcome} after ${elapsed(end - start)}${reason ? `: ${reason}` : ''}`;
-      return h('div', { class: `attempt is-${kind}`, title }, h('span', 'node', node),
-        h('span', 'track', styled(h('span', 'swatch'), { left: `${(100 * start) / span}%`, width: `${(100 * (end - start)) / span}%` })));
-    })),
+    h('div', {}, [...groupBy(trace.attempts, (attempt) => attempt.node)].map(([node, attempts]) =>
+      h('div', 'attempts', h('span', 'node', node), h('span', 'track', attempts.map((attempt) => bar(attempt, span)))))),
     h('span', 'muted', elapsed(trace.elapsed_ms)));
+}
+
+/**
+ * @param {Attempt} attempt
+ * @param {number} span
+ */
+function bar({ node, start_ms: start, end_ms: end, hedge, outcome, reason }, span) {
+  const kind = outcome === 'failed' ? 'missing' : outcome === 'cancelled' ? 'cancelled' : hedge ? 'hedged' : 'prompt';
+  const title = `${node}: ${hedge ? 'hedge, ' : ''}${outcome} after ${elapsed(end - start)}${reason ? `: ${reason}` : ''}`;
+  return styled(h('span', { class: `swatch is-${kind}`, title }), { left: `${(100 * start) / span}%`, width: `${(100 * (end - start)) / span}%` });
 }

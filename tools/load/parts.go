@@ -72,7 +72,7 @@ func (o *options) runBackfill(ctx context.Context, store drive.Store, out io.Wri
 
 func newLiveCommand(o *options, use, short string) *cobra.Command {
 	cmd := newPartCommand(o, use, short, func(cmd *cobra.Command, store drive.Store) (drive.Record, error) {
-		if late := time.Since(o.plan.Start); late > time.Second {
+		if late := time.Since(o.plan.Start); late > 10*time.Second {
 			return drive.Record{}, fmt.Errorf("--start passed %v ago", late.Round(time.Second))
 		}
 		record, err := o.live.Run(cmd.Context(), store, o.livePlan())

@@ -35,6 +35,9 @@ type Config struct {
 	Security wire.Security
 	Log      *slog.Logger
 	Metrics  prometheus.Registerer
+	// OnRevoked, if set, is given the revoked tokens of each map, and none while
+	// control says that the cluster is yet to be created.
+	OnRevoked func(tokenIDs []string)
 
 	// The rest is for nodes. A member with no Reports is a gateway.
 	Zone    string
@@ -79,6 +82,9 @@ func Start(ctx context.Context, config Config) (*Agent, error) {
 	}
 	if err := a.load(); err != nil {
 		return nil, err
+	}
+	if config.OnRevoked != nil {
+		a.Subscribe(func(m *shardmap.Map) { config.OnRevoked(m.Revoked) })
 	}
 	a.registerMetrics()
 	a.ctx, a.fail = context.WithCancelCause(ctx)
@@ -157,6 +163,15 @@ func (a *Agent) publish(m *shardmap.Map) {
 	a.current.Store(m)
 	for _, f := range a.subscribers {
 		f(m)
+	}
+}
+
+// noteUncreated lets an administrator's token through to create the cluster.
+func (a *Agent) noteUncreated() {
+	a.publishing.Lock()
+	defer a.publishing.Unlock()
+	if a.config.OnRevoked != nil && a.Current() == nil {
+		a.config.OnRevoked(nil)
 	}
 }
 

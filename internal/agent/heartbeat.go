@@ -94,6 +94,9 @@ func (a *Agent) beatUntilFailure(link *wire.Link) (redirect string, err error) {
 			if m := a.received.Load(); reply.WantMap && m != nil {
 				_ = conn.Send(0, &msg.MapUpdate{Delta: whole(m)}) // if lost, it is asked for again
 			}
+			if reply.Uncreated {
+				a.noteUncreated()
+			}
 			a.controller.Store(link)
 		default:
 			return "", fmt.Errorf("unexpected reply %T", reply)

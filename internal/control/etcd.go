@@ -45,7 +45,8 @@ func init() {
 // the same process uses it.
 type etcd struct {
 	*embed.Etcd
-	client *clientv3.Client
+	client   *clientv3.Client
+	logLevel zap.AtomicLevel
 }
 
 func (m *Member) startEtcd(d decision) (_ *etcd, err error) {
@@ -68,7 +69,8 @@ func (m *Member) startEtcd(d decision) (_ *etcd, err error) {
 	// The strict checks make a member that has just restarted wait 5 seconds.
 	// Removing a member that is down, and adding a learner, never cost a quorum.
 	c.StrictReconfigCheck = false
-	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(m.etcdLogger())
+	logLevel := zap.NewAtomicLevel()
+	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(m.etcdLogger(logLevel))
 	if credentials := m.env.Credentials; credentials != nil {
 		certificate := filepath.Join(credentials.Dir, creds.MemberCertFile) // read at each handshake
 		c.PeerTLSInfo = transport.TLSInfo{
@@ -100,17 +102,17 @@ func (m *Member) startEtcd(d decision) (_ *etcd, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errEtcdUnusable, err)
 	}
-	return &etcd{Etcd: server, client: v3client.New(server.Server)}, nil
+	return &etcd{Etcd: server, client: v3client.New(server.Server), logLevel: logLevel}, nil
 }
 
 // etcdLogger passes on errors alone. etcd warns at length of every peer that is
 // down, which status already says.
-func (m *Member) etcdLogger() *zap.Logger {
+func (m *Member) etcdLogger(level zap.AtomicLevel) *zap.Logger {
 	encoding := zap.NewProductionEncoderConfig()
 	encoding.TimeKey, encoding.EncodeTime, encoding.EncodeLevel = "time", zapcore.RFC3339NanoTimeEncoder, zapcore.CapitalLevelEncoder
-	level := zapcore.ErrorLevel
+	level.SetLevel(zapcore.ErrorLevel)
 	if m.env.Log.Enabled(context.Background(), slog.LevelDebug) {
-		level = zapcore.InfoLevel
+		level.SetLevel(zapcore.InfoLevel)
 	}
 	core := zapcore.NewCore(zapcore.NewJSONEncoder(encoding), zapcore.Lock(os.Stderr), level)
 	return zap.New(core, zap.WithFatalHook(zapcore.WriteThenPanic)).With(zap.String("member", m.env.Name), zap.String("part", "etcd"))
@@ -126,6 +128,7 @@ func (e *etcd) stop() {
 			_ = e.Server.MoveLeader(ctx, e.Server.Lead(), uint64(other.ID)) // failing that, there is an election
 		}
 	}
+	e.logLevel.SetLevel(zapcore.PanicLevel) // etcd logs the closing of its own port as an error
 	e.client.Close()
 	e.Server.HardStop()
 	e.Close()

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shardlight/shardlight/api"
@@ -104,19 +105,29 @@ func acceptLoss(c *controller, d *draft, request api.AdminRequest) (string, erro
 	if len(changes) == 0 {
 		return "No shard is waiting for that. Nothing was changed.", nil
 	}
-	var names []string
+	var whole, doubted []string
 	for _, s := range changes {
-		names = append(names, fmt.Sprint(s.ID))
+		if s.Forming {
+			doubted = append(doubted, fmt.Sprint(s.ID))
+		} else {
+			whole = append(whole, fmt.Sprint(s.ID))
+		}
 	}
-	subject, when := diagnose.Subject("shard", names), time.Unix(0, until).UTC().Format(time.RFC3339)
+	var effects []string
+	if len(whole) > 0 {
+		effects = append(effects, diagnose.Subject("shard", whole)+" will go on from a replica that holds every saved line")
+	}
+	if len(doubted) > 0 {
+		effects = append(effects, fmt.Sprintf("%s will start over from what the nodes that are up still hold: other lines are lost for good, and searches that reach back before %s stay partial",
+			diagnose.Subject("shard", doubted), time.Unix(0, until).UTC().Format(time.RFC3339)))
+	}
 	if !request.Confirm {
-		return "", unconfirmed("%s would start over from what the nodes that are up still hold. Lines held only by the others are lost for good, "+
-			"and searches that reach back before now stay partial", subject)
+		return "", unconfirmed("%s", strings.Join(effects, ". "))
 	}
 	for _, s := range changes {
 		d.edit().Shards[s.ID] = s
 	}
-	return fmt.Sprintf("%s: loss accepted. Searches that reach back before %s stay partial.", subject, when), nil
+	return strings.Join(effects, ". ") + ".", nil
 }
 
 func unconfirmed(format string, args ...any) error {

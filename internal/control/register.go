@@ -53,7 +53,7 @@ func (c *controller) hear(conn *wire.Conn, beat *msg.Heartbeat) *msg.HeartbeatRe
 		s.nextWant = c.roster.now + wantInterval
 		return &msg.HeartbeatReply{WantMap: true}
 	}
-	return &msg.HeartbeatReply{}
+	return &msg.HeartbeatReply{Uncreated: beat.Gateway && c.current == nil && c.formerCluster() == ""}
 }
 
 // refusal says why the member may not be part of the cluster, if it may not.
@@ -150,17 +150,22 @@ func (c *controller) createIfDue(d *draft) {
 
 // creationObstacle says why the cluster cannot be created now, or is nil.
 func (c *controller) creationObstacle() error {
-	former := c.member.cluster()
-	for _, s := range c.roster.byConn {
-		former = cmp.Or(former, s.beat.Cluster)
-	}
-	if former != "" {
+	if former := c.formerCluster(); former != "" {
 		return fmt.Errorf("cluster %s already exists, and control is waiting for one of its nodes to supply the shard map", former)
 	}
 	if machines := placement.Machines(c.joined()); machines < shardmap.Copies {
 		return fmt.Errorf("a cluster needs nodes on %d machines, and has them on %d (machines cloned from one image need their own --machine)", shardmap.Copies, machines)
 	}
 	return nil
+}
+
+// formerCluster returns the cluster to which this or any connected member belongs.
+func (c *controller) formerCluster() string {
+	former := c.member.cluster()
+	for _, s := range c.roster.byConn {
+		former = cmp.Or(former, s.beat.Cluster)
+	}
+	return former
 }
 
 func (c *controller) joined() []shardmap.Node {

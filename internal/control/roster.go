@@ -21,8 +21,8 @@ const (
 	regroupTime = 8 * time.Second
 	// gatewayMemory is how long a silent gateway stays listed.
 	gatewayMemory = 5 * time.Minute
-	// unfitDiskPercent is how full a disk may be and still get more replicas.
-	unfitDiskPercent = 95
+	// A disk with less than both of these free gets no more replicas.
+	minFreePercent, minFreeBytes = 5, 4 << 30
 )
 
 // session is the controller's record of one node or gateway.
@@ -183,7 +183,9 @@ func (r *roster) conditions() []placement.Condition {
 	for _, s := range r.nodes {
 		if s.up && s.node != 0 {
 			failing := slices.ContainsFunc(s.beat.Reports, func(r shardmap.Report) bool { return r.Failing })
-			conditions[s.node] = placement.Condition{Up: true, Unfit: failing || s.beat.DiskUsed*100 > s.beat.DiskTotal*unfitDiskPercent}
+			free := s.beat.DiskTotal - s.beat.DiskUsed
+			full := free < min(minFreeBytes, s.beat.DiskTotal*minFreePercent/100)
+			conditions[s.node] = placement.Condition{Up: true, Unfit: failing || full}
 		}
 	}
 	return conditions

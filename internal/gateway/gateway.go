@@ -15,7 +15,6 @@ import (
 	"github.com/shardlight/shardlight/internal/intake"
 	"github.com/shardlight/shardlight/internal/member"
 	"github.com/shardlight/shardlight/internal/search"
-	"github.com/shardlight/shardlight/internal/shardmap"
 )
 
 const (
@@ -45,12 +44,11 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	defer stopAgent()
 	maps, err := agent.Start(agentCtx, agent.Config{
 		Name: env.Name, Dir: env.Dir, Address: publicURL(env), Control: env.Control,
-		Security: env.Security, Log: env.Log, Metrics: env.Metrics,
+		Security: env.Security, Log: env.Log, Metrics: env.Metrics, OnRevoked: env.Guard.SetRevoked,
 	})
 	if err != nil {
 		return err
 	}
-	maps.Subscribe(func(m *shardmap.Map) { env.Guard.SetRevoked(m.Revoked) })
 
 	writer := ingest.NewWriter(ingest.Config{
 		Maps: maps, Security: env.Security, Metrics: env.Metrics, Log: env.Log, MemoryBytes: config.IngestMemoryBytes,

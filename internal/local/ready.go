@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
-	"net/http"
 	"time"
 
 	"github.com/shardlight/shardlight/api"
@@ -29,6 +28,7 @@ func (c *Config) awaitReady(ctx context.Context, m *Manifest) bool {
 		if err != nil {
 			panic(err) // the URL is our own
 		}
+		defer cl.Close()
 		for {
 			ready, problems := check(ctx, cl, time.Since(started) > degradedAfter)
 			if ready {
@@ -58,8 +58,8 @@ func check(ctx context.Context, cl *client.Client, degradedWillDo bool) (bool, [
 	if !diagnose.Settled(cluster) && (!degradedWillDo || !diagnose.Working(cluster)) {
 		return false, cluster.Problems
 	}
-	var count api.Count
-	if err := cl.Call(ctx, http.MethodGet, "/api/v1/count?q=*&from=1s", nil, &count); err != nil {
+	count, err := cl.Count(ctx, client.CountRequest{Query: "*", From: "1s"})
+	if err != nil {
 		return false, []api.Problem{{Message: err.Error()}}
 	}
 	return len(count.Summary.Answered) == len(cluster.Shards), []api.Problem{{Message: "A first search is still partial."}}

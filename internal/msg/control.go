@@ -63,6 +63,8 @@ type HeartbeatReply struct {
 	Final   bool
 	// WantMap asks for the member's map, which knows more than control's.
 	WantMap bool
+	// Uncreated means that there is no cluster yet, and so no map to wait for.
+	Uncreated bool
 }
 
 func (*HeartbeatReply) Kind() Kind { return 71 }
@@ -70,6 +72,7 @@ func (m *HeartbeatReply) Walk(c *pb.Codec) {
 	pb.String(c, 1, &m.Refusal)
 	pb.Bool(c, 2, &m.Final)
 	pb.Bool(c, 3, &m.WantMap)
+	pb.Bool(c, 4, &m.Uncreated)
 }
 
 // MapUpdate carries a shardmap.Delta, encoded once for all who need it.

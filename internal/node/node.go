@@ -74,7 +74,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	var err error
 	n.agent, err = agent.Start(ctx, agent.Config{
 		Name: env.Name, Dir: env.Dir, Address: env.Advertise, Control: env.Control,
-		Log: env.Log, Metrics: env.Metrics,
+		Security: env.Security, Log: env.Log, Metrics: env.Metrics,
 		Zone: config.Zone, Machine: config.Machine, Reports: n.reports,
 	})
 	if err != nil {
@@ -90,10 +90,11 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	group.Go(func() error { return n.keepShape(ctx) })
 	group.Go(func() error {
 		return wire.Serve(ctx, env.Listener, env.Security, map[wire.Lane]wire.Handler{
-			wire.Search: searches,
-			wire.Ingest: ingestHandler{n},
-			wire.Peer:   requestHandler{n, true},
-			wire.Bulk:   requestHandler{n, false},
+			wire.Control: n.agent.Handler(),
+			wire.Search:  searches,
+			wire.Ingest:  ingestHandler{n},
+			wire.Peer:    requestHandler{n, true},
+			wire.Bulk:    requestHandler{n, false},
 		})
 	})
 	return group.Wait()

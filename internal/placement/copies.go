@@ -141,20 +141,14 @@ func (c *copier) repair() {
 	if c.Outage() {
 		grace = max(grace, c.policy.OutageReplaceAfter)
 	}
-	for _, urgent := range []bool{true, false} {
+	for _, members := range []int{1, 2} { // a lone member serves nothing, so it goes first
 		for i := range c.Map.Shards {
 			s, w := &c.Map.Shards[i], &c.shards[i]
-			well := len(s.Members) - len(w.out)
-			if len(s.Members) == shardmap.Copies || well == 0 || urgent != (well == 1) || !c.free(i, repairsPerNode) {
+			if len(s.Members) != members || len(w.out) > 0 || !c.free(i, repairsPerNode) {
 				continue
 			}
-			wait := grace
-			if urgent { // the shard serves nothing until it has two again
-				wait = min(c.policy.ReplaceAfter, c.policy.BalanceAfter) * time.Duration(len(w.out))
-			} else if !slices.ContainsFunc(s.Retired, func(n nodeID) bool { return !c.draining(n) }) {
-				wait = 0 // nobody is expected back
-			}
-			if c.now-w.outSince < wait {
+			awaited := members == 2 && slices.ContainsFunc(s.Retired, func(n nodeID) bool { return !c.draining(n) })
+			if awaited && c.now-w.outSince < grace {
 				continue
 			}
 			if to := c.target(s.Members, repairsPerNode); to != 0 {

@@ -21,14 +21,22 @@ func (v View) stranded(s shardmap.Shard) bool {
 	return s.Stranded(v.Reports[s.ID])
 }
 
-// AcceptLoss starts every stranded shard over from what the nodes that are up
-// still hold, and records the doubt. It returns the changed shards.
+// AcceptLoss gives up on the nodes that the stranded shards are waiting for, and
+// returns the changed shards. One whose survivor is known to hold everything just
+// goes on. The others start over from what the nodes that are up still hold, and
+// record the doubt.
 func (p *Planner) AcceptLoss(v View, doubt shardmap.Doubt) []shardmap.Shard {
 	r := round{View: v}
 	var changes []shardmap.Shard
 	for i, s := range v.Map.Shards {
 		if !p.Stranded(i) || !v.stranded(s) {
 			continue
+		}
+		if silent := slices.IndexFunc(s.Members, func(n nodeID) bool { return !v.Nodes[n].Up }); silent >= 0 {
+			if next, ok := s.Abandon(s.Members[silent], v.Reports[i]); ok {
+				changes = append(changes, next)
+				continue
+			}
 		}
 		var members []nodeID
 		for _, n := range v.survivors(s) {

@@ -178,7 +178,7 @@ func (r *round) step(s shardmap.Shard) (shardmap.Shard, bool) {
 	case s.Learner != 0 && r.now-w.learnerOK >= r.policy.ShrinkAfter:
 		return s.Learn(0)
 	case len(s.Members) < shardmap.Copies:
-		return r.grow(s, oneOut)
+		return r.grow(s)
 	case s.LearnerReady(reports) && s.Healthy(reports):
 		return s.Shrink(r.surplusOf(s), reports)
 	}
@@ -205,14 +205,12 @@ func (r *round) settle(s shardmap.Shard) (shardmap.Shard, bool) {
 	return s, false
 }
 
-// grow brings a short shard back to full strength.
-func (r *round) grow(s shardmap.Shard, oneOut bool) (shardmap.Shard, bool) {
+// grow brings a short shard back to full strength. A pair that has lost another
+// member is not for the planner to mend: see Shard.Abandon.
+func (r *round) grow(s shardmap.Shard) (shardmap.Shard, bool) {
 	w, reports := &r.shards[s.ID], r.Reports[s.ID]
 	if next, ok := s.Add(reports); ok {
 		return next, true
-	}
-	if oneOut && s.LearnerReady(reports) {
-		return s.Shrink(w.out[0], reports)
 	}
 	// A node that still has its files catches up sooner than a new one can copy.
 	// Just after a planned move, though, the learner is only late to report.

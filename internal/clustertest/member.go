@@ -1,0 +1,184 @@
+package clustertest
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/shardlight/shardlight/client"
+	"github.com/shardlight/shardlight/internal/local"
+)
+
+const logLinesShown = 25
+
+// Member is one process, which a test may stop and start again.
+type Member struct {
+	*local.Member
+	t       testing.TB
+	process *os.Process // on Linux a handle, so never another process with the same number
+}
+
+// NewMember returns a process that will run the program with args, once
+// started. Dir is a fresh directory, for the caller to add to Argv if needed.
+func NewMember(t testing.TB, name string, args ...string) *Member {
+	t.Helper()
+	dir := t.TempDir()
+	return adoptMember(t, &local.Member{
+		Name: name, Dir: filepath.Join(dir, name), Log: filepath.Join(dir, name+".log"), Argv: append([]string{Binary(t)}, args...),
+	})
+}
+
+func adoptMember(t testing.TB, spec *local.Member) *Member {
+	m := &Member{Member: spec, t: t}
+	if spec.PID != 0 {
+		m.process, _ = os.FindProcess(spec.PID) // never fails on Linux
+	}
+	t.Cleanup(func() {
+		if m.Argv[1] == "up" {
+			m.Stop() // so that its members have gone before their directory does
+		} else if m.Running() {
+			m.Kill()
+		}
+		if t.Failed() {
+			lines := strings.Split(strings.TrimSpace(m.Output()), "\n")
+			t.Logf("the log of %s ends:\n%s", m.Name, strings.Join(lines[max(0, len(lines)-logLinesShown):], "\n"))
+		}
+	})
+	return m
+}
+
+// Start runs the member's Argv.
+func (m *Member) Start() {
+	m.t.Helper()
+	if m.Running() {
+		m.t.Fatalf("%s is already running", m.Name)
+	}
+	cmd, log, err := m.Command()
+	m.must(err)
+	defer log.Close()
+	started := make(chan error)
+	go func() {
+		runtime.LockOSThread() // the process dies with this thread
+		defer runtime.UnlockOSThread()
+		err := cmd.Start()
+		if started <- err; err == nil {
+			_ = cmd.Wait()
+		}
+	}()
+	m.must(<-started)
+	m.PID, m.process = cmd.Process.Pid, cmd.Process
+}
+
+// Running reports whether the process exists, paused or not.
+func (m *Member) Running() bool {
+	if m.process == nil || m.process.Signal(syscall.Signal(0)) != nil {
+		return false
+	}
+	// An orphan stays a zombie where nothing reaps it, as in some containers.
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", m.PID))
+	return !strings.Contains(string(status), "(zombie)") || !strings.Contains(string(status), "Threads:\t1\n")
+}
+
+// Kill ends the process as a crash would, and waits until it has gone.
+func (m *Member) Kill() {
+	m.t.Helper()
+	m.signal(syscall.SIGKILL)
+	m.WaitExit()
+}
+
+// Stop asks the process to stop, and waits until it has.
+func (m *Member) Stop() {
+	m.t.Helper()
+	m.signal(syscall.SIGTERM)
+	m.signal(syscall.SIGCONT)
+	m.WaitExit()
+}
+
+// Pause freezes the process. Its connections stay open.
+func (m *Member) Pause() {
+	m.t.Helper()
+	m.signal(syscall.SIGSTOP)
+	Eventually(m.t, m.Name+" to pause", func() error {
+		threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", m.PID))
+		for _, path := range threads {
+			if status, err := os.ReadFile(path); err == nil && !strings.Contains(string(status), "(stopped)") {
+				return errors.New("a thread still runs")
+			}
+		}
+		return nil
+	})
+}
+
+// Resume undoes Pause.
+func (m *Member) Resume() { m.signal(syscall.SIGCONT) }
+
+// WaitExit waits until the process has gone.
+func (m *Member) WaitExit() {
+	m.t.Helper()
+	Eventually(m.t, m.Name+" to exit", func() error {
+		if m.Running() {
+			return errors.New("it still runs")
+		}
+		return nil
+	})
+}
+
+// Wipe empties the directory of a member that is not running.
+func (m *Member) Wipe() {
+	m.t.Helper()
+	if m.Running() {
+		m.t.Fatalf("%s is still running", m.Name)
+	}
+	m.must(os.RemoveAll(m.Dir))
+	m.must(os.Mkdir(m.Dir, 0o700))
+}
+
+// Snapshot copies the directory of a member that is stopped or paused. The
+// result puts the copy back, as an old disk.
+func (m *Member) Snapshot() (rollBack func()) {
+	m.t.Helper()
+	copied := m.t.TempDir()
+	m.must(os.CopyFS(copied, os.DirFS(m.Dir)))
+	return func() {
+		m.t.Helper()
+		m.Wipe()
+		m.must(os.CopyFS(m.Dir, os.DirFS(copied)))
+	}
+}
+
+// Flag returns the value that follows a flag in Argv.
+func (m *Member) Flag(name string) string { return m.Argv[slices.Index(m.Argv, name)+1] }
+
+// Output returns all that the member has logged.
+func (m *Member) Output() string {
+	data, _ := os.ReadFile(m.Log) // there is none before the first start
+	return string(data)
+}
+
+// Client returns a client of a gateway.
+func (m *Member) Client() *client.Client {
+	m.t.Helper()
+	c, err := client.New(client.Config{URLs: []string{m.URL}})
+	m.must(err)
+	m.t.Cleanup(c.Close)
+	return c
+}
+
+func (m *Member) signal(signal syscall.Signal) {
+	if m.process != nil {
+		_ = m.process.Signal(signal) // it may have exited
+	}
+}
+
+func (m *Member) must(err error) {
+	m.t.Helper()
+	if err != nil {
+		m.t.Fatalf("%s: %v", m.Name, err)
+	}
+}

@@ -12,7 +12,7 @@ type Grant struct {
 	Start, End   line.Key
 	Lines, Bytes int
 	// Overdraw lets the first line pass however large it is. Only the shard
-	// that holds the merge back gets it.
+	// that holds the merge back gets it, for a line known to be the next out.
 	Overdraw bool
 	// Likely says that another grant will probably follow.
 	Likely bool
@@ -146,12 +146,12 @@ func (m *Merge) issue(s *stream, end line.Key, share int, blocking bool) bool {
 	if m.config.Narrow() {
 		share *= min(len(m.streams), 16) // few shards get a second grant
 	}
-	g.Bytes, g.Overdraw = max(frameBytes(g.Lines*max(size, s.nextBytes), share), s.nextBytes), blocking
+	g.Bytes, g.Overdraw = max(frameBytes(g.Lines*max(size, s.nextBytes), share), s.nextBytes), blocking && s.nextBytes > 0
 	if !m.memory.Take(g.Bytes) {
 		if !blocking {
 			return false
 		}
-		g.Bytes = minFrameBytes
+		g.Bytes = minFrameBytes // so the account is overdrawn by at most this much a shard
 		m.memory.Force(g.Bytes)
 	}
 	s.grant, s.window = g, window

@@ -45,7 +45,7 @@ func newShipCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.BoolVarP(&f.config.Follow, "follow", "f", false, "keep sending as files grow, rotate and appear")
 	flags.StringVar(&f.config.StateDir, "state", "", "keep progress in `DIR` (default: under ~/.local/state/shardlight)")
-	flags.StringArrayVar(&f.fields, "field", nil, "add `NAME=VALUE` to lines that lack it; NAME= leaves out host or file")
+	flags.StringArrayVar(&f.fields, "field", nil, "add `NAME=VALUE` to lines that lack it; NAME= leaves out host or log_file")
 	flags.StringVar(&f.zone, "time-zone", "", "the `ZONE` of times that name none, such as Europe/Paris (default: this machine's)")
 	flags.BoolVar(&f.config.Join, "join", true, "keep each stack trace as one line")
 	flags.Int64Var(&f.outboxMiB, "outbox-mib", ship.DefaultOutboxBytes>>20, "in an outage, read ahead until this many `MiB` wait on disk")

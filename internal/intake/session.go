@@ -160,20 +160,20 @@ func (c *session) pause() bool {
 	}
 }
 
-// save tries until the records are saved or the gateway stops. The sender
-// cannot be told to try again, or would repeat lines if it were.
-func (c *session) save(data string, decode func(*normal.Builder, string) error) error {
+// save tries until the records are saved or ctx ends. The sender cannot be told
+// to try again, or would repeat lines if it were.
+func (c *session) save(ctx context.Context, data string, decode func(*normal.Builder, string) error) error {
 	c.round++
 	clock := stamp.Context{Zone: c.service.config.SyslogZone, Near: time.Now().UnixNano()}
 	j := &job{protocol: c.protocol, params: params{c.stream, clock, c.stream, c.round}, hold: longHold, decode: decode}
 	for {
-		_, err := c.service.save(c.saving, j, time.Now(), data)
+		_, err := c.service.save(ctx, j, time.Now(), data)
 		if err == nil {
 			return nil
 		}
 		refused := refusalOf(err)
 		c.service.metrics.refused(c.protocol, refused)
-		if refused.status != http.StatusServiceUnavailable || !c.pause() {
+		if refused.status != http.StatusServiceUnavailable || !c.pause() || ctx.Err() != nil {
 			return err
 		}
 	}

@@ -17,6 +17,10 @@ const (
 	relpLinger   = 2 * time.Millisecond
 )
 
+// relpHold ends before rsyslog's 90 seconds, after which it sends the same
+// messages on a new connection.
+const relpHold = 80 * time.Second
+
 // ServeSyslog serves syslog over TCP or TLS until ctx ends.
 func (s *Service) ServeSyslog(ctx context.Context, port Port) error {
 	return s.serveSessions(ctx, port, "syslog", syslogLinger, func() frameHandler { return new(syslogStream).handle })
@@ -39,7 +43,7 @@ func (t *syslogStream) handle(c *session, data string, last bool) (used int, err
 		return 0, errors.New("this port takes syslog, not HTTP")
 	}
 	t.started = true
-	err = c.save(data, func(b *normal.Builder, data string) error {
+	err = c.save(c.saving, data, func(b *normal.Builder, data string) error {
 		t.framer, used = before, 0
 		for used < len(data) {
 			frame, n := t.framer.Next(data[used:], last)
@@ -84,7 +88,9 @@ func handleRELP(c *session, data string, _ bool) (used int, fault error) {
 		replies = syslog.AppendResponse(replies, command.Transaction, reply)
 	}
 	if messages > 0 {
-		err := c.save(data[:used], func(b *normal.Builder, data string) error {
+		ctx, cancel := context.WithTimeout(c.saving, relpHold)
+		defer cancel()
+		err := c.save(ctx, data[:used], func(b *normal.Builder, data string) error {
 			for data != "" {
 				command, n, _ := syslog.NextCommand(data) // checked above
 				if data = data[n:]; command.Name == "syslog" {

@@ -45,6 +45,7 @@ type file struct {
 	// For a packed file: the text being read, and the size at which it last ran out.
 	text    io.Reader
 	stalled int64
+	broken  bool // it ran out in the middle of its compressed data
 }
 
 // position is how far the file has been read.
@@ -85,7 +86,7 @@ func (f *file) readPacked(work []byte) ([]byte, error) {
 		if size := info.Size(); size == f.Finished || size == f.stalled {
 			return work, io.EOF
 		}
-		f.stalled, f.Finished = info.Size(), 0
+		f.stalled, f.Finished, f.broken = info.Size(), 0, true
 		before, end, text, err := f.span(f.Offset, tailBytes)
 		if err != nil {
 			return nil, err
@@ -99,7 +100,7 @@ func (f *file) readPacked(work []byte) ([]byte, error) {
 	for limit := len(work) + readBytes; len(work) < limit; {
 		n, err := f.text.Read(work[len(work):limit])
 		if work = work[:len(work)+n]; err != nil {
-			f.text = nil
+			f.text, f.broken = nil, !errors.Is(err, io.EOF)
 			return work, err
 		}
 	}

@@ -56,9 +56,8 @@ func startPipe(ctx context.Context, name string, stdin io.Reader, fields []line.
 	return p
 }
 
-// readOnce passes the batch what has arrived, and reports whether there was
-// any. With stopping set it holds nothing back, as a pipe cannot be read again.
-func (p *pipe) readOnce(b *batch, report *reporter, stopping bool) (more bool, err error) {
+// readOnce passes the batch what has arrived, and reports whether there was any.
+func (p *pipe) readOnce(b *batch, report *reporter) (more bool, err error) {
 	flush := parse.More
 	select {
 	case chunk, open := <-p.chunks:
@@ -66,22 +65,24 @@ func (p *pipe) readOnce(b *batch, report *reporter, stopping bool) (more bool, e
 			if !p.ended && !errors.Is(p.err, io.EOF) && p.err != nil {
 				report.problem(p.name, p.err)
 			}
-			p.ended, flush = true, parse.End
-			break
+			p.ended = true
+			return false, p.deliver(b, parse.End)
 		}
 		if time.Since(p.lastData) > staleAfter && len(p.chunks) == 0 {
 			p.carry.Time = 0
 		}
 		p.held, p.lastData = append(p.held, chunk...), time.Now()
 	default:
-		if stopping {
-			flush = parse.End
-		} else if time.Since(p.lastData) > quietAfter {
+		if time.Since(p.lastData) > quietAfter {
 			flush = parse.Quiet
 		}
 	}
+	return more, p.deliver(b, flush)
+}
+
+func (p *pipe) deliver(b *batch, flush parse.Flush) error {
 	taken := 0
-	err = b.add(text{p.held, flush, p.fields, time.Now(), &p.carry}, func(used int) { taken += used })
+	err := b.add(text{p.held, flush, p.fields, time.Now(), &p.carry}, func(used int) { taken += used })
 	p.held = p.held[:copy(p.held, p.held[taken:])]
-	return more, err
+	return err
 }

@@ -24,6 +24,4 @@ func (r *reporter) problem(path string, err error) {
 	}
 }
 
-func (r *reporter) failed(path string) bool { return r.problems[path] != "" }
-
 func (r *reporter) resolved(path string) { delete(r.problems, path) }

@@ -176,8 +176,8 @@ func (t *tracker) consider(c *candidate) *file {
 	f.rotated = f.Path != c.named
 	f.identity, f.Replaced, f.Lost = identityOf(info), false, time.Time{}
 	f.fields = t.fields
-	if !slices.ContainsFunc(t.fields, func(field line.Field) bool { return field.Name == "file" }) {
-		f.fields = append(slices.Clip(t.fields), line.Field{Name: "file", Value: string(f.Path)})
+	if !slices.ContainsFunc(t.fields, func(field line.Field) bool { return field.Name == FileField }) {
+		f.fields = append(slices.Clip(t.fields), line.Field{Name: FileField, Value: string(f.Path)})
 	}
 	t.report.resolved(c.path)
 	t.batch.dirty = t.batch.dirty || f.Offset > 0
@@ -226,6 +226,13 @@ func (t *tracker) place(f *file, c *candidate) (settled bool) {
 	return true
 }
 
+// mayCopy reports whether, going by names, f could hold a cursor's content.
+// Dated files such as app-20270105.log share a family, and often a first line,
+// but rotation never makes one from another.
+func mayCopy(f *file, c *candidate, of *cursor) bool {
+	return of.Family == c.family && (f.packed || c.named == of.Path || familyOf(string(of.Path)) == of.Path)
+}
+
 // adopt looks for an idle cursor of the family whose content f holds.
 func (t *tracker) adopt(f *file, c *candidate, head []byte) (adopted, decided bool) {
 	if len(head) == 0 {
@@ -235,15 +242,14 @@ func (t *tracker) adopt(f *file, c *candidate, head []byte) (adopted, decided bo
 	var bestEnd int64
 	for _, idle := range slices.Backward(t.idle) {
 		// What follows a truncation is new, however much it looks like the old.
-		// And of two files that the user names, neither is the other's copy.
-		if idle.Family != c.family || c.original() && idle.Replaced || !t.patterns.match(idle.Path) && !missing(idle.Path) {
+		if !mayCopy(f, c, idle) || (c.original() || c.named == idle.Path) && idle.Replaced {
 			continue
 		}
 		like, before, end := f.compare(head, idle)
 		if like == undecided {
 			return false, false
 		}
-		if like == same || like == shorter && best == nil && !c.original() {
+		if like == same || like == shorter && best == nil && !c.original() && c.named != idle.Path {
 			best, bestEnd, f.window = idle, end, before
 		}
 		if like == same {
@@ -265,10 +271,13 @@ func (t *tracker) adopt(f *file, c *candidate, head []byte) (adopted, decided bo
 // it takes over the cursor.
 func (t *tracker) copiesOpenFile(f *file, c *candidate) (copied, sure bool) {
 	for _, open := range t.files {
-		if open.Family != c.family || familyOf(string(open.Path)) != open.Path && !f.packed {
+		if !mayCopy(f, c, open.cursor) {
 			continue
 		}
 		if f.isStartOf(open.content) {
+			if !t.follow && c.named != "" && f.info.Size() > 0 {
+				t.report.notice("skipping %s, which is a copy of %s", c.named, open.Path)
+			}
 			return true, true
 		}
 		if !open.intact() { // truncated since this scan began

@@ -31,6 +31,9 @@ import (
 // DefaultOutboxBytes holds about six hours of a host that logs 300 lines a second.
 const DefaultOutboxBytes = 256 << 20
 
+// FileField names the file that a line came from. Loggers use "file" for their source code.
+const FileField = "log_file"
+
 const (
 	pollEvery = 250 * time.Millisecond
 	// commitEvery bounds the rate of small requests. After a silence, the first goes at once.
@@ -174,7 +177,7 @@ func (s *shipper) run(ctx context.Context, pipes []string) error {
 	defer stopReading()
 	defer context.AfterFunc(sending, stopReading)()
 	for _, name := range pipes {
-		s.pipes = append(s.pipes, startPipe(reading, name, s.Stdin, s.Fields, s.wake))
+		s.pipes = append(s.pipes, startPipe(sending, name, s.Stdin, s.Fields, s.wake))
 	}
 
 	err := s.read(reading)
@@ -220,7 +223,7 @@ func (s *shipper) read(ctx context.Context) error {
 		open := false
 		for _, p := range s.pipes {
 			for turn, arrived := 0, true; err == nil && arrived && room() && turn < turnBytes/pipeChunkBytes; turn++ {
-				arrived, err = p.readOnce(s.batch, s.report, false)
+				arrived, err = p.readOnce(s.batch, s.report)
 			}
 			open, more = open || !p.ended, more || len(p.chunks) > 0
 		}
@@ -248,12 +251,18 @@ func (s *shipper) read(ctx context.Context) error {
 
 // finish commits what has been read. Files keep their unfinished lines for the next run.
 func (s *shipper) finish() error {
+	// The signal that stops a pipeline reaches the writer too, which may have last words.
+	deadline := time.Now().Add(quietAfter)
 	for _, p := range s.pipes {
-		for more := true; more; {
-			var err error
-			if more, err = p.readOnce(s.batch, s.report, true); err != nil {
+		for !p.ended && time.Now().Before(deadline) {
+			if more, err := p.readOnce(s.batch, s.report); err != nil {
 				return err
+			} else if !more && !p.ended {
+				s.wait(context.Background(), time.Until(deadline), s.wake)
 			}
+		}
+		if err := p.deliver(s.batch, parse.End); err != nil {
+			return err
 		}
 	}
 	for _, f := range s.tracker.files {

@@ -122,6 +122,8 @@ func (t *tracker) readOnce(f *file) (more bool, _ error) {
 	flush := parse.More
 	switch silence := time.Since(f.lastData); {
 	case err == nil:
+	case !ended || f.broken:
+		flush = parse.Quiet
 	case !t.follow, silence > staleAfter && (f.rotated || f.packed):
 		flush = parse.End
 	case silence > quietAfter, f.rotated:
@@ -130,7 +132,7 @@ func (t *tracker) readOnce(f *file) (more bool, _ error) {
 	if err := f.deliver(t.batch, work, flush); err != nil {
 		return false, err
 	}
-	if f.packed && ended && f.held == 0 && f.Finished == 0 && !t.report.failed(f.handle.Name()) {
+	if f.packed && ended && f.held == 0 && f.Finished == 0 && !f.broken {
 		f.Finished, t.batch.dirty = f.stalled, true
 	}
 	if cap(t.work) > 4*readBytes && f.held < readBytes {

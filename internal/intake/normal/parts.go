@@ -13,16 +13,16 @@ import (
 // sharedBytes bounds the fields that every part of a long line repeats.
 const sharedBytes = 64 << 10
 
+// markBytes is room for LinePart, and for renaming a sender's field of that name.
+const markBytes = 32
+
 // pushParts cuts a long record into consecutive parts. Each has the record's
 // small fields, so that a search by host or level finds them all. The message,
 // and then each large field, is spread over as many parts as it needs.
 func (b *Builder) pushParts(record line.Record, timed bool) {
 	fields := slices.Clone(record.Fields)
-	if i := slices.IndexFunc(fields, func(f line.Field) bool { return f.Name == LinePart }); i >= 0 {
-		fields = b.makeUnique(slices.Insert(fields, 0, line.Field{Name: LinePart, Value: fields[i].Value + "?"}))[1:]
-	}
 	slices.SortStableFunc(fields, func(a, b line.Field) int { return cmp.Compare(fieldSize(a), fieldSize(b)) })
-	small, used := 0, len(LinePart+"9999/9999")
+	small, used := 0, markBytes
 	for ; small < len(fields) && used+fieldSize(fields[small]) <= sharedBytes; small++ {
 		used += fieldSize(fields[small])
 	}
@@ -50,7 +50,7 @@ func (b *Builder) pushParts(record line.Record, timed bool) {
 		}
 	}
 	for i, part := range parts {
-		part.Fields = append(part.Fields, line.Field{Name: LinePart, Value: fmt.Sprintf("%d/%d", i+1, len(parts))})
+		part.Fields = b.makeUnique(slices.Insert(part.Fields, 0, line.Field{Name: LinePart, Value: fmt.Sprintf("%d/%d", i+1, len(parts))}))
 		b.push(part, part.Size(), timed)
 	}
 }

@@ -113,17 +113,20 @@ func (p *Parser) Append(out []byte, limit int, in Input) (_ []byte, used, lines 
 // continue it. It returns head's new end, and reads the following entry into
 // next, which ends at after. If after is negative, head has to wait for more.
 func (p *Parser) gather(head *entry, start, end int, next *entry) (_, after int, ok bool) {
+	if head.piece > 0 {
+		return end, end, false // how to read what follows depends on the Carry that it leaves
+	}
 	after, ok = p.read(end, next)
-	if !p.Join || head.json || head.piece > 0 || normal.Blank(head.text) {
+	if !p.Join || head.json || normal.Blank(head.text) {
 		return end, after, ok
 	}
 	trace, blanks, grown := newTrace(head), 0, false
 	for ; ok && end-start < maxJoinedBytes; after, ok = p.read(after, next) {
-		if next.piece == 0 && normal.Blank(next.text) && after-end < maxJoinedBytes {
+		if normal.Blank(next.text) && after-end < maxJoinedBytes {
 			blanks++
 			continue
 		}
-		if next.json || next.timed || next.piece > 0 || next.container.stream != head.container.stream || !trace.takes(next.text, blanks) {
+		if next.json || next.timed || next.container.stream != head.container.stream || !trace.takes(next.text, blanks) {
 			break
 		}
 		if !grown {

@@ -8,8 +8,9 @@ import { showHelp } from './help.js';
 import { signInOnDemand } from './signin.js';
 import { onChange, state } from './state.js';
 
-const search = new SearchView();
+const search = new SearchView(() => cluster.watch());
 const header = new Header(() => search.redraw());
+/** @type {ClusterView} */
 const cluster = new ClusterView((status) => header.showHealth(status));
 document.body.append(header.element, h('main', {}, search.element, cluster.element));
 

@@ -89,7 +89,8 @@ export class Detail {
     const [trace] = traceFields(line);
     keepingFocus(this.element, () => fill(this.element,
       h('header', {},
-        level && h('span', `tag level-${levelKind(level)}`, brief(level, 12)), h('span', 'time', exactStamp(line.time)), closeButton()),
+        level && h('span', `tag level-${levelKind(level)}`, brief(level, 12)), h('span', 'time', exactStamp(line.time)),
+        iconButton('widen', 'Make this panel wider or narrower', () => this.element.classList.toggle('wide')), closeButton()),
       h('div', 'detail-body',
         h('div', 'inline wrap',
           button('Lines around', () => this.lookAround(), { icon: 'around', title: 'Lines around this one (c)' }),
@@ -120,7 +121,13 @@ export class Detail {
    */
   #text(field, text, className) {
     const element = h('pre', className);
-    const show = (/** @type {string} */ part) => fill(element, this.highlighter.mark(field, visible(indentJSON(part))));
+    const show = (/** @type {string} */ part) => {
+      // A stack trace reads best with one frame to a row, so only its first line wraps.
+      const end = `${part.trimEnd()}\n`.indexOf('\n');
+      const [first, rest] = /^\s*[{[]\s*["{]/.test(part) ? [part, ''] : [part.slice(0, end).trimEnd(), part.slice(end + 1)];
+      fill(element, this.highlighter.mark(field, visible(indentJSON(first))),
+        rest && h('span', { class: 'frames', tabindex: 0 }, this.highlighter.mark(field, visible(rest))));
+    };
     show(text.slice(0, eagerLength));
     if (text.length > eagerLength) element.append('\n', button(`Show all (${bytes(text.length)})`, () => show(text)));
     return element;

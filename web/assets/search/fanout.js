@@ -9,6 +9,12 @@ import { missingList, verdictOf } from './verdict.js';
 
 const maxTimelines = 30;
 
+/**
+ * A shard's own delay. Its end would also count the time that the merge kept it waiting.
+ * @param {ShardTrace} trace
+ */
+const longest = (trace) => trace.attempts.reduce((most, attempt) => Math.max(most, attempt.end_ms - attempt.start_ms), 0);
+
 /** @param {Summary} summary */
 export function showFanout(summary) {
   const { stats, missing } = summary;
@@ -16,9 +22,9 @@ export function showFanout(summary) {
   const absent = new Set(missing.map((m) => m.shard)), hedged = new Set(stats.hedged), slow = new Set(stats.slow);
   const kindOf = (/** @type {number} */ shard) => (absent.has(shard) ? 'missing' : hedged.has(shard) ? 'hedged' : slow.has(shard) ? 'slow' : 'prompt');
   const shards = [...summary.answered, ...absent].sort((a, b) => a - b);
-  const times = new Map(traces.map((trace) => [trace.shard, `, ${elapsed(trace.elapsed_ms)}`]));
+  const times = new Map(traces.map((trace) => [trace.shard, `, ${elapsed(longest(trace))}`]));
   const eventful = (/** @type {ShardTrace} */ trace) => Number(kindOf(trace.shard) !== 'prompt');
-  const shown = traces.toSorted((a, b) => eventful(b) - eventful(a) || b.elapsed_ms - a.elapsed_ms).slice(0, maxTimelines);
+  const shown = traces.toSorted((a, b) => eventful(b) - eventful(a) || longest(b) - longest(a)).slice(0, maxTimelines);
   const span = Math.max(...shown.flatMap((trace) => [trace.elapsed_ms, ...trace.attempts.map((attempt) => attempt.end_ms)]), 0.1);
 
   dialog('Fan-out', 'fanout stack-body',
@@ -34,8 +40,8 @@ export function showFanout(summary) {
         h('span', { class: `shard is-${kindOf(shard)}`, title: `Shard ${shard}: ${kindOf(shard)}${times.get(shard) ?? ''}` }, String(shard))))),
     shown.length > 0 && h('section', {},
       h('h3', {}, shown.length < traces.length ? `Requests to the ${shown.length} most troubled shards` : 'Requests over time',
-        key([['prompt', 'answered'], ['hedged', 'a hedge that answered'], ['cancelled', 'cancelled'], ['missing', 'failed']])),
-      h('div', 'timelines', shown.map((trace) => timeline(trace, span)))),
+        key([['prompt', 'answered'], ['hedged', 'a hedge that answered'], ['cancelled', 'cancelled'], ['missing', 'no answer']])),
+      h('div', 'timelines', shown.map((trace) => timeline(trace, span, absent.has(trace.shard))))),
     h('p', 'muted', 'Each shard is on three nodes. When one is slow beside the others, the gateway hedges: it asks a second, and uses the first answer.'));
 }
 
@@ -47,21 +53,23 @@ export function key(entries) {
 /**
  * @param {ShardTrace} trace
  * @param {number} span milliseconds across the whole width
+ * @param {boolean} missing
  */
-function timeline(trace, span) {
+function timeline(trace, span, missing) {
   return h('div', 'timeline',
     h('span', {}, `shard ${trace.shard}`),
     h('div', {}, [...groupBy(trace.attempts, (attempt) => attempt.node)].map(([node, attempts]) =>
-      h('div', 'attempts', h('span', 'node', node), h('span', 'track', attempts.map((attempt) => bar(attempt, span)))))),
-    h('span', 'muted', elapsed(trace.elapsed_ms)));
+      h('div', 'attempts', h('span', 'node', node), h('span', 'track', attempts.map((attempt) => bar(attempt, span, missing)))))),
+    h('span', { class: 'muted', title: 'Its longest request' }, elapsed(longest(trace))));
 }
 
 /**
  * @param {Attempt} attempt
  * @param {number} span
+ * @param {boolean} missing whether the shard never finished
  */
-function bar({ node, start_ms: start, end_ms: end, hedge, outcome, reason }, span) {
-  const kind = outcome === 'failed' ? 'missing' : outcome === 'cancelled' ? 'cancelled' : hedge ? 'hedged' : 'prompt';
+function bar({ node, start_ms: start, end_ms: end, hedge, outcome, reason }, span, missing) {
+  const kind = outcome === 'answered' ? (hedge ? 'hedged' : 'prompt') : outcome === 'failed' || missing ? 'missing' : 'cancelled';
   const title = `${node}: ${hedge ? 'hedge, ' : ''}${outcome} after ${elapsed(end - start)}${reason ? `: ${reason}` : ''}`;
   return styled(h('span', { class: `swatch is-${kind}`, title }), { left: `${(100 * start) / span}%`, width: `${(100 * (end - start)) / span}%` });
 }

@@ -26,6 +26,7 @@ export class FieldsPanel {
   #note = h('p', 'muted');
   #open = new Set(recall('open-fields', ['service', 'host']));
   #expanded = new Set();
+  #shardsMissing = false;
   /** By field, its values or why there are none. @type {Map<string, Fields | string>} */
   #values = new Map();
   #request = new Latest();
@@ -51,6 +52,7 @@ export class FieldsPanel {
     try {
       /** @type {Fields} */
       const { names = [], truncated, summary } = await ask('fields', rangeParams(state), signal);
+      this.#shardsMissing = summary.status === 'partial';
       this.names = [...leading.filter((name) => names.includes(name)), ...names.filter((name) => !leading.includes(name))];
       fill(this.#note, caveat(summary) || (truncated ? 'There are more fields than can be listed.' : names.length === 0 && 'No fields in this time range.'));
     } catch (error) {
@@ -81,7 +83,7 @@ export class FieldsPanel {
   /** @param {string} field */
   async #loadField(field) {
     const signal = this.#signal;
-    const params = { field, q: state.q.trim() || '*', ...rangeParams(state), limit: manyValues, timeout: countTimeout() };
+    const params = { field, q: state.q.trim() || '*', ...rangeParams(state), limit: manyValues, timeout: countTimeout(this.#shardsMissing) };
     const reply = await ask('fields', params, signal).catch(messageOf);
     if (signal.aborted) return;
     this.#values.set(field, reply);

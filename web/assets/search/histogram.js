@@ -17,8 +17,12 @@ import { caveat } from './verdict.js';
 
 const barWidth = 14, maxLegend = 7;
 
-/** A count reads the whole range where a page of lines stops early, so it may take longer. */
-export const countTimeout = () => `${Math.min(Math.max(pageTimeout(), 10), 3600)}s`;
+/**
+ * A count reads the whole range where a page of lines stops early, so it gets
+ * longer, unless it would only spend that time waiting for a missing shard.
+ * @param {boolean} shardsMissing
+ */
+export const countTimeout = (shardsMissing) => `${Math.max(pageTimeout(), shardsMissing ? 0 : 10)}s`;
 
 export class Histogram {
   /** How many lines match, if every shard has said. @type {number | null} */
@@ -33,16 +37,21 @@ export class Histogram {
     this.element = h('section', { class: 'histogram', 'aria-label': 'Matching lines over time' }, this.#legend, this.chart.element);
   }
 
-  /** @param {boolean} [quietly] true keeps the last chart undimmed meanwhile */
-  async load(quietly = false) {
+  get waiting() {
+    return this.element.matches('.stale');
+  }
+
+  /** @param {{quietly?: boolean, shardsMissing?: boolean}} [options] quietly keeps the last chart undimmed meanwhile */
+  async load({ quietly = false, shardsMissing = false } = {}) {
     const signal = this.#request.next();
     const { start, end } = resolve(state);
     const step = niceStep((end - start) / (Math.min(this.element.clientWidth || innerWidth, 2000) / barWidth));
     this.total = null;
     this.element.classList.toggle('stale', !quietly);
     try {
+      const timeout = countTimeout(shardsMissing);
       /** @type {Count} */
-      const count = await ask('count', { q: state.q.trim() || '*', ...rangeParams(state), step: `${step}ms`, by: 'level', timeout: countTimeout() }, signal);
+      const count = await ask('count', { q: state.q.trim() || '*', ...rangeParams(state), step: `${step}ms`, by: 'level', timeout }, signal);
       if (count.summary.status === 'busy') throw new Error('The cluster is busy.');
       if (count.summary.status === 'complete') this.total = count.total;
       this.chart.show(count, step);

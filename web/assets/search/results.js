@@ -19,7 +19,7 @@ const longTimeout = 30;
 export const pageSize = () => Math.min(Math.max(Math.floor(Number(state.size)) || 500, 1), maxLines);
 
 /** In seconds. A large page gets a second for each 5,000 lines. */
-export const pageTimeout = () => Math.max(Number(state.timeout) || 2, pageSize() / 5000);
+export const pageTimeout = () => Math.min(Math.max(Number(state.timeout) || 2, pageSize() / 5000), 3600);
 
 export class Results {
   /** The last page's summary, which also names the shards that earlier pages missed. @type {Summary | null} */

@@ -55,6 +55,11 @@ export class SearchView {
       h('div', 'answer', this.#histogram.element, this.#toolbar.element, this.list.element),
       this.#detail.element));
 
+  /** @param {() => void} onPartial */
+  constructor(onPartial) {
+    this.onPartial = onPartial;
+  }
+
   /** @param {Set<string>} [changed] absent for everything */
   update(changed) {
     if (!changed || this.#asked !== question()) this.#search();
@@ -120,7 +125,9 @@ export class SearchView {
   #submit(changes = {}) {
     const before = question();
     this.#box.close();
-    go({ q: this.#box.input.value.trim(), line: '', ...changes });
+    const q = this.#box.input.value.trim();
+    // A new question, as against a narrower one, starts from the newest lines again.
+    go({ q, line: '', ...(q.includes(state.q) ? {} : { first: 'newest', timeout: '2' }), ...changes });
     if (question() === before) this.#search();
   }
 
@@ -147,11 +154,15 @@ export class SearchView {
     this.#histogram.load();
     await answered;
     if (!(await sound) || signal.aborted) return;
+    if (this.results.first?.status === 'partial') {
+      this.onPartial();
+      if (this.#histogram.waiting) this.#histogram.load({ shardsMissing: true });
+    }
     this.fields.load();
     while (state.live) {
       await pause(liveChartMS, signal);
       if (signal.aborted) return;
-      if (!this.tail.paused && !document.hidden && !this.element.hidden) await this.#histogram.load(true);
+      if (!this.tail.paused && !document.hidden && !this.element.hidden) await this.#histogram.load({ quietly: true });
     }
   }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/agent"
 	"github.com/shardlight/shardlight/internal/creds"
+	"github.com/shardlight/shardlight/internal/explore"
 	"github.com/shardlight/shardlight/internal/guard"
 	"github.com/shardlight/shardlight/internal/intake"
 	"github.com/shardlight/shardlight/internal/member"
@@ -19,6 +20,7 @@ const maxFormBytes = 1 << 20
 func routes(env *member.Env, maps *agent.Agent, searches *search.Service, senders *intake.Service) http.Handler {
 	api := http.NewServeMux()
 	searches.Routes(api)
+	explore.Routes(api, searches)
 	maps.Routes(api)
 	web.Routes(api)
 	small := http.MaxBytesHandler(api, maxFormBytes)

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/shardlight/shardlight/internal/agent"
+	"github.com/shardlight/shardlight/internal/explore"
 	"github.com/shardlight/shardlight/internal/line"
 	"github.com/shardlight/shardlight/internal/member"
 	"github.com/shardlight/shardlight/internal/msg"
@@ -83,7 +84,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	n.agent.Subscribe(func(*shardmap.Map) { n.wake() })
 	env.SetReady(n.ready)
 
-	searches := serve.New(serve.Config{Replicas: n, Metrics: env.Metrics, Log: env.Log, Stall: config.Stall})
+	searches := serve.New(serve.Config{Replicas: n, Jobs: explore.Job, Metrics: env.Metrics, Log: env.Log, Stall: config.Stall})
 	defer searches.Close()
 
 	group.Go(n.agent.Wait)

@@ -13,6 +13,8 @@ type Verdict struct {
 	Refusal msg.Reason
 	// Doubts are the shard's accepted losses. The slice is shared.
 	Doubts []shardmap.Doubt
+
+	state *state // for Place
 }
 
 // Doubt returns the reason why a search that starts at from (Unix nanoseconds)

@@ -111,6 +111,13 @@ func (c *Call) Admit(leastBytes int, broad bool) (err error) {
 	return nil
 }
 
+// Renew replaces the Fanout with one that has its own budget, for a call that
+// asks the shards again and again.
+func (c *Call) Renew(budget scatter.Budget) {
+	c.Fanout.Close()
+	c.Fanout = c.service.cluster.Start(c.r.Context(), budget, false)
+}
+
 // Wait is Fanout.Wait, and meanwhile sends lines that have waited too long.
 func (c *Call) Wait(until scatter.Time) error {
 	now := fanout.Now()

@@ -30,6 +30,7 @@ type request struct {
 	over atomic.Bool
 
 	session  *session
+	place    replica.Place
 	job      Job
 	reported time.Duration // since arrival
 }
@@ -63,6 +64,9 @@ func (r *request) passed(st *store.Store, verdict replica.Verdict) {
 		return
 	}
 	r.session = &session{snapshot: snapshot, unproven: verdict.Refusal != 0}
+	if _, tail := r.message.(*msg.Tail); tail {
+		r.place = verdict.Place()
+	}
 	for _, doubt := range verdict.Doubts {
 		if r.session.doubt.Reason == "" || doubt.Until > r.session.doubt.Until {
 			r.session.doubt = doubt
@@ -147,7 +151,7 @@ func (r *request) newJob() (Job, error) {
 		return newCountJob(m, plan, r.session), nil
 	}
 	if jobs := r.server.config.Jobs; jobs != nil {
-		if job := jobs(r.message, r.session.snapshot); job != nil {
+		if job := jobs(r.message, r.session.snapshot, r.place); job != nil {
 			return job, nil
 		}
 	}

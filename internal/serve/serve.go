@@ -49,7 +49,8 @@ type Config struct {
 	Log      *slog.Logger
 	// Jobs starts the work of a request that is not a scan or a count, or
 	// returns nil if it does not know the request. The snapshot outlives the Job.
-	Jobs  func(msg.Request, *store.Snapshot) Job
+	// The Place is set only for a msg.Tail.
+	Jobs  func(msg.Request, *store.Snapshot, replica.Place) Job
 	Stall Stall
 }
 

@@ -100,7 +100,10 @@ func (s *Store) recover() error {
 		}
 	}
 
-	s.state = bytes.Clone(saved.State)
+	// A record that is older than the salvaged segments may misdescribe them.
+	if sealed <= saved.Sealed+line.Pos(len(saved.Batches)) {
+		s.state = bytes.Clone(saved.State)
+	}
 	s.startTable(sealed + 1)
 	for i, b := range saved.Batches {
 		if saved.First+line.Pos(i) <= sealed {

@@ -158,21 +158,14 @@ func (n *Snapshot) Batches(positions []line.Pos) ([]*line.Batch, error) {
 	return batches, nil
 }
 
-// Fields is segment.Source's Fields over the whole snapshot, newest source first.
-func (n *Snapshot) Fields(from, to int64, fn func(name string, lines int) bool) error {
-	more := from < to
-	for i := n.parts() - 1; i >= 0 && more; i-- {
-		if p := n.part(i); p.overlaps(from, to-1) {
-			err := p.Fields(from, to, func(name string, lines int) bool {
-				more = fn(name, lines)
-				return more
-			})
-			if err != nil {
-				return n.store.readFailed(p.file, err)
-			}
+// LinesAfter estimates how many lines lie past pos, without I/O.
+func (n *Snapshot) LinesAfter(pos line.Pos) (lines int64) {
+	for i := n.partAfter(pos); i < n.parts(); i++ {
+		if info := n.part(i).Info(); info.Lines > 0 {
+			lines += info.Lines * int64(info.Last-max(pos, info.First-1)) / int64(info.Last-info.First+1)
 		}
 	}
-	return nil
+	return lines
 }
 
 // Find is Snapshot.Find on the store as it is now.

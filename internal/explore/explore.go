@@ -1,0 +1,70 @@
+// Package explore serves what an engineer needs beside a search: live tail, the
+// lines around a line, and field names and values. All three run on package
+// search's admission, fan-out and summaries. Routes is the gateway's side, and
+// Job the node's.
+//
+// # Tail
+//
+// A tail follows positions in a replica's log, so a late line is as new as any
+// other. But replicas number the same batches differently, and any round may be
+// answered by any of them:
+//
+//	A's log   x y z        the tail has read all of this
+//	B's log   x z w y      and A is known to hold B's first two
+//
+// So the tail keeps a mark in every replica's log: its own place in A's, and
+// A's cursor into B's. All that lies before a mark has been passed, so moving
+// to B skips nothing. Past B's mark lie w, which is new, and y, which is not.
+// To tell them apart the tail remembers the batches that it showed lately.
+//
+// That memory is bounded. A batch that is no newer than those forgotten, met
+// after a move, may or may not have been shown. A replica that would have to
+// send one refuses while another might answer. If none does, the tail leaves the
+// batch out and announces a gap.
+//
+// All of this is in the cursor, so a gateway keeps nothing between connections.
+package explore
+
+import (
+	"fmt"
+	"net/http"
+	"strconv"
+
+	"github.com/shardlight/shardlight/internal/msg"
+	"github.com/shardlight/shardlight/internal/replica"
+	"github.com/shardlight/shardlight/internal/search"
+	"github.com/shardlight/shardlight/internal/serve"
+	"github.com/shardlight/shardlight/internal/store"
+)
+
+// Routes adds the endpoints to a gateway's mux.
+func Routes(mux *http.ServeMux, s *search.Service) {
+	for name, handler := range map[string]func(*search.Call) error{"tail": serveTail, "context": serveContext, "fields": serveFields} {
+		mux.Handle("GET /api/v1/"+name, s.Endpoint(name, handler))
+		mux.Handle("POST /api/v1/"+name, s.Endpoint(name, handler))
+	}
+}
+
+// Job is a node's serve.Config.Jobs.
+func Job(request msg.Request, snapshot *store.Snapshot, place replica.Place) serve.Job {
+	switch m := request.(type) {
+	case *msg.Tail:
+		return &tailJob{request: m, log: snapshot, place: place, peers: place.Peers}
+	case *msg.ListFields:
+		return newFieldsJob(m, snapshot)
+	}
+	return nil
+}
+
+// number reads a parameter that is a whole number from least to most.
+func number(c *search.Call, name string, fallback, least, most int) (int, error) {
+	text := c.Form.Get(name)
+	if text == "" {
+		return fallback, nil
+	}
+	n, err := strconv.Atoi(text)
+	if err != nil || n < least || n > most {
+		return 0, fmt.Errorf("%s must be a whole number from %d to %d, and is %q", name, least, most, text)
+	}
+	return n, nil
+}

@@ -1,0 +1,255 @@
+package explore
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/fanout"
+	"github.com/shardlight/shardlight/internal/line"
+	"github.com/shardlight/shardlight/internal/msg"
+	"github.com/shardlight/shardlight/internal/scatter"
+	"github.com/shardlight/shardlight/internal/search"
+)
+
+const (
+	defaultTailTimeout = time.Minute
+
+	// Every shard is polled at an interval that grows with their number, so a
+	// tail costs a large cluster about as much as one search a second.
+	minPoll, pollPerShard, maxPoll = 100 * time.Millisecond, 1500 * time.Microsecond, 900 * time.Millisecond
+	// A round has roundTimeout, so that a dead shard cannot hold up a checkpoint.
+	// None starts with less than minRoundTimeout of the tail's own time left.
+	roundTimeout, minRoundTimeout = 900 * time.Millisecond, 250 * time.Millisecond
+	// quietFor is how long a tail with no news goes between checkpoints.
+	quietFor = 500 * time.Millisecond
+
+	// The shards that are behind share backlogBytes of credit in a round, and
+	// the others pollBytes. One batch may overdraw, as batches are shown whole.
+	backlogBytes, pollBytes = 768 << 10, 256 << 10
+)
+
+// tail is a gateway's side of one connection of a live tail.
+type tail struct {
+	call     *search.Call
+	request  msg.Tail
+	progress *progress
+	shards   []tailShard
+	turn     int // the shard that is first in line for the backlog's credit
+	begun    bool
+
+	batches []msg.TailedBatch // of this round
+	gaps    []api.Gap
+
+	lastCursor string
+	lastSent   scatter.Time
+	lines      int64
+	stats      api.Stats
+}
+
+type tailShard struct {
+	credit    int
+	owed      bool // this round has yet to hear from it
+	behind    bool
+	nextBytes int
+	missing   string // why it did not answer the last time that it was asked
+	gap       string // the first in this connection
+}
+
+// serveTail serves /api/v1/tail.
+func serveTail(c *search.Call) (err error) {
+	t := &tail{call: c, shards: make([]tailShard, c.Shards), progress: &progress{shards: make([]shardProgress, c.Shards)}}
+	if t.request.Query, err = c.Query(); err != nil {
+		return err
+	}
+	if text := c.Form.Get("cursor"); text != "" {
+		if t.progress, err = parseCursor(text, t.request.Query, c.Shards); err != nil {
+			return err
+		}
+		t.begun = true
+	}
+	if c.Budget.Timeout, err = c.Duration("timeout", defaultTailTimeout, search.MaxTimeout); err != nil {
+		return err
+	}
+	if err := c.Admit(backlogBytes+pollBytes, true); err != nil {
+		return err
+	}
+	if err := t.follow(); err != nil {
+		return err
+	}
+	summary := c.Fanout.Summary(math.MaxInt64, func(shard line.ShardID) string {
+		return cmp.Or(t.shards[shard].missing, t.shards[shard].gap)
+	})
+	t.stats.ElapsedMS = float64((fanout.Now() - c.Budget.Arrival).Microseconds()) / 1000
+	summary.Lines, summary.Next, summary.Stats = t.lines, t.lastCursor, t.stats
+	return c.Finish(&summary)
+}
+
+// follow polls until the timeout. Between polls it drains the shards that are behind.
+func (t *tail) follow() error {
+	c := t.call
+	interval := min(max(minPoll, time.Duration(c.Shards)*pollPerShard), maxPoll)
+	var pollAt scatter.Time
+	for now := fanout.Now(); pollAt == 0 || c.Budget.Stop()-now >= minRoundTimeout; now = fanout.Now() {
+		var err error
+		switch {
+		case now >= pollAt:
+			pollAt = now + interval
+			err = t.round(true)
+		case slices.ContainsFunc(t.shards, func(s tailShard) bool { return s.behind }):
+			err = t.round(false)
+		default:
+			t.renew(c.Budget)
+			err = c.Wait(pollAt)
+		}
+		if err != nil && !errors.Is(err, fanout.ErrDeadline) {
+			return err
+		}
+	}
+	return nil
+}
+
+// renew starts a new fan-out, in which no shard is excluded and every replica
+// passes a new barrier.
+func (t *tail) renew(budget scatter.Budget) {
+	t.call.Renew(budget)
+	t.call.Fanout.Use(t)
+}
+
+// round asks the shards that are behind, and in a poll the others too.
+func (t *tail) round(poll bool) error {
+	c, now := t.call, fanout.Now()
+	t.renew(scatter.Budget{Arrival: now, Timeout: min(roundTimeout, c.Budget.Stop()-now)})
+	asked := t.grant(poll)
+	c.Fanout.Ask(asked...)
+	if err := await(c); err != nil {
+		return err
+	}
+	for _, shard := range asked {
+		if s := &t.shards[shard]; s.owed {
+			s.missing, s.behind = c.Fanout.Unfinished(shard), false
+		}
+	}
+	stats := c.Fanout.Summary(math.MaxInt64, func(line.ShardID) string { return "" }).Stats
+	t.stats.ShardRequests += stats.ShardRequests
+	t.stats.Hedges += stats.Hedges
+	t.stats.Failovers += stats.Failovers
+	t.begun = true
+	t.progress.trim()
+	if len(t.batches) == 0 && len(t.gaps) == 0 && t.lastSent != 0 && fanout.Now()-t.lastSent < quietFor {
+		return nil
+	}
+	if err := t.writeLines(); err != nil {
+		return err
+	}
+	return t.writeCheckpoint()
+}
+
+// grant shares out a round's credit, and returns the shards to ask.
+func (t *tail) grant(poll bool) (asked []line.ShardID) {
+	behind := 0
+	for i := range t.shards {
+		if t.shards[i].behind {
+			behind++
+		}
+	}
+	left, first := backlogBytes, t.turn
+	for k := range t.shards {
+		i := (first + k) % len(t.shards)
+		s := &t.shards[i]
+		if s.behind {
+			s.credit = max(backlogBytes/behind, s.nextBytes)
+			if s.owed = s.credit <= left || left == backlogBytes; s.owed {
+				left, t.turn = left-s.credit, i+1
+			} else {
+				left = 0 // so that it is first in the next round
+			}
+		} else {
+			s.credit, s.owed = pollBytes/len(t.shards), poll
+		}
+		if s.owed {
+			asked = append(asked, line.ShardID(i))
+		}
+	}
+	return asked
+}
+
+func (t *tail) Request(shard line.ShardID) msg.Request {
+	t.progress.request(shard, &t.request)
+	t.request.Bytes, t.request.Broad = t.shards[shard].credit, t.shards[shard].behind
+	return &t.request
+}
+
+func (t *tail) Excluded(line.ShardID) {}
+
+func (t *tail) Reply(shard line.ShardID, reply msg.Reply) error {
+	m, ok := reply.(*msg.Tailed)
+	if !ok || len(m.Marks) == 0 {
+		return fmt.Errorf("a tail was answered with a bad %T", reply)
+	}
+	s := &t.shards[shard]
+	s.owed, s.missing, s.behind, s.nextBytes = false, "", m.More, m.NextBytes
+	late := t.begun && len(t.progress.shards[shard].marks) == 0
+	show, gap := t.progress.advance(shard, m)
+	if late {
+		gap = gapLateStart
+	}
+	if gap != "" {
+		t.gaps, s.gap = append(t.gaps, api.Gap{Shard: int(shard), Reason: gap}), cmp.Or(s.gap, gap)
+	}
+	t.batches = append(t.batches, show...)
+	for i := range m.Batches {
+		t.stats.LinesFromShards += int64(len(m.Batches[i].Times))
+		t.stats.BytesFromShards += int64(len(m.Batches[i].Lines))
+	}
+	return nil
+}
+
+// writeLines writes the round's lines in the order of their keys.
+func (t *tail) writeLines() error {
+	type timed struct {
+		time int64
+		text []byte
+	}
+	var lines []timed
+	slices.SortFunc(t.batches, func(a, b msg.TailedBatch) int { return bytes.Compare(a.ID[:], b.ID[:]) })
+	for _, b := range t.batches {
+		rest := b.Lines
+		for _, time := range b.Times {
+			end := bytes.IndexByte(rest, '\n') + 1
+			lines, rest = append(lines, timed{time, rest[:end]}), rest[end:]
+		}
+	}
+	t.batches = nil
+	slices.SortStableFunc(lines, func(a, b timed) int { return cmp.Compare(a.time, b.time) })
+	for _, l := range lines {
+		if _, err := t.call.Write(l.text); err != nil {
+			return err
+		}
+	}
+	t.lines += int64(len(lines))
+	return nil
+}
+
+func (t *tail) writeCheckpoint() error {
+	checkpoint := api.Checkpoint{Gaps: t.gaps}
+	if cursor := t.progress.cursor(t.request.Query); cursor != t.lastCursor {
+		checkpoint.Cursor, t.lastCursor = cursor, cursor
+	}
+	for i := range t.shards {
+		if reason := t.shards[i].missing; reason != "" {
+			checkpoint.Missing = append(checkpoint.Missing, api.Missing{Shard: i, Reason: reason})
+		}
+	}
+	t.gaps, t.lastSent = nil, fanout.Now()
+	if err := json.NewEncoder(t.call).Encode(api.Trailer{Checkpoint: &checkpoint}); err != nil {
+		return err
+	}
+	return t.call.Flush()
+}

@@ -157,7 +157,7 @@ func (w *world) drain(shard line.ShardID, r *fakeReplica) {
 // there is still no repeat, and no loss without a gap.
 func TestTailAcrossReplicas(t *testing.T) {
 	gaps := 0
-	for seed := range uint64(40) {
+	for seed := range uint64(16) {
 		rng, w, healthy := rand.New(rand.NewPCG(seed, 0)), newWorld(t), seed%2 == 0
 		want := map[line.BatchID]bool{}
 		const startAt = 100

@@ -13,12 +13,12 @@ groups:
           / sum(rate(shardlight_searches_total[5m])) > 0.01
         for: 5m
         labels: {severity: page}
-        annotations: {summary: Over 1% of searches are partial or refused}
+        annotations: {summary: "Over 1% of searches are partial or refused"}
       - alert: ShardlightIngestPushingBack
         expr: sum(rate(shardlight_ingest_requests_total{outcome!="saved"}[5m])) > 0
         for: 10m
         labels: {severity: page}
-        annotations: {summary: Senders are being told to retry, and some shippers give up}
+        annotations: {summary: "Senders are being told to retry, and some shippers give up"}
       - alert: ShardlightDiskFilling
         expr: >
           shardlight_store_disk_free_bytes / shardlight_store_disk_size_bytes < 0.15
@@ -35,7 +35,7 @@ groups:
         expr: absent(shardlight_control_leading == 1)
         for: 2m
         labels: {severity: page}
-        annotations: {summary: Control is down, so nothing is being repaired}
+        annotations: {summary: "Control is down, so nothing is being repaired"}
       - alert: ShardlightMemberDown
         expr: up{job="shardlight"} == 0
         for: 5m
@@ -49,7 +49,7 @@ groups:
         expr: histogram_quantile(0.99, sum by (le) (rate(shardlight_search_seconds_bucket{endpoint="search"}[5m]))) > 1
         for: 15m
         labels: {severity: ticket}
-        annotations: {summary: The slowest 1% of searches take over a second}
+        annotations: {summary: "The slowest 1% of searches take over a second"}
       - alert: ShardlightCertificateExpiring
         expr: min(shardlight_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         labels: {severity: ticket}

@@ -124,7 +124,7 @@ func (s *HTTPStore) Ask(run context.Context, q oracle.Question, bytesPerSecond i
 		a.Detail = err.Error()
 		if run.Err() != nil {
 			a.Status = oracle.Stopped
-		} else if a.Status != oracle.Busy {
+		} else {
 			a.Status = oracle.Failed
 		}
 	}
@@ -146,6 +146,8 @@ func (s *HTTPStore) ask(ctx context.Context, a *oracle.Answer, bytesPerSecond in
 		defer response.Body.Close()
 		if response.StatusCode == http.StatusTooManyRequests {
 			a.Status = oracle.Busy
+			_, err = io.Copy(io.Discard, response.Body) // so that the connection is kept
+			return err
 		}
 		if response.StatusCode != http.StatusOK {
 			return refusal(response)

@@ -34,6 +34,14 @@ const (
 	countByKind   = "count-by"
 )
 
+const (
+	slowFailures = `after \d{4} ms`
+	slowQueries  = `took 5\d\d ms`
+	someVehicles = `vehicle TB2\d+7 `
+	someRefusals = `(refund|declaration) for order \d+-41\d\d`
+	oneSubnet    = `peer 10\.3\.\d+\.\d+:5432`
+)
+
 var kinds = []kind{
 	{"rare-order", 28, (*Mix).rareOrder},
 	{"busy-order", 15, func(m *Mix) filter {
@@ -47,8 +55,7 @@ var kinds = []kind{
 		"deadlock detected", "behind schedule", "missing a tariff code", "health check passed", "out of memory")},
 	{"host", 7, func(m *Mix) filter { return filter{{Op: oracle.Exact, Field: "host", Value: m.sampleField("host")}} }},
 	{"substring", 5, anyOf(oracle.Substring, "NullPointer", "exhaust", "mailbox", "nsufficien", "geofenc", "SQLTransient")},
-	{"expression", 5, anyOf(oracle.Pattern, `after \d{4} ms`, `took 5\d\d ms`, `vehicle TB2\d+7 `,
-		`(refund|declaration) for order \d+-41\d\d`, `peer 10\.3\.\d+\.\d+:5432`)},
+	{"expression", 5, anyOf(oracle.Pattern, slowFailures, slowQueries, someVehicles, someRefusals, oneSubnet)},
 	{histogramKind, 5, (*Mix).broad},
 	{countByKind, 5, (*Mix).broad},
 }

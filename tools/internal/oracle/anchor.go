@@ -8,10 +8,12 @@ import (
 	"github.com/shardlight/shardlight/internal/line"
 )
 
-// anchor is the last 8 bytes of a folded run of ASCII letters and digits. A
-// line is tested only against the filters whose anchor it holds, so the cost
-// of a line hardly grows with the number of filters.
+// anchor is the last 8 bytes of a folded run of ASCII letters and digits, or a
+// hash of two such runs in a row. A line is tested only against the filters
+// whose anchor it holds, so its cost hardly grows with the number of filters.
 type anchor uint64
+
+func pair(first, second anchor) anchor { return first*0xff51afd7ed558ccd + second }
 
 // asciiLower folds a byte. asciiWord is all ones for an ASCII letter or digit.
 var asciiLower, asciiWord = func() (lower [256]byte, word [256]anchor) {
@@ -67,14 +69,17 @@ func anchorOf(filter []Clause) (anchor, bool) {
 			continue
 		}
 		var s subject
-		if s.load(&line.Record{Message: c.Value}); len(s.words) > 0 {
-			return s.words[len(s.words)-1], true
+		s.load(&line.Record{Message: c.Value})
+		if n := len(s.words); n > 1 {
+			return pair(s.words[n-2], s.words[n-1]), true
+		} else if n == 1 {
+			return s.words[0], true
 		}
 	}
 	return 0, false
 }
 
-const anchorBits = 20
+const anchorBits = 21
 
 // index finds the groups that a line might match.
 type index struct {
@@ -84,6 +89,8 @@ type index struct {
 }
 
 func (a anchor) bit() uint64 { return uint64(a) * 0x9e3779b97f4a7c15 >> (64 - anchorBits) }
+
+func (x *index) mayHave(a anchor) bool { return x.present[a.bit()/64]>>(a.bit()%64)&1 != 0 }
 
 func (x *index) add(filter []Clause, g *group) {
 	a, ok := anchorOf(filter)
@@ -97,10 +104,15 @@ func (x *index) add(filter []Clause, g *group) {
 
 // appendMatches appends each group that s matches, once.
 func (x *index) appendMatches(dst []*group, s *subject) []*group {
-	for i, a := range s.words {
-		if x.present[a.bit()/64]>>(a.bit()%64)&1 != 0 && !slices.Contains(s.words[:i], a) {
-			dst = appendMatching(dst, x.anchored[a], s)
+	previous := ^anchor(0) // no word
+	for _, word := range s.words {
+		if x.mayHave(word) {
+			dst = appendMatching(dst, x.anchored[word], s)
 		}
+		if both := pair(previous, word); x.mayHave(both) {
+			dst = appendMatching(dst, x.anchored[both], s)
+		}
+		previous = word
 	}
 	return appendMatching(dst, x.unanchored, s)
 }
@@ -113,7 +125,9 @@ next:
 				continue next
 			}
 		}
-		dst = append(dst, g)
+		if !slices.Contains(dst, g) {
+			dst = append(dst, g)
+		}
 	}
 	return dst
 }

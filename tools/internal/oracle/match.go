@@ -16,8 +16,8 @@ import (
 // test is a Clause made ready to run.
 type test struct {
 	Clause
-	// needle is folded text that every matching line holds. It may be empty.
-	needle  []byte
+	// needles are folded texts that every matching value holds.
+	needles [][]byte
 	pattern *regexp.Regexp
 	number  float64
 }
@@ -26,10 +26,10 @@ func newTest(c Clause) (t test, err error) {
 	t.Clause = c
 	switch c.Op {
 	case Words, Substring:
-		t.needle = []byte(strings.Map(fold, c.Value))
+		t.needles = [][]byte{[]byte(strings.Map(fold, c.Value))}
 	case Pattern:
 		t.pattern, err = regexp.Compile(c.Value)
-		t.needle = []byte(strings.Map(fold, longestLiteral(c.Value)))
+		t.needles = literals(c.Value)
 	case AtLeast:
 		t.number, err = strconv.ParseFloat(c.Value, 64)
 	}
@@ -39,17 +39,26 @@ func newTest(c Clause) (t test, err error) {
 	return t, nil
 }
 
-func longestLiteral(pattern string) (longest string) {
+func literals(pattern string) (folded [][]byte) {
 	re, err := syntax.Parse(pattern, syntax.Perl)
 	if err != nil || re.Op != syntax.OpConcat {
-		return ""
+		return nil
 	}
 	for _, part := range re.Sub {
-		if part.Op == syntax.OpLiteral && len(string(part.Rune)) > len(longest) {
-			longest = string(part.Rune)
+		if part.Op == syntax.OpLiteral {
+			folded = append(folded, []byte(strings.Map(fold, string(part.Rune))))
 		}
 	}
-	return longest
+	return folded
+}
+
+func (t *test) needlesIn(folded []byte) bool {
+	for _, needle := range t.needles {
+		if !bytes.Contains(folded, needle) {
+			return false
+		}
+	}
+	return true
 }
 
 func fold(r rune) rune { return unicode.ToLower(unicode.ToUpper(r)) }
@@ -73,7 +82,7 @@ func (t *test) matches(s *subject) bool {
 		}
 		return false
 	}
-	if !bytes.Contains(s.folded, t.needle) {
+	if !t.needlesIn(s.folded) {
 		return false
 	}
 	if t.matchesValue(s.Message, s.foldedValue(len(s.Fields))) {
@@ -90,13 +99,13 @@ func (t *test) matches(s *subject) bool {
 func (t *test) matchesValue(value string, folded []byte) bool {
 	switch t.Op {
 	case Words:
-		return containsWords(folded, t.needle)
+		return containsWords(folded, t.needles[0])
 	case Exact:
 		return value == t.Value
 	case Substring:
-		return bytes.Contains(folded, t.needle)
+		return t.needlesIn(folded)
 	case Pattern:
-		return bytes.Contains(folded, t.needle) && t.pattern.MatchString(value)
+		return t.needlesIn(folded) && t.pattern.MatchString(value)
 	default:
 		n, err := strconv.ParseFloat(value, 64)
 		return err == nil && n >= t.number

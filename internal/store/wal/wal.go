@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"path/filepath"
+	"sync"
 
 	"github.com/shardlight/shardlight/internal/vfs"
 )
@@ -120,7 +121,6 @@ type Writer struct {
 	file      vfs.File
 	end, size int64 // of the records, and of the file with its padding
 	records   int
-	buf       []byte
 }
 
 // Create durably replaces the log at path with a new one. A crash leaves
@@ -148,13 +148,14 @@ func Create(fs vfs.FS, path string, first Body) (*Writer, error) {
 
 // Append writes one record and makes it durable.
 func (w *Writer) Append(body Body) error {
-	const keptBufferBytes = 64 << 10
-	record := appendRecord(w.buf[:0], w.end, body)
-	if cap(record) <= keptBufferBytes {
-		w.buf = record
-	}
-	return w.write(record, len(record) <= paddedUpToBytes)
+	buf := buffers.Get().(*[]byte)
+	defer buffers.Put(buf)
+	*buf = appendRecord((*buf)[:0], w.end, body)
+	return w.write(*buf, len(*buf) <= paddedUpToBytes)
 }
+
+// buffers are shared, so that an idle log holds none.
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 var zeros [maxPadBytes]byte
 

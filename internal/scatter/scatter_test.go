@@ -116,13 +116,16 @@ func TestSlowShardIsHedgedAgainAndTheFirstReplyWins(t *testing.T) {
 		t.Error("exactly the first reply should be taken")
 	}
 	s.expect(35*ms, "35ms cancel 0a", "35ms cancel 0c", "35ms cancel 0c")
+	for _, node := range []*Node{s.nodes[0][0], s.nodes[0][2], s.nodes[0][2]} {
+		node.Heard(s.now, true) // the replies to the cancels
+	}
 	if r := s.Report(0); !r.Hedged || !r.Slow || s.Stats() != (Stats{Requests: 13, Hedges: 3}) {
 		t.Errorf("%+v %+v", r, s.Stats())
 	}
 
 	s.expect(time.Second) // without credit, it is not slow
 	s.Begin(0, s.now)
-	s.expect(1010*ms, "1s send 0b", "1.008s send 0c")
+	s.expect(1010*ms, "1s send 0b", "1.008s send 0a")
 }
 
 func TestNoHedgesWhenEveryShardIsSlow(t *testing.T) {

@@ -19,6 +19,9 @@ const (
 	crowdedAfter = 250 * time.Millisecond
 	// seatTime is when a search that has little left to ask gives up its seat.
 	seatTime = 100 * time.Millisecond
+	// longSeatTime is when any search does, so that a few long ones cannot shut
+	// out the rest. By then the nodes make it yield.
+	longSeatTime = 2 * crowdedAfter
 	// backlogAfter is the wait from which a caller's newest search goes first:
 	// the older ones would be served with little of their time left.
 	backlogAfter = 100 * time.Millisecond
@@ -155,6 +158,6 @@ func (a *admission) adapt(ran time.Duration, now scatter.Time) {
 	case ran < crowdedAfter:
 		a.seats = min(a.seats+1/a.seats, maxSeats)
 	case now-a.shrunk > crowdedAfter:
-		a.seats, a.shrunk = max(a.seats*0.9, minSeats), now
+		a.seats, a.shrunk = max(a.seats*min(max(float64(crowdedAfter)/float64(ran), 0.5), 0.9), minSeats), now
 	}
 }

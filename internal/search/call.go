@@ -134,6 +134,10 @@ func (c *Call) Wait(until scatter.Time) error {
 			until = min(until, due)
 		} else if t.broad || c.Fanout.Open() <= (c.Shards+2)/3 {
 			t.stand()
+		} else if due := t.admitted + longSeatTime; now < due {
+			until = min(until, due)
+		} else {
+			t.finished()
 		}
 	}
 	return c.Fanout.Wait(until)

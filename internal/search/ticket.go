@@ -79,7 +79,7 @@ func (t *ticket) standLocked() {
 	t.pool.dispatch()
 }
 
-// finished says that the shards' part is over.
+// finished is stand for a search whose time in the seat reflects the load.
 func (t *ticket) finished() {
 	if t.seated {
 		t.pool.mu.Lock()

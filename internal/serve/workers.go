@@ -15,13 +15,14 @@ const (
 	classes
 
 	costlyAfter = 4 * time.Millisecond
+	broadAfter = 100 * time.Millisecond
 	// yieldTurns is how many turns a class waits before it gets one anyway.
 	yieldTurns = 8
 )
 
 func (r *request) class() int {
 	switch {
-	case r.message.Asking().Broad:
+	case r.message.Asking().Broad || r.session.worked > broadAfter:
 		return classBroad
 	case r.session.worked > costlyAfter:
 		return classCostly

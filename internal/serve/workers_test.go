@@ -10,7 +10,7 @@ import (
 
 func TestQuickWorkGoesFirstButStarvesNothing(t *testing.T) {
 	broad := &request{message: &msg.Scan{Ask: msg.Ask{Broad: true}}, session: &session{}}
-	costly := &request{message: &msg.Count{}, session: &session{worked: time.Second}}
+	costly := &request{message: &msg.Count{}, session: &session{worked: 10 * time.Millisecond}}
 	quick := &request{message: &msg.Scan{}, session: &session{}}
 	var w workers
 	w.push(broad)

@@ -1,0 +1,274 @@
+package scatter
+
+import (
+	"container/heap"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/line"
+)
+
+// scenario is a cluster with queues, on which the real Scatter runs in virtual
+// time. Each node serves one request at a time, and has one shard's share of
+// the searches. It has no barrier, and of admission only a fixed number of seats.
+type scenario struct {
+	name     string
+	nodes    int
+	searches int
+	load     float64 // the share of the nodes' time that the searches would take, unhedged
+	stalls   float64 // the chance that a request is held for 500 ms
+	cutZone  bool    // halfway through, a third of the nodes go silent
+}
+
+var scenarios = []scenario{
+	{name: "calm", nodes: 600, searches: 1000, load: 0.1},
+	{name: "stalls", nodes: 600, searches: 1000, load: 0.1, stalls: 0.01},
+	{name: "stalls12", nodes: 12, searches: 20000, load: 0.1, stalls: 0.01},
+	{name: "stalls3", nodes: 3, searches: 20000, load: 0.1, stalls: 0.01},
+	{name: "busy", nodes: 600, searches: 1000, load: 0.7, stalls: 0.01},
+	{name: "overload", nodes: 600, searches: 4000, load: 3, stalls: 0.01},
+	{name: "zone", nodes: 600, searches: 1000, load: 0.1, cutZone: true},
+}
+
+const (
+	modelHop   = 250 * time.Microsecond
+	modelStall = 500 * time.Millisecond
+	modelSeats = 128
+	// modelCost is the mean of the searches' costs on one shard.
+	modelCost = 0.70*0.3e6 + 0.25*2e6 + 0.05*12e6
+)
+
+type modelEvent struct {
+	at  Time
+	seq int
+	run func()
+}
+
+type agenda []modelEvent
+
+func (a agenda) Len() int           { return len(a) }
+func (a agenda) Less(i, j int) bool { return a[i].at < a[j].at || a[i].at == a[j].at && a[i].seq < a[j].seq }
+func (a agenda) Swap(i, j int)      { a[i], a[j] = a[j], a[i] }
+func (a *agenda) Push(x any)        { *a = append(*a, x.(modelEvent)) }
+func (a *agenda) Pop() (x any) {
+	x, *a = (*a)[len(*a)-1], (*a)[:len(*a)-1]
+	return x
+}
+
+type modelNode struct {
+	Node
+	queue []*modelRequest
+	busy  bool
+	cut   bool
+}
+
+type modelRequest struct {
+	search *modelSearch
+	Action
+	over bool
+}
+
+type modelSearch struct {
+	Scatter
+	cost     float64
+	requests map[uint32]*modelRequest
+	tickAt   Time
+	answered int
+	done     bool
+}
+
+type model struct {
+	scenario
+	rng      *rand.Rand
+	now      Time
+	seq      int
+	agenda   agenda
+	fleet    Fleet
+	replicas [][]*Node
+	running  int
+
+	waits            []time.Duration // of the complete searches
+	requests, hedges int
+}
+
+func (m *model) after(d time.Duration, run func()) {
+	m.seq++
+	heap.Push(&m.agenda, modelEvent{m.now + d, m.seq, run})
+}
+
+func (m *model) start() {
+	if m.running == modelSeats {
+		return
+	}
+	m.running++
+	s := &modelSearch{cost: 0.3e6, requests: map[uint32]*modelRequest{}}
+	if kind := m.rng.Float64(); kind > 0.95 {
+		s.cost = 12e6
+	} else if kind > 0.70 {
+		s.cost = 2e6
+	}
+	s.Reset(Config{
+		Fleet: &m.fleet, Shards: m.nodes, Budget: Budget{Arrival: m.now, Timeout: 2 * time.Second},
+		Replicas: func(shard line.ShardID) []*Node { return m.replicas[shard] },
+	})
+	for shard := range m.nodes {
+		s.Begin(line.ShardID(shard), m.now)
+	}
+	m.tick(s)
+}
+
+func (m *model) tickAfter(s *modelSearch, d time.Duration) {
+	if at := m.now + d; s.tickAt <= m.now || at < s.tickAt {
+		s.tickAt = at
+		m.after(d, func() {
+			if s.tickAt == at {
+				m.tick(s)
+			}
+		})
+	}
+}
+
+func (m *model) tick(s *modelSearch) {
+	if s.done {
+		return
+	}
+	next := s.Tick(m.now)
+	for _, a := range s.Actions() {
+		switch a.Verb {
+		case Send:
+			r := &modelRequest{search: s, Action: a}
+			s.requests[a.Ticket] = r
+			delay := modelHop
+			if m.rng.Float64() < m.stalls {
+				delay += modelStall
+			}
+			m.after(delay, func() {
+				node := r.Node.Link.(*modelNode)
+				node.queue = append(node.queue, r)
+				m.work(node)
+			})
+		case Cancel:
+			m.after(modelHop, func() { m.reply(s.requests[a.Ticket], false) })
+		}
+	}
+	if s.done = s.Open() == 0; !s.done {
+		m.tickAfter(s, next-m.now)
+		return
+	}
+	m.running--
+	m.requests, m.hedges = m.requests+s.Stats().Requests, m.hedges+s.Stats().Hedges
+	if s.answered == m.nodes {
+		m.waits = append(m.waits, m.now-s.config.Budget.Arrival)
+	}
+}
+
+func (m *model) work(node *modelNode) {
+	for !node.busy && len(node.queue) > 0 {
+		r := node.queue[0]
+		if node.queue = node.queue[1:]; r.over {
+			continue
+		}
+		const sigma = 0.3
+		node.busy = true
+		m.after(time.Duration(r.search.cost*math.Exp(sigma*m.rng.NormFloat64()-sigma*sigma/2)), func() {
+			node.busy = false
+			m.reply(r, true)
+			m.work(node)
+		})
+	}
+}
+
+func (m *model) reply(r *modelRequest, answer bool) {
+	if r.over || r.Node.Link.(*modelNode).cut {
+		return
+	}
+	r.over = true
+	m.after(modelHop, func() {
+		r.Node.Heard(m.now, true)
+		if s := r.search; answer && s.Replied(r.Shard, r.Ticket, false, m.now) {
+			s.answered++
+			m.tickAfter(s, 100*time.Microsecond)
+		}
+	})
+}
+
+type modelResult struct {
+	p50, p99, worst time.Duration
+	// useful is the share of the nodes' time that went to complete searches.
+	complete, hedges, useful float64
+}
+
+func (c scenario) run(seed uint64) modelResult {
+	m := &model{scenario: c, rng: rand.New(rand.NewPCG(seed, 0)), now: time.Second}
+	nodes := make([]*modelNode, c.nodes)
+	for i := range nodes {
+		nodes[i] = new(modelNode)
+		nodes[i].Link = nodes[i]
+		nodes[i].SetUp(true)
+	}
+	for i := range nodes {
+		triple := nodes[i/3*3:]
+		m.replicas = append(m.replicas, []*Node{&triple[i%3].Node, &triple[(i+1)%3].Node, &triple[(i+2)%3].Node})
+	}
+	var at time.Duration
+	for i := range c.searches {
+		at += time.Duration(m.rng.ExpFloat64() * modelCost / c.load)
+		m.after(at, func() {
+			for j := 0; c.cutZone && i == c.searches/2 && j < len(nodes); j += 3 {
+				nodes[j].cut = true
+			}
+			m.start()
+		})
+	}
+	for len(m.agenda) > 0 {
+		e := heap.Pop(&m.agenda).(modelEvent)
+		m.now = e.at
+		e.run()
+	}
+	r := modelResult{complete: float64(len(m.waits)) / float64(c.searches), hedges: float64(m.hedges) / float64(m.requests)}
+	if slices.Sort(m.waits); len(m.waits) > 0 {
+		r.p50, r.p99, r.worst = m.waits[len(m.waits)/2], m.waits[len(m.waits)*99/100], m.waits[len(m.waits)-1]
+	}
+	r.useful = r.complete * c.load
+	return r
+}
+
+func TestHedgingInTheModel(t *testing.T) {
+	for _, c := range scenarios {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			r := c.run(1)
+			ok := r.hedges <= 0.05
+			switch {
+			case c.load > 1:
+				ok = ok && r.useful > 0.9
+			case c.load > 0.5 || c.cutZone:
+				ok = ok && r.complete == 1 && r.p99 < 400*ms
+			default:
+				ok = ok && r.complete == 1 && r.p99 < 100*ms
+			}
+			if !ok {
+				t.Errorf("%+v", r)
+			}
+		})
+	}
+}
+
+// BenchmarkHedging reports what the model shows. Run it with -benchtime 1x.
+func BenchmarkHedging(b *testing.B) {
+	for _, c := range scenarios {
+		b.Run(c.name, func(b *testing.B) {
+			r := c.run(rand.Uint64())
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(r.p50.Seconds()*1000, "p50-ms")
+			b.ReportMetric(r.p99.Seconds()*1000, "p99-ms")
+			b.ReportMetric(r.worst.Seconds()*1000, "worst-ms")
+			b.ReportMetric(r.complete*100, "complete-%")
+			b.ReportMetric(r.hedges*100, "hedges-%")
+			b.ReportMetric(r.useful*100, "useful-%")
+		})
+	}
+}

@@ -28,7 +28,7 @@ var scenarios = []scenario{
 	{name: "stalls", nodes: 600, searches: 1000, load: 0.1, stalls: 0.01},
 	{name: "stalls12", nodes: 12, searches: 20000, load: 0.1, stalls: 0.01},
 	{name: "stalls3", nodes: 3, searches: 20000, load: 0.1, stalls: 0.01},
-	{name: "busy", nodes: 600, searches: 1000, load: 0.7, stalls: 0.01},
+	{name: "busy", nodes: 600, searches: 2000, load: 0.7, stalls: 0.01},
 	{name: "overload", nodes: 600, searches: 4000, load: 3, stalls: 0.01},
 	{name: "zone", nodes: 600, searches: 1000, load: 0.1, cutZone: true},
 }
@@ -89,9 +89,11 @@ type model struct {
 	fleet    Fleet
 	replicas [][]*Node
 	running  int
+	ended Time // of the last search
 
 	waits            []time.Duration // of the complete searches
 	requests, hedges int
+	useful float64 // nanoseconds a node
 }
 
 func (m *model) after(d time.Duration, run func()) {
@@ -158,9 +160,10 @@ func (m *model) tick(s *modelSearch) {
 		m.tickAfter(s, next-m.now)
 		return
 	}
-	m.running--
+	m.running, m.ended = m.running-1, m.now
 	m.requests, m.hedges = m.requests+s.Stats().Requests, m.hedges+s.Stats().Hedges
 	if s.answered == m.nodes {
+		m.useful += s.cost
 		m.waits = append(m.waits, m.now-s.config.Budget.Arrival)
 	}
 }
@@ -232,7 +235,7 @@ func (c scenario) run(seed uint64) modelResult {
 	if slices.Sort(m.waits); len(m.waits) > 0 {
 		r.p50, r.p99, r.worst = m.waits[len(m.waits)/2], m.waits[len(m.waits)*99/100], m.waits[len(m.waits)-1]
 	}
-	r.useful = r.complete * c.load
+	r.useful = m.useful / float64(m.ended-time.Second)
 	return r
 }
 

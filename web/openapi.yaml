@@ -321,6 +321,7 @@ components:
         total: {type: integer, format: int64}
         buckets: {type: array, items: {$ref: "#/components/schemas/Bucket"}, description: "By time, then by falling count. Empty ones are left out."}
         truncated: {type: boolean, description: "The by field had too many values, so these are the largest. The total still counts every line."}
+        unlisted_at_most: {type: integer, format: int64, description: "With truncated: no value left out has more lines than this."}
         summary: {$ref: "#/components/schemas/Summary"}
     Bucket:
       type: object

@@ -30,7 +30,7 @@ export class Header {
   #health = h('span', 'dot');
   #tabs = [this.#tab('search', 'Search'), this.#tab('cluster', 'Cluster')];
   #zone = h('button', { type: 'button', class: 'button quiet zone' });
-  #signOut = button('Sign out', signOut, { class: 'quiet' });
+  #signOut = button('Sign out', signOut, { icon: 'leave', class: 'quiet collapses' });
 
   /** @param {() => void} onZoneChange */
   constructor(onZoneChange) {
@@ -65,7 +65,7 @@ export class Header {
       tab.href = link({ view: tab.dataset.view });
       tab.ariaCurrent = tab.dataset.view === state.view ? 'page' : null;
     }
-    fill(this.#zone, isUTC() ? 'UTC' : `Local (${zoneName()})`);
+    fill(this.#zone, !isUTC() && h('span', 'label', 'Local time,'), zoneName());
     this.#zone.title = `Show times in ${isUTC() ? 'local time' : 'UTC'}`;
     this.#signOut.hidden = !hasToken();
   }

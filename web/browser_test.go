@@ -1,0 +1,171 @@
+//go:build external
+
+package web_test
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	cdpbrowser "github.com/chromedp/cdproto/browser"
+	"github.com/chromedp/cdproto/emulation"
+	"github.com/chromedp/chromedp"
+
+	"github.com/shardlight/shardlight/internal/clustertest"
+)
+
+// browser is a fresh Chromium with one tab. An exception in the page, or a
+// breach of its content security policy, fails the test.
+type browser struct {
+	t         *testing.T
+	ctx       context.Context
+	downloads string
+}
+
+func openBrowser(t *testing.T, url string) *browser {
+	t.Helper()
+	path, err := exec.LookPath(cmp.Or(os.Getenv("SHARDLIGHT_TEST_CHROMIUM"), "chromium"))
+	if err != nil {
+		t.Fatal(err, "(.ci/setup.d/browser.sh installs it)")
+	}
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.DisableGPU,
+		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.WSURLReadTimeout(clustertest.Patience))
+	if os.Geteuid() == 0 {
+		options = append(options, chromedp.NoSandbox) // Chromium does not start as root with it
+	}
+	b := &browser{t: t, downloads: t.TempDir()}
+	allocator, closeAllocator := chromedp.NewExecAllocator(context.Background(), options...)
+	ctx, closeTab := chromedp.NewContext(allocator)
+	b.ctx = ctx
+	messages, read := chromedp.Console(ctx), make(chan struct{})
+	go func() {
+		defer close(read)
+		for message, err := range messages {
+			if err != nil {
+				return
+			}
+			if message.IsException() || message.Source == "security" {
+				t.Errorf("the page's console says: %v", message)
+			}
+		}
+	}()
+	t.Cleanup(func() {
+		closeTab()
+		closeAllocator()
+		<-read
+	})
+
+	_, err = chromedp.CallBrowser(ctx, cdpbrowser.SetDownloadBehavior, cdpbrowser.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: b.downloads})
+	b.must(err)
+	_, err = chromedp.Call(ctx, emulation.SetTimezoneOverride, emulation.SetTimezoneOverrideParams{TimezoneID: "Asia/Kolkata"})
+	b.must(err)
+	b.do(chromedp.EmulateViewport(1600, 900), chromedp.Navigate(url))
+	return b
+}
+
+func (b *browser) must(err error) {
+	b.t.Helper()
+	if err != nil {
+		b.t.Fatal(err)
+	}
+}
+
+func (b *browser) do(steps ...chromedp.Action[chromedp.Void]) {
+	b.t.Helper()
+	ctx, cancel := context.WithTimeout(b.ctx, clustertest.Patience)
+	defer cancel()
+	b.must(chromedp.Do(ctx, steps...))
+}
+
+// evaluate runs a script, and awaits its result. Each %s in it is an argument, as JSON.
+func evaluate[T any](b *browser, script string, args ...any) T {
+	b.t.Helper()
+	for i, arg := range args {
+		quoted, _ := json.Marshal(arg)
+		args[i] = quoted
+	}
+	result, err := chromedp.Run(b.ctx, chromedp.Evaluate[T](fmt.Sprintf(script, args...), chromedp.EvalAwaitPromise))
+	b.must(err)
+	return result
+}
+
+// text returns the text of the visible elements that match a selector, one a line.
+func (b *browser) text(selector string) string {
+	b.t.Helper()
+	return evaluate[string](b, `[...document.querySelectorAll(%s)].filter((e) => e.checkVisibility()).map((e) => e.textContent).join('\n')`, selector)
+}
+
+// expect waits until the text of a selector holds want.
+func (b *browser) expect(selector, want string) {
+	b.t.Helper()
+	clustertest.Eventually(b.t, fmt.Sprintf("%s to show %q", selector, want), func() error {
+		if got := b.text(selector); !strings.Contains(got, want) {
+			return fmt.Errorf("it shows %q, and the verdict is %q", got, b.text(".verdict, .banner"))
+		}
+		return nil
+	})
+}
+
+// box waits for a visible element that matches a selector and whose text or
+// label holds label, and returns its left, top, width and height.
+func (b *browser) box(selector, label string) (box []float64) {
+	b.t.Helper()
+	clustertest.Eventually(b.t, fmt.Sprintf("%s with %q", selector, label), func() error {
+		box = evaluate[[]float64](b, `[...document.querySelectorAll(%s)]
+			.filter((e) => e.checkVisibility() && !e.closest('.stale, :disabled') && (e.textContent + e.ariaLabel).includes(%s))
+			.slice(0, 1).map((e) => e.getBoundingClientRect()).flatMap((r) => [r.x, r.y, r.width, r.height])`, selector, label)
+		if len(box) == 0 {
+			return fmt.Errorf("the page shows %q", b.text("body"))
+		}
+		return nil
+	})
+	return box
+}
+
+func (b *browser) click(selector, label string) {
+	b.t.Helper()
+	box := b.box(selector, label)
+	b.do(chromedp.MouseClickXY(box[0]+box[2]/2, box[1]+box[3]/2))
+}
+
+func (b *browser) press(keys string) {
+	b.t.Helper()
+	b.do(chromedp.KeyEvent(keys))
+}
+
+// typeOver replaces what an input holds.
+func (b *browser) typeOver(selector, keys string) {
+	b.t.Helper()
+	b.box(selector, "")
+	evaluate[bool](b, `{ const input = document.querySelector(%s); input.focus(); input.select(); true }`, selector)
+	b.press(keys)
+}
+
+func (b *browser) query() string {
+	return evaluate[string](b, `document.querySelector('#query').value`)
+}
+
+// export saves the result in a format, and returns the file.
+func (b *browser) export(format, pattern string) string {
+	b.t.Helper()
+	b.click("button", "Export")
+	b.click(".menu-item", format)
+	var data []byte
+	clustertest.Eventually(b.t, "the download", func() (err error) {
+		names, _ := filepath.Glob(filepath.Join(b.downloads, pattern))
+		if len(names) == 0 {
+			return fmt.Errorf("no file is named %s; the page says %q", pattern, b.text(".toast"))
+		}
+		if data, err = os.ReadFile(names[0]); err == nil && len(data) == 0 {
+			return fmt.Errorf("%s is empty", names[0])
+		}
+		return err
+	})
+	return string(data)
+}

@@ -1,0 +1,213 @@
+package web_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"io"
+	"maps"
+	"mime"
+	"net/http"
+	"net/url"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/getkin/kin-openapi/openapi3"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/client"
+	"github.com/shardlight/shardlight/internal/clustertest"
+	"github.com/shardlight/shardlight/internal/highlight"
+)
+
+// loadDescription makes the schemas strict, so that a member they lack is an error.
+func loadDescription(t *testing.T, data []byte) *openapi3.T {
+	doc, err := openapi3.NewLoader().LoadFromData(data)
+	if err == nil {
+		err = doc.Validate(t.Context())
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, schema := range doc.Components.Schemas {
+		if len(schema.Value.Properties) > 0 {
+			schema.Value.WithoutAdditionalProperties()
+		}
+	}
+	return doc
+}
+
+// TestSchemasMatchTheGoTypes covers the members that only rare states bring out.
+func TestSchemasMatchTheGoTypes(t *testing.T) {
+	doc := loadDescription(t, get("/api/v1/openapi.yaml").Body.Bytes())
+	var compare func(reflect.Type, *openapi3.Schema)
+	compare = func(typ reflect.Type, schema *openapi3.Schema) {
+		switch {
+		case typ.Kind() == reflect.Pointer:
+			compare(typ.Elem(), schema)
+		case typ.Kind() == reflect.Slice:
+			compare(typ.Elem(), schema.Items.Value)
+		case typ.Kind() == reflect.Struct && typ != reflect.TypeFor[time.Time]():
+			for field := range typ.Fields() {
+				name, omitted, _ := strings.Cut(field.Tag.Get("json"), ",")
+				if schema.Properties[name] == nil || slices.Contains(schema.Required, name) != (omitted == "") {
+					t.Errorf("openapi.yaml lacks %v's %q, or differs on whether it is required", typ, name)
+					continue
+				}
+				compare(field.Type, schema.Properties[name].Value)
+			}
+			if len(schema.Properties) != typ.NumField() {
+				t.Errorf("%v has %d members, and its schema %d", typ, typ.NumField(), len(schema.Properties))
+			}
+		}
+	}
+	for _, value := range []any{
+		api.Line{}, api.Trailer{}, api.Count{}, api.Fields{}, api.Error{}, api.Accepted{}, api.IngestInfo{},
+		api.Cluster{}, api.AdminRequest{}, api.AdminReply{}, highlight.Term{},
+	} {
+		typ := reflect.TypeOf(value)
+		compare(typ, doc.Components.Schemas[typ.Name()].Value)
+	}
+}
+
+// conformance sends requests to a gateway, and holds each reply to the description.
+type conformance struct {
+	t    *testing.T
+	doc  *openapi3.T
+	url  string
+	used map[string]bool // "operation" and "operation parameter"
+}
+
+func (c *conformance) send(method, path, contentType, body string) (*http.Response, []byte) {
+	c.t.Helper()
+	req, err := http.NewRequestWithContext(c.t.Context(), method, c.url+path, strings.NewReader(body))
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	req.Header.Set("Content-Type", contentType)
+	resp, err := http.DefaultClient.Do(req)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	defer resp.Body.Close()
+	data, err := io.ReadAll(resp.Body)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return resp, data
+}
+
+// check returns the reply's last record.
+func (c *conformance) check(status int, method, target, contentType, body string) []byte {
+	c.t.Helper()
+	path, query, _ := strings.Cut(target, "?")
+	if strings.HasPrefix(path, "/api/v1/admin/") {
+		path = "/api/v1/admin/{operation}"
+	}
+	operation := c.doc.Paths.Value(path).GetOperation(method)
+	c.used[operation.OperationID] = true
+	params, _ := url.ParseQuery(query)
+	for name := range params {
+		c.used[operation.OperationID+" "+name] = true
+		if operation.Parameters.GetByInAndName("query", name) == nil {
+			c.t.Errorf("%s: %s is not described", target, name)
+		}
+	}
+
+	resp, data := c.send(method, target, contentType, body) //nolint:bodyclose // send has closed it
+	described := operation.Responses.Status(resp.StatusCode)
+	if described == nil {
+		described = operation.Responses.Default()
+	}
+	mediaType, _, _ := mime.ParseMediaType(resp.Header.Get("Content-Type"))
+	media := described.Value.Content[mediaType]
+	if resp.StatusCode != status || media == nil || len(data) == 0 {
+		c.t.Fatalf("%s %s: got %s of type %s, want %d: %s", method, target, resp.Status, mediaType, status, data)
+	}
+	var last []byte
+	for last = range bytes.Lines(data) {
+		var value any
+		err := json.Unmarshal(last, &value)
+		if err == nil {
+			err = media.Schema.Value.VisitJSON(value, openapi3.EnableFormatValidation())
+		}
+		if err != nil {
+			c.t.Errorf("%s %s: %s: %v", method, target, last, err)
+		}
+	}
+	return last
+}
+
+// read makes one request by GET and again as a form, and returns its summary, if any.
+func (c *conformance) read(status int, endpoint, query string) *api.Summary {
+	c.t.Helper()
+	c.check(status, http.MethodPost, "/api/v1/"+endpoint, "application/x-www-form-urlencoded", query)
+	var last api.Trailer
+	_ = json.Unmarshal(c.check(status, http.MethodGet, "/api/v1/"+endpoint+"?"+query, "", ""), &last) // check has judged it
+	return last.Summary
+}
+
+func TestGatewayFollowsItsDescription(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{})
+	c := &conformance{t: t, url: cluster.URL(), used: map[string]bool{}}
+	_, description := c.send(http.MethodGet, "/api/v1/openapi.yaml", "", "") //nolint:bodyclose // send has closed it
+	c.doc = loadDescription(t, description)
+
+	const ok, bad = http.StatusOK, http.StatusBadRequest
+	tailed := c.read(ok, "tail", "q=*&timeout=1s")
+	c.check(ok, http.MethodPost, "/api/v1/ingest?zone=UTC&stream=s&sequence=1&sent_at="+client.Time(time.Now().Add(-time.Minute)),
+		api.ContentTypeLines, `{"message":"one","host":"web-1"}`+"\nplain text\n"+`{"message":"three","host":""}`)
+	c.check(bad, http.MethodPost, "/api/v1/ingest?sequence=1", api.ContentTypeLines, "{}")
+	c.check(ok, http.MethodGet, "/api/v1/ingest", "", "")
+	c.check(ok, http.MethodGet, "/api/v1/cluster", "", "")
+	c.check(ok, http.MethodPost, "/api/v1/admin/retention", "application/json", `{"retention":"30d","confirm":true}`)
+	c.check(bad, http.MethodPost, "/api/v1/admin/retention", "application/json", `{"retention":"soon"}`)
+
+	page := c.read(ok, "search", "q=*&from=1h&to=now&newest=1&order=desc&timeout=1m&trace=true")
+	c.read(ok, "search", "q=*&newest=1&order=desc&cursor="+page.Next)
+	c.read(ok, "search", "q=nothing&oldest=5")
+	c.read(ok, "count", "q=nothing")
+	c.read(ok, "count", "q=*&from=1h&to=now&step=1m&by=host&timeout=1m&trace=true")
+	c.read(ok, "tail", "q=*&timeout=1s&cursor="+tailed.Next)
+	c.read(ok, "fields", "from=1h&to=now&timeout=1m")
+	c.read(ok, "fields", "field=host&q=*&prefix=WEB&limit=1")
+	c.read(ok, "parse", "q=a+host:%3Db+/c/")
+	lines, _, err := cluster.Client().SearchAll(t.Context(), client.SearchRequest{Query: "plain", Timeout: time.Minute})
+	if err != nil || len(lines) != 1 {
+		t.Fatal(lines, err)
+	}
+	anchor := "id=" + lines[0].ID + "&time=" + client.Time(lines[0].Time)
+	if around := c.read(ok, "context", anchor+"&before=1&after=1&window=1m&q=*&timeout=1m"); around.Lines != 3 {
+		t.Errorf("the context has %d lines, want 3", around.Lines)
+	}
+	for _, endpoint := range []string{"search", "count", "tail", "parse"} {
+		c.read(bad, endpoint, "q=(")
+	}
+	c.read(bad, "context", anchor+"&before=5001")
+	c.read(bad, "fields", "limit=10001")
+
+	defer cluster.PauseShard(0)()
+	for endpoint, query := range map[string]string{"search": "trace=true", "count": "by=host", "fields": "q=*", "context": anchor, "tail": "q=*"} {
+		if summary := c.read(ok, endpoint, query+"&timeout=400ms"); summary.Status != api.Partial {
+			t.Errorf("%s with a paused shard is %s", endpoint, summary.Status)
+		}
+	}
+
+	for item := range maps.Values(c.doc.Paths.Map()) {
+		for operation := range maps.Values(item.Operations()) {
+			names := []string{operation.OperationID}
+			for _, parameter := range operation.Parameters {
+				if parameter.Value.In == "query" {
+					names = append(names, operation.OperationID+" "+parameter.Value.Name)
+				}
+			}
+			for _, name := range names {
+				if !c.used[name] {
+					t.Errorf("%s is described, but this test never sends it", name)
+				}
+			}
+		}
+	}
+}

@@ -3,49 +3,110 @@ package segment
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/shardlight/shardlight/internal/line"
-	"github.com/shardlight/shardlight/internal/query"
+	"github.com/shardlight/shardlight/internal/segment/block"
 )
 
-const memtableBytes = 4 << 20
+const (
+	// fanIn blocks of one tier are merged into one of the next. With batches of
+	// 300 lines, a line is then copied twice before it is sealed, and a search
+	// sees 7 blocks on average.
+	fanIn = 6
+	// Replicas mostly pull the last few batches, so those keep their payloads.
+	recentBatches, recentBytes = 16, 256 << 10
+)
 
-// Memtable holds the newest batches. One goroutine at a time may call Add,
-// while any number call the other methods.
+// Memtable holds the newest batches, in blocks like those of a segment. One
+// goroutine at a time may call Add, while any number call the other methods.
 type Memtable struct {
-	current atomic.Pointer[runs]
+	current atomic.Pointer[snapshot]
+	tiers   []int // of current's blocks
+
+	mu        sync.Mutex
+	positions map[line.BatchID]line.Pos
+}
+
+type snapshot struct {
+	blockList
+	table  *Memtable
+	recent []*line.Batch
 }
 
 // NewMemtable returns an empty table, whose first batch will be at first.
 func NewMemtable(first line.Pos) *Memtable {
-	m := &Memtable{}
-	m.current.Store(&runs{info: Info{First: first, Last: first - 1}})
+	m := &Memtable{positions: map[line.BatchID]line.Pos{}}
+	empty := &snapshot{table: m}
+	empty.summarize(first)
+	m.current.Store(empty)
 	return m
 }
 
-// Add makes b visible to later snapshots. It keeps b.Payload.
+// Add makes b visible to later snapshots, or changes nothing and returns an
+// error. It keeps b.Payload.
 func (m *Memtable) Add(pos line.Pos, b *line.Batch) error {
-	next := *m.current.Load()
-	records, err := DecodeBatch(b.Payload)
+	old := m.current.Load()
+	if pos != old.info.Last+1 {
+		return fmt.Errorf("batch at %d does not follow %d", pos, old.info.Last)
+	}
+	added, err := block.FromPayload(b)
 	if err != nil {
 		return err
 	}
-	if pos != next.info.Last+1 {
-		return fmt.Errorf("batch at %d does not follow %d", pos, next.info.Last)
+	next := &snapshot{table: m, recent: withRecent(old.recent, *b)}
+	next.blocks = append(append(make([]blockRef, 0, len(old.blocks)+1), old.blocks...), blockRef{Summary: added.Summary, memory: added})
+	m.tiers = append(m.tiers, 0)
+	for m.mergeLast(next) {
 	}
-	lines := make([]line.Line, len(records))
-	for i, r := range records {
-		lines[i] = line.Line{ID: line.ID{Batch: b.ID, Index: uint32(i)}, Record: r}
-	}
-	slices.SortFunc(lines, func(a, b line.Line) int { return a.Key().Compare(b.Key()) })
-	e := Entry{Pos: pos, Batch: *b}
-	e.Payload = nil
-	next.addEntry(e)
-	next.info.Bytes += 3 * int64(len(b.Payload))
-	next.runs = append(next.runs, run{b.MinTime, b.MaxTime, func(*query.Node) ([]line.Line, error) { return lines, nil }})
-	m.current.Store(&next)
+	next.summarize(old.info.First)
+	m.mu.Lock()
+	m.positions[b.ID] = pos
+	m.mu.Unlock()
+	m.current.Store(next)
 	return nil
+}
+
+func withRecent(recent []*line.Batch, b line.Batch) []*line.Batch {
+	if len(b.Payload) > recentBytes {
+		return nil
+	}
+	start := len(recent)
+	for size := len(b.Payload); start > 0 && len(recent)-start < recentBatches-1; start-- {
+		if size += len(recent[start-1].Payload); size > recentBytes {
+			break
+		}
+	}
+	return slices.Concat(recent[start:], []*line.Batch{&b})
+}
+
+// mergeLast merges the last fanIn blocks, if they are of one tier and fit.
+func (m *Memtable) mergeLast(s *snapshot) bool {
+	start := len(s.blocks) - fanIn
+	if start < 0 {
+		return false
+	}
+	var sum block.Summary
+	var views [fanIn]block.View
+	for i := range views {
+		if m.tiers[start+i] != m.tiers[start] {
+			return false
+		}
+		sum.Add(&s.blocks[start+i].Summary)
+		views[i].Block = s.blocks[start+i].memory
+	}
+	// A table that is nearly full is about to be merged whole.
+	if !sum.Fits() || isFull(sum.Lines, sum.Batches, sum.Bytes) {
+		return false
+	}
+	merged, err := block.Merge(views[:])
+	if err != nil {
+		panic(err) // only reading a file can fail
+	}
+	s.blocks = slices.Replace(s.blocks, start, len(s.blocks), blockRef{Summary: merged.Summary, memory: merged})
+	m.tiers = append(m.tiers[:start], m.tiers[start]+1)
+	return true
 }
 
 // Snapshot returns the batches added so far.
@@ -54,5 +115,26 @@ func (m *Memtable) Snapshot() Source { return m.current.Load() }
 // Info sums up the batches added so far.
 func (m *Memtable) Info() Info { return m.current.Load().info }
 
-// Full reports whether it is time to write the table to a segment.
-func (m *Memtable) Full() bool { return m.Info().Bytes >= memtableBytes }
+// Full reports whether it is time to write the table to a segment: with one
+// more batch, it might no longer be one block. A full table still takes batches.
+func (m *Memtable) Full() bool {
+	info := m.Info()
+	return isFull(int(info.Lines), int(info.Last+1-info.First), int(info.Bytes))
+}
+
+func isFull(lines, batches, bytes int) bool {
+	return lines > block.MaxLines-line.MaxBatchLines || batches >= block.MaxBatches || bytes > block.MaxBytes*3/4
+}
+
+func (s *snapshot) Find(ref line.BatchRef) (line.Pos, error) {
+	s.table.mu.Lock()
+	defer s.table.mu.Unlock()
+	if pos := s.table.positions[ref.ID]; pos <= s.info.Last {
+		return pos, nil
+	}
+	return 0, nil
+}
+
+func (s *snapshot) Batches(positions []line.Pos) ([]*line.Batch, error) {
+	return s.readBatches(positions, s.recent)
+}

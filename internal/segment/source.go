@@ -1,15 +1,21 @@
 // Package segment holds lines in searchable form: in a Memtable while they are
-// new, then in immutable Segment files. Both are a Source.
+// new, then in immutable Segment files. Both are a Source, and both are a list
+// of blocks (package block) in order of arrival.
+//
+// A search skips the blocks that are outside its time range or fail its filter
+// test (package filter), finds the matches in the others (package match), and
+// merges those in key order. It opens a block only when that block could hold
+// the next line, so asking for the newest lines reads only the newest blocks.
 package segment
 
 import (
-	"errors"
-
 	"github.com/shardlight/shardlight/internal/line"
+	"github.com/shardlight/shardlight/internal/segment/codec"
+	"github.com/shardlight/shardlight/internal/segment/tally"
 )
 
 // ErrCorrupt is wrapped by every error that reports damaged bytes.
-var ErrCorrupt = errors.New("corrupt data")
+var ErrCorrupt = codec.ErrCorrupt
 
 // Source is an immutable run of consecutive batches of one replica's log. It
 // is safe for concurrent use.
@@ -72,7 +78,7 @@ const (
 
 // Scanner walks the matches of one Source. It is for one goroutine at a time.
 type Scanner interface {
-	// Next does a bounded amount of work, about a millisecond at most.
+	// Next searches one block at most, which mostly takes under a millisecond.
 	Next() (Step, error)
 	Key() line.Key
 	// Record reads the line that Next just found into r, reusing r.Fields. The
@@ -84,20 +90,13 @@ type Scanner interface {
 
 // Counter is a count in progress.
 type Counter interface {
-	// Next does a bounded amount of work, about a millisecond at most.
+	// Next searches one block at most, which mostly takes under a millisecond.
 	Next() (done bool, err error)
 	Close()
 }
 
 // Bucket names one cell of a count.
-type Bucket struct {
-	// Time is the start of the step, or 0 if the count has no step.
-	Time int64
-	// Value is the value of the By field.
-	Value string
-	// Absent marks the lines that lack the By field.
-	Absent bool
-}
+type Bucket = tally.Bucket
 
 // Counts gathers one count over any number of Sources.
 type Counts struct {

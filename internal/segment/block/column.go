@@ -1,0 +1,104 @@
+package block
+
+import (
+	"math/bits"
+	"sync/atomic"
+)
+
+// Column is one number for each line of a group.
+type Column struct {
+	// Fixed has the bytes that are the same in every number, and zeros elsewhere.
+	Fixed uint64
+	// offset is where its planes lie in their page, one after another.
+	offset uint32
+	// Varying has bit i set if byte i of the numbers has a plane.
+	Varying uint8
+}
+
+// Ceiling is at least as large as every number in the column.
+func (c *Column) Ceiling() uint64 { return c.Fixed | byteMasks[c.Varying] }
+
+// byteMasks spreads each bit of its index over a byte.
+var byteMasks = func() (t [256]uint64) {
+	for i := range t {
+		for bit := range 8 {
+			t[i] |= uint64(i>>bit&1) * 0xff << (8 * bit)
+		}
+	}
+	return t
+}()
+
+// nonzeroBytes has bit i set if byte i of v is not zero.
+func nonzeroBytes(v uint64) uint8 {
+	const low7 = 0x7f7f7f7f7f7f7f7f
+	return uint8((v&low7 + low7 | v) &^ low7 >> 7 * 0x0102040810204080 >> 56)
+}
+
+// Slack is how far past the end of a plane it is safe to read.
+const Slack = 64
+
+// page is the planes of some parts, which are read from disk together.
+type page struct {
+	data   atomic.Pointer[[]byte] // size bytes, then Slack
+	size   int
+	extent extent
+}
+
+// extent is a section of a stored block, counted from the end of its head.
+type extent struct{ offset, size int }
+
+// Cells is a part's columns, ready to read. Column 0 is each line's index into
+// Choices, and column 1+i is its cell for slot i.
+type Cells struct {
+	Columns []Column
+	// Lines is the size of the group. A line's index here is its place less the
+	// group's Start.
+	Lines int
+	data  []byte
+}
+
+// Get returns line i's number in a column.
+func (c *Cells) Get(column, i int) uint64 {
+	col := &c.Columns[column]
+	v, at := col.Fixed, int(col.offset)+i
+	for left := col.Varying; left != 0; left &= left - 1 {
+		v |= uint64(c.data[at]) << (8 * bits.TrailingZeros8(left) & 63)
+		at += c.Lines
+	}
+	return v
+}
+
+// Line fills dst with line i's cells, and returns it.
+func (c *Cells) Line(dst []uint64, i int) []uint64 {
+	dst = dst[:len(c.Columns)-1]
+	for slot := range dst {
+		dst[slot] = c.Get(1+slot, i)
+	}
+	return dst
+}
+
+// Plane returns byte n of a column's numbers, which must vary, and then Slack.
+func (c *Cells) Plane(column, n int) []byte {
+	col := &c.Columns[column]
+	start := int(col.offset) + c.Lines*bits.OnesCount8(col.Varying&(1<<n-1))
+	return c.data[start : start+c.Lines+Slack]
+}
+
+// Columns returns a part's columns, without loading their planes.
+func (b *Block) Columns(p *Part) []Column {
+	return b.columns[p.firstColumn : p.firstColumn+1+uint32(p.Slots)]
+}
+
+func (b *Block) cellsIn(p *Part, data []byte) Cells {
+	g := &b.Groups[p.Group]
+	return Cells{b.Columns(p), int(g.End - g.Start), data}
+}
+
+// setData makes data the block's only page.
+func (b *Block) setData(data []byte) {
+	padded := make([]byte, len(data)+Slack)
+	copy(padded, data)
+	b.pages = make([]page, 1)
+	b.pages[0].size = len(data)
+	b.pages[0].data.Store(&padded)
+}

@@ -1,0 +1,194 @@
+package segment
+
+import (
+	"fmt"
+	"io"
+	"sort"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/shardlight/shardlight/internal/line"
+	"github.com/shardlight/shardlight/internal/segment/block"
+	"github.com/shardlight/shardlight/internal/segment/codec"
+	"github.com/shardlight/shardlight/internal/segment/filter"
+)
+
+// blockRef is one block of a Source: in memory, or else in a file.
+type blockRef struct {
+	block.Summary
+	first line.Pos
+
+	memory *block.Block
+
+	file       *file
+	offset     int64
+	layout     block.Layout
+	filterSize int // the filter follows the block
+	hash       xxh3.Uint128
+}
+
+type file struct {
+	io.ReaderAt
+	cache *Cache
+}
+
+// storedSize is the length of a stored block with its filter.
+func (b *blockRef) storedSize() int { return b.layout.Size() + b.filterSize }
+
+// view returns the block, from the cache if it can.
+func (b *blockRef) view() (block.View, error) {
+	if v, ok := b.cachedView(); ok {
+		return v, nil
+	}
+	v, err := b.read()
+	if err == nil {
+		v.Block = b.file.cache.put(b.hash, v.Block)
+	}
+	return v, err
+}
+
+func (b *blockRef) cachedView() (block.View, bool) {
+	if b.memory != nil {
+		return block.View{Block: b.memory}, true
+	}
+	v := block.View{Block: b.file.cache.get(b.hash), File: b.file.ReaderAt, Body: b.offset + int64(b.layout.Headers+b.layout.Head)}
+	return v, v.Block != nil
+}
+
+// read opens a stored block, and leaves the cache alone.
+func (b *blockRef) read() (block.View, error) {
+	v, err := block.Open(b.file.ReaderAt, b.offset, b.layout)
+	if err != nil {
+		return v, err
+	}
+	found := v.Summary
+	if found.Bytes = b.Bytes; found != b.Summary {
+		return v, codec.Corrupt("block differs from the directory")
+	}
+	return v, nil
+}
+
+// peek is view for one-off work, which should not push out what searches use.
+func (b *blockRef) peek() (block.View, error) {
+	if v, ok := b.cachedView(); ok {
+		return v, nil
+	}
+	return b.read()
+}
+
+func (b *blockRef) headers() ([]line.Batch, error) {
+	if v, ok := b.cachedView(); ok {
+		return v.Headers, nil
+	}
+	headers, err := block.ReadHeaders(b.file.ReaderAt, b.offset, b.layout)
+	if err == nil && len(headers) != b.Batches {
+		return nil, codec.Corrupt("batch headers differ from the directory")
+	}
+	return headers, err
+}
+
+// mayMatch asks the block's filter, if it has one.
+func (b *blockRef) mayMatch(p *Plan, bucket *[filter.BucketSize]byte) (bool, error) {
+	if b.memory != nil {
+		return true, nil
+	}
+	return p.filter.Passes(filter.Stored{File: b.file.ReaderAt, Offset: b.offset + int64(b.layout.Size()), Size: b.filterSize, Bucket: bucket})
+}
+
+// blockList is the part of Source that memory tables and segments share.
+type blockList struct {
+	info   Info
+	blocks []blockRef
+}
+
+func (l *blockList) list() *blockList { return l }
+
+// Info sums up the source.
+func (l *blockList) Info() Info { return l.info }
+
+// summarize numbers the blocks from first, and sets the Info.
+func (l *blockList) summarize(first line.Pos) {
+	var sum block.Summary
+	for i := range l.blocks {
+		l.blocks[i].first = first + line.Pos(sum.Batches)
+		sum.Add(&l.blocks[i].Summary)
+	}
+	l.info = Info{
+		First: first, Last: first + line.Pos(sum.Batches) - 1, MinTime: sum.MinTime, MaxTime: sum.MaxTime,
+		MaxArrival: sum.MaxArrival, Lines: int64(sum.Lines), Diverted: sum.Diverted, Bytes: int64(sum.Bytes),
+	}
+}
+
+// blockAt returns the block that has the batch at pos, which must be here.
+func (l *blockList) blockAt(pos line.Pos) *blockRef {
+	return &l.blocks[sort.Search(len(l.blocks), func(i int) bool { return l.blocks[i].first > pos })-1]
+}
+
+// Entries appends up to limit entries, starting at position first.
+func (l *blockList) Entries(dst []Entry, first line.Pos, limit int) ([]Entry, error) {
+	for pos := max(first, l.info.First); pos <= l.info.Last && limit > 0; {
+		b := l.blockAt(pos)
+		headers, err := b.headers()
+		if err != nil {
+			return dst, err
+		}
+		headers = headers[pos-b.first:]
+		for _, h := range headers[:min(limit, len(headers))] {
+			dst = append(dst, Entry{pos, h})
+			pos, limit = pos+1, limit-1
+		}
+	}
+	return dst, nil
+}
+
+// readBatches is Source.Batches. It takes the batches that it can from recent,
+// which are the source's last ones.
+func (l *blockList) readBatches(positions []line.Pos, recent []*line.Batch) ([]*line.Batch, error) {
+	batches := make([]*line.Batch, len(positions))
+	var open *blockRef
+	var v block.View
+	for i, pos := range positions {
+		if pos < l.info.First || pos > l.info.Last {
+			return nil, fmt.Errorf("position %d is not within %d to %d", pos, l.info.First, l.info.Last)
+		}
+		if behind := int(l.info.Last - pos); behind < len(recent) {
+			batch := *recent[len(recent)-1-behind]
+			batches[i] = &batch
+			continue
+		}
+		if b := l.blockAt(pos); b != open {
+			var err error
+			if v, err = b.view(); err != nil {
+				return nil, err
+			}
+			open = b
+		}
+		records, err := v.Records(int(pos - open.first))
+		if err != nil {
+			return nil, err
+		}
+		batch := v.Headers[pos-open.first]
+		batch.Payload = EncodeBatch(records)
+		batches[i] = &batch
+	}
+	return batches, nil
+}
+
+// Fields calls fn with the names in each block that overlaps from <= time < to.
+func (l *blockList) Fields(from, to int64, fn func(name string, lines int) bool) error {
+	for i := range l.blocks {
+		if b := &l.blocks[i]; b.MaxTime < from || b.MinTime >= to {
+			continue
+		}
+		v, err := l.blocks[i].peek()
+		if err != nil {
+			return err
+		}
+		for name, lines := range v.FieldCounts() {
+			if name != block.Message && lines > 0 && !fn(v.Names.At(uint32(name)), lines) {
+				return nil
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,102 @@
+package segment
+
+import (
+	"sync"
+
+	"github.com/shardlight/shardlight/internal/segment/block"
+	"github.com/shardlight/shardlight/internal/segment/filter"
+	"github.com/shardlight/shardlight/internal/segment/rowset"
+	"github.com/shardlight/shardlight/internal/segment/tally"
+)
+
+// counter takes the blocks of a source one at a time.
+type counter struct {
+	plan   *Plan
+	counts *Counts
+	spec   tally.Spec
+	blocks []blockRef
+	*countBuffers
+}
+
+type countBuffers struct {
+	matches, batch rowset.Set
+	tally          tally.Tally
+	bucket         [filter.BucketSize]byte
+}
+
+var countBufferPool = sync.Pool{New: func() any { return new(countBuffers) }}
+
+// Count adds to c the matches with from <= time < to.
+func (l *blockList) Count(p *Plan, from, to int64, c *Counts) Counter {
+	return &counter{plan: p, counts: c, spec: tally.Spec{From: from, To: to, Step: c.Step, By: c.By}, blocks: l.blocks}
+}
+
+func (n *counter) Close() {}
+
+func (n *counter) Next() (done bool, err error) {
+	n.countBuffers = countBufferPool.Get().(*countBuffers)
+	defer func() {
+		countBufferPool.Put(n.countBuffers)
+		n.countBuffers = nil
+	}()
+	for skips := 0; skips < maxSkips && len(n.blocks) > 0; {
+		b := &n.blocks[0]
+		if n.blocks = n.blocks[1:]; b.MaxTime < n.spec.From || b.MinTime >= n.spec.To || b.Lines == 0 {
+			continue
+		}
+		if time, ok := n.spec.OneStep(&b.Summary); ok && n.plan.matchesAll() && n.spec.By == "" && b.Diverted == 0 {
+			tally.Add(&n.counts.Buckets, Bucket{Time: time}, b.Lines)
+			continue
+		}
+		ok, err := b.mayMatch(n.plan, &n.bucket)
+		if ok {
+			err = n.count(b)
+		}
+		if ok || err != nil {
+			return err == nil && len(n.blocks) == 0, err
+		}
+		skips++
+	}
+	return len(n.blocks) == 0, nil
+}
+
+func (n *counter) count(b *blockRef) error {
+	v, err := b.view()
+	if err != nil {
+		return err
+	}
+	var found bool
+	if n.matches, found, err = n.plan.match(v, n.matches); !found {
+		return err
+	}
+	for i := 0; v.Diverted > 0 && i < len(v.Headers); i++ {
+		if v.Headers[i].Diverted {
+			if err := n.countDiverted(v, i); err != nil {
+				return err
+			}
+		}
+	}
+	return n.tally.Count(v, n.matches, &n.spec, &n.counts.Buckets)
+}
+
+// countDiverted counts one batch's matches apart, and takes them out of n.matches.
+func (n *counter) countDiverted(v block.View, batch int) error {
+	rows, err := v.Rows()
+	if err != nil {
+		return err
+	}
+	n.batch = n.batch.Reset(v.Lines)
+	for _, place := range rows.Place[v.Spans[batch].Row:v.Spans[batch+1].Row] {
+		n.batch.Add(int(place))
+	}
+	if !n.batch.Keep(n.matches) {
+		return nil
+	}
+	n.matches.Drop(n.batch)
+	d := DivertedCounts{BatchRef: v.Headers[batch].BatchRef, Home: v.Headers[batch].Home}
+	if err := n.tally.Count(v, n.batch, &n.spec, &d.Buckets); err != nil || d.Buckets == nil {
+		return err
+	}
+	n.counts.Diverted = append(n.counts.Diverted, d)
+	return nil
+}

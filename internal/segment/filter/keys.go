@@ -1,0 +1,195 @@
+package filter
+
+import (
+	"slices"
+	"sync"
+	"unsafe"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/shardlight/shardlight/internal/query"
+	"github.com/shardlight/shardlight/internal/segment/block"
+	"github.com/shardlight/shardlight/internal/segment/pattern"
+)
+
+// A key is the XXH3 hash of some folded text. A block's filter has a key for
+//
+//   - each word, except short ones that look like numbers, which nearly every
+//     block would have;
+//   - each two numbers joined by "-", "_" or "/", such as 88-4123, whose halves
+//     are common and whose whole is not.
+//
+// These rules are part of the segment format.
+const (
+	minNumberKey = 6
+	minPairKey   = 6
+	// maxLeafKeys bounds the reads that one pasted paragraph costs for each block.
+	maxLeafKeys = 3
+)
+
+func isWordKey(folded string) bool {
+	return len(folded) >= minNumberKey || !pattern.MayHoldSlot(folded)
+}
+
+func isJoiner(gap string) bool { return gap == "-" || gap == "_" || gap == "/" }
+
+// isPairKey tests two words with a joiner, which is at offset gap.
+func isPairKey(text string, gap int) bool {
+	return len(text) >= minPairKey && pattern.AllDigits(text[:gap]) && pattern.AllDigits(text[gap+1:])
+}
+
+// termKeys returns the most telling keys of a value that has these terms.
+func termKeys(terms []query.Term) (keys []uint64) {
+	var texts []string
+	for i, t := range terms {
+		if !t.Whole() {
+			continue
+		}
+		if isWordKey(t.Word) {
+			texts = append(texts, t.Word)
+		}
+		if t.Joined && terms[i-1].Whole() && isJoiner(t.Gap) {
+			if pair := terms[i-1].Word + t.Gap + t.Word; isPairKey(pair, len(terms[i-1].Word)) {
+				texts = append(texts, pair)
+			}
+		}
+	}
+	rarity := func(text string) int {
+		if pattern.HasDigit(text) {
+			return 100 + len(text)
+		}
+		return min(len(text), 100)
+	}
+	slices.SortStableFunc(texts, func(a, b string) int { return rarity(b) - rarity(a) })
+	for _, text := range texts[:min(len(texts), maxLeafKeys)] {
+		keys = append(keys, xxh3.HashString(text))
+	}
+	return keys
+}
+
+// site is a word, or two joined words, of a pattern, with at least one slot.
+type site struct {
+	start, end         int // in the pattern's text
+	firstSlot, endSlot int
+	pair               bool
+}
+
+type collector struct {
+	keys  []uint64
+	sites []site
+	// sitesEnd has, for each pattern, where its sites end. There is a leading 0.
+	sitesEnd []int
+	// live is the sites of one part that can give keys, and liveEnd divides them
+	// among its choices.
+	live    []site
+	liveEnd []int
+	text    []byte
+}
+
+var collectors = sync.Pool{New: func() any { return new(collector) }}
+
+// Append appends the filter of a block that is wholly in memory.
+func Append(dst []byte, b *block.Block) []byte {
+	c := collectors.Get().(*collector)
+	defer collectors.Put(c)
+	c.keys, c.sites, c.sitesEnd = c.keys[:0], c.sites[:0], append(c.sitesEnd[:0], 0)
+	for i := range b.Patterns.Len() {
+		c.addPattern(b.Pattern(uint32(i)))
+		c.sitesEnd = append(c.sitesEnd, len(c.sites))
+	}
+	for i := range b.Parts {
+		if b.Parts[i].Slots > 0 {
+			c.addPart(b, &b.Parts[i])
+		}
+	}
+	return appendFilter(dst, c.keys)
+}
+
+func asString(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
+
+// addPattern adds the keys that lie wholly in a pattern's text, and notes the
+// sites of those that depend on cells.
+func (c *collector) addPattern(p pattern.Pattern) {
+	text := p.Text()
+	var previous site
+	for start, end := query.NextWord(text, 0); start < end; start, end = query.NextWord(text, end) {
+		word := site{start: start, end: end, firstSlot: previous.endSlot, endSlot: previous.endSlot}
+		for ; word.endSlot < p.Slots(); word.endSlot++ {
+			if offset, _ := p.Slot(word.endSlot); offset >= end {
+				break
+			}
+		}
+		c.addSite(p, word)
+		if previous.end > 0 && isJoiner(text[previous.end:start]) && pattern.AllDigits(text[start:end]) && pattern.AllDigits(text[previous.start:previous.end]) {
+			c.addSite(p, site{previous.start, end, previous.firstSlot, word.endSlot, true})
+		}
+		previous = word
+	}
+}
+
+func (c *collector) addSite(p pattern.Pattern, s site) {
+	if s.firstSlot < s.endSlot {
+		c.sites = append(c.sites, s)
+		return
+	}
+	c.text = query.AppendFold(c.text[:0], p.Text()[s.start:s.end])
+	c.addKey(s.pair)
+}
+
+func (c *collector) addKey(pair bool) {
+	text := asString(c.text)
+	if pair && isPairKey(text, slices.IndexFunc(c.text, func(b byte) bool { return b == '-' || b == '_' || b == '/' })) || !pair && isWordKey(text) {
+		c.keys = append(c.keys, xxh3.Hash(c.text))
+	}
+}
+
+func (c *collector) addPart(b *block.Block, part *block.Part) {
+	cells, err := block.View{Block: b}.Cells(part)
+	if err != nil {
+		panic(err)
+	}
+	choices := b.Choices(part)
+	c.live, c.liveEnd = c.live[:0], append(c.liveEnd[:0], 0)
+	for _, choice := range choices {
+		p := b.Pattern(choice)
+		for _, s := range c.sites[c.sitesEnd[choice]:c.sitesEnd[choice+1]] {
+			// The largest numbers give the longest text. If that is too short, all are.
+			c.render(p, s, func(slot int) uint64 { return cells.Columns[1+slot].Ceiling() })
+			if len(c.text) >= min(minNumberKey, minPairKey) {
+				c.live = append(c.live, s)
+			}
+		}
+		c.liveEnd = append(c.liveEnd, len(c.live))
+	}
+	for i := 0; i < cells.Lines && len(c.live) > 0; i++ {
+		choice := cells.Get(0, i)
+		for _, s := range c.live[c.liveEnd[choice]:c.liveEnd[choice+1]] {
+			c.render(b.Pattern(choices[choice]), s, func(slot int) uint64 { return cells.Get(1+slot, i) })
+			if len(c.text) >= min(minNumberKey, minPairKey) {
+				c.addKey(s.pair)
+			}
+		}
+	}
+}
+
+// render sets c.text to a site's text, folded.
+func (c *collector) render(p pattern.Pattern, s site, cell func(slot int) uint64) {
+	out, text, from := c.text[:0], p.Text(), s.start
+	for slot := s.firstSlot; slot < s.endSlot; slot++ {
+		offset, kind := p.Slot(slot)
+		if from < offset {
+			out = query.AppendFold(out, text[from:offset])
+		}
+		start := len(out)
+		if out = kind.Append(out, cell(slot)); kind == pattern.Word || kind >= pattern.UpperHex {
+			for i := start; i < len(out); i++ {
+				out[i] |= 'a' - 'A' // digits have this bit already
+			}
+		}
+		from = offset + 1
+	}
+	if from < s.end {
+		out = query.AppendFold(out, text[from:s.end])
+	}
+	c.text = out
+}

@@ -1,0 +1,162 @@
+package match
+
+import (
+	"encoding/binary"
+	"regexp/syntax"
+	"slices"
+	"unicode/utf8"
+)
+
+// state is a state of an automaton. The first few never change again.
+type state uint16
+
+const (
+	untried state = iota // only in tables
+	accepted
+	rejected
+	// overflowed means that the automaton grew too large to say.
+	overflowed
+	initial
+
+	maxStates = 2048 // of 256 bytes each
+	maxWide   = 1 << 14
+)
+
+// automaton is a deterministic automaton that finds an expression anywhere in
+// a value. Its states are made as they are reached. Package regexp cannot serve
+// here, as it cannot stop in the middle of a value and say where it stands.
+type automaton struct {
+	program *syntax.Prog
+	states  []threads
+	numbers map[string]state
+	ascii   [][utf8.RuneSelf]state
+	wide    map[uint64]state
+	// closures caches what reach returned.
+	closures map[closureKey][]state
+
+	seen  []bool
+	stack []uint32
+	key   []byte
+}
+
+// threads is what a state stands for.
+type threads struct {
+	pcs []uint32
+	// previous stands in for the last character, as far as ^, $ and \b care.
+	previous rune
+	atEnd    state
+}
+
+// newAutomaton returns one that always overflows if it cannot compile expression.
+func newAutomaton(expression string) *automaton {
+	a := &automaton{numbers: map[string]state{}, wide: map[uint64]state{}, closures: map[closureKey][]state{}}
+	a.states, a.ascii = make([]threads, initial+1, 16), make([][utf8.RuneSelf]state, initial+1, 16)
+	a.states[initial].previous = -1
+	if tree, err := syntax.Parse(expression, syntax.Perl); err == nil {
+		a.program, _ = syntax.Compile(tree.Simplify())
+	}
+	return a
+}
+
+// step returns the state after r. The end of the value is r == -1, after which
+// the state is final.
+func (a *automaton) step(s state, r rune) state {
+	switch {
+	case s < initial:
+		return s
+	case r < 0:
+		if a.states[s].atEnd == untried {
+			a.states[s].atEnd = a.advance(s, r)
+		}
+		return a.states[s].atEnd
+	case r < utf8.RuneSelf:
+		if a.ascii[s][r] == untried {
+			next := a.advance(s, r)
+			a.ascii[s][r] = next
+		}
+		return a.ascii[s][r]
+	}
+	next, ok := a.wide[uint64(s)<<32|uint64(r)]
+	if !ok {
+		if next = a.advance(s, r); len(a.wide) < maxWide {
+			a.wide[uint64(s)<<32|uint64(r)] = next
+		}
+	}
+	return next
+}
+
+// run returns the state after text.
+func (a *automaton) run(s state, text string) state {
+	for i := 0; i < len(text) && s >= initial; {
+		if c := text[i]; c < utf8.RuneSelf && a.ascii[s][c] != untried {
+			s = a.ascii[s][c]
+			i++
+			continue
+		}
+		r, size := utf8.DecodeRuneInString(text[i:])
+		s = a.step(s, r)
+		i += size
+	}
+	return s
+}
+
+func (a *automaton) advance(s state, r rune) state {
+	if a.program == nil {
+		return overflowed
+	}
+	context := syntax.EmptyOpContext(a.states[s].previous, r)
+	a.seen = append(a.seen[:0], make([]bool, len(a.program.Inst))...)
+	a.stack = append(append(a.stack[:0], a.states[s].pcs...), uint32(a.program.Start))
+	var next []uint32
+	for len(a.stack) > 0 {
+		pc := a.stack[len(a.stack)-1]
+		if a.stack = a.stack[:len(a.stack)-1]; a.seen[pc] {
+			continue
+		}
+		a.seen[pc] = true
+		switch inst := &a.program.Inst[pc]; inst.Op {
+		case syntax.InstMatch:
+			return accepted
+		case syntax.InstAlt, syntax.InstAltMatch:
+			a.stack = append(a.stack, inst.Out, inst.Arg)
+		case syntax.InstCapture, syntax.InstNop:
+			a.stack = append(a.stack, inst.Out)
+		case syntax.InstEmptyWidth:
+			if syntax.EmptyOp(inst.Arg)&^context == 0 {
+				a.stack = append(a.stack, inst.Out)
+			}
+		case syntax.InstRune, syntax.InstRune1, syntax.InstRuneAny, syntax.InstRuneAnyNotNL:
+			if r >= 0 && inst.MatchRune(r) {
+				next = append(next, inst.Out)
+			}
+		}
+	}
+	if r < 0 {
+		return rejected
+	}
+	return a.stateOf(next, r)
+}
+
+func (a *automaton) stateOf(pcs []uint32, previous rune) state {
+	if syntax.IsWordChar(previous) {
+		previous = 'a'
+	} else if previous != '\n' {
+		previous = ' '
+	}
+	slices.Sort(pcs)
+	pcs = slices.Compact(pcs)
+	a.key = append(a.key[:0], byte(previous))
+	for _, pc := range pcs {
+		a.key = binary.AppendUvarint(a.key, uint64(pc))
+	}
+	if s, ok := a.numbers[string(a.key)]; ok {
+		return s
+	}
+	if len(a.states) == maxStates {
+		return overflowed
+	}
+	s := state(len(a.states))
+	a.states, a.ascii = append(a.states, threads{pcs: pcs, previous: previous}), append(a.ascii, [utf8.RuneSelf]state{})
+	a.numbers[string(a.key)] = s
+	return s
+}

@@ -1,0 +1,210 @@
+package match
+
+import (
+	"regexp"
+	"strings"
+	"unicode/utf8"
+	"unsafe"
+
+	"github.com/shardlight/shardlight/internal/query"
+	"github.com/shardlight/shardlight/internal/segment/pattern"
+)
+
+// verdict is what a leaf makes of all the values of one pattern.
+type verdict uint32
+
+const (
+	unknown    verdict = iota
+	never              // none matches
+	always             // all match
+	rendered           // each must be rendered and tested
+	bareNumber         // each is a number and nothing else
+	firstRule          // and up: leaf.rule says
+)
+
+// A leaf remembers this many rules and patterns at most. Past that it is
+// slower, and no less right.
+const maxRemembered = 1 << 13
+
+// rule decides from a line's cells: by equalities, or with the automaton.
+type rule struct {
+	// options are ways to match. One of them must hold in full.
+	options [][]equality
+	walk    *walk
+}
+
+type leaf struct {
+	*query.Node
+	need pattern.Sketch
+	// folded is the text that a Text, Prefix, Suffix or Substring leaf looks for.
+	folded   string
+	hasDigit bool
+	// touchesSlots is false if a match can only lie wholly in a pattern's text.
+	touchesSlots bool
+	// filler is a word character that is not in folded, or 0 if it has them all.
+	filler byte
+
+	// fragment must be in the text of a matching pattern that has only numbers.
+	fragment         *query.Node
+	automaton        *automaton
+	automatonIsExact bool
+	walks            map[pattern.Pattern]verdict
+
+	rules   []rule
+	numbers []verdict // by cell
+	options []equality
+	witness []byte
+}
+
+func newLeaf(n *query.Node) *leaf {
+	l := &leaf{Node: n, need: pattern.SketchOf(n.Terms), touchesSlots: true}
+	if n.Op == query.Regexp || n.Op == query.Compare || n.Op == query.Present {
+		return l
+	}
+	l.folded = query.Fold(n.Value)
+	l.hasDigit = pattern.HasDigit(l.folded)
+	if n.Op == query.Text || n.Op == query.Exact {
+		// The letter that ends an escape is not part of the word after it.
+		l.touchesSlots = pattern.MayHoldSlot(l.folded) || strings.Contains(l.folded, "\x1b")
+	}
+	for _, c := range []byte("0123456789abcdefghijlmnopqrtuvwxyz") {
+		if strings.IndexByte(l.folded, c) < 0 {
+			l.filler = c
+			break
+		}
+	}
+	return l
+}
+
+// cost ranks leaves, so that dear ones see only the lines that others let by.
+func (l *leaf) cost() int {
+	cost := 8
+	switch l.Op {
+	case query.Exact, query.Present:
+		cost = 1
+	case query.Text:
+		cost = 2
+	case query.Regexp:
+		cost = 16
+	}
+	if l.Field == "" {
+		cost *= 2
+	}
+	return cost
+}
+
+func (l *leaf) rule(v verdict) *rule { return &l.rules[v-firstRule] }
+
+func (l *leaf) addRule(r rule) verdict {
+	if len(l.rules) == maxRemembered {
+		return rendered
+	}
+	l.rules = append(l.rules, r)
+	return firstRule + verdict(len(l.rules)-1)
+}
+
+func verdictOf(matches bool) verdict {
+	if matches {
+		return always
+	}
+	return never
+}
+
+func asString(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
+
+func (l *leaf) judge(p pattern.Pattern) verdict {
+	switch {
+	case l.Op == query.Present:
+		return always
+	case l.Op == query.Regexp:
+		return l.judgeByAutomaton(p)
+	case p.Slots() == 0:
+		return verdictOf(l.MatchValue(p.Text()))
+	case l.Op == query.Exact:
+		return l.judgeExact(p)
+	case l.Op == query.Compare && isBareNumber(p):
+		return bareNumber
+	case l.Op == query.Compare || l.filler == 0:
+		return rendered
+	case l.matchesWith(p, nil):
+		return always
+	case !l.touchesSlots || !l.hasDigit && p.OnlyNumbers():
+		return never
+	case l.Op == query.Text:
+		return l.judgeText(p)
+	}
+	return l.judgeByAutomaton(p)
+}
+
+func isBareNumber(p pattern.Pattern) bool {
+	return p.Slots() == 1 && len(p.Text()) == 1 && p.OnlyNumbers()
+}
+
+// matchNumber tests a value that is just this Number cell.
+func (l *leaf) matchNumber(cell uint64) bool {
+	const fourDigits = 11111
+	if cell < uint64(len(l.numbers)) && l.numbers[cell] != unknown {
+		return l.numbers[cell] == always
+	}
+	l.witness = pattern.Number.Append(l.witness[:0], cell)
+	matches := l.MatchValue(asString(l.witness))
+	if cell < fourDigits {
+		l.numbers = append(l.numbers, make([]verdict, max(0, int(cell)+1-len(l.numbers)))...)
+		l.numbers[cell] = verdictOf(matches)
+	}
+	return matches
+}
+
+// judgeByAutomaton serves the leaves that can match part of a slot.
+func (l *leaf) judgeByAutomaton(p pattern.Pattern) verdict {
+	if l.walks == nil {
+		l.prepareAutomaton()
+	}
+	if l.fragment != nil && p.OnlyNumbers() && !l.fragment.MatchValue(p.Text()) {
+		return never
+	}
+	v, ok := l.walks[p]
+	if ok {
+		return v
+	}
+	switch w, outcome := l.automaton.plan(p); {
+	case w != nil:
+		v = l.addRule(rule{walk: w})
+	case outcome == overflowed || outcome == accepted && !l.automatonIsExact:
+		if v = rendered; p.Slots() == 0 {
+			v = verdictOf(l.MatchValue(p.Text()))
+		}
+	default:
+		v = verdictOf(outcome == accepted)
+	}
+	if len(p) < 1024 && len(l.walks) < maxRemembered {
+		l.walks[pattern.Pattern(strings.Clone(string(p)))] = v
+	}
+	return v
+}
+
+func (l *leaf) prepareAutomaton() {
+	l.walks = map[pattern.Pattern]verdict{}
+	longest := ""
+	for _, needle := range l.Needles {
+		for piece := range strings.FieldsFuncSeq(needle, func(r rune) bool { return '0' <= r && r <= '9' || r == 0x1b }) {
+			if len(piece) > len(longest) {
+				longest = piece
+			}
+		}
+	}
+	if q, err := query.Parse("*" + query.Quote(longest) + "*"); err == nil && longest != "" {
+		l.fragment = q.Root
+	}
+	// For text, the expression matches at least the values that the leaf does.
+	expression := "(?i)" + regexp.QuoteMeta(l.Value)
+	switch {
+	case l.Op == query.Regexp:
+		expression, l.automatonIsExact = l.Value, true
+	case l.Op == query.Substring:
+		l.automatonIsExact = !strings.ContainsAny(l.Value, "\x1b"+string(utf8.RuneError))
+	case l.Op == query.Prefix && l.Value != "" && strings.IndexByte(alphabets[wordAlphabet], l.Value[0]) >= 0:
+		expression = `(?:^|[^0-9A-Za-z]|\x1b\[[0-?]*[@-~])` + expression
+	}
+	l.automaton = newAutomaton(expression)
+}

@@ -1,0 +1,203 @@
+// Package match finds the lines of a block that a query selects, mostly without
+// reading them.
+//
+// Each leaf of the query is put to each pattern once, which gives a verdict:
+// no value of this pattern matches, all do, or it depends on certain cells. For
+// 88-4123, the pattern "order 0-0 shipped" needs cell 0 to be 88 and cell 1 to
+// be 4123, so only those two columns are compared. Whatever cannot be decided
+// that way is rendered and given to query.Node.MatchValue, which is the
+// definition that every short cut here must agree with.
+package match
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/shardlight/shardlight/internal/query"
+	"github.com/shardlight/shardlight/internal/segment/block"
+	"github.com/shardlight/shardlight/internal/segment/rowset"
+)
+
+// Matcher is a query and what it has learnt about patterns so far. It is for
+// one goroutine at a time.
+type Matcher struct {
+	root *node
+}
+
+type node struct {
+	op       query.Op
+	children []*node // cheapest first
+	leaf     *leaf
+	cost     int
+}
+
+// New returns a Matcher for the query.
+func New(root *query.Node) *Matcher { return &Matcher{newNode(root)} }
+
+func newNode(n *query.Node) *node {
+	out := &node{op: n.Op}
+	if n.IsLeaf() {
+		out.leaf = newLeaf(n)
+		out.cost = out.leaf.cost()
+	}
+	for _, child := range n.Children {
+		out.children = append(out.children, newNode(child))
+		out.cost += out.children[len(out.children)-1].cost
+	}
+	slices.SortStableFunc(out.children, func(a, b *node) int { return a.cost - b.cost })
+	return out
+}
+
+// run is the state of one Match, in buffers that all searches share.
+type run struct {
+	block.View
+	spare []rowset.Set
+	// verdicts has the current leaf's verdict on each pattern of the block.
+	verdicts []verdict
+	// choices has its verdict on each choice of the current part.
+	choices  []verdict
+	distinct []verdict
+	tests    []planeTest
+	reader   block.Reader
+}
+
+var runs = sync.Pool{New: func() any { return new(run) }}
+
+// Match returns the places of the matching lines, in set's memory if it is
+// large enough, and whether there are any.
+func (m *Matcher) Match(v block.View, set rowset.Set) (matches rowset.Set, found bool, err error) {
+	r := runs.Get().(*run)
+	r.View = v
+	set = set.Reset(v.Lines)
+	set.AddRange(0, v.Lines)
+	found, err = r.narrow(m.root, set)
+	r.View = block.View{}
+	clear(r.tests[:cap(r.tests)])
+	runs.Put(r)
+	return set, found && v.Lines > 0, err
+}
+
+func (r *run) borrow() rowset.Set {
+	var set rowset.Set
+	if n := len(r.spare); n > 0 {
+		set, r.spare = r.spare[n-1], r.spare[:n-1]
+	}
+	return set.Reset(r.Lines)
+}
+
+func (r *run) giveBack(set rowset.Set) { r.spare = append(r.spare, set) }
+
+// narrow drops from live the lines that n does not match, and reports whether
+// any is left.
+func (r *run) narrow(n *node, live rowset.Set) (bool, error) {
+	switch n.op {
+	case query.All:
+		return true, nil
+	case query.And:
+		for _, child := range n.children {
+			if left, err := r.narrow(child, live); !left {
+				return false, err
+			}
+		}
+		return true, nil
+	}
+	other := r.borrow()
+	defer r.giveBack(other)
+	switch n.op {
+	case query.Not:
+		copy(other, live)
+		_, err := r.narrow(n.children[0], other)
+		return live.Drop(other) && err == nil, err
+	case query.Or:
+		unmatched := r.borrow()
+		defer r.giveBack(unmatched)
+		copy(unmatched, live)
+		for _, child := range n.children {
+			copy(other, unmatched)
+			if _, err := r.narrow(child, other); err != nil {
+				return false, err
+			}
+			if !unmatched.Drop(other) {
+				break
+			}
+		}
+		return live.Drop(unmatched), nil
+	}
+	err := r.matchLeaf(n.leaf, live, other)
+	return live.Keep(other) && err == nil, err
+}
+
+// matchLeaf adds to out every line of live that l matches, and perhaps other
+// lines that it matches.
+func (r *run) matchLeaf(l *leaf, live, out rowset.Set) error {
+	name := -1
+	if l.Field != "" {
+		if name = r.Names.Index(l.Field); name < 0 {
+			return nil
+		}
+	}
+	r.verdicts = slices.Grow(r.verdicts[:0], r.Patterns.Len())[:r.Patterns.Len()]
+	clear(r.verdicts)
+	var sketches *block.Sketches
+	if l.need != 0 {
+		sketches = r.Sketches()
+	}
+	if err := r.matchCommons(l, name, sketches, out); err != nil {
+		return err
+	}
+	for i := range r.Parts {
+		if sketches != nil && !sketches.Parts[i].Covers(l.need) {
+			continue
+		}
+		p := &r.Parts[i]
+		if name >= 0 && int(p.Name) != name {
+			continue
+		}
+		g := &r.Groups[p.Group]
+		if !live.AnyIn(int(g.Start), int(g.End)) {
+			continue
+		}
+		r.choices, r.distinct = r.choices[:0], r.distinct[:0]
+		for _, choice := range r.Choices(p) {
+			v := r.verdictOn(l, choice, sketches)
+			r.choices = append(r.choices, v)
+			if len(r.distinct) <= maxDistinct && !slices.Contains(r.distinct, v) {
+				r.distinct = append(r.distinct, v)
+			}
+		}
+		if err := r.matchPart(l, p, live, out); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *run) verdictOn(l *leaf, pattern uint32, sketches *block.Sketches) verdict {
+	if sketches != nil && !sketches.Patterns[pattern].Covers(l.need) {
+		return never
+	}
+	if r.verdicts[pattern] == unknown {
+		r.verdicts[pattern] = l.judge(r.Pattern(pattern))
+	}
+	return r.verdicts[pattern]
+}
+
+func (r *run) matchCommons(l *leaf, name int, sketches *block.Sketches, out rowset.Set) error {
+	batch := 0
+	for i, c := range r.Commons {
+		if name >= 0 && int(c.Name) != name || r.verdictOn(l, c.Pattern, sketches) == never {
+			continue
+		}
+		for int(r.Spans[batch+1].Common) <= i {
+			batch++
+		}
+		rows, err := r.Rows()
+		if err != nil {
+			return err
+		}
+		for _, place := range rows.Place[r.Spans[batch].Row:r.Spans[batch+1].Row] {
+			out.Add(int(place))
+		}
+	}
+	return nil
+}

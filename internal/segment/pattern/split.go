@@ -1,0 +1,233 @@
+package pattern
+
+import (
+	"math/bits"
+	"strings"
+)
+
+// The classes of ASCII letters and digits. Other bytes have class 0.
+const (
+	digit = 1 << iota
+	lowerHexLetter
+	upperHexLetter
+	otherLetter
+	notWord // only from classOf
+)
+
+var classes = func() (t [256]uint8) {
+	for c := range byte(26) {
+		t['a'+c], t['A'+c] = otherLetter, otherLetter
+	}
+	for c := range byte(6) {
+		t['a'+c], t['A'+c] = lowerHexLetter, upperHexLetter
+	}
+	for c := range byte(10) {
+		t['0'+c] = digit
+	}
+	return t
+}()
+
+func classOf(s string) (class uint8) {
+	for i := range len(s) {
+		if classes[s[i]] == 0 {
+			return notWord
+		}
+		class |= classes[s[i]]
+	}
+	return class
+}
+
+// HasDigit reports whether s has an ASCII digit.
+func HasDigit(s string) bool {
+	for i := range len(s) {
+		if classes[s[i]] == digit {
+			return true
+		}
+	}
+	return false
+}
+
+// AllDigits reports whether s is one or more ASCII digits.
+func AllDigits(s string) bool { return classOf(s) == digit }
+
+// MayHoldSlot reports whether some value could have a slot within this word,
+// whatever its letter case there.
+func MayHoldSlot(word string) bool {
+	for run := 0; word != ""; word = word[1:] {
+		switch classes[word[0]] {
+		case digit:
+			return true
+		case lowerHexLetter, upperHexLetter:
+			run++
+		case otherLetter:
+			run = -len(word)
+		default:
+			run = 0
+		}
+		if run >= 4 && (len(word) == 1 || classes[word[1]] == 0) {
+			return true
+		}
+	}
+	return false
+}
+
+const (
+	escape = 0x1b
+	// A slot's offset has one byte. Far into a value, numbers mostly belong to
+	// stack traces and dumps, which compress better as text.
+	maxOffset = 255
+	minHexID  = 8
+	maxID     = 64
+	maxUnit   = 3 // letters after a number, as in 30ms or 4MiB
+	uuidLen   = 36
+)
+
+// Splitter splits values. The zero value is ready to use.
+type Splitter struct {
+	// Cells gains each value's cells. The caller may empty it at any time.
+	Cells []uint64
+
+	buf    []byte // room for the longest header, then the text
+	slots  [2 * MaxSlots]byte
+	n      int // slots so far
+	value  string
+	copied int // how much of value is accounted for
+}
+
+const headerRoom = 1 + 2*MaxSlots
+
+// AppendLiteral appends the pattern that is all of value, with no slots.
+func AppendLiteral(dst []byte, value string) []byte { return append(append(dst, 0), value...) }
+
+// Split returns value's Pattern, which is valid until the next call.
+func (s *Splitter) Split(value string) []byte {
+	if s.buf == nil {
+		s.buf = make([]byte, headerRoom, 1024)
+	}
+	s.buf, s.n, s.value, s.copied = s.buf[:headerRoom], 0, value, 0
+	for floor := 0; ; {
+		at := nextDigitOrEscape(value, floor)
+		if at == len(value) || len(s.buf)-headerRoom+at-s.copied > maxOffset-maxID || s.n > MaxSlots-maxID/wordBytes {
+			break
+		}
+		if value[at] == escape {
+			floor = skipEscape(value, at)
+			continue
+		}
+		floor = s.splitRun(floor, at)
+	}
+	s.buf, s.value = append(s.buf, value[s.copied:]...), ""
+	p := s.buf[headerRoom-1-2*s.n:]
+	p[0] = byte(s.n)
+	if s.n > 0 {
+		copy(p[1:], s.slots[:2*s.n])
+	}
+	return p
+}
+
+func nextDigitOrEscape(s string, at int) int {
+	const highBits = 0x80 * lowBits
+	for ; at+8 <= len(s); at += 8 {
+		v := load64(s[at:])
+		digits, escapes := v^'0'*lowBits, v^escape*lowBits
+		// A borrow can flag a wrong byte, but only above a right one.
+		if found := ((digits-10*lowBits)&^digits | (escapes-lowBits)&^escapes) & highBits; found != 0 {
+			return at + bits.TrailingZeros64(found)/8
+		}
+	}
+	for at < len(s) && s[at]-'0' > 9 && s[at] != escape {
+		at++
+	}
+	return at
+}
+
+// skipEscape passes an escape, and also an unfinished one, which a different
+// cell could finish.
+func skipEscape(s string, at int) int {
+	if at++; at == len(s) || s[at] != '[' {
+		return at
+	}
+	for at++; at < len(s) && '0' <= s[at] && s[at] <= '?'; {
+		at++
+	}
+	if at < len(s) && '@' <= s[at] && s[at] <= '~' {
+		at++
+	}
+	return at
+}
+
+// splitRun makes slots of the run of letters and digits whose first digit is at
+// first, and returns its end. The run starts at floor or later.
+func (s *Splitter) splitRun(floor, first int) (end int) {
+	v := s.value
+	start, class := first, uint8(digit)
+	for ; start > floor && classes[v[start-1]] != 0; start-- {
+		class |= classes[v[start-1]]
+	}
+	var number uint64
+	afterDigits := first
+	for ; afterDigits < len(v) && v[afterDigits]-'0' <= 9; afterDigits++ {
+		number = number*10 + uint64(v[afterDigits]-'0') + 1
+	}
+	var rest uint8
+	for end = afterDigits; end < len(v) && classes[v[end]] != 0; end++ {
+		rest |= classes[v[end]]
+	}
+	class |= rest
+	if end-start == 8 {
+		if kind, ok := uuidAt(v[start:]); ok {
+			for _, n := range [...]int{8, 4, 4, 4, 12} {
+				s.addHex(kind, start, start+n)
+				start += n + 1
+			}
+			return s.copied
+		}
+	}
+	kind, hex := hexKind(class)
+	switch fits := afterDigits-first <= MaxDigits; {
+	case end-start > maxID:
+	case class == digit && fits:
+		s.add(Number, number, first, afterDigits)
+	case hex && end-start >= minHexID:
+		s.addHex(kind, start, end)
+	case fits && (afterDigits == end || start == first && rest&digit == 0 && end-afterDigits <= maxUnit):
+		s.add(Number, number, first, afterDigits)
+	case !strings.HasPrefix(v[end:], "\u212a") && !strings.HasPrefix(v[end:], "\u017f"): // these fold to k and s
+		for start < end {
+			cell, n := Word.Take(v[start:end])
+			s.add(Word, cell, start, start+n)
+			start += n
+		}
+	}
+	return end
+}
+
+func hexKind(class uint8) (kind Kind, ok bool) {
+	if class&^(digit|lowerHexLetter) == 0 {
+		return LowerHex, true
+	}
+	return UpperHex, class&^(digit|upperHexLetter) == 0
+}
+
+// uuidAt recognises a UUID as a whole. Piece by piece, chance would make some
+// pieces numbers and others words, and one statement hundreds of patterns.
+func uuidAt(s string) (kind Kind, ok bool) {
+	if len(s) < uuidLen || s[8] != '-' || s[13] != '-' || s[18] != '-' || s[23] != '-' || len(s) > uuidLen && classes[s[uuidLen]] != 0 {
+		return 0, false
+	}
+	return hexKind(classOf(s[:8]) | classOf(s[9:13]) | classOf(s[14:18]) | classOf(s[19:23]) | classOf(s[24:uuidLen]))
+}
+
+func (s *Splitter) addHex(kind Kind, start, end int) {
+	for ; start < end; start += hexDigits {
+		n := min(hexDigits, end-start)
+		s.add(kind+Kind(n-1), parseHex(s.value[start:start+n]), start, start+n)
+	}
+}
+
+func (s *Splitter) add(kind Kind, cell uint64, start, end int) {
+	s.buf = append(s.buf, s.value[s.copied:start]...)
+	s.slots[2*s.n], s.slots[2*s.n+1] = byte(len(s.buf)-headerRoom), byte(kind)
+	s.buf, s.Cells = append(s.buf, Filler), append(s.Cells, cell)
+	s.n, s.copied = s.n+1, end
+}

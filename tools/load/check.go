@@ -98,7 +98,7 @@ func newReportCommand() *cobra.Command {
 	var check bool
 	cmd := &cobra.Command{
 		Use:   "report DIR...",
-		Short: "Judge every answer in the records, and write summary.json and seconds.csv",
+		Short: "Judge every answer in the records, and write summary.json, seconds.csv and latency.svg",
 		Long:  "Report uses the tallies that check left under the directories. With none, it does the whole pass itself.",
 		Args:  cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error {

@@ -8,12 +8,15 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
 )
 
 func main() {
+	// The live heap is small and request bodies are many, so by default it would collect all the time.
+	debug.SetGCPercent(400)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := newRootCommand().ExecuteContext(ctx)
 	stop()
@@ -31,6 +34,6 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors:     true,
 		CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},
 	}
-	root.AddCommand(newRunCommand(), newBackfillCommand(), newFeedCommand(), newSearchCommand(), newCheckCommand(), newReportCommand())
+	root.AddCommand(newRunCommand(), newBackfillCommand(), newFeedCommand(), newSearchCommand(), newWatchCommand(), newCheckCommand(), newReportCommand())
 	return root
 }

@@ -56,8 +56,16 @@ func (o *options) partFlags(flags *pflag.FlagSet) {
 	partFlag(flags, &o.plan.Part)
 }
 
-func (o *options) scheduleFlags(flags *pflag.FlagSet) {
+func (o *options) startFlag(flags *pflag.FlagSet) {
 	unixFlag(flags, &o.plan.Start, "start", "when the live run begins on the wall clock")
+}
+
+func (o *options) durationFlag(flags *pflag.FlagSet) {
+	flags.DurationVar(&o.plan.Duration, "duration", time.Minute, "how long the live run lasts")
+}
+
+func (o *options) scheduleFlags(flags *pflag.FlagSet) {
+	o.startFlag(flags)
 	flags.DurationVar(&o.skip, "skip", 0, "the total duration of the earlier live runs on this history")
 }
 
@@ -67,7 +75,7 @@ func (o *options) backfillFlags(flags *pflag.FlagSet) {
 }
 
 func (o *options) liveFlags(flags *pflag.FlagSet) {
-	flags.DurationVar(&o.plan.Duration, "duration", time.Minute, "how long the live run lasts")
+	o.durationFlag(flags)
 	surgeFlag(flags, &o.burst, "burst", "multiply the lines")
 }
 
@@ -105,6 +113,11 @@ func (o *options) faultFlags(flags *pflag.FlagSet) {
 		}
 		return errors.New("a pause must last some time")
 	})
+	o.pausesFlag(flags)
+}
+
+func (o *options) pausesFlag(flags *pflag.FlagSet) {
+	faults := &o.live.Faults
 	flags.Func("pauses", "`SHARE:FOR`, such as 0.01:500ms: each node spends that share of its time in such pauses", func(text string) error {
 		if err := scan(text, &faults.PausedShare, &faults.PauseFor); err != nil || faults.PausedShare < 1 && faults.PauseFor > 0 {
 			return err

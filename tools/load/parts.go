@@ -14,15 +14,23 @@ import (
 	"github.com/shardlight/shardlight/tools/internal/report"
 )
 
+// require insists on those of the flags that the command has.
+func require(cmd *cobra.Command, names ...string) error {
+	for _, name := range names {
+		if flag := cmd.Flag(name); flag != nil && !flag.Changed {
+			return fmt.Errorf("--%s is required", name)
+		}
+	}
+	return nil
+}
+
 // newPartCommand makes a command that is one process of a run over many machines.
 func newPartCommand(o *options, use, short string, run func(*cobra.Command, drive.Store) (drive.Record, error)) *cobra.Command {
 	cmd := &cobra.Command{
 		Use: use, Short: short, Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			for _, name := range []string{"seed", "epoch", "start", "out"} {
-				if flag := cmd.Flag(name); flag != nil && !flag.Changed {
-					return fmt.Errorf("--%s is required", name)
-				}
+			if err := require(cmd, "seed", "epoch", "start", "out"); err != nil {
+				return err
 			}
 			store, err := o.connect(cmd.Context())
 			if err != nil {

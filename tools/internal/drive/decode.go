@@ -61,9 +61,10 @@ func (d *decoder) string() string {
 		return s
 	}
 	for i := 1; i < len(quoted); i++ {
-		if quoted[i] == '\\' {
+		switch quoted[i] {
+		case '\\':
 			i++
-		} else if quoted[i] == '"' {
+		case '"':
 			var s string
 			d.err = errors.Join(d.err, json.Unmarshal([]byte(quoted[:i+1]), &s))
 			d.text = quoted[i+1:]

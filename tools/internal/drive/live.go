@@ -2,7 +2,6 @@ package drive
 
 import (
 	"context"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -41,14 +40,8 @@ func (l Live) Run(ctx context.Context, store Store, plan Plan) (Record, error) {
 		return nil
 	})
 	if l.Cluster != nil {
-		timed, cancel := context.WithDeadline(ctx, plan.Start.Add(plan.Duration+100*time.Millisecond))
-		defer cancel()
-		group.Go(func() error {
-			record.Usage = l.Cluster.Watch(timed, plan.Start)
-			return nil
-		})
 		group.Go(func() (err error) {
-			record.Events, err = l.Faults.Run(timed, l.Cluster, plan.Start, plan.Logs.Seed)
+			record.Usage, record.Events, err = l.Cluster.Run(ctx, l.Faults, plan.Start, plan.Duration, plan.Logs.Seed)
 			return err
 		})
 	}

@@ -219,8 +219,9 @@ func (g *group) addSpans(tallies []Tally, workers []*worker) {
 		}
 	}
 	for _, c := range g.counts {
-		for from, to := c.From, c.From; from < c.To; from = to {
-			if to = c.To; c.Step > 0 {
+		for from := c.From; from < c.To; {
+			to := c.To
+			if c.Step > 0 {
 				to = min(to, (from/int64(c.Step)+1)*int64(c.Step))
 			}
 			low, _ := slices.BinarySearch(g.edges, from)
@@ -230,6 +231,7 @@ func (g *group) addSpans(tallies []Tally, workers []*worker) {
 					tallies[c.index].addBucket(BucketKey{c.StepAt(from), value}, Bounds{n, n})
 				}
 			}
+			from = to
 		}
 	}
 }

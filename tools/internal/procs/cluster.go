@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 )
 
@@ -37,6 +38,26 @@ func ReadCluster(path string) (*Cluster, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return c, nil
+}
+
+// OfProcesses describes the members with these process IDs, given in the order of Roles.
+func OfProcesses(pids [len(Roles)][]int) (*Cluster, error) {
+	c := new(Cluster)
+	for role, members := range []*[]Member{&c.Gateways, &c.Nodes, &c.Controls} {
+		for _, pid := range pids[role] {
+			argv, err := commandOf(pid)
+			if err != nil {
+				return nil, err
+			}
+			*members = append(*members, Member{Name: fmt.Sprint(Roles[role], pid), PID: pid, Argv: argv})
+		}
+	}
+	return c, nil
+}
+
+func commandOf(pid int) ([]string, error) {
+	command, err := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
+	return strings.Split(strings.TrimSuffix(string(command), "\x00"), "\x00"), err
 }
 
 // current follows members that were restarted.
@@ -75,6 +96,6 @@ func (c *Cluster) member(name string) (Member, bool) {
 
 // running guards against a stale file whose process ID now belongs to another program.
 func (m Member) running() bool {
-	command, err := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", m.PID))
-	return err == nil && len(m.Argv) > 1 && strings.HasSuffix(string(command), strings.Join(m.Argv[1:], "\x00")+"\x00")
+	argv, err := commandOf(m.PID)
+	return err == nil && len(m.Argv) > 1 && slices.Equal(argv[1:], m.Argv[1:])
 }

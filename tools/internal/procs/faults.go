@@ -44,8 +44,19 @@ func (f Faults) Check(c *Cluster) error {
 	return nil
 }
 
-// Run returns once ctx has ended or the faults are over. It leaves no member paused.
-func (f Faults) Run(ctx context.Context, c *Cluster, start time.Time, seed uint64) (events []Event, err error) {
+// Run measures the cluster while it suffers the faults.
+func (c *Cluster) Run(ctx context.Context, faults Faults, start time.Time, duration time.Duration, seed uint64) ([]Sample, []Event, error) {
+	const lastSample = 100 * time.Millisecond
+	ctx, cancel := context.WithDeadline(ctx, start.Add(duration+lastSample))
+	defer cancel()
+	samples := make(chan []Sample)
+	go func() { samples <- c.watch(ctx, start) }()
+	events, err := faults.run(ctx, c, start, seed)
+	return <-samples, events, err
+}
+
+// run returns once ctx has ended or the faults are over. It leaves no member paused.
+func (f Faults) run(ctx context.Context, c *Cluster, start time.Time, seed uint64) (events []Event, err error) {
 	var mu sync.Mutex
 	var group errgroup.Group
 	for _, fault := range f.Planned {

@@ -58,8 +58,23 @@ func (c *Cluster) CPU() (total time.Duration) {
 	return total
 }
 
-// Watch takes a sample each second, from start until ctx ends.
-func (c *Cluster) Watch(ctx context.Context, start time.Time) (samples []Sample) {
+// JoinSamples adds up those that several machines took in the same second.
+func JoinSamples(samples []Sample) (joined []Sample) {
+	at := map[int64]int{}
+	for _, s := range samples {
+		if _, ok := at[s.Unix]; !ok {
+			at[s.Unix], joined = len(joined), append(joined, Sample{Unix: s.Unix})
+		}
+		for role, usage := range s.Roles {
+			sum := &joined[at[s.Unix]].Roles[role]
+			*sum = Usage{sum.CPU + usage.CPU, sum.Memory + usage.Memory, max(sum.Largest, usage.Largest)}
+		}
+	}
+	return joined
+}
+
+// watch takes a sample each second, from start until ctx ends.
+func (c *Cluster) watch(ctx context.Context, start time.Time) (samples []Sample) {
 	before := map[int]time.Duration{}
 	for at := start; sleepUntil(ctx, at); at = at.Add(time.Second) {
 		sample := Sample{Unix: at.Unix() - 1}

@@ -9,6 +9,7 @@ import (
 	"github.com/shardlight/shardlight/internal/gen"
 	"github.com/shardlight/shardlight/tools/internal/drive"
 	"github.com/shardlight/shardlight/tools/internal/oracle"
+	"github.com/shardlight/shardlight/tools/internal/procs"
 )
 
 // Phase names a stretch of a run, by its distance from the start.
@@ -44,7 +45,7 @@ func New(record drive.Record, phases []Phase) *Report {
 	for i := range record.Ledgers {
 		r.addLedger(&record.Ledgers[i])
 	}
-	for _, sample := range record.Usage {
+	for _, sample := range procs.JoinSamples(record.Usage) {
 		for p := range r.periods(sample.Unix * 1e9) {
 			p.samples = append(p.samples, sample)
 		}

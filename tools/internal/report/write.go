@@ -90,7 +90,7 @@ func (r *Report) printNotes(out io.Writer) {
 	fmt.Fprintf(out, "%d answers checked against %d lines: %d wrong\n", r.Checked, r.LinesChecked, len(r.Wrong))
 }
 
-// Save writes summary.json and seconds.csv.
+// Save writes summary.json, seconds.csv and latency.svg.
 func (r *Report) Save(dir string) error {
 	summary, err := json.MarshalIndent(r, "", "  ")
 	if err != nil {
@@ -117,5 +117,6 @@ func (r *Report) Save(dir string) error {
 		csv.NewWriter(&seconds).WriteAll(rows),
 		os.MkdirAll(dir, 0o755),
 		os.WriteFile(filepath.Join(dir, "seconds.csv"), seconds.Bytes(), 0o644),
+		os.WriteFile(filepath.Join(dir, "latency.svg"), r.plot(), 0o644),
 		os.WriteFile(filepath.Join(dir, "summary.json"), append(summary, '\n'), 0o644))
 }

@@ -1,0 +1,37 @@
+package main
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/shardlight/shardlight/internal/clustertest"
+	"github.com/shardlight/shardlight/tools/internal/report"
+)
+
+// TestMainJobWithFaults is the main job on real processes, with stalls, a dead
+// node and a flood. It asks for right and complete answers, not for speed.
+func TestMainJobWithFaults(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{Nodes: 3, Args: []string{"--stall", "0.01:500ms"}})
+	dir := t.TempDir()
+	out, err := load(t, "run --cluster %s --out %s --rate 500 --senders 20 --history 1m --duration 5s --settle 0 --searches 10 --timeout 1m --floods 1 --kill 2s:n1",
+		filepath.Join(cluster.Dir, "cluster.json"), dir)
+	if err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	var summary report.Report
+	text, _ := os.ReadFile(filepath.Join(dir, "summary.json"))
+	if err := json.Unmarshal(text, &summary); err != nil {
+		t.Fatal(err)
+	}
+	all := summary.Overall
+	if all.Jobs.Jobs == 0 || all.Jobs.Complete < all.Jobs.Jobs || all.Ingest.SavedLines == 0 || all.Roles["node"].MemoryMB == 0 {
+		t.Errorf("want complete answers, saved lines and measured nodes:\n%s", out)
+	}
+	cluster.Member("n1").WaitExit()
+	if seconds, _ := os.ReadFile(filepath.Join(dir, "seconds.csv")); !strings.Contains(string(seconds), "kill n1") {
+		t.Errorf("the kill is not in the seconds:\n%s", seconds)
+	}
+}

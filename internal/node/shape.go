@@ -118,6 +118,7 @@ func (sh *shaper) follow(ctx context.Context, m *shardmap.Map) {
 			// The replica may have heard of a later epoch than this map's.
 			s.event(func() {
 				s.replica.Configure(shard)
+				s.replica.Expire(m.Horizon)
 				held = held || s.replica.Shard().Holds(v.self)
 				sources = slices.Concat(sources, s.replica.Shard().Sources())
 			})

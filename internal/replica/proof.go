@@ -24,11 +24,10 @@ type proof struct {
 
 // adopt moves to a later epoch.
 func (r *Replica) adopt(s shardmap.Shard) {
-	if joined, ok := s.Since[r.self]; !ok || joined > r.config.Epoch {
-		r.proven = false
-	}
+	stays := func(n shardmap.NodeID) bool { return s.Since[n] != 0 && s.Since[n] <= r.config.Epoch }
+	r.proven = r.proven && stays(r.self)
+	maps.DeleteFunc(r.known, func(n shardmap.NodeID, _ msg.Incarnation) bool { return !stays(n) })
 	r.config = s
-	maps.DeleteFunc(r.known, func(n shardmap.NodeID, _ msg.Incarnation) bool { return s.Since[n] == 0 })
 	maps.DeleteFunc(r.cursors, func(n shardmap.NodeID, _ msg.Cursor) bool { return !s.Holds(n) })
 	r.logger.Debug("new epoch", "epoch", s.Epoch, "members", s.Members, "leaving", s.Leaving)
 	r.changed()
@@ -92,6 +91,13 @@ func (r *Replica) learn(known []msg.Incarnation) {
 		case n != r.self && known[i] > r.known[n]:
 			r.known[n] = known[i]
 			r.changed()
+			// It may have forgotten what it stored for this proof, and the other
+			// peer may not have heard, so both are asked again.
+			for _, p := range r.peers {
+				if p.pulled && !r.proven {
+					p.pulled, p.pullAt = false, r.now
+				}
+			}
 		}
 	}
 }
@@ -116,22 +122,15 @@ func (r *Replica) noticeRollback(knew msg.Incarnation) {
 // advanceProof claims to be proven, or synced, once the pulls allow it and what
 // they fetched is durable.
 func (r *Replica) advanceProof() {
-	if r.claiming || r.synced || r.stopped {
+	// With no peer to pull from, an old disk would pass for the right one.
+	alone := len(r.peers) == 0 && !r.proven && (!r.config.Forming || !r.isSource())
+	if r.claiming || r.synced || r.stopped || alone {
 		return
 	}
-	proven, synced := r.proven, false
-	if r.isSource() {
-		proven = proven || !slices.ContainsFunc(r.peers, func(p *peer) bool { return !p.pulled })
-		synced = proven && !slices.ContainsFunc(r.peers, func(p *peer) bool {
-			return !p.synced && p.id != r.config.Leaving
-		})
-		// With no peer to pull from, an old disk would pass for the right one.
-		if len(r.peers) == 0 && !r.proven && !r.config.Forming {
-			return
-		}
-	} else {
-		synced = slices.ContainsFunc(r.peers, func(p *peer) bool { return p.synced })
-	}
+	proven := r.proven || r.isSource() && !slices.ContainsFunc(r.peers, func(p *peer) bool { return !p.pulled })
+	synced := (proven || r.isLearner()) && !slices.ContainsFunc(r.peers, func(p *peer) bool {
+		return !p.synced && p.id != r.config.Leaving
+	})
 	if proven == r.proven && !synced {
 		return
 	}

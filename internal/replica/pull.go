@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/shardlight/shardlight/internal/msg"
 )
 
@@ -11,7 +13,8 @@ func (r *Replica) advancePulls() {
 	for _, p := range r.peers {
 		r.step(p.pull)
 		// An incarnation is on this disk before any peer hears of it.
-		if p.pull != nil || !r.stored() || r.proven && p.id == r.config.Leaving || !r.due(p.pullAt) {
+		needless := p.id == r.config.Leaving && (r.proven || r.isLearner())
+		if p.pull != nil || !r.stored() || needless || !r.due(p.pullAt) {
 			continue
 		}
 		p.pull = &transfer{peer: p, started: r.now}
@@ -22,7 +25,8 @@ func (r *Replica) advancePulls() {
 func (r *Replica) pullFinished(t *transfer) {
 	p, m := t.peer, t.listing
 	p.lag, p.pullAt = m.Left, r.now
-	if m.Left > 0 {
+	// A pull counts only if the peer had heard of every restart that this has.
+	if m.Left > 0 || !slices.Equal(m.Known, r.incarnations()) {
 		p.failures = 0
 		return
 	}
@@ -30,7 +34,7 @@ func (r *Replica) pullFinished(t *transfer) {
 	// shard, which owes nothing or has had its loss accepted, goes on regardless.
 	p.pulled = p.pulled || !m.Lost || r.config.Forming
 	quick := !r.isLearner() || r.now.Sub(t.started) < caughtUpWithin
-	if p.synced = p.synced || m.Proven && quick; !p.synced {
+	if p.synced = p.synced || m.Proven && quick; !p.synced || !p.pulled && !r.proven {
 		r.retryPull(p)
 		return
 	}

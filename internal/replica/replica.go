@@ -45,6 +45,7 @@ type Replica struct {
 	copying *transfer // the one pull that may look up and fetch
 	serving int       // peers' requests that await the disk
 	request uint64    // the last request number used
+	horizon int64
 	stopped bool
 	stats   Stats
 
@@ -115,6 +116,10 @@ func (r *Replica) Configure(s shardmap.Shard) {
 	}
 	r.advance()
 }
+
+// Expire stops the replica from copying batches that arrived before horizon
+// (Unix nanoseconds), so that peers do not hand back what retention has deleted.
+func (r *Replica) Expire(horizon int64) { r.horizon = max(r.horizon, horizon) }
 
 // Tick lets time pass. Call it at Deadline, and when the store reports damage.
 func (r *Replica) Tick() {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/line"
@@ -194,7 +195,8 @@ func (r *Replica) onBodies(t *transfer, m *msg.Bodies) {
 		r.stats.RepairedBytes += uint64(bytes)
 		t.at = r.now.Add(r.host.Pace(bytes))
 	}
-	r.appendAll(m.Batches, func(_ line.Pos, _ bool, err error) {
+	batches := slices.DeleteFunc(slices.Clone(m.Batches), func(b *line.Batch) bool { return b.Arrival < r.horizon })
+	r.appendAll(batches, func(_ line.Pos, _ bool, err error) {
 		switch t.stage = toFetch; {
 		case !t.live():
 		case err != nil:

@@ -1,0 +1,189 @@
+package replica
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/msg"
+	"github.com/shardlight/shardlight/internal/shardmap"
+	"github.com/shardlight/shardlight/internal/vfs"
+)
+
+func TestRestartNeedsEveryPeer(t *testing.T) {
+	w := newWorld(t, 1)
+	w.save(a, b)
+	w.nodes[b].cut = true
+	w.crash(a)
+	w.start(a)
+	w.run(10 * time.Second)
+	w.expectRead(a, msg.ReasonUnproven)
+	w.expectRead(c, msg.ReasonAlone)
+	if got := w.nodes[a].replica.Report().Awaiting; got != b || !w.shard.Stranded(w.reports()) {
+		t.Errorf("awaiting node %d, stranded %v", got, w.shard.Stranded(w.reports()))
+	}
+	w.nodes[b].cut = false
+	w.awaitHealthy()
+	w.expectRead(a, 0)
+}
+
+func TestLateConfirmationDoesNotPairWithALostOne(t *testing.T) {
+	w := newWorld(t, 1)
+	wr := w.write(a)
+	w.await("a confirms", func() bool { return wr.replies[a] != nil })
+	w.restart(a, vfs.NewMem())
+	w.awaitHealthy()
+	wr.send(b)
+	w.await("b confirms", func() bool { return wr.replies[b] != nil })
+	stale := wr.quorum.Stale()
+	if wr.saved || !slices.Equal(stale, []shardmap.NodeID{a}) {
+		t.Fatalf("saved %v with one copy; stale %v", wr.saved, stale)
+	}
+	wr.send(stale...)
+	w.await("saved", func() bool { return wr.saved })
+}
+
+func TestOldDiskRewindsItsPeersCursors(t *testing.T) {
+	w := newWorld(t, 1)
+	old := w.nodes[a].disk.Clone()
+	for range 5 {
+		w.write(a) // never saved, so a may lose them
+	}
+	w.run(20 * time.Second)
+	w.restart(a, old)
+	w.awaitHealthy()
+	w.save(a, b)
+	w.nodes[b].cut = true
+	w.expectRead(c, 0)
+}
+
+func TestTwoLostDisksWaitForTheOperator(t *testing.T) {
+	w := newWorld(t, 1)
+	kept := w.save(a, c)
+	w.save(a, b)
+	w.restart(a, vfs.NewMem())
+	w.restart(b, vfs.NewMem())
+	w.run(time.Minute)
+	w.expectRead(a, msg.ReasonUnproven)
+	w.expectRead(c, msg.ReasonAlone)
+	if !w.shard.Stranded(w.reports()) {
+		t.Fatal("not stranded")
+	}
+	w.try(w.shard.Accept(w.shard.Members, shardmap.Doubt{Until: 100, Reason: "accepted"}))
+	w.change(shardmap.Shard.Commit)
+	w.awaitHealthy()
+	v, _ := w.read(b)
+	if v.Refusal != 0 || v.Doubt(99) != "accepted" || v.Doubt(100) != "" || !w.nodes[b].holds(kept) {
+		t.Errorf("after accepting: %+v", v)
+	}
+}
+
+func TestOldDiskBesideAnEmptyOneIsNoticed(t *testing.T) {
+	w := newWorld(t, 1)
+	old := w.nodes[a].disk.Clone()
+	w.crash(a)
+	w.start(a)
+	w.awaitHealthy()
+	w.save(a, b)
+	w.crash(b)
+	w.restart(a, old)
+	w.run(time.Second)
+	w.restart(b, vfs.NewMem())
+	w.run(time.Minute)
+	w.expectRead(c, msg.ReasonAlone)
+}
+
+func TestPairSurvivesACrash(t *testing.T) {
+	w := newWorld(t, 1)
+	w.save(a, c)
+	w.crash(c)
+	w.shrink(c)
+	w.restart(a, vfs.NewMem())
+	w.await("a is proven", func() bool { return w.shard.Proven(a, w.reports()) })
+	w.expectRead(a, 0)
+	w.save(a, b)
+}
+
+func TestOperatorReplacesHalfAPairWithNoDoubt(t *testing.T) {
+	w := newWorld(t, 1)
+	w.shrink(c)
+	w.await("a pair", func() bool { return w.shard.Proven(a, w.reports()) && w.shard.Proven(b, w.reports()) })
+	w.save(a, b)
+	w.crash(b)
+	if _, ok := w.shard.Shrink(b, w.reports()); ok || !w.shard.Stranded(w.reports()) {
+		t.Fatal("a pair must wait for the operator")
+	}
+	w.try(w.shard.Abandon(b, w.reports()))
+	w.change(shardmap.Shard.Commit)
+	for _, n := range []shardmap.NodeID{c, d} {
+		w.try(w.shard.Learn(n))
+		w.change(shardmap.Shard.Add)
+	}
+	w.awaitHealthy()
+	if v, _ := w.read(d); v.Refusal != 0 || v.Doubts != nil {
+		t.Errorf("got %+v", v)
+	}
+}
+
+func TestDamageIsRepairedFromPeers(t *testing.T) {
+	w := newWorld(t, 1)
+	for range 20 {
+		w.save(a, b, c)
+	}
+	n := w.nodes[a]
+	if err := n.store.Flush(); err != nil {
+		t.Fatal(err)
+	}
+	w.run(time.Minute) // the cursors pass every batch, and are stored
+	for _, path := range n.disk.Paths() {
+		if strings.HasSuffix(path, ".seg") {
+			n.disk.FlipBit(path, 1000)
+		}
+	}
+	if n.store.Scrub() == nil {
+		t.Fatal("the scrub found nothing")
+	}
+	w.expectRead(a, msg.ReasonUnproven)
+	w.awaitHealthy()
+	w.expectRead(a, 0)
+}
+
+func TestFailedSyncConfirmsNothingAndStillAnswers(t *testing.T) {
+	w := newWorld(t, 1)
+	w.nodes[a].disk.SetHook(func(op vfs.Op, _ string) error {
+		if op == vfs.OpSync {
+			return errDisk
+		}
+		return nil
+	})
+	wr := w.write(a, b, c)
+	w.run(time.Second)
+	if refuse, _ := wr.replies[a].(*msg.Refuse); refuse == nil || refuse.Reason != msg.ReasonDisk || !wr.saved {
+		t.Fatalf("a replied %+v; saved %v", wr.replies[a], wr.saved)
+	}
+	if !w.nodes[a].replica.Report().Failing {
+		t.Error("not reported")
+	}
+	w.save(b, c)
+	w.expectRead(a, 0)
+	w.nodes[a].disk.SetHook(nil)
+	w.awaitHealthy()
+	w.save(a, b)
+}
+
+func TestFullQueueRefusesAsBusy(t *testing.T) {
+	w := newWorld(t, 1)
+	w.nodes[a].syncTime = time.Second
+	busy, n := 0, maxWriteBytes/writeOverhead
+	for range n {
+		w.nodes[a].replica.Write(w.newBatch(), func(m msg.Message) {
+			if m.(*msg.Refuse).Reason == msg.ReasonBusy {
+				busy++
+			}
+		})
+	}
+	if held := w.nodes[a].replica.Stats().WriteBytes; busy == 0 || held > maxWriteBytes {
+		t.Errorf("%d of %d refused, and %d bytes held", busy, n, held)
+	}
+}

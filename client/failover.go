@@ -108,7 +108,7 @@ func (c *Client) attempt(ctx context.Context, i int, req request, spare bool, ac
 
 	body := &watchedBody{cancel: cancel, patience: req.patience}
 	body.timer = time.AfterFunc(req.patience, func() { cancel(fmt.Errorf("no reply for %v", req.patience)) })
-	resp, err := c.http.Do(httpReq) //nolint:bodyclose // readRefusal or accept closes it
+	resp, err := c.http.Do(httpReq)
 	body.timer.Stop()
 	if err != nil {
 		cancel(nil)

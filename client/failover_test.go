@@ -44,7 +44,7 @@ func reply(status int, body string) http.HandlerFunc {
 	return func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Retry-After", "2")
 		w.WriteHeader(status)
-		io.WriteString(w, body)
+		fmt.Fprint(w, body)
 	}
 }
 
@@ -57,7 +57,7 @@ func silence(_ http.ResponseWriter, r *http.Request) {
 // crash dies in the middle of a reply.
 func crash(after string) http.HandlerFunc {
 	return func(w http.ResponseWriter, _ *http.Request) {
-		io.WriteString(w, after)
+		fmt.Fprint(w, after)
 		w.(http.Flusher).Flush()
 		panic(http.ErrAbortHandler)
 	}
@@ -108,7 +108,7 @@ func TestSlowGatewayIsNotAbandoned(t *testing.T) {
 		}
 		<-probed
 		<-probed
-		io.WriteString(w, completeSummary)
+		fmt.Fprint(w, completeSummary)
 	})
 	spare := newGateway(t, reply(http.StatusOK, completeSummary))
 	if _, _, err := newClient(t, slow.url, spare.url).SearchAll(t.Context(), client.SearchRequest{Timeout: time.Minute}); err != nil {

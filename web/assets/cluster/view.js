@@ -41,7 +41,7 @@ export class ClusterView {
   /** @param {AbortSignal} signal */
   async #refresh(signal) {
     try {
-      this.#cluster = await ask('cluster', null, AbortSignal.any([signal, AbortSignal.timeout(10_000)]));
+      this.#cluster = await ask('cluster', null, signal);
       this.#error = '';
     } catch (error) {
       if (signal.aborted) return;

@@ -1,9 +1,12 @@
 // Calls the gateway that served the page.
 
 import { recall, remember } from './stored.js';
+import { parseDuration } from './time.js';
 
 /** @import {Checkpoint, Line, Summary} from './types.js' */
 /** @typedef {Record<string, string | number | boolean | undefined>} Params */
+
+const graceMS = 10_000;
 
 /** A gateway's refusal. */
 export class Refusal extends Error {
@@ -42,11 +45,13 @@ export function setToken(value, scope) {
  */
 async function send(endpoint, params, signal) {
   const given = Object.entries(params ?? {}).filter(([, value]) => value !== undefined && value !== '');
+  // A gateway answers by the deadline. One that does not is frozen or cut off.
+  const patience = AbortSignal.timeout(Math.ceil(parseDuration(String(params?.timeout ?? '2s'))) + graceMS);
   const response = await fetch(`api/v1/${endpoint}`, {
     method: params ? 'POST' : 'GET',
     body: params && new URLSearchParams(given.map(([name, value]) => [name, String(value)])),
     headers: token ? { Authorization: `Bearer ${token}` } : {},
-    signal,
+    signal: signal ? AbortSignal.any([signal, patience]) : patience,
   }).catch((error) => {
     throw signal?.aborted ? error : new Error('The gateway cannot be reached.');
   });

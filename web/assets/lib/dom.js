@@ -65,7 +65,7 @@ export function styled(element, properties) {
 }
 
 /**
- * Runs work, and gives the keyboard's focus back to the element with the same data-key.
+ * Redraws, and gives the keyboard's focus back to the element with the same data-key.
  * @param {Element} root
  * @param {() => void} redraw
  */

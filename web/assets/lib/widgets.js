@@ -9,7 +9,6 @@ const iconPaths = {
   clock: 'M8 2a6 6 0 1 0 0 12A6 6 0 0 0 8 2zM8 4.8V8l2.2 1.5',
   play: 'M4.5 3v10l8-5z',
   pause: 'M5.5 3v10M10.5 3v10',
-  stop: 'M4 4h8v8H4z',
   plus: 'M8 3.5v9M3.5 8h9',
   minus: 'M3.5 8h9',
   close: 'M4 4l8 8M12 4l-8 8',

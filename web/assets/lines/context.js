@@ -72,7 +72,7 @@ export class ContextDialog {
    */
   #show(lines, whole, grown) {
     const list = this.#list;
-    const columns = scopeFields.filter((name) => name !== state.around && lines.some((line) => name in line.fields));
+    const columns = scopeFields.filter((name) => lines.some((line) => name in line.fields));
     const at = lines.findIndex((line) => line.id === this.anchor.id);
     const rows = lines.map((line, i) => {
       const row = renderRow(line, columns, this.highlighter);

@@ -7,7 +7,7 @@ import { equals } from '../lib/filters.js';
 import { bytes } from '../lib/format.js';
 import { levelKind } from '../lib/levels.js';
 import { brief, Highlighter, indentJSON, safeJSON, visible } from '../lib/text.js';
-import { exactStamp } from '../lib/time.js';
+import { between, exactStamp, minute } from '../lib/time.js';
 import { button, copy, iconButton } from '../lib/widgets.js';
 import { columnButton, filterButtons } from './actions.js';
 import { lineRef, parseLineRef } from './row.js';
@@ -31,8 +31,18 @@ export const traceFields = (line) => Object.keys(line.fields).filter((name) => /
  * Lists every line with this value, in the order that things happened.
  * @param {string} name
  * @param {string} value
+ * @param {Partial<Range>} [range]
  */
-const follow = (name, value) => go({ q: equals(name, value), first: 'oldest', live: '' });
+const follow = (name, value, range) => go({ q: equals(name, value), first: 'oldest', live: '', ...range });
+
+/**
+ * A range that a line's whole trace should fit in, which a zoomed one may not.
+ * @param {Line} line
+ */
+function traceRange(line) {
+  const time = Math.floor(Date.parse(line.time) / minute) * minute;
+  return between(time - 15 * minute, time + 15 * minute);
+}
 
 export class Detail {
   element = h('aside', { class: 'detail', 'aria-label': 'Line', hidden: true });
@@ -94,7 +104,7 @@ export class Detail {
       h('div', 'detail-body',
         h('div', 'inline wrap',
           button('Lines around', () => this.lookAround(), { icon: 'around', title: 'Lines around this one (c)' }),
-          trace && button('Whole trace', () => follow(trace, line.fields[trace]), { icon: 'search' }),
+          trace && button('Whole trace', () => follow(trace, line.fields[trace], traceRange(line)), { icon: 'search', title: 'Its lines from 15 minutes either side' }),
           iconButton('link', 'Copy a link to this line', () => copy(link({ ...this.searchedRange(), live: '' }), 'a link to this line')),
           iconButton('copy', 'Copy the line as JSON', () => copy(safeJSON(line), 'the line'))),
         this.#text('message', line.message, 'full-message'),

@@ -65,8 +65,11 @@ export async function suggestValues(before, after, names, signal) {
   const match = /(?<=^|[\s(]|(?:^|[\s(])-)(?!-)([\p{L}\p{N}_@.-]+|"[^"]+"):=?(?:"([^"]*)|([^\s"()<>*]*))$/u.exec(before);
   const field = match?.[1].replace(/^"|"$/g, '');
   if (!match || !field || !names.includes(field) || /^[^\s)]/.test(after)) return [];
+  // Where the terms so far plainly narrow this one, the counts are those that it would give.
+  const sofar = before.slice(0, match.index).replace(/-$/, '');
+  const q = /\b(OR|AND|NOT)\b|[()]/.test(sofar) ? '*' : sofar;
   /** @type {Fields} */
-  const { values = [], summary } = await ask('fields', { field, prefix: match[2] ?? match[3], limit: maxSuggestions, ...rangeParams(state) }, signal);
+  const { values = [], summary } = await ask('fields', { q, field, prefix: match[2] ?? match[3], limit: maxSuggestions, ...rangeParams(state) }, signal);
   return values.map(({ value, count }) => ({
     kind: 'value', label: value, note: compact(count) + (summary.status === 'complete' ? '' : '+'),
     before: `${before.slice(0, match.index)}${equals(field, value)}${after ? '' : ' '}`, after,

@@ -18,7 +18,7 @@ import (
 )
 
 // DefaultCacheBytes is the block cache's size unless HostConfig sets another.
-const DefaultCacheBytes = 128 << 20
+const DefaultCacheBytes = 512 << 20
 
 // The scrub reads every file, rests for half to all of scrubRest, and starts
 // again. At scrubBytesPerSecond, three replicas of 80 GB take 8 hours.

@@ -95,11 +95,13 @@ type AdminRequest struct {
 	Names []string `json:"names,omitempty"`
 	// ID is the token that tokens/revoke revokes.
 	ID string `json:"id,omitempty"`
-	// Shards is the shard count for create. The default is one for each node.
-	Shards int `json:"shards,omitempty"`
+	// Shards is the shard count for create, by default one for each node. For
+	// restore it is the backup's, and Revoked lists the backup's revoked tokens.
+	Shards  int      `json:"shards,omitempty"`
+	Revoked []string `json:"revoked,omitempty"`
 	// Retention is a duration such as "14d" or "36h", or "off".
 	Retention string `json:"retention,omitempty"`
-	// Confirm must be true for accept-loss, and for a retention that deletes
+	// Confirm must be true for accept-loss, restore, and a retention that deletes
 	// lines at once. Without it the reply is 409, and says what would happen.
 	Confirm bool `json:"confirm,omitempty"`
 }

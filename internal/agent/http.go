@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	statusTimeout = time.Second
+	statusTimeout = 1500 * time.Millisecond
 	adminTimeout  = 15 * time.Second
 	// maxAdminBytes has room for the names of every node of the largest cluster.
 	maxAdminBytes = 1 << 20

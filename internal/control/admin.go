@@ -25,6 +25,7 @@ var operations = map[string]operation{
 	"nodes/undrain": undrainNodes,
 	"nodes/remove":  removeNodes,
 	"accept-loss":   acceptLoss,
+	"restore":       recordRestore,
 	"retention":     setRetention,
 	"tokens/revoke": revokeToken,
 }

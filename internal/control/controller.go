@@ -106,6 +106,9 @@ func (c *controller) tick(ctx context.Context, elapsed time.Duration) error {
 		c.install(next)
 		c.mu.Unlock()
 		c.member.metrics.maps.Inc()
+		if err := c.member.belongTo(next.Cluster); err != nil {
+			return err
+		}
 	}
 	for _, call := range calls {
 		close(call.committed)

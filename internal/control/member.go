@@ -63,6 +63,7 @@ type Member struct {
 	controller atomic.Pointer[controller] // nil unless this member leads
 	// reconfiguring makes changes to etcd's membership one at a time.
 	reconfiguring sync.Mutex
+	belonging     sync.Mutex // held while the identity is written
 
 	mu       sync.Mutex
 	standing msg.Standing
@@ -176,8 +177,10 @@ func (m *Member) cluster() string {
 
 // belongTo ties the member's directory to a cluster, for good.
 func (m *Member) belongTo(cluster string) error {
+	m.belonging.Lock()
+	defer m.belonging.Unlock()
 	own := m.cluster()
-	if cluster == "" || cluster == own {
+	if cluster == own {
 		return nil
 	}
 	if own != "" {

@@ -17,6 +17,8 @@ import (
 // maxRevoked bounds a list that every delta carries whole.
 const maxRevoked = 10_000
 
+const maxTokenIDBytes = 40
+
 func createCluster(c *controller, d *draft, request api.AdminRequest) (string, error) {
 	if request.Shards < 0 || request.Shards > MaxShards {
 		return "", badRequest{fmt.Errorf("a cluster has 1 to %d shards", MaxShards)}
@@ -92,12 +94,7 @@ func removeNodes(c *controller, d *draft, request api.AdminRequest) (string, err
 }
 
 func acceptLoss(c *controller, d *draft, request api.AdminRequest) (string, error) {
-	// Any clock may have stamped the lost lines, so this is no time to be early.
-	until := time.Now().UnixNano()
-	if agreed, ok := c.roster.medianClock(); ok {
-		until = max(until, agreed)
-	}
-	doubt := shardmap.Doubt{Until: until, Reason: "an operator accepted that lines may have been lost"}
+	doubt := c.newDoubt("an operator accepted that lines may have been lost")
 	// A shard that the planner has just changed may be on its way back.
 	changes := slices.DeleteFunc(c.planner.AcceptLoss(c.view(), doubt), func(s shardmap.Shard) bool {
 		return !d.read().Shards[s.ID].Same(&d.base.Shards[s.ID])
@@ -119,7 +116,7 @@ func acceptLoss(c *controller, d *draft, request api.AdminRequest) (string, erro
 	}
 	if len(doubted) > 0 {
 		effects = append(effects, fmt.Sprintf("%s will start over from what the nodes that are up still hold: other lines are lost for good, and searches that reach back before %s stay partial",
-			diagnose.Subject("shard", doubted), time.Unix(0, until).UTC().Format(time.RFC3339)))
+			diagnose.Subject("shard", doubted), time.Unix(0, doubt.Until).UTC().Format(time.RFC3339)))
 	}
 	if !request.Confirm {
 		return "", unconfirmed("%s", strings.Join(effects, ". "))
@@ -128,6 +125,39 @@ func acceptLoss(c *controller, d *draft, request api.AdminRequest) (string, erro
 		d.edit().Shards[s.ID] = s
 	}
 	return strings.Join(effects, ". ") + ".", nil
+}
+
+// recordRestore runs before a restore writes anything.
+func recordRestore(c *controller, d *draft, request api.AdminRequest) (string, error) {
+	m := d.read()
+	if request.Shards != len(m.Shards) {
+		return "", fmt.Errorf("the backup needs a cluster created with --shards %d, and this one has %d", request.Shards, len(m.Shards))
+	}
+	if !request.Confirm {
+		return "", unconfirmed("lines saved after the backup may be missing, so after a restore, every search that reaches back before it stays partial")
+	}
+	doubt := c.newDoubt("restored from a backup, which may lack later lines")
+	shards := make([]shardmap.Shard, len(m.Shards))
+	for i, s := range m.Shards {
+		if s.Leaving != 0 || !s.Forming && !s.Available(c.roster.reports[i]) {
+			return "", fmt.Errorf("shard %d is out of service or changing; see `shardlight status`, and try again", i)
+		}
+		// Those that are proven hold every saved line between them.
+		up := slices.DeleteFunc(slices.Clone(s.Members), func(n shardmap.NodeID) bool { return !s.Forming && !c.roster.reports[i][n].Proven })
+		shards[i], _ = s.Accept(up, doubt)
+	}
+	revoked, err := withRevoked(m.Revoked, request.Revoked...)
+	if err != nil {
+		return "", err
+	}
+	d.edit().Shards, d.edit().Revoked = shards, revoked
+	return "Recorded the restore.", nil
+}
+
+// newDoubt takes the later clock, since any may have stamped the lost lines.
+func (c *controller) newDoubt(reason string) shardmap.Doubt {
+	median, _ := c.roster.medianClock()
+	return shardmap.Doubt{Until: max(time.Now().UnixNano(), median), Reason: reason}
 }
 
 func unconfirmed(format string, args ...any) error {
@@ -160,15 +190,23 @@ func setRetention(c *controller, d *draft, request api.AdminRequest) (string, er
 }
 
 func revokeToken(_ *controller, d *draft, request api.AdminRequest) (string, error) {
-	if err := identity.CheckName("the token ID", request.ID); err != nil {
-		return "", badRequest{errors.New(`"id" must be a token's ID, as "shardlight token list" shows it`)} // never echo what may be a secret
+	revoked, err := withRevoked(d.read().Revoked, request.ID)
+	if err != nil {
+		return "", err
 	}
-	if at, found := slices.BinarySearch(d.read().Revoked, request.ID); !found {
-		if len(d.read().Revoked) >= maxRevoked {
-			return "", fmt.Errorf("%d tokens are revoked, which is the most there can be", maxRevoked)
-		}
-		m := d.edit()
-		m.Revoked = slices.Insert(slices.Clone(m.Revoked), at, request.ID)
-	}
+	d.edit().Revoked = revoked
 	return "Revoked " + request.ID + ".", nil
+}
+
+func withRevoked(revoked []string, ids ...string) ([]string, error) {
+	for _, id := range ids {
+		if identity.CheckName("", id) != nil || len(id) > maxTokenIDBytes { // never echoed: it may be the token itself
+			return nil, badRequest{errors.New(`"id" must be a token's ID, as "shardlight token list" shows it`)}
+		}
+	}
+	revoked = slices.Compact(slices.Sorted(slices.Values(slices.Concat(revoked, ids))))
+	if len(revoked) > maxRevoked {
+		return nil, fmt.Errorf("at most %d tokens can be revoked", maxRevoked)
+	}
+	return revoked, nil
 }

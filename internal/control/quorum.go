@@ -214,7 +214,25 @@ func (m *Member) attend(ctx context.Context, e *etcd) error {
 		case <-time.After(lookInterval):
 			m.promoteLearners(ctx, e)
 		}
+		if m.cluster() == "" && e.Server.Leader() != 0 {
+			if err := m.followMap(ctx, e); err != nil {
+				return err
+			}
+		}
 	}
+}
+
+// followMap takes from etcd's map what every control member needs.
+func (m *Member) followMap(ctx context.Context, e *etcd) error {
+	stored, _ := e.peek(ctx) // the next call makes up for a failure
+	if stored == nil {
+		return nil
+	}
+	m.env.Guard.SetRevoked(stored.Revoked)
+	if err := m.belongTo(stored.Cluster); err != nil {
+		return fatalError{err}
+	}
+	return nil
 }
 
 // watchOthers returns when the member should leave this etcd.
@@ -227,11 +245,8 @@ func (m *Member) watchOthers(ctx context.Context, e *etcd) error {
 		}
 		if e.Server.Leader() != 0 {
 			leaderless = 0
-			if stored, err := e.peek(ctx); err == nil && stored != nil {
-				m.env.Guard.SetRevoked(stored.Revoked)
-				if err := m.belongTo(stored.Cluster); err != nil {
-					return fatalError{err}
-				}
+			if err := m.followMap(ctx, e); err != nil {
+				return err
 			}
 		} else if leaderless += probeInterval; leaderless > leaderlessPatience && (d.entry == rejoin || d.entry == found) {
 			return errors.New("this member's etcd cannot find a leader")

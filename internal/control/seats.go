@@ -15,6 +15,9 @@ import (
 	"github.com/shardlight/shardlight/internal/msg"
 )
 
+// statusProbeTimeout is well within the time that a gateway waits for a status.
+const statusProbeTimeout = 500 * time.Millisecond
+
 // readmit answers a Rejoin. The member comes back under a new etcd ID, so no
 // copy of its old disk can ever vote again.
 func (m *Member) readmit(seat msg.Seat) msg.Message {
@@ -91,17 +94,33 @@ func (m *Member) removeSeat(ctx context.Context, e *etcd, name string) error {
 	return fmt.Errorf("there is no control member named %q", name)
 }
 
+// describeSeats asks the members themselves. One that has just restarted is still
+// a voter to etcd, and a rolling restart must not go on until it really is.
 func (m *Member) describeSeats(e *etcd) []api.ControlStatus {
-	m.mu.Lock()
-	heard := append(slices.Clone(m.others), m.standing)
-	m.mu.Unlock()
+	ctx, cancel := context.WithTimeout(m.ctx, statusProbeTimeout)
+	defer cancel()
+	answers, _ := m.probeAll(ctx)
+	members := e.Server.Cluster().Members()
 	var seats []api.ControlStatus
-	for _, each := range e.Server.Cluster().Members() {
-		seat := api.ControlStatus{Name: each.Name, Voting: !each.IsLearner}
-		if i := slices.IndexFunc(heard, func(s msg.Standing) bool { return s.PeerURL == each.PeerURLs[0] }); i >= 0 {
-			seat.Up, seat.Address = true, heard[i].Address
+	var silent []string
+	for i, s := range answers {
+		if s == nil {
+			silent = append(silent, m.env.Control[i])
+			continue
 		}
-		seats = append(seats, seat)
+		at := slices.IndexFunc(members, func(each *membership.Member) bool { return each.PeerURLs[0] == s.PeerURL })
+		caughtUp := s.Voting && s.Cluster == m.cluster() && at >= 0 && !members[at].IsLearner
+		seats = append(seats, api.ControlStatus{Name: s.Name, Address: s.Address, Up: true, Voting: caughtUp})
+		if at >= 0 {
+			members = slices.Delete(members, at, at+1)
+		}
+	}
+	for _, each := range members {
+		self := each.ID == e.Server.MemberID() // which was only slow to answer
+		seats = append(seats, api.ControlStatus{Name: each.Name, Up: self, Voting: self})
+	}
+	for _, addr := range silent[min(len(members), len(silent)):] { // listed, and not in etcd
+		seats = append(seats, api.ControlStatus{Name: addr, Address: addr})
 	}
 	slices.SortFunc(seats, func(a, b api.ControlStatus) int { return strings.Compare(a.Name, b.Name) })
 	return seats

@@ -4,6 +4,7 @@ import (
 	"net/http"
 
 	"github.com/shardlight/shardlight/internal/agent"
+	"github.com/shardlight/shardlight/internal/backup"
 	"github.com/shardlight/shardlight/internal/creds"
 	"github.com/shardlight/shardlight/internal/explore"
 	"github.com/shardlight/shardlight/internal/guard"
@@ -27,6 +28,7 @@ func routes(env *member.Env, maps *agent.Agent, searches *search.Service, sender
 
 	scoped := http.NewServeMux()
 	env.StatusRoutes(scoped)
+	scoped.Handle(backup.Prefix, env.Guard.Wrap(creds.Admin, backup.Gateway{Maps: maps, Security: env.Security}.Handler()))
 	scoped.Handle("/api/v1/admin/", env.Guard.Wrap(creds.Admin, small))
 	scoped.Handle("/", env.Guard.Wrap(creds.Search, small))
 	ingesting := env.Guard.Wrap(creds.Ingest, senders)

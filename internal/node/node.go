@@ -19,6 +19,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/shardlight/shardlight/internal/agent"
+	"github.com/shardlight/shardlight/internal/backup"
 	"github.com/shardlight/shardlight/internal/explore"
 	"github.com/shardlight/shardlight/internal/line"
 	"github.com/shardlight/shardlight/internal/member"
@@ -86,12 +87,14 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 
 	searches := serve.New(serve.Config{Replicas: n, Jobs: explore.Job, Metrics: env.Metrics, Log: env.Log, Stall: config.Stall})
 	defer searches.Close()
+	backups := backup.NewSource(n, n.agent.Handler())
+	defer backups.Close()
 
 	group.Go(n.agent.Wait)
 	group.Go(func() error { return n.keepShape(ctx) })
 	group.Go(func() error {
 		return wire.Serve(ctx, env.Listener, env.Security, map[wire.Lane]wire.Handler{
-			wire.Control: n.agent.Handler(),
+			wire.Control: backups,
 			wire.Search:  searches,
 			wire.Ingest:  ingestHandler{n},
 			wire.Peer:    requestHandler{n, true},

@@ -1,0 +1,102 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardlight/shardlight/internal/backup"
+)
+
+func init() { commands = append(commands, newBackupCommand, newRestoreCommand) }
+
+func newBackupCommand() *cobra.Command {
+	var (
+		connection clientFlags
+		options    backup.Options
+		part       string
+	)
+	cmd := &cobra.Command{
+		Use:   "backup DIR",
+		Short: "Copy a running cluster's lines into a new directory",
+		Long:  "The backup has one copy of every line that was saved before it began. It needs an admin token.",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if part != "" {
+				_, err := fmt.Sscanf(part+"\n", "%d/%d\n", &options.Part, &options.Parts)
+				if err != nil || options.Part < 1 || options.Part > options.Parts {
+					return errors.New("--part must be like 2/8")
+				}
+			}
+			if options.Since < 0 {
+				return errors.New("--since must not be negative")
+			}
+			c, err := connection.client()
+			if err != nil {
+				return err
+			}
+			m, err := backup.Take(cmd.Context(), c, args[0], options)
+			if err != nil {
+				return err
+			}
+			_, err = fmt.Fprintln(cmd.OutOrStdout(), "Backed up", describeBackup(m))
+			return err
+		},
+	}
+	connection.register(cmd)
+	cmd.Flags().DurationVar(&options.Since, "since", 0, "only the lines that arrived within this time, as in 25h")
+	cmd.Flags().StringVar(&part, "part", "", "only one share of the shards, given as `K/N`, so that N machines can each take one")
+	return cmd
+}
+
+func newRestoreCommand() *cobra.Command {
+	var (
+		connection     clientFlags
+		check, confirm bool
+	)
+	cmd := &cobra.Command{
+		Use:   "restore DIR...",
+		Short: "Write backups into a running cluster that has as many shards",
+		Long: "Lines that the cluster already has are not stored again. Lines saved after the backup may be\n" +
+			"missing, so from then on, searches that reach back before the restore are partial.",
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			var backups []*backup.Manifest
+			for _, dir := range args {
+				m, err := backup.Open(dir)
+				if err == nil && check {
+					err = m.Verify()
+				}
+				if err != nil {
+					return err
+				}
+				backups = append(backups, m)
+			}
+			verb := "Checked"
+			if !check {
+				c, err := connection.client()
+				if err == nil {
+					err = backup.Restore(cmd.Context(), c, backups, confirm)
+				}
+				if verb = "Restored"; err != nil {
+					return err
+				}
+			}
+			for _, m := range backups {
+				fmt.Fprintln(cmd.OutOrStdout(), verb, describeBackup(m))
+			}
+			return nil
+		},
+	}
+	connection.register(cmd)
+	cmd.Flags().BoolVar(&check, "check", false, "only read the backups through, and check them; needs no cluster")
+	cmd.Flags().BoolVar(&confirm, "yes", false, "go ahead; without it, only say what would happen")
+	return cmd
+}
+
+func describeBackup(m *backup.Manifest) string {
+	lines, bytes := m.Totals()
+	return fmt.Sprintf("%d lines (%.1f MB) in %d of %d shards, as of %s.", lines, float64(bytes)/1e6, len(m.Files), m.Shards, m.Started.Format(time.RFC3339))
+}

@@ -1,0 +1,165 @@
+package control_test
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/clustertest"
+	"github.com/shardlight/shardlight/internal/diagnose"
+)
+
+func waitToLog(t *testing.T, m *clustertest.Member, text string, times int) {
+	t.Helper()
+	clustertest.Eventually(t, m.Name+" to log "+text, func() error {
+		if strings.Count(m.Output(), text) < times {
+			return errors.New("it has not")
+		}
+		return nil
+	})
+}
+
+func TestMinorityReturnsAsLearner(t *testing.T) {
+	c, l := start(t, clustertest.Options{})
+	before := c.Status()
+	m := c.Member(before.Controller)
+	m.Kill()
+	rollBack := m.Snapshot()
+	c.WaitFor("another controller", func(s *api.Cluster) bool { return s.Controller != "" && s.Controller != m.Name })
+	mustRun(t, c, 0, "admin", "retention", "30d")
+
+	rejoins := strings.Count(m.Output(), "as a learner")
+	for _, damage := range []func(){func() {}, m.Wipe, rollBack} {
+		damage()
+		m.Start()
+		rejoins++
+		waitToLog(t, m, "as a learner", rejoins)
+		after := c.WaitFor("it to vote", diagnose.Settled)
+		if after.ID != before.ID || after.Retention == "" || len(after.Controls) != 3 {
+			t.Fatalf("got %+v", after)
+		}
+		m.Kill()
+	}
+	l.check()
+}
+
+func TestAllControlDown(t *testing.T) {
+	c, l := start(t, clustertest.Options{Nodes: 4})
+	id := c.Status().ID
+	for _, m := range c.Controls {
+		m.Kill()
+	}
+	l.check()
+	c.WaitFor("status to say so", says("cannot reach a controller"))
+
+	for _, m := range []*clustertest.Member{c.Nodes[0], c.Gateways[0]} {
+		for _, damage := range []func(){func() {}, m.Wipe} {
+			m.Kill()
+			damage()
+			m.Start()
+			c.WaitHealthy()
+			l.check()
+		}
+	}
+
+	// Alone, or with another like it, an emptied member must found nothing.
+	for _, m := range c.Controls[:2] {
+		m.Wipe()
+		waits := strings.Count(m.Output(), "waiting for more")
+		m.Start()
+		waitToLog(t, m, "waiting for more", waits+1)
+	}
+	time.Sleep(3 * time.Second) // two elections' worth
+	if s := c.Status(); s.Controller != "" {
+		t.Fatalf("%s became the controller", s.Controller)
+	}
+	c.Controls[2].Start()
+	if s := c.WaitFor("control to recover", diagnose.Settled); s.ID != id {
+		t.Errorf("cluster %s became %s", id, s.ID)
+	}
+	l.check()
+}
+
+func TestControlRolledBackRecoversFromNodes(t *testing.T) {
+	c, l := start(t, clustertest.Options{Nodes: 4})
+	var rollBacks []func()
+	for _, m := range c.Controls {
+		m.Kill()
+		rollBacks = append(rollBacks, m.Snapshot())
+	}
+	for _, m := range c.Controls {
+		m.Start()
+	}
+	c.WaitFor("control to return", diagnose.Settled)
+	mustRun(t, c, 0, "admin", "drain", "n2")
+	before := c.WaitFor("n2 to drain", says("admin remove n2"))
+
+	for _, m := range c.Controls {
+		m.Kill()
+	}
+	for i, m := range c.Controls {
+		rollBacks[i]()
+		m.Start()
+	}
+	l.underLoad(func() {
+		after := c.WaitFor("control to recover", func(s *api.Cluster) bool { return diagnose.Settled(s) && s.Version > before.Version })
+		if nodeIn(after, "n2").State != "draining" || !slices.Equal(epochs(after), epochs(before)) {
+			t.Errorf("before: %+v\nafter: %+v", before, after)
+		}
+	})
+}
+
+func TestPausedControlStartsNoRepairs(t *testing.T) {
+	c, l := start(t, clustertest.Options{Nodes: 6})
+	before := c.Status()
+	for _, m := range c.Controls {
+		m.Pause()
+	}
+	l.underLoad(func() { time.Sleep(10 * time.Second) }) // longer than it takes to drop and replace a node
+	for _, m := range c.Controls {
+		m.Resume()
+	}
+	c.WaitFor("control to return", diagnose.Settled)
+
+	paused := c.Member(c.Status().Controller)
+	paused.Pause()
+	c.WaitFor("another controller", func(s *api.Cluster) bool { return s.Healthy && s.Controller != "" && s.Controller != paused.Name })
+	paused.Resume()
+	if after := c.WaitFor("it to return", diagnose.Settled); !slices.Equal(epochs(after), epochs(before)) {
+		t.Errorf("epochs went from %v to %v", epochs(before), epochs(after))
+	}
+}
+
+func TestDirectoriesRefuseAnotherCluster(t *testing.T) {
+	c, _ := start(t, clustertest.Options{})
+	other := clustertest.Start(t, clustertest.Options{})
+	other.Stop()
+
+	refuses := func(place, owner *clustertest.Member, want string) {
+		t.Helper()
+		place.Stop()
+		if result := clustertest.Run(t, nil, append(place.Argv[1:], "--dir", owner.Dir)...); result.Code != 1 || !strings.Contains(result.Stderr, want) {
+			t.Errorf("%s in the directory of %s: %+v", place.Name, owner.Name, result)
+		}
+	}
+	refuses(c.Member("c1"), other.Member("c1"), "belongs to cluster")
+	refuses(c.Member("n1"), other.Member("n1"), "belongs to cluster")
+	refuses(c.Member("g0"), other.Member("g0"), "belongs to cluster")
+	refuses(c.Member("n1"), other.Member("n2"), "belongs to node n2")
+	refuses(c.Member("n1"), c.Member("c1"), "belongs to the control member")
+}
+
+func TestTwoNodesCannotShareAName(t *testing.T) {
+	c, l := start(t, clustertest.Options{})
+	twin := c.NewNode("n0")
+	l.underLoad(func() {
+		twin.Start()
+		twin.WaitExit()
+	})
+	if !strings.Contains(twin.Output(), "its own --name") || nodeIn(c.Status(), "n0").Address != c.Nodes[0].Flag("--listen") {
+		t.Errorf("got %s", twin.Output())
+	}
+}

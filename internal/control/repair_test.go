@@ -1,0 +1,165 @@
+package control_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/clustertest"
+	"github.com/shardlight/shardlight/internal/diagnose"
+)
+
+func says(text string) func(*api.Cluster) bool {
+	return func(s *api.Cluster) bool {
+		return slices.ContainsFunc(s.Problems, func(p api.Problem) bool { return strings.Contains(p.Message+" "+p.Action, text) })
+	}
+}
+
+func TestDeadNodeIsReplacedAndThenRefilled(t *testing.T) {
+	c, l := start(t, clustertest.Options{Nodes: 4})
+	l.underLoad(func() {
+		c.Member("n1").Kill()
+		c.WaitFor("n1 to be replaced", says("shardlight admin remove n1"))
+		c.WaitHealthy()
+		c.Member("n1").Start()
+		c.WaitFor("n1 to get its share back", func(s *api.Cluster) bool {
+			return s.Healthy && !slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Replicas != 3 })
+		})
+	})
+}
+
+func TestAddDrainAndRemove(t *testing.T) {
+	c, l := start(t, clustertest.Options{})
+	if out := mustRun(t, c, 1, "admin", "drain", "n0"); !strings.Contains(out, "add a node first") {
+		t.Errorf("draining one of three nodes: %s", out)
+	}
+	l.underLoad(func() {
+		c.NewNode("new").Start()
+		c.WaitFor("the node to join", func(s *api.Cluster) bool { return nodeIn(s, "new").Up })
+		if out := mustRun(t, c, 1, "admin", "remove", "n0"); !strings.Contains(out, "still holds") {
+			t.Errorf("removing a node in use: %s", out)
+		}
+		mustRun(t, c, 0, "admin", "drain", "n0")
+		c.WaitFor("n0 to drain", says("shardlight admin remove n0"))
+		clustertest.Eventually(t, "n0 to delete its replicas", func() error {
+			if left, _ := os.ReadDir(filepath.Join(c.Member("n0").Dir, "shards")); len(left) > 0 {
+				return errors.New("some are left")
+			}
+			return nil
+		})
+		mustRun(t, c, 0, "admin", "remove", "n0")
+		c.Member("n0").WaitExit()
+	})
+	n0 := c.Member("n0")
+	if result := clustertest.Run(t, nil, n0.Argv[1:]...); result.Code != 1 || !strings.Contains(result.Stderr, "empty directory") {
+		t.Errorf("starting a removed node: %+v", result)
+	}
+	n0.Wipe()
+	n0.Start()
+	c.WaitFor("n0 to join as a new node", func(s *api.Cluster) bool { return nodeIn(s, "n0").Up })
+	l.check()
+}
+
+func TestCrashDuringZoneOutage(t *testing.T) {
+	c, l := start(t, clustertest.Options{Nodes: 9, Zones: 3})
+	zone := []string{"n0", "n3", "n6"}
+	l.underLoad(func() {
+		for _, name := range zone {
+			c.Member(name).Pause()
+		}
+		c.WaitFor("every shard to shrink", func(s *api.Cluster) bool {
+			return says("drain --down")(s) && !slices.ContainsFunc(s.Shards, func(s api.ShardStatus) bool { return s.Detail != "2 of 3 replicas" })
+		})
+	})
+	c.Member("n1").Kill()
+	c.Member("n1").Start()
+	c.WaitFor("n1 to prove itself from one peer", func(s *api.Cluster) bool { return nodeIn(s, "n1").Up && diagnose.Working(s) })
+	l.underLoad(func() {
+		for _, name := range zone {
+			c.Member(name).Resume()
+		}
+		c.WaitHealthy()
+	})
+}
+
+func TestRollingRestart(t *testing.T) {
+	c, l := start(t, clustertest.Options{Nodes: 6, Zones: 3})
+	l.underLoad(func() {
+		for _, m := range slices.Concat(c.Controls, c.Nodes) {
+			m.Stop()
+			m.Start()
+			mustRun(t, c, 0, "status", "--wait", "2m")
+		}
+	})
+}
+
+func TestAcceptLoss(t *testing.T) {
+	c, l := start(t, clustertest.Options{Nodes: 6})
+	if out := mustRun(t, c, 0, "admin", "accept-loss", "--yes"); !strings.Contains(out, "Nothing was changed") {
+		t.Errorf("on a healthy cluster: %s", out)
+	}
+	replicas := c.Status().Shards[0].Replicas
+	c.Member(replicas[0]).Kill()
+	c.Member(replicas[1]).Kill()
+	c.WaitFor("status to offer the command", says("shardlight admin accept-loss"))
+	mustRun(t, c, 3, "status")
+	if out := mustRun(t, c, 1, "admin", "accept-loss"); !strings.Contains(out, "lost for good") {
+		t.Errorf("without --yes: %s", out)
+	}
+	mustRun(t, c, 0, "admin", "accept-loss", "--yes")
+	doubt := c.WaitHealthy().Shards[0].DoubtUntil
+
+	_, summary, err := l.search(time.Minute)
+	if err != nil || summary.Status != "partial" || !strings.Contains(summary.Missing[0].Reason, "accepted") {
+		t.Errorf("reaching into the doubt: %+v, %v", summary, err)
+	}
+	if err := l.write(30); err != nil {
+		t.Fatal(err)
+	}
+	if got := mustRun(t, c, 0, "count", "--from", doubt.Format(time.RFC3339Nano), "--timeout", "1m", "line"); got != "300\n" {
+		t.Errorf("after the doubt: %q", got)
+	}
+}
+
+func TestSecondDeathLosesNothing(t *testing.T) {
+	c, l := start(t, clustertest.Options{})
+	c.Member("n0").Kill()
+	c.WaitFor("every shard to shrink", func(s *api.Cluster) bool {
+		return !slices.ContainsFunc(s.Shards, func(s api.ShardStatus) bool { return s.Detail != "2 of 3 replicas" })
+	})
+	l.check()
+	c.Member("n1").Kill()
+	c.WaitFor("status to offer the command", says("shardlight admin accept-loss"))
+	c.NewNode("a").Start()
+	c.NewNode("b").Start()
+	if out := mustRun(t, c, 0, "admin", "accept-loss", "--yes"); !strings.Contains(out, "3 shards (0, 1, 2) will go on from a replica that holds every") {
+		t.Errorf("got %s", out)
+	}
+	c.WaitHealthy()
+	l.check()
+}
+
+func TestRetention(t *testing.T) {
+	c, _ := start(t, clustertest.Options{})
+	mustRun(t, c, 1, "admin", "retention", "14")
+	mustRun(t, c, 0, "admin", "retention", "14d")
+	if s := c.Status(); s.Retention != "336h0m0s" || time.Since(s.Horizon) < 336*time.Hour {
+		t.Errorf("retention %s, horizon %s", s.Retention, s.Horizon)
+	}
+	time.Sleep(1100 * time.Millisecond) // so that 1s reaches past the cluster's creation
+	if out := mustRun(t, c, 1, "admin", "retention", "1s"); !strings.Contains(out, "--yes") {
+		t.Errorf("got %s", out)
+	}
+	mustRun(t, c, 0, "admin", "retention", "1s", "--yes")
+	first := c.Status().Horizon
+	c.WaitFor("the horizon to advance", func(s *api.Cluster) bool { return s.Horizon.After(first) })
+	mustRun(t, c, 0, "admin", "retention", "14d")
+	if s := c.Status(); s.Horizon.Before(first) {
+		t.Errorf("the horizon went back to %s", s.Horizon)
+	}
+}

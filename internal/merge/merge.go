@@ -64,9 +64,9 @@ func (m *Merge) Reset(config Config, memory Memory) {
 		config: config, memory: memory, unheard: config.Shards, last: config.Start,
 		streams: zeroed(m.streams, config.Shards), tree: m.tree, cutoff: m.cutoff,
 	}
-	window := config.firstLines()
+	window, empty := config.firstLines(), !config.Order.Before(&config.Start, &config.End)
 	for i := range m.streams {
-		m.streams[i].watermark, m.streams[i].window = config.Start, window
+		m.streams[i] = stream{watermark: config.Start, window: window, done: empty}
 	}
 	m.tree.reset(config.Order, config.Shards, config.Start)
 	m.cutoff.reset(config.Order, config.cutoffLines())

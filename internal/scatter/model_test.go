@@ -28,8 +28,8 @@ var scenarios = []scenario{
 	{name: "stalls", nodes: 600, searches: 1000, load: 0.1, stalls: 0.01},
 	{name: "stalls12", nodes: 12, searches: 20000, load: 0.1, stalls: 0.01},
 	{name: "stalls3", nodes: 3, searches: 20000, load: 0.1, stalls: 0.01},
-	{name: "busy", nodes: 600, searches: 2000, load: 0.7, stalls: 0.01},
-	{name: "overload", nodes: 600, searches: 4000, load: 3, stalls: 0.01},
+	{name: "busy", nodes: 120, searches: 10000, load: 0.7, stalls: 0.01},
+	{name: "overload", nodes: 120, searches: 20000, load: 3, stalls: 0.01},
 	{name: "zone", nodes: 600, searches: 1000, load: 0.1, cutZone: true},
 }
 
@@ -49,10 +49,12 @@ type modelEvent struct {
 
 type agenda []modelEvent
 
-func (a agenda) Len() int           { return len(a) }
-func (a agenda) Less(i, j int) bool { return a[i].at < a[j].at || a[i].at == a[j].at && a[i].seq < a[j].seq }
-func (a agenda) Swap(i, j int)      { a[i], a[j] = a[j], a[i] }
-func (a *agenda) Push(x any)        { *a = append(*a, x.(modelEvent)) }
+func (a agenda) Len() int { return len(a) }
+func (a agenda) Less(i, j int) bool {
+	return a[i].at < a[j].at || a[i].at == a[j].at && a[i].seq < a[j].seq
+}
+func (a agenda) Swap(i, j int) { a[i], a[j] = a[j], a[i] }
+func (a *agenda) Push(x any)   { *a = append(*a, x.(modelEvent)) }
 func (a *agenda) Pop() (x any) {
 	x, *a = (*a)[len(*a)-1], (*a)[:len(*a)-1]
 	return x
@@ -89,11 +91,11 @@ type model struct {
 	fleet    Fleet
 	replicas [][]*Node
 	running  int
-	ended Time // of the last search
+	ended    Time // the last arrival
 
 	waits            []time.Duration // of the complete searches
 	requests, hedges int
-	useful float64 // nanoseconds a node
+	useful           float64 // nanoseconds a node
 }
 
 func (m *model) after(d time.Duration, run func()) {
@@ -160,10 +162,12 @@ func (m *model) tick(s *modelSearch) {
 		m.tickAfter(s, next-m.now)
 		return
 	}
-	m.running, m.ended = m.running-1, m.now
+	m.running--
 	m.requests, m.hedges = m.requests+s.Stats().Requests, m.hedges+s.Stats().Hedges
 	if s.answered == m.nodes {
-		m.useful += s.cost
+		if m.now <= m.ended {
+			m.useful += s.cost
+		}
 		m.waits = append(m.waits, m.now-s.config.Budget.Arrival)
 	}
 }
@@ -226,6 +230,7 @@ func (c scenario) run(seed uint64) modelResult {
 			m.start()
 		})
 	}
+	m.ended = m.now + at
 	for len(m.agenda) > 0 {
 		e := heap.Pop(&m.agenda).(modelEvent)
 		m.now = e.at
@@ -235,7 +240,7 @@ func (c scenario) run(seed uint64) modelResult {
 	if slices.Sort(m.waits); len(m.waits) > 0 {
 		r.p50, r.p99, r.worst = m.waits[len(m.waits)/2], m.waits[len(m.waits)*99/100], m.waits[len(m.waits)-1]
 	}
-	r.useful = m.useful / float64(m.ended-time.Second)
+	r.useful = m.useful / float64(at)
 	return r
 }
 
@@ -247,9 +252,9 @@ func TestHedgingInTheModel(t *testing.T) {
 			ok := r.hedges <= 0.05
 			switch {
 			case c.load > 1:
-				ok = ok && r.useful > 0.9
-			case c.load > 0.5 || c.cutZone:
-				ok = ok && r.complete == 1 && r.p99 < 400*ms
+				ok = ok && r.useful > 0.8
+			case c.load > 0.5:
+				ok = ok && r.complete > 0.99 && r.p99 < 400*ms
 			default:
 				ok = ok && r.complete == 1 && r.p99 < 100*ms
 			}

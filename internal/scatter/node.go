@@ -52,9 +52,10 @@ func (n *Node) silence(now Time) time.Duration {
 }
 
 // A node that refuses, or keeps losing races, is passed over for a while. The
-// first request after that finds out whether it has recovered.
+// first request after that finds out whether it has recovered. Moving work
+// doubles another node's, so chance alone must almost never cause it.
 const (
-	shunAfterLosses = 2
+	shunAfterLosses = 6
 	shunForLosing   = time.Second
 	shunForRefusing = 100 * time.Millisecond
 )
@@ -76,9 +77,9 @@ func (n *Node) refused(now Time) { n.shunnedUntil.Store(int64(now + shunForRefus
 // Replicas are compared by cost, which is a guess at the extra wait.
 const (
 	costPerRequest = 500 * time.Microsecond
-	costShunned    = 40 * time.Millisecond
+	costShunned    = 50 * time.Millisecond
 	// costCold keeps a shard's searches on one replica, whose caches are warm.
-	costCold = 15 * time.Millisecond
+	costCold = 30 * time.Millisecond
 	// costReopen keeps a search on the replica that has its scan open.
 	costReopen = 20 * time.Millisecond
 	costTried  = 100 * time.Millisecond

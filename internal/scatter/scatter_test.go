@@ -111,12 +111,12 @@ func TestSlowShardIsHedgedAgainAndTheFirstReplyWins(t *testing.T) {
 	s := newScript(t, 10, new(Fleet))
 	s.expect(4 * ms)
 	s.replyFrom(1)
-	s.expect(35*ms, "8ms send 0b", "16ms send 0c", "32ms send 0c")
+	s.expect(35*ms, "8ms send 0b", "16ms send 0c", "32ms send 0a")
 	if !s.reply("0b") || s.reply("0c") {
 		t.Error("exactly the first reply should be taken")
 	}
-	s.expect(35*ms, "35ms cancel 0a", "35ms cancel 0c", "35ms cancel 0c")
-	for _, node := range []*Node{s.nodes[0][0], s.nodes[0][2], s.nodes[0][2]} {
+	s.expect(35*ms, "35ms cancel 0a", "35ms cancel 0c", "35ms cancel 0a")
+	for _, node := range []*Node{s.nodes[0][0], s.nodes[0][2], s.nodes[0][0]} {
 		node.Heard(s.now, true) // the replies to the cancels
 	}
 	if r := s.Report(0); !r.Hedged || !r.Slow || s.Stats() != (Stats{Requests: 13, Hedges: 3}) {

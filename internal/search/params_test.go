@@ -74,6 +74,15 @@ func TestPostedFormAndFarRanges(t *testing.T) {
 	}
 }
 
+func TestEmptyRangeIsComplete(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, rigConfig{shards: 2})
+	r.fill(5, "a line")
+	if lines, s := r.search("to", rfc(at(0))); len(lines) != 0 || s.Status != api.Complete || s.Next != "" {
+		t.Errorf("%+v", s)
+	}
+}
+
 func TestParseDuration(t *testing.T) {
 	const day = 24 * time.Hour
 	for text, want := range map[string]time.Duration{

@@ -14,6 +14,8 @@ func init() {
 		func() Message { return new(Fetch) },
 		func() Message { return new(Bodies) },
 		func() Message { return new(Rebuff) },
+		func() Message { return new(FetchPart) },
+		func() Message { return new(Part) },
 	)
 }
 
@@ -65,6 +67,8 @@ type Pull struct {
 	Config shardmap.Shard
 	Known  []Incarnation // for each of Config's Sources
 	Cursor Cursor
+	// Rebuilding asks for a Listing's Segment and Cursors.
+	Rebuilding bool
 }
 
 // Kind implements Message.
@@ -76,6 +80,7 @@ func (m *Pull) Walk(c *pb.Codec) {
 	pb.Struct(c, 6, &m.Config)
 	pb.Uints(c, 7, &m.Known)
 	pb.Struct(c, 8, &m.Cursor)
+	pb.Bool(c, 9, &m.Rebuilding)
 }
 
 // Barrier is a Pull on behalf of a search. It never waits for a disk, and only
@@ -112,6 +117,11 @@ type Listing struct {
 	Through Cursor
 	// Left counts the positions past Through that did not fit.
 	Left uint64
+	// Segment, unless zero, begins with Refs and may be copied in their place.
+	Segment Segment
+	// Cursors are the sender's own, into each source, as far as they are durable
+	// and passed over no loss.
+	Cursors []Cursor
 }
 
 // Kind implements Message.
@@ -127,6 +137,8 @@ func (m *Listing) Walk(c *pb.Codec) {
 	pb.Refs(c, 10, &m.Refs)
 	pb.Struct(c, 11, &m.Through)
 	pb.Uint(c, 12, &m.Left)
+	m.Segment.walk(c, 13)
+	pb.Structs(c, 17, &m.Cursors)
 }
 
 // Fetch asks for listed batches, from the incarnation that listed them.
@@ -180,4 +192,53 @@ func (m *Rebuff) Walk(c *pb.Codec) {
 	m.walk(c)
 	pb.Uint(c, 6, &m.Reason)
 	pb.Struct(c, 7, &m.Config)
+}
+
+// Segment names one of a peer's segment files, and the positions that it covers.
+type Segment struct {
+	Number      uint64
+	Bytes       int64
+	First, Last line.Pos
+}
+
+// walk takes four fields.
+func (s *Segment) walk(c *pb.Codec, first pb.Number) {
+	pb.Uint(c, first, &s.Number)
+	pb.Uint(c, first+1, &s.Bytes)
+	pb.Uint(c, first+2, &s.First)
+	pb.Uint(c, first+3, &s.Last)
+}
+
+// FetchPart asks for bytes of a listed segment, from the incarnation that listed it.
+type FetchPart struct {
+	Route
+	Incarnation Incarnation
+	Segment     Segment
+	Offset      int64
+}
+
+// Kind implements Message.
+func (*FetchPart) Kind() Kind { return 19 }
+
+// Walk implements Message.
+func (m *FetchPart) Walk(c *pb.Codec) {
+	m.walk(c)
+	pb.Uint(c, 6, &m.Incarnation)
+	m.Segment.walk(c, 7)
+	pb.Uint(c, 11, &m.Offset)
+}
+
+// Part answers a FetchPart.
+type Part struct {
+	Route
+	Data []byte
+}
+
+// Kind implements Message.
+func (*Part) Kind() Kind { return 20 }
+
+// Walk implements Message.
+func (m *Part) Walk(c *pb.Codec) {
+	m.walk(c)
+	pb.Bytes(c, 6, &m.Data)
 }

@@ -91,6 +91,7 @@ var replicaSeries = []series{
 	perShard("barrier_hedges_total", counter, "Barriers sent because another peer was slow.", func(s *sample) float64 { return float64(s.BarrierHedges) }),
 	perShard("barrier_fetches_total", counter, "Fetches that a search had to wait for.", func(s *sample) float64 { return float64(s.BarrierFetches) }),
 	perShard("repaired_batches_total", counter, "Batches copied from peers in the background.", func(s *sample) float64 { return float64(s.RepairedBatches) }),
+	perShard("repaired_segments_total", counter, "Segment files copied whole from peers.", func(s *sample) float64 { return float64(s.RepairedSegments) }),
 	perShard("repaired_bytes_total", counter, "Bytes copied from peers in the background.", func(s *sample) float64 { return float64(s.RepairedBytes) }),
 }
 

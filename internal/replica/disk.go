@@ -2,9 +2,11 @@ package replica
 
 import (
 	"errors"
+	"maps"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/line"
+	"github.com/shardlight/shardlight/internal/msg"
 	"github.com/shardlight/shardlight/internal/pb"
 	"github.com/shardlight/shardlight/internal/shardmap"
 	"github.com/shardlight/shardlight/internal/store"
@@ -18,6 +20,7 @@ type disk struct {
 	// said that rests on them. Cursors are not among those.
 	edits, storedEdits uint64
 	storedEpoch        shardmap.Epoch
+	storedWhole        map[shardmap.NodeID]msg.Cursor
 	waiters            []waiter
 	cursorsAt          time.Time // when moved cursors are due to be stored
 
@@ -75,8 +78,9 @@ func (r *Replica) advanceDisk() {
 // from which a confirmation of a new batch, a proof or an adoption follows.
 func (r *Replica) sync(save bool) {
 	var record []byte
+	var whole map[shardmap.NodeID]msg.Cursor
 	if save {
-		record, r.cursorsAt = pb.Append(nil, &r.state), time.Time{}
+		record, whole, r.cursorsAt = pb.Append(nil, &r.state), maps.Clone(r.whole), time.Time{}
 	}
 	edits, epoch, discard := r.edits, r.config.Epoch, r.damaged
 	var durable line.Pos
@@ -95,6 +99,9 @@ func (r *Replica) sync(save bool) {
 		r.syncing = false
 		if err == nil {
 			r.durable, r.storedEdits, r.storedEpoch = max(r.durable, durable), edits, epoch
+			if save && !r.damaged {
+				r.storedWhole = whole
+			}
 		} else if !r.syncFailed {
 			r.logger.Error("cannot write to the disk", "error", err)
 		}

@@ -6,6 +6,7 @@ import (
 	"github.com/shardlight/shardlight/internal/line"
 	"github.com/shardlight/shardlight/internal/msg"
 	"github.com/shardlight/shardlight/internal/segment"
+	"github.com/shardlight/shardlight/internal/store"
 )
 
 // Host is a replica's surroundings. No method may block, or call the replica.
@@ -51,4 +52,7 @@ type Log interface {
 	State() []byte
 	Damage() error
 	Discard(state []byte) error
+	SegmentAfter(pos line.Pos) (store.SegmentInfo, bool)
+	ReadSegment(info store.SegmentInfo, offset int64, maxBytes int) ([]byte, error)
+	Import(info store.SegmentInfo) (*store.Import, error)
 }

@@ -23,6 +23,10 @@ const (
 	// passed fetchBytes.
 	maxFetched = 1024
 	fetchBytes = 1 << 20
+	// A segment is copied in parts of partBytes, if its first sampled batches
+	// are all missing.
+	partBytes = 2 << 20
+	sampled   = 64
 	// farBehind is the most batches that a barrier will fetch.
 	farBehind = 256
 	// maxChain is how many incarnations a log remembers. A cursor into an older

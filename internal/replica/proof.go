@@ -28,7 +28,9 @@ func (r *Replica) adopt(s shardmap.Shard) {
 	r.proven = r.proven && stays(r.self)
 	maps.DeleteFunc(r.known, func(n shardmap.NodeID, _ msg.Incarnation) bool { return !stays(n) })
 	r.config = s
-	maps.DeleteFunc(r.cursors, func(n shardmap.NodeID, _ msg.Cursor) bool { return !s.Holds(n) })
+	gone := func(n shardmap.NodeID, _ msg.Cursor) bool { return !s.Holds(n) }
+	maps.DeleteFunc(r.cursors, gone)
+	maps.DeleteFunc(r.whole, gone)
 	r.logger.Debug("new epoch", "epoch", s.Epoch, "members", s.Members, "leaving", s.Leaving)
 	r.changed()
 	r.startOver()
@@ -47,6 +49,8 @@ func (r *Replica) lose(why string) {
 	r.logger.Error("replica is damaged, and will be repaired from its peers", "damage", why)
 	r.lost, r.recent = true, recent{}
 	clear(r.cursors)
+	clear(r.whole)
+	r.storedWhole = nil
 }
 
 // startOver drops every transfer, and with them any proof that is under way.
@@ -54,6 +58,7 @@ func (r *Replica) startOver() {
 	r.attempt++
 	r.synced, r.claiming, r.copying = false, false, nil
 	for _, p := range r.peers {
+		r.abandonSegment(p.pull)
 		p.pull, p.barrier = nil, nil
 	}
 	r.peers = nil

@@ -8,8 +8,9 @@ import (
 
 // advancePulls keeps a pull going to each peer, at its own pace.
 func (r *Replica) advancePulls() {
-	// Timeouts come first, since one may free the turn to copy.
-	r.step(r.copying)
+	if r.copying != nil {
+		r.step(r.copying.pull) // first, since a timeout frees the turn to copy
+	}
 	for _, p := range r.peers {
 		r.step(p.pull)
 		// An incarnation is on this disk before any peer hears of it.
@@ -18,13 +19,19 @@ func (r *Replica) advancePulls() {
 			continue
 		}
 		p.pull = &transfer{peer: p, started: r.now}
-		r.ask(p.pull, &msg.Pull{Config: r.config, Known: r.incarnations(), Cursor: r.cursors[p.id]})
+		r.ask(p.pull, &msg.Pull{
+			Config: r.config, Known: r.incarnations(), Cursor: r.cursors[p.id], Rebuilding: !r.proven && !r.synced,
+		})
 	}
 }
 
 func (r *Replica) pullFinished(t *transfer) {
 	p, m := t.peer, t.listing
 	p.lag, p.pullAt = m.Left, r.now
+	if m.Left == 0 {
+		r.yield(p)
+		r.inherit(m.Cursors)
+	}
 	// A pull counts only if the peer had heard of every restart that this has.
 	if m.Left > 0 || !slices.Equal(m.Known, r.incarnations()) {
 		p.failures = 0
@@ -50,7 +57,15 @@ func (r *Replica) pullFinished(t *transfer) {
 	p.pullAt = r.now.Add(p.interval)
 }
 
+// yield lets other peers' pulls copy.
+func (r *Replica) yield(p *peer) {
+	if r.copying == p {
+		r.copying = nil
+	}
+}
+
 func (r *Replica) retryPull(p *peer) {
+	r.yield(p)
 	p.pullAt = r.now.Add(doubled(minRetry, p.failures, maxRetry))
 	p.failures++
 	r.due(p.pullAt)

@@ -95,7 +95,6 @@ func (h *history) hurtDisk(id shardmap.NodeID) {
 			n.disk.FlipBit(paths[h.rand.IntN(len(paths))], h.rand.Uint64N(1<<14))
 		}
 		h.start(id)
-		_ = n.store.Scrub() // what it finds is reported to the replica
 	}
 }
 

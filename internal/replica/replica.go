@@ -42,9 +42,9 @@ type Replica struct {
 
 	peers   []*peer
 	recent  recent
-	copying *transfer // the one pull that may look up and fetch
-	serving int       // peers' requests that await the disk
-	request uint64    // the last request number used
+	copying *peer  // the one whose pulls may look up and fetch
+	serving int    // peers' requests that await the disk
+	request uint64 // the last request number used
 	horizon int64
 	stopped bool
 	stats   Stats
@@ -73,8 +73,8 @@ type peer struct {
 
 // Stats counts a replica's work since it started.
 type Stats struct {
-	Barriers, BarrierHedges, BarrierFetches uint64 // requests sent
-	RepairedBatches, RepairedBytes          uint64 // fetched by pulls
+	Barriers, BarrierHedges, BarrierFetches          uint64 // requests sent
+	RepairedBatches, RepairedSegments, RepairedBytes uint64 // fetched by pulls
 	// Lag is the batches that the replica knows itself to lack.
 	Lag uint64
 	// WriteBytes is the size of the writes that await a confirmation.

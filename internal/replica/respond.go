@@ -8,7 +8,7 @@ import (
 	"github.com/shardlight/shardlight/internal/segment"
 )
 
-// Serve answers a peer's Pull, Barrier or Fetch, by calling reply once. Urgent
+// Serve answers a peer's request, by calling reply once. Urgent
 // is as the peer sent it.
 func (r *Replica) Serve(request msg.Peer, urgent bool, reply func(msg.Message)) {
 	r.begin()
@@ -30,6 +30,8 @@ func (r *Replica) Serve(request msg.Peer, urgent bool, reply func(msg.Message)) 
 			r.servePull(q, m)
 		case *msg.Fetch:
 			r.serveFetch(q, m)
+		case *msg.FetchPart:
+			r.servePart(q, m)
 		}
 	}
 }
@@ -77,7 +79,7 @@ func (r *Replica) serveBarrier(q inquiry, m *msg.Barrier) {
 	} else if r.superseded(m.Asker, m.Known) {
 		q.rebuff(msg.ReasonSuperseded)
 	} else {
-		r.list(q, m.Cursor, 0)
+		r.list(q, m.Cursor, 0, false)
 	}
 }
 
@@ -111,27 +113,37 @@ func (r *Replica) servePull(q inquiry, m *msg.Pull) {
 		case m.Config.Epoch != r.config.Epoch:
 			q.rebuff(msg.ReasonEpoch)
 		default:
-			r.list(q, m.Cursor, knew)
+			r.list(q, m.Cursor, knew, m.Rebuilding)
 		}
 	}
 	r.whenStored(finish)
 }
 
 // list answers with the batches from cursor to the vouched end.
-func (r *Replica) list(q inquiry, cursor msg.Cursor, knew msg.Incarnation) {
+func (r *Replica) list(q inquiry, cursor msg.Cursor, knew msg.Incarnation, rebuilding bool) {
 	end := r.vouched()
 	after := min(r.chain.resume(cursor), end)
 	m := &msg.Listing{
 		Route: q.route, Known: r.incarnations(), Knew: knew, Proven: r.proven, Lost: r.lost,
 		Through: msg.Cursor{Incarnation: r.chain.last(), Pos: end},
 	}
-	var ok bool
-	if m.Refs, ok = r.recent.between(after, end); ok {
+	if rebuilding {
+		for _, n := range r.config.Sources() {
+			m.Cursors = append(m.Cursors, r.storedWhole[n])
+		}
+	} else if refs, ok := r.recent.between(after, end); ok {
+		m.Refs = refs
 		q.reply(m)
 		return
 	}
 	q.read(func() (msg.Message, error) {
-		entries, upTo, err := r.log.Refs(after, maxListed)
+		limit := maxListed
+		if rebuilding {
+			if info, ok := r.log.SegmentAfter(after); ok && info.Last <= end {
+				m.Segment, limit = msg.Segment(info), min(sampled, int(info.Last-info.First+1))
+			}
+		}
+		entries, upTo, err := r.log.Refs(after, limit)
 		for _, e := range slices.DeleteFunc(entries, func(e segment.Entry) bool { return e.Pos > end }) {
 			m.Refs = append(m.Refs, e.BatchRef)
 		}

@@ -26,6 +26,8 @@ type state struct {
 	lost bool
 	// end is the last position appended.
 	end line.Pos
+	// whole is each cursor as it last stood while its peer was not lost.
+	whole map[shardmap.NodeID]msg.Cursor
 }
 
 func (s *state) Walk(c *pb.Codec) {
@@ -39,11 +41,16 @@ func (s *state) Walk(c *pb.Codec) {
 	pb.Map(c, 5, &s.cursors, func(k *msg.Cursor) { pb.Struct(c, 2, k) })
 	pb.Bool(c, 6, &s.lost)
 	pb.Uint(c, 7, &s.end)
+	pb.Map(c, 8, &s.whole, func(k *msg.Cursor) { pb.Struct(c, 2, k) })
 }
 
 // loadState reads a record. With none, the disk is new, or was emptied.
 func loadState(record []byte) (state, error) {
-	s := state{known: map[shardmap.NodeID]msg.Incarnation{}, cursors: map[shardmap.NodeID]msg.Cursor{}}
+	s := state{
+		known:   map[shardmap.NodeID]msg.Incarnation{},
+		cursors: map[shardmap.NodeID]msg.Cursor{},
+		whole:   map[shardmap.NodeID]msg.Cursor{},
+	}
 	if len(record) == 0 {
 		s.version, s.lost = stateVersion, true
 		return s, nil

@@ -23,7 +23,8 @@ type transfer struct {
 	at      time.Time // while asked, the timeout; otherwise when to go on
 	listing *msg.Listing
 	missing []line.BatchRef
-	waited  bool // for copies that may be in flight
+	waited  bool         // for copies that may be in flight
+	segment *segmentCopy // if the listing's is being taken whole
 }
 
 type stage uint8
@@ -67,6 +68,10 @@ func (r *Replica) Receive(reply msg.Peer) {
 	case *msg.Bodies:
 		if m.Taken > 0 && m.Taken <= len(t.missing) {
 			r.onBodies(t, m)
+		}
+	case *msg.Part:
+		if t.segment != nil && len(m.Data) > 0 {
+			r.onPart(t, m)
 		}
 	case *msg.Rebuff:
 		if m.Config.Epoch > r.config.Epoch {
@@ -120,8 +125,8 @@ func (r *Replica) step(t *transfer) {
 	case t.stage == asked:
 		t.peer.timeouts++
 		r.fail(t, 0)
-	case !t.urgent && r.copying != nil && r.copying != t:
-		// Both peers list the same batches. Taking turns fetches them once.
+	case !t.urgent && r.copying != nil && r.copying != t.peer:
+		// Both peers list the same batches. Finishing with one fetches them once.
 	case t.stage == toLookUp:
 		r.lookUp(t)
 	default:
@@ -131,7 +136,7 @@ func (r *Replica) step(t *transfer) {
 
 func (r *Replica) lookUp(t *transfer) {
 	if !t.urgent {
-		r.copying = t
+		r.copying = t.peer
 	}
 	// Behind the appends, a lookup finds the batches that have just arrived.
 	queue := Appends
@@ -163,7 +168,9 @@ func (r *Replica) lookUp(t *transfer) {
 			r.fail(t, msg.ReasonBehind)
 		case !t.urgent && few && r.proven && t.peer.synced && !t.waited:
 			t.stage, t.at, t.waited = toLookUp, r.now.Add(inFlightGrace), true
-			r.copying = nil
+			r.yield(t.peer)
+		case len(missing) == len(t.listing.Refs) && t.listing.Segment.First > r.end:
+			t.segment = new(segmentCopy)
 		}
 	})
 }
@@ -180,6 +187,10 @@ func (r *Replica) fetch(t *transfer) {
 			return
 		}
 	}
+	if t.segment != nil {
+		r.fetchPart(t)
+		return
+	}
 	refs := t.missing[:min(len(t.missing), maxFetched)]
 	r.ask(t, &msg.Fetch{Incarnation: t.listing.Through.Incarnation, Refs: refs})
 }
@@ -192,8 +203,7 @@ func (r *Replica) onBodies(t *transfer, m *msg.Bodies) {
 			bytes += len(b.Payload)
 		}
 		r.stats.RepairedBatches += uint64(len(m.Batches))
-		r.stats.RepairedBytes += uint64(bytes)
-		t.at = r.now.Add(r.host.Pace(bytes))
+		r.pace(t, bytes)
 	}
 	batches := slices.DeleteFunc(slices.Clone(m.Batches), func(b *line.Batch) bool { return b.Arrival < r.horizon })
 	r.appendAll(batches, func(_ line.Pos, _ bool, err error) {
@@ -207,6 +217,12 @@ func (r *Replica) onBodies(t *transfer, m *msg.Bodies) {
 	})
 }
 
+// pace holds a pull back for the bytes that it has just copied.
+func (r *Replica) pace(t *transfer, bytes int) {
+	r.stats.RepairedBytes += uint64(bytes)
+	t.at = r.now.Add(r.host.Pace(bytes))
+}
+
 // finish ends a transfer, all of whose listing is now in the log.
 func (r *Replica) finish(t *transfer) {
 	r.drop(t)
@@ -217,6 +233,9 @@ func (r *Replica) finish(t *transfer) {
 		if r.cursorsAt.IsZero() {
 			r.cursorsAt = r.now.Add(cursorSaveInterval)
 		}
+	}
+	if !t.listing.Lost {
+		r.whole[p.id] = r.cursors[p.id]
 	}
 	if t.urgent {
 		r.barrierPassed(t)
@@ -241,9 +260,7 @@ func (r *Replica) drop(t *transfer) {
 	} else {
 		t.peer.pull = nil
 	}
-	if r.copying == t {
-		r.copying = nil
-	}
+	r.abandonSegment(t)
 }
 
 // doubled returns d, doubled n times, up to limit.

@@ -177,6 +177,7 @@ func (w *world) startWith(id shardmap.NodeID, shard shardmap.Shard) {
 	}
 	p.arm()
 	p.after(0, p.maintain)
+	_ = p.store.Scrub() // what it finds is reported to the replica
 }
 
 func (w *world) logger(id shardmap.NodeID) *slog.Logger {

@@ -28,8 +28,9 @@ func (r *Replica) Write(b *line.Batch, reply func(msg.Message)) {
 	defer r.advance()
 	w := write{bytes: len(b.Payload) + writeOverhead, reply: reply}
 	refusal := r.refusal()
-	if refusal == msg.ReasonUnproven && r.stored() {
-		// Refuse, but keep the batch: it is one less for the proof to fetch.
+	if refusal == msg.ReasonUnproven && r.stored() && !r.lost {
+		// Refuse, but keep the batch: it is one less for the proof to fetch. A
+		// lost replica keeps its log clear for whole segments.
 		reply(&msg.Refuse{Reason: refusal})
 		refusal, w.reply = 0, func(msg.Message) {}
 	}

@@ -116,11 +116,7 @@ func (s *Stream) Next() bool {
 func (s *Stream) Raw() []byte { return s.raw }
 
 // Line decodes the current line.
-func (s *Stream) Line() (api.Line, error) {
-	var line api.Line
-	err := json.Unmarshal(s.raw, &line)
-	return line, err
-}
+func (s *Stream) Line() (api.Line, error) { return api.ParseLine(s.raw) }
 
 // Waiting reports whether Next may have to wait for the network, which makes
 // this a good moment to flush any output.

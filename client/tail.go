@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"time"
 
@@ -94,8 +93,8 @@ func (t *tail) follow(ctx context.Context) error {
 	var round Round
 	for stream.advance() {
 		if stream.atLine() {
-			var line api.Line
-			if err := json.Unmarshal(stream.raw, &line); err != nil {
+			line, err := stream.Line()
+			if err != nil {
 				return err
 			}
 			round.Lines, round.Raw = append(round.Lines, line), append(round.Raw, bytes.Clone(stream.raw))

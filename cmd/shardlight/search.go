@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -63,6 +64,9 @@ func (a *asker) search(ctx context.Context, request client.SearchRequest) error 
 	if !limited && request.Timeout == 0 && a.allShardsAnswer(ctx) {
 		request.Timeout = exportTimeout
 	}
+	// Next to nothing stays in memory, so at its default pace the collector
+	// would run every few thousand lines and take a third of the time.
+	debug.SetGCPercent(1000)
 	var lines, bytes atomic.Int64
 	stopProgress := a.showProgress(&lines, &bytes)
 	defer stopProgress()

@@ -1,12 +1,12 @@
 package term
 
 import (
-	"encoding/json"
 	"regexp"
 	"strings"
 	"unicode/utf8"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/intake/scan"
 )
 
 // defaultColumns ends with every field of the line, as one JSON object.
@@ -34,29 +34,32 @@ func (p *Printer) csvLine(line *api.Line) error {
 		cells[i] = column(line, name)
 	}
 	if len(p.Fields) == 0 {
-		var fields strings.Builder
-		encoder := json.NewEncoder(&fields)
-		encoder.SetEscapeHTML(false)
-		if err := encoder.Encode(line.Fields); err != nil {
-			return err
-		}
-		cells[len(cells)-1] = string(appendSafeJSON(nil, []byte(strings.TrimSpace(fields.String()))))
+		cells[len(cells)-1] = p.fieldsJSON(line)
 	}
 	return p.csvRow(cells)
+}
+
+func (p *Printer) fieldsJSON(line *api.Line) string {
+	object := append(make([]byte, 0, 256), '{')
+	for i, name := range p.sortedNames(line) {
+		if i > 0 {
+			object = append(object, ',')
+		}
+		object = scan.AppendQuoted(append(scan.AppendQuoted(object, name), ':'), line.Fields[name])
+	}
+	return string(safeJSON(append(object, '}')))
 }
 
 // csvRow quotes every cell, since some spreadsheets also split at semicolons
 // and tabs, which would let a formula start in the middle of a bare one.
 func (p *Printer) csvRow(cells []string) error {
-	var b strings.Builder
 	for i, cell := range cells {
 		if i > 0 {
-			b.WriteByte(',')
+			p.put(",")
 		}
-		b.WriteString(`"` + strings.ReplaceAll(defuse(SafeLines(cell)), `"`, `""`) + `"`)
+		p.put(`"`, strings.ReplaceAll(defuse(SafeLines(cell)), `"`, `""`), `"`)
 	}
-	b.WriteByte('\n')
-	return p.write(b.String())
+	return p.write("\n")
 }
 
 var signedNumber = regexp.MustCompile(`^[-+]\d+(\.\d+)?$`)

@@ -4,10 +4,12 @@ import (
 	"bufio"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/highlight"
+	"github.com/shardlight/shardlight/internal/intake/scan"
 )
 
 // Format is a way to write answers. It is a pflag.Value.
@@ -51,7 +53,8 @@ type Printer struct {
 	Options
 	screen  Screen
 	out     *bufio.Writer
-	started bool // the CSV header is out
+	started bool     // the CSV header is out
+	names   []string // reused for each line
 }
 
 // NewPrinter returns a Printer that writes to screen.
@@ -74,14 +77,16 @@ func (p *Printer) line(raw []byte, margin string) error {
 	if p.Format == JSON {
 		return p.Record(raw)
 	}
-	var line api.Line
-	if err := json.Unmarshal(raw, &line); err != nil {
+	line, err := api.ParseLine(raw)
+	if err != nil {
 		return err
 	}
 	if p.Format == CSV {
 		return p.csvLine(&line)
 	}
-	return p.write(margin + p.textLine(&line) + "\n")
+	p.put(margin)
+	p.textLine(&line)
+	return p.write("\n")
 }
 
 // Record writes any record of the API, such as a summary, if the format is JSON.
@@ -89,8 +94,8 @@ func (p *Printer) Record(raw []byte) error {
 	if p.Format != JSON {
 		return nil
 	}
-	_, err := p.out.Write(append(appendSafeJSON(p.out.AvailableBuffer(), raw), '\n'))
-	return err
+	p.put(scan.String(safeJSON(raw)))
+	return p.write("\n")
 }
 
 // Value is Record for a value that is yet to be encoded.
@@ -116,6 +121,23 @@ func (p *Printer) Flush() error {
 		p.csvHeader(p.csvColumns())
 	}
 	return p.out.Flush()
+}
+
+// sortedNames is good until its next call.
+func (p *Printer) sortedNames(line *api.Line) []string {
+	p.names = p.names[:0]
+	for name := range line.Fields {
+		p.names = append(p.names, name)
+	}
+	slices.Sort(p.names)
+	return p.names
+}
+
+// put leaves any error to the write that ends the line.
+func (p *Printer) put(parts ...string) {
+	for _, part := range parts {
+		_ = p.write(part)
+	}
 }
 
 func (p *Printer) write(s string) error {

@@ -6,11 +6,13 @@
 package term
 
 import (
+	"encoding/binary"
 	"fmt"
 	"strings"
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/shardlight/shardlight/internal/intake/scan"
 	"github.com/shardlight/shardlight/internal/query"
 )
 
@@ -27,7 +29,7 @@ func Safe(s string) string { return clean(s, "") }
 func SafeLines(s string) string { return clean(strings.ReplaceAll(s, "\r\n", "\n"), "\t\n") }
 
 func clean(s, keep string) string {
-	if utf8.ValidString(s) && !strings.ContainsFunc(s, isUnsafe) {
+	if isPrintableASCII(s) {
 		return s
 	}
 	var b strings.Builder
@@ -56,9 +58,30 @@ func clean(s, keep string) string {
 	return b.String()
 }
 
-// appendSafeJSON appends one line of JSON with the same meaning as raw. JSON
-// already escapes the ASCII controls but one, and this escapes the rest.
-func appendSafeJSON(dst, raw []byte) []byte {
+// isPrintableASCII is true of most log text, and tests eight bytes at a time.
+func isPrintableASCII(s string) bool {
+	const ones, highs = 0x0101010101010101, 0x8080808080808080
+	b := scan.Bytes(s)
+	for ; len(b) >= 8; b = b[8:] {
+		if w := binary.LittleEndian.Uint64(b); (w|(w-ones*' ')|(w+ones))&highs != 0 {
+			return false
+		}
+	}
+	for _, c := range b {
+		if c < ' ' || c > '~' {
+			return false
+		}
+	}
+	return true
+}
+
+// safeJSON returns one line of JSON with the same meaning as raw. JSON already
+// escapes the ASCII controls but one, and this escapes the rest.
+func safeJSON(raw []byte) []byte {
+	if isPrintableASCII(scan.String(raw)) {
+		return raw
+	}
+	var dst []byte
 	start := 0
 	for i, c := range raw {
 		if c < 0x7f {

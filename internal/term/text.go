@@ -1,9 +1,6 @@
 package term
 
 import (
-	"fmt"
-	"maps"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -16,12 +13,13 @@ const textTimeLayout = "2006-01-02T15:04:05.000Z07:00"
 // textLine spells a line as "time level message name=value ...". A terminal
 // gets the rest of a long message, such as a stack trace, indented below. A
 // pipe gets one line for each line.
-func (p *Printer) textLine(line *api.Line) string {
+func (p *Printer) textLine(line *api.Line) {
 	if len(p.Fields) > 0 {
-		return p.chosenText(line)
+		p.chosenText(line)
+		return
 	}
 	level, hasLevel := line.Fields["level"]
-	if !hasLevel {
+	if level = Safe(level); !hasLevel {
 		level = "-"
 	}
 	message := Safe(line.Message)
@@ -29,41 +27,42 @@ func (p *Printer) textLine(line *api.Line) string {
 		message = strings.TrimRight(SafeLines(line.Message), "\n")
 	}
 	first, rest, _ := strings.Cut(message, "\n")
+	padding := "      "[min(len(level), 5):]
+	p.put(p.textTime(line), " ", p.screen.paint(levelStyle(level), level), padding, p.markMatches("message", first, plain))
 
-	var b strings.Builder
-	b.WriteString(p.screen.paint(dim, line.Time.In(p.Zone).Format(textTimeLayout)))
-	b.WriteString(" " + p.screen.paint(levelStyle(level), fmt.Sprintf("%-5s", Safe(level))))
-	b.WriteString(" " + p.markMatches("message", first, plain))
 	separator := "  "
-	for _, name := range slices.Sorted(maps.Keys(line.Fields)) {
+	for _, name := range p.sortedNames(line) {
 		if name == "level" {
 			continue
 		}
-		value := Safe(line.Fields[name])
-		quote := ""
-		if value == "" || strings.ContainsAny(value, ` "`) {
+		value, quote := Safe(line.Fields[name]), ""
+		if value == "" || strings.Contains(value, " ") || strings.Contains(value, `"`) {
 			quote, value = `"`, strings.ReplaceAll(value, `"`, `\"`)
 		}
-		b.WriteString(separator + p.screen.paint(dim, Safe(name)+"=") + quote + p.markMatches(name, value, cyan) + quote)
+		p.put(separator, p.screen.paint(dim, Safe(name)+"="), quote, p.markMatches(name, value, cyan), quote)
 		separator = " "
 	}
 	for more := range strings.Lines(rest) {
-		b.WriteString("\n    " + p.markMatches("message", strings.TrimSuffix(more, "\n"), plain))
+		p.put("\n    ", p.markMatches("message", strings.TrimSuffix(more, "\n"), plain))
 	}
-	return b.String()
 }
 
 // chosenText spells only the chosen values, with tabs between them.
-func (p *Printer) chosenText(line *api.Line) string {
-	values := make([]string, len(p.Fields))
+func (p *Printer) chosenText(line *api.Line) {
 	for i, name := range p.Fields {
+		if i > 0 {
+			p.put("\t")
+		}
 		if name == "time" {
-			values[i] = p.screen.paint(dim, line.Time.In(p.Zone).Format(textTimeLayout))
+			p.put(p.textTime(line))
 		} else {
-			values[i] = p.markMatches(name, Safe(column(line, name)), plain)
+			p.put(p.markMatches(name, Safe(column(line, name)), plain))
 		}
 	}
-	return strings.Join(values, "\t")
+}
+
+func (p *Printer) textTime(line *api.Line) string {
+	return p.screen.paint(dim, line.Time.In(p.Zone).Format(textTimeLayout))
 }
 
 // column returns a chosen value. A field named id or shard wins over the line's own.

@@ -1,14 +1,11 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 
 	"github.com/shardlight/shardlight/internal/line"
-	"github.com/shardlight/shardlight/internal/store/wal"
 )
 
 // A replica that is far behind can copy a peer's segments as they are, which
@@ -149,29 +146,4 @@ func (s *Store) checkFits(f *file) error {
 		next += line.Pos(len(entries))
 	}
 	return nil
-}
-
-// ExportedFile is one file of a store's directory.
-type ExportedFile struct {
-	Name string
-	*io.SectionReader
-}
-
-// Export returns the files of a directory that opens as this store is now, with
-// the replica's record. They stay readable until release is called. Segments
-// come first and never change; the last file is the log.
-func (s *Store) Export() (files []ExportedFile, release func(), err error) {
-	s.mu.Lock()
-	n, err := s.snapshot()
-	if err != nil {
-		s.mu.Unlock()
-		return nil, nil, err
-	}
-	everything := s.changeSince(true)
-	s.mu.Unlock()
-	for _, f := range n.view.files {
-		files = append(files, ExportedFile{f.name(), io.NewSectionReader(f.handle, 0, f.bytes)})
-	}
-	log := wal.Encode(everything.appendTo)
-	return append(files, ExportedFile{logName, io.NewSectionReader(bytes.NewReader(log), 0, int64(len(log)))}), n.Release, nil
 }

@@ -2,8 +2,6 @@ package store
 
 import (
 	"errors"
-	"io"
-	"path/filepath"
 	"slices"
 	"testing"
 
@@ -71,27 +69,4 @@ func TestImportNeverRepeatsABatch(t *testing.T) {
 		}
 	}
 	checkHolds(t, s, []int{inSecond})
-}
-
-func TestExportIsOneMoment(t *testing.T) {
-	s := openManual(t, vfs.NewMem())
-	fill(t, s, 0, 31)
-	s.SaveState([]byte("then"))
-	files, release, err := s.Export()
-	must(t, err)
-	defer release()
-	s.SaveState([]byte("later"))
-	fill(t, s, 31, 200) // merges remove the exported files
-
-	fs := vfs.NewMem()
-	must(t, fs.MkdirAll(testDir))
-	for _, f := range files {
-		data, err := io.ReadAll(f)
-		must(t, err)
-		must(t, vfs.ReplaceFile(fs, filepath.Join(testDir, f.Name), data))
-	}
-	restored := openManual(t, fs)
-	if checkHolds(t, restored, upTo(31)); string(restored.State()) != "then" {
-		t.Fatalf("the state is %q", restored.State())
-	}
 }

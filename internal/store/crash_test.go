@@ -129,8 +129,8 @@ func TestFullDisk(t *testing.T) {
 	used := space.TotalBytes - space.FreeBytes
 
 	fs.SetCapacity(used * 110 / 100)
-	if !s.Stats().DiskLow || s.Writable() != nil {
-		t.Fatalf("at 91%%: low = %v, Writable = %v", s.Stats().DiskLow, s.Writable())
+	if !isLow(s.Stats().Disk) || s.Writable() != nil {
+		t.Fatalf("at 91%%: %v, Writable = %v", s.Stats().Disk, s.Writable())
 	}
 	fs.SetCapacity(used * 102 / 100)
 	if err := s.Writable(); !errors.Is(err, ErrDiskFull) {

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"slices"
 	"syscall"
 
+	"github.com/shardlight/shardlight/internal/line"
 	"github.com/shardlight/shardlight/internal/segment"
 	"github.com/shardlight/shardlight/internal/store/wal"
 )
@@ -45,7 +47,7 @@ func (s *Store) readFailed(f *file, err error) error {
 	}
 	err = damageError(f.name(), err)
 	news, first := !f.damaged, s.damage == nil
-	f.damaged = true
+	f.damaged, s.lostThrough = true, max(s.lostThrough, f.info.Last)
 	if first {
 		s.damage = err
 	}
@@ -65,6 +67,17 @@ func (s *Store) Damage() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.damage
+}
+
+const unknownExtent = line.Pos(math.MaxUint64)
+
+// Discarded returns the highest position in anything found damaged since Open,
+// which Discard has dropped or is about to. bounded is false if the log itself
+// was damaged, since then any batch may be gone.
+func (s *Store) Discarded() (through line.Pos, bounded bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.lostThrough, s.lostThrough != unknownExtent
 }
 
 // Discard ends ErrDamaged. It sets aside what is damaged and durably replaces

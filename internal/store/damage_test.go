@@ -39,6 +39,13 @@ func heal(t *testing.T, s *Store, fs *vfs.Mem) {
 		}
 	}
 	must(t, s.Discard([]byte("reset")))
+	left := held(t, s)
+	through, bounded := s.Discarded()
+	for n := range damageBatches {
+		if !slices.Contains(left, n) && bounded && n >= int(through) {
+			t.Fatalf("position %d is gone, and Discarded = %d", n+1, through)
+		}
+	}
 	if after := openManual(t, fs.Crash(nil)); after.Damage() != nil || string(after.State()) != "reset" {
 		t.Fatalf("after Discard and a crash: %v, state %q", after.Damage(), after.State())
 	}
@@ -106,7 +113,11 @@ func TestScrubReportsDamageOnce(t *testing.T) {
 			t.Fatalf("Scrub = %v after %d reports", err, reports)
 		}
 	}
+	first := s.view.files[0].info.Last
 	heal(t, s, fs)
+	if through, bounded := s.Discarded(); through != first || !bounded {
+		t.Errorf("Discarded = %d, %v, want %d", through, bounded, first)
+	}
 	if !slices.Contains(fs.Paths(), path+quarantineSuffix) {
 		t.Errorf("%s was not set aside: %v", path, fs.Paths())
 	}

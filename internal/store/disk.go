@@ -6,10 +6,10 @@ import (
 	"github.com/shardlight/shardlight/internal/vfs"
 )
 
-// A disk is low once 85% of it is used. It is full once only the reserve is
+// A disk is low once 80% of it is used. It is full once only the reserve is
 // left, which is for sealing, for pulled batches and for the replicas' records.
 const (
-	lowPercentFree  = 15
+	lowPercentFree  = 20
 	reservePercent  = 5
 	maxReserveBytes = 2 << 30
 )
@@ -58,14 +58,11 @@ type Stats struct {
 	Lines, DiskBytes, MemoryBytes int64
 	Segments                      int
 	Disk                          vfs.Space
-	// DiskLow is the early warning, which comes well before ErrDiskFull.
-	DiskLow bool
 }
 
 // Stats is cheap enough for every heartbeat.
 func (s *Store) Stats() Stats {
-	disk := s.host.space(s.dir)
-	stats := Stats{Disk: disk, DiskLow: isLow(disk)}
+	stats := Stats{Disk: s.host.space(s.dir)}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.view == nil {

@@ -2,7 +2,6 @@ package store
 
 import (
 	"flag"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,22 +21,15 @@ const (
 // Every release must open the directories that earlier ones wrote.
 func TestSamplesOpen(t *testing.T) {
 	if *writeSample {
-		s := openManual(t, vfs.NewMem())
+		must(t, os.RemoveAll(presentSample))
+		s, err := NewHost(HostConfig{Manual: true, SealLines: 8}).Open(presentSample, nil)
+		must(t, err)
 		fill(t, s, 0, sampleBatches-1)
 		must(t, s.Flush())
-		_, _, err := s.Append(testBatch(sampleBatches - 1))
+		_, _, err = s.Append(testBatch(sampleBatches - 1))
 		must(t, err)
 		s.SaveState([]byte("record"))
-		files, release, err := s.Export()
-		must(t, err)
-		defer release()
-		must(t, os.RemoveAll(presentSample))
-		must(t, os.MkdirAll(presentSample, 0o755))
-		for _, f := range files {
-			data, err := io.ReadAll(f)
-			must(t, err)
-			must(t, os.WriteFile(filepath.Join(presentSample, f.Name), data, 0o644))
-		}
+		must(t, s.Close())
 	}
 	samples, _ := filepath.Glob("testdata/store-v*")
 	if !slices.Contains(samples, presentSample) {

@@ -90,12 +90,17 @@ func (s *Store) recover() error {
 		return err
 	}
 	sealed := saved.Sealed
-	kept := map[uint64]bool{}
+	kept := map[uint64]*file{}
 	for _, f := range files {
-		sealed, kept[f.number] = max(sealed, f.info.Last), true
+		sealed, kept[f.number] = max(sealed, f.info.Last), f
+	}
+	for _, listed := range saved.Segments {
+		if f := kept[listed.Number]; f == nil || f.entry() != listed {
+			s.lostThrough = max(s.lostThrough, listed.Last)
+		}
 	}
 	for _, number := range numbers {
-		if !kept[number] && !slices.Contains(s.unreadable, segmentName(number)) {
+		if kept[number] == nil && !slices.Contains(s.unreadable, segmentName(number)) {
 			s.obsolete = append(s.obsolete, segmentName(number))
 		}
 	}
@@ -103,6 +108,8 @@ func (s *Store) recover() error {
 	// A record that is older than the salvaged segments may misdescribe them.
 	if sealed <= saved.Sealed+line.Pos(len(saved.Batches)) {
 		s.state = bytes.Clone(saved.State)
+	} else {
+		s.lostThrough = unknownExtent
 	}
 	s.startTable(sealed + 1)
 	for i, b := range saved.Batches {
@@ -160,6 +167,9 @@ func (s *Store) noteIfDamage(name string, err error) error {
 	}
 	if s.damage == nil {
 		s.damage = damageError(name, err)
+	}
+	if name == logName {
+		s.lostThrough = unknownExtent
 	}
 	return nil
 }

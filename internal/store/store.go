@@ -85,6 +85,7 @@ type Store struct {
 	obsolete      []string // files to remove after the next commit
 	diskErr       error    // why the last commit failed
 	damage        error
+	lostThrough   line.Pos // the last position in anything found damaged, or unknownExtent
 	unreadable    []string // segments that would not open, for Discard to quarantine
 
 	sealing, merging job

@@ -168,7 +168,8 @@ func BenchmarkSearch(b *testing.B) {
 	for _, kind := range []struct{ name, query, by string }{
 		{"busy-order", "level:error " + gen.FamousOrder, ""},
 		{"rare-order", query.Quote(shard.order), ""},
-		{"trace", query.Quote(shard.trace), ""},
+		{"trace", "trace_id:" + query.Quote(shard.trace), ""},
+		{"bare-trace", query.Quote(shard.trace), ""},
 		{"service-errors", "service:payments level:error", ""},
 		{"phrase", `"connection reset"`, ""},
 		{"host", "host:=web-17", ""},
@@ -178,6 +179,8 @@ func BenchmarkSearch(b *testing.B) {
 		{"compare", "duration_ms:>=200", ""},
 		{"all", "*", ""},
 		{"errors-by-host", "level:error", "host"},
+		{"status-by-region", "status:>=500", "region"},
+		{"service-by-level", "service:payments", "level"},
 		{"all-by-level", "*", "level"},
 		{"all-by-status", "*", "status"},
 	} {

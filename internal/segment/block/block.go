@@ -185,8 +185,8 @@ func (b *Block) finish() {
 	}
 	b.Batches = len(b.Headers)
 	b.Bytes = 512 + 14*b.Lines + 104*b.Batches + 8*len(b.Commons) +
-		len(b.Names.text) + 4*b.Names.Len() + len(b.Patterns.text) + 12*b.Patterns.Len() +
-		20*len(b.Groups) + 32*len(b.Parts) + 4*len(b.choices) + 16*len(b.columns)
+		len(b.Names.text) + 4*b.Names.Len() + len(b.Patterns.text) + 68*b.Patterns.Len() +
+		20*len(b.Groups) + 88*len(b.Parts) + 4*len(b.choices) + 16*len(b.columns)
 	for i := range b.pages {
 		b.Bytes += b.pages[i].size
 	}
@@ -203,14 +203,11 @@ func (b *Block) Sketches() *Sketches {
 		all := make([]pattern.Sketch, b.Patterns.Len()+len(b.Parts))
 		s := Sketches{all[:b.Patterns.Len()], all[b.Patterns.Len():]}
 		for i := range s.Patterns {
-			// So many words would set every bit anyway.
-			if s.Patterns[i] = 1<<64 - 1; len(b.Pattern(uint32(i))) < 1024 {
-				s.Patterns[i] = b.Pattern(uint32(i)).Sketch()
-			}
+			s.Patterns[i] = b.Pattern(uint32(i)).Sketch()
 		}
 		for i := range s.Parts {
 			for _, choice := range b.Choices(&b.Parts[i]) {
-				s.Parts[i] |= s.Patterns[choice]
+				s.Parts[i].Include(&s.Patterns[choice])
 			}
 		}
 		b.sketches = s

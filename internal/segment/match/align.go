@@ -26,15 +26,29 @@ func (e *equality) possible(c *block.Column) bool {
 }
 
 func (r *rule) possible(columns []block.Column) bool {
-	return r.walk != nil || slices.ContainsFunc(r.options, func(option []equality) bool {
-		return !slices.ContainsFunc(option, func(e equality) bool { return !e.possible(&columns[e.column]) })
-	})
+options:
+	for _, option := range r.options {
+		for _, e := range option {
+			if !e.possible(&columns[e.column]) {
+				continue options
+			}
+		}
+		return true
+	}
+	return r.walk != nil
 }
 
 func (r *rule) holds(cells *block.Cells, i int) bool {
-	return slices.ContainsFunc(r.options, func(option []equality) bool {
-		return !slices.ContainsFunc(option, func(e equality) bool { return cells.Get(e.column, i)|e.ignore != e.cell })
-	})
+	return slices.ContainsFunc(r.options, func(option []equality) bool { return allHold(option, cells, i) })
+}
+
+func allHold(equalities []equality, cells *block.Cells, i int) bool {
+	for _, e := range equalities {
+		if cells.Get(e.column, i)|e.ignore != e.cell {
+			return false
+		}
+	}
+	return true
 }
 
 // matchesWith tests one value that stands for many: the pattern with these
@@ -102,7 +116,7 @@ func (l *leaf) align(p pattern.Pattern, slot int, text string) bool {
 		}
 		e := equality{column: 1 + slot, cell: cell}
 		if kind == pattern.Word {
-			e.ignore = cell & (0x40 * lowBits) >> 1 // the case bit of each letter
+			e.ignore = caseBits(cell)
 		}
 		l.options = append(l.options, e)
 		var ok bool
@@ -112,6 +126,9 @@ func (l *leaf) align(p pattern.Pattern, slot int, text string) bool {
 	}
 	return true
 }
+
+// caseBits returns the bit that tells each letter of a Word cell from its other case.
+func caseBits(word uint64) uint64 { return word & (0x40 * lowBits) >> 1 }
 
 // skipFolded returns what is left of text after literal, if they agree once
 // literal is folded, for as long as both last.
@@ -148,21 +165,9 @@ func (l *leaf) judgeExact(p pattern.Pattern) verdict {
 	return l.ruleOf([][]equality{l.options})
 }
 
-// ruleOf returns the same verdict for the same options, so that the patterns of
-// a part, which mostly agree, need one pass over its planes between them.
 func (l *leaf) ruleOf(options [][]equality) verdict {
-	const recent = 64
 	if len(options) == 0 {
 		return never
 	}
-	for i := len(l.rules) - 1; i >= max(0, len(l.rules)-recent); i-- {
-		if slices.EqualFunc(l.rules[i].options, options, slices.Equal) {
-			return firstRule + verdict(i)
-		}
-	}
-	var r rule
-	for _, option := range options {
-		r.options = append(r.options, slices.Clone(option))
-	}
-	return l.addRule(r)
+	return l.addRule(nil, options)
 }

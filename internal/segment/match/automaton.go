@@ -34,9 +34,15 @@ type automaton struct {
 	// closures caches what reach returned.
 	closures map[closureKey][]state
 
-	seen  []bool
-	stack []uint32
-	key   []byte
+	// memo has entries of a Number cell, a state, and the state after that cell.
+	memo  []uint64
+	walks []*walk // the latest
+
+	live, lists []state
+	hops        []hop
+	seen        []bool
+	stack       []uint32
+	key         []byte
 }
 
 // threads is what a state stands for.
@@ -88,14 +94,17 @@ func (a *automaton) step(s state, r rune) state {
 // run returns the state after text.
 func (a *automaton) run(s state, text string) state {
 	for i := 0; i < len(text) && s >= initial; {
-		if c := text[i]; c < utf8.RuneSelf && a.ascii[s][c] != untried {
-			s = a.ascii[s][c]
-			i++
-			continue
+		for table := a.ascii; i < len(text) && text[i] < utf8.RuneSelf; i++ {
+			next := table[s][text[i]]
+			if next < initial {
+				break
+			}
+			s = next
 		}
-		r, size := utf8.DecodeRuneInString(text[i:])
-		s = a.step(s, r)
-		i += size
+		if i < len(text) {
+			r, size := utf8.DecodeRuneInString(text[i:])
+			s, i = a.step(s, r), i+size
+		}
 	}
 	return s
 }

@@ -2,6 +2,7 @@ package match
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 	"unicode/utf8"
 	"unsafe"
@@ -35,7 +36,9 @@ type rule struct {
 
 type leaf struct {
 	*query.Node
-	need pattern.Sketch
+	need         pattern.Need
+	probes       []probe
+	probedDigits string
 	// folded is the text that a Text, Prefix, Suffix or Substring leaf looks for.
 	folded   string
 	hasDigit bool
@@ -57,15 +60,16 @@ type leaf struct {
 }
 
 func newLeaf(n *query.Node) *leaf {
-	l := &leaf{Node: n, need: pattern.SketchOf(n.Terms), touchesSlots: true}
+	whole := n.Op == query.Text || n.Op == query.Exact
+	l := &leaf{Node: n, need: pattern.NeedOf(n.Needles, whole), touchesSlots: true}
 	if n.Op == query.Regexp || n.Op == query.Compare || n.Op == query.Present {
 		return l
 	}
 	l.folded = query.Fold(n.Value)
 	l.hasDigit = pattern.HasDigit(l.folded)
-	if n.Op == query.Text || n.Op == query.Exact {
-		// The letter that ends an escape is not part of the word after it.
-		l.touchesSlots = pattern.MayHoldSlot(l.folded) || strings.Contains(l.folded, "\x1b")
+	if whole {
+		l.touchesSlots = pattern.MayHoldSlot(l.folded)
+		l.probes, l.probedDigits = probesFor(l.folded)
 	}
 	for _, c := range []byte("0123456789abcdefghijlmnopqrtuvwxyz") {
 		if strings.IndexByte(l.folded, c) < 0 {
@@ -95,9 +99,23 @@ func (l *leaf) cost() int {
 
 func (l *leaf) rule(v verdict) *rule { return &l.rules[v-firstRule] }
 
-func (l *leaf) addRule(r rule) verdict {
+// recentRules is how far back a new rule is compared with others.
+const recentRules = 64
+
+// addRule returns the same verdict for the same rule, so that the patterns of a
+// part, which mostly agree, need one pass over its planes between them.
+func (l *leaf) addRule(w *walk, options [][]equality) verdict {
+	for i := len(l.rules) - 1; i >= max(0, len(l.rules)-recentRules); i-- {
+		if l.rules[i].walk == w && slices.EqualFunc(l.rules[i].options, options, slices.Equal) {
+			return firstRule + verdict(i)
+		}
+	}
 	if len(l.rules) == maxRemembered {
 		return rendered
+	}
+	r := rule{walk: w}
+	for _, option := range options {
+		r.options = append(r.options, slices.Clone(option))
 	}
 	l.rules = append(l.rules, r)
 	return firstRule + verdict(len(l.rules)-1)
@@ -160,7 +178,8 @@ func (l *leaf) judgeByAutomaton(p pattern.Pattern) verdict {
 	if l.walks == nil {
 		l.prepareAutomaton()
 	}
-	if l.fragment != nil && p.OnlyNumbers() && !l.fragment.MatchValue(p.Text()) {
+	// Long text has a crowded sketch, and is quicker searched than walked.
+	if l.fragment != nil && len(p) > 128 && p.OnlyNumbers() && !l.fragment.MatchValue(p.Text()) {
 		return never
 	}
 	v, ok := l.walks[p]
@@ -169,7 +188,7 @@ func (l *leaf) judgeByAutomaton(p pattern.Pattern) verdict {
 	}
 	switch w, outcome := l.automaton.plan(p); {
 	case w != nil:
-		v = l.addRule(rule{walk: w})
+		v = l.addRule(w, nil)
 	case outcome == overflowed || outcome == accepted && !l.automatonIsExact:
 		if v = rendered; p.Slots() == 0 {
 			v = verdictOf(l.MatchValue(p.Text()))

@@ -57,8 +57,9 @@ type run struct {
 	// choices has its verdict on each choice of the current part.
 	choices  []verdict
 	distinct []verdict
-	tests    []planeTest
-	reader   block.Reader
+	// probed has the lines in which a probe of the current leaf found its cell.
+	probed rowset.Set
+	reader block.Reader
 }
 
 var runs = sync.Pool{New: func() any { return new(run) }}
@@ -72,7 +73,6 @@ func (m *Matcher) Match(v block.View, set rowset.Set) (matches rowset.Set, found
 	set.AddRange(0, v.Lines)
 	found, err = r.narrow(m.root, set)
 	r.View = block.View{}
-	clear(r.tests[:cap(r.tests)])
 	runs.Put(r)
 	return set, found && v.Lines > 0, err
 }
@@ -138,34 +138,33 @@ func (r *run) matchLeaf(l *leaf, live, out rowset.Set) error {
 	}
 	r.verdicts = slices.Grow(r.verdicts[:0], r.Patterns.Len())[:r.Patterns.Len()]
 	clear(r.verdicts)
+	if len(l.probes) > 0 {
+		r.probed = r.probed.Reset(r.Lines)
+	}
+	// A field other than the message has few patterns, and they are short.
 	var sketches *block.Sketches
-	if l.need != 0 {
+	if name <= block.Message && len(l.Needles) > 0 {
 		sketches = r.Sketches()
 	}
 	if err := r.matchCommons(l, name, sketches, out); err != nil {
 		return err
 	}
 	for i := range r.Parts {
-		if sketches != nil && !sketches.Parts[i].Covers(l.need) {
-			continue
-		}
 		p := &r.Parts[i]
-		if name >= 0 && int(p.Name) != name {
+		if name >= 0 && int(p.Name) != name || sketches != nil && !l.need.Met(&sketches.Parts[i]) {
 			continue
 		}
 		g := &r.Groups[p.Group]
 		if !live.AnyIn(int(g.Start), int(g.End)) {
 			continue
 		}
-		r.choices, r.distinct = r.choices[:0], r.distinct[:0]
-		for _, choice := range r.Choices(p) {
-			v := r.verdictOn(l, choice, sketches)
-			r.choices = append(r.choices, v)
-			if len(r.distinct) <= maxDistinct && !slices.Contains(r.distinct, v) {
-				r.distinct = append(r.distinct, v)
-			}
+		var err error
+		if sketches != nil && len(l.probes) > 0 && len(r.Choices(p)) >= minProbedChoices {
+			err = r.probePart(l, i, sketches, live, out)
+		} else {
+			err = r.matchPart(l, p, sketches, live, out)
 		}
-		if err := r.matchPart(l, p, live, out); err != nil {
+		if err != nil {
 			return err
 		}
 	}
@@ -173,7 +172,7 @@ func (r *run) matchLeaf(l *leaf, live, out rowset.Set) error {
 }
 
 func (r *run) verdictOn(l *leaf, pattern uint32, sketches *block.Sketches) verdict {
-	if sketches != nil && !sketches.Patterns[pattern].Covers(l.need) {
+	if sketches != nil && !l.need.Met(&sketches.Patterns[pattern]) {
 		return never
 	}
 	if r.verdicts[pattern] == unknown {

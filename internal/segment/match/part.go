@@ -3,6 +3,7 @@ package match
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 
 	"github.com/shardlight/shardlight/internal/segment/block"
 	"github.com/shardlight/shardlight/internal/segment/rowset"
@@ -12,8 +13,16 @@ import (
 // once for each. With more, it is quicker to go line by line.
 const maxDistinct = 12
 
-// matchPart applies the verdicts in r.choices to a part's lines.
-func (r *run) matchPart(l *leaf, p *block.Part, live, out rowset.Set) error {
+// matchPart judges each of a part's patterns, and applies the verdicts to its lines.
+func (r *run) matchPart(l *leaf, p *block.Part, sketches *block.Sketches, live, out rowset.Set) error {
+	r.choices, r.distinct = r.choices[:0], r.distinct[:0]
+	for _, choice := range r.Choices(p) {
+		v := r.verdictOn(l, choice, sketches)
+		r.choices = append(r.choices, v)
+		if len(r.distinct) <= maxDistinct && !slices.Contains(r.distinct, v) {
+			r.distinct = append(r.distinct, v)
+		}
+	}
 	g := &r.Groups[p.Group]
 	start, end := int(g.Start), int(g.End)
 	byPlanes, possible := len(r.distinct) <= maxDistinct, false
@@ -101,45 +110,63 @@ type planeTest struct {
 const lowBits = 0x0101010101010101
 
 // window returns a bit for each of the 64 lines from i that passes.
-func (t *planeTest) window(i int) (passed uint64) {
-	const low7 = 0x7f * lowBits
-	bytes := (*[64]byte)(t.plane[i:])
-	for at := 0; at < 64; at += 8 {
-		differ := binary.LittleEndian.Uint64(bytes[at:]) | t.ignore ^ t.want
-		zeros := ^(differ&low7 + low7 | differ | low7)
-		passed = passed>>8 | zeros>>7*0x0102040810204080&(0xff<<56)
-	}
-	return passed
+func (t *planeTest) window(i int) uint64 {
+	b, want, ignore := (*[64]byte)(t.plane[i:]), t.want, t.ignore
+	// Each word has a high bit set in the bytes that pass. Shifted apart, the
+	// eight make an 8 by 8 matrix of bits, whose transpose is the answer.
+	m := equalBytes(b[0:], want, ignore)>>7 | equalBytes(b[8:], want, ignore)>>6 |
+		equalBytes(b[16:], want, ignore)>>5 | equalBytes(b[24:], want, ignore)>>4 |
+		equalBytes(b[32:], want, ignore)>>3 | equalBytes(b[40:], want, ignore)>>2 |
+		equalBytes(b[48:], want, ignore)>>1 | equalBytes(b[56:], want, ignore)
+	swap := (m ^ m>>7) & 0x00aa00aa00aa00aa
+	m ^= swap ^ swap<<7
+	swap = (m ^ m>>14) & 0x0000cccc0000cccc
+	m ^= swap ^ swap<<14
+	swap = (m ^ m>>28) & 0x00000000f0f0f0f0
+	return m ^ swap ^ swap<<28
 }
+
+func equalBytes(b []byte, want, ignore uint64) uint64 {
+	const low7 = 0x7f * lowBits
+	differ := binary.LittleEndian.Uint64(b) | ignore ^ want
+	return ^(differ&low7 + low7 | differ | low7)
+}
+
+// maxPlaneTests planes leave so few lines that the rest are best read one by one.
+const maxPlaneTests = 3
 
 // compare adds the lines that satisfy every equality, and whose pattern has the
 // verdict v, if that is known.
 func (r *run) compare(cells *block.Cells, equalities []equality, v verdict, start int, live, out rowset.Set) {
-	tests := r.tests[:0]
+	var tests [maxPlaneTests]planeTest
+	n, untested := 0, false
 	for _, e := range equalities {
 		column := &cells.Columns[e.column]
 		if !e.possible(column) {
 			return
 		}
-		for left := column.Varying; left != 0; left &= left - 1 {
-			n := bits.TrailingZeros8(left)
-			tests = append(tests, planeTest{cells.Plane(e.column, n), e.cell >> (8 * n) & 0xff * lowBits, e.ignore >> (8 * n) & 0xff * lowBits})
+		left := column.Varying
+		for ; left != 0 && n < maxPlaneTests; left, n = left&(left-1), n+1 {
+			at := bits.TrailingZeros8(left) & 7
+			tests[n] = planeTest{cells.Plane(e.column, at), e.cell >> (8 * at) & 0xff * lowBits, e.ignore >> (8 * at) & 0xff * lowBits}
 		}
+		untested = untested || left != 0
 	}
-	r.tests = tests
 	mixed := v != unknown && len(r.distinct) > 1
 	for i := 0; i < cells.Lines; i += 64 {
 		window := live.Window(start+i, start+cells.Lines)
-		for t := 0; t < len(tests) && window != 0; t++ {
+		for t := 0; t < n && window != 0; t++ {
 			window &= tests[t].window(i)
 		}
-		for left := window; mixed && left != 0; left &= left - 1 {
-			if r.choices[cells.Get(0, i+bits.TrailingZeros64(left))] != v {
+		if window == 0 {
+			continue
+		}
+		for left := window; (mixed || untested) && left != 0; left &= left - 1 {
+			line := i + bits.TrailingZeros64(left)
+			if mixed && r.choices[cells.Get(0, line)] != v || untested && !allHold(equalities, cells, line) {
 				window &^= left & -left
 			}
 		}
-		if window != 0 {
-			out.AddWindow(start+i, window)
-		}
+		out.AddWindow(start+i, window)
 	}
 }

@@ -78,50 +78,87 @@ func (a *automaton) plan(p pattern.Pattern) (*walk, state) {
 		}
 		return s
 	}
-	states := []state{overText(initial, 0)}
+	states := append(a.live[:0], overText(initial, 0))
 	if states[0] < initial {
 		return nil, states[0]
 	}
-	var w walk
+	w, lists := walk{hops: a.hops[:0]}, a.lists[:0]
+	defer func() { a.live, a.hops, a.lists = states, w.hops, lists }()
 	needed := 0 // hops up to the last in which some value is accepted
 	for slot := range p.Slots() {
 		if len(states) == 1 && needed == 0 {
-			w = walk{states[0], w.hops[:0]}
+			w.start, w.hops = states[0], w.hops[:0]
 		}
 		_, kind := p.Slot(slot)
-		h := hop{column: 1 + slot, kind: kind}
+		start := len(lists)
 		for _, s := range states {
-			h.from = append(h.from, a.reach(s, kind)...)
+			lists = append(lists, a.reach(s, kind)...)
 		}
-		slices.Sort(h.from)
-		h.from, states = slices.Compact(h.from), states[:0]
-		for _, s := range h.from {
+		slices.Sort(lists[start:])
+		from := slices.Compact(lists[start:])
+		lists, states = lists[:start+len(from)], states[:0]
+		for _, s := range from {
 			next := overText(s, slot+1)
-			if h.to = append(h.to, next); next == accepted {
+			if lists = append(lists, next); next == accepted {
 				needed = len(w.hops) + 1
-			} else if next == overflowed || len(h.from) > maxSpread {
+			} else if next == overflowed || len(from) > maxSpread {
 				return nil, overflowed
 			} else if !slices.Contains(states, next) {
 				states = append(states, next)
 			}
 		}
-		if w.hops = append(w.hops, h); len(states) == 0 {
+		if w.hops = append(w.hops, hop{1 + slot, kind, from, lists[start+len(from):]}); len(states) == 0 {
 			return nil, accepted
 		}
 	}
 	if needed == 0 {
 		return nil, rejected
 	}
-	return &walk{w.start, w.hops[:needed]}, untried
+	return a.keep(walk{w.start, w.hops[:needed]}), untried
+}
+
+// keep returns a lasting copy of w. Most patterns share theirs with many others.
+func (a *automaton) keep(w walk) *walk {
+	for _, old := range a.walks[max(0, len(a.walks)-recentRules):] {
+		if old.start == w.start && slices.EqualFunc(old.hops, w.hops, func(x, y hop) bool {
+			return x.column == y.column && x.kind == y.kind && slices.Equal(x.from, y.from) && slices.Equal(x.to, y.to)
+		}) {
+			return old
+		}
+	}
+	kept := &walk{w.start, slices.Clone(w.hops)}
+	for i := range kept.hops {
+		h := &kept.hops[i]
+		h.from, h.to = slices.Clone(h.from), slices.Clone(h.to)
+	}
+	a.walks = append(a.walks[max(0, len(a.walks)-recentRules):], kept)
+	return kept
+}
+
+// overCell returns the state after a cell. Numbers repeat, so it remembers them.
+func (a *automaton) overCell(s state, kind pattern.Kind, cell uint64) state {
+	const memoBits = 13
+	var buf [32]byte
+	if kind != pattern.Number || cell >= 1<<32 {
+		return a.run(s, asString(kind.Append(buf[:0], cell)))
+	}
+	if a.memo == nil {
+		a.memo = make([]uint64, 1<<memoBits)
+	}
+	key := cell<<16 | uint64(s)
+	entry := &a.memo[(cell+uint64(s)*2311)&(1<<memoBits-1)]
+	if *entry>>16 != key {
+		*entry = key<<16 | uint64(a.run(s, asString(kind.Append(buf[:0], cell))))
+	}
+	return state(*entry)
 }
 
 // run returns accepted if line i's value has a match.
 func (w *walk) run(a *automaton, cells *block.Cells, i int) state {
-	var buf [32]byte
 	s := w.start
 	for n := range w.hops {
 		h := &w.hops[n]
-		at := slices.Index(h.from, a.run(s, asString(h.kind.Append(buf[:0], cells.Get(h.column, i)))))
+		at := slices.Index(h.from, a.overCell(s, h.kind, cells.Get(h.column, i)))
 		if at < 0 { // only a malformed cell can do this
 			return overflowed
 		}

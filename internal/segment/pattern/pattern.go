@@ -8,11 +8,15 @@
 // Rendering a pattern with its cells gives back the value, byte for byte.
 //
 // Searches work on patterns, and rely on these rules and no others. A slot
-// stands for one or more ASCII letters and digits. It is never part of a
-// terminal escape. A Number takes a whole run of digits. A Word is followed by
-// a letter or digit (or a character that folds to one) only if it is full. A
-// run of letters and digits that has a slot has a digit too, or else it is at
-// least four hexadecimal digits.
+// stands for ASCII letters and digits, and is never part of a terminal escape.
+// A run of letters and digits is kept in one of four ways:
+//
+//   - as text;
+//   - if it has one stretch of digits, as a Number with any letters as text;
+//   - if it has a digit and a letter, and no character that folds to ASCII comes
+//     next, as Words, all but the last of them full;
+//   - if it is 4 or more hexadecimal digits, as hexadecimal slots, all but the
+//     last of them full.
 package pattern
 
 import (

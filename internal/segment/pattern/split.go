@@ -50,25 +50,44 @@ func HasDigit(s string) bool {
 // AllDigits reports whether s is one or more ASCII digits.
 func AllDigits(s string) bool { return classOf(s) == digit }
 
-// MayHoldSlot reports whether some value could have a slot within this word,
-// whatever its letter case there.
-func MayHoldSlot(word string) bool {
-	for run := 0; word != ""; word = word[1:] {
-		switch classes[word[0]] {
-		case digit:
-			return true
-		case lowerHexLetter, upperHexLetter:
-			run++
-		case otherLetter:
-			run = -len(word)
-		default:
+// MayHoldSlot reports whether text has a digit, or 4 hexadecimal letters in a row.
+// Without either, no value has a slot within a match of it between word boundaries.
+func MayHoldSlot(text string) bool {
+	run := 0
+	for i := range len(text) {
+		class := classes[text[i]]
+		if run++; class&(lowerHexLetter|upperHexLetter) == 0 {
 			run = 0
 		}
-		if run >= 4 && (len(word) == 1 || classes[word[1]] == 0) {
+		if class == digit || run == 4 {
 			return true
 		}
 	}
 	return false
+}
+
+// NextRun returns the bounds of the first run of ASCII letters and digits in
+// s[from:], or len(s) twice.
+func NextRun(s string, from int) (start, end int) {
+	for start = from; start < len(s) && classes[s[start]] == 0; {
+		start++
+	}
+	for end = start; end < len(s) && classes[s[end]] != 0; {
+		end++
+	}
+	return start, end
+}
+
+// FirstCells returns the cells with which a Regular pattern could begin to keep
+// run, a run of letters and digits that has a digit: as a Number, and otherwise.
+// A zero number or word, or a false hexOK, means that it could not be kept so.
+func FirstCells(run string) (number, word, hex uint64, hexOK bool) {
+	number, _ = Number.Take(run[strings.IndexAny(run, "0123456789"):])
+	if !AllDigits(run) {
+		word, _ = Word.Take(run)
+	}
+	hex, n := (LowerHex + Kind(min(len(run), hexDigits)-1)).Take(run)
+	return number, word, hex, n > 0
 }
 
 const (

@@ -40,16 +40,16 @@ func (f *Fleet) spend(shards int) bool {
 	return true
 }
 
-// thrift is the factor by which hedges wait longer as the budget runs low. It
+// thrift is how many steps longer hedges wait, as the budget runs low. That
 // saves the last tokens for real stalls, which outlast mere noise.
 func (f *Fleet) thrift(shards int) time.Duration {
 	switch left := capacity(shards) - f.debt.Load(); {
 	case left > capacity(shards)/2:
-		return 1
+		return 0
 	case left > capacity(shards)/4:
-		return 2
+		return 1
 	default:
-		return 4
+		return 3
 	}
 }
 

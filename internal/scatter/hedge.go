@@ -7,8 +7,10 @@ const (
 	// hedge leaves 6% of 600-shard searches stalled, and two leave 0.06%.
 	maxHedges = 4
 	// silentAfter is when a node that owes replies, and has sent none to any
-	// search, counts as gone.
+	// search, counts as gone, unless the other shards are slow too.
 	silentAfter = 100 * time.Millisecond
+	// thriftDelay is the least step by which a low budget delays hedges.
+	thriftDelay = 10 * time.Millisecond
 	// workingDelay is the least wait for a replica that has reported progress,
 	// which it does several times as often.
 	workingDelay = 100 * time.Millisecond
@@ -21,8 +23,8 @@ func (s *Scatter) hedgeDelay() time.Duration {
 	if s.pace.known() {
 		delay = s.pace.delay()
 	}
-	// The cap leaves a hedge the time to be of use.
-	return min(delay*fleet.thrift(len(s.shards)), s.config.Budget.Timeout/4)
+	delay += max(delay/4, thriftDelay) * fleet.thrift(len(s.shards))
+	return min(delay, s.config.Budget.Timeout/4) // which leaves a hedge the time to be of use
 }
 
 // nudge takes the steps that are due for an open round, and returns the time
@@ -72,7 +74,15 @@ func (s *Scatter) nudge(sh *shard, delay time.Duration, now Time) (next Time) {
 // stuck tells a shard in trouble from a cluster in overload, where free
 // attempts would only add to the load.
 func (s *Scatter) stuck(sh *shard, silence time.Duration, now Time) bool {
-	return s.pace.known() && s.open <= len(s.shards)/2+1 || len(s.shards) <= blindHedges || sh.silent(silence, now)
+	if s.pace.known() {
+		return s.pace.half < silence/2
+	}
+	fleet := s.config.Fleet
+	if !s.warned {
+		s.warned, s.calm = true, time.Duration(fleet.typical.Load()) < silence/4
+		fleet.observe(now - sh.since) // the next searches should know
+	}
+	return len(s.shards) <= blindHedges || s.calm && sh.silent(silence, now)
 }
 
 // silent reports whether every node that the round waits for has said nothing for d.
@@ -99,14 +109,14 @@ func (s *Scatter) hedge(sh *shard, delay time.Duration, now Time) (next Time) {
 	}
 
 	next = now + delay
-	if s.pace.known() && sh.silent(silentAfter, now) {
+	if s.pace.known() && sh.silent(max(silentAfter, 8*s.pace.half), now) {
 		if node := s.choose(sh, false, now); node != nil && node.silence(now) < silentAfter {
 			s.launch(sh, node, now)
 			return next
 		}
 	}
 	blind := !s.pace.known()
-	if blind && (s.blind == blindHedges || s.config.Fleet.thrift(len(s.shards)) > 1) {
+	if blind && (s.blind == blindHedges || s.config.Fleet.thrift(len(s.shards)) > 0) {
 		return next
 	}
 	if node := s.choose(sh, true, now); node != nil && s.config.Fleet.spend(len(s.shards)) {

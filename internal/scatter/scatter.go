@@ -67,15 +67,18 @@ type Stats struct {
 
 // Scatter is the state of one search. It is for one goroutine at a time.
 type Scatter struct {
-	config  Config
-	shards  []shard
-	open    int // rounds
-	pace    pace
-	blind   int // hedges sent before the pace was known
-	earned  int // requests not yet credited to the Fleet
-	ticket  uint32
-	stats   Stats
-	actions []Action
+	config Config
+	shards []shard
+	open   int // rounds
+	pace   pace
+	blind  int // hedges sent before the pace was known
+	earned int // requests not yet credited to the Fleet
+	// calm is whether recent searches were quick, as of when this one first
+	// warned the Fleet that most of its own shards are not.
+	calm, warned bool
+	ticket       uint32
+	stats        Stats
+	actions      []Action
 }
 
 // Reset starts a search, reusing s's memory.

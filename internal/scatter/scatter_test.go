@@ -195,6 +195,18 @@ func TestSilentZoneCostsNoBudgetAndIsThenAvoided(t *testing.T) {
 	}
 }
 
+func TestStarvedClusterSoonGetsNoFreeAttempts(t *testing.T) {
+	fleet := new(Fleet)
+	s := newScript(t, 100, fleet)
+	for range 3 {
+		s.until(2 * time.Second)
+		s.search(fleet)
+	}
+	if s.until(2 * time.Second); s.Stats().Hedges > blindHedges {
+		t.Errorf("%+v", s.Stats())
+	}
+}
+
 func TestProgressAndSlowReadersDoNotCountAsSilence(t *testing.T) {
 	s := newScript(t, 3, new(Fleet))
 	s.replyFrom(1)

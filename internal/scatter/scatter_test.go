@@ -199,10 +199,10 @@ func TestStarvedClusterSoonGetsNoFreeAttempts(t *testing.T) {
 	fleet := new(Fleet)
 	s := newScript(t, 100, fleet)
 	for range 3 {
-		s.until(2 * time.Second)
+		s.until(1900 * ms)
 		s.search(fleet)
 	}
-	if s.until(2 * time.Second); s.Stats().Hedges > blindHedges {
+	if s.until(1900 * ms); s.Stats().Hedges > blindHedges {
 		t.Errorf("%+v", s.Stats())
 	}
 }

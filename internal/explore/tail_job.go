@@ -47,19 +47,20 @@ type tailJob struct {
 	place   logPlace
 	peers   []msg.Cursor
 
-	query        *query.Query // nil until the first step
+	plan         *segment.Plan // nil until the first step
 	shown        map[uint64]bool
 	at           line.Pos
 	moved        bool // the tail last read another log
 	lines, bytes int
 	reply        msg.Tailed
+	record       line.Record
 	renderer     serve.Renderer
 }
 
 func (j *tailJob) Close() {}
 
 func (j *tailJob) Step() (msg.Reply, error) {
-	if j.query == nil {
+	if j.plan == nil {
 		if err := j.begin(); err != nil {
 			return nil, err
 		}
@@ -75,14 +76,16 @@ func (j *tailJob) Step() (msg.Reply, error) {
 	return &j.reply, nil
 }
 
-func (j *tailJob) begin() (err error) {
+func (j *tailJob) begin() error {
 	m := j.request
 	if j.place.Incarnation() == 0 {
 		return errUnproven
 	}
-	if j.query, err = query.Parse(m.Query); err != nil {
+	q, err := query.Parse(m.Query)
+	if err != nil {
 		return err
 	}
+	j.plan = segment.NewPlan(q)
 	if len(m.Marks) == 0 {
 		return j.jump()
 	}
@@ -170,26 +173,16 @@ func (j *tailJob) skipTo(pos line.Pos) {
 
 // add puts a batch's matches in the reply, or sets NextBytes if they do not fit.
 func (j *tailJob) add(b *line.Batch) error {
-	records, err := segment.DecodeBatch(b.Payload)
+	j.lines += int(b.Lines)
+	out, err := j.matches(b)
 	if err != nil {
 		return err
 	}
-	j.lines += len(records)
-	out := msg.TailedBatch{ID: b.ID, Age: ageOf(b), Diverted: b.Diverted, Home: b.Home}
-	if j.reply.Jumped {
-		if slices.ContainsFunc(records, func(r line.Record) bool { return j.query.Match(&r) }) {
-			j.reply.Batches = append(j.reply.Batches, out)
-		}
-		return nil
-	}
-	for i := range records {
-		if r := &records[i]; j.query.Match(r) {
-			out.Times = append(out.Times, r.Time)
-			out.Lines = j.renderer.Append(out.Lines, j.request.Shard, line.ID{Batch: b.ID, Index: uint32(i)}, r)
-		}
-	}
 	switch {
 	case len(out.Times) == 0:
+	case j.reply.Jumped:
+		out.Times = nil
+		j.reply.Batches = append(j.reply.Batches, out)
 	case j.moved && !j.request.LastResort && !isNewer(out.Age, j.request.Forgotten):
 		return errStale
 	case j.bytes+len(out.Lines) > j.request.Bytes:
@@ -199,6 +192,34 @@ func (j *tailJob) add(b *line.Batch) error {
 		j.reply.Batches = append(j.reply.Batches, out)
 	}
 	return nil
+}
+
+// matches searches one batch as a table of its own, which is over twice as
+// quick as decoding its lines. After a jump it only looks for the first.
+func (j *tailJob) matches(b *line.Batch) (out msg.TailedBatch, err error) {
+	out = msg.TailedBatch{ID: b.ID, Age: ageOf(b), Diverted: b.Diverted, Home: b.Home}
+	table := segment.NewMemtable(1)
+	if err := table.Add(1, b); err != nil {
+		return out, err
+	}
+	scanner := table.Snapshot().Scan(j.plan, segment.Range{After: line.MinKey, Before: line.MaxKey}, false)
+	defer scanner.Close()
+	for {
+		step, err := scanner.Next()
+		if err != nil || step == segment.Done {
+			return out, err
+		}
+		if step != segment.Found {
+			continue
+		}
+		if out.Times = append(out.Times, scanner.Key().Time); j.reply.Jumped {
+			return out, nil
+		}
+		if err := scanner.Record(&j.record); err != nil {
+			return out, err
+		}
+		out.Lines = j.renderer.Append(out.Lines, j.request.Shard, scanner.Key().ID, &j.record)
+	}
 }
 
 // marks returns the tail's marks once it has taken the reply. The peers' count

@@ -91,7 +91,7 @@ type TailedBatch struct {
 	Age      Age
 	Diverted bool
 	Home     line.ShardID
-	// Lines holds a line of JSON for each of Times, in the batch's order.
+	// Lines holds a line of JSON for each of Times, in the order of their keys.
 	Times []int64
 	Lines []byte
 }

@@ -12,7 +12,7 @@ import (
 type Snapshot struct {
 	store  *Store
 	view   *view
-	active segment.Source
+	active table
 }
 
 // Snapshot does no I/O and never waits for any. Take it in the same step as the
@@ -29,7 +29,7 @@ func (s *Store) snapshot() (*Snapshot, error) {
 		return nil, err
 	}
 	s.view.refs.Add(1)
-	return &Snapshot{store: s, view: s.view, active: s.active.source}, nil
+	return &Snapshot{store: s, view: s.view, active: s.active}, nil
 }
 
 // Release must be called exactly once, after closing scanners and counters.
@@ -39,12 +39,13 @@ func (n *Snapshot) Release() {
 }
 
 // End is the last position in the snapshot.
-func (n *Snapshot) End() line.Pos { return n.active.Info().Last }
+func (n *Snapshot) End() line.Pos { return n.active.last() }
 
 // part is one of a snapshot's sources.
 type part struct {
 	segment.Source
-	file *file // nil for a memory table
+	file  *file  // nil for a memory table
+	table *table // nil for a file
 }
 
 func (n *Snapshot) parts() int { return len(n.view.files) + len(n.view.frozen) + 1 }
@@ -54,11 +55,24 @@ func (n *Snapshot) part(i int) part {
 	files, frozen := n.view.files, n.view.frozen
 	switch {
 	case i < len(files):
-		return part{files[i].source, files[i]}
+		return part{Source: files[i].source, file: files[i]}
 	case i < len(files)+len(frozen):
-		return part{Source: frozen[i-len(files)].source}
+		return part{Source: frozen[i-len(files)].source, table: &frozen[i-len(files)]}
 	}
-	return part{Source: n.active}
+	return part{Source: n.active.source, table: &n.active}
+}
+
+// batches is Source.Batches, but spares a table from encoding its payloads again.
+func (p part) batches(positions []line.Pos) ([]*line.Batch, error) {
+	if p.table == nil {
+		return p.Batches(positions)
+	}
+	batches, first := make([]*line.Batch, len(positions)), p.Info().First
+	for i, pos := range positions {
+		b := *p.table.batches[pos-first]
+		batches[i] = &b
+	}
+	return batches, nil
 }
 
 // overlaps reports whether the part may have lines with first <= time <= last.
@@ -149,7 +163,7 @@ func (n *Snapshot) Batches(positions []line.Pos) ([]*line.Batch, error) {
 			batches, positions = append(batches, nil), positions[1:]
 			continue
 		}
-		read, err := p.Batches(positions[:run])
+		read, err := p.batches(positions[:run])
 		if err != nil {
 			return nil, n.store.readFailed(p.file, err)
 		}

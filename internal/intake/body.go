@@ -136,6 +136,10 @@ var zstdDecoder = sync.OnceValues(func() (*zstd.Decoder, error) {
 	return zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true))
 })
 
+// zstdMargin is a block, and a little more. Within that of the buffer's end, the
+// decoder reports a lack of room as it would report damage.
+const zstdMargin = 129 << 10
+
 func unzstd(ctx context.Context, l *lease, data []byte, limit int) ([]byte, error) {
 	decoder, err := zstdDecoder()
 	if err != nil {
@@ -147,24 +151,25 @@ func unzstd(ctx context.Context, l *lease, data []byte, limit int) ([]byte, erro
 		if header.FrameContentSize > uint64(limit) {
 			return nil, tooLarge(limit)
 		}
-		size = int(header.FrameContentSize)
+		size = int(header.FrameContentSize) + 64 // the decoder copies in whole words
 	}
 	for {
-		b, err := l.buffer(ctx, min(size, limit))
+		b, err := l.buffer(ctx, min(size, limit+zstdMargin))
 		if err != nil {
 			return nil, err
 		}
 		out, err := decoder.DecodeAll(data, b)
-		if err == nil && cap(out) == cap(b) && len(out) <= limit {
-			return out, nil
-		}
-		if err != nil && !errors.Is(err, zstd.ErrDecoderSizeExceeded) {
+		switch {
+		case err == nil && len(out) <= limit:
+			return b[:len(out)], nil
+		case err != nil && !errors.Is(err, zstd.ErrDecoderSizeExceeded) && len(out)+zstdMargin <= cap(b):
 			return b, err
-		}
-		if cap(b) >= limit {
+		case cap(b) >= limit+zstdMargin:
 			return b, tooLarge(limit)
 		}
-		size = 4 * cap(b)
+		if size = 4 * cap(b); size > limit/4 {
+			size = limit + zstdMargin
+		}
 		l.free(b)
 	}
 }

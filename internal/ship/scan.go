@@ -1,19 +1,11 @@
 package ship
 
 import (
-	"cmp"
 	"errors"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
-	"time"
-
-	"github.com/zeebo/xxh3"
-
-	"github.com/shardlight/shardlight/internal/line"
 )
 
 // scan notices truncations, and opens the files that have appeared.
@@ -28,31 +20,7 @@ func (t *tracker) scan() error {
 			}
 		}
 	}
-	candidates := t.list()
-	slices.SortStableFunc(candidates, olderFirst)
-
-	// Inodes settle most cases, so they go before any likeness. A file is opened
-	// before its copies are judged, and plain copies before compressed ones.
-	before := len(t.files)
-	rank := map[*file]int{}
-	passes := []func(*candidate) bool{
-		func(c *candidate) bool { return t.ownCursor(identityOf(c.info)) != nil },
-		(*candidate).original,
-		func(c *candidate) bool { return !strings.HasSuffix(c.path, ".gz") },
-		func(*candidate) bool { return true },
-	}
-	done := make([]bool, len(candidates))
-	for _, wanted := range passes {
-		for i := range candidates {
-			if c := &candidates[i]; !done[i] && wanted(c) {
-				done[i] = true
-				if f := t.consider(c); f != nil {
-					t.files, rank[f] = append(t.files, f), i
-				}
-			}
-		}
-	}
-	slices.SortFunc(t.files[before:], func(a, b *file) int { return cmp.Compare(rank[a], rank[b]) })
+	t.match(t.list())
 	err := t.settle()
 	t.scanned = true
 	return err
@@ -134,155 +102,4 @@ func (t *tracker) list() []candidate {
 		own := t.ownCursor(identityOf(c.info))
 		return !families[c.family] && (own == nil || !t.patterns.match(own.Path))
 	})
-}
-
-// ownCursor returns the idle cursor that was last in the given inode.
-func (t *tracker) ownCursor(id identity) *cursor {
-	for _, c := range slices.Backward(t.idle) {
-		if c.identity == id && !c.Replaced {
-			return c
-		}
-	}
-	return nil
-}
-
-// consider opens a candidate if it is to be read, under the right cursor.
-func (t *tracker) consider(c *candidate) *file {
-	handle, err := os.Open(c.path)
-	if err != nil {
-		if c.named != "" && !errors.Is(err, fs.ErrNotExist) {
-			t.report.problem(c.path, err)
-		}
-		return nil
-	}
-	// If rotation has moved the name since the listing, the next scan will see it.
-	info, err := handle.Stat()
-	if err != nil || !os.SameFile(info, c.info) || slices.ContainsFunc(t.files, func(f *file) bool { return f.identity == identityOf(info) }) {
-		handle.Close()
-		return nil
-	}
-	if _, watched := t.watches[c.family]; !watched && c.named != "" && c.original() {
-		t.watches[c.family] = watch{Path: c.named, Family: c.family, Since: time.Now()}
-		t.batch.dirty = true
-	}
-	f := &file{content: newContent(handle), info: info, lastData: time.Now()}
-	if settled := t.place(f, c); f.cursor == nil {
-		if handle.Close(); settled {
-			t.dismissed[identityOf(info)] = info
-		}
-		return nil
-	}
-	t.idle = slices.DeleteFunc(t.idle, func(c *cursor) bool { return c == f.cursor })
-	f.rotated = f.Path != c.named
-	f.identity, f.Replaced, f.Lost = identityOf(info), false, time.Time{}
-	f.fields = t.fields
-	if !slices.ContainsFunc(t.fields, func(field line.Field) bool { return field.Name == FileField }) {
-		f.fields = append(slices.Clip(t.fields), line.Field{Name: FileField, Value: string(f.Path)})
-	}
-	t.report.resolved(c.path)
-	t.batch.dirty = t.batch.dirty || f.Offset > 0
-	return f
-}
-
-// place gives f its cursor: the one that was in it, the one that was in the
-// file it is a copy of, or a new one. It gives none to a file that is not to be
-// read, and then reports whether that is settled for as long as nothing changes.
-func (t *tracker) place(f *file, c *candidate) (settled bool) {
-	head, _, _, err := f.span(headBytes, headBytes)
-	if err != nil && (t.follow || !errors.Is(err, io.ErrUnexpectedEOF) || len(head) == 0) {
-		if c.named != "" && (!t.follow || !errors.Is(err, io.ErrUnexpectedEOF)) {
-			t.report.problem(c.path, err)
-		}
-		return true
-	}
-	if own := t.ownCursor(identityOf(f.info)); own != nil {
-		if f.packed && own.Finished == f.info.Size() && slices.Equal(head, own.Head) {
-			f.cursor = own
-			return true
-		}
-		switch like, before, _ := f.compare(head, own); like {
-		case same:
-			f.cursor, f.window = own, before
-			return true
-		case undecided:
-			return true
-		}
-		own.Replaced = true
-		clear(t.dismissed)
-	}
-	if adopted, decided := t.adopt(f, c, head); adopted || !decided {
-		return true
-	}
-	if !c.original() {
-		if copied, sure := t.copiesOpenFile(f, c); copied {
-			return sure
-		}
-	}
-	if c.named != "" {
-		f.cursor = &cursor{Path: c.named, Family: c.family}
-	} else if w, ok := t.watches[c.family]; ok && !f.info.ModTime().Before(w.Since) {
-		f.cursor = &cursor{Path: w.Path, Family: c.family} // rotated before it was ever seen
-	}
-	return true
-}
-
-// mayCopy reports whether, going by names, f could hold a cursor's content.
-// Dated files such as app-20270105.log share a family, and often a first line,
-// but rotation never makes one from another.
-func mayCopy(f *file, c *candidate, of *cursor) bool {
-	return of.Family == c.family && (f.packed || c.named == of.Path || familyOf(string(of.Path)) == of.Path)
-}
-
-// adopt looks for an idle cursor of the family whose content f holds.
-func (t *tracker) adopt(f *file, c *candidate, head []byte) (adopted, decided bool) {
-	if len(head) == 0 {
-		return false, true
-	}
-	var best *cursor
-	var bestEnd int64
-	for _, idle := range slices.Backward(t.idle) {
-		// What follows a truncation is new, however much it looks like the old.
-		if !mayCopy(f, c, idle) || (c.original() || c.named == idle.Path) && idle.Replaced {
-			continue
-		}
-		like, before, end := f.compare(head, idle)
-		if like == undecided {
-			return false, false
-		}
-		if like == same || like == shorter && best == nil && !c.original() && c.named != idle.Path {
-			best, bestEnd, f.window = idle, end, before
-		}
-		if like == same {
-			break
-		}
-	}
-	if best == nil {
-		return false, true
-	}
-	// A copy that ends before the cursor was made before the last lines were
-	// written. Those were read from the original, and all of the copy with them.
-	f.cursor = best
-	f.Offset, f.Tail, f.Head, f.Finished = bestEnd, xxh3.Hash(f.window), f.Head[:min(int64(len(f.Head)), bestEnd)], 0
-	return true, true
-}
-
-// copiesOpenFile reports whether f may be a copy that rotation is making of an
-// open file. It must wait until the original is truncated or deleted, and then
-// it takes over the cursor.
-func (t *tracker) copiesOpenFile(f *file, c *candidate) (copied, sure bool) {
-	for _, open := range t.files {
-		if !mayCopy(f, c, open.cursor) {
-			continue
-		}
-		if f.isStartOf(open.content) {
-			if !t.follow && c.named != "" && f.info.Size() > 0 {
-				t.report.notice("skipping %s, which is a copy of %s", c.named, open.Path)
-			}
-			return true, true
-		}
-		if !open.intact() { // truncated since this scan began
-			return true, false
-		}
-	}
-	return false, false
 }

@@ -85,15 +85,19 @@ type shipper struct {
 	wake    chan struct{}
 }
 
+func newShipper(config Config) *shipper {
+	config.OutboxBytes = cmp.Or(config.OutboxBytes, DefaultOutboxBytes)
+	report := &reporter{config.Notice, map[string]string{}}
+	return &shipper{Config: config, report: report, link: &link{client: config.Client, notice: report.notice}, wake: make(chan struct{}, 1)}
+}
+
 // Run ships until every input has been saved or, with Follow, until ctx ends.
 // A later run with the same state goes on where this one stopped.
 func Run(ctx context.Context, config Config) (Progress, error) {
 	if len(config.Fields) >= parse.MaxFields {
 		return Progress{}, fmt.Errorf("at most %d fields can be added", parse.MaxFields-1)
 	}
-	config.OutboxBytes = cmp.Or(config.OutboxBytes, DefaultOutboxBytes)
-	s := &shipper{Config: config, report: &reporter{config.Notice, map[string]string{}}, wake: make(chan struct{}, 1)}
-	s.link = &link{client: config.Client, notice: s.report.notice}
+	s := newShipper(config)
 	files, pipes, err := s.sortInputs()
 	if err != nil {
 		return Progress{}, err

@@ -77,10 +77,11 @@ func (n *filename) UnmarshalText(text []byte) error {
 	return err
 }
 
-const (
-	stateFile   = "state"
-	stateHeader = "shardlight ship state 1 crc32c %08x\n"
-)
+const stateFile = "state"
+
+func headerFor(body []byte) []byte {
+	return fmt.Appendf(nil, "shardlight ship state 1 crc32c %08x\n", crc32.Checksum(body, castagnoli))
+}
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -100,12 +101,17 @@ func loadState(dir string) (s *state, existed bool, err error) {
 
 func decodeState(data []byte) (*state, error) {
 	header, body, _ := bytes.Cut(data, []byte("\n"))
-	if string(header)+"\n" != fmt.Sprintf(stateHeader, crc32.Checksum(body, castagnoli)) {
+	if string(header)+"\n" != string(headerFor(body)) {
 		return nil, errors.New("is damaged, or was written by a later release")
 	}
 	s := new(state)
 	if err := json.Unmarshal(body, s); err != nil {
 		return nil, fmt.Errorf("is damaged: %w", err)
+	}
+	for _, c := range s.Cursors {
+		if c == nil || int64(len(c.Head)) != min(c.Offset, headBytes) {
+			return nil, errors.New("is damaged: a cursor is impossible")
+		}
 	}
 	return s, nil
 }
@@ -115,9 +121,8 @@ func (s *state) save(dir string) error {
 	if err != nil {
 		return err
 	}
-	header := fmt.Appendf(nil, stateHeader, crc32.Checksum(body, castagnoli))
 	path := filepath.Join(dir, stateFile)
-	if err := writeSynced(path+".new", header, body); err != nil {
+	if err := writeSynced(path+".new", headerFor(body), body); err != nil {
 		return err
 	}
 	if err := os.Rename(path+".new", path); err != nil {

@@ -23,7 +23,8 @@ const (
 )
 
 // tracker keeps each piece of content paired with one cursor, whatever rotation
-// does to names and inodes. scan.go finds files; this file reads them.
+// does to names and inodes. scan.go lists files, match.go gives them cursors,
+// and this file reads them.
 type tracker struct {
 	patterns patterns
 	follow   bool

@@ -88,6 +88,12 @@ func (b *Builder) flatten(j *scan.JSON, prefix string, depth int) (within bool) 
 		return true
 	}
 	for ok := true; ok; ok = j.More('}') {
+		if depth == 1 {
+			if name, value, plain := j.PlainMember(); plain {
+				within = b.addMember(name, value) && within
+				continue
+			}
+		}
 		name := j.Key()
 		if depth > 1 {
 			if !within {

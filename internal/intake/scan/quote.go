@@ -46,6 +46,25 @@ func (j *JSON) String() string {
 	return j.arena.Keep(appendUnescaped(j.arena.Room(len(escaped)), escaped))
 }
 
+// PlainMember reads "key":"value", if the next member is written just so, with
+// no space and no escape. Nearly every member of a log line is.
+func (j *JSON) PlainMember() (key, value string, ok bool) {
+	s := j.text[j.at:]
+	if s == "" || s[0] != '"' {
+		return "", "", false
+	}
+	middle := plainUntil(s, 1)
+	if !strings.HasPrefix(s[middle:], `":"`) {
+		return "", "", false
+	}
+	end := plainUntil(s, middle+3)
+	if end == len(s) || s[end] != '"' {
+		return "", "", false
+	}
+	j.at += end + 1
+	return s[1:middle], s[middle+3 : end], true
+}
+
 // skipString checks the string that starts at j.at, and moves past it.
 func (j *JSON) skipString() {
 	s := j.text

@@ -32,6 +32,30 @@ func (r *reader) dateTime() bool {
 	return r.monthFirst(weekday)
 }
 
+// rfc3339 is a short cut for the commonest value, 2027-01-05T10:00:00.123Z. It
+// does not move unless that is all there is.
+func (r *reader) rfc3339() bool {
+	s := r.s
+	if len(s) < 20 || s[len(s)-1] != 'Z' || s[4] != '-' || s[7] != '-' || s[10] != 'T' || s[13] != ':' || s[16] != ':' {
+		return false
+	}
+	var beyond byte // has its high bits set by anything but a digit
+	two := func(i int) int {
+		a, b := s[i]-'0', s[i+1]-'0'
+		beyond |= a | (a + 6) | b | (b + 6)
+		return int(a)*10 + int(b)
+	}
+	r.year, r.month, r.day = two(0)*100+two(2), two(5), two(8)
+	r.hour, r.minute, r.second = two(11), two(14), two(17)
+	r.i = 19
+	if r.fraction(); beyond > 15 || r.i != len(s)-1 {
+		r.i, r.civil = 0, civil{}
+		return false
+	}
+	r.hasYear, r.hasOffset = true, true
+	return true
+}
+
 func (r *reader) yearFirst() bool {
 	r.hasYear = r.digits(4, &r.year)
 	switch separator := r.peek(); separator {

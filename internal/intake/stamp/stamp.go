@@ -30,6 +30,9 @@ type Stamp struct {
 // or a number of seconds, milliseconds, microseconds or nanoseconds.
 func (c Context) Parse(s string) (Stamp, bool) {
 	r := reader{s: s, whole: true}
+	if r.rfc3339() {
+		return c.resolve(&r.civil)
+	}
 	r.spaces()
 	start := r.i
 	if r.dateTime() {

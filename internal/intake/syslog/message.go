@@ -110,7 +110,7 @@ func cutModernHeader(b *normal.Builder, text string) (Header, bool) {
 			words[i] = ""
 		}
 	}
-	if !ok {
+	if _, digits := number(words[0], 4); !ok || digits < 4 && words[0] != "" {
 		return Header{}, false
 	}
 	if t, ok := b.Clock().Parse(words[0]); ok {

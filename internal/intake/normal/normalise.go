@@ -8,53 +8,6 @@ import (
 	"github.com/shardlight/shardlight/internal/line"
 )
 
-// The kinds of field.
-const (
-	ordinary = iota
-	timeKind
-	messageKind
-	levelKind
-	hostKind
-	kinds
-)
-
-// role is what a field's name makes it. Among several of a kind the lowest
-// rank serves, and rank 0 is the plain name.
-type role struct{ kind, rank uint8 }
-
-func roleOf(name string) role {
-	switch name {
-	case "time":
-		return role{timeKind, 0}
-	case "@timestamp":
-		return role{timeKind, 1}
-	case "timestamp", "ts", "@t", "timereported", "Timestamp", "timeStamp", "Time", "__REALTIME_TIMESTAMP":
-		return role{timeKind, 2}
-	case "datetime", "date", "asctime", "timeMillis", "t", "t.$date":
-		return role{timeKind, 3}
-	case "message":
-		return role{messageKind, 0}
-	case "msg", "@message", "@m", "Message", "MESSAGE", "short_message", "_msg":
-		return role{messageKind, 1}
-	case "log", "@mt":
-		return role{messageKind, 2}
-	case "level":
-		return role{levelKind, 0}
-	case "severity", "log.level", "lvl", "loglevel", "log_level", "logLevel", "LogLevel", "Level", "levelname",
-		"level_name", "@l", "@level", "severity_text", "severityText":
-		return role{levelKind, 1}
-	case "syslogseverity-text", "PRIORITY", "detected_level":
-		return role{levelKind, 2}
-	case "host":
-		return role{hostKind, 0}
-	case "hostname", "host.name", "host_name", "hostName", "Hostname", "_HOSTNAME":
-		return role{hostKind, 1}
-	case "host.hostname", "fromhost", "k8s.node.name":
-		return role{hostKind, 2}
-	}
-	return role{}
-}
-
 // Survey is what a record's fields offer.
 type Survey struct {
 	Stamp stamp.Stamp
@@ -75,15 +28,11 @@ func (s *Survey) HasMessage() bool { return s.at[messageKind] > 0 }
 func (b *Builder) Survey(clock stamp.Context) (s Survey) {
 	var seen [4]uint64 // a filter on names, so that most records need no search for repeats
 	for i, f := range b.fields[b.open:] {
-		if f.Name == "" {
-			s.doubtful = true
-			continue
-		}
-		hash := uint8(len(f.Name)*29) + f.Name[0]*7 + f.Name[len(f.Name)-1]*3 + f.Name[len(f.Name)/2]
-		s.doubtful = s.doubtful || seen[hash/64]&(1<<(hash%64)) != 0
+		hash := hashName(f.Name)
+		s.doubtful = s.doubtful || f.Name == "" || seen[hash/64]&(1<<(hash%64)) != 0
 		seen[hash/64] |= 1 << (hash % 64)
 
-		r := roleOf(f.Name)
+		r := roleWithHash(f.Name, hash)
 		if r.kind == ordinary || s.at[r.kind] > 0 && s.rank[r.kind] <= r.rank {
 			continue
 		}

@@ -1,0 +1,60 @@
+package intake_test
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/shardlight/shardlight/internal/gen"
+	"github.com/shardlight/shardlight/internal/ingest"
+	"github.com/shardlight/shardlight/internal/intake"
+	"github.com/shardlight/shardlight/internal/intake/intaketest"
+)
+
+// requests returns a function that posts the fleet's lines, and how many lines that is.
+func requests(t testing.TB, p intaketest.Protocol, rate float64) (post func(), lines int) {
+	const senders = 16
+	generator := gen.New(gen.Config{Seed: 1, Rate: senders * rate, Senders: senders})
+	service := intake.New(intake.Config{Writer: writerFunc(func(ingest.Request) {})})
+	var bodies [][]byte
+	for sender := range senders {
+		var batch gen.Batch
+		generator.Append(&batch, sender, 1799143200)
+		bodies, lines = append(bodies, p.Encode(batch.Records)), lines+len(batch.Records)
+	}
+	r := httptest.NewRequest(http.MethodPost, p.Path, nil)
+	r.Header = http.Header{"Content-Type": {p.ContentType}, "Idempotency-Key": {"k"}}
+	return func() {
+		for _, body := range bodies {
+			w := httptest.NewRecorder()
+			w.Body, r.Body, r.ContentLength = nil, io.NopCloser(bytes.NewReader(body)), int64(len(body))
+			if service.ServeHTTP(w, r); w.Code/100 != 2 {
+				t.Fatal(w.Code)
+			}
+		}
+	}, lines
+}
+
+// BenchmarkRequest times everything between the socket and the Writer.
+func BenchmarkRequest(b *testing.B) {
+	for _, p := range intaketest.Protocols {
+		b.Run(p.Name, func(b *testing.B) {
+			post, lines := requests(b, p, 300)
+			for b.Loop() {
+				post()
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*lines), "ns/line")
+		})
+	}
+}
+
+func TestLinesAllocateNothing(t *testing.T) {
+	for _, p := range intaketest.Protocols {
+		post, lines := requests(t, p, 2000)
+		if perLine := testing.AllocsPerRun(3, post) / float64(lines); perLine > 0.1 {
+			t.Errorf("%s: %.2f allocations a line", p.Name, perLine)
+		}
+	}
+}

@@ -1,0 +1,175 @@
+package ship
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/ingest"
+	"github.com/shardlight/shardlight/internal/line"
+)
+
+func numbers(n int) (messages []string) {
+	for i := range n {
+		messages = append(messages, fmt.Sprint(i))
+	}
+	return messages
+}
+
+func TestOrderHoldsAcrossRequestsWhoseRepliesAreLost(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, "app.log")
+	writes := 0
+	r.store.SetFault(func() (bool, error) {
+		if writes++; writes <= 2 {
+			return true, ingest.ErrUnavailable
+		}
+		return true, nil
+	})
+	r.log("app.log", numbers(100_000)...)
+	r.ship()
+	r.ship()
+	r.check()
+}
+
+func TestAnOutageIsWaitedOutInABoundedOutbox(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, "app.log")
+	r.config.OutboxBytes = 1
+	r.store.SetFault(func() (bool, error) { return false, ingest.ErrUnavailable })
+	r.log("app.log", numbers(100_000)...)
+	stop := r.follow()
+	r.eventually("a notice", func() bool { return r.noticed("waiting for the cluster") })
+	if requests, _ := filepath.Glob(filepath.Join(r.config.StateDir, "*.request")); len(requests) > 2 {
+		t.Errorf("%d requests wait in a full outbox", len(requests))
+	}
+	r.remove("app.log") // it is still open
+	r.log("app.log", "new")
+	r.store.SetFault(nil)
+	r.await()
+	stop()
+	r.check()
+}
+
+func TestFollowWaitsForFilesAndForWholeLines(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, "*.log")
+	stop := r.follow()
+	r.eventually("a notice", func() bool { return r.noticed("to appear") })
+	trace := "2027-01-05T10:00:00Z failed\n\tat Main.run(Main.java:1)"
+	r.appendText("new.log", trace+"\n2027-01-05T10:00:00Z half")
+	r.written = []string{trace}
+	r.await()
+	stop()
+	r.appendText("new.log", " and half\n")
+	r.written = append(r.written, "2027-01-05T10:00:00Z half and half")
+	r.follow()
+	r.await()
+	r.check()
+}
+
+func TestPackedFiles(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, "a.gz", "utf16")
+	r.log("a", numbers(30_000)...)
+	r.gzip("a")
+	r.appendText("utf16", "\xff\xfe\xe9\x00\r\x00\n\x00")
+	r.ship()
+	r.appendText("utf16", "2\x00\n\x00")
+	r.ship()
+	r.written = append(r.written, "é", "2")
+	r.check()
+}
+
+func TestUnreadableInputFailsAfterTheRestIsSent(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, "cut.gz", "other.xz", "good")
+	packed := gzipped([]byte(strings.Repeat(tied("recovered"), 100)))
+	r.appendText("cut.gz", string(packed[:len(packed)-4]))
+	r.written = slices.Repeat([]string{"recovered"}, 100)
+	r.appendText("other.xz", "\xfd7zXZ\x00 and so on")
+	r.log("good", "good")
+	for range 2 {
+		if _, err := Run(t.Context(), r.config); err == nil || !r.noticed("cut.gz: unexpected EOF") || !r.noticed("other.xz: it is compressed") {
+			t.Fatalf("%v, with notices %q", err, r.notices)
+		}
+		r.check()
+	}
+}
+
+func TestMistakesAreCaughtFirst(t *testing.T) {
+	for input, want := range map[string]string{"absent": "no such file", ".": "is a directory"} {
+		if _, err := Run(t.Context(), newRig(t, input).config); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: %v", input, err)
+		}
+	}
+}
+
+func TestPipesRunSideBySideAndSendTheirLastWords(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.config.Inputs, r.config.Shared = []string{"-"}, true
+	slow := r.config
+	var writer *io.PipeWriter
+	slow.Stdin, writer = io.Pipe()
+	defer writer.Close()
+	ctx, interrupt := context.WithCancel(t.Context())
+	done := make(chan error)
+	go func() { _, err := Run(ctx, slow); done <- err }()
+	_, _ = io.WriteString(writer, "a\nunfinished")
+	r.written = []string{"a"}
+	r.await()
+
+	r.config.Stdin = strings.NewReader(string(gzipped([]byte("a"))))
+	r.ship()
+	interrupt()
+	<-done
+	r.written = []string{"a", "a", "unfinished"}
+	r.check()
+}
+
+func TestLinesNameTheirFile(t *testing.T) {
+	r := newRig(t, "odd [1]\xff.log")
+	r.log("odd [1]\xff.log", "m")
+	r.ship()
+	r.log("odd [1]\xff.log", "n")
+	r.ship()
+	r.check()
+	for _, record := range r.store.Records() {
+		if want := []line.Field{{Name: FileField, Value: r.config.Inputs[0]}}; !slices.Equal(record.Fields, want) {
+			t.Error(record.Fields)
+		}
+	}
+}
+
+// The logs that other programs wrote are not part of the repository.
+func TestRealLogsKeepTheirLinesAndTimes(t *testing.T) {
+	const dir = "../../../shared/logs"
+	if _, err := os.Stat(dir); err != nil {
+		t.Skip(err)
+	}
+	for name, want := range map[string]int{
+		"ansi.1": 10, "apache-access.log": 10000, "bunyan.0": 10, "caddy_log.0": 39, "ecs_log.json": 5, "haproxy.0": 17,
+		"java.0": 20, "logfmt.0": 5, "otlp-logs.json": 1, "postgres.0": 21, "syslog.3": 17,
+	} {
+		r := newRig(t)
+		r.config.Inputs = []string{filepath.Join(dir, name)}
+		began := time.Now()
+		r.ship()
+		lines := 0
+		for _, record := range r.store.Records() {
+			if lines += 1 + strings.Count(record.Message, "\n"); record.Time >= began.UnixNano() {
+				t.Errorf("%s: no time was found in %q", name, record.Message)
+			}
+		}
+		if lines != want {
+			t.Errorf("%s: %d lines, want %d", name, lines, want)
+		}
+	}
+}

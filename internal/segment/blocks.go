@@ -163,12 +163,12 @@ func (l *blockList) readBatches(positions []line.Pos, recent []*line.Batch) ([]*
 			}
 			open = b
 		}
-		records, err := v.Records(int(pos - open.first))
+		extracted, err := v.Extract(int(pos - open.first))
 		if err != nil {
 			return nil, err
 		}
 		batch := v.Headers[pos-open.first]
-		batch.Payload = EncodeBatch(records)
+		batch.Payload = extracted.Payload()
 		batches[i] = &batch
 	}
 	return batches, nil

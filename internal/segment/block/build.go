@@ -1,6 +1,7 @@
 package block
 
 import (
+	"math"
 	"math/bits"
 	"sync"
 
@@ -18,18 +19,30 @@ const levelField = "level"
 
 type builder struct {
 	assembly
-	// splitter.Cells has, for each value of each line, its pattern's number and
-	// then its cells.
 	splitter pattern.Splitter
-	starts   []uint32 // where each row begins in splitter.Cells
-	groupOf  []uint16 // by row
-	ends     []uint32 // by group
-	nameAt   []uint32 // the name last seen at each index of a record's fields
-	kins     []uint16 // by pattern; 0 if not yet known
-	values   []uint64
+	// cells has, for each value of each row, its pattern's number and its cells.
+	cells   []uint64
+	starts  []uint32 // where each row begins in cells
+	groupOf []uint16 // by row
+	times   []int64  // by row
+	ends    []uint32 // by group
+	// recent has what was last seen at each index of a record's fields.
+	recent []recentField
+	kins   []uint16 // by pattern; 0 if not yet known
+	values []uint64
 }
 
+type recentField struct{ name, pattern uint32 }
+
 var builders = sync.Pool{New: func() any { return new(builder) }}
+
+func newBuilder(lines int) *builder {
+	w := builders.Get().(*builder)
+	w.reset()
+	w.cells, w.recent, w.kins = w.cells[:0], w.recent[:0], w.kins[:0]
+	w.starts, w.groupOf, w.times = sized(w.starts, lines), sized(w.groupOf, lines), sized(w.times, lines)
+	return w
+}
 
 // Build makes a block of one batch, with a blank header. There may be at most
 // MaxLines records, of which it keeps nothing.
@@ -37,24 +50,26 @@ func Build(records []line.Record) *Block {
 	if len(records) > MaxLines {
 		panic("block: too many records in a batch")
 	}
-	w := builders.Get().(*builder)
+	w := newBuilder(len(records))
 	defer builders.Put(w)
-	w.reset()
-	w.splitter.Cells, w.nameAt, w.kins = w.splitter.Cells[:0], w.nameAt[:0], w.kins[:0]
-	w.starts, w.groupOf = sized(w.starts, len(records)), sized(w.groupOf, len(records))
 	w.addCommons(records)
 	for row := range records {
-		w.starts[row] = uint32(len(w.splitter.Cells))
+		w.starts[row], w.times[row] = uint32(len(w.cells)), records[row].Time
 		w.groupOf[row] = uint16(w.split(&records[row]))
 	}
-	rows := w.placeRows(records)
+	return w.block()
+}
+
+// block turns the rows into columns.
+func (w *builder) block() *Block {
+	rows := w.placeRows()
 	start := uint32(0)
 	for shape, end := range w.ends {
 		w.addColumns(w.addGroup(uint32(shape), int(end-start)), rows.Row[start:end])
 		start = end
 	}
-	b := &Block{Headers: make([]line.Batch, 1), Spans: []Span{{}, {uint32(len(records)), uint32(len(w.commons))}}}
-	b.Lines = len(records)
+	b := &Block{Headers: make([]line.Batch, 1), Spans: []Span{{}, {uint32(len(w.times)), uint32(len(w.commons))}}}
+	b.Lines = len(w.times)
 	b.MinTime, b.MaxTime = rows.timeRange()
 	w.complete(b, rows)
 	return b
@@ -90,18 +105,20 @@ func (w *builder) addCommons(records []line.Record) {
 // split takes a record apart, and returns the number of its group.
 func (w *builder) split(r *line.Record) uint32 {
 	w.beginShape(0)
-	kin := w.kinOf(w.splitValue(Message, r.Message))
+	kin := w.kinOf(w.splitValue(Message, r.Message, noPattern))
 	for i := range r.Fields {
 		f := &r.Fields[i]
-		if i == len(w.nameAt) {
-			w.nameAt = append(w.nameAt, Message)
+		if i == len(w.recent) {
+			w.recent = append(w.recent, recentField{Message, noPattern})
 		}
-		if w.names.At(w.nameAt[i]) != f.Name {
-			w.nameAt[i] = w.names.intern(f.Name)
+		recent := &w.recent[i]
+		if w.names.At(recent.name) != f.Name {
+			*recent = recentField{w.names.intern(f.Name), noPattern}
 		}
-		if name := w.nameAt[i]; name == Message || int(name) > len(w.commons) {
-			w.splitValue(name, f.Value)
+		if recent.name != Message && int(recent.name) <= len(w.commons) {
+			continue
 		}
+		recent.pattern = w.splitValue(recent.name, f.Value, recent.pattern)
 		if f.Name == levelField && f.Value != "" {
 			kin += uint16(f.Value[0]) * 251
 		}
@@ -110,14 +127,20 @@ func (w *builder) split(r *line.Record) uint32 {
 	return w.endShape()
 }
 
-func (w *builder) splitValue(name uint32, value string) (patternNumber uint32) {
-	at := len(w.splitter.Cells)
-	w.splitter.Cells = append(w.splitter.Cells, 0)
-	p := w.splitter.Split(value)
-	patternNumber = w.patterns.intern(asString(p))
-	w.splitter.Cells[at] = uint64(patternNumber)
-	w.addToShape(name, p[0])
-	return patternNumber
+const noPattern = math.MaxUint32
+
+// splitValue returns the number of the value's pattern, which is often likely.
+func (w *builder) splitValue(name uint32, value string, likely uint32) uint32 {
+	p, cells := w.splitter.Split(value)
+	if likely == noPattern || w.patterns.At(likely) != asString(p) {
+		likely = w.patterns.intern(asString(p))
+	}
+	w.cells = append(w.cells, uint64(likely))
+	for _, cell := range cells {
+		w.cells = append(w.cells, cell)
+	}
+	w.addToShape(name, uint8(len(cells)))
+	return likely
 }
 
 // kinOf hashes the characters around a message's first slots. Messages that
@@ -141,7 +164,7 @@ func (w *builder) kinOf(patternNumber uint32) uint16 {
 	return w.kins[patternNumber]
 }
 
-func (w *builder) placeRows(records []line.Record) *Rows {
+func (w *builder) placeRows() *Rows {
 	w.ends = zeroed(w.ends, w.shapes.Len())
 	for _, group := range w.groupOf {
 		w.ends[group]++
@@ -150,46 +173,37 @@ func (w *builder) placeRows(records []line.Record) *Rows {
 	for group, size := range w.ends {
 		w.ends[group], start = start, start+size
 	}
-	rows := newRows(len(records))
+	rows := newRows(len(w.times))
 	for row, group := range w.groupOf {
 		place := w.ends[group]
 		w.ends[group]++
-		rows.Row[place], rows.Place[row], rows.Times[place] = uint16(row), uint16(place), records[row].Time
+		rows.Row[place], rows.Place[row], rows.Times[place] = uint16(row), uint16(place), w.times[row]
 	}
 	return rows
 }
 
 func (w *builder) addColumns(g *Group, rows []uint16) {
-	values := sized(w.values, len(rows))
-	w.values = values
-	next := uint32(0) // within a row's stretch of splitter.Cells
+	w.values = sized(w.values, len(rows))
+	values, cells, starts := w.values, w.cells, w.starts
 	for i := g.FirstPart; i < g.EndPart; i++ {
 		p := &w.parts[i]
 		w.beginPart(p)
 		for column := range 1 + p.Slots {
 			var differ uint64
+			first := cells[starts[rows[0]]]
 			for j, row := range rows {
-				v := w.splitter.Cells[w.starts[row]+next]
-				if column == 0 {
-					v = uint64(w.choose(p, uint32(v)))
+				values[j] = cells[starts[row]]
+				differ |= values[j] ^ first
+			}
+			if column == 0 {
+				for j := 0; j == 0 || j < len(values) && differ != 0; j++ {
+					values[j] = uint64(w.choose(p, uint32(values[j])))
 				}
-				values[j] = v
-				differ |= v ^ values[0]
+				first, differ = 0, 1<<bits.Len32(p.endChoice-p.firstChoice-1)-1
 			}
 			varying := nonzeroBytes(differ)
-			spread(w.addColumn(values[0], varying, len(rows)), values, varying)
-			next++
+			spread(w.addColumn(first, varying, len(rows)), values, varying)
+			cells = cells[1:]
 		}
-	}
-}
-
-// spread writes the varying bytes of values as planes.
-func spread(planes []byte, values []uint64, varying uint8) {
-	for ; varying != 0; varying &= varying - 1 {
-		plane, shift := planes[:len(values)], 8*bits.TrailingZeros8(varying)&63
-		for i, v := range values {
-			plane[i] = byte(v >> shift)
-		}
-		planes = planes[len(values):]
 	}
 }

@@ -77,6 +77,18 @@ func (c *Cells) Line(dst []uint64, i int) []uint64 {
 	return dst
 }
 
+// All returns every line's number in a column, in dst's memory if it fits.
+func (c *Cells) All(dst []uint64, column int) []uint64 {
+	col := &c.Columns[column]
+	dst = sized(dst, c.Lines)
+	gather(dst, c.planes(col), col.Fixed, col.Varying)
+	return dst
+}
+
+func (c *Cells) planes(col *Column) []byte {
+	return c.data[col.offset:][:c.Lines*bits.OnesCount8(col.Varying)]
+}
+
 // Plane returns byte n of a column's numbers, which must vary, and then Slack.
 func (c *Cells) Plane(column, n int) []byte {
 	col := &c.Columns[column]

@@ -144,7 +144,7 @@ func (m *merger) mergeGroup(members []member, rows *Rows) {
 		for j, member := range members {
 			in := &m.inputs[member.input]
 			from := &in.Parts[in.Groups[member.group].FirstPart+i]
-			m.pieces[j] = piece{in.cellsIn(from, *in.pages[from.page].data.Load()), len(m.remap)}
+			m.pieces[j] = piece{in.loadedCells(from), len(m.remap)}
 			for _, old := range in.Choices(from) {
 				m.remap = append(m.remap, m.choose(p, m.patternOf(in, old)))
 			}

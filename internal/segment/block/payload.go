@@ -9,7 +9,7 @@ import (
 
 const payloadVersion = 1
 
-// Payload encodes a block that Build made.
+// Payload encodes a block that Build or Extract made.
 //
 //	| version | head | size of rows | rows | planes, as in memory | checksum |
 func (b *Block) Payload() []byte {

@@ -1,19 +1,13 @@
 package block
 
 import (
-	"cmp"
 	"encoding/binary"
 	"io"
-	"math/bits"
 	"slices"
 
 	"github.com/shardlight/shardlight/internal/line"
 	"github.com/shardlight/shardlight/internal/segment/codec"
 )
-
-// A page closes at this size. It holds the parts of one field, or of a few
-// small ones, so that a search reads only the fields that it tests.
-const pageBytes = 32 << 10
 
 // Layout is the sizes of a stored block's sections. A stored block holds no
 // offset into its file, so that it can be copied to another.
@@ -26,48 +20,15 @@ func (l Layout) Size() int { return l.Headers + l.Head + l.Body }
 
 // Store appends the stored form of a block that is wholly in memory.
 func (b *Block) Store(dst []byte) ([]byte, Layout) {
-	pageOf, pages := b.assignPages()
-	body := codec.Seal(b.appendRows(make([]byte, 0, b.Bytes/2), codec.Thorough), 0)
-	sizes := codec.AppendInt(nil, len(body))
-	for _, parts := range pages {
-		start := len(body)
-		for _, i := range parts {
-			body = b.appendPlanes(body, &b.Parts[i])
-		}
-		body = codec.Seal(body, start)
-		sizes = codec.AppendInt(sizes, len(body)-start)
-	}
+	// The body is put where the rest will go, and moved up once their size is known.
 	start := len(dst)
-	dst = codec.Seal(appendHeaders(dst, b.Headers), start)
-	head := len(dst)
-	dst = codec.Seal(append(b.appendHead(dst, pageOf, len(pages), codec.Thorough), sizes...), head)
-	return append(dst, body...), Layout{head - start, len(dst) - head, len(body)}
-}
-
-// assignPages returns each part's page, and each page's parts in order.
-func (b *Block) assignPages() (pageOf []uint16, pages [][]uint32) {
-	order := make([]uint32, len(b.Parts))
-	for i := range order {
-		order[i] = uint32(i)
-	}
-	slices.SortFunc(order, func(x, y uint32) int { return cmp.Or(int(b.Parts[x].Name)-int(b.Parts[y].Name), int(x)-int(y)) })
-	pageOf = make([]uint16, len(order))
-	start, size := 0, 0
-	for at, i := range order {
-		pageOf[i] = uint16(len(pages))
-		cells := b.cellsIn(&b.Parts[i], nil)
-		for _, c := range cells.Columns {
-			size += cells.Lines * bits.OnesCount8(c.Varying)
-		}
-		last := at+1 == len(order)
-		if last || size >= pageBytes || size >= pageBytes/8 && b.Parts[order[at+1]].Name != b.Parts[i].Name {
-			pages, start, size = append(pages, order[start:at+1]), at+1, 0
-		}
-	}
-	for _, parts := range pages {
-		slices.Sort(parts)
-	}
-	return pageOf, pages
+	w := pageWriter{Block: b, body: b.appendRows(dst, codec.Thorough)}
+	w.endSection(start)
+	w.writePages()
+	front := codec.Seal(appendHeaders(nil, b.Headers), 0)
+	head := len(front)
+	front = codec.Seal(append(b.appendHead(front, w.pageOf, w.pages, codec.Thorough), w.sizes...), head)
+	return slices.Insert(w.body, start, front...), Layout{head, len(front) - head, len(w.body) - start}
 }
 
 // Open reads the headers and head of the block stored at offset.

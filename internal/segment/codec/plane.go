@@ -18,14 +18,14 @@ const (
 	planeHuffman = 10
 
 	// Below this length, a Huffman table costs more time than its bytes are worth.
-	minHuffman = 192
+	minHuffman = 384
 )
 
 var huffmanScratch = sync.Pool{New: func() any { return &huff0.Scratch{Reuse: huff0.ReusePolicyNone} }}
 
 // AppendPlane appends the shortest encoding of plane that effort allows.
 func AppendPlane(dst, plane []byte, effort Effort) []byte {
-	if effort == Quick || len(plane) < 3 {
+	if effort == Quick || len(plane) < 3 || looksRandom(plane) {
 		return append(append(dst, planeStored), plane...)
 	}
 	least, most, runs := survey(plane)
@@ -46,6 +46,28 @@ func AppendPlane(dst, plane []byte, effort Effort) []byte {
 		return appendPacked(append(dst, planePacked+byte(width), least), plane, least, width)
 	}
 	return append(append(dst, planeStored), plane...)
+}
+
+// looksRandom spares the planes of IDs every attempt to compress them. Among 64
+// random bytes, 57 differ on average.
+func looksRandom(plane []byte) bool {
+	const samples = 64
+	if len(plane) < samples {
+		return false
+	}
+	var seen [4]uint64
+	for i := range samples {
+		c := plane[i*(len(plane)/samples)]
+		seen[c>>6] |= 1 << (c & 63)
+	}
+	distinct := 0
+	for _, word := range seen {
+		if word == 0 {
+			return false
+		}
+		distinct += bits.OnesCount64(word)
+	}
+	return distinct >= 50
 }
 
 func survey(plane []byte) (least, most byte, runs int) {

@@ -12,7 +12,7 @@ import (
 	"github.com/shardlight/shardlight/internal/segment/pattern"
 )
 
-// A key is the XXH3 hash of some folded text. A block's filter has a key for
+// A key is the hash of some folded text. A block's filter has a key for
 //
 //   - each word, except short ones that look like numbers, which nearly every
 //     block would have;
@@ -26,6 +26,29 @@ const (
 	// maxLeafKeys bounds the reads that one pasted paragraph costs for each block.
 	maxLeafKeys = 3
 )
+
+// hash is XXH3, except for 16 or 32 hexadecimal digits. Most keys are trace and
+// span IDs, and this way theirs come straight from their cells.
+func hash(text string) uint64 {
+	if len(text) == 16 || len(text) == 32 {
+		first, n := fullHex.Take(text)
+		last, m := fullHex.Take(text[len(text)-16:])
+		if n > 0 && m > 0 {
+			return hashID(first, last)
+		}
+	}
+	return xxh3.HashString(text)
+}
+
+const fullHex = pattern.LowerHex + 15
+
+func hashID(first, last uint64) uint64 {
+	for _, v := range [...]uint64{last, 0} {
+		first = (first ^ first>>32) * 0xd6e8feb86659fd93
+		first = (first^first>>29)*0x9e3779b97f4a7c15 + v
+	}
+	return first ^ first>>32
+}
 
 func isWordKey(folded string) bool {
 	return len(folded) >= minNumberKey || !pattern.MayHoldSlot(folded)
@@ -62,7 +85,7 @@ func termKeys(terms []query.Term) (keys []uint64) {
 	}
 	slices.SortStableFunc(texts, func(a, b string) int { return rarity(b) - rarity(a) })
 	for _, text := range texts[:min(len(texts), maxLeafKeys)] {
-		keys = append(keys, xxh3.HashString(text))
+		keys = append(keys, hash(text))
 	}
 	return keys
 }
@@ -81,9 +104,10 @@ type collector struct {
 	sitesEnd []int
 	// live is the sites of one part that can give keys, and liveEnd divides them
 	// among its choices.
-	live    []site
-	liveEnd []int
-	text    []byte
+	live        []site
+	liveEnd     []int
+	text        []byte
+	first, last []uint64
 }
 
 var collectors = sync.Pool{New: func() any { return new(collector) }}
@@ -139,7 +163,7 @@ func (c *collector) addSite(p pattern.Pattern, s site) {
 func (c *collector) addKey(pair bool) {
 	text := asString(c.text)
 	if pair && isPairKey(text, slices.IndexFunc(c.text, func(b byte) bool { return b == '-' || b == '_' || b == '/' })) || !pair && isWordKey(text) {
-		c.keys = append(c.keys, xxh3.Hash(c.text))
+		c.keys = append(c.keys, hash(text))
 	}
 }
 
@@ -149,6 +173,13 @@ func (c *collector) addPart(b *block.Block, part *block.Part) {
 		panic(err)
 	}
 	choices := b.Choices(part)
+	if len(choices) == 1 && isBareID(b.Pattern(choices[0])) {
+		c.first, c.last = cells.All(c.first, 1), cells.All(c.last, int(part.Slots))
+		for i, first := range c.first {
+			c.keys = append(c.keys, hashID(first, c.last[i]))
+		}
+		return
+	}
 	c.live, c.liveEnd = c.live[:0], append(c.liveEnd[:0], 0)
 	for _, choice := range choices {
 		p := b.Pattern(choice)
@@ -170,6 +201,16 @@ func (c *collector) addPart(b *block.Block, part *block.Part) {
 			}
 		}
 	}
+}
+
+// isBareID reports whether p is just one or two full hexadecimal slots.
+func isBareID(p pattern.Pattern) bool {
+	for i := range p.Slots() {
+		if _, kind := p.Slot(i); kind != fullHex {
+			return false
+		}
+	}
+	return p.Slots() <= 2 && len(p.Text()) == p.Slots()
 }
 
 // render sets c.text to a site's text, folded.

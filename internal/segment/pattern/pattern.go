@@ -182,16 +182,20 @@ func (k Kind) Take(s string) (cell uint64, n int) {
 // parseHex reads up to 16 characters that are known to be hexadecimal digits.
 func parseHex(s string) (cell uint64) {
 	for ; len(s) >= 8; s = s[8:] {
-		v := bits.ReverseBytes64(load64(s))
-		v = v&(0x0f*lowBits) + v>>6&lowBits*9
-		v = (v>>4 | v) & 0x00ff00ff00ff00ff
-		v = (v>>8 | v) & 0x0000ffff0000ffff
-		cell = cell<<32 | (v>>16|v)&(1<<32-1)
+		cell = cell<<32 | parseHex8(bits.ReverseBytes64(load64(s)))
 	}
 	for i := range len(s) {
 		cell = cell<<4 | uint64(s[i]&15+s[i]>>6*9)
 	}
 	return cell
+}
+
+// parseHex8 is the inverse of spellHex. Other text gives some number below 2^32.
+func parseHex8(v uint64) uint64 {
+	v = (v&(0x0f*lowBits) + v>>6&lowBits*9) & (0x0f * lowBits)
+	v = (v>>4 | v) & 0x00ff00ff00ff00ff
+	v = (v>>8 | v) & 0x0000ffff0000ffff
+	return (v>>16 | v) & (1<<32 - 1)
 }
 
 // load64 compiles to one little-endian load.

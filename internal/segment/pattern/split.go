@@ -103,14 +103,12 @@ const (
 
 // Splitter splits values. The zero value is ready to use.
 type Splitter struct {
-	// Cells gains each value's cells. The caller may empty it at any time.
-	Cells []uint64
-
 	buf    []byte // room for the longest header, then the text
-	slots  [2 * MaxSlots]byte
-	n      int // slots so far
-	value  string
-	copied int // how much of value is accounted for
+	end    int    // of the text in buf
+	copied int    // how much of the value is accounted for
+	n      int    // slots so far
+	slots  [MaxSlots][2]byte
+	cells  [MaxSlots]uint64
 }
 
 const headerRoom = 1 + 2*MaxSlots
@@ -118,30 +116,55 @@ const headerRoom = 1 + 2*MaxSlots
 // AppendLiteral appends the pattern that is all of value, with no slots.
 func AppendLiteral(dst []byte, value string) []byte { return append(append(dst, 0), value...) }
 
-// Split returns value's Pattern, which is valid until the next call.
-func (s *Splitter) Split(value string) []byte {
-	if s.buf == nil {
-		s.buf = make([]byte, headerRoom, 1024)
+// Split returns value's Pattern and cells, which are valid until the next call.
+func (s *Splitter) Split(value string) (pattern []byte, cells []uint64) {
+	if len(s.buf) < headerRoom+len(value) {
+		s.buf = make([]byte, headerRoom+2*len(value))
 	}
-	s.buf, s.n, s.value, s.copied = s.buf[:headerRoom], 0, value, 0
-	for floor := 0; ; {
+	s.end, s.copied, s.n = headerRoom, 0, 0
+	for floor := s.splitHexID(value); ; {
 		at := nextDigitOrEscape(value, floor)
-		if at == len(value) || len(s.buf)-headerRoom+at-s.copied > maxOffset-maxID || s.n > MaxSlots-maxID/wordBytes {
+		if at == len(value) || s.end-headerRoom+at-s.copied > maxOffset-maxID || s.n > MaxSlots-maxID/wordBytes {
 			break
 		}
 		if value[at] == escape {
 			floor = skipEscape(value, at)
-			continue
+		} else {
+			floor = s.splitRun(value, floor, at)
 		}
-		floor = s.splitRun(floor, at)
 	}
-	s.buf, s.value = append(s.buf, value[s.copied:]...), ""
-	p := s.buf[headerRoom-1-2*s.n:]
-	p[0] = byte(s.n)
-	if s.n > 0 {
-		copy(p[1:], s.slots[:2*s.n])
+	s.end += copy(s.buf[s.end:], value[s.copied:])
+	pattern = s.buf[headerRoom-1-2*s.n : s.end]
+	pattern[0] = byte(s.n)
+	for i, slot := range s.slots[:s.n] {
+		*(*[2]byte)(pattern[1+2*i:]) = slot
 	}
-	return p
+	return pattern, s.cells[:s.n]
+}
+
+// splitHexID is a short cut for a value that is just a trace or span ID. It
+// returns how much of value it took.
+func (s *Splitter) splitHexID(value string) int {
+	if len(value) != hexDigits && len(value) != 2*hexDigits {
+		return 0
+	}
+	var cells [2]uint64
+	var letters uint64
+	for at := 0; at < len(value); at += 8 {
+		text := bits.ReverseBytes64(load64(value[at:]))
+		nibbles := parseHex8(text)
+		if spellHex(nibbles, 'a'-'9'-1) != text {
+			return 0
+		}
+		cells[at/hexDigits], letters = cells[at/hexDigits]<<32|nibbles, letters|text
+	}
+	if letters&(0x40*lowBits) == 0 {
+		return 0
+	}
+	for at := 0; at < len(value); at += hexDigits {
+		s.add(value, LowerHex+hexDigits-1, cells[at/hexDigits], at, at+hexDigits)
+	}
+	return len(value)
 }
 
 func nextDigitOrEscape(s string, at int) int {
@@ -177,8 +200,7 @@ func skipEscape(s string, at int) int {
 
 // splitRun makes slots of the run of letters and digits whose first digit is at
 // first, and returns its end. The run starts at floor or later.
-func (s *Splitter) splitRun(floor, first int) (end int) {
-	v := s.value
+func (s *Splitter) splitRun(v string, floor, first int) (end int) {
 	start, class := first, uint8(digit)
 	for ; start > floor && classes[v[start-1]] != 0; start-- {
 		class |= classes[v[start-1]]
@@ -188,6 +210,10 @@ func (s *Splitter) splitRun(floor, first int) (end int) {
 	for ; afterDigits < len(v) && v[afterDigits]-'0' <= 9; afterDigits++ {
 		number = number*10 + uint64(v[afterDigits]-'0') + 1
 	}
+	if start == first && afterDigits-first < 8 && (afterDigits == len(v) || classes[v[afterDigits]] == 0) {
+		s.add(v, Number, number, first, afterDigits) // by far the most common case
+		return afterDigits
+	}
 	var rest uint8
 	for end = afterDigits; end < len(v) && classes[v[end]] != 0; end++ {
 		rest |= classes[v[end]]
@@ -196,7 +222,7 @@ func (s *Splitter) splitRun(floor, first int) (end int) {
 	if end-start == 8 {
 		if kind, ok := uuidAt(v[start:]); ok {
 			for _, n := range [...]int{8, 4, 4, 4, 12} {
-				s.addHex(kind, start, start+n)
+				s.addHex(v, kind, start, start+n)
 				start += n + 1
 			}
 			return s.copied
@@ -206,15 +232,15 @@ func (s *Splitter) splitRun(floor, first int) (end int) {
 	switch fits := afterDigits-first <= MaxDigits; {
 	case end-start > maxID:
 	case class == digit && fits:
-		s.add(Number, number, first, afterDigits)
+		s.add(v, Number, number, first, afterDigits)
 	case hex && end-start >= minHexID:
-		s.addHex(kind, start, end)
+		s.addHex(v, kind, start, end)
 	case fits && (afterDigits == end || start == first && rest&digit == 0 && end-afterDigits <= maxUnit):
-		s.add(Number, number, first, afterDigits)
+		s.add(v, Number, number, first, afterDigits)
 	case !strings.HasPrefix(v[end:], "\u212a") && !strings.HasPrefix(v[end:], "\u017f"): // these fold to k and s
 		for start < end {
 			cell, n := Word.Take(v[start:end])
-			s.add(Word, cell, start, start+n)
+			s.add(v, Word, cell, start, start+n)
 			start += n
 		}
 	}
@@ -237,16 +263,22 @@ func uuidAt(s string) (kind Kind, ok bool) {
 	return hexKind(classOf(s[:8]) | classOf(s[9:13]) | classOf(s[14:18]) | classOf(s[19:23]) | classOf(s[24:uuidLen]))
 }
 
-func (s *Splitter) addHex(kind Kind, start, end int) {
+func (s *Splitter) addHex(v string, kind Kind, start, end int) {
 	for ; start < end; start += hexDigits {
 		n := min(hexDigits, end-start)
-		s.add(kind+Kind(n-1), parseHex(s.value[start:start+n]), start, start+n)
+		s.add(v, kind+Kind(n-1), parseHex(v[start:start+n]), start, start+n)
 	}
 }
 
-func (s *Splitter) add(kind Kind, cell uint64, start, end int) {
-	s.buf = append(s.buf, s.value[s.copied:start]...)
-	s.slots[2*s.n], s.slots[2*s.n+1] = byte(len(s.buf)-headerRoom), byte(kind)
-	s.buf, s.Cells = append(s.buf, Filler), append(s.Cells, cell)
-	s.n, s.copied = s.n+1, end
+// add makes a slot of v[start:end].
+func (s *Splitter) add(v string, kind Kind, cell uint64, start, end int) {
+	at := s.end
+	if start-s.copied == 1 {
+		s.buf[at] = v[s.copied]
+		at++
+	} else if start > s.copied {
+		at += copy(s.buf[at:], v[s.copied:start])
+	}
+	s.buf[at], s.slots[s.n], s.cells[s.n] = Filler, [2]byte{byte(at - headerRoom), byte(kind)}, cell
+	s.end, s.copied, s.n = at+1, end, s.n+1
 }

@@ -2,33 +2,37 @@ package block
 
 import (
 	"math/bits"
-	"slices"
 	"sync"
 
 	"github.com/shardlight/shardlight/internal/segment/codec"
 )
 
-// A body is a block's rows and its pages. The layout is in docs/formats/block.md.
+// The layout of a block's rows is in docs/formats/block.md.
 
 // units are the resolutions that senders' clocks have, in nanoseconds.
 var units = [...]int64{1, 1e3, 1e6, 1e9}
 
-// rowBuffers is scratch space for coding rows.
-type rowBuffers struct {
+// buffers is scratch space for coding rows and pages.
+type buffers struct {
 	groups []uint64
 	gaps   [len(units)][]uint64
 	units  []byte
 	plane  []byte
 	next   []uint32
+
+	// For shared pages. The first two have a list for each slot.
+	cells, distinct [][]uint64
+	refs            []uint64
+	table           []uint32
 }
 
-var rowBufferPool = sync.Pool{New: func() any { return new(rowBuffers) }}
+var bufferPool = sync.Pool{New: func() any { return new(buffers) }}
 
 // appendRows appends each row's group, and its time as the gap from the row
 // before. Gaps are counted in the batch's unit, and each unit has its own list.
 func (b *Block) appendRows(dst []byte, effort codec.Effort) []byte {
-	rows, s := b.rows.Load(), rowBufferPool.Get().(*rowBuffers)
-	defer rowBufferPool.Put(s)
+	rows, s := b.rows.Load(), bufferPool.Get().(*buffers)
+	defer bufferPool.Put(s)
 	s.groups, s.units = sized(s.groups, b.Lines), s.units[:0]
 	for i, g := range b.Groups {
 		for _, row := range rows.Row[g.Start:g.End] {
@@ -72,34 +76,33 @@ func (b *Block) timeBefore(rows *Rows, batch int) int64 {
 }
 
 // appendNumbers appends a count of planes, and the planes from the lowest up.
-func (s *rowBuffers) appendNumbers(dst []byte, numbers []uint64, effort codec.Effort) []byte {
+func (s *buffers) appendNumbers(dst []byte, numbers []uint64, effort codec.Effort) []byte {
 	var all uint64
 	for _, v := range numbers {
 		all |= v
 	}
 	width := (bits.Len64(all) + 7) / 8
-	dst, s.plane = append(dst, byte(width)), sized(s.plane, len(numbers))
+	dst, s.plane = append(dst, byte(width)), sized(s.plane, width*len(numbers))
+	spread(s.plane, numbers, uint8(1<<width-1))
 	for n := range width {
-		spread(s.plane, numbers, 1<<n)
-		dst = codec.AppendPlane(dst, s.plane, effort)
+		dst = codec.AppendPlane(dst, s.plane[n*len(numbers):][:len(numbers)], effort)
 	}
 	return dst
 }
 
-func (s *rowBuffers) readNumbers(r *codec.Reader, numbers []uint64, count int) []uint64 {
-	numbers, s.plane = zeroed(numbers, count), sized(s.plane, count)
-	for n := range r.Int(8) {
-		r.Plane(s.plane)
-		for i, c := range s.plane[:len(numbers)] {
-			numbers[i] |= uint64(c) << (8 * n & 63)
-		}
+func (s *buffers) readNumbers(r *codec.Reader, numbers []uint64, count int) []uint64 {
+	width := r.Int(8)
+	numbers, s.plane = sized(numbers, count), sized(s.plane, width*count)
+	for n := range width {
+		r.Plane(s.plane[n*count:][:count])
 	}
+	gather(numbers, s.plane, 0, uint8(1<<width-1))
 	return numbers
 }
 
 func (b *Block) decodeRows(section []byte) error {
-	r, s := codec.NewReader(section), rowBufferPool.Get().(*rowBuffers)
-	defer rowBufferPool.Put(s)
+	r, s := codec.NewReader(section), bufferPool.Get().(*buffers)
+	defer bufferPool.Put(s)
 	s.units = sized(s.units, len(b.Headers))
 	r.Plane(s.units)
 	var counts [len(units)]int
@@ -140,55 +143,4 @@ func (b *Block) decodeRows(section []byte) error {
 	}
 	b.rows.CompareAndSwap(nil, rows)
 	return nil
-}
-
-// appendPlanes appends the planes of one part.
-func (b *Block) appendPlanes(dst []byte, p *Part) []byte {
-	cells := b.cellsIn(p, *b.pages[p.page].data.Load())
-	for _, c := range cells.Columns {
-		for plane := range slices.Chunk(cells.data[c.offset:][:cells.Lines*bits.OnesCount8(c.Varying)], cells.Lines) {
-			dst = codec.AppendPlane(dst, plane, codec.Thorough)
-		}
-	}
-	return dst
-}
-
-func (b *Block) decodePage(n int, section []byte) error {
-	r, data := codec.NewReader(section), make([]byte, b.pages[n].size+Slack)
-	for i := range b.Parts {
-		if p := &b.Parts[i]; int(p.page) == n {
-			cells := b.cellsIn(p, data)
-			for _, c := range cells.Columns {
-				for plane := range slices.Chunk(data[c.offset:][:cells.Lines*bits.OnesCount8(c.Varying)], cells.Lines) {
-					r.Plane(plane)
-				}
-			}
-			if !b.validChoices(p, &cells) {
-				r.Fail()
-			}
-		}
-	}
-	if err := r.Close("block page"); err != nil {
-		return err
-	}
-	b.pages[n].data.CompareAndSwap(nil, &data)
-	return nil
-}
-
-// validChoices reports whether every line of a part chooses one of its patterns.
-func (b *Block) validChoices(p *Part, cells *Cells) bool {
-	var most uint64
-	switch c := &cells.Columns[0]; {
-	case c.Varying == 0:
-		most = c.Fixed
-	case c.Ceiling() == 0xff:
-		for _, choice := range cells.data[c.offset:][:cells.Lines] {
-			most = max(most, uint64(choice))
-		}
-	default:
-		for i := range cells.Lines {
-			most = max(most, cells.Get(0, i))
-		}
-	}
-	return most < uint64(p.endChoice-p.firstChoice)
 }

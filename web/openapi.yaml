@@ -188,7 +188,7 @@ paths:
         - name: operation
           in: path
           required: true
-          schema: {type: string, enum: [create, nodes/drain, nodes/undrain, nodes/remove, controls/remove, accept-loss, retention, tokens/revoke]}
+          schema: {type: string, enum: [create, nodes/drain, nodes/undrain, nodes/remove, controls/remove, accept-loss, retention, restore, tokens/revoke]}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/AdminRequest"}}}
@@ -377,9 +377,10 @@ components:
       properties:
         names: {type: array, items: {type: string}, description: "The members to drain, undrain or remove."}
         id: {type: string, description: The token to revoke.}
-        shards: {type: integer, description: "The shard count, for create. The default is one for each node."}
+        shards: {type: integer, description: "The shard count, for create. The default is one for each node. For restore, the backup's."}
+        revoked: {type: array, items: {type: string}, description: "For restore, the IDs of the backup's revoked tokens."}
         retention: {type: string, description: "A duration such as 14d, or off."}
-        confirm: {type: boolean, description: "Needed for accept-loss, and for a retention that deletes lines at once. Without it the reply is 409, and says what would happen."}
+        confirm: {type: boolean, description: "Needed for accept-loss and restore, and for a retention that deletes lines at once. Without it the reply is 409, and says what would happen."}
     AdminReply:
       type: object
       required: [message]

@@ -18,6 +18,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/shardlight/shardlight/internal/identity"
 	"github.com/shardlight/shardlight/internal/shardmap"
@@ -64,6 +65,9 @@ type Agent struct {
 	receiving sync.Mutex
 	received  atomic.Pointer[shardmap.Map]
 	arrived   chan struct{}
+
+	// surveys joins requests that would each connect to every node.
+	surveys singleflight.Group
 
 	publishing  sync.Mutex
 	subscribers []func(*shardmap.Map)

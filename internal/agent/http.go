@@ -35,7 +35,8 @@ func (a *Agent) serveCluster(w http.ResponseWriter, r *http.Request) {
 		relay(w, reply)
 		return
 	}
-	writeJSON(w, http.StatusOK, diagnose.Describe(a.survey(r.Context())))
+	cluster, _, _ := a.surveys.Do("", func() (any, error) { return diagnose.Describe(a.survey(a.ctx)), nil })
+	writeJSON(w, http.StatusOK, cluster)
 }
 
 func (a *Agent) serveAdmin(w http.ResponseWriter, r *http.Request) {

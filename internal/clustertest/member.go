@@ -182,3 +182,13 @@ func (m *Member) must(err error) {
 		m.t.Fatalf("%s: %v", m.Name, err)
 	}
 }
+
+// KillAll kills the members at the same instant, and waits until they have gone.
+func KillAll(members []*Member) {
+	for _, m := range members {
+		m.signal(syscall.SIGKILL)
+	}
+	for _, m := range members {
+		m.WaitExit()
+	}
+}

@@ -20,6 +20,9 @@ const (
 	// maxTickCredit is the most time that one tick counts for. A controller that
 	// was paused or starved has not been listening, and nobody was silent for it.
 	maxTickCredit = 3 * tickInterval
+	// unheardPatience is how long a controller that no member reaches keeps the
+	// job. The fault may be in its own network, and another may do better.
+	unheardPatience = 2 * regroupTime
 )
 
 // controller runs on the control member that leads etcd.
@@ -35,7 +38,8 @@ type controller struct {
 	feed     feed
 	planner  *placement.Planner
 	horizon  horizonClock
-	requests []*adminCall // waiting for the next tick
+	heardAt  time.Duration // the last heartbeat
+	requests []*adminCall  // waiting for the next tick
 	// offered is what members know beyond current, since control lost state.
 	offered   *shardmap.Map
 	offeredAt time.Duration
@@ -79,9 +83,22 @@ func (m *Member) lead(ctx context.Context, e *etcd) error {
 		if err := c.tick(ctx, min(now.Sub(last), maxTickCredit)); err != nil {
 			return err
 		}
-		last = now
+		if last = now; c.unheard() {
+			e.handOver()
+		}
 	}
 	return errors.New("another member leads")
+}
+
+// unheard reports, once in each unheardPatience, that no heartbeat has come.
+func (c *controller) unheard() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.current == nil || c.roster.now-c.heardAt < unheardPatience {
+		return false
+	}
+	c.heardAt = c.roster.now
+	return true
 }
 
 // tick plans, commits and hands out one round of changes.
@@ -189,6 +206,7 @@ func (c *controller) handle(conn *wire.Conn, id uint64, m msg.Message) {
 	switch m := m.(type) {
 	case *msg.Heartbeat:
 		c.member.metrics.heartbeats.Inc()
+		c.heardAt = c.roster.now
 		_ = conn.SendNow(id, c.hear(conn, m)) // the member beats again
 	case *msg.MapUpdate:
 		c.takeOffer(m)

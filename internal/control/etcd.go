@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -118,16 +119,20 @@ func (m *Member) etcdLogger(level zap.AtomicLevel) *zap.Logger {
 	return zap.New(core, zap.WithFatalHook(zapcore.WriteThenPanic)).With(zap.String("member", m.env.Name), zap.String("part", "etcd"))
 }
 
-// stop hands over the leadership if that is quick. etcd's own way waits many
-// seconds when the others are stopping too.
-func (e *etcd) stop() {
-	ctx, cancel := context.WithTimeout(context.Background(), 300*time.Millisecond)
-	defer cancel()
-	for _, other := range e.Server.Cluster().Members() {
-		if e.leading() && !other.IsLearner && other.ID != e.Server.MemberID() && ctx.Err() == nil {
-			_ = e.Server.MoveLeader(ctx, e.Server.Lead(), uint64(other.ID)) // failing that, there is an election
+// handOver passes the leadership on, if this member has it and that is quick.
+func (e *etcd) handOver() {
+	others := e.Server.Cluster().VotingMembers()
+	for _, i := range rand.Perm(len(others)) {
+		if e.leading() && others[i].ID != e.Server.MemberID() {
+			ctx, cancel := context.WithTimeout(context.Background(), 250*time.Millisecond)
+			_ = e.Server.MoveLeader(ctx, e.Server.Lead(), uint64(others[i].ID)) // it may be down
+			cancel()
 		}
 	}
+}
+
+func (e *etcd) stop() {
+	e.handOver()                            // etcd's own way waits many seconds when the others are stopping too
 	e.logLevel.SetLevel(zapcore.PanicLevel) // etcd logs the closing of its own port as an error
 	e.client.Close()
 	e.Server.HardStop()

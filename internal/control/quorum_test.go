@@ -133,6 +133,25 @@ func TestPausedControlStartsNoRepairs(t *testing.T) {
 	}
 }
 
+// To the controller, this is what being cut off from every member looks like.
+func TestUnheardControllerHandsOver(t *testing.T) {
+	c, l := start(t, clustertest.Options{Nodes: 6})
+	before := c.Status()
+	members := slices.Concat(c.Gateways, c.Nodes)
+	for _, m := range members {
+		m.Pause()
+	}
+	controller := c.Member(before.Controller)
+	waitToLog(t, controller, "no longer the controller", strings.Count(controller.Output(), "elected controller"))
+	for _, m := range members {
+		m.Resume()
+	}
+	if after := c.WaitFor("the members to return", diagnose.Settled); !slices.Equal(epochs(after), epochs(before)) {
+		t.Errorf("epochs went from %v to %v", epochs(before), epochs(after))
+	}
+	l.check()
+}
+
 func TestDirectoriesRefuseAnotherCluster(t *testing.T) {
 	c, _ := start(t, clustertest.Options{})
 	other := clustertest.Start(t, clustertest.Options{})

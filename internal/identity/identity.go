@@ -3,7 +3,7 @@
 //
 // The file is one line, with a CRC-32 of what precedes it at the end:
 //
-//	shardlight 1 node 5f0c2b7e9a41d3c8 n7 8 1c291ca3
+//	shardlight 1 node 5f0c2b7e9a41d3c8 n7 8 1f839697
 //
 // The fields are the format's version, role, cluster, name and node ID.
 package identity

@@ -144,7 +144,11 @@ func (c *copier) repair() {
 	for _, members := range []int{1, 2} { // a lone member serves nothing, so it goes first
 		for i := range c.Map.Shards {
 			s, w := &c.Map.Shards[i], &c.shards[i]
-			if len(s.Members) != members || len(w.out) > 0 || !c.free(i, repairsPerNode) {
+			if len(s.Members) != members || !c.free(i, repairsPerNode) {
+				continue
+			}
+			// A member whose disk is full is out, but can still be copied from.
+			if len(w.out) > 0 && !s.Available(c.Reports[i]) {
 				continue
 			}
 			awaited := members == 2 && slices.ContainsFunc(s.Retired, func(n nodeID) bool { return !c.draining(n) })

@@ -1,0 +1,39 @@
+package control
+
+import (
+	"testing"
+
+	"github.com/shardlight/shardlight/internal/msg"
+)
+
+func TestDecide(t *testing.T) {
+	seat := func(name string) msg.Seat { return msg.Seat{Name: name, Address: name, Nonce: name} }
+	holder := func(name string) msg.Standing { return msg.Standing{Seat: seat(name)} }
+	empty := func(name string) msg.Standing { return msg.Standing{Seat: seat(name), Empty: true} }
+	leader := msg.Standing{Seat: seat("b"), Leading: true}
+	founder := msg.Standing{Seat: seat("a"), Founding: msg.Founding{Seats: []msg.Seat{seat("a"), seat("b"), seat("c")}}}
+	restarted := empty("c")
+	restarted.Nonce = "another"
+
+	check := func(name string, want entry, total int, self msg.Standing, others ...msg.Standing) {
+		t.Helper()
+		if got := decide(self, others, total); got.entry != want {
+			t.Errorf("%s: got %+v, want %d", name, got, want)
+		}
+	}
+	check("first start", found, 3, empty("a"), empty("b"), empty("c"))
+	check("only the first address founds", wait, 3, empty("b"), empty("a"), empty("c"))
+	check("invited", found, 3, empty("c"), founder)
+	check("an invitation does not outlive a restart", wait, 3, restarted, founder, holder("b"))
+	check("a founder waits for those invited", resume, 3, founder, empty("b"), empty("c"))
+	check("wiped and alone", wait, 3, empty("a"))
+	check("two wiped, the third away", wait, 3, empty("a"), empty("b"))
+	check("two wiped, all present", found, 3, holder("a"), empty("b"), empty("c"))
+	check("one wiped, no leader yet", wait, 3, empty("a"), holder("b"), holder("c"))
+	check("wiped beside a quorum", rejoin, 3, empty("a"), leader)
+	check("a disk that may be old, beside a quorum", rejoin, 3, holder("a"), leader, holder("c"))
+	check("a disk that may be old, cut off", wait, 3, holder("a"))
+	check("all restarted", resume, 3, holder("a"), holder("b"))
+	check("two of five wiped", wait, 5, empty("a"), empty("b"), holder("c"), holder("d"), holder("e"))
+	check("a lone member", resume, 1, holder("a"))
+}

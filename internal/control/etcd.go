@@ -121,9 +121,9 @@ func (m *Member) etcdLogger(level zap.AtomicLevel) *zap.Logger {
 
 // handOver passes the leadership on, if this member has it and that is quick.
 func (e *etcd) handOver() {
-	others := e.Server.Cluster().VotingMembers()
+	others := e.Server.Cluster().Members()
 	for _, i := range rand.Perm(len(others)) {
-		if e.leading() && others[i].ID != e.Server.MemberID() {
+		if e.leading() && !others[i].IsLearner && others[i].ID != e.Server.MemberID() {
 			ctx, cancel := context.WithTimeout(context.Background(), 250*time.Millisecond)
 			_ = e.Server.MoveLeader(ctx, e.Server.Lead(), uint64(others[i].ID)) // it may be down
 			cancel()

@@ -14,7 +14,7 @@ import (
 
 const (
 	minRetention = time.Second
-	maxRetention = 100 * 365 * day
+	maxRetention = 50 * 365 * day // keeps the horizon after 1970, and so above 0
 	day          = 24 * time.Hour
 )
 
@@ -47,7 +47,7 @@ func moveHorizon(d *draft, horizon int64) {
 		return
 	}
 	m := d.edit()
-	m.Horizon = horizon
+	m.Horizon, m.Present = horizon, horizon+int64(m.Retention)
 	// Lines lost before the horizon would have been deleted by now anyway.
 	expired := func(doubt shardmap.Doubt) bool { return doubt.Until < horizon }
 	for i, s := range m.Shards {
@@ -71,7 +71,7 @@ func ParseRetention(text string) (time.Duration, error) {
 		d = time.Duration(days * float64(day))
 	}
 	if err != nil || d < minRetention || d > maxRetention {
-		return 0, fmt.Errorf(`retention %q is not "off", or a time from 1s to 100 years such as 14d or 36h`, text)
+		return 0, fmt.Errorf(`retention %q is not "off", or a time from 1s to 50 years such as 14d or 36h`, text)
 	}
 	return d, nil
 }

@@ -179,7 +179,7 @@ func setRetention(c *controller, d *draft, request api.AdminRequest) (string, er
 		if !ok {
 			return "", errors.New("too few nodes are up to agree on the time")
 		}
-		horizon := max(1, present-int64(retention))
+		horizon := present - int64(retention)
 		if horizon > max(m.Horizon, m.Created) && !request.Confirm {
 			return "", unconfirmed("that would at once delete the lines that arrived before %s", time.Unix(0, horizon).UTC().Format(time.RFC3339))
 		}

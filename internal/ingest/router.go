@@ -101,7 +101,7 @@ func (r *Router) Start(now, deadline time.Duration, b *line.Batch, keyed bool, d
 	f := &flight{write: msg.Write{Shard: home, Batch: *b}, deadline: deadline, done: done}
 	f.write.Batch.Home = home
 	// A gateway whose clock is far behind must not make new lines look expired.
-	f.write.Batch.Arrival = max(b.Arrival, r.layout.Horizon+int64(r.layout.Retention))
+	f.write.Batch.Arrival = max(b.Arrival, r.layout.Present)
 	r.launch(f)
 	r.advance(now, f)
 }

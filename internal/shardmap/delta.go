@@ -79,7 +79,7 @@ func Merge(a, b *Map) *Map {
 			m.Shards[i] = b.Shards[i]
 		}
 	}
-	m.Horizon = max(a.Horizon, b.Horizon)
+	m.Horizon, m.Present = max(a.Horizon, b.Horizon), max(a.Present, b.Present)
 	m.Revoked = slices.Compact(slices.Sorted(slices.Values(slices.Concat(a.Revoked, b.Revoked))))
 	return m
 }

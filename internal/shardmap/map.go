@@ -64,6 +64,10 @@ type Map struct {
 	Revoked []string
 	// Retention is how far the horizon trails the present; 0 keeps everything.
 	Retention time.Duration
+	// Present is the time that Horizon trailed when it last moved, so nothing
+	// arrives before it. Horizon+Retention can be in the future, just after the
+	// retention was raised.
+	Present int64
 	// Created is when the cluster was, in Unix nanoseconds.
 	Created int64
 	// OneMachine marks a cluster whose nodes only pose as separate machines.

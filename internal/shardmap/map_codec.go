@@ -48,6 +48,7 @@ func (m *Map) Walk(c *pb.Codec) {
 	pb.Int(c, 7, &m.Retention)
 	pb.Int(c, 8, &m.Created)
 	pb.Bool(c, 9, &m.OneMachine)
+	pb.Int(c, 10, &m.Present)
 }
 
 // Sum tells apart two maps with the same version, which can only arise after

@@ -21,7 +21,7 @@ const mapSamplePath = "testdata/map-v1"
 func sampleMap() *shardmap.Map {
 	return &shardmap.Map{
 		Cluster: "5f0c2b7e9a41d3c8", Version: 41, Horizon: 1_798_000_000e9, Created: 1_790_000_000e9,
-		Retention: 336 * time.Hour, Revoked: []string{"a1", "b2"}, OneMachine: true,
+		Present: 1_799_209_600e9, Retention: 336 * time.Hour, Revoked: []string{"a1", "b2"}, OneMachine: true,
 		Nodes: []shardmap.Node{
 			{ID: 1, Name: "n0", Address: "n0.example:7481", Zone: "a", Machine: "m0"},
 			{ID: 2, Name: "n1", Address: "n1.example:7481", Zone: "b", Machine: "m1", State: shardmap.Draining},

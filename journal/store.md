@@ -47,8 +47,8 @@ replicas take 22 MB with their nodes' other files.
 | 256 KiB | 1,161 to 1,230 | not padded | 1,283 to 1,364 |
 
 CPU time fell with latency, by about half at 4 and 16 KiB. The larger padding helped at 64 KiB, hurt at 256 KiB, and
-quadruples the space, so records over 32 KiB get none. The variants differ from 4a627f3's parent only in `wal.go`'s two
-constants. The same runs showed a new buffer being allocated for each large record (fixed in 4a627f3).
+quadruples the space, so records over 32 KiB get none. The variants differ from 4a627f3's parent only in `wal.go`'s
+padding. The same runs showed a new buffer being allocated for each large record (fixed in 4a627f3).
 
 ## What tests it
 

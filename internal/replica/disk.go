@@ -83,12 +83,14 @@ func (r *Replica) sync(save bool) {
 		record, whole, r.cursorsAt = pb.Append(nil, &r.state), maps.Clone(r.whole), time.Time{}
 	}
 	edits, epoch, discard := r.edits, r.config.Epoch, r.damaged
-	var durable line.Pos
+	var durable, hole line.Pos
+	var bounded bool
 	var err error
 	r.syncing = true
 	r.run(Syncs, func() {
 		if discard {
 			err = r.log.Discard(record)
+			hole, bounded = r.log.Discarded()
 		} else if save {
 			r.log.SaveState(record)
 		}
@@ -109,6 +111,7 @@ func (r *Replica) sync(save bool) {
 			r.retryAt = r.now.Add(diskRetry)
 		} else if discard {
 			r.damaged = false
+			r.boundLoss(hole, bounded)
 			r.begin() // there may be more
 		}
 		r.wakeWaiters()

@@ -52,6 +52,7 @@ type Log interface {
 	State() []byte
 	Damage() error
 	Discard(state []byte) error
+	Discarded() (through line.Pos, bounded bool)
 	SegmentAfter(pos line.Pos) (store.SegmentInfo, bool)
 	ReadSegment(info store.SegmentInfo, offset int64, maxBytes int) ([]byte, error)
 	Import(info store.SegmentInfo) (*store.Import, error)

@@ -29,6 +29,8 @@ const (
 	sampled   = 64
 	// farBehind is the most batches that a barrier will fetch.
 	farBehind = 256
+	// maxLag is the most batches that a replica may lack and still confirm.
+	maxLag = 16
 	// maxChain is how many incarnations a log remembers. A cursor into an older
 	// one starts again from the beginning.
 	maxChain = 64

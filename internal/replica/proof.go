@@ -4,11 +4,17 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/shardlight/shardlight/internal/line"
 	"github.com/shardlight/shardlight/internal/msg"
 	"github.com/shardlight/shardlight/internal/shardmap"
 )
 
 // proof is how far a replica has got in showing that it lacks nothing.
+//
+// A proof is two rounds of pulls. In the first, every peer stores the epoch and
+// the incarnations. The second shows that none has restarted since, so there was
+// an instant when all of them knew. One round is not enough: peers that lose
+// their disks in turn could each recover from one that had not yet been told.
 type proof struct {
 	// proven lasts across epochs, for as long as the replica stays a source.
 	proven bool
@@ -20,6 +26,10 @@ type proof struct {
 	attempt uint64
 	// trusted is the last incarnation that this disk is known to descend from.
 	trusted msg.Incarnation
+	// holeBefore and boundedBefore describe any loss from before the damage that
+	// is being discarded.
+	holeBefore    line.Pos
+	boundedBefore bool
 }
 
 // adopt moves to a later epoch.
@@ -47,7 +57,8 @@ func (r *Replica) reincarnate(floor msg.Incarnation) {
 // lose records that batches have gone from the log, so that no cursor is true.
 func (r *Replica) lose(why string) {
 	r.logger.Error("replica is damaged, and will be repaired from its peers", "damage", why)
-	r.lost, r.recent = true, recent{}
+	r.holeBefore, r.boundedBefore = r.hole, !r.lost || r.hole != 0
+	r.lost, r.hole, r.recent = true, 0, recent{}
 	clear(r.cursors)
 	clear(r.whole)
 	r.storedWhole = nil
@@ -71,6 +82,13 @@ func (r *Replica) startOver() {
 	}
 	// Spread the barriers: each replica starts with a peer of its own choosing.
 	r.rand.Shuffle(len(r.peers), func(i, j int) { r.peers[i], r.peers[j] = r.peers[j], r.peers[i] })
+	// A rebuild goes on from the same peer, whose next segment is sure to fit.
+	for _, p := range r.peers {
+		if r.lost && p.id != r.config.Leaving && r.cursors[p.id].Pos > 0 &&
+			(r.copying == nil || r.cursors[p.id].Pos > r.cursors[r.copying.id].Pos) {
+			r.copying = p
+		}
+	}
 	r.confirmDurable()
 }
 
@@ -96,15 +114,38 @@ func (r *Replica) learn(known []msg.Incarnation) {
 		case n != r.self && known[i] > r.known[n]:
 			r.known[n] = known[i]
 			r.changed()
-			// It may have forgotten what it stored for this proof, and the other
-			// peer may not have heard, so both are asked again.
-			for _, p := range r.peers {
-				if p.pulled && !r.proven {
-					p.pulled, p.pullAt = false, r.now
-				}
-			}
+			r.announceAgain()
 		}
 	}
+}
+
+// announceAgain sends a proof back to its first round.
+func (r *Replica) announceAgain() {
+	for _, p := range r.peers {
+		if p.pull != nil {
+			p.pull.second = false
+		}
+		if p.told && !r.proven {
+			p.pullAt = r.now
+		}
+		p.told, p.pulled = false, false
+	}
+}
+
+// told notes that a peer has stored what the replica knows, if its list says so.
+func (r *Replica) told(p *peer, known []msg.Incarnation) {
+	if p.told || !slices.Equal(known, r.incarnations()) {
+		return
+	}
+	if p.told = true; r.allTold() && !r.proven {
+		for _, p := range r.peers {
+			p.pullAt, p.failures = r.now, 0
+		}
+	}
+}
+
+func (r *Replica) allTold() bool {
+	return !slices.ContainsFunc(r.peers, func(p *peer) bool { return !p.told })
 }
 
 // superseded reports whether a node's own entry in its list is out of date.
@@ -117,9 +158,29 @@ func (r *Replica) superseded(node shardmap.NodeID, known []msg.Incarnation) bool
 // this disk never saw. One old disk is safe without this. It is what lets a
 // second fault, before the proof ends, be seen rather than missed.
 func (r *Replica) noticeRollback(knew msg.Incarnation) {
-	if !r.proven && !r.lost && knew > r.trusted && r.chain.index(knew) < 0 {
+	if !r.proven && (!r.lost || r.hole != 0) && knew > r.trusted && r.chain.index(knew) < 0 {
 		r.logger.Warn("replica's disk is an old copy, and will catch up from its peers")
-		r.lost = true
+		r.lost, r.hole = true, 0
+		r.changed()
+	}
+}
+
+// boundLoss records how far the damage reached, once it has been discarded.
+func (r *Replica) boundLoss(through line.Pos, bounded bool) {
+	if bounded && r.boundedBefore {
+		r.hole = max(through, r.holeBefore)
+		r.changed()
+	}
+}
+
+// fillHole ends a bounded loss, given the cursors of a peer whose whole log is
+// now held here. If that peer had all that was lost, nothing is lost any more.
+// So damage that comes to light while another member is being rebuilt does not
+// leave the two waiting for each other.
+func (r *Replica) fillHole(cursors []msg.Cursor) {
+	i := slices.Index(r.config.Sources(), r.self)
+	if r.hole != 0 && i >= 0 && i < len(cursors) && r.chain.resume(cursors[i]) >= r.hole {
+		r.lost, r.hole = false, 0
 		r.changed()
 	}
 }
@@ -139,7 +200,7 @@ func (r *Replica) advanceProof() {
 	if proven == r.proven && !synced {
 		return
 	}
-	r.claiming, r.lost = true, false
+	r.claiming, r.lost, r.hole = true, false, 0
 	r.changed()
 	attempt := r.attempt
 	r.whenStored(func(stored bool) {

@@ -126,24 +126,59 @@ func TestOperatorReplacesHalfAPairWithNoDoubt(t *testing.T) {
 	}
 }
 
-func TestDamageIsRepairedFromPeers(t *testing.T) {
-	w := newWorld(t, 1)
-	for range 20 {
-		w.save(a, b, c)
-	}
-	n := w.nodes[a]
+// damage flips a bit in each of a node's segments, and lets the node find one.
+func (w *world) damage(id shardmap.NodeID) {
+	n := w.nodes[id]
 	if err := n.store.Flush(); err != nil {
-		t.Fatal(err)
+		w.t.Fatal(err)
 	}
-	w.run(time.Minute) // the cursors pass every batch, and are stored
 	for _, path := range n.disk.Paths() {
 		if strings.HasSuffix(path, ".seg") {
 			n.disk.FlipBit(path, 1000)
 		}
 	}
 	if n.store.Scrub() == nil {
-		t.Fatal("the scrub found nothing")
+		w.t.Fatal("the scrub found nothing")
 	}
+}
+
+func TestDamageBesideAnEmptyDiskHealsFromTheThird(t *testing.T) {
+	w := filledWorld(t, 10)
+	w.restart(b, vfs.NewMem())
+	w.damage(a)
+	w.awaitHealthy()
+	w.expectRead(a, 0)
+	w.expectRead(b, 0)
+}
+
+func TestDamageToWhatTheThirdNeverHadStaysLost(t *testing.T) {
+	w := filledWorld(t, 10)
+	w.nodes[c].cut = true
+	w.save(a, b)
+	w.restart(b, vfs.NewMem())
+	w.damage(a)
+	w.nodes[c].cut = false
+	w.run(time.Minute)
+	w.expectRead(c, msg.ReasonAlone)
+}
+
+func TestLaggardConfirmsNothingUntilItCatchesUp(t *testing.T) {
+	w := newWorld(t, 1)
+	for range 2 * maxLag {
+		w.write(a, b)
+	}
+	w.await("a lag", func() bool { return w.nodes[c].replica.Stats().Lag > maxLag })
+	wr := w.write(c)
+	w.run(time.Second)
+	if refuse, _ := wr.replies[c].(*msg.Refuse); refuse == nil || refuse.Reason != msg.ReasonBusy {
+		t.Fatalf("c replied %+v", wr.replies[c])
+	}
+	w.save(a, c)
+}
+
+func TestDamageIsRepairedFromPeers(t *testing.T) {
+	w := filledWorld(t, 10)
+	w.damage(a)
 	w.expectRead(a, msg.ReasonUnproven)
 	w.awaitHealthy()
 	w.expectRead(a, 0)

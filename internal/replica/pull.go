@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"slices"
-
 	"github.com/shardlight/shardlight/internal/msg"
 )
 
@@ -18,7 +16,7 @@ func (r *Replica) advancePulls() {
 		if p.pull != nil || !r.stored() || needless || !r.due(p.pullAt) {
 			continue
 		}
-		p.pull = &transfer{peer: p, started: r.now}
+		p.pull = &transfer{peer: p, second: r.allTold(), started: r.now}
 		r.ask(p.pull, &msg.Pull{
 			Config: r.config, Known: r.incarnations(), Cursor: r.cursors[p.id], Rebuilding: !r.proven && !r.synced,
 		})
@@ -31,24 +29,27 @@ func (r *Replica) pullFinished(t *transfer) {
 	if m.Left == 0 {
 		r.yield(p)
 		r.inherit(m.Cursors)
+		r.fillHole(m.Cursors)
 	}
-	// A pull counts only if the peer had heard of every restart that this has.
-	if m.Left > 0 || !slices.Equal(m.Known, r.incarnations()) {
+	if m.Left > 0 {
 		p.failures = 0
 		return
 	}
 	// Two lost replicas may have been the two that held a batch. Only a forming
 	// shard, which owes nothing or has had its loss accepted, goes on regardless.
-	p.pulled = p.pulled || !m.Lost || r.config.Forming
+	p.pulled = p.pulled || t.second && (!m.Lost || r.config.Forming)
 	quick := !r.isLearner() || r.now.Sub(t.started) < caughtUpWithin
-	if p.synced = p.synced || m.Proven && quick; !p.synced || !p.pulled && !r.proven {
+	p.synced = p.synced || m.Proven && quick
+	if proving := !r.proven && r.isSource(); proving && !t.second && r.allTold() {
+		return // the second round starts at once
+	} else if !p.synced || proving && !p.pulled {
 		r.retryPull(p)
 		return
 	}
 	p.failures = 0
 	switch {
-	case len(m.Refs) > recentBatches/4:
-		p.interval = pullInterval / 4 // keep the next barrier's listing short
+	case len(m.Refs) > recentBatches/4 || t.fetched:
+		p.interval = pullInterval / 4 // keep the next barrier short
 	case len(m.Refs) > 0 || r.isLearner():
 		p.interval = pullInterval
 	default:
@@ -66,6 +67,7 @@ func (r *Replica) yield(p *peer) {
 
 func (r *Replica) retryPull(p *peer) {
 	r.yield(p)
+	p.lag = 0 // unknown, and no reason to hold up writes
 	p.pullAt = r.now.Add(doubled(minRetry, p.failures, maxRetry))
 	p.failures++
 	r.due(p.pullAt)

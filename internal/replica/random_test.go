@@ -4,6 +4,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,19 +17,22 @@ var (
 	errDisk = errors.New("the disk failed")
 )
 
-// TestRandomFaults mixes writes and barriers with moves and faults, one hurt disk
-// at a time, and then requires the shard to recover with every saved batch.
+// TestRandomFaults mixes writes and barriers with moves and faults. With one hurt
+// disk at a time, the shard must then recover with every saved batch. With many,
+// it need only never be wrong.
 func TestRandomFaults(t *testing.T) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			h := &history{world: newWorld(t, seed), backups: map[shardmap.NodeID]backup{}}
+			h := &history{world: newWorld(t, seed), backups: map[shardmap.NodeID]backup{}, many: seed%3 == 2}
 			h.delay = func() time.Duration { return time.Duration(h.rand.Int64N(int64(hop) << h.rand.IntN(8))) }
 			for range 300 {
 				h.act()
 				h.run(h.delay())
 			}
-			h.heal()
+			if !h.many {
+				h.heal()
+			}
 		})
 	}
 }
@@ -36,6 +40,7 @@ func TestRandomFaults(t *testing.T) {
 type history struct {
 	*world
 	backups map[shardmap.NodeID]backup
+	many    bool            // disks may be emptied or damaged at any time, but none rolled back
 	hurt    shardmap.NodeID // whose disk has yet to be made good
 }
 
@@ -73,6 +78,15 @@ func (h *history) act() {
 		h.crash(id)
 	case roll < 95 && h.hurt == 0:
 		h.backups[id] = backup{n.disk.Clone(), n.replica.Shard()}
+	case h.many && roll == 99:
+		h.restart(id, vfs.NewMem())
+	case h.many:
+		for _, path := range n.disk.Paths() {
+			if strings.HasSuffix(path, ".seg") && h.rand.IntN(2) == 0 {
+				n.disk.FlipBit(path, h.rand.Uint64())
+			}
+		}
+		_ = n.store.Scrub() // what it finds is reported to the replica
 	case h.hurt == 0 || h.hurt == id:
 		h.hurtDisk(id)
 	}

@@ -16,6 +16,12 @@ type segmentCopy struct {
 	received int64
 }
 
+// segmentFollows reports whether a segment starts just after pos. Jobs call it.
+func (r *Replica) segmentFollows(pos line.Pos) bool {
+	_, ok := r.log.SegmentAfter(pos)
+	return ok
+}
+
 func (r *Replica) fetchPart(t *transfer) {
 	m := t.listing
 	r.ask(t, &msg.FetchPart{Incarnation: m.Through.Incarnation, Segment: m.Segment, Offset: t.segment.received})

@@ -62,9 +62,10 @@ type peer struct {
 	failures int           // of pulls, in a row
 	timeouts int           // of requests, in a row
 	lag      uint64        // batches of its that are known to be missing here
-	// pulled and synced mean that a pull reached the end of the peer's log,
-	// while the peer was not lost, and while it was proven.
-	pulled, synced bool
+	// told means that the peer has stored this epoch and these incarnations.
+	// pulled means that a pull begun once all were told reached the end of its
+	// log while it was not lost, and synced that any pull did while it was proven.
+	told, pulled, synced bool
 
 	askAt         time.Time // no barrier goes to it before this
 	failedThrough uint64    // the last read for which its barrier failed
@@ -166,14 +167,12 @@ func (r *Replica) Shard() shardmap.Shard { return r.config }
 func (r *Replica) Report() shardmap.Report {
 	report := shardmap.Report{
 		Shard: r.config.ID, Epoch: r.storedEpoch,
-		Proven: r.proven, Synced: r.synced, Lost: r.lost, Failing: r.syncFailed || r.unwritable,
+		Proven: r.proven, Synced: r.synced && r.lag() <= farBehind, Lost: r.lost, Failing: r.syncFailed || r.unwritable,
 	}
 	for _, p := range r.peers {
-		if !r.proven && !p.pulled && !r.isLearner() && report.Awaiting == 0 {
+		awaited := !p.told || !p.pulled && r.allTold()
+		if awaited && !r.proven && !r.isLearner() && report.Awaiting == 0 {
 			report.Awaiting = p.id
-		}
-		if p.lag > farBehind {
-			report.Synced = false
 		}
 	}
 	return report
@@ -182,11 +181,15 @@ func (r *Replica) Report() shardmap.Report {
 // Stats returns the replica's counters.
 func (r *Replica) Stats() Stats {
 	s := r.stats
-	s.WriteBytes = r.writeBytes
-	for _, p := range r.peers {
-		s.Lag = max(s.Lag, p.lag)
-	}
+	s.WriteBytes, s.Lag = r.writeBytes, r.lag()
 	return s
+}
+
+func (r *Replica) lag() (batches uint64) {
+	for _, p := range r.peers {
+		batches = max(batches, p.lag)
+	}
+	return batches
 }
 
 // begin opens every event. Nothing is promised on a store known to be damaged.

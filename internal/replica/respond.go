@@ -5,7 +5,6 @@ import (
 
 	"github.com/shardlight/shardlight/internal/line"
 	"github.com/shardlight/shardlight/internal/msg"
-	"github.com/shardlight/shardlight/internal/segment"
 )
 
 // Serve answers a peer's request, by calling reply once. Urgent
@@ -140,12 +139,19 @@ func (r *Replica) list(q inquiry, cursor msg.Cursor, knew msg.Incarnation, rebui
 		limit := maxListed
 		if rebuilding {
 			if info, ok := r.log.SegmentAfter(after); ok && info.Last <= end {
-				m.Segment, limit = msg.Segment(info), min(sampled, int(info.Last-info.First+1))
+				m.Segment, limit = msg.Segment(info), sampled
 			}
 		}
 		entries, upTo, err := r.log.Refs(after, limit)
-		for _, e := range slices.DeleteFunc(entries, func(e segment.Entry) bool { return e.Pos > end }) {
+		for _, e := range entries {
+			if e.Pos > end {
+				break
+			}
 			m.Refs = append(m.Refs, e.BatchRef)
+			if rebuilding && r.segmentFollows(e.Pos) {
+				upTo = e.Pos // so that the next listing can offer it
+				break
+			}
 		}
 		m.Through.Pos = min(upTo, end)
 		m.Left = uint64(end - m.Through.Pos)

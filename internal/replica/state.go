@@ -24,6 +24,8 @@ type state struct {
 	// lost is set from when the replica knows that it has lost batches until it
 	// has got them back. No peer's proof may rest on a lost replica.
 	lost bool
+	// hole, unless 0, is a position past which a lost replica has lost nothing.
+	hole line.Pos
 	// end is the last position appended.
 	end line.Pos
 	// whole is each cursor as it last stood while its peer was not lost.
@@ -42,6 +44,7 @@ func (s *state) Walk(c *pb.Codec) {
 	pb.Bool(c, 6, &s.lost)
 	pb.Uint(c, 7, &s.end)
 	pb.Map(c, 8, &s.whole, func(k *msg.Cursor) { pb.Struct(c, 2, k) })
+	pb.Uint(c, 9, &s.hole)
 }
 
 // loadState reads a record. With none, the disk is new, or was emptied.

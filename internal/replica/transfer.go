@@ -16,6 +16,7 @@ type transfer struct {
 	peer    *peer
 	urgent  bool   // for a barrier
 	covers  uint64 // the last read that began before the barrier did
+	second  bool   // a pull of a proof's second round
 	started time.Time
 
 	stage   stage
@@ -23,7 +24,8 @@ type transfer struct {
 	at      time.Time // while asked, the timeout; otherwise when to go on
 	listing *msg.Listing
 	missing []line.BatchRef
-	waited  bool         // for copies that may be in flight
+	waited  bool // for copies that may be in flight
+	fetched bool
 	segment *segmentCopy // if the listing's is being taken whole
 }
 
@@ -102,7 +104,9 @@ func (r *Replica) onListing(t *transfer, m *msg.Listing) {
 		r.fail(t, msg.ReasonAlone)
 		return
 	}
-	if t.urgent {
+	if !t.urgent {
+		r.told(t.peer, m.Known)
+	} else {
 		r.noteRoundTrip(r.now.Sub(t.started))
 		if m.Left > 0 {
 			r.fail(t, msg.ReasonBehind)
@@ -196,7 +200,7 @@ func (r *Replica) fetch(t *transfer) {
 }
 
 func (r *Replica) onBodies(t *transfer, m *msg.Bodies) {
-	t.stage, t.at, t.missing = working, r.now, t.missing[m.Taken:]
+	t.stage, t.at, t.missing, t.fetched = working, r.now, t.missing[m.Taken:], true
 	if !t.urgent {
 		bytes := 0
 		for _, b := range m.Batches {

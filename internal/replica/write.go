@@ -28,9 +28,14 @@ func (r *Replica) Write(b *line.Batch, reply func(msg.Message)) {
 	defer r.advance()
 	w := write{bytes: len(b.Payload) + writeOverhead, reply: reply}
 	refusal := r.refusal()
-	if refusal == msg.ReasonUnproven && r.stored() && !r.lost {
-		// Refuse, but keep the batch: it is one less for the proof to fetch. A
-		// lost replica keeps its log clear for whole segments.
+	if refusal == 0 && r.lag() > maxLag {
+		// Under overload each replica would miss a different third, until none
+		// could pass a barrier. This way senders wait once two are behind.
+		refusal = msg.ReasonBusy
+	}
+	if refusal == msg.ReasonBusy || refusal == msg.ReasonUnproven && r.stored() && !r.lost {
+		// Refuse, but keep the batch: it is one less to fetch. A lost replica
+		// keeps its log clear for whole segments.
 		reply(&msg.Refuse{Reason: refusal})
 		refusal, w.reply = 0, func(msg.Message) {}
 	}

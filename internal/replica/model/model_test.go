@@ -13,6 +13,7 @@ type rule string
 
 const (
 	startUnproven           rule = "every start is unproven"
+	proofHasTwoRounds       rule = "a proof has two rounds"
 	proofFromEveryPeer      rule = "a proof pulls from every peer"
 	lostPeersDoNotCount     rule = "a pull from a lost peer proves nothing"
 	incarnationAbovePeers   rule = "an incarnation is above what peers know"
@@ -96,6 +97,7 @@ func TestEveryRuleIsNeeded(t *testing.T) {
 		addedUnproven:           {nodes: 4, script: wholeMove, faults: 1},
 		restartVoidsPulls:       {nodes: 4, script: wholeMove, faults: 2},
 		learnerPullsFromAll:     {nodes: 4, script: wholeMove, faults: 2},
+		proofHasTwoRounds:       {nodes: 3, script: "drops C, commits, adds C", faults: 3},
 		pairNeverShrinks:        {nodes: 3, script: "drops C, commits, drops B, commits, adds C", faults: 1},
 	} {
 		t.Run(string(without), func(t *testing.T) {

@@ -49,11 +49,11 @@ type incarnations [nodes]uint8
 // node is one replica. It holds the batch only once that is durable, since
 // nothing is confirmed or listed before then.
 type node struct {
-	epoch                uint8
-	known                incarnations
-	holds, lost, proven  bool
-	pulled, pulledProven set
-	hurt                 hurt // for the fault model only
+	epoch                      uint8
+	known                      incarnations
+	holds, lost, proven        bool
+	told, pulled, pulledProven set
+	hurt                       hurt // for the fault model only
 }
 
 // message is a confirmation or a listing on its way.
@@ -61,6 +61,7 @@ type message struct {
 	sent     bool
 	from, to uint8
 	sender   node
+	second   bool // the listing answers a pull of a proof's second round
 }
 
 type world struct {
@@ -118,7 +119,7 @@ func (m *protocol) steps(w world, visit func(world, step)) {
 		next := w
 		next.listing = message{}
 		emit(next, "the listing is lost", 0, 0)
-		m.apply(&next, int(l.to), int(l.from), l.sender)
+		m.apply(&next, int(l.to), int(l.from), l.sender, l.second)
 		emit(next, "%a gets the listing from %b", int(l.to), int(l.from))
 	}
 	if g := w.ghost; g.sent && !w.saved && m.serves(int(g.from), g.sender) {
@@ -207,15 +208,15 @@ func (m *protocol) pulls(w world, a, b int, emit emitter) {
 	sender := w.nodes[b]
 	if m.delays && !w.listing.sent {
 		next := w
-		next.listing = message{true, uint8(b), uint8(a), node{known: sender.known, holds: sender.holds, lost: sender.lost, proven: sender.proven}}
+		next.listing = message{true, uint8(b), uint8(a), node{known: sender.known, holds: sender.holds, lost: sender.lost, proven: sender.proven}, asker.told|1<<a == m.epochs[asker.epoch].sources}
 		emit(next, "%b serves a pull from %a, whose reply is delayed", a, b)
 	}
-	m.apply(&w, a, b, sender)
+	m.apply(&w, a, b, sender, true)
 	emit(w, "%a pulls from %b", a, b)
 }
 
 // apply has a take in a listing from b.
-func (m *protocol) apply(w *world, a, b int, sender node) {
+func (m *protocol) apply(w *world, a, b int, sender node, second bool) {
 	n := &w.nodes[a]
 	known, own := sender.known, n.known[a]
 	if !m.keeps(pullsHandOnIncarnations) {
@@ -226,17 +227,6 @@ func (m *protocol) apply(w *world, a, b int, sender node) {
 		return
 	}
 	n.holds = n.holds || sender.holds
-	for o := range nodes {
-		if m.delays && sender.known[o] < n.known[o] {
-			return // the listing is from before some restart that a has heard of
-		}
-	}
-	if !sender.lost || !m.keeps(lostPeersDoNotCount) {
-		n.pulled |= 1 << b
-	}
-	if sender.proven || !m.keeps(syncFromProvenOnly) {
-		n.pulledProven |= 1 << b
-	}
 	e, self := &m.epochs[n.epoch], set(1<<a)
 	needed := e.sources &^ self
 	if !m.keeps(proofIncludesLeaving) {
@@ -244,6 +234,21 @@ func (m *protocol) apply(w *world, a, b int, sender node) {
 	}
 	if !m.keeps(proofFromEveryPeer) {
 		needed &= n.pulled | 1<<b
+	}
+	second = second && n.told&needed == needed || !m.keeps(proofHasTwoRounds)
+	stale := false // from before some restart that a has heard of
+	for o := range nodes {
+		stale = stale || m.delays && sender.known[o] < n.known[o]
+	}
+	if stale {
+		return
+	}
+	n.told |= 1 << b
+	if second && (!sender.lost || !m.keeps(lostPeersDoNotCount)) {
+		n.pulled |= 1 << b
+	}
+	if sender.proven || !m.keeps(syncFromProvenOnly) {
+		n.pulledProven |= 1 << b
 	}
 	if !e.sources.has(a) {
 		if n.pulledProven&e.members == e.members || n.pulledProven != 0 && !m.keeps(learnerPullsFromAll) {
@@ -262,7 +267,8 @@ func (m *protocol) learn(w *world, a int, known incarnations) {
 		case b != a:
 			n.known[b] = known[b]
 			if m.keeps(restartVoidsPulls) {
-				n.pulled = 0
+				n.told, n.pulled = 0, 0
+				w.listing.second = w.listing.second && int(w.listing.to) != a
 			}
 		case m.keeps(incarnationAbovePeers):
 			// Only the highest is tried: a lower one would soon be raised again.
@@ -284,16 +290,16 @@ func (m *protocol) adopt(w *world, a int, to uint8) {
 			n.known[b] = 0
 		}
 	}
-	pulled, pulledProven := n.pulled, n.pulledProven
+	told, pulled, pulledProven := n.told, n.pulled, n.pulledProven
 	n.epoch = to
 	if m.startOver(w, a); !m.keeps(proofRestartsWithEpoch) {
-		n.pulled, n.pulledProven = pulled, pulledProven
+		n.told, n.pulled, n.pulledProven = told, pulled, pulledProven
 	}
 }
 
 func (m *protocol) startOver(w *world, a int) {
 	n := &w.nodes[a]
-	n.pulled, n.pulledProven = 0, 0
+	n.told, n.pulled, n.pulledProven = 0, 0, 0
 	if w.listing.sent && int(w.listing.to) == a {
 		w.listing = message{}
 	}
@@ -318,14 +324,14 @@ func (m *protocol) tidy(w world) world {
 			n.known[a] = own
 		}
 		if n.proven || learner && m.keeps(proofRestartsWithEpoch) {
-			n.pulled = 0
+			n.told, n.pulled = 0, 0
 		}
 	}
 	for b := range nodes {
 		// Once b has no confirmation to void, and no news of it could send a proof
 		// back, its incarnations cannot matter. Forgetting them only allows more.
 		matter := m.ghosts || !w.saved && (int(w.faults) < m.faults || w.vote.sent && int(w.vote.from) == b)
-		proving := !w.saved || w.listing.sent || slices.ContainsFunc(w.nodes[:], func(n node) bool { return n.pulled != 0 })
+		proving := !w.saved || w.listing.sent || slices.ContainsFunc(w.nodes[:], func(n node) bool { return n.told != 0 })
 		matter = matter || w.listing.sent && w.listing.sender.known[b] != w.nodes[b].known[b]
 		for _, n := range w.nodes {
 			matter = matter || n.known[b] > w.nodes[b].known[b] || proving && n.known[b] < w.nodes[b].known[b]

@@ -41,11 +41,13 @@ type Client struct {
 	token    string
 	http     *http.Client
 	current  atomic.Int32 // the index of the gateway to try first
+
+	lastProbeTimeout time.Duration
 }
 
 // New checks the configuration. It makes no connection.
 func New(config Config) (*Client, error) {
-	c := &Client{token: config.Token}
+	c := &Client{token: config.Token, lastProbeTimeout: defaultLastProbeTimeout}
 	if len(config.URLs) == 0 {
 		config.URLs = []string{DefaultURL}
 	}

@@ -20,6 +20,9 @@ const (
 	probeAfter   = 250 * time.Millisecond
 	probeTimeout = time.Second
 	probePath    = "/healthz"
+	// A request that cannot move to another gateway has more to lose, so it
+	// bears far longer with its own. Without this, it could wait out an hour.
+	defaultLastProbeTimeout = 15 * time.Second
 )
 
 var errSilent = errors.New("the gateway is silent")
@@ -79,7 +82,7 @@ func (c *Client) attempt(ctx context.Context, i int, req request, spare bool, ac
 		probeCtx, stopProbing := context.WithCancel(ctx)
 		defer stopProbing()
 		timer := time.AfterFunc(probeAfter, func() {
-			if !c.fallsSilent(probeCtx, c.gateways[i]) {
+			if !c.fallsSilent(probeCtx, c.gateways[i], probeTimeout) {
 				return
 			}
 			c.moveOnFrom(i)
@@ -89,6 +92,12 @@ func (c *Client) attempt(ctx context.Context, i int, req request, spare bool, ac
 		})
 		defer timer.Stop()
 	}
+	last := time.AfterFunc(c.lastProbeTimeout/3, func() {
+		if c.fallsSilent(ctx, c.gateways[i], c.lastProbeTimeout) {
+			cancel(errSilent)
+		}
+	})
+	context.AfterFunc(ctx, func() { last.Stop() })
 
 	traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }})
 	httpReq, err := http.NewRequestWithContext(traced, req.method, c.gateways[i]+req.path, bytes.NewReader(req.body))
@@ -127,9 +136,9 @@ func (c *Client) attempt(ctx context.Context, i int, req request, spare bool, ac
 // fallsSilent probes the gateway until it fails to reply or ctx ends. Any reply
 // will do, even a refusal. So will a refused connection: a gateway that is
 // shutting down finishes its requests, and a dead one breaks them by itself.
-func (c *Client) fallsSilent(ctx context.Context, gateway string) bool {
+func (c *Client) fallsSilent(ctx context.Context, gateway string, timeout time.Duration) bool {
 	for {
-		probeCtx, cancel := context.WithTimeout(ctx, probeTimeout)
+		probeCtx, cancel := context.WithTimeout(ctx, timeout)
 		req, err := http.NewRequestWithContext(probeCtx, http.MethodHead, gateway+probePath, nil)
 		if err == nil {
 			var resp *http.Response
@@ -144,7 +153,7 @@ func (c *Client) fallsSilent(ctx context.Context, gateway string) bool {
 		select {
 		case <-ctx.Done():
 			return false
-		case <-time.After(probeTimeout):
+		case <-time.After(timeout / 3):
 		}
 	}
 }

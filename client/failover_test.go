@@ -133,6 +133,21 @@ func TestStreamWithoutSummaryIsAnError(t *testing.T) {
 	}
 }
 
+func TestExportEndsWhenItsGatewayFreezes(t *testing.T) {
+	frozen := newGateway(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost {
+			fmt.Fprint(w, lineJSON("a"))
+			w.(http.Flusher).Flush()
+		}
+		silence(w, r)
+	})
+	c := newClient(t, frozen.url)
+	c.SetLastProbeTimeout(2 * time.Second)
+	if lines, _, err := c.SearchAll(t.Context(), client.SearchRequest{Timeout: time.Hour}); len(lines) != 1 || !errors.Is(err, client.ErrNoSummary) {
+		t.Errorf("got %v, %v", lines, err)
+	}
+}
+
 func TestBusyIsAVerdictAndNotRetried(t *testing.T) {
 	busy := newGateway(t, reply(http.StatusTooManyRequests, `{"summary":{"status":"busy","answered":[],"missing":[{"shard":0,"reason":"busy"}]}}`))
 	spare := newGateway(t, reply(http.StatusOK, completeSummary))

@@ -110,7 +110,10 @@ func TestPage(t *testing.T) {
 		at := func(minute float64) float64 { return chart[0] + 40 + (chart[2]-44)*minute/30 }
 		b.do(chromedp.DragAndDropXY(at(5), chart[1]+40, at(10), chart[1]+40))
 		b.expect(".empty", "No line matches")
-		b.do(chromedp.Evaluate[chromedp.Void]("history.back()"))
+		b.click(".empty button", "all time")
+		b.expect(".range", local.Add(5*time.Minute+time.Second).Format(time.TimeOnly))
+		b.do(chromedp.Evaluate[chromedp.Void]("history.go(-2)"))
+		b.expect(".range", "Last 30 minutes")
 		b.expect(".extent", "All 6 lines")
 
 		b.press("t")

@@ -97,6 +97,8 @@ func (a *asker) search(ctx context.Context, request client.SearchRequest) error 
 	}
 	err = a.conclude(summary, lines.Load())
 	switch {
+	case lines.Load() == 0 && request.From == "" && request.Cursor == "" && err == nil:
+		a.notices.Tell("That was the last 30 minutes. For older lines add --from, as in --from 7d.")
 	case summary.Next == "":
 	case limited:
 		a.notices.Tell("More lines may match. For the next page add: --cursor %s", summary.Next)

@@ -8,7 +8,7 @@ import { brief } from '../lib/text.js';
 import { button, dialog } from '../lib/widgets.js';
 import { missingList, verdictOf } from '../search/verdict.js';
 import { scopeFields, traceFields } from './detail.js';
-import { gridFor, renderRow } from './row.js';
+import { datesFor, gridFor, renderRow } from './row.js';
 
 /** @import {Line} from '../lib/types.js' */
 /** @import {Highlighter} from '../lib/text.js' */
@@ -82,6 +82,7 @@ export class ContextDialog {
     });
     const { scrollTop, scrollHeight } = list;
     styled(list, { '--grid': gridFor(columns, lines) });
+    list.dataset.dates = datesFor(lines);
     fill(list, this.#edge('before', whole && at < this.#wanted.before), rows, this.#edge('after', whole && lines.length - 1 - at < this.#wanted.after));
     if (grown) list.scrollTop = scrollTop + (grown === 'before' ? list.scrollHeight - scrollHeight : 0);
     else rows[at]?.scrollIntoView({ block: 'center' });

@@ -4,7 +4,7 @@ import { fill, h, styled } from '../lib/dom.js';
 import { brief, Highlighter } from '../lib/text.js';
 import { iconButton } from '../lib/widgets.js';
 import { columns, guessColumns, toggleColumn } from './columns.js';
-import { gridFor, renderRow } from './row.js';
+import { datesFor, gridFor, renderRow } from './row.js';
 
 /** @import {Line} from '../lib/types.js' */
 
@@ -128,6 +128,8 @@ export class LineList {
     const { scrollTop, clientHeight } = this.element;
     const first = Math.max(Math.floor(scrollTop / height) - overscan, 0);
     const inView = this.lines.slice(first, Math.ceil((scrollTop + clientHeight) / height) + overscan);
+
+    this.element.dataset.dates = datesFor([...this.lines.slice(0, 1), ...inView, ...this.lines.slice(-1)]);
 
     const stale = this.#built;
     this.#built = new Map();

@@ -21,7 +21,7 @@ export function renderRow(line, columns, highlighter) {
   const { level } = line.fields;
   const [first, ...more] = line.message.trim().split(/\r?\n/);
   return h('div', { class: `row level-${levelKind(level)}`, role: 'option' },
-    h('span', 'time', h('span', 'date', time.slice(5, 11)), time.slice(11)),
+    h('span', 'time', h('span', 'year', time.slice(0, 5)), h('span', 'date', time.slice(5, 11)), time.slice(11)),
     h('span', 'level', brief(level ?? '', 12)),
     columns.map((name) => h('span', 'cell', highlighter.mark(name, brief(line.fields[name] ?? '', valueLength)))),
     h('span', 'message',
@@ -52,6 +52,18 @@ function otherFields(line, columns, highlighter) {
 export function gridFor(columns, sample) {
   const widths = columns.map((name) => Math.min(Math.max(name.length + 3, ...sample.map((line) => line.fields[name]?.length ?? 0)), 34));
   return `var(--time-width) 5.5ch ${widths.map((width) => `minmax(6ch, ${width + 0.5}ch)`).join(' ')} minmax(40%, 1fr)`;
+}
+
+/**
+ * How much of a date these lines need, to be told from today's.
+ * @param {Line[]} lines
+ * @returns {'none' | 'day' | 'year'}
+ */
+export function datesFor(lines) {
+  const now = stamp(Date.now());
+  const stamps = lines.map((line) => stamp(Date.parse(line.time)));
+  const share = (/** @type {number} */ length) => stamps.every((other) => other.startsWith(now.slice(0, length)));
+  return share(10) ? 'none' : share(4) ? 'day' : 'year';
 }
 
 /**

@@ -39,7 +39,7 @@ export function showFanout(summary) {
       h('div', `shard-grid ${shards.length > 64 ? 'dense' : ''}`, shards.map((shard) =>
         h('span', { class: `shard is-${kindOf(shard)}`, title: `Shard ${shard}: ${kindOf(shard)}${times.get(shard) ?? ''}` }, String(shard))))),
     shown.length > 0 && h('section', {},
-      h('h3', {}, shown.length < traces.length ? `Requests to the ${shown.length} most troubled shards` : 'Requests over time',
+      h('h3', {}, shown.length < traces.length ? `Requests to the ${shown.length} slowest shards` : 'Requests over time',
         key([['prompt', 'answered'], ['hedged', 'a hedge that answered'], ['cancelled', 'cancelled'], ['missing', 'no answer']])),
       h('div', 'timelines', shown.map((trace) => timeline(trace, span, absent.has(trace.shard))))),
     h('p', 'muted', 'Each shard is on three nodes. When one is slow beside the others, the gateway hedges: it asks a second, and uses the first answer.'));

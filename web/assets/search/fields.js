@@ -17,6 +17,13 @@ import { caveat } from './verdict.js';
 const fewValues = 5, manyValues = 50, maxNames = 200;
 const leading = ['service', 'host', 'level'];
 
+/**
+ * Whether a field is like an ID, with few lines to a value. Counting those costs
+ * the cluster most and tells least, so they do not stay open for the next search.
+ * @param {Fields} fields
+ */
+const isScattered = ({ values = [], total = 0 }) => values.length === manyValues && values[manyValues - 1].count < total / 10_000 && values[0].count < total / 100;
+
 export class FieldsPanel {
   /** @type {string[]} */
   names = [];
@@ -43,6 +50,10 @@ export class FieldsPanel {
   /** Drops values that belong to the last search. */
   reset() {
     this.#signal = this.#request.next();
+    for (const [name, reply] of this.#values) {
+      if (typeof reply === 'object' && isScattered(reply)) this.#open.delete(name);
+    }
+    remember('open-fields', [...this.#open]);
     this.#values.clear();
     this.element.classList.add('stale');
   }

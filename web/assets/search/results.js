@@ -1,10 +1,10 @@
 // Runs the search, page by page, into the list.
 
 import { go, state } from '../app/state.js';
-import { Latest, messageOf, stream } from '../lib/api.js';
-import { fill, h } from '../lib/dom.js';
+import { collect, Latest, messageOf, stream } from '../lib/api.js';
+import { h } from '../lib/dom.js';
 import { counted, grouped } from '../lib/format.js';
-import { rangeParams } from '../lib/time.js';
+import { between, rangeParams, second } from '../lib/time.js';
 import { button } from '../lib/widgets.js';
 import { badge, banner, missingList, verdictOf } from './verdict.js';
 
@@ -15,6 +15,7 @@ import { badge, banner, missingList, verdictOf } from './verdict.js';
 /** The list stops here, well inside the height that browsers allow an element. */
 const maxLines = 250_000;
 const longTimeout = 30;
+const allTime = { from: '1970-01-01T00:00:00Z', to: '2200-01-01T00:00:00Z' };
 
 export const pageSize = () => Math.min(Math.max(Math.floor(Number(state.size)) || 500, 1), maxLines);
 
@@ -148,11 +149,20 @@ export class Results {
     if (summary.next) return button(`Load ${state.first === 'oldest' ? 'newer' : 'older'} lines`, () => this.#more());
     if (summary.status !== 'complete') return shown ? 'End of what the answering shards hold' : 'The shards that answered have no matching line.';
     if (shown > 0) return 'End of the range';
-    const widen = (/** @type {string} */ from, /** @type {string} */ label) => state.from !== from && button(label, () => go({ from, to: '' }));
-    return fill(h('div', 'empty'),
+    return h('div', 'empty',
       h('h2', {}, 'No line matches'),
       h('p', {}, 'Every shard answered, so there is none in this time range. Text matches whole words: ', h('code', {}, '*part*'), ' finds part of one.'),
-      h('div', 'inline wrap', widen('24h', 'Search the last 24 hours'), widen('30d', 'Search the last 30 days')));
+      h('div', 'inline wrap', state.from !== '24h' && button('Search the last 24 hours', () => go({ from: '24h', to: '' })),
+        state.from !== allTime.from && button('Search all time', () => this.#searchAllTime())));
+  }
+
+  /** Fits the range to the first and last match, so that the chart is of use. */
+  async #searchAllTime() {
+    const signal = this.#request.next();
+    const ends = await Promise.all(['oldest', 'newest'].map((end) =>
+      collect('search', { q: this.#params.q, ...allTime, [end]: 1, timeout: this.#params.timeout }, signal).catch(() => null)));
+    const [first, last] = ends.map((end) => (end?.summary.status === 'complete' ? Date.parse(end.lines[0]?.time) : NaN));
+    if (!signal.aborted) go(first <= last ? between(first - (first % second) - second, last - (last % second) + second) : allTime);
   }
 }
 

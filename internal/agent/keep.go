@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/identity"
@@ -172,8 +173,11 @@ func (a *Agent) concerns(old, m *shardmap.Map) bool {
 	return false
 }
 
+// measureDisk leaves out the blocks reserved for root, as df does.
 func (a *Agent) measureDisk() {
-	if space, err := vfs.OS.Space(a.config.Dir); err == nil {
-		a.disk.Store(&diskSpace{used: uint64(space.TotalBytes - space.FreeBytes), total: uint64(space.TotalBytes)})
+	var stat syscall.Statfs_t
+	if syscall.Statfs(a.config.Dir, &stat) == nil {
+		used := (stat.Blocks - stat.Bfree) * uint64(stat.Bsize)
+		a.disk.Store(&diskSpace{used: used, total: used + stat.Bavail*uint64(stat.Bsize)})
 	}
 }

@@ -67,7 +67,6 @@ type Member struct {
 
 	mu       sync.Mutex
 	standing msg.Standing
-	others   []msg.Standing // as last probed
 }
 
 // Run runs a control member until ctx ends.
@@ -109,16 +108,20 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 }
 
 func (m *Member) etcdURL(addr string) (string, error) {
+	addr, err := shiftPort(addr, etcdPortOffset)
+	if m.env.Credentials == nil {
+		return "http://" + addr, err
+	}
+	return "https://" + addr, err
+}
+
+func shiftPort(addr string, by int) (string, error) {
 	host, portText, _ := net.SplitHostPort(addr)
 	port, err := strconv.Atoi(portText)
 	if err != nil {
 		return "", fmt.Errorf("%s has no port number", addr)
 	}
-	scheme := "https://"
-	if m.env.Credentials == nil {
-		scheme = "http://"
-	}
-	return scheme + net.JoinHostPort(host, strconv.Itoa(port+etcdPortOffset)), nil
+	return net.JoinHostPort(host, strconv.Itoa(port+by)), nil
 }
 
 func (m *Member) ready() error {
@@ -159,14 +162,10 @@ func (m *Member) leaderAddress() string {
 		return ""
 	}
 	leader := e.Server.Cluster().Member(e.Server.Leader())
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	for _, other := range m.others {
-		if leader != nil && other.PeerURL == leader.PeerURLs[0] {
-			return other.Address
-		}
+	if leader == nil || e.leading() {
+		return ""
 	}
-	return ""
+	return addressOf(leader)
 }
 
 func (m *Member) cluster() string {

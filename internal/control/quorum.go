@@ -72,7 +72,7 @@ func (m *Member) lookAfresh() {
 
 // look probes every control address, and decides.
 func (m *Member) look(ctx context.Context) (decision, error) {
-	answers, failures := m.probeAll(ctx)
+	answers, failures := m.probeAll(ctx, m.env.Control)
 	m.mu.Lock()
 	self := m.standing
 	m.mu.Unlock()
@@ -91,9 +91,6 @@ func (m *Member) look(ctx context.Context) (decision, error) {
 			others = append(others, *s)
 		}
 	}
-	m.mu.Lock()
-	m.others = others
-	m.mu.Unlock()
 
 	if !slices.ContainsFunc(answers, func(s *msg.Standing) bool { return s != nil && s.Nonce == self.Nonce }) {
 		return decision{}, fmt.Errorf("--control must list this member too, and it is not among those that answered: %w", errors.Join(failures...))
@@ -105,12 +102,12 @@ func (m *Member) look(ctx context.Context) (decision, error) {
 	return d, nil
 }
 
-func (m *Member) probeAll(ctx context.Context) ([]*msg.Standing, []error) {
+func (m *Member) probeAll(ctx context.Context, addrs []string) ([]*msg.Standing, []error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	answers, failures := make([]*msg.Standing, len(m.env.Control)), make([]error, len(m.env.Control))
+	answers, failures := make([]*msg.Standing, len(addrs)), make([]error, len(addrs))
 	var wg sync.WaitGroup
-	for i, addr := range m.env.Control {
+	for i, addr := range addrs {
 		wg.Go(func() {
 			reply, err := m.peers.Link(addr).Call(ctx, &msg.Probe{})
 			if answers[i], _ = reply.(*msg.Standing); err == nil && answers[i] == nil {

@@ -46,6 +46,35 @@ func TestMinorityReturnsAsLearner(t *testing.T) {
 	l.check()
 }
 
+func TestReplaceAControlMachine(t *testing.T) {
+	c, l := start(t, clustertest.Options{})
+	if out := mustRun(t, c, 1, "admin", "remove-control", "c2"); !strings.Contains(out, "stop it first") {
+		t.Errorf("removing a running member: %s", out)
+	}
+	c.Controls[2].Kill()
+	c.WaitFor("c2 to be missed", says("c2 is down"))
+	mustRun(t, c, 0, "admin", "remove-control", "c2")
+
+	addr := clustertest.Address(clustertest.Ports(t, 3))
+	list := strings.Join([]string{c.Controls[0].Flag("--listen"), c.Controls[1].Flag("--listen"), addr}, ",")
+	newcomer := clustertest.NewMember(t, "c3", "control", "--name", "c3", "--listen", addr, "--control", list)
+	newcomer.Argv = append(newcomer.Argv, "--dir", newcomer.Dir)
+	newcomer.Start()
+	voting := func(s *api.Cluster) bool {
+		return len(slices.DeleteFunc(s.Controls, func(m api.ControlStatus) bool { return !m.Voting })) == 3
+	}
+	for _, m := range c.Controls[:2] {
+		c.WaitFor("three members to vote", voting)
+		m.Stop()
+		m.Argv = append(m.Argv[:slices.Index(m.Argv, "--control")], "--control", list)
+		m.Start()
+	}
+	if s := c.WaitFor("control to settle", diagnose.Settled); len(s.Controls) != 3 || s.Controls[2].Name != "c3" {
+		t.Errorf("got %+v", s.Controls)
+	}
+	l.check()
+}
+
 func TestAllControlDown(t *testing.T) {
 	c, l := start(t, clustertest.Options{Nodes: 4})
 	id := c.Status().ID

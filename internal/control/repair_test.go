@@ -59,6 +59,12 @@ func TestAddDrainAndRemove(t *testing.T) {
 	if result := clustertest.Run(t, nil, n0.Argv[1:]...); result.Code != 1 || !strings.Contains(result.Stderr, "empty directory") {
 		t.Errorf("starting a removed node: %+v", result)
 	}
+	c.Up.Stop()
+	c.Member("new").Kill()
+	c.Member("new").Start()
+	c.Reopen() // without n0
+	l.client, n0 = c.Client(), c.Member("n0")
+	n0.WaitExit()
 	n0.Wipe()
 	n0.Start()
 	c.WaitFor("n0 to join as a new node", func(s *api.Cluster) bool { return nodeIn(s, "n0").Up })

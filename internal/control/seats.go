@@ -94,18 +94,31 @@ func (m *Member) removeSeat(ctx context.Context, e *etcd, name string) error {
 	return fmt.Errorf("there is no control member named %q", name)
 }
 
+// addressOf returns the address that an etcd member's process advertises.
+func addressOf(member *membership.Member) string {
+	_, etcdAddress, _ := strings.Cut(member.PeerURLs[0], "://")
+	addr, _ := shiftPort(etcdAddress, -etcdPortOffset) // etcd has checked the URL
+	return addr
+}
+
 // describeSeats asks the members themselves. One that has just restarted is still
 // a voter to etcd, and a rolling restart must not go on until it really is.
 func (m *Member) describeSeats(e *etcd) []api.ControlStatus {
 	ctx, cancel := context.WithTimeout(m.ctx, statusProbeTimeout)
 	defer cancel()
-	answers, _ := m.probeAll(ctx)
 	members := e.Server.Cluster().Members()
+	addrs := slices.Clone(m.env.Control)
+	for _, each := range members {
+		addrs = append(addrs, addressOf(each))
+	}
+	answers, _ := m.probeAll(ctx, addrs)
 	var seats []api.ControlStatus
 	var silent []string
 	for i, s := range answers {
-		if s == nil {
-			silent = append(silent, m.env.Control[i])
+		if s == nil && i < len(m.env.Control) {
+			silent = append(silent, addrs[i])
+		}
+		if s == nil || slices.ContainsFunc(seats, func(seen api.ControlStatus) bool { return seen.Address == s.Address }) {
 			continue
 		}
 		at := slices.IndexFunc(members, func(each *membership.Member) bool { return each.PeerURLs[0] == s.PeerURL })
@@ -117,7 +130,7 @@ func (m *Member) describeSeats(e *etcd) []api.ControlStatus {
 	}
 	for _, each := range members {
 		self := each.ID == e.Server.MemberID() // which was only slow to answer
-		seats = append(seats, api.ControlStatus{Name: each.Name, Up: self, Voting: self})
+		seats = append(seats, api.ControlStatus{Name: each.Name, Address: addressOf(each), Up: self, Voting: self})
 	}
 	for _, addr := range silent[min(len(members), len(silent)):] { // listed, and not in etcd
 		seats = append(seats, api.ControlStatus{Name: addr, Address: addr})

@@ -151,7 +151,7 @@ func (r *round) observe(shard int) {
 	if !slices.Equal(out, w.out) {
 		w.out, w.outSince = out, r.now
 	}
-	if len(out) == 0 || !r.View.stranded(*s) {
+	if len(out) == 0 || !r.stranded(*s) {
 		w.viable = r.now
 	}
 	// A learner is only to blame while some member is there to copy from.

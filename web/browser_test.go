@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -113,14 +114,16 @@ func (b *browser) expect(selector, want string) {
 }
 
 // box waits for a visible element that matches a selector and whose text or
-// label holds label, and returns its left, top, width and height.
+// label holds label. Once it has stopped moving, it returns its left, top, width and height.
 func (b *browser) box(selector, label string) (box []float64) {
 	b.t.Helper()
 	clustertest.Eventually(b.t, fmt.Sprintf("%s with %q", selector, label), func() error {
+		before := box
+		evaluate[float64](b, `new Promise(requestAnimationFrame)`)
 		box = evaluate[[]float64](b, `[...document.querySelectorAll(%s)]
 			.filter((e) => e.checkVisibility() && !e.closest('.stale, :disabled') && (e.textContent + e.ariaLabel).includes(%s))
 			.slice(0, 1).map((e) => e.getBoundingClientRect()).flatMap((r) => [r.x, r.y, r.width, r.height])`, selector, label)
-		if len(box) == 0 {
+		if len(box) == 0 || !slices.Equal(box, before) {
 			return fmt.Errorf("the page shows %q", b.text("body"))
 		}
 		return nil

@@ -110,6 +110,16 @@ func TestAllControlDown(t *testing.T) {
 		t.Errorf("cluster %s became %s", id, s.ID)
 	}
 	l.check()
+
+	clustertest.KillAll(c.Controls)
+	for _, m := range c.Controls {
+		m.Wipe()
+		m.Start()
+	}
+	if s := c.WaitFor("control to recover from nothing", diagnose.Settled); s.ID != id {
+		t.Errorf("cluster %s became %s", id, s.ID)
+	}
+	l.check()
 }
 
 func TestControlRolledBackRecoversFromNodes(t *testing.T) {

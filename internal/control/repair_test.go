@@ -71,6 +71,19 @@ func TestAddDrainAndRemove(t *testing.T) {
 	l.check()
 }
 
+func TestNodeMovesToAnotherAddress(t *testing.T) {
+	c, l := start(t, clustertest.Options{})
+	n, addr := c.Nodes[2], clustertest.Address(clustertest.Ports(t, 2))
+	l.underLoad(func() {
+		n.Stop()
+		n.Argv = append(n.Argv, "--listen", addr)
+		n.Start()
+		c.WaitFor("it to serve there", func(s *api.Cluster) bool { return s.Healthy && nodeIn(s, n.Name).Address == addr })
+	})
+	c.Nodes[0].Kill()
+	l.check()
+}
+
 func TestCrashDuringZoneOutage(t *testing.T) {
 	c, l := start(t, clustertest.Options{Nodes: 9, Zones: 3})
 	zone := []string{"n0", "n3", "n6"}

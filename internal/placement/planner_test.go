@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -57,6 +58,23 @@ func TestDeadNodeIsReplacedInItsZone(t *testing.T) {
 	w.expect(t, "after it returned", 0, 6)
 	if got := w.survey(); got != (survey{3, 3, 3, 3, 2}) {
 		t.Errorf("the copysets did not form again: %+v", got)
+	}
+}
+
+func TestCopyIsDroppedIfTheNodeReturns(t *testing.T) {
+	w := worldOf(12, 3)
+	before := slices.Clone(w.Map.Shards)
+	w.setUp(false, only(1))
+	for w.copies == 0 {
+		w.run(round100ms)
+	}
+	w.setUp(true, only(1))
+	w.run(time.Minute)
+	w.expect(t, "after it returned", 0, 3)
+	for i, s := range w.Map.Shards {
+		if s.IsMember(1) != before[i].IsMember(1) {
+			t.Errorf("got %+v", s)
+		}
 	}
 }
 

@@ -53,6 +53,7 @@ type Conn struct {
 	queued atomic.Int64
 	wake   chan struct{}
 	done   chan struct{}
+	fake   func(id uint64, m msg.Message) // in place of sock: see Fake
 
 	mu      sync.Mutex
 	pending []byte // frames that no write has taken yet
@@ -114,6 +115,10 @@ func (c *Conn) enqueue(id uint64, m msg.Message) (mine bool, err error) {
 	defer c.mu.Unlock()
 	if c.closed {
 		return false, ErrDown
+	}
+	if c.fake != nil {
+		c.fake(id, m)
+		return false, nil
 	}
 	before := len(c.pending)
 	c.pending = appendFrame(c.pending, id, m)
@@ -178,7 +183,9 @@ func (c *Conn) closeLocked() {
 	if !c.closed {
 		c.closed, c.pending = true, nil
 		close(c.done)
-		c.sock.Close()
+		if c.fake == nil {
+			c.sock.Close()
+		}
 	}
 }
 

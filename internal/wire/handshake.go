@@ -26,6 +26,8 @@ const (
 // which works on loopback only.
 type Security struct {
 	Server, Client *tls.Config
+	// Fake is set only by the simulation.
+	Fake Fake
 }
 
 // Version is the protocol's version. Both ends must have the same.

@@ -42,7 +42,9 @@ func NewPool(config PoolConfig) *Pool {
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	p := &Pool{config: config, links: map[string]*Link{}}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
-	p.wg.Go(p.beat)
+	if config.Security.Fake == nil {
+		p.wg.Go(p.beat)
+	}
 	return p
 }
 
@@ -59,7 +61,9 @@ func (p *Pool) Link(addr string) *Link {
 	if l = p.links[addr]; l == nil {
 		l = newLink(p, addr)
 		p.links[addr] = l
-		if p.ctx.Err() == nil {
+		if fake := p.config.Security.Fake; fake != nil {
+			fake.Watch(l)
+		} else if p.ctx.Err() == nil {
 			p.wg.Go(l.maintain)
 		}
 	}

@@ -49,6 +49,7 @@ func Start(f Flags) (_ *Env, err error) {
 	if err := level.UnmarshalText([]byte(f.LogLevel)); f.LogLevel != "" && err != nil {
 		return nil, fmt.Errorf("--log-level: %w", err)
 	}
+	paceCollector(f.Role)
 	e := &Env{Name: f.Name, Advertise: f.Advertise, Control: f.Control}
 	e.Log = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("role", f.Role, "member", f.Name)
 	defer func() {

@@ -1,0 +1,43 @@
+package member
+
+import (
+	"math"
+	"os"
+	"runtime/debug"
+	"sync"
+)
+
+// Go collects garbage whenever the heap has doubled. That suits neither end of
+// a member's range: a small heap is collected dozens of times a second, and a
+// full cache or credit pool takes twice its size. So a member collects when its
+// heap has grown by a fixed headroom plus half.
+const growthPercent = 50
+
+var (
+	paceOnce sync.Once
+	// ballast is never touched, so it takes no memory. The collector counts it
+	// as live, which turns growthPercent of it into the fixed headroom.
+	ballast []byte //nolint:unused // only its size matters
+)
+
+func (r Role) headroomBytes() int64 {
+	if r == Gateway {
+		return 64 << 20
+	}
+	return 24 << 20
+}
+
+// paceCollector applies the rule above, unless the operator has set GOGC.
+func paceCollector(role Role) {
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	paceOnce.Do(func() {
+		size := role.headroomBytes() * 100 / growthPercent
+		if limit := debug.SetMemoryLimit(-1); limit < math.MaxInt64-size {
+			debug.SetMemoryLimit(limit + size)
+		}
+		ballast = make([]byte, size)
+		debug.SetGCPercent(growthPercent)
+	})
+}

@@ -46,6 +46,8 @@ type Config struct {
 	// Reports returns one report for each replica that the node holds. It is
 	// called for every heartbeat, from any goroutine, and must not wait for a disk.
 	Reports func() []shardmap.Report
+	// StoredBytes returns the size of those replicas. It may wait for a disk.
+	StoredBytes func() uint64
 }
 
 // Agent speaks for one member. It is a shardmap.Source.

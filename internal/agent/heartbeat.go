@@ -120,7 +120,7 @@ func (a *Agent) heartbeat(first bool) *msg.Heartbeat {
 	beat := &msg.Heartbeat{
 		Gateway: a.isGateway(), Name: c.Name, Address: c.Address, Zone: c.Zone, Machine: c.Machine,
 		Cluster: id.Cluster, Node: id.Node, Version: versionOf(m),
-		Clock: time.Now().UnixNano(), DiskUsed: disk.used, DiskTotal: disk.total,
+		Clock: time.Now().UnixNano(), DiskUsed: disk.used, DiskTotal: disk.total, Stored: disk.stored,
 	}
 	if first && m != nil {
 		beat.Sum = m.Sum()

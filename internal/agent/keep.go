@@ -25,7 +25,7 @@ const (
 	lazySaveInterval = time.Minute
 )
 
-type diskSpace struct{ used, total uint64 }
+type diskSpace struct{ used, total, stored uint64 }
 
 // load reads the member's identity and map from its directory.
 func (a *Agent) load() error {
@@ -178,6 +178,10 @@ func (a *Agent) measureDisk() {
 	var stat syscall.Statfs_t
 	if syscall.Statfs(a.config.Dir, &stat) == nil {
 		used := (stat.Blocks - stat.Bfree) * uint64(stat.Bsize)
-		a.disk.Store(&diskSpace{used: used, total: used + stat.Bavail*uint64(stat.Bsize)})
+		disk := &diskSpace{used: used, total: used + stat.Bavail*uint64(stat.Bsize)}
+		if a.config.StoredBytes != nil {
+			disk.stored = a.config.StoredBytes()
+		}
+		a.disk.Store(disk)
 	}
 }

@@ -122,7 +122,7 @@ func (c *controller) facts() diagnose.Facts {
 		facts.Uncreated = c.uncreated(len(facts.Heard))
 		return facts
 	}
-	facts.Outage = c.view().Outage()
+	facts.Outage, facts.WantsRoom = c.planner.Outage(), c.planner.WantsRoom()
 	for shard := range c.current.Shards {
 		if c.planner.Stranded(shard) {
 			facts.Stranded = append(facts.Stranded, shard)

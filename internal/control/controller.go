@@ -145,12 +145,13 @@ func (c *controller) plan(calls []*adminCall) *shardmap.Map {
 	if c.current == nil {
 		c.createIfDue(draft)
 	} else {
-		for _, s := range c.planner.Plan(c.view(), c.roster.calm) {
+		view := c.roster.view()
+		for _, s := range c.planner.Plan(view, c.roster.calm) {
 			draft.edit().Shards[s.ID] = s
 		}
 		c.roster.updateNodes(draft, c.member.config.Policy.ShrinkAfter)
 		c.horizon.advance(draft, c.roster.now, c.roster.agreedTime)
-		c.member.metrics.observe(c.view(), c.planner)
+		c.member.metrics.observe(view, c.planner)
 	}
 	for _, call := range calls {
 		call.apply(c, draft)
@@ -178,10 +179,6 @@ func (d *draft) edit() *shardmap.Map {
 		d.changed = d.base.Clone()
 	}
 	return d.changed
-}
-
-func (c *controller) view() placement.View {
-	return placement.View{Map: c.current, Nodes: c.roster.conditions(), Reports: c.roster.reports}
 }
 
 // install makes a committed map the current one, and sends it to those it concerns.

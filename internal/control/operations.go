@@ -79,7 +79,7 @@ func removeNodes(c *controller, d *draft, request api.AdminRequest) (string, err
 	if err != nil {
 		return "", err
 	}
-	conditions := c.roster.conditions()
+	conditions := c.roster.view().Nodes
 	for _, s := range m.Shards {
 		for _, id := range s.Keepers() {
 			// The old files on a dead machine are not worth keeping its name for.
@@ -96,7 +96,7 @@ func removeNodes(c *controller, d *draft, request api.AdminRequest) (string, err
 func acceptLoss(c *controller, d *draft, request api.AdminRequest) (string, error) {
 	doubt := c.newDoubt("an operator accepted that lines may have been lost")
 	// A shard that the planner has just changed may be on its way back.
-	changes := slices.DeleteFunc(c.planner.AcceptLoss(c.view(), doubt), func(s shardmap.Shard) bool {
+	changes := slices.DeleteFunc(c.planner.AcceptLoss(c.roster.view(), doubt), func(s shardmap.Shard) bool {
 		return !d.read().Shards[s.ID].Same(&d.base.Shards[s.ID])
 	})
 	if len(changes) == 0 {

@@ -23,6 +23,8 @@ const (
 	gatewayMemory = 5 * time.Minute
 	// A disk with less than both of these free gets no more replicas.
 	minFreePercent, minFreeBytes = 5, 4 << 30
+	// marginPercent is the most of a disk that a copy must leave free.
+	marginPercent = 10
 )
 
 // session is the controller's record of one node or gateway.
@@ -178,17 +180,27 @@ func (r *roster) advance(elapsed time.Duration) {
 	}
 }
 
-func (r *roster) conditions() []placement.Condition {
-	conditions := make([]placement.Condition, len(r.current.Nodes)+1)
+// view returns what the planner needs to know.
+func (r *roster) view() placement.View {
+	v := placement.View{Map: r.current, Nodes: make([]placement.Condition, len(r.current.Nodes)+1), Reports: r.reports}
+	var stored, replicas uint64
+	for _, s := range r.nodes {
+		if s.up {
+			stored, replicas = stored+s.beat.Stored, replicas+uint64(len(s.beat.Reports))
+		}
+	}
+	v.ReplicaBytes = stored / max(1, replicas)
 	for _, s := range r.nodes {
 		if s.up && s.node != 0 {
 			failing := slices.ContainsFunc(s.beat.Reports, func(r shardmap.Report) bool { return r.Failing })
 			free := s.beat.DiskTotal - s.beat.DiskUsed
 			full := free < min(minFreeBytes, s.beat.DiskTotal*minFreePercent/100)
-			conditions[s.node] = placement.Condition{Up: true, Unfit: failing || full}
+			// A copy that filled the disk would stop the node's other replicas too.
+			margin := min(s.beat.DiskTotal*marginPercent/100, max(minFreeBytes, v.ReplicaBytes))
+			v.Nodes[s.node] = placement.Condition{Up: true, Unfit: failing || full, SpareBytes: free - min(free, margin)}
 		}
 	}
-	return conditions
+	return v
 }
 
 // heard returns the latest heartbeat of each node that is up, in order of name.

@@ -27,6 +27,8 @@ type Facts struct {
 	Stranded   []int // shards that wait for a node or an operator
 	// Outage means that replacing the nodes that are down is held back.
 	Outage bool
+	// WantsRoom means that a copy is due, and no disk can take it.
+	WantsRoom bool
 	// Uncreated says what the cluster's creation is waiting for.
 	Uncreated api.Problem
 }

@@ -22,6 +22,8 @@ const (
 	diskWarningPercent = 80
 	// namesListed keeps a message short when a whole zone is down.
 	namesListed = 8
+
+	makeRoom = "Add nodes, or keep lines for less time: shardlight admin retention DURATION"
 )
 
 func (d *description) findProblems() {
@@ -188,7 +190,10 @@ func (d *description) diskProblems() {
 		"cannot write to its disk.", "cannot write to their disks.", "The node's log says why. Free some space, or replace the disk and start the node empty.")
 	full := d.nodes(func(n api.NodeStatus) bool { return n.DiskUsedBytes*100 > n.DiskTotalBytes*diskWarningPercent })
 	d.report(Warning, "node", full, fmt.Sprintf("has a disk over %d%% full.", diskWarningPercent), fmt.Sprintf("have disks over %d%% full.", diskWarningPercent),
-		"Add nodes, or keep lines for less time: shardlight admin retention DURATION")
+		makeRoom)
+	if d.WantsRoom {
+		d.out.Problems = append(d.out.Problems, api.Problem{Severity: Warning, Message: "A repair or a drain is waiting, since no node has room for another replica.", Action: makeRoom})
+	}
 }
 
 func lower(s string) string { return strings.ToLower(s[:1]) + s[1:] }

@@ -36,6 +36,7 @@ type Heartbeat struct {
 	Clock     int64 // Unix nanoseconds
 	DiskUsed  uint64
 	DiskTotal uint64
+	Stored    uint64 // bytes in the files of the replicas reported
 	Reports   []shardmap.Report
 }
 
@@ -54,6 +55,7 @@ func (m *Heartbeat) Walk(c *pb.Codec) {
 	pb.Uint(c, 11, &m.DiskUsed)
 	pb.Uint(c, 12, &m.DiskTotal)
 	pb.Structs(c, 13, &m.Reports)
+	pb.Uint(c, 14, &m.Stored)
 }
 
 // HeartbeatReply answers a Heartbeat.

@@ -77,7 +77,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	n.agent, err = agent.Start(ctx, agent.Config{
 		Name: env.Name, Dir: env.Dir, Address: env.Advertise, Control: env.Control,
 		Security: env.Security, Log: env.Log, Metrics: env.Metrics,
-		Zone: config.Zone, Machine: config.Machine, Reports: n.reports,
+		Zone: config.Zone, Machine: config.Machine, Reports: n.reports, StoredBytes: n.storedBytes,
 	})
 	if err != nil {
 		return err
@@ -136,6 +136,13 @@ func (n *Node) allSlots() []*slot {
 		slots = append(slots, s)
 	}
 	return slots
+}
+
+func (n *Node) storedBytes() (total uint64) {
+	for _, s := range n.allSlots() {
+		total += uint64(s.store.Stats().DiskBytes)
+	}
+	return total
 }
 
 // absence says why the node has no slot for a shard.

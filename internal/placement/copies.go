@@ -25,7 +25,7 @@ func (r *round) intended() *layout {
 	if r.layout != nil {
 		return r.layout
 	}
-	l := newLayout(r.Map.Nodes, len(r.Map.Shards), r.View.usable)
+	l := newLayout(r.Map.Nodes, len(r.Map.Shards), func(n nodeID) bool { return r.View.usable(n) && r.fits(n, 1) })
 	r.layout = l
 	for i := range r.Map.Shards {
 		for _, n := range r.Map.Shards[i].Members {
@@ -53,14 +53,17 @@ func (r *round) surplusOf(s shardmap.Shard) nodeID {
 // copier starts copies, within the limits.
 type copier struct {
 	*round
-	copies []int // under way, by node ID
-	moves  int   // those of them that are planned moves
+	copies  []int // under way, by node ID
+	inbound []int // by the learner's machine, whose nodes may share a disk
+	moves   int   // those of them that are planned moves
 }
 
 // startCopies gives learners to the shards that need them: first those that are
 // short of members, then those on draining nodes, then the unbalanced.
 func (r *round) startCopies() {
-	c := copier{round: r, copies: make([]int, len(r.Nodes))}
+	r.outage.observe(r.View, r.now, r.policy.ReplaceAfter)
+	r.wantsRoom = false
+	c := copier{round: r, copies: make([]int, len(r.Nodes)), inbound: make([]int, len(r.Nodes))}
 	for i := range r.Map.Shards {
 		if s := &r.Map.Shards[i]; s.Learner != 0 {
 			c.note(s)
@@ -90,6 +93,7 @@ func (r *round) calm() bool {
 
 func (c *copier) note(s *shardmap.Shard) {
 	c.copies[s.Learner]++
+	c.inbound[c.intended().nodes[s.Learner].machine]++
 	for _, n := range s.Members {
 		c.copies[n]++
 	}
@@ -127,14 +131,27 @@ func (c *copier) start(shard int, from, to nodeID) {
 // shard waits for it, as a worse one would have to be moved from again.
 func (c *copier) target(set []nodeID, limit int) nodeID {
 	l := c.intended()
-	n := l.best(set, func(n nodeID) [3]int {
-		return [3]int{count(c.copies[n] >= limit), l.strangers(n, set), c.copies[n]}
+	n := l.best(set, func(n nodeID) ties {
+		return ties{count(c.busy(n, limit)), l.strangers(n, set), l.machineLoad(n), c.copies[n]}
 	})
-	if n == 0 || c.copies[n] >= limit {
+	if n == 0 && !c.wantsRoom {
+		c.wantsRoom = slices.ContainsFunc(c.Map.Nodes, func(n shardmap.Node) bool {
+			return c.Nodes[n.ID].Up && !c.draining(n.ID) && !slices.Contains(set, n.ID) && !c.sharesMachine(n.ID, set) && !c.fits(n.ID, 1)
+		})
+	}
+	if n == 0 || c.busy(n, limit) {
 		return 0
 	}
 	return n
 }
+
+// busy reports whether the node must wait for other copies before it takes one.
+func (c *copier) busy(n nodeID, limit int) bool {
+	return c.copies[n] >= limit || !c.fits(n, 1+c.inbound[c.intended().nodes[n].machine])
+}
+
+// WantsRoom reports whether a repair or a drain is waiting for disk space.
+func (p *Planner) WantsRoom() bool { return p.wantsRoom }
 
 func (c *copier) repair() {
 	grace := c.policy.ReplaceAfter
@@ -179,7 +196,7 @@ func (c *copier) evacuate() {
 }
 
 func (c *copier) balance() {
-	busy := func(n nodeID) bool { return c.copies[n] >= movesPerNode }
+	busy := func(n nodeID) bool { return c.busy(n, movesPerNode) }
 	for {
 		m, ok := c.intended().bestMove(c.movable, busy)
 		if !ok {

@@ -87,8 +87,8 @@ func (l *layout) newCopyset() []nodeID {
 	}
 	var set []nodeID
 	for range shardmap.Copies {
-		set = append(set, l.best(set, func(n nodeID) [3]int {
-			return [3]int{l.strangers(n, set), -zoneRoom[l.nodes[n].zone], -machineRoom[l.nodes[n].machine]}
+		set = append(set, l.best(set, func(n nodeID) ties {
+			return ties{l.strangers(n, set), -zoneRoom[l.nodes[n].zone], -machineRoom[l.nodes[n].machine]}
 		}))
 	}
 	return set

@@ -7,7 +7,8 @@
 //  2. gives no node more than twice the mean number of replicas;
 //  3. spreads each shard over as many zones as there are;
 //  4. keeps the nodes' loads within one replica of each other;
-//  5. gives each node few peers, so that two failures seldom meet in one shard.
+//  5. gives each node few peers, so that two failures seldom meet in one shard;
+//  6. spreads a lost machine's replicas over the others.
 //
 // Nine nodes in three zones hold nine shards as three separate copysets:
 //
@@ -33,6 +34,8 @@ type layout struct {
 	sets    [][]nodeID // by shard
 	zones   int        // among the usable nodes
 	maxLoad int
+	// machines holds each machine's totals, by its number.
+	machines []struct{ usable, load int }
 }
 
 // site is a node, with its zone and machine as small numbers.
@@ -44,10 +47,12 @@ type site struct {
 func newLayout(nodes []shardmap.Node, shards int, usable func(nodeID) bool) *layout {
 	l := &layout{nodes: make([]site, len(nodes)+1), sets: make([][]nodeID, shards)}
 	zones, machines, usableZones := map[string]int{}, map[string]int{}, map[int]bool{}
+	l.machines = make([]struct{ usable, load int }, len(nodes))
 	for _, n := range nodes {
 		l.nodes[n.ID] = site{zone: number(zones, n.Zone), machine: number(machines, n.Machine)}
 		if usable(n.ID) {
 			l.usable = append(l.usable, n.ID)
+			l.machines[l.nodes[n.ID].machine].usable++
 			usableZones[l.nodes[n.ID].zone] = true
 		}
 	}
@@ -67,12 +72,20 @@ func number(seen map[string]int, name string) int {
 
 func (l *layout) load(n nodeID) int { return len(l.nodes[n].shards) }
 
+// machineLoad returns the mean load on a usable node's machine, in thousandths.
+func (l *layout) machineLoad(n nodeID) int {
+	m := l.machines[l.nodes[n].machine]
+	return 1000 * m.load / m.usable
+}
+
 func (l *layout) add(shard int, n nodeID) {
+	l.machines[l.nodes[n].machine].load++
 	l.sets[shard] = append(l.sets[shard], n)
 	l.nodes[n].shards = append(l.nodes[n].shards, shard)
 }
 
 func (l *layout) remove(shard int, n nodeID) {
+	l.machines[l.nodes[n].machine].load--
 	l.sets[shard] = without(l.sets[shard], n)
 	l.nodes[n].shards = without(l.nodes[n].shards, shard)
 }
@@ -98,13 +111,16 @@ func (l *layout) strangers(n nodeID, set []nodeID) int {
 }
 
 // rank orders the choices open to a placement. Lower is better.
-type rank [6]int
+type rank [7]int
+
+// ties is the end of a rank.
+type ties [4]int
 
 func (r rank) less(other rank) bool { return slices.Compare(r[:], other[:]) < 0 }
 
 // best returns the usable node that should join set, or 0 if no machine is
 // left. tieBreak orders nodes that are alike in zone and load.
-func (l *layout) best(set []nodeID, tieBreak func(nodeID) [3]int) nodeID {
+func (l *layout) best(set []nodeID, tieBreak func(nodeID) ties) nodeID {
 	var chosen nodeID
 	var top rank
 	for _, n := range l.usable {
@@ -116,8 +132,8 @@ func (l *layout) best(set []nodeID, tieBreak func(nodeID) [3]int) nodeID {
 		if chosen != 0 && slices.Compare(r[:3], top[:3]) > 0 {
 			continue
 		}
-		ties := tieBreak(n)
-		if copy(r[3:], ties[:]); chosen == 0 || r.less(top) {
+		rest := tieBreak(n)
+		if copy(r[3:], rest[:]); chosen == 0 || r.less(top) {
 			chosen, top = n, r
 		}
 	}

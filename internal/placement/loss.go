@@ -45,7 +45,7 @@ func (p *Planner) AcceptLoss(v View, doubt shardmap.Doubt) []shardmap.Shard {
 			}
 		}
 		for l := r.intended(); len(members) < shardmap.Copies; {
-			n := l.best(members, func(n nodeID) [3]int { return [3]int{l.strangers(n, members)} })
+			n := l.best(members, func(n nodeID) ties { return ties{l.strangers(n, members)} })
 			if n == 0 {
 				break
 			}

@@ -34,6 +34,8 @@ type Condition struct {
 	Up bool
 	// Unfit nodes have a disk that is failing or nearly full, and get no more.
 	Unfit bool
+	// SpareBytes is how much of its disk copies may take.
+	SpareBytes uint64
 }
 
 // View is the cluster as control sees it.
@@ -41,27 +43,14 @@ type View struct {
 	Map     *shardmap.Map
 	Nodes   []Condition        // by node ID; 0 is unused
 	Reports []shardmap.Reports // by shard, from the nodes that are up
+	// ReplicaBytes is the mean size of a replica. Any line may land on any shard,
+	// so they differ little.
+	ReplicaBytes uint64
 }
 
-// Outage reports whether so many nodes are down that they must share a cause.
-func (v View) Outage() bool {
-	down, total := 0, 0
-	holding := make([]bool, len(v.Nodes))
-	for i := range v.Map.Shards {
-		s := &v.Map.Shards[i]
-		for _, ids := range [][]nodeID{s.Members, s.Retired, {s.Leaving}} {
-			for _, n := range ids {
-				holding[n] = true
-			}
-		}
-	}
-	for _, n := range v.Map.Nodes {
-		if holding[n.ID] {
-			total++
-			down += count(!v.Nodes[n.ID].Up && n.State == shardmap.Active)
-		}
-	}
-	return down > 2 && down*5 > total
+// fits reports whether the node's disk has room for so many more replicas.
+func (v View) fits(n nodeID, replicas int) bool {
+	return v.ReplicaBytes*uint64(replicas) <= v.Nodes[n].SpareBytes
 }
 
 func (v View) usable(n nodeID) bool {
@@ -80,6 +69,8 @@ type Planner struct {
 	usable      []bool // by node ID, when last looked at
 	usableSince time.Duration
 	nextCopies  time.Duration
+	outage      outage
+	wantsRoom   bool
 }
 
 // watch times one shard's present state.

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -95,6 +96,60 @@ func TestZoneOutageCopiesNothingAtFirst(t *testing.T) {
 	w.run(5 * time.Minute)
 	if got := w.survey(); got.minZones != 3 || got.maxLoad != 3 || w.mostOnANode > repairsPerNode {
 		t.Errorf("got %+v, with %d copies to one node", got, w.mostOnANode)
+	}
+}
+
+func TestZoneThatReturnsSlowlyCopiesNothing(t *testing.T) {
+	w := worldOf(60, 3)
+	w.setUp(false, func(n shardmap.Node) bool { return n.Zone == "z1" })
+	w.run(2 * time.Minute)
+	for id := 2; id <= 60; id += 3 {
+		w.setUp(true, only(nodeID(id)))
+		w.run(5 * time.Second)
+	}
+	w.expect(t, "after the last node", 0, 0)
+}
+
+func TestStragglerOfAnOutageIsReplaced(t *testing.T) {
+	w := worldOf(60, 3)
+	w.setUp(false, func(n shardmap.Node) bool { return n.Zone == "z1" })
+	w.run(2 * time.Minute)
+	w.setUp(true, func(n shardmap.Node) bool { return n.ID != 2 })
+	w.run(40 * time.Second)
+	w.expect(t, "a grace period after the others returned", 0, 3)
+}
+
+func TestDeadMachineIsSpreadOverOthers(t *testing.T) {
+	nodes := fleet(75, 8, 3)
+	shards, _ := Initial(nodes, len(nodes))
+	w := newWorld(nodes, shards)
+	w.setUp(false, func(n shardmap.Node) bool { return n.Machine == "m1" })
+	w.run(time.Minute)
+	w.expect(t, "after the grace period", 0, 24)
+	loads := map[string]int{}
+	for _, s := range w.Map.Shards {
+		for _, n := range s.Members {
+			loads[w.Map.Node(n).Machine]++
+		}
+	}
+	if most := slices.Max(slices.Collect(maps.Values(loads))); most != 25 {
+		t.Errorf("a machine that had 24 replicas has %d", most)
+	}
+}
+
+func TestCopiesWaitForRoom(t *testing.T) {
+	w := worldOf(12, 3)
+	w.ReplicaBytes = 100
+	w.Nodes[4].SpareBytes = 99
+	w.setUp(false, only(1))
+	w.run(time.Minute)
+	if w.expect(t, "with no room anywhere", 3, 0); !w.planner.WantsRoom() {
+		t.Error("the planner does not say why")
+	}
+	w.Nodes[4].SpareBytes = 100 // the world's disks never fill, so it stays at that
+	w.run(time.Minute)
+	if w.expect(t, "with room for one at a time", 0, 3); w.mostAtOnce != 1 || w.planner.WantsRoom() {
+		t.Errorf("%d copies at once; wants room: %v", w.mostAtOnce, w.planner.WantsRoom())
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/msg"
@@ -21,48 +20,30 @@ const (
 	// controller, so an agent that gives up on a paused one finds its successor.
 	replyTimeout = 3 * time.Second
 
-	minRetry, maxRetry = 50 * time.Millisecond, 800 * time.Millisecond
 	// refusalPatience is how long a refusal that may pass is put up with.
 	refusalPatience = 15 * time.Second
 )
 
 // followController finds the controller, and heartbeats to it for as long as
-// it answers. It holds one connection at a time.
+// it answers. Meanwhile it holds one connection.
 func (a *Agent) followController() {
 	pool := wire.NewPool(wire.PoolConfig{
 		Security: a.config.Security, Lane: wire.Control, Handler: updates{a},
 		Heartbeat: 4 * heartbeatInterval, Timeout: 8 * heartbeatInterval,
 	})
 	defer pool.Close()
-	var redirect string
-	var lastLogged time.Time
-	retry, lostAt := minRetry, time.Now()
-	for next := 0; a.ctx.Err() == nil; {
-		addr, redirected := redirect, redirect != ""
-		if !redirected {
-			addr = a.config.Control[next%len(a.config.Control)]
-			next++
-		}
-		var err error
-		redirect, err = a.beatUntilFailure(pool.Link(addr))
+	for link := a.locate(pool); link != nil; link = a.locate(pool) {
+		pool.Retain(func(addr string) bool { return addr == link.Addr() })
+		err := a.beatUntilFailure(link)
+		a.controller.Store(nil)
+		a.config.Log.Debug("lost the controller", "addr", link.Addr(), "error", err)
+		// The controller knows by the connection which map a member has.
 		pool.Retain(func(string) bool { return false })
-		if a.controller.Swap(nil) != nil {
-			retry, lostAt = minRetry, time.Now()
-		}
-		if err != nil && a.ctx.Err() == nil && time.Since(lostAt) > 3*replyTimeout && time.Since(lastLogged) > time.Minute {
-			a.config.Log.Warn("cannot reach the controller", "error", err)
-			lastLogged = time.Now()
-		}
-		// Every address is tried before the first pause.
-		if redirect == "" && next%len(a.config.Control) == 0 || redirect != "" && redirected {
-			a.sleep(retry/2 + rand.N(retry/2))
-			retry = min(2*retry, maxRetry)
-		}
+		sleep(a.ctx, minRetry)
 	}
 }
 
-// beatUntilFailure returns the address to try next, if link's member gave one.
-func (a *Agent) beatUntilFailure(link *wire.Link) (redirect string, err error) {
+func (a *Agent) beatUntilFailure(link *wire.Link) error {
 	var conn *wire.Conn
 	var refusedAt time.Time
 	timer := time.NewTimer(heartbeatInterval)
@@ -71,17 +52,17 @@ func (a *Agent) beatUntilFailure(link *wire.Link) (redirect string, err error) {
 		beat := a.heartbeat(conn == nil)
 		reply, err := call(a.ctx, link, beat, replyTimeout)
 		if err != nil {
-			return "", err
+			return err
 		}
 		if conn == nil {
 			conn = link.Conn()
 		}
 		if conn == nil || conn != link.Conn() {
-			return "", wire.ErrDown
+			return wire.ErrDown
 		}
 		switch reply := reply.(type) {
 		case *msg.Redirect:
-			return reply.Controller, errors.New("control has no quorum")
+			return errors.New("it has stepped down")
 		case *msg.HeartbeatReply:
 			if reply.Refusal == "" {
 				refusedAt = time.Time{}
@@ -99,18 +80,18 @@ func (a *Agent) beatUntilFailure(link *wire.Link) (redirect string, err error) {
 			}
 			a.controller.Store(link)
 		default:
-			return "", fmt.Errorf("unexpected reply %T", reply)
+			return fmt.Errorf("unexpected reply %T", reply)
 		}
 
 		timer.Reset(heartbeatInterval)
 		select {
 		case <-timer.C:
 		case <-a.reportNow:
-			a.sleep(minHeartbeatGap)
+			sleep(a.ctx, minHeartbeatGap)
 		case <-conn.Done():
-			return "", wire.ErrDown
+			return wire.ErrDown
 		case <-a.ctx.Done():
-			return "", a.ctx.Err()
+			return a.ctx.Err()
 		}
 	}
 }
@@ -137,13 +118,6 @@ func call(ctx context.Context, link *wire.Link, m msg.Message, timeout time.Dura
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return link.Call(ctx, m)
-}
-
-func (a *Agent) sleep(d time.Duration) {
-	select {
-	case <-a.ctx.Done():
-	case <-time.After(d):
-	}
 }
 
 // updates receives the maps that the controller pushes.

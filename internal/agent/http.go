@@ -47,7 +47,7 @@ func (a *Agent) serveAdmin(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	for deadline := time.Now().Add(replyTimeout); a.controller.Load() == nil && time.Now().Before(deadline); {
-		a.sleep(minRetry) // an election may be about to end
+		sleep(a.ctx, minRetry) // an election may be about to end
 	}
 	reply, err := a.askController(r.Context(), &msg.Admin{Operation: r.PathValue("operation"), Request: body}, adminTimeout)
 	if err != nil {
@@ -58,7 +58,7 @@ func (a *Agent) serveAdmin(w http.ResponseWriter, r *http.Request) {
 	// The new map came ahead of the reply. Once it is in force, a token revoked
 	// through this gateway is refused by it from the very next request.
 	for wanted := versionOf(a.received.Load()); versionOf(a.Current()) < wanted && r.Context().Err() == nil && a.ctx.Err() == nil; {
-		a.sleep(time.Millisecond)
+		sleep(a.ctx, time.Millisecond)
 	}
 	a.publishing.Lock()
 	a.publishing.Unlock() //nolint:staticcheck // waits for the subscribers

@@ -43,7 +43,7 @@ func (standIn) Closed(*wire.Conn) {}
 // of this member alone, and fetches a first one when it is down.
 func (a *Agent) askNodesWhileCutOff() {
 	for round := 0; a.ctx.Err() == nil; {
-		a.sleep(askInterval)
+		sleep(a.ctx, askInterval)
 		if a.controller.Load() != nil {
 			round = 0
 			continue

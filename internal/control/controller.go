@@ -194,6 +194,10 @@ func (c *controller) install(m *shardmap.Map) {
 
 // handle takes a message from a node or a gateway.
 func (c *controller) handle(conn *wire.Conn, id uint64, m msg.Message) {
+	if _, ok := m.(*msg.Locate); ok {
+		_ = conn.Send(id, &msg.Redirect{Here: true})
+		return
+	}
 	if request, ok := m.(*msg.Admin); ok {
 		c.member.tasks.Go(func() { _ = conn.Send(id, c.administer(request)) })
 		return

@@ -10,6 +10,7 @@ func init() {
 		func() Message { return new(Heartbeat) },
 		func() Message { return new(HeartbeatReply) },
 		func() Message { return new(MapUpdate) },
+		func() Message { return new(Locate) },
 		func() Message { return new(Redirect) },
 		func() Message { return new(AskNode) },
 		func() Message { return new(NodeAnswer) },
@@ -85,13 +86,23 @@ type MapUpdate struct {
 func (*MapUpdate) Kind() Kind         { return 72 }
 func (m *MapUpdate) Walk(c *pb.Codec) { pb.Bytes(c, 1, &m.Delta) }
 
-// Redirect is the reply of any member that is not the controller.
+// Locate asks any member where the controller is.
+type Locate struct{}
+
+func (*Locate) Kind() Kind     { return 78 }
+func (*Locate) Walk(*pb.Codec) {}
+
+// Redirect answers Locate, and any request that only a controller can serve.
 type Redirect struct {
 	Controller string // its address, if known
+	Here       bool   // the sender is the controller
 }
 
-func (*Redirect) Kind() Kind         { return 73 }
-func (m *Redirect) Walk(c *pb.Codec) { pb.String(c, 1, &m.Controller) }
+func (*Redirect) Kind() Kind { return 73 }
+func (m *Redirect) Walk(c *pb.Codec) {
+	pb.String(c, 1, &m.Controller)
+	pb.Bool(c, 2, &m.Here)
+}
 
 // AskNode asks a node what it would have told control.
 type AskNode struct {

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"strings"
 	"time"
 
 	"github.com/shardlight/shardlight/api"
@@ -18,8 +17,6 @@ const (
 	tailPatience = 5 * time.Second
 	// tailRetry is the pause before reconnecting after a failure.
 	tailRetry = 500 * time.Millisecond
-	// recentLines is how many IDs a tail remembers, at least.
-	recentLines = 100_000
 )
 
 // TailRequest asks for lines as they arrive.
@@ -79,21 +76,7 @@ type tail struct {
 	query, cursor string
 	each          func(Round) error
 	begun         bool
-	stopped       error // why a round could not be handed out
-	recent, older map[string]bool
-}
-
-// isNew remembers a line's ID. A gateway can send a line again if its sender
-// retried much later and reached a replica that had been cut off.
-func (t *tail) isNew(id string) bool {
-	if t.recent[id] || t.older[id] {
-		return false
-	}
-	if t.recent == nil || len(t.recent) == recentLines {
-		t.recent, t.older = map[string]bool{}, t.recent
-	}
-	t.recent[strings.Clone(id)] = true // the ID shares memory with its whole line
-	return true
+	stopped       error // what each returned
 }
 
 // follow reads one connection. It holds lines back until their checkpoint, so
@@ -107,15 +90,21 @@ func (t *tail) follow(ctx context.Context) error {
 	}
 	defer stream.Close()
 
-	var held [][]byte
+	var round Round
 	for stream.advance() {
 		if stream.atLine() {
-			held = append(held, bytes.Clone(stream.raw))
+			line, err := stream.Line()
+			if err != nil {
+				return err
+			}
+			round.Lines, round.Raw = append(round.Lines, line), append(round.Raw, bytes.Clone(stream.raw))
 		} else if checkpoint := stream.trailer.Checkpoint; checkpoint != nil {
-			if t.stopped = t.commit(held, *checkpoint); t.stopped != nil {
+			t.begun, t.cursor = true, cmp.Or(checkpoint.Cursor, t.cursor)
+			round.Checkpoint, round.Cursor = *checkpoint, t.cursor
+			if t.stopped = t.each(round); t.stopped != nil {
 				return t.stopped
 			}
-			held = held[:0]
+			round = Round{}
 		}
 	}
 	summary, err := stream.Summary()
@@ -123,20 +112,4 @@ func (t *tail) follow(ctx context.Context) error {
 		return ErrBusy
 	}
 	return err
-}
-
-func (t *tail) commit(held [][]byte, checkpoint api.Checkpoint) error {
-	checkpoint.Cursor = cmp.Or(checkpoint.Cursor, t.cursor)
-	t.begun, t.cursor = true, checkpoint.Cursor
-	round := Round{Checkpoint: checkpoint}
-	for _, raw := range held {
-		line, err := api.ParseLine(raw)
-		if err != nil {
-			return err
-		}
-		if t.isNew(line.ID) {
-			round.Lines, round.Raw = append(round.Lines, line), append(round.Raw, raw)
-		}
-	}
-	return t.each(round)
 }

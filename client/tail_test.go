@@ -22,7 +22,7 @@ func TestTailResumesFromTheLastCheckpoint(t *testing.T) {
 		case "1":
 			fmt.Fprint(w, lineJSON("b"), checkpoint("2"), completeSummary)
 		case "2":
-			fmt.Fprint(w, lineJSON("a"), lineJSON("c"), `{"checkpoint":{"cursor":"3","gaps":[{"shard":4,"reason":"behind"}]}}`+"\n")
+			fmt.Fprint(w, lineJSON("c"), `{"checkpoint":{"cursor":"3","gaps":[{"shard":4,"reason":"behind"}]}}`+"\n")
 		default:
 			http.Error(w, "unexpected cursor "+cursor, http.StatusBadRequest)
 		}

@@ -13,9 +13,10 @@ import (
 // A tail's cursor is URL-safe base64 of varints, and then their CRC-32:
 //
 //	version | CRC-32 of the query | shards | for each shard:
-//	    marks | (incarnation, position)... | forgotten | elsewhere | shown | (tag, age)...
+//	    marks | place... | forgotten | (place, first, last)... | shown | (tag, time, place)...
 //
-// An age is two signed distances from the age before it.
+// A place is an incarnation and a position. Incarnations are XORed with the
+// one before, and positions and times are signed distances from the one before.
 const cursorVersion = 1
 
 var (
@@ -30,22 +31,31 @@ func (p *progress) cursor(query string) string {
 			b = binary.AppendUvarint(b, n)
 		}
 	}
+	var time int64
+	putTime := func(t int64) { b, time = binary.AppendVarint(b, t-time), t }
 	put(cursorVersion, uint64(crc32.ChecksumIEEE([]byte(query))), uint64(len(p.shards)))
 	for i := range p.shards {
 		s := &p.shards[i]
-		var last msg.Age
-		putAge := func(a msg.Age) {
-			b, last = binary.AppendVarint(binary.AppendVarint(b, a.Arrival-last.Arrival), a.Time-last.Time), a
+		var place msg.Cursor
+		putPlace := func(c msg.Cursor) {
+			put(uint64(c.Incarnation ^ place.Incarnation))
+			b, place = binary.AppendVarint(b, int64(c.Pos-place.Pos)), c
 		}
 		put(uint64(len(s.marks)))
 		for _, m := range s.marks {
-			put(uint64(m.Incarnation), uint64(m.Pos))
+			putPlace(m)
 		}
-		putAge(s.forgotten)
-		put(uint64(s.elsewhere), uint64(len(s.shown)))
+		put(uint64(len(s.forgotten)))
+		for _, f := range s.forgotten {
+			putPlace(f.In)
+			putTime(f.First)
+			putTime(f.Last)
+		}
+		put(uint64(len(s.shown)))
 		for _, shown := range s.shown {
 			put(shown.tag)
-			putAge(shown.age)
+			putTime(shown.time)
+			putPlace(shown.from)
 		}
 	}
 	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b)))
@@ -67,6 +77,11 @@ func parseCursor(text, query string, shards int) (*progress, error) {
 		zigzag := get()
 		return int64(zigzag>>1) ^ -int64(zigzag&1)
 	}
+	var time int64
+	getTime := func() int64 {
+		time += getSigned()
+		return time
+	}
 	if get() != cursorVersion {
 		return nil, errCursor
 	}
@@ -76,17 +91,19 @@ func parseCursor(text, query string, shards int) (*progress, error) {
 	p := &progress{shards: make([]shardProgress, shards)}
 	for i := range p.shards {
 		s := &p.shards[i]
-		var last msg.Age
-		getAge := func() msg.Age {
-			last = msg.Age{Arrival: last.Arrival + getSigned(), Time: last.Time + getSigned()}
-			return last
+		var place msg.Cursor
+		getPlace := func() msg.Cursor {
+			place = msg.Cursor{Incarnation: place.Incarnation ^ msg.Incarnation(get()), Pos: place.Pos + line.Pos(getSigned())}
+			return place
 		}
 		for n := get(); n > 0 && ok; n-- {
-			s.marks = append(s.marks, msg.Cursor{Incarnation: msg.Incarnation(get()), Pos: line.Pos(get())})
+			s.marks = append(s.marks, getPlace())
 		}
-		s.forgotten, s.elsewhere = getAge(), int64(get())
 		for n := get(); n > 0 && ok; n-- {
-			s.shown = append(s.shown, shownBatch{get(), getAge()})
+			s.forget(msg.Forgotten{In: getPlace(), First: getTime(), Last: getTime()})
+		}
+		for n := get(); n > 0 && ok; n-- {
+			s.shown = append(s.shown, shownBatch{get(), getTime(), getPlace()})
 		}
 		ok = ok && len(s.marks) <= maxMarks && len(s.shown) <= rememberedBatches
 	}

@@ -17,10 +17,16 @@
 // to B skips nothing. Past B's mark lie w, which is new, and y, which is not.
 // To tell them apart the tail remembers the batches that it showed lately.
 //
-// That memory is bounded. A batch that is no newer than those forgotten, met
-// after a move, may or may not have been shown. A replica that would have to
-// send one refuses while another might answer. If none does, the tail leaves the
-// batch out and announces a gap.
+// That memory is bounded. A batch is forgotten once the log being read has held
+// it for 8 s, and is then known only as part of that log's prefix. Each replica
+// can say by which position it held such a prefix. It stores no batch twice, so
+// whatever lies past that is new, however late or often it was sent.
+//
+// A batch between the mark and that position may or may not have been shown,
+// unless its timestamp settles it. A replica that would have to send one refuses
+// while another might answer. If none does, the tail leaves the batch out and
+// announces a gap. A diverted batch is in no log of its home shard, so it is
+// remembered for as long as there is room.
 //
 // All of this is in the cursor, so a gateway keeps nothing between connections.
 package explore
@@ -29,6 +35,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"sync/atomic"
 
 	"github.com/shardlight/shardlight/internal/msg"
 	"github.com/shardlight/shardlight/internal/replica"
@@ -39,7 +46,9 @@ import (
 
 // Routes adds the endpoints to a gateway's mux.
 func Routes(mux *http.ServeMux, s *search.Service) {
-	for name, handler := range map[string]func(*search.Call) error{"tail": serveTail, "context": serveContext, "fields": serveFields} {
+	var tails atomic.Int64
+	tail := func(c *search.Call) error { return serveTail(c, &tails) }
+	for name, handler := range map[string]func(*search.Call) error{"tail": tail, "context": serveContext, "fields": serveFields} {
 		mux.Handle("GET /api/v1/"+name, s.Endpoint(name, handler))
 		mux.Handle("POST /api/v1/"+name, s.Endpoint(name, handler))
 	}

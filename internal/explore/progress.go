@@ -11,33 +11,21 @@ import (
 )
 
 const (
-	// rememberFor is how far back, in a shard's arrivals, a tail lists the
-	// batches that it showed. Replicas pull from each other at least twice as often.
+	// rememberFor is how long the log being read must have held a batch, before
+	// a tail forgets it. Replicas pull from each other at least twice as often.
 	rememberFor = 8 * time.Second
-	// rememberedBatches bounds those lists together, and so the cursor, to about 100 KB.
+	// rememberedBatches bounds those lists together, and so the cursor, to about 150 KB.
 	rememberedBatches = 8192
+	// maxForgotten bounds the logs by which a shard's other batches are known.
+	maxForgotten = 4
 
-	gapUnsure    = "the tail changed replicas, and left out lines that it may have shown already"
+	gapUnsure    = "the tail left out lines that it may have shown already, from another replica"
 	gapLateStart = "the shard could not be reached when the tail began"
 )
 
 // tagOf shortens a batch's ID to 49 bits, which take 7 bytes in a cursor. A new
 // batch has under one chance in 10^10 of being taken for one that was shown.
 func tagOf(id line.BatchID) uint64 { return xxh3.Hash(id[:]) >> 15 }
-
-// isNewer reports whether either clock puts a after b.
-func isNewer(a, b msg.Age) bool { return b == msg.Age{} || a.Arrival > b.Arrival || a.Time > b.Time }
-
-// newer returns the later reading of each clock. The zero Age is before all others.
-func newer(a, b msg.Age) msg.Age {
-	switch (msg.Age{}) {
-	case a:
-		return b
-	case b:
-		return a
-	}
-	return msg.Age{Arrival: max(a.Arrival, b.Arrival), Time: max(a.Time, b.Time)}
-}
 
 // progress is how far a tail has come. It has no I/O and no clock.
 type progress struct {
@@ -49,16 +37,16 @@ type shardProgress struct {
 	// shown lists the latest batches that were shown and have their home here,
 	// wherever they were read, oldest first.
 	shown []shownBatch
-	// forgotten is the newest Age of the batches dropped from shown.
-	forgotten msg.Age
-	// elsewhere is the newest Arrival among the batches that came from another
-	// log than the one now read. Only those can turn up again in this one.
-	elsewhere int64
+	// forgotten covers the batches dropped from shown, with one entry a log.
+	forgotten []msg.Forgotten
 }
 
 type shownBatch struct {
-	tag uint64
-	age msg.Age
+	tag  uint64
+	time int64
+	// from is where it was read. It is zero for a diverted batch, which a retry
+	// may bring to its home at any time.
+	from msg.Cursor
 }
 
 // request fills in the shard's part of m.
@@ -74,53 +62,69 @@ func (p *progress) request(shard line.ShardID, m *msg.Tail) {
 // for a gap if there is one.
 func (p *progress) advance(shard line.ShardID, m *msg.Tailed) (show []msg.TailedBatch, gap string) {
 	s := &p.shards[shard]
-	if len(s.marks) > 0 && s.marks[0].Incarnation != m.Marks[0].Incarnation {
-		s.elsewhere = max(s.elsewhere, s.forgotten.Arrival)
-		for _, b := range s.shown {
-			s.elsewhere = max(s.elsewhere, b.age.Arrival)
-		}
+	s.marks, gap = m.Marks, m.Gap
+	for _, passed := range m.Passed {
+		s.forget(passed)
 	}
-	s.marks, s.forgotten, gap = m.Marks, newer(s.forgotten, m.Passed), m.Gap
-
 	for _, b := range m.Batches {
-		home, tag := s, tagOf(b.ID)
-		if b.Diverted && int(b.Home) < len(p.shards) {
+		home, shown := s, shownBatch{tag: tagOf(b.ID), time: b.Time}
+		if !b.Diverted {
+			shown.from = msg.Cursor{Incarnation: m.Marks[0].Incarnation, Pos: b.Pos}
+		} else if int(b.Home) < len(p.shards) {
 			home = &p.shards[b.Home]
 		}
-		if slices.ContainsFunc(home.shown, func(shown shownBatch) bool { return shown.tag == tag }) {
+		switch {
+		case slices.ContainsFunc(home.shown, func(other shownBatch) bool { return other.tag == shown.tag }):
 			continue
-		}
-		if !m.Jumped {
-			if home.mayHaveShown(&b) {
-				gap = gapUnsure
-				continue
-			}
+		case m.Jumped:
+		case b.Diverted && slices.ContainsFunc(home.forgotten, func(f msg.Forgotten) bool { return f.Spans(b.Time) }):
+			gap = gapUnsure // no position in a stand-in's log can show that it is new
+			continue
+		default:
 			show = append(show, b)
 		}
-		if home.shown = append(home.shown, shownBatch{tag, b.Age}); home != s {
-			home.elsewhere = max(home.elsewhere, b.Age.Arrival)
-		}
+		home.shown = append(home.shown, shown)
 	}
-	// While the shard is behind, its other marks stand still, so all is worth keeping.
-	if !m.More && m.Arrival != 0 {
-		for len(s.shown) > 0 && s.shown[0].age.Arrival < m.Arrival-rememberFor.Milliseconds() {
-			s.forgetOldest()
-		}
+	if len(m.Settled) > 0 {
+		s.settle(m.Settled)
 	}
 	return show, gap
 }
 
-// mayHaveShown judges a batch that is not in shown.
-func (s *shardProgress) mayHaveShown(b *msg.TailedBatch) bool {
-	if b.Diverted {
-		// It may be a retry, which has its own Arrival.
-		return s.forgotten != msg.Age{} && b.Age.Time <= s.forgotten.Time
+// settle forgets the batches that lie in the given prefixes, all of which the
+// first one holds. From now on they are known by that one, which is in a live log.
+func (s *shardProgress) settle(prefixes []msg.Cursor) {
+	old := s.forgotten
+	s.forgotten = nil
+	for _, f := range old {
+		if f.In.Within(prefixes) {
+			f.In = prefixes[0]
+		}
+		s.forget(f)
 	}
-	return b.Age.Arrival <= s.elsewhere && !isNewer(b.Age, s.forgotten)
+	s.shown = slices.DeleteFunc(s.shown, func(b shownBatch) bool {
+		settled := b.from.Within(prefixes)
+		if settled {
+			s.forget(msg.Forgotten{In: prefixes[0], First: b.time, Last: b.time})
+		}
+		return settled
+	})
 }
 
-func (s *shardProgress) forgetOldest() {
-	s.forgotten, s.shown = newer(s.forgotten, s.shown[0].age), s.shown[1:]
+func (s *shardProgress) forget(f msg.Forgotten) {
+	i := slices.IndexFunc(s.forgotten, func(g msg.Forgotten) bool { return g.In.Incarnation == f.In.Incarnation })
+	if i >= 0 {
+		g := &s.forgotten[i]
+		g.In.Pos, g.First, g.Last = max(g.In.Pos, f.In.Pos), min(g.First, f.First), max(g.Last, f.Last)
+		return
+	}
+	s.forgotten = append(s.forgotten, f)
+	for len(s.forgotten) > maxForgotten { // only timestamps are kept of the log that is longest gone
+		i := slices.IndexFunc(s.forgotten, func(g msg.Forgotten) bool { return g.In.Incarnation != 0 })
+		oldest := s.forgotten[i]
+		s.forgotten, oldest.In = slices.Delete(s.forgotten, i, i+1), msg.Cursor{}
+		s.forget(oldest)
+	}
 }
 
 // trim holds the lists to rememberedBatches, at the expense of the longest.
@@ -136,8 +140,8 @@ func (p *progress) trim() {
 		room -= min(length, most)
 	}
 	for i := range p.shards {
-		for s := &p.shards[i]; len(s.shown) > most; {
-			s.forgetOldest()
+		for s := &p.shards[i]; len(s.shown) > most; s.shown = s.shown[1:] {
+			s.forget(msg.Forgotten{In: s.shown[0].from, First: s.shown[0].time, Last: s.shown[0].time})
 		}
 	}
 }

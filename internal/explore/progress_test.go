@@ -22,6 +22,42 @@ type fakeReplica struct {
 	*store.Store
 	incarnation msg.Incarnation
 	cursors     map[msg.Incarnation]line.Pos
+	now         *time.Time
+	history     []fakeMilestone
+}
+
+type fakeMilestone struct {
+	at   time.Time
+	held []msg.Cursor // the replica's own end first
+}
+
+func (r *fakeReplica) passMilestone() {
+	held := []msg.Cursor{{Incarnation: r.incarnation, Pos: r.End()}}
+	for incarnation, pos := range r.cursors {
+		held = append(held, msg.Cursor{Incarnation: incarnation, Pos: pos})
+	}
+	r.history = append(r.history, fakeMilestone{*r.now, held})
+}
+
+func (r *fakeReplica) Holding(c msg.Cursor) (line.Pos, bool) {
+	if c.Incarnation == r.incarnation {
+		return c.Pos, true
+	}
+	for _, m := range r.history {
+		if c.Within(m.held) {
+			return m.held[0].Pos, true
+		}
+	}
+	return 0, false
+}
+
+func (r *fakeReplica) Held(age time.Duration) (held []msg.Cursor) {
+	for _, m := range r.history {
+		if r.now.Sub(m.at) >= age {
+			held = m.held
+		}
+	}
+	return held
 }
 
 func (r *fakeReplica) Incarnation() msg.Incarnation { return r.incarnation }
@@ -59,7 +95,7 @@ func newWorld(t *testing.T) *world {
 	for i := range 6 {
 		s, err := host.Open(fmt.Sprint("/", i), nil)
 		w.check(err)
-		w.shards[i/3][i%3] = &fakeReplica{s, msg.Incarnation(i + 1), map[msg.Incarnation]line.Pos{}}
+		w.shards[i/3][i%3] = &fakeReplica{s, msg.Incarnation(i + 1), map[msg.Incarnation]line.Pos{}, &w.now, nil}
 	}
 	return w
 }
@@ -86,6 +122,13 @@ func (w *world) write(b *line.Batch, replicas ...*fakeReplica) *line.Batch {
 	return b
 }
 
+// retry sends a batch again. As in a real replica, a log that has it keeps the one.
+func (w *world) retry(b *line.Batch, r *fakeReplica) {
+	again := *b
+	again.Arrival, again.Diverted = w.now.UnixNano(), false
+	w.write(&again, r)
+}
+
 func (w *world) pull(to, from *fakeReplica) {
 	entries, upTo, err := from.Refs(to.cursors[from.incarnation], 1<<20)
 	w.check(err)
@@ -97,6 +140,7 @@ func (w *world) pull(to, from *fakeReplica) {
 		}
 	}
 	to.cursors[from.incarnation] = upTo
+	to.passMilestone()
 }
 
 func (w *world) pullAll(replicas ...*fakeReplica) {
@@ -152,7 +196,7 @@ func (w *world) drain(shard line.ShardID, r *fakeReplica) {
 	}
 }
 
-// Writes reach replicas in any order, some are diverted, and any replica may
+// Writes reach replicas in any order, some are diverted or sent again much later, and any replica may
 // answer. While replicas keep pulling there is never a gap. When they do not,
 // there is still no repeat, and no loss without a gap.
 func TestTailAcrossReplicas(t *testing.T) {
@@ -160,6 +204,8 @@ func TestTailAcrossReplicas(t *testing.T) {
 	for seed := range uint64(16) {
 		rng, w, healthy := rand.New(rand.NewPCG(seed, 0)), newWorld(t), seed%2 == 0
 		want := map[line.BatchID]bool{}
+		var sent []*line.Batch
+		homes := map[*line.Batch]line.ShardID{}
 		const startAt = 100
 		for step := range 500 {
 			w.now = w.now.Add(time.Duration(rng.IntN(300)) * time.Millisecond)
@@ -175,13 +221,17 @@ func TestTailAcrossReplicas(t *testing.T) {
 			}
 			message, age := []string{"error", "fine"}[rng.IntN(2)], time.Duration(rng.IntN(2))*time.Hour
 			b := w.write(w.batch(message, age), replicas[rng.IntN(3)], replicas[rng.IntN(3)])
-			if age == 0 && step > startAt && rng.IntN(10) == 0 {
+			if homes[b] = shard; age == 0 && step > startAt && rng.IntN(10) == 0 {
 				diverted := *b
 				diverted.Diverted, diverted.Home = true, shard
 				w.write(&diverted, w.shards[1-shard][rng.IntN(3)])
 			}
 			if step < startAt {
 				continue
+			}
+			if sent = append(sent, b); rng.IntN(4) == 0 {
+				i := rng.IntN(len(sent))
+				w.retry(sent[i], w.shards[homes[sent[i]]][rng.IntN(3)])
 			}
 			if message == "error" {
 				want[b.ID] = true
@@ -231,6 +281,57 @@ func TestReturningReplicaWaitsItsTurn(t *testing.T) {
 	}
 }
 
+// pass lets a minute go by, in which the tail reads one of the replicas that are in touch.
+func (w *world) pass(replicas ...*fakeReplica) {
+	for range 60 {
+		w.now = w.now.Add(time.Second)
+		w.write(w.batch("error", 0), replicas...)
+		w.pullAll(replicas...)
+		w.drain(0, replicas[0])
+	}
+}
+
+// Each case shows a batch, and a minute later its retry reaches a replica that
+// lacks it. round fails the test on a repeat.
+func TestLateRetryIsNotRepeated(t *testing.T) {
+	for _, name := range []string{"the replica was cut off", "the only copy died", "the first copy was diverted"} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			a, b, c, standIn := w.shards[0][0], w.shards[0][1], w.shards[0][2], w.shards[1][0]
+			w.drain(0, a)
+			w.drain(1, standIn)
+			first := w.batch("error", 0)
+			switch name {
+			case "the replica was cut off":
+				w.write(first, a, b)
+				w.pass(a, b)
+				w.retry(first, c)
+				w.pull(c, a)
+				if _, err := w.round(0, c, 1<<20, false); !errors.Is(err, errStale) {
+					t.Fatalf("the replica answered with %v", err)
+				}
+				w.pull(a, c)
+				w.drain(0, a)
+			case "the only copy died":
+				w.write(first, a)
+				w.drain(0, a)
+				w.pass(b, c)
+				w.retry(first, c)
+			default:
+				first.Diverted = true
+				w.write(first, standIn)
+				w.drain(1, standIn)
+				w.pass(a, b, c)
+				w.retry(first, c)
+			}
+			w.write(w.batch("error", 30*time.Second), c) // late, but new
+			if w.drain(0, c); len(w.shown) != 62 || w.gaps != nil {
+				t.Fatalf("%d batches and gaps %q", len(w.shown), w.gaps)
+			}
+		})
+	}
+}
+
 func TestExpiredLinesAreAGap(t *testing.T) {
 	w := newWorld(t)
 	a := w.shards[0][0]
@@ -249,7 +350,7 @@ func TestCursorIsBoundedAndChecked(t *testing.T) {
 	p := &progress{shards: make([]shardProgress, 600)}
 	for i := range 100_000 {
 		s := &p.shards[i%600%(1+i%7*100)]
-		s.shown = append(s.shown, shownBatch{1<<48 + uint64(i), msg.Age{Arrival: 1.8e12 + int64(i), Time: 1.8e12}})
+		s.shown = append(s.shown, shownBatch{1<<48 + uint64(i), 1.8e12 + int64(i), msg.Cursor{Incarnation: 1 << 33, Pos: line.Pos(len(s.shown))}})
 	}
 	p.trim()
 	text := p.cursor("q")

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardlight/shardlight/api"
@@ -21,9 +22,9 @@ import (
 const (
 	defaultTailTimeout = time.Minute
 
-	// Every shard is polled at an interval that grows with their number, so a
-	// tail costs a large cluster about as much as one search a second.
-	minPoll, pollPerShard, maxPoll = 100 * time.Millisecond, 1500 * time.Microsecond, 900 * time.Millisecond
+	// A gateway's tails share 3,000 shard requests a second, so that a few are
+	// prompt, and each of many costs a large cluster about one search a second.
+	minPoll, pollPerShard, maxPoll = 50 * time.Millisecond, time.Second / 3000, 900 * time.Millisecond
 	// A round has roundTimeout, so that a dead shard cannot hold up a checkpoint.
 	// None starts with less than minRoundTimeout of the tail's own time left.
 	roundTimeout, minRoundTimeout = 900 * time.Millisecond, 250 * time.Millisecond
@@ -38,6 +39,7 @@ const (
 // tail is a gateway's side of one connection of a live tail.
 type tail struct {
 	call     *search.Call
+	open     *atomic.Int64 // the gateway's tails
 	request  msg.Tail
 	progress *progress
 	shards   []tailShard
@@ -63,8 +65,8 @@ type tailShard struct {
 }
 
 // serveTail serves /api/v1/tail.
-func serveTail(c *search.Call) (err error) {
-	t := &tail{call: c, shards: make([]tailShard, c.Shards), progress: &progress{shards: make([]shardProgress, c.Shards)}}
+func serveTail(c *search.Call, open *atomic.Int64) (err error) {
+	t := &tail{call: c, open: open, shards: make([]tailShard, c.Shards), progress: &progress{shards: make([]shardProgress, c.Shards)}}
 	if t.request.Query, err = c.Query(); err != nil {
 		return err
 	}
@@ -94,13 +96,14 @@ func serveTail(c *search.Call) (err error) {
 // follow polls until the timeout. Between polls it drains the shards that are behind.
 func (t *tail) follow() error {
 	c := t.call
-	interval := min(max(minPoll, time.Duration(c.Shards)*pollPerShard), maxPoll)
+	t.open.Add(1)
+	defer t.open.Add(-1)
 	var pollAt scatter.Time
 	for now := fanout.Now(); pollAt == 0 || c.Budget.Stop()-now >= minRoundTimeout; now = fanout.Now() {
 		var err error
 		switch {
 		case now >= pollAt:
-			pollAt = now + interval
+			pollAt = now + min(max(minPoll, time.Duration(t.open.Load()*int64(c.Shards))*pollPerShard), maxPoll)
 			err = t.round(true)
 		case slices.ContainsFunc(t.shards, func(s tailShard) bool { return s.behind }):
 			err = t.round(false)

@@ -3,6 +3,7 @@ package explore
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -24,6 +25,9 @@ const (
 	listedAtOnce = 256
 	// maxMarks is enough for three replicas that have each just restarted.
 	maxMarks = 6
+	replicas = 3
+
+	millisecond = int64(time.Millisecond)
 
 	gapBehind  = "the tail fell too far behind, and skipped to the newest lines"
 	gapRemoved = "lines expired, or were being repaired, before the tail reached them"
@@ -38,6 +42,8 @@ var (
 type logPlace interface {
 	Incarnation() msg.Incarnation
 	Resume(msg.Cursor) line.Pos
+	Holding(msg.Cursor) (line.Pos, bool)
+	Held(time.Duration) []msg.Cursor
 }
 
 // tailJob reads one replica's log onwards from a tail's mark.
@@ -50,7 +56,6 @@ type tailJob struct {
 	plan         *segment.Plan // nil until the first step
 	shown        map[uint64]bool
 	at           line.Pos
-	moved        bool // the tail last read another log
 	lines, bytes int
 	reply        msg.Tailed
 	record       line.Record
@@ -72,7 +77,10 @@ func (j *tailJob) Step() (msg.Reply, error) {
 	if j.reply.More && (j.reply.Jumped || j.reply.NextBytes == 0 && j.lines < replyLines) {
 		return nil, nil
 	}
-	j.reply.Marks = j.marks()
+	// While the tail is behind, its other marks stand still, so all is worth remembering.
+	if j.reply.Marks = j.marks(); !j.reply.More {
+		j.reply.Settled = j.place.Held(rememberFor)
+	}
 	return &j.reply, nil
 }
 
@@ -92,7 +100,6 @@ func (j *tailJob) begin() error {
 	for _, mark := range m.Marks {
 		j.at = max(j.at, min(j.place.Resume(mark), j.log.End()))
 	}
-	j.moved = m.Marks[0].Incarnation != j.place.Incarnation()
 	if j.at < j.log.End() {
 		j.shown = make(map[uint64]bool, len(m.Shown))
 		for _, tag := range m.Shown {
@@ -102,7 +109,7 @@ func (j *tailJob) begin() error {
 	switch {
 	case j.log.LinesAfter(j.at) <= maxBacklogLines:
 		return nil
-	case j.moved && !m.LastResort:
+	case m.Marks[0].Incarnation != j.place.Incarnation() && !m.LastResort:
 		return errStale
 	}
 	j.reply.Gap = gapBehind
@@ -123,8 +130,10 @@ func (j *tailJob) jump() error {
 	if i == 0 && j.at > 0 && len(entries) > 0 {
 		i = 1 // the batches before the list are about as old as its first
 	}
-	for k := range entries[:i] {
-		j.reply.Passed = newer(j.reply.Passed, ageOf(&entries[k].Batch))
+	if i > 0 {
+		last := slices.MaxFunc(entries[:i], func(a, b segment.Entry) int { return cmp.Compare(a.MinTime, b.MinTime) })
+		in := msg.Cursor{Incarnation: j.place.Incarnation(), Pos: j.at}
+		j.reply.Passed = []msg.Forgotten{{In: in, First: math.MinInt64 / millisecond, Last: last.MinTime / millisecond}}
 	}
 	return err
 }
@@ -152,12 +161,12 @@ func (j *tailJob) read() error {
 		e := &entries[i]
 		j.skipTo(e.Pos - 1)
 		if len(wanted) > 0 && wanted[0] == e.Pos {
-			if err := j.add(batches[0]); err != nil || j.reply.NextBytes > 0 {
+			if err := j.add(batches[0], e.Pos); err != nil || j.reply.NextBytes > 0 {
 				return err
 			}
 			wanted, batches = wanted[1:], batches[1:]
 		}
-		j.at, j.reply.Arrival = e.Pos, ageOf(&e.Batch).Arrival
+		j.at = e.Pos
 	}
 	j.skipTo(upTo)
 	return nil
@@ -172,19 +181,22 @@ func (j *tailJob) skipTo(pos line.Pos) {
 }
 
 // add puts a batch's matches in the reply, or sets NextBytes if they do not fit.
-func (j *tailJob) add(b *line.Batch) error {
+func (j *tailJob) add(b *line.Batch, pos line.Pos) error {
 	j.lines += int(b.Lines)
 	out, err := j.matches(b)
 	if err != nil {
 		return err
 	}
-	switch {
+	switch out.Pos = pos; {
 	case len(out.Times) == 0:
 	case j.reply.Jumped:
 		out.Times = nil
 		j.reply.Batches = append(j.reply.Batches, out)
-	case j.moved && !j.request.LastResort && !isNewer(out.Age, j.request.Forgotten):
-		return errStale
+	case !b.Diverted && j.mayBeForgotten(&out):
+		if !j.request.LastResort {
+			return errStale
+		}
+		j.reply.Gap = gapUnsure
 	case j.bytes+len(out.Lines) > j.request.Bytes:
 		j.reply.NextBytes = len(out.Lines)
 	default:
@@ -194,10 +206,22 @@ func (j *tailJob) add(b *line.Batch) error {
 	return nil
 }
 
+// mayBeForgotten reports whether a batch could be one that the tail has shown
+// and no longer lists. It is not, if this log had all of those before it came.
+func (j *tailJob) mayBeForgotten(b *msg.TailedBatch) bool {
+	return slices.ContainsFunc(j.request.Forgotten, func(f msg.Forgotten) bool {
+		if !f.Spans(b.Time) {
+			return false
+		}
+		by, known := j.place.Holding(f.In)
+		return !known || b.Pos <= by
+	})
+}
+
 // matches searches one batch as a table of its own, which is over twice as
 // quick as decoding its lines. After a jump it only looks for the first.
 func (j *tailJob) matches(b *line.Batch) (out msg.TailedBatch, err error) {
-	out = msg.TailedBatch{ID: b.ID, Age: ageOf(b), Diverted: b.Diverted, Home: b.Home}
+	out = msg.TailedBatch{ID: b.ID, Time: b.MinTime / millisecond, Diverted: b.Diverted, Home: b.Home}
 	table := segment.NewMemtable(1)
 	if err := table.Add(1, b); err != nil {
 		return out, err
@@ -241,10 +265,4 @@ func (j *tailJob) marks() []msg.Cursor {
 		}
 	}
 	return marks[:min(len(marks), maxMarks)]
-}
-
-const replicas = 3
-
-func ageOf(b *line.Batch) msg.Age {
-	return msg.Age{Arrival: b.Arrival / int64(time.Millisecond), Time: b.MinTime / int64(time.Millisecond)}
 }

@@ -1,6 +1,8 @@
 package msg
 
 import (
+	"slices"
+
 	"github.com/shardlight/shardlight/internal/line"
 	"github.com/shardlight/shardlight/internal/pb"
 )
@@ -14,16 +16,30 @@ func init() {
 	)
 }
 
-// Age is how new a batch is, by two independent clocks, in Unix milliseconds.
-type Age struct {
-	Arrival int64 // at a gateway
-	Time    int64 // of its first line
+// Within reports whether c is a prefix of one of the prefixes.
+func (c Cursor) Within(prefixes []Cursor) bool {
+	return c.Incarnation != 0 && slices.ContainsFunc(prefixes, func(p Cursor) bool {
+		return p.Incarnation == c.Incarnation && p.Pos >= c.Pos
+	})
 }
 
+// Forgotten stands for some batches that a tail has passed and no longer lists.
+type Forgotten struct {
+	// In is a prefix of a log that has them all, or zero if none is known.
+	In Cursor
+	// Their first timestamps lie from First to Last, in Unix milliseconds. Unlike
+	// its arrival, a batch's timestamps are the same in every retry.
+	First, Last int64
+}
+
+// Spans reports whether a batch with that first timestamp could be one of them.
+func (f Forgotten) Spans(time int64) bool { return f.First <= time && time <= f.Last }
+
 // Walk lists the fields.
-func (a *Age) Walk(c *pb.Codec) {
-	pb.Int(c, 1, &a.Arrival)
-	pb.Int(c, 2, &a.Time)
+func (f *Forgotten) Walk(c *pb.Codec) {
+	pb.Struct(c, 1, &f.In)
+	pb.Int(c, 2, &f.First)
+	pb.Int(c, 3, &f.Last)
 }
 
 // Tail asks for the matches in the batches that a live tail has not passed.
@@ -35,8 +51,8 @@ type Tail struct {
 	Marks []Cursor
 	// Shown holds the tags of batches that the tail has, perhaps past the Marks.
 	Shown []uint64
-	// Forgotten is the newest Age of those that it has and does not list.
-	Forgotten Age
+	// Forgotten covers those that it has and does not list.
+	Forgotten []Forgotten
 	// Bytes is the credit.
 	Bytes int
 }
@@ -47,7 +63,7 @@ func (m *Tail) Walk(c *pb.Codec) {
 	pb.String(c, 8, &m.Query)
 	pb.Structs(c, 9, &m.Marks)
 	pb.Uints(c, 10, &m.Shown)
-	pb.Struct(c, 11, &m.Forgotten)
+	pb.Structs(c, 11, &m.Forgotten)
 	pb.Uint(c, 12, &m.Bytes)
 }
 
@@ -58,12 +74,13 @@ type Tailed struct {
 	Marks   []Cursor
 	Batches []TailedBatch
 	// Jumped means that the replica went straight to the end of its log. Batches
-	// then lists the last ones that it passed, without lines, and Passed is the
-	// newest Age of those before them.
+	// then lists the last ones that it passed, without lines, and Passed covers
+	// those before them.
 	Jumped bool
-	Passed Age
-	// Arrival is that of the last batch read, if any, in Unix milliseconds.
-	Arrival int64
+	Passed []Forgotten
+	// Settled are prefixes that the log has held for some time, its own first.
+	// The tail may forget the batches in them.
+	Settled []Cursor
 	// Gap, if set, is why lines were skipped.
 	Gap string
 	// More means that the log goes on. NextBytes is the credit that its next
@@ -78,8 +95,8 @@ func (m *Tailed) Walk(c *pb.Codec) {
 	pb.Structs(c, 8, &m.Marks)
 	pb.Structs(c, 9, &m.Batches)
 	pb.Bool(c, 10, &m.Jumped)
-	pb.Struct(c, 11, &m.Passed)
-	pb.Int(c, 12, &m.Arrival)
+	pb.Structs(c, 11, &m.Passed)
+	pb.Structs(c, 12, &m.Settled)
 	pb.String(c, 13, &m.Gap)
 	pb.Bool(c, 14, &m.More)
 	pb.Uint(c, 15, &m.NextBytes)
@@ -88,7 +105,8 @@ func (m *Tailed) Walk(c *pb.Codec) {
 // TailedBatch is the matches of one batch.
 type TailedBatch struct {
 	ID       line.BatchID
-	Age      Age
+	Pos      line.Pos
+	Time     int64 // of its first line, matching or not, in Unix milliseconds
 	Diverted bool
 	Home     line.ShardID
 	// Lines holds a line of JSON for each of Times, in the order of their keys.
@@ -99,11 +117,12 @@ type TailedBatch struct {
 // Walk lists the fields.
 func (b *TailedBatch) Walk(c *pb.Codec) {
 	pb.Array(c, 1, b.ID[:])
-	pb.Struct(c, 2, &b.Age)
+	pb.Uint(c, 2, &b.Pos)
 	pb.Bool(c, 3, &b.Diverted)
 	pb.Uint(c, 4, &b.Home)
 	pb.Uints(c, 5, &b.Times)
 	pb.Bytes(c, 6, &b.Lines)
+	pb.Int(c, 7, &b.Time)
 }
 
 // ListFields asks for the names of the fields of lines with From <= time < To.

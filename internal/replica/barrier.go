@@ -105,7 +105,7 @@ func (r *Replica) sendBarriers() {
 func (r *Replica) settle(through uint64, refusal msg.Reason) bool {
 	n := 0
 	for ; n < len(r.waiting) && r.waiting[n].number <= through; n++ {
-		r.waiting[n].done(Verdict{Refusal: refusal, Doubts: r.config.Doubts, state: &r.state})
+		r.waiting[n].done(Verdict{Refusal: refusal, Doubts: r.config.Doubts, replica: r})
 	}
 	r.waiting = slices.Delete(r.waiting, 0, n)
 	return n > 0

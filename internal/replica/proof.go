@@ -58,7 +58,7 @@ func (r *Replica) reincarnate(floor msg.Incarnation) {
 func (r *Replica) lose(why string) {
 	r.logger.Error("replica is damaged, and will be repaired from its peers", "damage", why)
 	r.holeBefore, r.boundedBefore = r.hole, !r.lost || r.hole != 0
-	r.lost, r.hole, r.recent = true, 0, recent{}
+	r.lost, r.hole, r.recent, r.history = true, 0, recent{}, milestones{}
 	clear(r.cursors)
 	clear(r.whole)
 	r.storedWhole = nil

@@ -42,6 +42,7 @@ type Replica struct {
 
 	peers   []*peer
 	recent  recent
+	history milestones
 	copying *peer  // the one whose pulls may look up and fetch
 	serving int    // peers' requests that await the disk
 	request uint64 // the last request number used

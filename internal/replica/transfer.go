@@ -241,6 +241,7 @@ func (r *Replica) finish(t *transfer) {
 	if !t.listing.Lost {
 		r.whole[p.id] = r.cursors[p.id]
 	}
+	r.passMilestone()
 	if t.urgent {
 		r.barrierPassed(t)
 	} else {

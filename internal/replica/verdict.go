@@ -14,7 +14,7 @@ type Verdict struct {
 	// Doubts are the shard's accepted losses. The slice is shared.
 	Doubts []shardmap.Doubt
 
-	state *state // for Place
+	replica *Replica // for Place
 }
 
 // Doubt returns the reason why a search that starts at from (Unix nanoseconds)

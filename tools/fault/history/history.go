@@ -1,0 +1,118 @@
+// Package history is the record of a run: what clients sent, what they got
+// back, and what was done to the cluster meanwhile.
+//
+// Every time in it is measured from the run's start, on the one recording
+// process's monotonic clock, so no two machines' clocks need agree.
+package history
+
+import (
+	"encoding/json"
+	"time"
+)
+
+// History is a whole record.
+type History struct {
+	Header
+	Batches []Batch // Batches[i].Number is i
+	Writes  []Write
+	// Lines holds each distinct line that any reply had, as it came.
+	Lines []json.RawMessage
+	Reads []Read
+	Spans []Span
+}
+
+// Header identifies a run.
+type Header struct {
+	// Run is the value of every line's "run" field, which lets a run share a cluster.
+	Run    string
+	Seed   uint64
+	Start  time.Time
+	Shards int
+	// Directed means that the recorder also caused the faults, and noted them in
+	// spans. Outside them, the cluster must then be available.
+	Directed bool
+}
+
+// Period is a stretch of the run.
+type Period struct{ From, To time.Duration }
+
+// Length is how long p lasts.
+func (p Period) Length() time.Duration { return p.To - p.From }
+
+// Overlap is the time that p shares with o, and negative if they lie apart.
+func (p Period) Overlap(o Period) time.Duration { return min(p.To, o.To) - max(p.From, o.From) }
+
+// Holds reports whether o lies inside p.
+func (p Period) Holds(o Period) bool { return p.From <= o.From && o.To <= p.To }
+
+// Exchange is one request to one gateway, from before its first byte was sent
+// until after the reply's last was read.
+type Exchange struct {
+	Period
+	Gateway int
+	// Written is when the whole request had been sent, or 0.
+	Written time.Duration `json:",omitempty"`
+	// Code is the HTTP status, or 0 if none came.
+	Code       int
+	RetryAfter string `json:",omitempty"`
+	// Error says how the exchange broke, or holds an unexpected reply.
+	Error string `json:",omitempty"`
+}
+
+// Write is one attempt to save a batch.
+type Write struct {
+	Exchange
+	Batch    int
+	Accepted int
+}
+
+// Read is a search or a count, with its reply.
+type Read struct {
+	Exchange
+	Question
+	// Chain is shared by the pages of one search, which count from 0.
+	Chain, Page int
+	// Lines indexes History.Lines.
+	Lines []int `json:",omitempty"`
+	// Last is a search's last record, or a count's only one.
+	Last json.RawMessage `json:",omitempty"`
+}
+
+// Span is something that went on beside the requests.
+type Span struct {
+	Period
+	Kind Kind
+	// What describes it to a reader.
+	What string `json:",omitempty"`
+	// Gateway goes with GatewayOut and GatewaySilent.
+	Gateway int `json:",omitempty"`
+	// Limit goes with SlowSync and Recovery.
+	Limit time.Duration `json:",omitempty"`
+}
+
+// Kind says what a Span means to the checker.
+type Kind string
+
+const (
+	// Stall: the recorder itself did not get to run.
+	Stall Kind = "stall"
+	// GatewaySilent: a gateway did not answer a trivial request.
+	GatewaySilent Kind = "gateway-silent"
+	// Fault: a fault was in force. By itself it excuses nothing.
+	Fault Kind = "fault"
+	// GatewayOut: a gateway was dead or frozen, and owed no reply.
+	GatewayOut Kind = "gateway-out"
+	// Outage: more was wrong than the cluster claims to ride out. Answers may be
+	// partial or busy, and writes refused.
+	Outage Kind = "outage"
+	// NoQuorum: no two nodes could store a line, so none may be acknowledged.
+	NoQuorum Kind = "no-quorum"
+	// SlowSync: every node's fsync took Limit, so no acknowledgement may take less.
+	SlowSync Kind = "slow-sync"
+	// Recovery: the wait for What, which may last Limit.
+	Recovery Kind = "recovery"
+	// Loss: the operator accepted a loss, so the read-back may be partial.
+	Loss Kind = "loss"
+	// Breach: a broken promise that was seen outside the replies, such as a crash.
+	Breach Kind = "breach"
+)

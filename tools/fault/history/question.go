@@ -1,0 +1,83 @@
+package history
+
+import (
+	"net/url"
+	"strconv"
+	"time"
+)
+
+// Question is a search or a count of one run's lines.
+type Question struct {
+	Filter Filter
+	// Since and Until are the range, in Unix nanoseconds. If Ago is set, the
+	// gateway works it out instead.
+	Since, Until int64         `json:",omitempty"`
+	Ago          time.Duration `json:",omitempty"`
+	Timeout      time.Duration
+
+	Newest, Oldest int    `json:",omitempty"`
+	Descending     bool   `json:",omitempty"`
+	Cursor         string `json:",omitempty"`
+
+	Count bool          `json:",omitempty"`
+	Step  time.Duration `json:",omitempty"`
+	By    string        `json:",omitempty"`
+
+	// Final marks the read-back that ends a run.
+	Final bool `json:",omitempty"`
+}
+
+// Filter picks the lines that meet all of its conditions.
+type Filter struct {
+	Bulk   bool `json:",omitempty"`
+	Errors bool `json:",omitempty"`
+	Order  *int `json:",omitempty"`
+	Sender *int `json:",omitempty"`
+	Batch  *int `json:",omitempty"`
+}
+
+// Matches says what the query of Path means, with no need to parse it.
+func (f *Filter) Matches(l *Line) bool {
+	is := func(want *int, have int) bool { return want == nil || *want == have }
+	return (l.Error || !f.Errors) && is(f.Order, int(l.Order)) && is(f.Sender, int(l.Sender)) && is(f.Batch, int(l.Batch))
+}
+
+func (f *Filter) query(h *Header) string {
+	q := "run:=" + h.RunOf(f.Bulk)
+	if f.Errors {
+		q += " level:error"
+	}
+	if f.Order != nil {
+		q += " " + orderName(*f.Order)
+	}
+	if f.Sender != nil {
+		q += " host:=h" + strconv.Itoa(*f.Sender)
+	}
+	if f.Batch != nil {
+		q += " batch:=" + strconv.Itoa(*f.Batch)
+	}
+	return q
+}
+
+// Path is the URL of q, less the gateway.
+func (q *Question) Path(h *Header) string {
+	form := url.Values{"q": {q.Filter.query(h)}, "timeout": {q.Timeout.String()}}
+	set := func(wanted bool, name, value string) {
+		if wanted {
+			form.Set(name, value)
+		}
+	}
+	set(q.Ago > 0, "from", q.Ago.String())
+	set(q.Ago == 0, "from", time.Unix(0, q.Since).UTC().Format(time.RFC3339Nano))
+	set(q.Ago == 0, "to", time.Unix(0, q.Until).UTC().Format(time.RFC3339Nano))
+	set(q.Newest > 0, "newest", strconv.Itoa(q.Newest))
+	set(q.Oldest > 0, "oldest", strconv.Itoa(q.Oldest))
+	set(q.Descending, "order", "desc")
+	set(q.Cursor != "", "cursor", q.Cursor)
+	set(q.Step > 0, "step", q.Step.String())
+	set(q.By != "", "by", q.By)
+	if q.Count {
+		return "/api/v1/count?" + form.Encode()
+	}
+	return "/api/v1/search?" + form.Encode()
+}

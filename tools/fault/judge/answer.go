@@ -1,0 +1,110 @@
+package judge
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/shardlight/shardlight/tools/fault/history"
+)
+
+const complete, partial, busy = "complete", "partial", "busy"
+
+// clockSlack is how far a gateway's "now" may be from the recorder's: the 2 s
+// that a gateway tolerates, and its error in reading the nodes' clocks.
+const clockSlack = 2500 * time.Millisecond
+
+type summary struct {
+	Status   string
+	Lines    int
+	Answered []int
+	Missing  []struct {
+		Shard  int
+		Reason string
+	}
+	From, To time.Time
+	Next     string
+	Stats    struct {
+		ElapsedMS float64 `json:"elapsed_ms"`
+	}
+}
+
+// answer is a read with its last record decoded.
+type answer struct {
+	*history.Read
+	// summary has no Status if none came.
+	summary summary
+	counts  counts
+}
+
+// judged reports whether the answer claims anything about lines.
+func (a *answer) judged() bool { return a.summary.Status == complete || a.summary.Status == partial }
+
+func (j *judge) wrong(rule Rule, a *answer, format string, args ...any) {
+	j.violate(rule, a.Period, "%s\n    %s answer of gateway %d to page %d of %s", fmt.Sprintf(format, args...), a.summary.Status, a.Gateway, a.Page, a.Path(&j.Header))
+}
+
+// parse checks what a reply must get right whatever its lines.
+func (j *judge) parse(r *history.Read) *answer {
+	a := &answer{Read: r}
+	var last struct {
+		Summary summary
+		counts
+	}
+	switch {
+	case r.Code != 0 && r.Code != http.StatusOK && r.Code != http.StatusTooManyRequests && r.Code != http.StatusServiceUnavailable:
+		j.wrong(Protocol, a, "HTTP %d: %s", r.Code, r.Error)
+	case r.Error != "":
+	case json.Unmarshal(r.Last, &last) != nil || !slices.Contains([]string{complete, partial, busy}, last.Summary.Status):
+		j.wrong(Protocol, a, "the reply ends with no summary: %s", r.Last)
+	default:
+		a.summary, a.counts = last.Summary, last.counts
+		j.report.Tally["answers checked"]++
+		j.report.Tally["answers "+a.summary.Status]++
+		j.checkSummary(a)
+		return a
+	}
+	j.report.Tally["questions with no answer"]++
+	return a
+}
+
+func (j *judge) checkSummary(a *answer) {
+	s := &a.summary
+	if refused := s.Status == busy; refused != (a.Code == http.StatusTooManyRequests) || refused && (a.RetryAfter == "" || len(a.Lines) > 0) {
+		j.wrong(Protocol, a, "HTTP %d with Retry-After %q and %d lines", a.Code, a.RetryAfter, len(a.Lines))
+	}
+	if !a.Count && s.Lines != len(a.Lines) {
+		j.wrong(Protocol, a, "the summary says %d lines, and %d came", s.Lines, len(a.Lines))
+	}
+	named := slices.Clone(s.Answered)
+	for _, m := range s.Missing {
+		if named = append(named, m.Shard); m.Reason == "" {
+			j.wrong(Named, a, "shard %d is missing for no reason", m.Shard)
+		}
+	}
+	slices.Sort(named)
+	each := len(named) == j.Shards
+	for i, shard := range named {
+		each = each && shard == i
+	}
+	if !each || (s.Status == complete) != (len(s.Missing) == 0) {
+		j.wrong(Named, a, "of %d shards, %v answered and %v are missing", j.Shards, s.Answered, s.Missing)
+	}
+	if a.judged() && a.Page == 0 {
+		j.checkRange(a)
+	}
+}
+
+func (j *judge) checkRange(a *answer) {
+	from, to := a.summary.From.UnixNano(), a.summary.To.UnixNano()
+	right := from == a.Since && to == a.Until
+	if a.Ago > 0 {
+		// A gateway that reaches no node has only its own clock, and claims nothing.
+		right = to-from == int64(a.Ago) && (len(a.summary.Answered) == 0 || j.Wall(a.From-clockSlack) <= to && to <= j.Wall(a.To+clockSlack))
+	}
+	if !right {
+		j.wrong(Range, a, "it searched from %v to %v", a.summary.From, a.summary.To)
+	}
+}

@@ -1,0 +1,104 @@
+package judge
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardlight/shardlight/tools/fault/history"
+)
+
+const (
+	// transit is allowed for the request's way to the gateway, where its deadline
+	// starts, and for the reply's way back.
+	transit = 100 * time.Millisecond
+	// fairTimeout is the least with which an available cluster must be complete.
+	fairTimeout = 2 * time.Second
+)
+
+// checkTiming checks the deadline, and that the answer was complete if it had to be.
+func (j *judge) checkTiming(a *answer, available bool) {
+	if a.Written > 0 {
+		j.checkDeadline(a)
+	}
+	if !available || a.Timeout < fairTimeout || a.Page > 0 {
+		return
+	}
+	if a.summary.Status != complete {
+		// A stall explains this only if it took most of the time that there was.
+		j.unavailable(a.Exchange, a.Timeout/2, "no complete answer from gateway %d after %v: %s %s%v\n    %s",
+			a.Gateway, a.Length(), a.summary.Status, a.Error, a.summary.Missing, a.Path(&j.Header))
+	} else if j.during(history.Fault, a.Period) && !j.during(history.Outage, a.Period) {
+		j.report.Tally["answers that had to be complete during a fault, and were"]++
+	}
+}
+
+func (j *judge) checkDeadline(a *answer) {
+	waited := history.Period{From: a.Written, To: a.To}
+	late := waited.Length() - a.Timeout
+	switch {
+	case late <= 0:
+	case j.gatewayOut(a.Exchange):
+		j.report.Tally["late: the gateway was down"]++
+	case late <= transit:
+		j.report.Tally["late: by under 100 ms"]++
+	case late <= transit+j.stalled(waited):
+		j.report.Tally["late: the recorder stalled for as long"]++
+	default:
+		j.wrong(Deadline, a, "the reply ended %v late; the gateway says that it took %.0f ms, and the recorder stalled for %v %s",
+			late, a.summary.Stats.ElapsedMS, j.stalled(waited), a.Error)
+	}
+}
+
+// gatewayOut goes by the faults if they are known, and otherwise by the probes.
+func (j *judge) gatewayOut(x history.Exchange) bool {
+	kind := history.GatewaySilent
+	if j.Directed {
+		kind = history.GatewayOut
+	}
+	return slices.ContainsFunc(j.spans[kind], func(s history.Span) bool { return s.Gateway == x.Gateway && s.Overlap(x.Period) >= 0 })
+}
+
+// stalled is how much of p the recorder did not run.
+func (j *judge) stalled(p history.Period) (total time.Duration) {
+	for _, s := range j.spans[history.Stall] {
+		total += max(0, s.Overlap(p))
+	}
+	return total
+}
+
+// unavailable reports a request that was not served, unless a fault allowed that
+// or the recorder stalled for at least excuse.
+func (j *judge) unavailable(x history.Exchange, excuse time.Duration, format string, args ...any) {
+	switch {
+	case j.during(history.Outage, x.Period) || j.gatewayOut(x):
+	case excuse > 0 && j.stalled(x.Period) >= excuse:
+		j.report.Tally["not served: the recorder stalled"]++
+	default:
+		j.violate(Available, x.Period, format, args...)
+	}
+}
+
+func (j *judge) checkSpans() {
+	for _, s := range j.Spans {
+		switch s.Kind {
+		case history.Fault:
+			j.report.Tally["faults"]++
+		case history.Stall:
+			j.report.Times["the recorder stalled"] = append(j.report.Times["the recorder stalled"], s.Length())
+		case history.Breach:
+			j.violate(Sound, s.Period, "%s", s.What)
+		case history.Recovery:
+			j.report.Times[s.What] = append(j.report.Times[s.What], s.Length())
+			switch over := s.Length() - s.Limit; {
+			case over <= 0:
+			case over <= j.stalled(s.Period):
+				j.report.Tally["slow to recover: the recorder stalled for as long"]++
+			default:
+				j.violate(Recovers, s.Period, "%s: %v, and the limit is %v", s.What, s.Length(), s.Limit)
+			}
+		}
+	}
+	if _, done := j.report.Tally[readBack]; !done && len(j.spans[history.Loss]) == 0 {
+		j.violate(Recovers, history.Period{}, "the run does not end with a complete read-back")
+	}
+}

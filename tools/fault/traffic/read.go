@@ -1,0 +1,152 @@
+package traffic
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/tools/fault/history"
+)
+
+const (
+	usualTimeout = 2 * time.Second
+	// readPatience is how long past its deadline a reply is still waited for.
+	readPatience = 10 * time.Second
+	maxPages     = 4
+)
+
+// question draws a search or a count. Most are about the last few seconds, where
+// replicas differ, and the rest about any time since the start.
+func (t *Traffic) question(r *rand.Rand) history.Question {
+	now, elapsed := t.Wall(t.Now()), int64(t.Now())
+	width := int64(100*time.Millisecond) << r.IntN(5)
+	q := history.Question{Since: now - width, Until: now + int64(time.Second), Timeout: usualTimeout}
+	if r.IntN(3) == 0 {
+		const grain = int64(time.Millisecond) // so that lines fall on the range's ends
+		q.Since = (now - r.Int64N(elapsed+1)) / grain * grain
+		q.Until = q.Since + width
+	}
+	switch r.IntN(5) {
+	case 0:
+		q.Filter.Errors = true
+	case 1:
+		q.Filter.Order = new(r.IntN(history.Orders))
+	case 2:
+		q.Filter.Errors, q.Filter.Order = true, new(r.IntN(history.Orders))
+	case 3:
+		q.Filter.Sender = new(r.IntN(senders))
+	}
+	limit := []int{1, 7, 50, 500}[r.IntN(4)]
+	switch kind := r.IntN(20); {
+	case kind < 3:
+		q.Newest, q.Since, q.Until, q.Ago = limit, 0, 0, 30*time.Minute
+	case kind < 7:
+		q.Newest, q.Since = limit, t.Wall(-history.Lateness)
+	case kind < 10:
+		q.Oldest = limit
+	case kind < 14: // every match
+	case kind < 15:
+		q.Count, q.Since, q.By = true, q.Until-int64(time.Minute), "level"
+	default:
+		q.Count, q.Step, q.By = true, time.Duration(r.IntN(2))*time.Second, []string{"", "batch", "host"}[r.IntN(3)]
+	}
+	q.Descending = !q.Count && r.IntN(4) == 0
+	if r.IntN(10) == 0 {
+		q.Timeout = []time.Duration{3, 20, 100, 500}[r.IntN(4)] * time.Millisecond
+	}
+	return q
+}
+
+// ask sometimes follows the cursor, to any gateway. It returns the first page's status.
+func (t *Traffic) ask(q history.Question, r *rand.Rand) (first api.Status) {
+	chain, pages := t.newChain(), 1
+	if r.IntN(4) == 0 || q.Timeout < usualTimeout {
+		pages = maxPages
+	}
+	for page := range pages {
+		summary := t.read(t.anyGateway(r), &history.Read{Question: q, Chain: chain, Page: page})
+		if page == 0 {
+			first = summary.Status
+		}
+		if q.Cursor = summary.Next; q.Cursor == "" {
+			break
+		}
+		if r.IntN(2) == 0 {
+			q.Timeout = usualTimeout
+		}
+	}
+	return first
+}
+
+func (t *Traffic) newChain() int { return int(t.chains.Add(1)) }
+
+// read fills in and records a read. It returns the summary, or zero if none came.
+func (t *Traffic) read(gateway int, read *history.Read) api.Summary {
+	var body bytes.Buffer
+	// The reply is taken whole before any work on it, so that its time is the gateway's.
+	read.Exchange = t.exchange(request{
+		gateway: gateway, path: read.Path(&t.Header), patience: read.Timeout + readPatience,
+		read: func(code int, from io.Reader) error {
+			if code != http.StatusOK && code != http.StatusTooManyRequests {
+				return refusal(from)
+			}
+			_, err := body.ReadFrom(from)
+			return err
+		},
+	})
+	var last []byte
+	for raw := range bytes.Lines(body.Bytes()) {
+		if last != nil {
+			read.Lines = append(read.Lines, t.AddLine(last))
+		}
+		last = raw
+	}
+	var trailer struct{ Summary api.Summary }
+	if last != nil && read.Error == "" {
+		read.Last = history.AsJSON(last)
+		_ = json.Unmarshal(last, &trailer) // the checker reports a bad one
+	}
+	t.AddRead(read)
+	return trailer.Summary
+}
+
+// ReadBack reads every line of the run in pages, and counts them by batch. It
+// starts over while the answer is not complete, until ctx ends.
+func (t *Traffic) ReadBack(ctx context.Context) error {
+	whole := history.Question{Since: t.Wall(-time.Hour), Until: t.Wall(t.Now() + time.Hour), Timeout: time.Minute, Final: true}
+	pages, count, bulk := whole, whole, whole
+	pages.Oldest = 50_000
+	count.Count, count.By = true, "batch"
+	bulk.Count, bulk.By, bulk.Filter.Bulk = true, "batch", true
+	for gateway := 0; ; gateway = t.nextGateway(gateway) {
+		complete := true
+		for _, q := range []history.Question{pages, count, bulk} {
+			complete = t.readAll(gateway, q) && complete
+		}
+		if complete {
+			return nil
+		}
+		if !Sleep(ctx, 5*time.Second) {
+			return ErrIncomplete
+		}
+	}
+}
+
+// ErrIncomplete means that the read-back never got a complete answer.
+var ErrIncomplete = errors.New("the read-back stayed incomplete")
+
+func (t *Traffic) readAll(gateway int, q history.Question) (complete bool) {
+	chain := t.newChain()
+	for page := 0; ; page++ {
+		summary := t.read(gateway, &history.Read{Question: q, Chain: chain, Page: page})
+		if q.Cursor = summary.Next; q.Cursor == "" || summary.Lines == 0 {
+			return q.Cursor == "" && summary.Status == api.Complete
+		}
+	}
+}

@@ -78,6 +78,7 @@ func BenchmarkIngest(b *testing.B) {
 		timed(&generate, func() { benchBatches(b, *benchLines, func([]line.Record) {}) })
 		encode -= generate
 		var segments []Source
+		cache := NewCache(*benchCache)
 		for next := 0; next < len(batches); {
 			table := NewMemtable(line.Pos(next + 1))
 			timed(&add, func() {
@@ -86,9 +87,9 @@ func BenchmarkIngest(b *testing.B) {
 					lines, payload = lines+int64(batches[next].Lines), payload+int64(len(batches[next].Payload))
 				}
 			})
-			timed(&seal, func() { segments = append(segments, segmentOf(b, nil, table.Snapshot())) })
+			timed(&seal, func() { segments = append(segments, segmentOf(b, cache, table.Snapshot())) })
 		}
-		timed(&merge, func() { disk += int64(len(fileOf(b, segments...))) })
+		timed(&merge, func() { disk += int64(len(fileOf(b, nil, segments...))) })
 	}
 	for unit, total := range map[string]int64{
 		"encode-ns": int64(encode), "add-ns": int64(add), "seal-ns": int64(seal), "merge-ns": int64(merge), "payload-B": payload, "disk-B": disk,
@@ -115,7 +116,7 @@ func newBenchShard(b *testing.B) *benchShard {
 			segments, table = append(segments, segmentOf(b, nil, table.Snapshot())), NewMemtable(line.Pos(n+1))
 		}
 		must(b, table.Add(line.Pos(n+1), newBatch(n, records)))
-		if n++; s.table == nil || len(segments) == 0 && table.Info().Lines <= 50_000 {
+		if n++; s.table == nil || len(segments) == 0 && table.Info().Lines <= 40_000 {
 			s.table = table.Snapshot()
 		}
 		for i := 0; i < len(records) && (n == 3 || s.order == ""); i++ {
@@ -125,7 +126,7 @@ func newBenchShard(b *testing.B) *benchShard {
 			}
 		}
 	})
-	must(b, os.WriteFile(s.path, fileOf(b, append(segments, table.Snapshot())...), 0o600))
+	must(b, os.WriteFile(s.path, fileOf(b, nil, append(segments, table.Snapshot())...), 0o600))
 	return s
 }
 
@@ -158,8 +159,13 @@ func benchScan(b *testing.B, s Source, p *Plan, limit int, descending bool) (lin
 	return lines
 }
 
-// BenchmarkSearch times a search with its histogram, each time with a new plan:
-// the newest 500 of a segment, cached and not, and the newest 8 of a memory table.
+// BenchmarkSearch reports the CPU time of a job: the newest 8 lines, which is a
+// shard's share in a large fleet, and a histogram; or else a count by a field.
+//
+//	cold   the cache is empty, though the system has the file
+//	first  the blocks are cached, but have never been asked this
+//	again  they have
+//	table  first, on a memory table of about 40,000 lines
 func BenchmarkSearch(b *testing.B) {
 	shard := newBenchShard(b)
 	hot := shard.open(b, NewCache(*benchCache))
@@ -170,42 +176,54 @@ func BenchmarkSearch(b *testing.B) {
 		{"rare-order", query.Quote(shard.order), ""},
 		{"trace", "trace_id:" + query.Quote(shard.trace), ""},
 		{"bare-trace", query.Quote(shard.trace), ""},
+		{"trace-prefix", "trace_id:6b28ac4a*", ""},
 		{"service-errors", "service:payments level:error", ""},
 		{"phrase", `"connection reset"`, ""},
 		{"host", "host:=web-17", ""},
-		{"substring", "*refus*", ""},
+		{"substring", "*exhaust*", ""},
+		{"substring-hex", "*efaced*", ""},
 		{"substring-digits", "*8-412*", ""},
-		{"expression", `/5\d\d ms/`, ""},
-		{"compare", "duration_ms:>=200", ""},
+		{"expression", `/took 5\d\d ms/`, ""},
+		{"expression-broad", `/5\d\d ms/`, ""},
+		{"expression-vehicle", `/vehicle TB2\d+7 /`, ""},
+		{"expression-order", `/(refund|declaration) for order \d+-41\d\d/`, ""},
+		{"compare", "status:>=500", ""},
 		{"all", "*", ""},
-		{"errors-by-host", "level:error", "host"},
+		{"service", "service:payments", ""},
+		{"errors-by-service", "level:error", "service"},
 		{"status-by-region", "status:>=500", "region"},
-		{"service-by-level", "service:payments", "level"},
+		{"service-by-region", "service:payments", "region"},
 		{"all-by-level", "*", "level"},
 		{"all-by-status", "*", "status"},
 	} {
-		q := query.MustParse(kind.query)
-		for _, on := range []struct {
-			name   string
-			source Source
-			limit  int
-		}{{"hot", hot, 500}, {"cold", shard.open(b, nil), 500}, {"table", shard.table, 8}} {
-			b.Run(on.name+"/"+kind.name, func(b *testing.B) {
-				b.ReportAllocs()
-				search := func() {
-					plan, counts := NewPlan(q), Counts{By: kind.by}
+		q, asked := query.MustParse(kind.query), uint64(0)
+		for _, mode := range []string{"cold", "first", "again", "table"} {
+			b.Run(mode+"/"+kind.name, func(b *testing.B) {
+				job := func() {
+					source, plan, counts := hot, NewPlan(q), Counts{By: kind.by}
+					switch mode {
+					case "cold":
+						source = shard.open(b, NewCache(*benchCache))
+					case "table":
+						source = shard.table
+					}
+					if mode != "again" {
+						asked++
+						plan.key.Lo += asked
+					}
 					if kind.by == "" {
 						counts.Step = int64(30 * time.Second)
-						benchScan(b, on.source, plan, on.limit, true)
+						benchScan(b, source, plan, 8, true)
 					}
-					must(b, countAll(on.source, plan, from, to, &counts))
+					must(b, countAll(source, plan, from, to, &counts))
 				}
-				for range 3 {
-					search()
-				}
+				job()
+				start := cpuTime()
 				for b.Loop() {
-					search()
+					job()
 				}
+				b.ReportMetric(float64(cpuTime()-start)/1e6/float64(b.N), "CPU-ms/job")
+				b.ReportMetric(0, "ns/op")
 			})
 		}
 	}

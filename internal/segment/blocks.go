@@ -41,18 +41,31 @@ func (b *blockRef) view() (block.View, error) {
 		return v, nil
 	}
 	v, err := b.read()
-	if err == nil {
-		v.Block = b.file.cache.put(b.hash, v.Block)
+	if err != nil || b.file.cache == nil {
+		return v, err
 	}
-	return v, err
+	bits := make([]byte, b.filterSize)
+	if err := codec.ReadFull(b.file, bits, b.filterOffset()); err != nil {
+		return v, err
+	}
+	if err := filter.Verify(bits); err != nil {
+		return v, err
+	}
+	v.Block = b.file.cache.put(b.hash, v.Block, bits)
+	return v, nil
 }
 
-func (b *blockRef) cachedView() (block.View, bool) {
+func (b *blockRef) filterOffset() int64 { return b.offset + int64(b.layout.Size()) }
+
+func (b *blockRef) cachedView() (v block.View, ok bool) {
 	if b.memory != nil {
 		return block.View{Block: b.memory}, true
 	}
-	v := block.View{Block: b.file.cache.get(b.hash), File: b.file.ReaderAt, Body: b.offset + int64(b.layout.Headers+b.layout.Head)}
-	return v, v.Block != nil
+	entry := b.file.cache.get(b.hash)
+	if entry == nil {
+		return v, false
+	}
+	return block.View{Block: entry.Block, File: b.file.ReaderAt, Body: b.offset + int64(b.layout.Headers+b.layout.Head)}, true
 }
 
 // read opens a stored block, and leaves the cache alone.
@@ -89,10 +102,14 @@ func (b *blockRef) headers() ([]line.Batch, error) {
 
 // mayMatch asks the block's filter, if it has one.
 func (b *blockRef) mayMatch(p *Plan, bucket *[filter.BucketSize]byte) (bool, error) {
-	if b.memory != nil {
+	if b.memory != nil || p.filter == nil {
 		return true, nil
 	}
-	return p.filter.Passes(filter.Stored{File: b.file.ReaderAt, Offset: b.offset + int64(b.layout.Size()), Size: b.filterSize, Bucket: bucket})
+	stored := filter.Stored{File: b.file.ReaderAt, Offset: b.filterOffset(), Size: b.filterSize, Bucket: bucket}
+	if entry := b.file.cache.get(b.hash); entry != nil {
+		stored.Loaded = entry.filter
+	}
+	return p.filter.Passes(stored)
 }
 
 // blockList is the part of Source that memory tables and segments share.

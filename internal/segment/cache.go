@@ -20,44 +20,57 @@ type Cache struct {
 
 type cached struct {
 	*block.Block
-	used uint64
+	filter []byte
+
+	used  uint64
+	bytes int64
 }
 
-// NewCache returns a cache of about the given size. A block counts in full from
-// the start, though its pages are loaded only as searches need them.
+// NewCache returns a cache of about the given size. A block counts for more as
+// searches load its pages.
 func NewCache(bytes int64) *Cache { return &Cache{blocks: map[xxh3.Uint128]*cached{}, limit: bytes} }
 
-func (c *Cache) get(hash xxh3.Uint128) *block.Block {
+func (c *Cache) get(hash xxh3.Uint128) *cached {
 	if c == nil {
 		return nil
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	entry := c.blocks[hash]
-	if entry == nil {
-		return nil
+	if entry != nil {
+		c.clock++
+		entry.used = c.clock
 	}
-	c.clock++
-	entry.used = c.clock
-	return entry.Block
+	return entry
 }
 
-// put keeps b, and returns it or the copy that another search put first.
-func (c *Cache) put(hash xxh3.Uint128, b *block.Block) *block.Block {
-	if c == nil {
-		return b
-	}
+// put keeps b, which no search has yet seen, and returns it or the copy that
+// another search put first.
+func (c *Cache) put(hash xxh3.Uint128, b *block.Block, filter []byte) *block.Block {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if entry := c.blocks[hash]; entry != nil {
 		return entry.Block
 	}
-	for c.bytes += int64(b.Bytes); c.bytes > c.limit && len(c.blocks) > 0; {
+	c.clock++
+	entry := &cached{Block: b, filter: filter, used: c.clock}
+	b.OnLoad = func(bytes int) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if c.blocks[hash] == entry {
+			c.charge(entry, bytes)
+		}
+	}
+	c.blocks[hash] = entry
+	c.charge(entry, b.Resident()+len(filter))
+	return b
+}
+
+func (c *Cache) charge(entry *cached, bytes int) {
+	entry.bytes += int64(bytes)
+	for c.bytes += int64(bytes); c.bytes > c.limit && len(c.blocks) > 1; {
 		c.evict()
 	}
-	c.clock++
-	c.blocks[hash] = &cached{b, c.clock}
-	return b
 }
 
 // evict drops the least recently used of a few blocks, taken at random. Strict
@@ -65,7 +78,7 @@ func (c *Cache) put(hash xxh3.Uint128, b *block.Block) *block.Block {
 func (c *Cache) evict() {
 	var hash xxh3.Uint128
 	var oldest *cached
-	looks := 3
+	looks := 16
 	for h, entry := range c.blocks {
 		if oldest == nil || entry.used < oldest.used {
 			hash, oldest = h, entry
@@ -74,6 +87,6 @@ func (c *Cache) evict() {
 			break
 		}
 	}
-	c.bytes -= int64(oldest.Bytes)
+	c.bytes -= oldest.bytes
 	delete(c.blocks, hash)
 }

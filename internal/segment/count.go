@@ -1,10 +1,14 @@
 package segment
 
 import (
+	"slices"
 	"sync"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/shardlight/shardlight/internal/segment/block"
 	"github.com/shardlight/shardlight/internal/segment/filter"
+	"github.com/shardlight/shardlight/internal/segment/memo"
 	"github.com/shardlight/shardlight/internal/segment/rowset"
 	"github.com/shardlight/shardlight/internal/segment/tally"
 )
@@ -14,6 +18,7 @@ type counter struct {
 	plan   *Plan
 	counts *Counts
 	spec   tally.Spec
+	key    memo.Key // of a block's counts
 	blocks []blockRef
 	*countBuffers
 }
@@ -28,7 +33,9 @@ var countBufferPool = sync.Pool{New: func() any { return new(countBuffers) }}
 
 // Count adds to c the matches with from <= time < to.
 func (l *blockList) Count(p *Plan, from, to int64, c *Counts) Counter {
-	return &counter{plan: p, counts: c, spec: tally.Spec{From: from, To: to, Step: c.Step, By: c.By}, blocks: l.blocks}
+	key := xxh3.HashString128Seed(c.By, p.key.Hi+uint64(c.Step))
+	key.Lo ^= p.key.Lo
+	return &counter{plan: p, counts: c, spec: tally.Spec{From: from, To: to, Step: c.Step, By: c.By}, key: key, blocks: l.blocks}
 }
 
 func (n *counter) Close() {}
@@ -65,6 +72,13 @@ func (n *counter) count(b *blockRef) error {
 	if err != nil {
 		return err
 	}
+	whole := n.spec.From <= v.MinTime && v.MaxTime < n.spec.To && v.Diverted == 0
+	if whole {
+		if cells, ok := v.Memo.Get(n.key).(tally.Cells); ok {
+			cells.AddTo(&n.counts.Buckets)
+			return nil
+		}
+	}
 	var found bool
 	if n.matches, found, err = n.plan.match(v, n.matches); !found {
 		return err
@@ -76,7 +90,15 @@ func (n *counter) count(b *blockRef) error {
 			}
 		}
 	}
-	return n.tally.Count(v, n.matches, &n.spec, &n.counts.Buckets)
+	cells, err := n.tally.Count(v, n.matches, &n.spec)
+	if err != nil {
+		return err
+	}
+	cells.AddTo(&n.counts.Buckets)
+	if bytes := cells.Bytes(); whole && v.Memo.Takes(bytes) {
+		v.Memo.Put(n.key, slices.Clone(cells), bytes)
+	}
+	return nil
 }
 
 // countDiverted counts one batch's matches apart, and takes them out of n.matches.
@@ -94,9 +116,11 @@ func (n *counter) countDiverted(v block.View, batch int) error {
 	}
 	n.matches.Drop(n.batch)
 	d := DivertedCounts{BatchRef: v.Headers[batch].BatchRef, Home: v.Headers[batch].Home}
-	if err := n.tally.Count(v, n.batch, &n.spec, &d.Buckets); err != nil || d.Buckets == nil {
+	cells, err := n.tally.Count(v, n.batch, &n.spec)
+	if len(cells) == 0 {
 		return err
 	}
+	cells.AddTo(&d.Buckets)
 	n.counts.Diverted = append(n.counts.Diverted, d)
 	return nil
 }

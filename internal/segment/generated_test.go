@@ -50,6 +50,7 @@ func TestGeneratedShapes(t *testing.T) {
 			queries := []string{
 				"*", "level:error " + gen.FamousOrder, "service:payments -level:info", `"connection reset"`, "host:=web-1", "*8-412*", "time*",
 				`/5\d\d ms/`, "duration_ms:>=200", "-trace_id:*", "*0-", "ЗАКАЗ OR 仓库", "ConnectionPool.java:212", "*", "*", "*", "*",
+				"status:>=500", `/vehicle TB2\d+7 /`, `/order \d+-41\d\d/`, "*efac*", "trace_id:6b*", `/peer 10\.3\.\d+\.\d+:5432/`,
 			}
 			for i := 0; i < len(m.lines); i += len(m.lines) / 6 {
 				words := strings.Fields(m.lines[i].Message)

@@ -46,19 +46,30 @@ func memtableOf(t fataler, first line.Pos, batches []*line.Batch) Source {
 	return m.Snapshot()
 }
 
-func fileOf(t fataler, sources ...Source) []byte {
+// fileOf writes a segment, and warms the cache if there is one.
+func fileOf(t fataler, cache *Cache, sources ...Source) []byte {
 	t.Helper()
 	var file bytes.Buffer
-	must(t, Write(&file, sources...))
+	w := NewWriter(&file, sources...)
+	w.Cache = cache
+	for done := false; !done; {
+		var err error
+		done, err = w.Step()
+		must(t, err)
+	}
 	return file.Bytes()
+}
+
+func openOf(t fataler, cache *Cache, file []byte) *Segment {
+	t.Helper()
+	s, err := Open(bytes.NewReader(file), int64(len(file)), cache)
+	must(t, err)
+	return s
 }
 
 func segmentOf(t fataler, cache *Cache, sources ...Source) *Segment {
 	t.Helper()
-	file := fileOf(t, sources...)
-	s, err := Open(bytes.NewReader(file), int64(len(file)), cache)
-	must(t, err)
-	return s
+	return openOf(t, cache, fileOf(t, cache, sources...))
 }
 
 // tidy returns a copy of r that owns its text, with the fields in one order.

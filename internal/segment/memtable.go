@@ -100,7 +100,7 @@ func (m *Memtable) mergeLast(s *snapshot) bool {
 	if !sum.Fits() || isFull(sum.Lines, sum.Batches, sum.Bytes) {
 		return false
 	}
-	merged, err := block.Merge(views[:])
+	merged, err := block.Merge(views[:], block.NoPause)
 	if err != nil {
 		panic(err) // only reading a file can fail
 	}

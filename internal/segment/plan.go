@@ -1,12 +1,16 @@
 package segment
 
 import (
+	"math/rand/v2"
 	"sync"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/shardlight/shardlight/internal/query"
 	"github.com/shardlight/shardlight/internal/segment/block"
 	"github.com/shardlight/shardlight/internal/segment/filter"
 	"github.com/shardlight/shardlight/internal/segment/match"
+	"github.com/shardlight/shardlight/internal/segment/memo"
 	"github.com/shardlight/shardlight/internal/segment/rowset"
 )
 
@@ -15,18 +19,30 @@ import (
 type Plan struct {
 	root   *query.Node
 	filter *filter.Test
+	key    memo.Key // of a block's matches
 
 	mu   sync.Mutex
 	idle []*match.Matcher
 }
 
+// memoSeed keeps anyone from crafting a query that has the key of another.
+var memoSeed = rand.Uint64()
+
 // NewPlan prepares q.
-func NewPlan(q *query.Query) *Plan { return &Plan{root: q.Root, filter: filter.NewTest(q.Root)} }
+func NewPlan(q *query.Query) *Plan {
+	return &Plan{root: q.Root, filter: filter.NewTest(q.Root), key: xxh3.HashString128Seed(q.Source, memoSeed)}
+}
 
 func (p *Plan) matchesAll() bool { return p.root.Op == query.All }
 
-// match is match.Matcher's Match.
+// match is match.Matcher's Match, unless the block remembers the answer.
 func (p *Plan) match(v block.View, set rowset.Set) (rowset.Set, bool, error) {
+	if packed, ok := v.Memo.Get(p.key).(rowset.Packed); ok {
+		if packed.Empty() {
+			return set, false, nil
+		}
+		return packed.Unpack(set, v.Lines), true, nil
+	}
 	var m *match.Matcher
 	p.mu.Lock()
 	if n := len(p.idle); n > 0 {
@@ -40,5 +56,13 @@ func (p *Plan) match(v block.View, set rowset.Set) (rowset.Set, bool, error) {
 	p.mu.Lock()
 	p.idle = append(p.idle, m)
 	p.mu.Unlock()
+	switch {
+	case err != nil || p.matchesAll():
+	case found:
+		packed := set.Pack()
+		v.Memo.Put(p.key, packed, packed.Bytes())
+	default:
+		v.Memo.Put(p.key, rowset.Packed{}, 0)
+	}
 	return set, found, err
 }

@@ -138,13 +138,14 @@ func TestSourcesAgreeWithFilterAndSort(t *testing.T) {
 		}
 		unit := rapid.SampledFrom([]int64{1, 1e3, 1e9, math.MaxInt64 / 200}).Draw(t, "unit")
 		maxLines := rapid.SampledFrom([]int{1, 5, 40, 150}).Draw(t, "lines")
+		diverts := d.IntN(2) == 0
 		var m model
 		for range rapid.IntRange(1, 24).Draw(t, "batches") {
-			m.add(d.batch(values, 1+d.IntN(maxLines), unit), d.IntN(8) == 0)
+			m.add(d.batch(values, 1+d.IntN(maxLines), unit), diverts && d.IntN(4) == 0)
 		}
 		cache := pick(d, []*Cache{nil, NewCache(1), NewCache(1 << 30)})
 		table := memtableOf(t, 1, m.batches)
-		sources := []Source{table, segmentOf(t, cache, table)}
+		sources := []Source{table, segmentOf(t, cache, table), openOf(t, NewCache(1<<30), fileOf(t, nil, table))}
 		if cut := d.IntN(len(m.batches)); cut > 0 {
 			first := segmentOf(t, cache, memtableOf(t, 1, m.batches[:cut]))
 			sources = append(sources, segmentOf(t, cache, first, memtableOf(t, line.Pos(cut+1), m.batches[cut:])))
@@ -153,14 +154,23 @@ func TestSourcesAgreeWithFilterAndSort(t *testing.T) {
 			m.checkBatches(t, s)
 			m.checkFields(t, s)
 		}
-		for range 40 {
+		for range 30 {
 			q, err := query.Parse(d.query(values, 2))
 			must(t, err)
 			s := pick(d, sources)
-			r := Range{d.key(&m, line.MinKey), d.key(&m, line.MaxKey)}
-			m.checkScan(t, s, q, r, d.IntN(2) == 0)
-			by := pick(d, append(fieldNames, "", "", "", query.MessageField, "none"))
-			m.checkCount(t, s, q, r.After.Time, r.Before.Time, pick(d, []int64{0, 0, unit, 7 * unit, 50 * unit}), by)
+			// Later rounds meet what the blocks remember of the earlier ones.
+			by, step := "", int64(0)
+			for round := range 3 {
+				r := pick(d, []Range{allKeys, {d.key(&m, line.MinKey), d.key(&m, line.MaxKey)}})
+				m.checkScan(t, s, q, r, d.IntN(2) == 0)
+				if round == 0 || d.IntN(3) == 0 {
+					by = pick(d, append(fieldNames, "", "", "", query.MessageField, "none"))
+				}
+				if round == 0 || d.IntN(3) == 0 {
+					step = pick(d, []int64{0, 0, unit, 7 * unit, 50 * unit})
+				}
+				m.checkCount(t, s, q, r.After.Time, r.Before.Time, step, by)
+			}
 		}
 	})
 }

@@ -230,10 +230,7 @@ func (c *cursor) search(p *Plan, bounds Range) (found bool, err error) {
 		c.places = c.view.Sorted(c.rows, 6*n)
 	}
 	if c.places == nil {
-		c.own = c.own[:0]
-		for place := range c.matches.In(0, c.view.Lines) {
-			c.own = append(c.own, uint16(place))
-		}
+		c.own = c.matches.AppendTo(c.own[:0])
 		c.view.Sort(c.rows, c.own)
 		c.places = c.own
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -18,6 +19,11 @@ import (
 // small blocks, and copies the others byte for byte, so a line is compressed
 // once however often its segment is merged.
 type Writer struct {
+	// Cache, if set, is given each block that the Writer encodes.
+	Cache *Cache
+	// Pause is called about every millisecond while a block is encoded.
+	Pause block.Pause
+
 	w       io.Writer
 	err     error
 	first   line.Pos
@@ -32,7 +38,7 @@ type Writer struct {
 // NewWriter prepares to write the sources, which are memory table snapshots or
 // segments, in log order and with no gap between them.
 func NewWriter(w io.Writer, sources ...Source) *Writer {
-	out := &Writer{w: w}
+	out := &Writer{w: w, Pause: block.NoPause}
 	if len(sources) == 0 {
 		out.err = errors.New("a segment needs a source")
 		return out
@@ -50,15 +56,6 @@ func NewWriter(w io.Writer, sources ...Source) *Writer {
 		}
 	}
 	return out
-}
-
-// Write runs a Writer to its end.
-func Write(w io.Writer, sources ...Source) error {
-	for out := NewWriter(w, sources...); ; {
-		if done, err := out.Step(); done || err != nil {
-			return err
-		}
-	}
 }
 
 // Step writes one block, or else the end of the file.
@@ -120,13 +117,20 @@ func (w *Writer) encode(blocks []*blockRef, out *blockRef) (headers []line.Batch
 			return nil, err
 		}
 	}
-	merged, err := block.Merge(views)
+	merged, err := block.Merge(views, w.Pause)
 	if err != nil {
 		return nil, err
 	}
-	w.buf, out.layout = merged.Store(w.buf[:0])
-	w.buf = filter.Append(w.buf, merged)
+	w.buf, out.layout = merged.Store(w.buf[:0], w.Pause)
+	w.buf = filter.Append(w.buf, merged, w.Pause)
 	out.Summary, out.filterSize, out.hash = merged.Summary, len(w.buf)-out.layout.Size(), xxh3.Hash128(w.buf)
+	if w.Cache != nil {
+		reopened, err := merged.Reopen(w.buf, out.layout)
+		if err != nil {
+			return nil, err
+		}
+		w.Cache.put(out.hash, reopened, slices.Clone(w.buf[out.layout.Size():]))
+	}
 	return merged.Headers, nil
 }
 

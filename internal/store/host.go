@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -53,6 +54,8 @@ type Host struct {
 	sealSlots, mergeSlots chan struct{}
 	done                  chan struct{}
 	scrubber              sync.WaitGroup
+	began                 time.Time
+	searched              atomic.Int64 // when the last search began, since began
 
 	mu     sync.Mutex
 	stores map[*Store]struct{}
@@ -69,6 +72,7 @@ func NewHost(c HostConfig) *Host {
 		sealSlots:  make(chan struct{}, max(1, cores/2)),
 		mergeSlots: make(chan struct{}, max(1, cores/4)),
 		done:       make(chan struct{}),
+		began:      time.Now(),
 		stores:     map[*Store]struct{}{},
 		metrics:    newMetrics(),
 	}
@@ -113,6 +117,27 @@ func (h *Host) sleep(d time.Duration) error {
 		return ErrClosed
 	}
 }
+
+// newPause returns what long work calls to let searches go first. It sleeps, as
+// Go looks at the sockets only every 10 ms while every processor has work. A
+// node that nobody is searching does not lose that time.
+func (h *Host) newPause() func() {
+	const workFor, wary = time.Millisecond, 10 * time.Second
+	rested := time.Now()
+	return func() {
+		if h.manual || time.Since(rested) < workFor {
+			return
+		}
+		if time.Since(h.began)-time.Duration(h.searched.Load()) < wary {
+			time.Sleep(time.Microsecond)
+		} else {
+			runtime.Gosched()
+		}
+		rested = time.Now()
+	}
+}
+
+func (h *Host) noteSearch() { h.searched.Store(int64(time.Since(h.began))) }
 
 func (h *Host) scrubForever() {
 	var owed time.Duration

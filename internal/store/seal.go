@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"io"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"time"
 
@@ -95,7 +94,8 @@ func (s *Store) writeSegment(sources ...segment.Source) (*file, error) {
 	const bufferBytes = 256 << 10
 	buffered := bufio.NewWriterSize(out, bufferBytes)
 	w := segment.NewWriter(buffered, sources...)
-	for done := false; !done && err == nil; runtime.Gosched() { // searches come first
+	w.Cache, w.Pause = s.host.cache, s.host.newPause()
+	for done := false; !done && err == nil; w.Pause() {
 		select {
 		case <-s.done:
 			err = ErrClosed

@@ -27,6 +27,7 @@ import (
 	"unsafe"
 
 	"github.com/shardlight/shardlight/internal/line"
+	"github.com/shardlight/shardlight/internal/segment/memo"
 	"github.com/shardlight/shardlight/internal/segment/pattern"
 )
 
@@ -54,6 +55,11 @@ type Block struct {
 	Parts    []Part
 	choices  []uint32
 	columns  []Column
+
+	// Memo has what searches found here.
+	Memo memo.Memo
+	// OnLoad, if it is set before the block is shared, hears of each growth in Resident.
+	OnLoad func(bytes int)
 
 	// groupAt and batchAt give the group of every 64th place and the batch of
 	// every 64th row.
@@ -184,30 +190,31 @@ func (b *Block) finish() {
 		b.groupAt[i], b.batchAt[i] = uint16(group), uint16(batch)
 	}
 	b.Batches = len(b.Headers)
-	b.Bytes = 512 + 14*b.Lines + 104*b.Batches + 8*len(b.Commons) +
-		len(b.Names.text) + 4*b.Names.Len() + len(b.Patterns.text) + 68*b.Patterns.Len() +
-		20*len(b.Groups) + 88*len(b.Parts) + 4*len(b.choices) + 16*len(b.columns)
+	b.Bytes, b.Memo.Limit = b.headBytes()+rowBytes*b.Lines, 2048+4*b.Lines
 	for i := range b.pages {
 		b.Bytes += b.pages[i].size
 	}
 }
 
-// Sketches has a sketch for each pattern, and their union for each part.
+// dictionary serves every block of the process.
+var dictionary pattern.Dictionary
+
+// Sketches has each pattern's sketch, and their union for each part.
 type Sketches struct {
-	Patterns, Parts []pattern.Sketch
+	pattern.Numbered
+	Parts []pattern.Sketch
 }
+
+// Of returns the sketch of one of the block's patterns.
+func (s *Sketches) Of(pattern uint32) *pattern.Sketch { return &s.Sketches[s.Numbers[pattern]] }
 
 // Sketches works them out on the first search, so that ingest does not pay.
 func (b *Block) Sketches() *Sketches {
 	b.sketchOnce.Do(func() {
-		all := make([]pattern.Sketch, b.Patterns.Len()+len(b.Parts))
-		s := Sketches{all[:b.Patterns.Len()], all[b.Patterns.Len():]}
-		for i := range s.Patterns {
-			s.Patterns[i] = b.Pattern(uint32(i)).Sketch()
-		}
+		s := Sketches{dictionary.Number(b.Patterns.Len(), b.Pattern), make([]pattern.Sketch, len(b.Parts))}
 		for i := range s.Parts {
 			for _, choice := range b.Choices(&b.Parts[i]) {
-				s.Parts[i].Include(&s.Patterns[choice])
+				s.Parts[i].Include(s.Of(choice))
 			}
 		}
 		b.sketches = s

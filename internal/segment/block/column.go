@@ -1,6 +1,7 @@
 package block
 
 import (
+	"encoding/binary"
 	"math/bits"
 	"sync/atomic"
 )
@@ -83,6 +84,34 @@ func (c *Cells) All(dst []uint64, column int) []uint64 {
 	dst = sized(dst, c.Lines)
 	gather(dst, c.planes(col), col.Fixed, col.Varying)
 	return dst
+}
+
+// Shorts is All for a column whose Ceiling fits 16 bits. Slack follows the numbers.
+func (c *Cells) Shorts(dst []uint16, column int) []uint16 {
+	col := &c.Columns[column]
+	dst = sized(dst, c.Lines+Slack)
+	low, high := c.data[col.offset:], c.data[col.offset:]
+	if col.Varying == 3 {
+		high = high[c.Lines:]
+	}
+	const four = 0x0001000100010001
+	keep, fixed := byteMasks[col.Varying]*four, col.Fixed*four
+	for i := 0; i < c.Lines && col.Varying != 0; i += 4 {
+		v := (widen(low[i:])|widen(high[i:])<<8)&keep | fixed
+		out := dst[i : i+4]
+		out[0], out[1], out[2], out[3] = uint16(v), uint16(v>>16), uint16(v>>32), uint16(v>>48)
+	}
+	for i := 0; col.Varying == 0 && i < c.Lines; i++ {
+		dst[i] = uint16(col.Fixed)
+	}
+	return dst
+}
+
+// widen spreads four bytes over 16 bits each.
+func widen(b []byte) uint64 {
+	v := uint64(binary.LittleEndian.Uint32(b))
+	v = (v | v<<16) & 0x0000ffff0000ffff
+	return (v | v<<8) & 0x00ff00ff00ff00ff
 }
 
 func (c *Cells) planes(col *Column) []byte {

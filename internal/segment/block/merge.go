@@ -39,9 +39,16 @@ type piece struct {
 
 var mergers = sync.Pool{New: func() any { return new(merger) }}
 
+// Pause is called every so often by work that takes many milliseconds, so that
+// its caller can let searches go first.
+type Pause func()
+
+// NoPause is the Pause that does nothing.
+func NoPause() {}
+
 // Merge joins consecutive blocks, whose summaries added up must not pass
 // MaxLines or MaxBatches. It copies planes, and looks at no line's text.
-func Merge(views []View) (*Block, error) {
+func Merge(views []View, pause Pause) (*Block, error) {
 	m := mergers.Get().(*merger)
 	defer m.release()
 	m.reset()
@@ -72,6 +79,7 @@ func Merge(views []View) (*Block, error) {
 		}
 		m.mergeGroup(rest[:n], rows)
 		rest = rest[n:]
+		pause()
 	}
 	m.complete(b, rows)
 	return b, nil

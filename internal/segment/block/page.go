@@ -29,6 +29,7 @@ type pageWriter struct {
 	sizes  []byte // of the sections of body, as varints
 	pageOf []uint16
 	pages  int
+	pause  Pause
 }
 
 func (b *Block) loadedCells(p *Part) Cells { return b.cellsIn(p, *b.pages[p.page].data.Load()) }
@@ -112,6 +113,7 @@ func (w *pageWriter) endPage(start int, parts []uint32) {
 func (w *pageWriter) endSection(start int) {
 	w.body = codec.Seal(w.body, start)
 	w.sizes = codec.AppendInt(w.sizes, len(w.body)-start)
+	w.pause()
 }
 
 func (b *Block) decodePage(n int, section []byte) error {
@@ -140,7 +142,9 @@ func (b *Block) decodePage(n int, section []byte) error {
 	if err := r.Close("block page"); err != nil {
 		return err
 	}
-	b.pages[n].data.CompareAndSwap(nil, &data)
+	if b.pages[n].data.CompareAndSwap(nil, &data) {
+		b.loaded(len(data))
+	}
 	return nil
 }
 

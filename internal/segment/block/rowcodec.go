@@ -141,6 +141,8 @@ func (b *Block) decodeRows(section []byte) error {
 		}
 		left[u] = left[u][n:]
 	}
-	b.rows.CompareAndSwap(nil, rows)
+	if b.rows.CompareAndSwap(nil, rows) {
+		b.loaded(rowBytes * b.Lines)
+	}
 	return nil
 }

@@ -30,6 +30,7 @@ func (w *pageWriter) tryShared(parts []uint32) bool {
 			s.cells[slot] = cells.All(s.cells[slot], 1+slot)
 		}
 		s.refer()
+		w.pause()
 	}
 	const refBytes = 2
 	distinct := len(s.distinct[0])

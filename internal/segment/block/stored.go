@@ -19,10 +19,10 @@ type Layout struct{ Headers, Head, Body int }
 func (l Layout) Size() int { return l.Headers + l.Head + l.Body }
 
 // Store appends the stored form of a block that is wholly in memory.
-func (b *Block) Store(dst []byte) ([]byte, Layout) {
+func (b *Block) Store(dst []byte, pause Pause) ([]byte, Layout) {
 	// The body is put where the rest will go, and moved up once their size is known.
 	start := len(dst)
-	w := pageWriter{Block: b, body: b.appendRows(dst, codec.Thorough)}
+	w := pageWriter{Block: b, pause: pause, body: b.appendRows(dst, codec.Thorough)}
 	w.endSection(start)
 	w.writePages()
 	front := codec.Seal(appendHeaders(nil, b.Headers), 0)

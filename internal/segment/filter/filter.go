@@ -110,6 +110,8 @@ type Stored struct {
 	File   io.ReaderAt
 	Offset int64
 	Size   int
+	// Loaded, if set, is the whole filter, already verified.
+	Loaded []byte
 	// Bucket is scratch space, so that a probe allocates nothing.
 	Bucket *[BucketSize]byte
 }
@@ -138,15 +140,17 @@ func (t *Test) Passes(f Stored) (bool, error) {
 }
 
 func (f Stored) has(key uint64) (bool, error) {
-	if err := codec.ReadFull(f.File, f.Bucket[:], f.Offset+int64(bucketOf(key, f.Size/BucketSize)*BucketSize)); err != nil {
+	at, bucket := bucketOf(key, f.Size/BucketSize)*BucketSize, f.Bucket[:]
+	if f.Loaded != nil {
+		bucket = f.Loaded[at:]
+	} else if err := codec.ReadFull(f.File, bucket, f.Offset+int64(at)); err != nil {
 		return false, err
-	}
-	if err := Verify(f.Bucket[:]); err != nil {
+	} else if err := Verify(bucket); err != nil {
 		return false, err
 	}
 	for range probes {
 		var bit uint64
-		if key, bit = nextBit(key); f.Bucket[bit>>3]&(1<<(bit&7)) == 0 {
+		if key, bit = nextBit(key); bucket[bit>>3]&(1<<(bit&7)) == 0 {
 			return false, nil
 		}
 	}

@@ -113,7 +113,7 @@ type collector struct {
 var collectors = sync.Pool{New: func() any { return new(collector) }}
 
 // Append appends the filter of a block that is wholly in memory.
-func Append(dst []byte, b *block.Block) []byte {
+func Append(dst []byte, b *block.Block, pause block.Pause) []byte {
 	c := collectors.Get().(*collector)
 	defer collectors.Put(c)
 	c.keys, c.sites, c.sitesEnd = c.keys[:0], c.sites[:0], append(c.sitesEnd[:0], 0)
@@ -124,6 +124,7 @@ func Append(dst []byte, b *block.Block) []byte {
 	for i := range b.Parts {
 		if b.Parts[i].Slots > 0 {
 			c.addPart(b, &b.Parts[i])
+			pause()
 		}
 	}
 	return appendFilter(dst, c.keys)

@@ -12,18 +12,19 @@ import (
 )
 
 // verdict is what a leaf makes of all the values of one pattern.
-type verdict uint32
+type verdict uint16
 
 const (
-	unknown    verdict = iota
-	never              // none matches
-	always             // all match
-	rendered           // each must be rendered and tested
-	bareNumber         // each is a number and nothing else
-	firstRule          // and up: leaf.rule says
+	unknown       verdict = iota
+	probesSuffice         // unknown too, but a match has a cell that a probe finds
+	never                 // none matches
+	always                // all match
+	rendered              // each must be rendered and tested
+	bareNumber            // each is a number and nothing else
+	firstRule             // and up: leaf.rule says
 )
 
-// A leaf remembers this many rules and patterns at most. Past that it is
+// A leaf remembers this many rules at most. Past that it is
 // slower, and no less right.
 const maxRemembered = 1 << 13
 
@@ -36,6 +37,7 @@ type rule struct {
 
 type leaf struct {
 	*query.Node
+	matcher      *Matcher
 	need         pattern.Need
 	probes       []probe
 	probedDigits string
@@ -51,17 +53,20 @@ type leaf struct {
 	fragment         *query.Node
 	automaton        *automaton
 	automatonIsExact bool
-	walks            map[pattern.Pattern]verdict
 
-	rules   []rule
-	numbers []verdict // by cell
+	rules  []rule
+	sieves map[verdict]*sieve
+	// verdicts is by pattern number, in one edition of the dictionary.
+	verdicts []verdict
+	edition  uint64
+
 	options []equality
 	witness []byte
 }
 
-func newLeaf(n *query.Node) *leaf {
+func newLeaf(n *query.Node, m *Matcher) *leaf {
 	whole := n.Op == query.Text || n.Op == query.Exact
-	l := &leaf{Node: n, need: pattern.NeedOf(n.Needles, whole), touchesSlots: true}
+	l := &leaf{Node: n, matcher: m, need: pattern.NeedOf(n.Needles, whole), touchesSlots: true}
 	if n.Op == query.Regexp || n.Op == query.Compare || n.Op == query.Present {
 		return l
 	}
@@ -160,50 +165,32 @@ func isBareNumber(p pattern.Pattern) bool {
 
 // matchNumber tests a value that is just this Number cell.
 func (l *leaf) matchNumber(cell uint64) bool {
-	const fourDigits = 11111
-	if cell < uint64(len(l.numbers)) && l.numbers[cell] != unknown {
-		return l.numbers[cell] == always
-	}
 	l.witness = pattern.Number.Append(l.witness[:0], cell)
-	matches := l.MatchValue(asString(l.witness))
-	if cell < fourDigits {
-		l.numbers = append(l.numbers, make([]verdict, max(0, int(cell)+1-len(l.numbers)))...)
-		l.numbers[cell] = verdictOf(matches)
-	}
-	return matches
+	return l.MatchValue(asString(l.witness))
 }
 
 // judgeByAutomaton serves the leaves that can match part of a slot.
 func (l *leaf) judgeByAutomaton(p pattern.Pattern) verdict {
-	if l.walks == nil {
+	if l.automaton == nil {
 		l.prepareAutomaton()
 	}
 	// Long text has a crowded sketch, and is quicker searched than walked.
 	if l.fragment != nil && len(p) > 128 && p.OnlyNumbers() && !l.fragment.MatchValue(p.Text()) {
 		return never
 	}
-	v, ok := l.walks[p]
-	if ok {
-		return v
-	}
-	switch w, outcome := l.automaton.plan(p); {
+	w, state := l.automaton.plan(p)
+	switch {
 	case w != nil:
-		v = l.addRule(w, nil)
-	case outcome == overflowed || outcome == accepted && !l.automatonIsExact:
-		if v = rendered; p.Slots() == 0 {
-			v = verdictOf(l.MatchValue(p.Text()))
-		}
-	default:
-		v = verdictOf(outcome == accepted)
+		return l.addRule(w, nil)
+	case state != overflowed && (state != accepted || l.automatonIsExact):
+		return verdictOf(state == accepted)
+	case p.Slots() == 0:
+		return verdictOf(l.MatchValue(p.Text()))
 	}
-	if len(p) < 1024 && len(l.walks) < maxRemembered {
-		l.walks[pattern.Pattern(strings.Clone(string(p)))] = v
-	}
-	return v
+	return rendered
 }
 
 func (l *leaf) prepareAutomaton() {
-	l.walks = map[pattern.Pattern]verdict{}
 	longest := ""
 	for _, needle := range l.Needles {
 		for piece := range strings.FieldsFuncSeq(needle, func(r rune) bool { return '0' <= r && r <= '9' || r == 0x1b }) {

@@ -22,6 +22,8 @@ import (
 // one goroutine at a time.
 type Matcher struct {
 	root *node
+	// These count what its leaves have taken, as a query may have a thousand.
+	sieves, lasting int
 }
 
 type node struct {
@@ -32,16 +34,20 @@ type node struct {
 }
 
 // New returns a Matcher for the query.
-func New(root *query.Node) *Matcher { return &Matcher{newNode(root)} }
+func New(root *query.Node) *Matcher {
+	m := new(Matcher)
+	m.root = m.newNode(root)
+	return m
+}
 
-func newNode(n *query.Node) *node {
+func (m *Matcher) newNode(n *query.Node) *node {
 	out := &node{op: n.Op}
 	if n.IsLeaf() {
-		out.leaf = newLeaf(n)
+		out.leaf = newLeaf(n, m)
 		out.cost = out.leaf.cost()
 	}
 	for _, child := range n.Children {
-		out.children = append(out.children, newNode(child))
+		out.children = append(out.children, m.newNode(child))
 		out.cost += out.children[len(out.children)-1].cost
 	}
 	slices.SortStableFunc(out.children, func(a, b *node) int { return a.cost - b.cost })
@@ -52,8 +58,12 @@ func newNode(n *query.Node) *node {
 type run struct {
 	block.View
 	spare []rowset.Set
-	// verdicts has the current leaf's verdict on each pattern of the block.
+	// verdicts has the current leaf's verdict on each pattern: by its number in
+	// sketches, or without those, in the block.
 	verdicts []verdict
+	sketches *block.Sketches
+	scratch  []verdict
+	shorts   []uint16
 	// choices has its verdict on each choice of the current part.
 	choices  []verdict
 	distinct []verdict
@@ -72,7 +82,7 @@ func (m *Matcher) Match(v block.View, set rowset.Set) (matches rowset.Set, found
 	set = set.Reset(v.Lines)
 	set.AddRange(0, v.Lines)
 	found, err = r.narrow(m.root, set)
-	r.View = block.View{}
+	r.View, r.sketches, r.verdicts = block.View{}, nil, nil
 	runs.Put(r)
 	return set, found && v.Lines > 0, err
 }
@@ -136,17 +146,12 @@ func (r *run) matchLeaf(l *leaf, live, out rowset.Set) error {
 			return nil
 		}
 	}
-	r.verdicts = slices.Grow(r.verdicts[:0], r.Patterns.Len())[:r.Patterns.Len()]
-	clear(r.verdicts)
 	if len(l.probes) > 0 {
 		r.probed = r.probed.Reset(r.Lines)
 	}
-	// A field other than the message has few patterns, and they are short.
-	var sketches *block.Sketches
-	if name <= block.Message && len(l.Needles) > 0 {
-		sketches = r.Sketches()
-	}
-	if err := r.matchCommons(l, name, sketches, out); err != nil {
+	r.prepareVerdicts(l, name)
+	sketches := r.sketches
+	if err := r.matchCommons(l, name, out); err != nil {
 		return err
 	}
 	for i := range r.Parts {
@@ -160,9 +165,9 @@ func (r *run) matchLeaf(l *leaf, live, out rowset.Set) error {
 		}
 		var err error
 		if sketches != nil && len(l.probes) > 0 && len(r.Choices(p)) >= minProbedChoices {
-			err = r.probePart(l, i, sketches, live, out)
+			err = r.probePart(l, i, live, out)
 		} else {
-			err = r.matchPart(l, p, sketches, live, out)
+			err = r.matchPart(l, p, live, out)
 		}
 		if err != nil {
 			return err
@@ -171,20 +176,57 @@ func (r *run) matchLeaf(l *leaf, live, out rowset.Set) error {
 	return nil
 }
 
-func (r *run) verdictOn(l *leaf, pattern uint32, sketches *block.Sketches) verdict {
-	if sketches != nil && !l.need.Met(&sketches.Patterns[pattern]) {
-		return never
+// maxLasting leaves of a Matcher keep their verdicts from block to block.
+const maxLasting = 32
+
+func (r *run) prepareVerdicts(l *leaf, name int) {
+	n := r.Patterns.Len()
+	// A field other than the message has few patterns, and they are short.
+	if r.sketches = nil; name <= block.Message {
+		r.sketches = r.Sketches()
+		n = len(r.sketches.Sketches)
+		if l.edition == 0 && l.matcher.lasting < maxLasting {
+			l.edition, l.matcher.lasting = r.sketches.Edition, l.matcher.lasting+1
+		}
 	}
-	if r.verdicts[pattern] == unknown {
-		r.verdicts[pattern] = l.judge(r.Pattern(pattern))
+	if r.sketches == nil || l.edition == 0 {
+		r.scratch = append(r.scratch[:0], make([]verdict, n)...)
+		r.verdicts = r.scratch
+		return
 	}
-	return r.verdicts[pattern]
+	if l.edition != r.sketches.Edition {
+		l.edition, l.verdicts = r.sketches.Edition, l.verdicts[:0]
+	}
+	l.verdicts = append(l.verdicts, make([]verdict, max(0, n-len(l.verdicts)))...)
+	r.verdicts = l.verdicts
 }
 
-func (r *run) matchCommons(l *leaf, name int, sketches *block.Sketches, out rowset.Set) error {
+// noted returns where the current leaf's verdict on a pattern is kept.
+func (r *run) noted(pattern uint32) *verdict {
+	if r.sketches != nil {
+		pattern = r.sketches.Numbers[pattern]
+	}
+	return &r.verdicts[pattern]
+}
+
+func (r *run) verdictOn(l *leaf, pattern uint32) verdict {
+	v := r.noted(pattern)
+	if *v < never {
+		r.judge(l, pattern, v)
+	}
+	return *v
+}
+
+func (r *run) judge(l *leaf, pattern uint32, v *verdict) {
+	if *v = never; r.sketches == nil || l.need.Met(r.sketches.Of(pattern)) {
+		*v = l.judge(r.Pattern(pattern))
+	}
+}
+
+func (r *run) matchCommons(l *leaf, name int, out rowset.Set) error {
 	batch := 0
 	for i, c := range r.Commons {
-		if name >= 0 && int(c.Name) != name || r.verdictOn(l, c.Pattern, sketches) == never {
+		if name >= 0 && int(c.Name) != name || r.verdictOn(l, c.Pattern) == never {
 			continue
 		}
 		for int(r.Spans[batch+1].Common) <= i {

@@ -14,10 +14,10 @@ import (
 const maxDistinct = 12
 
 // matchPart judges each of a part's patterns, and applies the verdicts to its lines.
-func (r *run) matchPart(l *leaf, p *block.Part, sketches *block.Sketches, live, out rowset.Set) error {
+func (r *run) matchPart(l *leaf, p *block.Part, live, out rowset.Set) error {
 	r.choices, r.distinct = r.choices[:0], r.distinct[:0]
 	for _, choice := range r.Choices(p) {
-		v := r.verdictOn(l, choice, sketches)
+		v := r.verdictOn(l, choice)
 		r.choices = append(r.choices, v)
 		if len(r.distinct) <= maxDistinct && !slices.Contains(r.distinct, v) {
 			r.distinct = append(r.distinct, v)
@@ -25,13 +25,9 @@ func (r *run) matchPart(l *leaf, p *block.Part, sketches *block.Sketches, live, 
 	}
 	g := &r.Groups[p.Group]
 	start, end := int(g.Start), int(g.End)
-	byPlanes, possible := len(r.distinct) <= maxDistinct, false
-	for _, v := range r.distinct {
-		byPlanes = byPlanes && v != rendered && v != bareNumber && (v < firstRule || l.rule(v).walk == nil)
-		possible = possible || v != never && (v < firstRule || l.rule(v).possible(r.Columns(p)))
-	}
+	few := len(r.distinct) <= maxDistinct
 	switch {
-	case byPlanes && !possible:
+	case few && !slices.ContainsFunc(r.distinct, func(v verdict) bool { return v != never && (v < firstRule || l.rule(v).possible(r.Columns(p))) }):
 		return nil
 	case len(r.distinct) == 1 && r.distinct[0] == always:
 		out.AddRange(start, end)
@@ -41,7 +37,7 @@ func (r *run) matchPart(l *leaf, p *block.Part, sketches *block.Sketches, live, 
 	if err != nil {
 		return err
 	}
-	if !byPlanes {
+	if !few {
 		for place := range live.In(start, end) {
 			if v := r.choices[cells.Get(0, place-start)]; v != never && r.matchLine(l, v, p, &cells, place-start) {
 				out.Add(place)
@@ -50,10 +46,12 @@ func (r *run) matchPart(l *leaf, p *block.Part, sketches *block.Sketches, live, 
 		return nil
 	}
 	for _, v := range r.distinct {
-		switch v {
-		case never:
-		case always:
+		switch {
+		case v == never:
+		case v == always:
 			r.matchChoices(&cells, start, live, out)
+		case v < firstRule || l.rule(v).walk != nil:
+			r.matchEach(l, v, p, &cells, start, live, out)
 		default:
 			for _, equalities := range l.rule(v).options {
 				r.compare(&cells, equalities, v, start, live, out)

@@ -46,14 +46,21 @@ func probesFor(folded string) (probes []probe, digits string) {
 }
 
 // probePart is matchPart for a leaf that has probes.
-func (r *run) probePart(l *leaf, part int, sketches *block.Sketches, live, out rowset.Set) error {
-	p, sketch := &r.Parts[part], &sketches.Parts[part]
+func (r *run) probePart(l *leaf, part int, live, out rowset.Set) error {
+	p, sketch := &r.Parts[part], &r.sketches.Parts[part]
 	choices, g := r.Choices(p), &r.Groups[p.Group]
 	start, end := int(g.Start), int(g.End)
 	// Text that has the number in it, and not in a slot, is for matchPart.
 	for i := 0; !sketch.Regular() && i < len(choices); i++ {
-		if s := &sketches.Patterns[choices[i]]; !s.Regular() && l.need.Met(s) && l.mayBeInText(r.Pattern(choices[i])) {
-			return r.matchPart(l, p, sketches, live, out)
+		v := r.noted(choices[i])
+		if *v == never || *v == probesSuffice {
+			continue
+		}
+		if s := r.sketches.Of(choices[i]); !s.Regular() && l.need.Met(s) && l.mayBeInText(r.Pattern(choices[i])) {
+			return r.matchPart(l, p, live, out)
+		}
+		if *v == unknown {
+			*v = probesSuffice
 		}
 	}
 	var cells block.Cells
@@ -74,7 +81,7 @@ func (r *run) probePart(l *leaf, part int, sketches *block.Sketches, live, out r
 		return nil
 	}
 	for place := range r.probed.In(start, end) {
-		if v := r.verdictOn(l, choices[cells.Get(0, place-start)], sketches); v != never && r.matchLine(l, v, p, &cells, place-start) {
+		if v := r.verdictOn(l, choices[cells.Get(0, place-start)]); v != never && r.matchLine(l, v, p, &cells, place-start) {
 			out.Add(place)
 		}
 	}

@@ -114,7 +114,32 @@ func (a *automaton) plan(p pattern.Pattern) (*walk, state) {
 	if needed == 0 {
 		return nil, rejected
 	}
+	a.prune(w.hops[:needed])
 	return a.keep(walk{w.start, w.hops[:needed]}), untried
+}
+
+// prune rejects at once each state from which no later hop can accept.
+func (a *automaton) prune(hops []hop) {
+	for n := len(hops) - 1; n >= 0; n-- {
+		for i, s := range hops[n].to {
+			if s >= initial && (n == len(hops)-1 || !slices.ContainsFunc(a.reach(s, hops[n+1].kind), func(s state) bool { return hops[n+1].after(s) != rejected })) {
+				hops[n].to[i] = rejected
+			}
+		}
+	}
+}
+
+// after returns the state after the hop's text.
+func (h *hop) after(s state) state {
+	if at := slices.Index(h.from, s); at >= 0 {
+		return h.to[at]
+	}
+	return overflowed // only a malformed cell can do this
+}
+
+// take returns the state after a cell and the hop's text.
+func (h *hop) take(a *automaton, s state, cell uint64) state {
+	return h.after(a.overCell(s, h.kind, cell))
 }
 
 // keep returns a lasting copy of w. Most patterns share theirs with many others.
@@ -158,11 +183,7 @@ func (w *walk) run(a *automaton, cells *block.Cells, i int) state {
 	s := w.start
 	for n := range w.hops {
 		h := &w.hops[n]
-		at := slices.Index(h.from, a.overCell(s, h.kind, cells.Get(h.column, i)))
-		if at < 0 { // only a malformed cell can do this
-			return overflowed
-		}
-		if s = h.to[at]; s < initial {
+		if s = h.take(a, s, cells.Get(h.column, i)); s < initial {
 			break
 		}
 	}

@@ -110,3 +110,22 @@ func (s Set) Drop(other Set) bool {
 	}
 	return left != 0
 }
+
+// Bits yields first+i for each bit i of window, in order.
+func Bits(window uint64, first int) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for left := window; left != 0 && yield(first+bits.TrailingZeros64(left)); {
+			left &= left - 1
+		}
+	}
+}
+
+// AppendTo appends the lines of a set of at most 65,536, in order.
+func (s Set) AppendTo(lines []uint16) []uint16 {
+	for i, word := range s {
+		for line := range Bits(word, 64*i) {
+			lines = append(lines, uint16(line))
+		}
+	}
+	return lines
+}

@@ -1,6 +1,7 @@
 package tally
 
 import (
+	"math"
 	"slices"
 	"strings"
 
@@ -80,6 +81,10 @@ func (t *Tally) countPart(p *block.Part, start, end int) error {
 	if err != nil {
 		return err
 	}
+	if t.rows == nil && len(choices) == 1 && p.Slots == 1 && cells.Columns[1].Ceiling() <= math.MaxUint16 && t.set.CountIn(start, end) > cells.Lines/16 {
+		t.countShorts(choices[0], &cells, start)
+		return nil
+	}
 	for place := range t.set.In(start, end) {
 		v := value{pattern: choices[cells.Get(0, place-start)]}
 		if p.Slots == 1 {
@@ -91,6 +96,27 @@ func (t *Tally) countPart(p *block.Part, start, end int) error {
 		t.countLine(v, place)
 	}
 	return nil
+}
+
+// countShorts counts values that differ only in one small number, as statuses do.
+func (t *Tally) countShorts(pattern uint32, cells *block.Cells, start int) {
+	if t.byShort == nil {
+		t.byShort = new([1 << 16]uint32)
+	}
+	t.shorts = cells.Shorts(t.shorts, 1)
+	// The distinct numbers gather at the front, behind the line being read.
+	shorts, counts, distinct := t.shorts, t.byShort, 0
+	for place := range t.set.In(start, start+cells.Lines) {
+		n := shorts[place-start]
+		if counts[n]++; counts[n] == 1 {
+			shorts[distinct] = n
+			distinct++
+		}
+	}
+	for _, n := range shorts[:distinct] {
+		t.add(value{uint64(n), pattern}, int(counts[n]))
+		counts[n] = 0
+	}
 }
 
 // number returns the value that stands for some text.

@@ -4,7 +4,8 @@ package tally
 
 import (
 	"math"
-	"sort"
+	"math/bits"
+	"slices"
 	"strings"
 
 	"github.com/shardlight/shardlight/internal/segment/block"
@@ -29,6 +30,30 @@ func Add(buckets *map[Bucket]uint64, b Bucket, lines int) {
 	(*buckets)[b] += uint64(lines)
 }
 
+// Cell is the number of a block's lines in one bucket.
+type Cell struct {
+	Bucket
+	Lines int
+}
+
+// Cells is the count of one block.
+type Cells []Cell
+
+// AddTo adds the cells to buckets, and makes the map if it is nil.
+func (c Cells) AddTo(buckets *map[Bucket]uint64) {
+	for i := range c {
+		Add(buckets, c[i].Bucket, c[i].Lines)
+	}
+}
+
+// Bytes is the memory that the cells take.
+func (c Cells) Bytes() (n int) {
+	for i := range c {
+		n += 40 + len(c[i].Value)
+	}
+	return n
+}
+
 // Spec says what to count: the lines with From <= time < To.
 type Spec struct {
 	From, To int64
@@ -44,6 +69,23 @@ type step struct {
 }
 
 func (s *step) has(t int64) bool { return uint64(t-s.first) <= uint64(s.last-s.first) }
+
+// outside keeps the bits of window whose times are not in the step.
+func (s *step) outside(times []int64, window uint64) (left uint64) {
+	first, span := s.first, uint64(s.last-s.first)
+	if window == math.MaxUint64 {
+		for _, t := range slices.Backward(times[:64]) {
+			_, beyond := bits.Sub64(span, uint64(t-first), 0)
+			left = 2*left + beyond
+		}
+		return left
+	}
+	for i := range rowset.Bits(window, 0) {
+		_, beyond := bits.Sub64(span, uint64(times[i]-first), 0)
+		left |= beyond << (i & 63)
+	}
+	return left
+}
 
 func (s *Spec) stepAt(t int64) step {
 	switch {
@@ -78,37 +120,41 @@ type Tally struct {
 	step step        // that of the last line
 
 	table   table
-	batches []value // each batch's common value of the field
+	cells   Cells
+	shorts  []uint16
+	byShort *[1 << 16]uint32 // all zero between calls
+	batches []value          // each batch's common value of the field
 	spelled []string
 	numbers map[string]uint64 // the inverse of spelled
 	reader  block.Reader
 	text    []byte
 }
 
-// Count adds the lines of set to buckets.
-func (t *Tally) Count(v block.View, set rowset.Set, spec *Spec, buckets *map[Bucket]uint64) (err error) {
+// Count counts the lines of set. The list is valid until the next call.
+func (t *Tally) Count(v block.View, set rowset.Set, spec *Spec) (_ Cells, err error) {
 	t.View, t.spec, t.set, t.step = v, spec, set, spec.stepAt(v.MinTime)
 	defer func() { t.View, t.spec, t.set, t.rows = block.View{}, nil, nil, nil }()
 	if !t.step.has(v.MaxTime) {
 		if t.rows, err = v.Rows(); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	t.table.reset()
 	clear(t.numbers)
 	t.spelled = t.spelled[:0]
 	if spec.By == "" {
-		t.countAll(value{pattern: noValue})
+		t.countRange(value{pattern: noValue}, 0, t.Lines)
 	} else if name := v.Names.Index(spec.By); name < 0 {
-		t.countAll(value{pattern: absent})
+		t.countRange(value{pattern: absent}, 0, t.Lines)
 	} else if err := t.countBy(uint32(name)); err != nil {
-		return err
+		return nil, err
 	}
+	t.cells = t.cells[:0]
 	for _, at := range t.table.used {
 		e := &t.table.entries[at]
-		Add(buckets, Bucket{Time: e.time, Value: t.spell(e.value), Absent: e.pattern == absent}, int(e.lines))
+		t.cells = append(t.cells, Cell{Bucket{Time: e.time, Value: t.spell(e.value), Absent: e.pattern == absent}, int(e.lines)})
 	}
-	return nil
+	return t.cells, nil
 }
 
 // spell returns a value's text, which does not keep the block in memory.
@@ -133,38 +179,24 @@ func (t *Tally) add(v value, lines int) {
 	}
 }
 
-// countAll counts every line of the set under one value.
-func (t *Tally) countAll(v value) {
-	var sorted []uint16
-	if t.rows != nil && t.set.Count() == t.Lines {
-		// Looking at each time costs about a sixth of sorting them.
-		sorted = t.Sorted(t.rows, t.Lines/6)
-	}
-	if sorted == nil {
-		t.countRange(v, 0, t.Lines)
-	}
-	for len(sorted) > 0 {
-		t.step = t.spec.stepAt(t.rows.Times[sorted[0]])
-		n := sort.Search(len(sorted), func(i int) bool { return t.rows.Times[sorted[i]] > t.step.last })
-		t.add(v, n)
-		sorted = sorted[n:]
-	}
-}
-
 // countRange counts the set's lines with start <= place < end under one value.
 func (t *Tally) countRange(v value, start, end int) {
 	if t.rows == nil {
 		t.add(v, t.set.CountIn(start, end))
 		return
 	}
-	run, times, step := 0, t.rows.Times, t.step
-	for place := range t.set.In(start, end) {
-		if !step.has(times[place]) {
-			t.add(v, run)
-			step, run = t.spec.stepAt(times[place]), 0
-			t.step = step
+	run := 0
+	for at := start; at < end; at += 64 {
+		window := t.set.Window(at, end)
+		// Most lines are in the same step as the line before them.
+		for window != 0 {
+			outside := t.step.outside(t.rows.Times[at:], window)
+			run += bits.OnesCount64(window &^ outside)
+			if window = outside; window != 0 {
+				t.add(v, run)
+				t.step, run = t.spec.stepAt(t.rows.Times[at+63-bits.LeadingZeros64(window)]), 0
+			}
 		}
-		run++
 	}
 	t.add(v, run)
 }

@@ -1,0 +1,63 @@
+// Package memo remembers what searches found in one block. In an outage many
+// people ask the same thing, again and again, and a block never changes.
+package memo
+
+import (
+	"sync"
+
+	"github.com/zeebo/xxh3"
+)
+
+// Key is a hash of the whole question.
+type Key = xxh3.Uint128
+
+// entryBytes is about what an entry costs beside its value.
+const entryBytes = 96
+
+// Memo holds answers of up to Limit bytes in all. It keeps two generations: an
+// answer that is not asked for while one fills goes with the one before.
+type Memo struct {
+	Limit int
+
+	mu         sync.Mutex
+	young, old map[Key]entry
+	youngBytes int
+}
+
+type entry struct {
+	value any
+	bytes int
+}
+
+// Get returns an answer, which the caller must not change, or nil.
+func (m *Memo) Get(key Key) any {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	e, ok := m.young[key]
+	if !ok {
+		if e, ok = m.old[key]; ok {
+			m.add(key, e)
+		}
+	}
+	return e.value
+}
+
+// Takes reports whether Put would keep an answer of this size.
+func (m *Memo) Takes(bytes int) bool { return bytes <= m.Limit/8 }
+
+// Put keeps an answer, unless it is too large.
+func (m *Memo) Put(key Key, value any, bytes int) {
+	if m.Takes(bytes) {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.add(key, entry{value, bytes + entryBytes})
+	}
+}
+
+func (m *Memo) add(key Key, e entry) {
+	if m.young == nil || m.youngBytes+e.bytes > m.Limit/2 {
+		m.young, m.old, m.youngBytes = map[Key]entry{}, m.young, 0
+	}
+	m.young[key] = e
+	m.youngBytes += e.bytes
+}

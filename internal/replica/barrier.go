@@ -115,7 +115,7 @@ func (r *Replica) barrierPassed(t *transfer) {
 	p := t.peer
 	p.failure, p.lag = 0, 0
 	if p.synced {
-		p.pullAt = r.now.Add(p.interval)
+		p.pullAt, p.endAtPull = r.now.Add(p.interval), r.end
 	}
 	if r.settle(t.covers, 0) { // it won, so it is asked first next time
 		i := slices.Index(r.peers, p)

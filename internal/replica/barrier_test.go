@@ -103,7 +103,7 @@ func TestPullsLeaveBatchesThatAreOnTheirWay(t *testing.T) {
 		t.Errorf("%d fetches for batches that were only late", w.sent[fetchKind])
 	}
 	batch := w.save(a, b)
-	if !w.until(2*pullInterval, func() bool { return w.nodes[c].holds(batch) }) {
+	if !w.until(calmPullInterval+2*inFlightGrace, func() bool { return w.nodes[c].holds(batch) }) {
 		t.Error("no pull brought a batch that was really missed")
 	}
 }

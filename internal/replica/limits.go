@@ -29,6 +29,9 @@ const (
 	sampled   = 64
 	// farBehind is the most batches that a barrier will fetch.
 	farBehind = 256
+	// pullBatches new ones in the log bring the next pull forward, so that a burst
+	// leaves no cursor far behind.
+	pullBatches = farBehind / 2
 	// maxLag is the most batches that a replica may lack and still confirm.
 	maxLag = 16
 	// maxChain is how many incarnations a log remembers. A cursor into an older
@@ -37,9 +40,11 @@ const (
 )
 
 const (
-	// A replica pulls every pullInterval while batches arrive, and slows to
-	// idlePullInterval when none do. A barrier counts as a pull.
+	// Pulls start at pullInterval. They slow to calmPullInterval while gateways
+	// deliver every batch, and to idlePullInterval while there are none. A barrier
+	// counts as a pull.
 	pullInterval     = 500 * time.Millisecond
+	calmPullInterval = 2 * time.Second
 	idlePullInterval = 4 * time.Second
 	// inFlightGrace is how long a pull lets a gateway's own copy of a batch
 	// arrive, before it fetches the batch from the peer.

@@ -162,6 +162,7 @@ func (r *Replica) noticeRollback(knew msg.Incarnation) {
 		r.logger.Warn("replica's disk is an old copy, and will catch up from its peers")
 		r.lost, r.hole = true, 0
 		r.changed()
+		r.announceAgain() // its pulls from lost peers no longer count
 	}
 }
 

@@ -222,3 +222,19 @@ func TestFullQueueRefusesAsBusy(t *testing.T) {
 		t.Errorf("%d of %d refused, and %d bytes held", busy, n, held)
 	}
 }
+
+func TestRestartDoesNotWaitForAPeersRebuild(t *testing.T) {
+	w := filledWorld(t, 1000)
+	w.nodes[a].pace = time.Minute
+	w.restart(a, vfs.NewMem())
+	for _, id := range []shardmap.NodeID{b, c} {
+		w.crash(id)
+		w.start(id)
+	}
+	w.run(time.Second)
+	if !w.nodes[a].replica.Report().Lost {
+		t.Fatal("the test needs a to be rebuilding still")
+	}
+	w.expectRead(b, 0)
+	w.save(b, c)
+}

@@ -13,9 +13,11 @@ func (r *Replica) advancePulls() {
 		r.step(p.pull)
 		// An incarnation is on this disk before any peer hears of it.
 		needless := p.id == r.config.Leaving && (r.proven || r.isLearner())
-		if p.pull != nil || !r.stored() || needless || !r.due(p.pullAt) {
+		burst := p.failures == 0 && r.end >= p.endAtPull+pullBatches
+		if p.pull != nil || !r.stored() || needless || !burst && !r.due(p.pullAt) {
 			continue
 		}
+		p.endAtPull = r.end
 		p.pull = &transfer{peer: p, second: r.allTold(), started: r.now}
 		r.ask(p.pull, &msg.Pull{
 			Config: r.config, Known: r.incarnations(), Cursor: r.cursors[p.id], Rebuilding: !r.proven && !r.synced,
@@ -25,7 +27,7 @@ func (r *Replica) advancePulls() {
 
 func (r *Replica) pullFinished(t *transfer) {
 	p, m := t.peer, t.listing
-	p.lag, p.pullAt = m.Left, r.now
+	p.lag, p.pullAt = t.unlisted(), r.now
 	if m.Left == 0 {
 		r.yield(p)
 		r.inherit(m.Cursors)
@@ -37,7 +39,7 @@ func (r *Replica) pullFinished(t *transfer) {
 	}
 	// Two lost replicas may have been the two that held a batch. Only a forming
 	// shard, which owes nothing or has had its loss accepted, goes on regardless.
-	p.pulled = p.pulled || t.second && (!m.Lost || r.config.Forming)
+	p.pulled = p.pulled || t.second && (!m.Lost || !r.lost || r.config.Forming)
 	quick := !r.isLearner() || r.now.Sub(t.started) < caughtUpWithin
 	p.synced = p.synced || m.Proven && quick
 	if proving := !r.proven && r.isSource(); proving && !t.second && r.allTold() {
@@ -50,8 +52,10 @@ func (r *Replica) pullFinished(t *transfer) {
 	switch {
 	case len(m.Refs) > recentBatches/4 || t.fetched:
 		p.interval = pullInterval / 4 // keep the next barrier short
-	case len(m.Refs) > 0 || r.isLearner():
+	case r.isLearner():
 		p.interval = pullInterval
+	case len(m.Refs) > 0:
+		p.interval = min(2*p.interval, calmPullInterval)
 	default:
 		p.interval = min(2*p.interval, idlePullInterval)
 	}

@@ -42,8 +42,8 @@ func (r *Replica) onPart(t *transfer, m *msg.Part) {
 	c, listing := t.segment, t.listing
 	c.received += int64(len(m.Data))
 	last := c.received >= listing.Segment.Bytes
-	t.stage, t.peer.timeouts = working, 0
-	r.pace(t, len(m.Data))
+	t.stage, t.at, t.peer.timeouts = working, r.now, 0
+	r.pace(len(m.Data))
 	var err error
 	r.run(Appends, func() {
 		if c.file == nil {

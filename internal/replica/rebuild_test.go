@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/msg"
+	"github.com/shardlight/shardlight/internal/shardmap"
 	"github.com/shardlight/shardlight/internal/vfs"
 )
 
@@ -49,4 +50,18 @@ func TestCopyThatLosesItsSourceGoesOnFromTheOther(t *testing.T) {
 	if paths := w.nodes[a].disk.Paths(); slices.ContainsFunc(paths, func(p string) bool { return p[len(p)-4:] == vfs.TempSuffix }) {
 		t.Errorf("left behind: %v", paths)
 	}
+}
+
+// A rebuilt replica's log is new to its peers, which must list all of it.
+func TestPeersConfirmWhileTheyListARebuiltLog(t *testing.T) {
+	w := filledWorld(t, maxListed+2*maxLag)
+	w.shrink(c)
+	w.try(w.shard.Learn(d))
+	w.change(shardmap.Shard.Add)
+	w.await("healthy", func() bool {
+		if lag := w.nodes[a].replica.Stats().Lag; lag > 0 {
+			t.Fatalf("a lacks nothing, and believes that it lacks %d batches", lag)
+		}
+		return w.shard.Healthy(w.reports())
+	})
 }

@@ -43,9 +43,10 @@ type Replica struct {
 	peers   []*peer
 	recent  recent
 	history milestones
-	copying *peer  // the one whose pulls may look up and fetch
-	serving int    // peers' requests that await the disk
-	request uint64 // the last request number used
+	copying *peer     // the one whose pulls may look up and fetch
+	copyAt  time.Time // when a pull may next fetch
+	serving int       // peers' requests that await the disk
+	request uint64    // the last request number used
 	horizon int64
 	stopped bool
 	stats   Stats
@@ -58,14 +59,15 @@ type peer struct {
 	id            shardmap.NodeID
 	pull, barrier *transfer // under way, or nil
 
-	pullAt   time.Time
-	interval time.Duration // between pulls
-	failures int           // of pulls, in a row
-	timeouts int           // of requests, in a row
-	lag      uint64        // batches of its that are known to be missing here
+	pullAt    time.Time
+	endAtPull line.Pos      // of this log, when the last pull began or barrier passed
+	interval  time.Duration // between pulls
+	failures  int           // of pulls, in a row
+	timeouts  int           // of requests, in a row
+	lag       uint64        // batches of its that are known to be missing here
 	// told means that the peer has stored this epoch and these incarnations.
 	// pulled means that a pull begun once all were told reached the end of its
-	// log while it was not lost, and synced that any pull did while it was proven.
+	// log, and synced that any pull did while it was proven.
 	told, pulled, synced bool
 
 	askAt         time.Time // no barrier goes to it before this

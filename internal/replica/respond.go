@@ -77,6 +77,8 @@ func (r *Replica) serveBarrier(q inquiry, m *msg.Barrier) {
 		q.rebuff(refusal)
 	} else if r.superseded(m.Asker, m.Known) {
 		q.rebuff(msg.ReasonSuperseded)
+	} else if r.vouched() > r.chain.resume(m.Cursor)+maxListed {
+		q.rebuff(msg.ReasonBehind)
 	} else {
 		r.list(q, m.Cursor, 0, false)
 	}

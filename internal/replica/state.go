@@ -22,7 +22,7 @@ type state struct {
 	chain   chain
 	cursors map[shardmap.NodeID]msg.Cursor
 	// lost is set from when the replica knows that it has lost batches until it
-	// has got them back. No peer's proof may rest on a lost replica.
+	// has got them back. Two lost replicas cannot prove each other.
 	lost bool
 	// hole, unless 0, is a position past which a lost replica has lost nothing.
 	hole line.Pos

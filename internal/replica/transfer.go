@@ -24,6 +24,7 @@ type transfer struct {
 	at      time.Time // while asked, the timeout; otherwise when to go on
 	listing *msg.Listing
 	missing []line.BatchRef
+	lacked  int  // how many of the listing's batches the last lookup missed
 	waited  bool // for copies that may be in flight
 	fetched bool
 	segment *segmentCopy // if the listing's is being taken whole
@@ -40,6 +41,12 @@ const (
 
 // live reports whether the transfer is still wanted.
 func (t *transfer) live() bool { return t == t.peer.pull || t == t.peer.barrier }
+
+// unlisted estimates how many of the batches past the listing are missing too.
+// A peer that has been rebuilt has a long log, with nothing new in it.
+func (t *transfer) unlisted() uint64 {
+	return t.listing.Left * uint64(t.lacked) / uint64(max(len(t.listing.Refs), 1))
+}
 
 // ask sends a transfer's next request.
 func (r *Replica) ask(t *transfer, m msg.Peer) {
@@ -161,7 +168,7 @@ func (r *Replica) lookUp(t *transfer) {
 			}
 		}
 	}, func() {
-		t.missing, t.stage = missing, toFetch
+		t.missing, t.lacked, t.stage = missing, len(missing), toFetch
 		switch few := len(missing) <= farBehind; {
 		case !t.live():
 		case err != nil:
@@ -183,7 +190,10 @@ func (r *Replica) fetch(t *transfer) {
 	if t.urgent {
 		r.stats.BarrierFetches++
 	} else {
-		t.peer.lag = uint64(len(t.missing)) + t.listing.Left
+		t.peer.lag = uint64(len(t.missing)) + t.unlisted()
+		if !r.due(r.copyAt) {
+			return
+		}
 		// A member copies even onto a nearly full disk, to go on answering.
 		if err := r.checkWritable(); errors.Is(err, store.ErrBusy) || r.syncFailed || err != nil && r.isLearner() {
 			t.at = r.now.Add(5 * minRetry)
@@ -207,7 +217,7 @@ func (r *Replica) onBodies(t *transfer, m *msg.Bodies) {
 			bytes += len(b.Payload)
 		}
 		r.stats.RepairedBatches += uint64(len(m.Batches))
-		r.pace(t, bytes)
+		r.pace(bytes)
 	}
 	batches := slices.DeleteFunc(slices.Clone(m.Batches), func(b *line.Batch) bool { return b.Arrival < r.horizon })
 	r.appendAll(batches, func(_ line.Pos, _ bool, err error) {
@@ -221,10 +231,10 @@ func (r *Replica) onBodies(t *transfer, m *msg.Bodies) {
 	})
 }
 
-// pace holds a pull back for the bytes that it has just copied.
-func (r *Replica) pace(t *transfer, bytes int) {
+// pace holds back the next copy, for the bytes that a pull has just copied.
+func (r *Replica) pace(bytes int) {
 	r.stats.RepairedBytes += uint64(bytes)
-	t.at = r.now.Add(r.host.Pace(bytes))
+	r.copyAt = r.now.Add(r.host.Pace(bytes))
 }
 
 // finish ends a transfer, all of whose listing is now in the log.

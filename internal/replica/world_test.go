@@ -52,7 +52,8 @@ type event struct {
 // testNode is a machine, and process is one run on it, and a replica's Host.
 type testNode struct {
 	disk *vfs.Mem
-	cut  bool // its messages are lost, in both directions
+	pace time.Duration // the wait after each part that it copies
+	cut  bool          // its messages are lost, in both directions
 	*process
 }
 
@@ -303,7 +304,7 @@ func (p *process) arm() {
 
 func (p *process) Now() time.Time { return p.w.now }
 
-func (p *process) Pace(int) time.Duration { return 0 }
+func (p *process) Pace(int) time.Duration { return p.w.nodes[p.id].pace }
 
 func (p *process) Go(q Queue, work, then func()) {
 	begin := max(0, p.free[q].Sub(p.w.now)) + p.w.delay()

@@ -15,7 +15,7 @@ const (
 	startUnproven           rule = "every start is unproven"
 	proofHasTwoRounds       rule = "a proof has two rounds"
 	proofFromEveryPeer      rule = "a proof pulls from every peer"
-	lostPeersDoNotCount     rule = "a pull from a lost peer proves nothing"
+	lostPeersDoNotCount     rule = "two lost replicas do not prove each other"
 	incarnationAbovePeers   rule = "an incarnation is above what peers know"
 	peersStoreIncarnation   rule = "peers store the asker's incarnation"
 	pullsHandOnIncarnations rule = "pulls hand incarnations on"
@@ -35,6 +35,7 @@ const (
 	restartVoidsPulls       rule = "a proof starts over when any peer restarts"
 	learnerPullsFromAll     rule = "a learner is lost until it has pulled from every member"
 	pairNeverShrinks        rule = "a pair does not shrink by itself"
+	pairNeedsBarrier        rule = "half of a pair does not answer alone"
 
 	cursorsRewind            rule = "a cursor outside the chain is rewound"
 	cursorsBehindData        rule = "a stored cursor is never ahead of the data"
@@ -95,9 +96,10 @@ func TestEveryRuleIsNeeded(t *testing.T) {
 		syncFromProvenOnly:      shrink,
 		commitAwaitsSync:        shrink,
 		addedUnproven:           {nodes: 4, script: wholeMove, faults: 1},
-		restartVoidsPulls:       {nodes: 4, script: wholeMove, faults: 2},
+		restartVoidsPulls:       {nodes: 3, script: "drops C, commits, adds C", faults: 3},
 		learnerPullsFromAll:     {nodes: 4, script: wholeMove, faults: 2},
 		proofHasTwoRounds:       {nodes: 3, script: "drops C, commits, adds C", faults: 3},
+		pairNeedsBarrier:        {nodes: 3, script: "drops C, commits", faults: 1, ghosts: true},
 		pairNeverShrinks:        {nodes: 3, script: "drops C, commits, drops B, commits, adds C", faults: 1},
 	} {
 		t.Run(string(without), func(t *testing.T) {
@@ -110,6 +112,12 @@ func TestEveryRuleIsNeeded(t *testing.T) {
 	for _, without := range []rule{cursorsRewind, cursorsBehindData, damageResetsCursors, fetchFromSameIncarnation} {
 		t.Run(string(without), func(t *testing.T) { expectWrong(t, cursors{faults: 3, without: without}) })
 	}
+}
+
+// A member of a pair confirms every batch that the pair saves. Only a second
+// process under its name, or an operator who gives it up, can leave it behind.
+func TestHalfAPairAloneIsWrongOnlyOnceReplaced(t *testing.T) {
+	expectSafe(t, newProtocol(size{nodes: 4, script: wholeMove, faults: 1}, pairNeedsBarrier))
 }
 
 func expectSafe[S comparable](t *testing.T, m system[S]) {

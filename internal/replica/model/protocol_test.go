@@ -244,7 +244,7 @@ func (m *protocol) apply(w *world, a, b int, sender node, second bool) {
 		return
 	}
 	n.told |= 1 << b
-	if second && (!sender.lost || !m.keeps(lostPeersDoNotCount)) {
+	if second && (!sender.lost || !n.lost || !m.keeps(lostPeersDoNotCount)) {
 		n.pulled |= 1 << b
 	}
 	if sender.proven || !m.keeps(syncFromProvenOnly) {
@@ -315,7 +315,7 @@ func (m *protocol) tidy(w world) world {
 		if (n.proven || learner) && n.pulledProven&peers == peers && n.epoch == w.epoch {
 			w.reported |= 1 << a & m.awaited(w.epoch)
 		}
-		if moot := n.epoch != w.epoch || !(m.awaited(w.epoch) &^ w.reported).has(a); moot && !(learner && n.lost) && m.keeps(proofRestartsWithEpoch) {
+		if moot := n.epoch != w.epoch || !(m.awaited(w.epoch) &^ w.reported).has(a); moot && (!learner || !n.lost) && m.keeps(proofRestartsWithEpoch) {
 			n.pulledProven = 0
 		}
 		if learner {
@@ -385,6 +385,11 @@ func (m *protocol) wrong(w world) string {
 	}
 	ends[nodes] = w.ghost
 	for _, reader := range ends {
+		e, a := &m.epochs[reader.sender.epoch], int(reader.from)
+		alone := !m.keeps(pairNeedsBarrier) && e.Settled() && len(e.Members) == 2
+		if alone && reader.sent && m.serves(a, reader.sender) && !reader.sender.holds {
+			return name(a) + " answers alone, without the batch"
+		}
 		for _, peer := range ends {
 			if reader.sent && peer.sent && m.passesEmpty(int(reader.from), int(peer.from), reader.sender, peer.sender) {
 				return fmt.Sprintf("%s passes a barrier with %s, and answers without the batch", name(int(reader.from)), name(int(peer.from)))

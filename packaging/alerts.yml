@@ -15,14 +15,14 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Over 1% of searches are partial or refused"}
       - alert: ShardlightIngestPushingBack
-        expr: sum(rate(shardlight_ingest_requests_total{outcome!="saved"}[5m])) > 0
+        expr: sum(rate(shardlight_intake_requests_total{outcome="retry"}[5m])) > 0
         for: 10m
         labels: {severity: page}
         annotations: {summary: "Senders are being told to retry, and some shippers give up"}
       - alert: ShardlightDiskFilling
         expr: >
           shardlight_store_disk_free_bytes / shardlight_store_disk_size_bytes < 0.15
-          or predict_linear(shardlight_store_disk_free_bytes[6h], 86400) < 0
+          or predict_linear(shardlight_store_disk_free_bytes[6h], 86400) < 0 and shardlight_store_disk_size_bytes > 0
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} is running out of disk. Add nodes or shorten the retention"}

@@ -1,7 +1,9 @@
 package control_test
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,6 +12,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/client"
 	"github.com/shardlight/shardlight/internal/clustertest"
 	"github.com/shardlight/shardlight/internal/diagnose"
 )
@@ -86,7 +89,7 @@ func TestNodeMovesToAnotherAddress(t *testing.T) {
 
 func TestCrashDuringZoneOutage(t *testing.T) {
 	c, l := start(t, clustertest.Options{Nodes: 9, Zones: 3})
-	zone := []string{"n0", "n3", "n6"}
+	zone, before := []string{"n0", "n3", "n6"}, c.Status().Shards
 	l.underLoad(func() {
 		for _, name := range zone {
 			c.Member(name).Pause()
@@ -104,15 +107,26 @@ func TestCrashDuringZoneOutage(t *testing.T) {
 		}
 		c.WaitHealthy()
 	})
+	for i, s := range c.Status().Shards {
+		if slices.Sort(s.Replicas); !slices.Equal(s.Replicas, before[i].Replicas) || s.Copying != "" {
+			t.Errorf("shard %d was on %v, and is %+v", i, before[i].Replicas, s)
+		}
+	}
 }
 
 func TestRollingRestart(t *testing.T) {
-	c, l := start(t, clustertest.Options{Nodes: 6, Zones: 3})
+	c, l := start(t, clustertest.Options{Nodes: 6, Zones: 3, Gateways: 2})
+	both, err := client.New(client.Config{URLs: []string{c.Gateways[0].URL, c.Gateways[1].URL}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer both.Close()
+	l.client = both
 	l.underLoad(func() {
-		for _, m := range slices.Concat(c.Controls, c.Nodes) {
+		for _, m := range c.Members() {
 			m.Stop()
 			m.Start()
-			mustRun(t, c, 0, "status", "--wait", "2m")
+			mustRun(t, c, 0, "status", "--wait", "2m", "--url", cmp.Or(m.URL, c.URL()))
 		}
 	})
 }
@@ -180,5 +194,36 @@ func TestRetention(t *testing.T) {
 	mustRun(t, c, 0, "admin", "retention", "14d")
 	if s := c.Status(); s.Horizon.Before(first) {
 		t.Errorf("the horizon went back to %s", s.Horizon)
+	}
+}
+
+func TestRetentionDeletesOldLinesOnly(t *testing.T) {
+	c, l := start(t, clustertest.Options{})
+	count := func(query string) string { return mustRun(t, c, 0, "count", "--from", "1h", "--timeout", "1m", query) }
+	c.Nodes[2].Stop() // it must neither keep the lines nor hand them back
+	mustRun(t, c, 0, "admin", "retention", "1s", "--yes")
+	awaitEmpty := func(nodes []*clustertest.Member) {
+		clustertest.Eventually(t, "the old lines to be deleted", func() error {
+			for _, n := range nodes {
+				if lines := n.Metrics()["shardlight_store_lines"]; lines > 0 {
+					return fmt.Errorf("%s has %v", n.Name, lines)
+				}
+			}
+			return nil
+		})
+	}
+	awaitEmpty(c.Nodes[:2])
+	mustRun(t, c, 0, "admin", "retention", "1h")
+	c.Nodes[2].Start()
+	c.WaitHealthy()
+	awaitEmpty(c.Nodes)
+	if got := count("line"); got != "0\n" {
+		t.Errorf("of %d old lines, a count finds %s", l.saved, got)
+	}
+
+	// Age counts from arrival, whatever the timestamp.
+	c.Save(clustertest.Record{"time": "2001-01-01T00:00:00Z", "message": "late"})
+	if got := mustRun(t, c, 0, "count", "--from", "2000-01-01T00:00:00Z", "--timeout", "1m", "late"); got != "1\n" {
+		t.Errorf("a line with an old timestamp: %s", got)
 	}
 }

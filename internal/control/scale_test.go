@@ -1,36 +1,14 @@
 package control_test
 
 import (
-	"bufio"
 	"fmt"
-	"net"
-	"net/http"
 	"slices"
-	"strconv"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/clustertest"
 )
-
-// counters reads a control member's metrics that have no labels.
-func counters(b *testing.B, m *clustertest.Member) map[string]float64 {
-	_, portText, _ := net.SplitHostPort(m.Flag("--listen"))
-	port, _ := strconv.Atoi(portText)
-	reply, err := http.Get("http://" + clustertest.Address(port+1) + "/metrics")
-	if err != nil {
-		b.Fatal(err)
-	}
-	defer reply.Body.Close()
-	values := map[string]float64{}
-	for lines := bufio.NewScanner(reply.Body); lines.Scan(); {
-		name, value, _ := strings.Cut(strings.TrimPrefix(lines.Text(), "shardlight_control_"), " ")
-		values[name], _ = strconv.ParseFloat(value, 64)
-	}
-	return values
-}
 
 // BenchmarkZoneOutage prints what control spends on 1,000 real nodes, idle and
 // while 200 of them vanish, are replaced, and return. It needs about 30 GB.
@@ -40,14 +18,14 @@ func BenchmarkZoneOutage(b *testing.B) {
 	fmt.Printf("started in %.1f s\n", time.Since(started).Seconds())
 	phase := func(name string, do func(), until func(*api.Cluster) bool) {
 		controller := c.Member(c.WaitFor("a controller", func(s *api.Cluster) bool { return s.Controller != "" }).Controller)
-		before, started := counters(b, controller), time.Now()
+		before, started := controller.Metrics(), time.Now()
 		for do(); until != nil && !until(c.Status()); {
 			time.Sleep(500 * time.Millisecond) // a status costs more than all else that is measured
 		}
-		took, after := time.Since(started), counters(b, controller)
+		took, after := time.Since(started), controller.Metrics()
 		spent := func(name string) float64 { return after[name] - before[name] }
 		fmt.Printf("%-28s %5.1f s  %5.2f CPU-s  %4.0f maps  %6.1f MB sent  %3.0f MB resident\n", name, took.Seconds(),
-			spent("process_cpu_seconds_total"), spent("maps_total"), spent("map_sent_bytes_total")/1e6, after["process_resident_memory_bytes"]/1e6)
+			spent("process_cpu_seconds_total"), spent("shardlight_control_maps_total"), spent("shardlight_control_map_sent_bytes_total")/1e6, after["process_resident_memory_bytes"]/1e6)
 	}
 	var zone []*clustertest.Member
 	for i := 0; i < len(c.Nodes); i += 5 {

@@ -163,14 +163,14 @@ func (d *description) nodeProblems() {
 	}
 	draining := func(n api.NodeStatus) bool { return n.State == shardmap.Draining.String() }
 	d.report(Warning, "node", d.nodes(func(n api.NodeStatus) bool { return !n.Up && expected[n.Name] }),
-		"is down.", "are down.", "")
+		"is down.", "are down.", "Start again if you can. Otherwise the replicas are copied to other nodes, if there are any to spare.")
 	gone := d.nodes(func(n api.NodeStatus) bool { return !n.Up && !expected[n.Name] && !draining(n) })
 	d.report(Notice, "node", gone, "is down, and has been replaced.", "are down, and have been replaced.",
 		"Start again, or run: shardlight admin remove "+strings.Join(gone, " "))
 	d.report(Notice, "node", d.nodes(func(n api.NodeStatus) bool { return draining(n) && expected[n.Name] }),
 		"is draining.", "are draining.", "")
 	drained := d.nodes(func(n api.NodeStatus) bool { return draining(n) && !expected[n.Name] })
-	d.report(Notice, "node", drained, "is drained.", "are drained.", "Run: shardlight admin remove "+strings.Join(drained, " "))
+	d.report(Notice, "node", drained, "is drained.", "are drained.", "`shardlight admin undrain` takes that back. To finish, run: shardlight admin remove "+strings.Join(drained, " "))
 
 	clock := func(n shardmap.Node) int64 { return d.heard[n.ID].Clock }
 	up := slices.DeleteFunc(slices.Clone(d.Map.Nodes), func(n shardmap.Node) bool { return d.heard[n.ID] == nil })

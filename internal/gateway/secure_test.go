@@ -300,6 +300,17 @@ func TestCertificatesRenewWithoutARestart(t *testing.T) {
 		t.Fatalf("ingest: got %d", got)
 	}
 	s.awaitCount("https", "1")
+
+	scrape, _ := http.NewRequest(http.MethodGet, "https://"+s.addr(nodePort+1)+"/metrics", nil)
+	scrape.Header.Set("Authorization", "Bearer "+s.token("metrics"))
+	reply, err := s.http.Do(scrape)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer reply.Body.Close()
+	if text, _ := io.ReadAll(reply.Body); !bytes.Contains(text, []byte("\nshardlight_certificate_expiry_timestamp_seconds ")) {
+		t.Errorf("no metric says when the certificates run out:\n%s", text)
+	}
 }
 
 func TestMembersRefuseUnsafeStarts(t *testing.T) {

@@ -11,7 +11,9 @@ import (
 const maxWaiters = 16384
 
 // room shares a fixed number of bytes between senders. When it is short, the
-// sender that holds least goes next, so a noisy one delays only itself.
+// sender that holds least goes next, so a noisy one delays only itself. Past
+// its first request no sender gets over three quarters, since slow uploads could
+// otherwise hold all of it for minutes.
 type room struct {
 	capacity int
 
@@ -78,7 +80,7 @@ func (r *room) grant() {
 			}
 		}
 		w := r.waiters[next]
-		if r.used+w.bytes > r.capacity {
+		if r.used+w.bytes > r.capacity || least > 0 && least+w.bytes > r.capacity/4*3 {
 			return
 		}
 		r.waiters = slices.Delete(r.waiters, next, next+1)

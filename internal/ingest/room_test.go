@@ -11,7 +11,7 @@ import (
 func TestAQuietSenderOvertakesANoisyOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, admitted := newRoom(100), make(chan string, 3)
-		first, _ := r.take(t.Context(), "noisy", 50)
+		first, _ := r.take(t.Context(), "another", 50)
 		_, _ = r.take(t.Context(), "noisy", 50)
 		for _, sender := range []string{"noisy", "noisy", "quiet"} {
 			go func() {
@@ -25,6 +25,19 @@ func TestAQuietSenderOvertakesANoisyOne(t *testing.T) {
 		synctest.Wait()
 		if len(admitted) != 1 || <-admitted != "quiet" {
 			t.Fatal("the quiet sender alone should have been let in")
+		}
+	})
+}
+
+func TestOneSenderLeavesRoomForOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRoom(100)
+		for range 10 {
+			go func() { _, _ = r.take(t.Context(), "noisy", 25) }()
+		}
+		synctest.Wait()
+		if _, err := r.take(t.Context(), "quiet", 25); err != nil {
+			t.Fatal(err)
 		}
 	})
 }

@@ -88,7 +88,7 @@ func (l *layout) newCopyset() []nodeID {
 	var set []nodeID
 	for range shardmap.Copies {
 		set = append(set, l.best(set, func(n nodeID) ties {
-			return ties{l.strangers(n, set), -zoneRoom[l.nodes[n].zone], -machineRoom[l.nodes[n].machine]}
+			return ties{l.strangers(n, set), -zoneRoom[l.nodes[n].zone], -machineRoom[l.nodes[n].machine], l.machineLoad(n)}
 		}))
 	}
 	return set

@@ -121,3 +121,22 @@ func TestInitialOnUnevenFleets(t *testing.T) {
 		}
 	})
 }
+
+func TestSmallerZoneSharesItsExtraLoad(t *testing.T) {
+	nodes := fleet(125, 8, 3) // one zone has a machine fewer
+	shards, _ := Initial(nodes, len(nodes))
+	if most := mostOnAMachine(nodes, shards); most != 25 {
+		t.Errorf("a machine has %d replicas, where 25 would do", most)
+	}
+}
+
+func mostOnAMachine(nodes []shardmap.Node, shards []shardmap.Shard) (most int) {
+	loads := map[string]int{}
+	for _, s := range shards {
+		for _, n := range s.Members {
+			loads[nodes[n-1].Machine]++
+			most = max(most, loads[nodes[n-1].Machine])
+		}
+	}
+	return most
+}

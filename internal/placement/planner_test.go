@@ -2,7 +2,6 @@ package placement
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -126,13 +125,7 @@ func TestDeadMachineIsSpreadOverOthers(t *testing.T) {
 	w.setUp(false, func(n shardmap.Node) bool { return n.Machine == "m1" })
 	w.run(time.Minute)
 	w.expect(t, "after the grace period", 0, 24)
-	loads := map[string]int{}
-	for _, s := range w.Map.Shards {
-		for _, n := range s.Members {
-			loads[w.Map.Node(n).Machine]++
-		}
-	}
-	if most := slices.Max(slices.Collect(maps.Values(loads))); most != 25 {
+	if most := mostOnAMachine(nodes, w.Map.Shards); most != 25 {
 		t.Errorf("a machine that had 24 replicas has %d", most)
 	}
 }

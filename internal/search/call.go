@@ -154,7 +154,8 @@ func (c *Call) close() {
 }
 
 func (c *Call) fail(err error) {
-	if c.out.started || c.r.Context().Err() != nil {
+	// A form that came too slowly ends the context too, with the client still there.
+	if c.out.started || c.Form != nil && c.r.Context().Err() != nil {
 		c.service.metrics.count(c.name, "abandoned")
 		return
 	}

@@ -15,7 +15,7 @@ const (
 	classes
 
 	costlyAfter = 4 * time.Millisecond
-	broadAfter = 100 * time.Millisecond
+	broadAfter  = 100 * time.Millisecond
 	// yieldTurns is how many turns a class waits before it gets one anyway.
 	yieldTurns = 8
 )

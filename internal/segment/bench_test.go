@@ -182,6 +182,7 @@ func BenchmarkSearch(b *testing.B) {
 		{"host", "host:=web-17", ""},
 		{"substring", "*exhaust*", ""},
 		{"substring-hex", "*efaced*", ""},
+		{"expression-hex", `/[0-9a-f]{3}77f/`, ""},
 		{"substring-digits", "*8-412*", ""},
 		{"expression", `/took 5\d\d ms/`, ""},
 		{"expression-broad", `/5\d\d ms/`, ""},
@@ -217,7 +218,9 @@ func BenchmarkSearch(b *testing.B) {
 					}
 					must(b, countAll(source, plan, from, to, &counts))
 				}
-				job()
+				for i := 0; i == 0 || mode == "table" && i < 20; i++ {
+					job()
+				}
 				start := cpuTime()
 				for b.Loop() {
 					job()

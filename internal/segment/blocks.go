@@ -19,12 +19,17 @@ type blockRef struct {
 	first line.Pos
 
 	memory *block.Block
+	lazy   *filter.Lazy
 
 	file       *file
 	offset     int64
 	layout     block.Layout
 	filterSize int // the filter follows the block
 	hash       xxh3.Uint128
+}
+
+func inMemory(b *block.Block) blockRef {
+	return blockRef{Summary: b.Summary, memory: b, lazy: new(filter.Lazy)}
 }
 
 type file struct {
@@ -100,10 +105,10 @@ func (b *blockRef) headers() ([]line.Batch, error) {
 	return headers, err
 }
 
-// mayMatch asks the block's filter, if it has one.
+// mayMatch asks the block's filter.
 func (b *blockRef) mayMatch(p *Plan, bucket *[filter.BucketSize]byte) (bool, error) {
-	if b.memory != nil || p.filter == nil {
-		return true, nil
+	if p.filter == nil || b.memory != nil {
+		return p.filter == nil || b.lazy.Passes(p.filter, b.memory), nil
 	}
 	stored := filter.Stored{File: b.file.ReaderAt, Offset: b.filterOffset(), Size: b.filterSize, Bucket: bucket}
 	if entry := b.file.cache.get(b.hash); entry != nil {

@@ -56,7 +56,7 @@ func (m *Memtable) Add(pos line.Pos, b *line.Batch) error {
 		return err
 	}
 	next := &snapshot{table: m, recent: withRecent(old.recent, *b)}
-	next.blocks = append(append(make([]blockRef, 0, len(old.blocks)+1), old.blocks...), blockRef{Summary: added.Summary, memory: added})
+	next.blocks = append(append(make([]blockRef, 0, len(old.blocks)+1), old.blocks...), inMemory(added))
 	m.tiers = append(m.tiers, 0)
 	for m.mergeLast(next) {
 	}
@@ -104,7 +104,7 @@ func (m *Memtable) mergeLast(s *snapshot) bool {
 	if err != nil {
 		panic(err) // only reading a file can fail
 	}
-	s.blocks = slices.Replace(s.blocks, start, len(s.blocks), blockRef{Summary: merged.Summary, memory: merged})
+	s.blocks = slices.Replace(s.blocks, start, len(s.blocks), inMemory(merged))
 	m.tiers = append(m.tiers[:start], m.tiers[start]+1)
 	return true
 }

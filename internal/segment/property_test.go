@@ -19,7 +19,7 @@ var pieces = []string{
 	" ", " ", " ", " ", "-", "-", ".", "_", ":", "/", "=", "\n", "\x00", "\xff", "\ufffd", "\xe2\x84",
 	"0", "1", "7", "00", "88", "007", "500", "4123", "41234", "123456", "12345678", "1e3", "999999999999999999", "18446744073709551616",
 	"order", "Order", "ERROR", "error", "timeout", "ms", "k", "s", "m", "x", "a", "e", "face", "deadbeef",
-	"88-4123", "web17", "a1b2", "A1b2", "x9k2s7", "9f86d081", "9F86D081", "9f86D081", "4bf92f3577b34da6a3ce929d0e0e4736",
+	"88-4123", "web17", "web-17", "Заказ-1", "a1b2", "A1b2", "x9k2s7", "9f86d081", "9F86D081", "9f86D081", "4bf92f3577b34da6a3ce929d0e0e4736",
 	"123e4567-e89b-12d3-a456-426614174000", "ABCDEFAB-FACE-12D3-0456-426614174000", "abcdefab-face-1234-beef-abcdefabcdef",
 	"\u212a", "\u017f", "é", "É", "ß", "Заказ", "заказ", "荷", "物", "\u0301", "٣",
 	"\x1b", "\x1b[", "\x1b[31m", "\x1b[0;1M", strings.Repeat("long ", 55), strings.Repeat("1 ", 30),
@@ -137,7 +137,7 @@ func TestSourcesAgreeWithFilterAndSort(t *testing.T) {
 			values[i] = d.value()
 		}
 		unit := rapid.SampledFrom([]int64{1, 1e3, 1e9, math.MaxInt64 / 200}).Draw(t, "unit")
-		maxLines := rapid.SampledFrom([]int{1, 5, 40, 150}).Draw(t, "lines")
+		maxLines := rapid.SampledFrom([]int{1, 5, 40, 150, 150, 400}).Draw(t, "lines")
 		diverts := d.IntN(2) == 0
 		var m model
 		for range rapid.IntRange(1, 24).Draw(t, "batches") {

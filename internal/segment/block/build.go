@@ -136,9 +136,7 @@ func (w *builder) splitValue(name uint32, value string, likely uint32) uint32 {
 		likely = w.patterns.intern(asString(p))
 	}
 	w.cells = append(w.cells, uint64(likely))
-	for _, cell := range cells {
-		w.cells = append(w.cells, cell)
-	}
+	w.cells = append(w.cells, cells...)
 	w.addToShape(name, uint8(len(cells)))
 	return likely
 }
@@ -201,7 +199,7 @@ func (w *builder) addColumns(g *Group, rows []uint16) {
 				}
 				first, differ = 0, 1<<bits.Len32(p.endChoice-p.firstChoice-1)-1
 			}
-			varying := nonzeroBytes(differ)
+			varying := NonzeroBytes(differ)
 			spread(w.addColumn(first, varying, len(rows)), values, varying)
 			cells = cells[1:]
 		}

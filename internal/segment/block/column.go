@@ -29,8 +29,8 @@ var byteMasks = func() (t [256]uint64) {
 	return t
 }()
 
-// nonzeroBytes has bit i set if byte i of v is not zero.
-func nonzeroBytes(v uint64) uint8 {
+// NonzeroBytes has bit i set if byte i of v is not zero.
+func NonzeroBytes(v uint64) uint8 {
 	const low7 = 0x7f7f7f7f7f7f7f7f
 	return uint8((v&low7 + low7 | v) &^ low7 >> 7 * 0x0102040810204080 >> 56)
 }

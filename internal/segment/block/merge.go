@@ -196,7 +196,7 @@ func (m *merger) mergeCells(column, lines int) {
 		from := &m.pieces[i].Columns[column]
 		differ, varying = differ|(from.Fixed^sample), varying|from.Varying
 	}
-	varying |= nonzeroBytes(differ)
+	varying |= NonzeroBytes(differ)
 	planes := m.addColumn(sample, varying, lines)
 	start := 0
 	for i := range m.pieces {

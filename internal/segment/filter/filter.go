@@ -140,12 +140,8 @@ func (t *Test) Passes(f Stored) (bool, error) {
 }
 
 func (f Stored) has(key uint64) (bool, error) {
-	at, bucket := bucketOf(key, f.Size/BucketSize)*BucketSize, f.Bucket[:]
-	if f.Loaded != nil {
-		bucket = f.Loaded[at:]
-	} else if err := codec.ReadFull(f.File, bucket, f.Offset+int64(at)); err != nil {
-		return false, err
-	} else if err := Verify(bucket); err != nil {
+	bucket, err := f.bucket(bucketOf(key, f.Size/BucketSize) * BucketSize)
+	if err != nil {
 		return false, err
 	}
 	for range probes {
@@ -155,4 +151,14 @@ func (f Stored) has(key uint64) (bool, error) {
 		}
 	}
 	return true, nil
+}
+
+func (f Stored) bucket(at int) ([]byte, error) {
+	if f.Loaded != nil {
+		return f.Loaded[at:], nil
+	}
+	if err := codec.ReadFull(f.File, f.Bucket[:], f.Offset+int64(at)); err != nil {
+		return nil, err
+	}
+	return f.Bucket[:], Verify(f.Bucket[:])
 }

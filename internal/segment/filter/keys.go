@@ -17,7 +17,8 @@ import (
 //   - each word, except short ones that look like numbers, which nearly every
 //     block would have;
 //   - each two numbers joined by "-", "_" or "/", such as 88-4123, whose halves
-//     are common and whose whole is not.
+//     are common and whose whole is not;
+//   - each word and number joined by "-", such as web-17.
 //
 // These rules are part of the segment format.
 const (
@@ -58,7 +59,11 @@ func isJoiner(gap string) bool { return gap == "-" || gap == "_" || gap == "/" }
 
 // isPairKey tests two words with a joiner, which is at offset gap.
 func isPairKey(text string, gap int) bool {
-	return len(text) >= minPairKey && pattern.AllDigits(text[:gap]) && pattern.AllDigits(text[gap+1:])
+	return len(text) >= minPairKey && isPair(text[:gap], text[gap:gap+1], text[gap+1:])
+}
+
+func isPair(first, gap, second string) bool {
+	return isJoiner(gap) && pattern.AllDigits(second) && (gap == "-" || pattern.AllDigits(first))
 }
 
 // termKeys returns the most telling keys of a value that has these terms.
@@ -145,7 +150,7 @@ func (c *collector) addPattern(p pattern.Pattern) {
 			}
 		}
 		c.addSite(p, word)
-		if previous.end > 0 && isJoiner(text[previous.end:start]) && pattern.AllDigits(text[start:end]) && pattern.AllDigits(text[previous.start:previous.end]) {
+		if previous.end > 0 && isPair(text[previous.start:previous.end], text[previous.end:start], text[start:end]) {
 			c.addSite(p, site{previous.start, end, previous.firstSlot, word.endSlot, true})
 		}
 		previous = word

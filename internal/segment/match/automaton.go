@@ -37,6 +37,8 @@ type automaton struct {
 	// memo has entries of a Number cell, a state, and the state after that cell.
 	memo  []uint64
 	walks []*walk // the latest
+	// hexPairs has, for each letter case, the state after each state and byte.
+	hexPairs [2][]state
 
 	live, lists []state
 	hops        []hop

@@ -155,6 +155,8 @@ func (l *leaf) judge(p pattern.Pattern) verdict {
 		return never
 	case l.Op == query.Text:
 		return l.judgeText(p)
+	case hexIDLen(p) > 0:
+		return l.judgeHexID(p, hexIDLen(p))
 	}
 	return l.judgeByAutomaton(p)
 }

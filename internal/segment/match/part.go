@@ -143,7 +143,7 @@ func (r *run) compare(cells *block.Cells, equalities []equality, v verdict, star
 		if !e.possible(column) {
 			return
 		}
-		left := column.Varying
+		left := column.Varying & block.NonzeroBytes(^e.ignore)
 		for ; left != 0 && n < maxPlaneTests; left, n = left&(left-1), n+1 {
 			at := bits.TrailingZeros8(left) & 7
 			tests[n] = planeTest{cells.Plane(e.column, at), e.cell >> (8 * at) & 0xff * lowBits, e.ignore >> (8 * at) & 0xff * lowBits}

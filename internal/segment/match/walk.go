@@ -163,6 +163,9 @@ func (a *automaton) keep(w walk) *walk {
 // overCell returns the state after a cell. Numbers repeat, so it remembers them.
 func (a *automaton) overCell(s state, kind pattern.Kind, cell uint64) state {
 	const memoBits = 13
+	if kind >= pattern.LowerHex && kind.HexLen()%2 == 0 {
+		return a.overHex(s, kind, cell)
+	}
 	var buf [32]byte
 	if kind != pattern.Number || cell >= 1<<32 {
 		return a.run(s, asString(kind.Append(buf[:0], cell)))
@@ -176,6 +179,23 @@ func (a *automaton) overCell(s state, kind pattern.Kind, cell uint64) state {
 		*entry = key<<16 | uint64(a.run(s, asString(kind.Append(buf[:0], cell))))
 	}
 	return state(*entry)
+}
+
+// overHex is overCell for an even number of hexadecimal digits, two at a time.
+func (a *automaton) overHex(s state, kind pattern.Kind, cell uint64) state {
+	table := &a.hexPairs[kind>>5&1]
+	for shift := 4*kind.HexLen() - 8; shift >= 0 && s >= initial; shift -= 8 {
+		at := int(s)<<8 | int(byte(cell>>(shift&63)))
+		if at >= len(*table) {
+			*table = append(*table, make([]state, (at|0xff)+1-len(*table))...)
+		}
+		if (*table)[at] == untried {
+			var buf [16]byte
+			(*table)[at] = a.run(s, asString((kind&^15+1).Append(buf[:0], uint64(byte(at)))))
+		}
+		s = (*table)[at]
+	}
+	return s
 }
 
 // run returns accepted if line i's value has a match.

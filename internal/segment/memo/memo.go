@@ -8,7 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// Key is a hash of the whole question.
+// Key is a hash of the whole question, or else a small number in Lo alone.
 type Key = xxh3.Uint128
 
 // entryBytes is about what an entry costs beside its value.
@@ -43,7 +43,7 @@ func (m *Memo) Get(key Key) any {
 }
 
 // Takes reports whether Put would keep an answer of this size.
-func (m *Memo) Takes(bytes int) bool { return bytes <= m.Limit/8 }
+func (m *Memo) Takes(bytes int) bool { return bytes <= m.Limit/4 }
 
 // Put keeps an answer, unless it is too large.
 func (m *Memo) Put(key Key, value any, bytes int) {

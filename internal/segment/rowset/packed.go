@@ -1,6 +1,9 @@
 package rowset
 
-import "slices"
+import (
+	"math/bits"
+	"slices"
+)
 
 // Packed is a Set at rest: a list of its lines, or else a copy if that is
 // smaller. The zero value is empty.
@@ -32,4 +35,15 @@ func (p Packed) Unpack(s Set, n int) Set {
 		s.Add(int(i))
 	}
 	return s
+}
+
+// CountShared counts the lines that s has too.
+func (p Packed) CountShared(s Set) (n int) {
+	for i, word := range p.set {
+		n += bits.OnesCount64(word & s[i])
+	}
+	for _, i := range p.lines {
+		n += int(s[i>>6] >> (i & 63) & 1)
+	}
+	return n
 }

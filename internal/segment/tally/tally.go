@@ -5,7 +5,6 @@ package tally
 import (
 	"math"
 	"math/bits"
-	"slices"
 	"strings"
 
 	"github.com/shardlight/shardlight/internal/segment/block"
@@ -74,11 +73,11 @@ func (s *step) has(t int64) bool { return uint64(t-s.first) <= uint64(s.last-s.f
 func (s *step) outside(times []int64, window uint64) (left uint64) {
 	first, span := s.first, uint64(s.last-s.first)
 	if window == math.MaxUint64 {
-		for _, t := range slices.Backward(times[:64]) {
+		for _, t := range times[:64] {
 			_, beyond := bits.Sub64(span, uint64(t-first), 0)
 			left = 2*left + beyond
 		}
-		return left
+		return bits.Reverse64(left)
 	}
 	for i := range rowset.Bits(window, 0) {
 		_, beyond := bits.Sub64(span, uint64(times[i]-first), 0)
@@ -121,6 +120,7 @@ type Tally struct {
 
 	table   table
 	cells   Cells
+	inStep  rowset.Set
 	shorts  []uint16
 	byShort *[1 << 16]uint32 // all zero between calls
 	batches []value          // each batch's common value of the field
@@ -134,7 +134,11 @@ type Tally struct {
 func (t *Tally) Count(v block.View, set rowset.Set, spec *Spec) (_ Cells, err error) {
 	t.View, t.spec, t.set, t.step = v, spec, set, spec.stepAt(v.MinTime)
 	defer func() { t.View, t.spec, t.set, t.rows = block.View{}, nil, nil, nil }()
+	t.cells = t.cells[:0]
 	if !t.step.has(v.MaxTime) {
+		if done, err := t.countBySteps(); done || err != nil {
+			return t.cells, err
+		}
 		if t.rows, err = v.Rows(); err != nil {
 			return nil, err
 		}
@@ -149,7 +153,6 @@ func (t *Tally) Count(v block.View, set rowset.Set, spec *Spec) (_ Cells, err er
 	} else if err := t.countBy(uint32(name)); err != nil {
 		return nil, err
 	}
-	t.cells = t.cells[:0]
 	for _, at := range t.table.used {
 		e := &t.table.entries[at]
 		t.cells = append(t.cells, Cell{Bucket{Time: e.time, Value: t.spell(e.value), Absent: e.pattern == absent}, int(e.lines)})

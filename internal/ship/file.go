@@ -31,8 +31,14 @@ type file struct {
 	*cursor
 	content
 	fields []line.Field
-	// rotated says that the file no longer has the name that it was found under.
-	rotated bool
+	// path is where a scan last saw the file.
+	path string
+	// original says that the file was found under a name with no rotation
+	// suffix, and rotated that it no longer has the name it was found under.
+	original, rotated bool
+	// start is the first bytes that a scan saw. Reading waits for them, so that
+	// it never runs ahead of what the scans know about rotations.
+	start []byte
 
 	// window is up to tailBytes before the cursor, and then the held bytes:
 	// those that have been read, and wait for the rest of their line or trace.
@@ -54,10 +60,14 @@ func (f *file) position() int64 { return f.Offset + int64(f.held) }
 // read appends more text to work, which starts as a copy of the window.
 //
 // A plain file is read from before the position, and the overlap is compared.
+// A read is not atomic, so one that found text is followed by another look.
 // So text is never taken from a file that was truncated and has grown again.
 func (f *file) read(work []byte) ([]byte, error) {
 	if f.packed {
 		return f.readPacked(work)
+	}
+	if len(f.start) == 0 {
+		return work, io.EOF
 	}
 	overlap := tail(f.window, tailBytes)
 	start := len(work) - len(overlap)
@@ -66,12 +76,8 @@ func (f *file) read(work []byte) ([]byte, error) {
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
-	if work = work[:start+n]; !bytes.HasPrefix(work[start:], overlap) {
+	if work = work[:start+n]; !bytes.HasPrefix(work[start:], overlap) || n > len(overlap) && !f.intact() {
 		return nil, errReplaced
-	}
-	if f.Offset == 0 && isPacked(work) { // it was empty when it was opened
-		f.packed = true
-		return f.readPacked(work)
 	}
 	return work, err
 }
@@ -107,6 +113,21 @@ func (f *file) readPacked(work []byte) ([]byte, error) {
 	return work, nil
 }
 
+func (f *file) stat() {
+	if info, err := f.handle.Stat(); err == nil {
+		f.info = info
+	}
+}
+
+// refresh takes a new look at the file, and reports whether it is intact.
+func (f *file) refresh() bool {
+	if f.stat(); len(f.start) == 0 && f.info.Size() > 0 {
+		f.content = newContent(f.handle)
+		f.start, _, _, _ = f.span(headBytes, headBytes) // a failure shows again at the next look or read
+	}
+	return f.intact()
+}
+
 // intact reports whether a plain file still holds what was read from it.
 func (f *file) intact() bool {
 	holds := func(data []byte, offset int64) bool {
@@ -115,7 +136,7 @@ func (f *file) intact() bool {
 		return err != nil && !errors.Is(err, io.EOF) || bytes.Equal(buffer[:n], data)
 	}
 	overlap := tail(f.window, tailBytes)
-	return f.packed || holds(f.Head, 0) && holds(overlap, f.position()-int64(len(overlap)))
+	return f.packed || holds(f.start, 0) && holds(f.Head, 0) && holds(overlap, f.position()-int64(len(overlap)))
 }
 
 // deliver passes the batch the lines that are ready in work, which is the

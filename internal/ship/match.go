@@ -20,7 +20,6 @@ type arrival struct {
 	candidate
 	file *file
 	head []byte
-	rank int // its place in the order of reading
 }
 
 // verdict is what a rule makes of an arrival.
@@ -39,12 +38,11 @@ const (
 // the weakest. Otherwise a half-written copy, whose few bytes look like the
 // start of anything, could take a cursor that another file matches exactly.
 func (t *tracker) match(candidates []candidate) {
-	slices.SortStableFunc(candidates, olderFirst)
 	var arrivals []*arrival
 	seen := map[identity]bool{}
-	for rank, c := range candidates {
+	for _, c := range candidates {
 		if id := identityOf(c.info); !seen[id] {
-			if a := t.openCandidate(c, rank); a != nil {
+			if a := t.openCandidate(c); a != nil {
 				arrivals, seen[id] = append(arrivals, a), true
 			}
 		}
@@ -52,14 +50,12 @@ func (t *tracker) match(candidates []candidate) {
 	// A file is taken before whatever may be a copy of it.
 	slices.SortStableFunc(arrivals, func(a, b *arrival) int { return cmp.Compare(a.distance(), b.distance()) })
 
-	before, ranks := len(t.files), map[*file]int{}
 	for _, rule := range []func(*arrival) verdict{t.byInode, t.byContent, t.byElimination} {
 		arrivals = slices.DeleteFunc(arrivals, func(a *arrival) bool {
 			v := rule(a)
 			switch v {
 			case taken:
 				t.take(a)
-				ranks[a.file] = a.rank
 			case dismiss:
 				t.dismissed[identityOf(a.info)] = a.info
 				fallthrough
@@ -69,7 +65,6 @@ func (t *tracker) match(candidates []candidate) {
 			return v != pass
 		})
 	}
-	slices.SortFunc(t.files[before:], func(a, b *file) int { return cmp.Compare(ranks[a], ranks[b]) })
 }
 
 // distance counts the steps of rotation between a file and the original.
@@ -83,7 +78,7 @@ func (a *arrival) distance() int {
 	return 2
 }
 
-func (t *tracker) openCandidate(c candidate, rank int) *arrival {
+func (t *tracker) openCandidate(c candidate) *arrival {
 	complain := func(err error) {
 		// A followed file that ends too soon is still being compressed.
 		if c.named != "" && !errors.Is(err, fs.ErrNotExist) && (!t.follow || !errors.Is(err, io.ErrUnexpectedEOF)) {
@@ -92,21 +87,33 @@ func (t *tracker) openCandidate(c candidate, rank int) *arrival {
 	}
 	handle, err := os.Open(c.path)
 	if err != nil {
+		if errors.Is(err, fs.ErrNotExist) {
+			t.moving[c.family] = true
+		}
 		complain(err)
 		return nil
 	}
-	// If rotation has moved the name since the listing, the next scan will see it.
 	info, err := handle.Stat()
-	if err != nil || !os.SameFile(info, c.info) || strings.HasSuffix(c.path, ".gz") && info.Size() < 2 {
+	if err != nil || !os.SameFile(info, c.info) {
+		t.moving[c.family] = true
+		handle.Close()
+		return nil
+	}
+	if strings.HasSuffix(c.path, ".gz") && info.Size() < 2 { // too little to show that it is compressed
 		handle.Close()
 		return nil
 	}
 	c.info = info
-	a := &arrival{candidate: c, rank: rank, file: &file{content: newContent(handle), info: info, lastData: time.Now()}}
+	a := &arrival{candidate: c, file: &file{content: newContent(handle), info: info, lastData: time.Now()}}
 	if a.head, _, _, err = a.file.span(headBytes, headBytes); err != nil && (t.follow || len(a.head) == 0) {
-		complain(err)
-		if a.file.packed {
+		switch {
+		case a.file.packed:
 			t.dismissed[identityOf(info)] = info
+			complain(err)
+		case errors.Is(err, io.EOF): // truncated just now
+			t.moving[c.family] = true
+		default:
+			complain(err)
 		}
 		handle.Close()
 		return nil
@@ -127,10 +134,8 @@ func (t *tracker) take(a *arrival) {
 	if !slices.ContainsFunc(t.fields, func(field line.Field) bool { return field.Name == FileField }) {
 		f.fields = append(slices.Clip(t.fields), line.Field{Name: FileField, Value: string(f.Path)})
 	}
-	if f.Family != a.family { // renamed to something that does not look rotated
-		a.rank = -1
-	}
-	t.files = append(t.files, f)
+	f.path, f.original, f.start = a.path, a.original() && f.Family == a.family, a.head
+	t.files, t.moving[f.Family] = append(t.files, f), true
 	t.report.resolved(a.path)
 	t.batch.dirty = t.batch.dirty || f.Offset > 0
 }
@@ -160,11 +165,20 @@ func (t *tracker) byInode(a *arrival) verdict {
 		f.cursor, f.window = own, before
 		return taken
 	case undecided:
-		return dismiss
+		return t.postpone(a)
 	}
 	own.Replaced = true
 	clear(t.dismissed)
 	return pass
+}
+
+// postpone deals with a file that could not be read as far as its size promised.
+func (t *tracker) postpone(a *arrival) verdict {
+	if info, err := a.file.handle.Stat(); a.file.packed || err != nil || unchanged(a.info, info) {
+		return dismiss
+	}
+	t.moving[a.family] = true
+	return revisit
 }
 
 // byContent gives a copy the cursor of the file that it was made from.
@@ -173,6 +187,9 @@ func (t *tracker) byContent(a *arrival) verdict { return t.adopt(a, same) }
 // byElimination deals with files that hold no cursor's place.
 func (t *tracker) byElimination(a *arrival) verdict {
 	if !a.original() {
+		if len(a.head) == 0 { // it may yet become a copy of anything
+			return dismiss
+		}
 		if v := t.copiesOpenFile(a); v != pass {
 			return v
 		}
@@ -210,7 +227,7 @@ func (t *tracker) adopt(a *arrival, want likeness) verdict {
 		}
 		switch like, before, end := a.file.compare(a.head, c); like {
 		case undecided:
-			return dismiss
+			return t.postpone(a)
 		case want:
 			a.file.cursor, a.file.window = c, before
 			c.Offset, c.Tail, c.Head, c.Finished = end, xxh3.Hash(before), c.Head[:min(int64(len(c.Head)), end)], 0
@@ -231,13 +248,14 @@ func (t *tracker) copiesOpenFile(a *arrival) verdict {
 			if !t.follow && a.named != "" && a.info.Size() > 0 {
 				t.report.notice("skipping %s, which is a copy of %s", a.named, open.Path)
 			}
-			// An open file with nothing read leaves no cursor to fall idle.
-			if open.position() == 0 {
+			// Truncating a file that was empty when last seen would go unnoticed.
+			if len(open.start) == 0 {
 				return revisit
 			}
 			return dismiss
 		}
 		if !open.intact() { // truncated since this scan began
+			t.moving[a.family] = true
 			return revisit
 		}
 	}

@@ -58,18 +58,19 @@ type candidate struct {
 // original reports whether the file is not a rotated one, by its name.
 func (c *candidate) original() bool { return c.path == string(c.family) }
 
-// olderFirst puts rotated files before the rest, the oldest first.
-func olderFirst(a, b candidate) int {
-	switch {
-	case a.original() && b.original():
+// olderFirst puts rotated files before those being written, the oldest first.
+func olderFirst(a, b *file) int {
+	switch aLive, bLive := a.original && !a.rotated, b.original && !b.rotated; {
+	case aLive && bLive:
 		return 0
-	case a.original():
+	case aLive:
 		return 1
-	case b.original():
+	case bLive:
 		return -1
 	}
 	byName := strings.Compare(a.path, b.path)
-	if suffix := len(strings.TrimSuffix(a.path, ".gz")) - len(a.family); suffix <= len(".999") {
+	suffix := func(f *file) int { return len(strings.TrimSuffix(f.path, ".gz")) - len(f.Family) }
+	if max(suffix(a), suffix(b)) <= len(".999") {
 		byName = -byName // app.log.2 is older than app.log.1, unlike dates
 	}
 	return cmp.Or(a.info.ModTime().Compare(b.info.ModTime()), byName)
@@ -81,3 +82,7 @@ func identityOf(info fs.FileInfo) identity {
 }
 
 func deleted(info fs.FileInfo) bool { return info.Sys().(*syscall.Stat_t).Nlink == 0 }
+
+func unchanged(was, is fs.FileInfo) bool {
+	return was.Size() == is.Size() && was.ModTime().Equal(is.ModTime())
+}

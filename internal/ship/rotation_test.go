@@ -217,9 +217,7 @@ func TestRandomRotationsAndCrashes(t *testing.T) {
 				t.Errorf("the running shipper sent %d lines of %d", len(r.store.Messages()), len(r.written))
 			}
 			r.ship()
-			got := r.store.Messages()
-			slices.Sort(got)
-			if slices.Sort(r.written); !slices.Equal(got, r.written) {
+			if got := r.store.Messages(); !slices.Equal(got, r.written) {
 				t.Fatalf("stored %.3q\n  want %.3q", got, r.written)
 			}
 		})

@@ -8,19 +8,34 @@ import (
 	"slices"
 )
 
-// scan notices truncations, and opens the files that have appeared.
+// maxLooks bounds a scan of files that keep moving.
+const maxLooks = 5
+
+// scan notices truncations, and opens the files that have appeared. It looks
+// again for as long as something changes: a listing taken in the middle of a
+// rotation can show a log's new file and miss the old one, which goes first.
+// A log that is still moving at the end is not read until the next scan.
 func (t *tracker) scan() error {
-	for _, f := range slices.Clone(t.files) {
-		if info, err := f.handle.Stat(); err == nil {
-			f.info = info
-		}
-		if !f.intact() {
+	moved := false
+	for look := 0; look == 0 || len(t.moving) > 0 && look < maxLooks; look++ {
+		moved = moved || len(t.moving) > 0
+		clear(t.moving)
+		for _, f := range slices.Clone(t.files) {
+			if f.refresh() {
+				continue
+			}
 			if err := t.replaced(f); err != nil {
 				return err
 			}
 		}
+		t.match(t.list())
 	}
-	t.match(t.list())
+	if moved {
+		for _, f := range t.files {
+			f.stat()
+		}
+		slices.SortStableFunc(t.files, olderFirst)
+	}
 	err := t.settle()
 	t.scanned = true
 	return err
@@ -52,11 +67,14 @@ func (t *tracker) list() []candidate {
 		if err != nil && named && !errors.Is(err, fs.ErrNotExist) {
 			t.report.problem(path, err)
 		}
+		if !named && errors.Is(err, fs.ErrNotExist) {
+			t.moving[family(path)] = true
+		}
 		if listed[path] = true; err != nil || !info.Mode().IsRegular() {
 			return
 		}
 		if f := open[identityOf(info)]; f != nil {
-			f.rotated = f.rotated && path != string(f.Path)
+			f.path, f.rotated = path, f.rotated && path != string(f.Path)
 			return
 		}
 		c := candidate{path: path, info: info}
@@ -68,7 +86,7 @@ func (t *tracker) list() []candidate {
 		}
 		c.family = family(c.path)
 		families[c.family] = families[c.family] || named
-		if old, ok := t.dismissed[identityOf(info)]; !ok || old.Name() != info.Name() || old.Size() != info.Size() || !old.ModTime().Equal(info.ModTime()) {
+		if old, ok := t.dismissed[identityOf(info)]; !ok || old.Name() != info.Name() || !unchanged(old, info) {
 			found = append(found, c)
 		}
 	}
@@ -93,7 +111,7 @@ func (t *tracker) list() []candidate {
 		entries, _ := os.ReadDir(dir) // rotation may have taken the directory too
 		for _, entry := range entries {
 			// While ship was stopped, a file may have been renamed to anything.
-			if path := filepath.Join(dir, entry.Name()); !listed[path] && (families[family(path)] || !t.scanned && len(t.idle) > 0) {
+			if path := filepath.Join(dir, entry.Name()); !listed[path] && entry.Type().IsRegular() && (families[family(path)] || !t.scanned && len(t.idle) > 0) {
 				add(path, false)
 			}
 		}

@@ -244,7 +244,7 @@ func (s *shipper) read(ctx context.Context) error {
 			s.show()
 		case open, s.Follow && len(s.tracker.patterns) > 0:
 			s.wait(ctx, pollEvery, s.wake)
-		case len(s.tracker.abandoned) > 0: // truncated while it was being read
+		case len(s.tracker.abandoned) > 0, len(s.tracker.moving) > 0: // rotated while it was being read
 			nextScan = time.Time{}
 		default:
 			return nil

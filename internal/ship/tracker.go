@@ -42,12 +42,13 @@ type tracker struct {
 	abandoned []*file
 	families  map[string]filename // familyOf's answers in the last scan
 	scanned   bool
+	moving    map[filename]bool // the families that the last look found changing
 	work      []byte
 }
 
 func (t *tracker) restore(s *state) {
 	t.idle = slices.Clone(s.Cursors)
-	t.watches, t.dismissed = map[filename]watch{}, map[identity]fs.FileInfo{}
+	t.watches, t.dismissed, t.moving = map[filename]watch{}, map[identity]fs.FileInfo{}, map[filename]bool{}
 	for _, w := range s.Watches {
 		t.watches[w.Family] = w
 	}
@@ -77,7 +78,7 @@ func (t *tracker) close() {
 func (t *tracker) readRound(room func() bool) (more bool, err error) {
 	var behind []filename
 	for _, f := range slices.Clone(t.files) {
-		if slices.Contains(behind, f.Family) {
+		if t.moving[f.Family] || slices.Contains(behind, f.Family) {
 			continue
 		}
 		unread := true

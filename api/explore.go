@@ -62,8 +62,10 @@ type Fields struct {
 	// Total is how many matching lines have a value with the prefix.
 	Total int64 `json:"total,omitempty"`
 	// Truncated is set if there were more names or values than the reply holds.
-	Truncated bool    `json:"truncated,omitempty"`
-	Summary   Summary `json:"summary"`
+	Truncated bool `json:"truncated,omitempty"`
+	// UnlistedAtMost comes with truncated Values: no value left out has more lines.
+	UnlistedAtMost int64   `json:"unlisted_at_most,omitempty"`
+	Summary        Summary `json:"summary"`
 }
 
 // Value is one value of a field, and how many matching lines have it.

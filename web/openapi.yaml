@@ -338,6 +338,7 @@ components:
         values: {type: array, items: {$ref: "#/components/schemas/Value"}, description: Commonest first.}
         total: {type: integer, format: int64, description: How many matching lines have a value with the prefix.}
         truncated: {type: boolean}
+        unlisted_at_most: {type: integer, format: int64, description: "With truncated values: no value left out has more lines than this."}
         summary: {$ref: "#/components/schemas/Summary"}
     Value:
       type: object

@@ -20,7 +20,7 @@ import (
 
 var noon = time.Date(2027, 1, 5, 12, 0, 0, 0, time.UTC)
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -191,10 +191,26 @@ func TestContextAndFields(t *testing.T) {
 	fields(client.FieldsRequest{Prefix: "ON", Limit: 2}, api.Fields{Names: []string{"only0", "only1"}, Truncated: true})
 	fields(client.FieldsRequest{Prefix: "x"}, api.Fields{Names: []string{}})
 	fields(client.FieldsRequest{Field: "host", Limit: 2},
-		api.Fields{Values: []api.Value{{Value: "Web-2", Count: 60}, {Value: "Web-0", Count: 30}}, Total: 120, Truncated: true})
+		api.Fields{Values: []api.Value{{Value: "Web-2", Count: 60}, {Value: "Web-0", Count: 30}}, Total: 120, Truncated: true, UnlistedAtMost: 30})
 	fields(client.FieldsRequest{Field: "host", Prefix: "web-1", Query: "only1:*"},
 		api.Fields{Values: []api.Value{{Value: "Web-1", Count: 10}}, Total: 10})
 	fields(client.FieldsRequest{Field: "only0"}, api.Fields{Values: []api.Value{{Count: 40}}, Total: 40})
+
+	// Values like IDs: too many for the first pass, so only the leaders are counted again.
+	later := client.Time(noon.Add(2 * time.Hour))
+	for request := range 12 {
+		var body strings.Builder
+		for n := range 10_000 {
+			fmt.Fprintf(&body, "{\"time\":%q,\"message\":\"m\",\"id\":\"%050d\"}\n", later, max(request*10_000+n, request*10_000+9)*min(n, 1))
+		}
+		save(t, asker, body.String())
+	}
+	ids, err := asker.Fields(ctx, client.FieldsRequest{Field: "id", Limit: 2, From: later, To: client.Time(noon.Add(3 * time.Hour)), Timeout: patience})
+	must(t, err)
+	if want := []api.Value{{Value: fmt.Sprintf("%050d", 0), Count: 12}, {Value: fmt.Sprintf("%050d", 9), Count: 9}}; !cmp.Equal(ids.Values, want) ||
+		ids.Total != 120_000 || ids.UnlistedAtMost < 9 || ids.Summary.Status != api.Complete {
+		t.Errorf("the commonest IDs are %+v", ids)
+	}
 
 	for _, path := range []string{"context", "context?id=x&time=" + from, "context?id=" + l.ID + "&time=0001-01-01T00:00:00Z",
 		"context?before=5001&id=" + l.ID + "&time=" + from, "fields?limit=0", "fields?q=(", "tail?cursor=AAAA", "tail?q=("} {

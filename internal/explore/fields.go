@@ -40,7 +40,7 @@ func listValues(c *search.Call, request msg.Count, limit int) (*api.Fields, erro
 	if err != nil {
 		return nil, err
 	}
-	fields := &api.Fields{Values: []api.Value{}, Total: count.Total, Truncated: count.Truncated, Summary: count.Summary}
+	fields := &api.Fields{Values: []api.Value{}, Total: count.Total, Truncated: count.Truncated, UnlistedAtMost: count.UnlistedAtMost, Summary: count.Summary}
 	for _, b := range count.Buckets {
 		if b.Value == nil {
 			fields.Total -= b.Count

@@ -21,6 +21,10 @@ const (
 	secondCountBytes = 48 << 20
 	// maxLeaderBytes keeps the leading values' cells within what a node will hold.
 	maxLeaderBytes = 512 << 10
+	// A list of at most shortList values, out of over manyValues, is of a field like
+	// an ID. The second pass then counts only candidatesEach leaders for each place,
+	// since summing every value would take ten times as long.
+	shortList, manyValues, candidatesEach = 1000, 50_000, 10
 	// histogramBytes is reserved for a shard's reply to any other count.
 	histogramBytes = 512
 )
@@ -193,10 +197,10 @@ func (n *counter) planSecondPass(first *tally, maxValues int, unlisted *uint64) 
 	n.request.Bytes = math.MaxInt32 // the need is known, give or take new lines
 	switch {
 	case n.slack == 0:
-	case possible && need <= secondCountBytes && n.call.ticket.Take(need):
+	case possible && (maxValues > shortList || len(first.values) <= manyValues) && need <= secondCountBytes && n.call.ticket.Take(need):
 		n.held = need
 	default:
-		n.only, *unlisted = first.leaders(maxValues, min(secondCountBytes/len(n.replies), maxLeaderBytes))
+		n.only, *unlisted = first.leaders(min(candidatesEach*maxValues, MaxValues), min(secondCountBytes/len(n.replies), maxLeaderBytes))
 		*unlisted += n.slack
 	}
 	return again

@@ -2,12 +2,14 @@ package search
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/msg"
+	"github.com/shardlight/shardlight/internal/rank"
 )
 
 // tally is the sum of some shards' tables.
@@ -68,19 +70,18 @@ func (s *series) add(c msg.Cell) {
 	s.steps[c.Step] += c.Count
 }
 
-// ranked returns the values, the largest first.
-func (t *tally) ranked() []*series {
-	ranked := make([]*series, 0, len(t.values))
+// ranked yields the values, the largest first.
+func (t *tally) ranked() iter.Seq2[int, *series] {
+	all := make([]series, 0, len(t.values))
 	for _, s := range t.values {
-		ranked = append(ranked, s)
+		all = append(all, *s)
 	}
-	slices.SortFunc(ranked, func(a, b *series) int {
+	return rank.Sorted(all, func(a, b *series) int {
 		if a.total != b.total {
 			return cmp.Compare(b.total, a.total)
 		}
 		return strings.Compare(a.value, b.value)
 	})
-	return ranked
 }
 
 // leaders returns the largest values, at least one, whose rows would take

@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"maps"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/msg"
 	"github.com/shardlight/shardlight/internal/query"
+	"github.com/shardlight/shardlight/internal/rank"
 	"github.com/shardlight/shardlight/internal/segment"
 	"github.com/shardlight/shardlight/internal/wire"
 )
@@ -18,6 +18,8 @@ const (
 	// maxCells bounds a count's memory, to about 50 MB. Past it the rarer half
 	// of the values is dropped, and the reply owns up to that in its Slack.
 	maxCells = 2 * msg.MaxCountSteps
+	// siftCells is how many cells may gather between two sifts: few enough to stay in the cache.
+	siftCells = 4096
 	// maxCountBytes leaves room in a frame for the rest of the reply.
 	maxCountBytes = wire.MaxFrameBytes * 3 / 4
 )
@@ -30,12 +32,14 @@ type countJob struct {
 	counts  segment.Counts
 	counter segment.Counter // nil once it has finished
 	only    map[string]bool
-	checked int // of request.Holds
+	prefix  string // folded
+	sifted  int    // cells that the last sift left
+	checked int    // of request.Holds
 	reply   msg.Counts
 }
 
 func newCountJob(m *msg.Count, plan *segment.Plan, s *session) *countJob {
-	j := &countJob{request: m, session: s, counts: segment.Counts{Step: m.Step, By: m.By}}
+	j := &countJob{request: m, session: s, prefix: query.Fold(m.Prefix), counts: segment.Counts{Step: m.Step, By: m.By}}
 	j.counter = s.snapshot.Count(plan, m.From, m.To, &j.counts)
 	if len(m.Only) > 0 {
 		j.only = make(map[string]bool, len(m.Only))
@@ -60,6 +64,9 @@ func (j *countJob) Step() (msg.Reply, error) {
 			done, err := j.counter.Next()
 			if err != nil {
 				return nil, err
+			}
+			if done || len(j.counts.Buckets) > 2*j.sifted+siftCells {
+				j.sift()
 			}
 			if done {
 				j.Close()
@@ -90,24 +97,51 @@ type row struct {
 	cells   []msg.Cell
 }
 
+// admits reports whether a bucket passes the request's Prefix.
+func (j *countJob) admits(b segment.Bucket) bool {
+	return j.prefix == "" || strings.HasPrefix(query.Fold(b.Value), j.prefix)
+}
+
+// sift drops the cells that the request's Prefix or Only leaves out. Those that
+// only the latter does still count in the total.
+func (j *countJob) sift() {
+	if j.prefix == "" && j.only == nil {
+		return
+	}
+	maps.DeleteFunc(j.counts.Buckets, func(b segment.Bucket, count uint64) bool {
+		if !j.admits(b) {
+			return true
+		}
+		unwanted := j.only != nil && !b.Absent && !j.only[b.Value]
+		if unwanted {
+			j.reply.Total += count
+		}
+		return unwanted
+	})
+	j.sifted = len(j.counts.Buckets)
+}
+
 // rows groups by value the buckets that the request's Prefix admits.
 func (j *countJob) rows(buckets map[segment.Bucket]uint64) []row {
 	var rows []row
-	index := map[segment.Bucket]int{}
-	prefix, step := query.Fold(j.request.Prefix), max(j.request.Step, 1)
-	i, last := -1, segment.Bucket{}
+	var index map[segment.Bucket]int
+	if j.request.Step == 0 { // each value has one bucket
+		rows = make([]row, 0, len(buckets))
+	} else {
+		index = map[segment.Bucket]int{}
+	}
 	for bucket, count := range buckets {
-		if prefix != "" && !strings.HasPrefix(query.Fold(bucket.Value), prefix) {
+		if !j.admits(bucket) {
 			continue
 		}
-		cell := msg.Cell{Step: bucket.Time / step, Count: count}
-		if bucket.Time = 0; i < 0 || bucket != last {
-			var known bool
-			if i, known = index[bucket]; !known {
-				i, index[bucket] = len(rows), len(rows)
-				rows = append(rows, row{value: bucket.Value, present: !bucket.Absent && j.request.By != ""})
+		cell := msg.Cell{Step: bucket.Time / max(j.request.Step, 1), Count: count}
+		bucket.Time = 0
+		i, known := index[bucket]
+		if !known {
+			if i = len(rows); index != nil {
+				index[bucket] = i
 			}
-			last = bucket
+			rows = append(rows, row{value: bucket.Value, present: !bucket.Absent && j.request.By != ""})
 		}
 		rows[i].total += count
 		rows[i].cells = append(rows[i].cells, cell)
@@ -115,56 +149,47 @@ func (j *countJob) rows(buckets map[segment.Bucket]uint64) []row {
 	return rows
 }
 
-// wanted reports whether the request's Only admits r.
-func (j *countJob) wanted(r *row) bool { return j.only == nil || !r.present || j.only[r.value] }
-
-// sortRows puts the lines with no value first, so that they are never cut, and
+// compareRows puts the lines with no value first, so that they are never cut, and
 // then the largest. Ties go by value, so that shards tend to keep the same ones.
-func sortRows(rows []row) {
-	slices.SortFunc(rows, func(a, b row) int {
-		if a.present != b.present {
-			if a.present {
-				return 1
-			}
-			return -1
+func compareRows(a, b *row) int {
+	if a.present != b.present {
+		if a.present {
+			return 1
 		}
-		if a.total != b.total {
-			return cmp.Compare(b.total, a.total)
-		}
-		return strings.Compare(a.value, b.value)
-	})
+		return -1
+	}
+	if a.total != b.total {
+		return cmp.Compare(b.total, a.total)
+	}
+	return strings.Compare(a.value, b.value)
 }
 
 // prune drops values until at most half of maxCells are left. It reports false
 // if the steps alone are too many.
 func (j *countJob) prune() bool {
-	rows := j.rows(j.counts.Buckets)
-	sortRows(rows)
-	kept, cells, slack := map[string]bool{}, 0, uint64(0)
-	for i := range rows {
-		r := &rows[i]
-		if !j.wanted(r) {
-			j.reply.Total += r.total
-			continue
-		}
+	j.sift()
+	kept, cells := map[string]bool{}, 0
+	for _, r := range rank.Sorted(j.rows(j.counts.Buckets), compareRows) {
 		if cells += len(r.cells); cells <= maxCells/2 {
 			if r.present {
 				kept[r.value] = true
 			}
-		} else if j.only != nil || !r.present || len(kept) == 0 {
+			continue
+		}
+		if j.only != nil || !r.present || len(kept) == 0 {
 			return false
-		} else {
-			j.reply.Total += r.total
-			slack = max(slack, r.total)
 		}
+		j.reply.Slack += r.total
+		break
 	}
-	j.reply.Slack += slack
-	maps.DeleteFunc(j.counts.Buckets, func(b segment.Bucket, _ uint64) bool {
-		if b.Absent {
-			return j.request.Prefix != ""
+	maps.DeleteFunc(j.counts.Buckets, func(b segment.Bucket, count uint64) bool {
+		dropped := !b.Absent && !kept[b.Value]
+		if dropped {
+			j.reply.Total += count
 		}
-		return !kept[b.Value]
+		return dropped
 	})
+	j.sifted = len(j.counts.Buckets)
 	return true
 }
 
@@ -175,9 +200,8 @@ func (j *countJob) finish() (msg.Reply, error) {
 		if len(r.cells) > msg.MaxCountSteps {
 			return &msg.Counts{TooManySteps: true}, nil
 		}
-		if reply.Total += r.total; j.wanted(r) {
-			reply.Table = reply.Table.AppendRow(r.value, r.present, r.cells)
-		}
+		reply.Total += r.total
+		reply.Table = reply.Table.AppendRow(r.value, r.present, r.cells)
 	}
 	if j.only == nil && len(reply.Table) > j.request.Bytes {
 		j.cut(rows)
@@ -204,14 +228,14 @@ func (j *countJob) cut(rows []row) {
 	if reply.Slack == 0 {
 		reply.NeedBytes = len(reply.Table)
 	}
-	sortRows(rows)
 	reply.Table = reply.Table[:0]
-	for i, r := range rows {
+	hasValue := false
+	for _, r := range rank.Sorted(rows, compareRows) {
 		longer := reply.Table.AppendRow(r.value, r.present, r.cells)
-		if len(longer) > j.request.Bytes && i > 0 && rows[i-1].present {
+		if len(longer) > j.request.Bytes && hasValue {
 			reply.Slack += r.total
 			return
 		}
-		reply.Table = longer
+		reply.Table, hasValue = longer, r.present
 	}
 }

@@ -1,0 +1,178 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/line"
+	"github.com/shardlight/shardlight/internal/shardmap"
+	"github.com/shardlight/shardlight/internal/store"
+	"github.com/shardlight/shardlight/internal/vfs"
+)
+
+const diskBytes = 1 << 40
+
+var errDisk = errors.New("the disk failed")
+
+// image is all that a node keeps.
+type image struct {
+	files    *vfs.Mem
+	savedMap *shardmap.Map
+}
+
+// disk is a node's storage, and what is wrong with it.
+type disk struct {
+	image
+	backups []image
+
+	slow, failing int          // the faults that make it so
+	slowRead      atomic.Int64 // how long the next read takes
+	// fuse, unless 0, is how many more changes the disk takes before the power fails.
+	fuse int
+
+	// hurt is set from when the disk may have lost saved lines until that is made good.
+	hurt      bool
+	hurtAt    uint64 // the map's version
+	destroyed bool
+}
+
+// diskTime is how long one operation takes.
+func (r *nodeRun) diskTime() time.Duration {
+	if r.node.slow > 0 {
+		return r.w.between(10*time.Millisecond, 300*time.Millisecond)
+	}
+	return r.w.upTo(r.w.plan.fsync)
+}
+
+func (r *nodeRun) beforeDiskOp(op vfs.Op, _ string) error {
+	n := r.node
+	if op == vfs.OpRead || op == vfs.OpOpen {
+		if d := n.slowRead.Swap(0); d > 0 { // set only while a search's worker runs
+			time.Sleep(time.Duration(d))
+		}
+		return nil
+	}
+	if r.dead {
+		return errDisk
+	}
+	if n.fuse > 0 {
+		if n.fuse--; n.fuse == 0 {
+			r.w.took("the power fails between two writes")
+			r.w.cutPower(n)
+			return errDisk
+		}
+	}
+	if n.failing > 0 && r.w.oneIn(3) {
+		return errDisk
+	}
+	return nil
+}
+
+// kill ends a node's process. What it wrote and did not sync is still at risk.
+func (w *world) kill(n *node) {
+	if n.running() {
+		n.die(true)
+		n.files = n.files.Clone()
+	}
+}
+
+func (w *world) cutPower(n *node) {
+	if n.running() {
+		n.die(false)
+	}
+	n.files = n.files.Crash(w.rand)
+}
+
+func (w *world) backUp(n *node) { n.backups = append(n.backups, image{n.files.Clone(), n.savedMap}) }
+
+// mayHurt keeps to the design's limit: a disk can silently lose lines only while
+// it is the one hurt disk. A disaster has no limit, but has no silent loss.
+func (w *world) mayHurt(n *node) bool {
+	w.reviewHurt()
+	return w.plan.weather == disaster || !slices.ContainsFunc(w.nodes, func(o *node) bool { return o != n && o.hurt })
+}
+
+func (w *world) noteHurt(n *node, how string) {
+	w.took(how)
+	w.tracef("%s: %s", n.name, how)
+	w.beyondLimits = w.beyondLimits || slices.ContainsFunc(w.nodes, func(o *node) bool { return o != n && o.hurt })
+	n.hurt, n.hurtAt = true, w.control.layout.Version
+}
+
+// tamper swaps or damages the disk of a node that is down.
+func (w *world) tamper(n *node) {
+	switch silently := w.plan.weather != disaster; {
+	case silently && len(n.backups) > 0 && w.oneIn(2):
+		old := pick(w, n.backups)
+		n.image = image{old.files.Clone(), old.savedMap}
+		n.files.SetCapacity(diskBytes)
+		w.noteHurt(n, "a disk is rolled back")
+	case w.oneIn(2):
+		n.image = image{files: vfs.NewMem()}
+		w.noteHurt(n, "a disk is emptied")
+	default:
+		w.flipBit(n)
+	}
+}
+
+// flipBit spares the logs in a disaster, since damage to a log's last record
+// looks like a torn tail, and so is a silent loss.
+func (w *world) flipBit(n *node) {
+	paths := slices.DeleteFunc(n.files.Paths(), func(path string) bool {
+		return w.plan.weather == disaster && !strings.HasSuffix(path, ".seg")
+	})
+	if len(paths) > 0 && n.files.FlipBit(pick(w, paths), w.rand.Uint64()) {
+		w.noteHurt(n, "a bit is flipped")
+	}
+}
+
+// reviewHurt scrubs the hurt disks, and clears those that have been made good.
+func (w *world) reviewHurt() {
+	for _, n := range w.nodes {
+		if n.hurt {
+			n.hurt = !w.madeGood(n)
+		}
+	}
+}
+
+func (w *world) madeGood(n *node) bool {
+	isSource := func(s shardmap.Shard) bool { return slices.Contains(s.Sources(), n.id) }
+	if n.destroyed {
+		return !slices.ContainsFunc(w.control.layout.Shards, isSource)
+	}
+	r := n.run
+	if !n.running() || r.paused || r.layout == nil || r.layout.Version < n.hurtAt {
+		return false
+	}
+	for i, shard := range w.control.layout.Shards {
+		s := r.slot(shard.ID)
+		if s == nil && (r.slots[i] != nil || isSource(shard)) {
+			return false
+		}
+		if s != nil && (s.store.Scrub() != nil || !s.report.Proven && (isSource(shard) || isSource(s.replica.Shard()))) {
+			return false
+		}
+	}
+	return n.running() // a scrub may write
+}
+
+// survivors returns the batches of a shard that a node would still have if the
+// power failed now. It asks a fresh store, and nothing that is running.
+func (n *node) survivors(shard line.ShardID) map[line.BatchID]bool {
+	if _, err := n.files.List(shardDir(shard)); err != nil || n.destroyed {
+		return nil
+	}
+	s, err := store.NewHost(store.HostConfig{FS: n.files.Crash(nil), Manual: true}).Open(shardDir(shard), nil)
+	if err != nil {
+		return nil
+	}
+	held := map[line.BatchID]bool{}
+	entries, _, _ := s.Refs(0, 1<<20) // a damaged store counts as empty
+	for _, e := range entries {
+		held[e.ID] = true
+	}
+	return held
+}

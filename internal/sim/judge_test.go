@@ -1,0 +1,162 @@
+package sim
+
+import (
+	"bytes"
+	"encoding/json"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/line"
+)
+
+// judge checks an answer against promises 1 to 4, and returns its cursor.
+func (w *world) judge(a *answer) (next string) {
+	const writeGrace = 500 * time.Millisecond // after which a slow reader is cut off
+	w.answers++
+	switch {
+	case a.bug != "":
+		w.failf("%v panicked: %s", a, a.bug)
+	case a.took > a.timeout && (a.readTime == 0 || a.took > a.timeout+writeGrace):
+		w.failf("promise 4: %v took %v", a, a.took)
+	case a.wasCut:
+		w.took("a slow reader is cut off")
+	case a.code == http.StatusServiceUnavailable && !w.mustServe(a.began):
+		w.took("a gateway has no map")
+	case a.code == http.StatusTooManyRequests && w.plan.searchBytes != 0:
+		w.took("a search is refused as busy")
+	case a.code != http.StatusOK:
+		w.failf("%v got %d: %s", a, a.code, &a.body)
+	case a.path == "count":
+		w.judgeCount(a)
+	default:
+		return w.judgeSearch(a)
+	}
+	return ""
+}
+
+// judgeSummary checks that a summary accounts for every shard.
+func (w *world) judgeSummary(a *answer, s *api.Summary) {
+	w.tracef("answer to %v: %+v", a, *s)
+	w.mix(uint64(s.Lines)<<8 | uint64(len(s.Answered)))
+	named := slices.Clone(s.Answered)
+	for _, m := range s.Missing {
+		if named = append(named, m.Shard); m.Reason == "" {
+			w.failf("promise 4: %v gives no reason for missing shard %d", a, m.Shard)
+		}
+		doubted := slices.Contains(w.doubted(), line.ShardID(m.Shard))
+		if w.mustServe(a.began) && !doubted && !a.form.Has("cursor") {
+			w.failf("availability: %v lacks shard %d: %s", a, m.Shard, m.Reason)
+		}
+	}
+	slices.Sort(named)
+	if len(named) != w.plan.shards || len(slices.Compact(named)) != w.plan.shards || (s.Status == api.Complete) != (len(s.Missing) == 0) {
+		w.failf("promise 2: %v has the summary %+v", a, *s)
+	}
+	w.took("an answer is " + string(s.Status))
+
+	// Every gateway's clock is the bubble's, which is decades from the nodes'.
+	now := epoch.Add(a.began)
+	if relative := !a.form.Has("to") && !a.form.Has("cursor"); relative && len(s.Answered) > 0 && !w.clockStepped &&
+		(s.To.Before(now.Add(-time.Second)) || s.To.After(now.Add(a.took+time.Second))) {
+		w.failf("%v took now to be %v, when the nodes' clocks said %v", a, s.To, now)
+	}
+}
+
+func (a *answer) wants(s *sent, summary *api.Summary) bool {
+	return summary.From.UnixNano() <= s.Time && s.Time < summary.To.UnixNano() && a.matches(s)
+}
+
+// follows reports whether s comes after other in the order of the scan.
+func (a *answer) follows(s, other *sent) bool {
+	c := s.Key().Compare(other.Key())
+	return c != 0 && c < 0 == a.descending
+}
+
+func (w *world) judgeSearch(a *answer) (next string) {
+	records := bytes.Split(bytes.TrimSuffix(a.body.Bytes(), []byte("\n")), []byte("\n"))
+	records, last := records[:len(records)-1], records[len(records)-1]
+	var trailer api.Trailer
+	if err := json.Unmarshal(last, &trailer); err != nil || trailer.Summary == nil {
+		w.failf("promise 4: %v ends without a summary", a)
+		return ""
+	}
+	summary := trailer.Summary
+	w.judgeSummary(a, summary)
+	if summary.Lines != int64(len(records)) || a.limit > 0 && len(records) > a.limit {
+		w.failf("%v has %d lines, and its summary says %d", a, len(records), summary.Lines)
+	}
+	if a.form.Has("cursor") {
+		w.took("a later page is read")
+	}
+
+	if a.reversed {
+		slices.Reverse(records)
+	}
+	for _, record := range records {
+		switch s := w.identify(record); {
+		case s == nil || !a.wants(s, summary):
+			w.failf("promise 2: %v has a line that was not sent, or does not match: %.200s", a, record)
+		case a.delivered[s]:
+			w.failf("promise 2: %v repeats %.40q", a, s.Message)
+		case a.last != nil && !a.follows(s, a.last):
+			w.failf("promise 3: %v has %.40q out of order", a, s.Message)
+		default:
+			a.delivered[s], a.last = true, s
+		}
+	}
+
+	more := a.limit > 0 && len(records) == a.limit && summary.Next != ""
+	for _, owed := range a.owed {
+		if !slices.Contains(summary.Answered, int(owed.shard)) || w.expired(owed.request) {
+			continue
+		}
+		for _, s := range owed.lines {
+			if !w.stopped && !a.delivered[s] && a.wants(s, summary) && (!more || !a.follows(s, a.last)) {
+				w.failf("promise 1: %v is %s, and lacks %.40q, saved on shard %d, which answered", a, summary.Status, s.Message, owed.shard)
+			}
+		}
+	}
+	return summary.Next
+}
+
+func (w *world) judgeCount(a *answer) {
+	var count api.Count
+	if err := json.Unmarshal(a.body.Bytes(), &count); err != nil {
+		w.failf("promise 4: %v is not a count: %v", a, err)
+		return
+	}
+	summary := &count.Summary
+	w.judgeSummary(a, summary)
+	owed := map[*request]bool{}
+	for _, o := range a.owed {
+		// A diverted batch is counted only once its home has said that it lacks it.
+		answered := slices.Contains(summary.Answered, int(o.shard)) && (summary.Status == api.Complete || !w.diverted[o.batch.ID])
+		owed[o.request] = owed[o.request] || answered && !w.expired(o.request)
+	}
+	got, sum := map[string]int64{}, int64(0)
+	for _, b := range count.Buckets {
+		if sum += b.Count; b.Value != nil {
+			got[*b.Value] += b.Count
+		}
+	}
+	var least, most int64
+	for _, q := range w.requests {
+		var want int64
+		for _, s := range q.lines {
+			if a.wants(s, summary) {
+				want++
+			}
+		}
+		if most += want; owed[q] {
+			least += want
+		}
+		if n := got[q.name]; a.form.Has("by") && n != want && (n != 0 || owed[q]) {
+			w.failf("promise 2: %v is %s, and counts %d of request %s's %d lines", a, summary.Status, n, q.name, want)
+		}
+	}
+	if count.Total < least || count.Total > most || sum != count.Total {
+		w.failf("promise 2: %v is %s, with a total of %d and buckets of %d, for %d to %d lines", a, summary.Status, count.Total, sum, least, most)
+	}
+}

@@ -1,0 +1,110 @@
+package sim
+
+import (
+	"bytes"
+	"encoding/json"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/line"
+)
+
+// ledger is what the senders sent, and what they were told.
+type ledger struct {
+	requests []*request
+	lines    map[string]*sent // by ID
+	acks     []ack            // in order, so that a prefix is what a search is owed
+	// beyondLimits is set once two disks have been hurt at the same time.
+	beyondLimits bool
+}
+
+// request is one batch, however often it is sent.
+type request struct {
+	name     string
+	keyed    bool
+	records  []line.Record
+	lines    []*sent
+	batch    line.Batch
+	attempts int
+	arrival  int64          // the earliest that a copy can carry
+	savedOn  []line.ShardID // more than one if it was diverted
+}
+
+type ack struct {
+	*request
+	shard line.ShardID
+}
+
+type sent struct {
+	line.Line
+	request *request
+	seenAs  []byte // a rendering that has been checked
+}
+
+func (q *request) saved() bool { return len(q.savedOn) > 0 }
+
+func (l *ledger) enter(q *request) {
+	l.requests, q.arrival = append(l.requests, q), math.MaxInt64
+	for i, r := range q.records {
+		s := &sent{Line: line.Line{ID: line.ID{Batch: q.batch.ID, Index: uint32(i)}, Record: r}, request: q}
+		q.lines, l.lines[s.ID.String()] = append(q.lines, s), s
+	}
+}
+
+// expired reports whether retention may have deleted the request by now.
+func (w *world) expired(q *request) bool { return q.arrival < w.control.layout.Horizon }
+
+func (w *world) acknowledged(q *request, shard line.ShardID) {
+	if !slices.Contains(q.savedOn, shard) {
+		if q.saved() {
+			w.took("a batch is saved on two shards")
+		}
+		q.savedOn, w.acks = append(q.savedOn, shard), append(w.acks, ack{q, shard})
+	}
+	if w.audits < 4 && w.oneIn(w.plan.auditOneIn) && !w.beyondLimits {
+		w.audits++
+		want := 2
+		if slices.ContainsFunc(w.nodes, func(n *node) bool { return n.hurt }) {
+			want = 1
+		}
+		if short, copies := w.audit(shard, want); short != nil {
+			w.failf("promise 1: request %s was acknowledged on shard %d, and %d machines hold it durably", short.name, shard, copies)
+		}
+	}
+}
+
+// audit returns a request saved on the shard that a power cut would leave with
+// fewer copies than wanted, if there is one.
+func (w *world) audit(shard line.ShardID, want int) (_ *request, copies int) {
+	counts := map[line.BatchID]int{}
+	for _, n := range w.nodes {
+		for id := range n.survivors(shard) {
+			counts[id]++
+		}
+	}
+	for _, a := range w.acks {
+		if a.shard == shard && counts[a.batch.ID] < want && !w.expired(a.request) {
+			return a.request, counts[a.batch.ID]
+		}
+	}
+	return nil, 0
+}
+
+// identify returns the line that a record of a reply stands for, or nil unless
+// it is exactly a line that was sent.
+func (l *ledger) identify(record []byte) *sent {
+	id, _, _ := bytes.Cut(bytes.TrimPrefix(record, []byte(`{"id":"`)), []byte(`"`))
+	s := l.lines[string(id)]
+	if s == nil || bytes.Equal(record, s.seenAs) {
+		return s
+	}
+	var got api.Line
+	if json.Unmarshal(record, &got) != nil || got.Time.UnixNano() != s.Time || got.Message != s.Message ||
+		!maps.Equal(got.Fields, map[string]string{"request": s.request.name}) {
+		return nil
+	}
+	s.seenAs = record
+	return s
+}

@@ -1,0 +1,88 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+var (
+	seeds = flag.Uint64("seeds", 60, "how many histories to run")
+	first = flag.Uint64("first", 0, "the first seed")
+	trace = flag.Bool("trace-events", false, "print every message, fault and answer")
+)
+
+// outcome is what became of one seed.
+type outcome struct {
+	Seed            uint64
+	Violation       string
+	Digest          uint64
+	Faults, Answers int
+	Acks            int
+	Lived           time.Duration
+	Paths           map[string]bool
+}
+
+// simulate gives f the means to run seeds, one after another, in one bubble.
+func simulate(t *testing.T, f func(run func(seed uint64) outcome)) {
+	// One processor makes the search server start one worker, and is the quickest.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	defer debug.SetGCPercent(debug.SetGCPercent(1000))
+	// Pooled compressors hold channels, which must not outlive their bubble.
+	defer runtime.GC()
+	defer runtime.GC()
+	synctest.Test(t, func(*testing.T) {
+		// A bubble starts in 2000, and package fanout counts from the real start.
+		time.Sleep(150 * 365 * 24 * time.Hour)
+		f(runSeed)
+	})
+}
+
+func runSeed(seed uint64) outcome {
+	finished := false
+	defer func() {
+		if !finished {
+			fmt.Fprintf(os.Stderr, "seed %d panicked\n", seed)
+		}
+	}()
+	var out io.Writer
+	if *trace {
+		out = os.Stdout
+	}
+	w := newWorld(seed, out)
+	w.live()
+	w.close()
+	finished = true
+	return outcome{seed, w.violation, w.digest, w.faults, w.answers, len(w.acks), w.now, w.paths}
+}
+
+func (o outcome) check(t *testing.T) {
+	t.Helper()
+	if o.Violation != "" {
+		t.Errorf("seed %d: %s\nreplay: go test ./internal/sim -run TestSeeds -first %d -seeds 1 -trace-events", o.Seed, o.Violation, o.Seed)
+	}
+}
+
+func TestSeeds(t *testing.T) {
+	simulate(t, func(run func(uint64) outcome) {
+		for i := range *seeds {
+			run(*first + i).check(t)
+		}
+	})
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	simulate(t, func(run func(uint64) outcome) {
+		for i := range max(*seeds/10, 1) {
+			if a, b := run(*first+i), run(*first+i); a.Digest != b.Digest {
+				t.Errorf("seed %d gave two histories: real code may depend on map order, a global source of randomness or a race", a.Seed)
+			}
+		}
+	})
+}

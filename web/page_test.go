@@ -52,14 +52,21 @@ func TestPage(t *testing.T) {
 		if q := b.query(); q != "app:shop level:=error service:=payments" {
 			t.Errorf("the query is %q", q)
 		}
+		b.click(".rows .row", "order 88-4123")
+		b.click(".full-message a", "88-4123")
+		b.expect(".rows .message", "POST /orders/88-4123/pay")
+		if q, rows := b.query(), b.text(".rows"); q != "88-4123" || strings.Contains(rows, "188-4123") {
+			t.Errorf("the order's link gives %q and %q", q, rows)
+		}
 		b.typeOver("#query", "level:error 88-4123"+kb.Enter)
+		b.expect(".extent", "1 line")
 		b.expect(".rows mark", "88-4123")
 		b.click(".rows .row", "order 88-4123")
 		b.click(".detail button", "Show trace_id as a column")
 		b.expect(".row.head", "trace_id")
 		b.click(".detail button", "Whole trace")
 		b.expect(".rows .message", "POST /orders/88-4123/pay app=shop\npool exhausted+1 line app=shop\npayment failed for order 88-4123 app=shop")
-		b.press("k")
+		b.press("jj")
 		b.expect(".detail .frames", "\tat Pool.acquire")
 
 		b.press("c")

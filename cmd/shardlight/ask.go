@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"net/http"
 	"os/signal"
+	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -32,7 +34,7 @@ Queries:
   level:error  host:=web-17              text in one field; its whole value, exactly
   time*  *out*  /5\d\d ms/               a word's start; a substring; an RE2 expression
   status:>=500  trace_id:*               a number; a field that is present
-  a b   a OR b   NOT a   ( )             put -- before a query that starts with -
+  a b   a OR b   NOT a   ( )             as usual; -level:debug excludes, and so does -- -word
 
 Exit codes: 0 complete, 3 partial, 4 busy, 1 error.`
 
@@ -62,6 +64,23 @@ func registerRange(cmd *cobra.Command, from, to *string) {
 	cmd.Flags().StringVar(to, "to", "", "stop before this `TIME` (default now)")
 }
 
+// excludingTerm is a term such as -level:debug, which would pass for flags.
+var excludingTerm = regexp.MustCompile(`^-[^-=:][^=:]*:`)
+
+// shieldTerms puts a space before each such term of a query, to keep it from the flag parser.
+func shieldTerms(root *cobra.Command, args []string) []string {
+	if cmd, _, err := root.Find(args); err != nil || !strings.HasSuffix(cmd.Use, " QUERY") {
+		return args
+	}
+	shielded := slices.Clone(args)
+	for i, arg := range args {
+		if excludingTerm.MatchString(arg) {
+			shielded[i] = " " + arg
+		}
+	}
+	return shielded
+}
+
 // asker is what a command needs to put one query and show its answer.
 type asker struct {
 	query   string
@@ -74,7 +93,7 @@ type asker struct {
 // run adapts ask to cobra. The command's arguments, joined, are the query.
 func (f *askFlags) run(ask func(context.Context, *asker) error) func(*cobra.Command, []string) error {
 	return func(cmd *cobra.Command, args []string) error {
-		a, err := f.newAsker(cmd, strings.Join(args, " "))
+		a, err := f.newAsker(cmd, strings.TrimSpace(strings.Join(args, " ")))
 		if err != nil {
 			return err
 		}

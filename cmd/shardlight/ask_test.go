@@ -53,6 +53,7 @@ func TestAskingFromATerminal(t *testing.T) {
 		expectRun(t, ask("search", "88-4123", "--order", "desc", "--fields", "level,message"), 0, "error\tfailed 88-4123\ninfo\tcharging 88-4123\n", "")
 		expectRun(t, ask("search", "cmd", "-o", "csv", "--fields", "time,message"), 0, `"time","message"`+"\n"+`"`+stamp(80)+`","'=cmd()\x1b[2J"`+"\n", "")
 		expectRun(t, ask("count", "app:shop"), 0, "9\n", "")
+		expectRun(t, ask("count", "-host:=web-1", "app:shop"), 0, "2\n", "")
 		expectRun(t, ask("count", "app:shop", "--by", "host"), 0, "web-1\t7\nweb-2\t2\n", "")
 		expectRun(t, ask("count", "app:shop", "--step", "1m"), 0, stamp(0)+"\t6\n"+stamp(60)+"\t3\n", "")
 		records := strings.Split(ask("search", "app:shop", "--newest", "1", "-o", "json").Stdout, "\n")

@@ -36,7 +36,9 @@ func run() int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 
-	err := newRootCommand().ExecuteContext(ctx)
+	root := newRootCommand()
+	root.SetArgs(shieldTerms(root, os.Args[1:]))
+	err := root.ExecuteContext(ctx)
 	if err == nil {
 		return 0
 	}

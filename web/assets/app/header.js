@@ -6,7 +6,7 @@ import { recall, remember } from '../lib/stored.js';
 import { isUTC, setUTC, zoneName } from '../lib/time.js';
 import { button, iconButton } from '../lib/widgets.js';
 import { showHelp } from './help.js';
-import { go, link, state } from './state.js';
+import { follower, link, state } from './state.js';
 
 /** @import {Cluster} from '../lib/types.js' */
 
@@ -52,12 +52,7 @@ export class Header {
    * @param {string} label
    */
   #tab(view, label) {
-    const onclick = (/** @type {MouseEvent} */ event) => {
-      if (event.ctrlKey || event.metaKey || event.shiftKey) return;
-      event.preventDefault();
-      go({ view });
-    };
-    return h('a', { 'data-view': view, onclick }, label);
+    return h('a', { 'data-view': view, onclick: follower({ view }) }, label);
   }
 
   update() {

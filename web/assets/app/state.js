@@ -70,6 +70,16 @@ export function go(changes) {
   return true;
 }
 
+/**
+ * A link's click handler, which makes its changes in place unless a new tab is wanted.
+ * @param {Partial<State>} changes
+ */
+export const follower = (changes) => (/** @type {MouseEvent} */ event) => {
+  if (event.ctrlKey || event.metaKey || event.shiftKey) return;
+  event.preventDefault();
+  go(changes);
+};
+
 addEventListener('popstate', () => {
   const changed = apply(fromURL());
   for (const listener of listeners) listener(changed);

@@ -18,6 +18,12 @@ export function equals(name, value) {
 }
 
 /**
+ * The term for lines that mention some text.
+ * @param {string} text
+ */
+export const mentions = (text) => (/^\w[\w.-]*$/.test(text) ? text : quote(text));
+
+/**
  * Narrows a query by one more term.
  * @param {string} query
  * @param {string} term

@@ -7,12 +7,15 @@ import { go, state } from '../app/state.js';
 const usual = ['service', 'host'];
 let guessed = usual;
 
+/** @param {Line[]} lines */
+export const usualColumns = (lines) => usual.filter((name) => lines.some((line) => name in line.fields));
+
 /**
  * Until the reader chooses, the columns are the usual ones that these lines have.
  * @param {Line[]} sample
  */
 export function guessColumns(sample) {
-  if (sample.length > 0) guessed = usual.filter((name) => sample.some((line) => name in line.fields));
+  if (sample.length > 0) guessed = usualColumns(sample);
 }
 
 /** @returns {string[]} */

@@ -7,6 +7,7 @@ import { equals } from '../lib/filters.js';
 import { brief } from '../lib/text.js';
 import { button, dialog } from '../lib/widgets.js';
 import { missingList, verdictOf } from '../search/verdict.js';
+import { usualColumns } from './columns.js';
 import { scopeFields, traceFields } from './detail.js';
 import { datesFor, gridFor, renderRow } from './row.js';
 
@@ -72,7 +73,7 @@ export class ContextDialog {
    */
   #show(lines, whole, grown) {
     const list = this.#list;
-    const columns = scopeFields.filter((name) => lines.some((line) => name in line.fields));
+    const columns = usualColumns(lines);
     const at = lines.findIndex((line) => line.id === this.anchor.id);
     const rows = lines.map((line, i) => {
       const row = renderRow(line, columns, this.highlighter);

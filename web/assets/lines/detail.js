@@ -10,6 +10,7 @@ import { brief, Highlighter, indentJSON, safeJSON, visible } from '../lib/text.j
 import { between, exactStamp, minute } from '../lib/time.js';
 import { button, copy, iconButton } from '../lib/widgets.js';
 import { columnButton, filterButtons } from './actions.js';
+import { linkIDs } from './ids.js';
 import { lineRef, parseLineRef } from './row.js';
 
 /** @import {Line} from '../lib/types.js' */
@@ -28,12 +29,12 @@ export const scopeFields = ['host', 'service'];
 export const traceFields = (line) => Object.keys(line.fields).filter((name) => /^(trace|request)[._]?id$/i.test(name)).sort().reverse();
 
 /**
- * Lists every line with this value, in the order that things happened.
+ * Lists every line with this value, in the order that things happened. The panel closes, so that they can be read whole.
  * @param {string} name
  * @param {string} value
  * @param {Partial<Range>} [range]
  */
-const follow = (name, value, range) => go({ q: equals(name, value), first: 'oldest', live: '', ...range });
+const follow = (name, value, range) => go({ q: equals(name, value), first: 'oldest', live: '', line: '', ...range });
 
 /**
  * A range that a line's whole trace should fit in, which a zoomed one may not.
@@ -117,7 +118,7 @@ export class Detail {
    * @param {string} value
    */
   #field(name, value) {
-    return h('div', value.includes('\n') || value.length > 120 ? 'long' : '',
+    return h('div', value.includes('\n') || value.length > 120 ? 'long' : value.length > 28 ? 'own-row' : '',
       h('dt', {}, brief(name)),
       h('dd', {}, this.#text(name, value, 'value')),
       h('dd', 'tools', filterButtons(name, value), name === 'level' ? h('span', 'icon-button') : columnButton(name),
@@ -135,7 +136,8 @@ export class Detail {
       // A stack trace reads best with one frame to a row, so only its first line wraps.
       const end = `${part.trimEnd()}\n`.indexOf('\n');
       const [first, rest] = /^\s*[{[]\s*["{]/.test(part) ? [part, ''] : [part.slice(0, end).trimEnd(), part.slice(end + 1)];
-      fill(element, this.highlighter.mark(field, visible(indentJSON(first))),
+      const marked = this.highlighter.mark(field, visible(indentJSON(first)));
+      fill(element, field === 'message' ? linkIDs(marked) : marked,
         rest && h('span', { class: 'frames', tabindex: 0 }, this.highlighter.mark(field, visible(rest))));
     };
     show(text.slice(0, eagerLength));

@@ -1,0 +1,40 @@
+// Turns the IDs in a message into links, each to the lines that mention it.
+
+import { follower, link } from '../app/state.js';
+import { h } from '../lib/dom.js';
+import { mentions } from '../lib/filters.js';
+
+/** Whole words, perhaps joined by hyphens, dots or underscores. */
+const joinedWords = /(?<![\p{L}\p{M}\p{N}\\])[A-Za-z0-9]+(?:[-._][A-Za-z0-9]+)*(?![\p{L}\p{M}\p{N}])/gu;
+
+/** An order, an address, a UUID or a hash, and not a word or a measurement. @param {string} text */
+const isID = (text) => text.length >= 6 && text.length <= 128 && /\d.*\d/.test(text) && !/^\d+\.\d+$/.test(text);
+
+/**
+ * @param {(string | HTMLElement)[]} parts text and marks. An ID that is marked already stays as it is.
+ * @returns {(string | HTMLElement)[]}
+ */
+export function linkIDs(parts) {
+  const texts = parts.map((part) => (typeof part === 'string' ? part : part.textContent ?? ''));
+  const ids = [...texts.join('').matchAll(joinedWords)].filter(([text]) => isID(text)).slice(0, 100);
+  let end = 0;
+  return parts.flatMap((part, i) => {
+    const start = end;
+    end += texts[i].length;
+    if (typeof part !== 'string') return part;
+    /** @type {(string | HTMLElement)[]} */
+    const pieces = [];
+    let at = 0;
+    for (const { 0: id, index } of ids.filter((match) => match.index >= start && match.index + match[0].length <= end)) {
+      pieces.push(part.slice(at, index - start), linkTo(id));
+      at = index - start + id.length;
+    }
+    return [...pieces, part.slice(at)];
+  });
+}
+
+/** @param {string} id */
+function linkTo(id) {
+  const changes = { q: mentions(id), live: '', line: '' };
+  return h('a', { href: link(changes), title: `Every line that mentions ${id}`, draggable: 'false', onclick: follower(changes) }, id);
+}

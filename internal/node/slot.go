@@ -80,6 +80,9 @@ func (s *slot) event(f func()) {
 }
 
 func (s *slot) afterEvent() {
+	for q := s.claim(); q != nil; q = s.claim() {
+		s.workers.Go(func() { s.drain(q) })
+	}
 	if at := s.replica.Deadline(); !at.Equal(s.armed) {
 		if s.armed = at; at.IsZero() {
 			s.timer.Stop()
@@ -121,29 +124,41 @@ func (s *slot) Send(m msg.Peer, urgent bool) bool {
 	return pool.Link(to.Address).SendNow(0, m) == nil
 }
 
-// Go implements replica.Host.
+// Go implements replica.Host. The job starts when the event ends.
 func (s *slot) Go(name replica.Queue, work, then func()) {
 	q := &s.queues[name]
 	q.jobs = append(q.jobs, job{work, then})
-	if !q.running {
-		q.running = true
-		s.workers.Go(func() { s.drain(q) })
-	}
 }
 
+// claim returns a queue that has jobs and no goroutine, for the caller to
+// provide one, or nil.
+func (s *slot) claim() *queue {
+	for i := range s.queues {
+		if q := &s.queues[i]; len(q.jobs) > 0 && !q.running {
+			q.running = true
+			return q
+		}
+	}
+	return nil
+}
+
+// drain runs a queue's jobs, and then those of any queue that the last one fed.
+// So one goroutine appends a batch, syncs it and confirms it.
 func (s *slot) drain(q *queue) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for len(q.jobs) > 0 {
+	for q != nil {
 		j := q.jobs[0]
 		q.jobs[0], q.jobs = job{}, q.jobs[1:]
 		s.mu.Unlock()
 		j.work()
 		s.mu.Lock()
-		j.then()
+		if j.then(); len(q.jobs) == 0 {
+			q.running = false
+			q = s.claim()
+		}
 		s.afterEvent()
 	}
-	q.running = false
 }
 
 // Pace implements replica.Host. All of a node's replicas share one rate.

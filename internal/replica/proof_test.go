@@ -238,3 +238,29 @@ func TestRestartDoesNotWaitForAPeersRebuild(t *testing.T) {
 	w.expectRead(b, 0)
 	w.save(b, c)
 }
+
+func TestRestartOnFullDisksAnswersAndConfirmsNothing(t *testing.T) {
+	w := filledWorld(t, 100)
+	for id := a; id <= c; id++ {
+		w.crash(id)
+		disk := w.nodes[id].disk
+		space, _ := disk.Space("shard")
+		disk.SetCapacity((space.TotalBytes - space.FreeBytes) / 2)
+		w.start(id)
+	}
+	w.run(time.Second)
+	w.expectRead(a, 0)
+	wr := w.write(a, b, c)
+	w.run(time.Second)
+	if refuse, _ := wr.replies[a].(*msg.Refuse); refuse == nil || refuse.Reason != msg.ReasonDisk {
+		t.Fatalf("a replied %+v", wr.replies[a])
+	}
+	for id := a; id <= c; id++ {
+		w.crash(id)
+		w.nodes[id].disk.SetCapacity(1 << 40)
+		w.start(id)
+	}
+	w.awaitHealthy()
+	w.save(a, b)
+	w.expectRead(c, 0)
+}

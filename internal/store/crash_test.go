@@ -141,14 +141,21 @@ func TestFullDisk(t *testing.T) {
 	must(t, s.Close())
 	fs.SetCapacity(used / 2)
 	s = openManual(t, fs)
-	_, _, err := s.Append(testBatch(50))
+	s.SaveState([]byte("fits in the old log"))
+	_, err := s.Sync()
 	must(t, err)
+	if got := openManual(t, fs.Crash(nil)); string(got.State()) != "fits in the old log" || got.End() != 50 {
+		t.Fatalf("after a crash: state %q, end %d", got.State(), got.End())
+	}
+	_, _, err = s.Append(testBatch(50))
+	must(t, err)
+	s.SaveState(make([]byte, 1<<20))
 	if _, err := s.Sync(); !errors.Is(err, syscall.ENOSPC) {
 		t.Fatalf("Sync = %v", err)
 	}
 	checkHolds(t, s, upTo(51))
 
-	fs.SetCapacity(used * 10)
+	fs.SetCapacity(used*10 + 4<<20)
 	settle(t, s)
 	must(t, s.Writable())
 	checkHolds(t, openManual(t, fs.Crash(nil)), upTo(51))

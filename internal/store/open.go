@@ -9,6 +9,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/shardlight/shardlight/internal/line"
 	"github.com/shardlight/shardlight/internal/pb"
@@ -36,10 +37,10 @@ func (h *Host) Open(dir string, onDamage func()) (*Store, error) {
 	if s.damage != nil {
 		h.metrics.damage.Inc()
 		s.log.Error("found damage", "error", s.damage)
-	} else {
+	} else if _, err := s.Sync(); errors.Is(err, syscall.ENOSPC) {
 		// What was just read may have come from the page cache alone, so it counts
 		// as durable only once rewritten. A failure shows in Writable.
-		_, _ = s.Sync()
+		s.resumeLog()
 	}
 	h.remember(s)
 	s.mu.Lock()
@@ -50,6 +51,15 @@ func (h *Host) Open(dir string, onDamage func()) (*Store, error) {
 	}
 	s.startMerging()
 	return s, nil
+}
+
+// resumeLog goes on in the log that was just read. The zeros at its end have
+// room for the few records that a replica needs in order to answer searches.
+func (s *Store) resumeLog() {
+	if w, err := wal.Resume(s.host.fs, s.path(logName)); err == nil {
+		s.wal, s.diskErr, s.durable, s.logBytes = w, nil, s.active.last(), w.Bytes()
+		s.log.Warn("the disk has no room for a new log, so the old one is reused")
+	}
 }
 
 func (s *Store) recover() error {

@@ -200,6 +200,9 @@ func (m *Mem) Open(path string) (File, error) {
 	return f, nil
 }
 
+// Edit implements FS.
+func (m *Mem) Edit(path string) (File, error) { return m.Open(path) }
+
 // Remove implements FS.
 func (m *Mem) Remove(path string) error {
 	return m.do(OpRemove, path, func(path string) error {

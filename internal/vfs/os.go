@@ -29,6 +29,7 @@ func (osFS) Create(path string) (File, error) {
 }
 
 func (osFS) Open(path string) (File, error) { return openFile(path, os.O_RDONLY) }
+func (osFS) Edit(path string) (File, error) { return openFile(path, os.O_RDWR) }
 func (osFS) Remove(path string) error       { return os.Remove(path) }
 func (osFS) RemoveAll(dir string) error     { return os.RemoveAll(dir) }
 func (osFS) Rename(from, to string) error   { return os.Rename(from, to) }

@@ -17,6 +17,8 @@ type FS interface {
 	Create(path string) (File, error)
 	// Open opens a file to read. It stays readable after it is removed.
 	Open(path string) (File, error)
+	// Edit opens an existing file to read and write.
+	Edit(path string) (File, error)
 	Remove(path string) error
 	// RemoveAll removes a directory and all that it holds.
 	RemoveAll(dir string) error

@@ -89,7 +89,7 @@ func Decode(data []byte) (bodies [][]byte, err error) {
 			break
 		}
 		bodies = append(bodies, body)
-		at += (recordBytes + len(body) + alignment - 1) &^ (alignment - 1)
+		at += recordSize(body)
 	}
 	corrupt := at == headerBytes
 	for later := at + alignment; later < len(data) && !corrupt; later += alignment {
@@ -100,6 +100,8 @@ func Decode(data []byte) (bodies [][]byte, err error) {
 	}
 	return bodies, nil
 }
+
+func recordSize(body []byte) int { return (recordBytes + len(body) + alignment - 1) &^ (alignment - 1) }
 
 func recordAt(data []byte, at int) (body []byte, ok bool) {
 	if len(data)-at < recordBytes {
@@ -141,6 +143,35 @@ func Create(fs vfs.FS, path string, first Body) (*Writer, error) {
 	if err != nil {
 		_ = file.Close()
 		_ = fs.Remove(temp) // only to free its space: the next Create replaces it
+		return nil, err
+	}
+	return w, nil
+}
+
+// Resume reopens a log in place, for a disk with no room for Create. It writes
+// every byte again, since what it reads may be in the page cache alone.
+func Resume(fs vfs.FS, path string) (*Writer, error) {
+	data, err := vfs.ReadFile(fs, path)
+	if err != nil {
+		return nil, err
+	}
+	bodies, err := Decode(data)
+	if err != nil {
+		return nil, err
+	}
+	w := &Writer{end: headerBytes, size: int64(len(data)), records: len(bodies)}
+	for _, body := range bodies {
+		w.end += int64(recordSize(body))
+	}
+	clear(data[min(w.end, w.size):]) // a torn tail
+	if w.file, err = fs.Edit(path); err != nil {
+		return nil, err
+	}
+	if _, err = w.file.WriteAt(data, 0); err == nil {
+		err = errors.Join(w.file.Sync(), fs.SyncDir(filepath.Dir(path)))
+	}
+	if err != nil {
+		_ = w.file.Close()
 		return nil, err
 	}
 	return w, nil

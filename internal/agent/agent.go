@@ -46,6 +46,9 @@ type Config struct {
 	// Reports returns one report for each replica that the node holds. It is
 	// called for every heartbeat, from any goroutine, and must not wait for a disk.
 	Reports func() []shardmap.Report
+	// Unreachable returns the peers to which the node cannot connect. It is
+	// called as Reports is.
+	Unreachable func() []shardmap.NodeID
 	// StoredBytes returns the size of those replicas. It may wait for a disk.
 	StoredBytes func() uint64
 }

@@ -107,7 +107,7 @@ func (a *Agent) heartbeat(first bool) *msg.Heartbeat {
 		beat.Sum = m.Sum()
 	}
 	if !beat.Gateway && a.Current() != nil {
-		beat.Reports = c.Reports()
+		beat.Reports, beat.Unreachable = c.Reports(), c.Unreachable()
 	}
 	return beat
 }

@@ -2,6 +2,7 @@ package control_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -72,6 +73,31 @@ func TestReplaceAControlMachine(t *testing.T) {
 	if s := c.WaitFor("control to settle", diagnose.Settled); len(s.Controls) != 3 || s.Controls[2].Name != "c3" {
 		t.Errorf("got %+v", s.Controls)
 	}
+	l.check()
+}
+
+func TestGrowControlToFive(t *testing.T) {
+	c, l := start(t, clustertest.Options{})
+	port := clustertest.Ports(t, 6)
+	added := []string{clustertest.Address(port), clustertest.Address(port + 3)}
+	list := c.Controls[0].Flag("--control") + "," + strings.Join(added, ",")
+	for i, addr := range added {
+		name := fmt.Sprint("c", 3+i)
+		m := clustertest.NewMember(t, name, "control", "--name", name, "--listen", addr, "--control", list)
+		m.Argv = append(m.Argv, "--dir", m.Dir)
+		m.Start()
+	}
+	settled := func(s *api.Cluster) bool { return len(s.Controls) == 5 && diagnose.Settled(s) }
+	for _, m := range c.Controls {
+		c.WaitFor("five members to vote", settled)
+		m.Stop()
+		m.Argv = append(m.Argv[:slices.Index(m.Argv, "--control")], "--control", list)
+		m.Start()
+	}
+	c.WaitFor("five members to vote", settled)
+	clustertest.KillAll(c.Controls[:2])
+	c.WaitFor("the other three to go on", func(s *api.Cluster) bool { return s.Controller > "c1" })
+	mustRun(t, c, 0, "admin", "retention", "30d")
 	l.check()
 }
 

@@ -87,6 +87,22 @@ func TestNodeMovesToAnotherAddress(t *testing.T) {
 	l.check()
 }
 
+func TestStatusNamesANodeThatPeersCannotReach(t *testing.T) {
+	c, l := start(t, clustertest.Options{})
+	n, wrong := c.Nodes[2], clustertest.Address(clustertest.Ports(t, 1))
+	l.underLoad(func() {
+		for _, advertise := range []string{wrong, n.Flag("--listen")} {
+			n.Stop()
+			n.Argv = append(n.Argv, "--advertise", advertise)
+			n.Start()
+			c.WaitFor("status to follow", func(s *api.Cluster) bool {
+				return nodeIn(s, n.Name).Address == advertise && says("cannot reach "+wrong)(s) == (advertise == wrong)
+			})
+		}
+		c.WaitHealthy()
+	})
+}
+
 func TestCrashDuringZoneOutage(t *testing.T) {
 	c, l := start(t, clustertest.Options{Nodes: 9, Zones: 3})
 	zone, before := []string{"n0", "n3", "n6"}, c.Status().Shards

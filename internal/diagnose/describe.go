@@ -126,7 +126,7 @@ func (d *description) describeShards() {
 		for _, n := range s.Members {
 			status.Replicas = append(status.Replicas, d.Map.Name(n))
 		}
-		status.Available = s.Available(reports)
+		status.Available = s.Writable(reports)
 		for _, doubt := range s.Doubts {
 			status.DoubtUntil = slices.MaxFunc([]time.Time{status.DoubtUntil, timeOf(doubt.Until)}, time.Time.Compare)
 		}

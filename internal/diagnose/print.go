@@ -41,7 +41,7 @@ func Print(w io.Writer, c *api.Cluster, all bool) error {
 			state += ", " + n.State
 		}
 		if n.DiskTotalBytes > 0 {
-			disk = fmt.Sprintf("%d%% of %d GB", 100*n.DiskUsedBytes/n.DiskTotalBytes, n.DiskTotalBytes/1e9)
+			disk = fmt.Sprintf("%d%% of %.1f GB", 100*n.DiskUsedBytes/n.DiskTotalBytes, float64(n.DiskTotalBytes)/1e9)
 		}
 		return fmt.Sprintf("%s\t%s\t%s\t%d\t%s\t%s", n.Name, state, n.Zone, n.Replicas, disk, n.Address), state == "up"
 	})

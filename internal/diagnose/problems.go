@@ -31,6 +31,7 @@ func (d *description) findProblems() {
 	if d.Map != nil {
 		d.shardProblems()
 		d.nodeProblems()
+		d.reachProblems()
 		d.diskProblems()
 	} else if d.Controller != "" {
 		d.out.Problems = append(d.out.Problems, d.Uncreated)
@@ -125,7 +126,10 @@ func (d *description) shardProblems() {
 	if len(d.nodes(func(n api.NodeStatus) bool { return !n.Up && n.Replicas > 0 })) > 0 {
 		action = "Bring back the nodes that are down, or add nodes on other machines."
 	}
-	d.report(Critical, "shard", d.shards(func(s api.ShardStatus) bool { return !s.Available && !stranded(s) }),
+	searchable := func(s api.ShardStatus) bool { return d.Map.Shards[s.Shard].Available(d.reports[s.Shard]) }
+	d.report(Critical, "shard", d.shards(func(s api.ShardStatus) bool { return !s.Available && searchable(s) }),
+		"can be searched, but not written, since disks are full or failing.", "can be searched, but not written, since disks are full or failing.", makeRoom)
+	d.report(Critical, "shard", d.shards(func(s api.ShardStatus) bool { return !searchable(s) && !stranded(s) }),
 		"lacks two working replicas, so searches are partial.", "lack two working replicas, so searches are partial.", action)
 
 	machines := map[string]bool{}
@@ -179,6 +183,21 @@ func (d *description) nodeProblems() {
 		return time.Duration(clock(n)-clock(up[len(up)/2])).Abs() > time.Minute
 	})
 	d.report(Warning, "node", skewed, "has a clock over a minute from the others'.", "have clocks over a minute from the others'.", "Check the time service there.")
+}
+
+func (d *description) reachProblems() {
+	closed, example := map[string]bool{}, ""
+	for _, beat := range d.Heard {
+		for _, id := range beat.Unreachable {
+			if n := d.Map.Node(id); n != nil && d.heard[id] != nil {
+				closed[n.Name] = true
+				example = cmp.Or(example, fmt.Sprintf("%s cannot reach %s. The log of %[1]s says why", beat.Name, n.Address))
+			}
+		}
+	}
+	d.report(Warning, "node", d.nodes(func(n api.NodeStatus) bool { return closed[n.Name] }),
+		"is running, but peers cannot connect to it.", "are running, but peers cannot connect to them.",
+		"For example, "+example+". Open the port, or correct --advertise.")
 }
 
 func (d *description) diskProblems() {

@@ -11,7 +11,7 @@ import (
 // Both errors mean "send it again later". Part of the request may be stored.
 var (
 	ErrBusy        = errors.New("the cluster is busy")
-	ErrUnavailable = errors.New("too few replicas are reachable")
+	ErrUnavailable = errors.New("too few replicas are reachable and able to write")
 )
 
 // MaxSequence is the largest sequence number that fits in a batch ID.

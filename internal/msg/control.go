@@ -39,6 +39,8 @@ type Heartbeat struct {
 	DiskTotal uint64
 	Stored    uint64 // bytes in the files of the replicas reported
 	Reports   []shardmap.Report
+	// Unreachable are the peers to which the node cannot connect.
+	Unreachable []shardmap.NodeID
 }
 
 func (*Heartbeat) Kind() Kind { return 70 }
@@ -57,6 +59,7 @@ func (m *Heartbeat) Walk(c *pb.Codec) {
 	pb.Uint(c, 12, &m.DiskTotal)
 	pb.Structs(c, 13, &m.Reports)
 	pb.Uint(c, 14, &m.Stored)
+	pb.Uints(c, 15, &m.Unreachable)
 }
 
 // HeartbeatReply answers a Heartbeat.

@@ -49,6 +49,7 @@ type Node struct {
 	metrics *metrics
 
 	urgent, bulk *wire.Pool
+	reach        reach
 	repair       *rate.Limiter
 	writeBytes   atomic.Int64
 
@@ -77,7 +78,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	n.agent, err = agent.Start(ctx, agent.Config{
 		Name: env.Name, Dir: env.Dir, Address: env.Advertise, Control: env.Control,
 		Security: env.Security, Log: env.Log, Metrics: env.Metrics,
-		Zone: config.Zone, Machine: config.Machine, Reports: n.reports, StoredBytes: n.storedBytes,
+		Zone: config.Zone, Machine: config.Machine, Reports: n.reports, StoredBytes: n.storedBytes, Unreachable: n.unreachable,
 	})
 	if err != nil {
 		return err

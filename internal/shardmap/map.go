@@ -116,16 +116,25 @@ func (s Shard) Keepers() []NodeID {
 	return keepers
 }
 
-// Available reports whether the shard can be written and searched. A proof in
-// any epoch counts, since a new one is taken up in milliseconds.
+// Available reports whether the shard can be searched. A proof in any epoch
+// counts, since a new one is taken up in milliseconds.
 func (s Shard) Available(reports Reports) bool {
-	proven := 0
+	return s.hasQuorum(func(n NodeID) bool { return reports[n].Proven })
+}
+
+// Writable reports whether the shard is available, and two of its disks take writes.
+func (s Shard) Writable(reports Reports) bool {
+	return s.hasQuorum(func(n NodeID) bool { return reports[n].Proven && !reports[n].Failing })
+}
+
+func (s Shard) hasQuorum(counts func(NodeID) bool) bool {
+	total := 0
 	for _, n := range s.Members {
-		if reports[n].Proven {
-			proven++
+		if counts(n) {
+			total++
 		}
 	}
-	return s.Serving() && proven >= 2
+	return s.Serving() && total >= 2
 }
 
 // IsRevoked reports whether the token with that ID has been revoked.

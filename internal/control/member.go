@@ -44,7 +44,9 @@ type Config struct {
 	Nodes, Shards int
 	// OneMachine is recorded in the map at creation.
 	OneMachine bool
-	Policy     placement.Policy
+	// ManyPeers creates the cluster with placement.Scattered, for comparison.
+	ManyPeers bool
+	Policy    placement.Policy
 }
 
 // Member is one control member.

@@ -97,7 +97,9 @@ func (r *Replica) confirmDurable() {
 			r.answer(w, &msg.Refuse{Reason: refusal})
 		case w.pos <= r.vouched() && r.stored():
 			slot := slices.Index(r.config.Members, r.self)
-			r.answer(w, &msg.Confirm{Epoch: r.config.Epoch, Slot: uint32(slot), Known: r.incarnations()})
+			confirm := &msg.Confirm{Epoch: r.config.Epoch, Slot: uint32(slot), Known: r.incarnations()}
+			r.bind(confirm, w.pos)
+			r.answer(w, confirm)
 		default:
 			return false
 		}

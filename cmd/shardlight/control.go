@@ -42,7 +42,5 @@ func newControlCommand() *cobra.Command {
 	flags.DurationVar(&config.Policy.OutageReplaceAfter, "outage-replace-after", config.Policy.OutageReplaceAfter, "the same, while over a fifth of the nodes are down")
 	flags.BoolVar(&config.OneMachine, "one-machine", false, "record that the cluster runs on one machine")
 	_ = flags.MarkHidden("one-machine") // the flag exists
-	flags.BoolVar(&config.ManyPeers, "many-peers", false, "give each node as many peers as possible, for comparison")
-	_ = flags.MarkHidden("many-peers") // likewise
 	return cmd
 }

@@ -44,9 +44,7 @@ type Config struct {
 	Nodes, Shards int
 	// OneMachine is recorded in the map at creation.
 	OneMachine bool
-	// ManyPeers creates the cluster with placement.Scattered, for comparison.
-	ManyPeers bool
-	Policy    placement.Policy
+	Policy     placement.Policy
 }
 
 // Member is one control member.

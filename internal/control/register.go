@@ -182,11 +182,7 @@ func (c *controller) create(d *draft, shards int) error {
 		return err
 	}
 	nodes := c.joined()
-	place := placement.Initial
-	if c.member.config.ManyPeers {
-		place = placement.Scattered
-	}
-	placed, err := place(nodes, cmp.Or(shards, min(len(nodes), MaxShards)))
+	placed, err := placement.Initial(nodes, cmp.Or(shards, min(len(nodes), MaxShards)))
 	if err != nil {
 		return err
 	}

@@ -29,6 +29,8 @@ type Cluster struct {
 	fleet  scatter.Fleet
 	view   atomic.Pointer[view]
 	clock  clock
+	waves  waves
+	lag    lag
 	log    *slog.Logger
 	cancel context.CancelFunc
 	wg     sync.WaitGroup
@@ -37,9 +39,10 @@ type Cluster struct {
 	nodesMu sync.Mutex
 	nodes   map[string]*scatter.Node // by address
 
-	mu      sync.RWMutex
-	lastID  uint64
-	fanouts map[uint64]*Fanout
+	// The readers take no shared lock: on a busy machine, one that lost its
+	// processor while holding it would stop every search.
+	lastID  atomic.Uint64
+	inboxes sync.Map // of *inbox, by search
 }
 
 // view is one version of the map, with each shard's replicas ready to ask.
@@ -51,7 +54,7 @@ type view struct {
 
 // NewCluster connects to the nodes as the map names them. The caller must Close it.
 func NewCluster(maps shardmap.Source, security wire.Security, log *slog.Logger) *Cluster {
-	c := &Cluster{log: log, nodes: map[string]*scatter.Node{}, fanouts: map[uint64]*Fanout{}}
+	c := &Cluster{log: log, nodes: map[string]*scatter.Node{}}
 	c.clock.known = make(chan struct{})
 	c.spare.New = func() any { return newFanout(c) }
 	c.pool = wire.NewPool(wire.PoolConfig{Security: security, Lane: wire.Search, Handler: handler{c}, Log: log})
@@ -146,10 +149,8 @@ func (h handler) Handle(c *wire.Conn, id uint64, m msg.Message) {
 	_, working := m.(*msg.Working)
 	_, refusal := m.(*msg.ReadRefused)
 	node.Heard(now, !working)
-	h.mu.RLock()
-	defer h.mu.RUnlock()
-	if f := h.fanouts[id]; f != nil {
-		f.inbox.put(event{reply: reply, at: now}, refusal)
+	if in, ok := h.inboxes.Load(id); ok {
+		in.(*inbox).put(id, event{reply: reply, at: now}, refusal)
 	}
 }
 
@@ -159,9 +160,7 @@ func (h handler) Closed(c *wire.Conn) {
 		return
 	}
 	node.SetUp(false)
-	h.mu.RLock()
-	defer h.mu.RUnlock()
-	for _, f := range h.fanouts {
-		f.inbox.put(event{broken: node, at: Now()}, true)
+	for id, in := range h.inboxes.Range {
+		in.(*inbox).put(id.(uint64), event{broken: node, at: Now()}, true)
 	}
 }

@@ -41,6 +41,7 @@ type Fanout struct {
 	actions []scatter.Action
 	shards  []shardState
 	trace   bool
+	asked   bool // the first requests have gone
 	news    bool // the Asker has heard something since Wait began
 
 	bytes int64
@@ -60,14 +61,12 @@ func newFanout(c *Cluster) *Fanout {
 // Start begins a search, once there is a Map. The caller must Close it.
 func (c *Cluster) Start(ctx context.Context, budget scatter.Budget, trace bool) *Fanout {
 	f, shards := c.spare.Get().(*Fanout), len(c.Map().Shards)
-	f.ctx, f.budget, f.trace, f.bytes = ctx, budget, trace, 0
+	f.ctx, f.budget, f.trace, f.asked, f.bytes = ctx, budget, trace, false, 0
 	f.shards = append(f.shards[:0], make([]shardState, shards)...)
 	f.scatter.Reset(scatter.Config{Fleet: &c.fleet, Shards: shards, Replicas: c.replicas, Budget: budget, Trace: trace})
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.lastID++
-	f.id = c.lastID
-	c.fanouts[f.id] = f
+	f.id = c.lastID.Add(1)
+	f.inbox.assign(f.id)
+	c.inboxes.Store(f.id, &f.inbox)
 	return f
 }
 
@@ -75,11 +74,9 @@ func (c *Cluster) Start(ctx context.Context, budget scatter.Budget, trace bool) 
 func (f *Fanout) Close() {
 	f.Use(nil)
 	c := f.cluster
-	c.mu.Lock()
-	delete(c.fanouts, f.id)
-	c.mu.Unlock()
+	c.inboxes.Delete(f.id)
 	f.timer.Stop()
-	f.events = f.inbox.take(f.events)
+	f.inbox.assign(0)
 	clear(f.events)
 	f.ctx = nil
 	c.spare.Put(f)
@@ -175,6 +172,7 @@ func (f *Fanout) sleep(now, until scatter.Time) error {
 		return nil
 	}
 	f.timer.Reset(until - now)
+	defer func() { f.cluster.lag.woke(until, Now()) }()
 	select {
 	case <-f.inbox.wake:
 	case <-f.timer.C:
@@ -217,6 +215,8 @@ func (f *Fanout) act() (failed bool) {
 			return failed
 		}
 		now := Now()
+		wave := !f.asked && len(f.actions) >= minWave && waveOn
+		f.asked = true
 		for _, a := range f.actions {
 			attempt := msg.Attempt{Shard: a.Shard, Ticket: a.Ticket}
 			switch a.Verb {
@@ -224,9 +224,11 @@ func (f *Fanout) act() (failed bool) {
 				request := f.asker.Request(a.Shard)
 				ask := request.Asking()
 				ask.Attempt, ask.Budget, ask.LastResort = attempt, max(0, f.budget.Stop()-now), a.LastResort
-				if link(a.Node).Send(f.id, request) != nil {
+				if conn := link(a.Node).Conn(); conn == nil || conn.Hold(f.id, request) != nil {
 					f.scatter.Refused(a.Shard, a.Ticket, scatter.ReasonDisconnected, now)
 					failed = true
+				} else if !wave {
+					conn.Flush()
 				}
 			case scatter.Cancel:
 				_ = link(a.Node).Send(f.id, &msg.Cancel{Attempt: attempt}) // a closed connection cancels too
@@ -234,6 +236,9 @@ func (f *Fanout) act() (failed bool) {
 				f.news = true
 				f.asker.Excluded(a.Shard)
 			}
+		}
+		if wave {
+			f.cluster.joinWave()
 		}
 	}
 }

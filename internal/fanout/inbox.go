@@ -21,12 +21,25 @@ type inbox struct {
 	wake chan struct{}
 
 	mu     sync.Mutex
+	search uint64 // whose it is now, since it is reused
 	events []event
 	wakeAt int // 0 while the search is awake
 }
 
-func (in *inbox) put(e event, urgent bool) {
+// assign empties the inbox, and makes it take only that search's events.
+func (in *inbox) assign(search uint64) {
 	in.mu.Lock()
+	defer in.mu.Unlock()
+	clear(in.events)
+	in.search, in.events = search, in.events[:0]
+}
+
+func (in *inbox) put(search uint64, e event, urgent bool) {
+	in.mu.Lock()
+	if in.search != search {
+		in.mu.Unlock()
+		return
+	}
 	in.events = append(in.events, e)
 	wake := in.wakeAt > 0 && (urgent || len(in.events) >= in.wakeAt)
 	if wake {

@@ -30,6 +30,8 @@ type Member struct {
 	Env  []string `json:"env,omitempty"`
 	Log  string   `json:"log"`
 
+	crowded bool // it is one of many nodes for each core
+
 	// The first gateway's other ports.
 	OTLPGRPC string `json:"otlp_grpc,omitempty"`
 	Syslog   string `json:"syslog,omitempty"`

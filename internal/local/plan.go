@@ -99,6 +99,7 @@ func (c *Config) plan(program string) *Manifest {
 			node.Argv = append(node.Argv, "--stall", c.Stall)
 		}
 		node.Env = []string{fmt.Sprintf("GOMAXPROCS=%d", threads), fmt.Sprintf("GOMEMLIMIT=%dMiB", memoryMiB)}
+		node.crowded = crowded(c.Nodes, cores)
 		m.Nodes = append(m.Nodes, node)
 	}
 	return m
@@ -109,6 +110,9 @@ func (c *Config) plan(program string) *Manifest {
 // they sleep, so hundreds of processes that each assume every core thrash.
 func nodeShare(nodes, cores, machineMiB int) (threads, memoryMiB, cacheMiB int) {
 	threads = min(cores, max(2, 2*cores/nodes))
+	if crowded(nodes, cores) {
+		threads = 1
+	}
 	memoryMiB = max(96, machineMiB*6/10/nodes)
 	return threads, memoryMiB, min(512, memoryMiB/5)
 }

@@ -67,6 +67,9 @@ func (s *supervisor) start(m *Member) error {
 		return err
 	}
 	defer log.Close()
+	if m.crowded {
+		defer crowdChildren()()
+	}
 	if err := cmd.Start(); err != nil {
 		return fmt.Errorf("starting %s: %w", m.Name, err)
 	}

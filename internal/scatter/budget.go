@@ -12,6 +12,8 @@ import "time"
 type Budget struct {
 	Arrival Time
 	Timeout time.Duration
+	// Lag is how late the driver may be woken. The last two stretches start earlier for it.
+	Lag time.Duration
 }
 
 const (
@@ -28,13 +30,16 @@ func (b Budget) Admit() Time { return b.Arrival + min(b.Timeout/4, maxAdmission)
 
 // Stop is when a request stops asking and writes its summary.
 func (b Budget) Stop() Time {
-	return b.Deadline() - min(max(b.Timeout/20, minReserve), maxReserve, b.Timeout/2)
+	return b.Deadline() - min(max(b.Timeout/20, minReserve), maxReserve, b.Timeout/2) - b.early()
 }
+
+// early allows for two waits: to be woken, and to finish the summary.
+func (b Budget) early() time.Duration { return min(2*b.Lag, b.Timeout/3) }
 
 // Deadline is when the summary must have been written.
 func (b Budget) Deadline() Time { return b.Arrival + b.Timeout }
 
 // patience is how long to wait for a round that last made progress at since.
 func (b Budget) patience(since Time) time.Duration {
-	return min(max(b.Arrival+b.Timeout/5*4-since, b.Timeout/10), maxPatience)
+	return min(max(b.Arrival+b.Timeout/5*4-b.early()-since, b.Timeout/10), maxPatience)
 }

@@ -17,6 +17,7 @@ const (
 // Fleet is what a gateway's searches share: the hedge budget, and how long a
 // shard usually takes. It is safe for concurrent use, and ready when zero.
 type Fleet struct {
+	recent  recent
 	debt    atomic.Int64 // how far the budget is from full, in requests
 	typical atomic.Int64 // a moving average of the searches' median round
 }
@@ -32,8 +33,13 @@ func (f *Fleet) earn(requests int) {
 
 func capacity(shards int) int64 { return int64(max(minSavedHedges, shards)) * hedgeCost }
 
-func (f *Fleet) spend(shards int) bool {
-	if f.debt.Add(hedgeCost) > capacity(shards) {
+// spend pays for a hedge if it can. Half of the budget is kept for stragglers.
+func (f *Fleet) spend(shards int, straggler bool) bool {
+	limit := capacity(shards)
+	if !straggler {
+		limit /= 2
+	}
+	if f.debt.Add(hedgeCost) > limit {
 		f.debt.Add(-hedgeCost)
 		return false
 	}
@@ -44,9 +50,9 @@ func (f *Fleet) spend(shards int) bool {
 // saves the last tokens for real stalls, which outlast mere noise.
 func (f *Fleet) thrift(shards int) time.Duration {
 	switch left := capacity(shards) - f.debt.Load(); {
-	case left > capacity(shards)/2:
+	case left > capacity(shards)*3/8:
 		return 0
-	case left > capacity(shards)/4:
+	case left > capacity(shards)/5:
 		return 1
 	default:
 		return 3

@@ -14,6 +14,8 @@ const (
 	// workingDelay is the least wait for a replica that has reported progress,
 	// which it does several times as often.
 	workingDelay = 100 * time.Millisecond
+	// shortRounds is the most rounds that a search for one page takes.
+	shortRounds = 4
 )
 
 // hedgeDelay is how long an attempt may run before it is raced.
@@ -95,10 +97,28 @@ func (sh *shard) silent(d time.Duration, now Time) bool {
 	return true
 }
 
+// straggler reports whether a round is one of the last few that a short search
+// waits for. Every stall ends up among those, while noise comes in crowds.
+func (s *Scatter) straggler(sh *shard) bool {
+	if trigger == "replies" {
+		return true
+	}
+	few := max(2, len(s.shards)/40)
+	if sh.rounds == 1 {
+		return s.pace.unheard() <= few
+	}
+	return sh.rounds <= shortRounds && s.open <= few
+}
+
 // hedge races a slow round if it may, and returns when to consider it again.
 func (s *Scatter) hedge(sh *shard, delay time.Duration, now Time) (next Time) {
+	if trigger != "" && trigger != "replies" {
+		return s.rivalHedge(sh, now)
+	}
 	if sh.working {
 		delay = max(delay, workingDelay)
+	} else if sh.hedges > 0 {
+		delay = s.pace.again(delay)
 	}
 	due := max(sh.since, sh.launched) + delay<<max(sh.hedges-1, 0)
 	if now < due {
@@ -119,7 +139,7 @@ func (s *Scatter) hedge(sh *shard, delay time.Duration, now Time) (next Time) {
 	if blind && (s.blind == blindHedges || s.config.Fleet.thrift(len(s.shards)) > 0) {
 		return next
 	}
-	if node := s.choose(sh, true, now); node != nil && s.config.Fleet.spend(len(s.shards)) {
+	if node := s.choose(sh, true, now); node != nil && s.config.Fleet.spend(len(s.shards), s.straggler(sh)) {
 		if blind {
 			s.blind++
 		}

@@ -12,14 +12,17 @@ const (
 	blindHedges = 2
 )
 
-// pace learns from a search's own replies what counts as slow for it. A hard
+// pace learns from a search's own shards what counts as slow for it. A hard
 // query or an overloaded cluster slows every shard alike, and so hedges none.
+//
+// It times the first sign of life in each round: a reply, or a report of
+// progress. The ends of costly requests spread too widely to show up a stall.
 type pace struct {
-	begun, answered int // first rounds
-	// half and most are how long it took until that share of the first rounds
-	// was answered, or 0.
-	half, most time.Duration
-	later      time.Duration // a moving average of the later rounds
+	begun, heard int // first rounds
+	// These are how long it took to hear from 50, 90 and 98% of them, or 0.
+	half, most, nearlyAll time.Duration
+	later                 time.Duration // a moving average of the later rounds
+	hedged                time.Duration // the longest that a hedge took
 }
 
 // observe reports whether the search has just found its median.
@@ -29,25 +32,42 @@ func (p *pace) observe(took time.Duration, first bool) (median bool) {
 		p.later += (took - p.later) / 8
 		return false
 	}
-	p.answered++
-	if p.most == 0 && p.answered >= p.begun-p.begun/10 {
+	p.heard++
+	if p.most == 0 && p.unheard() <= p.begun/10 {
 		p.most = took
 	}
-	if p.half == 0 && 2*p.answered >= p.begun {
+	if p.nearlyAll == 0 && p.unheard() <= p.begun/50 && trigger != "replies" {
+		p.nearlyAll = took
+	}
+	if p.half == 0 && 2*p.heard >= p.begun {
 		p.half = took
 		return true
 	}
 	return false
 }
 
-// known reports whether enough shards have answered to judge the others by.
+func (p *pace) unheard() int { return p.begun - p.heard }
+
+// known reports whether enough shards have spoken to judge the others by.
 func (p *pace) known() bool { return p.half != 0 }
 
-// delay returns how long a round may take before it is slow. It needs known.
+// delay returns how long a round may be silent before it is slow. It needs known.
 func (p *pace) delay() time.Duration {
 	delay := p.half * 3
 	if p.most != 0 {
 		delay = min(delay, p.most*3/2)
 	}
+	if p.nearlyAll != 0 {
+		delay = min(delay, p.nearlyAll*9/8)
+	}
 	return max(delay, p.later*3) + minDelay
+}
+
+// again returns the delay for a round that has been hedged already. A hedge
+// travels alone, so it is often much quicker than a whole fan-out.
+func (p *pace) again(delay time.Duration) time.Duration {
+	if p.hedged == 0 || trigger == "replies" {
+		return delay
+	}
+	return min(delay, max(delay/3, 3*p.hedged+minDelay))
 }

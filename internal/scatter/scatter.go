@@ -116,15 +116,13 @@ func (s *Scatter) Replied(id line.ShardID, ticket uint32, unproven bool, now Tim
 	}
 	s.finish(sh, a, Answered, "", now)
 	a.node.won()
+	s.config.Fleet.recent.observe(now-a.start, len(s.shards))
 	for i := range sh.attempts {
 		if loser := &sh.attempts[i]; loser.running && loser.ticket < ticket {
 			loser.node.lost(now)
 		}
 	}
-	if s.pace.observe(now-sh.since, sh.rounds == 1) {
-		s.config.Fleet.observe(s.pace.half)
-	}
-	sh.slow = sh.slow || s.pace.known() && now-sh.since > 2*s.pace.delay()
+	s.heard(sh, a, now)
 	sh.home, sh.unproven = a.node, sh.unproven || unproven
 	s.endRound(sh, now)
 	return true
@@ -133,8 +131,25 @@ func (s *Scatter) Replied(id line.ShardID, ticket uint32, unproven bool, now Tim
 // Working notes that an attempt is making progress.
 func (s *Scatter) Working(id line.ShardID, ticket uint32, now Time) {
 	if sh, a := s.running(id, ticket); a != nil {
+		if trigger != "replies" {
+			s.heard(sh, a, now)
+		}
 		sh.since, sh.working, sh.lastChance = now, true, false
 	}
+}
+
+// heard notes a sign of life from an attempt.
+func (s *Scatter) heard(sh *shard, a *attempt, now Time) {
+	if sh.working && trigger != "replies" {
+		return
+	}
+	if a.hedge {
+		s.pace.hedged = max(s.pace.hedged, now-a.start)
+	}
+	if s.pace.observe(now-sh.since, sh.rounds == 1) {
+		s.config.Fleet.observe(s.pace.half)
+	}
+	sh.slow = sh.slow || s.pace.known() && now-sh.since > 2*s.pace.delay()
 }
 
 // Refused notes that an attempt has failed.

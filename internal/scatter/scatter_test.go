@@ -56,9 +56,10 @@ func (s *script) until(elapsed time.Duration) {
 		next := s.Tick(s.now)
 		for _, a := range s.Actions() {
 			entry := fmt.Sprint("exclude ", a.Shard)
-			if a.Verb == Send {
+			switch a.Verb {
+			case Send:
 				entry, s.tickets[a.Node.Name] = "send "+a.Node.Name+map[bool]string{true: "!"}[a.LastResort], a.Ticket
-			} else if a.Verb == Cancel {
+			case Cancel:
 				entry = "cancel " + a.Node.Name
 			}
 			s.log = append(s.log, fmt.Sprint(s.now-s.config.Budget.Arrival, " ", entry))

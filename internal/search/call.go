@@ -57,7 +57,7 @@ type Call struct {
 // sent yet, the client gets that as a 400, or a 429 for ErrBusy.
 func (s *Service) Endpoint(name string, serve func(*Call) error) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		c := &Call{Budget: scatter.Budget{Arrival: fanout.Now()}, service: s, name: name, w: w, r: r}
+		c := &Call{Budget: scatter.Budget{Arrival: fanout.Now(), Lag: s.cluster.Lag()}, service: s, name: name, w: w, r: r}
 		defer c.close()
 		err := c.open()
 		if err == nil {
@@ -222,7 +222,7 @@ func (c *Call) finish(record any, summary *api.Summary) error {
 	if err := encoder.Encode(record); err != nil {
 		return err
 	}
-	c.record(summary)
+	defer c.record(summary) // afterwards, since the log may block
 	return c.Flush()
 }
 

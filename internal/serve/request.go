@@ -9,11 +9,14 @@ import (
 
 	"github.com/shardlight/shardlight/internal/msg"
 	"github.com/shardlight/shardlight/internal/replica"
-	"github.com/shardlight/shardlight/internal/store"
 )
 
-// progressEvery is how often a long request tells the gateway that it is alive.
-const progressEvery = 25 * time.Millisecond
+// A long request tells the gateway that it is alive, soon at first: that is how
+// a stalled request is told from a costly one.
+const (
+	firstProgress = 8 * time.Millisecond
+	progressEvery = 25 * time.Millisecond
+)
 
 type requestID struct {
 	sessionID
@@ -32,58 +35,23 @@ type request struct {
 	session  *session
 	place    replica.Place
 	job      Job
-	reported time.Duration // since arrival
+	reportAt time.Duration // since arrival
 }
 
-func (r *request) begin() {
-	if !r.wanted(time.Now()) {
-		return
-	}
-	if r.session = r.server.parking.take(r.id.sessionID); r.session != nil {
-		r.server.workers.add(r)
-		return
-	}
-	ask := r.message.Asking()
-	budget := ask.Budget - time.Since(r.arrival)
-	if ask.LastResort {
-		budget = min(budget/4, lastResortBarrier)
-	}
-	r.server.config.Replicas.Read(ask.Shard, budget, r.passed)
-}
-
-// passed takes the snapshot in the same step as the barrier's verdict: a later
-// one could follow the discarding of damaged data.
-func (r *request) passed(st *store.Store, verdict replica.Verdict) {
-	if st == nil || verdict.Refusal != 0 && !r.message.Asking().LastResort {
-		r.refuse(refused, fmt.Sprint(verdict.Refusal))
-		return
-	}
-	snapshot, err := st.Snapshot()
-	if err != nil {
-		r.refuse(failed, err.Error())
-		return
-	}
-	r.session = &session{snapshot: snapshot, unproven: verdict.Refusal != 0}
-	if _, tail := r.message.(*msg.Tail); tail {
-		r.place = verdict.Place()
-	}
-	for _, doubt := range verdict.Doubts {
-		if r.session.doubt.Reason == "" || doubt.Until > r.session.doubt.Until {
-			r.session.doubt = doubt
-		}
-	}
-	r.server.workers.add(r)
+func (r *request) timeLeft(now time.Time) time.Duration {
+	return r.message.Asking().Budget - now.Sub(r.arrival)
 }
 
 // wanted reports whether a reply is still of use, and refuses if time has run out.
 func (r *request) wanted(now time.Time) bool {
-	if now.Sub(r.arrival) >= r.message.Asking().Budget {
+	if r.timeLeft(now) <= 0 {
 		r.refuse(expired, "the time ran out")
 	}
 	return !r.over.Load()
 }
 
 // step does a little of the work, and reports whether the request has ended.
+// The caller flushes the connection.
 func (r *request) step() (ended bool) {
 	start := time.Now()
 	if !r.wanted(start) {
@@ -106,9 +74,9 @@ func (r *request) step() (ended bool) {
 		}
 		r.finish(answered, reply)
 	default:
-		if age := start.Sub(r.arrival) + took; age-r.reported >= progressEvery {
-			r.reported = age
-			r.send(new(msg.Working))
+		if age := start.Sub(r.arrival) + took; age >= max(r.reportAt, firstProgress) {
+			r.reportAt = age + progressEvery
+			r.hold(new(msg.Working))
 		}
 		return false
 	}
@@ -170,6 +138,7 @@ func (r *request) release() {
 func (r *request) refuse(how outcome, reason string) {
 	if !r.over.Load() {
 		r.finish(how, &msg.ReadRefused{Reason: reason})
+		r.id.conn.FlushNow()
 	}
 }
 
@@ -181,11 +150,11 @@ func (r *request) finish(how outcome, reply msg.Reply) {
 	s.mu.Lock()
 	delete(s.pending, r.id)
 	s.mu.Unlock()
-	r.send(reply)
+	r.hold(reply)
 	s.metrics.observe(how, time.Since(r.arrival))
 }
 
-func (r *request) send(reply msg.Reply) {
+func (r *request) hold(reply msg.Reply) {
 	reply.Answering().Attempt = r.message.Asking().Attempt
-	_ = r.id.conn.SendNow(r.id.search, reply) // the gateway sees a closed connection
+	_ = r.id.conn.Hold(r.id.search, reply) // the gateway sees a closed connection
 }

@@ -14,7 +14,8 @@ const (
 	stepTime = time.Millisecond
 	// sliceTime is the work after which a scan replies with what it has. The
 	// gateway then learns the watermark, and can move the cut-off or stop.
-	sliceTime = 20 * time.Millisecond
+	// Each slice is longer than the last, since a round costs a round trip.
+	sliceTime, maxSliceTime = 20 * time.Millisecond, 200 * time.Millisecond
 	// linesPerLook is how many lines are rendered between looks at the clock.
 	linesPerLook = 32
 )
@@ -34,7 +35,7 @@ type scanJob struct {
 	session  *session
 	reply    msg.Lines
 	lines    int
-	worked   time.Duration
+	slice    time.Duration // what is left of it
 	record   line.Record
 	renderer Renderer
 }
@@ -52,7 +53,7 @@ func newScanJob(m *msg.Scan, plan *segment.Plan, s *session) *scanJob {
 		s.scan = &openScan{Scanner: s.snapshot.Scan(plan, keys, m.Descending), query: m.Query, order: order, at: m.Start, end: m.End}
 	}
 	j := scanJobs.Get().(*scanJob)
-	j.request, j.session = m, s
+	j.request, j.session, j.slice = m, s, min(sliceTime+3*s.worked, maxSliceTime)
 	return j
 }
 
@@ -96,7 +97,7 @@ func (j *scanJob) Step() (msg.Reply, error) {
 			scan.at = key
 		}
 		if took := time.Since(start); took >= stepTime {
-			if j.worked += took; j.worked >= sliceTime && scan.at != j.request.Start {
+			if j.slice -= took; j.slice <= 0 && scan.at != j.request.Start {
 				return j.pause(true), nil
 			}
 			return nil, nil

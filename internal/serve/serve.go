@@ -66,13 +66,9 @@ type Server struct {
 	pending map[requestID]*request
 }
 
-const (
-	// maxPending bounds the unanswered requests. A node that is this far behind
-	// would answer few more in time, so it refuses them.
-	maxPending = 4096
-	// lastResortBarrier is the longest that a last resort waits for a peer.
-	lastResortBarrier = 50 * time.Millisecond
-)
+// maxPending bounds the unanswered requests. A node that is this far behind
+// would answer few more in time, so it refuses them.
+const maxPending = 4096
 
 // New returns a server, which the caller must Close.
 func New(config Config) *Server {
@@ -128,8 +124,15 @@ func (s *Server) accept(c *wire.Conn, id uint64, m msg.Request) {
 	case full:
 		r.refuse(refused, "too many searches are waiting")
 	case s.config.Stall.strikes():
-		time.AfterFunc(s.config.Stall.For, r.begin)
+		time.AfterFunc(s.config.Stall.For, func() { s.begin([]*request{r}) })
 	default:
-		r.begin()
+		arrived, _ := c.Value.([]*request)
+		if c.Value = append(arrived, r); arrived == nil {
+			c.Defer(func() {
+				arrived := c.Value.([]*request)
+				c.Value = nil
+				s.begin(arrived)
+			})
+		}
 	}
 }

@@ -2,6 +2,7 @@ package serve
 
 import (
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 )
@@ -32,30 +33,34 @@ func (r *request) class() int {
 
 // workers runs requests a step at a time, on as many goroutines as there are
 // processors. Within a class they take turns.
+//
+// Waking a thread costs as much as a cheap request does. So requests that come
+// together get one worker, which calls for help only if they outlast a step.
 type workers struct {
 	mu      sync.Mutex
+	called  sync.Cond
 	queues  [classes][]*request
 	passed  [classes]int // turns that have gone to higher classes
 	running int
+	idle    int // goroutines that wait to be called, with their stacks grown
 	limit   int
 	closed  bool
 	wg      sync.WaitGroup
 }
 
-func (w *workers) start() { w.limit = runtime.GOMAXPROCS(0) }
+func (w *workers) start() { w.called.L, w.limit = &w.mu, runtime.GOMAXPROCS(0) }
 
-func (w *workers) add(r *request) {
+func (w *workers) add(requests ...*request) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.closed {
-		r.release()
-		return
+	for _, r := range requests {
+		if w.closed {
+			r.release()
+		} else {
+			w.push(r)
+		}
 	}
-	w.push(r)
-	if w.running < w.limit {
-		w.running++
-		w.wg.Go(w.run)
-	}
+	w.call()
 }
 
 func (w *workers) push(r *request) {
@@ -63,18 +68,58 @@ func (w *workers) push(r *request) {
 	w.queues[class] = append(w.queues[class], r)
 }
 
-func (w *workers) run() {
-	var r *request
-	for rested := time.Now(); ; {
-		var crowded bool
-		if r, crowded = w.next(r); r == nil {
-			return
+func (w *workers) backlog() bool {
+	return slices.ContainsFunc(w.queues[:], func(q []*request) bool { return len(q) > 0 })
+}
+
+// call sets one more worker going, if there is work for it.
+func (w *workers) call() {
+	if w.running >= w.limit || !w.backlog() {
+		return
+	}
+	if w.running++; w.idle > 0 {
+		w.idle--
+		w.called.Signal()
+		return
+	}
+	w.wg.Go(func() {
+		for w.run(); w.wait(); {
+			w.run()
 		}
+	})
+}
+
+// wait follows run, and reports whether there is more to do.
+func (w *workers) wait() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.running--; !w.closed && w.backlog() {
+		w.running++
+	} else if !w.closed {
+		w.idle++
+		w.called.Wait()
+	}
+	return !w.closed
+}
+
+// run works until the queues are empty. A reply waits for one step of the next
+// request if that is new, and from the same gateway, to share a packet with it.
+func (w *workers) run() {
+	rested := time.Now()
+	for r, _ := w.next(nil, false); r != nil; {
+		conn := r.id.conn
 		if r.step() {
 			r = nil
 		}
-		if crowded && time.Since(rested) > restEvery {
-			time.Sleep(time.Microsecond)
+		long := time.Since(rested) > restEvery
+		var crowded bool
+		if r, crowded = w.next(r, long); long || r == nil || r.id.conn != conn || r.session.worked > 0 {
+			conn.FlushNow()
+		}
+		if long {
+			if crowded {
+				time.Sleep(time.Microsecond)
+			}
 			rested = time.Now()
 		}
 	}
@@ -86,7 +131,7 @@ func (w *workers) run() {
 const restEvery = time.Millisecond
 
 // next puts back an unfinished request, if any, and picks the one to run.
-func (w *workers) next(unfinished *request) (r *request, crowded bool) {
+func (w *workers) next(unfinished *request, help bool) (r *request, crowded bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if unfinished != nil {
@@ -102,7 +147,6 @@ func (w *workers) next(unfinished *request) (r *request, crowded bool) {
 		}
 	}
 	if pick < 0 || w.closed {
-		w.running--
 		return nil, false
 	}
 	queue := w.queues[pick]
@@ -110,12 +154,16 @@ func (w *workers) next(unfinished *request) (r *request, crowded bool) {
 	copy(queue, queue[1:])
 	queue[len(queue)-1] = nil
 	w.queues[pick], w.passed[pick] = queue[:len(queue)-1], 0
+	if help {
+		w.call()
+	}
 	return r, w.running == w.limit
 }
 
 func (w *workers) close() {
 	w.mu.Lock()
 	w.closed = true
+	w.called.Broadcast()
 	w.mu.Unlock()
 	w.wg.Wait()
 	for class, queue := range w.queues {

@@ -17,7 +17,7 @@ func TestQuickWorkGoesFirstButStarvesNothing(t *testing.T) {
 	w.push(costly)
 	var turns []*request
 	for r := quick; len(turns) < 100; {
-		r, _ = w.next(r)
+		r, _ = w.next(r, false)
 		turns = append(turns, r)
 	}
 	share := func(of *request) int {

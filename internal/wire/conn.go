@@ -55,6 +55,8 @@ type Conn struct {
 	done   chan struct{}
 	fake   func(id uint64, m msg.Message) // in place of sock: see Fake
 
+	deferred func() // the reader's
+
 	mu      sync.Mutex
 	pending []byte // frames that no write has taken yet
 	spare   []byte
@@ -87,48 +89,78 @@ func (c *Conn) Done() <-chan struct{} { return c.done }
 // Send encodes m and leaves the writing to the connection's own goroutine,
 // which joins messages sent close together into one write.
 func (c *Conn) Send(id uint64, m msg.Message) error {
-	mine, err := c.enqueue(id, m)
-	if mine {
-		c.wake <- struct{}{}
-	}
-	return err
+	defer c.Flush()
+	return c.Hold(id, m)
 }
 
 // SendNow is Send, except that it writes from the caller's goroutine when the
 // connection is idle. That spends a system call here to save a wake-up.
 func (c *Conn) SendNow(id uint64, m msg.Message) error {
-	mine, err := c.enqueue(id, m)
-	if !mine {
-		return err
-	}
-	c.sock.hurry(true)
-	c.writePending()
-	if behind := c.sock.hurry(false); behind || !c.finishWriting() {
-		c.wake <- struct{}{}
-	}
-	return nil
+	defer c.FlushNow()
+	return c.Hold(id, m)
 }
 
-// enqueue reports whether the duty of writing has fallen to the caller.
-func (c *Conn) enqueue(id uint64, m msg.Message) (mine bool, err error) {
+// Hold encodes m, to leave with the next write. The caller must see to it that
+// a Flush follows soon.
+func (c *Conn) Hold(id uint64, m msg.Message) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.closed {
-		return false, ErrDown
+		return ErrDown
 	}
 	if c.fake != nil {
 		c.fake(id, m)
-		return false, nil
+		return nil
 	}
 	before := len(c.pending)
 	c.pending = appendFrame(c.pending, id, m)
 	size := len(c.pending) - before
 	if c.queued.Add(int64(size)) > MaxQueuedBytes || size-headerSize > MaxFrameBytes {
 		c.closeLocked()
-		return false, fmt.Errorf("%w: no room for a %T of %d bytes", ErrDown, m, size)
+		return fmt.Errorf("%w: no room for a %T of %d bytes", ErrDown, m, size)
 	}
-	mine, c.writing = !c.writing, true
-	return mine, nil
+	return nil
+}
+
+// Flush sends what is held, in the manner of Send.
+func (c *Conn) Flush() {
+	if c.startWriting() {
+		c.wake <- struct{}{}
+	}
+}
+
+// FlushNow sends what is held, in the manner of SendNow.
+func (c *Conn) FlushNow() {
+	if !c.startWriting() {
+		return
+	}
+	c.sock.hurry(true)
+	c.writePending()
+	if behind := c.sock.hurry(false); behind || !c.finishWriting() {
+		c.wake <- struct{}{}
+	}
+}
+
+// startWriting reports whether the duty of writing has fallen to the caller.
+func (c *Conn) startWriting() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.writing || len(c.pending) == 0 {
+		return false
+	}
+	c.writing = true
+	return true
+}
+
+// Defer runs f once the messages that arrived together with the present one
+// have been handled. It is for Handle alone, and replaces an f that has yet to run.
+func (c *Conn) Defer(f func()) { c.deferred = f }
+
+func (c *Conn) runDeferred() {
+	if f := c.deferred; f != nil {
+		c.deferred = nil
+		f()
+	}
 }
 
 func (c *Conn) writePending() {
@@ -193,6 +225,7 @@ func (c *Conn) closeLocked() {
 type hearing struct{ *Conn }
 
 func (h hearing) Read(p []byte) (int, error) {
+	h.runDeferred()
 	n, err := h.stream.Read(p)
 	if n > 0 {
 		h.heard.Store(monotonic())

@@ -41,7 +41,10 @@ func openFake(l *Link, h Handler, send func(uint64, msg.Message)) FakeConn {
 }
 
 // Deliver hands this end a message.
-func (f FakeConn) Deliver(id uint64, m msg.Message) { f.handler.Handle(f.conn, id, m) }
+func (f FakeConn) Deliver(id uint64, m msg.Message) {
+	f.handler.Handle(f.conn, id, m)
+	f.conn.runDeferred()
+}
 
 // Break tells this end that the connection is over.
 func (f FakeConn) Break() {

@@ -19,6 +19,7 @@ var (
 	benchLines = flag.Int("lines", 1_000_000, "lines in the benchmarks' shard")
 	benchShape = flag.String("shape", "fleet", "shape of generated lines")
 	benchBatch = flag.Int("batch", 300, "mean lines in a batch")
+	benchJoin  = flag.Int("join", 1, "batches, from different hosts, that are joined into one")
 	benchLog   = flag.String("log", "", "a text file to use for messages, over and over")
 	benchCache = flag.Int64("cache", 512<<20, "bytes of cache")
 	benchSeed  = flag.Uint64("seed", 1, "seed of generated lines")
@@ -37,8 +38,16 @@ func benchBatches(b *testing.B, n int, fn func([]line.Record)) (end time.Time) {
 		messages = bytes.Split(text, []byte("\n"))
 	}
 	end = benchStart.Add(time.Duration(n) * time.Second / 2000)
-	seen := 0
-	for batch := range gen.New(config).Batches(benchStart, end) {
+	seen, g := 0, gen.New(config)
+	var batch gen.Batch
+	for n := int64(0); n < (g.SlotAt(end)-g.SlotAt(benchStart))*int64(config.Senders); n++ {
+		if n%int64(*benchJoin) == 0 {
+			batch.Reset()
+		}
+		g.Append(&batch, config.Senders-1-int(n)%config.Senders, g.SlotAt(benchStart)+n/int64(config.Senders))
+		if (n+1)%int64(*benchJoin) != 0 {
+			continue
+		}
 		for i := 0; messages != nil && i < len(batch.Records); i, seen = i+1, seen+1 {
 			batch.Records[i].Message, batch.Records[i].Fields = string(messages[seen%len(messages)]), nil
 		}

@@ -96,8 +96,8 @@ func (m *Memtable) mergeLast(s *snapshot) bool {
 		sum.Add(&s.blocks[start+i].Summary)
 		views[i].Block = s.blocks[start+i].memory
 	}
-	// A table that is nearly full is about to be merged whole.
-	if !sum.Fits() || isFull(sum.Lines, sum.Batches, sum.Bytes) {
+	// Sealing will merge the larger ones, and does not hold up writes meanwhile.
+	if isFull(3*sum.Lines, 3*sum.Batches, 3*sum.Bytes) {
 		return false
 	}
 	merged, err := block.Merge(views[:], block.NoPause)

@@ -35,7 +35,7 @@ import (
 const (
 	MaxLines   = 1 << 16
 	MaxBatches = 1 << 14
-	MaxBytes   = 4 << 20
+	MaxBytes   = 6 << 20
 )
 
 // Message is the index in Names of the part that holds messages.

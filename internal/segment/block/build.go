@@ -3,6 +3,7 @@ package block
 import (
 	"math"
 	"math/bits"
+	"slices"
 	"sync"
 
 	"github.com/shardlight/shardlight/internal/line"
@@ -32,14 +33,18 @@ type builder struct {
 	values []uint64
 }
 
-type recentField struct{ name, pattern uint32 }
+type recentField struct {
+	name, pattern uint32
+	value         string
+	start, end    int // of the value's share of cells
+}
 
 var builders = sync.Pool{New: func() any { return new(builder) }}
 
 func newBuilder(lines int) *builder {
 	w := builders.Get().(*builder)
 	w.reset()
-	w.cells, w.recent, w.kins = w.cells[:0], w.recent[:0], w.kins[:0]
+	w.cells, w.recent, w.kins = slices.Grow(w.cells[:0], 24*lines), w.recent[:0], w.kins[:0]
 	w.starts, w.groupOf, w.times = sized(w.starts, lines), sized(w.groupOf, lines), sized(w.times, lines)
 	return w
 }
@@ -57,6 +62,7 @@ func Build(records []line.Record) *Block {
 		w.starts[row], w.times[row] = uint32(len(w.cells)), records[row].Time
 		w.groupOf[row] = uint16(w.split(&records[row]))
 	}
+	clear(w.recent)
 	return w.block()
 }
 
@@ -109,16 +115,23 @@ func (w *builder) split(r *line.Record) uint32 {
 	for i := range r.Fields {
 		f := &r.Fields[i]
 		if i == len(w.recent) {
-			w.recent = append(w.recent, recentField{Message, noPattern})
+			w.recent = append(w.recent, recentField{name: Message, pattern: noPattern})
 		}
 		recent := &w.recent[i]
 		if w.names.At(recent.name) != f.Name {
-			*recent = recentField{w.names.intern(f.Name), noPattern}
+			*recent = recentField{name: w.names.intern(f.Name), pattern: noPattern}
 		}
 		if recent.name != Message && int(recent.name) <= len(w.commons) {
 			continue
 		}
-		recent.pattern = w.splitValue(recent.name, f.Value, recent.pattern)
+		if recent.pattern != noPattern && recent.value == f.Value {
+			w.cells = append(w.cells, w.cells[recent.start:recent.end]...)
+			w.addToShape(recent.name, uint8(recent.end-recent.start-1))
+		} else {
+			recent.value, recent.start = f.Value, len(w.cells)
+			recent.pattern = w.splitValue(recent.name, f.Value, recent.pattern)
+			recent.end = len(w.cells)
+		}
 		if f.Name == levelField && f.Value != "" {
 			kin += uint16(f.Value[0]) * 251
 		}

@@ -2,6 +2,7 @@ package block
 
 import (
 	"math/bits"
+	"slices"
 	"sync"
 
 	"github.com/shardlight/shardlight/internal/segment/codec"
@@ -50,7 +51,7 @@ func (b *Block) appendRows(dst []byte, effort codec.Effort) []byte {
 				u--
 			}
 		}
-		previous, gaps := b.timeBefore(rows, batch)/units[u], s.gaps[u]
+		previous, gaps := b.timeBefore(rows, batch)/units[u], slices.Grow(s.gaps[u], b.Lines-int(b.Spans[batch].Row))
 		for _, place := range places {
 			t := rows.Times[place]
 			if u > 0 {

@@ -22,7 +22,7 @@ func (w *pageWriter) tryShared(parts []uint32) bool {
 	}
 	s := bufferPool.Get().(*buffers)
 	defer bufferPool.Put(s)
-	s.resetShared(slots)
+	s.resetShared(slots, lines)
 	s.table = zeroed(s.table, 2<<bits.Len(uint(lines)))
 	for _, part := range parts {
 		cells := w.loadedCells(&w.Parts[part])
@@ -50,10 +50,10 @@ func (w *pageWriter) tryShared(parts []uint32) bool {
 	return true
 }
 
-func (s *buffers) resetShared(slots int) {
-	s.cells, s.distinct, s.refs = sized(s.cells, slots), sized(s.distinct, slots), s.refs[:0]
+func (s *buffers) resetShared(slots, lines int) {
+	s.cells, s.distinct, s.refs = sized(s.cells, slots), sized(s.distinct, slots), slices.Grow(s.refs[:0], lines)
 	for slot := range slots {
-		s.distinct[slot] = s.distinct[slot][:0]
+		s.distinct[slot] = slices.Grow(s.distinct[slot][:0], lines)
 	}
 }
 
@@ -95,7 +95,7 @@ func (b *Block) readShared(r *codec.Reader, parts []uint32, data []byte) {
 	}
 	s := bufferPool.Get().(*buffers)
 	defer bufferPool.Put(s)
-	s.resetShared(int(b.Parts[parts[0]].Slots))
+	s.resetShared(int(b.Parts[parts[0]].Slots), lines)
 	distinct := r.Int(lines)
 	for slot := range s.distinct {
 		s.distinct[slot] = s.readNumbers(r, s.distinct[slot], distinct)

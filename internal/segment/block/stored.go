@@ -22,6 +22,7 @@ func (l Layout) Size() int { return l.Headers + l.Head + l.Body }
 func (b *Block) Store(dst []byte, pause Pause) ([]byte, Layout) {
 	// The body is put where the rest will go, and moved up once their size is known.
 	start := len(dst)
+	dst = slices.Grow(dst, b.Bytes/2)
 	w := pageWriter{Block: b, pause: pause, body: b.appendRows(dst, codec.Thorough)}
 	w.endSection(start)
 	w.writePages()

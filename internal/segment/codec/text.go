@@ -30,7 +30,7 @@ const (
 
 // An encoder holds megabytes, so an idle process lets the collector have it.
 var zstdEncoders = sync.Pool{New: func() any {
-	return valid(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false),
+	return valid(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithEncoderLevel(zstd.SpeedFastest),
 		zstd.WithWindowSize(1<<20), zstd.WithLowerEncoderMem(true)))
 }}
 

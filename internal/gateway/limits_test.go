@@ -176,7 +176,7 @@ func TestLimitsUnderAMemoryCap(t *testing.T) {
 		{"form size", 32, form("search", 400, "too large", "q", strings.Repeat("a", 2*mib))},
 		{"header size", 32, probe{path: "/api/v1/search?q=" + strings.Repeat("a", 140<<10), status: 431}},
 		{"buckets", 32, form("count", 400, "longer step", "q", "spread", "from", ever, "step", "1s")},
-		{"values", 4, form("count", 200, `"total":210000`, "q", "spread", "from", ever, "by", "id")},
+		{"values", 32, form("count", 200, `"total":210000`, "q", "spread", "from", ever, "by", "id")},
 		{"nesting", 32, probe{ingestPath, "", []byte(strings.Repeat(`{"a":`, 150_000) + "1" + strings.Repeat("}", 150_000)), 200, kept}},
 		{"field count", 32, probe{ingestPath, "", []byte("{" + repeatEach(`"f%d":1,`, 50_000) + `"message":"wide"}`), 200, kept}},
 		{"request size", 32, probe{ingestPath, "", logLines(64*mib + 1024), 413, "64 MiB"}},

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/fanout"
@@ -25,6 +26,9 @@ const (
 	// an ID. The second pass then counts only candidatesEach leaders for each place,
 	// since summing every value would take ten times as long.
 	shortList, manyValues, candidatesEach = 1000, 50_000, 10
+	// A tally takes up to 20 times the memory of its tables, for a moment. So a
+	// gateway makes only maxLargeTallies of over largeTally values and steps at once.
+	largeTally, maxLargeTallies = 16 << 10, 2
 	// histogramBytes is reserved for a shard's reply to any other count.
 	histogramBytes = 512
 )
@@ -75,6 +79,7 @@ type counter struct {
 	// slack is how short the first pass may have been for any one value.
 	slack uint64
 	only  []string
+	large bool // it has a place among the large tallies
 }
 
 // Count admits the call and runs a count. It returns at most maxValues values.
@@ -91,6 +96,7 @@ func (c *Call) Count(request msg.Count, maxValues int) (*api.Count, error) {
 	for i := range n.owed {
 		n.owed[i] = true
 	}
+	defer n.shrink()
 	c.Fanout.Use(n)
 	if err := n.pass(); err != nil {
 		return nil, err
@@ -102,6 +108,7 @@ func (c *Call) Count(request msg.Count, maxValues int) (*api.Count, error) {
 	}
 	var unlisted uint64
 	if again := n.planSecondPass(tally, maxValues, &unlisted); again {
+		n.shrink()
 		if err := n.pass(); err != nil {
 			return nil, err
 		}
@@ -206,9 +213,32 @@ func (n *counter) planSecondPass(first *tally, maxValues int, unlisted *uint64) 
 	return again
 }
 
+// grow waits for a place among the large tallies, for as long as the deadline allows.
+func (n *counter) grow() error {
+	places := n.call.service.largeTallies
+	select {
+	case places <- struct{}{}:
+	default:
+		select {
+		case places <- struct{}{}:
+		case <-time.After(n.call.Budget.Stop() - fanout.Now()):
+			return ErrBusy
+		}
+	}
+	n.large = true
+	return nil
+}
+
+func (n *counter) shrink() {
+	if n.large {
+		n.large = false
+		<-n.call.service.largeTallies
+	}
+}
+
 // tally sums the latest replies, with each diverted batch once.
 func (n *counter) tally() (*tally, error) {
-	t := newTally(n.only)
+	t := newTally(n.only, n.grow)
 	for _, reply := range n.replies {
 		if reply == nil {
 			continue

@@ -40,11 +40,12 @@ type Config struct {
 
 // Service answers searches and counts.
 type Service struct {
-	config    Config
-	cluster   *fanout.Cluster
-	admission *admission
-	metrics   *metrics
-	slowLog   *rate.Limiter // in an outage every search is slow
+	config       Config
+	cluster      *fanout.Cluster
+	admission    *admission
+	metrics      *metrics
+	slowLog      *rate.Limiter // in an outage every search is slow
+	largeTallies chan struct{} // holds one for each
 }
 
 // New connects to the nodes as the map names them. The caller must Close it.
@@ -56,10 +57,11 @@ func New(config Config) *Service {
 		config.Caller = func(context.Context) string { return "" }
 	}
 	s := &Service{
-		config:    config,
-		cluster:   fanout.NewCluster(config.Maps, config.Security, config.Log),
-		admission: newAdmission(config.MemoryBytes),
-		slowLog:   rate.NewLimiter(2, 20),
+		config:       config,
+		cluster:      fanout.NewCluster(config.Maps, config.Security, config.Log),
+		admission:    newAdmission(config.MemoryBytes),
+		slowLog:      rate.NewLimiter(2, 20),
+		largeTallies: make(chan struct{}, maxLargeTallies),
 	}
 	s.metrics = newMetrics(config.Metrics, s)
 	return s

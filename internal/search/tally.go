@@ -19,6 +19,9 @@ type tally struct {
 	values  map[string]*series
 	closed  bool // no value can be added
 	scratch []msg.Cell
+	// grow is called once, when the values and steps reach largeTally. It may wait, or fail.
+	grow func() error
+	size int
 }
 
 // series is one value's counts.
@@ -31,8 +34,8 @@ type series struct {
 }
 
 // newTally returns a tally of all values, or only of those given.
-func newTally(only []string) *tally {
-	t := &tally{values: make(map[string]*series, len(only)), closed: only != nil}
+func newTally(only []string, grow func() error) *tally {
+	t := &tally{values: make(map[string]*series, len(only)), closed: only != nil, grow: grow}
 	for _, value := range only {
 		t.values[value] = &series{value: value}
 	}
@@ -41,21 +44,31 @@ func newTally(only []string) *tally {
 
 // add adds a table's rows, and returns their sum. It leaves total alone.
 func (t *tally) add(table msg.Table) (sum uint64, err error) {
+	var noRoom error
 	err = table.Rows(&t.scratch, func(value []byte, present bool, cells []msg.Cell) {
+		if t.size >= largeTally && t.grow != nil {
+			noRoom, t.grow = t.grow(), nil
+		}
+		if noRoom != nil {
+			return
+		}
 		s := &t.absent
 		if present {
 			if s = t.values[string(value)]; s == nil && !t.closed {
 				s = &series{value: string(value)}
 				t.values[s.value] = s
+				t.size++
 			}
 		}
 		for _, c := range cells {
 			if sum += c.Count; s != nil {
+				t.size -= len(s.steps)
 				s.add(c)
+				t.size += len(s.steps)
 			}
 		}
 	})
-	return sum, err
+	return sum, cmp.Or(noRoom, err)
 }
 
 func (s *series) add(c msg.Cell) {

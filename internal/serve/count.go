@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/msg"
@@ -18,29 +19,41 @@ const (
 	// maxCells bounds a count's memory, to about 50 MB. Past it the rarer half
 	// of the values is dropped, and the reply owns up to that in its Slack.
 	maxCells = 2 * msg.MaxCountSteps
+	// A count of over largeCells needs one of a node's maxLargeCounts places, so
+	// that together they are bounded too. One that finds none drops what it has,
+	// and looks again after waitForRoom.
+	largeCells, maxLargeCounts, waitForRoom = 16 << 10, 2, 10 * time.Millisecond
 	// siftCells is how many cells may gather between two sifts: few enough to stay in the cache.
 	siftCells = 4096
 	// maxCountBytes leaves room in a frame for the rest of the reply.
 	maxCountBytes = wire.MaxFrameBytes * 3 / 4
 )
 
-var errCountTooLarge = errors.New("the count is too large to send; narrow the time range")
+var (
+	errCountTooLarge = errors.New("the count is too large to send; narrow the time range")
+	// errNoRoom asks for the job's next step to be put off.
+	errNoRoom = errors.New("no room")
+)
 
 type countJob struct {
 	request *msg.Count
 	session *session
-	counts  segment.Counts
-	counter segment.Counter // nil once it has finished
-	only    map[string]bool
-	prefix  string // folded
-	sifted  int    // cells that the last sift left
-	checked int    // of request.Holds
-	reply   msg.Counts
+	plan    *segment.Plan
+	// largeCounts is the node's. large is set while this job is among them, and waiting until it can be.
+	largeCounts    *atomic.Int32
+	large, waiting bool
+	counts         segment.Counts
+	counter        segment.Counter // nil once it has finished
+	only           map[string]bool
+	prefix         string // folded
+	sifted         int    // cells that the last sift left
+	checked        int    // of request.Holds
+	reply          msg.Counts
 }
 
-func newCountJob(m *msg.Count, plan *segment.Plan, s *session) *countJob {
-	j := &countJob{request: m, session: s, prefix: query.Fold(m.Prefix), counts: segment.Counts{Step: m.Step, By: m.By}}
-	j.counter = s.snapshot.Count(plan, m.From, m.To, &j.counts)
+func newCountJob(m *msg.Count, plan *segment.Plan, s *session, largeCounts *atomic.Int32) *countJob {
+	j := &countJob{request: m, session: s, plan: plan, largeCounts: largeCounts, prefix: query.Fold(m.Prefix)}
+	j.begin()
 	if len(m.Only) > 0 {
 		j.only = make(map[string]bool, len(m.Only))
 		for _, value := range m.Only {
@@ -50,7 +63,36 @@ func newCountJob(m *msg.Count, plan *segment.Plan, s *session) *countJob {
 	return j
 }
 
+// begin starts from nothing.
+func (j *countJob) begin() {
+	j.closeCounter()
+	j.counts, j.reply, j.sifted = segment.Counts{Step: j.request.Step, By: j.request.By}, msg.Counts{}, 0
+	j.counter = j.session.snapshot.Count(j.plan, j.request.From, j.request.To, &j.counts)
+}
+
+// grow takes a place among the large counts, if one is free.
+func (j *countJob) grow() bool {
+	if j.large = j.largeCounts.Add(1) <= maxLargeCounts; !j.large {
+		j.largeCounts.Add(-1)
+	}
+	j.waiting = !j.large
+	return j.large
+}
+
+// shrink gives that place back.
+func (j *countJob) shrink() {
+	if j.large {
+		j.large = false
+		j.largeCounts.Add(-1)
+	}
+}
+
 func (j *countJob) Close() {
+	j.closeCounter()
+	j.shrink()
+}
+
+func (j *countJob) closeCounter() {
 	if j.counter != nil {
 		j.counter.Close()
 		j.counter = nil
@@ -58,6 +100,9 @@ func (j *countJob) Close() {
 }
 
 func (j *countJob) Step() (msg.Reply, error) {
+	if j.waiting && !j.grow() {
+		return nil, errNoRoom
+	}
 	for start := time.Now(); time.Since(start) < stepTime; {
 		switch {
 		case j.counter != nil:
@@ -68,8 +113,12 @@ func (j *countJob) Step() (msg.Reply, error) {
 			if done || len(j.counts.Buckets) > 2*j.sifted+siftCells {
 				j.sift()
 			}
+			if len(j.counts.Buckets) > largeCells && !j.large && !j.grow() {
+				j.begin()
+				return nil, errNoRoom
+			}
 			if done {
-				j.Close()
+				j.closeCounter()
 			} else if len(j.counts.Buckets) > maxCells && !j.prune() {
 				return &msg.Counts{TooManySteps: true}, nil
 			}

@@ -50,7 +50,7 @@ func (r *request) wanted(now time.Time) bool {
 	return !r.over.Load()
 }
 
-// step does a little of the work, and reports whether the request has ended.
+// step does a little of the work, and reports whether the request has ended or been put off.
 // The caller flushes the connection.
 func (r *request) step() (ended bool) {
 	start := time.Now()
@@ -62,7 +62,7 @@ func (r *request) step() (ended bool) {
 	took := time.Since(start)
 	r.session.worked += took
 	switch {
-	case err != nil:
+	case err != nil && !errors.Is(err, errNoRoom):
 		r.session.park = false
 		r.refuse(failed, err.Error())
 	case reply != nil:
@@ -78,7 +78,10 @@ func (r *request) step() (ended bool) {
 			r.reportAt = age + progressEvery
 			r.hold(new(msg.Working))
 		}
-		return false
+		if err != nil {
+			time.AfterFunc(waitForRoom, func() { r.server.workers.add(r) })
+		}
+		return err != nil
 	}
 	r.release()
 	return true
@@ -90,6 +93,9 @@ func (r *request) work() (reply msg.Reply, err error) {
 	defer func() {
 		if p := recover(); p != nil {
 			r.server.config.Log.Error("a search hit a bug", "panic", p, "stack", string(debug.Stack()))
+			if count, ok := r.job.(*countJob); ok {
+				count.shrink()
+			}
 			r.job, r.session.scan = nil, nil // their buffers may be in any state
 			reply, err = nil, fmt.Errorf("internal error: %v", p)
 		}
@@ -116,7 +122,7 @@ func (r *request) newJob() (Job, error) {
 		if err != nil {
 			return nil, err
 		}
-		return newCountJob(m, plan, r.session), nil
+		return newCountJob(m, plan, r.session, &r.server.largeCounts), nil
 	}
 	if jobs := r.server.config.Jobs; jobs != nil {
 		if job := jobs(r.message, r.session.snapshot, r.place); job != nil {

@@ -15,6 +15,7 @@ import (
 	"cmp"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -64,6 +65,8 @@ type Server struct {
 
 	mu      sync.Mutex
 	pending map[requestID]*request
+
+	largeCounts atomic.Int32
 }
 
 // maxPending bounds the unanswered requests. A node that is this far behind

@@ -140,6 +140,24 @@ func (l *layout) best(set []nodeID, tieBreak func(nodeID) ties) nodeID {
 	return chosen
 }
 
+// fill makes set the shard's, with as many more nodes as it lacks and can get.
+func (l *layout) fill(shard int, set []nodeID) []nodeID {
+	for _, n := range l.sets[shard] {
+		l.remove(shard, n)
+	}
+	for _, n := range set {
+		l.add(shard, n)
+	}
+	for len(l.sets[shard]) < shardmap.Copies {
+		n := l.best(l.sets[shard], func(n nodeID) ties { return ties{l.strangers(n, l.sets[shard]), l.machineLoad(n)} })
+		if n == 0 {
+			break
+		}
+		l.add(shard, n)
+	}
+	return l.sets[shard]
+}
+
 // byLoad returns the usable nodes, the least loaded first.
 func (l *layout) byLoad() []nodeID {
 	return slices.SortedStableFunc(slices.Values(l.usable), func(a, b nodeID) int { return cmp.Compare(l.load(a), l.load(b)) })

@@ -44,15 +44,7 @@ func (p *Planner) AcceptLoss(v View, doubt shardmap.Doubt) []shardmap.Shard {
 				members = append(members, n)
 			}
 		}
-		for l := r.intended(); len(members) < shardmap.Copies; {
-			n := l.best(members, func(n nodeID) ties { return ties{l.strangers(n, members)} })
-			if n == 0 {
-				break
-			}
-			l.add(i, n)
-			members = append(members, n)
-		}
-		if next, ok := s.Accept(members, doubt); ok {
+		if next, ok := s.Accept(r.intended().fill(i, members), doubt); ok {
 			changes = append(changes, next)
 		}
 	}

@@ -183,10 +183,15 @@ func (r *round) settle(s shardmap.Shard) (shardmap.Shard, bool) {
 		return next, true
 	}
 	if s.Forming {
-		if len(w.out) == 0 || r.now-w.outSince < r.policy.BalanceAfter {
+		if len(w.out) == 0 || len(w.out) == len(s.Members) || r.now-w.outSince < r.policy.BalanceAfter {
 			return s, false
 		}
-		return s.Reform(slices.DeleteFunc(slices.Clone(s.Members), func(n nodeID) bool { return slices.Contains(w.out, n) }))
+		// A lone member would serve nothing, and could not prove itself after a restart.
+		stay := slices.DeleteFunc(slices.Clone(s.Members), func(n nodeID) bool { return slices.Contains(w.out, n) })
+		if members := r.intended().fill(int(s.ID), stay); len(members) >= 2 {
+			return s.Reform(members)
+		}
+		return s, false
 	}
 	// Those that stay may be up, and yet unable to reach each other.
 	stuck := len(w.out) > 0 && r.now-w.outSince >= r.policy.ShrinkAfter || r.now-w.epochSince >= r.policy.ReplaceAfter

@@ -146,6 +146,23 @@ func TestCopiesWaitForRoom(t *testing.T) {
 	}
 }
 
+func TestFormingShardIsNeverLeftToOneMember(t *testing.T) {
+	for machines, healthy := range map[int]bool{3: false, 5: true} {
+		w := worldOf(machines, 1)
+		s := &w.Map.Shards[0]
+		*s, _ = s.Accept(s.Members, shardmap.Doubt{})
+		w.setUp(false, only(s.Members[0], s.Members[1]))
+		for range 200 {
+			if w.run(round100ms); len(s.Members) < 2 {
+				t.Fatalf("%d machines: %+v", machines, s)
+			}
+		}
+		if s.Healthy(w.Reports[0]) != healthy {
+			t.Errorf("%d machines: %+v", machines, s)
+		}
+	}
+}
+
 func TestControlCutOffConcludesNothing(t *testing.T) {
 	w := worldOf(30, 3)
 	for _, up := range []bool{false, true} {

@@ -34,6 +34,7 @@ const (
 	// firstRoundBytes is shared by the shards' first grants.
 	firstRoundBytes = 2 << 20
 	maxWindowLines  = 1 << 14
+	aheadFrames     = 3
 
 	broadGrowth = 2
 )
@@ -92,7 +93,8 @@ func (c *Config) LeastBytes() int { return c.Shards * c.firstBytes() }
 func (m *Merge) Grant(shard line.ShardID) *Grant { return &m.streams[shard].grant }
 
 // Ask issues the grants that are due, and appends their shards to dst. Call it
-// when Next has returned false: a slow reader thereby stops the credit.
+// whenever Next has returned false, and now and then between. A slow reader
+// leaves the buffers full, which stops the credit.
 func (m *Merge) Ask(dst []line.ShardID) []line.ShardID {
 	if m.Finished() {
 		return dst
@@ -143,7 +145,12 @@ func (m *Merge) issue(s *stream, end line.Key, share int, blocking bool) bool {
 	spent := s.gaveLines >= s.grant.Lines || s.nextBytes > 0
 	switch {
 	case !m.config.Narrow():
-		if s.lines > s.gaveLines/2 && s.lines > window/8 {
+		// Where memory is ample, a shard works some frames ahead of the reader.
+		ahead := s.gaveLines / 2
+		if share >= aheadFrames*maxFrameBytes {
+			ahead = s.gaveLines * aheadFrames
+		}
+		if s.lines > ahead && s.lines > window/8 {
 			return false
 		}
 		if spent {

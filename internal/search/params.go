@@ -74,11 +74,10 @@ func (c *Call) number(name string) (int64, error) {
 
 // Range reads the from and to parameters into From and To.
 func (c *Call) Range() (err error) {
-	var now int64
+	now, checked := int64(0), true
 	clock := func() int64 {
 		if now == 0 {
-			// With no node in reach, every shard will be missing anyway.
-			now, _ = c.service.cluster.WallClock(c.Budget.Admit())
+			now, checked = c.service.cluster.WallClock(c.Budget.Admit())
 		}
 		return now
 	}
@@ -89,6 +88,9 @@ func (c *Call) Range() (err error) {
 		return err
 	}
 	switch {
+	case !checked: // nodes may yet connect, and answer in full for the wrong range
+		c.From, c.To = 0, 0
+		return ErrBusy
 	case c.From <= c.To:
 		return nil
 	case c.Form.Get("from") == "":

@@ -9,11 +9,15 @@ import (
 	"github.com/shardlight/shardlight/internal/line"
 	"github.com/shardlight/shardlight/internal/merge"
 	"github.com/shardlight/shardlight/internal/msg"
+	"github.com/shardlight/shardlight/internal/scatter"
 )
 
 // broadAfterLines is when a scan with no small limit has shown itself to be
 // broad. Until then it may yet be the search for one rare ID.
 const broadAfterLines = 10_000
+
+// runLines take about a tenth of a millisecond to write.
+const runLines = 256
 
 // scanner joins one merge to a call's fan-out.
 type scanner struct {
@@ -64,15 +68,18 @@ func (s *scanner) Excluded(shard line.ShardID) { s.merge.Exclude(shard) }
 func (s *scanner) run(emit func(body []byte) error) (cut bool, err error) {
 	c, lines := s.call, 0
 	for {
-		for !c.out.late {
+		// A stream looks for replies between runs of lines, so that the shards
+		// work on while it writes.
+		var until scatter.Time
+		for pause := lines + max(runLines, 4*c.Shards); !c.out.late && (lines < pause || s.narrow || cut); lines++ {
 			body, ok := s.merge.Next()
 			if !ok {
+				until = c.Budget.Deadline()
 				break
 			}
 			if err := emit(body); err != nil {
 				return false, err
 			}
-			lines++
 		}
 		if s.merge.Finished() {
 			return false, nil
@@ -81,11 +88,18 @@ func (s *scanner) run(emit func(body []byte) error) (cut bool, err error) {
 			return true, nil
 		}
 		s.request.Broad = !s.narrow && lines > broadAfterLines
-		s.asks = s.merge.Ask(s.asks[:0])
-		c.Fanout.Ask(s.asks...)
-		err := c.Wait(c.Budget.Deadline())
+		s.ask()
+		err := c.Wait(until)
 		if cut = errors.Is(err, fanout.ErrDeadline); err != nil && !cut {
 			return false, err
 		}
+		if s.request.Broad && !cut {
+			s.ask()
+		}
 	}
+}
+
+func (s *scanner) ask() {
+	s.asks = s.merge.Ask(s.asks[:0])
+	s.call.Fanout.Ask(s.asks...)
 }

@@ -39,7 +39,11 @@ const (
 	readBufferBytes = 8 << 10
 	// A gateway has a few thousand connections, so each keeps little.
 	keptBufferBytes = 32 << 10
+	// Larger write buffers, up to this size, are shared through largeBuffers.
+	largeBufferBytes = 2 << 20
 )
+
+var largeBuffers sync.Pool
 
 // Conn is one established connection. Its methods are safe for concurrent use.
 type Conn struct {
@@ -112,6 +116,11 @@ func (c *Conn) Hold(id uint64, m msg.Message) error {
 		c.fake(id, m)
 		return nil
 	}
+	if c.pending == nil {
+		if large, ok := largeBuffers.Get().(*[]byte); ok {
+			c.pending = *large
+		}
+	}
 	before := len(c.pending)
 	c.pending = appendFrame(c.pending, id, m)
 	size := len(c.pending) - before
@@ -176,6 +185,8 @@ func (c *Conn) writePending() {
 	}
 	if cap(out) <= keptBufferBytes {
 		c.spare = out // only the holder of the duty touches spare
+	} else if cap(out) <= largeBufferBytes {
+		largeBuffers.Put(new(out[:0]))
 	}
 }
 

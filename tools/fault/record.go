@@ -20,6 +20,7 @@ import (
 
 func registerRates(flags *pflag.FlagSet, rates *traffic.Rates) {
 	flags.Float64Var(&rates.Lines, "lines", 2000, "lines to send a second")
+	flags.Float64Var(&rates.BulkLines, "bulk-lines", 8000, "more lines a second, which are only counted")
 	flags.Float64Var(&rates.Reads, "reads", 40, "searches and counts a second, besides later pages and reads of lines just saved")
 }
 

@@ -22,8 +22,8 @@ type Batch struct {
 	Base int64
 	// Keyed batches carry an Idempotency-Key. Others are never sent twice.
 	Keyed bool `json:",omitempty"`
-	// Bulk batches are an overload's. They are too many to follow line by line,
-	// so they form a run of their own, which is only counted.
+	// Bulk batches are too large to follow line by line, so they form a run of
+	// their own, which is only counted. All their lines have the time Base.
 	Bulk bool `json:",omitempty"`
 }
 
@@ -42,6 +42,7 @@ func (h *Header) Line(b *Batch, i int) Line {
 	r := rand.NewPCG(h.Seed+uint64(i)*0x9e3779b97f4a7c15, uint64(b.Number))
 	l := Line{Time: b.Base, Batch: int32(b.Number), Index: int32(i), Sender: int16(b.Sender), Order: uint8(r.Uint64() % Orders), Error: r.Uint64()%8 == 0}
 	switch kind, amount := r.Uint64()%10, int64(r.Uint64()>>1); {
+	case b.Bulk:
 	case kind < 7:
 		l.Time -= amount % 4 * int64(time.Millisecond)
 	case kind < 9:

@@ -7,6 +7,7 @@ package history
 
 import (
 	"encoding/json"
+	"net/http"
 	"time"
 )
 
@@ -59,6 +60,9 @@ type Exchange struct {
 	Error string `json:",omitempty"`
 }
 
+// OK reports whether the whole of a successful reply came.
+func (x Exchange) OK() bool { return x.Code == http.StatusOK && x.Error == "" }
+
 // Write is one attempt to save a batch.
 type Write struct {
 	Exchange
@@ -84,7 +88,7 @@ type Span struct {
 	Kind Kind
 	// What describes it to a reader.
 	What string `json:",omitempty"`
-	// Gateway goes with GatewayOut and GatewaySilent.
+	// Gateway goes with the kinds that are about one.
 	Gateway int `json:",omitempty"`
 	// Limit goes with SlowSync and Recovery.
 	Limit time.Duration `json:",omitempty"`
@@ -102,6 +106,12 @@ const (
 	Fault Kind = "fault"
 	// GatewayOut: a gateway was dead or frozen, and owed no reply.
 	GatewayOut Kind = "gateway-out"
+	// GatewayCut: a gateway was parted from other members. It still owed replies.
+	GatewayCut Kind = "gateway-cut"
+	// Skewed: most nodes' clocks were wrong, so "now" could be.
+	Skewed Kind = "skewed"
+	// Figure: a measurement, for the report.
+	Figure Kind = "figure"
 	// Outage: more was wrong than the cluster claims to ride out. Answers may be
 	// partial or busy, and writes refused.
 	Outage Kind = "outage"
@@ -111,7 +121,7 @@ const (
 	SlowSync Kind = "slow-sync"
 	// Recovery: the wait for What, which may last Limit.
 	Recovery Kind = "recovery"
-	// Loss: the operator accepted a loss, so the read-back may be partial.
+	// Loss: the operator accepted a loss, so any later answer may be partial.
 	Loss Kind = "loss"
 	// Breach: a broken promise that was seen outside the replies, such as a crash.
 	Breach Kind = "breach"

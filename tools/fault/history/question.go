@@ -29,7 +29,9 @@ type Question struct {
 
 // Filter picks the lines that meet all of its conditions.
 type Filter struct {
-	Bulk   bool `json:",omitempty"`
+	Bulk bool `json:",omitempty"`
+	// Scan adds an expression that every line matches, and that no index can answer.
+	Scan   bool `json:",omitempty"`
 	Errors bool `json:",omitempty"`
 	Order  *int `json:",omitempty"`
 	Sender *int `json:",omitempty"`
@@ -44,6 +46,9 @@ func (f *Filter) Matches(l *Line) bool {
 
 func (f *Filter) query(h *Header) string {
 	q := "run:=" + h.RunOf(f.Bulk)
+	if f.Scan {
+		q += ` /\d.payment.*t[0-9a-f]/`
+	}
 	if f.Errors {
 		q += " level:error"
 	}

@@ -16,6 +16,9 @@ const complete, partial, busy = "complete", "partial", "busy"
 // that a gateway tolerates, and its error in reading the nodes' clocks.
 const clockSlack = 2500 * time.Millisecond
 
+// clockMemory is how long a gateway may go by an old reading of the nodes' clocks.
+const clockMemory = 3 * time.Second
+
 type summary struct {
 	Status   string
 	Lines    int
@@ -61,7 +64,7 @@ func (j *judge) parse(r *history.Read) *answer {
 		j.wrong(Protocol, a, "the reply ends with no summary: %s", r.Last)
 	default:
 		a.summary, a.counts = last.Summary, last.counts
-		j.report.Tally["answers checked"]++
+		j.report.Tally[Answers]++
 		j.report.Tally["answers "+a.summary.Status]++
 		j.checkSummary(a)
 		return a
@@ -102,7 +105,8 @@ func (j *judge) checkRange(a *answer) {
 	right := from == a.Since && to == a.Until
 	if a.Ago > 0 {
 		// A gateway that reaches no node has only its own clock, and claims nothing.
-		right = to-from == int64(a.Ago) && (len(a.summary.Answered) == 0 || j.Wall(a.From-clockSlack) <= to && to <= j.Wall(a.To+clockSlack))
+		unknown := len(a.summary.Answered) == 0 || j.during(history.Skewed, history.Period{From: a.From - clockMemory, To: a.To})
+		right = to-from == int64(a.Ago) && (unknown || j.Wall(a.From-clockSlack) <= to && to <= j.Wall(a.To+clockSlack))
 	}
 	if !right {
 		j.wrong(Range, a, "it searched from %v to %v", a.summary.From, a.summary.To)

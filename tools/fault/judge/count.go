@@ -76,9 +76,9 @@ func (j *judge) trueCounts(a *answer) map[bucket]bounds {
 		}
 		truth[at] = b
 	}
-	if a.Filter.Bulk { // only ever counted whole, by batch
+	if a.Filter.Bulk { // only ever counted by batch
 		for i, b := range j.Batches {
-			if b.Bulk && j.fates[i].sent < a.To {
+			if b.Bulk && a.Since <= b.Base && b.Base < a.Until && j.fates[i].sent < a.To {
 				add(bucket{value: strconv.Itoa(i)}, b.Size, j.fates[i].saved < a.From && a.summary.Status == complete)
 			}
 		}

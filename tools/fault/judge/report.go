@@ -8,12 +8,16 @@ import (
 	"time"
 )
 
+// The main entries of a Tally.
+const Faults, Answers, ReadBack = "faults", "answers checked", "lines read back at the end"
+
 // Report is the verdict on one history, or on several.
 type Report struct {
 	// Tally counts what was checked, and Times holds what was timed.
 	Tally      map[string]int
 	Times      map[string][]time.Duration
 	Violations map[Rule]int
+	Figures    []string
 	// Examples spells out the first few violations of each rule.
 	Examples []string
 }
@@ -35,6 +39,7 @@ func Sum(reports ...*Report) *Report {
 		for rule, n := range r.Violations {
 			sum.Violations[rule] += n
 		}
+		sum.Figures = append(sum.Figures, r.Figures...)
 		sum.Examples = append(sum.Examples, r.Examples...)
 	}
 	return sum
@@ -48,11 +53,16 @@ func (r *Report) Err() error {
 	return fmt.Errorf("promises were broken: %v", r.Violations)
 }
 
-// Print writes the report for a terminal.
-func (r *Report) Print(out io.Writer) {
+// PrintExamples spells out the violations.
+func (r *Report) PrintExamples(out io.Writer) {
 	for _, example := range r.Examples {
 		fmt.Fprintf(out, "VIOLATION %s\n", example)
 	}
+}
+
+// Print writes the report for a terminal.
+func (r *Report) Print(out io.Writer) {
+	r.PrintExamples(out)
 	for _, name := range slices.Sorted(maps.Keys(r.Tally)) {
 		fmt.Fprintf(out, "%12d  %s\n", r.Tally[name], name)
 	}
@@ -61,7 +71,10 @@ func (r *Report) Print(out io.Writer) {
 		at := func(percent int) time.Duration { return times[(len(times)-1)*percent/100].Round(time.Millisecond) }
 		fmt.Fprintf(out, "%12d  times %s: median %v, p99 %v, worst %v\n", len(times), name, at(50), at(99), at(100))
 	}
-	if r.Err() == nil {
+	for _, figure := range r.Figures {
+		fmt.Fprintln(out, figure)
+	}
+	if r.Err() == nil && r.Tally[Answers] > 0 {
 		fmt.Fprintln(out, "No promise was broken.")
 	}
 }

@@ -106,8 +106,6 @@ func (j *judge) checkPresent(c *chain, a *answer, bounded bool) {
 			len(absent), placeOf(&l), f.sent.Seconds(), f.saved.Seconds(), f.attempts, j.known[placeOf(&l)], a.summary.Answered)
 	}
 	if a.Final && a.summary.Status == complete && a.summary.Next == "" {
-		j.report.Tally[readBack] = len(c.got)
+		j.report.Tally[ReadBack] = len(c.got)
 	}
 }
-
-const readBack = "lines read back at the end"

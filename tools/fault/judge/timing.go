@@ -55,6 +55,10 @@ func (j *judge) gatewayOut(x history.Exchange) bool {
 	if j.Directed {
 		kind = history.GatewayOut
 	}
+	return j.gatewayWas(kind, x)
+}
+
+func (j *judge) gatewayWas(kind history.Kind, x history.Exchange) bool {
 	return slices.ContainsFunc(j.spans[kind], func(s history.Span) bool { return s.Gateway == x.Gateway && s.Overlap(x.Period) >= 0 })
 }
 
@@ -70,7 +74,8 @@ func (j *judge) stalled(p history.Period) (total time.Duration) {
 // or the recorder stalled for at least excuse.
 func (j *judge) unavailable(x history.Exchange, excuse time.Duration, format string, args ...any) {
 	switch {
-	case j.during(history.Outage, x.Period) || j.gatewayOut(x):
+	case j.during(history.Outage, x.Period) || j.gatewayOut(x) || j.gatewayWas(history.GatewayCut, x):
+	case j.during(history.Loss, history.Period{To: x.To}):
 	case excuse > 0 && j.stalled(x.Period) >= excuse:
 		j.report.Tally["not served: the recorder stalled"]++
 	default:
@@ -82,9 +87,11 @@ func (j *judge) checkSpans() {
 	for _, s := range j.Spans {
 		switch s.Kind {
 		case history.Fault:
-			j.report.Tally["faults"]++
+			j.report.Tally[Faults]++
 		case history.Stall:
 			j.report.Times["the recorder stalled"] = append(j.report.Times["the recorder stalled"], s.Length())
+		case history.Figure:
+			j.report.Figures = append(j.report.Figures, s.What)
 		case history.Breach:
 			j.violate(Sound, s.Period, "%s", s.What)
 		case history.Recovery:
@@ -98,7 +105,7 @@ func (j *judge) checkSpans() {
 			}
 		}
 	}
-	if _, done := j.report.Tally[readBack]; !done && len(j.spans[history.Loss]) == 0 {
+	if _, done := j.report.Tally[ReadBack]; !done && len(j.spans[history.Loss]) == 0 {
 		j.violate(Recovers, history.Period{}, "the run does not end with a complete read-back")
 	}
 }

@@ -32,7 +32,7 @@ func (j *judge) checkWrites(available bool) {
 		f := &j.fates[w.Batch]
 		f.attempts++
 		f.sent = min(f.sent, w.From)
-		saved := w.Code == http.StatusOK && w.Error == ""
+		saved := w.OK()
 		if saved {
 			f.saved = min(f.saved, w.To)
 		}

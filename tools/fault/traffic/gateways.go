@@ -48,7 +48,7 @@ func newGateways(access client.Config) (*gateways, error) {
 
 type request struct {
 	gateway int
-	path    string
+	url     string
 	// body makes it a POST.
 	body []byte
 	key  string
@@ -79,7 +79,7 @@ func (g *gateways) do(ctx context.Context, r request, x *history.Exchange) error
 	if r.body != nil {
 		method = http.MethodPost
 	}
-	req, err := http.NewRequestWithContext(ctx, method, g.urls[r.gateway]+r.path, bytes.NewReader(r.body))
+	req, err := http.NewRequestWithContext(ctx, method, r.url, bytes.NewReader(r.body))
 	if err != nil {
 		return err
 	}

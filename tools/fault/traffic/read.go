@@ -42,6 +42,9 @@ func (t *Traffic) question(r *rand.Rand) history.Question {
 	case 3:
 		q.Filter.Sender = new(r.IntN(senders))
 	}
+	if r.IntN(50) == 0 {
+		return t.bulkCount(t.Now()-time.Duration(r.Int64N(elapsed+1)), t.Now())
+	}
 	limit := []int{1, 7, 50, 500}[r.IntN(4)]
 	switch kind := r.IntN(20); {
 	case kind < 3:
@@ -63,17 +66,14 @@ func (t *Traffic) question(r *rand.Rand) history.Question {
 	return q
 }
 
-// ask sometimes follows the cursor, to any gateway. It returns the first page's status.
-func (t *Traffic) ask(q history.Question, r *rand.Rand) (first api.Status) {
+// ask sometimes follows the cursor, to any gateway.
+func (t *Traffic) ask(q history.Question, r *rand.Rand) {
 	chain, pages := t.newChain(), 1
 	if r.IntN(4) == 0 || q.Timeout < usualTimeout {
 		pages = maxPages
 	}
 	for page := range pages {
 		summary := t.read(t.anyGateway(r), &history.Read{Question: q, Chain: chain, Page: page})
-		if page == 0 {
-			first = summary.Status
-		}
 		if q.Cursor = summary.Next; q.Cursor == "" {
 			break
 		}
@@ -81,7 +81,6 @@ func (t *Traffic) ask(q history.Question, r *rand.Rand) (first api.Status) {
 			q.Timeout = usualTimeout
 		}
 	}
-	return first
 }
 
 func (t *Traffic) newChain() int { return int(t.chains.Add(1)) }
@@ -91,7 +90,7 @@ func (t *Traffic) read(gateway int, read *history.Read) api.Summary {
 	var body bytes.Buffer
 	// The reply is taken whole before any work on it, so that its time is the gateway's.
 	read.Exchange = t.exchange(request{
-		gateway: gateway, path: read.Path(&t.Header), patience: read.Timeout + readPatience,
+		gateway: gateway, url: t.gateways.urls[gateway] + read.Path(&t.Header), patience: read.Timeout + readPatience,
 		read: func(code int, from io.Reader) error {
 			if code != http.StatusOK && code != http.StatusTooManyRequests {
 				return refusal(from)
@@ -120,10 +119,11 @@ func (t *Traffic) read(gateway int, read *history.Read) api.Summary {
 // starts over while the answer is not complete, until ctx ends.
 func (t *Traffic) ReadBack(ctx context.Context) error {
 	whole := history.Question{Since: t.Wall(-time.Hour), Until: t.Wall(t.Now() + time.Hour), Timeout: time.Minute, Final: true}
-	pages, count, bulk := whole, whole, whole
+	pages, count := whole, whole
 	pages.Oldest = 50_000
 	count.Count, count.By = true, "batch"
-	bulk.Count, bulk.By, bulk.Filter.Bulk = true, "batch", true
+	bulk := count
+	bulk.Filter = history.Filter{Bulk: true, Scan: true}
 	for gateway := 0; ; gateway = t.nextGateway(gateway) {
 		complete := true
 		for _, q := range []history.Question{pages, count, bulk} {

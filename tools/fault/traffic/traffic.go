@@ -4,7 +4,7 @@ package traffic
 
 import (
 	"context"
-	"io"
+	"errors"
 	"math/rand/v2"
 	"strconv"
 	"sync"
@@ -16,7 +16,11 @@ import (
 )
 
 // Rates is the steady load, each a second.
-type Rates struct{ Lines, Reads float64 }
+type Rates struct {
+	Lines, Reads float64
+	// BulkLines are only counted. They keep the nodes sealing and merging.
+	BulkLines float64
+}
 
 // Traffic is the load of one run.
 type Traffic struct {
@@ -27,8 +31,6 @@ type Traffic struct {
 
 	requests sync.WaitGroup
 	chains   atomic.Int64
-	// reading and writing count the steady load's requests in flight.
-	reading, writing atomic.Int64
 
 	mu    sync.Mutex
 	keyed []history.Batch // those acknowledged, which may be sent again
@@ -36,7 +38,11 @@ type Traffic struct {
 
 // Open checks that the cluster is there, and starts a record in dir.
 func Open(ctx context.Context, access client.Config, dir string, seed uint64, directed bool) (*Traffic, error) {
-	cluster, err := client.New(access)
+	first := access
+	if directed { // the director knows when that gateway works
+		first.URLs = access.URLs[:1]
+	}
+	cluster, err := client.New(first)
 	if err != nil {
 		return nil, err
 	}
@@ -47,6 +53,9 @@ func Open(ctx context.Context, access client.Config, dir string, seed uint64, di
 	status, err := cluster.Cluster(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if len(status.Shards) == 0 {
+		return nil, errors.New("the cluster has not been created yet")
 	}
 	// The run's name is not the seed's, so that a seed can be used again on one cluster.
 	recorder, err := history.Create(dir, history.Header{
@@ -62,12 +71,22 @@ func (t *Traffic) Start(rates Rates) (stop func()) {
 	for gateway := range t.gateways.urls {
 		t.requests.Go(func() { t.watchGateway(ctx, gateway) })
 	}
-	t.requests.Go(func() {
-		t.arrive(ctx, &t.requests, rates.Lines/meanBatch, limited(&t.writing, maxWriting, func(r *rand.Rand) { t.send(ctx, r) }))
-	})
-	t.requests.Go(func() {
-		t.arrive(ctx, &t.requests, rates.Reads, limited(&t.reading, maxReading, func(r *rand.Rand) { t.ask(t.question(r), r) }))
-	})
+	// Past a number of requests in flight, new ones are skipped: senders that
+	// are slowed do not pile up for ever.
+	stream := func(perSecond float64, most int64, job func(*rand.Rand)) {
+		var running atomic.Int64
+		t.requests.Go(func() {
+			t.arrive(ctx, &t.requests, perSecond, func(r *rand.Rand) {
+				defer running.Add(-1)
+				if running.Add(1) <= most {
+					job(r)
+				}
+			})
+		})
+	}
+	stream(rates.Lines/meanBatch, 256, func(r *rand.Rand) { t.send(ctx, r) })
+	stream(rates.BulkLines/bulkBatch, 16, func(r *rand.Rand) { t.deliver(ctx, t.newBatch(r, bulkBatch, true, true), r) })
+	stream(rates.Reads, 1024, func(r *rand.Rand) { t.ask(t.question(r), r) })
 	return sync.OnceFunc(func() {
 		cancel()
 		t.requests.Wait()
@@ -79,19 +98,6 @@ func (t *Traffic) Close() error {
 	t.Cluster.Close()
 	t.gateways.http.CloseIdleConnections()
 	return t.Recorder.Close()
-}
-
-// Past this many requests in flight, new ones are skipped: senders that are
-// slowed do not pile up for ever.
-const maxWriting, maxReading = 256, 1024
-
-func limited(running *atomic.Int64, limit int64, job func(*rand.Rand)) func(*rand.Rand) {
-	return func(r *rand.Rand) {
-		defer running.Add(-1)
-		if running.Add(1) <= limit {
-			job(r)
-		}
-	}
 }
 
 // arrive starts jobs at random times, whether or not earlier ones have ended.
@@ -118,32 +124,4 @@ func Sleep(ctx context.Context, d time.Duration) bool {
 	case <-time.After(d):
 	}
 	return ctx.Err() == nil
-}
-
-// watchStalls records when this process was not run, which tells a late reply
-// from a frozen machine.
-func (t *Traffic) watchStalls(ctx context.Context) {
-	const tick, noticeable = 5 * time.Millisecond, 10 * time.Millisecond
-	for last := t.Now(); Sleep(ctx, tick); {
-		now := t.Now()
-		if now-last > tick+noticeable {
-			t.AddSpan(history.Span{Kind: history.Stall, Period: history.Period{From: last + tick, To: now}})
-		}
-		last = now
-	}
-}
-
-// watchGateway records when a gateway fails to answer a trivial request. That is
-// all that is known of a gateway's faults when they come from outside.
-func (t *Traffic) watchGateway(ctx context.Context, gateway int) {
-	const tick, slow = 50 * time.Millisecond, 100 * time.Millisecond
-	for Sleep(ctx, tick) {
-		x := t.exchange(request{gateway: gateway, path: "/healthz", patience: time.Second, read: func(_ int, body io.Reader) error {
-			_, err := io.Copy(io.Discard, body)
-			return err
-		}})
-		if x.Error != "" || x.Length() > slow {
-			t.AddSpan(history.Span{Kind: history.GatewaySilent, Gateway: gateway, Period: history.Period{From: x.From - tick, To: x.To}})
-		}
-	}
 }

@@ -17,6 +17,7 @@ const (
 	senders = 8
 	// Most batches have 1 to 59 lines. One in 500 is large enough to be split.
 	smallBatch, largeBatch = 59, 5000
+	bulkBatch              = 2000
 	meanBatch              = 40
 
 	writePatience = 45 * time.Second
@@ -92,7 +93,7 @@ func (t *Traffic) deliver(ctx context.Context, b *history.Batch, r *rand.Rand) (
 			}
 		}()
 	}
-	for !t.write(b, body, gateway) {
+	for !t.write(b, body, gateway).OK() {
 		if !b.Keyed || !Sleep(ctx, retryAfter) {
 			return gateway, false
 		}
@@ -101,9 +102,9 @@ func (t *Traffic) deliver(ctx context.Context, b *history.Batch, r *rand.Rand) (
 	return gateway, true
 }
 
-func (t *Traffic) write(b *history.Batch, body []byte, gateway int) (saved bool) {
+func (t *Traffic) write(b *history.Batch, body []byte, gateway int) history.Exchange {
 	var reply api.Accepted
-	r := request{gateway: gateway, path: "/api/v1/ingest", body: body, patience: writePatience, read: func(code int, body io.Reader) error {
+	r := request{gateway: gateway, url: t.gateways.urls[gateway] + "/api/v1/ingest", body: body, patience: writePatience, read: func(code int, body io.Reader) error {
 		if code != http.StatusOK {
 			return refusal(body)
 		}
@@ -114,7 +115,7 @@ func (t *Traffic) write(b *history.Batch, body []byte, gateway int) (saved bool)
 	}
 	x := t.exchange(r)
 	t.AddWrite(history.Write{Exchange: x, Batch: b.Number, Accepted: reply.Accepted})
-	return x.Code == http.StatusOK && x.Error == ""
+	return x
 }
 
 func (t *Traffic) anyGateway(r *rand.Rand) int { return r.IntN(len(t.gateways.urls)) }

@@ -1,0 +1,42 @@
+//go:build external
+
+// These tests need /dev/net/tun, and the right to make namespaces.
+
+package main
+
+import (
+	"testing"
+
+	"github.com/shardlight/shardlight/tools/fault/judge"
+)
+
+func TestIsolatedFaults(t *testing.T) {
+	t.Parallel()
+	r := shortRun(t, 5, 2, "storm/*", "cut/*", "full-disk/*", "stepped-clock/*", "lose/lagging-survivor")
+	r.Isolated = true
+	requireRight(t, r)
+}
+
+func TestPlantedBugsAreCaught(t *testing.T) {
+	catches := map[string]struct {
+		fault string
+		rule  judge.Rule
+	}{
+		"early-ack":       {"full-disk/all-but-one-node", judge.Durable},
+		"unsynced-ack":    {"slow-disk/all-nodes", judge.Durable},
+		"skipped-barrier": {"lose/lagging-survivor", judge.Present},
+		"duplicate":       {"kill/gateway", judge.Once},
+		"reorder":         {"kill/node", judge.Ordered},
+		"late-reply":      {"pause/all-nodes", judge.Deadline},
+	}
+	for bug := range bugs {
+		t.Run(bug, func(t *testing.T) {
+			t.Parallel()
+			r := shortRun(t, 3, 3, catches[bug].fault)
+			r.Isolated, r.bug = true, bug
+			if report, out := play(t, r); report.Violations[catches[bug].rule] == 0 {
+				t.Errorf("rule %q held:\n%s", catches[bug].rule, out)
+			}
+		})
+	}
+}

@@ -1,0 +1,160 @@
+package judge
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardlight/shardlight/tools/fault/history"
+)
+
+// sample is a right history: two batches, each on a shard of its own, and then
+// reads of them. A test spoils one thing in it.
+type sample struct {
+	*history.History
+	sorted []int // indexes into Lines
+}
+
+const batchSize = 20
+
+func exchange(from time.Duration) history.Exchange {
+	return history.Exchange{Period: history.Period{From: from, To: from + 10*time.Millisecond}, Written: from, Code: http.StatusOK}
+}
+
+func marshal(v any) json.RawMessage {
+	data, err := json.Marshal(v)
+	if err != nil {
+		panic(err)
+	}
+	return data
+}
+
+func newSample() *sample {
+	s := &sample{History: &history.History{Header: history.Header{Run: "r", Seed: 1, Start: time.Unix(1_800_000_000, 0), Shards: 2, Directed: true}}}
+	var keys []key
+	for number := range 2 {
+		b := history.Batch{Number: number, Size: batchSize, Base: s.Wall(0), Keyed: true}
+		s.Batches = append(s.Batches, b)
+		s.Writes = append(s.Writes, history.Write{Exchange: exchange(time.Second), Batch: number, Accepted: batchSize})
+		for i := range batchSize {
+			id := fmt.Sprintf("%d-%02d", number, i)
+			s.sorted, keys = append(s.sorted, s.addLine(number, i, id)), append(keys, key{s.Line(&b, i).Time, id})
+		}
+	}
+	slices.SortFunc(s.sorted, func(a, b int) int { return keys[a].compare(keys[b]) })
+	s.read(history.Question{Final: true}, s.sorted, nil)
+	return s
+}
+
+func (s *sample) addLine(batch, i int, id string) (index int) {
+	l := s.Line(&s.Batches[batch], i)
+	s.Lines = append(s.Lines, marshal(map[string]any{
+		"id": id, "shard": batch, "time": time.Unix(0, l.Time), "message": l.Message(),
+		"fields": map[string]string{"run": s.Run, "level": l.Field("level"), "host": l.Field("host"), "batch": l.Field("batch")},
+	}))
+	return len(s.Lines) - 1
+}
+
+type changes = map[string]any
+
+// read adds a complete answer about every line, with changes to its summary or total.
+func (s *sample) read(q history.Question, lines []int, changed changes) *history.Read {
+	q.Since, q.Until, q.Timeout = s.Wall(-time.Hour), s.Wall(time.Hour), 2*time.Second
+	summary := changes{"status": complete, "lines": len(lines), "answered": []int{0, 1}, "from": time.Unix(0, q.Since), "to": time.Unix(0, q.Until)}
+	maps.Copy(summary, changed)
+	r := history.Read{Exchange: exchange(2 * time.Second), Question: q, Chain: len(s.Reads), Lines: lines, Last: marshal(changes{"summary": summary, "total": changed["total"]})}
+	s.Reads = append(s.Reads, r)
+	return &s.Reads[len(s.Reads)-1]
+}
+
+func (s *sample) search(lines []int, changed changes) *history.Read {
+	return s.read(history.Question{}, lines, changed)
+}
+
+// pages adds the oldest 10 lines, and then a page that starts at some line.
+func (s *sample) pages(start int) {
+	q := history.Question{Oldest: 10}
+	chain := s.read(q, s.sorted[:10], changes{"next": "a"}).Chain
+	second := s.read(q, s.sorted[start:start+10], changes{"next": "b"})
+	second.Chain, second.Page = chain, 1
+}
+
+func (s *sample) span(kind history.Kind, from, to time.Duration) {
+	s.Spans = append(s.Spans, history.Span{Kind: kind, Period: history.Period{From: from, To: to}, Limit: time.Second})
+}
+
+// withoutShard1 answers from shard 0 alone, less its first few lines.
+func (s *sample) withoutShard1(skip int) {
+	lines := slices.DeleteFunc(slices.Clone(s.sorted), func(i int) bool { return i >= batchSize })
+	s.search(lines[skip:], changes{"status": partial, "answered": []int{0}, "missing": []changes{{"shard": 1, "reason": "down"}}})
+}
+
+func TestEachRuleAndItsEdge(t *testing.T) {
+	const fine Rule = ""
+	const second = time.Second
+	for name, c := range map[string]struct {
+		want  Rule
+		spoil func(s *sample)
+	}{
+		"untouched":         {fine, func(*sample) {}},
+		"a line absent":     {Present, func(s *sample) { s.search(s.sorted[1:], nil) }},
+		"a line twice":      {Once, func(s *sample) { s.search(append(s.sorted[:1:1], s.sorted...), nil) }},
+		"a second ID":       {Once, func(s *sample) { s.addLine(0, 0, "other") }},
+		"lines swapped":     {Ordered, func(s *sample) { s.sorted[3], s.sorted[4] = s.sorted[4], s.sorted[3] }},
+		"desc is ascending": {Ordered, func(s *sample) { s.read(history.Question{Descending: true}, s.sorted, nil) }},
+		"a foreign line": {Genuine, func(s *sample) {
+			s.Lines = append(s.Lines, marshal(changes{"id": "x", "shard": 0, "message": "7/0 hello"}))
+			s.search(append(slices.Clone(s.sorted), len(s.Lines)-1), nil)
+		}},
+		"a line that does not match": {Genuine, func(s *sample) { s.read(history.Question{Filter: history.Filter{Batch: new(0)}}, s.sorted, nil) }},
+		"a line from the future":     {Genuine, func(s *sample) { s.search(s.sorted, nil).Exchange = exchange(0) }},
+		"absent while in flight":     {fine, func(s *sample) { s.search(nil, nil).Exchange = exchange(second) }},
+
+		"the newest":            {fine, func(s *sample) { s.read(history.Question{Newest: 5}, s.sorted[35:], changes{"next": "a"}) }},
+		"not the newest":        {Present, func(s *sample) { s.read(history.Question{Newest: 5}, s.sorted[34:39], changes{"next": "a"}) }},
+		"no cursor, yet more":   {Present, func(s *sample) { s.read(history.Question{Newest: 5}, s.sorted[35:], nil) }},
+		"pages that meet":       {fine, func(s *sample) { s.pages(10) }},
+		"pages with a gap":      {Present, func(s *sample) { s.pages(11) }},
+		"pages that overlap":    {Once, func(s *sample) { s.pages(9) }},
+		"another range":         {Range, func(s *sample) { s.search(s.sorted, changes{"to": s.Start.Add(time.Minute)}) }},
+		"a shard not named":     {Named, func(s *sample) { s.search(s.sorted, changes{"answered": []int{0}}) }},
+		"no summary":            {Protocol, func(s *sample) { s.span(history.Outage, 0, 9*second); s.search(nil, nil).Last = s.Lines[0] }},
+		"partial for no reason": {Available, func(s *sample) { s.withoutShard1(0) }},
+		"partial in an outage":  {fine, func(s *sample) { s.span(history.Outage, 0, 9*second); s.withoutShard1(0) }},
+		"an answered shard owes": {Present, func(s *sample) {
+			s.span(history.Outage, 0, 9*second)
+			s.withoutShard1(1)
+		}},
+
+		"the count": {fine, func(s *sample) { s.read(history.Question{Count: true}, nil, changes{"total": 40}) }},
+		"one more":  {Exact, func(s *sample) { s.read(history.Question{Count: true}, nil, changes{"total": 41}) }},
+		"one fewer": {Exact, func(s *sample) { s.read(history.Question{Count: true}, nil, changes{"total": 39}) }},
+
+		"late":                {Deadline, func(s *sample) { s.search(s.sorted, nil).To = 5 * second }},
+		"late with a stall":   {fine, func(s *sample) { s.search(s.sorted, nil).To = 5 * second; s.span(history.Stall, 3*second, 4*second) }},
+		"later than a stall":  {Deadline, func(s *sample) { s.search(s.sorted, nil).To = 6 * second; s.span(history.Stall, 3*second, 4*second) }},
+		"late while cut off":  {Deadline, func(s *sample) { s.search(s.sorted, nil).To = 5 * second; s.span(history.GatewayCut, 0, 9*second) }},
+		"saved with no nodes": {Durable, func(s *sample) { s.span(history.NoQuorum, 0, 9*second) }},
+		"saved before fsync":  {Durable, func(s *sample) { s.span(history.SlowSync, 0, 9*second) }},
+		"a slow recovery":     {Recovers, func(s *sample) { s.span(history.Recovery, 0, 2*second) }},
+		"no read-back":        {Recovers, func(s *sample) { s.Reads = nil }},
+		"a crash":             {Sound, func(s *sample) { s.span(history.Breach, 0, 0) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSample()
+			c.spoil(s)
+			report := Check(s.History, false)
+			var want []Rule
+			if c.want != fine {
+				want = []Rule{c.want}
+			}
+			if got := slices.Collect(maps.Keys(report.Violations)); !slices.Equal(got, want) {
+				t.Errorf("broken rules are %v, want %v\n%v", got, want, report.Examples)
+			}
+		})
+	}
+}

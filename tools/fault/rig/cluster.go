@@ -1,0 +1,182 @@
+// Package rig runs a cluster of real processes, and has the means to hurt it.
+//
+// It starts members as an operator would, with TLS, and not through
+// "shardlight up", because an isolated cluster gives each member a network
+// namespace and a file system of its own.
+package rig
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/shardlight/shardlight/client"
+)
+
+// Role is a kind of member, and the command that runs it.
+type Role string
+
+// The roles.
+const (
+	Control Role = "control"
+	Gateway Role = "gateway"
+	Node    Role = "node"
+)
+
+const (
+	controls, gateways = 3, 2
+	maxMembers         = 40
+	portsPerMember     = 3
+	// Ports is how many a cluster takes, if it is on loopback.
+	Ports = maxMembers * portsPerMember
+)
+
+// Config describes a cluster.
+type Config struct {
+	Program, Dir         string
+	Nodes, Shards, Zones int
+	ReplaceAfter         time.Duration
+	// Isolated needs a process that was started with Isolation. Without it the
+	// members share loopback, from BasePort up, and the directory's file system.
+	Isolated bool
+	BasePort int
+}
+
+// Cluster is the members. One goroutine at a time may add or remove them.
+type Cluster struct {
+	Config
+	Members []*Member
+	// Crashes describes each exit that nobody asked for.
+	Crashes chan string
+
+	network *network
+	made    int // members, ever
+}
+
+// Isolation gives a process the namespaces that an isolated cluster needs.
+func Isolation() *syscall.SysProcAttr {
+	attr := &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET, Unshareflags: syscall.CLONE_NEWNS}
+	if os.Geteuid() != 0 {
+		attr.Cloneflags |= syscall.CLONE_NEWUSER
+		attr.UidMappings = []syscall.SysProcIDMap{{HostID: os.Geteuid(), Size: 1}}
+		attr.GidMappings = []syscall.SysProcIDMap{{HostID: os.Getegid(), Size: 1}}
+	}
+	return attr
+}
+
+// Start starts every member. The cluster forms a moment later.
+func Start(config Config) (_ *Cluster, err error) {
+	c := &Cluster{Config: config, Crashes: make(chan string, 100)}
+	defer func() {
+		if err != nil {
+			c.Close()
+		}
+	}()
+	if c.Isolated {
+		if c.network, err = newNetwork(); err != nil {
+			return nil, err
+		}
+	}
+	hosts := []string{"127.0.0.1"}
+	for i := range maxMembers {
+		hosts = append(hosts, hostIP(hostOf(i)).String())
+	}
+	if out, err := exec.Command(c.Program, "credentials", "create", c.credentials(""), "--hosts", strings.Join(hosts, ",")).CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("making credentials: %w\n%s", err, out)
+	}
+	for i := range controls {
+		_, addErr := c.add(Control, "c"+strconv.Itoa(i), "--nodes", strconv.Itoa(c.Nodes), "--shards", strconv.Itoa(c.Shards), "--replace-after", c.ReplaceAfter.String())
+		err = cmp.Or(err, addErr)
+	}
+	for i := range gateways {
+		_, addErr := c.add(Gateway, "g"+strconv.Itoa(i))
+		err = cmp.Or(err, addErr)
+	}
+	for i := range c.Nodes {
+		_, addErr := c.AddNode("z" + strconv.Itoa(i%c.Zones))
+		err = cmp.Or(err, addErr)
+	}
+	return c, err
+}
+
+func hostOf(member int) byte { return byte(ownHost + 1 + member) }
+
+func (c *Cluster) address(member int) string {
+	if c.Isolated {
+		return net.JoinHostPort(hostIP(hostOf(member)).String(), "7400")
+	}
+	return "127.0.0.1:" + strconv.Itoa(c.BasePort+member*portsPerMember)
+}
+
+func (c *Cluster) credentials(file string) string { return filepath.Join(c.Dir, "credentials", file) }
+
+// HasRoom reports whether a node can be added.
+func (c *Cluster) HasRoom() bool { return c.made < maxMembers }
+
+// AddNode starts a node with a new name.
+func (c *Cluster) AddNode(zone string) (*Member, error) {
+	name := "n" + strconv.Itoa(c.made-controls-gateways)
+	m, err := c.add(Node, name, "--machine", name, "--zone", zone, "--cache-mib", "32")
+	if err == nil {
+		m.Zone = zone
+	}
+	return m, err
+}
+
+func (c *Cluster) add(role Role, name string, args ...string) (*Member, error) {
+	if !c.HasRoom() {
+		return nil, errors.New("too many members")
+	}
+	var control []string
+	for i := range controls {
+		control = append(control, c.address(i))
+	}
+	m := &Member{Name: name, Role: role, Address: c.address(c.made), cluster: c, host: hostOf(c.made), dir: filepath.Join(c.Dir, "disks", name)}
+	m.args = append([]string{
+		string(role), "--name", name, "--dir", m.dir, "--listen", m.Address, "--control", strings.Join(control, ","), "--credentials", c.credentials("member"),
+	}, args...)
+	if err := m.prepare(); err != nil {
+		return nil, err
+	}
+	c.made++
+	c.Members = append(c.Members, m)
+	return m, m.Start()
+}
+
+// Remove kills a member, if need be, and forgets it.
+func (c *Cluster) Remove(m *Member) {
+	m.Kill()
+	close(m.spawn)
+	c.Members = slices.DeleteFunc(slices.Clone(c.Members), func(o *Member) bool { return o == m })
+}
+
+// Close kills every member.
+func (c *Cluster) Close() {
+	for len(c.Members) > 0 {
+		c.Remove(c.Members[0])
+	}
+}
+
+// With returns those of the members that have the role.
+func With(role Role, members []*Member) []*Member {
+	return slices.DeleteFunc(slices.Clone(members), func(m *Member) bool { return m.Role != role })
+}
+
+// Access says how to reach the gateways, as the administrator.
+func (c *Cluster) Access() (client.Config, error) {
+	token, err := os.ReadFile(c.credentials("admin.token"))
+	access := client.Config{Token: strings.TrimSpace(string(token)), CAFile: c.credentials("ca.pem")}
+	for _, g := range With(Gateway, c.Members) {
+		access.URLs = append(access.URLs, "https://"+g.Address)
+	}
+	return access, err
+}

@@ -1,0 +1,96 @@
+package rig
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+const diskSize = "size=4g"
+
+// Wipe empties the disk of a member that is not running.
+func (m *Member) Wipe() error {
+	entries, err := os.ReadDir(m.dir)
+	for _, entry := range entries {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(m.dir, entry.Name())))
+	}
+	return err
+}
+
+// Snapshot copies the disk, in place of any earlier copy. The member is paused meanwhile.
+func (m *Member) Snapshot() error {
+	m.Pause()
+	defer m.Resume()
+	return errors.Join(os.RemoveAll(m.dir+".old"), os.CopyFS(m.dir+".old", os.DirFS(m.dir)))
+}
+
+// HasSnapshot reports whether RollBack can be used.
+func (m *Member) HasSnapshot() bool {
+	_, err := os.Stat(m.dir + ".old")
+	return err == nil
+}
+
+// RollBack gives a member that is not running the disk of its last Snapshot.
+func (m *Member) RollBack() error {
+	return errors.Join(m.Wipe(), os.CopyFS(m.dir, os.DirFS(m.dir+".old")))
+}
+
+// FlipBits damages about that share of the files of a member that is paused or
+// not running, each in a few places. It returns their names.
+func (m *Member) FlipBits(r *rand.Rand, share float64) (damaged []string, err error) {
+	err = fs.WalkDir(os.DirFS(m.dir), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() || r.Float64() >= share {
+			return err
+		}
+		damaged = append(damaged, name)
+		return flipBits(filepath.Join(m.dir, name), r)
+	})
+	return damaged, err
+}
+
+func flipBits(path string, r *rand.Rand) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	used := len(data)
+	for used > 0 && data[used-1] == 0 { // logs end in zeros that nothing reads
+		used--
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	for range min(used, 1+r.IntN(8)) {
+		at := r.IntN(used)
+		_, writeErr := file.WriteAt([]byte{data[at] ^ 1<<r.IntN(8)}, int64(at))
+		err = errors.Join(err, writeErr)
+	}
+	return errors.Join(err, file.Close())
+}
+
+// FillDisk shrinks an isolated member's file system to what it holds.
+func (m *Member) FillDisk() (err error) {
+	for range 100 { // it fails if the member has written more meanwhile
+		var stat unix.Statfs_t
+		if err := unix.Statfs(m.dir, &stat); err != nil {
+			return err
+		}
+		if err = m.resize(fmt.Sprintf("nr_blocks=%d", max(1, stat.Blocks-stat.Bfree))); err == nil {
+			break
+		}
+	}
+	return err
+}
+
+// FreeDisk undoes FillDisk.
+func (m *Member) FreeDisk() error { return m.resize(diskSize) }
+
+func (m *Member) resize(option string) error {
+	return os.NewSyscallError("mount", unix.Mount("", m.dir, "", unix.MS_REMOUNT, option))
+}

@@ -1,0 +1,204 @@
+package rig
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shardlight/shardlight/tools/internal/procs"
+)
+
+// stopPatience is how long a member may take to heed SIGTERM.
+const stopPatience = time.Minute
+
+// Member is one machine, with one process on it. One goroutine at a time may use it.
+type Member struct {
+	Name, Address, Zone string
+	Role                Role
+
+	cluster *Cluster
+	host    byte
+	dir     string
+	args    []string
+	knobs   *knobs
+	// spawn runs functions on a thread that is in the member's network namespace.
+	// The process dies with that thread.
+	spawn chan func()
+
+	process *os.Process
+	exited  chan struct{}
+	// leaving is set while an exit is expected.
+	leaving atomic.Bool
+	// MayCrash is set while no exit is held against the member.
+	MayCrash atomic.Bool
+}
+
+func (m *Member) String() string { return m.Name }
+
+// StatusURL is where a node serves /ready.
+func (m *Member) StatusURL() string {
+	address := netip.MustParseAddrPort(m.Address)
+	return "https://" + netip.AddrPortFrom(address.Addr(), address.Port()+1).String()
+}
+
+func (m *Member) file(suffix string) string {
+	return filepath.Join(m.cluster.Dir, "logs", m.Name+suffix)
+}
+
+func (m *Member) prepare() (err error) {
+	if err := errors.Join(os.MkdirAll(m.dir, 0o700), os.MkdirAll(filepath.Dir(m.file("")), 0o755)); err != nil {
+		return err
+	}
+	if m.knobs, err = openKnobs(m.dir + ".knobs"); err != nil {
+		return err
+	}
+	m.spawn = make(chan func())
+	go func() {
+		runtime.LockOSThread() // for good: the thread ends with the goroutine
+		for f := range m.spawn {
+			f()
+		}
+	}()
+	if !m.cluster.Isolated {
+		return nil
+	}
+	if err := unix.Mount("fault", m.dir, "tmpfs", 0, diskSize); err != nil {
+		return fmt.Errorf("mounting a disk: %w", err)
+	}
+	return m.onThread(func() error {
+		if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
+			return fmt.Errorf("making a network namespace: %w", err)
+		}
+		return m.cluster.network.attach(m.host)
+	})
+}
+
+func (m *Member) onThread(f func() error) error {
+	done := make(chan error)
+	m.spawn <- func() { done <- f() }
+	return <-done
+}
+
+// Running reports whether the process exists, paused or not.
+func (m *Member) Running() bool {
+	select {
+	case <-m.exited:
+		return false
+	default:
+		return m.process != nil
+	}
+}
+
+// Start starts the process, unless it is running.
+func (m *Member) Start() error {
+	if m.Running() {
+		return nil
+	}
+	log, err := os.OpenFile(m.file(".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	cmd := exec.Command(m.cluster.Program, m.args...)
+	cmd.Env = []string{"GOMAXPROCS=2", knobsVariable + "=" + m.knobs.path}
+	cmd.Stdout, cmd.Stderr = log, log
+	// Linux shares the CPU between sessions, so a busy member then starves no other.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setsid: true}
+	if err := m.onThread(cmd.Start); err != nil {
+		return err
+	}
+	exited := make(chan struct{})
+	m.process, m.exited = cmd.Process, exited
+	m.leaving.Store(false)
+	go func() {
+		defer close(exited)
+		err := cmd.Wait()
+		if panicked := cmd.ProcessState.ExitCode() == 2; (panicked || !m.leaving.Load()) && !m.MayCrash.Load() {
+			m.crashed(fmt.Sprintf("exited by itself (%v)", err))
+		}
+	}()
+	return nil
+}
+
+func (m *Member) crashed(how string) {
+	log, _ := os.ReadFile(m.file(".log")) // it only adds detail
+	select {
+	case m.cluster.Crashes <- fmt.Sprintf("%s %s; its log ends: %s", m, how, log[max(0, len(log)-400):]):
+	default:
+	}
+}
+
+func (m *Member) signal(s syscall.Signal) {
+	if m.Running() {
+		_ = m.process.Signal(s) // fails only if it has just exited
+	}
+}
+
+// ExpectExit says that the process may now end by itself.
+func (m *Member) ExpectExit() { m.leaving.Store(true) }
+
+// Kill ends the process as a crash would, and waits until it has gone.
+func (m *Member) Kill() {
+	m.ExpectExit()
+	if m.signal(syscall.SIGKILL); m.process != nil {
+		<-m.exited
+	}
+}
+
+// Stop asks the process to stop, and waits until it has.
+func (m *Member) Stop() {
+	m.ExpectExit()
+	m.signal(syscall.SIGTERM)
+	select {
+	case <-m.exited:
+	case <-time.After(stopPatience):
+		m.crashed("ignored SIGTERM")
+		m.Kill()
+	}
+}
+
+// Pause freezes the process, and waits until every thread has stopped.
+func (m *Member) Pause() {
+	m.signal(syscall.SIGSTOP)
+	for m.Running() && slices.ContainsFunc(m.threads(), func(thread int) bool {
+		stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/task/%d/stat", m.process.Pid, thread))
+		return err == nil && !strings.Contains(string(stat), ") T ")
+	}) {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// Resume undoes Pause.
+func (m *Member) Resume() { m.signal(syscall.SIGCONT) }
+
+func (m *Member) threads() (ids []int) {
+	entries, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", m.process.Pid)) // a dead process has none
+	for _, entry := range entries {
+		if id, err := strconv.Atoi(entry.Name()); err == nil {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// Confine keeps the process to some cores.
+func (m *Member) Confine(cores *unix.CPUSet) {
+	for _, thread := range m.threads() {
+		_ = unix.SchedSetaffinity(thread, cores) // the thread may have ended
+	}
+}
+
+// PeakMemory is the most bytes that the process has had resident.
+func (m *Member) PeakMemory() int64 { return procs.PeakMemory([]procs.Member{{PID: m.process.Pid}}) }

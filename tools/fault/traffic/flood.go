@@ -1,0 +1,87 @@
+package traffic
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/tools/fault/history"
+)
+
+// Job makes one request of an overload.
+type Job func(*rand.Rand) (served, refused bool)
+
+// FloodWrite sends a bulk batch, once.
+func (t *Traffic) FloodWrite(r *rand.Rand) (served, refused bool) {
+	b := t.newBatch(r, bulkBatch, true, true)
+	x := t.write(b, t.Body(b), t.anyGateway(r))
+	return x.OK(), x.Code == http.StatusTooManyRequests || x.Code == http.StatusServiceUnavailable
+}
+
+// FloodRead asks for a count that must read the last half minute's bulk lines.
+func (t *Traffic) FloodRead(r *rand.Rand) (served, refused bool) {
+	q := t.bulkCount(max(0, t.Now()-30*time.Second), t.Now())
+	q.Filter.Scan = true
+	status := t.read(t.anyGateway(r), &history.Read{Question: q, Chain: t.newChain()}).Status
+	return status == api.Complete, status == api.Busy
+}
+
+func (t *Traffic) bulkCount(from, to time.Duration) history.Question {
+	return history.Question{Filter: history.Filter{Bulk: true}, Count: true, By: "batch", Since: t.Wall(from), Until: t.Wall(to), Timeout: usualTimeout}
+}
+
+// Saturate returns the jobs a second that are served to a few clients, each of
+// which sends its next request as soon as it has a reply.
+func (t *Traffic) Saturate(ctx context.Context, job Job, duration time.Duration) (perSecond float64) {
+	const clients = 8
+	var total atomic.Int64
+	var wg sync.WaitGroup
+	start := t.Now()
+	for range clients {
+		wg.Go(func() {
+			for r := t.random(); t.Now()-start < duration && ctx.Err() == nil; {
+				if served, _ := job(r); served {
+					total.Add(1)
+				}
+			}
+		})
+	}
+	wg.Wait()
+	return float64(total.Load()) / (t.Now() - start).Seconds()
+}
+
+// Flooded is the outcome of a Flood. Its rates are for the time of the offer.
+type Flooded struct {
+	Served, Refused, Failed int
+	OfferedRate, ServedRate float64
+}
+
+// Flood offers jobs at a rate, however slowly they end, and waits for the last.
+func (t *Traffic) Flood(ctx context.Context, job Job, perSecond float64, duration time.Duration) (f Flooded) {
+	ctx, cancel := context.WithTimeout(ctx, duration)
+	defer cancel()
+	var mu sync.Mutex
+	var jobs sync.WaitGroup
+	t.arrive(ctx, &jobs, perSecond, func(r *rand.Rand) {
+		served, refused := job(r)
+		mu.Lock()
+		defer mu.Unlock()
+		switch f.OfferedRate += 1 / duration.Seconds(); {
+		case served && ctx.Err() == nil:
+			f.ServedRate += 1 / duration.Seconds()
+			fallthrough
+		case served:
+			f.Served++
+		case refused:
+			f.Refused++
+		default:
+			f.Failed++
+		}
+	})
+	jobs.Wait()
+	return f
+}

@@ -24,12 +24,12 @@ import (
 // browser is a fresh Chromium with one tab. An exception in the page, or a
 // breach of its content security policy, fails the test.
 type browser struct {
-	t         *testing.T
+	t         testing.TB
 	ctx       context.Context
 	downloads string
 }
 
-func openBrowser(t *testing.T, url string) *browser {
+func openBrowser(t testing.TB, url string) *browser {
 	t.Helper()
 	path, err := exec.LookPath(cmp.Or(os.Getenv("SHARDLIGHT_TEST_CHROMIUM"), "chromium"))
 	if err != nil {

@@ -2,7 +2,7 @@
 
 import { ask, Latest, messageOf, pause } from '../lib/api.js';
 import { fill, h, keepingFocus, styled } from '../lib/dom.js';
-import { bytes, counted, groupBy, grouped } from '../lib/format.js';
+import { bytes, counted, groupBy, grouped, shardRanges } from '../lib/format.js';
 import { key } from '../search/fanout.js';
 import { badge, banner } from '../search/verdict.js';
 
@@ -81,6 +81,7 @@ export class ClusterView {
     const isPicked = (/** @type {ShardStatus} */ shard) => shard.shard === picked || [...shard.replicas, shard.copying].some((name) => name === picked);
     const listed = shards.filter((shard) => (picked === null ? conditionOf(shard) !== 'healthy' : isPicked(shard)))
       .sort((a, b) => Number(a.available) - Number(b.available));
+    const alike = [...groupBy(listed, (shard) => JSON.stringify([conditionOf(shard), shard.replicas, shard.copying, shard.detail])).values()];
     return h('section', 'card',
       h('h3', {}, 'Shards', key(['healthy', 'repairing', 'degraded', 'unavailable'].map((condition) =>
         [condition, `${condition} ${grouped(shards.filter((shard) => conditionOf(shard) === condition).length)}`]))),
@@ -90,12 +91,12 @@ export class ClusterView {
       }, String(shard.shard)))),
       listed.length > 0 && h('table', {},
         h('tr', {}, ['Shard', 'State', 'Replicas', 'Detail'].map((title) => h('th', {}, title))),
-        listed.slice(0, maxTroubledShards).map((shard) => h('tr', {},
-          h('td', {}, String(shard.shard)),
+        alike.slice(0, maxTroubledShards).map(([shard, ...others]) => h('tr', {},
+          h('td', {}, shardRanges([shard, ...others].map((each) => each.shard), 4).replace(/^shards? /, '')),
           h('td', {}, key([[conditionOf(shard), conditionOf(shard)]])),
           h('td', {}, shard.replicas.join(', '), shard.copying && `; copying to ${shard.copying}`),
           h('td', 'muted', shard.detail)))),
-      listed.length > maxTroubledShards && h('p', 'muted', `And ${grouped(listed.length - maxTroubledShards)} more. Pick one above to see it.`));
+      alike.length > maxTroubledShards && h('p', 'muted', `And ${grouped(alike.slice(maxTroubledShards).flat().length)} more. Pick one above to see it.`));
   }
 
   /** @param {Cluster} cluster */

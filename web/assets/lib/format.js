@@ -28,10 +28,11 @@ export function bytes(n) {
 }
 
 /**
- * Spells "shard 2" or "shards 0–3, 7".
+ * Spells "shard 2", "shards 0–3, 7" or "shards 0–3, 7 and 40 more".
  * @param {number[]} shards
+ * @param {number} [maxRuns]
  */
-export function shardRanges(shards) {
+export function shardRanges(shards, maxRuns = Infinity) {
   /** @type {[number, number][]} */
   const runs = [];
   for (const shard of shards.toSorted((a, b) => a - b)) {
@@ -39,7 +40,8 @@ export function shardRanges(shards) {
     if (run?.[1] === shard - 1) run[1] = shard;
     else runs.push([shard, shard]);
   }
-  return `${shards.length === 1 ? 'shard' : 'shards'} ${runs.map(([a, b]) => (a === b ? a : `${a}–${b}`)).join(', ')}`;
+  const more = runs.splice(maxRuns).reduce((sum, [a, b]) => sum + b - a + 1, 0);
+  return `${shards.length === 1 ? 'shard' : 'shards'} ${runs.map(([a, b]) => (a === b ? a : `${a}–${b}`)).join(', ')}${more ? ` and ${more} more` : ''}`;
 }
 
 /**

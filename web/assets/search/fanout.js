@@ -28,7 +28,7 @@ export function showFanout(summary) {
   const span = Math.max(...shown.flatMap((trace) => [trace.elapsed_ms, ...trace.attempts.map((attempt) => attempt.end_ms)]), 0.1);
 
   dialog('Fan-out', 'fanout stack-body',
-    h('div', {}, verdictOf(summary), missing.length > 0 && missingList(missing)),
+    h('div', {}, verdictOf(summary), missing.length > 0 && missingList(missing, Infinity)),
     h('div', 'tiles', [
       ['Requests to shards', grouped(stats.shard_requests)], ['Hedges', grouped(stats.hedges)], ['Failovers', grouped(stats.failovers)],
       ['Lines moved', grouped(stats.lines_from_shards)], ['Bytes moved', bytes(stats.bytes_from_shards)],
@@ -39,7 +39,7 @@ export function showFanout(summary) {
       h('div', `shard-grid ${shards.length > 64 ? 'dense' : ''}`, shards.map((shard) =>
         h('span', { class: `shard is-${kindOf(shard)}`, title: `Shard ${shard}: ${kindOf(shard)}${times.get(shard) ?? ''}` }, String(shard))))),
     shown.length > 0 && h('section', {},
-      h('h3', {}, shown.length < traces.length ? `Requests to the ${shown.length} slowest shards` : 'Requests over time',
+      h('h3', {}, shown.length < traces.length ? `Requests to the ${shown.length} worst shards` : 'Requests over time',
         key([['prompt', 'answered'], ['hedged', 'a hedge that answered'], ['cancelled', 'cancelled'], ['missing', 'no answer']])),
       h('div', 'timelines', shown.map((trace) => timeline(trace, span, absent.has(trace.shard))))),
     h('p', 'muted', 'Each shard is on three nodes. When one is slow beside the others, the gateway hedges: it asks a second, and uses the first answer.'));
@@ -58,7 +58,7 @@ export function key(entries) {
 function timeline(trace, span, missing) {
   return h('div', 'timeline',
     h('span', {}, `shard ${trace.shard}`),
-    h('div', {}, [...groupBy(trace.attempts, (attempt) => attempt.node)].map(([node, attempts]) =>
+    h('div', {}, [...groupBy(trace.attempts.toSorted((a, b) => a.start_ms - b.start_ms), (attempt) => attempt.node)].map(([node, attempts]) =>
       h('div', 'attempts', h('span', 'node', node), h('span', 'track', attempts.map((attempt) => bar(attempt, span, missing)))))),
     h('span', { class: 'muted', title: 'Its longest request' }, elapsed(longest(trace))));
 }

@@ -28,8 +28,9 @@ export class Histogram {
   /** How many lines match, if every shard has said. @type {number | null} */
   total = null;
   chart = new Chart((start, end) => go({ ...between(start, end), live: '' }));
-  #legend = h('div', 'legend');
+  #legend = h('div', 'legend', h('span', 'muted', 'Counting…'));
   #request = new Latest();
+  #patient = false;
 
   /** @param {() => void} onChange */
   constructor(onChange) {
@@ -37,8 +38,9 @@ export class Histogram {
     this.element = h('section', { class: 'histogram', 'aria-label': 'Matching lines over time' }, this.#legend, this.chart.element);
   }
 
-  get waiting() {
-    return this.element.matches('.stale');
+  /** Stops a count from waiting out its long deadline for shards that are known to be missing. */
+  hurry() {
+    if (this.#patient && this.element.matches('.stale')) this.load({ shardsMissing: true });
   }
 
   /** @param {{quietly?: boolean, shardsMissing?: boolean}} [options] quietly keeps the last chart undimmed meanwhile */
@@ -47,6 +49,7 @@ export class Histogram {
     const { start, end } = resolve(state);
     const step = niceStep((end - start) / (Math.min(this.element.clientWidth || innerWidth, 2000) / barWidth));
     this.total = null;
+    this.#patient = !shardsMissing;
     this.element.classList.toggle('stale', !quietly);
     try {
       const timeout = countTimeout(shardsMissing);

@@ -26,8 +26,8 @@ export class Tail {
   #q = '';
   #cursor = '';
   #seeded = false;
-  /** The latest IDs, in two generations. The backlog overlaps the tail, and a sender's late retry can repeat a line. */
-  #seen = [new Set(), new Set()];
+  /** The backlog's IDs, which the tail may bring again. */
+  #backlog = new Set();
   /** Why it is reconnecting. */
   #trouble = '';
   /** @type {Missing[]} */
@@ -46,11 +46,15 @@ export class Tail {
     this.onChange = onChange;
   }
 
+  get shardsMissing() {
+    return this.#missing.length > 0;
+  }
+
   start() {
     this.#q = state.q.trim() || '*';
     this.#cursor = '';
     this.#seeded = false;
-    this.#seen = [new Set(), new Set()];
+    this.#backlog.clear();
     this.#received = 0;
     this.#missing = [];
     this.#gaps.clear();
@@ -98,16 +102,12 @@ export class Tail {
   async #seed(signal) {
     const { lines, summary } = await collect('search', { q: this.#q, ...rangeParams(state), newest: backlogLines, order: 'desc' }, signal);
     // A backlog with holes would pass for a quiet spell, so only a whole one is shown.
-    if (summary.status === 'complete') this.list.append(this.#unseen(lines));
+    const shown = new Set(this.list.lines.map((line) => line.id));
+    const backlog = summary.status === 'complete' ? lines.filter((line) => !shown.has(line.id)) : [];
+    this.#backlog = new Set(backlog.map((line) => line.id));
+    this.list.append(backlog);
     this.#seeded = true;
     this.onChange();
-  }
-
-  /** @param {Line[]} lines */
-  #unseen(lines) {
-    if (this.#seen[0].size >= maxLines) this.#seen = [new Set(), this.#seen[0]];
-    const [recent, older] = this.#seen;
-    return lines.filter(({ id }) => !recent.has(id) && !older.has(id) && recent.add(id));
   }
 
   /**
@@ -150,7 +150,7 @@ export class Tail {
     this.#missing = missing;
     for (const gap of gaps) this.#gaps.set(gap.shard, gap);
     if (gaps.length > 0) this.#lastGap = Date.now();
-    const fresh = this.#unseen(lines);
+    const fresh = lines.filter((line) => !this.#backlog.has(line.id));
     this.#received += fresh.length;
     if (fresh.length > 0) this.list.prepend(fresh.reverse(), maxLines);
     this.onChange();

@@ -24,10 +24,15 @@ export function verdictOf({ status, answered, missing, stats }) {
   return status === 'complete' ? badge('good', 'Complete', detail) : badge('caution', 'Partial', detail);
 }
 
-/** @param {Missing[]} missing */
-export function missingList(missing) {
-  return h('ul', 'missing', [...groupBy(missing, (m) => m.reason)].map(([reason, group]) =>
-    h('li', {}, h('strong', {}, shardRanges(group.map((m) => m.shard))), `: ${reason}`)));
+/**
+ * @param {Missing[]} missing
+ * @param {number} [maxRuns] of shard numbers for each reason, so that the reasons stay in sight
+ */
+export function missingList(missing, maxRuns = 6) {
+  return h('ul', 'missing', [...groupBy(missing, (m) => m.reason)].map(([reason, group]) => {
+    const shards = group.map((m) => m.shard);
+    return h('li', {}, h('strong', { title: shardRanges(shards) }, shardRanges(shards, maxRuns)), `: ${reason}`);
+  }));
 }
 
 /**

@@ -33,7 +33,11 @@ export class SearchView {
   /** @type {LineList} */
   list = new LineList({ onSelect: (line) => this.#detail.open(line), onNearEnd: () => this.results.continueIfSound() });
   results = new Results(this.list, () => this.#showStatus());
-  tail = new Tail(this.list, () => this.#showStatus());
+  /** @type {Tail} */
+  tail = new Tail(this.list, () => {
+    if (this.tail.shardsMissing) this.#histogram.hurry();
+    this.#showStatus();
+  });
   fields = new FieldsPanel();
   #histogram = new Histogram(() => this.#showStatus());
   #detail = new Detail(() => this.searchedRange());
@@ -156,13 +160,13 @@ export class SearchView {
     if (!(await sound) || signal.aborted) return;
     if (this.results.first?.status === 'partial') {
       this.onPartial();
-      if (this.#histogram.waiting) this.#histogram.load({ shardsMissing: true });
+      this.#histogram.hurry();
     }
     this.fields.load();
     while (state.live) {
       await pause(liveChartMS, signal);
       if (signal.aborted) return;
-      if (!this.tail.paused && !document.hidden && !this.element.hidden) await this.#histogram.load({ quietly: true });
+      if (!this.tail.paused && !document.hidden && !this.element.hidden) await this.#histogram.load({ quietly: true, shardsMissing: this.tail.shardsMissing });
     }
   }
 

@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -20,10 +21,12 @@ const (
 	clockTimeout = 500 * time.Millisecond
 	clockEvery   = 2 * time.Second
 	clockRetry   = 20 * time.Millisecond
-	clockSample  = 7
+	clockSample  = 7 // machines
+	majorityWait = time.Second
 )
 
-// clock follows the median of the nodes' clocks. It is kept as an offset from
+// clock follows the time on which most of the nodes' machines agree.
+// It is kept as an offset from
 // the monotonic clock, so a step in the gateway's wall clock shows at once.
 type clock struct {
 	known  chan struct{} // closed once offset is set
@@ -31,8 +34,8 @@ type clock struct {
 }
 
 // WallClock returns the time that "now" stands for, in Unix nanoseconds: the
-// gateway's, unless that is far from the nodes'. A gateway that has yet to hear
-// from a node waits for that, and reports false if none has spoken by until.
+// gateway's, unless that is far from the nodes'. A gateway that has yet to learn
+// theirs waits for that, and reports false if it has not by until.
 func (c *Cluster) WallClock(until scatter.Time) (unixNano int64, checked bool) {
 	select {
 	case <-c.clock.known:
@@ -60,20 +63,28 @@ func (c *Cluster) Skew() time.Duration {
 
 func (c *Cluster) watchClock(ctx context.Context) {
 	announce := sync.OnceFunc(func() { close(c.clock.known) })
+	var firstHeard scatter.Time
 	for warned := false; ; {
-		pause := clockRetry
-		if offsets, asked := c.readClocks(ctx); len(offsets) > 0 {
-			slices.Sort(offsets)
-			c.clock.offset.Store(offsets[len(offsets)/2])
-			announce()
-			if pause = clockEvery; asked < min(clockSample, len(c.view.Load().nodes)) {
-				pause /= 4 // others may be connecting still
+		offsets, majority := c.readClocks(ctx)
+		offset, ok := agreed(offsets, majority)
+		if !ok && len(offsets) > 0 && c.clock.offset.Load() == 0 {
+			// Most machines may be down. Then the few that are up must all agree with the gateway.
+			if firstHeard = cmp.Or(firstHeard, Now()); Now()-firstHeard > majorityWait {
+				offset, ok = agreed(append(offsets, time.Now().UnixNano()-int64(Now())), len(offsets)+1)
 			}
+		}
+		if ok {
+			c.clock.offset.Store(offset)
+			announce()
 			skewed := c.Skew().Abs() > maxSkew
 			if skewed && !warned {
 				c.log.Warn("this gateway's clock is far from the nodes', so relative time ranges use theirs", "ahead_by", c.Skew())
 			}
 			warned = skewed
+		}
+		pause := clockEvery
+		if c.clock.offset.Load() == 0 {
+			pause = clockRetry
 		}
 		select {
 		case <-ctx.Done():
@@ -83,41 +94,54 @@ func (c *Cluster) watchClock(ctx context.Context) {
 	}
 }
 
-// readClocks asks a few connected nodes, and returns their offsets.
-func (c *Cluster) readClocks(ctx context.Context) (offsets []int64, asked int) {
+// agreed returns the middle of n offsets that lie close together, if there are so many.
+func agreed(offsets []int64, n int) (offset int64, ok bool) {
+	slices.Sort(offsets)
+	for i := 0; n > 0 && i+n <= len(offsets); i++ {
+		if time.Duration(offsets[i+n-1]-offsets[i]) <= maxSkew {
+			return offsets[i+n/2], true
+		}
+	}
+	return 0, false
+}
+
+// readClocks asks a connected node on each of a few machines, and returns their
+// offsets once a majority of the sample agrees, or no more will come.
+func (c *Cluster) readClocks(ctx context.Context) (offsets []int64, majority int) {
 	v := c.view.Load()
 	if v == nil {
 		return nil, 0
 	}
 	ctx, cancel := context.WithTimeout(ctx, clockTimeout)
 	defer cancel()
-	readings := make(chan int64, clockSample)
+	readings := make(chan int64, clockSample) // 0 from a node that fails
+	machines, asked := map[string]bool{}, 0
 	for _, i := range rand.Perm(len(v.nodes)) {
-		l := link(v.nodes[i])
-		if asked == clockSample || !l.Up() {
+		l, machine := link(v.nodes[i]), v.machines[i]
+		if machines[machine] {
+			continue
+		}
+		if machines[machine] = asked < clockSample && l.Up(); !machines[machine] {
 			continue
 		}
 		asked++
 		c.wg.Go(func() {
-			sent := Now()
-			reply, _ := l.Call(ctx, &msg.Clock{}) // a node that fails has no say
+			sent, offset := Now(), int64(0)
+			reply, _ := l.Call(ctx, &msg.Clock{})
 			if clock, ok := reply.(*msg.Clock); ok && Now()-sent < clockTimeout {
-				readings <- clock.UnixNano - int64(sent+Now())/2
+				offset = clock.UnixNano - int64(sent+Now())/2
 			}
+			readings <- offset
 		})
 	}
-	// Once some have answered, the others get only a moment more.
-	for late := (<-chan time.Time)(nil); len(offsets) < asked; {
-		select {
-		case offset := <-readings:
-			if offsets = append(offsets, offset); late == nil {
-				late = time.After(clockRetry)
-			}
-		case <-late:
-			return offsets, asked
-		case <-ctx.Done():
-			return offsets, asked
+	majority = min(len(machines), clockSample)/2 + 1
+	for range asked {
+		if offset := <-readings; offset != 0 {
+			offsets = append(offsets, offset)
+		}
+		if _, ok := agreed(offsets, majority); ok {
+			break
 		}
 	}
-	return offsets, asked
+	return offsets, majority
 }

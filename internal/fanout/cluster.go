@@ -3,6 +3,7 @@
 package fanout
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -50,6 +51,7 @@ type view struct {
 	*shardmap.Map
 	replicas [][]*scatter.Node
 	nodes    []*scatter.Node
+	machines []string // of nodes
 }
 
 // NewCluster connects to the nodes as the map names them. The caller must Close it.
@@ -96,6 +98,7 @@ func (c *Cluster) adopt(m *shardmap.Map) {
 			if nodes[n.Address] == nil {
 				nodes[n.Address] = c.node(n)
 				v.nodes = append(v.nodes, nodes[n.Address])
+				v.machines = append(v.machines, cmp.Or(n.Machine, n.Name))
 			}
 			replicas = append(replicas, nodes[n.Address])
 		}

@@ -107,6 +107,9 @@ func (c *Call) Admit(leastBytes int, broad bool) (err error) {
 	if err != nil {
 		return err
 	}
+	if !broad {
+		c.service.yielding.sawNarrow(fanout.Now())
+	}
 	c.Fanout = c.service.cluster.Start(ctx, c.Budget, c.trace)
 	return nil
 }

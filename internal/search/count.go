@@ -112,6 +112,11 @@ func (c *Call) Count(request msg.Count, maxValues int) (*api.Count, error) {
 		if err := n.pass(); err != nil {
 			return nil, err
 		}
+		for home := range n.holds {
+			if int(home) < len(n.owed) && n.owed[home] {
+				n.replies[home] = nil // it is missing, and may include batches that answered shards count
+			}
+		}
 		if tally, err = n.tally(); err != nil {
 			return nil, err
 		}
@@ -254,9 +259,6 @@ func (n *counter) tally() (*tally, error) {
 	for home, refs := range n.holds {
 		counted := make([]bool, len(refs))
 		if int(home) < len(n.replies) && n.replies[home] != nil {
-			if n.owed[home] {
-				continue // its count may include them, and a partial count must not be too high
-			}
 			for _, i := range n.replies[home].Held {
 				counted[i] = true
 			}

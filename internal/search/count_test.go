@@ -5,11 +5,13 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/line"
 	"github.com/shardlight/shardlight/internal/msg"
+	"github.com/shardlight/shardlight/internal/replica"
 )
 
 func (r *rig) saveValues(shard int, values []string) {
@@ -92,5 +94,22 @@ func TestDivertedBatchCountsWhileItsHomeIsMissing(t *testing.T) {
 	r.setBarrier(silence(0))
 	if c := r.count("timeout", "2s"); c.Total != 2 || !slices.Equal(missingShards(c.Summary), []int{0}) {
 		t.Errorf("%+v", c)
+	}
+}
+
+func TestDivertedBatchCountsWhenItsHomeFallsSilentBetweenPasses(t *testing.T) {
+	t.Parallel()
+	for _, holders := range [][]int{{1}, {0, 1}} {
+		r := newRig(t, rigConfig{shards: 2})
+		r.save([]line.Record{{Time: at(1), Message: "a"}, {Time: at(2), Message: "b"}}, 0, holders...)
+		var asked atomic.Int32
+		r.setBarrier(func(_ int, shard line.ShardID, pass func(replica.Verdict)) {
+			if shard != 0 || asked.Add(1) == 1 {
+				pass(replica.Verdict{})
+			}
+		})
+		if c := r.count("timeout", "2s"); c.Total != 2 || !slices.Equal(missingShards(c.Summary), []int{0}) {
+			t.Errorf("on shards %v: %+v", holders, c)
+		}
 	}
 }

@@ -201,3 +201,25 @@ func TestRelativeRangeFollowsTheNodesClocks(t *testing.T) {
 		t.Fatalf("%d lines: %+v", len(lines), s)
 	}
 }
+
+func TestOneNodesSteppedClockDoesNotMoveTheRange(t *testing.T) {
+	t.Parallel()
+	nodes := 0
+	r := newRig(t, rigConfig{shards: 1, wrap: func(h wire.Handler) wire.Handler {
+		nodes++
+		stepped := nodes == 1
+		return filter{h, func(c *wire.Conn, id uint64, m msg.Message) bool {
+			if _, clock := m.(*msg.Clock); !clock {
+				return true
+			} else if stepped {
+				_ = c.Send(id, &msg.Clock{UnixNano: time.Now().Add(48 * time.Hour).UnixNano()})
+				return false
+			}
+			time.Sleep(50 * time.Millisecond) // so the wrong clock is heard first
+			return true
+		}}
+	}})
+	if _, s := r.search("from", "", "to", "", "timeout", "1m"); time.Since(s.To).Abs() > time.Hour {
+		t.Errorf("searched up to %v", s.To)
+	}
+}

@@ -26,13 +26,14 @@ type scanner struct {
 	request msg.Scan
 	narrow  bool
 	asks    []line.ShardID
+	askAt   scatter.Time // a stream that yields gets no credit before this
 }
 
 var scanners = sync.Pool{New: func() any { return new(scanner) }}
 
 func (c *Call) newScanner(query string, config merge.Config) *scanner {
 	s := scanners.Get().(*scanner)
-	s.call, s.narrow = c, config.Narrow()
+	s.call, s.narrow, s.askAt = c, config.Narrow(), 0
 	s.request = msg.Scan{Query: query, Descending: bool(config.Order)}
 	s.merge.Reset(config, c.ticket)
 	c.Fanout.Use(s)
@@ -88,7 +89,9 @@ func (s *scanner) run(emit func(body []byte) error) (cut bool, err error) {
 			return true, nil
 		}
 		s.request.Broad = !s.narrow && lines > broadAfterLines
-		s.ask()
+		if !s.ask() {
+			until = min(until, s.askAt)
+		}
 		err := c.Wait(until)
 		if cut = errors.Is(err, fanout.ErrDeadline); err != nil && !cut {
 			return false, err
@@ -99,7 +102,20 @@ func (s *scanner) run(emit func(body []byte) error) (cut bool, err error) {
 	}
 }
 
-func (s *scanner) ask() {
+// ask sends the grants that are due, and reports false if it must yield instead.
+func (s *scanner) ask() bool {
+	now := fanout.Now()
+	if now < s.askAt {
+		return false
+	}
 	s.asks = s.merge.Ask(s.asks[:0])
 	s.call.Fanout.Ask(s.asks...)
+	if s.request.Broad {
+		bytes := 0
+		for _, shard := range s.asks {
+			bytes += s.merge.Grant(shard).Bytes
+		}
+		s.askAt = s.call.service.yielding.charge(len(s.asks), bytes, now)
+	}
+	return true
 }

@@ -43,6 +43,7 @@ type Service struct {
 	config       Config
 	cluster      *fanout.Cluster
 	admission    *admission
+	yielding     yielding
 	metrics      *metrics
 	slowLog      *rate.Limiter // in an outage every search is slow
 	largeTallies chan struct{} // holds one for each

@@ -14,9 +14,9 @@ import (
 )
 
 // requests returns a function that posts the fleet's lines, and how many lines that is.
-func requests(t testing.TB, p intaketest.Protocol, rate float64) (post func(), lines int) {
+func requests(t testing.TB, p intaketest.Protocol, rate float64, shape gen.Shape) (post func(), lines int) {
 	const senders = 16
-	generator := gen.New(gen.Config{Seed: 1, Rate: senders * rate, Senders: senders})
+	generator := gen.New(gen.Config{Seed: 1, Rate: senders * rate, Senders: senders, Shape: shape})
 	service := intake.New(intake.Config{Writer: writerFunc(func(ingest.Request) {})})
 	var bodies [][]byte
 	for sender := range senders {
@@ -40,19 +40,21 @@ func requests(t testing.TB, p intaketest.Protocol, rate float64) (post func(), l
 // BenchmarkRequest times everything between the socket and the Writer.
 func BenchmarkRequest(b *testing.B) {
 	for _, p := range intaketest.Protocols {
-		b.Run(p.Name, func(b *testing.B) {
-			post, lines := requests(b, p, 300)
-			for b.Loop() {
-				post()
-			}
-			b.ReportMetric(float64(b.Elapsed())/float64(b.N*lines), "ns/line")
-		})
+		for _, shape := range []gen.Shape{gen.Fleet, gen.Long} {
+			b.Run(p.Name+"/"+string(shape), func(b *testing.B) {
+				post, lines := requests(b, p, 300, shape)
+				for b.Loop() {
+					post()
+				}
+				b.ReportMetric(float64(b.Elapsed())/float64(b.N*lines), "ns/line")
+			})
+		}
 	}
 }
 
 func TestLinesAllocateNothing(t *testing.T) {
 	for _, p := range intaketest.Protocols {
-		post, lines := requests(t, p, 2000)
+		post, lines := requests(t, p, 2000, gen.Fleet)
 		if perLine := testing.AllocsPerRun(3, post) / float64(lines); perLine > 0.1 {
 			t.Errorf("%s: %.2f allocations a line", p.Name, perLine)
 		}

@@ -67,7 +67,9 @@ func (s *Service) ServeGRPC(ctx context.Context, port Port) error {
 	if server.Shutdown(draining) != nil {
 		server.Close()
 	}
-	<-served
+	if err := <-served; !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
 	return nil
 }
 

@@ -129,7 +129,9 @@ func TestPipesRunSideBySideAndSendTheirLastWords(t *testing.T) {
 	r.config.Stdin = strings.NewReader(string(gzipped([]byte("a"))))
 	r.ship()
 	interrupt()
-	<-done
+	if err := <-done; err == nil {
+		t.Error("an interrupted run reported success")
+	}
 	r.written = []string{"a", "a", "unfinished"}
 	r.check()
 }

@@ -107,7 +107,7 @@ func (t *tracker) readOnce(f *file) (more bool, _ error) {
 	}
 	ended := errors.Is(err, io.EOF)
 	// A followed file that ends too soon is still being compressed.
-	if err != nil && !ended && !(t.follow && errors.Is(err, io.ErrUnexpectedEOF)) {
+	if err != nil && !ended && (!t.follow || !errors.Is(err, io.ErrUnexpectedEOF)) {
 		t.report.problem(f.handle.Name(), err)
 	}
 	if work == nil {

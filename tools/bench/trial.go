@@ -57,10 +57,12 @@ func (t *trial) run(ctx context.Context, e experiment, dir string, epoch time.Ti
 		return err
 	}
 	t.plan = drive.Plan{Logs: t.logs(e, seed), Epoch: epoch, History: e.history, Duration: t.duration}
-	if err := t.load(ctx); err != nil {
-		return err
+	if e.lines > 0 {
+		if err := t.load(ctx); err != nil {
+			return err
+		}
+		t.say("%v: loaded %d lines in %.1f s", e.targets, t.lines, t.loadTime.Seconds())
 	}
-	t.say("%v: loaded %d lines in %.1f s", e.targets, t.lines, t.loadTime.Seconds())
 	if err := e.measure(t, ctx); err != nil {
 		return err
 	}
@@ -94,7 +96,13 @@ func (t *trial) load(ctx context.Context) error {
 		return err
 	}
 	t.record.Ledgers, t.lines, t.loadTime = []oracle.Ledger{ledger}, lines, time.Since(began)
+	t.settle(ctx)
+	t.loadCPU = t.in.cluster.CPU() - cpu
+	return ctx.Err()
+}
 
+// settle waits for the merges that follow a load.
+func (t *trial) settle(ctx context.Context) {
 	idle := time.Duration((idleCores + idleNodeCores*float64(len(t.in.cluster.Nodes))) * float64(time.Second))
 	for ended := time.Now(); ctx.Err() == nil; {
 		before := t.in.cluster.CPU()
@@ -107,8 +115,6 @@ func (t *trial) load(ctx context.Context) error {
 			break
 		}
 	}
-	t.loadCPU = t.in.cluster.CPU() - cpu
-	return ctx.Err()
 }
 
 // verify has the oracle judge every answer. It runs once the system has stopped.

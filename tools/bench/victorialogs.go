@@ -39,8 +39,11 @@ func startVictoriaLogs(ctx context.Context, in *instance) (err error) {
 }
 
 func startPeerAlone(ctx context.Context, in *instance) (procs.Member, error) {
+	syslog := fmt.Sprintf("127.0.0.1:%d", in.basePort+1)
 	// Sorting an export needs more than the default share of memory.
-	node, err := startPeerProcess(ctx, in, 0, nil, "-memory.allowedPercent=90")
+	node, err := startPeerProcess(ctx, in, 0, nil, "-memory.allowedPercent=90",
+		"-syslog.listenAddr.tcp="+syslog, `-syslog.streamFields.tcp=["f.service","level"]`)
+	node.Syslog = syslog
 	in.cluster.Nodes = []procs.Member{node}
 	return node, err
 }

@@ -11,20 +11,37 @@ import "unsafe"
 // Reset. The zero value is ready to use.
 type Arena struct {
 	block []byte
+	// The blocks of maxBlockBytes, for reuse. The first used of them are taken.
+	kept [][]byte
+	used int
 }
 
 const (
 	firstBlockBytes = 4 << 10
 	maxBlockBytes   = 256 << 10
+	maxKeptBlocks   = 16
 )
 
 // Room returns an empty slice that can take n bytes. Append to it, and pass
 // the result to Keep before using the arena again.
 func (a *Arena) Room(n int) []byte {
 	if cap(a.block)-len(a.block) < n {
-		a.block = make([]byte, 0, max(n, firstBlockBytes, min(2*cap(a.block), maxBlockBytes)))
+		a.grow(n)
 	}
 	return a.block[len(a.block):]
+}
+
+func (a *Arena) grow(n int) {
+	size := max(n, firstBlockBytes, min(2*cap(a.block), maxBlockBytes))
+	if size != maxBlockBytes || a.used == maxKeptBlocks {
+		a.block = make([]byte, 0, size)
+		return
+	}
+	if a.used == len(a.kept) {
+		a.kept = append(a.kept, make([]byte, 0, size))
+	}
+	a.block = a.kept[a.used]
+	a.used++
 }
 
 // Keep turns what was appended to Room's slice into a string. It may have
@@ -44,8 +61,10 @@ func (a *Arena) Dotted(prefix, name string) string {
 
 // Reset ends the life of every string in the arena.
 func (a *Arena) Reset() {
-	a.block = a.block[:0]
-	if cap(a.block) > maxBlockBytes {
+	a.block, a.used = a.block[:0], 0
+	if len(a.kept) > 0 {
+		a.block, a.used = a.kept[0], 1
+	} else if cap(a.block) > maxBlockBytes {
 		a.block = nil
 	}
 }

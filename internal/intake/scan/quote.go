@@ -9,17 +9,20 @@ import (
 	"unicode/utf8"
 )
 
-// plainUntil returns the index, from i, of the first byte that a JSON string
-// cannot hold as it is: a quote, a backslash or a control character. It tests
-// eight bytes at a time.
-func plainUntil(s string, i int) int {
+// plainBytes counts the first of eight bytes that a JSON string can hold as
+// they are: all but a quote, a backslash and the control characters.
+func plainBytes(w uint64) int {
 	const ones, highs = 0x0101010101010101, 0x8080808080808080
+	// Flipping bit 1 moves the quote (0x22) to just above the control characters.
+	special := ((w ^ ones*2) - ones*0x21) | ((w ^ ones*'\\') - ones)
+	return bits.TrailingZeros64(special&^w&highs) / 8
+}
+
+// plainUntil returns the index, from i, of the first byte that is not plain.
+func plainUntil(s string, i int) int {
 	for b := Bytes(s); i+8 <= len(b); i += 8 {
-		w := binary.LittleEndian.Uint64(b[i:])
-		// Flipping bit 1 moves the quote (0x22) to just above the control characters.
-		special := ((w ^ ones*2) - ones*0x21) | ((w ^ ones*'\\') - ones)
-		if special &= ^w & highs; special != 0 {
-			return i + bits.TrailingZeros64(special)/8
+		if n := plainBytes(binary.LittleEndian.Uint64(b[i:])); n < 8 {
+			return i + n
 		}
 	}
 	for i < len(s) && s[i] >= ' ' && s[i] != '"' && s[i] != '\\' {
@@ -35,15 +38,49 @@ func (j *JSON) String() string {
 		return ""
 	}
 	start := j.at + 1
-	if end := plainUntil(j.text, start); end < len(j.text) && j.text[end] == '"' {
+	end := plainUntil(j.text, start)
+	if end < len(j.text) && j.text[end] == '"' {
 		j.at = end + 1
 		return j.text[start:end]
 	}
-	if j.skipString(); j.failed {
-		return ""
+	return j.unescape(start, end)
+}
+
+// unescape rewrites the string that begins at start, and is plain until i. Runs
+// between escapes tend to be short, so it copies whole words as it tests them.
+func (j *JSON) unescape(start, i int) string {
+	s := Bytes(j.text)
+	out := append(j.arena.Room(i-start), s[start:i]...)
+	for i < len(s) {
+		if cap(out)-len(out) < 8+utf8.UTFMax {
+			out = append(j.arena.Room(2*len(out)+64), out...)
+		}
+		if i+8 < len(s) {
+			w := binary.LittleEndian.Uint64(s[i:])
+			n := plainBytes(w)
+			if out, i = binary.LittleEndian.AppendUint64(out, w)[:len(out)+n], i+n; n == 8 {
+				continue
+			}
+		}
+		switch c := s[i]; {
+		case c == '\\' && i+1 < len(s) && unescaped[s[i+1]] != 0:
+			out, i = append(out, unescaped[s[i+1]]), i+2
+		case c == '"':
+			j.at = i + 1
+			return j.arena.Keep(out)
+		case c >= ' ' && c != '\\':
+			out, i = append(out, c), i+1
+		default:
+			r, n := escape(j.text[i:])
+			if n == 0 {
+				j.Fail()
+				return ""
+			}
+			out, i = utf8.AppendRune(out, r), i+n
+		}
 	}
-	escaped := j.text[start : j.at-1]
-	return j.arena.Keep(appendUnescaped(j.arena.Room(len(escaped)), escaped))
+	j.Fail()
+	return ""
 }
 
 // PlainMember reads "key":"value", if the next member is written just so, with
@@ -73,13 +110,11 @@ func (j *JSON) skipString() {
 			j.at = i + 1
 			return
 		}
-		if s[i] == '\\' && i+1 < len(s) && unescaped[s[i+1]] != 0 {
-			i += 2
-		} else if _, ok := codeUnit(s[i:]); ok {
-			i += 6
-		} else {
+		_, n := escape(s[i:])
+		if n == 0 {
 			break
 		}
+		i += n
 	}
 	j.Fail()
 }
@@ -95,25 +130,19 @@ func codeUnit(s string) (rune, bool) {
 	return rune(n), err == nil
 }
 
-// appendUnescaped takes the inside of a string that skipString has passed.
-func appendUnescaped(dst []byte, s string) []byte {
-	for {
-		i := strings.IndexByte(s, '\\')
-		if i < 0 {
-			return append(dst, s...)
-		}
-		dst, s = append(dst, s[:i]...), s[i:]
-		if s[1] != 'u' {
-			dst, s = append(dst, unescaped[s[1]]), s[2:]
-			continue
-		}
-		r, _ := codeUnit(s)
-		s = s[6:]
-		if low, ok := codeUnit(s); ok && utf16.DecodeRune(r, low) != utf8.RuneError {
-			r, s = utf16.DecodeRune(r, low), s[6:]
-		}
-		dst = utf8.AppendRune(dst, r)
+// escape reads the escape that s starts with. Its length is 0 if there is none.
+func escape(s string) (_ rune, length int) {
+	if len(s) >= 2 && s[0] == '\\' && unescaped[s[1]] != 0 {
+		return rune(unescaped[s[1]]), 2
 	}
+	r, ok := codeUnit(s)
+	if !ok {
+		return 0, 0
+	}
+	if low, ok := codeUnit(s[6:]); ok && utf16.DecodeRune(r, low) != utf8.RuneError {
+		return utf16.DecodeRune(r, low), 12
+	}
+	return r, 6
 }
 
 // AppendQuoted appends s as a JSON string. Bytes that are not UTF-8 pass

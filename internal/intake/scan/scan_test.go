@@ -42,13 +42,21 @@ func TestNestingIsBounded(t *testing.T) {
 
 func TestArenaKeepsEarlierStrings(t *testing.T) {
 	var arena Arena
-	var kept []string
-	for i := range 5000 {
-		kept = append(kept, arena.Keep(append(arena.Room(i%7), strings.Repeat(string(rune('a'+i%26)), i%900)...)))
-	}
-	for i, got := range kept {
-		if got != strings.Repeat(string(rune('a'+i%26)), i%900) {
-			t.Fatalf("string %d was overwritten", i)
+	want := func(i int) string { return strings.Repeat(string(rune('a'+i%26))+"\n", i%900) }
+	for _, count := range []int{5000, 20000, 5000} {
+		var kept []string
+		for i := range count {
+			if j := NewJSON(string(AppendQuoted(nil, want(i))), &arena); i%2 == 0 {
+				kept = append(kept, j.String())
+			} else {
+				kept = append(kept, arena.Keep(append(arena.Room(i%7), want(i)...)))
+			}
 		}
+		for i, got := range kept {
+			if got != want(i) {
+				t.Fatalf("string %d was overwritten", i)
+			}
+		}
+		arena.Reset()
 	}
 }

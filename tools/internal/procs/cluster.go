@@ -17,6 +17,10 @@ type Member struct {
 	PID  int      `json:"pid"`
 	Dir  string   `json:"dir"`
 	Argv []string `json:"argv"`
+	// The addresses of the other protocols, if it serves them.
+	OTLPGRPC string `json:"otlp_grpc"`
+	Syslog   string `json:"syslog"`
+	RELP     string `json:"relp"`
 }
 
 // Cluster is the content of the cluster.json that "shardlight up" writes.

@@ -7,9 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/shardlight/shardlight/internal/line"
 	"github.com/shardlight/shardlight/internal/shardmap"
-	"github.com/shardlight/shardlight/internal/store"
 	"github.com/shardlight/shardlight/internal/vfs"
 )
 
@@ -157,22 +155,4 @@ func (w *world) madeGood(n *node) bool {
 		}
 	}
 	return n.running() // a scrub may write
-}
-
-// survivors returns the batches of a shard that a node would still have if the
-// power failed now. It asks a fresh store, and nothing that is running.
-func (n *node) survivors(shard line.ShardID) map[line.BatchID]bool {
-	if _, err := n.files.List(shardDir(shard)); err != nil || n.destroyed {
-		return nil
-	}
-	s, err := store.NewHost(store.HostConfig{FS: n.files.Crash(nil), Manual: true}).Open(shardDir(shard), nil)
-	if err != nil {
-		return nil
-	}
-	held := map[line.BatchID]bool{}
-	entries, _, _ := s.Refs(0, 1<<20) // a damaged store counts as empty
-	for _, e := range entries {
-		held[e.ID] = true
-	}
-	return held
 }

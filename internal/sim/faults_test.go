@@ -18,9 +18,14 @@ type fault struct {
 	start func(w *world, n *node) (end func())
 }
 
+var (
+	crashing  = fault{"crash", true, func(w *world, n *node) func() { return w.crash(n, false) }}
+	tampering = fault{"crash and tamper", true, func(w *world, n *node) func() { return w.crash(n, true) }}
+)
+
 var faults = []fault{
-	{"crash", true, func(w *world, n *node) func() { return w.crash(n, false) }},
-	{"crash and tamper", true, func(w *world, n *node) func() { return w.crash(n, true) }},
+	crashing,
+	tampering,
 	{"destroy", true, (*world).destroy},
 	{"pause", true, func(_ *world, n *node) func() { return n.pause() }},
 	{"isolate", true, func(w *world, n *node) func() { return w.isolate(&n.site) }},
@@ -45,7 +50,10 @@ var faults = []fault{
 	{"crash all", false, (*world).crashAll},
 	{"partition", false, (*world).partition},
 	{"cut at random", false, (*world).cutAtRandom},
-	{"leave a gateway one node", false, (*world).narrowGateway},
+	{"leave a gateway one node", false, func(w *world, n *node) func() { return w.narrow(pick(w, w.gateways), n) }},
+	{"crash between two confirmations", false, (*world).crashBetweenConfirmations},
+	{"leave a replica behind", false, (*world).leaveBehind},
+	{"delay at random", false, (*world).delayAtRandom},
 	{"freeze a gateway's map", false, func(w *world, _ *node) func() {
 		return raise(&w.cuts[w.control.index][pick(w, w.gateways).index])
 	}},
@@ -244,11 +252,34 @@ func (w *world) cutAtRandom(*node) func() {
 	return w.cutWhere(func(int, int) bool { return w.oneIn(6) })
 }
 
-// narrowGateway holds back all that a gateway sends to other nodes, so that one
+func (w *world) delayAtRandom(*node) func() {
+	var delays [maxSites][maxSites]time.Duration
+	for range 3 * maxSites {
+		delays[w.rand.IntN(maxSites)][w.rand.IntN(maxSites)] = w.upTo(time.Second)
+	}
+	w.delays = delays
+	return func() { clear(w.delays[:]) }
+}
+
+// narrow holds back all that a gateway sends to other nodes, so that one
 // confirmation comes long before the second.
-func (w *world) narrowGateway(n *node) func() {
-	g := pick(w, w.gateways)
+func (w *world) narrow(g *gateway, n *node) func() {
 	return w.cutWhere(func(from, to int) bool { return from == g.index && to != n.index && to != w.control.index })
+}
+
+func (w *world) crashBetweenConfirmations(n *node) func() {
+	g := pick(w, w.gateways)
+	end := w.narrow(g, n)
+	w.send(w.newRequest(1), g)
+	w.after(w.plan.fsync+4*w.plan.hop, func() { w.inject(tampering, n, w.upTo(w.plan.faultTime/2)) })
+	return end
+}
+
+// leaveBehind keeps writes from a node, and keeps it from hearing one other, so
+// that it comes to lack saved lines while control finds nothing wrong.
+func (w *world) leaveBehind(n *node) func() {
+	other := pick(w, w.nodes)
+	return w.cutWhere(func(from, to int) bool { return to == n.index && (from > len(w.nodes) || from == other.index) })
 }
 
 func (w *world) breakConnections(n *node) func() {

@@ -45,7 +45,7 @@ func (w *world) faultOnce() {
 	w.suspect = n
 	w.inject(f, n, d)
 	w.run(d + w.between(0, 2*w.plan.faultGap))
-	if f.name == "crash" && !n.destroyed {
+	if f.name == crashing.name && !n.destroyed {
 		counts := func() bool {
 			return !slices.ContainsFunc(w.control.layout.Shards, func(s shardmap.Shard) bool {
 				slot := n.run.slot(s.ID)
@@ -153,8 +153,10 @@ func (w *world) checkRecovery() {
 			q.path = "count"
 			q.form.Set("by", "request")
 		}
-		w.ask(q, g, func(*question, string) {})
-		w.runUntil(healthyWithin, idle)
+		for _, q := range []*question{q, w.newQuestion(), w.newQuestion()} {
+			w.ask(q, g, w.turnPage)
+			w.runUntil(healthyWithin, idle)
+		}
 	}
 	for _, s := range w.control.layout.Shards {
 		if len(s.Doubts) > 0 {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/fanout"
 	"github.com/shardlight/shardlight/internal/line"
 )
 
@@ -45,6 +46,7 @@ func (w *world) judgeSummary(a *answer, s *api.Summary) {
 		if named = append(named, m.Shard); m.Reason == "" {
 			w.failf("promise 4: %v gives no reason for missing shard %d", a, m.Shard)
 		}
+		w.tookIf(m.Reason == fanout.ReasonDeadline, "the deadline cuts an answer short")
 		doubted := slices.Contains(w.doubted(), line.ShardID(m.Shard))
 		if w.mustServe(a.began) && !doubted && !a.form.Has("cursor") {
 			w.failf("availability: %v lacks shard %d: %s", a, m.Shard, m.Reason)

@@ -63,33 +63,10 @@ func (w *world) acknowledged(q *request, shard line.ShardID) {
 		}
 		q.savedOn, w.acks = append(q.savedOn, shard), append(w.acks, ack{q, shard})
 	}
-	if w.audits < 4 && w.oneIn(w.plan.auditOneIn) && !w.beyondLimits {
-		w.audits++
-		want := 2
-		if slices.ContainsFunc(w.nodes, func(n *node) bool { return n.hurt }) {
-			want = 1
-		}
-		if short, copies := w.audit(shard, want); short != nil {
-			w.failf("promise 1: request %s was acknowledged on shard %d, and %d machines hold it durably", short.name, shard, copies)
-		}
+	w.auditAck(q, shard)
+	if w.plan.probes && !w.healing && w.oneIn(2) && w.probed < 200 {
+		w.probe(pick(w, w.nodes), shard)
 	}
-}
-
-// audit returns a request saved on the shard that a power cut would leave with
-// fewer copies than wanted, if there is one.
-func (w *world) audit(shard line.ShardID, want int) (_ *request, copies int) {
-	counts := map[line.BatchID]int{}
-	for _, n := range w.nodes {
-		for id := range n.survivors(shard) {
-			counts[id]++
-		}
-	}
-	for _, a := range w.acks {
-		if a.shard == shard && counts[a.batch.ID] < want && !w.expired(a.request) {
-			return a.request, counts[a.batch.ID]
-		}
-	}
-	return nil, 0
 }
 
 // identify returns the line that a record of a reply stands for, or nil unless

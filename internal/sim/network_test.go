@@ -24,8 +24,9 @@ type network struct {
 	links   []*link
 	ends    []*end
 	lastEnd int
-	cuts    [maxSites][maxSites]int // by sender and receiver, the faults that cut the way
-	lossy   [maxSites]int           // by site, the faults that lose its packets
+	cuts    [maxSites][maxSites]int           // by sender and receiver, the faults that cut the way
+	delays  [maxSites][maxSites]time.Duration // likewise, what is added to each message
+	lossy   [maxSites]int                     // by site, the faults that lose its packets
 }
 
 // end is one end of a connection.
@@ -124,7 +125,7 @@ func (e *end) carry(deliver func()) {
 	if e.closed || e.owner.dead {
 		return
 	}
-	delay := w.hop()
+	delay := w.hop() + w.delays[e.owner.site.index][to.owner.site.index]
 	if w.lossy[e.owner.site.index]+w.lossy[to.owner.site.index] > 0 {
 		for wait := retransmitAfter; w.oneIn(4); wait *= 2 {
 			delay += min(wait, linkTimeout)

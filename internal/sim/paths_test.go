@@ -35,7 +35,7 @@ var rarePaths = []string{
 	"a round is hedged", "a round is hedged in mid-stream", "a line is too large for its credit",
 	"a replica reports progress", "a replica answers as a last resort", "a replica answers with a doubt",
 	"a count asks a home shard about diverted batches", "a gateway searches by a stale map",
-	"an answer is complete", "an answer is partial", "a later page is read",
+	"an answer is complete", "an answer is partial", "the deadline cuts an answer short", "a later page is read",
 	"a slow reader is cut off", "a search is refused as busy", "a page is found by its keys alone", "a gateway has no map",
 
 	"a disk is emptied", "a disk is rolled back", "a bit is flipped", "a node is destroyed",

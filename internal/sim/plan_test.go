@@ -36,11 +36,13 @@ type plan struct {
 
 	// The longest that each usually takes.
 	hop, fsync, pace time.Duration
+	jitter           time.Duration // the longest that one message in 8 takes
 
 	length              time.Duration
 	writeGap, searchGap time.Duration
 	tie                 time.Duration // timestamps are multiples of this
 	longLines           int           // the most bytes that one line in 16 adds
+	probes              bool          // barriers follow acknowledgements; they also repair, and so can hide a bug
 	auditOneIn          int
 
 	faults                    []fault
@@ -67,7 +69,7 @@ func (w *world) newPlan() plan {
 
 		length:    w.between(2*time.Second, 12*time.Second),
 		tie:       pick(w, []time.Duration{1, ms, 1000 * ms}),
-		longLines: pick(w, []int{0, 0, 0, 12 << 10}), auditOneIn: 8 << w.rand.IntN(3),
+		longLines: pick(w, []int{0, 0, 0, 12 << 10}), probes: w.oneIn(2), auditOneIn: 8 << w.rand.IntN(3),
 	}
 	p.writeGap, p.searchGap = p.length/time.Duration(20+w.rand.IntN(50)), p.length/time.Duration(10+w.rand.IntN(40))
 	p.faultGap, p.faultTime = p.length/time.Duration(4+w.rand.IntN(24)), 500*ms<<w.rand.IntN(5)
@@ -83,8 +85,9 @@ func (w *world) newPlan() plan {
 	if p.weather == fair {
 		return p
 	}
-	p.faults = append(p.faults, faults[0], faults[1], faults[1]) // no storm without crashes
+	p.faults = append(p.faults, crashing, tampering, tampering) // no storm without crashes
 	p.stalls, p.strikeWrites, p.strikeMoves, p.early = w.oneIn(3), w.oneIn(2), w.oneIn(2), w.oneIn(8)
+	p.jitter = pick(w, []time.Duration{0, 0, 50 * ms, 400 * ms})
 	if w.oneIn(6) {
 		p.searchBytes = 1 << 10 << w.rand.IntN(10)
 		if w.oneIn(8) {

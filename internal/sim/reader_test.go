@@ -111,8 +111,8 @@ func (w *world) newQuestion() *question {
 		q.form.Set("from", timeParameter(from))
 		q.form.Set("to", timeParameter(from+int64(w.plan.tie)*w.rand.Int64N(100)))
 	}
-	if w.plan.weather != fair && !w.oneIn(3) {
-		q.timeout = time.Millisecond + w.upTo(patientSearch)
+	if w.plan.weather != fair && !w.healing && !w.oneIn(3) {
+		q.timeout = time.Millisecond + w.upTo(pick(w, []time.Duration{patientSearch, patientSearch, 64 * w.plan.hop}))
 		if w.oneIn(8) {
 			q.readTime = w.upTo(time.Second)
 		}

@@ -70,7 +70,7 @@ func (w *world) flood(requests int) {
 // while this attempt is still running.
 func (w *world) send(q *request, g *gateway) {
 	timeout, began, ended := patientWrite, w.now, false
-	if w.plan.weather != fair && !w.healing {
+	if w.plan.weather != fair && !w.healing && w.oneIn(2) {
 		timeout = w.upTo(patientWrite)
 	}
 	if q.attempts++; q.keyed && q.attempts < 4 && w.plan.weather != fair {

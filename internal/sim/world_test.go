@@ -38,9 +38,9 @@ type world struct {
 	servingSince time.Duration
 	suspect      *node // in fair weather, the one that is faulty
 
-	faults, answers, audits int
-	violation               string
-	trace                   io.Writer // may be nil
+	faults, answers, audits, probed int
+	violation                       string
+	trace                           io.Writer // may be nil
 }
 
 const never = time.Duration(1<<63 - 1)
@@ -153,6 +153,9 @@ func (w *world) upTo(d time.Duration) time.Duration { return w.between(0, d>>w.r
 
 // hop draws the time that a message takes.
 func (w *world) hop() time.Duration {
+	if w.plan.jitter > 0 && !w.healing && w.oneIn(8) {
+		return w.upTo(w.plan.jitter)
+	}
 	if w.oneIn(64) {
 		return w.between(w.plan.hop, 16*w.plan.hop)
 	}

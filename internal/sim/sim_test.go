@@ -33,7 +33,7 @@ type outcome struct {
 func simulate(t *testing.T, f func(run func(seed uint64) outcome)) {
 	// One processor makes the search server start one worker, and is the quickest.
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	defer debug.SetGCPercent(debug.SetGCPercent(1000))
+	defer debug.SetGCPercent(debug.SetGCPercent(300))
 	// Pooled compressors hold channels, which must not outlive their bubble.
 	defer runtime.GC()
 	defer runtime.GC()

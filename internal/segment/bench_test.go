@@ -203,6 +203,8 @@ func BenchmarkSearch(b *testing.B) {
 		{"errors-by-service", "level:error", "service"},
 		{"status-by-region", "status:>=500", "region"},
 		{"service-by-region", "service:payments", "region"},
+		{"all-by-service", "*", "service"},
+		{"all-by-region", "*", "region"},
 		{"all-by-level", "*", "level"},
 		{"all-by-status", "*", "status"},
 	} {

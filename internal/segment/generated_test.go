@@ -56,7 +56,7 @@ func TestGeneratedShapes(t *testing.T) {
 				words := strings.Fields(m.lines[i].Message)
 				queries = append(queries, query.Quote(words[len(words)-1]), query.Quote(m.lines[i].Fields[len(m.lines[i].Fields)-1].Value))
 			}
-			checkEverywhere(t, &m, queries, []string{"", "level", "host", "status", "trace_id"})
+			checkEverywhere(t, &m, queries, []string{"", "level", "host", "status", "trace_id", "region", "service"})
 		})
 	}
 }

@@ -121,15 +121,12 @@ func (w *Writer) encode(blocks []*blockRef, out *blockRef) (headers []line.Batch
 	if err != nil {
 		return nil, err
 	}
-	w.buf, out.layout = merged.Store(w.buf[:0], w.Pause)
+	var paged *block.Block
+	w.buf, out.layout, paged = merged.Store(w.buf[:0], w.Pause)
 	w.buf = filter.Append(w.buf, merged, w.Pause)
 	out.Summary, out.filterSize, out.hash = merged.Summary, len(w.buf)-out.layout.Size(), xxh3.Hash128(w.buf)
 	if w.Cache != nil {
-		reopened, err := merged.Reopen(w.buf, out.layout)
-		if err != nil {
-			return nil, err
-		}
-		w.Cache.put(out.hash, reopened, slices.Clone(w.buf[out.layout.Size():]))
+		w.Cache.put(out.hash, paged, slices.Clone(w.buf[out.layout.Size():]))
 	}
 	return merged.Headers, nil
 }

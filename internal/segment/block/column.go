@@ -45,6 +45,13 @@ type page struct {
 	extent extent
 }
 
+// place puts a column of so many lines at the end of the page, and returns its size.
+func (p *page) place(c *Column, lines int) (size int) {
+	c.offset, size = uint32(p.size), lines*bits.OnesCount8(c.Varying)
+	p.size += size
+	return size
+}
+
 // extent is a section of a stored block, counted from the end of its head.
 type extent struct{ offset, size int }
 
@@ -86,22 +93,23 @@ func (c *Cells) All(dst []uint64, column int) []uint64 {
 	return dst
 }
 
-// Shorts is All for a column whose Ceiling fits 16 bits. Slack follows the numbers.
+// Shorts is All for a column whose numbers fit 16 bits. Slack follows the numbers.
 func (c *Cells) Shorts(dst []uint16, column int) []uint16 {
 	col := &c.Columns[column]
 	dst = sized(dst, c.Lines+Slack)
 	low, high := c.data[col.offset:], c.data[col.offset:]
-	if col.Varying == 3 {
+	varying := col.Varying & 3
+	if varying == 3 {
 		high = high[c.Lines:]
 	}
 	const four = 0x0001000100010001
-	keep, fixed := byteMasks[col.Varying]*four, col.Fixed*four
-	for i := 0; i < c.Lines && col.Varying != 0; i += 4 {
+	keep, fixed := byteMasks[varying]*four, col.Fixed*four
+	for i := 0; i < c.Lines && varying != 0; i += 4 {
 		v := (widen(low[i:])|widen(high[i:])<<8)&keep | fixed
 		out := dst[i : i+4]
 		out[0], out[1], out[2], out[3] = uint16(v), uint16(v>>16), uint16(v>>32), uint16(v>>48)
 	}
-	for i := 0; col.Varying == 0 && i < c.Lines; i++ {
+	for i := 0; varying == 0 && i < c.Lines; i++ {
 		dst[i] = uint16(col.Fixed)
 	}
 	return dst

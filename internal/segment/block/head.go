@@ -3,14 +3,13 @@ package block
 import (
 	"encoding/binary"
 	"math"
-	"math/bits"
 
 	"github.com/shardlight/shardlight/internal/segment/codec"
 	"github.com/shardlight/shardlight/internal/segment/pattern"
 )
 
 // A head is everything but a block's headers, rows and planes. The layout is
-// in docs/formats/block.md.
+// in docs/formats/segment.md.
 
 // These bound what damaged counts can make a decoder allocate. No batch within
 // line.MaxBatchBytes comes near them.
@@ -125,11 +124,9 @@ func (b *Block) readGroups(r *codec.Reader) (lines int) {
 				return 0
 			}
 			p.firstColumn = uint32(len(b.columns))
-			page := &b.pages[p.page]
 			for range 1 + p.Slots {
-				c := Column{Varying: r.Byte(), Fixed: r.Uint(), offset: uint32(page.size)}
-				n := size * bits.OnesCount8(c.Varying)
-				if page.size, planeBytes = page.size+n, planeBytes+n; planeBytes > maxPlaneBytes || c.Fixed&byteMasks[c.Varying] != 0 {
+				c := Column{Varying: r.Byte(), Fixed: r.Uint()}
+				if planeBytes += b.pages[p.page].place(&c, size); planeBytes > maxPlaneBytes || c.Fixed&byteMasks[c.Varying] != 0 {
 					r.Fail()
 				}
 				b.columns = append(b.columns, c)

@@ -26,9 +26,8 @@ const (
 type pageWriter struct {
 	*Block
 	body   []byte
-	sizes  []byte // of the sections of body, as varints
+	sizes  []int // of the sections of body: the rows, then the pages
 	pageOf []uint16
-	pages  int
 	pause  Pause
 }
 
@@ -104,15 +103,14 @@ func (w *pageWriter) writePlanes(cells *Cells, columns []Column) {
 
 func (w *pageWriter) endPage(start int, parts []uint32) {
 	for _, part := range parts {
-		w.pageOf[part] = uint16(w.pages)
+		w.pageOf[part] = uint16(len(w.sizes) - 1)
 	}
 	w.endSection(start)
-	w.pages++
 }
 
 func (w *pageWriter) endSection(start int) {
 	w.body = codec.Seal(w.body, start)
-	w.sizes = codec.AppendInt(w.sizes, len(w.body)-start)
+	w.sizes = append(w.sizes, len(w.body)-start)
 	w.pause()
 }
 

@@ -1,7 +1,7 @@
 package block
 
 import (
-	"bytes"
+	"slices"
 )
 
 // rowBytes is what Rows takes for a line, once it is sorted too.
@@ -34,35 +34,40 @@ func (b *Block) loaded(bytes int) {
 	}
 }
 
-// Reopen opens what b.Store has just written, and gives it b's rows and most of
-// its planes, so that searches find the newest blocks decoded. It leaves out
-// pages of IDs, which are most of the bytes and are seldom needed.
-func (b *Block) Reopen(stored []byte, layout Layout) (*Block, error) {
-	v, err := Open(bytes.NewReader(stored), 0, layout)
-	if err != nil {
-		return nil, err
+// paged returns the block with its planes dealt into the pages that were written,
+// so that searches find the newest blocks decoded. It leaves out pages of IDs,
+// which are most of the bytes and are seldom needed.
+func (w *pageWriter) paged() *Block {
+	b := &Block{
+		Summary: w.Summary, Headers: w.Headers, Spans: w.Spans, Commons: w.Commons, Names: w.Names, Patterns: w.Patterns, Groups: w.Groups,
+		Parts: slices.Clone(w.Parts), choices: w.choices, columns: slices.Clone(w.columns), pages: make([]page, len(w.sizes)-1),
 	}
-	v.rows.Store(b.rows.Load())
-	wanted := make([]bool, len(v.pages))
-	for i := range v.Parts {
-		size, lines := v.planeBytes(uint32(i))
-		if p := &v.Parts[i]; p.Name == Message || size > 0 && size < minSharedWidth*lines && lines >= minSharedLines {
-			wanted[p.page] = true
+	b.rows.Store(w.rows.Load())
+	b.setExtents(w.sizes)
+	wanted := make([]bool, len(b.pages))
+	for i := range b.Parts {
+		p := &b.Parts[i]
+		p.page = w.pageOf[i]
+		size, lines := b.planeBytes(uint32(i))
+		columns := b.Columns(p)
+		for c := range columns {
+			b.pages[p.page].place(&columns[c], lines)
 		}
+		wanted[p.page] = wanted[p.page] || p.Name == Message || size > 0 && size < minSharedWidth*lines && lines >= minSharedLines
 	}
-	for i := range v.Parts {
-		p := &v.Parts[i]
+	for i := range b.Parts {
+		p := &b.Parts[i]
 		if !wanted[p.page] {
 			continue
 		}
-		page := &v.pages[p.page]
-		if page.data.Load() == nil {
+		if page := &b.pages[p.page]; page.data.Load() == nil {
 			page.data.Store(new(make([]byte, page.size+Slack)))
 		}
-		from, to := b.loadedCells(&b.Parts[i]), v.loadedCells(p)
+		from, to := w.loadedCells(&w.Parts[i]), b.loadedCells(p)
 		for c := range to.Columns {
 			copy(to.planes(&to.Columns[c]), from.planes(&from.Columns[c]))
 		}
 	}
-	return v.Block, nil
+	b.finish()
+	return b
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/shardlight/shardlight/internal/segment/codec"
 )
 
-// The layout of a block's rows is in docs/formats/block.md.
+// The layout of a block's rows is in docs/formats/segment.md.
 
 // units are the resolutions that senders' clocks have, in nanoseconds.
 var units = [...]int64{1, 1e3, 1e6, 1e9}

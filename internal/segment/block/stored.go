@@ -18,18 +18,32 @@ type Layout struct{ Headers, Head, Body int }
 // Size is the length of the stored block.
 func (l Layout) Size() int { return l.Headers + l.Head + l.Body }
 
-// Store appends the stored form of a block that is wholly in memory.
-func (b *Block) Store(dst []byte, pause Pause) ([]byte, Layout) {
+// Store appends the stored form of a block that is wholly in memory. It also
+// returns the block as Open would, but with its rows and most planes loaded.
+func (b *Block) Store(dst []byte, pause Pause) ([]byte, Layout, *Block) {
 	// The body is put where the rest will go, and moved up once their size is known.
 	start := len(dst)
-	dst = slices.Grow(dst, b.Bytes/2)
-	w := pageWriter{Block: b, pause: pause, body: b.appendRows(dst, codec.Thorough)}
+	w := pageWriter{Block: b, pause: pause, body: b.appendRows(slices.Grow(dst, b.Bytes/2), codec.Thorough)}
 	w.endSection(start)
 	w.writePages()
 	front := codec.Seal(appendHeaders(nil, b.Headers), 0)
 	head := len(front)
-	front = codec.Seal(append(b.appendHead(front, w.pageOf, w.pages, codec.Thorough), w.sizes...), head)
-	return slices.Insert(w.body, start, front...), Layout{head, len(front) - head, len(w.body) - start}
+	front = b.appendHead(front, w.pageOf, len(w.sizes)-1, codec.Thorough)
+	for _, size := range w.sizes {
+		front = codec.AppendInt(front, size)
+	}
+	front = codec.Seal(front, head)
+	return slices.Insert(w.body, start, front...), Layout{head, len(front) - head, len(w.body) - start}, w.paged()
+}
+
+// setExtents lays the body's sections end to end, and returns its length.
+func (b *Block) setExtents(sizes []int) (end int) {
+	b.rowsExtent.size, end = sizes[0], sizes[0]
+	for i, size := range sizes[1:] {
+		b.pages[i].extent = extent{end, size}
+		end += size
+	}
+	return end
 }
 
 // Open reads the headers and head of the block stored at offset.
@@ -47,13 +61,11 @@ func Open(file io.ReaderAt, offset int64, layout Layout) (View, error) {
 	if err != nil {
 		return View{}, err
 	}
-	b.rowsExtent.size = r.Int(layout.Body)
-	end := b.rowsExtent.size
-	for i := range b.pages {
-		b.pages[i].extent = extent{end, r.Int(layout.Body - end)}
-		end += b.pages[i].extent.size
+	sizes := make([]int, 1+len(b.pages))
+	for i := range sizes {
+		sizes[i] = r.Int(layout.Body)
 	}
-	if end != layout.Body || len(headers) != len(b.Spans)-1 {
+	if b.setExtents(sizes) != layout.Body || len(headers) != len(b.Spans)-1 {
 		r.Fail()
 	}
 	if err := r.Close("block head"); err != nil {

@@ -1,6 +1,7 @@
 package filter
 
 import (
+	"encoding/binary"
 	"slices"
 	"sync"
 	"unsafe"
@@ -8,6 +9,7 @@ import (
 	"github.com/shardlight/shardlight/internal/query"
 	"github.com/shardlight/shardlight/internal/segment/block"
 	"github.com/shardlight/shardlight/internal/segment/pattern"
+	"github.com/shardlight/shardlight/internal/segment/rowset"
 )
 
 // word is one word of a pattern's text.
@@ -38,6 +40,8 @@ type collector struct {
 	liveEnd     []int
 	text        []byte
 	first, last []uint64
+	// recent has short words, padded with zeros, whose keys have been added.
+	recent [1 << 10][2]uint64
 }
 
 var collectors = sync.Pool{New: func() any { return new(collector) }}
@@ -46,8 +50,9 @@ var collectors = sync.Pool{New: func() any { return new(collector) }}
 func Append(dst []byte, b *block.Block, pause block.Pause) []byte {
 	c := collectors.Get().(*collector)
 	defer collectors.Put(c)
-	c.keys, c.sites = slices.Grow(c.keys[:0], 3*b.Lines+b.Bytes/64), slices.Grow(c.sites[:0], 3*b.Patterns.Len())
+	c.keys, c.sites = slices.Grow(c.keys[:0], 3*b.Lines+b.Bytes/128), slices.Grow(c.sites[:0], 3*b.Patterns.Len())
 	c.sitesEnd = append(c.sitesEnd[:0], 0)
+	clear(c.recent[:])
 	for i := range b.Patterns.Len() {
 		c.addPattern(b.Pattern(uint32(i)))
 		if c.sitesEnd = append(c.sitesEnd, len(c.sites)); i%32 == 0 {
@@ -86,7 +91,7 @@ func (c *collector) addPattern(p pattern.Pattern) {
 		}
 		if w.hasSlots() {
 			c.sites = append(c.sites, site{last: w})
-		} else {
+		} else if !c.seen(text[start:], end-start) {
 			c.add(wordKey(c.fold(text[start:end])))
 		}
 		if previous.end > 0 && isJoiner(text[previous.end:start]) && pattern.AllDigits(text[start:end]) {
@@ -94,6 +99,19 @@ func (c *collector) addPattern(p pattern.Pattern) {
 		}
 		previous = w
 	}
+}
+
+// seen reports whether the word text[:n] is known to have come before. Most have.
+func (c *collector) seen(text string, n int) bool {
+	if n > 16 || len(text) < 16 {
+		return false
+	}
+	b := unsafe.Slice(unsafe.StringData(text), 16)
+	w := [2]uint64{binary.LittleEndian.Uint64(b) & rowset.Low(8*n), binary.LittleEndian.Uint64(b[8:]) & rowset.Low(8*max(n-8, 0))}
+	entry := &c.recent[(w[0]+w[1])*0x9e3779b97f4a7c15>>54]
+	known := *entry == w
+	*entry = w
+	return known
 }
 
 func (c *collector) addPair(text string, s site) {

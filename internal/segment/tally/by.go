@@ -1,11 +1,12 @@
 package tally
 
 import (
-	"math"
+	"math/bits"
 	"slices"
 	"strings"
 
 	"github.com/shardlight/shardlight/internal/segment/block"
+	"github.com/shardlight/shardlight/internal/segment/rowset"
 )
 
 // countBy counts the set's lines by their values of a field that some have.
@@ -61,7 +62,7 @@ func (t *Tally) countCommon(start, end int) error {
 		row := uint32(rows.Row[place])
 		if row >= t.Spans[batch+1].Row || t.rows != nil && !t.step.has(rows.Times[place]) {
 			t.add(t.batches[batch], run)
-			if batch, run = t.BatchOf(int(row)), 0; !t.step.has(rows.Times[place]) {
+			if batch, run = t.BatchOf(int(row)), 0; t.rows != nil && !t.step.has(rows.Times[place]) {
 				t.step = t.spec.stepAt(rows.Times[place])
 			}
 		}
@@ -81,8 +82,7 @@ func (t *Tally) countPart(p *block.Part, start, end int) error {
 	if err != nil {
 		return err
 	}
-	if t.rows == nil && len(choices) == 1 && p.Slots == 1 && cells.Columns[1].Ceiling() <= math.MaxUint16 && t.set.CountIn(start, end) > cells.Lines/16 {
-		t.countShorts(choices[0], &cells, start)
+	if t.rows == nil && p.Slots <= 1 && t.set.CountIn(start, end) > cells.Lines/16 && t.countShorts(choices, &cells, start) {
 		return nil
 	}
 	for place := range t.set.In(start, end) {
@@ -98,12 +98,26 @@ func (t *Tally) countPart(p *block.Part, start, end int) error {
 	return nil
 }
 
-// countShorts counts values that differ only in one small number, as statuses do.
-func (t *Tally) countShorts(pattern uint32, cells *block.Cells, start int) {
+// countShorts counts a part in which a line's cell and choice fit 16 bits between
+// them, as those of statuses and services do. It reports whether this is one.
+func (t *Tally) countShorts(choices []uint32, cells *block.Cells, start int) bool {
+	cellBits := 0
+	if len(cells.Columns) > 1 {
+		cellBits = bits.Len64(cells.Columns[1].Ceiling())
+	}
+	if cellBits+bits.Len(uint(len(choices)-1)) > 16 {
+		return false
+	}
 	if t.byShort == nil {
 		t.byShort = new([1 << 16]uint32)
 	}
-	t.shorts = cells.Shorts(t.shorts, 1)
+	t.shorts = cells.Shorts(t.shorts, min(cellBits, 1))
+	if cellBits > 0 && len(choices) > 1 {
+		t.chosen = cells.Shorts(t.chosen, 0)
+		for i, choice := range t.chosen[:cells.Lines] {
+			t.shorts[i] |= choice << (cellBits & 15)
+		}
+	}
 	// The distinct numbers gather at the front, behind the line being read.
 	shorts, counts, distinct := t.shorts, t.byShort, 0
 	for place := range t.set.In(start, start+cells.Lines) {
@@ -114,9 +128,10 @@ func (t *Tally) countShorts(pattern uint32, cells *block.Cells, start int) {
 		}
 	}
 	for _, n := range shorts[:distinct] {
-		t.add(value{uint64(n), pattern}, int(counts[n]))
+		t.add(value{uint64(n) & rowset.Low(cellBits), choices[n>>cellBits]}, int(counts[n]))
 		counts[n] = 0
 	}
+	return true
 }
 
 // number returns the value that stands for some text.

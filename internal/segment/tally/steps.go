@@ -1,6 +1,8 @@
 package tally
 
 import (
+	"math"
+
 	"github.com/shardlight/shardlight/internal/segment/memo"
 	"github.com/shardlight/shardlight/internal/segment/rowset"
 )
@@ -15,30 +17,51 @@ type stepLines struct {
 	lines rowset.Packed
 }
 
-// countBySteps counts the set by time alone, if it can do so without reading times.
-func (t *Tally) countBySteps() (done bool, err error) {
+// countSteps counts a block that spans several steps.
+func (t *Tally) countSteps() (err error) {
+	steps, err := t.steps()
+	if steps == nil {
+		if err == nil {
+			t.rows, err = t.Rows()
+		}
+		if err != nil {
+			return err
+		}
+		return t.countSet()
+	}
+	set := t.set
+	for _, s := range steps {
+		t.step = step{label: s.label, counted: true, first: math.MinInt64, last: math.MaxInt64}
+		if t.spec.By == "" {
+			t.add(value{pattern: noValue}, s.lines.CountShared(set))
+			continue
+		}
+		t.inStep = s.lines.Unpack(t.inStep, t.Lines)
+		if t.set = t.inStep; t.set.Keep(set) {
+			if err := t.countSet(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// steps returns the lines in each step, or nil if it is better to read times.
+func (t *Tally) steps() ([]stepLines, error) {
 	spec := t.spec
-	if spec.By != "" || spec.Step <= 0 || t.MinTime < spec.From || t.MaxTime >= spec.To || uint64(t.MaxTime-t.MinTime)/uint64(spec.Step) > maxSteps-2 {
-		return false, nil
+	if spec.Step <= 0 || t.MinTime < spec.From || t.MaxTime >= spec.To || uint64(t.MaxTime-t.MinTime)/uint64(spec.Step) > maxSteps-2 {
+		return nil, nil
 	}
 	key := memo.Key{Lo: uint64(spec.Step)}
-	steps, ok := t.Memo.Get(key).([]stepLines)
-	if !ok {
-		// A few lines are quicker looked up, and a small block soon merges.
-		const minLines = 1024
-		if t.Lines < minLines || t.set.Count() < t.Lines/64 {
-			return false, nil
-		}
-		if steps, err = t.divide(key); err != nil {
-			return false, err
-		}
+	if steps, ok := t.Memo.Get(key).([]stepLines); ok {
+		return steps, nil
 	}
-	for _, s := range steps {
-		if n := s.lines.CountShared(t.set); n > 0 {
-			t.cells = append(t.cells, Cell{Bucket{Time: s.label}, n})
-		}
+	// A few lines are quicker looked up, and a small block soon merges.
+	const minLines = 1024
+	if t.Lines < minLines || t.set.Count() < t.Lines/64 {
+		return nil, nil
 	}
-	return true, nil
+	return t.divide(key)
 }
 
 // divide deals all the block's lines into their steps, and has it remember that.

@@ -118,39 +118,31 @@ type Tally struct {
 	rows *block.Rows // nil if no line's time matters
 	step step        // that of the last line
 
-	table   table
-	cells   Cells
-	inStep  rowset.Set
-	shorts  []uint16
-	byShort *[1 << 16]uint32 // all zero between calls
-	batches []value          // each batch's common value of the field
-	spelled []string
-	numbers map[string]uint64 // the inverse of spelled
-	reader  block.Reader
-	text    []byte
+	table          table
+	cells          Cells
+	inStep         rowset.Set
+	shorts, chosen []uint16
+	byShort        *[1 << 16]uint32 // all zero between calls
+	batches        []value          // each batch's common value of the field
+	spelled        []string
+	numbers        map[string]uint64 // the inverse of spelled
+	reader         block.Reader
+	text           []byte
 }
 
 // Count counts the lines of set. The list is valid until the next call.
 func (t *Tally) Count(v block.View, set rowset.Set, spec *Spec) (_ Cells, err error) {
 	t.View, t.spec, t.set, t.step = v, spec, set, spec.stepAt(v.MinTime)
 	defer func() { t.View, t.spec, t.set, t.rows = block.View{}, nil, nil, nil }()
-	t.cells = t.cells[:0]
-	if !t.step.has(v.MaxTime) {
-		if done, err := t.countBySteps(); done || err != nil {
-			return t.cells, err
-		}
-		if t.rows, err = v.Rows(); err != nil {
-			return nil, err
-		}
-	}
 	t.table.reset()
 	clear(t.numbers)
-	t.spelled = t.spelled[:0]
-	if spec.By == "" {
-		t.countRange(value{pattern: noValue}, 0, t.Lines)
-	} else if name := v.Names.Index(spec.By); name < 0 {
-		t.countRange(value{pattern: absent}, 0, t.Lines)
-	} else if err := t.countBy(uint32(name)); err != nil {
+	t.cells, t.spelled = t.cells[:0], t.spelled[:0]
+	if t.step.has(v.MaxTime) {
+		err = t.countSet()
+	} else {
+		err = t.countSteps()
+	}
+	if err != nil {
 		return nil, err
 	}
 	for _, at := range t.table.used {
@@ -158,6 +150,18 @@ func (t *Tally) Count(v block.View, set rowset.Set, spec *Spec) (_ Cells, err er
 		t.cells = append(t.cells, Cell{Bucket{Time: e.time, Value: t.spell(e.value), Absent: e.pattern == absent}, int(e.lines)})
 	}
 	return t.cells, nil
+}
+
+// countSet counts t.set: all in t.step, or if t.rows is set, each line in its own.
+func (t *Tally) countSet() error {
+	if t.spec.By == "" {
+		t.countRange(value{pattern: noValue}, 0, t.Lines)
+	} else if name := t.Names.Index(t.spec.By); name < 0 {
+		t.countRange(value{pattern: absent}, 0, t.Lines)
+	} else {
+		return t.countBy(uint32(name))
+	}
+	return nil
 }
 
 // spell returns a value's text, which does not keep the block in memory.

@@ -303,7 +303,8 @@ func (w *world) crashGateway(*node) func() {
 	return func() { w.startGateway(g) }
 }
 
+// stepClock never makes two wrong clocks agree.
 func (w *world) stepClock(s *site) func() {
-	s.skew, w.clockStepped = w.upTo(48*time.Hour)*time.Duration(1-2*w.rand.IntN(2)), true
+	s.skew = time.Duration(s.index*(1-2*w.rand.IntN(2))) * time.Hour
 	return func() { s.skew = 0 }
 }

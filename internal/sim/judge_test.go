@@ -25,8 +25,10 @@ func (w *world) judge(a *answer) (next string) {
 		w.took("a slow reader is cut off")
 	case a.code == http.StatusServiceUnavailable && !w.mustServe(a.began):
 		w.took("a gateway has no map")
-	case a.code == http.StatusTooManyRequests && w.plan.searchBytes != 0:
+	case a.code == http.StatusTooManyRequests && w.plan.searchBytes != 0 && a.reversed:
 		w.took("a search is refused as busy")
+	case a.code == http.StatusTooManyRequests && a.relative() && (!w.mustServe(a.began) || w.anyDestroyed()):
+		w.took("a gateway does not know the time")
 	case a.code != http.StatusOK:
 		w.failf("%v got %d: %s", a, a.code, &a.body)
 	case a.path == "count":
@@ -60,11 +62,13 @@ func (w *world) judgeSummary(a *answer, s *api.Summary) {
 
 	// Every gateway's clock is the bubble's, which is decades from the nodes'.
 	now := epoch.Add(a.began)
-	if relative := !a.form.Has("to") && !a.form.Has("cursor"); relative && len(s.Answered) > 0 && !w.clockStepped &&
+	if a.relative() &&
 		(s.To.Before(now.Add(-time.Second)) || s.To.After(now.Add(a.took+time.Second))) {
 		w.failf("%v took now to be %v, when the nodes' clocks said %v", a, s.To, now)
 	}
 }
+
+func (q *question) relative() bool { return !q.form.Has("to") && !q.form.Has("cursor") }
 
 func (a *answer) wants(s *sent, summary *api.Summary) bool {
 	return summary.From.UnixNano() <= s.Time && s.Time < summary.To.UnixNano() && a.matches(s)
@@ -133,8 +137,7 @@ func (w *world) judgeCount(a *answer) {
 	w.judgeSummary(a, summary)
 	owed := map[*request]bool{}
 	for _, o := range a.owed {
-		// A diverted batch is counted only once its home has said that it lacks it.
-		answered := slices.Contains(summary.Answered, int(o.shard)) && (summary.Status == api.Complete || !w.diverted[o.batch.ID])
+		answered := slices.Contains(summary.Answered, int(o.shard))
 		owed[o.request] = owed[o.request] || answered && !w.expired(o.request)
 	}
 	got, sum := map[string]int64{}, int64(0)

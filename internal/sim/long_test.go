@@ -39,14 +39,14 @@ func TestShare(t *testing.T) {
 
 // spread runs seeds on several processes of a test binary, and passes each
 // outcome to f. A process goes on only while more allows its next seed.
-func spread(binary string, count uint64, f func(outcome), more func(seed uint64) bool) {
+func spread(binary string, from, count uint64, f func(outcome), more func(seed uint64) bool) {
 	var mu sync.Mutex
 	var wg sync.WaitGroup
 	for i := range min(*processes, count) {
 		wg.Go(func() {
 			ctx, cancel := context.WithCancel(context.Background())
 			defer cancel()
-			next, end := *first+i, *first+count
+			next, end := from+i, from+count
 			cmd := exec.CommandContext(ctx, binary, "-test.run=^TestShare$",
 				fmt.Sprint("-first=", next), fmt.Sprint("-seeds=", count-i), fmt.Sprint("-stride=", *processes))
 			out, err := cmd.StdoutPipe()
@@ -81,7 +81,7 @@ func TestLongRun(t *testing.T) {
 	}
 	var total outcome
 	ran, failed, taken := 0, 0, map[string]int{}
-	spread(os.Args[0], *long, func(o outcome) {
+	spread(os.Args[0], *first, *long, func(o outcome) {
 		if o.check(t); o.Violation != "" {
 			failed++
 		}

@@ -31,8 +31,8 @@ func TestMutants(t *testing.T) {
 	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {
 			earliest := outcome{Seed: math.MaxUint64}
-			spread(m.build(t), *mutantSeeds, func(o outcome) {
-				if o.Violation != "" && o.Seed < earliest.Seed {
+			spread(m.build(t), *first, *mutantSeeds, func(o outcome) {
+				if o.Violation != "" && o.Seed < earliest.Seed && passes(o.Seed) {
 					earliest = o
 				}
 			}, func(seed uint64) bool { return seed < earliest.Seed })
@@ -43,6 +43,12 @@ func TestMutants(t *testing.T) {
 			t.Logf("found in %d seeds: %s", earliest.Seed-*first+1, violation)
 		})
 	}
+}
+
+// passes reports whether a seed passes with no bug planted.
+func passes(seed uint64) (ok bool) {
+	spread(os.Args[0], seed, 1, func(o outcome) { ok = o.Violation == "" }, func(uint64) bool { return false })
+	return ok
 }
 
 // build returns a test binary that has the bug. No source file is changed.

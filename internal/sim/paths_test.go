@@ -36,7 +36,7 @@ var rarePaths = []string{
 	"a replica reports progress", "a replica answers as a last resort", "a replica answers with a doubt",
 	"a count asks a home shard about diverted batches", "a gateway searches by a stale map",
 	"an answer is complete", "an answer is partial", "the deadline cuts an answer short", "a later page is read",
-	"a slow reader is cut off", "a search is refused as busy", "a page is found by its keys alone", "a gateway has no map",
+	"a slow reader is cut off", "a search is refused as busy", "a page is found by its keys alone", "a gateway has no map", "a gateway does not know the time",
 
 	"a disk is emptied", "a disk is rolled back", "a bit is flipped", "a node is destroyed",
 	"the power fails between two writes", "damage is found at a start", "damage is found while running",
@@ -49,7 +49,6 @@ var rarePaths = []string{
 // watcher notes the paths that a history takes, mostly from its messages.
 type watcher struct {
 	paths    map[string]bool
-	diverted map[line.BatchID]bool
 	streams  map[streamID]*stream
 	confirms map[flightID][]*msg.Confirm
 }
@@ -72,7 +71,7 @@ type stream struct {
 }
 
 func newWatcher() watcher {
-	return watcher{map[string]bool{}, map[line.BatchID]bool{}, map[streamID]*stream{}, map[flightID][]*msg.Confirm{}}
+	return watcher{map[string]bool{}, map[streamID]*stream{}, map[flightID][]*msg.Confirm{}}
 }
 
 func (w *watcher) took(path string) { w.paths[path] = true }
@@ -97,10 +96,6 @@ func (w *world) observe(from, to *end, id uint64, m msg.Message) {
 		}
 	}
 	switch m := m.(type) {
-	case *msg.Write:
-		if m.Batch.Diverted {
-			w.diverted[m.Batch.ID] = true
-		}
 	case *msg.Confirm:
 		key := flightID{to.owner, id}
 		w.tookIf(len(w.confirms[key]) == 1 && !slices.Equal(w.confirms[key][0].Known, m.Known), "a confirmation is outdated")

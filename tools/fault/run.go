@@ -74,7 +74,7 @@ func newListCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "list", Short: "Name the scenes that run draws from", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			scenes, err := script.Scenes([]string{"*/*"})
+			scenes, err := script.Scenes([]string{"*/*", "*"})
 			for _, s := range scenes {
 				fmt.Fprintln(cmd.OutOrStdout(), s.Name)
 			}

@@ -24,6 +24,7 @@ type entry struct {
 	Write  *Write          `json:",omitempty"`
 	Line   json.RawMessage `json:",omitempty"`
 	Read   *Read           `json:",omitempty"`
+	Round  *Round          `json:",omitempty"`
 	Span   *Span           `json:",omitempty"`
 }
 
@@ -115,6 +116,9 @@ func (r *Recorder) AddWrite(w Write) { r.add(entry{Write: &w}) }
 // AddRead records a search or a count.
 func (r *Recorder) AddRead(read *Read) { r.add(entry{Read: read}) }
 
+// AddRound records a step of the tail.
+func (r *Recorder) AddRound(round Round) { r.add(entry{Round: &round}) }
+
 // AddSpan records a span that has ended.
 func (r *Recorder) AddSpan(s Span) { r.add(entry{Span: &s}) }
 
@@ -162,6 +166,8 @@ func Load(dir string) (*History, error) {
 			h.Writes = append(h.Writes, *e.Write)
 		case e.Read != nil:
 			h.Reads = append(h.Reads, *e.Read)
+		case e.Round != nil:
+			h.Rounds = append(h.Rounds, *e.Round)
 		case e.Span != nil:
 			h.Spans = append(h.Spans, *e.Span)
 		default:

@@ -9,6 +9,8 @@ import (
 	"encoding/json"
 	"net/http"
 	"time"
+
+	"github.com/shardlight/shardlight/api"
 )
 
 // History is a whole record.
@@ -17,9 +19,10 @@ type History struct {
 	Batches []Batch // Batches[i].Number is i
 	Writes  []Write
 	// Lines holds each distinct line that any reply had, as it came.
-	Lines []json.RawMessage
-	Reads []Read
-	Spans []Span
+	Lines  []json.RawMessage
+	Reads  []Read
+	Rounds []Round
+	Spans  []Span
 }
 
 // Header identifies a run.
@@ -81,6 +84,19 @@ type Read struct {
 	// Last is a search's last record, or a count's only one.
 	Last json.RawMessage `json:",omitempty"`
 }
+
+// Round is one step of the run's live tail.
+type Round struct {
+	At time.Duration
+	// Lines indexes History.Lines.
+	Lines []int     `json:",omitempty"`
+	Gaps  []api.Gap `json:",omitempty"`
+	// CaughtUp is set in the last round, if the tail fell quiet after the load.
+	CaughtUp bool `json:",omitempty"`
+}
+
+// Tailed is the filter of the run's live tail.
+var Tailed = Filter{Errors: true}
 
 // Span is something that went on beside the requests.
 type Span struct {

@@ -38,13 +38,14 @@ type Filter struct {
 	Batch  *int `json:",omitempty"`
 }
 
-// Matches says what the query of Path means, with no need to parse it.
+// Matches says what Query means, with no need to parse it.
 func (f *Filter) Matches(l *Line) bool {
 	is := func(want *int, have int) bool { return want == nil || *want == have }
 	return (l.Error || !f.Errors) && is(f.Order, int(l.Order)) && is(f.Sender, int(l.Sender)) && is(f.Batch, int(l.Batch))
 }
 
-func (f *Filter) query(h *Header) string {
+// Query spells f in the query language.
+func (f *Filter) Query(h *Header) string {
 	q := "run:=" + h.RunOf(f.Bulk)
 	if f.Scan {
 		q += ` /\d.payment.*t[0-9a-f]/`
@@ -66,7 +67,7 @@ func (f *Filter) query(h *Header) string {
 
 // Path is the URL of q, less the gateway.
 func (q *Question) Path(h *Header) string {
-	form := url.Values{"q": {q.Filter.query(h)}, "timeout": {q.Timeout.String()}}
+	form := url.Values{"q": {q.Filter.Query(h)}, "timeout": {q.Timeout.String()}}
 	set := func(wanted bool, name, value string) {
 		if wanted {
 			form.Set(name, value)

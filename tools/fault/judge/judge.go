@@ -1,5 +1,5 @@
 // Package judge checks a history against the promises in docs/guarantees.md.
-// It imports nothing of the product, and reads replies with its own types.
+// It shares no logic with the product, and reads replies with its own types.
 //
 // What an answer owes follows from three times on the recorder's clock:
 //
@@ -30,6 +30,7 @@ const (
 	Ordered   Rule = "ordered"
 	Exact     Rule = "exact"
 	Range     Rule = "range"
+	Tail      Rule = "tail"
 	Deadline  Rule = "deadline"
 	Protocol  Rule = "protocol"
 	Available Rule = "available"
@@ -76,6 +77,7 @@ func Check(h *history.History, available bool) *Report {
 			j.checkPage(c, a)
 		}
 	}
+	j.checkTail()
 	j.checkSpans()
 	return j.report
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/tools/fault/history"
 )
 
@@ -93,6 +94,21 @@ func (s *sample) withoutShard1(skip int) {
 	s.search(lines[skip:], changes{"status": partial, "answered": []int{0}, "missing": []changes{{"shard": 1, "reason": "down"}}})
 }
 
+// tail shows the lines that a tail is owed, less the first few.
+func (s *sample) tail(skip int, announce bool) {
+	round := history.Round{At: 2 * time.Second, CaughtUp: true}
+	for i := range s.Lines {
+		if s.Line(&s.Batches[i/batchSize], i%batchSize).Error {
+			round.Lines = append(round.Lines, i)
+		}
+	}
+	if announce {
+		round.Gaps = []api.Gap{{Shard: round.Lines[0] / batchSize}}
+	}
+	round.Lines = round.Lines[skip:]
+	s.Rounds = append(s.Rounds, history.Round{}, round)
+}
+
 func TestEachRuleAndItsEdge(t *testing.T) {
 	const fine Rule = ""
 	const second = time.Second
@@ -133,6 +149,11 @@ func TestEachRuleAndItsEdge(t *testing.T) {
 		"the count": {fine, func(s *sample) { s.read(history.Question{Count: true}, nil, changes{"total": 40}) }},
 		"one more":  {Exact, func(s *sample) { s.read(history.Question{Count: true}, nil, changes{"total": 41}) }},
 		"one fewer": {Exact, func(s *sample) { s.read(history.Question{Count: true}, nil, changes{"total": 39}) }},
+
+		"a whole tail":        {fine, func(s *sample) { s.tail(0, false) }},
+		"a tail that skips":   {Tail, func(s *sample) { s.tail(1, false) }},
+		"a tail with a gap":   {fine, func(s *sample) { s.tail(1, true) }},
+		"a tail that repeats": {Tail, func(s *sample) { s.tail(0, false); s.tail(0, false) }},
 
 		"late":                {Deadline, func(s *sample) { s.search(s.sorted, nil).To = 5 * second }},
 		"late with a stall":   {fine, func(s *sample) { s.search(s.sorted, nil).To = 5 * second; s.span(history.Stall, 3*second, 4*second) }},

@@ -1,12 +1,14 @@
 package rig
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -74,22 +76,51 @@ func flipBits(path string, r *rand.Rand) error {
 	return errors.Join(err, file.Close())
 }
 
-// FillDisk shrinks an isolated member's file system to what it holds.
-func (m *Member) FillDisk() (err error) {
+// FillDisk leaves an isolated member's file system with no room, until free is called.
+//
+// It shrinks the file system to what that holds, again and again, since the member
+// may delete files. Ballast makes what it can free meanwhile a small share.
+func (m *Member) FillDisk() (free func() error, err error) {
+	const ballastBytes = 256 << 20
+	ballast, err := unix.Open(m.dir, unix.O_TMPFILE|unix.O_WRONLY|unix.O_CLOEXEC, 0o600)
+	if err != nil {
+		return nil, os.NewSyscallError("open", err)
+	}
+	for err = unix.EINTR; errors.Is(err, unix.EINTR); {
+		err = unix.Fallocate(ballast, 0, 0, ballastBytes)
+	}
+	if err = cmp.Or(err, m.shrink()); err != nil {
+		return nil, errors.Join(err, unix.Close(ballast))
+	}
+	stop := make(chan struct{})
+	go func() {
+		for {
+			select {
+			case <-stop:
+				return
+			case <-time.After(20 * time.Millisecond):
+				_ = m.shrink() // it has worked once, and is tried again
+			}
+		}
+	}()
+	return func() error {
+		stop <- struct{}{}
+		return errors.Join(m.resize(diskSize), unix.Close(ballast))
+	}, nil
+}
+
+func (m *Member) shrink() (err error) {
 	for range 100 { // it fails if the member has written more meanwhile
 		var stat unix.Statfs_t
-		if err := unix.Statfs(m.dir, &stat); err != nil {
-			return err
+		if err = unix.Statfs(m.dir, &stat); err != nil || stat.Bfree == 0 {
+			break
 		}
-		if err = m.resize(fmt.Sprintf("nr_blocks=%d", max(1, stat.Blocks-stat.Bfree))); err == nil {
+		if err = m.resize(fmt.Sprintf("nr_blocks=%d", stat.Blocks-stat.Bfree)); err == nil {
 			break
 		}
 	}
 	return err
 }
-
-// FreeDisk undoes FillDisk.
-func (m *Member) FreeDisk() error { return m.resize(diskSize) }
 
 func (m *Member) resize(option string) error {
 	return os.NewSyscallError("mount", unix.Mount("", m.dir, "", unix.MS_REMOUNT, option))

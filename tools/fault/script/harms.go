@@ -148,10 +148,19 @@ var flippedBits = harm{name: "flipped-bits", effect: stops, destroys: true, appl
 var fullDisk = harm{name: "full-disk", effect: blocks, isolated: true, apply: func(h *harming) func() {
 	// etcd ends its process when it cannot write. A service manager would start it again.
 	h.all(func(m *rig.Member) { m.MayCrash.Store(m.Role == rig.Control) })
-	h.try((*rig.Member).FillDisk)
+	frees := make(chan func() error, len(h.victims))
+	h.all(func(m *rig.Member) {
+		free, err := m.FillDisk()
+		if h.check(err); err == nil {
+			frees <- free
+		}
+	})
+	close(frees)
 	h.sleep(time.Second) // until a node next looks, its log has room set aside
 	return func() {
-		h.try((*rig.Member).FreeDisk)
+		for free := range frees {
+			h.check(free())
+		}
 		h.sleep(100 * time.Millisecond)
 		h.all(func(m *rig.Member) { m.MayCrash.Store(false) })
 	}

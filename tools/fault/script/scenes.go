@@ -80,8 +80,9 @@ func allScenes() (scenes []Scene) {
 		Scene{Name: "storm/one-shard", weight: 12, isolated: true, play: func(d *Director) { d.storm(append(d.replicas(), oneControl.pick(d)...)) }},
 		Scene{Name: "lose/lagging-survivor", weight: 6, isolated: true, play: (*Director).loseOneCopy},
 		Scene{Name: "lose/two-disks", weight: 80, isolated: true, last: true, play: (*Director).loseTwoDisks},
-		Scene{Name: "overload/ingest", weight: 1, play: func(d *Director) { d.overload("ingest", d.t.FloodWrite) }},
-		Scene{Name: "overload/search", weight: 1, play: func(d *Director) { d.overload("search", d.t.FloodRead) }},
+		// These take all the CPU that they can get, so "*/*" leaves them out.
+		Scene{Name: "overload-ingest", weight: 1, play: func(d *Director) { d.overload("ingest", d.t.FloodWrite) }},
+		Scene{Name: "overload-search", weight: 1, play: func(d *Director) { d.overload("search", d.t.FloodRead) }},
 	)
 }
 

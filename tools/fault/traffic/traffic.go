@@ -28,6 +28,7 @@ type Traffic struct {
 	gateways *gateways
 	// Cluster makes the requests that are no part of the record.
 	Cluster *client.Client
+	tails   *client.Client
 
 	requests sync.WaitGroup
 	chains   atomic.Int64
@@ -46,6 +47,10 @@ func Open(ctx context.Context, access client.Config, dir string, seed uint64, di
 	if err != nil {
 		return nil, err
 	}
+	tails, err := client.New(access)
+	if err != nil {
+		return nil, err
+	}
 	gateways, err := newGateways(access)
 	if err != nil {
 		return nil, err
@@ -61,7 +66,7 @@ func Open(ctx context.Context, access client.Config, dir string, seed uint64, di
 	recorder, err := history.Create(dir, history.Header{
 		Run: "r" + strconv.FormatUint(rand.Uint64(), 36), Seed: seed, Shards: len(status.Shards), Directed: directed,
 	})
-	return &Traffic{Recorder: recorder, gateways: gateways, Cluster: cluster}, err
+	return &Traffic{Recorder: recorder, gateways: gateways, Cluster: cluster, tails: tails}, err
 }
 
 // Start begins the steady load. stop ends it, and waits for the last replies.
@@ -87,15 +92,21 @@ func (t *Traffic) Start(rates Rates) (stop func()) {
 	stream(rates.Lines/meanBatch, 256, func(r *rand.Rand) { t.send(ctx, r) })
 	stream(rates.BulkLines/bulkBatch, 16, func(r *rand.Rand) { t.deliver(ctx, t.newBatch(r, bulkBatch, true, true), r) })
 	stream(rates.Reads, 1024, func(r *rand.Rand) { t.ask(t.question(r), r) })
+	loadEnded, endLoad := context.WithCancel(context.Background())
+	var tail sync.WaitGroup
+	tail.Go(func() { t.follow(loadEnded) })
 	return sync.OnceFunc(func() {
 		cancel()
 		t.requests.Wait()
+		endLoad()
+		tail.Wait()
 	})
 }
 
 // Close ends the record.
 func (t *Traffic) Close() error {
 	t.Cluster.Close()
+	t.tails.Close()
 	t.gateways.http.CloseIdleConnections()
 	return t.Recorder.Close()
 }

@@ -1,0 +1,57 @@
+package judge
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardlight/shardlight/tools/fault/history"
+)
+
+// checkTail requires that the tail repeats no line, and that it skips none
+// without announcing a gap.
+func (j *judge) checkTail() {
+	shown := map[place]time.Duration{}
+	lastGap := make([]time.Duration, j.Shards)
+	for _, round := range j.Rounds {
+		when := history.Period{From: round.At, To: round.At}
+		for _, gap := range round.Gaps {
+			j.report.Tally["tail gaps: "+gap.Reason]++
+			lastGap[gap.Shard] = round.At
+		}
+		for _, index := range round.Lines {
+			s := &j.seen[index]
+			at := placeOf(&s.Line)
+			if s.flaw != nil || !history.Tailed.Matches(&s.Line) {
+				j.violate(Genuine, when, "the tail showed %s", j.Lines[index])
+			} else if before, again := shown[at]; again {
+				j.violate(Tail, when, "%v came again from shard %d, after it came at %.3f s", at, s.shard, before.Seconds())
+			}
+			shown[at] = round.At
+		}
+	}
+	j.report.Tally["lines tailed"] += len(shown)
+	if len(j.Rounds) == 0 || len(j.spans[history.Loss]) > 0 {
+		return
+	}
+	if last := j.Rounds[len(j.Rounds)-1]; !last.CaughtUp {
+		if j.Directed {
+			j.violate(Tail, history.Period{From: last.At, To: last.At}, "the tail never caught up")
+		}
+		return
+	}
+	skipped := map[int32]bool{}
+	for i := range j.lines {
+		l := &j.lines[i]
+		f, known := j.fates[l.Batch], j.known[placeOf(l)]
+		if _, came := shown[placeOf(l)]; came || f.saved == never || f.sent < j.Rounds[0].At || !history.Tailed.Matches(l) || skipped[l.Batch] {
+			continue
+		}
+		announced := slices.Max(lastGap)
+		if f.oneShard() && known != nil && known.shard != severalShards {
+			announced = lastGap[known.shard]
+		}
+		if skipped[l.Batch] = true; announced < f.sent {
+			j.violate(Tail, history.Period{From: f.sent, To: f.saved}, "%v was skipped with no gap (%d attempts, ID and shard %v)", placeOf(l), f.attempts, known)
+		}
+	}
+}

@@ -142,3 +142,15 @@ func TestServiceGoesOnThroughAMove(t *testing.T) {
 		t.Errorf("only %d reads ran", reads)
 	}
 }
+
+func TestPullsLeaveABacklogThatIsBeingAppended(t *testing.T) {
+	w := newWorld(t, 1)
+	w.nodes[c].free[Appends] = w.now.Add(3 * calmPullInterval)
+	for range 2 * farBehind {
+		w.write(a, b, c)
+	}
+	w.run(4 * calmPullInterval)
+	if w.sent[fetchKind] != 0 {
+		t.Errorf("%d fetches for batches that had arrived", w.sent[fetchKind])
+	}
+}

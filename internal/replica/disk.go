@@ -25,6 +25,8 @@ type disk struct {
 	cursorsAt          time.Time // when moved cursors are due to be stored
 
 	syncing    bool
+	stallAt    time.Time // when the sync under way counts as stalled
+	stalled    bool
 	syncFailed bool
 	unwritable bool
 	retryAt    time.Time
@@ -53,6 +55,9 @@ func (r *Replica) whenStored(then func(stored bool)) {
 	}
 }
 
+// failing reports whether the disk takes no writes, and is not merely busy.
+func (r *Replica) failing() bool { return r.syncFailed || r.stalled || r.unwritable }
+
 // checkWritable returns why senders' writes cannot be taken, or nil.
 func (r *Replica) checkWritable() error {
 	err := r.log.Writable()
@@ -66,7 +71,7 @@ func (r *Replica) advanceDisk() {
 		r.retryAt = r.now.Add(diskRetry)
 		r.due(r.retryAt)
 	}
-	if r.syncing || r.syncFailed && (r.stopped || !r.due(r.retryAt)) {
+	if r.stalled = r.syncing && r.due(r.stallAt); r.syncing || r.syncFailed && (r.stopped || !r.due(r.retryAt)) {
 		return
 	}
 	if save := !r.stored() || !r.cursorsAt.IsZero() && r.due(r.cursorsAt); save || r.durable < r.end || r.syncFailed {
@@ -86,7 +91,8 @@ func (r *Replica) sync(save bool) {
 	var durable, hole line.Pos
 	var bounded bool
 	var err error
-	r.syncing = true
+	r.syncing, r.stallAt = true, r.now.Add(stalledAfter)
+	r.due(r.stallAt)
 	r.run(Syncs, func() {
 		if discard {
 			err = r.log.Discard(record)

@@ -69,6 +69,10 @@ const (
 	caughtUpWithin = 2 * time.Second
 	// cursorSaveInterval bounds what a restarted replica lists again.
 	cursorSaveInterval = 10 * time.Second
+	// stalledAfter is how long an fsync may take before the disk is reported as
+	// failing. A disk that hangs stores no incarnation and no epoch, so as a
+	// member it would keep any peer that restarts from being proven.
+	stalledAfter = 5 * time.Second
 	// diskRetry is how often a failing disk is tried again.
 	diskRetry = 500 * time.Millisecond
 )

@@ -264,3 +264,19 @@ func TestRestartOnFullDisksAnswersAndConfirmsNothing(t *testing.T) {
 	w.save(a, b)
 	w.expectRead(c, 0)
 }
+
+func TestHungDiskIsReportedSoThatItCanBeDropped(t *testing.T) {
+	w := newWorld(t, 1)
+	w.nodes[c].syncTime = time.Hour
+	w.save(a, b, c)
+	w.await("a report", func() bool { return w.nodes[c].replica.Report().Failing })
+	wr := w.write(c)
+	w.shrink(c)
+	if refuse, _ := wr.replies[c].(*msg.Refuse); refuse == nil || refuse.Reason != msg.ReasonDisk {
+		t.Errorf("c replied %+v", wr.replies[c])
+	}
+	w.crash(a)
+	w.start(a)
+	w.run(time.Second)
+	w.expectRead(a, 0)
+}

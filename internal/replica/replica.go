@@ -174,7 +174,7 @@ func (r *Replica) Shard() shardmap.Shard { return r.config }
 func (r *Replica) Report() shardmap.Report {
 	report := shardmap.Report{
 		Shard: r.config.ID, Epoch: r.storedEpoch,
-		Proven: r.proven, Synced: r.synced && r.lag() <= farBehind, Lost: r.lost, Failing: r.syncFailed || r.unwritable,
+		Proven: r.proven, Synced: r.synced && r.lag() <= farBehind, Lost: r.lost, Failing: r.failing(),
 	}
 	for _, p := range r.peers {
 		awaited := !p.told || !p.pulled && r.allTold()

@@ -151,7 +151,7 @@ func (r *Replica) lookUp(t *transfer) {
 	}
 	// Behind the appends, a lookup finds the batches that have just arrived.
 	queue := Appends
-	if len(t.missing) > farBehind {
+	if len(t.missing) > farBehind && !t.waited {
 		queue = Bulk
 	}
 	refs := t.missing
@@ -169,15 +169,15 @@ func (r *Replica) lookUp(t *transfer) {
 		}
 	}, func() {
 		t.missing, t.lacked, t.stage = missing, len(missing), toFetch
-		switch few := len(missing) <= farBehind; {
+		switch {
 		case !t.live():
 		case err != nil:
 			r.fail(t, msg.ReasonDisk)
 		case len(missing) == 0:
 			r.finish(t)
-		case t.urgent && !few:
+		case t.urgent && len(missing) > farBehind:
 			r.fail(t, msg.ReasonBehind)
-		case !t.urgent && few && r.proven && t.peer.synced && !t.waited:
+		case !t.urgent && t.listing.Left == 0 && r.proven && t.peer.synced && !t.waited:
 			t.stage, t.at, t.waited = toLookUp, r.now.Add(inFlightGrace), true
 			r.yield(t.peer)
 		case len(missing) == len(t.listing.Refs) && t.listing.Segment.First > r.end:

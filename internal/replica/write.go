@@ -64,7 +64,7 @@ func (r *Replica) Write(b *line.Batch, reply func(msg.Message)) {
 func (r *Replica) room(bytes int) msg.Reason {
 	err := r.checkWritable()
 	switch {
-	case r.syncFailed || r.unwritable:
+	case r.failing():
 		return msg.ReasonDisk
 	case err != nil || r.writeBytes > 0 && r.writeBytes+bytes > maxWriteBytes:
 		return msg.ReasonBusy

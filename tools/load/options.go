@@ -106,6 +106,10 @@ func (o *options) faultFlags(flags *pflag.FlagSet) {
 		var fault procs.Fault
 		return plan(text, &fault, &fault.At)
 	})
+	flags.Func("wipe", "`AT:NAMES`: kill those nodes and delete their replicas (repeatable)", func(text string) error {
+		fault := procs.Fault{Wipe: true}
+		return plan(text, &fault, &fault.At)
+	})
 	flags.Func("pause", "`AT:FOR:NAMES`: stop those members for a while (repeatable)", func(text string) error {
 		var fault procs.Fault
 		if err := plan(text, &fault, &fault.At, &fault.For); err != nil || fault.For > 0 {

@@ -2,8 +2,11 @@ package procs
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"syscall"
@@ -16,6 +19,7 @@ import (
 type Fault struct {
 	At, For time.Duration
 	Members []string
+	Wipe    bool // a killed node also loses its replicas
 }
 
 // Faults is what goes wrong during a run.
@@ -67,6 +71,8 @@ func (f Faults) run(ctx context.Context, c *Cluster, start time.Time, seed uint6
 			what := "kill "
 			if fault.For > 0 {
 				what = fmt.Sprintf("pause %v ", fault.For)
+			} else if fault.Wipe {
+				what = "wipe "
 			}
 			mu.Lock()
 			events = append(events, Event{time.Now().Unix(), what + strings.Join(fault.Members, " ")})
@@ -75,7 +81,12 @@ func (f Faults) run(ctx context.Context, c *Cluster, start time.Time, seed uint6
 			current := c.current()
 			for _, name := range fault.Members {
 				m, _ := current.member(name)
-				each.Go(func() error { return m.strike(ctx, fault.For) })
+				each.Go(func() error {
+					if fault.Wipe {
+						return m.wipe()
+					}
+					return m.strike(ctx, fault.For)
+				})
 			}
 			return each.Wait()
 		})
@@ -97,6 +108,18 @@ func (f Faults) run(ctx context.Context, c *Cluster, start time.Time, seed uint6
 	}
 	err = group.Wait()
 	return events, err
+}
+
+// wipe kills a node and deletes its replicas. It moves them aside while the node
+// is stopped, since "up" starts a dead one again at once.
+func (m Member) wipe() error {
+	if !m.running() {
+		return fmt.Errorf("%s is not running as process %d", m.Name, m.PID)
+	}
+	shards, aside := filepath.Join(m.Dir, "shards"), filepath.Join(m.Dir, "wiped")
+	return errors.Join(
+		syscall.Kill(m.PID, syscall.SIGSTOP), os.Rename(shards, aside),
+		syscall.Kill(m.PID, syscall.SIGKILL), os.RemoveAll(aside))
 }
 
 // strike pauses the member, or kills it if pause is 0.

@@ -72,7 +72,7 @@ func cpuTime() time.Duration {
 // BenchmarkIngest reports the CPU time of each stage for one line and one copy.
 func BenchmarkIngest(b *testing.B) {
 	var encode, add, seal, merge time.Duration
-	var lines, payload, disk int64
+	var lines, payload, disk, cached int64
 	timed := func(total *time.Duration, fn func()) {
 		start := cpuTime()
 		fn()
@@ -98,10 +98,11 @@ func BenchmarkIngest(b *testing.B) {
 			})
 			timed(&seal, func() { segments = append(segments, segmentOf(b, cache, table.Snapshot())) })
 		}
+		cached += cache.bytes
 		timed(&merge, func() { disk += int64(len(fileOf(b, nil, segments...))) })
 	}
 	for unit, total := range map[string]int64{
-		"encode-ns": int64(encode), "add-ns": int64(add), "seal-ns": int64(seal), "merge-ns": int64(merge), "payload-B": payload, "disk-B": disk,
+		"encode-ns": int64(encode), "add-ns": int64(add), "seal-ns": int64(seal), "merge-ns": int64(merge), "payload-B": payload, "disk-B": disk, "cached-B": cached,
 	} {
 		b.ReportMetric(float64(total)/float64(lines), unit+"/line")
 	}

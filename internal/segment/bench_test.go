@@ -200,6 +200,7 @@ func BenchmarkSearch(b *testing.B) {
 		{"expression-order", `/(refund|declaration) for order \d+-41\d\d/`, ""},
 		{"compare", "status:>=500", ""},
 		{"all", "*", ""},
+		{"errors", "level:error", ""},
 		{"service", "service:payments", ""},
 		{"errors-by-service", "level:error", "service"},
 		{"status-by-region", "status:>=500", "region"},

@@ -11,7 +11,6 @@ import (
 	"github.com/shardlight/shardlight/internal/segment/memo"
 	"github.com/shardlight/shardlight/internal/segment/rowset"
 	"github.com/shardlight/shardlight/internal/segment/tally"
-	"github.com/shardlight/shardlight/internal/segment/variant"
 )
 
 // counter takes the blocks of a source one at a time.
@@ -52,7 +51,7 @@ func (n *counter) Next() (done bool, err error) {
 		if n.blocks = n.blocks[1:]; b.MaxTime < n.spec.From || b.MinTime >= n.spec.To || b.Lines == 0 {
 			continue
 		}
-		if time, ok := n.spec.OneStep(&b.Summary); ok && !variant.NoSummary && n.plan.matchesAll() && n.spec.By == "" && b.Diverted == 0 {
+		if time, ok := n.spec.OneStep(&b.Summary); ok && n.plan.matchesAll() && n.spec.By == "" && b.Diverted == 0 {
 			tally.Add(&n.counts.Buckets, Bucket{Time: time}, b.Lines)
 			continue
 		}
@@ -73,7 +72,7 @@ func (n *counter) count(b *blockRef) error {
 	if err != nil {
 		return err
 	}
-	whole := n.spec.From <= v.MinTime && v.MaxTime < n.spec.To && v.Diverted == 0 && !variant.NoMemo
+	whole := n.spec.From <= v.MinTime && v.MaxTime < n.spec.To && v.Diverted == 0
 	if whole {
 		if cells, ok := v.Memo.Get(n.key).(tally.Cells); ok {
 			cells.AddTo(&n.counts.Buckets)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/shardlight/shardlight/internal/line"
 	"github.com/shardlight/shardlight/internal/segment/block"
-	"github.com/shardlight/shardlight/internal/segment/variant"
 )
 
 const (
@@ -124,7 +123,7 @@ func (m *Memtable) Full() bool {
 }
 
 func isFull(lines, batches, bytes int) bool {
-	return lines > (block.MaxLines-line.MaxBatchLines)/variant.Shrink || batches >= block.MaxBatches || bytes > block.MaxBytes*3/4
+	return lines > block.MaxLines-line.MaxBatchLines || batches >= block.MaxBatches || bytes > block.MaxBytes*3/4
 }
 
 func (s *snapshot) Find(ref line.BatchRef) (line.Pos, error) {

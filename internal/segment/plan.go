@@ -12,7 +12,6 @@ import (
 	"github.com/shardlight/shardlight/internal/segment/match"
 	"github.com/shardlight/shardlight/internal/segment/memo"
 	"github.com/shardlight/shardlight/internal/segment/rowset"
-	"github.com/shardlight/shardlight/internal/segment/variant"
 )
 
 // Plan is a query prepared for any number of Sources. It is safe for concurrent
@@ -38,7 +37,7 @@ func (p *Plan) matchesAll() bool { return p.root.Op == query.All }
 
 // match is match.Matcher's Match, unless the block remembers the answer.
 func (p *Plan) match(v block.View, set rowset.Set) (rowset.Set, bool, error) {
-	if packed, ok := v.Memo.Get(p.key).(rowset.Packed); ok && !variant.NoMemo {
+	if packed, ok := v.Memo.Get(p.key).(rowset.Packed); ok {
 		if packed.Empty() {
 			return set, false, nil
 		}
@@ -58,7 +57,7 @@ func (p *Plan) match(v block.View, set rowset.Set) (rowset.Set, bool, error) {
 	p.idle = append(p.idle, m)
 	p.mu.Unlock()
 	switch {
-	case variant.NoMemo || err != nil || p.matchesAll():
+	case err != nil || p.matchesAll():
 	case found:
 		packed := set.Pack()
 		v.Memo.Put(p.key, packed, packed.Bytes())

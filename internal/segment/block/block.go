@@ -29,7 +29,6 @@ import (
 	"github.com/shardlight/shardlight/internal/line"
 	"github.com/shardlight/shardlight/internal/segment/memo"
 	"github.com/shardlight/shardlight/internal/segment/pattern"
-	"github.com/shardlight/shardlight/internal/segment/variant"
 )
 
 // The limits of a block. One batch may pass MaxBytes.
@@ -97,7 +96,7 @@ func (s *Summary) Add(other *Summary) {
 
 // Fits reports whether what s sums up can be one block.
 func (s *Summary) Fits() bool {
-	return s.Lines <= MaxLines/variant.Shrink && s.Batches <= MaxBatches && s.Bytes <= MaxBytes
+	return s.Lines <= MaxLines && s.Batches <= MaxBatches && s.Bytes <= MaxBytes
 }
 
 // Span is where a batch's rows and common fields begin.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/shardlight/shardlight/internal/line"
 	"github.com/shardlight/shardlight/internal/segment/pattern"
-	"github.com/shardlight/shardlight/internal/segment/variant"
 )
 
 // In a smaller batch, fields often have one value by chance, and taking them
@@ -85,14 +84,14 @@ func (w *builder) block() *Block {
 // addCommons finds the fields that have one value throughout. Their names get
 // the numbers from 1 to len(w.commons).
 func (w *builder) addCommons(records []line.Record) {
-	if len(records) < minCommonLines || variant.NoCommon {
+	if len(records) < minCommonLines {
 		return
 	}
 	first := records[0].Fields
 	// Bounds the time spent on fields that move about within wide records.
 	searches := 64 * len(records)
 	for at, f := range first {
-		same := f.Name != levelField || variant.NoLevel
+		same := f.Name != levelField
 		for i := len(records) - 1; same && i > 0; i-- {
 			if fields := records[i].Fields; at < len(fields) && fields[at].Name == f.Name {
 				same = fields[at].Value == f.Value
@@ -133,17 +132,9 @@ func (w *builder) split(r *line.Record) uint32 {
 			recent.pattern = w.splitValue(recent.name, f.Value, recent.pattern)
 			recent.end = len(w.cells)
 		}
-		if variant.ByService && f.Name == "service" {
-			for _, c := range []byte(f.Value) {
-				kin = kin*31 + uint16(c)
-			}
-		}
-		if f.Name == levelField && f.Value != "" && !variant.NoLevel {
+		if f.Name == levelField && f.Value != "" {
 			kin += uint16(f.Value[0]) * 251
 		}
-	}
-	if variant.NoKin {
-		kin = 0
 	}
 	w.shape[0], w.shape[1] = byte(kin), byte(kin>>8)
 	return w.endShape()

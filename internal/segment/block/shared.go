@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/shardlight/shardlight/internal/segment/codec"
-	"github.com/shardlight/shardlight/internal/segment/variant"
 )
 
 // tryShared writes parts, which have the same number of slots, as a shared page
@@ -18,7 +17,7 @@ func (w *pageWriter) tryShared(parts []uint32) bool {
 		size, lines = size+partSize, lines+partLines
 	}
 	slots := int(w.Parts[parts[0]].Slots)
-	if variant.NoShared || slots == 0 || lines < minSharedLines || lines > MaxLines || size < minSharedWidth*lines {
+	if slots == 0 || lines < minSharedLines || lines > MaxLines || size < minSharedWidth*lines {
 		return false
 	}
 	s := bufferPool.Get().(*buffers)

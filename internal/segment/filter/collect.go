@@ -10,7 +10,6 @@ import (
 	"github.com/shardlight/shardlight/internal/segment/block"
 	"github.com/shardlight/shardlight/internal/segment/pattern"
 	"github.com/shardlight/shardlight/internal/segment/rowset"
-	"github.com/shardlight/shardlight/internal/segment/variant"
 )
 
 // word is one word of a pattern's text.
@@ -49,26 +48,8 @@ var collectors = sync.Pool{New: func() any { return new(collector) }}
 
 // Append appends the filter of a block that is wholly in memory.
 func Append(dst []byte, b *block.Block, pause block.Pause) []byte {
-	if variant.NoFilter {
-		return appendFilter(dst, nil)
-	}
 	c := collectors.Get().(*collector)
 	defer collectors.Put(c)
-	return appendFilter(dst, c.collect(b, pause))
-}
-
-// Keys returns the keys of a block that is wholly in memory.
-func Keys(b *block.Block, pause block.Pause) []uint64 { return new(collector).collect(b, pause) }
-
-// BestKey returns a leaf's most telling key.
-func BestKey(n *query.Node) (key uint64, ok bool) {
-	if keys := termKeys(n.Terms); len(keys) > 0 {
-		return keys[0], true
-	}
-	return 0, false
-}
-
-func (c *collector) collect(b *block.Block, pause block.Pause) []uint64 {
 	c.keys, c.sites = slices.Grow(c.keys[:0], 3*b.Lines+b.Bytes/128), slices.Grow(c.sites[:0], 3*b.Patterns.Len())
 	c.sitesEnd = append(c.sitesEnd[:0], 0)
 	clear(c.recent[:])
@@ -84,7 +65,7 @@ func (c *collector) collect(b *block.Block, pause block.Pause) []uint64 {
 			pause()
 		}
 	}
-	return c.keys
+	return appendFilter(dst, c.keys)
 }
 
 // add adds a key, unless it is the last one again.

@@ -14,7 +14,6 @@ import (
 
 	"github.com/shardlight/shardlight/internal/query"
 	"github.com/shardlight/shardlight/internal/segment/codec"
-	"github.com/shardlight/shardlight/internal/segment/variant"
 )
 
 // BucketSize divides the size of every filter.
@@ -38,9 +37,6 @@ func nextBit(state uint64) (next, bit uint64) {
 // appendFilter appends the filter of keys, which may repeat.
 func appendFilter(dst []byte, keys []uint64) []byte {
 	buckets := distinct(keys)*bitsPerKey/bucketBits + 1
-	if variant.WideFilter {
-		buckets = buckets * 16 / bitsPerKey
-	}
 	start := len(dst)
 	dst = append(dst, make([]byte, buckets*BucketSize)...)
 	for _, key := range keys {
@@ -90,9 +86,6 @@ type Test struct {
 
 // NewTest returns the test for a query.
 func NewTest(n *query.Node) *Test {
-	if variant.NoFilter {
-		return nil
-	}
 	t := &Test{keys: termKeys(n.Terms)}
 	if n.Op == query.And || n.Op == query.Or {
 		for _, child := range n.Children {

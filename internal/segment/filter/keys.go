@@ -7,7 +7,6 @@ import (
 
 	"github.com/shardlight/shardlight/internal/query"
 	"github.com/shardlight/shardlight/internal/segment/pattern"
-	"github.com/shardlight/shardlight/internal/segment/variant"
 )
 
 // A key is the hash of some folded text. A block's filter has a key for
@@ -68,13 +67,13 @@ func wordKey(word string) (key uint64, ok bool) {
 	return xxh3.HashString(word), true
 }
 
-func isJoiner(gap string) bool { return !variant.Words && (gap == "-" || gap == "_" || gap == "/") }
+func isJoiner(gap string) bool { return gap == "-" || gap == "_" || gap == "/" }
 
 // lead returns what stands for the first of two joined words, which is folded,
 // or 0 if it and the joiner begin no pair.
 func lead(word string, joiner byte) uint64 {
 	cell := numberOf(word)
-	if cell == 0 && joiner == '-' && !variant.NumberPairs {
+	if cell == 0 && joiner == '-' {
 		return xxh3.HashString(word) | 1<<63
 	}
 	return cell

@@ -4,7 +4,6 @@ import (
 	"sync/atomic"
 
 	"github.com/shardlight/shardlight/internal/segment/block"
-	"github.com/shardlight/shardlight/internal/segment/variant"
 )
 
 // Making a filter costs about as much as searching its block this many times.
@@ -22,7 +21,7 @@ type Lazy struct {
 func (l *Lazy) Passes(t *Test, b *block.Block) bool {
 	filter := l.filter.Load()
 	if filter == nil {
-		if variant.NoLazy || l.wanted.Add(1) != lazyAfter {
+		if l.wanted.Add(1) != lazyAfter {
 			return true
 		}
 		filter = new(Append(nil, b, block.NoPause))

@@ -9,7 +9,6 @@ import (
 
 	"github.com/shardlight/shardlight/internal/query"
 	"github.com/shardlight/shardlight/internal/segment/pattern"
-	"github.com/shardlight/shardlight/internal/segment/variant"
 )
 
 // verdict is what a leaf makes of all the values of one pattern.
@@ -68,9 +67,6 @@ type leaf struct {
 func newLeaf(n *query.Node, m *Matcher) *leaf {
 	whole := n.Op == query.Text || n.Op == query.Exact
 	l := &leaf{Node: n, matcher: m, need: pattern.NeedOf(n.Needles, whole), touchesSlots: true}
-	if variant.NoSketch {
-		l.need = pattern.Need{}
-	}
 	if n.Op == query.Regexp || n.Op == query.Compare || n.Op == query.Present {
 		return l
 	}

@@ -16,7 +16,6 @@ import (
 	"github.com/shardlight/shardlight/internal/query"
 	"github.com/shardlight/shardlight/internal/segment/block"
 	"github.com/shardlight/shardlight/internal/segment/rowset"
-	"github.com/shardlight/shardlight/internal/segment/variant"
 )
 
 // Matcher is a query and what it has learnt about patterns so far. It is for
@@ -186,7 +185,7 @@ func (r *run) prepareVerdicts(l *leaf, name int) {
 	if r.sketches = nil; name <= block.Message {
 		r.sketches = r.Sketches()
 		n = len(r.sketches.Sketches)
-		if !variant.NoLasting && l.edition == 0 && l.matcher.lasting < maxLasting {
+		if l.edition == 0 && l.matcher.lasting < maxLasting {
 			l.edition, l.matcher.lasting = r.sketches.Edition, l.matcher.lasting+1
 		}
 	}

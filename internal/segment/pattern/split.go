@@ -3,8 +3,6 @@ package pattern
 import (
 	"math/bits"
 	"strings"
-
-	"github.com/shardlight/shardlight/internal/segment/variant"
 )
 
 // The classes of ASCII letters and digits. Other bytes have class 0.
@@ -124,7 +122,7 @@ func (s *Splitter) Split(value string) (pattern []byte, cells []uint64) {
 		s.buf = make([]byte, headerRoom+2*len(value))
 	}
 	s.end, s.copied, s.n = headerRoom, 0, 0
-	for floor := s.splitHexID(value); !variant.NoSlots; {
+	for floor := s.splitHexID(value); ; {
 		at := nextDigitOrEscape(value, floor)
 		if at == len(value) || s.end-headerRoom+at-s.copied > maxOffset-maxID || s.n > MaxSlots-maxID/wordBytes {
 			break
@@ -147,7 +145,7 @@ func (s *Splitter) Split(value string) (pattern []byte, cells []uint64) {
 // splitHexID is a short cut for a value that is just a trace or span ID. It
 // returns how much of value it took.
 func (s *Splitter) splitHexID(value string) int {
-	if variant.NoSlots || variant.NoHex || len(value) != hexDigits && len(value) != 2*hexDigits {
+	if len(value) != hexDigits && len(value) != 2*hexDigits {
 		return 0
 	}
 	var cells [2]uint64
@@ -221,7 +219,7 @@ func (s *Splitter) splitRun(v string, floor, first int) (end int) {
 		rest |= classes[v[end]]
 	}
 	class |= rest
-	if end-start == 8 && !variant.NoHex {
+	if end-start == 8 {
 		if kind, ok := uuidAt(v[start:]); ok {
 			for _, n := range [...]int{8, 4, 4, 4, 12} {
 				s.addHex(v, kind, start, start+n)
@@ -232,7 +230,7 @@ func (s *Splitter) splitRun(v string, floor, first int) (end int) {
 	}
 	kind, hex := hexKind(class)
 	switch fits := afterDigits-first <= MaxDigits; {
-	case end-start > maxID, variant.NoHex && hex && class != digit && end-start >= minHexID:
+	case end-start > maxID:
 	case class == digit && fits:
 		s.add(v, Number, number, first, afterDigits)
 	case hex && end-start >= minHexID:

@@ -5,7 +5,6 @@ import (
 
 	"github.com/shardlight/shardlight/internal/segment/memo"
 	"github.com/shardlight/shardlight/internal/segment/rowset"
-	"github.com/shardlight/shardlight/internal/segment/variant"
 )
 
 // Late lines make most blocks span several steps of a histogram. Nearly all
@@ -50,7 +49,7 @@ func (t *Tally) countSteps() (err error) {
 // steps returns the lines in each step, or nil if it is better to read times.
 func (t *Tally) steps() ([]stepLines, error) {
 	spec := t.spec
-	if variant.NoSteps || spec.Step <= 0 || t.MinTime < spec.From || t.MaxTime >= spec.To || uint64(t.MaxTime-t.MinTime)/uint64(spec.Step) > maxSteps-2 {
+	if spec.Step <= 0 || t.MinTime < spec.From || t.MaxTime >= spec.To || uint64(t.MaxTime-t.MinTime)/uint64(spec.Step) > maxSteps-2 {
 		return nil, nil
 	}
 	key := memo.Key{Lo: uint64(spec.Step)}

@@ -3,7 +3,6 @@ package history
 import (
 	"math/rand/v2"
 	"strconv"
-	"strings"
 	"time"
 )
 
@@ -54,10 +53,18 @@ func (h *Header) Line(b *Batch, i int) Line {
 }
 
 // Message is the line's text, which begins with its batch and its place in it.
-func (l Line) Message() string {
+func (l Line) Message() string { return string(l.appendMessage(nil)) }
+
+func (l Line) appendMessage(text []byte) []byte {
 	noise := rand.NewPCG(uint64(l.Batch), uint64(l.Index)).Uint64()
-	return strconv.Itoa(int(l.Batch)) + "/" + strconv.Itoa(int(l.Index)) + " payment for order " + orderName(int(l.Order)) +
-		" trace t" + strconv.FormatUint(noise, 16) + strings.Repeat(" waiting for the card network", int(noise%8))
+	text = strconv.AppendInt(text, int64(l.Batch), 10)
+	text = strconv.AppendInt(append(text, '/'), int64(l.Index), 10)
+	text = append(append(text, " payment for order "...), orderName(int(l.Order))...)
+	text = strconv.AppendUint(append(text, " trace t"...), noise, 16)
+	for range noise % 8 {
+		text = append(text, " waiting for the card network"...)
+	}
+	return text
 }
 
 // FieldNames lists the fields that Field knows. Every line also has "run".
@@ -88,11 +95,11 @@ func (h *Header) RunOf(bulk bool) string {
 
 // Body spells b as a request. None of its text needs escaping.
 func (h *Header) Body(b *Batch) []byte {
-	body := make([]byte, 0, b.Size*300)
+	body := make([]byte, 0, b.Size*330)
 	for i := range b.Size {
 		l := h.Line(b, i)
 		body = time.Unix(0, l.Time).UTC().AppendFormat(append(body, `{"time":"`...), time.RFC3339Nano)
-		body = append(append(body, `","message":"`...), l.Message()...)
+		body = l.appendMessage(append(body, `","message":"`...))
 		for _, name := range FieldNames {
 			body = append(body, `","`+name+`":"`+l.Field(name)...)
 		}

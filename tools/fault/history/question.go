@@ -30,8 +30,9 @@ type Question struct {
 // Filter picks the lines that meet all of its conditions.
 type Filter struct {
 	Bulk bool `json:",omitempty"`
-	// Scan adds an expression that every line matches, and that no index can answer.
-	Scan   bool `json:",omitempty"`
+	// Scan, unless 0, adds an expression that every line matches. No index can
+	// answer it, and no cache either if the number is new.
+	Scan   int  `json:",omitempty"`
 	Errors bool `json:",omitempty"`
 	Order  *int `json:",omitempty"`
 	Sender *int `json:",omitempty"`
@@ -47,8 +48,8 @@ func (f *Filter) Matches(l *Line) bool {
 // Query spells f in the query language.
 func (f *Filter) Query(h *Header) string {
 	q := "run:=" + h.RunOf(f.Bulk)
-	if f.Scan {
-		q += ` /\d.payment.*t[0-9a-f]/`
+	if f.Scan != 0 {
+		q += ` /\d.payment.*t[0-9a-f]|z` + strconv.Itoa(f.Scan) + "/"
 	}
 	if f.Errors {
 		q += " level:error"

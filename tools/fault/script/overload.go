@@ -2,6 +2,8 @@ package script
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"runtime"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -19,17 +21,25 @@ const (
 )
 
 // overload measures what the cluster can serve, and then offers three times that.
-// The cluster is kept to three cores meanwhile, so that the tool can outrun it.
-func (d *Director) overload(name string, job traffic.Job) {
+// One role shares a single core meanwhile, so that the tool can outrun it.
+func overload(work string, bottleneck rig.Role, job func(*traffic.Traffic, *rand.Rand) (served, refused bool)) Scene {
+	return Scene{Name: fmt.Sprintf("overload-%s-%ss", work, bottleneck), weight: 1, play: func(d *Director) {
+		d.overload(fmt.Sprintf("%s, with the %ss on one core", work, bottleneck), bottleneck, func(r *rand.Rand) (bool, bool) { return job(d.t, r) })
+	}}
+}
+
+func (d *Director) overload(name string, bottleneck rig.Role, job traffic.Job) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(runtime.NumCPU()))
+	d.sleep(10 * time.Second) // for lines to search
 	endOutage := d.t.Begin(history.Span{Kind: history.Outage})
-	release := d.confine()
-	capacity := d.t.Saturate(d.ctx, job, 5*time.Second)
-	endFault := d.fault("%s at %d times the capacity of %.0f requests a second", name, overloadFactor, capacity)
+	release := d.confine(bottleneck)
+	capacity := max(d.t.Saturate(d.ctx, job, 8, 4*time.Second), d.t.Saturate(d.ctx, job, 32, 4*time.Second))
+	endFault := d.fault("%s, at %d times the capacity of %.0f requests a second", name, overloadFactor, capacity)
 	flood := d.t.Flood(d.ctx, job, overloadFactor*capacity, 12*time.Second)
 	endFault()
 	d.sleep(normalWithin)
 	endOutage()
-	d.sleep(normalWithin) // still on three cores
+	d.sleep(normalWithin) // still on one core
 	release()
 
 	peak := map[rig.Role]int64{}
@@ -39,14 +49,14 @@ func (d *Director) overload(name string, job traffic.Job) {
 		}
 	}
 	d.t.Begin(history.Span{Kind: history.Figure, What: fmt.Sprintf(
-		"overload of %s: capacity %.0f/s, offered %.0f/s, served %.0f/s (%.0f%% of capacity); %d served, %d refused, %d neither; peak memory %d MiB a gateway, %d MiB a node",
-		name, capacity, flood.OfferedRate, flood.ServedRate, 100*flood.ServedRate/capacity, flood.Served, flood.Refused, flood.Failed, peak[rig.Gateway]>>20, peak[rig.Node]>>20,
+		"overload of %s: capacity %.0f/s, offered %.0f/s, served %.0f/s (%.0f%% of capacity); %d served, %d refused, %d neither, %d held back; peak memory %d MiB a gateway, %d MiB a node",
+		name, capacity, flood.OfferedRate, flood.ServedRate, 100*flood.ServedRate/capacity, flood.Served, flood.Refused, flood.Failed, flood.HeldBack, peak[rig.Gateway]>>20, peak[rig.Node]>>20,
 	)})()
 }
 
-// confine puts the gateways on one core, and the nodes on two.
-func (d *Director) confine() (release func()) {
-	var allowed, forGateways, forNodes unix.CPUSet
+// confine puts all members of a role on one core.
+func (d *Director) confine(role rig.Role) (release func()) {
+	var allowed, one unix.CPUSet
 	d.check(unix.SchedGetaffinity(0, &allowed))
 	var cores []int
 	for core := 0; len(cores) < allowed.Count(); core++ {
@@ -54,11 +64,7 @@ func (d *Director) confine() (release func()) {
 			cores = append(cores, core)
 		}
 	}
-	first := d.r.IntN(len(cores))
-	forGateways.Set(cores[first])
-	forNodes.Set(cores[(first+1)%len(cores)])
-	forNodes.Set(cores[(first+2)%len(cores)])
-	d.each(d.gateways(), func(m *rig.Member) { m.Confine(&forGateways) })
-	d.each(d.nodes(), func(m *rig.Member) { m.Confine(&forNodes) })
+	one.Set(pick(d.r, cores...))
+	d.each(rig.With(role, d.Members), func(m *rig.Member) { m.Confine(&one) })
 	return func() { d.each(d.Members, func(m *rig.Member) { m.Confine(&allowed) }) }
 }

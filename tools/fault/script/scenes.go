@@ -11,6 +11,7 @@ import (
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/tools/fault/history"
 	"github.com/shardlight/shardlight/tools/fault/rig"
+	"github.com/shardlight/shardlight/tools/fault/traffic"
 )
 
 // Scene takes a whole cluster through some faults, and ends them.
@@ -81,8 +82,10 @@ func allScenes() (scenes []Scene) {
 		Scene{Name: "lose/lagging-survivor", weight: 6, isolated: true, play: (*Director).loseOneCopy},
 		Scene{Name: "lose/two-disks", weight: 80, isolated: true, last: true, play: (*Director).loseTwoDisks},
 		// These take all the CPU that they can get, so "*/*" leaves them out.
-		Scene{Name: "overload-ingest", weight: 1, play: func(d *Director) { d.overload("ingest", d.t.FloodWrite) }},
-		Scene{Name: "overload-search", weight: 1, play: func(d *Director) { d.overload("search", d.t.FloodRead) }},
+		overload("ingest", rig.Node, (*traffic.Traffic).FloodWrite),
+		overload("ingest", rig.Gateway, (*traffic.Traffic).FloodWrite),
+		overload("search", rig.Node, (*traffic.Traffic).FloodScan),
+		overload("search", rig.Gateway, (*traffic.Traffic).FloodSearch),
 	)
 }
 

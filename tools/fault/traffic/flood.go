@@ -22,10 +22,19 @@ func (t *Traffic) FloodWrite(r *rand.Rand) (served, refused bool) {
 	return x.OK(), x.Code == http.StatusTooManyRequests || x.Code == http.StatusServiceUnavailable
 }
 
-// FloodRead asks for a count that must read the last half minute's bulk lines.
-func (t *Traffic) FloodRead(r *rand.Rand) (served, refused bool) {
-	q := t.bulkCount(max(0, t.Now()-30*time.Second), t.Now())
-	q.Filter.Scan = true
+// FloodScan asks for a count that must read the last ten seconds' bulk lines.
+func (t *Traffic) FloodScan(r *rand.Rand) (served, refused bool) {
+	q := t.bulkCount(t.Now()-10*time.Second, t.Now())
+	q.Filter.Scan = 1 + r.IntN(1e9)
+	return t.floodRead(q, r)
+}
+
+// FloodSearch asks for the newest errors, which costs the nodes little.
+func (t *Traffic) FloodSearch(r *rand.Rand) (served, refused bool) {
+	return t.floodRead(history.Question{Filter: history.Filter{Errors: true}, Newest: 100, Ago: time.Minute, Timeout: usualTimeout}, r)
+}
+
+func (t *Traffic) floodRead(q history.Question, r *rand.Rand) (served, refused bool) {
 	status := t.read(t.anyGateway(r), &history.Read{Question: q, Chain: t.newChain()}).Status
 	return status == api.Complete, status == api.Busy
 }
@@ -34,10 +43,9 @@ func (t *Traffic) bulkCount(from, to time.Duration) history.Question {
 	return history.Question{Filter: history.Filter{Bulk: true}, Count: true, By: "batch", Since: t.Wall(from), Until: t.Wall(to), Timeout: usualTimeout}
 }
 
-// Saturate returns the jobs a second that are served to a few clients, each of
+// Saturate returns the jobs a second that are served to some clients, each of
 // which sends its next request as soon as it has a reply.
-func (t *Traffic) Saturate(ctx context.Context, job Job, duration time.Duration) (perSecond float64) {
-	const clients = 8
+func (t *Traffic) Saturate(ctx context.Context, job Job, clients int, duration time.Duration) (perSecond float64) {
 	var total atomic.Int64
 	var wg sync.WaitGroup
 	start := t.Now()
@@ -57,17 +65,28 @@ func (t *Traffic) Saturate(ctx context.Context, job Job, duration time.Duration)
 // Flooded is the outcome of a Flood. Its rates are for the time of the offer.
 type Flooded struct {
 	Served, Refused, Failed int
+	// HeldBack jobs came when every client was still waiting for a reply.
+	HeldBack                int
 	OfferedRate, ServedRate float64
 }
 
-// Flood offers jobs at a rate, however slowly they end, and waits for the last.
+// FloodClients is how many clients make a flood's requests.
+const FloodClients = 1500
+
+// Flood offers jobs at a rate, and waits for the last. Its clients ignore Retry-After.
 func (t *Traffic) Flood(ctx context.Context, job Job, perSecond float64, duration time.Duration) (f Flooded) {
 	ctx, cancel := context.WithTimeout(ctx, duration)
 	defer cancel()
 	var mu sync.Mutex
 	var jobs sync.WaitGroup
+	var busy atomic.Int64
 	t.arrive(ctx, &jobs, perSecond, func(r *rand.Rand) {
-		served, refused := job(r)
+		var served, refused bool
+		free := busy.Add(1) <= FloodClients
+		if free {
+			served, refused = job(r)
+		}
+		busy.Add(-1)
 		mu.Lock()
 		defer mu.Unlock()
 		switch f.OfferedRate += 1 / duration.Seconds(); {
@@ -76,6 +95,8 @@ func (t *Traffic) Flood(ctx context.Context, job Job, perSecond float64, duratio
 			fallthrough
 		case served:
 			f.Served++
+		case !free:
+			f.HeldBack++
 		case refused:
 			f.Refused++
 		default:

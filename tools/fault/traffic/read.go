@@ -123,7 +123,7 @@ func (t *Traffic) ReadBack(ctx context.Context) error {
 	pages.Oldest = 50_000
 	count.Count, count.By = true, "batch"
 	bulk := count
-	bulk.Filter = history.Filter{Bulk: true, Scan: true}
+	bulk.Filter = history.Filter{Bulk: true, Scan: 1}
 	for gateway := 0; ; gateway = t.nextGateway(gateway) {
 		complete := true
 		for _, q := range []history.Question{pages, count, bulk} {

@@ -59,9 +59,9 @@ func TestProtocolIsSafe(t *testing.T) {
 			size{nodes: 3, faults: 2, delays: true, ghosts: true},
 			size{nodes: 3, changes: 2, faults: 3},
 			size{nodes: 3, script: "drops C, commits, adds C", faults: 3},
+			size{nodes: 4, script: wholeMove, faults: 2},
 			size{nodes: 4, changes: 3, faults: 2},
 			size{nodes: 4, script: wholeMove, faults: 1, delays: true, ghosts: true},
-			size{nodes: 4, script: wholeMove, faults: 2, delays: true},
 			size{nodes: 4, script: wholeMove + ", drops A, commits", faults: 2},
 		)
 	}

@@ -59,7 +59,9 @@ func (c *Client) do(ctx context.Context, req request, accept func(body io.ReadCl
 		if !refused {
 			err = fmt.Errorf("%s: %w", c.gateways[i], err)
 		}
-		errs = append(errs, err)
+		if len(errs) == 0 || errs[len(errs)-1].Error() != err.Error() { // gateways often refuse alike
+			errs = append(errs, err)
+		}
 		c.moveOnFrom(i)
 		if sent && !req.repeatable {
 			break

@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -53,6 +54,9 @@ func newShipCommand() *cobra.Command {
 }
 
 func (f *shipFlags) run(cmd *cobra.Command, args []string) (err error) {
+	// One goroutine does the work. Each further thread costs every host memory and wake-ups.
+	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 2))
+	releaseUnusedCode()
 	config := f.config
 	config.Inputs, config.Stdin, config.Zone = args, cmd.InOrStdin(), time.Local
 	if len(args) == 0 {

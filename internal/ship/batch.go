@@ -2,9 +2,10 @@ package ship
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
-	"github.com/klauspost/compress/zstd"
+	"github.com/klauspost/compress/s2"
 
 	"github.com/shardlight/shardlight/internal/intake/scan"
 	"github.com/shardlight/shardlight/internal/line"
@@ -16,11 +17,10 @@ const requestBytes = 2 << 20
 
 // batch is the request being filled, and the one place where progress is made durable.
 type batch struct {
-	dir     string
-	state   *state
-	outbox  *outbox
-	parser  parse.Parser
-	encoder *zstd.Encoder
+	dir    string
+	state  *state
+	outbox *outbox
+	parser parse.Parser
 	// describe brings the state's cursors and watches up to date.
 	describe func(*state)
 
@@ -28,11 +28,6 @@ type batch struct {
 	lines            int
 	dirty            bool // the state has changed, even if no line came of it
 	committed        time.Time
-}
-
-func newEncoder() (*zstd.Encoder, error) {
-	return zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-		zstd.WithWindowSize(256<<10), zstd.WithLowerEncoderMem(true))
 }
 
 // text is some unread text, and how to read it.
@@ -75,7 +70,7 @@ func (b *batch) commit() (err error) {
 	}
 	number, size := b.state.Next, int64(0)
 	if b.lines > 0 {
-		b.compressed = b.encoder.EncodeAll(b.text, b.compressed[:0])
+		b.compressed = s2.EncodeSnappy(slices.Grow(b.compressed[:0], s2.MaxEncodedLen(len(b.text))), b.text)
 		size, err = b.outbox.write(number, b.lines, b.compressed)
 		b.state.Next++
 	}

@@ -16,7 +16,7 @@ import (
 // may have been rotated away or truncated by then, so the bytes are kept.
 //
 //	0          8       12       16
-//	| SLSHIPQ1 | lines | crc32c | zstd body
+//	| SLSHIPQ1 | lines | crc32c | body, as one Snappy block
 type outbox struct {
 	dir     string
 	bytes   atomic.Int64 // of the requests not yet acknowledged

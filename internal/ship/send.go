@@ -85,7 +85,7 @@ func (l *link) send(ctx context.Context, o *outbox, stream string) error {
 			return err
 		}
 		request := client.IngestRequest{
-			Body: body, Encoding: "zstd", Stream: stream, Sequence: number,
+			Body: body, Encoding: "snappy", Stream: stream, Sequence: number,
 			Key: stream + "-" + strconv.FormatUint(number, 10),
 		}
 		err = l.persist(ctx, func(ctx context.Context) error {

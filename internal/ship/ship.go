@@ -28,7 +28,7 @@ import (
 	"github.com/shardlight/shardlight/internal/ship/parse"
 )
 
-// DefaultOutboxBytes holds about six hours of a host that logs 300 lines a second.
+// DefaultOutboxBytes holds about three hours of a host that logs 300 lines a second.
 const DefaultOutboxBytes = 256 << 20
 
 // FileField names the file that a line came from. Loggers use "file" for their source code.
@@ -159,9 +159,6 @@ func (s *shipper) open(dir string, files patterns) error {
 	if b.outbox, err = openOutbox(dir, state.Next, existed); err != nil {
 		return err
 	}
-	if b.encoder, err = newEncoder(); err != nil {
-		return err
-	}
 	s.batch, s.tracker = b, &tracker{patterns: files, follow: s.Follow, fields: s.Fields, batch: b, report: s.report}
 	s.tracker.restore(state)
 	b.describe = s.tracker.describe
@@ -243,7 +240,8 @@ func (s *shipper) read(ctx context.Context) error {
 		case more:
 			s.show()
 		case open, s.Follow && len(s.tracker.patterns) > 0:
-			s.wait(ctx, pollEvery, s.wake)
+			// Reading any sooner than the next commit would send nothing sooner.
+			s.wait(ctx, max(pollEvery, commitEvery-time.Since(s.batch.committed)), s.wake)
 		case len(s.tracker.abandoned) > 0, len(s.tracker.moving) > 0: // rotated while it was being read
 			nextScan = time.Time{}
 		default:

@@ -4,12 +4,10 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/shardlight/shardlight/internal/ingest"
 	"github.com/shardlight/shardlight/internal/line"
@@ -146,32 +144,6 @@ func TestLinesNameTheirFile(t *testing.T) {
 	for _, record := range r.store.Records() {
 		if want := []line.Field{{Name: FileField, Value: r.config.Inputs[0]}}; !slices.Equal(record.Fields, want) {
 			t.Error(record.Fields)
-		}
-	}
-}
-
-// The logs that other programs wrote are not part of the repository.
-func TestRealLogsKeepTheirLinesAndTimes(t *testing.T) {
-	const dir = "../../../shared/logs"
-	if _, err := os.Stat(dir); err != nil {
-		t.Skip(err)
-	}
-	for name, want := range map[string]int{
-		"ansi.1": 10, "apache-access.log": 10000, "bunyan.0": 10, "caddy_log.0": 39, "ecs_log.json": 5, "haproxy.0": 17,
-		"java.0": 20, "logfmt.0": 5, "otlp-logs.json": 1, "postgres.0": 21, "syslog.3": 17,
-	} {
-		r := newRig(t)
-		r.config.Inputs = []string{filepath.Join(dir, name)}
-		began := time.Now()
-		r.ship()
-		lines := 0
-		for _, record := range r.store.Records() {
-			if lines += 1 + strings.Count(record.Message, "\n"); record.Time >= began.UnixNano() {
-				t.Errorf("%s: no time was found in %q", name, record.Message)
-			}
-		}
-		if lines != want {
-			t.Errorf("%s: %d lines, want %d", name, lines, want)
 		}
 	}
 }

@@ -78,6 +78,12 @@ func (b *Builder) AddJSON(text string) bool {
 	return within
 }
 
+// AddBrokenJSON adds the members that come before an object's first fault.
+func (b *Builder) AddBrokenJSON(text string) {
+	j := scan.NewJSON(text, &b.Arena)
+	b.flatten(&j, "", 1)
+}
+
 // flatten reads one object, and reports whether it was within the limits.
 func (b *Builder) flatten(j *scan.JSON, prefix string, depth int) (within bool) {
 	within = true

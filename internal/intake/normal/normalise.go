@@ -24,6 +24,14 @@ func (s *Survey) HasTime() bool { return s.at[timeKind] > 0 }
 // HasMessage reports whether a field can serve as the message.
 func (s *Survey) HasMessage() bool { return s.at[messageKind] > 0 }
 
+// Level returns the value of the field that serves as the open record's level, or "".
+func (b *Builder) Level(s *Survey) string {
+	if s.at[levelKind] == 0 {
+		return ""
+	}
+	return b.fields[b.open+s.at[levelKind]-1].Value
+}
+
 // Survey looks over the open record's fields, reading times in the given context.
 func (b *Builder) Survey(clock stamp.Context) (s Survey) {
 	var seen [4]uint64 // a filter on names, so that most records need no search for repeats

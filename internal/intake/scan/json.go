@@ -37,6 +37,9 @@ func (j *JSON) Done() bool {
 	return !j.failed
 }
 
+// Rest returns the text that has not been read, and whether all before it was sound.
+func (j *JSON) Rest() (string, bool) { return j.text[j.at:], !j.failed }
+
 // Err is Done as an error.
 func (j *JSON) Err() error {
 	if j.Done() {

@@ -38,7 +38,7 @@ func (p *Parser) emit(e *entry, end int) {
 	}
 	for i, f := range p.in.Fields {
 		if f.Value != "" && e.has&(1<<i) == 0 && !e.hasField(f.Name) {
-			p.member(f.Name, f.Value)
+			p.out = append(p.out, p.added[i]...)
 		}
 	}
 	if !e.json {
@@ -59,7 +59,11 @@ func (e *entry) hasField(name string) bool {
 }
 
 func (p *Parser) member(name, value string) {
-	p.out = append(scan.AppendQuoted(append(scan.AppendQuoted(p.out, name), ':'), value), ',')
+	p.out = appendMember(p.out, name, value)
+}
+
+func appendMember(out []byte, name, value string) []byte {
+	return append(scan.AppendQuoted(append(scan.AppendQuoted(out, name), ':'), value), ',')
 }
 
 func (p *Parser) closeObject() {

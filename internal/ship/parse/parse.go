@@ -66,8 +66,10 @@ type Parser struct {
 	in      Input
 	clock   stamp.Context
 	builder normal.Builder
+	added   []string // Input.Fields, as JSON members
 	joined  []byte
-	looked  bool // for a first time, in this call
+	object  []byte // a logfmt line, as JSON
+	looked  bool   // for a first time, in this call
 	out     []byte
 	lines   int
 }
@@ -94,6 +96,10 @@ func (p *Parser) Append(out []byte, limit int, in Input) (_ []byte, used, lines 
 	// A time with no year is in the year before the file was last written.
 	p.clock = stamp.Context{Zone: p.Zone, Near: in.Modified.Add(-180 * 24 * time.Hour).UnixNano()}
 	p.builder.Arena.Reset()
+	p.added = p.added[:0]
+	for _, f := range in.Fields {
+		p.added = append(p.added, p.builder.Arena.Keep(appendMember(p.builder.Arena.Room(0), f.Name, f.Value)))
+	}
 
 	head, next := new(entry), new(entry)
 	end, ok := p.read(0, head)

@@ -95,6 +95,21 @@ func TestStructured(t *testing.T) {
 	expect(t, `{"resourceLogs":[{"scopeLogs":[{"logRecords":[{"timeUnixNano":"1799143200000000000","body":{"stringValue":"a"}},{}]}]}]}`, at+"|a", at+"|")
 }
 
+func TestAnArrayOfObjects(t *testing.T) {
+	const a, b = `"time": "` + at + `", "msg": "a"`, `"msg": "b"`
+	expect(t, "{"+a+"},\n  {"+b+"}", at+"|a", at+"|b")
+	if got := intaketest.Format(convert(t, "[\n  {\n    "+a+",\n    \"c\": {\n    }\n  },\n  {\n    "+b+"\n  }\n]", 1000)...); got != now+"|[\n"+at+"|a|c={}\n"+at+"|b\n"+at+"|]" {
+		t.Error(got)
+	}
+}
+
+func TestABrokenLineKeepsItsTimeAndLevel(t *testing.T) {
+	expect(t, `{"level":"error","time":"`+at+`","ratio":NaN}`, at+"|$|level=error")
+	expect(t, `{"ts":1799143200,"msg":"cut sh`, at+"|$")
+	expect(t, `time=`+at+` level=warn msg="m" and some words`, at+"|$|level=warn")
+	expect(t, "\x1b[32mtime=\x1b[0m"+at+" level=info", at+"|$|level=info")
+}
+
 func TestContainers(t *testing.T) {
 	expect(t, at+" stdout P one \n"+at+" stdout F line\n"+at+` stderr F {"msg":"m"}`+"\n"+at+" stdout F\n",
 		at+"|one line|stream=stdout", at+"|m|stream=stderr")

@@ -18,7 +18,9 @@ const MaxFields = 64
 // is sent as it is, so the gateway's rules apply as they do to any sender.
 func (p *Parser) recogniseJSON(e *entry) bool {
 	defer p.builder.Discard()
-	if e.json = p.builder.AddJSON(e.text); e.json {
+	object := strings.TrimSuffix(e.text, ",") // an element of an array
+	if e.json = p.builder.AddJSON(object); e.json {
+		e.text = object
 		p.survey(e)
 	}
 	return e.json
@@ -42,31 +44,64 @@ func (p *Parser) recogniseLogfmt(e *entry) bool {
 		return false
 	}
 	defer p.builder.Discard()
-	object := append(p.builder.Arena.Room(2*len(e.text)), '{')
-	pairs := 0
-	for rest := e.text; rest != ""; rest = strings.TrimLeft(rest, " \t") {
-		key := logfmtKey(rest)
-		if key == "" {
-			return false
-		}
-		var value string
-		var ok bool
-		if value, rest, ok = cutLogfmtValue(rest[len(key)+1:]); !ok {
-			return false
-		}
+	object, pairs := append(p.object[:0], '{'), 0
+	whole := p.eachPair(e.text, func(key, value string) {
 		p.builder.Add(key, value)
-		object = append(scan.AppendQuoted(append(scan.AppendQuoted(object, key), ':'), value), ',')
+		object = append(append(append(object, '"'), key...), `":`...) // a key needs no escaping
+		object = append(scan.AppendQuoted(object, value), ',')
 		pairs++
-	}
-	if pairs < 2 || pairs > normal.MaxFields/2 {
+	})
+	if !whole || pairs < 2 || pairs > normal.MaxFields/2 {
 		return false
 	}
 	if !p.survey(e) {
 		object = append(scan.AppendQuoted(append(object, `"message":`...), e.text), ',')
 	}
 	object[len(object)-1] = '}'
-	e.text, e.json = p.builder.Arena.Keep(object), true
+	e.text, e.json, p.object = p.builder.Arena.Keep(append(p.builder.Arena.Room(len(object)), object...)), true, object
 	return true
+}
+
+// eachPair visits the leading key=value pairs, and reports whether there is nothing else.
+func (p *Parser) eachPair(text string, visit func(key, value string)) bool {
+	for ; text != ""; text = skipSpace(text) {
+		key := logfmtKey(text)
+		if key == "" {
+			return false
+		}
+		value, rest, ok := p.cutLogfmtValue(text[len(key)+1:])
+		if text = rest; !ok {
+			return false
+		}
+		visit(key, value)
+	}
+	return true
+}
+
+// salvage takes the time and level from a line that starts as JSON or logfmt
+// and then goes wrong: it was cut short, coloured, or holds Python's NaN.
+func (p *Parser) salvage(e *entry, header string) {
+	defer p.builder.Discard()
+	switch {
+	case header[0] == '{':
+		p.builder.AddBrokenJSON(p.withoutEscapes(e.text))
+	case logfmtKey(header) != "":
+		p.eachPair(p.withoutEscapes(e.text), p.builder.Add)
+	default:
+		return
+	}
+	survey := p.builder.Survey(p.clock)
+	e.stamp, e.timed = survey.Stamp, survey.HasTime()
+	if level := p.builder.Level(&survey); level != "" {
+		e.fields[0] = line.Field{Name: "level", Value: level}
+	}
+}
+
+func skipSpace(text string) string {
+	for text != "" && (text[0] == ' ' || text[0] == '\t') {
+		text = text[1:]
+	}
+	return text
 }
 
 // logfmtKey returns the key in a leading "key=", if there is one.
@@ -82,19 +117,29 @@ func logfmtKey(text string) string {
 	return ""
 }
 
-func cutLogfmtValue(text string) (value, rest string, ok bool) {
+func (p *Parser) cutLogfmtValue(text string) (value, rest string, ok bool) {
 	if !strings.HasPrefix(text, `"`) {
 		value, rest, _ = strings.Cut(text, " ")
 		return value, rest, true
 	}
-	if value, rest, ok = strings.Cut(text[1:], `"`); ok && strings.Contains(value, `\`) {
-		quoted, err := strconv.QuotedPrefix(text)
-		if err == nil {
-			value, err = strconv.Unquote(quoted)
-		}
-		rest, ok = text[len(quoted):], err == nil
+	j := scan.NewJSON(text, &p.builder.Arena)
+	value = j.String()
+	if rest, ok = j.Rest(); !ok {
+		value, rest, ok = cutGoString(text)
 	}
 	return value, rest, ok && (rest == "" || rest[0] == ' ' || rest[0] == '\t')
+}
+
+// cutGoString reads what JSON has no place for, such as \x1b or a bare tab.
+func cutGoString(text string) (value, rest string, ok bool) {
+	if value, rest, ok = strings.Cut(text[1:], `"`); !ok || !strings.Contains(value, `\`) {
+		return value, rest, ok
+	}
+	quoted, err := strconv.QuotedPrefix(text)
+	if err == nil {
+		value, err = strconv.Unquote(quoted)
+	}
+	return value, text[len(quoted):], err == nil
 }
 
 // maxOTLPBytes bounds what one line's records may grow to, within a request's limit.

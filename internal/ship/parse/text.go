@@ -28,6 +28,9 @@ func (p *Parser) recogniseText(e *entry) {
 			return
 		}
 	}
+	if p.salvage(e, header); e.timed {
+		return
+	}
 	before, after := "", header
 	for word, at := 0, 0; word < 2 && !e.timed; word++ {
 		start := at

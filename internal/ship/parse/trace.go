@@ -1,6 +1,10 @@
 package parse
 
-import "strings"
+import (
+	"strings"
+
+	"github.com/shardlight/shardlight/internal/intake/normal"
+)
 
 // trace decides which lines continue the one before. It errs towards keeping
 // lines apart: a line with no time is joined only if it is indented under a
@@ -11,14 +15,16 @@ type trace struct {
 	frames   bool // a stack trace has begun
 	python   bool // inside a traceback, which its exception ends
 	golang   bool
-	document bool // a JSON object, printed over several lines
+	document bool   // a JSON object, printed over several lines
+	indent   string // of the document's first and last line
 	closed   bool
 }
 
 func newTrace(head *entry) trace {
 	python := strings.HasPrefix(head.text, pythonHeader)
 	golang := startsGoTrace(head.text)
-	return trace{timed: head.timed, python: python, golang: golang, frames: python || golang, document: head.text == "{"}
+	indent, opens := strings.CutSuffix(head.text, "{")
+	return trace{timed: head.timed, python: python, golang: golang, frames: python || golang, document: opens && normal.Blank(indent), indent: indent}
 }
 
 const pythonHeader = "Traceback (most recent call last):"
@@ -32,14 +38,15 @@ func (t *trace) takes(text string, blanks int) bool {
 	if t.closed || blanks > 1 || text == "" {
 		return false
 	}
+	if t.document {
+		t.closed = strings.TrimSuffix(text, ",") == t.indent+"}"
+		return t.closed || len(text) > len(t.indent) && normal.Blank(text[:len(t.indent)+1])
+	}
 	if text[0] == ' ' || text[0] == '\t' {
 		t.frames = t.frames || hasAnyPrefix(strings.TrimLeft(text, " \t"), "at ", `File "`, "from /")
-		return t.frames || t.timed || t.document
+		return t.frames || t.timed
 	}
 	switch {
-	case t.document:
-		t.closed = true
-		return text == "}"
 	case t.python:
 		t.python = false
 		return blanks == 0

@@ -11,6 +11,7 @@ import (
 	"github.com/shardlight/shardlight/internal/segment/block"
 	"github.com/shardlight/shardlight/internal/segment/codec"
 	"github.com/shardlight/shardlight/internal/segment/filter"
+	"github.com/shardlight/shardlight/internal/segment/memo"
 )
 
 // blockRef is one block of a Source: in memory, or else in a file.
@@ -56,7 +57,7 @@ func (b *blockRef) view() (block.View, error) {
 	if err := filter.Verify(bits); err != nil {
 		return v, err
 	}
-	v.Block = b.file.cache.put(b.hash, v.Block, bits)
+	v.Block = b.file.cache.put(b.hash, v.Block, bits, false)
 	return v, nil
 }
 
@@ -70,7 +71,7 @@ func (b *blockRef) cachedView() (v block.View, ok bool) {
 	if entry == nil {
 		return v, false
 	}
-	return block.View{Block: entry.Block, File: b.file.ReaderAt, Body: b.offset + int64(b.layout.Headers+b.layout.Head)}, true
+	return entry.In(b.file.ReaderAt, b.offset, b.layout), true
 }
 
 // read opens a stored block, and leaves the cache alone.
@@ -103,6 +104,18 @@ func (b *blockRef) headers() ([]line.Batch, error) {
 		return nil, codec.Corrupt("batch headers differ from the directory")
 	}
 	return headers, err
+}
+
+// counts returns where the block's counts are remembered, if anywhere, and under
+// what key.
+func (b *blockRef) counts(key memo.Key) (*memo.Memo, memo.Key) {
+	switch {
+	case b.memory != nil:
+		return &b.memory.Memo, key
+	case b.file.cache == nil:
+		return nil, key
+	}
+	return &b.file.cache.counts, memo.Key{Hi: key.Hi ^ b.hash.Hi, Lo: key.Lo ^ b.hash.Lo}
 }
 
 // mayMatch asks the block's filter.

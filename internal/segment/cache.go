@@ -6,6 +6,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/shardlight/shardlight/internal/segment/block"
+	"github.com/shardlight/shardlight/internal/segment/memo"
 )
 
 // Cache keeps decoded blocks for all the segments of a process. It knows a
@@ -16,6 +17,9 @@ type Cache struct {
 	blocks       map[xxh3.Uint128]*cached
 	bytes, limit int64
 	clock        uint64
+	sealed       int64 // the bytes of all the blocks that writers have put
+	// counts outlast their blocks, so that a count over days is quick to repeat.
+	counts memo.Memo
 }
 
 type cached struct {
@@ -24,11 +28,15 @@ type cached struct {
 
 	used  uint64
 	bytes int64
+	// keepUntil is the value of Cache.sealed up to which the block counts as new.
+	keepUntil int64
 }
 
 // NewCache returns a cache of about the given size. A block counts for more as
 // searches load its pages.
-func NewCache(bytes int64) *Cache { return &Cache{blocks: map[xxh3.Uint128]*cached{}, limit: bytes} }
+func NewCache(bytes int64) *Cache {
+	return &Cache{blocks: map[xxh3.Uint128]*cached{}, limit: bytes - bytes/32, counts: memo.Memo{Limit: int(bytes / 32)}}
+}
 
 func (c *Cache) get(hash xxh3.Uint128) *cached {
 	if c == nil {
@@ -45,8 +53,10 @@ func (c *Cache) get(hash xxh3.Uint128) *cached {
 }
 
 // put keeps b, which no search has yet seen, and returns it or the copy that
-// another search put first.
-func (c *Cache) put(hash xxh3.Uint128, b *block.Block, filter []byte) *block.Block {
+// another search put first. The blocks that were sealed last are the last to go,
+// up to two thirds of the cache, so that a replica is ready for a hedge even after
+// an export has passed through.
+func (c *Cache) put(hash xxh3.Uint128, b *block.Block, filter []byte, sealed bool) *block.Block {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if entry := c.blocks[hash]; entry != nil {
@@ -62,7 +72,11 @@ func (c *Cache) put(hash xxh3.Uint128, b *block.Block, filter []byte) *block.Blo
 		}
 	}
 	c.blocks[hash] = entry
-	c.charge(entry, b.Resident()+len(filter))
+	bytes := b.Resident() + len(filter)
+	if sealed {
+		entry.keepUntil, c.sealed = c.sealed+c.limit*2/3, c.sealed+int64(bytes)
+	}
+	c.charge(entry, bytes)
 	return b
 }
 
@@ -80,7 +94,7 @@ func (c *Cache) evict() {
 	var oldest *cached
 	looks := 16
 	for h, entry := range c.blocks {
-		if oldest == nil || entry.used < oldest.used {
+		if oldest == nil || c.worth(entry) < c.worth(oldest) {
 			hash, oldest = h, entry
 		}
 		if looks--; looks == 0 {
@@ -89,4 +103,11 @@ func (c *Cache) evict() {
 	}
 	c.bytes -= oldest.bytes
 	delete(c.blocks, hash)
+}
+
+func (c *Cache) worth(entry *cached) uint64 {
+	if entry.keepUntil > c.sealed {
+		return entry.used + c.clock
+	}
+	return entry.used
 }

@@ -67,38 +67,44 @@ func (n *counter) Next() (done bool, err error) {
 	return len(n.blocks) == 0, nil
 }
 
+// count counts one block, unless its count is remembered.
 func (n *counter) count(b *blockRef) error {
+	remembered, key := b.counts(n.key)
+	if b.MinTime < n.spec.From || b.MaxTime >= n.spec.To || b.Diverted > 0 {
+		remembered = nil
+	}
+	cells, ok := remembered.Get(key).(tally.Cells)
+	if !ok {
+		var err error
+		if cells, err = n.search(b); err != nil {
+			return err
+		}
+		if bytes := cells.Bytes(); remembered.Takes(bytes) {
+			remembered.Put(key, slices.Clone(cells), bytes)
+		}
+	}
+	cells.AddTo(&n.counts.Buckets)
+	return nil
+}
+
+// search returns a block's count, without its diverted batches.
+func (n *counter) search(b *blockRef) (tally.Cells, error) {
 	v, err := b.view()
 	if err != nil {
-		return err
-	}
-	whole := n.spec.From <= v.MinTime && v.MaxTime < n.spec.To && v.Diverted == 0
-	if whole {
-		if cells, ok := v.Memo.Get(n.key).(tally.Cells); ok {
-			cells.AddTo(&n.counts.Buckets)
-			return nil
-		}
+		return nil, err
 	}
 	var found bool
 	if n.matches, found, err = n.plan.match(v, n.matches); !found {
-		return err
+		return nil, err
 	}
 	for i := 0; v.Diverted > 0 && i < len(v.Headers); i++ {
 		if v.Headers[i].Diverted {
 			if err := n.countDiverted(v, i); err != nil {
-				return err
+				return nil, err
 			}
 		}
 	}
-	cells, err := n.tally.Count(v, n.matches, &n.spec)
-	if err != nil {
-		return err
-	}
-	cells.AddTo(&n.counts.Buckets)
-	if bytes := cells.Bytes(); whole && v.Memo.Takes(bytes) {
-		v.Memo.Put(n.key, slices.Clone(cells), bytes)
-	}
-	return nil
+	return n.tally.Count(v, n.matches, &n.spec)
 }
 
 // countDiverted counts one batch's matches apart, and takes them out of n.matches.

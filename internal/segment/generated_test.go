@@ -28,7 +28,7 @@ func checkEverywhere(t *testing.T, m *model, queries []string, by []string) {
 	must(t, merged.Verify())
 	m.checkBatches(t, merged)
 	m.checkFields(t, merged)
-	for _, s := range []Source{memtableOf(t, 1, m.batches), merged} {
+	for _, s := range []Source{memtableOf(t, 1, m.batches), merged, openOf(t, nil, fileOf(t, nil, merged))} {
 		for i, text := range queries {
 			q := query.MustParse(text)
 			m.checkScan(t, s, q, allKeys, i%2 == 0)

@@ -60,7 +60,10 @@ func (m *Memtable) Add(pos line.Pos, b *line.Batch) error {
 	m.tiers = append(m.tiers, 0)
 	for m.mergeLast(next) {
 	}
-	next.summarize(old.info.First)
+	if next.summarize(old.info.First); next.full() && !old.full() && next.mostlyGroups() {
+		m.merge(next, 0)
+		next.summarize(old.info.First)
+	}
 	m.mu.Lock()
 	m.positions[b.ID] = pos
 	m.mu.Unlock()
@@ -88,25 +91,43 @@ func (m *Memtable) mergeLast(s *snapshot) bool {
 		return false
 	}
 	var sum block.Summary
-	var views [fanIn]block.View
-	for i := range views {
-		if m.tiers[start+i] != m.tiers[start] {
+	for i := start; i < len(s.blocks); i++ {
+		if m.tiers[i] != m.tiers[start] {
 			return false
 		}
-		sum.Add(&s.blocks[start+i].Summary)
-		views[i].Block = s.blocks[start+i].memory
+		sum.Add(&s.blocks[i].Summary)
 	}
 	// Sealing will merge the larger ones, and does not hold up writes meanwhile.
 	if isFull(3*sum.Lines, 3*sum.Batches, 3*sum.Bytes) {
 		return false
 	}
-	merged, err := block.Merge(views[:], block.NoPause)
+	m.merge(s, start)
+	return true
+}
+
+// mostlyGroups reports whether merging all the blocks could save a third of their
+// bytes, as it does when lines have hundreds of fields.
+func (s *snapshot) mostlyGroups() bool {
+	total, largest := 0, 0
+	for i := range s.blocks {
+		n := s.blocks[i].memory.GroupBytes()
+		total, largest = total+n, max(largest, n)
+	}
+	return s.info.Lines <= block.MaxLines && s.batches() <= block.MaxBatches && int64(total-largest) > s.info.Bytes/3
+}
+
+// merge merges the blocks from start on.
+func (m *Memtable) merge(s *snapshot, start int) {
+	views := make([]block.View, len(s.blocks)-start)
+	for i := range views {
+		views[i].Block = s.blocks[start+i].memory
+	}
+	merged, err := block.Merge(views, block.NoPause)
 	if err != nil {
 		panic(err) // only reading a file can fail
 	}
 	s.blocks = slices.Replace(s.blocks, start, len(s.blocks), inMemory(merged))
 	m.tiers = append(m.tiers[:start], m.tiers[start]+1)
-	return true
 }
 
 // Snapshot returns the batches added so far.
@@ -117,10 +138,11 @@ func (m *Memtable) Info() Info { return m.current.Load().info }
 
 // Full reports whether it is time to write the table to a segment: with one
 // more batch, it might no longer be one block. A full table still takes batches.
-func (m *Memtable) Full() bool {
-	info := m.Info()
-	return isFull(int(info.Lines), int(info.Last+1-info.First), int(info.Bytes))
-}
+func (m *Memtable) Full() bool { return m.current.Load().full() }
+
+func (s *snapshot) batches() int { return int(s.info.Last + 1 - s.info.First) }
+
+func (s *snapshot) full() bool { return isFull(int(s.info.Lines), s.batches(), int(s.info.Bytes)) }
 
 func isFull(lines, batches, bytes int) bool {
 	return lines > block.MaxLines-line.MaxBatchLines || batches >= block.MaxBatches || bytes > block.MaxBytes*3/4

@@ -16,7 +16,7 @@ func DecodeBatch(payload []byte) ([]line.Record, error) {
 	if err != nil {
 		return nil, err
 	}
-	return block.View{Block: b}.Records(0)
+	return (&block.View{Block: b}).Records(0)
 }
 
 // CheckPayload returns an error unless Memtable.Add would take the payload.

@@ -136,6 +136,10 @@ func TestSourcesAgreeWithFilterAndSort(t *testing.T) {
 		for i := range values {
 			values[i] = d.value()
 		}
+		// Enough long values give a block text pages.
+		for i, long := 0, rapid.IntRange(0, 7).Draw(t, "long") == 7; long && i < len(values); i += 2 {
+			values[i] += strings.Repeat(" so", 90) + d.value() + strings.Repeat("41-", 200)
+		}
 		unit := rapid.SampledFrom([]int64{1, 1e3, 1e9, math.MaxInt64 / 200}).Draw(t, "unit")
 		maxLines := rapid.SampledFrom([]int{1, 5, 40, 150, 150, 400}).Draw(t, "lines")
 		diverts := d.IntN(2) == 0

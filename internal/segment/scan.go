@@ -99,7 +99,7 @@ func (s *scanner) Key() line.Key { return s.key }
 func (s *scanner) Record(r *line.Record) error {
 	s.reader.Reset()
 	c := s.open[0]
-	return s.reader.Record(c.view, c.rows, c.place, r)
+	return s.reader.Record(&c.view, c.rows, c.place, r)
 }
 
 // mustOpen reports whether a waiting block could hold the next line.

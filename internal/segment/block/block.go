@@ -69,6 +69,7 @@ type Block struct {
 	rows       atomic.Pointer[Rows]
 	pages      []page
 	rowsExtent extent
+	textPages  []textPage
 
 	sketchOnce sync.Once
 	sketches   Sketches
@@ -134,6 +135,14 @@ func (s *Strings) Len() int { return max(len(s.ends)-1, 0) }
 // At returns string i, without copying it.
 func (s *Strings) At(i uint32) string { return asString(s.text[s.ends[i]:s.ends[i+1]]) }
 
+func (s *Strings) add(value string) {
+	if len(s.ends) == 0 {
+		s.ends = append(s.ends, 0)
+	}
+	s.text = append(s.text, value...)
+	s.ends = append(s.ends, uint32(len(s.text)))
+}
+
 // Index returns the place of value in the list, or -1.
 func (s *Strings) Index(value string) int {
 	for i := range s.Len() {
@@ -146,7 +155,7 @@ func (s *Strings) Index(value string) int {
 
 func asString(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
 
-// Pattern returns the pattern with that number.
+// Pattern returns the pattern with that number, which must not be in a text page.
 func (b *Block) Pattern(i uint32) pattern.Pattern { return pattern.Pattern(b.Patterns.At(i)) }
 
 // Choices returns the numbers of a part's patterns.

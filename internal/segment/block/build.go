@@ -18,6 +18,10 @@ const minCommonLines = 16
 // every search names it.
 const levelField = "level"
 
+// Each group repeats every part, so lines with more parts than this are grouped
+// by their fields alone.
+const maxKinParts = 32
+
 type builder struct {
 	assembly
 	splitter pattern.Splitter
@@ -135,6 +139,9 @@ func (w *builder) split(r *line.Record) uint32 {
 		if f.Name == levelField && f.Value != "" {
 			kin += uint16(f.Value[0]) * 251
 		}
+	}
+	if len(w.shape) > shapeKinBytes+maxKinParts*shapePartBytes {
+		kin = 0
 	}
 	w.shape[0], w.shape[1] = byte(kin), byte(kin>>8)
 	return w.endShape()

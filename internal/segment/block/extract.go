@@ -2,7 +2,7 @@ package block
 
 // Extract returns one batch as a block of its own, as Build would make it. It
 // moves cells, and renders no text.
-func (v View) Extract(batch int) (*Block, error) {
+func (v *View) Extract(batch int) (*Block, error) {
 	rows, err := v.Rows()
 	if err != nil {
 		return nil, err
@@ -14,7 +14,7 @@ func (v View) Extract(batch int) (*Block, error) {
 	patterns, groups := make([]uint32, v.Patterns.Len()), make([]uint32, len(v.Groups))
 	patternOf := func(old uint32) uint32 {
 		if patterns[old] == 0 {
-			patterns[old] = w.patterns.intern(v.Patterns.At(old)) + 1
+			patterns[old] = w.patterns.intern(string(v.Pattern(old))) + 1
 		}
 		return patterns[old] - 1
 	}
@@ -39,7 +39,11 @@ func (v View) Extract(batch int) (*Block, error) {
 				return nil, err
 			}
 			line := int(place) - int(g.Start)
-			w.cells = append(w.cells, uint64(patternOf(v.Choices(&parts[i])[cells.Get(0, line)])))
+			choice := v.choiceOf(&parts[i], &cells, line)
+			if err := v.loadPattern(choice); err != nil {
+				return nil, err
+			}
+			w.cells = append(w.cells, uint64(patternOf(choice)))
 			for column := 1; column < len(cells.Columns); column++ {
 				w.cells = append(w.cells, cells.Get(column, line))
 			}

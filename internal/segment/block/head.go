@@ -35,10 +35,10 @@ func readStrings(r *codec.Reader, text []byte) Strings {
 }
 
 // appendHead appends the head. pageOf gives each part's page.
-func (b *Block) appendHead(dst []byte, pageOf []uint16, pages int, effort codec.Effort) []byte {
+func (b *Block) appendHead(dst []byte, patterns *Strings, pageOf []uint16, pages int, effort codec.Effort) []byte {
 	h := make([]byte, 0, 64+2*b.Patterns.Len()+3*len(b.Commons)+2*len(b.choices)+4*len(b.Parts)+4*len(b.columns))
 	h = codec.AppendInt(binary.AppendVarint(h, b.MinTime), uint64(b.MaxTime-b.MinTime))
-	h = appendLengths(appendLengths(h, &b.Names), &b.Patterns)
+	h = appendLengths(appendLengths(h, &b.Names), patterns)
 	for _, n := range [...]int{len(b.Headers), len(b.Commons), len(b.Groups), len(b.Parts), len(b.choices), len(b.columns), pages} {
 		h = codec.AppendInt(h, n)
 	}
@@ -68,19 +68,22 @@ func (b *Block) appendHead(dst []byte, pageOf []uint16, pages int, effort codec.
 			}
 		}
 	}
-	return codec.AppendText(codec.AppendText(codec.AppendText(dst, b.Names.text, effort), b.Patterns.text, effort), h, effort)
+	return codec.AppendText(codec.AppendText(codec.AppendText(dst, b.Names.text, effort), patterns.text, effort), h, effort)
 }
 
-// readHead reads what appendHead wrote, and checks every index in it.
-func readHead(in *codec.Reader) (*Block, error) {
+// readHead reads what appendHead wrote, and checks every index in it. It
+// also says whether any pattern is a stub.
+func readHead(in *codec.Reader) (b *Block, stubs bool, err error) {
 	names, patterns := in.Text(), in.Text()
 	r := codec.NewReader(in.Text())
-	b := &Block{}
+	b = &Block{}
 	b.MinTime = r.Signed()
 	b.MaxTime = b.MinTime + int64(r.Uint())
 	b.Names, b.Patterns = readStrings(&r, names), readStrings(&r, patterns)
 	for i := range b.Patterns.Len() {
-		if !b.Pattern(uint32(i)).Valid() {
+		if p := b.Pattern(uint32(i)); isStub(string(p)) && p.Slots() <= stubFlag+pattern.MaxSlots {
+			stubs = true
+		} else if !p.Valid() {
 			r.Fail()
 		}
 	}
@@ -92,7 +95,7 @@ func readHead(in *codec.Reader) (*Block, error) {
 	if b.readGroups(&r) != b.Lines || b.MaxTime < b.MinTime || b.Names.Len() == 0 {
 		r.Fail()
 	}
-	return b, r.Close("block head")
+	return b, stubs, r.Close("block head")
 }
 
 func (b *Block) readSpans(r *codec.Reader) {
@@ -148,7 +151,7 @@ func (b *Block) readChoices(r *codec.Reader, p *Part, lines int, unused uint32) 
 			r.Fail()
 			break
 		}
-		slots := uint8(pattern.Pattern(b.Patterns.At(choice)).Slots())
+		slots := uint8(b.Pattern(choice).Slots()) &^ stubFlag
 		if i > 0 && slots != p.Slots {
 			r.Fail()
 		}

@@ -30,8 +30,7 @@ func (t *interner) intern(s string) uint32 {
 			return uint32(entry) - 1
 		}
 	}
-	t.text = append(t.text, s...)
-	t.ends = append(t.ends, uint32(len(t.text)))
+	t.add(s)
 	if t.table[at] = hash<<32 | uint64(t.Len()); 2*t.Len() > len(t.table) {
 		t.grow()
 	}

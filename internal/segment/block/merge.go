@@ -21,7 +21,7 @@ type merger struct {
 
 // input is a block being merged, with its numbers in the new one.
 type input struct {
-	*Block
+	View
 	rows     *Rows
 	firstRow int
 	names    []uint32
@@ -62,7 +62,7 @@ func Merge(views []View, pause Pause) (*Block, error) {
 	b.Headers, b.Spans = make([]line.Batch, 0, b.Batches), make([]Span, 1, b.Batches+1)
 	m.inputs, m.members, m.sizes = sized(m.inputs, len(views)), m.members[:0], m.sizes[:0]
 	for i, v := range views {
-		m.addInput(b, i, v.Block)
+		m.addInput(b, i, v)
 	}
 	// Large groups come first, so that most rows' group numbers fit a byte.
 	slices.SortFunc(m.members, func(x, y member) int {
@@ -87,15 +87,15 @@ func Merge(views []View, pause Pause) (*Block, error) {
 
 func (m *merger) release() {
 	for i := range m.inputs {
-		m.inputs[i].Block, m.inputs[i].rows = nil, nil
+		m.inputs[i].View, m.inputs[i].rows = View{}, nil
 	}
 	clear(m.pieces[:cap(m.pieces)])
 	mergers.Put(m)
 }
 
-func (m *merger) addInput(b *Block, index int, from *Block) {
+func (m *merger) addInput(b *Block, index int, from View) {
 	in := &m.inputs[index]
-	in.Block, in.rows, in.firstRow = from, from.rows.Load(), int(b.Spans[len(b.Spans)-1].Row)
+	in.View, in.rows, in.firstRow = from, from.rows.Load(), int(b.Spans[len(b.Spans)-1].Row)
 	in.names, in.patterns = sized(in.names, from.Names.Len()), zeroed(in.patterns, from.Patterns.Len())
 	for i := range in.names {
 		in.names[i] = m.names.intern(from.Names.At(uint32(i)))
@@ -125,7 +125,7 @@ func (m *merger) addInput(b *Block, index int, from *Block) {
 // patternOf numbers patterns as they are first used, which puts like ones side by side.
 func (m *merger) patternOf(in *input, old uint32) uint32 {
 	if in.patterns[old] == 0 {
-		in.patterns[old] = m.patterns.intern(in.Patterns.At(old)) + 1
+		in.patterns[old] = m.patterns.intern(string(in.Pattern(old))) + 1
 	}
 	return in.patterns[old] - 1
 }

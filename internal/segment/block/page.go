@@ -26,7 +26,8 @@ const (
 type pageWriter struct {
 	*Block
 	body   []byte
-	sizes  []int // of the sections of body: the rows, then the pages
+	sizes  []int // of the sections of body: the rows, the pages, the text pages
+	texts  []textPage
 	pageOf []uint16
 	pause  Pause
 }

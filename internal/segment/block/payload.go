@@ -15,7 +15,7 @@ const payloadVersion = 1
 func (b *Block) Payload() []byte {
 	planes := (*b.pages[0].data.Load())[:b.pages[0].size]
 	out := make([]byte, 0, 128+len(planes)+6*b.Lines+len(b.Patterns.text)/2+3*len(b.columns)+6*len(b.Parts))
-	out = b.appendHead(append(out, payloadVersion), make([]uint16, len(b.Parts)), 1, codec.Quick)
+	out = b.appendHead(append(out, payloadVersion), &b.Patterns, make([]uint16, len(b.Parts)), 1, codec.Quick)
 	rows := b.appendRows(make([]byte, 0, 16+7*b.Lines), codec.Quick)
 	out = append(codec.AppendInt(out, len(rows)), rows...)
 	return codec.Seal(append(out, planes...), 0)
@@ -31,11 +31,11 @@ func FromPayload(batch *line.Batch) (*Block, error) {
 	if version := r.Byte(); version != payloadVersion {
 		return nil, fmt.Errorf("batch payload has version %d, and this release reads only %d", version, payloadVersion)
 	}
-	b, err := readHead(&r)
+	b, stubs, err := readHead(&r)
 	if err != nil {
 		return nil, err
 	}
-	if len(b.Spans) != 2 || len(b.pages) != 1 {
+	if stubs || len(b.Spans) != 2 || len(b.pages) != 1 {
 		return nil, codec.Corrupt("batch payload")
 	}
 	rows, planes := r.Bytes(r.Count()), r.Bytes(b.pages[0].size)

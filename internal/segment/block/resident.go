@@ -9,9 +9,14 @@ const rowBytes = 14
 
 // headBytes is about the memory of a block that has no rows or pages loaded.
 func (b *Block) headBytes() int {
-	return 512 + 104*b.Batches + 8*len(b.Commons) +
-		len(b.Names.text) + 4*b.Names.Len() + len(b.Patterns.text) + 68*b.Patterns.Len() +
-		20*len(b.Groups) + 88*len(b.Parts) + 4*len(b.choices) + 16*len(b.columns)
+	return 512 + 104*b.Batches + 8*len(b.Commons) + len(b.Names.text) + 4*b.Names.Len() +
+		len(b.Patterns.text) + 68*b.Patterns.Len() + b.GroupBytes()
+}
+
+// GroupBytes is what describes the block's groups. Like blocks mostly have the
+// same groups, so merging them saves most of it.
+func (b *Block) GroupBytes() int {
+	return 20*len(b.Groups) + 88*len(b.Parts) + 4*len(b.choices) + 16*len(b.columns)
 }
 
 // Resident is about the memory that the block takes now, with its Memo full.
@@ -37,10 +42,10 @@ func (b *Block) loaded(bytes int) {
 // paged returns the block with its planes dealt into the pages that were written,
 // so that searches find the newest blocks decoded. It leaves out pages of IDs,
 // which are most of the bytes and are seldom needed.
-func (w *pageWriter) paged() *Block {
+func (w *pageWriter) paged(patterns Strings, pages int) *Block {
 	b := &Block{
-		Summary: w.Summary, Headers: w.Headers, Spans: w.Spans, Commons: w.Commons, Names: w.Names, Patterns: w.Patterns, Groups: w.Groups,
-		Parts: slices.Clone(w.Parts), choices: w.choices, columns: slices.Clone(w.columns), pages: make([]page, len(w.sizes)-1),
+		Summary: w.Summary, Headers: w.Headers, Spans: w.Spans, Commons: w.Commons, Names: w.Names, Patterns: patterns, Groups: w.Groups,
+		Parts: slices.Clone(w.Parts), choices: w.choices, columns: slices.Clone(w.columns), pages: make([]page, pages), textPages: w.texts,
 	}
 	b.rows.Store(w.rows.Load())
 	b.setExtents(w.sizes)

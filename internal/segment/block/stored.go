@@ -12,7 +12,7 @@ import (
 // Layout is the sizes of a stored block's sections. A stored block holds no
 // offset into its file, so that it can be copied to another.
 //
-//	| headers | head | body: rows, page, page, ... |
+//	| headers | head | body: rows, pages, text pages |
 type Layout struct{ Headers, Head, Body int }
 
 // Size is the length of the stored block.
@@ -26,21 +26,30 @@ func (b *Block) Store(dst []byte, pause Pause) ([]byte, Layout, *Block) {
 	w := pageWriter{Block: b, pause: pause, body: b.appendRows(slices.Grow(dst, b.Bytes/2), codec.Thorough)}
 	w.endSection(start)
 	w.writePages()
+	pages := len(w.sizes) - 1
+	patterns := w.writeTextPages()
 	front := codec.Seal(appendHeaders(nil, b.Headers), 0)
 	head := len(front)
-	front = b.appendHead(front, w.pageOf, len(w.sizes)-1, codec.Thorough)
+	front = codec.AppendInt(b.appendHead(front, &patterns, w.pageOf, pages, codec.Thorough), len(w.texts))
+	for _, page := range w.texts {
+		front = codec.AppendInt(front, page.end-page.first-1)
+	}
 	for _, size := range w.sizes {
 		front = codec.AppendInt(front, size)
 	}
 	front = codec.Seal(front, head)
-	return slices.Insert(w.body, start, front...), Layout{head, len(front) - head, len(w.body) - start}, w.paged()
+	return slices.Insert(w.body, start, front...), Layout{head, len(front) - head, len(w.body) - start}, w.paged(patterns, pages)
 }
 
 // setExtents lays the body's sections end to end, and returns its length.
 func (b *Block) setExtents(sizes []int) (end int) {
 	b.rowsExtent.size, end = sizes[0], sizes[0]
 	for i, size := range sizes[1:] {
-		b.pages[i].extent = extent{end, size}
+		if i < len(b.pages) {
+			b.pages[i].extent = extent{end, size}
+		} else {
+			b.textPages[i-len(b.pages)].extent = extent{end, size}
+		}
 		end += size
 	}
 	return end
@@ -57,11 +66,20 @@ func Open(file io.ReaderAt, offset int64, layout Layout) (View, error) {
 		return View{}, err
 	}
 	r := codec.NewReader(section)
-	b, err := readHead(&r)
+	b, stubs, err := readHead(&r)
 	if err != nil {
 		return View{}, err
 	}
-	sizes := make([]int, 1+len(b.pages))
+	b.textPages = make([]textPage, r.Count())
+	covered := 0
+	for i := range b.textPages {
+		n := r.Int(b.Patterns.Len()-covered-1) + 1
+		b.textPages[i], covered = textPage{first: uint32(covered), end: uint32(covered + n)}, covered+n
+	}
+	if stubs && covered != b.Patterns.Len() {
+		r.Fail()
+	}
+	sizes := make([]int, 1+len(b.pages)+len(b.textPages))
 	for i := range sizes {
 		sizes[i] = r.Int(layout.Body)
 	}
@@ -72,7 +90,7 @@ func Open(file io.ReaderAt, offset int64, layout Layout) (View, error) {
 		return View{}, err
 	}
 	b.setHeaders(headers)
-	return View{b, file, offset + int64(layout.Headers+layout.Head)}, nil
+	return b.In(file, offset, layout), nil
 }
 
 func appendHeaders(dst []byte, headers []line.Batch) []byte {

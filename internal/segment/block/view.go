@@ -13,17 +13,31 @@ import (
 // A block that was built in memory needs no file.
 type View struct {
 	*Block
-	File io.ReaderAt
-	// Body is the offset in File of the end of the block's head.
-	Body int64
+	file  io.ReaderAt
+	body  int64     // the offset in file of the end of the block's head
+	texts []Strings // by text page, as far as they are loaded
+}
+
+// In returns a view of b, which is stored in the file at that offset. It is for
+// one goroutine at a time.
+func (b *Block) In(file io.ReaderAt, offset int64, layout Layout) View {
+	v := View{Block: b, file: file, body: offset + int64(layout.Headers+layout.Head)}
+	if len(b.textPages) > 0 {
+		v.texts = make([]Strings, len(b.textPages))
+	}
+	return v
+}
+
+func (v *View) section(at extent) ([]byte, error) {
+	return codec.ReadSection(v.file, v.body+int64(at.offset), at.size)
 }
 
 // Rows loads the block's rows, unless it has them.
-func (v View) Rows() (*Rows, error) {
+func (v *View) Rows() (*Rows, error) {
 	if rows := v.rows.Load(); rows != nil {
 		return rows, nil
 	}
-	section, err := codec.ReadSection(v.File, v.Body+int64(v.rowsExtent.offset), v.rowsExtent.size)
+	section, err := v.section(v.rowsExtent)
 	if err != nil {
 		return nil, err
 	}
@@ -34,7 +48,7 @@ func (v View) Rows() (*Rows, error) {
 }
 
 // Cells loads a part's planes, unless the block has them.
-func (v View) Cells(p *Part) (Cells, error) {
+func (v *View) Cells(p *Part) (Cells, error) {
 	data := v.pages[p.page].data.Load()
 	if data == nil {
 		if err := v.loadPage(int(p.page)); err != nil {
@@ -45,9 +59,8 @@ func (v View) Cells(p *Part) (Cells, error) {
 	return v.cellsIn(p, *data), nil
 }
 
-func (v View) loadPage(n int) error {
-	at := v.pages[n].extent
-	section, err := codec.ReadSection(v.File, v.Body+int64(at.offset), at.size)
+func (v *View) loadPage(n int) error {
+	section, err := v.section(v.pages[n].extent)
 	if err != nil {
 		return err
 	}
@@ -55,12 +68,17 @@ func (v View) loadPage(n int) error {
 }
 
 // LoadAll loads whatever the block lacks.
-func (v View) LoadAll() error {
+func (v *View) LoadAll() error {
 	for n := range v.pages {
 		if v.pages[n].data.Load() == nil {
 			if err := v.loadPage(n); err != nil {
 				return err
 			}
+		}
+	}
+	for n := range v.texts {
+		if err := v.loadTextPage(n); err != nil {
+			return err
 		}
 	}
 	_, err := v.Rows()
@@ -76,9 +94,13 @@ type Reader struct {
 // Reset lets the Reader overwrite the strings that it has returned.
 func (r *Reader) Reset() { r.text = r.text[:0] }
 
-// Value returns the value of line i of a part.
-func (r *Reader) Value(b *Block, p *Part, cells *Cells, i int) string {
-	pat := b.Pattern(b.choices[p.firstChoice+uint32(cells.Get(0, i))])
+func (b *Block) choiceOf(p *Part, cells *Cells, i int) uint32 {
+	return b.choices[p.firstChoice+uint32(cells.Get(0, i))]
+}
+
+// Value returns the value of line i of a part, whose choices are loaded.
+func (r *Reader) Value(v *View, p *Part, cells *Cells, i int) string {
+	pat := v.Pattern(v.choiceOf(p, cells, i))
 	if p.Slots == 0 {
 		return pat.Text()
 	}
@@ -88,16 +110,19 @@ func (r *Reader) Value(b *Block, p *Part, cells *Cells, i int) string {
 }
 
 // Record reads the line at place into out, reusing out.Fields.
-func (r *Reader) Record(v View, rows *Rows, place int, out *line.Record) error {
+func (r *Reader) Record(v *View, rows *Rows, place int, out *line.Record) error {
 	g := v.GroupOf(place)
 	out.Time, out.Fields = rows.Times[place], out.Fields[:0]
 	for i := g.FirstPart; i < g.EndPart; i++ {
 		p := &v.Parts[i]
 		cells, err := v.Cells(p)
+		if err == nil && v.texts != nil {
+			err = v.loadPattern(v.choiceOf(p, &cells, place-int(g.Start)))
+		}
 		if err != nil {
 			return err
 		}
-		if value := r.Value(v.Block, p, &cells, place-int(g.Start)); i == g.FirstPart {
+		if value := r.Value(v, p, &cells, place-int(g.Start)); i == g.FirstPart {
 			out.Message = value
 		} else {
 			out.Fields = append(out.Fields, line.Field{Name: v.Names.At(p.Name), Value: value})
@@ -110,7 +135,7 @@ func (r *Reader) Record(v View, rows *Rows, place int, out *line.Record) error {
 }
 
 // Records returns one batch's records, which are the caller's to keep.
-func (v View) Records(batch int) ([]line.Record, error) {
+func (v *View) Records(batch int) ([]line.Record, error) {
 	rows, err := v.Rows()
 	if err != nil {
 		return nil, err

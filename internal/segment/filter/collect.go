@@ -128,7 +128,7 @@ func (c *collector) addPair(text string, s site) {
 }
 
 func (c *collector) addPart(b *block.Block, part *block.Part) {
-	cells, err := block.View{Block: b}.Cells(part)
+	cells, err := (&block.View{Block: b}).Cells(part)
 	if err != nil {
 		panic(err)
 	}

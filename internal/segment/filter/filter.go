@@ -21,8 +21,9 @@ const BucketSize = 64
 
 const (
 	bucketBits = 8 * (BucketSize - codec.ChecksumSize)
-	// About 1 block in 100 is opened for nothing, at a cost of under a millisecond.
-	bitsPerKey = 10
+	// About 1 block in 600 is opened for nothing, which takes a millisecond or two.
+	// A shard's day has 2,800 blocks.
+	bitsPerKey = 16
 	probes     = 6
 )
 

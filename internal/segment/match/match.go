@@ -15,6 +15,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/query"
 	"github.com/shardlight/shardlight/internal/segment/block"
+	"github.com/shardlight/shardlight/internal/segment/pattern"
 	"github.com/shardlight/shardlight/internal/segment/rowset"
 )
 
@@ -163,7 +164,10 @@ func (r *run) matchLeaf(l *leaf, live, out rowset.Set) error {
 		if !live.AnyIn(int(g.Start), int(g.End)) {
 			continue
 		}
-		var err error
+		err := r.LoadChoices(p)
+		if err != nil {
+			return err
+		}
 		if sketches != nil && len(l.probes) > 0 && len(r.Choices(p)) >= minProbedChoices {
 			err = r.probePart(l, i, live, out)
 		} else {
@@ -202,24 +206,26 @@ func (r *run) prepareVerdicts(l *leaf, name int) {
 }
 
 // noted returns where the current leaf's verdict on a pattern is kept.
-func (r *run) noted(pattern uint32) *verdict {
+func (r *run) noted(number uint32) *verdict {
 	if r.sketches != nil {
-		pattern = r.sketches.Numbers[pattern]
+		if number = r.sketches.Numbers[number]; number == pattern.Unnumbered {
+			r.verdicts[number] = unknown
+		}
 	}
-	return &r.verdicts[pattern]
+	return &r.verdicts[number]
 }
 
-func (r *run) verdictOn(l *leaf, pattern uint32) verdict {
-	v := r.noted(pattern)
+func (r *run) verdictOn(l *leaf, number uint32) verdict {
+	v := r.noted(number)
 	if *v < never {
-		r.judge(l, pattern, v)
+		r.judge(l, number, v)
 	}
 	return *v
 }
 
-func (r *run) judge(l *leaf, pattern uint32, v *verdict) {
-	if *v = never; r.sketches == nil || l.need.Met(r.sketches.Of(pattern)) {
-		*v = l.judge(r.Pattern(pattern))
+func (r *run) judge(l *leaf, number uint32, v *verdict) {
+	if *v = never; r.sketches == nil || l.need.Met(r.sketches.Of(number)) {
+		*v = l.judge(r.Pattern(number))
 	}
 }
 

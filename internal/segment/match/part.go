@@ -75,7 +75,7 @@ func (r *run) matchLine(l *leaf, v verdict, p *block.Part, cells *block.Cells, i
 		}
 	}
 	r.reader.Reset()
-	return l.MatchValue(r.reader.Value(r.Block, p, cells, i))
+	return l.MatchValue(r.reader.Value(&r.View, p, cells, i))
 }
 
 // matchChoices adds the lines whose patterns always match.

@@ -1,4 +1,4 @@
-// Package memo remembers what searches found in one block. In an outage many
+// Package memo remembers what searches found in blocks. In an outage many
 // people ask the same thing, again and again, and a block never changes.
 package memo
 
@@ -11,11 +11,16 @@ import (
 // Key is a hash of the whole question, or else a small number in Lo alone.
 type Key = xxh3.Uint128
 
-// entryBytes is about what an entry costs beside its value.
-const entryBytes = 96
+const (
+	// entryBytes is about what an entry costs beside its value.
+	entryBytes = 96
+	// maxBytes keeps a count with many values from pushing out all the others.
+	maxBytes = 64<<10 + 1024
+)
 
 // Memo holds answers of up to Limit bytes in all. It keeps two generations: an
-// answer that is not asked for while one fills goes with the one before.
+// answer that is not asked for while one fills goes with the one before. A nil
+// Memo holds nothing.
 type Memo struct {
 	Limit int
 
@@ -31,6 +36,9 @@ type entry struct {
 
 // Get returns an answer, which the caller must not change, or nil.
 func (m *Memo) Get(key Key) any {
+	if m == nil {
+		return nil
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	e, ok := m.young[key]
@@ -43,7 +51,7 @@ func (m *Memo) Get(key Key) any {
 }
 
 // Takes reports whether Put would keep an answer of this size.
-func (m *Memo) Takes(bytes int) bool { return bytes <= m.Limit/4 }
+func (m *Memo) Takes(bytes int) bool { return m != nil && bytes <= min(m.Limit/4, maxBytes) }
 
 // Put keeps an answer, unless it is too large.
 func (m *Memo) Put(key Key, value any, bytes int) {

@@ -10,6 +10,9 @@ import (
 // dictionarySize patterns take 3 MB. A fleet's half hour has about 10,000.
 const dictionarySize = 1 << 15
 
+// Unnumbered stands for any pattern that is too long to recur, or is not at hand.
+const Unnumbered = 0
+
 // Numbered is some patterns as a dictionary knows them. Most patterns recur in
 // block after block, and by its number a search judges each of them only once.
 type Numbered struct {
@@ -36,11 +39,15 @@ func (d *Dictionary) Number(n int, at func(uint32) Pattern) Numbered {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.numbers == nil || len(d.sketches) >= dictionarySize {
-		d.edition, d.seed, d.numbers, d.sketches = d.edition+1, rand.Uint64(), map[xxh3.Uint128]uint32{}, nil
+		d.edition, d.seed, d.numbers = d.edition+1, rand.Uint64(), map[xxh3.Uint128]uint32{}
+		d.sketches = []Sketch{Unnumbered: anySketch}
 	}
 	numbers := make([]uint32, n)
 	for i := range numbers {
 		p := at(uint32(i))
+		if len(p) > maxSketched || p == "" || p.Slots() > MaxSlots {
+			continue
+		}
 		hash := xxh3.HashString128Seed(string(p), d.seed)
 		number, known := d.numbers[hash]
 		if !known {

@@ -25,6 +25,11 @@ const (
 // maxSketched is the length past which text would set most bits anyway.
 const maxSketched = 2048
 
+const allBits = 1<<64 - 1
+
+// anySketch rules nothing out.
+var anySketch = Sketch{allBits, allBits, allBits, allBits, allBits, allBits, allBits, allBits}
+
 // Include makes s the sketch of other's patterns too.
 func (s *Sketch) Include(other *Sketch) {
 	for i := range s {
@@ -70,10 +75,6 @@ func (p Pattern) Sketch() (s Sketch) {
 		} else if kind != Number {
 			s[0] |= hasHex
 		}
-	}
-	if len(text) > maxSketched {
-		const all = 1<<64 - 1
-		return Sketch{s[0] | all&^(hasHex|hasWord), all, all, all, all, all, all, all}
 	}
 	if !isASCII(text) {
 		if strings.ContainsAny(text, "\u212a\u017f") {

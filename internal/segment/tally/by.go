@@ -73,6 +73,9 @@ func (t *Tally) countCommon(start, end int) error {
 }
 
 func (t *Tally) countPart(p *block.Part, start, end int) error {
+	if err := t.LoadChoices(p); err != nil {
+		return err
+	}
 	choices := t.Choices(p)
 	if len(choices) == 1 && p.Slots == 0 {
 		t.countRange(value{pattern: choices[0]}, start, end)
@@ -91,7 +94,7 @@ func (t *Tally) countPart(p *block.Part, start, end int) error {
 			v.cell = cells.Get(1, place-start)
 		} else if p.Slots > 1 {
 			t.reader.Reset()
-			v = t.number(t.reader.Value(t.Block, p, &cells, place-start))
+			v = t.number(t.reader.Value(&t.View, p, &cells, place-start))
 		}
 		t.countLine(v, place)
 	}

@@ -1,0 +1,76 @@
+package segment
+
+import (
+	"bytes"
+	"io"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/gen"
+	"github.com/shardlight/shardlight/internal/line"
+	"github.com/shardlight/shardlight/internal/query"
+)
+
+// watchedFile counts its reads.
+type watchedFile struct {
+	io.ReaderAt
+	reads int
+}
+
+func (f *watchedFile) ReadAt(p []byte, offset int64) (int, error) {
+	f.reads++
+	return f.ReaderAt.ReadAt(p, offset)
+}
+
+// watchedSegment seals one second of logs, with or without telling the cache.
+func watchedSegment(t *testing.T, cache *Cache, second int, warm bool) (*Segment, *watchedFile) {
+	var m model
+	start := benchStart.Add(time.Duration(second) * time.Second)
+	for b := range gen.New(gen.Config{Seed: 1, Rate: 4000}).Batches(start, start.Add(time.Second)) {
+		m.add(b.Records, false)
+	}
+	data := fileOf(t, map[bool]*Cache{true: cache}[warm], memtableOf(t, line.Pos(1), m.batches))
+	file := &watchedFile{ReaderAt: bytes.NewReader(data)}
+	s, err := Open(file, int64(len(data)), cache)
+	must(t, err)
+	file.reads = 0
+	return s, file
+}
+
+func TestCacheKeepsWhatMattersThroughAnExport(t *testing.T) {
+	const limit = 4 << 20
+	cache := NewCache(limit)
+	count := func(s *Segment, text string) {
+		counts := Counts{Step: int64(30 * time.Second)}
+		must(t, countAll(s, NewPlan(query.MustParse(text)), 0, math.MaxInt64, &counts))
+		if len(counts.Buckets) == 0 {
+			t.Fatalf("nothing matches %s", text)
+		}
+	}
+	newest, newestFile := watchedSegment(t, cache, 100, true)
+	counted, countedFile := watchedSegment(t, cache, 0, false)
+	count(counted, "level:error")
+	for second := 1; second < 60; second++ {
+		s, _ := watchedSegment(t, cache, second, false)
+		_, err := scanAll(t, s, NewPlan(query.MustParse("*")), allKeys, false)
+		must(t, err)
+		resident := 0
+		for _, entry := range cache.blocks {
+			resident += entry.Resident()
+		}
+		if resident > limit {
+			t.Fatalf("the cache holds %d bytes", resident)
+		}
+	}
+	if cache.get(counted.blocks[0].hash) != nil {
+		t.Fatal("the export was too small to push anything out")
+	}
+	if count(newest, `/took \d+ ms/`); newestFile.reads > 0 {
+		t.Errorf("the block that was sealed last took %d reads", newestFile.reads)
+	}
+	countedFile.reads = 0
+	if count(counted, "level:error"); countedFile.reads > 1 {
+		t.Errorf("a repeated count took %d reads, beyond its filter's one", countedFile.reads-1)
+	}
+}

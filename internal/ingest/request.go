@@ -29,4 +29,13 @@ type Request struct {
 	// Stream, if set, makes equal timestamps sort by Sequence across requests.
 	Stream   string
 	Sequence uint64
+	// Attempt, if set, records what Write does with a request that has no
+	// Digest. Writing the same records with it again stores no second copy.
+	Attempt *Attempt
+}
+
+// Attempt is the IDs and home shards that a request's batches were given.
+type Attempt struct {
+	ID    line.BatchID // zero until the first Write
+	homes []line.ShardID
 }

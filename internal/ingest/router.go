@@ -98,8 +98,13 @@ func (r *Router) Start(now, deadline time.Duration, b *line.Batch, keyed bool, d
 		home, _ = r.nextUp(now, r.next)
 		r.next = home + 1
 	}
-	f := &flight{write: msg.Write{Shard: home, Batch: *b}, deadline: deadline, done: done}
-	f.write.Batch.Home = home
+	b.Home = home
+	r.Resume(now, deadline, b, done)
+}
+
+// Resume is Start for a batch that keeps the Home that an earlier Start gave it.
+func (r *Router) Resume(now, deadline time.Duration, b *line.Batch, done func(error)) {
+	f := &flight{write: msg.Write{Shard: b.Home, Batch: *b}, deadline: deadline, done: done}
 	// A gateway whose clock is far behind must not make new lines look expired.
 	f.write.Batch.Arrival = max(b.Arrival, r.layout.Present)
 	r.launch(f)

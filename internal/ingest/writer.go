@@ -125,11 +125,20 @@ func (w *Writer) write(ctx context.Context, req Request, start time.Time) error 
 			}
 		}
 	}
-	for b := range Batches(req, w.freshID()) {
+	attempt, part := cmp.Or(req.Attempt, new(Attempt)), 0
+	attempt.ID = cmp.Or(attempt.ID, w.freshID())
+	for b := range Batches(req, attempt.ID) {
 		b.Arrival = start.UnixNano()
 		w.mu.Lock()
 		pending++
-		w.router.Start(time.Since(w.began), deadline.Sub(w.began), b, req.Digest != nil, done)
+		if part < len(attempt.homes) {
+			b.Home = attempt.homes[part]
+			w.router.Resume(time.Since(w.began), deadline.Sub(w.began), b, done)
+		} else {
+			w.router.Start(time.Since(w.began), deadline.Sub(w.began), b, req.Digest != nil, done)
+			attempt.homes = append(attempt.homes, b.Home)
+		}
+		part++
 		w.mu.Unlock()
 	}
 	w.mu.Lock()

@@ -14,6 +14,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
@@ -255,6 +256,32 @@ func TestBulkIsKeyedByItsIDs(t *testing.T) {
 		g.post("/logs/_bulk", body)
 		g.expect(g.post("/logs/_bulk", body), 200, `"errors":false,"items":[`, stored)
 	}
+}
+
+func TestEachRefusalSparesOneRepeat(t *testing.T) {
+	for _, lines := range []int{1, 400_000} { // the second takes several chunks
+		g, body := newGateway(t), strings.Repeat(timed, lines)
+		g.store.SetFault(func() (bool, error) { return true, ingest.ErrBusy })
+		g.post(ingestPath, body)
+		g.post(ingestPath, body)
+		g.store.SetFault(nil)
+		g.expect(g.post(ingestPath, body), 200, "", lines)
+		g.expect(g.post(ingestPath, body), 200, "", 2*lines)
+	}
+}
+
+func TestARefusalIsForgotten(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newGateway(t)
+		g.store.SetFault(func() (bool, error) { return true, ingest.ErrBusy })
+		g.post(ingestPath, timed)
+		g.post(ingestPath, "no time")
+		g.store.SetFault(nil)
+		time.Sleep(time.Second)
+		g.expect(g.post(ingestPath, "no time"), 200, "", 3) // it has another arrival time
+		time.Sleep(time.Hour)
+		g.expect(g.post(ingestPath, timed), 200, "", 4)
+	})
 }
 
 func TestElasticHandshakes(t *testing.T) {

@@ -82,6 +82,10 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 	}
 	digest := sync.OnceValue(func() [32]byte { return j.digest(body) })
 	decode := func(b *normal.Builder) error { return j.decode(b, body) }
+	var attempts []*ingest.Attempt // by chunk
+	if j.key == "" {
+		attempts = s.refused.take(digest)
+	}
 	lines, err := normal.Run(options, decode, func(chunk normal.Chunk) error {
 		request := ingest.Request{Records: chunk.Records, Stream: j.stream, Sequence: j.sequence*normal.MaxChunks + uint64(chunk.Number)}
 		if request.Stream == "" && !chunk.Only {
@@ -91,6 +95,11 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 		if j.key != "" || j.identified != nil && j.identified() && chunk.OwnTimes {
 			whole := digest()
 			request.Digest = new(sha256.Sum256(append(whole[:], byte(chunk.Number))))
+		} else if chunk.OwnTimes { // or else a retry's records would differ
+			for len(attempts) <= chunk.Number {
+				attempts = append(attempts, new(ingest.Attempt))
+			}
+			request.Attempt = attempts[chunk.Number]
 		}
 		// A request that was slow to admit or to upload still gets a fair try.
 		ctx, cancel := context.WithTimeout(ctx, max(j.hold-time.Since(arrival), j.hold/5))
@@ -102,6 +111,8 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 	})
 	if err == nil {
 		s.metrics.saved(j.protocol, lines, len(body))
+	} else if len(attempts) > 0 {
+		s.refused.put(digest(), attempts)
 	}
 	return lines, err
 }

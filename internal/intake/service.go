@@ -50,6 +50,7 @@ type Service struct {
 	config  Config
 	mux     *http.ServeMux
 	reserve *reserve
+	refused refusedWrites
 	metrics *metrics
 }
 

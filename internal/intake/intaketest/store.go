@@ -3,6 +3,7 @@
 package intaketest
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
@@ -66,6 +67,10 @@ func (s *Store) Write(_ context.Context, request ingest.Request) (err error) {
 	var fresh line.BatchID
 	binary.BigEndian.PutUint64(fresh[8:], s.requests<<16)
 	rand.Read(fresh[16:])
+	if request.Attempt != nil {
+		request.Attempt.ID = cmp.Or(request.Attempt.ID, fresh)
+		fresh = request.Attempt.ID
+	}
 	for batch := range ingest.Batches(request, fresh) {
 		if s.batches[batch.ID] == nil {
 			s.batches[batch.ID] = batch

@@ -28,6 +28,7 @@ type sender struct {
 
 var senders = []sender{
 	{"otelcol", "http", true},
+	{"otelcol", "json", true},
 	{"otelcol", "grpc", true},
 	{"rsyslogd", "tcp", true},
 	{"rsyslogd", "default", true},
@@ -171,12 +172,9 @@ func TestUnderBackPressure(t *testing.T) {
 		if !s.retries {
 			continue
 		}
-		// A write that timed out may still have been stored. Syslog and RELP are
-		// never refused, so the gateway's own retries must not repeat a line.
-		if repeats := s.await(t, to); repeats > 0 && s.program == "rsyslogd" {
+		// The writes that timed out are stored once the nodes resume, and then sent again.
+		if repeats := s.await(t, to); repeats > 0 {
 			t.Errorf("%s: %d lines were repeated", s.name(), repeats)
-		} else {
-			t.Logf("%s repeated %d lines", s.name(), repeats)
 		}
 	}
 }

@@ -169,6 +169,20 @@ func TestNoisyCallerStarvesNobody(t *testing.T) {
 		c.expectServed(t, write)
 		c.expectServed(t, probe{ingestPath, "", logLines(4 * mib), 200, "accepted"})
 	})
+	c.try(t, "a sender with 256 slow streams", func(t *testing.T) {
+		chunk := func(size int) []byte { return fmt.Appendf(nil, "%x\r\n%s\r\n", size, logLines(size)) }
+		for range 256 {
+			conn := c.open(t, "127.0.0.2", "POST "+ingestPath+" HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n\r\n")
+			context.AfterFunc(t.Context(), func() { conn.Close() })
+			size := 200 << 10 // more than a request of unknown length is admitted with
+			repeat(t, 1, func(context.Context) {
+				_, _ = conn.Write(chunk(size)) // likewise
+				size = 2 << 10
+				time.Sleep(100 * time.Millisecond)
+			})
+		}
+		c.expectServed(t, probe{ingestPath, "gzip", gzipped(logLines(mib/2), 1), 200, "accepted"})
+	})
 	c.try(t, "a sender with 256 requests", func(t *testing.T) {
 		c.flood(t, 256, probe{path: ingestPath, body: logLines(mib)})
 		c.expectServed(t, write)

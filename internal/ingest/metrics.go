@@ -15,7 +15,7 @@ type metrics struct {
 	seconds  prometheus.Histogram
 }
 
-func newMetrics(registerer prometheus.Registerer, room *room) *metrics {
+func newMetrics(registerer prometheus.Registerer, room *Room) *metrics {
 	with := promauto.With(registerer)
 	with.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "shardlight_ingest_memory_bytes", Help: "Room held by requests that are being saved.",

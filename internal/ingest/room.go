@@ -10,11 +10,11 @@ import (
 // headers in memory. 4,000 hosts with two requests open fit twice.
 const maxWaiters = 16384
 
-// room shares a fixed number of bytes between senders. When it is short, the
+// Room shares a fixed number of bytes between senders. When it is short, the
 // sender that holds least goes next, so a noisy one delays only itself. Past
 // its first request no sender gets over three quarters, since slow uploads could
 // otherwise hold all of it for minutes.
-type room struct {
+type Room struct {
 	capacity int
 
 	mu      sync.Mutex
@@ -29,10 +29,11 @@ type waiter struct {
 	granted chan struct{}
 }
 
-func newRoom(capacity int) *room { return &room{capacity: capacity, held: map[string]int{}} }
+// NewRoom returns a room of so many bytes, or of any other unit.
+func NewRoom(capacity int) *Room { return &Room{capacity: capacity, held: map[string]int{}} }
 
-// take waits for bytes of room. A request larger than the room runs alone.
-func (r *room) take(ctx context.Context, sender string, bytes int) (release func(), err error) {
+// Take waits for bytes of room. A request larger than the room runs alone.
+func (r *Room) Take(ctx context.Context, sender string, bytes int) (release func(), err error) {
 	w := &waiter{sender: sender, bytes: min(bytes, r.capacity), granted: make(chan struct{})}
 	release = sync.OnceFunc(func() { r.leave(w) })
 	r.mu.Lock()
@@ -45,6 +46,11 @@ func (r *room) take(ctx context.Context, sender string, bytes int) (release func
 	r.mu.Unlock()
 
 	select {
+	case <-w.granted: // even if ctx has ended, as it has after a long upload
+		return release, nil
+	default:
+	}
+	select {
 	case <-w.granted:
 		return release, nil
 	case <-ctx.Done():
@@ -54,7 +60,7 @@ func (r *room) take(ctx context.Context, sender string, bytes int) (release func
 }
 
 // leave gives back what w holds, or ends its wait.
-func (r *room) leave(w *waiter) {
+func (r *Room) leave(w *waiter) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	select {
@@ -71,7 +77,7 @@ func (r *room) leave(w *waiter) {
 
 // grant admits waiters until the one whose turn it is does not fit. Nobody
 // overtakes that one, or small requests could keep a large one out for ever.
-func (r *room) grant() {
+func (r *Room) grant() {
 	for len(r.waiters) > 0 {
 		next, least := 0, r.held[r.waiters[0].sender]
 		for i := 1; i < len(r.waiters) && least > 0; i++ {
@@ -90,7 +96,7 @@ func (r *room) grant() {
 	}
 }
 
-func (r *room) load() (usedBytes, waiters int) {
+func (r *Room) load() (usedBytes, waiters int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.used, len(r.waiters)

@@ -10,12 +10,12 @@ import (
 
 func TestAQuietSenderOvertakesANoisyOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r, admitted := newRoom(100), make(chan string, 3)
-		first, _ := r.take(t.Context(), "another", 50)
-		_, _ = r.take(t.Context(), "noisy", 50)
+		r, admitted := NewRoom(100), make(chan string, 3)
+		first, _ := r.Take(t.Context(), "another", 50)
+		_, _ = r.Take(t.Context(), "noisy", 50)
 		for _, sender := range []string{"noisy", "noisy", "quiet"} {
 			go func() {
-				if _, err := r.take(t.Context(), sender, 50); err == nil {
+				if _, err := r.Take(t.Context(), sender, 50); err == nil {
 					admitted <- sender
 				}
 			}()
@@ -31,12 +31,12 @@ func TestAQuietSenderOvertakesANoisyOne(t *testing.T) {
 
 func TestOneSenderLeavesRoomForOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := newRoom(100)
+		r := NewRoom(100)
 		for range 10 {
-			go func() { _, _ = r.take(t.Context(), "noisy", 25) }()
+			go func() { _, _ = r.Take(t.Context(), "noisy", 25) }()
 		}
 		synctest.Wait()
-		if _, err := r.take(t.Context(), "quiet", 25); err != nil {
+		if _, err := r.Take(t.Context(), "quiet", 25); err != nil {
 			t.Fatal(err)
 		}
 	})
@@ -44,11 +44,11 @@ func TestOneSenderLeavesRoomForOthers(t *testing.T) {
 
 func TestAWaitThatEndsIsBusyAndHoldsNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := newRoom(100)
-		release, _ := r.take(t.Context(), "a", 1000)
+		r := NewRoom(100)
+		release, _ := r.Take(t.Context(), "a", 1000)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		if _, err := r.take(ctx, "b", 1); !errors.Is(err, ErrBusy) {
+		if _, err := r.Take(ctx, "b", 1); !errors.Is(err, ErrBusy) {
 			t.Fatalf("got %v", err)
 		}
 		release()

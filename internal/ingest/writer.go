@@ -45,7 +45,7 @@ type Config struct {
 
 // Writer drives a Router with real sockets and time.
 type Writer struct {
-	room    *room
+	room    *Room
 	pool    *wire.Pool
 	metrics *metrics
 	began   time.Time
@@ -65,7 +65,7 @@ type Writer struct {
 
 // NewWriter connects to every node. The caller must Close it.
 func NewWriter(config Config) *Writer {
-	w := &Writer{room: newRoom(cmp.Or(config.MemoryBytes, DefaultMemoryBytes)), began: time.Now(), mapped: make(chan struct{})}
+	w := &Writer{room: NewRoom(cmp.Or(config.MemoryBytes, DefaultMemoryBytes)), began: time.Now(), mapped: make(chan struct{})}
 	rand.Read(w.stream[:])
 	w.metrics = newMetrics(config.Metrics, w.room)
 	w.router = NewRouter(&w.links, nil)
@@ -89,7 +89,7 @@ func (w *Writer) Close() {
 // Admit waits for room to hold a request of that many bytes, or returns ErrBusy
 // when ctx ends. The caller releases the room after Write.
 func (w *Writer) Admit(ctx context.Context, sender string, bytes int) (release func(), err error) {
-	release, err = w.room.take(ctx, sender, bytes)
+	release, err = w.room.Take(ctx, sender, bytes)
 	if err != nil {
 		w.metrics.observe(0, 0, err)
 	}

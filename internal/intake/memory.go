@@ -19,24 +19,26 @@ type reserve [3]tier
 
 type tier struct {
 	bytes int
-	slots chan struct{}
+	slots *ingest.Room // shared fairly, since a slow upload keeps one for long
 }
 
 func newReserve() *reserve {
 	return &reserve{
-		{4 << 20, make(chan struct{}, 16)},
-		{24 << 20, make(chan struct{}, 4)},
-		{math.MaxInt, make(chan struct{}, 1)}, // the protocol's limit bounds this one
+		{4 << 20, ingest.NewRoom(16)},
+		{24 << 20, ingest.NewRoom(4)},
+		{math.MaxInt, ingest.NewRoom(1)}, // the protocol's limit bounds this one
 	}
 }
 
 // lease is one request's memory.
 type lease struct {
-	reserve  *reserve
-	admitted int
-	release  func()
-	tier     *tier
-	used     int // the capacity of the buffers that it holds
+	reserve   *reserve
+	sender    string
+	admitted  int
+	release   func()
+	tier      *tier
+	leaveTier func()
+	used      int // the capacity of the buffers that it holds
 }
 
 func (s *Service) admit(ctx context.Context, sender string, bytes int) (*lease, error) {
@@ -44,7 +46,7 @@ func (s *Service) admit(ctx context.Context, sender string, bytes int) (*lease, 
 	if err != nil {
 		return nil, err
 	}
-	return &lease{reserve: s.reserve, admitted: bytes, release: release}, nil
+	return &lease{reserve: s.reserve, sender: sender, admitted: bytes, release: release, leaveTier: func() {}}, nil
 }
 
 // cover waits until the lease allows bytes more than it uses.
@@ -57,25 +59,13 @@ func (l *lease) cover(ctx context.Context, bytes int) error {
 	for l.reserve[next].bytes < beyond {
 		next++
 	}
-	slots := l.reserve[next].slots
-	select {
-	case slots <- struct{}{}: // even if ctx has ended, as it has after a long upload
-	default:
-		select {
-		case slots <- struct{}{}:
-		case <-ctx.Done():
-			return ingest.ErrBusy
-		}
+	leave, err := l.reserve[next].slots.Take(ctx, l.sender, 1)
+	if err != nil {
+		return err
 	}
 	l.leaveTier()
-	l.tier = &l.reserve[next]
+	l.tier, l.leaveTier = &l.reserve[next], leave
 	return nil
-}
-
-func (l *lease) leaveTier() {
-	if l.tier != nil {
-		<-l.tier.slots
-	}
 }
 
 func (l *lease) close() {

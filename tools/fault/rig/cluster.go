@@ -34,10 +34,11 @@ const (
 
 const (
 	controls, gateways = 3, 2
-	maxMembers         = 40
-	portsPerMember     = 3
+	// MaxNodes is how many nodes an isolated cluster has addresses for.
+	MaxNodes       = 240
+	portsPerMember = 3
 	// Ports is how many a cluster takes, if it is on loopback.
-	Ports = maxMembers * portsPerMember
+	Ports = 40 * portsPerMember
 )
 
 // Config describes a cluster.
@@ -49,6 +50,14 @@ type Config struct {
 	// members share loopback, from BasePort up, and the directory's file system.
 	Isolated bool
 	BasePort int
+	// RealDisks gives each isolated member a disk that can lose power. It needs root.
+	RealDisks bool
+	// OneWay delays every packet of an isolated cluster.
+	OneWay time.Duration
+	// NodeArgs follow each node's own flags, and override them.
+	NodeArgs []string
+	// GatewayThreads is a gateway's GOMAXPROCS. Zero means 2, as for the others.
+	GatewayThreads int
 }
 
 // Cluster is the members. One goroutine at a time may add or remove them.
@@ -82,12 +91,12 @@ func Start(config Config) (_ *Cluster, err error) {
 		}
 	}()
 	if c.Isolated {
-		if c.network, err = newNetwork(); err != nil {
+		if c.network, err = newNetwork(c.OneWay); err != nil {
 			return nil, err
 		}
 	}
 	hosts := []string{"127.0.0.1"}
-	for i := range maxMembers {
+	for i := range c.maxMembers() {
 		hosts = append(hosts, hostIP(hostOf(i)).String())
 	}
 	if out, err := exec.Command(c.Program, "credentials", "create", c.credentials(""), "--hosts", strings.Join(hosts, ",")).CombinedOutput(); err != nil {
@@ -120,12 +129,14 @@ func (c *Cluster) address(member int) string {
 func (c *Cluster) credentials(file string) string { return filepath.Join(c.Dir, "credentials", file) }
 
 // HasRoom reports whether a node can be added.
-func (c *Cluster) HasRoom() bool { return c.made < maxMembers }
+func (c *Cluster) HasRoom() bool { return c.made < c.maxMembers() }
+
+func (c *Cluster) maxMembers() int { return max(Ports/portsPerMember, controls+gateways+c.Nodes) }
 
 // AddNode starts a node with a new name.
 func (c *Cluster) AddNode(zone string) (*Member, error) {
 	name := "n" + strconv.Itoa(c.made-controls-gateways)
-	m, err := c.add(Node, name, "--machine", name, "--zone", zone, "--cache-mib", "32")
+	m, err := c.add(Node, name, append([]string{"--machine", name, "--zone", zone, "--cache-mib", "32"}, c.NodeArgs...)...)
 	if err == nil {
 		m.Zone = zone
 	}
@@ -171,12 +182,20 @@ func With(role Role, members []*Member) []*Member {
 	return slices.DeleteFunc(slices.Clone(members), func(m *Member) bool { return m.Role != role })
 }
 
+// AccessFlags are the flags with which the project's tools reach the gateways.
+func (c *Cluster) AccessFlags() []string {
+	return []string{"--url", strings.Join(c.urls(), ","), "--ca-file", c.credentials("ca.pem"), "--token-file", c.credentials("admin.token")}
+}
+
+func (c *Cluster) urls() (urls []string) {
+	for _, g := range With(Gateway, c.Members) {
+		urls = append(urls, "https://"+g.Address)
+	}
+	return urls
+}
+
 // Access says how to reach the gateways, as the administrator.
 func (c *Cluster) Access() (client.Config, error) {
 	token, err := os.ReadFile(c.credentials("admin.token"))
-	access := client.Config{Token: strings.TrimSpace(string(token)), CAFile: c.credentials("ca.pem")}
-	for _, g := range With(Gateway, c.Members) {
-		access.URLs = append(access.URLs, "https://"+g.Address)
-	}
-	return access, err
+	return client.Config{URLs: c.urls(), Token: strings.TrimSpace(string(token)), CAFile: c.credentials("ca.pem")}, err
 }

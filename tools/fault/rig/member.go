@@ -47,6 +47,9 @@ type Member struct {
 
 func (m *Member) String() string { return m.Name }
 
+// PID identifies the member's latest process.
+func (m *Member) PID() int { return m.process.Pid }
+
 // StatusURL is where a node serves /ready.
 func (m *Member) StatusURL() string {
 	address := netip.MustParseAddrPort(m.Address)
@@ -74,7 +77,7 @@ func (m *Member) prepare() (err error) {
 	if !m.cluster.Isolated {
 		return nil
 	}
-	if err := unix.Mount("fault", m.dir, "tmpfs", 0, diskSize); err != nil {
+	if err := m.makeDisk(); err != nil {
 		return fmt.Errorf("mounting a disk: %w", err)
 	}
 	return m.onThread(func() error {
@@ -112,7 +115,11 @@ func (m *Member) Start() error {
 	}
 	defer log.Close()
 	cmd := exec.Command(m.cluster.Program, m.args...)
-	cmd.Env = []string{"GOMAXPROCS=2", knobsVariable + "=" + m.knobs.path}
+	threads := 2
+	if m.Role == Gateway {
+		threads = max(threads, m.cluster.GatewayThreads)
+	}
+	cmd.Env = []string{"GOMAXPROCS=" + strconv.Itoa(threads), knobsVariable + "=" + m.knobs.path}
 	cmd.Stdout, cmd.Stderr = log, log
 	// Linux shares the CPU between sessions, so a busy member then starves no other.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setsid: true}

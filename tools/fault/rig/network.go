@@ -17,9 +17,10 @@ import (
 // one device is a TUN, so every packet between members passes through here, and
 // the members' own TCP meets the delay and the loss. This process is host 1.
 type network struct {
-	mu    sync.RWMutex
-	ports [256]*os.File // by the last byte of the address
-	rules []*Trouble
+	mu     sync.RWMutex
+	ports  [256]*os.File // by the last byte of the address
+	rules  []*Trouble
+	oneWay time.Duration
 }
 
 const (
@@ -52,7 +53,7 @@ func (c *Cluster) Disturb(t Trouble) (heal func()) {
 }
 
 // newNetwork refuses to run anywhere but in a fresh network namespace.
-func newNetwork() (*network, error) {
+func newNetwork(oneWay time.Duration) (*network, error) {
 	devices, err := net.Interfaces()
 	if err != nil {
 		return nil, err
@@ -60,7 +61,7 @@ func newNetwork() (*network, error) {
 	if slices.ContainsFunc(devices, func(d net.Interface) bool { return d.Flags&net.FlagUp != 0 }) {
 		return nil, errors.New("this network namespace is in use; `fault run` makes a fresh one")
 	}
-	n := new(network)
+	n := &network{oneWay: oneWay}
 	return n, n.attach(ownHost)
 }
 
@@ -116,6 +117,7 @@ func configure(tun int, host byte) error {
 func (n *network) forward(from byte, port *os.File) {
 	const headerBytes, lastOfDestination = 20, 19 // in IPv4
 	buf := make([]byte, mtu)
+	cable := newCable(n.oneWay)
 	for {
 		size, err := port.Read(buf)
 		if err != nil {
@@ -128,7 +130,7 @@ func (n *network) forward(from byte, port *os.File) {
 		switch out, delay := n.route(from, buf[lastOfDestination]); {
 		case out == nil:
 		case delay == 0:
-			_, _ = out.Write(buf[:size])
+			cable.send(out, buf[:size])
 		default:
 			packet := slices.Clone(buf[:size])
 			time.AfterFunc(delay+rand.N(delay/4), func() { _, _ = out.Write(packet) })

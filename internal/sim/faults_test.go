@@ -53,6 +53,7 @@ var faults = []fault{
 	{"leave a gateway one node", false, func(w *world, n *node) func() { return w.narrow(pick(w, w.gateways), n) }},
 	{"crash between two confirmations", false, (*world).crashBetweenConfirmations},
 	{"leave a replica behind", false, (*world).leaveBehind},
+	{"hurt the one full copy", false, (*world).hurtFullCopy},
 	{"delay at random", false, (*world).delayAtRandom},
 	{"freeze a gateway's map", false, func(w *world, _ *node) func() {
 		return raise(&w.cuts[w.control.index][pick(w, w.gateways).index])
@@ -104,10 +105,15 @@ func (w *world) inject(f fault, n *node, d time.Duration) {
 	w.faults++
 	w.took("fault: " + f.name)
 	if end := f.start(w, n); end != nil {
-		end = sync.OnceFunc(end)
-		w.endings = append(w.endings, end)
-		w.after(d, end)
+		w.endAfter(d, end)
 	}
+}
+
+// endAfter calls end after d, or when the healing begins.
+func (w *world) endAfter(d time.Duration, end func()) {
+	end = sync.OnceFunc(end)
+	w.endings = append(w.endings, end)
+	w.after(d, end)
 }
 
 // keepFaulting overlaps faults until the healing begins.
@@ -280,6 +286,24 @@ func (w *world) crashBetweenConfirmations(n *node) func() {
 func (w *world) leaveBehind(n *node) func() {
 	other := pick(w, w.nodes)
 	return w.cutWhere(func(from, to int) bool { return to == n.index && (from > len(w.nodes) || from == other.index) })
+}
+
+// hurtFullCopy leaves one member of a shard behind, and crashes a second so that
+// the shard shrinks. Then it tampers with the third, which alone has every line.
+func (w *world) hurtFullCopy(*node) func() {
+	members := slices.Clone(pick(w, w.control.layout.Shards).Members)
+	if len(members) < shardmap.Copies {
+		return nil
+	}
+	w.rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	behind, second, third := w.nodes[members[0]-1], w.nodes[members[1]-1], w.nodes[members[2]-1]
+	w.after(w.between(0, 2*w.plan.writeGap), func() {
+		w.inject(crashing, second, w.between(time.Second, 4*time.Second))
+		w.after(w.plan.policy.ShrinkAfter+w.between(0, 3*planEvery), func() { w.inject(tampering, third, w.upTo(time.Second)) })
+	})
+	end := w.cutWhere(func(from, to int) bool { return to == behind.index && from != w.control.index })
+	w.endAfter(w.between(0, 2*time.Second), end)
+	return nil
 }
 
 func (w *world) breakConnections(n *node) func() {

@@ -11,6 +11,8 @@ import (
 const (
 	// healthyWithin is how long after its last fault a cluster may take to be whole.
 	healthyWithin = time.Minute
+	// operatorAfter is how long an operator lets a healed cluster try by itself.
+	operatorAfter = 8 * time.Second
 	// backWithin is how long a node that restarts on its own disk may take to count again.
 	backWithin = 5 * time.Second
 )
@@ -63,7 +65,7 @@ func (w *world) faultOnce() {
 // heal ends every fault, and stops the clients.
 func (w *world) heal() {
 	w.tracef("HEALING")
-	w.healing = true
+	w.healing, w.healedAt = true, w.now
 	for _, end := range w.endings {
 		end()
 	}
@@ -80,7 +82,7 @@ func (w *world) awaitHealthy(after string) {
 // only by the last heartbeats, and every gateway knows it.
 func (w *world) healthy() bool {
 	c := w.control
-	if w.plan.weather == disaster && w.healing && w.settled() {
+	if w.plan.weather == disaster && w.healing && w.now > w.healedAt+operatorAfter && w.settled() {
 		c.acceptLoss()
 	}
 	w.reviewHurt()

@@ -49,7 +49,9 @@ func (w *world) startNode(n *node) {
 	r := &nodeRun{process: n.launch(w), node: n, slots: make([]*slot, w.plan.shards), peers: map[peerLane]*link{}}
 	n.run, r.accept = r, r.acceptConnection
 	n.files.SetHook(r.beforeDiskOp)
-	r.stores = store.NewHost(store.HostConfig{FS: n.files, Manual: true, SealLines: w.plan.sealLines, Log: w.logger(n.name)})
+	r.stores = store.NewHost(store.HostConfig{
+		FS: n.files, Manual: true, SealLines: w.plan.sealLines, CacheBytes: w.plan.cacheBytes, Log: w.logger(n.name),
+	})
 	r.server = serve.New(serve.Config{Replicas: r, Log: w.logger(n.name)})
 	w.cleanups = append(w.cleanups, r.server.Close)
 	r.agent.start(r.process, n.id, r.reports, r.follow)

@@ -31,8 +31,9 @@ type plan struct {
 	policy                  placement.Policy
 	retention               time.Duration // 0 is off
 	sealLines               int64
-	searchBytes             int // a gateway's pool; 0 is the default
-	backlog                 int // the writes that may wait on one connection
+	cacheBytes              int64 // 1 or the default, since any size between evicts in map order
+	searchBytes             int   // a gateway's pool; 0 is the default
+	backlog                 int   // the writes that may wait on one connection
 
 	// The longest that each usually takes.
 	hop, fsync, pace time.Duration
@@ -41,8 +42,9 @@ type plan struct {
 	length              time.Duration
 	writeGap, searchGap time.Duration
 	tie                 time.Duration // timestamps are multiples of this
-	longLines           int           // the most bytes that one line in 16 adds
-	probes              bool          // barriers follow acknowledgements; they also repair, and so can hide a bug
+	longLines           int           // the most bytes that a long line has
+	longOneIn           int
+	probes              bool // barriers follow acknowledgements; they also repair, and so can hide a bug
 	auditOneIn          int
 
 	faults                    []fault
@@ -67,9 +69,9 @@ func (w *world) newPlan() plan {
 
 		hop: 100 * time.Microsecond << w.rand.IntN(5), fsync: ms << w.rand.IntN(5), pace: pick(w, []time.Duration{0, 0, 200 * ms}),
 
-		length:    w.between(2*time.Second, 12*time.Second),
-		tie:       pick(w, []time.Duration{1, ms, 1000 * ms}),
-		longLines: pick(w, []int{0, 0, 0, 12 << 10}), probes: w.oneIn(2), auditOneIn: 8 << w.rand.IntN(3),
+		length:     w.between(2*time.Second, 12*time.Second),
+		tie:        pick(w, []time.Duration{1, ms, 1000 * ms}),
+		cacheBytes: pick(w, []int64{1, 0}), longLines: pick(w, []int{0, 0, 6 << 10}), longOneIn: pick(w, []int{2, 16}), probes: w.oneIn(2), auditOneIn: 8 << w.rand.IntN(3),
 	}
 	p.writeGap, p.searchGap = p.length/time.Duration(20+w.rand.IntN(50)), p.length/time.Duration(10+w.rand.IntN(40))
 	p.faultGap, p.faultTime = p.length/time.Duration(4+w.rand.IntN(24)), 500*ms<<w.rand.IntN(5)
@@ -91,7 +93,7 @@ func (w *world) newPlan() plan {
 	if w.oneIn(6) {
 		p.searchBytes = 1 << 10 << w.rand.IntN(10)
 		if w.oneIn(8) {
-			p.longLines = 128 << 10 // so that a page outgrows the pool
+			p.longLines, p.longOneIn = 128<<10, 16 // so that a page outgrows the pool
 		}
 	}
 	return p

@@ -29,7 +29,7 @@ func (w *world) newRequest(lines int) *request {
 		r := line.Record{Time: at - int64(w.upTo(w.plan.tie*4)), Fields: []line.Field{{Name: "request", Value: q.name}}}
 		r.Time -= r.Time % int64(w.plan.tie)
 		r.Message = pick(w, words) + " " + q.name + "-" + strconv.Itoa(i)
-		if w.plan.longLines > 0 && w.oneIn(16) {
+		if w.plan.longLines > 0 && w.oneIn(w.plan.longOneIn) {
 			r.Message += " " + strings.Repeat("x", w.rand.IntN(w.plan.longLines))
 		}
 		q.records = append(q.records, r)

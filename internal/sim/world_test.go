@@ -31,8 +31,9 @@ type world struct {
 	agents   map[*process]*agent
 	cleanups []func()
 
-	endings []func() // of the faults so far
-	healing bool
+	endings  []func() // of the faults so far
+	healing  bool
+	healedAt time.Duration
 	// From servingSince on, writes must succeed and searches be complete.
 	servingSince time.Duration
 	suspect      *node // in fair weather, the one that is faulty

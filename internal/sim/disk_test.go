@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/shardmap"
+	"github.com/shardlight/shardlight/internal/store"
 	"github.com/shardlight/shardlight/internal/vfs"
 )
 
@@ -26,7 +27,8 @@ type disk struct {
 	image
 	backups []image
 
-	slow, failing int          // the faults that make it so
+	slow, failing int // the faults that make it so
+	hungUntil     time.Duration
 	slowRead      atomic.Int64 // how long the next read takes
 	// fuse, unless 0, is how many more changes the disk takes before the power fails.
 	fuse int
@@ -39,6 +41,9 @@ type disk struct {
 
 // diskTime is how long one operation takes.
 func (r *nodeRun) diskTime() time.Duration {
+	if left := r.node.hungUntil - r.w.now; left > 0 {
+		return left
+	}
 	if r.node.slow > 0 {
 		return r.w.between(10*time.Millisecond, 300*time.Millisecond)
 	}
@@ -136,6 +141,16 @@ func (w *world) reviewHurt() {
 	}
 }
 
+// isSound reports whether a scrub finds nothing, and any log that it had to
+// write again is durable.
+func isSound(s *store.Store) bool {
+	if s.Scrub() != nil {
+		return false
+	}
+	_, err := s.Sync()
+	return err == nil
+}
+
 func (w *world) madeGood(n *node) bool {
 	isSource := func(s shardmap.Shard) bool { return slices.Contains(s.Sources(), n.id) }
 	if n.destroyed {
@@ -150,7 +165,7 @@ func (w *world) madeGood(n *node) bool {
 		if s == nil && (r.slots[i] != nil || isSource(shard)) {
 			return false
 		}
-		if s != nil && (s.store.Scrub() != nil || !s.report.Proven && (isSource(shard) || isSource(s.replica.Shard()))) {
+		if s != nil && (!isSound(s.store) || !s.report.Proven && (isSource(shard) || isSource(s.replica.Shard()))) {
 			return false
 		}
 	}

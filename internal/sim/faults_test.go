@@ -36,6 +36,10 @@ var faults = []fault{
 		return w.reviewHurt
 	}},
 	{"slow disk", true, func(_ *world, n *node) func() { return raise(&n.slow) }},
+	{"hung disk", true, func(w *world, n *node) func() {
+		n.hungUntil = max(n.hungUntil, w.now+w.upTo(4*w.plan.faultTime))
+		return nil
+	}},
 	{"failing disk", true, func(_ *world, n *node) func() { return raise(&n.failing) }},
 	{"full disk", true, func(w *world, n *node) func() {
 		space, _ := n.files.Space("") // never fails in memory
@@ -83,6 +87,8 @@ var faults = []fault{
 		return resume
 	}},
 }
+
+func (f fault) String() string { return f.name }
 
 // raise counts one more fault in each of counters, and returns what undoes that.
 func raise(counters ...*int) func() {

@@ -35,9 +35,7 @@ func (w *world) live() {
 		w.keepFaulting()
 		w.run(w.plan.length)
 	}
-	w.heal()
-	w.awaitHealthy("the last fault")
-	w.checkRecovery()
+	w.recover()
 }
 
 // faultOnce gives a healthy cluster one fault, and waits until it is healthy again.
@@ -62,14 +60,16 @@ func (w *world) faultOnce() {
 	w.suspect, w.servingSince = nil, min(w.servingSince, w.now)
 }
 
-// heal ends every fault, and stops the clients.
-func (w *world) heal() {
+// recover ends every fault, stops the clients, and requires the cluster to be whole again.
+func (w *world) recover() {
 	w.tracef("HEALING")
 	w.healing, w.healedAt = true, w.now
 	for _, end := range w.endings {
 		end()
 	}
 	w.startAll()
+	w.awaitHealthy("the last fault")
+	w.checkRecovery()
 }
 
 func (w *world) awaitHealthy(after string) {
@@ -98,7 +98,7 @@ func (w *world) healthy() bool {
 func (w *world) settled() bool {
 	view := w.control.view()
 	for _, n := range w.nodes {
-		if view.Nodes[n.id].Up == n.destroyed {
+		if view.Nodes[n.id].Up == n.destroyed || w.now < n.hungUntil {
 			return false
 		}
 	}

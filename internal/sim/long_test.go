@@ -27,9 +27,9 @@ func TestShare(t *testing.T) {
 	if *stride == 0 {
 		t.Skip("only a long run starts this")
 	}
-	simulate(t, func(run func(uint64) outcome) {
+	simulate(t, func() {
 		for i := uint64(0); i < *seeds; i += *stride {
-			if err := json.NewEncoder(os.Stdout).Encode(run(*first + i)); err != nil {
+			if err := json.NewEncoder(os.Stdout).Encode(runSeed(*first + i)); err != nil {
 				t.Error(err)
 				return
 			}
@@ -53,7 +53,7 @@ func spread(binary string, from, count uint64, f func(outcome), more func(seed u
 			if err = errors.Join(err, cmd.Start()); err != nil {
 				panic(err)
 			}
-			const stuckAfter = 10 * time.Minute // of real time, for a seed that takes well under a second
+			const stuckAfter = 3 * time.Minute // of real time, for a seed that takes well under a second
 			stuck := time.AfterFunc(stuckAfter, cancel)
 			defer stuck.Stop()
 			for decoder, wanted := json.NewDecoder(out), true; wanted && next < end; next += *processes {

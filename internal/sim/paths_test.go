@@ -84,7 +84,7 @@ func (w *watcher) tookIf(taken bool, path string) {
 
 // observe sees each message as it arrives.
 func (w *world) observe(from, to *end, id uint64, m msg.Message) {
-	if w.trace != nil {
+	if *trace {
 		w.tracef("%s>%s #%d %T%.300s", from.owner.site.name, to.owner.site.name, id&0xffff, m, describe(m))
 	}
 	if reply, ok := m.(msg.Reply); ok {
@@ -193,7 +193,7 @@ type traceHandler struct {
 }
 
 func (h traceHandler) Enabled(_ context.Context, level slog.Level) bool {
-	return h.w.trace != nil || level >= slog.LevelError
+	return *trace || level >= slog.LevelError
 }
 
 func (h traceHandler) Handle(_ context.Context, r slog.Record) error {

@@ -3,7 +3,6 @@ package sim
 import (
 	"flag"
 	"fmt"
-	"io"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -29,18 +28,15 @@ type outcome struct {
 	Paths           map[string]bool
 }
 
-// simulate gives f the means to run seeds, one after another, in one bubble.
-func simulate(t *testing.T, f func(run func(seed uint64) outcome)) {
+// simulate runs f in a bubble, where it can run histories one after another.
+func simulate(t *testing.T, f func()) {
 	// One processor makes the search server start one worker, and is the quickest.
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	defer debug.SetGCPercent(debug.SetGCPercent(300))
-	// Pooled compressors hold channels, which must not outlive their bubble.
-	defer runtime.GC()
-	defer runtime.GC()
 	synctest.Test(t, func(*testing.T) {
 		// A bubble starts in 2000, and package fanout counts from the real start.
 		time.Sleep(150 * 365 * 24 * time.Hour)
-		f(runSeed)
+		f()
 	})
 }
 
@@ -51,11 +47,7 @@ func runSeed(seed uint64) outcome {
 			fmt.Fprintf(os.Stderr, "seed %d panicked\n", seed)
 		}
 	}()
-	var out io.Writer
-	if *trace {
-		out = os.Stdout
-	}
-	w := newWorld(seed, out)
+	w := newWorld(seed, nil)
 	w.live()
 	w.close()
 	finished = true
@@ -70,17 +62,17 @@ func (o outcome) check(t *testing.T) {
 }
 
 func TestSeeds(t *testing.T) {
-	simulate(t, func(run func(uint64) outcome) {
+	simulate(t, func() {
 		for i := range *seeds {
-			run(*first + i).check(t)
+			runSeed(*first + i).check(t)
 		}
 	})
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
-	simulate(t, func(run func(uint64) outcome) {
+	simulate(t, func() {
 		for i := range max(*seeds/10, 1) {
-			if a, b := run(*first+i), run(*first+i); a.Digest != b.Digest {
+			if a, b := runSeed(*first+i), runSeed(*first+i); a.Digest != b.Digest {
 				t.Errorf("seed %d gave two histories: real code may depend on map order, a global source of randomness or a race", a.Seed)
 			}
 		}

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -40,18 +39,20 @@ type world struct {
 
 	faults, answers, audits, probed int
 	violation                       string
-	trace                           io.Writer // may be nil
 }
 
 const never = time.Duration(1<<63 - 1)
 
-func newWorld(seed uint64, trace io.Writer) *world {
+// newWorld starts a seed's cluster. adjust, unless nil, may change its plan.
+func newWorld(seed uint64, adjust func(*plan)) *world {
 	w := &world{
 		schedule: newSchedule(), ledger: ledger{lines: map[string]*sent{}}, watcher: newWatcher(),
-		rand: rand.New(rand.NewPCG(seed, 0)), agents: map[*process]*agent{}, servingSince: never, trace: trace,
+		rand: rand.New(rand.NewPCG(seed, 0)), agents: map[*process]*agent{}, servingSince: never,
 	}
-	w.plan = w.newPlan()
-	w.tracef("plan %+v", w.plan)
+	if w.plan = w.newPlan(); adjust != nil {
+		adjust(&w.plan)
+	}
+	w.tracef("plan %+v, faults %v", w.plan, w.plan.faults)
 	layout := &shardmap.Map{Version: 1, Retention: w.plan.retention}
 	w.control = &control{site: site{name: "control"}, layout: layout}
 	for i := 1; i <= w.plan.nodes; i++ {
@@ -97,8 +98,8 @@ func (w *world) failf(format string, args ...any) {
 }
 
 func (w *world) tracef(format string, args ...any) {
-	if w.trace != nil {
-		fmt.Fprintf(w.trace, "%10.6f %s\n", time.Since(w.start).Seconds(), fmt.Sprintf(format, args...))
+	if *trace {
+		fmt.Printf("%10.6f %s\n", time.Since(w.start).Seconds(), fmt.Sprintf(format, args...))
 	}
 }
 

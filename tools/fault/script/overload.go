@@ -15,6 +15,8 @@ import (
 
 const (
 	overloadFactor = 3
+	floodFor       = 20 * time.Second
+	saturators     = 32
 	normalWithin   = 5 * time.Second
 	// maxMemory is the most that any member may have resident, with default flags.
 	maxMemory = 1 << 30
@@ -33,9 +35,10 @@ func (d *Director) overload(name string, bottleneck rig.Role, job traffic.Job) {
 	d.sleep(10 * time.Second) // for lines to search
 	endOutage := d.t.Begin(history.Span{Kind: history.Outage})
 	release := d.confine(bottleneck)
-	capacity := max(d.t.Saturate(d.ctx, job, 8, 4*time.Second), d.t.Saturate(d.ctx, job, 32, 4*time.Second))
+	d.t.Saturate(d.ctx, job, saturators, 10*time.Second) // buffers take a burst at a rate that cannot last
+	capacity := d.t.Saturate(d.ctx, job, saturators, floodFor)
 	endFault := d.fault("%s, at %d times the capacity of %.0f requests a second", name, overloadFactor, capacity)
-	flood := d.t.Flood(d.ctx, job, overloadFactor*capacity, 12*time.Second)
+	flood := d.t.Flood(d.ctx, job, overloadFactor*capacity, floodFor)
 	endFault()
 	d.sleep(normalWithin)
 	endOutage()

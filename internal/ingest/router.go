@@ -19,6 +19,8 @@ const (
 	// A refused batch is sent again after a delay that doubles between these.
 	minRetry = 20 * time.Millisecond
 	maxRetry = 320 * time.Millisecond
+	// A busy replica is probed at least this often.
+	maxProbeDelay = 80 * time.Millisecond
 
 	// A diverted batch adds work to every count that covers it, so a shard must
 	// be down this long first. An outage unseen for forgetOutage is over.
@@ -51,6 +53,7 @@ type Router struct {
 	layout  *shardmap.Map
 	flights map[uint64]*flight
 	outages map[line.ShardID]outage
+	gates   map[replicaID]*gate // of the replicas that have ever been busy
 	lastID  uint64
 	next    line.ShardID // where the search for an unkeyed batch's home starts
 }
@@ -74,14 +77,15 @@ type attempt struct {
 	node      shardmap.NodeID
 	waiting   bool // for a reply
 	confirmed bool
-	refusing  bool // its last reply was a refusal other than busy
+	refusing  bool  // its last reply was a refusal other than busy
+	gate      *gate // set if its last reply was busy
 	retryAt   time.Duration
 	delay     time.Duration
 }
 
 // NewRouter returns a router for the given map.
 func NewRouter(net Network, layout *shardmap.Map) *Router {
-	return &Router{net: net, layout: layout, flights: map[uint64]*flight{}, outages: map[line.ShardID]outage{}}
+	return &Router{net: net, layout: layout, flights: map[uint64]*flight{}, outages: map[line.ShardID]outage{}, gates: map[replicaID]*gate{}}
 }
 
 // SetMap replaces the map. Flights follow it from the next Tick.
@@ -118,10 +122,15 @@ func (r *Router) Reply(now time.Duration, from shardmap.NodeID, id uint64, m msg
 		return
 	}
 	a := f.attempt(from)
-	a.waiting = false
+	key := replicaID{f.write.Shard, from}
+	g := r.gates[key]
+	a.waiting, a.gate = false, nil
 	switch m := m.(type) {
 	case *msg.Confirm:
 		a.confirmed, a.refusing = true, false
+		if g != nil {
+			g.confirmed()
+		}
 		if f.quorum.Add(from, m) {
 			delete(r.outages, f.write.Shard)
 			r.finish(f, nil)
@@ -139,8 +148,16 @@ func (r *Router) Reply(now time.Duration, from shardmap.NodeID, id uint64, m msg
 			r.finish(f, errInvalidBatch)
 			return
 		}
-		a.refusing = m.Reason != msg.ReasonBusy
-		a.backOff(now)
+		if a.refusing = m.Reason != msg.ReasonBusy; a.refusing {
+			a.backOff(now)
+			break
+		}
+		if g == nil {
+			g = new(gate)
+			r.gates[key] = g
+		}
+		g.refused()
+		a.gate, a.retryAt = g, now+1 // at a Tick, which takes the oldest first
 	}
 	r.advance(now, f)
 }
@@ -197,7 +214,7 @@ func (r *Router) advance(now time.Duration, f *flight) {
 	}
 	for _, node := range r.layout.Shards[f.write.Shard].Members {
 		a := f.attempt(node)
-		if !a.waiting && !a.confirmed && now >= a.retryAt && r.net.Alive(node) {
+		if !a.waiting && !a.confirmed && now >= a.retryAt && r.net.Alive(node) && (a.gate == nil || a.gate.pass(now)) {
 			a.waiting = r.net.Send(node, f.id, &f.write)
 		}
 	}

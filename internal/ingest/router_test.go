@@ -143,3 +143,57 @@ func TestWithNoShardUpTheSenderIsToldSo(t *testing.T) {
 	s.wait(10 * time.Second)
 	s.expect(ErrUnavailable)
 }
+
+// crowd is one shard whose replicas answer every write at the next step.
+type crowd struct {
+	unanswered []func(busy bool)
+	router     *Router
+	now        time.Duration
+	sent       int
+}
+
+func (*crowd) Alive(shardmap.NodeID) bool { return true }
+
+func (c *crowd) Send(node shardmap.NodeID, id uint64, _ *msg.Write) bool {
+	c.sent++
+	c.unanswered = append(c.unanswered, func(busy bool) {
+		var m msg.Message = &msg.Confirm{Slot: uint32(node - 1), Known: make([]msg.Incarnation, 3)}
+		if busy {
+			m = &msg.Refuse{Reason: msg.ReasonBusy}
+		}
+		c.router.Reply(c.now, node, id, m)
+	})
+	return true
+}
+
+func (c *crowd) run(d time.Duration, busy bool) {
+	for end := c.now + d; c.now < end; c.now += TickEvery {
+		c.router.Tick(c.now)
+		answers := c.unanswered
+		c.unanswered = nil
+		for _, answer := range answers {
+			answer(busy)
+		}
+	}
+}
+
+func TestBusyReplicasAreProbedNotFlooded(t *testing.T) {
+	const batches = 1000
+	c := new(crowd)
+	c.router = NewRouter(c, &shardmap.Map{Shards: []shardmap.Shard{{Members: []shardmap.NodeID{1, 2, 3}}}})
+	saved := 0
+	for range batches {
+		c.router.Start(0, time.Minute, &line.Batch{Lines: 1}, false, func(err error) {
+			if err == nil {
+				saved++
+			}
+		})
+	}
+	c.run(5*time.Second, true)
+	if resent := c.sent - 3*batches; resent == 0 || resent > 3*70 {
+		t.Errorf("%d writes were sent again in 5 s", resent)
+	}
+	if c.run(400*time.Millisecond, false); saved != batches {
+		t.Errorf("%d of %d were saved within 400 ms of the overload's end", saved, batches)
+	}
+}

@@ -21,6 +21,9 @@ type scenario struct {
 	load     float64 // the share of the nodes' time that the searches would take, unhedged
 	stalls   float64 // the chance that a request is held for 500 ms
 	cutZone  bool    // halfway through, a third of the nodes go silent
+	// deep shards are far away, on machines up to twice as slow. Their requests
+	// cost deepCost times as much, take turns, and report progress.
+	deep bool
 }
 
 var scenarios = []scenario{
@@ -31,10 +34,14 @@ var scenarios = []scenario{
 	{name: "busy", nodes: 120, searches: 10000, load: 0.7, stalls: 0.01},
 	{name: "overload", nodes: 120, searches: 20000, load: 3, stalls: 0.01},
 	{name: "zone", nodes: 600, searches: 1000, load: 0.1, cutZone: true},
+	{name: "deep", nodes: 600, searches: 1500, load: 0.15, stalls: 0.01, deep: true},
+	{name: "deep60", nodes: 60, searches: 10000, load: 0.15, stalls: 0.01, deep: true},
 }
 
 const (
 	modelHop   = 250 * time.Microsecond
+	deepHop    = time.Millisecond
+	deepCost   = 2
 	modelStall = 500 * time.Millisecond
 	modelSeats = 128
 	// modelCost is the mean of the searches' costs on one shard.
@@ -62,15 +69,18 @@ func (a *agenda) Pop() (x any) {
 
 type modelNode struct {
 	Node
-	queue []*modelRequest
-	busy  bool
-	cut   bool
+	queue    []*modelRequest
+	busy     bool
+	cut      bool
+	slowness float64
 }
 
 type modelRequest struct {
 	search *modelSearch
 	Action
-	over bool
+	over     bool
+	left     time.Duration // of its work
+	reportAt Time
 }
 
 type modelSearch struct {
@@ -85,6 +95,8 @@ type modelSearch struct {
 type model struct {
 	scenario
 	rng      *rand.Rand
+	hop      time.Duration
+	scale    float64
 	now      Time
 	seq      int
 	agenda   agenda
@@ -145,17 +157,19 @@ func (m *model) tick(s *modelSearch) {
 		case Send:
 			r := &modelRequest{search: s, Action: a}
 			s.requests[a.Ticket] = r
-			delay := modelHop
+			delay := m.hop
 			if m.rng.Float64() < m.stalls {
 				delay += modelStall
 			}
 			m.after(delay, func() {
 				node := r.Node.Link.(*modelNode)
-				node.queue = append(node.queue, r)
+				const sigma = 0.3
+				r.left = time.Duration(s.cost * m.scale * node.slowness * math.Exp(sigma*m.rng.NormFloat64()-sigma*sigma/2))
+				r.reportAt, node.queue = m.now+8*ms, append(node.queue, r)
 				m.work(node)
 			})
 		case Cancel:
-			m.after(modelHop, func() { m.reply(s.requests[a.Ticket], false) })
+			m.after(m.hop, func() { m.reply(s.requests[a.Ticket], false) })
 		}
 	}
 	if s.done = s.Open() == 0; !s.done {
@@ -166,7 +180,7 @@ func (m *model) tick(s *modelSearch) {
 	m.requests, m.hedges = m.requests+s.Stats().Requests, m.hedges+s.Stats().Hedges
 	if s.answered == m.nodes {
 		if m.now <= m.ended {
-			m.useful += s.cost
+			m.useful += s.cost * m.scale
 		}
 		m.waits = append(m.waits, m.now-s.config.Budget.Arrival)
 	}
@@ -178,14 +192,33 @@ func (m *model) work(node *modelNode) {
 		if node.queue = node.queue[1:]; r.over {
 			continue
 		}
-		const sigma = 0.3
-		node.busy = true
-		m.after(time.Duration(r.search.cost*math.Exp(sigma*m.rng.NormFloat64()-sigma*sigma/2)), func() {
-			node.busy = false
-			m.reply(r, true)
+		step := r.left
+		if m.deep {
+			step = min(step, 2*ms)
+		}
+		node.busy, r.left = true, r.left-step
+		m.after(step, func() {
+			if node.busy = false; r.left == 0 {
+				m.reply(r, true)
+			} else {
+				node.queue = append(node.queue, r)
+				m.progress(r)
+			}
 			m.work(node)
 		})
 	}
+}
+
+func (m *model) progress(r *modelRequest) {
+	if m.now < r.reportAt || r.over {
+		return
+	}
+	r.reportAt = m.now + 25*ms
+	m.after(m.hop, func() {
+		r.Node.Heard(m.now, false)
+		r.search.Working(r.Shard, r.Ticket, m.now)
+		m.tickAfter(r.search, 100*time.Microsecond)
+	})
 }
 
 func (m *model) reply(r *modelRequest, answer bool) {
@@ -193,7 +226,7 @@ func (m *model) reply(r *modelRequest, answer bool) {
 		return
 	}
 	r.over = true
-	m.after(modelHop, func() {
+	m.after(m.hop, func() {
 		r.Node.Heard(m.now, true)
 		if s := r.search; answer && s.Replied(r.Shard, r.Ticket, false, m.now) {
 			s.answered++
@@ -209,10 +242,16 @@ type modelResult struct {
 }
 
 func (c scenario) run(seed uint64) modelResult {
-	m := &model{scenario: c, rng: rand.New(rand.NewPCG(seed, 0)), now: time.Second}
+	m := &model{scenario: c, rng: rand.New(rand.NewPCG(seed, 0)), now: time.Second, hop: modelHop, scale: 1}
+	if c.deep {
+		m.hop, m.scale = deepHop, deepCost
+	}
 	nodes := make([]*modelNode, c.nodes)
 	for i := range nodes {
-		nodes[i] = new(modelNode)
+		nodes[i] = &modelNode{slowness: 1}
+		if c.deep {
+			nodes[i].slowness += float64(i%7) / 6
+		}
 		nodes[i].Link = nodes[i]
 		nodes[i].SetUp(true)
 	}
@@ -222,7 +261,7 @@ func (c scenario) run(seed uint64) modelResult {
 	}
 	var at time.Duration
 	for i := range c.searches {
-		at += time.Duration(m.rng.ExpFloat64() * modelCost / c.load)
+		at += time.Duration(m.rng.ExpFloat64() * modelCost * m.scale / c.load)
 		m.after(at, func() {
 			for j := 0; c.cutZone && i == c.searches/2 && j < len(nodes); j += 3 {
 				nodes[j].cut = true
@@ -255,6 +294,8 @@ func TestHedgingInTheModel(t *testing.T) {
 				ok = ok && r.useful > 0.8
 			case c.load > 0.5:
 				ok = ok && r.complete > 0.99 && r.p99 < 400*ms
+			case c.deep:
+				ok = ok && r.complete == 1 && r.p99 < 250*ms
 			default:
 				ok = ok && r.complete == 1 && r.p99 < 100*ms
 			}

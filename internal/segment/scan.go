@@ -102,6 +102,24 @@ func (s *scanner) Record(r *line.Record) error {
 	return s.reader.Record(&c.view, c.rows, c.place, r)
 }
 
+// Pin is a line that has been found and not yet read. It holds its block in memory.
+type Pin struct {
+	view  block.View
+	rows  *block.Rows
+	place int
+}
+
+func (s *scanner) Pin() Pin {
+	c := s.open[0]
+	return Pin{c.view, c.rows, c.place}
+}
+
+// Record reads the line into r, whose strings are valid until reader's next use.
+func (p *Pin) Record(reader *block.Reader, r *line.Record) error {
+	reader.Reset()
+	return reader.Record(&p.view, p.rows, p.place, r)
+}
+
 // mustOpen reports whether a waiting block could hold the next line.
 func (s *scanner) mustOpen() bool {
 	switch {

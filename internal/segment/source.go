@@ -84,6 +84,8 @@ type Scanner interface {
 	// Record reads the line that Next just found into r, reusing r.Fields. The
 	// strings are valid only until the next call on the Scanner.
 	Record(r *line.Record) error
+	// Pin keeps that line readable, from any goroutine, while the Source is.
+	Pin() Pin
 	// Close frees the Scanner's buffers for other searches.
 	Close()
 }

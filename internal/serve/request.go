@@ -116,7 +116,7 @@ func (r *request) newJob() (Job, error) {
 		if err != nil {
 			return nil, err
 		}
-		return newScanJob(m, plan, r.session), nil
+		return newScanJob(m, plan, r.session, r.server.aheads), nil
 	case *msg.Count:
 		plan, err := r.server.plans.get(m.Query)
 		if err != nil {

@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"errors"
 	"sync"
 	"time"
 
@@ -20,18 +21,27 @@ const (
 	linesPerLook = 32
 )
 
+// steps is a segment.Scanner, or an ahead that has taken one over.
+type steps interface {
+	Next() (segment.Step, error)
+	Key() line.Key
+	Close()
+}
+
 // openScan is a scanner and its place, which can outlast a round.
 type openScan struct {
-	segment.Scanner
+	steps
 	query      string
 	order      merge.Order
 	at, end    line.Key // at is the watermark
 	holdsMatch bool     // the scanner stands on a line that has not been sent
+	lineBytes  int      // the mean of the last frame, or 0
 }
 
 // scanJob fills one frame. Jobs are pooled for the sake of their buffers.
 type scanJob struct {
 	request  *msg.Scan
+	plan     *segment.Plan
 	session  *session
 	reply    msg.Lines
 	lines    int
@@ -42,19 +52,29 @@ type scanJob struct {
 
 var scanJobs = sync.Pool{New: func() any { return new(scanJob) }}
 
-func newScanJob(m *msg.Scan, plan *segment.Plan, s *session) *scanJob {
+// newScanJob goes on with the session's scan if it can. aheads has the node's places for them.
+func newScanJob(m *msg.Scan, plan *segment.Plan, s *session, aheads chan struct{}) *scanJob {
+	j := scanJobs.Get().(*scanJob)
+	j.request, j.plan, j.session, j.slice = m, plan, s, min(sliceTime+3*s.worked, maxSliceTime)
 	order := merge.Order(m.Descending)
 	if o := s.scan; o == nil || o.query != m.Query || o.order != order || o.at != m.Start || order.Before(&o.end, &m.End) {
-		s.closeScan()
-		keys := segment.Range{After: m.Start, Before: m.End}
-		if m.Descending {
-			keys = segment.Range{After: m.End, Before: m.Start}
+		j.open(m.Start)
+	} else if scanner, plain := o.steps.(segment.Scanner); plain && !s.noAhead && !m.KeysOnly && m.Broad && m.Bytes >= aheadAfterBytes && o.lineBytes > 0 {
+		if a := startAhead(aheads, scanner, o.holdsMatch, m.Shard, o.lineBytes); a != nil {
+			o.steps, o.holdsMatch = a, false
 		}
-		s.scan = &openScan{Scanner: s.snapshot.Scan(plan, keys, m.Descending), query: m.Query, order: order, at: m.Start, end: m.End}
 	}
-	j := scanJobs.Get().(*scanJob)
-	j.request, j.session, j.slice = m, s, min(sliceTime+3*s.worked, maxSliceTime)
 	return j
+}
+
+func (j *scanJob) open(at line.Key) {
+	m, s := j.request, j.session
+	s.closeScan()
+	keys := segment.Range{After: at, Before: m.End}
+	if m.Descending {
+		keys = segment.Range{After: m.End, Before: at}
+	}
+	s.scan = &openScan{steps: s.snapshot.Scan(j.plan, keys, m.Descending), query: m.Query, order: merge.Order(m.Descending), at: at, end: m.End}
 }
 
 func (j *scanJob) Close() {
@@ -73,7 +93,11 @@ func (j *scanJob) Step() (msg.Reply, error) {
 		step := segment.Found
 		if !scan.holdsMatch {
 			var err error
-			if step, err = scan.Next(); err != nil {
+			if step, err = scan.Next(); errors.Is(err, errGaveUp) {
+				j.session.noAhead = true
+				j.open(scan.at)
+				return nil, nil
+			} else if err != nil {
 				return nil, err
 			}
 		}
@@ -111,8 +135,10 @@ func (j *scanJob) add(key line.Key) (full bool, err error) {
 	scan, m := j.session.scan, j.request
 	start := len(j.reply.Data)
 	data := merge.BeginLine(j.reply.Data, key)
-	if !m.KeysOnly {
-		if err := scan.Record(&j.record); err != nil {
+	if a, ok := scan.steps.(*ahead); ok && !m.KeysOnly {
+		data = append(data, a.body()...)
+	} else if !m.KeysOnly {
+		if err := scan.steps.(segment.Scanner).Record(&j.record); err != nil {
 			return false, err
 		}
 		data = j.renderer.Append(data, m.Shard, key.ID, &j.record)
@@ -134,6 +160,9 @@ func (j *scanJob) done() msg.Reply {
 
 func (j *scanJob) pause(keepOpen bool) msg.Reply {
 	j.reply.Watermark, j.session.park = j.session.scan.at, true
+	if j.lines > 0 {
+		j.session.scan.lineBytes = len(j.reply.Data) / j.lines
+	}
 	if !keepOpen {
 		j.session.closeScan()
 	}

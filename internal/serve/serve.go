@@ -62,6 +62,7 @@ type Server struct {
 	plans   planCache
 	parking parking
 	workers workers
+	aheads  chan struct{} // holds one for each
 
 	mu      sync.Mutex
 	pending map[requestID]*request
@@ -78,6 +79,7 @@ func New(config Config) *Server {
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	s := &Server{config: config, metrics: newMetrics(config.Metrics), pending: map[requestID]*request{}}
 	s.workers.start()
+	s.aheads = make(chan struct{}, s.workers.limit/coresPerAhead)
 	return s
 }
 

@@ -24,6 +24,7 @@ type session struct {
 	unproven bool
 	doubt    shardmap.Doubt
 	scan     *openScan // or nil
+	noAhead  bool      // one has given up
 	worked   time.Duration
 	// park is set by a job that expects another round.
 	park bool

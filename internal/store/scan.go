@@ -119,6 +119,8 @@ func (s *scanner) Record(r *line.Record) error {
 	return nil
 }
 
+func (s *scanner) Pin() segment.Pin { return s.heap[0].scanner.Pin() }
+
 func (s *scanner) Close() {
 	for _, in := range s.heap {
 		if in.scanner != nil {

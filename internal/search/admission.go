@@ -46,6 +46,7 @@ type admission struct {
 	broadLeast int64
 	callers    map[string]int // tickets held
 	waiting    []*ticket      // oldest first
+	single     []*ticket      // the last few admitted, whose partners may yet come
 }
 
 func newAdmission(memoryBytes int) *admission {
@@ -53,15 +54,19 @@ func newAdmission(memoryBytes int) *admission {
 }
 
 // enter waits for a ticket, which the caller must leave.
-func (a *admission) enter(ctx context.Context, caller string, leastBytes int, broad bool, budget scatter.Budget) (*ticket, error) {
-	t := &ticket{pool: a, caller: caller, least: int64(leastBytes), broad: broad, arrival: budget.Arrival, ready: make(chan struct{})}
+func (a *admission) enter(ctx context.Context, from origin, leastBytes int, broad bool, budget scatter.Budget) (*ticket, error) {
+	t := &ticket{pool: a, origin: from, least: int64(leastBytes), broad: broad, arrival: budget.Arrival, ready: make(chan struct{})}
 	a.mu.Lock()
 	if len(a.waiting) == maxWaiting {
 		a.mu.Unlock()
 		return nil, ErrBusy
 	}
-	a.waiting = append(a.waiting, t)
-	a.dispatch()
+	if a.followsPartner(t) && a.fits(t) {
+		a.seat(t, fanout.Now())
+	} else {
+		a.waiting = append(a.waiting, t)
+		a.dispatch()
+	}
 	admitted := t.seated
 	a.mu.Unlock()
 	if admitted {
@@ -100,16 +105,21 @@ func (a *admission) dispatch() {
 		}
 		t := a.waiting[i]
 		a.unqueue(i)
-		a.seated++
-		a.callers[t.caller]++
-		if t.broad {
-			a.broad.Add(1)
-			a.broadLeast += t.least
-		}
-		t.charge(t.least)
-		t.seated, t.admitted = true, now
-		close(t.ready)
+		a.seat(t, now)
+		a.seatPartner(t, now)
 	}
+}
+
+func (a *admission) seat(t *ticket, now scatter.Time) {
+	a.seated++
+	a.callers[t.caller]++
+	if t.broad {
+		a.broad.Add(1)
+		a.broadLeast += t.least
+	}
+	t.charge(t.least)
+	t.seated, t.admitted = true, now
+	close(t.ready)
 }
 
 // pick returns the next search to admit, or -1. The caller with the fewest

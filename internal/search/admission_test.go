@@ -21,13 +21,13 @@ func TestFreeSeatGoesToTheCallerWithFewest(t *testing.T) {
 		a := newAdmission(1 << 20)
 		var running []*ticket
 		for range firstSeats {
-			held, _ := a.enter(t.Context(), "script", 1, false, patient())
+			held, _ := a.enter(t.Context(), origin{caller: "script"}, 1, false, patient())
 			running = append(running, held)
 		}
 		admitted := make(chan string, 3)
 		for _, caller := range []string{"script", "engineer", "script"} {
 			go func() {
-				if _, err := a.enter(t.Context(), caller, 1, false, patient()); err == nil {
+				if _, err := a.enter(t.Context(), origin{caller: caller}, 1, false, patient()); err == nil {
 					admitted <- caller
 				}
 			}()
@@ -40,11 +40,54 @@ func TestFreeSeatGoesToTheCallerWithFewest(t *testing.T) {
 	})
 }
 
+func TestSearchAndItsCountAreAdmittedTogether(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newAdmission(1 << 20)
+		var running []*ticket
+		for range firstSeats {
+			held, _ := a.enter(t.Context(), origin{}, 1, false, patient())
+			running = append(running, held)
+		}
+		admitted := make(chan string, 8)
+		ask := func(query, endpoint string) {
+			go func() {
+				if _, err := a.enter(t.Context(), origin{"", query, endpoint}, 1, false, patient()); err == nil {
+					admitted <- query
+				}
+			}()
+			synctest.Wait()
+		}
+		expect := func(query string, n int) {
+			t.Helper()
+			if synctest.Wait(); len(admitted) != n {
+				t.Fatalf("%d were admitted, and not %d of %q", len(admitted), n, query)
+			}
+			for range n {
+				if got := <-admitted; got != query {
+					t.Fatalf("%q was admitted, and not %q", got, query)
+				}
+			}
+		}
+		ask("a", "search")
+		ask("b", "search")
+		ask("a", "count")
+		running[0].leave()
+		expect("a", 2)
+		running[1].leave()
+		expect("", 0) // the partner's seat was borrowed
+		running[2].leave()
+		expect("b", 1)
+		ask("b", "count")
+		ask("b", "count")
+		expect("b", 1)
+	})
+}
+
 func TestBroadSearchesLeaveRoomForNarrowOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a := newAdmission(1000)
 		enter := func(caller string, least int, broad bool) (*ticket, error) {
-			return a.enter(t.Context(), caller, least, broad, patient())
+			return a.enter(t.Context(), origin{caller: caller}, least, broad, patient())
 		}
 		flood, _ := enter("a", 400, true)
 		if !flood.Take(600) || flood.Take(1) {

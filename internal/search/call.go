@@ -103,7 +103,8 @@ func (c *Call) open() (err error) {
 // A call is broad if it may run long or move many lines.
 func (c *Call) Admit(leastBytes int, broad bool) (err error) {
 	ctx := c.r.Context()
-	c.ticket, err = c.service.admission.enter(ctx, c.service.config.Caller(ctx), leastBytes, broad, c.Budget)
+	from := origin{caller: c.service.config.Caller(ctx), query: c.Form.Get("q"), endpoint: c.name}
+	c.ticket, err = c.service.admission.enter(ctx, from, leastBytes, broad, c.Budget)
 	if err != nil {
 		return err
 	}

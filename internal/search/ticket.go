@@ -11,8 +11,8 @@ const maxShareBytes = 64 << 20
 // ticket is an admitted search's hold on a seat and on memory. It is the
 // merge.Memory of that search, and is for its goroutine alone.
 type ticket struct {
-	pool    *admission
-	caller  string
+	pool *admission
+	origin
 	broad   bool
 	arrival scatter.Time
 	ready   chan struct{} // closed on admission

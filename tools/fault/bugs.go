@@ -8,6 +8,8 @@ var bugs = map[string]rig.Patch{
 	"early-ack": {File: "internal/ingest/router.go", Old: "f.quorum.Add(from, m)", New: "($0 || true)"},
 	// A replica confirms a batch while its fsync is still running.
 	"unsynced-ack": {File: "internal/vfs/os_linux.go", Old: "knobs.Sleep(", New: "go knobs.Sleep("},
+	// A record that is added to the log is not synced.
+	"no-fsync": {File: "internal/store/wal/wal.go", Old: "\treturn w.file.Sync()\n", New: "if w.records > 8 { return nil }\n$0"},
 	// A replica answers from what it has, without asking a peer.
 	"skipped-barrier": {File: "internal/replica/barrier.go", Old: "\tr.sendBarriers()\n", New: "\tif r.settle(r.lastRead, 0) { return }\n$0"},
 	// A gateway forgets the key of a request, so that a retry is stored again.

@@ -5,6 +5,7 @@
 package main
 
 import (
+	"os"
 	"testing"
 
 	"github.com/shardlight/shardlight/tools/fault/judge"
@@ -24,6 +25,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}{
 		"early-ack":       {"full-disk/all-but-one-node", judge.Durable},
 		"unsynced-ack":    {"slow-disk/all-nodes", judge.Durable},
+		"no-fsync":        {"power-loss/all-nodes", judge.Present},
 		"skipped-barrier": {"lose/lagging-survivor", judge.Present},
 		"duplicate":       {"kill/gateway", judge.Once},
 		"reorder":         {"kill/node", judge.Ordered},
@@ -34,6 +36,11 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			t.Parallel()
 			r := shortRun(t, 3, 3, catches[bug].fault)
 			r.Isolated, r.bug = true, bug
+			if r.RealDisks = bug == "no-fsync"; r.RealDisks {
+				if _, err := os.Stat("/dev/loop-control"); err != nil || os.Geteuid() != 0 {
+					t.Skip("a loss of power needs root, and loop devices")
+				}
+			}
 			if report, out := play(t, r); report.Violations[catches[bug].rule] == 0 {
 				t.Errorf("rule %q held:\n%s", catches[bug].rule, out)
 			}

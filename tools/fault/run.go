@@ -64,6 +64,7 @@ func newRunCommand() *cobra.Command {
 	flags.StringVar(&r.bug, "plant", "", "a bug to plant: "+strings.Join(slices.Sorted(maps.Keys(bugs)), ", "))
 	flags.BoolVar(&r.keep, "keep", false, "keep the rounds that pass too")
 	flags.BoolVar(&plain, "plain", false, "use loopback and an unchanged program, and only the faults that this allows")
+	flags.BoolVar(&r.RealDisks, "real-disks", false, "give each member ext4 on a loop device, not tmpfs, and add losses of power; needs root")
 	flags.IntVar(&r.BasePort, "base-port", 7480, "the first port, with --plain")
 	registerRates(flags, &r.Rates)
 	cobra.CheckErr(cmd.MarkFlagRequired("out"))
@@ -104,7 +105,9 @@ func (r *run) all(ctx context.Context, out io.Writer) (total *judge.Report, err 
 				total, err = judge.Sum(total, report), errors.Join(err, roundErr)
 				fmt.Fprintf(out, "Seed %d: %d nodes, %d faults, %d answers, %d rules broken\n",
 					seed, one.Nodes, report.Tally[judge.Faults], report.Tally[judge.Answers], len(report.Violations))
-				report.PrintExamples(out)
+				if report.PrintExamples(out); roundErr != nil {
+					fmt.Fprintln(out, "The round itself failed:", roundErr)
+				}
 				mu.Unlock()
 			}
 		})
@@ -121,6 +124,9 @@ func (r *run) all(ctx context.Context, out io.Writer) (total *judge.Report, err 
 func (r *run) prepare() (err error) {
 	if r.rounds < 1 || r.clusters < 1 || r.Scenes < 1 || r.Nodes != 0 && (r.Nodes < 3 || r.Nodes > 20) {
 		return errors.New("--rounds, --clusters and --scenes must be at least 1, and --nodes from 3 to 20")
+	}
+	if r.RealDisks && !r.Isolated {
+		return errors.New("--real-disks cannot go with --plain")
 	}
 	if _, err := script.Scenes(r.Faults); err != nil {
 		return err

@@ -21,7 +21,19 @@ func (m *Member) Wipe() error {
 	for _, entry := range entries {
 		err = errors.Join(err, os.RemoveAll(filepath.Join(m.dir, entry.Name())))
 	}
-	return err
+	return errors.Join(err, m.syncDisk())
+}
+
+// syncDisk makes the rig's own changes outlast a loss of power.
+func (m *Member) syncDisk() error {
+	if !m.cluster.RealDisks {
+		return nil
+	}
+	dir, err := os.Open(m.dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(unix.Syncfs(int(dir.Fd())), dir.Close())
 }
 
 // Snapshot copies the disk, in place of any earlier copy. The member is paused meanwhile.
@@ -39,7 +51,7 @@ func (m *Member) HasSnapshot() bool {
 
 // RollBack gives a member that is not running the disk of its last Snapshot.
 func (m *Member) RollBack() error {
-	return errors.Join(m.Wipe(), os.CopyFS(m.dir, os.DirFS(m.dir+".old")))
+	return errors.Join(m.Wipe(), os.CopyFS(m.dir, os.DirFS(m.dir+".old")), m.syncDisk())
 }
 
 // FlipBits damages about that share of the files of a member that is paused or
@@ -76,20 +88,39 @@ func flipBits(path string, r *rand.Rand) error {
 	return errors.Join(err, file.Close())
 }
 
-// FillDisk leaves an isolated member's file system with no room, until free is called.
-//
-// It shrinks the file system to what that holds, again and again, since the member
-// may delete files. Ballast makes what it can free meanwhile a small share.
+// FillDisk leaves an isolated member's file system with no room, until free is
+// called. It fills it again and again, since the member may delete files.
 func (m *Member) FillDisk() (free func() error, err error) {
-	const ballastBytes = 256 << 20
 	ballast, err := unix.Open(m.dir, unix.O_TMPFILE|unix.O_WRONLY|unix.O_CLOEXEC, 0o600)
 	if err != nil {
 		return nil, os.NewSyscallError("open", err)
 	}
-	for err = unix.EINTR; errors.Is(err, unix.EINTR); {
-		err = unix.Fallocate(ballast, 0, 0, ballastBytes)
+	var size int64
+	grow := func(bytes int64) (err error) {
+		for err = unix.EINTR; errors.Is(err, unix.EINTR); {
+			err = unix.Fallocate(ballast, 0, size, bytes)
+		}
+		if err == nil {
+			size += bytes
+		}
+		return err
 	}
-	if err = cmp.Or(err, m.shrink()); err != nil {
+	fill, undo := func() error {
+		for bytes := int64(1 << 30); bytes >= 4096; {
+			if err := grow(bytes); errors.Is(err, unix.ENOSPC) {
+				bytes /= 8
+			} else if err != nil {
+				return err
+			}
+		}
+		return nil
+	}, m.syncDisk
+	if !m.cluster.RealDisks {
+		// Ballast would take memory, so the file system shrinks instead. A little
+		// makes what the member frees meanwhile a small share of the whole.
+		fill, undo, err = m.shrink, func() error { return m.resize(diskSize) }, grow(256<<20)
+	}
+	if err = cmp.Or(err, fill()); err != nil {
 		return nil, errors.Join(err, unix.Close(ballast))
 	}
 	stop := make(chan struct{})
@@ -99,13 +130,13 @@ func (m *Member) FillDisk() (free func() error, err error) {
 			case <-stop:
 				return
 			case <-time.After(20 * time.Millisecond):
-				_ = m.shrink() // it has worked once, and is tried again
+				_ = fill() // it has worked once, and is tried again
 			}
 		}
 	}()
 	return func() error {
 		stop <- struct{}{}
-		return errors.Join(m.resize(diskSize), unix.Close(ballast))
+		return errors.Join(unix.Close(ballast), undo())
 	}, nil
 }
 

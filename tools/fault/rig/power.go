@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -59,7 +60,14 @@ func (m *Member) LosePower() error {
 	if err := errors.Join(err, dir.Close()); err != nil {
 		return err
 	}
-	if err := unix.Unmount(m.dir, 0); err != nil {
+	// A child that is being started holds this process's descriptors for a moment.
+	for range 500 {
+		if err = unix.Unmount(m.dir, 0); !errors.Is(err, unix.EBUSY) {
+			break
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+	if err != nil {
 		return os.NewSyscallError("umount", err)
 	}
 	return m.mountImage()

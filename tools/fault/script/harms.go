@@ -108,6 +108,12 @@ var flap = harm{name: "flap", effect: stops, apply: func(h *harming) func() {
 	return kill.apply(h)
 }}
 
+var powerLoss = harm{name: "power-loss", effect: stops, isolated: true, apply: func(h *harming) func() {
+	h.all((*rig.Member).Pause) // all at one instant
+	h.try((*rig.Member).LosePower)
+	return h.restart
+}}
+
 var emptyDisk = harm{name: "empty-disk", effect: stops, destroys: true, apply: func(h *harming) func() {
 	h.all((*rig.Member).Kill)
 	h.try((*rig.Member).Wipe)

@@ -67,6 +67,12 @@ func allScenes() (scenes []Scene) {
 	cross(1, []harm{fullDisk}, oneGateway, oneControl)
 	cross(2, []harm{steppedClock}, oneGateway, oneControl)
 
+	for _, t := range []target{oneNode, twoNodes, zone, site, allNodes, allControls, everything} {
+		s := simple(8, powerLoss, t)
+		s.suits = func(d *Director) bool { return d.RealDisks }
+		scenes = append(scenes, s)
+	}
+
 	roomy := func(d *Director) bool { return len(d.nodes()) > 3 }
 	return append(scenes,
 		Scene{Name: "rolling/nodes", weight: 3, play: func(d *Director) { d.roll(d.nodes()) }},
@@ -79,6 +85,7 @@ func allScenes() (scenes []Scene) {
 		Scene{Name: "move/stale-gateway", weight: 3, isolated: true, suits: roomy, play: (*Director).staleGateway},
 		Scene{Name: "storm/anywhere", weight: 12, isolated: true, play: func(d *Director) { d.storm(d.some(5, d.Members)) }},
 		Scene{Name: "storm/one-shard", weight: 12, isolated: true, play: func(d *Director) { d.storm(append(d.replicas(), oneControl.pick(d)...)) }},
+		Scene{Name: "storm/control", weight: 6, isolated: true, play: func(d *Director) { d.storm(d.some(3, d.controls())) }},
 		Scene{Name: "lose/lagging-survivor", weight: 6, isolated: true, play: (*Director).loseOneCopy},
 		Scene{Name: "lose/two-disks", weight: 80, isolated: true, last: true, play: (*Director).loseTwoDisks},
 		// These take all the CPU that they can get, so "*/*" leaves them out.
@@ -103,7 +110,7 @@ func simple(weight int, h harm, t target) Scene {
 			victims = victims[:1]
 		}
 		d.inflict(h, victims, d.r, func() { d.sleep(hold(d.r)) })
-		if (h.name == kill.name || h.name == stop.name) && t.name == oneNode.name {
+		if slices.Contains([]string{kill.name, stop.name, powerLoss.name}, h.name) && t.name == oneNode.name {
 			d.timeReturn(victims[0])
 		}
 	}}
@@ -144,8 +151,12 @@ func (d *Director) rollHastily() {
 func (d *Director) storm(victims members) {
 	d.allowOutage()
 	var wg sync.WaitGroup
+	haste := pick[time.Duration](d.r, 1, 1, 8) // the faster kind lands in the middle of a return
 	for i, m := range victims {
 		harms := []harm{kill, kill, stop, pause, flap, cut, oneWayCut, raggedCut, delay, loss}
+		if d.RealDisks {
+			harms = append(harms, powerLoss, powerLoss, powerLoss)
+		}
 		switch {
 		case i == 0 && d.r.IntN(3) > 0:
 			harms = []harm{emptyDisk, oldDisk}
@@ -155,10 +166,10 @@ func (d *Director) storm(victims members) {
 			harms = append(harms, steppedClock)
 		}
 		h, r := pick(d.r, harms...), rand.New(rand.NewPCG(d.r.Uint64(), 0))
-		wait := d.upTo(6 * time.Second)
+		wait := d.upTo(6*time.Second) / haste
 		wg.Go(func() {
 			d.sleep(wait)
-			d.inflict(h, members{m}, r, func() { d.sleep(hold(r)) })
+			d.inflict(h, members{m}, r, func() { d.sleep(hold(r) / haste) })
 		})
 	}
 	wg.Wait()

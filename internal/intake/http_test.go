@@ -270,6 +270,19 @@ func TestEachRefusalSparesOneRepeat(t *testing.T) {
 	}
 }
 
+func TestEqualRequestsRacingForOneRefusalAreAllStored(t *testing.T) {
+	g := newGateway(t)
+	g.store.SetFault(func() (bool, error) { return true, ingest.ErrBusy })
+	g.post(ingestPath, timed)
+	g.store.SetFault(nil)
+	var senders sync.WaitGroup
+	for range 50 {
+		senders.Go(func() { g.post(ingestPath, timed) })
+	}
+	senders.Wait()
+	g.expect(g.post(ingestPath, timed), 200, "", 51)
+}
+
 func TestARefusalIsForgotten(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := newGateway(t)

@@ -21,7 +21,18 @@ const (
 	busyBufferBytes = 1 << 20
 	// frameTimeout is how long a frame beyond idleBufferBytes may take to arrive.
 	frameTimeout = time.Minute
+	// A round reads for readStep at a time. Its pauses add up to under twice longestPause.
+	readStep     = 2 * time.Millisecond
+	longestPause = 200 * time.Millisecond
 )
+
+// linger is how a round waits for more messages.
+type linger struct {
+	first       time.Duration
+	enoughBytes int
+	// awaitsReplies says that a silent sender may be waiting for the round to end.
+	awaitsReplies bool
+}
 
 // session is one syslog or RELP connection. It works in rounds: read what has
 // arrived, and save it. Nothing is read meanwhile, which slows the sender.
@@ -29,6 +40,7 @@ type session struct {
 	service  *Service
 	port     Port
 	protocol string
+	linger   linger
 	conn     net.Conn
 	peer     Peer
 	host     string
@@ -46,28 +58,27 @@ type frameHandler func(c *session, data string, last bool) (int, error)
 
 var errClosed = errors.New("the sender closed the session")
 
-func (s *Service) serveSessions(ctx context.Context, port Port, protocol string, linger time.Duration, newHandler func() frameHandler) error {
+func (s *Service) serveSessions(ctx context.Context, port Port, protocol string, linger linger, newHandler func() frameHandler) error {
 	saving, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(drainTimeout, cancel) })()
 	return port.serveConnections(ctx, func(conn net.Conn, peer Peer) {
-		c := &session{service: s, port: port, protocol: protocol, conn: conn, peer: peer, stream: rand.Text(), stopping: ctx, saving: saving}
+		c := &session{service: s, port: port, protocol: protocol, linger: linger, conn: conn, peer: peer, stream: rand.Text(), stopping: ctx, saving: saving}
 		c.host, _, _ = net.SplitHostPort(peer.Addr.String())
-		if err := c.run(linger, newHandler()); err != nil && !errors.Is(err, errClosed) {
+		if err := c.run(newHandler()); err != nil && !errors.Is(err, errClosed) {
 			s.config.Log.Warn("closed a sender's connection", "protocol", protocol, "sender", peer.Addr.String(), "error", err)
 		}
 	})
 }
 
-// run reads rounds until the connection ends. A round waits up to linger for
-// more, so that a steady trickle does not become a batch for each line.
-func (c *session) run(linger time.Duration, handle frameHandler) error {
+// run reads rounds until the connection ends.
+func (c *session) run(handle frameHandler) error {
 	if _, err := c.authorize(); err != nil {
 		return err
 	}
 	defer context.AfterFunc(c.stopping, func() { _ = c.conn.SetReadDeadline(time.Now()) })()
 	held := make([]byte, 0, idleBufferBytes)
-	size := idleBufferBytes
+	size := c.linger.enoughBytes
 	for last := false; !last; {
 		_ = c.conn.SetReadDeadline(time.Time{}) // a broken connection shows in Read
 		if last = c.stopping.Err() != nil; !last {
@@ -78,7 +89,7 @@ func (c *session) run(linger time.Duration, handle frameHandler) error {
 			continue
 		}
 		var err error
-		if held, size, last, err = c.runRound(held, size, linger, handle); err != nil {
+		if held, size, last, err = c.runRound(held, size, handle); err != nil {
 			return err
 		}
 	}
@@ -86,7 +97,7 @@ func (c *session) run(linger time.Duration, handle frameHandler) error {
 }
 
 // runRound returns what is left unhandled, and the size to start the next round with.
-func (c *session) runRound(held []byte, size int, linger time.Duration, handle frameHandler) (_ []byte, next int, last bool, err error) {
+func (c *session) runRound(held []byte, size int, handle frameHandler) (_ []byte, next int, last bool, err error) {
 	sender, err := c.authorize()
 	if err != nil {
 		return nil, 0, true, err
@@ -105,16 +116,11 @@ func (c *session) runRound(held []byte, size int, linger time.Duration, handle f
 
 	progress := time.Now()
 	for {
-		_ = c.conn.SetReadDeadline(time.Now().Add(linger))
-		ended := false
-		for err == nil && len(data) < cap(data) {
-			var n int
-			n, err = c.conn.Read(data[len(data):cap(data)])
-			data, ended = data[:len(data)+n], err != nil && !errors.Is(err, os.ErrDeadlineExceeded)
-		}
+		var ended bool
+		data, ended = c.gather(data)
 		stuck := time.Since(progress) > frameTimeout
 		last = ended || stuck || c.stopping.Err() != nil && len(data) < cap(data)
-		next = min(bufferBytes(2*len(data)), busyBufferBytes)
+		next = min(max(bufferBytes(2*len(data)), c.linger.enoughBytes), busyBufferBytes)
 		var used int
 		if used, err = handle(c, scan.String(data), last); err != nil || last {
 			return nil, 0, true, err
@@ -134,6 +140,29 @@ func (c *session) runRound(held []byte, size int, linger time.Duration, handle f
 			memory.free(data)
 			data = larger
 		}
+	}
+}
+
+// gather reads on for as long as more keeps coming, with pauses that double. A
+// trickle would otherwise cost a wake-up, and perhaps a batch, for each line.
+func (c *session) gather(data []byte) (_ []byte, ended bool) {
+	for pause := c.linger.first; ; pause *= 2 {
+		_ = c.conn.SetReadDeadline(time.Now().Add(readStep))
+		before := len(data)
+		var err error
+		for err == nil && len(data) < cap(data) {
+			var n int
+			n, err = c.conn.Read(data[len(data):cap(data)])
+			data = data[:len(data)+n]
+		}
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			return data, err != nil
+		}
+		silent := len(data) == before && (pause > c.linger.first || c.linger.awaitsReplies)
+		if silent || len(data) >= c.linger.enoughBytes || pause > longestPause || c.stopping.Err() != nil {
+			return data, false
+		}
+		time.Sleep(pause)
 	}
 }
 

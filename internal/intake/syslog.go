@@ -10,11 +10,11 @@ import (
 	"github.com/shardlight/shardlight/internal/intake/syslog"
 )
 
-// How long a round waits for more messages. A RELP sender stops at 128 that
-// are unacknowledged, so waiting would cap its rate.
-const (
-	syslogLinger = 50 * time.Millisecond
-	relpLinger   = 2 * time.Millisecond
+// A RELP sender stops at 128 messages that are unacknowledged, so a long first
+// pause would cap its rate.
+var (
+	syslogLinger = linger{first: 50 * time.Millisecond, enoughBytes: 64 << 10}
+	relpLinger   = linger{first: 8 * time.Millisecond, enoughBytes: 16 << 10, awaitsReplies: true}
 )
 
 // relpHold ends before rsyslog's 90 seconds, after which it sends the same

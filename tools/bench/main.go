@@ -96,7 +96,7 @@ func (o *options) check(flags *pflag.FlagSet) error {
 	}
 	for _, target := range o.targets {
 		if !slices.ContainsFunc(experiments, func(e experiment) bool { return slices.Contains(e.targets, target) }) {
-			return fmt.Errorf("unknown target %q: choose from T1 to T7, protocols and ship", target)
+			return fmt.Errorf("unknown target %q: choose from T1 to T7, protocols, trickle and ship", target)
 		}
 	}
 	if min(o.scale, o.searchRate, o.duration.Seconds(), float64(min(o.requestLines, o.jobsEach, o.repeats))) <= 0 {

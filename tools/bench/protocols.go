@@ -1,10 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -52,6 +55,10 @@ func init() {
 	for _, p := range protocols {
 		experiments = append(experiments, experiment{[]string{"protocols", p.name}, layout{nodes: 3, shards: 1}, 0, time.Second,
 			func(t *trial, ctx context.Context) error { return t.protocolCost(ctx, p) }})
+		if p.name == "json" || p.name == "syslog" || p.name == "relp" {
+			experiments = append(experiments, experiment{[]string{"trickle"}, layout{nodes: 3, shards: 1}, 0, time.Second,
+				func(t *trial, ctx context.Context) error { return t.trickleCost(ctx, p) }})
+		}
 	}
 }
 
@@ -108,6 +115,43 @@ func (t *trial) protocolCost(ctx context.Context, p protocol) error {
 	t.note(figure{p.name, "CPU-s a million lines", (t.in.cluster.CPU() - cpu).Seconds() / float64(lines) * 1e6, goal{}})
 	t.note(figure{p.name, "thousand lines a second", float64(lines) / took.Seconds() / 1e3, goal{}})
 	return t.expectLines(ctx, lines)
+}
+
+// trickleCost has hosts log 300 lines a second each. Syslog and RELP send each
+// as it is written, and JSON a second's at a time.
+func (t *trial) trickleCost(ctx context.Context, p protocol) error {
+	const hosts, rate = 100, 300
+	config := gen.Config{Seed: t.plan.Logs.Seed, Rate: hosts * rate, Senders: hosts, Slot: time.Second, Shape: gen.Shape(t.shape)}
+	if p.name != "json" {
+		config.Slot /= rate
+	}
+	logs, began, cpu := gen.New(config), time.Now(), t.in.cluster.CPU()
+	var lines atomic.Int64
+	group, sending := errgroup.WithContext(ctx)
+	for host := range hosts {
+		s, err := p.dial(t.in, t.system.name == peer)
+		if s == nil || err != nil {
+			return errors.Join(err, group.Wait())
+		}
+		group.Go(func() (err error) {
+			var batch gen.Batch
+			for slot := logs.SlotAt(began); slot < logs.SlotAt(began.Add(t.duration)) && err == nil; slot++ {
+				time.Sleep(time.Until(time.Unix(0, logs.Due(host, slot))))
+				batch.Reset()
+				if logs.Append(&batch, host, slot); len(batch.Records) > 0 {
+					lines.Add(int64(len(batch.Records)))
+					err = cmp.Or(sending.Err(), s.send(sending, p.encode(batch.Records)))
+				}
+			}
+			return errors.Join(err, s.close())
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	t.settle(ctx)
+	t.note(figure{p.name, "trickle: CPU-s a million lines", (t.in.cluster.CPU() - cpu).Seconds() / float64(lines.Load()) * 1e6, goal{}})
+	return t.expectLines(ctx, lines.Load())
 }
 
 func (t *trial) expectLines(ctx context.Context, want int64) error {

@@ -146,7 +146,7 @@ func (s *relpSender) send(_ context.Context, body []byte) error {
 		s.sent++
 		fmt.Fprintf(s.out, "%d%s", s.sent, frame) // a failure shows in Flush
 	}
-	return nil
+	return s.out.Flush()
 }
 
 // Read sends what is buffered before it waits for replies.

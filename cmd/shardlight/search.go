@@ -103,7 +103,7 @@ func (a *asker) search(ctx context.Context, request client.SearchRequest) error 
 	case limited:
 		a.notices.Tell("More lines may match. For the next page add: --cursor %s", summary.Next)
 	default:
-		a.notices.Warn("the deadline cut the answer short. For the rest add: --cursor %s", summary.Next)
+		a.notices.Warn("the deadline cut the answer short. Allow longer with --timeout 1h, or for the rest add: --cursor %s", summary.Next)
 	}
 	return err
 }

@@ -24,9 +24,10 @@ const (
 	maxFetched = 1024
 	fetchBytes = 1 << 20
 	// A segment is copied in parts of partBytes, if its first sampled batches
-	// are all missing.
-	partBytes = 2 << 20
-	sampled   = 64
+	// are all missing. Up to partsAhead of them wait to be written.
+	partBytes  = 2 << 20
+	partsAhead = 4
+	sampled    = 64
 	// farBehind is the most batches that a barrier will fetch.
 	farBehind = 256
 	// pullBatches new ones in the log bring the next pull forward, so that a burst

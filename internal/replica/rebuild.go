@@ -10,10 +10,14 @@ import (
 // so that neither side decodes or indexes a line. It then takes over that peer's
 // cursors, so that the other peer need not list its whole log again.
 
-// segmentCopy is a segment on its way in. Only jobs of the Appends queue use file.
+// segmentCopy is a segment on its way in.
 type segmentCopy struct {
-	file     *store.Import
-	received int64
+	received  int64
+	unwritten int // parts
+
+	// Only jobs of the Appends queue use these.
+	file *store.Import
+	err  error
 }
 
 // segmentFollows reports whether a segment starts just after pos. Jobs call it.
@@ -38,38 +42,59 @@ func (r *Replica) servePart(q inquiry, m *msg.FetchPart) {
 	})
 }
 
+// onPart writes a part while the next is on its way.
 func (r *Replica) onPart(t *transfer, m *msg.Part) {
-	c, listing := t.segment, t.listing
+	c, info := t.segment, store.SegmentInfo(t.listing.Segment)
 	c.received += int64(len(m.Data))
-	last := c.received >= listing.Segment.Bytes
-	t.stage, t.at, t.peer.timeouts = working, r.now, 0
+	c.unwritten++
+	last := c.received >= info.Bytes
+	t.stage, t.at, t.peer.timeouts = toFetch, r.now, 0
+	if last || c.unwritten == partsAhead {
+		t.stage = working
+	}
 	r.pace(len(m.Data))
 	var err error
-	r.run(Appends, func() {
-		if c.file == nil {
-			if c.file, err = r.log.Import(store.SegmentInfo(listing.Segment)); err != nil {
-				return
-			}
-		}
-		if _, err = c.file.Write(m.Data); err == nil && last {
-			err, c.file = c.file.Commit(), nil
-		}
-	}, func() {
-		t.stage = toFetch
-		if err != nil {
+	r.run(Appends, func() { err = c.write(r.log, info, m.Data, last) }, func() {
+		c.unwritten--
+		switch {
+		case err == nil && last:
+			r.segmentTaken(t)
+		case t.segment != c:
+		case err != nil:
 			// It overlaps the log, or is damaged. Batch by batch, either comes out right.
 			r.logger.Debug("cannot take a segment whole", "error", err)
 			r.abandonSegment(t)
-		} else if last {
-			r.end, t.segment = max(r.end, listing.Segment.Last), nil
-			r.stats.RepairedSegments++
-			end := listing.Through.Pos + line.Pos(listing.Left)
-			listing.Through.Pos, listing.Left = listing.Segment.Last, uint64(end-listing.Segment.Last)
-			if t.live() {
-				r.finish(t)
-			}
+			t.stage, t.at = toFetch, r.now
+		case t.stage == working && c.received < info.Bytes:
+			t.stage = toFetch
 		}
 	})
+}
+
+// write adds a part to the file, and after the last adds the file to the log.
+func (c *segmentCopy) write(log Log, info store.SegmentInfo, part []byte, last bool) error {
+	if c.file == nil && c.err == nil {
+		c.file, c.err = log.Import(info)
+	}
+	if c.err == nil {
+		_, c.err = c.file.Write(part)
+	}
+	if c.err == nil && last {
+		c.err, c.file = c.file.Commit(), nil
+	}
+	return c.err
+}
+
+// segmentTaken ends a transfer at the end of its listing's segment.
+func (r *Replica) segmentTaken(t *transfer) {
+	m := t.listing
+	r.end, t.segment = max(r.end, m.Segment.Last), nil
+	r.stats.RepairedSegments++
+	end := m.Through.Pos + line.Pos(m.Left)
+	m.Through.Pos, m.Left = m.Segment.Last, uint64(end-m.Segment.Last)
+	if t.live() {
+		r.finish(t)
+	}
 }
 
 // abandonSegment removes what a transfer, which may be nil, has half copied.

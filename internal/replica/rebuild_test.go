@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -64,4 +65,23 @@ func TestPeersConfirmWhileTheyListARebuiltLog(t *testing.T) {
 		}
 		return w.shard.Healthy(w.reports())
 	})
+}
+
+func TestSegmentThatCannotBeWrittenIsCopiedBatchByBatch(t *testing.T) {
+	w := filledWorld(t, 200)
+	disk, writes := vfs.NewMem(), 0
+	disk.SetHook(func(op vfs.Op, path string) error {
+		if op == vfs.OpWrite && strings.Contains(path, ".seg") {
+			if writes++; writes == 2 {
+				return errDisk
+			}
+		}
+		return nil
+	})
+	w.restart(a, disk)
+	w.awaitHealthy()
+	if s := w.nodes[a].replica.Stats(); s.RepairedBatches < 16 {
+		t.Errorf("%+v", s)
+	}
+	w.expectRead(a, 0)
 }

@@ -24,6 +24,8 @@ const (
 	a, b, c, d shardmap.NodeID = 1, 2, 3, 4
 
 	hop = 100 * time.Microsecond
+	// shortPart cuts parts down, so that small segments take many.
+	shortPart = 200
 )
 
 var trace = flag.Bool("trace-replicas", false, "print the replicas' logs")
@@ -345,7 +347,12 @@ func (p *process) Send(m msg.Peer, urgent bool) bool {
 	}
 	p.w.sent[m.Kind()]++
 	p.carry(to, m, func(request msg.Peer) {
-		to.replica.Serve(request, urgent, func(reply msg.Message) { to.carry(p, reply, p.replica.Receive) })
+		to.replica.Serve(request, urgent, func(reply msg.Message) {
+			if part, ok := reply.(*msg.Part); ok {
+				part.Data = part.Data[:min(len(part.Data), shortPart)]
+			}
+			to.carry(p, reply, p.replica.Receive)
+		})
 	})
 	return true
 }

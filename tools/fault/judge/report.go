@@ -26,6 +26,8 @@ func newReport() *Report {
 	return &Report{Tally: map[string]int{}, Times: map[string][]time.Duration{}, Violations: map[Rule]int{}}
 }
 
+func (r *Report) addTime(name string, d time.Duration) { r.Times[name] = append(r.Times[name], d) }
+
 // Sum adds reports up.
 func Sum(reports ...*Report) *Report {
 	sum := newReport()

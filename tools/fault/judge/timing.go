@@ -35,15 +35,20 @@ func (j *judge) checkTiming(a *answer, available bool) {
 func (j *judge) checkDeadline(a *answer) {
 	waited := history.Period{From: a.Written, To: a.To}
 	late := waited.Length() - a.Timeout
+	kind := "a deadline of 2 s or more"
+	if a.Timeout < fairTimeout {
+		kind = "a shorter deadline"
+	}
 	switch {
 	case late <= 0:
 	case j.gatewayOut(a.Exchange):
-		j.report.Tally["late: the gateway was down"]++
+		j.report.Tally["late from a gateway that was down"]++
 	case late <= transit:
-		j.report.Tally["late: by under 100 ms"]++
+		j.report.addTime(kind+" was passed by under 100 ms", late)
 	case late <= transit+j.stalled(waited):
-		j.report.Tally["late: the recorder stalled for as long"]++
+		j.report.addTime(kind+" was passed while the recorder stalled", late)
 	default:
+		j.report.addTime(kind+" was missed", late)
 		j.wrong(Deadline, a, "the reply ended %v late; the gateway says that it took %.0f ms, and the recorder stalled for %v %s",
 			late, a.summary.Stats.ElapsedMS, j.stalled(waited), a.Error)
 	}
@@ -89,13 +94,13 @@ func (j *judge) checkSpans() {
 		case history.Fault:
 			j.report.Tally[Faults]++
 		case history.Stall:
-			j.report.Times["the recorder stalled"] = append(j.report.Times["the recorder stalled"], s.Length())
+			j.report.addTime("the recorder stalled", s.Length())
 		case history.Figure:
 			j.report.Figures = append(j.report.Figures, s.What)
 		case history.Breach:
 			j.violate(Sound, s.Period, "%s", s.What)
 		case history.Recovery:
-			j.report.Times[s.What] = append(j.report.Times[s.What], s.Length())
+			j.report.addTime(s.What, s.Length())
 			switch over := s.Length() - s.Limit; {
 			case over <= 0:
 			case over <= j.stalled(s.Period):

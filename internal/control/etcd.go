@@ -116,7 +116,21 @@ func (m *Member) etcdLogger(level zap.AtomicLevel) *zap.Logger {
 		level.SetLevel(zapcore.InfoLevel)
 	}
 	core := zapcore.NewCore(zapcore.NewJSONEncoder(encoding), zapcore.Lock(os.Stderr), level)
-	return zap.New(core, zap.WithFatalHook(zapcore.WriteThenPanic)).With(zap.String("member", m.env.Name), zap.String("part", "etcd"))
+	return zap.New(routineFilter{core}, zap.WithFatalHook(zapcore.WriteThenPanic)).With(zap.String("member", m.env.Name), zap.String("part", "etcd"))
+}
+
+// routineFilter drops the two errors that etcd logs whenever a member rejoins.
+type routineFilter struct{ zapcore.Core }
+
+func (f routineFilter) With(fields []zapcore.Field) zapcore.Core {
+	return routineFilter{f.Core.With(fields)}
+}
+
+func (f routineFilter) Check(entry zapcore.Entry, checked *zapcore.CheckedEntry) *zapcore.CheckedEntry {
+	if strings.HasPrefix(entry.Message, "rejecting promote learner") || entry.Message == "failed to update storage version" {
+		return checked
+	}
+	return f.Core.Check(entry, checked)
 }
 
 // handOver passes the leadership on, if this member has it and that is quick.
@@ -144,6 +158,17 @@ func (e *etcd) leading() bool { return e.Server.Leader() == e.Server.MemberID() 
 func (e *etcd) voting() bool {
 	self := e.Server.Cluster().Member(e.Server.MemberID())
 	return self != nil && !self.IsLearner
+}
+
+// voters returns the peer URL of each, by ID.
+func (e *etcd) voters() map[uint64]string {
+	voters := map[uint64]string{}
+	for _, each := range e.Server.Cluster().Members() {
+		if !each.IsLearner {
+			voters[uint64(each.ID)] = each.PeerURLs[0]
+		}
+	}
+	return voters
 }
 
 func (e *etcd) remove(ctx context.Context, member *membership.Member) error {

@@ -23,6 +23,8 @@ type decision struct {
 	leader   msg.Standing // for rejoin
 	founding msg.Founding // for found
 	why      string       // for wait
+	// everyone is set if all the members answered.
+	everyone []msg.Standing
 }
 
 // decide chooses a member's way in, given the others that answered and how many
@@ -70,4 +72,19 @@ func decide(self msg.Standing, others []msg.Standing, total int) decision {
 		d.founding.Seats = append(d.founding.Seats, s.Seat)
 	}
 	return d
+}
+
+// doomed reports whether an etcd can never elect a leader, since half or more
+// of its voters, given by ID and peer URL, have lost the data that they voted
+// with. One lost disk is enough while another member is still a learner.
+func doomed(voters map[uint64]string, members []msg.Standing) bool {
+	lost := 0
+	for id, url := range voters {
+		if slices.ContainsFunc(members, func(s msg.Standing) bool {
+			return s.PeerURL == url && (s.Empty || s.EtcdID != 0 && s.EtcdID != id)
+		}) {
+			lost++
+		}
+	}
+	return lost > 0 && 2*lost >= len(voters)
 }

@@ -37,3 +37,22 @@ func TestDecide(t *testing.T) {
 	check("two of five wiped", wait, 5, empty("a"), empty("b"), holder("c"), holder("d"), holder("e"))
 	check("a lone member", resume, 1, holder("a"))
 }
+
+func TestDoomed(t *testing.T) {
+	runs := func(url string, id uint64) msg.Standing {
+		return msg.Standing{Seat: msg.Seat{PeerURL: url}, EtcdID: id}
+	}
+	wiped := msg.Standing{Seat: msg.Seat{PeerURL: "b"}, Empty: true}
+	two, three := map[uint64]string{1: "a", 2: "b"}, map[uint64]string{1: "a", 2: "b", 3: "c"}
+	check := func(name string, want bool, voters map[uint64]string, members ...msg.Standing) {
+		t.Helper()
+		if doomed(voters, members) != want {
+			t.Errorf("%s: want %v", name, want)
+		}
+	}
+	check("one of three wiped", false, three, runs("a", 1), wiped, runs("c", 3))
+	check("one wiped, and one a learner", true, two, runs("a", 1), wiped, runs("c", 3))
+	check("one wiped, and one from an earlier etcd", true, three, runs("a", 1), wiped, runs("c", 9))
+	check("one wiped, and one yet to start", false, three, runs("a", 1), wiped, runs("c", 0))
+	check("nobody known", false, two)
+}

@@ -177,7 +177,7 @@ func setRetention(c *controller, d *draft, request api.AdminRequest) (string, er
 	if m := d.read(); retention != m.Retention {
 		present, ok := c.roster.agreedTime()
 		if !ok {
-			return "", errors.New("too few nodes are up to agree on the time")
+			return "", errors.New("too few nodes are up to agree on the time; try again when more are")
 		}
 		horizon := present - int64(retention)
 		if horizon > max(m.Horizon, m.Created) && !request.Confirm {

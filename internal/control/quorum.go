@@ -96,6 +96,9 @@ func (m *Member) look(ctx context.Context) (decision, error) {
 		return decision{}, fmt.Errorf("--control must list this member too, and it is not among those that answered: %w", errors.Join(failures...))
 	}
 	d := decide(self, others, len(m.env.Control))
+	if len(others)+1 == len(m.env.Control) {
+		d.everyone = append(others, self)
+	}
 	if failure := errors.Join(failures...); d.entry == wait && failure != nil {
 		d.why += ": " + failure.Error()
 	}
@@ -126,7 +129,7 @@ func (m *Member) checkedStanding() *msg.Standing {
 	s := m.standing
 	m.mu.Unlock()
 	if e := m.etcd.Load(); e != nil {
-		s.Voting = e.voting()
+		s.EtcdID, s.Voting = uint64(e.Server.MemberID()), e.voting()
 		s.Leading = e.leading() && e.confirmQuorum(m.ctx) == nil
 	}
 	return &s
@@ -247,6 +250,8 @@ func (m *Member) watchOthers(ctx context.Context, e *etcd) error {
 			}
 		} else if leaderless += probeInterval; leaderless > leaderlessPatience && (d.entry == rejoin || d.entry == found) {
 			return errors.New("this member's etcd cannot find a leader")
+		} else if leaderless > leaderlessPatience && doomed(e.voters(), d.everyone) {
+			return fmt.Errorf("%w: too many of its voters have lost theirs", errEtcdUnusable)
 		}
 	}
 	return nil

@@ -96,7 +96,7 @@ func TestGrowControlToFive(t *testing.T) {
 	}
 	c.WaitFor("five members to vote", settled)
 	clustertest.KillAll(c.Controls[:2])
-	c.WaitFor("the other three to go on", func(s *api.Cluster) bool { return s.Controller > "c1" })
+	c.WaitFor("the other three to go on", func(s *api.Cluster) bool { return s.Healthy && s.Controller > "c1" })
 	mustRun(t, c, 0, "admin", "retention", "30d")
 	l.check()
 }
@@ -175,6 +175,33 @@ func TestControlRolledBackRecoversFromNodes(t *testing.T) {
 			t.Errorf("before: %+v\nafter: %+v", before, after)
 		}
 	})
+}
+
+// Two members have data, which is a majority, and yet no two can vote together.
+func TestControlWithNoTwoDisksAlike(t *testing.T) {
+	c, l := start(t, clustertest.Options{})
+	id := c.Status().ID
+	restartAll := func(damage func()) {
+		clustertest.KillAll(c.Controls)
+		damage()
+		for _, m := range c.Controls {
+			m.Start()
+		}
+		if s := c.WaitFor("control to recover", diagnose.Settled); s.ID != id {
+			t.Fatalf("cluster %s became %s", id, s.ID)
+		}
+	}
+	var rollBack func()
+	restartAll(func() {
+		rollBack = c.Controls[0].Snapshot()
+		c.Controls[1].Wipe()
+		c.Controls[2].Wipe()
+	})
+	restartAll(func() {
+		rollBack()
+		c.Controls[1].Wipe()
+	})
+	l.check()
 }
 
 func TestPausedControlStartsNoRepairs(t *testing.T) {

@@ -122,7 +122,7 @@ func (m *Member) describeSeats(e *etcd) []api.ControlStatus {
 			continue
 		}
 		at := slices.IndexFunc(members, func(each *membership.Member) bool { return each.PeerURLs[0] == s.PeerURL })
-		caughtUp := s.Voting && s.Cluster == m.cluster() && at >= 0 && !members[at].IsLearner
+		caughtUp := s.Voting && s.Cluster == m.cluster() && at >= 0 && !members[at].IsLearner && uint64(members[at].ID) == s.EtcdID
 		seats = append(seats, api.ControlStatus{Name: s.Name, Address: s.Address, Up: true, Voting: caughtUp})
 		if at >= 0 {
 			members = slices.Delete(members, at, at+1)

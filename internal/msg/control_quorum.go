@@ -44,6 +44,9 @@ type Standing struct {
 	Leading bool // it leads a quorum, and has just checked
 	// Founding is the last one that the member took part in.
 	Founding Founding
+	// EtcdID is new each time that the member founds or rejoins. It is 0 unless
+	// its etcd runs.
+	EtcdID uint64
 }
 
 func (*Standing) Kind() Kind { return 81 }
@@ -54,6 +57,7 @@ func (m *Standing) Walk(c *pb.Codec) {
 	pb.Bool(c, 4, &m.Voting)
 	pb.Bool(c, 5, &m.Leading)
 	pb.Struct(c, 6, &m.Founding)
+	pb.Uint(c, 7, &m.EtcdID)
 }
 
 // Rejoin asks the leader to forget the member and add it again as a learner.

@@ -81,7 +81,10 @@ func (m *Member) Running() bool {
 		return false
 	}
 	// An orphan stays a zombie where nothing reaps it, as in some containers.
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", m.PID))
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", m.PID))
+	if err != nil { // reaped just now
+		return false
+	}
 	return !strings.Contains(string(status), "(zombie)") || !strings.Contains(string(status), "Threads:\t1\n")
 }
 

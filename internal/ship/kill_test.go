@@ -116,6 +116,8 @@ func TestExactlyOnceThroughKills(t *testing.T) {
 
 	stop := make(chan struct{})
 	var writers sync.WaitGroup
+	stopWriters := sync.OnceFunc(func() { close(stop); writers.Wait() })
+	defer stopWriters()
 	for i, l := range logs {
 		writers.Go(func() {
 			if err := l.write(rand.New(rand.NewPCG(seed, uint64(i+1))), stop); err != nil {
@@ -138,8 +140,7 @@ func TestExactlyOnceThroughKills(t *testing.T) {
 			gateway.Start()
 		}
 	}
-	close(stop)
-	writers.Wait()
+	stopWriters()
 	toTheEnd()
 
 	for _, l := range logs {

@@ -95,7 +95,7 @@ func newShipper(config Config) *shipper {
 // A later run with the same state goes on where this one stopped.
 func Run(ctx context.Context, config Config) (Progress, error) {
 	if len(config.Fields) >= parse.MaxFields {
-		return Progress{}, fmt.Errorf("at most %d fields can be added", parse.MaxFields-1)
+		return Progress{}, fmt.Errorf("at most %d fields can be added, counting the host", parse.MaxFields-1)
 	}
 	s := newShipper(config)
 	files, pipes, err := s.sortInputs()

@@ -41,9 +41,6 @@ type disk struct {
 
 // diskTime is how long one operation takes.
 func (r *nodeRun) diskTime() time.Duration {
-	if left := r.node.hungUntil - r.w.now; left > 0 {
-		return left
-	}
 	if r.node.slow > 0 {
 		return r.w.between(10*time.Millisecond, 300*time.Millisecond)
 	}

@@ -113,7 +113,10 @@ func (w *world) judgeSearch(a *answer) (next string) {
 		}
 	}
 
-	more := a.limit > 0 && len(records) == a.limit && summary.Next != ""
+	// A page ends at its last line if it is full. So does one that was too large
+	// to hold, and whose second scan lost some of a missing shard's lines.
+	thinned := a.reversed && w.plan.searchBytes != 0 && summary.Status == api.Partial && a.last != nil
+	more := a.limit > 0 && (len(records) == a.limit || thinned) && summary.Next != ""
 	for _, owed := range a.owed {
 		if !slices.Contains(summary.Answered, int(owed.shard)) || w.expired(owed.request) {
 			continue

@@ -112,7 +112,7 @@ func (s *slot) maintain() {
 		return
 	}
 	s.maintaining = true
-	s.run.after(4*s.run.diskTime(), func() {
+	s.run.after(max(s.run.node.hungUntil-s.run.w.now, 4*s.run.diskTime()), func() {
 		if s.maintaining = false; s.closing {
 			return
 		}
@@ -147,7 +147,7 @@ func (s *slot) Go(q replica.Queue, work, then func()) {
 	r, w := s.run, s.run.w
 	begin, took := max(s.free[q]-w.now, 0)+w.upTo(w.plan.hop), w.upTo(w.plan.hop)
 	if q != replica.Appends {
-		begin += r.diskTime()
+		begin = max(begin, r.node.hungUntil-w.now) + r.diskTime()
 	}
 	s.free[q] = w.now + begin + took
 	s.jobs++

@@ -11,6 +11,7 @@ func TestSeedsThatFoundBugs(t *testing.T) {
 	simulate(t, func() {
 		runSeed(3884).check(t)
 		runSeed(3337).check(t)
+		runSeed(1016817).check(t) // its script is package store's TestExpiryIsNotDamageAfterACrash
 	})
 }
 

@@ -1,8 +1,11 @@
 package store
 
 import (
+	"errors"
 	"math"
 	"slices"
+	"strings"
+	"syscall"
 )
 
 // Expire lets the store delete batches that arrived before horizon, in Unix
@@ -77,9 +80,43 @@ func (s *Store) expire() (worked bool, err error) {
 	}
 	s.host.metrics.expiredSegments.Add(float64(len(gone)))
 	if _, err = s.Sync(); err != nil {
-		// On a full disk this is what makes room for the commit. A crash before
-		// that one looks like damage, which is safe.
-		s.remove(gone...)
+		// On a full disk this is what makes room for the commit. With no room even
+		// for the markers, a crash before that commit looks like damage, which is safe.
+		if unmarked := s.markExpired(gone); unmarked == nil || errors.Is(unmarked, syscall.ENOSPC) {
+			s.remove(gone...)
+		}
 	}
 	return true, err
+}
+
+// markExpired leaves an empty file for each segment that is to be deleted while
+// the log still lists it.
+func (s *Store) markExpired(names []string) error {
+	for _, name := range names {
+		marker, err := s.host.fs.Create(s.path(name + expiredSuffix))
+		if err != nil {
+			return err
+		}
+		_ = marker.Close() // only its name matters
+		s.mu.Lock()
+		s.obsolete = append(s.obsolete, name+expiredSuffix)
+		s.mu.Unlock()
+	}
+	return s.host.fs.SyncDir(s.dir)
+}
+
+// withoutExpired returns the listed segments that have no marker among names. A
+// marker is kept until an Open finds that the log no longer lists its segment.
+func (s *Store) withoutExpired(listed []SegmentInfo, names []string) []SegmentInfo {
+	for _, name := range names {
+		if !strings.HasSuffix(name, expiredSuffix) {
+			continue
+		}
+		if i := slices.IndexFunc(listed, func(e SegmentInfo) bool { return segmentName(e.Number)+expiredSuffix == name }); i >= 0 {
+			listed = slices.Delete(listed, i, i+1)
+		} else {
+			s.obsolete = append(s.obsolete, name)
+		}
+	}
+	return listed
 }

@@ -3,6 +3,8 @@ package store
 import (
 	"bytes"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/shardlight/shardlight/internal/vfs"
@@ -50,4 +52,33 @@ func TestExpireFreesAFullDisk(t *testing.T) {
 	_, _ = s.Step()
 	settle(t, s)
 	must(t, s.Writable())
+}
+
+func TestExpiryIsNotDamageAfterACrash(t *testing.T) {
+	fs := vfs.NewMem()
+	s := openManual(t, fs)
+	s.Expire(1)
+	fill(t, s, 0, 300)
+	settle(t, s)
+	fs.SetHook(func(op vfs.Op, _ string) error {
+		if op == vfs.OpWrite {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	s.Expire(testBatch(290).Arrival)
+	if _, err := s.Step(); err == nil {
+		t.Fatal("the log was written")
+	}
+	must(t, fs.SyncDir(testDir))
+	fs = fs.Crash(nil)
+	for range 2 {
+		again := openManual(t, fs)
+		must(t, again.Damage())
+		checkHolds(t, again, held(t, s))
+		must(t, again.Close())
+	}
+	if slices.ContainsFunc(fs.Paths(), func(path string) bool { return strings.HasSuffix(path, expiredSuffix) }) {
+		t.Fatalf("markers are left in %v", fs.Paths())
+	}
 }

@@ -90,6 +90,7 @@ func (s *Store) recover() error {
 	if err := s.noteIfDamage(logName, err); err != nil {
 		return err
 	}
+	saved.Segments = s.withoutExpired(saved.Segments, names)
 	files, err := s.openListed(saved.Segments)
 	if err == nil && s.damage != nil {
 		closeFiles(files)

@@ -16,6 +16,7 @@ const (
 	logName          = "log"
 	segmentSuffix    = ".seg"
 	quarantineSuffix = ".damaged"
+	expiredSuffix    = ".expired"
 )
 
 func segmentName(number uint64) string { return fmt.Sprintf("%06d%s", number, segmentSuffix) }

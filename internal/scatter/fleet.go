@@ -5,30 +5,50 @@ import (
 	"time"
 )
 
-// Each ordinary request earns a 25th of a hedge, so over time hedges stay
-// under 4% of requests, whatever goes wrong.
+// Each ordinary request earns a 25th of a hedge and a 125th of a rescue, so
+// over time the two stay under 5% of requests, whatever goes wrong. A rescue
+// leaves a node that has gone silent.
 const (
-	hedgeCost = 25
+	hedgeCost  = 25
+	rescueCost = 125
 	// minSavedHedges is the least that a full budget holds. A larger cluster's
 	// holds one hedge a shard.
 	minSavedHedges = 64
+	// savedRescues, for each of those, see 36 searches through the loss of a zone.
+	savedRescues = 12
 )
 
-// Fleet is what a gateway's searches share: the hedge budget, and how long a
-// shard usually takes. It is safe for concurrent use, and ready when zero.
+// Fleet is what a gateway's searches share: the budgets, and how long a shard
+// usually takes. It is safe for concurrent use, and ready when zero.
 type Fleet struct {
-	recent  recent
-	debt    atomic.Int64 // how far the budget is from full, in requests
-	typical atomic.Int64 // a moving average of the searches' median round
+	recent           recent
+	debt, rescueDebt debt
+	typical          atomic.Int64 // a moving average of the searches' median round
 }
 
-func (f *Fleet) earn(requests int) {
+// debt is how far a budget is from full, in requests.
+type debt struct{ atomic.Int64 }
+
+func (d *debt) repay(requests int) {
 	for {
-		debt := f.debt.Load()
-		if debt == 0 || f.debt.CompareAndSwap(debt, max(0, debt-int64(requests))) {
+		owed := d.Load()
+		if owed == 0 || d.CompareAndSwap(owed, max(0, owed-int64(requests))) {
 			return
 		}
 	}
+}
+
+func (d *debt) borrow(cost, limit int64) bool {
+	if d.Add(cost) > limit {
+		d.Add(-cost)
+		return false
+	}
+	return true
+}
+
+func (f *Fleet) earn(requests int) {
+	f.debt.repay(requests)
+	f.rescueDebt.repay(requests)
 }
 
 func capacity(shards int) int64 { return int64(max(minSavedHedges, shards)) * hedgeCost }
@@ -39,11 +59,12 @@ func (f *Fleet) spend(shards int, straggler bool) bool {
 	if !straggler {
 		limit /= 2
 	}
-	if f.debt.Add(hedgeCost) > limit {
-		f.debt.Add(-hedgeCost)
-		return false
-	}
-	return true
+	return f.debt.borrow(hedgeCost, limit)
+}
+
+// rescue pays for a rescue if it can.
+func (f *Fleet) rescue(shards int) bool {
+	return f.rescueDebt.borrow(rescueCost, int64(max(minSavedHedges, shards))*savedRescues*rescueCost)
 }
 
 // thrift is how many steps longer hedges wait, as the budget runs low. That

@@ -45,7 +45,7 @@ func (s *Scatter) nudge(sh *shard, delay time.Duration, now Time) (next Time) {
 	if !sh.lastChance && now >= lastChance {
 		sh.lastChance = true
 		if s.stuck(sh, patience/4, now) {
-			for node := s.choose(sh, false, now); node != nil; node = s.choose(sh, false, now) {
+			for node := s.choose(sh, false, now); node != nil && s.lastTry(); node = s.choose(sh, false, now) {
 				s.launch(sh, node, now)
 			}
 		}
@@ -53,7 +53,7 @@ func (s *Scatter) nudge(sh *shard, delay time.Duration, now Time) (next Time) {
 	if !sh.lastResort && now >= lastResort {
 		sh.lastResort = true
 		s.startOver(sh)
-		if node := s.choose(sh, true, now); node != nil && s.stuck(sh, patience/4, now) {
+		if node := s.choose(sh, true, now); node != nil && s.stuck(sh, patience/4, now) && s.lastTry() {
 			s.launch(sh, node, now)
 		} else if sh.inFlight() == 0 {
 			s.failOver(sh, now)
@@ -97,17 +97,21 @@ func (sh *shard) silent(d time.Duration, now Time) bool {
 	return true
 }
 
+// lastTry pays for an attempt on a stuck shard. It is free if few others are stuck.
+func (s *Scatter) lastTry() bool { return s.open <= s.few() || s.config.Fleet.rescue(len(s.shards)) }
+
+func (s *Scatter) few() int { return max(2, len(s.shards)/40) }
+
 // straggler reports whether a round is one of the last few that a short search
 // waits for. Every stall ends up among those, while noise comes in crowds.
 func (s *Scatter) straggler(sh *shard) bool {
 	if trigger == "replies" {
 		return true
 	}
-	few := max(2, len(s.shards)/40)
 	if sh.rounds == 1 {
-		return s.pace.unheard() <= few
+		return s.pace.unheard() <= s.few()
 	}
-	return sh.rounds <= shortRounds && s.open <= few
+	return sh.rounds <= shortRounds && s.open <= s.few()
 }
 
 // hedge races a slow round if it may, and returns when to consider it again.
@@ -130,7 +134,7 @@ func (s *Scatter) hedge(sh *shard, delay time.Duration, now Time) (next Time) {
 
 	next = now + delay
 	if s.pace.known() && sh.silent(max(silentAfter, 8*s.pace.half), now) {
-		if node := s.choose(sh, false, now); node != nil && node.silence(now) < silentAfter {
+		if node := s.choose(sh, false, now); node != nil && node.silence(now) < silentAfter && s.config.Fleet.rescue(len(s.shards)) {
 			s.launch(sh, node, now)
 			return next
 		}

@@ -12,9 +12,9 @@
 //
 //   - A refusal or a broken connection moves it to another replica at once.
 //   - When it is slow beside the search's other shards, it is hedged, up to
-//     maxHedges times. Hedges draw on the Fleet's budget, except those that
-//     leave a node that has gone silent: a cut zone would drain any budget.
-//   - Halfway through its patience, every untried replica gets a free attempt.
+//     maxHedges times. Hedges draw on the Fleet's budget. Those that leave a
+//     node that has gone silent have one of their own, deep enough for a zone.
+//   - Halfway through its patience, every untried replica gets an attempt.
 //   - At four fifths, replicas may answer without a peer to vouch for them.
 //   - At the end the shard is excluded, once and for good.
 package scatter

@@ -208,6 +208,44 @@ func TestStarvedClusterSoonGetsNoFreeAttempts(t *testing.T) {
 	}
 }
 
+func TestRescuesRunOutWhenNodesKeepFallingSilent(t *testing.T) {
+	const shards, searches = 90, 200
+	fleet, hedges := spent(shards), 0
+	for i := range searches {
+		s := newScript(t, shards, fleet) // with nodes that have yet to be found silent
+		s.until(2 * ms)
+		s.replyFrom(shards / 3)
+		if s.until(1500 * ms); i >= searches/2 {
+			hedges += s.Stats().Hedges
+		}
+	}
+	if limit := shards * searches / 2 / 20; hedges > limit || hedges == 0 {
+		t.Errorf("%d hedges, where 5%% is %d", hedges, limit)
+	}
+}
+
+func TestStragglersGetTheHalfOfTheBudgetThatCrowdsCannot(t *testing.T) {
+	fleet := new(Fleet)
+	s := newScript(t, 100, fleet)
+	s.until(2 * ms)
+	fleet.debt.Store(capacity(100) / 2)
+	s.replyFrom(10)
+	s.expect(20 * ms)
+	for i := 1; i < 10; i++ {
+		s.reply(fmt.Sprint(i, "a"))
+	}
+	s.expect(20*ms, "20ms send 0b")
+}
+
+func TestStallIsHedgedWhileTheOthersStillWork(t *testing.T) {
+	s := newScript(t, 10, new(Fleet))
+	s.until(8 * ms)
+	for i := 1; i < 10; i++ {
+		s.Working(line.ShardID(i), s.tickets[fmt.Sprint(i, "a")], s.now)
+	}
+	s.expect(20*ms, "14ms send 0b")
+}
+
 func TestProgressAndSlowReadersDoNotCountAsSilence(t *testing.T) {
 	s := newScript(t, 3, new(Fleet))
 	s.replyFrom(1)

@@ -243,7 +243,8 @@ func (m *Member) watchOthers(ctx context.Context, e *etcd) error {
 		if _, fatal := errors.AsType[fatalError](err); fatal {
 			return err
 		}
-		if e.Server.Leader() != 0 {
+		// A learner never times out, so it goes on naming a leader that is long gone.
+		if e.leading() || d.entry == rejoin && d.leader.EtcdID == uint64(e.Server.Leader()) {
 			leaderless = 0
 			if err := m.followMap(ctx, e); err != nil {
 				return err

@@ -132,9 +132,9 @@ var oldDisk = harm{name: "old-disk", effect: stops, destroys: true, apply: func(
 	return h.restart
 }}
 
-// flippedBits damages files under a running process or before a restart. In the
-// end the disk is replaced, so that damage which nothing has met yet does not
-// lie in wait for a second fault.
+// flippedBits damages files under a running process or before a restart. Once
+// the cluster has mended itself the disk is replaced, so that damage which nothing
+// has met yet does not lie in wait for a second fault.
 var flippedBits = harm{name: "flipped-bits", effect: stops, destroys: true, apply: func(h *harming) func() {
 	halt := pick(h.r, kill, stop, pause)
 	resume := halt.apply(h)
@@ -146,7 +146,11 @@ var flippedBits = harm{name: "flipped-bits", effect: stops, destroys: true, appl
 	}
 	resume()
 	return func() {
-		h.sleep(2 * time.Second)
+		for range 6 { // reads of everything, so that most replicas meet their damage
+			h.t.CountBulk(h.r)
+			h.sleep(300 * time.Millisecond)
+		}
+		h.await(h.whole)
 		emptyDisk.apply(h)()
 	}
 }}

@@ -34,6 +34,13 @@ func (t *Traffic) FloodSearch(r *rand.Rand) (served, refused bool) {
 	return t.floodRead(history.Question{Filter: history.Filter{Errors: true}, Newest: 100, Ago: time.Minute, Timeout: usualTimeout}, r)
 }
 
+// CountBulk makes one replica of each shard read all of its bulk lines.
+func (t *Traffic) CountBulk(r *rand.Rand) {
+	q := t.bulkCount(0, t.Now())
+	q.Filter.Scan, q.Timeout = 1+r.IntN(1e9), time.Minute
+	t.floodRead(q, r)
+}
+
 func (t *Traffic) floodRead(q history.Question, r *rand.Rand) (served, refused bool) {
 	status := t.read(t.anyGateway(r), &history.Read{Question: q, Chain: t.newChain()}).Status
 	return status == api.Complete, status == api.Busy

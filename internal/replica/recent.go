@@ -36,10 +36,15 @@ func (r *recent) between(after, through line.Pos) ([]line.BatchRef, bool) {
 	return r.refs[after-r.after : through-r.after], true
 }
 
+func (r *recent) has(id line.BatchID) bool {
+	_, ok := r.ids[id]
+	return ok
+}
+
 // strangers returns those of refs that are not recent.
 func (r *recent) strangers(refs []line.BatchRef) (rest []line.BatchRef) {
 	for _, ref := range refs {
-		if _, ok := r.ids[ref.ID]; !ok {
+		if !r.has(ref.ID) {
 			rest = append(rest, ref)
 		}
 	}

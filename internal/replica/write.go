@@ -40,7 +40,7 @@ func (r *Replica) Write(b *line.Batch, reply func(msg.Message)) {
 		refusal, w.reply = 0, func(msg.Message) {}
 	}
 	if refusal == 0 {
-		refusal = r.room(w.bytes)
+		refusal = r.room(w.bytes, r.recent.has(b.ID))
 	}
 	if refusal != 0 {
 		w.reply(&msg.Refuse{Reason: refusal})
@@ -60,13 +60,14 @@ func (r *Replica) Write(b *line.Batch, reply func(msg.Message)) {
 	})
 }
 
-// room says why a write of that size cannot be taken now, or is 0.
-func (r *Replica) room(bytes int) msg.Reason {
+// room says why a write of that size cannot be taken now, or is 0. A batch
+// that is held already, as a barrier may have brought it, needs no room in the store.
+func (r *Replica) room(bytes int, held bool) msg.Reason {
 	err := r.checkWritable()
 	switch {
 	case r.failing():
 		return msg.ReasonDisk
-	case err != nil || r.writeBytes > 0 && r.writeBytes+bytes > maxWriteBytes:
+	case err != nil && !held || r.writeBytes > 0 && r.writeBytes+bytes > maxWriteBytes:
 		return msg.ReasonBusy
 	}
 	return 0

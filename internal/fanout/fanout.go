@@ -215,7 +215,7 @@ func (f *Fanout) act() (failed bool) {
 			return failed
 		}
 		now := Now()
-		wave := !f.asked && len(f.actions) >= minWave && waveOn
+		wave := !f.asked && len(f.actions) >= minWave
 		f.asked = true
 		for _, a := range f.actions {
 			attempt := msg.Attempt{Shard: a.Shard, Ticket: a.Ticket}

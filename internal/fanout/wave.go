@@ -1,7 +1,6 @@
 package fanout
 
 import (
-	"os"
 	"sync"
 	"time"
 
@@ -21,8 +20,6 @@ const (
 	packetGap  = 10 * time.Microsecond
 	maxWaveGap = 10 * time.Millisecond
 )
-
-var waveOn = os.Getenv("SHARDLIGHT_NO_WAVES") == ""
 
 type waves struct {
 	mu        sync.Mutex

@@ -1,7 +1,6 @@
 package local
 
 import (
-	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -20,13 +19,4 @@ const crowdSlack = time.Millisecond
 func crowdChildren() (restore func()) {
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(crowdSlack), 0, 0, 0)
 	return func() { _ = unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0) }
-}
-
-// giveWay lowers a crowded node's priority. Hundreds of busy nodes would otherwise
-// leave a gateway too little of the processors to keep its deadlines.
-func giveWay(group int) {
-	const nice = 10
-	if os.Getenv("NO_NICE") == "" {
-		_ = unix.Setpriority(unix.PRIO_PGRP, group, nice) // refused if it is lower already
-	}
 }

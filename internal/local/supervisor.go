@@ -73,9 +73,6 @@ func (s *supervisor) start(m *Member) error {
 	if err := cmd.Start(); err != nil {
 		return fmt.Errorf("starting %s: %w", m.Name, err)
 	}
-	if m.crowded {
-		giveWay(cmd.Process.Pid)
-	}
 	m.PID, s.running[m] = cmd.Process.Pid, cmd.Process
 	started := time.Now()
 	go func() {

@@ -2,8 +2,6 @@ package merge
 
 import (
 	"math"
-	"os"
-	"strconv"
 
 	"github.com/shardlight/shardlight/internal/line"
 )
@@ -36,22 +34,10 @@ const (
 	maxWindowLines  = 1 << 14
 	aheadFrames     = 3
 
-	broadGrowth = 2
+	firstSpread  = 3 // standard deviations over the mean
+	narrowGrowth = 8
+	broadGrowth  = 2
 )
-
-// These can be set from outside, for measurement.
-var (
-	firstSpread  = float64(setting("SHARDLIGHT_FIRST_SPREAD", 3)) // standard deviations over the mean
-	narrowGrowth = setting("SHARDLIGHT_GROWTH", 8)
-	firstFixed   = setting("SHARDLIGHT_FIRST_LINES", 0)
-)
-
-func setting(name string, fallback int) int {
-	if n, err := strconv.Atoi(os.Getenv(name)); err == nil {
-		return n
-	}
-	return fallback
-}
 
 // Narrow reports whether the merge has a small limit.
 func (c *Config) Narrow() bool { return c.Limit > 0 && c.Limit <= MaxNarrowLines }
@@ -68,17 +54,11 @@ func (c *Config) firstLines() int {
 	if !c.Narrow() {
 		return max(16, 2048/c.Shards)
 	}
-	if firstFixed > 0 {
-		return firstFixed
-	}
 	mean := float64(c.Limit) / float64(c.Shards)
 	return int(min(float64(c.Limit), math.Ceil(mean+firstSpread*math.Sqrt(mean))+1))
 }
 
 func (c *Config) firstBytes() int {
-	if firstFixed > 10 && c.Narrow() {
-		return firstFixed * 400
-	}
 	return frameBytes(c.firstLines()*guessLineBytes, firstRoundBytes/c.Shards)
 }
 

@@ -21,7 +21,6 @@ const (
 // Fleet is what a gateway's searches share: the budgets, and how long a shard
 // usually takes. It is safe for concurrent use, and ready when zero.
 type Fleet struct {
-	recent           recent
 	debt, rescueDebt debt
 	typical          atomic.Int64 // a moving average of the searches' median round
 }

@@ -105,9 +105,6 @@ func (s *Scatter) few() int { return max(2, len(s.shards)/40) }
 // straggler reports whether a round is one of the last few that a short search
 // waits for. Every stall ends up among those, while noise comes in crowds.
 func (s *Scatter) straggler(sh *shard) bool {
-	if trigger == "replies" {
-		return true
-	}
 	if sh.rounds == 1 {
 		return s.pace.unheard() <= s.few()
 	}
@@ -116,9 +113,6 @@ func (s *Scatter) straggler(sh *shard) bool {
 
 // hedge races a slow round if it may, and returns when to consider it again.
 func (s *Scatter) hedge(sh *shard, delay time.Duration, now Time) (next Time) {
-	if trigger != "" && trigger != "replies" {
-		return s.rivalHedge(sh, now)
-	}
 	if sh.working {
 		delay = max(delay, workingDelay)
 	} else if sh.hedges > 0 {

@@ -36,7 +36,7 @@ func (p *pace) observe(took time.Duration, first bool) (median bool) {
 	if p.most == 0 && p.unheard() <= p.begun/10 {
 		p.most = took
 	}
-	if p.nearlyAll == 0 && p.unheard() <= p.begun/50 && trigger != "replies" {
+	if p.nearlyAll == 0 && p.unheard() <= p.begun/50 {
 		p.nearlyAll = took
 	}
 	if p.half == 0 && 2*p.heard >= p.begun {
@@ -66,7 +66,7 @@ func (p *pace) delay() time.Duration {
 // again returns the delay for a round that has been hedged already. A hedge
 // travels alone, so it is often much quicker than a whole fan-out.
 func (p *pace) again(delay time.Duration) time.Duration {
-	if p.hedged == 0 || trigger == "replies" {
+	if p.hedged == 0 {
 		return delay
 	}
 	return min(delay, max(delay/3, 3*p.hedged+minDelay))

@@ -116,7 +116,6 @@ func (s *Scatter) Replied(id line.ShardID, ticket uint32, unproven bool, now Tim
 	}
 	s.finish(sh, a, Answered, "", now)
 	a.node.won()
-	s.config.Fleet.recent.observe(now-a.start, len(s.shards))
 	for i := range sh.attempts {
 		if loser := &sh.attempts[i]; loser.running && loser.ticket < ticket {
 			loser.node.lost(now)
@@ -131,16 +130,14 @@ func (s *Scatter) Replied(id line.ShardID, ticket uint32, unproven bool, now Tim
 // Working notes that an attempt is making progress.
 func (s *Scatter) Working(id line.ShardID, ticket uint32, now Time) {
 	if sh, a := s.running(id, ticket); a != nil {
-		if trigger != "replies" {
-			s.heard(sh, a, now)
-		}
+		s.heard(sh, a, now)
 		sh.since, sh.working, sh.lastChance = now, true, false
 	}
 }
 
 // heard notes a sign of life from an attempt.
 func (s *Scatter) heard(sh *shard, a *attempt, now Time) {
-	if sh.working && trigger != "replies" {
+	if sh.working {
 		return
 	}
 	if a.hedge {

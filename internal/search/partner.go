@@ -1,7 +1,6 @@
 package search
 
 import (
-	"os"
 	"slices"
 	"time"
 
@@ -16,8 +15,6 @@ const (
 	maxSingle     = 16
 )
 
-var noPartners = os.Getenv("SHARDLIGHT_NO_PARTNERS") != ""
-
 // origin says who asks for what.
 type origin struct{ caller, query, endpoint string }
 
@@ -26,7 +23,7 @@ func (t *ticket) partner(others []*ticket) int {
 	best, least := -1, partnerWithin
 	for i, o := range others {
 		apart := (o.arrival - t.arrival).Abs()
-		if apart < least && !noPartners && o.endpoint != t.endpoint && o.query == t.query && o.caller == t.caller {
+		if apart < least && o.endpoint != t.endpoint && o.query == t.query && o.caller == t.caller {
 			best, least = i, apart
 		}
 	}

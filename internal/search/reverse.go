@@ -2,7 +2,6 @@ package search
 
 import (
 	"fmt"
-	"os"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -24,9 +23,6 @@ const (
 	// Memory is taken from the pool this much at a time.
 	takeBytes = 256 << 10
 )
-
-// keysFirst finds every page by its keys, for measurement.
-var keysFirst = os.Getenv("SHARDLIGHT_KEYS_FIRST") != ""
 
 var errTooManyToReverse = fmt.Errorf("more than %d lines match, which is too many to deliver in this order: "+
 	"lower the limit, use order=desc with newest and order=asc with oldest, or give only a time range", MaxReverseLines)
@@ -96,13 +92,13 @@ func (h *held) release() {
 }
 
 func (c *Call) reversePage(p Page) (Outcome, error) {
-	h := held{memory: c.ticket, keysOnly: keysFirst}
+	h := held{memory: c.ticket}
 	defer h.release()
 	o, err := c.findPage(p, &h)
 	if err != nil {
 		return o, err
 	}
-	if h.keysOnly && len(h.marks) > 0 {
+	if h.keysOnly {
 		return c.streamPage(p, o, &h)
 	}
 	for _, body := range slices.Backward(h.bodies) {
@@ -116,7 +112,6 @@ func (c *Call) reversePage(p Page) (Outcome, error) {
 func (c *Call) findPage(p Page, h *held) (Outcome, error) {
 	s := c.newScanner(p.Query, p.merge(c.Shards))
 	defer s.close()
-	s.request.KeysOnly = h.keysOnly
 	return s.page(p, func(body []byte) error {
 		err := h.add(s.merge.Last(), body)
 		s.request.KeysOnly = h.keysOnly

@@ -1,7 +1,6 @@
 package search
 
 import (
-	"os"
 	"runtime"
 	"sync"
 	"time"
@@ -19,8 +18,6 @@ const (
 	// roundBytes is what a round costs beside its lines.
 	roundBytes = 16 << 10
 )
-
-var noYield = os.Getenv("SHARDLIGHT_NO_YIELD") != ""
 
 // yielding paces the streams. It is safe for concurrent use.
 type yielding struct {
@@ -40,7 +37,7 @@ func (y *yielding) sawNarrow(now scatter.Time) {
 func (y *yielding) charge(rounds, bytes int, now scatter.Time) scatter.Time {
 	y.mu.Lock()
 	defer y.mu.Unlock()
-	if now >= y.until || rounds == 0 || noYield {
+	if now >= y.until || rounds == 0 {
 		return now
 	}
 	cost := time.Duration(bytes+rounds*roundBytes) * time.Second / time.Duration(yieldBytesPerCore*runtime.GOMAXPROCS(0))

@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/shardlight/shardlight/internal/line"
+	"github.com/shardlight/shardlight/internal/scratch"
 	"github.com/shardlight/shardlight/internal/segment/block"
 	"github.com/shardlight/shardlight/internal/segment/codec"
 	"github.com/shardlight/shardlight/internal/segment/filter"
@@ -32,8 +33,10 @@ type Writer struct {
 	blocks    int
 	directory []byte
 	index     []uint64
-	buf       []byte
+	buf       []byte // during a step
 }
+
+var blockBuffers scratch.Pool[[]byte]
 
 // NewWriter prepares to write the sources, which are memory table snapshots or
 // segments, in log order and with no gap between them.
@@ -88,6 +91,12 @@ func (w *Writer) take() []*blockRef {
 }
 
 func (w *Writer) writeBlock() (err error) {
+	buf := blockBuffers.Get()
+	w.buf = *buf
+	defer func() {
+		*buf, w.buf = w.buf, nil
+		blockBuffers.Put(buf)
+	}()
 	taken := w.take()
 	written := *taken[0]
 	var headers []line.Batch
@@ -133,7 +142,7 @@ func (w *Writer) encode(blocks []*blockRef, out *blockRef) (headers []line.Batch
 
 func (w *Writer) finish() error {
 	directory := append(codec.AppendInt(codec.AppendInt(nil, w.first), w.blocks), w.directory...)
-	out, directory := appendBatchIndex(w.buf[:0], directory, w.index)
+	out, directory := appendBatchIndex(nil, directory, w.index)
 	directory = codec.Seal(directory, 0)
 	out = append(out, directory...)
 	start := len(out)

@@ -9,13 +9,13 @@ import (
 	"github.com/shardlight/shardlight/internal/vfs"
 )
 
-func copySegment(t *testing.T, from, to *Store, info SegmentInfo, spoil bool) error {
+func copySegment(t fataler, from, to *Store, info SegmentInfo, spoil bool) error {
 	im, err := to.Import(info)
 	if err != nil {
 		return err
 	}
 	for offset := int64(0); offset < info.Bytes; {
-		data, err := from.ReadSegment(info, offset, 100)
+		data, err := from.ReadSegment(info, offset, max(100, int(info.Bytes/8)))
 		must(t, err)
 		if spoil && offset == 0 {
 			data[50]++

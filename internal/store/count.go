@@ -26,7 +26,7 @@ func (step oneStep) Next() (done bool, err error) { return true, step() }
 func (oneStep) Close()                            {}
 
 func (n *Snapshot) each(from, to int64, begin func(part) segment.Counter) *counter {
-	n.store.host.noteSearch()
+	n.store.host.searched.note()
 	c := &counter{store: n.store, begin: begin}
 	for i := range n.parts() {
 		if part := n.part(i); from < to && part.overlaps(from, to-1) {

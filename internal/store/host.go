@@ -54,8 +54,7 @@ type Host struct {
 	sealSlots, mergeSlots chan struct{}
 	done                  chan struct{}
 	scrubber              sync.WaitGroup
-	began                 time.Time
-	searched              atomic.Int64 // when the last search began, since began
+	searched, behind      event
 
 	mu     sync.Mutex
 	stores map[*Store]struct{}
@@ -72,7 +71,6 @@ func NewHost(c HostConfig) *Host {
 		sealSlots:  make(chan struct{}, max(1, cores/2)),
 		mergeSlots: make(chan struct{}, max(1, cores/4)),
 		done:       make(chan struct{}),
-		began:      time.Now(),
 		stores:     map[*Store]struct{}{},
 		metrics:    newMetrics(),
 	}
@@ -119,25 +117,38 @@ func (h *Host) sleep(d time.Duration) error {
 }
 
 // newPause returns what long work calls to let searches go first. It sleeps, as
-// Go looks at the sockets only every 10 ms while every processor has work. A
-// node that nobody is searching does not lose that time.
-func (h *Host) newPause() func() {
-	const workFor, wary = time.Millisecond, 10 * time.Second
+// Go looks at the sockets only every 10 ms while every processor has work. It
+// does not while nobody is searching, or while tables queue to be sealed: then
+// senders are about to be held back, and searches slowed by the tables.
+func (h *Host) newPause(urgent bool) func() {
+	const workFor = time.Millisecond
 	rested := time.Now()
 	return func() {
-		if h.manual || time.Since(rested) < workFor {
+		if urgent || h.manual || time.Since(rested) < workFor {
 			return
 		}
-		if time.Since(h.began)-time.Duration(h.searched.Load()) < wary {
+		if h.searched.recent() && !h.behind.recent() {
 			time.Sleep(time.Microsecond)
-		} else {
-			runtime.Gosched()
 		}
 		rested = time.Now()
 	}
 }
 
-func (h *Host) noteSearch() { h.searched.Store(int64(time.Since(h.began))) }
+// event is the last time that something happened.
+type event struct{ at atomic.Pointer[time.Time] }
+
+const recentFor = 5 * time.Second
+
+func (e *event) note() {
+	if at := e.at.Load(); at == nil || time.Since(*at) > recentFor/10 {
+		e.at.Store(new(time.Now()))
+	}
+}
+
+func (e *event) recent() bool {
+	at := e.at.Load()
+	return at != nil && time.Since(*at) < recentFor
+}
 
 func (h *Host) scrubForever() {
 	var owed time.Duration

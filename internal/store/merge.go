@@ -69,7 +69,7 @@ func (s *Store) mergeStep() (worked bool, err error) {
 	if run == nil || isFull(space) {
 		return false, nil // the next seal asks again
 	}
-	merged, err := s.writeSegment(sources...)
+	merged, err := s.writeSegment(s.host.newPause(false), sources...)
 	if isDamage(err) {
 		// The error does not say which file it is about.
 		for _, f := range run {

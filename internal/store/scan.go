@@ -11,7 +11,7 @@ import (
 // source is touched only once the scan reaches its time range, so a scan that
 // stops early costs nothing for the older, or newer, part of the store.
 func (n *Snapshot) Scan(p *segment.Plan, r segment.Range, descending bool) segment.Scanner {
-	n.store.host.noteSearch()
+	n.store.host.searched.note()
 	s := &scanner{store: n.store, plan: p, keys: r, inputs: inputs{direction: 1}}
 	if descending {
 		s.direction = -1

@@ -66,7 +66,7 @@ func (s *Store) seal() (worked bool, err error) {
 			return true, err
 		}
 	}
-	f, err := s.writeSegment(oldest.source)
+	f, err := s.writeSegment(s.host.newPause(len(snap.view.frozen) > 1), oldest.source)
 	if err != nil {
 		return true, err
 	}
@@ -86,7 +86,7 @@ func (s *Store) seal() (worked bool, err error) {
 }
 
 // writeSegment durably writes adjacent sources as one segment, and opens it.
-func (s *Store) writeSegment(sources ...segment.Source) (*file, error) {
+func (s *Store) writeSegment(pause func(), sources ...segment.Source) (*file, error) {
 	out, err := s.createSegment()
 	if err != nil {
 		return nil, err
@@ -94,7 +94,7 @@ func (s *Store) writeSegment(sources ...segment.Source) (*file, error) {
 	const bufferBytes = 256 << 10
 	buffered := bufio.NewWriterSize(out, bufferBytes)
 	w := segment.NewWriter(buffered, sources...)
-	w.Cache, w.Pause = s.host.cache, s.host.newPause()
+	w.Cache, w.Pause = s.host.cache, pause
 	for done := false; !done && err == nil; w.Pause() {
 		select {
 		case <-s.done:

@@ -164,6 +164,9 @@ func (s *Store) freeze() {
 		return
 	}
 	s.setView(s.view.files, append(slices.Clip(s.view.frozen), s.active))
+	if len(s.view.frozen) > 1 {
+		s.host.behind.note()
+	}
 	s.startTable(s.active.last() + 1)
 	s.start(&s.sealing)
 }

@@ -4,9 +4,9 @@ import (
 	"math"
 	"math/bits"
 	"slices"
-	"sync"
 
 	"github.com/shardlight/shardlight/internal/line"
+	"github.com/shardlight/shardlight/internal/scratch"
 	"github.com/shardlight/shardlight/internal/segment/pattern"
 )
 
@@ -43,10 +43,10 @@ type recentField struct {
 	start, end    int // of the value's share of cells
 }
 
-var builders = sync.Pool{New: func() any { return new(builder) }}
+var builders scratch.Pool[builder]
 
 func newBuilder(lines int) *builder {
-	w := builders.Get().(*builder)
+	w := builders.Get()
 	w.reset()
 	w.cells, w.recent, w.kins = slices.Grow(w.cells[:0], 24*lines), w.recent[:0], w.kins[:0]
 	w.starts, w.groupOf, w.times = sized(w.starts, lines), sized(w.groupOf, lines), sized(w.times, lines)

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"math/bits"
 	"slices"
-	"sync"
 
 	"github.com/shardlight/shardlight/internal/line"
+	"github.com/shardlight/shardlight/internal/scratch"
 	"github.com/shardlight/shardlight/internal/segment/codec"
 )
 
@@ -37,7 +37,7 @@ type piece struct {
 	firstRemap int
 }
 
-var mergers = sync.Pool{New: func() any { return new(merger) }}
+var mergers scratch.Pool[merger]
 
 // Pause is called every so often by work that takes many milliseconds, so that
 // its caller can let searches go first.
@@ -49,7 +49,7 @@ func NoPause() {}
 // Merge joins consecutive blocks, whose summaries added up must not pass
 // MaxLines or MaxBatches. It copies planes, and looks at no line's text.
 func Merge(views []View, pause Pause) (*Block, error) {
-	m := mergers.Get().(*merger)
+	m := mergers.Get()
 	defer m.release()
 	m.reset()
 	b := &Block{}

@@ -3,8 +3,8 @@ package block
 import (
 	"math/bits"
 	"slices"
-	"sync"
 
+	"github.com/shardlight/shardlight/internal/scratch"
 	"github.com/shardlight/shardlight/internal/segment/codec"
 )
 
@@ -27,12 +27,12 @@ type buffers struct {
 	table           []uint32
 }
 
-var bufferPool = sync.Pool{New: func() any { return new(buffers) }}
+var bufferPool scratch.Pool[buffers]
 
 // appendRows appends each row's group, and its time as the gap from the row
 // before. Gaps are counted in the batch's unit, and each unit has its own list.
 func (b *Block) appendRows(dst []byte, effort codec.Effort) []byte {
-	rows, s := b.rows.Load(), bufferPool.Get().(*buffers)
+	rows, s := b.rows.Load(), bufferPool.Get()
 	defer bufferPool.Put(s)
 	s.groups, s.units = sized(s.groups, b.Lines), s.units[:0]
 	for i, g := range b.Groups {
@@ -102,7 +102,7 @@ func (s *buffers) readNumbers(r *codec.Reader, numbers []uint64, count int) []ui
 }
 
 func (b *Block) decodeRows(section []byte) error {
-	r, s := codec.NewReader(section), bufferPool.Get().(*buffers)
+	r, s := codec.NewReader(section), bufferPool.Get()
 	defer bufferPool.Put(s)
 	s.units = sized(s.units, len(b.Headers))
 	r.Plane(s.units)

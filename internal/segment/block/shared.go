@@ -20,7 +20,7 @@ func (w *pageWriter) tryShared(parts []uint32) bool {
 	if slots == 0 || lines < minSharedLines || lines > MaxLines || size < minSharedWidth*lines {
 		return false
 	}
-	s := bufferPool.Get().(*buffers)
+	s := bufferPool.Get()
 	defer bufferPool.Put(s)
 	s.resetShared(slots, lines)
 	s.table = zeroed(s.table, 2<<bits.Len(uint(lines)))
@@ -93,7 +93,7 @@ func (b *Block) readShared(r *codec.Reader, parts []uint32, data []byte) {
 		r.Fail()
 		return
 	}
-	s := bufferPool.Get().(*buffers)
+	s := bufferPool.Get()
 	defer bufferPool.Put(s)
 	s.resetShared(int(b.Parts[parts[0]].Slots), lines)
 	distinct := r.Int(lines)

@@ -2,10 +2,11 @@ package codec
 
 import (
 	"bytes"
-	"sync"
 
 	"github.com/klauspost/compress/zstd"
 	"github.com/minio/minlz"
+
+	"github.com/shardlight/shardlight/internal/scratch"
 )
 
 // Effort is how hard an encoder works. Decoders need not be told.
@@ -29,18 +30,20 @@ const (
 )
 
 // An encoder holds megabytes, so an idle process lets the collector have it.
-var zstdEncoders = sync.Pool{New: func() any {
-	return valid(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithEncoderLevel(zstd.SpeedFastest),
-		zstd.WithWindowSize(1<<20), zstd.WithLowerEncoderMem(true)))
-}}
+var zstdEncoders scratch.Pool[*zstd.Encoder]
 
 var zstdDecoder = valid(zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(maxText)))
 
 // compress uses the streaming calls because EncodeAll makes a channel, and a
 // channel made under testing/synctest must not outlive its test in a pool.
 func compress(text []byte) []byte {
-	encoder := zstdEncoders.Get().(*zstd.Encoder)
-	defer zstdEncoders.Put(encoder)
+	pooled := zstdEncoders.Get()
+	defer zstdEncoders.Put(pooled)
+	if *pooled == nil {
+		*pooled = valid(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false),
+			zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(1<<20), zstd.WithLowerEncoderMem(true)))
+	}
+	encoder := *pooled
 	out := bytes.NewBuffer(make([]byte, 0, len(text)/4))
 	encoder.ResetContentSize(out, int64(len(text)))
 	valid(encoder.Write(text))

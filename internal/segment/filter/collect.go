@@ -3,10 +3,10 @@ package filter
 import (
 	"encoding/binary"
 	"slices"
-	"sync"
 	"unsafe"
 
 	"github.com/shardlight/shardlight/internal/query"
+	"github.com/shardlight/shardlight/internal/scratch"
 	"github.com/shardlight/shardlight/internal/segment/block"
 	"github.com/shardlight/shardlight/internal/segment/pattern"
 	"github.com/shardlight/shardlight/internal/segment/rowset"
@@ -44,11 +44,11 @@ type collector struct {
 	recent [1 << 10][2]uint64
 }
 
-var collectors = sync.Pool{New: func() any { return new(collector) }}
+var collectors scratch.Pool[collector]
 
 // Append appends the filter of a block that is wholly in memory.
 func Append(dst []byte, b *block.Block, pause block.Pause) []byte {
-	c := collectors.Get().(*collector)
+	c := collectors.Get()
 	defer collectors.Put(c)
 	c.keys, c.sites = slices.Grow(c.keys[:0], 3*b.Lines+b.Bytes/128), slices.Grow(c.sites[:0], 3*b.Patterns.Len())
 	c.sitesEnd = append(c.sitesEnd[:0], 0)

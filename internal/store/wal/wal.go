@@ -17,8 +17,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"path/filepath"
-	"sync"
 
+	"github.com/shardlight/shardlight/internal/scratch"
 	"github.com/shardlight/shardlight/internal/vfs"
 )
 
@@ -179,14 +179,14 @@ func Resume(fs vfs.FS, path string) (*Writer, error) {
 
 // Append writes one record and makes it durable.
 func (w *Writer) Append(body Body) error {
-	buf := buffers.Get().(*[]byte)
+	buf := buffers.Get()
 	defer buffers.Put(buf)
 	*buf = appendRecord((*buf)[:0], w.end, body)
 	return w.write(*buf, len(*buf) <= paddedUpToBytes)
 }
 
 // buffers are shared, so that an idle log holds none.
-var buffers = sync.Pool{New: func() any { return new([]byte) }}
+var buffers scratch.Pool[[]byte]
 
 var zeros [maxPadBytes]byte
 

@@ -136,9 +136,6 @@ func (r *Router) Reply(now time.Duration, from shardmap.NodeID, id uint64, m msg
 			r.finish(f, nil)
 			return
 		}
-		if m.Needs != 0 {
-			a.confirmed, a.retryAt = false, now+m.AskAgainIn
-		}
 		for _, node := range f.quorum.Stale() {
 			f.attempt(node).confirmed = false
 			f.attempt(node).backOff(now)

@@ -1,8 +1,6 @@
 package msg
 
 import (
-	"time"
-
 	"github.com/shardlight/shardlight/internal/line"
 	"github.com/shardlight/shardlight/internal/pb"
 	"github.com/shardlight/shardlight/internal/shardmap"
@@ -47,10 +45,6 @@ type Confirm struct {
 	// Known is the newest incarnation that the sender knows of each of that
 	// epoch's Sources, which begin with its members.
 	Known []Incarnation
-	// Needs has a bit for each slot that holds a read lease from the sender, and
-	// must confirm too. After AskAgainIn, a new confirmation may not need it.
-	Needs      uint32
-	AskAgainIn time.Duration
 }
 
 // Kind implements Message.
@@ -61,8 +55,6 @@ func (m *Confirm) Walk(c *pb.Codec) {
 	pb.Uint(c, 1, &m.Epoch)
 	pb.Uint(c, 2, &m.Slot)
 	pb.Uints(c, 3, &m.Known)
-	pb.Uint(c, 4, &m.Needs)
-	pb.Uint(c, 5, &m.AskAgainIn)
 }
 
 // Refuse says that a replica will not do what was asked.

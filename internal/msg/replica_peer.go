@@ -1,8 +1,6 @@
 package msg
 
 import (
-	"time"
-
 	"github.com/shardlight/shardlight/internal/line"
 	"github.com/shardlight/shardlight/internal/pb"
 	"github.com/shardlight/shardlight/internal/shardmap"
@@ -93,7 +91,6 @@ type Barrier struct {
 	Members []shardmap.NodeID
 	Known   []Incarnation
 	Cursor  Cursor
-	Lease   time.Duration // the term of the read lease that is asked for, or 0
 }
 
 // Kind implements Message.
@@ -106,7 +103,6 @@ func (m *Barrier) Walk(c *pb.Codec) {
 	pb.Uints(c, 7, &m.Members)
 	pb.Uints(c, 8, &m.Known)
 	pb.Struct(c, 9, &m.Cursor)
-	pb.Uint(c, 10, &m.Lease)
 }
 
 // Listing names the durable batches that lie past a cursor.

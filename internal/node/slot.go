@@ -50,7 +50,7 @@ func openSlot(n *Node, dir string, self shardmap.NodeID, shard shardmap.Shard) (
 		return nil, err
 	}
 	s.replica, err = replica.New(replica.Config{
-		Self: self, Shard: shard, Log: s.store, Host: s, Leases: leasePolicy(),
+		Self: self, Shard: shard, Log: s.store, Host: s,
 		Rand:   rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Logger: n.env.Log.With("shard", shard.ID),
 	})

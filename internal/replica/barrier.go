@@ -27,9 +27,7 @@ type read struct {
 // peer, which costs two small messages, and to the other if the first is slow.
 func (r *Replica) Read(budget time.Duration, done func(Verdict)) {
 	r.begin()
-	if r.searchAt = r.now; r.leased() {
-		done(Verdict{Doubts: r.config.Doubts, replica: r})
-	} else if len(r.waiting) >= maxReads {
+	if len(r.waiting) >= maxReads {
 		done(Verdict{Refusal: msg.ReasonBusy, Doubts: r.config.Doubts})
 	} else {
 		r.lastRead++
@@ -42,7 +40,7 @@ func (r *Replica) advanceReads() {
 	for _, p := range r.peers {
 		r.step(p.barrier)
 	}
-	if r.renewLease(); len(r.waiting) == 0 {
+	if len(r.waiting) == 0 {
 		return
 	}
 	if refusal := r.refusal(); refusal != 0 {
@@ -90,7 +88,6 @@ func (r *Replica) sendBarriers() {
 		p.barrier = &transfer{peer: p, urgent: true, covers: r.lastRead, started: r.now}
 		r.ask(p.barrier, &msg.Barrier{
 			Epoch: r.config.Epoch, Members: r.config.Members, Known: r.incarnations(), Cursor: r.cursors[p.id],
-			Lease: r.policy.Term,
 		})
 		if p.barrier != nil {
 			r.stats.Barriers++
@@ -117,7 +114,6 @@ func (r *Replica) settle(through uint64, refusal msg.Reason) bool {
 func (r *Replica) barrierPassed(t *transfer) {
 	p := t.peer
 	p.failure, p.lag = 0, 0
-	r.takeLease(t)
 	if p.synced {
 		p.pullAt, p.endAtPull = r.now.Add(p.interval), r.end
 	}

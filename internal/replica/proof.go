@@ -3,7 +3,6 @@ package replica
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/shardlight/shardlight/internal/line"
 	"github.com/shardlight/shardlight/internal/msg"
@@ -114,9 +113,6 @@ func (r *Replica) learn(known []msg.Incarnation) {
 			r.reincarnate(known[i])
 		case n != r.self && known[i] > r.known[n]:
 			r.known[n] = known[i]
-			if p := r.peer(n); p != nil {
-				p.leasedUntil = time.Time{}
-			}
 			r.changed()
 			r.announceAgain()
 		}
@@ -199,7 +195,7 @@ func (r *Replica) advanceProof() {
 		return
 	}
 	proven := r.proven || r.isSource() && !slices.ContainsFunc(r.peers, func(p *peer) bool { return !p.pulled })
-	synced := (proven || r.isLearner()) && !r.boundToFormerMember() && !slices.ContainsFunc(r.peers, func(p *peer) bool {
+	synced := (proven || r.isLearner()) && !slices.ContainsFunc(r.peers, func(p *peer) bool {
 		return !p.synced && p.id != r.config.Leaving
 	})
 	if proven == r.proven && !synced {

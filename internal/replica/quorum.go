@@ -27,14 +27,9 @@ func (q *Quorum) Add(from shardmap.NodeID, c *msg.Confirm) (saved bool) {
 	}
 	v := vote{from, *c}
 	q.votes = slices.DeleteFunc(q.votes, func(o vote) bool { return o.from == from })
-	slots := uint32(1) << v.Slot
-	agree := func(o vote) bool { return o.Epoch == v.Epoch && o.Slot != v.Slot && !o.outdates(v) && !v.outdates(o) }
-	for _, o := range q.votes {
-		if agree(o) {
-			slots |= 1 << o.Slot
-		}
-	}
-	saved = slices.ContainsFunc(q.votes, func(o vote) bool { return agree(o) && (o.Needs|v.Needs)&^slots == 0 })
+	saved = slices.ContainsFunc(q.votes, func(o vote) bool {
+		return o.Epoch == v.Epoch && o.Slot != v.Slot && !o.outdates(v) && !v.outdates(o)
+	})
 	q.votes = append(q.votes, v)
 	return saved
 }

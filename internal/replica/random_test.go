@@ -24,8 +24,7 @@ func TestRandomFaults(t *testing.T) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			leases := []LeasePolicy{{}, {}, {Term: 100 * time.Millisecond}, {Term: time.Second, Standing: true}}[seed%4]
-			h := &history{world: newLeasedWorld(t, seed, leases), backups: map[shardmap.NodeID]backup{}, many: seed%3 == 2}
+			h := &history{world: newWorld(t, seed), backups: map[shardmap.NodeID]backup{}, many: seed%3 == 2}
 			h.delay = func() time.Duration { return time.Duration(h.rand.Int64N(int64(hop) << h.rand.IntN(8))) }
 			for range 300 {
 				h.act()

@@ -20,7 +20,6 @@ type Config struct {
 	Log    Log
 	Host   Host
 	Rand   *rand.Rand
-	Leases LeasePolicy
 	Logger *slog.Logger // may be nil
 }
 
@@ -40,7 +39,6 @@ type Replica struct {
 	proof
 	writes
 	reads
-	leases
 
 	peers   []*peer
 	recent  recent
@@ -72,7 +70,6 @@ type peer struct {
 	// log, and synced that any pull did while it was proven.
 	told, pulled, synced bool
 
-	leasedUntil   time.Time
 	askAt         time.Time // no barrier goes to it before this
 	failedThrough uint64    // the last read for which its barrier failed
 	failure       msg.Reason
@@ -99,7 +96,6 @@ func New(c Config) (*Replica, error) {
 		logger:  cmp.Or(c.Logger, slog.New(slog.DiscardHandler)),
 		request: c.Rand.Uint64N(1 << 34), // so that no reply to an earlier run matches
 	}
-	r.leases = leases{policy: c.Leases, grants: map[shardmap.NodeID]grant{}}
 	r.now = r.host.Now()
 	if r.end > r.log.End() {
 		r.lose("the log is shorter than its record says")

@@ -80,7 +80,6 @@ func (r *Replica) serveBarrier(q inquiry, m *msg.Barrier) {
 	} else if r.vouched() > r.chain.resume(m.Cursor)+maxListed {
 		q.rebuff(msg.ReasonBehind)
 	} else {
-		r.grantLease(m)
 		r.list(q, m.Cursor, 0, false)
 	}
 }

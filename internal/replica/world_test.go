@@ -41,9 +41,6 @@ type world struct {
 	shard   shardmap.Shard
 	saved   []*line.Batch
 	batches uint64
-	leases  LeasePolicy
-	// wrong, if set, hears of a wrong answer in place of the test.
-	wrong func()
 	// delay is how long a message or a job takes.
 	delay func() time.Duration
 	sent  map[msg.Kind]int
@@ -71,16 +68,12 @@ type process struct {
 	armed   time.Time
 	// syncTime is added to every fsync.
 	syncTime time.Duration
-	skew     time.Duration // of its clock
 }
 
 // newWorld returns a healthy shard on a, b and c.
-func newWorld(t *testing.T, seed uint64) *world { return newLeasedWorld(t, seed, LeasePolicy{}) }
-
-func newLeasedWorld(t *testing.T, seed uint64, leases LeasePolicy) *world {
+func newWorld(t *testing.T, seed uint64) *world {
 	w := &world{
-		leases: leases,
-		t:      t, rand: rand.New(rand.NewPCG(seed, 0)), now: time.Unix(1e9, 0), nodes: map[shardmap.NodeID]*testNode{},
+		t: t, rand: rand.New(rand.NewPCG(seed, 0)), now: time.Unix(1e9, 0), nodes: map[shardmap.NodeID]*testNode{},
 		shard: shardmap.NewShard(0, []shardmap.NodeID{a, b, c}), sent: map[msg.Kind]int{},
 		delay: func() time.Duration { return hop },
 	}
@@ -182,7 +175,7 @@ func (w *world) startWith(id shardmap.NodeID, shard shardmap.Shard) {
 	if p.store, err = host.Open("shard", func() { p.after(0, func() { p.replica.Tick() }) }); err != nil {
 		w.t.Fatal(err)
 	}
-	if p.replica, err = New(Config{Self: id, Shard: shard, Log: p.store, Host: p, Rand: w.rand, Leases: w.leases, Logger: w.logger(id)}); err != nil {
+	if p.replica, err = New(Config{Self: id, Shard: shard, Log: p.store, Host: p, Rand: w.rand, Logger: w.logger(id)}); err != nil {
 		w.t.Fatal(err)
 	}
 	p.arm()
@@ -260,10 +253,6 @@ func (w *world) startRead(id shardmap.NodeID, done func(Verdict)) {
 	p.replica.Read(time.Second, func(v Verdict) {
 		for _, batch := range owed {
 			if pos, err := p.store.Find(batch.BatchRef); v.Refusal == 0 && v.Doubts == nil && pos == 0 && err == nil {
-				if w.wrong != nil {
-					w.wrong()
-					break
-				}
 				w.t.Fatalf("node %d passed a barrier without batch %d", id, batch.MinTime)
 			}
 		}
@@ -315,7 +304,7 @@ func (p *process) arm() {
 	})
 }
 
-func (p *process) Now() time.Time { return p.w.now.Add(p.skew) }
+func (p *process) Now() time.Time { return p.w.now }
 
 func (p *process) Pace(int) time.Duration { return p.w.nodes[p.id].pace }
 

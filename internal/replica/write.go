@@ -98,9 +98,7 @@ func (r *Replica) confirmDurable() {
 			r.answer(w, &msg.Refuse{Reason: refusal})
 		case w.pos <= r.vouched() && r.stored():
 			slot := slices.Index(r.config.Members, r.self)
-			confirm := &msg.Confirm{Epoch: r.config.Epoch, Slot: uint32(slot), Known: r.incarnations()}
-			r.bind(confirm, w.pos)
-			r.answer(w, confirm)
+			r.answer(w, &msg.Confirm{Epoch: r.config.Epoch, Slot: uint32(slot), Known: r.incarnations()})
 		default:
 			return false
 		}

@@ -26,8 +26,8 @@ type cached struct {
 	*block.Block
 	filter []byte
 
-	used  uint64
-	bytes int64
+	used, uses uint64
+	bytes      int64
 	// keepUntil is the value of Cache.sealed up to which the block counts as new.
 	keepUntil int64
 }
@@ -47,15 +47,13 @@ func (c *Cache) get(hash xxh3.Uint128) *cached {
 	entry := c.blocks[hash]
 	if entry != nil {
 		c.clock++
-		entry.used = c.clock
+		entry.used, entry.uses = c.clock, entry.uses+1
 	}
 	return entry
 }
 
 // put keeps b, which no search has yet seen, and returns it or the copy that
-// another search put first. The blocks that were sealed last are the last to go,
-// up to two thirds of the cache, so that a replica is ready for a hedge even after
-// an export has passed through.
+// another search put first. sealed says that a writer has just made it.
 func (c *Cache) put(hash xxh3.Uint128, b *block.Block, filter []byte, sealed bool) *block.Block {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -94,7 +92,7 @@ func (c *Cache) evict() {
 	var oldest *cached
 	looks := 16
 	for h, entry := range c.blocks {
-		if oldest == nil || c.worth(entry) < c.worth(oldest) {
+		if oldest == nil || c.age(entry) > c.age(oldest) {
 			hash, oldest = h, entry
 		}
 		if looks--; looks == 0 {
@@ -105,9 +103,18 @@ func (c *Cache) evict() {
 	delete(c.blocks, hash)
 }
 
-func (c *Cache) worth(entry *cached) uint64 {
-	if entry.keepUntil > c.sealed {
-		return entry.used + c.clock
+// age is the time since a block's last use, in look-ups, with two allowances.
+// Blocks that are searched again and again come first. Next are those sealed
+// last, up to two thirds of the cache, so that a replica is ready for a hedge
+// even after an export has passed through.
+func (c *Cache) age(entry *cached) uint64 {
+	const often = 16
+	age := c.clock - entry.used
+	if entry.uses >= often {
+		age /= often
 	}
-	return entry.used
+	if entry.keepUntil > c.sealed {
+		return min(age, uint64(len(c.blocks)/3))
+	}
+	return age
 }

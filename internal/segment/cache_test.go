@@ -2,6 +2,7 @@ package segment
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"math"
 	"testing"
@@ -36,6 +37,34 @@ func watchedSegment(t *testing.T, cache *Cache, second int, warm bool) (*Segment
 	must(t, err)
 	file.reads = 0
 	return s, file
+}
+
+// A node's cache may be too small for all three of its replicas.
+func TestCachePrefersSearchedBlocksToSealedOnes(t *testing.T) {
+	cache := NewCache(8 << 20)
+	var searched []*Segment
+	var files []*watchedFile
+	for second := range 40 {
+		if s, file := watchedSegment(t, cache, second, true); second < 12 {
+			searched, files = append(searched, s), append(files, file)
+		}
+	}
+	if cache.bytes < cache.limit*3/4 {
+		t.Fatalf("the cache has only %d bytes", cache.bytes)
+	}
+	reads := 0
+	for round := range 60 {
+		for i, s := range searched {
+			files[i].reads = 0
+			must(t, countAll(s, NewPlan(query.MustParse(fmt.Sprintf("*k%d*", round))), 0, math.MaxInt64, &Counts{}))
+			if round >= 50 {
+				reads += files[i].reads
+			}
+		}
+	}
+	if reads > 0 {
+		t.Errorf("blocks in constant use still took %d reads", reads)
+	}
 }
 
 func TestCacheKeepsWhatMattersThroughAnExport(t *testing.T) {

@@ -21,7 +21,8 @@ func (b *Block) GroupBytes() int {
 
 // Resident is about the memory that the block takes now, with its Memo full.
 func (b *Block) Resident() int {
-	n := b.headBytes() + b.Memo.Limit
+	// The patterns' sketches are the dictionary's, and mostly shared.
+	n := b.headBytes() - 56*b.Patterns.Len() + b.Memo.Limit
 	if b.rows.Load() != nil {
 		n += rowBytes * b.Lines
 	}

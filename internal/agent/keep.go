@@ -150,9 +150,9 @@ func (a *Agent) keep() {
 }
 
 // concerns reports whether the change from old to m touches this node's
-// shards, its peers, or who may ask it for metrics.
+// shards, its peers, or the settings.
 func (a *Agent) concerns(old, m *shardmap.Map) bool {
-	if old == nil || len(old.Revoked) != len(m.Revoked) {
+	if old == nil || !old.SameSettings(m) {
 		return true
 	}
 	self := a.identity.Load().Node

@@ -114,6 +114,9 @@ func (c *controller) facts() diagnose.Facts {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	facts.Map, facts.Heard = c.current, c.roster.heard(nil)
+	for i := range facts.Controls { // so that `status --wait` waits for a recovery
+		facts.Controls[i].Voting = facts.Controls[i].Voting && c.offered == nil
+	}
 	for _, s := range c.roster.gateways {
 		facts.Gateways = append(facts.Gateways, api.GatewayStatus{Name: s.beat.Name, Address: s.beat.Address, Up: s.up})
 	}

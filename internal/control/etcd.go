@@ -119,7 +119,7 @@ func (m *Member) etcdLogger(level zap.AtomicLevel) *zap.Logger {
 	return zap.New(routineFilter{core}, zap.WithFatalHook(zapcore.WriteThenPanic)).With(zap.String("member", m.env.Name), zap.String("part", "etcd"))
 }
 
-// routineFilter drops the two errors that etcd logs whenever a member rejoins.
+// routineFilter drops the errors that etcd logs whenever a member rejoins.
 type routineFilter struct{ zapcore.Core }
 
 func (f routineFilter) With(fields []zapcore.Field) zapcore.Core {
@@ -127,8 +127,10 @@ func (f routineFilter) With(fields []zapcore.Field) zapcore.Core {
 }
 
 func (f routineFilter) Check(entry zapcore.Entry, checked *zapcore.CheckedEntry) *zapcore.CheckedEntry {
-	if strings.HasPrefix(entry.Message, "rejecting promote learner") || entry.Message == "failed to update storage version" {
-		return checked
+	for _, routine := range []string{"rejecting promote learner", "failed to update storage version", "cluster ID mismatch"} {
+		if strings.Contains(entry.Message, routine) {
+			return checked
+		}
 	}
 	return f.Core.Check(entry, checked)
 }

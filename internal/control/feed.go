@@ -36,7 +36,7 @@ func (f *feed) advance(m *shardmap.Map) (concerned func(shardmap.NodeID) bool) {
 	if old == nil {
 		old, f.sums = &shardmap.Map{}, map[uint64]uint32{}
 	}
-	everyone := f.current == nil || len(old.Revoked) != len(m.Revoked)
+	everyone := f.current == nil || !old.SameSettings(m)
 	f.current, f.encoded = m, map[uint64][]byte{}
 	f.sums[m.Version] = m.Sum()
 	delete(f.sums, m.Version-sumsKept)

@@ -47,6 +47,12 @@ func decide(self msg.Standing, others []msg.Standing, total int) decision {
 			return decision{entry: rejoin, leader: other}
 		}
 	}
+	for _, other := range others {
+		// It remembers how far this member had got, and etcd panics if the disk is older.
+		if other.Claims {
+			return decision{why: "waiting for " + other.Name + " to confirm its quorum or step down"}
+		}
+	}
 
 	all := append(slices.Clone(others), self)
 	slices.SortFunc(all, func(a, b msg.Standing) int { return strings.Compare(a.Address, b.Address) })

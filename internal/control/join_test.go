@@ -33,6 +33,7 @@ func TestDecide(t *testing.T) {
 	check("wiped beside a quorum", rejoin, 3, empty("a"), leader)
 	check("a disk that may be old, beside a quorum", rejoin, 3, holder("a"), leader, holder("c"))
 	check("a disk that may be old, cut off", wait, 3, holder("a"))
+	check("a disk that may be old, beside a leader in doubt", wait, 3, holder("a"), msg.Standing{Seat: seat("b"), Claims: true})
 	check("all restarted", resume, 3, holder("a"), holder("b"))
 	check("two of five wiped", wait, 5, empty("a"), empty("b"), holder("c"), holder("d"), holder("e"))
 	check("a lone member", resume, 1, holder("a"))

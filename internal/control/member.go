@@ -92,6 +92,9 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 		return err
 	}
 	m.standing = msg.Standing{Seat: msg.Seat{Name: env.Name, Address: env.Advertise, PeerURL: m.peerURL}, Cluster: id.Cluster}
+	if err := m.learnFromCrashes(); err != nil {
+		return err
+	}
 	m.lookAfresh()
 	m.peers = wire.NewPool(wire.PoolConfig{Security: env.Security, Lane: wire.Control})
 	defer m.peers.Close()

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -27,11 +26,6 @@ const (
 
 // fatalError stops the member. After any other error it looks for a quorum again.
 type fatalError struct{ error }
-
-// EtcdDir holds etcd's data, within a control member's directory.
-const EtcdDir = "etcd"
-
-func (m *Member) etcdDir() string { return filepath.Join(m.env.Dir, EtcdDir) }
 
 // takePart enters the quorum, and enters it again whenever it falls out.
 func (m *Member) takePart(ctx context.Context) error {
@@ -63,11 +57,11 @@ func (m *Member) takePart(ctx context.Context) error {
 
 // lookAfresh voids any invitation, so that none is taken up twice.
 func (m *Member) lookAfresh() {
-	logs, _ := filepath.Glob(filepath.Join(m.etcdDir(), "member", "wal", "*.wal"))
+	hasData := m.hasData()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.standing.Nonce, m.standing.Founding = rand.Text(), msg.Founding{}
-	m.standing.Empty = m.standing.Empty || len(logs) == 0
+	m.standing.Empty = m.standing.Empty || !hasData
 }
 
 // look probes every control address, and decides.
@@ -129,8 +123,9 @@ func (m *Member) checkedStanding() *msg.Standing {
 	s := m.standing
 	m.mu.Unlock()
 	if e := m.etcd.Load(); e != nil {
-		s.EtcdID, s.Voting = uint64(e.Server.MemberID()), e.voting()
-		s.Leading = e.leading() && e.confirmQuorum(m.ctx) == nil
+		s.EtcdID, s.Voting = uint64(e.Server.MemberID()), e.voting() && m.hasData()
+		s.Claims = e.leading()
+		s.Leading = s.Claims && e.confirmQuorum(m.ctx) == nil
 	}
 	return &s
 }
@@ -203,10 +198,15 @@ func (m *Member) attend(ctx context.Context, e *etcd) error {
 			}
 		}
 	})
-	for {
+	for caughtUp := e.Server.ReadyNotify(); ; {
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
+		case <-caughtUp:
+			if err := m.markJoined(); err != nil {
+				return err
+			}
+			caughtUp = nil
 		case <-e.Server.StopNotify():
 			return fmt.Errorf("%w: the others have dropped this member", errEtcdUnusable)
 		case err := <-e.Err():

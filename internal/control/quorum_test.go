@@ -3,6 +3,8 @@ package control_test
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -201,6 +203,23 @@ func TestControlWithNoTwoDisksAlike(t *testing.T) {
 		rollBack()
 		c.Controls[1].Wipe()
 	})
+	l.check()
+}
+
+func TestEtcdThatCrashedIsDiscarded(t *testing.T) {
+	c, l := start(t, clustertest.Options{})
+	clustertest.KillAll(c.Controls)
+	m := c.Controls[0]
+	const crash = "panic: removed all voters\n\ngoroutine 171 [running]:\ngo.etcd.io/raft/v3.(*raft).applyConfChange(...)\n"
+	if err := os.WriteFile(filepath.Join(m.Dir, "crash"), []byte(crash), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for _, m := range c.Controls {
+		m.Start()
+	}
+	c.WaitFor("control to return", diagnose.Settled)
+	waitToLog(t, m, "discarding its data", 1)
+	waitToLog(t, m, "as a learner", 1)
 	l.check()
 }
 

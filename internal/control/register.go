@@ -21,8 +21,8 @@ const (
 	// takeoverAfter is how long a node must be silent before another address
 	// may use its name.
 	takeoverAfter = 5 * time.Second
-	// gatherTime is how long a controller with no map at all collects the
-	// members' maps before it issues one.
+	// gatherTime is how long a controller that is behind collects the members'
+	// maps before it issues one. The first to be offered need not be the newest.
 	gatherTime = 3 * time.Second
 	// wantInterval spaces the requests for one member's map.
 	wantInterval = 2 * time.Second
@@ -124,7 +124,7 @@ func (c *controller) takeOffer(update *msg.MapUpdate) {
 // time. A node saves a map before it acts on it, so every epoch that any replica
 // has used is in some node's map.
 func (c *controller) recoverFromMembers() *shardmap.Map {
-	if c.current == nil && c.roster.now-c.offeredAt < gatherTime {
+	if c.roster.now-c.offeredAt < gatherTime {
 		return nil
 	}
 	m := shardmap.Merge(cmp.Or(c.current, c.offered), c.offered)

@@ -42,6 +42,7 @@ type Standing struct {
 	Empty   bool // it has no etcd data
 	Voting  bool // its etcd runs, and is not a learner
 	Leading bool // it leads a quorum, and has just checked
+	Claims  bool // it takes itself for the leader, checked or not
 	// Founding is the last one that the member took part in.
 	Founding Founding
 	// EtcdID is new each time that the member founds or rejoins. It is 0 unless
@@ -58,6 +59,7 @@ func (m *Standing) Walk(c *pb.Codec) {
 	pb.Bool(c, 5, &m.Leading)
 	pb.Struct(c, 6, &m.Founding)
 	pb.Uint(c, 7, &m.EtcdID)
+	pb.Bool(c, 8, &m.Claims)
 }
 
 // Rejoin asks the leader to forget the member and add it again as a learner.

@@ -137,6 +137,12 @@ func (s Shard) hasQuorum(counts func(NodeID) bool) bool {
 	return s.Serving() && total >= 2
 }
 
+// SameSettings reports whether the retention and the revoked tokens are as in m.
+// Every node saves a change to them at once, so that it outlives control's disks.
+func (m *Map) SameSettings(later *Map) bool {
+	return m.Retention == later.Retention && len(m.Revoked) == len(later.Revoked)
+}
+
 // IsRevoked reports whether the token with that ID has been revoked.
 func (m *Map) IsRevoked(tokenID string) bool {
 	_, found := slices.BinarySearch(m.Revoked, tokenID)

@@ -1,0 +1,64 @@
+package control
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+
+	"github.com/shardlight/shardlight/internal/vfs"
+)
+
+const (
+	// EtcdDir holds etcd's data, within a control member's directory.
+	EtcdDir = "etcd"
+	// joinedFile, within EtcdDir, says that the rest has reached the disk. A
+	// member that lost power just after it joined could not start from its files.
+	joinedFile = "joined"
+	// crashFile holds the stack of the panic that ended the last run, if one did.
+	crashFile = "crash"
+)
+
+func (m *Member) etcdDir() string { return filepath.Join(m.env.Dir, EtcdDir) }
+
+func (m *Member) hasData() bool {
+	_, err := os.Stat(filepath.Join(m.etcdDir(), joinedFile))
+	return err == nil
+}
+
+// markJoined is for when etcd has caught up.
+func (m *Member) markJoined() error {
+	for _, dir := range []string{"member/snap", "member/wal", "member", ".."} {
+		if err := vfs.OS.SyncDir(filepath.Join(m.etcdDir(), dir)); err != nil {
+			return err
+		}
+	}
+	return vfs.ReplaceFile(vfs.OS, filepath.Join(m.etcdDir(), joinedFile), nil)
+}
+
+// learnFromCrashes discards etcd's data if etcd panicked in the last run, and
+// arranges for the next run to know the same. etcd meets most damage with a panic
+// on a goroutine of its own, which cannot be caught, and recurs at every start.
+func (m *Member) learnFromCrashes() error {
+	path := filepath.Join(m.env.Dir, crashFile)
+	if stack, _ := os.ReadFile(path); panickedInEtcd(stack) { // there is none at first
+		m.env.Log.Warn("etcd crashed in the last run; discarding its data, to learn it again")
+		if err := errors.Join(os.RemoveAll(m.etcdDir()), vfs.OS.SyncDir(m.env.Dir)); err != nil {
+			return err
+		}
+	}
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return debug.SetCrashOutput(file, debug.CrashOptions{})
+}
+
+// panickedInEtcd looks at the first goroutine of a crash, which is the culprit.
+func panickedInEtcd(crash []byte) bool {
+	_, stacks, _ := bytes.Cut(crash, []byte("\ngoroutine "))
+	first, _, _ := bytes.Cut(stacks, []byte("\n\n"))
+	return bytes.Contains(first, []byte("go.etcd.io/"))
+}

@@ -1,12 +1,16 @@
 package segment
 
 import (
+	"cmp"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/shardlight/shardlight/internal/segment/block"
 	"github.com/shardlight/shardlight/internal/segment/memo"
+	"github.com/shardlight/shardlight/internal/segment/tally"
 )
 
 // Cache keeps decoded blocks for all the segments of a process. It knows a
@@ -20,6 +24,8 @@ type Cache struct {
 	sealed       int64 // the bytes of all the blocks that writers have put
 	// counts outlast their blocks, so that a count over days is quick to repeat.
 	counts memo.Memo
+	// step is that of the last histogram, or 0 before the first.
+	step atomic.Int64
 }
 
 type cached struct {
@@ -62,13 +68,13 @@ func (c *Cache) put(hash xxh3.Uint128, b *block.Block, filter []byte, sealed boo
 	}
 	c.clock++
 	entry := &cached{Block: b, filter: filter, used: c.clock}
-	b.OnLoad = func(bytes int) {
+	b.OnGrow(func(bytes int) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if c.blocks[hash] == entry {
 			c.charge(entry, bytes)
 		}
-	}
+	})
 	c.blocks[hash] = entry
 	bytes := b.Resident() + len(filter)
 	if sealed {
@@ -76,6 +82,18 @@ func (c *Cache) put(hash xxh3.Uint128, b *block.Block, filter []byte, sealed boo
 	}
 	c.charge(entry, bytes)
 	return b
+}
+
+// usualStep divides the default range of a search into 60.
+const usualStep = int64(30 * time.Second)
+
+// putSealed keeps a block that a writer has just made, and does now what the
+// first search would have to: a hedge may be the first to meet 60 such blocks.
+func (c *Cache) putSealed(hash xxh3.Uint128, b *block.Block, filter []byte) {
+	if b == c.put(hash, b, filter, true) {
+		b.Sketches()
+		tally.Prepare(b, cmp.Or(c.step.Load(), usualStep))
+	}
 }
 
 func (c *Cache) charge(entry *cached, bytes int) {

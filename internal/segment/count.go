@@ -93,6 +93,9 @@ func (n *counter) search(b *blockRef) (tally.Cells, error) {
 	if err != nil {
 		return nil, err
 	}
+	if n.spec.Step > 0 && b.file != nil && b.file.cache != nil {
+		b.file.cache.step.Store(n.spec.Step)
+	}
 	var found bool
 	if n.matches, found, err = n.plan.match(v, n.matches); !found {
 		return nil, err

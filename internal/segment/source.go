@@ -6,6 +6,7 @@
 // test (package filter), finds the matches in the others (package match), and
 // merges those in key order. It opens a block only when that block could hold
 // the next line, so asking for the newest lines reads only the newest blocks.
+// Blocks never change, so what a query found in one is remembered (package memo).
 package segment
 
 import (

@@ -58,8 +58,6 @@ type Block struct {
 
 	// Memo has what searches found here.
 	Memo memo.Memo
-	// OnLoad, if it is set before the block is shared, hears of each growth in Resident.
-	OnLoad func(bytes int)
 
 	// groupAt and batchAt give the group of every 64th place and the batch of
 	// every 64th row.
@@ -199,7 +197,7 @@ func (b *Block) finish() {
 		b.groupAt[i], b.batchAt[i] = uint16(group), uint16(batch)
 	}
 	b.Batches = len(b.Headers)
-	b.Bytes, b.Memo.Limit = b.headBytes()+rowBytes*b.Lines, 2048+4*b.Lines
+	b.Bytes, b.Memo.Limit = b.headBytes()+(rowBytes+sortedBytes)*b.Lines, 2048+4*b.Lines
 	for i := range b.pages {
 		b.Bytes += b.pages[i].size
 	}

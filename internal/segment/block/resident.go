@@ -4,8 +4,8 @@ import (
 	"slices"
 )
 
-// rowBytes is what Rows takes for a line, once it is sorted too.
-const rowBytes = 14
+// What Rows takes for a line, and what it adds once it is sorted.
+const rowBytes, sortedBytes = 12, 2
 
 // headBytes is about the memory of a block that has no rows or pages loaded.
 func (b *Block) headBytes() int {
@@ -19,10 +19,10 @@ func (b *Block) GroupBytes() int {
 	return 20*len(b.Groups) + 88*len(b.Parts) + 4*len(b.choices) + 16*len(b.columns)
 }
 
-// Resident is about the memory that the block takes now, with its Memo full.
+// Resident is about the memory that the block takes when nobody has searched it.
 func (b *Block) Resident() int {
 	// The patterns' sketches are the dictionary's, and mostly shared.
-	n := b.headBytes() - 56*b.Patterns.Len() + b.Memo.Limit
+	n := b.headBytes() - 56*b.Patterns.Len()
 	if b.rows.Load() != nil {
 		n += rowBytes * b.Lines
 	}
@@ -34,9 +34,13 @@ func (b *Block) Resident() int {
 	return n
 }
 
+// OnGrow has fn told of all that searches add to Resident. Call it before the
+// block is shared.
+func (b *Block) OnGrow(fn func(bytes int)) { b.Memo.OnGrow = fn }
+
 func (b *Block) loaded(bytes int) {
-	if b.OnLoad != nil {
-		b.OnLoad(bytes)
+	if b.Memo.OnGrow != nil {
+		b.Memo.OnGrow(bytes)
 	}
 }
 
@@ -50,20 +54,20 @@ func (w *pageWriter) paged(patterns Strings, pages int) *Block {
 	}
 	b.rows.Store(w.rows.Load())
 	b.setExtents(w.sizes)
-	wanted := make([]bool, len(b.pages))
+	values, messages := make([]int, len(b.pages)), make([]bool, len(b.pages))
 	for i := range b.Parts {
 		p := &b.Parts[i]
 		p.page = w.pageOf[i]
-		size, lines := b.planeBytes(uint32(i))
+		_, lines := b.planeBytes(uint32(i))
 		columns := b.Columns(p)
 		for c := range columns {
 			b.pages[p.page].place(&columns[c], lines)
 		}
-		wanted[p.page] = wanted[p.page] || p.Name == Message || size > 0 && size < minSharedWidth*lines && lines >= minSharedLines
+		values[p.page], messages[p.page] = values[p.page]+lines, messages[p.page] || p.Name == Message
 	}
 	for i := range b.Parts {
 		p := &b.Parts[i]
-		if !wanted[p.page] {
+		if !messages[p.page] && b.pages[p.page].size >= minSharedWidth*values[p.page] {
 			continue
 		}
 		if page := &b.pages[p.page]; page.data.Load() == nil {

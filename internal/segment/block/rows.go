@@ -61,7 +61,9 @@ func (b *Block) Sorted(r *Rows, costWithout int) []uint16 {
 		return nil
 	}
 	sorted := b.sortAll(r)
-	r.sorted.Store(&sorted)
+	if r.sorted.CompareAndSwap(nil, &sorted) {
+		b.loaded(sortedBytes * b.Lines)
+	}
 	return sorted
 }
 

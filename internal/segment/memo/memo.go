@@ -23,10 +23,12 @@ const (
 // Memo holds nothing.
 type Memo struct {
 	Limit int
+	// OnGrow, if set, hears of each rise in the most that the Memo has held.
+	OnGrow func(bytes int)
 
-	mu         sync.Mutex
-	young, old map[Key]entry
-	youngBytes int
+	mu                              sync.Mutex
+	young, old                      map[Key]entry
+	youngBytes, oldBytes, mostBytes int
 }
 
 type entry struct {
@@ -64,8 +66,12 @@ func (m *Memo) Put(key Key, value any, bytes int) {
 
 func (m *Memo) add(key Key, e entry) {
 	if m.young == nil || m.youngBytes+e.bytes > m.Limit/2 {
-		m.young, m.old, m.youngBytes = map[Key]entry{}, m.young, 0
+		m.young, m.old, m.youngBytes, m.oldBytes = map[Key]entry{}, m.young, 0, m.youngBytes
 	}
 	m.young[key] = e
 	m.youngBytes += e.bytes
+	if grown := m.youngBytes + m.oldBytes - m.mostBytes; grown > 0 && m.OnGrow != nil {
+		m.mostBytes += grown
+		m.OnGrow(grown)
+	}
 }

@@ -3,6 +3,7 @@ package tally
 import (
 	"math"
 
+	"github.com/shardlight/shardlight/internal/segment/block"
 	"github.com/shardlight/shardlight/internal/segment/memo"
 	"github.com/shardlight/shardlight/internal/segment/rowset"
 )
@@ -48,12 +49,10 @@ func (t *Tally) countSteps() (err error) {
 
 // steps returns the lines in each step, or nil if it is better to read times.
 func (t *Tally) steps() ([]stepLines, error) {
-	spec := t.spec
-	if spec.Step <= 0 || t.MinTime < spec.From || t.MaxTime >= spec.To || uint64(t.MaxTime-t.MinTime)/uint64(spec.Step) > maxSteps-2 {
+	if !t.hasFewSteps() {
 		return nil, nil
 	}
-	key := memo.Key{Lo: uint64(spec.Step)}
-	if steps, ok := t.Memo.Get(key).([]stepLines); ok {
+	if steps, ok := t.Memo.Get(t.stepsKey()).([]stepLines); ok {
 		return steps, nil
 	}
 	// A few lines are quicker looked up, and a small block soon merges.
@@ -61,11 +60,26 @@ func (t *Tally) steps() ([]stepLines, error) {
 	if t.Lines < minLines || t.set.Count() < t.Lines/64 {
 		return nil, nil
 	}
-	return t.divide(key)
+	return t.divide()
+}
+
+func (t *Tally) hasFewSteps() bool {
+	s := t.spec
+	return s.Step > 0 && s.From <= t.MinTime && t.MaxTime < s.To && uint64(t.MaxTime-t.MinTime)/uint64(s.Step) <= maxSteps-2
+}
+
+func (t *Tally) stepsKey() memo.Key { return memo.Key{Lo: uint64(t.spec.Step)} }
+
+// Prepare has a block, whose rows are loaded, remember its lines by that step.
+func Prepare(b *block.Block, step int64) {
+	t := Tally{View: block.View{Block: b}, spec: &Spec{From: math.MinInt64, To: math.MaxInt64, Step: step}}
+	if t.hasFewSteps() {
+		_, _ = t.divide() // only loading rows can fail
+	}
 }
 
 // divide deals all the block's lines into their steps, and has it remember that.
-func (t *Tally) divide(key memo.Key) (steps []stepLines, err error) {
+func (t *Tally) divide() (steps []stepLines, err error) {
 	rows, err := t.Rows()
 	if err != nil {
 		return nil, err
@@ -83,7 +97,7 @@ func (t *Tally) divide(key memo.Key) (steps []stepLines, err error) {
 		}
 		lines := t.inStep.Pack()
 		if steps, bytes = append(steps, stepLines{s.label, lines}), bytes+lines.Bytes(); s.first <= t.MinTime {
-			t.Memo.Put(key, steps, bytes)
+			t.Memo.Put(t.stepsKey(), steps, bytes)
 			return steps, nil
 		}
 	}

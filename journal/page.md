@@ -11,7 +11,7 @@ The other options below were judged and not built.
 | --- | --- | --- |
 | plain ES modules, typed with JSDoc (decdd52) | a framework and a bundle | `go install` runs no build, so a bundle would have to be committed. The gateway lists every module for preloading, which spares a round trip for each level of imports |
 | text becomes text nodes, and the policy requires Trusted Types while allowing none | escaping in templates | the browser then refuses any string as markup, so no single slip is enough |
-| rows of one height, built only when in view | wrapped rows | a row's place is a multiplication, so scrolling costs the same at any length ([figures](../docs/web.md#speed)). The price is that a long line is cut until it is opened |
+| rows of one height, built only when in view | wrapped rows | a row's place is a multiplication, so the work of a frame does not depend on the list's length ([figures](../docs/web.md#speed)). The price is that a long line is cut until it is opened |
 | the gateway parses queries, and returns what to highlight | a second parser in JavaScript | the language is written once, and errors have the same places everywhere |
 | the chart is its own count | drawing the loaded lines | those are the newest 500, and would suggest earlier silence |
 

@@ -1,0 +1,64 @@
+# Simulating the real code, goroutines included
+
+## The problem
+
+The protocol model checks abstract replicas, and the fault tool makes a few faults a minute. Between
+them lay the real code under millions of fault orders, with exact replay. The replica, router, scatter,
+merge and planner are state machines, and are easy to drive. But much of what decides an answer is in
+their drivers: which shards a page calls answered, the two passes of a count, cursors, a node's
+snapshot after its barrier. Those use `time.Now`, goroutines and `wire`.
+
+## Options
+
+| option | outcome |
+| --- | --- |
+| State machines only, with the drivers written again for the test | Not built. It would test a copy of that logic. The one wrong answer that we found was in a driver |
+| Pass a clock and a sleep into `search`, `fanout` and `serve`, and run them as coroutines | Not built. It changes every call of the clock in the hottest code, for a test's sake |
+| Whole processes under `testing/synctest`, on in-memory sockets | Not built. `synctest` fixes time but not scheduling, so a seed would not replay, and a process could not be paused |
+| One event loop inside a `synctest` bubble, waiting after each event until all goroutines block | Chosen (6ea2d2f). The product needed one seam of 60 lines, `wire.Fake` (2b2ddf7) |
+
+Replay is exact because each event wakes at most one goroutine that matters. That has a price: a
+gateway runs one search at a time, since a broken connection would wake two. We had feared the cost
+of the bubble. Moving its clock was 8% of the profile, and the scheduler about as much again.
+
+Each seed has its own third of the faults and its own speeds. With every fault in every seed, the
+cluster would seldom be well enough to reach a rare state. The three weathers exist because the
+demands differ: only under one fault can every search be required to be complete, and only with one
+hurt disk can recovery be required with no operator.
+
+## What it found
+
+| seed, commit | finding | fix |
+| --- | --- | --- |
+| 3884, 6ea2d2f | A new gateway with a wrong clock, which heard no node in a quarter of the deadline, resolved `from=5s` by its own. The nodes then connected, and answered for that range. 8 seeds in 4,000 | It is refused as busy (04e4add) |
+| 3337, 6ea2d2f | A forming shard went on with one member, which restarted and could never be proven. Every node was up, and nothing had been lost. 1 in 4,000 | Silent members are replaced (1130f3a) |
+| 1016817, 3908fea | Expiry deleted a segment while the log could not be written. After a crash that looked like damage, and with another replica rebuilding the shard needed an operator. 1 in about 20,000 | An empty marker file goes first (f78f9b5) |
+
+No seed lost a saved line, or found fault with the replication protocol.
+
+## Where the simulation was wrong
+
+- **It missed two bugs that the fault tool found.** Its checker excused a partial count for a diverted
+  batch whose home was missing, because we had read that exception in the code and copied it. It also
+  stopped checking "now" once any clock had stepped. Both excuses are gone (d632d71), and both bugs
+  are now planted ones. A checker must be written from the interface.
+- It aimed faults at moves before the cluster had first been healthy, and then waited for that.
+- It counted a damaged log as repaired when the rewrite had failed.
+- It added a hung disk's wait once for each queued job, so that a hang outlasted the minute for recovery.
+- Its operator could accept a loss the moment that the faults ended. It now waits 8 s.
+- It judged a page thinned by its second scan against the whole range, and not against the page.
+- A heap target of eleven times the live size fed on pooled buffers, and reached 5 GB a process.
+
+## Teeth
+
+We guessed that checking what clients see would be enough. It found 25 of the first 37 planted bugs in
+220 seeds, and missed those in the quorum rule. A batch acknowledged with one copy is usually
+repaired within half a second, before a second fault and a search can expose it. So the simulation now
+counts copies at every acknowledgement, runs barriers just after it on any replica, and has faults
+composed for the known hard cases (750b96a). Ignoring incarnations went from unseen in 220 seeds to
+found in 4.
+
+Two of the 37 were withdrawn as harmless to the promises: a leaving member that answers still needs a
+barrier with a member, and never undoing a stuck shrink costs only time. A third, moving the summary's
+reserve past the deadline, was replaced by a later deadline: exclusion at four fifths hid it.
+

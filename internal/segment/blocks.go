@@ -57,7 +57,7 @@ func (b *blockRef) view() (block.View, error) {
 	if err := filter.Verify(bits); err != nil {
 		return v, err
 	}
-	v.Block = b.file.cache.put(b.hash, v.Block, bits, false)
+	v.Block = b.file.cache.put(b.hash, v.Block, bits)
 	return v, nil
 }
 

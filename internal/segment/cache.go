@@ -21,7 +21,7 @@ type Cache struct {
 	blocks       map[xxh3.Uint128]*cached
 	bytes, limit int64
 	clock        uint64
-	sealed       int64 // the bytes of all the blocks that writers have put
+	readied      int64 // the bytes of all the blocks given to ready
 	// counts outlast their blocks, so that a count over days is quick to repeat.
 	counts memo.Memo
 	// step is that of the last histogram, or 0 before the first.
@@ -34,7 +34,7 @@ type cached struct {
 
 	used, uses uint64
 	bytes      int64
-	// keepUntil is the value of Cache.sealed up to which the block counts as new.
+	// keepUntil is the value of Cache.readied up to which the block counts as new.
 	keepUntil int64
 }
 
@@ -59,8 +59,8 @@ func (c *Cache) get(hash xxh3.Uint128) *cached {
 }
 
 // put keeps b, which no search has yet seen, and returns it or the copy that
-// another search put first. sealed says that a writer has just made it.
-func (c *Cache) put(hash xxh3.Uint128, b *block.Block, filter []byte, sealed bool) *block.Block {
+// another search put first.
+func (c *Cache) put(hash xxh3.Uint128, b *block.Block, filter []byte) *block.Block {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if entry := c.blocks[hash]; entry != nil {
@@ -76,24 +76,23 @@ func (c *Cache) put(hash xxh3.Uint128, b *block.Block, filter []byte, sealed boo
 		}
 	})
 	c.blocks[hash] = entry
-	bytes := b.Resident() + len(filter)
-	if sealed {
-		entry.keepUntil, c.sealed = c.sealed+c.limit*2/3, c.sealed+int64(bytes)
-	}
-	c.charge(entry, bytes)
+	c.charge(entry, b.Resident()+len(filter))
 	return b
 }
 
 // usualStep divides the default range of a search into 60.
 const usualStep = int64(30 * time.Second)
 
-// putSealed keeps a block that a writer has just made, and does now what the
-// first search would have to: a hedge may be the first to meet 60 such blocks.
-func (c *Cache) putSealed(hash xxh3.Uint128, b *block.Block, filter []byte) {
-	if b == c.put(hash, b, filter, true) {
-		b.Sketches()
-		tally.Prepare(b, cmp.Or(c.step.Load(), usualStep))
+// ready marks a cached block as one of the newest, and does now what the first
+// search would have to: a hedge may be the first to meet 60 such blocks.
+func (c *Cache) ready(hash xxh3.Uint128, b *block.Block) {
+	c.mu.Lock()
+	if entry := c.blocks[hash]; entry != nil && entry.keepUntil == 0 {
+		entry.keepUntil, c.readied = c.readied+c.limit*2/3, c.readied+entry.bytes
 	}
+	c.mu.Unlock()
+	b.Sketches()
+	tally.Prepare(b, cmp.Or(c.step.Load(), usualStep))
 }
 
 func (c *Cache) charge(entry *cached, bytes int) {
@@ -131,7 +130,7 @@ func (c *Cache) age(entry *cached) uint64 {
 	if entry.uses >= often {
 		age /= often
 	}
-	if entry.keepUntil > c.sealed {
+	if entry.keepUntil > c.readied {
 		return min(age, uint64(len(c.blocks)/3))
 	}
 	return age

@@ -103,3 +103,22 @@ func TestCacheKeepsWhatMattersThroughAnExport(t *testing.T) {
 		t.Errorf("a repeated count took %d reads, beyond its filter's one", countedFile.reads-1)
 	}
 }
+
+func TestWarmReadiesTheNewestBlocksThatFit(t *testing.T) {
+	cache := NewCache(1 << 30)
+	var segments []*Segment
+	var files []*watchedFile
+	for second := range 4 {
+		s, file := watchedSegment(t, cache, second, false)
+		segments, files = append(segments, s), append(files, file)
+	}
+	must(t, Warm(segments, math.MaxInt64, 1<<30, func() bool { return true }))
+	must(t, Warm(segments, 0, int64(segments[2].blocks[0].Bytes+segments[3].blocks[0].Bytes)*3/4, func() bool { return true }))
+	for i, s := range segments {
+		files[i].reads = 0
+		must(t, countAll(s, NewPlan(query.MustParse(`/took \d+ ms/`)), 0, math.MaxInt64, &Counts{Step: 1e9}))
+		if warm := files[i].reads == 0; warm != (i >= 2) {
+			t.Errorf("segment %d took %d reads", i, files[i].reads)
+		}
+	}
+}

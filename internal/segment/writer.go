@@ -135,7 +135,7 @@ func (w *Writer) encode(blocks []*blockRef, out *blockRef) (headers []line.Batch
 	w.buf = filter.Append(w.buf, merged, w.Pause)
 	out.Summary, out.filterSize, out.hash = merged.Summary, len(w.buf)-out.layout.Size(), xxh3.Hash128(w.buf)
 	if w.Cache != nil {
-		w.Cache.putSealed(out.hash, paged, slices.Clone(w.buf[out.layout.Size():]))
+		w.Cache.ready(out.hash, w.Cache.put(out.hash, paged, slices.Clone(w.buf[out.layout.Size():])))
 	}
 	return merged.Headers, nil
 }

@@ -116,6 +116,7 @@ func (im *Import) Commit() error {
 	s.setView(append(slices.Clip(s.view.files), f), nil)
 	s.startTable(f.info.Last + 1)
 	s.manifestDirty = true
+	s.start(&s.warming)
 	s.host.metrics.appendedLines.Add(float64(f.info.Lines))
 	return nil
 }

@@ -44,12 +44,13 @@ type HostConfig struct {
 // Host is what the stores of one process share: a disk, a cache, limits on
 // background work, the scrub, and metrics.
 type Host struct {
-	fs        vfs.FS
-	log       *slog.Logger
-	cache     *segment.Cache
-	metrics   metrics
-	manual    bool
-	sealLines int64
+	fs         vfs.FS
+	log        *slog.Logger
+	cache      *segment.Cache
+	cacheBytes int64
+	metrics    metrics
+	manual     bool
+	sealLines  int64
 
 	sealSlots, mergeSlots chan struct{}
 	done                  chan struct{}
@@ -64,9 +65,10 @@ type Host struct {
 // NewHost starts a host. Close it after its stores.
 func NewHost(c HostConfig) *Host {
 	cores := runtime.GOMAXPROCS(0)
+	c.CacheBytes = cmp.Or(c.CacheBytes, DefaultCacheBytes)
 	h := &Host{
 		fs: cmp.Or(c.FS, vfs.OS), log: cmp.Or(c.Log, slog.New(slog.DiscardHandler)),
-		cache:  segment.NewCache(cmp.Or(c.CacheBytes, DefaultCacheBytes)),
+		cache: segment.NewCache(c.CacheBytes), cacheBytes: c.CacheBytes,
 		manual: c.Manual, sealLines: c.SealLines,
 		sealSlots:  make(chan struct{}, max(1, cores/2)),
 		mergeSlots: make(chan struct{}, max(1, cores/4)),

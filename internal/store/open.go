@@ -27,6 +27,7 @@ func (h *Host) Open(dir string, onDamage func()) (*Store, error) {
 	}
 	s.sealing = job{name: "seal", slots: h.sealSlots, step: s.sealStep, paused: true}
 	s.merging = job{name: "merge", slots: h.mergeSlots, step: s.mergeStep, paused: true}
+	s.warming = job{name: "warm", slots: h.mergeSlots, step: s.warmStep}
 	if err := s.recover(); err != nil {
 		s.closing = true
 		if s.view != nil {
@@ -46,6 +47,9 @@ func (h *Host) Open(dir string, onDamage func()) (*Store, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.sealing.paused, s.merging.paused = false, false
+	if len(s.view.files) > 0 {
+		s.start(&s.warming)
+	}
 	if len(s.view.frozen) > 0 || s.diskErr != nil {
 		s.start(&s.sealing)
 	}

@@ -88,8 +88,8 @@ type Store struct {
 	lostThrough   line.Pos // the last position in anything found damaged, or unknownExtent
 	unreadable    []string // segments that would not open, for Discard to quarantine
 
-	sealing, merging job
-	idle             *time.Timer
+	sealing, merging, warming job
+	idle                      *time.Timer
 }
 
 // table is a memory table, with the batches from which to rewrite the log.

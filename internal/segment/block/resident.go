@@ -44,9 +44,32 @@ func (b *Block) loaded(bytes int) {
 	}
 }
 
-// paged returns the block with its planes dealt into the pages that were written,
-// so that searches find the newest blocks decoded. It leaves out pages of IDs,
-// which are most of the bytes and are seldom needed.
+// usualPages marks all but the pages of IDs, which are a third of a block's
+// memory and are seldom needed.
+func (b *Block) usualPages() []bool {
+	usual, values := make([]bool, len(b.pages)), make([]int, len(b.pages))
+	for i := range b.Parts {
+		p, g := &b.Parts[i], &b.Groups[b.Parts[i].Group]
+		values[p.page] += int(g.End - g.Start)
+		usual[p.page] = usual[p.page] || p.Name == Message || b.pages[p.page].size < minSharedWidth*values[p.page]
+	}
+	return usual
+}
+
+// LoadUsual loads the rows, and the pages that most searches need.
+func (v *View) LoadUsual() error {
+	for n, usual := range v.usualPages() {
+		if usual && v.pages[n].data.Load() == nil {
+			if err := v.loadPage(n); err != nil {
+				return err
+			}
+		}
+	}
+	_, err := v.Rows()
+	return err
+}
+
+// paged returns the block as it would be after Open and LoadUsual, but decodes nothing.
 func (w *pageWriter) paged(patterns Strings, pages int) *Block {
 	b := &Block{
 		Summary: w.Summary, Headers: w.Headers, Spans: w.Spans, Commons: w.Commons, Names: w.Names, Patterns: patterns, Groups: w.Groups,
@@ -54,7 +77,6 @@ func (w *pageWriter) paged(patterns Strings, pages int) *Block {
 	}
 	b.rows.Store(w.rows.Load())
 	b.setExtents(w.sizes)
-	values, messages := make([]int, len(b.pages)), make([]bool, len(b.pages))
 	for i := range b.Parts {
 		p := &b.Parts[i]
 		p.page = w.pageOf[i]
@@ -63,11 +85,11 @@ func (w *pageWriter) paged(patterns Strings, pages int) *Block {
 		for c := range columns {
 			b.pages[p.page].place(&columns[c], lines)
 		}
-		values[p.page], messages[p.page] = values[p.page]+lines, messages[p.page] || p.Name == Message
 	}
+	usual := b.usualPages()
 	for i := range b.Parts {
 		p := &b.Parts[i]
-		if !messages[p.page] && b.pages[p.page].size >= minSharedWidth*values[p.page] {
+		if !usual[p.page] {
 			continue
 		}
 		if page := &b.pages[p.page]; page.data.Load() == nil {

@@ -32,6 +32,9 @@ func (r *Rows) timeRange() (least, most int64) {
 	return slices.Min(r.Times), slices.Max(r.Times)
 }
 
+// HasRows reports whether the rows are loaded.
+func (b *Block) HasRows() bool { return b.rows.Load() != nil }
+
 // Key returns the key of the line at place.
 func (b *Block) Key(r *Rows, place int) line.Key {
 	row := int(r.Row[place])

@@ -70,10 +70,10 @@ func (t *Tally) hasFewSteps() bool {
 
 func (t *Tally) stepsKey() memo.Key { return memo.Key{Lo: uint64(t.spec.Step)} }
 
-// Prepare has a block, whose rows are loaded, remember its lines by that step.
+// Prepare has a block remember its lines by that step, if its rows are loaded.
 func Prepare(b *block.Block, step int64) {
 	t := Tally{View: block.View{Block: b}, spec: &Spec{From: math.MinInt64, To: math.MaxInt64, Step: step}}
-	if t.hasFewSteps() {
+	if t.hasFewSteps() && b.HasRows() && b.Memo.Get(t.stepsKey()) == nil {
 		_, _ = t.divide() // only loading rows can fail
 	}
 }

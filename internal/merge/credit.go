@@ -28,7 +28,7 @@ const (
 	guessLineBytes = 1 << 10
 	minFrameBytes  = 4 << 10
 	// maxFrameBytes keeps a frame from delaying others on its connection.
-	maxFrameBytes = 512 << 10
+	maxFrameBytes = 1536 << 10
 	// firstRoundBytes is shared by the shards' first grants.
 	firstRoundBytes = 2 << 20
 	maxWindowLines  = 1 << 14

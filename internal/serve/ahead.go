@@ -18,9 +18,9 @@ const (
 	aheadAfterBytes = 256 << 10
 	// coresPerAhead limits a node's aheads, which run outside the workers' classes.
 	coresPerAhead = 4
-	// An ahead holds aheadRuns runs of about runBytes: three frames. It gives
+	// An ahead holds aheadRuns runs of about runBytes: two frames. It gives
 	// up on lines so uneven that a run passes maxRunBytes.
-	aheadRuns   = 8
+	aheadRuns   = 16
 	runBytes    = 192 << 10
 	maxRunBytes = 1 << 20
 	maxRunLines = 2048

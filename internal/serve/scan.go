@@ -80,7 +80,7 @@ func (j *scanJob) open(at line.Key) {
 func (j *scanJob) Close() {
 	clear(j.record.Fields[:cap(j.record.Fields)])
 	data := j.reply.Data[:0]
-	if cap(data) > 1<<20 {
+	if cap(data) > 2<<20 {
 		data = nil
 	}
 	*j = scanJob{reply: msg.Lines{Data: data}, record: line.Record{Fields: j.record.Fields[:0]}, renderer: j.renderer}

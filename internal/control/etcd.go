@@ -116,7 +116,7 @@ func (m *Member) etcdLogger(level zap.AtomicLevel) *zap.Logger {
 		level.SetLevel(zapcore.InfoLevel)
 	}
 	core := zapcore.NewCore(zapcore.NewJSONEncoder(encoding), zapcore.Lock(os.Stderr), level)
-	return zap.New(routineFilter{core}, zap.WithFatalHook(zapcore.WriteThenPanic)).With(zap.String("member", m.env.Name), zap.String("part", "etcd"))
+	return zap.New(routineFilter{core}, zap.WithFatalHook(startOver{m}), zap.WithPanicHook(startOver{m})).With(zap.String("member", m.env.Name), zap.String("part", "etcd"))
 }
 
 // routineFilter drops the errors that etcd logs whenever a member rejoins.

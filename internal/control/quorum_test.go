@@ -3,9 +3,11 @@ package control_test
 import (
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -203,6 +205,43 @@ func TestControlWithNoTwoDisksAlike(t *testing.T) {
 		rollBack()
 		c.Controls[1].Wipe()
 	})
+	l.check()
+}
+
+// The member finds no leader, and so starts from its old disk. Then the leader,
+// which remembers a longer log there, wakes.
+func TestOldDiskMeetsAWakingLeader(t *testing.T) {
+	c, l := start(t, clustertest.Options{})
+	leader := c.Member(c.Status().Controller)
+	others := slices.DeleteFunc(slices.Clone(c.Controls), func(m *clustertest.Member) bool { return m == leader })
+	old, third := others[0], others[1]
+	old.Pause()
+	rollBack := old.Snapshot()
+	old.Resume()
+	for days := range 5 {
+		mustRun(t, c, 0, "admin", "retention", fmt.Sprint(30+days, "d"))
+	}
+	leader.Pause()
+	old.Kill()
+	rollBack()
+	old.Start()
+	host, port, _ := net.SplitHostPort(old.Flag("--listen"))
+	number, _ := strconv.Atoi(port)
+	clustertest.Eventually(t, "its etcd to start", func() error {
+		conn, err := net.Dial("tcp", net.JoinHostPort(host, strconv.Itoa(number+2)))
+		if err == nil {
+			conn.Close()
+		}
+		return err
+	})
+	third.Pause()
+	leader.Resume()
+	time.Sleep(time.Second) // ten of the leader's heartbeats
+	third.Resume()
+	if s := c.WaitFor("control to settle", diagnose.Settled); s.Retention != "816h0m0s" {
+		t.Errorf("the retention is %s", s.Retention)
+	}
+	t.Log("started over:", strings.Contains(old.Output(), "starting over"))
 	l.check()
 }
 

@@ -80,6 +80,8 @@ const (
 	costShunned    = 50 * time.Millisecond
 	// costCold keeps a shard's searches on one replica, whose caches are warm.
 	costCold = 30 * time.Millisecond
+	// costColder sends a shard's hedges to one replica, so that it is warmer than the third.
+	costColder = 10 * time.Millisecond
 	// costReopen keeps a search on the replica that has its scan open.
 	costReopen = 20 * time.Millisecond
 	costTried  = 100 * time.Millisecond

@@ -113,7 +113,7 @@ func (s *Scatter) choose(sh *shard, repeat bool, now Time) (best *Node) {
 		if node == sh.home {
 			cost -= costReopen
 		} else if rank > 0 {
-			cost += costCold
+			cost += costCold + time.Duration(rank-1)*costColder
 		}
 		if best == nil || cost < least {
 			best, least = node, cost

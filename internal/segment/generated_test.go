@@ -39,7 +39,7 @@ func checkEverywhere(t *testing.T, m *model, queries []string, by []string) {
 }
 
 func TestGeneratedShapes(t *testing.T) {
-	seconds := map[gen.Shape]time.Duration{gen.Fleet: 40, gen.Long: 2, gen.Wide: 1, gen.Unique: 6, gen.Unicode: 3, gen.Years: 5}
+	seconds := map[gen.Shape]time.Duration{gen.Fleet: 34, gen.Long: 2, gen.Wide: 1, gen.Unique: 6, gen.Unicode: 3, gen.Years: 5}
 	for _, shape := range gen.Shapes {
 		t.Run(string(shape), func(t *testing.T) {
 			t.Parallel()

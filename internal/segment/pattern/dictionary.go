@@ -7,7 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// dictionarySize patterns take 3 MB. A fleet's half hour has about 10,000.
+// dictionarySize patterns take 3 MB. A generated shard's half hour has 14,000.
 const dictionarySize = 1 << 15
 
 // Unnumbered stands for any pattern that is too long to recur, or is not at hand.

@@ -61,3 +61,18 @@ OTLP's export is one unary method, served straight on `net/http`'s HTTP/2. grpc-
 and decompresses a message before any handler sees it, so its size could not be admitted
 first, and memory under overload would grow with the number of senders. We did not build
 that variant. The tests use grpc-go's client and the real Collector against ours.
+
+## Syslog as hosts really send it
+
+Sent flat out, every protocol cost within 1.3 times JSON, and we nearly stopped there. But a
+host sends syslog a line at a time. With 100 hosts at 300 lines a second, in CPU-µs a line for
+all processes, over three runs on a quiet machine:
+
+| a connection's round | syslog | RELP |
+| --- | --- | --- |
+| reads for a fixed 50 ms, or 2 ms for RELP (f267531) | 111 to 116 | 253 to 255 |
+| **sleeps for pauses that double, while lines keep coming** (a91faba) | **30 to 35** | **75 to 80** |
+
+JSON at a request a second costs 19. A long fixed wait would not do for RELP, whose sender stops
+when its window is full: silence has to end the round. On a busy machine the same comparison
+showed gains of only 10 to 25%, since queues batched the lines by themselves.

@@ -45,6 +45,7 @@ type Fanout struct {
 	news    bool // the Asker has heard something since Wait began
 
 	bytes int64
+	heard scatter.Time
 }
 
 type shardState struct {
@@ -62,6 +63,7 @@ func newFanout(c *Cluster) *Fanout {
 func (c *Cluster) Start(ctx context.Context, budget scatter.Budget, trace bool) *Fanout {
 	f, shards := c.spare.Get().(*Fanout), len(c.Map().Shards)
 	f.ctx, f.budget, f.trace, f.asked, f.bytes = ctx, budget, trace, false, 0
+	f.heard = 0
 	f.shards = append(f.shards[:0], make([]shardState, shards)...)
 	f.scatter.Reset(scatter.Config{Fleet: &c.fleet, Shards: shards, Replicas: c.replicas, Budget: budget, Trace: trace})
 	f.id = c.lastID.Add(1)
@@ -103,6 +105,9 @@ func (f *Fanout) Shards() int { return len(f.shards) }
 
 // Open returns the number of rounds that await an answer.
 func (f *Fanout) Open() int { return f.scatter.Open() }
+
+// Heard returns when a shard last answered or reported progress, or 0.
+func (f *Fanout) Heard() scatter.Time { return f.heard }
 
 // Ask starts a round on each shard that has none and is not excluded.
 func (f *Fanout) Ask(shards ...line.ShardID) {
@@ -190,6 +195,7 @@ func (f *Fanout) handle(e *event) {
 	a := e.reply.Answering()
 	switch reply := e.reply.(type) {
 	case *msg.Working:
+		f.heard = e.at
 		f.scatter.Working(a.Shard, a.Ticket, e.at)
 	case *msg.ReadRefused:
 		f.scatter.Refused(a.Shard, a.Ticket, reply.Reason, e.at)
@@ -197,7 +203,7 @@ func (f *Fanout) handle(e *event) {
 		if !f.scatter.Replied(a.Shard, a.Ticket, a.Unproven, e.at) {
 			return
 		}
-		f.news = true
+		f.news, f.heard = true, e.at
 		if doubt := &f.shards[a.Shard].doubt; a.Doubt != "" && (doubt.Reason == "" || a.DoubtUntil > doubt.Until) {
 			*doubt = shardmap.Doubt{Until: a.DoubtUntil, Reason: a.Doubt}
 		}

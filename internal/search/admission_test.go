@@ -83,6 +83,18 @@ func TestSearchAndItsCountAreAdmittedTogether(t *testing.T) {
 	})
 }
 
+func TestSearchThatOnlyWaitsHoldsJustWhatItUses(t *testing.T) {
+	a := newAdmission(DefaultMemoryBytes)
+	waiting, _ := a.enter(t.Context(), origin{}, 4<<20, false, patient())
+	waiting.Force(1 << 20)
+	if waiting.stand(); a.used.Load() != 1<<20 {
+		t.Errorf("%d bytes are charged", a.used.Load())
+	}
+	if waiting.leave(); a.used.Load() != 0 {
+		t.Errorf("%d bytes are left over", a.used.Load())
+	}
+}
+
 func TestBroadSearchesLeaveRoomForNarrowOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a := newAdmission(1000)

@@ -132,19 +132,32 @@ func (c *Call) Wait(until scatter.Time) error {
 			return err
 		}
 	}
-	if t := c.ticket; t.seated {
-		// A call that only waits for a few stuck shards puts no load on the cluster.
-		if due := t.admitted + seatTime; now < due {
-			until = min(until, due)
-		} else if t.broad || c.Fanout.Open() <= (c.Shards+2)/3 {
-			t.stand()
-		} else if due := t.admitted + longSeatTime; now < due {
-			until = min(until, due)
-		} else {
-			t.finished()
-		}
+	if c.ticket.seated {
+		until = min(until, c.reviewSeat(now))
 	}
 	return c.Fanout.Wait(until)
+}
+
+// reviewSeat gives up the seat if it is time, and returns when to look again.
+// A call that only waits for stuck shards puts no load on the cluster. They are
+// stuck if they are few, or if the others were quick and all is silent since.
+func (c *Call) reviewSeat(now scatter.Time) (next scatter.Time) {
+	t, heard := c.ticket, c.Fanout.Heard()
+	switch ran := now - t.admitted; {
+	case ran < seatTime:
+		return t.admitted + seatTime
+	case t.broad || c.Fanout.Open() <= (c.Shards+2)/3:
+		t.stand()
+	case ran < 2*seatTime:
+		return t.admitted + 2*seatTime
+	case heard != 0 && heard < t.admitted+seatTime/2:
+		t.stand()
+	case ran < longSeatTime:
+		return t.admitted + longSeatTime
+	default:
+		t.finished()
+	}
+	return c.Budget.Deadline()
 }
 
 func (c *Call) close() {

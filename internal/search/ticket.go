@@ -62,7 +62,7 @@ func (t *ticket) Share() int {
 	return int(max(min(share, maxShareBytes), t.least))
 }
 
-// stand gives up the seat, and keeps the memory.
+// stand gives up the seat, and keeps the memory that is in use.
 func (t *ticket) stand() {
 	if t.seated {
 		t.pool.mu.Lock()
@@ -75,6 +75,11 @@ func (t *ticket) standLocked() {
 	if t.seated {
 		t.seated = false
 		t.pool.seated--
+		if !t.broad { // its first grants are answered, or few are not
+			t.charge(-max(t.used, t.least))
+			t.least = min(t.least, outputBytes)
+			t.charge(max(t.used, t.least))
+		}
 	}
 	t.pool.dispatch()
 }
@@ -102,5 +107,6 @@ func (t *ticket) leave() {
 	if a.callers[t.caller]--; a.callers[t.caller] == 0 {
 		delete(a.callers, t.caller)
 	}
+	t.used, t.least = 0, 0
 	t.standLocked()
 }

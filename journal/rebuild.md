@@ -1,0 +1,39 @@
+# Rebuilding a replica from whole segments
+
+## The problem
+
+A replica of the fleet's 14 days has 2.4 billion lines in 8 million batches. The goal is to copy it at
+100 MB/s while searches keep their speed. An ordinary pull copies batches: the source decodes each from its
+segment and encodes it as a payload, and the target logs, indexes, seals and merges it. That costs the target
+what ingest does, on the order of a microsecond a line or more. At about 20 bytes a line, 100 MB/s is 5 million lines a second.
+
+## Options
+
+**Batch by batch** (3f3c5f3). It is still how a replica catches up, and the fallback for a segment that does not fit.
+No timing of a rebuild by this path survives.
+
+**Whole segments** (71f28a3). A replica that lacks the first 64 batches of a peer's segment takes the file as it
+is, checks it, and gives its batches the peer's positions. At the end of that peer's log it takes over the peer's
+cursors, so the second peer does not list its log again. The price is that a segment fits only past the end of the
+log. So a lost replica refuses gateways' writes, and stays with one source.
+
+## What was wrong with the first version
+
+- **The throttle leaked** (fixed in b693056). The wait after a part belonged to the transfer, and a transfer ends
+  with its segment. So segments of one part were never throttled. A test that wanted a slow rebuild got a fast one.
+- **Writes stopped when the rebuild ended** (b693056). The new log is unknown to its peers, which list it from the
+  start. They counted every position not yet listed as a batch that they lacked, and a replica that lacks 16 refuses
+  writes. Both peers did so together. It takes a log of over 8,192 batches, which no test had. They now scale what is
+  unlisted by the share that was missing from the last listing.
+- **A restart beside a rebuild waited for all of it** (b693056); see [replication](replication.md).
+- **The network and the disk took turns** (99b1624). Up to four parts now wait to be written. One replica of 28.8M
+  lines and 530 MB, from the node's start to its proof, under 50 jobs a second, on a machine at a load average of 90
+  to 150: 8.2 and 6.1 s before, 5.7 and 5.4 s after. That is too few runs on too busy a machine to size the gain.
+
+## Left as it is
+
+Both peers still list a rebuilt log once, at about 50 bytes and one lookup a batch. The new replica could tell them which
+of their own positions it came from. That would be one more safety rule, to save about 2% of the rebuild's bytes.
+
+A change of epoch drops the segment that is half copied. An emptied member sees two or three, since it is dropped after 3 s
+and comes back as a learner. In the runs above 5 to 10% more bytes were copied than were kept.

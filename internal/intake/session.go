@@ -48,6 +48,8 @@ type session struct {
 	// each round, so that saving it again cannot repeat a line.
 	stream string
 	round  uint64
+	// streams says that the sender last went on without waiting for a reply.
+	streams bool
 	// stopping ends when the gateway stops, and saving drainTimeout later.
 	stopping, saving context.Context
 }
@@ -158,7 +160,10 @@ func (c *session) gather(data []byte) (_ []byte, ended bool) {
 		if !errors.Is(err, os.ErrDeadlineExceeded) {
 			return data, err != nil
 		}
-		silent := len(data) == before && (pause > c.linger.first || c.linger.awaitsReplies)
+		silent := len(data) == before && (pause > c.linger.first || c.linger.awaitsReplies && !c.streams)
+		if pause == 2*c.linger.first {
+			c.streams = !silent
+		}
 		if silent || len(data) >= c.linger.enoughBytes || pause > longestPause || c.stopping.Err() != nil {
 			return data, false
 		}

@@ -15,7 +15,9 @@ import (
 )
 
 const (
-	statusTimeout = 1500 * time.Millisecond
+	// statusTimeout is how long it takes to give up on a dead controller. One that
+	// is only slow is worth the wait: a survey connects to every node.
+	statusTimeout = heartbeatInterval + replyTimeout
 	adminTimeout  = 15 * time.Second
 	// maxAdminBytes has room for the names of every node of the largest cluster.
 	maxAdminBytes = 1 << 20

@@ -30,6 +30,16 @@ log. So a lost replica refuses gateways' writes, and stays with one source.
   lines and 530 MB, from the node's start to its proof, under 50 jobs a second, on a machine at a load average of 90
   to 150: 8.2 and 6.1 s before, 5.7 and 5.4 s after. That is too few runs on too busy a machine to size the gain.
 
+## What slows searches
+
+The figures are in [the manual](../docs/replication.md#measured), from 8436df8. We expected the copy to be the cost, but a node that was only
+restarted did as badly, so the cause is a cold cache. At 72a8e5f job p99 went from 34 ms to 128 in a rebuild, and to 144 after a restart. Once sealed
+blocks were ready for their first count (9461969) and a starting replica warmed its last hour (c096737), it went from 16 ms to between 35 and 44.
+
+Other work shared the disk. In the run at 72a8e5f, acknowledgement p99 was 264 ms while a node was silent. We did not find why, and it did not recur
+in three runs with a separate process timing `fdatasync`. In a run at 9461969 that process saw up to 960 ms, and the rebuild took 29 s. It was still
+going when a second node was paused, so the shards that they shared were rightly missing.
+
 ## Left as it is
 
 Both peers still list a rebuilt log once, at about 50 bytes and one lookup a batch. The new replica could tell them which

@@ -47,12 +47,13 @@ lost messages are free: any step may happen at any time, or never. With *delays*
 | none | 3 | delays | 24.7M |
 | none | 2 | delays, ghosts | 3.4M |
 | any two | 3 | | 39.9M |
+| any three, with a fourth node | 2 | | 110.9M |
 | drop C, commit, add C again | 3 | | 45.2M |
 | drop C, commit, add D | 2 | | 25.9M |
 | drop C, commit, add D | 1 | delays, ghosts | 16.3M |
 | none; the second model, of cursors, with two batches | 3 | | 1.1M |
 
-A whole move with two faults and delays had found nothing, and had not finished, when it reached 25 GB.
+A whole move with two faults and delays had found nothing, and had not finished, when it reached 25 GB. Nor have we run two moves in a row to the end.
 
 ## Every rule, and what happens without it
 

@@ -62,7 +62,6 @@ func TestProtocolIsSafe(t *testing.T) {
 			size{nodes: 4, script: wholeMove, faults: 2},
 			size{nodes: 4, changes: 3, faults: 2},
 			size{nodes: 4, script: wholeMove, faults: 1, delays: true, ghosts: true},
-			size{nodes: 4, script: wholeMove + ", drops A, commits", faults: 2},
 		)
 	}
 	for _, z := range sizes {

@@ -76,3 +76,7 @@ all processes, over three runs on a quiet machine:
 JSON at a request a second costs 19. A long fixed wait would not do for RELP, whose sender stops
 when its window is full: silence has to end the round. On a busy machine the same comparison
 showed gains of only 10 to 25%, since queues batched the lines by themselves.
+
+RELP still ended many rounds at their first 2 ms of silence. Since edc4e1a it waits on if the
+sender was last seen to go on without a reply. In one run on a busy machine that made 30% fewer
+batches, for 0.85 times the CPU. It has not been timed on a quiet one.

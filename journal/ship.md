@@ -68,3 +68,9 @@ blocks as every package, etcd's included, initialised itself. Ship now unmaps it
 after starting, and what it runs comes back: 27 MB. That frees nothing by itself. It turns
 7 MB of mapped code into ordinary page cache, which the kernel reclaims first. A second, smaller
 binary would do better, but there is to be one program.
+
+## What did not help
+
+Quoting JSON strings a word at a time, which halved the cost of unescaping them, changed nothing
+that we could measure: 2.3 to 2.8 CPU-µs a line of plain text against 2.5 to 2.8, on a busy machine.
+It was never committed. Plain text and logfmt remain 10 to 15% over the goal.

@@ -20,13 +20,17 @@ type Node struct {
 	waitingSince atomic.Int64 // when it last spoke or was first asked; 0 if it owes nothing
 	losses       atomic.Int32 // races lost in a row
 	shunnedUntil atomic.Int64
+	away         atomic.Bool // its connection has closed since it was last weighed
+	coldUntil    atomic.Int64
 }
 
 // SetUp notes that the node's connection has opened or closed.
 func (n *Node) SetUp(up bool) {
 	n.inFlight.Store(0)
 	n.waitingSince.Store(0)
-	n.up.Store(up)
+	if wasUp := n.up.Swap(up); wasUp && !up {
+		n.away.Store(true)
+	}
 }
 
 // Heard notes a reply, whether or not its search still wants it. Each request
@@ -58,6 +62,8 @@ const (
 	shunAfterLosses = 6
 	shunForLosing   = time.Second
 	shunForRefusing = 100 * time.Millisecond
+	// A node that returns may have restarted, and needs time to warm its cache.
+	shunForReturning = 15 * time.Second
 )
 
 func (n *Node) won() {
@@ -89,7 +95,10 @@ const (
 
 func (n *Node) cost(now Time) time.Duration {
 	cost := n.silence(now) + time.Duration(n.inFlight.Load())*costPerRequest
-	if now < Time(n.shunnedUntil.Load()) {
+	if n.away.Load() && n.up.Load() && n.away.Swap(false) {
+		n.coldUntil.Store(int64(now + shunForReturning))
+	}
+	if now < Time(max(n.shunnedUntil.Load(), n.coldUntil.Load())) {
 		cost += costShunned
 	}
 	return cost

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -144,6 +145,12 @@ func TestEachRuleAndItsEdge(t *testing.T) {
 		"an answered shard owes": {Present, func(s *sample) {
 			s.span(history.Outage, 0, 9*second)
 			s.withoutShard1(1)
+		}},
+
+		"unless the batch lies on another too": {fine, func(s *sample) {
+			s.span(history.Outage, 0, 9*second)
+			s.Lines = append(s.Lines, bytes.Replace(s.Lines[0], []byte(`"shard":0`), []byte(`"shard":1`), 1))
+			s.withoutShard1(3)
 		}},
 
 		"the count": {fine, func(s *sample) { s.read(history.Question{Count: true}, nil, changes{"total": 40}) }},

@@ -41,12 +41,9 @@ func (s *sighting) key() key { return key{s.Time, s.id} }
 
 // identity is what the cluster has said of a line, over the whole run.
 type identity struct {
-	id string
-	// shard is severalShards if it has come from more than one.
-	shard int
+	id    string
+	shard int // the first that it came from
 }
-
-const severalShards = -1
 
 // checkLines compares each distinct line with what was sent, and with the
 // others: an ID belongs to one line, and a line has one ID.
@@ -70,7 +67,7 @@ func (j *judge) checkLines() {
 		case known.id != s.id:
 			j.violate(Once, j.sending(at), "%v has two IDs, %s and %s", at, known.id, s.id)
 		case known.shard != s.shard:
-			known.shard = severalShards
+			j.fates[at.batch].copied = true
 			j.report.Tally["lines seen on two shards"]++
 		}
 	}

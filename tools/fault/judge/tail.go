@@ -47,7 +47,7 @@ func (j *judge) checkTail() {
 			continue
 		}
 		announced := slices.Max(lastGap)
-		if f.oneShard() && known != nil && known.shard != severalShards {
+		if f.oneShard() && known != nil {
 			announced = lastGap[known.shard]
 		}
 		if skipped[l.Batch] = true; announced < f.sent {

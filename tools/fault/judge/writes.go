@@ -20,11 +20,16 @@ type fate struct {
 	// sent is the start of the first attempt, and saved the first acknowledgement.
 	sent, saved time.Duration
 	attempts    int
+	// copied is set if any one of its lines has come from two shards.
+	copied bool
 }
 
-// oneShard reports whether the batch cannot have gone to two shards, which takes
-// a second attempt, or a second's wait for a shard that is down.
-func (f fate) oneShard() bool { return f.attempts == 1 && f.saved-f.sent < 900*time.Millisecond }
+// oneShard reports whether there is no sign that the batch went to two shards:
+// a second attempt, a wait for a shard that is down, or a copy that was seen.
+// The shard that a copy came from need not be the one that saved it.
+func (f fate) oneShard() bool {
+	return f.attempts == 1 && f.saved-f.sent < 900*time.Millisecond && !f.copied
+}
 
 func (j *judge) checkWrites(available bool) {
 	j.fates = slices.Repeat([]fate{{sent: never, saved: never}}, len(j.Batches))

@@ -1,0 +1,78 @@
+# Checking the promises on real processes
+
+## The problem
+
+The model and the simulation run fakes of the network, the disk and the clock, and were written with the
+protocol in mind. They leave out etcd, TLS, TCP's backoff, ext4 and the scheduler. The fault tool was written
+apart from the product, takes its rules from the documents, and sees only what a client sees.
+
+## Choices
+
+| question | chosen | rejected, and why |
+| --- | --- | --- |
+| the oracle | a new one: each line names its batch and place, and each answer is kept whole (93edfb9) | the load tool's keeps fingerprints of one page. It cannot judge cursors, partial answers, IDs or retries |
+| the record's size | each distinct reply line is stored once, and answers hold indexes: about 5 MB a minute | storing every reply repeats each line about five times |
+| network faults | a namespace and a TUN device for each member, and a switch in the tool (34df37e) | `tc netem` was the plan, and the kernel here has neither it nor `prio`. TCP proxies cannot lose a packet, or tell who dialled |
+| clocks | an overlay of the standard library's `time.Now`, reading a mapped file | time namespaces do not move the wall clock. Patching the product's own calls would miss etcd and TLS |
+| "synced before acknowledged" | three ways: no acknowledgement while two disks are out; none faster than a slowed fsync; ext4 shut down without a flush (622e8f8) | `kill -9`, which leaves the page cache whole |
+| availability | required at all times, except in spans that a scene declares | judging it only inside chosen windows would pass a cluster that limps between them |
+
+A partial answer is held to the lines of the shards that it lists. A client cannot see where a retried or
+diverted batch lies, so that check covers only batches acknowledged at the first attempt within 0.9 s. It still
+found the second bug below.
+
+## What it found
+
+| found | how often | fix |
+| --- | --- | --- |
+| one node's stepped clock set a gateway's "now", and `from=30m` was answered complete for the wrong range. The median was of the readings that came within 20 ms of the first | 2 rounds of 10, on an overloaded machine | a majority must agree (4f1417e) |
+| a partial count left out a diverted batch although its shard was listed as answered. The simulation's oracle had copied the same exception | at least 3 rounds of 10 | 4f1417e |
+| control stayed leaderless for good with all members up: one was still a learner when another's disk was emptied | 1 in 950 faults | 88605d6, 12304f1 |
+| etcd panicked at every start, if its member had rejoined a few seconds before control lost power | 5 rounds of 12, once aimed at | 8d6b2e4; cccc6ef for one more panic that the same scenes found |
+| at three times the ingest capacity nothing was acknowledged for 17 to 26 s. Sealing got a fifth of a node's CPU, and resent writes as much | every run | 602903b, 891fec6, 244dcd5. Recovery is still slow |
+
+No run lost a saved line, repeated one, or changed the order. Every bug lay outside the replication protocol.
+
+## Where the tool was wrong
+
+- **Lateness on a shared machine.** The first run, at a load average of 670, missed hundreds of deadlines while the
+  tool itself stalled for up to 1.6 s. The limits stayed. Each member now has a session of its own, which Linux
+  gives its own share of the CPU, and the tool's worst stall fell to about 0.1 s.
+- **A full disk that was not.** A node deleted a replica that had moved, got room, and rightly confirmed. The disk
+  is now refilled every 20 ms, and holds ballast (b09624b).
+- **Capacity** was first measured over 4 s, in which memory tables absorb ingest at three times the rate that lasts.
+  It is now measured for 20 s, after 10 s of filling (b076139). The flood also had no bound on its connections, so it
+  stalled the tool itself; it now has 1,500 clients, and overloads one role at a time (827d780).
+- **Which shard owes a line.** The last long run accused two partial answers. Each batch had one unacknowledged copy on
+  its cut-off home, and was saved on a stand-in that the answer listed as missing. A gateway that already knows a shard
+  to be down diverts at once, so a quick acknowledgement does not prove that there is one copy. The record showed both
+  batches on two shards, but the checker drew that conclusion line by line. It now does so for the whole batch, and the
+  same record passes. A copy that no reply ever shows could still raise a false alarm.
+- **etcd exits when its disk is full.** Nothing promises otherwise, so the tool lets that pass, and the manual states it.
+- **Planting "no fsync at all"** lost whole directories, which the cluster noticed, and it answered partial. The planted
+  bug now skips only the log's appends, and yields wrong complete answers.
+
+## The long runs
+
+| commit | disks | faults | answers | broken |
+| --- | --- | --- | --- | --- |
+| before b09624b | tmpfs | 590 | 247,496 | the full disk and the flood above; one count |
+| b09624b | tmpfs | 952 | 246,698 | control leaderless |
+| 622e8f8 | ext4 | 837 | over 213,000 | nothing |
+| before 9f5fcf4; storms and moves only | ext4 | 1,042 | 161,277 | the etcd panic; one 20 ms deadline missed by 141 ms |
+| 9461969, ended early | ext4 | 750 | 216,495 | writes refused, and one restart took 12.7 s |
+| 9068405 | ext4 in memory | 1,137 | 299,803 | two partial answers, wrongly accused (above) |
+
+In the one missed deadline, both gateways ignored even `/healthz` for the same 160 ms while the tool ran on. That
+points to the machine, but the stall meter did not see it, so it stands as a miss.
+
+In the run at 9461969, the median acknowledgement of seven unrelated clusters rose from 10 ms to between 3 and 8 s in
+the same two seconds, and fell back together 20 s later. Their searches stayed under 0.1 s. All their loop devices lay on
+one physical disk, shared with other work, so the last run kept them in memory. The tool has no meter for the machine's
+disk, and should get one.
+
+## Not covered
+
+Retention, backup, the other ingest protocols, etcd's own fsync being slow or failing, torn sectors, and clusters of
+over 7 nodes. After an ingest flood the steady questions cover up to 70 times as many lines as before it, so the check
+of recovery is harsher than "the same load again".

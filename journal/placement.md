@@ -85,7 +85,10 @@ three mistakes (f7e7d3b).
   real processes the zone was back within 2 s and showed none, so only the test
   found it. An outage now lasts for as long as nodes keep returning.
 - **A copy could fill its target**, which would stop that node's other replicas.
-  The planner now needs room for a replica of the mean size, and a margin.
+  The planner now needs room for a replica of the mean size, and a margin. On
+  separate machines a shared 8 GB disk still filled. Free space is read every 5 s,
+  and a copy that had ended was forgotten before the reading showed it, so it now
+  counts for 7 s more. The margin also went from a tenth to a fifth.
 
 The simulation found a fourth: a new shard whose other members fell silent went on
 with one, which could not prove itself after a restart (1130f3a).

@@ -23,8 +23,9 @@ const (
 	gatewayMemory = 5 * time.Minute
 	// A disk with less than both of these free gets no more replicas.
 	minFreePercent, minFreeBytes = 5, 4 << 30
-	// marginPercent is the most of a disk that a copy must leave free.
-	marginPercent = 10
+	// marginPercent is the most of a disk that a copy must leave free. It is
+	// where status starts to warn, which leaves the replicas room to grow.
+	marginPercent = 20
 )
 
 // session is the controller's record of one node or gateway.

@@ -18,7 +18,16 @@ const (
 	movesPerNode   = 2
 	// At most one node in this many receives a planned move at any time.
 	nodesPerMove = 10
+
+	// diskLag is how old a node's word on its free space may be.
+	diskLag = 7 * time.Second
 )
+
+// placed is one replica on one node.
+type placed struct {
+	shard int
+	node  nodeID
+}
 
 // intended returns the layout that the copies under way will lead to.
 func (r *round) intended() *layout {
@@ -69,6 +78,13 @@ func (r *round) startCopies() {
 			c.note(s)
 		}
 	}
+	for replica, seen := range r.copied {
+		if r.now-seen > diskLag {
+			delete(r.copied, replica)
+		} else if r.Map.Shards[replica.shard].Learner != replica.node {
+			c.inbound[c.intended().nodes[replica.node].machine]++
+		}
+	}
 	c.repair()
 	c.evacuate()
 	if r.calm() {
@@ -92,6 +108,7 @@ func (r *round) calm() bool {
 }
 
 func (c *copier) note(s *shardmap.Shard) {
+	c.copied[placed{int(s.ID), s.Learner}] = c.now
 	c.copies[s.Learner]++
 	c.inbound[c.intended().nodes[s.Learner].machine]++
 	for _, n := range s.Members {

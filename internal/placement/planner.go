@@ -71,6 +71,8 @@ type Planner struct {
 	nextCopies  time.Duration
 	outage      outage
 	wantsRoom   bool
+	// copied is when each copy was last seen under way, until its disk shows it.
+	copied map[placed]time.Duration
 }
 
 // watch times one shard's present state.
@@ -84,7 +86,9 @@ type watch struct {
 }
 
 // NewPlanner returns a planner that has seen nothing yet.
-func NewPlanner(policy Policy) *Planner { return &Planner{policy: policy} }
+func NewPlanner(policy Policy) *Planner {
+	return &Planner{policy: policy, copied: map[placed]time.Duration{}}
+}
 
 // Plan returns the shards that should change now. now may count from any
 // start, and must leave out any time for which control was not listening.

@@ -146,6 +146,36 @@ func TestCopiesWaitForRoom(t *testing.T) {
 	}
 }
 
+func TestCopiesDoNotOverfillASharedDisk(t *testing.T) {
+	const room = 12 // replicas, of the 30 that are lost
+	nodes := fleet(6, 10, 3)
+	shards, _ := Initial(nodes, len(nodes))
+	w := newWorld(nodes, shards)
+	w.ReplicaBytes = 1
+	w.setUp(false, func(n shardmap.Node) bool { return n.Machine == "m0" })
+	for range 40 {
+		for _, n := range nodes { // only the zone's other machine has any, and it looks every 5 s
+			if n.Machine == "m3" {
+				w.Nodes[n.ID].SpareBytes = uint64(max(0, room+30-w.whole("m3")))
+			}
+		}
+		w.run(5 * time.Second)
+	}
+	if got := w.whole("m3") - 30; got != room || !w.planner.WantsRoom() {
+		t.Errorf("%d copies went to a disk with room for %d", got, room)
+	}
+}
+
+// whole counts the replicas that are wholly on a machine's disk.
+func (w *world) whole(machine string) (total int) {
+	for _, copies := range w.readyAt {
+		for n, readyAt := range copies {
+			total += count(readyAt <= w.now && w.Map.Node(n).Machine == machine)
+		}
+	}
+	return total
+}
+
 func TestFormingShardIsNeverLeftToOneMember(t *testing.T) {
 	for machines, healthy := range map[int]bool{3: false, 5: true} {
 		w := worldOf(machines, 1)

@@ -62,3 +62,57 @@ Two of the 37 were withdrawn as harmless to the promises: a leaving member that 
 barrier with a member, and never undoing a stuck shrink costs only time. A third, moving the summary's
 reserve past the deadline, was replaced by a later deadline: exclusion at four fifths hid it.
 
+At 2086848 it finds all 40. The table counts seeds from 0 up to the first that fails, and that passes
+without the bug. These are single draws: the last row took 1,208 seeds on an earlier commit.
+
+| planted bug | seeds | what failed |
+| --- | --- | --- |
+| one confirmation acknowledges | 1 | promise 1 |
+| a confirmation does not wait for the fsync | 1 | promise 1 |
+| the log is not synced | 1 | promise 1 |
+| a diverted batch is not marked | 1 | promise 2 |
+| a retry is stored again | 1 | promise 2 |
+| a listing shows what is not durable | 1 | promise 1 |
+| a last resort counts as an answer | 1 | promise 2 |
+| the merge repeats a diverted line | 1 | promise 2 |
+| a count ignores the home shard's verdict | 1 | promise 2 |
+| an overloaded gateway acknowledges | 1 | promise 1 |
+| an incarnation ignores what peers know | 2 | recovery |
+| a line that does not fit is skipped | 2 | promise 1 |
+| no barrier | 3 | promise 2 |
+| a search shares a barrier in flight | 4 | promise 1 |
+| a barrier does not fetch | 4 | promise 1 |
+| an unproven peer vouches | 6 | promise 1 |
+| cursors survive damage | 6 | promise 1 |
+| a search runs past its deadline | 8 | promise 4 |
+| a slow reader is not cut off | 10 | promise 4 |
+| an intact disk starts proven | 13 | promise 2 |
+| a failed fsync counts | 21 | promise 1 |
+| one node's clock is enough | 23 | the time range |
+| a diverted copy tightens the cut-off | 26 | availability |
+| a later page forgets a gap | 27 | promise 1 |
+| a count drops a diverted batch whose home falls silent | 27 | promise 2 |
+| a quorum may span epochs | 39 | promise 1 |
+| superseded confirmations count | 43 | promise 1 |
+| the merge does not wait for a watermark | 44 | promise 1 |
+| a barrier may span epochs | 45 | recovery |
+| two lost replicas prove each other | 56 | promise 2 |
+| an accepted loss is not recorded | 56 | promise 1 |
+| a shrink commits at once | 70 | promise 1 |
+| a proof needs only one peer | 85 | promise 1 |
+| an unproven replica answers | 98 | promise 1 |
+| a hedge's loser is heard | 109 | promise 2 |
+| a new gateway trusts its own clock | 117 | the time range |
+| a proof leaves out the leaving member | 195 | promise 1 |
+| confirmations from before a diversion count | 265 | promise 1 |
+| an added member keeps an old proof | 764 | recovery |
+| a cursor survives its peer's rollback | 3,777 | promise 1 |
+
+Three rules of the protocol show only as a failure to recover, and not as a wrong answer. For those,
+and for rules that need more faults than a seed is likely to line up, the model is the stronger evidence.
+
+## The long run
+
+Seeds 2,000,000 to 2,099,999 at bec9ff9, after the last of the three fixes: none failed. They took 39
+minutes on 6 processes of a busy 32-core machine, or 0.1 CPU-seconds each. The rarest path, abandoning
+one of a pair, was taken by 67 seeds. Another 5,000 passed at 843c497.

@@ -33,7 +33,7 @@ func TestMinorityReturnsAsLearner(t *testing.T) {
 	m := c.Member(before.Controller)
 	m.Kill()
 	rollBack := m.Snapshot()
-	c.WaitFor("another controller", func(s *api.Cluster) bool { return s.Controller != "" && s.Controller != m.Name })
+	c.WaitFor("another controller", func(s *api.Cluster) bool { return s.Healthy && s.Controller != "" && s.Controller != m.Name })
 	mustRun(t, c, 0, "admin", "retention", "30d")
 
 	rejoins := strings.Count(m.Output(), "as a learner")

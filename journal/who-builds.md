@@ -36,7 +36,8 @@ At the fleet's 2,000 lines a second, the saving is 0.08% of a core for each copy
 
 ## What we did instead
 
-T4 was 0.79 of the peer's at c27dd40 (one run, crowded machine), 0.56 to 0.63 at d377a73, and 0.52 to 0.54 at 602903b (three runs each, quiet).
+T4 was 0.79 of the peer's at c27dd40 (one run, crowded machine), 0.56 to 0.63 at d377a73, 0.52 to 0.54 at 602903b, and 0.49 to 0.50 at 93d9fae
+(three runs each, quiet). Part of that gain was in the gateway's decoding.
 The changes on this side were:
 
 - filter keys straight from cells, and the fastest zstd level for patterns (d377a73);

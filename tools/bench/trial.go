@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -91,9 +92,19 @@ func (t *trial) logs(e experiment, seed uint64) gen.Config {
 func (t *trial) load(ctx context.Context) error {
 	began, cpu := time.Now(), t.in.cluster.CPU()
 	backfill := drive.Backfill{Connections: runtime.GOMAXPROCS(0), RequestLines: t.requestLines, Progress: func(lines int64) { t.say("%d lines", lines) }}
-	ledger, lines, err := backfill.Run(ctx, t.in.store, t.plan)
+	// A backfill retries for ever, so a process that ends must stop it.
+	alive, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	go func(exited <-chan error) {
+		select {
+		case err := <-exited:
+			stop(err)
+		case <-alive.Done():
+		}
+	}(t.in.exited)
+	ledger, lines, err := backfill.Run(alive, t.in.store, t.plan)
 	if err != nil {
-		return err
+		return cmp.Or(context.Cause(alive), err)
 	}
 	t.record.Ledgers, t.lines, t.loadTime = []oracle.Ledger{ledger}, lines, time.Since(began)
 	t.settle(ctx)

@@ -4,12 +4,7 @@
 # and Loki. Each is built or installed outside the module, and only once.
 senders=$PWD/internal/intake/senders/testdata
 
-if ! dpkg -s rsyslog rsyslog-relp rsyslog-elasticsearch rsyslog-gnutls >/dev/null 2>&1; then
-	as_root=$([ "$(id -u)" = 0 ] || echo sudo)
-	$as_root apt-get update -qq
-	$as_root env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq rsyslog rsyslog-relp rsyslog-elasticsearch rsyslog-gnutls
-fi
-export PATH=$PATH:/usr/sbin
+apt_install rsyslog rsyslog-relp rsyslog-elasticsearch rsyslog-gnutls
 
 if ! cmp -s "$senders/collector.yaml" "$CI_TOOLS/otelcol/manifest.yaml"; then
 	mkdir -p "$CI_TOOLS/otelcol"

@@ -71,15 +71,6 @@ func (w *writer) render(pieces []piece) {
 	}
 }
 
-// Services returns the services' names, the busiest first.
-func Services() []string {
-	names := make([]string, len(serviceSpecs))
-	for i, spec := range serviceSpecs {
-		names[i] = spec.name
-	}
-	return names
-}
-
 var services = sync.OnceValue(func() []*service {
 	all := make([]*service, len(serviceSpecs))
 	for i, spec := range serviceSpecs {

@@ -63,7 +63,7 @@ func (e *Env) serveStatus(addr string) error {
 	server, stopped := e.ServeHTTP(listener, maxStatusConnections, mux)
 	e.closers = append(e.closers, func() {
 		server.Close()
-		<-stopped
+		_ = <-stopped
 	})
 	return nil
 }

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"flag"
 	"os"
 	"path/filepath"
 	"slices"
@@ -61,11 +62,16 @@ func TestGeneratedShapes(t *testing.T) {
 	}
 }
 
+var logsDir = flag.String("logs", "", "a directory of real log files, for TestOtherProgramsLogs")
+
 // TestOtherProgramsLogs looks for words, and pieces of words, of real log files.
 func TestOtherProgramsLogs(t *testing.T) {
-	paths, _ := filepath.Glob("../../../shared/logs/*")
+	if *logsDir == "" {
+		t.Skip("give -logs")
+	}
+	paths, _ := filepath.Glob(filepath.Join(*logsDir, "*"))
 	if len(paths) == 0 {
-		t.Skip("no sample logs")
+		t.Fatal("no files in", *logsDir)
 	}
 	var m model
 	var queries []string

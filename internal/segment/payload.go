@@ -18,9 +18,3 @@ func DecodeBatch(payload []byte) ([]line.Record, error) {
 	}
 	return (&block.View{Block: b}).Records(0)
 }
-
-// CheckPayload returns an error unless Memtable.Add would take the payload.
-func CheckPayload(payload []byte) error {
-	_, err := block.FromPayload(&line.Batch{Payload: payload})
-	return err
-}

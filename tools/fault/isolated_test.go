@@ -1,11 +1,8 @@
 //go:build external
 
-// These tests need /dev/net/tun, and the right to make namespaces.
-
 package main
 
 import (
-	"os"
 	"testing"
 
 	"github.com/shardlight/shardlight/tools/fault/judge"
@@ -14,7 +11,7 @@ import (
 func TestIsolatedFaults(t *testing.T) {
 	t.Parallel()
 	r := shortRun(t, 5, 2, "storm/*", "cut/*", "full-disk/*", "stepped-clock/*", "lose/lagging-survivor")
-	r.Isolated = true
+	isolate(t, r)
 	requireRight(t, r)
 }
 
@@ -35,12 +32,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		t.Run(bug, func(t *testing.T) {
 			t.Parallel()
 			r := shortRun(t, 3, 3, catches[bug].fault)
-			r.Isolated, r.bug = true, bug
-			if r.RealDisks = bug == "no-fsync"; r.RealDisks {
-				if _, err := os.Stat("/dev/loop-control"); err != nil || os.Geteuid() != 0 {
-					t.Skip("a loss of power needs root, and loop devices")
-				}
-			}
+			r.bug, r.RealDisks = bug, bug == "no-fsync"
+			isolate(t, r)
 			if report, out := play(t, r); report.Violations[catches[bug].rule] == 0 {
 				t.Errorf("rule %q held:\n%s", catches[bug].rule, out)
 			}

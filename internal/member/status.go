@@ -63,7 +63,9 @@ func (e *Env) serveStatus(addr string) error {
 	server, stopped := e.ServeHTTP(listener, maxStatusConnections, mux)
 	e.closers = append(e.closers, func() {
 		server.Close()
-		_ = <-stopped
+		if err := <-stopped; !errors.Is(err, http.ErrServerClosed) {
+			e.Log.Warn("the status port had failed", "error", err)
+		}
 	})
 	return nil
 }

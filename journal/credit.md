@@ -58,7 +58,8 @@ A stream's credit doubles while it is drained, up to its share of the pool. A so
 | and frames of 1.5 MiB, not 0.5 (0aa4a71) | 2.04M, 2.09M |
 
 The last three rows are `tools/bench --targets T7 --scale 0.2` on an idle machine. The write was a third of
-the merging goroutine's time, so we expected much from moving it, and got nothing.
+the merging goroutine's time, so we expected much from moving it, and got nothing. With `curl` as the reader it is
+2.4M lines a second either way. At full size, 50M lines, it is 2.12M. We did not find what limits it now.
 
 Flat out, 20 such streams would take a whole machine, and a node's priorities cannot help against other
 processes. So streams share a fixed rate while narrow searches are about (4f1417e). Beside 20 floods and 20

@@ -9,6 +9,7 @@ import (
 	"github.com/shardlight/shardlight/internal/msg"
 	"github.com/shardlight/shardlight/internal/pb"
 	"github.com/shardlight/shardlight/internal/shardmap"
+	"github.com/shardlight/shardlight/internal/sleep"
 	"github.com/shardlight/shardlight/internal/wire"
 )
 
@@ -39,7 +40,7 @@ func (a *Agent) followController() {
 		a.config.Log.Debug("lost the controller", "addr", link.Addr(), "error", err)
 		// The controller knows by the connection which map a member has.
 		pool.Retain(func(string) bool { return false })
-		sleep(a.ctx, minRetry)
+		sleep.For(a.ctx, minRetry)
 	}
 }
 
@@ -87,7 +88,7 @@ func (a *Agent) beatUntilFailure(link *wire.Link) error {
 		select {
 		case <-timer.C:
 		case <-a.reportNow:
-			sleep(a.ctx, minHeartbeatGap)
+			sleep.For(a.ctx, minHeartbeatGap)
 		case <-conn.Done():
 			return wire.ErrDown
 		case <-a.ctx.Done():

@@ -12,6 +12,7 @@ import (
 	"github.com/shardlight/shardlight/internal/diagnose"
 	"github.com/shardlight/shardlight/internal/msg"
 	"github.com/shardlight/shardlight/internal/shardmap"
+	"github.com/shardlight/shardlight/internal/sleep"
 )
 
 const (
@@ -49,7 +50,7 @@ func (a *Agent) serveAdmin(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	for deadline := time.Now().Add(replyTimeout); a.controller.Load() == nil && time.Now().Before(deadline); {
-		sleep(a.ctx, minRetry) // an election may be about to end
+		sleep.For(a.ctx, minRetry) // an election may be about to end
 	}
 	reply, err := a.askController(r.Context(), &msg.Admin{Operation: r.PathValue("operation"), Request: body}, adminTimeout)
 	if err != nil {
@@ -60,7 +61,7 @@ func (a *Agent) serveAdmin(w http.ResponseWriter, r *http.Request) {
 	// The new map came ahead of the reply. Once it is in force, a token revoked
 	// through this gateway is refused by it from the very next request.
 	for wanted := versionOf(a.received.Load()); versionOf(a.Current()) < wanted && r.Context().Err() == nil && a.ctx.Err() == nil; {
-		sleep(a.ctx, time.Millisecond)
+		sleep.For(a.ctx, time.Millisecond)
 	}
 	a.publishing.Lock()
 	a.publishing.Unlock() //nolint:staticcheck // waits for the subscribers

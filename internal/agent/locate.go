@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/msg"
+	"github.com/shardlight/shardlight/internal/sleep"
 	"github.com/shardlight/shardlight/internal/wire"
 )
 
@@ -48,7 +49,7 @@ func (a *Agent) locate(pool *wire.Pool) *wire.Link {
 				case answers <- answer{link, redirect, err}:
 				case <-ctx.Done():
 				}
-				sleep(ctx, retry/2+rand.N(retry/2))
+				sleep.For(ctx, retry/2+rand.N(retry/2))
 			}
 		})
 	}
@@ -78,12 +79,5 @@ func (a *Agent) locate(pool *wire.Pool) *wire.Link {
 			}
 			ask(got.redirect.Controller)
 		}
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/msg"
+	"github.com/shardlight/shardlight/internal/sleep"
 	"github.com/shardlight/shardlight/internal/wire"
 )
 
@@ -43,7 +44,7 @@ func (standIn) Closed(*wire.Conn) {}
 // of this member alone, and fetches a first one when it is down.
 func (a *Agent) askNodesWhileCutOff() {
 	for round := 0; a.ctx.Err() == nil; {
-		sleep(a.ctx, askInterval)
+		sleep.For(a.ctx, askInterval)
 		if a.controller.Load() != nil {
 			round = 0
 			continue

@@ -13,6 +13,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/identity"
 	"github.com/shardlight/shardlight/internal/msg"
+	"github.com/shardlight/shardlight/internal/sleep"
 )
 
 const (
@@ -50,7 +51,7 @@ func (m *Member) takePart(ctx context.Context) error {
 			m.env.Log.Info("outside the control quorum", "why", note)
 			lastNote = note
 		}
-		sleep(ctx, pause)
+		sleep.For(ctx, pause)
 	}
 	return nil
 }
@@ -190,7 +191,7 @@ func (m *Member) attend(ctx context.Context, e *etcd) error {
 	defer cancel(nil)
 	wg.Go(func() { cancel(m.watchOthers(ctx, e)) })
 	wg.Go(func() {
-		for ; ctx.Err() == nil; sleep(ctx, lookInterval) {
+		for ; ctx.Err() == nil; sleep.For(ctx, lookInterval) {
 			if e.leading() {
 				if err := m.lead(ctx, e); ctx.Err() == nil {
 					m.env.Log.Info("no longer the controller", "why", err)
@@ -238,7 +239,7 @@ func (m *Member) followMap(ctx context.Context, e *etcd) error {
 // watchOthers returns when the member should leave this etcd.
 func (m *Member) watchOthers(ctx context.Context, e *etcd) error {
 	var leaderless time.Duration // counted in probes, so that a pause adds nothing
-	for ; ctx.Err() == nil; sleep(ctx, probeInterval) {
+	for ; ctx.Err() == nil; sleep.For(ctx, probeInterval) {
 		d, err := m.look(ctx)
 		if _, fatal := errors.AsType[fatalError](err); fatal {
 			return err
@@ -256,11 +257,4 @@ func (m *Member) watchOthers(ctx context.Context, e *etcd) error {
 		}
 	}
 	return nil
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
 }

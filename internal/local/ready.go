@@ -10,6 +10,7 @@ import (
 	"github.com/shardlight/shardlight/client"
 	"github.com/shardlight/shardlight/internal/diagnose"
 	"github.com/shardlight/shardlight/internal/gen"
+	"github.com/shardlight/shardlight/internal/sleep"
 )
 
 const (
@@ -40,7 +41,7 @@ func (c *Config) awaitReady(ctx context.Context, m *Manifest) bool {
 					fmt.Fprintln(c.Out, "Still waiting:", p.Message, p.Action)
 				}
 			}
-			if !pause(ctx, pollInterval) {
+			if !sleep.For(ctx, pollInterval) {
 				return false
 			}
 		}
@@ -71,7 +72,7 @@ func (c *Config) feedDemo(ctx context.Context, url string) {
 	if err == nil {
 		err = gen.Demo(ctx, func(ctx context.Context, body []byte) error {
 			for key := rand.Text(); ; {
-				if _, err := cl.Ingest(ctx, client.IngestRequest{Body: body, Key: key}); err == nil || !pause(ctx, time.Second) {
+				if _, err := cl.Ingest(ctx, client.IngestRequest{Body: body, Key: key}); err == nil || !sleep.For(ctx, time.Second) {
 					return err
 				}
 			}
@@ -79,14 +80,5 @@ func (c *Config) feedDemo(ctx context.Context, url string) {
 	}
 	if ctx.Err() == nil {
 		fmt.Fprintln(c.Out, "The demo has stopped:", err)
-	}
-}
-
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
 	}
 }

@@ -12,8 +12,9 @@ import (
 	"path/filepath"
 	"runtime"
 	"sync"
-	"syscall"
 	"time"
+
+	"github.com/shardlight/shardlight/internal/vfs"
 )
 
 // Config describes a local cluster. A number left at 0 is as it was when the
@@ -37,7 +38,7 @@ func Up(ctx context.Context, c Config) (err error) {
 	if err != nil {
 		return err
 	}
-	lock, err := lockDir(c.Dir)
+	lock, err := vfs.LockDir(c.Dir)
 	if err != nil {
 		return err
 	}
@@ -78,21 +79,6 @@ func Up(ctx context.Context, c Config) (err error) {
 			wg.Go(func() { c.feedDemo(ctx, manifest.Gateways[0].URL) })
 		}
 	})
-}
-
-func lockDir(dir string) (io.Closer, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, err
-	}
-	file, err := os.Open(dir)
-	if err != nil {
-		return nil, err
-	}
-	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		file.Close()
-		return nil, fmt.Errorf("%s is in use by another Shardlight process (%w)", dir, err)
-	}
-	return file, nil
 }
 
 func (c *Config) announce(gateways []*Member, took time.Duration) {

@@ -1,7 +1,6 @@
 package member
 
 import (
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -9,12 +8,12 @@ import (
 	"path/filepath"
 	"slices"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/shardlight/shardlight/internal/creds"
 	"github.com/shardlight/shardlight/internal/guard"
+	"github.com/shardlight/shardlight/internal/vfs"
 	"github.com/shardlight/shardlight/internal/wire"
 )
 
@@ -97,17 +96,9 @@ func (e *Env) lockDir(dir string) (err error) {
 	if e.Dir, err = filepath.Abs(dir); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(e.Dir, 0o700); err != nil {
-		return err
-	}
-	f, err := os.Open(e.Dir)
-	if err != nil {
-		return err
-	}
-	e.closers = append(e.closers, func() { f.Close() })
-	err = syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
-	if errors.Is(err, syscall.EWOULDBLOCK) {
-		return fmt.Errorf("%s is in use by another Shardlight process", e.Dir)
+	lock, err := vfs.LockDir(e.Dir)
+	if err == nil {
+		e.closers = append(e.closers, func() { lock.Close() })
 	}
 	return err
 }

@@ -25,7 +25,7 @@ func newTextMatcher(text string, starts, ends bool) *textMatcher {
 	return &textMatcher{
 		text: text, folded: folded, starts: starts, ends: ends,
 		caseless:  !strings.ContainsFunc(text, func(r rune) bool { return unicode.SimpleFold(r) != r }),
-		ascii:     isASCII(folded),
+		ascii:     IsASCII(folded),
 		lookalike: strings.ContainsAny(folded, "ks"),
 		escapes:   strings.IndexByte(text, escape) >= 0,
 	}
@@ -41,9 +41,9 @@ func (m *textMatcher) match(v string) bool {
 	case m.caseless:
 		return m.matchCaseless(v)
 	case m.ascii:
-		return m.matchASCII(v) || m.lookalike && !isASCII(v) && m.matchUnicode(v)
+		return m.matchASCII(v) || m.lookalike && !IsASCII(v) && m.matchUnicode(v)
 	}
-	return !isASCII(v) && m.matchUnicode(v)
+	return !IsASCII(v) && m.matchUnicode(v)
 }
 
 // accepts reports whether an occurrence at v[start:end] is a match.

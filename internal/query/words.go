@@ -203,13 +203,14 @@ func AppendFold(dst []byte, s string) []byte {
 
 // Fold is AppendFold for strings.
 func Fold(s string) string {
-	if isASCII(s) {
+	if IsASCII(s) {
 		return strings.ToLower(s)
 	}
 	return string(AppendFold(nil, s))
 }
 
-func isASCII(s string) bool {
+// IsASCII reports whether s has no byte above 127.
+func IsASCII(s string) bool {
 	var bits uint64
 	for ; len(s) >= 8; s = s[8:] {
 		bits |= load64(s)

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"syscall"
 	"time"
+
+	"github.com/shardlight/shardlight/internal/sleep"
 )
 
 // tryLock makes a state directory and locks it. It returns nil if another
@@ -43,18 +45,8 @@ func lock(ctx context.Context, dir string, spare bool) (_ *os.File, taken string
 		if f, err := tryLock(taken); f != nil || err != nil {
 			return f, taken, err
 		}
-		if !spare && (time.Since(start) > lockPatience || !sleep(ctx, 50*time.Millisecond)) {
+		if !spare && (time.Since(start) > lockPatience || !sleep.For(ctx, 50*time.Millisecond)) {
 			return nil, "", fmt.Errorf("another ship is using %s: give this one its own with --state", dir)
 		}
-	}
-}
-
-// sleep reports whether ctx outlasted d.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
 	}
 }

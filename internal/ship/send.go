@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/client"
+	"github.com/shardlight/shardlight/internal/sleep"
 )
 
 const (
@@ -47,19 +48,19 @@ func (l *link) persist(ctx context.Context, attempt func(context.Context) error)
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		wait := backoff
+		delay := backoff
 		if refusal, ok := errors.AsType[*client.Error](err); ok {
 			if !refusal.Temporary() {
 				return fmt.Errorf("the gateway refused (%d %s): %w", refusal.StatusCode, http.StatusText(refusal.StatusCode), err)
 			}
-			wait = max(wait, min(refusal.RetryAfter, maxBackoff))
+			delay = max(delay, min(refusal.RetryAfter, maxBackoff))
 		}
 		now, last := time.Now().UnixNano(), l.complained.Load()
 		if time.Duration(now-last) > complainEvery && l.complained.CompareAndSwap(last, now) {
 			l.notice("waiting for the cluster, and dropping nothing: %v", err)
 		}
 		// The jitter spreads out a fleet that lost the same gateway.
-		if !sleep(ctx, wait+rand.N(wait/2)) {
+		if !sleep.For(ctx, delay+rand.N(delay/2)) {
 			return context.Cause(ctx)
 		}
 	}

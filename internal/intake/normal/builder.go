@@ -75,6 +75,13 @@ type Builder struct {
 
 var builders = sync.Pool{New: func() any { return new(Builder) }}
 
+// AddIfSet is Add, unless the value is empty.
+func (b *Builder) AddIfSet(name, value string) {
+	if value != "" {
+		b.Add(name, value)
+	}
+}
+
 // Add gives the open record a field. When names repeat, the first keeps the name.
 func (b *Builder) Add(name, value string) {
 	if len(b.fields)-b.open < MaxFields && len(name) <= MaxNameBytes {

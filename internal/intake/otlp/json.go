@@ -91,9 +91,9 @@ func (d *jsonDecoder) scopeLogs() {
 		for ok := d.j.Enter('{'); ok; ok = d.j.More('}') {
 			switch d.j.Key() {
 			case "name":
-				addIfSet(d.b, "scope.name", d.j.Text())
+				d.b.AddIfSet("scope.name", d.j.Text())
 			case "version":
-				addIfSet(d.b, "scope.version", d.j.Text())
+				d.b.AddIfSet("scope.version", d.j.Text())
 			case "attributes":
 				d.addPairs("", 1)
 			default:

@@ -72,8 +72,8 @@ func (d *protoDecoder) resourceLogs(message string) {
 
 func (d *protoDecoder) scopeLogs(message string) {
 	d.each(message, first, func(scope string) {
-		d.each(scope, first, func(name string) { addIfSet(d.b, "scope.name", name) })
-		d.each(scope, second, func(version string) { addIfSet(d.b, "scope.version", version) })
+		d.each(scope, first, func(name string) { d.b.AddIfSet("scope.name", name) })
+		d.each(scope, second, func(version string) { d.b.AddIfSet("scope.version", version) })
 		d.each(scope, scopeAttributes, func(pair string) { d.addPair(pair, "", 1) })
 	})
 	d.scope = d.b.Take(d.scope[:0])

@@ -46,13 +46,13 @@ func (r *record) end(b *normal.Builder, from *origin) {
 	}
 	if r.severity >= 1 && r.severity <= 24 && !normal.IsLevel(r.severityText) {
 		b.Add("level", severities[(r.severity-1)/4])
-		addIfSet(b, normal.LevelOriginal, r.severityText)
+		b.AddIfSet(normal.LevelOriginal, r.severityText)
 	} else {
-		addIfSet(b, "level", r.severityText)
+		b.AddIfSet("level", r.severityText)
 	}
-	addIfSet(b, "trace_id", r.traceID)
-	addIfSet(b, "span_id", r.spanID)
-	addIfSet(b, "event_name", r.eventName)
+	b.AddIfSet("trace_id", r.traceID)
+	b.AddIfSet("span_id", r.spanID)
+	b.AddIfSet("event_name", r.eventName)
 	b.AddAll(from.scope)
 	b.AddAll(from.resource)
 	b.End()
@@ -61,12 +61,6 @@ func (r *record) end(b *normal.Builder, from *origin) {
 func hasOwnTime(b *normal.Builder) bool {
 	survey := b.Survey(b.Clock())
 	return survey.HasTime()
-}
-
-func addIfSet(b *normal.Builder, name, value string) {
-	if value != "" {
-		b.Add(name, value)
-	}
 }
 
 // join names a member of a map.

@@ -37,16 +37,10 @@ func Add(b *normal.Builder, text, peer string) {
 		h.Host = peer
 	}
 	b.Add("host", h.Host)
-	addIfSet(b, "app", h.App)
-	addIfSet(b, "procid", h.Process)
+	b.AddIfSet("app", h.App)
+	b.AddIfSet("procid", h.Process)
 	b.SetMessage(strings.TrimPrefix(h.Text, normal.ByteOrderMark))
 	b.End()
-}
-
-func addIfSet(b *normal.Builder, name, value string) {
-	if value != "" {
-		b.Add(name, value)
-	}
 }
 
 func cutPriority(text string) (priority int, rest string, ok bool) {
@@ -116,9 +110,9 @@ func cutModernHeader(b *normal.Builder, text string) (Header, bool) {
 	if t, ok := b.Clock().Parse(words[0]); ok {
 		b.SetTime(t.Nanos)
 	} else {
-		addIfSet(b, normal.TimeOriginal, words[0])
+		b.AddIfSet(normal.TimeOriginal, words[0])
 	}
-	addIfSet(b, "msgid", words[4])
+	b.AddIfSet("msgid", words[4])
 	if rest == "-" || strings.HasPrefix(rest, "- ") {
 		rest = rest[1:]
 	} else {

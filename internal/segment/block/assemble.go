@@ -44,7 +44,7 @@ func (a *assembly) addToShape(name uint32, slots uint8) {
 	a.shape = append(a.shape, byte(name), byte(name>>8), byte(name>>16), byte(name>>24), slots)
 }
 
-func (a *assembly) endShape() uint32 { return a.shapes.intern(asString(a.shape)) }
+func (a *assembly) endShape() uint32 { return a.shapes.intern(AsString(a.shape)) }
 
 // addGroup adds the next group, and its parts with no choices or columns yet.
 func (a *assembly) addGroup(shapeNumber uint32, lines int) *Group {

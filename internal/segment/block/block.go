@@ -131,7 +131,7 @@ type Strings struct {
 func (s *Strings) Len() int { return max(len(s.ends)-1, 0) }
 
 // At returns string i, without copying it.
-func (s *Strings) At(i uint32) string { return asString(s.text[s.ends[i]:s.ends[i+1]]) }
+func (s *Strings) At(i uint32) string { return AsString(s.text[s.ends[i]:s.ends[i+1]]) }
 
 func (s *Strings) add(value string) {
 	if len(s.ends) == 0 {
@@ -151,7 +151,8 @@ func (s *Strings) Index(value string) int {
 	return -1
 }
 
-func asString(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
+// AsString returns b as a string without a copy, so b must not change while that is in use.
+func AsString(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
 
 // Pattern returns the pattern with that number, which must not be in a text page.
 func (b *Block) Pattern(i uint32) pattern.Pattern { return pattern.Pattern(b.Patterns.At(i)) }

@@ -107,7 +107,7 @@ func (w *builder) addCommons(records []line.Record) {
 		}
 		if same {
 			w.shape = pattern.AppendLiteral(w.shape[:0], f.Value)
-			w.commons = append(w.commons, Common{w.names.intern(f.Name), w.patterns.intern(asString(w.shape))})
+			w.commons = append(w.commons, Common{w.names.intern(f.Name), w.patterns.intern(AsString(w.shape))})
 		}
 	}
 }
@@ -152,8 +152,8 @@ const noPattern = math.MaxUint32
 // splitValue returns the number of the value's pattern, which is often likely.
 func (w *builder) splitValue(name uint32, value string, likely uint32) uint32 {
 	p, cells := w.splitter.Split(value)
-	if likely == noPattern || w.patterns.At(likely) != asString(p) {
-		likely = w.patterns.intern(asString(p))
+	if likely == noPattern || w.patterns.At(likely) != AsString(p) {
+		likely = w.patterns.intern(AsString(p))
 	}
 	w.cells = append(w.cells, uint64(likely))
 	w.cells = append(w.cells, cells...)

@@ -106,7 +106,7 @@ func (r *Reader) Value(v *View, p *Part, cells *Cells, i int) string {
 	}
 	start := len(r.text)
 	r.text = pat.Render(r.text, cells.Line(r.cells[:], i))
-	return asString(r.text[start:])
+	return AsString(r.text[start:])
 }
 
 // Record reads the line at place into out, reusing out.Fields.

@@ -205,12 +205,10 @@ func isBareID(p pattern.Pattern) bool {
 	return p.Slots() <= 2 && len(p.Text()) == p.Slots()
 }
 
-func asString(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
-
 // fold returns text folded, until the next call of fold or spell.
 func (c *collector) fold(text string) string {
 	c.text = query.AppendFold(c.text[:0], text)
-	return asString(c.text)
+	return block.AsString(c.text)
 }
 
 // spell returns a word folded, until the next call of fold or spell.
@@ -233,5 +231,5 @@ func (c *collector) spell(p pattern.Pattern, w *word, cell func(slot int) uint64
 		out = query.AppendFold(out, text[from:w.end])
 	}
 	c.text = out
-	return asString(out)
+	return block.AsString(out)
 }

@@ -70,7 +70,7 @@ func (l *leaf) matchesWith(p pattern.Pattern, equalities []equality) bool {
 		}
 	}
 	l.witness = append(w, text[from:]...)
-	return l.MatchValue(asString(l.witness))
+	return l.MatchValue(block.AsString(l.witness))
 }
 
 // judgeText tries each way to lay the leaf's text over the pattern's slots.

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"strings"
 	"unicode/utf8"
-	"unsafe"
 
 	"github.com/shardlight/shardlight/internal/query"
+	"github.com/shardlight/shardlight/internal/segment/block"
 	"github.com/shardlight/shardlight/internal/segment/pattern"
 )
 
@@ -133,8 +133,6 @@ func verdictOf(matches bool) verdict {
 	return never
 }
 
-func asString(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
-
 func (l *leaf) judge(p pattern.Pattern) verdict {
 	switch {
 	case l.Op == query.Present:
@@ -168,7 +166,7 @@ func isBareNumber(p pattern.Pattern) bool {
 // matchNumber tests a value that is just this Number cell.
 func (l *leaf) matchNumber(cell uint64) bool {
 	l.witness = pattern.Number.Append(l.witness[:0], cell)
-	return l.MatchValue(asString(l.witness))
+	return l.MatchValue(block.AsString(l.witness))
 }
 
 // judgeByAutomaton serves the leaves that can match part of a slot.

@@ -168,7 +168,7 @@ func (a *automaton) overCell(s state, kind pattern.Kind, cell uint64) state {
 	}
 	var buf [32]byte
 	if kind != pattern.Number || cell >= 1<<32 {
-		return a.run(s, asString(kind.Append(buf[:0], cell)))
+		return a.run(s, block.AsString(kind.Append(buf[:0], cell)))
 	}
 	if a.memo == nil {
 		a.memo = make([]uint64, 1<<memoBits)
@@ -176,7 +176,7 @@ func (a *automaton) overCell(s state, kind pattern.Kind, cell uint64) state {
 	key := cell<<16 | uint64(s)
 	entry := &a.memo[(cell+uint64(s)*2311)&(1<<memoBits-1)]
 	if *entry>>16 != key {
-		*entry = key<<16 | uint64(a.run(s, asString(kind.Append(buf[:0], cell))))
+		*entry = key<<16 | uint64(a.run(s, block.AsString(kind.Append(buf[:0], cell))))
 	}
 	return state(*entry)
 }
@@ -191,7 +191,7 @@ func (a *automaton) overHex(s state, kind pattern.Kind, cell uint64) state {
 		}
 		if (*table)[at] == untried {
 			var buf [16]byte
-			(*table)[at] = a.run(s, asString((kind&^15+1).Append(buf[:0], uint64(byte(at)))))
+			(*table)[at] = a.run(s, block.AsString((kind&^15+1).Append(buf[:0], uint64(byte(at)))))
 		}
 		s = (*table)[at]
 	}

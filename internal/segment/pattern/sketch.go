@@ -2,7 +2,6 @@ package pattern
 
 import (
 	"strings"
-	"unicode/utf8"
 
 	"github.com/shardlight/shardlight/internal/query"
 )
@@ -76,7 +75,7 @@ func (p Pattern) Sketch() (s Sketch) {
 			s[0] |= hasHex
 		}
 	}
-	if !isASCII(text) {
+	if !query.IsASCII(text) {
 		if strings.ContainsAny(text, "\u212a\u017f") {
 			s[0] |= irregular
 		}
@@ -86,18 +85,6 @@ func (p Pattern) Sketch() (s Sketch) {
 		s[0] |= irregular
 	}
 	return s
-}
-
-func isASCII(text string) bool {
-	var all uint64
-	rest := text
-	for ; len(rest) >= 8; rest = rest[8:] {
-		all |= load64(rest)
-	}
-	for i := range len(rest) {
-		all |= uint64(rest[i])
-	}
-	return all&(utf8.RuneSelf*lowBits) == 0
 }
 
 // Need is the bits that a sketch must have if a value is to contain some text.

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shardlight/shardlight/internal/gen"
+	"github.com/shardlight/shardlight/internal/sleep"
 	"github.com/shardlight/shardlight/tools/internal/oracle"
 )
 
@@ -140,7 +141,7 @@ func Feed(ctx context.Context, store Store, plan Plan) (oracle.Ledger, error) {
 			sizeHint := 0
 			for slot := ledger.FirstSlot; slot < ledger.EndSlot; slot++ {
 				due := f.logs.Due(sender, slot) + ledger.Shift
-				if !sleepUntil(ctx, time.Unix(0, due)) {
+				if !sleep.Until(ctx, time.Unix(0, due)) {
 					break
 				}
 				sent := now()

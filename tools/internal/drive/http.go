@@ -21,6 +21,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/shardlight/shardlight/internal/sleep"
 	"github.com/shardlight/shardlight/tools/internal/oracle"
 )
 
@@ -176,7 +177,7 @@ type timedReader struct {
 func (r *timedReader) Read(p []byte) (int, error) {
 	if r.bytesPerSecond > 0 {
 		p = p[:min(len(p), r.bytesPerSecond/10+1)]
-		if !sleepUntil(r.ctx, time.Now().Add(time.Second*time.Duration(len(p))/time.Duration(r.bytesPerSecond))) {
+		if !sleep.For(r.ctx, time.Second*time.Duration(len(p))/time.Duration(r.bytesPerSecond)) {
 			return 0, r.ctx.Err()
 		}
 	}
@@ -220,7 +221,7 @@ func (s *httpSender) Send(ctx context.Context, key string, body []byte, lines in
 			return retries, err
 		}
 		s.gateway = (s.gateway + 1) % len(s.store.URLs)
-		if !sleepUntil(ctx, time.Now().Add(pause+rand.N(pause/2))) {
+		if !sleep.For(ctx, pause+rand.N(pause/2)) {
 			return retries, fmt.Errorf("%w, after %w", ctx.Err(), err)
 		}
 	}

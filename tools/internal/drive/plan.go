@@ -65,13 +65,4 @@ type Sender interface {
 	Close()
 }
 
-// sleepUntil returns false if ctx ends first.
-func sleepUntil(ctx context.Context, t time.Time) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(time.Until(t)):
-	}
-	return ctx.Err() == nil
-}
-
 func now() int64 { return time.Now().UnixNano() }

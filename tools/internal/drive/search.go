@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/gen"
+	"github.com/shardlight/shardlight/internal/sleep"
 	"github.com/shardlight/shardlight/tools/internal/oracle"
 )
 
@@ -85,7 +86,7 @@ func (s Searches) Run(ctx context.Context, store Store, plan Plan) ([]*Job, erro
 	var jobs []*Job
 	var wg sync.WaitGroup
 	for job := range upcoming {
-		if !sleepUntil(ctx, time.Unix(0, job.Due)) {
+		if !sleep.Until(ctx, time.Unix(0, job.Due)) {
 			continue
 		}
 		jobs = append(jobs, job)
@@ -138,7 +139,7 @@ func (f Floods) Run(ctx context.Context, store Store, plan Plan) (jobs []*Job) {
 			kind, pace = SlowReaderKind, f.SlowBytesPerSecond
 		}
 		wg.Go(func() {
-			for next := plan.Start; sleepUntil(ctx, next); {
+			for next := plan.Start; sleep.Until(ctx, next); {
 				next = time.Now().Add(time.Second) // a refused reader does not spin
 				job := &Job{Kind: kind, Due: now()}
 				job.Answers = []oracle.Answer{store.Ask(ctx, q, pace)}

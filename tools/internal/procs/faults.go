@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/shardlight/shardlight/internal/sleep"
 )
 
 // Fault kills members at some time after the start, or with For set, pauses them that long.
@@ -65,7 +67,7 @@ func (f Faults) run(ctx context.Context, c *Cluster, start time.Time, seed uint6
 	var group errgroup.Group
 	for _, fault := range f.Planned {
 		group.Go(func() error {
-			if !sleepUntil(ctx, start.Add(fault.At)) {
+			if !sleep.Until(ctx, start.Add(fault.At)) {
 				return nil
 			}
 			what := "kill "
@@ -96,7 +98,7 @@ func (f Faults) run(ctx context.Context, c *Cluster, start time.Time, seed uint6
 			group.Go(func() error {
 				random := rand.New(rand.NewPCG(seed, uint64(i)))
 				meanGap := float64(f.PauseFor) * (1 - f.PausedShare) / f.PausedShare
-				for at := start; sleepUntil(ctx, at.Add(time.Duration(random.ExpFloat64()*meanGap))); at = time.Now() {
+				for at := start; sleep.Until(ctx, at.Add(time.Duration(random.ExpFloat64()*meanGap))); at = time.Now() {
 					if !m.running() {
 						m, _ = c.current().member(m.Name)
 					}
@@ -133,6 +135,6 @@ func (m Member) strike(ctx context.Context, pause time.Duration) error {
 	if err := syscall.Kill(m.PID, syscall.SIGSTOP); err != nil {
 		return err
 	}
-	sleepUntil(ctx, time.Now().Add(pause))
+	sleep.For(ctx, pause)
 	return syscall.Kill(m.PID, syscall.SIGCONT)
 }

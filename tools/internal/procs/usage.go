@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/shardlight/shardlight/internal/sleep"
 )
 
 // Usage is what the members of one role use.
@@ -76,7 +78,7 @@ func JoinSamples(samples []Sample) (joined []Sample) {
 // watch takes a sample each second, from start until ctx ends.
 func (c *Cluster) watch(ctx context.Context, start time.Time) (samples []Sample) {
 	before := map[int]time.Duration{}
-	for at := start; sleepUntil(ctx, at); at = at.Add(time.Second) {
+	for at := start; sleep.Until(ctx, at); at = at.Add(time.Second) {
 		sample := Sample{Unix: at.Unix() - 1}
 		c = c.current()
 		for role, members := range c.byRole() {
@@ -94,12 +96,4 @@ func (c *Cluster) watch(ctx context.Context, start time.Time) (samples []Sample)
 		}
 	}
 	return samples
-}
-
-func sleepUntil(ctx context.Context, t time.Time) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(time.Until(t)):
-	}
-	return ctx.Err() == nil
 }

@@ -52,6 +52,22 @@ No run lost a saved line, repeated one, or changed the order. Every bug lay outs
 - **Planting "no fsync at all"** lost whole directories, which the cluster noticed, and it answered partial. The planted
   bug now skips only the log's appends, and yields wrong complete answers.
 
+A second, model-made review checked each of those changes.
+
+| change | was the old test wrong? | is the new one as strict? |
+| --- | --- | --- |
+| a batch on two shards | yes. In the record, both answers list the shard on the writer's side of the cut as missing | it was not: such a batch was excused from every partial answer. It is now owed once all the shards that showed it have answered. The record still passes |
+| a disk kept full | yes: the disk had room | stricter |
+| lasting capacity | yes, as a measure of useful work | it was not: the ingest flood fell to about a third. The `overload-burst` scenes restore the old rate. The bound of 1,500 clients stays, and held back up to 62% of a flood |
+| etcd may exit on a full disk | it asked more than is promised | it was not: any crash passed. The member's log must now name the full disk |
+| a session for each member | yes: it measured the tool's own stalls | yes. No limit moved |
+| disks in memory | probably, but no meter showed the disk's stall | for lost and wrong lines, yes: unsynced writes are still dropped. For timing, no. So some rounds run on a physical disk as well |
+
+The same review checked two tests elsewhere. The store's `TestFullDisk` (c1b1c8a) had required a sync to fail that the
+reused log now has room for. It still forces that failure, and now also requires that writes are refused and that
+nothing counts as durable. The model's relaxed rule (b693056) follows the product, and what counts as a wrong answer only
+grew. Removing what is left of the rule still fails.
+
 ## The long runs
 
 | commit | disks | faults | answers | broken |

@@ -49,6 +49,16 @@ No seed lost a saved line, or found fault with the replication protocol.
 - It judged a page thinned by its second scan against the whole range, and not against the page.
 - A heap target of eleven times the live size fed on pooled buffers, and reached 5 GB a process.
 
+A second, model-made review checked the five corrections after the first.
+
+- The first three were faults of the harness, and no demand fell. Before the damaged log's correction, seed 8140 at
+  18e096a asks for two copies while a disk is still hurt.
+- The operator's wait was not shown to be needed: without it, no recovery failed in 10,000 seeds at 18e096a, nor in
+  12,000 on later code. It also left a hasty acceptance untested. Odd seeds now have no wait, and every check.
+- The thinned page was wrongly accused: seed 1002420 found 29 lines, and delivered 28. But the correction excused any
+  short partial page of that kind. A line may now wait for the next page only if enough undelivered lines come before
+  it to have filled this one.
+
 ## Teeth
 
 We guessed that checking what clients see would be enough. It found 25 of the first 37 planted bugs in

@@ -11,7 +11,7 @@ import (
 const (
 	// healthyWithin is how long after its last fault a cluster may take to be whole.
 	healthyWithin = time.Minute
-	// operatorAfter is how long an operator lets a healed cluster try by itself.
+	// operatorAfter is how long a patient operator lets a healed cluster try by itself.
 	operatorAfter = 8 * time.Second
 	// backWithin is how long a node that restarts on its own disk may take to count again.
 	backWithin = 5 * time.Second
@@ -82,7 +82,7 @@ func (w *world) awaitHealthy(after string) {
 // only by the last heartbeats, and every gateway knows it.
 func (w *world) healthy() bool {
 	c := w.control
-	if w.plan.weather == disaster && w.healing && w.now > w.healedAt+operatorAfter && w.settled() {
+	if w.plan.weather == disaster && w.healing && (w.hasty || w.now > w.healedAt+operatorAfter) && w.settled() {
 		c.acceptLoss()
 	}
 	w.reviewHurt()

@@ -100,6 +100,7 @@ func (w *world) judgeSearch(a *answer) (next string) {
 	if a.reversed {
 		slices.Reverse(records)
 	}
+	earlier := a.last
 	for _, record := range records {
 		switch s := w.identify(record); {
 		case s == nil || !a.wants(s, summary):
@@ -113,21 +114,37 @@ func (w *world) judgeSearch(a *answer) (next string) {
 		}
 	}
 
-	// A page ends at its last line if it is full. So does one that was too large
-	// to hold, and whose second scan lost some of a missing shard's lines.
-	thinned := a.reversed && w.plan.searchBytes != 0 && summary.Status == api.Partial && a.last != nil
-	more := a.limit > 0 && (len(records) == a.limit || thinned) && summary.Next != ""
+	// A line may be left to the next page only if this one is full. One that was too
+	// large to hold may have been full until its second scan lost a missing shard's lines.
+	thinned := a.reversed && w.plan.searchBytes != 0 && summary.Status == api.Partial
+	forNextPage := func(s *sent) bool {
+		if a.limit == 0 || summary.Next == "" || a.last != nil && !a.follows(s, a.last) {
+			return false
+		}
+		return len(records) == a.limit || thinned && len(records)+w.passedOver(a, summary, earlier, s) >= a.limit
+	}
 	for _, owed := range a.owed {
 		if !slices.Contains(summary.Answered, int(owed.shard)) || w.expired(owed.request) {
 			continue
 		}
 		for _, s := range owed.lines {
-			if !w.stopped && !a.delivered[s] && a.wants(s, summary) && (!more || !a.follows(s, a.last)) {
+			if !w.stopped && !a.delivered[s] && a.wants(s, summary) && !forNextPage(s) {
 				w.failf("promise 1: %v is %s, and lacks %.40q, saved on shard %d, which answered", a, summary.Status, s.Message, owed.shard)
 			}
 		}
 	}
 	return summary.Next
+}
+
+// passedOver counts the matching lines between two that the search has not
+// delivered. A nil after stands for the start.
+func (w *world) passedOver(a *answer, summary *api.Summary, after, before *sent) (n int) {
+	for _, s := range w.lines {
+		if !a.delivered[s] && a.wants(s, summary) && a.follows(before, s) && (after == nil || a.follows(s, after)) {
+			n++
+		}
+	}
+	return n
 }
 
 func (w *world) judgeCount(a *answer) {

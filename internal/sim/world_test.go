@@ -33,6 +33,7 @@ type world struct {
 	endings  []func() // of the faults so far
 	healing  bool
 	healedAt time.Duration
+	hasty    bool // the operator accepts a loss as soon as control offers that
 	// From servingSince on, writes must succeed and searches be complete.
 	servingSince time.Duration
 	suspect      *node // in fair weather, the one that is faulty
@@ -47,7 +48,7 @@ const never = time.Duration(1<<63 - 1)
 func newWorld(seed uint64, adjust func(*plan)) *world {
 	w := &world{
 		schedule: newSchedule(), ledger: ledger{lines: map[string]*sent{}}, watcher: newWatcher(),
-		rand: rand.New(rand.NewPCG(seed, 0)), agents: map[*process]*agent{}, servingSince: never,
+		rand: rand.New(rand.NewPCG(seed, 0)), agents: map[*process]*agent{}, servingSince: never, hasty: seed%2 == 1,
 	}
 	if w.plan = w.newPlan(); adjust != nil {
 		adjust(&w.plan)

@@ -147,11 +147,14 @@ func TestFullDisk(t *testing.T) {
 	if got := openManual(t, fs.Crash(nil)); string(got.State()) != "fits in the old log" || got.End() != 50 {
 		t.Fatalf("after a crash: state %q, end %d", got.State(), got.End())
 	}
+	if err := s.Writable(); !errors.Is(err, ErrDiskFull) {
+		t.Fatalf("in the old log: Writable = %v", err)
+	}
 	_, _, err = s.Append(testBatch(50))
 	must(t, err)
 	s.SaveState(make([]byte, 1<<20))
-	if _, err := s.Sync(); !errors.Is(err, syscall.ENOSPC) {
-		t.Fatalf("Sync = %v", err)
+	if durable, err := s.Sync(); !errors.Is(err, syscall.ENOSPC) || durable != 50 {
+		t.Fatalf("Sync = %d, %v", durable, err)
 	}
 	checkHolds(t, s, upTo(51))
 

@@ -152,6 +152,13 @@ func TestEachRuleAndItsEdge(t *testing.T) {
 			s.Lines = append(s.Lines, bytes.Replace(s.Lines[0], []byte(`"shard":0`), []byte(`"shard":1`), 1))
 			s.withoutShard1(3)
 		}},
+		"and that one answered as well": {Present, func(s *sample) {
+			s.Shards, s.Reads = 3, nil
+			s.span(history.Loss, 0, 0) // so that no read-back is due
+			s.Lines = append(s.Lines, bytes.Replace(s.Lines[0], []byte(`"shard":0`), []byte(`"shard":1`), 1))
+			s.search(slices.DeleteFunc(slices.Clone(s.sorted), func(i int) bool { return i < batchSize }),
+				changes{"status": partial, "missing": []changes{{"shard": 2, "reason": "down"}}})
+		}},
 
 		"the count": {fine, func(s *sample) { s.read(history.Question{Count: true}, nil, changes{"total": 40}) }},
 		"one more":  {Exact, func(s *sample) { s.read(history.Question{Count: true}, nil, changes{"total": 41}) }},

@@ -61,6 +61,9 @@ func (j *judge) checkLines() {
 			j.violate(Once, j.sending(at), "%v and %v have the same ID, %s", at, owner, s.id)
 		}
 		owners[s.id] = at
+		if f := &j.fates[at.batch]; !slices.Contains(f.shards, s.shard) {
+			f.shards = append(f.shards, s.shard)
+		}
 		switch known := j.known[at]; {
 		case known == nil:
 			j.known[at] = &identity{s.id, s.shard}
@@ -138,6 +141,6 @@ func (j *judge) owed(l *history.Line, a *answer, sent time.Duration) bool {
 	if a.summary.Status == complete {
 		return true
 	}
-	known := j.known[placeOf(l)]
-	return f.oneShard() && known != nil && slices.Contains(a.summary.Answered, known.shard)
+	holders := f.holders(j.known[placeOf(l)])
+	return len(holders) > 0 && !slices.ContainsFunc(holders, func(shard int) bool { return !slices.Contains(a.summary.Answered, shard) })
 }

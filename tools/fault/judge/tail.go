@@ -46,9 +46,12 @@ func (j *judge) checkTail() {
 		if _, came := shown[placeOf(l)]; came || f.saved == never || f.sent < j.Rounds[0].At || !history.Tailed.Matches(l) || skipped[l.Batch] {
 			continue
 		}
-		announced := slices.Max(lastGap)
-		if f.oneShard() && known != nil {
-			announced = lastGap[known.shard]
+		var announced time.Duration
+		holders := f.holders(known)
+		for shard, at := range lastGap {
+			if len(holders) == 0 || slices.Contains(holders, shard) {
+				announced = max(announced, at)
+			}
 		}
 		if skipped[l.Batch] = true; announced < f.sent {
 			j.violate(Tail, history.Period{From: f.sent, To: f.saved}, "%v was skipped with no gap (%d attempts, ID and shard %v)", placeOf(l), f.attempts, known)

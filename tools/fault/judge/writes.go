@@ -22,13 +22,21 @@ type fate struct {
 	attempts    int
 	// copied is set if any one of its lines has come from two shards.
 	copied bool
+	// shards lists all that any of its lines has come from.
+	shards []int
 }
 
-// oneShard reports whether there is no sign that the batch went to two shards:
-// a second attempt, a wait for a shard that is down, or a copy that was seen.
-// The shard that a copy came from need not be the one that saved it.
-func (f fate) oneShard() bool {
-	return f.attempts == 1 && f.saved-f.sent < 900*time.Millisecond && !f.copied
+// holders lists shards of which one saved a line of the batch. It is empty if the
+// batch may lie where no reply has shown it: after a second attempt, or a wait
+// for a shard that is down.
+func (f fate) holders(line *identity) []int {
+	switch {
+	case line == nil || f.attempts > 1 || f.saved-f.sent >= 900*time.Millisecond:
+		return nil
+	case f.copied: // the copy that a reply shows need not be the one that was saved
+		return f.shards
+	}
+	return []int{line.shard}
 }
 
 func (j *judge) checkWrites(available bool) {

@@ -3,6 +3,7 @@ package rig
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -41,8 +42,8 @@ type Member struct {
 	exited  chan struct{}
 	// leaving is set while an exit is expected.
 	leaving atomic.Bool
-	// MayCrash is set while no exit is held against the member.
-	MayCrash atomic.Bool
+	// MayExitFull is set while the member may exit, if it says that its disk is full.
+	MayExitFull atomic.Bool
 }
 
 func (m *Member) String() string { return m.Name }
@@ -114,6 +115,10 @@ func (m *Member) Start() error {
 		return err
 	}
 	defer log.Close()
+	logged, err := log.Seek(0, io.SeekEnd)
+	if err != nil {
+		return err
+	}
 	cmd := exec.Command(m.cluster.Program, m.args...)
 	threads := 2
 	if m.Role == Gateway {
@@ -132,11 +137,20 @@ func (m *Member) Start() error {
 	go func() {
 		defer close(exited)
 		err := cmd.Wait()
-		if panicked := cmd.ProcessState.ExitCode() == 2; (panicked || !m.leaving.Load()) && !m.MayCrash.Load() {
+		if panicked := cmd.ProcessState.ExitCode() == 2; (panicked || !m.leaving.Load()) && !m.exitedFull(logged) {
 			m.crashed(fmt.Sprintf("exited by itself (%v)", err))
 		}
 	}()
 	return nil
+}
+
+// exitedFull reports whether the process, whose log began at an offset, may blame a full disk, and does.
+func (m *Member) exitedFull(offset int64) bool {
+	if !m.MayExitFull.Load() {
+		return false
+	}
+	log, err := os.ReadFile(m.file(".log"))
+	return err == nil && strings.Contains(string(log[offset:]), syscall.ENOSPC.Error())
 }
 
 func (m *Member) crashed(how string) {

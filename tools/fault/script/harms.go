@@ -157,7 +157,7 @@ var flippedBits = harm{name: "flipped-bits", effect: stops, destroys: true, appl
 
 var fullDisk = harm{name: "full-disk", effect: blocks, isolated: true, apply: func(h *harming) func() {
 	// etcd ends its process when it cannot write. A service manager would start it again.
-	h.all(func(m *rig.Member) { m.MayCrash.Store(m.Role == rig.Control) })
+	h.all(func(m *rig.Member) { m.MayExitFull.Store(m.Role == rig.Control) })
 	frees := make(chan func() error, len(h.victims))
 	h.all(func(m *rig.Member) {
 		free, err := m.FillDisk()
@@ -172,7 +172,7 @@ var fullDisk = harm{name: "full-disk", effect: blocks, isolated: true, apply: fu
 			h.check(free())
 		}
 		h.sleep(100 * time.Millisecond)
-		h.all(func(m *rig.Member) { m.MayCrash.Store(false) })
+		h.all(func(m *rig.Member) { m.MayExitFull.Store(false) })
 	}
 }}
 

@@ -24,19 +24,32 @@ const (
 
 // overload measures what the cluster can serve, and then offers three times that.
 // One role shares a single core meanwhile, so that the tool can outrun it.
-func overload(work string, bottleneck rig.Role, job func(*traffic.Traffic, *rand.Rand) (served, refused bool)) Scene {
+func overload(work string, bottleneck rig.Role, capacity measure, job func(*traffic.Traffic, *rand.Rand) (served, refused bool)) Scene {
 	return Scene{Name: fmt.Sprintf("overload-%s-%ss", work, bottleneck), weight: 1, play: func(d *Director) {
-		d.overload(fmt.Sprintf("%s, with the %ss on one core", work, bottleneck), bottleneck, func(r *rand.Rand) (bool, bool) { return job(d.t, r) })
+		d.overload(fmt.Sprintf("%s, with the %ss on one core", work, bottleneck), bottleneck, capacity, func(r *rand.Rand) (bool, bool) { return job(d.t, r) })
 	}}
 }
 
-func (d *Director) overload(name string, bottleneck rig.Role, job traffic.Job) {
+// A measure finds how many jobs a second the cluster serves.
+type measure func(*Director, traffic.Job) float64
+
+// lasting is the rate once the buffers are full.
+func lasting(d *Director, job traffic.Job) float64 {
+	d.t.Saturate(d.ctx, job, saturators, 10*time.Second)
+	return d.t.Saturate(d.ctx, job, saturators, floodFor)
+}
+
+// burst is the rate while buffers fill, which for ingest is a few times as high.
+func burst(d *Director, job traffic.Job) float64 {
+	return max(d.t.Saturate(d.ctx, job, saturators/4, 4*time.Second), d.t.Saturate(d.ctx, job, saturators, 4*time.Second))
+}
+
+func (d *Director) overload(name string, bottleneck rig.Role, measured measure, job traffic.Job) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(runtime.NumCPU()))
 	d.sleep(10 * time.Second) // for lines to search
 	endOutage := d.t.Begin(history.Span{Kind: history.Outage})
 	release := d.confine(bottleneck)
-	d.t.Saturate(d.ctx, job, saturators, 10*time.Second) // buffers take a burst at a rate that cannot last
-	capacity := d.t.Saturate(d.ctx, job, saturators, floodFor)
+	capacity := measured(d, job)
 	endFault := d.fault("%s, at %d times the capacity of %.0f requests a second", name, overloadFactor, capacity)
 	flood := d.t.Flood(d.ctx, job, overloadFactor*capacity, floodFor)
 	endFault()

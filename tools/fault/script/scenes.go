@@ -89,10 +89,12 @@ func allScenes() (scenes []Scene) {
 		Scene{Name: "lose/lagging-survivor", weight: 6, isolated: true, play: (*Director).loseOneCopy},
 		Scene{Name: "lose/two-disks", weight: 80, isolated: true, last: true, play: (*Director).loseTwoDisks},
 		// These take all the CPU that they can get, so "*/*" leaves them out.
-		overload("ingest", rig.Node, (*traffic.Traffic).FloodWrite),
-		overload("ingest", rig.Gateway, (*traffic.Traffic).FloodWrite),
-		overload("search", rig.Node, (*traffic.Traffic).FloodScan),
-		overload("search", rig.Gateway, (*traffic.Traffic).FloodSearch),
+		overload("ingest", rig.Node, lasting, (*traffic.Traffic).FloodWrite),
+		overload("ingest", rig.Gateway, lasting, (*traffic.Traffic).FloodWrite),
+		overload("burst", rig.Node, burst, (*traffic.Traffic).FloodWrite),
+		overload("burst", rig.Gateway, burst, (*traffic.Traffic).FloodWrite),
+		overload("search", rig.Node, lasting, (*traffic.Traffic).FloodScan),
+		overload("search", rig.Gateway, lasting, (*traffic.Traffic).FloodSearch),
 	)
 }
 

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 )
 
 // Patch replaces the one occurrence of Old in a source file. In New, $0 stands for Old.
@@ -17,9 +18,15 @@ type Patch struct {
 	Old, New string
 }
 
+// building makes builds take turns. A patch under $GOROOT recompiles nearly
+// everything, and the next build then finds that work in the cache.
+var building sync.Mutex
+
 // Build compiles the module around the working directory into dir, and returns
 // the program's path. The patches go into a build overlay: no source is changed.
 func Build(dir string, patches []Patch) (string, error) {
+	building.Lock()
+	defer building.Unlock()
 	root, sources, err := Apply(patches)
 	if err != nil {
 		return "", err

@@ -45,25 +45,48 @@ func statusLine(conn net.Conn) string {
 	return line
 }
 
-func TestConnectionLimit(t *testing.T) {
+func TestConnectionLimits(t *testing.T) {
 	const limit = 16384
 	var files unix.Rlimit
 	if _ = unix.Getrlimit(unix.RLIMIT_NOFILE, &files); files.Cur < limit+2048 {
 		t.Skipf("a process may open only %d files", files.Cur)
 	}
 	c := startCapped(t)
+	c.halfSend(t)
 	c.try(t, "connections", func(t *testing.T) {
-		for i := range limit + 1 {
+		for i := 0; ; i++ {
 			status := statusLine(c.open(t, fmt.Sprint("127.0.1.", 1+i%200), requestHead("GET /healthz", 0)))
 			if strings.Contains(status, "503") && i > limit-10 { // the harness holds a few
-				return
-			} else if !strings.Contains(status, "200") {
+				break
+			} else if !strings.Contains(status, "200") || i == limit {
 				t.Fatalf("connection %d got %q", i, status)
 			}
 		}
-		t.Error("none was refused")
+		if status := statusLine(c.open(t, "127.0.0.3", requestHead("GET /healthz", 0))); !strings.Contains(status, "200") {
+			t.Errorf("an address with no connection got %q", status)
+		}
 	})
 	c.WaitHealthy()
+}
+
+// halfSend tries more than the memory cap could hold. It is no test of its own,
+// since two that run at once would need more open files than many machines allow.
+func (c *capped) halfSend(t *testing.T) {
+	for _, trial := range []struct {
+		name, text string
+		count      int
+	}{
+		{"headers", "GET /healthz HTTP/1.1\r\nHost: localhost\r\nX: " + strings.Repeat("x", 120<<10), 4000},
+		{"forms", requestHead("POST /api/v1/search", mib) + strings.Repeat("x", mib-1), 2000},
+	} {
+		c.try(t, trial.name, func(t *testing.T) {
+			for range trial.count {
+				_, _ = io.WriteString(c.open(t, "127.0.0.2", ""), trial.text) // the gateway may close it
+			}
+			c.send(t, c.http, form("search", 200, `"complete"`, "q", repeatEach("term%05d OR ", 1000)+"t"))
+			c.send(t, c.http, probe{ingestPath, "", logLines(mib), 200, `"accepted":1024`})
+		})
+	}
 }
 
 func TestSlowClientsAreCutOff(t *testing.T) {

@@ -24,14 +24,14 @@ func routes(env *member.Env, maps *agent.Agent, searches *search.Service, sender
 	explore.Routes(api, searches)
 	maps.Routes(api)
 	web.Routes(api)
-	small := http.MaxBytesHandler(api, maxFormBytes)
+	small := member.LetInWhole(http.MaxBytesHandler(api, maxFormBytes))
 
 	scoped := http.NewServeMux()
 	env.StatusRoutes(scoped)
-	scoped.Handle(backup.Prefix, env.Guard.Wrap(creds.Admin, backup.Gateway{Maps: maps, Security: env.Security}.Handler()))
+	scoped.Handle(backup.Prefix, env.Guard.Wrap(creds.Admin, member.LetIn(backup.Gateway{Maps: maps, Security: env.Security}.Handler())))
 	scoped.Handle("/api/v1/admin/", env.Guard.Wrap(creds.Admin, small))
 	scoped.Handle("/", env.Guard.Wrap(creds.Search, small))
-	ingesting := env.Guard.Wrap(creds.Ingest, senders)
+	ingesting := env.Guard.Wrap(creds.Ingest, member.LetIn(senders))
 
 	return env.Guard.Wrap(guard.Anyone, web.Public(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if intake.Handles(r) {

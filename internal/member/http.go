@@ -1,14 +1,15 @@
 package member
 
 import (
+	"context"
+	"crypto/tls"
+	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/net/netutil"
 
 	"github.com/shardlight/shardlight/internal/guard"
 )
@@ -23,28 +24,27 @@ const (
 )
 
 // ServeHTTP serves handler on listener, over TLS if the member has credentials.
-// Past maxConnections it answers 503 and hangs up. The caller closes the
-// server. The channel gives the reason that it stopped.
+// Past maxConnections a newcomer displaces a connection of the address that has
+// most, or else gets 503. Until LetIn or LetInWhole, a connection may be closed
+// for the memory that its request takes. The caller closes the server. The
+// channel gives the reason that it stopped.
 func (e *Env) ServeHTTP(listener net.Listener, maxConnections int, handler http.Handler) (*http.Server, <-chan error) {
-	var open atomic.Int64
 	server := &http.Server{
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(e.Log.Handler(), slog.LevelDebug),
-		ConnState: func(_ net.Conn, state http.ConnState) {
-			switch state {
-			case http.StateNew:
-				open.Add(1)
-			case http.StateClosed, http.StateHijacked:
-				open.Add(-1)
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			if secure, ok := conn.(*tls.Conn); ok {
+				conn = secure.NetConn()
 			}
+			return context.WithValue(ctx, guestKey{}, conn)
 		},
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if r.ContentLength != 0 {
 				_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout)) // fails only once closed
 			}
-			if open.Load() > int64(maxConnections) {
+			if guestOf(r).surplus != nil {
 				w.Header().Set("Connection", "close")
 				guard.Refuse(w, r, &guard.Refusal{Status: http.StatusServiceUnavailable, Text: fmt.Sprintf("this port has its limit of %d connections", maxConnections)})
 				return
@@ -52,8 +52,7 @@ func (e *Env) ServeHTTP(listener net.Listener, maxConnections int, handler http.
 			handler.ServeHTTP(w, r)
 		}),
 	}
-	// The margin is for connections that are only there to be refused.
-	listener = netutil.LimitListener(listener, maxConnections+maxConnections/8)
+	listener = newCrowd(listener, maxConnections)
 	stopped := make(chan error, 1)
 	go func() {
 		if e.Credentials == nil {
@@ -64,4 +63,52 @@ func (e *Env) ServeHTTP(listener net.Listener, maxConnections int, handler http.
 		stopped <- server.ServeTLS(listener, "", "")
 	}()
 	return server, stopped
+}
+
+type guestKey struct{}
+
+func guestOf(r *http.Request) *guest { return r.Context().Value(guestKey{}).(*guest) }
+
+// LetIn is for authorised requests whose handler bounds its own memory. They no
+// longer count against the port's memory for half-sent requests.
+func LetIn(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		defer guestOf(r).letIn()()
+		next.ServeHTTP(w, r)
+	})
+}
+
+// LetInWhole is LetIn from the moment that next has read all of the body.
+func LetInWhole(next http.Handler) http.Handler {
+	bodiless := LetIn(next)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.ContentLength == 0 {
+			bodiless.ServeHTTP(w, r)
+			return
+		}
+		body := &arrivingBody{ReadCloser: r.Body, guest: guestOf(r)}
+		defer func() {
+			if body.done != nil {
+				body.done()
+			}
+		}()
+		watched := *r
+		watched.Body = body
+		next.ServeHTTP(w, &watched)
+	})
+}
+
+// arrivingBody lets its request in when it ends.
+type arrivingBody struct {
+	io.ReadCloser
+	guest *guest
+	done  func()
+}
+
+func (b *arrivingBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if errors.Is(err, io.EOF) && b.done == nil {
+		b.done = b.guest.letIn()
+	}
+	return n, err
 }

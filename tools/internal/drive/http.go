@@ -112,7 +112,16 @@ func refusal(response *http.Response) error {
 	return fmt.Errorf("%s: %q", response.Status, bytes.TrimSpace(text))
 }
 
-// Ask takes the gateways in turn, and goes on to the next if one cannot be reached.
+// jobGateway is the key of a gatewayChoice in a job's context. A job's requests
+// share a gateway, as those of an engineer's page do.
+type jobGateway struct{}
+
+type gatewayChoice struct {
+	sync.Once
+	gateway int
+}
+
+// Ask gives the gateways a job each in turn, and goes on to the next if one cannot be reached.
 func (s *HTTPStore) Ask(run context.Context, q oracle.Question, bytesPerSecond int) oracle.Answer {
 	ctx, cancel := context.WithTimeout(run, q.Timeout+replyGrace)
 	defer cancel()
@@ -134,8 +143,8 @@ func (s *HTTPStore) Ask(run context.Context, q oracle.Question, bytesPerSecond i
 
 func (s *HTTPStore) ask(ctx context.Context, a *oracle.Answer, bytesPerSecond int) error {
 	path, form := s.dialect.request(&a.Question)
-	for tries := 1; ; tries++ {
-		gateway := s.nextGateway()
+	gateway := s.firstGateway(ctx)
+	for tries := 1; ; tries, gateway = tries+1, s.nextGateway() {
 		response, err := s.do(ctx, s.client, http.MethodGet, gateway, path+"?"+form.Encode(), http.Header{}, nil)
 		if err != nil {
 			s.shunnedUntil[gateway].Store(now() + int64(shunFor))
@@ -155,6 +164,15 @@ func (s *HTTPStore) ask(ctx context.Context, a *oracle.Answer, bytesPerSecond in
 		}
 		return s.dialect.read(a, &timedReader{ctx, response.Body, a, bytesPerSecond})
 	}
+}
+
+func (s *HTTPStore) firstGateway(ctx context.Context) int {
+	choice, ok := ctx.Value(jobGateway{}).(*gatewayChoice)
+	if !ok {
+		return s.nextGateway()
+	}
+	choice.Do(func() { choice.gateway = s.nextGateway() })
+	return choice.gateway
 }
 
 func (s *HTTPStore) nextGateway() (gateway int) {

@@ -26,6 +26,7 @@ const (
 
 // Run asks the job's questions, and fills in the answers.
 func (j *Job) Run(ctx context.Context, store Store) {
+	ctx = context.WithValue(ctx, jobGateway{}, new(gatewayChoice))
 	var wg sync.WaitGroup
 	for i := range j.Answers {
 		wg.Go(func() { j.Answers[i] = store.Ask(ctx, j.Answers[i].Question, 0) })

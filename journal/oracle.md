@@ -46,7 +46,7 @@ is now 0.24 µs; the largest share, 0.6 µs, goes to substrings and expressions,
 - It shares no code with the query package. The tests' fake gateway uses that package, so each checks the other, on every shape of line.
 - Fifteen faults are planted in that gateway, such as a line dropped, repeated, altered or moved by a nanosecond, and a count in the wrong bucket. Each must be reported.
 - It passed VictoriaLogs, written by other people, on every kind of search at the first try.
-- It then failed VictoriaLogs on lines whose field names never repeat, and was right. In a repeat by hand the peer kept 39,508 of 49,890 acknowledged lines, and logged that it ignores rows past 2,000 names in a block.
+- It then failed VictoriaLogs on lines whose field names never repeat, and was right. In a repeat without the tool the peer kept 39,508 of 49,890 acknowledged lines, and logged that it ignores rows past 2,000 names in a block.
 
 ## Two clocks
 

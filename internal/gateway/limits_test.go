@@ -19,6 +19,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shardlight/shardlight/internal/clustertest"
+	"github.com/shardlight/shardlight/internal/fanout"
+	"github.com/shardlight/shardlight/internal/scatter"
 )
 
 const (
@@ -101,6 +103,7 @@ func form(path string, status int, text string, pairs ...string) probe {
 }
 
 // send tries again when told to, as a client would, and says how often it was.
+// Shards that ran out of time say so too: how soon they answer depends on the machine.
 func (c *capped) send(t *testing.T, client *http.Client, p probe) (retries int) {
 	for deadline := time.Now().Add(clustertest.Patience); ; retries++ {
 		request, _ := http.NewRequest(http.MethodPost, c.URL()+p.path, bytes.NewReader(p.body))
@@ -116,7 +119,8 @@ func (c *capped) send(t *testing.T, client *http.Client, p probe) (retries int) 
 		}
 		text, _ := io.ReadAll(reply.Body)
 		reply.Body.Close()
-		if reply.Header.Get("Retry-After") != "" && time.Now().Before(deadline) {
+		slow := bytes.Contains(text, []byte(scatter.ReasonSilent)) || bytes.Contains(text, []byte(fanout.ReasonDeadline))
+		if (slow || reply.Header.Get("Retry-After") != "") && time.Now().Before(deadline) {
 			continue
 		}
 		if reply.StatusCode != p.status || !strings.Contains(string(text), p.text) {

@@ -124,7 +124,6 @@ func TestBroadSearchesLeaveRoomForNarrowOnes(t *testing.T) {
 // A reader who takes nothing holds bounded memory and no seat. Others are
 // refused only for want of memory, and the deadline frees it.
 func TestSlowReaderIsBoundedAndCutOff(t *testing.T) {
-	t.Parallel()
 	r := newRig(t, rigConfig{shards: 2, config: Config{MemoryBytes: 3 << 20}})
 	r.fill(4000, strings.Repeat("a long line ", 500))
 	a := r.service.admission

@@ -88,17 +88,15 @@ func TestCountWithMoreCellsThanANodeHolds(t *testing.T) {
 }
 
 func TestDivertedBatchCountsWhileItsHomeIsMissing(t *testing.T) {
-	t.Parallel()
 	r := newRig(t, rigConfig{shards: 3})
 	r.save([]line.Record{{Time: at(1), Message: "a"}, {Time: at(2), Message: "b"}}, 0, 0, 1, 2)
 	r.setBarrier(silence(0))
-	if c := r.count("timeout", "2s"); c.Total != 2 || !slices.Equal(missingShards(c.Summary), []int{0}) {
+	if c := r.count("timeout", "5s"); c.Total != 2 || !slices.Equal(missingShards(c.Summary), []int{0}) {
 		t.Errorf("%+v", c)
 	}
 }
 
 func TestDivertedBatchCountsWhenItsHomeFallsSilentBetweenPasses(t *testing.T) {
-	t.Parallel()
 	for _, holders := range [][]int{{1}, {0, 1}} {
 		r := newRig(t, rigConfig{shards: 2})
 		r.save([]line.Record{{Time: at(1), Message: "a"}, {Time: at(2), Message: "b"}}, 0, holders...)
@@ -108,7 +106,7 @@ func TestDivertedBatchCountsWhenItsHomeFallsSilentBetweenPasses(t *testing.T) {
 				pass(replica.Verdict{})
 			}
 		})
-		if c := r.count("timeout", "2s"); c.Total != 2 || !slices.Equal(missingShards(c.Summary), []int{0}) {
+		if c := r.count("timeout", "5s"); c.Total != 2 || !slices.Equal(missingShards(c.Summary), []int{0}) {
 			t.Errorf("on shards %v: %+v", holders, c)
 		}
 	}

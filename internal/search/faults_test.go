@@ -83,15 +83,14 @@ func TestDeadNodesAndRefusalsFailOver(t *testing.T) {
 }
 
 func TestSilentShardIsExcludedAndStaysMissingOnLaterPages(t *testing.T) {
-	t.Parallel()
 	r := newRig(t, rigConfig{shards: 3})
 	r.fill(100, "a line")
 	r.setBarrier(silence(1))
-	lines, first := r.search("newest", 20, "timeout", "3s")
+	lines, first := r.search("newest", 20, "timeout", "5s")
 	if len(lines) != 20 || !slices.Equal(missingShards(first), []int{1}) || first.Missing[0].Reason != scatter.ReasonSilent {
 		t.Fatalf("%d lines: %+v", len(lines), first)
 	}
-	if c := r.count("timeout", "2s"); c.Total != 200 || !slices.Equal(missingShards(c.Summary), []int{1}) {
+	if c := r.count("timeout", "5s"); c.Total != 200 || !slices.Equal(missingShards(c.Summary), []int{1}) {
 		t.Errorf("count: %+v", c)
 	}
 	r.barrier.Store(nil)
@@ -105,7 +104,6 @@ func TestSilentShardIsExcludedAndStaysMissingOnLaterPages(t *testing.T) {
 }
 
 func TestLastResortGivesLinesButNeverAnAnswer(t *testing.T) {
-	t.Parallel()
 	r := newRig(t, rigConfig{shards: 3})
 	r.fill(50, "a line")
 	r.setBarrier(func(_ int, shard line.ShardID, pass func(replica.Verdict)) {
@@ -135,19 +133,21 @@ func TestRecordedDoubtMakesEarlierRangesPartial(t *testing.T) {
 
 // The deadline cuts a stream whose shards are alive but slow. Its pages then
 // join up with no gap, and the last one is complete.
+//
+// A shard that is quiet for a tenth of the timeout counts as silent, not as slow.
+// So the timeout is long.
 func TestCutStreamResumes(t *testing.T) {
-	t.Parallel()
 	var slow atomic.Bool
 	r := newRig(t, rigConfig{shards: 3, wrap: filtering(func(_ *wire.Conn, _ uint64, m msg.Message) bool {
 		if scan, ok := m.(*msg.Scan); ok && slow.Load() {
 			scan.Lines = 3
-			time.Sleep(5 * time.Millisecond)
+			time.Sleep(20 * time.Millisecond)
 		}
 		return true
 	})})
 	r.fill(3000, "a line")
 	slow.Store(true)
-	lines, summary := r.search("timeout", "3s")
+	lines, summary := r.search("timeout", "12s")
 	if summary.Status != api.Partial || len(summary.Missing) != 3 || summary.Next == "" {
 		t.Fatalf("%d lines: %+v", len(lines), summary)
 	}

@@ -45,6 +45,9 @@ type barrier func(node int, shard line.ShardID, pass func(replica.Verdict))
 
 // rig is a gateway and three nodes in one process, over real sockets. The
 // nodes share one store a shard, and the test plays their barriers.
+//
+// A test that waits out a deadline is not parallel: beside the others, its
+// healthy shards can be starved for long enough to be given up too.
 type rig struct {
 	t       fatal
 	service *Service

@@ -42,12 +42,14 @@ func identify(record drive.Record) uint64 {
 type checkOptions struct {
 	out   string
 	since time.Time
+	ahead time.Duration
 	slack time.Duration
 }
 
 func (o *checkOptions) register(flags *pflag.FlagSet) {
 	flags.StringVar(&o.out, "out", ".", "the directory for the results")
-	flags.DurationVar(&o.slack, "slack", 100*time.Millisecond, "how far the feeders' and searchers' clocks may disagree")
+	flags.DurationVar(&o.ahead, "feeders-ahead", 0, "how far the feeders' clocks were ahead of the searchers'; negative if behind")
+	flags.DurationVar(&o.slack, "slack", 100*time.Millisecond, "how far the clocks may disagree beyond that")
 	unixFlag(flags, &o.since, "since", "leave out the live runs that began before this")
 }
 
@@ -62,7 +64,7 @@ func (o *checkOptions) read(paths []string) (drive.Record, error) {
 }
 
 func (o *checkOptions) pass(ctx context.Context, record drive.Record, part drive.Part) (tallyFile, error) {
-	pass := oracle.Pass{Slack: o.slack, Part: part.Index, Parts: max(1, part.Count)}
+	pass := oracle.Pass{Ahead: o.ahead, Slack: o.slack, Part: part.Index, Parts: max(1, part.Count)}
 	tallies, lines, err := pass.Run(ctx, record.Ledgers, record.Answers())
 	return tallyFile{pass, identify(record), lines, tallies}, err
 }

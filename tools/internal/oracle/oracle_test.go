@@ -70,16 +70,19 @@ func TestInFlight(t *testing.T) {
 	for _, c := range []struct {
 		batches []int
 		status  Status
-		slack   time.Duration
+		pass    Pass
 		right   bool
 	}{
-		{[]int{saved}, Complete, 0, true},
-		{[]int{saved, inFlight}, Complete, 0, true},
-		{[]int{inFlight}, Complete, 0, false},
-		{[]int{inFlight}, Partial, 0, true},
-		{[]int{inFlight}, Complete, time.Second, true},
-		{[]int{saved, inFlight, unsent}, Complete, 0, false},
-		{[]int{saved, inFlight, inFlight}, Partial, 0, false},
+		{[]int{saved}, Complete, Pass{}, true},
+		{[]int{saved, inFlight}, Complete, Pass{}, true},
+		{[]int{inFlight}, Complete, Pass{}, false},
+		{[]int{inFlight}, Partial, Pass{}, true},
+		{[]int{inFlight}, Complete, Pass{Slack: time.Second}, true},
+		{[]int{saved, inFlight, unsent}, Complete, Pass{}, false},
+		{[]int{saved, inFlight, inFlight}, Partial, Pass{}, false},
+		// A feeder's fast clock moves both bounds: it allows more, and demands more.
+		{[]int{saved, inFlight, unsent}, Complete, Pass{Ahead: time.Second}, true},
+		{[]int{saved}, Complete, Pass{Ahead: time.Second}, false},
 	} {
 		var lines []Stamp
 		for _, i := range c.batches {
@@ -90,7 +93,7 @@ func TestInFlight(t *testing.T) {
 		search.SetLines(lines)
 		count.Count, count.Lines, count.Buckets = true, search.Lines, []Bucket{{Count: search.Lines}}
 		answers := []*Answer{&search, &count}
-		tallies, _, err := Pass{Slack: c.slack}.Run(t.Context(), []Ledger{ledger}, answers)
+		tallies, _, err := c.pass.Run(t.Context(), []Ledger{ledger}, answers)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -99,7 +102,7 @@ func TestInFlight(t *testing.T) {
 		}
 		// A count cannot tell which lines it counted, so it is known by its bounds.
 		want := Bounds{int64(len(batches[saved])), int64(len(batches[saved]) + len(batches[inFlight]))}
-		if got := tallies[1].Buckets[0].Bounds; c.slack == 0 && got != want {
+		if got := tallies[1].Buckets[0].Bounds; c.pass == (Pass{}) && got != want {
 			t.Errorf("a count's bounds are %v, want %v", got, want)
 		}
 	}

@@ -17,8 +17,8 @@ import (
 
 // Pass says how to run over the lines.
 type Pass struct {
-	// Slack is how far the feeders' and searchers' clocks may disagree.
-	Slack time.Duration
+	// The feeders' clocks are Ahead of the searchers', give or take Slack.
+	Ahead, Slack time.Duration
 	// Part, from 0, of Parts picks a stretch of the logs. With Parts 0 it is all.
 	Part, Parts int
 }
@@ -45,7 +45,7 @@ func (p Pass) Run(ctx context.Context, ledgers []Ledger, answers []*Answer) ([]T
 	var next atomic.Int64
 	var wg sync.WaitGroup
 	for i := range workers {
-		w := &worker{slack: int64(p.Slack), index: x, tallies: make([]*Tally, len(answers)), spans: make([]spans, len(groups))}
+		w := &worker{ahead: int64(p.Ahead), slack: int64(p.Slack), index: x, tallies: make([]*Tally, len(answers)), spans: make([]spans, len(groups))}
 		workers[i] = w
 		wg.Go(func() {
 			for n := next.Add(1); n <= int64(len(tasks)) && ctx.Err() == nil; n = next.Add(1) {
@@ -90,6 +90,7 @@ func (p Pass) tasks(ledgers []Ledger) []task {
 type spans map[string][]int64
 
 type worker struct {
+	ahead   int64
 	slack   int64
 	index   *index
 	tallies []*Tally // by answer
@@ -110,7 +111,7 @@ func (w *worker) run(t task) {
 		if sent == Never {
 			continue
 		}
-		w.sent, w.acked = sent-w.slack, acked+w.slack
+		w.sent, w.acked = sent-w.ahead-w.slack, acked-w.ahead+w.slack
 		w.batch.Reset()
 		t.logs.Append(&w.batch, sender, t.slot)
 		w.lines += int64(len(w.batch.Records))

@@ -118,7 +118,11 @@ func (c *Cluster) node(n *shardmap.Node) *scatter.Node {
 	if known := c.nodes[n.Address]; known != nil {
 		return known
 	}
-	return &scatter.Node{Name: n.Name, Link: c.pool.Link(n.Address)}
+	node := &scatter.Node{Name: n.Name, Link: c.pool.Link(n.Address)}
+	if c.view.Load() != nil { // it is new, or was dropped from its shards while it was down
+		node.SetCold()
+	}
+	return node
 }
 
 func (c *Cluster) replicas(shard line.ShardID) []*scatter.Node {

@@ -20,7 +20,7 @@ type Node struct {
 	waitingSince atomic.Int64 // when it last spoke or was first asked; 0 if it owes nothing
 	losses       atomic.Int32 // races lost in a row
 	shunnedUntil atomic.Int64
-	away         atomic.Bool // its connection has closed since it was last weighed
+	away         atomic.Bool // SetCold has yet to take effect
 	coldUntil    atomic.Int64
 }
 
@@ -29,9 +29,12 @@ func (n *Node) SetUp(up bool) {
 	n.inFlight.Store(0)
 	n.waitingSince.Store(0)
 	if wasUp := n.up.Swap(up); wasUp && !up {
-		n.away.Store(true)
+		n.SetCold()
 	}
 }
+
+// SetCold has the node passed over for a while, from when it is next connected.
+func (n *Node) SetCold() { n.away.Store(true) }
 
 // Heard notes a reply, whether or not its search still wants it. Each request
 // gets one that is final.

@@ -1,0 +1,78 @@
+# Getting to 600 nodes on separate machines
+
+[docs/scale.md](../docs/scale.md) has the result. This is what the runs before and after it taught.
+Every figure is from one run, on 8-core virtual machines joined by software tunnels, with TLS.
+
+## The rehearsals
+
+60 nodes, ten to a machine, 3.6 million lines a shard, 50 jobs a second, 1% of requests stalling.
+
+| commit | p50, p99 ms | what it showed |
+| --- | --- | --- |
+| `351f4ef`, 512 MiB of cache | 32, 159 | Nodes used 0.13 cores each, so the tail was not load |
+| `8629785`, 768 MiB | 23, 52 | After `9461969`. A restarted machine then gave 1,027 ms, and a zone cut just after it 1,753 |
+| `9068405`, 768 MiB | 23, 49 | Warming on start (`c096737`) alone did not help a restart: 1,539 ms |
+
+We guessed that first-time queries made the first tail. Listing the slow jobs showed otherwise: most were the *count* of
+a query asked dozens of times already, with exactly one hedge. The hedge went to a replica that had never been searched, and
+paid 100 to 200 ms to load blocks and build sketches. Benchmarks on a warm shard had hidden this. `9461969` builds sketches
+when a block is sealed, and fits three replicas in the cache. The cache grew in the same step, so we cannot say how much
+of the gain is which.
+
+In the last rehearsal one of a zone's two machines was destroyed. Each copy fitted the other's disk, but thirty together
+filled it. The zone cut that followed then left shards with one writable replica: acknowledgements took up to 23 s, and
+50 jobs were partial. None of 40,978 answers was wrong. `27447f8` counts copies against their machine.
+
+## Returning nodes
+
+A node that has just restarted is proven in under a second, and cold for a few. `c89c827` passed over a node for 15 s after its
+connection returned, and we expected that to end the spike. The full-size run still had one, of 1,219 ms. Control drops a
+silent node from its shards within seconds, so the gateway forgot it, and met it again as a stranger. `390cf50` treats
+a node that is new to the map as cold too.
+
+To compare them, two gateways searched the same 30 nodes at once, 25 jobs a second each, while each of three machines
+lost power for 6 s in turn:
+
+| gateway | p99 in each of the three returns, ms | p99 over all | worst |
+| --- | --- | --- | --- |
+| `c21ea8e` | 966, 639, 702 | 685 | 1,630 |
+| `390cf50` | 52, 47, 62 | 56 | 678 |
+
+A few jobs were still slow. A hedge may go to the cold node, which would explain them.
+
+## Why 600 nodes take 70 ms, and 60 take 23
+
+The full-size run was at `38cc4d2`. Cutting off a zone made it *faster*, 51 ms against 70, so we first suspected slow machines
+in that zone. Traces did not bear that out: a different machine was last each time, and an empty query on an idle cluster still took
+30 to 40 ms to hear from 98% of the shards. A bare echo took 7 ms over 59 connections and 28 ms over 590. So each
+connection costs about 40 µs, probably in the gateway's virtual network card, against 5 µs on loopback. We did not establish why
+the zone cut helped.
+
+| tried | p50, p99 ms |
+| --- | --- |
+| 7 gateways, all taking lines too | 70, 154 |
+| 6 gateways that only search | 61, 131 |
+| the same, with a job's search and count sent to one gateway (`093aee7`) | 58, 128 |
+
+The first row is the result that we quote, since it is the one that went through the faults.
+
+[merge.md](merge.md) rejects a second level of mergers because the gateway's CPU is not the limit. Its packets are, on
+this network. A relay in each machine or rack would cut a gateway's 600 packets to 60, for one more hop of about 3 ms.
+That is the next thing to build. It was not tried.
+
+## A false alarm
+
+The first check of the full-size run called 1,099 of 40,824 answers wrong. All had the same flaw: lines that, by the
+feeders' records, were sent only after the reply ended. They grew commoner as the run went on, and were commonest
+when replies were quickest. That suggested clocks. The feeders' machines were gone by then, but three that had started with
+them were 124, 131 and 148 ms ahead of the searcher, and the check allows 100.
+
+A wider slack would have excused missing lines too. `c21ea8e` adds an offset instead, which moves both bounds: it allows lines
+sent up to 135 ms later, and demands those acknowledged up to 135 ms later. With it, the same records have no wrong answer, among 95,688
+from that cluster. The offset is inferred from neighbours, some minutes after the run. The load tool should measure it itself.
+
+## Power loss
+
+`fault record` ran twice against small clusters on these machines, while their power was cut, singly, by zone and all at once,
+with slow disks, partitions and lost packets. At `a5d5ba2`: 11 cuts, 8.6 million lines acknowledged, 30,607 answers. At `c21ea8e`: 8 cuts and a
+wiped machine, 6.0 million lines, 31,269 answers. Neither broke a promise.

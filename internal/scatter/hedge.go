@@ -79,12 +79,11 @@ func (s *Scatter) stuck(sh *shard, silence time.Duration, now Time) bool {
 	if s.pace.known() {
 		return s.pace.half < silence/2
 	}
-	fleet := s.config.Fleet
-	if !s.warned {
-		s.warned, s.calm = true, time.Duration(fleet.typical.Load()) < silence/4
+	if fleet := s.config.Fleet; !s.warned {
+		s.warned, s.typical = true, min(s.typical, time.Duration(fleet.typical.Load()))
 		fleet.observe(now - sh.since) // the next searches should know
 	}
-	return len(s.shards) <= blindHedges || s.calm && sh.silent(silence, now)
+	return len(s.shards) <= blindHedges || s.typical < silence/4 && sh.silent(silence, now)
 }
 
 // silent reports whether every node that the round waits for has said nothing for d.

@@ -73,12 +73,14 @@ type Scatter struct {
 	pace   pace
 	blind  int // hedges sent before the pace was known
 	earned int // requests not yet credited to the Fleet
-	// calm is whether recent searches were quick, as of when this one first
-	// warned the Fleet that most of its own shards are not.
-	calm, warned bool
-	ticket       uint32
-	stats        Stats
-	actions      []Action
+	// typical is the Fleet's, when this search began or when it warned the Fleet that
+	// most of its shards are slow, whichever is less. Searches that wait for the
+	// same silent node raise it meanwhile, and that is no sign of overload.
+	typical time.Duration
+	warned  bool
+	ticket  uint32
+	stats   Stats
+	actions []Action
 }
 
 // Reset starts a search, reusing s's memory.
@@ -90,7 +92,7 @@ func (s *Scatter) Reset(config Config) {
 	for i := range shards {
 		shards[i] = shard{id: line.ShardID(i), attempts: shards[i].attempts[:0]}
 	}
-	*s = Scatter{config: config, shards: shards, actions: s.actions[:0]}
+	*s = Scatter{config: config, shards: shards, actions: s.actions[:0], typical: time.Duration(config.Fleet.typical.Load())}
 }
 
 // Begin starts a round, unless the shard is excluded or already has one.

@@ -208,6 +208,24 @@ func TestStarvedClusterSoonGetsNoFreeAttempts(t *testing.T) {
 	}
 }
 
+// One node that is preferred for most shards goes silent. The first search to
+// give up on it must not make those beside it take the cluster for overloaded.
+func TestSearchesThatMeetOneSilentNodeTogetherAllLeaveIt(t *testing.T) {
+	fleet := new(Fleet)
+	searches := []*script{newScript(t, 5, fleet), newScript(t, 5, fleet), newScript(t, 5, fleet)}
+	for _, s := range searches {
+		s.until(799 * ms)
+	}
+	for i, s := range searches {
+		s.until(802 * ms)
+		for shard := range 5 {
+			if !s.reply(fmt.Sprint(shard, "b")) {
+				t.Fatalf("search %d did not move shard %d: %v", i, shard, s.log)
+			}
+		}
+	}
+}
+
 func TestRescuesRunOutWhenNodesKeepFallingSilent(t *testing.T) {
 	const shards, searches = 90, 200
 	fleet, hedges := spent(shards), 0

@@ -33,9 +33,15 @@ func setFlag(m *clustertest.Member, name string, value int) {
 func TestStopAndReopen(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Gateways: 2})
-	if c.URL() != "http://127.0.0.1:"+c.Up.Flag("--base-port") || !strings.Contains(c.Up.Output(), "one machine") {
-		t.Errorf("up serves %s, and said:\n%s", c.URL(), c.Up.Output())
+	if c.URL() != "http://127.0.0.1:"+c.Up.Flag("--base-port") {
+		t.Errorf("up serves %s", c.URL())
 	}
+	clustertest.Eventually(t, "the warning, which follows the manifest", func() error {
+		if said := c.Up.Output(); !strings.Contains(said, "one machine") {
+			return fmt.Errorf("up said:\n%s", said)
+		}
+		return nil
+	})
 	for range 20 {
 		if _, err := c.Gateways[1].Client().Ingest(t.Context(), client.IngestRequest{Body: []byte("kept\n")}); err != nil {
 			t.Fatal(err)

@@ -30,6 +30,7 @@ found the second bug below.
 | control stayed leaderless for good with all members up: one was still a learner when another's disk was emptied | 1 in 950 faults | 88605d6, 12304f1 |
 | etcd panicked at every start, if its member had rejoined a few seconds before control lost power | 5 rounds of 12, once aimed at | 8d6b2e4; cccc6ef for one more panic that the same scenes found |
 | at three times the ingest capacity nothing was acknowledged for 17 to 26 s. Sealing got a fifth of a node's CPU, and resent writes as much | every run | 602903b, 891fec6, 244dcd5. Recovery is still slow |
+| one node served most shards, since the others had lately restarted, and was cut off. The first search to wait 800 ms raised the gateway's usual time. The next, 6 ms behind, took that for overload, asked no other replica, and ended partial | 2 scenes of 780 | a search also goes by the usual time at its start (c2560c0). A script repeats the first case. The second fits the same cause, but was not repeated |
 
 No run lost a saved line, repeated one, or changed the order. Every bug lay outside the replication protocol.
 
@@ -78,6 +79,9 @@ grew. Removing what is left of the rule still fails.
 | before 9f5fcf4; storms and moves only | ext4 | 1,042 | 161,277 | the etcd panic; one 20 ms deadline missed by 141 ms |
 | 9461969, ended early | ext4 | 750 | 216,495 | writes refused, and one restart took 12.7 s |
 | 9068405 | ext4 in memory | 1,137 | 299,803 | two partial answers, wrongly accused (above) |
+| 390cf50 | ext4 in memory | 1,177 | 300,938 | three partial answers that had to be complete (above) |
+| 4f5d9a7 and 390cf50 | ext4 | 321 | 82,121 | nothing |
+| c2560c0 | ext4 in memory | 1,017 | 272,964 | nothing |
 
 In the one missed deadline, both gateways ignored even `/healthz` for the same 160 ms while the tool ran on. That
 points to the machine, but the stall meter did not see it, so it stands as a miss.
@@ -86,6 +90,18 @@ In the run at 9461969, the median acknowledgement of seven unrelated clusters ro
 the same two seconds, and fell back together 20 s later. Their searches stayed under 0.1 s. All their loop devices lay on
 one physical disk, shared with other work, so the last run kept them in memory. The tool has no meter for the machine's
 disk, and should get one.
+
+One run of each `overload-burst` scene at 4f5d9a7, on a machine at a load average of over 100, kept every answer right and
+each member under 600 MiB. Both missed `available` and `deadline`, as the other ingest floods do.
+
+## A second checker
+
+A separate, model-written client used only `shardlight up --no-restart`, `cluster.json` and the HTTP API. It killed, stopped, paused
+and emptied members under load, and shared no code with the tool. With the barrier and the request key planted out, it
+reported absent and repeated lines. At 390cf50 it found nothing in 65 fault episodes and 28,700 answers. At c2560c0, in 20
+episodes and 8,880 answers, nothing was lost or wrong, but deadlines of 42 and 71 ms were missed by 132 and 102 ms. The machine
+was running 26 other clusters. The client's stall meter did not explain those two, so they stand as misses.
+Another 139 checks of the interface's shapes, exit codes and query examples passed.
 
 ## Not covered
 

@@ -125,4 +125,5 @@ and for rules that need more faults than a seed is likely to line up, the model 
 
 Seeds 2,000,000 to 2,099,999 at bec9ff9, after the last of the three fixes: none failed. They took 39
 minutes on 6 processes of a busy 32-core machine, or 0.1 CPU-seconds each. The rarest path, abandoning
-one of a pair, was taken by 67 seeds. Another 5,000 passed at 843c497.
+one of a pair, was taken by 67 seeds. Another 5,000 passed at 843c497. With the review's stricter checks, 5,000 from seed
+7,310,000 passed at 390cf50, and 5,000 from 8,420,000 at c2560c0.

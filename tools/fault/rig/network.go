@@ -28,7 +28,7 @@ const (
 	mtu     = 32000
 )
 
-func hostIP(host byte) net.IP { return net.IP{10, 77, 0, host} }
+func hostIP(host byte) net.IP { return net.IP{10, 42, 0, host} }
 
 // Trouble is what happens to the packets that any of From sends to any of To.
 type Trouble struct {

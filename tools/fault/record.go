@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/shardlight/shardlight/client"
+	"github.com/shardlight/shardlight/internal/sleep"
 	"github.com/shardlight/shardlight/tools/fault/history"
 	"github.com/shardlight/shardlight/tools/fault/judge"
 	"github.com/shardlight/shardlight/tools/fault/traffic"
@@ -51,7 +52,7 @@ After --duration, or at the first SIGINT or SIGTERM, it reads every line back.`,
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "Recording run:=%s on %d shards for %v.\n", t.Run, t.Shards, duration)
 			stop := t.Start(rates)
-			traffic.Sleep(cmd.Context(), duration)
+			sleep.For(cmd.Context(), duration)
 			stop()
 			fmt.Fprintln(cmd.OutOrStdout(), "Reading back.")
 			ctx, cancel := context.WithTimeout(context.Background(), settle)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/shardlight/shardlight/internal/sleep"
 	"github.com/shardlight/shardlight/tools/fault/rig"
 	"github.com/shardlight/shardlight/tools/fault/script"
 	"github.com/shardlight/shardlight/tools/fault/traffic"
@@ -98,7 +99,7 @@ func (r *round) connect(ctx context.Context, cluster *rig.Cluster) (*traffic.Tra
 	defer cancel()
 	for {
 		t, err := traffic.Open(ctx, access, r.Dir, r.Seed, true)
-		if err == nil || !traffic.Sleep(ctx, 100*time.Millisecond) {
+		if err == nil || !sleep.For(ctx, 100*time.Millisecond) {
 			return t, err
 		}
 		if len(cluster.Crashes) > 0 {

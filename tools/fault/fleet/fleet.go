@@ -18,8 +18,8 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/client"
+	"github.com/shardlight/shardlight/internal/sleep"
 	"github.com/shardlight/shardlight/tools/fault/rig"
-	"github.com/shardlight/shardlight/tools/fault/traffic"
 )
 
 // Config describes a run.
@@ -131,7 +131,7 @@ func processFlags(members []*rig.Member) (args []string) {
 func (r *run) awaitHealth(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Minute)
 	defer cancel()
-	for traffic.Sleep(ctx, 250*time.Millisecond) {
+	for sleep.For(ctx, 250*time.Millisecond) {
 		state, err := r.client.Cluster(ctx)
 		if err == nil && len(state.Shards) > 0 && !slices.ContainsFunc(state.Shards, func(s api.ShardStatus) bool { return !s.Healthy }) {
 			return nil

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/sleep"
 	"github.com/shardlight/shardlight/tools/fault/rig"
-	"github.com/shardlight/shardlight/tools/fault/traffic"
 )
 
 // burstPhase is played by the senders.
@@ -48,7 +48,7 @@ func (r *run) timetable() (phases []phase) {
 // play starts a phase late if the one before has not healed by then.
 func (r *run) play(ctx context.Context, phases []phase) error {
 	for _, p := range phases {
-		if !traffic.Sleep(ctx, time.Until(r.start.Add(p.at))) {
+		if !sleep.Until(ctx, r.start.Add(p.at)) {
 			return ctx.Err()
 		}
 		if r.note("%s", p.name); time.Since(r.start) > p.at+time.Second {
@@ -94,7 +94,7 @@ func (r *run) isolate(victims []*rig.Member) (heal func()) {
 
 func (r *run) cut(ctx context.Context, p phase, victims []*rig.Member) error {
 	defer r.isolate(victims)()
-	traffic.Sleep(ctx, p.length)
+	sleep.For(ctx, p.length)
 	return nil
 }
 
@@ -102,7 +102,7 @@ func (r *run) losePower(ctx context.Context, p phase) error {
 	victim := r.nodes()[1]
 	heal := r.isolate([]*rig.Member{victim})
 	err := victim.LosePower()
-	traffic.Sleep(ctx, p.length/5)
+	sleep.For(ctx, p.length/5)
 	heal()
 	r.note("  power is back")
 	if err := errors.Join(err, victim.Start()); err != nil {
@@ -115,7 +115,7 @@ func (r *run) destroy(ctx context.Context, p phase) error {
 	victim := r.nodes()[2]
 	r.isolate([]*rig.Member{victim})
 	r.cluster.Remove(victim)
-	traffic.Sleep(ctx, 10*time.Second) // until it is missed
+	sleep.For(ctx, 10*time.Second) // until it is missed
 	return r.reportHealth(ctx, p)
 }
 

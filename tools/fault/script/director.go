@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/sleep"
 	"github.com/shardlight/shardlight/tools/fault/history"
 	"github.com/shardlight/shardlight/tools/fault/rig"
 	"github.com/shardlight/shardlight/tools/fault/traffic"
@@ -92,7 +93,7 @@ func pick[T any](r *rand.Rand, from ...T) T { return from[r.IntN(len(from))] }
 func (d *Director) upTo(most time.Duration) time.Duration {
 	return time.Duration(d.r.Int64N(int64(most)))
 }
-func (d *Director) sleep(duration time.Duration) { traffic.Sleep(d.ctx, duration) }
+func (d *Director) sleep(duration time.Duration) { sleep.For(d.ctx, duration) }
 
 // check keeps the first error, which ends the play after this scene.
 func (d *Director) check(err error) {

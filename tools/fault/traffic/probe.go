@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/sleep"
 	"github.com/shardlight/shardlight/tools/fault/history"
 )
 
@@ -14,7 +15,7 @@ import (
 // from a frozen machine.
 func (t *Traffic) watchStalls(ctx context.Context) {
 	const tick, noticeable = 5 * time.Millisecond, 10 * time.Millisecond
-	for last := t.Now(); Sleep(ctx, tick); {
+	for last := t.Now(); sleep.For(ctx, tick); {
 		now := t.Now()
 		if now-last > tick+noticeable {
 			t.AddSpan(history.Span{Kind: history.Stall, Period: history.Period{From: last + tick, To: now}})
@@ -27,7 +28,7 @@ func (t *Traffic) watchStalls(ctx context.Context) {
 // all that is known of a gateway's faults when they come from outside.
 func (t *Traffic) watchGateway(ctx context.Context, gateway int) {
 	const tick, slow = 50 * time.Millisecond, 100 * time.Millisecond
-	for Sleep(ctx, tick) {
+	for sleep.For(ctx, tick) {
 		if x := t.probe(t.gateways.urls[gateway] + "/healthz"); x.Error != "" || x.Length() > slow {
 			t.AddSpan(history.Span{Kind: history.GatewaySilent, Gateway: gateway, Period: history.Period{From: x.From - tick, To: x.To}})
 		}

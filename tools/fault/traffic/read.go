@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/sleep"
 	"github.com/shardlight/shardlight/tools/fault/history"
 )
 
@@ -132,7 +133,7 @@ func (t *Traffic) ReadBack(ctx context.Context) error {
 		if complete {
 			return nil
 		}
-		if !Sleep(ctx, 5*time.Second) {
+		if !sleep.For(ctx, 5*time.Second) {
 			return ErrIncomplete
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/client"
+	"github.com/shardlight/shardlight/internal/sleep"
 	"github.com/shardlight/shardlight/tools/fault/history"
 )
 
@@ -116,7 +117,7 @@ func (t *Traffic) arrive(ctx context.Context, jobs *sync.WaitGroup, perSecond fl
 	r := t.random()
 	for due := t.Now(); perSecond > 0; {
 		due += time.Duration(r.ExpFloat64() / perSecond * float64(time.Second))
-		if !Sleep(ctx, due-t.Now()) {
+		if !sleep.For(ctx, due-t.Now()) {
 			return
 		}
 		own := rand.New(rand.NewPCG(r.Uint64(), r.Uint64()))
@@ -126,13 +127,4 @@ func (t *Traffic) arrive(ctx context.Context, jobs *sync.WaitGroup, perSecond fl
 
 func (t *Traffic) random() *rand.Rand {
 	return rand.New(rand.NewPCG(t.Seed, uint64(t.chains.Add(1))))
-}
-
-// Sleep reports false if ctx ended first.
-func Sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
-	return ctx.Err() == nil
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/sleep"
 	"github.com/shardlight/shardlight/tools/fault/history"
 )
 
@@ -94,7 +95,7 @@ func (t *Traffic) deliver(ctx context.Context, b *history.Batch, r *rand.Rand) (
 		}()
 	}
 	for !t.write(b, body, gateway).OK() {
-		if !b.Keyed || !Sleep(ctx, retryAfter) {
+		if !b.Keyed || !sleep.For(ctx, retryAfter) {
 			return gateway, false
 		}
 		gateway = t.nextGateway(gateway)

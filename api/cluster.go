@@ -105,3 +105,6 @@ type AdminRequest struct {
 	// lines at once. Without it the reply is 409, and says what would happen.
 	Confirm bool `json:"confirm,omitempty"`
 }
+
+// ClockHeader, on a reply from /healthz, gives the member's clock in Unix nanoseconds.
+const ClockHeader = "Shardlight-Clock"

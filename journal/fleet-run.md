@@ -69,7 +69,7 @@ them were 124, 131 and 148 ms ahead of the searcher, and the check allows 100.
 
 A wider slack would have excused missing lines too. `c21ea8e` adds an offset instead, which moves both bounds: it allows lines
 sent up to 135 ms later, and demands those acknowledged up to 135 ms later. With it, the same records have no wrong answer, among 95,688
-from that cluster. The offset is inferred from neighbours, some minutes after the run. The load tool should measure it itself.
+from that cluster. The offset is inferred from neighbours, some minutes after the run. The load tool [now measures it](oracle.md#the-machines-clocks).
 A second, model-made review found the check as strict as before.
 
 ## Power loss

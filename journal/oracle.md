@@ -54,6 +54,25 @@ Loading 30 minutes of history takes minutes. On the wall clock, that leaves eith
 the live lines or timestamps in the future. So logs and questions have their own clock, and every
 search gives an absolute range. That also lets the benchmark give two stores identical work.
 
+## The machines' clocks
+
+On separate machines the feeders' and the searcher's clocks [drifted 120 to 160 ms apart](fleet-run.md#a-false-alarm),
+past the check's fixed slack of 100 ms. An offset given by hand was a guess, made after the run.
+
+| reference | verdict |
+| --- | --- |
+| HTTP's `Date` header | Whole seconds. Hunting for the second's edge takes many requests, and starts again after a step |
+| a summary's `to` | It needs a search token, which feeders lack, and costs a fan-out |
+| a listener in the load tool | One more port to open, and a process that must outlive the others |
+| a header on the gateway's `/healthz` | Chosen: one line in the product, no token, and a path that senders already reach |
+
+A reading bounds the offset by its round trip, so the check uses bounds and not an estimate. A request's time
+lies within those of the readings before and after it, which holds for drift and for steps alike. That made the fixed slack
+needless: the tests catch a line that is missing, or early, by 15 ms, under skews of up to 3 s.
+
+Each process also starts by its first reading. Otherwise a searcher with a slow clock would never ask for the newest
+lines, and those are the ones that test the read barrier.
+
 ## Being fair to the peer
 
 The first generator compressed too well: the peer took 25 B a line, against the 34 expected of

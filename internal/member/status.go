@@ -4,12 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strconv"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/creds"
 	"github.com/shardlight/shardlight/internal/guard"
 )
@@ -38,6 +41,7 @@ func (e *Env) newRegistry(role Role) *prometheus.Registry {
 func (e *Env) StatusRoutes(mux *http.ServeMux) {
 	mux.Handle("GET /metrics", e.Guard.Wrap(creds.Metrics, promhttp.HandlerFor(e.Metrics, promhttp.HandlerOpts{})))
 	mux.Handle("GET /healthz", e.Guard.Wrap(guard.Anyone, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set(api.ClockHeader, strconv.FormatInt(time.Now().UnixNano(), 10))
 		fmt.Fprintln(w, "ok")
 	})))
 	mux.Handle("GET /ready", e.Guard.Wrap(guard.Anyone, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"slices"
 	"time"
@@ -42,14 +44,12 @@ func identify(record drive.Record) uint64 {
 type checkOptions struct {
 	out   string
 	since time.Time
-	ahead time.Duration
 	slack time.Duration
 }
 
 func (o *checkOptions) register(flags *pflag.FlagSet) {
 	flags.StringVar(&o.out, "out", ".", "the directory for the results")
-	flags.DurationVar(&o.ahead, "feeders-ahead", 0, "how far the feeders' clocks were ahead of the searchers'; negative if behind")
-	flags.DurationVar(&o.slack, "slack", 100*time.Millisecond, "how far the clocks may disagree beyond that")
+	flags.DurationVar(&o.slack, "slack", 0, "for records that followed different clocks: how far those may disagree")
 	unixFlag(flags, &o.since, "since", "leave out the live runs that began before this")
 }
 
@@ -64,9 +64,27 @@ func (o *checkOptions) read(paths []string) (drive.Record, error) {
 }
 
 func (o *checkOptions) pass(ctx context.Context, record drive.Record, part drive.Part) (tallyFile, error) {
-	pass := oracle.Pass{Ahead: o.ahead, Slack: o.slack, Part: part.Index, Parts: max(1, part.Count)}
+	if clocks := references(record); len(clocks) > 1 && o.slack == 0 {
+		return tallyFile{}, fmt.Errorf("the records follow different clocks, %q: give every part the same --clock, or say with --slack how far they disagree", clocks)
+	}
+	pass := oracle.Pass{Slack: o.slack, Part: part.Index, Parts: max(1, part.Count)}
 	tallies, lines, err := pass.Run(ctx, record.Ledgers, record.Answers())
 	return tallyFile{pass, identify(record), lines, tallies}, err
+}
+
+// references lists the clocks that the ledgers and answers follow.
+func references(record drive.Record) []string {
+	names := map[string]bool{}
+	note := func(c *oracle.Clock) {
+		names[cmp.Or(c, &oracle.Clock{Reference: "that of load run"}).Reference] = true
+	}
+	for _, l := range record.Ledgers {
+		note(l.Clock)
+	}
+	for _, a := range record.Answers() {
+		note(a.Clock)
+	}
+	return slices.Sorted(maps.Keys(names))
 }
 
 func newCheckCommand() *cobra.Command {

@@ -35,6 +35,8 @@ func (f *fakeGateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	reply := json.NewEncoder(w)
 	var err error
 	switch r.URL.Path {
+	case "/healthz":
+		w.Header().Set(api.ClockHeader, fmt.Sprint(time.Now().UnixNano()))
 	case "/api/v1/cluster":
 		err = reply.Encode(api.Cluster{Shards: make([]api.ShardStatus, 2)})
 	case "/api/v1/ingest":

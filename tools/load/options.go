@@ -24,6 +24,8 @@ type options struct {
 	tokenFile   string
 	clusterFile string
 	out         string
+	clock       string
+	lead        time.Duration // of that clock over this machine's
 	plan        drive.Plan
 	skip        time.Duration
 	burst       drive.Surge
@@ -54,10 +56,11 @@ func (o *options) commonFlags(flags *pflag.FlagSet) {
 func (o *options) partFlags(flags *pflag.FlagSet) {
 	unixFlag(flags, &o.plan.Epoch, "epoch", "where history ends on the logs' clock")
 	partFlag(flags, &o.plan.Part)
+	flags.StringVar(&o.clock, "clock", "", "the gateway by whose clock every part runs (default: the first of --url)")
 }
 
 func (o *options) startFlag(flags *pflag.FlagSet) {
-	unixFlag(flags, &o.plan.Start, "start", "when the live run begins on the wall clock")
+	unixFlag(flags, &o.plan.Start, "start", "when the live run begins")
 }
 
 func (o *options) durationFlag(flags *pflag.FlagSet) {

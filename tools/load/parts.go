@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,7 +38,10 @@ func newPartCommand(o *options, use, short string, run func(*cobra.Command, driv
 				return err
 			}
 			defer store.Close()
-			record, err := run(cmd, store)
+			record, err := drive.Timed(cmd.Context(), o.access, cmp.Or(o.clock, o.access.URLs[0]), func(lead time.Duration) (drive.Record, error) {
+				o.lead = lead
+				return run(cmd, store)
+			})
 			if len(record.Ledgers)+len(record.Jobs) == 0 {
 				return err
 			}
@@ -80,10 +84,12 @@ func (o *options) runBackfill(ctx context.Context, store drive.Store, out io.Wri
 
 func newLiveCommand(o *options, use, short string) *cobra.Command {
 	cmd := newPartCommand(o, use, short, func(cmd *cobra.Command, store drive.Store) (drive.Record, error) {
-		if late := time.Since(o.plan.Start); late > 10*time.Second {
+		plan := o.livePlan()
+		plan.Start = plan.Start.Add(-o.lead)
+		if late := time.Since(plan.Start); late > 10*time.Second {
 			return drive.Record{}, fmt.Errorf("--start passed %v ago", late.Round(time.Second))
 		}
-		record, err := o.live.Run(cmd.Context(), store, o.livePlan())
+		record, err := o.live.Run(cmd.Context(), store, plan)
 		report.New(record, nil).Print(cmd.OutOrStdout())
 		return record, err
 	})

@@ -26,6 +26,8 @@ type Record struct {
 	Jobs    []*Job
 	Usage   []procs.Sample
 	Events  []procs.Event
+	// Clocks has one for each process that was Timed.
+	Clocks []*oracle.Clock
 }
 
 // Add takes in another record.
@@ -34,6 +36,7 @@ func (r *Record) Add(other Record) {
 	r.Jobs = append(r.Jobs, other.Jobs...)
 	r.Usage = append(r.Usage, other.Usage...)
 	r.Events = append(r.Events, other.Events...)
+	r.Clocks = append(r.Clocks, other.Clocks...)
 }
 
 // Answers lists every job's answers, in order.
@@ -46,11 +49,25 @@ func (r *Record) Answers() (answers []*oracle.Answer) {
 	return answers
 }
 
+// attachClock points one process's ledgers and answers at its clock, which a file holds only once.
+func (r *Record) attachClock() {
+	if len(r.Clocks) != 1 {
+		return
+	}
+	for i := range r.Ledgers {
+		r.Ledgers[i].Clock = r.Clocks[0]
+	}
+	for _, a := range r.Answers() {
+		a.Clock = r.Clocks[0]
+	}
+}
+
 // ReadRecords joins the records under some paths. The order of the result does
 // not depend on where the files lie, so that every checker numbers answers alike.
 func ReadRecords(paths ...string) (all Record, err error) {
 	records, err := ReadAll[Record](RecordSuffix, paths...)
 	for _, r := range records {
+		r.attachClock()
 		all.Add(r)
 	}
 	slices.SortFunc(all.Jobs, func(a, b *Job) int {

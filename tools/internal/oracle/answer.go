@@ -24,7 +24,9 @@ const (
 type Answer struct {
 	Question
 	Sent, FirstByte, Done int64
-	Status                Status
+	// Clock is that of the process that asked, if there were several.
+	Clock  *Clock
+	Status Status
 	// Detail says why the status is not Complete.
 	Detail string
 	// Flaw is a broken promise that the reply showed by itself, such as disorder.

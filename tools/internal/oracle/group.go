@@ -11,6 +11,8 @@ type claim struct {
 	*Answer
 	index  int
 	prints []uint32
+	// By the reference clock, the request was not sent before sent, and was over by done.
+	sent, done int64
 	// low is the oldest time of a line that bears on a search.
 	low int64
 	// reach lets a walk over a group's claims stop early. For searches it is the
@@ -24,7 +26,7 @@ type group struct {
 	tests    []test
 	by       string
 	searches []claim // in order of To
-	counts   []claim // in order of Sent
+	counts   []claim // in order of sent
 	// edges has every time at which a bucket of one of the counts begins or ends.
 	// Lines are counted once between neighbouring edges, however many counts ask.
 	edges []int64
@@ -52,7 +54,9 @@ func newGroups(answers []*Answer) ([]*group, *index, error) {
 			byFilter[key], groups = g, append(groups, g)
 			x.add(a.Filter, g)
 		}
-		g.add(claim{Answer: a, index: i})
+		c := claim{Answer: a, index: i}
+		c.sent, c.done = a.Clock.widen(a.Sent, a.Done)
+		g.add(c)
 	}
 	for _, g := range groups {
 		g.sort()
@@ -86,7 +90,7 @@ func (g *group) sort() {
 		g.searches[i].reach = reach
 	}
 
-	slices.SortFunc(g.counts, func(a, b claim) int { return cmp.Compare(a.Sent, b.Sent) })
+	slices.SortFunc(g.counts, func(a, b claim) int { return cmp.Compare(a.sent, b.sent) })
 	reach = -Never
 	for i := range g.counts {
 		reach = max(reach, g.counts[i].To)

@@ -28,6 +28,8 @@ type Ledger struct {
 	// Shift is the wall clock less the logs' clock, in a live feed.
 	Shift   int64
 	Retries int64
+	// Clock is that of the process that fed, if there were several.
+	Clock *Clock
 }
 
 // Timeline has an entry for each batch that a sender began to send, from FirstSlot on.

@@ -80,9 +80,6 @@ func TestInFlight(t *testing.T) {
 		{[]int{inFlight}, Complete, Pass{Slack: time.Second}, true},
 		{[]int{saved, inFlight, unsent}, Complete, Pass{}, false},
 		{[]int{saved, inFlight, inFlight}, Partial, Pass{}, false},
-		// A feeder's fast clock moves both bounds: it allows more, and demands more.
-		{[]int{saved, inFlight, unsent}, Complete, Pass{Ahead: time.Second}, true},
-		{[]int{saved}, Complete, Pass{Ahead: time.Second}, false},
 	} {
 		var lines []Stamp
 		for _, i := range c.batches {

@@ -17,8 +17,8 @@ import (
 
 // Pass says how to run over the lines.
 type Pass struct {
-	// The feeders' clocks are Ahead of the searchers', give or take Slack.
-	Ahead, Slack time.Duration
+	// Slack widens the time for which each batch counts as in flight.
+	Slack time.Duration
 	// Part, from 0, of Parts picks a stretch of the logs. With Parts 0 it is all.
 	Part, Parts int
 }
@@ -45,7 +45,7 @@ func (p Pass) Run(ctx context.Context, ledgers []Ledger, answers []*Answer) ([]T
 	var next atomic.Int64
 	var wg sync.WaitGroup
 	for i := range workers {
-		w := &worker{ahead: int64(p.Ahead), slack: int64(p.Slack), index: x, tallies: make([]*Tally, len(answers)), spans: make([]spans, len(groups))}
+		w := &worker{slack: int64(p.Slack), index: x, tallies: make([]*Tally, len(answers)), spans: make([]spans, len(groups))}
 		workers[i] = w
 		wg.Go(func() {
 			for n := next.Add(1); n <= int64(len(tasks)) && ctx.Err() == nil; n = next.Add(1) {
@@ -90,7 +90,6 @@ func (p Pass) tasks(ledgers []Ledger) []task {
 type spans map[string][]int64
 
 type worker struct {
-	ahead   int64
 	slack   int64
 	index   *index
 	tallies []*Tally // by answer
@@ -111,7 +110,8 @@ func (w *worker) run(t task) {
 		if sent == Never {
 			continue
 		}
-		w.sent, w.acked = sent-w.ahead-w.slack, acked-w.ahead+w.slack
+		sent, acked = t.ledger.Clock.widen(sent, acked)
+		w.sent, w.acked = sent-w.slack, acked+w.slack
 		w.batch.Reset()
 		t.logs.Append(&w.batch, sender, t.slot)
 		w.lines += int64(len(w.batch.Records))
@@ -139,7 +139,7 @@ func (w *worker) tallySearches(g *group) {
 	i := sort.Search(len(g.searches), func(i int) bool { return g.searches[i].To > at })
 	for ; i < len(g.searches) && g.searches[i].reach <= at; i++ {
 		c := &g.searches[i]
-		if at < c.low || w.sent > c.Done {
+		if at < c.low || w.sent > c.done {
 			continue
 		}
 		if w.stamp == (Stamp{}) {
@@ -154,7 +154,7 @@ func (w *worker) tallySearches(g *group) {
 			continue
 		}
 		t.May++
-		if w.acked < c.Sent {
+		if w.acked < c.sent {
 			t.Must++
 			t.Sum += w.stamp.Hash
 			if !found && c.hasPrints() {
@@ -189,14 +189,14 @@ func (w *worker) tallyCounts(g *group) {
 	}
 	counts[span]++
 
-	if w.acked < g.counts[0].Sent {
+	if w.acked < g.counts[0].sent {
 		return
 	}
-	i := sort.Search(len(g.counts), func(i int) bool { return g.counts[i].Sent > w.acked }) - 1
+	i := sort.Search(len(g.counts), func(i int) bool { return g.counts[i].sent > w.acked }) - 1
 	for ; i >= 0 && g.counts[i].reach > at; i-- {
 		if c := &g.counts[i]; c.From <= at && at < c.To {
 			correction := Bounds{Must: -1}
-			if w.sent > c.Done {
+			if w.sent > c.done {
 				correction.May = -1
 			}
 			w.tally(c).addBucket(BucketKey{c.StepAt(at), value}, correction)

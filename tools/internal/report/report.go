@@ -24,6 +24,7 @@ type Report struct {
 	Phases  []*Period        `json:"phases,omitempty"`
 	Kinds   map[string]*Jobs `json:"kinds"`
 	Retries int64            `json:"ingest_retries"`
+	Clocks  *Clocks          `json:"clocks,omitempty"`
 	// Misses counts the answers that were not complete, by their reason.
 	Misses map[string]int `json:"misses,omitempty"`
 
@@ -37,7 +38,7 @@ type Report struct {
 
 // New works out the figures. Jobs and requests belong to the second in which they were due.
 func New(record drive.Record, phases []Phase) *Report {
-	r := &Report{Kinds: map[string]*Jobs{}, Misses: map[string]int{}, Wrong: []string{}}
+	r := &Report{Kinds: map[string]*Jobs{}, Misses: map[string]int{}, Wrong: []string{}, Clocks: newClocks(record)}
 	r.layOut(record, phases)
 	for _, job := range record.Jobs {
 		r.addJob(job)

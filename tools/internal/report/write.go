@@ -73,6 +73,9 @@ func (r *Report) printNotes(out io.Writer) {
 			fmt.Fprintf(out, "%s: %d begun, %d complete, %d busy, %.0f lines/s in all\n", kind, j.Jobs, j.Complete, j.Busy, ratio(j.Lines, r.Overall.Seconds))
 		}
 	}
+	if c := r.Clocks; c != nil {
+		fmt.Fprintf(out, "clocks: the reference was %.1f to %.1f ms ahead of the machines; each time is known within %.1f ms\n", c.Least, c.Most, c.Doubt)
+	}
 	if r.Retries > 0 {
 		fmt.Fprintf(out, "%d ingest retries\n", r.Retries)
 	}

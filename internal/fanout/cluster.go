@@ -6,13 +6,13 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/line"
-	"github.com/shardlight/shardlight/internal/msg"
 	"github.com/shardlight/shardlight/internal/scatter"
 	"github.com/shardlight/shardlight/internal/shardmap"
 	"github.com/shardlight/shardlight/internal/wire"
@@ -36,6 +36,7 @@ type Cluster struct {
 	cancel context.CancelFunc
 	wg     sync.WaitGroup
 	spare  sync.Pool // of *Fanout
+	turn   int       // see setGroups
 
 	nodesMu sync.Mutex
 	nodes   map[string]*scatter.Node // by address
@@ -52,11 +53,13 @@ type view struct {
 	replicas [][]*scatter.Node
 	nodes    []*scatter.Node
 	machines []string // of nodes
+	byID     map[shardmap.NodeID]*scatter.Node
+	packets  int // that one wave takes
 }
 
 // NewCluster connects to the nodes as the map names them. The caller must Close it.
 func NewCluster(maps shardmap.Source, security wire.Security, log *slog.Logger) *Cluster {
-	c := &Cluster{log: log, nodes: map[string]*scatter.Node{}}
+	c := &Cluster{log: log, turn: rand.IntN(1 << 20), nodes: map[string]*scatter.Node{}}
 	c.clock.known = make(chan struct{})
 	c.spare.New = func() any { return newFanout(c) }
 	c.pool = wire.NewPool(wire.PoolConfig{Security: security, Lane: wire.Search, Handler: handler{c}, Log: log})
@@ -85,7 +88,7 @@ func (c *Cluster) Map() *shardmap.Map {
 func (c *Cluster) adopt(m *shardmap.Map) {
 	c.nodesMu.Lock()
 	defer c.nodesMu.Unlock()
-	v := &view{Map: m, replicas: make([][]*scatter.Node, len(m.Shards))}
+	v := &view{Map: m, replicas: make([][]*scatter.Node, len(m.Shards)), byID: map[shardmap.NodeID]*scatter.Node{}}
 	nodes := map[string]*scatter.Node{}
 	preferred := map[*scatter.Node]int{}
 	for i, shard := range m.Shards {
@@ -100,7 +103,7 @@ func (c *Cluster) adopt(m *shardmap.Map) {
 				v.nodes = append(v.nodes, nodes[n.Address])
 				v.machines = append(v.machines, cmp.Or(n.Machine, n.Name))
 			}
-			replicas = append(replicas, nodes[n.Address])
+			replicas, v.byID[id] = append(replicas, nodes[n.Address]), nodes[n.Address]
 		}
 		// Every gateway makes the same choice, which spreads the shards evenly.
 		slices.SortStableFunc(replicas, func(a, b *scatter.Node) int { return preferred[a] - preferred[b] })
@@ -109,7 +112,7 @@ func (c *Cluster) adopt(m *shardmap.Map) {
 		}
 		v.replicas[i] = replicas
 	}
-	c.nodes = nodes
+	c.nodes, v.packets = nodes, setGroups(m, nodes, c.turn)
 	c.view.Store(v)
 	c.pool.Retain(func(addr string) bool { return nodes[addr] != nil })
 }
@@ -118,7 +121,7 @@ func (c *Cluster) node(n *shardmap.Node) *scatter.Node {
 	if known := c.nodes[n.Address]; known != nil {
 		return known
 	}
-	node := &scatter.Node{Name: n.Name, Link: c.pool.Link(n.Address)}
+	node := &scatter.Node{Name: n.Name, Link: &route{link: c.pool.Link(n.Address)}}
 	if c.view.Load() != nil { // it is new, or was dropped from its shards while it was down
 		node.SetCold()
 	}
@@ -130,44 +133,4 @@ func (c *Cluster) replicas(shard line.ShardID) []*scatter.Node {
 		return replicas[shard]
 	}
 	return nil
-}
-
-func link(n *scatter.Node) *wire.Link { return n.Link.(*wire.Link) }
-
-// handler hands each reply to its search.
-type handler struct{ *Cluster }
-
-func (h handler) Opened(c *wire.Conn) {
-	h.nodesMu.Lock()
-	defer h.nodesMu.Unlock()
-	if n := h.nodes[c.Link().Addr()]; n != nil && link(n) == c.Link() {
-		c.Value = n
-		n.SetUp(true)
-	}
-}
-
-func (h handler) Handle(c *wire.Conn, id uint64, m msg.Message) {
-	node, _ := c.Value.(*scatter.Node)
-	reply, ok := m.(msg.Reply)
-	if node == nil || !ok {
-		return
-	}
-	now := Now()
-	_, working := m.(*msg.Working)
-	_, refusal := m.(*msg.ReadRefused)
-	node.Heard(now, !working)
-	if in, ok := h.inboxes.Load(id); ok {
-		in.(*inbox).put(id, event{reply: reply, at: now}, refusal)
-	}
-}
-
-func (h handler) Closed(c *wire.Conn) {
-	node, _ := c.Value.(*scatter.Node)
-	if node == nil {
-		return
-	}
-	node.SetUp(false)
-	for id, in := range h.inboxes.Range {
-		in.(*inbox).put(id.(uint64), event{broken: node, at: Now()}, true)
-	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/shardlight/shardlight/internal/msg"
 	"github.com/shardlight/shardlight/internal/scatter"
 	"github.com/shardlight/shardlight/internal/shardmap"
+	"github.com/shardlight/shardlight/internal/wire"
 )
 
 // ErrDeadline means that only the reserve for the summary is left.
@@ -39,6 +40,7 @@ type Fanout struct {
 	timer   *time.Timer
 	events  []event
 	actions []scatter.Action
+	held    []*wire.Conn // have yet to be flushed
 	shards  []shardState
 	trace   bool
 	asked   bool // the first requests have gone
@@ -51,6 +53,10 @@ type Fanout struct {
 type shardState struct {
 	lines int64
 	doubt shardmap.Doubt
+	// first is how the attempt with firstTicket went, which its Cancel must follow.
+	first       path
+	firstTicket uint32
+	direct      bool
 }
 
 func newFanout(c *Cluster) *Fanout {
@@ -80,6 +86,7 @@ func (f *Fanout) Close() {
 	f.timer.Stop()
 	f.inbox.assign(0)
 	clear(f.events)
+	clear(f.shards)
 	f.ctx = nil
 	c.spare.Put(f)
 }
@@ -224,20 +231,18 @@ func (f *Fanout) act() (failed bool) {
 		wave := !f.asked && len(f.actions) >= minWave
 		f.asked = true
 		for _, a := range f.actions {
-			attempt := msg.Attempt{Shard: a.Shard, Ticket: a.Ticket}
 			switch a.Verb {
 			case scatter.Send:
-				request := f.asker.Request(a.Shard)
-				ask := request.Asking()
-				ask.Attempt, ask.Budget, ask.LastResort = attempt, max(0, f.budget.Stop()-now), a.LastResort
-				if conn := link(a.Node).Conn(); conn == nil || conn.Hold(f.id, request) != nil {
+				if !f.send(a, now) {
 					f.scatter.Refused(a.Shard, a.Ticket, scatter.ReasonDisconnected, now)
 					failed = true
-				} else if !wave {
-					conn.Flush()
 				}
 			case scatter.Cancel:
-				_ = link(a.Node).Send(f.id, &msg.Cancel{Attempt: attempt}) // a closed connection cancels too
+				p := direct(a.Node)
+				if sh := &f.shards[a.Shard]; a.Ticket == sh.firstTicket {
+					p = sh.first
+				}
+				f.hold(p, &msg.Cancel{Attempt: msg.Attempt{Shard: a.Shard, Ticket: a.Ticket}}) // a closed connection cancels too
 			case scatter.Exclude:
 				f.news = true
 				f.asker.Excluded(a.Shard)
@@ -245,6 +250,41 @@ func (f *Fanout) act() (failed bool) {
 		}
 		if wave {
 			f.cluster.joinWave()
+		} else {
+			for _, conn := range f.held {
+				conn.Flush()
+			}
 		}
+		clear(f.held)
+		f.held = f.held[:0]
 	}
+}
+
+// send asks a replica. A round's first attempt goes by a relay if there is one.
+// Later attempts go round whatever failed it, and bulk would only hold a relay up.
+// A shard that has gone direct stays so, since its node parks a scan by connection.
+func (f *Fanout) send(a scatter.Action, now scatter.Time) bool {
+	request, sh := f.asker.Request(a.Shard), &f.shards[a.Shard]
+	ask := request.Asking()
+	ask.Attempt, ask.Budget, ask.LastResort = msg.Attempt{Shard: a.Shard, Ticket: a.Ticket}, max(0, f.budget.Stop()-now), a.LastResort
+	if sh.direct = sh.direct || !a.First || ask.Broad; !sh.direct {
+		sh.first, sh.firstTicket = relayed(a.Node, now), a.Ticket
+		if f.hold(sh.first, request) {
+			return true
+		}
+		sh.first = direct(a.Node)
+	}
+	return f.hold(direct(a.Node), request)
+}
+
+// hold queues a message, and reports whether there was a connection for it.
+func (f *Fanout) hold(p path, m msg.Message) bool {
+	if p.relayedTo != 0 {
+		m = &msg.Relayed{Node: p.relayedTo, Message: m}
+	}
+	if p.conn == nil || p.conn.Hold(f.id, m) != nil {
+		return false
+	}
+	f.held = append(f.held, p.conn)
+	return true
 }

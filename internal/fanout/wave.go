@@ -34,7 +34,7 @@ func (c *Cluster) joinWave() {
 	defer w.mu.Unlock()
 	if !w.gathering {
 		w.gathering = true
-		gap := min(time.Duration(len(c.view.Load().nodes))*packetGap, maxWaveGap)
+		gap := min(time.Duration(c.view.Load().packets)*packetGap, maxWaveGap)
 		time.AfterFunc(max(waveWait, w.last+gap-Now()), c.sendWave)
 	}
 }

@@ -170,7 +170,14 @@ func (*Cancel) Kind() Kind         { return 44 }
 func (m *Cancel) Walk(c *pb.Codec) { m.walk(c) }
 
 // Clock asks for a node's wall clock, and carries it back.
-type Clock struct{ UnixNano int64 }
+type Clock struct {
+	UnixNano int64
+	// Relays says that the node takes Relayed messages. Those of 0.1.0 do not.
+	Relays bool
+}
 
-func (*Clock) Kind() Kind         { return 45 }
-func (m *Clock) Walk(c *pb.Codec) { pb.Int(c, 1, &m.UnixNano) }
+func (*Clock) Kind() Kind { return 45 }
+func (m *Clock) Walk(c *pb.Codec) {
+	pb.Int(c, 1, &m.UnixNano)
+	pb.Bool(c, 2, &m.Relays)
+}

@@ -24,6 +24,7 @@ import (
 	"github.com/shardlight/shardlight/internal/line"
 	"github.com/shardlight/shardlight/internal/member"
 	"github.com/shardlight/shardlight/internal/msg"
+	"github.com/shardlight/shardlight/internal/relay"
 	"github.com/shardlight/shardlight/internal/replica"
 	"github.com/shardlight/shardlight/internal/serve"
 	"github.com/shardlight/shardlight/internal/shardmap"
@@ -86,7 +87,12 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	n.agent.Subscribe(func(*shardmap.Map) { n.wake() })
 	env.SetReady(n.ready)
 
-	searches := serve.New(serve.Config{Replicas: n, Jobs: explore.Job, Metrics: env.Metrics, Log: env.Log, Stall: config.Stall})
+	neighbours := relay.New(env.Security)
+	defer neighbours.Close()
+	n.agent.Subscribe(func(m *shardmap.Map) { neighbours.Follow(m, env.Name) })
+	searches := serve.New(serve.Config{
+		Replicas: n, Jobs: explore.Job, Relay: neighbours, Metrics: env.Metrics, Log: env.Log, Stall: config.Stall,
+	})
 	defer searches.Close()
 	backups := backup.NewSource(n, n.agent.Handler())
 	defer backups.Close()

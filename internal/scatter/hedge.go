@@ -89,7 +89,7 @@ func (s *Scatter) stuck(sh *shard, silence time.Duration, now Time) bool {
 // silent reports whether every node that the round waits for has said nothing for d.
 func (sh *shard) silent(d time.Duration, now Time) bool {
 	for i := range sh.attempts {
-		if a := &sh.attempts[i]; a.running && a.node.silence(now) < d {
+		if a := &sh.attempts[i]; a.running && a.node.Silence(now) < d {
 			return false
 		}
 	}
@@ -127,7 +127,7 @@ func (s *Scatter) hedge(sh *shard, delay time.Duration, now Time) (next Time) {
 
 	next = now + delay
 	if s.pace.known() && sh.silent(max(silentAfter, 8*s.pace.half), now) {
-		if node := s.choose(sh, false, now); node != nil && node.silence(now) < silentAfter && s.config.Fleet.rescue(len(s.shards)) {
+		if node := s.choose(sh, false, now); node != nil && node.Silence(now) < silentAfter && s.config.Fleet.rescue(len(s.shards)) {
 			s.launch(sh, node, now)
 			return next
 		}

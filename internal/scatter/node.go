@@ -26,11 +26,16 @@ type Node struct {
 
 // SetUp notes that the node's connection has opened or closed.
 func (n *Node) SetUp(up bool) {
-	n.inFlight.Store(0)
-	n.waitingSince.Store(0)
+	n.Forgive()
 	if wasUp := n.up.Swap(up); wasUp && !up {
 		n.SetCold()
 	}
+}
+
+// Forgive notes that replies which the node owes may never come.
+func (n *Node) Forgive() {
+	n.inFlight.Store(0)
+	n.waitingSince.Store(0)
 }
 
 // SetCold has the node passed over for a while, from when it is next connected.
@@ -39,7 +44,11 @@ func (n *Node) SetCold() { n.away.Store(true) }
 // Heard notes a reply, whether or not its search still wants it. Each request
 // gets one that is final.
 func (n *Node) Heard(now Time, final bool) {
-	if final && n.inFlight.Add(-1) <= 0 {
+	owed := n.inFlight.Load()
+	for final && owed > 0 && !n.inFlight.CompareAndSwap(owed, owed-1) { // at 0, it was forgiven
+		owed = n.inFlight.Load()
+	}
+	if owed == 0 || final && owed == 1 {
 		now = 0
 	}
 	n.waitingSince.Store(int64(now))
@@ -50,8 +59,8 @@ func (n *Node) asked(now Time) {
 	n.waitingSince.CompareAndSwap(0, int64(now))
 }
 
-// silence is how long the node has owed a reply and said nothing, to any search.
-func (n *Node) silence(now Time) time.Duration {
+// Silence is how long the node has owed a reply and said nothing, to any search.
+func (n *Node) Silence(now Time) time.Duration {
 	if since := Time(n.waitingSince.Load()); since != 0 && now > since {
 		return now - since
 	}
@@ -97,7 +106,7 @@ const (
 )
 
 func (n *Node) cost(now Time) time.Duration {
-	cost := n.silence(now) + time.Duration(n.inFlight.Load())*costPerRequest
+	cost := n.Silence(now) + time.Duration(n.inFlight.Load())*costPerRequest
 	if n.away.Load() && n.up.Load() && n.away.Swap(false) {
 		n.coldUntil.Store(int64(now + shunForReturning))
 	}

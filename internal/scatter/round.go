@@ -123,19 +123,19 @@ func (s *Scatter) choose(sh *shard, repeat bool, now Time) (best *Node) {
 }
 
 func (s *Scatter) launch(sh *shard, node *Node, now Time) {
-	hedge := sh.inFlight() > 0
+	hedge, first := sh.inFlight() > 0, sh.launched == 0
 	s.stats.Requests++
 	if hedge {
 		s.stats.Hedges++
 		sh.hedged = true
-	} else if sh.launched != 0 {
+	} else if !first {
 		s.stats.Failovers++
 	}
 	s.ticket++
 	sh.launched = now
 	sh.attempts = append(sh.attempts, attempt{node: node, ticket: s.ticket, running: true, hedge: hedge, start: now})
 	node.asked(now)
-	s.actions = append(s.actions, Action{Verb: Send, Shard: sh.id, Ticket: s.ticket, Node: node, LastResort: sh.lastResort})
+	s.actions = append(s.actions, Action{Verb: Send, Shard: sh.id, Ticket: s.ticket, Node: node, LastResort: sh.lastResort, First: first})
 }
 
 // failOver tries an untried replica, or else arranges to start over.

@@ -53,9 +53,11 @@ const (
 type Action struct {
 	Verb       Verb
 	LastResort bool
-	Shard      line.ShardID
-	Ticket     uint32
-	Node       *Node
+	// First marks the Send that opens a round.
+	First  bool
+	Shard  line.ShardID
+	Ticket uint32
+	Node   *Node
 }
 
 // Stats counts a search's attempts.

@@ -20,6 +20,7 @@ import (
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/line"
 	"github.com/shardlight/shardlight/internal/query"
+	"github.com/shardlight/shardlight/internal/relay"
 	"github.com/shardlight/shardlight/internal/replica"
 	"github.com/shardlight/shardlight/internal/segment"
 	"github.com/shardlight/shardlight/internal/serve"
@@ -43,7 +44,7 @@ type fatal interface {
 // barrier stands in for a replica's barrier. It passes by calling pass.
 type barrier func(node int, shard line.ShardID, pass func(replica.Verdict))
 
-// rig is a gateway and three nodes in one process, over real sockets. The
+// rig is a gateway and three machines of nodes in one process, over real sockets. The
 // nodes share one store a shard, and the test plays their barriers.
 //
 // A test that waits out a deadline is not parallel: beside the others, its
@@ -54,7 +55,8 @@ type rig struct {
 	url     string
 	stores  []*store.Store
 	barrier atomic.Pointer[barrier]
-	kill    [3]func()
+	kill    []func()
+	relays  []*relay.Relay
 
 	batches uint64
 	lines   []line.Line // each saved line once
@@ -75,14 +77,17 @@ func (n rigNode) Read(shard line.ShardID, _ time.Duration, done func(*store.Stor
 }
 
 type rigConfig struct {
-	shards int
-	stall  serve.Stall
-	config Config
-	wrap   func(wire.Handler) wire.Handler
+	shards     int
+	perMachine int // nodes; 0 means 1
+	noRelays   bool
+	stall      serve.Stall
+	config     Config
+	wrap       func(wire.Handler) wire.Handler
 }
 
 func newRig(t fatal, c rigConfig) *rig {
-	r := &rig{t: t}
+	per := max(1, c.perMachine)
+	r := &rig{t: t, kill: make([]func(), 3*per)}
 	host := store.NewHost(store.HostConfig{FS: vfs.NewMem(), Manual: true, SealLines: 2000, CacheBytes: 1 << 20})
 	t.Cleanup(host.Close)
 	m := &shardmap.Map{Version: 1}
@@ -93,15 +98,24 @@ func newRig(t fatal, c rigConfig) *rig {
 		}
 		t.Cleanup(func() { st.Close() })
 		r.stores = append(r.stores, st)
-		m.Shards = append(m.Shards, shardmap.Shard{ID: line.ShardID(i), Epoch: 1, Members: []shardmap.NodeID{1, 2, 3}})
+		first := shardmap.NodeID(i/3%per*3 + 1)
+		m.Shards = append(m.Shards, shardmap.Shard{ID: line.ShardID(i), Epoch: 1, Members: []shardmap.NodeID{first, first + 1, first + 2}})
 	}
 	for i := range r.kill {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
 			t.Fatal(err)
 		}
-		m.Nodes = append(m.Nodes, shardmap.Node{ID: shardmap.NodeID(i + 1), Name: fmt.Sprint("n", i), Address: listener.Addr().String()})
-		server := serve.New(serve.Config{Replicas: rigNode{r, i}, Stall: c.stall})
+		m.Nodes = append(m.Nodes, shardmap.Node{
+			ID: shardmap.NodeID(i + 1), Name: fmt.Sprint("n", i), Machine: fmt.Sprint("m", i%3), Address: listener.Addr().String(),
+		})
+		config := serve.Config{Replicas: rigNode{r, i}, Stall: c.stall}
+		if !c.noRelays {
+			r.relays = append(r.relays, relay.New(wire.Security{}))
+			config.Relay = r.relays[i]
+			t.Cleanup(r.relays[i].Close)
+		}
+		server := serve.New(config)
 		handler := wire.Handler(server)
 		if c.wrap != nil {
 			handler = c.wrap(handler)
@@ -113,6 +127,9 @@ func newRig(t fatal, c rigConfig) *rig {
 		})
 		r.kill[i] = sync.OnceFunc(func() { cancel(); served.Wait(); server.Close() })
 		t.Cleanup(r.kill[i])
+	}
+	for i, relay := range r.relays {
+		relay.Follow(m, m.Nodes[i].Name)
 	}
 	c.config.Maps = shardmap.Fixed{Map: m}
 	r.service = New(c.config)

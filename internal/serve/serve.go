@@ -51,7 +51,9 @@ type Config struct {
 	// Jobs starts the work of a request that is not a scan or a count, or
 	// returns nil if it does not know the request. The snapshot outlives the Job.
 	// The Place is set only for a msg.Tail.
-	Jobs  func(msg.Request, *store.Snapshot, replica.Place) Job
+	Jobs func(msg.Request, *store.Snapshot, replica.Place) Job
+	// Relay, if set, takes the messages that are for the machine's other nodes.
+	Relay wire.Handler
 	Stall Stall
 }
 
@@ -101,13 +103,20 @@ func (s *Server) Handle(c *wire.Conn, id uint64, m msg.Message) {
 		if r != nil {
 			r.refuse(cancelled, "cancelled")
 		}
+	case *msg.Relayed:
+		if s.config.Relay != nil {
+			s.config.Relay.Handle(c, id, m)
+		}
 	case *msg.Clock:
-		_ = c.SendNow(id, &msg.Clock{UnixNano: time.Now().UnixNano()}) // the gateway sees a closed connection
+		_ = c.SendNow(id, &msg.Clock{UnixNano: time.Now().UnixNano(), Relays: s.config.Relay != nil}) // the gateway sees a closed connection
 	}
 }
 
 // Closed drops a connection's requests.
 func (s *Server) Closed(c *wire.Conn) {
+	if s.config.Relay != nil {
+		s.config.Relay.Closed(c)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for id, r := range s.pending {

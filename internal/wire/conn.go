@@ -59,7 +59,7 @@ type Conn struct {
 	done   chan struct{}
 	fake   func(id uint64, m msg.Message) // in place of sock: see Fake
 
-	deferred func() // the reader's
+	deferred []func() // the reader's
 
 	mu      sync.Mutex
 	pending []byte // frames that no write has taken yet
@@ -162,14 +162,15 @@ func (c *Conn) startWriting() bool {
 }
 
 // Defer runs f once the messages that arrived together with the present one
-// have been handled. It is for Handle alone, and replaces an f that has yet to run.
-func (c *Conn) Defer(f func()) { c.deferred = f }
+// have been handled. It is for Handle alone.
+func (c *Conn) Defer(f func()) { c.deferred = append(c.deferred, f) }
 
 func (c *Conn) runDeferred() {
-	if f := c.deferred; f != nil {
-		c.deferred = nil
+	for _, f := range c.deferred {
 		f()
 	}
+	clear(c.deferred)
+	c.deferred = c.deferred[:0]
 }
 
 func (c *Conn) writePending() {

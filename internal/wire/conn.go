@@ -179,7 +179,7 @@ func (c *Conn) writePending() {
 	c.pending, c.spare = c.spare[:0], nil
 	c.mu.Unlock()
 	if len(out) > 0 {
-		if _, err := c.stream.Write(out); err != nil {
+		if err := c.sock.send(c.stream, out); err != nil {
 			c.Close()
 		}
 		c.queued.Add(-int64(len(out)))

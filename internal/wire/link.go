@@ -32,8 +32,6 @@ type Link struct {
 	cancel context.CancelFunc
 	conn   atomic.Pointer[Conn]
 
-	silentBeats int // the pool's heartbeat alone uses this
-
 	mu       sync.Mutex
 	changed  chan struct{} // closed when an attempt to connect ends
 	lastErr  error
@@ -59,7 +57,7 @@ func (l *Link) Up() bool { return l.conn.Load() != nil }
 // Silence returns the time since l last heard anything. Down, it is endless.
 func (l *Link) Silence() time.Duration {
 	if c := l.conn.Load(); c != nil {
-		return time.Duration(monotonic() - c.heard.Load())
+		return c.silence()
 	}
 	return math.MaxInt64
 }
@@ -157,6 +155,7 @@ func (l *Link) maintain() {
 		l.mu.Unlock()
 		if err == nil {
 			stop := context.AfterFunc(l.ctx, c.Close)
+			l.pool.wg.Go(func() { c.beat(l.pool.config.Heartbeat, l.pool.config.Timeout) })
 			err = c.run(linkHandler{l})
 			stop()
 			delay, reported = minRedial, false
@@ -197,23 +196,6 @@ func (l *Link) dial() (*Conn, error) {
 	}
 	c.link = l
 	return c, nil
-}
-
-// beat pings a quiet connection and drops a dead one. It counts beats, not
-// time, so that a pause of this process does not condemn every connection.
-func (l *Link) beat() {
-	c, config := l.conn.Load(), &l.pool.config
-	if c == nil || l.Silence() < config.Heartbeat*3/4 {
-		l.silentBeats = 0
-		return
-	}
-	if l.Silence() < 2*config.Heartbeat {
-		l.silentBeats = 0
-	}
-	if l.silentBeats++; l.silentBeats > 2 && time.Duration(l.silentBeats)*config.Heartbeat > config.Timeout {
-		c.Close()
-	}
-	_ = c.Send(0, &msg.Ping{}) // maintain sees a closed connection
 }
 
 // linkHandler picks out the replies to calls, and passes on the rest.

@@ -14,8 +14,8 @@ type PoolConfig struct {
 	Lane     Lane
 	// Handler may be nil if the links are only used for Call.
 	Handler Handler
-	// Heartbeat is how often a link that has heard nothing is pinged, so a
-	// healthy link's Silence stays under two of these. The default is 1s.
+	// Heartbeat paces the pings on a link that hears nothing. A healthy link's
+	// Silence stays under two of these. The default is 1s.
 	Heartbeat time.Duration
 	// Timeout is the silence after which a link starts a new connection,
 	// rather than wait out TCP's growing retry delays. The default is 5s.
@@ -42,9 +42,6 @@ func NewPool(config PoolConfig) *Pool {
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	p := &Pool{config: config, links: map[string]*Link{}}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
-	if config.Security.Fake == nil {
-		p.wg.Go(p.beat)
-	}
 	return p
 }
 
@@ -88,21 +85,4 @@ func (p *Pool) Close() {
 	p.cancel()
 	p.mu.Unlock()
 	p.wg.Wait()
-}
-
-func (p *Pool) beat() {
-	ticker := time.NewTicker(p.config.Heartbeat)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-p.ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		p.mu.RLock()
-		for _, l := range p.links {
-			l.beat()
-		}
-		p.mu.RUnlock()
-	}
 }

@@ -41,6 +41,7 @@ func newSocket(tcp *net.TCPConn) (*socket, error) {
 		return !errors.Is(s.in.err, syscall.EAGAIN)
 	}
 	s.out.step = func(fd uintptr) bool {
+		delayAcks(fd)
 		for len(s.out.buf) > 0 {
 			n, err := writeNow(fd, s.out.buf)
 			if errors.Is(err, syscall.EAGAIN) {
@@ -87,6 +88,19 @@ func (s *socket) Write(p []byte) (int, error) {
 	}
 	s.backlog = append(s.backlog, rest...)
 	return len(p), nil
+}
+
+// tlsRecordBytes is the most that TLS passes down in one write.
+const tlsRecordBytes = 16 << 10
+
+// send writes p to stream, which is s or TLS over it, in as few packets as it can.
+func (s *socket) send(stream io.Writer, p []byte) error {
+	if len(p) > tlsRecordBytes && stream != s {
+		Cork(s.raw, true)
+		defer Cork(s.raw, false)
+	}
+	_, err := stream.Write(p)
+	return err
 }
 
 // push writes p, and returns what a hurried write had no room for.

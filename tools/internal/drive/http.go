@@ -250,7 +250,7 @@ func (s *httpSender) attempt(ctx context.Context, header http.Header, body []byt
 	const shortPause = 20 * time.Millisecond
 	ctx, cancel := context.WithTimeout(ctx, sendTimeout)
 	defer cancel()
-	response, err := s.store.do(ctx, s.client, http.MethodPost, s.gateway, s.store.dialect.ingestPath(), header, bytes.NewReader(body))
+	response, err := s.store.do(inFullPackets(ctx), s.client, http.MethodPost, s.gateway, s.store.dialect.ingestPath(), header, bytes.NewReader(body))
 	if _, distrusted := errors.AsType[*tls.CertificateVerificationError](err); distrusted {
 		return 0, err
 	} else if err != nil {

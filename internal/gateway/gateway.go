@@ -15,6 +15,7 @@ import (
 	"github.com/shardlight/shardlight/internal/intake"
 	"github.com/shardlight/shardlight/internal/member"
 	"github.com/shardlight/shardlight/internal/search"
+	"github.com/shardlight/shardlight/internal/turn"
 )
 
 const (
@@ -39,6 +40,12 @@ type Config struct {
 
 // Run serves until ctx ends, lets running requests finish, and returns.
 func Run(ctx context.Context, env *member.Env, config Config) error {
+	senderTurns, err := turn.Start()
+	if err != nil {
+		return err
+	}
+	defer senderTurns.Close()
+
 	// The map must keep coming while requests finish, so it outlives ctx.
 	agentCtx, stopAgent := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopAgent()
@@ -60,7 +67,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	})
 	defer searches.Close()
 	senders := intake.New(intake.Config{
-		Writer: writer, Caller: guard.Caller, Metrics: env.Metrics, Log: env.Log,
+		Writer: writer, Turns: senderTurns, Caller: guard.Caller, Metrics: env.Metrics, Log: env.Log,
 		SyslogZone: config.SyslogZone, ElasticVersion: config.ElasticVersion,
 		ClusterID: func() string {
 			if m := maps.Current(); m != nil {

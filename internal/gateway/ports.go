@@ -41,7 +41,7 @@ func openSenderPorts(env *member.Env, config Config, senders *intake.Service) (s
 		}
 		opened = append(opened, port.Listener)
 		if env.Credentials != nil {
-			port.TLS = protocol.tls(env.Credentials)
+			port.TLS = env.InTurns(protocol.tls(env.Credentials))
 			port.Authorize = func(p intake.Peer) (string, error) {
 				grant, err := protocol.authorize(p)
 				return guard.CallerName(grant, p.Addr.String()), err

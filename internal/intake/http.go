@@ -39,8 +39,13 @@ func (s *Service) uploadOf(w http.ResponseWriter, r *http.Request, limit int) up
 func (s *Service) take(w http.ResponseWriter, r *http.Request, u upload, j *job) (int, *refusal) {
 	var lines int
 	var err error
+	arrival := time.Now()
+	inTurns := func(body io.Reader) io.Reader {
+		return &turnReader{Reader: body, ctx: r.Context(), turns: s.config.Turns, sender: u.sender, arrival: arrival}
+	}
+	u.body, j.sender = inTurns(u.body), u.sender
 	if j.params, err = paramsOf(r); err == nil {
-		lines, err = s.receive(r.Context(), u, j)
+		lines, err = s.receive(r.Context(), u, j, arrival)
 	}
 	if err == nil {
 		return lines, nil
@@ -53,13 +58,12 @@ func (s *Service) take(w http.ResponseWriter, r *http.Request, u upload, j *job)
 	// A sender that is still writing would see a reset instead of the reply.
 	if r.ProtoMajor == 1 && r.Header.Get("Expect") == "" {
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(2 * time.Second))
-		_, _ = io.Copy(io.Discard, r.Body) // the refusal stands either way
+		_, _ = io.Copy(io.Discard, inTurns(r.Body)) // the refusal stands either way
 	}
 	return 0, refused
 }
 
-func (s *Service) receive(ctx context.Context, u upload, j *job) (int, error) {
-	arrival := time.Now()
+func (s *Service) receive(ctx context.Context, u upload, j *job, arrival time.Time) (int, error) {
 	decompress, known := decompressors[u.encoding]
 	if !known && u.encoding != "" {
 		return 0, &refusal{http.StatusUnsupportedMediaType, fmt.Sprintf("the encoding %q is not supported: use gzip or zstd", u.encoding)}
@@ -82,6 +86,9 @@ func (s *Service) receive(ctx context.Context, u upload, j *job) (int, error) {
 	body, err := memory.readAll(waiting, u.body, size, u.limit)
 	defer func() { memory.free(body) }()
 	if err == nil && decompress != nil && len(body) > 0 {
+		if err := s.config.Turns.Wait(ctx, u.sender, arrival, time.Duration(len(body))*typicalRatio*readCost); err != nil {
+			return 0, retry(err)
+		}
 		compressed := body
 		body, err = decompress(waiting, memory, compressed, u.limit)
 		memory.free(compressed)

@@ -63,6 +63,7 @@ type params struct {
 // job is one request on its way to being saved.
 type job struct {
 	protocol string
+	sender   string
 	// variant is whatever else changes how the body is read.
 	variant string
 	params
@@ -76,6 +77,9 @@ type job struct {
 
 // save normalises and writes a body, and returns its number of lines.
 func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body string) (int, error) {
+	if err := s.config.Turns.Wait(ctx, j.sender, arrival, requestCost+time.Duration(len(body))*decodeCost); err != nil {
+		return 0, retry(err)
+	}
 	options := normal.Options{Clock: j.clock, InputBytes: len(body)}
 	if j.key == "" {
 		options.Clock.Near = cmp.Or(j.clock.Near, arrival.UnixNano())

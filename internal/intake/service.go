@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/shardlight/shardlight/internal/ingest"
+	"github.com/shardlight/shardlight/internal/turn"
 )
 
 // Writer saves records. *ingest.Writer is the real one.
@@ -33,6 +34,8 @@ const DefaultElasticVersion = "8.19.0"
 // Config wires a Service. Only Writer is required.
 type Config struct {
 	Writer Writer
+	// Turns paces the reading and decoding, so that searches do not wait behind them.
+	Turns *turn.Queue
 	// Caller names the sender of an HTTP request, for fair sharing.
 	Caller func(context.Context) string
 	// ClusterID returns "" until the cluster's ID is known.

@@ -199,7 +199,7 @@ func (c *session) pause() bool {
 func (c *session) save(ctx context.Context, data string, decode func(*normal.Builder, string) error) error {
 	c.round++
 	clock := stamp.Context{Zone: c.service.config.SyslogZone, Near: time.Now().UnixNano()}
-	j := &job{protocol: c.protocol, params: params{c.stream, clock, c.stream, c.round}, hold: longHold, decode: decode}
+	j := &job{protocol: c.protocol, sender: c.host, params: params{c.stream, clock, c.stream, c.round}, hold: longHold, decode: decode}
 	for {
 		_, err := c.service.save(ctx, j, time.Now(), data)
 		if err == nil {

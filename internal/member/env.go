@@ -13,6 +13,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/creds"
 	"github.com/shardlight/shardlight/internal/guard"
+	"github.com/shardlight/shardlight/internal/turn"
 	"github.com/shardlight/shardlight/internal/vfs"
 	"github.com/shardlight/shardlight/internal/wire"
 )
@@ -33,8 +34,9 @@ type Env struct {
 	// Guard must be given the revoked tokens of each new shard map.
 	Guard *guard.Guard
 
-	ready   atomic.Pointer[func() error]
-	closers []func()
+	handshakes *turn.Queue
+	ready      atomic.Pointer[func() error]
+	closers    []func()
 }
 
 // Start locks the member's directory, loads its credentials, opens its port
@@ -65,6 +67,10 @@ func Start(f Flags) (_ *Env, err error) {
 		}
 		e.Security = wire.Security{Server: e.Credentials.PeerTLS(), Client: e.Credentials.PeerTLS()}
 	}
+	if e.handshakes, err = turn.Start(); err != nil {
+		return nil, err
+	}
+	e.closers = append(e.closers, e.handshakes.Close)
 	e.Guard = guard.New(e.Credentials)
 	e.Metrics = e.newRegistry(f.Role)
 	if e.Listener, err = e.Listen(f.Listen); err != nil {

@@ -59,10 +59,23 @@ func (e *Env) ServeHTTP(listener net.Listener, maxConnections int, handler http.
 			stopped <- server.Serve(listener)
 			return
 		}
-		server.TLSConfig = e.Credentials.PublicTLS()
+		server.TLSConfig = e.InTurns(e.Credentials.PublicTLS())
 		stopped <- server.ServeTLS(listener, "", "")
 	}()
 	return server, stopped
+}
+
+// handshakeCost is about what a TLS handshake takes of a core.
+const handshakeCost = 500 * time.Microsecond
+
+// InTurns makes config's handshakes take turns, and returns it. In a
+// flood every sender opens more connections at once.
+func (e *Env) InTurns(config *tls.Config) *tls.Config {
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		host, _, _ := net.SplitHostPort(hello.Conn.RemoteAddr().String())
+		return nil, e.handshakes.Wait(hello.Context(), host, time.Now(), handshakeCost)
+	}
+	return config
 }
 
 type guestKey struct{}

@@ -1,0 +1,130 @@
+// Package turn keeps work that can wait out of the Go scheduler's queues.
+//
+// The scheduler has no priorities. With 100 requests ready to be decoded, a
+// search that is due to answer waits behind them all, at each of its steps. So
+// such work waits here first, and is let through a little at a time, in rounds.
+//
+// A round begins when the runtime next polls the network. It does that when a
+// processor has nothing else to run, and otherwise every 10 ms. So an idle
+// process holds nothing up, a busy one has about a round's work runnable, and
+// nobody needs to know how many cores it really has. journal/overload.md has
+// the measurements.
+package turn
+
+import (
+	"context"
+	"errors"
+	"os"
+	"runtime"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// roundPerCore is the work that a round lets through, for each processor.
+const roundPerCore = 500 * time.Microsecond
+
+// Queue paces one kind of work. Busy Queues share the processors about equally.
+// A nil Queue lets everything through.
+type Queue struct {
+	in, out *os.File
+	raw     syscall.RawConn // of in
+	owed    chan struct{}   // holds one if rounds are due
+	pumping sync.WaitGroup
+
+	mu     sync.Mutex
+	rota   rota
+	closed bool
+}
+
+// Start returns a Queue, which the caller must Close.
+func Start() (*Queue, error) {
+	in, out, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	q := &Queue{in: in, out: out, owed: make(chan struct{}, 1), rota: newRota(roundPerCore * time.Duration(runtime.GOMAXPROCS(0)))}
+	if q.raw, err = in.SyscallConn(); err != nil {
+		return nil, errors.Join(err, in.Close(), out.Close())
+	}
+	q.pumping.Go(q.pump)
+	return q, nil
+}
+
+// Close lets everything through from now on.
+func (q *Queue) Close() {
+	q.mu.Lock()
+	q.closed = true
+	close(q.owed)
+	q.mu.Unlock()
+	q.pumping.Wait()
+	q.in.Close()
+	q.out.Close()
+}
+
+// Wait returns nil when work of about that processor time may start, or else the
+// context's error. Callers take turns. Of one caller's work, that which belongs
+// to the earliest arrival goes first, so a request is finished before the next is begun.
+func (q *Queue) Wait(ctx context.Context, caller string, arrival time.Time, cost time.Duration) error {
+	w := q.join(caller, arrival, cost)
+	if w == nil {
+		return nil
+	}
+	select {
+	case <-w.granted:
+		return nil
+	case <-ctx.Done():
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		w.gone = true
+		return ctx.Err()
+	}
+}
+
+func (q *Queue) join(caller string, arrival time.Time, cost time.Duration) *waiter {
+	if q == nil {
+		return nil
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.closed {
+		return nil
+	}
+	w := q.rota.join(caller, arrival, cost)
+	if q.rota.spent() {
+		select {
+		case q.owed <- struct{}{}:
+		default:
+		}
+	}
+	return w
+}
+
+func (q *Queue) pump() {
+	for range q.owed {
+		for more := true; more; {
+			q.awaitPoll()
+			q.mu.Lock()
+			q.rota.round()
+			more = q.rota.spent()
+			q.mu.Unlock()
+		}
+	}
+}
+
+// awaitPoll makes the pipe readable, and then waits to be told so. An error
+// only ends the wait early.
+func (q *Queue) awaitPoll() {
+	var token [1]byte
+	written := false
+	_ = q.raw.Read(func(uintptr) (done bool) {
+		if done = written; !done {
+			_, err := q.out.Write(token[:])
+			written, done = err == nil, err != nil
+		}
+		return done
+	})
+	if written {
+		_, _ = q.in.Read(token[:])
+	}
+}

@@ -54,6 +54,7 @@ type Router struct {
 	flights map[uint64]*flight
 	outages map[line.ShardID]outage
 	gates   map[replicaID]*gate // of the replicas that have ever been busy
+	windows []*window           // by NodeID
 	lastID  uint64
 	next    line.ShardID // where the search for an unkeyed batch's home starts
 }
@@ -66,6 +67,12 @@ type flight struct {
 	write    msg.Write
 	deadline time.Duration
 	done     func(error)
+
+	// Before it is begun, it passes each member's window once. If that takes until
+	// beginBy it is refused, as the nodes would work on it only for it to expire.
+	begun, held bool
+	passed      int
+	beginBy     time.Duration
 
 	quorum   replica.Quorum
 	attempts []attempt
@@ -108,7 +115,7 @@ func (r *Router) Start(now, deadline time.Duration, b *line.Batch, keyed bool, d
 
 // Resume is Start for a batch that keeps the Home that an earlier Start gave it.
 func (r *Router) Resume(now, deadline time.Duration, b *line.Batch, done func(error)) {
-	f := &flight{write: msg.Write{Shard: b.Home, Batch: *b}, deadline: deadline, done: done}
+	f := &flight{write: msg.Write{Shard: b.Home, Batch: *b}, deadline: deadline, beginBy: now + (deadline-now)/2, done: done}
 	// A gateway whose clock is far behind must not make new lines look expired.
 	f.write.Batch.Arrival = max(b.Arrival, r.layout.Present)
 	r.launch(f)
@@ -117,6 +124,9 @@ func (r *Router) Resume(now, deadline time.Duration, b *line.Batch, done func(er
 
 // Reply takes a node's Confirm or Refuse.
 func (r *Router) Reply(now time.Duration, from shardmap.NodeID, id uint64, m msg.Message) {
+	w := r.window(from)
+	w.answered(now, id)
+	defer r.release(now, w)
 	f := r.flights[id]
 	if f == nil {
 		return
@@ -161,6 +171,7 @@ func (r *Router) Reply(now time.Duration, from shardmap.NodeID, id uint64, m msg
 
 // Disconnected says that no reply will come to what the node was sent so far.
 func (r *Router) Disconnected(node shardmap.NodeID) {
+	r.window(node).forget()
 	for _, f := range r.flights {
 		for i := range f.attempts {
 			if f.attempts[i].node == node {
@@ -172,9 +183,12 @@ func (r *Router) Disconnected(node shardmap.NodeID) {
 
 // Tick retries, diverts and expires flights, oldest first.
 func (r *Router) Tick(now time.Duration) {
+	for _, w := range r.windows {
+		r.release(now, w)
+	}
 	for _, id := range slices.Sorted(maps.Keys(r.flights)) {
 		switch f := r.flights[id]; {
-		case now < f.deadline:
+		case now < f.deadline && (f.begun || now < f.beginBy):
 			r.advance(now, f)
 		case f.down:
 			r.finish(f, ErrUnavailable)
@@ -182,6 +196,38 @@ func (r *Router) Tick(now time.Duration) {
 			r.finish(f, ErrBusy)
 		}
 	}
+}
+
+func (r *Router) window(node shardmap.NodeID) *window {
+	for len(r.windows) <= int(node) {
+		r.windows = append(r.windows, new(window))
+	}
+	return r.windows[node]
+}
+
+// release moves on the flights that w no longer holds back.
+func (r *Router) release(now time.Duration, w *window) {
+	for f := w.next(now); f != nil; f = w.next(now) {
+		if f.held = false; r.flights[f.id] == f && now < f.beginBy {
+			f.passed++
+			r.advance(now, f)
+		}
+	}
+}
+
+// begin reports whether f may be sent. If not, it is waiting at a window.
+func (r *Router) begin(now time.Duration, f *flight) bool {
+	members := r.layout.Shards[f.write.Shard].Members
+	for !f.begun && !f.held {
+		if f.passed >= len(members) {
+			f.begun = true
+		} else if w := r.window(members[f.passed]); w.full(now) {
+			f.held, w.waiting = true, append(w.waiting, f)
+		} else {
+			f.passed++
+		}
+	}
+	return f.begun
 }
 
 // launch gives f a new ID, so that replies from another shard cannot count.
@@ -200,6 +246,9 @@ func (r *Router) finish(f *flight, err error) {
 // advance sends the batch to each member that is owed it, on another shard if
 // need be.
 func (r *Router) advance(now time.Duration, f *flight) {
+	if !r.begin(now, f) {
+		return
+	}
 	if f.down = !r.viable(f); f.down && r.noteOutage(now, f.write.Shard) >= divertAfter {
 		if standIn, ok := r.nextUp(now, f.write.Shard+1); ok && standIn != f.write.Shard {
 			f.write.Shard, f.write.Batch.Diverted = standIn, standIn != f.write.Batch.Home
@@ -212,7 +261,9 @@ func (r *Router) advance(now time.Duration, f *flight) {
 	for _, node := range r.layout.Shards[f.write.Shard].Members {
 		a := f.attempt(node)
 		if !a.waiting && !a.confirmed && now >= a.retryAt && r.net.Alive(node) && (a.gate == nil || a.gate.pass(now)) {
-			a.waiting = r.net.Send(node, f.id, &f.write)
+			if a.waiting = r.net.Send(node, f.id, &f.write); a.waiting {
+				r.window(node).sent(now, f.id, len(f.write.Batch.Payload))
+			}
 		}
 	}
 }

@@ -39,7 +39,9 @@ func (h ingestHandler) Handle(c *wire.Conn, id uint64, m msg.Message) {
 	case queued > maxWriteBytes:
 		reply(&msg.Refuse{Reason: msg.ReasonBusy})
 	default:
-		s.event(func() { s.replica.Write(&w.Batch, reply) })
+		s.event(func() {
+			s.replica.Write(&w.Batch, func(m msg.Message) { h.backpressure.reply(s.store.Behind, c, func() { reply(m) }) })
+		})
 	}
 }
 

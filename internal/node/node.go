@@ -53,6 +53,7 @@ type Node struct {
 	reach        reach
 	repair       *rate.Limiter
 	writeBytes   atomic.Int64
+	backpressure backpressure
 
 	view atomic.Pointer[view]
 	// reshape wakes the goroutine that matches slots to the map.
@@ -69,7 +70,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 		stores: store.NewHost(store.HostConfig{Log: env.Log, Metrics: env.Metrics, CacheBytes: config.CacheBytes}),
 	}
 	defer n.stores.Close()
-	n.metrics = newMetrics(n)
+	n.metrics, n.backpressure.sealing = newMetrics(n), n.stores.Sealing
 	n.urgent, n.bulk = n.newPool(wire.Peer), n.newPool(wire.Bulk)
 	defer n.urgent.Close()
 	defer n.bulk.Close()

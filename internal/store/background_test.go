@@ -95,3 +95,22 @@ func TestHostRetriesAndScrubsByItself(t *testing.T) {
 		}
 	})
 }
+
+func TestAStoreIsBehindWhileTablesQueue(t *testing.T) {
+	s := openManual(t, vfs.NewMem())
+	defer s.Close()
+	for n := 0; len(s.view.frozen) < 2; n++ {
+		if s.Behind() {
+			t.Fatalf("behind with %d frozen tables", len(s.view.frozen))
+		}
+		_, _, err := s.Append(testBatch(n))
+		must(t, err)
+	}
+	if !s.Behind() || s.host.Sealing() {
+		t.Fatalf("with two frozen tables and no work, Behind = %v and Sealing = %v", s.Behind(), s.host.Sealing())
+	}
+	_, err := s.Step()
+	if must(t, err); s.Behind() || s.host.sealed.Load() == nil {
+		t.Fatal("sealing a table was not noticed")
+	}
+}

@@ -56,6 +56,7 @@ type Host struct {
 	done                  chan struct{}
 	scrubber              sync.WaitGroup
 	searched, behind      event
+	sealed                atomic.Pointer[time.Time] // the last moment of work on a table
 
 	mu     sync.Mutex
 	stores map[*Store]struct{}
@@ -134,6 +135,22 @@ func (h *Host) newPause(urgent bool) func() {
 		}
 		rested = time.Now()
 	}
+}
+
+// newSealPause is newPause for work on a table.
+func (h *Host) newSealPause(urgent bool) func() {
+	pause := h.newPause(urgent)
+	return func() {
+		h.sealed.Store(new(time.Now()))
+		pause()
+	}
+}
+
+// Sealing reports whether tables are being worked on, and not just waiting for the disk.
+func (h *Host) Sealing() bool {
+	const lately = 500 * time.Millisecond
+	at := h.sealed.Load()
+	return at != nil && time.Since(*at) < lately
 }
 
 // event is the last time that something happened.

@@ -66,7 +66,7 @@ func (s *Store) seal() (worked bool, err error) {
 			return true, err
 		}
 	}
-	f, err := s.writeSegment(s.host.newPause(len(snap.view.frozen) > 1), oldest.source)
+	f, err := s.writeSegment(s.host.newSealPause(len(snap.view.frozen) > 1), oldest.source)
 	if err != nil {
 		return true, err
 	}

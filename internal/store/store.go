@@ -198,6 +198,13 @@ func (s *Store) Writable() error {
 	return ErrBusy
 }
 
+// Behind reports whether a table waits behind another to be sealed, and that will pass.
+func (s *Store) Behind() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.usable() == nil && len(s.view.frozen) > 1 && s.sealing.err == nil
+}
+
 // End is the last position given out.
 func (s *Store) End() line.Pos {
 	s.mu.Lock()

@@ -115,7 +115,7 @@ func (b *blockRef) counts(key memo.Key) (*memo.Memo, memo.Key) {
 	case b.file.cache == nil:
 		return nil, key
 	}
-	return &b.file.cache.counts, memo.Key{Hi: key.Hi ^ b.hash.Hi, Lo: key.Lo ^ b.hash.Lo}
+	return &b.file.cache.counts, b.salted(key)
 }
 
 // mayMatch asks the block's filter.

@@ -17,20 +17,23 @@ import (
 // block by the hash of its stored bytes, so a block stays cached when a merge
 // copies it to another file. A nil Cache keeps nothing.
 type Cache struct {
-	mu           sync.Mutex
-	blocks       map[xxh3.Uint128]*cached
-	bytes, limit int64
-	clock        uint64
-	readied      int64 // the bytes of all the blocks given to ready
+	mu               sync.Mutex
+	blocks, excerpts shelf
+	bytes, limit     int64
+	excerptBytes     int64 // of bytes
+	clock            uint64
+	readied          int64 // the bytes of all the blocks given to ready
 	// counts outlast their blocks, so that a count over days is quick to repeat.
 	counts memo.Memo
 	// step is that of the last histogram, or 0 before the first.
 	step atomic.Int64
 }
 
+type shelf map[xxh3.Uint128]*cached
+
 type cached struct {
 	*block.Block
-	filter []byte
+	filter []byte // nil for an excerpt
 
 	used, uses uint64
 	bytes      int64
@@ -41,16 +44,29 @@ type cached struct {
 // NewCache returns a cache of about the given size. A block counts for more as
 // searches load its pages.
 func NewCache(bytes int64) *Cache {
-	return &Cache{blocks: map[xxh3.Uint128]*cached{}, limit: bytes - bytes/32, counts: memo.Memo{Limit: int(bytes / 32)}}
+	return &Cache{blocks: shelf{}, excerpts: shelf{}, limit: bytes - bytes/32, counts: memo.Memo{Limit: int(bytes / 32)}}
 }
 
 func (c *Cache) get(hash xxh3.Uint128) *cached {
 	if c == nil {
 		return nil
 	}
+	return c.getFrom(c.blocks, hash)
+}
+
+func (c *Cache) excerpt(key xxh3.Uint128) *block.Block {
+	if c != nil {
+		if entry := c.getFrom(c.excerpts, key); entry != nil {
+			return entry.Block
+		}
+	}
+	return nil
+}
+
+func (c *Cache) getFrom(s shelf, hash xxh3.Uint128) *cached {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	entry := c.blocks[hash]
+	entry := s[hash]
 	if entry != nil {
 		c.clock++
 		entry.used, entry.uses = c.clock, entry.uses+1
@@ -61,9 +77,17 @@ func (c *Cache) get(hash xxh3.Uint128) *cached {
 // put keeps b, which no search has yet seen, and returns it or the copy that
 // another search put first.
 func (c *Cache) put(hash xxh3.Uint128, b *block.Block, filter []byte) *block.Block {
+	return c.putOn(c.blocks, hash, b, filter)
+}
+
+func (c *Cache) putExcerpt(key xxh3.Uint128, b *block.Block) *block.Block {
+	return c.putOn(c.excerpts, key, b, nil)
+}
+
+func (c *Cache) putOn(s shelf, hash xxh3.Uint128, b *block.Block, filter []byte) *block.Block {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if entry := c.blocks[hash]; entry != nil {
+	if entry := s[hash]; entry != nil {
 		return entry.Block
 	}
 	c.clock++
@@ -71,11 +95,11 @@ func (c *Cache) put(hash xxh3.Uint128, b *block.Block, filter []byte) *block.Blo
 	b.OnGrow(func(bytes int) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		if c.blocks[hash] == entry {
+		if s[hash] == entry {
 			c.charge(entry, bytes)
 		}
 	})
-	c.blocks[hash] = entry
+	s[hash] = entry
 	c.charge(entry, b.Resident()+len(filter))
 	return b
 }
@@ -97,18 +121,40 @@ func (c *Cache) ready(hash xxh3.Uint128, b *block.Block) {
 
 func (c *Cache) charge(entry *cached, bytes int) {
 	entry.bytes += int64(bytes)
-	for c.bytes += int64(bytes); c.bytes > c.limit && len(c.blocks) > 1; {
+	for c.count(entry, int64(bytes)); c.bytes > c.limit && len(c.blocks)+len(c.excerpts) > 1; {
 		c.evict()
 	}
 }
 
-// evict drops the least recently used of a few blocks, taken at random. Strict
-// LRU would miss every time on a repeated search that is a little too large.
+func (c *Cache) count(entry *cached, bytes int64) {
+	if c.bytes += bytes; entry.filter == nil {
+		c.excerptBytes += bytes
+	}
+}
+
+// evict drops a block or an excerpt. Either takes about as long to get back, so
+// excerpts go first only if they are stale for their size, or crowd the blocks.
 func (c *Cache) evict() {
-	var hash xxh3.Uint128
-	var oldest *cached
+	from := c.blocks
+	hash, entry := c.stalest(from)
+	if key, excerpt := c.stalest(c.excerpts); excerpt != nil && (entry == nil || c.excerptBytes > c.limit/2 || c.waste(excerpt) > c.waste(entry)) {
+		from, hash, entry = c.excerpts, key, excerpt
+	}
+	c.count(entry, -entry.bytes)
+	delete(from, hash)
+}
+
+// waste is an entry's bytes times the look-ups since its last use. A block that has just
+// been read counts as a little stale, as there is always one while the cache is short.
+func (c *Cache) waste(entry *cached) float64 {
+	return float64(entry.bytes) * float64(c.clock-entry.used+uint64(len(c.excerpts)))
+}
+
+// stalest returns the least recently used of a few entries, taken at random. Strict
+// LRU would miss every time on a repeated search that is a little too large.
+func (c *Cache) stalest(s shelf) (hash xxh3.Uint128, oldest *cached) {
 	looks := 16
-	for h, entry := range c.blocks {
+	for h, entry := range s {
 		if oldest == nil || c.age(entry) > c.age(oldest) {
 			hash, oldest = h, entry
 		}
@@ -116,8 +162,7 @@ func (c *Cache) evict() {
 			break
 		}
 	}
-	c.bytes -= oldest.bytes
-	delete(c.blocks, hash)
+	return hash, oldest
 }
 
 // age is the time since a block's last use, in look-ups, with two allowances.

@@ -16,11 +16,11 @@ import (
 // watchedFile counts its reads.
 type watchedFile struct {
 	io.ReaderAt
-	reads int
+	reads, bytes int
 }
 
 func (f *watchedFile) ReadAt(p []byte, offset int64) (int, error) {
-	f.reads++
+	f.reads, f.bytes = f.reads+1, f.bytes+len(p)
 	return f.ReaderAt.ReadAt(p, offset)
 }
 

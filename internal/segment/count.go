@@ -89,7 +89,7 @@ func (n *counter) count(b *blockRef) error {
 
 // search returns a block's count, without its diverted batches.
 func (n *counter) search(b *blockRef) (tally.Cells, error) {
-	v, err := b.view()
+	v, _, err := b.viewFor(n.plan)
 	if err != nil {
 		return nil, err
 	}

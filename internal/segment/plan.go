@@ -19,6 +19,7 @@ import (
 type Plan struct {
 	root   *query.Node
 	filter *filter.Test
+	scopes []scope
 	key    memo.Key // of a block's matches
 
 	mu   sync.Mutex
@@ -30,7 +31,7 @@ var memoSeed = rand.Uint64()
 
 // NewPlan prepares q.
 func NewPlan(q *query.Query) *Plan {
-	return &Plan{root: q.Root, filter: filter.NewTest(q.Root), key: xxh3.HashString128Seed(q.Source, memoSeed)}
+	return &Plan{root: q.Root, filter: filter.NewTest(q.Root), scopes: scopesOf(q.Root), key: xxh3.HashString128Seed(q.Source, memoSeed)}
 }
 
 func (p *Plan) matchesAll() bool { return p.root.Op == query.All }

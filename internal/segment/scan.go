@@ -42,6 +42,8 @@ type cursor struct {
 	ref  *blockRef
 	view block.View
 	rows *block.Rows // nil while the block is not held
+	// inExcerpt means that view is small, and that ref would not give it back.
+	inExcerpt bool
 	// places are in key order. They count only if they are in matches.
 	places  []uint16
 	matches rowset.Set
@@ -183,7 +185,7 @@ func (s *scanner) moveOn() {
 		s.open[i], s.open[child], i = s.open[child], s.open[i], child
 	}
 	if len(s.open) > maxHeld && s.open[0] != c {
-		c.view, c.rows = block.View{}, nil
+		c.letGo()
 	}
 }
 
@@ -222,7 +224,7 @@ func (s *scanner) search(b *blockRef) error {
 		return err
 	}
 	if s.open = append(s.open, c); len(s.open) > maxHeld {
-		c.view, c.rows = block.View{}, nil
+		c.letGo()
 	}
 	for i := len(s.open) - 1; i > 0 && s.before(i, (i-1)/2); i = (i - 1) / 2 {
 		s.open[i], s.open[(i-1)/2] = s.open[(i-1)/2], s.open[i]
@@ -232,7 +234,7 @@ func (s *scanner) search(b *blockRef) error {
 
 // search finds the block's matches within the bounds, in key order.
 func (c *cursor) search(p *Plan, bounds Range) (found bool, err error) {
-	if c.view, err = c.ref.view(); err != nil {
+	if c.view, c.inExcerpt, err = c.ref.viewFor(p); err != nil {
 		return false, err
 	}
 	if c.matches, found, err = p.match(c.view, c.matches); !found {
@@ -279,6 +281,12 @@ func (c *cursor) advance(sign int) bool {
 		}
 	}
 	return false
+}
+
+func (c *cursor) letGo() {
+	if !c.inExcerpt {
+		c.view, c.rows = block.View{}, nil
+	}
 }
 
 // hold gets the block back if the cursor let go of it.

@@ -1,5 +1,7 @@
 package block
 
+import "slices"
+
 // Extract returns one batch as a block of its own, as Build would make it. It
 // moves cells, and renders no text.
 func (v *View) Extract(batch int) (*Block, error) {
@@ -50,4 +52,44 @@ func (v *View) Extract(batch int) (*Block, error) {
 		}
 	}
 	return w.block(), nil
+}
+
+// BatchesWith returns the batches in which a field may have a value that matches,
+// or none if they have over maxLines between them. It needs only the head.
+func (b *Block) BatchesWith(field string, matches func(value string) bool, maxLines int) (batches []int) {
+	name := b.Names.Index(field)
+	if name < 0 {
+		return nil
+	}
+	varies := slices.ContainsFunc(b.Parts, func(p Part) bool { return int(p.Name) == name })
+	for batch := range b.Headers {
+		may := varies
+		for _, c := range b.CommonsOf(batch) {
+			if int(c.Name) == name {
+				may = matches(b.Pattern(c.Pattern).Text())
+			}
+		}
+		if !may {
+			continue
+		}
+		if maxLines -= int(b.Spans[batch+1].Row - b.Spans[batch].Row); maxLines < 0 {
+			return nil
+		}
+		batches = append(batches, batch)
+	}
+	return batches
+}
+
+// Excerpt returns some batches as one block, in which their lines keep their keys.
+func (v *View) Excerpt(batches []int) (*Block, error) {
+	views := make([]View, len(batches))
+	for i, batch := range batches {
+		extracted, err := v.Extract(batch)
+		if err != nil {
+			return nil, err
+		}
+		extracted.setHeaders(v.Headers[batch : batch+1])
+		views[i].Block = extracted
+	}
+	return Merge(views, NoPause)
 }

@@ -30,6 +30,10 @@ func spread(planes []byte, values []uint64, varying uint8) {
 // gather is the inverse of spread. fixed has the bytes that do not vary.
 func gather(values []uint64, planes []byte, fixed uint64, varying uint8) {
 	done := 0
+	if bits.OnesCount8(varying) < minTransposed {
+		gatherFew(values, planes, fixed, varying)
+		return
+	}
 	for ; done+8 <= len(values); done += 8 {
 		m := (*[8]uint64)(values[done:])
 		*m = [8]uint64{}
@@ -47,6 +51,19 @@ func gather(values []uint64, planes []byte, fixed uint64, varying uint8) {
 			v |= uint64(planes[at]) << (8 * bits.TrailingZeros8(left) & 63)
 		}
 		values[done] = v
+	}
+}
+
+func gatherFew(values []uint64, planes []byte, fixed uint64, varying uint8) {
+	for i := range values {
+		values[i] = fixed
+	}
+	for ; varying != 0; varying &= varying - 1 {
+		shift := 8 * bits.TrailingZeros8(varying) & 63
+		for i, b := range planes[:len(values)] {
+			values[i] |= uint64(b) << shift
+		}
+		planes = planes[len(values):]
 	}
 }
 

@@ -158,16 +158,7 @@ func (r *Replica) lookUp(t *transfer) {
 	var missing []line.BatchRef
 	var err error
 	t.stage = working
-	r.run(queue, func() {
-		for _, ref := range refs {
-			var pos line.Pos
-			if pos, err = r.log.Find(ref); err != nil {
-				return
-			} else if pos == 0 {
-				missing = append(missing, ref)
-			}
-		}
-	}, func() {
+	r.run(queue, func() { missing, err = lacking(r.log, refs) }, func() {
 		t.missing, t.lacked, t.stage = missing, len(missing), toFetch
 		switch {
 		case !t.live():

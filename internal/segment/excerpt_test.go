@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/line"
 	"github.com/shardlight/shardlight/internal/query"
+	"github.com/shardlight/shardlight/internal/segment/filter"
 )
 
 // diluted is a segment of 12 blocks that overlap in time. Each is mostly one
@@ -61,12 +62,12 @@ func TestAQuietHostsLinesAreSearchedWithoutAFloodsBlocks(t *testing.T) {
 	for range 3 {
 		check("host:=web-17")
 	}
-	file.bytes = 0
+	file.reads, file.bytes = 0, 0
 	for _, text := range []string{"host:=web-17", "88-4 host:=web-17", "level:error host:=web-17 NOT 88-4"} {
 		check(text)
 	}
-	if size := int(s.Info().Bytes); file.bytes > size/10 {
-		t.Errorf("nine searches read %d bytes, of a segment of %d", file.bytes, size)
+	if file.bytes != file.reads*filter.BucketSize {
+		t.Errorf("the searches read more than filters: %d bytes in %d reads", file.bytes, file.reads)
 	}
 	// None of these may be answered from those excerpts.
 	for _, text := range []string{"host:=web-170", "host:=web-18", "host:web", "host:=web-17 OR host:=web-170", "88-4 NOT host:=web-17 NOT host:=flood"} {

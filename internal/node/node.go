@@ -88,7 +88,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	n.agent.Subscribe(func(*shardmap.Map) { n.wake() })
 	env.SetReady(n.ready)
 
-	neighbours := relay.New(env.Security)
+	neighbours := relay.New(env.Security, env.Metrics)
 	defer neighbours.Close()
 	n.agent.Subscribe(func(m *shardmap.Map) { neighbours.Follow(m, env.Name) })
 	searches := serve.New(serve.Config{

@@ -12,6 +12,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"github.com/shardlight/shardlight/internal/msg"
 	"github.com/shardlight/shardlight/internal/shardmap"
 	"github.com/shardlight/shardlight/internal/wire"
@@ -35,7 +38,8 @@ const (
 
 // Relay is the wire.Handler for a node's msg.Relayed.
 type Relay struct {
-	pool *wire.Pool
+	pool    *wire.Pool
+	relayed prometheus.Counter
 
 	mu         sync.Mutex
 	links      map[shardmap.NodeID]*wire.Link
@@ -61,8 +65,12 @@ type debt struct {
 }
 
 // New returns a relay that reaches no node yet. The caller must Close it.
-func New(security wire.Security) *Relay {
+func New(security wire.Security, metrics prometheus.Registerer) *Relay {
 	r := &Relay{byConn: map[*wire.Conn]*gateway{}, byNumber: map[uint64]*gateway{}}
+	r.relayed = promauto.With(metrics).NewCounter(prometheus.CounterOpts{
+		Name: "shardlight_relayed_requests_total",
+		Help: "Shard requests that this node has handed on for a gateway.",
+	})
 	r.pool = wire.NewPool(wire.PoolConfig{Security: security, Lane: wire.Search, Handler: replies{r}})
 	return r
 }
@@ -108,6 +116,7 @@ func (r *Relay) Handle(c *wire.Conn, id uint64, m msg.Message) {
 		return
 	}
 	if request {
+		r.relayed.Inc()
 		g.owed[to] = debt{relayed.Node, g.owed[to].requests + 1}
 	}
 	// A search and its count must reach a node together, to share a barrier.

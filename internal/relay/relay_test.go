@@ -86,7 +86,7 @@ func connected(l *wire.Link) *wire.Link {
 }
 
 func TestGatewaysGetTheirOwnRepliesOrWordOfTheLoss(t *testing.T) {
-	node, relay := make(mailbox, 8), New(wire.Security{})
+	node, relay := make(mailbox, 8), New(wire.Security{}, nil)
 	t.Cleanup(relay.Close)
 	relay.Follow(machines(listen(t, node), 16, 16), "n1")
 	connected(relay.links[2])

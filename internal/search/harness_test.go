@@ -111,7 +111,7 @@ func newRig(t fatal, c rigConfig) *rig {
 		})
 		config := serve.Config{Replicas: rigNode{r, i}, Stall: c.stall}
 		if !c.noRelays {
-			r.relays = append(r.relays, relay.New(wire.Security{}))
+			r.relays = append(r.relays, relay.New(wire.Security{}, nil))
 			config.Relay = r.relays[i]
 			t.Cleanup(r.relays[i].Close)
 		}

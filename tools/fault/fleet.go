@@ -44,6 +44,7 @@ func newFleetCommand() *cobra.Command {
 	flags.StringVar(&c.Shardlight, "shardlight", "", "the program to run")
 	flags.StringVar(&c.Load, "load", "", "a build of tools/load")
 	flags.IntVar(&c.Nodes, "nodes", 60, "nodes, and shards")
+	flags.IntVar(&c.Machines, "machines", 0, machinesUsage)
 	flags.IntVar(&c.ShardRate, "shard-rate", 2000, "lines a second for each shard")
 	flags.IntVar(&c.Searches, "searches", 50, "jobs a second")
 	flags.IntVar(&c.CacheMiB, "cache-mib", 256, "each node's block cache")

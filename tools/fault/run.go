@@ -33,6 +33,8 @@ type run struct {
 	keep             bool
 }
 
+const machinesUsage = "machine labels for the nodes to share, a multiple of 3 (default: one each)"
+
 func newRunCommand() *cobra.Command {
 	var r run
 	var plain bool
@@ -60,6 +62,7 @@ func newRunCommand() *cobra.Command {
 	flags.IntVar(&r.Scenes, "scenes", 15, "scenes a round; each has one fault or several, and ends with a whole cluster")
 	flags.StringSliceVar(&r.Faults, "faults", []string{"*/*"}, "patterns for the scenes to draw from; see \"fault list\"")
 	flags.IntVar(&r.Nodes, "nodes", 0, "nodes a cluster (default: 3 to 7, by the seed)")
+	flags.IntVar(&r.Machines, "machines", 0, machinesUsage)
 	flags.Uint64Var(&r.Seed, "seed", 0, "the first round's seed (default: a fresh one)")
 	flags.StringVar(&r.bug, "plant", "", "a bug to plant: "+strings.Join(slices.Sorted(maps.Keys(bugs)), ", "))
 	flags.BoolVar(&r.keep, "keep", false, "keep the rounds that pass too")
@@ -122,8 +125,8 @@ func (r *run) all(ctx context.Context, out io.Writer) (total *judge.Report, err 
 
 // prepare checks the settings, and builds the program unless one is given.
 func (r *run) prepare() (err error) {
-	if r.rounds < 1 || r.clusters < 1 || r.Scenes < 1 || r.Nodes != 0 && (r.Nodes < 3 || r.Nodes > 20) {
-		return errors.New("--rounds, --clusters and --scenes must be at least 1, and --nodes from 3 to 20")
+	if r.rounds < 1 || r.clusters < 1 || r.Scenes < 1 || r.Nodes != 0 && (r.Nodes < 3 || r.Nodes > 34) {
+		return errors.New("--rounds, --clusters and --scenes must be at least 1, and --nodes from 3 to 34")
 	}
 	if r.RealDisks && !r.Isolated {
 		return errors.New("--real-disks cannot go with --plain")

@@ -26,6 +26,7 @@ import (
 type Config struct {
 	Dir, Shardlight, Load                string
 	Nodes, ShardRate, Searches, CacheMiB int
+	Machines                             int
 	RoundTrip                            time.Duration
 	Stretch                              float64
 	Seed                                 uint64
@@ -42,7 +43,7 @@ type run struct {
 // Run needs a process that was started with rig.Isolation. It fails if any answer is wrong.
 func Run(ctx context.Context, c Config, out io.Writer) error {
 	cluster, err := rig.Start(rig.Config{
-		Program: c.Shardlight, Dir: c.Dir, Nodes: c.Nodes, Shards: c.Nodes, Zones: 3, ReplaceAfter: 30 * time.Second,
+		Program: c.Shardlight, Dir: c.Dir, Nodes: c.Nodes, Shards: c.Nodes, Zones: 3, Machines: c.Machines, ReplaceAfter: 30 * time.Second,
 		Isolated: true, RealDisks: true, OneWay: c.RoundTrip / 2, GatewayThreads: 8,
 		NodeArgs: []string{"--stall", "0.01:500ms", "--cache-mib", strconv.Itoa(c.CacheMiB)},
 	})

@@ -45,7 +45,9 @@ const (
 type Config struct {
 	Program, Dir         string
 	Nodes, Shards, Zones int
-	ReplaceAfter         time.Duration
+	// Machines is how many machine labels the nodes share, a multiple of Zones. Zero gives each its own.
+	Machines     int
+	ReplaceAfter time.Duration
 	// Isolated needs a process that was started with Isolation. Without it the
 	// members share loopback, from BasePort up, and the directory's file system.
 	Isolated bool
@@ -90,6 +92,9 @@ func Start(config Config) (_ *Cluster, err error) {
 			c.Close()
 		}
 	}()
+	if c.Machines < 0 || c.Machines > c.Nodes || c.Machines%c.Zones != 0 {
+		return nil, fmt.Errorf("the machines must be a multiple of the %d zones, and no more than the nodes", c.Zones)
+	}
 	if c.Isolated {
 		if c.network, err = newNetwork(c.OneWay); err != nil {
 			return nil, err
@@ -136,11 +141,27 @@ func (c *Cluster) maxMembers() int { return max(Ports/portsPerMember, controls+g
 // AddNode starts a node with a new name.
 func (c *Cluster) AddNode(zone string) (*Member, error) {
 	name := "n" + strconv.Itoa(c.made-controls-gateways)
-	m, err := c.add(Node, name, append([]string{"--machine", name, "--zone", zone, "--cache-mib", "32"}, c.NodeArgs...)...)
+	machine := cmp.Or(c.emptiestMachine(zone), name)
+	m, err := c.add(Node, name, append([]string{"--machine", machine, "--zone", zone, "--cache-mib", "32"}, c.NodeArgs...)...)
 	if err == nil {
-		m.Zone = zone
+		m.Zone, m.Machine = zone, machine
 	}
 	return m, err
+}
+
+// emptiestMachine returns "" if nodes share none.
+func (c *Cluster) emptiestMachine(zone string) (name string) {
+	for i := range c.Machines / c.Zones {
+		if next := zone + "m" + strconv.Itoa(i); i == 0 || len(c.On(next)) < len(c.On(name)) {
+			name = next
+		}
+	}
+	return name
+}
+
+// On returns the nodes that have a machine's label.
+func (c *Cluster) On(machine string) []*Member {
+	return slices.DeleteFunc(slices.Clone(c.Members), func(m *Member) bool { return m.Machine != machine })
 }
 
 func (c *Cluster) add(role Role, name string, args ...string) (*Member, error) {

@@ -28,6 +28,8 @@ const stopPatience = time.Minute
 type Member struct {
 	Name, Address, Zone string
 	Role                Role
+	// Machine is only a node's label, which others may share.
+	Machine string
 
 	cluster *Cluster
 	host    byte

@@ -44,7 +44,8 @@ type Director struct {
 	// lasting ends the scene's spans that last until the cluster is whole.
 	lasting []func()
 	// lost is set once lines have been destroyed, after which no scene is played.
-	lost bool
+	lost     bool
+	relaying relaying
 
 	mu  sync.Mutex
 	err error
@@ -62,7 +63,7 @@ func Play(ctx context.Context, c *rig.Cluster, t *traffic.Traffic, rates traffic
 	defer t.Start(rates)()
 	d.recover("")
 	for left := count; left > 0 && d.going() && !d.lost; left-- {
-		d.sleep(time.Second + d.upTo(time.Second))
+		d.watchRelays(func() { d.sleep(time.Second + d.upTo(time.Second)) })
 		d.await(d.whole)
 		scene, ok := d.draw(scenes, left == 1)
 		if !ok {
@@ -72,6 +73,7 @@ func Play(ctx context.Context, c *rig.Cluster, t *traffic.Traffic, rates traffic
 		scene.play(d)
 		d.recover("healthy after the last fault")
 	}
+	d.reportRelays()
 	return d.lost, d.err
 }
 

@@ -73,6 +73,8 @@ func allScenes() (scenes []Scene) {
 		scenes = append(scenes, s)
 	}
 
+	scenes = append(scenes, relayScenes()...)
+
 	roomy := func(d *Director) bool { return len(d.nodes()) > 3 }
 	return append(scenes,
 		Scene{Name: "rolling/nodes", weight: 3, play: func(d *Director) { d.roll(d.nodes()) }},

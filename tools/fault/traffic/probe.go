@@ -1,9 +1,12 @@
 package traffic
 
 import (
+	"bufio"
 	"context"
 	"io"
 	"net/http"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/shardlight/shardlight/api"
@@ -44,6 +47,21 @@ func (t *Traffic) probe(url string) history.Exchange {
 
 // Ready reports whether the member at that URL says that it is.
 func (t *Traffic) Ready(url string) bool { return t.probe(url+"/ready").Code == http.StatusOK }
+
+// Metric adds up the series of one name at the member with that URL. It is 0 if there is no answer.
+func (t *Traffic) Metric(url, name string) (sum float64) {
+	t.exchange(request{url: url + "/metrics", patience: time.Second, read: func(_ int, body io.Reader) error {
+		lines := bufio.NewScanner(body)
+		for lines.Scan() {
+			if text := lines.Text(); strings.HasPrefix(text, name+" ") || strings.HasPrefix(text, name+"{") {
+				value, _ := strconv.ParseFloat(text[strings.LastIndexByte(text, ' ')+1:], 64) // a cut-off line adds nothing
+				sum += value
+			}
+		}
+		return lines.Err()
+	}})
+	return sum
+}
 
 // Serving reports whether every gateway saves a line, and answers completely
 // about the present moment. The requests are recorded like any others.

@@ -55,13 +55,16 @@ func (n *Node) Heard(now Time, final bool) {
 }
 
 func (n *Node) asked(now Time) {
+	if n.inFlight.Load() == 0 { // the last replies may have raced, and left a time behind
+		n.waitingSince.Store(0)
+	}
 	n.inFlight.Add(1)
 	n.waitingSince.CompareAndSwap(0, int64(now))
 }
 
 // Silence is how long the node has owed a reply and said nothing, to any search.
 func (n *Node) Silence(now Time) time.Duration {
-	if since := Time(n.waitingSince.Load()); since != 0 && now > since {
+	if since := Time(n.waitingSince.Load()); since != 0 && now > since && n.inFlight.Load() > 0 {
 		return now - since
 	}
 	return 0

@@ -1,6 +1,7 @@
 package scatter
 
 import (
+	"sync"
 	"testing"
 	"time"
 )
@@ -23,5 +24,33 @@ func TestAReturningNodeIsPassedOverWhileItWarms(t *testing.T) {
 	}
 	if cost := n.cost(back + shunForReturning); cost != 0 {
 		t.Errorf("once warm it costs %v", cost)
+	}
+}
+
+// A node's replies come on two connections at once: its own, and a relay's.
+func TestRepliesOnTwoConnectionsLeaveNoSilence(t *testing.T) {
+	nodes := make([]Node, 100_000)
+	for range 20 {
+		for i := range nodes {
+			nodes[i].asked(time.Minute)
+			nodes[i].asked(time.Minute)
+			if silence := nodes[i].Silence(time.Minute); silence != 0 {
+				t.Fatalf("a node that has just been asked has been silent for %v", silence)
+			}
+		}
+		var readers sync.WaitGroup
+		for range 2 {
+			readers.Go(func() {
+				for i := range nodes {
+					nodes[i].Heard(time.Second, true)
+				}
+			})
+		}
+		readers.Wait()
+		for i := range nodes {
+			if silence := nodes[i].Silence(time.Hour); silence != 0 {
+				t.Fatalf("a node that owes nothing has been silent for %v", silence)
+			}
+		}
 	}
 }

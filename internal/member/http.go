@@ -65,8 +65,9 @@ func (e *Env) ServeHTTP(listener net.Listener, maxConnections int, handler http.
 	return server, stopped
 }
 
-// handshakeCost is about what a TLS handshake takes of a core.
-const handshakeCost = 500 * time.Microsecond
+// handshakeCost is a fifth of what a TLS handshake takes, which puts it ahead of
+// other work. While handshakes wait, clients go on opening more connections.
+const handshakeCost = 100 * time.Microsecond
 
 // InTurns makes config's handshakes take turns, and returns it. In a
 // flood every sender opens more connections at once.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/fanout"
 	"github.com/shardlight/shardlight/internal/scatter"
+	"github.com/shardlight/shardlight/internal/sleep"
 )
 
 const (
@@ -27,6 +28,9 @@ const (
 	backlogAfter = 100 * time.Millisecond
 	maxWaiting   = 4096
 	maxBroad     = 128
+	// A caller with this many requests unserved is a program that asks again at
+	// once. Its refusals are held back, or they would take the time of its answers.
+	pushyFrom = 256
 )
 
 // admission decides which searches run, and holds the pool of memory. Searches
@@ -45,12 +49,14 @@ type admission struct {
 	shrunk     scatter.Time
 	broadLeast int64
 	callers    map[string]int // tickets held
-	waiting    []*ticket      // oldest first
-	single     []*ticket      // the last few admitted, whose partners may yet come
+	unserved   map[string]int // requests that wait, for a seat or for their refusal
+	pace       pace
+	waiting    []*ticket // oldest first
+	single     []*ticket // the last few admitted, whose partners may yet come
 }
 
 func newAdmission(memoryBytes int) *admission {
-	return &admission{total: int64(memoryBytes), broadTotal: int64(memoryBytes) / 5 * 3, seats: firstSeats, callers: map[string]int{}}
+	return &admission{total: int64(memoryBytes), broadTotal: int64(memoryBytes) / 5 * 3, seats: firstSeats, callers: map[string]int{}, unserved: map[string]int{}}
 }
 
 // enter waits for a ticket, which the caller must leave.
@@ -67,13 +73,35 @@ func (a *admission) enter(ctx context.Context, from origin, leastBytes int, broa
 		a.waiting = append(a.waiting, t)
 		a.dispatch()
 	}
-	admitted := t.seated
+	if t.seated {
+		a.mu.Unlock()
+		return t, nil
+	}
+	a.unserved[t.caller]++
 	a.mu.Unlock()
+	defer a.served(t.caller)
+
+	admitted, pushy := a.await(ctx, t, budget.Admit())
 	if admitted {
 		return t, nil
 	}
+	if pushy {
+		sleep.For(ctx, min(budget.Arrival+3*(budget.Admit()-budget.Arrival), budget.Stop())-fanout.Now())
+	}
+	return nil, ErrBusy
+}
 
-	timer := time.NewTimer(budget.Admit() - fanout.Now())
+func (a *admission) served(caller string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.unserved[caller]--; a.unserved[caller] == 0 {
+		delete(a.unserved, caller)
+	}
+}
+
+// await ends with t seated, or out of the queue.
+func (a *admission) await(ctx context.Context, t *ticket, until scatter.Time) (admitted, pushy bool) {
+	timer := time.NewTimer(until - fanout.Now())
 	defer timer.Stop()
 	select {
 	case <-t.ready:
@@ -82,11 +110,10 @@ func (a *admission) enter(ctx context.Context, from origin, leastBytes int, broa
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if t.seated {
-		return t, nil
+	if !t.seated {
+		a.unqueue(slices.Index(a.waiting, t))
 	}
-	a.unqueue(slices.Index(a.waiting, t))
-	return nil, ErrBusy
+	return t.seated, a.unserved[t.caller] >= pushyFrom
 }
 
 func (a *admission) unqueue(i int) {

@@ -1,6 +1,7 @@
 package search
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -108,10 +109,25 @@ func (c *Call) Admit(leastBytes int, broad bool) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := c.awaitTurn(ctx, from.caller); err != nil {
+		return err
+	}
 	if !broad {
 		c.service.yielding.sawNarrow(fanout.Now())
 	}
 	c.Fanout = c.service.cluster.Start(ctx, c.Budget, c.trace)
+	return nil
+}
+
+// awaitTurn keeps a gateway that is short of processors from starting more than
+// it can run, which would make every search late, and every request wait to be read.
+func (c *Call) awaitTurn(ctx context.Context, caller string) error {
+	const callCost, shardCost = 200 * time.Microsecond, 5 * time.Microsecond
+	ctx, cancel := context.WithTimeout(ctx, c.Budget.Arrival+c.Budget.Timeout/2-fanout.Now())
+	defer cancel()
+	if c.service.config.Turns.Wait(ctx, caller, time.Now(), callCost+time.Duration(c.Shards)*shardCost) != nil {
+		return ErrBusy
+	}
 	return nil
 }
 
@@ -140,12 +156,18 @@ func (c *Call) Wait(until scatter.Time) error {
 
 // reviewSeat gives up the seat if it is time, and returns when to look again.
 // A call that only waits for stuck shards puts no load on the cluster. They are
-// stuck if they are few, or if the others were quick and all is silent since.
+// stuck if they are few, or if the others were quick and all is silent since,
+// unless other searches show that they are only slow.
 func (c *Call) reviewSeat(now scatter.Time) (next scatter.Time) {
 	t, heard := c.ticket, c.Fanout.Heard()
 	switch ran := now - t.admitted; {
 	case ran < seatTime:
 		return t.admitted + seatTime
+	case !t.broad && t.shardsAreSlow(now):
+		if ran < longSeatTime {
+			return min(now+seatTime, t.admitted+longSeatTime)
+		}
+		t.finished()
 	case t.broad || c.Fanout.Open() <= (c.Shards+2)/3:
 		t.stand()
 	case ran < 2*seatTime:
@@ -232,7 +254,9 @@ func (c *Call) FinishObject(object any, summary *api.Summary) error {
 func (c *Call) finish(record any, summary *api.Summary) error {
 	c.date(summary)
 	c.Fanout.Use(nil)
-	c.ticket.finished()
+	if c.ticket.finished(); summary.Status == api.Complete {
+		c.ticket.completed()
+	}
 	encoder := json.NewEncoder(c)
 	encoder.SetEscapeHTML(false)
 	c.out.last = true

@@ -95,6 +95,23 @@ func (t *ticket) finished() {
 	}
 }
 
+// completed notes that the search has had all of its answers.
+func (t *ticket) completed() {
+	if !t.broad {
+		t.pool.mu.Lock()
+		defer t.pool.mu.Unlock()
+		now := fanout.Now()
+		t.pool.pace.completed(now-t.admitted, now)
+	}
+}
+
+// shardsAreSlow reports whether those that keep the search waiting are likely to be at work.
+func (t *ticket) shardsAreSlow(now scatter.Time) bool {
+	t.pool.mu.Lock()
+	defer t.pool.mu.Unlock()
+	return t.pool.pace.slow(now)
+}
+
 func (t *ticket) leave() {
 	a := t.pool
 	a.mu.Lock()

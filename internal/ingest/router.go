@@ -115,7 +115,7 @@ func (r *Router) Start(now, deadline time.Duration, b *line.Batch, keyed bool, d
 
 // Resume is Start for a batch that keeps the Home that an earlier Start gave it.
 func (r *Router) Resume(now, deadline time.Duration, b *line.Batch, done func(error)) {
-	f := &flight{write: msg.Write{Shard: b.Home, Batch: *b}, deadline: deadline, beginBy: now + (deadline-now)/2, done: done}
+	f := &flight{write: msg.Write{Shard: b.Home, Batch: *b}, deadline: deadline, beginBy: deadline - min(replyTime, (deadline-now)/8*7), done: done}
 	// A gateway whose clock is far behind must not make new lines look expired.
 	f.write.Batch.Arrival = max(b.Arrival, r.layout.Present)
 	r.launch(f)

@@ -18,6 +18,8 @@ const (
 	// its replies back on purpose is not faulty.
 	stuckAfter    = 500 * time.Millisecond
 	trailingAfter = 2 * time.Second
+	// replyTime is what a batch that has had to wait should have left when it is sent.
+	replyTime = 2 * time.Second
 )
 
 // window is the copies that one node has been sent and has not answered, third

@@ -113,9 +113,9 @@ func TestABrokenConnectionEmptiesItsWindow(t *testing.T) {
 	f.expectSaved(2 * perWindow)
 }
 
-func TestABatchThatWaitedHalfItsTimeIsRefusedUnsent(t *testing.T) {
+func TestABatchThatHasLittleTimeLeftIsRefusedUnsent(t *testing.T) {
 	f := newFlood(t, 40)
-	f.run(10*time.Second, f.notice)
+	f.run(20*time.Second-replyTime, f.notice)
 	f.run(time.Second, func() { f.confirm(3, 1000) })
 	if f.expectSaved(perWindow); f.refused != 40-perWindow || f.router.InFlight() != 0 {
 		t.Errorf("%d were refused, and %d are in flight", f.refused, f.router.InFlight())

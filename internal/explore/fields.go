@@ -66,7 +66,7 @@ func listNames(c *search.Call, request msg.ListFields) (*api.Fields, error) {
 	a := &nameAsker{fanout: c.Fanout, request: request, names: newNameSet(request.Limit), answered: make([]bool, c.Shards)}
 	c.Fanout.Use(a)
 	c.Fanout.AskAll()
-	if err := await(c); err != nil {
+	if err := c.AwaitRounds(); err != nil {
 		return nil, err
 	}
 	names := a.names.sorted()
@@ -76,16 +76,6 @@ func listNames(c *search.Call, request msg.ListFields) (*api.Fields, error) {
 		}
 		return c.Fanout.Unfinished(shard)
 	})}, nil
-}
-
-// await runs the fan-out until each open round has ended, one way or another.
-func await(c *search.Call) error {
-	for c.Fanout.Open() > 0 {
-		if err := c.Wait(c.Budget.Deadline()); err != nil && !errors.Is(err, fanout.ErrDeadline) {
-			return err
-		}
-	}
-	return nil
 }
 
 func (a *nameAsker) Request(line.ShardID) msg.Request { return &a.request }

@@ -131,7 +131,7 @@ func (t *tail) round(poll bool) error {
 	t.renew(scatter.Budget{Arrival: now, Timeout: min(roundTimeout, c.Budget.Stop()-now)})
 	asked := t.grant(poll)
 	c.Fanout.Ask(asked...)
-	if err := await(c); err != nil {
+	if err := c.AwaitRounds(); err != nil {
 		return err
 	}
 	for _, shard := range asked {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/line"
 	"github.com/shardlight/shardlight/internal/shardmap"
+	"github.com/shardlight/shardlight/internal/sleep"
 )
 
 const (
@@ -165,10 +166,7 @@ func (sh *shaper) open(ctx context.Context, v *view, shard shardmap.Shard) {
 		if _, again := sh.unopened.Swap(shard.ID, true); !again {
 			sh.env.Log.Error("cannot open a replica, and will keep trying", "shard", shard.ID, "error", err)
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(reopenDelay):
-		}
+		sleep.For(ctx, reopenDelay)
 		return
 	}
 	sh.unopened.Delete(shard.ID)

@@ -170,12 +170,7 @@ func (n *counter) pass() error {
 		}
 	}
 	c.Fanout.Ask(shards...)
-	for c.Fanout.Open() > 0 {
-		if err := c.Wait(c.Budget.Deadline()); err != nil && !errors.Is(err, fanout.ErrDeadline) {
-			return err
-		}
-	}
-	return nil
+	return c.AwaitRounds()
 }
 
 func (n *counter) findDiverted() {

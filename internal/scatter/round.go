@@ -1,7 +1,6 @@
 package scatter
 
 import (
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -137,13 +136,6 @@ func (s *Scatter) launch(sh *shard, node *Node, now Time) {
 	sh.attempts = append(sh.attempts, attempt{node: node, ticket: s.ticket, running: true, hedge: hedge, start: now})
 	node.asked(now)
 	s.actions = append(s.actions, Action{Verb: Send, Shard: sh.id, Ticket: s.ticket, Node: node, LastResort: sh.lastResort, First: first})
-	if first && sh.rounds <= 1 && rand.IntN(100) == 0 {
-		if standby := s.choose(sh, false, now); standby != nil {
-			s.ticket++
-			standby.asked(now)
-			s.actions = append(s.actions, Action{Verb: Send, Shard: sh.id, Ticket: s.ticket, Node: standby})
-		}
-	}
 }
 
 // failOver tries an untried replica, or else arranges to start over.

@@ -46,6 +46,8 @@ type Fanout struct {
 	asked   bool // the first requests have gone
 	news    bool // the Asker has heard something since Wait began
 
+	entrusted map[*wire.Conn]int // shards, by relay
+
 	bytes int64
 	heard scatter.Time
 }
@@ -60,7 +62,7 @@ type shardState struct {
 }
 
 func newFanout(c *Cluster) *Fanout {
-	f := &Fanout{cluster: c, timer: time.NewTimer(time.Hour)}
+	f := &Fanout{cluster: c, timer: time.NewTimer(time.Hour), entrusted: map[*wire.Conn]int{}}
 	f.inbox.wake = make(chan struct{}, 1)
 	return f
 }
@@ -87,6 +89,7 @@ func (f *Fanout) Close() {
 	f.inbox.assign(0)
 	clear(f.events)
 	clear(f.shards)
+	clear(f.entrusted)
 	f.ctx = nil
 	c.spare.Put(f)
 }
@@ -268,13 +271,25 @@ func (f *Fanout) send(a scatter.Action, now scatter.Time) bool {
 	ask := request.Asking()
 	ask.Attempt, ask.Budget, ask.LastResort = msg.Attempt{Shard: a.Shard, Ticket: a.Ticket}, max(0, f.budget.Stop()-now), a.LastResort
 	if sh.direct = sh.direct || !a.First || ask.Broad; !sh.direct {
-		sh.first, sh.firstTicket = relayed(a.Node, now), a.Ticket
-		if f.hold(sh.first, request) {
+		p := relayed(a.Node, now)
+		sh.direct = sh.firstTicket == 0 && !f.entrust(p)
+		sh.first, sh.firstTicket = p, a.Ticket
+		if !sh.direct && f.hold(p, request) {
 			return true
 		}
 		sh.first = direct(a.Node)
 	}
 	return f.hold(direct(a.Node), request)
+}
+
+// entrust reports whether one more shard may take a path. A relay gets well under
+// half of them: if most were stuck behind it, that would pass for overload, and none be hedged.
+func (f *Fanout) entrust(p path) bool {
+	if p.relayedTo == 0 {
+		return true
+	}
+	f.entrusted[p.conn]++
+	return f.entrusted[p.conn] <= len(f.shards)*2/5
 }
 
 // hold queues a message, and reports whether there was a connection for it.

@@ -138,3 +138,21 @@ func TestNodesOfTheFirstReleaseAreNoRelays(t *testing.T) {
 		t.Errorf("they were sent %d messages that they do not know", n)
 	}
 }
+
+// The other shards set the pace by which a search hedges those of a stuck relay.
+func TestNoRelayCarriesHalfOfASearch(t *testing.T) {
+	t.Parallel()
+	r := newRelayRig(t, rigConfig{})
+	r.settle(t)
+	for node, kill := range r.kill {
+		if node%3 != 0 {
+			kill()
+		}
+	}
+	eventually(t, "one machine takes every first attempt", func() bool { return r.ask().Stats.Failovers == 0 })
+	eventually(t, "its relay carries some of a count, and under half", func() bool {
+		r.requests.Store(0)
+		r.count()
+		return r.requests.Load() > 0 && r.requests.Load() < relayShards/2
+	})
+}

@@ -51,7 +51,7 @@ func (d *Director) metric(name string) map[*rig.Member]float64 {
 func (d *Director) reportRelays() {
 	if d.Machines > 0 {
 		d.t.Begin(history.Span{Kind: history.Figure, What: fmt.Sprintf(
-			"between scenes, relays carried %.0f of %.0f requests to shards", d.relaying.relayed, d.relaying.requests)})()
+			"between scenes, relays carried about %.0f of %.0f requests to shards", d.relaying.relayed, d.relaying.requests)})()
 	}
 }
 

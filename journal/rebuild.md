@@ -32,7 +32,7 @@ log. So a lost replica refuses gateways' writes, and stays with one source.
 
 ## What slows searches
 
-The figures are in [the manual](../docs/replication.md#measured), from 8436df8. We expected the copy to be the cost, but a node that was only
+We expected the copy to be the cost, but a node that was only
 restarted did as badly, so the cause is a cold cache. At 72a8e5f job p99 went from 34 ms to 128 in a rebuild, and to 144 after a restart. Once sealed
 blocks were ready for their first count (9461969) and a starting replica warmed its last hour (c096737), it went from 16 ms to between 35 and 44.
 
@@ -40,9 +40,33 @@ Other work shared the disk. In the run at 72a8e5f, acknowledgement p99 was 264 m
 in three runs with a separate process timing `fdatasync`. In a run at 9461969 that process saw up to 960 ms, and the rebuild took 29 s. It was still
 going when a second node was paused, so the shards that they shared were rightly missing.
 
+At 8436df8 the p99 was still 2.2 to 2.6 times its usual value. Listing the slow jobs showed two causes.
+
+**The peers' lookups** (fixed in 2394e94). Our five-second window had ended before the worst second, which comes when the rebuilt replica is
+added. Both peers then list its whole log, and we had reckoned a lookup to be cheap. Each decoded the headers of a whole block. The nodes took five more
+cores for a second, jobs took up to 85 ms, and the cost grows with the log. A lookup now notes the batches that follow it.
+
+**The stand-in has never been searched.** Its blocks are loaded, but it remembers no query, so for a few seconds the popular ones cost what
+new ones do. A node that was killed and kept its disk, so that nothing was copied, gave 2.2 times as well (one run). Where requests stall, hedges keep the stand-in warm.
+
+Job p99 in ms, calm and then in the 10 s after a node is emptied. Each pair of rows is three alternating runs.
+
+| | first | second | third |
+| --- | --- | --- | --- |
+| 1% of requests stall, 10 cores: before | 19, 58 | 19, 63 | 19, 37 |
+| with the quick lookup | 21, 24 | 19, 24 | 20, 23 |
+| no stalls, 32 cores: before (c49b417) | 7.0, 18 | 7.7, 24 | 9.4, 19 |
+| with the quick lookup | 7.9, 25 | 8.8, 22 | 8.1, 18 |
+| no stalls, 10 cores: with the quick lookup | 8.0, 17 | 6.7, 13 | 6.8, 20 |
+| and one request in 100 copied to the stand-in (23a073f) | 7.1, 15 | 7.2, 11 | 7.4, 15 |
+
+On 32 cores the lookups had processors to spare, so the fix shows only in CPU: 1.0 to 1.2 cores over the last 5 s, against 1.8 to 2.1.
+Copying requests saved 2 to 5 ms, for a few seconds after a failure, and still missed 2x in two runs. It costs 1% more work at all times,
+so b25ffff removes it.
+
 ## Left as it is
 
-Both peers still list a rebuilt log once, at about 50 bytes and one lookup a batch. The new replica could tell them which
+Both peers still list a rebuilt log once, at about 50 bytes a batch. The new replica could tell them which
 of their own positions it came from. That would be one more safety rule, to save about 2% of the rebuild's bytes.
 
 A change of epoch drops the segment that is half copied. An emptied member sees two or three, since it is dropped after 3 s

@@ -45,6 +45,11 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 		return err
 	}
 	defer senderTurns.Close()
+	searchTurns, err := turn.Start()
+	if err != nil {
+		return err
+	}
+	defer searchTurns.Close()
 
 	// The map must keep coming while requests finish, so it outlives ctx.
 	agentCtx, stopAgent := context.WithCancel(context.WithoutCancel(ctx))
@@ -63,7 +68,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	defer writer.Close()
 	searches := search.New(search.Config{
 		Maps: maps, Security: env.Security, Metrics: env.Metrics, Log: env.Log, Caller: guard.Caller,
-		MemoryBytes: config.SearchMemoryBytes,
+		MemoryBytes: config.SearchMemoryBytes, Turns: searchTurns,
 	})
 	defer searches.Close()
 	senders := intake.New(intake.Config{

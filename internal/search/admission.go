@@ -23,7 +23,7 @@ const (
 	// longSeatTime is when any search does, so that a few long ones cannot shut
 	// out the rest. By then the nodes make it yield.
 	longSeatTime = 2 * crowdedAfter
-	// A search that takes this long to wake shows that the gateway's own processors
+	// A seated search that takes this long to start shows that the gateway's own processors
 	// are the limit. More than starvedSeats then only make every step of each late.
 	starvedAfter, starvedSeats = 5 * time.Millisecond, 16
 	// backlogAfter is the wait from which a caller's newest search goes first:
@@ -113,9 +113,7 @@ func (a *admission) await(ctx context.Context, t *ticket, until scatter.Time) (a
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if t.seated {
-		a.woke(fanout.Now() - t.admitted)
-	} else {
+	if !t.seated {
 		a.unqueue(slices.Index(a.waiting, t))
 	}
 	return t.seated, a.unserved[t.caller] >= pushyFrom
@@ -190,10 +188,12 @@ func (a *admission) fits(t *ticket) bool {
 	return a.broadLeast+t.least <= room && a.broad.Load() < places
 }
 
-// woke changes the number of seats after a search was woken to take one.
-func (a *admission) woke(after time.Duration) {
-	if after > starvedAfter && a.seats > starvedSeats {
-		a.seats = max(a.seats-0.5, starvedSeats)
+// started changes the number of seats after a seated search has had its turn.
+func (a *admission) started(after time.Duration) {
+	if after > starvedAfter {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.seats = max(a.seats-0.5, min(a.seats, starvedSeats))
 	}
 }
 

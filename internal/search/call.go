@@ -1,6 +1,7 @@
 package search
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -108,10 +109,26 @@ func (c *Call) Admit(leastBytes int, broad bool) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := c.awaitTurn(ctx, from.caller); err != nil {
+		return err
+	}
 	if !broad {
 		c.service.yielding.sawNarrow(fanout.Now())
 	}
 	c.Fanout = c.service.cluster.Start(ctx, c.Budget, c.trace)
+	return nil
+}
+
+// awaitTurn keeps a gateway that is short of processors from starting more than
+// it can run, which would make every search late, and every request wait to be read.
+func (c *Call) awaitTurn(ctx context.Context, caller string) error {
+	const callCost, shardCost = 200 * time.Microsecond, 5 * time.Microsecond
+	ctx, cancel := context.WithTimeout(ctx, c.Budget.Arrival+c.Budget.Timeout/2-fanout.Now())
+	defer cancel()
+	if c.service.config.Turns.Wait(ctx, caller, time.Now(), callCost+time.Duration(c.Shards)*shardCost) != nil {
+		return ErrBusy
+	}
+	c.service.admission.started(fanout.Now() - c.ticket.admitted)
 	return nil
 }
 

@@ -61,3 +61,19 @@ func TestSeatsAreKeptForSlowShardsAndNotForStuckOnes(t *testing.T) {
 		}
 	}
 }
+
+func TestSeatsShrinkWhileTheGatewayIsStarved(t *testing.T) {
+	a := newAdmission(1 << 20)
+	for _, c := range []struct {
+		seats, want float64
+		after       time.Duration
+	}{{maxSeats, maxSeats, starvedAfter}, {maxSeats, starvedSeats, 2 * starvedAfter}, {minSeats, minSeats, time.Second}} {
+		a.seats = c.seats
+		for range 1000 {
+			a.started(c.after)
+		}
+		if a.seats != c.want {
+			t.Errorf("after starts of %v, %v seats became %v", c.after, c.seats, a.seats)
+		}
+	}
+}

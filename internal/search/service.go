@@ -15,6 +15,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/fanout"
 	"github.com/shardlight/shardlight/internal/shardmap"
+	"github.com/shardlight/shardlight/internal/turn"
 	"github.com/shardlight/shardlight/internal/wire"
 )
 
@@ -34,6 +35,8 @@ type Config struct {
 	MemoryBytes int
 	// Caller names a request's client, for fair sharing.
 	Caller func(context.Context) string
+	// Turns paces the start of searches. It may be nil.
+	Turns *turn.Queue
 	// SlowAfter is the time from which a search is logged as slow.
 	SlowAfter time.Duration
 }

@@ -121,6 +121,10 @@ func (m *Merge) issue(s *stream, end line.Key, share int, blocking bool) bool {
 		return true
 	}
 
+	size := guessLineBytes
+	if s.gaveLines > 0 {
+		size = s.gaveBytes/s.gaveLines*5/4 + 1
+	}
 	window := s.window
 	spent := s.gaveLines >= s.grant.Lines || s.nextBytes > 0
 	switch {
@@ -133,8 +137,9 @@ func (m *Merge) issue(s *stream, end line.Key, share int, blocking bool) bool {
 		if s.lines > ahead && s.lines > window/8 {
 			return false
 		}
+		// A window beyond the shard's share would let it fill the pool, and starve the others.
 		if spent {
-			window = min(window*broadGrowth, maxWindowLines)
+			window = min(window*broadGrowth, maxWindowLines, max(share, minFrameBytes)/size+1)
 		}
 		g.Lines = window
 	case !spent: // a scan that paused to report progress
@@ -146,10 +151,6 @@ func (m *Merge) issue(s *stream, end line.Key, share int, blocking bool) bool {
 		g.Lines = max(1, min(window, m.cutoff.room(&s.watermark)))
 	}
 
-	size := guessLineBytes
-	if s.gaveLines > 0 {
-		size = s.gaveBytes/s.gaveLines*5/4 + 1
-	}
 	if m.config.Narrow() {
 		share *= min(len(m.streams), 16) // few shards get a second grant
 	}

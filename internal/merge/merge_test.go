@@ -313,6 +313,25 @@ func TestMemoryStaysWithinTheAccount(t *testing.T) {
 	}
 }
 
+// roomy is an account that would give more than the merge's share.
+type roomy struct {
+	*account
+	share int
+}
+
+func (r roomy) Share() int { return r.share }
+
+// Shards that ran far ahead would use up the pool, and leave the one that holds
+// the merge back with the least credit, one round trip at a time.
+func TestALongStreamKeepsToItsShare(t *testing.T) {
+	shards := fleet(100, 4000, 300, 300, Ascending, rand.New(rand.NewPCG(1, 2)))
+	memory := roomy{&account{size: 1 << 30}, 4 << 20}
+	run(new(Merge), Config{}, shards, memory)
+	if memory.peak > memory.share {
+		t.Errorf("held %d bytes, with a share of %d", memory.peak, memory.share)
+	}
+}
+
 // BenchmarkCredit reports the traffic of "newest 500" over 600 shards.
 func BenchmarkCredit(b *testing.B) {
 	for _, spread := range spreads {

@@ -10,6 +10,11 @@ const (
 	blindDelay = 30 * time.Millisecond
 	// blindHedges is how many hedges a search may send on that footing.
 	blindHedges = 2
+	// A search whose later rounds outnumber its first by streamRounds is a stream.
+	// Its first rounds, which opened cold blocks, no longer say what is slow.
+	streamRounds = 32
+	// streamDelay leaves a stream's replica the time to report progress.
+	streamDelay = 10 * time.Millisecond
 )
 
 // pace learns from a search's own shards what counts as slow for it. A hard
@@ -22,6 +27,7 @@ type pace struct {
 	// These are how long it took to hear from 50, 90 and 98% of them, or 0.
 	half, most, nearlyAll time.Duration
 	later                 time.Duration // a moving average of the later rounds
+	laterHeard            int
 	hedged                time.Duration // the longest that a hedge took
 }
 
@@ -29,6 +35,7 @@ type pace struct {
 func (p *pace) observe(took time.Duration, first bool) (median bool) {
 	took = max(took, 1)
 	if !first {
+		p.laterHeard++
 		p.later += (took - p.later) / 8
 		return false
 	}
@@ -59,6 +66,9 @@ func (p *pace) delay() time.Duration {
 	}
 	if p.nearlyAll != 0 {
 		delay = min(delay, p.nearlyAll*9/8)
+	}
+	if p.laterHeard > p.begun+streamRounds {
+		delay = min(delay, streamDelay)
 	}
 	return max(delay, p.later*3) + minDelay
 }

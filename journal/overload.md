@@ -1,23 +1,25 @@
-# Search deadlines under an ingest flood
+# Deadlines and useful work in overload
 
 ## The problem
 
-With 1,500 clients flooding gateways that share one core, searches miss their deadlines.
-In that scene and in the one that confines the nodes, some are still partial or busy 5 to
-10 s after the flood. It is not solved.
+Under a flood of ingest, searches with 2 s to answer were late by up to 2.4 s, and some were still
+partial 10 s after it. On 600 nodes, too many searches gave partial answers and not refusals.
 
-## Options
+The figures are from `fault run --faults overload-NAME --nodes 4 --scenes 1`, each with a fresh seed, on 14 of 32
+cores unless it says otherwise. Most are single runs. [Guarantees](../docs/guarantees.md#measured) has the final ones.
 
-- **Turns.** Only about as many requests as cores decode and encode at once. We tried one
-  turn of a gateway's two processors (A), both with a yield after each (B), and all but one,
-  with refused bodies also drained in turns (C).
-- **Stale requests give way.** One that has waited a second for ingest memory lets newer ones
-  pass. In a long queue, each otherwise gets in with a fifth of its time left.
+There were five causes. Two things showed them: the record, listed second by second, and profiles
+and execution traces from inside the members. None needed a change to the fault tool.
 
-Every finished run is below, each with a fresh seed, by
-`fault run --faults overload-ingest-ROLEs --nodes 4 --scenes 1`. Two to eight ran at once, on 32
-cores with a load average of 60 to 210. All but three of the unchanged runs had the crowd limits
-of 4f5d9a7, or a draft of them; those three are starred.
+## 1. Searches queued in Go's scheduler
+
+In a trace of a flooded gateway, goroutines waited 1,556 s for a processor in 12 s: 130 were runnable on
+average. A 20 ms sleep overran by 110 to 470 ms in each second. The accept queue never overflowed.
+
+**What failed first.** Let only about as many requests as cores decode at once: one of a gateway's two
+processors (A), both with a yield after each (B), or all but one, with refused bodies drained in turns (C).
+With them, a request that had waited a second for memory let newer ones pass ("stale"). These ran two to eight
+at once, at a load average of 60 to 210. The starred ones lack the crowd limits of 4f5d9a7.
 
 | confined | change | served, of capacity | 2 s deadlines missed (worst) | shorter ones | not served after |
 | --- | --- | --- | --- | --- | --- |
@@ -42,24 +44,93 @@ of 4f5d9a7, or a draft of them; those three are starred.
 | | C, stale | 97% | 25 (8.2 s) | 49 | 158 |
 | | C, stale | 134% | 0 | 3 | 46 |
 
-## Why we kept neither
+That machine may explain much of it. But a count of decoders also leaves reading and handshakes unbounded, and
+cannot be right when two processors have half a core between them.
 
-Every run with turns and confined gateways missed more 2 s deadlines than any run without.
-Fewer requests went unserved in some, but a deadline is a promise and that is only a goal.
-Giving way may help when the nodes are short: it served 64 to 84 requests a second, against
-34 to 81. We never ran it alone, and it turned a confined gateway's slow successes into
-1,000 to 2,000 refusals.
+**What we chose (54bd50a).** Work starts a round at a time, and a round begins when the runtime polls the
+network, which it does when it has nothing else to run. A pipe tells us when. That is a low priority, with no
+count to set. Reading, decompressing, decoding and handshakes all wait for it.
 
-## Wrong guesses, and what is left
+| `ingest-gateways` | 2 s deadlines missed (worst) | shorter ones | sleeps overran by |
+| --- | --- | --- | --- |
+| before | 11 (1.0 s); 0 | 74; 94 | 110 to 470 ms |
+| turns, on 10 cores | 0 | 3, in the first 2 s, as the tool stalled | 16 to 41 ms |
+| and 3 below | 0 | 0 | |
 
-- **Runnable decoders are not the whole cause.** With turns, the worst replies spent seconds
-  outside the time that the gateway counts. They came in the flood's first seconds, as its
-  clients connect, and again as refusals began.
-- **Some of that may be the rig's.** One run was 8 s late with its gateways not confined. In two
-  others, each gateway counted 71 to 378 TCP timeouts. We did not separate the tool's relay
-  from the gateway's wait to read a request.
-- **Waiting requests are not what slows recovery.** The 5 s start at the flood's last reply,
-  when none is left. The later failures are searches that shards did not finish, or that were
-  refused as busy. We suspect the nodes' deferred work, and have no profile of it.
+Handshakes first waited like any work. Go's client dials for each request that finds no idle connection, so
+1,500 clients opened about 3,400 to each gateway. With five times the share (d97650d) it was 1,200.
 
-A quiet machine comes first: unchanged code served from 47% to 151% of its measured capacity.
+## 2. Overload outran the third replica
+
+With the nodes confined, writes fell to nothing for 25 s, well past the flood's end. Two confirmations
+saved a batch, so a busy third replica missed it. It then fetched the batch from a peer's segment, which
+took 40 to 45% of a node's time. Replicas that lag refuse writes, so soon every shard had two that did.
+
+| `ingest-nodes` | served, of capacity | writes stopped | a node's peak |
+| --- | --- | --- | --- |
+| before, on 7 cores | 45% | 25 s | 824 MiB |
+| a window for each node, third copies included, and replies held while tables queue; on 4 cores | 72% | 26 s | 742 MiB |
+| and 3 below; on 4 cores | 47% | 28 s | 380 MiB |
+| and the node says that it is holding them (b805c13) | 96%, 73% | never | 338, 291 MiB |
+
+At 90723c1, six runs of the ingest and burst scenes broke no rule, and served 81 to 100%.
+
+The middle rows were never committed. There the gateway took a node that held its replies for a stuck one,
+went around it, and made the same lag. Waiting for every silent node would let one bad disk stop ingest.
+So the node speaks up, and only while its sealing makes progress.
+
+## 3. A flood made other searches dearer, for good
+
+We had blamed the slow recovery on deferred sealing. Sealing took 9% of a node, and the steady searches
+80 to 87%, though their rate had not changed. Their lines were now a hundredth of each of hundreds of blocks,
+and the cache held about 16. No wait would have cured that.
+
+The cache now keeps *excerpts*: the few batches of a block that a term such as `host:=web-17` can match (c49b417).
+In `ingest-gateways`, partial answers went from up to half to none, and a node's peak from 556 to 253 MiB.
+
+This helps only a query with such a term, on a field that has one value in a batch.
+
+## 4. Seats limited nothing
+
+A search gave up its seat after 100 ms if a third of its shards or fewer were left, taking them for stuck. In
+overload that describes most searches. But every search asks every shard, so while searches still complete,
+none is stuck. Now they keep their seats in that case (9d4ef13).
+
+With 150 nodes, 2.7M lines and `load run --searches 600` for 15 s, in requests a second (a job makes two):
+
+| the limit | before: complete, partial | 9d4ef13 | 46d1796 |
+| --- | --- | --- | --- |
+| the nodes, on 4 cores | 137, 509 | 497, 0 | 392, 0 |
+| 45 of the nodes, on 1 core | 82, 611 | 277, 0 | 261, 0 |
+| 200 Mbit/s between members, at 300 jobs/s | 123, 0 | 129, 0 | 121, 0 |
+| the gateway, on 1 core | 747, 0 | 640, 0 | 516, 0 |
+
+## 5. A gateway ran too many searches at once
+
+This one is only partly mended. Each run of `search-gateways` is listed.
+
+| change | served, of capacity | 2 s deadlines missed (worst) | shorter ones (worst) |
+| --- | --- | --- | --- |
+| before, on 7 cores | 75% | 0 | 4 (129 ms) |
+| searches start in turns, a pushy caller's refusals wait, and handshakes are slow | 46%, 45% | 0; 2 (778 ms) | 2 (209 ms); 2 (235 ms) |
+| handshakes first, without the turns | 64%, 70% | 9 (617 ms); 0 | 6 (252 ms); 2 (179 ms) |
+| handshakes first, with them (9d4ef13) | 58%, 54%, 73% | 0 | 0; 1 (116 ms); 2 (119 ms) |
+| the same, traced | 94% | 0 | 1 (133 ms) |
+| seats shrink when searches wake late, without turns (26623ef) | 52% | 9 (530 ms) | 0 |
+| both (46d1796) | 58%, 82% | 0 | 2 (130 ms); 0 |
+
+Turns alone left 60 goroutines runnable, since a search is cheap to start and costs most when its replies come.
+With fewer seats too, the median search in the flood took 12 to 28 ms, not 120. We did not try the held
+refusals alone. They cut refusals from 2,100 a second to 900, and leave a 2 s deadline less slack.
+
+On 150 shards the fewer seats cost a gateway on one core a fifth or more: 516 and 509 requests a second, against 747 and 647
+before any of this. Searches that run together share packets. So the rule now holds only under 32 shards, which gave 586.
+
+## What is left
+
+- **The collector.** In the trace of that scene, marking took 80 to 125 ms of every 600, and goroutines that
+  allocate waited for it. That fits the short deadlines still missed. Two thirds of the garbage is the shards' frames.
+- **Useful work is not shown to stay at 90%.** A flood's first second is spent on handshakes, and its refusals must be
+  read and answered. But the measure is poor too: unchanged code gave capacities from 2,057 to 4,925 searches a
+  second, and some floods were served at over 120%.
+- **A live tail** extracts every batch of a flood, whether or not it can match. That was 14% of a confined node.

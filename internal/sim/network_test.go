@@ -45,8 +45,8 @@ type end struct {
 }
 
 type packet struct {
-	at      time.Duration
-	deliver func()
+	sent, at time.Duration
+	deliver  func()
 }
 
 // acceptor sets the callbacks of a new connection.
@@ -131,7 +131,7 @@ func (e *end) carry(deliver func()) {
 			delay += min(wait, linkTimeout)
 		}
 	}
-	to.inbox = append(to.inbox, packet{w.now + delay, deliver})
+	to.inbox = append(to.inbox, packet{w.now, w.now + delay, deliver})
 	to.owner.after(delay, to.receive)
 }
 
@@ -181,11 +181,20 @@ func (w *world) watchConnections() {
 			e.silentSince = w.now
 		}
 		reset := other.dead && other.site.running() && !parted
-		if reset || e.silence() > linkTimeout || e.link.dropped != nil && e.link.dropped() {
+		if reset || max(e.silence(), e.stuck(), e.peer.stuck()) > linkTimeout || e.link.dropped != nil && e.link.dropped() {
 			e.owner.after(w.hop(), e.close)
 		}
 	}
 	w.after(retransmitAfter, w.watchConnections)
+}
+
+// stuck is how long the next message to e has been retransmitted. A ping, or its
+// reply, would be waiting behind it.
+func (e *end) stuck() time.Duration {
+	if now := e.owner.w.now; len(e.inbox) > 0 && e.inbox[0].at > now {
+		return now - e.inbox[0].sent
+	}
+	return 0
 }
 
 func (e *end) silence() time.Duration {

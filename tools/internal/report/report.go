@@ -73,6 +73,9 @@ func (r *Report) layOut(record drive.Record, phases []Phase) {
 	first, last := int64(math.MaxInt64), int64(0)
 	for _, job := range record.Jobs {
 		first, last = min(first, job.Due), max(last, job.Due)
+		if job.Kind == drive.FloodKind && len(job.Answers) > 0 { // which may be all that there is
+			last = max(last, job.Answers[0].Done-int64(time.Second))
+		}
 	}
 	for _, l := range record.Ledgers {
 		if len(l.Live) > 0 {

@@ -157,8 +157,12 @@ func (a *admission) seat(t *ticket, now scatter.Time) {
 func (a *admission) pick(now scatter.Time) (best int) {
 	best, least := -1, 0
 	backlog := now-a.waiting[0].arrival > backlogAfter
+	caller, running := "", a.callers[""]
 	for i, t := range a.waiting {
-		rank := 2 * a.callers[t.caller]
+		if t.caller != caller { // a long queue is mostly one caller's
+			caller, running = t.caller, a.callers[t.caller]
+		}
+		rank := 2 * running
 		if t.broad {
 			rank++
 		}

@@ -20,6 +20,8 @@ const (
 	MaxReverseLines = 2_000_000
 
 	markBytes = 16
+	// A page starts with room for up to this many lines.
+	firstHeldLines = 512
 	// Memory is taken from the pool this much at a time.
 	takeBytes = 256 << 10
 )
@@ -92,7 +94,8 @@ func (h *held) release() {
 }
 
 func (c *Call) reversePage(p Page) (Outcome, error) {
-	h := held{memory: c.ticket}
+	room := min(p.Limit, firstHeldLines)
+	h := held{memory: c.ticket, marks: make([]mark, 0, room), bodies: make([][]byte, 0, room)}
 	defer h.release()
 	o, err := c.findPage(p, &h)
 	if err != nil {

@@ -223,5 +223,10 @@ func (m *Member) Confine(cores *unix.CPUSet) {
 	}
 }
 
+// CPU is the processor time that the process has used.
+func (m *Member) CPU() time.Duration {
+	return (&procs.Cluster{Nodes: []procs.Member{{PID: m.process.Pid}}}).CPU()
+}
+
 // PeakMemory is the most bytes that the process has had resident.
 func (m *Member) PeakMemory() int64 { return procs.PeakMemory([]procs.Member{{PID: m.process.Pid}}) }

@@ -49,9 +49,12 @@ func (d *Director) overload(name string, bottleneck rig.Role, measured measure, 
 	d.sleep(10 * time.Second) // for lines to search
 	endOutage := d.t.Begin(history.Span{Kind: history.Outage})
 	release := d.confine(bottleneck)
+	shareBefore := d.watchShare(bottleneck)
 	capacity := measured(d, job)
+	before, shareDuring := shareBefore(), d.watchShare(bottleneck)
 	endFault := d.fault("%s, at %d times the capacity of %.0f requests a second", name, overloadFactor, capacity)
 	flood := d.t.Flood(d.ctx, job, overloadFactor*capacity, floodFor)
+	during := shareDuring()
 	endFault()
 	d.sleep(normalWithin)
 	endOutage()
@@ -65,9 +68,22 @@ func (d *Director) overload(name string, bottleneck rig.Role, measured measure, 
 		}
 	}
 	d.t.Begin(history.Span{Kind: history.Figure, What: fmt.Sprintf(
-		"overload of %s: capacity %.0f/s, offered %.0f/s, served %.0f/s (%.0f%% of capacity); %d served, %d refused, %d neither, %d held back; peak memory %d MiB a gateway, %d MiB a node",
-		name, capacity, flood.OfferedRate, flood.ServedRate, 100*flood.ServedRate/capacity, flood.Served, flood.Refused, flood.Failed, flood.HeldBack, peak[rig.Gateway]>>20, peak[rig.Node]>>20,
+		"overload of %s: capacity %.0f/s, offered %.0f/s, served %.0f/s (%.0f%% of capacity); %d served, %d refused, %d neither, %d held back; peak memory %d MiB a gateway, %d MiB a node; the core was %.0f%% theirs, then %.0f%%",
+		name, capacity, flood.OfferedRate, flood.ServedRate, 100*flood.ServedRate/capacity, flood.Served, flood.Refused, flood.Failed, flood.HeldBack, peak[rig.Gateway]>>20, peak[rig.Node]>>20, 100*before, 100*during,
 	)})()
+}
+
+// watchShare's result tells how much of one core a role has had since. Well under
+// all of it means that something else was the limit, or that others took the core.
+func (d *Director) watchShare(role rig.Role) (share func() float64) {
+	used := func() (total time.Duration) {
+		for _, m := range rig.With(role, d.Members) {
+			total += m.CPU()
+		}
+		return total
+	}
+	start, atStart := d.t.Now(), used()
+	return func() float64 { return float64(used()-atStart) / float64(d.t.Now()-start) }
 }
 
 // confine puts all members of a role on one core.

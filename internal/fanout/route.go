@@ -1,7 +1,6 @@
 package fanout
 
 import (
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,8 +10,6 @@ import (
 	"github.com/shardlight/shardlight/internal/shardmap"
 	"github.com/shardlight/shardlight/internal/wire"
 )
-
-var noRelay = os.Getenv("SHARDLIGHT_NO_RELAY") != ""
 
 const (
 	// relaySilence is how long a node may owe a reply and still be picked as a relay.
@@ -49,7 +46,7 @@ func setGroups(m *shardmap.Map, nodes map[string]*scatter.Node, turn int) (packe
 		var peers []*scatter.Node
 		for i := range members {
 			member := members[(i+turn)%len(members)]
-			if n := nodes[member.Address]; n != nil && !noRelay {
+			if n := nodes[member.Address]; n != nil {
 				peers, groups[n] = append(peers, n), &group{id: member.ID}
 			}
 		}

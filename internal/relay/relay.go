@@ -7,7 +7,6 @@
 package relay
 
 import (
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -21,12 +20,7 @@ import (
 )
 
 // linger is the longest that a reply waits for the others.
-var linger = func() time.Duration {
-	if d, err := time.ParseDuration(os.Getenv("SHARDLIGHT_LINGER")); err == nil {
-		return d
-	}
-	return 2 * time.Millisecond
-}()
+const linger = 2 * time.Millisecond
 
 // Gateways share the relay's connections, and each numbers its own searches. So
 // a frame's ID gains the gateway's number, above the search's.

@@ -66,3 +66,23 @@ processes. So streams share a fixed rate while narrow searches are about (4f1417
 slow readers, jobs had a p50 and p99 of 49 and 178 ms with that, and the gateway 477 MB. Without it they had
 77 ms and over 2 s, 2.6% were refused, and the gateway took 562 MB. That is one run each, on a machine whose
 host was busy, and busier in the second.
+
+## Streams from 600 shards
+
+At full size, 20 floods moved 162,000 lines a second between them, and we put that down to their yielding. Then we ran
+one alone: 11,500 a second, where 60 shards gave 705,000. Exports had only been timed on 3 shards.
+
+A shard could ask ahead until it held an eighth of its window, and the window doubled whether or not the shard's share of
+memory could carry it. With few shards, 2,048 lines each is nothing. With 600 it is five times the pool. So idle shards
+filled the pool, and the one that held the merge back got the 4 KiB of last resort, a round trip at a time.
+
+| 600 shards on 30 nodes and 6 cores, 1% stalls; two runs each | lines a second |
+| --- | --- |
+| before | 66,000 and 69,000 |
+| **the window stops at the shard's share** (d44e659) | 598,000 and 613,000 |
+| **and later rounds set the hedge delay**, not the cold first ones (8053a13) | 749,000 and 772,000 |
+| and asking a whole frame ahead, not half (one constant; not kept) | 736,000 and 824,000, for 23 MB more |
+
+Our first guess was the hedge delay, which traces showed at 29 ms for rounds of 0.5 ms. It was the smaller part.
+On 600 nodes on a quiet machine, in three alternating runs, an export went from 59,000-64,000 lines a second to 938,000-1,002,000.
+20 floods beside narrow searches went from 84,000-95,000 to 360,000-364,000, and those searches' p99 from 73-99 ms to 86-91.

@@ -65,8 +65,9 @@ on one idle 32-core machine, with 100,000 lines/s of ingest included:
 | 200 | 106, 293 | 4.3 | 22.4 |
 
 The nodes run out first, while a job costs the gateway less as waves fill. In profiles, most of the gateway's
-time is the kernel's TCP, and the merge is about 1%. A second level would send the same packets from
-somewhere else, and add a hop that can stall and must be hedged. We did not build it.
+time is the kernel's TCP, and the merge is about 1%. So we built no second level of mergers.
+We also reasoned that one would only send the same packets from somewhere else. That was wrong across machines, where
+most of those packets then stay on loopback: see [relays](relay.md).
 
 More gateways do not help while the nodes are the limit. Four of them at 200 jobs/s completed 92.5%, in one run
 of 8 s, where one completed 99 to 100%. The likely reason is that each fills its own waves, so fewer barriers are shared.

@@ -26,7 +26,7 @@ filled it. The zone cut that followed then left shards with one writable replica
 ## Returning nodes
 
 A node that has just restarted is proven in under a second, and cold for a few. `c89c827` passed over a node for 15 s after its
-connection returned, and we expected that to end the spike. The full-size run still had one, of 1,219 ms. Control drops a
+connection returned, and we expected that to end the spike. The first full-size run still had one, of 1,219 ms. Control drops a
 silent node from its shards within seconds, so the gateway forgot it, and met it again as a stranger. `390cf50` treats
 a node that is new to the map as cold too.
 
@@ -40,9 +40,9 @@ lost power for 6 s in turn:
 
 A few jobs were still slow. A hedge may go to the cold node, which would explain them.
 
-## Why 600 nodes take 70 ms, and 60 take 23
+## Why 600 nodes took 70 ms, and 60 took 23
 
-The full-size run was at `38cc4d2`. Cutting off a zone made it *faster*, 51 ms against 70, so we first suspected slow machines
+The first full-size run was at `38cc4d2`, with ten nodes on each of 60 machines. Cutting off a zone made it *faster*, 51 ms against 70, so we first suspected slow machines
 in that zone. Traces did not bear that out: a different machine was last each time, and an empty query on an idle cluster still took
 30 to 40 ms to hear from 98% of the shards. A bare echo took 7 ms over 59 connections and 28 ms over 590. So each
 connection costs about 40 µs, probably in the gateway's virtual network card, against 5 µs on loopback. We did not establish why
@@ -54,15 +54,30 @@ the zone cut helped.
 | 6 gateways that only search | 61, 131 |
 | the same, with a job's search and count sent to one gateway (`093aee7`) | 58, 128 |
 
-The first row is the result that we quote, since it is the one that went through the faults.
+That run missed T8, T9 and T13, and served 150 jobs a second. At 300, 90% were complete, and at 500, 38%, most of
+the rest being partial. [Relays](relay.md), [fewer packets](packets.md) and [admission](overload.md) came of it.
 
-[merge.md](merge.md) rejects a second level of mergers because the gateway's CPU is not the limit. Its packets are, on
-this network. A relay in each machine or rack would cut a gateway's 600 packets to 60, for one more hop of about 3 ms.
-That is the next thing to build. It was not tried.
+## The three full-size runs
+
+| commit | machines for nodes, gateways | stalls: p50, p99 ms | pauses | ack p99 ms | worst as a machine returns, ms | 500 jobs/s | one export, lines/s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `38cc4d2` | 60, 7 | 70, 154 | 75, 353 | 68 | 1,219 | 38% complete | not run |
+| `4cc0164` | 44, 6 | 32, 72 | 35, 394 | 25 | 518 | 100%, p99 204 | 11,500 |
+| `763fb1b` | 43, 6 | 29, 60 | 31, 278 | 26 | 72 | 100%, p99 164 | 214,000 |
+
+The later runs had fewer machines because no more could be had, and kept the nodes past a machine's tenth on a second disk.
+Each ran on different machines, so only [the pair on one cluster](relay.md#the-numbers) isolates the relay. We know of no change
+that explains the third run's gain over the second, other than in [exports](credit.md#streams-from-600-shards).
+
+Beside 20 floods, narrow searches had a p99 of 156 ms in the second run with the readers on the searcher's machine, and
+134 with them on another. Nearly all of that was the first three seconds. The third run's 78 ms has the same start in it.
+
+At a tenth of the size, 1,500 jobs a second from one 4-core client took up to 3.2 s in the first seven seconds, while the gateway counted
+none over 1 s. The client had no idle time and was opening thousands of connections. From four clients at full size, none was late.
 
 ## A false alarm
 
-The first check of the full-size run called 1,099 of 40,824 answers wrong. All had the same flaw: lines that, by the
+The first check of the first full-size run called 1,099 of 40,824 answers wrong. All had the same flaw: lines that, by the
 feeders' records, were sent only after the reply ended. They grew commoner as the run went on, and were commonest
 when replies were quickest. That suggested clocks. The feeders' machines were gone by then, but three that had started with
 them were 124, 131 and 148 ms ahead of the searcher, and the check allows 100.

@@ -107,7 +107,7 @@ With 150 nodes, 2.7M lines and `load run --searches 600` for 15 s, in requests a
 
 ## 5. A gateway ran too many searches at once
 
-This one is only partly mended. Each run of `search-gateways` is listed.
+This one is only partly mended. Each run of `search-gateways` is listed, here or in the next section.
 
 | change | served, of capacity | 2 s deadlines missed (worst) | shorter ones (worst) |
 | --- | --- | --- | --- |
@@ -126,11 +126,66 @@ refusals alone. They cut refusals from 2,100 a second to 900, and leave a 2 s de
 On 150 shards the fewer seats cost a gateway on one core a fifth or more: 516 and 509 requests a second, against 747 and 647
 before any of this. Searches that run together share packets. So the rule now holds only under 32 shards, which gave 586.
 
+## 6. Useful work and the collector
+
+At 46d1796, on 14 cores of a busy machine, unchanged code gave anything from 50 to 152% of capacity:
+
+| confined | ingest | burst | search |
+| --- | --- | --- | --- |
+| gateways | 124, 89, 70% | 128, 67, 61% | 87, 50, 77%; 225 ms late in one (seed 648707390) |
+| nodes | 69, 127, 94% | 111, 86, 65% | 90, 152, 83% |
+
+**The measure is fair, but noisy.** Capacity and flood use the same job on the same core, for 20 s each, and capacity follows
+a warm-up. We guessed that the busier tool took the core from the confined members. So 20d505f reports their share of it:
+97 to 100% before the flood, and 94 to 100% in it. We left the measure as it was. Counting each record in steps of 2 s showed the noise:
+
+- A core's speed drifts. With the same 32 clients and 99% of the core, one run fell from 2,980 searches a second to
+  1,610, and nothing in it had changed. We suspect the host's other work, which we could not see.
+- A `search-nodes` request reads the last 10 s of bulk lines, which is 40 ± 6 batches. Its cost wanders accordingly.
+- Confined nodes take ingest in surges: from 55 to 180 requests a second within one measurement.
+- `burst` takes the better of two 4 s rates as capacity, which counts against the flood.
+
+**The collector was a wrong guess.** In a trace of `search-gateways` it marked for 80 to 125 ms of every 600, and two thirds of
+the garbage was the shards' frames. It took 2% of a gateway before the flood, and 8 to 12% in it, much of that to scan the waiting
+connections' stacks. A larger fixed headroom would take gateways past 512 MB in a flood of ingest. So 93c6cc7 let only a small heap
+grow, to 256 MiB, and only with 1,000 goroutines. The collector fell to 5%, but page faults in the flood's first 10 s doubled.
+
+These ran on 8 cores each. The quiet machine ran four at once and nothing else, though its host was often short of processors.
+In brackets is the worst lateness of a run that broke `deadline`, always with a deadline of 500 ms or less.
+
+| scene, machine | 5f52cd5 | with the larger heap (20d505f) |
+| --- | --- | --- |
+| `search-gateways`, quiet, side by side | 66, 65, 81, 72, 82 (117 ms), 89% (316 ms) | 60 (130 ms), 70, 74, 77, 90, 80% (101 ms) |
+| the same: mean searches a second, peak | 1,293; 204 MiB | 1,300; 285 MiB |
+| `search-gateways`, busy, seed 648707390 | 102% | 79% (177 ms) |
+| `search-gateways`, busy | 80%; profiled, 82 and 71% | 96%; profiled, 62% |
+| `ingest-gateways`, busy, profiled | 88% | 91% |
+| `search-gateways`, quiet | | 66, 83, 75% |
+| `ingest-gateways`, quiet | | 78 (354 ms), 92, 72% |
+| `search-nodes`, quiet | | 115, 116, 102% |
+| `ingest-nodes`, quiet | | 93, 126, 87% |
+
+In the run that was 101 ms late, four deadlines of 2 s were passed too, by up to 41 ms.
+
+It gained nothing that a client could see, so 477f4ab removes it. Two small savings stay: choosing from a long queue
+fell from about 3% of the gateway to 1.5%, and a held page starts with room for its lines.
+
+**Where the loss goes.** The runs at 477f4ab are in [Guarantees](../docs/guarantees.md#measured). With the gateways confined:
+
+| scene | the whole 20 s | the first 2 s | the last 16 s | seed that broke `deadline` |
+| --- | --- | --- | --- | --- |
+| `search-gateways` | 78, 90, 87% | 28, 50, 49% | 87, 95, 92% | 281618999 |
+| `ingest-gateways` | 92, 97, 87% | 36, 59, 43% | 104, 102, 95% | |
+| `burst-gateways` | 71, 84, 82% | 33, 51, 44% | 80, 87, 87% | 654947663 |
+
+About half of the loss or more is at the start, when each gateway takes on about 1,000 connections: handshakes were 4 to 7% of
+its first 10 s, and their buffers and stacks are fresh memory. After that, a flood of searches costs the collector's
+share and about 900 refusals a second.
+
 ## What is left
 
-- **The collector.** In the trace of that scene, marking took 80 to 125 ms of every 600, and goroutines that
-  allocate waited for it. That fits the short deadlines still missed. Two thirds of the garbage is the shards' frames.
-- **Useful work is not shown to stay at 90%.** A flood's first second is spent on handshakes, and its refusals must be
-  read and answered. But the measure is poor too: unchanged code gave capacities from 2,057 to 4,925 searches a
-  second, and some floods were served at over 120%.
+- **Short deadlines** on a flooded gateway that has half a core are still missed, in about one `search-gateways` run of three. Collecting less
+  often did not help, and each collection is as long as before. We did not try reusing the frames' buffers: held lines point into
+  them, and a mistake would be a wrong answer.
+- **Useful work** is under 90% on average in `search-gateways` and `burst-gateways`, and close to it in `ingest-gateways`.
 - **A live tail** extracts every batch of a flood, whether or not it can match. That was 14% of a confined node.

@@ -82,6 +82,10 @@ grew. Removing what is left of the rule still fails.
 | 390cf50 | ext4 in memory | 1,177 | 300,938 | three partial answers that had to be complete (above) |
 | 4f5d9a7 and 390cf50 | ext4 | 321 | 82,121 | nothing |
 | c2560c0 | ext4 in memory | 1,017 | 272,964 | nothing |
+| 5f52cd5 | in memory | 596 | 158,097 | two short deadlines ([below](#after-relays-and-back-pressure)) |
+| 763fb1b | ext4 in memory | 895 | 237,945 | nothing |
+| 477f4ab | ext4 in memory | 1,090 | 299,355 | nothing |
+| 477f4ab | ext4 | 190 | 47,522 | nothing |
 
 In the one missed deadline, both gateways ignored even `/healthz` for the same 160 ms while the tool ran on. That
 points to the machine, but the stall meter did not see it, so it stands as a miss.
@@ -103,8 +107,34 @@ episodes and 8,880 answers, nothing was lost or wrong, but deadlines of 42 and 7
 was running 26 other clusters. The client's stall meter did not explain those two, so they stand as misses.
 Another 139 checks of the interface's shapes, exit codes and query examples passed.
 
+## After relays and back-pressure
+
+Relays were first checked at cc99704 to 7226b27: 380 faults and 156,201 answers, none wrong or wrongly partial. That found
+two faults in the product (ae752ac, 7226b27). Three deadlines of 3 ms were passed by 167 to 212 ms (seeds 204837078,
+185609279, 185609280), within 30 s of each other, while three clusters shared 8 cores. The cause is unproven. A rolling
+upgrade from d027cb4, in both orders, had no wrong answer in 140 restarts and 29,288 answers.
+
+The check was repeated after the last change to the product (477f4ab, above), with 50,000 simulated seeds, which all passed.
+Before that, at 5f52cd5, two deadlines were missed in one half second (seeds 562650245, 562650246). One cluster was restarting
+all 30 nodes on the 8 cores that both had. The other's median request rose from 5 ms to between 150 and 240, and clusters on
+other cores saw nothing. That points to the processors, and they stand as misses.
+
+The cache keeps excerpts only once it is short, so some rounds had a cache of 1 MiB. One such round used excerpts 1,451 times,
+and a planted bug that drops an excerpt's last batch broke `exact` and `present`.
+
+The test of the planted `skipped-barrier` failed once (seed 94516890): the bug broke `exact`, and the test asks for `present`.
+Three scenes are too few. They broke `present` in 43 of 48 rounds at d027cb4, and in 39 of 48 at 477f4ab.
+
+A second, model-made review checked three changes to tests.
+
+| change | was the old test wrong? | is the new one as strict? |
+| --- | --- | --- |
+| measured clocks in the load tool (1a3bca3) | yes: drift passed its fixed slack | stricter while the clock is read: at most 40 ms a machine, against 100 in all. The doubt has no cap if the reference is silent or stepped, and is only printed |
+| the simulated heartbeat (28c361f) | yes: a link could stay stuck for 16 s | nearly. It closes at 5 s, and a real link at 5.6 to 7.5 s, by lane. With each lane's latest time, 15,000 seeds pass, and so does the one that failed. All 40 planted bugs are still found |
+| the overloaded role's share of its core (20d505f) | no | yes: it only adds a figure |
+
 ## Not covered
 
 Retention, backup, the other ingest protocols, etcd's own fsync being slow or failing, torn sectors, and clusters of
-over 7 nodes. After an ingest flood the steady questions cover up to 70 times as many lines as before it, so the check
+over 30 nodes. After an ingest flood the steady questions cover up to 70 times as many lines as before it, so the check
 of recovery is harsher than "the same load again".

@@ -92,3 +92,17 @@ A second, model-made review found the check as strict as before.
 `fault record` ran twice against small clusters on these machines, while their power was cut, singly, by zone and all at once,
 with slow disks, partitions and lost packets. At `a5d5ba2`: 11 cuts, 8.6 million lines acknowledged, 30,607 answers. At `c21ea8e`: 8 cuts and a
 wiped machine, 6.0 million lines, 31,269 answers. Neither broke a promise.
+
+## What the later changes did on one machine
+
+No relay is used there. In three alternating runs on 600 nodes, `d027cb4` against the later code:
+
+| | before | after |
+| --- | --- | --- |
+| 25 jobs/s, p99 ms (`cc99704`) | 133, 66, 73 | 68, 68, 74 |
+| 100 jobs/s, p99 ms (`c13b726`) | 319, 150, 171 | 167, 152, 118 |
+| 200 jobs/s, p50 ms | 205, 112, 102 | 130, 160, 147 |
+| 200 jobs/s, complete | 99.4, 100, 100% | 100, 98.8, 97.9% |
+
+The first "before" of each had a busy host. So there is no gain, and at the edge of capacity a small loss, most likely from
+[searches keeping their seats](overload.md). That is also what turns partial answers into refusals past the edge, so it stays.

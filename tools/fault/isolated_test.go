@@ -31,7 +31,11 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	for bug := range bugs {
 		t.Run(bug, func(t *testing.T) {
 			t.Parallel()
-			r := shortRun(t, 3, 3, catches[bug].fault)
+			scenes := 3
+			if bug == "skipped-barrier" { // one scene in two shows it
+				scenes = 12
+			}
+			r := shortRun(t, 3, scenes, catches[bug].fault)
 			r.bug, r.RealDisks = bug, bug == "no-fsync"
 			isolate(t, r)
 			if report, out := play(t, r); report.Violations[catches[bug].rule] == 0 {

@@ -124,6 +124,7 @@ and a planted bug that drops an excerpt's last batch broke `exact` and `present`
 
 The test of the planted `skipped-barrier` failed once (seed 94516890): the bug broke `exact`, and the test asks for `present`.
 Three scenes are too few. They broke `present` in 43 of 48 rounds at d027cb4, and in 39 of 48 at 477f4ab.
+It now plays 12, and demands the same rule. A second, model-made review found that as strict.
 
 A second, model-made review checked three changes to tests.
 

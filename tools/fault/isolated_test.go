@@ -32,7 +32,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		t.Run(bug, func(t *testing.T) {
 			t.Parallel()
 			scenes := 3
-			if bug == "skipped-barrier" { // one scene in two shows it
+			if bug == "skipped-barrier" { // about one scene in two shows it
 				scenes = 12
 			}
 			r := shortRun(t, 3, scenes, catches[bug].fault)

@@ -263,23 +263,35 @@ func (f *Fanout) act() (failed bool) {
 	}
 }
 
-// send asks a replica. A round's first attempt goes by a relay if there is one.
-// Later attempts go round whatever failed it, and bulk would only hold a relay up.
-// A shard that has gone direct stays so, since its node parks a scan by connection.
+// send asks a replica, directly if its relay cannot take the request.
 func (f *Fanout) send(a scatter.Action, now scatter.Time) bool {
 	request, sh := f.asker.Request(a.Shard), &f.shards[a.Shard]
 	ask := request.Asking()
 	ask.Attempt, ask.Budget, ask.LastResort = msg.Attempt{Shard: a.Shard, Ticket: a.Ticket}, max(0, f.budget.Stop()-now), a.LastResort
-	if sh.direct = sh.direct || !a.First || ask.Broad; !sh.direct {
-		p := relayed(a.Node, now)
-		sh.direct = sh.firstTicket == 0 && !f.entrust(p)
-		sh.first, sh.firstTicket = p, a.Ticket
-		if !sh.direct && f.hold(p, request) {
-			return true
-		}
-		sh.first = direct(a.Node)
+	p := f.choose(a, ask.Broad, now)
+	held := f.hold(p, request)
+	if !held && p.relayedTo != 0 {
+		p = direct(a.Node)
+		held = f.hold(p, request)
 	}
-	return f.hold(direct(a.Node), request)
+	if !sh.direct {
+		sh.first, sh.firstTicket = p, a.Ticket
+	}
+	return held
+}
+
+// choose picks an attempt's path. A round's first goes by a relay if there is one.
+// Later attempts go round whatever failed it, and bulk would only hold a relay up.
+// A shard that has gone direct stays so, since its node parks a scan by connection.
+func (f *Fanout) choose(a scatter.Action, broad bool, now scatter.Time) path {
+	sh := &f.shards[a.Shard]
+	if !sh.direct && a.First && !broad {
+		if p := relayed(a.Node, now); sh.firstTicket != 0 || f.entrust(p) {
+			return p
+		}
+	}
+	sh.direct = true
+	return direct(a.Node)
 }
 
 // entrust reports whether one more shard may take a path. A relay gets well under

@@ -14,6 +14,7 @@ func (h handler) Opened(c *wire.Conn) {
 	defer h.nodesMu.Unlock()
 	if n := h.nodes[c.Link().Addr()]; n != nil && link(n) == c.Link() {
 		c.Value = n
+		n.Forgive()
 		n.SetUp(true)
 		_ = c.Send(0, &msg.Clock{}) // whose reply says whether the node relays
 	}

@@ -11,12 +11,8 @@ import (
 	"github.com/shardlight/shardlight/internal/wire"
 )
 
-const (
-	// relaySilence is how long a node may owe a reply and still be picked as a relay.
-	relaySilence = 100 * time.Millisecond
-	// directFor is how long a node is asked directly after a relay could not reach it.
-	directFor = 5 * time.Second
-)
+// directFor is how long a node is asked directly after a relay could not reach it.
+const directFor = 5 * time.Second
 
 // route is the ways to one node: its own link, or a relay in its group.
 type route struct {
@@ -77,7 +73,7 @@ func relayed(n *scatter.Node, now scatter.Time) path {
 		for _, peer := range g.nodes {
 			via := routeTo(peer)
 			// The connection comes first: relays is cleared before the next one opens.
-			if conn := via.link.Conn(); conn != nil && via.relays.Load() && peer.Silence(now) < relaySilence {
+			if conn := via.link.Conn(); conn != nil && via.relays.Load() && !peer.Silent(now) {
 				if _, ok := via.carried.Load(n); !ok {
 					via.carried.Store(n, nil)
 				}

@@ -47,10 +47,9 @@ type gateway struct {
 	conn   *wire.Conn
 	number uint64
 	// owed counts the unanswered requests on each connection to a node.
-	owed      map[*wire.Conn]debt
-	unsent    []*wire.Conn // hold requests; the reader's
-	timer     *time.Timer
-	lingering bool
+	owed   map[*wire.Conn]debt
+	unsent []*wire.Conn // hold requests; the reader's
+	timer  *time.Timer  // set while replies linger
 }
 
 type debt struct {
@@ -181,17 +180,16 @@ func (r replies) hold(from *wire.Conn, id uint64, m msg.Message) *gateway {
 		}
 	}
 	if len(g.owed) == 0 {
-		if g.lingering {
-			g.lingering = false
+		if g.timer != nil {
 			g.timer.Stop()
+			g.timer = nil
 		}
 		return g
 	}
-	if !g.lingering {
-		g.lingering = true
+	if g.timer == nil {
 		g.timer = time.AfterFunc(linger, func() {
 			r.mu.Lock()
-			g.lingering = false
+			g.timer = nil
 			r.mu.Unlock()
 			g.conn.FlushNow()
 		})

@@ -127,7 +127,7 @@ func (s *Scatter) hedge(sh *shard, delay time.Duration, now Time) (next Time) {
 
 	next = now + delay
 	if s.pace.known() && sh.silent(max(silentAfter, 8*s.pace.half), now) {
-		if node := s.choose(sh, false, now); node != nil && node.Silence(now) < silentAfter && s.config.Fleet.rescue(len(s.shards)) {
+		if node := s.choose(sh, false, now); node != nil && !node.Silent(now) && s.config.Fleet.rescue(len(s.shards)) {
 			s.launch(sh, node, now)
 			return next
 		}

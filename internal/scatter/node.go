@@ -17,7 +17,7 @@ type Node struct {
 
 	up           atomic.Bool
 	inFlight     atomic.Int32
-	waitingSince atomic.Int64 // when it last spoke or was first asked; 0 if it owes nothing
+	waitingSince atomic.Int64 // when it last spoke or was first asked; stale while it owes nothing
 	losses       atomic.Int32 // races lost in a row
 	shunnedUntil atomic.Int64
 	away         atomic.Bool // SetCold has yet to take effect
@@ -26,7 +26,6 @@ type Node struct {
 
 // SetUp notes that the node's connection has opened or closed.
 func (n *Node) SetUp(up bool) {
-	n.Forgive()
 	if wasUp := n.up.Swap(up); wasUp && !up {
 		n.SetCold()
 	}
@@ -48,14 +47,11 @@ func (n *Node) Heard(now Time, final bool) {
 	for final && owed > 0 && !n.inFlight.CompareAndSwap(owed, owed-1) { // at 0, it was forgiven
 		owed = n.inFlight.Load()
 	}
-	if owed == 0 || final && owed == 1 {
-		now = 0
-	}
 	n.waitingSince.Store(int64(now))
 }
 
 func (n *Node) asked(now Time) {
-	if n.inFlight.Load() == 0 { // the last replies may have raced, and left a time behind
+	if n.inFlight.Load() == 0 {
 		n.waitingSince.Store(0)
 	}
 	n.inFlight.Add(1)
@@ -69,6 +65,9 @@ func (n *Node) Silence(now Time) time.Duration {
 	}
 	return 0
 }
+
+// Silent reports whether the node's silence is long enough to count it as gone.
+func (n *Node) Silent(now Time) bool { return n.Silence(now) >= silentAfter }
 
 // A node that refuses, or keeps losing races, is passed over for a while. The
 // first request after that finds out whether it has recovered. Moving work

@@ -4,9 +4,9 @@ import (
 	"context"
 	"math"
 	"math/bits"
-	"sync"
 
 	"github.com/shardlight/shardlight/internal/ingest"
+	"github.com/shardlight/shardlight/internal/scratch"
 )
 
 // reserve is the memory for requests that outgrow what they were admitted
@@ -73,11 +73,9 @@ func (l *lease) close() {
 	l.release()
 }
 
-// Buffers come in powers of two between these sizes, and are reused. Larger
-// ones are rare, and are made to measure.
+// Buffers come in powers of two between these sizes, so that few kinds lie idle.
+// Larger ones are rare, and are made to measure.
 const minBufferBits, maxBufferBits = 12, 23
-
-var buffers [maxBufferBits + 1]sync.Pool
 
 func bufferBytes(n int) int {
 	if n > 1<<maxBufferBits {
@@ -93,18 +91,11 @@ func (l *lease) buffer(ctx context.Context, n int) ([]byte, error) {
 		return nil, err
 	}
 	l.used += n
-	if n <= 1<<maxBufferBits {
-		if b, ok := buffers[bits.TrailingZeros(uint(n))].Get().(*[]byte); ok {
-			return *b, nil
-		}
-	}
-	return make([]byte, 0, n), nil
+	return scratch.Bytes(n)[:0], nil
 }
 
 // free takes back a buffer, which nothing may point into any more.
 func (l *lease) free(b []byte) {
 	l.used -= cap(b)
-	if b = b[:0]; cap(b) > 0 && cap(b) <= 1<<maxBufferBits {
-		buffers[bits.TrailingZeros(uint(cap(b)))].Put(&b)
-	}
+	scratch.Free(b)
 }

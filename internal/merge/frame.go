@@ -27,6 +27,9 @@ type Frame struct {
 	Watermark line.Key
 	// NextBytes is the size of a line that did not fit the credit, or 0.
 	NextBytes int
+	// Buffer, if set, is the memory that Data lies in. The merge gives it to
+	// scratch.Free once it has done with the lines.
+	Buffer []byte
 }
 
 // BeginLine starts a line at the end of data. The caller appends the body,

@@ -20,7 +20,10 @@
 // each other, and all but the first are dropped.
 package merge
 
-import "github.com/shardlight/shardlight/internal/line"
+import (
+	"github.com/shardlight/shardlight/internal/line"
+	"github.com/shardlight/shardlight/internal/scratch"
+)
 
 // Config describes one merge.
 type Config struct {
@@ -56,6 +59,8 @@ type Merge struct {
 	held    int
 	emitted int64
 	last    line.Key
+	// drained is the buffer of the frame that ran out last. The caller may still be reading its last line.
+	drained []byte
 }
 
 // Reset starts a merge, reusing m's memory. It must be followed by Close.
@@ -75,7 +80,16 @@ func (m *Merge) Reset(config Config, memory Memory) {
 // Close gives back all of the merge's memory.
 func (m *Merge) Close() {
 	m.give(m.held)
+	m.retire(nil)
+	for i := range m.streams {
+		m.streams[i].free()
+	}
 	clear(m.streams)
+}
+
+func (m *Merge) retire(buffer []byte) {
+	scratch.Free(m.drained)
+	m.drained = buffer
 }
 
 func (m *Merge) give(n int) {
@@ -105,7 +119,7 @@ func (m *Merge) Add(shard line.ShardID, f Frame) (lines int, err error) {
 	held := 0
 	if lines > 0 {
 		held = len(f.Data)
-		s.push(buffered{fresh, held}, lines)
+		s.push(buffered{fresh, held, f.Buffer}, lines)
 	}
 	if over := held - s.grant.Bytes; over > 0 {
 		m.memory.Force(over)
@@ -164,17 +178,19 @@ func (m *Merge) Exclude(shard line.ShardID) {
 	s.excluded, s.asked = true, false
 }
 
-// Next returns the body of the next line, whose key is then Last. It returns
-// false if the merge has finished, or must wait for a shard.
+// Next returns the body of the next line, whose key is then Last. The body is
+// good until the next call of Next or Close. It returns false if the merge has
+// finished, or must wait for a shard.
 func (m *Merge) Next() (body []byte, ok bool) {
 	for !m.full() {
 		s, h := m.front()
 		if h.kind != headLine {
 			break
 		}
-		body, freed := s.pop()
-		if freed > 0 {
-			m.give(freed)
+		body, drained := s.pop()
+		if drained.held > 0 {
+			m.give(drained.held)
+			m.retire(drained.buffer)
 		}
 		repeat := h.key == m.last
 		m.last = h.key

@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/shardlight/shardlight/internal/line"
+	"github.com/shardlight/shardlight/internal/scratch"
 )
 
 // account is a Memory of fixed size.
@@ -81,6 +82,24 @@ func (s fakeShard) answer(g Grant, order Order, most int) (f Frame) {
 	return f
 }
 
+const smallBufferBytes = 2048
+
+// received moves a frame into a reused buffer, as a connection does.
+func received(f Frame) Frame {
+	f.Buffer = scratch.Bytes(max(len(f.Data), smallBufferBytes))
+	f.Data = append(f.Buffer[:0], f.Data...)
+	return f
+}
+
+// spoilFreeBuffers does to the buffers that were freed last what their next users would.
+func spoilFreeBuffers() {
+	a, b := scratch.Bytes(smallBufferBytes), scratch.Bytes(smallBufferBytes)
+	clear(a)
+	clear(b)
+	scratch.Free(a)
+	scratch.Free(b)
+}
+
 // The merge must equal a plain sort, whatever the order of the replies, with
 // ties, copies on several shards, overlapping frames and too little memory.
 func TestMergeEqualsSort(t *testing.T) {
@@ -125,6 +144,7 @@ func TestMergeEqualsSort(t *testing.T) {
 		previous := make([]Frame, len(shards))
 		for {
 			for b, ok := m.Next(); ok; b, ok = m.Next() {
+				spoilFreeBuffers()
 				if got = append(got, m.Last()); !bytes.Equal(b, body(m.Last())) {
 					t.Fatalf("line %v has another's body", m.Last())
 				}
@@ -147,7 +167,7 @@ func TestMergeEqualsSort(t *testing.T) {
 				repeated.Data = slices.Concat(previous[shard].Data, f.Data)
 			}
 			previous[shard] = f
-			if _, err := m.Add(shard, repeated); err != nil {
+			if _, err := m.Add(shard, received(repeated)); err != nil {
 				t.Fatal(err)
 			}
 		}

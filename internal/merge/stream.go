@@ -1,6 +1,9 @@
 package merge
 
-import "github.com/shardlight/shardlight/internal/line"
+import (
+	"github.com/shardlight/shardlight/internal/line"
+	"github.com/shardlight/shardlight/internal/scratch"
+)
 
 // stream is what the merge knows of one shard.
 type stream struct {
@@ -26,8 +29,9 @@ type stream struct {
 
 // buffered is the rest of a frame, and the memory that it pins.
 type buffered struct {
-	data []byte
-	held int
+	data   []byte
+	held   int
+	buffer []byte // the Frame's
 }
 
 // open reports whether the shard can still give lines.
@@ -42,19 +46,27 @@ func (s *stream) push(b buffered, lines int) {
 	s.lines += lines
 }
 
-// pop removes the first line, and says how much memory that frees.
-func (s *stream) pop() (body []byte, freed int) {
+// pop removes the first line. If that was its frame's last, it returns the frame too.
+func (s *stream) pop() (body []byte, drained buffered) {
 	size := lineBytes(s.front.data)
 	body, s.front.data = s.front.data[headerBytes:size:size], s.front.data[size:]
 	s.lines--
 	if len(s.front.data) == 0 {
-		freed, s.front = s.front.held, buffered{}
+		drained, s.front = s.front, buffered{}
 		if len(s.behind) > 0 {
 			s.front, s.behind[0] = s.behind[0], buffered{}
 			s.behind = s.behind[1:]
 		}
 	}
-	return body, freed
+	return body, drained
+}
+
+// free gives up the frames that were not drained.
+func (s *stream) free() {
+	scratch.Free(s.front.buffer)
+	for _, b := range s.behind {
+		scratch.Free(b.buffer)
+	}
 }
 
 func (s *stream) readHead(h *head) {

@@ -39,6 +39,15 @@ func (m *Relayed) Walk(c *pb.Codec) {
 	pb.Struct(c, 3, m.Message)
 }
 
+// LinesIn returns the Lines that m is or carries, or nil.
+func LinesIn(m Message) *Lines {
+	if relayed, ok := m.(*Relayed); ok {
+		m = relayed.Message
+	}
+	lines, _ := m.(*Lines)
+	return lines
+}
+
 // RelayLost tells a gateway that the relay has no connection to a node. What
 // the relay was given for that node, and has not answered, it never will.
 type RelayLost struct{ Node shardmap.NodeID }

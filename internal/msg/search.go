@@ -132,6 +132,9 @@ type Lines struct {
 	Watermark line.Key
 	// NextBytes is the size of a line that did not fit the credit, or 0.
 	NextBytes int
+	// Buffer is not sent. In a message that was received, it is the memory that
+	// Data lies in, which the one user of Data may give to scratch.Free.
+	Buffer []byte
 }
 
 func (*Lines) Kind() Kind { return 41 }

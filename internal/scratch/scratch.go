@@ -1,4 +1,4 @@
-// Package scratch pools large buffers that few goroutines use at a time.
+// Package scratch reuses large buffers, to spare the collector.
 package scratch
 
 import (
@@ -6,10 +6,10 @@ import (
 	"weak"
 )
 
-// Pool is a sync.Pool whose every item is within reach of every goroutine. In a
-// sync.Pool the last one put is private to its processor, so a lone goroutine
-// that moves between processors makes megabytes anew each time. The zero value
-// is ready to use.
+// Pool is for items that few goroutines use at a time, and keeps each within
+// reach of them all. In a sync.Pool the last one put is private to its processor,
+// so a lone goroutine that moves between processors makes megabytes anew each
+// time. The zero value is ready to use.
 type Pool[T any] struct {
 	mu   sync.Mutex
 	free []weak.Pointer[T]

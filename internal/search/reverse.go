@@ -1,6 +1,7 @@
 package search
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/line"
 	"github.com/shardlight/shardlight/internal/merge"
+	"github.com/shardlight/shardlight/internal/scratch"
 )
 
 // A page that is delivered against the order of its scan, as the newest lines
@@ -19,9 +21,9 @@ const (
 	// MaxReverseLines bounds such a page, at markBytes a line.
 	MaxReverseLines = 2_000_000
 
-	markBytes = 16
-	// A page starts with room for up to this many lines.
-	firstHeldLines = 512
+	markBytes, sizeBytes = 16, 4
+	// A page starts with room for up to this many lines, of the usual size.
+	firstHeldLines, firstHeldBytes = 512, 224 << 10
 	// Memory is taken from the pool this much at a time.
 	takeBytes = 256 << 10
 )
@@ -47,10 +49,9 @@ type held struct {
 	memory   merge.Memory
 	first    line.Key
 	marks    []mark
-	bodies   [][]byte // each keeps its frame alive
+	bodies   []byte // from package scratch: each body, and then its size
 	keysOnly bool
-
-	bodyBytes, taken int
+	taken    int
 }
 
 func (h *held) add(key line.Key, body []byte) error {
@@ -62,21 +63,47 @@ func (h *held) add(key line.Key, body []byte) error {
 	}
 	h.marks = append(h.marks, markOf(key))
 	if !h.keysOnly {
-		h.bodies, h.bodyBytes = append(h.bodies, body), h.bodyBytes+len(body)
-		if h.bodyBytes <= maxHeldBytes && h.reserve() {
+		if h.keep(body) {
 			return nil
 		}
-		h.keysOnly, h.bodies, h.bodyBytes = true, nil, 0
+		h.keysOnly = true
 		h.release()
 	}
-	if !h.reserve() {
+	if !h.reserve(0) {
 		return ErrBusy
 	}
 	return nil
 }
 
-func (h *held) reserve() bool {
-	short := h.bodyBytes + len(h.marks)*markBytes - h.taken
+// keep copies a body, and reports whether there was room.
+func (h *held) keep(body []byte) bool {
+	need, room := len(h.bodies)+len(body)+sizeBytes, cap(h.bodies)
+	if need > room {
+		room = min(max(need, 2*room, firstHeldBytes), maxHeldBytes)
+	}
+	if need > room || !h.reserve(room) {
+		return false
+	}
+	if room > cap(h.bodies) {
+		larger := append(scratch.Bytes(room)[:0], h.bodies...)
+		scratch.Free(h.bodies)
+		h.bodies = larger
+	}
+	h.bodies = binary.LittleEndian.AppendUint32(append(h.bodies, body...), uint32(len(body)))
+	return true
+}
+
+// pop removes the last body, which is good until release.
+func (h *held) pop() []byte {
+	end := len(h.bodies) - sizeBytes
+	start := end - int(binary.LittleEndian.Uint32(h.bodies[end:]))
+	body := h.bodies[start:end]
+	h.bodies = h.bodies[:start]
+	return body
+}
+
+func (h *held) reserve(bodyBytes int) bool {
+	short := bodyBytes + len(h.marks)*markBytes - h.taken
 	if short <= 0 {
 		return true
 	}
@@ -90,12 +117,12 @@ func (h *held) reserve() bool {
 
 func (h *held) release() {
 	h.memory.Give(h.taken)
-	h.taken = 0
+	scratch.Free(h.bodies)
+	h.bodies, h.taken = nil, 0
 }
 
 func (c *Call) reversePage(p Page) (Outcome, error) {
-	room := min(p.Limit, firstHeldLines)
-	h := held{memory: c.ticket, marks: make([]mark, 0, room), bodies: make([][]byte, 0, room)}
+	h := held{memory: c.ticket, marks: make([]mark, 0, min(p.Limit, firstHeldLines))}
 	defer h.release()
 	o, err := c.findPage(p, &h)
 	if err != nil {
@@ -104,8 +131,8 @@ func (c *Call) reversePage(p Page) (Outcome, error) {
 	if h.keysOnly {
 		return c.streamPage(p, o, &h)
 	}
-	for _, body := range slices.Backward(h.bodies) {
-		if _, err := c.Write(body); err != nil {
+	for len(h.bodies) > 0 {
+		if _, err := c.Write(h.pop()); err != nil {
 			return o, err
 		}
 	}

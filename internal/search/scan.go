@@ -58,14 +58,14 @@ func (s *scanner) Reply(shard line.ShardID, reply msg.Reply) error {
 	if !ok {
 		return fmt.Errorf("a scan was answered with a %T", reply)
 	}
-	lines, err := s.merge.Add(shard, merge.Frame{Data: m.Data, Done: m.Done, Watermark: m.Watermark, NextBytes: m.NextBytes})
+	lines, err := s.merge.Add(shard, merge.Frame{Data: m.Data, Done: m.Done, Watermark: m.Watermark, NextBytes: m.NextBytes, Buffer: m.Buffer})
 	s.call.Fanout.Received(shard, lines, len(m.Data))
 	return err
 }
 
 func (s *scanner) Excluded(shard line.ShardID) { s.merge.Exclude(shard) }
 
-// run hands emit each line's body, and reports whether the deadline cut it short.
+// run lends emit each line's body, and reports whether the deadline cut it short.
 func (s *scanner) run(emit func(body []byte) error) (cut bool, err error) {
 	c, lines := s.call, 0
 	for {

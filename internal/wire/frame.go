@@ -16,6 +16,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/msg"
 	"github.com/shardlight/shardlight/internal/pb"
+	"github.com/shardlight/shardlight/internal/scratch"
 )
 
 // MaxFrameBytes bounds one encoded message.
@@ -58,13 +59,25 @@ func (f *frameReader) next() (id uint64, m msg.Message, err error) {
 	if size > MaxFrameBytes {
 		return 0, nil, fmt.Errorf("frame of %d bytes is over the limit of %d", size, MaxFrameBytes)
 	}
-	body := make([]byte, size)
+	kind := msg.Kind(header[8])
+	body := newBody(kind, int(size))
 	if _, err := io.ReadFull(f.r, body); err != nil {
 		return 0, nil, err
 	}
 	if crc32.Update(crc32.Checksum(header[8:], castagnoli), castagnoli, body) != binary.LittleEndian.Uint32(header[4:]) {
 		return 0, nil, errChecksum
 	}
-	m, err = msg.Decode(msg.Kind(header[8]), body)
+	m, err = msg.Decode(kind, body)
+	if lines := msg.LinesIn(m); lines != nil {
+		lines.Buffer = body
+	}
 	return binary.LittleEndian.Uint64(header[9:]), m, err
+}
+
+// newBody reuses the buffers of lines, which would be most of a gateway's garbage.
+func newBody(kind msg.Kind, size int) []byte {
+	if kind == (*msg.Lines)(nil).Kind() || kind == (*msg.Relayed)(nil).Kind() {
+		return scratch.Bytes(size)
+	}
+	return make([]byte, size)
 }

@@ -3,7 +3,6 @@
 package main
 
 import (
-	"encoding/json"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -39,9 +38,8 @@ func TestFleet(t *testing.T) {
 	if err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
-	var summary report.Report
-	text, _ := os.ReadFile(filepath.Join(dir, "summary.json"))
-	if err := json.Unmarshal(text, &summary); err != nil {
+	summary, err := report.Load(dir)
+	if err != nil {
 		t.Fatal(err)
 	}
 	all := summary.Overall

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"os"
@@ -38,10 +37,9 @@ func TestSkewedClocks(t *testing.T) {
 					}
 					return
 				}
-				var summary report.Report
-				text, _ := os.ReadFile(filepath.Join(dir, "summary.json"))
-				if err != nil || json.Unmarshal(text, &summary) != nil || summary.Checked == 0 || summary.Clocks.Most-summary.Clocks.Least < 600 {
-					t.Fatalf("%v\n%s", err, out)
+				summary, unread := report.Load(dir)
+				if err != nil || unread != nil || summary.Checked == 0 || summary.Clocks.Most-summary.Clocks.Least < 600 {
+					t.Fatalf("%v, %v\n%s", err, unread, out)
 				}
 				if skew < 0 {
 					return // its questions reach too little of the future to be sure of an alarm

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"os"
 	"path/filepath"
 	"strings"
@@ -21,9 +20,8 @@ func TestMainJobWithFaults(t *testing.T) {
 	if err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
-	var summary report.Report
-	text, _ := os.ReadFile(filepath.Join(dir, "summary.json"))
-	if err := json.Unmarshal(text, &summary); err != nil {
+	summary, err := report.Load(dir)
+	if err != nil {
 		t.Fatal(err)
 	}
 	all := summary.Overall

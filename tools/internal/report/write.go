@@ -22,6 +22,8 @@ import (
 // shown is how many misses and wrong answers are printed. The JSON has them all.
 const shown = 8
 
+const summaryFile = "summary.json"
+
 func ratio[A, B int | int64](a A, b B) float64 { return float64(a) / float64(max(1, b)) }
 
 // Print writes the report for a terminal.
@@ -93,6 +95,19 @@ func (r *Report) printNotes(out io.Writer) {
 	fmt.Fprintf(out, "%d answers checked against %d lines: %d wrong\n", r.Checked, r.LinesChecked, len(r.Wrong))
 }
 
+// Load reads the summary.json that Save wrote.
+func Load(dir string) (*Report, error) {
+	text, err := os.ReadFile(filepath.Join(dir, summaryFile))
+	if err != nil {
+		return nil, err
+	}
+	r := new(Report)
+	if err := json.Unmarshal(text, r); err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
 // Save writes summary.json, seconds.csv and latency.svg.
 func (r *Report) Save(dir string) error {
 	summary, err := json.MarshalIndent(r, "", "  ")
@@ -121,5 +136,5 @@ func (r *Report) Save(dir string) error {
 		os.MkdirAll(dir, 0o755),
 		os.WriteFile(filepath.Join(dir, "seconds.csv"), seconds.Bytes(), 0o644),
 		os.WriteFile(filepath.Join(dir, "latency.svg"), r.plot(), 0o644),
-		os.WriteFile(filepath.Join(dir, "summary.json"), append(summary, '\n'), 0o644))
+		os.WriteFile(filepath.Join(dir, summaryFile), append(summary, '\n'), 0o644))
 }

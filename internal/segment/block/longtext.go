@@ -72,7 +72,7 @@ func (v *View) Pattern(number uint32) pattern.Pattern {
 	p := v.Patterns.At(number)
 	if v.texts != nil && isStub(p) {
 		n := v.textPageOf(number)
-		p = v.texts[n].At(number - v.textPages[n].first)
+		p = v.texts[n].Load().At(number - v.textPages[n].first)
 	}
 	return pattern.Pattern(p)
 }
@@ -95,7 +95,7 @@ func (v *View) loadPattern(number uint32) error {
 }
 
 func (v *View) loadTextPage(n int) error {
-	if v.texts[n].Len() > 0 {
+	if v.texts[n].Load() != nil {
 		return nil
 	}
 	page := &v.textPages[n]
@@ -117,6 +117,6 @@ func (v *View) loadTextPage(n int) error {
 	if err := r.Close("block text"); err != nil {
 		return err
 	}
-	v.texts[n] = long
+	v.texts[n].Store(&long)
 	return nil
 }

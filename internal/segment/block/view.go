@@ -2,6 +2,7 @@ package block
 
 import (
 	"io"
+	"sync/atomic"
 
 	"github.com/shardlight/shardlight/internal/line"
 	"github.com/shardlight/shardlight/internal/segment/codec"
@@ -13,17 +14,17 @@ import (
 // A block that was built in memory needs no file.
 type View struct {
 	*Block
-	file  io.ReaderAt
-	body  int64     // the offset in file of the end of the block's head
-	texts []Strings // by text page, as far as they are loaded
+	file io.ReaderAt
+	body int64 // the offset in file of the end of the block's head
+	// texts is by text page, as far as they are loaded. Copies of a View share it.
+	texts []atomic.Pointer[Strings]
 }
 
-// In returns a view of b, which is stored in the file at that offset. It is for
-// one goroutine at a time.
+// In returns a view of b, which is stored in the file at that offset.
 func (b *Block) In(file io.ReaderAt, offset int64, layout Layout) View {
 	v := View{Block: b, file: file, body: offset + int64(layout.Headers+layout.Head)}
 	if len(b.textPages) > 0 {
-		v.texts = make([]Strings, len(b.textPages))
+		v.texts = make([]atomic.Pointer[Strings], len(b.textPages))
 	}
 	return v
 }

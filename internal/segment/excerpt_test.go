@@ -4,8 +4,12 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
+
+	"pgregory.net/rapid"
 
 	"github.com/shardlight/shardlight/internal/line"
 	"github.com/shardlight/shardlight/internal/query"
@@ -83,4 +87,65 @@ func TestAQuietHostsLinesAreSearchedWithoutAFloodsBlocks(t *testing.T) {
 	if total != cache.bytes || excerpts != cache.excerptBytes || total > cache.limit {
 		t.Errorf("the cache holds %d and %d bytes, and counts %d and %d", total, excerpts, cache.bytes, cache.excerptBytes)
 	}
+}
+
+// dropBlocks leaves a cache only its excerpts and counts.
+func dropBlocks(c *Cache) {
+	for hash, entry := range c.blocks {
+		c.count(entry, -entry.bytes)
+		delete(c.blocks, hash)
+	}
+}
+
+// TestExcerptsAgreeWithFilterAndSort checks random queries with a term on the host.
+func TestExcerptsAgreeWithFilterAndSort(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		d := dice{rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), rapid.Uint64().Draw(t, "stream")))}
+		values := make([]string, rapid.IntRange(1, 20).Draw(t, "values"))
+		long := rapid.IntRange(0, 7).Draw(t, "long") == 7 // which gives the block text pages
+		for i := range values {
+			if values[i] = d.value(); long && i%2 == 0 {
+				values[i] += strings.Repeat(" so", 90) + d.value() + strings.Repeat("41-", 200)
+			}
+		}
+		unit := rapid.SampledFrom([]int64{1, 1e9, math.MaxInt64 / 200}).Draw(t, "unit")
+		var m model
+		add := func(lines int, hosts ...string) {
+			records := d.batch(values, lines, unit)
+			for i := range records {
+				r := &records[i]
+				r.Fields = slices.DeleteFunc(r.Fields, func(f line.Field) bool { return f.Name == "host" })
+				if len(hosts) > 0 {
+					r.Fields = append(r.Fields, line.Field{Name: "host", Value: pick(d, hosts)})
+				}
+			}
+			m.add(records, d.IntN(4) == 0)
+		}
+		// The floods are over seven times the other lines, so every excerpt is small enough.
+		hosts := []string{"web-17", "WEB-17", "web-17.eu", "web-170", ""}
+		add(20, "web-17")
+		for range 1 + d.IntN(5) {
+			add(450, "flood")
+			add(1+d.IntN(40), pick(d, [][]string{nil, hosts, {pick(d, hosts)}, {pick(d, hosts)}})...)
+		}
+		cache := NewCache(1 << 30)
+		s := openOf(t, cache, fileOf(t, nil, memtableOf(t, 1, m.batches)))
+		for range 2 {
+			dropBlocks(cache)
+			m.checkScan(t, s, query.MustParse("host:=web-17"), allKeys, false)
+		}
+		if len(cache.excerpts) == 0 {
+			t.Fatal("no excerpt was made")
+		}
+		for range 12 {
+			scope := pick(d, []string{"host:", "host:="}) + query.Quote(pick(d, hosts))
+			q, err := query.Parse(scope + pick(d, []string{"", " AND " + d.query(values, 2), " OR " + d.query(values, 0)}))
+			must(t, err)
+			r := pick(d, []Range{allKeys, {d.key(&m, line.MinKey), d.key(&m, line.MaxKey)}})
+			dropBlocks(cache)
+			m.checkScan(t, s, q, r, d.IntN(2) == 0)
+			dropBlocks(cache)
+			m.checkCount(t, s, q, r.After.Time, r.Before.Time, pick(d, []int64{0, unit, 50 * unit}), pick(d, append(fieldNames, "", query.MessageField)))
+		}
+	})
 }

@@ -33,6 +33,7 @@ hurt disk can recovery be required with no operator.
 | 3884, 6ea2d2f | A new gateway with a wrong clock, which heard no node in a quarter of the deadline, resolved `from=5s` by its own. The nodes then connected, and answered for that range. 8 seeds in 4,000 | It is refused as busy (04e4add) |
 | 3337, 6ea2d2f | A forming shard went on with one member, which restarted and could never be proven. Every node was up, and nothing had been lost. 1 in 4,000 | Silent members are replaced (1130f3a) |
 | 1016817, 3908fea | Expiry deleted a segment while the log could not be written. After a crash that looked like damage, and with another replica rebuilding the shard needed an operator. 1 in about 20,000 | An empty marker file goes first (f78f9b5) |
+| 8804, with link timeouts by lane | Control paused. A learner that had reported itself caught up found damage, and a member's disk was emptied. Control woke and added the learner on the old reports. The two lost replicas then awaited each other, though the third held every line. 1 in 12,000 | None: it needs `accept-loss`. Two disks were hurt before either was rebuilt, but the storm counts a learner's disk as mended once it has discarded the damage |
 
 No seed lost a saved line, or found fault with the replication protocol.
 

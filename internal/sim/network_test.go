@@ -13,9 +13,25 @@ import (
 const (
 	minRedial, maxRedial = 20 * time.Millisecond, 500 * time.Millisecond
 	linkTimeout          = 5 * time.Second
+	maxRetransmitAfter   = 5 * time.Second
 	retransmitAfter      = 200 * time.Millisecond
 	maxSites             = 12
 )
+
+// laneHeartbeats follow packages fanout, ingest and node.
+var laneHeartbeats = map[wire.Lane]time.Duration{
+	wire.Search: time.Second, wire.Ingest: 500 * time.Millisecond, wire.Peer: 2 * time.Second, wire.Bulk: 2 * time.Second,
+}
+
+// patience draws the silence after which a connection is closed: 5.6 to 7.5 s, by lane.
+// Wire sends its first ping at random, and closes instead once the pings cover linkTimeout.
+func (w *world) patience(lane wire.Lane) time.Duration {
+	if lane == wire.Control {
+		return linkTimeout // an agent gives up on a reply before the pings would
+	}
+	heartbeat := laneHeartbeats[lane]
+	return w.between(heartbeat*5/4, heartbeat*7/4) + max(2*heartbeat, linkTimeout.Truncate(heartbeat))
+}
 
 // network keeps wire's contract: on one connection, messages arrive in order
 // and with no gaps, until it breaks. So a lost packet is a delay for all that
@@ -38,7 +54,8 @@ type end struct {
 	closed bool
 	// silentSince is when the other end was found to be out of reach, or 0.
 	silentSince time.Duration
-	link        *link // nil if the connection was accepted
+	link        *link         // nil if the connection was accepted
+	patience    time.Duration // with silence, if it has a link
 
 	onMessage func(id uint64, m msg.Message)
 	onClose   func()
@@ -84,7 +101,7 @@ func (l *link) connect() {
 		l.redial()
 		return
 	}
-	near, far := &end{id: w.lastEnd + 1, owner: l.from, link: l}, &end{id: w.lastEnd + 2, owner: l.to.process}
+	near, far := &end{id: w.lastEnd + 1, owner: l.from, link: l, patience: w.patience(l.lane)}, &end{id: w.lastEnd + 2, owner: l.to.process}
 	near.peer, far.peer = far, near
 	w.ends, w.lastEnd = append(w.ends, near, far), far.id
 	l.end, l.backOff = near, minRedial
@@ -128,7 +145,7 @@ func (e *end) carry(deliver func()) {
 	delay := w.hop() + w.delays[e.owner.site.index][to.owner.site.index]
 	if w.lossy[e.owner.site.index]+w.lossy[to.owner.site.index] > 0 {
 		for wait := retransmitAfter; w.oneIn(4); wait *= 2 {
-			delay += min(wait, linkTimeout)
+			delay += min(wait, maxRetransmitAfter)
 		}
 	}
 	to.inbox = append(to.inbox, packet{w.now, w.now + delay, deliver})
@@ -181,7 +198,7 @@ func (w *world) watchConnections() {
 			e.silentSince = w.now
 		}
 		reset := other.dead && other.site.running() && !parted
-		if reset || max(e.silence(), e.stuck(), e.peer.stuck()) > linkTimeout || e.link.dropped != nil && e.link.dropped() {
+		if reset || max(e.silence(), e.stuck(), e.peer.stuck()) > e.patience || e.link.dropped != nil && e.link.dropped() {
 			e.owner.after(w.hop(), e.close)
 		}
 	}

@@ -15,7 +15,6 @@ import (
 	"github.com/shardlight/shardlight/internal/intake"
 	"github.com/shardlight/shardlight/internal/member"
 	"github.com/shardlight/shardlight/internal/search"
-	"github.com/shardlight/shardlight/internal/turn"
 )
 
 const (
@@ -40,16 +39,14 @@ type Config struct {
 
 // Run serves until ctx ends, lets running requests finish, and returns.
 func Run(ctx context.Context, env *member.Env, config Config) error {
-	senderTurns, err := turn.Start()
+	senderTurns, err := env.StartTurns()
 	if err != nil {
 		return err
 	}
-	defer senderTurns.Close()
-	searchTurns, err := turn.Start()
+	searchTurns, err := env.StartTurns()
 	if err != nil {
 		return err
 	}
-	defer searchTurns.Close()
 
 	// The map must keep coming while requests finish, so it outlives ctx.
 	agentCtx, stopAgent := context.WithCancel(context.WithoutCancel(ctx))

@@ -39,9 +39,10 @@ func openSenderPorts(env *member.Env, config Config, senders *intake.Service) (s
 			}
 			return nil, err
 		}
+		port.Listener = env.AcceptInTurns(port.Listener)
 		opened = append(opened, port.Listener)
 		if env.Credentials != nil {
-			port.TLS = env.InTurns(protocol.tls(env.Credentials))
+			port.TLS = env.HandshakeInTurns(protocol.tls(env.Credentials))
 			port.Authorize = func(p intake.Peer) (string, error) {
 				grant, err := protocol.authorize(p)
 				return guard.CallerName(grant, p.Addr.String()), err

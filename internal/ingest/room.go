@@ -81,8 +81,8 @@ func (r *Room) grant() {
 	for len(r.waiters) > 0 {
 		next, least := 0, r.held[r.waiters[0].sender]
 		for i := 1; i < len(r.waiters) && least > 0; i++ {
-			if held := r.held[r.waiters[i].sender]; held < least {
-				next, least = i, held
+			if sender := r.waiters[i].sender; sender != r.waiters[i-1].sender && r.held[sender] < least { // a long queue is mostly one sender's
+				next, least = i, r.held[sender]
 			}
 		}
 		w := r.waiters[next]

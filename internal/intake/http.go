@@ -83,6 +83,12 @@ func (s *Service) receive(ctx context.Context, u upload, j *job, arrival time.Ti
 	if size < 0 {
 		size = typicalChunkedBytes
 	}
+	// Were its buffer taken first, every request that waits for a turn would have one.
+	if size > turnBytes {
+		if err := s.config.Turns.Wait(ctx, u.sender, arrival, turnBytes*readCost); err != nil {
+			return 0, retry(err)
+		}
+	}
 	body, err := memory.readAll(waiting, u.body, size, u.limit)
 	defer func() { memory.free(body) }()
 	if err == nil && decompress != nil && len(body) > 0 {

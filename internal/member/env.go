@@ -34,9 +34,9 @@ type Env struct {
 	// Guard must be given the revoked tokens of each new shard map.
 	Guard *guard.Guard
 
-	handshakes *turn.Queue
-	ready      atomic.Pointer[func() error]
-	closers    []func()
+	accepts, handshakes *turn.Queue
+	ready               atomic.Pointer[func() error]
+	closers             []func()
 }
 
 // Start locks the member's directory, loads its credentials, opens its port
@@ -67,10 +67,12 @@ func Start(f Flags) (_ *Env, err error) {
 		}
 		e.Security = wire.Security{Server: e.Credentials.PeerTLS(), Client: e.Credentials.PeerTLS()}
 	}
-	if e.handshakes, err = turn.Start(); err != nil {
+	if e.accepts, err = e.StartTurns(); err != nil {
 		return nil, err
 	}
-	e.closers = append(e.closers, e.handshakes.Close)
+	if e.handshakes, err = e.StartTurns(); err != nil {
+		return nil, err
+	}
 	e.Guard = guard.New(e.Credentials)
 	e.Metrics = e.newRegistry(f.Role)
 	if e.Listener, err = e.Listen(f.Listen); err != nil {

@@ -52,31 +52,17 @@ func (e *Env) ServeHTTP(listener net.Listener, maxConnections int, handler http.
 			handler.ServeHTTP(w, r)
 		}),
 	}
-	listener = newCrowd(listener, maxConnections)
+	listener = newCrowd(e.AcceptInTurns(listener), maxConnections)
 	stopped := make(chan error, 1)
 	go func() {
 		if e.Credentials == nil {
 			stopped <- server.Serve(listener)
 			return
 		}
-		server.TLSConfig = e.InTurns(e.Credentials.PublicTLS())
+		server.TLSConfig = e.HandshakeInTurns(e.Credentials.PublicTLS())
 		stopped <- server.ServeTLS(listener, "", "")
 	}()
 	return server, stopped
-}
-
-// handshakeCost is a fifth of what a TLS handshake takes, which puts it ahead of
-// other work. While handshakes wait, clients go on opening more connections.
-const handshakeCost = 100 * time.Microsecond
-
-// InTurns makes config's handshakes take turns, and returns it. In a
-// flood every sender opens more connections at once.
-func (e *Env) InTurns(config *tls.Config) *tls.Config {
-	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		host, _, _ := net.SplitHostPort(hello.Conn.RemoteAddr().String())
-		return nil, e.handshakes.Wait(hello.Context(), host, time.Now(), handshakeCost)
-	}
-	return config
 }
 
 type guestKey struct{}

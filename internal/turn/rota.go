@@ -48,8 +48,8 @@ func (r *rota) join(caller string, arrival time.Time, cost time.Duration) *waite
 }
 
 // round adds to the credit, and starts what that allows.
-func (r *rota) round() {
-	r.credit = min(r.credit+r.perRound, r.perRound)
+func (r *rota) round(worth time.Duration) {
+	r.credit = min(r.credit+worth, r.perRound)
 	for !r.spent() && len(r.callers) > 0 {
 		caller := r.callers[0]
 		queue := r.waiters[caller]

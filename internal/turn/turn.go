@@ -24,6 +24,9 @@ import (
 // roundPerCore is the work that a round lets through, for each processor.
 const roundPerCore = 500 * time.Microsecond
 
+// giveWay divides the rounds of a Queue while the one ahead of it is busy.
+const giveWay = 4
+
 // Queue paces one kind of work. Busy Queues share the processors about equally.
 // A nil Queue lets everything through.
 type Queue struct {
@@ -31,19 +34,21 @@ type Queue struct {
 	raw     syscall.RawConn // of in
 	owed    chan struct{}   // holds one if rounds are due
 	pumping sync.WaitGroup
+	ahead   *Queue
 
 	mu     sync.Mutex
 	rota   rota
 	closed bool
 }
 
-// Start returns a Queue, which the caller must Close.
-func Start() (*Queue, error) {
+// Start returns a Queue, which the caller must Close. It gives most of its share
+// to ahead, which may be nil, while work waits there.
+func Start(ahead *Queue) (*Queue, error) {
 	in, out, err := os.Pipe()
 	if err != nil {
 		return nil, err
 	}
-	q := &Queue{in: in, out: out, owed: make(chan struct{}, 1), rota: newRota(roundPerCore * time.Duration(runtime.GOMAXPROCS(0)))}
+	q := &Queue{in: in, out: out, ahead: ahead, owed: make(chan struct{}, 1), rota: newRota(roundPerCore * time.Duration(runtime.GOMAXPROCS(0)))}
 	if q.raw, err = in.SyscallConn(); err != nil {
 		return nil, errors.Join(err, in.Close(), out.Close())
 	}
@@ -104,12 +109,25 @@ func (q *Queue) pump() {
 	for range q.owed {
 		for more := true; more; {
 			q.awaitPoll()
+			worth := q.rota.perRound
+			if q.ahead.busy() {
+				worth /= giveWay
+			}
 			q.mu.Lock()
-			q.rota.round()
+			q.rota.round(worth)
 			more = q.rota.spent()
 			q.mu.Unlock()
 		}
 	}
+}
+
+func (q *Queue) busy() bool {
+	if q == nil {
+		return false
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.rota.spent()
 }
 
 // awaitPoll makes the pipe readable, and then waits to be told so. An error

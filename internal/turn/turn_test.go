@@ -37,7 +37,7 @@ func (s *script) expect(t *testing.T, rounds ...string) {
 	t.Helper()
 	var got []string
 	for range rounds {
-		s.round()
+		s.round(ms)
 		started := ""
 		for i, w := range s.pending {
 			select {
@@ -91,7 +91,7 @@ func TestIdleRoundsAreNotSavedUp(t *testing.T) {
 }
 
 func TestAllWorkGetsItsTurn(t *testing.T) {
-	q, err := Start()
+	q, err := Start(nil)
 	if err != nil {
 		t.Fatal(err)
 	}

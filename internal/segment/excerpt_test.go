@@ -149,3 +149,50 @@ func TestExcerptsAgreeWithFilterAndSort(t *testing.T) {
 		}
 	})
 }
+
+// The cache cannot free an excerpt that a scan holds, so the scan must have a limit of its own.
+func TestAScanHoldsFewLargeExcerpts(t *testing.T) {
+	var m model
+	flood := slices.Repeat([]line.Record{{Time: 100, Message: "ok", Fields: []line.Field{{Name: "host", Value: "flood"}}}}, 4000)
+	var blocks []Source
+	const blockCount, lines, lineBytes = 32, 8, 120_000
+	for b := range blockCount {
+		first, records := len(m.batches), make([]line.Record, lines)
+		for i := range records {
+			word := fmt.Sprintf("%c%c%c ", 'g'+b/16, 'g'+b%16, 'g'+i)
+			records[i] = line.Record{Time: int64(i), Message: strings.Repeat(word, lineBytes/len(word)), Fields: []line.Field{{Name: "host", Value: "web-17"}}}
+		}
+		m.add(records, false)
+		for range 9 {
+			m.batches = append(m.batches, newBatch(len(m.batches), flood))
+		}
+		blocks = append(blocks, segmentOf(t, nil, memtableOf(t, line.Pos(first+1), m.batches[first:])))
+	}
+	cache := NewCache(4 << 20)
+	s, q := openOf(t, cache, fileOf(t, nil, blocks...)), query.MustParse("host:=web-17")
+	most := 0
+	for range 3 { // an excerpt is made at a block's second reading
+		dropBlocks(cache)
+		scan := s.Scan(NewPlan(q), allKeys, false)
+		for step := Advanced; step == Advanced; {
+			var err error
+			step, err = scan.Next()
+			must(t, err)
+		}
+		held, inner := 0, scan.(*scanHandle).scanner
+		for _, c := range inner.open {
+			if c.view.Block != nil && c.view.Lines == lines {
+				held += c.view.Resident()
+			}
+		}
+		most = max(most, held)
+		if scan.Close(); inner.excerptBytes != 0 {
+			t.Errorf("a closed scan still counts %d bytes of excerpts", inner.excerptBytes)
+		}
+	}
+	if most < maxExcerptBytes/2 || most > maxExcerptBytes+2*lines*lineBytes {
+		t.Errorf("a scan held %d bytes of excerpts, and its limit is %d", most, maxExcerptBytes)
+	}
+	m.checkScan(t, s, q, allKeys, false)
+	m.checkScan(t, s, q, allKeys, true)
+}

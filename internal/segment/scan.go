@@ -18,6 +18,9 @@ const (
 	// Where more blocks than this overlap in time, a scan holds on to only the
 	// one that it is reading, and leaves the rest to the cache's limit.
 	maxHeld = 8
+	// A scan cannot let go of an excerpt, and one of long lines is nearly as large
+	// as its block. Once it holds this much of them, it opens the blocks instead.
+	maxExcerptBytes = 16 << 20
 )
 
 // scanner opens blocks in the order of their nearer ends, each only when it
@@ -31,6 +34,8 @@ type scanner struct {
 	open    []*cursor // a heap
 	key     line.Key
 	found   bool // key is that of open[0]
+	// excerptBytes is the sum over open.
+	excerptBytes int
 
 	spare  []*cursor
 	reader block.Reader
@@ -42,8 +47,8 @@ type cursor struct {
 	ref  *blockRef
 	view block.View
 	rows *block.Rows // nil while the block is not held
-	// inExcerpt means that view is small, and that ref would not give it back.
-	inExcerpt bool
+	// excerptBytes is the size of view if that is an excerpt, which ref would not give back.
+	excerptBytes int
 	// places are in key order. They count only if they are in matches.
 	places  []uint16
 	matches rowset.Set
@@ -90,6 +95,7 @@ func (h *scanHandle) Close() {
 }
 
 func (s *scanner) retire(c *cursor) {
+	s.excerptBytes -= c.excerptBytes
 	*c = cursor{matches: c.matches, own: c.own}
 	if len(s.spare) < maxHeld {
 		s.spare = append(s.spare, c)
@@ -218,7 +224,10 @@ func (s *scanner) search(b *blockRef) error {
 	} else {
 		c = new(cursor)
 	}
-	c.ref = b
+	if err := s.load(c, b); err != nil {
+		s.retire(c)
+		return err
+	}
 	if found, err := c.search(s.plan, s.bounds); !found || !c.advance(s.sign) {
 		s.retire(c)
 		return err
@@ -232,11 +241,22 @@ func (s *scanner) search(b *blockRef) error {
 	return nil
 }
 
+// load gives a cursor its block, or an excerpt of it.
+func (s *scanner) load(c *cursor, b *blockRef) (err error) {
+	if c.ref = b; s.excerptBytes >= maxExcerptBytes {
+		c.view, err = b.view()
+		return err
+	}
+	var isExcerpt bool
+	if c.view, isExcerpt, err = b.viewFor(s.plan); isExcerpt {
+		c.excerptBytes = c.view.Resident()
+		s.excerptBytes += c.excerptBytes
+	}
+	return err
+}
+
 // search finds the block's matches within the bounds, in key order.
 func (c *cursor) search(p *Plan, bounds Range) (found bool, err error) {
-	if c.view, c.inExcerpt, err = c.ref.viewFor(p); err != nil {
-		return false, err
-	}
 	if c.matches, found, err = p.match(c.view, c.matches); !found {
 		return false, err
 	}
@@ -284,7 +304,7 @@ func (c *cursor) advance(sign int) bool {
 }
 
 func (c *cursor) letGo() {
-	if !c.inExcerpt {
+	if c.excerptBytes == 0 {
 		c.view, c.rows = block.View{}, nil
 	}
 }

@@ -33,7 +33,6 @@ hurt disk can recovery be required with no operator.
 | 3884, 6ea2d2f | A new gateway with a wrong clock, which heard no node in a quarter of the deadline, resolved `from=5s` by its own. The nodes then connected, and answered for that range. 8 seeds in 4,000 | It is refused as busy (04e4add) |
 | 3337, 6ea2d2f | A forming shard went on with one member, which restarted and could never be proven. Every node was up, and nothing had been lost. 1 in 4,000 | Silent members are replaced (1130f3a) |
 | 1016817, 3908fea | Expiry deleted a segment while the log could not be written. After a crash that looked like damage, and with another replica rebuilding the shard needed an operator. 1 in about 20,000 | An empty marker file goes first (f78f9b5) |
-| 8804, with link timeouts by lane | Control paused. A learner that had reported itself caught up found damage, and a member's disk was emptied. Control woke and added the learner on the old reports. The two lost replicas then awaited each other, though the third held every line. 1 in 12,000 | None: it needs `accept-loss`. Two disks were hurt before either was rebuilt, but the storm counts a learner's disk as mended once it has discarded the damage |
 
 No seed lost a saved line, or found fault with the replication protocol.
 
@@ -59,6 +58,31 @@ A second, model-made review checked the five corrections after the first.
 - The thinned page was wrongly accused: seed 1002420 found 29 lines, and delivered 28. But the correction excused any
   short partial page of that kind. A line may now wait for the next page only if enough undelivered lines come before
   it to have filled this one.
+
+## Seed 8804: a storm with two hurt disks
+
+At 108b9c6 a shard had members n2 and n3, and n1 had reported itself ready as the learner. Control paused.
+n1 found damage, and could not finish its repair because n3 was down. n3 came back empty. Control woke, and
+added n1 on the old reports. The two lost members awaited each other, though n2 held every line.
+
+Two of the shard's disks were hurt before either was rebuilt, which is the documented case for `accept-loss`.
+A storm must not do that. It did, because it counted a learner's disk as mended once the damage was discarded.
+
+We first looked for a fix in the system.
+
+| option | outcome |
+| --- | --- |
+| Control distrusts reports from before its own pause | Not built. It would hide this seed, and leave the window. `TestALearnerIsAddedBeforeControlHearsOfItsLoss` strands the shard with no pause: both disks go while the learner's last report is on record |
+| Ask the learner again before adding it | Not built. That answer ages in the same way |
+| The intact member proves both lost ones | Not built. It is safe only if the added one was never proven, and an emptied disk cannot know that. The intact member would have to store it and send it, under a new rule in the model |
+
+So the test changed. A hurt disk now stays hurt while its learner is lost and control has yet to hear so.
+Once control has heard, the storm goes on, and `TestALostLearnerIsNotAdded` requires recovery with no operator.
+The count of copies at an acknowledgement keeps the old accounting, so it demands as much as before.
+
+In seeds 0 to 14,999, the old rule would have let a storm or fair weather hurt a disk 37,990 times. The new one
+withheld 15 of those, in 11 seeds. In one disaster it made the two hurts count as overlapping. The case itself is still checked:
+the first script forces it, judges every answer, accepts the loss, and requires three copies of every saved line.
 
 ## Teeth
 
@@ -128,3 +152,5 @@ Seeds 2,000,000 to 2,099,999 at bec9ff9, after the last of the three fixes: none
 minutes on 6 processes of a busy 32-core machine, or 0.1 CPU-seconds each. The rarest path, abandoning
 one of a pair, was taken by 67 seeds. Another 5,000 passed at 843c497. With the review's stricter checks, 5,000 from seed
 7,310,000 passed at 390cf50, and 5,000 from 8,420,000 at c2560c0.
+
+Seeds 0 to 14,999 passed at e6e1aee, with the accounting that seed 8804 called for.

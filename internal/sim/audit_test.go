@@ -35,7 +35,7 @@ func (w *world) auditAck(q *request, shard line.ShardID) {
 	w.audits++
 	w.reviewHurt()
 	want := 2
-	if slices.ContainsFunc(w.nodes, func(n *node) bool { return n.hurt }) {
+	if slices.ContainsFunc(w.nodes, func(n *node) bool { return n.lacking }) {
 		want = 1
 	}
 	if short, copies := w.audit(shard, want); short != nil {

@@ -31,7 +31,8 @@ type control struct {
 // session is what the controller last heard from a node.
 type session struct {
 	end     *end
-	heard   time.Duration
+	heard   time.Duration // as control has listened
+	sent    time.Duration // in truth
 	reports []shardmap.Report
 }
 
@@ -141,10 +142,10 @@ func (a *agent) reportNow() {
 func (a *agent) beat() {
 	a.due = false
 	if c, e := a.w.control, a.link.end; e != nil {
-		reports := a.reports()
+		sent, reports := a.w.now, a.reports()
 		e.carry(func() {
 			if old := c.sessions[a.node]; old == nil || old.end.id <= e.peer.id {
-				c.sessions[a.node] = &session{e.peer, c.listened, reports}
+				c.sessions[a.node] = &session{e.peer, c.listened, sent, reports}
 			}
 		})
 	}

@@ -34,7 +34,9 @@ type disk struct {
 	fuse int
 
 	// hurt is set from when the disk may have lost saved lines until that is made good.
-	hurt      bool
+	hurt bool
+	// lacking is hurt, less the time for which only a learner's copy is at fault.
+	lacking   bool
 	hurtAt    uint64 // the map's version
 	destroyed bool
 }
@@ -99,7 +101,7 @@ func (w *world) noteHurt(n *node, how string) {
 	w.took(how)
 	w.tracef("%s: %s", n.name, how)
 	w.beyondLimits = w.beyondLimits || slices.ContainsFunc(w.nodes, func(o *node) bool { return o != n && o.hurt })
-	n.hurt, n.hurtAt = true, w.control.layout.Version
+	n.hurt, n.lacking, n.hurtAt = true, true, w.control.layout.Version
 }
 
 // tamper swaps or damages the disk of a node that is down.
@@ -132,8 +134,8 @@ func (w *world) flipBit(n *node) {
 // reviewHurt scrubs the hurt disks, and clears those that have been made good.
 func (w *world) reviewHurt() {
 	for _, n := range w.nodes {
-		if n.hurt {
-			n.hurt = !w.madeGood(n)
+		if n.hurt && w.madeGood(n) {
+			n.hurt, n.lacking = w.hasUnheardLoss(n), false
 		}
 	}
 }
@@ -167,4 +169,14 @@ func (w *world) madeGood(n *node) bool {
 		}
 	}
 	return n.running() // a scrub may write
+}
+
+// hasUnheardLoss reports whether one of the node's learners is lost, and control
+// has yet to hear so. Control may still add it, as a member that is not rebuilt.
+func (w *world) hasUnheardLoss(n *node) bool {
+	latest := w.control.sessions[n.id]
+	return slices.ContainsFunc(w.control.layout.Shards, func(shard shardmap.Shard) bool {
+		s := n.run.slot(shard.ID)
+		return shard.Learner == n.id && s != nil && s.report.Lost && (latest == nil || latest.sent <= s.lostAt)
+	})
 }

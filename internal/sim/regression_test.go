@@ -3,6 +3,9 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"github.com/shardlight/shardlight/internal/shardmap"
+	"github.com/shardlight/shardlight/internal/vfs"
 )
 
 // A seed stands for the same history only while no message or timer changes. So
@@ -11,6 +14,7 @@ func TestSeedsThatFoundBugs(t *testing.T) {
 	simulate(t, func() {
 		runSeed(3884).check(t)
 		runSeed(3337).check(t)
+		runSeed(8804).check(t)
 		runSeed(1016817).check(t) // its script is package store's TestExpiryIsNotDamageAfterACrash
 	})
 }
@@ -60,4 +64,73 @@ func TestAShardNeverFormsOnOneNode(t *testing.T) {
 		w.run(3 * w.plan.policy.BalanceAfter)
 		w.kill(w.nodes[0])
 	})
+}
+
+// Seed 8804: a learner lost its lines just after it had reported itself ready, a
+// member lost its disk, and control added the learner. That is two hurt disks, so
+// a storm may not do it. It needs an operator, but the third copy loses nothing.
+func TestALearnerIsAddedBeforeControlHearsOfItsLoss(t *testing.T) {
+	script(t, func(w *world) {
+		member := w.nodes[0]
+		if w.loseReadyLearner(heartbeatGap / 4); w.mayHurt(member) {
+			w.failf("a storm may hurt a second disk, while control takes a lost learner to be ready")
+		}
+		w.replaceDisk(member)
+		w.plan.searchGap = planEvery
+		w.keepSearching()
+		if !w.runUntil(healthyWithin, func() bool { return w.control.planner.Stranded(0) }) {
+			w.failf("the shard is not stranded:%s", w.status())
+		}
+		w.control.acceptLoss()
+		w.awaitHealthy("the loss was accepted")
+		if short, copies := w.audit(0, shardmap.Copies); short != nil {
+			w.failf("request %s has only %d copies", short.name, copies)
+		}
+	})
+}
+
+// Once control has heard, a storm may go on, and the shard needs no operator.
+func TestALostLearnerIsNotAdded(t *testing.T) {
+	script(t, func(w *world) {
+		member, learner := w.nodes[0], w.nodes[2]
+		w.loseReadyLearner(3 * heartbeatGap)
+		w.endAfter(time.Second, raise(&w.cuts[member.index][learner.index])) // so that it stays lost
+		if w.run(planEvery); !learner.run.slot(0).report.Lost || !w.mayHurt(member) {
+			w.failf("a storm may not hurt a member beside a learner that is known to be lost:%s", w.status())
+		}
+		w.replaceDisk(member)
+	})
+}
+
+// loseReadyLearner has a shard with saved lines drop n3 and take it back as a
+// learner. It empties that disk just under lead before control would add it.
+func (w *world) loseReadyLearner(lead time.Duration) {
+	c, learner := w.control, w.nodes[2]
+	await := func(what string, done func() bool) {
+		for end := w.now + healthyWithin; !w.stopped && !done(); w.run(time.Millisecond) {
+			if w.now > end {
+				w.failf("%s never happens:%s", what, w.status())
+			}
+		}
+	}
+	w.awaitHealthy("the start")
+	w.flood(10)
+	await("saving", func() bool { return len(w.acks) == 10 })
+	w.kill(learner)
+	await("a shrink", func() bool { return len(c.layout.Shards[0].Retired) > 0 })
+	w.startNode(learner)
+	await("a ready learner", func() bool {
+		_, ready := c.layout.Shards[0].Add(c.view().Reports[0])
+		return ready && planEvery-w.now%planEvery < lead
+	})
+	w.replaceDisk(learner)
+	await("a lost learner", func() bool { return learner.run.slot(0) != nil })
+}
+
+// replaceDisk restarts a node on an empty disk, and closes none of its connections.
+func (w *world) replaceDisk(n *node) {
+	w.cutPower(n)
+	n.image = image{files: vfs.NewMem()}
+	w.noteHurt(n, "a disk is emptied")
+	w.startNode(n)
 }

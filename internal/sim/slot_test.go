@@ -20,6 +20,7 @@ type slot struct {
 	store   *store.Store
 	replica *replica.Replica // nil until open
 	report  shardmap.Report
+	lostAt  time.Duration // when report last came to say lost
 
 	armed       time.Time
 	free        [replica.Queues]time.Duration // when each queue's last job ends
@@ -95,6 +96,9 @@ func (s *slot) event(f func()) {
 	}
 	if report := s.replica.Report(); report != s.report {
 		s.run.w.tracef("%s reports %+v", s.run.site.name, report)
+		if report.Lost && !s.report.Lost {
+			s.lostAt = s.run.w.now
+		}
 		s.report = report
 		s.run.agent.reportNow()
 	}

@@ -153,4 +153,4 @@ minutes on 6 processes of a busy 32-core machine, or 0.1 CPU-seconds each. The r
 one of a pair, was taken by 67 seeds. Another 5,000 passed at 843c497. With the review's stricter checks, 5,000 from seed
 7,310,000 passed at 390cf50, and 5,000 from 8,420,000 at c2560c0.
 
-Seeds 0 to 14,999 passed at e6e1aee, with the accounting that seed 8804 called for.
+Seeds 0 to 14,999 passed at 82420a1, with the accounting that seed 8804 called for.

@@ -175,7 +175,7 @@ func (w *world) madeGood(n *node) bool {
 // has yet to hear so. Control may still add it, as a member that is not rebuilt.
 func (w *world) hasUnheardLoss(n *node) bool {
 	latest := w.control.sessions[n.id]
-	return slices.ContainsFunc(w.control.layout.Shards, func(shard shardmap.Shard) bool {
+	return !n.destroyed && slices.ContainsFunc(w.control.layout.Shards, func(shard shardmap.Shard) bool {
 		s := n.run.slot(shard.ID)
 		return shard.Learner == n.id && s != nil && s.report.Lost && (latest == nil || latest.sent <= s.lostAt)
 	})

@@ -231,7 +231,7 @@ func (f *Fanout) act() (failed bool) {
 			return failed
 		}
 		now := Now()
-		wave := !f.asked && len(f.actions) >= minWave
+		wave := !f.asked && len(f.actions) >= MinWave
 		f.asked = true
 		for _, a := range f.actions {
 			switch a.Verb {

@@ -12,8 +12,8 @@ import (
 // wake-up and a barrier, which together cost more than most requests' work.
 // journal/merge.md has the measurements.
 const (
-	// minWave is the fewest requests that are worth the wait.
-	minWave  = 32
+	// MinWave is the fewest requests that are worth the wait.
+	MinWave  = 32
 	waveWait = time.Millisecond
 	// Waves are kept apart, so that a busy gateway sends no more packets than
 	// one for each packetGap, or else a wave for each maxWaveGap.

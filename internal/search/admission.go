@@ -2,7 +2,7 @@ package search
 
 import (
 	"context"
-	"slices"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,14 +26,8 @@ const (
 	// A seated search that takes this long to start shows that the gateway's own processors
 	// are the limit. More than starvedSeats then only make every step of each late.
 	starvedAfter, starvedSeats = 5 * time.Millisecond, 16
-	// backlogAfter is the wait from which a caller's newest search goes first:
-	// the older ones would be served with little of their time left.
-	backlogAfter = 100 * time.Millisecond
-	maxWaiting   = 4096
-	maxBroad     = 128
-	// A caller with this many requests unserved is a program that asks again at
-	// once. Its refusals are held back, or they would take the time of its answers.
-	pushyFrom = 256
+	maxWaiting                 = 4096
+	maxBroad                   = 128
 )
 
 // admission decides which searches run, and holds the pool of memory. Searches
@@ -44,66 +38,77 @@ type admission struct {
 	total, broadTotal int64
 	used, broadUsed   atomic.Int64
 	broad             atomic.Int64 // tickets
-	queued            atomic.Int64 // len(waiting)
+	queued            atomic.Int64 // searches that wait for a seat
 
 	mu         sync.Mutex
 	seats      float64
 	seated     int
 	shrunk     scatter.Time
 	broadLeast int64
-	callers    map[string]int // tickets held
-	unserved   map[string]int // requests that wait, for a seat or for their refusal
+	tickets    int
+	callers    callers
 	pace       pace
-	waiting    []*ticket // oldest first
 	single     []*ticket // the last few admitted, whose partners may yet come
 }
 
 func newAdmission(memoryBytes int) *admission {
-	return &admission{total: int64(memoryBytes), broadTotal: int64(memoryBytes) / 5 * 3, seats: firstSeats, callers: map[string]int{}, unserved: map[string]int{}}
+	return &admission{total: int64(memoryBytes), broadTotal: int64(memoryBytes) / 5 * 3, seats: firstSeats, callers: callers{byName: map[string]*caller{}}}
 }
 
 // enter waits for a ticket, which the caller must leave.
 func (a *admission) enter(ctx context.Context, from origin, leastBytes int, broad bool, budget scatter.Budget) (*ticket, error) {
 	t := &ticket{pool: a, origin: from, least: int64(leastBytes), broad: broad, arrival: budget.Arrival, ready: make(chan struct{})}
 	a.mu.Lock()
-	if len(a.waiting) == maxWaiting {
+	t.from = a.callers.get(from.caller)
+	if queued := a.queued.Load(); queued >= maxWaiting || queued >= maxWaiting/4*3 && t.from.pushy() {
+		a.callers.tidy(t.from)
 		a.mu.Unlock()
 		return nil, ErrBusy
 	}
 	if a.followsPartner(t) && a.fits(t) {
 		a.seat(t, fanout.Now())
 	} else {
-		a.waiting = append(a.waiting, t)
+		a.callers.queue(t)
+		a.queued.Add(1)
 		a.dispatch()
 	}
 	if t.seated {
 		a.mu.Unlock()
 		return t, nil
 	}
-	a.unserved[t.caller]++
+	t.from.unserved++
+	pushy := t.from.pushy()
 	a.mu.Unlock()
-	defer a.served(t.caller)
+	defer a.served(t.from)
 
-	admitted, pushy := a.await(ctx, t, budget.Admit())
-	if admitted {
-		return t, nil
+	patience := budget.Admit() - budget.Arrival
+	if !pushy {
+		t.await(ctx, budget.Admit())
+		a.mu.Lock()
+		pushy = t.from.pushy()
+		a.mu.Unlock()
 	}
 	if pushy {
-		sleep.For(ctx, min(budget.Arrival+3*(budget.Admit()-budget.Arrival), budget.Stop())-fanout.Now())
+		t.await(ctx, budget.Admit()+patience)
+	}
+	if a.settle(t) {
+		return t, nil
+	}
+	if pushy { // for a time that varies, or a crowd that came together would keep coming together
+		sleep.For(ctx, min(budget.Admit()+2*patience-rand.N(patience/2+1), budget.Stop())-fanout.Now())
 	}
 	return nil, ErrBusy
 }
 
-func (a *admission) served(caller string) {
+func (a *admission) served(c *caller) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.unserved[caller]--; a.unserved[caller] == 0 {
-		delete(a.unserved, caller)
-	}
+	c.unserved--
+	a.callers.tidy(c)
 }
 
-// await ends with t seated, or out of the queue.
-func (a *admission) await(ctx context.Context, t *ticket, until scatter.Time) (admitted, pushy bool) {
+// await waits for a seat, until the given time.
+func (t *ticket) await(ctx context.Context, until scatter.Time) {
 	timer := time.NewTimer(until - fanout.Now())
 	defer timer.Stop()
 	select {
@@ -111,30 +116,32 @@ func (a *admission) await(ctx context.Context, t *ticket, until scatter.Time) (a
 	case <-timer.C:
 	case <-ctx.Done():
 	}
+}
+
+// settle ends with t seated, or out of the queue.
+func (a *admission) settle(t *ticket) (admitted bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if !t.seated {
-		a.unqueue(slices.Index(a.waiting, t))
+		a.unqueue(t)
 	}
-	return t.seated, a.unserved[t.caller] >= pushyFrom
+	return t.seated
 }
 
-func (a *admission) unqueue(i int) {
-	a.waiting = slices.Delete(a.waiting, i, i+1)
-	a.queued.Store(int64(len(a.waiting)))
+func (a *admission) unqueue(t *ticket) {
+	a.callers.unqueue(t)
+	a.queued.Add(-1)
 }
 
 // dispatch admits as many waiting searches as there is room for.
 func (a *admission) dispatch() {
-	a.queued.Store(int64(len(a.waiting)))
-	for len(a.waiting) > 0 && a.seated < int(a.seats) {
+	for a.queued.Load() > 0 && a.seated < int(a.seats) {
 		now := fanout.Now()
-		i := a.pick(now)
-		if i < 0 {
+		t := a.callers.pick(now, a.fits)
+		if t == nil {
 			return
 		}
-		t := a.waiting[i]
-		a.unqueue(i)
+		a.unqueue(t)
 		a.seat(t, now)
 		a.seatPartner(t, now)
 	}
@@ -142,7 +149,8 @@ func (a *admission) dispatch() {
 
 func (a *admission) seat(t *ticket, now scatter.Time) {
 	a.seated++
-	a.callers[t.caller]++
+	a.tickets++
+	t.from.tickets++
 	if t.broad {
 		a.broad.Add(1)
 		a.broadLeast += t.least
@@ -152,29 +160,8 @@ func (a *admission) seat(t *ticket, now scatter.Time) {
 	close(t.ready)
 }
 
-// pick returns the next search to admit, or -1. The caller with the fewest
-// running goes first, and then a narrow search before a broad one.
-func (a *admission) pick(now scatter.Time) (best int) {
-	best, least := -1, 0
-	backlog := now-a.waiting[0].arrival > backlogAfter
-	caller, running := "", a.callers[""]
-	for i, t := range a.waiting {
-		if t.caller != caller { // a long queue is mostly one caller's
-			caller, running = t.caller, a.callers[t.caller]
-		}
-		rank := 2 * running
-		if t.broad {
-			rank++
-		}
-		if (best < 0 || rank < least || rank == least && backlog) && a.fits(t) {
-			best, least = i, rank
-		}
-	}
-	return best
-}
-
 func (a *admission) fits(t *ticket) bool {
-	if len(a.callers) == 0 {
+	if a.tickets == 0 {
 		return true // however small the pool, one search runs
 	}
 	if a.used.Load()+t.least > a.total {
@@ -186,7 +173,7 @@ func (a *admission) fits(t *ticket) bool {
 	// Running broad searches shrink to make room, down to their least. The last
 	// quarter is kept for callers who have nothing running.
 	room, places := a.broadTotal, int64(maxBroad)
-	if a.callers[t.caller] > 0 {
+	if t.from.tickets > 0 {
 		room, places = room/4*3, places/4*3
 	}
 	return a.broadLeast+t.least <= room && a.broad.Load() < places

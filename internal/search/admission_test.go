@@ -115,7 +115,7 @@ func TestBroadSearchesLeaveRoomForNarrowOnes(t *testing.T) {
 		}
 		flood.leave()
 		other.leave()
-		if narrow.leave(); a.used.Load() != 0 || a.broadUsed.Load() != 0 || a.seated != 0 || len(a.callers) != 0 {
+		if narrow.leave(); a.used.Load() != 0 || a.broadUsed.Load() != 0 || a.seated != 0 || len(a.callers.byName) != 0 {
 			t.Errorf("left over: %+v", a)
 		}
 	})

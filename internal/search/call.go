@@ -122,15 +122,14 @@ func (c *Call) Admit(leastBytes int, broad bool) (err error) {
 // awaitTurn keeps a gateway that is short of processors from starting more than
 // it can run, which would make every search late, and every request wait to be read.
 func (c *Call) awaitTurn(ctx context.Context, caller string) error {
-	const manyShards = 32
 	const callCost, shardCost = 200 * time.Microsecond, 5 * time.Microsecond
-	ctx, cancel := context.WithTimeout(ctx, c.Budget.Arrival+c.Budget.Timeout/2-fanout.Now())
+	ctx, cancel := context.WithTimeout(ctx, c.ticket.admitted+c.Budget.Timeout/4-fanout.Now())
 	defer cancel()
 	if c.service.config.Turns.Wait(ctx, caller, time.Now(), callCost+time.Duration(c.Shards)*shardCost) != nil {
 		return ErrBusy
 	}
 	// With many shards, searches that run together share packets, which is worth more.
-	if c.Shards < manyShards {
+	if c.Shards < fanout.MinWave {
 		c.service.admission.started(fanout.Now() - c.ticket.admitted)
 	}
 	return nil

@@ -16,22 +16,60 @@ func TestOnlyAPushyCallersRefusalsAreHeldBack(t *testing.T) {
 		for range firstSeats {
 			_, _ = a.enter(t.Context(), origin{}, 1, false, patient())
 		}
-		ask := func(caller string, want time.Duration) {
+		ask := func(caller string, least, most time.Duration) {
 			start := fanout.Now()
 			_, err := a.enter(t.Context(), origin{caller: caller}, 1, false, scatter.Budget{Arrival: start, Timeout: 2 * time.Second})
-			if took := fanout.Now() - start; !errors.Is(err, ErrBusy) || took != want {
-				t.Errorf("the %s got %v after %v, want busy after %v", caller, err, took, want)
+			if took := fanout.Now() - start; !errors.Is(err, ErrBusy) || took < least || took > most {
+				t.Errorf("the %s got %v after %v, want busy after %v to %v", caller, err, took, least, most)
 			}
 		}
-		for range pushyFrom {
-			go ask("script", 1500*time.Millisecond)
+		for range maxWaiting / 4 * 3 {
+			go ask("script", 1250*time.Millisecond, 1500*time.Millisecond)
 		}
-		ask("engineer", 500*time.Millisecond)
+		synctest.Wait()
+		for range maxWaiting {
+			ask("script", 0, 0) // the rest of the queue is for others
+		}
+		ask("engineer", 500*time.Millisecond, 500*time.Millisecond)
 		time.Sleep(2 * time.Second)
-		if ask("script", 500*time.Millisecond); len(a.unserved) != 0 {
-			t.Errorf("left over: %v", a.unserved)
+		if ask("script", 500*time.Millisecond, 500*time.Millisecond); len(a.callers.byName) != 1 || len(a.callers.queueing) != 0 {
+			t.Errorf("left over: %+v", a.callers)
 		}
 	})
+}
+
+func TestABacklogIsServedNewestFirstUnlessTheCallerIsPushy(t *testing.T) {
+	for _, c := range []struct {
+		name          string
+		waiting, want int
+		after         time.Duration
+	}{
+		{"no backlog", 10, 0, 0},
+		{"a backlog", 10, 9, 2 * backlogAfter},
+		{"a pushy caller, past the usual wait", pushyFrom, 0, 600 * time.Millisecond},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			a := newAdmission(1 << 20)
+			var held *ticket
+			for range firstSeats {
+				held, _ = a.enter(t.Context(), origin{}, 1, false, patient())
+			}
+			admitted := make(chan int, c.waiting)
+			for i := range c.waiting {
+				go func() {
+					if _, err := a.enter(t.Context(), origin{caller: "script"}, 1, false, scatter.Budget{Arrival: fanout.Now(), Timeout: 2 * time.Second}); err == nil {
+						admitted <- i
+					}
+				}()
+				time.Sleep(time.Millisecond)
+			}
+			time.Sleep(c.after)
+			held.leave()
+			if time.Sleep(2 * time.Second); len(admitted) != 1 || <-admitted != c.want {
+				t.Errorf("%s: the free seat did not go to search %d", c.name, c.want)
+			}
+		})
+	}
 }
 
 // A search that waits for the last of its shards keeps its seat only while others show that they answer.

@@ -2,6 +2,7 @@ package search
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/scatter"
@@ -30,11 +31,20 @@ func (t *ticket) partner(others []*ticket) int {
 	return best
 }
 
+// near returns those of a queue, oldest first, that came close enough to t to be its partner.
+func (t *ticket) near(queue []*ticket) []*ticket {
+	after := func(at scatter.Time) int {
+		return sort.Search(len(queue), func(i int) bool { return queue[i].arrival > at })
+	}
+	return queue[after(t.arrival-partnerWithin):after(t.arrival+partnerWithin)]
+}
+
 // seatPartner admits the partner of a ticket that has just been, or else expects it.
 func (a *admission) seatPartner(t *ticket, now scatter.Time) {
-	if i := t.partner(a.waiting); i >= 0 && a.fits(a.waiting[i]) {
-		partner := a.waiting[i]
-		a.unqueue(i)
+	near := t.near(t.from.waiting)
+	if i := t.partner(near); i >= 0 && a.fits(near[i]) {
+		partner := near[i]
+		a.unqueue(partner)
 		a.seat(partner, now)
 		return
 	}

@@ -13,6 +13,7 @@ const maxShareBytes = 64 << 20
 type ticket struct {
 	pool *admission
 	origin
+	from    *caller
 	broad   bool
 	arrival scatter.Time
 	ready   chan struct{} // closed on admission
@@ -121,9 +122,9 @@ func (t *ticket) leave() {
 		a.broad.Add(-1)
 		a.broadLeast -= t.least
 	}
-	if a.callers[t.caller]--; a.callers[t.caller] == 0 {
-		delete(a.callers, t.caller)
-	}
+	a.tickets--
+	t.from.tickets--
+	a.callers.tidy(t.from)
 	t.used, t.least = 0, 0
 	t.standLocked()
 }

@@ -20,7 +20,9 @@ type Room struct {
 	mu      sync.Mutex
 	used    int
 	held    map[string]int
-	waiters []*waiter // oldest first
+	queues  map[string][]*waiter // each oldest first
+	senders []string             // those with a queue, in turn
+	waiters int
 }
 
 type waiter struct {
@@ -30,18 +32,23 @@ type waiter struct {
 }
 
 // NewRoom returns a room of so many bytes, or of any other unit.
-func NewRoom(capacity int) *Room { return &Room{capacity: capacity, held: map[string]int{}} }
+func NewRoom(capacity int) *Room {
+	return &Room{capacity: capacity, held: map[string]int{}, queues: map[string][]*waiter{}}
+}
 
 // Take waits for bytes of room. A request larger than the room runs alone.
 func (r *Room) Take(ctx context.Context, sender string, bytes int) (release func(), err error) {
 	w := &waiter{sender: sender, bytes: min(bytes, r.capacity), granted: make(chan struct{})}
 	release = sync.OnceFunc(func() { r.leave(w) })
 	r.mu.Lock()
-	if len(r.waiters) >= maxWaiters {
+	if r.waiters >= maxWaiters {
 		r.mu.Unlock()
 		return nil, ErrBusy
 	}
-	r.waiters = append(r.waiters, w)
+	if r.queues[sender] = append(r.queues[sender], w); len(r.queues[sender]) == 1 {
+		r.senders = append(r.senders, sender)
+	}
+	r.waiters++
 	r.grant()
 	r.mu.Unlock()
 
@@ -70,7 +77,7 @@ func (r *Room) leave(w *waiter) {
 			delete(r.held, w.sender)
 		}
 	default:
-		r.waiters = slices.DeleteFunc(r.waiters, func(o *waiter) bool { return o == w })
+		r.unqueue(w)
 	}
 	r.grant()
 }
@@ -78,26 +85,42 @@ func (r *Room) leave(w *waiter) {
 // grant admits waiters until the one whose turn it is does not fit. Nobody
 // overtakes that one, or small requests could keep a large one out for ever.
 func (r *Room) grant() {
-	for len(r.waiters) > 0 {
-		next, least := 0, r.held[r.waiters[0].sender]
-		for i := 1; i < len(r.waiters) && least > 0; i++ {
-			if sender := r.waiters[i].sender; sender != r.waiters[i-1].sender && r.held[sender] < least { // a long queue is mostly one sender's
-				next, least = i, r.held[sender]
+	for r.waiters > 0 {
+		next, least := 0, r.held[r.senders[0]]
+		for i := 1; i < len(r.senders) && least > 0; i++ {
+			if held := r.held[r.senders[i]]; held < least {
+				next, least = i, held
 			}
 		}
-		w := r.waiters[next]
+		w := r.queues[r.senders[next]][0]
 		if r.used+w.bytes > r.capacity || least > 0 && least+w.bytes > r.capacity/4*3 {
 			return
 		}
-		r.waiters = slices.Delete(r.waiters, next, next+1)
+		if r.unqueue(w) {
+			r.senders = append(slices.Delete(r.senders, next, next+1), w.sender)
+		}
 		r.used += w.bytes
 		r.held[w.sender] += w.bytes
 		close(w.granted)
 	}
 }
 
+// unqueue reports whether w's sender has others waiting.
+func (r *Room) unqueue(w *waiter) (more bool) {
+	r.waiters--
+	if queue := r.queues[w.sender]; len(queue) > 1 {
+		at := slices.Index(queue, w)
+		r.queues[w.sender] = slices.Delete(queue, at, at+1)
+		return true
+	}
+	delete(r.queues, w.sender)
+	at := slices.Index(r.senders, w.sender)
+	r.senders = slices.Delete(r.senders, at, at+1)
+	return false
+}
+
 func (r *Room) load() (usedBytes, waiters int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.used, len(r.waiters)
+	return r.used, r.waiters
 }

@@ -29,6 +29,25 @@ func TestAQuietSenderOvertakesANoisyOne(t *testing.T) {
 	})
 }
 
+func TestSendersThatHoldNothingTakeTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, order := NewRoom(1), ""
+		first, _ := r.Take(t.Context(), "", 1)
+		for _, sender := range "aaabbc" {
+			go func() {
+				release, _ := r.Take(t.Context(), string(sender), 1)
+				order += string(sender)
+				release()
+			}()
+			synctest.Wait()
+		}
+		first()
+		if synctest.Wait(); order != "abcaba" {
+			t.Errorf("they went in the order %s", order)
+		}
+	})
+}
+
 func TestOneSenderLeavesRoomForOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := NewRoom(100)
@@ -53,7 +72,7 @@ func TestAWaitThatEndsIsBusyAndHoldsNothing(t *testing.T) {
 		}
 		release()
 		release()
-		if used, waiters := r.load(); used != 0 || waiters != 0 || len(r.held) != 0 {
+		if used, waiters := r.load(); used != 0 || waiters != 0 || len(r.held)+len(r.queues)+len(r.senders) != 0 {
 			t.Fatalf("%d bytes used, %d waiters", used, waiters)
 		}
 	})

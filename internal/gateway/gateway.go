@@ -97,6 +97,10 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	server, stopped := env.ServeHTTP(env.Listener, maxConnections, routes(env, maps, searches, senders))
 	group.Go(maps.Wait)
 	group.Go(func() error {
+		env.CollectInLulls(ctx)
+		return nil
+	})
+	group.Go(func() error {
 		defer stopAgent()
 		defer server.Close()
 		select {

@@ -35,6 +35,7 @@ type Env struct {
 	Guard *guard.Guard
 
 	accepts, handshakes *turn.Queue
+	turns               []*turn.Queue // those, and any others
 	ready               atomic.Pointer[func() error]
 	closers             []func()
 }

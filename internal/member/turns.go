@@ -18,7 +18,7 @@ const acceptCost, handshakeCost = 100 * time.Microsecond, 500 * time.Microsecond
 func (e *Env) StartTurns() (*turn.Queue, error) {
 	q, err := turn.Start(e.handshakes)
 	if err == nil {
-		e.closers = append(e.closers, q.Close)
+		e.turns, e.closers = append(e.turns, q), append(e.closers, q.Close)
 	}
 	return q, err
 }

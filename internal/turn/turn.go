@@ -24,8 +24,11 @@ import (
 // roundPerCore is the work that a round lets through, for each processor.
 const roundPerCore = 500 * time.Microsecond
 
+// slowWait is how often the runtime polls the network when no processor is ever idle.
+const slowWait = 10 * time.Millisecond
+
 // giveWay divides the rounds of a Queue while the one ahead of it is busy.
-const giveWay = 4
+const giveWay = 16
 
 // Queue paces one kind of work. Busy Queues share the processors about equally.
 // A nil Queue lets everything through.
@@ -35,10 +38,12 @@ type Queue struct {
 	owed    chan struct{}   // holds one if rounds are due
 	pumping sync.WaitGroup
 	ahead   *Queue
+	gate    sync.Mutex // held for a round, or a pause
 
-	mu     sync.Mutex
-	rota   rota
-	closed bool
+	mu       sync.Mutex
+	rota     rota
+	closed   bool
+	lastSlow time.Time
 }
 
 // Start returns a Queue, which the caller must Close. It gives most of its share
@@ -75,8 +80,14 @@ func (q *Queue) Wait(ctx context.Context, caller string, arrival time.Time, cost
 	if w == nil {
 		return nil
 	}
+	start := time.Now()
 	select {
 	case <-w.granted:
+		if now := time.Now(); now.Sub(start) > slowWait {
+			q.mu.Lock()
+			defer q.mu.Unlock()
+			q.lastSlow = now
+		}
 		return nil
 	case <-ctx.Done():
 		q.mu.Lock()
@@ -109,16 +120,35 @@ func (q *Queue) pump() {
 	for range q.owed {
 		for more := true; more; {
 			q.awaitPoll()
-			worth := q.rota.perRound
-			if q.ahead.busy() {
-				worth /= giveWay
-			}
+			q.gate.Lock()
+			worth := q.roundWorth()
 			q.mu.Lock()
 			q.rota.round(worth)
 			more = q.rota.spent()
 			q.mu.Unlock()
+			q.gate.Unlock()
 		}
 	}
+}
+
+// Pause holds the rounds back until Resume.
+func (q *Queue) Pause() { q.gate.Lock() }
+
+// Resume ends a Pause.
+func (q *Queue) Resume() { q.gate.Unlock() }
+
+// LastSlow returns when work last got its turn after a wait that an idle process would not have had.
+func (q *Queue) LastSlow() time.Time {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.lastSlow
+}
+
+func (q *Queue) roundWorth() time.Duration {
+	if q.ahead.busy() {
+		return q.rota.perRound / giveWay
+	}
+	return q.rota.perRound
 }
 
 func (q *Queue) busy() bool {

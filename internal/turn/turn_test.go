@@ -120,3 +120,44 @@ func TestAWaitEndsWithItsContext(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAQueueGivesWayOnlyWhileTheOneAheadIsBusy(t *testing.T) {
+	ahead := &Queue{rota: newRota(ms)}
+	q := &Queue{rota: newRota(ms), ahead: ahead}
+	if got := q.roundWorth(); got != ms {
+		t.Errorf("beside an idle queue, a round is worth %v", got)
+	}
+	ahead.rota = spentScript(t).rota
+	if got := q.roundWorth(); got != ms/giveWay {
+		t.Errorf("beside a busy queue, a round is worth %v", got)
+	}
+}
+
+func TestAPauseHoldsWorkUntilResume(t *testing.T) {
+	q, err := Start(nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer q.Close()
+	q.Pause()
+	q.mu.Lock()
+	q.rota.credit = 0
+	q.mu.Unlock()
+	resumed := make(chan struct{})
+	time.AfterFunc(50*slowWait, func() {
+		close(resumed)
+		q.Resume()
+	})
+	start := time.Now()
+	if err := q.Wait(t.Context(), "", start, ms); err != nil {
+		t.Fatal(err)
+	}
+	select {
+	case <-resumed:
+	default:
+		t.Fatal("work started during the pause")
+	}
+	if time.Since(start) > 10*slowWait && q.LastSlow().Before(start) {
+		t.Error("the slow turn was not noted")
+	}
+}

@@ -15,10 +15,20 @@ const growthPercent = 50
 
 var (
 	paceOnce sync.Once
-	// ballast is never touched, so it takes no memory. The collector counts it
+	// ballast is never written, so it takes no memory. The collector counts it
 	// as live, which turns growthPercent of it into the fixed headroom.
-	ballast []byte //nolint:unused // only its size matters
+	ballast []slab //nolint:unused // only its size matters
 )
+
+// slab is the most that the collector scans in one piece. Its one pointer makes
+// all of it count as marking done, at almost no cost. A goroutine that must help
+// with a collection is then often let off with a slab, and not twenty stacks.
+type slab struct {
+	_ [slabBytes - 8]byte
+	_ *byte
+}
+
+const slabBytes = 128 << 10
 
 func (r Role) headroomBytes() int64 {
 	if r == Gateway {
@@ -37,7 +47,7 @@ func paceCollector(role Role) {
 		if limit := debug.SetMemoryLimit(-1); limit < math.MaxInt64-size {
 			debug.SetMemoryLimit(limit + size)
 		}
-		ballast = make([]byte, size)
+		ballast = make([]slab, size/slabBytes)
 		debug.SetGCPercent(growthPercent)
 	})
 }

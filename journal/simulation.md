@@ -153,4 +153,8 @@ minutes on 6 processes of a busy 32-core machine, or 0.1 CPU-seconds each. The r
 one of a pair, was taken by 67 seeds. Another 5,000 passed at 843c497. With the review's stricter checks, 5,000 from seed
 7,310,000 passed at 390cf50, and 5,000 from 8,420,000 at c2560c0.
 
-Seeds 0 to 14,999 passed at 82420a1, with the accounting that seed 8804 called for.
+Seeds 0 to 14,999 passed at 38d73f9, with the accounting that seed 8804 called for.
+
+Replay is not quite exact. Of seeds 0 to 3,999, each run twice at e6e1aee, 327, 2050 and 3605 gave two histories, and
+they do at 108b9c6 too. In 327 a gateway's clock request swaps places with another message of the same instant. In 3605
+a node finds damage in one run, and not at that moment in the other. Neither cause has been found.

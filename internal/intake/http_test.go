@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -323,14 +324,24 @@ func (fullWriter) Admit(ctx context.Context, _ string, _ int) (func(), error) {
 	return nil, ingest.ErrBusy
 }
 
+type watchedReader struct {
+	io.Reader
+	read atomic.Bool
+}
+
+func (w *watchedReader) Read(p []byte) (int, error) {
+	w.read.Store(true)
+	return w.Reader.Read(p)
+}
+
 func TestNothingIsReadBeforeItIsAdmitted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		body, w := strings.NewReader(timed), httptest.NewRecorder()
+		body, w := &watchedReader{Reader: strings.NewReader(timed)}, httptest.NewRecorder()
 		var serving sync.WaitGroup
 		serving.Go(func() {
 			intake.New(intake.Config{Writer: fullWriter{}}).ServeHTTP(w, httptest.NewRequest(http.MethodPost, ingestPath, body))
 		})
-		if synctest.Wait(); body.Len() != len(timed) {
+		if synctest.Wait(); body.read.Load() {
 			t.Error("the body was read while the request waited")
 		}
 		if serving.Wait(); w.Code != 503 {

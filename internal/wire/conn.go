@@ -38,7 +38,7 @@ const MaxQueuedBytes = 2 * MaxFrameBytes
 const (
 	readBufferBytes = 8 << 10
 	// A gateway has a few thousand connections, so each keeps little.
-	keptBufferBytes = 32 << 10
+	keptBufferBytes = 8 << 10
 	// Larger write buffers, up to this size, are shared through largeBuffers.
 	largeBufferBytes = 2 << 20
 )

@@ -155,6 +155,18 @@ one of a pair, was taken by 67 seeds. Another 5,000 passed at 843c497. With the 
 
 Seeds 0 to 14,999 passed at 38d73f9, with the accounting that seed 8804 called for.
 
-Replay is not quite exact. Of seeds 0 to 3,999, each run twice at e6e1aee, 327, 2050 and 3605 gave two histories, and
-they do at 108b9c6 too. In 327 a gateway's clock request swaps places with another message of the same instant. In 3605
-a node finds damage in one run, and not at that moment in the other. Neither cause has been found.
+## Three seeds with two histories
+
+Of seeds 0 to 3,999, each run twice at e6e1aee, 327, 2050 and 3605 gave two histories. There were two causes.
+
+| seeds | first divergence | cause | fix |
+| --- | --- | --- | --- |
+| 327, 2050 | A gateway's clock request and a search's request swap places on one connection | Two goroutines' timers were due at one instant, and a bubble fires those in a random order. Their sends were sorted only by connection | The simulation sends the clock request last |
+| 3605 | A node finds a flipped bit in one run, and not at that moment in the other | With a cache of one byte, a block in frequent use and the block just read both had age 0, so map order chose which to evict. Only an evicted block is read from the damaged file | The cache evicts the less recently used of equal ages |
+
+The second fix is in the product, since the simulation cannot set map order, and running with no cache would have
+changed the workload. With the first fix alone, 3605 still gave both histories in 30 runs. With both, each of the three gave one.
+In 2050 the traces were the same and only the digests differed: the swapped messages went to a node that had just died,
+and the trace prints deliveries.
+
+With both fixes on top of ab7d7f5, seeds 0 to 13,999 each ran in two processes, after different seeds. All passed, and each gave one digest.

@@ -152,10 +152,11 @@ func (c *Cache) waste(entry *cached) float64 {
 
 // stalest returns the least recently used of a few entries, taken at random. Strict
 // LRU would miss every time on a repeated search that is a little too large.
+// Equal ages go by last use, so that map order decides only which are looked at.
 func (c *Cache) stalest(s shelf) (hash xxh3.Uint128, oldest *cached) {
 	looks := 16
 	for h, entry := range s {
-		if oldest == nil || c.age(entry) > c.age(oldest) {
+		if oldest == nil || cmp.Or(cmp.Compare(c.age(entry), c.age(oldest)), cmp.Compare(oldest.used, entry.used)) > 0 {
 			hash, oldest = h, entry
 		}
 		if looks--; looks == 0 {

@@ -67,6 +67,21 @@ func TestCachePrefersSearchedBlocksToSealedOnes(t *testing.T) {
 	}
 }
 
+// The simulation replays exactly only if a tiny cache always evicts the same block.
+func TestEqualAgesAreEvictedByLastUse(t *testing.T) {
+	for range 100 {
+		cache := NewCache(1)
+		often, fresh := &cached{used: 19, uses: 18}, &cached{used: 20}
+		cache.clock, cache.blocks = 20, shelf{{Lo: 1}: often, {Lo: 2}: fresh}
+		if cache.age(often) != cache.age(fresh) {
+			t.Fatal("the ages differ")
+		}
+		if _, entry := cache.stalest(cache.blocks); entry != often {
+			t.Fatal("the block that was used last would be evicted")
+		}
+	}
+}
+
 func TestCacheKeepsWhatMattersThroughAnExport(t *testing.T) {
 	const limit = 4 << 20
 	cache := NewCache(limit)

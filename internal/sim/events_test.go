@@ -33,8 +33,8 @@ type event struct {
 
 // posting is something that a goroutine of the real code has done.
 type posting struct {
-	order int
-	run   func()
+	order, tie int
+	run        func()
 }
 
 type eventHeap []*event
@@ -64,10 +64,13 @@ func (s *schedule) after(d time.Duration, run func()) {
 
 // post is the only way in for other goroutines. What they post at one instant
 // runs sorted by order, whichever of them came first.
-func (s *schedule) post(order int, run func()) {
+func (s *schedule) post(order int, run func()) { s.postTied(order, 0, run) }
+
+// postTied is post for goroutines that share an order. Each must give its own tie.
+func (s *schedule) postTied(order, tie int, run func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.posted = append(s.posted, posting{order, run})
+	s.posted = append(s.posted, posting{order, tie, run})
 	select {
 	case s.wake <- struct{}{}:
 	default:
@@ -85,7 +88,7 @@ func (s *schedule) collect() {
 	posted := s.posted
 	s.posted = nil
 	s.mu.Unlock()
-	slices.SortStableFunc(posted, func(a, b posting) int { return cmp.Compare(a.order, b.order) })
+	slices.SortStableFunc(posted, func(a, b posting) int { return cmp.Or(a.order-b.order, a.tie-b.tie) })
 	for _, p := range posted {
 		p.run()
 	}

@@ -118,8 +118,13 @@ func (e *end) send(id uint64, m msg.Message) { e.sendBytes(id, m.Kind(), pb.Appe
 
 // sendFromAnyGoroutine is send for the real search path.
 func (e *end) sendFromAnyGoroutine(id uint64, m msg.Message) {
-	kind, data := m.Kind(), pb.Append(nil, m)
-	e.owner.w.post(e.id, func() { e.sendBytes(id, kind, data) })
+	kind, data, tie := m.Kind(), pb.Append(nil, m), 0
+	// A gateway reads clocks on a goroutine of its own. Its timer may be due at the
+	// same instant as a search's, and a bubble fires such timers in a random order.
+	if _, ok := m.(*msg.Clock); ok {
+		tie = 1
+	}
+	e.owner.w.postTied(e.id, tie, func() { e.sendBytes(id, kind, data) })
 }
 
 func (e *end) sendBytes(id uint64, kind msg.Kind, data []byte) {

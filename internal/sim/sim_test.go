@@ -70,11 +70,23 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
+	replay := func(seed uint64, times int) {
+		want := runSeed(seed).Digest
+		for range times {
+			if runSeed(seed).Digest != want {
+				t.Errorf("seed %d gave two histories: real code may depend on map order, a global source of randomness or a race", seed)
+				return
+			}
+		}
+	}
 	simulate(t, func() {
 		for i := range max(*seeds/10, 1) {
-			if a, b := runSeed(*first+i), runSeed(*first+i); a.Digest != b.Digest {
-				t.Errorf("seed %d gave two histories: real code may depend on map order, a global source of randomness or a race", a.Seed)
-			}
+			replay(*first+i, 1)
+		}
+		// In 327 and 2050, a clock request and a search share a connection and an instant.
+		// In 3605, the cache must evict one of two blocks of equal age, and one is damaged on disk.
+		for _, seed := range []uint64{327, 2050, 3605} {
+			replay(seed, 5)
 		}
 	})
 }

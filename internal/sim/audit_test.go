@@ -18,7 +18,7 @@ import (
 // of every earlier batch, and of what a power cut would leave.
 func (w *world) auditAck(q *request, shard line.ShardID) {
 	s := w.control.layout.Shards[shard]
-	if w.beyondLimits || len(s.Doubts) > 0 || len(s.Members) < 2 {
+	if w.twoLacked || len(s.Doubts) > 0 || len(s.Members) < 2 {
 		return
 	}
 	seen := 0

@@ -101,6 +101,7 @@ func (w *world) noteHurt(n *node, how string) {
 	w.took(how)
 	w.tracef("%s: %s", n.name, how)
 	w.beyondLimits = w.beyondLimits || slices.ContainsFunc(w.nodes, func(o *node) bool { return o != n && o.hurt })
+	w.twoLacked = w.twoLacked || slices.ContainsFunc(w.nodes, func(o *node) bool { return o != n && o.lacking })
 	n.hurt, n.lacking, n.hurtAt = true, true, w.control.layout.Version
 }
 

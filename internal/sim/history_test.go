@@ -82,7 +82,7 @@ func (w *world) awaitHealthy(after string) {
 // only by the last heartbeats, and every gateway knows it.
 func (w *world) healthy() bool {
 	c := w.control
-	if w.plan.weather == disaster && w.healing && (w.hasty || w.now > w.healedAt+operatorAfter) && w.settled() {
+	if w.plan.weather == disaster && w.healing && (w.hasty || w.now > w.healedAt+operatorAfter) && w.settled() && !w.anyUnopened() {
 		c.acceptLoss()
 	}
 	w.reviewHurt()
@@ -111,6 +111,17 @@ func (w *world) settled() bool {
 		}
 	}
 	return !slices.ContainsFunc(w.gateways, func(g *gateway) bool { return g.run.layout != w.control.layout })
+}
+
+// anyUnopened reports whether a running member has yet to open its store. One whose
+// disk was failing tries again later, and until then looks as if it were gone.
+func (w *world) anyUnopened() bool {
+	return slices.ContainsFunc(w.control.layout.Shards, func(s shardmap.Shard) bool {
+		return slices.ContainsFunc(s.Members, func(id shardmap.NodeID) bool {
+			n := w.nodes[id-1]
+			return n.running() && n.run.slot(s.ID) == nil
+		})
+	})
 }
 
 func (w *world) reports(s shardmap.Shard) shardmap.Reports {

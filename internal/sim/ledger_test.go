@@ -18,6 +18,8 @@ type ledger struct {
 	acks     []ack            // in order, so that a prefix is what a search is owed
 	// beyondLimits is set once two disks have been hurt at the same time.
 	beyondLimits bool
+	// twoLacked is the same, by lacking in place of hurt.
+	twoLacked bool
 }
 
 // request is one batch, however often it is sent.

@@ -78,11 +78,26 @@ We first looked for a fix in the system.
 
 So the test changed. A hurt disk now stays hurt while its learner is lost and control has yet to hear so.
 Once control has heard, the storm goes on, and `TestALostLearnerIsNotAdded` requires recovery with no operator.
-The count of copies at an acknowledgement keeps the old accounting, so it demands as much as before.
+The count of copies at an acknowledgement keeps the old accounting, so it demands as much as before. At first it did not
+quite: a review found that two overlapping hurts switched it off by the new one.
 
 In seeds 0 to 14,999, the old rule would have let a storm or fair weather hurt a disk 37,990 times. The new one
 withheld 15 of those, in 11 seeds. In one disaster it made the two hurts count as overlapping. The case itself is still checked:
 the first script forces it, judges every answer, accepts the loss, and requires three copies of every saved line.
+
+## Two failures in 100,000 fresh seeds
+
+**7131957825 was a wrong answer,** which the first release had too. A page too large to hold is found by its keys, and then streamed by a second scan.
+Four of its 31 lines had never been acknowledged. After a hedge, the second scan ran on a replica without them, and the page came back
+complete with 27 lines and a cursor. A client that takes a short page for the last would have missed saved lines.
+
+We had allowed for lines that arrive between the scans, and not for lines that go. The page cannot be topped up, since its oldest
+lines are sent first. Keeping both scans on one replica would give up hedging, and still need this case. So such a page is now partial,
+with every shard missing, as any of them may hold the next line. Its cursor is good. The fault tool could not have found this: its pages are small.
+
+**7131937317 was the test's fault.** A node came back with an emptied disk that was also failing, so its store did not open until a retry
+1.5 s after the disk healed. The hasty operator accepted a loss in between, and the test then blamed the cluster for needing one. The operator now waits for
+running nodes to open their stores, as for their connections. The seed recovers with no operator.
 
 ## Teeth
 

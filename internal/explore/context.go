@@ -48,9 +48,7 @@ func serveContext(c *search.Call) error {
 		}
 		lines += outcome.Lines
 		for shard, standing := range outcome.Shards {
-			if standing != search.Answered && missing[shard] == "" {
-				missing[shard] = c.Fanout.Unfinished(line.ShardID(shard))
-			}
+			missing[shard] = cmp.Or(missing[shard], c.Reason(line.ShardID(shard), standing))
 		}
 	}
 	summary := c.Fanout.Summary(c.From, func(shard line.ShardID) string { return missing[shard] })

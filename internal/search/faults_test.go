@@ -187,6 +187,27 @@ func TestLargeReversedPage(t *testing.T) {
 	}
 }
 
+// Lines that were never acknowledged can be gone by the second scan, if another replica takes it.
+func TestLargeReversedPageThatLosesLinesIsNotComplete(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, rigConfig{shards: 3, wrap: filtering(func(_ *wire.Conn, _ uint64, m msg.Message) bool {
+		if scan, ok := m.(*msg.Scan); ok && !scan.Descending {
+			scan.Query = "large"
+		}
+		return true
+	})})
+	r.fill(400, strings.Repeat("large ", 5000))
+	all := r.allIDs()
+	r.save([]line.Record{{Time: at(1000), Message: "unsaved"}, {Time: at(1100), Message: "unsaved"}}, 0, 0)
+	lines, summary := r.search("newest", 1000)
+	if summary.Status != api.Partial || len(summary.Answered) != 0 || !slices.Equal(gotIDs(lines), all[202:]) {
+		t.Fatalf("%d lines: %+v", len(lines), summary)
+	}
+	if lines, summary = r.search("newest", 1000, "cursor", summary.Next); summary.Status != api.Complete || !slices.Equal(gotIDs(lines), all[:202]) {
+		t.Fatalf("second page: %d lines: %+v", len(lines), summary)
+	}
+}
+
 func TestRelativeRangeFollowsTheNodesClocks(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, rigConfig{shards: 1, wrap: filtering(func(c *wire.Conn, id uint64, m msg.Message) bool {

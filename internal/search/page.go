@@ -37,7 +37,23 @@ const (
 	Cut
 	// Gap means that the page may have passed over some of the shard's lines.
 	Gap
+	// Short means that the page has too few lines. The next page has the rest.
+	Short
 )
+
+const reasonShort = "unsaved lines left the page while it was read; the next page has the rest"
+
+// Reason says why a shard with that standing is missing, or is "" if it answered.
+func (c *Call) Reason(shard line.ShardID, standing Standing) string {
+	switch standing {
+	case Answered:
+		return ""
+	case Short:
+		return reasonShort
+	default:
+		return c.Fanout.Unfinished(shard)
+	}
+}
 
 // merge asks for one line more than the limit, to learn whether any follows.
 func (p *Page) merge(shards int) merge.Config {

@@ -176,9 +176,14 @@ func (c *Call) streamPage(p Page, found Outcome, h *held) (Outcome, error) {
 		}
 		return found, nil
 	}
+	// A line that was never acknowledged can be on one replica and not the next.
+	// Any shard may have the line that should take its place, and it is too late to send that.
+	short := found.More && found.Lines < int64(len(h.marks)) && !slices.ContainsFunc(streamed.Shards, func(s Standing) bool { return s != Answered })
 	for i, standing := range streamed.Shards {
 		if standing != Answered {
 			found.Shards[i] = Gap
+		} else if short && found.Shards[i] == Answered {
+			found.Shards[i] = Short
 		}
 	}
 	return found, nil

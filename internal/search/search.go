@@ -24,13 +24,10 @@ func search(c *Call) error {
 		return err
 	}
 	summary := c.Fanout.Summary(c.From, func(shard line.ShardID) string {
-		switch {
-		case outcome.Shards[shard] != Answered:
-			return c.Fanout.Unfinished(shard)
-		case at.hasGap(shard):
+		if outcome.Shards[shard] == Answered && at.hasGap(shard) {
 			return reasonEarlierPage
 		}
-		return ""
+		return c.Reason(shard, outcome.Shards[shard])
 	})
 	summary.Lines = outcome.Lines
 	if outcome.More {

@@ -6,9 +6,9 @@ Under a flood of ingest, searches with 2 s to answer were late by up to 2.4 s, a
 partial 10 s after it. On 600 nodes, too many searches gave partial answers and not refusals.
 
 The figures are from `fault run --faults overload-NAME --nodes 4 --scenes 1`, each with a fresh seed, on 14 of 32
-cores unless it says otherwise. Most are single runs. [Guarantees](../docs/guarantees.md#measured) has the final ones.
+cores unless it says otherwise. Most are single runs. Section 7 has the final ones.
 
-There were five causes. Two things showed them: the record, listed second by second, and profiles
+Two things showed them: the record, listed second by second, and profiles
 and execution traces from inside the members. None needed a change to the fault tool.
 
 ## 1. Searches queued in Go's scheduler
@@ -107,7 +107,7 @@ With 150 nodes, 2.7M lines and `load run --searches 600` for 15 s, in requests a
 
 ## 5. A gateway ran too many searches at once
 
-This one is only partly mended. Each run of `search-gateways` is listed, here or in the next section.
+This one was only partly mended until section 7. Each run of `search-gateways` is listed, here or in the next section.
 
 | change | served, of capacity | 2 s deadlines missed (worst) | shorter ones (worst) |
 | --- | --- | --- | --- |
@@ -170,7 +170,7 @@ In the run that was 101 ms late, four deadlines of 2 s were passed too, by up to
 It gained nothing that a client could see, so 477f4ab removes it. Two small savings stay: choosing from a long queue
 fell from about 3% of the gateway to 1.5%, and a held page starts with room for its lines.
 
-**Where the loss goes.** The runs at 477f4ab are in [Guarantees](../docs/guarantees.md#measured). With the gateways confined:
+**Where the loss goes.** At 477f4ab, 2 runs of 18 broke `deadline`, by 153 and 159 ms. With the gateways confined:
 
 | scene | the whole 20 s | the first 2 s | the last 16 s | seed that broke `deadline` |
 | --- | --- | --- | --- | --- |
@@ -182,10 +182,74 @@ About half of the loss or more is at the start, when each gateway takes on about
 its first 10 s, and their buffers and stacks are fresh memory. After that, a flood of searches costs the collector's
 share and about 900 refusals a second.
 
+## 7. Short deadlines on a flooded gateway
+
+Too few requests have short deadlines to compare changes by. So a temporary hook asked the kernel, for every search, how long it had
+lain in its socket (`TCP_INFO`). Over 100 ms of that would make a 3 ms deadline a breach. A flight recorder kept a trace of each long wait.
+Runs had 7 cores each, four at once, on a host whose speed varied by half.
+
+**Part of it was the tool.** In floods of ingest the recorder saw replies up to 883 ms late. In one run it saw 804 ms where the hook's worst
+was 29. Markers sent through the tool's own switch waited there for up to 435 ms, behind 1,500 uploads.
+We tried excusing that measured wait. Three runs of six still had late replies, held inside the recorder, and an excuse makes a weaker test. So the tool is unchanged,
+and these scenes get 14 cores.
+
+**The rest had three causes:**
+
+- *New connections.* A round let through ten handshakes, and accepts were not paced at all: 160 goroutines were runnable. Now both take turns
+  at their real cost, and other work gives way to handshakes (108b9c6). Giving way by 4 or by 16 made no difference that we could measure.
+- *Garbage.* Frames were 73% of it. Reusing their buffers (5398431) took a flooded gateway from about 24 collections to 7, and made none shorter.
+- *The collection itself.* Section 6 was right that a larger heap is no cure, and wrong to acquit the collector. Each goroutine that allocates
+  during one must first mark 64 KB, which is twenty stacks and about a millisecond. So every queue crawls until the marking is done.
+
+| `search-gateways`, all with the two above | the longest that a search lay unread in each run, ms |
+| --- | --- |
+| nothing more | 76, 80, 76, 176, 116, 256 |
+| collect 48 MB early, so that less help is needed (dce0bb0) | 76, 164, 84, 144, 128, 68 |
+| a *lull*: give no turns, let work drain, then collect; for 200 ms at most | 56, 44, 176, 116, 48, 84, 116, 72 |
+| the same, for 400 ms (6f2681c) | 80, 44, 112, 132, 52, 132 |
+| no lull, and a ballast that counts as marking | 92, 200, 56 |
+| the same, in a global variable, which is scanned first | 452, 216, 52 |
+| a lull and that global | 56, 56, 56 |
+| **a lull and that ballast** (d25c545) | 44, 60, 44 |
+
+Starting early did nothing, because the piece of help is fixed, however little is owed. In a lull the work in hand is gone, but arrivals still
+help, at 1,000 a second. The ballast lets them off cheaply. The global would have cost every node 35 MB. Both tricks lean on
+how Go 1.26 collects. If that changes they cost little, and this scene will show it.
+
+**Useful work** did not move with any of that: 71 to 82%. It was the refusals. Newest-first served fresh requests and refused 900 stale ones a second,
+whose clients asked again at once. Three rounds, side by side:
+
+| a pushy caller's searches | served, of capacity | refused | median wait |
+| --- | --- | --- | --- |
+| newest first | 76, 78, 66% | 18,600 | 25 to 37 ms |
+| and refusals at varied times | 83, 72, 66% | 18,900 | 24 to 36 ms |
+| and 48 seats, not 16 | 85, 94, 72%; two runs broke `deadline` | 17,800 | 55 to 88 ms |
+| **oldest first, waiting up to half the timeout** (9af2e31) | 93, 113, 75% | 800 to 2,600 | 500 to 970 ms |
+
+The flooding caller pays in waiting, and other callers still go first. In a flood of ingest, a large upload now takes its buffer only when its turn comes,
+which cut a gateway's peak from 380 to 250 MiB.
+
+Old and new, alternately, on a machine that ran nothing else, with 16 cores each. In brackets is the worst overrun of a deadline. In the third round the virtual
+processors waited 852 s for the host's with the old code, and 108 s with the new, against 1 to 7 s. So that round compares nothing.
+
+| | a0e6385 | ab7d7f5 | third round: a0e6385 | ab7d7f5 |
+| --- | --- | --- | --- | --- |
+| `search-gateways` | 81, 85, 83, 86% (73 ms) | 97, 98, 92, 91% (89 ms) | 26, 129% (555 ms) | 67, 95% (17 ms) |
+| `ingest-gateways` | 81, 88% (63 ms) | 94, 88% (47 ms) | 50% (445 ms) | 66% (33 ms) |
+| `burst-gateways` | 87, 88% (32 ms) | 93, 92% (44 ms) | 84% (198 ms) | 86% (24 ms) |
+
+On that quiet machine the old code broke no deadline either, so it shows the gain in work and not the gain in lateness. At d25c545, on 14 cores of the busier one, no rule was broken:
+
+| confined | ingest | burst | search |
+| --- | --- | --- | --- |
+| gateways | 83, 102, 103, 107% | 86, 84, 92, 123% | 80, 92, 87, 89, 78, 104, 98, 94% |
+| nodes | 97, 94, 106, 129% | 104, 92, 82, 71% | 173, 84, 76, 134% |
+
+Reuse had one cost: idle buffers raised a gateway's peak beside 20 floods on 600 shards from 404 to about 460 MB. Smaller write buffers won that back (ab7d7f5).
+
 ## What is left
 
-- **Short deadlines** on a flooded gateway that has half a core are still missed, in about one `search-gateways` run of three. Collecting less
-  often did not help, and each collection is as long as before. We did not try reusing the frames' buffers: held lines point into
-  them, and a mistake would be a wrong answer.
-- **Useful work** is under 90% on average in `search-gateways` and `burst-gateways`, and close to it in `ingest-gateways`.
+- **The margin is thin.** One overrun was 89 ms, of the 100 allowed.
+- **Clients dial too much.** 1,500 of them open 2,000 to 2,700 connections, whose handshakes are 4 to 8% of the flood.
+- **Partial answers**: two `search-nodes` runs of four had about 3% of their requests neither complete nor refused.
 - **A live tail** extracts every batch of a flood, whether or not it can match. That was 14% of a confined node.

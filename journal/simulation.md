@@ -99,6 +99,36 @@ with every shard missing, as any of them may hold the next line. Its cursor is g
 1.5 s after the disk healed. The hasty operator accepted a loss in between, and the test then blamed the cluster for needing one. The operator now waits for
 running nodes to open their stores, as for their connections. The seed recovers with no operator.
 
+## A review of those two changes
+
+This review was model-made, at c56e6f6.
+
+**The operator's wait (a7df901) is as strict, but does not go far enough.** The old test was wrong: seed 7131937317 fails with the old
+operator, and recovers with none. Of the 4,961 disasters in seeds 0 to 29,999, the wait held the operator in 11, for at most 1.55 s, and
+changed one history. The same number, 1,677, accepted a loss. With the retry of a failed open removed, all 18 seeds that kept the operator
+waiting failed, as did 7131937317.
+
+**The short page's fix (ec4c0ce) is right, and leaves two faults.**
+
+- If any shard is missing from the second scan, the page is not called short. A shard that lost unsaved lines is then listed as answered,
+  with 998 of its newest 1,000. The page is partial, and its cursor is good. The simulation's checker excuses this.
+- `takeMark` walks every mark of one timestamp for each line that arrived between the scans, which breaks promise 4. On real processes
+  with no fault, `newest=200000` over keyed lines of one timestamp, with more arriving, took 3 to 16 s of a 2 s deadline and ended
+  with no summary, 6 times in 6. With distinct timestamps it took 0.2 s. This is older than the fix.
+
+The fix also rewrote the line that the planted bug "a later page forgets a gap" edits.
+
+Seeds 7131957825, 7131937317 and 8804 pass. Two of 100,000 from 13,966,335,895 fail:
+
+| seed | failure | cause |
+| --- | --- | --- |
+| 13966412769 | a shard needed an operator | The hasty operator accepted a loss 2 ms after a store opened, before control had heard. No disk was hurt, and the seed passes with a patient operator. Control counts a node that is up, and has yet to report a shard, as silent, so it offers `accept-loss`. The same happened in 7131937317 |
+| 13966385845 | a write was refused in fair weather | A loss of packets that ended 8 ms later held a gateway's message for 6.2 s, since retransmissions are drawn at sending. `settled` overlooks a stuck connection, so a second node's disk was hung meanwhile |
+
+A separate client read 12,114 `newest` pages from five real nodes under ingest, through 113 kills and 124 pauses. Of those, 11,120 were over
+16 MiB, and 6,697 followed a cursor. No saved line was missing, repeated or out of order, and no complete page with a cursor was short.
+13 pages were partial because unsaved lines had left them. 15 passed a deadline of 150 ms, by at most 33 ms at the client.
+
 ## Teeth
 
 We guessed that checking what clients see would be enough. It found 25 of the first 37 planted bugs in

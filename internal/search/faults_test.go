@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/line"
+	"github.com/shardlight/shardlight/internal/merge"
 	"github.com/shardlight/shardlight/internal/msg"
 	"github.com/shardlight/shardlight/internal/replica"
 	"github.com/shardlight/shardlight/internal/scatter"
@@ -187,15 +188,20 @@ func TestLargeReversedPage(t *testing.T) {
 	}
 }
 
+// narrowing makes the scans in one direction see only the lines with a word.
+func narrowing(word string, order merge.Order) func(wire.Handler) wire.Handler {
+	return filtering(func(_ *wire.Conn, _ uint64, m msg.Message) bool {
+		if scan, ok := m.(*msg.Scan); ok && scan.Descending == bool(order) {
+			scan.Query = word
+		}
+		return true
+	})
+}
+
 // Lines that were never acknowledged can be gone by the second scan, if another replica takes it.
 func TestLargeReversedPageThatLosesLinesIsNotComplete(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, rigConfig{shards: 3, wrap: filtering(func(_ *wire.Conn, _ uint64, m msg.Message) bool {
-		if scan, ok := m.(*msg.Scan); ok && !scan.Descending {
-			scan.Query = "large"
-		}
-		return true
-	})})
+	r := newRig(t, rigConfig{shards: 3, wrap: narrowing("large", merge.Ascending)})
 	r.fill(400, strings.Repeat("large ", 5000))
 	all := r.allIDs()
 	r.save([]line.Record{{Time: at(1000), Message: "unsaved"}, {Time: at(1100), Message: "unsaved"}}, 0, 0)
@@ -205,6 +211,35 @@ func TestLargeReversedPageThatLosesLinesIsNotComplete(t *testing.T) {
 	}
 	if lines, summary = r.search("newest", 1000, "cursor", summary.Next); summary.Status != api.Complete || !slices.Equal(gotIDs(lines), all[:202]) {
 		t.Fatalf("second page: %d lines: %+v", len(lines), summary)
+	}
+}
+
+func TestShortPageBesideAMissingShard(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, rigConfig{shards: 2, wrap: narrowing("large", merge.Ascending)})
+	for i := range 1200 {
+		r.save([]line.Record{{Time: at(i), Message: strings.Repeat("large ", 5000)}}, 0, 0)
+	}
+	r.save([]line.Record{{Time: at(1000), Message: "unsaved"}, {Time: at(1100), Message: "unsaved"}}, 0, 0)
+	r.setBarrier(silence(1))
+	if lines, summary := r.search("newest", 1000, "timeout", "8s"); len(summary.Answered) != 0 || summary.Next == "" {
+		t.Fatalf("%d lines: %+v", len(lines), summary)
+	}
+}
+
+// The second scan meets 40,000 new lines, among 200,000 of the same timestamp.
+func TestLargeReversedPageOfTies(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, rigConfig{shards: 1, wrap: narrowing("early", merge.Descending)})
+	for batch := range 240 {
+		word := "early "
+		if batch%6 == 5 {
+			word = "late "
+		}
+		r.save(slices.Repeat([]line.Record{{Time: at(5), Message: word + strings.Repeat("x", 100)}}, 1000), 0, 0)
+	}
+	if lines, summary := r.search("newest", 200_000); summary.Status != api.Complete || len(lines) != 200_000 {
+		t.Fatalf("%d lines: %+v", len(lines), summary)
 	}
 }
 

@@ -41,7 +41,7 @@ const (
 	Short
 )
 
-const reasonShort = "unsaved lines left the page while it was read; the next page has the rest"
+const reasonShort = "lines left the page while it was read, so it has too few"
 
 // Reason says why a shard with that standing is missing, or is "" if it answered.
 func (c *Call) Reason(shard line.ShardID, standing Standing) string {

@@ -3,9 +3,6 @@ package search
 import (
 	"encoding/binary"
 	"fmt"
-	"slices"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/shardlight/shardlight/internal/line"
 	"github.com/shardlight/shardlight/internal/merge"
@@ -21,7 +18,7 @@ const (
 	// MaxReverseLines bounds such a page, at markBytes a line.
 	MaxReverseLines = 2_000_000
 
-	markBytes, sizeBytes = 16, 4
+	sizeBytes = 4
 	// A page starts with room for up to this many lines, of the usual size.
 	firstHeldLines, firstHeldBytes = 512, 224 << 10
 	// Memory is taken from the pool this much at a time.
@@ -31,37 +28,20 @@ const (
 var errTooManyToReverse = fmt.Errorf("more than %d lines match, which is too many to deliver in this order: "+
 	"lower the limit, use order=desc with newest and order=asc with oldest, or give only a time range", MaxReverseLines)
 
-// mark stands for a line of the page. The second scan can meet lines that
-// arrived after the first, and delivers only the marked ones, so that the page
-// keeps to its limit.
-type mark struct {
-	time int64
-	id   uint64 // a hash
-}
-
-func markOf(key line.Key) mark {
-	id := key.ID.Bytes()
-	return mark{key.Time, xxh3.Hash(id[:])}
-}
-
 // held is a page that waits for its scan to end.
 type held struct {
 	memory   merge.Memory
-	first    line.Key
-	marks    []mark
+	marks    marks
 	bodies   []byte // from package scratch: each body, and then its size
 	keysOnly bool
 	taken    int
 }
 
 func (h *held) add(key line.Key, body []byte) error {
-	if len(h.marks) == MaxReverseLines {
+	if len(h.marks.hashes) == MaxReverseLines {
 		return errTooManyToReverse
 	}
-	if len(h.marks) == 0 {
-		h.first = key
-	}
-	h.marks = append(h.marks, markOf(key))
+	h.marks.add(key)
 	if !h.keysOnly {
 		if h.keep(body) {
 			return nil
@@ -103,7 +83,7 @@ func (h *held) pop() []byte {
 }
 
 func (h *held) reserve(bodyBytes int) bool {
-	short := bodyBytes + len(h.marks)*markBytes - h.taken
+	short := bodyBytes + len(h.marks.hashes)*markBytes - h.taken
 	if short <= 0 {
 		return true
 	}
@@ -122,7 +102,7 @@ func (h *held) release() {
 }
 
 func (c *Call) reversePage(p Page) (Outcome, error) {
-	h := held{memory: c.ticket, marks: make([]mark, 0, min(p.Limit, firstHeldLines))}
+	h := held{memory: c.ticket, marks: marks{hashes: make([]uint64, 0, min(p.Limit, firstHeldLines))}}
 	defer h.release()
 	o, err := c.findPage(p, &h)
 	if err != nil {
@@ -149,17 +129,17 @@ func (c *Call) findPage(p Page, h *held) (Outcome, error) {
 	})
 }
 
-// streamPage delivers the marked lines, last first.
+// streamPage delivers the marked lines, last first. It leaves out those that
+// have arrived since, so that the page keeps to its limit.
 func (c *Call) streamPage(p Page, found Outcome, h *held) (Outcome, error) {
-	back := Page{Query: p.Query, Order: !p.Order, End: p.Order.Previous(h.first)}
+	back := Page{Query: p.Query, Order: !p.Order, End: p.Order.Previous(h.marks.firsts[0])}
 	back.Start = back.Order.Previous(found.Position)
 	s := c.newScanner(p.Query, back.merge(c.Shards))
 	defer s.close()
-	marks := h.marks
+	marked := found.Lines
 	found.Lines = 0
 	streamed, err := s.page(back, func(body []byte) error {
-		var marked bool
-		if marks, marked = takeMark(marks, markOf(s.merge.Last()), back.Order); !marked {
+		if !h.marks.has(s.merge.Last(), back.Order) {
 			return nil
 		}
 		found.Lines++
@@ -176,9 +156,9 @@ func (c *Call) streamPage(p Page, found Outcome, h *held) (Outcome, error) {
 		}
 		return found, nil
 	}
-	// A line that was never acknowledged can be on one replica and not the next.
-	// Any shard may have the line that should take its place, and it is too late to send that.
-	short := found.More && found.Lines < int64(len(h.marks)) && !slices.ContainsFunc(streamed.Shards, func(s Standing) bool { return s != Answered })
+	// A shard can go missing, and a line that was never acknowledged can be on one replica and not the
+	// next. Any shard may have the lines that should take their place, and it is too late to send those.
+	short := found.More && found.Lines < marked
 	for i, standing := range streamed.Shards {
 		if standing != Answered {
 			found.Shards[i] = Gap
@@ -187,21 +167,4 @@ func (c *Call) streamPage(p Page, found Outcome, h *held) (Outcome, error) {
 		}
 	}
 	return found, nil
-}
-
-// takeMark looks for m at the end of marks, and drops the marks that a scan in
-// that order has passed.
-func takeMark(marks []mark, m mark, order merge.Order) (rest []mark, found bool) {
-	at := line.FirstKey(m.time)
-	for i, candidate := range slices.Backward(marks) {
-		if candidate == m {
-			return marks[:i], true
-		}
-		if other := line.FirstKey(candidate.time); order.Before(&at, &other) {
-			break
-		} else if candidate.time != m.time {
-			marks = marks[:i]
-		}
-	}
-	return marks, false
 }

@@ -75,7 +75,7 @@ var mutants = []mutant{
 	plant("a count ignores the home shard's verdict", "search/count.go",
 		"counted[i] = true", "counted[i] = false"),
 	plant("a later page forgets a gap", "search/search.go",
-		"case at.hasGap(shard):", "case false:"),
+		"&& at.hasGap(shard) {", "&& false {"),
 	plant("a count drops a diverted batch whose home falls silent", "search/count.go",
 		"n.replies[home] = nil", "n.replies[home] = &msg.Counts{}\nfor i := range n.holds[home] { n.replies[home].Held = append(n.replies[home].Held, i) }"),
 	plant("a new gateway trusts its own clock", "search/params.go",

@@ -100,7 +100,6 @@ func (w *world) judgeSearch(a *answer) (next string) {
 	if a.reversed {
 		slices.Reverse(records)
 	}
-	earlier := a.last
 	for _, record := range records {
 		switch s := w.identify(record); {
 		case s == nil || !a.wants(s, summary):
@@ -114,14 +113,9 @@ func (w *world) judgeSearch(a *answer) (next string) {
 		}
 	}
 
-	// A line may be left to the next page only if this one is full. One that was too
-	// large to hold may have been full until its second scan lost a missing shard's lines.
-	thinned := a.reversed && w.plan.searchBytes != 0 && summary.Status == api.Partial
+	// A line may be left to the next page only if this one is full.
 	forNextPage := func(s *sent) bool {
-		if a.limit == 0 || summary.Next == "" || a.last != nil && !a.follows(s, a.last) {
-			return false
-		}
-		return len(records) == a.limit || thinned && len(records)+w.passedOver(a, summary, earlier, s) >= a.limit
+		return a.limit > 0 && len(records) == a.limit && summary.Next != "" && (a.last == nil || a.follows(s, a.last))
 	}
 	for _, owed := range a.owed {
 		if !slices.Contains(summary.Answered, int(owed.shard)) || w.expired(owed.request) {
@@ -134,17 +128,6 @@ func (w *world) judgeSearch(a *answer) (next string) {
 		}
 	}
 	return summary.Next
-}
-
-// passedOver counts the matching lines between two that the search has not
-// delivered. A nil after stands for the start.
-func (w *world) passedOver(a *answer, summary *api.Summary, after, before *sent) (n int) {
-	for _, s := range w.lines {
-		if !a.delivered[s] && a.wants(s, summary) && a.follows(before, s) && (after == nil || a.follows(s, after)) {
-			n++
-		}
-	}
-	return n
 }
 
 func (w *world) judgeCount(a *answer) {

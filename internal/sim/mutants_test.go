@@ -51,29 +51,42 @@ func passes(seed uint64) (ok bool) {
 	return ok
 }
 
-// build returns a test binary that has the bug. No source file is changed.
-func (m mutant) build(t *testing.T) (binary string) {
-	must := func(err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
+func TestEveryMutantStillApplies(t *testing.T) {
+	for _, m := range mutants {
+		m.apply(t)
 	}
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// apply returns the path of the file that gets the bug, and its text with the bug.
+func (m mutant) apply(t *testing.T) (original, text string) {
 	original, err := filepath.Abs(filepath.Join("..", m.file))
-	must(err)
+	must(t, err)
 	source, err := os.ReadFile(original)
-	must(err)
+	must(t, err)
 	for i := 0; i < len(m.edits); i += 2 {
 		if n := strings.Count(string(source), m.edits[i]); n != 1 {
 			t.Fatalf("%s has %q %d times: bring this mutant up to date", m.file, m.edits[i], n)
 		}
 	}
+	return original, strings.NewReplacer(m.edits...).Replace(string(source))
+}
+
+// build returns a test binary that has the bug. No source file is changed.
+func (m mutant) build(t *testing.T) (binary string) {
+	original, text := m.apply(t)
 	dir := t.TempDir()
 	binary, edited, overlay := filepath.Join(dir, "sim.test"), filepath.Join(dir, "edited.go"), filepath.Join(dir, "overlay.json")
 	replacements, err := json.Marshal(map[string]any{"Replace": map[string]string{original: edited}})
-	must(err)
-	must(os.WriteFile(overlay, replacements, 0o600))
-	must(os.WriteFile(edited, []byte(strings.NewReplacer(m.edits...).Replace(string(source))), 0o600))
+	must(t, err)
+	must(t, os.WriteFile(overlay, replacements, 0o600))
+	must(t, os.WriteFile(edited, []byte(text), 0o600))
 	if out, err := exec.Command("go", "test", "-c", "-vet=off", "-overlay", overlay, "-o", binary).CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}

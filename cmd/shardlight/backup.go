@@ -46,7 +46,7 @@ func newBackupCommand() *cobra.Command {
 		},
 	}
 	connection.register(cmd)
-	cmd.Flags().DurationVar(&options.Since, "since", 0, "only the lines that arrived within this time, as in 25h")
+	durationVar(cmd.Flags(), &options.Since, "since", "only the lines that arrived within this time, as in 25h or 8d")
 	cmd.Flags().StringVar(&part, "part", "", "only one share of the shards, given as `K/N`, so that N machines can each take one")
 	return cmd
 }

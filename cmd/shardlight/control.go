@@ -38,8 +38,8 @@ func newControlCommand() *cobra.Command {
 	common.Register(flags, member.Control)
 	flags.IntVar(&config.Nodes, "nodes", 0, "create the cluster once `N` nodes have joined (default: wait for \"shardlight admin create\")")
 	flags.IntVar(&config.Shards, "shards", 0, "with --nodes: create `S` shards (default: one for each node)")
-	flags.DurationVar(&config.Policy.ReplaceAfter, "replace-after", config.Policy.ReplaceAfter, "how long a node may be down before its replicas are copied elsewhere")
-	flags.DurationVar(&config.Policy.OutageReplaceAfter, "outage-replace-after", config.Policy.OutageReplaceAfter, "the same, while over a fifth of the nodes are down")
+	durationVar(flags, &config.Policy.ReplaceAfter, "replace-after", "how long a node may be down before its replicas are copied elsewhere")
+	durationVar(flags, &config.Policy.OutageReplaceAfter, "outage-replace-after", "the same, while over a fifth of the nodes are down")
 	flags.BoolVar(&config.OneMachine, "one-machine", false, "record that the cluster runs on one machine")
 	_ = flags.MarkHidden("one-machine") // the flag exists
 	return cmd

@@ -30,9 +30,9 @@ func newCountCommand() *cobra.Command {
 	shared.register(cmd)
 	registerRange(cmd, &request.From, &request.To)
 	flags := cmd.Flags()
-	flags.DurationVar(&request.Step, "step", 0, "count each interval of this length apart")
+	durationVar(flags, &request.Step, "step", "count each interval of this length apart, as in 1m or 1d")
 	flags.StringVar(&request.By, "by", "", "count each value of this `FIELD` apart")
-	flags.DurationVar(&request.Timeout, "timeout", 0, "the deadline (default 2s)")
+	durationVar(flags, &request.Timeout, "timeout", "the deadline (default 2s)")
 	flags.BoolVar(&request.Trace, "trace", false, "add each shard's attempts and timings to the json summary")
 	return cmd
 }

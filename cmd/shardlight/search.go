@@ -53,7 +53,7 @@ func newSearchCommand() *cobra.Command {
 	flags.IntVarP(&request.Newest, "newest", "n", 0, "keep only the newest `N` matches")
 	flags.IntVar(&request.Oldest, "oldest", 0, "keep only the oldest `N` matches")
 	flags.StringVar(&request.Order, "order", "", "`ORDER` of the output: asc (the default) or desc")
-	flags.DurationVar(&request.Timeout, "timeout", 0, "the deadline (default 2s, or 1h for every match of a healthy cluster)")
+	durationVar(flags, &request.Timeout, "timeout", "the deadline (default 2s, or 1h for every match of a healthy cluster)")
 	flags.StringVar(&request.Cursor, "cursor", "", "continue from the `NEXT` of an earlier summary")
 	flags.BoolVar(&request.Trace, "trace", false, "add each shard's attempts and timings to the json summary")
 	return cmd

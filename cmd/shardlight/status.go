@@ -61,7 +61,7 @@ func newStatusCommand() *cobra.Command {
 	connection.register(cmd)
 	cmd.Flags().StringVarP(&output, "output", "o", "text", "text or json")
 	cmd.Flags().BoolVar(&all, "all", false, "list every node and shard, however many are well")
-	cmd.Flags().DurationVar(&wait, "wait", 0, "wait up to this long for the cluster to be whole")
+	durationVar(cmd.Flags(), &wait, "wait", "wait up to this long for the cluster to be whole")
 	return cmd
 }
 

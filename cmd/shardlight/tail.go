@@ -41,7 +41,7 @@ func newTailCommand() *cobra.Command {
 	shared.registerFields(cmd)
 	cmd.Flags().IntVarP(&backlog.Newest, "newest", "n", 0, "first print the newest `N` lines already stored")
 	cmd.Flags().StringVar(&backlog.From, "from", "", "with --newest, look back to this `TIME` (default 30m)")
-	cmd.Flags().DurationVar(&timeout, "timeout", 0, "stop after this long")
+	durationVar(cmd.Flags(), &timeout, "timeout", "stop after this long")
 	return cmd
 }
 

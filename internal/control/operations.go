@@ -100,7 +100,8 @@ func acceptLoss(c *controller, d *draft, request api.AdminRequest) (string, erro
 		return !d.read().Shards[s.ID].Same(&d.base.Shards[s.ID])
 	})
 	if len(changes) == 0 {
-		return "No shard is waiting for that. Nothing was changed.", nil
+		return "No shard is waiting for that. Nothing was changed. " +
+			"A shard waits once its lost nodes have been silent for about 10 s, and the others have opened their replicas.", nil
 	}
 	var whole, doubted []string
 	for _, s := range changes {

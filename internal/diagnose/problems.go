@@ -122,8 +122,14 @@ func (d *description) shardProblems() {
 		"may have saved lines out of reach, so every search is partial.",
 		"may have saved lines out of reach, so every search is partial.", action)
 
+	machines := map[string]bool{}
+	for _, n := range d.out.Nodes {
+		if n.Up && n.State == shardmap.Active.String() {
+			machines[n.Machine] = true
+		}
+	}
 	action = ""
-	if len(d.nodes(func(n api.NodeStatus) bool { return !n.Up && n.Replicas > 0 })) > 0 {
+	if len(machines) < 2 || len(d.nodes(func(n api.NodeStatus) bool { return !n.Up && n.Replicas > 0 })) > 0 {
 		action = "Bring back the nodes that are down, or add nodes on other machines."
 	}
 	searchable := func(s api.ShardStatus) bool { return d.Map.Shards[s.Shard].Available(d.reports[s.Shard]) }
@@ -132,12 +138,6 @@ func (d *description) shardProblems() {
 	d.report(Critical, "shard", d.shards(func(s api.ShardStatus) bool { return !searchable(s) && !stranded(s) }),
 		"lacks two working replicas, so searches are partial.", "lack two working replicas, so searches are partial.", action)
 
-	machines := map[string]bool{}
-	for _, n := range d.out.Nodes {
-		if n.Up && n.State == shardmap.Active.String() {
-			machines[n.Machine] = true
-		}
-	}
 	action = ""
 	if len(machines) < shardmap.Copies {
 		action = "Fewer than 3 machines are up. Bring one back, or start a node on another."

@@ -37,6 +37,7 @@ func TestStatusSaysWhatIsWrong(t *testing.T) {
 		{func(f *Facts) { f.Heard[0].Clock = 2 * 60e9 }, true, "Node n1 has a clock"},
 		{func(f *Facts) { f.Heard = f.Heard[1:] }, true, "warning: Node n1 is down."},
 		{func(f *Facts) { f.Heard = f.Heard[2:] }, false, "critical: Shard 0 lacks two working replicas"},
+		{func(f *Facts) { f.Heard, f.Map.Shards[0].Members = f.Heard[2:], []shardmap.NodeID{3} }, false, "or add nodes on other machines"},
 		{func(f *Facts) { f.Heard, f.Stranded = f.Heard[2:], []int{0} }, false, "Bring back 2 nodes (n1, n2)."},
 		{func(f *Facts) { f.Heard[0].Unreachable = []shardmap.NodeID{3} }, true, "Node n3 is running, but peers cannot connect to it.\n  For example, n1 cannot reach n3:7481."},
 	} {

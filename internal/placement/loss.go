@@ -18,7 +18,12 @@ func (v View) stranded(s shardmap.Shard) bool {
 	if s.Forming {
 		return !slices.ContainsFunc(s.Members, func(n nodeID) bool { return v.Nodes[n].Up })
 	}
-	return s.Stranded(v.Reports[s.ID])
+	// A node that is still opening its replica may have all that is needed.
+	opening := func(n nodeID) bool {
+		_, reported := v.Reports[s.ID][n]
+		return v.Nodes[n].Up && !reported
+	}
+	return s.Stranded(v.Reports[s.ID]) && !slices.ContainsFunc(s.Sources(), opening)
 }
 
 // AcceptLoss gives up on the nodes that the stranded shards are waiting for, and

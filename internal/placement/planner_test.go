@@ -251,6 +251,21 @@ func TestTwoDeadWaitForTheOperator(t *testing.T) {
 	}
 }
 
+func TestNoLossIsOfferedWhileANodeOpensItsReplica(t *testing.T) {
+	w := worldOf(6, 1)
+	members := w.Map.Shards[0].Members
+	w.setUp(false, only(members[0]))
+	w.opening = members[1]
+	w.run(time.Minute)
+	if changes := w.planner.AcceptLoss(w.View, shardmap.Doubt{Until: 1}); w.planner.Stranded(0) || len(changes) > 0 {
+		t.Fatalf("the operator may do %+v", changes)
+	}
+	w.setUp(false, only(members[1]))
+	if w.run(time.Minute); !w.planner.Stranded(0) {
+		t.Error("stopping the node does not strand the shard")
+	}
+}
+
 // Whatever happens, and however often the controller changes, the cluster ends
 // up healthy and then stays still.
 func TestAnyHistorySettles(t *testing.T) {

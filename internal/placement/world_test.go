@@ -20,6 +20,7 @@ type world struct {
 	// readyAt is when each node's copy of each shard is whole.
 	readyAt []map[nodeID]time.Duration
 	seen    []shardmap.Shard // what the replicas have heard
+	opening nodeID           // a node that reports no replica yet, or 0
 
 	copies, mostAtOnce, mostOnANode, changes int
 }
@@ -93,7 +94,7 @@ func (w *world) report() {
 				onNode[n]++
 				w.mostOnANode = max(w.mostOnANode, onNode[n])
 			}
-			if w.Nodes[n].Up {
+			if w.Nodes[n].Up && n != w.opening {
 				w.Reports[i][n] = shardmap.Report{Shard: s.ID, Epoch: s.Epoch, Proven: s.IsMember(n), Synced: readyAt <= w.now}
 			}
 		}

@@ -56,7 +56,10 @@ func (w *world) faultOnce() {
 			w.failf("recovery: %s does not count again %v after its restart:%s", n.name, backWithin, w.status())
 		}
 	}
-	w.awaitHealthy("a fault")
+	for w.awaitHealthy("a fault"); w.anyOutlasted() && !w.stopped; w.awaitHealthy("a fault") {
+		w.took("a lost packet outlasts its fault")
+		w.run(retransmitAfter)
+	}
 	w.suspect, w.servingSince = nil, min(w.servingSince, w.now)
 }
 
@@ -82,7 +85,7 @@ func (w *world) awaitHealthy(after string) {
 // only by the last heartbeats, and every gateway knows it.
 func (w *world) healthy() bool {
 	c := w.control
-	if w.plan.weather == disaster && w.healing && (w.hasty || w.now > w.healedAt+operatorAfter) && w.settled() && !w.anyUnopened() {
+	if w.plan.weather == disaster && w.healing && (w.hasty || w.now > w.healedAt+operatorAfter) && w.settled() {
 		c.acceptLoss()
 	}
 	w.reviewHurt()
@@ -111,17 +114,6 @@ func (w *world) settled() bool {
 		}
 	}
 	return !slices.ContainsFunc(w.gateways, func(g *gateway) bool { return g.run.layout != w.control.layout })
-}
-
-// anyUnopened reports whether a running member has yet to open its store. One whose
-// disk was failing tries again later, and until then looks as if it were gone.
-func (w *world) anyUnopened() bool {
-	return slices.ContainsFunc(w.control.layout.Shards, func(s shardmap.Shard) bool {
-		return slices.ContainsFunc(s.Members, func(id shardmap.NodeID) bool {
-			n := w.nodes[id-1]
-			return n.running() && n.run.slot(s.ID) == nil
-		})
-	})
 }
 
 func (w *world) reports(s shardmap.Shard) shardmap.Reports {

@@ -219,6 +219,14 @@ func (e *end) stuck() time.Duration {
 	return 0
 }
 
+// anyOutlasted reports whether a message is still held for over a second by a fault that has
+// ended. Its retransmissions were all drawn when it was sent, so to that connection the fault goes on.
+func (w *world) anyOutlasted() bool {
+	return slices.ContainsFunc(w.ends, func(e *end) bool {
+		return !e.closed && !e.owner.dead && slices.ContainsFunc(e.inbox, func(p packet) bool { return p.at > w.now+time.Second })
+	})
+}
+
 func (e *end) silence() time.Duration {
 	if e.silentSince == 0 {
 		return 0

@@ -15,7 +15,8 @@ func TestSeedsThatFoundBugs(t *testing.T) {
 		runSeed(3884).check(t)
 		runSeed(3337).check(t)
 		runSeed(8804).check(t)
-		runSeed(1016817).check(t) // its script is package store's TestExpiryIsNotDamageAfterACrash
+		runSeed(13966412769).check(t) // its script is package placement's TestNoLossIsOfferedWhileANodeOpensItsReplica
+		runSeed(1016817).check(t)     // its script is package store's TestExpiryIsNotDamageAfterACrash
 	})
 }
 

@@ -1,12 +1,14 @@
 package client
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/shardlight/shardlight/api"
@@ -37,6 +39,9 @@ func (e *Error) Temporary() bool {
 // maxRefusalBytes has room for a busy summary that lists thousands of shards.
 const maxRefusalBytes = 4 << 20
 
+// needsTLS is in what net/http replies to a plain request on a TLS port.
+const needsTLS = "HTTP request to an HTTPS server"
+
 // readRefusal consumes a reply whose status is not a success.
 func readRefusal(gateway string, resp *http.Response) *Error {
 	defer resp.Body.Close()
@@ -48,7 +53,11 @@ func readRefusal(gateway string, resp *http.Response) *Error {
 		api.Error
 		api.Trailer
 	}
-	if json.NewDecoder(io.LimitReader(resp.Body, maxRefusalBytes)).Decode(&body) != nil {
+	data, _ := io.ReadAll(io.LimitReader(resp.Body, maxRefusalBytes)) // the status stands, whatever of the body came
+	if address, plain := strings.CutPrefix(gateway, "http://"); plain && bytes.Contains(data, []byte(needsTLS)) {
+		e.Message = fmt.Sprintf("%s needs TLS: use https://%s", gateway, address)
+	}
+	if json.NewDecoder(bytes.NewReader(data)).Decode(&body) != nil {
 		return e
 	}
 	if body.Error.Error != "" {

@@ -201,6 +201,15 @@ func TestAnotherServerIsNotTakenForAGateway(t *testing.T) {
 	}
 }
 
+func TestPlainRequestToATLSGatewaySaysToUseHTTPS(t *testing.T) {
+	server := httptest.NewTLSServer(reply(http.StatusOK, ""))
+	defer server.Close()
+	_, err := newClient(t, "http://"+server.Listener.Addr().String()).Count(t.Context(), client.CountRequest{})
+	if err == nil || !strings.HasSuffix(err.Error(), "use "+server.URL) {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestNewRefusesBadConfig(t *testing.T) {
 	for want, config := range map[string]client.Config{
 		"not a gateway's URL":   {URLs: []string{"localhost:7480"}},

@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"log"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,8 +22,9 @@ func newBackupCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "backup DIR",
 		Short: "Copy a running cluster's lines into a new directory",
-		Long:  "The backup has one copy of every line that was saved before it began. It needs an admin token.",
-		Args:  cobra.ExactArgs(1),
+		Long: "The backup has one copy of every line that was saved before it began. It needs an admin token.\n" +
+			"If a shard is unavailable, it says so, and waits a minute for the shard to return.",
+		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if part != "" {
 				_, err := fmt.Sscanf(part+"\n", "%d/%d\n", &options.Part, &options.Parts)
@@ -37,7 +39,7 @@ func newBackupCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			m, err := backup.Take(cmd.Context(), c, args[0], options)
+			m, err := backup.Take(cmd.Context(), c, args[0], options, waitNotices(cmd))
 			if err != nil {
 				return err
 			}
@@ -78,7 +80,7 @@ func newRestoreCommand() *cobra.Command {
 			if !check {
 				c, err := connection.client()
 				if err == nil {
-					err = backup.Restore(cmd.Context(), c, backups, confirm)
+					err = backup.Restore(cmd.Context(), c, backups, confirm, waitNotices(cmd))
 				}
 				if verb = "Restored"; err != nil {
 					return err
@@ -94,6 +96,10 @@ func newRestoreCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&check, "check", false, "only read the backups through, and check them; needs no cluster")
 	cmd.Flags().BoolVar(&confirm, "yes", false, "go ahead; without it, only say what would happen")
 	return cmd
+}
+
+func waitNotices(cmd *cobra.Command) *log.Logger {
+	return log.New(cmd.ErrOrStderr(), "shardlight: ", 0)
 }
 
 func describeBackup(m *backup.Manifest) string {

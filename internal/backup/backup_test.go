@@ -1,9 +1,11 @@
 package backup_test
 
 import (
+	"bufio"
 	"fmt"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -86,6 +88,35 @@ func TestBackUpAndRestore(t *testing.T) {
 	run(t, c, 0, "Backed up", "backup", dir+"/again", "--since", "1ns")
 	if m, err := backup.Open(dir + "/again"); err != nil || !cmp.Equal(m.Revoked, []string{"leaked"}) {
 		t.Errorf("the revocation was not restored: %+v, %v", m, err)
+	}
+}
+
+func TestBackupSaysWhatItWaitsFor(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Shards: 1})
+	for _, outage := range []struct {
+		begin, end func(*clustertest.Member)
+		want       string
+	}{
+		{(*clustertest.Member).Pause, (*clustertest.Member).Resume, "waiting for shard 0, which has not answered"},
+		{(*clustertest.Member).Kill, (*clustertest.Member).Start, "waiting up to 1m0s for shard 0"},
+	} {
+		c.WaitHealthy()
+		for _, node := range c.Nodes {
+			outage.begin(node)
+		}
+		cmd := exec.CommandContext(t.Context(), clustertest.Binary(t), "backup", t.TempDir(), "--url", c.URL())
+		stderr, _ := cmd.StderrPipe()
+		if err := cmd.Start(); err != nil {
+			t.Fatal(err)
+		}
+		notice, _ := bufio.NewReader(stderr).ReadString('\n')
+		for _, node := range c.Nodes {
+			outage.end(node)
+		}
+		if err := cmd.Wait(); err != nil || !strings.Contains(notice, outage.want) {
+			t.Errorf("got %q and %v, want %q and a backup", notice, err, outage.want)
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"fmt"
+	"log"
 	"net/http"
 	"slices"
 
@@ -14,8 +15,8 @@ import (
 
 // Restore writes backups into a running cluster. The doubt is
 // recorded before the first line, so a restore that stops half way never passes
-// for a whole one.
-func Restore(ctx context.Context, c *client.Client, backups []*Manifest, confirm bool) error {
+// for a whole one. It tells notices of each shard that it has to wait for.
+func Restore(ctx context.Context, c *client.Client, backups []*Manifest, confirm bool, notices *log.Logger) error {
 	request := api.AdminRequest{Shards: backups[0].Shards, Confirm: confirm}
 	for _, m := range backups {
 		if m.Shards != backups[0].Shards {
@@ -33,8 +34,9 @@ func Restore(ctx context.Context, c *client.Client, backups []*Manifest, confirm
 		group.SetLimit(shardsAtOnce)
 		for _, f := range m.Files {
 			group.Go(func() error {
+				shard := newShardCaller(c, f.Shard, notices)
 				return m.eachPage(f, func(data []byte) error {
-					return retry(ctx, func() error { return c.Call(ctx, http.MethodPost, Prefix+"write", transfer{Page: data}, nil) })
+					return shard.retry(ctx, func() error { return shard.call(ctx, "write", transfer{Page: data}, nil) })
 				})
 			})
 		}

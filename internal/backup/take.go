@@ -3,8 +3,8 @@ package backup
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
+	"log"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -17,12 +17,7 @@ import (
 	"github.com/shardlight/shardlight/internal/vfs"
 )
 
-const (
-	shardsAtOnce = 8
-	// patience is how long one step may keep failing: longer than any repair
-	// that needs no copying.
-	patience = time.Minute
-)
+const shardsAtOnce = 8
 
 // Options narrow a backup.
 type Options struct {
@@ -33,8 +28,9 @@ type Options struct {
 	Part, Parts int
 }
 
-// Take writes a backup into dir, which must be new or empty.
-func Take(ctx context.Context, c *client.Client, dir string, options Options) (*Manifest, error) {
+// Take writes a backup into dir, which must be new or empty. It tells notices
+// of each shard that it has to wait for.
+func Take(ctx context.Context, c *client.Client, dir string, options Options, notices *log.Logger) (*Manifest, error) {
 	if entries, _ := os.ReadDir(dir); len(entries) > 0 {
 		return nil, fmt.Errorf("%s is not empty; each backup needs its own directory", dir)
 	}
@@ -58,7 +54,8 @@ func Take(ctx context.Context, c *client.Client, dir string, options Options) (*
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(shardsAtOnce)
 	for i := range m.Files {
-		group.Go(func() error { return m.takeShard(groupCtx, c, &m.Files[i], since) })
+		f := &m.Files[i]
+		group.Go(func() error { return m.takeShard(groupCtx, newShardCaller(c, f.Shard, notices), f, since) })
 	}
 	if err := group.Wait(); err != nil {
 		return nil, fmt.Errorf("the backup in %s is unfinished: %w", dir, err)
@@ -72,8 +69,8 @@ func Take(ctx context.Context, c *client.Client, dir string, options Options) (*
 
 // takeShard starts the file over if its replica fails, since replicas order
 // their batches differently.
-func (m *Manifest) takeShard(ctx context.Context, c *client.Client, f *ShardFile, since int64) error {
-	err := retry(ctx, func() error {
+func (m *Manifest) takeShard(ctx context.Context, c *shardCaller, f *ShardFile, since int64) error {
+	err := c.retry(ctx, func() error {
 		*f = ShardFile{Shard: f.Shard}
 		file, err := vfs.OS.Create(m.path(f.Shard))
 		if err != nil {
@@ -82,7 +79,7 @@ func (m *Manifest) takeShard(ctx context.Context, c *client.Client, f *ShardFile
 		defer file.Close()
 		for at := (&cursor{Shard: f.Shard, Since: since}); at != nil; {
 			var got transfer
-			if err := c.Call(ctx, http.MethodPost, Prefix+"read", at, &got); err != nil {
+			if err := c.call(ctx, "read", at, &got); err != nil {
 				return err
 			}
 			if at = got.Next; len(got.Page) == 0 {
@@ -106,26 +103,4 @@ func (m *Manifest) takeShard(ctx context.Context, c *client.Client, f *ShardFile
 		return fmt.Errorf("shard %d: %w", f.Shard, err)
 	}
 	return nil
-}
-
-// retry repeats do while it fails in a way that may pass.
-func retry(ctx context.Context, do func() error) error {
-	var firstFailure time.Time
-	for {
-		err := do()
-		_, hopeless := errors.AsType[invalid](err)
-		if refusal, ok := errors.AsType[*client.Error](err); err == nil || hopeless || ok && !refusal.Temporary() {
-			return err
-		}
-		if firstFailure.IsZero() {
-			firstFailure = time.Now()
-		} else if time.Since(firstFailure) > patience {
-			return err
-		}
-		select {
-		case <-ctx.Done():
-			return err
-		case <-time.After(250 * time.Millisecond):
-		}
-	}
 }

@@ -1,6 +1,6 @@
 # The baseline
 
-Later speed is measured against `697ce89`, tagged `baseline`: the first commit that did the
+Later speed is measured against `697ce89`: the first commit that did the
 main job from start to finish. It was built with `go install ./cmd/shardlight` from a clone
 outside the checkout, and driven by `tools/load` on a shared 32-core AMD EPYC.
 

@@ -86,6 +86,7 @@ grew. Removing what is left of the rule still fails.
 | 763fb1b | ext4 in memory | 895 | 237,945 | nothing |
 | 477f4ab | ext4 in memory | 1,090 | 299,355 | nothing |
 | 477f4ab | ext4 | 190 | 47,522 | nothing |
+| ab7d7f5 | ext4 in memory | 1,141 | 254,504 | five short deadlines ([below](#a-gateway-without-cores)) |
 
 In the one missed deadline, both gateways ignored even `/healthz` for the same 160 ms while the tool ran on. That
 points to the machine, but the stall meter did not see it, so it stands as a miss.
@@ -133,6 +134,24 @@ A second, model-made review checked three changes to tests.
 | measured clocks in the load tool (1a3bca3) | yes: drift passed its fixed slack | stricter while the clock is read: at most 40 ms a machine, against 100 in all. The doubt has no cap if the reference is silent or stepped, and is only printed |
 | the simulated heartbeat (28c361f) | yes: a link could stay stuck for 16 s | nearly. It closes at 5 s, and a real link at 5.6 to 7.5 s, by lane. With each lane's latest time, 15,000 seeds pass, and so does the one that failed. All 40 planted bugs are still found |
 | the overloaded role's share of its core (20d505f) | no | yes: it only adds a figure |
+
+## A gateway without cores
+
+At ab7d7f5, five short deadlines were missed by 151 to 238 ms (seeds 159149704, 159149705). As at 5f52cd5, 30 nodes were restarting at once, and
+two such clusters shared 8 cores. So we played `power-loss/all-nodes` over and over, to learn whether the gateway or the machine was at fault.
+
+| set-up | restarts of all nodes | deadlines missed |
+| --- | --- | --- |
+| two clusters on 8 cores | 24 | 7, by up to 320 ms |
+| the same, with the gateways' redials paced | 24 | 9 |
+| the same, unpaced, with the gateways on 2 cores of their own | 24 | 0 |
+| one cluster on 16 cores | 6 | 0; the worst overrun was 21 ms |
+
+Our guess had been the gateway's own storm of handshakes. Pacing those did nothing, and was dropped. Linux shares the cores equally among some 70 members, so a gateway
+gets about a ninth of one, and no program can answer while it is not run. The manual states that limit, and the misses stand.
+
+The same check reviewed two changes to the simulation, 6621b28 and 82420a1, and found them as strict once the audit of copies had its old accounting back. It also
+read back 813,000 long lines, some from a build that spoils every freed buffer, and all were whole.
 
 ## Not covered
 

@@ -246,10 +246,19 @@ On that quiet machine the old code broke no deadline either, so it shows the gai
 | nodes | 97, 94, 106, 129% | 104, 92, 82, 71% | 173, 84, 76, 134% |
 
 Reuse had one cost: idle buffers raised a gateway's peak beside 20 floods on 600 shards from 404 to about 460 MB. Smaller write buffers won that back (ab7d7f5).
+Three alternating runs of a0e6385 and c56e6f6, on 600 nodes on a quiet machine, show no change in latency, and one cost that is left:
+
+| | a0e6385 | c56e6f6 |
+| --- | --- | --- |
+| a job's p99, ms | 76, 61, 65 | 62, 76, 61 |
+| beside 20 floods: p99, ms; gateway, MB | 128, 84, 100; 537, 406, 408 | 97, 113, 139; 410, 412, 403 |
+| then one export of 50M lines: thousands a second; gateway, MB | 756, 776, 746; 453, 320, 324 | 751, 777, 777; **435, 427, 436** |
+
+An earlier set of three, with d25c545, had the p99 beside floods the other way: 136, 140, 182 ms before, and 81, 114, 82 after. Each rests on about four jobs.
 
 ## What is left
 
 - **The margin is thin.** One overrun was 89 ms, of the 100 allowed.
 - **Clients dial too much.** 1,500 of them open 2,000 to 2,700 connections, whose handshakes are 4 to 8% of the flood.
-- **Partial answers**: two `search-nodes` runs of four had about 3% of their requests neither complete nor refused.
+- **Partial answers**: two `search-nodes` runs of seven had about 3% of their requests neither complete nor refused. The last three had none, and the cause is not known.
 - **A live tail** extracts every batch of a flood, whether or not it can match. That was 14% of a confined node.

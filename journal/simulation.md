@@ -95,9 +95,9 @@ We had allowed for lines that arrive between the scans, and not for lines that g
 lines are sent first. Keeping both scans on one replica would give up hedging, and still need this case. So such a page is now partial,
 with every shard missing, as any of them may hold the next line. Its cursor is good. The fault tool could not have found this: its pages are small.
 
-**7131937317 was the test's fault.** A node came back with an emptied disk that was also failing, so its store did not open until a retry
-1.5 s after the disk healed. The hasty operator accepted a loss in between, and the test then blamed the cluster for needing one. The operator now waits for
-running nodes to open their stores, as for their connections. The seed recovers with no operator.
+**7131937317 we took for the test's fault,** wrongly (below). A node came back with an emptied disk that was also failing, so its store did not open until a retry
+1.5 s after the disk healed. The hasty operator accepted a loss in between, and the test then blamed the cluster for needing one. We made the operator wait for
+running nodes to open their stores, as for their connections (a7df901).
 
 ## A review of those two changes
 
@@ -128,6 +128,18 @@ Seeds 7131957825, 7131937317 and 8804 pass. Two of 100,000 from 13,966,335,895 f
 A separate client read 12,114 `newest` pages from five real nodes under ingest, through 113 kills and 124 pauses. Of those, 11,120 were over
 16 MiB, and 6,697 followed a cursor. No saved line was missing, repeated or out of order, and no complete page with a cursor was short.
 13 pages were partial because unsaved lines had left them. 15 passed a deadline of 150 ms, by at most 33 ms at the client.
+
+What came of it:
+
+- **The marks** (048bba6). Whole keys would be exact and simple, and take 80 MB for the largest page, of a pool of 96. A sorted list of hashes needs a sort that no
+  deadline can interrupt, and a Go map at least twice the memory. We built none of those. Hashes now lie in runs of 32 under each run's first key. A look-up reads one
+  run, and a line takes 10 bytes, down from 16.
+- **The short page** is short whatever made it so. The checker's excuse is gone, which makes the test stricter.
+- **The operator's wait is gone too** (29f11ab). It hid a fault in the product: a slow start beside one dead node invited an operator to accept a loss for good. A shard
+  is no longer stranded while a running node has yet to report it. Both seeds pass with the first, hasty operator.
+- **Fair weather** promises one fault at a time, and 13966385845 had two on its only shard: no write could have succeeded. It now waits while a message is held for
+  over a second by a fault that has ended. That happened in 135 of 30,000 seeds. Storms are as they were.
+- `go test` now checks that every planted bug still applies.
 
 ## Teeth
 

@@ -1,34 +1,29 @@
 package main
 
 import (
-	"math"
-	"net/url"
+	"errors"
 	"time"
 
 	"github.com/spf13/pflag"
 
-	"github.com/shardlight/shardlight/internal/search"
+	"github.com/shardlight/shardlight/api"
 )
 
 // durationVar defines a flag that takes any duration that the HTTP API takes,
 // days and weeks included. Its default is what d holds.
 func durationVar(flags *pflag.FlagSet, d *time.Duration, name, usage string) {
-	flags.Var(durationFlag{name, d}, name, usage)
+	flags.Var(durationFlag{d}, name, usage)
 }
 
-type durationFlag struct {
-	name  string
-	value *time.Duration
-}
+type durationFlag struct{ value *time.Duration }
 
 func (f durationFlag) Set(text string) error {
-	d, err := time.ParseDuration(text) // unlike a parameter, a flag may be zero or less
-	if err != nil && text != "" {
-		call := search.Call{Form: url.Values{f.name: {text}}}
-		d, err = call.Duration(f.name, 0, math.MaxInt64)
+	d, ok := api.ParseDuration(text)
+	if !ok {
+		return errors.New("give a duration such as 500ms, 30s, 5m or 2d")
 	}
 	*f.value = d
-	return err
+	return nil
 }
 
 func (f durationFlag) String() string {

@@ -1,14 +1,11 @@
 package control
 
 import (
-	"errors"
 	"fmt"
-	"math"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
+	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/shardmap"
 )
 
@@ -57,20 +54,13 @@ func moveHorizon(d *draft, horizon int64) {
 	}
 }
 
-// ParseRetention reads "off", a number of days such as "14d", or a Go duration.
+// ParseRetention reads "off", or a duration such as "14d".
 func ParseRetention(text string) (time.Duration, error) {
 	if text == "off" {
 		return 0, nil
 	}
-	d, err := time.ParseDuration(text)
-	if number, ok := strings.CutSuffix(text, "d"); ok {
-		var days float64
-		if days, err = strconv.ParseFloat(number, 64); math.IsNaN(days) || math.Abs(days) > float64(maxRetention/day) {
-			err = errors.ErrUnsupported
-		}
-		d = time.Duration(days * float64(day))
-	}
-	if err != nil || d < minRetention || d > maxRetention {
+	d, ok := api.ParseDuration(text)
+	if !ok || d < minRetention || d > maxRetention {
 		return 0, fmt.Errorf(`retention %q is not "off", or a time from 1s to 50 years such as 14d or 36h`, text)
 	}
 	return d, nil

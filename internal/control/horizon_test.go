@@ -35,7 +35,7 @@ func TestOneClockCannotAdvanceTheTime(t *testing.T) {
 }
 
 func TestParseRetention(t *testing.T) {
-	for text, want := range map[string]time.Duration{"off": 0, "14d": 14 * day, "1.5d": 36 * time.Hour, "90m": 90 * time.Minute} {
+	for text, want := range map[string]time.Duration{"off": 0, "14d": 14 * day, "2w": 14 * day, "1.5d": 36 * time.Hour, "90m": 90 * time.Minute} {
 		if got, err := ParseRetention(text); err != nil || got != want {
 			t.Errorf("%s: got %s, %v", text, got, err)
 		}

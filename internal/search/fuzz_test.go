@@ -3,6 +3,8 @@ package search
 import (
 	"testing"
 	"time"
+
+	"github.com/shardlight/shardlight/api"
 )
 
 // A duration means what Go says it does, and never counts forward from now.
@@ -13,7 +15,7 @@ func FuzzTimes(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text string) {
 		const now = 1_800_000_000e9
 		at, err := parseTime("from", text, func() int64 { return now })
-		d, relative := parseDuration(text)
+		d, relative := api.ParseDuration(text)
 		if relative && (err != nil || at > now) {
 			t.Fatalf("%q ago is %d, %v", text, at, err)
 		}

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/query"
 )
 
@@ -27,7 +28,7 @@ func (c *Call) Duration(name string, fallback, limit time.Duration) (time.Durati
 	if text == "" {
 		return fallback, nil
 	}
-	d, ok := parseDuration(text)
+	d, ok := api.ParseDuration(text)
 	if !ok || d <= 0 {
 		return 0, fmt.Errorf("%s must be a duration above zero, such as 500ms, 30s or 5m, and is %q", name, text)
 	}
@@ -35,28 +36,6 @@ func (c *Call) Duration(name string, fallback, limit time.Duration) (time.Durati
 		return 0, fmt.Errorf("%s may be at most %v, and is %q", name, limit, text)
 	}
 	return d, nil
-}
-
-// parseDuration adds leading weeks and days to Go's own units.
-func parseDuration(text string) (d time.Duration, ok bool) {
-	const day = 24 * time.Hour
-	var nanoseconds float64
-	for _, unit := range []struct {
-		name string
-		size time.Duration
-	}{{"w", 7 * day}, {"d", day}} {
-		if number, rest, found := strings.Cut(text, unit.name); found {
-			hours, err := time.ParseDuration(number + "h")
-			if err != nil || strings.Trim(number, "0123456789.") != "" {
-				return 0, false
-			}
-			times := unit.size / time.Hour
-			nanoseconds += float64(hours) * float64(times)
-			d, text = d+hours*times, cmp.Or(rest, "0")
-		}
-	}
-	rest, err := time.ParseDuration(text)
-	return d + rest, err == nil && rest >= 0 && nanoseconds+float64(rest) < math.MaxInt64
 }
 
 // number reads a parameter that is a whole number above zero, or else absent.
@@ -107,7 +86,7 @@ func parseTime(name, text string, now func() int64) (int64, error) {
 	if text == "now" {
 		return now(), nil
 	}
-	if ago, ok := parseDuration(text); ok {
+	if ago, ok := api.ParseDuration(text); ok {
 		return now() - int64(ago), nil
 	}
 	t, err := time.Parse(time.RFC3339, text)

@@ -139,8 +139,9 @@ func TestExcerptsAgreeWithFilterAndSort(t *testing.T) {
 		}
 		for range 12 {
 			scope := pick(d, []string{"host:", "host:="}) + query.Quote(pick(d, hosts))
-			q, err := query.Parse(scope + pick(d, []string{"", " AND " + d.query(values, 2), " OR " + d.query(values, 0)}))
-			must(t, err)
+			q := legalQuery(t, func() string {
+				return scope + pick(d, []string{"", " AND " + d.query(values, 2), " OR " + d.query(values, 0)})
+			})
 			r := pick(d, []Range{allKeys, {d.key(&m, line.MinKey), d.key(&m, line.MaxKey)}})
 			dropBlocks(cache)
 			m.checkScan(t, s, q, r, d.IntN(2) == 0)

@@ -122,6 +122,16 @@ func (d dice) query(values []string, depth int) string {
 	return "(" + pick(d, []string{a + " AND " + b, a + " OR " + b, "NOT " + a, a + " AND NOT " + b}) + ")"
 }
 
+// legalQuery draws again while expressions of long values pass the limit on their cost.
+func legalQuery(t *rapid.T, draw func() string) *query.Query {
+	for {
+		if q, err := query.Parse(draw()); err == nil || !strings.Contains(err.Error(), "too costly") {
+			must(t, err)
+			return q
+		}
+	}
+}
+
 func (d dice) key(m *model, open line.Key) line.Key {
 	l := pick(d, m.lines)
 	return pick(d, []line.Key{open, open, l.Key(), line.FirstKey(l.Time), line.LastKey(l.Time)})
@@ -159,8 +169,7 @@ func TestSourcesAgreeWithFilterAndSort(t *testing.T) {
 			m.checkFields(t, s)
 		}
 		for range 30 {
-			q, err := query.Parse(d.query(values, 2))
-			must(t, err)
+			q := legalQuery(t, func() string { return d.query(values, 2) })
 			s := pick(d, sources)
 			// Later rounds meet what the blocks remember of the earlier ones.
 			by, step := "", int64(0)

@@ -32,3 +32,18 @@ afterwards, three quarters of the time goes to reading and hashing each line's v
 Each count's memory was bounded, but not their sum: 32 at once by a field of 210,000 values killed a node under a 1.5 GiB cap.
 Now a node, and a gateway, each work on two counts of over 16,384 cells at a time (903d6fd). With 32 and 128 at once, a node peaked at
 699 and 702 MiB, and the gateway at 288 and 407 MiB.
+
+## Past the deadline
+
+An independent check with awkward data found that the gateway's own work on a count had no deadline. By a field of a million values, 11 of 36 replies were over 100 ms late,
+the worst by 551 ms. And each bucket repeats its value: 200,000 steps of one 4,000-byte message made a reply of 811 MB, which took 5 s and 4.1 GB, and killed a gateway
+held to 1.5 GiB. Our limits had counted buckets, and not bytes. The fault tool's counts are all small.
+
+| Option | Outcome |
+| --- | --- |
+| limit the reply's bytes | not built: it refuses counts that work, and a large legal one is still late |
+| estimate the work, and refuse what will not fit | not built: the estimate is wrong on a busy machine, which is when it matters |
+| look at the clock every few milliseconds of work, sort lazily, and stream the buckets | built. The summary comes last, so a reply that has begun can still end as partial |
+
+One run each, on three nodes: the 811 MB now arrive whole in 1.5 s, from a gateway that stays at 190 MB, and are cut at 490 ms of a 500 ms deadline. None of the 36 is late.
+A count of under about 4 ms of work never looks at the clock, so a gateway that wakes late does not throw a histogram away.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/fanout"
@@ -19,36 +20,29 @@ func serveFields(c *search.Call) error {
 	if err := cmp.Or(queryErr, limitErr, c.Range()); err != nil {
 		return err
 	}
-	var fields *api.Fields
-	var err error
 	switch field, prefix := c.Form.Get("field"), c.Form.Get("prefix"); field {
 	case "":
-		fields, err = listNames(c, msg.ListFields{From: c.From, To: c.To, Prefix: prefix, Limit: limit})
+		return listNames(c, msg.ListFields{From: c.From, To: c.To, Prefix: prefix, Limit: limit})
 	case "time":
-		err = errors.New("time is not a field")
+		return errors.New("time is not a field")
 	default:
-		fields, err = listValues(c, msg.Count{Query: q, From: c.From, To: c.To, By: field, Prefix: prefix}, limit)
+		return listValues(c, msg.Count{Query: q, From: c.From, To: c.To, By: field, Prefix: prefix}, limit)
 	}
+}
+
+func listValues(c *search.Call, request msg.Count, limit int) error {
+	count, err := c.Count(request, limit)
 	if err != nil {
 		return err
 	}
-	return c.FinishObject(fields, &fields.Summary)
-}
-
-func listValues(c *search.Call, request msg.Count, limit int) (*api.Fields, error) {
-	count, err := c.Count(request, limit)
-	if err != nil {
-		return nil, err
-	}
-	fields := &api.Fields{Values: []api.Value{}, Total: count.Total, Truncated: count.Truncated, UnlistedAtMost: count.UnlistedAtMost, Summary: count.Summary}
-	for _, b := range count.Buckets {
-		if b.Value == nil {
-			fields.Total -= b.Count
-		} else {
-			fields.Values = append(fields.Values, api.Value{Value: *b.Value, Count: b.Count})
+	fields := &api.Fields{Values: []api.Value{}, Total: count.Total - count.Absent, Truncated: count.UnlistedAtMost > 0, UnlistedAtMost: count.UnlistedAtMost}
+	return search.FinishList(c, fields, &fields.Summary, func(yield func(api.Value) bool) {
+		for b := range count.Buckets() {
+			if b.Value != nil && !yield(api.Value{Value: *b.Value, Count: b.Count}) {
+				return
+			}
 		}
-	}
-	return fields, nil
+	}, count.Missing)
 }
 
 // nameAsker gathers the names from every shard.
@@ -59,23 +53,24 @@ type nameAsker struct {
 	answered []bool
 }
 
-func listNames(c *search.Call, request msg.ListFields) (*api.Fields, error) {
+func listNames(c *search.Call, request msg.ListFields) error {
 	if err := c.Admit(4*maxNameBytes, false); err != nil {
-		return nil, err
+		return err
 	}
 	a := &nameAsker{fanout: c.Fanout, request: request, names: newNameSet(request.Limit), answered: make([]bool, c.Shards)}
 	c.Fanout.Use(a)
 	c.Fanout.AskAll()
 	if err := c.AwaitRounds(); err != nil {
-		return nil, err
+		return err
 	}
 	names := a.names.sorted()
-	return &api.Fields{Names: names, Truncated: a.names.truncated, Summary: c.Fanout.Summary(c.From, func(shard line.ShardID) string {
+	fields := &api.Fields{Names: []string{}, Truncated: a.names.truncated}
+	return search.FinishList(c, fields, &fields.Summary, slices.Values(names), func(shard line.ShardID) string {
 		if a.answered[shard] {
 			return ""
 		}
 		return c.Fanout.Unfinished(shard)
-	})}, nil
+	})
 }
 
 func (a *nameAsker) Request(line.ShardID) msg.Request { return &a.request }

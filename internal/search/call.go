@@ -51,10 +51,12 @@ type Call struct {
 	trace   bool
 	ticket  *ticket
 	out     output
+	work    int // since overdue last looked at the clock
+	gaveUp  bool
 }
 
 // Endpoint makes a handler of serve, which parses the parameters, calls Admit,
-// and ends with Finish or FinishObject. If it returns an error with nothing
+// and ends with Finish or FinishList. If it returns an error with nothing
 // sent yet, the client gets that as a 400, or a 429 for ErrBusy.
 func (s *Service) Endpoint(name string, serve func(*Call) error) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -256,25 +258,22 @@ func (c *Call) date(s *api.Summary) {
 
 // Finish ends a stream of lines with its summary.
 func (c *Call) Finish(summary *api.Summary) error {
-	return c.finish(api.Trailer{Summary: summary}, summary)
+	return c.finish(api.Trailer{Summary: summary}, 0, summary)
 }
 
-// FinishObject sends a reply that is one JSON object, with summary inside it.
-func (c *Call) FinishObject(object any, summary *api.Summary) error {
-	c.w.Header().Set("Content-Type", "application/json")
-	return c.finish(object, summary)
-}
-
-func (c *Call) finish(record any, summary *api.Summary) error {
+// finish sends the last record, but for its first bytes, which are already sent.
+func (c *Call) finish(record any, sent int, summary *api.Summary) error {
 	c.date(summary)
 	c.Fanout.Use(nil)
 	if c.ticket.finished(); summary.Status == api.Complete {
 		c.ticket.completed()
 	}
-	encoder := json.NewEncoder(c)
-	encoder.SetEscapeHTML(false)
+	text, err := c.out.encode(record)
+	if err != nil {
+		return err
+	}
 	c.out.last = true
-	if err := encoder.Encode(record); err != nil {
+	if _, err := c.Write(text[sent:]); err != nil {
 		return err
 	}
 	defer c.record(summary) // afterwards, since the log may block

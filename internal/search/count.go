@@ -56,7 +56,8 @@ func count(c *Call) error {
 	if err != nil {
 		return err
 	}
-	return c.FinishObject(result, &result.Summary)
+	reply := &api.Count{Total: result.Total, Buckets: []api.Bucket{}, Truncated: result.UnlistedAtMost > 0, UnlistedAtMost: result.UnlistedAtMost}
+	return FinishList(c, reply, &reply.Summary, result.Buckets(), result.Missing)
 }
 
 // counter gathers one count, in one pass or two.
@@ -82,8 +83,8 @@ type counter struct {
 	large bool // it has a place among the large tallies
 }
 
-// Count admits the call and runs a count. It returns at most maxValues values.
-func (c *Call) Count(request msg.Count, maxValues int) (*api.Count, error) {
+// Count admits the call and runs a count. It returns at most maxValues values, for FinishList.
+func (c *Call) Count(request msg.Count, maxValues int) (*Counted, error) {
 	request.Bytes = max(firstCountBytes/c.Shards, histogramBytes)
 	least := firstCountBytes
 	if request.By == "" {
@@ -98,19 +99,36 @@ func (c *Call) Count(request msg.Count, maxValues int) (*api.Count, error) {
 	}
 	defer n.shrink()
 	c.Fanout.Use(n)
-	if err := n.pass(); err != nil {
+	result := &Counted{step: request.Step, Missing: func(shard line.ShardID) string {
+		if n.owed[shard] {
+			return c.Fanout.Unfinished(shard)
+		}
+		return ""
+	}}
+	if err := n.run(result, maxValues); err != nil && !errors.Is(err, errOverdue) {
 		return nil, err
+	}
+	c.ticket.Force(len(result.buckets) * bucketBytes)
+	return result, nil
+}
+
+func (n *counter) run(result *Counted, maxValues int) error {
+	if err := n.pass(); err != nil {
+		return err
 	}
 	n.findDiverted()
 	tally, err := n.tally()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	var unlisted uint64
-	if again := n.planSecondPass(tally, maxValues, &unlisted); again {
+	again, unlisted, err := n.planSecondPass(tally, maxValues)
+	if err != nil {
+		return err
+	}
+	if again {
 		n.shrink()
 		if err := n.pass(); err != nil {
-			return nil, err
+			return err
 		}
 		for home := range n.holds {
 			if int(home) < len(n.owed) && n.owed[home] {
@@ -118,17 +136,10 @@ func (c *Call) Count(request msg.Count, maxValues int) (*api.Count, error) {
 			}
 		}
 		if tally, err = n.tally(); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	result := tally.result(&n.request, maxValues, unlisted)
-	result.Summary = c.Fanout.Summary(request.From, func(shard line.ShardID) string {
-		if n.owed[shard] {
-			return c.Fanout.Unfinished(shard)
-		}
-		return ""
-	})
-	return result, nil
+	return result.list(tally, maxValues, unlisted)
 }
 
 func (n *counter) Request(shard line.ShardID) msg.Request {
@@ -191,8 +202,8 @@ func (n *counter) findDiverted() {
 }
 
 // planSecondPass marks the shards to ask again. If only some values can be
-// counted, it sets unlisted to the most that any other can have.
-func (n *counter) planSecondPass(first *tally, maxValues int, unlisted *uint64) (again bool) {
+// counted, unlisted is the most that any other can have.
+func (n *counter) planSecondPass(first *tally, maxValues int) (again bool, unlisted uint64, err error) {
 	need, possible := 0, true
 	for i, reply := range n.replies {
 		if reply != nil && (reply.Slack > 0 || n.holds[line.ShardID(i)] != nil) {
@@ -207,10 +218,10 @@ func (n *counter) planSecondPass(first *tally, maxValues int, unlisted *uint64) 
 	case possible && (maxValues > shortList || len(first.values) <= manyValues) && need <= secondCountBytes && n.call.ticket.Take(need):
 		n.held = need
 	default:
-		n.only, *unlisted = first.leaders(min(candidatesEach*maxValues, MaxValues), min(secondCountBytes/len(n.replies), maxLeaderBytes))
-		*unlisted += n.slack
+		n.only, unlisted, err = first.leaders(min(candidatesEach*maxValues, MaxValues), min(secondCountBytes/len(n.replies), maxLeaderBytes))
+		unlisted += n.slack
 	}
-	return again
+	return again, unlisted, err
 }
 
 // grow waits for a place among the large tallies, for as long as the deadline allows.
@@ -238,7 +249,7 @@ func (n *counter) shrink() {
 
 // tally sums the latest replies, with each diverted batch once.
 func (n *counter) tally() (*tally, error) {
-	t := newTally(n.only, n.grow)
+	t := newTally(n.only, n.grow, n.call.overdue)
 	for _, reply := range n.replies {
 		if reply == nil {
 			continue

@@ -1,6 +1,8 @@
 package search
 
 import (
+	"bytes"
+	"encoding/json"
 	"net/http"
 	"strconv"
 	"sync"
@@ -27,6 +29,7 @@ type output struct {
 	last    bool         // nothing follows buf
 	// late is set once a write has ended inside the summary's reserve.
 	late bool
+	text bytes.Buffer
 }
 
 var outputBuffers = sync.Pool{New: func() any { return new([outputBytes]byte) }}
@@ -35,6 +38,15 @@ func (o *output) release() {
 	if o.pooled != nil {
 		outputBuffers.Put(o.pooled)
 	}
+}
+
+// encode returns a line of JSON, which is good until the next call.
+func (o *output) encode(v any) ([]byte, error) {
+	o.text.Reset()
+	encoder := json.NewEncoder(&o.text)
+	encoder.SetEscapeHTML(false)
+	err := encoder.Encode(v)
+	return o.text.Bytes(), err
 }
 
 // Write adds to the reply. It blocks while the reader is slow, but not for

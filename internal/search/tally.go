@@ -2,15 +2,14 @@ package search
 
 import (
 	"cmp"
-	"iter"
+	"errors"
 	"slices"
 	"strings"
-	"time"
 
-	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/msg"
-	"github.com/shardlight/shardlight/internal/rank"
 )
+
+var errOverdue = errors.New(reasonOverdue)
 
 // tally is the sum of some shards' tables.
 type tally struct {
@@ -22,6 +21,8 @@ type tally struct {
 	// grow is called once, when the values and steps reach largeTally. It may wait, or fail.
 	grow func() error
 	size int
+	// overdue is the call's.
+	overdue func(work int) bool
 }
 
 // series is one value's counts.
@@ -34,8 +35,8 @@ type series struct {
 }
 
 // newTally returns a tally of all values, or only of those given.
-func newTally(only []string, grow func() error) *tally {
-	t := &tally{values: make(map[string]*series, len(only)), closed: only != nil, grow: grow}
+func newTally(only []string, grow func() error, overdue func(work int) bool) *tally {
+	t := &tally{values: make(map[string]*series, len(only)), closed: only != nil, grow: grow, overdue: overdue}
 	for _, value := range only {
 		t.values[value] = &series{value: value}
 	}
@@ -44,12 +45,15 @@ func newTally(only []string, grow func() error) *tally {
 
 // add adds a table's rows, and returns their sum. It leaves total alone.
 func (t *tally) add(table msg.Table) (sum uint64, err error) {
-	var noRoom error
+	var halt error
 	err = table.Rows(&t.scratch, func(value []byte, present bool, cells []msg.Cell) {
 		if t.size >= largeTally && t.grow != nil {
-			noRoom, t.grow = t.grow(), nil
+			halt, t.grow = t.grow(), nil
 		}
-		if noRoom != nil {
+		if halt == nil && t.overdue(valueWork+len(value)/bytesPerWork+len(cells)) {
+			halt = errOverdue
+		}
+		if halt != nil {
 			return
 		}
 		s := &t.absent
@@ -68,7 +72,7 @@ func (t *tally) add(table msg.Table) (sum uint64, err error) {
 			}
 		}
 	})
-	return sum, cmp.Or(noRoom, err)
+	return sum, cmp.Or(halt, err)
 }
 
 func (s *series) add(c msg.Cell) {
@@ -83,72 +87,48 @@ func (s *series) add(c msg.Cell) {
 	s.steps[c.Step] += c.Count
 }
 
-// ranked yields the values, the largest first.
-func (t *tally) ranked() iter.Seq2[int, *series] {
-	all := make([]series, 0, len(t.values))
-	for _, s := range t.values {
-		all = append(all, *s)
+func (s *series) buckets() int { return len(s.steps) + int(min(s.zero, 1)) }
+
+func compareSeries(a, b *series) int {
+	if a.total != b.total {
+		return cmp.Compare(b.total, a.total)
 	}
-	return rank.Sorted(all, func(a, b *series) int {
-		if a.total != b.total {
-			return cmp.Compare(b.total, a.total)
+	return strings.Compare(a.value, b.value)
+}
+
+// largest returns up to n values, the largest first.
+func (t *tally) largest(n int) (best []*series, err error) {
+	var least *series // of n that have been seen
+	keep := func() {
+		if slices.SortFunc(best, compareSeries); len(best) >= n {
+			best, least = best[:n], best[n-1]
 		}
-		return strings.Compare(a.value, b.value)
-	})
+	}
+	for _, s := range t.values {
+		if t.overdue(valueWork) {
+			return nil, errOverdue
+		}
+		if least == nil || compareSeries(s, least) < 0 {
+			if best = append(best, s); len(best) == 2*n {
+				keep()
+			}
+		}
+	}
+	keep()
+	return best, nil
 }
 
 // leaders returns the largest values, at least one, whose rows would take
 // about so many bytes, and the count of the next.
-func (t *tally) leaders(maxValues, bytes int) (values []string, next uint64) {
+func (t *tally) leaders(maxValues, bytes int) (values []string, next uint64, err error) {
 	const cellBytes = 4
-	for _, s := range t.ranked() {
+	largest, err := t.largest(maxValues + 1)
+	for _, s := range largest {
 		bytes -= len(s.value) + cellBytes*(1+len(s.steps))
 		if len(values) == maxValues || bytes < 0 && len(values) > 0 {
-			return values, s.total
+			return values, s.total, nil
 		}
 		values = append(values, s.value)
 	}
-	return values, 0
-}
-
-// result lists the buckets of the largest values. unlisted bounds the values
-// that the tally lacks.
-func (t *tally) result(request *msg.Count, maxValues int, unlisted uint64) *api.Count {
-	buckets := []api.Bucket{}
-	list := func(s *series, value *string) {
-		add := func(step int64, count uint64) {
-			b := api.Bucket{Value: value, Count: int64(count)}
-			if request.Step > 0 {
-				b.Time = time.Unix(0, step*request.Step).UTC()
-			}
-			buckets = append(buckets, b)
-		}
-		if s.zero > 0 {
-			add(0, s.zero)
-		}
-		for step, count := range s.steps {
-			add(step, count)
-		}
-	}
-	list(&t.absent, nil)
-	for i, s := range t.ranked() {
-		if i == maxValues || i > 0 && len(buckets)+len(s.steps) > msg.MaxCountSteps {
-			unlisted = max(unlisted, s.total)
-			break
-		}
-		list(s, &s.value)
-	}
-	slices.SortFunc(buckets, func(a, b api.Bucket) int {
-		if c := cmp.Or(a.Time.Compare(b.Time), cmp.Compare(b.Count, a.Count)); c != 0 {
-			return c
-		}
-		switch {
-		case a.Value == nil:
-			return 1
-		case b.Value == nil:
-			return -1
-		}
-		return strings.Compare(*a.Value, *b.Value)
-	})
-	return &api.Count{Total: int64(t.total), Buckets: buckets, Truncated: unlisted > 0, UnlistedAtMost: int64(unlisted)}
+	return values, 0, err
 }

@@ -38,6 +38,7 @@ import (
 	"sync/atomic"
 
 	"github.com/shardlight/shardlight/internal/msg"
+	"github.com/shardlight/shardlight/internal/query"
 	"github.com/shardlight/shardlight/internal/replica"
 	"github.com/shardlight/shardlight/internal/search"
 	"github.com/shardlight/shardlight/internal/serve"
@@ -55,10 +56,10 @@ func Routes(mux *http.ServeMux, s *search.Service) {
 }
 
 // Job is a node's serve.Config.Jobs.
-func Job(request msg.Request, snapshot *store.Snapshot, place replica.Place) serve.Job {
+func Job(request msg.Request, snapshot *store.Snapshot, place replica.Place, pause query.Pause) serve.Job {
 	switch m := request.(type) {
 	case *msg.Tail:
-		return &tailJob{request: m, log: snapshot, place: place, peers: place.Peers}
+		return &tailJob{request: m, log: snapshot, place: place, peers: place.Peers, pause: pause}
 	case *msg.ListFields:
 		return newFieldsJob(m, snapshot)
 	}

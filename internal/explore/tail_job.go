@@ -52,6 +52,7 @@ type tailJob struct {
 	log     *store.Snapshot
 	place   logPlace
 	peers   []msg.Cursor
+	pause   query.Pause
 
 	plan         *segment.Plan // nil until the first step
 	shown        map[uint64]bool
@@ -93,7 +94,7 @@ func (j *tailJob) begin() error {
 	if err != nil {
 		return err
 	}
-	j.plan = segment.NewPlan(q)
+	j.plan = segment.NewPlan(q).Pausing(j.pause)
 	if len(m.Marks) == 0 {
 		return j.jump()
 	}

@@ -60,6 +60,7 @@ type Node struct {
 
 	text     *textMatcher
 	re       *regexp.Regexp
+	cost     int    // of re, for each byte
 	relation string // <, <=, > or >=
 	bound    number
 }
@@ -124,14 +125,18 @@ func (n *Node) Match(r *line.Record) bool {
 
 // MatchValue reports whether a leaf matches one value that is present. It
 // keeps no reference to v.
-func (n *Node) MatchValue(v string) bool {
+func (n *Node) MatchValue(v string) bool { return n.MatchMetered(v, nil) }
+
+// MatchMetered is MatchValue with its work counted, so that it can be paused.
+func (n *Node) MatchMetered(v string, meter *Meter) bool {
+	meter.Spend(1 + len(v))
 	switch n.Op {
 	case Text, Prefix, Suffix, Substring:
-		return n.text.match(v)
+		return n.text.match(v, meter)
 	case Exact:
 		return v == n.Value
 	case Regexp:
-		return (n.text == nil || n.text.match(v)) && n.re.MatchString(v)
+		return (n.text == nil || n.text.match(v, meter)) && n.matchRegexp(v, meter)
 	case Compare:
 		return n.compare(v)
 	case Present:

@@ -25,7 +25,7 @@ func newRegexp(field, expr string, budget int) (n *Node, cost int, err error) {
 	if err != nil {
 		return nil, 0, err
 	}
-	n = &Node{Op: Regexp, Field: field, Value: expr, re: re}
+	n = &Node{Op: Regexp, Field: field, Value: expr, re: re, cost: cost}
 	longest := ""
 	for _, literal := range requiredLiterals(nil, tree) {
 		// An expression's U+FFFD also matches invalid UTF-8, and one that ignores

@@ -31,7 +31,7 @@ func newTextMatcher(text string, starts, ends bool) *textMatcher {
 	}
 }
 
-func (m *textMatcher) match(v string) bool {
+func (m *textMatcher) match(v string, meter *Meter) bool {
 	switch {
 	case m.folded == "":
 		// Every value has the empty substring, but "" asks for an empty value.
@@ -39,11 +39,11 @@ func (m *textMatcher) match(v string) bool {
 	case len(v) < len(m.folded):
 		return false
 	case m.caseless:
-		return m.matchCaseless(v)
+		return m.matchCaseless(v, meter)
 	case m.ascii:
-		return m.matchASCII(v) || m.lookalike && !IsASCII(v) && m.matchUnicode(v)
+		return m.matchASCII(v, meter) || m.lookalike && !IsASCII(v) && m.matchUnicode(v, meter)
 	}
-	return !IsASCII(v) && m.matchUnicode(v)
+	return !IsASCII(v) && m.matchUnicode(v, meter)
 }
 
 // accepts reports whether an occurrence at v[start:end] is a match.
@@ -67,12 +67,13 @@ func sameEscapes(a, b string) bool {
 	}
 }
 
-func (m *textMatcher) matchCaseless(v string) bool {
+func (m *textMatcher) matchCaseless(v string, meter *Meter) bool {
 	for at := 0; ; at++ {
 		i := strings.Index(v[at:], m.folded)
 		if i < 0 {
 			return false
 		}
+		meter.Spend(len(m.folded))
 		if at += i; m.accepts(v, at, at+len(m.folded)) {
 			return true
 		}
@@ -81,7 +82,7 @@ func (m *textMatcher) matchCaseless(v string) bool {
 
 // matchASCII tests eight offsets at a time for the string's first and last
 // bytes, with the case bit forced on, and compares in full only where both fit.
-func (m *textMatcher) matchASCII(v string) bool {
+func (m *textMatcher) matchASCII(v string, meter *Meter) bool {
 	const caseBits = 0x20 * lowBits
 	n := len(m.folded)
 	first := uint64(m.folded[0])*lowBits | caseBits
@@ -90,20 +91,21 @@ func (m *textMatcher) matchASCII(v string) bool {
 	for ; at+n+7 <= len(v); at += 8 {
 		differ := (load64(v[at:]) | caseBits ^ first) | (load64(v[at+n-1:]) | caseBits ^ last)
 		for zero := (differ - lowBits) &^ differ & highBits; zero != 0; zero &= zero - 1 {
-			if m.matchASCIIAt(v, at+bits.TrailingZeros64(zero)/8) {
+			if m.matchASCIIAt(v, at+bits.TrailingZeros64(zero)/8, meter) {
 				return true
 			}
 		}
 	}
 	for ; at+n <= len(v); at++ {
-		if asciiLower[v[at]] == m.folded[0] && m.matchASCIIAt(v, at) {
+		if asciiLower[v[at]] == m.folded[0] && m.matchASCIIAt(v, at, meter) {
 			return true
 		}
 	}
 	return false
 }
 
-func (m *textMatcher) matchASCIIAt(v string, at int) bool {
+func (m *textMatcher) matchASCIIAt(v string, at int, meter *Meter) bool {
+	meter.Spend(len(m.folded))
 	candidate := v[at : at+len(m.folded)]
 	for i := range len(candidate) {
 		if asciiLower[candidate[i]] != m.folded[i] {
@@ -113,7 +115,7 @@ func (m *textMatcher) matchASCIIAt(v string, at int) bool {
 	return m.accepts(v, at, at+len(candidate))
 }
 
-func (m *textMatcher) matchUnicode(v string) bool {
+func (m *textMatcher) matchUnicode(v string, meter *Meter) bool {
 	first, _ := utf8.DecodeRuneInString(m.folded)
 	var buf [4]rune // no character has more cases
 	cases := append(buf[:0], first)
@@ -125,6 +127,7 @@ func (m *textMatcher) matchUnicode(v string) bool {
 			if r != c {
 				continue
 			}
+			meter.Spend(len(m.folded))
 			if n := foldedPrefixLen(v[at:], m.folded); n > 0 && m.accepts(v, at, at+n) {
 				return true
 			}

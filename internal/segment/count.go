@@ -46,7 +46,7 @@ func (n *counter) Next() (done bool, err error) {
 		countBufferPool.Put(n.countBuffers)
 		n.countBuffers = nil
 	}()
-	for skips := 0; skips < maxSkips && len(n.blocks) > 0; {
+	for skips := 0; skips < n.plan.skips && len(n.blocks) > 0; {
 		b := &n.blocks[0]
 		if n.blocks = n.blocks[1:]; b.MaxTime < n.spec.From || b.MinTime >= n.spec.To || b.Lines == 0 {
 			continue

@@ -54,8 +54,10 @@ func (b *blockRef) viewFor(p *Plan) (v block.View, isExcerpt bool, err error) {
 	if v, err = b.view(); err != nil || cache == nil {
 		return v, false, err
 	}
+	defer query.Catch(&err)
+	meter := query.Meter{Pause: p.pause}
 	for _, s := range p.scopes {
-		batches := v.BatchesWith(s.Field, s.MatchValue, v.Lines/excerptShare)
+		batches := v.BatchesWith(s.Field, func(value string) bool { return s.MatchMetered(value, &meter) }, v.Lines/excerptShare)
 		if len(batches) == 0 {
 			continue
 		}

@@ -19,9 +19,15 @@ import (
 type Plan struct {
 	root   *query.Node
 	filter *filter.Test
+	skips  int // blocks that filter may rule out in one step
 	scopes []scope
 	key    memo.Key // of a block's matches
+	pause  query.Pause
+	*matchers
+}
 
+// matchers is what a Plan has learnt.
+type matchers struct {
 	mu   sync.Mutex
 	idle []*match.Matcher
 }
@@ -31,7 +37,20 @@ var memoSeed = rand.Uint64()
 
 // NewPlan prepares q.
 func NewPlan(q *query.Query) *Plan {
-	return &Plan{root: q.Root, filter: filter.NewTest(q.Root), scopes: scopesOf(q.Root), key: xxh3.HashString128Seed(q.Source, memoSeed)}
+	test := filter.NewTest(q.Root)
+	return &Plan{
+		root: q.Root, filter: test, skips: min(1+maxFilterReads/(1+test.Reads()), maxSkips), scopes: scopesOf(q.Root),
+		key: xxh3.HashString128Seed(q.Source, memoSeed), matchers: new(matchers),
+	}
+}
+
+// Pausing returns a Plan for one search, whose long steps call pause. If that
+// returns an error, so does the step, and the Scanner or Counter can only be
+// closed. Nothing that the step had found or learnt is kept.
+func (p *Plan) Pausing(pause query.Pause) *Plan {
+	own := *p
+	own.pause = pause
+	return &own
 }
 
 func (p *Plan) matchesAll() bool { return p.root.Op == query.All }
@@ -53,17 +72,20 @@ func (p *Plan) match(v block.View, set rowset.Set) (rowset.Set, bool, error) {
 	if m == nil {
 		m = match.New(p.root)
 	}
-	set, found, err := m.Match(v, set)
+	set, found, err := m.Match(v, set, p.pause)
+	if err != nil {
+		return set, false, err
+	}
 	p.mu.Lock()
 	p.idle = append(p.idle, m)
 	p.mu.Unlock()
 	switch {
-	case err != nil || p.matchesAll():
+	case p.matchesAll():
 	case found:
 		packed := set.Pack()
 		v.Memo.Put(p.key, packed, packed.Bytes())
 	default:
 		v.Memo.Put(p.key, rowset.Packed{}, 0)
 	}
-	return set, found, err
+	return set, found, nil
 }

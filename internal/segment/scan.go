@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// maxSkips is how many blocks one step may rule out by their filters.
-	maxSkips = 64
+	// One step may rule out maxSkips blocks by their filters, or fewer if that
+	// could take over maxFilterReads.
+	maxSkips, maxFilterReads = 64, 2048
 	// Where more blocks than this overlap in time, a scan holds on to only the
 	// one that it is reading, and leaves the rest to the cache's limit.
 	maxHeld = 8
@@ -205,7 +206,7 @@ func (s *scanner) before(i, j int) bool {
 
 // openNext searches the next waiting block that its filter does not rule out.
 func (s *scanner) openNext() error {
-	for skips := 0; skips < maxSkips && s.mustOpen(); skips++ {
+	for skips := 0; skips < s.plan.skips && s.mustOpen(); skips++ {
 		b := s.waiting[s.opened]
 		s.opened++
 		if ok, err := b.mayMatch(s.plan, &s.bucket); err != nil {

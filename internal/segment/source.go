@@ -80,6 +80,7 @@ const (
 // Scanner walks the matches of one Source. It is for one goroutine at a time.
 type Scanner interface {
 	// Next searches one block at most, which mostly takes under a millisecond.
+	// For the rest, see Plan.Pausing.
 	Next() (Step, error)
 	Key() line.Key
 	// Record reads the line that Next just found into r, reusing r.Fields. The
@@ -94,6 +95,7 @@ type Scanner interface {
 // Counter is a count in progress.
 type Counter interface {
 	// Next searches one block at most, which mostly takes under a millisecond.
+	// For the rest, see Plan.Pausing.
 	Next() (done bool, err error)
 	Close()
 }

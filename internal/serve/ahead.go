@@ -24,6 +24,8 @@ const (
 	runBytes    = 192 << 10
 	maxRunBytes = 1 << 20
 	maxRunLines = 2048
+	// It also gives up on a match that outlasts maxRunTime, which must take turns.
+	maxRunTime = 20 * time.Millisecond
 )
 
 // errGaveUp means that the scan must be opened again, without an ahead. That
@@ -48,7 +50,8 @@ var runs = sync.Pool{New: func() any { return new(run) }}
 // ahead takes over a scanner, and gives the same steps with rendered lines.
 type ahead struct {
 	scanner segment.Scanner
-	broken  bool // the scanner has failed
+	broken  bool      // the scanner has failed
+	began   time.Time // the search for the latest run
 	runs    chan *run
 	stop    chan struct{}
 	wg      sync.WaitGroup
@@ -59,18 +62,20 @@ type ahead struct {
 	key  line.Key
 }
 
-// startAhead returns nil if the node has no place for one. found says that the
-// scanner stands on a line that is still wanted.
-func startAhead(places chan struct{}, scanner segment.Scanner, found bool, shard line.ShardID, lineBytes int) *ahead {
+// startAhead hands the scanner to an ahead, if the node has a place for one.
+func (o *openScan) startAhead(places chan struct{}, shard line.ShardID) {
 	select {
 	case places <- struct{}{}:
 	default:
-		return nil
+		return
 	}
+	scanner, found, lineBytes := o.steps.(segment.Scanner), o.holdsMatch, o.lineBytes
 	a := &ahead{scanner: scanner, places: places, runs: make(chan *run, aheadRuns), stop: make(chan struct{})}
+	o.steps, o.holdsMatch, o.pause = a, false, a.pause
 	a.wg.Go(func() {
-		for more := true; more; found = false {
+		for more := true; more && !a.stopped(); found = false {
 			r := runs.Get().(*run)
+			a.began = time.Now()
 			r.find(scanner, found, min(1+runBytes/lineBytes, maxRunLines))
 			more, a.broken = !r.last && !r.failed, r.failed
 			r.rendered.Add(1)
@@ -82,7 +87,22 @@ func startAhead(places chan struct{}, scanner segment.Scanner, found bool, shard
 			}
 		}
 	})
-	return a
+}
+
+func (a *ahead) stopped() bool {
+	select {
+	case <-a.stop:
+		return true
+	default:
+		return false
+	}
+}
+
+func (a *ahead) pause() error {
+	if time.Since(a.began) > maxRunTime {
+		return errGaveUp
+	}
+	return nil
 }
 
 func (r *run) find(scanner segment.Scanner, found bool, lines int) {

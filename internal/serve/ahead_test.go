@@ -59,7 +59,7 @@ func stream(t *testing.T, st *store.Store, m msg.Scan, places chan struct{}) (da
 	s, plan := &session{snapshot: snapshot}, segment.NewPlan(query.MustParse(m.Query))
 	defer s.close()
 	for done := false; !done; {
-		j := newScanJob(&m, plan, s, places)
+		j := newScanJob(&m, plan, func() error { return nil }, s, places)
 		used = used || len(places) > 0
 		var reply msg.Reply
 		for reply == nil {

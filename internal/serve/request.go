@@ -18,6 +18,12 @@ const (
 	progressEvery = 25 * time.Millisecond
 )
 
+// turnTime is how long a step may run before it gives way. Few ordinary steps
+// get that far, so few hold a block and a matcher while they wait.
+const turnTime = 4 * time.Millisecond
+
+var errUnwanted = errors.New("the search was stopped")
+
 type requestID struct {
 	sessionID
 	ticket uint32
@@ -29,13 +35,16 @@ type request struct {
 	id      requestID
 	message msg.Request
 	arrival time.Time
-	// over is set by whoever sends the final reply. The work stops at its next step.
+	// over is set by whoever sends the final reply. The work stops at its next step or pause.
 	over atomic.Bool
 
 	session  *session
 	place    replica.Place
 	job      Job
 	reportAt time.Duration // since arrival
+	began    time.Time     // the current turn
+	// resume is set while the request waits in the middle of a step.
+	resume chan struct{}
 }
 
 func (r *request) timeLeft(now time.Time) time.Duration {
@@ -53,14 +62,12 @@ func (r *request) wanted(now time.Time) bool {
 // step does a little of the work, and reports whether the request has ended or been put off.
 // The caller flushes the connection.
 func (r *request) step() (ended bool) {
-	start := time.Now()
-	if !r.wanted(start) {
+	if !r.beginTurn() {
 		r.release()
 		return true
 	}
 	reply, err := r.work()
-	took := time.Since(start)
-	r.session.worked += took
+	now := r.endTurn()
 	switch {
 	case err != nil && !errors.Is(err, errNoRoom):
 		r.session.park = false
@@ -74,10 +81,7 @@ func (r *request) step() (ended bool) {
 		}
 		r.finish(answered, reply)
 	default:
-		if age := start.Sub(r.arrival) + took; age >= max(r.reportAt, firstProgress) {
-			r.reportAt = age + progressEvery
-			r.hold(new(msg.Working))
-		}
+		r.report(now)
 		if err != nil {
 			time.AfterFunc(waitForRoom, func() { r.server.workers.add(r) })
 		}
@@ -85,6 +89,43 @@ func (r *request) step() (ended bool) {
 	}
 	r.release()
 	return true
+}
+
+// beginTurn reports whether the work is still wanted.
+func (r *request) beginTurn() bool {
+	r.began = time.Now()
+	return r.wanted(r.began)
+}
+
+func (r *request) endTurn() (now time.Time) {
+	now = time.Now()
+	r.session.worked += now.Sub(r.began)
+	return now
+}
+
+// report tells the gateway that the request is alive, if that is due.
+func (r *request) report(now time.Time) {
+	if age := now.Sub(r.arrival); age >= max(r.reportAt, firstProgress) {
+		r.reportAt = age + progressEvery
+		r.hold(new(msg.Working))
+	}
+}
+
+// pause is the query.Pause of the request's matches. It does in the middle of a
+// long step what is otherwise done between two.
+func (r *request) pause() error {
+	if r.over.Load() {
+		return errUnwanted
+	}
+	if time.Since(r.began) < turnTime {
+		return nil
+	}
+	r.report(r.endTurn())
+	r.id.conn.FlushNow()
+	if open := r.server.workers.giveWay(r); !r.beginTurn() || !open {
+		return errUnwanted
+	}
+	return nil
 }
 
 // work turns a panic into an error. Every search goes to every shard, so one
@@ -116,16 +157,16 @@ func (r *request) newJob() (Job, error) {
 		if err != nil {
 			return nil, err
 		}
-		return newScanJob(m, plan, r.session, r.server.aheads), nil
+		return newScanJob(m, plan, r.pause, r.session, r.server.aheads), nil
 	case *msg.Count:
 		plan, err := r.server.plans.get(m.Query)
 		if err != nil {
 			return nil, err
 		}
-		return newCountJob(m, plan, r.session, &r.server.largeCounts), nil
+		return newCountJob(m, plan.Pausing(r.pause), r.session, &r.server.largeCounts), nil
 	}
 	if jobs := r.server.config.Jobs; jobs != nil {
-		if job := jobs(r.message, r.session.snapshot, r.place); job != nil {
+		if job := jobs(r.message, r.session.snapshot, r.place, r.pause); job != nil {
 			return job, nil
 		}
 	}

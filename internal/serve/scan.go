@@ -8,6 +8,7 @@ import (
 	"github.com/shardlight/shardlight/internal/line"
 	"github.com/shardlight/shardlight/internal/merge"
 	"github.com/shardlight/shardlight/internal/msg"
+	"github.com/shardlight/shardlight/internal/query"
 	"github.com/shardlight/shardlight/internal/segment"
 )
 
@@ -36,6 +37,8 @@ type openScan struct {
 	at, end    line.Key // at is the watermark
 	holdsMatch bool     // the scanner stands on a line that has not been sent
 	lineBytes  int      // the mean of the last frame, or 0
+	// pause is that of whoever steps the scanner: the round, or an ahead.
+	pause query.Pause
 }
 
 // scanJob fills one frame. Jobs are pooled for the sake of their buffers.
@@ -43,6 +46,7 @@ type scanJob struct {
 	request  *msg.Scan
 	plan     *segment.Plan
 	session  *session
+	giveWay  query.Pause
 	reply    msg.Lines
 	lines    int
 	slice    time.Duration // what is left of it
@@ -53,15 +57,16 @@ type scanJob struct {
 var scanJobs = sync.Pool{New: func() any { return new(scanJob) }}
 
 // newScanJob goes on with the session's scan if it can. aheads has the node's places for them.
-func newScanJob(m *msg.Scan, plan *segment.Plan, s *session, aheads chan struct{}) *scanJob {
+func newScanJob(m *msg.Scan, plan *segment.Plan, pause query.Pause, s *session, aheads chan struct{}) *scanJob {
 	j := scanJobs.Get().(*scanJob)
-	j.request, j.plan, j.session, j.slice = m, plan, s, min(sliceTime+3*s.worked, maxSliceTime)
+	j.request, j.plan, j.giveWay, j.session, j.slice = m, plan, pause, s, min(sliceTime+3*s.worked, maxSliceTime)
 	order := merge.Order(m.Descending)
 	if o := s.scan; o == nil || o.query != m.Query || o.order != order || o.at != m.Start || order.Before(&o.end, &m.End) {
 		j.open(m.Start)
-	} else if scanner, plain := o.steps.(segment.Scanner); plain && !s.noAhead && !m.KeysOnly && m.Broad && m.Bytes >= aheadAfterBytes && o.lineBytes > 0 {
-		if a := startAhead(aheads, scanner, o.holdsMatch, m.Shard, o.lineBytes); a != nil {
-			o.steps, o.holdsMatch = a, false
+	} else if _, plain := o.steps.(segment.Scanner); plain {
+		o.pause = pause
+		if !s.noAhead && !m.KeysOnly && m.Broad && m.Bytes >= aheadAfterBytes && o.lineBytes > 0 {
+			o.startAhead(aheads, m.Shard)
 		}
 	}
 	return j
@@ -74,7 +79,9 @@ func (j *scanJob) open(at line.Key) {
 	if m.Descending {
 		keys = segment.Range{After: m.End, Before: at}
 	}
-	s.scan = &openScan{steps: s.snapshot.Scan(j.plan, keys, m.Descending), query: m.Query, order: merge.Order(m.Descending), at: at, end: m.End}
+	o := &openScan{query: m.Query, order: merge.Order(m.Descending), at: at, end: m.End, pause: j.giveWay}
+	o.steps = s.snapshot.Scan(j.plan.Pausing(func() error { return o.pause() }), keys, m.Descending)
+	s.scan = o
 }
 
 func (j *scanJob) Close() {

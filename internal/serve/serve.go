@@ -4,7 +4,8 @@
 // read barrier, takes a snapshot, and becomes a Job, which workers run a
 // millisecond at a time, narrow searches first. A scan replies once it has
 // spent its credit or its slice of time, so a node never works far ahead of a
-// gateway that has lost interest.
+// gateway that has lost interest. A match that takes far longer than a step
+// pauses, to let others run, and stops there once no reply is wanted.
 //
 // When a search may come back for more, its snapshot is parked for a moment,
 // which spares the next round the barrier. That is only a cache: it expires by
@@ -22,6 +23,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/line"
 	"github.com/shardlight/shardlight/internal/msg"
+	"github.com/shardlight/shardlight/internal/query"
 	"github.com/shardlight/shardlight/internal/replica"
 	"github.com/shardlight/shardlight/internal/store"
 	"github.com/shardlight/shardlight/internal/wire"
@@ -50,8 +52,8 @@ type Config struct {
 	Log      *slog.Logger
 	// Jobs starts the work of a request that is not a scan or a count, or
 	// returns nil if it does not know the request. The snapshot outlives the Job.
-	// The Place is set only for a msg.Tail.
-	Jobs func(msg.Request, *store.Snapshot, replica.Place) Job
+	// The Place is set only for a msg.Tail. A Job that matches lines must use the Pause.
+	Jobs func(msg.Request, *store.Snapshot, replica.Place, query.Pause) Job
 	// Relay, if set, takes the messages that are for the machine's other nodes.
 	Relay wire.Handler
 	Stall Stall

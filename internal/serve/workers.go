@@ -36,6 +36,10 @@ func (r *request) class() int {
 //
 // Waking a thread costs as much as a cheap request does. So requests that come
 // together get one worker, which calls for help only if they outlast a step.
+//
+// A step that cannot end soon, deep in a costly match, gives way instead. Its
+// goroutine starts another in its place, and waits in the queue with its request.
+// The worker that picks that request wakes it, and ends.
 type workers struct {
 	mu      sync.Mutex
 	called  sync.Cond
@@ -82,11 +86,40 @@ func (w *workers) call() {
 		w.called.Signal()
 		return
 	}
+	w.spawn(nil)
+}
+
+// spawn starts a worker, which begins with first if that is set.
+func (w *workers) spawn(first *request) {
 	w.wg.Go(func() {
-		for w.run(); w.wait(); {
-			w.run()
+		for w.run(first) && w.wait() {
+			first = nil
 		}
 	})
+}
+
+// giveWay lets others have their turns in the middle of r's step. It reports
+// false if the workers have been closed.
+func (w *workers) giveWay(r *request) bool {
+	r.resume = make(chan struct{})
+	next, crowded := w.next(r, true)
+	if rest(crowded); next != nil && next != r {
+		w.spawn(next)
+		<-r.resume
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	r.resume = nil
+	return !w.closed
+}
+
+// wake lets r's step go on, if it gave way, and reports whether it had.
+func (r *request) wake() bool {
+	resume := r.resume
+	if resume != nil {
+		close(resume)
+	}
+	return resume != nil
 }
 
 // wait follows run, and reports whether there is more to do.
@@ -104,9 +137,15 @@ func (w *workers) wait() bool {
 
 // run works until the queues are empty. A reply waits for one step of the next
 // request if that is new, and from the same gateway, to share a packet with it.
-func (w *workers) run() {
-	rested := time.Now()
-	for r, _ := w.next(nil, false); r != nil; {
+// It reports false if it has left its place to a step that gave way.
+func (w *workers) run(r *request) bool {
+	if r == nil {
+		r, _ = w.next(nil, false)
+	}
+	for rested := time.Now(); r != nil; {
+		if r.wake() {
+			return false
+		}
 		conn := r.id.conn
 		if r.step() {
 			r = nil
@@ -117,12 +156,11 @@ func (w *workers) run() {
 			conn.FlushNow()
 		}
 		if long {
-			if crowded {
-				time.Sleep(time.Microsecond)
-			}
+			rest(crowded)
 			rested = time.Now()
 		}
 	}
+	return true
 }
 
 // restEvery is how often a worker sleeps when all are busy. While every
@@ -130,11 +168,17 @@ func (w *workers) run() {
 // search would wait that long twice: to arrive, and for its barrier.
 const restEvery = time.Millisecond
 
+func rest(crowded bool) {
+	if crowded {
+		time.Sleep(time.Microsecond)
+	}
+}
+
 // next puts back an unfinished request, if any, and picks the one to run.
 func (w *workers) next(unfinished *request, help bool) (r *request, crowded bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if unfinished != nil {
+	if unfinished != nil && (!w.closed || unfinished.resume == nil) { // one that gives way too late ends itself
 		w.push(unfinished)
 	}
 	pick := -1
@@ -163,6 +207,9 @@ func (w *workers) next(unfinished *request, help bool) (r *request, crowded bool
 func (w *workers) close() {
 	w.mu.Lock()
 	w.closed = true
+	for class, queue := range w.queues {
+		w.queues[class] = slices.DeleteFunc(queue, (*request).wake)
+	}
 	w.called.Broadcast()
 	w.mu.Unlock()
 	w.wg.Wait()

@@ -11,6 +11,7 @@ import (
 	"io"
 	"math"
 	"math/bits"
+	"slices"
 
 	"github.com/shardlight/shardlight/internal/query"
 	"github.com/shardlight/shardlight/internal/segment/codec"
@@ -104,6 +105,18 @@ func NewTest(n *query.Node) *Test {
 		return nil
 	}
 	return t
+}
+
+// Reads returns the most buckets that Passes can read.
+func (t *Test) Reads() int {
+	if t == nil {
+		return 0
+	}
+	n := len(t.keys)
+	for _, sub := range slices.Concat(t.all, t.any) {
+		n += sub.Reads()
+	}
+	return n
 }
 
 // Stored is a filter in a file.

@@ -57,7 +57,7 @@ func allHold(equalities []equality, cells *block.Cells, i int) bool {
 // matches, then so does every value of the pattern that has these cells.
 func (l *leaf) matchesWith(p pattern.Pattern, equalities []equality) bool {
 	if len(equalities) == 0 && l.filler == pattern.Filler {
-		return l.MatchValue(p.Text())
+		return l.matches(p.Text())
 	}
 	w, text, from := l.witness[:0], p.Text(), 0
 	for slot := range p.Slots() {
@@ -70,7 +70,7 @@ func (l *leaf) matchesWith(p pattern.Pattern, equalities []equality) bool {
 		}
 	}
 	l.witness = append(w, text[from:]...)
-	return l.MatchValue(block.AsString(l.witness))
+	return l.matches(block.AsString(l.witness))
 }
 
 // judgeText tries each way to lay the leaf's text over the pattern's slots.
@@ -85,6 +85,7 @@ func (l *leaf) judgeText(p pattern.Pattern) verdict {
 			if at > 0 && !mayEndWith(before, l.folded[at-1]) {
 				continue
 			}
+			l.spend(len(l.folded) - at)
 			start := len(l.options)
 			if l.align(p, slot, l.folded[at:]) && l.matchesWith(p, l.options[start:]) {
 				options = append(options, l.options[start:])

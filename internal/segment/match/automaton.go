@@ -5,6 +5,9 @@ import (
 	"regexp/syntax"
 	"slices"
 	"unicode/utf8"
+
+	"github.com/shardlight/shardlight/internal/query"
+	"github.com/shardlight/shardlight/internal/segment/block"
 )
 
 // state is a state of an automaton. The first few never change again.
@@ -27,6 +30,7 @@ const (
 // here, as it cannot stop in the middle of a value and say where it stands.
 type automaton struct {
 	program *syntax.Prog
+	meter   *query.Meter
 	states  []threads
 	numbers map[string]state
 	ascii   [][utf8.RuneSelf]state
@@ -43,21 +47,23 @@ type automaton struct {
 	live, lists []state
 	hops        []hop
 	seen        []bool
-	stack       []uint32
+	stack, next []uint32
 	key         []byte
 }
 
 // threads is what a state stands for.
 type threads struct {
-	pcs []uint32
+	// gaps has the distances between their instructions, as varints. An automaton
+	// can have millions, and each paused match has its own.
+	gaps []byte
 	// previous stands in for the last character, as far as ^, $ and \b care.
 	previous rune
 	atEnd    state
 }
 
 // newAutomaton returns one that always overflows if it cannot compile expression.
-func newAutomaton(expression string) *automaton {
-	a := &automaton{numbers: map[string]state{}, wide: map[uint64]state{}, closures: map[closureKey][]state{}}
+func newAutomaton(expression string, meter *query.Meter) *automaton {
+	a := &automaton{meter: meter, numbers: map[string]state{}, wide: map[uint64]state{}, closures: map[closureKey][]state{}}
 	a.states, a.ascii = make([]threads, initial+1, 16), make([][utf8.RuneSelf]state, initial+1, 16)
 	a.states[initial].previous = -1
 	if tree, err := syntax.Parse(expression, syntax.Perl); err == nil {
@@ -115,10 +121,15 @@ func (a *automaton) advance(s state, r rune) state {
 	if a.program == nil {
 		return overflowed
 	}
+	a.meter.Spend(len(a.program.Inst))
 	context := syntax.EmptyOpContext(a.states[s].previous, r)
 	a.seen = append(a.seen[:0], make([]bool, len(a.program.Inst))...)
-	a.stack = append(append(a.stack[:0], a.states[s].pcs...), uint32(a.program.Start))
-	var next []uint32
+	a.stack, a.next = append(a.stack[:0], uint32(a.program.Start)), a.next[:0]
+	for gaps, pc := a.states[s].gaps, uint32(0); len(gaps) > 0; {
+		gap, size := binary.Uvarint(gaps)
+		gaps, pc = gaps[size:], pc+uint32(gap)
+		a.stack = append(a.stack, pc)
+	}
 	for len(a.stack) > 0 {
 		pc := a.stack[len(a.stack)-1]
 		if a.stack = a.stack[:len(a.stack)-1]; a.seen[pc] {
@@ -138,14 +149,14 @@ func (a *automaton) advance(s state, r rune) state {
 			}
 		case syntax.InstRune, syntax.InstRune1, syntax.InstRuneAny, syntax.InstRuneAnyNotNL:
 			if r >= 0 && inst.MatchRune(r) {
-				next = append(next, inst.Out)
+				a.next = append(a.next, inst.Out)
 			}
 		}
 	}
 	if r < 0 {
 		return rejected
 	}
-	return a.stateOf(next, r)
+	return a.stateOf(a.next, r)
 }
 
 func (a *automaton) stateOf(pcs []uint32, previous rune) state {
@@ -155,10 +166,10 @@ func (a *automaton) stateOf(pcs []uint32, previous rune) state {
 		previous = ' '
 	}
 	slices.Sort(pcs)
-	pcs = slices.Compact(pcs)
 	a.key = append(a.key[:0], byte(previous))
-	for _, pc := range pcs {
-		a.key = binary.AppendUvarint(a.key, uint64(pc))
+	last := uint32(0)
+	for _, pc := range slices.Compact(pcs) {
+		a.key, last = binary.AppendUvarint(a.key, uint64(pc-last)), pc
 	}
 	if s, ok := a.numbers[string(a.key)]; ok {
 		return s
@@ -166,8 +177,8 @@ func (a *automaton) stateOf(pcs []uint32, previous rune) state {
 	if len(a.states) == maxStates {
 		return overflowed
 	}
-	s := state(len(a.states))
-	a.states, a.ascii = append(a.states, threads{pcs: pcs, previous: previous}), append(a.ascii, [utf8.RuneSelf]state{})
-	a.numbers[string(a.key)] = s
+	s, key := state(len(a.states)), slices.Clone(a.key)
+	a.states, a.ascii = append(a.states, threads{gaps: key[1:], previous: previous}), append(a.ascii, [utf8.RuneSelf]state{})
+	a.numbers[block.AsString(key)] = s
 	return s
 }

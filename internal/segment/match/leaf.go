@@ -102,6 +102,11 @@ func (l *leaf) cost() int {
 	return cost
 }
 
+// spend counts work. Every loop whose length a query or a line can set must do so.
+func (l *leaf) spend(work int) { l.matcher.meter.Spend(work) }
+
+func (l *leaf) matches(value string) bool { return l.MatchMetered(value, &l.matcher.meter) }
+
 func (l *leaf) rule(v verdict) *rule { return &l.rules[v-firstRule] }
 
 // recentRules is how far back a new rule is compared with others.
@@ -134,13 +139,14 @@ func verdictOf(matches bool) verdict {
 }
 
 func (l *leaf) judge(p pattern.Pattern) verdict {
+	l.spend(len(p))
 	switch {
 	case l.Op == query.Present:
 		return always
 	case l.Op == query.Regexp:
 		return l.judgeByAutomaton(p)
 	case p.Slots() == 0:
-		return verdictOf(l.MatchValue(p.Text()))
+		return verdictOf(l.matches(p.Text()))
 	case l.Op == query.Exact:
 		return l.judgeExact(p)
 	case l.Op == query.Compare && isBareNumber(p):
@@ -166,7 +172,7 @@ func isBareNumber(p pattern.Pattern) bool {
 // matchNumber tests a value that is just this Number cell.
 func (l *leaf) matchNumber(cell uint64) bool {
 	l.witness = pattern.Number.Append(l.witness[:0], cell)
-	return l.MatchValue(block.AsString(l.witness))
+	return l.matches(block.AsString(l.witness))
 }
 
 // judgeByAutomaton serves the leaves that can match part of a slot.
@@ -175,7 +181,7 @@ func (l *leaf) judgeByAutomaton(p pattern.Pattern) verdict {
 		l.prepareAutomaton()
 	}
 	// Long text has a crowded sketch, and is quicker searched than walked.
-	if l.fragment != nil && len(p) > 128 && p.OnlyNumbers() && !l.fragment.MatchValue(p.Text()) {
+	if l.fragment != nil && len(p) > 128 && p.OnlyNumbers() && !l.fragment.MatchMetered(p.Text(), &l.matcher.meter) {
 		return never
 	}
 	w, state := l.automaton.plan(p)
@@ -185,7 +191,7 @@ func (l *leaf) judgeByAutomaton(p pattern.Pattern) verdict {
 	case state != overflowed && (state != accepted || l.automatonIsExact):
 		return verdictOf(state == accepted)
 	case p.Slots() == 0:
-		return verdictOf(l.MatchValue(p.Text()))
+		return verdictOf(l.matches(p.Text()))
 	}
 	return rendered
 }
@@ -212,5 +218,5 @@ func (l *leaf) prepareAutomaton() {
 	case l.Op == query.Prefix && l.Value != "" && strings.IndexByte(alphabets[wordAlphabet], l.Value[0]) >= 0:
 		expression = `(?:^|[^0-9A-Za-z]|\x1b\[[0-?]*[@-~])` + expression
 	}
-	l.automaton = newAutomaton(expression)
+	l.automaton = newAutomaton(expression, &l.matcher.meter)
 }

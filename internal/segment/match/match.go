@@ -25,6 +25,7 @@ type Matcher struct {
 	root *node
 	// These count what its leaves have taken, as a query may have a thousand.
 	sieves, lasting int
+	meter           query.Meter
 }
 
 type node struct {
@@ -76,14 +77,17 @@ type run struct {
 var runs = sync.Pool{New: func() any { return new(run) }}
 
 // Match returns the places of the matching lines, in set's memory if it is
-// large enough, and whether there are any.
-func (m *Matcher) Match(v block.View, set rowset.Set) (matches rowset.Set, found bool, err error) {
+// large enough, and whether there are any. A long match calls pause, if that
+// is set. After an error the Matcher must not be used again.
+func (m *Matcher) Match(v block.View, set rowset.Set, pause query.Pause) (matches rowset.Set, found bool, err error) {
+	defer query.Catch(&err)
+	m.meter = query.Meter{Pause: pause}
 	r := runs.Get().(*run)
 	r.View = v
 	set = set.Reset(v.Lines)
 	set.AddRange(0, v.Lines)
 	found, err = r.narrow(m.root, set)
-	r.View, r.sketches, r.verdicts = block.View{}, nil, nil
+	r.View, r.sketches, r.verdicts, m.meter.Pause = block.View{}, nil, nil, nil
 	runs.Put(r)
 	return set, found && v.Lines > 0, err
 }
@@ -151,6 +155,7 @@ func (r *run) matchLeaf(l *leaf, live, out rowset.Set) error {
 		r.probed = r.probed.Reset(r.Lines)
 	}
 	r.prepareVerdicts(l, name)
+	l.spend(r.Lines/64 + len(r.Commons) + len(r.Parts))
 	sketches := r.sketches
 	if err := r.matchCommons(l, name, out); err != nil {
 		return err
@@ -164,6 +169,7 @@ func (r *run) matchLeaf(l *leaf, live, out rowset.Set) error {
 		if !live.AnyIn(int(g.Start), int(g.End)) {
 			continue
 		}
+		l.spend(int(g.End - g.Start))
 		err := r.LoadChoices(p)
 		if err != nil {
 			return err

@@ -54,6 +54,7 @@ func (r *run) matchPart(l *leaf, p *block.Part, live, out rowset.Set) error {
 			r.matchEach(l, v, p, &cells, start, live, out)
 		default:
 			for _, equalities := range l.rule(v).options {
+				l.spend(cells.Lines)
 				r.compare(&cells, equalities, v, start, live, out)
 			}
 		}
@@ -68,6 +69,7 @@ func (r *run) matchLine(l *leaf, v verdict, p *block.Part, cells *block.Cells, i
 	case v == bareNumber:
 		return l.matchNumber(cells.Get(1, i))
 	case v >= firstRule && l.rule(v).walk == nil:
+		l.spend(len(l.rule(v).options))
 		return l.rule(v).holds(cells, i)
 	case v >= firstRule:
 		if state := l.rule(v).walk.run(l.automaton, cells, i); state != overflowed && (state != accepted || l.automatonIsExact) {
@@ -75,7 +77,7 @@ func (r *run) matchLine(l *leaf, v verdict, p *block.Part, cells *block.Cells, i
 		}
 	}
 	r.reader.Reset()
-	return l.MatchValue(r.reader.Value(&r.View, p, cells, i))
+	return l.matches(r.reader.Value(&r.View, p, cells, i))
 }
 
 // matchChoices adds the lines whose patterns always match.

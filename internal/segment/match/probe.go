@@ -91,5 +91,6 @@ func (r *run) probePart(l *leaf, part int, live, out rowset.Set) error {
 // mayBeInText reports whether p could match with no cell that a probe finds.
 func (l *leaf) mayBeInText(p pattern.Pattern) bool {
 	text := p.Text()
+	l.spend(len(text))
 	return strings.Contains(text, l.probedDigits) || strings.Contains(text, "\u212a") || strings.Contains(text, "\u017f")
 }

@@ -73,6 +73,7 @@ type hop struct {
 // the final state that they all reach.
 func (a *automaton) plan(p pattern.Pattern) (*walk, state) {
 	overText := func(s state, literal int) state {
+		a.meter.Spend(maxSpread + len(p.Literal(literal)))
 		if s = a.run(s, p.Literal(literal)); literal == p.Slots() {
 			return a.step(s, -1)
 		}
@@ -122,6 +123,7 @@ func (a *automaton) plan(p pattern.Pattern) (*walk, state) {
 func (a *automaton) prune(hops []hop) {
 	for n := len(hops) - 1; n >= 0; n-- {
 		for i, s := range hops[n].to {
+			a.meter.Spend(maxSpread)
 			if s >= initial && (n == len(hops)-1 || !slices.ContainsFunc(a.reach(s, hops[n+1].kind), func(s state) bool { return hops[n+1].after(s) != rejected })) {
 				hops[n].to[i] = rejected
 			}
@@ -200,6 +202,7 @@ func (a *automaton) overHex(s state, kind pattern.Kind, cell uint64) state {
 
 // run returns accepted if line i's value has a match.
 func (w *walk) run(a *automaton, cells *block.Cells, i int) state {
+	a.meter.Spend(len(w.hops))
 	s := w.start
 	for n := range w.hops {
 		h := &w.hops[n]

@@ -47,3 +47,14 @@ held to 1.5 GiB. Our limits had counted buckets, and not bytes. The fault tool's
 
 One run each, on three nodes: the 811 MB now arrive whole in 1.5 s, from a gateway that stays at 190 MB, and are cut at 490 ms of a 500 ms deadline. None of the 36 is late.
 A count of under about 4 ms of work never looks at the clock, so a gateway that wakes late does not throw a histogram away.
+
+The nodes had the same blind spot. On 400,000 different messages of 4 KB, one `count by=message` took all three replicas past 6 GB, since it was hedged.
+
+| A node's count, one run each | Peak of the largest node | Time |
+| --- | --- | --- |
+| bounded by cells alone | 12,424 MiB | 7 to 24 s |
+| also by bytes, with each long value held once | 700 MiB | 4 to 6 s |
+| **and a block is halved until a piece spells under 16 MiB** | 207 MiB | 6 to 8 s |
+
+The second row surprised us: a block is at most 6 MiB, but stores shared text once, so its values can be any size. Halving wastes the pieces that prove too large, and
+only such blocks pay. Pruning more often loosens `unlisted_at_most`, here from 2 to about 100.

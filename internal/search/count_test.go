@@ -87,6 +87,28 @@ func TestCountWithMoreCellsThanANodeHolds(t *testing.T) {
 	}
 }
 
+// A node would have to hold 60 MB of values, and could not send 30.
+func TestCountByLongValues(t *testing.T) {
+	t.Parallel()
+	for _, n := range []int{3000, 6000} {
+		r := newRig(t, rigConfig{shards: 1})
+		values := make([]string, n)
+		for i := range values {
+			if values[i] = fmt.Sprint(i); i%100 == 0 {
+				values[i] = "z common"
+			}
+			values[i] += strings.Repeat(" long", 2000)
+		}
+		for chunk := range slices.Chunk(values, 100) {
+			r.saveValues(0, chunk)
+		}
+		c := r.count("by", "v")
+		if r.checkByValue(c); *c.Buckets[0].Value != values[0] {
+			t.Errorf("the largest of %d has %d lines", n, c.Buckets[0].Count)
+		}
+	}
+}
+
 func TestDivertedBatchCountsWhileItsHomeIsMissing(t *testing.T) {
 	r := newRig(t, rigConfig{shards: 3})
 	r.save([]line.Record{{Time: at(1), Message: "a"}, {Time: at(2), Message: "b"}}, 0, 0, 1, 2)

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"errors"
 	"slices"
 	"sync"
 
@@ -13,6 +14,9 @@ import (
 	"github.com/shardlight/shardlight/internal/segment/tally"
 )
 
+// maxStepBytes bounds the values that one step of a count spells out. It is many times the longest line.
+const maxStepBytes = 16 << 20
+
 // counter takes the blocks of a source one at a time.
 type counter struct {
 	plan   *Plan
@@ -20,6 +24,9 @@ type counter struct {
 	spec   tally.Spec
 	key    memo.Key // of a block's counts
 	blocks []blockRef
+	// pieces are the matches left in view, a block whose values were too long for one step.
+	pieces []rowset.Set
+	view   block.View
 	*countBuffers
 }
 
@@ -35,7 +42,7 @@ var countBufferPool = sync.Pool{New: func() any { return new(countBuffers) }}
 func (l *blockList) Count(p *Plan, from, to int64, c *Counts) Counter {
 	key := xxh3.HashString128Seed(c.By, p.key.Hi+uint64(c.Step))
 	key.Lo ^= p.key.Lo
-	return &counter{plan: p, counts: c, spec: tally.Spec{From: from, To: to, Step: c.Step, By: c.By}, key: key, blocks: l.blocks}
+	return &counter{plan: p, counts: c, spec: tally.Spec{From: from, To: to, Step: c.Step, By: c.By, MaxBytes: maxStepBytes}, key: key, blocks: l.blocks}
 }
 
 func (n *counter) Close() {}
@@ -46,6 +53,9 @@ func (n *counter) Next() (done bool, err error) {
 		countBufferPool.Put(n.countBuffers)
 		n.countBuffers = nil
 	}()
+	if len(n.pieces) > 0 {
+		return false, n.countPiece()
+	}
 	for skips := 0; skips < n.plan.skips && len(n.blocks) > 0; {
 		b := &n.blocks[0]
 		if n.blocks = n.blocks[1:]; b.MaxTime < n.spec.From || b.MinTime >= n.spec.To || b.Lines == 0 {
@@ -60,7 +70,7 @@ func (n *counter) Next() (done bool, err error) {
 			err = n.count(b)
 		}
 		if ok || err != nil {
-			return err == nil && len(n.blocks) == 0, err
+			return err == nil && len(n.blocks)+len(n.pieces) == 0, err
 		}
 		skips++
 	}
@@ -79,11 +89,11 @@ func (n *counter) count(b *blockRef) error {
 		if cells, err = n.search(b); err != nil {
 			return err
 		}
-		if bytes := cells.Bytes(); remembered.Takes(bytes) {
+		if bytes := cells.Bytes(); len(n.pieces) == 0 && remembered.Takes(bytes) {
 			remembered.Put(key, slices.Clone(cells), bytes)
 		}
 	}
-	cells.AddTo(&n.counts.Buckets)
+	n.counts.add(cells)
 	return nil
 }
 
@@ -107,7 +117,34 @@ func (n *counter) search(b *blockRef) (tally.Cells, error) {
 			}
 		}
 	}
-	return n.tally.Count(v, n.matches, &n.spec)
+	return n.countOrSplit(v, n.matches)
+}
+
+// countOrSplit counts the set, or else leaves its halves as pieces.
+func (n *counter) countOrSplit(v block.View, set rowset.Set) (tally.Cells, error) {
+	cells, err := n.tally.Count(v, set, &n.spec)
+	if !errors.Is(err, tally.ErrTooLong) {
+		return cells, err
+	}
+	places := set.AppendTo(nil)
+	for half := range slices.Chunk(places, (len(places)+1)/2) {
+		piece := rowset.Set(nil).Reset(v.Lines)
+		for _, place := range half {
+			piece.Add(int(place))
+		}
+		n.view, n.pieces = v, append(n.pieces, piece)
+	}
+	return nil, nil
+}
+
+func (n *counter) countPiece() error {
+	piece := n.pieces[len(n.pieces)-1]
+	n.pieces = n.pieces[:len(n.pieces)-1]
+	cells, err := n.countOrSplit(n.view, piece)
+	if n.counts.add(cells); len(n.pieces) == 0 {
+		n.view = block.View{}
+	}
+	return err
 }
 
 // countDiverted counts one batch's matches apart, and takes them out of n.matches.
@@ -125,7 +162,9 @@ func (n *counter) countDiverted(v block.View, batch int) error {
 	}
 	n.matches.Drop(n.batch)
 	d := DivertedCounts{BatchRef: v.Headers[batch].BatchRef, Home: v.Headers[batch].Home}
-	cells, err := n.tally.Count(v, n.batch, &n.spec)
+	whole := n.spec
+	whole.MaxBytes = 0 // a batch is no larger than a request
+	cells, err := n.tally.Count(v, n.batch, &whole)
 	if len(cells) == 0 {
 		return err
 	}

@@ -12,7 +12,6 @@ package segment
 import (
 	"github.com/shardlight/shardlight/internal/line"
 	"github.com/shardlight/shardlight/internal/segment/codec"
-	"github.com/shardlight/shardlight/internal/segment/tally"
 )
 
 // ErrCorrupt is wrapped by every error that reports damaged bytes.
@@ -98,24 +97,4 @@ type Counter interface {
 	// For the rest, see Plan.Pausing.
 	Next() (done bool, err error)
 	Close()
-}
-
-// Bucket names one cell of a count.
-type Bucket = tally.Bucket
-
-// Counts gathers one count over any number of Sources.
-type Counts struct {
-	Step int64  // nanoseconds, aligned to the Unix epoch; 0 for none
-	By   string // a field's name, "message", or empty for none
-	// Buckets leaves out diverted batches. It is nil until there is a match.
-	Buckets map[Bucket]uint64
-	// Diverted lists the diverted batches that have matches.
-	Diverted []DivertedCounts
-}
-
-// DivertedCounts is the share of a count that lies in one diverted batch.
-type DivertedCounts struct {
-	line.BatchRef
-	Home    line.ShardID
-	Buckets map[Bucket]uint64
 }

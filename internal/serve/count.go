@@ -3,7 +3,6 @@ package serve
 import (
 	"cmp"
 	"errors"
-	"maps"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -16,9 +15,9 @@ import (
 )
 
 const (
-	// maxCells bounds a count's memory, to about 50 MB. Past it the rarer half
-	// of the values is dropped, and the reply owns up to that in its Slack.
-	maxCells = 2 * msg.MaxCountSteps
+	// maxCells, at about cellBytes each, and maxLongBytes of long values bound a count's memory.
+	// Past either the rarer half of the values is dropped, and the reply owns up to that in its Slack.
+	maxCells, cellBytes, maxLongBytes = 2 * msg.MaxCountSteps, 128, maxCountBytes
 	// A count of over largeCells needs one of a node's maxLargeCounts places, so
 	// that together they are bounded too. One that finds none drops what it has,
 	// and looks again after waitForRoom.
@@ -46,7 +45,7 @@ type countJob struct {
 	counter        segment.Counter // nil once it has finished
 	only           map[string]bool
 	prefix         string // folded
-	sifted         int    // cells that the last sift left
+	sifted         int    // the size that the last sift left
 	checked        int    // of request.Holds
 	reply          msg.Counts
 }
@@ -69,6 +68,9 @@ func (j *countJob) begin() {
 	j.counts, j.reply, j.sifted = segment.Counts{Step: j.request.Step, By: j.request.By}, msg.Counts{}, 0
 	j.counter = j.session.snapshot.Count(j.plan, j.request.From, j.request.To, &j.counts)
 }
+
+// size is the count's memory, in cells.
+func (j *countJob) size() int { return len(j.counts.Buckets) + j.counts.LongBytes/cellBytes }
 
 // grow takes a place among the large counts, if one is free.
 func (j *countJob) grow() bool {
@@ -110,16 +112,16 @@ func (j *countJob) Step() (msg.Reply, error) {
 			if err != nil {
 				return nil, err
 			}
-			if done || len(j.counts.Buckets) > 2*j.sifted+siftCells {
+			if done || j.size() > 2*j.sifted+siftCells {
 				j.sift()
 			}
-			if len(j.counts.Buckets) > largeCells && !j.large && !j.grow() {
+			if j.size() > largeCells && !j.large && !j.grow() {
 				j.begin()
 				return nil, errNoRoom
 			}
 			if done {
 				j.closeCounter()
-			} else if len(j.counts.Buckets) > maxCells && !j.prune() {
+			} else if (len(j.counts.Buckets) > maxCells || j.counts.LongBytes > maxLongBytes) && !j.prune() {
 				return &msg.Counts{TooManySteps: true}, nil
 			}
 		case j.checked < len(j.request.Holds):
@@ -157,7 +159,7 @@ func (j *countJob) sift() {
 	if j.prefix == "" && j.only == nil {
 		return
 	}
-	maps.DeleteFunc(j.counts.Buckets, func(b segment.Bucket, count uint64) bool {
+	j.counts.Drop(func(b segment.Bucket, count uint64) bool {
 		if !j.admits(b) {
 			return true
 		}
@@ -167,7 +169,7 @@ func (j *countJob) sift() {
 		}
 		return unwanted
 	})
-	j.sifted = len(j.counts.Buckets)
+	j.sifted = j.size()
 }
 
 // rows groups by value the buckets that the request's Prefix admits.
@@ -213,13 +215,13 @@ func compareRows(a, b *row) int {
 	return strings.Compare(a.value, b.value)
 }
 
-// prune drops values until at most half of maxCells are left. It reports false
+// prune drops values until at most half of each bound is left. It reports false
 // if the steps alone are too many.
 func (j *countJob) prune() bool {
 	j.sift()
-	kept, cells := map[string]bool{}, 0
+	kept, cells, bytes := map[string]bool{}, 0, 0
 	for _, r := range rank.Sorted(j.rows(j.counts.Buckets), compareRows) {
-		if cells += len(r.cells); cells <= maxCells/2 {
+		if cells, bytes = cells+len(r.cells), bytes+len(r.value); cells <= maxCells/2 && bytes <= maxLongBytes/2 {
 			if r.present {
 				kept[r.value] = true
 			}
@@ -231,14 +233,14 @@ func (j *countJob) prune() bool {
 		j.reply.Slack += r.total
 		break
 	}
-	maps.DeleteFunc(j.counts.Buckets, func(b segment.Bucket, count uint64) bool {
+	j.counts.Drop(func(b segment.Bucket, count uint64) bool {
 		dropped := !b.Absent && !kept[b.Value]
 		if dropped {
 			j.reply.Total += count
 		}
 		return dropped
 	})
-	j.sifted = len(j.counts.Buckets)
+	j.sifted = j.size()
 	return true
 }
 
@@ -274,7 +276,7 @@ func (j *countJob) finish() (msg.Reply, error) {
 // cut keeps the largest rows that fit the credit, and at least one value.
 func (j *countJob) cut(rows []row) {
 	reply := &j.reply
-	if reply.Slack == 0 {
+	if reply.Slack == 0 && len(reply.Table) <= maxCountBytes {
 		reply.NeedBytes = len(reply.Table)
 	}
 	reply.Table = reply.Table[:0]

@@ -94,7 +94,9 @@ func (t *Tally) countPart(p *block.Part, start, end int) error {
 			v.cell = cells.Get(1, place-start)
 		} else if p.Slots > 1 {
 			t.reader.Reset()
-			v = t.number(t.reader.Value(&t.View, p, &cells, place-start))
+			if v = t.number(t.reader.Value(&t.View, p, &cells, place-start)); t.tooLong() {
+				return ErrTooLong
+			}
 		}
 		t.countLine(v, place)
 	}
@@ -145,7 +147,7 @@ func (t *Tally) number(text string) value {
 			t.numbers = map[string]uint64{}
 		}
 		n, t.spelled = uint64(len(t.spelled)), append(t.spelled, strings.Clone(text))
-		t.numbers[t.spelled[n]] = n
+		t.numbers[t.spelled[n]], t.bytes = n, t.bytes+len(text)
 	}
 	return value{pattern: spelled, cell: n}
 }

@@ -3,9 +3,9 @@
 package tally
 
 import (
+	"errors"
 	"math"
 	"math/bits"
-	"strings"
 
 	"github.com/shardlight/shardlight/internal/segment/block"
 	"github.com/shardlight/shardlight/internal/segment/rowset"
@@ -58,7 +58,14 @@ type Spec struct {
 	From, To int64
 	Step     int64  // nanoseconds, aligned to the Unix epoch; 0 for none
 	By       string // a field's name, "message", or empty for none
+	// MaxBytes, if set, bounds the values' text. A block keeps once what long lines share, and a count does not.
+	MaxBytes int
 }
+
+// ErrTooLong means that the values would pass Spec.MaxBytes.
+var ErrTooLong = errors.New("the values are too long to count at once")
+
+func (t *Tally) tooLong() bool { return t.spec.MaxBytes > 0 && t.bytes > t.spec.MaxBytes }
 
 // step is a stretch of time whose lines all count alike.
 type step struct {
@@ -128,6 +135,7 @@ type Tally struct {
 	numbers        map[string]uint64 // the inverse of spelled
 	reader         block.Reader
 	text           []byte
+	bytes          int // of the values that have been spelled
 }
 
 // Count counts the lines of set. The list is valid until the next call.
@@ -136,7 +144,7 @@ func (t *Tally) Count(v block.View, set rowset.Set, spec *Spec) (_ Cells, err er
 	defer func() { t.View, t.spec, t.set, t.rows = block.View{}, nil, nil, nil }()
 	t.table.reset()
 	clear(t.numbers)
-	t.cells, t.spelled = t.cells[:0], t.spelled[:0]
+	t.cells, t.spelled, t.bytes = t.cells[:0], t.spelled[:0], 0
 	if t.step.has(v.MaxTime) {
 		err = t.countSet()
 	} else {
@@ -148,6 +156,9 @@ func (t *Tally) Count(v block.View, set rowset.Set, spec *Spec) (_ Cells, err er
 	for _, at := range t.table.used {
 		e := &t.table.entries[at]
 		t.cells = append(t.cells, Cell{Bucket{Time: e.time, Value: t.spell(e.value), Absent: e.pattern == absent}, int(e.lines)})
+		if t.tooLong() {
+			return nil, ErrTooLong
+		}
 	}
 	return t.cells, nil
 }
@@ -172,11 +183,10 @@ func (t *Tally) spell(v value) string {
 	case spelled:
 		return t.spelled[v.cell]
 	}
-	if p := t.Pattern(v.pattern); p.Slots() > 0 {
-		t.text = p.Render(t.text[:0], []uint64{v.cell})
-		return string(t.text)
-	}
-	return strings.Clone(t.Pattern(v.pattern).Text())
+	p := t.Pattern(v.pattern)
+	t.text = p.Render(t.text[:0], []uint64{v.cell}[:p.Slots()])
+	t.bytes += len(t.text)
+	return string(t.text)
 }
 
 // add counts lines of the current step.

@@ -99,3 +99,17 @@ func TestReadingAheadChangesNoByte(t *testing.T) {
 		}
 	}
 }
+
+// One line takes far longer than maxRunTime to match.
+func TestACostlyMatchInAnAheadChangesNoByte(t *testing.T) {
+	st := streamStore(t, 149)
+	m := msg.Scan{
+		Ask: msg.Ask{Broad: true}, Query: `/^line 149 7 .*[a-z ]{1000}[a-z ]{900}$|\d$/`, Start: line.FirstKey(0), End: line.LastKey(2 * streamLines),
+		Lines: 1000, Bytes: aheadAfterBytes, Keep: true,
+	}
+	got, used, gaveUp := stream(t, st, m, make(chan struct{}, 1))
+	if want, _, _ := stream(t, st, m, nil); !bytes.Equal(got, want) || !bytes.Contains(got, []byte("line 149 7 ")) || !used {
+		t.Errorf("%d bytes, and %d without reading ahead; used %v", len(got), len(want), used)
+	}
+	t.Logf("gave up: %v", gaveUp)
+}

@@ -73,8 +73,9 @@ type hop struct {
 // the final state that they all reach.
 func (a *automaton) plan(p pattern.Pattern) (*walk, state) {
 	overText := func(s state, literal int) state {
-		a.meter.Spend(maxSpread + len(p.Literal(literal)))
-		if s = a.run(s, p.Literal(literal)); literal == p.Slots() {
+		text := p.Literal(literal)
+		a.meter.Spend(maxSpread + len(text))
+		if s = a.run(s, text); literal == p.Slots() {
 			return a.step(s, -1)
 		}
 		return s

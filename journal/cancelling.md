@@ -32,6 +32,10 @@ Each waiting match has its own automaton, whose states could hold over 10 MB. A 
 770 MiB under 64 queries, but would have sent `/.{1000}/` to package regexp. The states are now stored as gaps, at about a
 byte a thread, with no new cap, for 860 to 980 MiB.
 
+That left no bound on the number waiting, since a long search gives up its seat at the gateway. So a node has 64 places for them. A step that finds none
+keeps its worker, as all did before, and is refused after 128 more pauses. Refusing at once would also hit ordinary steps, which pass 4 ms when a node is short of processors.
+With 400 costly counts at once the nodes peaked at 955 MiB. The same caller's plain searches were busy for 10 s, partial for 10 s more, and then complete.
+
 ## Results
 
 Three nodes and a gateway shared 8 cores of a busy AMD EPYC, with the 7,500 lines. The costly queries all differ, half are

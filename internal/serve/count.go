@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/msg"
@@ -39,7 +38,7 @@ type countJob struct {
 	session *session
 	plan    *segment.Plan
 	// largeCounts is the node's. large is set while this job is among them, and waiting until it can be.
-	largeCounts    *atomic.Int32
+	largeCounts    *places
 	large, waiting bool
 	counts         segment.Counts
 	counter        segment.Counter // nil once it has finished
@@ -50,7 +49,7 @@ type countJob struct {
 	reply          msg.Counts
 }
 
-func newCountJob(m *msg.Count, plan *segment.Plan, s *session, largeCounts *atomic.Int32) *countJob {
+func newCountJob(m *msg.Count, plan *segment.Plan, s *session, largeCounts *places) *countJob {
 	j := &countJob{request: m, session: s, plan: plan, largeCounts: largeCounts, prefix: query.Fold(m.Prefix)}
 	j.begin()
 	if len(m.Only) > 0 {
@@ -74,9 +73,7 @@ func (j *countJob) size() int { return len(j.counts.Buckets) + j.counts.LongByte
 
 // grow takes a place among the large counts, if one is free.
 func (j *countJob) grow() bool {
-	if j.large = j.largeCounts.Add(1) <= maxLargeCounts; !j.large {
-		j.largeCounts.Add(-1)
-	}
+	j.large = j.largeCounts.take(maxLargeCounts)
 	j.waiting = !j.large
 	return j.large
 }
@@ -85,7 +82,7 @@ func (j *countJob) grow() bool {
 func (j *countJob) shrink() {
 	if j.large {
 		j.large = false
-		j.largeCounts.Add(-1)
+		j.largeCounts.give()
 	}
 }
 

@@ -50,7 +50,7 @@ type pauseRig struct {
 	store *store.Store
 	conn  wire.FakeConn
 
-	working, done, closed, answered, reports atomic.Int32
+	working, done, closed, answered, refused, reports atomic.Int32
 }
 
 func newPauseRig(t *testing.T) *pauseRig {
@@ -71,6 +71,8 @@ func newPauseRig(t *testing.T) *pauseRig {
 		switch m.(type) {
 		case *msg.FieldNames:
 			r.answered.Add(1)
+		case *msg.ReadRefused:
+			r.refused.Add(1)
 		case *msg.Working:
 			r.reports.Add(1)
 		}
@@ -103,6 +105,26 @@ func TestLongStepsTakeTurns(t *testing.T) {
 		time.Sleep(time.Minute)
 		if r.answered.Load() != longSteps+1 || r.closed.Load() != longSteps+1 || r.done.Load() != longSteps*1000+1 {
 			t.Errorf("%d answered and %d closed, after %d ms of work", r.answered.Load(), r.closed.Load(), r.done.Load())
+		}
+	})
+}
+
+func TestOnlySoManyStepsWaitInTheirMiddle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const long, middling = maxGivingWay + 10, 5
+		r := newPauseRig(t)
+		for round := range int32(2) { // the places are given back
+			for search := range uint64(long) {
+				r.ask(search, 1000, time.Hour)
+			}
+			time.Sleep(5 * time.Second)
+			for search := range uint64(middling) {
+				r.ask(long+search, maxHeldPauses, time.Hour)
+			}
+			time.Sleep(10 * time.Minute)
+			if r.answered.Swap(0) != maxGivingWay+middling || r.refused.Swap(0) != long-maxGivingWay || r.closed.Swap(0) != long+middling {
+				t.Fatalf("round %d: the wrong number were answered, refused or closed", round)
+			}
 		}
 	})
 }

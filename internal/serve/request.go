@@ -22,7 +22,14 @@ const (
 // get that far, so few hold a block and a matcher while they wait.
 const turnTime = 4 * time.Millisecond
 
-var errUnwanted = errors.New("the search was stopped")
+// Only maxGivingWay of a node's steps may give way, which bounds the memory that they hold.
+// Any other keeps its worker, and is refused if it has not ended after maxHeldPauses more.
+const maxGivingWay, maxHeldPauses = 64, 128
+
+var (
+	errUnwanted   = errors.New("the search was stopped")
+	errManyCostly = errors.New("the node is running too many costly searches")
+)
 
 type requestID struct {
 	sessionID
@@ -45,6 +52,9 @@ type request struct {
 	began    time.Time     // the current turn
 	// resume is set while the request waits in the middle of a step.
 	resume chan struct{}
+	// The current step has a place among those that give way, or has paused so often without one.
+	placed     bool
+	heldPauses int
 }
 
 func (r *request) timeLeft(now time.Time) time.Duration {
@@ -68,6 +78,10 @@ func (r *request) step() (ended bool) {
 	}
 	reply, err := r.work()
 	now := r.endTurn()
+	if r.heldPauses = 0; r.placed {
+		r.placed = false
+		r.server.givingWay.give()
+	}
 	switch {
 	case err != nil && !errors.Is(err, errNoRoom):
 		r.session.park = false
@@ -118,6 +132,12 @@ func (r *request) pause() error {
 		return errUnwanted
 	}
 	if time.Since(r.began) < turnTime {
+		return nil
+	}
+	if r.placed = r.placed || r.server.givingWay.take(maxGivingWay); !r.placed {
+		if r.heldPauses++; r.heldPauses > maxHeldPauses {
+			return errManyCostly
+		}
 		return nil
 	}
 	r.report(r.endTurn())

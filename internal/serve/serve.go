@@ -16,7 +16,6 @@ import (
 	"cmp"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -71,7 +70,7 @@ type Server struct {
 	mu      sync.Mutex
 	pending map[requestID]*request
 
-	largeCounts atomic.Int32
+	largeCounts, givingWay places
 }
 
 // maxPending bounds the unanswered requests. A node that is this far behind

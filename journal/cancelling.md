@@ -51,3 +51,12 @@ counts, and they have `timeout=30s`. Plain searches and writes ran beside them f
 
 The lines of 1 MB gave much the same. `BenchmarkSearch` takes 1.4% more CPU, as the geometric mean of its cases, in four
 alternate runs on an idle machine. The runs of one commit differ by 5 to 7%.
+
+Through real processes that does not show. These are three alternate runs on an idle machine, with every change since the release. The host kept the older code
+waiting longer (12 to 100 s a run, against 4), so its higher figures are no gain of ours.
+
+| | a0e6385 | a099c85 |
+| --- | --- | --- |
+| T2 p99, ms | 21, 17, 16 | 18, 16, 14 |
+| T3, CPU-ms a job | 3.6, 4.0, 4.4 | 3.5, 3.3, 3.3 |
+| T8 p99 on 600 nodes of one machine, ms | 62, 61, 58 | 67, 65, 56 |

@@ -141,6 +141,33 @@ What came of it:
   over a second by a fault that has ended. That happened in 135 of 30,000 seeds. Storms are as they were.
 - `go test` now checks that every planted bug still applies.
 
+## A review of what came of it
+
+This review was model-made, at a099c85. The five seeds above pass, as do 100,000 from 1,401,858,690, and all 40 planted bugs are found.
+
+| change to a test | verdict |
+| --- | --- |
+| fair weather's wait (29f11ab) | The old test was wrong: without the wait, 13966385845 hangs a disk while a lost packet is still held, and fails. 478 of the 100,000 seeds waited. The new one is as strict, except that demands which a planned move had suspended stay so during the wait. That happened in 1 seed, and all pass with the demands restored first |
+| no wait for unopened stores (29f11ab) | Stricter. With the old rule for a stranded shard, 13966412769 and 7131937317 both fail |
+| no excuse for thinned pages (048bba6) | Stricter. The updated planted bug is the same bug, and is found in 33 seeds |
+| only legal queries (e568ab4) | As strict. Refusing a query over the stated limit is right, and any other error still fails. None of 13,530 draws was repeated |
+
+It found no wrong answer in the marks, the stranded rule, streamed counts, counts in pieces or matches that pause. It found two faults:
+
+- **A plan keeps every matcher that it has had at once.** Pausing raised that number from one a core to over 64, and a node caches 64 plans.
+  On 16 lines, 48 large expressions, each asked 64 times at once, took a node to 4.8 GiB. Its size had not fallen 10 s after the last reply.
+- **A tail cannot pass a batch that takes longer to match than a round's 0.9 s,** since each round starts it again. It lists the shard as missing, so nothing is skipped silently.
+
+A separate client checked four real nodes under ingest, through 19 kills and 20 pauses. No reply was wrong, or over 10 ms late.
+
+| asked | result |
+| --- | --- |
+| 361 counts by a million values, or by values of up to 9 KB, with deadlines of 20 ms to 1 minute | 106 complete, exact and within `unlisted_at_most`. No partial one was too high, and the gateway cut 89 of those short |
+| 112 costly expressions, each after up to four cancelled or short attempts | all complete and exact |
+| 2,730 plain searches beside those | all complete |
+
+With 100 costly queries at once, no answer was wrong, but only 8 of 38 plain searches were complete.
+
 ## Teeth
 
 We guessed that checking what clients see would be enough. It found 25 of the first 37 planted bugs in

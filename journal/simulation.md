@@ -168,6 +168,8 @@ A separate client checked four real nodes under ingest, through 19 kills and 20 
 
 With 100 costly queries at once, no answer was wrong, but only 8 of 38 plain searches were complete.
 
+A plan now keeps four matchers: the same client took a node to 820 MiB, with over 40 expressions. Fair weather restores its demands before it waits. The tail's limit is stated in the manual.
+
 ## Teeth
 
 We guessed that checking what clients see would be enough. It found 25 of the first 37 planted bugs in

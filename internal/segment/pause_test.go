@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/shardlight/shardlight/internal/line"
@@ -98,5 +99,27 @@ func TestAStepRulesOutFewerBlocksWithManyTerms(t *testing.T) {
 	}
 	if few, many := NewPlan(query.MustParse(terms[0])), NewPlan(query.MustParse(strings.Join(terms, " OR "))); few.skips != maxSkips || many.skips > 2 {
 		t.Errorf("a step rules out %d blocks with one term, and %d with 500", few.skips, many.skips)
+	}
+}
+
+func TestAPlanKeepsFewMatchers(t *testing.T) {
+	const atOnce = 3 * maxIdleMatchers
+	p := NewPlan(query.MustParse(`/[a-z ]{200}[#%]/`))
+	var all, paused sync.WaitGroup
+	paused.Add(atOnce)
+	for range atOnce {
+		s := memtableOf(t, 1, []*line.Batch{newBatch(0, []line.Record{{Time: 1, Message: letters(1, 4000)}})})
+		meet := sync.OnceFunc(func() {
+			paused.Done()
+			paused.Wait()
+		})
+		all.Go(func() {
+			if _, err := counted(s, p.Pausing(func() error { meet(); return nil })); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	if all.Wait(); len(p.idle) != maxIdleMatchers {
+		t.Errorf("%d matchers are kept", len(p.idle))
 	}
 }

@@ -26,6 +26,9 @@ type Plan struct {
 	*matchers
 }
 
+// maxIdleMatchers bounds a Plan's memory, since a large expression's matcher takes megabytes.
+const maxIdleMatchers = 4
+
 // matchers is what a Plan has learnt.
 type matchers struct {
 	mu   sync.Mutex
@@ -77,7 +80,9 @@ func (p *Plan) match(v block.View, set rowset.Set) (rowset.Set, bool, error) {
 		return set, false, err
 	}
 	p.mu.Lock()
-	p.idle = append(p.idle, m)
+	if len(p.idle) < maxIdleMatchers {
+		p.idle = append(p.idle, m)
+	}
 	p.mu.Unlock()
 	switch {
 	case p.matchesAll():

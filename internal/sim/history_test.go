@@ -56,11 +56,14 @@ func (w *world) faultOnce() {
 			w.failf("recovery: %s does not count again %v after its restart:%s", n.name, backWithin, w.status())
 		}
 	}
-	for w.awaitHealthy("a fault"); w.anyOutlasted() && !w.stopped; w.awaitHealthy("a fault") {
+	for {
+		w.awaitHealthy("a fault")
+		if w.suspect, w.servingSince = nil, min(w.servingSince, w.now); w.stopped || !w.anyOutlasted() {
+			return
+		}
 		w.took("a lost packet outlasts its fault")
 		w.run(retransmitAfter)
 	}
-	w.suspect, w.servingSince = nil, min(w.servingSince, w.now)
 }
 
 // recover ends every fault, stops the clients, and requires the cluster to be whole again.

@@ -104,11 +104,11 @@ func TestAStepRulesOutFewerBlocksWithManyTerms(t *testing.T) {
 
 func TestAPlanKeepsFewMatchers(t *testing.T) {
 	const atOnce = 3 * maxIdleMatchers
-	p := NewPlan(query.MustParse(`/[a-z ]{200}[#%]/`))
+	p := NewPlan(query.MustParse(`/[a-z ]{1000}[a-z ]{990}[#%]/`))
 	var all, paused sync.WaitGroup
 	paused.Add(atOnce)
 	for range atOnce {
-		s := memtableOf(t, 1, []*line.Batch{newBatch(0, []line.Record{{Time: 1, Message: letters(1, 4000)}})})
+		s := memtableOf(t, 1, []*line.Batch{newBatch(0, []line.Record{{Time: 1, Message: letters(1, 1900)}})})
 		meet := sync.OnceFunc(func() {
 			paused.Done()
 			paused.Wait()

@@ -87,6 +87,7 @@ grew. Removing what is left of the rule still fails.
 | 477f4ab | ext4 in memory | 1,090 | 299,355 | nothing |
 | 477f4ab | ext4 | 190 | 47,522 | nothing |
 | ab7d7f5 | ext4 in memory | 1,141 | 254,504 | five short deadlines ([below](#a-gateway-without-cores)) |
+| a099c85 | ext4 in memory | 1,461 | 390,232 | nothing, with 12 cores for the 30-node cluster ([below](#was-it-the-machine)) |
 
 In the one missed deadline, both gateways ignored even `/healthz` for the same 160 ms while the tool ran on. That
 points to the machine, but the stall meter did not see it, so it stands as a miss.
@@ -152,6 +153,37 @@ gets about a ninth of one, and no program can answer while it is not run. The ma
 
 The same check reviewed two changes to the simulation, 6621b28 and 82420a1, and found them as strict once the audit of copies had its old accounting back. It also
 read back 813,000 long lines, some from a build that spoils every freed buffer, and all were whole.
+
+## Was it the machine?
+
+A 30-node cluster now gets at least 12 cores of its own. A second, model-made review judged that change at a099c85, apart from its long run. It played
+`power-loss/all-nodes`, and read the gateways' `/proc/PID/task/*/schedstat` every 10 ms. *Ran* and *waited* are a gateway's time on a core and in the run queue,
+summed over its threads, in the 1.5 s around a restart, at the median. *Priority* is nice -20 for a session's scheduling group.
+
+| set-up | first seed | restarts | deadlines missed | worst overrun | ran, waited: ms a second |
+| --- | --- | --- | --- | --- | --- |
+| two clusters on 8 cores | 848759777 | 24 | 4 | 167 ms | 206, 731 |
+| the same | 978444985 | 24 | 5 | 378 ms | 214, 676 |
+| the same, beside two probes | 186473082 | 24 | 9 | 205 ms | 223, 746 |
+| the same, with priority for the gateways | 167299639 | 24 | 22 | 313 ms | 238, 181 |
+| the same, with priority for the tool | 830166486 | 24 | 7 | 244 ms | not read |
+| the same, with priority for both | 821178330 | 24 | 0 | 4 ms | not read |
+| one cluster on 12 cores, in the long run | 905243587 | 12 | 0 | 42 ms | 263, 309 |
+
+No other rule was broken.
+
+**The old set-up was wrong**, as a test of the product's deadlines. On as many cores, with the same load and build, priority alone removed the misses. So they
+come from the scheduler, and not from a lock or a timer in the gateway.
+
+**The explanation above is only half of it.** Priority for the gateways cut their wait to a quarter, and more deadlines were missed. The tool is short of cores too, and it carries
+every packet. Its stall meter times one sleeping goroutine, so it probably misses packets that queue in its switch; that queue was not measured.
+Nor is a gateway frozen. It gets about a fifth of a core, in pieces, and wants more. A probe that only slept was never over 11 ms late, and one that
+needed a fifth of a core was up to 86 ms late. A gateway that did less work while nodes return might miss fewer.
+
+**The new set-up is as strict in its rules, limits and load, and gentler on timing.** It still fails a gateway that is late by its own doing, and the cores are still contended.
+It no longer tests a starved gateway that redials every node, and `overload-*-gateways` has no restarts. So the manual keeps the limit, and the misses stand.
+
+Each overload scene then ran once, and broke no rule. Both `ingest-gateways` and `search-gateways` served 81% of capacity, which is under the goal and within their earlier ranges.
 
 ## Not covered
 

@@ -88,6 +88,7 @@ grew. Removing what is left of the rule still fails.
 | 477f4ab | ext4 | 190 | 47,522 | nothing |
 | ab7d7f5 | ext4 in memory | 1,141 | 254,504 | five short deadlines ([below](#a-gateway-without-cores)) |
 | a099c85 | ext4 in memory | 1,461 | 390,232 | nothing, with 12 cores for the 30-node cluster ([below](#was-it-the-machine)) |
+| 3fc0591 | ext4 in memory | 1,628 | 419,266 | nothing |
 
 In the one missed deadline, both gateways ignored even `/healthz` for the same 160 ms while the tool ran on. That
 points to the machine, but the stall meter did not see it, so it stands as a miss.

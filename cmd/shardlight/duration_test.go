@@ -17,7 +17,7 @@ func TestEveryDurationFlagTakesDaysAndWeeks(t *testing.T) {
 			seen++
 			for text, want := range map[string]string{
 				"1d": "24h0m0s", "1.5d": "36h0m0s", "1w2d3h": "219h0m0s",
-				"90s": "1m30s", "+1h": "1h0m0s", "-1s": "refused", "0": "",
+				"90s": "1m30s", "+1h": "1h0m0s", "-1s": refused, "0": "",
 				"": refused, "5": refused, "d": refused, "1y": refused, "99999w": refused,
 			} {
 				got := refused

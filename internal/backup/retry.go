@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardlight/shardlight/client"
 	"github.com/shardlight/shardlight/internal/line"
+	"github.com/shardlight/shardlight/internal/sleep"
 )
 
 const (
@@ -57,10 +58,8 @@ func (c *shardCaller) retry(ctx context.Context, do func() error) error {
 		} else if time.Since(firstFailure) > patience {
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, 250*time.Millisecond) {
 			return err
-		case <-time.After(250 * time.Millisecond):
 		}
 	}
 }

@@ -8,6 +8,8 @@ type Cluster struct {
 	Version uint64 `json:"version"` // of the shard map
 	// Healthy means that every shard is.
 	Healthy bool `json:"healthy"`
+	// Growing means that shards are being added, and the new ones take no lines yet.
+	Growing bool `json:"growing,omitempty"`
 	// OneMachine marks a cluster started by "shardlight up".
 	OneMachine bool `json:"one_machine,omitempty"`
 	// Controller names the elected control member. It is empty when control
@@ -15,6 +17,8 @@ type Cluster struct {
 	Controller string `json:"controller"`
 	// Retention is how long lines are kept, such as "336h0m0s"; empty is forever.
 	Retention string `json:"retention,omitempty"`
+	// Deletions is set once lines have been deleted with admin/delete.
+	Deletions *Deletions `json:"deletions,omitempty"`
 	// Horizon is the arrival time before which lines may have been deleted.
 	Horizon  time.Time       `json:"horizon,omitzero"`
 	Problems []Problem       `json:"problems"`
@@ -40,6 +44,8 @@ type ControlStatus struct {
 	Up      bool   `json:"up"`
 	// Voting is false while a member that has just returned catches up.
 	Voting bool `json:"voting"`
+	// Release is the version of the member's program, if that is known.
+	Release string `json:"release,omitempty"`
 }
 
 // GatewayStatus describes a gateway that control has heard from lately.
@@ -47,6 +53,8 @@ type GatewayStatus struct {
 	Name    string `json:"name"`
 	Address string `json:"address"`
 	Up      bool   `json:"up"`
+	// Release is the version of the member's program, if that is known.
+	Release string `json:"release,omitempty"`
 }
 
 // NodeStatus describes one storage node.
@@ -62,6 +70,10 @@ type NodeStatus struct {
 	Replicas       int    `json:"replicas"`
 	DiskUsedBytes  uint64 `json:"disk_used_bytes"`
 	DiskTotalBytes uint64 `json:"disk_total_bytes"`
+	// UnconvertedLines are in an earlier release's format, and slow to search until the node has converted them.
+	UnconvertedLines uint64 `json:"unconverted_lines,omitempty"`
+	// Release is the version of the member's program, if that is known.
+	Release string `json:"release,omitempty"`
 }
 
 // ShardStatus describes one shard.
@@ -76,8 +88,8 @@ type ShardStatus struct {
 	Epoch     uint64 `json:"epoch"`
 	// Copying names a node that is copying the shard before it becomes a member.
 	Copying string `json:"copying,omitempty"`
-	// DoubtUntil is set after a loss was accepted or a backup restored.
-	// Searches that reach back before it are partial.
+	// DoubtUntil is set after a loss was accepted or a backup restored, until an operator
+	// acknowledges it. Lines saved before it may be missing, so every search is partial.
 	DoubtUntil time.Time `json:"doubt_until,omitzero"`
 	// Detail says why the shard is not healthy.
 	Detail string `json:"detail,omitempty"`
@@ -91,18 +103,21 @@ type AdminReply struct {
 // AdminRequest is the body of each POST /api/v1/admin/... request.
 type AdminRequest struct {
 	// Names are the members that nodes/drain, nodes/undrain, nodes/remove and
-	// controls/remove act on.
+	// controls/remove act on. For rate, it is one token's name.
 	Names []string `json:"names,omitempty"`
 	// ID is the token that tokens/revoke revokes.
 	ID string `json:"id,omitempty"`
 	// Shards is the shard count for create, by default one for each node. For
-	// restore it is the backup's, and Revoked lists the backup's revoked tokens.
-	Shards  int      `json:"shards,omitempty"`
+	// shards it is the new count.
+	Shards int `json:"shards,omitempty"`
+	// Revoked, for restore, lists the backup's revoked tokens.
 	Revoked []string `json:"revoked,omitempty"`
 	// Retention is a duration such as "14d" or "36h", or "off".
 	Retention string `json:"retention,omitempty"`
-	// Confirm must be true for accept-loss, restore, and a retention that deletes
-	// lines at once. Without it the reply is 409, and says what would happen.
+	// Rate is bytes a second, such as "5MB/s", or "off".
+	Rate string `json:"rate,omitempty"`
+	// Confirm must be true for accept-loss, acknowledge, restore, shards, end-recovery, and a new or
+	// shorter retention. Without it the reply is 409, and says what would happen.
 	Confirm bool `json:"confirm,omitempty"`
 }
 

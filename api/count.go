@@ -23,5 +23,7 @@ type Bucket struct {
 	// Value is nil if the request gave no by field, and in the bucket of the
 	// lines that lack that field.
 	Value *string `json:"value,omitempty"`
-	Count int64   `json:"count"`
+	// Quoted spells the value for a query, if it is not UTF-8.
+	Quoted string `json:"quoted,omitempty"`
+	Count  int64  `json:"count"`
 }

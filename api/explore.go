@@ -54,6 +54,8 @@ const (
 // and timeout. Without a field parameter it lists names; with one, and
 // optionally q, it lists that field's values. Prefix ignores letter case.
 type Fields struct {
+	// Field is set in an overview, to say whose Values these are.
+	Field string `json:"field,omitempty"`
 	// Names is sorted. It has every field of the range's lines, and may have
 	// some of the lines stored beside them.
 	Names []string `json:"names,omitzero"`
@@ -71,5 +73,7 @@ type Fields struct {
 // Value is one value of a field, and how many matching lines have it.
 type Value struct {
 	Value string `json:"value"`
-	Count int64  `json:"count"`
+	// Quoted spells the value for a query, if it is not UTF-8.
+	Quoted string `json:"quoted,omitempty"`
+	Count  int64  `json:"count"`
 }

@@ -17,15 +17,24 @@ type Line struct {
 	Time    time.Time         `json:"time"`
 	Message string            `json:"message"`
 	Fields  map[string]string `json:"fields"`
+	// Quoted has the fields whose values are not UTF-8, and so come with U+FFFD
+	// in them. It spells each value's exact bytes as a query takes them.
+	Quoted map[string]string `json:"quoted,omitempty"`
 }
+
+// MaxQuotedBytes is the longest value that gets a quoted spelling. That of a longer one might not fit in a query.
+const MaxQuotedBytes = 8000
 
 // Trailer is a record of a stream that is not a line. Exactly one of its
 // members is set.
 type Trailer struct {
-	// Summary is the last record of every stream.
+	// Summary follows the last line. It ends every stream but an overview's.
 	Summary *Summary `json:"summary,omitempty"`
 	// Checkpoint closes one round of a live tail.
 	Checkpoint *Checkpoint `json:"checkpoint,omitempty"`
+	// Histogram and Fields follow the summary of an overview.
+	Histogram *Count  `json:"histogram,omitempty"`
+	Fields    *Fields `json:"fields,omitempty"`
 }
 
 // Accepted is the reply to an ingest request whose every line is saved.

@@ -5,7 +5,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/shardlight/shardlight/internal/intake/scan"
+	"github.com/shardlight/shardlight/internal/base/scan"
 )
 
 // ParseLine decodes a line as json.Unmarshal would, several times as fast.

@@ -26,6 +26,7 @@ type Summary struct {
 	To   time.Time `json:"to,omitzero"`
 	// Next is the cursor of what follows. It is empty when nothing can.
 	Next  string `json:"next,omitempty"`
+	Hints []Hint `json:"hints,omitempty"`
 	Stats Stats  `json:"stats"`
 }
 
@@ -33,6 +34,9 @@ type Summary struct {
 type Missing struct {
 	Shard  int    `json:"shard"`
 	Reason string `json:"reason"`
+	// Doubt means that the shard gave all that it holds, but may have lost lines.
+	// That lasts until an operator acknowledges it.
+	Doubt bool `json:"doubt,omitempty"`
 }
 
 // Stats is what an answer cost.

@@ -144,7 +144,8 @@ func (c *Client) fallsSilent(ctx context.Context, gateway string, timeout time.D
 		req, err := http.NewRequestWithContext(probeCtx, http.MethodHead, gateway+probePath, nil)
 		if err == nil {
 			var resp *http.Response
-			if resp, err = c.http.Do(req); err == nil {
+			resp, err = c.http.Do(req)
+			if err == nil {
 				resp.Body.Close()
 			}
 		}

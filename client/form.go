@@ -32,6 +32,13 @@ func (f form) text(name, value string) form {
 	return f
 }
 
+func (f form) texts(name string, values []string) form {
+	if len(values) > 0 {
+		f[name] = values
+	}
+	return f
+}
+
 func (f form) number(name string, n int) form {
 	if n == 0 {
 		return f

@@ -11,7 +11,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/client"
-	"github.com/shardlight/shardlight/internal/clustertest"
+	"github.com/shardlight/shardlight/internal/testing/clustertest"
 )
 
 // These tests hold a real cluster to the right behaviour in situations where

@@ -41,7 +41,8 @@ func (c *Client) openStream(ctx context.Context, req request) (*Stream, error) {
 		s = &Stream{body: body, scanner: bufio.NewScanner(body)}
 		s.scanner.Buffer(make([]byte, 64<<10), maxRecordBytes)
 		s.scanner.Split(s.split)
-		if s.peeked = s.advance(); !s.peeked {
+		s.peeked = s.advance()
+		if !s.peeked {
 			body.Close()
 		}
 		return s.err
@@ -99,7 +100,9 @@ func (s *Stream) advance() bool {
 	return true
 }
 
-func (s *Stream) atLine() bool { return bytes.HasPrefix(s.raw, []byte(`{"id"`)) }
+func (s *Stream) atLine() bool { return isLine(s.raw) }
+
+func isLine(record []byte) bool { return bytes.HasPrefix(record, []byte(`{"id"`)) }
 
 // Next moves to the next line, and reports whether there is one.
 func (s *Stream) Next() bool {

@@ -76,7 +76,8 @@ type tail struct {
 	query, cursor string
 	each          func(Round) error
 	begun         bool
-	stopped       error // what each returned
+	// stopped is the error that the caller's function, each, returned.
+	stopped error
 }
 
 // follow reads one connection. It holds lines back until their checkpoint, so
@@ -101,7 +102,8 @@ func (t *tail) follow(ctx context.Context) error {
 		} else if checkpoint := stream.trailer.Checkpoint; checkpoint != nil {
 			t.begun, t.cursor = true, cmp.Or(checkpoint.Cursor, t.cursor)
 			round.Checkpoint, round.Cursor = *checkpoint, t.cursor
-			if t.stopped = t.each(round); t.stopped != nil {
+			t.stopped = t.each(round)
+			if t.stopped != nil {
 				return t.stopped
 			}
 			round = Round{}

@@ -1,6 +1,6 @@
 # The baseline
 
-Later speed is measured against `697ce89`: the first commit that did the
+**Decision.** Later speed is measured against `697ce89`: the first commit that did the
 main job from start to finish. It was built with `go install ./cmd/shardlight` from a clone
 outside the checkout, and driven by `tools/load` on a shared 32-core AMD EPYC.
 
@@ -18,7 +18,7 @@ go run ./tools/load run --cluster d/cluster.json --out r --rate 1667 --duration 
 ```
 
 Its faults: the gateway reached 648 and 750 MB in those runs, and the hedging model's two
-overload scenarios missed their marks, so `go test ./internal/scatter` fails there.
+overload scenarios missed their marks, so `go test ./internal/read/scatter` fails there.
 
 ## Why not an earlier commit
 

@@ -1,5 +1,7 @@
 # A long match pauses where it is
 
+**Decision.** A long match counts its work, and pauses where it is, so that it can give way or be abandoned.
+
 ## The problem
 
 An independent check counted `/[a-z ]{1000}[a-z ]{990}[#%]/` over 7,500 lines of 4,000 random letters. The reply came,

@@ -1,5 +1,7 @@
 # When members collect garbage
 
+**Decision.** Members collect garbage at a share of the live heap plus a fixed margin, and not when the heap has doubled. [Fourteen days](fourteen-days.md) has a node's present numbers.
+
 Go collects when the heap has doubled. A profile of a gateway taking logs, with a small live heap,
 showed a quarter of its CPU in the collector. At the other end, a node with a full 512 MiB cache
 would reach 1 GB, which is its whole allowance.

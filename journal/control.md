@@ -1,5 +1,7 @@
 # Control
 
+**Decision.** Control is embedded etcd and one elected controller. It keeps the map as one value, and is on neither data path.
+
 ## The problem
 
 Something must issue each shard's epochs, once each, and plan repairs. It must be

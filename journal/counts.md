@@ -1,5 +1,7 @@
 # Counts come from what blocks remember, not from stored summaries
 
+**Decision.** Counts came from what cached blocks remembered. [The present engine](engine.md) replaced that.
+
 ## The problem
 
 Every job has a histogram, and a histogram cannot stop early. At the first full-size run (c27dd40) a count by field cost
@@ -34,7 +36,7 @@ quick the second time.
 The workload draws its phrases, substrings and expressions from short lists, as people in one outage would. So T2 and
 T3 mostly time repeats of those kinds, and only IDs and hosts are new each time. The peer has no such cache. A hedge meets a
 replica that has mostly not seen the query, so the first-time cost still sets the fleet's tail.
-[docs/performance.md](../docs/performance.md#one-shard-by-kind-of-search) gives it separately.
+docs/performance.md gave it separately at the time.
 
 ## What failed
 

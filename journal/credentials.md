@@ -1,5 +1,7 @@
 # Credentials
 
+**Decision.** Members use mutual TLS from the cluster's own authority, and clients use scoped tokens.
+
 ## The problem
 
 Beyond loopback every port must refuse strangers, with one set-up command, and

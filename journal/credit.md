@@ -1,5 +1,9 @@
 # The first credit, and how it grows
 
+**Decision.** A search gives each shard a small first credit, and more only to shards that hold the merge back.
+
+[Overviews](overview.md) size their first credit from a histogram, and the leading shards now get a larger second one.
+
 ## The problem
 
 "Newest 500" on 600 shards could move 300,000 lines. Small credit moves few, but each further grant is
@@ -86,3 +90,12 @@ filled the pool, and the one that held the merge back got the 4 KiB of last reso
 Our first guess was the hedge delay, which traces showed at 29 ms for rounds of 0.5 ms. It was the smaller part.
 On 600 nodes on a quiet machine, in three alternating runs, an export went from 59,000-64,000 lines a second to 938,000-1,002,000.
 20 floods beside narrow searches went from 84,000-95,000 to 360,000-364,000, and those searches' p99 from 73-99 ms to 86-91.
+
+## Streams from columnar segments
+
+[The present engine](engine.md) spells each line from its columns, and an export from 3 shards fell from 2.1M lines a second to 0.66M. A node took 3.8 µs a line, on one core
+for each shard: 56% to read the columns, 12% to find the keys, and 14% to render. A fifth was cache misses while fetching single values from bit-sliced lanes.
+
+Idle processors now read up to three chunks ahead, once a reader has taken 4,096 lines and has credit for 1,000 more. In three alternating runs on a quiet machine, with 3.4M plain lines a shard,
+666, 668 and 649 thousand lines a second became 1,171, 1,103 and 1,105 thousand, for the same CPU. That is still half of the first engine's rate.
+Rendering on the helpers too, and reading across the end of a window, were not tried. A shard of a large fleet has too little credit to get helpers, and no need of them.

@@ -1,5 +1,7 @@
 # Decoding senders' requests
 
+**Decision.** Senders' requests are decoded by our own JSON scanner, and gRPC is served without the library.
+
 ## The problem
 
 The goal for ingest is about 7 CPU-µs a line for everything, three durable copies
@@ -19,7 +21,7 @@ EPYC, in ns a line:
 | `encoding/json`, into a map | 7,300 to 10,100 | 26,500 to 32,500 |
 | `jsontext`, the future `encoding/json/v2`, token by token | 1,090 to 1,790 | 8,700 to 17,400 |
 | `valyala/fastjson` | 660 to 950 | 6,800 to 10,800 |
-| **`internal/intake/scan`** | **320 to 380** | **4,300 to 4,700** |
+| **`internal/base/scan`** | **320 to 380** | **4,300 to 4,700** |
 
 The scanner was written before this was measured, on the expectation alone. The first row
 would have spent the whole budget, but fastjson would have cost only 0.4 µs more, about 5%

@@ -1,6 +1,8 @@
 # Getting to 600 nodes on separate machines
 
-[docs/scale.md](../docs/scale.md) has the result. This is what the runs before and after it taught.
+**Decision.** The first runs of 600 nodes put ten or more on each machine, and led to relays.
+
+[The result](#the-result-on-57-machines) is at the end, and [a later run](one-core-fleet.md) has replaced it. This is what the runs before and after it taught.
 Every figure is from one run, on 8-core virtual machines joined by software tunnels, with TLS.
 
 ## The rehearsals
@@ -106,3 +108,29 @@ No relay is used there. In three alternating runs on 600 nodes, `d027cb4` agains
 
 The first "before" of each had a busy host. So there is no gain, and at the edge of capacity a small loss, most likely from
 [searches keeping their seats](overload.md). That is also what turns partial answers into refusals past the edge, so it stays.
+
+## The result, on 57 machines
+
+This was the headline until [the run with one node to a machine](one-core-fleet.md). It had the first storage engine and workload, in which most queries repeat,
+and 13 to 15 nodes on each of 43 machines with 8 cores. There were 6 gateways, 3.6 million lines a shard, and 50 jobs a second.
+It was at `763fb1b`. In brackets is the p99 of another at `4cc0164`. All 21,526 jobs were complete, and none of 67,092 checked answers was wrong.
+
+![Latency in each second of the run](fleet-run.svg)
+
+| phase | s | p50 ms | p99 ms | worst ms | hedges | ack p50, p99 ms | cores: gateways, nodes | largest MB: gateway, node |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| stalls alone | 100 | 29 | 60 (72) | 92 | 1.1% | 6, 26 (25) | 6.3, 44 | 408, 705 |
+| each node paused 1% of the time | 60 | 31 | 278 (394) | 466 | 1.6% | 6, 25 (25) | 6.2, 41 | 418, 745 |
+| 3.6 million lines a second | 30 | 30 | 71 (112) | 128 | 1.1% | 8, 168 (194) | 9.4, 48 | 688, 775 |
+| a node killed for 10 s | 20 | 26 | 49 (59) | 71 | 1.0% | 6, 40 (24) | 5.6, 39 | 594, 796 |
+| a machine cut off for 15 s | 30 | 27 | 59 (62) | 120 | 1.1% | 6, 26 (24) | 5.9, 39 | 530, 823 |
+| a machine without power for 5 s | 35 | 28 | 51 (73) | 72 | 1.1% | 6, 25 (26) | 6.0, 39 | 508, 844 |
+| a machine destroyed, and its replicas rebuilt | 70 | 28 | 52 (74) | 82 | 1.1% | 6, 24 (29) | 5.7, 43 | 453, 1,150 |
+| a zone cut off, with a control member | 30 | 32 | 74 (90) | 158 | 1.2% | 6, 25 (28) | 5.4, 40 | 417, 1,151 |
+| the zone back | 45 | 29 | 72 (85) | 135 | 1.1% | 6, 26 (29) | 6.0, 44 | 418, 1,152 |
+| all, with 10 calm seconds after the burst | 430 | 29 | 68 (114) | 466 | 1.2% | 6, 40 (41) | 6.2, 42 | 688, 1,152 |
+
+At 500 jobs a second all were complete, with a p99 of 164 ms. At 1,500 it completed 707 a second, and refused the rest.
+
+On one 32-core machine, with about 55,000 lines a shard and 25 jobs a second, that engine had a p99 of 75 to 92 ms on 600 nodes, and 111 to 125 on 1,000.
+`git show ca9faab:docs/scale.md` has those runs' tables and commands.

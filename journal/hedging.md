@@ -1,5 +1,7 @@
 # When to hedge
 
+**Decision.** A round is hedged when it is slow beside the same search's other shards, and hedges draw on a budget.
+
 ## The problem
 
 With 1% of requests stalling for 500 ms, a job of 1,200 requests always meets a stall, and one job in
@@ -40,7 +42,7 @@ So percentile and relative are level in saturation, and differ when calm.
 
 ## In a model
 
-`go test ./internal/scatter -run '^$' -bench Hedging -benchtime 1x -count 3` runs the real state machine
+`go test ./internal/read/scatter -run '^$' -bench Hedging -benchtime 1x -count 3` runs the real state machine
 in virtual time, and gives the ranges below. *Deep* has a 2 ms round trip, machines that differ by 2x,
 and requests of up to 50 ms. *Overload* is 3x, on 120 nodes. Naive is one run, and its deep ones did not
 end in 150 s.

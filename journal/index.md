@@ -1,5 +1,7 @@
 # The index: a filter for each block, and sketches of patterns
 
+**Decision.** Version 1 had a Bloom filter for each block, and sketches of patterns. [The present engine](engine.md) replaced them.
+
 ## The problem
 
 Two in five jobs ask for an ID that one shard in hundreds has, and neither the search nor its histogram can

@@ -1,5 +1,7 @@
 # The layout: patterns and byte planes, grouped by level and statement
 
+**Decision.** Version 1 stored patterns and byte planes in blocks. [The present engine](engine.md) replaced that.
+
 ## The problem
 
 Every job counts its whole half hour, which is 3.6M lines a shard, 50 times a second, on about one core. That

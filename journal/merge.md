@@ -1,5 +1,7 @@
 # Rounds, watermarks and the fan-out
 
+**Decision.** A search is a series of rounds that each stand alone and end with a watermark, so that any replica can answer one.
+
 ## The problem
 
 One gateway merges 600 sorted streams, any of which may stall or move to another replica, without

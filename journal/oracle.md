@@ -1,5 +1,7 @@
 # Checking every answer over two billion lines
 
+**Decision.** The load tool checks answers by generating the lines again, and stores none of them.
+
 ## The problem
 
 A latency figure means nothing unless the answers were right. The full-size run has over 2

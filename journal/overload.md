@@ -1,5 +1,7 @@
 # Deadlines and useful work in overload
 
+**Decision.** Overload was first met with one mechanism for each symptom. [One design for admission](admission.md) replaced most of them.
+
 ## The problem
 
 Under a flood of ingest, searches with 2 s to answer were late by up to 2.4 s, and some were still
@@ -255,6 +257,31 @@ Three alternating runs of a0e6385 and c56e6f6, on 600 nodes on a quiet machine, 
 | then one export of 50M lines: thousands a second; gateway, MB | 756, 776, 746; 453, 320, 324 | 751, 777, 777; **435, 427, 436** |
 
 An earlier set of three, with d25c545, had the p99 beside floods the other way: 136, 140, 182 ms before, and 81, 114, 82 after. Each rests on about four jobs.
+
+## All runs of that design
+
+These are of the storage engine of format version 1, and of the design before [one queue](admission.md).
+
+Overload broke no rule in 40 runs of `--faults overload-NAME --nodes 4 --scenes 1`, with 1,500 clients that ignore `Retry-After`.
+28 were at d25c545 and 12 at ab7d7f5. Each had 14 or 16 cores of a 32-core AMD EPYC virtual machine, which ran two at once.
+Every request was served from 5 s after the flood.
+
+| `NAME` | runs | served, of capacity: median and range | peak gateway, node | a deadline of 3 to 500 ms, passed by at most |
+| --- | --- | --- | --- | --- |
+| `ingest-gateways` | 7 | 94%, 66 to 107 | 254, 217 MiB | 47 ms |
+| `ingest-nodes` | 4 | 102%, 94 to 129 | 506, 296 MiB | 7 ms |
+| `burst-gateways` | 7 | 92%, 84 to 123 | 293, 217 MiB | 49 ms |
+| `burst-nodes` | 4 | **87%**, 71 to 104 | 506, 286 MiB | 22 ms |
+| `search-gateways` | 14 | 92%, 67 to 104 | 231, 147 MiB | 89 ms |
+| `search-nodes` | 4 | 109%, 76 to 173 | 130, 135 MiB | 1 ms |
+
+The goal is 90% of capacity. The median meets it in each scene but `burst-nodes`, whose capacity is the rate while buffers
+fill, which cannot last. One run says little, and 15 of the 40 were under 90%: capacity is measured just before the
+flood, and the rate of the same work drifts by a fifth or more within a run. A gateway loses most in a flood's first
+2 s, while it takes on the new connections.
+
+Two more runs of each scene, at a099c85 and 3fc0591, broke no rule. In the table's order they served **81 and 84%**, 114 and 106%, 90 and 88%,
+90 and 87%, 81 and 91%, and 122 and 98% of capacity. So where gateways are the limit, the goal is not reliably met.
 
 ## What is left
 

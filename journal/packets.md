@@ -1,5 +1,7 @@
 # Packets on the way to an acknowledgement
 
+**Decision.** An acknowledgement's time on separate machines was mostly packets, so members send fewer.
+
 ## The problem
 
 At [full size](fleet-run.md) the acknowledgement p99 was 68 ms, against 16 at a tenth of the size, with the same disks and round trip.

@@ -1,5 +1,7 @@
 # The web page
 
+**Decision.** The web page is plain JavaScript that the gateway serves from its own binary.
+
 ## The problem
 
 The page must come with `go install`, show hostile text safely, stay smooth at 100,000 lines, and never let a part pass for the whole.

@@ -1,5 +1,7 @@
 # Placement
 
+**Decision.** Shards are placed in copysets, with one shard a node by default.
+
 ## The problem
 
 A node holds three replicas or more. Its shards can all share the same two peers

@@ -1,5 +1,7 @@
 # What an index may assume about a query
 
+**Decision.** A text match is a substring match that ignores case, with a check for a word's edge at each end.
+
 ## The problem
 
 People paste text, and expect it found as pasted. The index works on words. If the two disagree about one word, a search

@@ -1,5 +1,7 @@
 # The barrier against read leases
 
+**Decision.** Reads keep the barrier. Leases were built, and one wrong clock can make them give a wrong answer.
+
 ## The problem
 
 A barrier needs a second replica, so a search waits while two of a shard's three are paused. With 600 nodes that each pause 1% of the
@@ -27,7 +29,7 @@ jobs a second for 30 s. Two runs of each, both shown. The machine had 32 cores a
 priority. Every job was complete and right. Pauses last 500 ms. A share of 4.5% gives these 10 groups the fleet's 6% of time with two paused.
 
 ```sh
-go build -ldflags '-X github.com/shardlight/shardlight/internal/node.readLeases=standing' ./cmd/shardlight   # at cf6c8a8
+go build -ldflags '-X github.com/shardlight/shardlight/internal/server/node.readLeases=standing' ./cmd/shardlight   # at cf6c8a8
 ./shardlight up --dir d --nodes 30 --zones 3 &
 go run ./tools/load run --cluster d/cluster.json --out r --history 20s --rate 30000 --searches 25 --duration 30s --pauses 0.01:500ms
 ```

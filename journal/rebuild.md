@@ -1,5 +1,7 @@
 # Rebuilding a replica from whole segments
 
+**Decision.** A replica that is far behind copies a peer's segments whole.
+
 ## The problem
 
 A replica of the fleet's 14 days has 2.4 billion lines in 8 million batches. The goal is to copy it at

@@ -1,5 +1,7 @@
 # Retries from senders that have no key
 
+**Decision.** A gateway keeps a record of each request that it refuses after a write may have begun. The next equal request takes that record, and is written as the same batches, so a sender with no key does not repeat its lines.
+
 ## The problem
 
 No third-party sender sends an idempotency key. We ran real ones against a cluster with

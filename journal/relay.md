@@ -1,5 +1,7 @@
 # A relay on each machine
 
+**Decision.** A gateway sends a search to one node of each machine, which hands it on and bundles the replies. Relays have since come to span machines: see [tree.md](tree.md).
+
 ## The problem
 
 The first [full-size run](fleet-run.md) had a p99 of 154 ms, and a tenth of it 49, with the same work for each node.
@@ -41,6 +43,6 @@ A reply waits 2 ms for its neighbours. On the third rig, 1 ms gave the same medi
   every node paused 1% of the time, the median rose by 3 ms and hedges from 1.2 to 1.6%. The p99 there, 394 ms, is near what
   direct requests had (353) and what the design's model gives for two paused replicas. So there is no separate health check for relays.
 - **A node now has two readers**, the relay's and its own. Their last replies could race and leave it looking silent for
-  good (`ae752ac`). A reviewer found that by reading.
+  good (`ae752ac`). A model-made review found that by reading.
 - **A stalled relay with half of the shards looked like overload**, so nothing was hedged for 0.8 s. That took uneven
   machines: 37 searches in 50 faults. A relay now gets at most two fifths of a search's shards (`7226b27`).

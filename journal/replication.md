@@ -1,5 +1,7 @@
 # Replication with no leader, and what the model found
 
+**Decision.** A shard has no leader. A write needs two of three replicas, and a read first checks with one peer.
+
 ## Why no leader
 
 A search waits for the slowest of 600 shards, so it must be able to go around any one paused process. A read that a
@@ -16,7 +18,7 @@ A leader was not built. A shard is a set that only grows, and answers are ordere
 agree on. The last row was built, and lost: [read leases](read-leases.md).
 
 Without consensus inside a shard, the hard part moves to restarts and changes of membership, since a replica may return
-with an empty or old disk and not know it. So the protocol has a model, `internal/replica/model` (316ff4c).
+with an empty or old disk and not know it. So the protocol has a model, `internal/replication/replica/model` (316ff4c).
 
 ## What the model found
 
@@ -101,7 +103,7 @@ from a dead peer. So it returns its lines and the answer is marked partial.
 ## What the model leaves out
 
 It has one batch, no forming or accepted loss, and no two disks rolled back together. A rebuild's inherited cursors and the short
-cut for bounded damage are not in it. The random histories in `internal/replica` and the simulation run that code.
+cut for bounded damage are not in it. The random histories in `internal/replication/replica` and the simulation run that code.
 
 It also says nothing about progress. Reading the code for that found the stalls in [rebuild](rebuild.md), and a disk whose fsync
 never returned. That member looked healthy, and since it stored no incarnation, no peer that restarted could be proven (9bc1630).

@@ -1,5 +1,7 @@
 # Exactly once from a file
 
+**Decision.** `ship` writes each request to an outbox before it sends it, so that a retry has the same bytes and is stored once.
+
 ## Why an outbox
 
 The cluster stores a keyed request once, and knows a retry by its bytes. The usual shipper

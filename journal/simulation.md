@@ -1,5 +1,7 @@
 # Simulating the real code, goroutines included
 
+**Decision.** The simulation runs the product's own code on a fake clock, network and disks, from one seed.
+
 ## The problem
 
 The protocol model checks abstract replicas, and the fault tool makes a few faults a minute. Between

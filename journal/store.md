@@ -1,5 +1,7 @@
 # One log file is the store's only commit point
 
+**Decision.** One log file is a store's only commit point.
+
 ## The problem
 
 A replica stores three things that must agree after any crash: its batches, its list of segments, and its

@@ -1,5 +1,7 @@
 # Following a shard that has no single log
 
+**Decision.** A tail keeps a position in each replica's log, and a window of the batch IDs that it has shown. Replicas remember how their cursors moved as their logs grew. Where a tail cannot tell whether a line is new, it announces a gap.
+
 ## The problem
 
 A live tail must show late lines, so it follows arrival. But a shard has three logs in three orders, and a round

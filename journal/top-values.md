@@ -1,5 +1,7 @@
 # The top values of a field like an ID
 
+**Decision.** A count by a field with very many values keeps the largest, and says how much it may have left out.
+
 ## The problem
 
 Listing 50 values of `trace_id` in 3.6 million lines took 1.4 s, where `service` took a few milliseconds. Each node sorted all of

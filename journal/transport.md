@@ -1,5 +1,7 @@
 # The transport between members
 
+**Decision.** Members talk over our own framed protocol, with one connection for each kind of traffic.
+
 ## The problem
 
 Every search is a request to each of 600 nodes, and its histogram is another.
@@ -12,7 +14,7 @@ remaining 120 CPU-ms go, since 200 µs is a lot for one read and one write.
 
 ## What we tried
 
-`BenchmarkFanOut` in `internal/wire` sends 200 bytes to each of 600 idle
+`BenchmarkFanOut` in `internal/rpc/wire` sends 200 bytes to each of 600 idle
 processes (`GOMAXPROCS=2`) and waits for the echoes. The transport is eb763b8 and
 the benchmark 7b30fce. Each variant is the one-line change named below. Three
 alternating runs of 150 fan-outs, on 32 cores of an AMD EPYC under KVM:

@@ -1,5 +1,7 @@
 # Every replica builds its own segments
 
+**Decision.** Every replica builds its own segments.
+
 ## The problem
 
 T4 asks for three durable copies at half the CPU that the peer spends on one. Sealing was half of a node's
@@ -11,7 +13,7 @@ profile during a backfill, and all three replicas do it to the same lines.
 planes, compresses them and builds the filter.
 
 **One seals, and two copy.** The copying exists, for rebuilding a lost replica (71f28a3). `BenchmarkBuildOrCopy` in
-`internal/store` (891fec6) runs both on 1.8M lines in batches of 300. It leaves out the network. CPU-ns a line, three runs
+`internal/storage/store` (891fec6) runs both on 1.8M lines in batches of 300. It leaves out the network. CPU-ns a line, three runs
 on a crowded 32-core AMD EPYC:
 
 | | Builds | Copies |

@@ -6,51 +6,95 @@ groups:
         expr: sum(shardlight_control_shards{state=~"unavailable|stranded"}) > 0
         for: 30s
         labels: {severity: page}
-        annotations: {summary: "Searches are partial. Run: shardlight status"}
+        annotations:
+          summary: "Shards cannot be written or searched: nodes are down, or disks are full. Run: shardlight status"
+          runbook_url: https://github.com/shardlight/shardlight/blob/main/docs/runbook.md#shardlightshardsunavailable
+      - alert: ShardlightNoGateway
+        expr: absent(shardlight_member_info{role="gateway"})
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "No gateway answers, so nothing can be sent or searched"
+          runbook_url: https://github.com/shardlight/shardlight/blob/main/docs/runbook.md#shardlightnogateway
       - alert: ShardlightSearchesIncomplete
         expr: >
           sum(rate(shardlight_searches_total{status=~"partial|busy|unavailable"}[5m]))
           / sum(rate(shardlight_searches_total[5m])) > 0.01
         for: 5m
         labels: {severity: page}
-        annotations: {summary: "Over 1% of searches are partial or refused"}
+        annotations:
+          summary: "Over 1% of searches are partial or refused"
+          runbook_url: https://github.com/shardlight/shardlight/blob/main/docs/runbook.md#shardlightsearchesincomplete
       - alert: ShardlightIngestPushingBack
         expr: sum(rate(shardlight_intake_requests_total{outcome="retry"}[5m])) > 0
         for: 10m
         labels: {severity: page}
-        annotations: {summary: "Senders are being told to retry, and some shippers give up"}
+        annotations:
+          summary: "Senders are being told to retry, and some shippers give up. Disks may be full or slow. Run: shardlight status"
+          runbook_url: https://github.com/shardlight/shardlight/blob/main/docs/runbook.md#shardlightingestpushingback
+      - alert: ShardlightSendersRefused
+        expr: >
+          sum by (protocol) (rate(shardlight_intake_requests_total{outcome=~"denied|invalid"}[5m])) > 0
+          or sum by (protocol) (rate(shardlight_intake_requests_total{outcome="anonymous"}[5m])) > 0
+          unless sum by (protocol) (rate(shardlight_intake_requests_total{outcome="saved"}[5m]))
+          >= 0.5 * sum by (protocol) (rate(shardlight_intake_requests_total{outcome="anonymous"}[5m]))
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "Senders of {{ $labels.protocol }} are refused, and may be dropping lines. The gateways' logs name them"
+          runbook_url: https://github.com/shardlight/shardlight/blob/main/docs/runbook.md#shardlightsendersrefused
       - alert: ShardlightDiskFilling
         expr: >
           shardlight_store_disk_free_bytes / shardlight_store_disk_size_bytes < 0.15
           or predict_linear(shardlight_store_disk_free_bytes[6h], 86400) < 0 and shardlight_store_disk_size_bytes > 0
         for: 15m
         labels: {severity: ticket}
-        annotations: {summary: "{{ $labels.instance }} is running out of disk. Add nodes or shorten the retention"}
+        annotations:
+          summary: "{{ $labels.instance }} is running out of disk. Add nodes or shorten the retention"
+          runbook_url: https://github.com/shardlight/shardlight/blob/main/docs/runbook.md#shardlightdiskfilling
       - alert: ShardlightShardsDegraded
         expr: sum(shardlight_control_shards{state="degraded"}) > 0
         for: 30m
         labels: {severity: ticket}
-        annotations: {summary: "Some shards have fewer than 3 replicas. Run: shardlight status"}
+        annotations:
+          summary: "Some shards have fewer than 3 replicas. Run: shardlight status"
+          runbook_url: https://github.com/shardlight/shardlight/blob/main/docs/runbook.md#shardlightshardsdegraded
       - alert: ShardlightNoController
         expr: absent(shardlight_control_leading == 1)
         for: 2m
         labels: {severity: page}
-        annotations: {summary: "Control is down, so nothing is being repaired"}
+        annotations:
+          summary: "Control is down, so nothing is being repaired"
+          runbook_url: https://github.com/shardlight/shardlight/blob/main/docs/runbook.md#shardlightnocontroller
       - alert: ShardlightMemberDown
         expr: up{job="shardlight"} == 0
         for: 5m
         labels: {severity: ticket}
-        annotations: {summary: "{{ $labels.instance }} does not answer"}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+          runbook_url: https://github.com/shardlight/shardlight/blob/main/docs/runbook.md#shardlightmemberdown
       - alert: ShardlightDiskTrouble
         expr: increase(shardlight_store_damage_total[1h]) + increase(shardlight_store_disk_errors_total[1h]) > 0
         labels: {severity: ticket}
-        annotations: {summary: "The disk of {{ $labels.instance }} has damaged or refused data"}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has damaged or refused data"
+          runbook_url: https://github.com/shardlight/shardlight/blob/main/docs/runbook.md#shardlightdisktrouble
       - alert: ShardlightSearchesSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(shardlight_search_seconds_bucket{endpoint="search"}[5m]))) > 1
         for: 15m
         labels: {severity: ticket}
-        annotations: {summary: "The slowest 1% of searches take over a second"}
+        annotations:
+          summary: "The slowest 1% of searches take over a second"
+          runbook_url: https://github.com/shardlight/shardlight/blob/main/docs/runbook.md#shardlightsearchesslow
       - alert: ShardlightCertificateExpiring
         expr: min(shardlight_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         labels: {severity: ticket}
-        annotations: {summary: "Run: shardlight credentials renew"}
+        annotations:
+          summary: "Run: shardlight credentials renew"
+          runbook_url: https://github.com/shardlight/shardlight/blob/main/docs/runbook.md#shardlightcertificateexpiring
+      - alert: ShardlightSenderCertificateExpiring
+        expr: max(shardlight_expiring_sender_certificates) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "A syslog or RELP sender's certificate runs out within 30 days, or has. The gateways' logs name it"
+          runbook_url: https://github.com/shardlight/shardlight/blob/main/docs/runbook.md#shardlightsendercertificateexpiring

@@ -11,7 +11,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/shardlight/shardlight/client"
-	"github.com/shardlight/shardlight/internal/clustertest"
+	"github.com/shardlight/shardlight/internal/testing/clustertest"
 )
 
 // timeSearch repeats the search on show. It gives the milliseconds to the first

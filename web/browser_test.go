@@ -11,14 +11,13 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	cdpbrowser "github.com/chromedp/cdproto/browser"
 	"github.com/chromedp/cdproto/emulation"
 	"github.com/chromedp/chromedp"
 
-	"github.com/shardlight/shardlight/internal/clustertest"
+	"github.com/shardlight/shardlight/internal/testing/clustertest"
 )
 
 // browser is a fresh Chromium with one tab. An exception in the page, or a
@@ -70,10 +69,22 @@ func openBrowser(t testing.TB, url string) *browser {
 
 	_, err = chromedp.CallBrowser(ctx, cdpbrowser.SetDownloadBehavior, cdpbrowser.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: b.downloads})
 	b.must(err)
-	_, err = chromedp.Call(ctx, emulation.SetTimezoneOverride, emulation.SetTimezoneOverrideParams{TimezoneID: "Asia/Kolkata"})
-	b.must(err)
+	b.setZone("Asia/Kolkata")
 	b.do(chromedp.EmulateViewport(1600, 900), chromedp.Navigate(url))
 	return b
+}
+
+func (b *browser) setZone(name string) {
+	_, err := chromedp.Call(b.ctx, emulation.SetTimezoneOverride, emulation.SetTimezoneOverrideParams{TimezoneID: name})
+	b.must(err)
+}
+
+// newTab opens another tab of the same browser.
+func (b *browser) newTab(url string) *browser {
+	ctx, closeTab := chromedp.NewContext(b.ctx)
+	b.t.Cleanup(closeTab)
+	b.must(chromedp.Do(ctx, chromedp.Navigate(url)))
+	return &browser{t: b.t, ctx: ctx}
 }
 
 func (b *browser) must(err error) {
@@ -102,21 +113,52 @@ func evaluate[T any](b *browser, script string, args ...any) T {
 	return result
 }
 
+const textScript = `[...document.querySelectorAll(%s)].filter((e) => e.checkVisibility()).map((e) => e.textContent).join('\n')`
+
 // text returns the text of the visible elements that match a selector, one a line.
 func (b *browser) text(selector string) string {
 	b.t.Helper()
-	return evaluate[string](b, `[...document.querySelectorAll(%s)].filter((e) => e.checkVisibility()).map((e) => e.textContent).join('\n')`, selector)
+	return evaluate[string](b, textScript, selector)
+}
+
+// until waits for an expression to be true. The page may be loading meanwhile.
+func (b *browser) until(what, expression string) {
+	b.t.Helper()
+	clustertest.Eventually(b.t, what, func() error {
+		holds, err := chromedp.Run(b.ctx, chromedp.Evaluate[bool](expression))
+		if err == nil && !holds {
+			body, _ := chromedp.Run(b.ctx, chromedp.Evaluate[string]("document.body.innerText"))
+			err = fmt.Errorf("the page shows %.3000q", body)
+		}
+		return err
+	})
+}
+
+func shows(selector, text string) string {
+	quotedSelector, _ := json.Marshal(selector)
+	quotedText, _ := json.Marshal(text)
+	return fmt.Sprintf(textScript+".includes(%s)", quotedSelector, quotedText)
 }
 
 // expect waits until the text of a selector holds want.
 func (b *browser) expect(selector, want string) {
 	b.t.Helper()
-	clustertest.Eventually(b.t, fmt.Sprintf("%s to show %q", selector, want), func() error {
-		if got := b.text(selector); !strings.Contains(got, want) {
-			return fmt.Errorf("it shows %q, and the verdict is %q", got, b.text(".verdict, .banner"))
-		}
-		return nil
-	})
+	b.until(fmt.Sprintf("%s to show %q", selector, want), shows(selector, want))
+}
+
+// expectNo waits until the text of a selector lacks unwanted.
+func (b *browser) expectNo(selector, unwanted string) {
+	b.t.Helper()
+	b.until(fmt.Sprintf("%s not to show %q", selector, unwanted), "!"+shows(selector, unwanted))
+}
+
+// copied clicks "Copy link", and returns the link.
+func (b *browser) copied() string {
+	b.t.Helper()
+	evaluate[bool](b, `window.copied = '', navigator.clipboard.writeText = async (text) => { window.copied = text }, true`)
+	b.click("button", "Copy link")
+	b.until("the link", `window.copied !== ''`)
+	return evaluate[string](b, `window.copied`)
 }
 
 // box waits for a visible element that matches a selector and whose text or
@@ -171,7 +213,8 @@ func (b *browser) export(format, pattern string) string {
 		if len(names) == 0 {
 			return fmt.Errorf("no file is named %s; the page says %q", pattern, b.text(".toast"))
 		}
-		if data, err = os.ReadFile(names[0]); err == nil && len(data) == 0 {
+		data, err = os.ReadFile(names[0])
+		if err == nil && len(data) == 0 {
 			return fmt.Errorf("%s is empty", names[0])
 		}
 		return err

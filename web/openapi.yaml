@@ -98,6 +98,88 @@ paths:
         default: {$ref: "#/components/responses/Refused"}
     post: {operationId: countByForm, summary: "The same, as a form", requestBody: *form, responses: *count}
 
+  /api/v1/stats:
+    get:
+      operationId: stats
+      summary: Compute the table of a query's stats stage
+      description: A query with no stats stage means count().
+      parameters: &statsParameters
+        - $ref: "#/components/parameters/q"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - {name: step, in: query, schema: {type: string, example: 1m}, description: "Give rows for each interval of this length, aligned to the Unix epoch."}
+        - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/trace"
+      responses: &stats
+        "200":
+          description: The rows, which cover every line only if the summary says complete.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Statistics"}}}
+        "429": {$ref: "#/components/responses/Busy"}
+        default: {$ref: "#/components/responses/Refused"}
+    post: {operationId: statsByForm, summary: "The same, as a form", requestBody: *form, responses: *stats}
+
+  /api/v1/patterns:
+    get:
+      operationId: patterns
+      summary: Count the matching lines by the pattern of their messages
+      parameters:
+        - $ref: "#/components/parameters/q"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - {name: compare, in: query, schema: {type: string, example: 1h}, description: "Also count the range that lies this much earlier, and put the new and the surging first."}
+        - {name: step, in: query, schema: {type: string, example: 1m}, description: "Give each pattern a trend of up to 200 intervals of this length, aligned to the Unix epoch."}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}, description: The most patterns to list.}
+        - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/trace"
+      responses: &patterns
+        "200":
+          description: The patterns, whose counts cover every line only if the summary says complete.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Patterns"}}}
+        "429": {$ref: "#/components/responses/Busy"}
+        default: {$ref: "#/components/responses/Refused"}
+    post: {operationId: patternsByForm, summary: "The same, as a form", requestBody: *form, responses: *patterns}
+
+  /api/v1/probe:
+    get:
+      operationId: probe
+      summary: Give the statistics of a query to Prometheus
+      parameters: *statsParameters
+      responses: &probe
+        "200":
+          description: The gauge shardlight_query_value, with a series for each function of each row.
+          content: {text/plain: {schema: {type: string}}}
+        "503":
+          description: The answer is partial or has too many series, or the gateway is busy.
+          content: {text/plain: {schema: {type: string}}, application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Refused"}
+    post: {operationId: probeByForm, summary: "The same, as a form", requestBody: *form, responses: *probe}
+
+  /api/v1/overview:
+    get:
+      operationId: overview
+      summary: Get a page of lines, with a histogram and fields of the same range, in one request
+      description: |
+        The lines start at the chosen end, and their summary follows them. Then come
+        the histogram, the names, and each field's values, each with its own summary.
+      parameters:
+        - $ref: "#/components/parameters/q"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - {name: newest, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 500}}
+        - {name: oldest, in: query, schema: {type: integer, minimum: 1, maximum: 10000}}
+        - {name: step, in: query, schema: {type: string, example: 30s}, description: "Add a histogram, of at most 1,000 steps of this length."}
+        - {name: by, in: query, schema: {type: string}, description: "Split the histogram by this field's 20 commonest values."}
+        - {name: names, in: query, schema: {type: integer, minimum: 0, maximum: 1000}, description: Add up to this many field names.}
+        - {name: field, in: query, schema: {type: array, maxItems: 8, items: {type: string}}, description: "Add this field's commonest values."}
+        - {name: values, in: query, schema: {type: integer, minimum: 1, maximum: 200, default: 50}, description: The most values of each field.}
+        - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/trace"
+      responses: &overview
+        "200": {$ref: "#/components/responses/Stream"}
+        "429": {$ref: "#/components/responses/Busy"}
+        default: {$ref: "#/components/responses/Refused"}
+    post: {operationId: overviewByForm, summary: "The same, as a form", requestBody: *form, responses: *overview}
+
   /api/v1/tail:
     get:
       operationId: tail
@@ -156,6 +238,7 @@ paths:
       summary: Check a query without running it, and list what to highlight
       parameters:
         - $ref: "#/components/parameters/q"
+        - {name: and, in: query, schema: {type: string}, description: A filter to add to the query.}
       responses: &parse
         "200":
           description: The query is sound.
@@ -166,6 +249,8 @@ paths:
                 required: [terms]
                 properties:
                   terms: {type: array, items: {$ref: "#/components/schemas/Term"}}
+                  query: {type: string, description: "With and: a query for the lines that match both."}
+                  stats: {type: boolean, description: The query has a stats stage.}
         default: {$ref: "#/components/responses/Refused"}
     post: {operationId: parseByForm, summary: "The same, as a form", requestBody: *form, responses: *parse}
 
@@ -179,6 +264,28 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
         default: {$ref: "#/components/responses/Refused"}
 
+  /api/v1/admin/tokens/revoked:
+    get:
+      operationId: revokedTokens
+      summary: List the revoked tokens
+      description: Needs a token with the admin scope.
+      responses:
+        "200":
+          description: The IDs of the revoked tokens and senders' certificates.
+          content: {application/json: {schema: {type: object, required: [ids], properties: {ids: {type: array, items: {type: string}}}}}}
+  /api/v1/admin/delete:
+    post:
+      operationId: delete
+      summary: Count the lines that match a query, or delete them for good
+      description: Needs a token with the admin scope, and a complete answer from every shard. A delete of over a million lines gets 409.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/DeleteRequest"}}}
+      responses:
+        "200":
+          description: The lines were counted. With confirm, no later answer has them.
+          content: {application/json: {schema: {$ref: "#/components/schemas/DeleteReply"}}}
+        default: {$ref: "#/components/responses/Refused"}
   /api/v1/admin/{operation}:
     post:
       operationId: admin
@@ -188,7 +295,7 @@ paths:
         - name: operation
           in: path
           required: true
-          schema: {type: string, enum: [create, nodes/drain, nodes/undrain, nodes/remove, controls/remove, accept-loss, retention, restore, tokens/revoke]}
+          schema: {type: string, enum: [create, shards, nodes/drain, nodes/undrain, nodes/remove, controls/remove, accept-loss, acknowledge, retention, rate, restore, tokens/revoke, end-recovery]}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/AdminRequest"}}}
@@ -250,13 +357,16 @@ components:
         time: {type: string, format: date-time}
         message: {type: string}
         fields: {type: object, additionalProperties: {type: string}}
+        quoted: {type: object, additionalProperties: {type: string}, description: "For each field whose value is not UTF-8 and has at most 8,000 bytes, that value as a query spells it."}
     Trailer:
       type: object
       description: A record that is not a line.
-      oneOf: [{required: [summary]}, {required: [checkpoint]}]
+      oneOf: [{required: [summary]}, {required: [checkpoint]}, {required: [histogram]}, {required: [fields]}]
       properties:
         summary: {$ref: "#/components/schemas/Summary"}
         checkpoint: {$ref: "#/components/schemas/Checkpoint"}
+        histogram: {$ref: "#/components/schemas/Count"}
+        fields: {$ref: "#/components/schemas/Fields"}
     Summary:
       type: object
       description: Each shard is in exactly one of answered and missing.
@@ -269,8 +379,23 @@ components:
         from: {type: string, format: date-time}
         to: {type: string, format: date-time}
         next: {type: string, description: The cursor of what follows; absent when nothing can.}
+        hints: {type: array, items: {$ref: "#/components/schemas/Hint"}}
         stats: {$ref: "#/components/schemas/Stats"}
+    Hint:
+      type: object
+      description: Says that the question may not be the one that was meant. It never changes the status.
+      required: [message]
+      properties:
+        message: {type: string}
+        query: {type: string, description: The query that was probably intended.}
     Missing:
+      type: object
+      required: [shard, reason]
+      properties:
+        shard: {type: integer}
+        reason: {type: string}
+        doubt: {type: boolean, description: "The shard gave all that it holds, but may have lost lines. That lasts until an operator acknowledges it."}
+    Gap:
       type: object
       required: [shard, reason]
       properties:
@@ -313,7 +438,7 @@ components:
       properties:
         cursor: {type: string, description: Absent if unchanged since this stream's last checkpoint.}
         missing: {type: array, items: {$ref: "#/components/schemas/Missing"}, description: "Shards that cannot be followed now. Their lines come later, or a gap does."}
-        gaps: {type: array, items: {$ref: "#/components/schemas/Missing"}, description: Shards of which this round skipped lines for good. A search finds them.}
+        gaps: {type: array, items: {$ref: "#/components/schemas/Gap"}, description: Shards of which this round skipped lines for good. A search finds them.}
     Count:
       type: object
       required: [total, buckets, summary]
@@ -329,11 +454,54 @@ components:
       properties:
         time: {type: string, format: date-time, description: The start of the step.}
         value: {type: string, description: Absent for the lines that lack the by field.}
+        quoted: {type: string, description: "The value as a query spells it, if it is not UTF-8 and has at most 8,000 bytes."}
         count: {type: integer, format: int64}
+    Statistics:
+      type: object
+      required: [rows, summary]
+      properties:
+        rows: {type: array, items: {$ref: "#/components/schemas/Row"}, description: "By time, then by falling first function. After a top stage, by that function alone."}
+        by: {type: array, items: {type: string}, description: "The stage's fields, in order."}
+        functions: {type: array, items: {type: string}, description: "The names of the stage's functions, in order."}
+        error: {type: object, additionalProperties: {type: number}, description: The relative error of each function that is not exact.}
+        truncated: {type: boolean, description: "There were too many groups, so rows are left out. Those that are given cover all their lines."}
+        summary: {$ref: "#/components/schemas/Summary"}
+    Row:
+      type: object
+      required: [by, values]
+      properties:
+        time: {type: string, format: date-time, description: The start of the step.}
+        by: {type: object, additionalProperties: {type: string}, description: "A field that the row's lines lack is left out."}
+        quoted: {type: object, additionalProperties: {type: string}, description: "Each value that is not UTF-8, as a query spells it."}
+        values: {type: object, additionalProperties: {type: number, nullable: true}, description: "Null for a function with no result, such as the mean of no numbers."}
+    Patterns:
+      type: object
+      required: [patterns, total, summary]
+      properties:
+        patterns: {type: array, items: {$ref: "#/components/schemas/Pattern"}, description: "By falling count. With compare, the new and the surging come first."}
+        total: {type: integer, format: int64, description: "The range's matching lines. Each is in one pattern, or among the unlisted."}
+        truncated: {type: boolean, description: There are more patterns. Those that are given cover all their lines.}
+        unlisted: {type: integer, format: int64, description: "With truncated: the lines of the patterns that are left out."}
+        trend_from: {type: string, format: date-time, description: "With step: when the first step of each trend starts."}
+        summary: {$ref: "#/components/schemas/Summary"}
+    Pattern:
+      type: object
+      required: [pattern, count, query, filter]
+      properties:
+        pattern: {type: string, example: "payment failed for order <_>: <_>"}
+        count: {type: integer, format: int64}
+        before: {type: integer, format: int64, description: "With compare: the pattern's lines in the earlier range."}
+        change: {type: string, enum: [new, surging], description: "With compare, if the pattern had no line before, or has at least twice as many by more than chance explains."}
+        query: {type: string, description: "Finds exactly these lines, in the same range. It is q, narrowed by filter."}
+        filter: {type: string, description: "The terms for the pattern alone, to add to any query."}
+        trend: {type: array, items: {type: integer, format: int64}, description: "With step: the lines of each step."}
+        sample: {$ref: "#/components/schemas/Line"}
+        sample_cut: {type: boolean, description: "The sample lacks the end of a long message, or some long fields."}
     Fields:
       type: object
       required: [summary]
       properties:
+        field: {type: string, description: "In an overview, the field whose values these are."}
         names: {type: array, items: {type: string}, description: "Every field of the range's lines, and perhaps some of the lines stored beside them."}
         values: {type: array, items: {$ref: "#/components/schemas/Value"}, description: Commonest first.}
         total: {type: integer, format: int64, description: How many matching lines have a value with the prefix.}
@@ -345,6 +513,7 @@ components:
       required: [value, count]
       properties:
         value: {type: string}
+        quoted: {type: string, description: "The value as a query spells it, if it is not UTF-8 and has at most 8,000 bytes."}
         count: {type: integer, format: int64}
     Term:
       type: object
@@ -378,10 +547,40 @@ components:
       properties:
         names: {type: array, items: {type: string}, description: "The members to drain, undrain or remove."}
         id: {type: string, description: The token to revoke.}
-        shards: {type: integer, description: "The shard count, for create. The default is one for each node. For restore, the backup's."}
+        shards: {type: integer, description: "The shard count, for create. The default is one for each node. For shards, the new count."}
         revoked: {type: array, items: {type: string}, description: "For restore, the IDs of the backup's revoked tokens."}
         retention: {type: string, description: "A duration such as 14d, or off."}
-        confirm: {type: boolean, description: "Needed for accept-loss and restore, and for a retention that deletes lines at once. Without it the reply is 409, and says what would happen."}
+        rate: {type: string, description: "For rate, with one token's name in names: bytes a second such as 5MB/s, or off. With neither, the reply lists the rates."}
+        confirm: {type: boolean, description: "Needed for accept-loss, acknowledge, restore, shards and end-recovery, and for a new or shorter retention. Without it the reply is 409, and says what would happen."}
+    DeleteRequest:
+      type: object
+      required: [query, from]
+      properties:
+        query: {type: string, description: As q is for a search. The audit does not keep it.}
+        from: {type: string, description: As for a search.}
+        to: {type: string, default: now, description: As for a search.}
+        timeout: {type: string, default: 30s, description: "The deadline for counting the lines, and again for listing them."}
+        confirm: {type: boolean, description: Delete the lines. Without it they are only counted.}
+    DeleteReply:
+      type: object
+      required: [lines, from, to, deleted]
+      properties:
+        lines: {type: integer, format: int64, description: How many lines match.}
+        from: {type: string, format: date-time}
+        to: {type: string, format: date-time}
+        deleted: {type: boolean, description: The request was confirmed.}
+        sample: {type: array, items: {$ref: "#/components/schemas/Line"}, description: "The newest few lines, unless they were deleted."}
+        obstacle: {type: string, description: "Why so many lines cannot be deleted at once, if they cannot."}
+        hints: {type: array, items: {$ref: "#/components/schemas/Hint"}}
+    Deletions:
+      type: object
+      required: [count, lines, latest, erased, erasing]
+      properties:
+        count: {type: integer, description: How many deletes the cluster has had.}
+        lines: {type: integer, format: int64, description: How many lines they took.}
+        latest: {type: string, format: date-time}
+        erased: {type: boolean, description: The lines have left every node's disk.}
+        erasing: {type: array, items: {type: string}, description: The nodes that may still hold some.}
     AdminReply:
       type: object
       required: [message]
@@ -394,9 +593,11 @@ components:
         id: {type: string}
         version: {type: integer, format: int64, description: Of the shard map.}
         healthy: {type: boolean, description: Every shard is.}
+        growing: {type: boolean, description: "Shards are being added, and the new ones take no lines yet."}
         one_machine: {type: boolean, description: It was started by shardlight up.}
         controller: {type: string, description: The elected control member; empty when control cannot be reached.}
         retention: {type: string, description: How long lines are kept; absent for ever.}
+        deletions: {$ref: "#/components/schemas/Deletions"}
         horizon: {type: string, format: date-time, description: Lines that arrived before this may have been deleted.}
         problems: {type: array, items: {$ref: "#/components/schemas/Problem"}}
         controls: {type: array, items: {$ref: "#/components/schemas/ControlStatus"}}
@@ -418,6 +619,7 @@ components:
         address: {type: string}
         up: {type: boolean}
         voting: {type: boolean}
+        release: {type: string, description: The version of the member's program.}
     GatewayStatus:
       type: object
       required: [name, address, up]
@@ -425,6 +627,7 @@ components:
         name: {type: string}
         address: {type: string}
         up: {type: boolean}
+        release: {type: string, description: The version of the member's program.}
     NodeStatus:
       type: object
       required: [name, address, zone, machine, state, up, replicas, disk_used_bytes, disk_total_bytes]
@@ -438,6 +641,8 @@ components:
         replicas: {type: integer, description: The shards that it holds or is copying.}
         disk_used_bytes: {type: integer, format: int64}
         disk_total_bytes: {type: integer, format: int64}
+        unconverted_lines: {type: integer, format: int64, description: Lines that the node has yet to convert from an earlier release's format.}
+        release: {type: string, description: The version of the member's program.}
     ShardStatus:
       type: object
       required: [shard, replicas, healthy, available, epoch]
@@ -448,5 +653,5 @@ components:
         available: {type: boolean, description: It can be written and searched.}
         epoch: {type: integer, format: int64}
         copying: {type: string, description: A node that is copying the shard before it becomes a member.}
-        doubt_until: {type: string, format: date-time, description: "After an accepted loss or a restore, searches that reach back before this are partial."}
+        doubt_until: {type: string, format: date-time, description: "After an accepted loss or a restore, until it is acknowledged. Lines saved before this may be missing, so every search is partial."}
         detail: {type: string, description: Why it is not healthy.}

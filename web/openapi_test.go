@@ -18,8 +18,8 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/client"
-	"github.com/shardlight/shardlight/internal/clustertest"
-	"github.com/shardlight/shardlight/internal/highlight"
+	"github.com/shardlight/shardlight/internal/display/highlight"
+	"github.com/shardlight/shardlight/internal/testing/clustertest"
 )
 
 // loadDescription makes the schemas strict, so that a member they lack is an error.
@@ -64,8 +64,8 @@ func TestSchemasMatchTheGoTypes(t *testing.T) {
 		}
 	}
 	for _, value := range []any{
-		api.Line{}, api.Trailer{}, api.Count{}, api.Fields{}, api.Error{}, api.Accepted{}, api.IngestInfo{},
-		api.Cluster{}, api.AdminRequest{}, api.AdminReply{}, highlight.Term{},
+		api.Line{}, api.Trailer{}, api.Count{}, api.Statistics{}, api.Patterns{}, api.Fields{}, api.Error{}, api.Accepted{}, api.IngestInfo{},
+		api.Cluster{}, api.AdminRequest{}, api.AdminReply{}, api.DeleteRequest{}, highlight.Term{},
 	} {
 		typ := reflect.TypeOf(value)
 		compare(typ, doc.Components.Schemas[typ.Name()].Value)
@@ -103,7 +103,7 @@ func (c *conformance) send(method, path, contentType, body string) (*http.Respon
 func (c *conformance) check(status int, method, target, contentType, body string) []byte {
 	c.t.Helper()
 	path, query, _ := strings.Cut(target, "?")
-	if strings.HasPrefix(path, "/api/v1/admin/") {
+	if strings.HasPrefix(path, "/api/v1/admin/") && c.doc.Paths.Value(path) == nil {
 		path = "/api/v1/admin/{operation}"
 	}
 	operation := c.doc.Paths.Value(path).GetOperation(method)
@@ -125,6 +125,9 @@ func (c *conformance) check(status int, method, target, contentType, body string
 	media := described.Value.Content[mediaType]
 	if resp.StatusCode != status || media == nil || len(data) == 0 {
 		c.t.Fatalf("%s %s: got %s of type %s, want %d: %s", method, target, resp.Status, mediaType, status, data)
+	}
+	if mediaType == "text/plain" {
+		return data
 	}
 	var last []byte
 	for last = range bytes.Lines(data) {
@@ -162,18 +165,32 @@ func TestGatewayFollowsItsDescription(t *testing.T) {
 	c.check(bad, http.MethodPost, "/api/v1/ingest?sequence=1", api.ContentTypeLines, "{}")
 	c.check(ok, http.MethodGet, "/api/v1/ingest", "", "")
 	c.check(ok, http.MethodGet, "/api/v1/cluster", "", "")
+	c.check(ok, http.MethodGet, "/api/v1/admin/tokens/revoked", "", "")
 	c.check(ok, http.MethodPost, "/api/v1/admin/retention", "application/json", `{"retention":"30d","confirm":true}`)
 	c.check(bad, http.MethodPost, "/api/v1/admin/retention", "application/json", `{"retention":"soon"}`)
+
+	c.check(ok, http.MethodPost, "/api/v1/admin/delete", "application/json", `{"query":"*","from":"1h"}`)
+	c.check(bad, http.MethodPost, "/api/v1/admin/delete", "application/json", `{"query":"*"}`)
 
 	page := c.read(ok, "search", "q=*&from=1h&to=now&newest=1&order=desc&timeout=1m&trace=true")
 	c.read(ok, "search", "q=*&newest=1&order=desc&cursor="+page.Next)
 	c.read(ok, "search", "q=nothing&oldest=5")
 	c.read(ok, "count", "q=nothing")
 	c.read(ok, "count", "q=*&from=1h&to=now&step=1m&by=host&timeout=1m&trace=true")
+	for _, endpoint := range []string{"stats", "probe"} {
+		c.read(ok, endpoint, "q="+url.QueryEscape("* | stats count(), p50(n) by host")+"&from=1h&to=now&step=1m&timeout=1m&trace=true")
+		c.read(bad, endpoint, "q="+url.QueryEscape("* | stats mean(n)"))
+	}
+	c.read(ok, "patterns", "q=*&from=1h&to=now&compare=1h&step=1m&limit=1&timeout=1m&trace=true")
+	c.read(bad, "patterns", "limit=1001")
+	c.read(ok, "parse", "q="+url.QueryEscape("* | stats count()"))
 	c.read(ok, "tail", "q=*&timeout=1s&cursor="+tailed.Next)
 	c.read(ok, "fields", "from=1h&to=now&timeout=1m")
 	c.read(ok, "fields", "field=host&q=*&prefix=WEB&limit=1")
+	c.read(ok, "overview", "q=*&from=1h&to=now&newest=2&step=1m&by=host&names=5&field=host&values=1&timeout=1m&trace=true")
+	c.read(ok, "overview", "oldest=1")
 	c.read(ok, "parse", "q=a+host:%3Db+/c/")
+	c.read(ok, "parse", "q=a+OR+b&and=host:%3Db")
 	lines, _, err := cluster.Client().SearchAll(t.Context(), client.SearchRequest{Query: "plain", Timeout: time.Minute})
 	if err != nil || len(lines) != 1 {
 		t.Fatal(lines, err)
@@ -189,7 +206,8 @@ func TestGatewayFollowsItsDescription(t *testing.T) {
 	c.read(bad, "fields", "limit=10001")
 
 	defer cluster.PauseShard(0)()
-	for endpoint, query := range map[string]string{"search": "trace=true", "count": "by=host", "fields": "q=*", "context": anchor, "tail": "q=*"} {
+	c.read(http.StatusServiceUnavailable, "probe", "timeout=400ms")
+	for endpoint, query := range map[string]string{"search": "trace=true", "count": "by=host", "stats": "q=*", "patterns": "q=*", "fields": "q=*", "context": anchor, "tail": "q=*"} {
 		if summary := c.read(ok, endpoint, query+"&timeout=400ms"); summary.Status != api.Partial {
 			t.Errorf("%s with a paused shard is %s", endpoint, summary.Status)
 		}

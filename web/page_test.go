@@ -14,7 +14,7 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
-	"github.com/shardlight/shardlight/internal/clustertest"
+	"github.com/shardlight/shardlight/internal/testing/clustertest"
 )
 
 // patient keeps a busy test machine from making answers partial.
@@ -41,6 +41,16 @@ func TestPage(t *testing.T) {
 		c.Save(record)
 	}
 	search := func(q string) string { return c.URL() + patient + "&q=" + url.QueryEscape(q) }
+
+	t.Run("statistics", func(t *testing.T) {
+		b := openBrowser(t, search(`level:error | extract /order (?P<order>\S+)/ | stats distinct(order) as orders by service`))
+		b.expect(".stats .verdict", "Complete, 6 of 6 shards")
+		b.expect(".stats thead", "orders")
+		b.expect(".stats tbody tr:first-child th", "payments")
+		b.expect(".stats tbody tr:first-child td", "2")
+		b = b.newTab(search("* | stats mean(n)"))
+		b.expect(".search-bar", "There is no function mean")
+	})
 
 	t.Run("from errors to a trace", func(t *testing.T) {
 		b := openBrowser(t, search("app:shop"))

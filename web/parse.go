@@ -6,19 +6,23 @@ import (
 	"net/http"
 
 	"github.com/shardlight/shardlight/api"
-	"github.com/shardlight/shardlight/internal/highlight"
-	"github.com/shardlight/shardlight/internal/query"
+	"github.com/shardlight/shardlight/internal/display/highlight"
+	"github.com/shardlight/shardlight/internal/model/query"
 )
 
 // serveParse checks a query without running it and lists what to highlight,
-// so that the page needs no parser of its own.
+// so that the page needs no parser of its own. It also adds the term in "and".
 func serveParse(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Type", "application/json")
-	r.Body = http.MaxBytesReader(w, r.Body, 4*query.MaxLength) // a form may spell a byte with three
+	r.Body = http.MaxBytesReader(w, r.Body, 7*query.MaxLength) // a form may spell a byte with three
 	var q *query.Query
 	err := r.ParseForm()
 	if err == nil {
 		q, err = query.Parse(r.Form.Get("q"))
+	}
+	var narrowed string
+	if err == nil && r.Form.Has("and") {
+		narrowed, err = q.Narrow(r.Form.Get("and"))
 	}
 	if err != nil {
 		refusal := api.Error{Error: err.Error()}
@@ -31,5 +35,7 @@ func serveParse(w http.ResponseWriter, r *http.Request) {
 	}
 	_ = json.NewEncoder(w).Encode(struct {
 		Terms []highlight.Term `json:"terms"`
-	}{highlight.Terms(q)})
+		Query string           `json:"query,omitempty"`
+		Stats bool             `json:"stats,omitempty"`
+	}{highlight.Terms(q), narrowed, q.Stats != nil})
 }

@@ -12,8 +12,8 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
-	"github.com/shardlight/shardlight/internal/creds"
-	"github.com/shardlight/shardlight/internal/guard"
+	"github.com/shardlight/shardlight/internal/auth/creds"
+	"github.com/shardlight/shardlight/internal/auth/guard"
 	"github.com/shardlight/shardlight/web"
 )
 
@@ -22,7 +22,7 @@ func scriptedAPI() http.Handler {
 	const line = `{"id":"a","shard":0,"time":"2027-01-05T10:00:00Z","message":"one line","fields":{}}`
 	mux := http.NewServeMux()
 	web.Routes(mux)
-	mux.HandleFunc("/api/v1/search", func(w http.ResponseWriter, r *http.Request) {
+	search := func(w http.ResponseWriter, r *http.Request) {
 		switch r.FormValue("q") {
 		case "busy":
 			http.Error(w, `{"summary":{"status":"busy","lines":0,"answered":[],"missing":[],"stats":{}}}`, http.StatusTooManyRequests)
@@ -31,7 +31,9 @@ func scriptedAPI() http.Handler {
 		default:
 			fmt.Fprintln(w, line+"\n"+`{"summary":{"status":"complete","lines":1,"answered":[0],"missing":[],"stats":{"elapsed_ms":1}}}`)
 		}
-	})
+	}
+	mux.HandleFunc("/api/v1/search", search)
+	mux.HandleFunc("/api/v1/overview", search)
 	mux.HandleFunc("/api/v1/tail", func(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprintln(w, `{"checkpoint":{"cursor":"1","gaps":[{"shard":2,"reason":"too far behind"}]}}`)
 	})
@@ -51,7 +53,8 @@ func TestPageNeverPassesTroubleForAnAnswer(t *testing.T) {
 	b.expect(".banner", "shard 2: too far behind")
 }
 
-func TestSignIn(t *testing.T) {
+// guardedGateway serves the scripted API to those with a token.
+func guardedGateway(t *testing.T) (url string, authority *creds.Authority, tokens *guard.Guard) {
 	dir := t.TempDir()
 	authority, err := creds.Create(dir, []string{"localhost"})
 	if err != nil {
@@ -61,14 +64,19 @@ func TestSignIn(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	sender, _, _ := authority.NewToken("sender", creds.Ingest)
-	reader, grant, _ := authority.NewToken("reader", creds.Search)
-	tokens := guard.New(member)
+	tokens = guard.New(member)
 	tokens.SetRevoked(nil)
 	gateway := httptest.NewServer(web.Public(tokens.Wrap(creds.Search, scriptedAPI())))
-	defer gateway.Close()
+	t.Cleanup(gateway.Close)
+	return gateway.URL, authority, tokens
+}
 
-	b := openBrowser(t, gateway.URL+"/?q=one")
+func TestSignIn(t *testing.T) {
+	url, authority, tokens := guardedGateway(t)
+	sender, _, _ := authority.NewToken("sender", creds.Ingest)
+	reader, grant, _ := authority.NewToken("reader", creds.Search)
+
+	b := openBrowser(t, url+"/?q=one")
 	b.typeOver("[name=token]", "wrong"+kb.Enter)
 	b.expect(".sign-in", "does not accept")
 	b.typeOver("[name=token]", sender+kb.Enter)
@@ -81,7 +89,32 @@ func TestSignIn(t *testing.T) {
 	b.do(chromedp.Reload())
 	b.expect(".rows", "one line")
 
+	b.click(".rows .row", "one line")
 	tokens.SetRevoked([]string{grant.ID})
 	b.press("r")
 	b.expect(".sign-in", "no longer accepts")
+	b.press(kb.Escape)
+	b.expectNo("body", "one line")
+}
+
+func TestSignOutLeavesNoLinesAnywhere(t *testing.T) {
+	url, authority, _ := guardedGateway(t)
+	reader, _, _ := authority.NewToken("reader", creds.Search)
+	b := openBrowser(t, url+"/?q=one")
+	other := b.newTab(url + "/?q=one")
+	for _, tab := range []*browser{other, b} {
+		tab.typeOver("[name=token]", reader+kb.Enter)
+		tab.expect(".rows", "one line")
+	}
+	// Leaving by a link puts the first page in the browser's cache for Back.
+	b.click(".brand", "")
+	b.until("the second page", `location.search === '' && !!document.querySelector('.rows .row')`)
+	b.click("button", "Sign out")
+	b.expect(".sign-in", "needs a token")
+	evaluate[bool](b, `history.back(), true`)
+	b.until("the first page", `location.search === '?q=one'`)
+	for _, tab := range []*browser{b, other} {
+		tab.expect(".sign-in", "needs a token")
+		tab.expectNo("body", "one line")
+	}
 }

@@ -1,10 +1,10 @@
 # shellcheck shell=bash
-# Installs the real log senders that internal/intake/senders runs against a
-# cluster: rsyslog, the OpenTelemetry Collector, and clients for Elasticsearch
-# and Loki. Each is built or installed outside the module, and only once.
-senders=$PWD/internal/intake/senders/testdata
+# Installs the real log senders that internal/write/intake/senders runs against a
+# cluster: rsyslog, Python, the OpenTelemetry Collector, clients for
+# Elasticsearch and Loki, and nginx to stand in front. Each is built or installed outside the module, and only once.
+senders=$PWD/internal/write/intake/senders/testdata
 
-apt_install rsyslog rsyslog-relp rsyslog-elasticsearch rsyslog-gnutls
+apt_install rsyslog rsyslog-relp rsyslog-elasticsearch rsyslog-gnutls nginx python3
 
 if ! cmp -s "$senders/collector.yaml" "$CI_TOOLS/otelcol/manifest.yaml"; then
 	mkdir -p "$CI_TOOLS/otelcol"

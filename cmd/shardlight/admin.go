@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/shardlight/shardlight/api"
-	"github.com/shardlight/shardlight/internal/term"
+	"github.com/shardlight/shardlight/internal/base/sleep"
+	"github.com/shardlight/shardlight/internal/display/term"
 )
 
 func init() { commands = append(commands, newAdminCommand) }
@@ -49,11 +51,22 @@ func newAdminCommand() *cobra.Command {
 	}
 
 	create := add("create", "create", "Create the cluster from the nodes that have joined", cobra.NoArgs, nil)
-	create.Flags().IntVar(&create.request.Shards, "shards", 0, "the number of shards, which never changes (default: one for each node)")
+	create.Flags().IntVar(&create.request.Shards, "shards", 0, "the number of shards, which can be raised but never lowered (default: one for each node)")
+
+	shards := add("shards", "shards N", "Raise the number of shards, so that new lines spread over more nodes", cobra.ExactArgs(1), func(c *adminCommand, args []string) (err error) {
+		c.request.Shards, err = strconv.Atoi(args[0])
+		if err != nil {
+			return fmt.Errorf("the number of shards must be a whole number, and is %q", args[0])
+		}
+		return nil
+	})
+	shards.Flags().BoolVar(&shards.request.Confirm, "yes", false, "go ahead; without it, only say what would happen")
+	shards.PostRunE = func(*cobra.Command, []string) error { return shards.awaitGrowth() }
 
 	var down bool
 	drain := add("nodes/drain", "drain NODE...", "Move every replica off some nodes", cobra.ArbitraryArgs, func(c *adminCommand, args []string) error {
-		if c.request.Names = args; down {
+		c.request.Names = args
+		if down {
 			return c.addNodesThatAreDown()
 		}
 		return nil
@@ -66,11 +79,28 @@ func newAdminCommand() *cobra.Command {
 	loss := add("accept-loss", "accept-loss", "Put every stranded shard back in service, giving up what is out of reach", cobra.NoArgs, nil)
 	loss.Flags().BoolVar(&loss.request.Confirm, "yes", false, "go ahead; without it, only say what would happen")
 
+	acknowledge := add("acknowledge", "acknowledge", "Make answers complete again, after an accepted loss or a restore", cobra.NoArgs, nil)
+	acknowledge.Flags().BoolVar(&acknowledge.request.Confirm, "yes", false, "go ahead; without it, only say which shards and times may lack lines")
+
 	retention := add("retention", "retention DURATION|off", "Delete lines this long after they arrive, as in 14d", cobra.ExactArgs(1), func(c *adminCommand, args []string) error {
 		c.request.Retention = args[0]
 		return nil
 	})
-	retention.Flags().BoolVar(&retention.request.Confirm, "yes", false, "go ahead even if that deletes lines at once")
+	retention.Flags().BoolVar(&retention.request.Confirm, "yes", false, "go ahead with a new or shorter retention; without it, only say what that would delete")
+
+	add("rate", "rate [NAME RATE|off]", "Cap what each gateway takes from a token, as in 5MB/s, or list the caps", cobra.MaximumNArgs(2), func(c *adminCommand, args []string) error {
+		switch len(args) {
+		case 1:
+			return errors.New("give a rate after the token's name, such as 5MB/s, or off")
+		case 2:
+			c.request.Names, c.request.Rate = args[:1], args[1]
+		}
+		return nil
+	})
+
+	recovery := add("end-recovery", "end-recovery", "Stop waiting for nodes that have not reported since control lost its state", cobra.NoArgs, nil)
+	recovery.Flags().BoolVar(&recovery.request.Confirm, "yes", false, "go ahead; without it, only say what would happen")
+	admin.AddCommand(newDeleteCommand())
 	return admin
 }
 
@@ -86,6 +116,26 @@ func (c *adminCommand) post(operation string) error {
 		return err
 	}
 	_, err = fmt.Fprintln(c.OutOrStdout(), term.Safe(reply.Message))
+	return err
+}
+
+// awaitGrowth waits for new shards to take lines. Control finishes the work whether or not anybody waits.
+func (c *adminCommand) awaitGrowth() error {
+	client, err := c.connection.client()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(c.Context(), adminTimeout)
+	defer cancel()
+	outcome := "The new shards take no lines yet. That follows by itself, and `shardlight status` says what it waits for."
+	for ; ctx.Err() == nil; sleep.For(ctx, 200*time.Millisecond) {
+		cluster, err := client.Cluster(ctx)
+		if err == nil && !cluster.Growing && len(cluster.Shards) >= c.request.Shards {
+			outcome = "New lines spread over all the shards."
+			break
+		}
+	}
+	_, err = fmt.Fprintln(c.OutOrStdout(), outcome)
 	return err
 }
 

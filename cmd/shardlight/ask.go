@@ -17,9 +17,9 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/client"
-	"github.com/shardlight/shardlight/internal/highlight"
-	"github.com/shardlight/shardlight/internal/query"
-	"github.com/shardlight/shardlight/internal/term"
+	"github.com/shardlight/shardlight/internal/display/highlight"
+	"github.com/shardlight/shardlight/internal/display/term"
+	"github.com/shardlight/shardlight/internal/model/query"
 )
 
 // The exit codes of answers that are not complete. An error is 1.
@@ -32,9 +32,17 @@ const queryHelp = `
 Queries:
   timeout  88-4123  "connection reset"   text between word boundaries, in any case
   level:error  host:=web-17              text in one field; its whole value, exactly
-  time*  *out*  /5\d\d ms/               a word's start; a substring; an RE2 expression
-  status:>=500  trace_id:*               a number; a field that is present
+  order=88-4123  level!=info             a field's whole value in any case, or that text
+  time*  *out*  host:web-*-prod          wildcards
+  /5\d\d ms/  trace_id:*                 an RE2 expression; a field that is present
+  status>=500  took>1s  ip:10.0.0.0/8    numbers, durations and addresses
   a b   a OR b   NOT a   ( )             as usual; -level:debug excludes, and so does -- -word
+
+Stages, each after " | ":
+  extract /order (?P<order>\S+)/         each named group becomes a field
+  json   logfmt   where QUERY            the message's keys become fields; test the new fields
+  size                                   makes the field line_bytes
+  stats count(), p99(f) by g | top 10    a table, from search: also sum, avg, min, max, distinct
 
 Exit codes: 0 complete, 3 partial, 4 busy, 1 error.`
 
@@ -52,16 +60,11 @@ func (f *askFlags) register(cmd *cobra.Command) {
 	f.output = term.Text
 	cmd.Flags().VarP(&f.output, "output", "o", "write text, json (the API's own lines) or csv")
 	cmd.Flags().StringVar(&f.colour, "color", "auto", "`WHEN` to colour: auto (on a terminal), always or never")
-	cmd.Flags().BoolVar(&f.utc, "utc", false, "show times in UTC, not local time")
+	cmd.Flags().BoolVar(&f.utc, "utc", false, "read and show times in UTC, not local time")
 }
 
 func (f *askFlags) registerFields(cmd *cobra.Command) {
 	cmd.Flags().StringSliceVar(&f.fields, "fields", nil, "show only these `NAMES`, in text or csv: time,host,message")
-}
-
-func registerRange(cmd *cobra.Command, from, to *string) {
-	cmd.Flags().StringVar(from, "from", "", "start at this `TIME`: RFC 3339, or a duration before now (default 30m)")
-	cmd.Flags().StringVar(to, "to", "", "stop before this `TIME` (default now)")
 }
 
 // excludingTerm is a term such as -level:debug, which would pass for flags.
@@ -83,11 +86,13 @@ func shieldTerms(root *cobra.Command, args []string) []string {
 
 // asker is what a command needs to put one query and show its answer.
 type asker struct {
-	query   string
-	client  *client.Client
-	screen  term.Screen
-	printer *term.Printer
-	notices *term.Notices
+	query    string
+	client   *client.Client
+	screen   term.Screen
+	printer  *term.Printer
+	notices  *term.Notices
+	hasStats bool       // The query ends with a stats stage.
+	hints    []api.Hint // of the query's text, for a command that gets no summary
 }
 
 // run adapts ask to cobra. The command's arguments, joined, are the query.
@@ -121,9 +126,13 @@ func (f *askFlags) newAsker(cmd *cobra.Command, source string) (*asker, error) {
 	if f.utc {
 		options.Zone = time.UTC
 	}
-	// The gateway judges the query. Here it is parsed only to highlight it.
+	if err := respellRange(cmd, time.Now().In(options.Zone)); err != nil {
+		return nil, err
+	}
+	// The gateway judges the query. Here it is parsed only for its highlights and hints.
 	if q, err := query.Parse(source); err == nil {
-		options.Highlight = highlight.New(q)
+		options.Highlight, a.hints = highlight.New(q), q.Hints()
+		a.hasStats = q.Stats != nil
 	}
 	a.printer = term.NewPrinter(a.screen, options)
 	var err error
@@ -133,10 +142,16 @@ func (f *askFlags) newAsker(cmd *cobra.Command, source string) (*asker, error) {
 
 // conclude flushes the output, gives the verdict, and returns its exit code.
 func (a *asker) conclude(summary *api.Summary, lines int64) error {
+	return a.concludeWith(summary, lines, "line")
+}
+
+// concludeWith is conclude for an answer of other things than lines.
+func (a *asker) concludeWith(summary *api.Summary, things int64, noun string) error {
 	if err := a.printer.Flush(); err != nil {
 		return err
 	}
-	a.notices.Verdict(summary, lines)
+	a.notices.VerdictOn(summary, things, noun)
+	a.notices.Hints(summary.Hints)
 	switch summary.Status {
 	case api.Complete:
 		return nil

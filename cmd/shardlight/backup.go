@@ -4,11 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/shardlight/shardlight/internal/backup"
+	"github.com/shardlight/shardlight/internal/cluster/backup"
+	"github.com/shardlight/shardlight/internal/display/term"
 )
 
 func init() { commands = append(commands, newBackupCommand, newRestoreCommand) }
@@ -23,7 +25,8 @@ func newBackupCommand() *cobra.Command {
 		Use:   "backup DIR",
 		Short: "Copy a running cluster's lines into a new directory",
 		Long: "The backup has one copy of every line that was saved before it began. It needs an admin token.\n" +
-			"If a shard is unavailable, it says so, and waits a minute for the shard to return.",
+			"If a shard is unavailable, it says so, and waits a minute for the shard to return.\n" +
+			"The same command resumes a backup that is unfinished.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if part != "" {
@@ -57,12 +60,13 @@ func newRestoreCommand() *cobra.Command {
 	var (
 		connection     clientFlags
 		check, confirm bool
+		allowGaps      bool
 	)
 	cmd := &cobra.Command{
 		Use:   "restore DIR...",
-		Short: "Write backups into a running cluster that has as many shards",
+		Short: "Write backups into a running cluster, with any number of shards",
 		Long: "Lines that the cluster already has are not stored again. Lines saved after the backup may be\n" +
-			"missing, so from then on, searches that reach back before the restore are partial.",
+			"missing, so every search is then partial, until you run: shardlight admin acknowledge",
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			var backups []*backup.Manifest
@@ -76,24 +80,37 @@ func newRestoreCommand() *cobra.Command {
 				}
 				backups = append(backups, m)
 			}
-			verb := "Checked"
+			coverage, notices := backup.Cover(backups), waitNotices(cmd)
+			for _, omission := range slices.Concat(coverage.Gaps, coverage.Notes) {
+				notices.Print(term.Safe(omission))
+			}
+			if len(coverage.Gaps) > 0 && !allowGaps {
+				return errors.New("the backups have a gap; add the backup that covers it, or go ahead without those lines by adding --allow-gaps")
+			}
+			verb, renewed := "Checked", int64(0)
 			if !check {
 				c, err := connection.client()
-				if err == nil {
-					err = backup.Restore(cmd.Context(), c, backups, confirm, waitNotices(cmd))
+				if err != nil {
+					return err
 				}
-				if verb = "Restored"; err != nil {
+				verb = "Restored"
+				renewed, err = backup.Restore(cmd.Context(), c, backups, confirm, notices)
+				if err != nil {
 					return err
 				}
 			}
 			for _, m := range backups {
 				fmt.Fprintln(cmd.OutOrStdout(), verb, describeBackup(m))
 			}
+			if renewed > 0 {
+				fmt.Fprintf(cmd.OutOrStdout(), "%d lines had passed the retention. Their age now counts from this restore.\n", renewed)
+			}
 			return nil
 		},
 	}
 	connection.register(cmd)
 	cmd.Flags().BoolVar(&check, "check", false, "only read the backups through, and check them; needs no cluster")
+	cmd.Flags().BoolVar(&allowGaps, "allow-gaps", false, "accept backups that leave out some time between them")
 	cmd.Flags().BoolVar(&confirm, "yes", false, "go ahead; without it, only say what would happen")
 	return cmd
 }

@@ -2,12 +2,13 @@ package main
 
 import (
 	"errors"
+	"os"
 
 	"github.com/spf13/cobra"
 
-	"github.com/shardlight/shardlight/internal/control"
-	"github.com/shardlight/shardlight/internal/member"
-	"github.com/shardlight/shardlight/internal/placement"
+	"github.com/shardlight/shardlight/internal/cluster/control"
+	"github.com/shardlight/shardlight/internal/cluster/member"
+	"github.com/shardlight/shardlight/internal/cluster/placement"
 )
 
 func init() { commands = append(commands, newControlCommand) }
@@ -25,6 +26,10 @@ func newControlCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if config.Policy.ReplaceAfter < config.Policy.ShrinkAfter {
 				return errors.New("--replace-after must be at least " + config.Policy.ShrinkAfter.String())
+			}
+			// Members reach each other directly. etcd has no setting for that, and would follow HTTPS_PROXY.
+			if err := errors.Join(os.Setenv("NO_PROXY", "*"), os.Setenv("no_proxy", "*")); err != nil {
+				return err
 			}
 			env, err := member.Start(common)
 			if err != nil {

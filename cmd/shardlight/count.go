@@ -2,11 +2,14 @@ package main
 
 import (
 	"context"
+	"errors"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/client"
+	"github.com/shardlight/shardlight/internal/display/term"
 )
 
 func init() { commands = append(commands, newCountCommand) }
@@ -31,7 +34,7 @@ func newCountCommand() *cobra.Command {
 	registerRange(cmd, &request.From, &request.To)
 	flags := cmd.Flags()
 	durationVar(flags, &request.Step, "step", "count each interval of this length apart, as in 1m or 1d")
-	flags.StringVar(&request.By, "by", "", "count each value of this `FIELD` apart")
+	flags.Var(oneField{&request.By}, "by", "count each value of this `FIELD` apart")
 	durationVar(flags, &request.Timeout, "timeout", "the deadline (default 2s)")
 	flags.BoolVar(&request.Trace, "trace", false, "add each shard's attempts and timings to the json summary")
 	return cmd
@@ -41,6 +44,9 @@ func (a *asker) count(ctx context.Context, request client.CountRequest) error {
 	count, err := a.client.Count(ctx, request)
 	if err != nil {
 		return err
+	}
+	if request.By == "level" && a.printer.Format != term.JSON {
+		count.Buckets = term.FoldCase(count.Buckets)
 	}
 	if count.Summary.Status == api.Busy {
 		err = a.printer.Value(api.Trailer{Summary: &count.Summary}) // no number, which would read as zero
@@ -56,3 +62,18 @@ func (a *asker) count(ctx context.Context, request client.CountRequest) error {
 	}
 	return err
 }
+
+// oneField is a flag that names a field. It refuses a list, and being given twice.
+type oneField struct{ name *string }
+
+func (f oneField) Set(name string) error {
+	if *f.name != "" || strings.Contains(name, ",") {
+		return errors.New("give one field; for several, use stats: shardlight search 'QUERY | stats count() by a, b'")
+	}
+	*f.name = name
+	return nil
+}
+
+func (f oneField) String() string { return *f.name }
+
+func (oneField) Type() string { return "field" }

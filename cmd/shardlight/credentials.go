@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/shardlight/shardlight/internal/creds"
+	"github.com/shardlight/shardlight/internal/auth/creds"
 )
 
 func init() { commands = append(commands, newCredentialsCommand) }
@@ -61,6 +61,9 @@ func newCredentialsRenewCommand() *cobra.Command {
 			}
 			if err := authority.Renew(hosts); err != nil {
 				return err
+			}
+			if authority.HasOwnGatewayCertificate() {
+				fmt.Fprintf(cmd.OutOrStdout(), "Kept %s, which is from another authority. Renew it there.\n", creds.GatewayCertFile)
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "Copy %s to every member's machine again. No restart is needed.\n", filepath.Join(args[0], creds.MemberDir))
 			return nil

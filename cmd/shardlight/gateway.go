@@ -6,11 +6,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/shardlight/shardlight/internal/gateway"
-	"github.com/shardlight/shardlight/internal/ingest"
-	"github.com/shardlight/shardlight/internal/intake"
-	"github.com/shardlight/shardlight/internal/member"
-	"github.com/shardlight/shardlight/internal/search"
+	"github.com/shardlight/shardlight/internal/auth/guard"
+	"github.com/shardlight/shardlight/internal/cluster/member"
+	"github.com/shardlight/shardlight/internal/read/search"
+	"github.com/shardlight/shardlight/internal/server/gateway"
+	"github.com/shardlight/shardlight/internal/write/ingest"
+	"github.com/shardlight/shardlight/internal/write/intake"
 )
 
 func init() { commands = append(commands, newGatewayCommand) }
@@ -27,7 +28,8 @@ func newGatewayCommand() *cobra.Command {
 		Short: "Run a gateway, which takes logs and answers searches",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if config.SyslogZone, err = time.LoadLocation(zone); err != nil {
+			config.SyslogZone, err = time.LoadLocation(zone)
+			if err != nil {
 				return fmt.Errorf("--syslog-zone: %w", err)
 			}
 			config.IngestMemoryBytes, config.SearchMemoryBytes = int(ingestMiB)<<20, int(searchMiB)<<20
@@ -46,6 +48,7 @@ func newGatewayCommand() *cobra.Command {
 	set.StringVar(&config.RELPListen, "relp-listen", "", "address for RELP, such as :2514 (default: off)")
 	set.StringVar(&zone, "syslog-zone", "UTC", "time zone of syslog times that name none, such as Europe/Berlin")
 	set.StringVar(&config.ElasticVersion, "elastic-version", intake.DefaultElasticVersion, "version that Elasticsearch clients are told")
+	set.StringVar(&config.UserHeader, "user-header", guard.DefaultUserHeader, "header in which a single-sign-on proxy, with a proxy token, names the user")
 	set.Uint16Var(&ingestMiB, "ingest-memory-mib", ingest.DefaultMemoryBytes>>20, "memory for requests that are being saved")
 	set.Uint16Var(&searchMiB, "search-memory-mib", search.DefaultMemoryBytes>>20, "memory for lines that searches are merging")
 	return cmd

@@ -5,17 +5,17 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/shardlight/shardlight/internal/member"
-	"github.com/shardlight/shardlight/internal/node"
+	"github.com/shardlight/shardlight/internal/cluster/member"
+	"github.com/shardlight/shardlight/internal/server/node"
 )
 
 func init() { commands = append(commands, newNodeCommand) }
 
 func newNodeCommand() *cobra.Command {
 	var (
-		flags               member.Flags
-		config              node.Config
-		repairMiB, cacheMiB int
+		flags     member.Flags
+		config    node.Config
+		repairMiB int
 	)
 	cmd := &cobra.Command{
 		Use:   "node",
@@ -24,10 +24,10 @@ func newNodeCommand() *cobra.Command {
 			"time, and may come back with its directory intact, old or empty.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if repairMiB < 1 || cacheMiB < 1 {
-				return errors.New("--repair-mib and --cache-mib must be at least 1")
+			if repairMiB < 1 {
+				return errors.New("--repair-mib must be at least 1")
 			}
-			config.RepairBytes, config.CacheBytes = repairMiB<<20, int64(cacheMiB)<<20
+			config.RepairBytes = repairMiB << 20
 			env, err := member.Start(flags)
 			if err != nil {
 				return err
@@ -41,7 +41,8 @@ func newNodeCommand() *cobra.Command {
 	set.StringVar(&config.Zone, "zone", "", "this node's zone; a shard's replicas go in different ones")
 	set.StringVar(&config.Machine, "machine", "", "this node's machine; no two replicas of a shard share one (default: the system's machine ID)")
 	set.IntVar(&repairMiB, "repair-mib", 128, "most MiB a second to copy from peers when catching up")
-	set.IntVar(&cacheMiB, "cache-mib", 512, "MiB of memory for stored blocks")
+	set.Int("cache-mib", 0, "")
+	_ = set.MarkDeprecated("cache-mib", "a node now searches through the system's page cache") // The flag exists.
 	set.Var(&config.Stall, "stall", "for tests: hold each search request for D with probability P, as in 0.01:500ms")
 	return cmd
 }

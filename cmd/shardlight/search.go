@@ -24,13 +24,15 @@ func newSearchCommand() *cobra.Command {
 		shared  askFlags
 		request client.SearchRequest
 		around  contextFlags
+		step    time.Duration
 	)
 	cmd := &cobra.Command{
 		Use:   "search QUERY",
 		Short: "Print the lines that match a query",
-		Long:  "Print the lines that match a query, oldest first, and say whether the answer is whole.\n" + queryHelp,
+		Long:  "Print the lines that match a query, oldest first, and say whether the answer is whole.\nA query with stats prints a table.\n" + queryHelp,
 		Example: `  shardlight search --newest 500 level:error 88-4123
   shardlight search --newest 5 -C 10 '"connection reset"'
+  shardlight search 'level:error | stats count(), p99(took_ms) by service | top 10'
   shardlight search --from 24h -o csv --fields time,host,message status:500 > day.csv`,
 	}
 	cmd.RunE = shared.run(func(ctx context.Context, a *asker) error {
@@ -39,6 +41,12 @@ func newSearchCommand() *cobra.Command {
 			if n < 1 && cmd.Flags().Changed(name) {
 				return errors.New("--" + name + " must be at least 1")
 			}
+		}
+		if a.hasStats {
+			return a.stats(ctx, cmd, request, step)
+		}
+		if step != 0 {
+			return errors.New("--step needs a query with stats, as in: level:error | stats count()")
 		}
 		if around.lines != 0 {
 			return a.searchWithContext(ctx, request, around)
@@ -54,6 +62,7 @@ func newSearchCommand() *cobra.Command {
 	flags.IntVar(&request.Oldest, "oldest", 0, "keep only the oldest `N` matches")
 	flags.StringVar(&request.Order, "order", "", "`ORDER` of the output: asc (the default) or desc")
 	durationVar(flags, &request.Timeout, "timeout", "the deadline (default 2s, or 1h for every match of a healthy cluster)")
+	durationVar(flags, &step, "step", "with stats, give rows for each interval of this length, as in 1m")
 	flags.StringVar(&request.Cursor, "cursor", "", "continue from the `NEXT` of an earlier summary")
 	flags.BoolVar(&request.Trace, "trace", false, "add each shard's attempts and timings to the json summary")
 	return cmd
@@ -103,7 +112,7 @@ func (a *asker) search(ctx context.Context, request client.SearchRequest) error 
 	case limited:
 		a.notices.Tell("More lines may match. For the next page add: --cursor %s", summary.Next)
 	default:
-		a.notices.Warn("the deadline cut the answer short. Allow longer with --timeout 1h, or for the rest add: --cursor %s", summary.Next)
+		a.notices.Warn("the answer was cut short. Allow longer with --timeout 1h, or for the rest add: --cursor %s", summary.Next)
 	}
 	return err
 }

@@ -14,7 +14,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/client"
-	"github.com/shardlight/shardlight/internal/query"
+	"github.com/shardlight/shardlight/internal/model/query"
 )
 
 const (
@@ -75,7 +75,8 @@ func (a *asker) searchWithContext(ctx context.Context, request client.SearchRequ
 			if err != nil {
 				return err
 			}
-			if neighbours[i], verdicts[i], err = stream.All(); err == nil && verdicts[i].Status == api.Busy {
+			neighbours[i], verdicts[i], err = stream.All()
+			if err == nil && verdicts[i].Status == api.Busy {
 				return client.ErrBusy
 			}
 			return err
@@ -87,7 +88,8 @@ func (a *asker) searchWithContext(ctx context.Context, request client.SearchRequ
 	for _, verdict := range verdicts {
 		addMissing(summary, verdict.Missing)
 	}
-	if summary.Lines, err = a.printBlocks(joinBlocks(matches, neighbours, around), matches); err != nil {
+	summary.Lines, err = a.printBlocks(joinBlocks(matches, neighbours, around), matches)
+	if err != nil {
 		return err
 	}
 	if err := a.printer.Value(api.Trailer{Summary: summary}); err != nil {

@@ -14,10 +14,10 @@ import (
 	"github.com/spf13/cobra"
 	xterm "golang.org/x/term"
 
-	"github.com/shardlight/shardlight/internal/intake/stamp"
-	"github.com/shardlight/shardlight/internal/line"
-	"github.com/shardlight/shardlight/internal/ship"
-	"github.com/shardlight/shardlight/internal/term"
+	"github.com/shardlight/shardlight/internal/display/term"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/write/intake/stamp"
+	"github.com/shardlight/shardlight/internal/write/ship"
 )
 
 func init() { commands = append(commands, newShipCommand) }
@@ -27,6 +27,8 @@ type shipFlags struct {
 	config    ship.Config
 	fields    []string
 	zone      string
+	layout    string
+	encoding  string
 	outboxMiB int64
 }
 
@@ -35,11 +37,11 @@ func newShipCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "ship [FILE...]",
 		Short: "Send log files or standard input, each line exactly once",
-		Long: "Ship reads JSON, logfmt, container logs and plain text, gzipped or not. It remembers\n" +
+		Long: "Ship reads JSON, logfmt, container logs and plain text, compressed or not. It remembers\n" +
 			"how far it has come, so running it again sends only what is new.",
 		Example: "  shardlight ship access.log\n" +
 			"  shardlight ship --follow --field service=payments '/var/log/payments/*.log'\n" +
-			"  journalctl --output json | shardlight ship",
+			"  journalctl --all --output json | shardlight ship",
 		RunE: f.run,
 	}
 	f.register(cmd)
@@ -48,7 +50,10 @@ func newShipCommand() *cobra.Command {
 	flags.StringVar(&f.config.StateDir, "state", "", "keep progress in `DIR` (default: under ~/.local/state/shardlight)")
 	flags.StringArrayVar(&f.fields, "field", nil, "add `NAME=VALUE` to lines that lack it; NAME= leaves out host or log_file")
 	flags.StringVar(&f.zone, "time-zone", "", "the `ZONE` of times that name none, such as Europe/Paris (default: this machine's)")
-	flags.BoolVar(&f.config.Join, "join", true, "keep each stack trace as one line")
+	flags.StringVar(&f.config.TimeField, "time-field", "", "take each record's time from the field `NAME`")
+	flags.StringVar(&f.layout, "time-format", "", "how times are spelled, as a strftime `FORMAT` such as '%d/%m/%y %H:%M:%S'")
+	flags.StringVar(&f.encoding, "encoding", "", "the `NAME` of the text's encoding, such as windows-1252, utf-16le or gbk (default: UTF-8)")
+	flags.BoolVar(&f.config.Join, "join", true, "keep each event, such as a stack trace, as one line")
 	flags.Int64Var(&f.outboxMiB, "outbox-mib", ship.DefaultOutboxBytes>>20, "in an outage, read ahead until this many `MiB` wait on disk")
 	return cmd
 }
@@ -62,29 +67,51 @@ func (f *shipFlags) run(cmd *cobra.Command, args []string) (err error) {
 	if len(args) == 0 {
 		config.Inputs = []string{"-"}
 	}
-	if config.OutboxBytes = f.outboxMiB << 20; config.OutboxBytes <= 0 {
+	config.OutboxBytes = f.outboxMiB << 20
+	if config.OutboxBytes <= 0 {
 		return fmt.Errorf("--outbox-mib must be at least 1")
 	}
 	if f.zone != "" {
-		if config.Zone, err = stamp.LoadZone(f.zone); err != nil {
+		config.Zone, err = stamp.LoadZone(f.zone)
+		if err != nil {
 			return fmt.Errorf("--time-zone: %w", err)
 		}
 	}
-	if config.Fields, err = shipFields(f.fields); err != nil {
+	if f.layout != "" {
+		config.TimeLayout, err = stamp.NewLayout(f.layout)
+		if err != nil {
+			return fmt.Errorf("--time-format: %w", err)
+		}
+	}
+	if f.encoding != "" {
+		config.Encoding, err = ship.LookupEncoding(f.encoding)
+		if err != nil {
+			return fmt.Errorf("--encoding: %w", err)
+		}
+	}
+	config.Fields, err = shipFields(f.fields)
+	if err != nil {
 		return err
 	}
-	if config.Shared = config.StateDir == ""; config.Shared {
-		if config.StateDir, err = defaultShipState(); err != nil {
+	config.Shared = config.StateDir == ""
+	if config.Shared {
+		config.StateDir, err = defaultShipState()
+		if err != nil {
 			return err
 		}
 	}
-	if config.Client, err = f.client(); err != nil {
+	config.Client, err = f.client()
+	if err != nil {
 		return err
 	}
 	defer config.Client.Close()
+	if info, err := os.Stat(f.tokenFile); err == nil && info.Mode().IsRegular() {
+		config.Reconnect = f.client
+	}
 
 	screen := &shipScreen{out: cmd.ErrOrStderr(), terminal: xterm.IsTerminal(int(os.Stderr.Fd())), shown: time.Now()}
-	if config.Notice = screen.say; !config.Follow || screen.terminal {
+	config.Notice = screen.say
+	if !config.Follow || screen.terminal {
 		config.Progress = screen.progress
 	}
 	if len(args) == 0 && xterm.IsTerminal(int(os.Stdin.Fd())) {

@@ -11,7 +11,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/client"
-	"github.com/shardlight/shardlight/internal/diagnose"
+	"github.com/shardlight/shardlight/internal/cluster/diagnose"
 )
 
 func init() { commands = append(commands, newStatusCommand) }

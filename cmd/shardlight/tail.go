@@ -10,7 +10,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/client"
-	"github.com/shardlight/shardlight/internal/term"
+	"github.com/shardlight/shardlight/internal/display/term"
 )
 
 func init() { commands = append(commands, newTailCommand) }
@@ -64,6 +64,9 @@ func (f *follower) follow(ctx context.Context) error {
 			// After the tail has begun, so that no line falls between the two.
 			if err := f.printBacklog(ctx); err != nil {
 				return err
+			}
+			if f.backlog.Newest == 0 { // or else the backlog's summary had them
+				f.notices.Hints(f.hints)
 			}
 			f.notices.Tell("Following new lines. Press Ctrl-C to stop.")
 		}
@@ -139,7 +142,7 @@ func (f *follower) announce(checkpoint api.Checkpoint) {
 		f.skipped = true
 		gaps := make([]api.Missing, len(checkpoint.Gaps))
 		for i, gap := range checkpoint.Gaps {
-			gaps[i] = api.Missing(gap)
+			gaps[i] = api.Missing{Shard: gap.Shard, Reason: gap.Reason}
 		}
 		f.notices.Warn("GAP: the tail skipped lines, which a search still finds:%s", term.DescribeMissing(gaps))
 	}

@@ -1,14 +1,16 @@
 package main
 
 import (
+	"errors"
 	"fmt"
-	"net/http"
+	"slices"
 	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/shardlight/shardlight/internal/creds"
+	"github.com/shardlight/shardlight/internal/auth/creds"
+	"github.com/shardlight/shardlight/internal/display/term"
 )
 
 func init() { commands = append(commands, newTokenCommand) }
@@ -20,17 +22,27 @@ func newTokenCommand() *cobra.Command {
 }
 
 func newTokenCreateCommand() *cobra.Command {
-	var scope string
+	var (
+		scope string
+		life  time.Duration
+	)
 	cmd := &cobra.Command{
 		Use:   "create DIR NAME --scope SCOPE",
 		Short: "Print a new token, signed with the credentials in DIR",
 		Args:  cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			var expires time.Time
+			if cmd.Flags().Changed("expires") {
+				if life < time.Second {
+					return errors.New("--expires must be at least 1s; leave it out for a token that lasts")
+				}
+				expires = time.Now().Add(life)
+			}
 			authority, err := creds.OpenAuthority(args[0])
 			if err != nil {
 				return err
 			}
-			token, _, err := authority.NewToken(args[1], creds.Scope(scope))
+			token, _, err := authority.NewTokenUntil(args[1], creds.Scope(scope), expires)
 			if err != nil {
 				return err
 			}
@@ -38,55 +50,58 @@ func newTokenCreateCommand() *cobra.Command {
 			return err
 		},
 	}
-	cmd.Flags().StringVar(&scope, "scope", "", "ingest, search, metrics or admin")
+	cmd.Flags().StringVar(&scope, "scope", "", "ingest, search, metrics, admin or proxy")
+	durationVar(cmd.Flags(), &life, "expires", "make the token expire after this long, as in 12h or 90d (default: never)")
 	return cmd
 }
 
 func newTokenListCommand() *cobra.Command {
-	return &cobra.Command{
+	var flags clientFlags
+	cmd := &cobra.Command{
 		Use:   "list DIR",
 		Short: "List the tokens and sender certificates issued from DIR",
+		Long:  "Only the cluster knows which are revoked, so give --url and an admin token to have those marked.",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			authority, err := creds.OpenAuthority(args[0])
+			grants, err := issuedFrom(args[0])
 			if err != nil {
 				return err
 			}
-			grants, err := authority.Issued()
+			revoked, err := askRevoked(cmd, &flags)
+			unmarked := "active"
 			if err != nil {
-				return err
+				unmarked = "unknown"
+				fmt.Fprintln(cmd.ErrOrStderr(), "shardlight: cannot tell which tokens are revoked:", term.SafeLines(err.Error()))
 			}
 			table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
-			fmt.Fprintln(table, "ID\tSCOPE\tNAME\tISSUED")
+			fmt.Fprintln(table, "ID\tSCOPE\tNAME\tISSUED\tEXPIRES\tSTATE")
 			for _, g := range grants {
-				fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", g.ID, g.Scope, g.Name, g.Issued.Format(time.RFC3339))
+				expires, state := "-", unmarked
+				if !g.Expires.IsZero() {
+					expires = g.Expires.Format(time.RFC3339)
+				}
+				if slices.Contains(revoked, g.ID) {
+					state = "revoked"
+				} else if g.Expired(time.Now()) {
+					state = "expired"
+				}
+				fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", g.ID, g.Scope, g.Name, g.Issued.Format(time.RFC3339), expires, state)
 			}
 			return table.Flush()
 		},
 	}
-}
-
-func newTokenRevokeCommand() *cobra.Command {
-	var flags clientFlags
-	cmd := &cobra.Command{
-		Use:   "revoke ID",
-		Short: "Make every member refuse a token or a sender certificate, for good",
-		Args:  cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			if !creds.IsGrantID(args[0]) {
-				return fmt.Errorf("that is not a token's ID: `shardlight token list` shows them, and each is the third part of its token")
-			}
-			c, err := flags.client()
-			if err != nil {
-				return err
-			}
-			if err := c.Call(cmd.Context(), http.MethodPost, "/api/v1/admin/tokens/revoke", map[string]string{"id": args[0]}, nil); err != nil {
-				return err
-			}
-			fmt.Fprintln(cmd.OutOrStdout(), "Revoked", args[0])
-			return nil
-		},
-	}
 	flags.register(cmd)
 	return cmd
+}
+
+// askRevoked asks only a gateway that was named. The default one has no credentials, and so is another cluster's.
+func askRevoked(cmd *cobra.Command, flags *clientFlags) ([]string, error) {
+	if !cmd.Flags().Changed("url") {
+		return nil, errors.New("give --url and an admin token")
+	}
+	c, err := flags.client()
+	if err != nil {
+		return nil, err
+	}
+	return revokedIDs(cmd.Context(), c)
 }

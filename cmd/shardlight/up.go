@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/shardlight/shardlight/internal/local"
-	"github.com/shardlight/shardlight/internal/serve"
+	"github.com/shardlight/shardlight/internal/read/serve"
+	"github.com/shardlight/shardlight/internal/server/local"
 )
 
 func init() { commands = append(commands, newUpCommand) }
@@ -38,7 +38,7 @@ func newUpCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&config.Dir, "dir", "shardlight-data", "directory for all of the cluster's data")
 	flags.IntVar(&config.Nodes, "nodes", 0, "storage nodes, from 3 to 1000 (default: as last time, or 3)")
-	flags.IntVar(&config.Shards, "shards", 0, "shards, each with 3 replicas; fixed at the first start (default: one for each node)")
+	flags.IntVar(&config.Shards, "shards", 0, "shards, each with 3 replicas; only for the first start (default: one for each node)")
 	flags.IntVar(&config.Gateways, "gateways", 1, "gateways")
 	flags.IntVar(&config.Zones, "zones", 0, "zones to deal the nodes into (default: as last time, or 1)")
 	flags.IntVar(&config.BasePort, "base-port", local.DefaultBasePort, "the first gateway's port; all others are above it")

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/shardlight/shardlight/internal/member"
-	"github.com/shardlight/shardlight/internal/wire"
+	"github.com/shardlight/shardlight/internal/cluster/member"
+	"github.com/shardlight/shardlight/internal/rpc/wire"
 )
 
 func init() { commands = append(commands, newVersionCommand) }

@@ -12,9 +12,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/shardlight/shardlight/internal/gen"
-	"github.com/shardlight/shardlight/internal/intake/intaketest"
-	"github.com/shardlight/shardlight/internal/line"
+	"github.com/shardlight/shardlight/internal/demo/gen"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/write/intake/intaketest"
 	"github.com/shardlight/shardlight/tools/internal/oracle"
 )
 
@@ -66,7 +66,7 @@ func init() {
 func (t *trial) eachBatch(lines float64, visit func(*gen.Batch)) (total int64) {
 	const senders = 100
 	rate := float64(senders * t.requestLines)
-	logs := gen.New(gen.Config{Seed: t.plan.Logs.Seed, Rate: rate, Senders: senders, Shape: gen.Shape(t.shape)})
+	logs := gen.New(gen.Config{Seed: t.plan.Logs.Seed, Rate: rate, Senders: senders, Shape: t.shape, RealLogs: t.realLogs})
 	from := t.plan.Epoch.Add(-time.Duration(max(1, lines*t.scale/rate)) * time.Second)
 	for batch := range logs.Batches(from, t.plan.Epoch) {
 		if len(batch.Records) > 0 {
@@ -111,7 +111,7 @@ func (t *trial) protocolCost(ctx context.Context, p protocol) error {
 		return err
 	}
 	took := time.Since(began)
-	t.settle(ctx)
+	t.settle(ctx, took)
 	t.note(figure{p.name, "CPU-s a million lines", (t.in.cluster.CPU() - cpu).Seconds() / float64(lines) * 1e6, goal{}})
 	t.note(figure{p.name, "thousand lines a second", float64(lines) / took.Seconds() / 1e3, goal{}})
 	return t.expectLines(ctx, lines)
@@ -121,7 +121,7 @@ func (t *trial) protocolCost(ctx context.Context, p protocol) error {
 // as it is written, and JSON a second's at a time.
 func (t *trial) trickleCost(ctx context.Context, p protocol) error {
 	const hosts, rate = 100, 300
-	config := gen.Config{Seed: t.plan.Logs.Seed, Rate: hosts * rate, Senders: hosts, Slot: time.Second, Shape: gen.Shape(t.shape)}
+	config := gen.Config{Seed: t.plan.Logs.Seed, Rate: hosts * rate, Senders: hosts, Slot: time.Second, Shape: t.shape, RealLogs: t.realLogs}
 	if p.name != "json" {
 		config.Slot /= rate
 	}
@@ -138,7 +138,8 @@ func (t *trial) trickleCost(ctx context.Context, p protocol) error {
 			for slot := logs.SlotAt(began); slot < logs.SlotAt(began.Add(t.duration)) && err == nil; slot++ {
 				time.Sleep(time.Until(time.Unix(0, logs.Due(host, slot))))
 				batch.Reset()
-				if logs.Append(&batch, host, slot); len(batch.Records) > 0 {
+				logs.Append(&batch, host, slot)
+				if len(batch.Records) > 0 {
 					lines.Add(int64(len(batch.Records)))
 					err = cmp.Or(sending.Err(), s.send(sending, p.encode(batch.Records)))
 				}
@@ -149,13 +150,13 @@ func (t *trial) trickleCost(ctx context.Context, p protocol) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	t.settle(ctx)
+	t.settle(ctx, t.duration)
 	t.note(figure{p.name, "trickle: CPU-s a million lines", (t.in.cluster.CPU() - cpu).Seconds() / float64(lines.Load()) * 1e6, goal{}})
 	return t.expectLines(ctx, lines.Load())
 }
 
 func (t *trial) expectLines(ctx context.Context, want int64) error {
-	q := oracle.Question{Count: true, From: t.plan.Epoch.AddDate(-10, 0, 0).UnixNano(), To: time.Now().Add(time.Hour).UnixNano(), Timeout: time.Minute}
+	q := oracle.Question{Count: true, From: t.plan.Epoch.AddDate(-10, 0, 0).UnixNano(), To: time.Now().AddDate(2, 0, 0).UnixNano(), Timeout: time.Minute}
 	if a := t.in.store.Ask(ctx, q, 0); a.Status != oracle.Complete || a.Lines != want {
 		return fmt.Errorf("%d lines were sent, and a count that was %s found %d %s", want, a.Status, a.Lines, a.Detail)
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -9,13 +10,17 @@ import (
 	"slices"
 	"strconv"
 	"text/tabwriter"
+
+	"github.com/shardlight/shardlight/internal/demo/gen"
 )
 
 // goal is what Shardlight aims for. The zero goal is none.
 type goal struct {
-	// ratio to the peer is a ceiling below 1, and a floor above it.
+	// ratio is a ceiling up to 1, and a floor above it.
 	ratio float64
-	most  float64
+	// versus is the system that ratio is about, by default the peer.
+	versus      string
+	most, least float64
 }
 
 type figure struct {
@@ -26,6 +31,7 @@ type figure struct {
 
 // row is one figure, from every run of every system.
 type row struct {
+	Shape  gen.Shape            `json:"shape"`
 	Target string               `json:"target"`
 	Name   string               `json:"name"`
 	Runs   map[string][]float64 `json:"runs"`
@@ -34,11 +40,11 @@ type row struct {
 
 type results []*row
 
-func (all *results) add(system string, figures []figure) {
+func (all *results) add(shape gen.Shape, system string, figures []figure) {
 	for _, f := range figures {
-		i := slices.IndexFunc(*all, func(r *row) bool { return r.Target == f.target && r.Name == f.name })
+		i := slices.IndexFunc(*all, func(r *row) bool { return r.Shape == shape && r.Target == f.target && r.Name == f.name })
 		if i < 0 {
-			i, *all = len(*all), append(*all, &row{f.target, f.name, map[string][]float64{}, f.goal})
+			i, *all = len(*all), append(*all, &row{shape, f.target, f.name, map[string][]float64{}, f.goal})
 		}
 		(*all)[i].Runs[system] = append((*all)[i].Runs[system], f.value)
 	}
@@ -74,12 +80,15 @@ func cell(runs []float64) string {
 func (r *row) ratioTo(system string) float64 { return median(r.Runs[ours]) / median(r.Runs[system]) }
 
 func (r *row) verdict() string {
-	got, want, sign, unit := r.ratioTo(peer), r.goal.ratio, "<=", "x"
-	if r.goal.most > 0 {
-		got, want, unit = median(r.Runs[ours]), r.goal.most, ""
+	got, want, sign, unit := r.ratioTo(cmp.Or(r.goal.versus, peer)), r.goal.ratio, "<=", "x"
+	if r.goal.versus != "" {
+		unit += " " + r.goal.versus
+	}
+	if limit := r.goal.most + r.goal.least; limit > 0 {
+		got, want, unit = median(r.Runs[ours]), limit, ""
 	}
 	met := got <= want
-	if r.goal.ratio > 1 {
+	if r.goal.ratio > 1 || r.goal.least > 0 {
 		met, sign = got >= want, ">="
 	}
 	text := fmt.Sprintf("%s %g%s", sign, want, unit)
@@ -94,19 +103,24 @@ func (r *row) verdict() string {
 	return text + " MISSED"
 }
 
-func (all results) print(out io.Writer, systems []system) {
+func (all results) print(out io.Writer, shape gen.Shape, systems []system) {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprint(table, "\t\t")
+	fmt.Fprint(table, "\n", shape, "\t\t")
 	for _, s := range systems {
-		if fmt.Fprint(table, s.name, "\t"); s.name != ours {
+		fmt.Fprint(table, s.name, "\t")
+		if s.name != ours {
 			fmt.Fprint(table, "ratio\t")
 		}
 	}
 	fmt.Fprintln(table, "goal")
 	for _, r := range all {
+		if r.Shape != shape {
+			continue
+		}
 		fmt.Fprint(table, r.Target, "\t", r.Name, "\t")
 		for _, s := range systems {
-			if fmt.Fprint(table, cell(r.Runs[s.name]), "\t"); s.name != ours {
+			fmt.Fprint(table, cell(r.Runs[s.name]), "\t")
+			if s.name != ours {
 				fmt.Fprint(table, number(r.ratioTo(s.name)), "\t")
 			}
 		}

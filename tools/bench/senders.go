@@ -15,8 +15,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/shardlight/shardlight/internal/intake/intaketest"
-	"github.com/shardlight/shardlight/internal/line"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/write/intake/intaketest"
 )
 
 // sender is one connection. It sends nothing twice, since that could repeat lines.

@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/shardlight/shardlight/internal/gen"
+	"github.com/shardlight/shardlight/internal/demo/gen"
 	"github.com/shardlight/shardlight/tools/internal/procs"
 )
 
@@ -85,7 +85,7 @@ func (t *trial) shipCosts(ctx context.Context) error {
 // follow logs 300 lines a second, in 50 writes.
 func (t *trial) follow(ctx context.Context, file *os.File, ship procs.Member) (lines int64, _ error) {
 	const every = 20 * time.Millisecond
-	logs := gen.New(gen.Config{Seed: t.plan.Logs.Seed, Rate: 300, Senders: 1, Slot: every, Shape: gen.Shape(t.shape)})
+	logs := gen.New(gen.Config{Seed: t.plan.Logs.Seed, Rate: 300, Senders: 1, Slot: every, Shape: t.shape, RealLogs: t.realLogs})
 	process := procs.Cluster{Nodes: []procs.Member{ship}}
 	time.Sleep(time.Second) // starting up is not the point
 	began, cpu, pace := time.Now(), process.CPU(), time.Tick(every)

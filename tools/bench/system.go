@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -19,9 +20,10 @@ import (
 
 // The systems' names.
 const (
-	ours     = "shardlight"
-	baseline = "baseline"
-	peer     = "peer"
+	ours       = "shardlight"
+	baseline   = "baseline"
+	peer       = "victorialogs"
+	clickHouse = "clickhouse"
 )
 
 const (
@@ -37,10 +39,23 @@ type system struct {
 	start func(ctx context.Context, in *instance) error
 }
 
+// takesPartIn leaves the peers out of what they have no way to do.
+func (s system) takesPartIn(e experiment) bool {
+	switch s.name {
+	case peer:
+		return !slices.Contains(e.targets, "job")
+	case clickHouse:
+		return slices.Contains(e.targets, "costs")
+	}
+	return true
+}
+
 // layout is the cluster that an experiment needs.
 type layout struct {
 	nodes, shards int
 	stall         bool
+	// fleetNodes gives each node 2 cores and default flags.
+	fleetNodes bool
 }
 
 // instance is a running system.
@@ -49,9 +64,11 @@ type instance struct {
 	binary, dir string
 	basePort    int
 
-	store   *drive.HTTPStore
-	cluster *procs.Cluster
-	copies  int
+	store drive.Store
+	// shardlight is the same store, or nil if it is a peer.
+	shardlight *drive.HTTPStore
+	cluster    *procs.Cluster
+	copies     int
 	// timeout is a search's deadline, and lag how long an acknowledged line may stay unseen.
 	timeout, lag time.Duration
 	// flushTime passes before everything acknowledged is on disk.
@@ -81,13 +98,13 @@ func (in *instance) spawn(name string, env []string, args ...string) (pid int, e
 	if err := cmd.Start(); err != nil {
 		return 0, err
 	}
-	done := make(chan struct{})
+	done, exited := make(chan struct{}), in.exited
 	go func() {
 		defer close(done)
 		_ = cmd.Wait() // the state says the same
 		text, _ := os.ReadFile(path)
 		select {
-		case in.exited <- fmt.Errorf("%s ended with %v:\n%s", name, cmd.ProcessState, text[max(0, len(text)-1000):]):
+		case exited <- fmt.Errorf("%s ended with %v:\n%s", name, cmd.ProcessState, text[max(0, len(text)-1000):]):
 		default:
 		}
 	}()
@@ -98,6 +115,27 @@ func (in *instance) spawn(name string, env []string, args ...string) (pid int, e
 		kill.Stop()
 	})
 	return cmd.Process.Pid, nil
+}
+
+// spawnServer is spawn, and then waits until the program listens at an address.
+func (in *instance) spawnServer(ctx context.Context, name, address string, env []string, args ...string) (pid int, err error) {
+	// Otherwise whatever holds the port would pass for the server.
+	free, err := net.Listen("tcp", address)
+	if err != nil {
+		return 0, err
+	}
+	free.Close()
+	pid, err = in.spawn(name, env, args...)
+	if err != nil {
+		return 0, err
+	}
+	return pid, in.await(ctx, func() error {
+		conn, err := net.Dial("tcp", address)
+		if err == nil {
+			conn.Close()
+		}
+		return err
+	})
 }
 
 // await polls until ready returns nil, or a process ends.
@@ -153,10 +191,16 @@ func startShardlight(ctx context.Context, in *instance) (err error) {
 		return err
 	}
 	in.copies, in.timeout = 3, 2*time.Second
-	if in.store, err = drive.Shardlight(drive.Access{URLs: in.cluster.URLs()}); err != nil {
+	in.shardlight, err = drive.Shardlight(drive.Access{URLs: in.cluster.URLs()})
+	if err != nil {
 		return err
 	}
-	in.stops = append(in.stops, in.store.Close)
-	_, err = in.store.Describe(ctx)
+	in.store, in.stops = in.shardlight, append(in.stops, in.shardlight.Close)
+	if _, err := in.shardlight.Describe(ctx); err != nil || !in.fleetNodes {
+		return err
+	}
+	// The copy does not follow cluster.json, which will know nothing of the new nodes.
+	in.cluster = &procs.Cluster{Gateways: in.cluster.Gateways, Nodes: in.cluster.Nodes, Controls: in.cluster.Controls}
+	_, err = in.restartNodes(ctx, false)
 	return err
 }

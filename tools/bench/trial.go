@@ -9,23 +9,26 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/shardlight/shardlight/internal/gen"
+	"github.com/shardlight/shardlight/internal/demo/gen"
 	"github.com/shardlight/shardlight/tools/internal/drive"
 	"github.com/shardlight/shardlight/tools/internal/oracle"
 	"github.com/shardlight/shardlight/tools/internal/report"
 )
 
 // A system has settled once it uses less than idleCores, plus a little for each
-// node, for a second. After settleTimeout the trial goes on regardless.
+// node, for a second. The trial goes on regardless after settleWork times as
+// long as the work before took, or after maxSettle.
 const (
 	idleCores     = 0.1
 	idleNodeCores = 0.02
-	settleTimeout = 2 * time.Minute
+	settleWork    = 10
+	maxSettle     = 2 * time.Minute
 )
 
 // trial is one experiment on one system.
 type trial struct {
 	*options
+	shape    gen.Shape
 	system   system
 	results  *results
 	progress io.Writer
@@ -33,6 +36,7 @@ type trial struct {
 	in     *instance
 	plan   drive.Plan
 	record drive.Record
+	mix    *drive.Mix // of the jobs that run alone
 	// What the backfill sent and cost, with the merges that followed it.
 	lines    int64
 	loadCPU  time.Duration
@@ -44,7 +48,7 @@ type trial struct {
 func (t *trial) note(f figure) { t.figures = append(t.figures, f) }
 
 func (t *trial) say(format string, args ...any) {
-	fmt.Fprintf(t.progress, "%s %s: %s\n", time.Now().Format(time.TimeOnly), t.system.name, fmt.Sprintf(format, args...))
+	fmt.Fprintf(t.progress, "%s %s, %s: %s\n", time.Now().Format(time.TimeOnly), t.system.name, t.shape, fmt.Sprintf(format, args...))
 }
 
 func (t *trial) run(ctx context.Context, e experiment, dir string, epoch time.Time, seed uint64) error {
@@ -56,6 +60,9 @@ func (t *trial) run(ctx context.Context, e experiment, dir string, epoch time.Ti
 	defer t.in.stop()
 	if err := t.start(ctx); err != nil {
 		return err
+	}
+	if e.layout.fleetNodes {
+		e.history, e.lines = t.history, t.shardRate*float64(e.layout.shards)*t.history.Seconds()
 	}
 	t.plan = drive.Plan{Logs: t.logs(e, seed), Epoch: epoch, History: e.history, Duration: t.duration}
 	if e.lines > 0 {
@@ -71,7 +78,7 @@ func (t *trial) run(ctx context.Context, e experiment, dir string, epoch time.Ti
 	if err := t.verify(ctx); err != nil {
 		return err
 	}
-	t.results.add(t.system.name, t.figures)
+	t.results.add(t.shape, t.system.name, t.figures)
 	return nil
 }
 
@@ -81,9 +88,11 @@ func (t *trial) start(ctx context.Context) error {
 }
 
 func (t *trial) logs(e experiment, seed uint64) gen.Config {
-	logs := gen.New(gen.Config{Seed: seed, Rate: e.lines * t.scale / e.history.Seconds(), Shape: gen.Shape(t.shape)}).Config()
+	logs := gen.Workload(t.shape, e.lines*t.scale/e.history.Seconds())
+	logs.Seed, logs.RealLogs = seed, t.realLogs
+	logs = gen.New(logs).Config()
 	// A request is at least a batch, so small requests need short slots.
-	if batchLines := logs.Rate / float64(logs.Senders); float64(t.requestLines) < batchLines {
+	if batchLines := logs.Rate / float64(logs.Senders-logs.SmallSenders); float64(2*t.requestLines) < batchLines {
 		logs.Slot = time.Duration(float64(time.Second) * float64(t.requestLines) / batchLines)
 	}
 	return logs
@@ -91,7 +100,7 @@ func (t *trial) logs(e experiment, seed uint64) gen.Config {
 
 func (t *trial) load(ctx context.Context) error {
 	began, cpu := time.Now(), t.in.cluster.CPU()
-	backfill := drive.Backfill{Connections: runtime.GOMAXPROCS(0), RequestLines: t.requestLines, Progress: func(lines int64) { t.say("%d lines", lines) }}
+	backfill := drive.Backfill{Connections: max(32, runtime.GOMAXPROCS(0)), RequestLines: t.requestLines, Progress: func(lines int64) { t.say("%d lines", lines) }}
 	// A backfill retries for ever, so a process that ends must stop it.
 	alive, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
@@ -107,22 +116,23 @@ func (t *trial) load(ctx context.Context) error {
 		return cmp.Or(context.Cause(alive), err)
 	}
 	t.record.Ledgers, t.lines, t.loadTime = []oracle.Ledger{ledger}, lines, time.Since(began)
-	t.settle(ctx)
+	t.settle(ctx, t.loadTime)
 	t.loadCPU = t.in.cluster.CPU() - cpu
 	return ctx.Err()
 }
 
-// settle waits for the merges that follow a load.
-func (t *trial) settle(ctx context.Context) {
+// settle waits for the merges that follow some work, given how long that took.
+func (t *trial) settle(ctx context.Context, work time.Duration) {
 	idle := time.Duration((idleCores + idleNodeCores*float64(len(t.in.cluster.Nodes))) * float64(time.Second))
+	patience := min(t.in.flushTime+settleWork*work, maxSettle)
 	for ended := time.Now(); ctx.Err() == nil; {
 		before := t.in.cluster.CPU()
 		time.Sleep(time.Second)
 		if t.in.cluster.CPU()-before < idle && time.Since(ended) > t.in.flushTime {
 			break
 		}
-		if time.Since(ended) > settleTimeout {
-			t.say("still busy %v after the load", settleTimeout)
+		if time.Since(ended) > patience {
+			t.say("still busy %v after the load", patience.Round(time.Second))
 			break
 		}
 	}
@@ -154,20 +164,4 @@ func (t *trial) ask(ctx context.Context, job *drive.Job) error {
 		}
 	}
 	return nil
-}
-
-// draw returns jobs of one kind over all of history, each with a slightly
-// different range, and notes them for the oracle.
-func (t *trial) draw(kind string, n int) ([]*drive.Job, error) {
-	mix, err := drive.NewMix(t.plan, drive.Traffic{Kinds: []string{kind}, Window: t.plan.History, Timeout: time.Minute})
-	if err != nil {
-		return nil, err
-	}
-	jobs := make([]*drive.Job, n)
-	for i := range jobs {
-		job := mix.Next(t.plan.Epoch.Add(-time.Duration(len(t.record.Jobs)+i) * 1013 * time.Microsecond))
-		jobs[i] = &job
-	}
-	t.record.Jobs = append(t.record.Jobs, jobs...)
-	return jobs, nil
 }

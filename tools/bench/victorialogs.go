@@ -32,16 +32,21 @@ func startVictoriaLogs(ctx context.Context, in *instance) (err error) {
 	if err != nil {
 		return err
 	}
-	if in.store, err = drive.VictoriaLogs(drive.Access{URLs: []string{front.URL}}); err == nil {
-		in.stops = append(in.stops, in.store.Close)
+	store, err := drive.VictoriaLogs(drive.Access{URLs: []string{front.URL}})
+	if err == nil {
+		in.store, in.stops = store, append(in.stops, store.Close)
 	}
 	return err
 }
 
 func startPeerAlone(ctx context.Context, in *instance) (procs.Member, error) {
 	syslog := fmt.Sprintf("127.0.0.1:%d", in.basePort+1)
+	var env []string
+	if in.fleetNodes {
+		env = fleetNodeEnv
+	}
 	// Sorting an export needs more than the default share of memory.
-	node, err := startPeerProcess(ctx, in, 0, nil, "-memory.allowedPercent=90",
+	node, err := startPeerProcess(ctx, in, 0, env, "-memory.allowedPercent=90",
 		"-syslog.listenAddr.tcp="+syslog, `-syslog.streamFields.tcp=["f.service","level"]`)
 	node.Syslog = syslog
 	in.cluster.Nodes = []procs.Member{node}
@@ -70,25 +75,11 @@ func startPeerCluster(ctx context.Context, in *instance) (procs.Member, error) {
 
 func startPeerProcess(ctx context.Context, in *instance, n int, env []string, args ...string) (m procs.Member, err error) {
 	address := fmt.Sprintf("127.0.0.1:%d", in.basePort+n)
-	// Otherwise whatever holds the port would pass for the peer.
-	free, err := net.Listen("tcp", address)
-	if err != nil {
-		return m, err
-	}
-	free.Close()
 	m = procs.Member{Name: fmt.Sprintf("peer%d", n), URL: "http://" + address}
 	m.Dir = filepath.Join(in.dir, m.Name)
-	args = append(args, "-httpListenAddr="+address, "-storageDataPath="+m.Dir, "-retentionPeriod=100y", "-search.maxQueryDuration=1h")
-	if m.PID, err = in.spawn(m.Name, env, args...); err != nil {
-		return m, err
-	}
-	return m, in.await(ctx, func() error {
-		conn, err := net.Dial("tcp", address)
-		if err == nil {
-			conn.Close()
-		}
-		return err
-	})
+	args = append(args, "-httpListenAddr="+address, "-storageDataPath="+m.Dir, "-retentionPeriod=100y", "-futureRetention=2y", "-search.maxQueryDuration=1h")
+	m.PID, err = in.spawnServer(ctx, m.Name, address, env, args...)
+	return m, err
 }
 
 // startStallingProxy does to the peer's search requests what --stall does to Shardlight's.

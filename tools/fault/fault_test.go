@@ -3,10 +3,11 @@ package main
 import (
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
-	"github.com/shardlight/shardlight/internal/clustertest"
+	"github.com/shardlight/shardlight/internal/testing/clustertest"
 	"github.com/shardlight/shardlight/tools/fault/judge"
 	"github.com/shardlight/shardlight/tools/fault/rig"
 	"github.com/shardlight/shardlight/tools/fault/traffic"
@@ -25,7 +26,7 @@ func TestMain(m *testing.M) {
 func shortRun(t *testing.T, nodes, scenes int, faults ...string) *run {
 	return &run{rounds: 1, clusters: 1, round: round{
 		Config: rig.Config{Dir: t.TempDir(), Nodes: nodes},
-		Seed:   rand.Uint64N(1e9), Scenes: scenes, Faults: faults, Rates: traffic.Rates{Lines: 1000, Reads: 20},
+		Seed:   rand.Uint64N(1e9), Scenes: scenes, Faults: faults, Rates: traffic.Rates{Lines: 1000, Reads: 20, HeavyReads: 0.3},
 	}}
 }
 
@@ -55,6 +56,14 @@ func requireRight(t *testing.T, r *run) {
 	}
 	if report.Tally[judge.ReadBack] == 0 {
 		t.Errorf("nothing was read back:\n%s", out)
+	}
+}
+
+func TestPlantedBugsStillApply(t *testing.T) {
+	for name, bug := range bugs {
+		if _, _, err := rig.Apply(slices.Concat(rig.Hooks, rig.SmallSegments, []rig.Patch{bug})); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
 	}
 }
 

@@ -47,7 +47,6 @@ func newFleetCommand() *cobra.Command {
 	flags.IntVar(&c.Machines, "machines", 0, machinesUsage)
 	flags.IntVar(&c.ShardRate, "shard-rate", 2000, "lines a second for each shard")
 	flags.IntVar(&c.Searches, "searches", 50, "jobs a second")
-	flags.IntVar(&c.CacheMiB, "cache-mib", 256, "each node's block cache")
 	flags.DurationVar(&c.RoundTrip, "round-trip", 2*time.Millisecond, "the least round trip between any two hosts")
 	flags.Float64Var(&c.Stretch, "stretch", 1, "multiplies the length of every phase")
 	flags.Uint64Var(&c.Seed, "seed", 0, "picks the logs and the searches (default: a fresh one)")

@@ -15,6 +15,13 @@ func TestIsolatedFaults(t *testing.T) {
 	requireRight(t, r)
 }
 
+func TestOperatorsWorkBesideFaults(t *testing.T) {
+	t.Parallel()
+	r := shortRun(t, 4, 1, "retention/*", "restore/*", "lose/*", "foreign-*/*", "swapped-*/*")
+	isolate(t, r)
+	requireRight(t, r)
+}
+
 func TestPlantedBugsAreCaught(t *testing.T) {
 	catches := map[string]struct {
 		fault string
@@ -22,24 +29,42 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}{
 		"early-ack":       {"full-disk/all-but-one-node", judge.Durable},
 		"unsynced-ack":    {"slow-disk/all-nodes", judge.Durable},
-		"no-fsync":        {"power-loss/all-nodes", judge.Present},
+		"no-fsync":        {"power-loss/everything", judge.Present}, // or the gateways would notice the rollback
 		"skipped-barrier": {"lose/lagging-survivor", judge.Present},
 		"duplicate":       {"kill/gateway", judge.Once},
 		"reorder":         {"kill/node", judge.Ordered},
 		"late-reply":      {"pause/all-nodes", judge.Deadline},
+		"lone-observer":   {"spreading-cut/controllers-zone", judge.Available},
+
+		"own-clock":          {"retention/wrong-clock", judge.Present},
+		"expired-restore":    {"restore/after-retention", judge.Present},
+		"greedy-delete":      {"delete/old-disk", judge.Present},
+		"no-doubt":           {"lose/two-disks", judge.Present},
+		"forgotten-node":     {"lose/across-a-cut", judge.Present},
+		"torn-log":           {"lose/halved-log-and-empty-disk", judge.Present},
+		"unnoticed-rollback": {"lose/two-old-disks", judge.Present},
 	}
 	for bug := range bugs {
 		t.Run(bug, func(t *testing.T) {
 			t.Parallel()
-			scenes := 3
-			if bug == "skipped-barrier" { // about one scene in two shows it
-				scenes = 12
+			nodes := 3
+			if bug == "forgotten-node" { // with no node to spare, the given-up ones simply rejoin
+				nodes = 6
 			}
-			r := shortRun(t, 3, scenes, catches[bug].fault)
+			r := shortRun(t, nodes, 1, catches[bug].fault)
 			r.bug, r.RealDisks = bug, bug == "no-fsync"
 			isolate(t, r)
-			if report, out := play(t, r); report.Violations[catches[bug].rule] == 0 {
-				t.Errorf("rule %q held:\n%s", catches[bug].rule, out)
+			const tries = 12 // some bugs show in only one scene of two
+			for try := 1; ; try++ {
+				report, out := play(t, r)
+				if report.Violations[catches[bug].rule] > 0 {
+					t.Logf("caught in scene %d", try)
+					return
+				}
+				if try == tries {
+					t.Fatalf("rule %q held:\n%s", catches[bug].rule, out)
+				}
+				r.Seed++
 			}
 		})
 	}

@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/shardlight/shardlight/client"
-	"github.com/shardlight/shardlight/internal/sleep"
+	"github.com/shardlight/shardlight/internal/base/sleep"
 	"github.com/shardlight/shardlight/tools/fault/history"
 	"github.com/shardlight/shardlight/tools/fault/judge"
 	"github.com/shardlight/shardlight/tools/fault/traffic"
@@ -22,6 +22,7 @@ import (
 func registerRates(flags *pflag.FlagSet, rates *traffic.Rates) {
 	flags.Float64Var(&rates.Lines, "lines", 2000, "lines to send a second")
 	flags.Float64Var(&rates.BulkLines, "bulk-lines", 8000, "more lines a second, which are only counted")
+	flags.Float64Var(&rates.HeavyReads, "heavy-reads", 0.3, "large pages, large counts and costly queries a second")
 	flags.Float64Var(&rates.Reads, "reads", 40, "searches and counts a second, besides later pages and reads of lines just saved")
 }
 

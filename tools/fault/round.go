@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/shardlight/shardlight/internal/sleep"
+	"github.com/shardlight/shardlight/internal/base/sleep"
 	"github.com/shardlight/shardlight/tools/fault/rig"
 	"github.com/shardlight/shardlight/tools/fault/script"
 	"github.com/shardlight/shardlight/tools/fault/traffic"
@@ -26,6 +26,8 @@ type round struct {
 	Faults []string
 	Scenes int
 	Rates  traffic.Rates
+	// SmallSegments means that the program was built with rig.SmallSegments.
+	SmallSegments bool
 }
 
 func newRoundCommand() *cobra.Command {
@@ -75,9 +77,9 @@ func (r *round) play(ctx context.Context) error {
 		return err
 	}
 
-	lost, err := script.Play(ctx, cluster, t, r.Rates, scenes, r.Scenes, log)
+	err = script.Play(ctx, cluster, t, r.Rates, scenes, r.Scenes, log)
 	patience := time.Minute
-	if stuck := errors.Is(err, script.ErrStuck); stuck || lost {
+	if errors.Is(err, script.ErrStuck) {
 		patience = 0
 	}
 	readCtx, cancel := context.WithTimeout(ctx, patience)

@@ -43,7 +43,8 @@ func newRunCommand() *cobra.Command {
 		Short: "Build the program, run clusters of it under load and faults, and check the records",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if r.Isolated = !plain; r.Seed == 0 {
+			r.Isolated = !plain
+			if r.Seed == 0 {
 				r.Seed = 1 + rand.Uint64N(1e9)
 			}
 			report, err := r.all(cmd.Context(), cmd.OutOrStdout())
@@ -68,6 +69,7 @@ func newRunCommand() *cobra.Command {
 	flags.BoolVar(&r.keep, "keep", false, "keep the rounds that pass too")
 	flags.BoolVar(&plain, "plain", false, "use loopback and an unchanged program, and only the faults that this allows")
 	flags.BoolVar(&r.RealDisks, "real-disks", false, "give each member ext4 on a loop device, not tmpfs, and add losses of power; needs root")
+	flags.BoolVar(&r.SmallSegments, "small-segments", false, "have nodes seal, merge and compress segments within seconds, and fail a round in which they did not")
 	flags.IntVar(&r.BasePort, "base-port", 7480, "the first port, with --plain")
 	registerRates(flags, &r.Rates)
 	cobra.CheckErr(cmd.MarkFlagRequired("out"))
@@ -108,7 +110,8 @@ func (r *run) all(ctx context.Context, out io.Writer) (total *judge.Report, err 
 				total, err = judge.Sum(total, report), errors.Join(err, roundErr)
 				fmt.Fprintf(out, "Seed %d: %d nodes, %d faults, %d answers, %d rules broken\n",
 					seed, one.Nodes, report.Tally[judge.Faults], report.Tally[judge.Answers], len(report.Violations))
-				if report.PrintExamples(out); roundErr != nil {
+				report.PrintExamples(out)
+				if roundErr != nil {
 					fmt.Fprintln(out, "The round itself failed:", roundErr)
 				}
 				mu.Unlock()
@@ -134,12 +137,16 @@ func (r *run) prepare() (err error) {
 	if _, err := script.Scenes(r.Faults); err != nil {
 		return err
 	}
-	if r.Dir, err = filepath.Abs(r.Dir); err != nil || r.Program != "" {
+	r.Dir, err = filepath.Abs(r.Dir)
+	if err != nil || r.Program != "" {
 		return err
 	}
 	var patches []rig.Patch
 	if r.Isolated {
 		patches = slices.Clone(rig.Hooks)
+	}
+	if r.SmallSegments {
+		patches = append(patches, rig.SmallSegments...)
 	}
 	if bug, known := bugs[r.bug]; known {
 		patches = append(patches, bug)
@@ -161,6 +168,12 @@ func (r *round) playAndCheck(ctx context.Context, keep bool) (*judge.Report, err
 		return judge.Sum(), fmt.Errorf("seed %d: %w", r.Seed, err)
 	}
 	report := judge.Check(h, true)
+	if r.SmallSegments {
+		err = r.tallySegments(report)
+	}
+	if err != nil {
+		return report, err
+	}
 	if report.Err() == nil && !keep {
 		return report, os.RemoveAll(r.Dir)
 	}

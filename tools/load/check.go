@@ -45,22 +45,33 @@ type checkOptions struct {
 	out   string
 	since time.Time
 	slack time.Duration
+	// The pass costs lines times filters, so a large run may check only a sample of its jobs.
+	sample    float64
+	skipKinds []string
 }
 
 func (o *checkOptions) register(flags *pflag.FlagSet) {
 	flags.StringVar(&o.out, "out", ".", "the directory for the results")
 	flags.DurationVar(&o.slack, "slack", 0, "for records that followed different clocks: how far those may disagree")
+	flags.Float64Var(&o.sample, "sample", 1, "keep only this share of the jobs, drawn evenly")
+	flags.StringSliceVar(&o.skipKinds, "skip-kinds", nil, "leave out these kinds of job; substring and expression are the dearest to check")
 	unixFlag(flags, &o.since, "since", "leave out the live runs that began before this")
 }
 
-// read returns every ledger, and of the rest what --since keeps.
+// read returns every ledger, and of the rest what the options keep.
 func (o *checkOptions) read(paths []string) (drive.Record, error) {
 	record, err := drive.ReadRecords(paths...)
 	if err == nil && len(record.Ledgers) == 0 {
 		err = fmt.Errorf("no feeder's %s file is under %v", drive.RecordSuffix, paths)
 	}
-	record.Jobs = slices.DeleteFunc(record.Jobs, func(j *drive.Job) bool { return time.Unix(0, j.Due).Before(o.since) })
+	record.Jobs = slices.DeleteFunc(record.Jobs, o.leavesOut)
 	return record, err
+}
+
+// leavesOut draws by a job's time, so that every part of a check keeps the same jobs.
+func (o *checkOptions) leavesOut(j *drive.Job) bool {
+	draw := float64(xxh3.HashString(fmt.Sprint(j.Due))>>11) / (1 << 53)
+	return time.Unix(0, j.Due).Before(o.since) || draw >= o.sample || slices.Contains(o.skipKinds, j.Kind)
 }
 
 func (o *checkOptions) pass(ctx context.Context, record drive.Record, part drive.Part) (tallyFile, error) {
@@ -159,7 +170,7 @@ func (o *checkOptions) wholePass(ctx context.Context, record drive.Record, paths
 	whole = tallyFile{Records: identify(record), Tallies: make([]oracle.Tally, len(files[0].Tallies))}
 	for part, file := range files {
 		if file.Records != whole.Records {
-			return whole, fmt.Errorf("part %d was checked with other records, or another --since", file.Pass.Part)
+			return whole, fmt.Errorf("part %d was checked with other records, or another --since, --sample or --skip-kinds", file.Pass.Part)
 		}
 		if file.Pass.Part != part || file.Pass.Parts != len(files) {
 			return whole, fmt.Errorf("found %d tallies, which are not the %d parts once each", len(files), file.Pass.Parts)

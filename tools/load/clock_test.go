@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/api"
-	"github.com/shardlight/shardlight/internal/line"
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/tools/internal/drive"
 	"github.com/shardlight/shardlight/tools/internal/report"
 )
@@ -32,7 +32,7 @@ func TestSkewedClocks(t *testing.T) {
 				runSkewed(t, gateway, dir, skew)
 				out, err := load(t, "report %s --out %[1]s", dir)
 				if lossy {
-					if err == nil || !strings.Contains(err.Error(), "were acknowledged") {
+					if err == nil || !strings.Contains(out, "were acknowledged") {
 						t.Fatalf("lost lines gave %v\n%s", err, out)
 					}
 					return
@@ -68,7 +68,7 @@ func runSkewed(t *testing.T, gateway *fakeGateway, dir string, skew time.Duratio
 		w.Header().Set(api.ClockHeader, fmt.Sprint(now.Add(time.Hour).UnixNano()))
 	}))
 	var wg sync.WaitGroup
-	for command, flags := range map[string]string{"feed": "", "search": "--searches 30 --kinds histogram,count-by --timeout 1m"} {
+	for command, flags := range map[string]string{"feed": "", "search": "--searches 30 --kinds broad --timeout 1m"} {
 		token := filepath.Join(dir, command)
 		if err := os.WriteFile(token, []byte(command), 0o600); err != nil {
 			t.Fatal(err)

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/shardlight/shardlight/internal/clustertest"
+	"github.com/shardlight/shardlight/internal/testing/clustertest"
 	"github.com/shardlight/shardlight/tools/internal/report"
 )
 

@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/api"
-	"github.com/shardlight/shardlight/internal/line"
-	"github.com/shardlight/shardlight/internal/query"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query"
 )
 
 // fakeGateway is the simplest right store: it filters and sorts one list. Its
@@ -24,6 +24,7 @@ type fakeGateway struct {
 	alterStored  func([]line.Record) []line.Record
 	alterLines   func([]api.Line) []api.Line
 	alterCount   func(*api.Count)
+	alterFields  func(*api.Fields)
 	alterSummary func(*api.Summary)
 
 	mu    sync.Mutex
@@ -45,6 +46,10 @@ func (f *fakeGateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		err = f.search(reply, r)
 	case "/api/v1/count":
 		err = f.count(reply, r)
+	case "/api/v1/fields":
+		err = f.fields(reply, r)
+	case "/api/v1/parse":
+		_, err = query.Parse(r.FormValue("q"))
 	}
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
@@ -131,6 +136,9 @@ func (f *fakeGateway) search(reply *json.Encoder, r *http.Request) error {
 	if f.alterLines != nil && len(found) > 2 {
 		found = f.alterLines(found)
 	}
+	if r.FormValue("order") == "desc" {
+		slices.Reverse(found)
+	}
 	for _, l := range found {
 		if err := reply.Encode(l); err != nil {
 			return err
@@ -165,4 +173,36 @@ func (f *fakeGateway) count(reply *json.Encoder, r *http.Request) error {
 		f.alterCount(&count)
 	}
 	return reply.Encode(count)
+}
+
+// fields lists only the first few names or values, so that cut lists are checked too.
+func (f *fakeGateway) fields(reply *json.Encoder, r *http.Request) error {
+	const most = 5
+	found, err := f.matches(r)
+	if err != nil {
+		return err
+	}
+	fields := api.Fields{Summary: *f.summary(0)}
+	names, counts := map[string]bool{}, map[string]int64{}
+	for _, l := range found {
+		for name := range l.Fields {
+			names[name] = true
+		}
+		counts[l.Fields[r.FormValue("field")]]++
+	}
+	if r.FormValue("field") == "" {
+		fields.Names, fields.Truncated = slices.Sorted(maps.Keys(names))[:min(most, len(names))], len(names) > most
+	} else {
+		for value, n := range counts {
+			fields.Values, fields.Total = append(fields.Values, api.Value{Value: value, Count: n}), fields.Total+n
+		}
+		slices.SortFunc(fields.Values, func(a, b api.Value) int { return cmp.Compare(b.Count, a.Count) })
+		if len(counts) > most {
+			fields.Values, fields.Truncated, fields.UnlistedAtMost = fields.Values[:most], true, fields.Values[most].Count
+		}
+	}
+	if f.alterFields != nil {
+		f.alterFields(&fields)
+	}
+	return reply.Encode(fields)
 }

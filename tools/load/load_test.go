@@ -16,8 +16,8 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/api"
-	"github.com/shardlight/shardlight/internal/gen"
-	"github.com/shardlight/shardlight/internal/line"
+	"github.com/shardlight/shardlight/internal/demo/gen"
+	"github.com/shardlight/shardlight/internal/model/line"
 )
 
 func load(t *testing.T, format string, args ...any) (string, error) {
@@ -38,10 +38,10 @@ func serve(t *testing.T, handler http.Handler) string {
 const smallRun = "run --seed 5 --rate 100 --senders 10 --history 30s --window 40s --duration 1s --searches 30 --timeout 1m --settle 0 --url %s --out %s "
 
 func TestRightAnswersPass(t *testing.T) {
-	for _, shape := range gen.Shapes {
+	for _, shape := range gen.AllShapes {
 		t.Run(string(shape), func(t *testing.T) {
 			t.Parallel()
-			out, err := load(t, smallRun+"--rate 30 --floods 1 --slow-readers 1 --shape %s", serve(t, new(fakeGateway)), t.TempDir(), shape)
+			out, err := load(t, smallRun+"--rate 30 --floods 1 --slow-readers 1 --real-logs ../../internal/demo/gen/testdata/real --shape %s", serve(t, new(fakeGateway)), t.TempDir(), shape)
 			if err != nil || !strings.Contains(out, "100.00%") || strings.Contains(out, "missed") {
 				t.Fatalf("%v\n%s", err, out)
 			}
@@ -69,12 +69,15 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 		{"disorder", &fakeGateway{alterLines: func(l []api.Line) []api.Line { l[0], l[1] = l[1], l[0]; return l }}, "", "follows"},
 		{"a line twice", &fakeGateway{alterLines: func(l []api.Line) []api.Line { l[0] = l[1]; return l }}, "", "follows"},
 		{"a partial answer with a line under two IDs", &fakeGateway{alterLines: repeatOne, alterSummary: partial}, "", "repeated"},
-		{"an export altered", &fakeGateway{alterLines: alterOne}, "--feed=false --searches 0 --floods 1 --duration 5s", "not the right lines"},
-		{"an acknowledged line lost", &fakeGateway{alterStored: func(r []line.Record) []line.Record { return r[1:] }}, "--kinds histogram", "were acknowledged"},
-		{"a line stored twice", &fakeGateway{alterStored: func(r []line.Record) []line.Record { return append(r, r[0]) }}, "--kinds count-by", "were sent"},
+		{"an export altered", &fakeGateway{alterLines: alterOne}, "--feed=false --searches 0 --floods 1", "not the right lines"},
+		{"an acknowledged line lost", &fakeGateway{alterStored: func(r []line.Record) []line.Record { return r[1:] }}, "--kinds broad", "were acknowledged"},
+		{"a line stored twice", &fakeGateway{alterStored: func(r []line.Record) []line.Record { return append(r, r[0]) }}, "--kinds broad", "were sent"},
 		{"a count in the wrong bucket", &fakeGateway{alterCount: func(c *api.Count) { c.Buckets[0].Count++; c.Buckets[1].Count-- }}, "", "bucket"},
 		{"a wrong total", &fakeGateway{alterCount: func(c *api.Count) { c.Total++ }}, "", "add up"},
+		{"a name left out", &fakeGateway{alterFields: func(f *api.Fields) { f.Names = f.Names[min(1, len(f.Names)):] }}, "", "names are absent"},
+		{"the commonest value left out", &fakeGateway{alterFields: func(f *api.Fields) { f.Values = f.Values[min(1, len(f.Values)):] }}, "--kinds broad", "were acknowledged"},
 		{"a shard unnamed", &fakeGateway{alterSummary: func(s *api.Summary) { s.Answered = []int{0} }}, "", "each shard"},
+		{"a shard made up", &fakeGateway{alterSummary: func(s *api.Summary) { s.Answered = []int{0, 1, 2} }}, "", "each shard"},
 		{"complete with a shard missing", &fakeGateway{alterSummary: func(s *api.Summary) { partial(s); s.Status = api.Complete }}, "", "shards missing"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -91,12 +94,32 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 			}))
 			dir := t.TempDir()
 			out, err := load(t, smallRun+c.flags, url, dir)
+			// A run's end cuts off its exports, and only whole ones are checked. So a slow machine needs a longer run.
+			for duration := 2 * time.Second; strings.Contains(out, "\n0 answers checked") && duration < 2*time.Minute; duration *= 2 {
+				out, err = load(t, smallRun+c.flags+" --duration %v", url, dir, duration)
+			}
 			summary, _ := os.ReadFile(filepath.Join(dir, "summary.json"))
 			_, wrong, _ := strings.Cut(string(summary), `"wrong"`)
 			if err == nil || !strings.Contains(wrong, c.want) {
 				t.Fatalf("want a wrong answer that says %q, got %v\n%s", c.want, err, out)
 			}
 		})
+	}
+}
+
+func TestAClusterMayGrowDuringARun(t *testing.T) {
+	t.Parallel()
+	grown := &fakeGateway{alterSummary: func(s *api.Summary) { s.Answered = []int{0, 1, 2} }}
+	var described atomic.Bool
+	url := serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/api/v1/cluster" && described.Swap(true) {
+			fmt.Fprint(w, `{"shards":[{},{},{}]}`)
+		} else {
+			grown.ServeHTTP(w, r)
+		}
+	}))
+	if out, err := load(t, smallRun, url, t.TempDir()); err != nil {
+		t.Fatalf("%v\n%s", err, out)
 	}
 }
 

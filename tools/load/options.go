@@ -13,7 +13,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/shardlight/shardlight/internal/gen"
+	"github.com/shardlight/shardlight/internal/demo/gen"
 	"github.com/shardlight/shardlight/tools/internal/drive"
 	"github.com/shardlight/shardlight/tools/internal/procs"
 )
@@ -45,10 +45,13 @@ func (o *options) commonFlags(flags *pflag.FlagSet) {
 	flags.Uint64Var(&logs.Seed, "seed", 0, "picks the logs and the searches")
 	flags.Float64Var(&logs.Rate, "rate", 2000, "lines a second, in history and live, over all parts")
 	flags.IntVar(&logs.Senders, "senders", 0, "live connections, at most 4000 (default: one for each 300 lines a second)")
-	flags.Func("shape", fmt.Sprintf("the `kind` of line: %v (default fleet)", gen.Shapes), func(name string) (err error) {
+	flags.Func("shape", fmt.Sprintf("the `kind` of line: %v (default plain)", gen.AllShapes), func(name string) (err error) {
 		logs.Shape, err = gen.ParseShape(name)
 		return err
 	})
+	flags.StringVar(&logs.RealLogs, "real-logs", os.Getenv(gen.RealLogsVariable), "the directory of *.log files that --shape real replays")
+	flags.BoolVar(&logs.BadClocks, "bad-clocks", true, "put some hosts minutes behind, and one a year ahead")
+	flags.IntVar(&logs.SmallSenders, "small-senders", -1, "of the senders, those with 1 to 10 lines a second; -1 is one for each 600 lines a second")
 	flags.DurationVar(&o.plan.History, "history", 30*time.Minute, "how much the backfill covers")
 }
 
@@ -86,8 +89,10 @@ func (o *options) searchFlags(flags *pflag.FlagSet) {
 	s, floods := &o.live.Searches, &o.live.Floods
 	flags.Float64Var(&s.Rate, "searches", 50, "jobs a second, over all parts")
 	surgeFlag(flags, &s.Surge, "search-burst", "multiply the jobs")
-	flags.StringSliceVar(&s.Kinds, "kinds", nil, fmt.Sprint("only these kinds of job: ", drive.Kinds()))
+	flags.StringSliceVar(&s.Kinds, "kinds", nil, fmt.Sprint("only these kinds of job: ", gen.QueryKinds()))
 	flags.DurationVar(&s.Window, "window", 30*time.Minute, "how far back a search looks")
+	flags.Float64Var(&s.LongShare, "long-share", 0.2, "the share of jobs that cover all of --history, if it is longer than --window")
+	flags.BoolVar(&s.Fields, "fields", true, "also list field names and values in each job, as the page does")
 	flags.DurationVar(&s.Timeout, "timeout", 2*time.Second, "each request's deadline")
 	flags.Float64Var(&s.Detail, "detail", 1, "the share of 500-line answers that record each line's fingerprint")
 	flags.IntVar(&floods.Fast, "floods", 0, "readers that export old lines again and again")
@@ -138,6 +143,12 @@ func (o *options) connect(ctx context.Context) (*drive.HTTPStore, error) {
 	if logs := o.plan.Logs; logs.Rate <= 0 || logs.Senders < 0 || o.plan.History < 0 {
 		return nil, errors.New("--rate must be above 0, and --senders and --history cannot be negative")
 	}
+	if logs := &o.plan.Logs; logs.SmallSenders < 0 {
+		logs.SmallSenders = gen.Workload(logs.Shape, logs.Rate).SmallSenders
+		if logs.Senders > 0 {
+			logs.SmallSenders = min(logs.SmallSenders, logs.Senders/2)
+		}
+	}
 	if _, err := drive.NewMix(o.plan, o.live.Searches.Traffic); err != nil {
 		return nil, err
 	}
@@ -146,7 +157,8 @@ func (o *options) connect(ctx context.Context) (*drive.HTTPStore, error) {
 		if err != nil {
 			return nil, err
 		}
-		if o.live.Cluster = cluster; len(o.access.URLs) == 0 {
+		o.live.Cluster = cluster
+		if len(o.access.URLs) == 0 {
 			o.access.URLs = cluster.URLs()
 		}
 	}

@@ -19,7 +19,7 @@ import (
 )
 
 // lateness is how long before its batch a generated line's timestamp can lie.
-const lateness = 65 * time.Second
+const lateness = 12 * time.Minute
 
 type runOptions struct {
 	options
@@ -56,7 +56,8 @@ func (o *runOptions) run(ctx context.Context, out io.Writer) error {
 	}
 	defer store.Close()
 	if o.out == "" {
-		if o.out, err = os.MkdirTemp("", "shardlight-load-"); err != nil {
+		o.out, err = os.MkdirTemp("", "shardlight-load-")
+		if err != nil {
 			return err
 		}
 	}

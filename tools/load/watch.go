@@ -21,7 +21,8 @@ func newWatchCommand() *cobra.Command {
 			if err := require(cmd, "start", "out"); err != nil {
 				return err
 			}
-			if o.live.Cluster, err = procs.OfProcesses(pids); err != nil {
+			o.live.Cluster, err = procs.OfProcesses(pids)
+			if err != nil {
 				return err
 			}
 			o.plan.Logs.Seed = rand.Uint64N(1e9) // machines must not pause in step

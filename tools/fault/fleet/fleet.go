@@ -10,7 +10,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"syscall"
 	"time"
 
@@ -18,18 +17,18 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/client"
-	"github.com/shardlight/shardlight/internal/sleep"
+	"github.com/shardlight/shardlight/internal/base/sleep"
 	"github.com/shardlight/shardlight/tools/fault/rig"
 )
 
 // Config describes a run.
 type Config struct {
-	Dir, Shardlight, Load                string
-	Nodes, ShardRate, Searches, CacheMiB int
-	Machines                             int
-	RoundTrip                            time.Duration
-	Stretch                              float64
-	Seed                                 uint64
+	Dir, Shardlight, Load      string
+	Nodes, ShardRate, Searches int
+	Machines                   int
+	RoundTrip                  time.Duration
+	Stretch                    float64
+	Seed                       uint64
 }
 
 type run struct {
@@ -45,7 +44,7 @@ func Run(ctx context.Context, c Config, out io.Writer) error {
 	cluster, err := rig.Start(rig.Config{
 		Program: c.Shardlight, Dir: c.Dir, Nodes: c.Nodes, Shards: c.Nodes, Zones: 3, Machines: c.Machines, ReplaceAfter: 30 * time.Second,
 		Isolated: true, RealDisks: true, OneWay: c.RoundTrip / 2, GatewayThreads: 8,
-		NodeArgs: []string{"--stall", "0.01:500ms", "--cache-mib", strconv.Itoa(c.CacheMiB)},
+		NodeArgs: []string{"--stall", "0.01:500ms"},
 	})
 	if err != nil {
 		return err
@@ -56,7 +55,8 @@ func Run(ctx context.Context, c Config, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	if r.client, err = client.New(access); err != nil {
+	r.client, err = client.New(access)
+	if err != nil {
 		return err
 	}
 	if err := r.awaitHealth(ctx); err != nil {

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardlight/shardlight/internal/sleep"
+	"github.com/shardlight/shardlight/internal/base/sleep"
 	"github.com/shardlight/shardlight/tools/fault/rig"
 )
 
@@ -51,7 +51,8 @@ func (r *run) play(ctx context.Context, phases []phase) error {
 		if !sleep.Until(ctx, r.start.Add(p.at)) {
 			return ctx.Err()
 		}
-		if r.note("%s", p.name); time.Since(r.start) > p.at+time.Second {
+		r.note("%s", p.name)
+		if time.Since(r.start) > p.at+time.Second {
 			r.note("  LATE: the report counts this phase from %v", p.at)
 		}
 		if p.play == nil {

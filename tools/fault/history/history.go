@@ -83,6 +83,8 @@ type Read struct {
 	Lines []int `json:",omitempty"`
 	// Last is a search's last record, or a count's only one.
 	Last json.RawMessage `json:",omitempty"`
+	// Parts are the records that follow Last in an overview.
+	Parts []json.RawMessage `json:",omitempty"`
 }
 
 // Round is one step of the run's live tail.
@@ -106,8 +108,15 @@ type Span struct {
 	What string `json:",omitempty"`
 	// Gateway goes with the kinds that are about one.
 	Gateway int `json:",omitempty"`
-	// Limit goes with SlowSync and Recovery.
+	// Limit goes with SlowSync, Recovery and Retention.
 	Limit time.Duration `json:",omitempty"`
+	// Shards goes with Growth.
+	Shards int `json:",omitempty"`
+	// Filter and Until go with Deletion. Until is in Unix nanoseconds.
+	Filter *Filter `json:",omitempty"`
+	Until  int64   `json:",omitempty"`
+	// Earlier goes with WriteOff and Restore.
+	Earlier Period `json:",omitzero"`
 }
 
 // Kind says what a Span means to the checker.
@@ -137,8 +146,21 @@ const (
 	SlowSync Kind = "slow-sync"
 	// Recovery: the wait for What, which may last Limit.
 	Recovery Kind = "recovery"
-	// Loss: the operator accepted a loss, so any later answer may be partial.
-	Loss Kind = "loss"
+	// Retention: lines could be deleted Limit after they were first sent.
+	Retention Kind = "retention"
+	// Doubt: a loss or a restore had yet to be acknowledged, so no answer may be complete.
+	Doubt Kind = "doubt"
+	// WriteOff: the operator acknowledged the loss of disks, which happened during Earlier.
+	WriteOff Kind = "write-off"
+	// Restore: a backup was restored, which was taken during Earlier.
+	Restore Kind = "restore"
+	// Uninformed: a gateway was beyond a cut, with nodes that the operator gave up.
+	// It owed nothing that other gateways saved meanwhile.
+	Uninformed Kind = "uninformed"
+	// Growth: the number of shards was being raised to Shards.
+	Growth Kind = "growth"
+	// Deletion: the lines that match Filter, and are dated before Until, were deleted. It lasted from the first attempt until one succeeded.
+	Deletion Kind = "deletion"
 	// Breach: a broken promise that was seen outside the replies, such as a crash.
 	Breach Kind = "breach"
 )

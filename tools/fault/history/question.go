@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// Question is a search or a count of one run's lines.
+// Question is a search, a count or an overview of one run's lines.
 type Question struct {
 	Filter Filter
 	// Since and Until are the range, in Unix nanoseconds. If Ago is set, the
@@ -22,6 +22,12 @@ type Question struct {
 	Count bool          `json:",omitempty"`
 	Step  time.Duration `json:",omitempty"`
 	By    string        `json:",omitempty"`
+
+	// Overview asks for the page together with a histogram of Step and By, the field
+	// names, and up to Values values of each of Fields.
+	Overview bool     `json:",omitempty"`
+	Fields   []string `json:",omitempty"`
+	Values   int      `json:",omitempty"`
 
 	// Final marks the read-back that ends a run.
 	Final bool `json:",omitempty"`
@@ -79,10 +85,16 @@ func (q *Question) Path(h *Header) string {
 	set(q.Ago == 0, "to", time.Unix(0, q.Until).UTC().Format(time.RFC3339Nano))
 	set(q.Newest > 0, "newest", strconv.Itoa(q.Newest))
 	set(q.Oldest > 0, "oldest", strconv.Itoa(q.Oldest))
-	set(q.Descending, "order", "desc")
+	set(q.Descending && !q.Overview, "order", "desc")
 	set(q.Cursor != "", "cursor", q.Cursor)
 	set(q.Step > 0, "step", q.Step.String())
 	set(q.By != "", "by", q.By)
+	if q.Overview {
+		form.Set("names", "100")
+		form.Set("values", strconv.Itoa(q.Values))
+		form["field"] = q.Fields
+		return "/api/v1/overview?" + form.Encode()
+	}
 	if q.Count {
 		return "/api/v1/count?" + form.Encode()
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/testing/named"
 	"github.com/shardlight/shardlight/tools/fault/history"
 )
 
@@ -23,15 +24,17 @@ type summary struct {
 	Status   string
 	Lines    int
 	Answered []int
-	Missing  []struct {
-		Shard  int
-		Reason string
-	}
+	Missing  []missingShard
 	From, To time.Time
 	Next     string
 	Stats    struct {
 		ElapsedMS float64 `json:"elapsed_ms"`
 	}
+}
+
+type missingShard struct {
+	Shard  int
+	Reason string
 }
 
 // answer is a read with its last record decoded.
@@ -40,13 +43,17 @@ type answer struct {
 	// summary has no Status if none came.
 	summary summary
 	counts  counts
+	// beyondCut is the Uninformed span in which this page or an earlier one was answered, if any.
+	beyondCut *history.Span
+	// part starts the reports about a record that follows an overview's lines.
+	part string
 }
 
 // judged reports whether the answer claims anything about lines.
 func (a *answer) judged() bool { return a.summary.Status == complete || a.summary.Status == partial }
 
 func (j *judge) wrong(rule Rule, a *answer, format string, args ...any) {
-	j.violate(rule, a.Period, "%s\n    %s answer of gateway %d to page %d of %s", fmt.Sprintf(format, args...), a.summary.Status, a.Gateway, a.Page, a.Path(&j.Header))
+	j.violate(rule, a.Period, "%s\n    %s%s answer of gateway %d to page %d of %s", fmt.Sprintf(format, args...), a.part, a.summary.Status, a.Gateway, a.Page, a.Path(&j.Header))
 }
 
 // parse checks what a reply must get right whatever its lines.
@@ -81,19 +88,18 @@ func (j *judge) checkSummary(a *answer) {
 	if !a.Count && s.Lines != len(a.Lines) {
 		j.wrong(Protocol, a, "the summary says %d lines, and %d came", s.Lines, len(a.Lines))
 	}
-	named := slices.Clone(s.Answered)
 	for _, m := range s.Missing {
-		if named = append(named, m.Shard); m.Reason == "" {
+		if m.Reason == "" {
 			j.wrong(Named, a, "shard %d is missing for no reason", m.Shard)
 		}
 	}
-	slices.Sort(named)
-	each := len(named) == j.Shards
-	for i, shard := range named {
-		each = each && shard == i
-	}
+	shards, eachOnce := named.Shards(s.Answered, s.Missing, func(m missingShard) int { return m.Shard })
+	each := eachOnce && (shards == j.Shards || j.grewTo(shards, a.To))
 	if !each || (s.Status == complete) != (len(s.Missing) == 0) {
 		j.wrong(Named, a, "of %d shards, %v answered and %v are missing", j.Shards, s.Answered, s.Missing)
+	}
+	if s.Status == complete && slices.ContainsFunc(j.spans[history.Doubt], func(d history.Span) bool { return d.Holds(a.Period) }) {
+		j.wrong(Present, a, "a loss or a restore had not been acknowledged")
 	}
 	if a.judged() && a.Page == 0 {
 		j.checkRange(a)

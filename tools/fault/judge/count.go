@@ -9,12 +9,19 @@ import (
 type counts struct {
 	Total     int
 	Truncated bool
-	Buckets   []struct {
-		Time  time.Time
-		Value string
-		Count int
-	}
+	// UnlistedAtMost bounds the lines of each value that a truncated reply leaves out.
+	UnlistedAtMost int `json:"unlisted_at_most"`
+	Buckets        []counted
 }
+
+type counted struct {
+	Time  time.Time
+	Value string
+	Count int
+}
+
+// reasonUnsent is given for every shard when a count leaves out buckets for lack of time.
+const reasonUnsent = "the deadline came before the counts had been summed and sent"
 
 type bucket struct {
 	step  int64
@@ -56,8 +63,12 @@ func (j *judge) checkCount(a *answer) {
 		b.has += got.Count
 		truth[at], sum = b, sum+got.Count
 	}
-	if sum != total.has && !a.counts.Truncated {
+	cutShort := len(a.summary.Answered) == 0 && len(a.summary.Missing) > 0 && a.summary.Missing[0].Reason == reasonUnsent
+	if sum > total.has || sum < total.has && !a.counts.Truncated && !cutShort {
 		j.wrong(Exact, a, "the total is %d, and the buckets add up to %d", total.has, sum)
+	}
+	if a.counts.Truncated && !cutShort {
+		j.checkUnlisted(a, truth)
 	}
 	for at, b := range truth {
 		if !b.hold() && (b.has > 0 || !a.counts.Truncated) {
@@ -67,11 +78,27 @@ func (j *judge) checkCount(a *answer) {
 	}
 }
 
+// checkUnlisted holds the values that a truncated reply leaves out to the bound that it states.
+func (j *judge) checkUnlisted(a *answer, truth map[bucket]bounds) {
+	values := map[string]bounds{}
+	for at, b := range truth {
+		sum := values[at.value]
+		values[at.value] = bounds{must: sum.must + b.must, has: sum.has + b.has}
+	}
+	for value, b := range values {
+		if b.has == 0 && b.must > a.counts.UnlistedAtMost {
+			j.wrong(Exact, a, "%q is left out with %d lines, and the stated bound is %d", value, b.must, a.counts.UnlistedAtMost)
+			return
+		}
+	}
+}
+
 func (j *judge) trueCounts(a *answer) map[bucket]bounds {
 	truth := map[bucket]bounds{}
 	add := func(at bucket, lines int, owed bool) {
 		b := truth[at]
-		if b.may += lines; owed {
+		b.may += lines
+		if owed {
 			b.must += lines
 		}
 		truth[at] = b
@@ -79,7 +106,7 @@ func (j *judge) trueCounts(a *answer) map[bucket]bounds {
 	if a.Filter.Bulk { // only ever counted by batch
 		for i, b := range j.Batches {
 			if b.Bulk && a.Since <= b.Base && b.Base < a.Until && j.fates[i].sent < a.To {
-				add(bucket{value: strconv.Itoa(i)}, b.Size, j.fates[i].saved < a.From && a.summary.Status == complete)
+				add(bucket{value: strconv.Itoa(i)}, b.Size, j.due(&j.fates[i], a, a.From) && a.summary.Status == complete)
 			}
 		}
 		return truth
@@ -87,7 +114,7 @@ func (j *judge) trueCounts(a *answer) map[bucket]bounds {
 	lines := j.between(a.summary.From.UnixNano(), a.summary.To.UnixNano())
 	for i := range lines {
 		l := &lines[i]
-		if !a.Filter.Matches(l) || j.fates[l.Batch].sent > a.To {
+		if !a.Filter.Matches(l) || j.fates[l.Batch].sent > a.To || j.mustBeDeleted(l, a) {
 			continue
 		}
 		var at bucket

@@ -6,6 +6,9 @@
 //	acknowledged before the question was sent   the line must be there
 //	first sent before the reply ended           it may be there, once
 //	otherwise                                   it must not be there
+//
+// A retention or an acknowledged loss releases lines from the first row, until
+// they are sent again or restored. A delete moves the lines that it matches to the last row, for good.
 package judge
 
 import (
@@ -36,6 +39,7 @@ const (
 	Available Rule = "available"
 	Recovers  Rule = "recovers"
 	Sound     Rule = "sound"
+	Deleted   Rule = "deleted"
 )
 
 // examplesPerRule bounds the violations that are spelled out.
@@ -48,7 +52,7 @@ type judge struct {
 	fates  []fate         // by batch
 	lines  []history.Line // all that are not bulk, by time
 	seen   []sighting     // by index in History.Lines
-	known  map[place]*identity
+	known  map[lineRef]*identity
 }
 
 // Check judges a history. If available is set, the cluster must have been
@@ -71,10 +75,15 @@ func Check(h *history.History, available bool) *Report {
 		if a.Page == 0 {
 			c = newChain(a)
 		}
+		c.beyondCut = cmp.Or(c.beyondCut, j.uninformed(a))
+		a.beyondCut = c.beyondCut
 		if a.Count {
 			j.checkCount(a)
 		} else {
 			j.checkPage(c, a)
+		}
+		if a.Overview && a.judged() {
+			j.checkOverview(a, available)
 		}
 	}
 	j.checkTail()
@@ -84,7 +93,8 @@ func Check(h *history.History, available bool) *Report {
 
 // violate reports a broken promise, with the faults that were near it.
 func (j *judge) violate(rule Rule, when history.Period, format string, args ...any) {
-	if j.report.Violations[rule]++; j.report.Violations[rule] > examplesPerRule {
+	j.report.Violations[rule]++
+	if j.report.Violations[rule] > examplesPerRule {
 		return
 	}
 	text := fmt.Sprintf("%s: at %.3f to %.3f s (%s): ", rule, when.From.Seconds(), when.To.Seconds(),

@@ -89,6 +89,46 @@ func (s *sample) span(kind history.Kind, from, to time.Duration) {
 	s.Spans = append(s.Spans, history.Span{Kind: kind, Period: history.Period{From: from, To: to}, Limit: time.Second})
 }
 
+func (s *sample) searchAt(at time.Duration, lines []int) {
+	s.search(lines, nil).Exchange = exchange(at)
+}
+
+// retain has a retention in force from 5 to 10 s.
+func (s *sample) retain(limit time.Duration) {
+	s.Spans = append(s.Spans, history.Span{Kind: history.Retention, Period: history.Period{From: 5 * time.Second, To: 10 * time.Second}, Limit: limit})
+}
+
+// after adds a span at 15 s, which follows from something earlier.
+func (s *sample) after(kind history.Kind, earlier time.Duration) {
+	s.Spans = append(s.Spans, history.Span{Kind: kind, Period: exchange(15 * time.Second).Period, Earlier: exchange(earlier).Period})
+}
+
+// deleteBatch0 deletes that batch's lines at 15 s, and returns the others.
+func (s *sample) deleteBatch0() (left []int) {
+	s.Spans = append(s.Spans, history.Span{
+		Kind: history.Deletion, Period: exchange(15 * time.Second).Period, Filter: &history.Filter{Batch: new(0)}, Until: s.Wall(time.Hour),
+	})
+	return slices.DeleteFunc(slices.Clone(s.sorted), func(i int) bool { return i < batchSize })
+}
+
+// split has gateway 0 answer with nothing from beyond a cut, after some gateway saved the lines.
+func (s *sample) split(from time.Duration, savedBy int) {
+	s.span(history.Uninformed, from, 9*time.Second)
+	s.Writes[0].Gateway, s.Writes[1].Gateway = savedBy, savedBy
+	s.searchAt(4*time.Second, nil)
+}
+
+// resendInSplit has gateway 0 answer with nothing from beyond a cut, after some gateway saved the expired lines again.
+func (s *sample) resendInSplit(savedBy int) {
+	s.retain(time.Second)
+	s.span(history.Uninformed, 12*time.Second, 30*time.Second)
+	again := s.Writes[0]
+	again.Exchange = exchange(15 * time.Second)
+	again.Gateway = savedBy
+	s.Writes = append(s.Writes, again)
+	s.searchAt(20*time.Second, nil)
+}
+
 // withoutShard1 answers from shard 0 alone, less its first few lines.
 func (s *sample) withoutShard1(skip int) {
 	lines := slices.DeleteFunc(slices.Clone(s.sorted), func(i int) bool { return i >= batchSize })
@@ -154,13 +194,46 @@ func TestEachRuleAndItsEdge(t *testing.T) {
 		}},
 		"and that one answered as well": {Present, func(s *sample) {
 			s.Shards, s.Reads = 3, nil
-			s.span(history.Loss, 0, 0) // so that no read-back is due
+			s.span(history.Outage, 0, 9*second)
+			s.read(history.Question{Final: true}, s.sorted, changes{"answered": []int{0, 1, 2}})
 			s.Lines = append(s.Lines, bytes.Replace(s.Lines[0], []byte(`"shard":0`), []byte(`"shard":1`), 1))
 			s.search(slices.DeleteFunc(slices.Clone(s.sorted), func(i int) bool { return i < batchSize }),
 				changes{"status": partial, "missing": []changes{{"shard": 2, "reason": "down"}}})
 		}},
 
-		"the count": {fine, func(s *sample) { s.read(history.Question{Count: true}, nil, changes{"total": 40}) }},
+		"deleted":                {fine, func(s *sample) { s.searchAt(20*second, s.deleteBatch0()) }},
+		"back after a delete":    {Deleted, func(s *sample) { s.deleteBatch0(); s.searchAt(20*second, s.sorted) }},
+		"gone before a delete":   {Present, func(s *sample) { s.searchAt(9*second, s.deleteBatch0()) }},
+		"deleted with no match":  {Present, func(s *sample) { s.searchAt(20*second, s.deleteBatch0()[1:]) }},
+		"past the retention":     {fine, func(s *sample) { s.retain(second); s.searchAt(20*second, nil) }},
+		"within the retention":   {Present, func(s *sample) { s.retain(time.Minute); s.searchAt(20*second, nil) }},
+		"before the retention":   {Present, func(s *sample) { s.retain(second); s.searchAt(4*second, nil) }},
+		"after retention is off": {Present, func(s *sample) { s.retain(15 * second); s.searchAt(time.Minute, nil) }},
+		"expired, and sent again": {Present, func(s *sample) {
+			s.retain(second)
+			s.Writes = append(s.Writes, history.Write{Exchange: exchange(15 * second), Accepted: batchSize})
+			s.searchAt(20*second, nil)
+		}},
+		"expired, and restored":    {Present, func(s *sample) { s.retain(second); s.after(history.Restore, 3*second); s.searchAt(20*second, nil) }},
+		"saved after the backup":   {fine, func(s *sample) { s.retain(second); s.after(history.Restore, 0); s.searchAt(20*second, nil) }},
+		"expired before a backup":  {fine, func(s *sample) { s.retain(second); s.after(history.Restore, 12*second); s.searchAt(20*second, nil) }},
+		"written off":              {fine, func(s *sample) { s.after(history.WriteOff, 3*second); s.searchAt(20*second, nil) }},
+		"not yet written off":      {Present, func(s *sample) { s.after(history.WriteOff, 3*second); s.searchAt(9*second, nil) }},
+		"saved after the loss":     {Present, func(s *sample) { s.after(history.WriteOff, 0); s.searchAt(20*second, nil) }},
+		"complete in doubt":        {Present, func(s *sample) { s.span(history.Doubt, 0, 9*second) }},
+		"saved on the other side":  {fine, func(s *sample) { s.split(0, 1) }},
+		"saved on the same side":   {Present, func(s *sample) { s.split(0, 0) }},
+		"resent on the other side": {fine, func(s *sample) { s.resendInSplit(1) }},
+		"resent on the same side":  {Present, func(s *sample) { s.resendInSplit(0) }},
+		"saved before the parting": {Present, func(s *sample) { s.split(2*second, 1) }},
+
+		"the count":        {fine, func(s *sample) { s.read(history.Question{Count: true}, nil, changes{"total": 40}) }},
+		"buckets left out": {Exact, func(s *sample) { s.read(history.Question{Count: true, By: "host"}, nil, changes{"total": 40}) }},
+		"and the reply says so": {fine, func(s *sample) {
+			s.span(history.Outage, 0, 9*second)
+			missing := []changes{{"shard": 0, "reason": reasonUnsent}, {"shard": 1, "reason": reasonUnsent}}
+			s.read(history.Question{Count: true, By: "host"}, nil, changes{"total": 40, "status": partial, "answered": []int{}, "missing": missing})
+		}},
 		"one more":  {Exact, func(s *sample) { s.read(history.Question{Count: true}, nil, changes{"total": 41}) }},
 		"one fewer": {Exact, func(s *sample) { s.read(history.Question{Count: true}, nil, changes{"total": 39}) }},
 

@@ -14,11 +14,11 @@ import (
 	"github.com/shardlight/shardlight/tools/fault/history"
 )
 
-// place is a line's true identity: its batch, and its index in that.
-type place struct{ batch, index int32 }
+// lineRef is a line's true identity: its batch, and its index in that.
+type lineRef struct{ batch, index int32 }
 
-func placeOf(l *history.Line) place { return place{l.Batch, l.Index} }
-func (p place) String() string      { return fmt.Sprintf("line %d/%d", p.batch, p.index) }
+func refOf(l *history.Line) lineRef { return lineRef{l.Batch, l.Index} }
+func (p lineRef) String() string    { return fmt.Sprintf("line %d/%d", p.batch, p.index) }
 
 // key is the order of results.
 type key struct {
@@ -48,15 +48,16 @@ type identity struct {
 // checkLines compares each distinct line with what was sent, and with the
 // others: an ID belongs to one line, and a line has one ID.
 func (j *judge) checkLines() {
-	j.seen, j.known = make([]sighting, len(j.Lines)), map[place]*identity{}
-	owners := map[string]place{}
+	j.seen, j.known = make([]sighting, len(j.Lines)), map[lineRef]*identity{}
+	owners := map[string]lineRef{}
 	for i, raw := range j.Lines {
 		s := &j.seen[i]
-		if s.flaw = j.identify(raw, s); s.flaw != nil {
+		s.flaw = j.identify(raw, s)
+		if s.flaw != nil {
 			s.flaw = fmt.Errorf("%w: %s", s.flaw, raw)
 			continue
 		}
-		at := placeOf(&s.Line)
+		at := refOf(&s.Line)
 		if owner, taken := owners[s.id]; taken && owner != at {
 			j.violate(Once, j.sending(at), "%v and %v have the same ID, %s", at, owner, s.id)
 		}
@@ -79,7 +80,7 @@ func (j *judge) checkLines() {
 	}
 }
 
-func (j *judge) sending(at place) history.Period {
+func (j *judge) sending(at lineRef) history.Period {
 	sent := j.fates[at.batch].sent
 	return history.Period{From: sent, To: sent}
 }
@@ -95,7 +96,7 @@ func (j *judge) identify(raw json.RawMessage, s *sighting) error {
 	if err := json.Unmarshal(raw, &got); err != nil {
 		return err
 	}
-	if got.ID == "" || got.Shard == nil || *got.Shard < 0 || *got.Shard >= j.Shards {
+	if got.ID == "" || got.Shard == nil || *got.Shard < 0 || *got.Shard >= j.mostShards() {
 		return errors.New("it has no ID or no shard")
 	}
 	name, _, _ := strings.Cut(got.Message, " ")
@@ -122,9 +123,9 @@ func (j *judge) checkTies(b *history.Batch) {
 	latest := map[int64]string{}
 	for i := 0; i < b.Size && !b.Bulk; i++ {
 		l := j.Line(b, i)
-		if known := j.known[placeOf(&l)]; known != nil {
+		if known := j.known[refOf(&l)]; known != nil {
 			if known.id <= latest[l.Time] {
-				j.violate(Ordered, j.sending(placeOf(&l)), "%v sorts before an earlier line of its request with the same time", placeOf(&l))
+				j.violate(Ordered, j.sending(refOf(&l)), "%v sorts before an earlier line of its request with the same time", refOf(&l))
 			}
 			latest[l.Time] = known.id
 		}
@@ -134,13 +135,13 @@ func (j *judge) checkTies(b *history.Batch) {
 // owed reports whether an answer to a question sent at that time owes l, if l is
 // in its range. A partial answer owes the lines of the shards that answered.
 func (j *judge) owed(l *history.Line, a *answer, sent time.Duration) bool {
-	f := j.fates[l.Batch]
-	if f.saved >= sent || !a.Filter.Matches(l) {
+	f := &j.fates[l.Batch]
+	if !a.Filter.Matches(l) || !j.due(f, a, sent) || j.mayBeDeleted(l, a.To) {
 		return false
 	}
 	if a.summary.Status == complete {
 		return true
 	}
-	holders := f.holders(j.known[placeOf(l)])
+	holders := f.holders(j.known[refOf(l)])
 	return len(holders) > 0 && !slices.ContainsFunc(holders, func(shard int) bool { return !slices.Contains(a.summary.Answered, shard) })
 }

@@ -12,13 +12,15 @@ type chain struct {
 	first *answer
 	// backwards is set if later pages have older lines.
 	backwards bool
-	got       map[place]bool
+	got       map[lineRef]bool
 	// reached is the furthest line so far, if got has any.
 	reached key
+	// beyondCut is set once an uninformed gateway has given a page.
+	beyondCut *history.Span
 }
 
 func newChain(first *answer) *chain {
-	return &chain{first: first, got: map[place]bool{}, backwards: first.Newest > 0 || first.Oldest == 0 && first.Descending}
+	return &chain{first: first, got: map[lineRef]bool{}, backwards: first.Newest > 0 || first.Oldest == 0 && first.Descending}
 }
 
 // beyond reports whether paging comes to k after o.
@@ -35,7 +37,8 @@ func (j *judge) checkPage(c *chain, a *answer) {
 	if limit > 0 && len(a.Lines) > limit {
 		j.wrong(Protocol, a, "%d lines came", len(a.Lines))
 	}
-	if j.takeLines(c, a); !a.judged() {
+	j.takeLines(c, a)
+	if !a.judged() {
 		return
 	}
 	if first := &c.first.summary; !a.summary.From.Equal(first.From) || !a.summary.To.Equal(first.To) {
@@ -56,16 +59,18 @@ func (j *judge) takeLines(c *chain, a *answer) {
 			j.wrong(Genuine, a, "%v", s.flaw)
 			continue
 		}
-		at := placeOf(&s.Line)
+		at := refOf(&s.Line)
 		switch {
 		case c.got[at]:
 			j.wrong(Once, a, "%v came twice", at)
 		case previous != nil && (s.key().compare(previous.key()) < 0) != a.Descending:
-			j.wrong(Ordered, a, "%v came after %v", at, placeOf(&previous.Line))
+			j.wrong(Ordered, a, "%v came after %v", at, refOf(&previous.Line))
 		case earlierPages && !c.beyond(s.key(), earlier):
 			j.wrong(Ordered, a, "%v belongs on an earlier page", at)
 		case !a.Filter.Matches(&s.Line) || j.Batches[s.Batch].Bulk != a.Filter.Bulk || c.first.judged() && (s.Time < since || s.Time >= until):
 			j.wrong(Genuine, a, "%v does not match", at)
+		case j.mustBeDeleted(&s.Line, a):
+			j.wrong(Deleted, a, "%v had been deleted", at)
 		case j.fates[s.Batch].sent > a.To:
 			j.wrong(Genuine, a, "%v had not been sent yet", at)
 		}
@@ -90,11 +95,11 @@ func (j *judge) checkPresent(c *chain, a *answer, bounded bool) {
 	lines := j.between(since, until)
 	for i := range lines {
 		l := &lines[i]
-		if !j.owed(l, a, c.first.From) || c.got[placeOf(l)] {
+		if !j.owed(l, a, c.first.From) || c.got[refOf(l)] {
 			continue
 		}
 		// A line that no reply ever had has no known ID. The read-back reports it.
-		if known := j.known[placeOf(l)]; bounded && l.Time == c.reached.time && (known == nil || c.beyond(key{l.Time, known.id}, c.reached)) {
+		if known := j.known[refOf(l)]; bounded && l.Time == c.reached.time && (known == nil || c.beyond(key{l.Time, known.id}, c.reached)) {
 			continue
 		}
 		absent = append(absent, *l)
@@ -103,7 +108,7 @@ func (j *judge) checkPresent(c *chain, a *answer, bounded bool) {
 		l := slices.MinFunc(absent, func(a, b history.Line) int { return int(a.Batch - b.Batch) })
 		f := j.fates[l.Batch]
 		j.wrong(Present, a, "%d saved lines are absent, such as %v (sent at %.3f s, saved at %.3f s, %d attempts, ID and shard %v); shards %v answered",
-			len(absent), placeOf(&l), f.sent.Seconds(), f.saved.Seconds(), f.attempts, j.known[placeOf(&l)], a.summary.Answered)
+			len(absent), refOf(&l), f.sent.Seconds(), f.saved.Seconds(), f.attempts, j.known[refOf(&l)], a.summary.Answered)
 	}
 	if a.Final && a.summary.Status == complete && a.summary.Next == "" {
 		j.report.Tally[ReadBack] = len(c.got)

@@ -20,13 +20,17 @@ func (j *judge) checkTiming(a *answer, available bool) {
 	if a.Written > 0 {
 		j.checkDeadline(a)
 	}
+	j.checkComplete(a, available)
+}
+
+func (j *judge) checkComplete(a *answer, available bool) {
 	if !available || a.Timeout < fairTimeout || a.Page > 0 {
 		return
 	}
 	if a.summary.Status != complete {
 		// A stall explains this only if it took most of the time that there was.
-		j.unavailable(a.Exchange, a.Timeout/2, "no complete answer from gateway %d after %v: %s %s%v\n    %s",
-			a.Gateway, a.Length(), a.summary.Status, a.Error, a.summary.Missing, a.Path(&j.Header))
+		j.unavailable(a.Exchange, a.Timeout/2, "%sno complete answer from gateway %d after %v: %s %s%v\n    %s",
+			a.part, a.Gateway, a.Length(), a.summary.Status, a.Error, a.summary.Missing, a.Path(&j.Header))
 	} else if j.during(history.Fault, a.Period) && !j.during(history.Outage, a.Period) {
 		j.report.Tally["answers that had to be complete during a fault, and were"]++
 	}
@@ -80,7 +84,6 @@ func (j *judge) stalled(p history.Period) (total time.Duration) {
 func (j *judge) unavailable(x history.Exchange, excuse time.Duration, format string, args ...any) {
 	switch {
 	case j.during(history.Outage, x.Period) || j.gatewayOut(x) || j.gatewayWas(history.GatewayCut, x):
-	case j.during(history.Loss, history.Period{To: x.To}):
 	case excuse > 0 && j.stalled(x.Period) >= excuse:
 		j.report.Tally["not served: the recorder stalled"]++
 	default:
@@ -110,7 +113,7 @@ func (j *judge) checkSpans() {
 			}
 		}
 	}
-	if _, done := j.report.Tally[ReadBack]; !done && len(j.spans[history.Loss]) == 0 {
+	if _, done := j.report.Tally[ReadBack]; !done {
 		j.violate(Recovers, history.Period{}, "the run does not end with a complete read-back")
 	}
 }

@@ -20,6 +20,8 @@ type fate struct {
 	// sent is the start of the first attempt, and saved the first acknowledgement.
 	sent, saved time.Duration
 	attempts    int
+	// acks lists every attempt that was acknowledged.
+	acks []history.Exchange
 	// copied is set if any one of its lines has come from two shards.
 	copied bool
 	// shards lists all that any of its lines has come from.
@@ -48,6 +50,7 @@ func (j *judge) checkWrites(available bool) {
 		saved := w.OK()
 		if saved {
 			f.saved = min(f.saved, w.To)
+			f.acks = append(f.acks, w.Exchange)
 		}
 		j.checkReply(w, saved)
 		if available && (!saved || w.Length() > maxAck) {

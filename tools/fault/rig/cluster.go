@@ -70,7 +70,10 @@ type Cluster struct {
 	Crashes chan string
 
 	network *network
-	made    int // members, ever
+	// made counts the members that the cluster has ever had.
+	made int
+	// owner is the cluster whose network and credentials a neighbour uses. It is nil for any other.
+	owner *Cluster
 }
 
 // Isolation gives a process the namespaces that an isolated cluster needs.
@@ -96,17 +99,22 @@ func Start(config Config) (_ *Cluster, err error) {
 		return nil, fmt.Errorf("the machines must be a multiple of the %d zones, and no more than the nodes", c.Zones)
 	}
 	if c.Isolated {
-		if c.network, err = newNetwork(c.OneWay); err != nil {
+		c.network, err = newNetwork(c.OneWay)
+		if err != nil {
 			return nil, err
 		}
 	}
 	hosts := []string{"127.0.0.1"}
-	for i := range c.maxMembers() {
-		hosts = append(hosts, hostIP(hostOf(i)).String())
+	for i := range c.maxMembers() + neighbourMembers {
+		hosts = append(hosts, hostIP(c.hostOf(i)).String())
 	}
 	if out, err := exec.Command(c.Program, "credentials", "create", c.credentials(""), "--hosts", strings.Join(hosts, ",")).CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("making credentials: %w\n%s", err, out)
 	}
+	return c, c.populate()
+}
+
+func (c *Cluster) populate() (err error) {
 	for i := range controls {
 		_, addErr := c.add(Control, "c"+strconv.Itoa(i), "--nodes", strconv.Itoa(c.Nodes), "--shards", strconv.Itoa(c.Shards), "--replace-after", c.ReplaceAfter.String())
 		err = cmp.Or(err, addErr)
@@ -119,19 +127,26 @@ func Start(config Config) (_ *Cluster, err error) {
 		_, addErr := c.AddNode("z" + strconv.Itoa(i%c.Zones))
 		err = cmp.Or(err, addErr)
 	}
-	return c, err
+	return err
 }
 
-func hostOf(member int) byte { return byte(ownHost + 1 + member) }
+func (c *Cluster) hostOf(member int) byte {
+	if c.owner != nil {
+		member += c.owner.maxMembers()
+	}
+	return byte(ownHost + 1 + member)
+}
 
 func (c *Cluster) address(member int) string {
 	if c.Isolated {
-		return net.JoinHostPort(hostIP(hostOf(member)).String(), "7400")
+		return net.JoinHostPort(hostIP(c.hostOf(member)).String(), "7400")
 	}
 	return "127.0.0.1:" + strconv.Itoa(c.BasePort+member*portsPerMember)
 }
 
-func (c *Cluster) credentials(file string) string { return filepath.Join(c.Dir, "credentials", file) }
+func (c *Cluster) credentials(file string) string {
+	return filepath.Join(cmp.Or(c.owner, c).Dir, "credentials", file)
+}
 
 // HasRoom reports whether a node can be added.
 func (c *Cluster) HasRoom() bool { return c.made < c.maxMembers() }
@@ -142,7 +157,7 @@ func (c *Cluster) maxMembers() int { return max(Ports/portsPerMember, controls+g
 func (c *Cluster) AddNode(zone string) (*Member, error) {
 	name := "n" + strconv.Itoa(c.made-controls-gateways)
 	machine := cmp.Or(c.emptiestMachine(zone), name)
-	m, err := c.add(Node, name, append([]string{"--machine", machine, "--zone", zone, "--cache-mib", "32"}, c.NodeArgs...)...)
+	m, err := c.add(Node, name, append([]string{"--machine", machine, "--zone", zone}, c.NodeArgs...)...)
 	if err == nil {
 		m.Zone, m.Machine = zone, machine
 	}
@@ -172,7 +187,7 @@ func (c *Cluster) add(role Role, name string, args ...string) (*Member, error) {
 	for i := range controls {
 		control = append(control, c.address(i))
 	}
-	m := &Member{Name: name, Role: role, Address: c.address(c.made), cluster: c, host: hostOf(c.made), dir: filepath.Join(c.Dir, "disks", name)}
+	m := &Member{Name: name, Role: role, Address: c.address(c.made), cluster: c, host: c.hostOf(c.made), dir: filepath.Join(c.Dir, "disks", name)}
 	m.args = append([]string{
 		string(role), "--name", name, "--dir", m.dir, "--listen", m.Address, "--control", strings.Join(control, ","), "--credentials", c.credentials("member"),
 	}, args...)

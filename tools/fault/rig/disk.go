@@ -1,6 +1,7 @@
 package rig
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -52,6 +53,17 @@ func (m *Member) HasSnapshot() bool {
 // RollBack gives a member that is not running the disk of its last Snapshot.
 func (m *Member) RollBack() error {
 	return errors.Join(m.Wipe(), os.CopyFS(m.dir, os.DirFS(m.dir+".old")), m.syncDisk())
+}
+
+// HalveLogs cuts off the later half of what each replica's log holds. The node is not running.
+func (m *Member) HalveLogs() error {
+	logs, err := filepath.Glob(filepath.Join(m.dir, "shards", "*", "log"))
+	for _, path := range logs {
+		data, readErr := os.ReadFile(path)
+		used := len(bytes.TrimRight(data, "\x00"))
+		err = errors.Join(err, readErr, os.Truncate(path, int64(used/2)))
+	}
+	return errors.Join(err, m.syncDisk())
 }
 
 // FlipBits damages about that share of the files of a member that is paused or

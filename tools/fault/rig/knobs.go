@@ -46,7 +46,8 @@ func (m *Member) SlowSync(d time.Duration) { m.knobs.values[syncDelayKnob].Store
 
 // FailSync makes each fsync of a file fail with EIO, or work again.
 func (m *Member) FailSync(fail bool) {
-	if m.knobs.values[syncFailsKnob].Store(0); fail {
+	m.knobs.values[syncFailsKnob].Store(0)
+	if fail {
 		m.knobs.values[syncFailsKnob].Store(1)
 	}
 }
@@ -64,8 +65,8 @@ func init() {
 	}
 }
 `},
-	{File: "internal/vfs/os_linux.go", Old: "package vfs\n", New: "package vfs; import knobs \"time\"\n"},
-	{File: "internal/vfs/os_linux.go", Old: "func (f osFile) Sync() error {\n", New: `$0
+	{File: "internal/storage/vfs/os_linux.go", Old: "package vfs\n", New: "package vfs; import knobs \"time\"\n"},
+	{File: "internal/storage/vfs/os_linux.go", Old: "func (f osFile) Sync() error {\n", New: `$0
 	knobs.Sleep(knobs.Duration(knobs.FaultKnobs[1]))
 	if knobs.FaultKnobs[2] != 0 {
 		return unix.EIO

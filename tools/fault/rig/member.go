@@ -1,6 +1,7 @@
 package rig
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -9,7 +10,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -18,7 +18,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/shardlight/shardlight/tools/internal/procs"
+	"github.com/shardlight/shardlight/internal/testing/process"
 )
 
 // stopPatience is how long a member may take to heed SIGTERM.
@@ -40,8 +40,9 @@ type Member struct {
 	// The process dies with that thread.
 	spawn chan func()
 
-	process *os.Process
-	exited  chan struct{}
+	process process.Process
+	// exited is closed once the latest process has ended, and any crash has been reported.
+	exited chan struct{}
 	// leaving is set while an exit is expected.
 	leaving atomic.Bool
 	// MayExitFull is set while the member may exit, if it says that its disk is full.
@@ -51,7 +52,7 @@ type Member struct {
 func (m *Member) String() string { return m.Name }
 
 // PID identifies the member's latest process.
-func (m *Member) PID() int { return m.process.Pid }
+func (m *Member) PID() int { return m.process.PID() }
 
 // StatusURL is where a node serves /ready.
 func (m *Member) StatusURL() string {
@@ -67,7 +68,8 @@ func (m *Member) prepare() (err error) {
 	if err := errors.Join(os.MkdirAll(m.dir, 0o700), os.MkdirAll(filepath.Dir(m.file("")), 0o755)); err != nil {
 		return err
 	}
-	if m.knobs, err = openKnobs(m.dir + ".knobs"); err != nil {
+	m.knobs, err = openKnobs(m.dir + ".knobs")
+	if err != nil {
 		return err
 	}
 	m.spawn = make(chan func())
@@ -103,7 +105,7 @@ func (m *Member) Running() bool {
 	case <-m.exited:
 		return false
 	default:
-		return m.process != nil
+		return m.exited != nil
 	}
 }
 
@@ -134,7 +136,7 @@ func (m *Member) Start() error {
 		return err
 	}
 	exited := make(chan struct{})
-	m.process, m.exited = cmd.Process, exited
+	m.process, m.exited = process.Of(cmd.Process), exited
 	m.leaving.Store(false)
 	go func() {
 		defer close(exited)
@@ -163,19 +165,14 @@ func (m *Member) crashed(how string) {
 	}
 }
 
-func (m *Member) signal(s syscall.Signal) {
-	if m.Running() {
-		_ = m.process.Signal(s) // fails only if it has just exited
-	}
-}
-
 // ExpectExit says that the process may now end by itself.
 func (m *Member) ExpectExit() { m.leaving.Store(true) }
 
 // Kill ends the process as a crash would, and waits until it has gone.
 func (m *Member) Kill() {
 	m.ExpectExit()
-	if m.signal(syscall.SIGKILL); m.process != nil {
+	_ = m.process.Kill() // Here and below, a signal fails only if the process has gone.
+	if m.exited != nil {
 		<-m.exited
 	}
 }
@@ -183,7 +180,7 @@ func (m *Member) Kill() {
 // Stop asks the process to stop, and waits until it has.
 func (m *Member) Stop() {
 	m.ExpectExit()
-	m.signal(syscall.SIGTERM)
+	_ = m.process.Terminate()
 	select {
 	case <-m.exited:
 	case <-time.After(stopPatience):
@@ -194,39 +191,22 @@ func (m *Member) Stop() {
 
 // Pause freezes the process, and waits until every thread has stopped.
 func (m *Member) Pause() {
-	m.signal(syscall.SIGSTOP)
-	for m.Running() && slices.ContainsFunc(m.threads(), func(thread int) bool {
-		stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/task/%d/stat", m.process.Pid, thread))
-		return err == nil && !strings.Contains(string(stat), ") T ")
-	}) {
-		time.Sleep(time.Millisecond)
-	}
+	_ = m.process.Pause()
+	_ = m.process.AwaitPause(context.Background())
 }
 
 // Resume undoes Pause.
-func (m *Member) Resume() { m.signal(syscall.SIGCONT) }
-
-func (m *Member) threads() (ids []int) {
-	entries, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", m.process.Pid)) // a dead process has none
-	for _, entry := range entries {
-		if id, err := strconv.Atoi(entry.Name()); err == nil {
-			ids = append(ids, id)
-		}
-	}
-	return ids
-}
+func (m *Member) Resume() { _ = m.process.Resume() }
 
 // Confine keeps the process to some cores.
 func (m *Member) Confine(cores *unix.CPUSet) {
-	for _, thread := range m.threads() {
+	for _, thread := range m.process.Threads() {
 		_ = unix.SchedSetaffinity(thread, cores) // the thread may have ended
 	}
 }
 
 // CPU is the processor time that the process has used.
-func (m *Member) CPU() time.Duration {
-	return (&procs.Cluster{Nodes: []procs.Member{{PID: m.process.Pid}}}).CPU()
-}
+func (m *Member) CPU() time.Duration { return process.CPU(m.PID()) }
 
 // PeakMemory is the most bytes that the process has had resident.
-func (m *Member) PeakMemory() int64 { return procs.PeakMemory([]procs.Member{{PID: m.process.Pid}}) }
+func (m *Member) PeakMemory() int64 { return process.PeakMemory(m.PID()) }

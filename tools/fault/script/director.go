@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/api"
-	"github.com/shardlight/shardlight/internal/sleep"
+	"github.com/shardlight/shardlight/internal/base/sleep"
 	"github.com/shardlight/shardlight/tools/fault/history"
 	"github.com/shardlight/shardlight/tools/fault/rig"
 	"github.com/shardlight/shardlight/tools/fault/traffic"
@@ -42,10 +42,10 @@ type Director struct {
 	// status is the last that was read: before a scene, that of a whole cluster.
 	status *api.Cluster
 	// lasting ends the scene's spans that last until the cluster is whole.
-	lasting []func()
-	// lost is set once lines have been destroyed, after which no scene is played.
-	lost     bool
+	lasting  []func()
 	relaying relaying
+	// neighbour is another cluster, once a scene has needed one.
+	neighbour *rig.Cluster
 
 	mu  sync.Mutex
 	err error
@@ -53,8 +53,9 @@ type Director struct {
 
 // Play loads the cluster and runs that many scenes, drawn by weight from the given ones, and stops
 // early if the cluster does not recover.
-func Play(ctx context.Context, c *rig.Cluster, t *traffic.Traffic, rates traffic.Rates, scenes []Scene, count int, log io.Writer) (lost bool, err error) {
+func Play(ctx context.Context, c *rig.Cluster, t *traffic.Traffic, rates traffic.Rates, scenes []Scene, count int, log io.Writer) error {
 	d := &Director{Cluster: c, t: t, r: rand.New(rand.NewPCG(t.Seed, 0)), log: log, ctx: ctx}
+	defer d.closeNeighbour()
 	d.allowOutage() // the cluster is still forming
 	d.await(d.whole)
 	for _, m := range d.Members {
@@ -62,25 +63,25 @@ func Play(ctx context.Context, c *rig.Cluster, t *traffic.Traffic, rates traffic
 	}
 	defer t.Start(rates)()
 	d.recover("")
-	for left := count; left > 0 && d.going() && !d.lost; left-- {
+	for left := count; left > 0 && d.going(); left-- {
 		d.watchRelays(func() { d.sleep(time.Second + d.upTo(time.Second)) })
 		d.await(d.whole)
-		scene, ok := d.draw(scenes, left == 1)
+		scene, ok := d.draw(scenes)
 		if !ok {
-			return false, errors.New("none of the faults suits this cluster")
+			return errors.New("none of the faults suits this cluster")
 		}
 		d.note("scene %s", scene.Name)
 		scene.play(d)
 		d.recover("healthy after the last fault")
 	}
 	d.reportRelays()
-	return d.lost, d.err
+	return d.err
 }
 
-func (d *Director) draw(scenes []Scene, last bool) (_ Scene, found bool) {
+func (d *Director) draw(scenes []Scene) (_ Scene, found bool) {
 	var lots []Scene
 	for _, s := range scenes {
-		if (last || !s.last) && (d.Isolated || !s.isolated) && (s.suits == nil || s.suits(d)) {
+		if (d.Isolated || !s.isolated) && (s.suits == nil || s.suits(d)) {
 			lots = append(lots, slices.Repeat([]Scene{s}, s.weight)...)
 		}
 	}

@@ -132,6 +132,12 @@ var oldDisk = harm{name: "old-disk", effect: stops, destroys: true, apply: func(
 	return h.restart
 }}
 
+var halvedLog = harm{name: "halved-log", effect: stops, destroys: true, apply: func(h *harming) func() {
+	h.all((*rig.Member).Kill)
+	h.try((*rig.Member).HalveLogs)
+	return h.restart
+}}
+
 // flippedBits damages files under a running process or before a restart. Once
 // the cluster has mended itself the disk is replaced, so that damage which nothing
 // has met yet does not lie in wait for a second fault.
@@ -161,7 +167,8 @@ var fullDisk = harm{name: "full-disk", effect: blocks, isolated: true, apply: fu
 	frees := make(chan func() error, len(h.victims))
 	h.all(func(m *rig.Member) {
 		free, err := m.FillDisk()
-		if h.check(err); err == nil {
+		h.check(err)
+		if err == nil {
 			frees <- free
 		}
 	})

@@ -19,10 +19,14 @@ func (d *Director) admin(operation string, request api.AdminRequest) error {
 
 // order repeats an operator's command until it is taken.
 func (d *Director) order(operation string, m *rig.Member) {
+	d.insist(operation, api.AdminRequest{Names: []string{m.Name}})
+}
+
+func (d *Director) insist(operation string, request api.AdminRequest) {
 	d.await(func() bool {
-		err := d.admin(operation, api.AdminRequest{Names: []string{m.Name}})
+		err := d.admin(operation, request)
 		if err != nil {
-			d.note("  %s %s: %v", operation, m, err)
+			d.note("  %s %v: %v", operation, request.Names, err)
 			d.sleep(time.Second)
 		}
 		return err == nil
@@ -77,7 +81,8 @@ func (d *Director) staleGateway() {
 
 func (d *Director) addNode(zone string) {
 	added, err := d.AddNode(zone)
-	if d.check(err); err == nil {
+	d.check(err)
+	if err == nil {
 		d.note("  added %s", added)
 		d.await(func() bool {
 			return d.readStatus() && slices.ContainsFunc(d.status.Nodes, func(n api.NodeStatus) bool { return n.Name == added.Name && n.Up })

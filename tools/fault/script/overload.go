@@ -63,7 +63,8 @@ func (d *Director) overload(name string, bottleneck rig.Role, measured measure, 
 
 	peak := map[rig.Role]int64{}
 	for _, m := range d.Members {
-		if peak[m.Role] = max(peak[m.Role], m.PeakMemory()); m.PeakMemory() > maxMemory {
+		peak[m.Role] = max(peak[m.Role], m.PeakMemory())
+		if m.PeakMemory() > maxMemory {
 			d.breach("%s took %d MiB under an overload of %s", m, m.PeakMemory()>>20, name)
 		}
 	}

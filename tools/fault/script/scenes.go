@@ -21,10 +21,8 @@ type Scene struct {
 	// isolated means that it needs an isolated cluster, built with rig.Hooks.
 	isolated bool
 	weight   int
-	// last means that nothing can follow it.
-	last  bool
-	suits func(*Director) bool
-	play  func(*Director)
+	suits    func(*Director) bool
+	play     func(*Director)
 }
 
 // Scenes returns those whose names match a pattern, such as "kill/*".
@@ -54,6 +52,7 @@ func allScenes() (scenes []Scene) {
 	process := []harm{kill, stop, pause}
 	network := []harm{cut, oneWayCut, raggedCut, delay, loss}
 	lostDisk := []harm{emptyDisk, oldDisk, flippedBits}
+	cross(6, []harm{halvedLog}, oneNode)
 	badDisk := []harm{fullDisk, fullDiskRestart, failingDisk, slowDisk}
 
 	cross(6, slices.Concat(process, network, lostDisk, badDisk, []harm{flap, steppedClock}), oneNode)
@@ -73,9 +72,8 @@ func allScenes() (scenes []Scene) {
 		scenes = append(scenes, s)
 	}
 
-	scenes = append(scenes, relayScenes()...)
+	scenes = slices.Concat(scenes, relayScenes(), retentionScenes(), growthScenes(), deleteScenes(), lossScenes(), mixUpScenes(), lastingScenes(), spreadingScenes())
 
-	roomy := func(d *Director) bool { return len(d.nodes()) > 3 }
 	return append(scenes,
 		Scene{Name: "rolling/nodes", weight: 3, play: func(d *Director) { d.roll(d.nodes()) }},
 		Scene{Name: "rolling/controls", weight: 2, play: func(d *Director) { d.roll(d.controls()) }},
@@ -89,7 +87,6 @@ func allScenes() (scenes []Scene) {
 		Scene{Name: "storm/one-shard", weight: 12, isolated: true, play: func(d *Director) { d.storm(append(d.replicas(), oneControl.pick(d)...)) }},
 		Scene{Name: "storm/control", weight: 6, isolated: true, play: func(d *Director) { d.storm(d.some(3, d.controls())) }},
 		Scene{Name: "lose/lagging-survivor", weight: 6, isolated: true, play: (*Director).loseOneCopy},
-		Scene{Name: "lose/two-disks", weight: 80, isolated: true, last: true, play: (*Director).loseTwoDisks},
 		// These take all the CPU that they can get, so "*/*" leaves them out.
 		overload("ingest", rig.Node, lasting, (*traffic.Traffic).FloodWrite),
 		overload("ingest", rig.Gateway, lasting, (*traffic.Traffic).FloodWrite),
@@ -99,6 +96,9 @@ func allScenes() (scenes []Scene) {
 		overload("search", rig.Gateway, lasting, (*traffic.Traffic).FloodSearch),
 	)
 }
+
+// roomy reports whether a shard has a node to move to.
+func roomy(d *Director) bool { return len(d.nodes()) > 3 }
 
 // hold is how long a fault lasts: before control notices, around the moment
 // when it acts, or well after.
@@ -164,6 +164,9 @@ func (d *Director) storm(victims members) {
 		switch {
 		case i == 0 && d.r.IntN(3) > 0:
 			harms = []harm{emptyDisk, oldDisk}
+			if m.Role == rig.Node {
+				harms = append(harms, halvedLog, swappedFolders)
+			}
 		case m.Role == rig.Node:
 			harms = append(harms, fullDisk, failingDisk, slowDisk)
 		default:
@@ -190,23 +193,5 @@ func (d *Director) loseOneCopy() {
 	d.inflict(pick(d.r, kill, pause), replicas[1:2], d.r, func() {
 		d.inflict(pick(d.r, emptyDisk, oldDisk), replicas[2:], d.r, heal)
 		d.sleep(time.Second + hold(d.r))
-	})
-}
-
-// loseTwoDisks destroys saved lines. The cluster must say so, and never call an
-// answer that lacks them complete.
-func (d *Director) loseTwoDisks() {
-	replicas := d.replicas()
-	d.lost = true
-	d.t.Begin(history.Span{Kind: history.Loss})()
-	d.inflict(cut, replicas[:1], d.r, func() {
-		d.sleep(time.Second + hold(d.r))
-		d.inflict(emptyDisk, replicas[1:], d.r, func() {})
-	})
-	d.sleep(5 * time.Second)
-	d.await(func() bool {
-		_ = d.admin("accept-loss", api.AdminRequest{Confirm: true}) // refused while no shard is stranded
-		d.sleep(time.Second)
-		return d.whole()
 	})
 }

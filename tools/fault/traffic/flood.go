@@ -96,7 +96,8 @@ func (t *Traffic) Flood(ctx context.Context, job Job, perSecond float64, duratio
 		busy.Add(-1)
 		mu.Lock()
 		defer mu.Unlock()
-		switch f.OfferedRate += 1 / duration.Seconds(); {
+		f.OfferedRate += 1 / duration.Seconds()
+		switch {
 		case served && ctx.Err() == nil:
 			f.ServedRate += 1 / duration.Seconds()
 			fallthrough

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/api"
-	"github.com/shardlight/shardlight/internal/sleep"
+	"github.com/shardlight/shardlight/internal/base/sleep"
 	"github.com/shardlight/shardlight/tools/fault/history"
 )
 
@@ -75,8 +75,12 @@ func (t *Traffic) ask(q history.Question, r *rand.Rand) {
 	}
 	for page := range pages {
 		summary := t.read(t.anyGateway(r), &history.Read{Question: q, Chain: chain, Page: page})
-		if q.Cursor = summary.Next; q.Cursor == "" {
+		q.Cursor = summary.Next
+		if q.Cursor == "" {
 			break
+		}
+		if q.Overview { // Its cursor continues in a search.
+			q.Overview, q.Step, q.By = false, 0, ""
 		}
 		if r.IntN(2) == 0 {
 			q.Timeout = usualTimeout
@@ -102,6 +106,10 @@ func (t *Traffic) read(gateway int, read *history.Read) api.Summary {
 	})
 	var last []byte
 	for raw := range bytes.Lines(body.Bytes()) {
+		if read.Overview && bytes.HasPrefix(last, []byte(`{"summary":`)) {
+			read.Parts = append(read.Parts, history.AsJSON(raw))
+			continue
+		}
 		if last != nil {
 			read.Lines = append(read.Lines, t.AddLine(last))
 		}
@@ -146,7 +154,8 @@ func (t *Traffic) readAll(gateway int, q history.Question) (complete bool) {
 	chain := t.newChain()
 	for page := 0; ; page++ {
 		summary := t.read(gateway, &history.Read{Question: q, Chain: chain, Page: page})
-		if q.Cursor = summary.Next; q.Cursor == "" || summary.Lines == 0 {
+		q.Cursor = summary.Next
+		if q.Cursor == "" || summary.Lines == 0 {
 			return q.Cursor == "" && summary.Status == api.Complete
 		}
 	}

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/client"
-	"github.com/shardlight/shardlight/internal/sleep"
+	"github.com/shardlight/shardlight/internal/base/sleep"
 	"github.com/shardlight/shardlight/tools/fault/history"
 )
 
@@ -21,6 +21,8 @@ type Rates struct {
 	Lines, Reads float64
 	// BulkLines are only counted. They keep the nodes sealing and merging.
 	BulkLines float64
+	// HeavyReads are large pages, large counts and costly queries.
+	HeavyReads float64
 }
 
 // Traffic is the load of one run.
@@ -93,6 +95,8 @@ func (t *Traffic) Start(rates Rates) (stop func()) {
 	stream(rates.Lines/meanBatch, 256, func(r *rand.Rand) { t.send(ctx, r) })
 	stream(rates.BulkLines/bulkBatch, 16, func(r *rand.Rand) { t.deliver(ctx, t.newBatch(r, bulkBatch, true, true), r) })
 	stream(rates.Reads, 1024, func(r *rand.Rand) { t.ask(t.question(r), r) })
+	stream(rates.Reads/readsPerOverview, 256, func(r *rand.Rand) { t.ask(t.overview(r), r) })
+	stream(rates.HeavyReads, 2, func(r *rand.Rand) { t.ask(t.heavyQuestion(r), r) })
 	loadEnded, endLoad := context.WithCancel(context.Background())
 	var tail sync.WaitGroup
 	tail.Go(func() { t.follow(loadEnded) })

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/api"
-	"github.com/shardlight/shardlight/internal/sleep"
+	"github.com/shardlight/shardlight/internal/base/sleep"
 	"github.com/shardlight/shardlight/tools/fault/history"
 )
 

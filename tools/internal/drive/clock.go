@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/api"
-	"github.com/shardlight/shardlight/internal/sleep"
+	"github.com/shardlight/shardlight/internal/base/sleep"
 	"github.com/shardlight/shardlight/tools/internal/oracle"
 )
 
@@ -92,7 +92,8 @@ func (s *HTTPStore) readClock(ctx context.Context) (r oracle.Reading, err error)
 	if _, err := io.Copy(io.Discard, response.Body); err != nil {
 		return r, err
 	}
-	if r.Theirs, err = strconv.ParseInt(response.Header.Get(api.ClockHeader), 10, 64); err != nil {
+	r.Theirs, err = strconv.ParseInt(response.Header.Get(api.ClockHeader), 10, 64)
+	if err != nil {
 		return r, fmt.Errorf("/healthz gave %s with no %s header", response.Status, api.ClockHeader)
 	}
 	if took := time.Duration(r.Done - r.Sent); took < 0 || took > slowestReading {

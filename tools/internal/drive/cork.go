@@ -7,7 +7,7 @@ import (
 	"net/http/httptrace"
 	"sync/atomic"
 
-	"github.com/shardlight/shardlight/internal/wire"
+	"github.com/shardlight/shardlight/internal/rpc/wire"
 )
 
 // inFullPackets makes a request leave in as few packets as it fits in. TLS would

@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/shardlight/shardlight/internal/gen"
-	"github.com/shardlight/shardlight/internal/sleep"
+	"github.com/shardlight/shardlight/internal/base/sleep"
+	"github.com/shardlight/shardlight/internal/demo/gen"
 	"github.com/shardlight/shardlight/tools/internal/oracle"
 )
 
@@ -97,9 +97,12 @@ func (b Backfill) Run(ctx context.Context, store Store, plan Plan) (oracle.Ledge
 func (b Backfill) schedule(ctx context.Context, f *feeder, ledger *oracle.Ledger, requests chan<- request) error {
 	progress := time.NewTicker(10 * time.Second)
 	defer progress.Stop()
+	logs := f.logs.Config()
+	typicalLines := logs.Rate * logs.Slot.Seconds() / float64(logs.Senders-logs.SmallSenders)
 	for end := ledger.FirstSlot + 1; end <= ledger.EndSlot; end++ {
 		for _, sender := range ledger.Senders {
-			slots := max(1, int64(float64(b.RequestLines)/f.logs.MeanLines(sender)+0.5))
+			// A small sender's request covers no more time than another's.
+			slots := max(1, int64(float64(b.RequestLines)/max(f.logs.MeanLines(sender), typicalLines)+0.5))
 			held := (end-1+int64(sender))%slots + 1 // staggered, so that each second has its share
 			if held < slots && end < ledger.EndSlot {
 				continue

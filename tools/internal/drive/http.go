@@ -21,7 +21,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/shardlight/shardlight/internal/sleep"
+	"github.com/shardlight/shardlight/internal/base/sleep"
 	"github.com/shardlight/shardlight/tools/internal/oracle"
 )
 
@@ -31,8 +31,8 @@ const (
 	sendTimeout = 15 * time.Second
 	// replyGrace is how long past its timeout a reply may take before it is given up.
 	replyGrace = time.Second
-	// shunFor is how long searches avoid a gateway that did not answer.
-	shunFor = 10 * time.Second
+	// avoidFor is how long searches avoid a gateway that did not answer.
+	avoidFor = 10 * time.Second
 )
 
 // Access says how to reach a store.
@@ -45,7 +45,10 @@ type Access struct {
 
 // dialect is one store's way to say and answer things.
 type dialect interface {
+	rules() oracle.Rules
 	ingestPath() string
+	// reshape turns the generator's JSON lines into the store's.
+	reshape(body []byte) []byte
 	checkAccepted(reply []byte, lines int) error
 	request(q *oracle.Question) (path string, form url.Values)
 	// read fills in the answer from a reply with status 200.
@@ -55,18 +58,18 @@ type dialect interface {
 // HTTPStore is a Store behind one or more gateways.
 type HTTPStore struct {
 	Access
-	dialect      dialect
-	tls          *tls.Config
-	client       *http.Client
-	turn         atomic.Uint64
-	shunnedUntil []atomic.Int64
+	dialect    dialect
+	tls        *tls.Config
+	client     *http.Client
+	turn       atomic.Uint64
+	avoidUntil []atomic.Int64
 }
 
 func newHTTPStore(access Access, d dialect) (*HTTPStore, error) {
 	if len(access.URLs) == 0 {
 		return nil, errors.New("no gateway address")
 	}
-	s := &HTTPStore{Access: access, dialect: d, shunnedUntil: make([]atomic.Int64, len(access.URLs))}
+	s := &HTTPStore{Access: access, dialect: d, avoidUntil: make([]atomic.Int64, len(access.URLs))}
 	if access.CAFile != "" {
 		pem, err := os.ReadFile(access.CAFile)
 		if err != nil {
@@ -123,10 +126,14 @@ type gatewayChoice struct {
 
 // Ask gives the gateways a job each in turn, and goes on to the next if one cannot be reached.
 func (s *HTTPStore) Ask(run context.Context, q oracle.Question, bytesPerSecond int) oracle.Answer {
+	return s.askIn(run, s.dialect, q, bytesPerSecond)
+}
+
+func (s *HTTPStore) askIn(run context.Context, d dialect, q oracle.Question, bytesPerSecond int) oracle.Answer {
 	ctx, cancel := context.WithTimeout(run, q.Timeout+replyGrace)
 	defer cancel()
-	a := oracle.Answer{Question: q, Sent: now(), Floor: q.From}
-	err := s.ask(ctx, &a, bytesPerSecond)
+	a := oracle.Answer{Question: q, Sent: now(), Floor: q.From, Rules: s.dialect.rules()}
+	err := s.ask(ctx, d, &a, bytesPerSecond)
 	if a.Done == 0 {
 		a.Done = now()
 	}
@@ -141,13 +148,13 @@ func (s *HTTPStore) Ask(run context.Context, q oracle.Question, bytesPerSecond i
 	return a
 }
 
-func (s *HTTPStore) ask(ctx context.Context, a *oracle.Answer, bytesPerSecond int) error {
-	path, form := s.dialect.request(&a.Question)
+func (s *HTTPStore) ask(ctx context.Context, d dialect, a *oracle.Answer, bytesPerSecond int) error {
+	path, form := d.request(&a.Question)
 	gateway := s.firstGateway(ctx)
 	for tries := 1; ; tries, gateway = tries+1, s.nextGateway() {
 		response, err := s.do(ctx, s.client, http.MethodGet, gateway, path+"?"+form.Encode(), http.Header{}, nil)
 		if err != nil {
-			s.shunnedUntil[gateway].Store(now() + int64(shunFor))
+			s.avoidUntil[gateway].Store(now() + int64(avoidFor))
 			if tries < len(s.URLs) && ctx.Err() == nil {
 				continue
 			}
@@ -162,7 +169,7 @@ func (s *HTTPStore) ask(ctx context.Context, a *oracle.Answer, bytesPerSecond in
 		if response.StatusCode != http.StatusOK {
 			return refusal(response)
 		}
-		return s.dialect.read(a, &timedReader{ctx, response.Body, a, bytesPerSecond})
+		return d.read(a, &timedReader{ctx, response.Body, a, bytesPerSecond})
 	}
 }
 
@@ -177,7 +184,8 @@ func (s *HTTPStore) firstGateway(ctx context.Context) int {
 
 func (s *HTTPStore) nextGateway() (gateway int) {
 	for range s.URLs {
-		if gateway = int(s.turn.Add(1) % uint64(len(s.URLs))); s.shunnedUntil[gateway].Load() < now() {
+		gateway = int(s.turn.Add(1) % uint64(len(s.URLs)))
+		if s.avoidUntil[gateway].Load() < now() {
 			break
 		}
 	}
@@ -229,6 +237,7 @@ var compressor = sync.OnceValue(func() *zstd.Encoder {
 
 func (s *httpSender) Send(ctx context.Context, key string, body []byte, lines int) (retries int, err error) {
 	header := http.Header{"Content-Type": {"application/x-ndjson"}, "Idempotency-Key": {key}}
+	body = s.store.dialect.reshape(body)
 	if s.store.Compress {
 		body = compressor().EncodeAll(body, make([]byte, 0, len(body)/4))
 		header.Set("Content-Encoding", "zstd")

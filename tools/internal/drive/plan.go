@@ -10,7 +10,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/shardlight/shardlight/internal/gen"
+	"github.com/shardlight/shardlight/internal/demo/gen"
 	"github.com/shardlight/shardlight/tools/internal/oracle"
 )
 

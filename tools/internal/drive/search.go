@@ -5,14 +5,16 @@ import (
 	"sync"
 	"time"
 
-	"github.com/shardlight/shardlight/internal/gen"
-	"github.com/shardlight/shardlight/internal/sleep"
+	"github.com/shardlight/shardlight/internal/base/sleep"
+	"github.com/shardlight/shardlight/internal/demo/gen"
 	"github.com/shardlight/shardlight/tools/internal/oracle"
 )
 
-// Job is what one engineer waits for: a search and its histogram, asked at once.
+// Job is what one engineer waits for: all that the page asks about one search.
 type Job struct {
 	Kind string
+	// New says that its query has not been asked before, and Long that it covers all of history.
+	New, Long bool
 	// Due is the intended start, in Unix nanoseconds on the wall clock.
 	Due     int64
 	Answers []oracle.Answer
@@ -22,17 +24,8 @@ type Job struct {
 const (
 	FloodKind      = "flood"
 	SlowReaderKind = "slow-reader"
+	TailKind       = "tail"
 )
-
-// Run asks the job's questions, and fills in the answers.
-func (j *Job) Run(ctx context.Context, store Store) {
-	ctx = context.WithValue(ctx, jobGateway{}, new(gatewayChoice))
-	var wg sync.WaitGroup
-	for i := range j.Answers {
-		wg.Go(func() { j.Answers[i] = store.Ask(ctx, j.Answers[i].Question, 0) })
-	}
-	wg.Wait()
-}
 
 // Complete says whether every answer was.
 func (j *Job) Complete() bool {
@@ -94,7 +87,7 @@ func (s Searches) Run(ctx context.Context, store Store, plan Plan) ([]*Job, erro
 		detailed := int(float64(len(jobs))*s.Detail) > int(float64(len(jobs)-1)*s.Detail)
 		wg.Go(func() {
 			job.Run(ctx, store)
-			if search := &job.Answers[0]; !detailed && search.Lines >= newestLines {
+			if search := &job.Answers[linesAnswer]; !detailed && search.Lines >= newestLines {
 				search.PrintGaps = nil
 			}
 		})
@@ -124,7 +117,7 @@ func Export(plan Plan, lines float64) oracle.Question {
 	logs := gen.New(plan.Logs).Config()
 	from := plan.Epoch.Add(-plan.History)
 	to := from.Add(time.Duration(min(plan.History.Seconds(), lines/logs.Rate) * 1e9))
-	return oracle.Question{From: from.Add(-logs.Shape.Spread()).UnixNano(), To: to.UnixNano(), Timeout: time.Hour}
+	return oracle.Question{From: from.Add(-logs.Shape.Spread()).UnixNano(), To: to.UnixNano(), Timeout: time.Hour, Only: logs.Shape.OnlyFields()}
 }
 
 // Run stops the readers when the plan or ctx ends.

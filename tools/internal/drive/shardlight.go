@@ -9,13 +9,12 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/shardlight/shardlight/api"
-	"github.com/shardlight/shardlight/internal/line"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/testing/named"
 	"github.com/shardlight/shardlight/tools/internal/oracle"
 )
 
@@ -23,11 +22,12 @@ import (
 func Shardlight(access Access) (*HTTPStore, error) { return newHTTPStore(access, &shardlight{}) }
 
 // Describe asks a Shardlight cluster for its layout. From then on, every
-// summary must account for exactly its shards. Call it before any Ask.
+// summary must account for its shards, and for no others but those added since. Call it before any Ask.
 func (s *HTTPStore) Describe(ctx context.Context) (cluster api.Cluster, err error) {
 	for gateway := range s.URLs {
-		if cluster, err = s.describe(ctx, gateway); err == nil {
-			s.dialect = &shardlight{shards: len(cluster.Shards)}
+		cluster, err = s.describe(ctx, gateway)
+		if err == nil {
+			s.dialect = &shardlight{shards: s.newShardCount(ctx, len(cluster.Shards)), matching: s.matching(ctx, gateway), overview: s.hasOverview(ctx, gateway)}
 			break
 		}
 	}
@@ -49,7 +49,29 @@ func (s *HTTPStore) describe(ctx context.Context, gateway int) (cluster api.Clus
 	return cluster, err
 }
 
-type shardlight struct{ shards int }
+// matching tells the first release from the later ones, which refuse a bad escape in $"...".
+// That form of quoting came with the present rules of matching.
+func (s *HTTPStore) matching(ctx context.Context, gateway int) oracle.Rules {
+	response, err := s.do(ctx, s.client, http.MethodGet, gateway, "/api/v1/parse?q="+url.QueryEscape(`$"\q"`), http.Header{}, nil)
+	if err != nil {
+		return oracle.Current
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusOK {
+		return oracle.FirstRelease
+	}
+	return oracle.Current
+}
+
+type shardlight struct {
+	shards   *shardCount // nil until Describe
+	matching oracle.Rules
+	overview bool
+}
+
+func (s *shardlight) rules() oracle.Rules { return s.matching }
+
+func (*shardlight) reshape(body []byte) []byte { return body }
 
 func (*shardlight) ingestPath() string { return "/api/v1/ingest" }
 
@@ -61,39 +83,23 @@ func (*shardlight) checkAccepted(reply []byte, lines int) error {
 	return nil
 }
 
-// queryText spells a filter as an engineer would type it.
-func queryText(filter []oracle.Clause) string {
-	var terms []string
-	for _, c := range filter {
-		term := c.Value
-		switch c.Op {
-		case oracle.Words:
-			if strings.Contains(term, " ") {
-				term = `"` + term + `"`
-			}
-		case oracle.Exact:
-			term = "=" + term
-		case oracle.Substring:
-			term = "*" + term + "*"
-		case oracle.Pattern:
-			term = "/" + term + "/"
-		case oracle.AtLeast:
-			term = ">=" + term
-		}
-		if c.Field != "" {
-			term = c.Field + ":" + term
-		}
-		terms = append(terms, term)
-	}
-	return cmp.Or(strings.Join(terms, " "), "*")
-}
-
 func timeText(t int64) string { return time.Unix(0, t).UTC().Format(time.RFC3339Nano) }
 
 func (*shardlight) request(q *oracle.Question) (string, url.Values) {
-	form := url.Values{"q": {queryText(q.Filter)}, "from": {timeText(q.From)}, "to": {timeText(q.To)}, "timeout": {q.Timeout.String()}}
+	form := url.Values{"q": {q.Filter.String()}, "from": {timeText(q.From)}, "to": {timeText(q.To)}, "timeout": {q.Timeout.String()}}
+	if q.Top > 0 {
+		form.Set("field", q.By)
+		form.Set("limit", strconv.Itoa(q.Top))
+	}
+	if q.Top > 0 || q.Names {
+		return "/api/v1/fields", form
+	}
 	if q.Newest > 0 {
 		form.Set("newest", strconv.Itoa(q.Newest))
+		form.Set("trace", "true") // as the page does
+	}
+	if q.Descending {
+		form.Set("order", "desc")
 	}
 	if q.Step > 0 {
 		form.Set("step", q.Step.String())
@@ -124,10 +130,17 @@ var shardlightLines = format{
 }
 
 func (s *shardlight) read(a *oracle.Answer, body io.Reader) error {
+	if a.Top > 0 || a.Names {
+		return s.readFields(a, body)
+	}
 	if a.Count {
 		return s.readCount(a, body)
 	}
-	text, err := readLines(a, body, shardlightLines)
+	lines := shardlightLines
+	if a.Descending {
+		lines.inOrder = func(a, b key) bool { return shardlightLines.inOrder(b, a) }
+	}
+	text, err := readLines(a, body, lines)
 	if err != nil {
 		return err
 	}
@@ -176,15 +189,11 @@ func addBucket(a *oracle.Answer, start time.Time, value string, count int64) {
 func (s *shardlight) readSummary(a *oracle.Answer, summary *api.Summary) {
 	a.Status = oracle.Status(summary.Status)
 	a.ShardRequests, a.Hedges, a.BytesFromShards = summary.Stats.ShardRequests, summary.Stats.Hedges, summary.Stats.BytesFromShards
-	named := summary.Answered
 	for _, missing := range summary.Missing {
-		named, a.Detail = append(named, missing.Shard), missing.Reason
+		a.Detail = missing.Reason
 	}
-	slices.Sort(named)
-	eachOnce := len(named) > 0 && (s.shards == 0 || len(named) == s.shards)
-	for i, shard := range named {
-		eachOnce = eachOnce && shard == i
-	}
+	shards, eachOnce := named.Shards(summary.Answered, summary.Missing, func(m api.Missing) int { return m.Shard })
+	eachOnce = eachOnce && (s.shards == nil || s.shards.allows(shards))
 	want := oracle.Complete
 	if len(summary.Missing) > 0 {
 		want = oracle.Partial

@@ -6,12 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 	"unsafe"
 
-	"github.com/shardlight/shardlight/internal/line"
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/tools/internal/oracle"
 )
 
@@ -86,7 +87,7 @@ func digestChunk(chunk []byte, q *oracle.Question, f format) *digest {
 		json.members("", visit)
 		at, err := time.Parse(time.RFC3339Nano, l.time)
 		l.Time = at.UnixNano()
-		stamp := oracle.StampOf(&l.Record)
+		stamp := stampOf(&l.Record, q)
 		one := digest{first: key{l.Time, l.id}, last: key{l.Time, l.id}, lines: 1, sum: stamp.Hash}
 		if err != nil || json.err != nil || json.text != "\n" {
 			one.flaw = fmt.Sprintf("unreadable line %.200q", text)
@@ -100,6 +101,14 @@ func digestChunk(chunk []byte, q *oracle.Question, f format) *digest {
 	}
 	d.first.id, d.last.id = strings.Clone(d.first.id), strings.Clone(d.last.id)
 	return d
+}
+
+// stampOf drops the fields that the store added to a line, and hashes the rest.
+func stampOf(r *line.Record, q *oracle.Question) oracle.Stamp {
+	if q.Only != nil {
+		r.Fields = slices.DeleteFunc(r.Fields, func(f line.Field) bool { return !slices.Contains(q.Only, f.Name) })
+	}
+	return oracle.StampOf(r)
 }
 
 var chunks = sync.Pool{New: func() any { return bytes.NewBuffer(make([]byte, 0, chunkBytes+chunkBytes/8)) }}
@@ -127,7 +136,8 @@ func readLines(a *oracle.Answer, body io.Reader, f format) (summary string, err 
 	}
 	a.Lines, a.Covered, a.Sum, a.Flaw = whole.lines, whole.lines, whole.sum, whole.flaw
 	if a.Newest > 0 {
-		if a.SetLines(whole.stamps); a.Lines > int64(a.Newest) {
+		a.SetLines(whole.stamps)
+		if a.Lines > int64(a.Newest) {
 			a.Flaw = fmt.Sprintf("%d lines, for the newest %d", a.Lines, a.Newest)
 		}
 	}

@@ -11,7 +11,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/shardlight/shardlight/internal/line"
+	"github.com/shardlight/shardlight/internal/demo/gen"
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/tools/internal/oracle"
 )
 
@@ -29,14 +30,18 @@ func (victoriaLogs) ingestPath() string {
 
 func (victoriaLogs) checkAccepted([]byte, int) error { return nil }
 
-// expressionHints are word filters that a skilled user would put before each
-// expression. The peer's index can use them, which saves it most of the work.
-var expressionHints = map[string]string{
-	slowFailures: "after ms",
-	slowQueries:  `"took 5"*`,
-	someVehicles: `"vehicle TB2"*`,
-	someRefusals: "(refund or declaration)",
-	oneSubnet:    `"peer 10.3"`,
+func (victoriaLogs) rules() oracle.Rules { return oracle.VictoriaLogs }
+
+func (victoriaLogs) reshape(body []byte) []byte { return body }
+
+// expressionHints are word filters that a skilled user would put before the usual
+// expressions. A peer's index can use them, which saves it most of the work.
+var expressionHints = map[string]struct{ logsQL, words string }{
+	`after \d{4} ms`:   {"after ms", "after ms"},
+	`took 5\d\d ms`:    {`"took 5"*`, "took ms"},
+	`vehicle TB2\d+7 `: {`"vehicle TB2"*`, "vehicle"},
+	`(refund|declaration) for order \d+-41\d\d`: {"(refund or declaration)", "for order"},
+	`peer 10\.3\.\d+\.\d+:5432`:                 {`"peer 10.3"`, "peer 5432"},
 }
 
 func logsQL(filter []oracle.Clause) string {
@@ -45,14 +50,14 @@ func logsQL(filter []oracle.Clause) string {
 		switch quoted := strconv.Quote(c.Value); {
 		case c.Field == "service" || c.Field == "level":
 			stream = append(stream, c.Field+"="+quoted)
-		case c.Op == oracle.AtLeast:
+		case c.Op == gen.AtLeast:
 			terms = append(terms, c.Field+":>="+c.Value)
 		case c.Field != "":
 			terms = append(terms, c.Field+":="+quoted)
-		case c.Op == oracle.Substring:
-			terms = append(terms, "*"+c.Value+"*")
-		case c.Op == oracle.Pattern:
-			terms = append(terms, expressionHints[c.Value], "~"+quoted)
+		case c.Op == gen.Substring:
+			terms = append(terms, "*"+quoted+"*")
+		case c.Op == gen.Pattern:
+			terms = append(terms, expressionHints[c.Value].logsQL, "~"+quoted)
 		default:
 			terms = append(terms, quoted)
 		}

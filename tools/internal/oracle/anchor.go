@@ -1,11 +1,11 @@
 package oracle
 
 import (
+	"bytes"
 	"slices"
-	"strings"
-	"unicode/utf8"
 
-	"github.com/shardlight/shardlight/internal/line"
+	"github.com/shardlight/shardlight/internal/demo/gen"
+	"github.com/shardlight/shardlight/internal/model/line"
 )
 
 // anchor is the last 8 bytes of a folded run of ASCII letters and digits, or a
@@ -37,43 +37,74 @@ func (s *subject) load(r *line.Record) {
 	}
 	s.add(r.Message)
 
+	for i, c := range s.folded {
+		s.folded[i] = asciiLower[c]
+	}
+	s.words = appendWords(s.words[:0], s.folded)
+	if s.rules == Current {
+		s.addWordsAfterEscapes()
+	}
+}
+
+// appendWords appends the anchor of each word that ends within folded text.
+func appendWords(dst []anchor, folded []byte) []anchor {
 	// No branch depends on the text: words end too irregularly to be predicted.
-	folded := s.folded
-	words := slices.Grow(s.words[:0], len(folded))[:len(folded)]
+	n := len(dst)
+	dst = slices.Grow(dst, len(folded))[:n+len(folded)]
 	var word, inWord anchor
-	n := 0
-	for i, c := range folded {
-		c = asciiLower[c]
-		folded[i] = c
-		words[n] = word
+	for _, c := range folded {
+		dst[n] = word
 		n += int(inWord &^ asciiWord[c] & 1)
 		inWord = asciiWord[c]
 		word = (word<<8 | anchor(c)) & inWord
 	}
-	s.words = words[:n]
+	return dst[:n]
+}
+
+// addWordsAfterEscapes adds the word that starts after each written-out escape, and the next, for their pair.
+func (s *subject) addWordsAfterEscapes() {
+	for _, opener := range []byte(`%#\`) {
+		for rest := s.folded; ; rest = rest[1:] {
+			at := bytes.IndexByte(rest, opener)
+			if at < 0 {
+				break
+			}
+			rest = rest[at:]
+			if length := escapeLength(rest); length > 0 {
+				s.words = appendWords(s.words, firstTwoWords(rest[length:]))
+			}
+		}
+	}
+}
+
+func firstTwoWords(text []byte) []byte {
+	ended := 0
+	for i := 1; i < len(text); i++ {
+		ended += int(asciiWord[text[i-1]] &^ asciiWord[text[i]] & 1)
+		if ended == 2 {
+			return text[:i+1]
+		}
+	}
+	return text
 }
 
 // add appends a value, leaving it to load to fold plain ASCII.
 func (s *subject) add(value string) {
-	if utf8.RuneCountInString(value) != len(value) {
-		value = strings.Map(fold, value)
-	}
-	s.folded = append(append(s.folded, value...), 0)
+	s.folded = append(append(s.folded, s.rules.fold(value)...), 0)
 	s.starts = append(s.starts, len(s.folded))
 }
 
 // anchorOf returns an anchor that every line matching the filter holds, if it knows one.
-func anchorOf(filter []Clause) (anchor, bool) {
+func anchorOf(filter []Clause, rules Rules) (anchor, bool) {
 	for _, c := range slices.Backward(filter) {
-		if c.Op != Words && c.Op != Exact {
+		if c.Op != gen.Words && c.Op != gen.Exact {
 			continue
 		}
-		var s subject
-		s.load(&line.Record{Message: c.Value})
-		if n := len(s.words); n > 1 {
-			return pair(s.words[n-2], s.words[n-1]), true
+		words := appendWords(nil, append(rules.foldAll(c.Value), 0))
+		if n := len(words); n > 1 {
+			return pair(words[n-2], words[n-1]), true
 		} else if n == 1 {
-			return s.words[0], true
+			return words[0], true
 		}
 	}
 	return 0, false
@@ -83,9 +114,11 @@ const anchorBits = 21
 
 // index finds the groups that a line might match.
 type index struct {
-	present    [1 << anchorBits / 64]uint64 // spares most words the map
+	// present is a filter that spares most words a look-up in the map.
+	present    [1 << anchorBits / 64]uint64
 	anchored   map[anchor][]*group
 	unanchored []*group
+	rules      Rules
 }
 
 func (a anchor) bit() uint64 { return uint64(a) * 0x9e3779b97f4a7c15 >> (64 - anchorBits) }
@@ -93,7 +126,7 @@ func (a anchor) bit() uint64 { return uint64(a) * 0x9e3779b97f4a7c15 >> (64 - an
 func (x *index) mayHave(a anchor) bool { return x.present[a.bit()/64]>>(a.bit()%64)&1 != 0 }
 
 func (x *index) add(filter []Clause, g *group) {
-	a, ok := anchorOf(filter)
+	a, ok := anchorOf(filter, x.rules)
 	if !ok {
 		x.unanchored = append(x.unanchored, g)
 		return
@@ -120,14 +153,15 @@ func (x *index) appendMatches(dst []*group, s *subject) []*group {
 func appendMatching(dst, groups []*group, s *subject) []*group {
 next:
 	for _, g := range groups {
+		if s.Time < g.from || s.Time >= g.to || slices.Contains(dst, g) {
+			continue
+		}
 		for i := range g.tests {
 			if !g.tests[i].matches(s) {
 				continue next
 			}
 		}
-		if !slices.Contains(dst, g) {
-			dst = append(dst, g)
-		}
+		dst = append(dst, g)
 	}
 	return dst
 }

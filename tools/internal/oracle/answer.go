@@ -2,10 +2,11 @@ package oracle
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/shardlight/shardlight/internal/line"
+	"github.com/shardlight/shardlight/internal/model/line"
 )
 
 // Status is how a request ended.
@@ -27,6 +28,8 @@ type Answer struct {
 	// Clock is that of the process that asked, if there were several.
 	Clock  *Clock
 	Status Status
+	// Rules are those of the store that answered.
+	Rules Rules
 	// Detail says why the status is not Complete.
 	Detail string
 	// Flaw is a broken promise that the reply showed by itself, such as disorder.
@@ -44,6 +47,12 @@ type Answer struct {
 	// Without them, the content of lines is checked only if none was in flight.
 	PrintGaps []uint32
 	Buckets   []Bucket
+	// Listed is the sorted names of a list of them.
+	Listed []string
+	// Truncated says that a list of names or values left some out. No value that
+	// it left out has more lines than UnlistedAtMost.
+	Truncated      bool
+	UnlistedAtMost int64
 
 	ShardRequests, Hedges int
 	BytesFromShards       int64
@@ -96,10 +105,15 @@ func (a *Answer) prints() []uint32 {
 // for an answer of 500 lines. It can never make a right answer look wrong.
 func fingerprint(hash uint64) uint32 { return uint32(hash >> 40) }
 
-// StampOf hashes a record. The order of its fields does not matter.
+// StampOf hashes a record. The order of its fields does not matter. A store may
+// make fields of a JSON object that ends the message, so those are left out.
 func StampOf(r *line.Record) Stamp {
 	seed := uint64(r.Time)
+	hasObject := strings.HasSuffix(r.Message, "}")
 	for _, f := range r.Fields {
+		if hasObject && strings.Contains(r.Message, `"`+f.Name+`":`) {
+			continue
+		}
 		seed += (xxh3.HashString(f.Name) | 1) * xxh3.HashString(f.Value)
 	}
 	return Stamp{r.Time, xxh3.HashStringSeed(r.Message, seed)}

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardlight/shardlight/internal/gen"
+	"github.com/shardlight/shardlight/internal/demo/gen"
 )
 
 // plantedClock reads a skewed clock twice a second, over a 4 ms round trip, except while silent.

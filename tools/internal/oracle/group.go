@@ -2,6 +2,7 @@ package oracle
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 )
@@ -22,36 +23,47 @@ type claim struct {
 
 // group is the answers that share a filter, so that a line is tested once for all.
 type group struct {
-	index    int
-	tests    []test
-	by       string
+	tests []test
+	// No answer is about a line outside [from, to).
+	from, to int64
 	searches []claim // in order of To
-	counts   []claim // in order of sent
+	counts   []*countGroup
+}
+
+// countGroup is a group's counts by one field.
+type countGroup struct {
+	index  int
+	by     string
+	claims []claim // in order of sent
 	// edges has every time at which a bucket of one of the counts begins or ends.
 	// Lines are counted once between neighbouring edges, however many counts ask.
 	edges []int64
 }
 
-func newGroups(answers []*Answer) ([]*group, *index, error) {
-	var groups []*group
+func newGroups(answers []*Answer) ([]*countGroup, *index, error) {
+	var counts []*countGroup
 	x := &index{anchored: map[anchor][]*group{}}
-	byFilter := map[string]*group{}
+	groups := map[string]*group{}
 	for i, a := range answers {
-		if !a.judged() {
+		if !a.judged() || a.Names {
 			continue
 		}
-		key := fmt.Sprintf("%#v %q", a.Filter, a.By)
-		g := byFilter[key]
+		if len(groups) > 0 && a.Rules != x.rules {
+			return nil, nil, errors.New("the answers come from stores that match by different rules")
+		}
+		x.rules = a.Rules
+		key := fmt.Sprintf("%#v", []Clause(a.Filter))
+		g := groups[key]
 		if g == nil {
-			g = &group{index: len(groups), by: a.By}
+			g = &group{from: a.From, to: a.To}
 			for _, c := range a.Filter {
-				t, err := newTest(c)
+				t, err := newTest(c, a.Rules)
 				if err != nil {
 					return nil, nil, err
 				}
 				g.tests = append(g.tests, t)
 			}
-			byFilter[key], groups = g, append(groups, g)
+			groups[key] = g
 			x.add(a.Filter, g)
 		}
 		c := claim{Answer: a, index: i}
@@ -60,17 +72,30 @@ func newGroups(answers []*Answer) ([]*group, *index, error) {
 	}
 	for _, g := range groups {
 		g.sort()
+		for _, by := range g.counts {
+			by.sort()
+			by.index, counts = len(counts), append(counts, by)
+		}
 	}
-	return groups, x, nil
+	return counts, x, nil
 }
 
 func (g *group) add(c claim) {
+	g.from, g.to = min(g.from, c.From), max(g.to, c.To)
 	if !c.Count {
 		c.prints, c.low = c.Answer.prints(), max(c.From, c.Floor-1)
 		g.searches = append(g.searches, c)
 		return
 	}
-	g.counts = append(g.counts, c)
+	i := slices.IndexFunc(g.counts, func(counts *countGroup) bool { return counts.by == c.By })
+	if i < 0 {
+		i, g.counts = len(g.counts), append(g.counts, &countGroup{by: c.By})
+	}
+	g.counts[i].add(c)
+}
+
+func (g *countGroup) add(c claim) {
+	g.claims = append(g.claims, c)
 	g.edges = append(g.edges, c.From, c.To)
 	if step := int64(c.Step); step > 0 {
 		for t := (c.From/step + 1) * step; t < c.To; t += step {
@@ -80,20 +105,22 @@ func (g *group) add(c claim) {
 }
 
 func (g *group) sort() {
-	slices.Sort(g.edges)
-	g.edges = slices.Compact(g.edges)
-
 	slices.SortFunc(g.searches, func(a, b claim) int { return cmp.Compare(a.To, b.To) })
 	reach := int64(Never)
 	for i := range slices.Backward(g.searches) {
 		reach = min(reach, g.searches[i].low)
 		g.searches[i].reach = reach
 	}
+}
 
-	slices.SortFunc(g.counts, func(a, b claim) int { return cmp.Compare(a.sent, b.sent) })
-	reach = -Never
-	for i := range g.counts {
-		reach = max(reach, g.counts[i].To)
-		g.counts[i].reach = reach
+func (g *countGroup) sort() {
+	slices.Sort(g.edges)
+	g.edges = slices.Compact(g.edges)
+
+	slices.SortFunc(g.claims, func(a, b claim) int { return cmp.Compare(a.sent, b.sent) })
+	reach := int64(-Never)
+	for i := range g.claims {
+		reach = max(reach, g.claims[i].To)
+		g.claims[i].reach = reach
 	}
 }

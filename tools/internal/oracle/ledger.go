@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardlight/shardlight/internal/gen"
+	"github.com/shardlight/shardlight/internal/demo/gen"
 )
 
 // Never is the time of what did not happen.

@@ -7,30 +7,37 @@ import (
 	"regexp/syntax"
 	"strconv"
 	"strings"
-	"unicode"
-	"unicode/utf8"
 
-	"github.com/shardlight/shardlight/internal/line"
+	"github.com/shardlight/shardlight/internal/demo/gen"
+	"github.com/shardlight/shardlight/internal/model/line"
 )
 
 // test is a Clause made ready to run.
 type test struct {
 	Clause
+	rules Rules
 	// needles are folded texts that every matching value holds.
 	needles [][]byte
+	// tokens is the text as ClickHouse compares it.
+	tokens  []byte
 	pattern *regexp.Regexp
 	number  float64
 }
 
-func newTest(c Clause) (t test, err error) {
-	t.Clause = c
-	switch c.Op {
-	case Words, Substring:
-		t.needles = [][]byte{[]byte(strings.Map(fold, c.Value))}
-	case Pattern:
+func newTest(c Clause, rules Rules) (t test, err error) {
+	t.Clause, t.rules = c, rules
+	switch {
+	case c.Op == gen.Words && c.Field != "" && rules.ofAPeer():
+		t.Op = gen.Exact
+	case c.Op == gen.Words && rules == ClickHouse:
+		t.tokens = spacedTokens(nil, rules.foldAll(c.Value))
+		t.needles = bytes.Fields(t.tokens)
+	case c.Op == gen.Words, c.Op == gen.Substring:
+		t.needles = [][]byte{rules.foldAll(c.Value)}
+	case c.Op == gen.Pattern:
 		t.pattern, err = regexp.Compile(c.Value)
-		t.needles = literals(c.Value)
-	case AtLeast:
+		t.needles = literals(c.Value, rules)
+	case c.Op == gen.AtLeast:
 		t.number, err = strconv.ParseFloat(c.Value, 64)
 	}
 	if err != nil {
@@ -39,14 +46,14 @@ func newTest(c Clause) (t test, err error) {
 	return t, nil
 }
 
-func literals(pattern string) (folded [][]byte) {
+func literals(pattern string, rules Rules) (folded [][]byte) {
 	re, err := syntax.Parse(pattern, syntax.Perl)
 	if err != nil || re.Op != syntax.OpConcat {
 		return nil
 	}
 	for _, part := range re.Sub {
 		if part.Op == syntax.OpLiteral {
-			folded = append(folded, []byte(strings.Map(fold, string(part.Rune))))
+			folded = append(folded, rules.foldAll(string(part.Rune)))
 		}
 	}
 	return folded
@@ -61,14 +68,14 @@ func (t *test) needlesIn(folded []byte) bool {
 	return true
 }
 
-func fold(r rune) rune { return unicode.ToLower(unicode.ToUpper(r)) }
-
 // subject is the line under test. Its values are the fields', then the message.
 type subject struct {
 	*line.Record
-	folded []byte // each value, followed by a 0
-	starts []int  // of each value in folded, and then its length
-	words  []anchor
+	rules   Rules
+	folded  []byte // each value, followed by a 0
+	starts  []int  // of each value in folded, and then its length
+	words   []anchor
+	scratch []byte
 }
 
 func (s *subject) foldedValue(i int) []byte { return s.folded[s.starts[i] : s.starts[i+1]-1] }
@@ -77,7 +84,7 @@ func (t *test) matches(s *subject) bool {
 	if t.Field != "" {
 		for i := range s.Fields {
 			if s.Fields[i].Name == t.Field {
-				return t.matchesValue(s.Fields[i].Value, s.foldedValue(i))
+				return t.matchesValue(s, s.Fields[i].Value, s.foldedValue(i))
 			}
 		}
 		return false
@@ -85,61 +92,34 @@ func (t *test) matches(s *subject) bool {
 	if !t.needlesIn(s.folded) {
 		return false
 	}
-	if t.matchesValue(s.Message, s.foldedValue(len(s.Fields))) {
+	if t.matchesValue(s, s.Message, s.foldedValue(len(s.Fields))) {
 		return true
 	}
+	if t.rules.ofAPeer() {
+		return false
+	}
 	for i := range s.Fields {
-		if t.matchesValue(s.Fields[i].Value, s.foldedValue(i)) {
+		if t.matchesValue(s, s.Fields[i].Value, s.foldedValue(i)) {
 			return true
 		}
 	}
 	return false
 }
 
-func (t *test) matchesValue(value string, folded []byte) bool {
-	switch t.Op {
-	case Words:
-		return containsWords(folded, t.needles[0])
-	case Exact:
+func (t *test) matchesValue(s *subject, value string, folded []byte) bool {
+	switch {
+	case t.Op == gen.Exact:
 		return value == t.Value
-	case Substring:
-		return t.needlesIn(folded)
-	case Pattern:
-		return t.needlesIn(folded) && t.pattern.MatchString(value)
-	default:
+	case t.Op == gen.Pattern:
+		return t.needlesIn(folded) && t.pattern.MatchString(t.rules.shown(value))
+	case t.Op == gen.AtLeast:
 		n, err := strconv.ParseFloat(value, 64)
 		return err == nil && n >= t.number
+	case t.rules == VictoriaLogs:
+		return strings.Contains(value, t.Value) && t.rules.contains([]byte(value), []byte(t.Value), t.Op == gen.Words)
+	case t.tokens != nil:
+		s.scratch = spacedTokens(s.scratch[:0], folded)
+		return bytes.Contains(s.scratch, t.tokens)
 	}
-}
-
-func containsWords(text, words []byte) bool {
-	for from := 0; ; {
-		i := bytes.Index(text[from:], words)
-		if i < 0 {
-			return false
-		}
-		from += i
-		if !insideWord(text, from) && !insideWord(text, from+len(words)) {
-			return true
-		}
-		from++
-	}
-}
-
-func insideWord(text []byte, at int) bool {
-	if at == 0 || at == len(text) {
-		return false
-	}
-	before, _ := utf8.DecodeLastRune(text[:at])
-	after, _ := utf8.DecodeRune(text[at:])
-	return joins(before) && joins(after)
-}
-
-// joins says whether r makes one word with a neighbour that does too.
-func joins(r rune) bool {
-	if r < utf8.RuneSelf {
-		return asciiWord[r] != 0
-	}
-	return unicode.In(r, unicode.Letter, unicode.Mark, unicode.Digit) &&
-		!unicode.In(r, unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Thai)
+	return t.rules.contains(folded, t.needles[0], t.Op == gen.Words)
 }

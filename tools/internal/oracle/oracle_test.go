@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardlight/shardlight/internal/gen"
-	"github.com/shardlight/shardlight/internal/line"
+	"github.com/shardlight/shardlight/internal/demo/gen"
+	"github.com/shardlight/shardlight/internal/model/line"
 )
 
 func TestClauses(t *testing.T) {
@@ -25,19 +25,27 @@ func TestClauses(t *testing.T) {
 		{order, "88-41234", false},
 		{order, "88 4123", false},
 		{order, "é88-4123", false},
+		{order, "%2F88-4123", true},
+		{order, `#01288-4123 \n88-4123`, true},
+		{order, "%2G88-4123", false},
+		{order, "88-4123을", true},
+		{Clause{Value: "a%20b"}, "%2Fa%20b", true},
+		{Clause{Value: "error: disk"}, "\x1b[31mERROR\x1b[0m: disk", true},
+		{Clause{Value: "café"}, "CAFE\u0301", true},
+		{Clause{Value: "cafe"}, "café", false},
 		{Clause{Value: "Connection Reset"}, "connection RESET by peer", true},
 		{Clause{Value: "заказ"}, "ЗАКАЗ передан", true},
 		{Clause{Value: "web"}, "", true},
 		{Clause{Field: "status", Value: "web"}, "web", false},
-		{Clause{Op: Exact, Field: "host", Value: "web-17"}, "", true},
-		{Clause{Op: Exact, Field: "host", Value: "WEB-17"}, "", false},
-		{Clause{Op: Substring, Value: "OUT"}, "timeouts", true},
-		{Clause{Op: Pattern, Value: `5\d\d ms`}, "took 512 ms", true},
-		{Clause{Op: Pattern, Value: `5\d\d ms`}, "took 512 MS", false},
-		{Clause{Op: AtLeast, Field: "status", Value: "503"}, "", true},
-		{Clause{Op: AtLeast, Field: "status", Value: "504"}, "", false},
+		{Clause{Op: gen.Exact, Field: "host", Value: "web-17"}, "", true},
+		{Clause{Op: gen.Exact, Field: "host", Value: "WEB-17"}, "", false},
+		{Clause{Op: gen.Substring, Value: "OUT"}, "timeouts", true},
+		{Clause{Op: gen.Pattern, Value: `5\d\d ms`}, "took 512 ms", true},
+		{Clause{Op: gen.Pattern, Value: `5\d\d ms`}, "took 512 MS", false},
+		{Clause{Op: gen.AtLeast, Field: "status", Value: "503"}, "", true},
+		{Clause{Op: gen.AtLeast, Field: "status", Value: "504"}, "", false},
 	} {
-		_, x, err := newGroups([]*Answer{{Status: Complete, Question: Question{Filter: []Clause{c.clause}}}})
+		_, x, err := newGroups([]*Answer{{Status: Complete, Question: Question{Filter: []Clause{c.clause}, To: Never}}})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -156,5 +164,31 @@ func BenchmarkPass(b *testing.B) {
 	ledger := Ledger{Logs: logs, Senders: []int{0, 1, 2}, FirstSlot: 1000, EndSlot: 1001 + int64(b.N/1000)}
 	if _, _, err := (Pass{}).Run(b.Context(), []Ledger{ledger}, answers); err != nil {
 		b.Fatal(err)
+	}
+}
+
+func TestEachStoreHasItsRules(t *testing.T) {
+	for _, c := range []struct {
+		text, message string
+		matchedBy     []Rules
+	}{
+		{"lost key", "a lost key", []Rules{Current, FirstRelease, VictoriaLogs, ClickHouse}},
+		{"key", "%2Fkey", []Rules{Current}},
+		{"key", "\x1b[31mkey", []Rules{Current, FirstRelease}},
+		{"key", "api_KEY", []Rules{Current, FirstRelease, ClickHouse}},
+		{"lost key", "lost: key", []Rules{ClickHouse}},
+		{"web", "only in a field", []Rules{Current, FirstRelease}},
+	} {
+		for rules := range ClickHouse + 1 {
+			_, x, err := newGroups([]*Answer{{Status: Complete, Rules: rules, Question: Question{Filter: []Clause{{Value: c.text}}, To: Never}}})
+			if err != nil {
+				t.Fatal(err)
+			}
+			s := subject{rules: rules}
+			s.load(&line.Record{Message: c.message, Fields: []line.Field{{Name: "host", Value: "web-17"}}})
+			if got := len(x.appendMatches(nil, &s)) == 1; got != slices.Contains(c.matchedBy, rules) {
+				t.Errorf("%q in %q, by rules %d: %v", c.text, c.message, rules, got)
+			}
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"runtime"
 	"slices"
 	"sort"
@@ -12,7 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/shardlight/shardlight/internal/gen"
+	"github.com/shardlight/shardlight/internal/demo/gen"
 )
 
 // Pass says how to run over the lines.
@@ -40,12 +41,13 @@ func (p Pass) Run(ctx context.Context, ledgers []Ledger, answers []*Answer) ([]T
 	if err != nil {
 		return nil, 0, err
 	}
-	tasks := p.tasks(ledgers)
+	tasks, lists := p.tasks(ledgers), newNameClaims(answers)
 	workers := make([]*worker, runtime.GOMAXPROCS(0))
 	var next atomic.Int64
 	var wg sync.WaitGroup
 	for i := range workers {
 		w := &worker{slack: int64(p.Slack), index: x, tallies: make([]*Tally, len(answers)), spans: make([]spans, len(groups))}
+		w.subject.rules, w.lists, w.names = x.rules, lists, sightings{}
 		workers[i] = w
 		wg.Go(func() {
 			for n := next.Add(1); n <= int64(len(tasks)) && ctx.Err() == nil; n = next.Add(1) {
@@ -68,6 +70,7 @@ func (p Pass) Run(ctx context.Context, ledgers []Ledger, answers []*Answer) ([]T
 	for _, g := range groups {
 		g.addSpans(tallies, workers)
 	}
+	lists.addAbsences(tallies, workers)
 	return tallies, lines, ctx.Err()
 }
 
@@ -93,7 +96,9 @@ type worker struct {
 	slack   int64
 	index   *index
 	tallies []*Tally // by answer
-	spans   []spans  // by group
+	spans   []spans  // by countGroup
+	lists   *nameClaims
+	names   sightings
 	lines   int64
 
 	batch   gen.Batch
@@ -117,11 +122,16 @@ func (w *worker) run(t task) {
 		w.lines += int64(len(w.batch.Records))
 		for j := range w.batch.Records {
 			w.subject.load(&w.batch.Records[j])
+			if w.acked < w.lists.sent {
+				w.names.note(w.subject.Record, w.lists.last)
+			}
 			w.stamp = Stamp{}
 			w.matched = w.index.appendMatches(w.matched[:0], &w.subject)
 			for _, g := range w.matched {
 				w.tallySearches(g)
-				w.tallyCounts(g)
+				for _, counts := range g.counts {
+					w.tallyCounts(counts)
+				}
 			}
 		}
 	}
@@ -169,7 +179,7 @@ func (w *worker) tallySearches(g *group) {
 
 // tallyCounts counts the line as saved for all, then corrects the few counts
 // that were asked before its acknowledgement.
-func (w *worker) tallyCounts(g *group) {
+func (w *worker) tallyCounts(g *countGroup) {
 	at := w.subject.Time
 	span, _ := slices.BinarySearch(g.edges, at+1)
 	if span == 0 || span == len(g.edges) {
@@ -189,12 +199,12 @@ func (w *worker) tallyCounts(g *group) {
 	}
 	counts[span]++
 
-	if w.acked < g.counts[0].sent {
+	if w.acked < g.claims[0].sent {
 		return
 	}
-	i := sort.Search(len(g.counts), func(i int) bool { return g.counts[i].sent > w.acked }) - 1
-	for ; i >= 0 && g.counts[i].reach > at; i-- {
-		if c := &g.counts[i]; c.From <= at && at < c.To {
+	i := sort.Search(len(g.claims), func(i int) bool { return g.claims[i].sent > w.acked }) - 1
+	for ; i >= 0 && g.claims[i].reach > at; i-- {
+		if c := &g.claims[i]; c.From <= at && at < c.To {
 			correction := Bounds{Must: -1}
 			if w.sent > c.done {
 				correction.May = -1
@@ -205,7 +215,7 @@ func (w *worker) tallyCounts(g *group) {
 }
 
 // addSpans turns the workers' spans into the buckets of each of the group's counts.
-func (g *group) addSpans(tallies []Tally, workers []*worker) {
+func (g *countGroup) addSpans(tallies []Tally, workers []*worker) {
 	before := spans{} // for each edge, the lines before it
 	for _, w := range workers {
 		for value, counts := range w.spans[g.index] {
@@ -219,7 +229,8 @@ func (g *group) addSpans(tallies []Tally, workers []*worker) {
 			}
 		}
 	}
-	for _, c := range g.counts {
+	values := slices.Sorted(maps.Keys(before)) // so that each bucket is added at the end
+	for _, c := range g.claims {
 		for from := c.From; from < c.To; {
 			to := c.To
 			if c.Step > 0 {
@@ -227,8 +238,8 @@ func (g *group) addSpans(tallies []Tally, workers []*worker) {
 			}
 			low, _ := slices.BinarySearch(g.edges, from)
 			high, _ := slices.BinarySearch(g.edges, to)
-			for value, totals := range before {
-				if n := totals[high] - totals[low]; n > 0 {
+			for _, value := range values {
+				if n := before[value][high] - before[value][low]; n > 0 {
 					tallies[c.index].addBucket(BucketKey{c.StepAt(from), value}, Bounds{n, n})
 				}
 			}

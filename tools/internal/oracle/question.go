@@ -13,40 +13,36 @@
 // split over cores and machines. Judge then compares an answer with its tally.
 package oracle
 
-import "time"
+import (
+	"time"
 
-// Op is a way to match a value.
-type Op uint8
-
-// Words and Substring ignore letter case.
-const (
-	Words     Op = iota // the text, between word boundaries
-	Exact               // the whole value
-	Substring           // the text, anywhere
-	Pattern             // an RE2 expression
-	AtLeast             // a number
+	"github.com/shardlight/shardlight/internal/demo/gen"
 )
 
-// Clause matches a line if it matches the named field, or with no Field, the
-// message or any one field.
-type Clause struct {
-	Op           Op
-	Field, Value string
-}
+// Clause is one term of a filter.
+type Clause = gen.Clause
 
 // Question is one request. Its times are in Unix nanoseconds, on the logs' clock.
 type Question struct {
 	// Filter matches lines that all its clauses match. The pass is quickest
 	// with the rarest clause last.
-	Filter   []Clause
+	Filter   gen.Filter
 	From, To int64
 	// Newest limits a search. With 0, every match is asked for.
 	Newest int
+	// Descending asks for the newest line first.
+	Descending bool
 	// Count asks for buckets in place of lines, by Step and By if they are set.
-	Count   bool
-	Step    time.Duration
-	By      string
+	Count bool
+	Step  time.Duration
+	By    string
+	// Top makes a count a list of the commonest values of By, that many at most.
+	Top int
+	// Names asks for the range's field names, whatever the Filter.
+	Names   bool
 	Timeout time.Duration
+	// Only, if set, names the fields that were sent. A store may add others that it finds in the message.
+	Only []string
 }
 
 // BucketKey names a bucket of a count.

@@ -89,6 +89,10 @@ func Judge(a *Answer, t *Tally) string {
 	switch {
 	case !a.judged():
 		return a.Flaw
+	case a.Names && t.Absent > 0 && a.Status == Complete:
+		return fmt.Sprintf("%d field names are absent, such as %q", t.Absent, t.Example)
+	case a.Names:
+		return ""
 	case a.Count:
 		return judgeCount(a, t)
 	case t.Absent > 0 && a.Status == Complete:
@@ -114,7 +118,8 @@ func unexplained(a *Answer, t *Tally) (n int) {
 		if i < len(t.Seen) && (i == 0 || gap != 0) {
 			spare = int(t.Seen[i])
 		}
-		if spare--; spare < 0 {
+		spare--
+		if spare < 0 {
 			n++
 		}
 	}
@@ -134,10 +139,19 @@ func judgeCount(a *Answer, t *Tally) string {
 		got[b.BucketKey] = b.Count
 		total += b.Count
 	}
+	var all Bounds
 	for _, b := range t.Buckets {
-		if wrong := b.judge(got[b.BucketKey], a.Status); wrong != "" {
+		all.add(b.Bounds)
+		n, listed := got[b.BucketKey]
+		if a.Truncated && !listed && b.Must <= a.UnlistedAtMost {
+			continue
+		}
+		if wrong := b.judge(n, a.Status); wrong != "" {
 			return fmt.Sprintf("bucket %+v has %s", b.BucketKey, wrong)
 		}
+	}
+	if a.Truncated {
+		return all.judge(a.Lines, a.Status)
 	}
 	if total != a.Lines {
 		return fmt.Sprintf("the total is %d, but the buckets add up to %d", a.Lines, total)

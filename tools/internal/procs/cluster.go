@@ -3,11 +3,14 @@
 package procs
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"os"
 	"slices"
 	"strings"
+
+	"github.com/shardlight/shardlight/internal/testing/process"
 )
 
 // Member is one process, as cluster.json describes it.
@@ -17,6 +20,7 @@ type Member struct {
 	PID  int      `json:"pid"`
 	Dir  string   `json:"dir"`
 	Argv []string `json:"argv"`
+	Env  []string `json:"env"`
 	// The addresses of the other protocols, if it serves them.
 	OTLPGRPC string `json:"otlp_grpc"`
 	Syslog   string `json:"syslog"`
@@ -96,6 +100,18 @@ func (c *Cluster) member(name string) (Member, bool) {
 		}
 	}
 	return Member{}, false
+}
+
+// Stop asks the member to end, and waits until it has.
+func (m Member) Stop(ctx context.Context) error {
+	if !m.running() {
+		return nil
+	}
+	p := process.Find(m.PID)
+	if err := p.Terminate(); err != nil {
+		return err
+	}
+	return p.AwaitExit(ctx)
 }
 
 // running guards against a stale file whose process ID now belongs to another program.

@@ -9,12 +9,12 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/shardlight/shardlight/internal/sleep"
+	"github.com/shardlight/shardlight/internal/base/sleep"
+	"github.com/shardlight/shardlight/internal/testing/process"
 )
 
 // Fault kills members at some time after the start, or with For set, pauses them that long.
@@ -119,9 +119,8 @@ func (m Member) wipe() error {
 		return fmt.Errorf("%s is not running as process %d", m.Name, m.PID)
 	}
 	shards, aside := filepath.Join(m.Dir, "shards"), filepath.Join(m.Dir, "wiped")
-	return errors.Join(
-		syscall.Kill(m.PID, syscall.SIGSTOP), os.Rename(shards, aside),
-		syscall.Kill(m.PID, syscall.SIGKILL), os.RemoveAll(aside))
+	p := process.Find(m.PID)
+	return errors.Join(p.Pause(), os.Rename(shards, aside), p.Kill(), os.RemoveAll(aside))
 }
 
 // strike pauses the member, or kills it if pause is 0.
@@ -129,12 +128,13 @@ func (m Member) strike(ctx context.Context, pause time.Duration) error {
 	if !m.running() {
 		return fmt.Errorf("%s is not running as process %d", m.Name, m.PID)
 	}
+	p := process.Find(m.PID)
 	if pause == 0 {
-		return syscall.Kill(m.PID, syscall.SIGKILL)
+		return p.Kill()
 	}
-	if err := syscall.Kill(m.PID, syscall.SIGSTOP); err != nil {
+	if err := p.Pause(); err != nil {
 		return err
 	}
 	sleep.For(ctx, pause)
-	return syscall.Kill(m.PID, syscall.SIGCONT)
+	return p.Resume()
 }

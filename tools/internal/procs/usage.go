@@ -2,14 +2,10 @@ package procs
 
 import (
 	"context"
-	"fmt"
-	"os"
-	"strings"
 	"time"
 
-	"golang.org/x/sys/unix"
-
-	"github.com/shardlight/shardlight/internal/sleep"
+	"github.com/shardlight/shardlight/internal/base/sleep"
+	"github.com/shardlight/shardlight/internal/testing/process"
 )
 
 // Usage is what the members of one role use.
@@ -25,27 +21,10 @@ type Sample struct {
 	Roles [len(Roles)]Usage
 }
 
-// cpu reads the process's CPU clock, which is exact where /proc counts in 10 ms ticks.
-func (m Member) cpu() time.Duration {
-	const scheduledTime = 2 // the low bits of a clock ID, as clock_getcpuclockid(3) makes it
-	var t unix.Timespec
-	if unix.ClockGettime(int32(^m.PID<<3|scheduledTime), &t) != nil {
-		return 0
-	}
-	return time.Duration(t.Nano())
-}
-
-func (m Member) statusBytes(name string) (kilobytes int64) {
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", m.PID))
-	_, value, _ := strings.Cut(string(status), name+":")
-	_, _ = fmt.Sscan(value, &kilobytes) // a dead process uses nothing
-	return kilobytes << 10
-}
-
 // PeakMemory is the most bytes that any of the members has ever had resident.
 func PeakMemory(members []Member) (peak int64) {
 	for _, m := range members {
-		peak = max(peak, m.statusBytes("VmHWM"))
+		peak = max(peak, process.PeakMemory(m.PID))
 	}
 	return peak
 }
@@ -54,7 +33,7 @@ func PeakMemory(members []Member) (peak int64) {
 func (c *Cluster) CPU() (total time.Duration) {
 	for _, members := range c.byRole() {
 		for _, m := range members {
-			total += m.cpu()
+			total += process.CPU(m.PID)
 		}
 	}
 	return total
@@ -84,7 +63,7 @@ func (c *Cluster) watch(ctx context.Context, start time.Time) (samples []Sample)
 		for role, members := range c.byRole() {
 			usage := &sample.Roles[role]
 			for _, m := range members {
-				cpu, memory := m.cpu(), m.statusBytes("VmRSS")
+				cpu, memory := process.CPU(m.PID), process.Memory(m.PID)
 				usage.CPU += max(0, cpu-before[m.PID])
 				usage.Memory += memory
 				usage.Largest = max(usage.Largest, memory)

@@ -6,7 +6,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/shardlight/shardlight/internal/gen"
+	"github.com/shardlight/shardlight/internal/demo/gen"
 	"github.com/shardlight/shardlight/tools/internal/drive"
 	"github.com/shardlight/shardlight/tools/internal/oracle"
 	"github.com/shardlight/shardlight/tools/internal/procs"
@@ -108,10 +108,10 @@ func (r *Report) periods(t int64) iter.Seq[*Period] {
 }
 
 func (r *Report) addJob(job *drive.Job) {
-	if r.Kinds[job.Kind] == nil {
-		r.Kinds[job.Kind] = new(Jobs)
+	if job.Kind == drive.TailKind {
+		return
 	}
-	r.Kinds[job.Kind].add(job)
+	r.addTo(job.Kind, job)
 	for _, a := range job.Answers {
 		if a.Status != oracle.Complete && a.Status != oracle.Stopped {
 			r.Misses[fmt.Sprintf("%s %.160q", a.Status, a.Detail)]++
@@ -121,7 +121,27 @@ func (r *Report) addJob(job *drive.Job) {
 		for p := range r.periods(job.Due) {
 			p.Jobs.add(job)
 		}
+		if job.Long {
+			r.addTo(LongJobs, job)
+		} else {
+			r.addTo(ShortJobs, job)
+			r.addTo(ShortJobsWithoutFields, job.WithoutFields())
+		}
 	}
+}
+
+// These keys of Kinds are sums over the kinds of query.
+const (
+	ShortJobs              = "short"
+	ShortJobsWithoutFields = "short, no fields"
+	LongJobs               = "long"
+)
+
+func (r *Report) addTo(kind string, job *drive.Job) {
+	if r.Kinds[kind] == nil {
+		r.Kinds[kind] = new(Jobs)
+	}
+	r.Kinds[kind].add(job)
 }
 
 func (r *Report) addLedger(l *oracle.Ledger) {

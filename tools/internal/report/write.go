@@ -15,6 +15,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
+	"github.com/shardlight/shardlight/internal/demo/gen"
 	"github.com/shardlight/shardlight/tools/internal/drive"
 	"github.com/shardlight/shardlight/tools/internal/procs"
 )
@@ -41,7 +42,7 @@ func (r *Report) Print(out io.Writer) {
 		for _, p := range periods {
 			row(p.Name, &p.Jobs)
 		}
-		for _, kind := range drive.Kinds() {
+		for _, kind := range append([]string{ShortJobs, ShortJobsWithoutFields, LongJobs}, gen.QueryKinds()...) {
 			row(kind, r.Kinds[kind])
 		}
 		fmt.Fprintln(table)

@@ -1,7 +1,8 @@
 // The bar across the top: views, time zone, theme, help and signing out.
 
-import { hasToken, setToken } from '../lib/api.js';
+import { troubleOf } from '../cluster/view.js';
 import { fill, h } from '../lib/dom.js';
+import { hasToken, signOut } from '../lib/session.js';
 import { recall, remember } from '../lib/stored.js';
 import { isUTC, setUTC, zoneName } from '../lib/time.js';
 import { button, iconButton } from '../lib/widgets.js';
@@ -18,12 +19,6 @@ function switchTheme() {
   const dark = !(root.dataset.theme ? root.dataset.theme === 'dark' : prefersDark.matches);
   root.dataset.theme = dark === prefersDark.matches ? '' : dark ? 'dark' : 'light';
   remember('theme', root.dataset.theme);
-}
-
-function signOut() {
-  setToken('', 'tab');
-  remember('history', null);
-  location.assign(location.pathname);
 }
 
 export class Header {
@@ -67,10 +62,7 @@ export class Header {
 
   /** @param {Cluster | null} cluster null if it cannot be read */
   showHealth(cluster) {
-    const stranded = cluster?.shards.some((shard) => !shard.available);
-    const [tone, title] = !cluster ? ['', 'Health unknown']
-      : stranded ? ['bad', 'Some shards are out of reach']
-        : cluster.healthy ? ['good', 'Every shard is healthy'] : ['caution', 'Some shards are short of replicas'];
+    const [tone, title] = cluster ? troubleOf(cluster) : ['', 'Health unknown'];
     this.#health.className = `dot ${tone}`;
     this.#tabs[1].title = title;
   }

@@ -7,18 +7,24 @@ const syntax = [
   ['88-4123', 'That text between word boundaries, in the message or any field. Paste IDs and URLs as they are.'],
   ['"connection reset"', 'Text with spaces. Letter case is ignored.'],
   ['level:error', 'The same, in one field.'],
+  ['host=web-17  level!=info', 'A field’s whole value, in any letter case; its opposite.'],
   ['host:=web-17', 'A field’s whole value, exactly.'],
-  ['time*  *out*', 'A word’s start; any substring.'],
+  ['time*  *out*  host:web-*-prod', 'A word’s start; any substring; a pattern.'],
   ['/5\\d\\d ms/', 'An RE2 expression.'],
-  ['status:>=500', 'A field read as a number. Also >, < and <=.'],
+  ['status>=500  took>2s', 'A field read as a number or a duration. Also <, <= and 500..599.'],
   ['trace_id:*', 'The field is present.'],
   ['a b   a OR b', 'Both; either. Group with ( ).'],
   ['-a   NOT a', 'Lines without it.'],
+  ['pattern("order <#> left <_>")', 'The lines of a pattern. <#> is a number or an ID, <_> any word, and <...> the rest.'],
+  ['a | extract /order (?P<order>\\S+)/', 'Makes a field of each named group. Also | json and | logfmt. Test the new fields with | where.'],
+  ['a | stats count(), p99(took_ms) by service', 'A table. Also sum, avg, min, max and distinct. Add | top 10 for the highest rows.'],
+  ['* | size | stats sum(line_bytes) by service', 'Who sends the most bytes.'],
 ];
 
 const keys = [
-  ['/', 'Edit the query'], ['Tab', 'Complete a field or value'], ['r', 'Search again'], ['t', 'Choose the time range'],
+  ['/', 'Edit the query'], ['Tab', 'Complete a field, value or stage'], ['r', 'Search again'], ['t', 'Choose the time range'],
   ['[ ]', 'Earlier, later'], ['z', 'Zoom out'], ['j k', 'Next, previous line'], ['c', 'Lines around the open line'],
+  ['g', 'Group the lines by pattern'], ['d', 'What is different in this range'],
   ['l', 'Start or stop live tail'], ['p', 'Pause or resume it'], ['f', 'Show the fan-out'], ['Esc', 'Close'],
 ];
 

@@ -1,13 +1,16 @@
 // Asks for a token when the gateway wants one.
 
-import { ask, hasToken, messageOf, Refusal, session, setToken } from '../lib/api.js';
+import { ask, messageOf, Refusal, session } from '../lib/api.js';
 import { fill, h } from '../lib/dom.js';
+import { dropRefusedToken, hasToken, setToken, tokenWasRefused } from '../lib/session.js';
 import { dialog } from '../lib/widgets.js';
 
 /** @param {() => void} onSignedIn */
 export function signInOnDemand(onSignedIn) {
   session.addEventListener('unauthorized', () => {
-    if (!document.querySelector('dialog.sign-in')) showSignIn(onSignedIn);
+    if (document.querySelector('dialog.sign-in')) return;
+    if (hasToken()) dropRefusedToken();
+    else showSignIn(onSignedIn);
   });
 }
 
@@ -15,8 +18,7 @@ export function signInOnDemand(onSignedIn) {
 function showSignIn(onSignedIn) {
   const token = h('input', { type: 'password', name: 'token', autocomplete: 'current-password', required: true, spellcheck: 'false' });
   const keep = h('input', { type: 'checkbox' });
-  const problem = h('p', { class: 'problem-text', role: 'alert' }, hasToken() && 'The gateway no longer accepts your token.');
-  setToken('', 'tab');
+  const problem = h('p', { class: 'problem-text', role: 'alert' }, tokenWasRefused && 'The gateway no longer accepts your token.');
 
   const onsubmit = async (/** @type {Event} */ event) => {
     event.preventDefault();

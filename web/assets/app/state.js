@@ -11,21 +11,26 @@
  * @property {string} timeout the deadline of a page, in seconds
  * @property {string} columns a JSON array of field names; empty leaves the choice to the page
  * @property {string} live "1" during a live tail
+ * @property {string} show what stands in place of the lines: "patterns", "changes" or nothing
+ * @property {string} step of a query with stats: a duration, "auto", or nothing for totals
  * @property {string} line the open line, as time_id
  * @property {string} around the field shared by the lines shown around it; "*" for any line
  */
 
 /** @type {State} */
 const defaults = {
-  view: 'search', q: '', from: '30m', to: '', first: 'newest', size: '500', timeout: '2', columns: '', live: '', line: '', around: '',
+  view: 'search', q: '', from: '30m', to: '', first: 'newest', size: '500', timeout: '2', columns: '', live: '', show: '', step: '', line: '', around: '',
 };
 const names = /** @type {(keyof State)[]} */ (Object.keys(defaults));
 
 /** Changes to these replace the browser's history entry, so that Back goes to the last search. */
 const minor = new Set(['line', 'around', 'columns']);
 
+/** Proxies refuse long addresses, so a longer state goes after the "#", which is never sent. */
+const maxSearchLength = 2000;
+
 function fromURL() {
-  const params = new URLSearchParams(location.search);
+  const params = new URLSearchParams(`${location.search}&${location.hash.slice(1)}`);
   const read = { ...defaults };
   for (const name of names) read[name] = params.get(name) ?? defaults[name];
   return read;
@@ -33,6 +38,20 @@ function fromURL() {
 
 /** Read it freely; change it with go. */
 export const state = fromURL();
+
+/** What the search view has that is not in the URL. The view replaces these. */
+export const onShow = {
+  /** The query with whatever has been typed since the last search. */
+  query: () => state.q,
+  /** The first line in sight, as time_id, or '' at the top of the list. */
+  place: () => '',
+};
+
+/** The place at which the reader left this entry of the browser's history. @returns {string} */
+export const placeLeft = () => history.state?.place ?? '';
+
+/** On a narrow screen an open line covers the list, so Back should close it. */
+const lineCoversList = matchMedia('(max-width: 700px)');
 
 /** @type {((changed: Set<keyof State>) => void)[]} */
 const listeners = [];
@@ -48,6 +67,7 @@ export function link(changes = {}) {
   const next = { ...state, ...changes };
   const url = new URL(location.pathname, location.origin);
   url.search = String(new URLSearchParams(names.filter((name) => next[name] !== defaults[name]).map((name) => [name, next[name]])));
+  if (url.search.length > maxSearchLength) [url.hash, url.search] = [url.search.slice(1), ''];
   return url.href;
 }
 
@@ -59,13 +79,31 @@ function apply(changes) {
 }
 
 /**
+ * Puts the present state in the browser's history.
+ * @param {Set<keyof State>} changed
+ */
+function record(changed) {
+  const opensOverList = lineCoversList.matches && changed.has('line') && fromURL().line === '';
+  if ([...changed].some((name) => !minor.has(name))) {
+    history.replaceState({ ...history.state, place: onShow.place() }, '');
+    history.pushState(null, '', link());
+  } else if (opensOverList) {
+    history.pushState({ openedFrom: location.href }, '', link());
+  } else if (history.state?.openedFrom === link()) {
+    history.back();
+  } else {
+    history.replaceState(history.state, '', link());
+  }
+}
+
+/**
  * @param {Partial<State>} changes
  * @returns {boolean} whether anything changed
  */
 export function go(changes) {
   const changed = apply(changes);
   if (changed.size === 0) return false;
-  history[[...changed].every((name) => minor.has(name)) ? 'replaceState' : 'pushState'](null, '', link());
+  record(changed);
   for (const listener of listeners) listener(changed);
   return true;
 }

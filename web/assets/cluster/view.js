@@ -1,7 +1,7 @@
 // The cluster view: what is wrong, then shards, nodes by zone, and the other members.
 
 import { ask, Latest, messageOf, pause } from '../lib/api.js';
-import { fill, h, keepingFocus, styled } from '../lib/dom.js';
+import { h, keepingFocus, refill, styled } from '../lib/dom.js';
 import { bytes, counted, groupBy, grouped, shardRanges } from '../lib/format.js';
 import { key } from '../search/fanout.js';
 import { badge, banner } from '../search/verdict.js';
@@ -48,8 +48,7 @@ export class ClusterView {
       this.#error = messageOf(error);
     }
     this.onStatus(this.#error ? null : this.#cluster);
-    // Redrawing would drop a command that the reader is selecting.
-    if (!this.element.hidden && getSelection()?.type !== 'Range') this.#draw();
+    if (!this.element.hidden) this.#draw();
   }
 
   /** @param {number | string} what */
@@ -63,7 +62,7 @@ export class ClusterView {
     const drawn = JSON.stringify([cluster, this.#error, this.#picked]);
     if (drawn === this.#drawn) return;
     this.#drawn = drawn;
-    keepingFocus(this.element, () => fill(this.element,
+    keepingFocus(this.element, () => refill(this.element,
       this.#error && banner('bad', [this.#error, cluster && ' What follows is the last state seen.']),
       cluster && [
         overview(cluster),
@@ -126,18 +125,33 @@ export class ClusterView {
 }
 
 /** @param {{up: boolean}[]} group */
-const upOf = (group) => `${grouped(group.filter((member) => member.up).length)} of ${grouped(group.length)}`;
+const upOf = (group) => group.length === 0 ? 'unknown' : `${grouped(group.filter((member) => member.up).length)} of ${grouped(group.length)}`;
+
+/**
+ * The worst thing about a cluster, for its verdict and the header's dot.
+ * @param {Cluster} cluster
+ * @returns {['good' | 'caution' | 'bad', string, string?]} a tone, the fact, and what follows from it
+ */
+export function troubleOf({ shards, controller, problems }) {
+  const count = (/** @type {(shard: ShardStatus) => unknown} */ test) => shards.filter(test).length;
+  const [stranded, doubted, short] = [count((shard) => !shard.available), count((shard) => shard.doubt_until), count((shard) => !shard.healthy)];
+  const serious = problems.filter(({ severity }) => severity !== 'notice');
+  if (stranded > 0) return ['bad', `${counted(stranded, 'shard')} out of reach`, 'so searches are partial'];
+  if (!controller) return ['caution', 'Control is out of reach', 'so nothing is repaired'];
+  if (doubted > 0) return ['caution', `${counted(doubted, 'shard')} may have lost lines`, 'so searches are partial'];
+  if (short > 0) return ['caution', `${counted(short, 'shard')} short of replicas`, 'but every shard can be searched'];
+  if (serious.length > 0) return [serious.some(({ severity }) => severity === 'critical') ? 'bad' : 'caution', `${counted(serious.length, 'problem')}`, 'though every shard is healthy'];
+  return ['good', 'Every shard is healthy'];
+}
 
 /** @param {Cluster} cluster */
-function overview({ shards, nodes, gateways, controls, retention }) {
-  const stranded = shards.filter((shard) => !shard.available).length;
+function overview(cluster) {
+  const { shards, nodes, gateways, controls, controller, retention } = cluster;
   const healthy = shards.filter((shard) => shard.healthy).length;
-  const verdict = stranded > 0 ? badge('bad', `${counted(stranded, 'shard')} out of reach`, 'so searches are partial')
-    : healthy < shards.length ? badge('caution', `${counted(shards.length - healthy, 'shard')} short of replicas`, 'but every shard can be searched')
-      : badge('good', 'Every shard is healthy');
+  const verdict = badge(...troubleOf(cluster));
   return h('section', 'stack', h('div', {}, verdict), h('div', 'tiles', [
     ['Healthy shards', `${grouped(healthy)} of ${grouped(shards.length)}`], ['Nodes up', upOf(nodes)], ['Gateways up', upOf(gateways)],
-    ['Control up', upOf(controls)], ['Lines are kept', retention?.replace(/(?<=h)0m0s$|(?<=m)0s$/, '') ?? 'forever'],
+    ['Control up', controller ? upOf(controls) : 'no quorum'], ['Lines are kept', retention?.replace(/(?<=h)0m0s$|(?<=m)0s$/, '') ?? 'forever'],
   ].map(([label, value]) => h('div', 'tile', h('span', 'muted', label), h('strong', {}, value)))));
 }
 
@@ -148,6 +162,6 @@ function overview({ shards, nodes, gateways, controls, retention }) {
  */
 function members(title, group, controller) {
   const roleOf = (/** @type {Member} */ member) => (!member.up ? 'down' : member.name === controller ? 'controller' : member.voting === false ? 'catching up' : 'up');
-  return h('section', 'card', h('h3', {}, title), h('table', {}, group.map((member) => h('tr', {},
+  return h('section', 'card', h('h3', {}, title), group.length === 0 && h('p', 'muted', 'Not known while control is out of reach.'), h('table', {}, group.map((member) => h('tr', {},
     h('td', {}, h('span', `dot ${member.up ? 'good' : 'bad'}`), ' ', member.name), h('td', 'muted', member.address), h('td', {}, roleOf(member))))));
 }

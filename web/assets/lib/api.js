@@ -1,10 +1,10 @@
 // Calls the gateway that served the page.
 
-import { recall, remember } from './stored.js';
-import { parseDuration } from './time.js';
+import { currentToken } from './session.js';
+import { noteGatewayClock, parseDuration } from './time.js';
 
-/** @import {Checkpoint, Line, Summary} from './types.js' */
-/** @typedef {Record<string, string | number | boolean | undefined>} Params */
+/** @import {Checkpoint, Line, Summary, Trailer} from './types.js' */
+/** @typedef {Record<string, string | string[] | number | boolean | undefined>} Params */
 
 const graceMS = 10_000;
 
@@ -25,19 +25,6 @@ export class Refusal extends Error {
 /** Fires "unauthorized" when the gateway wants a token, or a better one. */
 export const session = new EventTarget();
 
-let token = recall('token', '');
-
-export const hasToken = () => token !== '';
-
-/**
- * @param {string} value empty to sign out
- * @param {'device' | 'tab'} scope
- */
-export function setToken(value, scope) {
-  token = value;
-  remember('token', value || null, scope);
-}
-
 /**
  * @param {string} endpoint
  * @param {Params | null} params null makes a GET
@@ -47,18 +34,21 @@ async function send(endpoint, params, signal) {
   const given = Object.entries(params ?? {}).filter(([, value]) => value !== undefined && value !== '');
   // A gateway answers by the deadline. One that does not is frozen or cut off.
   const patience = AbortSignal.timeout(Math.ceil(parseDuration(String(params?.timeout ?? '2s'))) + graceMS);
+  const token = currentToken();
   const response = await fetch(`api/v1/${endpoint}`, {
     method: params ? 'POST' : 'GET',
-    body: params && new URLSearchParams(given.map(([name, value]) => [name, String(value)])),
-    headers: token ? { Authorization: `Bearer ${token}` } : {},
+    body: params && new URLSearchParams(given.flatMap(([name, values]) => [values].flat().map((value) => [name, String(value)]))),
+    // Only the gateway's own page can send this header, which shows it behind a proxy too.
+    headers: { 'X-Requested-With': 'shardlight', ...(token && { Authorization: `Bearer ${token}` }) },
     signal: signal ? AbortSignal.any([signal, patience]) : patience,
   }).catch((error) => {
     throw signal?.aborted ? error : new Error('The gateway cannot be reached.');
   });
+  noteGatewayClock(Date.parse(response.headers.get('Date') ?? ''));
   if (response.ok) return response;
   const body = await response.clone().json().catch(() => ({}));
   if (body.summary?.status === 'busy') return response;
-  if (response.status === 401) session.dispatchEvent(new Event('unauthorized'));
+  if (response.status === 401 && token === currentToken()) session.dispatchEvent(new Event('unauthorized'));
   throw new Refusal(response.status, body);
 }
 
@@ -74,22 +64,20 @@ export async function ask(endpoint, params, signal) {
 }
 
 /**
- * Makes a request whose reply is a stream, and hands on its lines as they
- * come. It throws if the stream ends before its summary.
+ * Makes a request whose reply is a stream. It hands on the lines as they come, and yields the other records.
  * @param {string} endpoint
  * @param {Params} params
  * @param {AbortSignal} signal
  * @param {(lines: Line[]) => void} onLines
- * @param {(checkpoint: Checkpoint) => void} [onCheckpoint]
- * @returns {Promise<Summary>}
+ * @returns {AsyncGenerator<Trailer, void>}
  */
-export async function stream(endpoint, params, signal, onLines, onCheckpoint) {
+export async function* trailers(endpoint, params, signal, onLines) {
   const response = await send(endpoint, params, signal);
   const reader = /** @type {ReadableStream} */ (response.body).pipeThrough(new TextDecoderStream()).getReader();
   for (let rest = ''; ;) {
     const { value } = await reader.read().catch(() => ({ value: undefined }));
     signal.throwIfAborted();
-    if (value === undefined) throw new Error('The answer broke off before its summary, so lines may be missing.');
+    if (value === undefined) return;
     const records = (rest + value).split('\n');
     rest = records.pop() ?? '';
     /** @type {Line[]} */
@@ -99,16 +87,42 @@ export async function stream(endpoint, params, signal, onLines, onCheckpoint) {
       if (record.id) {
         // With no prototype, a field named "constructor" is present only if it was sent.
         record.fields = Object.setPrototypeOf(record.fields ?? {}, null);
+        if (record.quoted) Object.setPrototypeOf(record.quoted, null);
         lines.push(record);
         continue;
       }
-      onLines(lines.splice(0));
-      if (record.summary) return record.summary;
-      if (record.checkpoint) onCheckpoint?.(record.checkpoint);
+      if (record.summary || record.checkpoint) onLines(lines.splice(0));
+      yield record;
+      signal.throwIfAborted();
     }
-    onLines(lines);
+    if (lines.length > 0) onLines(lines);
   }
 }
+
+/**
+ * Reads as far as the summary, and leaves the rest. It throws if the stream ends first.
+ * @param {AsyncGenerator<Trailer, void>} records
+ * @param {(checkpoint: Checkpoint) => void} [onCheckpoint]
+ * @returns {Promise<Summary>}
+ */
+export async function untilSummary(records, onCheckpoint) {
+  for (;;) {
+    const { value } = await records.next();
+    if (!value) throw new Error('The answer broke off before its summary, so lines may be missing.');
+    if (value.summary) return value.summary;
+    if (value.checkpoint) onCheckpoint?.(value.checkpoint);
+  }
+}
+
+/**
+ * Reads a stream that ends with its summary.
+ * @param {string} endpoint
+ * @param {Params} params
+ * @param {AbortSignal} signal
+ * @param {(lines: Line[]) => void} onLines
+ * @param {(checkpoint: Checkpoint) => void} [onCheckpoint]
+ */
+export const stream = (endpoint, params, signal, onLines, onCheckpoint) => untilSummary(trailers(endpoint, params, signal, onLines), onCheckpoint);
 
 /**
  * Collects a short stream.

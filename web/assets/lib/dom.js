@@ -54,6 +54,22 @@ export function fill(element, ...children) {
 }
 
 /**
+ * Like fill, but leaves alone each child that is already right, so that text selected in it stays selected.
+ * @param {Element} element
+ * @param {...(Element | '' | false | null | (Element | false)[])} children
+ */
+export function refill(element, ...children) {
+  const old = [...element.children];
+  const wanted = children.flat().flatMap((child) => {
+    if (!child) return [];
+    const same = old.findIndex((other) => other.isEqualNode(child));
+    return same < 0 ? child : old.splice(same, 1);
+  });
+  for (const child of old) child.remove();
+  for (const [i, child] of wanted.entries()) if (element.children[i] !== child) element.insertBefore(child, element.children[i] ?? null);
+}
+
+/**
  * Sets style properties, which the content security policy forbids as an attribute.
  * @template {HTMLElement} E
  * @param {E} element

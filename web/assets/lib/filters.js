@@ -1,20 +1,52 @@
 // Writes pieces of queries. The gateway is the only parser.
 
+/** The gateway's api.MaxQuotedBytes, and most of the 32 KiB that a query may have. */
+const maxQuotedBytes = 8000, maxTermBytes = 30_000;
+/** How much of a value a filter has, if the whole cannot fit. */
+const startLength = 500;
+
+/** @type {Record<string, string>} */
+const escapes = { '\n': '\\n', '\r': '\\r', '\t': '\\t' };
+
+/**
+ * Control characters are written as escapes, since the search box would drop or hide them.
+ * @param {string} text
+ */
+function quote(text) {
+  const plain = text.replace(/["\\]/g, '\\$&');
+  const escaped = plain.replace(/\p{Cc}/gu, (c) => escapes[c] ?? `\\u${c.charCodeAt(0).toString(16).padStart(4, '0')}`);
+  return escaped === plain ? `"${plain}"` : `$"${escaped}"`;
+}
+
 /** @param {string} text */
-const quote = (text) => `"${text.replace(/["\\]/g, '\\$&')}"`;
+const byteLength = (text) => new TextEncoder().encode(text).length;
+
+/**
+ * Whether a query has room for a whole value.
+ * @param {string} value
+ * @param {string} [quoted]
+ */
+export const fitsInQuery = (value, quoted) =>
+  byteLength(quoted ?? quote(value)) <= maxTermBytes && (quoted !== undefined || !value.includes('\ufffd') || byteLength(value) <= maxQuotedBytes);
 
 /** @param {string} name */
 export const spellName = (name) => (/^[A-Za-z_@][\w.-]*$/.test(name) ? name : quote(name));
 
 /**
- * The term for lines whose field is exactly value.
+ * The term for lines whose field is exactly value, or has its start if it is too long for a query.
  * @param {string} name
  * @param {string} value
+ * @param {string} [quoted] the gateway's spelling of a value that is not UTF-8
  */
-export function equals(name, value) {
+export function equals(name, value, quoted) {
   // Unquoted, a term with these names or a second colon can read as pasted text.
-  const plain = /^[\w./@-]+$/.test(value) && !/^(mailto|urn|jdbc)$/.test(name);
-  return plain ? `${spellName(name)}:=${value}` : `${/^(mailto|urn|jdbc)$/.test(name) ? quote(name) : spellName(name)}:=${quote(value)}`;
+  const scheme = /^(mailto|urn|jdbc)$/.test(name);
+  const field = scheme ? quote(name) : spellName(name);
+  if (!fitsInQuery(value, quoted)) {
+    const [start] = value.slice(0, startLength).split(/[\ufffd\p{Surrogate}]/u);
+    return start === '' ? `${field}:*` : `${field}:${quote(start)}*`;
+  }
+  return `${field}:=${quoted ?? (/^[\w./@-]+$/.test(value) && !value.includes('..') && !scheme ? value : quote(value))}`;
 }
 
 /**
@@ -22,16 +54,3 @@ export function equals(name, value) {
  * @param {string} text
  */
 export const mentions = (text) => (/^\w[\w.-]*$/.test(text) ? text : quote(text));
-
-/**
- * Narrows a query by one more term.
- * @param {string} query
- * @param {string} term
- */
-export function narrowed(query, term) {
-  query = query.trim();
-  if (query === '' || query === '*') return term;
-  const outsideGroups = query.replace(/"(?:[^"\\]|\\.)*"/g, 'x').replace(/(?<=^|[\s:-])\([^()]*\)/g, ' x ');
-  if (/\bOR\b/.test(outsideGroups)) return `(${query}) ${term}`;
-  return ` ${query} `.includes(` ${term} `) && !/\bNOT\b|["(]/.test(query) ? query : `${query} ${term}`;
-}

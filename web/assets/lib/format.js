@@ -15,6 +15,9 @@ export const compact = (n) => short.format(n);
  */
 export const counted = (n, noun) => `${grouped(n)} ${noun}${n === 1 ? '' : 's'}`;
 
+/** @param {number | null | undefined} value a function's result */
+export const statistic = (value) => value?.toLocaleString('en', Math.abs(value) < 1 ? { maximumSignificantDigits: 4 } : { maximumFractionDigits: 3 }) ?? '';
+
 /** @param {number} ms */
 export function elapsed(ms) {
   if (ms >= 1000) return `${(ms / 1000).toFixed(1)} s`;

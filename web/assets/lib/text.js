@@ -34,8 +34,12 @@ export const safeJSON = (value) => JSON.stringify(value).replace(unsafe, (c) => 
 export const brief = (text, length = 200) => visible(text.slice(0, length)).replaceAll('\n', '\\n') + (text.length > length ? '…' : '');
 
 // Letters and digits join into words, apart from those that are each a word alone.
-const joining = String.raw`(?![\p{sc=Han}\p{sc=Hiragana}\p{sc=Katakana}\p{sc=Thai}])[\p{L}\p{M}\p{Nd}]`;
+const alone = ['Han', 'Hiragana', 'Katakana', 'Bopomofo', 'Hangul', 'Yi', 'Tangut', 'Nushu', 'Thai', 'Lao', 'Khmer', 'Myanmar', 'Tibetan',
+  'Tai_Le', 'New_Tai_Lue', 'Tai_Tham', 'Tai_Viet', 'Ahom', 'Balinese', 'Javanese', 'Buginese'].map((script) => `\\p{sc=${script}}`).join('');
+const joining = String.raw`(?![${alone}ーｰﾞﾟ〆〱-〵〼\ufe00-\ufe0f])[\p{L}\p{M}\p{Nd}]`;
 const boundary = `(?:(?<!${joining})|(?!${joining}))`;
+/** A word may also start after a written-out escape, such as %2F. */
+const wordStart = String.raw`(?:${boundary}|(?<=%[\da-fA-F]{2}|#[0-7]{3}|\\[ntr]))`;
 
 // A browser's expressions backtrack where RE2's do not, so a link could freeze
 // the page. Only those with few choices are tried, and only on short text.
@@ -57,7 +61,8 @@ export class Highlighter {
   constructor(terms = []) {
     for (const term of terms) {
       if (term.expression && !isTame(term.pattern)) continue;
-      const source = `${term.word_start ? boundary : ''}(?:${term.pattern})${term.word_end ? boundary : ''}`;
+      // The boundaries need the "u" flag, under which many of RE2's escapes are mistakes.
+      const source = term.expression ? term.pattern : `${term.word_start ? wordStart : ''}(?:${term.pattern})${term.word_end ? boundary : ''}`;
       try {
         const regexp = new RegExp(source, `g${term.expression ? '' : 'u'}${term.ignore_case ? 'i' : ''}`);
         this.#terms.push({ field: term.field, regexp, reach: term.expression ? maxExpressionText : undefined });

@@ -22,9 +22,38 @@ export function setUTC(on) {
  */
 export const zoneOffset = (ms) => (utc ? 0 : -new Date(ms).getTimezoneOffset() * minute);
 
-export function zoneName() {
+/**
+ * The chosen zone's name at some time, such as EDT. With no time, it is a name that holds all year, such as ET.
+ * @param {number} [ms]
+ */
+export function zoneName(ms) {
   if (utc) return 'UTC';
-  return new Intl.DateTimeFormat('en', { timeZoneName: 'short' }).formatToParts().find((part) => part.type === 'timeZoneName')?.value ?? 'local';
+  const format = new Intl.DateTimeFormat('en', { timeZoneName: ms === undefined ? 'shortGeneric' : 'short' });
+  return format.formatToParts(ms).find((part) => part.type === 'timeZoneName')?.value ?? 'local';
+}
+
+/**
+ * The moments at which the chosen zone's clocks show some time: none in the
+ * hour that spring skips, and two in the hour that autumn repeats.
+ * @param {number} clock that time, read as UTC
+ */
+export const momentsAt = (clock) => [...new Set([clock - day, clock + day].map(zoneOffset))]
+  .map((offset) => clock - offset).filter((ms) => ms + zoneOffset(ms) === clock);
+
+/**
+ * Spells the zone's offset at some time, as "-05:00".
+ * @param {number} ms
+ */
+export const spellOffset = (ms) => (zoneOffset(ms) < 0 ? '-' : '+') + new Date(Math.abs(zoneOffset(ms))).toISOString().slice(11, 16);
+
+/** How far the gateway's clock is ahead of this browser's. */
+let skew = 0;
+
+export const gatewayNow = () => Date.now() + skew;
+
+/** @param {number} ms from a reply's Date header, which has whole seconds */
+export function noteGatewayClock(ms) {
+  if (!Number.isNaN(ms)) skew = Math.abs(ms - Date.now()) > 3 * second ? ms + second - Date.now() : 0;
 }
 
 /**
@@ -37,53 +66,37 @@ export const stamp = (ms) => new Date(ms + zoneOffset(ms)).toISOString().slice(0
  * Spells a line's time with every digit that it has.
  * @param {string} time
  */
-export const exactStamp = (time) => `${stamp(Date.parse(time)).slice(0, 19)}${/\.\d+/.exec(time)?.[0] ?? ''} ${zoneName()}`;
+export const exactStamp = (time) => `${stamp(Date.parse(time)).slice(0, 19)}${/\.\d+/.exec(time)?.[0] ?? ''} ${zoneName(Date.parse(time))}`;
 
 /** @type {Record<string, [number, string]>} */
-const units = { ms: [1, 'millisecond'], s: [second, 'second'], m: [minute, 'minute'], h: [hour, 'hour'], d: [day, 'day'] };
+const units = { ms: [1, 'millisecond'], s: [second, 'second'], m: [minute, 'minute'], h: [hour, 'hour'], d: [day, 'day'], w: [7 * day, 'week'] };
 
 /**
- * Reads "30m" or "1h30m" as milliseconds, and anything else as NaN.
+ * Reads "30m" or "1w2d" as milliseconds, and anything else as NaN.
  * @param {string} text
  */
 export function parseDuration(text) {
-  if (!/^(\d+(\.\d+)?(ms|[smhd]))+$/.test(text)) return NaN;
-  return [...text.matchAll(/([\d.]+)(ms|[smhd])/g)].reduce((sum, [, n, unit]) => sum + Number(n) * units[unit][0], 0);
+  if (!/^(?=.)(\d+(\.\d+)?w)?(\d+(\.\d+)?d)?(\d+(\.\d+)?(ms|[smh]))*$/.test(text)) return NaN;
+  return [...text.matchAll(/([\d.]+)(ms|[smhdw])/g)].reduce((sum, [, n, unit]) => sum + Number(n) * units[unit][0], 0);
 }
 
 /**
- * Reads what a person typed as one end of a range. A time with no zone is in the chosen one.
- * @param {string} text
- * @returns {string | null}
- */
-export function parseBound(text) {
-  text = text.trim();
-  if (text === '' || text === 'now') return '';
-  if (parseDuration(text) >= 0) return text;
-  const match = /^(\d{4}-\d\d-\d\d)(?:[T ](\d\d:\d\d)(?::(\d\d)([.,]\d{1,9})?)?)? ?(Z|UTC|[+-]\d\d:\d\d)?$/.exec(text);
-  if (!match) return null;
-  const [, date, clock = '00:00', seconds = '00', fraction = '', zone = utc ? 'Z' : ''] = match;
-  const ms = Date.parse(`${date}T${clock}:${seconds}${zone.replace('UTC', 'Z')}`);
-  if (Number.isNaN(ms) || !new Date(date).toISOString().startsWith(date)) return null; // such as 30 February
-  return `${new Date(ms).toISOString().slice(0, 19)}${fraction.replace(',', '.')}Z`;
-}
-
-/**
- * Spells one end of a range as parseBound reads it.
+ * Spells one end of a range as parseBound reads it, with an offset if the clocks showed that time twice.
  * @param {string} bound
  */
 export function spellBound(bound) {
   if (bound === '') return 'now';
   const ms = Date.parse(bound);
-  return parseDuration(bound) >= 0 || Number.isNaN(ms) ? bound : stamp(ms).replace('.000', '');
+  if (parseDuration(bound) >= 0 || Number.isNaN(ms)) return bound;
+  return stamp(ms).replace('.000', '') + (momentsAt(ms + zoneOffset(ms)).length > 1 ? ` ${spellOffset(ms)}` : '');
 }
 
 /**
- * The range in milliseconds, by this browser's clock. Gateways resolve ranges for themselves.
+ * The range in milliseconds, by the gateway's clock as near as it is known.
  * @param {Range} range
  */
 export function resolve({ from, to }) {
-  const now = Date.now();
+  const now = gatewayNow();
   const [start, end] = [from, to || '0s'].map((bound) => (parseDuration(bound) >= 0 ? now - parseDuration(bound) : Date.parse(bound)));
   return { start, end };
 }
@@ -103,7 +116,7 @@ export const rangeParams = ({ from, to }) => ({ from, to });
 
 /** @param {Range} range */
 export function describeRange({ from, to }) {
-  const simple = /^(\d+)(ms|[smhd])$/.exec(from);
+  const simple = /^(\d+)(ms|[smhdw])$/.exec(from);
   if (simple && to === '') return simple[1] === '1' ? `Last ${units[simple[2]][1]}` : `Last ${simple[1]} ${units[simple[2]][1]}s`;
   const [start, end] = [from, to].map((bound) => spellBound(bound) + (parseDuration(bound) >= 0 ? ' ago' : ''));
   const date = /^\d{4}-\d\d-\d\d /.exec(start)?.[0] ?? '';

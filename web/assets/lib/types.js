@@ -1,7 +1,8 @@
 // The API's shapes. openapi.yaml describes each member.
 
-/** @typedef {{id: string, shard: number, time: string, message: string, fields: Record<string, string>}} Line */
-/** @typedef {{shard: number, reason: string}} Missing */
+/** @typedef {{id: string, shard: number, time: string, message: string, fields: Record<string, string>, quoted?: Record<string, string>}} Line */
+/** @typedef {{shard: number, reason: string, doubt?: boolean}} Missing */
+/** @typedef {{message: string, query?: string}} Hint */
 /** @typedef {{node: string, start_ms: number, end_ms: number, hedge?: boolean, outcome: string, reason?: string}} Attempt */
 /** @typedef {{shard: number, elapsed_ms: number, lines: number, attempts: Attempt[]}} ShardTrace */
 /**
@@ -10,12 +11,15 @@
  */
 /**
  * @typedef {{status: 'complete' | 'partial' | 'busy', lines: number, answered: number[], missing: Missing[],
- *   from?: string, to?: string, next?: string, stats: Stats}} Summary
+ *   from?: string, to?: string, next?: string, hints?: Hint[], stats: Stats}} Summary
  */
 /** @typedef {{cursor?: string, missing?: Missing[], gaps?: Missing[]}} Checkpoint */
-/** @typedef {{time?: string, value?: string, count: number}} Bucket */
+/** @typedef {{time?: string, value?: string, quoted?: string, count: number}} Bucket */
 /** @typedef {{total: number, buckets: Bucket[], truncated?: boolean, summary: Summary}} Count */
-/** @typedef {{names?: string[], values?: {value: string, count: number}[], total?: number, truncated?: boolean, summary: Summary}} Fields */
+/** @typedef {{field?: string, unlisted_at_most?: number, names?: string[], values?: {value: string, quoted?: string, count: number}[], total?: number, truncated?: boolean, summary: Summary}} Fields */
+/** @typedef {{pattern: string, count: number, before?: number, change?: 'new' | 'surging', filter: string, trend?: number[], sample?: Line}} Pattern */
+/** @typedef {{patterns: Pattern[], total: number, truncated?: boolean, unlisted?: number, summary: Summary}} Patterns */
+/** @typedef {{summary?: Summary, checkpoint?: Checkpoint, histogram?: Count, fields?: Fields}} Trailer */
 /** @typedef {{field?: string, pattern: string, expression?: boolean, ignore_case?: boolean, word_start?: boolean, word_end?: boolean}} Term */
 
 /** @typedef {{name: string, address: string, up: boolean, voting?: boolean}} Member */
@@ -23,7 +27,7 @@
  * @typedef {{name: string, address: string, zone: string, machine: string, state: string, up: boolean, replicas: number,
  *   disk_used_bytes: number, disk_total_bytes: number}} NodeStatus
  */
-/** @typedef {{shard: number, replicas: string[], healthy: boolean, available: boolean, copying?: string, detail?: string}} ShardStatus */
+/** @typedef {{shard: number, replicas: string[], healthy: boolean, available: boolean, copying?: string, doubt_until?: string, detail?: string}} ShardStatus */
 /** @typedef {{severity: string, message: string, action?: string}} Problem */
 /**
  * @typedef {{healthy: boolean, controller: string, retention?: string, problems: Problem[], controls: Member[],

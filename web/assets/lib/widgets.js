@@ -14,6 +14,7 @@ const iconPaths = {
   close: 'M4 4l8 8M12 4l-8 8',
   check: 'M3 8.5l3.2 3.2L13 4.5',
   alert: 'M8 2 1.5 13.5h13zM8 6.5v3M8 11.5v.1',
+  bell: 'M4 11V7a4 4 0 0 1 8 0v4l1.2 1.2H2.8zM6.8 14h2.4',
   column: 'M2.5 3h11v10h-11zM6.2 3v10M9.8 3v10',
   link: 'M6.5 9.5l3-3M7.5 4.5l1-1a2.8 2.8 0 0 1 4 4l-1 1M8.5 11.5l-1 1a2.8 2.8 0 0 1-4-4l1-1',
   copy: 'M5.5 5.5h8v8h-8zM10.5 3V2.5h-8v8H3',
@@ -42,10 +43,10 @@ export function icon(name) {
 /**
  * @param {string} label
  * @param {(event: MouseEvent) => unknown} onclick
- * @param {{icon?: IconName, class?: string, title?: string}} [options]
+ * @param {{icon?: IconName, class?: string, title?: string, key?: string}} [options] The key is for keepingFocus.
  */
 export function button(label, onclick, options = {}) {
-  return h('button', { type: 'button', class: `button ${options.class ?? ''}`, title: options.title, 'aria-label': label, onclick },
+  return h('button', { type: 'button', class: `button ${options.class ?? ''}`, title: options.title, 'aria-label': label, 'data-key': options.key, onclick },
     options.icon && icon(options.icon), h('span', 'label', label));
 }
 
@@ -56,6 +57,18 @@ export function button(label, onclick, options = {}) {
  */
 export function iconButton(name, label, onclick) {
   return h('button', { type: 'button', class: 'icon-button', title: label, 'aria-label': label, onclick }, icon(name));
+}
+
+/**
+ * Makes a row of buttons, of which one is chosen.
+ * @param {string} label
+ * @param {[string, string][]} choices each with its value and its text
+ * @param {(value: string) => unknown} choose
+ */
+export function segments(label, choices, choose) {
+  const buttons = choices.map(([value, text]) => h('button', { type: 'button', value, onclick: () => choose(value) }, text));
+  const element = h('div', { class: 'segments', role: 'group', 'aria-label': label }, buttons);
+  return { element, mark: (/** @type {string} */ chosen) => buttons.forEach((each) => (each.ariaPressed = String(each.value === chosen))) };
 }
 
 /**

@@ -1,29 +1,65 @@
 // What a reader can do with a field or one of its values.
 
-import { go, state } from '../app/state.js';
-import { equals, narrowed } from '../lib/filters.js';
+import { go, onShow } from '../app/state.js';
+import { ask, Latest, messageOf } from '../lib/api.js';
+import { equals, fitsInQuery } from '../lib/filters.js';
 import { brief } from '../lib/text.js';
-import { iconButton } from '../lib/widgets.js';
+import { iconButton, toast } from '../lib/widgets.js';
 import { columns, toggleColumn } from './columns.js';
 
+const narrowing = new Latest();
+
+/** @param {string} text */
+function mention(text) {
+  const box = toast(text);
+  setTimeout(() => box.remove(), 6000);
+}
+
 /**
+ * Like equals, and tells the reader if the term has only the value's start.
  * @param {string} name
  * @param {string} value
- * @param {boolean} [exclude]
+ * @param {string} [quoted]
  */
-export function filterBy(name, value, exclude = false) {
-  go({ q: narrowed(state.q, (exclude ? '-' : '') + equals(name, value)) });
+export function termFor(name, value, quoted) {
+  if (!fitsInQuery(value, quoted)) mention('This value is too long for a query, so the filter has only its start.');
+  return equals(name, value, quoted);
+}
+
+/**
+ * The gateway adds the terms, since only its parser knows where the query needs parentheses.
+ * Text that has been typed, and not yet searched for, is kept.
+ * @param {string} terms
+ * @param {Partial<import('../app/state.js').State>} [changes] to make with that
+ */
+export async function narrow(terms, changes = {}) {
+  const [signal, q] = [narrowing.next(), onShow.query()];
+  try {
+    const { query } = await ask('parse', { q, and: terms }, signal);
+    if (onShow.query() === q) go({ q: query, ...changes });
+  } catch (error) {
+    if (!signal.aborted) mention(messageOf(error));
+  }
 }
 
 /**
  * @param {string} name
  * @param {string} value
+ * @param {string} [quoted]
+ * @param {boolean} [exclude]
  */
-export function filterButtons(name, value) {
+export const filterBy = (name, value, quoted, exclude = false) => narrow((exclude ? '-' : '') + termFor(name, value, quoted));
+
+/**
+ * @param {string} name
+ * @param {string} value
+ * @param {string} [quoted]
+ */
+export function filterButtons(name, value, quoted) {
   const term = `${brief(name, 40)} ${brief(value, 40)}`;
   return [
-    iconButton('plus', `Only ${term}`, () => filterBy(name, value)),
-    iconButton('minus', `Exclude ${term}`, () => filterBy(name, value, true)),
+    iconButton('plus', `Only ${term}`, () => filterBy(name, value, quoted)),
+    iconButton('minus', `Exclude ${term}`, () => filterBy(name, value, quoted, true)),
   ];
 }
 

@@ -16,12 +16,27 @@ import { datesFor, gridFor, renderRow } from './row.js';
 
 const firstLines = 25, moreLines = 100, maxLines = 1000;
 
+/**
+ * Puts a line in its place among others, if its own shard did not give it.
+ * @param {Line[]} lines in order
+ * @param {Line} line
+ */
+function withLine(lines, line) {
+  if (lines.some(({ id }) => id === line.id)) return lines;
+  const before = lines.filter(({ time, id }) => time < line.time || (time === line.time && id < line.id));
+  return lines.toSpliced(before.length, 0, line);
+}
+
 export class ContextDialog {
   #scopes = h('div', { class: 'segments', role: 'group', 'aria-label': 'Which lines' });
   #verdict = h('div', 'context-verdict');
   #list = h('div', { class: 'list', role: 'listbox', 'aria-label': 'Lines around', tabindex: 0 });
   #request = new Latest();
   #wanted = { before: firstLines, after: firstLines };
+  /** @type {{line: Line, row: HTMLElement}[]} */
+  #shown = [];
+  /** The index of the line that Enter opens. */
+  #active = -1;
 
   /**
    * @param {Line} anchor
@@ -37,6 +52,32 @@ export class ContextDialog {
       this.#request.cancel();
       go({ around: '' });
     });
+    this.#list.addEventListener('keydown', (event) => event.target === this.#list && this.#handleKey(event) && event.preventDefault());
+    this.#list.focus();
+  }
+
+  /** @param {KeyboardEvent} event */
+  #handleKey({ key, ctrlKey, metaKey, altKey }) {
+    if (this.#shown.length === 0 || ctrlKey || metaKey || altKey) return false;
+    if (key === 'Enter') this.onSelect(this.#shown[this.#active].line);
+    else if (key === 'ArrowDown' || key === 'j') this.#activate(this.#active + 1)?.scrollIntoView({ block: 'nearest' });
+    else if (key === 'ArrowUp' || key === 'k') this.#activate(this.#active - 1)?.scrollIntoView({ block: 'nearest' });
+    else return false;
+    return true;
+  }
+
+  /**
+   * @param {number} index
+   * @returns {HTMLElement | undefined} its row, if there is one
+   */
+  #activate(index) {
+    const row = this.#shown[index]?.row;
+    if (!row) return undefined;
+    this.#shown[this.#active]?.row.removeAttribute('id');
+    this.#active = index;
+    row.id = 'active-line';
+    this.#list.setAttribute('aria-activedescendant', row.id);
+    return row;
   }
 
   /** Follows the scope in the URL. */
@@ -46,6 +87,8 @@ export class ContextDialog {
       h('button', { type: 'button', 'data-key': name, 'aria-pressed': name === state.around, onclick: () => go({ around: name }) },
         name === '*' ? 'All lines' : [h('span', 'muted', `${name} `), brief(fields[name], 24)]))));
     this.#wanted = { before: firstLines, after: firstLines };
+    this.#shown = [];
+    fill(this.#list); // the last scope's lines must not stand under this one's label
     this.#load();
   }
 
@@ -53,14 +96,14 @@ export class ContextDialog {
   async #load(grown) {
     const { anchor } = this;
     const signal = this.#request.next();
-    const q = state.around in anchor.fields ? equals(state.around, anchor.fields[state.around]) : '*';
+    const q = state.around in anchor.fields ? equals(state.around, anchor.fields[state.around], anchor.quoted?.[state.around]) : '*';
     fill(this.#verdict, h('span', 'verdict', h('span', 'spinner'), 'Searching'));
     try {
       const { lines, summary } = await collect('context', { id: anchor.id, time: anchor.time, q, ...this.#wanted, timeout: '5s' }, signal);
       const whole = summary.status === 'complete';
       fill(this.#verdict, verdictOf(summary), !whole && button('Retry', () => this.#load(grown)),
         summary.status === 'partial' && missingList(summary.missing));
-      this.#show(lines, whole, grown);
+      this.#show(withLine(lines, anchor), whole, grown);
     } catch (error) {
       if (!signal.aborted) fill(this.#verdict, h('span', 'problem-text', messageOf(error)), button('Retry', () => this.#load(grown)));
     }
@@ -84,7 +127,13 @@ export class ContextDialog {
     const { scrollTop, scrollHeight } = list;
     styled(list, { '--grid': gridFor(columns, lines) });
     list.dataset.dates = datesFor(lines);
-    fill(list, this.#edge('before', whole && at < this.#wanted.before), rows, this.#edge('after', whole && lines.length - 1 - at < this.#wanted.after));
+    const activeID = (this.#shown[this.#active]?.line ?? this.anchor).id;
+    this.#shown = lines.map((line, i) => ({ line, row: rows[i] }));
+    this.#activate(Math.max(lines.findIndex((line) => line.id === activeID), 0));
+    const hadFocus = list.contains(document.activeElement);
+    keepingFocus(list, () => fill(list,
+      this.#edge('before', whole && at < this.#wanted.before), rows, this.#edge('after', whole && lines.length - 1 - at < this.#wanted.after)));
+    if (hadFocus && !list.contains(document.activeElement)) list.focus({ preventScroll: true }); // The button has gone.
     if (grown) list.scrollTop = scrollTop + (grown === 'before' ? list.scrollHeight - scrollHeight : 0);
     else rows[at]?.scrollIntoView({ block: 'center' });
   }
@@ -100,6 +149,6 @@ export class ContextDialog {
       this.#load(side);
     };
     return h('div', 'list-footer', exhausted ? `No ${word} lines within an hour`
-      : this.#wanted[side] === maxLines ? `For ${word} lines, use a search` : button(`Show ${word} lines`, more));
+      : this.#wanted[side] === maxLines ? `For ${word} lines, use a search` : button(`Show ${word} lines`, more, { key: side }));
   }
 }

@@ -3,13 +3,12 @@
 import { go, link, state } from '../app/state.js';
 import { collect, Latest, messageOf } from '../lib/api.js';
 import { fill, h, keepingFocus } from '../lib/dom.js';
-import { equals } from '../lib/filters.js';
 import { bytes } from '../lib/format.js';
 import { levelKind } from '../lib/levels.js';
 import { brief, Highlighter, indentJSON, safeJSON, visible } from '../lib/text.js';
 import { between, exactStamp, minute } from '../lib/time.js';
 import { button, copy, iconButton } from '../lib/widgets.js';
-import { columnButton, filterButtons } from './actions.js';
+import { columnButton, filterButtons, termFor } from './actions.js';
 import { linkIDs } from './ids.js';
 import { lineRef, parseLineRef } from './row.js';
 
@@ -29,12 +28,12 @@ export const scopeFields = ['host', 'service'];
 export const traceFields = (line) => Object.keys(line.fields).filter((name) => /^(trace|request)[._]?id$/i.test(name)).sort().reverse();
 
 /**
- * Lists every line with this value, in the order that things happened. The panel closes, so that they can be read whole.
+ * Lists every line with this line's value of a field, in the order that things happened. The panel closes, so that they can be read whole.
+ * @param {Line} line
  * @param {string} name
- * @param {string} value
  * @param {Partial<Range>} [range]
  */
-const follow = (name, value, range) => go({ q: equals(name, value), first: 'oldest', live: '', line: '', ...range });
+const follow = (line, name, range) => go({ q: termFor(name, line.fields[name], line.quoted?.[name]), first: 'oldest', live: '', line: '', ...range });
 
 /**
  * A range that a line's whole trace should fit in, which a zoomed one may not.
@@ -105,24 +104,25 @@ export class Detail {
       h('div', 'detail-body',
         h('div', 'inline wrap',
           button('Lines around', () => this.lookAround(), { icon: 'around', title: 'Lines around this one (c)' }),
-          trace && button('Whole trace', () => follow(trace, line.fields[trace], traceRange(line)), { icon: 'search', title: 'Its lines from 15 minutes either side' }),
+          trace && button('Whole trace', () => follow(line, trace, traceRange(line)), { icon: 'search', title: 'Its lines from 15 minutes either side' }),
           iconButton('link', 'Copy a link to this line', () => copy(link({ ...this.searchedRange(), live: '' }), 'a link to this line')),
           iconButton('copy', 'Copy the line as JSON', () => copy(safeJSON(line), 'the line'))),
         this.#text('message', line.message, 'full-message'),
-        h('dl', 'field-table', Object.keys(line.fields).sort().map((name) => this.#field(name, line.fields[name]))),
+        h('dl', 'field-table', Object.keys(line.fields).sort().map((name) => this.#field(line, name))),
         h('p', 'muted identity', `shard ${line.shard} · ${line.id}`))));
   }
 
   /**
+   * @param {Line} line
    * @param {string} name
-   * @param {string} value
    */
-  #field(name, value) {
+  #field(line, name) {
+    const value = line.fields[name];
     return h('div', value.includes('\n') || value.length > 120 ? 'long' : value.length > 28 ? 'own-row' : '',
       h('dt', {}, brief(name)),
       h('dd', {}, this.#text(name, value, 'value')),
-      h('dd', 'tools', filterButtons(name, value), name === 'level' ? h('span', 'icon-button') : columnButton(name),
-        iconButton('search', `Every line with this ${brief(name, 40)}, oldest first`, () => follow(name, value))));
+      h('dd', 'tools', filterButtons(name, value, line.quoted?.[name]), name === 'level' ? h('span', 'icon-button') : columnButton(name),
+        iconButton('search', `Every line with this ${brief(name, 40)}, oldest first`, () => follow(line, name))));
   }
 
   /**
@@ -141,7 +141,15 @@ export class Detail {
         rest && h('span', { class: 'frames', tabindex: 0 }, this.highlighter.mark(field, visible(rest))));
     };
     show(text.slice(0, eagerLength));
-    if (text.length > eagerLength) element.append('\n', button(`Show all (${bytes(text.length)})`, () => show(text)));
+    if (text.length <= eagerLength) return element;
+    const matchesLater = this.highlighter.spans(field, text).some(([, end]) => end > eagerLength);
+    const showAll = () => {
+      const marksBefore = element.querySelectorAll('mark').length;
+      show(text);
+      element.querySelectorAll('mark')[marksBefore]?.scrollIntoView({ block: 'center' });
+    };
+    element.append('\n', button(`Show all (${bytes(text.length)})`, showAll));
+    if (matchesLater) element.prepend(button('Show the match further down', showAll), '\n');
     return element;
   }
 }

@@ -4,7 +4,7 @@ import { fill, h, styled } from '../lib/dom.js';
 import { brief, Highlighter } from '../lib/text.js';
 import { iconButton } from '../lib/widgets.js';
 import { columns, guessColumns, toggleColumn } from './columns.js';
-import { datesFor, gridFor, renderRow } from './row.js';
+import { datesFor, gridFor, lineRef, parseLineRef, renderRow } from './row.js';
 
 /** @import {Line} from '../lib/types.js' */
 
@@ -13,22 +13,30 @@ const overscan = 12;
 /** How near its end, in rows, the list asks for more. */
 const nearEndRows = 100;
 const sampleLines = 200;
+/** How many lines the list loads, at most, on its way to a line that it seeks. */
+const maxSeekLines = 10_000;
 
 export class LineList {
   /** @type {Line[]} */
   lines = [];
   highlighter = new Highlighter();
   footer = h('div', 'list-footer');
+  /** How many lines were added above those in view, since the top was last in sight. */
+  unseen = 0;
 
   #head = h('div', 'row head');
   #rows = h('div', { class: 'rows', role: 'listbox', 'aria-label': 'Lines' });
   /** @type {Map<Line, HTMLElement>} */
   #built = new Map();
   #selected = '';
+  /** Where the list stands only because a line is open, the reader having been at the top. @type {number | null} */
+  #heldAt = null;
+  /** The line to scroll to once it has loaded, as time_id. */
+  #sought = '';
   #layout = '';
   #frame = 0;
 
-  /** @param {{onSelect: (line: Line) => void, onNearEnd: () => void}} handlers */
+  /** @param {{onSelect: (line: Line) => void, onNearEnd: () => void, onTopChange: () => void}} handlers */
   constructor(handlers) {
     this.handlers = handlers;
     this.element = h('div', { class: 'list', tabindex: 0, onscroll: () => this.#draw() }, this.#head, this.#rows, this.footer);
@@ -41,6 +49,8 @@ export class LineList {
 
   clear() {
     this.lines = [];
+    this.unseen = 0;
+    this.#heldAt = null;
     this.element.scrollTop = 0;
     this.drawSoon();
   }
@@ -64,6 +74,8 @@ export class LineList {
     if (anchored) {
       this.#resize();
       this.element.scrollTop = top + lines.length * this.#rowHeight;
+      this.#heldAt = top === 0 || top === this.#heldAt ? this.element.scrollTop : null;
+      if (this.element.scrollTop > 0) this.unseen += lines.length;
     }
     this.drawSoon();
   }
@@ -71,7 +83,39 @@ export class LineList {
   /** @param {string} id empty for none */
   select(id) {
     this.#selected = id;
+    if (id === '' && this.element.scrollTop === this.#heldAt) this.showTop();
     this.drawSoon();
+  }
+
+  /** The first line in sight, as time_id, or '' at the top. */
+  get place() {
+    const line = this.element.scrollTop > 0 && this.lines[Math.round(this.element.scrollTop / this.#rowHeight)];
+    return line ? lineRef(line) : '';
+  }
+
+  /**
+   * Scrolls to a line of the answer that is coming, and loads pages until it is there.
+   * @param {string} ref empty for none
+   */
+  seek(ref) {
+    this.#sought = ref;
+  }
+
+  #approachSought() {
+    if (this.#sought === '' || this.element.matches('.stale') || this.lines.length === 0) return;
+    const { id, time } = parseLineRef(this.#sought);
+    const index = this.lines.findIndex((line) => line.id === id);
+    const [first, last] = [this.lines[0].time, this.lines[this.lines.length - 1].time];
+    const furtherOn = first < last ? time >= last : time <= last;
+    const readerMoved = this.element.scrollTop > 0;
+    if (index < 0 && furtherOn && !readerMoved && this.lines.length < maxSeekLines) return this.handlers.onNearEnd();
+    if (index >= 0 && !readerMoved) this.element.scrollTop = index * this.#rowHeight;
+    this.#sought = '';
+  }
+
+  showTop() {
+    this.#heldAt = null;
+    this.element.scrollTop = 0;
   }
 
   /**
@@ -124,8 +168,13 @@ export class LineList {
   #draw() {
     this.#layOut();
     this.#resize();
+    this.#approachSought();
     const height = this.#rowHeight;
     const { scrollTop, clientHeight } = this.element;
+    if (scrollTop === 0 && this.unseen > 0) {
+      this.unseen = 0;
+      this.handlers.onTopChange();
+    }
     const first = Math.max(Math.floor(scrollTop / height) - overscan, 0);
     const inView = this.lines.slice(first, Math.ceil((scrollTop + clientHeight) / height) + overscan);
 

@@ -11,6 +11,9 @@ import { stamp } from '../lib/time.js';
 // More than fits across a screen. The detail panel shows the rest.
 const messageLength = 400, valueLength = 80, maxFields = 12;
 
+/** The message keeps 72 characters, and the columns give way, unless the list is too narrow to leave them 50. */
+const messageWidth = 'max(40%, min(72ch, 100% - 50ch))';
+
 /**
  * @param {Line} line
  * @param {string[]} columns
@@ -51,7 +54,7 @@ function otherFields(line, columns, highlighter) {
  */
 export function gridFor(columns, sample) {
   const widths = columns.map((name) => Math.min(Math.max(name.length + 3, ...sample.map((line) => line.fields[name]?.length ?? 0)), 34));
-  return `var(--time-width) 5.5ch ${widths.map((width) => `minmax(6ch, ${width + 0.5}ch)`).join(' ')} minmax(40%, 1fr)`;
+  return `var(--time-width) 5.5ch ${widths.map((width) => `minmax(6ch, ${width + 0.5}ch)`).join(' ')} minmax(${messageWidth}, 1fr)`;
 }
 
 /**

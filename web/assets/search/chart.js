@@ -22,6 +22,27 @@ export const niceStep = (ms) => steps.find((step) => step >= ms) ?? (Math.ceil(m
 const margin = { left: 40, right: 4, top: 6, bottom: 20 };
 const tickSpacing = 110, dragThreshold = 5;
 
+/**
+ * The labels of an axis of time.
+ * @param {number} start
+ * @param {number} end
+ * @param {number} left
+ * @param {number} width
+ * @param {number} y
+ */
+export function timeTicks(start, end, left, width, y) {
+  const span = end - start;
+  const every = niceStep(span / (width / tickSpacing));
+  const offset = zoneOffset(start);
+  const [from, to] = every >= day ? [span > 300 * day ? 0 : 5, 10] : [span > day ? 5 : 11, every >= minute ? 16 : every >= second ? 19 : 23];
+  const ticks = [];
+  for (let time = Math.ceil((start + offset) / every) * every - offset; time < end; time += every) {
+    const x = left + ((time - start) / span) * width;
+    if (x < left + width - 24) ticks.push(svg('text', { x, y, 'text-anchor': 'middle' }, stamp(time).slice(from, to)));
+  }
+  return ticks;
+}
+
 export class Chart {
   #plot = svg('svg', { 'aria-hidden': true });
   #band = h('div', { class: 'band', hidden: true });
@@ -107,21 +128,7 @@ export class Chart {
           return count > 0 && svg('rect', { class: `level-${levelKinds[kind]}`, x, y, width, height });
         });
       }),
-      this.#ticks(floor + 15));
-  }
-
-  /** @param {number} y */
-  #ticks(y) {
-    const span = this.#end - this.#start;
-    const every = niceStep(span / (this.#width / tickSpacing));
-    const offset = zoneOffset(this.#start);
-    const [from, to] = every >= day ? [span > 300 * day ? 0 : 5, 10] : [span > day ? 5 : 11, every >= minute ? 16 : every >= second ? 19 : 23];
-    const ticks = [];
-    for (let time = Math.ceil((this.#start + offset) / every) * every - offset; time < this.#end; time += every) {
-      const x = this.#x(time);
-      if (x < margin.left + this.#width - 24) ticks.push(svg('text', { x, y, 'text-anchor': 'middle' }, stamp(time).slice(from, to)));
-    }
-    return ticks;
+      timeTicks(this.#start, this.#end, margin.left, this.#width, floor + 15));
   }
 
   /**

@@ -15,20 +15,23 @@ const maxTimelines = 30;
  */
 const longest = (trace) => trace.attempts.reduce((most, attempt) => Math.max(most, attempt.end_ms - attempt.start_ms), 0);
 
-/** @param {Summary} summary */
-export function showFanout(summary) {
+/**
+ * @param {Summary} summary
+ * @param {number} page which page of lines it ends, from 1
+ */
+export function showFanout(summary, page) {
   const { stats, missing } = summary;
   const traces = stats.shards ?? [];
-  const absent = new Set(missing.map((m) => m.shard)), hedged = new Set(stats.hedged), slow = new Set(stats.slow);
+  const absent = new Set(missing.filter((m) => !m.doubt).map((m) => m.shard)), hedged = new Set(stats.hedged), slow = new Set(stats.slow);
   const kindOf = (/** @type {number} */ shard) => (absent.has(shard) ? 'missing' : hedged.has(shard) ? 'hedged' : slow.has(shard) ? 'slow' : 'prompt');
-  const shards = [...summary.answered, ...absent].sort((a, b) => a - b);
+  const shards = [...summary.answered, ...missing.map((m) => m.shard)].sort((a, b) => a - b);
   const times = new Map(traces.map((trace) => [trace.shard, `, ${elapsed(longest(trace))}`]));
   const eventful = (/** @type {ShardTrace} */ trace) => Number(kindOf(trace.shard) !== 'prompt');
   const shown = traces.toSorted((a, b) => eventful(b) - eventful(a) || longest(b) - longest(a)).slice(0, maxTimelines);
   const span = Math.max(...shown.flatMap((trace) => [trace.elapsed_ms, ...trace.attempts.map((attempt) => attempt.end_ms)]), 0.1);
 
   dialog('Fan-out', 'fanout stack-body',
-    h('div', {}, verdictOf(summary), missing.length > 0 && missingList(missing, Infinity)),
+    h('div', {}, verdictOf(summary), h('span', 'muted', ` for page ${grouped(page)} of the lines`), missing.length > 0 && missingList(missing, Infinity)),
     h('div', 'tiles', [
       ['Requests to shards', grouped(stats.shard_requests)], ['Hedges', grouped(stats.hedges)], ['Failovers', grouped(stats.failovers)],
       ['Lines moved', grouped(stats.lines_from_shards)], ['Bytes moved', bytes(stats.bytes_from_shards)],

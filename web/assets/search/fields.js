@@ -6,15 +6,16 @@ import { fill, h, keepingFocus, styled } from '../lib/dom.js';
 import { compact, counted } from '../lib/format.js';
 import { recall, remember } from '../lib/stored.js';
 import { brief } from '../lib/text.js';
-import { rangeParams } from '../lib/time.js';
 import { button, icon, iconButton } from '../lib/widgets.js';
 import { columnButton, filterBy, filterButtons } from '../lines/actions.js';
 import { countTimeout } from './histogram.js';
 import { caveat } from './verdict.js';
 
+/** @import {Range} from '../lib/time.js' */
 /** @import {Fields} from '../lib/types.js' */
 
 const fewValues = 5, manyValues = 50, maxNames = 200;
+const maxOverviewNames = 1000, maxOverviewFields = 8;
 const leading = ['service', 'host', 'level'];
 
 /**
@@ -34,6 +35,8 @@ export class FieldsPanel {
   #open = new Set(recall('open-fields', ['service', 'host']));
   #expanded = new Set();
   #shardsMissing = false;
+  /** @type {Range} */
+  #range = { from: state.from, to: state.to };
   /** By field, its values or why there are none. @type {Map<string, Fields | string>} */
   #values = new Map();
   #request = new Latest();
@@ -58,14 +61,52 @@ export class FieldsPanel {
     this.element.classList.add('stale');
   }
 
-  async load() {
+  /**
+   * Counts again, and shows the old counts meanwhile.
+   * @param {Range} range
+   */
+  async refresh(range) {
     const signal = this.#signal;
+    const shown = [...this.#values].flatMap(([name, reply]) => (this.#open.has(name) && !(typeof reply === 'object' && isScattered(reply)) ? name : []));
+    for (const name of this.#values.keys()) if (!this.#open.has(name)) this.#values.delete(name);
+    await this.load(range);
+    for (const name of shown) if (this.element.offsetWidth > 0 && !signal.aborted) await this.#loadField(name);
+  }
+
+  /** What the panel wants of an overview. Values are counted only if they can be seen. */
+  wanted() {
+    const field = this.element.offsetWidth > 0 ? [...this.#open].filter((name) => name !== '' && name !== 'time').slice(0, maxOverviewFields) : [];
+    return { names: maxOverviewNames, field, values: manyValues };
+  }
+
+  /**
+   * Takes names or values from an overview. What it does not get, load asks for.
+   * @param {Fields} fields
+   * @param {Range} range
+   */
+  take(fields, range) {
+    this.#range = range;
+    if (fields.field) this.#values.set(fields.field, fields);
+    else this.#takeNames(fields);
+  }
+
+  /** @param {Fields} fields */
+  #takeNames({ names = [], truncated, summary }) {
+    this.#shardsMissing = summary.status === 'partial';
+    this.names = [...leading.filter((name) => names.includes(name)), ...names.filter((name) => !leading.includes(name))];
+    fill(this.#note, caveat(summary) || (truncated ? 'There are more fields than can be listed.' : names.length === 0 && 'No fields in this time range.'));
+  }
+
+  /**
+   * @param {Range} range
+   * @param {boolean} [hasNames] they came in an overview
+   */
+  async load(range, hasNames = false) {
+    const signal = this.#signal;
+    this.#range = range;
     try {
-      /** @type {Fields} */
-      const { names = [], truncated, summary } = await ask('fields', rangeParams(state), signal);
-      this.#shardsMissing = summary.status === 'partial';
-      this.names = [...leading.filter((name) => names.includes(name)), ...names.filter((name) => !leading.includes(name))];
-      fill(this.#note, caveat(summary) || (truncated ? 'There are more fields than can be listed.' : names.length === 0 && 'No fields in this time range.'));
+      // Names do not depend on the query, so they are not cut at its newest line.
+      if (!hasNames) this.#takeNames(await ask('fields', { from: range.from, to: state.to && range.to }, signal));
     } catch (error) {
       if (signal.aborted) return;
       fill(this.#note, messageOf(error));
@@ -94,7 +135,7 @@ export class FieldsPanel {
   /** @param {string} field */
   async #loadField(field) {
     const signal = this.#signal;
-    const params = { field, q: state.q.trim() || '*', ...rangeParams(state), limit: manyValues, timeout: countTimeout(this.#shardsMissing) };
+    const params = { field, q: state.q.trim() || '*', ...this.#range, limit: manyValues, timeout: countTimeout(this.#shardsMissing) };
     const reply = await ask('fields', params, signal).catch(messageOf);
     if (signal.aborted) return;
     this.#values.set(field, reply);
@@ -129,7 +170,8 @@ export class FieldsPanel {
   #topValues(name) {
     const reply = this.#values.get(name);
     if (typeof reply !== 'object') return h('p', 'muted', reply ?? 'Counting…');
-    const { values = [], total = 0, truncated, summary } = reply;
+    const { values = [], total = 0, truncated, unlisted_at_most: unlisted = 0, summary } = reply;
+    const extent = unlisted > (values.at(-1)?.count ?? 0) ? `Others may have up to ${compact(unlisted)} each.` : `Only the commonest ${values.length}.`;
     const shown = this.#expanded.has(name) ? values : values.slice(0, fewValues);
     const expand = () => {
       this.#expanded.add(name);
@@ -137,10 +179,10 @@ export class FieldsPanel {
     };
     const warning = caveat(summary);
     return h('div', 'values',
-      shown.map(({ value, count }) => styled(h('div', 'top-value',
-        h('button', { type: 'button', title: `${brief(value)}: ${counted(count, 'line')}`, onclick: () => filterBy(name, value) }, brief(value) || '""'),
-        h('span', 'count', compact(count)), h('span', 'tools', filterButtons(name, value))), { '--share': `${(100 * count) / total}%` })),
-      shown.length < values.length ? button('More values', expand, { class: 'quiet small' }) : truncated && h('p', 'muted', `Only the commonest ${values.length}.`),
+      shown.map(({ value, quoted, count }) => styled(h('div', 'top-value',
+        h('button', { type: 'button', title: `${brief(value)}: ${counted(count, 'line')}`, onclick: () => filterBy(name, value, quoted) }, brief(value) || '""'),
+        h('span', 'count', compact(count)), h('span', 'tools', filterButtons(name, value, quoted))), { '--share': `${(100 * count) / total}%` })),
+      shown.length < values.length ? button('More values', expand, { class: 'quiet small' }) : truncated && h('p', 'muted', extent),
       warning ? h('p', 'caveat', warning) : values.length === 0 && h('p', 'muted', 'No matching line has it.'));
   }
 }

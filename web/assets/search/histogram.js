@@ -6,13 +6,14 @@ import { fill, h } from '../lib/dom.js';
 import { counted, grouped } from '../lib/format.js';
 import { levelKind, levelKinds } from '../lib/levels.js';
 import { brief } from '../lib/text.js';
-import { between, rangeParams, resolve } from '../lib/time.js';
+import { between, resolve } from '../lib/time.js';
 import { button } from '../lib/widgets.js';
 import { filterBy } from '../lines/actions.js';
 import { Chart, niceStep } from './chart.js';
 import { pageTimeout } from './results.js';
 import { caveat } from './verdict.js';
 
+/** @import {Range} from '../lib/time.js' */
 /** @import {Count} from '../lib/types.js' */
 
 const barWidth = 14, maxLegend = 7;
@@ -31,6 +32,8 @@ export class Histogram {
   #legend = h('div', 'legend', h('span', 'muted', 'Counting…'));
   #request = new Latest();
   #patient = false;
+  /** @type {Range} */
+  #range = { from: state.from, to: state.to };
 
   /** @param {() => void} onChange */
   constructor(onChange) {
@@ -38,38 +41,70 @@ export class Histogram {
     this.element = h('section', { class: 'histogram', 'aria-label': 'Matching lines over time' }, this.#legend, this.chart.element);
   }
 
-  /** Stops a count from waiting out its long deadline for shards that are known to be missing. */
-  hurry() {
-    if (this.#patient && this.element.matches('.stale')) this.load({ shardsMissing: true });
+  /** Dims the last search's chart until the next is counted. */
+  reset() {
+    this.#request.cancel();
+    this.total = null;
+    this.#patient = false;
+    this.element.classList.add('stale');
   }
 
-  /** @param {{quietly?: boolean, shardsMissing?: boolean}} [options] quietly keeps the last chart undimmed meanwhile */
-  async load({ quietly = false, shardsMissing = false } = {}) {
+  /** Stops a count from waiting out its long deadline for shards that are known to be missing. */
+  hurry() {
+    if (this.#patient && this.element.matches('.stale')) this.load(this.#range, { shardsMissing: true });
+  }
+
+  /**
+   * @param {Range} range
+   * @param {{quietly?: boolean, shardsMissing?: boolean}} [options] quietly keeps the last chart undimmed meanwhile
+   */
+  async load(range, { quietly = false, shardsMissing = false } = {}) {
     const signal = this.#request.next();
-    const { start, end } = resolve(state);
-    const step = niceStep((end - start) / (Math.min(this.element.clientWidth || innerWidth, 2000) / barWidth));
+    this.#range = range;
+    const step = this.stepFor(range);
     this.total = null;
     this.#patient = !shardsMissing;
     this.element.classList.toggle('stale', !quietly);
     try {
       const timeout = countTimeout(shardsMissing);
       /** @type {Count} */
-      const count = await ask('count', { q: state.q.trim() || '*', ...rangeParams(state), step: `${step}ms`, by: 'level', timeout }, signal);
+      const count = await ask('count', { q: state.q.trim() || '*', ...range, step: `${step}ms`, by: 'level', timeout }, signal);
       if (count.summary.status === 'busy') throw new Error('The cluster is busy.');
-      if (count.summary.status === 'complete') this.total = count.total;
-      this.chart.show(count, step);
-      this.#showLegend(count);
+      this.show(count, step, range);
     } catch (error) {
       if (signal.aborted) return;
       this.chart.show(null, step);
       fill(this.#legend, h('span', 'muted', `No chart: ${messageOf(error)}`), this.#retry());
+      this.element.classList.remove('stale');
+      this.onChange();
     }
+  }
+
+  /**
+   * In milliseconds.
+   * @param {Range} range
+   */
+  stepFor(range) {
+    const { start, end } = resolve(range);
+    return niceStep((end - start) / (Math.min(this.element.clientWidth || innerWidth, 2000) / barWidth));
+  }
+
+  /**
+   * @param {Count} count
+   * @param {number} step
+   * @param {Range} range what to count again
+   */
+  show(count, step, range) {
+    this.#range = range;
+    if (count.summary.status === 'complete') this.total = count.total;
+    this.chart.show(count, step);
+    this.#showLegend(count);
     this.element.classList.remove('stale');
     this.onChange();
   }
 
   #retry() {
-    return button('Count again', () => this.load(), { class: 'small' });
+    return button('Count again', () => this.load(this.#range), { class: 'small' });
   }
 
   /** @param {Count} count */
@@ -84,8 +119,14 @@ export class Histogram {
       [...levels].sort((a, b) => b[1] - a[1]).slice(0, maxLegend).sort((a, b) => rank(a[0]) - rank(b[0])).map(([level, n]) =>
         h('button', {
           type: 'button', class: `level-${levelKind(level)}`, disabled: level === undefined, title: level && `Only level ${brief(level, 20)}`,
-          onclick: () => level !== undefined && filterBy('level', level),
+          onclick: () => level !== undefined && filterBy('level', level, buckets.find(({ value }) => value === level)?.quoted),
         }, h('span', 'swatch'), brief(level ?? 'no level', 20), h('span', 'muted', grouped(n)))),
-      warning ? [h('span', 'caveat', warning), this.#retry()] : total > 0 && h('span', 'hint', 'Drag to zoom'));
+      warning ? [h('span', 'caveat', warning), this.#retry()] : total > 0 && this.#offer());
+  }
+
+  /** A range with a fixed end was most likely dragged over something odd. */
+  #offer() {
+    if (state.to === '' || state.live) return h('span', 'hint', 'Drag over a spike to zoom, and see what is different');
+    return button('What is different here?', () => go({ show: 'changes', line: '' }), { class: 'small primary different', title: 'Compare with the time just before (d)' });
   }
 }

@@ -21,7 +21,7 @@ export class QueryBox {
   /** Lies behind the input with the same text, to underline a mistake. */
   #shadow = h('div', { class: 'shadow', 'aria-hidden': true });
   #mistake = h('p', { class: 'mistake', role: 'alert', hidden: true });
-  #menu = h('ul', { id: 'suggestions', class: 'suggestions', role: 'listbox', hidden: true });
+  #menu = h('ul', { id: 'suggestions', class: 'suggestions', role: 'listbox', tabindex: -1, hidden: true });
   /** @type {Suggestion[]} */
   #suggestions = [];
   #active = -1;
@@ -40,6 +40,7 @@ export class QueryBox {
       this.#suggest();
     });
     this.input.addEventListener('click', () => this.input.value === '' && this.#suggest());
+    this.#menu.addEventListener('mousedown', (event) => event.preventDefault()); // keeps the focus in the input
     this.input.addEventListener('blur', () => this.close());
     this.input.addEventListener('scroll', () => (this.#shadow.scrollLeft = this.input.scrollLeft));
     this.input.addEventListener('keydown', (event) => !event.isComposing && this.#handleKey(event) && event.preventDefault());
@@ -119,10 +120,7 @@ export class QueryBox {
     this.#menu.hidden = suggestions.length === 0;
     this.input.ariaExpanded = String(suggestions.length > 0);
     fill(this.#menu, suggestions.map((suggestion, i) => {
-      const onmousedown = (/** @type {Event} */ event) => {
-        event.preventDefault(); // keeps the focus in the input
-        this.#take(suggestion);
-      };
+      const onmousedown = () => this.#take(suggestion);
       return h('li', { id: `suggestion-${i}`, role: 'option', onmousedown }, h('span', {}, brief(suggestion.label) || '""'), h('small', {}, suggestion.note));
     }));
     this.#activate(-1);
@@ -132,6 +130,7 @@ export class QueryBox {
   #activate(index) {
     this.#active = index;
     for (const [i, item] of [...this.#menu.children].entries()) item.ariaSelected = String(i === index);
+    this.#menu.children[index]?.scrollIntoView({ block: 'nearest' });
     this.input.setAttribute('aria-activedescendant', index < 0 ? '' : `suggestion-${index}`);
   }
 
@@ -141,7 +140,7 @@ export class QueryBox {
     this.input.setSelectionRange(before.length, before.length);
     this.clearMistake();
     if (kind === 'history') this.submit();
-    else if (kind === 'field') this.#suggest();
+    else if (kind === 'field' || kind === 'stage' && /[ (]$/.test(before)) this.#suggest();
     else this.close();
   }
 }

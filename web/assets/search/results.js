@@ -1,20 +1,22 @@
 // Runs the search, page by page, into the list.
 
 import { go, state } from '../app/state.js';
-import { collect, Latest, messageOf, stream } from '../lib/api.js';
+import { collect, Latest, messageOf, trailers, untilSummary } from '../lib/api.js';
 import { h } from '../lib/dom.js';
 import { counted, grouped } from '../lib/format.js';
-import { between, rangeParams, second } from '../lib/time.js';
+import { between, rangeParams, resolve, second } from '../lib/time.js';
 import { button } from '../lib/widgets.js';
-import { badge, banner, missingList, verdictOf } from './verdict.js';
+import { badge, banner, lacksShards, missingList, verdictOf } from './verdict.js';
 
 /** @import {LineList} from '../lines/list.js' */
-/** @import {Summary} from '../lib/types.js' */
+/** @import {Summary, Trailer} from '../lib/types.js' */
 /** @import {Status} from './view.js' */
 
 /** The list stops here, well inside the height that browsers allow an element. */
 const maxLines = 250_000;
+const maxOverviewLines = 10_000;
 const longTimeout = 30;
+const widerRanges = [['24h', '24 hours'], ['7d', '7 days'], ['30d', '30 days']];
 const allTime = { from: '1970-01-01T00:00:00Z', to: '2200-01-01T00:00:00Z' };
 
 export const pageSize = () => Math.min(Math.max(Math.floor(Number(state.size)) || 500, 1), maxLines);
@@ -25,13 +27,19 @@ export const pageTimeout = () => Math.min(Math.max(Number(state.timeout) || 2, p
 export class Results {
   /** The last page's summary, which also names the shards that earlier pages missed. @type {Summary | null} */
   summary = null;
-  /** The first page's, for the fan-out view and the range that was searched. @type {Summary | null} */
+  /** The first page's, for its hints and the range that was searched. @type {Summary | null} */
   first = null;
+  /** The page whose fan-out explains the verdict: the last to miss a further shard, or the first. @type {{summary: Summary, page: number} | null} */
+  telling = null;
   /** @type {unknown} */
   error = null;
   loading = false;
+  /** What follows the first page's summary, if that was an overview. @type {AsyncGenerator<Trailer, void> | null} */
+  rest = null;
 
+  #pages = 0;
   #request = new Latest();
+  #overview = new Latest();
   /** @type {import('../lib/api.js').Params} */
   #params = {};
 
@@ -44,37 +52,46 @@ export class Results {
     this.onChange = onChange;
   }
 
-  /** Resolves when the first page has ended, however it ended. */
-  start() {
+  /**
+   * Resolves when the first page has ended, however it ended.
+   * @param {import('../lib/api.js').Params} [overview] what else to ask in the same request, unless the page is too large for that
+   */
+  start(overview) {
     const newest = state.first !== 'oldest';
     this.#params = {
       q: state.q.trim() || '*', ...rangeParams(state), timeout: `${pageTimeout()}s`,
       [newest ? 'newest' : 'oldest']: pageSize(), order: newest ? 'desc' : 'asc',
     };
-    this.summary = this.first = null;
-    return this.#load();
+    this.summary = this.first = this.telling = null;
+    this.#pages = 0;
+    return this.#load(undefined, pageSize() <= maxOverviewLines ? overview : undefined);
   }
 
   stop() {
     this.#request.cancel();
-    this.summary = this.first = this.error = null;
+    this.#overview.cancel();
+    this.summary = this.first = this.telling = this.error = this.rest = null;
     this.loading = false;
     this.list.element.classList.remove('stale');
   }
 
   /** Loads the next page when the reader nears the end, unless the last one went wrong. */
   continueIfSound() {
-    if (!this.loading && !this.error && this.summary?.status === 'complete') this.#more();
+    if (!this.loading && !this.error && this.summary && !lacksShards(this.summary)) this.#more();
   }
 
   #more() {
     if (this.summary?.next && this.list.lines.length < maxLines) this.#load(this.summary.next);
   }
 
-  /** @param {string} [cursor] */
-  async #load(cursor) {
+  /**
+   * @param {string} [cursor]
+   * @param {import('../lib/api.js').Params} [overview]
+   */
+  async #load(cursor, overview) {
     const { list } = this;
-    const signal = this.#request.next();
+    // A later page must not cancel the rest of the overview.
+    const signal = (overview ? this.#overview : this.#request).next();
     // The last answer stays, dimmed, until this one begins: nothing flashes.
     let replacing = !cursor;
     const replace = () => {
@@ -88,12 +105,17 @@ export class Results {
     this.error = null;
     this.onChange();
     try {
-      const summary = await stream('search', { ...this.#params, cursor, trace: !cursor }, signal, (lines) => {
+      const params = { ...this.#params, cursor, trace: true, ...(overview && { ...overview, order: undefined }) };
+      const records = trailers(overview ? 'overview' : 'search', params, signal, (lines) => {
         replace();
         list.append(lines);
         this.onChange();
       });
+      const summary = await untilSummary(records);
+      if (overview) this.rest = records;
       if (cursor && summary.status === 'busy') throw new Error('The cluster is too busy for the next page.');
+      this.#pages++;
+      if (!this.summary || summary.missing.length > this.summary.missing.length) this.telling = { summary, page: this.#pages };
       this.summary = summary;
       this.first ??= summary;
     } catch (error) {
@@ -125,6 +147,7 @@ export class Results {
     }
     return {
       verdict: verdictOf(summary),
+      hints: this.first?.hints,
       extent: this.#extent(summary, total),
       banner: summary.status === 'partial' ? partialBanner(summary, again) : undefined,
       footer: loading ? h('span', 'inline', h('span', 'spinner'), 'Loading more') : this.#footer(summary),
@@ -149,10 +172,11 @@ export class Results {
     if (summary.next) return button(`Load ${state.first === 'oldest' ? 'newer' : 'older'} lines`, () => this.#more());
     if (summary.status !== 'complete') return shown ? 'End of what the answering shards hold' : 'The shards that answered have no matching line.';
     if (shown > 0) return 'End of the range';
+    const wider = widerRanges.find(([from]) => resolve({ from, to: '' }).start < resolve(state).start - second);
     return h('div', 'empty',
       h('h2', {}, 'No line matches'),
       h('p', {}, 'Every shard answered, so there is none in this time range. Text matches whole words: ', h('code', {}, '*part*'), ' finds part of one.'),
-      h('div', 'inline wrap', state.from !== '24h' && button('Search the last 24 hours', () => go({ from: '24h', to: '' })),
+      h('div', 'inline wrap', wider && button(`Search the last ${wider[1]}`, () => go({ from: wider[0], to: '' })),
         state.from !== allTime.from && button('Search all time', () => this.#searchAllTime())));
   }
 
@@ -170,9 +194,11 @@ export class Results {
  * @param {Summary} summary
  * @param {() => void} again
  */
-function partialBanner({ missing }, again) {
-  return banner('caution', [h('strong', {}, 'Some lines may be missing. '), `${counted(missing.length, 'shard')} did not answer in full:`, missingList(missing)],
-    button('Retry', again),
-    pageTimeout() < longTimeout && button(`Retry, waiting ${longTimeout} s`, () => go({ timeout: String(longTimeout) })),
+function partialBanner(summary, again) {
+  const silent = lacksShards(summary);
+  const what = silent ? 'did not answer in full' : 'may have lost lines';
+  return banner('caution', [h('strong', {}, 'Some lines may be missing. '), `${counted(summary.missing.length, 'shard')} ${what}:`, missingList(summary.missing)],
+    silent && button('Retry', again),
+    silent && pageTimeout() < longTimeout && button(`Retry, waiting ${longTimeout} s`, () => go({ timeout: String(longTimeout) })),
     button('See the cluster', () => go({ view: 'cluster' })));
 }

@@ -4,28 +4,50 @@ import { state } from '../app/state.js';
 import { collect, Latest, messageOf, pause, Refusal, stream } from '../lib/api.js';
 import { h } from '../lib/dom.js';
 import { counted, grouped } from '../lib/format.js';
-import { rangeParams, stamp } from '../lib/time.js';
+import { between, rangeParams, resolve, stamp } from '../lib/time.js';
 import { button } from '../lib/widgets.js';
 import { badge, banner, missingList } from './verdict.js';
 
 /** @import {LineList} from '../lines/list.js' */
-/** @import {Checkpoint, Line, Missing} from '../lib/types.js' */
+/** @import {Checkpoint, Line, Missing, Summary} from '../lib/types.js' */
 /** @import {Status} from './view.js' */
 
 const maxLines = 100_000, backlogLines = 100;
 /** Checkpoints come every second, so this much silence means a dead connection. */
 const patienceMS = 6000;
 const retryMS = 1000;
+/** A hidden tab that shares connections reads for so long, and then rests. */
+const turnMS = 1000, restMS = 9000;
+
+/** Over plain HTTP a browser has six connections to the gateway for all its tabs, so a hidden tab must not keep one. */
+const sharesConnections = () => document.hidden && location.protocol === 'http:';
+
+/**
+ * Waits until the rest is over, or the tab is in sight again.
+ * @param {AbortSignal} signal
+ */
+function rest(signal) {
+  const shown = new AbortController();
+  const over = AbortSignal.any([signal, shown.signal]);
+  document.addEventListener('visibilitychange', () => shown.abort(), { signal: over });
+  return pause(restMS, over).finally(() => shown.abort());
+}
 
 export class Tail {
   paused = false;
   /** A refusal that reconnecting cannot mend. @type {unknown} */
   error = null;
 
+  /** The range that the tail had reached when it last heard from the gateway. */
+  range = { from: state.from, to: '' };
+
   #following = new Latest();
   #q = '';
   #cursor = '';
   #seeded = false;
+  /** @type {Summary | null} */
+  #backlogSummary = null;
+  #onSeeded = () => {};
   /** The backlog's IDs, which the tail may bring again. */
   #backlog = new Set();
   /** Why it is reconnecting. */
@@ -50,7 +72,15 @@ export class Tail {
     return this.#missing.length > 0;
   }
 
+  /** Whether the list may lack some of the range's newest lines. */
+  get incomplete() {
+    return !this.#seeded || this.shardsMissing || this.#gaps.size > 0 || this.#backlogSummary?.status !== 'complete';
+  }
+
+  /** @returns {Promise<void>} resolves once the backlog is shown, or cannot be */
   start() {
+    this.#advance();
+    this.#backlogSummary = null;
     this.#q = state.q.trim() || '*';
     this.#cursor = '';
     this.#seeded = false;
@@ -60,6 +90,12 @@ export class Tail {
     this.#gaps.clear();
     this.list.clear();
     this.#follow();
+    return new Promise((resolve) => (this.#onSeeded = resolve));
+  }
+
+  #advance() {
+    const { start, end } = resolve({ from: state.from, to: '' });
+    this.range = Number.isNaN(start) ? { from: state.from, to: '' } : between(start, end);
   }
 
   stop() {
@@ -85,8 +121,10 @@ export class Tail {
         // The backlog is read once the tail has begun, so that no line falls between the two.
         if (this.#cursor && !this.#seeded) await this.#seed(signal);
         await this.#connect(signal);
+        if (this.#seeded && sharesConnections()) await rest(signal);
       } catch (error) {
         if (signal.aborted) return;
+        this.#onSeeded();
         if (error instanceof Refusal && error.status < 500 && error.status !== 429) {
           this.error = error;
           return this.onChange();
@@ -101,12 +139,15 @@ export class Tail {
   /** @param {AbortSignal} signal */
   async #seed(signal) {
     const { lines, summary } = await collect('search', { q: this.#q, ...rangeParams(state), newest: backlogLines, order: 'desc' }, signal);
-    // A backlog with holes would pass for a quiet spell, so only a whole one is shown.
+    if (summary.status === 'busy') throw new Error('The cluster is busy.');
     const shown = new Set(this.list.lines.map((line) => line.id));
-    const backlog = summary.status === 'complete' ? lines.filter((line) => !shown.has(line.id)) : [];
+    const backlog = lines.filter((line) => !shown.has(line.id));
+    this.#backlogSummary = summary;
     this.#backlog = new Set(backlog.map((line) => line.id));
     this.list.append(backlog);
     this.#seeded = true;
+    this.#advance();
+    this.#onSeeded();
     this.onChange();
   }
 
@@ -118,6 +159,8 @@ export class Tail {
     const connection = new AbortController();
     const giveUp = () => connection.abort(new Error('The gateway is silent.'));
     let watchdog = setTimeout(giveUp, patienceMS);
+    const opened = Date.now();
+    let yielded = false;
     /** @type {Line[][]} */
     const round = [];
     const onLines = (/** @type {Line[]} */ lines) => {
@@ -127,14 +170,15 @@ export class Tail {
     };
     const onCheckpoint = (/** @type {Checkpoint} */ checkpoint) => {
       this.#commit(round.splice(0).flat(), checkpoint);
-      if (!this.#seeded) connection.abort();
+      yielded = sharesConnections() && Date.now() - opened >= turnMS;
+      if (!this.#seeded || yielded) connection.abort();
     };
     try {
       const params = { q: this.#q, cursor: this.#cursor, timeout: '10m' };
       const summary = await stream('tail', params, AbortSignal.any([signal, connection.signal]), onLines, onCheckpoint);
       if (summary.status === 'busy') throw new Error('The cluster is busy.');
     } catch (error) {
-      if (this.#seeded || !this.#cursor) throw error;
+      if (!yielded && (this.#seeded || !this.#cursor)) throw error;
     } finally {
       clearTimeout(watchdog);
     }
@@ -146,6 +190,7 @@ export class Tail {
    */
   #commit(lines, { cursor, missing = [], gaps = [] }) {
     this.#cursor = cursor || this.#cursor;
+    this.#advance();
     this.#trouble = '';
     this.#missing = missing;
     for (const gap of gaps) this.#gaps.set(gap.shard, gap);
@@ -166,7 +211,8 @@ export class Tail {
     return {
       verdict: this.#verdict(),
       extent: `${counted(this.#received, 'new line')}${shown === maxLines ? `, showing the last ${grouped(maxLines)}` : ''}`,
-      banner: this.#banner(),
+      banner: this.#banner(again),
+      hints: this.#backlogSummary?.hints,
       footer: shown === 0 ? 'Waiting for a matching line…' : undefined,
     };
   }
@@ -176,20 +222,24 @@ export class Tail {
     if (this.#trouble) return badge('caution', 'Reconnecting', 'resumes where it stopped');
     if (!this.#cursor) return badge('', 'Connecting');
     if (this.#missing.length > 0) return badge('caution', 'Live', `waiting for ${counted(this.#missing.length, 'shard')}`);
-    return this.#gaps.size > 0 ? badge('caution', 'Live', 'with gaps') : badge('live', 'Live', 'following every shard');
+    if (this.#gaps.size > 0 || this.#backlogSummary?.status === 'partial') return badge('caution', 'Live', 'with gaps');
+    return this.list.unseen > 0 ? badge('caution', 'Held', `${counted(this.list.unseen, 'newer line')} above`) : badge('live', 'Live', 'following every shard');
   }
 
-  #banner() {
+  /** @param {() => void} again */
+  #banner(again) {
+    const holes = this.#backlogSummary?.missing ?? [];
     const dismiss = () => {
       this.#gaps.clear();
       this.onChange();
     };
     const content = [
       this.#trouble && h('p', {}, this.#trouble),
+      holes.length > 0 && h('div', {}, h('strong', {}, 'Lines from before the tail began may be missing.'), missingList(holes)),
       this.#missing.length > 0 && h('div', {}, h('strong', {}, 'Some lines are held up.'), missingList(this.#missing)),
       this.#gaps.size > 0 && h('div', {}, h('strong', {}, `The tail skipped lines, last at ${stamp(this.#lastGap).slice(11, 19)}. `),
         'A search still finds them.', missingList([...this.#gaps.values()])),
     ];
-    return content.some(Boolean) ? banner('caution', content, this.#gaps.size > 0 && button('Dismiss', dismiss)) : undefined;
+    return content.some(Boolean) ? banner('caution', content, holes.length > 0 && button('Start again', again), this.#gaps.size > 0 && button('Dismiss', dismiss)) : undefined;
   }
 }

@@ -1,8 +1,10 @@
 // Chooses the time range.
 
 import { state } from '../app/state.js';
+import { messageOf } from '../lib/api.js';
+import { parseBound } from '../lib/bound.js';
 import { fill, h } from '../lib/dom.js';
-import { between, describeRange, parseBound, resolve, spellBound, zoneName } from '../lib/time.js';
+import { between, describeRange, parseDuration, resolve, spellBound, zoneName } from '../lib/time.js';
 import { icon, iconButton, menu } from '../lib/widgets.js';
 
 /** @import {Range} from '../lib/time.js' */
@@ -41,18 +43,19 @@ export class TimePicker {
     const span = end - start;
     if (!(span > 0)) return;
     if (state.to !== '' || endBy < 0) this.choose(between(start + span * startBy, end + span * endBy));
-    else if (startBy < 0) this.choose({ from: presets.find((from) => Date.now() - resolve({ from, to: '' }).start > span * 1.5) ?? `${Math.ceil(span / 432e5)}d`, to: '' });
+    else if (startBy < 0) this.choose({ from: presets.find((from) => parseDuration(from) > span * 1.5) ?? `${Math.ceil(span / 432e5)}d`, to: '' });
   }
 
   /** @param {() => void} close */
   #presets(close) {
+    const focused = state.to === '' && presets.includes(state.from) ? state.from : presets[0];
     return h('div', 'presets', presets.map((from) => {
       const current = state.from === from && state.to === '';
       const onclick = () => {
         close();
         this.choose({ from, to: '' });
       };
-      return h('button', { type: 'button', class: 'menu-item', 'aria-pressed': current, autofocus: current, onclick }, describeRange({ from, to: '' }));
+      return h('button', { type: 'button', class: 'menu-item', 'aria-pressed': current, autofocus: from === focused, onclick }, describeRange({ from, to: '' }));
     }));
   }
 
@@ -63,8 +66,17 @@ export class TimePicker {
     const problem = h('p', { class: 'problem-text', role: 'alert' });
     const onsubmit = (/** @type {Event} */ event) => {
       event.preventDefault();
-      const [from, to] = inputs.map((input) => parseBound(input.value));
-      if (!from || to === null) return void fill(problem, `${from ? 'To' : 'From'} is not a time or a duration.`);
+      const range = { from: state.from, to: state.to };
+      for (const [i, name] of /** @type {const} */ (['from', 'to']).entries()) {
+        try {
+          // An end that was not edited keeps the digits that the form does not show.
+          if (inputs[i].value !== inputs[i].defaultValue) range[name] = parseBound(inputs[i].value, name === 'to' ? range.from : '');
+        } catch (error) {
+          return void fill(problem, `${name === 'from' ? 'From' : 'To'} ${messageOf(error)}`);
+        }
+      }
+      const { from, to } = range;
+      if (from === '') return void fill(problem, 'From is not a time or a duration.');
       const { start, end } = resolve({ from, to });
       if (start > end) return void fill(problem, 'From must come before To.');
       close();

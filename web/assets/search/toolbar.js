@@ -4,10 +4,12 @@ import { go, link, state } from '../app/state.js';
 import { fill, h } from '../lib/dom.js';
 import { grouped } from '../lib/format.js';
 import { rangeParams } from '../lib/time.js';
-import { button, copy, menu } from '../lib/widgets.js';
+import { button, copy, menu, segments } from '../lib/widgets.js';
 import { columns } from '../lines/columns.js';
+import { alertButton } from './alert.js';
 import { exportLines } from './export.js';
 import { pageSize } from './results.js';
+import { hintList } from './verdict.js';
 
 /** @import {SearchView, Status} from './view.js' */
 
@@ -17,6 +19,8 @@ export class Toolbar {
   #verdict = h('span', { role: 'status' });
   #extent = h('span', 'extent');
   #banner = h('div');
+  #hints = h('div');
+  #views = segments('Show', [['', 'Lines'], ['patterns', 'Patterns']], (show) => go({ show, line: '' }));
 
   /** @param {SearchView} view */
   constructor(view) {
@@ -27,32 +31,40 @@ export class Toolbar {
     this.exporter = button('Export', () => {}, { icon: 'download', class: quiet, title: 'Export every match' });
     this.pause = button('Pause', () => view.tail.togglePause(), { icon: 'pause', class: 'small', title: 'Pause (p)' });
     this.resume = button('Resume', () => view.tail.togglePause(), { icon: 'play', class: 'small primary', title: 'Resume (p)' });
-    const share = () => copy(link(state.live ? {} : view.searchedRange()), 'a link to this view');
+    this.newest = button('Show the newest', () => view.list.showTop(), { class: 'small primary' });
+    const share = () => copy(link({ ...view.searchedRange(), live: '' }), 'a link to this view');
     this.element = h('div', {}, h('div', 'toolbar',
-      this.#verdict, this.pause, this.resume, this.#extent,
+      this.#views.element, this.#verdict, this.pause, this.resume, this.newest, this.#extent,
       h('div', 'inline tools-end',
         button('Fields', () => view.fields.toggle(), { icon: 'fields', class: `${quiet} fields-toggle`, title: 'Fields' }),
         this.fanout,
         this.order, menu(this.order, orderMenu),
         this.exporter, menu(this.exporter, (close) => this.#exportMenu(close)),
+        alertButton(false),
         button('Copy link', share, { icon: 'link', class: quiet, title: 'Copy a link, with the time range fixed' }))),
-    this.#banner);
+    this.#banner, this.#hints);
   }
 
   /** @param {Status} status */
-  show({ verdict, extent, banner, footer }) {
+  show({ verdict, extent, banner, hints = [], footer }) {
     const { results, tail, list } = this.view;
     const live = state.live !== '';
     replaceIfChanged(this.#verdict, verdict);
     replaceIfChanged(this.#banner, banner);
+    replaceIfChanged(this.#hints, hintList(hints));
     replaceIfChanged(list.footer, footer);
     fill(this.#extent, extent);
     this.order.ariaLabel = state.first === 'oldest' ? 'Oldest first' : 'Newest first';
     fill(/** @type {Element} */ (this.order.lastElementChild), this.order.ariaLabel);
-    this.fanout.hidden = this.order.hidden = this.exporter.hidden = live;
+    this.fanout.hidden = this.order.hidden = this.exporter.hidden = live || this.view.byPattern;
+    this.#views.element.hidden = live;
+    this.#views.mark(this.view.byPattern ? 'patterns' : '');
     this.fanout.disabled = this.exporter.disabled = !results.first || results.first.status === 'busy';
+    const togglerFocused = document.activeElement === this.pause || document.activeElement === this.resume;
+    this.newest.hidden = !live || list.unseen === 0;
     this.pause.hidden = !live || tail.paused;
     this.resume.hidden = !live || !tail.paused;
+    if (togglerFocused) (tail.paused ? this.resume : this.pause).focus();
   }
 
   /** @param {() => void} close */

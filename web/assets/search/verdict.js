@@ -1,10 +1,12 @@
 // Says plainly whether an answer is whole.
 
+import { go } from '../app/state.js';
 import { h } from '../lib/dom.js';
 import { elapsed, groupBy, grouped, shardRanges } from '../lib/format.js';
-import { icon } from '../lib/widgets.js';
+import { brief } from '../lib/text.js';
+import { button, icon } from '../lib/widgets.js';
 
-/** @import {Missing, Summary} from '../lib/types.js' */
+/** @import {Hint, Missing, Summary} from '../lib/types.js' */
 /** @import {Child} from '../lib/dom.js' */
 
 /**
@@ -20,8 +22,27 @@ export function badge(tone, word, detail) {
 /** @param {Summary} summary */
 export function verdictOf({ status, answered, missing, stats }) {
   if (status === 'busy') return badge('bad', 'Busy');
-  const detail = `${grouped(answered.length)} of ${grouped(answered.length + missing.length)} shards, ${elapsed(stats.elapsed_ms)}`;
+  const doubted = missing.filter(({ doubt }) => doubt).length;
+  const detail = `${grouped(answered.length + doubted)} of ${grouped(answered.length + missing.length)} shards, ${doubted ? `${grouped(doubted)} in doubt, ` : ''}${elapsed(stats.elapsed_ms)}`;
   return status === 'complete' ? badge('good', 'Complete', detail) : badge('caution', 'Partial', detail);
+}
+
+/**
+ * Whether some shard gave no full answer. One that is only in doubt gave all that it has.
+ * @param {Summary | null} summary
+ */
+export const lacksShards = (summary) => summary?.missing.some(({ doubt }) => !doubt) ?? false;
+
+/**
+ * Says why the question may not be the one meant, and offers each likelier one.
+ * @param {Hint[]} hints
+ */
+export function hintList(hints) {
+  if (hints.length === 0) return undefined;
+  return h('div', 'hints', hints.map(({ message, query }) => {
+    const offer = query !== undefined && button(`Search for ${brief(query, 120)}`, () => go({ q: query, line: '' }), { title: query });
+    return h('div', { class: 'banner', role: 'status' }, h('div', {}, brief(message, 1000)), offer);
+  }));
 }
 
 /**
@@ -50,5 +71,6 @@ export function banner(tone, content, ...actions) {
  */
 export function caveat({ status, missing }) {
   if (status === 'complete') return false;
-  return status === 'busy' ? 'The cluster is busy' : `Partial: lacks ${missing.length > 3 ? `${missing.length} shards` : shardRanges(missing.map((m) => m.shard))}`;
+  const verb = missing.every(({ doubt }) => doubt) ? 'may lack lines of' : 'lacks';
+  return status === 'busy' ? 'The cluster is busy' : `Partial: ${verb} ${missing.length > 3 ? `${missing.length} shards` : shardRanges(missing.map((m) => m.shard))}`;
 }

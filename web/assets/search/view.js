@@ -1,10 +1,10 @@
 // The search view: it owns the parts, and runs them when the state changes.
 
-import { go, state } from '../app/state.js';
+import { go, onShow, placeLeft, state } from '../app/state.js';
 import { ask, Latest, pause, Refusal } from '../lib/api.js';
 import { h } from '../lib/dom.js';
 import { Highlighter } from '../lib/text.js';
-import { parseDuration } from '../lib/time.js';
+import { between, parseDuration, rangeParams, resolve } from '../lib/time.js';
 import { button } from '../lib/widgets.js';
 import { ContextDialog } from '../lines/context.js';
 import { Detail } from '../lines/detail.js';
@@ -14,24 +14,31 @@ import { addToHistory } from './completion.js';
 import { showFanout } from './fanout.js';
 import { FieldsPanel } from './fields.js';
 import { Histogram } from './histogram.js';
+import { PatternsView } from './patterns.js';
 import { QueryBox } from './querybox.js';
+import { withoutLinesInFlight } from './range.js';
 import { Results } from './results.js';
+import { hasStats, StatsTable } from './stats.js';
 import { Tail } from './tail.js';
 import { TimePicker } from './timepicker.js';
 import { Toolbar } from './toolbar.js';
-import { badge } from './verdict.js';
+import { badge, lacksShards } from './verdict.js';
 
 /** @import {Range} from '../lib/time.js' */
-/** @typedef {{verdict: Node, extent?: string, banner?: Node, footer?: Node | string}} Status What to say around the list. */
+/** @import {Hint} from '../lib/types.js' */
+/** @typedef {{verdict: Node, extent?: string, banner?: Node, hints?: Hint[], footer?: Node | string}} Status What to say around the list. */
 
 const liveChartMS = 5000;
 
 /** The parts of the state that decide the answer. */
-const question = () => JSON.stringify([state.q, state.from, state.to, state.first, state.size, state.timeout, state.live]);
+const question = () => JSON.stringify([state.q, state.from, state.to, state.first, state.size, state.timeout, state.live, state.step]);
+
+/** @param {string} q */
+const oneLine = (q) => q.replace(/[\r\n]/g, ' ');
 
 export class SearchView {
   /** @type {LineList} */
-  list = new LineList({ onSelect: (line) => this.#detail.open(line), onNearEnd: () => this.results.continueIfSound() });
+  list = new LineList({ onSelect: (line) => this.#detail.open(line), onNearEnd: () => this.results.continueIfSound(), onTopChange: () => this.#showStatus() });
   results = new Results(this.list, () => this.#showStatus());
   /** @type {Tail} */
   tail = new Tail(this.list, () => {
@@ -40,6 +47,8 @@ export class SearchView {
   });
   fields = new FieldsPanel();
   #histogram = new Histogram(() => this.#showStatus());
+  #patterns = new PatternsView(() => this.#showStatus());
+  #table = new StatsTable((message, position) => this.#box.showMistake(message, position));
   #detail = new Detail(() => this.searchedRange());
   #box = new QueryBox(() => this.fields.names, () => this.#submit());
   #picker = new TimePicker(() => this.searchedRange(), (range) => this.#submit({ ...range, live: range.to ? '' : state.live }));
@@ -50,25 +59,36 @@ export class SearchView {
   #context = null;
   #run = new Latest();
   #asked = '';
+  /** Whether the search has fixed its range and listed the fields, which the patterns wait for. */
+  #settled = false;
+  /** The range when the search began, until its summary gives the gateway's own. */
+  #begun = { from: state.from, to: state.to };
 
   element = h('div', 'search',
     h('div', { class: 'search-bar', role: 'search' },
       this.#box.element, this.#picker.element, this.#live, button('Search', () => this.#submit(), { class: 'primary submit' })),
     h('div', 'panes',
       this.fields.element,
-      h('div', 'answer', this.#histogram.element, this.#toolbar.element, this.list.element),
+      h('div', 'answer', this.#histogram.element, this.#toolbar.element, this.list.element, this.#patterns.element, this.#table.element),
       this.#detail.element));
 
   /** @param {() => void} onPartial */
   constructor(onPartial) {
     this.onPartial = onPartial;
+    onShow.query = () => this.#typed();
+    onShow.place = () => (state.live ? '' : this.list.place);
   }
 
   /** @param {Set<string>} [changed] absent for everything */
   update(changed) {
-    if (!changed || this.#asked !== question()) this.#search();
+    if (!changed || this.#asked !== question()) this.#search(state.live ? '' : placeLeft() || (changed && !changed.has('line') ? '' : state.line));
+    else if (changed.has('show')) this.#showPatterns();
     if (changed?.has('columns')) this.redraw();
     if (!changed || changed.has('line') || changed.has('around') || changed.has('view')) this.#showLine();
+  }
+
+  get byPattern() {
+    return state.live === '' && ['patterns', 'changes'].includes(state.show);
   }
 
   /** Draws everything again, with no new request. */
@@ -81,16 +101,24 @@ export class SearchView {
   }
 
   /**
-   * The absolute range of the answer on show, or else the one asked for.
+   * The absolute range of the answer on show, which the chart, the fields, exports and links all share.
    * @returns {Range}
    */
   searchedRange() {
-    const { from = state.from, to = state.to } = this.results.first ?? {};
-    return { from, to };
+    const { first } = this.results;
+    const range = state.live ? this.tail.range : first?.from && first.to ? { from: first.from, to: first.to } : this.#begun;
+    // An end that the reader chose stays, and so does one near which the list may lack lines.
+    const lines = this.list.element.matches('.stale') ? [] : this.list.lines;
+    const knowsNewest = state.live ? !this.tail.incomplete : first ? first.status === 'complete' && (state.first !== 'oldest' || !first.next) : state.first !== 'oldest' && lines.length > 0;
+    if (state.to !== '' && !state.live || !knowsNewest) return range;
+    // In a live tail, a host whose clock is ahead must not stretch the range.
+    const end = Date.parse(range.to) + (state.live ? 2000 : 0);
+    const times = (state.live ? lines.slice(0, 1000) : [...lines.slice(0, 1), ...lines.slice(-1)]).map((line) => line.time);
+    return withoutLinesInFlight(range, times.filter((time) => !first && !state.live || Date.parse(time) <= end).sort().at(-1));
   }
 
   showFanout() {
-    if (this.results.first) showFanout(this.results.first);
+    if (this.results.telling) showFanout(this.results.telling.summary, this.results.telling.page);
   }
 
   /**
@@ -98,7 +126,7 @@ export class SearchView {
    * @returns {boolean} whether the key was the view's
    */
   handleKey({ key, target }) {
-    const inList = target === this.list.element || target === document.body;
+    const inList = !this.byPattern && (target === this.list.element || target === document.body);
     /** @type {Record<string, (() => unknown) | false>} */
     const actions = {
       '/': () => this.#box.input.focus(),
@@ -107,8 +135,10 @@ export class SearchView {
       '[': () => this.#picker.move(-0.5, -0.5),
       ']': () => this.#picker.move(0.5, 0.5),
       z: () => this.#picker.move(-0.5, 0.5),
-      j: () => this.list.step(1),
-      k: () => this.list.step(-1),
+      g: () => go({ show: this.byPattern ? '' : 'patterns', live: '', line: '' }),
+      d: () => go({ show: 'changes', live: '', line: '' }),
+      j: !this.byPattern && (() => this.list.step(1)),
+      k: !this.byPattern && (() => this.list.step(-1)),
       ArrowDown: inList && (() => this.list.step(1)),
       ArrowUp: inList && (() => this.list.step(-1)),
       c: () => this.#detail.lookAround(),
@@ -129,10 +159,16 @@ export class SearchView {
   #submit(changes = {}) {
     const before = question();
     this.#box.close();
-    const q = this.#box.input.value.trim();
+    const q = this.#typed();
     // A new question, as against a narrower one, starts from the newest lines again.
     go({ q, line: '', ...(q.includes(state.q) ? {} : { first: 'newest', timeout: '2' }), ...changes });
     if (question() === before) this.#search();
+  }
+
+  #typed() {
+    // The box cannot hold the newlines that a link's query may have.
+    const typed = this.#box.input.value;
+    return (typed === oneLine(state.q) ? state.q : typed).trim();
   }
 
   #toggleLive() {
@@ -140,10 +176,12 @@ export class SearchView {
     this.#submit(state.live ? { live: '' } : { live: '1', from: endsNow ? state.from : '30m', to: '' });
   }
 
-  async #search() {
+  /** @param {string} [place] the line to scroll to, as time_id */
+  async #search(place = '') {
     const signal = this.#run.next();
+    this.list.seek(place);
     this.#asked = question();
-    this.#box.input.value = state.q;
+    this.#box.input.value = oneLine(state.q);
     this.#box.clearMistake();
     this.#picker.update();
     this.#live.ariaPressed = String(state.live !== '');
@@ -151,23 +189,81 @@ export class SearchView {
     this.results.stop();
     this.tail.stop();
     this.fields.reset();
-
-    // The lines go first. The field counts wait for them, so as not to compete.
-    const answered = state.live ? this.tail.start() : this.results.start();
-    const sound = this.#parse(signal);
-    this.#histogram.load();
-    await answered;
-    if (!(await sound) || signal.aborted) return;
-    if (this.results.first?.status === 'partial') {
-      this.onPartial();
-      this.#histogram.hurry();
+    this.#histogram.reset();
+    this.#table.stop();
+    this.#settled = false;
+    this.#showPatterns();
+    // Only a query that may have a stats stage waits for the parser's word.
+    const tabular = /\|\s+stats\s/.test(state.q) && await hasStats(state.q, signal);
+    if (signal.aborted) return;
+    this.element.classList.toggle('tabular', tabular);
+    if (tabular) {
+      // The box completes the names of fields, which no search has listed.
+      await Promise.all([this.#table.load(), this.fields.load(rangeParams(state))]);
+      return;
     }
-    this.fields.load();
+    const { start, end } = resolve(state);
+    this.#begun = Number.isNaN(start + end) ? { from: state.from, to: state.to } : between(start, end);
+
+    // One request brings the lines and the counts. Any count that it leaves undone follows, over the range that the lines fixed.
+    const step = this.#histogram.stepFor(this.#begun);
+    const overview = Number.isNaN(start + end) ? undefined : { step: `${step}ms`, by: 'level', ...this.fields.wanted() };
+    const answered = state.live ? this.tail.start() : this.results.start(overview);
+    const sound = this.#parse(signal);
+    await (state.live ? Promise.race([answered, pause(liveChartMS, signal)]) : answered);
+    if (signal.aborted) return;
+    const shardsMissing = state.live ? this.tail.shardsMissing : lacksShards(this.results.first);
+    const range = this.searchedRange();
+    const got = await this.#takeOverview(step, range, shardsMissing);
+    if (signal.aborted) return;
+    if (!got.histogram) this.#histogram.load(range, { shardsMissing });
+    if (!(await sound) || signal.aborted) return;
+    if (shardsMissing) this.onPartial();
+    const listed = this.fields.load(range, got.names);
+    if (!state.live) {
+      if (!got.names) await listed;
+      if (signal.aborted) return;
+      this.#settled = true;
+      this.#showPatterns();
+    }
     while (state.live) {
       await pause(liveChartMS, signal);
       if (signal.aborted) return;
-      if (!this.tail.paused && !document.hidden && !this.element.hidden) await this.#histogram.load({ quietly: true, shardsMissing: this.tail.shardsMissing });
+      if (this.tail.paused || document.hidden || this.element.hidden) continue;
+      const latest = this.searchedRange();
+      await Promise.all([this.#histogram.load(latest, { quietly: true, shardsMissing: this.tail.shardsMissing }), this.fields.refresh(latest)]);
     }
+  }
+
+  #showPatterns() {
+    const wasShown = this.element.matches('.by-pattern');
+    this.element.classList.toggle('by-pattern', this.byPattern);
+    this.#patterns.reset();
+    if (this.byPattern && this.#settled) this.#patterns.load(this.searchedRange(), () => this.fields.names, lacksShards(this.results.first));
+    if (wasShown && !this.byPattern) this.list.redraw();
+    if (wasShown || this.byPattern) this.#showStatus();
+  }
+
+  /**
+   * Shows the counts that follow an overview's lines, but for those that more time could complete.
+   * @param {number} step
+   * @param {Range} range
+   * @param {boolean} shardsMissing
+   */
+  async #takeOverview(step, range, shardsMissing) {
+    const got = { histogram: false, names: false };
+    try {
+      for await (const { histogram, fields } of this.results.rest ?? []) {
+        if (!shardsMissing && lacksShards((histogram ?? fields)?.summary ?? null)) continue;
+        if (histogram) this.#histogram.show(histogram, step, range);
+        if (fields) this.fields.take(fields, range);
+        got.histogram ||= Boolean(histogram);
+        got.names ||= Boolean(fields?.names);
+      }
+    } catch {
+      // The reply broke off, so the rest is asked for apart.
+    }
+    return got;
   }
 
   /**
@@ -199,6 +295,7 @@ export class SearchView {
   #showStatus() {
     const again = () => this.#search();
     if (this.element.matches('.mistaken')) this.#toolbar.show({ verdict: badge('bad', 'Not searched', 'the query has a mistake') });
+    else if (this.byPattern) this.#toolbar.show(this.#patterns.status);
     else this.#toolbar.show(state.live ? this.tail.status(again) : this.results.status(this.#histogram.total, again));
   }
 

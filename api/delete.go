@@ -1,0 +1,42 @@
+package api
+
+import (
+	"encoding/json"
+	"time"
+)
+
+// DeleteRequest is the body of POST /api/v1/admin/delete.
+type DeleteRequest struct {
+	// Query, From, To and Timeout are as q, from, to and timeout are for a search. Query and From are required.
+	Query   string `json:"query"`
+	From    string `json:"from"`
+	To      string `json:"to,omitempty"`
+	Timeout string `json:"timeout,omitempty"`
+	// Confirm deletes the lines. Without it they are only counted.
+	Confirm bool `json:"confirm,omitempty"`
+}
+
+// DeleteReply is the reply of POST /api/v1/admin/delete.
+type DeleteReply struct {
+	// Lines is how many lines match, with From <= time < To.
+	Lines int64     `json:"lines"`
+	From  time.Time `json:"from"`
+	To    time.Time `json:"to"`
+	// Deleted means that the request was confirmed, and that no answer has those lines any more.
+	Deleted bool `json:"deleted"`
+	// Sample has the newest few of them, each a Line, unless they were deleted.
+	Sample []json.RawMessage `json:"sample,omitempty"`
+	// Obstacle says why so many lines cannot be deleted at once, if they cannot.
+	Obstacle string `json:"obstacle,omitempty"`
+	Hints    []Hint `json:"hints,omitempty"`
+}
+
+// Deletions sums up the deletes that a cluster has had.
+type Deletions struct {
+	Count  int       `json:"count"`
+	Lines  int64     `json:"lines"`
+	Latest time.Time `json:"latest"`
+	// Erased means that the lines have left every node's disk. Erasing names the nodes that may still hold some.
+	Erased  bool     `json:"erased"`
+	Erasing []string `json:"erasing"`
+}

@@ -1,0 +1,100 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/display/term"
+)
+
+// commitTime is what a delete may take beyond its two passes over the shards.
+const commitTime = 10 * time.Minute
+
+func newDeleteCommand() *cobra.Command {
+	var (
+		shared  askFlags
+		request api.DeleteRequest
+		timeout time.Duration
+	)
+	cmd := &cobra.Command{
+		Use:   "delete QUERY",
+		Short: "Delete the lines that match a query, for good",
+		Long: "Without --yes, this counts the lines that match, and shows the newest few. With it, no answer and no new backup has\n" +
+			"them once the command returns. They leave the disks in the background, and `shardlight status` says when they have.\n" +
+			"Lines that arrive later are untouched. One delete takes up to a million lines. Neither the cluster nor its audit keeps the query.",
+		Example: `  shardlight admin delete '"hunter2"' --from 7d --to now
+  shardlight admin delete customer:=4711 --from 2027-01-01 --to 2027-01-06 --yes`,
+	}
+	cmd.RunE = shared.run(func(ctx context.Context, a *asker) error {
+		if a.query == "" || request.From == "" {
+			return errors.New("give a query, and the start of the range with --from; a delete has no default for either")
+		}
+		request.Query = a.query
+		if timeout != 0 {
+			request.Timeout = timeout.String()
+		}
+		ctx, cancel := context.WithTimeout(ctx, 2*timeout+commitTime)
+		defer cancel()
+		var reply api.DeleteReply
+		if err := a.client.Call(ctx, http.MethodPost, "/api/v1/admin/delete", request, &reply); err != nil {
+			return err
+		}
+		return a.showDelete(cmd.OutOrStdout(), &reply)
+	})
+	shared.register(cmd)
+	registerRange(cmd, &request.From, &request.To)
+	flags := cmd.Flags()
+	flags.Lookup("from").Usage = "start at this `TIME`, such as 07:40, '2027-01-06 07:40', or 2h before now (required)"
+	flags.Lookup("output").Usage = "write text, or json (the API's reply)"
+	flags.BoolVar(&request.Confirm, "yes", false, "go ahead; without it, only count the lines and show a few")
+	durationVar(flags, &timeout, "timeout", "the deadline for counting the lines, and again for listing them (default 30s)")
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		if shared.output == term.CSV {
+			return errors.New("--output is text or json")
+		}
+		return nil
+	}
+	return cmd
+}
+
+func (a *asker) showDelete(out io.Writer, reply *api.DeleteReply) error {
+	defer a.notices.Hints(reply.Hints)
+	if a.printer.Format == term.JSON {
+		return errors.Join(a.printer.Value(reply), a.printer.Flush())
+	}
+	lines, match := fmt.Sprintf("%d lines", reply.Lines), "match"
+	if reply.Lines == 1 {
+		lines, match = "1 line", "matches"
+	}
+	span := fmt.Sprintf("from %s to %s", reply.From.In(a.printer.Zone).Format(time.RFC3339), reply.To.In(a.printer.Zone).Format(time.RFC3339))
+	switch {
+	case reply.Lines == 0:
+		_, err := fmt.Fprintf(out, "0 lines match, %s. Nothing was deleted.\n", span)
+		return err
+	case reply.Deleted:
+		_, err := fmt.Fprintf(out, "Deleted %s, %s. `shardlight status` says when no disk has them any more.\n", lines, span)
+		return err
+	}
+	fmt.Fprintf(out, "%s %s, %s. The newest:\n", lines, match, span)
+	for _, sample := range reply.Sample {
+		if err := a.printer.Line(sample); err != nil {
+			return err
+		}
+	}
+	if err := a.printer.Flush(); err != nil {
+		return err
+	}
+	next := "Nothing was deleted. To delete them for good, add --yes."
+	if reply.Obstacle != "" {
+		next = "Nothing was deleted, and " + term.Safe(reply.Obstacle) + "."
+	}
+	_, err := fmt.Fprintln(out, next)
+	return err
+}

@@ -1,0 +1,46 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/client"
+	"github.com/shardlight/shardlight/internal/display/term"
+)
+
+// stats prints the table of a search whose query has a stats stage.
+func (a *asker) stats(ctx context.Context, cmd *cobra.Command, search client.SearchRequest, step time.Duration) error {
+	for _, name := range []string{"newest", "oldest", "order", "cursor", "context", "fields"} {
+		if cmd.Flags().Changed(name) {
+			return fmt.Errorf("--%s is for lines, and a query with stats gives a table; for fewer rows, end it with | top 10", name)
+		}
+	}
+	stats, err := a.client.Stats(ctx, client.StatsRequest{
+		Query: search.Query, From: search.From, To: search.To, Step: step, Timeout: search.Timeout, Trace: search.Trace,
+	})
+	if err != nil {
+		return err
+	}
+	if stats.Summary.Status == api.Busy {
+		err = a.printer.Value(api.Trailer{Summary: &stats.Summary})
+	} else {
+		err = a.printer.Statistics(stats, step)
+	}
+	if err != nil {
+		return err
+	}
+	err = a.concludeWith(&stats.Summary, int64(len(stats.Rows)), "row")
+	for _, function := range stats.Functions {
+		if share, ok := stats.Error[function]; ok {
+			a.notices.Tell("%s is right to within %g%%.", term.Safe(function), 100*share)
+		}
+	}
+	if stats.Truncated {
+		a.notices.Warn("there are too many groups, so some rows are left out")
+	}
+	return err
+}

@@ -1,0 +1,119 @@
+package creds
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"sync"
+	"time"
+)
+
+// Member is the credentials on a member's machine. Each handshake uses the
+// certificate then on disk, so renewing needs no restart.
+type Member struct {
+	// Dir holds MemberCAFile and MemberCertFile, for libraries that want paths.
+	Dir string
+
+	memberCA, publicCA *x509.CertPool
+	member, gateway    *reloading[*tls.Certificate]
+	localhost          *reloading[*tls.Certificate] // holds nil while the directory has no such file
+	tokenKey           ed25519.PublicKey
+	verified           sync.Map // token → Grant; no larger than the tokens issued
+}
+
+// LoadMember reads a copy of the directory MemberDir.
+func LoadMember(dir string) (*Member, error) {
+	m := &Member{Dir: dir}
+	var errs [5]error
+	m.memberCA, errs[0] = load(filepath.Join(dir, MemberCAFile), parsePool)
+	if errors.Is(errs[0], fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s has no %s: give a copy of the %q directory that `shardlight credentials create` made", dir, MemberCAFile, MemberDir)
+	}
+	m.publicCA, errs[1] = load(filepath.Join(dir, PublicCAFile), parsePool)
+	m.member, errs[2] = newReloading(filepath.Join(dir, MemberCertFile), parsePair)
+	m.gateway, errs[3] = newReloading(filepath.Join(dir, GatewayCertFile), parsePair)
+	m.tokenKey, errs[4] = load(filepath.Join(dir, tokenPublicFile), parseKey)
+	m.localhost = &reloading[*tls.Certificate]{path: filepath.Join(dir, localhostCertFile), parse: parsePair}
+	if err := errors.Join(errs[:]...); err != nil {
+		return nil, err
+	}
+	return m, nil
+}
+
+func parsePool(data []byte) (*x509.CertPool, error) {
+	pool := x509.NewCertPool()
+	if !pool.AppendCertsFromPEM(data) {
+		return nil, errors.New("no certificate in it")
+	}
+	return pool, nil
+}
+
+// PeerTLS serves either end of a connection between members.
+func (m *Member) PeerTLS() *tls.Config {
+	return &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		ServerName:                  MemberName,
+		RootCAs:                     m.memberCA,
+		ClientCAs:                   m.memberCA,
+		ClientAuth:                  tls.RequireAndVerifyClientCert,
+		GetCertificate:              func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return m.member.get(), nil },
+		GetClientCertificate:        func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return m.member.get(), nil },
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true, // small first records would cost a write each
+	}
+}
+
+// PublicTLS serves clients, which then show a token.
+func (m *Member) PublicTLS() *tls.Config {
+	return &tls.Config{
+		MinVersion:     tls.VersionTLS12,
+		GetCertificate: m.publicCertificate,
+	}
+}
+
+// publicCertificate lets Prometheus know every member as localhost, whatever names the gateway certificate has.
+func (m *Member) publicCertificate(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+	gateway := m.gateway.get()
+	if hello.ServerName != "localhost" || gateway.Leaf.VerifyHostname("localhost") == nil {
+		return gateway, nil
+	}
+	return cmp.Or(m.localhost.get(), gateway), nil
+}
+
+// SenderTLS serves clients that show a sender's certificate. See SenderGrant.
+func (m *Member) SenderTLS() *tls.Config {
+	config := m.PublicTLS()
+	config.ClientAuth, config.ClientCAs = tls.RequireAndVerifyClientCert, m.publicCA
+	return config
+}
+
+// SenderGrant returns what a certificate that SenderTLS accepted states.
+func SenderGrant(cert *x509.Certificate) Grant {
+	return Grant{ID: cert.Subject.SerialNumber, Name: cert.Subject.CommonName, Scope: Ingest}
+}
+
+// Verify checks a token's signature. Revocation is the caller's to check.
+func (m *Member) Verify(token string) (Grant, error) {
+	if grant, ok := m.verified.Load(token); ok {
+		return grant.(Grant), nil
+	}
+	grant, err := verifyToken(m.tokenKey, token)
+	if err == nil {
+		m.verified.Store(token, grant)
+	}
+	return grant, err
+}
+
+// Expiry returns when the first of the member's certificates runs out.
+func (m *Member) Expiry() time.Time {
+	member, gateway := m.member.get().Leaf.NotAfter, m.gateway.get().Leaf.NotAfter
+	if gateway.Before(member) {
+		return gateway
+	}
+	return member
+}

@@ -1,0 +1,117 @@
+package creds
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/rand"
+	"encoding/base64"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Scope is what a token permits.
+type Scope string
+
+// The scopes. Admin permits everything. Proxy permits searches, in the name of an engineer.
+const (
+	Ingest  Scope = "ingest"
+	Search  Scope = "search"
+	Metrics Scope = "metrics"
+	Admin   Scope = "admin"
+	Proxy   Scope = "proxy"
+)
+
+// Grant is what a token or a sender's certificate states. It is no secret.
+type Grant struct {
+	ID     string    `json:"id"`
+	Name   string    `json:"name"`
+	Scope  Scope     `json:"scope"`
+	Issued time.Time `json:"issued"` // known to the authority only
+	// Expires is zero for a token that lasts until it is revoked.
+	Expires time.Time `json:"expires,omitzero"`
+}
+
+// Allows reports whether the grant covers scope.
+func (g Grant) Allows(scope Scope) bool {
+	return g.Scope == scope || g.Scope == Admin || g.Scope == Proxy && scope == Search
+}
+
+// Expired reports whether the grant has run out by now.
+func (g Grant) Expired(now time.Time) bool { return !g.Expires.IsZero() && !now.Before(g.Expires) }
+
+// ErrBadToken reports a token that this cluster did not sign.
+var ErrBadToken = errors.New("the token is not one of this cluster's")
+
+// A token is "sl1.SCOPE.ID.NAME.SIGNATURE". One that expires is
+// "sl2.SCOPE.ID.EXPIRES.NAME.SIGNATURE", with the time in Unix seconds. The
+// Ed25519 signature, in URL-safe base64, covers all before its dot.
+const lastingVersion, expiringVersion = "sl1", "sl2"
+
+var (
+	validName     = regexp.MustCompile(`^[A-Za-z0-9_.@-]{1,64}$`)
+	validID       = regexp.MustCompile(`^[a-z2-7]{12}$`)
+	signatureText = base64.RawURLEncoding.Strict()
+)
+
+// IsGrantID reports whether s has the form of a Grant's ID.
+func IsGrantID(s string) bool { return validID.MatchString(s) }
+
+func newGrant(name string, scope Scope, expires time.Time) (Grant, error) {
+	if !slices.Contains([]Scope{Ingest, Search, Metrics, Admin, Proxy}, scope) {
+		return Grant{}, fmt.Errorf("scope %q is not ingest, search, metrics, admin or proxy", scope)
+	}
+	if !validName.MatchString(name) {
+		return Grant{}, fmt.Errorf("name %q must be 1 to 64 letters, digits or characters from _.@-", name)
+	}
+	return Grant{
+		ID: strings.ToLower(rand.Text()[:12]), Name: name, Scope: scope,
+		Issued: time.Now().UTC().Truncate(time.Second), Expires: expires.UTC().Truncate(time.Second),
+	}, nil
+}
+
+func signToken(key ed25519.PrivateKey, g Grant) string {
+	parts := []string{lastingVersion, string(g.Scope), g.ID, g.Name}
+	if !g.Expires.IsZero() {
+		parts = []string{expiringVersion, string(g.Scope), g.ID, strconv.FormatInt(g.Expires.Unix(), 10), g.Name}
+	}
+	claim := strings.Join(parts, ".")
+	return claim + "." + signatureText.EncodeToString(ed25519.Sign(key, []byte(claim)))
+}
+
+func verifyToken(key ed25519.PublicKey, token string) (Grant, error) {
+	dot := strings.LastIndexByte(token, '.')
+	if dot < 0 {
+		return Grant{}, ErrBadToken
+	}
+	signature, err := signatureText.DecodeString(token[dot+1:])
+	parts := strings.SplitN(token[:dot], ".", 4)
+	if err != nil || strings.ContainsAny(token, "\r\n") || len(parts) != 4 || !ed25519.Verify(key, []byte(token[:dot]), signature) {
+		return Grant{}, ErrBadToken
+	}
+	grant := Grant{Scope: Scope(parts[1]), ID: parts[2], Name: parts[3]}
+	if parts[0] == lastingVersion {
+		return grant, nil
+	}
+	expires, name, _ := strings.Cut(grant.Name, ".")
+	seconds, err := strconv.ParseInt(expires, 10, 64)
+	if err != nil || parts[0] != expiringVersion {
+		return Grant{}, ErrBadToken
+	}
+	grant.Name, grant.Expires = name, time.Unix(seconds, 0).UTC()
+	return grant, nil
+}
+
+// parseKey reads a public key or a private key's seed: 32 bytes, in hex.
+func parseKey(data []byte) ([]byte, error) {
+	key, err := hex.AppendDecode(nil, bytes.TrimSpace(data))
+	if err != nil || len(key) != ed25519.SeedSize {
+		return nil, errors.New("not a token key")
+	}
+	return key, nil
+}

@@ -1,0 +1,36 @@
+//go:build !purego
+
+package find
+
+import "golang.org/x/sys/cpu"
+
+// vectorBytes is how many offsets are tested at a time.
+const vectorBytes = 32
+
+// Next returns the first offset at which the probe fits and its needle has room, or -1.
+func (p *Probe) Next(text []byte) int {
+	offsets := len(text) - p.lastAt
+	if offsets < vectorBytes || !cpu.X86.HasAVX2 {
+		return p.nextByWords(text)
+	}
+	return nextByVectors(&text[0], offsets, p)
+}
+
+// BareASCII returns how many bytes come before the first ESC or byte above 127.
+func BareASCII(text []byte) int {
+	if len(text) < vectorBytes || !cpu.X86.HasAVX2 {
+		return bareByWords(text)
+	}
+	return bareByVectors(&text[0], len(text))
+}
+
+// nextByVectors returns the first of so many offsets at which the probe fits, or -1.
+// There must be at least vectorBytes of them.
+//
+//go:noescape
+func nextByVectors(text *byte, offsets int, p *Probe) int
+
+// bareByVectors is BareASCII for at least vectorBytes.
+//
+//go:noescape
+func bareByVectors(text *byte, size int) int

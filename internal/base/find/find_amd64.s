@@ -1,0 +1,91 @@
+//go:build !purego
+
+#include "go_asm.h"
+#include "textflag.h"
+
+// In both loops AX is the offset, and CX that of the last vector, which may overlap the one before.
+
+// func nextByVectors(text *byte, offsets int, p *Probe) int
+TEXT ·nextByVectors(SB), NOSPLIT, $0-32
+	MOVQ         text+0(FP), SI
+	MOVQ         offsets+8(FP), CX
+	SUBQ         $const_vectorBytes, CX
+	MOVQ         p+16(FP), DI
+	MOVQ         Probe_middleAt(DI), R8
+	MOVQ         Probe_lastAt(DI), R9
+	ADDQ         SI, R8
+	ADDQ         SI, R9
+	VPBROADCASTB Probe_first(DI), Y0
+	VPBROADCASTB Probe_middle(DI), Y1
+	VPBROADCASTB Probe_last(DI), Y2
+	MOVQ         $const_caseBit, AX
+	VMOVQ        AX, X3
+	VPBROADCASTB X3, Y3
+	XORQ         AX, AX
+
+next:
+	VPOR      (SI)(AX*1), Y3, Y4
+	VPOR      (R8)(AX*1), Y3, Y5
+	VPOR      (R9)(AX*1), Y3, Y6
+	VPCMPEQB  Y0, Y4, Y4
+	VPCMPEQB  Y1, Y5, Y5
+	VPCMPEQB  Y2, Y6, Y6
+	VPAND     Y4, Y5, Y4
+	VPAND     Y4, Y6, Y4
+	VPMOVMSKB Y4, DX
+	TESTL     DX, DX
+	JNZ       found
+	ADDQ      $const_vectorBytes, AX
+	CMPQ      AX, CX
+	JBE       next
+	SUBQ      $const_vectorBytes, AX
+	CMPQ      AX, CX
+	MOVQ      CX, AX
+	JB        next
+	MOVQ      $-1, AX
+	JMP       done
+
+found:
+	BSFL DX, DX
+	ADDQ DX, AX
+
+done:
+	VZEROUPPER
+	MOVQ AX, ret+24(FP)
+	RET
+
+// func bareByVectors(text *byte, size int) int
+TEXT ·bareByVectors(SB), NOSPLIT, $0-24
+	MOVQ         text+0(FP), SI
+	MOVQ         size+8(FP), CX
+	SUBQ         $const_vectorBytes, CX
+	MOVQ         $const_escape, AX
+	VMOVQ        AX, X0
+	VPBROADCASTB X0, Y0
+	XORQ         AX, AX
+
+next:
+	VMOVDQU   (SI)(AX*1), Y1
+	VPCMPEQB  Y0, Y1, Y2
+	VPOR      Y1, Y2, Y2
+	VPMOVMSKB Y2, DX
+	TESTL     DX, DX
+	JNZ       found
+	ADDQ      $const_vectorBytes, AX
+	CMPQ      AX, CX
+	JBE       next
+	SUBQ      $const_vectorBytes, AX
+	CMPQ      AX, CX
+	MOVQ      CX, AX
+	JB        next
+	ADDQ      $const_vectorBytes, AX
+	JMP       done
+
+found:
+	BSFL DX, DX
+	ADDQ DX, AX
+
+done:
+	VZEROUPPER
+	MOVQ AX, ret+16(FP)
+	RET

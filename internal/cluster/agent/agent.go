@@ -1,0 +1,226 @@
+// Package agent is control's presence in each node and gateway. It registers
+// the member, sends its heartbeats, and keeps its copy of the shard map.
+//
+// Nothing waits for control. A member starts from the map that it saved, and
+// while it cannot reach the controller it asks nodes for newer ones.
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/shardlight/shardlight/internal/cluster/identity"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/rpc/wire"
+)
+
+// Config describes the member that an agent speaks for.
+type Config struct {
+	Name    string
+	Dir     string // holds the saved map
+	Address string // nodes: the advertised wire address; gateways: their URL
+	Release string // the program's version
+	// Control lists the control members. It may also list nodes, from which a
+	// member with an empty directory can get the map while control is down.
+	Control  []string
+	Security wire.Security
+	Log      *slog.Logger
+	Metrics  prometheus.Registerer
+	// OnRevoked, if set, is given the revoked tokens of each map, and none while
+	// control says that the cluster is yet to be created.
+	OnRevoked func(tokenIDs []string)
+
+	// The rest is for nodes. A member with no Reports is a gateway.
+	Zone    string
+	Machine string // default: the system's machine ID
+	// Reports returns one report for each replica that the node holds. It is
+	// called for every heartbeat, from any goroutine, and must not wait for a disk.
+	Reports func() []shardmap.Report
+	// Unreachable returns the peers to which the node cannot connect. It is
+	// called as Reports is.
+	Unreachable func() []shardmap.NodeID
+	// SlowDisk reports whether the node's fsyncs are slow. It is called as Reports is.
+	SlowDisk func() bool
+	// Erased is as in msg.Heartbeat. It is called as Reports is.
+	Erased func() int
+	// SlowShards, which a gateway may set, lists the shards that hold up its searches.
+	SlowShards func() []line.ShardID
+	// Stored returns the size of those replicas, and their lines in an earlier format. It may wait for a disk.
+	Stored func() (bytes, unconvertedLines uint64)
+}
+
+// Agent speaks for one member. It is a shardmap.Source.
+type Agent struct {
+	config Config
+	ctx    context.Context
+	fail   context.CancelCauseFunc
+	wg     sync.WaitGroup
+
+	current    atomic.Pointer[shardmap.Map]
+	identity   atomic.Pointer[identity.Identity]
+	controller atomic.Pointer[wire.Link] // nil while it cannot be reached
+	disk       atomic.Pointer[diskSpace]
+	reportNow  chan struct{}
+	// located is set once this run has met one of its own control members. It is locate's.
+	located bool
+
+	// received is the newest map, which becomes current once it is saved.
+	receiving sync.Mutex
+	received  atomic.Pointer[shardmap.Map]
+	arrived   chan struct{}
+
+	// surveys joins requests that would each connect to every node.
+	surveys singleflight.Group
+
+	publishing  sync.Mutex
+	subscribers []func(*shardmap.Map)
+}
+
+// exitError is a reason for which the member must stop.
+type exitError struct{ error }
+
+// Start returns at once, with the saved map if there is one. The agent runs
+// until ctx ends.
+func Start(ctx context.Context, config Config) (*Agent, error) {
+	a := &Agent{config: config, reportNow: make(chan struct{}, 1), arrived: make(chan struct{}, 1)}
+	a.config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	if err := a.checkConfig(); err != nil {
+		return nil, err
+	}
+	if err := a.load(); err != nil {
+		return nil, err
+	}
+	if config.OnRevoked != nil {
+		a.Subscribe(func(m *shardmap.Map) { config.OnRevoked(m.Revoked) })
+	}
+	a.registerMetrics()
+	a.ctx, a.fail = context.WithCancelCause(ctx)
+	a.wg.Go(a.keep)
+	a.wg.Go(a.followController)
+	a.wg.Go(a.askNodesWhileCutOff)
+	return a, nil
+}
+
+func (a *Agent) checkConfig() error {
+	c := &a.config
+	if len(c.Control) == 0 {
+		return errors.New("no control addresses")
+	}
+	if err := identity.CheckName("--name", c.Name); err != nil || a.isGateway() {
+		return err
+	}
+	c.Zone, c.Machine = cmp.Or(c.Zone, "default"), cmp.Or(c.Machine, machineID())
+	return errors.Join(identity.CheckName("--zone", c.Zone), identity.CheckName("--machine", c.Machine))
+}
+
+func machineID() string {
+	data, _ := os.ReadFile("/etc/machine-id") // containers often have none
+	hostname, _ := os.Hostname()
+	return cmp.Or(strings.TrimSpace(string(data)), hostname)
+}
+
+func (a *Agent) registerMetrics() {
+	with := promauto.With(a.config.Metrics)
+	with.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "shardlight_map_version", Help: "The version of this member's shard map, or 0.",
+	}, func() float64 { return float64(versionOf(a.Current())) })
+	with.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "shardlight_controller_reachable", Help: "1 while the controller answers this member's heartbeats.",
+	}, func() float64 {
+		if a.controller.Load() == nil {
+			return 0
+		}
+		return 1
+	})
+}
+
+func versionOf(m *shardmap.Map) uint64 {
+	if m == nil {
+		return 0
+	}
+	return m.Version
+}
+
+func (a *Agent) isGateway() bool { return a.config.Reports == nil }
+
+func (a *Agent) role() string {
+	if a.isGateway() {
+		return "gateway"
+	}
+	return "node"
+}
+
+// Current returns the newest known map, or nil. On a node, every map that it
+// returns contains the node: use Map.NodeNamed(Config.Name) for the node's ID.
+func (a *Agent) Current() *shardmap.Map { return a.current.Load() }
+
+// Identity says who the member is, as far as it knows yet.
+func (a *Agent) Identity() wire.Identity {
+	id := a.identity.Load()
+	return wire.Identity{Cluster: id.Cluster, Node: id.Node}
+}
+
+// Machine returns the name of the machine that a node runs on.
+func (a *Agent) Machine() string { return a.config.Machine }
+
+// Subscribe implements shardmap.Source.
+func (a *Agent) Subscribe(f func(*shardmap.Map)) {
+	a.publishing.Lock()
+	defer a.publishing.Unlock()
+	a.subscribers = append(a.subscribers, f)
+	if m := a.Current(); m != nil {
+		f(m)
+	}
+}
+
+func (a *Agent) publish(m *shardmap.Map) {
+	a.publishing.Lock()
+	defer a.publishing.Unlock()
+	a.current.Store(m)
+	for _, f := range a.subscribers {
+		f(m)
+	}
+}
+
+// noteUncreated lets an administrator's token through to create the cluster.
+func (a *Agent) noteUncreated() {
+	a.publishing.Lock()
+	defer a.publishing.Unlock()
+	if a.config.OnRevoked != nil && a.Current() == nil {
+		a.config.OnRevoked(nil)
+	}
+}
+
+// ReportNow sends the next heartbeat early. Call it when a report has changed.
+func (a *Agent) ReportNow() { signal(a.reportNow) }
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// Wait blocks until the agent has stopped. It returns nil if ctx ended, or why
+// the member must exit, such as a directory that belongs to another cluster.
+func (a *Agent) Wait() error {
+	a.wg.Wait()
+	if exit, ok := errors.AsType[exitError](context.Cause(a.ctx)); ok {
+		return exit.error
+	}
+	return nil
+}
+
+func (a *Agent) exitf(format string, args ...any) { a.fail(exitError{fmt.Errorf(format, args...)}) }

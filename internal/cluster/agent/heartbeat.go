@@ -1,0 +1,143 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/base/sleep"
+	"github.com/shardlight/shardlight/internal/model/pb"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/rpc/wire"
+)
+
+const (
+	heartbeatInterval = time.Second
+	// minHeartbeatGap joins reports that change together into one heartbeat.
+	minHeartbeatGap = 20 * time.Millisecond
+	// replyTimeout is a little over the time that control takes to elect a new
+	// controller, so an agent that gives up on a paused one finds its successor.
+	replyTimeout = 3 * time.Second
+
+	// refusalPatience is how long a refusal that may pass is put up with.
+	refusalPatience = 15 * time.Second
+)
+
+// followController finds the controller, and heartbeats to it for as long as
+// it answers. Meanwhile it holds one connection.
+func (a *Agent) followController() {
+	pool := wire.NewPool(wire.PoolConfig{
+		Security: a.config.Security, Lane: wire.Control, Handler: updates{a},
+		Heartbeat: 4 * heartbeatInterval, Timeout: 8 * heartbeatInterval,
+	})
+	defer pool.Close()
+	for link := a.locate(pool); link != nil; link = a.locate(pool) {
+		pool.Retain(func(t wire.Target) bool { return t == link.Target() })
+		err := a.beatUntilFailure(link)
+		a.controller.Store(nil)
+		a.config.Log.Debug("lost the controller", "addr", link.Target().Address, "error", err)
+		// The controller knows by the connection which map a member has.
+		pool.Retain(func(wire.Target) bool { return false })
+		sleep.For(a.ctx, retryDelays.Min)
+	}
+}
+
+func (a *Agent) beatUntilFailure(link *wire.Link) error {
+	var conn *wire.Conn
+	var refusedAt time.Time
+	timer := time.NewTimer(heartbeatInterval)
+	defer timer.Stop()
+	for {
+		beat := a.heartbeat(conn == nil)
+		reply, err := call(a.ctx, link, beat, replyTimeout)
+		if err != nil {
+			return err
+		}
+		if conn == nil {
+			conn = link.Conn()
+		}
+		if conn == nil || conn != link.Conn() {
+			return wire.ErrDown
+		}
+		switch reply := reply.(type) {
+		case *msg.Redirect:
+			return errors.New("it has stepped down")
+		case *msg.HeartbeatReply:
+			if reply.Refusal == "" {
+				refusedAt = time.Time{}
+			} else if refusedAt.IsZero() {
+				refusedAt = time.Now()
+			}
+			if reply.Final || !refusedAt.IsZero() && time.Since(refusedAt) > refusalPatience {
+				a.exitf("%s", reply.Refusal)
+			}
+			if m := a.received.Load(); reply.WantMap && m != nil {
+				_ = conn.Send(0, &msg.MapUpdate{Delta: whole(m)}) // if lost, it is asked for again
+			}
+			if reply.Uncreated {
+				a.noteUncreated()
+			}
+			a.controller.Store(link)
+		default:
+			return fmt.Errorf("unexpected reply %T", reply)
+		}
+
+		timer.Reset(heartbeatInterval)
+		select {
+		case <-timer.C:
+		case <-a.reportNow:
+			sleep.For(a.ctx, minHeartbeatGap)
+		case <-conn.Done():
+			return wire.ErrDown
+		case <-a.ctx.Done():
+			return a.ctx.Err()
+		}
+	}
+}
+
+func (a *Agent) heartbeat(first bool) *msg.Heartbeat {
+	c, id, disk, m := &a.config, a.identity.Load(), a.disk.Load(), a.received.Load()
+	beat := &msg.Heartbeat{
+		Gateway: a.isGateway(), Name: c.Name, Address: c.Address, Zone: c.Zone, Machine: c.Machine,
+		Cluster: id.Cluster, Node: id.Node, Version: versionOf(m), Release: c.Release,
+		Clock: time.Now().UnixNano(), DiskUsed: disk.used, DiskTotal: disk.total, Stored: disk.stored, Unconverted: disk.unconverted,
+	}
+	if m != nil {
+		beat.Extent = m.Extent()
+	}
+	if first && m != nil {
+		beat.Sum = m.Sum()
+	}
+	if !beat.Gateway && a.Current() != nil {
+		beat.Reports, beat.Unreachable = c.Reports(), c.Unreachable()
+		beat.SlowDisk = c.SlowDisk != nil && c.SlowDisk()
+	}
+	if c.Erased != nil {
+		beat.Erased = c.Erased()
+	}
+	if c.SlowShards != nil {
+		beat.SlowShards = c.SlowShards()
+	}
+	return beat
+}
+
+func whole(m *shardmap.Map) []byte { return pb.Append(nil, &shardmap.Delta{Changed: *m}) }
+
+func call(ctx context.Context, link *wire.Link, m msg.Message, timeout time.Duration) (msg.Message, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return link.Call(ctx, m)
+}
+
+// updates receives the maps that the controller pushes.
+type updates struct{ *Agent }
+
+func (u updates) Handle(c *wire.Conn, _ uint64, m msg.Message) {
+	if update, ok := m.(*msg.MapUpdate); ok && u.receive(update.Delta) != nil {
+		c.Close() // a new connection starts from the map that this member has
+	}
+}
+
+func (updates) Closed(*wire.Conn) {}

@@ -1,0 +1,112 @@
+package agent
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/base/sleep"
+	"github.com/shardlight/shardlight/internal/cluster/diagnose"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+)
+
+const (
+	// statusTimeout is how long it takes to give up on a dead controller. One that
+	// is only slow is worth the wait: a survey connects to every node.
+	statusTimeout = heartbeatInterval + replyTimeout
+	adminTimeout  = 15 * time.Second
+	// maxAdminBytes has room for the names of every node of the largest cluster.
+	maxAdminBytes = 1 << 20
+)
+
+var errNoController = errors.New("control cannot be reached; `shardlight status` says more")
+
+// Routes adds /api/v1/cluster and /api/v1/admin/... to a gateway.
+func (a *Agent) Routes(mux *http.ServeMux) {
+	mux.HandleFunc("GET /api/v1/cluster", a.serveCluster)
+	mux.HandleFunc("POST /api/v1/admin/{operation...}", a.serveAdmin)
+}
+
+func (a *Agent) serveCluster(w http.ResponseWriter, r *http.Request) {
+	reply, err := a.askController(r.Context(), &msg.Admin{Operation: "status"}, statusTimeout)
+	if err == nil && reply.Status == http.StatusOK {
+		relay(w, reply)
+		return
+	}
+	cluster, _, _ := a.surveys.Do("", func() (any, error) { return diagnose.Describe(a.survey(a.ctx)), nil })
+	writeJSON(w, http.StatusOK, cluster)
+}
+
+func (a *Agent) serveAdmin(w http.ResponseWriter, r *http.Request) {
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(2 * adminTimeout))
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxAdminBytes))
+	if err != nil {
+		writeJSON(w, http.StatusBadRequest, api.Error{Error: "reading the request: " + err.Error()})
+		return
+	}
+	for deadline := time.Now().Add(replyTimeout); a.controller.Load() == nil && time.Now().Before(deadline); {
+		sleep.For(a.ctx, retryDelays.Min) // an election may be about to end
+	}
+	reply, err := a.askController(r.Context(), &msg.Admin{Operation: r.PathValue("operation"), Request: body}, adminTimeout)
+	if err != nil {
+		w.Header().Set("Retry-After", "2")
+		writeJSON(w, http.StatusServiceUnavailable, api.Error{Error: errNoController.Error()})
+		return
+	}
+	// The new map came ahead of the reply. Once it is in force, a token revoked
+	// through this gateway is refused by it from the very next request.
+	for wanted := versionOf(a.received.Load()); versionOf(a.Current()) < wanted && r.Context().Err() == nil && a.ctx.Err() == nil; {
+		sleep.For(a.ctx, time.Millisecond)
+	}
+	a.publishing.Lock()
+	a.publishing.Unlock() //nolint:staticcheck // waits for the subscribers
+	relay(w, reply)
+}
+
+// AskController puts an operator's request to the controller, once.
+func (a *Agent) AskController(ctx context.Context, request *msg.Admin) (*msg.AdminReply, error) {
+	return a.askController(ctx, request, adminTimeout)
+}
+
+func (a *Agent) askController(ctx context.Context, request *msg.Admin, timeout time.Duration) (*msg.AdminReply, error) {
+	link := a.controller.Load()
+	if link == nil {
+		return nil, errNoController
+	}
+	reply, err := call(ctx, link, request, timeout)
+	if reply, ok := reply.(*msg.AdminReply); ok {
+		return reply, nil
+	}
+	return nil, errors.Join(errNoController, err)
+}
+
+// survey gathers what the controller would know, from the nodes themselves.
+func (a *Agent) survey(ctx context.Context) diagnose.Facts {
+	m := a.Current()
+	facts := diagnose.Facts{Map: m, Gateways: []api.GatewayStatus{{Name: a.config.Name, Address: a.config.Address, Up: true, Release: a.config.Release}}}
+	if m == nil {
+		return facts
+	}
+	for _, beat := range a.askNodes(ctx, everyNode(m)) {
+		if beat != nil {
+			facts.Heard = append(facts.Heard, beat)
+		}
+	}
+	facts.Map = a.received.Load()
+	return facts
+}
+
+func relay(w http.ResponseWriter, reply *msg.AdminReply) {
+	writeJSON(w, reply.Status, json.RawMessage(reply.Body))
+}
+
+func writeJSON(w http.ResponseWriter, status int, body any) {
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Cache-Control", "no-store")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(body) // the client has gone
+}

@@ -1,0 +1,187 @@
+package agent
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/cluster/identity"
+	"github.com/shardlight/shardlight/internal/model/pb"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/storage/vfs"
+)
+
+// MapFile is the name of the saved map in a member's directory.
+const MapFile = "map"
+
+const (
+	keepInterval = 5 * time.Second
+	// A node saves changes to other nodes' shards only this often: all of a
+	// large cluster would otherwise write the whole map at each step of a repair.
+	lazySaveInterval = time.Minute
+)
+
+type diskSpace struct{ used, total, stored, unconverted uint64 }
+
+// load reads the member's identity and map from its directory.
+func (a *Agent) load() error {
+	c := &a.config
+	id, err := identity.Load(c.Dir, a.role())
+	if err != nil {
+		return err
+	}
+	if id.Node != 0 && id.Name != c.Name {
+		return fmt.Errorf("%s belongs to node %s, not %s; start it with --name %s", c.Dir, id.Name, c.Name, id.Name)
+	}
+	a.identity.Store(&id)
+	a.disk.Store(&diskSpace{})
+
+	data, err := os.ReadFile(filepath.Join(c.Dir, MapFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	m, err := shardmap.Decode(data)
+	if errors.Is(err, shardmap.ErrDamagedMap) {
+		c.Log.Warn("the saved shard map is damaged; fetching it again")
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if a.admit(m) {
+		a.received.Store(m)
+		a.current.Store(m)
+	}
+	return nil
+}
+
+// admit reports whether the member has a place in m. The first such map
+// settles the member's identity.
+func (a *Agent) admit(m *shardmap.Map) bool {
+	id := *a.identity.Load()
+	if id.Cluster != "" && id.Cluster != m.Cluster {
+		return false
+	}
+	found := identity.Identity{Role: a.role(), Cluster: m.Cluster, Name: a.config.Name}
+	if !a.isGateway() {
+		n := m.NodeNamed(a.config.Name)
+		// A newcomer may only take a name once control has given it that address.
+		if n == nil || id.Node != 0 && id.Node != n.ID || id.Node == 0 && n.Address != a.config.Address {
+			return false
+		}
+		found.Node = n.ID
+	}
+	a.identity.Store(&found)
+	return true
+}
+
+// receive takes an encoded shardmap.Delta. It never blocks for the disk.
+func (a *Agent) receive(encoded []byte) error {
+	var delta shardmap.Delta
+	if err := pb.Decode(encoded, &delta); err != nil {
+		return err
+	}
+	a.receiving.Lock()
+	defer a.receiving.Unlock()
+	old := a.received.Load()
+	if delta.Changed.Version <= versionOf(old) {
+		return nil
+	}
+	m, err := delta.Apply(old)
+	if err != nil || !a.admit(m) {
+		return err
+	}
+	if old != nil && delta.Base == 0 {
+		// If control has lost its state, this member may be the only one left
+		// that knows of an epoch.
+		m = shardmap.Merge(m, old)
+	}
+	a.received.Store(m)
+	signal(a.arrived)
+	return nil
+}
+
+// keep saves and publishes the maps received. It is the only part of the agent
+// that touches the disk, so a slow disk never holds up a heartbeat.
+func (a *Agent) keep() {
+	saved, savedAt := a.Current(), time.Now()
+	savedIdentity, _ := identity.Load(a.config.Dir, a.role()) // load has reported any error
+	failing := false
+	save := func(m *shardmap.Map) {
+		var err error
+		if id := *a.identity.Load(); id != savedIdentity {
+			if err = id.Save(a.config.Dir); err == nil {
+				savedIdentity = id
+			}
+		}
+		if err = errors.Join(err, vfs.ReplaceFile(vfs.OS, filepath.Join(a.config.Dir, MapFile), m.Encode())); err == nil {
+			saved, savedAt = m, time.Now()
+		} else if !failing {
+			a.config.Log.Error("cannot save the shard map", "error", err)
+		}
+		failing = err != nil
+	}
+
+	ticker := time.NewTicker(keepInterval)
+	defer ticker.Stop()
+	for a.measureDisk(); a.ctx.Err() == nil; {
+		select {
+		case <-a.ctx.Done():
+		case <-a.arrived:
+		case <-ticker.C:
+			a.measureDisk()
+		}
+		m := a.received.Load()
+		if m != saved && !a.isGateway() && a.concerns(saved, m) {
+			save(m) // first, so that a node never forgets a map that it acted on
+		}
+		if m != a.Current() && a.ctx.Err() == nil {
+			a.publish(m)
+		}
+		if m != saved && (a.isGateway() || a.ctx.Err() != nil || time.Since(savedAt) > lazySaveInterval) {
+			save(m)
+		}
+	}
+}
+
+// concerns reports whether the change from old to m touches this node's
+// shards, its peers, or the settings.
+func (a *Agent) concerns(old, m *shardmap.Map) bool {
+	if old == nil || !old.SameSettings(m) || len(old.Shards) != len(m.Shards) {
+		return true
+	}
+	self := a.identity.Load().Node
+	for i := range m.Shards {
+		before, after := &old.Shards[i], &m.Shards[i]
+		if !before.Holds(self) && !after.Holds(self) {
+			continue
+		}
+		if !before.Same(after) {
+			return true
+		}
+		for _, peer := range after.Keepers() {
+			if old.Node(peer).Address != m.Node(peer).Address {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// measureDisk leaves out the blocks reserved for root, as df does.
+func (a *Agent) measureDisk() {
+	var stat syscall.Statfs_t
+	if syscall.Statfs(a.config.Dir, &stat) == nil {
+		used := (stat.Blocks - stat.Bfree) * uint64(stat.Bsize)
+		disk := &diskSpace{used: used, total: used + stat.Bavail*uint64(stat.Bsize)}
+		if a.config.Stored != nil {
+			disk.stored, disk.unconverted = a.config.Stored()
+		}
+		a.disk.Store(disk)
+	}
+}

@@ -1,0 +1,132 @@
+package agent
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/base/sleep"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/rpc/wire"
+)
+
+const (
+	askInterval = time.Second
+	askTimeout  = time.Second
+	// nodesAsked is how many nodes a member that is cut off asks at a time.
+	nodesAsked = 3
+)
+
+// Handler serves a node's Control lane, on which it stands in for control:
+// it hands out its map and its reports.
+func (a *Agent) Handler() wire.Handler { return standIn{a} }
+
+type standIn struct{ *Agent }
+
+func (s standIn) Handle(c *wire.Conn, id uint64, m msg.Message) {
+	ask, ok := m.(*msg.AskNode)
+	if !ok {
+		_ = c.Send(id, &msg.Redirect{})
+		return
+	}
+	answer := &msg.NodeAnswer{Heartbeat: *s.heartbeat(false)}
+	if m := s.Current(); versionOf(m) > ask.Version {
+		answer.Delta = whole(m)
+	}
+	_ = c.Send(id, answer)
+}
+
+func (standIn) Closed(*wire.Conn) {}
+
+// cutOff reports whether the controller is out of reach. A gateway does not wait to give up on
+// it once a heartbeat's reply is overdue, since shards may be moving away from its writes.
+func (a *Agent) cutOff() bool {
+	link := a.controller.Load()
+	return link == nil || a.isGateway() && link.Silence() > 2*heartbeatInterval
+}
+
+// askNodesWhileCutOff keeps the map fresh when the controller is out of reach
+// of this member alone, and fetches a first one when it is down.
+func (a *Agent) askNodesWhileCutOff() {
+	for round := 0; a.ctx.Err() == nil; {
+		sleep.For(a.ctx, askInterval)
+		if !a.cutOff() {
+			round = 0
+			continue
+		}
+		// Gateways route by the whole map, so they keep up. A node learns of
+		// its own shards' epochs from its peers anyway.
+		round++
+		if a.isGateway() || a.received.Load() == nil || round%10 == 0 {
+			a.fetchMap()
+		}
+	}
+}
+
+// fetchMap asks a few of the shards' members for a newer map. If a replica is then still ahead of it, a
+// gateway asks every node: the only one within reach that has the map may be a shard's new member.
+func (a *Agent) fetchMap() {
+	beats := a.askNodes(a.ctx, a.nodesToAsk())
+	m := a.received.Load()
+	ahead := func(beat *msg.Heartbeat) bool { return beat != nil && m.Trails(beat.Reports) }
+	if a.isGateway() && m != nil && slices.ContainsFunc(beats, ahead) {
+		a.askNodes(a.ctx, everyNode(m))
+	}
+}
+
+func everyNode(m *shardmap.Map) (targets []wire.Target) {
+	for _, n := range m.Nodes {
+		if n.State != shardmap.Removed {
+			targets = append(targets, wire.NodeTarget(m, n.ID))
+		}
+	}
+	return targets
+}
+
+func (a *Agent) nodesToAsk() (targets []wire.Target) {
+	m := a.received.Load()
+	if m == nil {
+		for _, addr := range a.config.Control {
+			targets = append(targets, wire.Target{Address: addr})
+		}
+		return targets
+	}
+	self := a.identity.Load().Node
+	var ids []shardmap.NodeID
+	for _, s := range m.Shards {
+		for _, n := range s.Members {
+			if n != self && (a.isGateway() || s.Holds(self)) {
+				ids = append(ids, n)
+			}
+		}
+	}
+	slices.Sort(ids)
+	ids = slices.Compact(ids)
+	for _, i := range rand.Perm(len(ids))[:min(nodesAsked, len(ids))] {
+		targets = append(targets, wire.NodeTarget(m, ids[i]))
+	}
+	return targets
+}
+
+// askNodes takes any newer map that the nodes have, and returns their answers.
+// Those of nodes that did not answer are nil.
+func (a *Agent) askNodes(ctx context.Context, targets []wire.Target) []*msg.Heartbeat {
+	pool := wire.NewPool(wire.PoolConfig{Security: a.config.Security, Lane: wire.Control})
+	defer pool.Close()
+	beats := make([]*msg.Heartbeat, len(targets))
+	var wg sync.WaitGroup
+	for i, target := range targets {
+		wg.Go(func() {
+			reply, _ := call(ctx, pool.Link(target), &msg.AskNode{Version: versionOf(a.received.Load())}, askTimeout)
+			if answer, ok := reply.(*msg.NodeAnswer); ok {
+				beats[i] = &answer.Heartbeat
+				_ = a.receive(answer.Delta) // another node may have a better one
+			}
+		})
+	}
+	wg.Wait()
+	return beats
+}

@@ -1,0 +1,69 @@
+package agent
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/shardlight/shardlight/internal/cluster/identity"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/rpc/wire"
+)
+
+// idleAgent returns an agent that has a map, and runs nothing in the background.
+func idleAgent(ctx context.Context, m *shardmap.Map, node shardmap.NodeID, config Config) *Agent {
+	a := &Agent{config: config, ctx: ctx}
+	a.identity.Store(&identity.Identity{Cluster: m.Cluster, Node: node})
+	a.disk.Store(new(diskSpace))
+	a.received.Store(m)
+	a.current.Store(m)
+	return a
+}
+
+// Node 4 has taken node 3's place. It alone heard so from control, and the others from their peers.
+func TestACutOffGatewayGetsTheMapFromAShardsNewMember(t *testing.T) {
+	old := &shardmap.Map{Cluster: "test", Version: 1, Shards: []shardmap.Shard{{Epoch: 1, Members: []shardmap.NodeID{1, 2, 3}}}}
+	var listeners []net.Listener
+	for id := shardmap.NodeID(1); id <= 4; id++ {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		listeners = append(listeners, listener)
+		old.Nodes = append(old.Nodes, shardmap.Node{ID: id, Name: fmt.Sprint("n", id), Address: listener.Addr().String()})
+	}
+	moved := old.Clone()
+	moved.Version, moved.Shards[0] = 2, shardmap.Shard{Epoch: 2, Members: []shardmap.NodeID{1, 2, 4}}
+
+	var storedEpoch atomic.Uint64
+	config := Config{
+		Reports:     func() []shardmap.Report { return []shardmap.Report{{Epoch: shardmap.Epoch(storedEpoch.Load())}} },
+		Unreachable: func() []shardmap.NodeID { return nil },
+	}
+	var serving sync.WaitGroup
+	t.Cleanup(serving.Wait)
+	for i, m := range []*shardmap.Map{old, old, old, moved} {
+		node := idleAgent(t.Context(), m, m.Nodes[i].ID, config)
+		server := &wire.Server{Self: node.Identity, Lanes: map[wire.Lane]wire.Handler{wire.Control: node.Handler()}}
+		serving.Go(func() { _ = server.Serve(t.Context(), listeners[i]) })
+	}
+
+	gateway := idleAgent(t.Context(), old, 0, Config{})
+	storedEpoch.Store(1)
+	gateway.fetchMap()
+	if gateway.received.Load() != old {
+		t.Fatal("the gateway asked every node, though no replica was ahead of its map")
+	}
+	storedEpoch.Store(2)
+	const rounds = 60 // On a busy machine a node may answer too late.
+	for range rounds {
+		gateway.fetchMap()
+		if gateway.received.Load().Shards[0].IsMember(4) {
+			return
+		}
+	}
+	t.Fatal("the gateway kept its old map")
+}

@@ -1,0 +1,56 @@
+package backup
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/rpc/wire"
+)
+
+const (
+	// An operator is waiting, so a census gives up early, and says that it did.
+	censusTimeout, censusNodeTimeout = 6 * time.Second, 2 * time.Second
+	censusShardsAtOnce               = 64
+)
+
+// LinesBefore counts a cluster's lines that arrived before a time, in Unix
+// nanoseconds. Unless all is set, the count is only a lower bound.
+func LinesBefore(ctx context.Context, security wire.Security, m *shardmap.Map, arrival int64) (lines int64, all bool) {
+	ctx, cancel := context.WithTimeout(ctx, censusTimeout)
+	defer cancel()
+	pool := wire.NewPool(wire.PoolConfig{Security: security, Lane: wire.Control})
+	defer pool.Close()
+
+	var mu sync.Mutex
+	var group errgroup.Group
+	group.SetLimit(censusShardsAtOnce)
+	all = true
+	for _, shard := range m.Shards {
+		group.Go(func() error {
+			counted := countShard(ctx, pool, m, shard, arrival)
+			mu.Lock()
+			defer mu.Unlock()
+			lines, all = lines+counted.Lines, all && counted.Done
+			return nil
+		})
+	}
+	_ = group.Wait() // a shard that fails only clears all
+	return lines, all
+}
+
+func countShard(ctx context.Context, pool *wire.Pool, m *shardmap.Map, shard shardmap.Shard, arrival int64) *msg.Exported {
+	for _, id := range shard.Members {
+		callCtx, cancel := context.WithTimeout(ctx, censusNodeTimeout)
+		reply, _ := pool.Link(wire.NodeTarget(m, id)).Call(callCtx, &msg.Export{Shard: shard.ID, CountBefore: arrival}) // the next member may answer
+		cancel()
+		if counted, ok := reply.(*msg.Exported); ok {
+			return counted
+		}
+	}
+	return new(msg.Exported)
+}

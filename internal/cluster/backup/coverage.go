@@ -1,0 +1,108 @@
+package backup
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/cluster/diagnose"
+	"github.com/shardlight/shardlight/internal/model/line"
+)
+
+// safeOverlap is how far before one backup's start the next should reach. A line
+// arrives up to a minute before it is saved, and gateways' clocks differ a little.
+const safeOverlap = 65 * time.Second
+
+// Coverage says, in sentences, what a set of backups leaves out.
+type Coverage struct {
+	// Gaps are times between two of the backups whose lines are in neither.
+	Gaps []string
+	// Notes are the other omissions, which may well be meant.
+	Notes []string
+}
+
+// Cover works out what backups leave out, for each cluster that they came from.
+func Cover(backups []*Manifest) Coverage {
+	byCluster := map[string][]*Manifest{}
+	for _, m := range backups {
+		byCluster[m.Cluster] = append(byCluster[m.Cluster], m)
+	}
+	var c Coverage
+	for _, cluster := range slices.Sorted(maps.Keys(byCluster)) {
+		c.add(byCluster[cluster])
+	}
+	return c
+}
+
+// add covers the backups of one cluster. Shards that lack the same lines share a sentence.
+func (c *Coverage) add(backups []*Manifest) {
+	slices.SortFunc(backups, func(a, b *Manifest) int { return cmp.Or(a.Since.Compare(b.Since), a.Started.Compare(b.Started)) })
+	chains := map[line.ShardID][]*Manifest{}
+	total := slices.MaxFunc(backups, func(a, b *Manifest) int { return a.Shards - b.Shards }).Shards
+	for _, m := range backups {
+		for _, f := range m.Files {
+			chains[f.Shard] = append(chains[f.Shard], m)
+		}
+		for later := line.ShardID(m.Shards); int(later) < total; later++ {
+			chains[later] = append(chains[later], m) // It held nothing yet, so m lacks nothing of it.
+		}
+	}
+	var omissions []omission
+	shardsOf := map[omission][]string{}
+	for shard := range total {
+		for _, o := range omissionsOf(chains[line.ShardID(shard)]) {
+			if shardsOf[o] == nil {
+				omissions = append(omissions, o)
+			}
+			shardsOf[o] = append(shardsOf[o], strconv.Itoa(shard))
+		}
+	}
+	for _, o := range omissions {
+		subject := "Every shard"
+		if len(shardsOf[o]) < total {
+			subject = diagnose.Subject("shard", shardsOf[o])
+		}
+		if o.gap {
+			c.Gaps = append(c.Gaps, subject+": "+o.text+".")
+		} else {
+			c.Notes = append(c.Notes, subject+": "+o.text+".")
+		}
+	}
+}
+
+type omission struct {
+	gap  bool
+	text string
+}
+
+// omissionsOf takes the backups that hold one shard, in order of Since.
+func omissionsOf(chain []*Manifest) (omissions []omission) {
+	if len(chain) == 0 {
+		return []omission{{text: "in none of these backups"}}
+	}
+	reach := chain[0] // the backup that started last, so far
+	if !reach.Since.IsZero() {
+		omissions = append(omissions, omission{text: "no full backup is among these, so lines that arrived before " + stamp(reach.Since) + " are left out"})
+	}
+	for _, m := range chain {
+		if !m.Started.After(reach.Started) {
+			continue
+		}
+		overlap := reach.Started.Sub(m.Since)
+		switch {
+		case overlap < 0:
+			omissions = append(omissions, omission{true, fmt.Sprintf("there is a gap of %v between %s and %s, so lines that arrived from %s to %s are missing",
+				-overlap.Round(time.Millisecond), reach.dir, m.dir, stamp(reach.Started), stamp(m.Since))})
+		case overlap < safeOverlap:
+			omissions = append(omissions, omission{text: fmt.Sprintf("%s and %s overlap by only %v, so a line that took longer than that to be saved may be in neither",
+				reach.dir, m.dir, overlap.Round(time.Millisecond))})
+		}
+		reach = m
+	}
+	return omissions
+}
+
+func stamp(t time.Time) string { return t.UTC().Format(time.RFC3339) }

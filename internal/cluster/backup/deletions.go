@@ -1,0 +1,117 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/shardlight/shardlight/internal/auth/audit"
+	"github.com/shardlight/shardlight/internal/cluster/deletes"
+	"github.com/shardlight/shardlight/internal/model/deletion"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/storage/segment"
+)
+
+// A backup has a blank in the place of each deleted line, so that the other lines keep their
+// IDs. It also has the deletes' records, and a restore commits those first. So the blanks are
+// hidden in any cluster, and so are those lines in an older backup that is restored beside it.
+
+// recordTransfer is the request and reply of "read-deletion" and "write-deletion".
+type recordTransfer struct {
+	ID     deletion.ID `json:"id"`
+	Record []byte      `json:"record,omitempty"`
+}
+
+// blankDeleted takes the text of a set's lines out of a page, and names the set.
+func blankDeleted(reply *msg.Exported, set deletion.Set) (err error) {
+	for i, b := range reply.Batches {
+		reply.Blanks += int64(len(set.Of(b)))
+		reply.Batches[i], err = segment.Blanked(b, set)
+		if err != nil {
+			return err
+		}
+	}
+	for _, r := range set {
+		reply.Deletions = append(reply.Deletions, r.ID())
+	}
+	return nil
+}
+
+func (g Gateway) readDeletion(ctx context.Context, in recordTransfer) (any, error) {
+	audit.EntryOf(ctx).Request = "id=" + in.ID.String()
+	r, err := g.Deletes.Fetch(ctx, g.Maps.Current(), in.ID)
+	if err != nil {
+		return nil, err
+	}
+	return recordTransfer{r.ID(), r.Bytes()}, nil
+}
+
+func (g Gateway) writeDeletion(ctx context.Context, in recordTransfer) (any, error) {
+	r, err := deletion.Decode(in.Record)
+	if err != nil {
+		return nil, invalid{err}
+	}
+	audit.EntryOf(ctx).Request = "id=" + r.ID().String()
+	err = g.Deletes.Commit(ctx, r)
+	if _, refused := errors.AsType[deletes.Refusal](err); refused {
+		return nil, invalid{err}
+	}
+	return recordTransfer{ID: r.ID()}, err
+}
+
+// keepDeletions adds to the backup those of the records that it lacks. It is safe for concurrent use.
+func (p *progress) keepDeletions(ctx context.Context, c *shardCaller, ids []deletion.ID) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, id := range ids {
+		if slices.Contains(p.Deletions, id) {
+			continue
+		}
+		var got recordTransfer
+		if err := c.call(ctx, "read-deletion", recordTransfer{ID: id}, &got); err != nil {
+			return err
+		}
+		r, err := deletion.Decode(got.Record)
+		if err != nil {
+			return err
+		}
+		if err := deletes.WriteFile(p.dir, r); err != nil {
+			return invalid{err}
+		}
+		p.Deletions = append(p.Deletions, id)
+	}
+	return nil
+}
+
+// eachDeletion passes on the backup's records, checked.
+func (m *Manifest) eachDeletion(use func(*deletion.Record) error) error {
+	for _, id := range m.Deletions {
+		r, err := deletes.ReadFile(m.dir, id)
+		if err != nil {
+			return fmt.Errorf("%s, delete %s: %w", m.dir, id, err)
+		}
+		if err := use(r); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// restoreDeletions commits the backups' records in the cluster.
+func restoreDeletions(ctx context.Context, c *shardCaller, backups []*Manifest) error {
+	done := map[deletion.ID]bool{}
+	commit := func(r *deletion.Record) error {
+		if done[r.ID()] {
+			return nil
+		}
+		done[r.ID()] = true
+		return c.retry(ctx, func() error { return c.call(ctx, "write-deletion", recordTransfer{r.ID(), r.Bytes()}, nil) })
+	}
+	for _, m := range backups {
+		if err := m.eachDeletion(commit); err != nil {
+			return fmt.Errorf("the restore is unfinished, and is safe to run again: %w", err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,282 @@
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/auth/audit"
+	"github.com/shardlight/shardlight/internal/cluster/deletes"
+	"github.com/shardlight/shardlight/internal/model/deletion"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/replication/replica"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/rpc/wire"
+)
+
+// Prefix is the path under which a gateway serves backups.
+const Prefix = "/api/v1/admin/backup/"
+
+const (
+	requestTimeout = time.Minute
+	nodeTimeout    = 15 * time.Second
+	// maxRequests bounds a gateway's memory, at about 8 MB for each.
+	maxRequests    = 16
+	writesInFlight = 64
+)
+
+// clusterInfo is the reply of "info".
+type clusterInfo struct {
+	Cluster string    `json:"cluster"`
+	Shards  int       `json:"shards"`
+	Revoked []string  `json:"revoked"`
+	Now     time.Time `json:"now"`
+	// GrowthStep is as in msg.Export.
+	GrowthStep uint64 `json:"growth_step"`
+	// InDoubt names the shards that may lack saved lines.
+	InDoubt []string `json:"in_doubt,omitempty"`
+}
+
+// snapshotPosition is a place in one replica's snapshot of a shard.
+type snapshotPosition struct {
+	Shard      line.ShardID    `json:"shard"`
+	GrowthStep uint64          `json:"growth_step"` // as in msg.Export
+	Since      int64           `json:"since"`
+	Node       shardmap.NodeID `json:"node"` // 0 at the start
+	Session    uint64          `json:"session"`
+	After      line.Pos        `json:"after"`
+}
+
+// transfer is the reply of "read", and the request of "write".
+type transfer struct {
+	Page []byte            `json:"page,omitempty"`
+	Next *snapshotPosition `json:"next,omitempty"`
+	// Deletions come with a read. They are those that the page's replica hides.
+	Deletions []deletion.ID `json:"deletions,omitempty"`
+	// Origin comes with a write.
+	Origin Origin `json:"origin,omitzero"`
+}
+
+// written is the reply of "write".
+type written struct {
+	// Renewed counts the lines that had expired, and so were given a new arrival.
+	Renewed int64 `json:"renewed"`
+}
+
+// Gateway is a gateway's side of backup and restore.
+type Gateway struct {
+	Maps     shardmap.Source
+	Security wire.Security
+	Deletes  deletes.Committer
+	// Now returns the cluster's time in Unix nanoseconds, by which lines arrive.
+	Now func(context.Context) (int64, error)
+}
+
+// invalid is a request that no retry can mend.
+type invalid struct{ error }
+
+// Handler serves the paths under Prefix.
+func (g Gateway) Handler() http.Handler {
+	slots := make(chan struct{}, maxRequests)
+	mux := http.NewServeMux()
+	mux.Handle("POST "+Prefix+"info", endpoint(g, slots, g.info))
+	mux.Handle("POST "+Prefix+"read", endpoint(g, slots, g.read))
+	mux.Handle("POST "+Prefix+"write", endpoint(g, slots, g.write))
+	mux.Handle("POST "+Prefix+"read-deletion", endpoint(g, slots, g.readDeletion))
+	mux.Handle("POST "+Prefix+"write-deletion", endpoint(g, slots, g.writeDeletion))
+	return http.MaxBytesHandler(mux, 2*maxPageBytes) // a page, in base64
+}
+
+func endpoint[In any](g Gateway, slots chan struct{}, do func(context.Context, In) (any, error)) http.HandlerFunc {
+	answer := func(r *http.Request) (any, error) {
+		ctx, cancel := context.WithTimeout(r.Context(), requestTimeout)
+		defer cancel()
+		var in In
+		if err := json.NewDecoder(r.Body).Decode(&in); err != nil {
+			return nil, invalid{err}
+		}
+		if g.Maps.Current() == nil {
+			return nil, errors.New("the cluster is not running yet")
+		}
+		return do(ctx, in)
+	}
+	return func(w http.ResponseWriter, r *http.Request) {
+		control, deadline := http.NewResponseController(w), time.Now().Add(2*requestTimeout)
+		_, _ = control.SetReadDeadline(deadline), control.SetWriteDeadline(deadline) // not every writer has deadlines
+		defer control.SetWriteDeadline(time.Time{})                                  //nolint:errcheck // likewise
+		var out any
+		err := errors.New("this gateway is serving too many backups")
+		select {
+		case slots <- struct{}{}:
+			defer func() { <-slots }()
+			out, err = answer(r)
+		default:
+		}
+		w.Header().Set("Content-Type", "application/json")
+		if _, ok := errors.AsType[invalid](err); ok {
+			w.WriteHeader(http.StatusBadRequest)
+		} else if err != nil {
+			w.Header().Set("Retry-After", "1")
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+		if err != nil {
+			out = api.Error{Error: err.Error()}
+		}
+		_ = json.NewEncoder(w).Encode(out) // the client has gone
+	}
+}
+
+func (g Gateway) info(ctx context.Context, _ struct{}) (any, error) {
+	now, err := g.now(ctx)
+	if err != nil {
+		return nil, err
+	}
+	m := g.Maps.Current()
+	// A backup lies wholly before the next fence, so that a restore can tell which of its batches a survey saw.
+	step := m.GrowthStep()
+	if m.LastGrowth().Fenced() {
+		step--
+	}
+	info := clusterInfo{Cluster: m.Cluster, Shards: m.Written(), GrowthStep: step, Revoked: m.Revoked, Now: time.Unix(0, now).UTC()}
+	for _, s := range m.Shards {
+		if s.InDoubt() {
+			info.InDoubt = append(info.InDoubt, fmt.Sprint(s.ID))
+		}
+	}
+	return info, nil
+}
+
+// now returns the arrival that a line sent now would get.
+func (g Gateway) now(ctx context.Context) (int64, error) {
+	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
+	defer cancel()
+	now, err := g.Now(ctx)
+	if err != nil {
+		return 0, errors.New("too few nodes are up to agree on the time")
+	}
+	return max(now, g.Maps.Current().Present), nil
+}
+
+// pool connects for one request. A page takes far longer than a handshake, and
+// a gateway then holds no connections for work that it seldom does.
+func (g Gateway) pool(lane wire.Lane) *wire.Pool {
+	return wire.NewPool(wire.PoolConfig{Security: g.Security, Lane: lane})
+}
+
+func callNode(ctx context.Context, link *wire.Link, m msg.Message) (msg.Message, error) {
+	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
+	defer cancel()
+	return link.Call(ctx, m)
+}
+
+func (g Gateway) read(ctx context.Context, at snapshotPosition) (any, error) {
+	entry := audit.EntryOf(ctx)
+	entry.Request = fmt.Sprintf("shard=%d", at.Shard)
+	m := g.Maps.Current()
+	if int(at.Shard) >= len(m.Shards) || at.Node != 0 && m.Node(at.Node) == nil {
+		return nil, invalid{errors.New("no such shard or node")}
+	}
+	nodes := []shardmap.NodeID{at.Node}
+	if members := m.Shards[at.Shard].Members; at.Node == 0 {
+		nodes = nil
+		for _, i := range rand.Perm(len(members)) {
+			nodes = append(nodes, members[i])
+		}
+	}
+	pool := g.pool(wire.Control)
+	defer pool.Close()
+	var failures []error
+	for _, id := range nodes {
+		reply, err := callNode(ctx, pool.Link(wire.NodeTarget(m, id)), &msg.Export{Shard: at.Shard, Session: at.Session, After: at.After, Since: at.Since, GrowthStep: at.GrowthStep})
+		exported, ok := reply.(*msg.Exported)
+		if !ok {
+			failures = append(failures, fmt.Errorf("%s: %w", m.Name(id), err))
+			continue
+		}
+		out := transfer{Deletions: exported.Deletions}
+		if len(exported.Batches) > 0 {
+			read := &page{at.Shard, exported.Batches, exported.Blanks}
+			out.Page, entry.Lines = read.encode(), read.lines()
+		}
+		if !exported.Done {
+			out.Next = &snapshotPosition{Shard: at.Shard, Since: at.Since, Node: id, Session: exported.Session, After: exported.UpTo}
+		}
+		return out, nil
+	}
+	return nil, errors.Join(failures...)
+}
+
+func (g Gateway) write(ctx context.Context, in transfer) (any, error) {
+	m := g.Maps.Current()
+	p, err := decodePage(in.Page)
+	if err != nil || int(p.shard) >= in.Origin.Shards {
+		return nil, invalid{errDamaged}
+	}
+	now, err := g.now(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var out written
+	writes := make([]*msg.Write, len(p.batches))
+	for i, b := range p.batches {
+		writes[i], err = WriteFor(m, in.Origin, p.shard, b, now)
+		if err != nil {
+			return nil, err
+		}
+		if writes[i].Batch.Arrival != b.Arrival {
+			out.Renewed += int64(b.Lines)
+		}
+	}
+	pool := g.pool(wire.Ingest)
+	defer pool.Close()
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(writesInFlight)
+	for _, write := range writes {
+		group.Go(func() error { return save(ctx, pool, m, write) })
+	}
+	return out, group.Wait()
+}
+
+// save is one attempt at a quorum write. Unlike a sender's, it never diverts.
+func save(ctx context.Context, pool *wire.Pool, m *shardmap.Map, write *msg.Write) error {
+	type answer struct {
+		from  shardmap.NodeID
+		reply msg.Message
+		err   error
+	}
+	members := m.Shards[write.Shard].Members
+	answers := make(chan answer, len(members))
+	for _, id := range members {
+		go func() { // ends when the pool closes, at the latest
+			reply, err := callNode(ctx, pool.Link(wire.NodeTarget(m, id)), write)
+			answers <- answer{id, reply, err}
+		}()
+	}
+	var quorum replica.Quorum
+	failure := errors.New("its replicas are changing")
+	for range members {
+		a := <-answers
+		switch reply := a.reply.(type) {
+		case *msg.Confirm:
+			if quorum.Add(a.from, reply) {
+				return nil
+			}
+		case *msg.Refuse:
+			failure = fmt.Errorf("%s: %s", m.Name(a.from), reply.Reason)
+			if reply.Reason == msg.ReasonInvalid {
+				return invalid{failure}
+			}
+		default:
+			failure = fmt.Errorf("%s: %w", m.Name(a.from), a.err)
+		}
+	}
+	return fmt.Errorf("shard %d took no write: %w", write.Shard, failure)
+}

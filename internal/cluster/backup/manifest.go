@@ -1,0 +1,160 @@
+package backup
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/deletion"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/storage/vfs"
+)
+
+const (
+	// manifestFile is written last, so a backup without one is unfinished.
+	manifestFile  = "backup.json"
+	formatVersion = 1
+	// maxShards is far more than any cluster has.
+	maxShards = 1 << 16
+)
+
+// Manifest describes a backup.
+type Manifest struct {
+	Version int    `json:"version"`
+	Cluster string `json:"cluster"`
+	Shards  int    `json:"shards"` // of the cluster
+	// The backup has every line that arrived from Since on and was saved before Started.
+	Since   time.Time   `json:"since,omitzero"`
+	Started time.Time   `json:"started"`
+	Revoked []string    `json:"revoked,omitempty"`
+	Files   []ShardFile `json:"files"`
+	// Deletions names the records in the folder deletes.Dir.
+	Deletions []deletion.ID `json:"deletions,omitempty"`
+	// Repeated is how many of the files' lines are further copies, of batches that were diverted.
+	Repeated int64 `json:"repeated_lines,omitempty"`
+
+	dir string
+}
+
+// ShardFile describes one shard's file.
+type ShardFile struct {
+	Shard line.ShardID `json:"shard"`
+	Lines int64        `json:"lines"`
+	Bytes int64        `json:"bytes"`
+}
+
+// Totals adds up the files, and counts each line once.
+func (m *Manifest) Totals() (lines, bytes int64) {
+	for _, f := range m.Files {
+		lines, bytes = lines+f.Lines, bytes+f.Bytes
+	}
+	return lines - m.Repeated, bytes
+}
+
+func (m *Manifest) path(shard line.ShardID) string {
+	return filepath.Join(m.dir, fmt.Sprintf("shard-%04d.batches", shard))
+}
+
+// Open reads a backup's manifest.
+func Open(dir string) (*Manifest, error) {
+	if err := checkIsPath(dir); err != nil {
+		return nil, err
+	}
+	m := &Manifest{dir: dir}
+	err := readJSON(filepath.Join(dir, manifestFile), m)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s has no %s, so it is not a finished backup", dir, manifestFile)
+	} else if err != nil {
+		return nil, err
+	}
+	if m.Version != formatVersion {
+		return nil, fmt.Errorf("%s is a backup of format %d, and this release reads format %d", dir, m.Version, formatVersion)
+	}
+	if m.Shards < 1 || m.Shards > maxShards {
+		return nil, fmt.Errorf("%s is damaged: it gives %d shards", filepath.Join(dir, manifestFile), m.Shards)
+	}
+	return m, nil
+}
+
+// remoteLocation matches how other tools name a place that is not on this machine:
+// s3://bucket/x, user@host:x or remote:x.
+var remoteLocation = regexp.MustCompile(`^([A-Za-z][A-Za-z0-9+.-]*:/|[^/:]+@[^/:]+:|[A-Za-z][A-Za-z0-9_.-]*:([^0-9]|$))`)
+
+// checkIsPath refuses such a name, which would otherwise pass for a relative path.
+func checkIsPath(dir string) error {
+	if dir == "" {
+		return errors.New("the backup's directory has no name")
+	}
+	if remoteLocation.MatchString(dir) {
+		return fmt.Errorf("%s looks like a URL or a remote place, and a backup is a local directory; "+
+			"mount the storage, or copy the directory with another tool (for a directory of that name, write ./%[1]s)", dir)
+	}
+	return nil
+}
+
+func readJSON(path string, into any) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(data, into); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+func writeJSON(path string, from any) error {
+	data, err := json.MarshalIndent(from, "", "  ")
+	if err != nil {
+		return err
+	}
+	return vfs.ReplaceFile(vfs.OS, path, append(data, '\n'))
+}
+
+// Verify reads every page, and checks it and the totals.
+func (m *Manifest) Verify() error {
+	for _, f := range m.Files {
+		if err := m.eachPage(f, func([]byte) error { return nil }); err != nil {
+			return err
+		}
+	}
+	return m.eachDeletion(func(*deletion.Record) error { return nil })
+}
+
+// eachPage passes on the checked pages of one file.
+func (m *Manifest) eachPage(want ShardFile, use func(data []byte) error) error {
+	file, err := os.Open(m.path(want.Shard))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	for got := (ShardFile{Shard: want.Shard}); ; {
+		data, err := readPage(file)
+		if errors.Is(err, io.EOF) {
+			if got != want {
+				return fmt.Errorf("%s has %d lines in %d bytes, and should have %d in %d", file.Name(), got.Lines, got.Bytes, want.Lines, want.Bytes)
+			}
+			return nil
+		}
+		var p *page
+		if err == nil {
+			p, err = decodePage(data)
+		}
+		if err == nil && p.shard != want.Shard {
+			err = fmt.Errorf("a page belongs to shard %d", p.shard)
+		}
+		if err != nil {
+			return fmt.Errorf("%s, at byte %d: %w", file.Name(), got.Bytes, err)
+		}
+		got.Lines, got.Bytes = got.Lines+p.lines(), got.Bytes+int64(len(data))
+		if err := use(data); err != nil {
+			return err
+		}
+	}
+}

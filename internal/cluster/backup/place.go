@@ -1,0 +1,40 @@
+package backup
+
+import (
+	"errors"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+)
+
+// Origin is the cluster that a backup was taken from, and its number of shards then.
+type Origin struct {
+	Cluster string `json:"cluster"`
+	Shards  int    `json:"shards"`
+}
+
+var errGrowing = errors.New("the cluster is adding shards")
+
+// WriteFor returns the write that restores a batch, which the backup has under that shard.
+// A batch that has expired arrives anew, at now, since the operator has asked to have it back.
+//
+// In its own cluster, a batch goes back to where it was, since it may still be there. In any
+// other it goes where a keyed retry would, whichever backup and shard it comes from. So it
+// does in its own, if a later growth found it gone, and gave its times to the new shards.
+func WriteFor(m *shardmap.Map, origin Origin, shard line.ShardID, b *line.Batch, now int64) (*msg.Write, error) {
+	homes, decided := m.HomesFor(b.MinTime)
+	if !decided {
+		return nil, errGrowing
+	}
+	write := &msg.Write{Shard: shard, Batch: *b, Horizon: m.Horizon, GrowthStep: m.GrowthStep()}
+	write.Batch.Arrival = m.Unexpired(b.Arrival, now)
+	if origin.Cluster != m.Cluster || homes > origin.Shards {
+		write.Shard = shardmap.Home(b.ID, homes)
+		write.Batch.Home, write.Batch.Diverted = write.Shard, false
+	}
+	if int(write.Shard) >= m.Written() {
+		return nil, errGrowing
+	}
+	return write, nil
+}

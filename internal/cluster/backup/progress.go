@@ -1,0 +1,122 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"github.com/shardlight/shardlight/client"
+	"github.com/shardlight/shardlight/internal/cluster/diagnose"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/storage/vfs"
+)
+
+// progressFile is a manifest of the shards finished so far. It is removed once
+// the real manifest is written.
+const progressFile = "unfinished.json"
+
+// progress is a backup under way. A backup that resumes keeps its first start
+// and its first Since, which the shards that are read later satisfy too.
+type progress struct {
+	growthStep uint64 // as in msg.Export
+
+	Manifest
+	Options Options `json:"options"`
+	// DivertedTo lists the shards in which a diverted batch has been seen.
+	DivertedTo []line.ShardID `json:"diverted_to,omitempty"`
+
+	mu sync.Mutex
+}
+
+// begin resumes the unfinished backup in dir, or else starts one there.
+func begin(ctx context.Context, c *client.Client, dir string, options Options, notices *log.Logger) (*progress, error) {
+	p := &progress{Manifest: Manifest{dir: dir}}
+	err := readJSON(filepath.Join(dir, progressFile), p)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	resuming := err == nil
+	if !resuming && !isEmpty(dir) {
+		return nil, fmt.Errorf("%s is not empty; each backup needs its own directory", dir)
+	}
+	var info clusterInfo
+	if err := c.Call(ctx, http.MethodPost, Prefix+"info", struct{}{}, &info); err != nil {
+		return nil, err
+	}
+	p.growthStep = info.GrowthStep
+	if len(info.InDoubt) > 0 {
+		notices.Printf("%s may lack saved lines, and so may this backup; `shardlight status` says why", diagnose.Subject("shard", info.InDoubt))
+	}
+	if resuming {
+		if p.Cluster == info.Cluster && p.Shards < info.Shards {
+			return nil, fmt.Errorf("%s holds an unfinished backup from before shards were added; use a new directory", dir)
+		}
+		if p.Version != formatVersion || p.Cluster != info.Cluster || p.Options != options {
+			return nil, fmt.Errorf("%s holds an unfinished backup of another cluster, or with another --since or --part; repeat that command, or use a new directory", dir)
+		}
+		p.Revoked = info.Revoked
+		p.Files = slices.DeleteFunc(p.Files, p.isCutShort)
+		return p, nil
+	}
+
+	p.Manifest = Manifest{Version: formatVersion, Cluster: info.Cluster, Shards: info.Shards, Started: info.Now, Revoked: info.Revoked, Files: []ShardFile{}, dir: dir}
+	p.Options = options
+	if options.Since > 0 {
+		p.Since = info.Now.Add(-options.Since)
+	}
+	if err := vfs.OS.MkdirAll(dir); err != nil {
+		return nil, err
+	}
+	return p, writeJSON(filepath.Join(dir, progressFile), p)
+}
+
+// isEmpty overlooks what a crash during the first write of progressFile leaves.
+func isEmpty(dir string) bool {
+	entries, _ := os.ReadDir(dir) // creating the directory reports any trouble
+	return !slices.ContainsFunc(entries, func(e os.DirEntry) bool { return e.Name() != progressFile+vfs.TempSuffix })
+}
+
+func (p *progress) isCutShort(f ShardFile) bool {
+	info, err := os.Stat(p.path(f.Shard))
+	return err != nil || info.Size() != f.Bytes
+}
+
+// remaining lists the shards that are still to be read.
+func (p *progress) remaining() (shards []line.ShardID) {
+	for i := max(0, p.Options.Part-1); i < p.Shards; i += max(1, p.Options.Parts) {
+		shard := line.ShardID(i)
+		if !slices.ContainsFunc(p.Files, func(f ShardFile) bool { return f.Shard == shard }) {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
+}
+
+// record notes a shard whose file is durable. It is safe for concurrent use.
+func (p *progress) record(f ShardFile) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.Files = append(p.Files, f)
+	return writeJSON(filepath.Join(p.dir, progressFile), p)
+}
+
+// finish turns the directory into a backup.
+func (p *progress) finish() (*Manifest, error) {
+	slices.SortFunc(p.Files, func(a, b ShardFile) int { return int(a.Shard) - int(b.Shard) })
+	repeated, err := p.countRepeated(p.DivertedTo)
+	if err != nil {
+		return nil, err
+	}
+	p.Repeated = repeated
+	if err := writeJSON(filepath.Join(p.dir, manifestFile), &p.Manifest); err != nil {
+		return nil, err
+	}
+	return &p.Manifest, os.Remove(filepath.Join(p.dir, progressFile))
+}

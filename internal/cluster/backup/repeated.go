@@ -1,0 +1,82 @@
+package backup
+
+import (
+	"slices"
+
+	"github.com/shardlight/shardlight/internal/model/deletion"
+	"github.com/shardlight/shardlight/internal/model/line"
+)
+
+// A diverted batch may also lie on its home shard, and on others. A backup keeps every copy, and
+// its total counts one. Finding them takes a second reading of just the files that could have any.
+
+// noteDiverted remembers the shard of a page that has a diverted batch. It is safe for concurrent use.
+func (p *progress) noteDiverted(read *page) {
+	if !slices.ContainsFunc(read.batches, func(b *line.Batch) bool { return b.Diverted }) {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !slices.Contains(p.DivertedTo, read.shard) {
+		p.DivertedTo = append(p.DivertedTo, read.shard)
+	}
+}
+
+// countRepeated returns the lines of all but one copy of each batch that was diverted to the given shards.
+func (m *Manifest) countRepeated(divertedTo []line.ShardID) (lines int64, err error) {
+	if len(divertedTo) == 0 {
+		return 0, nil
+	}
+	var deleted deletion.Set
+	err = m.eachDeletion(func(r *deletion.Record) error {
+		deleted = append(deleted, r)
+		return nil
+	})
+	if err != nil {
+		return 0, err
+	}
+	diverted, homes := map[line.BatchID]bool{}, map[line.ShardID]bool{}
+	countIfSeen := func(b *line.Batch) {
+		if diverted[b.ID] {
+			lines += int64(b.Lines) - int64(len(deleted.Of(b)))
+		}
+	}
+	err = m.eachBatch(func(shard line.ShardID) bool { return slices.Contains(divertedTo, shard) }, func(b *line.Batch) {
+		if b.Diverted {
+			countIfSeen(b)
+			diverted[b.ID], homes[b.Home] = true, true
+		}
+	})
+	if err != nil {
+		return 0, err
+	}
+	err = m.eachBatch(func(shard line.ShardID) bool { return homes[shard] }, func(b *line.Batch) {
+		if !b.Diverted {
+			countIfSeen(b)
+		}
+	})
+	return lines, err
+}
+
+// eachBatch visits the batches in the files of the wanted shards.
+func (m *Manifest) eachBatch(wanted func(line.ShardID) bool, visit func(*line.Batch)) error {
+	for _, f := range m.Files {
+		if !wanted(f.Shard) {
+			continue
+		}
+		err := m.eachPage(f, func(data []byte) error {
+			p, err := decodePage(data)
+			if err != nil {
+				return err
+			}
+			for _, b := range p.batches {
+				visit(b)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,28 @@
+package backup
+
+import (
+	"errors"
+	"log"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestOnlyALastingFailureIsMentioned(t *testing.T) {
+	for lasts, want := range map[time.Duration]string{time.Second: "", 10 * time.Second: "waiting up to 1m0s for shard 3: shard is forming\n"} {
+		synctest.Test(t, func(t *testing.T) {
+			var notices strings.Builder
+			began := time.Now()
+			err := newShardCaller(nil, 3, log.New(&notices, "", 0)).retry(t.Context(), func() error {
+				if time.Since(began) < lasts {
+					return errors.New("shard is forming")
+				}
+				return nil
+			})
+			if err != nil || notices.String() != want {
+				t.Errorf("after %v: %v, and the notices %q", lasts, err, &notices)
+			}
+		})
+	}
+}

@@ -1,0 +1,169 @@
+package control
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/cluster/diagnose"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+)
+
+// operation changes the draft as an operator asks, and says what it did. On an
+// error it must leave the draft as it was.
+type operation func(c *controller, d *draft, request api.AdminRequest) (string, error)
+
+var operations = map[string]operation{
+	"create":        createCluster,
+	"nodes/drain":   drainNodes,
+	"nodes/undrain": undrainNodes,
+	"nodes/remove":  removeNodes,
+	"accept-loss":   acceptLoss,
+	"acknowledge":   acknowledge,
+	"restore":       recordRestore,
+	"shards":        addShards,
+	"rate":          setRate,
+	"retention":     setRetention,
+	"tokens/revoke": revokeToken,
+	"end-recovery":  endRecovery,
+}
+
+// badRequest is a mistake in a request, as against a state that forbids it.
+type badRequest struct{ error }
+
+// adminCall is an operation on its way through a tick.
+type adminCall struct {
+	name      string
+	run       operation
+	request   api.AdminRequest
+	message   string
+	err       error
+	committed chan struct{}
+}
+
+func (call *adminCall) refuse(err error) { call.err = err }
+
+func (call *adminCall) apply(c *controller, d *draft) {
+	if d.base == nil && call.name != "create" {
+		call.refuse(errors.New("the cluster has not been created yet; `shardlight status` says more"))
+		return
+	}
+	call.message, call.err = call.run(c, d, call.request)
+}
+
+// administer answers an operator's request, once any change is committed.
+func (c *controller) administer(m *msg.Admin) *msg.AdminReply {
+	if m.Operation == "status" {
+		return jsonReply(http.StatusOK, diagnose.Describe(c.facts()))
+	}
+	if m.Operation == msg.DeleteOperation {
+		return c.administerDelete(m.Request)
+	}
+	call := &adminCall{name: m.Operation, run: operations[m.Operation], committed: make(chan struct{})}
+	decoder := json.NewDecoder(bytes.NewReader(m.Request))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&call.request); err != nil && len(m.Request) > 0 {
+		return jsonReply(http.StatusBadRequest, api.Error{Error: "the request is not the expected JSON object: " + err.Error()})
+	}
+
+	switch {
+	case m.Operation == "controls/remove":
+		call.message, call.err = c.removeControl(call.request)
+	case operations[m.Operation] == nil:
+		return jsonReply(http.StatusNotFound, api.Error{Error: fmt.Sprintf("there is no operation %q", m.Operation)})
+	default:
+		if !c.submit(call) {
+			return jsonReply(http.StatusServiceUnavailable, api.Error{Error: "the controller changed, and the request may or may not have taken effect; it is safe to repeat"})
+		}
+	}
+
+	if call.err == nil {
+		c.member.env.Log.Info("operator request", "operation", call.name, "outcome", call.message)
+		return jsonReply(http.StatusOK, api.AdminReply{Message: call.message})
+	}
+	if refused, ok := errors.AsType[*expiry](call.err); ok {
+		refused.measure(c.member)
+	}
+	status := http.StatusConflict
+	if _, ok := errors.AsType[badRequest](call.err); ok {
+		status = http.StatusBadRequest
+	}
+	return jsonReply(status, api.Error{Error: call.err.Error()})
+}
+
+// submit has the next tick apply a call. It reports false if the controller stopped before that tick had ended.
+func (c *controller) submit(call *adminCall) bool {
+	c.mu.Lock()
+	c.requests = append(c.requests, call)
+	c.mu.Unlock()
+	select {
+	case <-call.committed:
+		return true
+	case <-c.done:
+		return false
+	}
+}
+
+func (c *controller) removeControl(request api.AdminRequest) (string, error) {
+	if len(request.Names) != 1 {
+		return "", badRequest{errors.New("name one control member")}
+	}
+	ctx, cancel := context.WithTimeout(c.member.ctx, etcdTimeout)
+	defer cancel()
+	err := c.member.removeMember(ctx, c.etcd, request.Names[0])
+	return "Removed. Take its address out of the other control members' --control, and restart them one at a time.", err
+}
+
+func jsonReply(status int, body any) *msg.AdminReply {
+	data, err := json.Marshal(body)
+	if err != nil {
+		panic(err) // package api has only plain types
+	}
+	return &msg.AdminReply{Status: status, Body: data}
+}
+
+func (c *controller) facts() diagnose.Facts {
+	facts := diagnose.Facts{Controller: c.member.env.Name, Controls: c.member.describeMembers(c.etcd)}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	facts.Map, facts.Heard = c.current, c.roster.heard(nil)
+	for i := range facts.Controls { // so that `status --wait` waits for a recovery
+		facts.Controls[i].Voting = facts.Controls[i].Voting && c.offered == nil
+	}
+	for _, s := range c.roster.gateways {
+		facts.Gateways = append(facts.Gateways, api.GatewayStatus{Name: s.beat.Name, Address: s.beat.Address, Up: s.up, Release: s.beat.Release})
+		if s.up {
+			facts.SlowShards = append(facts.SlowShards, s.beat.SlowShards...)
+		}
+	}
+	slices.SortFunc(facts.Gateways, func(a, b api.GatewayStatus) int { return strings.Compare(a.Name, b.Name) })
+	if c.current == nil {
+		facts.Uncreated = c.uncreated(len(facts.Heard))
+		return facts
+	}
+	facts.Outage, facts.WantsRoom = c.planner.Outage(), c.planner.WantsRoom()
+	for shard := range c.current.Shards {
+		if c.planner.Stranded(shard) {
+			facts.Stranded = append(facts.Stranded, shard)
+		}
+	}
+	return facts
+}
+
+func (c *controller) uncreated(joined int) api.Problem {
+	problem := api.Problem{Severity: diagnose.Critical, Message: fmt.Sprintf("The cluster has not been created. Nodes joined so far: %d.", joined)}
+	if err := c.creationObstacle(); err != nil {
+		problem.Action = "Start more nodes: " + err.Error() + "."
+	} else if wanted := c.member.config.Nodes; wanted != 0 {
+		problem.Action = fmt.Sprintf("It is created when %d have joined. To create it now, run: shardlight admin create", wanted)
+	} else {
+		problem.Action = "When all of them have joined, run: shardlight admin create"
+	}
+	return problem
+}

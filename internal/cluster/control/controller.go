@@ -1,0 +1,268 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/cluster/placement"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/rpc/wire"
+)
+
+const (
+	// tickInterval bounds the maps issued to 10 a second. Whatever happens
+	// within one tick, such as 200 nodes vanishing, makes one new map.
+	tickInterval = 100 * time.Millisecond
+	// maxTickCredit is the most time that one tick counts for. A controller that
+	// was paused or starved has not been listening, and nobody was silent for it.
+	maxTickCredit = 3 * tickInterval
+	// unheardPatience is how long a controller keeps the job while no member reaches it, or
+	// while many that work do not. The fault may be in its own network, and another may do better.
+	unheardPatience = 2 * regroupTime
+)
+
+// controller runs on the control member that leads etcd.
+type controller struct {
+	member *Member
+	etcd   *etcd
+	done   chan struct{}
+
+	mu       sync.Mutex
+	current  *shardmap.Map // the committed map; nil before creation
+	revision int64
+	roster   *roster
+	feed     feed
+	planner  *placement.Planner
+	grower   placement.Grower
+	horizon  horizonClock
+	heardAt  time.Duration // the last heartbeat while the controller was not cut off
+	requests []*adminCall  // waiting for the next tick
+	// offered is what members know beyond current, since control lost state.
+	offered   *shardmap.Map
+	offeredAt time.Duration
+	// recoveredAt is when current last took in what was offered.
+	recoveredAt time.Duration
+	// heardMost is set once this controller has heard most of the nodes at one time.
+	heardMost bool
+}
+
+// lead is the controller's whole life. Any failure to commit ends it, since the
+// outcome is unknown; its successor starts from what etcd holds.
+func (m *Member) lead(ctx context.Context, e *etcd) error {
+	stored, revision, err := e.load(ctx)
+	if err != nil {
+		return err
+	}
+	c := &controller{member: m, etcd: e, done: make(chan struct{}), revision: revision, roster: newRoster(), planner: placement.NewPlanner(m.config.Policy)}
+	if stored != nil {
+		if err := m.belongTo(stored.Cluster); err != nil {
+			return err
+		}
+		c.install(stored)
+	}
+	m.env.Log.Info("elected controller")
+	m.metrics.leading.Set(1)
+	m.controller.Store(c)
+	defer func() {
+		m.controller.Store(nil)
+		m.metrics.reset()
+		close(c.done)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.roster.disconnectAll()
+	}()
+
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for last := time.Now(); e.leading(); {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-ticker.C:
+		}
+		now := time.Now()
+		if err := c.tick(ctx, min(now.Sub(last), maxTickCredit)); err != nil {
+			return err
+		}
+		last = now
+		if c.unheard() {
+			e.handOver()
+		}
+	}
+	return errors.New("another member leads")
+}
+
+// unheard reports, once in each unheardPatience, that the controller has been cut off for so long.
+func (c *controller) unheard() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.current == nil || c.roster.now-c.heardAt < unheardPatience {
+		return false
+	}
+	c.heardAt = c.roster.now
+	return true
+}
+
+// tick plans, commits and hands out one round of changes.
+func (c *controller) tick(ctx context.Context, elapsed time.Duration) error {
+	c.mu.Lock()
+	started := time.Now()
+	c.roster.advance(elapsed)
+	calls := c.requests
+	c.requests = nil
+	next := c.plan(calls)
+	c.member.metrics.planSeconds.Observe(time.Since(started).Seconds())
+	c.mu.Unlock()
+
+	if next != nil {
+		revision, err := c.etcd.store(ctx, next, c.revision)
+		if err != nil {
+			return err
+		}
+		c.mu.Lock()
+		c.revision = revision
+		c.logChanges(next)
+		c.install(next)
+		c.mu.Unlock()
+		c.member.metrics.maps.Inc()
+		if err := c.member.belongTo(next.Cluster); err != nil {
+			return err
+		}
+	}
+	for _, call := range calls {
+		close(call.committed)
+	}
+	return nil
+}
+
+// plan returns the next map, or nil if there is nothing to change.
+func (c *controller) plan(calls []*adminCall) *shardmap.Map {
+	if c.offered != nil {
+		for _, call := range calls {
+			call.refuse(errRecovering)
+		}
+		return c.recoverFromMembers()
+	}
+	draft := &draft{base: c.current}
+	if c.current == nil {
+		c.createIfDue(draft)
+	} else {
+		view := c.roster.view()
+		for _, s := range placement.Upkeep(view, c.planner.Plan(view, c.roster.calm)) {
+			draft.edit().Shards[s.ID] = s
+		}
+		c.roster.updateNodes(draft, c.member.config.Policy.ShrinkAfter)
+		c.followRecovery(draft)
+		if c.mayAddNodes(draft.read()) {
+			c.roster.addNewcomers(draft)
+		}
+		c.advanceGrowth(draft)
+		c.horizon.advance(draft, c.roster.now, c.timeForDeleting)
+		c.member.metrics.observe(view, c.planner)
+	}
+	for _, call := range calls {
+		call.apply(c, draft)
+	}
+	c.advanceDeletions(draft)
+	if draft.changed != nil {
+		draft.changed.Version++
+	}
+	return draft.changed
+}
+
+// draft is the next map, copied from the committed one at the first change.
+type draft struct {
+	base, changed *shardmap.Map
+}
+
+func (d *draft) read() *shardmap.Map {
+	if d.changed != nil {
+		return d.changed
+	}
+	return d.base
+}
+
+func (d *draft) edit() *shardmap.Map {
+	if d.changed == nil {
+		d.changed = d.base.Clone()
+	}
+	return d.changed
+}
+
+// install makes a committed map the current one, and sends it to those it concerns.
+func (c *controller) install(m *shardmap.Map) {
+	concerned := c.feed.advance(m)
+	c.current = m
+	c.roster.adopt(m)
+	if len(m.Deletions) > 0 {
+		c.member.deletions.Follow(m)
+	}
+	for _, s := range c.roster.byConn {
+		s.concerned = s.concerned || s.beat.Gateway || concerned(s.node)
+		c.update(s)
+	}
+}
+
+// handle takes a message from a node or a gateway.
+func (c *controller) handle(conn *wire.Conn, id uint64, m msg.Message) {
+	if _, ok := m.(*msg.Locate); ok {
+		_ = conn.Send(id, &msg.Redirect{Here: true})
+		return
+	}
+	if request, ok := m.(*msg.Admin); ok {
+		c.member.tasks.Go(func() { _ = conn.Send(id, c.administer(request)) })
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch m := m.(type) {
+	case *msg.Heartbeat:
+		c.member.metrics.heartbeats.Inc()
+		if !c.planner.CutOff() {
+			c.heardAt = c.roster.now
+		}
+		_ = conn.SendNow(id, c.hear(conn, m)) // the member beats again
+	case *msg.MapUpdate:
+		c.takeOffer(m)
+	default:
+		_ = conn.Send(id, &msg.Redirect{})
+	}
+}
+
+func (c *controller) closed(conn *wire.Conn) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.roster.disconnect(conn)
+}
+
+func (c *controller) logChanges(next *shardmap.Map) {
+	log := c.member.env.Log
+	if c.current == nil {
+		log.Info("the cluster has a map", "cluster", next.Cluster, "nodes", len(next.Nodes), "shards", len(next.Shards))
+		return
+	}
+	for i, n := range next.Nodes {
+		if i >= len(c.current.Nodes) || n != c.current.Nodes[i] {
+			log.Info("node changed", "node", n.Name, "address", n.Address, "zone", n.Zone, "state", n.State.String(), "down", n.Down)
+		}
+	}
+	names := func(ids ...shardmap.NodeID) []string {
+		list := make([]string, 0, len(ids))
+		for _, id := range ids {
+			list = append(list, next.Name(id))
+		}
+		return list
+	}
+	if g := next.LastGrowth(); next.GrowthStep() != c.current.GrowthStep() {
+		log.Info("adding shards", "before", g.Before, "after", g.After, "searched", !g.Forming(), "fenced", g.Fenced(), "open", g.Open())
+	}
+	for i := range c.current.Shards {
+		if s, old := &next.Shards[i], &c.current.Shards[i]; !slices.Equal(s.Members, old.Members) || s.Learner != old.Learner {
+			log.Info("shard changed", "shard", i, "epoch", s.Epoch, "members", names(s.Members...), "learner", next.Name(s.Learner))
+		}
+	}
+}

@@ -1,0 +1,118 @@
+package control
+
+import (
+	"bytes"
+	"errors"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/model/deletion"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+)
+
+var errTooSoon = errors.New("a shard is being repaired, and the last delete was only a moment ago")
+
+// administerDelete answers msg.DeleteOperation.
+func (c *controller) administerDelete(data []byte) *msg.AdminReply {
+	if len(data) > 0 {
+		status, err := c.listDeletion(data)
+		if err != nil {
+			return jsonReply(status, api.Error{Error: err.Error()})
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err := c.awaitedByDeletions(); err != nil {
+		return jsonReply(http.StatusAccepted, api.Error{Error: err.Error()})
+	}
+	return jsonReply(http.StatusOK, api.AdminReply{})
+}
+
+// listDeletion stores a record, so that it outlives the nodes' disks, and then commits a map that lists it.
+func (c *controller) listDeletion(data []byte) (status int, err error) {
+	r, err := deletion.Decode(bytes.Clone(data))
+	if err != nil {
+		return http.StatusBadRequest, err
+	}
+	if err := c.member.deletions.Store(r); err != nil {
+		return http.StatusServiceUnavailable, err
+	}
+	list := func(c *controller, d *draft, _ api.AdminRequest) (string, error) { return addDeletion(c, d, r) }
+	call := &adminCall{name: msg.DeleteOperation, run: list, committed: make(chan struct{})}
+	if !c.submit(call) {
+		return http.StatusServiceUnavailable, errors.New("the controller changed")
+	}
+	if errors.Is(call.err, errTooSoon) || errors.Is(call.err, errRecovering) {
+		return http.StatusServiceUnavailable, call.err
+	}
+	if call.err == nil {
+		c.member.env.Log.Info("operator request", "operation", call.name, "id", r.ID(), "lines", r.Lines())
+	}
+	return http.StatusConflict, call.err
+}
+
+func addDeletion(c *controller, d *draft, r *deletion.Record) (string, error) {
+	m := d.read()
+	if m.HasDeletion(r.ID()) {
+		return "", nil
+	}
+	if len(m.Unheard()) > 0 || c.isBehind() {
+		return "", errors.New("control has yet to hear from nodes that may know of other deletes; `shardlight status` names them")
+	}
+	if err := m.RoomForDeletion(len(r.Bytes())); err != nil {
+		return "", err
+	}
+	now := time.Now().UnixNano()
+	if m.DeletionMustWait(now, c.roster.reports) {
+		return "", errTooSoon
+	}
+	d.edit().AddDeletion(r, now)
+	return "", nil
+}
+
+// awaitedByDeletions says why some member might still answer with deleted lines, or is nil if none can.
+func (c *controller) awaitedByDeletions() error {
+	if c.current == nil || c.offered != nil || c.isBehind() {
+		return errRecovering
+	}
+	count := len(c.current.Deletions)
+	if !c.current.DeletionsInForce(count, c.roster.reports) {
+		return errors.New("some shard lacks two working replicas")
+	}
+	// A gateway that knows of a delete takes no answer from a replica that does not.
+	for _, s := range c.roster.byConn {
+		if s.up && s.beat.Gateway && s.beat.Extent.Deletions < count {
+			return errors.New("gateway " + s.beat.Name + " has yet to hear of it")
+		}
+	}
+	return nil
+}
+
+// advanceDeletions makes new shards, and those of a recovered map, demand every delete. It also notes which are erased.
+func (c *controller) advanceDeletions(d *draft) {
+	m := d.read()
+	if m == nil || len(m.Deletions) == 0 || c.isBehind() {
+		return
+	}
+	if !m.DeletionsFenced() {
+		d.edit().FenceDeletions()
+	}
+	if !slices.ContainsFunc(m.Deletions, func(each shardmap.Deletion) bool { return !each.Erased }) {
+		return
+	}
+	for _, n := range m.Nodes {
+		s := c.roster.nodes[n.Name]
+		if n.State != shardmap.Removed && (s == nil || !s.up || s.beat.Erased < len(m.Deletions)) {
+			return
+		}
+	}
+	erased := slices.Clone(m.Deletions)
+	for i := range erased {
+		erased[i].Erased = true
+	}
+	d.edit().Deletions = erased
+	c.member.env.Log.Info("deleted lines have left every disk", "deletes", len(erased))
+}

@@ -1,0 +1,113 @@
+package control
+
+import (
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/pb"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+)
+
+const (
+	// lazyUpdateInterval is how often a node hears of changes that do not touch
+	// its own shards or peers. So a step in one shard's repair wakes 4 nodes and
+	// the gateways, not the whole cluster.
+	lazyUpdateInterval = 5 * time.Second
+	// sumsKept is how far behind a member that reconnects may be, in versions,
+	// and still be sent a delta.
+	sumsKept = 1024
+)
+
+// feed makes the deltas that bring members' maps up to date.
+type feed struct {
+	current *shardmap.Map
+	// The version at which each node and shard last changed.
+	nodeChanged, shardChanged []uint64
+	sums                      map[uint64]uint32 // of recent versions
+	encoded                   map[uint64][]byte // deltas to current, by base
+}
+
+// restart forgets the past, when the next map does not descend from it.
+func (f *feed) restart() { *f = feed{} }
+
+// advance takes the next map, and returns whom its changes concern.
+func (f *feed) advance(m *shardmap.Map) (concerned func(shardmap.NodeID) bool) {
+	old := f.current
+	if old == nil {
+		old, f.sums = &shardmap.Map{}, map[uint64]uint32{}
+	}
+	everyone := f.current == nil || !old.SameSettings(m)
+	f.current, f.encoded = m, map[uint64][]byte{}
+	f.sums[m.Version] = m.Sum()
+	delete(f.sums, m.Version-sumsKept)
+	f.nodeChanged = append(f.nodeChanged, make([]uint64, len(m.Nodes)-len(f.nodeChanged))...)
+	f.shardChanged = append(f.shardChanged, make([]uint64, len(m.Shards)-len(f.shardChanged))...)
+
+	touched := make([]bool, len(m.Nodes)+1)
+	for i, n := range m.Nodes {
+		if i >= len(old.Nodes) || n != old.Nodes[i] {
+			f.nodeChanged[i], touched[n.ID] = m.Version, true
+		}
+	}
+	for i := range m.Shards {
+		keepers := m.Shards[i].Keepers()
+		changed := i >= len(old.Shards) || !m.Shards[i].Same(&old.Shards[i])
+		if changed {
+			f.shardChanged[i] = m.Version
+			if i < len(old.Shards) {
+				keepers = append(keepers, old.Shards[i].Keepers()...)
+			}
+		}
+		for _, n := range keepers {
+			changed = changed || f.nodeChanged[n-1] == m.Version
+		}
+		for _, n := range keepers {
+			touched[n] = touched[n] || changed
+		}
+	}
+	return func(n shardmap.NodeID) bool { return everyone || touched[n] }
+}
+
+func (f *feed) sumOf(version uint64) (uint32, bool) {
+	sum, ok := f.sums[version]
+	return sum, ok
+}
+
+// delta returns the encoded change from version base, or the whole map for 0.
+func (f *feed) delta(base uint64) []byte {
+	if f.encoded[base] == nil {
+		d := shardmap.Delta{Base: base, Changed: *f.current}
+		d.Changed.Nodes = changedSince(f.current.Nodes, f.nodeChanged, base)
+		d.Changed.Shards = changedSince(f.current.Shards, f.shardChanged, base)
+		f.encoded[base] = pb.Append(nil, &d)
+	}
+	return f.encoded[base]
+}
+
+func changedSince[T any](items []T, changed []uint64, base uint64) []T {
+	var newer []T
+	for i, item := range items {
+		if changed[i] > base {
+			newer = append(newer, item)
+		}
+	}
+	return newer
+}
+
+// update sends the member the current map, if it is due one.
+func (c *controller) update(s *session) {
+	m := c.feed.current
+	if m == nil || !s.up || s.version == m.Version || s.beat.Version > m.Version {
+		return
+	}
+	// A node cannot use a map until it is in it, at its present address.
+	if n := m.Node(s.node); !s.beat.Gateway && (n == nil || n.Address != s.beat.Address) {
+		return
+	}
+	if s.concerned || c.roster.now-s.updatedAt >= lazyUpdateInterval {
+		delta := c.feed.delta(s.version)
+		_ = s.conn.Send(0, &msg.MapUpdate{Delta: delta}) // a new connection starts over
+		s.version, s.updatedAt, s.concerned = m.Version, c.roster.now, false
+		c.member.metrics.mapBytes.Add(float64(len(delta)))
+	}
+}

@@ -1,0 +1,61 @@
+package control
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/cluster/placement"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+)
+
+// addShards begins a growth, which later ticks finish.
+func addShards(c *controller, d *draft, request api.AdminRequest) (string, error) {
+	m, total := d.read(), request.Shards
+	switch {
+	case total < 1 || total > MaxShards:
+		return "", badRequest{fmt.Errorf("a cluster has 1 to %d shards", MaxShards)}
+	case total < len(m.Shards):
+		return "", fmt.Errorf("the cluster has %d shards, and that number never falls", len(m.Shards))
+	case total == len(m.Shards):
+		return fmt.Sprintf("The cluster already has %d shards. Nothing was changed.", total), nil
+	case !m.LastGrowth().Open():
+		return "", fmt.Errorf("the cluster is still growing to %d shards; `shardlight status` says what that waits for", len(m.Shards))
+	case len(m.Unheard()) > 0 || c.roster.mostlySilent || c.isBehind():
+		return "", errors.New("control has yet to hear from nodes that may know of more shards; `shardlight status` names them")
+	}
+	view := c.roster.view()
+	view.Map = m
+	added, err := placement.Added(view, total)
+	if err != nil {
+		return "", err
+	}
+	nodes := map[shardmap.NodeID]bool{}
+	for _, s := range added {
+		for _, n := range s.Members {
+			nodes[n] = true
+		}
+	}
+	change := fmt.Sprintf("from %d to %d, with the new ones on %d nodes", len(m.Shards), total, len(nodes))
+	if !request.Confirm {
+		return "", unconfirmed("this raises the number of shards %s. New lines spread over all of them, and stored lines stay where they are. "+
+			"Every search asks every shard, and the number never falls", change)
+	}
+	d.edit().BeginGrowth(added)
+	return "Raising the number of shards " + change + ".", nil
+}
+
+// advanceGrowth takes an unfinished growth one stage further, if that is due.
+func (c *controller) advanceGrowth(d *draft) {
+	if d.read().LastGrowth().Open() || c.isBehind() {
+		return
+	}
+	clock, known := c.roster.medianClock()
+	if !known {
+		clock = time.Now().UnixNano()
+	}
+	if change := c.grower.Step(d.read(), c.roster.reports, c.roster.now, clock); change != nil {
+		change(d.edit())
+	}
+}

@@ -1,0 +1,110 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/cluster/diagnose"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+)
+
+func acceptLoss(c *controller, d *draft, request api.AdminRequest) (string, error) {
+	doubt := c.newDoubt("an operator accepted that lines may have been lost")
+	// A shard that the planner has just changed may be on its way back.
+	changes := slices.DeleteFunc(c.planner.AcceptLoss(c.roster.view(), doubt), func(s shardmap.Shard) bool {
+		return d.read().Shards[s.ID].Epoch != d.base.Shards[s.ID].Epoch
+	})
+	if len(changes) == 0 {
+		return "No shard is waiting for that. Nothing was changed. " +
+			"A shard waits once its lost nodes have been silent for about 10 s, and the others have opened their replicas.", nil
+	}
+	var whole, doubted []string
+	for _, s := range changes {
+		if s.Forming {
+			doubted = append(doubted, fmt.Sprint(s.ID))
+		} else {
+			whole = append(whole, fmt.Sprint(s.ID))
+		}
+	}
+	var effects []string
+	if len(whole) > 0 {
+		effects = append(effects, diagnose.Subject("shard", whole)+" will go on from a replica that holds every saved line")
+	}
+	if len(doubted) > 0 {
+		effects = append(effects, diagnose.Subject("shard", doubted)+" will start over from what the nodes that are up still hold. "+
+			"Other lines are lost for good, unless a node returns with them. Every answer stays partial until you run `shardlight admin acknowledge`")
+	}
+	if !request.Confirm {
+		return "", unconfirmed("%s", strings.Join(effects, ". "))
+	}
+	for _, s := range changes {
+		d.edit().Shards[s.ID] = s
+	}
+	return strings.Join(effects, ". ") + ".", nil
+}
+
+// acknowledge makes answers complete again, once the operator has been told what they may lack.
+func acknowledge(c *controller, d *draft, request api.AdminRequest) (string, error) {
+	now := c.newDoubt("").Until
+	var changes []shardmap.Shard
+	for _, s := range d.read().Shards {
+		if next, ok := s.Acknowledge(now); ok {
+			changes = append(changes, next)
+		}
+	}
+	if len(changes) == 0 {
+		return "No loss or restore is waiting to be acknowledged. Nothing was changed.", nil
+	}
+	account := describeDoubts(d.read(), changes)
+	if !request.Confirm {
+		return "", unconfirmed("%sAcknowledging makes answers complete without those lines", account)
+	}
+	for _, s := range changes {
+		d.edit().Shards[s.ID] = s
+	}
+	return account + "Acknowledged. Answers are complete again, and those that cover such times carry a hint.", nil
+}
+
+// describeDoubts says which shards may lack which lines, in a line of text for each kind of doubt.
+func describeDoubts(m *shardmap.Map, shards []shardmap.Shard) string {
+	var doubts []shardmap.Doubt
+	var away []string
+	byDoubt := map[shardmap.Doubt][]string{}
+	for _, s := range shards {
+		doubt := s.LastDoubt()
+		if byDoubt[doubt] == nil {
+			doubts = append(doubts, doubt)
+		}
+		byDoubt[doubt] = append(byDoubt[doubt], fmt.Sprint(s.ID))
+		for _, node := range s.GivenUp {
+			away = append(away, m.Name(node))
+		}
+	}
+	var text strings.Builder
+	for _, doubt := range doubts {
+		fmt.Fprintf(&text, "%s may lack lines saved before %s, whatever their timestamps: %s.\n",
+			diagnose.Subject("shard", byDoubt[doubt]), time.Unix(0, doubt.Until).UTC().Format(time.RFC3339), doubt.Reason)
+	}
+	if len(away) > 0 {
+		slices.Sort(away)
+		fmt.Fprintf(&text, "%s may hold some of them, which are copied back on a return. Make sure that no given-up node is still running "+
+			"beyond a cut: two of them can go on saving lines there, which answers here would lack.\n", diagnose.Subject("node", slices.Compact(away)))
+	}
+	return text.String()
+}
+
+// forgetRemoved stops the shards from looking for given-up nodes that have been removed.
+func forgetRemoved(m *shardmap.Map) {
+	var removed []shardmap.NodeID
+	for _, n := range m.Nodes {
+		if n.State == shardmap.Removed {
+			removed = append(removed, n.ID)
+		}
+	}
+	for i, s := range m.Shards {
+		m.Shards[i], _ = s.Forget(removed...)
+	}
+}

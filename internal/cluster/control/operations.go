@@ -1,0 +1,153 @@
+package control
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/cluster/diagnose"
+	"github.com/shardlight/shardlight/internal/cluster/identity"
+	"github.com/shardlight/shardlight/internal/cluster/placement"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+)
+
+// maxRevoked bounds a list that every delta carries whole.
+const maxRevoked = 10_000
+
+const maxTokenIDBytes = 40
+
+func createCluster(c *controller, d *draft, request api.AdminRequest) (string, error) {
+	if request.Shards < 0 || request.Shards > MaxShards {
+		return "", badRequest{fmt.Errorf("a cluster has 1 to %d shards", MaxShards)}
+	}
+	if m := d.read(); m != nil {
+		if request.Shards != 0 && request.Shards != len(m.Shards) {
+			return "", fmt.Errorf("the cluster already exists, with %d shards, which only `shardlight admin shards` can raise", len(m.Shards))
+		}
+		return fmt.Sprintf("Cluster %s already exists, with %d shards.", m.Cluster, len(m.Shards)), nil
+	}
+	if err := c.create(d, request.Shards); err != nil {
+		return "", err
+	}
+	m := d.read()
+	return fmt.Sprintf("Created cluster %s, with %d shards on %d nodes.", m.Cluster, len(m.Shards), len(m.Nodes)), nil
+}
+
+// withState returns the map's nodes, with the named ones in a new state.
+func withState(m *shardmap.Map, names []string, state shardmap.NodeState) ([]shardmap.Node, error) {
+	if len(names) == 0 {
+		return nil, badRequest{errors.New("name at least one node")}
+	}
+	nodes := slices.Clone(m.Nodes)
+	for _, name := range names {
+		n := m.NodeNamed(name)
+		if n == nil {
+			return nil, badRequest{fmt.Errorf("there is no node named %q", name)}
+		}
+		nodes[n.ID-1].State = state
+	}
+	return nodes, nil
+}
+
+func drainNodes(_ *controller, d *draft, request api.AdminRequest) (string, error) {
+	nodes, err := withState(d.read(), request.Names, shardmap.Draining)
+	if err != nil {
+		return "", err
+	}
+	if left := placement.Machines(nodes); left < shardmap.Copies {
+		return "", fmt.Errorf("that would leave %d machines for %d replicas; add a node first", left, shardmap.Copies)
+	}
+	d.edit().Nodes = nodes
+	return diagnose.Subject("node", request.Names) + ": draining. `shardlight status` says when that is done.", nil
+}
+
+func undrainNodes(_ *controller, d *draft, request api.AdminRequest) (string, error) {
+	nodes, err := withState(d.read(), request.Names, shardmap.Active)
+	if err != nil {
+		return "", err
+	}
+	d.edit().Nodes = nodes
+	return diagnose.Subject("node", request.Names) + ": active again.", nil
+}
+
+func removeNodes(c *controller, d *draft, request api.AdminRequest) (string, error) {
+	m := d.read()
+	nodes, err := withState(m, request.Names, shardmap.Removed)
+	if err != nil {
+		return "", err
+	}
+	conditions := c.roster.view().Nodes
+	for _, s := range m.Shards {
+		for _, id := range s.Keepers() {
+			// The old files on a dead machine are not worth keeping its name for.
+			givenUp := int(id) < len(conditions) && !conditions[id].Up && !slices.Contains(s.Sources(), id) && s.Learner != id
+			if name := m.Name(id); nodes[id-1].State != m.Node(id).State && !givenUp {
+				return "", fmt.Errorf("%s still holds shard %d; run `shardlight admin drain %s`, and wait until it is drained", name, s.ID, name)
+			}
+		}
+	}
+	d.edit().Nodes = nodes
+	forgetRemoved(d.edit())
+	return diagnose.Subject("node", request.Names) + ": removed.", nil
+}
+
+// recordRestore runs before a restore writes anything.
+func recordRestore(c *controller, d *draft, request api.AdminRequest) (string, error) {
+	m := d.read()
+	if !m.LastGrowth().Open() {
+		return "", errors.New("the cluster is adding shards; see `shardlight status`, and try again")
+	}
+	if !request.Confirm {
+		return "", unconfirmed("lines saved after the backup may be missing, so after a restore, every answer is partial until you run `shardlight admin acknowledge`")
+	}
+	doubt := c.newDoubt("restored from a backup, which may lack later lines")
+	shards := make([]shardmap.Shard, len(m.Shards))
+	for i, s := range m.Shards {
+		if s.Leaving != 0 || !s.Forming && !s.Available(c.roster.reports[i]) {
+			return "", fmt.Errorf("shard %d is out of service or changing; see `shardlight status`, and try again", i)
+		}
+		// Those that are proven hold every saved line between them.
+		up := slices.DeleteFunc(slices.Clone(s.Members), func(n shardmap.NodeID) bool { return !s.Forming && !c.roster.reports[i][n].Proven })
+		shards[i], _ = s.Accept(up, doubt)
+	}
+	revoked, err := withRevoked(m.Revoked, request.Revoked...)
+	if err != nil {
+		return "", err
+	}
+	d.edit().Shards, d.edit().Revoked = shards, revoked
+	return "Recorded the restore.", nil
+}
+
+// newDoubt takes the later clock, since any may have stamped the lost lines.
+func (c *controller) newDoubt(reason string) shardmap.Doubt {
+	median, _ := c.roster.medianClock()
+	return shardmap.Doubt{Until: max(time.Now().UnixNano(), median), Reason: reason}
+}
+
+func unconfirmed(format string, args ...any) error {
+	return fmt.Errorf(format+`. To go ahead, add --yes (in the API, "confirm": true)`, args...)
+}
+
+func revokeToken(_ *controller, d *draft, request api.AdminRequest) (string, error) {
+	revoked, err := withRevoked(d.read().Revoked, request.ID)
+	if err != nil {
+		return "", err
+	}
+	d.edit().Revoked = revoked
+	return "Revoked " + request.ID + ".", nil
+}
+
+func withRevoked(revoked []string, ids ...string) ([]string, error) {
+	for _, id := range ids {
+		if identity.CheckName("", id) != nil || len(id) > maxTokenIDBytes { // never echoed: it may be the token itself
+			return nil, badRequest{errors.New(`"id" must be a token's ID, as "shardlight token list" shows it`)}
+		}
+	}
+	revoked = slices.Compact(slices.Sorted(slices.Values(slices.Concat(revoked, ids))))
+	if len(revoked) > maxRevoked {
+		return nil, fmt.Errorf("at most %d tokens can be revoked", maxRevoked)
+	}
+	return revoked, nil
+}

@@ -1,0 +1,83 @@
+package control
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/cluster/diagnose"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+)
+
+// A recovered map is only as new as the members heard so far. Most of what
+// control does with it can be mended when a later one turns up. Deleting lines
+// and giving out node IDs cannot, so those two wait.
+
+// stragglerPatience is how long new nodes wait for the last of the old ones,
+// once most have reported. A new node may be what replaces a dead one.
+const stragglerPatience = 30 * time.Second
+
+// followRecovery notes each node that has reported, and knows nothing more.
+func (c *controller) followRecovery(d *draft) {
+	c.heardMost = c.heardMost || !c.roster.mostlySilent
+	for _, n := range d.base.Nodes {
+		s := c.roster.nodes[n.Name]
+		if n.Unheard && s != nil && s.up && s.node == n.ID && !c.knowsMore(s.beat) {
+			d.edit().Nodes[n.ID-1].Unheard = false
+		}
+	}
+}
+
+// mayAddNodes reports whether the IDs past the end of m can be taken to be unused.
+func (c *controller) mayAddNodes(m *shardmap.Map) bool {
+	if c.isBehind() {
+		// The member's map is on its way, and may have more nodes.
+		return false
+	}
+	unheard, waited := len(m.Unheard()), c.roster.now-c.recoveredAt >= stragglerPatience
+	if unheard == 0 {
+		// A control whose disks went back to an old copy has no sign of that at first.
+		return c.heardMost || waited
+	}
+	return 2*unheard < len(c.roster.ids) && waited
+}
+
+// timeForDeleting returns the agreed time, unless control may be behind without
+// knowing it yet, as it is after its disks went back to an old copy.
+func (c *controller) timeForDeleting() (nanos int64, ok bool) {
+	if c.roster.mostlySilent || c.isBehind() {
+		return 0, false
+	}
+	return c.roster.agreedTime()
+}
+
+// isBehind reports whether a member that is up knows more than control does.
+func (c *controller) isBehind() bool {
+	for _, s := range c.roster.byConn {
+		if s.up && c.knowsMore(s.beat) {
+			return true
+		}
+	}
+	return false
+}
+
+// endRecovery gives up on the nodes that have not reported.
+func endRecovery(_ *controller, d *draft, request api.AdminRequest) (string, error) {
+	m := d.read()
+	unheard := m.Unheard()
+	if len(unheard) == 0 {
+		return "Control is not waiting for any node. Nothing was changed.", nil
+	}
+	retention := "Nothing is deleted, since the retention is off."
+	if m.Retention > 0 {
+		retention = fmt.Sprintf("Lines are deleted %s after they arrive.", m.Retention)
+	}
+	if !request.Confirm {
+		return "", unconfirmed("%s may know of a later retention, or of nodes that this map lacks. Check both in `shardlight status`. "+
+			"Without waiting, new nodes join, and this holds: %s", diagnose.Subject("node", unheard), retention[:len(retention)-1])
+	}
+	for i := range m.Nodes {
+		d.edit().Nodes[i].Unheard = false
+	}
+	return "Control has stopped waiting. " + retention, nil
+}

@@ -1,0 +1,203 @@
+package control
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/cluster/identity"
+	"github.com/shardlight/shardlight/internal/cluster/placement"
+	"github.com/shardlight/shardlight/internal/model/pb"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/rpc/wire"
+)
+
+const (
+	// takeoverAfter is how long a node must be silent before another address
+	// may use its name.
+	takeoverAfter = 5 * time.Second
+	// gatherTime is how long a controller that is behind collects the members'
+	// maps before it issues one. The first to be offered need not be the newest.
+	gatherTime = 3 * time.Second
+	// wantInterval spaces the requests for one member's map.
+	wantInterval = 2 * time.Second
+)
+
+// RemovedNotice is part of the error with which a removed node exits.
+const RemovedNotice = "has been removed from the cluster"
+
+var errRecovering = errors.New("control is recovering the shard map from the nodes; try again in a few seconds")
+
+// hear answers a heartbeat.
+func (c *controller) hear(conn *wire.Conn, beat *msg.Heartbeat) *msg.HeartbeatReply {
+	if refusal, final := c.refusal(conn, beat); refusal != "" {
+		return &msg.HeartbeatReply{Refusal: refusal, Final: final}
+	}
+	s, fresh := c.roster.record(conn, beat)
+	forked := false
+	if fresh {
+		s.concerned = true
+		if known, ok := c.feed.sumOf(beat.Version); ok && known == beat.Sum {
+			s.version = beat.Version
+		} else {
+			forked = ok
+		}
+	}
+	c.update(s)
+	if (forked || c.knowsMore(beat)) && c.roster.now >= s.nextWant {
+		s.nextWant = c.roster.now + wantInterval
+		return &msg.HeartbeatReply{WantMap: true}
+	}
+	return &msg.HeartbeatReply{Uncreated: beat.Gateway && c.current == nil && c.formerCluster() == ""}
+}
+
+// refusal says why the member may not be part of the cluster, if it may not.
+func (c *controller) refusal(conn *wire.Conn, beat *msg.Heartbeat) (why string, final bool) {
+	if cluster := c.clusterID(); beat.Cluster != "" && cluster != "" && beat.Cluster != cluster {
+		return identity.OtherCluster(beat.Cluster, cluster), true
+	}
+	if beat.Gateway {
+		return "", false
+	}
+	if old := c.roster.nodes[beat.Name]; old != nil && old.conn != conn && old.beat.Address != beat.Address && c.roster.now-old.heard < takeoverAfter {
+		return fmt.Sprintf("a node named %s is already running at %s; give this one its own --name", beat.Name, old.beat.Address), false
+	}
+	if c.current == nil {
+		return "", false
+	}
+	if n := c.current.Node(beat.Node); n != nil && n.Name != beat.Name {
+		return fmt.Sprintf("control lost its state, and gave the ID of node %s to %s; keep this directory, since it may hold saved lines that others lack", beat.Name, n.Name), true
+	}
+	if n := c.current.Node(beat.Node); n != nil && n.State == shardmap.Removed {
+		return fmt.Sprintf("node %s %s; to join again, start it with an empty directory", beat.Name, RemovedNotice), true
+	}
+	n := c.current.Node(c.roster.ids[beat.Name])
+	if n == nil && len(c.roster.ids) >= MaxNodes {
+		return fmt.Sprintf("the cluster already has %d nodes, which is the most it can", MaxNodes), true
+	}
+	if n != nil && beat.Node == 0 && n.Address != beat.Address && c.roster.calm-c.roster.lastUp[n.ID] < takeoverAfter && !n.Down {
+		return fmt.Sprintf("the name %s belongs to the node at %s; give this one its own --name", beat.Name, n.Address), false
+	}
+	return "", false
+}
+
+func (c *controller) clusterID() string {
+	if m := cmp.Or(c.current, c.offered); m != nil {
+		return m.Cluster
+	}
+	return c.member.cluster()
+}
+
+// knowsMore reports whether the member has seen changes that etcd has not: most
+// of the control members were rolled back or emptied.
+func (c *controller) knowsMore(beat *msg.Heartbeat) bool {
+	m := cmp.Or(c.offered, c.current)
+	if m == nil {
+		return beat.Version > 0
+	}
+	return beat.Version > m.Version || beat.Extent.Exceeds(m.Extent()) ||
+		slices.ContainsFunc(beat.Reports, func(r shardmap.Report) bool {
+			return int(r.Shard) < len(m.Shards) && r.Epoch > m.Shards[r.Shard].Epoch
+		})
+}
+
+// takeOffer takes the map that a heartbeat's reply asked for.
+func (c *controller) takeOffer(update *msg.MapUpdate) {
+	var delta shardmap.Delta
+	if pb.Decode(update.Delta, &delta) != nil {
+		return
+	}
+	theirs, err := delta.Apply(nil)
+	if cluster := c.clusterID(); err != nil || cluster != "" && cluster != theirs.Cluster {
+		return
+	}
+	if c.offered == nil {
+		c.offered, c.offeredAt = theirs, c.roster.now
+	} else {
+		c.offered = shardmap.Merge(c.offered, theirs)
+	}
+}
+
+// recoverFromMembers returns a map that holds all that was offered, when it is
+// time. A node saves a map before it acts on it, so every epoch that any replica
+// has used is in some node's map.
+func (c *controller) recoverFromMembers() *shardmap.Map {
+	if c.roster.now-c.offeredAt < gatherTime {
+		return nil
+	}
+	m := shardmap.Merge(cmp.Or(c.current, c.offered), c.offered)
+	// A member takes no map of the version that it has, so a rival needs a new version too.
+	rival := c.current != nil && c.offered.Version == c.current.Version && c.offered.Sum() != c.current.Sum()
+	c.offered = nil
+	if c.current != nil && m.Sum() == c.current.Sum() && !rival {
+		return nil
+	}
+	c.member.env.Log.Warn("control's map was behind the members'; recovered theirs", "version", m.Version)
+	m.BeginRecovery()
+	c.recoveredAt = c.roster.now
+	m.Version++
+	c.feed.restart()
+	for _, s := range c.roster.byConn {
+		s.version = 0
+	}
+	return m
+}
+
+func (c *controller) createIfDue(d *draft) {
+	config := c.member.config
+	if config.Nodes != 0 && len(c.roster.heard(nil)) >= config.Nodes {
+		_ = c.create(d, config.Shards) // status says what is in the way
+	}
+}
+
+// creationObstacle says why the cluster cannot be created now, or is nil.
+func (c *controller) creationObstacle() error {
+	if former := c.formerCluster(); former != "" {
+		return fmt.Errorf("cluster %s already exists, and control is waiting for one of its nodes to supply the shard map", former)
+	}
+	if machines := placement.Machines(c.joined()); machines < shardmap.Copies {
+		return fmt.Errorf("a cluster needs nodes on %d machines, and has them on %d (machines cloned from one image need their own --machine)", shardmap.Copies, machines)
+	}
+	return nil
+}
+
+// formerCluster returns the cluster to which this or any connected member belongs.
+func (c *controller) formerCluster() string {
+	former := c.member.cluster()
+	for _, s := range c.roster.byConn {
+		former = cmp.Or(former, s.beat.Cluster)
+	}
+	return former
+}
+
+func (c *controller) joined() []shardmap.Node {
+	var nodes []shardmap.Node
+	for i, beat := range c.roster.heard(nil) {
+		nodes = append(nodes, nodeFrom(beat, i+1))
+	}
+	return nodes
+}
+
+// create makes the first map, from the nodes that are up.
+func (c *controller) create(d *draft, shards int) error {
+	if err := c.creationObstacle(); err != nil {
+		return err
+	}
+	nodes := c.joined()
+	placed, err := placement.Initial(nodes, cmp.Or(shards, min(len(nodes), MaxShards)))
+	if err != nil {
+		return err
+	}
+	var id [8]byte
+	rand.Read(id[:])
+	d.changed = &shardmap.Map{
+		Cluster: hex.EncodeToString(id[:]), Nodes: nodes, Shards: placed,
+		Created: time.Now().UnixNano(), OneMachine: c.member.config.OneMachine,
+	}
+	return nil
+}

@@ -1,0 +1,288 @@
+package control
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/cluster/placement"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/rpc/wire"
+)
+
+const (
+	// quietAfter is two and a half heartbeats. A node that has been silent for
+	// so long, or whose connection has closed, is not up.
+	quietAfter = 2500 * time.Millisecond
+	// regroupTime is how long members may take to find a controller again.
+	regroupTime = 8 * time.Second
+	// gatewayMemory is how long a silent gateway stays listed.
+	gatewayMemory = 5 * time.Minute
+	// A disk with less than both of these free gets no more replicas.
+	minFreePercent, minFreeBytes = 5, 4 << 30
+	// marginPercent is the most of a disk that a copy must leave free. It is
+	// where status starts to warn, which leaves the replicas room to grow.
+	marginPercent = 20
+)
+
+// session is the controller's record of one node or gateway.
+type session struct {
+	conn  *wire.Conn      // nil once closed
+	beat  *msg.Heartbeat  // the latest
+	node  shardmap.NodeID // 0 for a gateway, or a node that is not in the map yet
+	heard time.Duration
+	up    bool
+
+	// The member's map.
+	version   uint64 // the last one sent, or 0 if it needs a whole map
+	updatedAt time.Duration
+	// concerned is set if the map has changed since version in a way that this member must hear of at once.
+	concerned bool
+	nextWant  time.Duration
+}
+
+// roster tracks who is up and what they report.
+type roster struct {
+	// now counts the time for which this controller has been listening.
+	now time.Duration
+	// calm is now, less the times when control itself was in doubt: just after
+	// an election, and after most nodes fell silent or came back at once.
+	calm         time.Duration
+	doubtUntil   time.Duration
+	mostlySilent bool
+
+	current  *shardmap.Map
+	ids      map[string]shardmap.NodeID // of the nodes not removed
+	nodes    map[string]*session        // by name
+	gateways map[string]*session        // by name and address
+	byConn   map[*wire.Conn]*session
+	reports  []shardmap.Reports // by shard, from the nodes that are up
+	lastUp   []time.Duration    // by node ID, on the calm clock
+}
+
+func newRoster() *roster {
+	return &roster{
+		doubtUntil: regroupTime, mostlySilent: true,
+		nodes: map[string]*session{}, gateways: map[string]*session{}, byConn: map[*wire.Conn]*session{},
+	}
+}
+
+// adopt follows a new map.
+func (r *roster) adopt(m *shardmap.Map) {
+	r.current, r.ids = m, make(map[string]shardmap.NodeID, len(m.Nodes))
+	for len(r.reports) < len(m.Shards) {
+		r.reports = append(r.reports, shardmap.Reports{})
+	}
+	for len(r.lastUp) <= len(m.Nodes) {
+		r.lastUp = append(r.lastUp, r.calm)
+	}
+	for _, n := range m.Nodes {
+		if n.State != shardmap.Removed {
+			r.ids[n.Name] = n.ID
+		}
+	}
+	for name, s := range r.nodes {
+		if s.node == 0 {
+			s.node = r.ids[name]
+		} else if s.node != r.ids[name] {
+			r.silence(s)
+			delete(r.nodes, name)
+			delete(r.byConn, s.conn)
+		}
+	}
+}
+
+// record takes an accepted heartbeat. fresh means that it is the connection's first.
+func (r *roster) record(conn *wire.Conn, beat *msg.Heartbeat) (s *session, fresh bool) {
+	s = r.byConn[conn]
+	if s == nil {
+		sessions, key := r.nodes, beat.Name
+		if beat.Gateway {
+			sessions, key = r.gateways, beat.Name+" "+beat.Address
+		}
+		if old := sessions[key]; old != nil && old.conn != nil {
+			old.conn.Close()
+			r.disconnect(old.conn)
+		}
+		s, fresh = &session{conn: conn, beat: beat}, true
+		if !beat.Gateway {
+			s.node = r.ids[beat.Name]
+		}
+		sessions[key], r.byConn[conn] = s, s
+	}
+	r.silence(s)
+	s.beat, s.heard, s.up = beat, r.now, true
+	for _, report := range beat.Reports {
+		if s.node != 0 && int(report.Shard) < len(r.reports) {
+			r.reports[report.Shard][s.node] = report
+		}
+	}
+	return s, fresh
+}
+
+// silence marks the member as not up, and withdraws its reports.
+func (r *roster) silence(s *session) {
+	for _, report := range s.beat.Reports {
+		if s.up && int(report.Shard) < len(r.reports) {
+			delete(r.reports[report.Shard], s.node)
+		}
+	}
+	s.up = false
+}
+
+func (r *roster) disconnect(conn *wire.Conn) {
+	if s := r.byConn[conn]; s != nil {
+		r.silence(s)
+		s.conn = nil
+		delete(r.byConn, conn)
+	}
+}
+
+// disconnectAll sends every member looking for the next controller.
+func (r *roster) disconnectAll() {
+	for conn := range r.byConn {
+		conn.Close()
+	}
+}
+
+// advance moves the clocks on, and notices silence.
+func (r *roster) advance(elapsed time.Duration) {
+	r.now += elapsed
+	for _, s := range r.byConn {
+		if r.now-s.heard > quietAfter {
+			r.silence(s)
+		}
+	}
+	maps.DeleteFunc(r.gateways, func(_ string, s *session) bool { return s.conn == nil && r.now-s.heard > gatewayMemory })
+	if r.current == nil {
+		return
+	}
+
+	expected, up := 0, 0
+	for name, id := range r.ids {
+		s := r.nodes[name]
+		if s != nil && s.up {
+			r.lastUp[id] = r.calm
+			up++
+			expected++
+		} else if !r.current.Node(id).Down {
+			expected++
+		}
+	}
+	mostlySilent := 2*up < expected
+	if mostlySilent != r.mostlySilent {
+		r.mostlySilent, r.doubtUntil = mostlySilent, r.now+regroupTime
+	}
+	if up == expected || r.now < r.doubtUntil && !mostlySilent && r.regrouped() {
+		r.doubtUntil = 0
+	}
+	if r.now >= r.doubtUntil {
+		r.calm += elapsed
+	}
+}
+
+// regrouped reports whether nobody is left to wait for: each member of a shard has
+// been heard, was down already, or is missed by its peers too.
+func (r *roster) regrouped() bool {
+	for i := range r.current.Shards {
+		shard := &r.current.Shards[i]
+		for _, id := range shard.Members {
+			node := r.current.Node(id)
+			s := r.nodes[node.Name]
+			heard := s != nil && s.up
+			if !heard && !node.Down && shard.Hearsay(id, r.reports[i]) != shardmap.Gone {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// view returns what the planner needs to know.
+func (r *roster) view() placement.View {
+	v := placement.View{Map: r.current, Nodes: make([]placement.Condition, len(r.current.Nodes)+1), Reports: r.reports}
+	var stored, replicas uint64
+	for _, s := range r.nodes {
+		if s.up {
+			stored, replicas = stored+s.beat.Stored, replicas+uint64(len(s.beat.Reports))
+		}
+	}
+	v.ReplicaBytes = stored / max(1, replicas)
+	for _, s := range r.nodes {
+		if s.up && s.node != 0 {
+			failing := slices.ContainsFunc(s.beat.Reports, func(r shardmap.Report) bool { return r.Failing })
+			free := s.beat.DiskTotal - s.beat.DiskUsed
+			full := free < min(minFreeBytes, s.beat.DiskTotal*minFreePercent/100)
+			// A copy that filled the disk would stop the node's other replicas too.
+			margin := min(s.beat.DiskTotal*marginPercent/100, max(minFreeBytes, v.ReplicaBytes))
+			v.Nodes[s.node] = placement.Condition{Up: true, Unfit: failing || full, Slow: s.beat.SlowDisk, SpareBytes: free - min(free, margin)}
+		}
+	}
+	return v
+}
+
+// heard returns the latest heartbeat of each node that is up, in order of name.
+func (r *roster) heard(keep func(*session) bool) []*msg.Heartbeat {
+	var beats []*msg.Heartbeat
+	for _, s := range r.nodes {
+		if s.up && (keep == nil || keep(s)) {
+			beats = append(beats, s.beat)
+		}
+	}
+	slices.SortFunc(beats, func(a, b *msg.Heartbeat) int { // n2 before n10
+		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), strings.Compare(a.Name, b.Name))
+	})
+	return beats
+}
+
+// updateNodes brings the map's nodes into line with what has been heard.
+func (r *roster) updateNodes(d *draft, downAfter time.Duration) {
+	for _, n := range d.base.Nodes {
+		now := n
+		if s := r.nodes[n.Name]; s != nil && s.up && s.node == n.ID {
+			now.Address, now.Zone, now.Machine, now.Down = s.beat.Address, s.beat.Zone, s.beat.Machine, false
+		} else if !r.mostlySilent && r.calm-r.lastUp[n.ID] >= downAfter {
+			now.Down = true
+		}
+		if now != n {
+			d.edit().Nodes[n.ID-1] = now
+		}
+	}
+}
+
+// addNewcomers gives IDs to the nodes that have none.
+func (r *roster) addNewcomers(d *draft) {
+	// A node that already has an ID is waiting for control to recover its state.
+	for _, beat := range r.heard(func(s *session) bool { return s.node == 0 && s.beat.Node == 0 }) {
+		m := d.edit()
+		m.Nodes = append(m.Nodes, nodeFrom(beat, len(m.Nodes)+1))
+	}
+}
+
+func nodeFrom(beat *msg.Heartbeat, id int) shardmap.Node {
+	return shardmap.Node{ID: shardmap.NodeID(id), Name: beat.Name, Address: beat.Address, Zone: beat.Zone, Machine: beat.Machine}
+}
+
+// agreedTime returns the earlier of this member's clock and the median of the
+// nodes', so that no one machine's clock can move it forward.
+func (r *roster) agreedTime() (nanos int64, ok bool) {
+	median, ok := r.medianClock()
+	return min(time.Now().UnixNano(), median), ok
+}
+
+func (r *roster) medianClock() (nanos int64, ok bool) {
+	var clocks []int64
+	for _, s := range r.nodes {
+		if s.up {
+			clocks = append(clocks, s.beat.Clock+int64(r.now-s.heard))
+		}
+	}
+	if len(clocks) < 2 {
+		return 0, false
+	}
+	slices.Sort(clocks)
+	return clocks[(len(clocks)-1)/2], true
+}

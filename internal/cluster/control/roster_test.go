@@ -1,0 +1,106 @@
+package control
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/cluster/placement"
+	"github.com/shardlight/shardlight/internal/model/pb"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/rpc/wire"
+)
+
+// formedMap places as many shards as nodes, over three zones.
+func formedMap(t testing.TB, nodes int) *shardmap.Map {
+	m := &shardmap.Map{Cluster: "c", Version: 1}
+	for i := range nodes {
+		name := fmt.Sprint("n", i)
+		m.Nodes = append(m.Nodes, shardmap.Node{ID: shardmap.NodeID(i + 1), Name: name, Address: name + ":7481", Machine: name, Zone: fmt.Sprint("z", i%3)})
+	}
+	var err error
+	m.Shards, err = placement.Initial(m.Nodes, nodes)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i := range m.Shards {
+		m.Shards[i].Forming = false
+	}
+	return m
+}
+
+// heartbeats returns one for each node, whose replicas get no answers from one zone.
+func heartbeats(m *shardmap.Map, missedZone string) []*msg.Heartbeat {
+	beats := make([]*msg.Heartbeat, len(m.Nodes))
+	for i, n := range m.Nodes {
+		beats[i] = &msg.Heartbeat{Name: n.Name, Address: n.Address, Zone: n.Zone, Machine: n.Machine, Node: n.ID}
+	}
+	for _, s := range m.Shards {
+		report := shardmap.Report{Shard: s.ID, Epoch: s.Epoch, Proven: true, Synced: true}
+		for slot, n := range s.Members {
+			if m.Node(n).Zone == missedZone {
+				report.Unanswered |= 1 << slot
+			}
+		}
+		for _, n := range s.Members {
+			beats[n-1].Reports = append(beats[n-1].Reports, report)
+		}
+	}
+	return beats
+}
+
+func TestASuccessorWaitsOnlyForNodesThatPeersStillHear(t *testing.T) {
+	for missedZone, wantWait := range map[string]time.Duration{"z0": 0, "": regroupTime} {
+		m, r := formedMap(t, 30), newRoster()
+		r.adopt(m)
+		conns := make([]wire.Conn, len(m.Nodes))
+		for r.calm == 0 {
+			for i, beat := range heartbeats(m, missedZone) {
+				if beat.Zone != "z0" {
+					r.record(&conns[i], beat)
+				}
+			}
+			r.advance(tickInterval)
+		}
+		if waited := r.now - tickInterval; waited != wantWait {
+			t.Errorf("with the zone %q missed by its peers, it waited %v, and should wait %v", missedZone, waited, wantWait)
+		}
+	}
+}
+
+// BenchmarkSecond times a controller's work in one second with 1,000 healthy nodes, sockets aside.
+func BenchmarkSecond(b *testing.B) {
+	m, r, planner := formedMap(b, 1000), newRoster(), placement.NewPlanner(placement.DefaultPolicy)
+	r.adopt(m)
+	beats, conns := heartbeats(m, ""), make([]wire.Conn, len(m.Nodes))
+	for b.Loop() {
+		for i, beat := range beats {
+			r.record(&conns[i], beat)
+		}
+		for range time.Second / tickInterval {
+			r.advance(tickInterval)
+			view := r.view()
+			placement.Upkeep(view, planner.Plan(view, r.calm))
+		}
+	}
+	b.ReportMetric(float64(len(pb.Append(nil, m))), "map-bytes")
+	b.ReportMetric(float64(len(pb.Append(nil, beats[0]))), "heartbeat-bytes")
+}
+
+// A heartbeat shows that control is behind a round trip before the member's map arrives.
+func TestNoNodeIsAddedWhileAMemberKnowsMore(t *testing.T) {
+	m := formedMap(t, 3)
+	c := &controller{current: m, roster: newRoster(), heardMost: true}
+	c.roster.adopt(m)
+	beats := heartbeats(m, "")
+	c.roster.record(new(wire.Conn), beats[0])
+	if !c.mayAddNodes(m) {
+		t.Fatal("a control that is up to date adds no node")
+	}
+	beats[1].Version = m.Version + 1
+	c.roster.record(new(wire.Conn), beats[1])
+	if c.mayAddNodes(m) {
+		t.Error("control would give out IDs that a member's later map may have used")
+	}
+}

@@ -1,0 +1,227 @@
+// Package deletes carries the records of deletes around a cluster.
+//
+// Every node keeps every record, so a deleted line stays deleted on whichever shard a retry,
+// a pull or a restore brings it to. A delete takes effect in three steps:
+//
+//  1. A gateway gives the record to the nodes, which store it and do not use it yet.
+//  2. Control lists it in the map, and gives every shard an epoch that demands it.
+//  3. Two members of each shard store that epoch. From then on no replica that lacks the record answers.
+//
+// A node that was away fetches the records that its map lists from any other node, or from control.
+package deletes
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/base/sleep"
+	"github.com/shardlight/shardlight/internal/model/deletion"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/rpc/wire"
+	"github.com/shardlight/shardlight/internal/storage/vfs"
+)
+
+// Dir, within a member's directory or a backup, has one file for each record, named by its ID.
+const Dir = "deletions"
+
+const retryAfter = 500 * time.Millisecond
+
+var errAbsent = errors.New("it has no record of that delete")
+
+// Keeper holds a node's or a control member's records, in memory and on its disk.
+type Keeper struct {
+	dir     string
+	sources Sources
+	log     *slog.Logger
+	wake    chan struct{}
+	// writing makes files one at a time, since two for one record would share a temporary name.
+	writing sync.Mutex
+
+	mu      sync.Mutex
+	layout  *shardmap.Map
+	records map[deletion.ID]*deletion.Record
+	stored  map[deletion.ID]bool
+}
+
+// NewKeeper returns the keeper for a member's directory.
+func NewKeeper(dir string, sources Sources, log *slog.Logger) *Keeper {
+	return &Keeper{
+		dir: dir, sources: sources, log: log, wake: make(chan struct{}, 1),
+		records: map[deletion.ID]*deletion.Record{}, stored: map[deletion.ID]bool{},
+	}
+}
+
+// WriteFile durably writes a record under a member's directory or a backup's.
+func WriteFile(dir string, r *deletion.Record) error {
+	if err := vfs.OS.MkdirAll(filepath.Join(dir, Dir)); err != nil {
+		return err
+	}
+	return vfs.ReplaceFile(vfs.OS, filepath.Join(dir, Dir, r.ID().String()), r.Bytes())
+}
+
+// ReadFile is the inverse of WriteFile.
+func ReadFile(dir string, id deletion.ID) (*deletion.Record, error) {
+	data, err := vfs.ReadFile(vfs.OS, filepath.Join(dir, Dir, id.String()))
+	if err != nil {
+		return nil, err
+	}
+	return decodeAs(id, data)
+}
+
+func decodeAs(id deletion.ID, data []byte) (*deletion.Record, error) {
+	r, err := deletion.Decode(data)
+	if err != nil || r.ID() != id {
+		return nil, deletion.ErrDamaged
+	}
+	return r, nil
+}
+
+// Store makes a record durable. If that fails the record is still held in memory, so that a full disk stops no search.
+func (k *Keeper) Store(r *deletion.Record) error {
+	k.hold(r, false)
+	k.writing.Lock()
+	defer k.writing.Unlock()
+	err := WriteFile(k.dir, r)
+	k.hold(r, err == nil)
+	return err
+}
+
+// hold keeps a record in memory, and returns the one copy that is used from then on.
+func (k *Keeper) hold(r *deletion.Record, stored bool) *deletion.Record {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.records[r.ID()] == nil {
+		k.records[r.ID()] = r
+	}
+	k.stored[r.ID()] = k.stored[r.ID()] || stored
+	return k.records[r.ID()]
+}
+
+// get returns a record, from the disk if need be, or nil. A damaged file counts as none, and is replaced.
+func (k *Keeper) get(id deletion.ID) (r *deletion.Record, stored bool) {
+	k.mu.Lock()
+	r, stored = k.records[id], k.stored[id]
+	k.mu.Unlock()
+	if r != nil {
+		return r, stored
+	}
+	r, err := ReadFile(k.dir, id)
+	if err != nil {
+		return nil, false
+	}
+	return k.hold(r, true), true
+}
+
+// Follow has Run get the records that a map lists. It never blocks.
+func (k *Keeper) Follow(m *shardmap.Map) {
+	k.mu.Lock()
+	k.layout = m
+	k.mu.Unlock()
+	select {
+	case k.wake <- struct{}{}:
+	default:
+	}
+}
+
+// Held returns those of a map's deletes whose records are here. It may read the disk.
+func (k *Keeper) Held(m *shardmap.Map) (held deletion.Set) {
+	for _, d := range m.Deletions {
+		r, _ := k.get(d.ID)
+		if r != nil {
+			held = append(held, r)
+		}
+	}
+	return held
+}
+
+// Run fetches and stores the records that are lacking, until ctx ends. It calls fetched after each.
+func (k *Keeper) Run(ctx context.Context, fetched func()) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-k.wake:
+		}
+		for warned := false; ctx.Err() == nil; sleep.For(ctx, retryAfter) {
+			err := k.catchUp(ctx, fetched)
+			if err == nil {
+				break
+			}
+			if !warned && ctx.Err() == nil {
+				k.log.Warn("cannot get or store the record of a delete, and will keep trying", "error", err)
+			}
+			warned = true
+		}
+	}
+}
+
+func (k *Keeper) catchUp(ctx context.Context, fetched func()) (failures error) {
+	k.mu.Lock()
+	m := k.layout
+	k.mu.Unlock()
+	for _, d := range m.Deletions {
+		r, stored := k.get(d.ID)
+		if r == nil {
+			var err error
+			r, err = k.sources.Fetch(ctx, m, d.ID)
+			if err != nil {
+				return err
+			}
+			k.hold(r, false)
+			fetched()
+		}
+		if !stored {
+			failures = errors.Join(failures, k.Store(r))
+		}
+	}
+	return failures
+}
+
+// Handler answers DeletionRecord and AskDeletion, and passes on the rest.
+func (k *Keeper) Handler(next wire.Handler) wire.Handler { return handler{next, k} }
+
+type handler struct {
+	wire.Handler
+	keeper *Keeper
+}
+
+// Handle leaves the disk to a goroutine, since a connection's reader must not wait for it.
+func (h handler) Handle(c *wire.Conn, id uint64, m msg.Message) {
+	reply := func(m msg.Message, err error) {
+		if err != nil {
+			m = &msg.Error{Text: err.Error()}
+		}
+		_ = c.Send(id, m) // The caller asks again.
+	}
+	switch m := m.(type) {
+	case *msg.DeletionRecord:
+		data := bytes.Clone(m.Data)
+		go func() { reply(h.store(data)) }()
+	case *msg.AskDeletion:
+		go func() { reply(h.give(m.ID)) }()
+	default:
+		h.Handler.Handle(c, id, m)
+	}
+}
+
+func (h handler) store(data []byte) (msg.Message, error) {
+	r, err := deletion.Decode(data)
+	if err != nil {
+		return nil, err
+	}
+	return new(msg.DeletionStored), h.keeper.Store(r)
+}
+
+func (h handler) give(id deletion.ID) (msg.Message, error) {
+	r, _ := h.keeper.get(id)
+	if r == nil {
+		return nil, errAbsent
+	}
+	return &msg.DeletionRecord{Data: r.Bytes()}, nil
+}

@@ -1,0 +1,62 @@
+package diagnose
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+)
+
+// describeDeletions says whose disks may still hold deleted lines. A node that is up speaks
+// for itself, since it may have come back with an old disk. Of the others, the map knows.
+func (d *description) describeDeletions() {
+	deletions := d.Map.Deletions
+	if len(deletions) == 0 {
+		return
+	}
+	status := &api.Deletions{Count: len(deletions), Latest: timeOf(deletions[len(deletions)-1].At), Erasing: []string{}}
+	unfinished := false
+	for _, each := range deletions {
+		status.Lines += int64(each.Lines)
+		unfinished = unfinished || !each.Erased
+	}
+	var away []string
+	for _, n := range d.Map.Nodes {
+		switch beat := d.heard[n.ID]; {
+		case n.State == shardmap.Removed:
+		case beat == nil && unfinished:
+			status.Erasing, away = append(status.Erasing, n.Name), append(away, n.Name)
+		case beat != nil && beat.Erased < len(deletions):
+			status.Erasing = append(status.Erasing, n.Name)
+		}
+	}
+	status.Erased = len(status.Erasing) == 0
+	d.out.Deletions = status
+	working := slices.DeleteFunc(slices.Clone(status.Erasing), func(name string) bool { return slices.Contains(away, name) })
+	d.report(Notice, "node", working, "is erasing deleted lines from its disk.", "are erasing deleted lines from their disks.",
+		"That ends by itself, unless the disk is full, or shards/ there has a .misplaced folder, which only you may remove.")
+	d.report(Warning, "node", away, "is down, and its disk may still hold deleted lines.", "are down, and their disks may still hold deleted lines.",
+		"A node erases them when it starts. Otherwise destroy its disk, and run: shardlight admin remove NODE")
+}
+
+func printDeletions(w io.Writer, c *api.Cluster) {
+	d := c.Deletions
+	if d == nil {
+		return
+	}
+	state := "erased from every disk"
+	if !d.Erased {
+		state = "hidden, but may still be on the disks of " + lower(Subject("node", d.Erasing))
+	}
+	fmt.Fprintf(w, "Deleted:   %s, the last at %s; %s\n", counted(d.Lines, "line"), d.Latest.Format(time.RFC3339), state)
+}
+
+func counted(n int64, noun string) string {
+	if n == 1 {
+		return "1 " + noun
+	}
+	return fmt.Sprintf("%d %ss", n, noun)
+}

@@ -1,0 +1,183 @@
+// Package diagnose turns the map and the nodes' reports into the reply of
+// /api/v1/cluster, which says in plain words what is wrong and what to run.
+// The controller uses it, and so does a gateway while control is down.
+package diagnose
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+)
+
+// Facts is what is known of a cluster.
+type Facts struct {
+	Map *shardmap.Map // nil before the cluster is created
+	// Heard holds the latest heartbeat of each node that is up.
+	Heard    []*msg.Heartbeat
+	Gateways []api.GatewayStatus
+
+	// Only the controller knows the rest.
+	Controller string
+	Controls   []api.ControlStatus
+	Stranded   []int // shards that wait for a node or an operator
+	// SlowShards are those that hold up some gateway's searches. One may be listed often.
+	SlowShards []line.ShardID
+	// Outage means that replacing the nodes that are down is held back.
+	Outage bool
+	// WantsRoom means that a copy is due, and no disk can take it.
+	WantsRoom bool
+	// Uncreated says what the cluster's creation is waiting for.
+	Uncreated api.Problem
+}
+
+// description is an api.Cluster in the making.
+type description struct {
+	Facts
+	out     api.Cluster
+	heard   map[shardmap.NodeID]*msg.Heartbeat
+	reports []shardmap.Reports
+}
+
+// Describe returns the reply of /api/v1/cluster.
+func Describe(f Facts) api.Cluster {
+	d := description{Facts: f, out: api.Cluster{
+		Controller: f.Controller,
+		Controls:   append([]api.ControlStatus{}, f.Controls...),
+		Gateways:   append([]api.GatewayStatus{}, f.Gateways...),
+		Problems:   []api.Problem{}, Nodes: []api.NodeStatus{}, Shards: []api.ShardStatus{},
+	}}
+	if m := f.Map; m != nil {
+		d.out.ID, d.out.Version, d.out.OneMachine = m.Cluster, m.Version, m.OneMachine
+		if m.Retention > 0 {
+			d.out.Retention = m.Retention.String()
+		}
+		d.out.Horizon = timeOf(m.Horizon)
+		d.index()
+		d.describeNodes()
+		d.describeShards()
+		d.describeDeletions()
+	} else {
+		for _, beat := range f.Heard {
+			d.out.Nodes = append(d.out.Nodes, api.NodeStatus{
+				Name: beat.Name, Address: beat.Address, Zone: beat.Zone, Machine: beat.Machine, State: shardmap.Active.String(),
+				Up: true, DiskUsedBytes: beat.DiskUsed, DiskTotalBytes: beat.DiskTotal, Release: beat.Release,
+			})
+		}
+	}
+	d.findProblems()
+	return d.out
+}
+
+func timeOf(nanos int64) time.Time {
+	if nanos == 0 {
+		return time.Time{}
+	}
+	return time.Unix(0, nanos).UTC()
+}
+
+func (d *description) index() {
+	ids := map[string]shardmap.NodeID{}
+	for _, n := range d.Map.Nodes {
+		ids[n.Name] = n.ID // a name's latest holder comes last
+	}
+	d.heard = map[shardmap.NodeID]*msg.Heartbeat{}
+	d.reports = make([]shardmap.Reports, len(d.Map.Shards))
+	for i := range d.reports {
+		d.reports[i] = shardmap.Reports{}
+	}
+	for _, beat := range d.Heard {
+		id := ids[beat.Name]
+		d.heard[id] = beat
+		for _, report := range beat.Reports {
+			if int(report.Shard) < len(d.reports) {
+				d.reports[report.Shard][id] = report
+			}
+		}
+	}
+}
+
+func (d *description) describeNodes() {
+	replicas := make([]int, len(d.Map.Nodes)+1)
+	for _, s := range d.Map.Shards {
+		for _, n := range s.Sources() {
+			replicas[n]++
+		}
+		replicas[s.Learner]++
+	}
+	for _, n := range d.Map.Nodes {
+		if n.State == shardmap.Removed {
+			continue
+		}
+		status := api.NodeStatus{Name: n.Name, Address: n.Address, Zone: n.Zone, Machine: n.Machine, State: n.State.String(), Replicas: replicas[n.ID]}
+		if beat := d.heard[n.ID]; beat != nil {
+			status.Up, status.DiskUsedBytes, status.DiskTotalBytes = true, beat.DiskUsed, beat.DiskTotal
+			status.UnconvertedLines, status.Release = beat.Unconverted, beat.Release
+		}
+		d.out.Nodes = append(d.out.Nodes, status)
+	}
+}
+
+func (d *description) describeShards() {
+	d.out.Healthy = true
+	for i, s := range d.Map.Shards {
+		reports := d.reports[i]
+		health := d.Map.Health(s, reports)
+		status := api.ShardStatus{Shard: i, Epoch: uint64(s.Epoch), Healthy: health == shardmap.Healthy, Copying: d.Map.Name(s.Learner)}
+		for _, n := range s.Members {
+			status.Replicas = append(status.Replicas, d.Map.Name(n))
+		}
+		status.Available = health >= shardmap.Degraded
+		if s.InDoubt() {
+			status.DoubtUntil = timeOf(s.LastDoubt().Until)
+		}
+		if !status.Healthy {
+			d.out.Healthy, status.Detail = false, d.detail(s, reports)
+		}
+		d.out.Shards = append(d.out.Shards, status)
+	}
+}
+
+// detail says why a shard is not healthy.
+func (d *description) detail(s shardmap.Shard, reports shardmap.Reports) string {
+	var parts []string
+	say := func(format string, args ...any) { parts = append(parts, fmt.Sprintf(format, args...)) }
+	if s.Forming {
+		say("forming")
+	}
+	for _, n := range s.Sources() {
+		name := d.Map.Name(n)
+		switch report, reported := reports[n]; {
+		case d.heard[n] == nil:
+			say("%s is down", name)
+		case n == s.Leaving:
+			say("%s is leaving", name)
+		case !reported:
+			say("%s is starting", name)
+		case report.Failing:
+			say("the disk of %s refuses writes", name)
+		case !report.Proven && report.Awaiting != 0:
+			say("%s waits to catch up from %s", name, d.Map.Name(report.Awaiting))
+		case !report.Proven || !report.Synced || report.Epoch != s.Epoch:
+			say("%s is catching up", name)
+		case report.Unreached:
+			say("a peer has yet to reach %s", name)
+		case report.Slow:
+			say("the disk of %s is slow", name)
+		}
+	}
+	if d.Map.SharesMachine(s) {
+		say("two replicas share a machine")
+	}
+	if len(s.Members) < shardmap.Copies {
+		say("%d of %d replicas", len(s.Members), shardmap.Copies)
+	}
+	if s.Learner != 0 {
+		say("%s is copying", d.Map.Name(s.Learner))
+	}
+	return strings.Join(parts, "; ")
+}

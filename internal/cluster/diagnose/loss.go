@@ -1,0 +1,39 @@
+package diagnose
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/shardlight/shardlight/api"
+)
+
+// givenUp returns the names of the nodes whose logs some shard has yet to recover.
+func (d *description) givenUp() map[string]bool {
+	names := map[string]bool{}
+	for _, s := range d.Map.Shards {
+		for _, n := range s.GivenUp {
+			names[d.Map.Name(n)] = true
+		}
+	}
+	return names
+}
+
+// lossProblems reports the doubts that keep answers partial, and the nodes that were given up.
+func (d *description) lossProblems() {
+	var until time.Time
+	doubted := d.shards(func(s api.ShardStatus) bool {
+		until = slices.MaxFunc([]time.Time{until, s.DoubtUntil}, time.Time.Compare)
+		return !s.DoubtUntil.IsZero()
+	})
+	doubt := fmt.Sprintf("may have lost lines saved before %s, so every search is partial.", until.Format(time.RFC3339))
+	d.report(Warning, "shard", doubted, doubt, doubt, "To see what may be missing, and make answers complete again, run: shardlight admin acknowledge")
+
+	givenUp := d.givenUp()
+	away := d.nodes(func(n api.NodeStatus) bool { return givenUp[n.Name] && !n.Up })
+	d.report(Notice, "node", away, "was given up, and may hold lines that no other node has.", "were given up, and may hold lines that no other node has.",
+		"If a disk survives, start its node with the disk as it is, and the lines are copied back. Otherwise run: shardlight admin remove "+strings.Join(away, " "))
+	d.report(Notice, "node", d.nodes(func(n api.NodeStatus) bool { return givenUp[n.Name] && n.Up }),
+		"was given up and has returned. Its lines are being copied back.", "were given up and have returned. Their lines are being copied back.", "")
+}

@@ -1,0 +1,30 @@
+package diagnose
+
+import (
+	"slices"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/model/line"
+)
+
+// slowProblems names the working shards that hold searches up, and their nodes.
+func (d *description) slowProblems() {
+	holders := map[string]bool{}
+	var shards []int
+	for _, s := range d.out.Shards {
+		if !s.Available || !slices.Contains(d.SlowShards, line.ShardID(s.Shard)) {
+			continue
+		}
+		shards = append(shards, s.Shard)
+		for _, n := range d.Map.Shards[s.Shard].Members {
+			holders[d.Map.Name(n)] = true
+		}
+	}
+	nodes := d.nodes(func(n api.NodeStatus) bool { return holders[n.Name] })
+	if len(nodes) == 0 {
+		return
+	}
+	d.report(Warning, "shard", d.shards(func(s api.ShardStatus) bool { return slices.Contains(shards, s.Shard) }),
+		"keeps answering searches far later than the others.", "keep answering searches far later than the others.",
+		"Check the processors and disks of "+lower(Subject("node", nodes))+". To move a node's shards, run: shardlight admin drain NODE")
+}

@@ -1,0 +1,247 @@
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+)
+
+const (
+	// copyInterval is how often copies are started. That takes a pass over all
+	// nodes for each shard in need, which is too much for every round.
+	copyInterval = 500 * time.Millisecond
+
+	// A node takes part in at most this many copies, as source or target.
+	// Nodes limit the bytes a second themselves.
+	repairsPerNode = 3
+	movesPerNode   = 2
+	// At most one node in this many receives a planned move at any time.
+	nodesPerMove = 10
+
+	// diskLag is how old a node's word on its free space may be.
+	diskLag = 7 * time.Second
+)
+
+// placed is one replica on one node.
+type placed struct {
+	shard int
+	node  nodeID
+}
+
+// intended returns the layout that the copies under way will lead to.
+func (r *round) intended() *layout {
+	if r.layout != nil {
+		return r.layout
+	}
+	l := newLayout(r.Map.Nodes, len(r.Map.Shards), func(n nodeID) bool { return r.View.usable(n) && r.fits(n, 1) })
+	r.layout = l
+	for _, n := range l.usable {
+		l.nodes[n].avoided = r.avoided(n)
+	}
+	for i := range r.Map.Shards {
+		for _, n := range r.Map.Shards[i].Members {
+			l.add(i, n)
+		}
+		if learner := r.Map.Shards[i].Learner; learner != 0 && len(l.sets[i]) < shardmap.Copies {
+			l.add(i, learner)
+		}
+	}
+	for i := range r.Map.Shards {
+		if s := &r.Map.Shards[i]; s.Learner != 0 && len(s.Members) == shardmap.Copies {
+			l.remove(i, l.surplus(s.Members, s.Learner, r.unwanted))
+			l.add(i, s.Learner)
+		}
+	}
+	return l
+}
+
+// surplusOf returns the member that a full shard's learner is to replace.
+func (r *round) surplusOf(s shardmap.Shard) nodeID {
+	staying := r.intended().sets[s.ID]
+	return s.Members[slices.IndexFunc(s.Members, func(n nodeID) bool { return !slices.Contains(staying, n) })]
+}
+
+// copier starts copies, within the limits.
+type copier struct {
+	*round
+	copies  []int // under way, by node ID
+	inbound []int // by the learner's machine, whose nodes may share a disk
+	moves   int   // those of them that are planned moves
+}
+
+// startCopies gives learners to the shards that need them: first those that are
+// short of members or of disks with room, then those on draining nodes, then the unbalanced.
+func (r *round) startCopies() {
+	r.outage.observe(r.View, r.now, r.policy.ReplaceAfter)
+	r.wantsRoom = false
+	c := copier{round: r, copies: make([]int, len(r.Nodes)), inbound: make([]int, len(r.Nodes))}
+	for i := range r.Map.Shards {
+		s := &r.Map.Shards[i]
+		if s.Learner != 0 {
+			c.note(s)
+		} else if r.finishingMove(s) {
+			c.moves++
+		}
+	}
+	for replica, seen := range r.copied {
+		if r.now-seen > diskLag {
+			delete(r.copied, replica)
+		} else if r.Map.Shards[replica.shard].Learner != replica.node {
+			c.inbound[c.intended().nodes[replica.node].machine]++
+		}
+	}
+	c.repair()
+	c.relieve()
+	c.evacuate()
+	if r.calm() && r.disputes == 0 {
+		c.balance()
+	}
+}
+
+// calm reports whether the set of usable nodes has lately stayed the same, and
+// no shard is waiting for one that it has lost.
+func (r *round) calm() bool {
+	usable := make([]bool, len(r.Nodes))
+	for _, n := range r.Map.Nodes {
+		usable[n.ID] = r.View.usable(n.ID)
+	}
+	if !slices.Equal(usable, r.Planner.usable) {
+		r.Planner.usable, r.usableSince = usable, r.now
+	}
+	return r.now-r.usableSince >= r.policy.BalanceAfter && !slices.ContainsFunc(r.Map.Shards, func(s shardmap.Shard) bool {
+		return len(s.Members) < shardmap.Copies && s.Learner == 0 && len(r.shards[s.ID].out) == 0
+	})
+}
+
+// finishingMove reports whether the shard has just had a member replaced. The next move
+// waits for that to end, so that it can choose among all shards and keep nodes' peers few.
+func (r *round) finishingMove(s *shardmap.Shard) bool {
+	return len(s.Members) == shardmap.Copies && (s.Leaving != 0 || len(s.Retired) > 0) &&
+		r.now-r.shards[s.ID].epochSince < r.policy.ShrinkAfter
+}
+
+func (c *copier) note(s *shardmap.Shard) {
+	c.copied[placed{int(s.ID), s.Learner}] = c.now
+	c.copies[s.Learner]++
+	c.inbound[c.intended().nodes[s.Learner].machine]++
+	for _, n := range s.Members {
+		c.copies[n]++
+	}
+	c.moves += count(len(s.Members) == shardmap.Copies)
+}
+
+// free reports whether the shard may start a copy.
+func (c *copier) free(shard, limit int) bool {
+	s := &c.Map.Shards[shard]
+	if s.Learner != 0 || !s.Settled() || slices.ContainsFunc(s.Members, func(n nodeID) bool { return c.copies[n] >= limit }) {
+		return false
+	}
+	_, changed := c.changed[shard]
+	return !changed
+}
+
+// movable reports whether the shard may start a planned move.
+func (c *copier) movable(shard int) bool {
+	return c.moves < max(2, len(c.Map.Nodes)/nodesPerMove) && c.free(shard, movesPerNode) &&
+		len(c.Map.Shards[shard].Retired) == 0 && c.Map.Shards[shard].Healthy(c.Reports[shard])
+}
+
+// start makes to the shard's learner, in place of the member from, if not 0.
+func (c *copier) start(shard int, from, to nodeID) {
+	s, _ := c.Map.Shards[shard].Learn(to)
+	c.changed[shard] = s
+	c.note(&s)
+	if from != 0 {
+		c.intended().remove(shard, from)
+	}
+	c.intended().add(shard, to)
+}
+
+// target returns the node that should join set, or 0. When the best is busy the
+// shard waits for it, as a worse one would have to be moved from again.
+func (c *copier) target(set []nodeID, limit int) nodeID {
+	l := c.intended()
+	n := l.best(set, func(n nodeID) ties {
+		return ties{count(c.busy(n, limit)), l.newPairs(n, set), l.machineLoad(n), c.copies[n]}
+	})
+	if n == 0 && !c.wantsRoom {
+		c.wantsRoom = slices.ContainsFunc(c.Map.Nodes, func(n shardmap.Node) bool {
+			return c.Nodes[n.ID].Up && !c.draining(n.ID) && !slices.Contains(set, n.ID) && !c.sharesMachine(n.ID, set) && !c.fits(n.ID, 1)
+		})
+	}
+	if n == 0 || c.busy(n, limit) {
+		return 0
+	}
+	return n
+}
+
+// busy reports whether the node must wait for other copies before it takes one.
+func (c *copier) busy(n nodeID, limit int) bool {
+	return c.copies[n] >= limit || !c.fits(n, 1+c.inbound[c.intended().nodes[n].machine])
+}
+
+// WantsRoom reports whether a repair or a drain is waiting for disk space.
+func (p *Planner) WantsRoom() bool { return p.wantsRoom }
+
+func (c *copier) repair() {
+	grace := c.policy.ReplaceAfter
+	if c.Outage() {
+		grace = max(grace, c.policy.OutageReplaceAfter)
+	}
+	for _, members := range []int{1, 2} { // a lone member serves nothing, so it goes first
+		for i := range c.Map.Shards {
+			s, w := &c.Map.Shards[i], &c.shards[i]
+			if len(s.Members) != members || !c.free(i, repairsPerNode) {
+				continue
+			}
+			// A member whose disk is full is out, but can still be copied from.
+			if len(w.out) > 0 && !s.Available(c.Reports[i]) {
+				continue
+			}
+			// A shard that takes no writes waits for nobody.
+			expected := func(n nodeID) bool { return !c.draining(n) && (c.Outage() || !c.avoided(n)) }
+			awaited := members == 2 && s.Writable(c.Reports[i]) && slices.ContainsFunc(s.Retired, expected)
+			if awaited && c.now-w.outSince < grace {
+				continue
+			}
+			if to := c.target(s.Members, repairsPerNode); to != 0 {
+				c.start(i, 0, to)
+			}
+		}
+	}
+}
+
+// evacuate moves replicas off draining nodes, off slow disks, and off a machine that
+// has come to hold two of one shard.
+func (c *copier) evacuate() {
+	for i := range c.Map.Shards {
+		members := c.Map.Shards[i].Members
+		at := slices.IndexFunc(members, func(n nodeID) bool { return c.draining(n) || c.sharesMachine(n, members) })
+		forced := at >= 0
+		if !forced {
+			at = slices.IndexFunc(members, c.slowForLong)
+		}
+		if at < 0 || !c.movable(i) {
+			continue
+		}
+		from := members[at]
+		if !forced && !c.hasSpare(without(members, from)) {
+			continue
+		}
+		if to := c.target(without(members, from), movesPerNode); to != 0 && to != from {
+			c.start(i, from, to)
+		}
+	}
+}
+
+func (c *copier) balance() {
+	busy := func(n nodeID) bool { return c.avoided(n) || c.busy(n, movesPerNode) }
+	for {
+		m, ok := c.intended().bestMove(c.movable, busy)
+		if !ok {
+			return
+		}
+		c.start(m.shard, m.from, m.to)
+	}
+}

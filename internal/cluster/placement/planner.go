@@ -1,0 +1,300 @@
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+)
+
+// Policy says how patient the planner is.
+type Policy struct {
+	// ShrinkAfter is how long one member may be out while the others are well.
+	ShrinkAfter time.Duration
+	// ReplaceAfter is how long a dropped member has to return before another
+	// node starts to copy its shard.
+	ReplaceAfter time.Duration
+	// OutageReplaceAfter takes its place while many nodes are down together,
+	// since they are likely to return together, and copying would load the rest.
+	OutageReplaceAfter time.Duration
+	// BalanceAfter is how long no node may have come or gone before balancing.
+	BalanceAfter time.Duration
+}
+
+// DefaultPolicy suits any cluster: a copy that turns out needless is dropped.
+var DefaultPolicy = Policy{
+	ShrinkAfter:        3 * time.Second,
+	ReplaceAfter:       30 * time.Second,
+	OutageReplaceAfter: 15 * time.Minute,
+	BalanceAfter:       10 * time.Second,
+}
+
+// Condition is what control hears of a node.
+type Condition struct {
+	Up bool
+	// Unfit nodes have a disk that is failing or nearly full, and get no more.
+	Unfit bool
+	// Slow nodes have a disk that works, but takes long over each fsync.
+	Slow bool
+	// SpareBytes is how much of its disk copies may take.
+	SpareBytes uint64
+}
+
+// View is the cluster as control sees it.
+type View struct {
+	Map     *shardmap.Map
+	Nodes   []Condition        // by node ID; 0 is unused
+	Reports []shardmap.Reports // by shard, from the nodes that are up
+	// ReplicaBytes is the mean size of a replica. Any line may land on any shard,
+	// so they differ little.
+	ReplicaBytes uint64
+}
+
+// fits reports whether the node's disk has room for so many more replicas.
+func (v View) fits(n nodeID, replicas int) bool {
+	return v.ReplicaBytes*uint64(replicas) <= v.Nodes[n].SpareBytes
+}
+
+func (v View) usable(n nodeID) bool {
+	return v.Nodes[n].Up && !v.Nodes[n].Unfit && v.Map.Node(n).State == shardmap.Active
+}
+
+func (v View) draining(n nodeID) bool { return v.Map.Node(n).State != shardmap.Active }
+
+// Planner decides each shard's next step. It remembers only how long things
+// have been as they are, so a new one merely waits a little longer.
+type Planner struct {
+	policy  Policy
+	shards  []watch
+	conduct []conduct     // by node ID
+	last    time.Duration // the time of the latest Plan
+
+	usable      []bool // by node ID, when last looked at
+	usableSince time.Duration
+	nextCopies  time.Duration
+	outage      outage
+	cutOff      bool
+	wantsRoom   bool
+	// copied is when each copy was last seen under way, until its disk shows it.
+	copied map[placed]time.Duration
+}
+
+// watch times one shard's present state.
+type watch struct {
+	epoch      shardmap.Epoch
+	epochSince time.Duration
+	out        []nodeID // the members that are not well
+	outSince   time.Duration
+	// gone is set if some member in out is also missed by the shard's other members.
+	gone      bool
+	goneSince time.Duration
+	learnerOK time.Duration // when the learner was last fit to go on
+	viable    time.Duration // when the shard was last not stranded
+
+	// These two outlast an epoch.
+	displaced bool          // a learner has made way for a retired node, since the shard was last healthy
+	retryAt   time.Duration // a read-only shard's shrink was undone, and may be tried again then
+}
+
+// NewPlanner returns a planner that has seen nothing yet.
+func NewPlanner(policy Policy) *Planner {
+	return &Planner{policy: policy, copied: map[placed]time.Duration{}}
+}
+
+// Plan returns the shards that should change now. now may count from any
+// start, and must leave out any time for which control was not listening.
+//
+// Every wait that ends in dropping a member is timed while the shard's other
+// members are heard, and a silent member is dropped only if they miss it too. So a
+// controller that is cut off drops no working member, whichever links fail first.
+func (p *Planner) Plan(v View, now time.Duration) []shardmap.Shard {
+	p.shards = append(p.shards, make([]watch, len(v.Map.Shards)-len(p.shards))...)
+	p.last = now
+	r := round{Planner: p, View: v, now: now, changed: map[int]shardmap.Shard{}}
+	down, holders := v.holdersDown()
+	r.disputes = v.disputed()
+	p.cutOff = many(r.disputes, holders)
+	r.observeNodes(many(down, holders))
+	for i := range v.Map.Shards {
+		r.observe(i)
+	}
+	for i, s := range v.Map.Shards {
+		if next, ok := r.step(s); ok {
+			r.changed[i] = next
+		}
+	}
+	if now >= p.nextCopies {
+		p.nextCopies = now + copyInterval
+		r.startCopies()
+	}
+	var changes []shardmap.Shard
+	for i := range v.Map.Shards {
+		if s, ok := r.changed[i]; ok {
+			changes = append(changes, s)
+		}
+	}
+	return changes
+}
+
+// round is one call of Plan.
+type round struct {
+	*Planner
+	View
+	now      time.Duration
+	changed  map[int]shardmap.Shard
+	layout   *layout // made on demand
+	disputes int     // the nodes that control does not hear, and that a peer does
+}
+
+func (r *round) observe(shard int) {
+	s, w, reports := &r.Map.Shards[shard], &r.shards[shard], r.Reports[shard]
+	var out []nodeID
+	for _, n := range s.Members {
+		if s.Forming && !r.Nodes[n].Up || !s.Forming && (!s.Proven(n, reports) || reports[n].Failing) {
+			out = append(out, n)
+		}
+	}
+	if w.epoch != s.Epoch {
+		*w = watch{epoch: s.Epoch, epochSince: r.now, outSince: r.now, goneSince: r.now, learnerOK: r.now, viable: r.now, displaced: w.displaced, retryAt: w.retryAt}
+	}
+	w.displaced = w.displaced && !s.Healthy(reports)
+	if !slices.Equal(out, w.out) {
+		w.out, w.outSince = out, r.now
+	}
+	r.observeSilence(s)
+	if len(out) == 0 || !r.stranded(*s) {
+		w.viable = r.now
+	}
+	// A learner is only to blame while some member is there to copy from.
+	if s.Learner == 0 || r.View.usable(s.Learner) && !reports[s.Learner].Failing || len(out) == len(s.Members) || r.cutOff {
+		w.learnerOK = r.now
+	}
+}
+
+// step takes the shard one transition further, except for starting a copy on a
+// node that has none of it.
+func (r *round) step(s shardmap.Shard) (shardmap.Shard, bool) {
+	w, reports := &r.shards[s.ID], r.Reports[s.ID]
+	for _, report := range reports {
+		if report.Epoch > s.Epoch {
+			return s, false // control is behind, and is about to catch up
+		}
+	}
+	drop := r.toDrop(s)
+	switch {
+	case !s.Settled():
+		return r.settle(s)
+	case drop != 0:
+		next, ok := s.Shrink(drop, reports)
+		if ok && r.Nodes[drop].Up {
+			r.noteFailure(drop)
+		}
+		return next, ok
+	case s.Learner != 0 && r.now-w.learnerOK >= r.policy.ShrinkAfter:
+		return s.Learn(0)
+	case len(s.Members) < shardmap.Copies:
+		return r.grow(s)
+	case s.LearnerReady(reports) && s.Healthy(reports):
+		return s.Swap(r.surplusOf(s), reports)
+	case s.LearnerReady(reports) && r.readOnly(s) && r.now >= w.retryAt && !r.cutOff:
+		return s.Shrink(r.surplusOf(s), reports)
+	}
+	return s.Release(reports)
+}
+
+// toDrop returns the member that a full shard should go on without, or 0.
+func (r *round) toDrop(s shardmap.Shard) nodeID {
+	w := &r.shards[s.ID]
+	waited := r.now - w.outSince
+	if len(s.Members) != shardmap.Copies || len(w.out) == 0 || waited < r.policy.ShrinkAfter {
+		return 0
+	}
+	out := w.out[0]
+	if len(w.out) > 1 {
+		out = r.deadBesideFull(s)
+	}
+	if out == 0 || waited < r.patience(s, out) || !r.confirmedOut(s, out) {
+		return 0
+	}
+	return out
+}
+
+// settle finishes a shrink, a swap or a forming, or backs out of one that is stuck.
+func (r *round) settle(s shardmap.Shard) (shardmap.Shard, bool) {
+	w, reports := &r.shards[s.ID], r.Reports[s.ID]
+	if r.awaitsEntrant(s) {
+		return s, false
+	}
+	if next, ok := s.Commit(reports); ok {
+		return next, true
+	}
+	if s.Forming {
+		if len(w.out) == 0 || len(w.out) == len(s.Members) || r.now-w.outSince < r.policy.BalanceAfter {
+			return s, false
+		}
+		// A lone member would serve nothing, and could not prove itself after a restart.
+		stay := slices.DeleteFunc(slices.Clone(s.Members), func(n nodeID) bool { return slices.Contains(w.out, n) })
+		if members := r.intended().fill(int(s.ID), stay); len(members) >= 2 {
+			return s.Reform(members)
+		}
+		return s, false
+	}
+	// Those that stay may be up, and yet unable to reach each other.
+	// A full disk that has taken up the new epoch is no reason to go back to another.
+	relieving := r.Nodes[s.Leaving].Unfit && r.allProven(s)
+	stuck := len(w.out) > 0 && !relieving && r.now-w.outSince >= r.policy.ShrinkAfter || r.now-w.epochSince >= r.policy.ReplaceAfter
+	if stuck && r.Nodes[s.Leaving].Up && (len(w.out) < len(s.Members) || r.Nodes[s.Leaving].Unfit) {
+		w.retryAt = r.now + r.policy.ReplaceAfter
+		return s.Restore()
+	}
+	return s, false
+}
+
+// awaitsEntrant reports whether a swap should not commit yet. Once it has, the
+// entrant's proof needs both of its fellows, and no longer any two of three.
+func (r *round) awaitsEntrant(s shardmap.Shard) bool {
+	entrant := s.Entering()
+	if entrant == 0 || s.Proven(entrant, r.Reports[s.ID]) {
+		return false
+	}
+	patience := r.policy.ShrinkAfter
+	if r.View.usable(entrant) {
+		patience = r.policy.ReplaceAfter
+	}
+	return r.now-r.shards[s.ID].epochSince < patience
+}
+
+// grow brings a short shard back to full strength. A pair that has lost another
+// member is not for the planner to mend: see Shard.Abandon.
+func (r *round) grow(s shardmap.Shard) (shardmap.Shard, bool) {
+	w, reports := &r.shards[s.ID], r.Reports[s.ID]
+	// A learner may share a machine with the member that it was to replace, and another has left instead.
+	if s.Learner != 0 && r.sharesMachine(s.Learner, s.Members) {
+		return s.Learn(0)
+	}
+	if next, ok := s.Add(reports); ok {
+		return next, true
+	}
+	if s.Learner != 0 && r.passedOver(s.Learner, s.Members) {
+		return s.Learn(0)
+	}
+	// A node that still has its files catches up sooner than a new one can copy.
+	// Just after a full member has made way, though, the learner is only late to report.
+	if s.Learner != 0 && (slices.Contains(s.Retired, s.Learner) || s.LearnerReady(reports) || r.now-w.epochSince < r.policy.BalanceAfter) {
+		return s, false
+	}
+	for _, n := range slices.Backward(s.Retired) {
+		if !r.View.usable(n) || r.sharesMachine(n, s.Members) || r.passedOver(n, s.Members) || s.Learner != 0 && !r.mayDisplace(s, n) {
+			continue
+		}
+		w.displaced = w.displaced || s.Learner != 0
+		return s.Learn(n)
+	}
+	return s, false
+}
+
+func (r *round) sharesMachine(n nodeID, set []nodeID) bool {
+	return slices.ContainsFunc(set, func(other nodeID) bool {
+		return other != n && r.Map.Node(other).Machine == r.Map.Node(n).Machine
+	})
+}

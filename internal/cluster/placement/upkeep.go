@@ -1,0 +1,29 @@
+package placement
+
+import (
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+)
+
+// Upkeep adds to a round's changes what control records about shards without
+// moving them: the states that their members report, and the given-up nodes whose
+// logs have been recovered.
+func Upkeep(v View, planned []shardmap.Shard) []shardmap.Shard {
+	moves := make(map[int]shardmap.Shard, len(planned))
+	for _, s := range planned {
+		moves[int(s.ID)] = s
+	}
+	var changes []shardmap.Shard
+	for i, s := range v.Map.Shards {
+		s, seen := s.Witness(v.Reports[i])
+		if next, moved := moves[i]; moved {
+			next.Seen = next.Current(s.Seen) // the reports that allowed the move are evidence too
+			changes = append(changes, next)
+			continue
+		}
+		s, recovered := s.Recover(v.Reports[i])
+		if seen || recovered {
+			changes = append(changes, s)
+		}
+	}
+	return changes
+}

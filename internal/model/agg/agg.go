@@ -1,0 +1,154 @@
+// Package agg computes the functions of a stats stage.
+//
+// A count divides the matching lines into cells, by step of time and by the values of some
+// fields. Each cell has its number of lines, and a State for each further thing that is asked of it.
+// A node adds values to its states and encodes them. A gateway merges the states of one cell
+// from all shards, and takes the results. Limits on memory, the choice of the largest groups, and
+// diverted batches are the count's business, so a state never has to subtract.
+//
+// A new function is one file, which has a State and registers it. See extremes.go.
+package agg
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/shardlight/shardlight/internal/model/query"
+)
+
+// ErrMalformed reports bytes that no State or key was encoded as.
+var ErrMalformed = errors.New("malformed statistics")
+
+// State sums up the values of one field in one cell. Its results
+// do not depend on the order of the values, or on how they were divided among merged states.
+type State interface {
+	// Add takes the value of some lines.
+	Add(v *Value, lines uint32)
+	// Append encodes the state.
+	Append(dst []byte) []byte
+	// Merge takes in all the values of an encoded state.
+	Merge(encoded []byte) error
+	// Bytes is about the state's memory.
+	Bytes() int
+}
+
+// Result is a function's value for one cell.
+type Result struct {
+	Number float64
+	// Valid is false if there is no result, as for the mean of no numbers.
+	Valid bool
+	// Error is the most by which Number is wrong, as a share of the truth.
+	Error float64
+}
+
+// function describes the functions of one name.
+type function struct {
+	// state names the kind of State, so that functions of one field can share it. It is empty if the function takes no field.
+	state    string
+	newState func() State
+	// result gets a nil State if the function takes no field.
+	result func(s State, lines uint64) Result
+}
+
+var (
+	functions = map[string]function{}
+	// families has the functions whose names hold a parameter, under the words that describe them in an error.
+	families = map[string]func(name string) (function, bool){}
+)
+
+func lookUp(name string) (function, bool) {
+	for _, family := range families {
+		if f, ok := family(name); ok {
+			return f, true
+		}
+	}
+	f, ok := functions[name]
+	return f, ok
+}
+
+// Plan is a stats stage, prepared. It is immutable.
+type Plan struct {
+	*query.Stats
+	// Fields lists each field that is read, once. It starts with those of By.
+	Fields []string
+	// Inputs has, for each of a cell's States, the index in Fields of the field whose values it takes.
+	Inputs []int
+
+	slots   []slot
+	columns []column
+}
+
+// slot is one of each cell's States.
+type slot struct {
+	function
+	field string
+}
+
+// column is one of the stage's functions, with the index of its slot, or -1.
+type column struct {
+	function
+	slot int
+}
+
+// NewPlan prepares a query's stats stage. A query without one means count(). Errors are of type *query.Error.
+func NewPlan(q *query.Query) (*Plan, error) {
+	p := &Plan{Stats: q.Stats}
+	if q.Stats == nil {
+		p.Stats = &query.Stats{Functions: []query.Function{{Name: countName, Label: countName + "()"}}}
+	}
+	p.Fields = slices.Clone(p.By)
+	for _, call := range p.Functions {
+		f, ok := lookUp(call.Name)
+		switch {
+		case !ok:
+			known := slices.Concat(slices.Sorted(maps.Keys(functions)), slices.Sorted(maps.Keys(families)))
+			return nil, q.ErrorAt(call.Offset, "there is no function %s; there are %s", call.Name, strings.Join(known, ", "))
+		case f.state == "" && call.Field != "":
+			return nil, q.ErrorAt(call.Offset, "%s takes no field; for the lines that have one, add %s:* to the query", call.Name, call.Field)
+		case f.state != "" && call.Field == "":
+			return nil, q.ErrorAt(call.Offset, "%s needs a field, as in %[1]s(took_ms)", call.Name)
+		}
+		p.columns = append(p.columns, column{f, p.slotFor(f, call.Field)})
+	}
+	return p, nil
+}
+
+func (p *Plan) slotFor(f function, field string) int {
+	if f.state == "" {
+		return -1
+	}
+	at := slices.IndexFunc(p.slots, func(s slot) bool { return s.state == f.state && s.field == field })
+	if at >= 0 {
+		return at
+	}
+	if !slices.Contains(p.Fields, field) {
+		p.Fields = append(p.Fields, field)
+	}
+	p.slots = append(p.slots, slot{f, field})
+	p.Inputs = append(p.Inputs, slices.Index(p.Fields, field))
+	return len(p.slots) - 1
+}
+
+// NewStates returns the states of a cell with no lines.
+func (p *Plan) NewStates() States {
+	states := make(States, len(p.slots))
+	for i := range states {
+		states[i] = p.slots[i].newState()
+	}
+	return states
+}
+
+// Results returns the result of each of the stage's functions for a cell.
+func (p *Plan) Results(states States, lines uint64) []Result {
+	results := make([]Result, len(p.columns))
+	for i, c := range p.columns {
+		var s State
+		if c.slot >= 0 {
+			s = states[c.slot]
+		}
+		results[i] = c.result(s, lines)
+	}
+	return results
+}

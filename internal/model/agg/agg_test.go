@@ -1,0 +1,98 @@
+package agg
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/shardlight/shardlight/internal/model/query"
+)
+
+func planOf(t testing.TB, functions string) *Plan {
+	p, err := NewPlan(query.MustParse("| stats " + functions))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return p
+}
+
+// compute deals the values to shards of very different sizes, and merges those.
+func compute(t *testing.T, functions string, values []string) []Result {
+	p := planOf(t, functions)
+	merged := p.NewStates()
+	for rest := values; len(rest) > 0; rest = rest[1+len(rest)/3:] {
+		states := p.NewStates()
+		for _, text := range rest[:1+len(rest)/3] {
+			for _, s := range states {
+				s.Add(&Value{Text: text}, 1)
+			}
+		}
+		merged.Absorb(states)
+	}
+	return p.Results(merged, uint64(len(values)))
+}
+
+func TestPercentilesAreWithinTheirError(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for name, draw := range map[string]func() float64{
+		"long tail":  func() float64 { return math.Exp(4 * random.NormFloat64()) },
+		"two peaks":  func() float64 { return float64(3 + 30_000*(random.IntN(100)/99) + random.IntN(3)) },
+		"both signs": func() float64 { return math.Round(random.NormFloat64() * 3) },
+		"vast":       func() float64 { return math.Pow(10, 600*random.Float64()-300) },
+	} {
+		for _, n := range []int{1, 2, 10, 1000, 50_000} {
+			numbers, texts := make([]float64, n), make([]string, n)
+			for i := range numbers {
+				numbers[i] = draw()
+				texts[i] = strconv.FormatFloat(numbers[i], 'g', -1, 64)
+			}
+			slices.Sort(numbers)
+			results := compute(t, "p0(v), p1(v), p50(v), p99(v), p99.9(v), p100(v)", texts)
+			for i, perMille := range []int{0, 10, 500, 990, 999, 1000} {
+				want, got := numbers[max((perMille*n+999)/1000, 1)-1], results[i]
+				if !got.Valid || got.Error != 0.01 || math.Abs(got.Number-want) > got.Error*math.Abs(want) {
+					t.Errorf("%s, %d numbers, %d per mille: got %+v, want %v", name, n, perMille, got, want)
+				}
+			}
+		}
+	}
+}
+
+func TestDistinctIsExactOrWithinItsError(t *testing.T) {
+	for _, n := range []int{0, 1, maxListed, maxListed + 1, 20_000, 173_029, 600_000} {
+		var values []string
+		for i := range n {
+			values = append(values, fmt.Sprint("88-", i), fmt.Sprint("88-", i%3))
+		}
+		got := compute(t, "distinct(v)", values)[0]
+		if (got.Error == 0) != (n <= maxListed) || got.Error > 0.02 || math.Abs(got.Number-float64(n)) > got.Error*float64(n) {
+			t.Errorf("%d values: %+v", n, got)
+		}
+	}
+}
+
+func TestSumsDoNotRound(t *testing.T) {
+	for values, want := range map[string]float64{
+		"0.1 0.2":              0.3,
+		"1e30 1 -1e30":         1,
+		"+5 -.5 2. 0x10 1_0 ∞": 6.5,
+		"Inf NaN 1e999 12ms":   0,
+		"9223372036854775807 9223372036854775807 0.000000001 -18446744073709551614": 1e-9,
+	} {
+		if got := compute(t, "sum(v)", strings.Fields(values))[0]; got != (Result{Number: want, Valid: true}) {
+			t.Errorf("%s: got %+v, want %v", values, got, want)
+		}
+	}
+}
+
+func TestBadFunctions(t *testing.T) {
+	for functions, want := range map[string]string{"mean(v)": "no function mean", "p101(v)": "no function p101", "count(v)": "v:*", "sum()": "needs a field"} {
+		if _, err := NewPlan(query.MustParse("| stats " + functions)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: %v", functions, err)
+		}
+	}
+}

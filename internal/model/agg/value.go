@@ -1,0 +1,61 @@
+package agg
+
+import (
+	"strconv"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/shardlight/shardlight/internal/model/query"
+)
+
+// Value is one value of a field. It is parsed when a State first needs that, and only once,
+// so all the lines that have the value should share it. It is for one goroutine at a time.
+type Value struct {
+	Text string
+
+	parsed, isNumber, hashed bool
+	// If short is set, the number is exactly units / 10^decimals.
+	short    bool
+	decimals uint8
+	units    int64
+	number   float64
+	hash     uint64
+}
+
+const (
+	// maxShortDecimals is the most that an int64 has room for.
+	maxShortDecimals = 18
+	// maxNumberBytes bounds the work of adding one number exactly.
+	maxNumberBytes = 400
+)
+
+// Number returns the nearest float64, if the text is what a query takes for a number and lies in that type's range.
+func (v *Value) Number() (number float64, ok bool) {
+	if !v.parsed {
+		v.parse()
+	}
+	return v.number, v.isNumber
+}
+
+func (v *Value) parse() {
+	v.parsed = true
+	if len(v.Text) > maxNumberBytes || !query.IsNumber(v.Text) {
+		return
+	}
+	number, err := strconv.ParseFloat(v.Text, 64)
+	v.number, v.isNumber = number, err == nil
+	whole, fraction, _ := strings.Cut(v.Text, ".")
+	if len(fraction) <= maxShortDecimals {
+		units, err := strconv.ParseInt(whole+fraction, 10, 64)
+		v.short, v.units, v.decimals = err == nil, units, uint8(len(fraction))
+	}
+}
+
+// Hash returns a hash of the text, which is the same on every node.
+func (v *Value) Hash() uint64 {
+	if !v.hashed {
+		v.hash, v.hashed = xxh3.HashString(v.Text), true
+	}
+	return v.hash
+}

@@ -1,0 +1,146 @@
+// Package deletion says which lines an operator has deleted.
+//
+// A delete resolves its query once, into a Record of line IDs. The record holds no
+// text, so it can be kept for good. It applies to every copy of those lines, on
+// any shard and whenever that copy arrives, and to no other line.
+package deletion
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+)
+
+// The limits of one record. They keep it under 6 MB, which every node is sent and holds in memory.
+const (
+	MaxLines   = 1_000_000
+	MaxBatches = 100_000
+)
+
+// A record is a header, and then each batch in the order of their IDs:
+//
+//	| "SLDL" | version (1) | batch ID (24) | time (8) | lines (uvarint) | index (2) | index (2) | ... | batch ID ...
+//
+// docs/formats/deletion.md has the rest.
+const header = "SLDL\x01"
+
+// ErrDamaged reports bytes that are not a record of this release.
+var ErrDamaged = errors.New("the record of a delete is damaged, or needs a later release")
+
+// ID names a record. It is a hash of the record's bytes, and so is their checksum too.
+type ID [16]byte
+
+func (id ID) String() string { return hex.EncodeToString(id[:]) }
+
+// MarshalText gives the form of String.
+func (id ID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
+
+// UnmarshalText is the inverse of MarshalText.
+func (id *ID) UnmarshalText(text []byte) error {
+	decoded, err := hex.DecodeString(string(text))
+	if err != nil || len(decoded) != len(id) {
+		return errors.New("not the ID of a delete")
+	}
+	*id = ID(decoded)
+	return nil
+}
+
+// Record is the lines of one delete. It is immutable.
+type Record struct {
+	id    ID
+	data  []byte
+	lines int
+	// offsets has the place of each batch in data.
+	offsets []uint32
+	// times has the time of one deleted line of each batch, in ascending order.
+	times []int64
+}
+
+const idBytes, timeBytes, indexBytes = len(line.BatchID{}), 8, 2
+
+// Encode returns the bytes of the record that has these lines. It sorts keys, which may repeat.
+func Encode(keys []line.Key) []byte {
+	slices.SortFunc(keys, func(a, b line.Key) int { return a.ID.Compare(b.ID) })
+	keys = slices.CompactFunc(keys, func(a, b line.Key) bool { return a.ID == b.ID })
+	data := []byte(header)
+	for len(keys) > 0 {
+		batch, lines := keys[0].ID.Batch, 1
+		for lines < len(keys) && keys[lines].ID.Batch == batch {
+			lines++
+		}
+		data = binary.LittleEndian.AppendUint64(append(data, batch[:]...), uint64(keys[0].Time))
+		data = binary.AppendUvarint(data, uint64(lines))
+		for _, key := range keys[:lines] {
+			data = binary.LittleEndian.AppendUint16(data, uint16(key.ID.Index))
+		}
+		keys = keys[lines:]
+	}
+	return data
+}
+
+// Decode checks a record, and keeps data.
+func Decode(data []byte) (*Record, error) {
+	rest, ok := bytes.CutPrefix(data, []byte(header))
+	if !ok || len(rest) == 0 || len(data) > math.MaxInt32 {
+		return nil, ErrDamaged
+	}
+	sum := sha256.Sum256(data)
+	r := &Record{id: ID(sum[:]), data: data}
+	var previous []byte
+	for len(rest) > 0 {
+		if len(rest) < idBytes+timeBytes || bytes.Compare(previous, rest[:idBytes]) >= 0 {
+			return nil, ErrDamaged
+		}
+		r.offsets = append(r.offsets, uint32(len(data)-len(rest)))
+		r.times = append(r.times, int64(binary.LittleEndian.Uint64(rest[idBytes:])))
+		previous, rest = rest[:idBytes], rest[idBytes+timeBytes:]
+		lines, size := binary.Uvarint(rest)
+		if size <= 0 || lines == 0 || lines > uint64((len(rest)-size)/indexBytes) {
+			return nil, ErrDamaged
+		}
+		r.lines += int(lines)
+		rest = rest[size+int(lines)*indexBytes:]
+	}
+	slices.Sort(r.times)
+	return r, nil
+}
+
+// ID returns the record's name.
+func (r *Record) ID() ID { return r.id }
+
+// Bytes returns the record as it is stored and sent. The caller must not change it.
+func (r *Record) Bytes() []byte { return r.data }
+
+// Lines returns how many lines the record has.
+func (r *Record) Lines() int { return r.lines }
+
+// Batches returns how many batches those lines are in.
+func (r *Record) Batches() int { return len(r.offsets) }
+
+// touches reports whether one of the record's times has first <= time <= last.
+func (r *Record) touches(first, last int64) bool {
+	at, _ := slices.BinarySearch(r.times, first)
+	return at < len(r.times) && r.times[at] <= last
+}
+
+// appendIndexes appends the index of each line that the record has in a batch.
+func (r *Record) appendIndexes(dst []uint32, batch line.BatchID) []uint32 {
+	at, found := slices.BinarySearchFunc(r.offsets, batch, func(offset uint32, batch line.BatchID) int {
+		return bytes.Compare(r.data[offset:][:idBytes], batch[:])
+	})
+	if !found {
+		return dst
+	}
+	rest := r.data[r.offsets[at]:][idBytes+timeBytes:]
+	lines, size := binary.Uvarint(rest)
+	for i := range int(lines) {
+		dst = append(dst, uint32(binary.LittleEndian.Uint16(rest[size+i*indexBytes:])))
+	}
+	return dst
+}

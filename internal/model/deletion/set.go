@@ -1,0 +1,46 @@
+package deletion
+
+import (
+	"slices"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+)
+
+// Set is the lines of several deletes. It is immutable, and nil is empty.
+type Set []*Record
+
+// During returns the records that may have lines in a batch, all of whose lines have first <= time <= last.
+func (s Set) During(first, last int64) (touching Set) {
+	for _, r := range s {
+		if r.touches(first, last) {
+			touching = append(touching, r)
+		}
+	}
+	return touching
+}
+
+// Indexes returns the deleted lines of a batch, in ascending order.
+func (s Set) Indexes(batch line.BatchID) (indexes []uint32) {
+	for _, r := range s {
+		indexes = r.appendIndexes(indexes, batch)
+	}
+	slices.Sort(indexes)
+	return slices.Compact(indexes)
+}
+
+// Of returns the deleted lines of a batch, as Indexes does. It spares most batches the look-up.
+func (s Set) Of(b *line.Batch) []uint32 { return s.During(b.MinTime, b.MaxTime).Indexes(b.ID) }
+
+// Blank erases the deleted lines among a batch's records, and reports whether that changed any.
+// A blank line keeps its place and its time, so the other lines keep their IDs, and the batch its header.
+func (s Set) Blank(b *line.Batch, records []line.Record) (changed bool) {
+	for _, index := range s.Of(b) {
+		if int(index) < len(records) && !IsBlank(&records[index]) {
+			records[index], changed = line.Record{Time: records[index].Time}, true
+		}
+	}
+	return changed
+}
+
+// IsBlank reports whether a line has nothing to erase.
+func IsBlank(r *line.Record) bool { return r.Message == "" && len(r.Fields) == 0 }

@@ -1,0 +1,149 @@
+// Package pb encodes Go structs as protobuf, from one description of each.
+//
+// A type lists its fields once, in ascending order of their numbers, and the
+// same method then writes and reads it:
+//
+//	func (m *Pull) Walk(c *pb.Codec) {
+//		pb.Uint(c, 1, &m.Shard)
+//		pb.String(c, 2, &m.From)
+//	}
+//
+// Zero values are left out, and unknown fields are skipped, so a later release
+// may add fields. The reader expects them in the order that the writer uses.
+package pb
+
+import (
+	"errors"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// ErrMalformed reports bytes that are not an encoding of the asked type.
+var ErrMalformed = errors.New("malformed protobuf message")
+
+// Walker describes its own fields to a Codec.
+type Walker interface {
+	Walk(c *Codec)
+}
+
+// Codec is the state of one encoding or decoding.
+type Codec struct {
+	buf      []byte // written so far, or still to read
+	decoding bool
+	failed   bool
+}
+
+// Append appends v's encoding to dst.
+func Append(dst []byte, v Walker) []byte {
+	c := Codec{buf: dst}
+	v.Walk(&c)
+	return c.buf
+}
+
+// Decode fills v, which must be zero. Byte slices in v alias data.
+func Decode(data []byte, v Walker) error {
+	c := Codec{buf: data, decoding: true}
+	v.Walk(&c)
+	c.skipRest()
+	if c.failed {
+		return ErrMalformed
+	}
+	return nil
+}
+
+// Decoding reports whether the walk reads rather than writes.
+func (c *Codec) Decoding() bool { return c.decoding }
+
+// Fail makes the decoding end with ErrMalformed.
+func (c *Codec) Fail() { c.failed, c.buf = true, nil }
+
+// Raw stands for all of a message's fields, left encoded. Decoded, they alias the input.
+func (c *Codec) Raw(fields *[]byte) {
+	if c.decoding {
+		*fields, c.buf = c.buf, nil
+	} else {
+		c.buf = append(c.buf, *fields...)
+	}
+}
+
+func (c *Codec) tag(num protowire.Number, typ protowire.Type) {
+	c.buf = protowire.AppendTag(c.buf, num, typ)
+}
+
+// seek skips to field num and consumes its tag, if that field comes next.
+func (c *Codec) seek(num protowire.Number, typ protowire.Type) bool {
+	for len(c.buf) > 0 {
+		foundNum, foundType, n := protowire.ConsumeTag(c.buf)
+		if n > 0 && foundNum > num {
+			return false
+		}
+		if !c.advance(n) {
+			return false
+		}
+		if foundNum < num {
+			c.advance(protowire.ConsumeFieldValue(foundNum, foundType, c.buf))
+			continue
+		}
+		if foundType != typ {
+			c.Fail()
+		}
+		return !c.failed
+	}
+	return false
+}
+
+func (c *Codec) skipRest() { c.seek(protowire.MaxValidNumber, protowire.StartGroupType) }
+
+// advance consumes n bytes. A negative n is protowire's error.
+func (c *Codec) advance(n int) bool {
+	if n < 0 {
+		c.Fail()
+		return false
+	}
+	c.buf = c.buf[n:]
+	return true
+}
+
+func (c *Codec) readVarint() uint64 {
+	v, n := protowire.ConsumeVarint(c.buf)
+	c.advance(n)
+	return v
+}
+
+func (c *Codec) readBytes(num protowire.Number) ([]byte, bool) {
+	if !c.seek(num, protowire.BytesType) {
+		return nil, false
+	}
+	b, n := protowire.ConsumeBytes(c.buf)
+	return b[:len(b):len(b)], c.advance(n)
+}
+
+// writeNested writes what body appends as one length-prefixed field.
+func (c *Codec) writeNested(num protowire.Number, body func()) {
+	c.tag(num, protowire.BytesType)
+	c.buf = append(c.buf, 0) // most bodies need one byte of length
+	start := len(c.buf)
+	body()
+	size := len(c.buf) - start
+	if extra := protowire.SizeVarint(uint64(size)) - 1; extra > 0 {
+		c.buf = append(c.buf, make([]byte, extra)...)
+		copy(c.buf[start+extra:], c.buf[start:start+size])
+	}
+	protowire.AppendVarint(c.buf[:start-1], uint64(size))
+}
+
+// readNested runs body over the next field, if that is field num.
+func (c *Codec) readNested(num protowire.Number, body func()) bool {
+	inner, ok := c.readBytes(num)
+	if !ok {
+		return false
+	}
+	rest := c.buf
+	c.buf = inner
+	body()
+	c.skipRest()
+	if !c.failed {
+		c.buf = rest
+	}
+	return !c.failed
+}

@@ -1,0 +1,52 @@
+package pb
+
+import "github.com/shardlight/shardlight/internal/model/line"
+
+// Key is a line's key.
+func Key(c *Codec, num Number, k *line.Key) {
+	var b [line.KeySize]byte
+	k.AppendBytes(b[:0])
+	Array(c, num, b[:])
+	if c.decoding {
+		*k = line.KeyFromBytes(b[:])
+	}
+}
+
+// Ref is a reference to a batch.
+func Ref(c *Codec, num Number, r *line.BatchRef) {
+	Nested(c, num, func() { walkRef(c, r) })
+}
+
+// Refs is a list of references to batches.
+func Refs(c *Codec, num Number, refs *[]line.BatchRef) { List(c, num, refs, walkRef) }
+
+// Batch is a whole batch. Decoded, its payload aliases the input.
+func Batch(c *Codec, num Number, b *line.Batch) {
+	Nested(c, num, func() { WalkBatch(c, b) })
+}
+
+// Batches is a list of whole batches.
+func Batches(c *Codec, num Number, batches *[]*line.Batch) {
+	List(c, num, batches, func(c *Codec, b **line.Batch) {
+		if c.decoding {
+			*b = new(line.Batch)
+		}
+		WalkBatch(c, *b)
+	})
+}
+
+func walkRef(c *Codec, r *line.BatchRef) {
+	Array(c, 1, r.ID[:])
+	Int(c, 2, &r.MinTime)
+}
+
+// WalkBatch lists a batch's fields.
+func WalkBatch(c *Codec, b *line.Batch) {
+	walkRef(c, &b.BatchRef)
+	Int(c, 3, &b.MaxTime)
+	Uint(c, 4, &b.Lines)
+	Int(c, 5, &b.Arrival)
+	Bool(c, 6, &b.Diverted)
+	Uint(c, 7, &b.Home)
+	Bytes(c, 8, &b.Payload)
+}

@@ -1,0 +1,185 @@
+package query
+
+import (
+	"strconv"
+	"strings"
+	"unicode/utf16"
+	"unicode/utf8"
+)
+
+// A value that is a JSON array stands for several values, its elements. These
+// are the strings, numbers and literals in it at any depth. The reader is our
+// own because it sees every value that starts with "[" and ends with "]": it
+// must reject "[INFO] ready [ok]" without allocating, and keep invalid UTF-8.
+
+// maxArrayDepth is the deepest nesting that is read. A deeper value is only text.
+const maxArrayDepth = 64
+
+func isArray(v string) bool {
+	return len(v) >= 2 && v[0] == '[' && v[len(v)-1] == ']' && isValidArray(v)
+}
+
+func isValidArray(v string) bool {
+	r := arrayReader{rest: v}
+	return r.value(0, "", nil) && r.rest == ""
+}
+
+// anyElement reports whether test accepts an element of array. If path is set,
+// such as ".error.code", only the elements under those members are tested.
+func anyElement(array, path string, test func(element string) bool) bool {
+	r := arrayReader{rest: array, everyMember: path == ""}
+	r.value(0, path, test)
+	return r.found
+}
+
+type arrayReader struct {
+	rest        string
+	everyMember bool
+	found       bool
+}
+
+func (r *arrayReader) take(c byte) bool {
+	for r.rest != "" && isJSONSpace(r.rest[0]) {
+		r.rest = r.rest[1:]
+	}
+	if r.rest == "" || r.rest[0] != c {
+		return false
+	}
+	r.rest = r.rest[1:]
+	return true
+}
+
+func isJSONSpace(c byte) bool { return c <= ' ' && (c == ' ' || c == '\t' || c == '\r' || c == '\n') }
+
+// value reads one JSON value, and gives its elements under path to test, unless
+// test is nil. It returns false at a mistake, or once test has accepted one.
+func (r *arrayReader) value(depth int, path string, test func(string) bool) bool {
+	switch {
+	case r.take('['):
+		return r.list(depth+1, ']', path, test)
+	case r.take('{'):
+		return r.list(depth+1, '}', path, test)
+	}
+	text, ok := r.scalar()
+	if ok && test != nil && path == "" {
+		r.found = test(unescapeJSON(text))
+	}
+	return ok && !r.found
+}
+
+// list reads the rest of an array or an object.
+func (r *arrayReader) list(depth int, closer byte, path string, test func(string) bool) bool {
+	if depth > maxArrayDepth {
+		return false
+	}
+	for first := true; !r.take(closer); first = false {
+		if !first && !r.take(',') {
+			return false
+		}
+		if closer == ']' && !r.value(depth, path, test) || closer == '}' && !r.member(depth, path, test) {
+			return false
+		}
+	}
+	return true
+}
+
+func (r *arrayReader) member(depth int, path string, test func(string) bool) bool {
+	if !r.take('"') {
+		return false
+	}
+	name, ok := r.quoted()
+	if !ok || !r.take(':') {
+		return false
+	}
+	if test == nil || r.everyMember {
+		return r.value(depth, path, test)
+	}
+	path, dotted := strings.CutPrefix(path, ".")
+	path, named := strings.CutPrefix(path, unescapeJSON(name))
+	if !dotted || !named {
+		test = nil
+	}
+	return r.value(depth, path, test)
+}
+
+// scalar reads a string, whose text it returns still escaped, a number or a literal.
+func (r *arrayReader) scalar() (text string, ok bool) {
+	if r.take('"') {
+		return r.quoted()
+	}
+	end := strings.IndexAny(r.rest, ",]} \t\r\n")
+	if end < 0 {
+		return "", false
+	}
+	text, r.rest = r.rest[:end], r.rest[end:]
+	return text, text == "true" || text == "false" || text == "null" || isJSONNumber(text)
+}
+
+func isJSONNumber(s string) bool {
+	whole, rest := cutDigits(strings.TrimPrefix(s, "-"))
+	if whole == "" || len(whole) > 1 && whole[0] == '0' {
+		return false
+	}
+	if after, ok := strings.CutPrefix(rest, "."); ok {
+		fraction, _ := cutDigits(after)
+		if fraction == "" {
+			return false
+		}
+	}
+	_, ok := parseNumber(s)
+	return ok
+}
+
+// quoted reads the rest of a string.
+func (r *arrayReader) quoted() (text string, ok bool) {
+	for i := 0; i < len(r.rest) && r.rest[i] >= ' '; i++ {
+		switch r.rest[i] {
+		case '"':
+			text, r.rest = r.rest[:i], r.rest[i+1:]
+			return text, true
+		case '\\':
+			_, length := jsonEscape(r.rest[i:])
+			if length == 0 {
+				return "", false
+			}
+			i += length - 1
+		}
+	}
+	return "", false
+}
+
+// jsonEscape decodes the escape at the start of s. Its length is 0 if there is none.
+func jsonEscape(s string) (r rune, length int) {
+	if len(s) < 2 || s[0] != '\\' {
+		return 0, 0
+	}
+	if i := strings.IndexByte(`"\/bfnrt`, s[1]); i >= 0 {
+		return rune("\"\\/\b\f\n\r\t"[i]), 2
+	}
+	if len(s) < 6 || s[1] != 'u' {
+		return 0, 0
+	}
+	unit, err := strconv.ParseUint(s[2:6], 16, 16)
+	if err != nil {
+		return 0, 0
+	}
+	return rune(unit), 6
+}
+
+func unescapeJSON(s string) string {
+	at := strings.IndexByte(s, '\\')
+	if at < 0 {
+		return s
+	}
+	out := make([]byte, 0, len(s))
+	for ; at >= 0; at = strings.IndexByte(s, '\\') {
+		r, length := jsonEscape(s[at:])
+		low, lowLength := jsonEscape(s[at+length:])
+		if pair := utf16.DecodeRune(r, low); pair != utf8.RuneError {
+			r, length = pair, length+lowLength
+		}
+		out = utf8.AppendRune(append(out, s[:at]...), r)
+		s = s[at+length:]
+	}
+	return asString(append(out, s...))
+}

@@ -1,0 +1,276 @@
+package query
+
+import (
+	"encoding/binary"
+	"regexp"
+	"regexp/syntax"
+	"slices"
+	"unicode/utf8"
+
+	"github.com/shardlight/shardlight/internal/base/find"
+)
+
+// State is a state of an Automaton. Those below Initial are final: no text changes them.
+type State uint16
+
+const (
+	// Untried is no state. It marks the gaps in tables of states.
+	Untried State = iota
+	Accepted
+	Rejected
+	// Overflowed means that the automaton grew too large to say. The value must be tested another way.
+	Overflowed
+	// Initial is the state before a value's first character.
+	Initial
+)
+
+// A state takes 256 bytes. Tying their number to the program's size, which is
+// limited for a whole query, keeps a query's automata to about 10 MB in all.
+const (
+	maxStates            = 2048
+	statesPerInstruction = 12
+	// wideStepsPerState bounds the remembered steps on characters beyond ASCII.
+	wideStepsPerState = 8
+)
+
+// Automaton is a deterministic automaton that finds an expression anywhere in a
+// value. Its states are made as they are reached. It takes one look-up for a
+// byte, and unlike package regexp it can stop in the middle of a value and say
+// where it stands. It is for one goroutine at a time.
+type Automaton struct {
+	// Meter, which may be nil, is told of the work on new states.
+	Meter *Meter
+
+	program *syntax.Prog
+	// prefix starts every match. anchored says that a match starts only where the value does.
+	prefix   string
+	probe    find.Probe // of the prefix
+	anchored bool
+	limit    int // of states
+
+	states  []threads
+	numbers map[string]State
+	ascii   [][utf8.RuneSelf]State
+	wide    map[wideStep]State
+
+	// The rest is memory for advance.
+	seen        []bool
+	stack, next []uint32
+	key         []byte
+}
+
+// threads is what a state stands for: the instructions that matches in progress have reached.
+type threads struct {
+	// gaps has the distances between the instructions, as varints.
+	gaps []byte
+	// previous stands in for the last character, as far as ^, $ and \b care.
+	previous rune
+	atEnd    State
+}
+
+type wideStep struct {
+	from State
+	r    rune
+}
+
+// maxAutomatonText is the longest text that is worth an automaton. A longer one leaves few values to test.
+const maxAutomatonText = 128
+
+// NewAutomaton returns an automaton that accepts just the Plain values that the
+// leaf matches, or nil if the leaf has none.
+func (n *Node) NewAutomaton() *Automaton {
+	if n.Op == Regexp {
+		return newAutomaton(n.expression.program())
+	}
+	if n.Folded == "" || !n.ascii || n.Kind != Untyped || len(n.Folded) > maxAutomatonText {
+		return nil
+	}
+	expr := regexp.QuoteMeta(n.Folded)
+	if n.Starts && asciiWord[n.Folded[0]] {
+		expr = `(?:^|[^0-9a-z])` + expr
+	}
+	if n.Ends && asciiWord[n.Folded[len(n.Folded)-1]] {
+		expr += `(?:$|[^0-9a-z])`
+	}
+	tree, err := syntax.Parse(expr, syntax.Perl|syntax.FoldCase)
+	if err != nil {
+		panic(err)
+	}
+	return newAutomaton(compile(tree))
+}
+
+func compile(tree *syntax.Regexp) *syntax.Prog {
+	program, err := syntax.Compile(tree.Simplify())
+	if err != nil {
+		panic(err) // Whatever parses also compiles.
+	}
+	return program
+}
+
+func newAutomaton(program *syntax.Prog) *Automaton {
+	a := &Automaton{program: program, numbers: map[string]State{}, wide: map[wideStep]State{}}
+	a.prefix, _ = program.Prefix()
+	if a.prefix != "" {
+		a.probe = find.NewProbe(a.prefix)
+	}
+	a.anchored = program.StartCond()&syntax.EmptyBeginText != 0
+	a.limit = min(maxStates, statesPerInstruction*len(program.Inst))
+	a.states, a.ascii = make([]threads, Initial+1, 16), make([][utf8.RuneSelf]State, Initial+1, 16)
+	a.states[Initial].previous = -1
+	return a
+}
+
+// Len returns a number above every state so far.
+func (a *Automaton) Len() int { return len(a.states) }
+
+// Step returns the state after one character.
+func (a *Automaton) Step(s State, r rune) State {
+	if s < Initial {
+		return s
+	}
+	if r < utf8.RuneSelf {
+		if a.ascii[s][r] == Untried {
+			next := a.advance(s, r)
+			a.ascii[s][r] = next
+		}
+		return a.ascii[s][r]
+	}
+	next, known := a.wide[wideStep{s, r}]
+	if known {
+		return next
+	}
+	next = a.advance(s, r)
+	if len(a.wide) < wideStepsPerState*a.limit {
+		a.wide[wideStep{s, r}] = next
+	}
+	return next
+}
+
+// End returns the final state of a value that ends in this state.
+func (a *Automaton) End(s State) State {
+	if s < Initial {
+		return s
+	}
+	if a.states[s].atEnd == Untried {
+		a.states[s].atEnd = a.advance(s, -1)
+	}
+	return a.states[s].atEnd
+}
+
+// Run returns the state after some text.
+func (a *Automaton) Run(s State, text string) State {
+	for text != "" && s >= Initial {
+		var taken int
+		s, taken = a.runUntil(Initial-1, s, text)
+		text = text[taken:]
+	}
+	return s
+}
+
+// match returns the final state of a whole value.
+func (a *Automaton) match(v string) State {
+	s, last := Initial, Initial
+	if a.prefix == "" {
+		last = Initial - 1
+	}
+	for v != "" && s >= Initial {
+		if s == last {
+			at := a.probe.Next(asBytes(v))
+			if at < 0 {
+				return Rejected
+			}
+			v = v[at:]
+		}
+		var taken int
+		s, taken = a.runUntil(last, s, v)
+		v = v[taken:]
+		a.Meter.Spend(taken)
+	}
+	return a.End(s)
+}
+
+// runUntil takes at least one character, and no more than a pause's worth.
+// It stops, at the latest, in the first state that is not above last.
+func (a *Automaton) runUntil(last, s State, text string) (_ State, taken int) {
+	table := a.ascii
+	taken = min(len(text), pauseEvery)
+	for i := range taken {
+		if c := text[i]; c < utf8.RuneSelf && table[s][c] > last {
+			s = table[s][c]
+			continue
+		}
+		r, size := utf8.DecodeRuneInString(text[i:])
+		return a.Step(s, r), i + size
+	}
+	return s, taken
+}
+
+// advance works out the state after a character, or after the end of the value if r is -1.
+func (a *Automaton) advance(s State, r rune) State {
+	a.Meter.Spend(len(a.program.Inst))
+	context := syntax.EmptyOpContext(a.states[s].previous, r)
+	a.seen = append(a.seen[:0], make([]bool, len(a.program.Inst))...)
+	a.stack, a.next = append(a.stack[:0], uint32(a.program.Start)), a.next[:0]
+	for gaps, pc := a.states[s].gaps, uint32(0); len(gaps) > 0; {
+		gap, size := binary.Uvarint(gaps)
+		gaps, pc = gaps[size:], pc+uint32(gap)
+		a.stack = append(a.stack, pc)
+	}
+	for len(a.stack) > 0 {
+		pc := a.stack[len(a.stack)-1]
+		a.stack = a.stack[:len(a.stack)-1]
+		if a.seen[pc] {
+			continue
+		}
+		a.seen[pc] = true
+		switch inst := &a.program.Inst[pc]; inst.Op {
+		case syntax.InstMatch:
+			return Accepted
+		case syntax.InstAlt, syntax.InstAltMatch:
+			a.stack = append(a.stack, inst.Out, inst.Arg)
+		case syntax.InstCapture, syntax.InstNop:
+			a.stack = append(a.stack, inst.Out)
+		case syntax.InstEmptyWidth:
+			if syntax.EmptyOp(inst.Arg)&^context == 0 {
+				a.stack = append(a.stack, inst.Out)
+			}
+		case syntax.InstRune, syntax.InstRune1, syntax.InstRuneAny, syntax.InstRuneAnyNotNL:
+			if r >= 0 && inst.MatchRune(r) {
+				a.next = append(a.next, inst.Out)
+			}
+		}
+	}
+	switch {
+	case r < 0 || len(a.next) == 0 && a.anchored:
+		return Rejected
+	case len(a.next) == 0 && a.prefix != "":
+		// A match starts with a literal, which does not care what came before.
+		return Initial
+	}
+	return a.stateOf(a.next, r)
+}
+
+func (a *Automaton) stateOf(instructions []uint32, previous rune) State {
+	if syntax.IsWordChar(previous) {
+		previous = 'a'
+	} else if previous != '\n' {
+		previous = ' '
+	}
+	slices.Sort(instructions)
+	a.key = append(a.key[:0], byte(previous))
+	last := uint32(0)
+	for _, pc := range slices.Compact(instructions) {
+		a.key, last = binary.AppendUvarint(a.key, uint64(pc-last)), pc
+	}
+	if s, known := a.numbers[string(a.key)]; known {
+		return s
+	}
+	if len(a.states) >= a.limit {
+		return Overflowed
+	}
+	s, key := State(len(a.states)), slices.Clone(a.key)
+	a.states = append(a.states, threads{gaps: key[1:], previous: previous})
+	a.ascii = append(a.ascii, [utf8.RuneSelf]State{})
+	a.numbers[asString(key)] = s
+	return s
+}

@@ -1,0 +1,101 @@
+package query
+
+import (
+	"regexp/syntax"
+	"strings"
+	"unicode/utf8"
+)
+
+// An expression treats many characters alike, such as all digits. Two texts that differ only in such characters
+// have their groups in the same places. The lines of one statement mostly do, so package regexp sees few of them.
+
+// alphabet gives the same number, from 1, to the ASCII characters that an expression cannot tell apart. Other bytes have 0.
+type alphabet struct {
+	classes [256]byte
+	// prefix starts every match.
+	prefix string
+}
+
+func newAlphabet(program *syntax.Prog) *alphabet {
+	a, numbers := new(alphabet), map[string]byte{}
+	a.prefix, _ = program.Prefix()
+	for r := range rune(utf8.RuneSelf) {
+		traits := []bool{syntax.IsWordChar(r), r == '\n'}
+		for i := range program.Inst {
+			if inst := &program.Inst[i]; inst.Op == syntax.InstRune || inst.Op == syntax.InstRune1 {
+				traits = append(traits, inst.MatchRune(r))
+			}
+		}
+		key := make([]byte, len(traits))
+		for i, has := range traits {
+			if has {
+				key[i] = 1
+			}
+		}
+		if numbers[string(key)] == 0 {
+			numbers[string(key)] = byte(len(numbers) + 1)
+		}
+		a.classes[r] = numbers[string(key)]
+	}
+	a.classes[escape] = 0 // It may start something that the expression does not see.
+	return a
+}
+
+// A text of up to maxRecalledBytes is remembered. A groupFinder stops doing so once it has had maxMisses more misses than hits.
+const maxRecalledBytes, maxRecalled, maxMisses = 512, 1024, 256
+
+// groupFinder finds the groups of one expression in one text after another.
+type groupFinder struct {
+	*expression
+	// places has the result for each text that has been seen, as spelled in the alphabet.
+	places  map[string][]int
+	spelled [maxRecalledBytes]byte
+	// misses is the number of recent misses, less the number of hits.
+	misses int
+}
+
+// find returns where the groups of the first match lie in the text that it returns, or nil. The caller must not change them.
+func (f *groupFinder) find(text string, meter *Meter) (string, []int) {
+	if f.misses > maxMisses {
+		return f.findAfresh(text, meter)
+	}
+	a := f.alphabet()
+	start := strings.Index(text, a.prefix)
+	if start < 0 || len(text)-start > maxRecalledBytes || strings.IndexByte(text[:start], escape) >= 0 {
+		return f.findAfresh(text, meter)
+	}
+	text = text[start:]
+	spelled := f.spelled[:len(text)]
+	for i := range spelled {
+		spelled[i] = a.classes[text[i]]
+		if spelled[i] == 0 {
+			return f.findAfresh(text, meter)
+		}
+	}
+	places, known := f.places[string(spelled)]
+	if known {
+		f.misses = max(f.misses-1, -maxMisses)
+		return text, places
+	}
+	if f.places == nil || len(f.places) == maxRecalled {
+		f.places = map[string][]int{}
+	}
+	_, places = f.findAfresh(text, meter)
+	f.places[string(spelled)] = places
+	f.misses++
+	return text, places
+}
+
+func (e *expression) findAfresh(text string, meter *Meter) (string, []int) {
+	if !e.match(text, meter) { // That is far cheaper than finding the groups.
+		return "", nil
+	}
+	if !e.seesEscapes {
+		text = shown(text)
+	}
+	if work := len(text) * e.cost; work <= maxUnbroken {
+		meter.Spend(work)
+		return text, e.re.FindStringSubmatchIndex(text)
+	}
+	return text, e.re.FindReaderSubmatchIndex(&meteredReader{text, e.cost, meter})
+}

@@ -1,0 +1,102 @@
+package query
+
+import (
+	"strings"
+)
+
+// name:value is only ever a filter. Other spellings, such as order=88-4123 and
+// "error: disk full", are also what lines say. They match the field or the text.
+
+// parseFilter reads a filter, or returns nil and takes nothing if none comes next.
+// outer is the field of the enclosing group.
+func (p *parser) parseFilter(outer string) (*Node, error) {
+	h, ok := cutHead(p.rest())
+	if !ok || h.mayBeText() && outer != "" || h.spaced && startsOtherTerm(p.rest()[h.length:]) {
+		return nil, nil
+	}
+	if err := p.refuseForeignFilter(h); err != nil {
+		return nil, err
+	}
+	before := p.progress
+	p.mentions = append(p.mentions, mention{Field: Field{h.name, h.mayBeText()}, Span: Span{p.at, p.at + h.nameLength}})
+	p.at += h.length
+	n, err := p.parseTail(h, before.at)
+	p.mentions[len(before.mentions)].termEnd = p.at
+	if !h.mayBeText() {
+		return n, err
+	}
+	if err != nil || !endsTerm(p.rest()) {
+		p.progress = before
+		return nil, p.keepRefusal(h, err)
+	}
+	if h.operator == "!=" {
+		asLogged := textLeaf("", splitWildcards(h.name+"="+p.src[before.at+h.length:p.at], false))
+		return negate(combine(Or, []*Node{n, asLogged})), nil
+	}
+	return combine(Or, []*Node{n, p.asText(h, before)}), nil
+}
+
+// keepRefusal returns the error of a reading that was given up, if the text
+// could not have been pasted: a range that has bounds of the wrong kind.
+func (p *parser) keepRefusal(h head, err error) error {
+	if bracketRange.MatchString(p.rest()[h.length:]) && !h.spaced {
+		return err
+	}
+	return nil
+}
+
+// startsOtherTerm reports whether what follows "name: " is a term in its own right.
+func startsOtherTerm(s string) bool {
+	word := firstWord(s)
+	isNegation := strings.HasPrefix(s, "-") && KindOf(strings.TrimRight(word, ")")) == Untyped
+	return isNegation || strings.HasSuffix(word, ":") || !strings.HasPrefix(s, "(") && shapeOf(s) == filterShape
+}
+
+// parseTail reads what follows a filter's head, which started at an offset.
+func (p *parser) parseTail(h head, start int) (*Node, error) {
+	switch {
+	case h.name == "":
+		return nil, p.errorAt(start, "a field's name cannot be empty")
+	case endsTerm(p.rest()):
+		return nil, p.errorAt(p.at, "expected a value for the field %q", h.name)
+	case h.operator == ":":
+		return p.parseOperand(h.name)
+	case strings.HasSuffix(h.operator, "~") || strings.HasPrefix(p.rest(), "(") || h.operator == "==" && strings.HasPrefix(p.rest(), "="):
+		return nil, p.errorAt(p.at, "expected a value; for a group, write %s:(a OR b)", spellName(h.name))
+	}
+	p.leaves++
+	if startsComparison(h.operator) {
+		return p.parseCompare(h.name, h.operator)
+	}
+	if n, err := p.parseRange(h.name); n != nil || err != nil {
+		return n, err
+	}
+	pieces, err := p.takePieces(h.name)
+	if err != nil {
+		return nil, err
+	}
+	if len(pieces) == 1 && pieces[0].wildcard == '*' {
+		return textLeaf(h.name, pieces), nil
+	}
+	return newPattern(h.name, pieces, true), nil
+}
+
+// asText returns the filter that was just read, from before, as text.
+func (p *parser) asText(h head, before progress) *Node {
+	after := p.progress
+	defer func() { p.progress = after }()
+	typed := p.src[before.at:after.at]
+	if h.spaced {
+		// The words of "error: disk" may lie apart, as any terms may.
+		p.at, p.textParens = before.at+h.length, before.textParens
+		operand, err := p.parseOperand("")
+		if err == nil && p.at == after.at {
+			terms := []*Node{newText("", h.name, true, true), newText("", h.operator, true, true), operand}
+			if typed[:h.operatorEnd] == h.name+h.operator {
+				terms = []*Node{newText("", typed[:h.operatorEnd], true, true), operand}
+			}
+			return combine(And, terms)
+		}
+	}
+	return textLeaf("", splitWildcards(typed, false))
+}

@@ -1,0 +1,112 @@
+package query
+
+import (
+	"regexp"
+	"strings"
+
+	"github.com/shardlight/shardlight/api"
+)
+
+// A term that could be pasted text stays text. If it could also be another
+// tool's syntax, the query gets a hint with that reading in our spelling.
+
+// maxHints bounds the work of checking each hint's query.
+const maxHints = 3
+
+// doubt is a part of the query, and what was perhaps meant there.
+type doubt struct {
+	edit
+	message string
+}
+
+// jsonMember is a member of an object, with the comma or brace that no filter has.
+var jsonMember = regexp.MustCompile(`(^|\s)"[^"]+":\s*("[^"]*"|[\w.-]+)[,}]`)
+
+// Hints returns the other readings of the query's text. Each has a query that parses.
+// It reads the query again, so that a Parse which needs no hints does not pay for them.
+func (q *Query) Hints() []api.Hint {
+	p := parser{src: q.Source, doubting: true}
+	if _, err := p.parse(); err != nil {
+		return nil
+	}
+	var messages []string
+	edits := map[string][]edit{}
+	for _, d := range p.doubts {
+		if edits[d.message] == nil {
+			messages = append(messages, d.message)
+		}
+		edits[d.message] = append(edits[d.message], d.edit)
+	}
+	var hints []api.Hint
+	if len(q.mentions) > 0 && jsonMember.MatchString(q.Source) {
+		message := `Text that looks like JSON was read as filters. To search for the text, put all of it in quotes.`
+		messages, edits[message] = append(messages, message), []edit{{Span{0, len(q.Source)}, q.Verbatim()}}
+	}
+	if p.sawOption && !q.hasFilter() && len(q.Source) <= maxOfferedLength {
+		message := "A - before a term left out the lines that have it. To search for text with a - in front, put it in quotes."
+		messages, edits[message] = append(messages, message), []edit{{Span{0, len(q.Source)}, q.Verbatim()}}
+	}
+	for _, message := range messages[:min(len(messages), maxHints)] {
+		meant := applyEdits(q.Source, edits[message])
+		if _, err := Parse(meant); err == nil {
+			hints = append(hints, api.Hint{Message: message, Query: meant})
+		}
+	}
+	return hints
+}
+
+// doubt notes that the next length bytes were perhaps meant as something else.
+func (p *parser) doubt(length int, meant, message string) {
+	if last := len(p.doubts) - 1; last >= 0 && p.at < p.doubts[last].End {
+		return
+	}
+	p.doubts = append(p.doubts, doubt{edit{Span{p.at, p.at + length}, meant}, message})
+}
+
+var innerQuestionMark = regexp.MustCompile(`^[\pL\d]+(\?+[\pL\d]+)+$`)
+
+// doubtTerm judges the text that comes next, as a value of field.
+func (p *parser) doubtTerm(field string) {
+	if !p.doubting {
+		return
+	}
+	rest := p.rest()
+	word := firstWord(rest)
+	switch operator := strings.ToUpper(word); {
+	case operator == "AND" || operator == "OR" || operator == "NOT":
+		p.doubtOperator(operator)
+		return
+	case !isFilterField(field) && innerQuestionMark.MatchString(word):
+		p.doubt(len(word), "/(?i)"+strings.ReplaceAll(word, "?", ".")+"/", "? was searched for as text. It is a wildcard only in a field's value.")
+		return
+	}
+	for _, h := range habits {
+		parts := h.pattern.FindStringSubmatch(rest[:min(len(rest), maxHabitLength)])
+		if parts != nil && len(parts[1]) < maxHabitLength && (!h.inFilter || isFilterField(field)) {
+			p.doubt(len(parts[1]), h.respell(parts[1:]), h.message)
+			return
+		}
+	}
+}
+
+func (p *parser) doubtOperator(operator string) {
+	hasNext := shapeOf(trimSpace(p.rest()[len(operator):])) != noShape
+	isValue := strings.HasSuffix(p.src[:p.at], ":")
+	if hasNext && !isValue && (operator == "NOT" && !p.isEnglishNot() || operator != "NOT" && p.previous != noShape) {
+		p.doubt(len(operator), operator, "The words and, or and not were searched for as text. As operators, they are written in capitals.")
+	}
+}
+
+var grepFlag = regexp.MustCompile(`^-[EFeivw]{1,3}\s+`)
+
+// doubtMinus judges the "-" that comes next, which negates.
+func (p *parser) doubtMinus() {
+	word, _, _ := strings.Cut(firstWord(p.rest()), ")")
+	if flag := grepFlag.FindString(p.rest()); flag != "" {
+		p.doubt(len(flag), strings.Repeat("NOT ", min(1, strings.Count(flag, "v"))), "A - before a term leaves out the lines that have it. grep's flags are not needed.")
+	} else if KindOf(word) != Untyped {
+		p.doubt(len(word), Quote(word), "A - before a number left out the lines that have that number. A negative number goes in quotes.")
+	} else if p.doubting && commandOption.MatchString(p.rest()[1:]) {
+		p.sawOption = true
+	}
+}

@@ -1,0 +1,152 @@
+package query
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/shardlight/shardlight/internal/base/find"
+	"github.com/shardlight/shardlight/internal/model/line"
+)
+
+// Match reports whether the query selects r.
+func (q *Query) Match(r *line.Record) bool {
+	matches := q.Root.Match(r)
+	if !matches || len(q.Stages) == 0 {
+		return matches
+	}
+	own := line.Record{Time: r.Time, Message: r.Message, Fields: slices.Clone(r.Fields)}
+	return q.NewPipeline(nil).Run(&own)
+}
+
+// Match reports whether the node selects r.
+func (n *Node) Match(r *line.Record) bool { return n.match(r, nil) }
+
+func (n *Node) match(r *line.Record, meter *Meter) bool {
+	switch n.Op {
+	case All:
+		return true
+	case And:
+		for _, c := range n.Children {
+			if !c.match(r, meter) {
+				return false
+			}
+		}
+		return true
+	case Or:
+		for _, c := range n.Children {
+			if c.match(r, meter) {
+				return true
+			}
+		}
+		return false
+	case Not:
+		return !n.Children[0].match(r, meter)
+	}
+	if n.Field == MessageField {
+		return n.MatchMetered(r.Message, meter)
+	}
+	for i := range r.Fields {
+		if n.MatchField(r.Fields[i].Name, r.Fields[i].Value, meter) {
+			return true
+		}
+	}
+	return n.Field == "" && n.MatchMetered(r.Message, meter)
+}
+
+// namesField reports whether a leaf tests one field other than the message.
+func (n *Node) namesField() bool { return isFilterField(n.Field) }
+
+// Reaches reports whether a leaf can match a value that is stored under this
+// name. errors.code reaches "errors", whose value may be an array of objects.
+func (n *Node) Reaches(stored string) bool {
+	path, ok := strings.CutPrefix(n.Field, stored)
+	return n.Field == "" || ok && (path == "" || path[0] == '.' && stored != MessageField)
+}
+
+// MatchField reports whether a leaf matches the value v that is stored under
+// this name. meter may be nil.
+func (n *Node) MatchField(stored, v string, meter *Meter) bool {
+	if n.Field == "" || n.Field == stored {
+		return n.MatchMetered(v, meter)
+	}
+	if !n.Reaches(stored) {
+		return false
+	}
+	meter.Spend(1 + len(v))
+	return isArray(v) && n.matchElements(v, n.Field[len(stored):], meter)
+}
+
+// MatchValue reports whether a leaf matches one value of its own field, or any
+// of the value's elements. It keeps no reference to v.
+func (n *Node) MatchValue(v string) bool { return n.MatchMetered(v, nil) }
+
+// MatchMetered is MatchValue with its work counted, so that it can be paused.
+func (n *Node) MatchMetered(v string, meter *Meter) bool {
+	meter.Spend(1 + len(v))
+	if n.lacksNeedleAsArray(v) {
+		return false
+	}
+	if n.Op == Present || n.Op == OfPattern || !isArray(v) {
+		return n.matchOne(v, meter)
+	}
+	return n.matchElements(v, "", meter) || n.readsArrayText() && n.matchOne(v, meter)
+}
+
+// lacksNeedleAsArray reports whether v may be an array, but surely has no match. That is far quicker to tell than its elements are.
+func (n *Node) lacksNeedleAsArray(v string) bool {
+	if len(n.Needles) == 0 || len(v) < 2 || v[0] != '[' || v[len(v)-1] != ']' {
+		return false
+	}
+	// A longer needle could be compared at length at every offset.
+	const maxNeedleBytes = 32
+	needle := n.Needles[0]
+	return find.Index(asBytes(v), needle[:min(len(needle), maxNeedleBytes)]) < 0 && spellsItsElements(v)
+}
+
+// readsArrayText reports whether a leaf also tests an array's JSON text. A filter
+// does so only if it has JSON's punctuation, lest exit:1 find [-1].
+func (n *Node) readsArrayText() bool {
+	return !n.namesField() || n.Op != Regexp && strings.ContainsAny(n.Value, `["`)
+}
+
+func (n *Node) matchElements(array, path string, meter *Meter) bool {
+	return anyElement(array, path, func(element string) bool { return n.matchOne(element, meter) })
+}
+
+// matchOne tests a value that is not taken apart any further.
+func (n *Node) matchOne(v string, meter *Meter) bool {
+	if n.Op == Compare {
+		return n.compare(v)
+	}
+	if n.Kind != Untyped {
+		order, ordered, sameKind := n.operand.order(v)
+		if sameKind {
+			return ordered && order == 0
+		}
+	}
+	switch n.Op {
+	case Text, Prefix, Suffix, Substring:
+		return n.matchText(v, meter)
+	case Pattern:
+		return n.matchPattern(v, meter)
+	case Exact:
+		return v == n.Value || (!n.ascii || !IsASCII(v)) && canonicallyEqual(v, n.Value)
+	case Regexp:
+		return n.expression.match(v, meter)
+	case OfPattern:
+		return n.matchOfPattern(v)
+	case Present:
+		return true
+	}
+	panic("query: MatchValue on a node that is not a leaf")
+}
+
+// newExact returns the leaf for a field's whole value.
+func newExact(field, value string) *Node {
+	n := &Node{Op: Exact, Field: field, Value: value, ascii: IsASCII(value)}
+	// After ESC and "[", a decomposed letter ends an escape where a composed one does not.
+	if !strings.ContainsRune(value, escape) {
+		n.require(Fold(value), true, true)
+	}
+	return n
+}

@@ -1,0 +1,41 @@
+package query
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/shardlight/shardlight/internal/model/query/querytest"
+)
+
+func TestOneLongValueIsMatchedInPieces(t *testing.T) {
+	long := strings.Repeat("a", 20_000)
+	// An automaton would need a state for each arrangement of the last hundred letters.
+	mixed := querytest.NewRandom(1).Letters("ab", 20_000)
+	for _, c := range []struct{ query, value string }{
+		{`/a[a-z]{100}[#%]/`, mixed},
+		{`/a[a-z]{100}[#%]/`, mixed + long[:101] + "#"},
+		{`/a[a-z]{100}\b.é$/`, mixed + long[:101] + "\xffé"},
+		{`/[a-z]{100}[#%]/`, strings.Repeat(long, 100)},
+		{`*` + long[:100] + "b" + long[:150] + `*`, long},
+		{`*é` + long[:200] + `*`, strings.Repeat("é", 20_000)},
+		{strings.Repeat("1", 200), strings.Repeat("1", 20_000)},
+	} {
+		pauses, leaf := 0, MustParse(c.query).Root
+		got := leaf.MatchMetered(c.value, &Meter{Pause: func() error { pauses++; return nil }})
+		if got != leaf.MatchValue(c.value) || pauses < 20 {
+			t.Errorf("%.30s: %v after %d pauses", c.query, got, pauses)
+		}
+	}
+}
+
+func TestCatchLetsOtherPanicsBy(t *testing.T) {
+	defer func() {
+		if recover() == nil {
+			t.Error("the panic was lost")
+		}
+	}()
+	var err error
+	defer Catch(&err)
+	panic(errors.New("a bug"))
+}

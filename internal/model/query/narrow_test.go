@@ -1,0 +1,22 @@
+package query
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestNarrow(t *testing.T) {
+	for source, want := range map[string]string{
+		"": "k:=v", "*": "k:=v", "a b": "a b k:=v", "k:=v a": "k:=v a", "-k:=v": "-k:=v k:=v", `"a OR b"`: `"a OR b" k:=v`,
+		"a OR b": "(a OR b) k:=v", `a"b OR x OR c"d`: `(a"b OR x OR c"d) k:=v`, "a:1 || b:2": "(a:1 || b:2) k:=v",
+		"x OR f(y": "", // any spelling will do
+	} {
+		got, err := MustParse(source).Narrow("k:=v")
+		if err != nil || want != "" && got != want {
+			t.Errorf("%q became %q, %v", source, got, err)
+		}
+	}
+	if _, err := MustParse(strings.Repeat("a", MaxLength)).Narrow("k:=v"); err == nil {
+		t.Error("a query grew past its limit")
+	}
+}

@@ -1,0 +1,267 @@
+package query
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
+
+// The limits on a query. Each is far above what people type or paste.
+const (
+	MaxLength         = 32 << 10 // bytes
+	MaxDepth          = 64       // nested parentheses and negations
+	MaxLeaves         = 1024     // a pasted list of a few hundred IDs fits
+	MaxExpressionCost = 2000     // steps, over all of a query's expressions
+)
+
+// maxSteps bounds the work on text that is read twice, once as a filter and once as text.
+const maxSteps = 4 * MaxLeaves
+
+// Error is a mistake in a query, and where it is.
+type Error struct {
+	Offset  int // in bytes, from 0
+	Column  int // in characters, from 1
+	Message string
+}
+
+func (e *Error) Error() string { return fmt.Sprintf("bad query at column %d: %s", e.Column, e.Message) }
+
+// Parse reads a query. A blank one matches every line. Errors are of type *Error.
+//
+//	query = [ or ] { "|" stage }
+//	or    = and { "OR" and }
+//	and   = unary { ["AND"] unary }
+//	unary = ("NOT" | "-") unary | filter | "(" or ")" | leaf
+func Parse(source string) (*Query, error) {
+	p := parser{src: source}
+	q, err := p.parse()
+	if mistake, ok := errors.AsType[*Error](err); ok {
+		offerQuotes(mistake, source)
+	}
+	return q, err
+}
+
+func (p *parser) parse() (*Query, error) {
+	source := p.src
+	if len(source) > MaxLength {
+		return nil, p.errorAt(MaxLength, "a query may be %d bytes long, and this one is %d", MaxLength, len(source))
+	}
+	for i, r := range source {
+		if r == utf8.RuneError && !strings.HasPrefix(source[i:], string(utf8.RuneError)) {
+			return nil, p.errorAt(i, `invalid UTF-8; write such a byte as in $"\xff"`)
+		}
+	}
+	p.skipSpace()
+	if p.rest() == "" {
+		return &Query{Source: source, Root: &Node{Op: All}}, nil
+	}
+	if err := p.refuseLogQL(); err != nil {
+		return nil, err
+	}
+	q := &Query{Source: source, Root: &Node{Op: All}}
+	var err error
+	if p.nextStage() == "" {
+		q.Root, err = p.parseOr("")
+	}
+	if err == nil {
+		err = p.parseStages(q)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if p.rest() != "" {
+		return nil, p.errorAt(p.at, `this ")" closes nothing; to search for it, put the text in quotes`)
+	}
+	q.mentions = p.mentions
+	return q, nil
+}
+
+// MustParse is Parse for queries that are known to be right.
+func MustParse(source string) *Query {
+	q, err := Parse(source)
+	if err != nil {
+		panic(err)
+	}
+	return q
+}
+
+type parser struct {
+	src      string
+	doubting bool // whether to look for other tools' habits
+	// sawOption says that a negation looks like a command's option.
+	sawOption bool
+	progress
+
+	depth int
+	// These count work, even that of a reading which was given up.
+	steps, cost, parseCost int
+}
+
+// progress is the part of a parser that is put back when a reading is given up.
+type progress struct {
+	at, leaves int
+	// previous is the shape of the last term, if it is in the same group.
+	previous shape
+	// textParens counts the parentheses that are text and still open, having
+	// been opened inside a word, as in "connect(fd, addr)".
+	textParens int
+	mentions   []mention
+	doubts     []doubt
+}
+
+func (p *parser) errorAt(offset int, format string, args ...any) error {
+	return &Error{
+		Offset:  offset,
+		Column:  utf8.RuneCountInString(p.src[:offset]) + 1,
+		Message: fmt.Sprintf(format, args...),
+	}
+}
+
+func (p *parser) rest() string { return p.src[p.at:] }
+
+func (p *parser) skipSpace() { p.at = len(p.src) - len(trimSpace(p.rest())) }
+
+func trimSpace(s string) string { return strings.TrimLeftFunc(s, unicode.IsSpace) }
+
+func (p *parser) take(prefix string) bool {
+	if !strings.HasPrefix(p.rest(), prefix) {
+		return false
+	}
+	p.at += len(prefix)
+	return true
+}
+
+// endsTerm reports whether a term can end just before s.
+func endsTerm(s string) bool {
+	r, _ := utf8.DecodeRuneInString(s)
+	return s == "" || r == ')' || unicode.IsSpace(r)
+}
+
+func (p *parser) atGroupEnd() bool {
+	return p.rest() == "" || p.rest()[0] == ')' && p.textParens == 0 || p.nextStage() != ""
+}
+
+// parseOr and the functions below it give field to every leaf that names none.
+func (p *parser) parseOr(field string) (*Node, error) {
+	var children []*Node
+	for {
+		n, err := p.parseAnd(field)
+		if err != nil {
+			return nil, err
+		}
+		children = append(children, n)
+		if !p.takeOperator("OR", field) {
+			return combine(Or, children), nil
+		}
+	}
+}
+
+func (p *parser) parseAnd(field string) (*Node, error) {
+	var children []*Node
+	for {
+		p.skipSpace()
+		start := p.rest()
+		n, err := p.parseUnary(field)
+		if err != nil {
+			return nil, err
+		}
+		children = append(children, n)
+		p.previous = shapeOf(start)
+		p.skipSpace()
+		if p.atGroupEnd() || p.operatorLen("OR", field) > 0 {
+			return combine(And, children), nil
+		}
+		p.takeOperator("AND", field)
+	}
+}
+
+// combine joins nodes under And or Or, flattening those of the same kind.
+func combine(op Op, nodes []*Node) *Node {
+	n := &Node{Op: op}
+	for _, c := range nodes {
+		switch {
+		case c.Op == op:
+			n.Children = append(n.Children, c.Children...)
+		case c.Op == All && op == Or:
+			return c
+		case c.Op != All:
+			n.Children = append(n.Children, c)
+		}
+	}
+	switch len(n.Children) {
+	case 0:
+		return &Node{Op: All}
+	case 1:
+		return n.Children[0]
+	}
+	return n
+}
+
+func (p *parser) parseUnary(field string) (*Node, error) {
+	p.skipSpace()
+	if p.depth > MaxDepth {
+		return nil, p.errorAt(p.at, "parentheses and negations may nest %d deep", MaxDepth)
+	}
+	p.depth++
+	defer func() { p.depth-- }()
+
+	p.steps++
+	switch {
+	case p.leaves >= MaxLeaves || p.steps > maxSteps:
+		return nil, p.errorAt(p.at, "a query may have %d terms", MaxLeaves)
+	case p.atGroupEnd():
+		return nil, p.errorAt(p.at, "expected something to search for")
+	case startsJoiner(p.rest()):
+		return nil, p.errorAt(p.at, "AND and OR need a term on each side; to search for the word, put it in quotes")
+	case p.takeOperator("NOT", field), p.takeNegation():
+		p.steps--
+		n, err := p.parseUnary(field)
+		if err != nil {
+			return nil, err
+		}
+		return negate(n), nil
+	}
+	if strings.HasPrefix(p.rest(), "+") && shapeOf(p.rest()[1:]) > wordShape {
+		p.at++ // Lucene's "must match", which every term here must
+	}
+	if err := p.refuseForeignTerm(); err != nil {
+		return nil, err
+	}
+	if n, err := p.parseFilter(field); n != nil || err != nil {
+		return n, err
+	}
+	return p.parseOperand(field)
+}
+
+func negate(n *Node) *Node {
+	if n.Op == Not {
+		return n.Children[0]
+	}
+	return &Node{Op: Not, Children: []*Node{n}}
+}
+
+// parseOperand reads a group or a leaf.
+func (p *parser) parseOperand(field string) (*Node, error) {
+	if strings.HasPrefix(p.rest(), "(") {
+		return p.parseGroup(field)
+	}
+	p.leaves++
+	return p.parseLeaf(field)
+}
+
+func (p *parser) parseGroup(field string) (*Node, error) {
+	open, outer := p.at, p.textParens
+	p.at++
+	p.textParens, p.previous = 0, noShape
+	n, err := p.parseOr(field)
+	if err != nil {
+		return nil, err
+	}
+	if !p.take(")") {
+		return nil, p.errorAt(open, `this "(" is never closed; to search for it, put the text in quotes`)
+	}
+	p.textParens = outer
+	return n, nil
+}

@@ -1,0 +1,122 @@
+package query
+
+import "strings"
+
+// A piece of a term is literal text, or one wildcard.
+type piece struct {
+	text     string
+	wildcard byte // '*' for any characters, '?' for one letter or digit, or 0
+}
+
+func joinPieces(pieces []piece, spell func(string) string) string {
+	var b strings.Builder
+	for _, p := range pieces {
+		if p.wildcard != 0 {
+			b.WriteByte(p.wildcard)
+		} else {
+			b.WriteString(spell(p.text))
+		}
+	}
+	return b.String()
+}
+
+func verbatim(s string) string { return s }
+
+// pattern is the operand of a Pattern leaf.
+type pattern struct {
+	pieces []piece // as typed
+	// runs are the folded pieces between the stars. Each is a fixed number of characters.
+	runs [][]piece
+	// whole says that the pattern must match a whole value, and not just whole words.
+	whole bool
+}
+
+// newPattern returns a Pattern leaf. No two pieces of text may be neighbours.
+func newPattern(field string, pieces []piece, whole bool) *Node {
+	n := &Node{Op: Pattern, Field: field, Value: joinPieces(pieces, verbatim), Starts: true, Ends: true}
+	n.pattern = &pattern{pieces: pieces, runs: [][]piece{nil}, whole: whole}
+	if len(pieces) == 1 {
+		n.setOperand(parseTerm(pieces[0].text))
+	} else if strings.HasSuffix(n.Value, ".*") && pieces[len(pieces)-1].wildcard != 0 && allIn(n.Value[len(pieces[0].text):], ".*") {
+		n.setOperand(parseOctets(pieces[0].text))
+	}
+	for i, p := range pieces {
+		if p.wildcard == '*' {
+			n.pattern.runs = append(n.pattern.runs, nil)
+			continue
+		}
+		p.text = Fold(p.text)
+		run := &n.pattern.runs[len(n.pattern.runs)-1]
+		*run = append(*run, p)
+		n.require(p.text, i == 0, i == len(pieces)-1)
+	}
+	return n
+}
+
+func (n *Node) matchPattern(v string, meter *Meter) bool {
+	return withFolded(v, meter, func(folded string) bool {
+		_, _, ok := n.findPattern(folded, 0, meter)
+		return ok
+	})
+}
+
+// findPattern returns the bounds of the first match in s[from:], which is folded.
+// The first place where a run fits is the best, as it leaves most for the rest.
+func (n *Node) findPattern(s string, from int, meter *Meter) (start, end int, ok bool) {
+	runs, whole := n.pattern.runs, n.pattern.whole
+	at := from
+	for i, run := range runs {
+		first, last := i == 0, i == len(runs)-1
+		for ; ; at++ {
+			at = skipToRun(s, at, run)
+			if at > len(s) || first && whole && at > 0 {
+				return 0, 0, false
+			}
+			end = matchRun(s, at, run, meter)
+			if end >= 0 && (!first || n.mayStart(s, at)) && (!last || end == len(s) || !whole && n.mayEnd(s, end)) {
+				break
+			}
+		}
+		if first {
+			start = at
+		}
+		at = end
+	}
+	return start, end, true
+}
+
+// skipToRun returns the first offset from at where run could start, or one past the end of s.
+func skipToRun(s string, at int, run []piece) int {
+	if len(run) == 0 || at > len(s) {
+		return at
+	}
+	skipped := strings.Index(s[at:], run[0].text)
+	if skipped < 0 {
+		return len(s) + 1
+	}
+	return at + skipped
+}
+
+// matchRun returns where run ends if it starts at s[at], or -1.
+func matchRun(s string, at int, run []piece, meter *Meter) int {
+	meter.Spend(1)
+	if !isCharacterEdge(s, at) {
+		return -1
+	}
+	for _, p := range run {
+		meter.Spend(1 + len(p.text))
+		if p.wildcard == 0 {
+			if !strings.HasPrefix(s[at:], p.text) || !isCharacterEdge(s, at+len(p.text)) {
+				return -1
+			}
+			at += len(p.text)
+			continue
+		}
+		c, end := nextCharacter(s, at)
+		if c != joining && c != single && s[at:end] != "?" {
+			return -1
+		}
+		at = end
+	}
+	return at
+}

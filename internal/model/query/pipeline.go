@@ -1,0 +1,198 @@
+package query
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/shardlight/shardlight/internal/base/scan"
+	"github.com/shardlight/shardlight/internal/model/line"
+)
+
+// A json or logfmt stage takes up to maxStageFields keys from one line, whose dotted names have up to maxStageNameBytes.
+const maxStageFields, maxStageNameBytes = 1000, 1024
+
+// maxAddedBytes bounds the fields that all stages add to one line, since groups may overlap.
+const maxAddedBytes = 2 * line.MaxLineBytes
+
+// MayMake reports whether a stage can give a line a field of this name, or an array that the name leads into.
+func (q *Query) MayMake(name string) bool {
+	first, _, _ := strings.Cut(name, ".")
+	return !isReserved(name) && slices.ContainsFunc(q.Stages, func(s Stage) bool {
+		return s.Op == JSON || s.Op == Logfmt || s.Op == Size && name == SizeField ||
+			s.Op == Extract && s.expression.re.SubexpIndex(first) >= 0
+	})
+}
+
+// FiltersInStages reports whether a line that Root matches may yet be left out.
+func (q *Query) FiltersInStages() bool {
+	return slices.ContainsFunc(q.Stages, func(s Stage) bool { return s.Op == Where })
+}
+
+// StagesRead reports whether the stages look at a stored field, or at the message.
+func (q *Query) StagesRead(name string) bool {
+	return slices.ContainsFunc(q.Stages, func(s Stage) bool {
+		if s.Op == Where {
+			return s.Filter.reads(name)
+		}
+		return s.Op == Size || s.From == name
+	})
+}
+
+func (n *Node) reads(stored string) bool {
+	if n.IsLeaf() {
+		return n.Reaches(stored)
+	}
+	return slices.ContainsFunc(n.Children, func(child *Node) bool { return child.reads(stored) })
+}
+
+// isReserved reports whether no field may have the name.
+func isReserved(name string) bool { return name == "time" || name == MessageField }
+
+// Pipeline runs a query's Stages on one line after another. It is for one goroutine at a time.
+type Pipeline struct {
+	stages []Stage
+	meter  Meter
+	arena  scan.Arena
+	// finders has one for each extract stage that has run.
+	finders []*groupFinder
+	// found has the fields that the current stage has read.
+	found []line.Field
+	// room is how many more bytes of fields the current line may get.
+	room int
+	// size is that of the current line, before any stage.
+	size int
+}
+
+// NewPipeline returns a Pipeline whose long work calls pause. Unless that is nil, its user must defer Catch.
+func (q *Query) NewPipeline(pause Pause) *Pipeline {
+	return &Pipeline{stages: q.Stages, meter: Meter{Pause: pause}, finders: make([]*groupFinder, len(q.Stages))}
+}
+
+// Run adds the stages' fields to r, in place of any with the same names, and reports
+// whether every where keeps the line. The new strings are valid until the next Run.
+func (p *Pipeline) Run(r *line.Record) bool {
+	p.arena.Reset()
+	p.room, p.size = maxAddedBytes, r.Size()
+	for i := range p.stages {
+		s := &p.stages[i]
+		if s.Op != Where {
+			p.addFields(i, r)
+		} else if !s.Filter.match(r, &p.meter) {
+			return false
+		}
+	}
+	return true
+}
+
+// ValueOf returns a record's message, or the value of one of its fields.
+func ValueOf(r *line.Record, name string) (value string, ok bool) {
+	if name == MessageField {
+		return r.Message, true
+	}
+	return r.Field(name)
+}
+
+func (p *Pipeline) addFields(stage int, r *line.Record) {
+	s := &p.stages[stage]
+	text, ok := ValueOf(r, s.From)
+	if !ok && s.Op != Size {
+		return
+	}
+	p.found = p.found[:0]
+	p.meter.Spend(1 + len(text))
+	switch s.Op {
+	case Extract:
+		p.readGroups(stage, text)
+	case JSON:
+		p.readJSON(text)
+	case Logfmt:
+		p.readLogfmt(text)
+	case Size:
+		p.add(SizeField, strconv.Itoa(p.size))
+	}
+	for _, f := range p.found {
+		if isReserved(f.Name) {
+			f.Name += "_extracted"
+		}
+		p.meter.Spend(len(r.Fields))
+		at := slices.IndexFunc(r.Fields, func(old line.Field) bool { return old.Name == f.Name })
+		if at >= 0 {
+			r.Fields[at] = f
+		} else {
+			r.Fields = append(r.Fields, f)
+		}
+	}
+}
+
+func (p *Pipeline) add(name, value string) {
+	if name != "" && len(name) <= maxStageNameBytes && len(p.found) < maxStageFields && len(name)+len(value) <= p.room {
+		p.room -= len(name) + len(value)
+		p.found = append(p.found, line.Field{Name: name, Value: value})
+	}
+}
+
+// readGroups takes the named groups that have a part in the first match.
+func (p *Pipeline) readGroups(stage int, text string) {
+	if p.finders[stage] == nil {
+		p.finders[stage] = &groupFinder{expression: p.stages[stage].expression}
+	}
+	e := p.finders[stage]
+	text, places := e.find(text, &p.meter)
+	for i, name := range e.re.SubexpNames() {
+		if places != nil && places[2*i] >= 0 {
+			p.add(name, text[places[2*i]:places[2*i+1]])
+		}
+	}
+}
+
+// readJSON takes the members of the object that starts at the first brace, if that object is sound.
+func (p *Pipeline) readJSON(text string) {
+	start := strings.IndexByte(text, '{')
+	if start < 0 {
+		return
+	}
+	j := scan.NewJSON(text[start:], &p.arena)
+	j.NonFinite = true
+	p.readObject(&j, "")
+	if _, sound := j.Rest(); !sound {
+		p.found = p.found[:0]
+	}
+}
+
+func (p *Pipeline) readObject(j *scan.JSON, prefix string) {
+	for more := j.Enter('{'); more; more = j.More('}') {
+		name := j.Key()
+		if len(p.found) == maxStageFields || len(prefix)+len(name) > maxStageNameBytes {
+			j.Raw()
+			continue
+		}
+		if prefix != "" {
+			name = p.arena.Dotted(prefix, name)
+		}
+		switch j.Peek() {
+		case '{':
+			p.readObject(j, name)
+		case 'n': // A null makes no field.
+			j.Text()
+		default:
+			p.add(name, j.Text())
+		}
+	}
+}
+
+// readLogfmt takes each key=value pair, and passes over any other words.
+func (p *Pipeline) readLogfmt(text string) {
+	for text != "" && len(p.found) < maxStageFields {
+		key, value, rest, ok := scan.CutPair(text, &p.arena)
+		if ok {
+			p.add(key, value)
+			text = rest
+		}
+		space := strings.IndexAny(text, " \t\n")
+		if space < 0 {
+			return
+		}
+		text = text[space+1:]
+	}
+}

@@ -1,0 +1,131 @@
+package query
+
+import (
+	"encoding/json"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"unicode"
+
+	"pgregory.net/rapid"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query/querytest"
+)
+
+func indexWords(v string) (words []string) {
+	IndexWords(v, new([]byte), func(word []byte) { words = append(words, string(word)) })
+	return words
+}
+
+func (t Term) fits(word string) bool {
+	return strings.Contains(word, t.Word) && (!t.Whole() || word == t.Word) &&
+		(!t.Starts || strings.HasPrefix(word, t.Word) && t.AllowsAfter(word[len(t.Word):])) && (!t.Ends || strings.HasSuffix(word, t.Word))
+}
+
+// checkPromises checks what an index relies on, for a value that a leaf matches.
+func checkPromises(t *rapid.T, n *Node, f line.Field) {
+	terms := n.TextTerms
+	if n.Kind != Untyped && n.Reads(f.Value) {
+		terms = n.Terms
+	}
+	absent := func(term Term) bool {
+		term.NoMoreDigits = term.NoMoreDigits && !HasSelector(f.Value)
+		return !slices.ContainsFunc(indexWords(f.Value), term.fits)
+	}
+	if i := slices.IndexFunc(terms, absent); i >= 0 {
+		t.Fatalf("%s matches %+q without the term %+v", n, f.Value, terms[i])
+	}
+	met := func(choice []Term) bool { return !slices.ContainsFunc(choice, absent) }
+	if len(n.Choices) > 0 && !slices.ContainsFunc(n.Choices, met) {
+		t.Fatalf("%s matches %+q without any of the choices %+v", n, f.Value, n.Choices)
+	}
+	if n.Kind == Untyped && !slices.Equal(n.Terms, n.TextTerms) || n.Kind != Untyped && len(n.Terms) > 0 {
+		t.Fatalf("%s has the terms %v", n, n.Terms)
+	}
+	for _, needle := range n.Needles {
+		if Plain(f.Value) && !strings.Contains(strings.ToLower(f.Value), needle) {
+			t.Fatalf("%s matches %+q without the needle %q", n, f.Value, needle)
+		}
+	}
+	if !n.Reaches(f.Name) {
+		t.Fatalf("%s matches a field that it does not reach: %s", n, f.Name)
+	}
+	for _, s := range n.Spans(f.Value) {
+		if s.Start >= s.End || s.End > len(f.Value) {
+			t.Fatalf("%s marks %v in %+q", n, s, f.Value)
+		}
+	}
+}
+
+func TestTermsAgreeWithThePlainMatcher(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		random := querytest.NewRandom(rapid.Uint64().Draw(t, "seed"))
+		for range 200 {
+			values := []string{random.Value()}
+			want, record := random.Term(values), random.Record(values)
+			n := MustParse(want.Source).Root
+			if got := n.Match(&record); got != want.Match(&record) {
+				t.Fatalf("%s on %+q %+q = %v", want.Source, record.Message, record.Fields, got)
+			}
+			for _, f := range append(record.Fields, line.Field{Name: MessageField, Value: record.Message}) {
+				if n.IsLeaf() && n.MatchField(f.Name, f.Value, nil) {
+					checkPromises(t, n, f)
+				}
+			}
+		}
+	})
+}
+
+func TestPlainValuesHaveOnlyASCIIWords(t *testing.T) {
+	unusual, run := regexp.MustCompile(`[^\x00-\x1a\x1c-\x7f]|(?i)(%[0-9a-f]{2}|#[0-7]{3}|\\[ntr])[a-z0-9]`), regexp.MustCompile(`[a-z0-9]+`)
+	rapid.Check(t, func(t *rapid.T) {
+		random := querytest.NewRandom(rapid.Uint64().Draw(t, "seed"))
+		for range 100 {
+			v := random.Value()
+			array := strings.HasPrefix(v, "[") && strings.HasSuffix(v, "]") && json.Valid([]byte(v))
+			if Plain(v) == (array || unusual.MatchString(v)) {
+				t.Fatalf("Plain(%+q) = %v", v, Plain(v))
+			}
+			if Plain(v) && !slices.Equal(indexWords(v), run.FindAllString(strings.ToLower(v), -1)) {
+				t.Fatalf("%q has the words %q", v, indexWords(v))
+			}
+		}
+	})
+}
+
+func TestIndexWords(t *testing.T) {
+	got := indexWords("ORD_88 na\u00efve \x1b[1;31mre\x1b[md a\xffb 東へgo น้ำ %2F7 ⚠\ufe0fİt")
+	if want := strings.Fields("ord 88 nai\u0308ve red a b 東 へ go น้ ำ 2f7 7 it"); !slices.Equal(got, want) {
+		t.Errorf("got %q", got)
+	}
+	var scratch []byte
+	for _, v := range []string{"GET /a%2Fb \x1b[31m200", "[INFO] ready [ok]", `["prod",{"n":1}]`} {
+		if allocations := testing.AllocsPerRun(10, func() { IndexWords(v, &scratch, func([]byte) {}) }); allocations > 0 {
+			t.Errorf("%q takes %v allocations", v, allocations)
+		}
+	}
+}
+
+// An expression that ignores case may match any of a letter's cases, and its Terms must still hold.
+func TestEveryLetterCaseFoldsAlike(t *testing.T) {
+	for r := range rune(unicode.MaxRune) {
+		if other := unicode.SimpleFold(r); other != r && Fold(string(other)) != Fold(string(r)) {
+			t.Errorf("%U and %U differ", r, other)
+		}
+	}
+}
+
+func FuzzArrays(f *testing.F) {
+	for _, seed := range []string{`[]`, `[1,]`, `[01]`, `[1.]`, `[-1.5e+3, "a\u00e9", {"k": [null]}]`, `["\x"]`, `[{"a"}]`, `[1] [2]`} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, v string) {
+		want := strings.HasPrefix(v, "[") && strings.HasSuffix(v, "]") && json.Valid([]byte(v))
+		if len(v) <= 2*maxArrayDepth && isArray(v) != want {
+			t.Fatalf("%q is an array: %v", v, want)
+		}
+		indexWords(v)
+	})
+}

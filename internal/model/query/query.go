@@ -1,0 +1,89 @@
+// Package query is the search language: its parser, its notion of a word, and
+// the matchers that define which lines a query selects.
+//
+// Query.Match is the definition. An index may skip a line only if Match would
+// reject it, and each leaf states what any matching value must contain
+// (Node.Terms, among its IndexWords) so that an index need not know the syntax.
+//
+// A parsed query is immutable and safe for concurrent use.
+package query
+
+import "github.com/shardlight/shardlight/internal/base/find"
+
+// MessageField is the name by which a query addresses a line's message.
+const MessageField = "message"
+
+// Op is the kind of a Node.
+type Op uint8
+
+// The operators. Those from Text onwards are leaves, which test one value.
+const (
+	All Op = iota // *
+	And
+	Or
+	Not       // has exactly one child
+	Text      // timeout, "connection reset": between word boundaries
+	Prefix    // time*: starts at a word boundary
+	Suffix    // *out: ends at a word boundary
+	Substring // *out*
+	Exact     // host:=web-17
+	Regexp    // /5\d\d ms/
+	Compare   // status:>=500
+	Present   // trace_id:*
+	Pattern   // host:web-*-prod, and the field's part of host=web-17
+	OfPattern // pattern("order <#> left <_>"): tests the message's template
+)
+
+// Query is a parsed query.
+type Query struct {
+	Source string // as it was typed
+	// Root tests the stored line. Stages then add fields to it and test those, in order.
+	Root   *Node
+	Stages []Stage
+	// Stats is nil unless the query ends with a stats stage.
+	Stats *Stats
+
+	// staged says that the text has a stage, even one that became a part of Root.
+	staged   bool
+	mentions []mention
+}
+
+// Node is an operator over its Children, or a leaf.
+type Node struct {
+	Op       Op
+	Children []*Node
+
+	// Field is the field that a leaf tests, or MessageField. If it is empty the
+	// leaf tests the message and every field's value, and any one may match.
+	Field string
+	// Value is the leaf's operand without quotes, outer stars or slashes.
+	Value string
+	// Folded is the text that a Text, Prefix, Suffix or Substring leaf looks for.
+	// Starts and Ends say whether it must start, and end, at the edge of a word.
+	Folded       string
+	Starts, Ends bool
+	// Kind is the kind of the whole values that the leaf does not compare as text.
+	Kind Kind
+
+	// Terms each fit one of the IndexWords of any value that the leaf matches.
+	// There may be none, and a leaf with a Kind has none.
+	Terms []Term
+	// TextTerms are the same, but for matches by a value or element of the leaf's Kind.
+	TextTerms []Term
+	// Phrases are the stretches of folded text that the TextTerms are cut from. Each is one Term, with its gaps.
+	Phrases []Term
+	// Needles are folded strings that every matching Plain value contains, once folded.
+	Needles []string
+	// Choices, if there are any, say more than Terms: all the terms of one of them fit any value that the leaf matches.
+	Choices [][]Term
+
+	ascii      bool       // Folded, or an Exact leaf's Value, is ASCII
+	probe      find.Probe // of Folded
+	operand    operand
+	relation   string // <, <=, > or >=
+	pattern    *pattern
+	expression *expression
+}
+
+// IsLeaf reports whether the node tests a value, with MatchValue.
+func (n *Node) IsLeaf() bool { return n.Op >= Text }

@@ -1,0 +1,129 @@
+package query
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"regexp/syntax"
+	"slices"
+	"sync"
+)
+
+// expression is the operand of a Regexp leaf.
+type expression struct {
+	re *regexp.Regexp
+	// cost is the work of matching one byte of text.
+	cost int
+	// seesEscapes says that the expression names ESC, and so reads values with their colours.
+	seesEscapes bool
+	// seesEnds says that the expression has a ^ or a $ that stands for an end of the whole value.
+	seesEnds bool
+	// longest finds the longest of the leaf's Needles, if it has any.
+	longest *Node
+	// program is compiled at the first match. automata has idle automata of it.
+	program  func() *syntax.Prog
+	automata sync.Pool
+	// alphabet is worked out when an extract stage first needs it.
+	alphabet func() *alphabet
+}
+
+// parseRegexp returns the leaf for an expression at an offset of the query, within the query's limits.
+func (p *parser) parseRegexp(field, expr string, offset int) (*Node, error) {
+	p.parseCost += parseCostOf(expr)
+	if p.parseCost > maxParseCost {
+		return nil, p.errorAt(offset, `the expressions are too costly: they have too many classes such as \pL, or ignore the case of very wide ranges`)
+	}
+	n, cost, err := newRegexp(field, expr, MaxExpressionCost-p.cost)
+	if err != nil {
+		return nil, p.errorAt(offset, "%v", err)
+	}
+	p.cost += cost
+	return n, nil
+}
+
+// newRegexp compiles an expression, unless its program has more than budget
+// instructions. Matching time grows with that number, which it returns.
+func newRegexp(field, expr string, budget int) (n *Node, cost int, err error) {
+	tree, err := syntax.Parse(expr, syntax.Perl)
+	if bad, ok := errors.AsType[*syntax.Error](err); ok {
+		return nil, 0, fmt.Errorf("bad expression: %s: %q", bad.Code, bad.Expr)
+	} else if err != nil {
+		return nil, 0, err
+	}
+	cost = expressionCost(tree)
+	if cost > budget {
+		return nil, 0, fmt.Errorf("the expressions are too costly: a query's may have %d steps, once repeats are written out", MaxExpressionCost)
+	}
+	re, err := regexp.Compile(expr)
+	if err != nil {
+		return nil, 0, err
+	}
+	e := &expression{re: re, cost: cost, seesEscapes: namesEscape(tree), seesEnds: namesEnd(tree)}
+	e.program = sync.OnceValue(func() *syntax.Prog { return compile(tree) })
+	e.alphabet = sync.OnceValue(func() *alphabet { return newAlphabet(e.program()) })
+	n = &Node{Op: Regexp, Field: field, Value: expr, expression: e}
+	if !e.seesEscapes {
+		parts := sequenceOf(nil, tree)
+		n.requireLiterals(parts)
+		n.requireChoice(parts)
+	}
+	if len(n.Needles) > 0 {
+		longest := slices.MaxFunc(n.Needles, func(a, b string) int { return len(a) - len(b) })
+		// The automaton itself skips to the expression's prefix.
+		if prefix, _ := re.LiteralPrefix(); len(longest) > len(prefix) {
+			e.longest = newText("", longest, false, false)
+		}
+	}
+	return n, cost, nil
+}
+
+func (e *expression) match(v string, meter *Meter) bool {
+	if e.longest != nil && isBareASCII(v) && e.longest.find(v, 0, meter) < 0 {
+		return false
+	}
+	if !e.seesEscapes {
+		v = shown(v)
+	}
+	a, ok := e.automata.Get().(*Automaton)
+	if !ok {
+		a = newAutomaton(e.program())
+	}
+	a.Meter = meter
+	verdict := a.match(v)
+	a.Meter = nil
+	e.automata.Put(a)
+	if verdict != Overflowed {
+		return verdict == Accepted
+	}
+	if work := len(v) * e.cost; meter == nil || work <= maxUnbroken {
+		meter.Spend(work)
+		return e.re.MatchString(v)
+	}
+	return e.re.MatchReader(&meteredReader{v, e.cost, meter})
+}
+
+// expressionCost estimates the size of the compiled program without building
+// it. The parser bounds nested repeats, so this cannot overflow.
+func expressionCost(re *syntax.Regexp) int {
+	cost := 0
+	for _, sub := range re.Sub {
+		cost += expressionCost(sub)
+	}
+	switch re.Op {
+	case syntax.OpLiteral:
+		return len(re.Rune)
+	case syntax.OpConcat:
+		return cost
+	case syntax.OpRepeat:
+		return cost*max(re.Min, re.Max, 1) + 1
+	}
+	return cost + 1
+}
+
+func namesEscape(re *syntax.Regexp) bool {
+	return re.Op == syntax.OpLiteral && slices.Contains(re.Rune, escape) || slices.ContainsFunc(re.Sub, namesEscape)
+}
+
+func namesEnd(re *syntax.Regexp) bool {
+	return re.Op == syntax.OpBeginText || re.Op == syntax.OpEndText || slices.ContainsFunc(re.Sub, namesEnd)
+}

@@ -1,0 +1,159 @@
+package query
+
+import (
+	"math"
+	"regexp/syntax"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
+
+// This file works out what every match of an expression contains, for an index to look up.
+
+// maxChoices bounds the look-ups that one expression asks of an index.
+const maxChoices = 16
+
+// sequenceOf appends the parts of re that every match passes through, in order.
+// A nil part stands for unknown text.
+func sequenceOf(dst []*syntax.Regexp, re *syntax.Regexp) []*syntax.Regexp {
+	switch {
+	case re.Op == syntax.OpConcat || re.Op == syntax.OpCapture:
+		for _, sub := range re.Sub {
+			dst = sequenceOf(dst, sub)
+		}
+		return dst
+	case re.Op == syntax.OpPlus || re.Op == syntax.OpRepeat && re.Min > 0:
+		if separates(re.Sub[0]) {
+			return append(dst, re.Sub[0])
+		}
+		if isDigit(re.Sub[0]) {
+			dst = append(dst, slices.Repeat(re.Sub[:1], max(re.Min, 1))...)
+			if re.Op == syntax.OpRepeat && re.Min == re.Max {
+				return dst
+			}
+			return append(dst, nil)
+		}
+		return append(sequenceOf(append(dst, nil), re.Sub[0]), nil)
+	}
+	return append(dst, re)
+}
+
+// separates reports whether no word can go on across a part, as with ^, $ and \s.
+// \b is not such a part, as it takes é for a separator.
+func separates(re *syntax.Regexp) bool {
+	if re == nil {
+		return false
+	}
+	switch re.Op {
+	case syntax.OpBeginLine, syntax.OpEndLine, syntax.OpBeginText, syntax.OpEndText:
+		return true
+	case syntax.OpCharClass:
+		for i := 0; i < len(re.Rune); i += 2 {
+			if re.Rune[i+1] >= utf8.RuneSelf || slices.Contains(asciiWord[re.Rune[i]:re.Rune[i+1]+1], true) {
+				return false
+			}
+		}
+		return true
+	}
+	return false
+}
+
+// requireLiterals notes the literal text in a sequence.
+func (n *Node) requireLiterals(parts []*syntax.Regexp) {
+	for i, part := range parts {
+		if part == nil || part.Op != syntax.OpLiteral {
+			continue
+		}
+		starts := i > 0 && separates(parts[i-1])
+		ends := i+1 < len(parts) && separates(parts[i+1])
+		folded := Fold(string(part.Rune))
+		for {
+			cut := strings.IndexFunc(folded, isUncertain)
+			if cut < 0 {
+				break
+			}
+			n.require(folded[:cut], starts, false)
+			_, size := utf8.DecodeRuneInString(folded[cut:])
+			folded, starts = folded[cut+size:], false
+		}
+		n.require(folded, starts, ends)
+		if folded != "" && asciiWord[folded[len(folded)-1]] {
+			n.requireDigits(parts[i+1:])
+		}
+	}
+}
+
+// requireDigits notes the digits that follow the latest term, if that is only the start of a word.
+func (n *Node) requireDigits(parts []*syntax.Regexp) {
+	t := n.Terms[len(n.Terms)-1]
+	if !t.Starts || t.Ends {
+		return
+	}
+	for t.Digits < len(parts) && isDigit(parts[t.Digits]) {
+		t.Digits++
+	}
+	// After a letter, folding may remove more than selectors: the dot above an i.
+	endsWithDigit := t.Digits > 0 || t.Word[len(t.Word)-1]-'0' <= 9
+	t.NoMoreDigits = endsWithDigit && t.Digits < len(parts) && rulesOutDigit(parts[t.Digits])
+	n.Terms[len(n.Terms)-1], n.TextTerms[len(n.TextTerms)-1] = t, t
+	phrase := &n.Phrases[len(n.Phrases)-1]
+	phrase.Digits, phrase.NoMoreDigits = t.Digits, t.NoMoreDigits
+}
+
+// isDigit reports whether a part is one ASCII digit.
+func isDigit(re *syntax.Regexp) bool {
+	return re != nil && re.Op == syntax.OpCharClass && len(re.Rune) > 0 && re.Rune[0] >= '0' && re.Rune[len(re.Rune)-1] <= '9'
+}
+
+// rulesOutDigit reports whether no ASCII digit can come where a part does.
+func rulesOutDigit(re *syntax.Regexp) bool {
+	switch {
+	case re == nil:
+		return false
+	case re.Op == syntax.OpLiteral:
+		return re.Rune[0] < '0' || re.Rune[0] > '9'
+	case re.Op != syntax.OpCharClass:
+		return separates(re)
+	}
+	for i := 0; i < len(re.Rune); i += 2 {
+		if re.Rune[i] <= '9' && re.Rune[i+1] >= '0' {
+			return false
+		}
+	}
+	return true
+}
+
+// requireChoice notes the terms of an alternation in a sequence, if each of its
+// branches has a longer word than the expression is otherwise known to need.
+func (n *Node) requireChoice(parts []*syntax.Regexp) {
+	best := longestWord(n.Terms)
+	for _, part := range parts {
+		if part == nil || part.Op != syntax.OpAlternate || len(part.Sub) > maxChoices {
+			continue
+		}
+		var choices [][]Term
+		worst := math.MaxInt
+		for _, sub := range part.Sub {
+			var branch Node
+			branch.requireLiterals(sequenceOf(nil, sub))
+			choices = append(choices, branch.Terms)
+			worst = min(worst, longestWord(branch.Terms))
+		}
+		if worst > best {
+			n.Choices, best = choices, worst
+		}
+	}
+}
+
+func longestWord(terms []Term) (bytes int) {
+	for _, t := range terms {
+		bytes = max(bytes, len(t.Word))
+	}
+	return bytes
+}
+
+// isUncertain reports whether a folded value might lack r where an expression
+// matched it. U+FFFD also matches invalid UTF-8, marks are sorted among the
+// value's other marks, and ι has a mark among its letter cases.
+func isUncertain(r rune) bool { return r == utf8.RuneError || r == 'ι' || unicode.IsMark(r) }

@@ -1,0 +1,132 @@
+package query
+
+import (
+	"cmp"
+	"net/netip"
+	"strings"
+	"time"
+)
+
+// Kind says what a whole value can be read as. Where a leaf's operand and a
+// field's value are of one kind, they are compared as such, and not as text.
+type Kind uint8
+
+// The kinds. No text is of two.
+const (
+	Untyped  Kind = iota
+	Number        // -1, 0.25, 1e6
+	Duration      // 500ms, 1h30m
+	Address       // 10.1.2.3, fe80::1
+)
+
+func (k Kind) String() string { return [...]string{"text", "number", "duration", "address"}[k] }
+
+// KindOf returns the kind of a whole value.
+func KindOf(v string) Kind { return parseOperand(v).kind }
+
+// operand is a value of some kind, or a range of addresses.
+type operand struct {
+	kind     Kind
+	number   number
+	duration time.Duration
+	network  netip.Prefix // of one address, unless it is a range
+}
+
+func parseOperand(s string) operand {
+	if n, ok := parseNumber(s); ok {
+		return operand{kind: Number, number: n}
+	}
+	if d, ok := parseDuration(s); ok {
+		return operand{kind: Duration, duration: d}
+	}
+	if a, ok := parseAddress(s); ok {
+		return operand{kind: Address, network: netip.PrefixFrom(a, a.BitLen())}
+	}
+	return operand{}
+}
+
+// parseTerm is parseOperand for a query's term, which may also be a range of
+// addresses, as 10.0.0.0/8 is.
+func parseTerm(s string) operand {
+	if network, err := netip.ParsePrefix(s); err == nil {
+		return operand{kind: Address, network: network}
+	}
+	return parseOperand(s)
+}
+
+// parseOctets reads the "10.1." of the term 10.1.* as a range of addresses.
+func parseOctets(s string) operand {
+	octets := strings.Count(s, ".")
+	if octets > 3 || !strings.HasSuffix(s, ".") {
+		return operand{}
+	}
+	first, err := netip.ParseAddr(s + strings.Repeat("0.", 3-octets) + "0")
+	if err != nil || !first.Is4() {
+		return operand{}
+	}
+	return operand{kind: Address, network: netip.PrefixFrom(first, 8*octets)}
+}
+
+// parseDuration and parseAddress first rule out most text, as an error allocates.
+func parseDuration(s string) (time.Duration, bool) {
+	if s == "" || !allIn(s[len(s)-1:], "smh") || !allIn(s[:1], "0123456789+-.") {
+		return 0, false
+	}
+	d, err := time.ParseDuration(s)
+	return d, err == nil
+}
+
+func parseAddress(s string) (netip.Addr, bool) {
+	host, _, _ := strings.Cut(s, "%")
+	if !allIn(host, "0123456789abcdefABCDEF.:") || strings.Count(host, ".") != 3 && strings.Count(host, ":") < 2 {
+		return netip.Addr{}, false
+	}
+	a, err := netip.ParseAddr(s)
+	return a.Unmap().WithZone(""), err == nil
+}
+
+// order compares v with the operand, if v is of its kind. An address in a range
+// is equal to it. Addresses of different families have no order, and are not equal.
+func (o *operand) order(v string) (order int, ordered, sameKind bool) {
+	switch o.kind {
+	case Number:
+		n, ok := parseNumber(v)
+		return n.compare(&o.number), ok, ok
+	case Duration:
+		d, ok := parseDuration(v)
+		return cmp.Compare(d, o.duration), ok, ok
+	case Address:
+		a, ok := parseAddress(v)
+		if o.network.Contains(a) {
+			return 0, true, true
+		}
+		return a.Compare(o.network.Addr()), ok && a.BitLen() == o.network.Addr().BitLen(), ok
+	}
+	return 0, false, false
+}
+
+func (n *Node) compare(v string) bool {
+	order, ordered, _ := n.operand.order(v)
+	switch {
+	case !ordered:
+		return false
+	case order < 0:
+		return n.relation[0] == '<'
+	case order > 0:
+		return n.relation[0] == '>'
+	}
+	return strings.HasSuffix(n.relation, "=")
+}
+
+// Relation returns a Compare leaf's operator: "<", "<=", ">" or ">=".
+func (n *Node) Relation() string { return n.relation }
+
+// Reads reports whether v, or one of its elements, is of the leaf's Kind. A
+// comparison never matches a value that it cannot read.
+func (n *Node) Reads(v string) bool {
+	reads := func(v string) bool {
+		_, _, sameKind := n.operand.order(v)
+		return sameKind
+	}
+	return reads(v) || isArray(v) && anyElement(v, "", reads)
+}

@@ -1,0 +1,119 @@
+package shardmap
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/deletion"
+	"github.com/shardlight/shardlight/internal/model/pb"
+)
+
+// Deletes are kept for good. Every change to the map carries their list, and every node holds their records in memory.
+const (
+	MaxDeletions     = 1000
+	MaxDeletionBytes = 64 << 20
+)
+
+// Deletion is one delete, whose record the nodes hold.
+type Deletion struct {
+	ID deletion.ID
+	// At is when the delete was made, in Unix nanoseconds.
+	At int64
+	// Lines and Bytes are the record's.
+	Lines, Bytes int
+	// Erased means that every node has reported its disk to be free of the lines.
+	Erased bool
+}
+
+// Walk implements pb.Walker.
+func (d *Deletion) Walk(c *pb.Codec) {
+	pb.Array(c, 1, d.ID[:])
+	pb.Int(c, 2, &d.At)
+	pb.Uint(c, 3, &d.Lines)
+	pb.Uint(c, 4, &d.Bytes)
+	pb.Bool(c, 5, &d.Erased)
+}
+
+// HasDeletion reports whether the map lists a record.
+func (m *Map) HasDeletion(id deletion.ID) bool {
+	return slices.ContainsFunc(m.Deletions, func(d Deletion) bool { return d.ID == id })
+}
+
+// RoomForDeletion returns an error unless the cluster can keep one more record, of that size.
+func (m *Map) RoomForDeletion(bytes int) error {
+	for _, d := range m.Deletions {
+		bytes += d.Bytes
+	}
+	if len(m.Deletions) >= MaxDeletions {
+		return fmt.Errorf("a cluster keeps the records of at most %d deletes, and has that many", MaxDeletions)
+	}
+	if bytes > MaxDeletionBytes {
+		return errors.New("the records of a cluster's deletes may take 64 MiB in all, and this one does not fit")
+	}
+	return nil
+}
+
+// deletionGap is longer than it takes to drop a failed member.
+const deletionGap = 5 * time.Second
+
+// DeletionMustWait reports whether another delete is too soon. Each one's epoch starts the repair of
+// a shard over, so a run of them would keep a failed member from being replaced. now is in Unix nanoseconds.
+func (m *Map) DeletionMustWait(now int64, reports []Reports) bool {
+	if len(m.Deletions) == 0 || time.Duration(now-m.Deletions[len(m.Deletions)-1].At).Abs() >= deletionGap {
+		return false
+	}
+	return slices.ContainsFunc(m.Shards, func(s Shard) bool { return int(s.ID) >= len(reports) || !s.Healthy(reports[s.ID]) })
+}
+
+// AddDeletion lists a record, unless it is listed. FenceDeletions must follow.
+func (m *Map) AddDeletion(r *deletion.Record, now int64) {
+	if !m.HasDeletion(r.ID()) {
+		m.Deletions = append(slices.Clip(m.Deletions), Deletion{ID: r.ID(), At: now, Lines: r.Lines(), Bytes: len(r.Bytes())})
+	}
+}
+
+// DeletionsFenced reports whether every shard's epoch demands every delete.
+func (m *Map) DeletionsFenced() bool {
+	return !slices.ContainsFunc(m.Shards, func(s Shard) bool { return s.Deletions < len(m.Deletions) })
+}
+
+// FenceDeletions gives each shard that needs one a new epoch, which demands every delete. A barrier brings
+// an epoch to any replica that answers, so once two members have stored it, no replica answers without them.
+func (m *Map) FenceDeletions() {
+	for i := range m.Shards {
+		s := &m.Shards[i]
+		if s.Deletions < len(m.Deletions) {
+			s.Epoch++
+			s.Deletions = len(m.Deletions)
+		}
+	}
+}
+
+// DeletionsInForce reports whether two members of every shard have stored an epoch that demands so many deletes.
+func (m *Map) DeletionsInForce(count int, reports []Reports) bool {
+	return !slices.ContainsFunc(m.Shards, func(s Shard) bool {
+		stored := s.hasQuorum(func(n NodeID) bool { return s.Proven(n, reports[s.ID]) })
+		return count > 0 && (s.Deletions < count || !stored)
+	})
+}
+
+// keepDeletions adds the deletes that only other lists. Two lists differ only after control has lost its state.
+func (m *Map) keepDeletions(other *Map) {
+	if slices.Equal(m.Deletions, other.Deletions) {
+		return
+	}
+	all := slices.Clone(m.Deletions)
+	for _, d := range other.Deletions {
+		if !m.HasDeletion(d.ID) {
+			all = append(all, d)
+		}
+	}
+	if len(all) > len(m.Deletions) {
+		slices.SortFunc(all, func(a, b Deletion) int { return cmp.Or(cmp.Compare(a.At, b.At), bytes.Compare(a.ID[:], b.ID[:])) })
+		m.Deletions = all
+	}
+}

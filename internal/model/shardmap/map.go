@@ -1,0 +1,182 @@
+// Package shardmap says where every shard lives. Control issues the map, and
+// every node and gateway holds a recent copy.
+//
+// No promise depends on a copy being fresh: replicas check the epoch of every
+// request, so a stale map costs a retry, never a wrong answer.
+package shardmap
+
+import (
+	"slices"
+	"time"
+)
+
+// NodeID numbers a storage node, from 1. A number is never reused.
+type NodeID uint32
+
+// NodeState is what the operator wants of a node.
+type NodeState uint8
+
+const (
+	// Active nodes take their share of the replicas.
+	Active NodeState = iota
+	// Draining nodes serve what they hold while it is moved elsewhere.
+	Draining
+	// Removed nodes have left for good. Their names are free again.
+	Removed
+)
+
+func (s NodeState) String() string {
+	switch s {
+	case Active:
+		return "active"
+	case Draining:
+		return "draining"
+	default:
+		return "removed"
+	}
+}
+
+// Node is one storage node.
+type Node struct {
+	ID      NodeID
+	Name    string
+	Address string // host:port of its wire listener
+	Zone    string
+	Machine string
+	State   NodeState
+	// Down means that control has stopped hearing from the node. It is a hint:
+	// others may still reach it, and it is stale while control is down.
+	Down bool
+	// Unheard means that control has lost state since it last heard from the
+	// node, which may therefore know of changes that the map lacks.
+	Unheard bool
+}
+
+// Map is one version of the cluster's layout. It is immutable once published.
+type Map struct {
+	Cluster string // random, chosen when the cluster is created
+	Version uint64
+	// Nodes holds the node with ID i at index i-1, removed ones included.
+	Nodes []Node
+	// Shards holds shard i at index i. Its length never falls.
+	Shards []Shard
+	// Growths are the times that shards were added, oldest first. Only the last can be unfinished.
+	Growths []Growth
+	// Horizon is in Unix nanoseconds. Batches that arrived before it may be
+	// deleted. It only advances, and is 0 until a retention is first set.
+	Horizon int64
+	// Revoked lists the IDs of revoked tokens, sorted.
+	Revoked []string
+	// Deletions are the deletes that operators have made, oldest first. The list only grows.
+	Deletions []Deletion
+	// Retention is how far the horizon trails the present; 0 keeps everything.
+	Retention time.Duration
+	// RetentionSet orders the settings of Retention, even across a loss of
+	// control's state. It is the time of the last, raised if need be so that it rises.
+	RetentionSet int64
+	// Rates are sorted by name, and RatesSet orders their settings as RetentionSet does.
+	Rates    []Rate
+	RatesSet int64
+	// Present is the time that Horizon trailed when it last moved, so nothing
+	// arrives before it. Horizon+Retention can be in the future, just after the
+	// retention was raised.
+	Present int64
+	// Created is when the cluster was, in Unix nanoseconds.
+	Created int64
+	// OneMachine marks a cluster whose nodes only pose as separate machines.
+	OneMachine bool
+}
+
+// Clone returns a copy whose nodes and shards may be replaced.
+func (m *Map) Clone() *Map {
+	c := *m
+	c.Nodes, c.Shards = slices.Clone(m.Nodes), slices.Clone(m.Shards)
+	return &c
+}
+
+// Node returns the node with that ID, or nil. Callers must not change it.
+func (m *Map) Node(id NodeID) *Node {
+	if id == 0 || int(id) > len(m.Nodes) {
+		return nil
+	}
+	return &m.Nodes[id-1]
+}
+
+// NodeNamed returns the node of that name that has not been removed, or nil.
+func (m *Map) NodeNamed(name string) *Node {
+	for i := range m.Nodes {
+		if n := &m.Nodes[i]; n.Name == name && n.State != Removed {
+			return n
+		}
+	}
+	return nil
+}
+
+// Name returns the name of the node with that ID, or "".
+func (m *Map) Name(id NodeID) string {
+	if n := m.Node(id); n != nil {
+		return n.Name
+	}
+	return ""
+}
+
+// Keepers lists the nodes that should have files of the shard, members first.
+func (s Shard) Keepers() []NodeID {
+	keepers := slices.Concat(s.Sources(), s.Retired)
+	if s.Learner != 0 && !slices.Contains(keepers, s.Learner) {
+		keepers = append(keepers, s.Learner)
+	}
+	return append(keepers, without(s.GivenUp, keepers...)...)
+}
+
+// Available reports whether the shard can be searched. A proof in any epoch
+// counts, since a new one is taken up in milliseconds.
+func (s Shard) Available(reports Reports) bool {
+	return s.hasQuorum(func(n NodeID) bool { return reports[n].Proven })
+}
+
+// Writable reports whether the shard is available, and two of its disks take writes.
+func (s Shard) Writable(reports Reports) bool {
+	return s.hasQuorum(func(n NodeID) bool { return reports[n].Proven && !reports[n].Failing })
+}
+
+func (s Shard) hasQuorum(counts func(NodeID) bool) bool {
+	total := 0
+	for _, n := range s.Members {
+		if counts(n) {
+			total++
+		}
+	}
+	return s.Serving() && total >= 2
+}
+
+// SameSettings reports whether the retention, the growths, the rates, the deletes and the revoked tokens are as in m.
+// Every node saves a change to them at once, so that it outlives control's disks.
+func (m *Map) SameSettings(later *Map) bool {
+	return m.Retention == later.Retention && m.RetentionSet == later.RetentionSet && len(m.Revoked) == len(later.Revoked) &&
+		m.GrowthStep() == later.GrowthStep() && m.RatesSet == later.RatesSet && len(m.Deletions) == len(later.Deletions)
+}
+
+// IsRevoked reports whether the token with that ID has been revoked.
+func (m *Map) IsRevoked(tokenID string) bool {
+	_, found := slices.BinarySearch(m.Revoked, tokenID)
+	return found
+}
+
+// Source supplies the newest map that a member knows.
+type Source interface {
+	// Current is nil until a map is known. It never blocks.
+	Current() *Map
+	// Subscribe calls f with the current map, if there is one, and then with
+	// newer ones, one call at a time. Versions may be skipped. f must not block.
+	Subscribe(f func(*Map))
+}
+
+// Fixed is a Source whose map never changes.
+type Fixed struct{ Map *Map }
+
+// Current returns the map.
+func (s Fixed) Current() *Map { return s.Map }
+
+// Subscribe calls f once.
+func (s Fixed) Subscribe(f func(*Map)) { f(s.Map) }

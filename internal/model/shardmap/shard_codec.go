@@ -1,0 +1,97 @@
+package shardmap
+
+import (
+	"encoding/binary"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/pb"
+)
+
+// Walk implements pb.Walker. Shards are stored as well as sent.
+func (s *Shard) Walk(c *pb.Codec) {
+	pb.Uint(c, 1, &s.ID)
+	pb.Uint(c, 2, &s.Epoch)
+	pb.Uints(c, 3, &s.Members)
+	pb.Uint(c, 4, &s.Leaving)
+	pb.NumberMap(c, 5, &s.Since)
+	pb.Bool(c, 6, &s.Forming)
+	pb.Structs(c, 7, &s.Doubts)
+	pb.Uint(c, 8, &s.Learner)
+	pb.Uints(c, 9, &s.Retired)
+	pb.Uints(c, 10, &s.GivenUp)
+	pb.Uint(c, 11, &s.Doubted)
+	pb.Uint(c, 12, &s.Acknowledged)
+	s.Seen.Field(c, 13)
+	pb.Uint(c, 14, &s.Entrant)
+	if c.Decoding() || s.Fence != (Fence{}) {
+		pb.Struct(c, 15, &s.Fence)
+	}
+	pb.Uint(c, 30, &s.Deletions)
+}
+
+// markNumbers is how many numbers stand for one mark.
+const markNumbers = 5
+
+// Field walks the marks as a field of a larger message: one packed list of varints.
+// Every search carries marks, and nested messages would take twice as long.
+func (marks *Marks) Field(c *pb.Codec, num pb.Number) {
+	var packed []byte
+	if !c.Decoding() {
+		var room [128]byte
+		packed = room[:0]
+		for _, m := range *marks {
+			for _, n := range [markNumbers]uint64{uint64(m.Node), m.Incarnation, uint64(m.Epoch), uint64(m.Pos), uint64(m.Tag)} {
+				packed = binary.AppendUvarint(packed, n)
+			}
+		}
+	}
+	pb.Bytes(c, num, &packed)
+	if c.Decoding() && len(packed) > 0 && !marks.unpack(packed) {
+		c.Fail()
+	}
+}
+
+// MarkLists walks a repeated field, each of whose messages has marks in field 1.
+func MarkLists(c *pb.Codec, num pb.Number, lists *[]Marks) {
+	pb.List(c, num, lists, func(c *pb.Codec, marks *Marks) { marks.Field(c, 1) })
+}
+
+func (marks *Marks) unpack(packed []byte) (ok bool) {
+	*marks = make(Marks, 0, Copies)
+	for len(packed) > 0 {
+		var numbers [markNumbers]uint64
+		for i := range numbers {
+			n, size := binary.Uvarint(packed)
+			if size <= 0 {
+				return false
+			}
+			numbers[i], packed = n, packed[size:]
+		}
+		*marks = append(*marks, Mark{NodeID(numbers[0]), numbers[1], Epoch(numbers[2]), line.Pos(numbers[3]), uint32(numbers[4])})
+	}
+	return true
+}
+
+// Walk implements pb.Walker.
+func (d *Doubt) Walk(c *pb.Codec) {
+	pb.Int(c, 1, &d.Until)
+	pb.String(c, 2, &d.Reason)
+}
+
+// Walk implements pb.Walker.
+func (r *Report) Walk(c *pb.Codec) {
+	pb.Uint(c, 1, &r.Shard)
+	pb.Uint(c, 2, &r.Epoch)
+	pb.Bool(c, 3, &r.Proven)
+	pb.Bool(c, 4, &r.Synced)
+	pb.Bool(c, 5, &r.Lost)
+	pb.Bool(c, 6, &r.Failing)
+	pb.Uint(c, 7, &r.Awaiting)
+	pb.Uint(c, 12, &r.Incarnation)
+	pb.Uint(c, 13, &r.Recovered)
+	pb.Bool(c, 15, &r.Unreached)
+	pb.Bool(c, 16, &r.Slow)
+	pb.Uint(c, 17, &r.Unanswered)
+	pb.Bool(c, 20, &r.Surveyed)
+	r.Ahead.Field(c, 21)
+}

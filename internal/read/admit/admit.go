@@ -1,0 +1,297 @@
+// Package admit decides which of a gateway's searches run. A Controller is a state
+// machine with no clock, lock or goroutine: events and the time go in, and Decisions come out.
+//
+// Searches are admitted whole, since shedding shard by shard makes every answer
+// partial. One that is refused has cost no packet. A search needs two things:
+//
+//   - Room in the window, which bounds the shard requests that await a reply. That is
+//     what loads the nodes, the network and the gateway's own processors. A search
+//     counts one request for each shard at first, and fewer as the last shards answer.
+//     So a few slow shards take up little of the window, and hold up nobody else.
+//   - Its least memory, from the pool.
+//
+// The others wait in a fair queue, and are refused when their patience ends. A caller
+// with nothing running may overdraw the window, so one person does not wait for a script.
+//
+// For example, there are 600 shards, and the window has shrunk to 1,200 requests:
+//
+//	  0 ms  A script sends A and B, which start.                   1,200 are taken
+//	  1 ms  It sends C and D, which wait. An engineer's E starts.  1,800
+//	 30 ms  A has heard 597 shards, and keeps a quarter.           1,350
+//	 32 ms  B finishes. The window grows a little, and C starts.   1,350
+//	500 ms  A has run for the hold time. Its last 3 shards are     1,200
+//	        stuck, since the others were quick. They stop counting.
+//	501 ms  D is refused as busy.
+package admit
+
+import (
+	"container/list"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/base/fair"
+)
+
+// Time is a reading of a monotonic clock.
+type Time = time.Duration
+
+const (
+	// MaxWaiting bounds the queue. Its last quarter is closed to backlogged flows.
+	MaxWaiting = 4096
+	// A flow with backloggedFrom searches waiting is a program that asks again at once, so
+	// refusing it only takes time from its answers. Its searches have twice the patience.
+	backloggedFrom = 256
+	// In the queue, a bulk search costs as much as bulkCost interactive ones. A
+	// caller that has been quiet may put burstCost of those ahead of the backlog.
+	bulkCost, burstCost = 8, 8
+	// A search that awaits wholeFrom shards or more counts as if it awaited all. The
+	// slowest nodes are the limit, and they have yet to do its work.
+	wholeFrom = 12
+)
+
+// Request describes a search that wants to run.
+type Request struct {
+	// Flow.Bulk says that the search may run long or move many lines.
+	Flow   fair.Flow
+	Shards int
+	// LeastBytes is the memory without which it cannot start. IdleBytes is
+	// what must stay reserved once most shards have answered.
+	LeastBytes, IdleBytes int
+	// The search is refused if it has not started Patience after its Arrival.
+	Arrival  Time
+	Patience time.Duration
+}
+
+// Search is a Request's passage through a Controller. It goes from waiting to
+// running or refused. T is whatever the driver needs to find it again.
+type Search[T any] struct {
+	Request
+	Owner T
+	// Memory may be used once the search has started, by the goroutine that reports its events.
+	Memory Lease
+
+	entry   fair.Entry[*Search[T]]
+	running bool
+	started Time
+	holder  *list.Element // nil unless its requests count against the window
+	// open is how many of the search's requests count against the window, or last did.
+	open     int
+	answered Time // how long after its start a shard last answered, or 0
+	// measured is set while the window has yet to learn the search's running time.
+	measured bool
+}
+
+// Started returns when the search was admitted.
+func (s *Search[T]) Started() Time { return s.started }
+
+// stuck reports whether the search seems to wait for a fault, and not for a queue:
+// some shards were quick and the rest have been silent since, or very few are left.
+func (s *Search[T]) stuck() bool { return s.answered != 0 && s.answered < targetTime/2 || s.fewLeft() }
+
+// fewLeft reports whether only a group or two of a large cluster have yet to answer.
+func (s *Search[T]) fewLeft() bool { return 16*s.open <= s.Shards && s.open <= max(3, s.Shards/100) }
+
+// weight is how many requests the search counts for in the window.
+func (s *Search[T]) weight() int { return min(s.open*max(1, s.Shards/wholeFrom), s.Shards) }
+
+// Decision says that a search starts now, or else that it is refused.
+type Decision[T any] struct {
+	Search *Search[T]
+	Start  bool
+}
+
+// Controller admits searches. Every Search that has arrived must Leave.
+type Controller[T any] struct {
+	pool      pool
+	window    window
+	queue     fair.Queue[*Search[T]]
+	holders   list.List      // of *Search[T], oldest first
+	running   map[string]int // by caller
+	decisions []Decision[T]
+}
+
+// New returns a Controller whose searches share so much memory.
+func New[T any](memoryBytes int) *Controller[T] {
+	c := &Controller[T]{window: window{searches: firstSearches}, running: map[string]int{}}
+	c.pool.size = int64(memoryBytes)
+	c.queue.Burst = burstCost
+	return c
+}
+
+// Decisions returns what the events since the last call have led to. It is valid until the next event.
+func (c *Controller[T]) Decisions() []Decision[T] {
+	made := c.decisions
+	c.decisions = c.decisions[:0]
+	return made
+}
+
+// Arrive takes a new search. If no Decision follows at once, the driver calls Overdue when its patience ends.
+func (c *Controller[T]) Arrive(now Time, s *Search[T]) {
+	waiting := c.queue.Len()
+	if waiting >= MaxWaiting || waiting >= MaxWaiting/4*3 && c.backlogged(s) {
+		c.decisions = append(c.decisions, Decision[T]{Search: s})
+		return
+	}
+	c.window.shards = s.Shards
+	s.entry = fair.Entry[*Search[T]]{Value: s, Flow: s.Flow, Cost: 1}
+	if s.Flow.Bulk {
+		s.entry.Cost = bulkCost
+	}
+	c.queue.Push(&s.entry)
+	c.Tick(now)
+}
+
+// Overdue refuses a search that is still waiting, or else returns when to call again.
+// It returns 0 if a Decision has been made, now or earlier.
+func (c *Controller[T]) Overdue(now Time, s *Search[T]) (again Time) {
+	if !s.entry.Queued() {
+		return 0
+	}
+	if last := s.Arrival + 2*s.Patience; now < last && c.backlogged(s) {
+		return last
+	}
+	c.queue.Remove(&s.entry)
+	c.decisions = append(c.decisions, Decision[T]{Search: s})
+	c.Tick(now)
+	return 0
+}
+
+// Progress says how many of a running search's shard requests now await a reply.
+func (c *Controller[T]) Progress(now Time, s *Search[T], open int) {
+	if !s.Flow.Bulk && 3*open <= s.Shards {
+		s.Memory.lowerLeast(s.IdleBytes)
+	}
+	if s.holder != nil {
+		open = max(open, 1) // Between rounds it is using the gateway's processors.
+		if open < s.open && !s.fewLeft() {
+			s.answered = max(now-s.started, 1)
+		}
+		c.window.open -= s.weight()
+		s.open = open
+		c.window.open += s.weight()
+	}
+	c.Tick(now)
+}
+
+// Congested says that a running search has met long queues on the nodes.
+func (c *Controller[T]) Congested(now Time) { c.window.congest(now) }
+
+// Blocked says that a running search goes at its client's pace from now on. It keeps only its memory.
+func (c *Controller[T]) Blocked(now Time, s *Search[T]) {
+	c.Finish(now, s, s.holder != nil) // It has a page to write, so unless it waited long, no shard is missing.
+}
+
+// Finish says that a running search will ask no more, and whether every shard answered.
+func (c *Controller[T]) Finish(now Time, s *Search[T], complete bool) {
+	ran := now - s.started
+	if s.fewLeft() || !complete && s.stuck() {
+		ran = s.answered
+	}
+	c.observe(now, s, ran)
+	c.release(s)
+	c.Progress(now, s, 0)
+}
+
+// Leave ends a search in any state, and frees all that it holds.
+func (c *Controller[T]) Leave(now Time, s *Search[T]) {
+	c.queue.Remove(&s.entry)
+	if s.running {
+		s.running = false
+		c.release(s)
+		s.Memory.close()
+		c.running[s.Flow.Caller]--
+		if c.running[s.Flow.Caller] == 0 {
+			delete(c.running, s.Flow.Caller)
+		}
+	}
+	c.Tick(now)
+}
+
+// Tick starts as many waiting searches as there is room for. Every event ends with it.
+func (c *Controller[T]) Tick(now Time) {
+	c.expireHolds(now)
+	for c.queue.Len() > 0 && c.window.hasRoom(true) {
+		next := c.queue.Peek(c.fits)
+		if next == nil {
+			return
+		}
+		c.queue.Serve(next)
+		c.start(now, next.Value)
+	}
+}
+
+// NextTick returns when a Tick is due if no other event comes first, or 0.
+func (c *Controller[T]) NextTick() Time {
+	if c.queue.Len() == 0 || c.holders.Len() == 0 {
+		return 0
+	}
+	return c.holders.Front().Value.(*Search[T]).started + c.window.holdTime()
+}
+
+// expireHolds stops counting the searches that have run for the hold time, so that
+// stuck shards and a few long searches cannot shut out the rest. By then the nodes make them yield.
+func (c *Controller[T]) expireHolds(now Time) {
+	for c.holders.Len() > 0 {
+		s := c.holders.Front().Value.(*Search[T])
+		if now-s.started < c.window.holdTime() {
+			return
+		}
+		if !s.stuck() { // If it seems so, its end will tell.
+			c.observe(now, s, now-s.started)
+		}
+		c.release(s)
+	}
+}
+
+func (c *Controller[T]) start(now Time, s *Search[T]) {
+	s.running, s.started, s.measured = true, now, !s.Flow.Bulk
+	s.holder, s.open = c.holders.PushBack(s), s.Shards
+	c.window.open += s.weight()
+	c.running[s.Flow.Caller]++
+	s.Memory = c.pool.lease(s.LeastBytes, s.Flow.Bulk)
+	c.decisions = append(c.decisions, Decision[T]{Search: s, Start: true})
+}
+
+// observe gives the window one running time for each interactive search.
+func (c *Controller[T]) observe(now Time, s *Search[T], ran time.Duration) {
+	if s.measured {
+		s.measured = false
+		c.window.observe(now, ran)
+	}
+}
+
+// release takes a search's requests out of the window.
+func (c *Controller[T]) release(s *Search[T]) {
+	if s.holder != nil {
+		c.holders.Remove(s.holder)
+		c.window.open -= s.weight()
+		s.holder = nil
+	}
+}
+
+func (c *Controller[T]) fits(s *Search[T]) bool {
+	if len(c.running) == 0 {
+		return true // However small the pool, one search runs.
+	}
+	callerIsRunning := c.running[s.Flow.Caller] > 0
+	return c.window.hasRoom(!callerIsRunning) && c.pool.fits(s.LeastBytes, s.Flow.Bulk, callerIsRunning)
+}
+
+func (c *Controller[T]) backlogged(s *Search[T]) bool {
+	return c.queue.Waiting(s.Flow) >= backloggedFrom
+}
+
+// Stats is a Controller's state, for metrics.
+type Stats struct {
+	Waiting, Bulk            int
+	OpenRequests             int
+	WindowSearches           float64
+	MemoryBytes, MemoryLimit int64
+}
+
+// Stats returns the present state.
+func (c *Controller[T]) Stats() Stats {
+	return Stats{
+		Waiting: c.queue.Len(), Bulk: int(c.pool.bulkLeases.Load()), OpenRequests: c.window.open,
+		WindowSearches: c.window.searches, MemoryBytes: c.pool.used.Load(), MemoryLimit: c.pool.size,
+	}
+}

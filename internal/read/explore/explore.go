@@ -1,0 +1,83 @@
+// Package explore serves what an engineer needs beside a search: live tail, the
+// lines around a line, and field names and values. All three run on package
+// search's admission, fan-out and summaries. Routes is the gateway's side, and
+// Job the node's.
+//
+// # Tail
+//
+// A tail follows positions in a replica's log, so a late line is as new as any
+// other. But replicas number the same batches differently, and any round may be
+// answered by any of them:
+//
+//	A's log   x y z        the tail has read all of this
+//	B's log   x z w y      and A is known to hold B's first two
+//
+// So the tail keeps a mark in every replica's log: its own place in A's, and
+// A's cursor into B's. All that lies before a mark has been passed, so moving
+// to B skips nothing. Past B's mark lie w, which is new, and y, which is not.
+// To tell them apart the tail remembers the batches that it showed lately.
+//
+// That memory is bounded. A batch is forgotten once the log being read has held
+// it for 8 s, and is then known only as part of that log's prefix. Each replica
+// can say by which position it held such a prefix. It stores no batch twice, so
+// whatever lies past that is new, however late or often it was sent.
+//
+// A batch between the mark and that position may or may not have been shown,
+// unless its timestamp settles it. A replica that would have to send one refuses
+// while another might answer. If none does, the tail leaves the batch out and
+// announces a gap. A diverted batch is in no log of its home shard, so it is
+// remembered for as long as there is room.
+//
+// All of this is in the cursor, so a gateway keeps nothing between connections.
+package explore
+
+import (
+	"fmt"
+	"net/http"
+	"strconv"
+	"sync/atomic"
+
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/read/search"
+	"github.com/shardlight/shardlight/internal/read/serve"
+	"github.com/shardlight/shardlight/internal/replication/replica"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/storage/store"
+)
+
+// Routes adds the endpoints to a gateway's mux.
+func Routes(mux *http.ServeMux, s *search.Service) {
+	var tails atomic.Int64
+	tail := func(c *search.Call) error { return serveTail(c, &tails) }
+	var known knownNames
+	fields := func(c *search.Call) error { return serveFields(c, &known) }
+	overview := func(c *search.Call) error { return serveOverview(c, &known) }
+	for name, handler := range map[string]func(*search.Call) error{"tail": tail, "context": serveContext, "fields": fields, "overview": overview} {
+		mux.Handle("GET /api/v1/"+name, s.Endpoint(name, handler))
+		mux.Handle("POST /api/v1/"+name, s.Endpoint(name, handler))
+	}
+}
+
+// Job is a node's serve.Config.Jobs.
+func Job(request msg.Request, snapshot *store.Snapshot, logs replica.LogMapping, pause query.Pause) serve.Job {
+	switch m := request.(type) {
+	case *msg.Tail:
+		return &tailJob{request: m, log: snapshot, logs: logs, peers: logs.Peers, pause: pause}
+	case *msg.ListFields:
+		return newFieldsJob(m, snapshot, pause)
+	}
+	return nil
+}
+
+// number reads a parameter that is a whole number from least to most.
+func number(c *search.Call, name string, fallback, least, most int) (int, error) {
+	text := c.Form.Get(name)
+	if text == "" {
+		return fallback, nil
+	}
+	n, err := strconv.Atoi(text)
+	if err != nil || n < least || n > most {
+		return 0, fmt.Errorf("%s must be a whole number from %d to %d, and is %q", name, least, most, text)
+	}
+	return n, nil
+}

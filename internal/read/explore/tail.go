@@ -1,0 +1,289 @@
+package explore
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/read/fanout"
+	"github.com/shardlight/shardlight/internal/read/scatter"
+	"github.com/shardlight/shardlight/internal/read/search"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+)
+
+const (
+	defaultTailTimeout = time.Minute
+
+	// A gateway's tails share 3,000 shard requests a second, so that a few are
+	// prompt, and each of many costs a large cluster about one search a second.
+	minPoll, pollPerShard, maxPoll = 50 * time.Millisecond, time.Second / 3000, 900 * time.Millisecond
+	// They also ask any one shard at most 300 times a second, until each polls only every slowestPoll.
+	pollPerTail, slowestPoll = time.Second / 300, 400 * time.Millisecond
+	// A round has roundTimeout, so that a dead shard cannot hold up a checkpoint.
+	// None starts with less than minRoundTimeout of the tail's own time left.
+	roundTimeout, minRoundTimeout = 900 * time.Millisecond, 250 * time.Millisecond
+	// quietFor is how long a tail with no news goes between checkpoints.
+	quietFor = 500 * time.Millisecond
+
+	// The shards that are behind share backlogBytes of credit in a round, and the others
+	// pollBytes. One batch may overdraw, as batches are shown whole. Most tails are never
+	// behind, so backlogBytes is borrowed for each round, and is leastBacklogBytes if that fails.
+	backlogBytes, leastBacklogBytes, pollBytes = 768 << 10, 64 << 10, 192 << 10
+)
+
+// tail is a gateway's side of one connection of a live tail.
+type tail struct {
+	call *search.Call
+	// open counts all of the gateway's tails.
+	open     *atomic.Int64
+	request  msg.Tail
+	progress *progress
+	shards   []tailShard
+	nextUp   int // the shard that is first in line for the backlog's credit
+	begun    bool
+	told     int // the most shards that a replica has said that there are
+
+	batches []msg.TailedBatch // of this round
+	gaps    []api.Gap
+
+	lastCursor string
+	lastSent   scatter.Time
+	lines      int64
+	stats      api.Stats
+}
+
+type tailShard struct {
+	credit    int
+	owed      bool // this round has yet to hear from it
+	behind    bool
+	nextBytes int
+	missing   string // why it did not answer the last time that it was asked
+	// gap is the reason for the shard's first gap in this connection.
+	gap string
+}
+
+// serveTail serves /api/v1/tail.
+func serveTail(c *search.Call, open *atomic.Int64) (err error) {
+	t := &tail{call: c, open: open, shards: make([]tailShard, c.Shards), progress: &progress{shards: make([]shardProgress, c.Shards)}}
+	t.request.Query, err = c.Query()
+	if err != nil {
+		return err
+	}
+	if text := c.Form.Get("cursor"); text != "" {
+		t.progress, err = parseCursor(text, t.request.Query)
+		if err != nil {
+			return err
+		}
+		t.begun = true
+	}
+	c.Budget.Timeout, err = c.Duration("timeout", defaultTailTimeout, search.MaxTimeout)
+	if err != nil {
+		return err
+	}
+	if err := c.Admit(leastBacklogBytes+pollBytes, true); err != nil {
+		return err
+	}
+	if err := t.follow(); err != nil {
+		return err
+	}
+	summary := c.Fanout.Summary(math.MaxInt64, func(shard line.ShardID) string {
+		return cmp.Or(t.shards[shard].missing, t.shards[shard].gap)
+	})
+	t.stats.ElapsedMS = float64((fanout.Now() - c.Budget.Arrival).Microseconds()) / 1000
+	summary.Lines, summary.Next, summary.Stats = t.lines, t.lastCursor, t.stats
+	return c.Finish(&summary)
+}
+
+// follow polls until the timeout. Between polls it drains the shards that are behind.
+func (t *tail) follow() error {
+	c := t.call
+	t.open.Add(1)
+	defer t.open.Add(-1)
+	var pollAt scatter.Time
+	for now := fanout.Now(); pollAt == 0 || c.Budget.Stop()-now >= minRoundTimeout; now = fanout.Now() {
+		var err error
+		switch {
+		case now >= pollAt:
+			pollAt = now + pollInterval(t.open.Load(), c.Shards)
+			err = t.round(true)
+		case t.shardsBehind() > 0:
+			err = t.round(false)
+		default:
+			t.renew(c.Budget)
+			err = c.Wait(pollAt)
+		}
+		if err != nil && !errors.Is(err, fanout.ErrDeadline) {
+			return err
+		}
+	}
+	return nil
+}
+
+func pollInterval(tails int64, shards int) time.Duration {
+	forGateway := time.Duration(tails*int64(shards)) * pollPerShard
+	forShard := min(time.Duration(tails)*pollPerTail, slowestPoll)
+	return min(max(minPoll, forGateway, forShard), maxPoll)
+}
+
+// renew starts a new fan-out, in which no shard is excluded and every replica
+// passes a new barrier.
+func (t *tail) renew(budget scatter.Budget) {
+	t.call.Renew(budget)
+	t.call.Fanout.Learn(t.told)
+	t.progress.extend(t.call.Shards, t.begun)
+	t.shards = append(t.shards, make([]tailShard, t.call.Shards-len(t.shards))...)
+	t.call.Fanout.Use(t)
+}
+
+// round asks the shards that are behind, and in a poll the others too.
+func (t *tail) round(poll bool) error {
+	c, now := t.call, fanout.Now()
+	t.renew(scatter.Budget{Arrival: now, Timeout: min(roundTimeout, c.Budget.Stop()-now)})
+	backlog := leastBacklogBytes
+	if t.shardsBehind() > 0 && c.Borrow(backlogBytes+pollBytes) {
+		defer c.Repay(backlogBytes + pollBytes)
+		backlog = backlogBytes
+	}
+	asked := t.grant(poll, backlog)
+	c.Fanout.Ask(asked...)
+	if err := c.AwaitRounds(); err != nil {
+		return err
+	}
+	for _, shard := range asked {
+		if s := &t.shards[shard]; s.owed {
+			s.missing, s.behind = c.Fanout.Unfinished(shard), false
+		}
+	}
+	stats := c.Fanout.Summary(math.MaxInt64, func(line.ShardID) string { return "" }).Stats
+	t.stats.ShardRequests += stats.ShardRequests
+	t.stats.Hedges += stats.Hedges
+	t.stats.Failovers += stats.Failovers
+	t.begun = true
+	t.progress.trim()
+	if len(t.batches) == 0 && len(t.gaps) == 0 && t.lastSent != 0 && fanout.Now()-t.lastSent < quietFor {
+		return nil
+	}
+	if err := t.writeLines(); err != nil {
+		return err
+	}
+	return t.writeCheckpoint()
+}
+
+func (t *tail) shardsBehind() (behind int) {
+	for i := range t.shards {
+		if t.shards[i].behind {
+			behind++
+		}
+	}
+	return behind
+}
+
+// grant shares out a round's credit, of which backlog is for the shards that are behind. It returns the shards to ask.
+func (t *tail) grant(poll bool, backlog int) (asked []line.ShardID) {
+	behind := t.shardsBehind()
+	left, first := backlog, t.nextUp
+	for k := range t.shards {
+		i := (first + k) % len(t.shards)
+		s := &t.shards[i]
+		if s.behind {
+			s.credit = max(backlog/behind, s.nextBytes)
+			s.owed = s.credit <= left || left == backlog
+			if s.owed {
+				left, t.nextUp = left-s.credit, i+1
+			} else {
+				left = 0 // so that it is first in the next round
+			}
+		} else {
+			s.credit, s.owed = pollBytes/len(t.shards), poll
+		}
+		if s.owed {
+			asked = append(asked, line.ShardID(i))
+		}
+	}
+	return asked
+}
+
+func (t *tail) Request(shard line.ShardID) msg.Request {
+	t.progress.request(shard, &t.request)
+	t.request.Bytes, t.request.Broad = t.shards[shard].credit, t.shards[shard].behind
+	return &t.request
+}
+
+func (t *tail) Excluded(line.ShardID) {}
+
+func (t *tail) Reply(shard line.ShardID, reply msg.Reply) error {
+	m, ok := reply.(*msg.Tailed)
+	if !ok || len(m.Marks) == 0 {
+		return fmt.Errorf("a tail was answered with a bad %T", reply)
+	}
+	t.told = max(t.told, m.Shards)
+	t.progress.extend(t.told, t.begun)
+	s := &t.shards[shard]
+	s.owed, s.missing, s.behind, s.nextBytes = false, "", m.More, m.NextBytes
+	late := t.begun && len(t.progress.shards[shard].marks) == 0
+	show, gap := t.progress.advance(shard, m)
+	if late {
+		gap = gapLateStart
+	}
+	if gap != "" {
+		t.gaps, s.gap = append(t.gaps, api.Gap{Shard: int(shard), Reason: gap}), cmp.Or(s.gap, gap)
+	}
+	t.batches = append(t.batches, show...)
+	for i := range m.Batches {
+		t.stats.LinesFromShards += int64(len(m.Batches[i].Times))
+		t.stats.BytesFromShards += int64(len(m.Batches[i].Lines))
+	}
+	return nil
+}
+
+// writeLines writes the round's lines in the order of their keys.
+func (t *tail) writeLines() error {
+	type timed struct {
+		time int64
+		text []byte
+	}
+	var lines []timed
+	slices.SortFunc(t.batches, func(a, b msg.TailedBatch) int { return bytes.Compare(a.ID[:], b.ID[:]) })
+	for _, b := range t.batches {
+		rest := b.Lines
+		for _, time := range b.Times {
+			end := bytes.IndexByte(rest, '\n') + 1
+			lines, rest = append(lines, timed{time, rest[:end]}), rest[end:]
+		}
+	}
+	t.batches = nil
+	slices.SortStableFunc(lines, func(a, b timed) int { return cmp.Compare(a.time, b.time) })
+	for _, l := range lines {
+		if _, err := t.call.Write(l.text); err != nil {
+			return err
+		}
+	}
+	t.lines += int64(len(lines))
+	return nil
+}
+
+func (t *tail) writeCheckpoint() error {
+	checkpoint := api.Checkpoint{Gaps: t.gaps}
+	if cursor := t.progress.cursor(t.request.Query); cursor != t.lastCursor {
+		checkpoint.Cursor, t.lastCursor = cursor, cursor
+	}
+	for i := range t.shards {
+		if reason := t.shards[i].missing; reason != "" {
+			checkpoint.Missing = append(checkpoint.Missing, api.Missing{Shard: i, Reason: reason})
+		}
+	}
+	checkpoint.Missing = append(checkpoint.Missing, t.call.Fanout.Unknown()...)
+	t.gaps, t.lastSent = nil, fanout.Now()
+	if err := json.NewEncoder(t.call).Encode(api.Trailer{Checkpoint: &checkpoint}); err != nil {
+		return err
+	}
+	return t.call.Flush()
+}

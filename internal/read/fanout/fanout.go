@@ -1,0 +1,274 @@
+package fanout
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/read/scatter"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/rpc/wire"
+)
+
+// ErrDeadline means that only the reserve for the summary is left.
+var ErrDeadline = errors.New("the deadline has come")
+
+// Asker says what to ask the shards, and takes their answers. Its methods run
+// inside the Fanout's own.
+type Asker interface {
+	// Request returns the question of a shard's open round. It is called for
+	// each attempt, and the result is encoded at once, so it can be reused.
+	// The Fanout fills in the Ask, apart from Broad.
+	Request(shard line.ShardID) msg.Request
+	// Reply takes the one answer to a round. An error excludes the shard.
+	Reply(shard line.ShardID, reply msg.Reply) error
+	// Excluded says that a shard will answer no more.
+	Excluded(shard line.ShardID)
+}
+
+// Fanout is one search's traffic with the shards. It is for one goroutine.
+type Fanout struct {
+	cluster *Cluster
+	id      uint64
+	ctx     context.Context
+	budget  scatter.Budget
+	asker   Asker
+	scatter scatter.Scatter
+	inbox   inbox
+	timer   *time.Timer
+	events  []event
+	actions []scatter.Action
+	// held lists the connections that have requests waiting to be flushed.
+	held   []*wire.Conn
+	shards []shardState
+	trace  bool
+	news   bool // the Asker has heard something since Wait began
+
+	// entrusted counts the shard requests that each relay has been given.
+	entrusted map[*scatter.Node]int
+
+	bytes int64
+	heard scatter.Time
+	told  int // the most shards that a replica has said that there are
+}
+
+type shardState struct {
+	lines   int64
+	loss    msg.Loss
+	replied bool
+	// relayed is how the attempt with relayedSerial went, which its Cancel must follow.
+	relayed       path
+	relayedSerial uint32
+	direct        bool // An attempt has gone straight to its node.
+}
+
+func newFanout(c *Cluster) *Fanout {
+	f := &Fanout{cluster: c, timer: time.NewTimer(time.Hour), entrusted: map[*scatter.Node]int{}}
+	f.inbox.wake = make(chan struct{}, 1)
+	return f
+}
+
+// Start begins a search of that many shards, which the Map has. The caller must Close it.
+func (c *Cluster) Start(ctx context.Context, shards int, budget scatter.Budget, trace bool) *Fanout {
+	f := c.spare.Get().(*Fanout)
+	f.ctx, f.budget, f.trace, f.bytes = ctx, budget, trace, 0
+	f.heard, f.told = 0, 0
+	f.shards = append(f.shards[:0], make([]shardState, shards)...)
+	f.scatter.Reset(scatter.Config{Fleet: &c.fleet, Shards: shards, Replicas: c.replicas, Budget: budget, Trace: trace})
+	f.id = c.lastID.Add(1)
+	f.inbox.assign(f.id)
+	c.inboxes.Store(f.id, &f.inbox)
+	return f
+}
+
+// Close cancels what is still running.
+func (f *Fanout) Close() {
+	f.Use(nil)
+	c := f.cluster
+	c.inboxes.Delete(f.id)
+	f.timer.Stop()
+	f.inbox.assign(0)
+	clear(f.events)
+	clear(f.shards)
+	clear(f.entrusted)
+	f.ctx = nil
+	c.spare.Put(f)
+}
+
+// Use cancels the open rounds and gives the next ones to a, which first hears
+// of the shards that are already excluded. Nodes may answer all of a Fanout's
+// scans and counts from one snapshot.
+func (f *Fanout) Use(a Asker) {
+	f.scatter.Abandon(Now())
+	f.act()
+	f.asker = a
+	if a == nil {
+		return
+	}
+	for i := range f.shards {
+		if f.scatter.Report(line.ShardID(i)).Excluded {
+			a.Excluded(line.ShardID(i))
+		}
+	}
+}
+
+// Shards returns the number of shards.
+func (f *Fanout) Shards() int { return len(f.shards) }
+
+// Open returns the number of rounds that await an answer.
+func (f *Fanout) Open() int { return f.scatter.Open() }
+
+// Congested reports whether the search has found the nodes to be overloaded.
+func (f *Fanout) Congested() bool { return f.scatter.Congested() }
+
+// Heard returns when a shard last answered or reported progress, or 0.
+func (f *Fanout) Heard() scatter.Time { return f.heard }
+
+// Ask starts a round on each shard that has none and is not excluded.
+func (f *Fanout) Ask(shards ...line.ShardID) {
+	if len(shards) == 0 {
+		return
+	}
+	now := Now()
+	for _, shard := range shards {
+		f.scatter.Begin(shard, now)
+	}
+	f.act()
+}
+
+// AskAll is Ask for every shard.
+func (f *Fanout) AskAll() {
+	now := Now()
+	for i := range f.shards {
+		f.scatter.Begin(line.ShardID(i), now)
+	}
+	f.act()
+}
+
+// Exclude gives up on shards.
+func (f *Fanout) Exclude(reason string, shards ...line.ShardID) {
+	now := Now()
+	for _, shard := range shards {
+		f.scatter.Exclude(shard, reason, now)
+	}
+	f.act()
+}
+
+// Suspended says that the caller was away for d, which is no fault of the shards.
+func (f *Fanout) Suspended(d time.Duration) { f.scatter.Suspended(d) }
+
+// Received adds to the lines that a shard has sent, for the statistics.
+func (f *Fanout) Received(shard line.ShardID, lines, bytes int) {
+	f.shards[shard].lines += int64(lines)
+	f.bytes += int64(bytes)
+}
+
+// Wait runs the search until the Asker has heard something, or until the given
+// time. It fails with ErrDeadline, or with the context's error.
+func (f *Fanout) Wait(until scatter.Time) error {
+	f.news = false
+	for {
+		now := Now() // before the events, so that none that came by then is missed
+		f.events = f.inbox.take(f.events)
+		for i := range f.events {
+			f.handle(&f.events[i])
+		}
+		if now >= f.budget.Stop() {
+			f.scatter.Abandon(now)
+			f.act()
+			return ErrDeadline
+		}
+		next := f.scatter.Tick(now)
+		if f.act() {
+			continue
+		}
+		if f.news || now >= until {
+			return f.ctx.Err()
+		}
+		if err := f.sleep(now, min(next, until, f.budget.Stop())); err != nil {
+			return err
+		}
+	}
+}
+
+// sleep waits for an eighth of the open rounds to answer, or for a while.
+func (f *Fanout) sleep(now, until scatter.Time) error {
+	events := max(1, f.scatter.Open()/8)
+	if events > 1 {
+		until = min(until, now+min(max(time.Millisecond, (now-f.budget.Arrival)/8), 5*time.Millisecond))
+	}
+	if !f.inbox.arm(events) {
+		return nil
+	}
+	f.timer.Reset(until - now)
+	defer func() { f.cluster.lag.Woke(until, Now()) }()
+	select {
+	case <-f.inbox.wake:
+	case <-f.timer.C:
+	case <-f.ctx.Done():
+		return f.ctx.Err()
+	}
+	return nil
+}
+
+func (f *Fanout) handle(e *event) {
+	if e.broken != nil {
+		f.pathBroke(*e.broken, e.at)
+		return
+	}
+	a := e.reply.Answering()
+	f.scatter.Backlog(a.Shard, a.Serial, a.Backlog, e.at)
+	switch reply := e.reply.(type) {
+	case *msg.Working:
+		f.heard = e.at
+		f.scatter.Working(a.Shard, a.Serial, e.at)
+	case *msg.ReadRefused:
+		f.scatter.Refused(a.Shard, a.Serial, reply.Reason, e.at)
+	default:
+		if !f.scatter.Replied(a.Shard, a.Serial, a.Unproven, e.at) {
+			return
+		}
+		f.news, f.heard = true, e.at
+		f.shards[a.Shard].loss = f.shards[a.Shard].loss.Join(a.Loss)
+		// Shards that are added after the first barrier hold nothing that the search owes.
+		if !f.shards[a.Shard].replied {
+			f.shards[a.Shard].replied = true
+			f.Learn(a.Shards)
+		}
+		if err := f.asker.Reply(a.Shard, reply); err != nil {
+			f.scatter.Exclude(a.Shard, err.Error(), e.at)
+		}
+	}
+}
+
+// act carries out the scatter's actions, and reports whether a send failed,
+// which changes what is due.
+func (f *Fanout) act() (failed bool) {
+	for {
+		f.actions = append(f.actions[:0], f.scatter.Actions()...)
+		if len(f.actions) == 0 {
+			return failed
+		}
+		now := Now()
+		for _, a := range f.actions {
+			switch a.Verb {
+			case scatter.Send:
+				if !f.send(a, now) {
+					f.scatter.Refused(a.Shard, a.Serial, scatter.ReasonDisconnected, now)
+					failed = true
+				}
+			case scatter.Cancel:
+				f.cancel(a)
+			case scatter.Exclude:
+				f.news = true
+				f.asker.Excluded(a.Shard)
+			}
+		}
+		for _, conn := range f.held {
+			conn.Flush()
+		}
+		clear(f.held)
+		f.held = f.held[:0]
+	}
+}

@@ -1,0 +1,85 @@
+package fanout
+
+import (
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/read/scatter"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+)
+
+// send asks a replica, directly if its relay cannot take the request.
+func (f *Fanout) send(a scatter.Action, now scatter.Time) bool {
+	request, sh := f.asker.Request(a.Shard), &f.shards[a.Shard]
+	ask := request.Asking()
+	ask.Attempt, ask.Budget, ask.LastResort = msg.Attempt{Shard: a.Shard, Serial: a.Serial}, max(0, f.budget.Stop()-now), a.LastResort
+	ask.Deletions = len(f.cluster.Map().Deletions)
+	f.cluster.addEvidence(ask)
+	p := f.choose(a, ask.Broad, now)
+	if p.relay != nil {
+		routeTo(p.relay).quietSince.CompareAndSwap(0, int64(now))
+		if f.hold(p, request) {
+			sh.relayed, sh.relayedSerial = p, a.Serial
+			return true
+		}
+	}
+	sh.direct = true
+	return f.hold(direct(a.Node), request)
+}
+
+// choose picks an attempt's path. A round's first goes by a relay if there is one.
+// Later attempts go round whatever failed it, and bulk would only hold a relay up.
+// A shard keeps to its path if it can, since its node parks a scan by connection.
+func (f *Fanout) choose(a scatter.Action, broad bool, now scatter.Time) path {
+	sh := &f.shards[a.Shard]
+	if sh.direct || !a.First || broad {
+		return direct(a.Node)
+	}
+	if sh.relayed.open(a.Node, now) {
+		return sh.relayed
+	}
+	p := relayed(a.Node, now)
+	if p.relay == nil {
+		return p
+	}
+	// A relay gets well under half of the shards. If most were stuck behind it,
+	// that would pass for overload, and none would be hedged.
+	f.entrusted[p.relay]++
+	if f.entrusted[p.relay] > max(1, len(f.shards)*2/5) {
+		return direct(a.Node)
+	}
+	return p
+}
+
+// cancel withdraws an attempt, by the path that it took.
+func (f *Fanout) cancel(a scatter.Action) {
+	p := direct(a.Node)
+	if sh := &f.shards[a.Shard]; a.Serial == sh.relayedSerial {
+		p = sh.relayed
+	}
+	f.hold(p, &msg.Cancel{Attempt: msg.Attempt{Shard: a.Shard, Serial: a.Serial}}) // A closed connection cancels too.
+}
+
+// hold queues a message, and reports whether there was a connection for it.
+func (f *Fanout) hold(p path, m msg.Message) bool {
+	if p.relay != nil {
+		m = &msg.Relayed{Node: routeTo(p.node).id, Message: m}
+	}
+	if p.conn == nil || p.conn.Hold(f.id, m) != nil {
+		return false
+	}
+	f.held = append(f.held, p.conn)
+	return true
+}
+
+// pathBroke fails the attempts that took a broken path. Without a relay, that is
+// a node's own connection, which also ends all that the node was relaying.
+func (f *Fanout) pathBroke(broken path, now scatter.Time) {
+	for i := range f.shards {
+		sh := &f.shards[i]
+		if sh.relayed.conn == broken.conn && (broken.relay == nil || sh.relayed.node == broken.node) {
+			f.scatter.Lost(line.ShardID(i), sh.relayedSerial, now)
+		}
+	}
+	if broken.relay == nil {
+		f.scatter.Disconnected(broken.node, now)
+	}
+}

@@ -1,0 +1,105 @@
+package scatter
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+)
+
+// A shard's hedges are charged to it, and one that wins is refunded. Every
+// roundsPerLoss rounds pay for one that does not. So where all replicas are slow,
+// hedges add an eighth to their load at most, and they can work off a backlog.
+// journal/slow-groups.md has the measurements.
+const (
+	roundsPerLoss = 8
+	// These are how many hedges may be unpaid for before each kind of attempt is
+	// withheld. The later kinds decide whether the shard is missing.
+	hedgeLosses, lastChanceLosses, lastResortLosses = 6, 10, 14
+	// forgetLossesAfter is how long after a shard's last hedge its debt lapses.
+	forgetLossesAfter = 5 * time.Second
+)
+
+// A shard is slow once most of its first rounds, for slowFor, have ended minSlow
+// after the median and at three times it.
+const (
+	minSlow = 200 * time.Millisecond
+	slowFor = 10 * time.Second
+	// maxSlowScore is how many more timely rounds than late ones end a slow spell.
+	maxSlowScore = 4
+	// forgetSlowAfter ends a spell that no search has confirmed.
+	forgetSlowAfter = time.Minute
+)
+
+// record is what a gateway's searches know between them of one shard. Lost updates do no harm.
+type record struct {
+	// debt is how many rounds must pass before the shard's account of hedges is full again.
+	debt     debt
+	hedgedAt atomic.Int64
+
+	slowScore         atomic.Int32
+	slowSince, slowAt atomic.Int64
+}
+
+func (f *Fleet) recordsOf(shards int) []record {
+	records := f.records.Load()
+	if records == nil || len(*records) != shards {
+		records = new(make([]record, shards))
+		f.records.Store(records)
+	}
+	return *records
+}
+
+func (r *record) asked() { r.debt.repay(1) }
+
+// answeredEarly notes a reply in the first half of its search, which shows that the shard has no backlog.
+func (r *record) answeredEarly() { r.debt.repay(roundsPerLoss) }
+
+func (r *record) hedgeWon() { r.debt.repay(roundsPerLoss) }
+
+func (r *record) hedged(now Time) {
+	if r.lapsed(now) {
+		r.debt.Store(0)
+	}
+	r.debt.Add(roundsPerLoss)
+	r.hedgedAt.Store(int64(now))
+}
+
+func (r *record) lapsed(now Time) bool { return now-Time(r.hedgedAt.Load()) > forgetLossesAfter }
+
+// allows reports whether fewer than that many of the shard's hedges are unpaid for.
+func (r *record) allows(losses int64, now Time) bool {
+	return r.debt.Load() <= (losses-1)*roundsPerLoss || r.lapsed(now)
+}
+
+// ended notes whether a first round was late.
+func (r *record) ended(late bool, now Time) {
+	score := r.slowScore.Load()
+	if !late {
+		if score > 0 {
+			r.slowScore.Store(score - 1)
+		}
+		return
+	}
+	if score == 0 || now-Time(r.slowAt.Load()) > forgetSlowAfter {
+		r.slowSince.Store(int64(now))
+	}
+	r.slowAt.Store(int64(now))
+	r.slowScore.Store(min(score+1, maxSlowScore))
+}
+
+// SlowShards lists the shards that keep holding searches up, whichever replica is asked.
+func (f *Fleet) SlowShards(now Time) (slow []line.ShardID) {
+	records := f.records.Load()
+	if records == nil {
+		return nil
+	}
+	for i := range *records {
+		r := &(*records)[i]
+		last := Time(r.slowAt.Load())
+		if r.slowScore.Load() > maxSlowScore/2 && last-Time(r.slowSince.Load()) >= slowFor && now-last <= forgetSlowAfter {
+			slow = append(slow, line.ShardID(i))
+		}
+	}
+	return slow
+}

@@ -1,0 +1,79 @@
+package scatter
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+)
+
+// A node that is passed over gives no samples. So its slowness shrinks a little
+// after slownessHeld, which lets a request test it, and is forgotten after twice that.
+const slownessHeld = 4 * time.Second
+
+// maxSlowness bounds a sample, so that a stall or two moves no work. It is 8 times the median.
+const maxSlowness = 3
+
+// slowness is a moving average of how a node's replies compare with their
+// searches' medians, in doublings: 0 is no slower, and 2 is four times as slow.
+type slowness struct {
+	// average holds the bits of a float64.
+	average atomic.Uint64
+	sampled atomic.Int64
+}
+
+func (s *slowness) at(now Time) float64 {
+	average := math.Float64frombits(s.average.Load())
+	switch age := now - Time(s.sampled.Load()); {
+	case age < slownessHeld:
+		return average
+	case age < 2*slownessHeld:
+		return average * 3 / 4
+	}
+	return 0
+}
+
+// observe takes a sample. A lost update does no harm.
+func (s *slowness) observe(sample float64, now Time) {
+	average := s.at(now)
+	s.average.Store(math.Float64bits(average + (sample-average)/8))
+	s.sampled.Store(int64(now))
+}
+
+// learn draws the lessons of a round that is about to end. The winner is nil if no replica answered.
+func (s *Scatter) learn(sh *shard, winner *attempt, now Time) {
+	record := &s.records[sh.id]
+	if winner != nil && winner.hedge {
+		record.hedgeWon()
+	}
+	if sh.rounds > 1 {
+		return // Only first rounds are alike enough to compare.
+	}
+	took := now - s.began
+	if winner != nil {
+		s.replied++
+		if s.medianReply == 0 {
+			record.answeredEarly()
+		}
+		if s.medianReply == 0 && 2*s.replied >= s.roundTimes.begun {
+			s.medianReply = max(took, 1)
+		}
+	}
+	if len(sh.attempts) > 0 {
+		first := &sh.attempts[0]
+		sample := s.slownessOf(now - first.start)
+		// A loser would have taken longer still, so it can only raise its node's average.
+		if first == winner || first.running && sample > first.node.slowness.at(now) {
+			first.node.slowness.observe(sample, now)
+		}
+	}
+	record.ended(s.medianReply != 0 && took > max(s.medianReply+minSlow, 3*s.medianReply), now)
+}
+
+// slownessOf compares a time with the search's median reply, once that is known.
+// Differences of about minDelay are noise.
+func (s *Scatter) slownessOf(took time.Duration) float64 {
+	if s.medianReply == 0 || took <= s.medianReply {
+		return 0
+	}
+	return min(math.Log2(float64(took+minDelay)/float64(s.medianReply+minDelay)), maxSlowness)
+}

@@ -1,0 +1,134 @@
+package search
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/read/admit"
+	"github.com/shardlight/shardlight/internal/read/fanout"
+)
+
+// admission drives an admit.Controller with real goroutines and time.
+type admission struct {
+	mu         sync.Mutex
+	controller *admit.Controller[chan bool]
+	timer      *time.Timer
+	timerDue   admit.Time // 0 while the timer is stopped
+}
+
+func newAdmission(memoryBytes int) *admission {
+	a := &admission{controller: admit.New[chan bool](memoryBytes)}
+	a.timer = time.AfterFunc(time.Hour, func() { a.apply(a.controller.Tick) })
+	a.timer.Stop()
+	return a
+}
+
+// apply gives the controller one event, and carries out its decisions.
+func (a *admission) apply(event func(now admit.Time)) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	now := fanout.Now()
+	event(now)
+	for _, d := range a.controller.Decisions() {
+		d.Search.Owner <- d.Start
+	}
+	due := a.controller.NextTick()
+	if due == a.timerDue {
+		return
+	}
+	a.timerDue = due
+	if due == 0 {
+		a.timer.Stop()
+	} else {
+		a.timer.Reset(due - now)
+	}
+}
+
+func (a *admission) stats() admit.Stats {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.controller.Stats()
+}
+
+// permit is an admitted search's hold on the window and on memory. It is the
+// merge.Memory of that search, and is for its goroutine alone.
+type permit struct {
+	*admit.Lease
+	admission *admission
+	search    admit.Search[chan bool]
+	open      int // the shard requests that were last reported
+	// congested is set once the Controller has been told that the search met congestion.
+	congested bool
+	released  bool // the search has left the window
+}
+
+// enter waits for a permit, which the caller must leave.
+func (a *admission) enter(ctx context.Context, request admit.Request) (*permit, error) {
+	t := &permit{admission: a, open: request.Shards}
+	t.search.Request, t.search.Owner = request, make(chan bool, 1)
+	t.Lease = &t.search.Memory
+	a.apply(func(now admit.Time) { a.controller.Arrive(now, &t.search) })
+	if !t.awaitStart(ctx) {
+		t.leave()
+		return nil, ErrBusy
+	}
+	return t, nil
+}
+
+func (t *permit) awaitStart(ctx context.Context) bool {
+	a, s := t.admission, &t.search
+	due := s.Arrival + s.Patience
+	for len(s.Owner) == 0 {
+		timer := time.NewTimer(due - fanout.Now())
+		select {
+		case start := <-s.Owner:
+			timer.Stop()
+			return start
+		case <-ctx.Done():
+			timer.Stop()
+			return false
+		case <-timer.C:
+			a.apply(func(now admit.Time) { due = a.controller.Overdue(now, s) })
+		}
+	}
+	return <-s.Owner
+}
+
+// congest reports, once, that the search has found the nodes to be overloaded, if it has.
+func (t *permit) congest(congested bool) {
+	if congested && !t.congested {
+		t.congested = true
+		t.admission.apply(t.admission.controller.Congested)
+	}
+}
+
+// progress reports how many shard requests await a reply.
+func (t *permit) progress(open int) {
+	if open != t.open && !t.released {
+		t.open = open
+		t.admission.apply(func(now admit.Time) { t.admission.controller.Progress(now, &t.search, open) })
+	}
+}
+
+// mayBlock comes before a write that the client could hold up.
+func (t *permit) mayBlock(large bool) {
+	if !t.released && (large || t.search.Flow.Bulk) {
+		t.released = true
+		t.admission.apply(func(now admit.Time) { t.admission.controller.Blocked(now, &t.search) })
+	}
+}
+
+func (t *permit) finish(complete bool) {
+	if !t.released {
+		t.released = true
+		t.admission.apply(func(now admit.Time) { t.admission.controller.Finish(now, &t.search, complete) })
+	}
+}
+
+func (t *permit) leave() {
+	t.admission.apply(func(now admit.Time) { t.admission.controller.Leave(now, &t.search) })
+}
+
+// Load returns the state of admission.
+func (s *Service) Load() admit.Stats { return s.admission.stats() }

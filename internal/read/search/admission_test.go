@@ -1,0 +1,55 @@
+package search
+
+import (
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/shardlight/shardlight/api"
+)
+
+// A reader who takes nothing holds bounded memory, and none of the window. Others are
+// refused only for want of memory, and the deadline frees it.
+func TestSlowReaderIsBoundedAndCutOff(t *testing.T) {
+	r := newRig(t, rigConfig{shards: 2, config: Config{MemoryBytes: 3 << 20}})
+	r.fill(4000, strings.Repeat("a long line ", 500))
+	a := r.service.admission
+	stuck := r.open("search", "timeout", "6s")
+	defer stuck.Body.Close()
+
+	if lines, s := r.search("newest", 5); len(lines) != 5 || s.Status != api.Complete {
+		t.Errorf("beside a slow reader: %+v", s)
+	}
+	response := r.open("search", "timeout", "200ms")
+	defer response.Body.Close()
+	body, _ := io.ReadAll(response.Body)
+	if lines, s := r.parse(body); response.StatusCode != http.StatusTooManyRequests || response.Header.Get("Retry-After") == "" || s.Status != api.Busy || len(lines) > 0 {
+		t.Errorf("a second flood: %s %+v", response.Status, s)
+	}
+	eventually(t, "the slow reader's memory was freed", func() bool {
+		if a.stats().MemoryBytes > a.stats().MemoryLimit {
+			t.Fatalf("%d bytes are in use", a.stats().MemoryBytes)
+		}
+		return a.stats().MemoryBytes == 0
+	})
+	if _, err := io.Copy(io.Discard, stuck.Body); err == nil {
+		t.Error("a stream with no summary ended cleanly")
+	}
+}
+
+// The client of a request that lay unread past its deadline has stopped waiting.
+func TestARequestThatLayUnreadTooLongAsksNoShard(t *testing.T) {
+	var unread atomic.Int64
+	delays := func(*http.Request) (_, _ time.Duration) { return time.Duration(unread.Load()), 0 }
+	r := newRig(t, rigConfig{shards: 2, config: Config{Delays: delays}})
+	unread.Store(int64(3 * time.Second))
+	response := r.open("search", "timeout", "2s")
+	defer response.Body.Close()
+	body, _ := io.ReadAll(response.Body)
+	if _, s := r.parse(body); s.Status != api.Busy || s.Stats.ShardRequests != 0 || s.Stats.ElapsedMS < 3000 {
+		t.Errorf("%s: %+v", response.Status, s)
+	}
+}

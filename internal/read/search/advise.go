@@ -1,0 +1,200 @@
+package search
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/model/query"
+)
+
+const (
+	// maxAdvisedFields bounds the work for a query that names many fields.
+	maxAdvisedFields = 8
+	// maxExampleRunes bounds a stored value that a hint shows.
+	maxExampleRunes = 40
+)
+
+// advisor gives the hints that depend on the stored lines: of a field that no line in
+// the range has, and of values that a comparison cannot read. It probes only for what
+// neither the answer nor the gateway's sightings settle.
+type advisor struct {
+	prober
+	query *query.Query
+	seen  *sightings
+	empty bool // the answer has no line
+	hints []api.Hint
+}
+
+// advise adds hints to the summary of a complete search or count.
+func (c *Call) advise(summary *api.Summary) {
+	if !c.wantsAdvice || summary.Status != api.Complete {
+		return
+	}
+	a := advisor{prober: prober{call: c}, query: c.parsed, seen: &c.service.sightings, empty: c.matched == 0}
+	defer a.close()
+	fields := a.query.Fields()
+	for _, field := range fields[:min(len(fields), maxAdvisedFields)] {
+		if len(field.Name) <= maxNameLength {
+			a.judge(field)
+		}
+	}
+	if a.empty {
+		a.hints = append(a.hints, a.query.HintsIfEmpty()...)
+	}
+	for _, hint := range a.hints {
+		isKnown := func(other api.Hint) bool { return hint.Query != "" && other.Query == hint.Query }
+		if !slices.ContainsFunc(summary.Hints, isKnown) {
+			summary.Hints = append(summary.Hints, hint)
+		}
+	}
+	if a.until != 0 {
+		summary.Stats.ElapsedMS = c.elapsedMS()
+	}
+}
+
+func (a *advisor) judge(field query.Field) {
+	use := a.query.Use(field.Name)
+	inDoubt := a.empty || use.Negated || !use.Required && !field.MayBeText
+	if use.Comparison != nil {
+		if inDoubt && a.lacks(subject{field: field.Name, kind: use.Comparison.Kind}, use.Comparison.Readable(), field) {
+			a.explainAbsence(field, use.Comparison)
+		} else if !field.MayBeText || a.isListed(field.Name) {
+			a.checkValues(use.Comparison)
+		}
+	} else if inDoubt && a.lacks(subject{field: field.Name}, query.Quote(field.Name)+":*", field) {
+		a.explainName(field)
+	}
+}
+
+// lacks reports whether it is certain that no line in the range matches the probe.
+func (a *advisor) lacks(about subject, probe string, field query.Field) bool {
+	if _, ok := a.seen.recall(about, a.call.From, a.call.To); ok {
+		return false
+	}
+	// Pasted text is full of names that are no field. They are not worth a probe each.
+	if field.MayBeText {
+		isListed := a.isListed(field.Name)
+		if isListed && about.kind == query.Untyped || !isListed && a.suggest(field, a.recentNames()).advice == "" {
+			return false
+		}
+	}
+	found, absent := a.newest(probe)
+	if found != nil {
+		a.seen.note(about, sighting{first: found.Time.UnixNano(), last: found.Time.UnixNano()})
+	}
+	return absent
+}
+
+func (a *advisor) isListed(name string) bool {
+	_, found := slices.BinarySearch(a.recentNames(), name)
+	return found
+}
+
+func (a *advisor) recentNames() []string {
+	names, renew := a.seen.recallNames()
+	if renew {
+		return a.freshNames()
+	}
+	return names
+}
+
+func (a *advisor) freshNames() []string {
+	names := a.names()
+	if len(names) > 0 {
+		a.seen.noteNames(names)
+	}
+	return names
+}
+
+// explainAbsence tells why a comparison could read no line's value.
+func (a *advisor) explainAbsence(field query.Field, comparison *query.Node) {
+	found, absent := a.newest(query.Quote(field.Name) + ":*")
+	if absent {
+		a.explainName(field)
+	} else if found != nil {
+		a.explainValue(comparison, exampleIn(found, field.Name))
+	}
+}
+
+// explainName tells of a field that no line in the range has.
+func (a *advisor) explainName(field query.Field) {
+	names := a.freshNames()
+	if len(names) == 0 {
+		if _, isEmpty := a.newest("*"); isEmpty {
+			return // the name is not to blame for an empty range
+		}
+	}
+	fact := "No line in this range has the field " + query.Quote(field.Name) + "."
+	guess := a.suggest(field, names)
+	if guess.advice != "" {
+		a.hints = append(a.hints, api.Hint{Message: fact + " " + guess.advice, Query: guess.query})
+	}
+	if field.MayBeText {
+		return
+	}
+	// The text is offered if a line has it. It may have been pasted with more around it.
+	texts := []string{a.query.Verbatim()}
+	if a.query.Use(field.Name).Required {
+		texts = append(texts, a.query.AsText(field.Name))
+	}
+	for _, text := range slices.Compact(texts) {
+		if found, _ := a.newest(text); found != nil {
+			a.hints = append(a.hints, api.Hint{Message: fact + " Lines have it as text, which goes in quotes.", Query: text})
+			return
+		}
+	}
+	if guess.advice == "" {
+		a.hints = append(a.hints, api.Hint{Message: fact})
+	}
+}
+
+// checkValues looks for values with digits that a comparison cannot read, such as lists
+// and amounts with units. Words and placeholders such as "-" are plainly no amounts.
+func (a *advisor) checkValues(comparison *query.Node) {
+	about, from, to := subject{comparison.Field, comparison.Kind, true}, a.call.From, a.call.To
+	known, ok := a.seen.recall(about, from, to)
+	if known.example != "" && len(a.call.service.cluster.Map().Deletions) > 0 {
+		ok = false // The example's line may have been deleted since.
+	}
+	if !ok && a.start() {
+		// The range is noted first, so that others do not probe it too, even if this probe runs out of time.
+		known = sighting{first: from, last: to - 1}
+		a.seen.note(about, known)
+		found, _ := a.newest(query.Quote(comparison.Field) + `:/\d/ -` + comparison.Readable())
+		if found != nil && !comparison.Reads(found.Fields[comparison.Field]) {
+			known = sighting{first: found.Time.UnixNano(), last: found.Time.UnixNano(), example: exampleIn(found, comparison.Field)}
+			a.seen.note(about, known)
+		}
+		ok = true
+	}
+	if ok && known.example != "" {
+		a.explainValue(comparison, known.example)
+	}
+}
+
+// exampleIn returns the start of a field's value, or "" if the field lies inside an array.
+func exampleIn(l *api.Line, name string) string {
+	example := fmt.Sprintf("%.*s", maxExampleRunes, l.Fields[name])
+	if len(example) < len(l.Fields[name]) {
+		return example + "…"
+	}
+	return example
+}
+
+var comparedWith = [...]string{query.Number: "a number", query.Duration: "a duration", query.Address: "that address"}
+
+func (a *advisor) explainValue(comparison *query.Node, example string) {
+	such := ""
+	if example != "" {
+		such = ", such as " + query.Quote(example) + ","
+	}
+	hint := api.Hint{Message: fmt.Sprintf("The field %s has values%s that cannot be compared with %s. A comparison never matches those.",
+		query.Quote(comparison.Field), such, comparedWith[comparison.Kind])}
+	if comparison.Kind == query.Number && query.KindOf(example) == query.Duration {
+		unit := example[strings.LastIndexAny(example, "0123456789.")+1:]
+		hint.Query = a.query.WithUnit(comparison.Field, unit)
+	}
+	a.hints = append(a.hints, hint)
+}

@@ -1,0 +1,48 @@
+package search
+
+import (
+	"bytes"
+	"maps"
+	"time"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/auth/audit"
+)
+
+// lineStart begins each log line of a reply, and no other record.
+var lineStart = []byte("\n" + `{"id":`)
+
+// auditQuestion notes what the call asked. It runs as the call closes, however the call ended.
+func (c *Call) auditQuestion() {
+	entry := audit.EntryOf(c.r.Context())
+	others := maps.Clone(c.Form)
+	for _, name := range []string{"q", "from", "to", "cursor"} {
+		delete(others, name)
+	}
+	entry.Query, entry.Request = c.Form.Get("q"), others.Encode()
+	if c.From != 0 || c.To != 0 {
+		entry.From, entry.To = time.Unix(0, c.From).UTC(), time.Unix(0, c.To).UTC()
+	}
+}
+
+// auditSent counts the log lines in a part of the reply, for an answer that never reaches its summary.
+func (c *Call) auditSent(part []byte) {
+	entry := audit.EntryOf(c.r.Context())
+	entry.Lines += int64(bytes.Count(part, lineStart))
+	if bytes.HasPrefix(part, lineStart[1:]) {
+		entry.Lines++
+	}
+}
+
+// auditAnswer notes the verdict of a call that reached its summary.
+func (c *Call) auditAnswer(summary *api.Summary) {
+	entry := audit.EntryOf(c.r.Context())
+	entry.Verdict, entry.Lines = string(summary.Status), summary.Lines
+}
+
+// auditAbandoned notes that the reply broke off, unless the call had reached its summary.
+func (c *Call) auditAbandoned() {
+	if entry := audit.EntryOf(c.r.Context()); entry.Verdict == "" {
+		entry.Verdict = "abandoned"
+	}
+}

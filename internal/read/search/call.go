@@ -1,0 +1,314 @@
+package search
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/base/fair"
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/read/admit"
+	"github.com/shardlight/shardlight/internal/read/fanout"
+	"github.com/shardlight/shardlight/internal/read/scatter"
+)
+
+const (
+	// DefaultTimeout and MaxTimeout bound the timeout parameter.
+	DefaultTimeout = 2 * time.Second
+	MaxTimeout     = time.Hour
+
+	maxFormBytes = 1 << 20
+	// writeGrace is how long after the deadline a slow reader is cut off.
+	writeGrace = 500 * time.Millisecond
+)
+
+var (
+	// ErrBusy makes an endpoint answer 429.
+	ErrBusy  = errors.New("busy")
+	errNoMap = errors.New("the gateway has no shard map yet: the cluster is starting, or has not been created")
+)
+
+// Call is one HTTP request to an endpoint that reads the shards.
+type Call struct {
+	// Form holds the request's parameters.
+	Form url.Values
+	// Budget counts from the request's arrival. Admit reads it.
+	Budget scatter.Budget
+	// Shards is the number of shards.
+	Shards int
+	// From and To are the times searched, for the summary. Range sets them.
+	From, To int64
+	// Hints lead those in the summary. Query sets them.
+	Hints []api.Hint
+	// Fanout is set by Admit.
+	Fanout *fanout.Fanout
+
+	service *Service
+	name    string
+	w       http.ResponseWriter
+	r       *http.Request
+	trace   bool
+	permit  *permit
+	out     output
+	// work is how much has been done since overdue last looked at the clock.
+	work   int
+	gaveUp bool
+
+	parsed *query.Query
+	// wantsAdvice asks for the hints that depend on stored lines. matched then counts the answer's lines.
+	wantsAdvice bool
+	matched     int64
+}
+
+// Endpoint makes a handler of serve, which parses the parameters, calls Admit,
+// and ends with Finish or FinishList. If it returns an error with nothing
+// sent yet, the client gets that as a 400, or a 429 for ErrBusy.
+func (s *Service) Endpoint(name string, serve func(*Call) error) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		c := &Call{Budget: s.newBudget(r), service: s, name: name, w: w, r: r}
+		defer c.close()
+		err := c.open()
+		if err == nil {
+			err = serve(c)
+		}
+		if err != nil {
+			c.fail(err)
+		}
+	})
+}
+
+func (c *Call) open() (err error) {
+	if c.r.ContentLength > maxFormBytes { // A client that awaits "100 Continue" is then spared sending it.
+		return &http.MaxBytesError{Limit: maxFormBytes}
+	}
+	c.r.Body = http.MaxBytesReader(c.w, c.r.Body, maxFormBytes)
+	if err := c.r.ParseForm(); err != nil {
+		return err
+	}
+	if c.r.Method == http.MethodPost {
+		if err := c.r.ParseMultipartForm(maxFormBytes); err != nil && !errors.Is(err, http.ErrNotMultipart) {
+			return err
+		}
+		if n, _ := c.r.Body.Read(make([]byte, 1)); n > 0 && c.r.MultipartForm == nil {
+			return errors.New("a POST takes its parameters as a form, with Content-Type: application/x-www-form-urlencoded")
+		}
+	}
+	c.Form = c.r.Form
+	c.Budget.Timeout, err = c.Duration("timeout", DefaultTimeout, MaxTimeout)
+	if err != nil {
+		return err
+	}
+	if trace := c.Form.Get("trace"); trace != "" {
+		c.trace, err = strconv.ParseBool(trace)
+		if err != nil {
+			return errors.New("trace must be true or false")
+		}
+	}
+	m := c.service.cluster.Map()
+	if m == nil || len(m.Shards) == 0 {
+		return errNoMap
+	}
+	c.Shards = m.Searched()
+	return nil
+}
+
+// Admit waits for admission with leastBytes of memory, and starts the Fanout.
+// A call is bulk if it may run long or move many lines.
+func (c *Call) Admit(leastBytes int, bulk bool) (err error) {
+	ctx := c.r.Context()
+	c.permit, err = c.service.admission.enter(ctx, admit.Request{
+		Flow: fair.Flow{Caller: c.service.config.Caller(ctx), Bulk: bulk}, Shards: c.Shards,
+		LeastBytes: leastBytes, IdleBytes: outputBytes,
+		Arrival: c.Budget.Arrival, Patience: c.Budget.Admit() - c.Budget.Arrival,
+	})
+	if err != nil {
+		return err
+	}
+	if err := c.awaitProcessor(ctx); err != nil {
+		return err
+	}
+	if !bulk {
+		c.service.yielding.sawNarrow(fanout.Now())
+	}
+	c.Fanout = c.service.cluster.Start(ctx, c.Shards, c.Budget, c.trace)
+	return nil
+}
+
+// awaitProcessor keeps a gateway that is short of processors from starting more than
+// it can run, which would make every search late, and every request wait to be read.
+// It is the last step before the first packet, so a search that nobody waits for ends here.
+func (c *Call) awaitProcessor(ctx context.Context) error {
+	const callCost, shardCost = 200 * time.Microsecond, 5 * time.Microsecond
+	search := &c.permit.search
+	waiting, cancel := context.WithTimeout(ctx, search.Started()+c.Budget.Timeout/4-fanout.Now())
+	defer cancel()
+	err := c.service.config.Pacer.Wait(waiting, search.Flow, time.Now(), callCost+time.Duration(c.Shards)*shardCost)
+	if err != nil || ctx.Err() != nil || fanout.Now() >= c.Budget.Stop() {
+		return ErrBusy
+	}
+	return nil
+}
+
+// Renew replaces the Fanout with one that has its own budget, for a call that
+// asks the shards again and again. It also brings Shards up to date.
+func (c *Call) Renew(budget scatter.Budget) {
+	c.Fanout.Close()
+	c.Shards = c.service.cluster.Map().Searched()
+	c.Fanout = c.service.cluster.Start(c.r.Context(), c.Shards, budget, false)
+}
+
+// AwaitRounds runs the fan-out until each open round has ended, one way or another.
+func (c *Call) AwaitRounds() error {
+	for c.Fanout.Open() > 0 {
+		if err := c.Wait(c.Budget.Deadline()); err != nil && !errors.Is(err, fanout.ErrDeadline) {
+			return err
+		}
+	}
+	return nil
+}
+
+// Wait is Fanout.Wait, and meanwhile sends lines that have waited too long.
+func (c *Call) Wait(until scatter.Time) error {
+	now := fanout.Now()
+	if len(c.out.buf) > 0 {
+		if due := c.out.since + lingerTime; now < due {
+			until = min(until, due)
+		} else if err := c.Flush(); err != nil {
+			return err
+		}
+	}
+	c.permit.congest(c.Fanout.Congested())
+	c.permit.progress(c.Fanout.Open())
+	return c.Fanout.Wait(until)
+}
+
+func (c *Call) close() {
+	c.auditQuestion()
+	if c.Fanout != nil {
+		c.Fanout.Close()
+	}
+	if c.permit != nil {
+		c.permit.leave()
+	}
+	c.out.release()
+}
+
+func (c *Call) fail(err error) {
+	// A form that came too slowly ends the context too, with the client still there.
+	if c.out.started || c.Form != nil && c.r.Context().Err() != nil {
+		c.service.metrics.count(c.name, "abandoned")
+		c.auditAbandoned()
+		return
+	}
+	c.out.buf = c.out.buf[:0]
+	status, body := http.StatusBadRequest, any(api.Error{Error: err.Error()})
+	switch mistake, inQuery := errors.AsType[*query.Error](err); {
+	case inQuery:
+		body = api.Error{Error: err.Error(), Position: &mistake.Offset}
+	case errors.Is(err, errNoMap):
+		status = http.StatusServiceUnavailable
+	case errors.Is(err, ErrBusy):
+		status, body = http.StatusTooManyRequests, c.busy()
+	}
+	if status != http.StatusBadRequest {
+		c.w.Header().Set("Retry-After", "1")
+	}
+	c.service.metrics.count(c.name, refusals[status])
+	if c.name == scrapeName && status == http.StatusTooManyRequests {
+		status = http.StatusServiceUnavailable // as for any other answer that is not complete
+	}
+	c.w.Header().Set("Content-Type", "application/json")
+	c.w.WriteHeader(status)
+	_ = json.NewEncoder(c.w).Encode(body) // the client may be gone
+}
+
+var refusals = map[int]string{
+	http.StatusBadRequest: "invalid", http.StatusServiceUnavailable: "unavailable", http.StatusTooManyRequests: string(api.Busy),
+}
+
+func (c *Call) busy() any {
+	s := api.Summary{Status: api.Busy, Answered: []int{}, Missing: make([]api.Missing, c.Shards)}
+	for i := range s.Missing {
+		s.Missing[i] = api.Missing{Shard: i, Reason: "the gateway is busy"}
+	}
+	c.date(&s)
+	s.Stats.ElapsedMS = c.elapsedMS()
+	if c.name == "count" {
+		return api.Count{Buckets: []api.Bucket{}, Summary: s}
+	}
+	if c.name == "stats" {
+		return api.Statistics{Rows: []api.Row{}, Summary: s}
+	}
+	return api.Trailer{Summary: &s}
+}
+
+func (c *Call) elapsedMS() float64 {
+	return float64((fanout.Now() - c.Budget.Arrival).Microseconds()) / 1000
+}
+
+func (c *Call) date(s *api.Summary) {
+	if c.From != 0 || c.To != 0 {
+		s.From, s.To = time.Unix(0, c.From).UTC(), time.Unix(0, c.To).UTC()
+	}
+}
+
+// Finish ends a stream of lines with its summary.
+func (c *Call) Finish(summary *api.Summary) error {
+	return c.finish(api.Trailer{Summary: summary}, 0, summary)
+}
+
+// finish sends the last record, but for its first bytes, which are already sent.
+func (c *Call) finish(record any, sent int, summary *api.Summary) error {
+	c.release(summary)
+	c.complete(summary)
+	return c.send(record, sent, summary)
+}
+
+// complete adds the range and the hints to a summary.
+func (c *Call) complete(summary *api.Summary) {
+	c.date(summary)
+	summary.Hints = append(c.Hints, summary.Hints...)
+	c.hintAtRetention(summary)
+	c.advise(summary)
+}
+
+// release notes that the shards' work for the call has ended.
+func (c *Call) release(summary *api.Summary) {
+	c.permit.congest(c.Fanout.Congested())
+	c.Fanout.Use(nil)
+	c.permit.finish(summary.Status == api.Complete)
+}
+
+func (c *Call) send(record any, sent int, summary *api.Summary) error {
+	text, err := c.out.encode(record)
+	if err != nil {
+		return err
+	}
+	c.out.last = true
+	if _, err := c.Write(text[sent:]); err != nil {
+		return err
+	}
+	defer c.record(summary) // afterwards, since the log may block
+	return c.Flush()
+}
+
+// record feeds the audit, the metrics and the log of slow searches.
+func (c *Call) record(s *api.Summary) {
+	c.auditAnswer(s)
+	took, service := fanout.Now()-c.Budget.Arrival, c.service
+	service.metrics.observe(c.name, s, took)
+	if slow := took >= service.config.SlowAfter && c.name != "tail"; !slow && s.Status == api.Complete || !service.slowLog.Allow() {
+		return
+	}
+	const shown, queryBytes = 5, 200
+	q := c.Form.Get("q")
+	service.config.Log.Warn("slow or partial "+c.name,
+		"caller", service.config.Caller(c.r.Context()), "q", q[:min(len(q), queryBytes)], "from", s.From, "to", s.To,
+		"status", s.Status, "took", took, "lines", s.Lines, "shard_requests", s.Stats.ShardRequests, "hedges", s.Stats.Hedges,
+		"slow", s.Stats.Slow[:min(len(s.Stats.Slow), shown)], "shards_missing", len(s.Missing), "missing", s.Missing[:min(len(s.Missing), shown)])
+}

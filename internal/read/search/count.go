@@ -1,0 +1,121 @@
+package search
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+)
+
+const (
+	// MaxValues is the most values of by that a count returns.
+	MaxValues = 10_000
+
+	// firstCountBytes is shared by the shards' first replies to a count by value.
+	firstCountBytes = 4 << 20
+	// secondCountBytes bounds the second replies of those that had more.
+	secondCountBytes = 48 << 20
+	// maxLeaderBytes keeps the leading values' cells within what a node will hold.
+	maxLeaderBytes = 512 << 10
+	// A list of at most shortList values, out of over manyValues, is of a field like
+	// an ID. The second pass then counts only candidatesEach leaders for each place,
+	// since summing every value would take ten times as long.
+	shortList, manyValues, candidatesEach = 1000, 50_000, 10
+	// A tally takes up to 20 times the memory of its tables, for a moment. So a
+	// gateway makes only maxLargeTallies of over largeTally values and steps at once.
+	largeTally, maxLargeTallies = 16 << 10, 2
+	// histogramBytes is reserved for a shard's reply to any other count.
+	histogramBytes = 512
+)
+
+var errTooManySteps = fmt.Errorf("more than %d steps have a match: use a longer step or a shorter range", msg.MaxCountSteps)
+
+var errTooLarge = errors.New("the statistics take too much memory: use a longer step, a shorter range, or fewer percentiles and distinct counts")
+
+// refusalIn returns the error of a reply that has no counts because they would pass a limit.
+func refusalIn(reply *msg.Counts) error {
+	switch {
+	case reply.TooManySteps:
+		return errTooManySteps
+	case reply.TooLarge:
+		return errTooLarge
+	}
+	return nil
+}
+
+// count serves /api/v1/count.
+func count(c *Call) error {
+	q, err := c.Query()
+	if err != nil {
+		return err
+	}
+	step, err := c.Duration("step", 0, math.MaxInt64)
+	if err != nil {
+		return err
+	}
+	if err := c.Range(); err != nil {
+		return err
+	}
+	request := msg.Count{Query: q, From: c.From, To: c.To, Step: int64(step), By: c.Form.Get("by")}
+	if request.By == "time" {
+		return errors.New("time is not a field: to count by time, give a step")
+	}
+	result, err := c.Count(request, MaxValues)
+	if err != nil {
+		return err
+	}
+	c.wantsAdvice, c.matched = true, result.Total
+	reply := result.Head()
+	return FinishList(c, reply, &reply.Summary, result.Buckets(), result.Missing)
+}
+
+// Count admits the call and runs a count. It returns at most maxValues values, for FinishList.
+func (c *Call) Count(request msg.Count, maxValues int) (*Counted, error) {
+	if err := c.admitCount(request); err != nil {
+		return nil, err
+	}
+	await := c.NewGroup().Count(request, FullLimits(maxValues))
+	return await()
+}
+
+func (c *Call) admitCount(request msg.Count) error {
+	if request.By == "" && !request.Stats {
+		return c.Admit(c.Shards*histogramBytes, false)
+	}
+	return c.Admit(firstCountBytes, false)
+}
+
+// CountLimits bounds what a count by value may move.
+type CountLimits struct {
+	// Values is the most to list.
+	Values int
+	// FirstBytes is shared by the shards' first replies, and SecondBytes by those that then give all their values.
+	FirstBytes, SecondBytes int
+	// Candidates is how many leading values are counted again if SecondBytes is too little.
+	Candidates int
+	// Groups, if set, is about the most pairs of a value and a step for which the shards may give all their values.
+	Groups int
+	// Leaders, if set, chooses what a second pass counts, and the shards are never asked for all their values.
+	Leaders func() ([]string, error)
+}
+
+// FullLimits are for a count that was asked for by itself.
+func FullLimits(values int) CountLimits {
+	return CountLimits{Values: values, FirstBytes: firstCountBytes, SecondBytes: secondCountBytes, Candidates: min(candidatesEach*values, MaxValues)}
+}
+
+// BriefLimits are for a list that comes with every search, and must cost about as much as its lines.
+func BriefLimits(values int) CountLimits {
+	return CountLimits{Values: values, FirstBytes: 1 << 20, SecondBytes: 2 << 20, Candidates: 2 * values}
+}
+
+// firstBytes is a shard's first credit. A short list needs far less than one of a few shards could have.
+func (l CountLimits) firstBytes(shards int) int {
+	const bytesPerValue, enough = 512, 256 << 10
+	credit := max(l.FirstBytes/shards, histogramBytes)
+	if l.Values > 0 {
+		credit = min(credit, max(l.Values*bytesPerValue, enough))
+	}
+	return credit
+}

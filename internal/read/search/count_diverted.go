@@ -1,0 +1,181 @@
+package search
+
+import (
+	"slices"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/read/fanout"
+	"github.com/shardlight/shardlight/internal/read/scatter"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+)
+
+// A diverted batch may lie on its home shard too, which cannot know that. A count has each once, in these steps:
+//
+//  1. A stand-in counts each diverted batch apart. The gateway at once asks the home again,
+//     which says from the snapshot of its new count whether it holds the batch.
+//  2. The gateway remembers the batch. Later counts ask the home about it in their first round.
+//  3. While no second copy has been seen, they also have the stand-in fold the batch in with its ordinary ones.
+//     If a copy then turns up, that is a conflict, and the stand-in is asked again without folding.
+
+// shortDiversions is the most batches that are listed in every request. Longer lists are sent only to a node that lacks them.
+const shortDiversions = 16
+
+// divertedBatch is what one count knows of a batch that a stand-in counted apart.
+type divertedBatch struct {
+	home line.ShardID
+	// index is the batch's place in its home's holds, or alreadyAsked.
+	index int
+	// reported is when a stand-in first gave its count.
+	reported scatter.Time
+	// counted is for the tally in progress.
+	counted bool
+}
+
+// alreadyAsked marks a batch that the gateway knew of, and that every reply of its home so accounts for.
+const alreadyAsked = -1
+
+// conflict is a copy, on the rival, of a batch that a stand-in was told to fold.
+type conflict struct {
+	standIn, rival line.ShardID
+	found          scatter.Time
+}
+
+// diversionsFor returns what a shard's request says of the known batches.
+func (n *counter) diversionsFor(shard line.ShardID) msg.Diversions {
+	lists := n.known.of(shard)
+	if lists.Listed() <= shortDiversions || n.shards[shard].asked.withLists {
+		return *lists
+	}
+	return lists.Named()
+}
+
+// listOnce leaves the lists of diverted batches in only the first of a request's counts.
+func listOnce(parts []msg.Request) {
+	var sent [16]byte
+	for _, part := range parts {
+		count, isCount := part.(*msg.Count)
+		switch {
+		case !isCount || count.Known.Listed() == 0:
+		case count.Known.Digest == sent:
+			count.Known = count.Known.Named()
+		default:
+			sent = count.Known.Digest
+		}
+	}
+}
+
+// noteDiverted takes a stand-in's batches, and at once asks each home that has yet to be asked about one.
+func (n *counter) noteDiverted(standIn line.ShardID, batches []msg.DivertedCounts) {
+	if len(batches) == 0 {
+		return
+	}
+	now := fanout.Now()
+	n.call.service.diversions.noteStoodIn(standIn, batches, now)
+	for i := range batches {
+		d := &batches[i]
+		n.noteCopy(d.Ref.ID, standIn)
+		if n.diverted[d.Ref.ID] != nil {
+			continue
+		}
+		b := &divertedBatch{home: d.Home, index: alreadyAsked, reported: now}
+		n.diverted[d.Ref.ID] = b
+		if _, known := n.known.batches[d.Ref.ID]; !known && int(d.Home) < len(n.shards) {
+			home := &n.shards[d.Home]
+			b.index = len(home.holds)
+			home.holds = append(home.holds, d.Ref)
+		}
+	}
+	for i := range batches {
+		if int(batches[i].Home) < len(n.shards) {
+			n.askIfOwed(batches[i].Home)
+		}
+	}
+}
+
+// noteHeld takes a home's word on the batches that it holds.
+func (n *counter) noteHeld(home line.ShardID, reply *msg.Counts) {
+	away := n.known.of(home).Away
+	n.call.service.diversions.noteHeld(n.shards[home].holds, reply.Held)
+	n.call.service.diversions.noteHeld(away, reply.HeldAway)
+	for _, i := range reply.HeldAway {
+		n.noteCopy(away[i].ID, home)
+	}
+}
+
+// noteCopy takes note that a shard holds a batch, and asks again another that was told to fold it.
+func (n *counter) noteCopy(id line.BatchID, holder line.ShardID) {
+	b, known := n.known.batches[id]
+	if !known || b.copied || b.standIn == holder || int(b.standIn) >= len(n.shards) {
+		return
+	}
+	n.conflicts = append(n.conflicts, conflict{b.standIn, holder, fanout.Now()})
+	n.shards[b.standIn].mustUnfold = true
+	n.askIfOwed(b.standIn)
+}
+
+// unchecked reports whether a batch's home has given a count that may or may not include it.
+func (n *counter) unchecked(b *divertedBatch) bool {
+	return b.index != alreadyAsked && n.shards[b.home].reply != nil && b.index >= n.shards[b.home].answered.holds
+}
+
+// settleDiverted decides who is missing where a shard was asked again in vain. If it had half
+// of the time to answer, its count is dropped. Otherwise the shard that gave cause was late.
+func (n *counter) settleDiverted() {
+	halfway := n.call.Budget.Arrival + n.call.Budget.Timeout/2
+	for _, c := range n.conflicts {
+		if standIn := &n.shards[c.standIn]; standIn.answered.fold && c.found < halfway {
+			standIn.reply = nil
+		}
+	}
+	for _, c := range n.conflicts {
+		if standIn := &n.shards[c.standIn]; standIn.answered.fold && standIn.reply != nil {
+			n.shards[c.rival].reply, n.shards[c.rival].diverted = nil, nil
+		}
+	}
+	for _, b := range n.diverted {
+		if b.reported < halfway && n.unchecked(b) {
+			n.shards[b.home].reply = nil
+		}
+	}
+	for i := range n.shards {
+		s := &n.shards[i]
+		s.late = slices.ContainsFunc(s.diverted, func(d msg.DivertedCounts) bool { return n.unchecked(n.diverted[d.Ref.ID]) })
+	}
+}
+
+// eachDiverted visits each batch that was counted apart, and that no home has counted, once.
+func (n *counter) eachDiverted(visit func(*msg.DivertedCounts) error) error {
+	if len(n.diverted) == 0 {
+		return nil
+	}
+	for _, b := range n.diverted {
+		b.counted = n.settled && n.unchecked(b)
+	}
+	for i := range n.shards {
+		if s := &n.shards[i]; s.reply != nil {
+			n.markCounted(s.holds, s.reply.Held)
+			n.markCounted(n.known.of(line.ShardID(i)).Away, s.reply.HeldAway)
+		}
+	}
+	for i := range n.shards {
+		for _, d := range n.shards[i].diverted {
+			b := n.diverted[d.Ref.ID]
+			if b.counted {
+				continue
+			}
+			b.counted = true
+			if err := visit(&d); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (n *counter) markCounted(refs []line.BatchRef, indexes []int) {
+	for _, i := range indexes {
+		if b := n.diverted[refs[i].ID]; b != nil {
+			b.counted = true
+		}
+	}
+}

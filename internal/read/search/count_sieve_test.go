@@ -1,0 +1,65 @@
+package search
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+)
+
+// Among far more IDs than a shard keeps, the commonest are found with all their lines: in columns, among rare fields and in diverted batches.
+func TestTheCommonestOfVeryManyValues(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, rigConfig{shards: 2})
+	want, total := map[string]int{}, 0
+	save := func(values []string, home int, shards ...int) {
+		records := make([]line.Record, len(values))
+		for i, value := range values {
+			records[i] = line.Record{Time: at(i % 3000)}
+			if value != "" {
+				records[i].Fields = fieldsOf("id", value)
+			}
+			want[value]++
+			total++
+		}
+		r.save(records, home, shards...)
+	}
+	for batch := range 45 {
+		values := make([]string, 4000)
+		for i := range values {
+			values[i] = fmt.Sprintf("%012x", (4000*batch+i)*7919)
+			if i%100 == 0 {
+				values[i] = fmt.Sprint("busy-", i/100%(1+batch%7))
+			}
+		}
+		save(values, 0, 0)
+	}
+	save(append(make([]string, 3000), "busy-0", "lone"), 0, 0)
+	save([]string{"busy-1", "busy-6", "other"}, 1, 1)
+	save([]string{"busy-2"}, 0, 0, 1)
+
+	top := r.stats("q", "id:* | stats count() by id | top 7")
+	if len(top.Rows) != 7 || top.Truncated {
+		t.Fatalf("%+v", top)
+	}
+	for _, row := range top.Rows {
+		if id := row.By["id"]; id[:4] != "busy" || int(*row.Values["count()"]) != want[id] {
+			t.Errorf("%s has %v lines, want %d", id, *row.Values["count()"], want[id])
+		}
+	}
+	counted, got := r.count("by", "id", "step", "1s"), map[string]int{}
+	for _, b := range counted.Buckets {
+		if b.Value == nil {
+			b.Value = new("")
+		}
+		got[*b.Value] += int(b.Count)
+	}
+	for id, lines := range want {
+		if got[id] != lines && (got[id] > 0 || lines > int(counted.UnlistedAtMost)) {
+			t.Fatalf("%q has %d lines, want %d, with at most %d unlisted", id, got[id], lines, counted.UnlistedAtMost)
+		}
+	}
+	if int(counted.Total) != total || !counted.Truncated || got["busy-6"] == 0 {
+		t.Errorf("a total of %d, want %d; truncated is %v", counted.Total, total, counted.Truncated)
+	}
+}

@@ -1,0 +1,108 @@
+package search
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/base/rank"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/read/serve"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+)
+
+// Counted is the result of a count.
+type Counted struct {
+	// Total counts every line, and Absent those with no value.
+	Total, Absent int64
+	// UnlistedAtMost is the most lines that a value left out can have, or 0 if none is.
+	UnlistedAtMost int64
+	// Missing says why a shard did not answer, or is "" if it did.
+	Missing func(line.ShardID) string
+
+	step    int64
+	values  []*string // in order, with nil last for the lines with no value
+	buckets []bucket
+}
+
+type bucket struct {
+	msg.Cell
+	value int // an index in values
+}
+
+const bucketBytes = 24
+
+// list takes the buckets of the largest values. unlisted bounds the values that the tally lacks.
+func (r *Counted) list(t *tally, maxValues int, unlisted uint64) error {
+	largest, err := t.largest(maxValues + 1)
+	if err != nil {
+		return err
+	}
+	size := t.absent.buckets()
+	for i, s := range largest {
+		if i == maxValues || i > 0 && size+len(s.steps) > msg.MaxCountSteps {
+			largest, unlisted = largest[:i], max(unlisted, s.total)
+			break
+		}
+		size += s.buckets()
+	}
+	slices.SortFunc(largest, func(a, b *series) int { return strings.Compare(a.value, b.value) })
+	r.buckets = make([]bucket, 0, size)
+	add := func(s *series, value *string) {
+		if s.zero > 0 {
+			r.buckets = append(r.buckets, bucket{msg.Cell{Count: s.zero}, len(r.values)})
+		}
+		for step, count := range s.steps {
+			r.buckets = append(r.buckets, bucket{msg.Cell{Step: step, Count: count}, len(r.values)})
+		}
+		r.values = append(r.values, value)
+	}
+	for _, s := range largest {
+		add(s, new(s.value)) // a copy, so that the series can be freed
+	}
+	add(&t.absent, nil)
+	r.Total, r.Absent, r.UnlistedAtMost = int64(t.total), int64(t.absent.total), int64(unlisted)
+	return nil
+}
+
+// Head returns the reply to a count, but for its buckets and summary.
+func (r *Counted) Head() *api.Count {
+	return &api.Count{Total: r.Total, Buckets: []api.Bucket{}, Truncated: r.UnlistedAtMost > 0, UnlistedAtMost: r.UnlistedAtMost}
+}
+
+// Buckets yields them in order of time, then of falling count, then of value.
+// It sorts as it goes, so a deadline can cut that short too.
+func (r *Counted) Buckets() iter.Seq[api.Bucket] {
+	return func(yield func(api.Bucket) bool) {
+		for _, b := range rank.Sorted(r.buckets, compareBuckets) {
+			next := api.Bucket{Value: r.values[b.value], Count: int64(b.Count)}
+			if next.Value != nil {
+				next.Quoted = serve.Quoted(*next.Value)
+			}
+			if r.step > 0 {
+				next.Time = stepStart(b.Step, r.step)
+			}
+			if !yield(next) {
+				return
+			}
+		}
+	}
+}
+
+func compareBuckets(a, b *bucket) int {
+	if a.Step != b.Step {
+		return cmp.Compare(a.Step, b.Step)
+	}
+	return cmp.Or(cmp.Compare(b.Count, a.Count), cmp.Compare(a.value, b.value))
+}
+
+// stepStart returns when a step begins, which may be earlier than nanoseconds in an int64 can say.
+func stepStart(step, length int64) time.Time {
+	if step < 0 {
+		return time.Unix(0, (step+1)*length).Add(-time.Duration(length)).UTC()
+	}
+	return time.Unix(0, step*length).UTC()
+}

@@ -1,0 +1,355 @@
+package search
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/read/fanout"
+	"github.com/shardlight/shardlight/internal/read/scatter"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+)
+
+// counter gathers one count. Every number that it returns is exact.
+//
+// It asks a shard again for two reasons, and replaces that shard's reply. A
+// diverted batch may lie on two shards: see count_diverted.go. A shard whose
+// values outgrew its credit takes part in a second pass: it gives them all if
+// there is room, and otherwise its counts of the values that lead so far.
+// Neither waits for a slow shard.
+type counter struct {
+	call    *Call
+	group   *Group
+	part    int
+	request msg.Count
+	limits  CountLimits
+	shards  []countShard
+	// heard counts the shards that have replied.
+	heard int
+	held  int // bytes taken from the pool
+	// known has the diverted batches that earlier counts met, and diverted those that stand-ins counted apart.
+	known     *knownDiversions
+	diverted  map[line.BatchID]*divertedBatch
+	conflicts []conflict
+
+	// undercount is how short the first replies may have been for any one value.
+	undercount uint64
+	// planned is set once the second pass has begun, and settled once no more is asked.
+	planned, settled bool
+	// only, if set, is the values of the second pass. No other has over unlisted lines.
+	only     []string
+	unlisted uint64
+
+	err   error
+	cells []msg.Cell // scratch space
+	large bool       // it has a permit for one of the large tallies
+}
+
+// countShard is one shard's part in a count.
+type countShard struct {
+	reply *msg.Counts // the latest
+	// diverted is from its first reply, or the first without folding. A batch that turns up only later was not saved when the count began.
+	diverted []msg.DivertedCounts
+	// holds lists the newly met diverted batches whose home it is. It owes a verdict on them.
+	holds []line.BatchRef
+	// mustUnfold is set by a conflict, and lacksLists once a replica has said that it does.
+	mustUnfold, lacksLists bool
+	// asked is its latest question, and answered that of reply.
+	asked, answered countQuestion
+	// late says that some of its diverted batches had to be left out.
+	late bool
+}
+
+// countQuestion is what differs between a count's requests.
+type countQuestion struct {
+	holds                       int
+	secondPass, fold, withLists bool
+}
+
+// Count adds a count to the group. The function that it returns awaits the result.
+func (g *Group) Count(request msg.Count, limits CountLimits) func() (*Counted, error) {
+	return g.newCounter(request, limits).result
+}
+
+func (g *Group) newCounter(request msg.Count, limits CountLimits) *counter {
+	n := &counter{
+		call: g.call, group: g, request: request, limits: limits,
+		shards: make([]countShard, g.call.Shards), diverted: map[line.BatchID]*divertedBatch{},
+		known: g.call.service.diversions.known(fanout.Now()),
+	}
+	n.part = g.add(n)
+	g.counters = append(g.counters, n)
+	for i := range n.shards {
+		n.askIfOwed(line.ShardID(i))
+	}
+	return n
+}
+
+// owes reports whether a shard's reply is absent, or will not do.
+func (n *counter) owes(s *countShard) bool {
+	cutShort := s.reply != nil && s.reply.MaxUndercount > 0 && (!s.answered.secondPass || n.only == nil)
+	inDoubt := s.answered.holds < len(s.holds) || s.answered.fold && s.mustUnfold
+	return s.reply == nil || s.late || inDoubt && !n.settled || cutShort && (n.planned || n.settled)
+}
+
+// askIfOwed also brings up to date a question that is still waiting for its round.
+func (n *counter) askIfOwed(shard line.ShardID) {
+	s := &n.shards[shard]
+	if !n.settled && n.owes(s) && !n.group.isOpen(n.part, shard) {
+		s.asked = countQuestion{holds: len(s.holds), secondPass: n.planned, fold: !s.mustUnfold, withLists: s.lacksLists}
+		n.group.want(n.part, shard)
+	}
+}
+
+func (n *counter) Request(shard line.ShardID) msg.Request {
+	s, r := &n.shards[shard], &n.request
+	r.Holds, r.Only, r.Bytes = s.holds[:s.asked.holds], nil, math.MaxInt32
+	r.Known, r.Fold = n.diversionsFor(shard), s.asked.fold
+	switch {
+	case s.asked.secondPass:
+		r.Only = n.only
+	case r.By != "":
+		r.Bytes = n.limits.firstBytes(len(n.shards))
+	}
+	return r
+}
+
+func (n *counter) Reply(shard line.ShardID, reply msg.Reply) error {
+	m, ok := reply.(*msg.Counts)
+	if !ok {
+		return fmt.Errorf("a count was answered with a %T", reply)
+	}
+	s := &n.shards[shard]
+	if m.LacksLists {
+		s.lacksLists = true
+		n.askIfOwed(shard)
+		return nil
+	}
+	size, largest, err := n.check(shard, m)
+	if err != nil {
+		return fmt.Errorf("the replica's counts cannot be read: %w", err)
+	}
+	n.call.Fanout.Received(shard, 0, size)
+	n.call.permit.Force(max(size-n.held, 0))
+	n.held = max(n.held-size, 0)
+	first, unfolded := s.reply == nil, s.answered.fold && !s.asked.fold
+	s.reply, s.answered = m, s.asked
+	if first {
+		n.heard++
+	}
+	if first || unfolded {
+		s.diverted = m.Diverted
+		n.noteDiverted(shard, m.Diverted)
+	}
+	n.noteHeld(shard, m)
+	if !s.answered.secondPass {
+		n.undercount += m.MaxUndercount
+		if n.only != nil { // The leaders were chosen without this reply.
+			n.unlisted += largest + m.MaxUndercount
+		}
+	} else if n.only == nil && m.MaxUndercount > 0 {
+		// Values can grow between the passes. The counts would then be short.
+		return errors.New("the shard's values outgrew their credit")
+	}
+	n.askIfOwed(shard)
+	return nil
+}
+
+// check refuses a reply that could not be summed, so that its shard alone goes missing.
+// It returns the size of the reply's tables, and the most lines that they can give one value.
+func (n *counter) check(shard line.ShardID, m *msg.Counts) (size int, largest uint64, err error) {
+	if !allBelow(m.Held, n.shards[shard].asked.holds) || !allBelow(m.HeldAway, len(n.known.of(shard).Away)) {
+		return 0, 0, errors.New("they name a batch that was not asked about")
+	}
+	largest, err = m.Table.Largest(&n.cells)
+	size = len(m.Table) + len(m.States)
+	for i := 0; i < len(m.Diverted) && err == nil; i++ {
+		var most uint64
+		most, err = m.Diverted[i].Table.Largest(&n.cells)
+		size += len(m.Diverted[i].Table) + len(m.Diverted[i].States)
+		largest += most
+	}
+	return size, largest, err
+}
+
+func allBelow(indexes []int, length int) bool {
+	return !slices.ContainsFunc(indexes, func(i int) bool { return i < 0 || i >= length })
+}
+
+func (n *counter) Excluded(line.ShardID) {}
+
+// advance begins the second pass if that is due, and returns when to look again. The pass
+// waits for every first reply, but once a quarter of the time has gone, for only half of them.
+func (n *counter) advance() (next scatter.Time) {
+	budget := n.call.Budget
+	if n.planned || n.settled || n.undercount == 0 {
+		return budget.Deadline()
+	}
+	if owed := n.group.owed[n.part]; owed > 0 {
+		impatient := budget.Arrival + budget.Timeout/4
+		if fanout.Now() < impatient {
+			return impatient
+		}
+		if n.heard < owed {
+			return budget.Deadline()
+		}
+	}
+	n.planned = true
+	n.err = n.planSecondPass()
+	for i := 0; i < len(n.shards) && n.err == nil; i++ {
+		n.askIfOwed(line.ShardID(i))
+	}
+	return budget.Deadline()
+}
+
+// planSecondPass takes memory for all values, or else chooses those to count.
+func (n *counter) planSecondPass() (err error) {
+	defer n.shrink()
+	if n.limits.Leaders != nil {
+		n.only, err = n.limits.Leaders()
+		return err
+	}
+	need, possible := 0, true
+	for i := range n.shards {
+		if reply := n.shards[i].reply; reply != nil && reply.MaxUndercount > 0 {
+			need += max(reply.NeedBytes, len(reply.Table)+len(reply.States))
+			possible = possible && reply.NeedBytes > 0
+		}
+	}
+	need += need / n.heard * (len(n.shards) - n.heard)
+	first, err := n.tally()
+	if err != nil {
+		return err
+	}
+	worthwhile := n.limits.Values > shortList || len(first.values) <= manyValues
+	if n.limits.Groups > 0 && n.expectedGroups(len(first.values), need) > n.limits.Groups {
+		possible = false
+	}
+	if possible && worthwhile && need <= n.limits.SecondBytes && n.call.permit.Take(need) {
+		n.held = need
+		return nil
+	}
+	n.only, n.unlisted, err = first.leaders(n.candidates(), min(secondCountBytes/len(n.shards), maxLeaderBytes))
+	n.unlisted = max(n.unlisted+n.undercount-n.leastUndercount(), n.undercount)
+	return err
+}
+
+// leastUndercount returns how much of the undercount surely does not apply to a value that some shard has listed.
+func (n *counter) leastUndercount() uint64 {
+	least := n.undercount
+	for i := range n.shards {
+		switch s := &n.shards[i]; {
+		case len(s.diverted) > 0 || s.reply != nil && !s.reply.WholeRows:
+			return 0
+		case s.reply != nil:
+			least = min(least, s.reply.MaxUndercount)
+		}
+	}
+	return least
+}
+
+// await runs the rounds, and settles which replies count.
+func (n *counter) await() error {
+	for n.advance(); n.group.owed[n.part] > 0; n.advance() {
+		if err := n.group.Await(n.part); err != nil {
+			return err
+		}
+	}
+	n.settled = true
+	n.settleDiverted()
+	return nil
+}
+
+// missing says why a shard did not answer, or is "" if it did.
+func (n *counter) missing(shard line.ShardID) string {
+	if n.owes(&n.shards[shard]) {
+		return n.call.Fanout.Unfinished(shard)
+	}
+	return ""
+}
+
+func (n *counter) result() (*Counted, error) {
+	if err := n.await(); err != nil {
+		return nil, err
+	}
+	result := &Counted{step: n.request.Step, Missing: n.missing}
+	if err := n.list(result); err != nil && !errors.Is(err, errOverdue) {
+		return nil, err
+	}
+	n.call.permit.Force(len(result.buckets) * bucketBytes)
+	return result, nil
+}
+
+func (n *counter) list(result *Counted) error {
+	if n.err != nil {
+		return n.err
+	}
+	defer n.shrink()
+	sum, err := n.tally()
+	if err != nil {
+		return err
+	}
+	return result.list(sum, n.limits.Values, n.unlisted)
+}
+
+// grow waits for a permit for one of the large tallies, for as long as the deadline allows.
+func (n *counter) grow() error {
+	permits := n.call.service.largeTallies
+	select {
+	case permits <- struct{}{}:
+	default:
+		select {
+		case permits <- struct{}{}:
+		case <-time.After(n.call.Budget.Stop() - fanout.Now()):
+			if len(n.group.scanners)+len(n.group.ended) == 0 {
+				return ErrBusy
+			}
+			n.call.gaveUp = true // The lines have been sent, so it is too late to refuse.
+			return errOverdue
+		}
+	}
+	n.large = true
+	return nil
+}
+
+func (n *counter) shrink() {
+	if n.large {
+		n.large = false
+		<-n.call.service.largeTallies
+	}
+}
+
+// tally sums the latest replies, with each diverted batch once.
+func (n *counter) tally() (*tally, error) {
+	t := newTally(n.only, n.grow, n.call.overdue)
+	t.expectSteps(n.request.From, n.request.To, n.request.Step)
+	for i := range n.shards {
+		reply := n.shards[i].reply
+		if reply == nil {
+			continue
+		}
+		if err := refusalIn(reply); err != nil {
+			return nil, err
+		}
+		t.total += reply.Total
+		if _, err := t.add(reply.Table); err != nil {
+			return nil, err
+		}
+	}
+	err := n.eachDiverted(func(d *msg.DivertedCounts) error {
+		sum, err := t.add(d.Table)
+		t.total += sum
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	t.finish()
+	if len(t.absent.steps) > msg.MaxCountSteps {
+		return nil, errTooManySteps
+	}
+	return t, nil
+}

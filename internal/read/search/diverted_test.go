@@ -1,0 +1,109 @@
+package search
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/read/serve"
+	"github.com/shardlight/shardlight/internal/replication/replica"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/rpc/wire"
+)
+
+// divert saves a batch of so many lines on a stand-in alone.
+func (r *rig) divert(lines, home, standIn int) line.Batch {
+	records := make([]line.Record, lines)
+	for i := range records {
+		records[i] = line.Record{Time: at(len(r.lines) + i), Message: "m", Fields: []line.Field{{Name: "v", Value: fmt.Sprint(i % 3)}}}
+	}
+	return r.save(records, home, standIn)
+}
+
+// learn counts, and has the gateway publish what it met without the usual delay.
+func (r *rig) learn() {
+	r.checkByValue(r.count("by", "v"))
+	d := &r.service.diversions
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.publishedAt -= time.Minute
+}
+
+// Copies of diverted batches turn up between counts, at their homes and on other stand-ins.
+func TestCountsStayExactAsCopiesOfKnownBatchesTurnUp(t *testing.T) {
+	t.Parallel()
+	rapid.Check(t, func(t *rapid.T) {
+		shards := rapid.IntRange(2, 4).Draw(t, "shards")
+		r := newRig(t, rigConfig{shards: shards, stall: serve.Stall{Probability: 0.02, For: 10 * time.Millisecond}})
+		rng := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+		var batches []line.Batch
+		for range 4 {
+			for range rng.IntN(3 * shortDiversions) {
+				batches = append(batches, r.divert(1+rng.IntN(1<<rng.IntN(10)), rng.IntN(shards), rng.IntN(shards)))
+			}
+			r.learn()
+			for range min(len(batches), rng.IntN(4)) {
+				r.store(batches[rng.IntN(len(batches))], rng.IntN(shards))
+			}
+			want := map[cell]int64{}
+			for _, l := range r.lines {
+				want[cell{value: l.Fields[0].Value, present: true}]++
+			}
+			if got := r.count("by", "v"); got.Summary.Status != api.Complete || !maps.Equal(cells(got), want) {
+				t.Fatalf("got %v, want %v: %+v", cells(got), want, got.Summary)
+			}
+		}
+	})
+}
+
+func TestAPastOutageCostsLaterCountsNothing(t *testing.T) {
+	t.Parallel()
+	var listed atomic.Int64
+	r := newRig(t, rigConfig{shards: 3, wrap: filtering(func(_ *wire.Conn, _ uint64, m msg.Message) bool {
+		if count, ok := m.(*msg.Count); ok {
+			listed.Add(int64(len(count.Holds) + count.Known.Listed()))
+		}
+		return true
+	})})
+	for i := range 3000 {
+		r.divert(5, 0, 1+i%2)
+	}
+	r.learn()
+	// Each of the nine replicas is sent its lists once, when it is first asked.
+	for count := 1; ; count++ {
+		listed.Store(0)
+		c := r.count("by", "v")
+		r.checkByValue(c)
+		stats := c.Summary.Stats
+		if listed.Load() == 0 && stats.ShardRequests-stats.Hedges-stats.Failovers == 3 && stats.BytesFromShards < 200 {
+			return
+		}
+		if count == 10 {
+			t.Fatalf("a count still lists %d batches, and takes %+v", listed.Load(), stats)
+		}
+	}
+}
+
+func TestAStandInThatCannotUnfoldIsMissing(t *testing.T) {
+	r := newRig(t, rigConfig{shards: 2})
+	b := r.divert(2, 0, 1)
+	r.learn()
+	r.store(b, 0)
+	var asked atomic.Int32
+	r.setBarrier(func(_ int, shard line.ShardID, pass func(replica.Verdict)) {
+		if shard != 1 || asked.Add(1) == 1 {
+			pass(replica.Verdict{})
+		}
+	})
+	if c := r.count("timeout", "5s"); c.Total != 2 || !slices.Equal(missingShards(c.Summary), []int{1}) {
+		t.Errorf("%+v", c)
+	}
+}

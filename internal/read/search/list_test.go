@@ -1,0 +1,87 @@
+package search
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+)
+
+// givenUp runs an endpoint that replies as a count does, and requires every shard to be missing.
+func (r *rig) givenUp(timeout string, serve func(c *Call, reply *api.Count) error) (got api.Count) {
+	r.t.Helper()
+	w := httptest.NewRecorder()
+	r.service.Endpoint("count", func(c *Call) error {
+		return serve(c, &api.Count{Buckets: []api.Bucket{}})
+	}).ServeHTTP(w, httptest.NewRequest(http.MethodGet, "/?timeout="+timeout, nil))
+	if err := json.Unmarshal(w.Body.Bytes(), &got); err != nil {
+		r.t.Fatalf("%.200q: %v", w.Body, err)
+	}
+	r.checkSummary(&got.Summary)
+	if len(got.Summary.Answered) > 0 || got.Summary.Missing[0].Reason != reasonOverdue {
+		r.t.Fatalf("%+v", got.Summary)
+	}
+	return got
+}
+
+func TestAnEndlessListIsCutByTheDeadline(t *testing.T) {
+	t.Parallel()
+	got := newRig(t, rigConfig{shards: 2}).givenUp("50ms", func(c *Call, reply *api.Count) error {
+		if err := c.Admit(outputBytes, false); err != nil {
+			return err
+		}
+		return FinishList(c, reply, &reply.Summary, func(yield func(api.Bucket) bool) {
+			for i := int64(1); yield(api.Bucket{Count: i}); {
+				i++
+			}
+		}, func(line.ShardID) string { return "" })
+	})
+	if n := len(got.Buckets); n == 0 || got.Buckets[n-1].Count != int64(n) {
+		t.Errorf("the %d buckets that were sent are not whole", n)
+	}
+}
+
+func TestALargeTallyIsGivenUpAtTheDeadline(t *testing.T) {
+	var table msg.Table
+	for i := range lookAfterWork {
+		table = table.AppendRow(fmt.Sprint(i), true, []msg.Cell{{Count: 1}})
+	}
+	inTime, late := &Call{}, &Call{}
+	inTime.Budget.Timeout, late.Budget.Arrival = 100*MaxTimeout, -MaxTimeout
+	tally := newTally(nil, nil, late.overdue)
+	if _, err := tally.add(table); !errors.Is(err, errOverdue) || len(tally.values) > lookAfterWork/valueWork {
+		t.Errorf("summed %d values: %v", len(tally.values), err)
+	}
+	tally = newTally(nil, nil, inTime.overdue)
+	if _, err := tally.add(table); err != nil {
+		t.Fatal(err)
+	}
+	tally.overdue = late.overdue
+	if _, err := tally.largest(10); !errors.Is(err, errOverdue) {
+		t.Errorf("ranking: %v", err)
+	}
+}
+
+func TestACountThatIsGivenUpIsEmpty(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, rigConfig{shards: 2})
+	r.saveValues(0, []string{"a", "b"})
+	got := r.givenUp("1m", func(c *Call, reply *api.Count) error {
+		c.gaveUp = true
+		counted, err := c.Count(msg.Count{Query: "*", From: at(0), To: at(1e9), By: "v"}, MaxValues)
+		if err != nil {
+			return err
+		}
+		reply.Total = counted.Total
+		return FinishList(c, reply, &reply.Summary, counted.Buckets(), counted.Missing)
+	})
+	if got.Total != 0 || len(got.Buckets) != 0 {
+		t.Errorf("%+v", got)
+	}
+}

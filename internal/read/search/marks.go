@@ -1,0 +1,45 @@
+package search
+
+import (
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/read/merge"
+)
+
+// markBytes is a line's hash, and its share of the key that starts its run.
+const runMarks, markBytes = 32, 10
+
+// marks remembers which lines one scan met, for a second that runs the other way.
+// They are kept in short runs, so that looking one up costs the same however many tie in time.
+type marks struct {
+	hashes []uint64
+	// firsts holds the first key of each run of marks.
+	firsts []line.Key
+}
+
+func hashOf(key line.Key) uint64 {
+	id := key.ID.Bytes()
+	return xxh3.HashSeed(id[:], uint64(key.Time))
+}
+
+// add takes keys in the order of the first scan.
+func (m *marks) add(key line.Key) {
+	if len(m.hashes)%runMarks == 0 {
+		m.firsts = append(m.firsts, key)
+	}
+	m.hashes = append(m.hashes, hashOf(key))
+}
+
+// has takes keys in the order of the second scan, and forgets the runs that it has passed.
+func (m *marks) has(key line.Key, order merge.Order) bool {
+	for run := len(m.firsts) - 1; run >= 0; run-- {
+		if !order.Before(&m.firsts[run], &key) {
+			return slices.Contains(m.hashes[run*runMarks:], hashOf(key))
+		}
+		m.firsts, m.hashes = m.firsts[:run], m.hashes[:run*runMarks]
+	}
+	return false
+}

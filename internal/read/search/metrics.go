@@ -1,0 +1,65 @@
+package search
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/shardlight/shardlight/api"
+)
+
+type metrics struct {
+	calls   *prometheus.CounterVec
+	seconds *prometheus.HistogramVec
+
+	requests, hedges, failovers, missing, bytes, lines prometheus.Counter
+}
+
+func newMetrics(r prometheus.Registerer, s *Service) *metrics {
+	with := promauto.With(r)
+	counter := func(name, help string) prometheus.Counter {
+		return with.NewCounter(prometheus.CounterOpts{Name: "shardlight_search_" + name, Help: help})
+	}
+	gauge := func(name, help string, read func() float64) {
+		with.NewGaugeFunc(prometheus.GaugeOpts{Name: "shardlight_search_" + name, Help: help}, read)
+	}
+	a := s.admission
+	gauge("memory_bytes", "Memory that running searches hold or have reserved as credit.", func() float64 { return float64(a.stats().MemoryBytes) })
+	gauge("memory_limit_bytes", "Size of the searches' memory pool.", func() float64 { return float64(a.stats().MemoryLimit) })
+	gauge("waiting", "Searches that wait for admission.", func() float64 { return float64(a.stats().Waiting) })
+	gauge("broad", "Running searches that have no small limit.", func() float64 { return float64(a.stats().Bulk) })
+	gauge("seats", "How many searches' shard requests may be open at once, at present.", func() float64 { return a.stats().WindowSearches })
+	gauge("open_shard_requests", "Shard requests that await a reply, and count against that limit.", func() float64 { return float64(a.stats().OpenRequests) })
+	gauge("clock_skew_seconds", "How far this gateway's clock is ahead of the nodes'.", func() float64 { return s.cluster.Skew().Seconds() })
+	return &metrics{
+		calls: with.NewCounterVec(prometheus.CounterOpts{
+			Name: "shardlight_searches_total",
+			Help: "Searches by endpoint and status: complete, partial, busy, invalid, unavailable or abandoned.",
+		}, []string{"endpoint", "status"}),
+		seconds: with.NewHistogramVec(prometheus.HistogramOpts{
+			Name:    "shardlight_search_seconds",
+			Help:    "Time from a search's arrival to its summary.",
+			Buckets: prometheus.ExponentialBuckets(0.001, 2, 16),
+		}, []string{"endpoint"}),
+		requests:  counter("shard_requests_total", "Requests sent to shards, hedges and failovers included."),
+		hedges:    counter("hedges_total", "Requests that raced a slow one."),
+		failovers: counter("failovers_total", "Requests that replaced a failed one."),
+		missing:   counter("missing_shards_total", "Shards listed as missing, over all partial answers."),
+		bytes:     counter("shard_bytes_total", "Bytes of lines and counts received from shards."),
+		lines:     counter("lines_total", "Lines delivered to clients."),
+	}
+}
+
+func (m *metrics) count(endpoint, status string) { m.calls.WithLabelValues(endpoint, status).Inc() }
+
+func (m *metrics) observe(endpoint string, s *api.Summary, took time.Duration) {
+	m.count(endpoint, string(s.Status))
+	m.seconds.WithLabelValues(endpoint).Observe(took.Seconds())
+	m.requests.Add(float64(s.Stats.ShardRequests))
+	m.hedges.Add(float64(s.Stats.Hedges))
+	m.failovers.Add(float64(s.Stats.Failovers))
+	m.missing.Add(float64(len(s.Missing)))
+	m.bytes.Add(float64(s.Stats.BytesFromShards))
+	m.lines.Add(float64(s.Lines))
+}

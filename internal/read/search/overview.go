@@ -1,0 +1,96 @@
+package search
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/model/line"
+)
+
+// Overview is a page of lines whose rounds also carry other questions about its range.
+// Its reply is the lines, their summary, and then a record for each other question.
+type Overview struct {
+	*Group
+	// Query is the q parameter.
+	Query string
+
+	page    Page
+	cursor  cursor
+	summary api.Summary
+}
+
+// ParseOverview reads the parameters that an overview shares with a search.
+func (c *Call) ParseOverview() (*Overview, error) {
+	if c.Form.Has("cursor") || c.Form.Has("order") {
+		return nil, errors.New("an overview takes no cursor or order: it gives the first page, from the chosen end")
+	}
+	if !c.Form.Has("newest") && !c.Form.Has("oldest") {
+		c.Form.Set("newest", fmt.Sprint(api.DefaultOverviewLines))
+	}
+	page, at, err := parseSearch(c)
+	if err != nil {
+		return nil, err
+	}
+	if page.Limit == 0 || page.Limit > api.MaxOverviewLines {
+		return nil, fmt.Errorf("newest or oldest must be from 1 to %d in an overview: use a search for more", api.MaxOverviewLines)
+	}
+	page.Reverse = false
+	return &Overview{Query: page.Query, page: page, cursor: at}, nil
+}
+
+// Admit admits the call, with so many bytes for the other questions, which can then be added.
+func (o *Overview) Admit(c *Call, otherBytes int) error {
+	config := o.page.merge(c.Shards)
+	if err := c.Admit(config.LeastBytes()+outputBytes+otherBytes, false); err != nil {
+		return err
+	}
+	o.Group = c.NewGroup()
+	return nil
+}
+
+// Run writes the lines and their summary, and then calls rest, which writes the other records.
+func (o *Overview) Run(rest func() error) error {
+	c := o.call
+	s := o.newScanner(o.Query, o.page.merge(c.Shards))
+	defer o.Close()
+	s.reachLimit = int(o.page.Limit) + 1
+	outcome, err := s.write(o.page)
+	if err != nil {
+		return err
+	}
+	o.summary = c.pageSummary(o.page, o.cursor, outcome)
+	c.complete(&o.summary)
+	if err := o.Write(api.Trailer{Summary: &o.summary}); err != nil {
+		return err
+	}
+	defer c.record(&o.summary)
+	if err := rest(); err != nil {
+		return err
+	}
+	c.release(&o.summary)
+	c.out.last = true
+	return c.Flush()
+}
+
+// Write adds a record to the reply.
+func (o *Overview) Write(record api.Trailer) error {
+	text, err := o.call.out.encode(record)
+	if err != nil {
+		return err
+	}
+	_, err = o.call.Write(text)
+	return err
+}
+
+// Summary gives the verdict on one of the other questions. Only that of the lines has a trace and hints.
+func (o *Overview) Summary(missing func(line.ShardID) string) api.Summary {
+	c := o.call
+	if c.gaveUp {
+		missing = func(line.ShardID) string { return reasonOverdue }
+	}
+	summary := c.Fanout.Verdict(c.From, missing)
+	summary.Hints = nil
+	c.date(&summary)
+	return summary
+}

@@ -1,0 +1,119 @@
+package search
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/model/query"
+)
+
+const defaultFrom = "30m"
+
+// Query returns the q parameter, once it is known to parse and to select lines, and notes its hints.
+func (c *Call) Query() (string, error) {
+	q, err := c.anyQuery()
+	if err == nil && c.parsed.Stats != nil {
+		return "", c.parsed.ErrorAt(c.parsed.Stats.Offset, `a query with stats gives a table, not lines: run it with "shardlight search" or /api/v1/stats`)
+	}
+	return q, err
+}
+
+// anyQuery is Query for an endpoint that takes a stats stage too.
+func (c *Call) anyQuery() (string, error) {
+	q := c.Form.Get("q")
+	parsed, err := query.Parse(q)
+	if err != nil {
+		return "", err
+	}
+	c.parsed, c.Hints = parsed, parsed.Hints()
+	return q, nil
+}
+
+// Duration reads a parameter that is above zero and at most limit.
+func (c *Call) Duration(name string, fallback, limit time.Duration) (time.Duration, error) {
+	text := c.Form.Get(name)
+	if text == "" {
+		return fallback, nil
+	}
+	d, ok := api.ParseDuration(text)
+	if !ok || d <= 0 {
+		return 0, fmt.Errorf("%s must be a duration above zero, such as 500ms, 30s or 5m, and is %q", name, text)
+	}
+	if d > limit {
+		return 0, fmt.Errorf("%s may be at most %v, and is %q", name, limit, text)
+	}
+	return d, nil
+}
+
+// number reads a parameter that is a whole number above zero, or else absent.
+func (c *Call) number(name string) (int64, error) {
+	text := c.Form.Get(name)
+	if text == "" {
+		return 0, nil
+	}
+	n, err := strconv.ParseInt(text, 10, 64)
+	if err != nil || n <= 0 {
+		return 0, fmt.Errorf("%s must be a whole number above zero, and is %q", name, text)
+	}
+	return min(n, math.MaxInt64-1), nil
+}
+
+// Range reads the from and to parameters into From and To.
+func (c *Call) Range() (err error) {
+	now, checked := int64(0), true
+	clock := func() int64 {
+		if now == 0 {
+			now, checked = c.service.cluster.WallClock(c.Budget.Admit())
+		}
+		return now
+	}
+	c.From, err = parseTime("from", cmp.Or(c.Form.Get("from"), defaultFrom), clock)
+	if err != nil {
+		return err
+	}
+	c.To, err = parseTime("to", cmp.Or(c.Form.Get("to"), "now"), clock)
+	if err != nil {
+		return err
+	}
+	switch {
+	case !checked: // nodes may yet connect, and answer in full for the wrong range
+		c.From, c.To = 0, 0
+		return ErrBusy
+	case c.From <= c.To:
+		return nil
+	case c.Form.Get("from") == "":
+		return errors.New("to is before the default from, which is " + defaultFrom + " ago: give a from as well")
+	default:
+		return errors.New("from is after to")
+	}
+}
+
+// The span of timestamps: the years 1677 to 2262.
+var earliest, latest = time.Unix(0, math.MinInt64), time.Unix(0, math.MaxInt64)
+
+func parseTime(name, text string, now func() int64) (int64, error) {
+	if text == "now" {
+		return now(), nil
+	}
+	if ago, ok := api.ParseDuration(text); ok {
+		return now() - int64(ago), nil
+	}
+	t, err := time.Parse(time.RFC3339, text)
+	switch {
+	case err != nil && strings.Contains(text, " "):
+		return 0, fmt.Errorf("%s is %q, but RFC 3339 has no spaces: put a T after the date, and in a URL write + as %%2B", name, text)
+	case err != nil:
+		return 0, fmt.Errorf("%s must be a time such as 2027-01-05T10:00:00Z, or a duration before now such as 30m, and is %q", name, text)
+	case t.Before(earliest):
+		t = earliest
+	case t.After(latest):
+		t = latest
+	}
+	return t.UnixNano(), nil
+}

@@ -1,0 +1,136 @@
+package search
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/template"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+)
+
+// Patterns run as a count by template, so their rounds and diverted batches are those of a counter. The gateway
+// folds the templates into patterns. If a shard had too many to send, the second pass has it count the leading patterns
+// themselves. Every count that is listed is therefore exact. A last round fetches a line of each pattern.
+
+// A shard may send templateBytesEach at first, but all of them together at least firstCountBytes and at most maxTemplateBytes.
+const templateBytesEach, maxTemplateBytes = 64 << 10, 24 << 20
+
+// patterns serves /api/v1/patterns.
+func patterns(c *Call) error {
+	request, limit, err := c.patternsRequest()
+	if err != nil {
+		return err
+	}
+	beforeFilter, err := spellBeforeFilter(c.parsed)
+	if err != nil {
+		return err
+	}
+	credit := min(max(c.Shards*templateBytesEach, firstCountBytes), maxTemplateBytes)
+	if err := c.Admit(firstCountBytes, false); err != nil {
+		return err
+	}
+	if credit > firstCountBytes && !c.permit.Take(credit-firstCountBytes) {
+		credit = firstCountBytes
+	}
+	t := &patternTable{limit: limit}
+	t.counter = c.NewGroup().newCounter(request, CountLimits{FirstBytes: credit, Leaders: t.leaders})
+	if err := t.await(); err != nil {
+		return err
+	}
+	defer t.shrink()
+	if err := t.fill(); err != nil && !errors.Is(err, errOverdue) {
+		return err
+	}
+	t.shrink()
+	reply := t.reply()
+	t.addSamples(t.listed)
+	c.wantsAdvice, c.matched = true, reply.Total
+	since := request.From - request.Compare
+	if horizon := c.service.cluster.Map().Horizon; horizon != 0 && since < horizon && horizon <= request.From {
+		c.Hints = append(c.Hints, api.Hint{Message: "The earlier range reaches past the retention, so patterns may only seem to be new or surging."})
+	}
+	items := make([]api.Pattern, len(t.listed))
+	for i, p := range t.listed {
+		items[i] = t.describe(p)
+		items[i].Query = beforeFilter + items[i].Filter
+		if len(items[i].Query) > query.MaxLength {
+			return fmt.Errorf("the query is too long to be narrowed to a pattern: both may have %d bytes", query.MaxLength)
+		}
+	}
+	return finishListSince(c, since, reply, &reply.Summary, slices.Values(items), t.missing)
+}
+
+// spellBeforeFilter returns what stands before a pattern's terms in a query for those lines of q.
+func spellBeforeFilter(q *query.Query) (string, error) {
+	term := query.SpellPattern(rand.Text()) // which q does not have already
+	narrowed, err := q.Narrow(term)
+	return strings.TrimSuffix(narrowed, term), err
+}
+
+func (c *Call) patternsRequest() (request msg.Count, limit int, err error) {
+	q, err := c.Query()
+	if err != nil {
+		return request, 0, err
+	}
+	step, err := c.Duration("step", 0, math.MaxInt64)
+	if err != nil {
+		return request, 0, err
+	}
+	compare, err := c.Duration("compare", 0, math.MaxInt64)
+	if err != nil {
+		return request, 0, err
+	}
+	wanted, err := c.number("limit")
+	if err != nil {
+		return request, 0, err
+	}
+	if err := c.Range(); err != nil {
+		return request, 0, err
+	}
+	request = msg.Count{Query: q, From: c.From, To: c.To, Step: int64(step), By: query.MessageField, Templates: true, Compare: int64(compare)}
+	switch steps, _ := request.TrendSteps(); {
+	case wanted > api.MaxPatterns:
+		return request, 0, fmt.Errorf("limit may be at most %d, and is %d", api.MaxPatterns, wanted)
+	case steps > msg.MaxTrendSteps:
+		return request, 0, fmt.Errorf("a trend may have %d steps, and this one would have %d: use a longer step", msg.MaxTrendSteps, steps)
+	case c.From < math.MinInt64+request.Compare:
+		return request, 0, errors.New("compare reaches back past 1677, before which there are no timestamps")
+	case wanted == 0:
+		wanted = api.MaxPatterns
+	}
+	return request, int(wanted), nil
+}
+
+// reply returns the reply, but for its patterns and its summary.
+func (t *patternTable) reply() *api.Patterns {
+	reply := &api.Patterns{Patterns: []api.Pattern{}, Total: int64(t.total), Unlisted: int64(t.total)}
+	for _, p := range t.listed {
+		reply.Unlisted -= int64(p.lines)
+	}
+	reply.Truncated = reply.Unlisted > 0
+	if t.request.Step > 0 {
+		_, first := t.request.TrendSteps()
+		reply.TrendFrom = stepStart(first, t.request.Step)
+	}
+	return reply
+}
+
+func (t *patternTable) describe(p *patternRow) api.Pattern {
+	out := api.Pattern{Pattern: template.Show(p.text), Count: int64(p.lines), Filter: query.SpellPattern(p.text), Sample: p.sample, SampleCut: p.sampleCut}
+	for _, exception := range t.exceptions(p) {
+		out.Filter += " -" + query.SpellPattern(exception)
+	}
+	if t.request.Compare > 0 {
+		out.Before, out.Change = new(int64(p.before)), p.change()
+	}
+	for _, lines := range p.trend {
+		out.Trend = append(out.Trend, int64(lines))
+	}
+	return out
+}

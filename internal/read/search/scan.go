@@ -1,0 +1,219 @@
+package search
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/read/fanout"
+	"github.com/shardlight/shardlight/internal/read/merge"
+	"github.com/shardlight/shardlight/internal/read/scatter"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+)
+
+// broadAfterLines is when a scan with no small limit has shown itself to be
+// broad. Until then it may yet be the search for one rare ID.
+const broadAfterLines = 10_000
+
+// firstRoundPatience is how long second grants may wait for the last of the first replies, from the start of the scan.
+const firstRoundPatience = 100 * time.Millisecond
+
+// reachBytes bounds the first frames of shards that size their own. It is seldom
+// approached, so it is not reserved: what passes the credit overdraws the pool.
+const reachBytes, maxShardReachBytes = 64 << 20, 1 << 20
+
+// runLines take about a tenth of a millisecond to write.
+const runLines = 256
+
+// scanner joins one merge to a call's fan-out.
+type scanner struct {
+	call    *Call
+	group   *Group
+	part    int
+	merge   merge.Merge
+	request msg.Scan
+	narrow  bool
+	asks    []line.ShardID
+	began   scatter.Time
+	askAt   scatter.Time // a stream that yields gets no credit before this
+	// These three are the Page's.
+	export, resumed bool
+	start           line.Key
+	// reachLimit, if set, is the limit by which the shards may size their first frames.
+	reachLimit int
+	// writeTime is how long the lines that have been held back will take to write.
+	writeTime time.Duration
+	// stopping is set once an export has lost a shard that it will not pass over.
+	stopping bool
+}
+
+var scanners = sync.Pool{New: func() any { return new(scanner) }}
+
+// newScanner starts a scan that has the call's rounds to itself.
+func (c *Call) newScanner(query string, config merge.Config) *scanner {
+	return c.NewGroup().newScanner(query, config)
+}
+
+// newScanner adds a scan, which follows the group's other kinds of part. The group must then be closed.
+func (g *Group) newScanner(query string, config merge.Config) *scanner {
+	c, s := g.call, scanners.Get().(*scanner)
+	s.call, s.narrow, s.askAt, s.stopping = c, config.Narrow(), 0, false
+	s.reachLimit, s.began = 0, fanout.Now()
+	s.request = msg.Scan{Query: query, Descending: bool(config.Order)}
+	s.merge.Reset(config, c.permit)
+	s.export, s.writeTime = false, 0
+	s.group, s.part = g, g.add(s)
+	g.scanners = append(g.scanners, s)
+	g.scans |= 1 << s.part
+	return s
+}
+
+// close ends a scan that has the call's rounds to itself.
+func (s *scanner) close() { s.group.Close() }
+
+func (s *scanner) free() {
+	s.merge.Close()
+	s.call, s.group = nil, nil
+	scanners.Put(s)
+}
+
+func (s *scanner) Request(shard line.ShardID) msg.Request {
+	g, r := s.merge.Grant(shard), &s.request
+	r.Start, r.End, r.Lines, r.Bytes, r.Overdraw, r.Keep = g.Start, g.End, g.Lines, g.Bytes, g.Overdraw, g.Likely
+	r.Limit, r.Shards = 0, 0
+	if s.reachLimit > 0 && g.Start == s.start {
+		r.Limit, r.Shards = s.reachLimit, s.call.Shards
+		r.Bytes = max(g.Bytes, min(reachBytes/s.call.Shards, maxShardReachBytes))
+	}
+	return r
+}
+
+func (s *scanner) Reply(shard line.ShardID, reply msg.Reply) error {
+	m, ok := reply.(*msg.Lines)
+	if !ok {
+		return fmt.Errorf("a scan was answered with a %T", reply)
+	}
+	lines, err := s.merge.Add(shard, merge.Frame{Data: m.Data, Done: m.Done, Watermark: m.Watermark, NextBytes: m.NextBytes, Buffer: m.Buffer})
+	s.call.Fanout.Received(shard, lines, len(m.Data))
+	return err
+}
+
+func (s *scanner) Excluded(shard line.ShardID) {
+	if s.export && (s.resumed || s.merge.Watermark(shard) != s.start) {
+		s.stopping = true
+		return
+	}
+	s.merge.Exclude(shard)
+}
+
+// run lends emit each line's body, and reports whether the deadline or a lost shard cut it short.
+func (s *scanner) run(emit func(body []byte) error) (cut bool, err error) {
+	c, lines := s.call, 0
+	for {
+		// A stream looks for replies between runs of lines, so that the shards
+		// work on while it writes.
+		var until scatter.Time
+		for pause := lines + max(runLines, 4*c.Shards); !c.out.late && (lines < pause || s.narrow || cut); lines++ {
+			if lines%runLines == runLines-1 && s.mustWrite() {
+				return true, nil
+			}
+			body, ok := s.merge.Next()
+			if !ok {
+				until = c.Budget.Deadline()
+				break
+			}
+			if err := emit(body); err != nil {
+				return false, err
+			}
+		}
+		if s.merge.Finished() {
+			return false, nil
+		}
+		if cut || c.out.late || s.mustWrite() {
+			return true, nil
+		}
+		s.request.Broad = !s.narrow && lines > broadAfterLines
+		if !s.ask() {
+			until = min(until, s.askAt)
+		}
+		if s.stopping {
+			cut = true
+			continue
+		}
+		if !s.merge.Hurried() {
+			until = min(until, max(s.askAt, s.hurryAt()))
+		}
+		if s.writeTime > 0 {
+			until = min(until, c.Budget.Stop()-s.writeTime)
+		}
+		err := s.group.wait(until)
+		cut = errors.Is(err, fanout.ErrDeadline)
+		if err != nil && !cut {
+			return false, err
+		}
+		if cut {
+			s.passOverStragglers()
+		}
+		cut = cut || s.stopping
+		if s.request.Broad && !cut {
+			s.ask()
+			s.group.dispatch()
+		}
+	}
+}
+
+// passOverStragglers excludes the shards that hold up a short page at its deadline, so that the others' lines are
+// given, and those shards do not count as missing. If most are unfinished, the page is better cut short without a gap.
+func (s *scanner) passOverStragglers() {
+	if !s.narrow {
+		return
+	}
+	var stragglers []line.ShardID
+	for shard := range line.ShardID(s.call.Shards) {
+		if !s.merge.Settled(shard) {
+			stragglers = append(stragglers, shard)
+		}
+	}
+	if 2*len(stragglers) <= s.call.Shards {
+		s.call.Fanout.Exclude(fanout.ReasonDeadline, stragglers...)
+	}
+}
+
+// mustWrite reports whether the time that is left is needed for the lines that have been held back.
+func (s *scanner) mustWrite() bool {
+	return s.writeTime > 0 && fanout.Now() >= s.call.Budget.Stop()-s.writeTime
+}
+
+// hurryAt is when second grants stop waiting for first replies. While most of those are
+// missing, so is the cut-off, and nearly every shard would be asked again for nothing.
+func (s *scanner) hurryAt() scatter.Time {
+	if 2*s.call.Fanout.Open() > s.call.Shards {
+		return s.began + max(firstRoundPatience, min(s.call.Budget.Timeout/4, 5*firstRoundPatience))
+	}
+	return s.began + firstRoundPatience
+}
+
+// ask sends the grants that are due, and reports false if it must yield instead.
+func (s *scanner) ask() bool {
+	now := fanout.Now()
+	if now < s.askAt {
+		return false
+	}
+	if now >= s.hurryAt() {
+		s.merge.Hurry()
+	}
+	s.asks = s.merge.Ask(s.asks[:0])
+	for _, shard := range s.asks {
+		s.group.want(s.part, shard)
+	}
+	if s.request.Broad {
+		bytes := 0
+		for _, shard := range s.asks {
+			bytes += s.merge.Grant(shard).Bytes
+		}
+		s.askAt = s.call.service.yielding.charge(len(s.asks), bytes, now)
+	}
+	return true
+}

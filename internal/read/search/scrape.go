@@ -1,0 +1,129 @@
+package search
+
+import (
+	"fmt"
+	"net/http"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query"
+)
+
+const (
+	scrapeName = "probe"
+	// maxSeries and maxScrapeBytes bound what one probe gives Prometheus.
+	maxSeries, maxScrapeBytes = 10_000, 8 << 20
+
+	scrapeHead = "# HELP shardlight_query_value The value of a function over the lines that match a query.\n# TYPE shardlight_query_value gauge\n"
+	tooMany    = "the answer has too many series: narrow the query, or end it with a stage such as | top 100\n"
+)
+
+// scrape serves /api/v1/probe. Any answer that is not complete and whole fails the scrape, so that it cannot silence an alert.
+func scrape(c *Call) error {
+	reply, missing, err := c.statistics()
+	if err != nil {
+		return err
+	}
+	if c.gaveUp {
+		missing = func(line.ShardID) string { return reasonOverdue }
+	}
+	summary := c.Fanout.Summary(c.From, missing)
+	c.release(&summary)
+	c.date(&summary)
+	defer c.record(&summary)
+
+	text, whole := exposition(reply)
+	c.w.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
+	switch {
+	case summary.Status != api.Complete:
+		first := summary.Missing[0]
+		text = fmt.Appendf(nil, "the answer is partial: %d of %d shards are missing; shard %d: %s\n", len(summary.Missing), len(summary.Answered)+len(summary.Missing), first.Shard, first.Reason)
+		c.out.status = http.StatusServiceUnavailable
+	case !whole:
+		text, c.out.status = []byte(tooMany), http.StatusServiceUnavailable
+	}
+	c.out.last = true
+	if _, err := c.Write(text); err != nil {
+		return err
+	}
+	return c.Flush()
+}
+
+// exposition writes statistics in Prometheus' text format, and reports whether that has them all.
+func exposition(reply *api.Statistics) (text []byte, whole bool) {
+	if reply.Truncated || len(reply.Rows)*len(reply.Functions) > maxSeries {
+		return nil, false
+	}
+	text = []byte(scrapeHead)
+	names := labelNames(reply.By)
+	for _, row := range reply.Rows {
+		labels := rowLabels(row, reply.By, names)
+		for _, function := range reply.Functions {
+			value := row.Values[function]
+			if value == nil {
+				continue
+			}
+			text = appendLabel(append(text, "shardlight_query_value{"...), "function", strings.ToValidUTF8(function, "\uFFFD"))
+			text = append(append(text, labels...), "} "...)
+			text = append(strconv.AppendFloat(text, *value, 'f', -1, 64), '\n')
+			if len(text) > maxScrapeBytes {
+				return nil, false
+			}
+		}
+	}
+	return text, true
+}
+
+// rowLabels returns a row's labels, each after a comma. Prometheus takes an empty value for an absent one, and refuses
+// any that is not UTF-8. Such a value is spelled as in a query, and the label "quoted" names it, so that no two rows are one series.
+func rowLabels(row api.Row, fields, names []string) (labels []byte) {
+	var quoted []string
+	for i, field := range fields {
+		value, ok := row.By[field]
+		if !ok {
+			continue
+		}
+		if value == "" || !utf8.ValidString(value) {
+			value, quoted = query.Quote(value), append(quoted, names[i])
+		}
+		labels = appendLabel(append(labels, ','), names[i], value)
+	}
+	if quoted != nil {
+		labels = appendLabel(append(labels, ','), "quoted", strings.Join(quoted, ","))
+	}
+	if !row.Time.IsZero() {
+		labels = appendLabel(append(labels, ','), "time", row.Time.Format(time.RFC3339Nano))
+	}
+	return labels
+}
+
+var labelEscapes = strings.NewReplacer(`\`, `\\`, `"`, `\"`, "\n", `\n`)
+
+func appendLabel(dst []byte, name, value string) []byte {
+	return append(dst, name+`="`+labelEscapes.Replace(value)+`"`...)
+}
+
+var notInLabelName = regexp.MustCompile(`[^a-zA-Z0-9_]`)
+
+// labelNames returns a different valid label name for each field.
+func labelNames(fields []string) []string {
+	names := []string{"function", "quoted", "time"}
+	own := len(names)
+	for _, field := range fields {
+		name := notInLabelName.ReplaceAllString(field, "_")
+		if name[0] <= '9' || name == "_" || strings.HasPrefix(name, "__") {
+			name = "field_" + name
+		}
+		for slices.Contains(names, name) {
+			name += "_"
+		}
+		names = append(names, name)
+	}
+	return names[own:]
+}

@@ -1,0 +1,128 @@
+package search
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/read/merge"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+)
+
+const (
+	sampleLines = 5
+	// selectionTimeout is the default for each of a selection's passes over the shards.
+	selectionTimeout = "30s"
+)
+
+// ErrIncomplete means that some shard did not answer in full, so that nobody knows which lines match.
+var ErrIncomplete = errors.New("the answer is not complete")
+
+// Selection is the lines that a delete asks for. Each of its methods needs a complete answer.
+// The query may be a secret, so it reaches neither the log nor the audit.
+type Selection struct {
+	service *Service
+	r       *http.Request
+	request api.DeleteRequest
+	// From, To and Hints are set by Count, which comes first.
+	From, To int64
+	Hints    []api.Hint
+}
+
+// Select returns the selection for a request that r carried.
+func (s *Service) Select(r *http.Request, request api.DeleteRequest) *Selection {
+	return &Selection{service: s, r: r, request: request}
+}
+
+// run does one pass, as a call that writes no reply.
+func (s *Selection) run(pass func(c *Call, query string) error) error {
+	r := s.r.Clone(s.r.Context())
+	r.Method, r.Body = http.MethodGet, http.NoBody
+	r.Form = url.Values{"q": {s.request.Query}, "from": {s.request.From}, "to": {s.request.To}, "timeout": {cmp.Or(s.request.Timeout, selectionTimeout)}}
+	c := &Call{Budget: s.service.newBudget(r), service: s.service, name: "delete", r: r, From: s.From, To: s.To}
+	defer c.close()
+	defer r.Form.Del("q")
+	if err := c.open(); err != nil {
+		return err
+	}
+	query, err := c.Query()
+	if err != nil {
+		return err
+	}
+	return pass(c, query)
+}
+
+// Count settles the range, and counts the lines.
+func (s *Selection) Count() (lines int64, err error) {
+	err = s.run(func(c *Call, query string) error {
+		if err := c.Range(); err != nil {
+			return err
+		}
+		s.From, s.To = c.From, c.To
+		counted, err := c.Count(msg.Count{Query: query, From: c.From, To: c.To}, 1)
+		if err != nil {
+			return err
+		}
+		lines, c.wantsAdvice, c.matched = counted.Total, true, counted.Total
+		summary := c.Fanout.Summary(c.From, counted.Missing)
+		c.release(&summary)
+		c.complete(&summary)
+		s.Hints = summary.Hints
+		return requireComplete(&summary)
+	})
+	return lines, err
+}
+
+// Sample returns the newest few lines, as a search would send them.
+func (s *Selection) Sample() (sample []json.RawMessage, err error) {
+	err = s.scan(sampleLines, func(_ line.Key, body []byte) error {
+		sample = append(sample, bytes.Clone(bytes.TrimSpace(body)))
+		return nil
+	})
+	return sample, err
+}
+
+// Each visits the key of each line, the newest first, until visit returns an error.
+func (s *Selection) Each(visit func(line.Key) error) error {
+	return s.scan(0, func(key line.Key, _ []byte) error { return visit(key) })
+}
+
+func (s *Selection) scan(limit int64, visit func(key line.Key, body []byte) error) error {
+	return s.run(func(c *Call, query string) error {
+		at := firstCursor(query, merge.Descending, s.From, s.To)
+		page := Page{Query: query, Order: merge.Descending, Start: at.position, End: at.end(), Limit: limit, Export: limit == 0}
+		if err := c.AdmitPages(page); err != nil {
+			return err
+		}
+		scan := c.newScanner(query, page.merge(c.Shards))
+		defer scan.close()
+		outcome, err := scan.page(page, func(body []byte) error { return visit(scan.merge.Last(), body) })
+		if err != nil {
+			return err
+		}
+		summary := c.pageSummary(page, at, outcome)
+		c.release(&summary)
+		if summary.Status == api.Complete && limit == 0 && outcome.More {
+			return fmt.Errorf("%w: it took over %v", ErrIncomplete, c.Budget.Timeout.Round(time.Millisecond))
+		}
+		return requireComplete(&summary)
+	})
+}
+
+func requireComplete(summary *api.Summary) error {
+	if summary.Status == api.Complete {
+		return nil
+	}
+	if len(summary.Missing) == 0 {
+		return ErrIncomplete
+	}
+	first := summary.Missing[0]
+	return fmt.Errorf("%w: shards missing: %d (shard %d: %s)", ErrIncomplete, len(summary.Missing), first.Shard, first.Reason)
+}

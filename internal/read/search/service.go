@@ -1,0 +1,108 @@
+// Package search is a gateway's side of /api/v1/search, count, stats, patterns and probe. It
+// admits each request whole, against one pool of memory, and then drives a
+// fan-out and a merge until the answer is done or its deadline comes.
+package search
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"github.com/shardlight/shardlight/internal/base/gosched"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/read/fanout"
+	"github.com/shardlight/shardlight/internal/replication/replica"
+	"github.com/shardlight/shardlight/internal/rpc/wire"
+)
+
+// The defaults of Config.
+const (
+	DefaultMemoryBytes = 160 << 20
+	DefaultSlowAfter   = time.Second
+)
+
+// Config describes a Service.
+type Config struct {
+	Maps shardmap.Source
+	// Saved, which may be nil, is shared with the gateway's ingest.
+	Saved    *replica.SavedMarks
+	Security wire.Security
+	Tree     fanout.Tree
+	Metrics  prometheus.Registerer
+	Log      *slog.Logger
+	// MemoryBytes is the pool from which all searches draw their credit and buffers.
+	MemoryBytes int
+	// Caller names a request's client, for fair sharing.
+	Caller func(context.Context) string
+	// Delays, which may be nil, tells how long a request lay unread, and the round trip to its client.
+	Delays func(*http.Request) (unread, roundTrip time.Duration)
+	// Pacer paces the start of searches. It may be nil.
+	Pacer *gosched.Pacer
+	// PlainName, for hints, returns the name under which ingest stores a sender's field, or "" if it has no role.
+	PlainName func(string) string
+	// SlowAfter is the time from which a search is logged as slow.
+	SlowAfter time.Duration
+}
+
+// Service answers searches and counts.
+type Service struct {
+	config    Config
+	cluster   *fanout.Cluster
+	admission *admission
+	yielding  yielding
+	metrics   *metrics
+	// slowLog limits the log of slow searches, since in an outage every search is slow.
+	slowLog *rate.Limiter
+	// largeTallies is a semaphore, with an element for each large count under way.
+	largeTallies chan struct{}
+	// probers is a semaphore, with an element for each answer that is probing the shards for hints.
+	probers    chan struct{}
+	sightings  sightings
+	diversions diversions
+}
+
+// New connects to the nodes as the map names them. The caller must Close it.
+func New(config Config) *Service {
+	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	config.MemoryBytes = cmp.Or(config.MemoryBytes, DefaultMemoryBytes)
+	config.SlowAfter = cmp.Or(config.SlowAfter, DefaultSlowAfter)
+	if config.Caller == nil {
+		config.Caller = func(context.Context) string { return "" }
+	}
+	if config.PlainName == nil {
+		config.PlainName = func(string) string { return "" }
+	}
+	s := &Service{
+		config:       config,
+		cluster:      fanout.NewCluster(config.Maps, config.Security, config.Tree, config.Log),
+		admission:    newAdmission(config.MemoryBytes),
+		slowLog:      rate.NewLimiter(2, 20),
+		largeTallies: make(chan struct{}, maxLargeTallies),
+		probers:      make(chan struct{}, maxProbers),
+	}
+	s.cluster.ShowMarks(config.Saved)
+	s.metrics = newMetrics(config.Metrics, s)
+	return s
+}
+
+// Routes adds the service's endpoints to mux.
+func (s *Service) Routes(mux *http.ServeMux) {
+	for _, method := range []string{"GET", "POST"} {
+		mux.Handle(method+" /api/v1/search", s.Endpoint("search", search))
+		mux.Handle(method+" /api/v1/count", s.Endpoint("count", count))
+		mux.Handle(method+" /api/v1/stats", s.Endpoint("stats", stats))
+		mux.Handle(method+" /api/v1/patterns", s.Endpoint("patterns", patterns))
+		mux.Handle(method+" /api/v1/probe", s.Endpoint(scrapeName, scrape))
+	}
+}
+
+// ArrivalTime is fanout.Cluster.ArrivalTime, since the service holds the connections that read the nodes' clocks.
+func (s *Service) ArrivalTime(ctx context.Context) (int64, error) { return s.cluster.ArrivalTime(ctx) }
+
+// Close ends the connections to the nodes.
+func (s *Service) Close() { s.cluster.Close() }

@@ -1,0 +1,87 @@
+package search
+
+import (
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/read/fanout"
+	"github.com/shardlight/shardlight/internal/read/scatter"
+)
+
+const (
+	// rememberFor is how long a probe's result stands in for more probes.
+	rememberFor = time.Minute
+	// maxSightings bounds the memory. At that many, all are forgotten.
+	maxSightings = 1024
+)
+
+// sightings is what a gateway's probes have lately found. What is out of date can
+// withhold a hint, but never gives a false one.
+type sightings struct {
+	mu      sync.Mutex
+	entries map[subject]sighting
+	names   []string
+	listed  scatter.Time // when the names were last asked for
+}
+
+// subject is something to know about a field.
+type subject struct {
+	field string
+	// kind is that of the values sought, or Untyped for any value.
+	kind query.Kind
+	// unreadable seeks instead the values that have digits, and are not of that kind.
+	unreadable bool
+}
+
+// sighting covers the timestamps from first to last, both included.
+type sighting struct {
+	first, last int64
+	// example is an unreadable value, of a line whose timestamp is first and last.
+	example string
+	noted   scatter.Time
+}
+
+// recall returns what is known about a subject, if that touches from <= time < to.
+func (s *sightings) recall(about subject, from, to int64) (sighting, bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	known, ok := s.entries[about]
+	return known, ok && fanout.Now()-known.noted < rememberFor && known.first < to && known.last >= from
+}
+
+// note adds a sighting. Those without an example merge, so that ranges between
+// two that were probed need no probe of their own.
+func (s *sightings) note(about subject, seen sighting) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.entries == nil || len(s.entries) >= maxSightings {
+		s.entries = map[subject]sighting{}
+	}
+	seen.noted = fanout.Now()
+	known, ok := s.entries[about]
+	if ok && seen.noted-known.noted < rememberFor && known.example == "" && seen.example == "" {
+		seen.first, seen.last = min(seen.first, known.first), max(seen.last, known.last)
+	}
+	about.field = strings.Clone(about.field) // a part of a query, which may be long
+	s.entries[about] = seen
+}
+
+// recallNames returns the latest names. If they are out of date, one caller is told to renew them.
+func (s *sightings) recallNames() (names []string, renew bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := fanout.Now()
+	renew = s.listed == 0 || now-s.listed >= rememberFor
+	if renew {
+		s.listed = now
+	}
+	return s.names, renew
+}
+
+func (s *sightings) noteNames(names []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.names, s.listed = names, fanout.Now()
+}

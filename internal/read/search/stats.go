@@ -1,0 +1,118 @@
+package search
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/model/agg"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+)
+
+// A stats stage runs as a count whose cells carry states. So its
+// rounds, credits, second pass and diverted batches are those of a counter.
+
+// maxStatsBytes is shared by the shards' replies to one stats stage. A shard that would pass its share refuses.
+const maxStatsBytes = 2 * secondCountBytes
+
+// A top by count() is sought as a list of at least leastRanked values, so that it can mostly be proved to lack none.
+// A field that stages make keeps the full credit, since a second pass would run them again.
+const leastRanked = 100
+
+// stats serves /api/v1/stats.
+func stats(c *Call) error {
+	reply, missing, err := c.statistics()
+	if err != nil {
+		return err
+	}
+	c.wantsAdvice = true
+	rows := reply.Rows
+	reply.Rows = []api.Row{}
+	return FinishList(c, reply, &reply.Summary, slices.Values(rows), missing)
+}
+
+// statistics admits the call, and runs the stats stage of its query. The reply has no summary yet.
+func (c *Call) statistics() (*api.Statistics, func(line.ShardID) string, error) {
+	plan, request, err := c.statsRequest()
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := c.admitCount(request); err != nil {
+		return nil, nil, err
+	}
+	limits := FullLimits(MaxValues)
+	if plan.Top > 0 && plan.RanksByLines() && request.Step == 0 && !slices.ContainsFunc(plan.By, c.parsed.MayMake) {
+		limits = FullLimits(max(plan.Top, leastRanked))
+	}
+	limits.Groups = maxGroups / 2
+	n := c.NewGroup().newCounter(request, limits)
+	if err := n.await(); err != nil {
+		return nil, nil, err
+	}
+	defer n.shrink()
+	t := statsTable{counter: n, plan: plan}
+	if err := t.fill(); err != nil && !errors.Is(err, errOverdue) {
+		return nil, nil, err
+	}
+	c.matched = int64(t.lines)
+	reply, err := t.reply()
+	return reply, n.missing, err
+}
+
+func (c *Call) statsRequest() (plan *agg.Plan, request msg.Count, err error) {
+	q, err := c.anyQuery()
+	if err != nil {
+		return nil, request, err
+	}
+	plan, err = agg.NewPlan(c.parsed)
+	if err != nil {
+		return nil, request, err
+	}
+	step, err := c.Duration("step", 0, math.MaxInt64)
+	if err != nil {
+		return nil, request, err
+	}
+	if err := c.Range(); err != nil {
+		return nil, request, err
+	}
+	request = msg.Count{Query: q, From: c.From, To: c.To, Step: int64(step), By: strings.Join(plan.By, ",")}
+	if !plan.IsPlainCount() {
+		request.Stats, request.MaxBytes = true, maxStatsBytes/c.Shards
+	}
+	return plan, request, nil
+}
+
+// expectedGroups estimates how many rows a table would have if the shards sent need bytes. Their first replies had so many values.
+func (n *counter) expectedGroups(values, need int) int {
+	rows, cells, bytes := 1, 1, 1
+	for i := range n.shards {
+		if reply := n.shards[i].reply; reply != nil {
+			_ = reply.Table.Rows(&n.cells, func(_ []byte, _ bool, own []msg.Cell) { rows, cells = rows+1, cells+len(own) }) // check has read the table.
+			bytes += len(reply.Table) + len(reply.States)
+		}
+	}
+	return int(float64(values) * float64(cells) / float64(rows) * float64(need) / float64(bytes))
+}
+
+// candidates returns how many leading values a second pass may ask for. With states, that is
+// as many as each shard has room for, if they are as large as the largest that any has sent.
+func (n *counter) candidates() int {
+	most := n.limits.Candidates
+	for i := range n.shards {
+		reply := n.shards[i].reply
+		if reply == nil || len(reply.States) == 0 {
+			continue
+		}
+		rows := 0
+		_ = reply.Table.Rows(&n.cells, func([]byte, bool, []msg.Cell) { rows++ }) // check has read the table.
+		rowBytes := (len(reply.Table) + len(reply.States)) / max(rows, 1)
+		most = min(most, min(n.request.MaxBytes/2, maxLeaderStateBytes)/rowBytes)
+	}
+	return max(most, 1)
+}
+
+// maxLeaderStateBytes keeps the leading values' states, which are several times larger before they are encoded, within what a node will hold.
+const maxLeaderStateBytes = 2 << 20

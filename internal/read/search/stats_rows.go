@@ -1,0 +1,112 @@
+package search
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/read/serve"
+)
+
+func (t *statsTable) maxRows() int {
+	switch {
+	case t.plan.Top > 0:
+		return t.plan.Top
+	case t.request.Step > 0:
+		return max(maxStatsValues/len(t.plan.Functions), MaxValues)
+	}
+	return MaxValues
+}
+
+// trim sorts the rows by their first function, and keeps the highest.
+func (t *statsTable) trim() {
+	slices.SortFunc(t.rows, func(a, b statsRow) int {
+		x, y := a.results[0], b.results[0]
+		switch {
+		case x.Valid && !y.Valid:
+			return -1
+		case !x.Valid && y.Valid:
+			return 1
+		case x.Number != y.Number:
+			return cmp.Compare(y.Number, x.Number)
+		case a.step != b.step:
+			return cmp.Compare(a.step, b.step)
+		case a.hasKey && !b.hasKey:
+			return -1
+		case !a.hasKey && b.hasKey:
+			return 1
+		}
+		return strings.Compare(a.key, b.key)
+	})
+	if len(t.rows) > t.maxRows() {
+		t.rows, t.dropped = t.rows[:t.maxRows()], true
+	}
+}
+
+// truncated reports whether the rows lack one that the query asks for, or may.
+func (t *statsTable) truncated() bool {
+	top := t.plan.Top
+	if top == 0 {
+		return t.dropped || t.unlisted > 0
+	}
+	surelyHighest := t.plan.RanksByLines() && len(t.rows) == top && t.rows[top-1].results[0].Number >= float64(t.unlisted)
+	return t.unlisted > 0 && !surelyHighest
+}
+
+func (t *statsTable) reply() (*api.Statistics, error) {
+	t.groups, t.shares = nil, nil
+	t.trim()
+	reply := &api.Statistics{Rows: make([]api.Row, len(t.rows)), By: t.plan.By, Error: map[string]float64{}, Truncated: t.truncated()}
+	for _, f := range t.plan.Functions {
+		reply.Functions = append(reply.Functions, f.Label)
+	}
+	if t.plan.Top == 0 {
+		slices.SortStableFunc(t.rows, func(a, b statsRow) int { return cmp.Compare(a.step, b.step) })
+	}
+	t.call.permit.Force(len(t.rows) * len(reply.Functions) * resultBytes)
+	for i, row := range t.rows {
+		out := &reply.Rows[i]
+		if err := t.describe(row, out); err != nil {
+			return nil, err
+		}
+		out.Values = make(map[string]*float64, len(row.results))
+		for k, label := range reply.Functions {
+			result := &row.results[k]
+			out.Values[label] = nil
+			if result.Valid {
+				out.Values[label] = &result.Number
+			}
+			if result.Error > 0 {
+				reply.Error[label] = result.Error
+			}
+		}
+	}
+	return reply, nil
+}
+
+// describe says which lines a row is of.
+func (t *statsTable) describe(row statsRow, out *api.Row) (err error) {
+	if t.request.Step > 0 {
+		out.Time = stepStart(row.step, t.request.Step)
+	}
+	switch {
+	case t.request.Stats:
+		out.By, err = t.plan.SplitKey([]byte(row.key))
+	case row.hasKey:
+		out.By = map[string]string{t.request.By: row.key}
+	default:
+		out.By = map[string]string{}
+	}
+	for name, value := range out.By {
+		quoted := serve.Quoted(value)
+		if quoted == "" {
+			continue
+		}
+		if out.Quoted == nil {
+			out.Quoted = map[string]string{}
+		}
+		out.Quoted[name] = quoted
+	}
+	return err
+}

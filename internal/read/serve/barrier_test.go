@@ -1,0 +1,49 @@
+package serve
+
+import (
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/replication/replica"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/rpc/wire"
+	"github.com/shardlight/shardlight/internal/storage/store"
+)
+
+// batching hands its server a run of messages as if one packet had brought them.
+type batching struct {
+	*Server
+	messages []msg.Message
+}
+
+func (b batching) Handle(c *wire.Conn, _ uint64, _ msg.Message) {
+	for i, m := range b.messages {
+		b.Server.Handle(c, uint64(i), m)
+	}
+}
+
+// refusing counts each shard's barriers, and fails them.
+type refusing map[line.ShardID]int
+
+func (r refusing) Read(shard line.ShardID, _ []*msg.Ask, _ time.Duration, done func(*store.Store, replica.Verdict)) {
+	r[shard]++
+	done(nil, replica.Verdict{Refusal: msg.ReasonAlone})
+}
+
+func TestRequestsThatArriveTogetherShareABarrier(t *testing.T) {
+	ask := func(shard line.ShardID) msg.Ask {
+		return msg.Ask{Attempt: msg.Attempt{Shard: shard}, Budget: time.Hour}
+	}
+	barriers, replies := refusing{}, map[uint64]int{}
+	s := New(Config{Replicas: barriers})
+	defer s.Close()
+	packet := batching{s, []msg.Message{&msg.Scan{Ask: ask(1)}, &msg.Scan{Ask: ask(2)}, &msg.Count{Ask: ask(1)}}}
+	conn := wire.AcceptFake(packet, func(id uint64, _ msg.Message) { replies[id]++ })
+	conn.Deliver(0, nil)
+	conn.Deliver(0, nil) // later requests must not make do with those barriers
+	if !maps.Equal(barriers, refusing{1: 2, 2: 2}) || !maps.Equal(replies, map[uint64]int{0: 2, 1: 2, 2: 2}) {
+		t.Errorf("barriers %v, replies %v", barriers, replies)
+	}
+}

@@ -1,0 +1,366 @@
+package serve
+
+import (
+	"cmp"
+	"errors"
+	"strings"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/base/rank"
+	"github.com/shardlight/shardlight/internal/model/agg"
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/rpc/wire"
+	"github.com/shardlight/shardlight/internal/storage/segment"
+)
+
+const (
+	// maxCells, at about cellBytes each, and maxLongBytes of long values bound a count's memory.
+	// Past either the rarer half of the values is dropped, and the reply owns up to that in its MaxUndercount.
+	maxCells, cellBytes, maxLongBytes = 2 * msg.MaxCountSteps, 128, maxCountBytes
+	// maxStateBytes takes the place of maxLongBytes if the cells have states.
+	maxStateBytes = 64 << 20
+	// A count of over largeCells needs one of a node's maxLargeCounts permits, so
+	// that together they are bounded too. One that finds none drops what it has,
+	// and looks again after waitForRoom.
+	largeCells, maxLargeCounts, waitForRoom = 16 << 10, 2, 10 * time.Millisecond
+	// siftCells is how many cells may gather between two sifts: few enough to stay in the cache.
+	siftCells = 4096
+	// maxCountBytes leaves room in a frame for the rest of the reply.
+	maxCountBytes = wire.MaxFrameBytes * 3 / 4
+)
+
+var (
+	errCountTooLarge = errors.New("the count is too large to send; narrow the time range")
+	// errNoRoom asks for the job's next step to be put off.
+	errNoRoom = errors.New("no room")
+)
+
+type countJob struct {
+	request *msg.Count
+	session *session
+	plan    *segment.Plan
+	stats   *agg.Plan // nil for a plain count
+	// largeCounts is the node's. large is set while this job is among them, and waiting until it can be.
+	largeCounts    *semaphore
+	large, waiting bool
+	counts         segment.Counts
+	counter        segment.Counter // nil once it has finished
+	only           map[string]bool
+	// prefix is the request's Prefix, after query.Fold.
+	prefix string
+	sifted int // the size that the last sift left
+	// known holds the diverted batches that the gateway already knows of, or is nil.
+	known    *diversions
+	holdings holdings
+	// sieve may be nil. No value that it keeps out has over floor lines.
+	sieve *segment.Sieve
+	floor uint64
+	reply msg.Counts
+}
+
+func newCountJob(m *msg.Count, plan *segment.Plan, stats *agg.Plan, known *diversions, s *session, largeCounts *semaphore) Job {
+	if m.Templates {
+		return newTemplatesJob(m, plan, known, s, largeCounts)
+	}
+	j := &countJob{request: m, session: s, plan: plan, stats: stats, known: known, largeCounts: largeCounts, prefix: query.Fold(m.Prefix)}
+	j.sieve = j.sieveOfOnly()
+	j.begin()
+	if len(m.Only) > 0 {
+		j.only = make(map[string]bool, len(m.Only))
+		for _, value := range m.Only {
+			j.only[value] = true
+		}
+	}
+	return j
+}
+
+// begin starts from nothing.
+func (j *countJob) begin() {
+	j.closeCounter()
+	j.counts, j.reply, j.sifted = segment.Counts{Step: j.request.Step, By: j.request.By, Stats: j.stats, Sieve: j.sieve}, msg.Counts{}, 0
+	j.holdings = holdings{snapshot: j.session.snapshot, asked: j.request.Holds, known: j.known}
+	if j.known != nil && j.request.Fold {
+		j.counts.Folded = j.known.folded
+	}
+	j.counter = j.session.snapshot.Count(j.plan, j.request.From, j.request.To, &j.counts)
+}
+
+// size is the count's memory, in cells.
+func (j *countJob) size() int {
+	return len(j.counts.Buckets) + (j.extraBytes()+j.counts.DivertedStateBytes)/cellBytes
+}
+
+// extraBytes is the memory that the cells' long values and states take.
+func (j *countJob) extraBytes() int { return j.counts.LongBytes + j.counts.StateBytes }
+
+func (j *countJob) maxExtraBytes() int {
+	if j.stats != nil {
+		return maxStateBytes
+	}
+	return maxLongBytes
+}
+
+// grow takes a permit for one of the large counts, if one is free.
+func (j *countJob) grow() bool {
+	j.large = j.largeCounts.tryAcquire(maxLargeCounts)
+	j.waiting = !j.large
+	return j.large
+}
+
+// shrink gives that permit back.
+func (j *countJob) shrink() {
+	if j.large {
+		j.large = false
+		j.largeCounts.release()
+	}
+}
+
+func (j *countJob) Close() {
+	j.closeCounter()
+	j.shrink()
+}
+
+func (j *countJob) closeCounter() {
+	if j.counter != nil {
+		j.counter.Close()
+		j.counter = nil
+	}
+}
+
+func (j *countJob) Step() (msg.Reply, error) {
+	if j.waiting && !j.grow() {
+		return nil, errNoRoom
+	}
+	for start := time.Now(); time.Since(start) < stepTime; {
+		switch {
+		case j.counter != nil:
+			done, err := j.counter.Next()
+			if err != nil {
+				return nil, err
+			}
+			if j.counts.DivertedStateBytes > maxStateBytes {
+				return nil, errCountTooLarge
+			}
+			if done || j.size() > 2*j.sifted+siftCells {
+				j.sift()
+			}
+			if j.size() > largeCells && !j.large && !j.grow() {
+				j.begin()
+				return nil, errNoRoom
+			}
+			switch {
+			case done && j.sieve.Filling():
+				j.settleSieve()
+			case done:
+				j.closeCounter()
+			case j.large && j.wantsSieve():
+				j.sieve = segment.NewSieve()
+				j.begin()
+			case (len(j.counts.Buckets) > maxCells || j.extraBytes() > j.maxExtraBytes()) && !j.prune():
+				return &msg.Counts{TooManySteps: j.stats == nil, TooLarge: j.stats != nil}, nil
+			}
+		case !j.holdings.done():
+			if err := j.holdings.step(&j.reply); err != nil {
+				return nil, err
+			}
+		default:
+			return j.finish()
+		}
+	}
+	return nil, nil
+}
+
+// row is one value's counts.
+type row struct {
+	value   string
+	present bool
+	total   uint64
+	cells   []msg.Cell
+	states  []agg.States // of each cell, if Stats were asked for
+}
+
+// bytes is the memory of the row's value and states.
+func (r *row) bytes() int {
+	size := len(r.value)
+	for _, states := range r.states {
+		size += states.Bytes()
+	}
+	return size
+}
+
+// appendTo encodes the row.
+func (r *row) appendTo(table msg.Table, encoded []byte) (msg.Table, []byte) {
+	for _, states := range r.states {
+		encoded = states.Append(encoded)
+	}
+	return table.AppendRow(r.value, r.present, r.cells), encoded
+}
+
+// admits reports whether a bucket passes the request's Prefix.
+func (j *countJob) admits(b segment.Bucket) bool {
+	return j.prefix == "" || strings.HasPrefix(query.Fold(b.Value), j.prefix)
+}
+
+// sift drops the cells that the request's Prefix or Only leaves out. Those that
+// only the latter does still count in the total.
+func (j *countJob) sift() {
+	if j.prefix == "" && j.only == nil {
+		return
+	}
+	j.counts.Drop(func(b segment.Bucket, count uint64) bool {
+		if !j.admits(b) {
+			return true
+		}
+		unwanted := j.only != nil && !b.Absent && !j.only[b.Value]
+		if unwanted {
+			j.reply.Total += count
+		}
+		return unwanted
+	})
+	j.sifted = j.size()
+}
+
+// rows groups by value the buckets that the request's Prefix admits.
+func (j *countJob) rows(buckets map[segment.Bucket]uint64, states map[segment.Bucket]agg.States) []row {
+	var rows []row
+	var index map[segment.Bucket]int
+	var cells []msg.Cell
+	if j.request.Step == 0 { // each value has one bucket
+		rows, cells = make([]row, 0, len(buckets)), make([]msg.Cell, len(buckets))
+	} else {
+		index = map[segment.Bucket]int{}
+	}
+	for bucket, count := range buckets {
+		if !j.admits(bucket) {
+			continue
+		}
+		cell := msg.Cell{Step: bucket.Time / max(j.request.Step, 1), Count: count}
+		if cell.Step*j.request.Step > bucket.Time { // The first step starts before 1678, and was cut short.
+			cell.Step--
+		}
+		own := states[bucket]
+		bucket.Time = 0
+		i, known := index[bucket]
+		if !known {
+			i = len(rows)
+			if index != nil {
+				index[bucket] = i
+			}
+			rows = append(rows, row{value: bucket.Value, present: !bucket.Absent && j.request.By != ""})
+			if cells != nil {
+				rows[i].cells = cells[i : i : i+1]
+			}
+		}
+		rows[i].total += count
+		rows[i].cells = append(rows[i].cells, cell)
+		if j.stats != nil {
+			rows[i].states = append(rows[i].states, own)
+		}
+	}
+	return rows
+}
+
+// compareRows puts the lines with no value first, so that they are never cut, and
+// then the largest. Ties go by value, so that shards tend to keep the same ones.
+func compareRows(a, b *row) int {
+	if a.present != b.present {
+		if a.present {
+			return 1
+		}
+		return -1
+	}
+	if a.total != b.total {
+		return cmp.Compare(b.total, a.total)
+	}
+	return strings.Compare(a.value, b.value)
+}
+
+// prune drops values until at most half of each bound is left. It reports false
+// if the steps alone are too many.
+func (j *countJob) prune() bool {
+	j.sift()
+	kept, cells, bytes := map[string]bool{}, 0, 0
+	for _, r := range rank.Sorted(j.rows(j.counts.Buckets, j.counts.States), compareRows) {
+		cells, bytes = cells+len(r.cells), bytes+r.bytes()
+		if cells <= maxCells/2 && bytes <= j.maxExtraBytes()/2 {
+			if r.present {
+				kept[r.value] = true
+			}
+			continue
+		}
+		if j.only != nil || !r.present || len(kept) == 0 {
+			return false
+		}
+		j.reply.MaxUndercount += r.total
+		break
+	}
+	j.counts.Drop(func(b segment.Bucket, count uint64) bool {
+		dropped := !b.Absent && !kept[b.Value]
+		if dropped {
+			j.reply.Total += count
+		}
+		return dropped
+	})
+	j.sifted = j.size()
+	return true
+}
+
+func (j *countJob) finish() (msg.Reply, error) {
+	reply, rows := &j.reply, j.rows(j.counts.Buckets, j.counts.States)
+	reply.Total += j.counts.Sifted
+	pruned := reply.MaxUndercount > 0
+	for i := range rows {
+		r := &rows[i]
+		if len(r.cells) > msg.MaxCountSteps {
+			return &msg.Counts{TooManySteps: true}, nil
+		}
+		reply.Total += r.total
+		reply.Table, reply.States = r.appendTo(reply.Table, reply.States)
+	}
+	if j.only == nil && reply.Size() > j.request.Bytes {
+		j.cut(rows)
+	}
+	if j.floor > 0 {
+		reply.MaxUndercount, reply.NeedBytes = max(reply.MaxUndercount, j.floor), 0
+	}
+	reply.WholeRows = reply.MaxUndercount > 0 && !pruned
+	if j.stats != nil && reply.Size() > j.maxBytes() {
+		return &msg.Counts{TooLarge: true}, nil
+	}
+	for _, d := range j.counts.Diverted {
+		share := msg.DivertedCounts{Ref: d.BatchRef, Home: d.Home}
+		for _, r := range j.rows(d.Buckets, d.States) {
+			share.Table, share.States = r.appendTo(share.Table, share.States)
+		}
+		reply.Diverted = append(reply.Diverted, share)
+	}
+	if reply.Size() > maxCountBytes {
+		return nil, errCountTooLarge
+	}
+	j.session.park = j.session.park || reply.MaxUndercount > 0
+	return reply, nil
+}
+
+// maxBytes is the most that the reply's own table and states may take.
+func (j *countJob) maxBytes() int {
+	return min(cmp.Or(j.request.MaxBytes, maxCountBytes), maxCountBytes)
+}
+
+// cut keeps the largest rows that fit the credit, and at least one value.
+func (j *countJob) cut(rows []row) {
+	reply := &j.reply
+	if reply.MaxUndercount == 0 && reply.Size() <= j.maxBytes() {
+		reply.NeedBytes = reply.Size()
+	}
+	reply.Table, reply.States = reply.Table[:0], reply.States[:0]
+	hasValue := false
+	for _, r := range rank.Sorted(rows, compareRows) {
+		table, states := r.appendTo(reply.Table, reply.States)
+		if len(table)+len(states) > j.request.Bytes && hasValue {
+			reply.MaxUndercount += r.total
+			return
+		}
+		reply.Table, reply.States, hasValue = table, states, r.present
+	}
+}

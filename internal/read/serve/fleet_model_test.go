@@ -1,0 +1,313 @@
+package serve
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/base/fair"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/read/admit"
+	"github.com/shardlight/shardlight/internal/read/scatter"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/testing/agenda"
+)
+
+// The model is a fleet in virtual time. It joins the three parts that decide what happens near the limit: each
+// gateway's admit.Controller, each search's scatter.Scatter, and each node's queue. Nodes have one processor.
+
+const (
+	modelHop     = 5 * time.Millisecond // at least, and about 8 on average
+	modelStep    = 2 * time.Millisecond
+	modelPacket  = 150 * time.Microsecond // of a node's time
+	modelStall   = 500 * time.Millisecond
+	modelStalls  = 0.01
+	modelTimeout = 2 * time.Second
+	// The logarithms of the searches' costs, and of one search's on its shards, have these deviations.
+	searchSpread, shardSpread = 1.3, 0.2
+)
+
+type modelNode struct {
+	queue     queue
+	requests  map[*session]*modelRequest
+	slowness  float64
+	overhead  time.Duration // for packets, to be added to the next step
+	busy, cut bool
+}
+
+type modelRequest struct {
+	scatter.Action
+	session  session
+	search   *modelSearch
+	left     time.Duration // of its work
+	reportAt scatter.Time
+}
+
+type modelGateway struct {
+	admission *admit.Controller[*modelSearch]
+	fleet     scatter.Fleet
+	replicas  [][]*scatter.Node
+	tickAt    scatter.Time
+}
+
+type modelSearch struct {
+	scatter.Scatter
+	serial                admit.Search[*modelSearch]
+	gateway               *modelGateway
+	budget                scatter.Budget
+	cost                  time.Duration
+	requests              map[uint32]*modelRequest
+	tickAt                scatter.Time
+	answered              int
+	done, congested, long bool
+	tally                 *modelTally
+}
+
+// modelTally is what became of the searches that arrived in one stretch of time.
+type modelTally struct {
+	waits            []time.Duration // of the complete ones
+	partial, refused int
+	work             time.Duration // the complete ones' costs
+	requests, hedges int
+}
+
+type model struct {
+	rng      *rand.Rand
+	now      scatter.Time
+	agenda   agenda.Agenda
+	nodes    []*modelNode
+	gateways []*modelGateway
+}
+
+// newModel makes groups of three nodes, which hold three shards. The slowest nodes take twice as long as the quickest.
+func newModel(nodes, gateways int, seed uint64) *model {
+	m := &model{rng: rand.New(rand.NewPCG(seed, 0)), now: time.Second}
+	for range nodes {
+		m.nodes = append(m.nodes, &modelNode{slowness: 1 + math.Pow(m.rng.Float64(), 2), requests: map[*session]*modelRequest{}})
+	}
+	for range gateways {
+		g, known := &modelGateway{admission: admit.New[*modelSearch](160 << 20)}, make([]scatter.Node, nodes)
+		for i := range known {
+			known[i].Link = m.nodes[i]
+			known[i].SetUp(true)
+			group := known[i/3*3:]
+			g.replicas = append(g.replicas, []*scatter.Node{&group[i%3], &group[(i+1)%3], &group[(i+2)%3]})
+		}
+		m.gateways = append(m.gateways, g)
+	}
+	return m
+}
+
+func (m *model) after(d time.Duration, run func()) {
+	m.agenda.Add(m.now+d, run)
+}
+
+func (m *model) clock() time.Time { return time.Unix(0, int64(m.now)) }
+
+func (m *model) run() {
+	for m.agenda.Len() > 0 {
+		at, run := m.agenda.Take()
+		m.now = at
+		run()
+	}
+}
+
+func (m *model) hop() time.Duration {
+	return modelHop + time.Duration(m.rng.ExpFloat64()*float64(modelHop)*0.6)
+}
+
+// vary draws a time with that mean.
+func (m *model) vary(mean time.Duration, spread float64) time.Duration {
+	return time.Duration(float64(mean) * math.Exp(spread*min(m.rng.NormFloat64(), 3)-spread*spread/2))
+}
+
+// arrive offers a search to a gateway.
+func (m *model) arrive(g *modelGateway, cost time.Duration, tally *modelTally) *modelSearch {
+	s := &modelSearch{gateway: g, cost: cost, tally: tally, budget: scatter.Budget{Arrival: m.now, Timeout: modelTimeout}}
+	s.serial.Owner = s
+	s.serial.Request = admit.Request{
+		Flow: fair.Flow{Caller: "page"}, Shards: len(m.nodes), LeastBytes: 1 << 20, Arrival: m.now, Patience: s.budget.Admit() - m.now,
+	}
+	g.admission.Arrive(m.now, &s.serial)
+	m.decide(g)
+	m.after(s.serial.Patience, func() { m.overdue(s) })
+	return s
+}
+
+func (m *model) overdue(s *modelSearch) {
+	again := s.gateway.admission.Overdue(m.now, &s.serial)
+	m.decide(s.gateway)
+	if again != 0 {
+		m.after(again-m.now, func() { m.overdue(s) })
+	}
+}
+
+// decide carries out a gateway's decisions.
+func (m *model) decide(g *modelGateway) {
+	for _, d := range slices.Clone(g.admission.Decisions()) {
+		if d.Start {
+			m.start(d.Search.Owner)
+		} else {
+			d.Search.Owner.tally.refused++
+		}
+	}
+	due := g.admission.NextTick()
+	if due != 0 && due != g.tickAt {
+		g.tickAt = due
+		m.after(max(due-m.now, 0), func() {
+			g.admission.Tick(m.now)
+			m.decide(g)
+		})
+	}
+}
+
+func (m *model) start(s *modelSearch) {
+	g := s.gateway
+	s.requests = map[uint32]*modelRequest{}
+	s.Reset(scatter.Config{
+		Fleet: &g.fleet, Shards: len(m.nodes), Budget: s.budget,
+		Replicas: func(shard line.ShardID) []*scatter.Node { return g.replicas[shard] },
+	})
+	for shard := range m.nodes {
+		s.Begin(line.ShardID(shard), m.now)
+	}
+	m.tickAfter(s, 0)
+}
+
+func (m *model) tickAfter(s *modelSearch, d time.Duration) {
+	at := m.now + d
+	if s.tickAt != 0 && s.tickAt <= at {
+		return
+	}
+	s.tickAt = at
+	m.after(d, func() {
+		if s.tickAt == at && !s.done {
+			s.tickAt = 0
+			m.tick(s)
+		}
+	})
+}
+
+// tick is a search's goroutine, when it wakes.
+func (m *model) tick(s *modelSearch) {
+	if m.now >= s.budget.Stop() {
+		s.Abandon(m.now)
+	}
+	next := min(s.Tick(m.now), s.budget.Stop())
+	for _, a := range s.Actions() {
+		switch a.Verb {
+		case scatter.Send:
+			m.send(s, a)
+		case scatter.Cancel:
+			m.after(m.hop(), func() { m.finish(s.requests[a.Serial], false) })
+		}
+	}
+	defer m.decide(s.gateway)
+	admission := s.gateway.admission
+	if s.Congested() && !s.congested {
+		s.congested = true
+		admission.Congested(m.now)
+	}
+	if s.Open() > 0 {
+		admission.Progress(m.now, &s.serial, s.Open())
+		m.tickAfter(s, next-m.now)
+		return
+	}
+	s.done = true
+	complete := s.answered == len(m.nodes)
+	admission.Finish(m.now, &s.serial, complete)
+	admission.Leave(m.now, &s.serial)
+	s.tally.requests += s.Stats().Requests
+	s.tally.hedges += s.Stats().Hedges
+	if complete {
+		s.tally.waits = append(s.tally.waits, m.now-s.budget.Arrival)
+		s.tally.work += s.cost
+	} else {
+		s.tally.partial++
+	}
+}
+
+func (m *model) send(s *modelSearch, a scatter.Action) {
+	r, node := &modelRequest{search: s, Action: a}, a.Node.Link.(*modelNode)
+	s.requests[a.Serial] = r
+	delay := m.hop()
+	if m.rng.Float64() < modelStalls {
+		delay += modelStall
+	}
+	m.after(delay, func() {
+		if node.cut {
+			return
+		}
+		r.left, r.reportAt = m.vary(time.Duration(float64(s.cost)*node.slowness), shardSpread), m.now+firstProgress
+		node.overhead += modelPacket
+		node.requests[&r.session] = r
+		r.session.serve(&request{message: new(msg.Scan)}, m.clock())
+		r.session.bulk.Store(s.long)
+		node.queue.push(task{session: &r.session})
+		m.work(node)
+	})
+}
+
+// work starts a node's next step, if it is idle.
+func (m *model) work(node *modelNode) {
+	for !node.busy {
+		t, ok := node.queue.pop(true, m.clock())
+		if !ok {
+			return
+		}
+		r := node.requests[t.session]
+		if t.session.unwanted.Load() {
+			delete(node.requests, t.session)
+			continue
+		}
+		step := min(r.left, modelStep)
+		m.after(step+node.overhead, func() {
+			r.left -= step
+			t.session.workedNanos.Add(int64(step))
+			if r.left == 0 {
+				m.finish(r, true)
+			} else {
+				m.report(r)
+			}
+			node.queue.push(t)
+			node.busy = false
+			m.work(node)
+		})
+		node.busy, node.overhead = true, 0
+	}
+}
+
+func (m *model) report(r *modelRequest) {
+	if m.now >= r.reportAt && !r.session.unwanted.Load() {
+		r.reportAt = m.now + progressEvery
+		m.reply(r, false, func() { r.search.Working(r.Shard, r.Serial, m.now) })
+	}
+}
+
+func (m *model) finish(r *modelRequest, answer bool) {
+	wasOver := r.session.unwanted.Swap(true)
+	if wasOver {
+		return
+	}
+	m.reply(r, true, func() {
+		if answer && r.search.Replied(r.Shard, r.Serial, false, m.now) {
+			r.search.answered++
+		}
+	})
+}
+
+func (m *model) reply(r *modelRequest, final bool, deliver func()) {
+	node := r.Node.Link.(*modelNode)
+	if node.cut {
+		return
+	}
+	node.overhead += modelPacket
+	backlog := node.queue.backlog()
+	m.after(m.hop(), func() {
+		r.Node.Heard(m.now, final)
+		r.search.Backlog(r.Shard, r.Serial, backlog, m.now)
+		deliver()
+		m.tickAfter(r.search, time.Millisecond)
+	})
+}

@@ -1,0 +1,114 @@
+package serve
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/storage/segment"
+)
+
+// Most queries are used for a moment: by the parts and rounds of one search, on each of the node's shards.
+// Others are asked again and again, as in an outage. Those have places of their own, which the rest cannot take.
+const (
+	maxNewPlans                        = 32
+	maxRepeatedPlans, maxRepeatedBytes = 192, 64 << 20
+	// The bounds are enforced at every trimEvery-th search, since that takes a pass over all the plans.
+	trimEvery = 8
+	// rememberedQueries is how many queries are known by their hashes, to tell when one comes back.
+	rememberedQueries = 4096
+)
+
+// planCache keeps plans for the sake of what they have found.
+type planCache struct {
+	mu    sync.Mutex
+	plans map[string]*cachedPlan
+	// clock counts searches.
+	clock  uint64
+	hashes [rememberedQueries]uint64
+}
+
+type cachedPlan struct {
+	*segment.Plan
+	// search is the last one that used the plan, and used is when that began.
+	search, used uint64
+	repeated     bool
+}
+
+// get returns the plan of a query, for the search with this ID.
+func (c *planCache) get(source string, search uint64) (*segment.Plan, error) {
+	known := c.find(source, search)
+	if known != nil {
+		return known, nil
+	}
+	q, err := query.Parse(source)
+	if err != nil {
+		return nil, err
+	}
+	return c.add(source, search, segment.NewPlan(q)), nil
+}
+
+func (c *planCache) find(source string, search uint64) *segment.Plan {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	p := c.plans[source]
+	if p == nil {
+		return nil
+	}
+	if p.search != search {
+		c.clock++
+		p.search, p.used, p.repeated = search, c.clock, true
+		c.trim()
+	}
+	return p.Plan
+}
+
+// add returns the plan, or one that another request has added meanwhile.
+func (c *planCache) add(source string, search uint64, plan *segment.Plan) *segment.Plan {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if p := c.plans[source]; p != nil {
+		return p.Plan
+	}
+	if c.plans == nil {
+		c.plans = map[string]*cachedPlan{}
+	}
+	hash := xxh3.HashString(source)
+	remembered := &c.hashes[hash%rememberedQueries]
+	c.clock++
+	c.plans[source] = &cachedPlan{Plan: plan, search: search, used: c.clock, repeated: *remembered == hash}
+	*remembered = hash
+	c.trim()
+	return plan
+}
+
+// trim drops the least recently used plans of each kind that is past its bounds.
+func (c *planCache) trim() {
+	if c.clock%trimEvery != 0 {
+		return
+	}
+	type aged struct {
+		source string
+		*cachedPlan
+	}
+	all := make([]aged, 0, len(c.plans))
+	for source, p := range c.plans {
+		all = append(all, aged{source, p})
+	}
+	slices.SortFunc(all, func(a, b aged) int { return cmp.Compare(b.used, a.used) })
+	fresh, repeated, bytes := 0, 0, int64(0)
+	for _, p := range all {
+		if p.repeated {
+			repeated++
+			bytes += p.Bytes()
+		} else {
+			fresh++
+		}
+		if p.repeated && (repeated > maxRepeatedPlans || bytes > maxRepeatedBytes) || !p.repeated && fresh > maxNewPlans {
+			delete(c.plans, p.source)
+		}
+	}
+}

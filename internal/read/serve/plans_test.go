@@ -1,0 +1,44 @@
+package serve
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/shardlight/shardlight/internal/storage/segment"
+)
+
+func TestRepeatedPlansOutlastNewOnes(t *testing.T) {
+	var cache planCache
+	var search uint64
+	ask := func(source string) *segment.Plan {
+		search++
+		plan, err := cache.get(source, search)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if again, _ := cache.get(source, search); again != plan {
+			t.Fatalf("one search got two plans for %s", source)
+		}
+		return plan
+	}
+	flood := func(prefix string) {
+		for i := range 2 * maxNewPlans {
+			ask(fmt.Sprint(prefix, i))
+		}
+	}
+	repeated, once := ask("timeout"), ask("refused")
+	ask("timeout")
+	flood("a")
+	cameBack := ask("refused")
+	flood("b")
+	if ask("timeout") != repeated || cameBack == once || ask("refused") != cameBack {
+		t.Error("only the plans of repeated queries should outlast many new ones")
+	}
+	for i := range 2 * maxRepeatedPlans {
+		ask(fmt.Sprint("c", i))
+		ask(fmt.Sprint("c", i))
+	}
+	if len(cache.plans) >= maxNewPlans+maxRepeatedPlans+trimEvery {
+		t.Errorf("the cache holds %d plans", len(cache.plans))
+	}
+}

@@ -1,0 +1,120 @@
+package serve
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/storage/segment"
+)
+
+// A search's class is its priority, and the lowest goes first. A search starts in
+// class 0. It drops to class 1 after firstDrop of work, and one further each time
+// that its work has grown by dropFactor. So it cannot hold up cheaper searches.
+//
+// Within a class the earliest request runs until it ends or drops. A search waits for its slowest
+// node, so nodes that took turns would make all of them late. This way they agree on the order.
+const (
+	firstDrop  = 4 * time.Millisecond
+	dropFactor = 4
+	// A search that is known to be long starts in bulkClass, as if it had worked for 64 ms.
+	bulkClass = 3
+	// One turn in fairEvery goes to the task that has waited longest, so that none starves.
+	fairEvery = 8
+)
+
+func (s *session) class() int {
+	class := 0
+	for limit := firstDrop; s.worked() > limit; limit *= dropFactor {
+		class++
+	}
+	if s.bulk.Load() {
+		return max(class, bulkClass)
+	}
+	return class
+}
+
+// task is work that waits for a permit. It is one of three things.
+type task struct {
+	session *session
+	// request is ready for its next step.
+	request *request
+	// resume belongs to a goroutine that is suspended in the middle of a step. Closing it hands over a permit.
+	resume chan struct{}
+	// help is a long search's offer of work for a helper.
+	help func(segment.Worker)
+}
+
+// rank orders the tasks, with the lowest first. Work that is no longer wanted has
+// only to free its memory, so it goes first. Within a class, offers go last.
+func (t *task) rank() int {
+	switch {
+	case t.session.unwanted.Load():
+		return -1
+	case t.help != nil:
+		return 2*t.session.class() + 1
+	case t.session.opening:
+		return 0
+	}
+	return 2 * t.session.class()
+}
+
+// queue decides which task gets the next permit. It does no waiting of its own, and reads no clock.
+type queue struct {
+	tasks   []task // in the order that they came
+	turns   int
+	permits int
+	// backlogNanos is as of the last pop, and may be read without the workers' mutex.
+	backlogNanos atomic.Int64
+}
+
+func (q *queue) push(t task) { q.tasks = append(q.tasks, t) }
+
+// pop removes the task whose turn it is, if there is one. It passes over offers unless mayHelp is set.
+func (q *queue) pop(mayHelp bool, now time.Time) (task, bool) {
+	q.backlogNanos.Store(int64(q.estimateBacklog(now)))
+	fair := q.turns%fairEvery == fairEvery-1
+	best, bestRank := -1, 0
+	for i := range q.tasks {
+		t := &q.tasks[i]
+		if t.help != nil && !mayHelp {
+			continue
+		}
+		if fair && t.help == nil {
+			best = i
+			break
+		}
+		rank := t.rank()
+		if best < 0 || rank < bestRank || rank == bestRank && t.session.queued.Before(q.tasks[best].session.queued) {
+			best, bestRank = i, rank
+		}
+	}
+	if best < 0 {
+		return task{}, false
+	}
+	t := q.tasks[best]
+	q.tasks = slices.Delete(q.tasks, best, best+1)
+	q.turns++
+	t.session.opening = false
+	return t, true
+}
+
+// backlog is about how long the work that is waiting would take, without that of long searches.
+func (q *queue) backlog() time.Duration { return time.Duration(q.backlogNanos.Load()) }
+
+// estimateBacklog expects a search to need as much again as it has had. It leaves out the
+// costliest, since one search is no queue. Those that have yet to start count by how long they have waited.
+func (q *queue) estimateBacklog(now time.Time) time.Duration {
+	var sum, most, waited time.Duration
+	for i := range q.tasks {
+		t := &q.tasks[i]
+		switch s := t.session; {
+		case t.help != nil || s.unwanted.Load():
+		case s.opening:
+			waited = max(waited, now.Sub(s.queued))
+		case s.class() < bulkClass:
+			sum, most = sum+s.worked(), max(most, s.worked())
+		}
+	}
+	return waited + (sum-most)/time.Duration(max(q.permits, 1))
+}

@@ -1,0 +1,57 @@
+package serve
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+)
+
+func TestQuickWorkGoesFirstButStarvesNothing(t *testing.T) {
+	now := time.Now()
+	broad, costly, quick := new(session), new(session), new(session)
+	broad.serve(&request{message: &msg.Scan{Ask: msg.Ask{Broad: true}}}, now)
+	costly.workedNanos.Store(int64(10 * time.Millisecond))
+	var q queue
+	q.push(task{session: broad})
+	q.push(task{session: costly})
+	var turns []*session
+	for t := (task{session: quick}); len(turns) < 100; {
+		q.push(t)
+		t, _ = q.pop(true, now)
+		turns = append(turns, t.session)
+	}
+	share := func(of *session) int {
+		return len(slices.DeleteFunc(slices.Clone(turns), func(s *session) bool { return s != of }))
+	}
+	if turns[0] != quick || share(quick) < 75 || share(costly) < 5 || share(broad) < 5 {
+		t.Errorf("turns: %d quick, %d costly, %d broad", share(quick), share(costly), share(broad))
+	}
+}
+
+func TestTheEarliestRequestOfAClassRunsToItsEnd(t *testing.T) {
+	var q queue
+	start := time.Now()
+	early, late := &session{queued: start}, &session{queued: start.Add(time.Millisecond)}
+	q.push(task{session: late})
+	for range 3 {
+		q.push(task{session: early})
+		if next, _ := q.pop(true, start); next.session != early {
+			t.Fatal("the later request got a turn")
+		}
+	}
+}
+
+func TestTheBacklogLeavesOutLongSearchesAndALoneOne(t *testing.T) {
+	const ms = time.Millisecond
+	q, now := queue{permits: 2}, time.Now()
+	for _, c := range []struct{ worked, want time.Duration }{{50 * ms, 0}, {time.Second, 0}, {30 * ms, 15 * ms}} {
+		s := new(session)
+		s.workedNanos.Store(int64(c.worked))
+		q.push(task{session: s})
+		if got := q.estimateBacklog(now); got != c.want {
+			t.Errorf("with a search that has worked for %v, the backlog is %v", c.worked, got)
+		}
+	}
+}

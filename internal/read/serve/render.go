@@ -1,0 +1,120 @@
+package serve
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"strconv"
+	"time"
+	"unicode/utf8"
+	"unsafe"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+)
+
+// Renderer writes lines as the JSON that clients get, so that a gateway only
+// has to copy bytes. Its zero value is ready. It is for one goroutine at a time.
+type Renderer struct {
+	// Neighbouring lines mostly share their second.
+	second     int64
+	secondText []byte
+}
+
+// Append appends an api.Line and a newline. Invalid UTF-8 becomes U+FFFD.
+func (r *Renderer) Append(dst []byte, shard line.ShardID, id line.ID, record *line.Record) []byte {
+	dst = id.AppendString(append(dst, `{"id":"`...))
+	dst = strconv.AppendUint(append(dst, `","shard":`...), uint64(shard), 10)
+	dst = r.appendTime(append(dst, `,"time":"`...), record.Time)
+	dst, _ = appendEscaped(append(dst, `","message":"`...), record.Message)
+	dst = append(dst, `","fields":{`...)
+	allValid := true
+	for i := range record.Fields {
+		if i > 0 {
+			dst = append(dst, ',')
+		}
+		dst, _ = appendEscaped(append(dst, '"'), record.Fields[i].Name)
+		var valid bool
+		dst, valid = appendEscaped(append(dst, `":"`...), record.Fields[i].Value)
+		allValid = allValid && valid
+		dst = append(dst, '"')
+	}
+	dst = append(dst, '}')
+	if !allValid {
+		dst = appendQuoted(dst, record.Fields)
+	}
+	return append(dst, "}\n"...)
+}
+
+// appendTime always writes nine decimals, so that times also sort as text.
+func (r *Renderer) appendTime(dst []byte, unixNano int64) []byte {
+	t := time.Unix(0, unixNano)
+	if t.Unix() != r.second || r.secondText == nil {
+		r.second, r.secondText = t.Unix(), t.UTC().AppendFormat(r.secondText[:0], "2006-01-02T15:04:05.")
+	}
+	dst = append(append(dst, r.secondText...), "000000000Z"...)
+	for i, n := len(dst)-2, uint32(t.Nanosecond()); n > 0; i, n = i-1, n/10 {
+		dst[i] = '0' + byte(n%10)
+	}
+	return dst
+}
+
+// plain marks the bytes that stand for themselves in a JSON string.
+var plain = func() (table [256]bool) {
+	for c := ' '; c < utf8.RuneSelf; c++ {
+		table[c] = c != '"' && c != '\\'
+	}
+	return table
+}()
+
+// plainPrefix returns how many of the first bytes of s are plain.
+func plainPrefix(s string) int {
+	const ones, highs = 0x0101010101010101, 0x8080808080808080
+	bytes := unsafe.Slice(unsafe.StringData(s), len(s))
+	at := 0
+	for len(s) >= 8 && at < len(s) {
+		at = min(at, len(s)-8) // The last word may overlap the one before.
+		w := binary.LittleEndian.Uint64(bytes[at:])
+		// Only the lowest bit that this sets is sure to mark a byte that is not plain.
+		others := (w | (w - ones*' ') | ((w ^ (ones * '"')) - ones) | ((w ^ (ones * '\\')) - ones)) & highs
+		if others != 0 {
+			return at + bits.TrailingZeros64(others)/8
+		}
+		at += 8
+	}
+	for at < len(s) && plain[s[at]] {
+		at++
+	}
+	return at
+}
+
+// appendEscaped also reports whether s was valid UTF-8. It checks that in the same pass,
+// which renders a line in half the time of utf8.ValidString and scan.AppendQuoted.
+func appendEscaped(dst []byte, s string) (_ []byte, valid bool) {
+	const hex = "0123456789abcdef"
+	copied, valid := 0, true
+	for i := 0; ; {
+		i += plainPrefix(s[i:])
+		if i == len(s) {
+			return append(dst, s[copied:]...), valid
+		}
+		c := s[i]
+		if _, size := utf8.DecodeRuneInString(s[i:]); size > 1 {
+			i += size
+			continue
+		}
+		dst = append(dst, s[copied:i]...)
+		switch {
+		case c >= utf8.RuneSelf:
+			dst, valid = utf8.AppendRune(dst, utf8.RuneError), false
+		case c >= ' ':
+			dst = append(dst, '\\', c)
+		case c == '\n':
+			dst = append(dst, `\n`...)
+		case c == '\t':
+			dst = append(dst, `\t`...)
+		default:
+			dst = append(dst, '\\', 'u', '0', '0', hex[c>>4], hex[c&15])
+		}
+		i++
+		copied = i
+	}
+}

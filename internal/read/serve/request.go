@@ -1,0 +1,238 @@
+package serve
+
+import (
+	"errors"
+	"fmt"
+	"runtime/debug"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/agg"
+	"github.com/shardlight/shardlight/internal/replication/replica"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+)
+
+// A long request tells the gateway that it is alive, soon at first: that is how
+// a stalled request is told from a costly one.
+const (
+	firstProgress = 8 * time.Millisecond
+	progressEvery = 25 * time.Millisecond
+	// A gateway hedges soon after the first reports, so a stall costs about as long as those take to come.
+	// With under fewShards it can afford one from nearly every request.
+	fewShards, earlyProgress = 10, time.Millisecond
+)
+
+type requestID struct {
+	sessionID
+	serial uint32
+}
+
+// request is one msg.Request, from its arrival to its final reply.
+type request struct {
+	server  *Server
+	id      requestID
+	message msg.Request
+	arrival time.Time
+	// over is set by whoever sends the final reply. The work stops at its next step or pause.
+	over atomic.Bool
+
+	// served is the session, for goroutines that do not run the request. It is nil again once the session is parked.
+	served atomic.Pointer[session]
+
+	session *session
+	logs    replica.LogMapping
+	job     Job
+	// reportAt is how long after its arrival the request next reports that it is still working.
+	reportAt time.Duration
+	// began is when the current turn started.
+	began time.Time
+	// yielded is when the request last yielded, or when its turn started if that is later.
+	yielded time.Time
+	// maySuspend is set while the current step holds the server's semaphore of that name.
+	maySuspend bool
+	// heldPauses counts the times that the current step should have given way, and could not.
+	heldPauses int
+}
+
+func (r *request) timeLeft(now time.Time) time.Duration {
+	return r.message.Asking().Budget - now.Sub(r.arrival)
+}
+
+// wanted reports whether a reply is still of use, and refuses if time has run out.
+func (r *request) wanted(now time.Time) bool {
+	if r.timeLeft(now) <= 0 {
+		r.refuse(expired, "the time ran out")
+	}
+	return !r.over.Load()
+}
+
+// step does a little of the work, and reports whether the request has ended or been put off.
+// The caller flushes the connection.
+func (r *request) step() (ended bool) {
+	if !r.beginTurn() {
+		r.release()
+		return true
+	}
+	reply, err := r.work()
+	now := r.endTurn()
+	r.endSuspending()
+	switch {
+	case err != nil && !errors.Is(err, errNoRoom):
+		r.session.park = false
+		r.refuse(failed, err.Error())
+	case reply != nil:
+		answer, session := reply.Answering(), r.session
+		answer.Unproven, answer.Loss, answer.Shards = session.unproven, session.loss, session.shards
+		if session.park { // before the reply, which the next round follows closely
+			r.session = nil
+			r.served.Store(nil)
+			r.server.parking.put(r.id.sessionID, session)
+		}
+		r.finish(answered, reply)
+	default:
+		r.report(now)
+		if err != nil {
+			time.AfterFunc(waitForRoom, func() { r.server.workers.add(r) })
+		}
+		return err != nil
+	}
+	r.release()
+	return true
+}
+
+// beginTurn reports whether the work is still wanted.
+func (r *request) beginTurn() bool {
+	r.began = time.Now()
+	r.yielded = r.began
+	return r.wanted(r.began)
+}
+
+func (r *request) endTurn() (now time.Time) { return r.session.charge(r.began) }
+
+// report tells the gateway that the request is alive, if that is due.
+func (r *request) report(now time.Time) {
+	age := now.Sub(r.arrival)
+	if age >= max(r.reportAt, r.firstReport()) {
+		r.reportAt = age + progressEvery
+		r.hold(new(msg.Working))
+	}
+}
+
+func (r *request) firstReport() time.Duration {
+	if r.session.shards < fewShards {
+		return earlyProgress
+	}
+	return firstProgress
+}
+
+// work turns a panic into an error. Every search goes to every shard, so one
+// that met a bug would otherwise bring down the whole cluster at once.
+func (r *request) work() (reply msg.Reply, err error) {
+	defer func() {
+		if p := recover(); p != nil {
+			r.server.config.Log.Error("a search hit a bug", "panic", p, "stack", string(debug.Stack()))
+			if count, ok := r.job.(interface{ shrink() }); ok {
+				count.shrink()
+			}
+			r.job = nil          // Its buffers may be in any state.
+			r.session.scan = nil // It is not closed, since its buffers may be in any state.
+			reply, err = nil, fmt.Errorf("internal error: %v", p)
+		}
+	}()
+	if r.job == nil {
+		r.job, err = r.newJob()
+		if err != nil {
+			return nil, err
+		}
+	}
+	return r.job.Step()
+}
+
+func (r *request) newJob() (Job, error) {
+	r.session.park = false
+	return r.jobFor(r.message)
+}
+
+func (r *request) jobFor(message msg.Request) (Job, error) {
+	switch m := message.(type) {
+	case *msg.Several:
+		job := newSeveralJob(m, r.session.stopwatch(), r.jobFor)
+		job.present = r.session.present
+		return job, nil
+	case *msg.Scan:
+		plan, err := r.server.plans.get(m.Query, r.id.search)
+		if err != nil {
+			return nil, err
+		}
+		return newScanJob(m, plan, r.pause, r.session), nil
+	case *msg.Count:
+		plan, err := r.server.plans.get(m.Query, r.id.search)
+		if err != nil {
+			return nil, err
+		}
+		var stats *agg.Plan
+		if m.Stats {
+			stats, err = agg.NewPlan(plan.Query())
+			if err != nil {
+				return nil, err
+			}
+		}
+		known := r.server.lists.get(r.session.snapshot.Store(), &m.Known)
+		if known == nil && !m.Known.Empty() {
+			r.session.park = true
+			return ready{&msg.Counts{LacksLists: true}}, nil
+		}
+		return newCountJob(m, plan.Pausing(r.pause), stats, known, r.session, &r.server.largeCounts), nil
+	}
+	if jobs := r.server.config.Jobs; jobs != nil {
+		job := jobs(message, r.session.snapshot, r.logs, r.pause)
+		if job != nil {
+			return job, nil
+		}
+	}
+	return nil, errors.New("the node does not know this kind of request")
+}
+
+func (r *request) release() {
+	if r.job != nil {
+		r.job.Close()
+	}
+	if r.session != nil {
+		r.session.close()
+	}
+}
+
+func (r *request) refuse(how outcome, reason string) {
+	if !r.over.Load() {
+		r.finish(how, &msg.ReadRefused{Reason: reason})
+		r.id.conn.FlushNow()
+	}
+}
+
+// stop ends the work for good, and reports whether it was still going.
+func (r *request) stop() bool {
+	wasOver := r.over.Swap(true)
+	if s := r.served.Load(); s != nil {
+		s.unwanted.Store(true)
+	}
+	return !wasOver
+}
+
+func (r *request) finish(how outcome, reply msg.Reply) {
+	first := r.stop()
+	if !first {
+		return
+	}
+	s := r.server
+	s.mu.Lock()
+	delete(s.pending, r.id)
+	s.mu.Unlock()
+	r.hold(reply)
+	s.metrics.observe(how, time.Since(r.arrival))
+}
+
+func (r *request) hold(reply msg.Reply) {
+	answer := reply.Answering()
+	answer.Attempt, answer.Backlog = r.message.Asking().Attempt, r.server.workers.queue.backlog()
+	_ = r.id.conn.Hold(r.id.search, reply) // the gateway sees a closed connection
+}

@@ -1,0 +1,192 @@
+package serve
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/rpc/wire"
+	"github.com/shardlight/shardlight/internal/storage/store"
+)
+
+// sessionID names one search's dealings with one replica.
+type sessionID struct {
+	conn   *wire.Conn
+	search uint64
+	shard  line.ShardID
+}
+
+// session is what a search's rounds on one replica can share. The snapshot was
+// taken after the search began, so it serves any later round as well.
+type session struct {
+	server   *Server
+	request  *request // of the current round
+	snapshot *store.Snapshot
+	unproven bool
+	loss     msg.Loss
+	shards   int       // as in shardmap.Fence
+	scan     *openScan // or nil
+	// park is set by a job that expects another round.
+	park bool
+	age  int // sweeps since it was parked
+
+	// The workers' mutex guards these two. queued is when the current round joined the queue. opening is set until its
+	// first turn, unless it is broad. That turn is in class 0, since a costly search's later rounds mostly want only a few lines.
+	queued  time.Time
+	opening bool
+
+	// Helpers and the queue read these too.
+	workedNanos atomic.Int64
+	bulk        atomic.Bool // The search is known to be long.
+	unwanted    atomic.Bool // The search will get no more replies.
+}
+
+// serve makes r the session's current round.
+func (s *session) serve(r *request, now time.Time) {
+	s.request = r
+	r.served.Store(s)
+	broad := r.message.Asking().Broad
+	s.queued, s.opening = now, !broad && r.job == nil
+	if broad {
+		s.bulk.Store(true)
+	}
+}
+
+// worked is how long the search has held permits, in all its rounds and helpers.
+func (s *session) worked() time.Duration { return time.Duration(s.workedNanos.Load()) }
+
+// stopwatch returns a function that gives the work from now on, as of the end of the last turn.
+func (s *session) stopwatch() func() time.Duration {
+	before := s.worked()
+	return func() time.Duration { return s.worked() - before }
+}
+
+func (s *session) present(to int64) int64 {
+	const batches = 4
+	return present(time.Now().UnixNano(), to, s.snapshot.RecentTimes(batches))
+}
+
+// charge counts a turn that ends now.
+func (s *session) charge(began time.Time) (now time.Time) {
+	now = time.Now()
+	s.workedNanos.Add(int64(now.Sub(began)))
+	return now
+}
+
+func (s *session) closeScan() {
+	if s.scan != nil {
+		s.scan.Close()
+		s.scan = nil
+	}
+}
+
+func (s *session) close() {
+	s.unwanted.Store(true)
+	s.closeScan()
+	s.snapshot.Release()
+}
+
+const (
+	// A parked session lasts between one and two sweeps.
+	sweepEvery = time.Second
+	// A snapshot only delays the freeing of what it holds, while an open scan
+	// has matches and lines of its own.
+	maxParked      = 4096
+	maxParkedScans = 64
+)
+
+// parking holds sessions between rounds. Its timer runs only while it has some.
+type parking struct {
+	mu       sync.Mutex
+	sessions map[sessionID]*session
+	scans    int
+	timer    *time.Timer
+	closed   bool
+}
+
+func (p *parking) take(id sessionID) *session {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	s := p.sessions[id]
+	if s != nil {
+		p.remove(id, s)
+	}
+	return s
+}
+
+func (p *parking) remove(id sessionID, s *session) {
+	delete(p.sessions, id)
+	if s.scan != nil {
+		p.scans--
+	}
+}
+
+// drop closes a session whose search has been cancelled, if it is here.
+func (p *parking) drop(id sessionID) {
+	s := p.take(id)
+	if s != nil {
+		s.close()
+	}
+}
+
+// dropAll closes the sessions of a connection that has ended.
+func (p *parking) dropAll(c *wire.Conn) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for id, s := range p.sessions {
+		if id.conn == c {
+			p.remove(id, s)
+			s.close()
+		}
+	}
+}
+
+// put takes over a session. One that was cancelled just as it replied has lost its helpers, and is closed.
+func (p *parking) put(id sessionID, s *session) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.closed || s.unwanted.Load() || len(p.sessions) == maxParked || p.sessions[id] != nil {
+		s.close()
+		return
+	}
+	if p.scans == maxParkedScans {
+		s.closeScan()
+	} else if s.scan != nil {
+		p.scans++
+	}
+	if p.sessions == nil {
+		p.sessions = map[sessionID]*session{}
+	}
+	p.sessions[id] = s
+	s.age, s.request = 0, nil
+	if p.timer == nil {
+		p.timer = time.AfterFunc(sweepEvery, p.sweep)
+	}
+}
+
+func (p *parking) sweep() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for id, s := range p.sessions {
+		s.age++
+		if s.age > 1 || p.closed {
+			p.remove(id, s)
+			s.close()
+		}
+	}
+	if p.timer != nil && len(p.sessions) > 0 {
+		p.timer.Reset(sweepEvery)
+	} else if p.timer != nil {
+		p.timer.Stop()
+		p.timer = nil
+	}
+}
+
+func (p *parking) close() {
+	p.mu.Lock()
+	p.closed = true
+	p.mu.Unlock()
+	p.sweep()
+}

@@ -1,0 +1,96 @@
+// Package host holds a node's replicas, and hands each the maps, writes, reads and
+// peers' messages that concern it. It has no goroutine, socket or timer. A Driver
+// supplies those: real ones in package node, and fake ones in the simulation.
+package host
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/replication/replica"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/storage/store"
+)
+
+// Driver runs one replica.
+type Driver interface {
+	replica.Host
+	// Event runs f, which has sole use of the replica's Core. It then starts the jobs that
+	// f has queued, sets a timer for the Core's Deadline, and calls PublishReport.
+	Event(f func())
+}
+
+// Replica is one shard's state machine with its store. A Driver embeds it.
+type Replica struct {
+	Shard line.ShardID
+	Store *store.Store
+	// Core is nil until Start. Only an event may use it.
+	Core *replica.Replica
+
+	driver Driver
+	report atomic.Pointer[shardmap.Report]
+}
+
+// Hosted lets a Set reach the Replica that a Driver embeds.
+func (r *Replica) Hosted() *Replica { return r }
+
+// Start makes the Core, once the caller has set Shard and opened Store.
+func (r *Replica) Start(driver Driver, a *Assignment, shard shardmap.Shard, random *rand.Rand, log *slog.Logger) (err error) {
+	r.driver = driver
+	r.Store.Delete(a.Deleted)
+	r.Core, err = replica.New(replica.Config{
+		Self: a.Self, Shard: shard, Log: r.Store, Host: driver, Rand: random, Logger: log.With("shard", r.Shard),
+	})
+	return err
+}
+
+// Follow tells the replica of a new map. The replica may have heard of a later epoch than
+// the map's. So the node still holds the shard if either says so, and the peers are those of both.
+func (r *Replica) Follow(a *Assignment) (held bool, peers []shardmap.NodeID) {
+	mapped := a.Entry(r.Shard)
+	r.driver.Event(func() {
+		r.Store.Delete(a.Deleted) // This comes before the epoch that demands the deletes lets a waiting search go on.
+		r.Core.Configure(mapped)
+		r.Core.Expire(a.Horizon)
+		latest := r.Core.Shard()
+		held = mapped.Holds(a.Self) || latest.Holds(a.Self)
+		peers = slices.Concat(Peers(mapped), Peers(latest))
+	})
+	return held, peers
+}
+
+// Peers returns the nodes that a shard's replica may need to reach, perhaps with its own.
+func Peers(shard shardmap.Shard) []shardmap.NodeID {
+	return slices.Concat(shard.Sources(), shard.GivenUp)
+}
+
+// Write hands the replica a gateway's write, after the marks and the horizon that came with it.
+func (r *Replica) Write(w *msg.Write, reply func(msg.Message)) {
+	r.driver.Event(func() {
+		r.Core.Witness(w.Marks)
+		r.Core.Expire(w.Horizon)
+		r.Core.Take(w, reply)
+	})
+}
+
+// Report returns what the replica last published for control. It needs no event.
+func (r *Replica) Report() shardmap.Report {
+	if report := r.report.Load(); report != nil {
+		return *report
+	}
+	return shardmap.Report{Shard: r.Shard}
+}
+
+// PublishReport brings Report up to date at the end of an event, and says whether control should hear of it.
+func (r *Replica) PublishReport() (changed bool) {
+	report := r.Core.Report()
+	if report == r.Report() {
+		return false
+	}
+	r.report.Store(new(report))
+	return true
+}

@@ -1,0 +1,153 @@
+package host
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/replication/replica"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/storage/store"
+)
+
+// maxEarlyMarks bounds the gateways whose marks wait for one replica to open. The
+// others' come with their next write or search.
+const maxEarlyMarks = 256
+
+// Set is a node's open replicas. D is a pointer to a Driver that embeds Replica.
+// The zero Set is empty, and is safe for concurrent use.
+type Set[D interface {
+	Driver
+	Hosted() *Replica
+}] struct {
+	assignment atomic.Pointer[Assignment]
+
+	mu   sync.RWMutex
+	open map[line.ShardID]D
+
+	// earlyMu is taken before mu, and before any replica's event.
+	earlyMu sync.Mutex
+	// early holds the marks that gateways showed to replicas that were not open yet.
+	early map[line.ShardID][]*msg.Witness
+}
+
+// Assign records a new map. The caller then has each replica Follow it, and opens and deletes replicas to match.
+func (s *Set[D]) Assign(a *Assignment) { s.assignment.Store(a) }
+
+// Assignment returns the latest, or nil while the node has no map.
+func (s *Set[D]) Assignment() *Assignment { return s.assignment.Load() }
+
+// Add takes in a replica that has started, and shows it the marks that waited for it.
+func (s *Set[D]) Add(d D) {
+	r := d.Hosted()
+	s.mu.Lock()
+	if s.open == nil {
+		s.open = map[line.ShardID]D{}
+	}
+	s.open[r.Shard] = d
+	s.mu.Unlock()
+
+	s.earlyMu.Lock()
+	defer s.earlyMu.Unlock()
+	for _, m := range s.early[r.Shard] {
+		d.Event(func() { r.Core.Greet(m) })
+	}
+	delete(s.early, r.Shard)
+}
+
+// Remove keeps further messages from a replica. The caller then closes it.
+func (s *Set[D]) Remove(shard line.ShardID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.open, shard)
+}
+
+// Get returns a shard's replica, or nil if it is not open.
+func (s *Set[D]) Get(shard line.ShardID) D {
+	d, _ := s.find(shard)
+	return d
+}
+
+func (s *Set[D]) find(shard line.ShardID) (d D, ok bool) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	d, ok = s.open[shard]
+	return d, ok
+}
+
+// All returns the open replicas, in order of shard.
+func (s *Set[D]) All() []D {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return slices.SortedFunc(maps.Values(s.open), func(a, b D) int { return cmp.Compare(a.Hosted().Shard, b.Hosted().Shard) })
+}
+
+// Absence says why the node has no open replica of a shard.
+func (s *Set[D]) Absence(shard line.ShardID) msg.Reason {
+	if a := s.Assignment(); a != nil && !a.Entry(shard).IsMember(a.Self) {
+		return msg.ReasonNotMember
+	}
+	return msg.ReasonUnproven // It is still opening.
+}
+
+// Witness shows a gateway's marks to a replica, now or once it is open.
+func (s *Set[D]) Witness(m *msg.Witness) {
+	s.earlyMu.Lock()
+	defer s.earlyMu.Unlock()
+	if d, ok := s.find(m.Shard); ok {
+		d.Event(func() { d.Hosted().Core.Greet(m) })
+		return
+	}
+	if s.early == nil {
+		s.early = map[line.ShardID][]*msg.Witness{}
+	}
+	if waiting := s.early[m.Shard]; len(waiting) < maxEarlyMarks {
+		s.early[m.Shard] = append(waiting, m)
+	}
+}
+
+// Read runs a shard's barrier, and calls done once, within budget. The store is nil if the shard's
+// replica is not open. Otherwise done runs within an event of the replica.
+func (s *Set[D]) Read(shard line.ShardID, searches []*msg.Ask, budget time.Duration, done func(*store.Store, replica.Verdict)) {
+	d, ok := s.find(shard)
+	if !ok {
+		done(nil, replica.Verdict{Refusal: s.Absence(shard)})
+		return
+	}
+	r := d.Hosted()
+	d.Event(func() {
+		r.Core.Read(searches, budget, func(v replica.Verdict) { done(r.Store, v) })
+	})
+}
+
+// Serve answers a peer's request. It refuses one that was meant for another cluster or node.
+func (s *Set[D]) Serve(request msg.Peer, urgent bool, reply func(msg.Message)) {
+	a, route := s.Assignment(), request.Header()
+	switch d, ok := s.find(route.Shard); {
+	case a == nil || route.Cluster != a.ClusterSum || route.Asked != a.Self:
+		reply(&msg.PeerRefusal{Route: *route, Reason: msg.ReasonNotMember})
+	case !ok:
+		reply(&msg.PeerRefusal{Route: *route, Reason: s.Absence(route.Shard), Config: a.Entry(route.Shard)})
+	default:
+		d.Event(func() { d.Hosted().Core.Serve(request, urgent, reply) })
+	}
+}
+
+// Receive hands a peer's reply to the replica that asked, if that is still open.
+func (s *Set[D]) Receive(reply msg.Peer) {
+	if d, ok := s.find(reply.Header().Shard); ok {
+		d.Event(func() { d.Hosted().Core.Receive(reply) })
+	}
+}
+
+// Connected tells every replica that a connection to a peer has come up or gone down.
+func (s *Set[D]) Connected(peer shardmap.NodeID, urgent, up bool) {
+	for _, d := range s.All() {
+		d.Event(func() { d.Hosted().Core.Connected(peer, urgent, up) })
+	}
+}

@@ -1,0 +1,127 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+)
+
+const (
+	// A history has a milestone for each second in which the log or its cursors
+	// moved, and keeps the last maxMilestones: about 100 KB.
+	milestoneInterval = time.Second
+	maxMilestones     = 600
+	// maxHeld is enough cursors for two peers, each in three incarnations.
+	maxHeld = 6
+)
+
+// milestones say how much of its peers' logs a log held as it grew. They are only
+// in memory, and begin when the replica is proven, after a start or a repair.
+type milestones struct {
+	// floor is where the log ended then. Batches that were lost and fetched
+	// again lie before it, at new positions.
+	floor line.Pos
+	list  []milestone // a LogMapping shares these, so none is ever changed
+}
+
+// milestone says that the log up to end has every batch of the prefixes in held.
+type milestone struct {
+	at   time.Time
+	end  line.Pos
+	held []msg.Cursor
+}
+
+// milestone describes the log as it is now.
+func (r *Replica) milestone() milestone {
+	m := milestone{at: r.now, end: r.end}
+	for _, node := range slices.Sorted(maps.Keys(r.whole)) {
+		m.held = append(m.held, r.whole[node])
+	}
+	if n := len(r.history.list); n > 0 {
+		for _, old := range r.history.list[n-1].held {
+			if len(m.held) < maxHeld && !old.Within(m.held) {
+				m.held = append(m.held, old)
+			}
+		}
+	}
+	return m
+}
+
+// passMilestone adds to the history, if that is due.
+func (r *Replica) passMilestone() {
+	h := &r.history
+	n := len(h.list)
+	if !r.proven || r.lost || n > 0 && r.now.Sub(h.list[n-1].at) < milestoneInterval {
+		return
+	}
+	m := r.milestone()
+	if n == 0 {
+		h.floor = m.end
+	} else if last := h.list[n-1]; last.end == m.end && slices.Equal(last.held, m.held) {
+		return
+	}
+	h.list = append(h.list[max(0, n+1-maxMilestones):], m)
+}
+
+// LogMapping relates a replica's log to its peers' logs, and to its own earlier
+// self, for a reader that follows positions from one replica to another.
+type LogMapping struct {
+	chain   chain
+	history milestones
+	present milestone
+	// Peers are prefixes of the peers' logs that this log holds.
+	Peers []msg.Cursor
+}
+
+// LogMapping describes the replica that passed a barrier, and is empty after a
+// refusal. Call it only inside Read's done, where it agrees with the snapshot.
+func (v Verdict) LogMapping() LogMapping {
+	r := v.replica
+	if v.Refusal != 0 || r == nil {
+		return LogMapping{}
+	}
+	r.passMilestone()
+	return LogMapping{chain: slices.Clone(r.chain), history: r.history, present: r.milestone(), Peers: slices.Collect(maps.Values(r.cursors))}
+}
+
+// Incarnation is the one that now writes the log, or 0 for an empty LogMapping.
+func (p LogMapping) Incarnation() msg.Incarnation { return p.chain.last() }
+
+// Resume returns the position up to which a cursor still describes this log.
+// It is 0 for a cursor into another log.
+func (p LogMapping) Resume(cursor msg.Cursor) line.Pos { return p.chain.resume(cursor) }
+
+// Holding returns a position by which this log had every batch in a prefix of
+// any replica's log. A log takes no batch twice, so none of them lies past it.
+func (p LogMapping) Holding(prefix msg.Cursor) (pos line.Pos, known bool) {
+	if p.chain.index(prefix.Incarnation) >= 0 {
+		return max(prefix.Pos, p.history.floor), p.chain.resume(prefix) == prefix.Pos
+	}
+	for _, m := range p.history.list {
+		if prefix.Within(m.held) {
+			return m.end, true
+		}
+	}
+	return p.present.end, prefix.Within(p.present.held)
+}
+
+// Held returns the prefixes that this log held at least age ago, with its own
+// first, or nil if its history is too short.
+func (p LogMapping) Held(age time.Duration) []msg.Cursor {
+	for _, m := range slices.Backward(p.history.list) {
+		if p.present.at.Sub(m.at) < age {
+			continue
+		}
+		var held []msg.Cursor
+		for _, l := range slices.Backward(p.chain[max(0, len(p.chain)-maxHeld):]) {
+			own := msg.Cursor{Incarnation: l.incarnation, Pos: m.end}
+			own.Pos = p.chain.resume(own)
+			held = append(held, own)
+		}
+		return append(held, m.held...)
+	}
+	return nil
+}

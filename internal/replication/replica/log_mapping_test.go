@@ -1,0 +1,58 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+)
+
+func (w *world) place(id shardmap.NodeID) (place LogMapping) {
+	w.await("a place", func() bool {
+		done := false
+		w.startRead(id, func(v Verdict) { place, done = v.LogMapping(), true })
+		w.await("a verdict", func() bool { return done })
+		return place.Incarnation() != 0
+	})
+	return place
+}
+
+// A prefix of a's log is held by c from where c caught up, and by a itself from
+// where its repair ended. What comes later lies past those positions.
+func TestHoldingBoundsEveryCopy(t *testing.T) {
+	w := filledWorld(t, 10)
+	w.nodes[c].cut = true
+	missed := w.save(a, b)
+	prefix := msg.Cursor{Incarnation: w.place(a).Incarnation(), Pos: w.nodes[a].store.End()}
+	owed := append([]*line.Batch{missed}, w.saved...)
+	w.run(time.Minute)
+	w.nodes[c].cut = false
+	w.save(b, c)
+	w.run(time.Minute)
+	w.damage(a)
+	w.expectRead(a, msg.ReasonUnproven)
+	w.awaitHealthy()
+	w.run(5 * time.Second)
+	later := w.save(a, b, c)
+
+	for _, id := range []shardmap.NodeID{a, b, c} {
+		place, store := w.place(id), w.nodes[id].store
+		by, known := place.Holding(prefix)
+		for _, batch := range owed {
+			if pos, _ := store.Find(batch.BatchRef); !known || pos == 0 || pos > by {
+				t.Errorf("node %d has batch %d at %d, and holds the prefix by %d (known: %v)", id, batch.MinTime, pos, by, known)
+			}
+		}
+		if pos, _ := store.Find(later.BatchRef); pos <= by {
+			t.Errorf("node %d has a later batch at %d, and holds the prefix only by %d", id, pos, by)
+		}
+		if held := place.Held(time.Second); !prefix.Within(held) || held[0].Pos >= store.End() || place.Held(time.Hour) != nil {
+			t.Errorf("node %d ends at %d, and held %v", id, store.End(), held)
+		}
+		if _, known := place.Holding(msg.Cursor{Incarnation: 7, Pos: 1}); known {
+			t.Errorf("node %d holds a log that it never saw", id)
+		}
+	}
+}

@@ -1,0 +1,45 @@
+package replica
+
+import "github.com/shardlight/shardlight/internal/model/line"
+
+// lacking returns those of refs that the log does not hold, or holds only
+// from before the horizon. Jobs call it.
+//
+// Finding one batch reads the headers of its whole block, and peers have their
+// batches in much the same order. So each find also notes the batches that
+// follow, and a long list costs one pass over the log, not a block for each batch.
+func lacking(log Log, refs []line.BatchRef, horizon int64) (missing []line.BatchRef, err error) {
+	const leastAhead, mostAhead = 8, 1024
+	held := map[line.BatchRef]bool{}
+	budget := 2 * len(refs) // in case the orders are unrelated
+	for i, ref := range refs {
+		if held[ref] {
+			continue
+		}
+		pos, err := log.Find(ref)
+		if err != nil {
+			return nil, err
+		}
+		ahead := min(len(refs)-i-1, mostAhead, budget)
+		if ahead < leastAhead {
+			ahead = 0
+		}
+		if pos != 0 && ahead == 0 && horizon == 0 {
+			continue
+		}
+		if pos != 0 {
+			entries, _, err := log.Refs(pos-1, 1+ahead)
+			if err != nil {
+				return nil, err
+			}
+			for _, e := range entries {
+				held[e.BatchRef] = e.Arrival >= horizon
+			}
+			budget -= ahead
+		}
+		if !held[ref] {
+			missing = append(missing, ref)
+		}
+	}
+	return missing, nil
+}

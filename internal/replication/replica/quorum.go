@@ -1,0 +1,61 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+)
+
+// Quorum decides when one batch is saved on one shard: two members on different
+// machines have confirmed it in the same epoch, and neither knows the other to have restarted
+// since. The zero value is ready to use.
+type Quorum struct {
+	votes []vote
+}
+
+type vote struct {
+	from shardmap.NodeID
+	msg.Confirm
+}
+
+// Add records a confirmation, in place of any earlier one from that node, and
+// reports whether the batch may now be acknowledged. It keeps c.Known.
+func (q *Quorum) Add(from shardmap.NodeID, c *msg.Confirm) (saved bool) {
+	if int(c.Slot) >= len(c.Known) {
+		return false
+	}
+	v := vote{from, *c}
+	q.votes = slices.DeleteFunc(q.votes, func(o vote) bool { return o.from == from })
+	saved = slices.ContainsFunc(q.votes, func(o vote) bool {
+		return o.Epoch == v.Epoch && o.Slot != v.Slot && !o.Machine.Is(v.Machine) && !o.outdates(v) && !v.outdates(o)
+	})
+	q.votes = append(q.votes, v)
+	return saved
+}
+
+// Stale removes the confirmations that others have outdated, and returns their
+// senders. Call it when Add returns false, and send those nodes the batch again.
+func (q *Quorum) Stale() (resend []shardmap.NodeID) {
+	for _, v := range q.votes {
+		if slices.ContainsFunc(q.votes, func(o vote) bool { return o.outdates(v) }) {
+			resend = append(resend, v.from)
+		}
+	}
+	q.votes = slices.DeleteFunc(q.votes, func(v vote) bool { return slices.Contains(resend, v.from) })
+	return resend
+}
+
+// mark is the state in which the confirmation left its sender.
+func (v vote) mark() shardmap.Mark {
+	return shardmap.Mark{Node: v.from, Incarnation: uint64(v.Known[v.Slot]), Epoch: v.Epoch, Pos: v.End, Tag: v.Tag}
+}
+
+// outdates reports whether v shows o to come from an earlier epoch, or from a
+// replica that has restarted since and may have lost the batch.
+func (v vote) outdates(o vote) bool {
+	if v.Epoch != o.Epoch {
+		return v.Epoch > o.Epoch
+	}
+	return int(o.Slot) < len(v.Known) && v.Known[o.Slot] > o.Known[o.Slot]
+}

@@ -1,0 +1,74 @@
+package replica
+
+import (
+	"hash/crc32"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+)
+
+// recent remembers the end of the log, so that both sides of a barrier can
+// usually be done in memory, with no hand-off.
+type recent struct {
+	after line.Pos // refs[0] is at after+1
+	refs  []line.BatchRef
+	// tags has the tag of each of refs, as a mark would carry it.
+	tags []uint32
+	// ids gives the time of arrival of each batch, by its ID.
+	ids map[line.BatchID]int64
+
+	allowance allowance
+}
+
+// add records a new batch. A gap in positions starts the list again.
+func (r *recent) add(pos line.Pos, b *line.Batch, now time.Time) {
+	if r.ids == nil || pos != r.after+line.Pos(len(r.refs))+1 {
+		*r = recent{after: pos - 1, ids: map[line.BatchID]int64{}, allowance: r.allowance}
+	}
+	r.allowance.note(b)
+	if len(r.refs) == recentBatches {
+		delete(r.ids, r.refs[0].ID)
+		r.refs, r.tags = r.refs[1:], r.tags[1:]
+		r.after++
+	}
+	r.refs = append(r.refs, b.BatchRef)
+	r.tags = append(r.tags, crc32.ChecksumIEEE(b.ID[:])^uint32(now.UnixNano()))
+	r.ids[b.ID] = b.Arrival
+}
+
+// between returns the batches in (after, through], if it has them all. The
+// elements of the result never change.
+func (r *recent) between(after, through line.Pos) ([]line.BatchRef, bool) {
+	if after >= through {
+		return nil, true
+	}
+	if after < r.after || through > r.after+line.Pos(len(r.refs)) {
+		return nil, false
+	}
+	return r.refs[after-r.after : through-r.after], true
+}
+
+// tag returns a hash of the batch at a position and of when it was appended, or 0 if it is not recent.
+// The time tells a process that went back with its memory, and fetched the same batch again, from one that did not.
+func (r *recent) tag(pos line.Pos) uint32 {
+	if pos <= r.after || pos > r.after+line.Pos(len(r.refs)) {
+		return 0
+	}
+	return r.tags[pos-r.after-1]
+}
+
+// has reports whether the batch is recent, and has not expired.
+func (r *recent) has(id line.BatchID, horizon int64) bool {
+	arrival, ok := r.ids[id]
+	return ok && arrival >= horizon
+}
+
+// notRecent returns those of refs that are not recent, or have expired.
+func (r *recent) notRecent(refs []line.BatchRef, horizon int64) (rest []line.BatchRef) {
+	for _, ref := range refs {
+		if !r.has(ref.ID, horizon) {
+			rest = append(rest, ref)
+		}
+	}
+	return rest
+}

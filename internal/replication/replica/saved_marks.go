@@ -1,0 +1,82 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+)
+
+// SavedMarks is what a gateway knows against a rollback: for each shard, the marks
+// of the replicas that confirmed the latest batches that it saved. Its writes and
+// searches carry them. The zero value is ready, and safe for concurrent use. A nil one keeps nothing.
+type SavedMarks struct {
+	byShard sync.Map
+}
+
+// confirmed is each member's latest confirmation in one shard.
+type confirmed struct {
+	votes []vote
+	// Their marks are in ended if another's confirmation shows that run to be over, and otherwise in marks.
+	marks, ended shardmap.Marks
+}
+
+// Record notes a quorum that has just saved a batch.
+func (s *SavedMarks) Record(shard line.ShardID, q *Quorum) {
+	if s == nil {
+		return
+	}
+	votes := slices.Concat(s.load(shard).votes, q.votes)
+	slices.SortFunc(votes, func(a, b vote) int {
+		return cmp.Or(cmp.Compare(b.Epoch, a.Epoch), cmp.Compare(b.Known[b.Slot], a.Known[a.Slot]), cmp.Compare(b.End, a.End))
+	})
+	next := new(confirmed)
+	for _, v := range votes {
+		later := slices.ContainsFunc(next.votes, func(o vote) bool { return o.from == v.from })
+		if later || len(next.votes) == maxHistories {
+			continue
+		}
+		next.votes = append(next.votes, v)
+		ended := slices.ContainsFunc(votes, func(o vote) bool { return o.outdates(v) && !slices.Contains(o.Known, v.Known[v.Slot]) })
+		if ended {
+			next.ended = append(next.ended, v.mark())
+		} else {
+			next.marks = append(next.marks, v.mark())
+		}
+	}
+	slices.SortFunc(next.marks, func(a, b shardmap.Mark) int { return cmp.Compare(a.Node, b.Node) })
+	s.byShard.Store(shard, next)
+}
+
+// WithEnded returns a shard's marks together with those of the members that have restarted since
+// they last confirmed, or nil if there is no such member. These marks are not simultaneous.
+func (s *SavedMarks) WithEnded(shard *shardmap.Shard) shardmap.Marks {
+	if s == nil {
+		return nil
+	}
+	latest := s.load(shard.ID)
+	ended := shard.Current(latest.ended)
+	if len(ended) == 0 {
+		return nil
+	}
+	return append(ended, latest.marks...)
+}
+
+// Of returns a shard's marks, which are none until a batch has been saved there. It leaves out the runs that
+// are known to have ended. So the marks are simultaneous: none was made after the next proof of another's replica.
+func (s *SavedMarks) Of(shard line.ShardID) shardmap.Marks {
+	if s == nil {
+		return nil
+	}
+	return s.load(shard).marks
+}
+
+func (s *SavedMarks) load(shard line.ShardID) confirmed {
+	stored, ok := s.byShard.Load(shard)
+	if !ok {
+		return confirmed{}
+	}
+	return *stored.(*confirmed)
+}

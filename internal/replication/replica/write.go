@@ -1,0 +1,118 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/storage/store"
+)
+
+// writes are the batches from gateways that await a confirmation.
+type writes struct {
+	unsynced   []write
+	writeBytes int // including those still to be appended
+}
+
+type write struct {
+	pos   line.Pos
+	bytes int
+	reply func(msg.Message)
+}
+
+// Write saves a batch, which the replica keeps. It calls reply once, with a
+// *msg.Confirm or a *msg.Refuse.
+func (r *Replica) Write(b *line.Batch, reply func(msg.Message)) {
+	r.begin()
+	defer r.advance()
+	w := write{bytes: len(b.Payload) + writeOverhead, reply: reply}
+	refusal := r.refusal()
+	if refusal == 0 && r.lag() > r.recent.allowance.maxLag() {
+		// Under overload each replica would miss a different third, until none
+		// could pass a barrier. This way senders wait once two are behind.
+		refusal = msg.ReasonBusy
+	}
+	if refusal == msg.ReasonBusy || refusal == msg.ReasonUnproven && r.stored() && !r.lost {
+		// Refuse, but keep the batch: it is one less to fetch. A lost replica
+		// keeps its log clear for whole segments.
+		reply(&msg.Refuse{Reason: refusal})
+		refusal, w.reply = 0, func(msg.Message) {}
+	}
+	if refusal == 0 && b.Arrival < r.log.Horizon() {
+		refusal = msg.ReasonBusy // until the gateway learns of the horizon, and dates the batch after it
+	}
+	if refusal == 0 {
+		refusal = r.room(w.bytes, r.recent.has(b.ID, r.log.Horizon()))
+	}
+	if refusal != 0 {
+		w.reply(&msg.Refuse{Reason: refusal})
+		return
+	}
+	r.writeBytes += w.bytes
+	r.appendAll([]*line.Batch{b}, func(pos line.Pos, same bool, err error) {
+		w.pos = pos
+		switch {
+		case !same:
+			r.answer(w, &msg.Refuse{Reason: msg.ReasonUnproven})
+		case err != nil:
+			r.answer(w, &msg.Refuse{Reason: r.appendRefusal(err)})
+		default:
+			r.unsynced = append(r.unsynced, w)
+			r.confirmDurable()
+		}
+	})
+}
+
+// room says why a write of that size cannot be taken now, or is 0. A batch
+// that is held already, as a barrier may have brought it, needs no room in the store.
+func (r *Replica) room(bytes int, held bool) msg.Reason {
+	err := r.checkWritable()
+	switch {
+	case r.failing():
+		return msg.ReasonDisk
+	case err != nil && !held || r.writeBytes > 0 && r.writeBytes+bytes > maxWriteBytes:
+		return msg.ReasonBusy
+	}
+	return 0
+}
+
+func (r *Replica) appendRefusal(err error) msg.Reason {
+	if errors.Is(err, store.ErrBusy) {
+		return msg.ReasonBusy
+	}
+	if r.checkWritable() != nil {
+		return msg.ReasonDisk
+	}
+	r.logger.Error("refused a batch", "error", err)
+	return msg.ReasonInvalid
+}
+
+// confirmDurable answers the writes that can be answered. A confirmation reads
+// the epoch and the incarnations only now, when its batch is in every listing:
+// so a peer that pulls either gets the batch, or is named in the confirmation.
+func (r *Replica) confirmDurable() {
+	refusal := r.refusal()
+	if refusal == 0 && r.syncFailed {
+		refusal = msg.ReasonDisk
+	}
+	r.unsynced = slices.DeleteFunc(r.unsynced, func(w write) bool {
+		switch {
+		case refusal != 0:
+			r.answer(w, &msg.Refuse{Reason: refusal})
+		case w.pos <= r.vouched() && r.stored():
+			slot := slices.Index(r.config.Members, r.self)
+			r.answer(w, &msg.Confirm{
+				Epoch: r.config.Epoch, Slot: uint32(slot), Known: r.incarnations(), End: r.vouched(), Tag: r.recent.tag(r.vouched()),
+			})
+		default:
+			return false
+		}
+		return true
+	})
+}
+
+func (r *Replica) answer(w write, m msg.Message) {
+	r.writeBytes -= w.bytes
+	w.reply(m)
+}

@@ -1,0 +1,172 @@
+package msg
+
+import (
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/pb"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+)
+
+func init() {
+	register(
+		func() Message { return new(Heartbeat) },
+		func() Message { return new(HeartbeatReply) },
+		func() Message { return new(MapUpdate) },
+		func() Message { return new(Locate) },
+		func() Message { return new(Redirect) },
+		func() Message { return new(AskNode) },
+		func() Message { return new(NodeAnswer) },
+		func() Message { return new(Admin) },
+		func() Message { return new(AdminReply) },
+	)
+}
+
+// Heartbeat goes from a node or a gateway to the controller, every second and
+// whenever a report changes. The first one on a connection registers the member.
+type Heartbeat struct {
+	Gateway bool
+	Name    string
+	Address string
+	Zone    string
+	Machine string
+
+	// Cluster, Version and Node come from the member's map, if it has one.
+	Cluster string
+	Version uint64
+	Sum     uint32 // of that map; only on a connection's first heartbeat
+	Node    shardmap.NodeID
+	Extent  shardmap.Extent // of that map
+
+	Clock     int64 // Unix nanoseconds
+	DiskUsed  uint64
+	DiskTotal uint64
+	Stored    uint64 // bytes in the files of the replicas reported
+	Reports   []shardmap.Report
+	// Unconverted is how many lines of those replicas are in segments of an earlier format.
+	Unconverted uint64
+	// Unreachable are the peers to which the node cannot connect.
+	Unreachable []shardmap.NodeID
+	// SlowDisk means that the node's fsyncs have been taking long.
+	SlowDisk bool
+	// SlowShards are those that keep holding up a gateway's searches.
+	SlowShards []line.ShardID
+	// Release is the version of the member's program.
+	Release string
+	// Erased is how many deletes have left the node's disk: all that its map lists, or none.
+	Erased int
+}
+
+func (*Heartbeat) Kind() Kind { return 70 }
+func (m *Heartbeat) Walk(c *pb.Codec) {
+	pb.Bool(c, 1, &m.Gateway)
+	pb.String(c, 2, &m.Name)
+	pb.String(c, 3, &m.Address)
+	pb.String(c, 4, &m.Zone)
+	pb.String(c, 5, &m.Machine)
+	pb.String(c, 6, &m.Cluster)
+	pb.Uint(c, 7, &m.Version)
+	pb.Uint(c, 8, &m.Sum)
+	pb.Uint(c, 9, &m.Node)
+	pb.Int(c, 10, &m.Clock)
+	pb.Uint(c, 11, &m.DiskUsed)
+	pb.Uint(c, 12, &m.DiskTotal)
+	pb.Structs(c, 13, &m.Reports)
+	pb.Uint(c, 14, &m.Stored)
+	pb.Uints(c, 15, &m.Unreachable)
+	pb.Bool(c, 16, &m.SlowDisk)
+	pb.Uint(c, 25, &m.Unconverted)
+	pb.Uints(c, 26, &m.SlowShards)
+	pb.Struct(c, 30, &m.Extent)
+	pb.String(c, 40, &m.Release)
+	pb.Uint(c, 50, &m.Erased)
+}
+
+// HeartbeatReply answers a Heartbeat.
+type HeartbeatReply struct {
+	// Refusal says why the member may not join. Unless Final, it may pass.
+	Refusal string
+	Final   bool
+	// WantMap asks for the member's map, which knows more than control's.
+	WantMap bool
+	// Uncreated means that there is no cluster yet, and so no map to wait for.
+	Uncreated bool
+}
+
+func (*HeartbeatReply) Kind() Kind { return 71 }
+func (m *HeartbeatReply) Walk(c *pb.Codec) {
+	pb.String(c, 1, &m.Refusal)
+	pb.Bool(c, 2, &m.Final)
+	pb.Bool(c, 3, &m.WantMap)
+	pb.Bool(c, 4, &m.Uncreated)
+}
+
+// MapUpdate carries a shardmap.Delta, encoded once for all who need it.
+type MapUpdate struct {
+	Delta []byte
+}
+
+func (*MapUpdate) Kind() Kind         { return 72 }
+func (m *MapUpdate) Walk(c *pb.Codec) { pb.Bytes(c, 1, &m.Delta) }
+
+// Locate asks any member where the controller is.
+type Locate struct{}
+
+func (*Locate) Kind() Kind     { return 78 }
+func (*Locate) Walk(*pb.Codec) {}
+
+// Redirect answers Locate, and any request that only a controller can serve.
+type Redirect struct {
+	Controller string // its address, if known
+	Here       bool   // the sender is the controller
+}
+
+func (*Redirect) Kind() Kind { return 73 }
+func (m *Redirect) Walk(c *pb.Codec) {
+	pb.String(c, 1, &m.Controller)
+	pb.Bool(c, 2, &m.Here)
+}
+
+// AskNode asks a node what it would have told control.
+type AskNode struct {
+	// Version is that of the asker's map. A newer one comes back.
+	Version uint64
+}
+
+func (*AskNode) Kind() Kind         { return 74 }
+func (m *AskNode) Walk(c *pb.Codec) { pb.Uint(c, 1, &m.Version) }
+
+// NodeAnswer answers AskNode.
+type NodeAnswer struct {
+	Heartbeat Heartbeat
+	Delta     []byte // a whole map, if the node's is newer
+}
+
+func (*NodeAnswer) Kind() Kind { return 75 }
+func (m *NodeAnswer) Walk(c *pb.Codec) {
+	pb.Struct(c, 1, &m.Heartbeat)
+	pb.Bytes(c, 2, &m.Delta)
+}
+
+// Admin is an operator's request, which a gateway passes to the controller.
+type Admin struct {
+	// Operation is the path after /api/v1/admin/, or "status".
+	Operation string
+	Request   []byte // JSON
+}
+
+func (*Admin) Kind() Kind { return 76 }
+func (m *Admin) Walk(c *pb.Codec) {
+	pb.String(c, 1, &m.Operation)
+	pb.Bytes(c, 2, &m.Request)
+}
+
+// AdminReply is the HTTP reply that the gateway should give.
+type AdminReply struct {
+	Status int
+	Body   []byte // JSON
+}
+
+func (*AdminReply) Kind() Kind { return 77 }
+func (m *AdminReply) Walk(c *pb.Codec) {
+	pb.Uint(c, 1, &m.Status)
+	pb.Bytes(c, 2, &m.Body)
+}

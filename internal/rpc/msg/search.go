@@ -1,0 +1,210 @@
+package msg
+
+import (
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/pb"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+)
+
+// The search lane works in rounds. A gateway sends one replica a Request that
+// stands alone, and gets exactly one final Reply, unless the connection closes.
+// The frame's ID names the search, and the Attempt names the request within it.
+
+func init() {
+	register(
+		func() Message { return new(Scan) },
+		func() Message { return new(Lines) },
+		func() Message { return new(ReadRefused) },
+		func() Message { return new(Working) },
+		func() Message { return new(Cancel) },
+		func() Message { return new(Clock) },
+	)
+}
+
+// Attempt names one request of a search.
+type Attempt struct {
+	Shard line.ShardID
+	// Serial numbers the attempts of one search, from 1.
+	Serial uint32
+}
+
+func (a *Attempt) walk(c *pb.Codec) {
+	pb.Uint(c, 1, &a.Shard)
+	pb.Uint(c, 2, &a.Serial)
+}
+
+// Ask begins every Request, and takes the field numbers below 8.
+type Ask struct {
+	Attempt
+	// Budget is how long the reply is of use, from the request's arrival.
+	Budget time.Duration
+	// LastResort lets a replica answer even if it cannot reach a peer.
+	LastResort bool
+	// Deletions is how many deletes the gateway knows of. A replica that is cut off, or was rolled back, may not.
+	Deletions int
+	// Broad work yields to narrow work.
+	Broad bool
+	// Marks are as in Witness.
+	Marks shardmap.Marks
+	// Seen are the marks in the gateway's map, unless Marks imply them, and then any as in Witness's WithEnded.
+	Seen shardmap.Marks
+}
+
+// Asking returns a itself.
+func (a *Ask) Asking() *Ask { return a }
+
+// WalkAsk lists the fields, for the Walk of a message that embeds a.
+func (a *Ask) WalkAsk(c *pb.Codec) {
+	a.walk(c)
+	pb.Uint(c, 3, &a.Budget)
+	a.walkLastResort(c)
+	pb.Bool(c, 5, &a.Broad)
+	a.Marks.Field(c, 6)
+	a.Seen.Field(c, 7)
+}
+
+// walkLastResort puts LastResort in the lowest bit of one field, and Deletions above it.
+func (a *Ask) walkLastResort(c *pb.Codec) {
+	both := a.Deletions << 1
+	if a.LastResort {
+		both |= 1
+	}
+	pb.Uint(c, 4, &both)
+	if c.Decoding() {
+		a.LastResort, a.Deletions = both&1 != 0, both>>1
+	}
+}
+
+// Request is a question for one replica of one shard.
+type Request interface {
+	Message
+	Asking() *Ask
+}
+
+// Answer begins every Reply, and takes the field numbers below 8.
+type Answer struct {
+	Attempt
+	// Unproven means that no peer vouched for the replica, which may
+	// therefore lack saved lines.
+	Unproven bool
+	// Loss is the replica's account of the shard's losses.
+	Loss Loss
+	// Shards is as in shardmap.Fence.
+	Shards int
+	// Backlog is how long searches have been waiting for a processor on the node.
+	Backlog time.Duration
+}
+
+// Answering returns a itself.
+func (a *Answer) Answering() *Answer { return a }
+
+// WalkAnswer lists the fields, for the Walk of a message that embeds a.
+func (a *Answer) WalkAnswer(c *pb.Codec) {
+	a.walk(c)
+	pb.Bool(c, 3, &a.Unproven)
+	pb.Nested(c, 4, func() { a.Loss.walk(c) })
+	pb.Uint(c, 5, &a.Backlog)
+	pb.Uint(c, 7, &a.Shards)
+}
+
+// Reply is a node's response to a Request.
+type Reply interface {
+	Message
+	Answering() *Answer
+}
+
+// Scan asks for the matches strictly between two keys, as far as the credit goes.
+type Scan struct {
+	Ask
+	Query string
+	// Start is the end to scan from: the higher key, if Descending.
+	Start, End line.Key
+	Descending bool
+	// Lines and Bytes are the credit.
+	Lines, Bytes int
+	// Overdraw lets the first line pass however large it is.
+	Overdraw bool
+	// KeysOnly leaves out the lines' bodies.
+	KeysOnly bool
+	// Keep says that another round is likely, so the scan is worth keeping open.
+	Keep bool
+	// Limit, if set, is how many lines are wanted of so many Shards in all. A Scan that
+	// follows a histogram in a Several may then go beyond Lines, to give its likely share.
+	Limit, Shards int
+}
+
+func (*Scan) Kind() Kind { return 40 }
+func (m *Scan) Walk(c *pb.Codec) {
+	m.WalkAsk(c)
+	pb.String(c, 8, &m.Query)
+	pb.Key(c, 9, &m.Start)
+	pb.Key(c, 10, &m.End)
+	pb.Bool(c, 11, &m.Descending)
+	pb.Uint(c, 12, &m.Lines)
+	pb.Uint(c, 13, &m.Bytes)
+	pb.Bool(c, 14, &m.Overdraw)
+	pb.Bool(c, 15, &m.KeysOnly)
+	pb.Bool(c, 16, &m.Keep)
+	pb.Uint(c, 17, &m.Limit)
+	pb.Uint(c, 18, &m.Shards)
+}
+
+// Lines answers a Scan.
+type Lines struct {
+	Answer
+	// Data is lines in the scan's order, packed as package merge describes.
+	Data []byte
+	// Done means that no other match lies before the Scan's End.
+	Done bool
+	// Watermark, unless Done, is a key up to which, itself included, Data has
+	// every match.
+	Watermark line.Key
+	// NextBytes is the size of a line that did not fit the credit, or 0.
+	NextBytes int
+	// Buffer is not sent. In a message that was received, it is the memory that
+	// Data lies in, which the one user of Data may give to scratch.Free.
+	Buffer []byte
+}
+
+func (*Lines) Kind() Kind { return 41 }
+func (m *Lines) Walk(c *pb.Codec) {
+	m.WalkAnswer(c)
+	pb.Bytes(c, 8, &m.Data)
+	pb.Bool(c, 9, &m.Done)
+	if !m.Done {
+		pb.Key(c, 10, &m.Watermark)
+	}
+	pb.Uint(c, 11, &m.NextBytes)
+}
+
+// ReadRefused is the final reply of a replica that will not answer.
+type ReadRefused struct {
+	Answer
+	Reason string
+}
+
+func (*ReadRefused) Kind() Kind { return 42 }
+func (m *ReadRefused) Walk(c *pb.Codec) {
+	m.WalkAnswer(c)
+	pb.String(c, 8, &m.Reason)
+}
+
+// Working is the one reply that is not final: long work is making progress.
+type Working struct{ Answer }
+
+func (*Working) Kind() Kind         { return 43 }
+func (m *Working) Walk(c *pb.Codec) { m.WalkAnswer(c) }
+
+// Cancel makes a request that is still unanswered end in ReadRefused.
+type Cancel struct{ Attempt }
+
+func (*Cancel) Kind() Kind         { return 44 }
+func (m *Cancel) Walk(c *pb.Codec) { m.walk(c) }
+
+// Clock asks for a node's wall clock, and carries it back.
+type Clock struct{ UnixNano int64 }
+
+func (*Clock) Kind() Kind         { return 45 }
+func (m *Clock) Walk(c *pb.Codec) { pb.Int(c, 1, &m.UnixNano) }

@@ -1,0 +1,241 @@
+package msg
+
+import (
+	"encoding/binary"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/pb"
+)
+
+func init() {
+	register(
+		func() Message { return new(Count) },
+		func() Message { return new(Counts) },
+	)
+}
+
+// MaxCountSteps is the most steps with a match that a count may have.
+const MaxCountSteps = 200_000
+
+// Count asks how many lines match with From <= time < To.
+type Count struct {
+	Ask
+	Query    string
+	From, To int64
+	Step     int64 // nanoseconds, or 0
+	By       string
+	// Bytes is the credit for the values of By. Past it, the largest are given.
+	Bytes int
+	// Only, if set, lists the values to give, whatever the credit.
+	Only []string
+	// Holds asks which of these batches the count includes.
+	Holds []line.BatchRef
+	// Prefix, if set, leaves out the lines whose value does not start with it,
+	// letter case aside.
+	Prefix string
+	// Stats asks for the states of Query's stats stage beside each count. The values are then keys
+	// of that stage's fields, and By only says whether it has any.
+	Stats bool
+	// MaxBytes, if set, is the most that Table and States may take, whatever Bytes and Only allow.
+	MaxBytes int
+	// Known asks which of its Away batches the count includes. With Fold, its Sole batches need not be counted apart.
+	Known Diversions
+	Fold  bool
+	// Templates asks for a count by template, whose table BeforeCell describes.
+	// Compare, if set, is how many nanoseconds before the range lies another, which it counts too.
+	Templates bool
+	Compare   int64
+	// Samples, if set, asks for no counts, but for a line of each of the first so many patterns in Only.
+	Samples int
+}
+
+func (*Count) Kind() Kind { return 46 }
+func (m *Count) Walk(c *pb.Codec) {
+	m.WalkAsk(c)
+	pb.String(c, 8, &m.Query)
+	pb.Int(c, 9, &m.From)
+	pb.Int(c, 10, &m.To)
+	pb.Uint(c, 11, &m.Step)
+	pb.String(c, 12, &m.By)
+	pb.Uint(c, 13, &m.Bytes)
+	pb.Strings(c, 14, &m.Only)
+	pb.Refs(c, 15, &m.Holds)
+	pb.String(c, 16, &m.Prefix)
+	pb.Bool(c, 17, &m.Stats)
+	pb.Uint(c, 18, &m.MaxBytes)
+	if c.Decoding() || !m.Known.Empty() {
+		pb.Struct(c, 19, &m.Known)
+		pb.Bool(c, 20, &m.Fold)
+	}
+	pb.Bool(c, 30, &m.Templates)
+	pb.Uint(c, 31, &m.Compare)
+	pb.Uint(c, 32, &m.Samples)
+}
+
+// Counts answers a Count, from one snapshot.
+type Counts struct {
+	Answer
+	// Total and Table leave out the batches in Diverted.
+	Total uint64
+	Table Table
+	// MaxUndercount is the most by which Table is short for any one value.
+	MaxUndercount uint64
+	// WholeRows comes with MaxUndercount if only the values that Table lacks are short.
+	WholeRows bool
+	// NeedBytes is the credit that would leave no MaxUndercount, or 0 if none would.
+	NeedBytes int
+	// TooManySteps means that nothing else is filled in.
+	TooManySteps bool
+	Diverted     []DivertedCounts
+	// Held lists the indexes in Holds of the batches that the shard has.
+	Held []int
+	// States has the encoded states of each of Table's cells in turn, if Stats were asked for.
+	States []byte
+	// TooLarge means that the reply would pass MaxBytes, and that nothing else is filled in.
+	TooLarge bool
+	// HeldAway is like Held, for the request's Known.Away.
+	HeldAway []int
+	// LacksLists means that the request must be sent again with the lists of Known, and that nothing else is filled in.
+	LacksLists bool
+	// Samples is all that is filled in if the request asked for them.
+	Samples []SampleLine
+}
+
+func (*Counts) Kind() Kind { return 47 }
+func (m *Counts) Walk(c *pb.Codec) {
+	m.WalkAnswer(c)
+	pb.Uint(c, 8, &m.Total)
+	pb.Bytes(c, 9, (*[]byte)(&m.Table))
+	pb.Uint(c, 10, &m.MaxUndercount)
+	pb.Uint(c, 11, &m.NeedBytes)
+	pb.Bool(c, 12, &m.TooManySteps)
+	pb.Structs(c, 13, &m.Diverted)
+	pb.Uints(c, 14, &m.Held)
+	pb.Bytes(c, 15, &m.States)
+	pb.Bool(c, 16, &m.TooLarge)
+	pb.Uints(c, 17, &m.HeldAway)
+	pb.Bool(c, 18, &m.LacksLists)
+	pb.Structs(c, 30, &m.Samples)
+	pb.Bool(c, 31, &m.WholeRows)
+}
+
+// Size is about how many bytes the reply's counts take.
+func (m *Counts) Size() int {
+	const refBytes = 64
+	size := len(m.Table) + len(m.States)
+	for i := range m.Diverted {
+		size += len(m.Diverted[i].Table) + len(m.Diverted[i].States) + refBytes
+	}
+	return size
+}
+
+// DivertedCounts is the share of a count that lies in one diverted batch.
+type DivertedCounts struct {
+	Ref    line.BatchRef
+	Home   line.ShardID
+	Table  Table
+	States []byte
+}
+
+// Walk lists the fields.
+func (d *DivertedCounts) Walk(c *pb.Codec) {
+	pb.Ref(c, 1, &d.Ref)
+	pb.Uint(c, 2, &d.Home)
+	pb.Bytes(c, 3, (*[]byte)(&d.Table))
+	pb.Bytes(c, 4, &d.States)
+}
+
+// Table is a run of rows, one for each value. Its numbers are varints.
+//
+//	| value's size + 1, or 0 for no value | value | cells | step, count | step, count ...
+//
+// Steps are numbered from the Unix epoch. Each is written as its signed
+// distance from the one before it in the row.
+type Table []byte
+
+// Cell is the count of one step.
+type Cell struct {
+	Step  int64
+	Count uint64
+}
+
+// AppendRow adds the row of a value, or that of the lines with no value.
+func (t Table) AppendRow(value string, present bool, cells []Cell) Table {
+	if present {
+		t = append(binary.AppendUvarint(t, uint64(len(value)+1)), value...)
+	} else {
+		t = append(t, 0)
+	}
+	t = binary.AppendUvarint(t, uint64(len(cells)))
+	var step int64
+	for _, c := range cells {
+		t = binary.AppendUvarint(binary.AppendVarint(t, c.Step-step), c.Count)
+		step = c.Step
+	}
+	return t
+}
+
+// Largest checks the table, and returns the most lines that one of its values has.
+func (t Table) Largest(scratch *[]Cell) (most uint64, err error) {
+	err = t.Rows(scratch, func(_ []byte, present bool, cells []Cell) {
+		var lines uint64
+		for _, c := range cells {
+			lines += c.Count
+		}
+		if present {
+			most = max(most, lines)
+		}
+	})
+	return most, err
+}
+
+// Rows calls fn with each row. It decodes cells into *scratch, which fn must not keep.
+func (t Table) Rows(scratch *[]Cell, fn func(value []byte, present bool, cells []Cell)) error {
+	for at := 0; at < len(t); {
+		var n uint64
+		size := uint64(t[at])
+		if size < 0x80 {
+			at++
+		} else {
+			size, at = t.number(at)
+		}
+		if at > len(t) || size > uint64(len(t)-at) {
+			return pb.ErrMalformed
+		}
+		value := t[at : at+int(max(size, 1)-1)]
+		at += len(value)
+		if at < len(t) && t[at] < 0x80 {
+			n, at = uint64(t[at]), at+1
+		} else {
+			n, at = t.number(at)
+		}
+		cells := (*scratch)[:0]
+		var step int64
+		for ; n > 0 && at <= len(t); n-- {
+			var zigzag, count uint64
+			if at+1 < len(t) && t[at]|t[at+1] < 0x80 {
+				zigzag, count, at = uint64(t[at]), uint64(t[at+1]), at+2
+			} else {
+				zigzag, at = t.number(at)
+				count, at = t.number(at)
+			}
+			step += int64(zigzag>>1) ^ -int64(zigzag&1)
+			cells = append(cells, Cell{step, count})
+		}
+		if at > len(t) {
+			return pb.ErrMalformed
+		}
+		*scratch = cells
+		fn(value, size > 0, cells)
+	}
+	return nil
+}
+
+// number reads the varint at an offset, and returns the next offset. That is past the table's size if there is no varint.
+func (t Table) number(at int) (v uint64, next int) {
+	v, n := binary.Uvarint(t[min(at, len(t)):])
+	if n <= 0 {
+		return 0, len(t) + 1
+	}
+	return v, at + n
+}

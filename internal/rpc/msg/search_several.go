@@ -1,0 +1,60 @@
+package msg
+
+import "github.com/shardlight/shardlight/internal/model/pb"
+
+func init() {
+	register(
+		func() Message { return new(Several) },
+		func() Message { return new(SeveralReplies) },
+	)
+}
+
+// Several is several requests for one shard, which share one barrier and one
+// snapshot. Its own Ask stands for those of its parts.
+type Several struct {
+	Ask
+	// Parts are answered in order. Any Scans come last.
+	Parts []Request
+}
+
+const kindSeveral, kindSeveralReplies = 56, 57
+
+func (*Several) Kind() Kind { return kindSeveral }
+func (m *Several) Walk(c *pb.Codec) {
+	m.WalkAsk(c)
+	pb.List(c, 8, &m.Parts, walkPart)
+}
+
+// SeveralReplies answers a Several.
+type SeveralReplies struct {
+	Answer
+	// Parts has a reply for each of the request's. A ReadRefused stands for a part
+	// that was put off so as not to delay a Scan or overfill the frame, and must be asked for again.
+	Parts []Reply
+}
+
+func (*SeveralReplies) Kind() Kind { return kindSeveralReplies }
+func (m *SeveralReplies) Walk(c *pb.Codec) {
+	m.WalkAnswer(c)
+	pb.List(c, 8, &m.Parts, walkPart)
+}
+
+// walkPart lists a message with its kind. Parts do not nest.
+func walkPart[T Message](c *pb.Codec, part *T) {
+	var kind Kind
+	if !c.Decoding() {
+		kind = (*part).Kind()
+	}
+	pb.Uint(c, 1, &kind)
+	if c.Decoding() {
+		ok := constructors[kind] != nil && kind != kindSeveral && kind != kindSeveralReplies
+		if ok {
+			*part, ok = constructors[kind]().(T)
+		}
+		if !ok {
+			c.Fail()
+			return
+		}
+	}
+	pb.Struct(c, 2, *part)
+}

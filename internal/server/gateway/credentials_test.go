@@ -1,0 +1,75 @@
+package gateway_test
+
+import (
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"io"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/auth/creds"
+	"github.com/shardlight/shardlight/internal/testing/clustertest"
+)
+
+func checkRevokingByName(s *secured) {
+	_, first := s.tokenFile("leaver", "--scope", "search")
+	second, _ := s.tokenFile("leaver", "--scope", "search", "--expires", "1w")
+	refused := func(want string, args ...string) {
+		if r := s.run(args...); r.Code != 1 || !strings.Contains(r.Stderr, want) {
+			s.t.Errorf("%q: got %+v, want %q", args, r, want)
+		}
+	}
+	listed := func(states string, args ...string) {
+		if list := s.mustRun(append([]string{"token", "list", s.dir}, args...)...); !regexp.MustCompile(states).MatchString(list) {
+			s.t.Errorf("no %s in:\n%s", states, list)
+		}
+	}
+	refused("token revoke DIR NAME", "token", "revoke", "leaver")
+	refused(`2 tokens are named "leaver"`, "token", "revoke", s.dir, "leaver")
+	s.mustRun("token", "revoke", strings.Split(first, ".")[2])
+	listed(`leaver +\S+Z +- +revoked\n.*leaver +\S+Z +\S+Z +active`)
+	listed(`leaver .* unknown\n.*leaver .* unknown`, second)
+	s.mustRun("token", "revoke", s.dir, "leaver")
+	refused("revoked", "count", second)
+	refused("no working token", "token", "revoke", s.dir, "leaver")
+}
+
+// senderUntil returns a sender's certificate, signed again with another end.
+func (s *secured) senderUntil(end time.Time) (cert *tls.Certificate, id string) {
+	cert, id = senderCertificate(s.t, s.dir)
+	authority := loadCertificate(s.t, filepath.Join(s.dir, creds.AuthorityDir, "public-authority.pem"))
+	cert.Leaf.NotAfter = end
+	signed, err := x509.CreateCertificate(rand.Reader, cert.Leaf, authority.Leaf, cert.Leaf.PublicKey, authority.PrivateKey)
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	return &tls.Certificate{Certificate: [][]byte{signed}, PrivateKey: cert.PrivateKey}, id
+}
+
+func checkExpiringSendersAreReported(s *secured) {
+	const day, relpOpen = 24 * time.Hour, "1 open 30 relp_version=0\ncommands=syslog\n"
+	var ids []string
+	for _, left := range []time.Duration{40 * day, 10 * day, -day} {
+		cert, id := s.senderUntil(time.Now().Add(left))
+		ids = append(ids, id)
+		if reply, _ := s.talk(relpPort, cert, relpOpen); strings.Contains(reply, "200 OK") != (left > 0) {
+			s.t.Errorf("with %v left: got %q", left, reply)
+		}
+	}
+	token := s.token("metrics")
+	clustertest.Eventually(s.t, "two certificates to be reported", func() error {
+		reply := s.get("https://"+s.addr(httpPort)+"/metrics", "Authorization", "Bearer "+token)
+		defer reply.Body.Close()
+		metrics, _ := io.ReadAll(reply.Body)
+		log := s.members[len(s.members)-1].Output()
+		if !strings.Contains(string(metrics), "\nshardlight_expiring_sender_certificates 2\n") ||
+			strings.Contains(log, ids[0]) || !strings.Contains(log, ids[1]) || !strings.Contains(log, ids[2]) {
+			return errors.New(log)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,164 @@
+package gateway
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/auth/audit"
+	"github.com/shardlight/shardlight/internal/cluster/deletes"
+	"github.com/shardlight/shardlight/internal/model/deletion"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/read/search"
+)
+
+const deletePath = "/api/v1/admin/delete"
+
+var (
+	errTooManyLines   = fmt.Errorf("one delete takes at most %d lines; narrow the query, or divide the range", deletion.MaxLines)
+	errTooManyBatches = fmt.Errorf("one delete takes lines from at most %d batches; narrow the query, or divide the range", deletion.MaxBatches)
+)
+
+// deleter serves deletePath. It finds the lines with a search, and commits their IDs.
+type deleter struct {
+	searches  *search.Service
+	committer deletes.Committer
+	// running lets one confirmed delete run at a time, since each may hold 50 MB of keys.
+	running sync.Mutex
+}
+
+// failure is an error with the HTTP status that it calls for.
+type failure struct {
+	status int
+	error
+}
+
+func (d *deleter) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	reply, err := d.serve(r)
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Cache-Control", "no-store")
+	if err == nil {
+		_ = json.NewEncoder(w).Encode(reply) // The client has gone.
+		return
+	}
+	status, body := http.StatusBadRequest, api.Error{Error: err.Error()}
+	failed, hasStatus := errors.AsType[failure](err)
+	mistake, inQuery := errors.AsType[*query.Error](err)
+	switch {
+	case hasStatus:
+		status = failed.status
+	case inQuery:
+		body.Position = &mistake.Offset
+	case errors.Is(err, search.ErrBusy):
+		status, body.Error = http.StatusTooManyRequests, "nothing was deleted, since the gateway is busy"
+	case errors.Is(err, search.ErrIncomplete):
+		status, body.Error = http.StatusServiceUnavailable, "nothing was deleted, since "+err.Error()
+	}
+	if status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable {
+		w.Header().Set("Retry-After", "1")
+	}
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(body) // The client has gone.
+}
+
+func (d *deleter) serve(r *http.Request) (*api.DeleteReply, error) {
+	request, err := readDeleteRequest(r)
+	if err != nil {
+		return nil, err
+	}
+	entry, outcome := audit.EntryOf(r.Context()), ""
+	defer func() {
+		entry.Query, entry.Request = fingerprint(request.Query), fmt.Sprintf("confirm=%t%s", request.Confirm, outcome)
+	}()
+	if d.committer.Control.Current() == nil {
+		return nil, failure{http.StatusServiceUnavailable, errors.New("the cluster is not running yet")}
+	}
+	selection := d.searches.Select(r, request)
+	lines, err := selection.Count()
+	if err != nil {
+		return nil, err
+	}
+	reply := &api.DeleteReply{Lines: lines, From: time.Unix(0, selection.From).UTC(), To: time.Unix(0, selection.To).UTC(), Hints: selection.Hints}
+	outcome = fmt.Sprintf("&matched=%d", lines)
+	if !request.Confirm {
+		if lines > deletion.MaxLines {
+			reply.Obstacle = errTooManyLines.Error()
+		}
+		reply.Sample, err = selection.Sample()
+		entry.Lines = int64(len(reply.Sample))
+		return reply, err
+	}
+	if lines > deletion.MaxLines {
+		return nil, failure{http.StatusConflict, fmt.Errorf("nothing was deleted: %d lines match, and %w", lines, errTooManyLines)}
+	}
+
+	if !d.running.TryLock() {
+		return nil, failure{http.StatusTooManyRequests, errors.New("nothing was deleted, since this gateway is running another delete")}
+	}
+	defer d.running.Unlock()
+	record, err := resolve(selection)
+	if err != nil {
+		return nil, err
+	}
+	reply.Lines, reply.Deleted = 0, true
+	if record != nil {
+		reply.Lines, outcome = int64(record.Lines()), fmt.Sprintf("&matched=%d&id=%s", record.Lines(), record.ID())
+	}
+	err = d.committer.Commit(r.Context(), record)
+	if _, refused := errors.AsType[deletes.Refusal](err); refused {
+		return nil, failure{http.StatusConflict, fmt.Errorf("nothing was deleted: %w", err)}
+	}
+	if err != nil {
+		return nil, failure{http.StatusServiceUnavailable, err}
+	}
+	return reply, nil
+}
+
+func readDeleteRequest(r *http.Request) (request api.DeleteRequest, err error) {
+	decoder := json.NewDecoder(r.Body)
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&request); err != nil {
+		return request, fmt.Errorf("the request is not the expected JSON object: %w", err)
+	}
+	if strings.TrimSpace(request.Query) == "" {
+		return request, errors.New("a delete needs a query; * is every line")
+	}
+	if request.From == "" {
+		return request, errors.New("a delete needs a from, since a default range could miss some of the lines")
+	}
+	return request, nil
+}
+
+// resolve returns the record of a selection's lines, or nil if there are none.
+func resolve(selection *search.Selection) (*deletion.Record, error) {
+	var keys []line.Key
+	batches := map[line.BatchID]bool{}
+	err := selection.Each(func(key line.Key) error {
+		keys, batches[key.ID.Batch] = append(keys, key), true
+		switch {
+		case len(keys) > deletion.MaxLines:
+			return failure{http.StatusConflict, fmt.Errorf("nothing was deleted: %w", errTooManyLines)}
+		case len(batches) > deletion.MaxBatches:
+			return failure{http.StatusConflict, fmt.Errorf("nothing was deleted: %w", errTooManyBatches)}
+		}
+		return nil
+	})
+	if err != nil || len(keys) == 0 {
+		return nil, err
+	}
+	return deletion.Decode(deletion.Encode(keys))
+}
+
+// fingerprint stands for a query in the audit. It ties a dry run to its delete,
+// and is too short for anybody to find a password by trying guesses against it.
+func fingerprint(query string) string {
+	sum := sha256.Sum256([]byte(query))
+	return fmt.Sprintf("sha256:%x", sum[:2])
+}

@@ -1,0 +1,154 @@
+// Package gateway is the process that clients talk to. It wires ingest, search
+// and the web page to its ports, and keeps no state but a copy of the map.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardlight/shardlight/internal/auth/audit"
+	"github.com/shardlight/shardlight/internal/auth/guard"
+	"github.com/shardlight/shardlight/internal/base/gosched"
+	"github.com/shardlight/shardlight/internal/cluster/agent"
+	"github.com/shardlight/shardlight/internal/cluster/member"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/read/search"
+	"github.com/shardlight/shardlight/internal/replication/replica"
+	"github.com/shardlight/shardlight/internal/write/ingest"
+	"github.com/shardlight/shardlight/internal/write/intake"
+	"github.com/shardlight/shardlight/internal/write/intake/normal"
+)
+
+const (
+	// stopGrace is how long running requests may go on after a signal to stop.
+	stopGrace = 5 * time.Second
+	// maxConnections, on each port, lets one gateway take 4,000 hosts with four each.
+	maxConnections = 16384
+)
+
+// Config is a gateway's own settings. An empty address leaves that port closed.
+type Config struct {
+	OTLPListen     string
+	SyslogListen   string
+	RELPListen     string
+	SyslogZone     *time.Location
+	ElasticVersion string
+
+	// Zero means the default.
+	UserHeader        string
+	IngestMemoryBytes int
+	SearchMemoryBytes int
+}
+
+// budgetBytes is the memory that a gateway keeps to: its two pools,
+// and a fixed part for its connections and for garbage.
+func (c Config) budgetBytes() int64 {
+	const otherBytes = 256 << 20
+	return int64(cmp.Or(c.IngestMemoryBytes, ingest.DefaultMemoryBytes)) + int64(cmp.Or(c.SearchMemoryBytes, search.DefaultMemoryBytes)) + otherBytes
+}
+
+// Run serves until ctx ends, lets running requests finish, and returns.
+func Run(ctx context.Context, env *member.Env, config Config) error {
+	env.Guard.UserHeader = cmp.Or(config.UserHeader, guard.DefaultUserHeader)
+	senderPacer, err := env.StartPacer()
+	if err != nil {
+		return err
+	}
+	searchPacer, err := env.StartPacer()
+	if err != nil {
+		return err
+	}
+
+	// The map must keep coming while requests finish, so it outlives ctx.
+	agentCtx, stopAgent := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopAgent()
+	var serving atomic.Pointer[search.Service] // Heartbeats start before the service can.
+	maps, err := agent.Start(agentCtx, agent.Config{
+		Name: env.Name, Dir: env.Dir, Address: publicURL(env), Control: env.Control, Release: member.Version(),
+		Security: env.Security, Log: env.Log, Metrics: env.Metrics, OnRevoked: env.Guard.SetRevoked,
+		SlowShards: func() []line.ShardID { return serving.Load().SlowShards() },
+	})
+	if err != nil {
+		return err
+	}
+
+	saved := new(replica.SavedMarks)
+	searches := search.New(search.Config{
+		Maps: maps, Security: env.Security, Metrics: env.Metrics, Log: env.Log, Caller: guard.Caller,
+		PlainName: normal.PlainName, MemoryBytes: config.SearchMemoryBytes, Pacer: searchPacer, Delays: member.Delays, Saved: saved,
+	})
+	defer searches.Close()
+	serving.Store(searches)
+	writer := ingest.NewWriter(ingest.Config{
+		Maps: maps, Security: env.Security, Metrics: env.Metrics, Log: env.Log, MemoryBytes: config.IngestMemoryBytes,
+		Now: searches.ArrivalTime, Saved: saved,
+	})
+	defer writer.Close()
+	senders := intake.New(intake.Config{
+		Writer: writer, Pacer: senderPacer, Caller: guard.Caller, Metrics: env.Metrics, Log: env.Log,
+		Now: searches.ArrivalTime, SyslogZone: config.SyslogZone, ElasticVersion: config.ElasticVersion,
+		Token: guard.GrantName,
+		Rate: func(token string) uint64 {
+			if m := maps.Current(); m != nil {
+				return m.RateOf(token)
+			}
+			return 0
+		},
+		ClusterID: func() string {
+			if m := maps.Current(); m != nil {
+				return m.Cluster
+			}
+			return ""
+		},
+	})
+
+	ports, err := openSenderPorts(env, config, senders)
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, serve := range ports {
+		group.Go(func() error { return serve(ctx) })
+	}
+	env.SetReady(func() error {
+		if maps.Current() == nil {
+			return errors.New("waiting for the shard map")
+		}
+		return nil
+	})
+
+	trail := audit.NewLog(env.Log.Handler())
+	defer trail.Close()
+	server, stopped := env.ServeHTTP(env.Listener, maxConnections, routes(env, maps, searches, senders, trail))
+	group.Go(maps.Wait)
+	group.Go(func() error {
+		gosched.KeepWithin(ctx, config.budgetBytes())
+		return nil
+	})
+	group.Go(func() error {
+		defer stopAgent()
+		defer server.Close()
+		select {
+		case err := <-stopped:
+			return err
+		case <-ctx.Done():
+		}
+		grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopGrace)
+		defer cancel()
+		_ = server.Shutdown(grace) // what outlasts the grace, such as a tail, is cut
+		return nil
+	})
+	return group.Wait()
+}
+
+func publicURL(env *member.Env) string {
+	if env.Credentials != nil {
+		return "https://" + env.Advertise
+	}
+	return "http://" + env.Advertise
+}

@@ -1,0 +1,58 @@
+package gateway
+
+import (
+	"net/http"
+
+	"github.com/shardlight/shardlight/internal/auth/audit"
+	"github.com/shardlight/shardlight/internal/auth/creds"
+	"github.com/shardlight/shardlight/internal/auth/guard"
+	"github.com/shardlight/shardlight/internal/cluster/agent"
+	"github.com/shardlight/shardlight/internal/cluster/backup"
+	"github.com/shardlight/shardlight/internal/cluster/deletes"
+	"github.com/shardlight/shardlight/internal/cluster/member"
+	"github.com/shardlight/shardlight/internal/read/explore"
+	"github.com/shardlight/shardlight/internal/read/search"
+	"github.com/shardlight/shardlight/internal/write/intake"
+	"github.com/shardlight/shardlight/web"
+)
+
+// maxFormBytes bounds the body of any request that carries no logs.
+const maxFormBytes = 1 << 20
+
+// routes is the one place that says which scope each path needs, and which paths are audited.
+// A new path under /api/ needs the search scope, and is audited.
+func routes(env *member.Env, maps *agent.Agent, searches *search.Service, senders *intake.Service, trail *audit.Log) http.Handler {
+	api := http.NewServeMux()
+	searches.Routes(api)
+	explore.Routes(api, searches)
+	maps.Routes(api)
+	web.Routes(api)
+	api.Handle("GET /api/v1/admin/tokens/revoked", listRevoked(maps))
+	small := member.LetInWhole(http.MaxBytesHandler(api, maxFormBytes))
+
+	committer := deletes.Committer{Sources: deletes.Sources{Security: env.Security, Control: env.Control}, Control: maps}
+	deleting := member.LetInWhole(http.MaxBytesHandler(&deleter{searches: searches, committer: committer}, maxFormBytes))
+	backups := backup.Gateway{Deletes: committer, Maps: maps, Security: env.Security, Now: searches.ArrivalTime}
+
+	scoped := http.NewServeMux()
+	env.StatusRoutes(scoped)
+	scoped.Handle(backup.Prefix, trail.Wrap(env.Guard.Wrap(creds.Admin, member.LetIn(backups.Handler()))))
+	scoped.Handle("/api/v1/admin/", trail.Wrap(env.Guard.Wrap(creds.Admin, audit.WithBody(small))))
+	// The body of a delete may hold a secret, so the audit does not get it.
+	scoped.Handle("POST "+deletePath, trail.Wrap(env.Guard.Wrap(creds.Admin, deleting)))
+	searching := env.Guard.Wrap(creds.Search, small)
+	scoped.Handle("/api/", trail.Wrap(searching))
+	// The page asks for these two all the time, and they read no lines.
+	scoped.Handle("/api/v1/parse", searching)
+	scoped.Handle("/api/v1/cluster", searching)
+	scoped.Handle("/", searching)
+	ingesting := env.Guard.WrapAndReport(creds.Ingest, member.LetIn(senders), senders.Denied)
+
+	return env.Guard.Wrap(guard.Anyone, web.Public(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if intake.Handles(r) {
+			ingesting.ServeHTTP(w, r)
+		} else {
+			scoped.ServeHTTP(w, r)
+		}
+	})))
+}

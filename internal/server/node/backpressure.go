@@ -1,0 +1,95 @@
+package node
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/rpc/wire"
+)
+
+const (
+	reviewEvery = 10 * time.Millisecond
+	// noticeEvery is well within the silence after which a gateway stops waiting for a node.
+	noticeEvery = 100 * time.Millisecond
+	// exemptLines a second, in small writes, are never held. That is a third of a node's usual load.
+	exemptLines = 2000
+)
+
+// backpressure slows gateways to the pace of sealing. While a store is behind, the
+// replies to its writes wait here, and so fill the gateways' windows. Refusing the
+// writes would leave this replica to fetch them from its peers, at far more cost.
+//
+// A gateway goes around a node that is silent. So while the sealing makes progress,
+// those kept waiting are sent a msg.Throttled. A node
+// that is stuck on its disk sends none, and holds nobody up.
+type backpressure struct {
+	// sealing reports whether tables are being worked on.
+	sealing func() bool
+
+	mu      sync.Mutex
+	held    []heldReply // each counts against maxWriteBytes
+	noticed time.Time
+	exempt  *rate.Limiter
+}
+
+type heldReply struct {
+	behind func() bool
+	conn   *wire.Conn
+	send   func()
+}
+
+// reply calls send once behind reports false, or at once for a small write that is exempt.
+func (b *backpressure) reply(w *msg.Write, behind func() bool, c *wire.Conn, send func()) {
+	if !behind() || w.Small() && b.exempts(int(w.Batch.Lines)) {
+		send()
+		return
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.held = append(b.held, heldReply{behind, c, send})
+	if len(b.held) == 1 {
+		time.AfterFunc(reviewEvery, b.review)
+	}
+}
+
+// exempts reports whether so many more lines may be answered at once, and counts them if so.
+func (b *backpressure) exempts(lines int) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.exempt == nil {
+		b.exempt = rate.NewLimiter(exemptLines, exemptLines)
+	}
+	return b.exempt.AllowN(time.Now(), lines)
+}
+
+// review runs for as long as replies are held. A closed store is not behind.
+func (b *backpressure) review() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.held = slices.DeleteFunc(b.held, func(h heldReply) bool {
+		due := !h.behind()
+		if due {
+			h.send()
+		}
+		return due
+	})
+	if len(b.held) == 0 {
+		return
+	}
+	time.AfterFunc(reviewEvery, b.review)
+	if time.Since(b.noticed) < noticeEvery || !b.sealing() {
+		return
+	}
+	b.noticed = time.Now()
+	told := map[*wire.Conn]bool{}
+	for _, h := range b.held {
+		if !told[h.conn] {
+			told[h.conn] = true
+			_ = h.conn.Send(0, &msg.Throttled{}) // the gateway sees a closed connection
+		}
+	}
+}

@@ -1,0 +1,182 @@
+// Package node is the storage node process. It holds the replicas that the
+// shard map gives it, and drives each with a real store, sockets and timers.
+// What to say, and when it is safe to, is decided in package replica.
+//
+// A replica's events run on whichever goroutine has them, under that replica's
+// lock, and never wait for a disk. So a barrier is answered by the reader of the
+// socket that brought it, with no hand-off.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/shardlight/shardlight/internal/cluster/agent"
+	"github.com/shardlight/shardlight/internal/cluster/backup"
+	"github.com/shardlight/shardlight/internal/cluster/deletes"
+	"github.com/shardlight/shardlight/internal/cluster/member"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/read/explore"
+	"github.com/shardlight/shardlight/internal/read/relay"
+	"github.com/shardlight/shardlight/internal/read/serve"
+	"github.com/shardlight/shardlight/internal/replication/host"
+	"github.com/shardlight/shardlight/internal/replication/replica"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/rpc/wire"
+	"github.com/shardlight/shardlight/internal/storage/store"
+)
+
+// Config is a node's own settings.
+type Config struct {
+	Zone, Machine string
+	// RepairBytes is how much the node may copy from its peers in a second.
+	RepairBytes int
+	Stall       serve.Stall
+}
+
+// Node is a running storage node.
+type Node struct {
+	env     *member.Env
+	agent   *agent.Agent
+	stores  *store.Shared
+	metrics *metrics
+	machine msg.Machine
+	disk    *disk
+
+	urgent, bulk *wire.Pool
+	reach        reach
+	repair       *rate.Limiter
+	writeBytes   atomic.Int64
+	backpressure backpressure
+	continuity   *continuity
+
+	deletions *deletes.Keeper
+	erased    atomic.Int64 // as in msg.Heartbeat
+
+	replicas host.Set[*driver]
+	// unopened holds the IDs of the shards whose directories could not be opened.
+	unopened sync.Map
+	// mapChanged wakes the reconciler.
+	mapChanged chan struct{}
+}
+
+// Run serves until ctx ends, or until the node cannot go on.
+func Run(ctx context.Context, env *member.Env, config Config) error {
+	disk := newDisk(env.Dir)
+	n := &Node{
+		disk: disk,
+		env:  env, mapChanged: make(chan struct{}, 1),
+		repair: rate.NewLimiter(rate.Limit(config.RepairBytes), wire.MaxFrameBytes),
+		stores: store.NewShared(store.SharedConfig{FS: disk.files, Log: env.Log, Metrics: env.Metrics, CacheBytes: store.CacheBytes()}),
+	}
+	defer n.stores.Close()
+	n.continuity = newContinuity(env.Log)
+	n.metrics, n.backpressure.sealing = newMetrics(n), n.stores.Sealing
+	n.urgent, n.bulk = n.newPool(wire.Peer), n.newPool(wire.Bulk)
+	defer n.urgent.Close()
+	defer n.bulk.Close()
+
+	err := n.distrustIfNew()
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	n.agent, err = agent.Start(ctx, agent.Config{
+		Name: env.Name, Dir: env.Dir, Address: env.Advertise, Control: env.Control, Release: member.Version(),
+		Security: env.Security, Log: env.Log, Metrics: env.Metrics,
+		Zone: config.Zone, Machine: config.Machine, Reports: n.fullReports, Stored: n.stored, Unreachable: n.unreachable,
+		SlowDisk: disk.pace.Slow, Erased: func() int { return int(n.erased.Load()) },
+	})
+	if err != nil {
+		return err
+	}
+	n.machine = msg.MachineNamed(n.agent.Machine())
+	n.deletions = deletes.NewKeeper(env.Dir, deletes.Sources{Security: env.Security, Control: env.Control}, env.Log)
+	n.agent.Subscribe(n.deletions.Follow)
+	n.agent.Subscribe(func(*shardmap.Map) { n.wake() })
+	env.SetReady(n.ready)
+
+	neighbours := relay.New(env.Security, env.Metrics)
+	defer neighbours.Close()
+	n.agent.Subscribe(func(m *shardmap.Map) { neighbours.Follow(m, env.Name) })
+	searches := serve.New(serve.Config{
+		Replicas: n, Jobs: explore.Job, Relay: neighbours, Metrics: env.Metrics, Log: env.Log, Stall: config.Stall,
+	})
+	defer searches.Close()
+	backups := backup.NewSource(n, n.deletions.Handler(n.withLineage(n.agent.Handler())))
+	defer backups.Close()
+
+	group.Go(n.agent.Wait)
+	group.Go(func() error { return n.watchErasure(ctx) })
+	group.Go(func() error {
+		n.deletions.Run(ctx, n.wake)
+		return nil
+	})
+	group.Go(func() error { return n.tendDisk(ctx) })
+	group.Go(func() error { return n.keepReplicas(ctx) })
+	group.Go(func() error {
+		server := wire.Server{Security: env.Security, Self: n.agent.Identity, Log: env.Log, Lanes: map[wire.Lane]wire.Handler{
+			wire.Control: backups,
+			wire.Search:  searches,
+			wire.Ingest:  ingestHandler{n},
+			wire.Peer:    requestHandler{n, true},
+			wire.Bulk:    requestHandler{n, false},
+		}}
+		return server.Serve(ctx, env.Listener)
+	})
+	return group.Wait()
+}
+
+// Read runs a shard's barrier, and calls done once, within budget. The store is
+// nil if the node has none for the shard. done runs under the replica's lock: it
+// takes its snapshot there, and must neither block nor call the node.
+func (n *Node) Read(shard line.ShardID, searches []*msg.Ask, budget time.Duration, done func(*store.Store, replica.Verdict)) {
+	start := time.Now()
+	n.replicas.Read(shard, searches, budget, func(s *store.Store, v replica.Verdict) {
+		if s != nil {
+			n.metrics.barrierEnded(v.Refusal, time.Since(start))
+		}
+		done(s, v)
+	})
+}
+
+func (n *Node) stored() (bytes, unconvertedLines uint64) {
+	for _, s := range n.replicas.All() {
+		stats := s.Store.Stats()
+		bytes += uint64(stats.DiskBytes)
+		unconvertedLines += uint64(stats.OldLines)
+	}
+	return bytes, unconvertedLines
+}
+
+// ready says what keeps the node from counting in all of its shards.
+func (n *Node) ready() error {
+	v := n.replicas.Assignment()
+	if v == nil {
+		return errors.New("waiting for the shard map")
+	}
+	if len(v.Deleted) < len(v.Deletions) {
+		return errors.New("fetching the records of deletes")
+	}
+	for _, shard := range v.Shards {
+		if !shard.IsMember(v.Self) {
+			continue
+		}
+		if s := n.replicas.Get(shard.ID); s == nil || !s.Report().Proven {
+			return fmt.Errorf("shard %d is catching up", shard.ID)
+		}
+		peer := n.unreachedBy(v, shard)
+		if peer != 0 {
+			return fmt.Errorf("%s has yet to reach this node at %s", v.Name(peer), n.env.Advertise)
+		}
+	}
+	return nil
+}

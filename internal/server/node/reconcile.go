@@ -1,0 +1,182 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/base/sleep"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/replication/host"
+	"github.com/shardlight/shardlight/internal/rpc/wire"
+)
+
+const (
+	// shardsDir holds one directory for each replica, named by its shard.
+	shardsDir = "shards"
+	// deletedSuffix marks a replica's directory before its files are removed, so
+	// that a crash cannot leave half a replica under the real name.
+	deletedSuffix = ".deleted"
+	reopenDelay   = 2 * time.Second
+)
+
+func (n *Node) wake() {
+	select {
+	case n.mapChanged <- struct{}{}:
+	default:
+	}
+}
+
+// reconciler opens and deletes replicas. Each shard has one such task at a time,
+// beside the others', so that a slow disk holds up no new epoch.
+type reconciler struct {
+	*Node
+	tasks sync.WaitGroup
+	// busy holds the IDs of the shards that have a task.
+	busy sync.Map
+	// found lists the shards that were on disk at the start, and have yet to be opened.
+	found []line.ShardID
+}
+
+// reconcile follows the map until ctx ends, and then closes every replica.
+func (n *Node) reconcile(ctx context.Context) error {
+	r := &reconciler{Node: n}
+	if err := r.survey(); err != nil {
+		return err
+	}
+	for {
+		select {
+		case <-n.mapChanged:
+			if m := n.agent.Current(); m != nil {
+				r.follow(ctx, m)
+			}
+		case <-ctx.Done():
+			r.tasks.Wait()
+			for _, d := range n.replicas.All() {
+				r.tasks.Go(d.close)
+			}
+			r.tasks.Wait()
+			return nil
+		}
+	}
+}
+
+// survey lists the replicas on disk, and finishes interrupted deletions.
+func (r *reconciler) survey() error {
+	root := filepath.Join(r.env.Dir, shardsDir)
+	entries, err := os.ReadDir(root)
+	if err != nil && !os.IsNotExist(err) {
+		return err
+	}
+	for _, e := range entries {
+		if id, err := strconv.ParseUint(e.Name(), 10, 32); err == nil {
+			r.found = append(r.found, line.ShardID(id))
+		} else if strings.HasSuffix(e.Name(), deletedSuffix) {
+			if err := os.RemoveAll(filepath.Join(root, e.Name())); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (r *reconciler) follow(ctx context.Context, m *shardmap.Map) {
+	self := m.NodeNamed(r.env.Name)
+	if self == nil {
+		return // removed, so the agent is about to end the process
+	}
+	a := &host.Assignment{Map: m, Self: self.ID, ClusterSum: crc32.ChecksumIEEE([]byte(m.Cluster)), Deleted: r.deletions.Held(m)}
+	r.replicas.Assign(a)
+	r.env.Guard.SetRevoked(m.Revoked)
+
+	peers := map[wire.Target]bool{}
+	for _, shard := range m.Shards {
+		held, sources := shard.Holds(a.Self), host.Peers(shard)
+		if d := r.replicas.Get(shard.ID); d != nil {
+			held, sources = d.Follow(a)
+			if !held {
+				r.start(shard.ID, func() { r.delete(d) })
+			}
+		} else if held || slices.Contains(r.found, shard.ID) {
+			r.start(shard.ID, func() { r.open(ctx, a, shard) })
+		}
+		for _, id := range sources {
+			if peer := m.Node(id); held && peer != nil && id != a.Self {
+				peers[wire.NodeTarget(m, id)] = true
+			}
+		}
+	}
+	r.found = nil
+	for _, pool := range r.pools() {
+		pool.Retain(func(t wire.Target) bool { return peers[t] })
+		for peer := range peers {
+			pool.Link(peer)
+		}
+	}
+}
+
+// start runs a shard's task, unless it has one, and then looks at the map again.
+func (r *reconciler) start(shard line.ShardID, task func()) {
+	if _, busy := r.busy.LoadOrStore(shard, true); !busy {
+		r.tasks.Go(func() {
+			task()
+			r.busy.Delete(shard)
+			r.wake()
+		})
+	}
+}
+
+func (r *reconciler) dir(shard line.ShardID) string {
+	return filepath.Join(r.env.Dir, shardsDir, fmt.Sprint(shard))
+}
+
+func (r *reconciler) open(ctx context.Context, a *host.Assignment, shard shardmap.Shard) {
+	d, err := r.openOwnReplica(r.dir(shard.ID), a, shard)
+	if err != nil {
+		if _, again := r.unopened.Swap(shard.ID, true); !again {
+			r.env.Log.Error("cannot open a replica, and will keep trying", "shard", shard.ID, "error", err)
+		}
+		sleep.For(ctx, reopenDelay)
+		return
+	}
+	r.unopened.Delete(shard.ID)
+	r.replicas.Add(d)
+	d.tick()
+}
+
+func (r *reconciler) delete(d *driver) {
+	r.replicas.Remove(d.Shard)
+	d.close()
+	dir := r.dir(d.Shard)
+	if err := cmp.Or(os.Rename(dir, dir+deletedSuffix), os.RemoveAll(dir+deletedSuffix)); err != nil {
+		r.env.Log.Error("cannot delete a replica that has moved away", "shard", d.Shard, "error", err)
+		return
+	}
+	r.env.Log.Info("deleted a replica that has moved away", "shard", d.Shard)
+}
+
+// reports describes every replica to control, in order of shard.
+func (n *Node) reports() []shardmap.Report {
+	var reports []shardmap.Report
+	for _, d := range n.replicas.All() {
+		reports = append(reports, d.Report())
+	}
+	if a := n.replicas.Assignment(); a != nil {
+		for key := range n.unopened.Range {
+			if shard := key.(line.ShardID); a.Entry(shard).Holds(a.Self) && n.replicas.Get(shard) == nil {
+				reports = append(reports, shardmap.Report{Shard: shard, Failing: true})
+			}
+		}
+	}
+	slices.SortFunc(reports, func(a, b shardmap.Report) int { return cmp.Compare(a.Shard, b.Shard) })
+	return reports
+}

@@ -1,0 +1,38 @@
+package columnar
+
+import (
+	"hash/maphash"
+	"slices"
+
+	"github.com/shardlight/shardlight/internal/storage/segment/intern"
+	"github.com/shardlight/shardlight/internal/storage/segment/page"
+	"github.com/shardlight/shardlight/internal/storage/segment/table"
+)
+
+// A dictionary of up to so many entries and bytes is kept whole in the cache, once searches have come back to it.
+const maxKeptEntries, maxKeptBytes = 16 << 10, 1 << 20
+
+var dictionarySeed = maphash.MakeSeed()
+
+func (c *cursor) Dictionary(column int) *table.Dictionary {
+	const usualEntryBytes = 32
+	col := &c.segment.columns[column]
+	if column < table.FirstField || col.Entries > maxKeptEntries {
+		return nil
+	}
+	list, _ := page.Derived(&c.file, page.Dictionary, column, usualEntryBytes*col.Entries, func() (*table.Dictionary, int) {
+		list := &table.Dictionary{List: intern.List{Ends: make([]uint32, 0, col.Entries)}, Hashes: make([]uint64, col.Entries)}
+		for entry := range col.Entries {
+			list.Text = c.appendEntry(list.Text, col, entry)
+			list.End()
+			list.Hashes[entry] = maphash.String(dictionarySeed, list.At(entry))
+			c.file.Meter.Spend(1 + len(list.At(entry))/2)
+			if len(list.Text) > maxKeptBytes {
+				return nil, 0
+			}
+		}
+		list.Text = slices.Clone(list.Text)
+		return list, cap(list.Text) + 12*col.Entries
+	})
+	return list
+}

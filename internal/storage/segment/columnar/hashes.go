@@ -1,0 +1,15 @@
+package columnar
+
+import (
+	"github.com/shardlight/shardlight/internal/storage/segment/page"
+	"github.com/shardlight/shardlight/internal/storage/segment/table"
+)
+
+// Hashes implements table.Hashes, for a column that counts have come back to.
+func (c *cursor) Hashes(column int) []uint32 {
+	bytes := 4 * c.segment.columns[column].Entries
+	hashes, _ := page.Derived(&c.file, page.Hashes, column, bytes, func() ([]uint32, int) {
+		return table.HashEntries(c, column, func(int) bool { return true }), bytes
+	})
+	return hashes
+}

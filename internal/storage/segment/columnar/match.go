@@ -1,0 +1,246 @@
+package columnar
+
+import (
+	"math/bits"
+	"slices"
+	"strings"
+
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/storage/segment/packed"
+	"github.com/shardlight/shardlight/internal/storage/segment/pattern"
+	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
+	"github.com/shardlight/shardlight/internal/storage/segment/table"
+	"github.com/shardlight/shardlight/internal/storage/segment/text"
+)
+
+// A leaf is matched against each column's dictionary, and the entries that match
+// are then turned into rows. For the message, entries and rows are the same.
+
+// fewTexts is how many strings are quicker to test than to look up in the index.
+const fewTexts = 64
+
+func (c *cursor) MayMatch(leaf *table.Leaf) bool {
+	if leaf.Field != "" && leaf.Field != query.MessageField && !c.mayHaveField(leaf) {
+		return false
+	}
+	return len(leaf.IDs) == 0 || c.segment.ids.Passes(leaf.IDs, &c.file)
+}
+
+// mayHaveField reports whether some line has a field that the leaf reaches.
+func (c *cursor) mayHaveField(leaf *table.Leaf) bool {
+	reached := func(col table.Column) bool { return leaf.Reaches(col.Name) }
+	if slices.ContainsFunc(c.segment.about[table.FirstField:], reached) {
+		return true
+	}
+	return c.segment.columns[table.Rare].Entries > 0 && len(c.rareNamesOf(leaf.Field)) > 0
+}
+
+// rareNamesOf returns the postings of each rare name that a field reaches: its own, and those before its dots.
+func (c *cursor) rareNamesOf(field string) (lists []text.Postings) {
+	for end := len(field); end >= 0; end = strings.LastIndexByte(field[:end], '.') {
+		if postings := c.texts.Name(field[:end]); !postings.Empty() {
+			lists = append(lists, postings)
+		}
+	}
+	return lists
+}
+
+// leafMatch is one call of Match.
+type leafMatch struct {
+	*cursor
+	leaf     *table.Leaf
+	patterns pattern.Matcher
+	// live is the rows that have not matched yet.
+	live rowset.Set
+	// counted is how many they are, or 0 if that has not been needed.
+	counted int
+	// candidates, once looked up, are the strings of the text that may match.
+	// If they are exact, all do but perhaps the unsure ones.
+	candidates     *text.Candidates
+	arrays, unsure rowset.Set
+}
+
+func (c *cursor) Match(leaf *table.Leaf, live, out rowset.Set) {
+	defer c.sets.Release(c.sets.Mark())
+	m := leafMatch{cursor: c, leaf: leaf, patterns: c.groups.Matcher(leaf.Leaf, c.sets), live: c.sets.Clone(live)}
+	if leaf.Tests(table.Message, "") {
+		found := c.sets.New(c.lines)
+		m.matchEntries(table.Message, func() rowset.Set { return live }, found)
+		found.And(live)
+		out.Or(found)
+		m.live.AndNot(found)
+		m.counted = 0
+	}
+	var streams rowset.Set
+	pending := !m.live.Empty()
+	for column := table.Rare; pending && column < len(c.segment.columns); column++ {
+		col := &c.segment.columns[column]
+		if col.Entries == 0 || !leaf.Tests(column, col.Name) {
+			continue
+		}
+		found := c.sets.New(col.Entries)
+		m.matchEntries(column, m.wantedEntries(col), found)
+		switch {
+		case found.Empty():
+		case col.byStream:
+			if streams == nil {
+				streams = c.sets.New(c.segment.streamCount)
+			}
+			c.withEntries(col, found, c.sets.Full(c.segment.streamCount), streams)
+		default:
+			c.withEntries(col, found, m.live, out)
+		}
+	}
+	if streams != nil {
+		c.streams.In(streams, m.live, out)
+	}
+	m.patterns.Close()
+}
+
+func (m *leafMatch) liveRows() int {
+	if m.counted == 0 {
+		m.counted = m.live.Count()
+	}
+	return m.counted
+}
+
+// withEntries adds to out those rows of live, or streams if the column's codes are theirs, whose entry is in the set.
+func (c *cursor) withEntries(col *column, entries, live, out rowset.Set) {
+	defer c.sets.Release(c.sets.Mark())
+	if col.sections != nil {
+		from := 0
+		for _, s := range col.sections {
+			if s.code != 0 && entries.Has(s.code-1) {
+				out.OrRange(live, from, s.end)
+			}
+			from = s.end
+		}
+		return
+	}
+	codes := c.codesOf(col)
+	if col.ordered {
+		codes.withOrderedEntries(entries, live, out)
+		c.file.Meter.Spend(4 * len(live))
+		return
+	}
+	if codes.present.Len() > 0 {
+		present := c.sets.New(codes.present.Len())
+		codes.present.Between(1, 1, live, present)
+		live = present
+	}
+	c.file.Meter.Spend(len(live))
+	if entries.Count() == col.Entries {
+		out.Or(live)
+		return
+	}
+	codes.entries.In(entries, live, out)
+}
+
+// withOrderedEntries is withEntries for an ordered column. It counts the rows with a value, and reads a code only after it has skipped some.
+func (c *codesCursor) withOrderedEntries(entries, live, out rowset.Set) {
+	const unknown = -1
+	first := unknown // the entry of the lane's first row with a value
+	for lane, mask := range live {
+		if mask == 0 {
+			first = unknown
+			continue
+		}
+		present := c.presentIn(lane)
+		if present == 0 {
+			continue
+		}
+		if first == unknown {
+			first = int(c.entries.Get(lane*packed.LaneValues + bits.TrailingZeros64(present)))
+		}
+		count := bits.OnesCount64(present)
+		out[lane] |= mask & deposit(entries.WordAt(first)&rowset.Below(count), present)
+		first += count
+	}
+}
+
+// deposit moves bit i of x to the place of the i-th set bit of the mask.
+func deposit(x, mask uint64) (moved uint64) {
+	for ; x != 0; x, mask = x>>1, mask&(mask-1) {
+		moved |= mask & -mask & -(x & 1)
+	}
+	return moved
+}
+
+// wantedEntries returns a function that gives at least the entries of the live rows, and works them out once.
+func (m *leafMatch) wantedEntries(col *column) func() rowset.Set {
+	var wanted rowset.Set
+	return func() rowset.Set {
+		switch {
+		case wanted != nil:
+		case col.byStream || !m.hasFewRowsFor(col):
+			wanted = m.sets.Full(col.Entries)
+		default:
+			wanted = m.entriesOf(col, m.live)
+		}
+		return wanted
+	}
+}
+
+func (m *leafMatch) hasFewRowsFor(col *column) bool { return m.liveRows() <= col.Entries/16 }
+
+// entriesOf returns the entries that some rows have, in a column whose codes are by row.
+func (c *cursor) entriesOf(col *column, rows rowset.Set) rowset.Set {
+	entries, codes := c.sets.New(col.Entries), c.codesOf(col)
+	var values packed.Values
+	for lane, mask := range rows {
+		if mask == 0 {
+			continue
+		}
+		mask &= codes.presentIn(lane)
+		if mask != 0 {
+			codes.entries.Values(lane, mask, &values)
+		}
+		for ; mask != 0; mask &= mask - 1 {
+			entries.Add(int(values[bits.TrailingZeros64(mask)&63]))
+		}
+	}
+	return entries
+}
+
+// matchEntries adds to found the wanted entries of a column that match. It may add others that match.
+func (m *leafMatch) matchEntries(column int, wanted func() rowset.Set, found rowset.Set) {
+	col := &m.segment.columns[column]
+	// A dotted name reaches into another field only if that is an array, which is never in a group.
+	whole := column == table.Message || m.leaf.Field == "" || column != table.Rare && m.leaf.Field == col.Name
+	if whole && m.leaf.Op == query.Present {
+		found.AddRange(0, col.Entries)
+		return
+	}
+	if whole {
+		m.patterns.Match(col.groups, wanted, found)
+	}
+	for _, r := range col.runs {
+		candidates := text.Candidates{All: true}
+		switch {
+		case column == table.Rare && m.leaf.Field != "":
+			candidates = m.rareCandidates()
+		case !whole:
+			candidates = text.Candidates{Set: m.arrayTexts()}
+		case r.count > fewTexts || m.leaf.Field == "":
+			candidates = m.textCandidates()
+		}
+		if candidates.All || candidates.Set != nil && candidates.Set.AnyIn(r.text, r.text+r.count) {
+			m.matchRun(column, r, candidates, m.wantedInRun(column, r, candidates, wanted()), found)
+		}
+	}
+}
+
+func (c *cursor) WithRare(name string, live, out rowset.Set) {
+	col := &c.segment.columns[table.Rare]
+	if col.Entries == 0 {
+		return
+	}
+	postings := c.texts.Name(name)
+	if postings.Empty() {
+		return
+	}
+	defer c.sets.Release(c.sets.Mark())
+	entries, first := c.sets.New(col.Entries), col.runs[0].text
+	c.texts.Runs(postings, func(from, to int) { entries.AddRange(from-first, to-first) })
+	c.withEntries(col, entries, live, out)
+}

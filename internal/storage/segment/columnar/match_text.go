@@ -1,0 +1,180 @@
+package columnar
+
+import (
+	"math/bits"
+
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/storage/segment/packed"
+	"github.com/shardlight/shardlight/internal/storage/segment/pattern"
+	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
+	"github.com/shardlight/shardlight/internal/storage/segment/table"
+	"github.com/shardlight/shardlight/internal/storage/segment/text"
+)
+
+// This file matches the entries that are strings of the text: the index gives candidates, and those in doubt are tested.
+
+// wantedInRun narrows the wanted entries to those of the live rows, if that is quicker than testing the candidates.
+func (m *leafMatch) wantedInRun(column int, r textRun, candidates text.Candidates, wanted rowset.Set) rowset.Set {
+	// Testing a string takes about as long as looking up this many rows' entries.
+	const rowsPerTest = 100
+	col := &m.segment.columns[column]
+	if column == table.Message || col.byStream || candidates.Exact || m.hasFewRowsFor(col) || 2*m.liveRows() > m.lines {
+		return wanted
+	}
+	tests := r.count
+	if !candidates.All {
+		tests = candidates.Set[r.text/64 : rowset.Words(r.text+r.count)].Count()
+	}
+	if tests*rowsPerTest < m.liveRows() {
+		return wanted
+	}
+	return m.entriesOf(col, m.live)
+}
+
+func (m *leafMatch) matchRun(column int, r textRun, candidates text.Candidates, wanted, found rowset.Set) {
+	name := m.segment.columns[column].Name
+	for i := 0; i < r.count; i += packed.LaneValues {
+		mask := wanted.WordAt(r.entry+i) & rowset.Below(min(packed.LaneValues, r.count-i))
+		if !candidates.All {
+			mask &= candidates.Set.WordAt(r.text + i)
+		}
+		unsure := mask
+		if candidates.Exact && mask != 0 {
+			unsure &= m.unsureTexts().WordAt(r.text + i)
+		}
+		for ; unsure != 0; unsure &= unsure - 1 {
+			if !m.leaf.MatchEntry(column, name, m.texts.Get(r.text+i+bits.TrailingZeros64(unsure)), m.file.Meter) {
+				mask &^= unsure & -unsure
+			}
+		}
+		found.AddWordAt(r.entry+i, mask)
+	}
+}
+
+func (m *leafMatch) arrayTexts() rowset.Set {
+	if m.arrays == nil {
+		m.arrays = m.sets.New(m.texts.Len())
+		m.texts.AddTo(m.arrays, m.texts.Arrays())
+	}
+	return m.arrays
+}
+
+// unsureTexts returns the strings that must be tested even though the candidates are exact.
+func (m *leafMatch) unsureTexts() rowset.Set {
+	if m.unsure == nil {
+		m.unsure = m.sets.New(m.texts.Len())
+		if m.leaf.Field != "" && m.leaf.Field != query.MessageField {
+			// A filter does not test an array's own text, such as the names of its members.
+			m.unsure.Or(m.arrayTexts())
+		}
+		if m.candidates.Unsure != nil {
+			m.unsure.Or(m.candidates.Unsure)
+		}
+	}
+	return m.unsure
+}
+
+// wantedTexts guesses how many strings of the text the live rows have, in the columns that the leaf tests.
+func (m *leafMatch) wantedTexts() (count int) {
+	for column := range m.segment.columns {
+		col := &m.segment.columns[column]
+		if len(col.runs) == 0 || !m.leaf.Tests(column, col.Name) {
+			continue
+		}
+		for _, r := range col.runs {
+			switch {
+			case column == table.Message:
+				count += m.live[r.entry/64 : rowset.Words(r.entry+r.count)].Count()
+			case col.byStream:
+				count += r.count
+			default:
+				count += min(r.count, m.liveRows())
+			}
+		}
+	}
+	return count
+}
+
+func (m *leafMatch) textCandidates() text.Candidates {
+	if m.candidates != nil {
+		return *m.candidates
+	}
+	var found text.Candidates
+	wanted := m.wantedTexts()
+	if m.leaf.Op != query.Compare {
+		found = m.texts.Candidates(m.leaf.Words, &m.leaf.Joints, wanted, m.sets)
+	}
+	if len(m.leaf.Choices) > 0 && (found.All || found.Set != nil) {
+		found = m.narrowByChoices(found, wanted)
+	}
+	found.Exact = found.Exact && m.leaf.IsOneTerm() && m.leaf.Kind == query.Untyped
+	if !found.Exact && found.Set != nil && m.leaf.MatchesByLine() {
+		found = m.settleByRefrains(found)
+	}
+	if m.leaf.Kind != query.Untyped && !found.All {
+		// A number, a duration or an address may match without having the leaf's words.
+		if found.Set == nil {
+			found.Set = m.sets.New(m.texts.Len())
+		}
+		m.texts.AddTo(found.Set, m.texts.Typed())
+		found.Set.Or(m.arrayTexts())
+	}
+	m.candidates = &found
+	return found
+}
+
+// settleByRefrains takes the candidates that have a matching refrain as sure.
+func (m *leafMatch) settleByRefrains(found text.Candidates) text.Candidates {
+	matches := func(line string) bool { return m.leaf.MatchMetered(line, m.file.Meter) }
+	sure := m.texts.Refrained(found.Set, matches, m.sets)
+	if sure == nil {
+		return found
+	}
+	unsure := m.sets.Clone(found.Set)
+	unsure.AndNot(sure)
+	return text.Candidates{Set: found.Set, Exact: true, Unsure: unsure}
+}
+
+// narrowByChoices keeps the candidates that may have the words of one of the leaf's choices.
+func (m *leafMatch) narrowByChoices(found text.Candidates, wanted int) text.Candidates {
+	if !found.All {
+		wanted = min(wanted, found.Set.Count())
+	}
+	chosen := m.sets.New(m.texts.Len())
+	mark := m.sets.Mark()
+	defer m.sets.Release(mark)
+	for _, terms := range m.leaf.Choices {
+		m.sets.Release(mark)
+		some := m.texts.Candidates(pattern.Telling(terms), nil, wanted/len(m.leaf.Choices), m.sets)
+		if some.All {
+			return found
+		}
+		if some.Set != nil {
+			chosen.Or(some.Set)
+		}
+	}
+	if !found.All {
+		chosen.And(found.Set)
+	}
+	return text.Candidates{Set: chosen}
+}
+
+// rareCandidates returns the values of the column Rare that have the leaf's field, and may match.
+func (m *leafMatch) rareCandidates() text.Candidates {
+	lists := m.rareNamesOf(m.leaf.Field)
+	if len(lists) == 0 {
+		return text.Candidates{}
+	}
+	named := m.sets.New(m.texts.Len())
+	for _, postings := range lists {
+		m.texts.AddTo(named, postings)
+	}
+	words := m.textCandidates()
+	switch {
+	case words.Set != nil:
+		named.And(words.Set)
+	case !words.All:
+		return text.Candidates{}
+	}
+	return text.Candidates{Set: named}
+}

@@ -1,0 +1,113 @@
+package columnar
+
+import (
+	"math/bits"
+
+	"github.com/shardlight/shardlight/internal/storage/segment/packed"
+	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
+	"github.com/shardlight/shardlight/internal/storage/segment/table"
+)
+
+// steps has the steps in which the segment has lines. Step i is the ranks from bounds[i] up to bounds[i+1].
+type steps struct {
+	*cursor
+	bounds []uint64
+	starts []int64
+	values packed.Values
+}
+
+func (c *cursor) Steps(span table.Span, length int64) table.Steps {
+	from, to := c.ranksDuring(span)
+	s := &steps{cursor: c, bounds: []uint64{uint64(from)}}
+	for rank := from; rank < to; {
+		interval := c.segment.intervalAt(rank)
+		time := c.segment.intervals[interval].First
+		if rank > c.segment.firstRank(interval) {
+			time = c.segment.timeOf(c.times.Get(rank))
+		}
+		rank = min(to, c.rankAfter(table.StepOf(time, length).Last))
+		s.starts, s.bounds = append(s.starts, table.StepStart(time, length)), append(s.bounds, uint64(rank))
+		c.file.Meter.Spend(packed.LaneValues)
+	}
+	return s
+}
+
+func (s *steps) Single() bool { return len(s.starts) == 1 }
+
+func (s *steps) Start(step int) int64 { return s.starts[step] }
+
+// stepOf returns the step of a rank, or the nearest step if it is in none.
+func (s *steps) stepOf(rank uint64) int {
+	step, n := 0, len(s.starts)-1
+	for n > 0 {
+		half := (n + 1) / 2
+		if s.bounds[step+half] <= rank {
+			step += half
+			n -= half
+		} else {
+			n = half - 1
+		}
+	}
+	return step
+}
+
+// Count tallies the rows by interval. Only those of an interval that is cut by the edge of a step are split by rank.
+func (s *steps) Count(rows rowset.Set, add func(step int, lines uint32)) {
+	if s.Single() {
+		add(0, uint32(rows.Count()))
+		return
+	}
+	var lines [maxIntervals]uint32
+	s.intervalOf.Tally(rows, lines[:])
+	var cut uint64
+	for number, i := range s.segment.intervals {
+		if lines[number] == 0 {
+			continue
+		}
+		step := s.stepOf(uint64(s.segment.firstRank(number)))
+		if step == s.stepOf(uint64(i.end-1)) {
+			add(step, lines[number])
+		} else {
+			cut |= 1 << number
+		}
+	}
+	if cut != 0 {
+		defer s.sets.Release(s.sets.Mark())
+		rest := s.sets.New(s.lines)
+		s.intervalOf.In(rowset.Set{cut}, rows, rest)
+		table.CountBySplitting(s, rest, add)
+	}
+}
+
+func (s *steps) Split(dst []table.Part, lane int, mask uint64) []table.Part {
+	add := func(step int, mask uint64) {
+		if mask != 0 {
+			dst = append(dst, table.Part{Step: step, Mask: mask})
+		}
+	}
+	if s.Single() {
+		add(0, mask)
+		return dst
+	}
+	least, greatest := s.ranks.Bounds(lane)
+	first, last := s.stepOf(least), s.stepOf(greatest)
+	switch {
+	case first == last:
+		add(first, mask)
+	case bits.OnesCount64(mask) <= last-first:
+		s.ranks.Values(lane, mask, &s.values)
+		for ; mask != 0; mask &= mask - 1 {
+			add(s.stepOf(s.values[bits.TrailingZeros64(mask)&63]), mask&-mask)
+		}
+	default:
+		ranks, base := s.ranks.Lane(lane)
+		step := first
+		for ; step < last && mask != 0; step++ {
+			before := mask & ranks.Less(s.bounds[step+1]-base)
+			add(step, before)
+			mask &^= before
+		}
+		add(step, mask)
+	}
+	return dst
+}

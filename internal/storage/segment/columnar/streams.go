@@ -1,0 +1,102 @@
+package columnar
+
+import (
+	"github.com/shardlight/shardlight/internal/storage/segment/packed"
+	"github.com/shardlight/shardlight/internal/storage/segment/page"
+	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
+	"github.com/shardlight/shardlight/internal/storage/segment/table"
+)
+
+func (c *cursor) ByStream(column int) bool { return c.segment.columns[column].byStream }
+
+func (c *cursor) TallyStreams(rows rowset.Set) []table.StreamCount {
+	counts, used := c.tallyStreams(rows), 0
+	for _, n := range counts {
+		used += int(min(n, 1))
+	}
+	streams := make([]table.StreamCount, used+1)
+	used = 0
+	for stream, n := range counts {
+		streams[used] = table.StreamCount{Stream: uint32(stream), Rows: n}
+		used += int(min(n, 1))
+	}
+	return streams[:used]
+}
+
+// tallyStreams returns how many of the rows each stream has. If they are most of
+// the segment, it counts the other rows, and takes those from the stored totals.
+func (c *cursor) tallyStreams(rows rowset.Set) []uint32 {
+	counts := make([]uint32, c.segment.streamCount)
+	if rows.Count() <= c.lines/2 {
+		c.streams.Tally(rows, counts)
+		return counts
+	}
+	defer c.sets.Release(c.sets.Mark())
+	others := c.sets.Full(c.lines)
+	others.AndNot(rows)
+	c.streams.Tally(others, counts)
+	totals := c.segment.streamRows.Open(&c.file)
+	defer totals.Close()
+	var values packed.Values
+	for from := 0; from < len(counts); from += packed.LaneValues {
+		totals.Values(from/packed.LaneValues, ^uint64(0), &values)
+		for i, total := range values[:min(packed.LaneValues, len(counts)-from)] {
+			counts[from+i] = uint32(total) - counts[from+i]
+		}
+	}
+	return counts
+}
+
+func (c *cursor) StreamCodes(column int, streams []table.StreamCount) []uint32 {
+	codes := make([]uint32, len(streams))
+	for i, s := range streams {
+		codes[i] = s.Stream
+	}
+	c.codesOfStreams(column, codes, codes)
+	return codes
+}
+
+// codesOfStreams sets out[i] to the code of streams[i]. The two lists may be the same.
+func (c *cursor) codesOfStreams(column int, streams, out []uint32) {
+	codes := c.keptStreamCodes(column)
+	switch {
+	case codes != nil:
+	case len(streams) < c.segment.streamCount/8:
+		c.codesOf(&c.segment.columns[column]).gather(streams, out)
+		return
+	default:
+		codes = c.allStreamCodes(column)
+	}
+	for i, stream := range streams {
+		out[i] = codes[stream]
+	}
+}
+
+// keptStreamCodes is allStreamCodes if those are in the cache, and otherwise nil.
+func (c *cursor) keptStreamCodes(column int) []uint32 {
+	bytes := 4 * c.segment.streamCount
+	codes, _ := page.Derived(&c.file, page.StreamCodes, column, bytes, func() ([]uint32, int) { return c.allStreamCodes(column), bytes })
+	return codes
+}
+
+// allStreamCodes returns a column's code for each stream. The caller must not change them.
+func (c *cursor) allStreamCodes(column int) []uint32 {
+	codes := c.codesOf(&c.segment.columns[column])
+	if c.streamCodes == nil {
+		all := make([]uint32, c.segment.streamCount)
+		var values packed.Values
+		for from := 0; from < len(all); from += packed.LaneValues {
+			lane := all[from:min(from+packed.LaneValues, len(all))]
+			same := codes.lane(from/packed.LaneValues, rowset.Below(len(lane)), &values)
+			for i := range lane {
+				if same {
+					lane[i] = uint32(values[0])
+				} else {
+					lane[i] = uint32(values[i])
+				}
+			}
+		}
+		c.streamCodes = all
+	}
+	return c.streamCodes
+}

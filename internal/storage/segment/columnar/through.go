@@ -1,0 +1,26 @@
+package columnar
+
+import (
+	"io"
+
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
+	"github.com/shardlight/shardlight/internal/storage/segment/table"
+)
+
+// Reader returns what the segment was opened on.
+func (s *Segment) Reader() io.ReaderAt { return s.file.Reader }
+
+// Through returns the same table, with cursors that read its file through r.
+func (s *Segment) Through(r io.ReaderAt) table.Table { return through{s, r} }
+
+type through struct {
+	*Segment
+	reader io.ReaderAt
+}
+
+func (t through) Open(sets *rowset.Arena, meter *query.Meter) table.Cursor {
+	c := t.Segment.Open(sets, meter)
+	c.(*cursor).file.Reader = t.reader
+	return c
+}

@@ -1,0 +1,34 @@
+package columnar
+
+import (
+	"errors"
+	"io"
+
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/storage/segment/page"
+)
+
+// Dense reports whether WriteDense wrote the file.
+func (s *Segment) Dense() bool { return s.frames.Count > 0 }
+
+// WriteDense writes the same table in less room, at some cost to each search. Its arguments are those of Write.
+//
+// It sorts and indexes nothing. The text gets larger blocks, and the rest is compressed
+// in frames, where it keeps its offsets. The filter of IDs stays outside the
+// frames, so that ruling the segment out still takes one read.
+func (s *Segment) WriteDense(w io.Writer, pause query.Pause) (err error) {
+	if s.Dense() {
+		return errors.New("the segment is dense already")
+	}
+	defer query.Catch(&err)
+	defer page.Catch(&err)
+	out, file, dense := page.NewWriter(w), s.file, s.directory
+	file.Meter = newMeter(out, pause)
+	texts := s.texts.Open(&file)
+	defer texts.Close()
+	dense.frames = out.WriteFrames(&file, append(texts.BlockRanges(), s.ids.Range()))
+	out.Follow(dense.frames)
+	dense.texts = texts.WriteDense(out)
+	dense.ids = s.ids.Copy(out, &file)
+	return dense.finish(out, w)
+}

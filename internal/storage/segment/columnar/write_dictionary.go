@@ -1,0 +1,260 @@
+package columnar
+
+import (
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/storage/segment/intern"
+	"github.com/shardlight/shardlight/internal/storage/segment/lex"
+	"github.com/shardlight/shardlight/internal/storage/segment/packed"
+	"github.com/shardlight/shardlight/internal/storage/segment/pattern"
+	"github.com/shardlight/shardlight/internal/storage/segment/table"
+	"github.com/shardlight/shardlight/internal/storage/segment/text"
+)
+
+// A pattern makes a group if it has minGroup entries, and one for each
+// patternBytesPerEntry of its text. Every search reads the groups' patterns,
+// and these two bound that to a few bytes a line. A longer pattern than
+// maxPatternBytes is mostly a stack trace that is seen once.
+const (
+	minGroup             = 32
+	patternBytesPerEntry = 8
+	maxPatternBytes      = 1024
+)
+
+// splitValues has the pattern of each value of a dictionary.
+type splitValues struct {
+	patterns  intern.Table
+	patternOf []uint32
+}
+
+// split notes the patterns of the next few values, and the IDs of those that are plain.
+func (b *builder) split(s *splitValues, values []string) {
+	var room [entriesAtOnce]string
+	patterns, text := room[:0], b.scratch[:0]
+	for _, v := range values {
+		b.meter.Spend(32 + len(v)/3)
+		b.info.TextBytes += int64(len(v))
+		plain, start := b.scanner.Scan(v), len(text)
+		variables := b.scanner.Variables()
+		text = pattern.AppendSplit(text, v, variables)
+		if plain {
+			b.idWriter.AddPlain(b.scanner.Folded, variables)
+		}
+		if !plain || len(variables) > pattern.MaxSlots || len(text)-start > maxPatternBytes {
+			text = append(text[:min(len(text), start+sortedBytes)], ungrouped)
+		}
+		patterns = append(patterns, intern.String(text[start:]))
+	}
+	first := len(s.patternOf)
+	b.scratch, s.patternOf = text, slices.Grow(s.patternOf, len(values))[:first+len(values)]
+	s.patterns.AddAll(patterns, s.patternOf[first:])
+}
+
+// placesOf returns the place of each pattern in the order of their text. Text of one pattern, or of similar ones, compresses well together.
+func (b *builder) placesOf(s *splitValues) []uint32 {
+	return packed.Inverse(text.NewSorter(b.meter).Order(&s.patterns.List))
+}
+
+// stretches yields the bounds of each stretch of equal keys.
+func (b *builder) stretches(keys []uint32) iter.Seq2[int, int] {
+	return func(yield func(from, to int) bool) {
+		for from, to := 0, 0; from < len(keys); from = to {
+			for to < len(keys) && keys[to] == keys[from] {
+				to++
+			}
+			b.meter.Spend((to-from)/4 + 1)
+			if !yield(from, to) {
+				return
+			}
+		}
+	}
+}
+
+// writeEntries adds the values with the given numbers to a column's dictionary. patternOf has the pattern at each place
+// of numbers, and equal ones are together. It puts the numbers in the order of their entries, which is with the groups first.
+func (b *builder) writeEntries(col *column, values *intern.Lists, patterns *intern.List, numbers, patternOf []uint32) {
+	grouped, others := numbers[:0], intern.Reserve[uint32](b.arena, len(numbers))
+	for from, to := range b.stretches(patternOf) {
+		p, same := patterns.At(int(patternOf[from])), numbers[from:to]
+		if !makesGroup(p, len(same)) {
+			others = append(others, same...)
+			continue
+		}
+		b.groupWriter.Add(p, values, same, col.Entries)
+		col.Entries += len(same)
+		grouped = append(grouped, same...)
+	}
+	copy(numbers[len(grouped):], others)
+	col.groups.Count = b.groupWriter.Len() - col.groups.First
+	b.writeRun(col, values, others, func(v string) { b.indexValue(v) })
+	intern.Free(b.arena, others)
+}
+
+// A value that cannot be in a group keeps only sortedBytes of its pattern, to be sorted by.
+// They are followed by ungrouped, a byte that no plain value's pattern has.
+const (
+	ungrouped   = 0xff
+	sortedBytes = 192
+)
+
+func makesGroup(p string, entries int) bool {
+	return entries >= max(minGroup, len(p)/patternBytesPerEntry) && strings.IndexByte(p, ungrouped) < 0
+}
+
+// indexValue makes the last string of the text a candidate for every leaf that matches v.
+// If v is plain it stays in the scanner. Otherwise its IDs are noted too.
+func (b *builder) indexValue(v string) (plain bool) {
+	plain = b.scanner.Scan(v)
+	b.textWriter.IndexKind(v, plain)
+	b.textWriter.IndexLines(v)
+	if plain {
+		b.textWriter.IndexScanned(&b.scanner)
+		return true
+	}
+	if lex.SpellsItsWords(v) {
+		b.textWriter.IndexEscaped(&b.scanner, b.idWriter.AddWord)
+		b.idWriter.AddPairs(b.scanner.Folded, b.scanner.Variables())
+	} else {
+		query.IndexTexts(v, &b.scratch, b.indexFolded)
+	}
+	return false
+}
+
+// indexFolded indexes one of the query.IndexTexts of a value.
+func (b *builder) indexFolded(folded []byte) {
+	query.FoldedWords(folded, func(word []byte) {
+		b.textWriter.IndexWord(word)
+		b.idWriter.AddWord(word)
+	})
+	b.scanner.Scan(intern.String(folded))
+	b.textWriter.IndexFolded(&b.scanner)
+	b.idWriter.AddPairs(b.scanner.Folded, b.scanner.Variables())
+}
+
+// writeRun adds the values with the given numbers to a column's dictionary, as text.
+func (b *builder) writeRun(col *column, values *intern.Lists, numbers []uint32, index func(v string)) {
+	if len(numbers) == 0 {
+		return
+	}
+	b.textWriter.EndBlock()
+	col.runs = append(col.runs, textRun{entry: col.Entries, text: b.textWriter.Len(), count: len(numbers)})
+	col.Entries += len(numbers)
+	for _, v := range values.Each(numbers) {
+		b.meter.Spend(64 + len(v))
+		b.textWriter.Add(v)
+		index(v)
+	}
+}
+
+// writeDictionary writes the values that a field's rows have. It returns the stored
+// code of each row, in memory that the next field reuses.
+func (b *builder) writeDictionary(col *column, f *field, rare bool) []uint32 {
+	codes := packed.PickInto(b.rowCodes, f.codes, b.byRow, b.meter)
+	// Values that seldom repeat go in the order of their rows, so that codes ascend and pack tightly.
+	b.numbers, b.stored = intern.Resize(b.arena, b.numbers, f.values.Len()), intern.Resize(b.arena, b.stored, f.values.Len()+1)
+	numbers, stored, rows := b.numbers[:0], b.stored, 0
+	clear(stored)
+	for from, to := range b.pieces(len(codes)) {
+		for _, code := range codes[from:to] {
+			rows += int(min(code, 1))
+			if stored[code] == 0 && code != 0 {
+				stored[code] = 1
+				numbers = append(numbers, code-1)
+			}
+		}
+	}
+	col.Rows, col.groups.First = rows, b.groupWriter.Len()
+	if rare && 2*len(numbers) > rows {
+		return b.writeOrdered(col, &f.values.List, codes)
+	}
+	if rare {
+		b.writeRun(col, intern.ListsOf(f.values.List), numbers, b.indexRare)
+	} else {
+		b.writeValues(col, &f.values.List, numbers)
+	}
+	for entry, number := range numbers {
+		b.meter.Spend(1)
+		stored[number+1] = uint32(entry + 1)
+	}
+	return packed.PickInto(codes, stored, codes, b.meter)
+}
+
+// writeOrdered writes the rare fields of each row, even if another has the same. It changes the codes to the stored ones.
+// A search then finds the rows of some entries without reading any code.
+func (b *builder) writeOrdered(col *column, values *intern.List, codes []uint32) []uint32 {
+	numbers := make([]uint32, 0, col.Rows)
+	for row, code := range codes {
+		if code != 0 {
+			numbers = append(numbers, code-1)
+			codes[row] = uint32(len(numbers))
+		}
+	}
+	col.ordered = true
+	b.writeRun(col, intern.ListsOf(*values), numbers, b.indexRare)
+	return codes
+}
+
+// writeValues is writeEntries for a field.
+func (b *builder) writeValues(col *column, values *intern.List, numbers []uint32) {
+	if len(numbers) <= col.Rows/8 {
+		// Values that repeat are sorted by length and then as text, so that a comparison selects one range of codes.
+		lengths := make([]uint32, values.Len())
+		for _, number := range numbers {
+			lengths[number] = uint32(len(values.At(int(number))))
+		}
+		b.sorter.Sort(numbers, packed.Inverse(text.NewSorter(b.meter).Order(values)))
+		b.sorter.Sort(numbers, lengths)
+	}
+	split := splitValues{patterns: intern.Table{Meter: b.meter}, patternOf: intern.Make[uint32](b.arena, values.Len())[:0]}
+	eachFew(values, func(some []string) { b.split(&split, some) })
+	if split.patterns.Len() > 1 {
+		places := b.pick(b.placesOf(&split), split.patternOf)
+		b.sorter.Sort(numbers, places)
+		intern.Free(b.arena, places)
+	}
+	patternOf := b.pick(split.patternOf, numbers)
+	intern.Free(b.arena, split.patternOf)
+	b.writeEntries(col, intern.ListsOf(*values), &split.patterns.List, numbers, patternOf)
+	intern.Free(b.arena, patternOf)
+}
+
+func (b *builder) indexRare(v string) {
+	b.info.TextBytes += int64(len(v))
+	for f := range table.RareFields(v).All {
+		b.textWriter.IndexName(f.Name)
+		plain := b.indexValue(f.Value)
+		if plain {
+			b.idWriter.AddPlain(b.scanner.Folded, b.scanner.Variables())
+		}
+	}
+}
+
+// writeCodes writes a list of codes.
+func (b *builder) writeCodes(list []uint32) (stored codes) {
+	firstPresent := slices.IndexFunc(list, func(code uint32) bool { return code != 0 })
+	if firstPresent < 0 {
+		return codes{}
+	}
+	entry := list[firstPresent] - 1
+	if slices.Contains(list, 0) {
+		stored.present = packed.WriteEach(b.out, len(list), func(from int, present []uint64) {
+			for i, code := range list[from:][:len(present)] {
+				present[i] = uint64(min(code, 1))
+			}
+		})
+	}
+	stored.entries = packed.WriteEach(b.out, len(list), func(from int, entries []uint64) {
+		last := entry
+		for i, code := range list[from:][:len(entries)] {
+			if code != 0 {
+				last = code - 1
+			}
+			entries[i] = uint64(last)
+		}
+		entry = last
+	})
+	return stored
+}

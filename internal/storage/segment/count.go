@@ -1,0 +1,234 @@
+package segment
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
+	"github.com/shardlight/shardlight/internal/storage/segment/table"
+)
+
+// One step of a count spells at most this many values, or about this many bytes.
+// Its caller can so bound the count's memory between steps.
+const maxStepValues, maxStepBytes = 4096, 4 << 20
+
+// counter counts one table. Its first step tallies the matches by code, and
+// the later ones spell those codes, and take the rows that no code describes.
+type counter struct {
+	table  table.Table
+	plan   *Plan
+	span   table.Span
+	counts *Counts
+
+	tallied bool
+	column  int
+	cells   []cell
+	// Of the matches whose codes say all that the count's Stats need, tallies has the sums.
+	// If they make too many groups for that, coded lists them, and columns reads their codes.
+	tallies *codedStats
+	coded   []uint32
+	columns []codedColumn
+	// rare are the matches that have a field among their rare ones or from a stage, and diverted those in diverted batches.
+	rare, diverted []uint32
+	// listed has the place in counts.Diverted of each diverted batch.
+	listed map[uint32]int
+}
+
+func (s source) Count(p *Plan, from, to int64, c *Counts) Counter {
+	if c.Templates != nil {
+		return s.countTemplates(p, from, to, c)
+	}
+	n := &counter{table: s.table, plan: p, span: table.Span{First: from, Last: to - 1}, counts: c}
+	n.tallied = from >= to || s.Info().Lines == 0 || !s.Info().Spans.Overlaps(from, to-1)
+	return n
+}
+
+func (n *counter) Close() {}
+
+func (n *counter) finished() bool {
+	return n.tallied && n.tallies == nil && len(n.cells)+len(n.coded)+len(n.rare)+len(n.diverted) == 0
+}
+
+func (n *counter) Next() (done bool, err error) {
+	if n.finished() {
+		return true, nil
+	}
+	err = table.Use(n.table, n.plan.pause, func(c table.Cursor, sets *rowset.Arena) {
+		if !n.tallied {
+			n.tally(c, sets)
+			n.tallied = true
+		}
+		switch {
+		case n.counts.Stats != nil:
+			n.addStats(c)
+		case len(n.cells) > 0:
+			n.addCells(c)
+		case len(n.rare) > 0:
+			n.addRare(c)
+		case len(n.diverted) > 0:
+			n.addDiverted(c)
+		}
+	})
+	return err == nil && n.finished(), err
+}
+
+// noColumn stands for the column of a count that has no field, or whose field has none.
+const noColumn = -1
+
+func (n *counter) tally(c table.Cursor, sets *rowset.Arena) {
+	found := n.plan.match(n.table, c, sets, n.span, true)
+	if found.Count() == 0 {
+		return
+	}
+	asked := tallyKey{n.counts.Step, n.counts.By}
+	if stored, ok := n.plan.storedTally(n.table, n.span, found.Count(), asked); ok && n.counts.Stats == nil && n.counts.Sieve == nil && n.table.Info().Diverted == 0 {
+		n.column, n.cells = stored.column, stored.cells
+		return
+	}
+	lines := int(n.table.Info().Lines)
+	rows := found.Thaw(sets, lines)
+	setAside := func(find func(live, out rowset.Set)) []uint32 {
+		aside := sets.New(lines)
+		find(rows, aside)
+		if aside.Empty() {
+			return nil
+		}
+		rows = sets.Clone(rows)
+		rows.AndNot(aside)
+		return aside.AppendTo(nil)
+	}
+	if n.table.Info().Diverted > 0 {
+		n.diverted = setAside(n.counts.Folded.apart(n.table, c, sets))
+	}
+	n.column = noColumn
+	fields := n.counts.fields()
+	if slices.ContainsFunc(fields, n.plan.query.MayMake) {
+		n.rare = listRows(rows)
+		return
+	}
+	for _, name := range fields {
+		if name != query.MessageField && c.Columns()[table.Rare].Entries > 0 {
+			n.rare = append(n.rare, setAside(func(live, out rowset.Set) { c.WithRare(name, live, out) })...)
+		}
+	}
+	if n.counts.Stats != nil {
+		n.tallies = n.tallyStats(c, sets, rows)
+		if n.tallies == nil {
+			n.coded = listRows(rows)
+		}
+		slices.Sort(n.rare)
+		return
+	}
+	if by := n.counts.By; by != "" {
+		if column, ok := table.ColumnOf(c, by); ok {
+			n.column = column
+		}
+	}
+	if n.counts.Sieve != nil && n.column != noColumn {
+		n.cells = n.siftedCells(c, sets, rows)
+		return
+	}
+	n.cells = n.plan.tally(n.table, c, sets, rows, n.span, asked, n.column)
+}
+
+// addCells spells the codes of some cells, and adds those cells to the count.
+func (n *counter) addCells(c table.Cursor) {
+	if n.addCellsByDictionary(c) {
+		return
+	}
+	const valuesAtOnce = 16
+	var codes [valuesAtOnce]uint32
+	var values [valuesAtOnce]string
+	var text []byte
+	for spelled, bytes := 0, 0; len(n.cells) > 0 && spelled < maxStepValues && bytes < maxStepBytes; {
+		distinct := codes[:0]
+		for i := 0; i < len(n.cells) && len(distinct) < valuesAtOnce; i++ {
+			if i == 0 || n.cells[i].code != n.cells[i-1].code {
+				distinct = append(distinct, n.cells[i].code)
+			}
+		}
+		if n.column != noColumn {
+			text = text[:0]
+			c.Values(n.column, distinct, values[:len(distinct)], &text)
+		}
+		for i, code := range distinct {
+			b := Bucket{Absent: code == 0 && n.counts.By != ""}
+			if code != 0 {
+				b.Value = n.counts.own(values[i])
+			}
+			for ; len(n.cells) > 0 && n.cells[0].code == code; n.cells = n.cells[1:] {
+				b.Time = n.cells[0].time
+				add(&n.counts.Buckets, b, uint64(n.cells[0].lines))
+				spelled++
+			}
+			bytes += len(b.Value)
+		}
+	}
+}
+
+// addCellsByDictionary is addCells for a count with no steps, if the column's values are at hand. It reports whether that is so.
+func (n *counter) addCellsByDictionary(c table.Cursor) bool {
+	dictionaries, ok := c.(table.Dictionaries)
+	if !ok || n.column == noColumn || n.counts.Step != 0 {
+		return false
+	}
+	values := dictionaries.Dictionary(n.column)
+	if values == nil {
+		return false
+	}
+	some := n.cells[:min(len(n.cells), maxStepValues)]
+	n.cells = n.cells[len(some):]
+	if some[0].code == 0 {
+		add(&n.counts.Buckets, Bucket{Absent: true}, uint64(some[0].lines))
+		some = some[1:]
+	}
+	n.counts.sums.add(values, some)
+	if !n.counts.settlesLater || len(n.counts.sums.sums) > maxSums {
+		n.counts.settle()
+	}
+	return true
+}
+
+// takeRows removes from a list as many rows as one step may read.
+func (n *counter) takeRows(left *[]uint32) []uint32 {
+	rows := (*left)[:min(len(*left), rowsPerStep(n.table.Info()))]
+	*left = (*left)[len(rows):]
+	return rows
+}
+
+func listRows(rows rowset.Set) []uint32 { return rows.AppendTo(make([]uint32, 0, rows.Count())) }
+
+func rowsPerStep(info *Info) int {
+	return min(maxStepValues, 1+int(maxStepBytes*info.Lines/(1+info.TextBytes)))
+}
+
+// addDiverted takes some of the rows of diverted batches.
+func (n *counter) addDiverted(c table.Cursor) {
+	rows := n.takeRows(&n.diverted)
+	origins, buckets := make([]table.Origin, len(rows)), make([]Bucket, len(rows))
+	c.Origins(rows, origins)
+	for i, o := range origins {
+		buckets[i] = Bucket{Time: table.StepStart(o.Time, n.counts.Step), Absent: n.counts.By != ""}
+	}
+	if n.counts.By != "" {
+		n.plan.readFields(c, []string{n.counts.By}, rows, func(i, _ int, value string) { buckets[i].Value, buckets[i].Absent = strings.Clone(value), false })
+	}
+	for i, o := range origins {
+		add(&n.divertedCounts(c, o.Batch).Buckets, buckets[i], 1)
+	}
+}
+
+func (n *counter) divertedCounts(c table.Cursor, batch uint32) *DivertedCounts {
+	place, ok := n.listed[batch]
+	if !ok {
+		if n.listed == nil {
+			n.listed = map[uint32]int{}
+		}
+		b := c.Batch(batch)
+		place = len(n.counts.Diverted)
+		n.listed[batch] = place
+		n.counts.Diverted = append(n.counts.Diverted, DivertedCounts{BatchRef: b.BatchRef, Home: b.Home})
+	}
+	return &n.counts.Diverted[place]
+}

@@ -1,0 +1,141 @@
+package segment
+
+import (
+	"maps"
+	"strings"
+
+	"github.com/shardlight/shardlight/internal/model/agg"
+	"github.com/shardlight/shardlight/internal/model/line"
+)
+
+// Bucket names one cell of a count.
+type Bucket struct {
+	// Time is the start of the step, or 0 if the count has no step.
+	Time int64
+	// Value is the value of the By field.
+	Value string
+	// Absent marks the lines that lack the By field.
+	Absent bool
+}
+
+// Counts gathers one count over any number of Sources.
+type Counts struct {
+	Step int64  // nanoseconds, aligned to the Unix epoch; 0 for none
+	By   string // a field's name, "message", or empty for none
+	// Stats, if set, takes the place of By. Each bucket's Value is then a key of its fields, and each bucket has States.
+	Stats *agg.Plan
+	// Templates, if set, takes the place of all but Step and Folded.
+	Templates *TemplateCounts
+	// Sieve, if set, keeps some values of By out of Buckets. Sifted counts their lines.
+	Sieve  *Sieve
+	Sifted uint64
+	// Folded has the diverted batches that may be counted as ordinary ones.
+	Folded *Folded
+	// Buckets leaves out the batches in Diverted. It is nil until there is a match.
+	Buckets map[Bucket]uint64
+	States  map[Bucket]agg.States
+	// StateBytes is about the memory of States, and DivertedStateBytes that of the states in Diverted.
+	StateBytes, DivertedStateBytes int
+	// Diverted lists the other diverted batches that have matches.
+	Diverted []DivertedCounts
+	// LongBytes is the size of the long values in Buckets, each of which is held once.
+	LongBytes int
+	long      map[string]string
+	// sums are not yet in Buckets. They are by the end of each table, or of the whole count if settlesLater is set.
+	sums         valueSums
+	settlesLater bool
+}
+
+// fields lists the fields that the count reads.
+func (c *Counts) fields() []string {
+	switch {
+	case c.Stats != nil:
+		return c.Stats.Fields
+	case c.By != "":
+		return []string{c.By}
+	}
+	return nil
+}
+
+// A value of up to shortValue bytes takes less memory than the rest of its bucket.
+const shortValue = 64
+
+// own returns a copy of a value that the Counts may keep.
+func (c *Counts) own(value string) string {
+	if len(value) <= shortValue {
+		return strings.Clone(value)
+	}
+	held, ok := c.long[value]
+	if !ok {
+		held = strings.Clone(value)
+		c.hold(held)
+	}
+	return held
+}
+
+func (c *Counts) hold(long string) {
+	if c.long == nil {
+		c.long = map[string]string{}
+	}
+	c.long[long] = long
+	c.LongBytes += len(long)
+}
+
+// add counts lines in a bucket, whose value must be the map's to keep.
+func add(buckets *map[Bucket]uint64, b Bucket, lines uint64) {
+	if *buckets == nil {
+		*buckets = map[Bucket]uint64{}
+	}
+	(*buckets)[b] += lines
+}
+
+// expect makes room for so many buckets, if they are many more than there are. A map that grows by itself hashes each key several times.
+func (c *Counts) expect(buckets int) {
+	if buckets > 2*len(c.Buckets) {
+		grown := make(map[Bucket]uint64, buckets+len(c.Buckets)/4)
+		maps.Copy(grown, c.Buckets)
+		c.Buckets = grown
+	}
+}
+
+// statesOf returns a bucket's states, which it adds to the map if they are new.
+func (c *Counts) statesOf(all *map[Bucket]agg.States, b Bucket) (states agg.States, isNew bool) {
+	states, known := (*all)[b]
+	if known {
+		return states, false
+	}
+	if *all == nil {
+		*all = map[Bucket]agg.States{}
+	}
+	states = c.Stats.NewStates()
+	(*all)[b] = states
+	return states, true
+}
+
+// Drop deletes the buckets for which unwanted reports true.
+func (c *Counts) Drop(unwanted func(b Bucket, lines uint64) bool) {
+	maps.DeleteFunc(c.Buckets, unwanted)
+	for b, states := range c.States {
+		if _, kept := c.Buckets[b]; !kept {
+			c.StateBytes -= states.Bytes()
+			delete(c.States, b)
+		}
+	}
+	if c.long == nil {
+		return
+	}
+	c.long, c.LongBytes = nil, 0
+	for b := range c.Buckets {
+		if _, held := c.long[b.Value]; len(b.Value) > shortValue && !held {
+			c.hold(b.Value)
+		}
+	}
+}
+
+// DivertedCounts is the share of a count that lies in one diverted batch.
+type DivertedCounts struct {
+	line.BatchRef
+	Home    line.ShardID
+	Buckets map[Bucket]uint64
+	States  map[Bucket]agg.States
+}

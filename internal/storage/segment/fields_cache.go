@@ -1,0 +1,121 @@
+package segment
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/storage/segment/nameset"
+	"github.com/shardlight/shardlight/internal/storage/segment/table"
+)
+
+// NameCache remembers the first field names of a few runs of segments. Every page asks for
+// those of much the same range, and a segment's names change only every half minute of it.
+// It is safe for concurrent use, and the zero value is ready to use.
+type NameCache struct {
+	mu sync.Mutex
+	// lists has the most recently used first.
+	lists []*nameList
+}
+
+// maxNameLists, of up to nameset.MaxBytes each, serve so many different ranges at once.
+const maxNameLists = 4
+
+// nameList is immutable.
+type nameList struct {
+	nameKey
+	names     []string
+	truncated bool
+}
+
+type nameKey struct {
+	segments []table.ID
+	span     table.Span
+	hidden   *Hidden
+	limit    int
+}
+
+func (k *nameKey) equal(other *nameKey) bool {
+	return k.span == other.span && k.hidden == other.hidden && k.limit == other.limit && slices.Equal(k.segments, other.segments)
+}
+
+func (c *NameCache) get(key *nameKey) *nameList {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	at := slices.IndexFunc(c.lists, func(l *nameList) bool { return l.equal(key) })
+	if at < 0 {
+		return nil
+	}
+	found := c.lists[at]
+	c.lists = slices.Insert(slices.Delete(c.lists, at, at+1), 0, found)
+	return found
+}
+
+func (c *NameCache) put(l *nameList) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.lists = slices.Insert(c.lists[:min(len(c.lists), maxNameLists-1)], 0, l)
+}
+
+// Fields is u.Fields, but takes the names of the segments from the cache if it can.
+func (c *NameCache) Fields(u Union, from, to int64, hidden *Hidden, pause query.Pause, names *nameset.Set) Counter {
+	if from >= to || names.HasPrefix() {
+		return u.Fields(from, to, hidden, pause, names)
+	}
+	key := nameKey{span: table.NameSpan(table.Span{First: from, Last: to - 1}), hidden: hidden, limit: names.Limit()}
+	var sealed, others []int
+	for i, s := range u.Sources {
+		if file, ok := s.(segment); ok {
+			sealed, key.segments = append(sealed, i), append(key.segments, file.table.ID())
+		} else {
+			others = append(others, i)
+		}
+	}
+	rest := u.part(others).Fields(from, to, hidden, pause, names)
+	if len(sealed) == 0 {
+		return rest
+	}
+	found := c.get(&key)
+	if found != nil {
+		names.AddList(found.names, found.truncated)
+		return rest
+	}
+	own := names.Blank()
+	keep := oneStep(func() error {
+		list := &nameList{nameKey: key}
+		list.names, list.truncated = own.List()
+		c.put(list)
+		names.AddList(list.names, list.truncated)
+		return nil
+	})
+	// Another range with this key may reach further into the half minutes at its ends.
+	return &inTurn{u.part(sealed).Fields(key.span.First, max(key.span.Last, key.span.Last+1), hidden, pause, own), keep, rest}
+}
+
+// part returns the Union of the sources with these indexes.
+func (u Union) part(indexes []int) Union {
+	part := Union{Scheduler: u.Scheduler, Failed: func(source int, err error) error { return u.failed(indexes[source], err) }}
+	for _, i := range indexes {
+		part.Sources = append(part.Sources, u.Sources[i])
+	}
+	return part
+}
+
+// inTurn runs one Counter after another.
+type inTurn []Counter
+
+func (t *inTurn) Next() (done bool, err error) {
+	done, err = (*t)[0].Next()
+	if !done || err != nil || len(*t) == 1 {
+		return done, err
+	}
+	(*t)[0].Close()
+	*t = (*t)[1:]
+	return false, nil
+}
+
+func (t *inTurn) Close() {
+	for _, c := range *t {
+		c.Close()
+	}
+}

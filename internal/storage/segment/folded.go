@@ -1,0 +1,90 @@
+package segment
+
+import (
+	"sync"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
+	"github.com/shardlight/shardlight/internal/storage/segment/table"
+)
+
+// Folded is a set of diverted batches that a count treats as ordinary ones, which spares
+// it reading their rows one by one. It is safe for concurrent use. A nil Folded is empty.
+type Folded struct {
+	ids map[line.BatchID]bool
+
+	mu sync.Mutex
+	// others has, for each table that was counted, the rows of its other diverted batches.
+	others map[table.ID]otherRows
+	bytes  int
+}
+
+// otherRows is true of a table that has so many lines.
+type otherRows struct {
+	rowset.Frozen
+	lines int
+}
+
+const maxFoldedBytes, foldedEntryBytes = 1 << 20, 128
+
+// NewFolded returns the set of the given batches.
+func NewFolded(refs []line.BatchRef) *Folded {
+	f := &Folded{ids: make(map[line.BatchID]bool, len(refs)), others: map[table.ID]otherRows{}}
+	for _, ref := range refs {
+		f.ids[ref.ID] = true
+	}
+	return f
+}
+
+// apart returns a function that adds to out the rows of live that are in diverted batches outside the set.
+func (f *Folded) apart(t table.Table, c table.Cursor, sets *rowset.Arena) func(live, out rowset.Set) {
+	if f == nil || len(f.ids) == 0 {
+		return c.Diverted
+	}
+	return func(live, out rowset.Set) {
+		others := f.otherRows(t, c, sets)
+		if others.Count() == 0 {
+			return
+		}
+		for lane, mask := range others.Thaw(sets, others.lines) {
+			out[lane] |= mask & live[lane]
+		}
+	}
+}
+
+func (f *Folded) otherRows(t table.Table, c table.Cursor, sets *rowset.Arena) otherRows {
+	info := t.Info()
+	f.mu.Lock()
+	others, known := f.others[t.ID()]
+	f.mu.Unlock()
+	if known && others.lines == int(info.Lines) {
+		return others
+	}
+
+	defer sets.Release(sets.Mark())
+	others = otherRows{lines: int(info.Lines)}
+	batches := sets.New(info.Batches())
+	for number := range info.Batches() {
+		if b := c.Batch(uint32(number)); b.Diverted && !f.ids[b.ID] {
+			batches.Add(number)
+		}
+	}
+	if !batches.Empty() {
+		rows := sets.New(others.lines)
+		c.InBatches(batches, rows)
+		others.Frozen = rowset.Freeze(rows)
+	}
+	f.remember(t.ID(), others)
+	return others
+}
+
+func (f *Folded) remember(id table.ID, others otherRows) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.bytes > maxFoldedBytes {
+		clear(f.others)
+		f.bytes = 0
+	}
+	f.others[id] = others
+	f.bytes += others.Bytes() + foldedEntryBytes
+}

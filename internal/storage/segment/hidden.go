@@ -1,0 +1,214 @@
+package segment
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/shardlight/shardlight/internal/model/deletion"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
+	"github.com/shardlight/shardlight/internal/storage/segment/table"
+)
+
+// Hidden is the deleted lines, as rows of tables. No search sees those rows, whether
+// they still hold their text or have been blanked. It is safe for concurrent use, and nil hides nothing.
+type Hidden struct {
+	set deletion.Set
+
+	mu     sync.Mutex
+	tables map[table.ID]hiddenRows
+	bytes  int
+}
+
+// maxHiddenBytes holds the rows of a few million lines. Past it the tables are examined again.
+const maxHiddenBytes, hiddenEntryBytes = 16 << 20, 64
+
+// hiddenRows are the deleted rows among a table's first batches, in ascending order.
+type hiddenRows struct {
+	rows    []uint32
+	batches int
+	// haveFields is set until the rows have been blanked, unless they never had a field.
+	haveFields bool
+}
+
+// Hide returns what hides a set's lines.
+func Hide(set deletion.Set) *Hidden {
+	if len(set) == 0 {
+		return nil
+	}
+	return &Hidden{set: set, tables: map[table.ID]hiddenRows{}}
+}
+
+// Set returns the lines that are hidden.
+func (h *Hidden) Set() deletion.Set {
+	if h == nil {
+		return nil
+	}
+	return h.set
+}
+
+// Hiding returns a Plan that matches none of the hidden lines. It shares p's memory of matches.
+func (p *Plan) Hiding(h *Hidden) *Plan {
+	if h == p.hidden {
+		return p
+	}
+	own := *p
+	own.hidden = h
+	return &own
+}
+
+// during returns the records that may have lines in a source.
+func (h *Hidden) during(info *Info) (touching deletion.Set) {
+	for _, span := range info.Spans.All() {
+		for _, r := range h.Set().During(span.First, span.Last) {
+			if !slices.Contains(touching, r) {
+				touching = append(touching, r)
+			}
+		}
+	}
+	return touching
+}
+
+// rows returns a table's hidden rows in ascending order. The caller must not change them.
+func (h *Hidden) rows(t table.Table, c table.Cursor, sets *rowset.Arena) []uint32 {
+	return h.examine(t, c, sets).rows
+}
+
+func (h *Hidden) examine(t table.Table, c table.Cursor, sets *rowset.Arena) (known hiddenRows) {
+	if h == nil {
+		return known
+	}
+	info := t.Info()
+	h.mu.Lock()
+	known = h.tables[t.ID()]
+	h.mu.Unlock()
+	if known.batches < info.Batches() {
+		// A memory table grows, and only its new batches are examined.
+		more := deletedRows(h.during(info), c, sets, info, known.batches)
+		known.rows, known.batches = append(slices.Clip(known.rows), more...), info.Batches()
+		fieldsOfRows(c, more, func(string) bool {
+			known.haveFields = true
+			return false
+		})
+		h.remember(t.ID(), known)
+	}
+	end, _ := slices.BinarySearch(known.rows, uint32(info.Lines))
+	known.rows = known.rows[:end]
+	return known
+}
+
+func (h *Hidden) remember(id table.ID, found hiddenRows) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.bytes > maxHiddenBytes {
+		clear(h.tables)
+		h.bytes = 0
+	}
+	old, known := h.tables[id]
+	if !known {
+		h.bytes += hiddenEntryBytes
+	}
+	if found.batches > old.batches {
+		h.tables[id] = found
+		h.bytes += 4 * (len(found.rows) - len(old.rows))
+	}
+}
+
+// deletedRows returns the rows of a set's lines among a table's batches, from the one numbered first.
+func deletedRows(set deletion.Set, c table.Cursor, sets *rowset.Arena, info *Info, first int) (deleted []uint32) {
+	indexes := map[uint32][]uint32{} // by the batch's number
+	var positions []line.Pos
+	for number := uint32(first); len(set) > 0 && int(number) < info.Batches(); number++ {
+		own := set.Indexes(c.BatchID(number))
+		if len(own) > 0 {
+			indexes[number], positions = own, append(positions, info.First+line.Pos(number))
+		}
+	}
+	if len(positions) == 0 {
+		return nil
+	}
+	defer sets.Release(sets.Mark())
+	origins := make([]table.Origin, maxStepValues)
+	for rows := range slices.Chunk(listRows(rowsOf(c, sets, info, positions)), len(origins)) {
+		c.Origins(rows, origins[:len(rows)])
+		for i, row := range rows {
+			_, isDeleted := slices.BinarySearch(indexes[origins[i].Batch], origins[i].Index)
+			if isDeleted {
+				deleted = append(deleted, row)
+			}
+		}
+	}
+	return deleted
+}
+
+// removeFrom takes a table's hidden rows out of live.
+func (h *Hidden) removeFrom(live rowset.Set, t table.Table, c table.Cursor, sets *rowset.Arena) {
+	for _, row := range h.rows(t, c, sets) {
+		live[row/64] &^= 1 << (row % 64)
+	}
+}
+
+// without returns those of a table's matches that are not hidden.
+func (h *Hidden) without(found rowset.Frozen, t table.Table, c table.Cursor, sets *rowset.Arena) rowset.Frozen {
+	if found.Count() == 0 || len(h.rows(t, c, sets)) == 0 {
+		return found
+	}
+	defer sets.Release(sets.Mark())
+	live := sets.Clone(found.Thaw(sets, int(t.Info().Lines)))
+	h.removeFrom(live, t, c, sets)
+	return rowset.Freeze(live)
+}
+
+// HasText reports whether a source still holds the text of a hidden line. pause may be nil.
+func (h *Hidden) HasText(s Source, pause query.Pause) (found bool, err error) {
+	if len(h.during(s.Info())) == 0 {
+		return false, nil
+	}
+	if old, ok := s.(*oldSegment); ok {
+		return h.anyHasText(old.Sources, pause) // A block at a time, since each is decoded into memory.
+	}
+	tables, err := s.Tables()
+	for i := 0; i < len(tables) && err == nil && !found; i++ {
+		err = table.Use(tables[i], pause, func(c table.Cursor, sets *rowset.Arena) {
+			found = !allBlank(c, h.rows(tables[i], c, sets), rowsPerStep(tables[i].Info()))
+		})
+	}
+	return found, err
+}
+
+func (h *Hidden) anyHasText(sources []Source, pause query.Pause) (found bool, err error) {
+	for i := 0; i < len(sources) && err == nil && !found; i++ {
+		found, err = h.HasText(sources[i], pause)
+	}
+	return found, err
+}
+
+func allBlank(c table.Cursor, rows []uint32, atOnce int) bool {
+	var lines table.Records
+	for chunk := range slices.Chunk(rows, atOnce) {
+		lines.Read(c, chunk)
+		for i := range chunk {
+			var record line.Record
+			lines.Get(i, &record)
+			if !deletion.IsBlank(&record) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// Blanked returns a batch with its deleted lines blanked. That is b itself if it has none with text.
+func Blanked(b *line.Batch, set deletion.Set) (*line.Batch, error) {
+	if len(set.Of(b)) == 0 {
+		return b, nil
+	}
+	records, err := DecodeBatch(b.Payload)
+	if err != nil || !set.Blank(b, records) {
+		return b, err
+	}
+	blanked := *b
+	blanked.Payload = EncodeBatch(records)
+	return &blanked, nil
+}

@@ -1,0 +1,100 @@
+package intern
+
+import (
+	"slices"
+	"unsafe"
+
+	"github.com/shardlight/shardlight/internal/model/query"
+)
+
+// Arena gives out large lists that lie outside Go's heap. They start no collection, and do not raise
+// the size to which the collector lets the heap grow. They are cleared a little at a time,
+// so no allocation takes long. The zero value is ready to use, and a nil Arena uses the heap.
+type Arena struct {
+	// Meter, which may be nil, is told of the work.
+	Meter  *query.Meter
+	mapped [][]byte
+}
+
+// LeastMappedBytes is more than the lists of one memory table take, which the heap reuses from one to the next.
+// Tests lower it, so that a small list is also gone once it is freed.
+var LeastMappedBytes = 1 << 20
+
+// bytesAtOnce is how much memory is cleared or given back between two reports to the Meter, each of workAtOnce.
+// In a virtual machine whose host takes back free memory, clearing that much can take over 2 ms.
+const bytesAtOnce, workAtOnce = 256 << 10, 1 << 16
+
+// Make returns n zeros, which must not be used after Free or Close. T may have no pointers.
+func Make[T any](a *Arena, n int) []T {
+	list := Reserve[T](a, n)[:n]
+	for some := range slices.Chunk(a.memoryOf(unsafe.Pointer(unsafe.SliceData(list))), bytesAtOnce) {
+		fillPages(some)
+		a.Meter.Spend(workAtOnce)
+	}
+	return list
+}
+
+// Reserve returns an empty list with room for n items. It is like one from Make, but takes memory only as it grows.
+func Reserve[T any](a *Arena, n int) []T {
+	size := n * int(unsafe.Sizeof(*new(T)))
+	if a == nil || size < LeastMappedBytes {
+		return make([]T, 0, n)
+	}
+	memory := mapMemory(size)
+	if memory == nil {
+		return make([]T, 0, n)
+	}
+	a.mapped = append(a.mapped, memory)
+	return unsafe.Slice((*T)(unsafe.Pointer(&memory[0])), n)[:0]
+}
+
+// memoryOf returns the mapped memory that starts at an address, or nil.
+func (a *Arena) memoryOf(start unsafe.Pointer) []byte {
+	if a == nil {
+		return nil
+	}
+	for _, memory := range a.mapped {
+		if unsafe.Pointer(&memory[0]) == start {
+			return memory
+		}
+	}
+	return nil
+}
+
+// Free gives back a list that starts where one from Make did. It leaves any other list to the collector.
+func Free[T any](a *Arena, list []T) {
+	memory := a.memoryOf(unsafe.Pointer(unsafe.SliceData(list)))
+	if memory == nil {
+		return
+	}
+	for some := range slices.Chunk(memory, bytesAtOnce) {
+		dropPages(some)
+		a.Meter.Spend(workAtOnce / 8)
+	}
+	a.mapped = slices.DeleteFunc(a.mapped, func(other []byte) bool { return &other[0] == &memory[0] })
+	unmapMemory(memory)
+}
+
+// Resize returns a list of n items in place of another, whose memory it reuses if that is large enough. The items have any values.
+func Resize[T any](a *Arena, list []T, n int) []T {
+	if n <= cap(list) {
+		return list[:n]
+	}
+	Free(a, list)
+	return Make[T](a, max(n, min(2*cap(list), n+n/2)))[:n]
+}
+
+// FreeAll gives back every list, a little at a time.
+func (a *Arena) FreeAll() {
+	for len(a.mapped) > 0 {
+		Free(a, a.mapped[0])
+	}
+}
+
+// Close gives back every list at once. It does not use the Meter, so it may be deferred.
+func (a *Arena) Close() {
+	for _, memory := range a.mapped {
+		unmapMemory(memory)
+	}
+	a.mapped = nil
+}

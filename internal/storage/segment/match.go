@@ -1,0 +1,87 @@
+package segment
+
+import (
+	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
+	"github.com/shardlight/shardlight/internal/storage/segment/table"
+)
+
+// match returns the rows of a table that match and whose times lie in the span.
+// Unless exact is set, it may return matches at other times too.
+func (p *Plan) match(t table.Table, c table.Cursor, sets *rowset.Arena, span table.Span, exact bool) rowset.Frozen {
+	return p.hidden.without(p.matchStored(t, c, sets, span, exact), t, c, sets)
+}
+
+// matchStored is match, with the hidden rows left in.
+func (p *Plan) matchStored(t table.Table, c table.Cursor, sets *rowset.Arena, span table.Span, exact bool) rowset.Frozen {
+	lines := int(t.Info().Lines)
+	// A range that ends now moves with each search, but its part in a sealed table mostly stays the same.
+	span = t.Info().Spans.Tighten(span)
+	found, known := p.memo.get(t.ID())
+	current := known && found.lines == lines && found.covered.Contains(span)
+	switch {
+	case !current:
+	case found.others.Count() == 0 && (!exact || found.exact.Count() == 0):
+		return found.exact.Frozen
+	case found.hasExact && (found.exact.span == span || !exact && found.exact.span.Contains(span)):
+		return found.exact.Frozen
+	}
+	defer sets.Release(sets.Mark())
+	var rows rowset.Set
+	covered := found.covered
+	if current {
+		rows = sets.Clone(found.all(sets))
+	} else {
+		rows, covered = p.search(t, c, sets, span, &found)
+	}
+	if current && !exact {
+		return rowset.Freeze(rows)
+	}
+	found = findings{lines: lines, covered: covered}
+	if exact && !rows.Empty() {
+		during := sets.New(lines)
+		c.During(span, rows, during)
+		rows.AndNot(during)
+		rows, found.others, found.hasExact = during, rowset.Freeze(rows), true
+	}
+	found.exact = matches{rowset.Freeze(rows), span}
+	p.memo.put(t.ID(), found)
+	return found.exact.Frozen
+}
+
+// allTime is the span of a search that has looked at every row.
+var allTime = table.StepOf(0, 0)
+
+// search returns at least the matches in a span, and a span in which it has them all. It may start from earlier findings.
+func (p *Plan) search(t table.Table, c table.Cursor, sets *rowset.Arena, span table.Span, earlier *findings) (rowset.Set, table.Span) {
+	if !p.root.mayMatch(c) {
+		return nil, allTime
+	}
+	lines := int(t.Info().Lines)
+	rows := sets.New(lines)
+	switch {
+	case p.query.FiltersInStages(): // That costs too much to spend on rows at other times.
+		if !c.FewDuring(span, rows) {
+			rows.AddRange(0, lines)
+		}
+		p.root.filter(c, sets, rows)
+		during := sets.New(lines)
+		c.During(span, rows, during)
+		p.filterInStages(c, t.Info(), during)
+		return during, span
+	case earlier.covered == allTime:
+		// Two snapshots of a memory table share their first rows.
+		shared := min(earlier.lines, lines)
+		rows.AddRange(shared, lines)
+		if shared < lines {
+			p.root.filter(c, sets, rows)
+		}
+		rows.OrRange(earlier.all(sets), 0, shared)
+		return rows, allTime
+	case c.FewDuring(span, rows):
+		p.root.filter(c, sets, rows)
+		return rows, span
+	}
+	rows.AddRange(0, lines)
+	p.root.filter(c, sets, rows)
+	return rows, allTime
+}

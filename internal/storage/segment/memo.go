@@ -1,0 +1,111 @@
+package segment
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
+	"github.com/shardlight/shardlight/internal/storage/segment/table"
+)
+
+// memo has what a Plan has found in each table. The lines, the histogram and the values of
+// one search so share the work, as do its later rounds and others who ask the same.
+type memo struct {
+	mu     sync.Mutex
+	tables map[table.ID]*memoEntry
+	// clock counts the uses of entries.
+	clock uint64
+	bytes atomic.Int64
+}
+
+// maxMemoBytes holds an hour or two of a busy shard if most lines match, and a day if few do.
+const maxMemoBytes, memoEntryBytes = 3 << 20, 320
+
+type memoEntry struct {
+	findings
+	used uint64
+}
+
+// findings are about a table's first lines. A copy may be changed, but not what it points to.
+type findings struct {
+	lines int
+	// The matches are exact and others together. They include all those in the span covered.
+	exact   matches
+	others  rowset.Frozen
+	covered table.Span
+	// hasExact says that exact has just the matches in its own span. Otherwise others is empty.
+	hasExact bool
+	// tallies and streams are of all the rows in exact.
+	tallies []storedTally
+	streams []table.StreamCount
+}
+
+type matches struct {
+	rowset.Frozen
+	span table.Span
+}
+
+// all returns all the matches. The caller must not change them.
+func (f *findings) all(sets *rowset.Arena) rowset.Set {
+	if f.others.Count() == 0 {
+		return f.exact.Thaw(sets, f.lines)
+	}
+	rows := sets.New(f.lines)
+	f.exact.AddTo(rows)
+	f.others.AddTo(rows)
+	return rows
+}
+
+func (f *findings) bytes() int64 {
+	bytes := memoEntryBytes + f.exact.Bytes() + f.others.Bytes() + 8*len(f.streams)
+	for _, t := range f.tallies {
+		bytes += cellBytes * (4 + len(t.cells))
+	}
+	return int64(bytes)
+}
+
+func (m *memo) get(id table.ID) (findings, bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	e := m.tables[id]
+	if e == nil {
+		return findings{}, false
+	}
+	m.clock++
+	e.used = m.clock
+	return e.findings, true
+}
+
+func (m *memo) put(id table.ID, found findings) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.tables == nil {
+		m.tables = map[table.ID]*memoEntry{}
+	}
+	if old := m.tables[id]; old != nil {
+		m.bytes.Add(-old.bytes())
+	}
+	m.clock++
+	m.tables[id] = &memoEntry{found, m.clock}
+	m.bytes.Add(found.bytes())
+	for m.bytes.Load() > maxMemoBytes && len(m.tables) > 1 {
+		m.dropOlderHalf()
+	}
+}
+
+// dropOlderHalf drops the entries whose last use was in the earlier half of the time since the oldest.
+func (m *memo) dropOlderHalf() {
+	oldest := m.clock
+	for _, e := range m.tables {
+		oldest = min(oldest, e.used)
+	}
+	for id, e := range m.tables {
+		if e.used <= oldest+(m.clock-oldest)/2 {
+			m.bytes.Add(-e.bytes())
+			delete(m.tables, id)
+		}
+	}
+}
+
+// Bytes returns the memory of what the Plan remembers.
+func (p *Plan) Bytes() int64 { return p.memo.bytes.Load() }

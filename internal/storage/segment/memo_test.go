@@ -1,0 +1,97 @@
+package segment
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"testing"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/querytest"
+	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
+	"github.com/shardlight/shardlight/internal/storage/segment/table"
+	"github.com/shardlight/shardlight/internal/testing/race"
+)
+
+// One Plan meets a memory table's snapshots in any order, and its segment, over a few ranges that come back.
+func TestRememberedFindingsChangeNoAnswer(t *testing.T) {
+	for seed := range uint64(race.Trials(8)) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w, m, memory := newWorld(seed), new(model), NewMemtable(1)
+			var sources []Source
+			for len(m.lines) < min(w.lines, 1500) {
+				records := w.batch()
+				b := newBatch(uint64(len(m.batches)), records)
+				m.add(b, records)
+				if err := memory.Add(line.Pos(len(m.batches)), b); err != nil {
+					t.Fatal(err)
+				}
+				sources = append(sources, memory.Snapshot())
+			}
+			m.sort()
+			sealed := segmentOf(t, memory.Snapshot())
+			ranges := []Range{allKeys, w.keys(m), w.keys(m)}
+			for range 6 {
+				q := w.Query(w.drawn, w.IntN(2))
+				parsed, err := query.Parse(q.Source)
+				if err != nil {
+					continue // It is past a limit.
+				}
+				all := slices.DeleteFunc(slices.Clone(m.lines), func(l modelLine) bool { return !q.Match(&l.Record) })
+				plan := NewPlan(parsed)
+				for range 12 {
+					s := []Source{sealed, sources[w.IntN(len(sources))]}[w.IntN(2)]
+					matches := slices.DeleteFunc(slices.Clone(all), func(l modelLine) bool {
+						return !slices.Contains(m.batches[:s.Info().Batches()], l.batch)
+					})
+					keys, ways := ranges[w.IntN(len(ranges))], w.Uint64()
+					for again := range uint64(4) {
+						checkCount(t, q.Source, s, plan, matches, keys, &world{Random: querytest.NewRandom(ways + again%2)})
+					}
+					checkScan(t, q.Source, s, plan, matches, ranges[w.IntN(len(ranges))], w)
+				}
+			}
+		})
+	}
+}
+
+func TestExpressionsOverLargeGroupsAreSieved(t *testing.T) {
+	w, m := newWorld(1), new(model)
+	var records []line.Record
+	for i := range 4000 {
+		message := []string{
+			fmt.Sprintf("took %d ms", w.IntN(3000)), fmt.Sprintf("user %d from %d.%d", w.IntN(5e6), w.IntN(256), w.IntN(256)),
+			fmt.Sprintf("code %05d", w.IntN(20000)), fmt.Sprintf("at %d", w.Uint64N(1e19)>>w.IntN(64)),
+			fmt.Sprintf("id %s of %s v%d", w.Letters("0123456789abcdef", 32), w.Letters("0123456789ABCDEF", 5), w.IntN(3)),
+			fmt.Sprintf("7%s %d by 200 %dms", w.Letters("fromx", 4), w.IntN(200), w.IntN(90)),
+		}[i%6]
+		records = append(records, line.Record{Time: int64(i), Message: message})
+	}
+	m.add(newBatch(0, records), records)
+	m.sort()
+	s := segmentOf(t, memtableOf(t, 1, m.batches).Snapshot())
+	for _, expression := range []string{
+		`took 5\d\d ms`, `5\d ms`, `took \d*[37] `, `took [1-9]\b`, `took 0?\d\b`, `user 2\d{5}\D`, `user \d*7 from 1`, `user [124]\d* from \d\d\.2`,
+		`from 1\d\D`, `code 0`, `code 00\d*9`, `code 1\d{4}$`, `code \d{4}$`, `at [1-8]\d{18}`, `at 9`, `at \d*99`, `\d{7}`,
+		`id 3\d\D`, `id [a-c]\w* of F`, `of [0-3]A`, `id \w*7 of`, `f v[12]`, `fr\w* 1\d\D`, `om 1\d* by \d+ 8\dms`, `x \d\d by 2\d\d [1-3]`,
+	} {
+		pattern := regexp.MustCompile(expression)
+		matches := slices.DeleteFunc(slices.Clone(m.lines), func(l modelLine) bool { return !pattern.MatchString(l.Message) })
+		checkScan(t, expression, s, NewPlan(query.MustParse("/"+expression+"/")), matches, allKeys, w)
+	}
+}
+
+func TestTheMemoKeepsWhatWasUsedLast(t *testing.T) {
+	var m memo
+	rows := rowset.Freeze(new(rowset.Arena).Full(MaxLines))
+	for id := range table.ID(200) {
+		m.put(id, findings{exact: matches{Frozen: rows}})
+		_, hasFirst := m.get(0)
+		_, hasLast := m.get(id)
+		if !hasFirst || !hasLast || m.bytes.Load() > maxMemoBytes {
+			t.Fatalf("after %d tables the memo has %d bytes; the first table: %v; the last: %v", id+1, m.bytes.Load(), hasFirst, hasLast)
+		}
+	}
+}

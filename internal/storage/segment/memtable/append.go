@@ -1,0 +1,223 @@
+package memtable
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/storage/segment/intern"
+	"github.com/shardlight/shardlight/internal/storage/segment/lex"
+	"github.com/shardlight/shardlight/internal/storage/segment/packed"
+	"github.com/shardlight/shardlight/internal/storage/segment/payload"
+	"github.com/shardlight/shardlight/internal/storage/segment/table"
+)
+
+// A field gets a column once promoteAfter lines have had it, and more than one in table.RareBelow. Until then it is rare.
+const promoteAfter = 16
+
+// appender is the memory that adding a batch reuses.
+type appender struct {
+	// uses and columnOf are by the batch's names. The column Rare stands for having none.
+	uses     []uint32
+	columnOf []int
+	// cells and hashes are by the batch's pairs.
+	cells  []cell
+	hashes []uint32
+	// codes has, by column, the codes of the batch's rows.
+	codes [][]uint32
+
+	rare    intern.List
+	scratch []byte
+}
+
+// cell is a value's column, and its code there.
+type cell struct{ column, code uint32 }
+
+var (
+	appenders = sync.Pool{New: func() any { return new(appender) }}
+	listers   = sync.Pool{New: func() any { return new(payload.Lister) }}
+)
+
+// AddRecords is Add for records that are not yet listed.
+func (t *Table) AddRecords(pos line.Pos, header *line.Batch, records []line.Record) error {
+	lister := listers.Get().(*payload.Lister)
+	defer listers.Put(lister)
+	defer lister.Reset()
+	return t.Add(pos, header, lister.List(records))
+}
+
+// Add makes a batch visible to later snapshots. If it returns an error it has changed nothing.
+// It keeps nothing of its arguments.
+func (t *Table) Add(pos line.Pos, header *line.Batch, b *payload.Batch) error {
+	info := t.current.Load().info
+	if pos != info.Last+1 {
+		return fmt.Errorf("batch at %d does not follow %d", pos, info.Last)
+	}
+	if b.Len() != int(header.Lines) {
+		return fmt.Errorf("a batch of %d lines has a payload of %d", header.Lines, b.Len())
+	}
+	stored := batch{*header, uint32(info.Lines)}
+	stored.Payload = nil
+	a := appenders.Get().(*appender)
+	defer appenders.Put(a)
+	if info.Batches() == 0 {
+		t.makeRoom()
+	}
+
+	t.mu.Lock()
+	t.numbers[header.ID] = len(t.rows.batches)
+	t.rows.batches = append(t.rows.batches, stored)
+	t.addTimes(b.Times)
+	t.columns[table.Message].addAll(&b.Messages, &a.scratch)
+	t.chooseColumns(a, b)
+	t.addValues(a, b)
+	t.addCodes(a, b, int(info.Lines))
+	t.mu.Unlock()
+
+	t.sumUp(&info, header, b.Times)
+	t.current.Store(&Snapshot{table: t, info: info})
+	return nil
+}
+
+// addTimes gives the latest batch its rows.
+func (t *Table) addTimes(times []int64) {
+	r := &t.rows
+	r.times, r.batchOf = append(intern.Grow(r.times, len(times)), times...), intern.Grow(r.batchOf, len(times))
+	for range times {
+		r.batchOf = append(r.batchOf, uint32(len(r.batches)-1))
+	}
+	for lane := len(r.laneTimes); lane < len(r.times)/packed.LaneValues; lane++ {
+		r.laneTimes = append(r.laneTimes, spanOf(r.times[lane*packed.LaneValues:][:packed.LaneValues]))
+	}
+}
+
+func resized[T any](list []T, n int) []T { return slices.Grow(list[:0], n)[:n] }
+
+// chooseColumns finds the column of each of the batch's names, and makes one for each that has become frequent.
+func (t *Table) chooseColumns(a *appender, b *payload.Batch) {
+	a.columnOf, a.uses = resized(a.columnOf, len(b.Names)), a.uses[:0]
+	for number, name := range b.Names {
+		column, ok := t.byName[name]
+		switch {
+		case ok:
+		case len(t.byName) < table.MaxFields && t.isFrequent(name, a.usesOf(b, number)):
+			column = len(t.columns)
+			t.columns = append(t.columns, newColumn(strings.Clone(name), t.expected.fields[name]))
+			t.byName[t.columns[column].name] = column
+		default:
+			column = table.Rare
+		}
+		a.columnOf[number] = column
+	}
+}
+
+// usesOf returns how many of the batch's fields have a name.
+func (a *appender) usesOf(b *payload.Batch, name int) uint32 {
+	if len(a.uses) == 0 {
+		a.uses = resized(a.uses, len(b.Names))
+		clear(a.uses)
+		for _, pair := range b.Fields {
+			a.uses[b.Pairs[pair].Name]++
+		}
+	}
+	return a.uses[name]
+}
+
+// isFrequent counts more lines with a rare field, and reports whether that makes enough.
+func (t *Table) isFrequent(name string, lines uint32) bool {
+	number, fresh := t.rareNames.Add(name)
+	if fresh {
+		t.rareLines = append(t.rareLines, 0)
+	}
+	t.rareLines[number] += lines
+	return int(t.rareLines[number]) >= max(promoteAfter, len(t.rows.times)/table.RareBelow)
+}
+
+// addValues puts each of the batch's values in its column's dictionary. It waits for the memory of all their slots at once.
+func (t *Table) addValues(a *appender, b *payload.Batch) {
+	a.cells, a.hashes = resized(a.cells, len(b.Pairs)), resized(a.hashes, len(b.Pairs))
+	for i, p := range b.Pairs {
+		a.cells[i] = cell{column: uint32(a.columnOf[p.Name])}
+		if a.cells[i].column != table.Rare {
+			a.hashes[i] = intern.Hash(p.Value)
+		}
+	}
+	var touched uint64
+	for i, c := range a.cells {
+		if c.column != table.Rare {
+			touched += t.columns[c.column].values.Touch(a.hashes[i])
+		}
+	}
+	intern.Keep(touched)
+	for i, p := range b.Pairs {
+		if a.cells[i].column == table.Rare {
+			continue
+		}
+		column := t.columns[a.cells[i].column]
+		entry, fresh := column.values.AddHashed(p.Value, a.hashes[i])
+		if fresh && !lex.Plain(p.Value) {
+			column.addOddWords(p.Value, &a.scratch)
+			column.endOdd(entry)
+		}
+		a.cells[i].code = uint32(entry + 1)
+	}
+}
+
+// addCodes gives the batch's rows, which start at firstRow, their codes.
+func (t *Table) addCodes(a *appender, b *payload.Batch, firstRow int) {
+	a.codes = resized(a.codes, len(t.columns))
+	defer clear(a.codes)
+	for _, column := range a.columnOf {
+		a.codes[column] = t.columns[column].extend(firstRow, b.Len())
+	}
+	a.rare = intern.List{Text: a.rare.Text[:0], Ends: a.rare.Ends[:0]}
+	var start uint32
+	for row, end := range b.FieldEnds {
+		for _, pair := range b.Fields[start:end] {
+			c := a.cells[pair]
+			switch codes := a.codes[c.column]; {
+			case c.column == table.Rare:
+				a.rare.Text = table.AppendRare(a.rare.Text, line.Field{Name: b.Names[b.Pairs[pair].Name], Value: b.Pairs[pair].Value})
+			case codes[row] == 0: // A record should not repeat a name. If one does, its first value stands.
+				codes[row] = c.code
+			}
+		}
+		start = end
+		a.rare.End()
+	}
+	if len(a.rare.Text) > 0 {
+		t.addRare(a)
+	}
+	for column, codes := range a.codes {
+		for _, code := range codes {
+			t.columns[column].rows += int(min(code, 1))
+		}
+	}
+}
+
+// addRare gives each row its value in the column Rare.
+func (t *Table) addRare(a *appender) {
+	column, codes := t.columns[table.Rare], a.codes[table.Rare]
+	a.hashes = resized(a.hashes, len(codes))
+	for row := range codes {
+		a.hashes[row] = intern.Hash(a.rare.At(row))
+	}
+	var touched uint64
+	for _, hash := range a.hashes {
+		touched += column.values.Touch(hash)
+	}
+	intern.Keep(touched)
+	for row := range codes {
+		value := a.rare.At(row)
+		if value == "" {
+			continue
+		}
+		entry, fresh := column.values.AddHashed(value, a.hashes[row])
+		if fresh {
+			column.noteRare(entry, &a.scratch)
+		}
+		codes[row] = uint32(entry + 1)
+	}
+}

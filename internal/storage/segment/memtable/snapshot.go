@@ -1,0 +1,158 @@
+package memtable
+
+import (
+	"math/bits"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/storage/segment/intern"
+	"github.com/shardlight/shardlight/internal/storage/segment/packed"
+	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
+	"github.com/shardlight/shardlight/internal/storage/segment/table"
+)
+
+// Snapshot is the batches that a Table had at one moment. It is a table.Table.
+type Snapshot struct {
+	table *Table
+	info  table.Info
+}
+
+// Snapshot returns the batches added so far.
+func (t *Table) Snapshot() *Snapshot { return t.current.Load() }
+
+// Info sums up the snapshot.
+func (s *Snapshot) Info() *table.Info { return &s.info }
+
+// ID is the same for all the snapshots of one Table.
+func (s *Snapshot) ID() table.ID { return s.table.id }
+
+// Find returns the number of a batch.
+func (s *Snapshot) Find(id line.BatchID) (number int, found bool, err error) {
+	s.table.mu.Lock()
+	defer s.table.mu.Unlock()
+	number, found = s.table.numbers[id]
+	return number, found && number < s.info.Batches(), nil
+}
+
+// cursor holds copies of the table's slices, so it needs no lock. They may
+// reach past the snapshot's rows, into those of later batches.
+type cursor struct {
+	rows
+	lines   int
+	about   []table.Column
+	columns []column
+	names   *nameIndex
+	words   *wordFilters
+	sets    *rowset.Arena
+	meter   *query.Meter
+}
+
+type column struct {
+	values, oddWords intern.List
+	codes, odd       []uint32
+}
+
+// Open starts a piece of work.
+func (s *Snapshot) Open(sets *rowset.Arena, meter *query.Meter) table.Cursor {
+	t := s.table
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	c := &cursor{rows: t.rows, lines: int(s.info.Lines), names: &t.names, words: &t.words, sets: sets, meter: meter}
+	c.about, c.columns = make([]table.Column, len(t.columns)), make([]column, len(t.columns))
+	for i, w := range t.columns {
+		c.about[i] = table.Column{Name: w.name, Rows: w.rows, Entries: w.values.Len()}
+		c.columns[i] = column{values: w.values.List, oddWords: w.oddWords, codes: w.codes[:min(len(w.codes), c.lines)], odd: w.odd}
+	}
+	c.about[table.Message].Rows = c.lines
+	c.times, c.batches = c.times[:c.lines], c.batches[:s.info.Batches()]
+	return c
+}
+
+func (c *cursor) Close() {}
+
+func (c *cursor) Columns() []table.Column { return c.about }
+
+func (c *cursor) code(column, row int) uint32 {
+	if column == table.Message {
+		return uint32(row + 1)
+	}
+	if codes := c.columns[column].codes; row < len(codes) {
+		return codes[row]
+	}
+	return 0
+}
+
+func (c *cursor) Codes(column int, rows, out []uint32) {
+	codes := c.columns[column].codes
+	for i, row := range rows {
+		switch {
+		case column == table.Message:
+			out[i] = row + 1
+		case int(row) < len(codes):
+			out[i] = codes[row]
+		default:
+			out[i] = 0
+		}
+	}
+}
+
+func (c *cursor) LaneCodes(column, lane int, mask uint64, out *packed.Values) (same bool) {
+	for ; mask != 0; mask &= mask - 1 {
+		i := bits.TrailingZeros64(mask) & 63
+		out[i] = uint64(c.code(column, lane*packed.LaneValues+i))
+	}
+	return false
+}
+
+func (c *cursor) Tally(column int, rows rowset.Set, counts []uint32) {
+	for row := range rows.All {
+		counts[c.code(column, row)]++
+	}
+}
+
+func (c *cursor) Sections(int, func(from, to int, code uint32)) bool { return false }
+
+func (c *cursor) Values(column int, codes []uint32, out []string, _ *[]byte) {
+	for i, code := range codes {
+		if code != 0 {
+			out[i] = c.columns[column].values.At(int(code - 1))
+		}
+	}
+}
+
+// Messages returns the message of each row, without copying any.
+func (c *cursor) Messages() intern.List {
+	all := &c.columns[table.Message].values
+	return intern.List{Text: all.Text[:all.Start(c.lines)], Ends: all.Ends[:c.lines]}
+}
+
+func (c *cursor) Origins(rows []uint32, out []table.Origin) {
+	for i, row := range rows {
+		number := c.batchOf[row]
+		out[i] = table.Origin{Time: c.times[row], Batch: number, Index: row - c.batches[number].firstRow}
+	}
+}
+
+func (c *cursor) BatchID(number uint32) line.BatchID { return c.batches[number].ID }
+
+func (c *cursor) Batch(number uint32) line.Batch { return c.batches[number].Batch }
+
+func (b *batch) addRows(out rowset.Set) { out.AddRange(int(b.firstRow), int(b.firstRow+b.Lines)) }
+
+func (c *cursor) InBatches(batches, out rowset.Set) {
+	for number := range batches.All {
+		c.batches[number].addRows(out)
+	}
+}
+
+func (c *cursor) Diverted(live, out rowset.Set) {
+	defer c.sets.Release(c.sets.Mark())
+	diverted := c.sets.New(c.lines)
+	for i := range c.batches {
+		if c.batches[i].Diverted {
+			c.batches[i].addRows(diverted)
+		}
+	}
+	diverted.And(live)
+	out.Or(diverted)
+}

@@ -1,0 +1,160 @@
+package segment
+
+import (
+	"bytes"
+	"fmt"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/testing/race"
+)
+
+// The samples below were written by the last release of format version 1, from these functions. They must never change.
+
+const (
+	sampleStart = 1_800_000_000 * int64(time.Second)
+	sampleYear  = int64(365 * 24 * time.Hour)
+)
+
+// strayRecords are the batches of segment-v1-strays, an hour apart, in three blocks.
+// The first block has one line from next year, and the second a whole batch.
+func strayRecords() (batches [][]line.Record) {
+	for batch := range 48 {
+		records := make([]line.Record, line.MaxBatchLines)
+		for i := range records {
+			records[i] = line.Record{Time: sampleStart + int64(batch/16)*int64(time.Hour) + int64(batch)*1e9, Message: fmt.Sprint("batch ", batch)}
+			if batch == 3 && i == 7 || batch == 20 {
+				records[i].Time += sampleYear
+			}
+		}
+		batches = append(batches, records)
+	}
+	return batches
+}
+
+// repeatedRecords are each of the 300 batches of segment-v1-repeats: 290 MB in all, all at one time.
+func repeatedRecords() []line.Record {
+	return slices.Repeat([]line.Record{{Time: sampleStart, Message: "panic: " + strings.Repeat("at frame; ", 1600)}}, 60)
+}
+
+// countedReader counts the reads of a file.
+type countedReader struct {
+	*bytes.Reader
+	reads int
+}
+
+func (r *countedReader) ReadAt(p []byte, offset int64) (int, error) {
+	r.reads++
+	return r.Reader.ReadAt(p, offset)
+}
+
+func openSample(t *testing.T, name string) (Segment, *countedReader) {
+	file := &countedReader{Reader: bytes.NewReader(readSample(t, name))}
+	s, err := Open(file, file.Size())
+	if err != nil {
+		t.Fatal(err)
+	}
+	file.reads = 0
+	return s, file
+}
+
+func countAll(t *testing.T, s Source, from, to int64) uint64 {
+	var counts Counts
+	if err := finish(s.Count(NewPlan(query.MustParse("*")), from, to, &counts)); err != nil {
+		t.Fatal(err)
+	}
+	return counts.Buckets[Bucket{}]
+}
+
+func TestStrayTimesWidenNoOldBlock(t *testing.T) {
+	s, file := openSample(t, "segment-v1-strays")
+	from, to := sampleStart+int64(24*time.Hour), sampleStart+int64(25*time.Hour)
+	search := func() {
+		lines, err := scanAll(t, s.Scan(NewPlan(query.MustParse("*")), Range{After: line.FirstKey(from), Before: line.FirstKey(to)}, true), true)
+		if err != nil || len(lines) > 0 || countAll(t, s, from, to) > 0 {
+			t.Fatalf("%d lines: %v", len(lines), err)
+		}
+	}
+	search()
+	// Each of two blocks has its headers read. One then has its headers, head and rows read, for its times.
+	if file.reads != 5 || s.Info().Spans.Overlaps(from, to) {
+		t.Errorf("after %d reads the segment has the spans %v", file.reads, s.Info().Spans.All())
+	}
+	file.reads = 0
+	if search(); file.reads > 0 {
+		t.Errorf("a second search made %d reads", file.reads)
+	}
+
+	if got := countAll(t, s, to, to+sampleYear); got != 1+line.MaxBatchLines {
+		t.Errorf("next year has %d lines", got)
+	}
+	var m model
+	for i, records := range strayRecords() {
+		m.add(newBatch(uint64(i), records), records)
+	}
+	m.sort()
+	for _, descending := range []bool{false, true} {
+		fresh, _ := openSample(t, "segment-v1-strays")
+		lines, err := scanAll(t, fresh.Scan(NewPlan(query.MustParse("*")), allKeys, descending), descending)
+		if descending {
+			slices.Reverse(lines)
+		}
+		if err != nil || !slices.EqualFunc(lines, m.lines, func(a line.Line, b modelLine) bool { return sameRecord(a.Record, b.Record) && a.ID.Index == b.ID.Index }) {
+			t.Errorf("a scan gave %d lines, which are not the %d written: %v", len(lines), len(m.lines), err)
+		}
+	}
+}
+
+func liveHeap() int64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
+}
+
+func TestRepeatedLongLinesTakeBoundedMemory(t *testing.T) {
+	race.Skip(t, race.MeasuresMemory)
+	s, _ := openSample(t, "segment-v1-repeats")
+	want, before := repeatedRecords()[0], liveHeap()
+
+	// All the parts have the same time, so the scan has them all open.
+	scanner := s.Scan(NewPlan(query.MustParse("panic")), allKeys, false)
+	var record line.Record
+	for lines := 0; lines < 3000; {
+		step, err := scanner.Next()
+		if err == nil && step == Found {
+			lines++
+			err = scanner.Record(&record)
+		}
+		if err != nil || step == Done || step == Found && record.Message != want.Message {
+			t.Fatalf("line %d: step %d, %v", lines, step, err)
+		}
+	}
+	if held := liveHeap() - before; held > 64<<20 {
+		t.Errorf("a scan holds %d MB", held>>20)
+	}
+	scanner.Close()
+
+	var lines int64
+	for next := s.Info().First; next <= s.Info().Last; {
+		tables, err := Reload(s, next, s.Info().Last, MaxLines, nil, func() error { return nil })
+		if err != nil {
+			t.Fatal(err)
+		}
+		if held := liveHeap() - before; held > 2*maxReloadedBytes {
+			t.Errorf("reloaded tables hold %d MB", held>>20)
+		}
+		for _, table := range tables {
+			lines += table.Info().Lines
+			next = table.Info().Last + 1
+		}
+	}
+	if lines != 300*60 {
+		t.Errorf("%d lines were reloaded", lines)
+	}
+}

@@ -1,0 +1,63 @@
+//go:build !purego
+
+package packed
+
+import "golang.org/x/sys/cpu"
+
+// hasVectors says that the functions below may be called. It is a variable for the tests' sake.
+var hasVectors = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VBMI && cpu.X86.HasAVX512VBMI2 &&
+	cpu.X86.HasAVX512GFNI && cpu.X86.HasBMI2
+
+// The first three take at least one lane, of 1 to 16 bits. The lanes lie stride bytes apart, and each has a mask.
+
+// keepBetween keeps in the masks the values with low <= value <= low+span.
+//
+//go:noescape
+func keepBetween(data *byte, width, stride int, masks *uint64, lanes, low, span int)
+
+// keepIn keeps in the masks the values that are in a set, once base is added. Those sums must lie in its pages, of which there is at least one.
+//
+//go:noescape
+func keepIn(data *byte, width, stride int, masks *uint64, lanes, base int, set *uint64, pages int)
+
+// listValues lists base plus each value in the masks. out must have room for all the values of the lanes.
+//
+//go:noescape
+func listValues(data *byte, width, stride int, masks *uint64, lanes, base int, out *uint16) (count int)
+
+// getValue returns one value of a lane of 1 to 64 bits.
+//
+//go:noescape
+func getValue(data *byte, width, i int) uint64
+
+// The rest go over the blocks of a pass, and return how many they have taken.
+
+// passBetween adds to out the live values with low <= value <= high.
+//
+//go:noescape
+func passBetween(p *pass) (taken int)
+
+// passIn adds to out the live values that are in the set.
+//
+//go:noescape
+func passIn(p *pass) (taken int)
+
+// passList appends the live values to listed. It also stops at a block of under two bits.
+//
+//go:noescape
+func passList(p *pass) (taken int)
+
+// unpackWide sets out to base plus each value of a lane of 1 to 64 bits.
+//
+//go:noescape
+func unpackWide(data *byte, width int, base uint64, out *Values)
+
+// scaledWithin is Values.ScaledWithin.
+//
+//go:noescape
+func scaledWithin(values *Values, scale, low, span uint64) uint64
+
+// findRun is Lane.FindRun, for at least one place and one word of the run.
+//
+//go:noescape
+func findRun(data *byte, places int, run *uint64, words int) uint64

@@ -1,0 +1,17 @@
+//go:build !amd64 || purego
+
+package packed
+
+// hasVectors is false, so none of the functions below is called.
+var hasVectors = false
+
+func keepBetween(_ *byte, _, _ int, _ *uint64, _, _, _ int)            {}
+func keepIn(_ *byte, _, _ int, _ *uint64, _, _ int, _ *uint64, _ int)  {}
+func listValues(_ *byte, _, _ int, _ *uint64, _, _ int, _ *uint16) int { return 0 }
+func getValue(_ *byte, _, _ int) uint64                                { return 0 }
+func passBetween(*pass) int                                            { return 0 }
+func passIn(*pass) int                                                 { return 0 }
+func passList(*pass) int                                               { return 0 }
+func unpackWide(*byte, int, uint64, *Values)                           {}
+func scaledWithin(_ *Values, _, _, _ uint64) uint64                    { return 0 }
+func findRun(*byte, int, *uint64, int) uint64                          { return 0 }

@@ -1,0 +1,213 @@
+package page
+
+import (
+	"sync"
+	"sync/atomic"
+)
+
+// Cache keeps the checked bytes that searches come back to, and small things that are worked out from them.
+// A hit saves a system call, a copy and a checksum. Nothing depends on it: a miss is an ordinary read.
+//
+// An item is admitted at its third miss, and only in place of items that have not been used since its
+// first. So one pass over a day copies nothing into the cache, and passes that are repeated
+// displace nothing that is used more often. An item never changes, so a reader may go on using one that is evicted.
+//
+// It is safe for concurrent use.
+type Cache struct {
+	// clock counts pieces of work.
+	clock  atomic.Uint64
+	shards [cacheShards]cacheShard
+}
+
+const (
+	cacheShards = 8
+	// admitAfter is how many pieces of work must miss an item.
+	admitAfter = 3
+	// Admitting a chunk takes ten times as long as reading a page. So that no search pays for many, each
+	// piece of work earns the cache so many bytes of admissions, and it saves up no more than maxCredit.
+	creditPerWork, maxCredit = 24 << 10, 1 << 20
+	// A shard remembers a miss for every bytesPerMiss of its room.
+	bytesPerMiss = 4 << 10
+	// itemOverhead is about the memory of an item's entries in a shard.
+	itemOverhead = 160
+	// victimChoices is how many items are compared to find one that has long been unused.
+	victimChoices = 6
+)
+
+// key names some pages of a file, or, if pages is negative, something that is derived from the file.
+type key struct {
+	file         uint64
+	first, pages int64
+}
+
+func (k key) hash() uint64 {
+	const golden = 0x9e3779b97f4a7c15
+	h := ((k.file*golden+uint64(k.first))*golden + uint64(k.pages)) * golden
+	return (h ^ h>>32) * golden >> 16
+}
+
+type item struct {
+	key     key
+	data    []byte
+	derived any
+	bytes   int
+	// used is what the cache's clock read when the item was last used.
+	used atomic.Uint64
+	// slot, if set, is where a file's index points to the item. It is under the shard's mu.
+	slot *atomic.Pointer[item]
+}
+
+// link moves the item from its slot to another. Either may be nil.
+func (i *item) link(slot *atomic.Pointer[item]) {
+	if i.slot != nil {
+		i.slot.Store(nil)
+	}
+	i.slot = slot
+	if slot != nil {
+		slot.Store(i)
+	}
+}
+
+// miss has when an item was first and last missed, and by how many pieces of work.
+type miss struct {
+	hash        uint64
+	first, last uint64
+	count       int
+}
+
+type cacheShard struct {
+	mu          sync.Mutex
+	room, bytes int
+	byKey       map[key]*item
+	// items has them all again, and files has the file of each, which is quicker to go through.
+	items []*item
+	files []uint64
+	// hand is where in items the search for a victim goes on.
+	hand   int
+	misses []miss
+	// credit is the bytes that the shard could admit when the clock stood at credited.
+	credit   int
+	credited uint64
+}
+
+// NewCache returns a cache of up to about so many bytes.
+func NewCache(bytes int) *Cache {
+	c := new(Cache)
+	for i := range c.shards {
+		c.shards[i].room, c.shards[i].byKey = bytes/cacheShards, map[key]*item{}
+	}
+	return c
+}
+
+// Bytes returns the memory of what the cache holds.
+func (c *Cache) Bytes() (bytes int) {
+	for i := range c.shards {
+		s := &c.shards[i]
+		s.mu.Lock()
+		bytes += s.bytes
+		s.mu.Unlock()
+	}
+	return bytes
+}
+
+// Forget drops all the items of a file.
+func (c *Cache) Forget(file uint64) {
+	for i := range c.shards {
+		s := &c.shards[i]
+		s.mu.Lock()
+		for at := len(s.items) - 1; at >= 0; at-- {
+			if s.files[at] == file {
+				s.remove(at)
+			}
+		}
+		s.mu.Unlock()
+	}
+}
+
+// get returns an item, and makes slot, which may be nil, point to it until it is evicted.
+// If there is none, it reports whether the caller should put one of about this size.
+func (c *Cache) get(k key, bytes int, now uint64, slot *atomic.Pointer[item]) (found *item, admit bool) {
+	hash := k.hash()
+	s := &c.shards[hash%cacheShards]
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	found = s.byKey[k]
+	if found != nil {
+		found.used.Store(now)
+		found.link(slot)
+		return found, false
+	}
+	return nil, bytes <= s.room/4 && s.noteMiss(hash, bytes, now)
+}
+
+// noteMiss reports whether this miss earns the item a place.
+func (s *cacheShard) noteMiss(hash uint64, bytes int, now uint64) bool {
+	if s.misses == nil {
+		s.misses = make([]miss, 1+s.room/bytesPerMiss)
+	}
+	m := &s.misses[hash/cacheShards%uint64(len(s.misses))]
+	if m.hash != hash {
+		*m = miss{hash: hash, first: now}
+	}
+	if m.last != now {
+		m.last = now
+		m.count++
+	}
+	if now > s.credited {
+		s.credit = min(s.credit+int(now-s.credited)*creditPerWork/cacheShards, maxCredit/cacheShards)
+		s.credited = now
+	}
+	if m.count < admitAfter || s.credit <= 0 {
+		return false
+	}
+	since := m.first
+	*m = miss{}
+	for s.bytes+bytes > s.room {
+		victim := s.victim()
+		if s.items[victim].used.Load() >= since {
+			return false
+		}
+		s.remove(victim)
+	}
+	s.credit -= bytes
+	return true
+}
+
+func (c *Cache) put(added *item, now uint64) {
+	added.used.Store(now)
+	s := &c.shards[added.key.hash()%cacheShards]
+	added.bytes += itemOverhead
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.byKey[added.key] != nil || added.bytes > s.room/2 {
+		return
+	}
+	for s.bytes+added.bytes > s.room {
+		s.remove(s.victim())
+	}
+	s.byKey[added.key] = added
+	s.items, s.files = append(s.items, added), append(s.files, added.key.file)
+	s.bytes += added.bytes
+}
+
+// victim returns the place of the least recently used of the next few items. There must be one.
+func (s *cacheShard) victim() int {
+	oldest := s.hand % len(s.items)
+	for range victimChoices {
+		s.hand = (s.hand + 1) % len(s.items)
+		if s.items[s.hand].used.Load() < s.items[oldest].used.Load() {
+			oldest = s.hand
+		}
+	}
+	return oldest
+}
+
+func (s *cacheShard) remove(at int) {
+	last := len(s.items) - 1
+	s.items[at].link(nil)
+	s.bytes -= s.items[at].bytes
+	delete(s.byKey, s.items[at].key)
+	s.items[at], s.items[last] = s.items[last], nil
+	s.files[at] = s.files[last]
+	s.items, s.files = s.items[:last], s.files[:last]
+}

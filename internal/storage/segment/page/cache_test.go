@@ -1,0 +1,107 @@
+package page
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/shardlight/shardlight/internal/storage/segment/codec"
+)
+
+// testFile counts its reads.
+type testFile struct {
+	plain, stored []byte
+	cache         *Cache
+	reads         int
+}
+
+func newTestFile(t *testing.T, pages, cacheBytes int) *testFile {
+	f := &testFile{plain: make([]byte, pages*Payload), cache: NewCache(cacheBytes)}
+	_, _ = rand.NewChaCha8([32]byte{}).Read(f.plain)
+	var stored bytes.Buffer
+	if err := NewWriter(&stored).Close(f.plain); err != nil {
+		t.Fatal(err)
+	}
+	f.stored = stored.Bytes()
+	return f
+}
+
+func (f *testFile) ReadAt(p []byte, offset int64) (int, error) {
+	f.reads++
+	return copy(p, f.stored[offset:]), nil
+}
+
+// work reads a range as a piece of work of its own.
+func (f *testFile) work(offset, n int) (err error) {
+	defer Catch(&err)
+	file := File{Reader: f, Pages: int64(len(f.stored) / Size)}
+	file.UseCache(f.cache, 1)
+	window := file.Window()
+	defer window.Close()
+	got := window.From(int64(offset), n)
+	if len(got) < n || !bytes.HasPrefix(f.plain[offset:], got) {
+		return errors.New("the bytes are wrong")
+	}
+	return nil
+}
+
+func (f *testFile) mustWork(t *testing.T, offset, n int) {
+	t.Helper()
+	if err := f.work(offset, n); err != nil {
+		t.Fatalf("%d bytes at %d: %v", n, offset, err)
+	}
+}
+
+func TestCachedReadsAreRightAndBounded(t *testing.T) {
+	const room = 2 << 20
+	f, random := newTestFile(t, 4001, room), rand.New(rand.NewPCG(1, 2))
+	for range 3000 {
+		offset := random.IntN(len(f.plain))
+		n := min(1+random.IntN(1<<random.IntN(18)), len(f.plain)-offset)
+		for range 1 + random.IntN(2*admitAfter) {
+			f.mustWork(t, offset, n)
+		}
+		if f.cache.Bytes() > room {
+			t.Fatalf("the cache holds %d bytes", f.cache.Bytes())
+		}
+	}
+	held := f.cache.Bytes()
+	f.cache.Forget(1)
+	if held < room/2 || f.cache.Bytes() != 0 {
+		t.Errorf("the cache held %d bytes, and %d once the file was forgotten", held, f.cache.Bytes())
+	}
+}
+
+func TestPassesOverMuchMoreDisplaceNothingInUse(t *testing.T) {
+	const chunkBytes, chunks, hot = chunkPages * Payload, 400, 10
+	f := newTestFile(t, chunks*chunkPages, 2<<20)
+	readHot := func() {
+		for chunk := range hot {
+			f.mustWork(t, chunk*chunkBytes, 1)
+		}
+	}
+	for range 10 * admitAfter {
+		readHot()
+	}
+	for range 2 * admitAfter {
+		for chunk := hot; chunk < chunks; chunk++ {
+			f.mustWork(t, chunk*chunkBytes, 1)
+			before := f.reads
+			readHot()
+			if f.reads != before {
+				t.Fatalf("chunk %d displaced one that is in use", chunk)
+			}
+		}
+	}
+}
+
+func TestDamageIsNeverCached(t *testing.T) {
+	f := newTestFile(t, 40, 2<<20)
+	f.stored[5] ^= 1
+	for range 3 * admitAfter {
+		if err := f.work(0, 10); !errors.Is(err, codec.ErrCorrupt) {
+			t.Fatalf("got %v, want damage", err)
+		}
+	}
+}

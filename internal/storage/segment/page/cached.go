@@ -1,0 +1,106 @@
+package page
+
+import "sync/atomic"
+
+// The cache holds a file in chunks, which overlap so that no short read lies across two.
+// A longer read that does is cached by itself, as exactly its pages.
+const chunkPages, overlapPages = 16, 2
+
+// cachedBytesPerWork converts the bytes of a chunk, which is seldom used whole, to a Meter's units.
+const cachedBytesPerWork = 128
+
+// UseCache makes this one piece of work use a cache, which may be nil. No other file may have the same id.
+func (f *File) UseCache(c *Cache, id uint64) {
+	if c != nil {
+		f.cache, f.id, f.now = c, id, c.clock.Add(1)
+	}
+}
+
+// cached returns at least the pages from first to last, and the number of the page that they start with.
+// It returns nil if the cache neither has them nor wants them.
+func (f *File) cached(first, last int64) (data []byte, start int64) {
+	if f.cache == nil || f.Frames.Count > 0 {
+		return nil, 0
+	}
+	k := key{f.id, first - first%chunkPages, chunkPages + overlapPages}
+	var slot *atomic.Pointer[item]
+	if last >= k.first+k.pages {
+		k.first, k.pages = first, last+1-first
+	} else {
+		slot = f.slotOf(first / chunkPages)
+	}
+	size := int(min(k.pages, f.Pages-k.first)) * Size
+	found, admit := f.find(k, size, slot)
+	if admit {
+		found = &item{key: k, data: f.read(make([]byte, size), k.first), bytes: size}
+		f.cache.put(found, f.now)
+	}
+	if found == nil {
+		return nil, 0
+	}
+	f.Meter.Spend(size / cachedBytesPerWork)
+	return found.data, k.first
+}
+
+// slotOf returns a chunk's place in the file's index, or nil if the file is too seldom used to have one.
+// The index only spares the cache's lock and map. It is an item of the cache itself.
+func (f *File) slotOf(chunk int64) *atomic.Pointer[item] {
+	if !f.indexSought {
+		chunks := int(f.Pages/chunkPages + 1)
+		f.index, _ = Derived(f, chunkIndex, 0, 8*chunks, func() ([]atomic.Pointer[item], int) { return make([]atomic.Pointer[item], chunks), 8 * chunks })
+		f.indexSought = true
+	}
+	if f.index == nil {
+		return nil
+	}
+	return &f.index[chunk]
+}
+
+func (f *File) find(k key, bytes int, slot *atomic.Pointer[item]) (found *item, admit bool) {
+	if slot != nil {
+		found = slot.Load()
+	}
+	if found == nil {
+		return f.cache.get(k, bytes, f.now, slot)
+	}
+	found.used.Store(f.now)
+	return found, false
+}
+
+// Kind tells apart the things that are derived from one file.
+type Kind int
+
+// These are the things that are derived from a segment.
+const (
+	chunkIndex Kind = 1 + iota
+	// Strays is the rows outside some intervals, by the first and the last of those.
+	Strays
+	// Dictionary is the values of a column, by its number.
+	Dictionary
+	// StreamCodes is a column's code for each stream, by its number.
+	StreamCodes
+	// SlotWords is the words that slots refer to.
+	SlotWords
+	// Hashes is the hashes of a column's entries, by its number.
+	Hashes
+)
+
+// Derived returns something that is worked out from the file, and that nobody may change. ok is
+// false if the cache neither has it nor wants it. build returns the thing and its size, of which bytes is a guess.
+func Derived[T any](f *File, kind Kind, number, bytes int, build func() (T, int)) (_ T, ok bool) {
+	var none T
+	if f.cache == nil {
+		return none, false
+	}
+	k := key{f.id, int64(number), -int64(kind)}
+	found, admit := f.cache.get(k, bytes, f.now, nil)
+	if admit {
+		found = &item{key: k}
+		found.derived, found.bytes = build()
+		f.cache.put(found, f.now)
+	}
+	if found == nil {
+		return none, false
+	}
+	return found.derived.(T), true
+}

@@ -1,0 +1,124 @@
+package page
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/shardlight/shardlight/internal/model/pb"
+	"github.com/shardlight/shardlight/internal/storage/segment/codec"
+)
+
+// Frames says how a file holds the bytes of an earlier file, compressed.
+//
+// Those bytes keep their offsets, so whatever points into them still does. The
+// file's own bytes, which have the frames among them, come after:
+//
+//	offset   0                             Count * FrameBytes
+//	         | the earlier file, unpacked  | the file's own bytes |
+//
+// A frame is FrameBytes of the earlier file: as zstd, or as they are if that
+// saves little, or as nothing if they are all zeros. Its size tells which.
+type Frames struct {
+	Count int64
+	// Starts is where the table of frames lies among the file's own bytes. It has
+	// the start (4) of each frame among those bytes, and then the end of the last.
+	Starts int64
+}
+
+const (
+	framePages = 4
+	// FrameBytes is how many bytes a frame stands for. Larger frames save under 1% more.
+	FrameBytes = framePages * Payload
+	startBytes = 4
+)
+
+// Walk encodes or decodes the description of the frames.
+func (f *Frames) Walk(c *pb.Codec) {
+	pb.Uint(c, 1, &f.Count)
+	pb.Uint(c, 2, &f.Starts)
+}
+
+// Bytes returns the offset of the file's own first byte.
+func (f *Frames) Bytes() int64 { return f.Count * FrameBytes }
+
+// readFrames fills room with whole frames from this one on.
+func (f *File) readFrames(room []byte, first int64) []byte {
+	own := File{Reader: f.Reader, Pages: f.Pages, Meter: f.Meter}
+	table, frames := own.Window(), own.Window()
+	defer table.Close()
+	defer frames.Close()
+	count := len(room) / (framePages * Size)
+	starts := table.At(f.Frames.Starts+first*startBytes, (count+1)*startBytes)
+	startOf := func(i int) int { return int(binary.LittleEndian.Uint32(starts[i*startBytes:])) }
+	stored := frames.At(int64(startOf(0)), startOf(count)-startOf(0))
+	for i := range count {
+		size := startOf(i+1) - startOf(i)
+		if size < 0 || size > len(stored) {
+			Fail(codec.Corrupt("the table of frames"))
+		}
+		f.unpack(room[i*FrameBytes:], stored[:size])
+		stored = stored[size:]
+	}
+	return room[:count*FrameBytes]
+}
+
+// unpack puts a frame's bytes at the start of room. The decoder may also write to the rest.
+func (f *File) unpack(room, frame []byte) {
+	switch len(frame) {
+	case 0:
+		clear(room[:FrameBytes])
+	case FrameBytes:
+		copy(room, frame)
+	default:
+		f.Meter.Spend(FrameBytes / 4)
+		unpacked, err := codec.Decompress(room[:0], frame)
+		if err != nil || len(unpacked) != FrameBytes {
+			Fail(codec.Corrupt("a frame"))
+		}
+		copy(room, unpacked)
+	}
+}
+
+// Range is the bytes with From <= offset < To.
+type Range struct{ From, To int64 }
+
+// WriteFrames starts a file with the bytes of another, which has no frames itself. It leaves out the
+// ranges, which it sorts. Offsets in the new file are those of the Writer plus the result's Bytes.
+func (w *Writer) WriteFrames(from *File, omitted []Range) Frames {
+	slices.SortFunc(omitted, func(a, b Range) int { return cmp.Compare(a.From, b.From) })
+	source := from.Window()
+	defer source.Close()
+	var frames Frames
+	var starts, compressed []byte
+	var plain [FrameBytes]byte
+	for offset := int64(0); offset < from.Bytes(); offset += FrameBytes {
+		starts = binary.LittleEndian.AppendUint32(starts, uint32(w.Offset()))
+		frames.Count++
+		for len(omitted) > 0 && omitted[0].To <= offset {
+			omitted = omitted[1:]
+		}
+		if len(omitted) > 0 && omitted[0].From <= offset && offset+FrameBytes <= omitted[0].To {
+			continue
+		}
+		size := copy(plain[:], source.At(offset, int(min(FrameBytes, from.Bytes()-offset))))
+		clear(plain[size:])
+		for i := 0; i < len(omitted) && omitted[i].From < offset+FrameBytes; i++ {
+			clear(plain[max(omitted[i].From-offset, 0):min(omitted[i].To-offset, FrameBytes)])
+		}
+		from.Meter.Spend(FrameBytes / 2)
+		compressed = codec.CompressNumbers(compressed[:0], plain[:])
+		// Unpacking takes several times as long as reading, so it must save a sixteenth.
+		if len(compressed) > FrameBytes-FrameBytes/16 {
+			w.Write(plain[:])
+		} else {
+			w.Write(compressed)
+		}
+	}
+	starts = binary.LittleEndian.AppendUint32(starts, uint32(w.Offset()))
+	frames.Starts = w.Write(starts)
+	return frames
+}
+
+// Follow makes the Writer give offsets as a file with these frames has them.
+func (w *Writer) Follow(frames Frames) { w.origin = frames.Bytes() }

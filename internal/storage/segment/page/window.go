@@ -1,0 +1,186 @@
+package page
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/storage/segment/codec"
+)
+
+// File is a file of pages, as one piece of work reads it.
+//
+// Reads happen deep inside loops over bits, so a failed one unwinds by a panic.
+// Whoever owns the File must defer Catch.
+type File struct {
+	Reader io.ReaderAt
+	Pages  int64
+	Frames Frames
+	// Meter, which may be nil, is told of all the work that is done on the file.
+	Meter *query.Meter
+
+	// These are set by UseCache. now is the cache's clock when the work began.
+	cache   *Cache
+	id, now uint64
+	// index has the cached chunks, if it has been sought and found.
+	index       []atomic.Pointer[item]
+	indexSought bool
+}
+
+// Bytes returns how many stored bytes the file holds.
+func (f *File) Bytes() int64 { return f.Frames.Bytes() + f.Pages*Payload }
+
+type failure struct{ error }
+
+// Fail abandons the work on a file. Catch returns the error.
+func Fail(err error) { panic(failure{err}) }
+
+// Catch, when deferred, sets *err to the error that a read failed with.
+func Catch(err *error) {
+	switch p := recover().(type) {
+	case nil:
+	case failure:
+		*err = p.error
+	default:
+		panic(p)
+	}
+}
+
+const (
+	// maxAhead is the most pages that a Window reads beyond those asked for.
+	maxAhead = 62
+	// nearBytes is the longest gap that is cheaper to read than to skip with another system call.
+	nearBytes = 3 * Payload
+	// bytesPerWork converts bytes read to a Meter's units.
+	bytesPerWork = 32
+)
+
+type buffer [(maxAhead + 2) * Size]byte
+
+var buffers = sync.Pool{New: func() any { return new(buffer) }}
+
+// Window follows one sequence of reads. While they move forward in short steps
+// it reads further and further ahead, so one kind of access serves both a scan
+// of a whole array and a look at a single value.
+type Window struct {
+	// Scanning says that most of the bytes after each read will be used.
+	Scanning bool
+
+	file   *File
+	start  int64
+	data   []byte
+	ahead  int64 // in pages
+	buffer *buffer
+}
+
+// Window returns a Window that holds nothing yet. The caller closes it.
+func (f *File) Window() Window { return Window{file: f} }
+
+// At returns n checked bytes from an offset. They are valid until the next call, and must not be changed.
+func (w *Window) At(offset int64, n int) []byte {
+	at := offset - w.start
+	if at < 0 || at+int64(n) > int64(len(w.data)) {
+		return w.move(offset, n)
+	}
+	return w.data[at:][:n]
+}
+
+// From is At, but also returns the bytes that follow, as far as the Window happens to hold them.
+func (w *Window) From(offset int64, n int) []byte {
+	if n == 0 {
+		return nil
+	}
+	w.At(offset, n)
+	return w.data[offset-w.start:]
+}
+
+// Held returns the bytes that the Window happens to hold, and their offset. They are valid as those of At are.
+func (w *Window) Held() (offset int64, data []byte) { return w.start, w.data }
+
+func (w *Window) move(offset int64, n int) []byte {
+	if n == 0 {
+		return nil
+	}
+	if offset < 0 || n < 0 || offset+int64(n) > w.file.Bytes() {
+		Fail(codec.Corrupt("a range past the end of the file"))
+	}
+	first, last := offset/Payload, (offset+int64(n)-1)/Payload
+	data, start := w.file.cached(first, last)
+	if data != nil {
+		w.data, w.start = data, start*Payload
+		if w.Scanning {
+			prefetch(data[offset-w.start : min(len(data), chunkPages*Payload)])
+		}
+		return w.data[offset-w.start:][:n]
+	}
+	if len(w.data) > 0 && w.start <= offset && offset < w.start+int64(len(w.data))+nearBytes {
+		w.ahead = min(2*w.ahead+1, maxAhead)
+	} else {
+		w.ahead = 0
+	}
+	end := max(last+1, min(last+1+w.ahead, first+maxAhead+2))
+	framed := w.file.Frames.Count * framePages
+	w.data = nil
+	switch {
+	case first >= framed:
+		w.data = w.file.read(w.room(int(min(end, framed+w.file.Pages)-first)*Size), first-framed)
+	case last < framed:
+		first -= first % framePages
+		end = min(max(last+1, min(end, first+maxAhead+2)), framed)
+		frames := (end - first + framePages - 1) / framePages
+		w.data = w.file.readFrames(w.room(int(frames)*framePages*Size), first/framePages)
+	default:
+		Fail(codec.Corrupt("a range past the end of the frames"))
+	}
+	w.start = first * Payload
+	return w.data[offset-w.start:][:n]
+}
+
+func (w *Window) room(size int) []byte {
+	if size > len(buffer{}) {
+		return make([]byte, size)
+	}
+	if w.buffer == nil {
+		w.buffer = buffers.Get().(*buffer)
+	}
+	return w.buffer[:size]
+}
+
+// Close gives up the Window's memory. The Window can still be used.
+func (w *Window) Close() {
+	if w.buffer != nil {
+		buffers.Put(w.buffer)
+	}
+	*w = Window{file: w.file}
+}
+
+// read fills room with whole pages, checks them, and closes up their payloads.
+func (f *File) read(room []byte, first int64) []byte {
+	f.Meter.Spend(len(room) / bytesPerWork)
+	if err := codec.ReadFull(f.Reader, room, first*Size); err != nil {
+		Fail(err)
+	}
+	pages := len(room) / Size
+	for i := range pages {
+		page := room[i*Size:][:Size]
+		if checksum(first+int64(i), page[:Payload]) != binary.LittleEndian.Uint32(page[Payload:]) {
+			Fail(codec.Corrupt(fmt.Sprintf("wrong checksum at offset %d", (first+int64(i))*Size)))
+		}
+		copy(room[i*Payload:], page[:Payload])
+	}
+	return room[:pages*Payload]
+}
+
+// Verify reads and checks every page.
+func (f *File) Verify() (err error) {
+	defer Catch(&err)
+	const pagesAtOnce = 256
+	room := make([]byte, min(f.Pages, pagesAtOnce)*Size)
+	for first := int64(0); first < f.Pages; first += pagesAtOnce {
+		f.read(room[:min(f.Pages-first, pagesAtOnce)*Size], first)
+	}
+	return nil
+}

@@ -1,0 +1,170 @@
+package pattern
+
+import (
+	"math/bits"
+	"slices"
+	"strings"
+
+	"github.com/shardlight/shardlight/internal/storage/segment/packed"
+	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
+)
+
+// comparison asks that a limb have a value. A list of them is alternatives, each
+// of which ends with a comparison that is marked last and needs all of its own.
+type comparison struct {
+	limb
+	value uint64
+	// others are further values that will do: the same word in other letter cases.
+	others []uint64
+	last   bool
+}
+
+// addAlternative adds the comparisons for the slots from first on to be these
+// folded words, unless no entry can pass them. It reports whether every entry does.
+func (m *Matcher) addAlternative(first int, words []string) (always bool) {
+	start := len(m.comparisons)
+	for i, word := range words {
+		if !m.addComparisons(&m.slots[first+i], word) {
+			m.comparisons = m.comparisons[:start]
+			return false
+		}
+	}
+	added := m.comparisons[start:]
+	if len(added) == 0 {
+		return true
+	}
+	if len(added) > 1 {
+		slices.SortStableFunc(added, func(a, b comparison) int { return a.area - b.area })
+	}
+	added[len(added)-1].last = true
+	return false
+}
+
+// addComparisons adds what it takes for a slot to be a folded word, and reports whether it can be.
+func (m *Matcher) addComparisons(s *slot, word string) bool {
+	switch s.kind {
+	case kindNumber:
+		if len(word) > maxNumberDigits || !ClassOf(word).IsNumber() {
+			return false
+		}
+		if len(word) != s.digits && (s.digits != 0 || len(word) > 1 && word[0] == '0') {
+			return false
+		}
+		return m.addOneOf(s, []uint64{decimalValue(word)})
+	case kindWord:
+		return m.addOneOf(s, m.wordNumbers(word))
+	}
+	if len(word) != s.digits || ClassOf(word)&otherLetter != 0 {
+		return false
+	}
+	s.limbs(func(l limb, from int) {
+		m.comparisons = append(m.comparisons, comparison{limb: l, value: hexValue(word[from : from+l.width/4])})
+	})
+	return true
+}
+
+func (m *Matcher) addOneOf(s *slot, values []uint64) bool {
+	c := comparison{limb: limb{near, s.bit[near], s.width}}
+	possible := false
+	for _, x := range values {
+		switch {
+		case x < s.base || bits.Len64(x-s.base) > s.width:
+		case possible:
+			c.others = append(c.others, x-s.base)
+		default:
+			c.value, possible = x-s.base, true
+		}
+	}
+	if possible && s.width > 0 {
+		m.comparisons = append(m.comparisons, c)
+	}
+	return possible
+}
+
+// wordNumbers returns the numbers of the slot words that fold to word.
+func (m *Matcher) wordNumbers(word string) []uint64 {
+	numbers, known := m.words[word]
+	if known {
+		return numbers
+	}
+	postings, exact := m.texts.Word(word)
+	first := m.store.FirstWord
+	m.texts.Runs(postings, func(from, to int) {
+		for i := max(from, first); i < min(to, first+m.store.Words); i++ {
+			if exact || strings.EqualFold(m.texts.Get(i), word) {
+				numbers = append(numbers, uint64(i-first))
+			}
+		}
+	})
+	if m.words == nil {
+		m.words = map[string][]uint64{}
+	}
+	m.words[word] = numbers
+	return numbers
+}
+
+// compareRun is compare for a run of blocks. It goes a comparison at a time, which is far quicker.
+func (m *Matcher) compareRun(comparisons []comparison, first int, masks []uint64) {
+	var passedRoom runMasks
+	left, passed := m.left[:len(masks)], rowset.Set(passedRoom[:len(masks)])
+	copy(left, masks)
+	for i := range comparisons {
+		c := &comparisons[i]
+		m.narrow(c.limb, first, left, func(lanes packed.Lanes, masks []uint64) {
+			if len(c.others) == 0 {
+				lanes.KeepEqual(c.value, masks)
+				return
+			}
+			for i, mask := range masks {
+				masks[i] = c.passing(lanes.At(i), mask)
+			}
+		})
+		if c.last {
+			passed.Or(left)
+			copy(left, masks)
+		}
+	}
+	copy(masks, passed)
+	m.file.Meter.Spend(len(comparisons) * (1 + len(masks)/4))
+}
+
+// passing returns those of a lane's values in the mask that pass the comparison.
+func (c *comparison) passing(lane packed.Lane, mask uint64) uint64 {
+	equal := lane.Equal(c.value, mask)
+	for _, other := range c.others {
+		equal |= lane.Equal(other, mask)
+	}
+	return equal
+}
+
+// leadingAreas returns the areas in which the comparisons read every block.
+func leadingAreas(comparisons []comparison) (read [areas]bool) {
+	for i := range comparisons {
+		if i == 0 || comparisons[i-1].last {
+			read[comparisons[i].area] = true
+		}
+	}
+	return read
+}
+
+// compareAll adds to found the wanted entries of the current group that pass one of the alternatives.
+func (m *Matcher) compareAll(comparisons []comparison) {
+	m.eachRun(leadingAreas(comparisons), func(first int, masks []uint64) { m.compareRun(comparisons, first, masks) })
+}
+
+// compare returns those of a block's entries in the mask that pass one of the alternatives.
+func (m *Matcher) compare(comparisons []comparison, block int, mask uint64) (passed uint64) {
+	left := mask
+	for i := range comparisons {
+		c := &comparisons[i]
+		if left != 0 {
+			left = c.passing(m.lane(c.limb, block), left)
+		}
+		if c.last {
+			passed |= left
+			left = mask
+		}
+	}
+	m.file.Meter.Spend(len(comparisons))
+	return passed
+}

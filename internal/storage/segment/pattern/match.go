@@ -1,0 +1,262 @@
+package pattern
+
+import (
+	"bytes"
+	"math/bits"
+	"sort"
+
+	"github.com/shardlight/shardlight/internal/base/find"
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/storage/segment/intern"
+	"github.com/shardlight/shardlight/internal/storage/segment/packed"
+	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
+)
+
+// tellingBytes is the shortest piece that is worth looking for. Nearly every slot may hold a shorter one.
+const tellingBytes = 3
+
+// Matcher puts one leaf to the groups of a segment.
+type Matcher struct {
+	*Cursor
+	leaf *Leaf
+	sets *rowset.Arena
+	// words and pieces remember which of the segment's slot words fit each of the leaf's terms.
+	words  map[string][]uint64
+	pieces map[query.Term]rowset.Set
+
+	// wanted and found are those of the current call to Match.
+	wanted func() rowset.Set
+	found  rowset.Set
+
+	comparisons []comparison
+	value, ids  []byte
+	// masks is memory for eachRun, and left for compareRun.
+	masks, left runMasks
+
+	// runner is nil until it is needed, and if the leaf has no automaton.
+	runner *runner
+	// wordSteps has, for some states, the state after each of the segment's slot words.
+	wordSteps     [][]query.State
+	wordStepCount int
+	// The rest is memory for one walk.
+	hops                []hop
+	hopLists, hopTables []query.State
+}
+
+// Close keeps what the Matcher has worked out for the next segment. An abandoned Matcher need not be closed.
+func (m *Matcher) Close() {
+	if m.runner != nil {
+		m.runner.Meter = nil
+		m.leaf.runners.Put(m.runner)
+	}
+}
+
+// hasRunner sets runner if the leaf has an automaton, and reports whether it has.
+func (m *Matcher) hasRunner() bool {
+	if m.runner == nil {
+		m.runner = m.leaf.newRunner(m.file.Meter)
+	}
+	return m.runner != nil
+}
+
+// Matcher returns a Matcher of the leaf. Its sets come from the arena.
+func (c *Cursor) Matcher(leaf *Leaf, sets *rowset.Arena) Matcher {
+	return Matcher{Cursor: c, leaf: leaf, sets: sets}
+}
+
+// Match adds to found the wanted entries of these groups that match the leaf. It
+// may add other entries that match. wanted is called only once some pattern fits.
+func (m *Matcher) Match(groups Range, wanted func() rowset.Set, found rowset.Set) {
+	if groups.Count == 0 || m.leaf.impossible && m.leaf.Kind == query.Untyped {
+		return
+	}
+	m.wanted, m.found = wanted, found
+	needle := m.needle()
+	table := m.groups(groups)
+	if needle.Word == "" {
+		for i := range table.len() {
+			m.matchGroup(table.at(i))
+		}
+		return
+	}
+	start, last := table.text(0), table.at(table.len()-1)
+	window := m.file.Window()
+	defer window.Close()
+	const bytesAtOnce = 60 << 10
+	for i := 0; i < table.len(); {
+		// The text is searched a few whole patterns at a time, so that it stays in the processor's cache.
+		end := i + 1 + sort.Search(table.len()-i-1, func(k int) bool { return table.text(i+1+k) > start+bytesAtOnce })
+		textEnd := last.text + last.textSize
+		if end < table.len() {
+			textEnd = table.text(end)
+		}
+		m.matchWithText(table[i*groupBytes:end*groupBytes], window.At(m.store.Text+int64(start), textEnd-start), needle)
+		i, start = end, textEnd
+	}
+}
+
+// needle returns text that the pattern of every matching value has, with the edges of words that it lies between. It may be empty.
+func (m *Matcher) needle() query.Term {
+	l := m.leaf
+	switch {
+	case l.Kind != query.Untyped:
+		return query.Term{}
+	case l.pattern == oneSlot: // Nearly every pattern has that.
+		return query.Term{}
+	case l.pattern != "":
+		return query.Term{Word: l.pattern, Starts: true, Ends: true}
+	case l.literal != "":
+		return query.Term{Word: l.literal, Starts: true, Ends: true}
+	}
+	for _, t := range l.Words {
+		if !t.Whole() && len(t.Word) >= tellingBytes && ClassOf(t.Word)&otherLetter != 0 && m.wordsFitting(t).Empty() {
+			return t
+		}
+	}
+	return query.Term{}
+}
+
+// matchWithText matches those of the groups whose patterns, which are text, have the needle.
+func (m *Matcher) matchWithText(table groupTable, text []byte, needle query.Term) {
+	// If the needle is all of the leaf's text, and has no slot, the pattern settles the group.
+	settles := needle.Word == m.leaf.Folded
+	start := table.text(0)
+	for i, from := 0, 0; ; {
+		at := find.Index(text[from:], needle.Word)
+		if at < 0 {
+			return
+		}
+		at += from
+		m.file.Meter.Spend(len(needle.Word))
+		if needle.Starts && !isEdge(text, at) || needle.Ends && !isEdge(text, at+len(needle.Word)) {
+			from = at + 1
+			continue
+		}
+		i = table.groupAt(start+at, i)
+		g := table.at(i)
+		if settles {
+			m.found.AddRange(g.first, g.first+g.entries)
+		} else {
+			m.matchGroup(g)
+		}
+		from = g.text + g.textSize - start
+	}
+}
+
+// groupAt returns the group whose pattern holds an offset of the text. It is quickest if that is soon after group i.
+func (t groupTable) groupAt(offset, i int) int {
+	reach := 1
+	for i+reach < t.len() && t.text(i+reach) <= offset {
+		i, reach = i+reach, 2*reach
+	}
+	return i + sort.Search(min(reach, t.len()-i)-1, func(k int) bool { return t.text(i+1+k) > offset })
+}
+
+func (m *Matcher) matchGroup(g group) {
+	if !m.wanted().AnyIn(g.first, g.first+g.entries) {
+		return
+	}
+	m.enter(g)
+	l := m.leaf
+	switch {
+	case l.Kind != query.Untyped && m.mayBeTyped():
+		m.matchTyped()
+	case l.impossible || l.Op == query.Compare:
+	case l.pattern != "":
+		m.matchWholeWords()
+	case l.Folded != "" && m.patternHasText():
+		m.found.AddRange(g.first, g.first+g.entries)
+	case m.hasOutlines():
+		m.matchByTerms()
+	}
+}
+
+// blockTest returns those of a block's entries in the mask that pass it.
+type blockTest func(block int, mask uint64) uint64
+
+// eachBlock adds to found what test returns for each block of the current group
+// that has wanted entries. test is given the mask of those.
+func (m *Matcher) eachBlock(test blockTest) {
+	g, wanted := &m.group, m.wanted()
+	m.file.Meter.Spend(g.entries / 16)
+	for block := range g.blocks() {
+		first := g.first + block*packed.LaneValues
+		mask := wanted.WordAt(first) & rowset.Below(min(packed.LaneValues, g.first+g.entries-first))
+		if mask != 0 {
+			m.found.AddWordAt(first, test(block, mask))
+		}
+	}
+}
+
+// check spells the entries of a block that are in the mask, and returns those that match.
+func (m *Matcher) check(block int, mask uint64) uint64 {
+	for rest := mask; rest != 0; rest &= rest - 1 {
+		m.value = m.appendValue(m.value[:0], block*packed.LaneValues+bits.TrailingZeros64(rest))
+		if !m.leaf.MatchMetered(intern.String(m.value), m.file.Meter) {
+			mask &^= rest & -rest
+		}
+	}
+	return mask
+}
+
+// occurrences calls visit with each offset at which text stands in the current
+// pattern, with the edges of words that are asked for, until visit returns false.
+func (m *Matcher) occurrences(text string, starts, ends bool, visit func(at int) bool) {
+	for at := 0; ; at++ {
+		next := find.Index(m.pattern[at:], text)
+		if next < 0 {
+			return
+		}
+		at += next
+		m.file.Meter.Spend(len(text))
+		if (!starts || isEdge(m.pattern, at)) && (!ends || isEdge(m.pattern, at+len(text))) && !visit(at) {
+			return
+		}
+	}
+}
+
+func (m *Matcher) patternHas(text string, starts, ends bool) (has bool) {
+	m.occurrences(text, starts, ends, func(int) bool {
+		has = true
+		return false
+	})
+	return has
+}
+
+func (m *Matcher) patternHasText() bool {
+	return m.patternHas(m.leaf.Folded, m.leaf.Starts, m.leaf.Ends)
+}
+
+// matchWholeWords lines the leaf's pattern up with the group's, and compares the slots under it.
+func (m *Matcher) matchWholeWords() {
+	l := m.leaf
+	exact := l.Op == query.Exact
+	if exact && len(m.pattern) != len(l.pattern) {
+		return
+	}
+	m.comparisons = m.comparisons[:0]
+	slot, counted, always := 0, 0, false
+	if l.pattern == oneSlot { // It stands at every slot.
+		for ; slot < len(m.slots) && !always; slot++ {
+			always = m.addAlternative(slot, l.variables)
+		}
+	} else {
+		m.occurrences(l.pattern, true, true, func(at int) bool {
+			slot += bytes.Count(m.pattern[counted:at], []byte{slotMark})
+			counted = at
+			always = m.addAlternative(slot, l.variables)
+			return !always
+		})
+	}
+	switch {
+	case always && !exact:
+		m.found.AddRange(m.group.first, m.group.first+m.group.entries)
+	case always:
+		m.eachBlock(m.check)
+	case len(m.comparisons) == 0:
+	case exact:
+		m.eachBlock(func(block int, mask uint64) uint64 { return m.check(block, m.compare(m.comparisons, block, mask)) })
+	default:
+		m.compareAll(m.comparisons)
+	}
+}

@@ -1,0 +1,56 @@
+package pattern
+
+import (
+	"github.com/shardlight/shardlight/internal/storage/segment/packed"
+	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
+)
+
+// runMasks has a mask for each block of a run: consecutive blocks of the current group.
+type runMasks [64]uint64
+
+// eachRun is eachBlock for a test that narrows the masks of a run of blocks, from first on.
+// In the areas that the test reads throughout, a run lies within one read.
+func (m *Matcher) eachRun(read [areas]bool, test func(first int, masks []uint64)) {
+	g, wanted := &m.group, m.wanted()
+	end := g.first + g.entries
+	m.areas[near].Scanning = true
+	defer func() { m.areas[near].Scanning = false }()
+	for next := wanted.Next(g.first, end); next < end; {
+		first := (next - g.first) / packed.LaneValues
+		blocks := min(len(m.masks), g.blocks()-first)
+		for area, isRead := range read {
+			if isRead && blocks > 1 {
+				blocks = min(blocks, len(m.blocksFrom(area, first))/(8*g.width[area]))
+			}
+		}
+		start, masks := g.first+first*packed.LaneValues, m.masks[:blocks]
+		for i := range masks {
+			masks[i] = wanted.WordAt(start + i*packed.LaneValues)
+		}
+		masks[blocks-1] &= rowset.Below(min(packed.LaneValues, end-start-(blocks-1)*packed.LaneValues))
+		test(first, masks)
+		for i, mask := range masks {
+			if mask != 0 {
+				m.found.AddWordAt(start+i*packed.LaneValues, mask)
+			}
+		}
+		m.file.Meter.Spend(blocks)
+		next = wanted.Next(start+blocks*packed.LaneValues, end)
+	}
+}
+
+// blocksFrom returns one area's bytes from a block on, as far as they are at hand. They are valid until others of that area are read.
+func (c *Cursor) blocksFrom(area, block int) []byte {
+	return c.areas[area].From(c.group.blockOffset(area, block), 8*c.group.width[area])
+}
+
+// narrow calls keep with a limb's lanes and their masks, for at least the blocks of a run whose masks are not empty.
+func (c *Cursor) narrow(l limb, first int, masks rowset.Set, keep func(lanes packed.Lanes, masks []uint64)) {
+	stride := 8 * c.group.width[l.area]
+	for i := masks.NextWord(0); i < len(masks); {
+		data := c.blocksFrom(l.area, first+i)
+		end := min(len(masks), i+len(data)/stride)
+		keep(packed.Lanes{Data: data[8*l.bit:], Width: l.width, Stride: stride}, masks[i:end])
+		i = masks.NextWord(end)
+	}
+}

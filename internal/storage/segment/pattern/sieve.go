@@ -1,0 +1,213 @@
+package pattern
+
+import (
+	"slices"
+
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/storage/segment/packed"
+	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
+)
+
+// sieve keeps the entries whose value in one limb, plus base, is in the set or else in one of the ranges.
+type sieve struct {
+	limb
+	base   uint64
+	set    rowset.Set
+	ranges []numberRange
+	// to is the state that those entries go to.
+	to query.State
+}
+
+// numberRange is the numbers with low <= number <= high.
+type numberRange struct{ low, high uint64 }
+
+// sift keeps in the masks of a run of blocks the entries that pass a sieve.
+func (m *Matcher) sift(s *sieve, first int, masks []uint64) {
+	m.narrow(s.limb, first, masks, func(lanes packed.Lanes, masks []uint64) {
+		if s.set != nil {
+			lanes.KeepIn(s.set, s.base, masks)
+			return
+		}
+		var withinRoom, passedRoom runMasks
+		within, passed := withinRoom[:len(masks)], rowset.Set(passedRoom[:len(masks)])
+		for _, r := range s.ranges {
+			copy(within, masks)
+			lanes.KeepBetween(r.low-s.base, r.high-s.base, within)
+			passed.Or(within)
+		}
+		copy(masks, passed)
+	})
+}
+
+// listKey stands for the words of a slot that lead to some states. wanted has a byte for each state that they reach, in the order of reach.
+type listKey struct {
+	reachKey
+	padded bool
+	wanted string
+}
+
+// wordList has those words, as numbers in ascending order. tooMany says that they were not all listed.
+type wordList struct {
+	ranges  []numberRange
+	tooMany bool
+	// set has those below setNumbers, once it is needed.
+	set rowset.Set
+}
+
+const (
+	// Up to fewRanges are compared one by one. For more, the slot's numbers must be below setNumbers.
+	fewRanges, setNumbers = 4, 1 << 16
+	// maxLists and maxListRanges bound what is remembered, to about a megabyte.
+	maxLists, maxListRanges = 48, 1024
+	// prefixDigits is how many of an ID's first digits are sieved.
+	prefixDigits = 3
+)
+
+// listOf returns the words of a hop that lead from one state to one of those that are wanted. It calls fill unless it knows them.
+func (m *Matcher) listOf(h *hop, from query.State, wanted func(query.State) bool, fill func(*lister, reachKey)) *wordList {
+	l := lister{runner: m.runner, alphabet: alphabets[h.slot.kind], wanted: map[query.State]bool{}}
+	reached := m.reach(from, h.slot)
+	flags := make([]byte, len(reached))
+	for i, state := range reached {
+		flags[i] = byte(bit(wanted(h.after[state])))
+	}
+	key := listKey{keyOf(from, h.slot), h.slot.digits != 0, string(flags)}
+	if known := m.runner.lists[key]; known != nil {
+		return known
+	}
+	for i, state := range reached {
+		l.wanted[state] = flags[i] != 0
+	}
+	l.fates = map[reachKey]fates{}
+	fill(&l, key.reachKey)
+	if m.runner.lists == nil || len(m.runner.lists) >= maxLists {
+		m.runner.lists = map[listKey]*wordList{}
+	}
+	list := &wordList{slices.Clip(l.ranges), l.tooMany, l.set}
+	m.runner.lists[key] = list
+	return list
+}
+
+// numberSieve returns the sieve of the numbers that take a hop from one state to another, unless they are too scattered.
+func (m *Matcher) numberSieve(h *hop, from, to query.State) (sieve, bool) {
+	s := h.slot
+	numbers := m.listOf(h, from, func(after query.State) bool { return after == to }, func(l *lister, key reachKey) {
+		for digits := key.shortest; digits <= key.longest; digits++ {
+			least := uint64(0)
+			if s.digits == 0 && digits > 1 {
+				least = powersOfTen[digits-1]
+			}
+			l.listNumbers(from, 0, digits, least)
+		}
+	})
+	found := sieve{limb: limb{near, s.bit[near], s.width}, base: s.base, to: to}
+	for _, r := range numbers.ranges {
+		if r.high >= s.base && r.low <= s.greatest() && len(found.ranges) <= fewRanges {
+			found.ranges = append(found.ranges, numberRange{max(r.low, s.base), min(r.high, s.greatest())})
+		}
+	}
+	if len(found.ranges) > fewRanges {
+		found.set = numbers.asSet()
+	}
+	return found, !numbers.tooMany && (found.set == nil || s.greatest() < setNumbers)
+}
+
+func (n *wordList) asSet() rowset.Set {
+	if n.set == nil {
+		n.set = rowset.New(setNumbers)
+		for _, r := range n.ranges {
+			n.set.AddRange(int(min(r.low, setNumbers)), int(min(r.high+1, setNumbers)))
+		}
+	}
+	return n.set
+}
+
+// prefixSieves returns the sieve of the IDs whose first digits do not doom them, or none if it would keep most.
+func (m *Matcher) prefixSieves(h *hop, from query.State) []sieve {
+	const prefixes = 1 << (4 * prefixDigits)
+	s := h.slot
+	if s.farDigits() < prefixDigits {
+		return nil
+	}
+	list := m.listOf(h, from, func(after query.State) bool { return after != query.Rejected }, func(l *lister, _ reachKey) {
+		l.set = rowset.New(prefixes)
+		l.listPrefixes(from, 0, 0, s.digits)
+	})
+	if list.tooMany || list.set.Count() > prefixes/2 {
+		return nil
+	}
+	return []sieve{{limb: limb{far, s.bit[far], 4 * prefixDigits}, set: list.set}}
+}
+
+// fates says whether some words lead to a state that is wanted, and whether some do not.
+type fates struct{ wanted, unwanted bool }
+
+// lister fills a wordList.
+type lister struct {
+	*runner
+	wordList
+	alphabet string
+	wanted   map[query.State]bool
+	// fates has those of all the words of one length, from one state.
+	fates map[reachKey]fates
+}
+
+// listNumbers adds the wanted ones, from least on, among the numbers that are a prefix and so many more digits. The prefix has led to s.
+func (l *lister) listNumbers(s query.State, prefix uint64, digits int, least uint64) {
+	all := numberRange{prefix * powersOfTen[digits], prefix*powersOfTen[digits] + powersOfTen[digits] - 1}
+	if l.tooMany || all.high < least {
+		return
+	}
+	switch f := l.fatesOf(s, digits); {
+	case !f.wanted:
+	case !f.unwanted:
+		l.add(numberRange{max(all.low, least), all.high})
+	default:
+		for digit, c := range l.alphabet {
+			l.listNumbers(l.Step(s, c), 10*prefix+uint64(digit), digits-1, least)
+		}
+	}
+}
+
+// listPrefixes adds the prefixes that some wanted ID has, among those whose first few digits have led to s. The first digit is the lowest.
+func (l *lister) listPrefixes(s query.State, prefix, taken, digits int) {
+	switch {
+	case !l.fatesOf(s, digits-taken).wanted:
+	case taken == prefixDigits:
+		l.set.Add(prefix)
+	default:
+		for digit, c := range l.alphabet {
+			l.listPrefixes(l.Step(s, c), prefix|digit<<(4*taken), taken+1, digits)
+		}
+	}
+}
+
+func (l *lister) fatesOf(s query.State, digits int) fates {
+	if digits == 0 {
+		wanted, known := l.wanted[s]
+		l.tooMany = l.tooMany || !known
+		return fates{wanted, !wanted}
+	}
+	key := reachKey{from: s, longest: digits}
+	f, known := l.fates[key]
+	if known {
+		return f
+	}
+	l.Meter.Spend(maxSpread)
+	for _, c := range l.alphabet {
+		one := l.fatesOf(l.Step(s, c), digits-1)
+		f = fates{f.wanted || one.wanted, f.unwanted || one.unwanted}
+	}
+	l.fates[key] = f
+	return f
+}
+
+func (l *lister) add(r numberRange) {
+	last := len(l.ranges) - 1
+	if last >= 0 && l.ranges[last].high+1 == r.low {
+		l.ranges[last].high = r.high
+		return
+	}
+	l.ranges = append(l.ranges, r)
+	l.tooMany = l.tooMany || len(l.ranges) > maxListRanges
+}

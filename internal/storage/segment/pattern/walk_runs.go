@@ -1,0 +1,152 @@
+package pattern
+
+import (
+	"slices"
+
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/storage/segment/packed"
+	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
+)
+
+// follow takes an entry at a time. But entries that come to a hop in one state can be divided 64 at a time, by sieves
+// that are worked out beforehand. For /took 5\d\d ms/, the numbers from 500 to 599 are accepted and the rest rejected.
+
+// fork divides the entries that come to a hop in one state. Those that pass none of its sieves go to rest.
+type fork struct {
+	// byEntry says that the entries must be followed one by one. Those that fail the sieve, if there is one, need not be.
+	byEntry bool
+	sieves  []sieve
+	rest    query.State
+}
+
+const (
+	// A fork has up to maxBranches ways on.
+	maxBranches = 4
+	// A group of under minForkedEntries is not worth working out forks for.
+	minForkedEntries = 2 * packed.LaneValues
+)
+
+// followAll adds to found the wanted entries of the current group that pass the test and then the walk.
+func (m *Matcher) followAll(w walk, test blockTest) {
+	m.eachRun([areas]bool{near: m.group.width[near] > 0}, func(first int, masks []uint64) {
+		for i := 0; i < len(masks); i++ {
+			if masks[i] != 0 {
+				masks[i] = test(first+i, masks[i])
+			}
+		}
+		m.followRun(w, first, masks)
+	})
+}
+
+// followRun keeps in the masks of a run of blocks the entries that match.
+func (m *Matcher) followRun(w walk, first int, masks rowset.Set) {
+	w = w.pastFixed()
+	if w.start == query.Rejected {
+		clear(masks)
+	}
+	if w.start < query.Initial || masks.Empty() {
+		return
+	}
+	f := m.forkOf(&w.hops[0], w.start)
+	if f.byEntry {
+		for i := range f.sieves {
+			m.sift(&f.sieves[i], first, masks)
+		}
+		for i, mask := range masks {
+			masks[i] = m.follow(w, first+i, mask)
+		}
+		return
+	}
+	var partRoom, passedRoom runMasks
+	part, passed := rowset.Set(partRoom[:len(masks)]), rowset.Set(passedRoom[:len(masks)])
+	for i := range f.sieves {
+		copy(part, masks)
+		m.sift(&f.sieves[i], first, part)
+		masks.AndNot(part)
+		m.followRun(walk{f.sieves[i].to, w.hops[1:]}, first, part)
+		passed.Or(part)
+	}
+	m.followRun(walk{f.rest, w.hops[1:]}, first, masks)
+	masks.Or(passed)
+}
+
+// forkOf works out a fork once for each group.
+func (m *Matcher) forkOf(h *hop, from query.State) *fork {
+	if m.group.entries < minForkedEntries {
+		return &entryByEntry
+	}
+	f := h.forks[from]
+	if f == nil {
+		f = m.newFork(h, from)
+		if h.forks == nil {
+			h.forks = map[query.State]*fork{}
+		}
+		h.forks[from] = f
+	}
+	return f
+}
+
+var entryByEntry = fork{byEntry: true}
+
+func (m *Matcher) newFork(h *hop, from query.State) *fork {
+	switch {
+	case h.slot.isHex():
+		return &fork{byEntry: true, sieves: m.prefixSieves(h, from)}
+	case h.slot.kind == kindWord:
+		return m.wordFork(h, from)
+	case h.slot.width == 0:
+		digits := max(h.slot.digits, decimalDigits(h.slot.base))
+		return &fork{rest: h.after[m.runner.overNumber(from, h.slot.base, digits)]}
+	}
+	var branches []query.State
+	for _, s := range m.reach(from, h.slot) {
+		branches = append(branches, h.after[s])
+	}
+	branches = rejectedFirst(branches)
+	if len(branches) > maxBranches {
+		return &entryByEntry
+	}
+	f := &fork{rest: branches[0]}
+	for _, to := range branches[1:] {
+		s, ok := m.numberSieve(h, from, to)
+		if !ok {
+			return &entryByEntry
+		}
+		f.sieves = append(f.sieves, s)
+	}
+	return f
+}
+
+// rejectedFirst returns each of some states once. The first needs no sieve, so that is Rejected if they have it.
+func rejectedFirst(states []query.State) []query.State {
+	_, states = endSet(states, 0)
+	if at := slices.Index(states, query.Rejected); at > 0 {
+		states[0], states[at] = states[at], states[0]
+	}
+	return states
+}
+
+// wordFork tries every word that the slot could have, unless those are many more than the group's entries.
+func (m *Matcher) wordFork(h *hop, from query.State) *fork {
+	const wordsPerEntry = 2
+	s := h.slot
+	words := int(min(s.greatest()+1, uint64(m.store.Words)) - s.base)
+	if words > wordsPerEntry*m.group.entries {
+		return &entryByEntry
+	}
+	m.file.Meter.Spend(words)
+	var sieves []sieve
+	for i := range words {
+		to := h.after[m.overWord(from, int(s.base)+i)]
+		at := slices.IndexFunc(sieves, func(s sieve) bool { return s.to == to })
+		if at < 0 {
+			if len(sieves) == maxBranches {
+				return &entryByEntry
+			}
+			at = len(sieves)
+			sieves = append(sieves, sieve{limb: limb{near, s.bit[near], s.width}, set: packed.Padded(rowset.New(words)), to: to})
+		}
+		sieves[at].set.Add(i)
+	}
+	return &fork{rest: sieves[0].to, sieves: sieves[1:]}
+}

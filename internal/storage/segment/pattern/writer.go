@@ -1,0 +1,245 @@
+package pattern
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/storage/segment/intern"
+	"github.com/shardlight/shardlight/internal/storage/segment/lex"
+	"github.com/shardlight/shardlight/internal/storage/segment/packed"
+	"github.com/shardlight/shardlight/internal/storage/segment/page"
+	"github.com/shardlight/shardlight/internal/storage/segment/text"
+)
+
+// maxGroupWords bounds the entries times the slots of one group, and so the Writer's memory.
+const maxGroupWords = 1 << 18
+
+// Writer writes a Store. Other things may be written to its file between any two calls.
+type Writer struct {
+	out   *page.Writer
+	meter *query.Meter
+
+	groups, slots, text []byte
+	words               intern.Table
+
+	scanner lex.Scanner
+
+	// The rest is memory for one group. slotWords has its words slot by slot, as places in
+	// source, which has a copy of each and then padding. cells has the values of its limbs, limb by limb.
+	source    []byte
+	slotWords []lex.Word
+	cells     []uint64
+	limbs     []baseLimb
+	block     []byte
+}
+
+type baseLimb struct {
+	limb
+	base uint64
+}
+
+// NewWriter returns a Writer of no groups.
+func NewWriter(out *page.Writer, meter *query.Meter) *Writer {
+	return &Writer{out: out, meter: meter, words: intern.Table{Meter: meter}}
+}
+
+// Len returns the number that the next group will get.
+func (w *Writer) Len() int { return len(w.groups) / groupBytes }
+
+// Add stores the values with the given numbers, which all have this pattern, as
+// the entries of a dictionary from first on. They make one group or several.
+func (w *Writer) Add(pattern string, values *intern.Lists, numbers []uint32, first int) {
+	slots := Slots(pattern)
+	for some := range slices.Chunk(numbers, maxGroupWords/max(1, slots)&^63) {
+		w.takeWords(slots, values, some)
+		g := group{text: len(w.text), textSize: len(pattern), firstSlot: len(w.slots) / slotBytes, first: first, entries: len(some)}
+		w.text = append(append(w.text, pattern...), endMark)
+		w.cells, w.limbs = w.cells[:0], w.limbs[:0]
+		for words := range slices.Chunk(w.slotWords, len(some)) {
+			s := w.addSlot(&g, words)
+			w.slots = s.appendTo(w.slots)
+		}
+		w.writeBlocks(&g)
+		w.groups = g.appendTo(w.groups)
+		first += len(some)
+	}
+}
+
+// copiedAtOnce is how many bytes are moved for a short word, and how many pad the source.
+const copiedAtOnce = 16
+
+// takeWords copies the values' variable words, so that the work on each slot finds them close together.
+func (w *Writer) takeWords(slots int, values *intern.Lists, numbers []uint32) {
+	w.slotWords = slices.Grow(w.slotWords[:0], slots*len(numbers))[:slots*len(numbers)]
+	if slots == 0 {
+		return
+	}
+	source, words := w.source[:0], w.slotWords
+	for i, v := range values.Each(numbers) {
+		w.meter.Spend(16 + len(v)/4)
+		w.scanner.Scan(v)
+		source = intern.Grow(source, len(v)+copiedAtOnce)
+		for _, word := range w.scanner.Variables() {
+			start := uint32(len(source))
+			source = appendPart(source, v, word.Start, word.End)
+			words[i] = lex.Word{Start: start, End: uint32(len(source)), Class: word.Class}
+			i += len(numbers)
+		}
+	}
+	w.source = append(source, make([]byte, copiedAtOnce)...)
+}
+
+func (w *Writer) spell(word lex.Word) string { return intern.String(w.source[word.Start:word.End]) }
+
+// addSlot chooses how to store one slot's words, and adds its limbs to the group.
+func (w *Writer) addSlot(g *group, words []lex.Word) slot {
+	s := w.chooseKind(words)
+	s.bit = g.width
+	if !s.isHex() {
+		w.addCells(words, s.kind, 0, 0)
+		least, greatest := packed.Bounds(w.cells[len(w.cells)-len(words):])
+		s.base, s.width = least, bits.Len64(greatest-least)
+	}
+	s.limbs(func(l limb, from int) {
+		if s.isHex() {
+			w.addCells(words, s.kind, from, l.width/4)
+		}
+		w.limbs = append(w.limbs, baseLimb{l, s.base})
+		g.width[l.area] += l.width
+	})
+	return s
+}
+
+// wordsAtOnce is how many of a slot's words are worked on between two reports to the meter.
+const wordsAtOnce = 1024
+
+// addCells adds a cell for each word. That of a hexadecimal ID is some of its digits.
+func (w *Writer) addCells(words []lex.Word, k kind, firstDigit, digits int) {
+	cells, source := intern.Grow(w.cells, len(words)), w.source
+	for some := range slices.Chunk(words, wordsAtOnce) {
+		switch k {
+		case kindNumber:
+			for _, word := range some {
+				cells = append(cells, paddedDecimalValue(source[word.Start:], int(word.End-word.Start)))
+			}
+		case kindWord:
+			number := 0
+			for i, word := range some {
+				if i == 0 || w.spell(word) != w.spell(some[i-1]) {
+					number, _ = w.words.Add(w.spell(word))
+				}
+				cells = append(cells, uint64(number))
+			}
+			w.meter.Spend(8 * len(some))
+		default:
+			for _, word := range some {
+				cells = append(cells, paddedHexValue(source[int(word.Start)+firstDigit:], digits))
+			}
+		}
+		w.meter.Spend(2 * len(some))
+	}
+	w.cells = cells
+}
+
+// paddedDecimalValue is decimalValue for the first digits of a text that has at least eight bytes.
+func paddedDecimalValue(text []byte, digits int) uint64 {
+	if digits > 8 {
+		return decimalValue(intern.String(text[:digits]))
+	}
+	x := binary.LittleEndian.Uint64(text) << ((64 - 8*digits) & 63) & 0x0f0f0f0f0f0f0f0f
+	x = (x*10 + x>>8) & 0x00ff00ff00ff00ff
+	x = (x*100 + x>>16) & 0x0000ffff0000ffff
+	return (x*10000 + x>>32) & 0xffffffff
+}
+
+// paddedHexValue is hexValue for the first digits of a text that has at least sixteen bytes.
+func paddedHexValue(text []byte, digits int) uint64 {
+	x := eightHexDigits(binary.LittleEndian.Uint64(text))
+	if digits > 8 {
+		x |= eightHexDigits(binary.LittleEndian.Uint64(text[8:])) << 32
+	}
+	return x & (^uint64(0) >> ((64 - 4*digits) & 63))
+}
+
+func (w *Writer) chooseKind(words []lex.Word) slot {
+	w.meter.Spend(len(words) / 2)
+	var class Class
+	shortest, longest, padded := len(w.source), 0, false
+	for _, word := range words {
+		size := int(word.End - word.Start)
+		class |= Class(word.Class)
+		shortest, longest = min(shortest, size), max(longest, size)
+		padded = padded || class == digit && w.source[word.Start] == '0' && size > 1
+		if class&otherLetter != 0 {
+			return slot{kind: kindWord}
+		}
+	}
+	isNumber := class.IsNumber() && longest <= maxNumberDigits
+	switch {
+	case isNumber && !padded:
+		return slot{kind: kindNumber}
+	case shortest != longest || longest > maxHexDigits || class&(lowerHex|upperHex) == lowerHex|upperHex:
+		return slot{kind: kindWord}
+	case isNumber:
+		return slot{kind: kindNumber, digits: longest}
+	case w.mostlyRepeats(words):
+		return slot{kind: kindWord}
+	}
+	s := slot{kind: kindLowerHex, digits: longest}
+	if class&upperHex != 0 {
+		s.kind = kindUpperHex
+	}
+	if longest >= minSplitDigits {
+		s.width = 4 * nearDigits
+	}
+	return s
+}
+
+// mostlyRepeats reports whether IDs take less room as references to the few that there are.
+func (w *Writer) mostlyRepeats(words []lex.Word) bool {
+	few := len(words) / 8
+	if len(w.spell(words[0])) < minSplitDigits {
+		few = 2
+	}
+	var seen intern.Table
+	for _, word := range words {
+		w.meter.Spend(8)
+		seen.Add(w.spell(word))
+		if seen.Len() > few {
+			return false
+		}
+	}
+	return true
+}
+
+func (w *Writer) writeBlocks(g *group) {
+	g.offset = w.out.Offset()
+	for area := range areas {
+		for from := 0; from < g.entries; from += packed.LaneValues {
+			w.block = w.block[:0]
+			for k, l := range w.limbs {
+				if l.area == area {
+					cells := w.cells[k*g.entries:][from:min(from+packed.LaneValues, g.entries)]
+					w.block = packed.AppendLane(w.block, cells, l.base, l.width)
+				}
+			}
+			w.meter.Spend(packed.LaneValues * len(w.limbs))
+			w.out.Write(w.block)
+		}
+	}
+}
+
+// Finish writes the tables, and adds the words that slots refer to to the segment's text.
+func (w *Writer) Finish(texts *text.Writer) Store {
+	texts.EndBlock()
+	s := Store{FirstWord: texts.Len(), Words: w.words.Len()}
+	for i := range w.words.Len() {
+		texts.Add(w.words.At(i))
+		w.scanner.Scan(w.words.At(i))
+		texts.IndexWord(w.scanner.Folded)
+	}
+	s.Groups, s.Slots, s.Text = w.out.Write(w.groups), w.out.Write(w.slots), w.out.Write(w.text)
+	return s
+}

@@ -1,0 +1,88 @@
+package segment
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/querytest"
+)
+
+func countOf(t *testing.T, s Source, source string) uint64 {
+	var counts Counts
+	if err := finish(s.Count(NewPlan(query.MustParse(source)), 0, 1, &counts)); err != nil {
+		t.Fatalf("%s: %v", source, err)
+	}
+	return counts.Buckets[Bucket{}]
+}
+
+// The property test's tables are too small for some paths: a vocabulary of many
+// zones, thousands of slot words, and automata that overflow.
+func TestPiecesAndExpressionsInALargeVocabulary(t *testing.T) {
+	r := querytest.NewRandom(1)
+	const letters, hex = "ghijklmnopqrstuvwxyzXYZ", "0123456789abcdef"
+	messages := make([]string, 12_000)
+	for i := range messages {
+		number := r.Uint64N(1 << r.IntN(64))
+		messages[i] = []string{
+			fmt.Sprintf("order %d-%04d by u%s took %d ms", r.IntN(99), r.IntN(5000), r.Letters(letters, 5)+"7", number),
+			fmt.Sprintf("trace %s of %s", r.Letters(hex, 32), r.Letters("01", 19)),
+			fmt.Sprintf("%s %d %s", r.Letters(letters, 1+r.IntN(30)), number, r.Letters(hex, 1+r.IntN(20))),
+			fmt.Sprintf("%s %s\u0301 1\ufe0f%d", r.Letters(letters, []int{9, 140, 600}[max(0, r.IntN(300)-297)]), r.Letters(letters, 6), r.IntN(9)),
+		}[i%4]
+	}
+	table := tableOf(t, len(messages), func(i int) line.Record { return line.Record{Message: messages[i]} })
+	sources := map[string]Source{"memtable": table, "sealed": segmentOf(t, table)}
+
+	queries := []string{`/1[01]{14}0\b/`, `/7[0-9a-f]{9}[89]\b/`, `/u[g-m]{2}\w*7 took [1-4]/`, `/ 1\D/`, `/x.{12}k/`, `/(ghij|mnop|took 5)\d?/`, `*der*`}
+	for range 150 {
+		whole := messages[r.IntN(len(messages))]
+		piece := whole[r.IntN(len(whole)):]
+		piece = query.Quote(piece[:min(len(piece), 1+r.IntN(9))])
+		queries = append(queries, []string{"*" + piece + "*", "*" + piece, piece + "*"}[r.IntN(3)])
+	}
+	for _, long := range messages {
+		if len(long) > 140 {
+			queries = append(queries, "*"+long[130:138]+"*")
+		}
+	}
+	for _, source := range queries {
+		var want uint64
+		leaf := query.MustParse(source).Root
+		for _, message := range messages {
+			if leaf.Match(&line.Record{Message: message}) {
+				want++
+			}
+		}
+		for name, s := range sources {
+			if got := countOf(t, s, source); got != want {
+				t.Errorf("%s, query %s: %d lines, want %d", name, source, got, want)
+			}
+		}
+	}
+}
+
+func TestARarePieceIsFoundWithoutReadingTheText(t *testing.T) {
+	r := querytest.NewRandom(1)
+	file := fileOf(t, tableOf(t, 30_000, func(i int) line.Record {
+		words := []string{r.Letters("ghijklmnopqrstuvwxyz", 12), r.Letters("ghijklmnopqrstuvwxyz", 12)}
+		if i == 7 {
+			words = append(words, "voicemailboxes", "503")
+		}
+		return line.Record{Message: strings.Join(words, " ")}
+	}))
+	reader := &countingReader{ReaderAt: bytes.NewReader(file)}
+	s, err := Open(reader, int64(len(file)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for source, want := range map[string]uint64{`*mailbox*`: 1, `*boxes`: 1, `/boxes 5\d\d/`: 1, `/mailbox|letterbox/`: 1, `"none":*`: 0} {
+		reader.bytes = 0
+		if got := countOf(t, s, source); got != want || reader.bytes > len(file)/8 {
+			t.Errorf("%s found %d lines, and read %d bytes of %d", source, got, reader.bytes, len(file))
+		}
+	}
+}

@@ -1,0 +1,200 @@
+package segment
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
+	"github.com/shardlight/shardlight/internal/storage/segment/table"
+)
+
+// Plan is a query prepared for any number of Sources. It is safe for concurrent use.
+//
+// Matching starts from a set of a table's rows, and each leaf removes those that it does not match.
+// The cheapest leaves go first, so that the costly ones see few rows. For example, take a
+// segment of a million lines, and the query
+//
+//	/took 5\d\d ms/ service:payments timeout level:error
+//
+//	leaf              how it is matched                                 rows left
+//	level:error       rows are sorted by level, so this is one range       40,000
+//	timeout           the word is looked up in the patterns and index       3,000
+//	service:payments  one code of each remaining row is compared              200
+//	/took 5\d\d ms/   the expression runs on the remaining rows alone          12
+//
+// Before that, mayMatch passes over a table that surely has no match for some leaf of the
+// AND. Package pattern shows how a leaf is matched without spelling out any value.
+type Plan struct {
+	query *query.Query
+	root  *node
+	pause query.Pause
+	memo  *memo
+	// hidden is nil unless lines have been deleted.
+	hidden *Hidden
+}
+
+// node is a node of the query, with its children in the order to try them.
+type node struct {
+	op       query.Op
+	children []*node
+	leaf     *table.Leaf
+	cost     cost
+	// pattern is that of an OfPattern, which has no leaf.
+	pattern string
+}
+
+// NewPlan prepares q.
+func NewPlan(q *query.Query) *Plan { return &Plan{query: q, root: newNode(q.Root), memo: new(memo)} }
+
+// Query returns the query that was prepared.
+func (p *Plan) Query() *query.Query { return p.query }
+
+// Pausing returns a Plan for one search, whose long steps call pause. If that
+// returns an error, so does the step, and the Scanner or Counter can only be closed.
+func (p *Plan) Pausing(pause query.Pause) *Plan {
+	own := *p
+	own.pause = pause
+	return &own
+}
+
+func newNode(q *query.Node) *node {
+	if q.Op == query.OfPattern {
+		return newPatternNode(q)
+	}
+	n := &node{op: q.Op}
+	if q.IsLeaf() {
+		n.leaf = table.NewLeaf(q)
+		n.cost = costOf(n.leaf)
+		return n
+	}
+	for _, child := range q.Children {
+		n.children = append(n.children, newNode(child))
+		n.cost = max(n.cost, n.children[len(n.children)-1].cost)
+	}
+	if n.op == query.And {
+		n.addWordsOfPhrases()
+	}
+	slices.SortStableFunc(n.children, func(a, b *node) int {
+		return cmp.Or(cmp.Compare(a.cost, b.cost), cmp.Compare(b.length(), a.length()))
+	})
+	return n
+}
+
+// addWordsOfPhrases adds to an AND the longest plain word of each of its phrases, if it has several or also has
+// a field to compare. The words leave few rows for that field, and few strings in which to check each phrase.
+func (n *node) addWordsOfPhrases() {
+	phrases := slices.DeleteFunc(slices.Clone(n.children), func(child *node) bool {
+		return child.leaf == nil || child.cost < costPhrase || child.leaf.Field != "" && child.leaf.Field != query.MessageField
+	})
+	compares := slices.ContainsFunc(n.children, func(child *node) bool { return child.cost == costCompare })
+	if !compares && len(phrases) < 2 {
+		return
+	}
+	for _, child := range phrases {
+		for _, t := range child.leaf.Words {
+			word, err := query.Parse(query.Quote(t.Word))
+			if err != nil || !t.Whole() || !query.IsASCII(t.Word) {
+				continue
+			}
+			if added := newNode(word.Root); added.cost == costWord {
+				n.children = append(n.children, added)
+				break
+			}
+		}
+	}
+}
+
+// length guesses how few lines a node matches: a longer text is rarer.
+func (n *node) length() int {
+	if n.leaf == nil {
+		return 0
+	}
+	return len(n.leaf.Value)
+}
+
+// cost ranks leaves by what they take for each row that is still in question.
+// Each leaf of an AND looks only at the rows that the cheaper ones have left.
+type cost uint8
+
+const (
+	// Rows are sorted by level, so it costs nothing, and leaves one range of them.
+	costLevel cost = iota
+	// A word that is not variable is found among the patterns and in the index, without a look at any row.
+	costWord
+	// An ID or a named field is compared with one code or slot of each row.
+	costCompare
+	// A phrase is checked in every string of the text that has its words.
+	costPhrase
+	// A short number may be in any slot of any row.
+	costNumber
+	// Pieces of words and expressions may have to spell each value.
+	costPiece
+	costExpression
+)
+
+func costOf(leaf *table.Leaf) cost {
+	named := leaf.Field != "" && leaf.Field != query.MessageField
+	switch {
+	case leaf.Field == "level":
+		return costLevel
+	case leaf.Op == query.Regexp:
+		return costExpression
+	case named || len(leaf.IDs) > 0:
+		return costCompare
+	case leaf.Op != query.Text && leaf.Op != query.Exact:
+		return costPiece
+	case !leaf.IsOneTerm():
+		return costPhrase
+	case leaf.Variables() > 0:
+		return costNumber
+	}
+	return costWord
+}
+
+// mayMatch is false if the table surely has no match.
+func (n *node) mayMatch(c table.Cursor) bool {
+	switch {
+	case n.leaf != nil:
+		return c.MayMatch(n.leaf)
+	case n.op == query.And:
+		return !slices.ContainsFunc(n.children, func(child *node) bool { return !child.mayMatch(c) })
+	case n.op == query.Or:
+		return slices.ContainsFunc(n.children, func(child *node) bool { return child.mayMatch(c) })
+	}
+	return true
+}
+
+// filter removes from live the rows that the node does not match.
+func (n *node) filter(c table.Cursor, sets *rowset.Arena, live rowset.Set) {
+	defer sets.Release(sets.Mark())
+	switch n.op {
+	case query.All:
+	case query.And:
+		for i := 0; i < len(n.children) && !live.Empty(); i++ {
+			n.children[i].filter(c, sets, live)
+		}
+	case query.Or:
+		unmatched, matched := sets.Clone(live), sets.Clone(live)
+		for _, child := range n.children {
+			if child.mayMatch(c) && !unmatched.Empty() {
+				copy(matched, unmatched)
+				child.filter(c, sets, matched)
+				unmatched.AndNot(matched)
+			}
+		}
+		live.AndNot(unmatched)
+	case query.Not:
+		if child := n.children[0]; child.mayMatch(c) {
+			matched := sets.Clone(live)
+			child.filter(c, sets, matched)
+			live.AndNot(matched)
+		}
+	case query.OfPattern:
+		keepOfPattern(c, sets, n.pattern, live)
+	default:
+		matched := sets.New(64 * len(live))
+		c.Match(n.leaf, live, matched)
+		copy(live, matched)
+	}
+}

@@ -1,0 +1,249 @@
+package segment
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/storage/segment/packed"
+	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
+	"github.com/shardlight/shardlight/internal/storage/segment/table"
+)
+
+// A scan puts a window of matches in order, and takes them a chunk at a time.
+// Each window costs a pass over the matches, and each chunk a few reads for
+// every column. So both grow, unless the caller says what it expects.
+const (
+	minWindow, maxWindow = 256, 1 << 14
+	minChunk, maxChunk   = 8, 2048
+	// maxChunkBytes shortens the chunks of long lines.
+	maxChunkBytes = 2 << 20
+)
+
+// scanner takes a table's spans of time one by one, so that a few stray
+// timestamps at one end do not make it search the rest early.
+type scanner struct {
+	table      table.Table
+	plan       *Plan
+	descending bool
+	chunkBytes int64
+	// keys is what is left of the range, beyond the last window.
+	keys  Range
+	spans []table.Span
+	key   line.Key
+	// announced says that the watermark has reached spans[0], and matched that matches is of that span.
+	announced, matched bool
+	matches            rowset.Frozen
+
+	window         []uint32
+	windowRows     int
+	chunk          []uint32
+	chunkKeys      []line.Key
+	at             int // the line that Next found, in the chunk
+	read, expected int
+	// records has the chunk's lines from firstRecord on, once one is asked for.
+	records     *table.Records
+	firstRecord int
+	pipeline    *query.Pipeline // nil until it is needed
+	// stream is nil if there are no helpers. readWhole counts the lines that Record has given.
+	stream    *stream
+	readWhole int
+}
+
+var recordBuffers = sync.Pool{New: func() any { return new(table.Records) }}
+
+func (s source) Scan(p *Plan, r Range, descending bool) Scanner {
+	return s.scan(p, r, descending, maxChunkBytes)
+}
+
+func (s source) scan(p *Plan, r Range, descending bool, chunkBytes int64) Scanner {
+	sc := &scanner{table: s.table, plan: p, descending: descending, chunkBytes: chunkBytes, keys: r, key: r.After}
+	times := table.Span{First: r.After.Time, Last: r.Before.Time}
+	if r.Before == line.FirstKey(r.Before.Time) && r.Before != line.MinKey {
+		times.Last--
+	}
+	for _, span := range s.Info().Spans.All() {
+		if span, ok := span.Clip(times); ok && s.Info().Lines > 0 {
+			sc.spans = append(sc.spans, span)
+		}
+	}
+	if descending {
+		sc.key = r.Before
+		slices.Reverse(sc.spans)
+	}
+	return sc
+}
+
+func (s *scanner) Expect(lines int) { s.expected = lines }
+
+func (s *scanner) Key() line.Key { return s.key }
+
+func (s *scanner) Next() (Step, error) {
+	if s.at+1 < len(s.chunk) {
+		return s.found(s.at + 1), nil
+	}
+	s.dropChunk()
+	if len(s.window) == 0 && len(s.spans) == 0 {
+		return Done, nil
+	}
+	if len(s.window) == 0 && !s.announced {
+		s.announce()
+		return Advanced, nil
+	}
+	if err := s.nextChunk(); err != nil {
+		return Done, err
+	}
+	if len(s.chunk) == 0 {
+		return s.Next()
+	}
+	return s.found(0), nil
+}
+
+func (s *scanner) found(at int) Step {
+	s.at, s.key = at, s.chunkKeys[at]
+	s.read++
+	return Found
+}
+
+// spanKeys returns the keys that are left of the current span.
+func (s *scanner) spanKeys() Range {
+	keys := s.keys
+	if first := line.FirstKey(s.spans[0].First); first.Compare(keys.After) > 0 {
+		keys.After = first
+	}
+	if last := line.LastKey(s.spans[0].Last); last.Compare(keys.Before) < 0 {
+		keys.Before = last
+	}
+	return keys
+}
+
+// announce moves the watermark to the start of the current span.
+func (s *scanner) announce() {
+	s.announced, s.key = true, s.spanKeys().After
+	if s.descending {
+		s.key = s.spanKeys().Before
+	}
+}
+
+func (s *scanner) takeWindow(c table.Cursor, sets *rowset.Arena) {
+	if !s.matched {
+		s.matches, s.matched = s.plan.match(s.table, c, sets, s.spans[0], false), true
+	}
+	all := true
+	if s.matches.Count() > 0 {
+		s.windowRows = min(max(minWindow, 4*s.windowRows, s.expected), maxWindow)
+		s.window, all = c.Order(s.matches.Thaw(sets, int(s.table.Info().Lines)), s.spanKeys(), s.descending, s.windowRows)
+	}
+	if all {
+		s.spans, s.announced, s.matched, s.matches = s.spans[1:], false, false, rowset.Frozen{}
+	}
+}
+
+// nextChunk takes a chunk from a helper if it can. The chunk is empty if a span has no more matches.
+func (s *scanner) nextChunk() error {
+	if s.stream == nil {
+		return table.Use(s.table, s.plan.pause, s.takeChunk)
+	}
+	if len(s.window) == 0 {
+		s.stream.end()
+	}
+	whole, helped, err := s.stream.next()
+	switch {
+	case err != nil:
+		return err
+	case helped:
+		s.chunkKeys, s.records, s.firstRecord = whole.keys, whole.records, 0
+		s.leaveWindow(len(whole.keys))
+		return nil
+	}
+	err = table.Use(s.table, s.plan.pause, s.takeChunk)
+	streaming := s.readWhole >= streamAfterLines && s.expected >= s.largestChunk()/2
+	if err == nil && streaming && s.stream.prefetcher == nil && len(s.window) > 0 {
+		s.stream.begin(s.window, s.largestChunk())
+	}
+	return err
+}
+
+func (s *scanner) largestChunk() int {
+	info := s.table.Info()
+	return min(maxChunk, 1+int(s.chunkBytes*info.Lines/(1+info.TextBytes)))
+}
+
+func (s *scanner) takeChunk(c table.Cursor, sets *rowset.Arena) {
+	if len(s.window) == 0 {
+		s.takeWindow(c, sets)
+	}
+	size := max(cmp.Or(s.expected, s.read), minChunk)
+	if s.stream != nil && s.stream.prefetcher != nil {
+		size = s.stream.size
+	}
+	size = min(size, s.largestChunk(), len(s.window))
+	if size > 0 {
+		s.chunkKeys = keysOf(c, s.window[:size], s.chunkKeys)
+		s.leaveWindow(size)
+	}
+}
+
+// leaveWindow makes a chunk of the window's first rows, whose keys are in chunkKeys.
+func (s *scanner) leaveWindow(size int) {
+	s.chunk, s.window = s.window[:size], s.window[size:]
+	if s.descending {
+		s.keys.Before = s.chunkKeys[size-1]
+	} else {
+		s.keys.After = s.chunkKeys[size-1]
+	}
+}
+
+// keysOf returns the key of each row, in the memory of keys. It reads the batches' IDs in ascending order.
+func keysOf(c table.Cursor, rows []uint32, keys []line.Key) []line.Key {
+	origins := make([]table.Origin, len(rows))
+	c.Origins(rows, origins)
+	keys = slices.Grow(keys[:0], len(origins))[:len(origins)]
+	batches := make([]uint32, len(origins))
+	for i, o := range origins {
+		batches[i] = o.Batch
+	}
+	order := packed.Sequence(len(origins))
+	packed.SortBy(order, batches)
+	for _, i := range order {
+		o := origins[i]
+		keys[i] = line.Key{Time: o.Time, ID: line.ID{Batch: c.BatchID(o.Batch), Index: o.Index}}
+	}
+	return keys
+}
+
+func (s *scanner) Record(r *line.Record) error {
+	if s.records == nil {
+		records := recordBuffers.Get().(*table.Records)
+		err := table.Use(s.table, s.plan.pause, func(c table.Cursor, _ *rowset.Arena) { records.Read(c, s.chunk[s.at:]) })
+		if err != nil {
+			return err
+		}
+		s.records, s.firstRecord = records, s.at
+	}
+	s.readWhole++
+	r.Time, r.Fields = s.key.Time, r.Fields[:0]
+	s.records.Get(s.at-s.firstRecord, r)
+	if len(s.plan.query.Stages) > 0 {
+		return s.addStageFields(r)
+	}
+	return nil
+}
+
+func (s *scanner) dropChunk() {
+	if s.records != nil && s.records.Bytes() <= 4*maxChunkBytes {
+		s.records.Reset()
+		recordBuffers.Put(s.records)
+	}
+	s.records, s.chunk = nil, nil
+}
+
+func (s *scanner) Close() {
+	s.dropChunk()
+	s.window, s.spans = nil, nil
+	if s.stream != nil {
+		s.stream.end()
+	}
+}

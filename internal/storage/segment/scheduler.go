@@ -1,0 +1,59 @@
+package segment
+
+import "io"
+
+// Worker is a goroutine's share of the processors. An error from either method
+// means that the work is no longer wanted.
+type Worker interface {
+	// Pause is the query.Pause of the goroutine's matches.
+	Pause() error
+	// WaitForDisk calls read, which blocks, and lets other work have the processor meanwhile.
+	WaitForDisk(read func()) error
+}
+
+// Scheduler runs one search. Its Worker is the goroutine that steps the search.
+type Scheduler interface {
+	Worker
+	// Offer asks for help, which is called on another goroutine if a processor is
+	// idle, and perhaps never. Any goroutine may offer. long says that the search has very many sources.
+	Offer(help func(Worker), long bool)
+	// Await returns once done is closed, and lets other work have the processor meanwhile.
+	Await(done <-chan struct{}) error
+}
+
+// cachedFile is a file that can tell whether a read has to wait for the disk.
+type cachedFile interface {
+	io.ReaderAt
+	// TryReadAt fills p and reports true, if it can without waiting.
+	TryReadAt(p []byte, offset int64) bool
+}
+
+// onWorker returns a source that tells w, which may be nil, when it waits for the disk.
+func onWorker(s Source, w Worker) Source {
+	seg, ok := s.(segment)
+	if !ok || w == nil {
+		return s
+	}
+	file, ok := seg.file.Reader().(cachedFile)
+	if !ok {
+		return s
+	}
+	return source{seg.file.Through(&workerReader{file, w})}
+}
+
+type workerReader struct {
+	file   cachedFile
+	worker Worker
+}
+
+func (r *workerReader) ReadAt(p []byte, offset int64) (int, error) {
+	if r.file.TryReadAt(p, offset) {
+		return len(p), nil
+	}
+	var n int
+	var readErr error
+	if err := r.worker.WaitForDisk(func() { n, readErr = r.file.ReadAt(p, offset) }); err != nil {
+		return 0, err
+	}
+	return n, readErr
+}

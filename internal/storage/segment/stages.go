@@ -1,0 +1,66 @@
+package segment
+
+import (
+	"slices"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
+	"github.com/shardlight/shardlight/internal/storage/segment/table"
+)
+
+// No index knows the fields that a query's stages make. So the stages run on each line that the
+// rest of the query has matched, for which they read only the columns that they look at.
+
+// filterInStages removes from live the rows that a where stage leaves out.
+func (p *Plan) filterInStages(c table.Cursor, info *Info, live rowset.Set) {
+	rows := listRows(live)
+	clear(live)
+	for chunk := range slices.Chunk(rows, rowsPerStep(info)) {
+		p.runStages(c, nil, chunk, func(i int, _ *line.Record) { live.Add(int(chunk[i])) })
+	}
+}
+
+// runStages visits the rows that the stages keep, by index. The record has
+// at least the named fields, if the line does, and is valid only during the call.
+func (p *Plan) runStages(c table.Cursor, names []string, rows []uint32, visit func(i int, r *line.Record)) {
+	lines := table.Records{Wants: func(name string) bool { return slices.Contains(names, name) || p.query.StagesRead(name) }}
+	lines.Read(c, rows)
+	pipeline := p.query.NewPipeline(p.pause)
+	var record line.Record
+	for i := range rows {
+		record.Fields = record.Fields[:0]
+		lines.Get(i, &record)
+		if pipeline.Run(&record) {
+			visit(i, &record)
+		}
+	}
+}
+
+// readFields calls visit with each value that some matching rows have for the named fields, after the stages.
+// It gives the row and the field by their indexes. A value is valid only during the call.
+func (p *Plan) readFields(c table.Cursor, names []string, rows []uint32, visit func(i, field int, value string)) {
+	if !slices.ContainsFunc(names, p.query.MayMake) {
+		for field, name := range names {
+			table.ReadField(c, name, rows, func(i int, value string) { visit(i, field, value) })
+		}
+		return
+	}
+	p.runStages(c, names, rows, func(i int, r *line.Record) {
+		for field, name := range names {
+			if value, ok := query.ValueOf(r, name); ok {
+				visit(i, field, value)
+			}
+		}
+	})
+}
+
+// addStageFields gives a line that the scanner has found the fields that the stages make.
+func (s *scanner) addStageFields(r *line.Record) (err error) {
+	defer query.Catch(&err)
+	if s.pipeline == nil {
+		s.pipeline = s.plan.query.NewPipeline(s.plan.pause)
+	}
+	s.pipeline.Run(r)
+	return nil
+}

@@ -1,0 +1,40 @@
+package table
+
+import (
+	"unsafe"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/storage/segment/codec"
+	"github.com/shardlight/shardlight/internal/storage/segment/intern"
+)
+
+// RareFields is a value of the column Rare: names and values in turn, each after its length.
+// A field that few lines have so costs only its own bytes, however many such names there are.
+type RareFields string
+
+// AppendRare adds a field to such a value.
+func AppendRare(dst []byte, f line.Field) []byte {
+	dst = append(codec.AppendInt(dst, len(f.Name)), f.Name...)
+	return append(codec.AppendInt(dst, len(f.Value)), f.Value...)
+}
+
+// All yields the fields, which share the value's memory.
+func (v RareFields) All(yield func(line.Field) bool) {
+	r := codec.NewReader(unsafe.Slice(unsafe.StringData(string(v)), len(v)))
+	for r.Len() > 0 {
+		name := intern.String(r.Bytes(r.Count()))
+		if !yield(line.Field{Name: name, Value: intern.String(r.Bytes(r.Count()))}) {
+			return
+		}
+	}
+}
+
+// Get returns the value of the named field.
+func (v RareFields) Get(name string) (value string, ok bool) {
+	for f := range v.All {
+		if f.Name == name {
+			return f.Value, true
+		}
+	}
+	return "", false
+}

@@ -1,0 +1,32 @@
+package table
+
+import (
+	"github.com/shardlight/shardlight/internal/storage/segment/intern"
+	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
+)
+
+// Streams is a Cursor on a table in which fields that vary together share one number
+// a row, the row's stream. One tally of the rows then serves all of those fields.
+type Streams interface {
+	// ByStream reports whether a column is one of those.
+	ByStream(column int) bool
+	// TallyStreams returns the streams that have some of the rows, in ascending order.
+	TallyStreams(rows rowset.Set) []StreamCount
+	// StreamCodes returns each stream's code in such a column.
+	StreamCodes(column int, streams []StreamCount) []uint32
+}
+
+// StreamCount is how many rows a stream has.
+type StreamCount struct{ Stream, Rows uint32 }
+
+// Dictionaries is a Cursor that may have all of a column's entries at hand.
+type Dictionaries interface {
+	// Dictionary returns them, or nil. They are small, and never change, so the caller may keep them.
+	Dictionary(column int) *Dictionary
+}
+
+// Dictionary is a column's entries, each with a hash that is the same in every table of this process.
+type Dictionary struct {
+	intern.List
+	Hashes []uint64
+}

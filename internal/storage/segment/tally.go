@@ -1,0 +1,134 @@
+package segment
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/shardlight/shardlight/internal/storage/segment/packed"
+	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
+	"github.com/shardlight/shardlight/internal/storage/segment/table"
+)
+
+// cell is the lines of one step that have one code.
+type cell struct {
+	time        int64
+	code, lines uint32
+}
+
+// tallier counts lines by step and code. Its grid has a counter for every code of
+// the first steps. The lines of any other step are listed, and summed by sorting.
+type tallier struct {
+	codes     int
+	gridSteps int
+	grid      []uint32
+	// keys has a code above a step, and lines has how many lines each stands for.
+	keys  []uint64
+	lines []uint32
+}
+
+// tally returns the cells of these rows, of which there are at most count, in order of code.
+func tally(c table.Cursor, sets *rowset.Arena, rows rowset.Set, count int, steps table.Steps, column int) []cell {
+	t := tallier{codes: 1}
+	if column != noColumn {
+		t.codes += c.Columns()[column].Entries
+	}
+	// The grid may be a few times larger than a list of the lines would be.
+	t.gridSteps = (4*count + 4096) / t.codes
+	countAs := func(code uint32, rows rowset.Set) {
+		steps.Count(rows, func(step int, lines uint32) { t.add(step, uint64(code), lines) })
+	}
+	countSection := func(from, to int, code uint32) {
+		if rows.AnyIn(from, to) {
+			defer sets.Release(sets.Mark())
+			section := sets.New(to)
+			section.OrRange(rows, from, to)
+			countAs(code, section)
+		}
+	}
+	switch {
+	case column == noColumn:
+		countAs(0, rows)
+	case c.Sections(column, countSection):
+	case steps.Single() && column != table.Message && t.gridSteps > 0:
+		c.Tally(column, rows, t.gridRow(0))
+	default:
+		t.addLanes(c, rows, steps, column)
+	}
+	return t.cells(steps)
+}
+
+func (t *tallier) addLanes(c table.Cursor, rows rowset.Set, steps table.Steps, column int) {
+	var parts []table.Part
+	var codes packed.Values
+	for lane, mask := range rows {
+		if mask == 0 {
+			continue
+		}
+		parts = steps.Split(parts[:0], lane, mask)
+		same := c.LaneCodes(column, lane, mask, &codes)
+		for _, p := range parts {
+			if same {
+				t.add(p.Step, codes[0], uint32(bits.OnesCount64(p.Mask)))
+			} else {
+				t.addEach(p, &codes)
+			}
+		}
+	}
+}
+
+// gridRow returns a step's counters, or nil if it is not in the grid.
+func (t *tallier) gridRow(step int) []uint32 {
+	if step >= t.gridSteps {
+		return nil
+	}
+	end := (step + 1) * t.codes
+	if end > len(t.grid) {
+		t.grid = append(t.grid, make([]uint32, end-len(t.grid))...)
+	}
+	return t.grid[end-t.codes : end]
+}
+
+func (t *tallier) add(step int, code uint64, lines uint32) {
+	if row := t.gridRow(step); row != nil {
+		row[code] += lines
+		return
+	}
+	t.list(step, code, lines)
+}
+
+func (t *tallier) list(step int, code uint64, lines uint32) {
+	t.keys, t.lines = append(t.keys, code<<32|uint64(step)), append(t.lines, lines)
+}
+
+func (t *tallier) addEach(p table.Part, codes *packed.Values) {
+	row := t.gridRow(p.Step)
+	for mask := p.Mask; mask != 0; mask &= mask - 1 {
+		code := codes[bits.TrailingZeros64(mask)&63]
+		if row != nil {
+			row[code]++
+		} else {
+			t.list(p.Step, code, 1)
+		}
+	}
+}
+
+func (t *tallier) cells(steps table.Steps) []cell {
+	for i, lines := range t.grid {
+		if lines > 0 {
+			t.list(i/t.codes, uint64(i%t.codes), lines)
+		}
+	}
+	order := packed.Sequence(len(t.keys))
+	if !slices.IsSorted(t.keys) {
+		packed.SortBy(order, t.keys)
+	}
+	cells := make([]cell, 0, len(order))
+	for k, i := range order {
+		key := t.keys[i]
+		if k == 0 || key != t.keys[order[k-1]] {
+			cells = append(cells, cell{time: steps.Start(int(uint32(key))), code: uint32(key >> 32)})
+		}
+		cells[len(cells)-1].lines += t.lines[i]
+	}
+	return cells
+}

@@ -1,0 +1,237 @@
+package text
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/shardlight/shardlight/internal/base/find"
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/storage/segment/intern"
+	"github.com/shardlight/shardlight/internal/storage/segment/packed"
+	"github.com/shardlight/shardlight/internal/storage/segment/page"
+	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
+)
+
+// This file finds the strings with a piece of a word, as in *ailbo* or *box. It
+// reads the words, each of which stands once, in place of the strings.
+
+// needleOf returns the text that finds a term among keys that are each followed by a space.
+func needleOf(t query.Term) string {
+	if t.Ends {
+		return t.Word + " "
+	}
+	return t.Word
+}
+
+// chunksFor returns the runs of chunks in which a word may have the piece.
+func (c *Cursor) chunksFor(t query.Term) []run {
+	from := hexMark
+	if !isHex(t.Word) {
+		from = string(rune(lastMark + 1))
+	}
+	return c.chunksWith(needleOf(t), max(0, c.starts.Search(sortKey(from))-1))
+}
+
+// addPiece adds to set the strings that may have a word with a term that need not
+// start it, and to unsure those of them that may not.
+func (c *Cursor) addPiece(set, unsure rowset.Set, t query.Term, chunks []run) {
+	add := func(key string, p Postings) bool {
+		switch {
+		case isShortenedKey(key):
+			c.AddTo(unsure, p)
+		case strings.HasSuffix(key, t.Word) || !t.Ends && strings.Contains(key, t.Word):
+			c.addKey(set, unsure, key, p)
+		}
+		return true
+	}
+	speller, needle := spellers.Get().(*chunkSpeller), needleOf(t)
+	defer spellers.Put(speller)
+	c.eachChunk(chunks, func(chunk []byte) {
+		keys, ok := speller.spell(chunk)
+		if !ok || find.Index(keys, needle) >= 0 || bytes.IndexByte(keys, hashMark[0]) >= 0 {
+			c.walkChunk(chunk, hexMark, add)
+		}
+	})
+	set.Or(unsure)
+}
+
+func isShortenedKey(key string) bool { return len(key) == keptBytes+4 && key[keptBytes] == hashMark[0] }
+
+// addKey adds the strings of a key that has some piece. In a word beyond ASCII, the piece may end inside a character.
+func (c *Cursor) addKey(set, unsure rowset.Set, key string, p Postings) {
+	if query.IsASCII(key) && !isShortenedKey(key) {
+		c.AddTo(set, p)
+	} else {
+		c.AddTo(unsure, p)
+	}
+}
+
+// eachChunk calls visit with each chunk of some runs.
+func (c *Cursor) eachChunk(runs []run, visit func(chunk []byte)) {
+	// Some chunks are read at once, which takes fewer system calls than the window's own guesses.
+	const bytesAtOnce = 48 << 10
+	var offsets packed.Values
+	lane := -1
+	offsetOf := func(chunk uint32) int64 {
+		if int(chunk/packed.LaneValues) != lane {
+			lane = int(chunk / packed.LaneValues)
+			c.offsets.Values(lane, ^uint64(0), &offsets)
+		}
+		return int64(offsets[chunk%packed.LaneValues])
+	}
+	for _, r := range runs {
+		start := offsetOf(r.from)
+		c.chunks.At(start, min(int(int64(c.offsets.Get(int(r.to)))-start), bytesAtOnce))
+		for chunk := r.from; chunk < r.to; chunk++ {
+			end := offsetOf(chunk + 1)
+			c.file.Meter.Spend(int(end - start))
+			visit(c.chunks.At(start, int(end-start)))
+			start = end
+		}
+	}
+}
+
+var spellers = sync.Pool{New: func() any { return new(chunkSpeller) }}
+
+// chunkSpeller writes out the keys of a chunk, several times faster than walkChunk.
+// Its buffers have room on each side, so that sixteen bytes are moved at a time.
+type chunkSpeller struct {
+	chunk, keys [spellerBytes + maxSpelledBytes + 1]byte
+}
+
+// spellerBytes is more than a chunk of words takes, written either way. Masking offsets with it spares bounds checks.
+const spellerBytes = 8192
+
+// maxSpelledBytes is the longest key whose sizes surely take one byte each.
+const maxSpelledBytes = 127
+
+// spell returns the chunk's keys, each followed by a space. It fails if one is over maxSpelledBytes.
+func (s *chunkSpeller) spell(chunk []byte) (keys []byte, ok bool) {
+	const head, inRange = 16, spellerBytes - 1
+	_, skipped := binary.Uvarint(chunk)
+	if skipped <= 0 || len(chunk) > spellerBytes-head {
+		return nil, false
+	}
+	end := head + copy(s.chunk[head:], chunk[skipped:])
+	// low and high are the head of the latest key, which starts at previous.
+	var low, high uint64
+	previous, next := 0, 0
+	for at := head; at < end; {
+		shared, size := int(s.chunk[at&inRange]), int(s.chunk[(at+1)&inRange])
+		rest := at + 2
+		if shared+size > maxSpelledBytes {
+			return nil, false
+		}
+		keep := &headMasks[min(shared, head)]
+		from := (rest - min(shared, head)) & inRange
+		low = low&keep[0] | binary.LittleEndian.Uint64(s.chunk[from:from+8])&^keep[0]
+		high = high&keep[1] | binary.LittleEndian.Uint64(s.chunk[from+8:from+16])&^keep[1]
+		next &= inRange
+		binary.LittleEndian.PutUint64(s.keys[next:next+8], low)
+		binary.LittleEndian.PutUint64(s.keys[next+8:next+16], high)
+		if shared+size > head {
+			copy(s.keys[next:], s.keys[previous:][:shared])
+			copy(s.keys[next+shared:], s.chunk[rest:][:size])
+		}
+		previous, next = next, next+shared+size+1
+		s.keys[(next-1)&inRange] = ' '
+		for at = rest + size + 1; s.chunk[(at-1)&inRange] >= 0x80 && at < end; {
+			at++
+		}
+	}
+	return s.keys[:next], true
+}
+
+// headMasks[n] has the first n of sixteen bytes.
+var headMasks = func() (masks [17][2]uint64) {
+	for n := range masks {
+		masks[n] = [2]uint64{1<<(8*n) - 1, 1<<(8*max(0, n-8)) - 1}
+	}
+	return masks
+}()
+
+// Fitting returns the strings, from <= number < to, that fit a term, with the numbers counted from from.
+// Each must be one ASCII word. It asks the index or reads them all, whichever is less work.
+func (c *Cursor) Fitting(from, to int, t query.Term, sets *rowset.Arena) rowset.Set {
+	fitting := sets.New(to - from)
+	add := func(number int) { fitting.Add(number - from) }
+	words, cached := page.Derived(c.file, page.SlotWords, from, (to-from)*usualWordBytes, func() (*intern.List, int) { return c.list(from, to) })
+	if cached {
+		c.file.Meter.Spend(len(words.Text) / 32)
+		findFitting(words, t, fitting.Add)
+		return fitting
+	}
+	s := c.sourceOf(t)
+	if s.cost > cost(to-from)*costOfBlock/blockStrings {
+		c.readFitting(from, to, t, add)
+		return fitting
+	}
+	defer sets.Release(sets.Mark())
+	found := c.read(s, sets)
+	for number := found.Set.Next(from, to); number < to; number = found.Set.Next(number+1, to) {
+		sure := found.Exact && (found.Unsure == nil || !found.Unsure.Has(number))
+		if sure || fits(t, []byte(c.Get(number))) {
+			add(number)
+		}
+	}
+	return fitting
+}
+
+const usualWordBytes = 20
+
+// list returns the strings with from <= number < to, and their memory.
+func (c *Cursor) list(from, to int) (_ *intern.List, bytes int) {
+	list := &intern.List{Ends: make([]uint32, 0, to-from)}
+	for number := from; number < to; number++ {
+		list.Append(c.Get(number))
+	}
+	return list, cap(list.Text) + 4*len(list.Ends)
+}
+
+// findFitting calls visit with the number of each word that fits a term.
+func findFitting(words *intern.List, t query.Term, visit func(number int)) {
+	for number := 0; number < words.Len(); number++ {
+		start := words.Start(number)
+		at := find.Index(words.Text[start:], t.Word)
+		if at < 0 {
+			return
+		}
+		passed, _ := slices.BinarySearch(words.Ends[number:], uint32(start+at+1))
+		number += passed
+		if fits(t, words.Text[words.Start(number):words.Ends[number]]) {
+			visit(number)
+		}
+	}
+}
+
+func (c *Cursor) readFitting(from, to int, t query.Term, visit func(number int)) {
+	for number := from; number < to; {
+		b := c.blockOf(number)
+		end := min(to, b.first+len(b.bounds))
+		if find.Index(b.text, t.Word) < 0 {
+			number = end
+		}
+		for ; number < end; number++ {
+			bounds := b.bounds[number-b.first]
+			if fits(t, b.text[bounds.from:bounds.to]) {
+				visit(number)
+			}
+		}
+	}
+}
+
+func fits(t query.Term, word []byte) bool {
+	extra := len(word) - len(t.Word)
+	switch {
+	case extra < 0 || extra > 0 && t.Whole():
+		return false
+	case t.Starts:
+		return find.HasPrefix(word, t.Word)
+	case t.Ends:
+		return find.HasPrefix(word[extra:], t.Word)
+	}
+	return find.Index(word, t.Word) >= 0
+}

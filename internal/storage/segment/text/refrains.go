@@ -1,0 +1,137 @@
+package text
+
+import (
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/shardlight/shardlight/internal/model/pb"
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/storage/segment/intern"
+	"github.com/shardlight/shardlight/internal/storage/segment/lex"
+	"github.com/shardlight/shardlight/internal/storage/segment/packed"
+	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
+)
+
+// Refrains says where the lines are that many strings of several lines repeat, such as the frames of stack traces.
+//
+// Each is a string of the text itself, and has postings of strings that have it. A phrase that is found
+// in a refrain is in all of those, so they need not be read. The postings may leave any string out.
+type Refrains struct {
+	// First is the number of the first refrain in the text.
+	First int
+	// Offsets has the offset of each refrain's postings, and then the end of the last.
+	Offsets packed.Array
+}
+
+// Walk encodes or decodes the description of the refrains.
+func (r *Refrains) Walk(c *pb.Codec) {
+	pb.Uint(c, 1, &r.First)
+	pb.Struct(c, 2, &r.Offsets)
+}
+
+const (
+	// A line is listed from its minRepeats-th string on, and is stored if it is then listed as often again.
+	minRepeats                       = 12
+	minRefrainBytes, maxRefrainBytes = 8, 512
+	maxRefrains                      = 1 << 15
+)
+
+// refrainWriter finds the refrains.
+type refrainWriter struct {
+	// seen counts lines by their hashes. A line wears down another's count before it takes that one's place.
+	seen  []sighting
+	lines intern.Table
+	// strings is by the line's number.
+	strings [][]uint32
+}
+
+type sighting struct{ hash, count uint16 }
+
+// add takes a value of the numbered string.
+func (w *refrainWriter) add(v string, number uint32) {
+	// Text matches such a value if it matches one of its plain lines. An array is taken apart, and an escape may hide a line.
+	if strings.IndexByte(v, '\n') < 0 || strings.IndexByte(v, '\x1b') >= 0 || lex.MayBeArray(v) {
+		return
+	}
+	if w.seen == nil {
+		w.seen = make([]sighting, 1<<16)
+	}
+	for line := range strings.SplitSeq(v, "\n") {
+		if len(line) < minRefrainBytes || len(line) > maxRefrainBytes {
+			continue
+		}
+		hash := xxh3.HashString(line)
+		s := &w.seen[uint16(hash>>16)]
+		switch {
+		case s.hash != uint16(hash) && s.count > 1:
+			s.count--
+		case s.hash != uint16(hash):
+			*s = sighting{uint16(hash), 1}
+		case s.count < minRepeats:
+			s.count++
+		case w.lines.Len() < maxRefrains:
+			at, fresh := w.lines.Add(line)
+			if fresh {
+				w.strings = append(w.strings, nil)
+			}
+			w.strings[at] = append(w.strings[at], number)
+		}
+	}
+}
+
+// writeRefrains adds the refrains to the text, and writes their postings.
+func (w *Writer) writeRefrains() Refrains {
+	w.EndBlock()
+	found := w.refrains
+	w.refrains = refrainWriter{}
+	r := Refrains{First: w.count}
+	var postings []byte
+	var runs []run
+	offsets := []uint64{0}
+	for at, numbers := range found.strings {
+		line := found.lines.At(at)
+		if len(numbers) < minRepeats || !query.Plain(line) {
+			continue
+		}
+		w.Add(line)
+		w.scanner.Scan(line)
+		w.IndexScanned(&w.scanner)
+		w.meter.Spend(len(numbers))
+		runs = runs[:0]
+		for _, number := range numbers {
+			runs = append(runs, run{number, number + 1})
+		}
+		postings = appendRuns(postings, runs)
+		offsets = append(offsets, uint64(len(postings)))
+	}
+	if len(postings) == 0 {
+		return Refrains{}
+	}
+	base := uint64(w.out.Write(postings))
+	for i := range offsets {
+		offsets[i] += base
+	}
+	r.Offsets = packed.Write(w.out, offsets)
+	return r
+}
+
+// Refrained returns some of the strings with a line that passes the test, or nil.
+// It tests only the refrains that are among the candidates.
+func (c *Cursor) Refrained(candidates rowset.Set, test func(line string) bool, sets *rowset.Arena) (found rowset.Set) {
+	r := &c.store.Refrains
+	offsets := r.Offsets.Open(c.file)
+	defer offsets.Close()
+	end := min(r.First+offsets.Len()-1, c.store.Len)
+	for number := candidates.Next(r.First, end); number < end; number = candidates.Next(number+1, end) {
+		if !test(c.Get(number)) {
+			continue
+		}
+		if found == nil {
+			found = sets.New(c.store.Len)
+		}
+		start := offsets.Get(number - r.First)
+		c.AddTo(found, Postings{int64(start), int(offsets.Get(number-r.First+1) - start)})
+	}
+	return found
+}

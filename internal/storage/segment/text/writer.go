@@ -1,0 +1,188 @@
+// Package text stores strings that fit no frequent pattern: once, compressed,
+// and with an index from each word to the strings that have it.
+//
+// Strings are numbered in the order written. They lie in small compressed
+// blocks, so that reading one decodes few others. The vocabulary is the sorted
+// list of their words, and each word's postings are the numbers of its strings.
+// A search for a word so reads only that word's postings, and a search for a
+// phrase only the strings that have all of its words.
+package text
+
+import (
+	"github.com/minio/minlz"
+
+	"github.com/shardlight/shardlight/internal/model/pb"
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/storage/segment/codec"
+	"github.com/shardlight/shardlight/internal/storage/segment/intern"
+	"github.com/shardlight/shardlight/internal/storage/segment/lex"
+	"github.com/shardlight/shardlight/internal/storage/segment/packed"
+	"github.com/shardlight/shardlight/internal/storage/segment/page"
+)
+
+// A block is a MinLZ block of strings, each after its length. Its place is its offset (8) and its size (4).
+//
+// Reading one string decodes its whole block. Text that compresses badly is slow to decode and gains little from
+// a large block, and text that compresses well gains much. So a block closes at bytesPerRatio times the cube of the
+// last block's ratio of compression, within minBlockBytes and maxBlockBytes, or else at blockStrings.
+const (
+	minBlockBytes = 2 << 10
+	maxBlockBytes = 24 << 10
+	bytesPerRatio = 256
+	blockStrings  = 128
+	placeBytes    = 12
+)
+
+// Store says where the strings and their index are.
+type Store struct {
+	Len int
+	// Firsts has the number of each block's first string, and Places is the offset of the blocks' places.
+	Firsts     packed.Array
+	Places     int64
+	Vocabulary Vocabulary
+	// Dense says that the blocks are larger, and are zstd.
+	Dense bool
+	// Joints tells which strings may have two words side by side.
+	Joints   Sieve
+	Refrains Refrains
+}
+
+// Walk encodes or decodes the Store's description.
+func (s *Store) Walk(c *pb.Codec) {
+	pb.Uint(c, 1, &s.Len)
+	pb.Struct(c, 2, &s.Firsts)
+	pb.Uint(c, 3, &s.Places)
+	pb.Struct(c, 4, &s.Vocabulary)
+	pb.Bool(c, 5, &s.Dense)
+	pb.Struct(c, 6, &s.Joints)
+	pb.Struct(c, 7, &s.Refrains)
+}
+
+// Writer writes a Store. Other things may be written to its file between any two calls.
+type Writer struct {
+	out     *page.Writer
+	meter   *query.Meter
+	count   int
+	closeAt int
+
+	block, compressed []byte
+	key               []byte
+	firsts            []uint32
+	places            []byte
+	index             indexWriter
+	joints            sieveWriter
+	refrains          refrainWriter
+	scanner           lex.Scanner
+}
+
+// NewWriter returns a Writer of no strings.
+func NewWriter(out *page.Writer, meter *query.Meter) *Writer {
+	return &Writer{closeAt: minBlockBytes, out: out, meter: meter, index: indexWriter{words: newWordIndex(meter)}}
+}
+
+// Len returns the number that the next string will get.
+func (w *Writer) Len() int { return w.count }
+
+// Add stores a string. It is found by the words, kinds and names that are indexed next.
+func (w *Writer) Add(s string) {
+	w.meter.Spend(1 + len(s))
+	w.joints.start(w.count, len(s), jointZoneBits)
+	if len(w.block) == 0 {
+		w.firsts = append(w.firsts, uint32(w.count))
+	}
+	w.block = append(codec.AppendInt(w.block, len(s)), s...)
+	w.count++
+	if len(w.block) >= w.closeAt || w.count-int(w.firsts[len(w.firsts)-1]) == blockStrings {
+		w.EndBlock()
+	}
+}
+
+// To make the last string a candidate for every leaf that matches a value, index the value's
+// kind and lines. If it is plain, index it as scanned. If not, index each of its query.IndexTexts and query.IndexWords.
+
+// IndexWord lists the last string under a folded word.
+func (w *Writer) IndexWord(word []byte) { w.index.addWord(word, uint32(w.count-1)) }
+
+// IndexScanned lists the last string under each word of the plain value that was just scanned.
+func (w *Writer) IndexScanned(s *lex.Scanner) {
+	words := s.Words()
+	w.index.addScanned(s, words, uint32(w.count-1))
+	addJoints(&w.joints, s.Folded, words)
+}
+
+// IndexEscaped is IndexScanned for a value that only written-out escapes keep from being plain.
+// It calls visit at least with each of the value's query.IndexWords that has a digit.
+func (w *Writer) IndexEscaped(s *lex.Scanner, visit func(word []byte)) {
+	words := s.Words()
+	w.index.addScanned(s, words, uint32(w.count-1))
+	addJoints(&w.joints, s.Folded, words)
+	addJointsAfterEscapes(&w.joints, s.Folded, words)
+	for _, word := range words {
+		switch {
+		case word.Start > 0 && lex.StartsEscape(s.Folded[word.Start-1]):
+			query.IndexWords(intern.String(s.Folded[word.Start-1:word.End]), &w.key, func(folded []byte) {
+				w.IndexWord(folded)
+				visit(folded)
+			})
+		case word.Class&lex.Digit != 0:
+			visit(s.Folded[word.Start:word.End])
+		}
+	}
+}
+
+// IndexFolded notes which words stand side by side in one of the query.IndexTexts of a value, which was just scanned.
+func (w *Writer) IndexFolded(s *lex.Scanner) {
+	words := s.Words()
+	addJoints(&w.joints, s.Folded, words)
+	addJointsAfterEscapes(&w.joints, s.Folded, words)
+}
+
+// IndexLines notes the lines of a value, if it has several.
+func (w *Writer) IndexLines(v string) { w.refrains.add(v, uint32(w.count-1)) }
+
+// IndexKind lists the last string as an array, as typed or as having a variation selector, if v may be so. plain must be query.Plain(v).
+func (w *Writer) IndexKind(v string, plain bool) {
+	if !plain && query.HasSelector(v) {
+		w.index.words.add([]byte(selectorsKey), uint32(w.count-1))
+	}
+	switch {
+	case !plain && lex.MayBeArray(v):
+		w.index.words.add([]byte(arraysKey), uint32(w.count-1))
+	case query.KindOf(v) != query.Untyped:
+		w.index.words.add([]byte(typedKey), uint32(w.count-1))
+	}
+}
+
+// IndexName lists the last string under the name of a field.
+func (w *Writer) IndexName(name string) {
+	w.key = appendNameKey(w.key[:0], name)
+	w.index.addName(w.key, uint32(w.count-1))
+}
+
+// EndBlock keeps the strings that follow out of the block of those before.
+func (w *Writer) EndBlock() {
+	if len(w.block) == 0 {
+		return
+	}
+	var err error
+	w.compressed, err = minlz.Encode(w.compressed[:cap(w.compressed)], w.block, minlz.LevelFastest)
+	if err != nil {
+		page.Fail(err)
+	}
+	w.places = appendPlace(w.places, w.out.Write(w.compressed), len(w.compressed))
+	ratio := float64(len(w.block)) / float64(len(w.compressed))
+	w.closeAt = int(min(max(bytesPerRatio*ratio*ratio*ratio, minBlockBytes), maxBlockBytes))
+	w.block = w.block[:0]
+}
+
+// Finish writes the index.
+func (w *Writer) Finish() Store {
+	refrains := w.writeRefrains()
+	w.EndBlock()
+	s := Store{Len: w.count, Firsts: packed.Write(w.out, w.firsts), Refrains: refrains}
+	s.Joints = w.joints.finish(w.out, w.count)
+	w.joints = sieveWriter{}
+	s.Places = w.out.Write(w.places)
+	s.Vocabulary = w.index.write(w.out, w.meter)
+	return s
+}

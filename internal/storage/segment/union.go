@@ -1,0 +1,162 @@
+package segment
+
+import (
+	"github.com/shardlight/shardlight/internal/model/agg"
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/storage/segment/nameset"
+)
+
+// Union searches several sources as one. Its methods are those of a Source.
+type Union struct {
+	Sources []Source
+	// Failed, if set, is given each error with the index of its source, and returns the error to pass on.
+	Failed func(source int, err error) error
+	// Scheduler, if set, is told of waits for the disk, and gives a long search helpers.
+	Scheduler Scheduler
+}
+
+func (u Union) failed(source int, err error) error {
+	if u.Failed == nil || err == nil {
+		return err
+	}
+	return u.Failed(source, err)
+}
+
+// A helper gives up on a source whose result has more than about so many cells or bytes.
+const maxPrefetchedCells, maxPrefetchedBytes = 4096, 1 << 20
+
+// Count counts one source after another, from the last.
+func (u Union) Count(p *Plan, from, to int64, c *Counts) Counter {
+	if c.Templates != nil {
+		return u.countTemplates(p, from, to, c)
+	}
+	step, by, stats, folded, sieve := c.Step, c.By, c.Stats, c.Folded, c.Sieve
+	filling := sieve.Filling()
+	begin := func(s Source) Counter { return s.Count(p, from, to, c) }
+	return c.settleAfter(u.each(begin, func(s Source, w Worker) (func(), bool) {
+		if filling { // The sieve is then for one goroutine.
+			return nil, false
+		}
+		own := &Counts{Step: step, By: by, Stats: stats, Folded: folded, Sieve: sieve}
+		small := func() bool {
+			return len(own.Buckets)+len(own.Diverted) < maxPrefetchedCells && own.LongBytes+own.StateBytes+own.DivertedStateBytes < maxPrefetchedBytes
+		}
+		return func() { c.merge(own) }, runToEnd(s.Count(p.Pausing(w.Pause), from, to, own), small)
+	}))
+}
+
+// merge adds the count of other sources, and takes over its memory.
+func (c *Counts) merge(other *Counts) {
+	for b, lines := range other.Buckets {
+		if len(b.Value) > shortValue {
+			b.Value = c.own(b.Value)
+		}
+		add(&c.Buckets, b, lines)
+		if c.Stats != nil {
+			c.mergeStates(b, other.States[b])
+		}
+	}
+	c.Sifted += other.Sifted
+	c.Diverted = append(c.Diverted, other.Diverted...)
+	c.DivertedStateBytes += other.DivertedStateBytes
+}
+
+func (c *Counts) mergeStates(b Bucket, other agg.States) {
+	states, isNew := c.statesOf(&c.States, b)
+	if !isNew {
+		c.StateBytes -= states.Bytes()
+	}
+	states.Absorb(other)
+	c.StateBytes += states.Bytes()
+}
+
+// Fields lists the names of one source after another.
+func (u Union) Fields(from, to int64, hidden *Hidden, pause query.Pause, names *nameset.Set) Counter {
+	begin := func(s Source) Counter { return s.Fields(from, to, hidden, pause, names) }
+	return u.each(begin, func(s Source, w Worker) (func(), bool) {
+		own := names.Blank()
+		return func() { names.AddList(own.List()) }, runToEnd(s.Fields(from, to, hidden, w.Pause, own), func() bool { return true })
+	})
+}
+
+// runToEnd runs a helper's Counter to its end, and reports whether it got there with a small result.
+func runToEnd(c Counter, small func() bool) bool {
+	defer c.Close()
+	for {
+		done, err := c.Next()
+		if err != nil || !small() {
+			return false
+		}
+		if done {
+			return true
+		}
+	}
+}
+
+// each returns a Counter that runs begin's Counter on each source. A helper runs
+// prefetch instead, whose result has the same effect when the search calls it.
+func (u Union) each(begin func(Source) Counter, prefetch func(Source, Worker) (func(), bool)) Counter {
+	e := &eachSource{Union: u, begin: begin, window: 1}
+	e.prefetcher = newPrefetcher(u, func(taken int, w Worker) (func(), bool) {
+		return prefetch(onWorker(u.Sources[len(u.Sources)-1-taken], w), w)
+	})
+	return e
+}
+
+// eachSource runs a Counter on each of its Sources, from the last.
+type eachSource struct {
+	Union
+	begin      func(Source) Counter
+	prefetcher *prefetcher[func()]
+	// window is how far ahead helpers may work. It shrinks when a source takes several steps, since helpers give up on large results.
+	window int
+	// finished counts the sources that are done.
+	finished int
+	current  Counter
+}
+
+func (e *eachSource) Next() (done bool, err error) {
+	if e.finished < len(e.Sources) {
+		err = e.step(len(e.Sources) - 1 - e.finished)
+	}
+	return err == nil && e.finished == len(e.Sources), err
+}
+
+func (e *eachSource) step(source int) error {
+	if e.current == nil {
+		e.window = min(e.window+2, maxPrefetch)
+		apply, ok, err := e.prefetcher.take(e.finished, e.window)
+		if err != nil {
+			return err
+		}
+		if ok {
+			apply()
+			e.finished++
+			return nil
+		}
+		e.current = e.begin(onWorker(e.Sources[source], e.Scheduler))
+	}
+	done, err := e.current.Next()
+	if err != nil {
+		return e.failed(source, err)
+	}
+	if !done {
+		e.window = max(e.window-3, -2)
+		return nil
+	}
+	e.closeCurrent()
+	e.finished++
+	return nil
+}
+
+func (e *eachSource) closeCurrent() {
+	if e.current != nil {
+		e.current.Close()
+		e.current = nil
+	}
+}
+
+func (e *eachSource) Close() {
+	e.closeCurrent()
+	e.prefetcher.close()
+}

@@ -1,0 +1,10 @@
+package store
+
+import "runtime/debug"
+
+// CacheBytes returns a SharedConfig.CacheBytes that suits the process's memory limit. A node of 4 GB gets
+// 256 MiB, which holds what searches use of the last half hour of three busy replicas.
+func CacheBytes() int {
+	const share, most = 12, 1 << 30
+	return int(min(debug.SetMemoryLimit(-1)/share, most))
+}

@@ -1,0 +1,159 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+)
+
+// A replica that is far behind can copy a peer's segments as they are, which
+// spares both sides decoding and indexing. A copy keeps its positions, so it
+// fits only past the end of the log that takes it.
+
+var (
+	// ErrNoSegment means that a segment was merged or expired while being copied.
+	ErrNoSegment = errors.New("the segment is gone")
+	// ErrOverlap means that a copied segment does not fit, because the store has
+	// some of its positions or batches. Those batches must be pulled one by one.
+	ErrOverlap = errors.New("the segment overlaps what is stored")
+)
+
+// SegmentInfo describes a segment, in the log and to a peer that may copy it.
+type SegmentInfo struct {
+	Number      uint64
+	Bytes       int64
+	First, Last line.Pos
+}
+
+// SegmentAfter returns the segment that holds the first batch past pos, if
+// that batch is the segment's first.
+func (s *Store) SegmentAfter(pos line.Pos) (info SegmentInfo, ok bool) {
+	n, err := s.Snapshot()
+	if err != nil {
+		return SegmentInfo{}, false
+	}
+	defer n.Release()
+	if i := n.partAfter(pos); i < len(n.view.files) && n.view.files[i].info.First > pos {
+		return n.view.files[i].entry(), true
+	}
+	return SegmentInfo{}, false
+}
+
+// ReadSegment returns up to maxBytes of a segment's file. They are unchecked:
+// the store that imports them checks.
+func (s *Store) ReadSegment(info SegmentInfo, offset int64, maxBytes int) ([]byte, error) {
+	n, err := s.Snapshot()
+	if err != nil {
+		return nil, err
+	}
+	defer n.Release()
+	i := slices.IndexFunc(n.view.files, func(f *file) bool { return f.entry() == info })
+	if i < 0 || offset < 0 || offset >= info.Bytes {
+		return nil, ErrNoSegment
+	}
+	data := make([]byte, min(int64(maxBytes), info.Bytes-offset))
+	if read, err := n.view.files[i].handle.ReadAt(data, offset); read < len(data) {
+		return nil, s.readFailed(n.view.files[i], err)
+	}
+	return data, nil
+}
+
+// Import is a segment on its way in. Write its bytes in order, and then call
+// Commit or Abandon.
+type Import struct {
+	*newSegment
+	info SegmentInfo
+	end  func()
+}
+
+// Import starts taking a peer's segment.
+func (s *Store) Import(info SegmentInfo) (*Import, error) {
+	if info.First <= s.End() {
+		return nil, ErrOverlap
+	}
+	space := s.shared.space(s.dir)
+	space.FreeBytes -= info.Bytes
+	if isFull(space) {
+		return nil, ErrDiskFull
+	}
+	out, err := s.createSegment()
+	if err != nil {
+		return nil, err
+	}
+	s.countImport(1)
+	return &Import{out, info, sync.OnceFunc(func() { s.countImport(-1) })}, nil
+}
+
+// Abandon removes what was written.
+func (im *Import) Abandon() {
+	im.abandon()
+	im.end()
+}
+
+// Commit checks every byte of the segment and adds it to the store, whose End
+// becomes the segment's Last. Like an Append, it is durable after the next Sync.
+func (im *Import) Commit() error {
+	s := im.store
+	defer im.end()
+	locked := false
+	defer func() {
+		if locked {
+			s.appendMu.Unlock()
+		}
+	}()
+	f, err := im.finish(func(f *file) error {
+		im.info.Number = f.number
+		if err := errors.Join(f.matches(im.info), f.source.Verify()); err != nil {
+			return fmt.Errorf("the copied segment is unusable: %w", err)
+		}
+		s.appendMu.Lock()
+		locked = true
+		if err := s.checkFits(f); err != nil {
+			return err
+		}
+		return s.flush() // segments come before tables
+	})
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.setView(append(slices.Clip(s.view.files), f), nil)
+	s.startTable(f.info.Last + 1)
+	s.manifestDirty = true
+	s.startMerging()
+	s.eraseAgain()
+	s.shared.metrics.appendedLines.Add(float64(f.info.Lines))
+	return nil
+}
+
+// checkFits returns ErrOverlap unless all of f is new. The caller holds appendMu.
+func (s *Store) checkFits(f *file) error {
+	n, err := s.Snapshot()
+	if err != nil {
+		return err
+	}
+	defer n.Release()
+	if f.info.First <= n.End() {
+		return ErrOverlap
+	}
+	const entriesAtOnce = 4096
+	for next := f.info.First; next <= f.info.Last; {
+		entries, err := f.source.Entries(nil, next, entriesAtOnce)
+		if err != nil {
+			return err
+		}
+		for _, e := range entries {
+			if pos, err := n.Find(e.BatchRef); err != nil {
+				return err
+			} else if pos != 0 {
+				return ErrOverlap
+			}
+		}
+		next += line.Pos(len(entries))
+	}
+	return nil
+}

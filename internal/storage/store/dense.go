@@ -1,0 +1,49 @@
+package store
+
+import (
+	"io"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/storage/segment"
+)
+
+// Most searches cover the last day. A segment that is older is rewritten once, in
+// a denser form that is slower to search. Age is counted from the newest arrival,
+// so a store needs no clock, and an idle one does no work.
+const (
+	denseAfter = 24 * time.Hour
+	// A segment that expires within minDenseLife is not worth the work.
+	minDenseLife = 6 * time.Hour
+)
+
+// nextToCompress returns the oldest segment that should become dense, or nil. The caller holds mu.
+func (s *Store) nextToCompress(files []*file) *file {
+	newest, maxSpan := s.newestArrival(), s.maxArrivalSpan()
+	for _, f := range files {
+		age := newest - f.info.MaxArrival
+		if f.source.Dense() || f.source.Old() || age < int64(denseAfter) || f.info.MaxArrival-int64(minDenseLife) < s.horizon {
+			continue
+		}
+		// A dense segment is never merged, so it must be too large for that, or too old to be joined by new ones.
+		if fullGain*f.info.Lines > segment.MaxLines || fullGain*f.info.TextBytes > segment.MaxTextBytes || age > maxSpan {
+			return f
+		}
+	}
+	return nil
+}
+
+// compress replaces one segment with its dense form, if one is due and the disk has room. The caller holds mergeMu.
+func (s *Store) compress(snap *Snapshot) (worked bool, err error) {
+	s.mu.Lock()
+	f := s.nextToCompress(snap.view.files)
+	s.mu.Unlock()
+	if f == nil {
+		return false, nil
+	}
+	return s.replaceRun([]*file{f}, denseWriterOf(f))
+}
+
+func denseWriterOf(f *file) segmentWriter {
+	return func(w io.Writer, pause query.Pause) error { return segment.WriteDense(w, pause, f.source) }
+}

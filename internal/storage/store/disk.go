@@ -1,0 +1,98 @@
+package store
+
+import (
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/storage/vfs"
+)
+
+// A disk is low once 80% of it is used. It is full once only the reserve is
+// left, which is for sealing, for pulled batches and for the replicas' records.
+const (
+	lowPercentFree  = 20
+	reservePercent  = 5
+	maxReserveBytes = 2 << 30
+)
+
+func isLow(d vfs.Space) bool { return d.FreeBytes < d.TotalBytes/100*lowPercentFree }
+
+// isFull is false for a disk whose size is not known.
+func isFull(d vfs.Space) bool {
+	return d.TotalBytes > 0 && d.FreeBytes < reserveBytes(d)
+}
+
+func reserveBytes(d vfs.Space) int64 { return min(d.TotalBytes/100*reservePercent, maxReserveBytes) }
+
+// IsLog reports whether path is a store's log, or the one that is to replace it.
+// A replica cannot take up a new epoch unless it can write there.
+func IsLog(path string) bool {
+	return strings.TrimSuffix(filepath.Base(path), vfs.TempSuffix) == logName
+}
+
+type diskReading struct {
+	vfs.Space
+	at time.Time
+}
+
+// space returns a recent reading of the disk that the process's stores share.
+func (h *Shared) space(dir string) vfs.Space {
+	const freshFor = 250 * time.Millisecond
+	h.mu.Lock()
+	last := h.disk
+	h.mu.Unlock()
+	if !h.manual && time.Since(last.at) < freshFor {
+		return last.Space
+	}
+	now, err := h.fs.Space(dir)
+	if err != nil {
+		return last.Space // a disk that is really failing shows in the next commit
+	}
+	h.mu.Lock()
+	last, h.disk = h.disk, diskReading{now, time.Now()}
+	h.mu.Unlock()
+	switch {
+	case isFull(now) && !isFull(last.Space):
+		h.log.Error("the disk is full; refusing writes until there is room", "free_bytes", now.FreeBytes)
+	case !isFull(now) && isFull(last.Space):
+		h.log.Info("the disk has room again", "free_bytes", now.FreeBytes)
+	case isLow(now) && !isLow(last.Space):
+		h.log.Warn("the disk is filling up; add room or set a retention", "free_bytes", now.FreeBytes)
+	}
+	return now
+}
+
+// HasRoom reports whether the disk that holds dir has more than its reserve left.
+func (h *Shared) HasRoom(dir string) bool { return !isFull(h.space(dir)) }
+
+// Stats sums up a store.
+type Stats struct {
+	Lines, DiskBytes, MemoryBytes int64
+	// OldLines are in segments of an earlier format, which have yet to be converted.
+	OldLines int64
+	Segments int
+	Disk     vfs.Space
+}
+
+// Stats is cheap enough for every heartbeat.
+func (s *Store) Stats() Stats {
+	stats := Stats{Disk: s.shared.space(s.dir)}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.view == nil {
+		return stats
+	}
+	stats.Segments, stats.DiskBytes = len(s.view.files), s.logBytes
+	for _, sum := range s.view.summaries {
+		stats.Lines += sum.Lines
+		stats.DiskBytes += sum.Bytes
+		stats.OldLines += sum.oldLines
+	}
+	for _, t := range s.tables() {
+		info := t.source.Info()
+		stats.Lines += info.Lines
+		stats.MemoryBytes += info.Bytes
+	}
+	return stats
+}

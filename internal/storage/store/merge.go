@@ -1,0 +1,152 @@
+package store
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/shardlight/shardlight/internal/storage/segment"
+)
+
+// A merge rewrites its lines, so its output must be mergeGain times larger than
+// its largest input, or fullGain times if the next segment would not fit as well.
+// On a busy shard a line is then rewritten once, from a sealed table straight
+// into a segment of nearly full size.
+const (
+	mergeGain = 12
+	fullGain  = 3
+	maxInputs = 2 * mergeGain
+)
+
+// pickMerge returns the run of neighbours that is most worth merging, or nil.
+func pickMerge(files []*file, maxSpan int64) []*file {
+	var best []*file
+	var bestLines int64
+	for i := range files {
+		run, lines := worthMerging(files[i:], maxSpan)
+		// Prefer the run that removes a file for the fewest lines rewritten.
+		if run != nil && (best == nil || lines*int64(len(best)-1) < bestLines*int64(len(run)-1)) {
+			best, bestLines = run, lines
+		}
+	}
+	return best
+}
+
+// worthMerging returns the longest run that starts with the first of the files, if that is worth merging.
+// No run spans a hole, an old or dense segment, or more than maxSpan of arrival times.
+func worthMerging(files []*file, maxSpan int64) (run []*file, lines int64) {
+	var textBytes, largest int64
+	earliest, latest := files[0].info.MaxArrival, files[0].info.MaxArrival
+	gain := int64(mergeGain)
+	for i, f := range files[:min(len(files), maxInputs)] {
+		earliest, latest = min(earliest, f.info.MaxArrival), max(latest, f.info.MaxArrival)
+		if f.source.Old() || f.source.Dense() || i > 0 && f.info.First != files[i-1].info.Last+1 {
+			break
+		}
+		textBytes += f.info.TextBytes
+		if lines+f.info.Lines > segment.MaxLines || textBytes > segment.MaxTextBytes || latest-earliest > maxSpan {
+			gain = fullGain
+			break
+		}
+		run, lines, largest = files[:i+1], lines+f.info.Lines, max(largest, f.info.Lines)
+	}
+	if len(run) < 2 || len(run) < maxInputs && lines < gain*largest {
+		return nil, 0
+	}
+	return run, lines
+}
+
+// startMerging starts the merge job if it has work. The caller holds mu.
+func (s *Store) startMerging() {
+	files := s.view.files
+	if s.trimAt != 0 || newestOld(files) != nil || pickMerge(files, s.maxArrivalSpan()) != nil || s.nextToCompress(files) != nil {
+		s.start(&s.merging)
+	}
+}
+
+// mergeStep does the most pressing piece of rewriting: a trim, a merge, a conversion or a compression.
+func (s *Store) mergeStep() (worked bool, err error) {
+	s.mergeMu.Lock()
+	defer s.mergeMu.Unlock()
+	worked, err = s.trim()
+	if worked || err != nil {
+		return worked, err
+	}
+	s.mu.Lock()
+	snap, err := s.snapshot()
+	if err != nil {
+		s.mu.Unlock()
+		return false, err
+	}
+	defer snap.Release()
+	run := pickMerge(snap.view.files, s.maxArrivalSpan())
+	s.mu.Unlock()
+
+	if run != nil {
+		var sources []segment.Source
+		for _, f := range run {
+			sources = append(sources, f.source)
+		}
+		return s.replaceRun(run, writerOf(sources...))
+	}
+	// Compressing goes first. Otherwise all the old days would be in the larger form at once.
+	worked, err = s.compress(snap)
+	if worked || err != nil {
+		return worked, err
+	}
+	return s.convert(snap)
+}
+
+// replaceRun replaces a run of segments with the one that write makes of them, if the disk has room.
+func (s *Store) replaceRun(run []*file, write segmentWriter) (worked bool, err error) {
+	space := s.shared.space(s.dir)
+	for _, f := range run {
+		space.FreeBytes -= f.bytes
+	}
+	if isFull(space) {
+		return false, nil // the next seal asks again
+	}
+	merged, err := s.writeSegment(s.shared.newPause(false), write)
+	if isDamage(err) {
+		// The error does not say which file it is about.
+		for _, f := range run {
+			if cause := f.source.Verify(); cause != nil {
+				err = s.readFailed(f, cause)
+			}
+		}
+	}
+	if err != nil {
+		return true, err
+	}
+	if !s.replace(run, merged) {
+		closeFiles([]*file{merged})
+		s.remove(merged.name())
+		return true, nil
+	}
+	s.shared.metrics.mergedBytes.Add(float64(merged.bytes))
+	_, err = s.Sync()
+	if errors.Is(err, ErrDamaged) {
+		err = nil // Discard commits it
+	}
+	return true, err
+}
+
+// replace swaps a run for its rewritten form, unless part of it has expired or
+// been found damaged meanwhile.
+func (s *Store) replace(run []*file, rewritten ...*file) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.usable() != nil {
+		return false
+	}
+	files := s.view.files
+	at := slices.Index(files, run[0])
+	if at < 0 || !slices.Equal(files[at:min(len(files), at+len(run))], run) {
+		return false
+	}
+	s.setView(slices.Replace(slices.Clone(files), at, at+len(run), rewritten...), s.view.frozen)
+	for _, f := range run {
+		s.obsolete = append(s.obsolete, f.name())
+	}
+	s.manifestDirty = true
+	return true
+}

@@ -1,0 +1,44 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/storage/segment"
+	"github.com/shardlight/shardlight/internal/storage/segment/nameset"
+)
+
+// SetScheduler gives the snapshot to one search, before that has begun.
+func (n *Snapshot) SetScheduler(s segment.Scheduler) { n.scheduler = s }
+
+// Scan visits the matches in key order, or in reverse.
+func (n *Snapshot) Scan(p *segment.Plan, r segment.Range, descending bool) segment.Scanner {
+	return n.union(r.After.Time, r.Before.Time).Scan(p.Hiding(n.hidden), r, descending)
+}
+
+// Count adds to c the matches with from <= time < to.
+func (n *Snapshot) Count(p *segment.Plan, from, to int64, c *segment.Counts) segment.Counter {
+	return n.union(from, to).Count(p.Hiding(n.hidden), from, to, c)
+}
+
+// Fields is segment.Source's Fields, for all of the snapshot.
+func (n *Snapshot) Fields(from, to int64, pause query.Pause, names *nameset.Set) segment.Counter {
+	return n.store.names.Fields(n.union(from, to), from, to, n.hidden, pause, names)
+}
+
+// union returns the parts that may have lines with first <= time <= last. Damage to one stops the store.
+func (n *Snapshot) union(first, last int64) segment.Union {
+	n.store.shared.searched.note()
+	u := segment.Union{Scheduler: n.scheduler}
+	var files []*file
+	for p := range n.overlapping(first, last) {
+		u.Sources, files = append(u.Sources, p.Source), append(files, p.file)
+		if p.file == nil && p.Info().Lines > 0 {
+			n.store.shared.tablesSearched.note()
+		}
+	}
+	slices.Reverse(u.Sources)
+	slices.Reverse(files)
+	u.Failed = func(source int, err error) error { return n.store.readFailed(files[source], err) }
+	return u
+}

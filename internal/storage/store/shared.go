@@ -1,0 +1,209 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/shardlight/shardlight/internal/base/gosched"
+	"github.com/shardlight/shardlight/internal/storage/segment"
+	"github.com/shardlight/shardlight/internal/storage/vfs"
+)
+
+// The scrub reads every file, rests for half to all of scrubRest, and starts
+// again. At scrubBytesPerSecond, three replicas of 80 GB take 8 hours.
+const (
+	scrubRest           = 24 * time.Hour
+	firstScrubAfter     = 20 * time.Minute
+	scrubBytesPerSecond = 8 << 20
+)
+
+// maxMerges run at once in a process. One takes up to about 700 MB, so two would take a node past 1 GiB.
+const maxMerges = 1
+
+// SharedConfig describes what all the stores of one process share.
+type SharedConfig struct {
+	FS      vfs.FS // default vfs.OS
+	Log     *slog.Logger
+	Metrics prometheus.Registerer
+	// Manual starts no goroutines and no timers: background work happens only in Store.Step.
+	Manual bool
+	// SealLines seals a memory table at this many lines, for tests; 0 leaves it to the table.
+	SealLines int64
+	// CacheBytes bounds the cache of the parts of segments that searches come back to. With 0 there is none.
+	CacheBytes int
+	// PileBytes bounds the memory that is promised to bulk loads. 0 suits the process's
+	// memory limit, or means none if Manual or SealLines is set.
+	PileBytes int64
+}
+
+// Shared is what the stores of one process share: a disk, limits on
+// background work, the scrub, and metrics.
+type Shared struct {
+	fs        vfs.FS
+	log       *slog.Logger
+	metrics   metrics
+	manual    bool
+	sealLines int64
+	cache     *segment.Cache // or nil
+	piles     pileMemory
+
+	sealSlots, mergeSlots chan struct{}
+	pileSlots             chan struct{}
+	done                  chan struct{}
+	scrubber              sync.WaitGroup
+	searched, behind      event
+	tablesSearched        event
+	sealed                atomic.Pointer[time.Time] // the last moment of work on a table
+
+	mu     sync.Mutex
+	stores map[*Store]struct{}
+	disk   diskReading
+}
+
+// NewShared starts what stores share. Close it after its stores.
+func NewShared(c SharedConfig) *Shared {
+	cores := runtime.GOMAXPROCS(0)
+	h := &Shared{
+		fs: cmp.Or(c.FS, vfs.OS), log: cmp.Or(c.Log, slog.New(slog.DiscardHandler)),
+		manual: c.Manual, sealLines: c.SealLines,
+		sealSlots:  make(chan struct{}, max(1, cores/2)),
+		pileSlots:  make(chan struct{}, max(1, cores/2)),
+		mergeSlots: make(chan struct{}, maxMerges),
+		done:       make(chan struct{}),
+		stores:     map[*Store]struct{}{},
+		metrics:    newMetrics(),
+	}
+	h.piles.limit, h.piles.nanosPerByte = c.PileBytes, firstNanosPerByte
+	if c.PileBytes == 0 && !c.Manual && c.SealLines == 0 {
+		h.piles.limit = defaultPileBytes()
+	}
+	if c.CacheBytes > 0 {
+		h.cache = segment.NewCache(c.CacheBytes)
+	}
+	if c.Metrics != nil {
+		h.registerMetrics(c.Metrics)
+	}
+	if !c.Manual {
+		h.scrubber.Go(h.scrubForever)
+	}
+	return h
+}
+
+// Close stops the scrub.
+func (h *Shared) Close() {
+	close(h.done)
+	h.scrubber.Wait()
+}
+
+func (h *Shared) remember(s *Store) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.stores[s] = struct{}{}
+}
+
+func (h *Shared) forget(s *Store) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	delete(h.stores, s)
+}
+
+func (h *Shared) openStores() []*Store {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.Collect(maps.Keys(h.stores))
+}
+
+func (h *Shared) sleep(d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-h.done:
+		return ErrClosed
+	}
+}
+
+// newPause returns what long work calls to let searches and writes go first. It yields, as Go looks
+// at the sockets only every 10 ms while every processor has work. It does not in a bulk load that nobody
+// is searching, or while tables queue to be sealed: then senders are about to be held back, and searches slowed by the tables.
+func (h *Shared) newPause(urgent bool) func() {
+	const workFor = time.Millisecond
+	rested := time.Now()
+	return func() {
+		if urgent || h.manual || time.Since(rested) < workFor {
+			return
+		}
+		if !h.behind.recent() && (h.searched.recent() || h.piles.empty()) {
+			gosched.GiveWay()
+		}
+		rested = time.Now()
+	}
+}
+
+// newSealPause is newPause for work on a table.
+func (h *Shared) newSealPause(urgent bool) func() {
+	pause := h.newPause(urgent)
+	return func() {
+		h.sealed.Store(new(time.Now()))
+		pause()
+	}
+}
+
+// Sealing reports whether tables are being worked on, and not just waiting for the disk.
+func (h *Shared) Sealing() bool {
+	const lately = 500 * time.Millisecond
+	at := h.sealed.Load()
+	return at != nil && time.Since(*at) < lately
+}
+
+// event is the last time that something happened.
+type event struct{ at atomic.Pointer[time.Time] }
+
+const recentFor = 5 * time.Second
+
+func (e *event) note() {
+	if at := e.at.Load(); at == nil || time.Since(*at) > recentFor/10 {
+		e.at.Store(new(time.Now()))
+	}
+}
+
+func (e *event) recent() bool { return e.within(recentFor) }
+
+func (e *event) within(d time.Duration) bool {
+	at := e.at.Load()
+	return at != nil && time.Since(*at) < d
+}
+
+func (h *Shared) scrubForever() {
+	var owed time.Duration
+	pace := func(bytes int) error {
+		const shortestSleep = 50 * time.Millisecond
+		owed += time.Duration(bytes) * time.Second / scrubBytesPerSecond
+		if owed < shortestSleep {
+			return nil
+		}
+		defer func() { owed = 0 }()
+		return h.sleep(owed)
+	}
+	setAside := map[*Store][]string{} // quarantined files, as of the scrub before
+	for rest := firstScrubAfter; h.sleep(rest/2+rand.N(rest/2)) == nil; rest = scrubRest {
+		found := map[*Store][]string{}
+		for _, s := range h.openStores() {
+			s.remove(setAside[s]...)
+			found[s] = s.quarantined()
+			if err := s.scrub(pace); err != nil && !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrClosed) {
+				s.log.Warn("the scrub did not finish", "error", err)
+			}
+		}
+		setAside = found
+	}
+}

@@ -1,0 +1,219 @@
+package store
+
+import (
+	"sort"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/storage/segment"
+)
+
+// Snapshot is a store's contents at one moment. It is safe for concurrent use,
+// and stays whole whatever happens to the store.
+type Snapshot struct {
+	store  *Store
+	view   *view
+	active table
+	hidden *segment.Hidden
+	// scheduler may be nil.
+	scheduler segment.Scheduler
+}
+
+// Snapshot does no I/O and never waits for any. Take it in the same step as the
+// barrier's verdict: one taken after a later Discard would lack lines.
+func (s *Store) Snapshot() (*Snapshot, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.snapshot()
+}
+
+// snapshot is Snapshot for a caller that holds mu.
+func (s *Store) snapshot() (*Snapshot, error) {
+	if err := s.usable(); err != nil {
+		return nil, err
+	}
+	s.view.refs.Add(1)
+	return &Snapshot{store: s, view: s.view, active: s.active, hidden: s.hidden}, nil
+}
+
+// Release must be called exactly once, after closing scanners and counters.
+func (n *Snapshot) Release() {
+	n.view.release()
+	n.view = nil
+}
+
+// End is the last position in the snapshot.
+func (n *Snapshot) End() line.Pos { return n.active.last() }
+
+// part is one of a snapshot's sources.
+type part struct {
+	segment.Source
+	file  *file  // nil for a memory table
+	table *table // nil for a file
+}
+
+func (n *Snapshot) parts() int { return len(n.view.files) + len(n.view.frozen) + 1 }
+
+// part numbers the sources in order of position.
+func (n *Snapshot) part(i int) part {
+	files, frozen := n.view.files, n.view.frozen
+	switch {
+	case i < len(files):
+		return part{Source: files[i].source, file: files[i]}
+	case i < len(files)+len(frozen):
+		return part{Source: frozen[i-len(files)].source, table: &frozen[i-len(files)]}
+	}
+	return part{Source: n.active.source, table: &n.active}
+}
+
+// batches is Source.Batches, but spares a table from encoding its payloads again.
+func (p part) batches(positions []line.Pos) ([]*line.Batch, error) {
+	if p.table == nil {
+		return p.Batches(positions)
+	}
+	batches, first := make([]*line.Batch, len(positions)), p.Info().First
+	for i, pos := range positions {
+		b := *p.table.batches[pos-first]
+		batches[i] = &b
+	}
+	return batches, nil
+}
+
+// overlaps reports whether the part may have lines with first <= time <= last.
+func (p part) overlaps(first, last int64) bool {
+	info := p.Info()
+	return info.Lines > 0 && info.MinTime <= last && first <= info.MaxTime && info.Spans.Overlaps(first, last)
+}
+
+// partAfter returns the number of the first part that reaches past pos.
+func (n *Snapshot) partAfter(pos line.Pos) int {
+	return sort.Search(n.parts(), func(i int) bool { return n.part(i).Info().Last > pos })
+}
+
+// Find returns a batch's position, or 0.
+func (n *Snapshot) Find(ref line.BatchRef) (line.Pos, error) {
+	for p := range n.overlapping(ref.MinTime, ref.MinTime) {
+		pos, err := p.Find(ref)
+		if err != nil {
+			return 0, n.store.readFailed(p.file, err)
+		}
+		if pos != 0 {
+			return pos, nil
+		}
+	}
+	return 0, nil
+}
+
+// Refs lists up to limit batches past after, in log order, without payloads.
+// They are all that the snapshot holds in (after, upTo], and upTo is End if
+// nothing is left. Retention and damage leave holes among positions.
+func (n *Snapshot) Refs(after line.Pos, limit int) (entries []segment.Entry, upTo line.Pos, err error) {
+	upTo = after
+	for i := n.partAfter(after); i < n.parts(); i++ {
+		p := n.part(i)
+		for info := p.Info(); max(upTo+1, info.First) <= info.Last; upTo = entries[len(entries)-1].Pos {
+			if len(entries) >= limit {
+				return entries, upTo, nil
+			}
+			entries, err = p.Entries(entries, max(upTo+1, info.First), limit-len(entries))
+			if err != nil {
+				return nil, 0, n.store.readFailed(p.file, err)
+			}
+		}
+	}
+	return entries, n.End(), nil
+}
+
+// Read returns the batches for a prefix of refs, at least one, stopping once
+// their payloads pass maxBytes. batches[i] is nil if refs[i] is not here.
+func (n *Snapshot) Read(refs []line.BatchRef, maxBytes int) (batches []*line.Batch, err error) {
+	// Neighbours in a segment share blocks, so they are read together, in runs
+	// as long as the sizes seen so far say will fit.
+	for bytes, run := 0, 1; len(batches) < len(refs) && (len(batches) == 0 || bytes < maxBytes); {
+		next := refs[len(batches):]
+		positions := make([]line.Pos, min(run, len(next)))
+		for i := range positions {
+			positions[i], err = n.Find(next[i])
+			if err != nil {
+				return nil, err
+			}
+		}
+		read, err := n.Batches(positions)
+		if err != nil {
+			return nil, err
+		}
+		for _, b := range read {
+			batches = append(batches, b)
+			if b != nil {
+				bytes += len(b.Payload)
+			}
+			if bytes >= maxBytes {
+				break
+			}
+		}
+		const growth = 16
+		run = min(growth*len(batches), 1+(maxBytes-bytes)/(1+bytes/len(batches)))
+	}
+	return batches, nil
+}
+
+// Batches returns the batches at the given positions, with nil for a hole.
+func (n *Snapshot) Batches(positions []line.Pos) ([]*line.Batch, error) {
+	batches := make([]*line.Batch, 0, len(positions))
+	for len(positions) > 0 {
+		p := n.part(min(n.partAfter(positions[0]-1), n.parts()-1))
+		info, run := p.Info(), 0
+		for run < len(positions) && info.First <= positions[run] && positions[run] <= info.Last {
+			run++
+		}
+		if run == 0 {
+			batches, positions = append(batches, nil), positions[1:]
+			continue
+		}
+		read, err := p.batches(positions[:run])
+		if err != nil {
+			return nil, n.store.readFailed(p.file, err)
+		}
+		batches, positions = append(batches, read...), positions[run:]
+	}
+	return batches, nil
+}
+
+// LinesAfter estimates how many lines lie past pos, without I/O.
+func (n *Snapshot) LinesAfter(pos line.Pos) (lines int64) {
+	for i := n.partAfter(pos); i < n.parts(); i++ {
+		if info := n.part(i).Info(); info.Lines > 0 {
+			lines += info.Lines * int64(info.Last-max(pos, info.First-1)) / int64(info.Last-info.First+1)
+		}
+	}
+	return lines
+}
+
+// Find is Snapshot.Find on the store as it is now.
+func (s *Store) Find(ref line.BatchRef) (line.Pos, error) {
+	n, err := s.Snapshot()
+	if err != nil {
+		return 0, err
+	}
+	defer n.Release()
+	return n.Find(ref)
+}
+
+// Refs is Snapshot.Refs on the store as it is now.
+func (s *Store) Refs(after line.Pos, limit int) (entries []segment.Entry, upTo line.Pos, err error) {
+	n, err := s.Snapshot()
+	if err != nil {
+		return nil, 0, err
+	}
+	defer n.Release()
+	return n.Refs(after, limit)
+}
+
+// Read is Snapshot.Read on the store as it is now.
+func (s *Store) Read(refs []line.BatchRef, maxBytes int) (batches []*line.Batch, err error) {
+	n, err := s.Snapshot()
+	if err != nil {
+		return nil, err
+	}
+	defer n.Release()
+	return n.Read(refs, maxBytes)
+}

@@ -1,0 +1,317 @@
+// Package store keeps one replica's batches on disk, and searches them.
+//
+// A store is a log of batches, numbered by arrival. The oldest are in
+// immutable segment files and the newest in memory tables:
+//
+//	positions   1 ...... 900 | 901 .. 980 | 981 ... 1000 | 1001 .. 1007
+//	            000012.seg     000013.seg   frozen table   active table
+//	                                        '--- also in the file "log" ---'
+//
+// The file "log" is the only thing that is ever committed to. It records the
+// unsealed batches, the list of segments and the replica's state, in the order
+// they changed, so whatever a crash leaves is a state that the store once had.
+// In particular the replica's cursors never outlive the batches they cover.
+//
+// Memory is the truth while the store is open. After a failed write or sync the
+// store trusts nothing in the log, and writes a new one from memory.
+//
+// Damage stops the store: it answers nothing until the replica has called
+// Discard, and so cannot pass for whole while it lacks a batch.
+package store
+
+import (
+	"errors"
+	"log/slog"
+	"math"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/storage/segment"
+	"github.com/shardlight/shardlight/internal/storage/store/wal"
+)
+
+var (
+	// ErrDamaged means that stored data is damaged. Until Discard is called,
+	// Append, Sync, Find, Refs, Read and Snapshot all fail with it.
+	ErrDamaged = errors.New("stored data is damaged")
+	// ErrBusy means that background work is in the way. It passes by itself.
+	ErrBusy = errors.New("the disk is behind")
+	// ErrDiskFull means that the disk is too full to take new writes.
+	ErrDiskFull = errors.New("the disk is nearly full")
+	// ErrClosed means that the store was closed.
+	ErrClosed = errors.New("the store is closed")
+)
+
+// Frozen tables wait in memory to be sealed. Senders are held back at
+// busyTables, and the room up to maxTables is for batches that searches need.
+const (
+	busyTables = 3
+	maxTables  = 5
+)
+
+// Store is one replica's directory. It is safe for concurrent use.
+type Store struct {
+	shared   *Shared
+	dir      string
+	log      *slog.Logger
+	onDamage func()
+	done     chan struct{}  // closed by Close
+	jobs     sync.WaitGroup // background goroutines
+	names    segment.NameCache
+
+	// Locks are taken in this order. Only mu is never held across I/O.
+	appendMu sync.Mutex // the right to add to the log, or to freeze a table
+	sealMu   sync.Mutex // the right to seal
+	mergeMu  sync.Mutex // the right to merge
+	syncMu   sync.Mutex // the right to write the log file
+	mu       sync.Mutex
+
+	memtable *segment.Memtable // the active table's; under appendMu
+	freezeAt float64           // the fullness at which to freeze it; under appendMu
+	wal      *wal.Writer       // nil if the log must be rewritten; under syncMu
+
+	view     *view // nil once closed
+	active   table
+	state    []byte
+	horizon  int64
+	trimAt   line.Pos // an expired copy that holds up a new one, or 0
+	nextFile uint64
+	closing  bool
+
+	durable       line.Pos
+	logBytes      int64
+	stateDirty    bool
+	manifestDirty bool
+	obsolete      []string // files to remove after the next commit
+	diskErr       error    // why the last commit failed
+	damage        error
+	lostThrough   line.Pos // the last position in anything found damaged, or unknownExtent
+	unreadable    []string // segments that would not open, for Discard to quarantine
+
+	hidden    *segment.Hidden // the deleted lines, or nil
+	unremoved map[string]bool // files that could not be removed
+	// erasure is the progress in removing deleted lines from the files. It is nil if there are no deletes.
+	erasure *erasure
+	// imports counts the imports that are under way.
+	imports int
+
+	sealing, merging, erasing job
+	conversion                conversion
+	load                      bulkLoad
+	idle                      *time.Timer
+}
+
+// table is a memory table, with the batches from which to rewrite the log.
+type table struct {
+	source       segment.Source
+	batches      []*line.Batch
+	payloadBytes int64
+	minArrival   int64
+	began        time.Time // when it got its first batch
+	pile         *pile     // or nil
+}
+
+func (t *table) last() line.Pos { return t.source.Info().Last }
+
+func (s *Store) path(name string) string { return filepath.Join(s.dir, name) }
+
+// usable returns why the store answers nothing, if so. The caller holds mu.
+func (s *Store) usable() error {
+	if s.view == nil {
+		return ErrClosed
+	}
+	return s.damage
+}
+
+// Append adds a batch to the log in memory, unless it is there already, and
+// returns its position. The batch is visible at once, and durable once Sync
+// returns that position or a later one. The store keeps b.Payload.
+// While an expired copy of the batch is being removed, the error is ErrBusy.
+func (s *Store) Append(b *line.Batch) (pos line.Pos, fresh bool, err error) {
+	s.appendMu.Lock()
+	defer s.appendMu.Unlock()
+	snap, err := s.Snapshot()
+	if err != nil {
+		return 0, false, err
+	}
+	defer snap.Release()
+	pos, err = snap.Find(b.BatchRef)
+	if pos != 0 || err != nil {
+		if err == nil {
+			err = s.makeWayFor(snap, b, pos)
+		}
+		return pos, false, err
+	}
+	if snap.view.queued() >= maxTables {
+		return 0, false, ErrBusy
+	}
+	b, err = segment.Blanked(b, snap.Deleted())
+	if err != nil {
+		return 0, false, err
+	}
+	if err := s.add(b); err != nil {
+		return 0, false, err
+	}
+	s.shared.metrics.appendedLines.Add(float64(b.Lines))
+	return snap.End() + 1, true, nil
+}
+
+// add puts a batch at the end of the active table. The caller holds appendMu.
+func (s *Store) add(batch *line.Batch) error {
+	b := *batch
+	if err := s.memtable.Add(s.End()+1, &b); err != nil {
+		return err
+	}
+	source := s.memtable.Snapshot()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	active := &s.active
+	if len(active.batches) == 0 {
+		active.began = time.Now()
+	}
+	active.source, active.batches = source, append(active.batches, &b)
+	active.payloadBytes += int64(len(b.Payload))
+	active.minArrival = min(active.minArrival, b.Arrival)
+	limit := s.shared.sealLines
+	if s.memtable.Fullness() >= s.freezeAt || limit > 0 && source.Info().Lines >= limit {
+		s.pileUp(true)
+		s.freezeAt = 1
+		s.retireActive()
+	}
+	s.watchIdle()
+	return nil
+}
+
+// freeze hands everything in memory over to be sealed. The caller holds appendMu and mu.
+func (s *Store) freeze() {
+	if len(s.active.batches) == 0 {
+		s.endLoad()
+		return
+	}
+	s.pileUp(false)
+	s.freezeAt = s.shared.firstFullness()
+	s.retireActive()
+}
+
+// retireActive makes the active table the last of the frozen ones. The caller holds appendMu and mu.
+func (s *Store) retireActive() {
+	s.setView(s.view.files, append(slices.Clip(s.view.frozen), s.active))
+	if s.view.queued() > 1 {
+		s.shared.behind.note()
+	}
+	s.startTable(s.active.last() + 1)
+	s.start(&s.sealing)
+}
+
+func (s *Store) startTable(first line.Pos) {
+	if s.memtable == nil {
+		s.memtable = segment.NewMemtable(first)
+	} else {
+		s.memtable.Close()
+		s.memtable = s.memtable.Next(first)
+	}
+	s.active = table{source: s.memtable.Snapshot(), minArrival: math.MaxInt64}
+}
+
+// Writable reports whether senders' writes should be taken: nil, ErrDiskFull,
+// ErrBusy or the last disk error. Append goes on accepting pulled batches well
+// past that, so that searches outlive a full disk.
+func (s *Store) Writable() error {
+	full := isFull(s.shared.space(s.dir))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case s.usable() != nil:
+		return s.usable()
+	case full:
+		return ErrDiskFull
+	case s.diskErr != nil:
+		return s.diskErr
+	case s.view.queued() < busyTables:
+		return nil
+	case s.sealing.err != nil:
+		return s.sealing.err
+	}
+	return ErrBusy
+}
+
+// Behind reports whether a table waits behind another to be sealed, or a bulk load for memory, and that will pass.
+func (s *Store) Behind() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.usable() == nil && (s.view.queued() > 1 || s.outrunsSealing()) && s.sealing.err == nil
+}
+
+// End is the last position given out.
+func (s *Store) End() line.Pos {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.active.last()
+}
+
+// Durable is the last position known to be on disk.
+func (s *Store) Durable() line.Pos {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.durable
+}
+
+// SaveState replaces the replica's record. It is durable after the next Sync,
+// and never survives a crash without every batch appended before it.
+func (s *Store) SaveState(state []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.state, s.stateDirty = slices.Clone(state), true
+}
+
+// State returns the latest record, which the caller must not change. It is nil
+// in a new store, and can be nil beside many batches if the log was damaged.
+func (s *Store) State() []byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.state
+}
+
+// Close syncs and closes the store. Snapshots stay whole until they are released.
+func (s *Store) Close() error {
+	s.mu.Lock()
+	if s.closing {
+		s.mu.Unlock()
+		return ErrClosed
+	}
+	s.closing = true
+	close(s.done)
+	s.endLoad()
+	if s.idle != nil {
+		s.idle.Stop()
+	}
+	s.mu.Unlock()
+	s.shared.forget(s)
+	s.jobs.Wait()
+	s.mergeMu.Lock()
+	s.conversion.abandon()
+	s.mergeMu.Unlock()
+
+	s.appendMu.Lock()
+	defer s.appendMu.Unlock()
+	s.syncMu.Lock()
+	defer s.syncMu.Unlock()
+	var err error
+	if s.Damage() == nil {
+		err = s.commit()
+	}
+	if s.wal != nil {
+		// An empty record proves that the one before it is not a torn tail.
+		err = errors.Join(err, s.wal.Append(func(dst []byte) []byte { return dst }), s.wal.Close())
+		s.wal = nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.shared.piles.release(piledBytes(s.view.frozen))
+	s.view.release()
+	s.view = nil
+	return err
+}

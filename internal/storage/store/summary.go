@@ -1,0 +1,72 @@
+package store
+
+import (
+	"iter"
+	"math"
+	"slices"
+
+	"github.com/shardlight/shardlight/internal/storage/segment"
+)
+
+// Two weeks of a busy shard are 3,000 segments, which no write, search or heartbeat
+// should visit one by one. So a view sums up each groupFiles of its files. A look-up by time
+// then visits some 50 summaries, and the files of one or two groups.
+const groupFiles = 64
+
+// summary sums up neighbouring files. Like a file's, its times are a few
+// separate spans, so a host that is a year ahead does not make it cover that year.
+type summary struct {
+	segment.Info
+	// firstToExpire is the least MaxArrival of any of the files.
+	firstToExpire int64
+	// oldLines are in files of an earlier format.
+	oldLines int64
+}
+
+func summarize(files []*file) *summary {
+	sum := &summary{firstToExpire: math.MaxInt64}
+	for _, f := range files {
+		sum.Lines += f.info.Lines
+		sum.Bytes += f.bytes
+		if f.source.Old() {
+			sum.oldLines += f.info.Lines
+		}
+		sum.firstToExpire = min(sum.firstToExpire, f.info.MaxArrival)
+		for _, span := range f.info.Spans.All() {
+			sum.Cover(span)
+		}
+	}
+	return sum
+}
+
+// group returns the files that v.summaries[i] sums up.
+func (v *view) group(i int) []*file {
+	return v.files[i*groupFiles : min((i+1)*groupFiles, len(v.files))]
+}
+
+// summarizeGroups sets v.summaries. It reuses those of the view before, which may be nil, for groups that are unchanged.
+func (v *view) summarizeGroups(before *view) {
+	for i := 0; i*groupFiles < len(v.files); i++ {
+		if before != nil && i < len(before.summaries) && slices.Equal(before.group(i), v.group(i)) {
+			v.summaries = append(v.summaries, before.summaries[i])
+		} else {
+			v.summaries = append(v.summaries, summarize(v.group(i)))
+		}
+	}
+}
+
+// overlapping yields, from the last, the parts that may have lines with first <= time <= last.
+func (n *Snapshot) overlapping(first, last int64) iter.Seq[part] {
+	return func(yield func(part) bool) {
+		for i := n.parts() - 1; i >= 0; i-- {
+			if i < len(n.view.files) && !n.view.summaries[i/groupFiles].Spans.Overlaps(first, last) {
+				i -= i % groupFiles
+				continue
+			}
+			p := n.part(i)
+			if p.overlaps(first, last) && !yield(p) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,108 @@
+//go:build external
+
+package alerts
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/shardlight/shardlight/internal/testing/clustertest"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// start runs a program until the test ends, with its files in a folder that DIR in its arguments stands for.
+func start(t *testing.T, program string, files map[string]string, args ...string) {
+	path, err := exec.LookPath(program)
+	must(t, err)
+	m := clustertest.NewMember(t, program)
+	must(t, os.MkdirAll(m.Dir, 0o700))
+	for name, text := range files {
+		must(t, os.WriteFile(filepath.Join(m.Dir, name), []byte(text), 0o600))
+	}
+	m.Argv = []string{path}
+	for _, arg := range args {
+		m.Argv = append(m.Argv, strings.ReplaceAll(arg, "DIR", m.Dir))
+	}
+	m.Start()
+}
+
+// pager is Alertmanager's webhook. It notes the name and service of each alert that fires.
+type pager struct {
+	mu    sync.Mutex
+	fired [][2]string
+}
+
+func (p *pager) ServeHTTP(_ http.ResponseWriter, r *http.Request) {
+	var notice struct {
+		Alerts []struct{ Labels map[string]string }
+	}
+	_ = json.NewDecoder(r.Body).Decode(&notice) // The test then waits in vain.
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, alert := range notice.Alerts {
+		p.fired = append(p.fired, [2]string{alert.Labels["alertname"], alert.Labels["service"]})
+	}
+}
+
+func (p *pager) has(name, service string) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !slices.Contains(p.fired, [2]string{name, service}) {
+		return fmt.Errorf("only %q fired", p.fired)
+	}
+	return nil
+}
+
+func TestAnErrorStormAndAMissingShardBothPage(t *testing.T) {
+	c := startSecured(t)
+	const service = "pay\"} 1\nments\\ é"
+	c.saveErrors(service, 101)
+	c.saveErrors("web", 1)
+	p := new(pager)
+	hook := httptest.NewServer(p)
+	t.Cleanup(hook.Close)
+
+	doc, err := os.ReadFile("../../../docs/alerts.md")
+	must(t, err)
+	ca, err := os.ReadFile(c.caFile)
+	must(t, err)
+	quick := strings.NewReplacer("gateway:7480", c.gateway, "30s", "2s", "10s", "2s", "8s", "1500ms", "for: 2m", "for: 2s")
+	blocks := regexp.MustCompile("(?s)```yaml\n(.*?)```").FindAllStringSubmatch(quick.Replace(string(doc)), -1)
+	port := clustertest.Ports(t, 2)
+	alertmanager, prometheus := clustertest.Address(port), clustertest.Address(port+1)
+	start(t, "prometheus-alertmanager", map[string]string{"config.yml": fmt.Sprintf(`
+route: {receiver: pager, group_by: ["..."], group_wait: 0s}
+receivers: [{name: pager, webhook_configs: [{url: %q}]}]
+`, hook.URL)}, "--config.file=DIR/config.yml", "--storage.path=DIR/data", "--cluster.listen-address=", "--web.listen-address="+alertmanager)
+	start(t, "prometheus", map[string]string{"ca.pem": string(ca), "search.token": c.token("search"), "rules.yml": blocks[1][1], "config.yml": blocks[0][1] + fmt.Sprintf(`
+global: {evaluation_interval: 1s}
+rule_files: [rules.yml]
+alerting: {alertmanagers: [{static_configs: [{targets: [%q]}]}]}
+`, alertmanager)}, "--config.file=DIR/config.yml", "--storage.tsdb.path=DIR/data", "--rules.alert.resend-delay=1s", "--web.listen-address="+prometheus)
+
+	clustertest.Eventually(t, "the storm to page", func() error { return p.has("ErrorStorm", service) })
+	for _, node := range c.nodes {
+		node.Pause()
+		defer node.Resume()
+	}
+	clustertest.Eventually(t, "the missing shard to page", func() error { return p.has("LogQueryFails", "") })
+	if p.has("ErrorStorm", "web") == nil {
+		t.Error("one error paged")
+	}
+}

@@ -1,0 +1,32 @@
+// Package race tells tests whether the race detector is on, and holds the rule
+// for which of them do not run under it.
+package race
+
+import "testing"
+
+// Reason is why a test does not run under the race detector. Only those below count.
+type Reason string
+
+const (
+	// MeasuresMemory is for a test that counts allocations, or caps a process's memory.
+	MeasuresMemory Reason = "the race detector changes how much memory is used"
+	// LongModel is for a long run of a model, which starts none of the product's goroutines.
+	LongModel Reason = "the race detector would take minutes, with none of the product's goroutines to watch"
+)
+
+// Skip ends a test as skipped if the race detector is on.
+func Skip(t testing.TB, why Reason) {
+	t.Helper()
+	if Enabled {
+		t.Skip(why)
+	}
+}
+
+// Trials returns how many random trials a test makes: the usual number, or an
+// eighth of it under the race detector.
+func Trials(usual int) int {
+	if Enabled {
+		return (usual + 7) / 8
+	}
+	return usual
+}

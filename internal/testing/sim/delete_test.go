@@ -1,0 +1,276 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/model/deletion"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/storage/segment"
+	"github.com/shardlight/shardlight/internal/storage/vfs"
+	"github.com/shardlight/shardlight/internal/testing/race"
+	"github.com/shardlight/shardlight/internal/testing/residue"
+)
+
+var alwaysDelete = flag.Bool("delete", false, "delete lines in every history, and not in one of seven")
+
+// firstDeletingSeed leaves the seeds that tests name as they are.
+const firstDeletingSeed = 10_000
+
+// deletePaths and deleteMutants need histories with deletes.
+var deletePaths = []string{"lines are deleted", "a delete is refused", "a node lacks the record of a delete", "an answer leaves out a deleted line", "a disk is erased"}
+
+var deleteMutants = []mutant{
+	plant("delete: a line's neighbour goes too", "model/deletion/set.go",
+		"\tslices.Sort(indexes)\n", "\tif len(indexes) == 1 {\n\t\tindexes = append(indexes, indexes[0]+1)\n\t}\n\tslices.Sort(indexes)\n"),
+	plant("delete: an erasure blanks the wrong line", "model/deletion/set.go",
+		"records[index], changed = line.Record{Time: records[index].Time}, true", "records[index], records[0].Message, changed = line.Record{Time: records[index].Time}, \"\", true"),
+	plant("delete: a replica answers without the record", "read/serve/barrier.go",
+		"len(snapshot.Deleted()) < max(verdict.Deletions, r.message.Asking().Deletions)", "false"),
+	plant("delete: no epoch demands it", "replication/replica/verdict.go",
+		"Deletions: r.config.Deletions, ", ""),
+	plant("delete: a retry is stored with its text", "storage/store/store.go",
+		"segment.Blanked(b, snap.Deleted())", "segment.Blanked(b, nil)"),
+	plant("delete: a file that would not go is forgotten", "storage/store/commit.go",
+		"s.noteUnremoved(name)", ""),
+	plant("delete: the log keeps sealed batches", "storage/store/erase.go",
+		"\ts.dropLog()\n", ""),
+	plant("delete: a backup has the text", "cluster/backup/deletions.go",
+		"segment.Blanked(b, set)", "segment.Blanked(b, nil)"),
+	plant("delete: a partial answer is enough", "read/search/selection.go",
+		"if summary.Status == api.Complete {", "if true {"),
+}
+
+func TestSeedsWithDeletes(t *testing.T) {
+	simulate(t, func() {
+		for i := range uint64(race.Trials(10)) {
+			runSeed(7*(firstDeletingSeed+i) + 3).check(t)
+		}
+	})
+}
+
+// deleting is the operator's deletes.
+type deleting struct {
+	deletes []*deleted
+	// deletedBy has the first delete of each line.
+	deletedBy map[*sent]*deleted
+}
+
+type deleted struct {
+	record *deletion.Record
+	number int // counting from 1
+	// inForce is when the command returned, or never.
+	inForce time.Duration
+}
+
+// keepDeleting has the operator delete lines, take backups and restore them, beside the faults.
+func (w *world) keepDeleting() {
+	if w.healing {
+		return
+	}
+	w.after(w.between(100*time.Millisecond, w.plan.length/3), w.keepDeleting)
+	w.takeBackup()
+	if w.oneIn(2) {
+		w.restoreBackup()
+	}
+	g := pick(w, w.gateways)
+	if !g.running() || g.run.searching > 0 || len(w.requests) == 0 {
+		return
+	}
+	word, target := pick(w, words), pick(w, w.requests)
+	q := w.everything("delete")
+	q.owed = w.owedBy(g, w.acks)
+	request := api.DeleteRequest{Query: word, From: q.form.Get("from"), To: q.form.Get("to"), Timeout: "2s"}
+	q.matches = func(s *sent) bool { return strings.HasPrefix(s.Message, word) }
+	if w.oneIn(2) {
+		request.Query, q.matches = "request:="+target.name, func(s *sent) bool { return s.request == target }
+	}
+	w.selectLines(g.run, request, func(keys []line.Key) { w.commitDelete(g.run, q, keys) })
+}
+
+// selectLines runs the gateway's own code for finding a delete's lines, and passes them on if it succeeds.
+func (w *world) selectLines(r *gatewayRun, request api.DeleteRequest, then func([]line.Key)) {
+	carrier, err := http.NewRequestWithContext(r.ctx, http.MethodPost, "/", http.NoBody)
+	if err != nil {
+		panic(err)
+	}
+	r.searching++
+	go func() {
+		var keys []line.Key
+		selection := r.service.Select(carrier, request)
+		_, err := selection.Count()
+		if err == nil {
+			err = selection.Each(func(key line.Key) error {
+				keys = append(keys, key)
+				return nil
+			})
+		}
+		w.post(r.gateway.index, func() {
+			r.searching--
+			w.tracef("%s: delete %q has %d lines: %v", r.site.name, request.Query, len(keys), err)
+			w.tookIf(err != nil, "a delete is refused")
+			if err == nil && !r.dead {
+				then(keys)
+			}
+		})
+	}()
+	synctest.Wait()
+}
+
+// commitDelete requires the keys to be exactly the lines that match, and has control list them.
+func (w *world) commitDelete(r *gatewayRun, q *question, keys []line.Key) {
+	var lines []*sent
+	for _, key := range keys {
+		s := w.lines[key.ID.String()]
+		if s == nil || !q.matches(s) || s.Time != key.Time {
+			w.failf("delete: it takes the line %v, which does not match", key)
+			return
+		}
+		lines = append(lines, s)
+	}
+	for _, owed := range q.owed {
+		for _, s := range owed.lines {
+			if q.matches(s) && !slices.Contains(lines, s) && !w.mayBeDeleted(s) && !w.expired(owed) && !w.lostUnseen(r, owed) {
+				w.failf("delete: it leaves out %.40q, saved on shard %d", s.Message, owed.shard)
+			}
+		}
+	}
+	c := w.control
+	record, err := deletion.Decode(deletion.Encode(keys))
+	if err != nil || !c.running() || w.healing || c.layout.HasDeletion(record.ID()) || c.layout.DeletionMustWait(int64(w.now), c.view().Reports) {
+		return
+	}
+	d := &deleted{record: record, number: len(w.deletes) + 1, inForce: never}
+	if w.deletedBy == nil {
+		w.deletedBy = map[*sent]*deleted{}
+	}
+	for _, s := range lines {
+		if w.deletedBy[s] == nil {
+			w.deletedBy[s] = d
+		}
+	}
+	w.deletes = append(w.deletes, d)
+	if w.plan.weather != fair && w.oneIn(3) {
+		pick(w, w.gateways).deafUntil = w.now + w.upTo(4*time.Second)
+	}
+	c.edit(func(m *shardmap.Map) {
+		m.AddDeletion(record, int64(w.now))
+		m.FenceDeletions()
+	})
+	for range 3 {
+		again := pick(w, lines).request
+		w.after(w.upTo(4*time.Second), func() { w.resend(again) })
+	}
+}
+
+// advanceDeletions follows the controller's tick, and lets the commands return.
+func (c *control) advanceDeletions() {
+	if !c.layout.DeletionsFenced() {
+		c.edit((*shardmap.Map).FenceDeletions)
+	}
+	for _, d := range c.w.deletes {
+		if d.inForce == never && c.layout.DeletionsInForce(d.number, c.view().Reports) {
+			c.w.tracef("control: delete %d is in force", d.number)
+			c.w.took("lines are deleted")
+			d.inForce = c.w.now
+		}
+	}
+}
+
+// heldDeletions stands in for a node's keeper. In bad weather, some records take a while to fetch.
+func (r *nodeRun) heldDeletions() (held deletion.Set) {
+	w := r.w
+	for len(r.recordsAt) < len(r.layout.Deletions) {
+		var wait time.Duration
+		if w.plan.weather != fair && !w.healing && w.oneIn(3) {
+			w.took("a node lacks the record of a delete")
+			wait = w.upTo(2 * time.Second)
+			r.after(wait, func() { r.follow(r.layout) })
+		}
+		r.recordsAt = append(r.recordsAt, w.now+wait)
+	}
+	for i, at := range r.recordsAt {
+		if at <= w.now {
+			held = append(held, w.deletes[i].record)
+		}
+	}
+	return held
+}
+
+func (w *world) mayBeDeleted(s *sent) bool { return w.deletedBy[s] != nil }
+
+// mustBeDeleted reports whether an answer may not have a line. A gateway that has not heard of the delete
+// is excused for a last resort, and for nodes that are out of everybody's reach or have been rolled back together.
+func (w *world) mustBeDeleted(s *sent, a *answer, summary *api.Summary) bool {
+	d := w.deletedBy[s]
+	if d == nil || a.began <= d.inForce {
+		return false
+	}
+	w.took("an answer leaves out a deleted line")
+	return a.knownDeletes >= d.number || summary.Status == api.Complete && w.plan.weather != split && w.plan.weather != rollback
+}
+
+// textLeft returns a line that one of the first so many deletes has taken, and whose text is in the batches.
+func (w *world) textLeft(batches []*line.Batch, deletes int) *sent {
+	for _, b := range batches {
+		records, _ := segment.DecodeBatch(b.Payload) // Nobody can read what is damaged.
+		for i := range records {
+			s := w.lines[line.ID{Batch: b.ID, Index: uint32(i)}.String()]
+			if d := w.deletedBy[s]; d != nil && d.number <= deletes && !deletion.IsBlank(&records[i]) {
+				return s
+			}
+		}
+	}
+	return nil
+}
+
+// checkErased requires every node of a healed cluster to finish erasing, and then to have no deleted text in its replicas' files.
+func (w *world) checkErased() {
+	if len(w.deletes) == 0 {
+		return
+	}
+	for _, n := range w.nodes {
+		erased := func() bool {
+			return !slices.ContainsFunc(n.run.replicas.All(), func(s *driver) bool { return s.Store.Erased() < len(w.deletes) })
+		}
+		if !n.running() || w.stopped {
+			continue
+		}
+		if !w.runUntil(healthyWithin, erased) {
+			w.failf("delete: %s has not erased its disk", n.name)
+		}
+		for _, s := range n.run.replicas.All() {
+			if s.Store.RemoveLeftovers(true) {
+				w.checkFiles(n, fmt.Sprint(shardDir(s.Shard), "/"))
+			}
+		}
+	}
+}
+
+func (w *world) checkFiles(n *node, dir string) {
+	files := n.files.Clone()
+	for _, path := range files.Paths() {
+		if !strings.HasPrefix(strings.TrimPrefix(path, "/"), dir) {
+			continue
+		}
+		data, _ := vfs.ReadFile(files, path)
+		batches, _ := residue.Batches(path, data) // The scrub has yet to find some damage.
+		w.took("a disk is erased")
+		if s := w.textLeft(batches, len(w.deletes)); s != nil {
+			w.failf("delete: %s says that it has erased its disk, and %s has %.40q", n.name, path, s.Message)
+		}
+	}
+}
+
+func init() {
+	rarePaths = append(rarePaths, deletePaths...)
+	mutants = append(mutants, deleteMutants...)
+}

@@ -1,0 +1,168 @@
+package sim
+
+import (
+	"context"
+	"net/http"
+	"testing/synctest"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/read/explore"
+	"github.com/shardlight/shardlight/internal/read/fanout"
+	"github.com/shardlight/shardlight/internal/read/search"
+	"github.com/shardlight/shardlight/internal/replication/replica"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/rpc/wire"
+	"github.com/shardlight/shardlight/internal/write/ingest"
+)
+
+// silentAfter follows ingest.Writer.
+const silentAfter = 1500 * time.Millisecond
+
+// gateway is a gateway's machine.
+type gateway struct {
+	site
+	savedMap *shardmap.Map
+	run      *gatewayRun // the latest
+	// deafUntil holds up the maps that the gateway is sent.
+	deafUntil time.Duration
+}
+
+// gatewayRun is one run of a gateway's program. It is the router's Network, and
+// the search service's source of maps.
+type gatewayRun struct {
+	*process
+	gateway *gateway
+	agent   agent
+	layout  *shardmap.Map
+
+	router  *ingest.Router
+	ticking bool
+	links   []*link                 // for writes, by node ID
+	shardOf map[uint64]line.ShardID // by the router's ID for a flight
+	heard   uint64                  // the flight of the latest reply
+
+	ctx        context.Context
+	close      func()
+	service    *search.Service
+	mux        *http.ServeMux
+	subscriber func(*shardmap.Map)
+	searching  int
+}
+
+func (w *world) startGateway(g *gateway) {
+	if g.running() {
+		return
+	}
+	r := &gatewayRun{process: g.launch(w), gateway: g, links: []*link{nil}, shardOf: map[uint64]line.ShardID{}, mux: http.NewServeMux()}
+	g.run, r.router = r, ingest.NewRouter(r, nil)
+	r.router.Saved = new(replica.SavedMarks)
+	r.router.OnDivert = func() { w.took("a batch is diverted") }
+	for _, n := range w.nodes {
+		r.links = append(r.links, r.dial(&n.site, wire.Ingest, func(e *end) {
+			e.onClose = func() { r.router.Disconnected(n.id) }
+			e.onMessage = func(id uint64, m msg.Message) {
+				r.heard = id
+				r.router.Reply(w.now, n.id, id, m)
+			}
+			for _, m := range r.router.Witnesses(n.id) {
+				e.send(0, m)
+			}
+		}))
+	}
+
+	service := search.New(search.Config{
+		Maps: r, Tree: fanout.Tree{SectorSize: w.plan.sectorSize, Seed: uint64(g.index)},
+		Saved: r.router.Saved, Security: wire.Security{Fake: searchLane{r.process}}, MemoryBytes: w.plan.searchBytes,
+	})
+	r.service = service
+	service.Routes(r.mux)
+	explore.Routes(r.mux, service)
+	ctx, cancel := context.WithCancel(context.Background())
+	r.ctx, r.close = ctx, func() {
+		cancel()
+		service.Close()
+		synctest.Wait()
+	}
+	synctest.Wait()
+	w.cleanups = append(w.cleanups, r.close)
+	r.agent.start(r.process, 0, nil, r.follow)
+	r.after(askInterval, r.askNodesWhileCutOff)
+	if g.savedMap != nil {
+		r.follow(g.savedMap)
+	}
+}
+
+func (r *gatewayRun) follow(m *shardmap.Map) {
+	if wait := r.gateway.deafUntil - r.w.now; wait > 0 && r.layout != nil {
+		r.after(wait, func() { r.follow(m) })
+		return
+	}
+	if r.layout == nil || m.Version > r.layout.Version {
+		r.layout, r.gateway.savedMap = m, m
+		r.router.SetMap(m)
+		r.subscriber(m)
+	}
+}
+
+// write calls done as ingest.Writer would return, unless the gateway dies first.
+func (r *gatewayRun) write(b line.Batch, keyed bool, timeout time.Duration, done func(line.ShardID, error)) {
+	if r.layout == nil {
+		done(0, ingest.ErrUnavailable)
+		return
+	}
+	arrival, known := r.arrivalTime()
+	if !known && timeout <= ingest.TickEvery {
+		done(0, ingest.ErrUnavailable)
+		return
+	}
+	if !known {
+		r.after(ingest.TickEvery, func() { r.write(b, keyed, timeout-ingest.TickEvery, done) })
+		return
+	}
+	b.Arrival = arrival
+	r.router.Start(r.w.now, r.w.now+timeout, &b, keyed, func(err error) {
+		if err == nil {
+			r.checkMachines()
+		}
+		done(r.shardOf[r.heard], err)
+	})
+	r.tick()
+}
+
+func (r *gatewayRun) tick() {
+	if r.ticking || r.router.InFlight() == 0 {
+		return
+	}
+	r.ticking = true
+	r.after(ingest.TickEvery, func() {
+		r.ticking = false
+		r.router.Tick(r.w.now)
+		r.tick()
+	})
+}
+
+// Alive implements ingest.Network.
+func (r *gatewayRun) Alive(node shardmap.NodeID) bool {
+	e := r.links[node].end
+	return e != nil && e.silence() < silentAfter
+}
+
+// Send implements ingest.Network. A connection that is backed up has no room.
+func (r *gatewayRun) Send(node shardmap.NodeID, id uint64, m *msg.Write) bool {
+	e := r.links[node].end
+	if e == nil || len(e.peer.inbox) >= r.w.plan.backlog {
+		return false
+	}
+	r.shardOf[id] = m.Shard
+	r.w.noteCopy(&m.Batch, r.layout.Horizon)
+	e.send(id, m)
+	return true
+}
+
+// Current implements shardmap.Source.
+func (r *gatewayRun) Current() *shardmap.Map { return r.layout }
+
+// Subscribe implements shardmap.Source.
+func (r *gatewayRun) Subscribe(f func(*shardmap.Map)) { r.subscriber = f }

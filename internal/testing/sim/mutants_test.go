@@ -1,0 +1,94 @@
+package sim
+
+import (
+	"encoding/json"
+	"flag"
+	"math"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+var mutantSeeds = flag.Uint64("mutants", 0, "give each planted bug this many seeds to be found in")
+
+// mutant is a planted bug: a file under internal/, and texts to replace in it,
+// each followed by its replacement.
+type mutant struct {
+	name, file string
+	edits      []string
+}
+
+func plant(name, file string, edits ...string) mutant { return mutant{name, file, edits} }
+
+// TestMutants shows that the simulation has teeth. It builds the simulation
+// with one bug at a time, and requires some seed to fail.
+func TestMutants(t *testing.T) {
+	if *mutantSeeds == 0 {
+		t.Skip("give -mutants")
+	}
+	for _, m := range mutants {
+		t.Run(m.name, func(t *testing.T) {
+			earliest := outcome{Seed: math.MaxUint64}
+			spread(m.build(t), *first, *mutantSeeds, func(o outcome) {
+				if o.Violation != "" && o.Seed < earliest.Seed && passes(o.Seed) {
+					earliest = o
+				}
+			}, func(seed uint64) bool { return seed < earliest.Seed })
+			if earliest.Violation == "" {
+				t.Fatalf("not found in %d seeds", *mutantSeeds)
+			}
+			violation, _, _ := strings.Cut(earliest.Violation, "\n")
+			t.Logf("found in %d seeds: %s", earliest.Seed-*first+1, violation)
+		})
+	}
+}
+
+// passes reports whether a seed passes with no bug planted.
+func passes(seed uint64) (ok bool) {
+	spread(os.Args[0], seed, 1, func(o outcome) { ok = o.Violation == "" }, func(uint64) bool { return false })
+	return ok
+}
+
+func TestEveryMutantStillApplies(t *testing.T) {
+	for _, m := range mutants {
+		m.apply(t)
+	}
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// apply returns the path of the file that gets the bug, and its text with the bug.
+func (m mutant) apply(t *testing.T) (original, text string) {
+	original, err := filepath.Abs(filepath.Join("../..", m.file))
+	must(t, err)
+	source, err := os.ReadFile(original)
+	must(t, err)
+	for i := 0; i < len(m.edits); i += 2 {
+		if n := strings.Count(string(source), m.edits[i]); n != 1 {
+			t.Fatalf("%s has %q %d times: bring this mutant up to date", m.file, m.edits[i], n)
+		}
+	}
+	return original, strings.NewReplacer(m.edits...).Replace(string(source))
+}
+
+// build returns a test binary that has the bug. No source file is changed.
+func (m mutant) build(t *testing.T) (binary string) {
+	original, text := m.apply(t)
+	dir := t.TempDir()
+	binary, edited, overlay := filepath.Join(dir, "sim.test"), filepath.Join(dir, "edited.go"), filepath.Join(dir, "overlay.json")
+	replacements, err := json.Marshal(map[string]any{"Replace": map[string]string{original: edited}})
+	must(t, err)
+	must(t, os.WriteFile(overlay, replacements, 0o600))
+	must(t, os.WriteFile(edited, []byte(text), 0o600))
+	if out, err := exec.Command("go", "test", "-c", "-vet=off", "-overlay", overlay, "-o", binary).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	return binary
+}

@@ -1,0 +1,93 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/testing/race"
+)
+
+var (
+	seeds = flag.Uint64("seeds", uint64(race.Trials(80)), "how many histories to run")
+	first = flag.Uint64("first", 0, "the first seed")
+	trace = flag.Bool("trace-events", false, "print every message, fault and answer")
+)
+
+// outcome is what became of one seed.
+type outcome struct {
+	Seed            uint64
+	Violation       string
+	Digest          uint64
+	Faults, Answers int
+	Acks            int
+	Lived           time.Duration
+	Paths           map[string]bool
+}
+
+// simulate runs f in a bubble, where it can run histories one after another.
+func simulate(t *testing.T, f func()) {
+	// One processor makes the search server start one worker, and is the quickest.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	defer debug.SetGCPercent(debug.SetGCPercent(300))
+	synctest.Test(t, func(*testing.T) {
+		// A bubble starts in 2000, and package fanout counts from the real start.
+		time.Sleep(150 * 365 * 24 * time.Hour)
+		f()
+	})
+}
+
+func runSeed(seed uint64) outcome {
+	finished := false
+	defer func() {
+		if !finished {
+			fmt.Fprintf(os.Stderr, "seed %d panicked\n", seed)
+		}
+	}()
+	w := newWorld(seed, nil)
+	w.live()
+	w.close()
+	finished = true
+	return outcome{seed, w.violation, w.digest, w.faults, w.answers, len(w.acks), w.now, w.paths}
+}
+
+func (o outcome) check(t *testing.T) {
+	t.Helper()
+	if o.Violation != "" {
+		t.Errorf("seed %d: %s\nreplay: go test ./internal/testing/sim -run TestSeeds -first %d -seeds 1 -trace-events", o.Seed, o.Violation, o.Seed)
+	}
+}
+
+func TestSeeds(t *testing.T) {
+	simulate(t, func() {
+		for i := range *seeds {
+			runSeed(*first + i).check(t)
+		}
+	})
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	replay := func(seed uint64, times int) {
+		want := runSeed(seed).Digest
+		for range times {
+			if runSeed(seed).Digest != want {
+				t.Errorf("seed %d gave two histories: real code may depend on map order, a global source of randomness or a race", seed)
+				return
+			}
+		}
+	}
+	simulate(t, func() {
+		for i := range max(*seeds/10, 1) {
+			replay(*first+i, 1)
+		}
+		// In 327 and 2050, a clock request and a search share a connection and an instant.
+		for _, seed := range []uint64{327, 2050, 3605} {
+			replay(seed, 5)
+		}
+	})
+}

@@ -1,0 +1,2 @@
+// Package style checks the habits of this code that no linter does. It holds only tests.
+package style

@@ -1,0 +1,44 @@
+// Package ingest saves requests: it splits them into batches, writes each to a
+// shard's replicas, and returns once two of them hold it durably.
+package ingest
+
+import (
+	"errors"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+)
+
+// Both errors mean "send it again later". Part of the request may be stored.
+var (
+	ErrBusy        = errors.New("the cluster is busy")
+	ErrUnavailable = errors.New("too few replicas are reachable and able to write")
+)
+
+// MaxSequence is the largest sequence number that fits in a batch ID.
+const MaxSequence = 1<<48 - 1
+
+// Request is the lines of one call by a sender.
+type Request struct {
+	// Records are not kept after Write returns.
+	Records []line.Record
+	// Sizes, if set, is each record's size for the purpose of cutting batches.
+	// Unlike the records' own sizes, these are the same in every release.
+	Sizes []int
+	// Digest is set if the request is keyed. It is a hash of the key, the
+	// content and the parameters that affect parsing, and alone decides the
+	// batches' IDs and home shards. The records' number, times and Sizes must
+	// then be a pure function of what it covers.
+	Digest *[32]byte
+	// Stream, if set, makes equal timestamps sort by Sequence across requests.
+	Stream   string
+	Sequence uint64
+	// Attempt, if set, records what Write does with a request that has no
+	// Digest. Writing the same records with it again stores no second copy.
+	Attempt *Attempt
+}
+
+// Attempt is the IDs and home shards that a request's batches were given.
+type Attempt struct {
+	ID    line.BatchID // zero until the first Write
+	homes []line.ShardID
+}

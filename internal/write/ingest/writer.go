@@ -1,0 +1,236 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/shardlight/shardlight/internal/base/fair"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/replication/replica"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/rpc/wire"
+)
+
+const (
+	// DefaultMemoryBytes holds the largest request with room to spare.
+	DefaultMemoryBytes = 256 << 20
+	// burstBytes is the memory that a quiet sender may be given ahead of a backlog.
+	burstBytes = 4 << 20
+
+	// maxWait ends a write whose caller set no earlier deadline.
+	maxWait = time.Minute
+
+	heartbeat = 500 * time.Millisecond
+	// silentAfter is longer than a healthy link's silence, two heartbeats.
+	silentAfter = 3 * heartbeat
+	// maxQueuedBytes bounds what waits for one node. A third copy that finds no
+	// room is left out, and that replica pulls it from its peers.
+	maxQueuedBytes = 4 << 20
+)
+
+// Config is what a Writer needs.
+type Config struct {
+	Maps shardmap.Source
+	// Saved, which may be nil, is shared with the gateway's searches.
+	Saved    *replica.SavedMarks
+	Security wire.Security
+	Metrics  prometheus.Registerer
+	Log      *slog.Logger
+	// Now returns the cluster's time in Unix nanoseconds, or an error if ctx ends
+	// before that is known. Nil means this machine's.
+	Now func(ctx context.Context) (int64, error)
+	// MemoryBytes bounds what Admit hands out. 0 means DefaultMemoryBytes.
+	MemoryBytes int
+}
+
+// Writer drives a Router with real sockets and time.
+type Writer struct {
+	now     func(context.Context) (int64, error)
+	room    *fair.Semaphore
+	pool    *wire.Pool
+	metrics *metrics
+	began   time.Time
+	mapped  chan struct{} // closed at the first map
+	stop    context.CancelFunc
+	ticking sync.WaitGroup
+
+	// Unkeyed requests form one stream a process, so that ties between them
+	// come back in the order of arrival.
+	stream   [8]byte
+	sequence atomic.Uint64
+
+	mu     sync.Mutex
+	router *Router
+	links  links
+}
+
+// NewWriter connects to every node. The caller must Close it.
+func NewWriter(config Config) *Writer {
+	w := &Writer{room: fair.NewSemaphore(cmp.Or(config.MemoryBytes, DefaultMemoryBytes), burstBytes), began: time.Now(), mapped: make(chan struct{})}
+	w.now = config.Now
+	if w.now == nil {
+		w.now = func(context.Context) (int64, error) { return time.Now().UnixNano(), nil }
+	}
+	rand.Read(w.stream[:])
+	w.metrics = newMetrics(config.Metrics, w.room)
+	w.router = NewRouter(&w.links, nil)
+	w.router.Saved = config.Saved
+	w.router.OnDivert = w.metrics.diverted.Inc
+	w.pool = wire.NewPool(wire.PoolConfig{Security: config.Security, Lane: wire.Ingest, Handler: replies{w}, Heartbeat: heartbeat, Log: config.Log})
+	ctx, stop := context.WithCancel(context.Background())
+	w.stop = stop
+	w.ticking.Go(func() { w.tick(ctx) })
+	config.Maps.Subscribe(w.setMap)
+	return w
+}
+
+// Close drops the connections. Writes still running must have had their
+// contexts cancelled.
+func (w *Writer) Close() {
+	w.stop()
+	w.ticking.Wait()
+	w.pool.Close()
+}
+
+// Admit waits for room to hold a request of that many bytes, or returns ErrBusy
+// when ctx ends. The caller releases the room after Write.
+func (w *Writer) Admit(ctx context.Context, sender fair.Flow, bytes int) (release func(), err error) {
+	release, ok := w.room.Acquire(ctx, sender, bytes)
+	if !ok {
+		w.metrics.observe(0, 0, ErrBusy)
+		return nil, ErrBusy
+	}
+	return release, nil
+}
+
+// Write returns nil once every record is saved. It keeps trying until ctx ends.
+func (w *Writer) Write(ctx context.Context, req Request) error {
+	start := time.Now()
+	err := w.write(ctx, req, start)
+	w.metrics.observe(len(req.Records), time.Since(start), err)
+	return err
+}
+
+func (w *Writer) write(ctx context.Context, req Request, start time.Time) error {
+	deadline := start.Add(maxWait)
+	if d, ok := ctx.Deadline(); ok && d.Before(deadline) {
+		deadline = d.Add(-2 * TickEvery) // in time to hear why the router gave up
+	}
+	select {
+	case <-w.mapped:
+	case <-ctx.Done():
+		return ErrUnavailable
+	}
+	arrival, err := w.now(ctx)
+	if err != nil {
+		return ErrUnavailable
+	}
+
+	// The fields below are guarded by w.mu. The request itself counts as one.
+	pending, outcome := 1, make(chan error, 1)
+	done := func(err error) {
+		pending--
+		if err != nil || pending == 0 {
+			select {
+			case outcome <- err:
+			default:
+			}
+		}
+	}
+	attempt, part := cmp.Or(req.Attempt, new(Attempt)), 0
+	attempt.ID = cmp.Or(attempt.ID, w.freshID())
+	for b := range Batches(req, attempt.ID) {
+		b.Arrival = arrival
+		w.mu.Lock()
+		pending++
+		if part < len(attempt.homes) && req.Digest == nil {
+			b.Home = attempt.homes[part]
+			w.router.Resume(time.Since(w.began), deadline.Sub(w.began), b, done)
+		} else {
+			w.router.Start(time.Since(w.began), deadline.Sub(w.began), b, req.Digest != nil, done)
+			attempt.homes = append(attempt.homes, b.Home)
+		}
+		part++
+		w.mu.Unlock()
+	}
+	w.mu.Lock()
+	done(nil)
+	w.mu.Unlock()
+
+	// The wait outlasts a sender that hangs up, or its batches would be in
+	// memory without holding room.
+	select {
+	case err := <-outcome:
+		return err
+	case <-time.After(time.Until(deadline) + 2*TickEvery):
+		return ErrBusy
+	}
+}
+
+func (w *Writer) freshID() (id line.BatchID) {
+	copy(id[:], w.stream[:])
+	binary.BigEndian.PutUint64(id[8:], w.sequence.Add(1)<<16)
+	rand.Read(id[16:])
+	return id
+}
+
+func (w *Writer) setMap(m *shardmap.Map) {
+	links := newLinks(w.pool, m)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for i, old := range w.links.byNode {
+		if node := shardmap.NodeID(i); links.of(node) != old {
+			w.router.Disconnected(node)
+		}
+	}
+	w.links = links
+	w.router.SetMap(m)
+	select {
+	case <-w.mapped:
+	default:
+		close(w.mapped)
+	}
+}
+
+func (w *Writer) tick(ctx context.Context) {
+	ticker := time.NewTicker(TickEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		w.mu.Lock()
+		w.router.Tick(time.Since(w.began))
+		w.mu.Unlock()
+	}
+}
+
+// replies feeds the router from the connections.
+type replies struct{ *Writer }
+
+func (w replies) Handle(c *wire.Conn, id uint64, m msg.Message) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if node, ok := w.links.nodeAt[c.Link()]; ok {
+		w.router.Reply(time.Since(w.began), node, id, m)
+	}
+}
+
+func (w replies) Closed(c *wire.Conn) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if node, ok := w.links.nodeAt[c.Link()]; ok {
+		w.router.Disconnected(node)
+	}
+}

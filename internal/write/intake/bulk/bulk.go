@@ -1,0 +1,131 @@
+// Package bulk decodes Elasticsearch's _bulk requests: lines that alternate
+// between an action and its document.
+//
+//	{"create":{"_index":"logs","_id":"7"}}
+//	{"@timestamp":"2027-01-05T10:00:00Z","message":"hello"}
+package bulk
+
+import (
+	"fmt"
+
+	"github.com/shardlight/shardlight/internal/base/scan"
+	"github.com/shardlight/shardlight/internal/write/intake/normal"
+)
+
+// verb is what an item asks for.
+type verb uint8
+
+const (
+	index verb = iota
+	create
+	update
+	remove
+)
+
+var verbs = map[string]verb{"index": index, "create": create, "update": update, "delete": remove}
+
+// Request is one _bulk request.
+type Request struct {
+	// Index is the index that the path names, if any.
+	Index string
+
+	items        []int32 // each item's index in replies
+	replies      []string
+	replyIndexes map[target]int32
+	anonymous    bool // some item has no _id
+	failed       bool
+}
+
+type action struct {
+	verb      verb
+	index, id string
+	extended  bool // the line has further members, which mean nothing
+}
+
+// Decode adds each document as a record.
+func (r *Request) Decode(b *normal.Builder, body string) error {
+	const usualItemBytes = 256
+	r.items, r.replies, r.replyIndexes = make([]int32, 0, len(body)/usualItemBytes), r.replies[:0], map[target]int32{}
+	var current action
+	var currentText string
+	var reply int32
+	wantDocument := false
+	for text := range normal.Lines(body) {
+		if wantDocument {
+			r.anonymous = r.anonymous || current.id == ""
+			if current.verb == update {
+				b.Unwrap("doc")
+			}
+			AddDocument(b, text, current.index, current.id)
+			if b.Stopped() {
+				return nil
+			}
+			wantDocument = false
+			continue
+		}
+		if text != currentText { // with no _id, every action is the same
+			next, ok := parseAction(text, r.Index, &b.Arena)
+			if !ok && len(r.items) == 0 {
+				return fmt.Errorf(`the first line is not an action, such as {"create":{}}: %.60q`, text)
+			}
+			if !ok {
+				// A document with a raw newline in it. Its rest is kept as a line.
+				AddDocument(b, text, current.index, current.id)
+				continue
+			}
+			if next.extended {
+				b.Regroup() // the base rules take such a line for a document
+			}
+			if currentText == "" || next.verb != current.verb || next.index != current.index {
+				reply = r.replyTo(next)
+			}
+			current, currentText = next, text
+		}
+		r.items = append(r.items, reply)
+		wantDocument = current.verb != remove
+		r.failed = r.failed || current.verb == remove
+	}
+	if wantDocument {
+		r.items = r.items[:len(r.items)-1] // an item that is not acknowledged gets sent again
+	}
+	return nil
+}
+
+// Identified reports whether every document so far had an _id.
+func (r *Request) Identified() bool { return !r.anonymous }
+
+// AddDocument adds one document as a record.
+func AddDocument(b *normal.Builder, text, index, id string) {
+	b.AddDocument(text)
+	b.SetTimeName("@timestamp")
+	if index != "" {
+		b.Add("_index", index)
+	}
+	if id != "" {
+		b.Add("_id", id)
+	}
+	b.End()
+}
+
+func parseAction(text, defaultIndex string, arena *scan.Arena) (a action, ok bool) {
+	j := scan.NewJSON(text, arena)
+	if !j.Enter('{') {
+		return a, false
+	}
+	a.index = defaultIndex
+	a.verb, ok = verbs[j.Key()]
+	for more := j.Enter('{'); more; more = j.More('}') {
+		switch key, value := j.Key(), j.Text(); key {
+		case "_index":
+			a.index = value
+		case "_id":
+			a.id = value
+		}
+	}
+	for ok && j.More('}') {
+		j.Key()
+		j.Raw()
+		a.extended = true
+	}
+	return a, ok && j.Done()
+}

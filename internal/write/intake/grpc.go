@@ -1,0 +1,184 @@
+package intake
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc/codes"
+
+	"github.com/shardlight/shardlight/internal/write/intake/otlp"
+)
+
+const (
+	exportPath = "/opentelemetry.proto.collector.logs.v1.LogsService/Export"
+	// A connection's window covers all its streams' windows, so that calls
+	// waiting for memory cannot block one that has been admitted.
+	grpcStreams     = 15
+	grpcWindowBytes = 256 << 10
+)
+
+// ServeGRPC serves OTLP over gRPC until ctx ends.
+//
+// It is one unary method, served straight on HTTP/2. A gRPC library would read
+// and decompress each message before its size could be admitted.
+func (s *Service) ServeGRPC(ctx context.Context, port Port) error {
+	server := &http.Server{
+		Handler:           http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { s.serveCall(w, r, port) }),
+		Protocols:         new(http.Protocols),
+		ReadHeaderTimeout: handshakeTimeout,
+		IdleTimeout:       5 * time.Minute,
+		MaxHeaderBytes:    64 << 10,
+		ErrorLog:          slog.NewLogLogger(s.config.Log.Handler(), slog.LevelDebug),
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams:          grpcStreams,
+			MaxReceiveBufferPerStream:     grpcWindowBytes,
+			MaxReceiveBufferPerConnection: grpcStreams * grpcWindowBytes,
+			MaxReadFrameSize:              16 << 10,
+			WriteByteTimeout:              bodyGrace,
+		},
+	}
+	listener := port.Listener
+	server.Protocols.SetUnencryptedHTTP2(port.TLS == nil)
+	server.Protocols.SetHTTP2(port.TLS != nil)
+	if port.TLS != nil {
+		listener = tls.NewListener(listener, withHTTP2(port.TLS))
+	}
+	served := make(chan error, 1)
+	go func() { served <- server.Serve(listener) }()
+	select {
+	case err := <-served:
+		return err
+	case <-ctx.Done():
+	}
+	draining, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
+	defer cancel()
+	if server.Shutdown(draining) != nil {
+		server.Close()
+	}
+	if err := <-served; !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// withHTTP2 makes config offer HTTP/2, also when it is chosen for each client.
+func withHTTP2(config *tls.Config) *tls.Config {
+	config = config.Clone()
+	config.NextProtos = []string{"h2"}
+	if choose := config.GetConfigForClient; choose != nil {
+		config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			chosen, err := choose(hello)
+			if chosen == nil {
+				return nil, err
+			}
+			return withHTTP2(chosen), err
+		}
+	}
+	return config
+}
+
+func (s *Service) serveCall(w http.ResponseWriter, r *http.Request, port Port) {
+	// No browser can set this type on a cross-site request without asking first.
+	if r.Method != http.MethodPost || !strings.HasPrefix(mediaType(r), "application/grpc") {
+		http.Error(w, "this port takes OTLP over gRPC only", http.StatusUnsupportedMediaType)
+		return
+	}
+	header := w.Header()
+	header.Set("Content-Type", "application/grpc")
+	header.Set("Grpc-Accept-Encoding", "gzip,zstd")
+	if refused := s.export(w, r, port); refused != nil {
+		header.Set("Grpc-Status", strconv.Itoa(int(grpcCode(refused.status))))
+		header.Set("Grpc-Message", url.PathEscape(refused.text))
+		return
+	}
+	header.Set("Trailer", "Grpc-Status")
+	_, _ = w.Write(make([]byte, 5)) // an empty export response, to a sender that may be gone
+	header.Set("Grpc-Status", "0")
+}
+
+func (s *Service) export(w http.ResponseWriter, r *http.Request, port Port) *refusal {
+	address, _ := netip.ParseAddrPort(r.RemoteAddr) // net/http wrote it
+	sender, refused := port.authorize(Peer{net.TCPAddrFromAddrPort(address), r.Header.Get("Authorization"), r.TLS})
+	if refused != nil {
+		s.metrics.refused("otlp-grpc", address.Addr().String(), refused)
+		return refused
+	}
+	if r.URL.Path != exportPath {
+		return &refusal{http.StatusNotFound, "only logs are taken here"}
+	}
+	body := newPacedReader(w, r.Body)
+	var prefix [5]byte // a compression flag, and a length
+	if _, err := io.ReadFull(body, prefix[:]); err != nil {
+		return retry(err)
+	}
+	length := int(binary.BigEndian.Uint32(prefix[1:]))
+	u := upload{sender: sender, body: &exactReader{body, length}, length: length, limit: MaxRequestBytes}
+	if prefix[0] != 0 {
+		u.encoding = r.Header.Get("Grpc-Encoding")
+		if u.encoding == "snappy" {
+			u.encoding = "framed snappy" // not the block format that HTTP senders mean
+		}
+	}
+	_, refused = s.take(w, r, u, &job{protocol: "otlp-grpc", hold: grpcHold(r.Header.Get("Grpc-Timeout")), decode: otlp.DecodeProto})
+	return refused
+}
+
+// exactReader reads left bytes, and fails if there are fewer.
+type exactReader struct {
+	from io.Reader
+	left int
+}
+
+func (e *exactReader) Read(b []byte) (int, error) {
+	if e.left == 0 {
+		return 0, io.EOF
+	}
+	n, err := e.from.Read(b[:min(len(b), e.left)])
+	e.left -= n
+	if e.left > 0 && errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
+	}
+	return n, err
+}
+
+// grpcHold leaves a fifth of the caller's own timeout for the refusal to reach it.
+func grpcHold(timeout string) time.Duration {
+	if len(timeout) < 2 {
+		return longHold
+	}
+	unit := map[byte]string{'H': "h", 'M': "m", 'S': "s", 'm': "ms", 'u': "us", 'n': "ns"}[timeout[len(timeout)-1]]
+	d, err := time.ParseDuration(timeout[:len(timeout)-1] + unit)
+	if err != nil {
+		return longHold
+	}
+	return min(d/5*4, longHold)
+}
+
+// grpcCode gives UNAVAILABLE for what can be retried: exporters drop their
+// data on nearly every other code.
+func grpcCode(status int) codes.Code {
+	switch status {
+	case http.StatusServiceUnavailable:
+		return codes.Unavailable
+	case http.StatusUnauthorized:
+		return codes.Unauthenticated
+	case http.StatusForbidden:
+		return codes.PermissionDenied
+	case http.StatusRequestEntityTooLarge:
+		return codes.ResourceExhausted
+	case http.StatusNotFound, http.StatusUnsupportedMediaType:
+		return codes.Unimplemented
+	}
+	return codes.InvalidArgument
+}

@@ -1,0 +1,126 @@
+package intake
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/shardlight/shardlight/internal/write/intake/normal"
+)
+
+// maxSettingsBytes bounds a template, policy or pipeline. Filebeat's template is about 1 MB.
+const maxSettingsBytes = 4 << 20
+
+// settings are the first parts of the paths at which senders store templates,
+// policies and pipelines before they send.
+var settings = []string{"_index_template", "_template", "_component_template", "_ilm", "_data_stream", "_ingest", "_alias"}
+
+// serveHandshake answers what senders ask before they send. Settings mean
+// nothing here, so each is reported as present or as stored, unless that would
+// promise that lines are deleted or changed.
+func (s *Service) serveHandshake(w http.ResponseWriter, r *http.Request, parts []string) {
+	first, reads := parts[0], r.Method == http.MethodGet || r.Method == http.MethodHead
+	isIndex := first != "" && first[0] != '_' && len(parts) == 1
+	switch {
+	case r.Method == http.MethodDelete:
+		writeElasticRefusal(w, &refusal{http.StatusMethodNotAllowed, "nothing is deleted through Elasticsearch's API"})
+	case first == "" && !reads:
+		writeElasticRefusal(w, &refusal{http.StatusMethodNotAllowed, "send logs to " + linesPath + " or /_bulk"})
+	case !reads && (isIndex || slices.Contains(settings, first) && !strings.HasPrefix(parts[len(parts)-1], "_")):
+		s.serveSettings(w, r, parts)
+	case !reads:
+		writeElasticRefusal(w, errNotServed)
+	case first == "":
+		writeJSON(w, http.StatusOK, object{
+			"name": "shardlight", "cluster_name": "shardlight", "cluster_uuid": s.config.ClusterID(),
+			"version": object{"number": s.config.ElasticVersion, "build_flavor": "default"},
+		})
+	case first == "_cluster", first == "_cat":
+		writeJSON(w, http.StatusOK, object{"cluster_name": "shardlight", "status": "green"})
+	case first == "_license":
+		writeJSON(w, http.StatusOK, object{"license": object{"uid": "shardlight", "type": "basic", "mode": "basic", "status": "active"}})
+	case first == "_nodes":
+		writeJSON(w, http.StatusOK, object{"cluster_name": "shardlight", "nodes": object{}})
+	case first == "_xpack":
+		writeJSON(w, http.StatusOK, object{"features": object{"ilm": object{"available": true, "enabled": true}}})
+	case isIndex, slices.Contains(settings, first):
+		writeJSON(w, http.StatusOK, object{})
+	default:
+		writeElasticRefusal(w, errNotServed)
+	}
+}
+
+var errNotServed = &refusal{http.StatusNotFound, "of Elasticsearch's API, only indexing and its handshakes are served"}
+
+func (s *Service) serveSettings(w http.ResponseWriter, r *http.Request, parts []string) {
+	j := &job{protocol: "bulk", hold: longHold, decode: func(_ *normal.Builder, body string) error { return checkSettings(parts, body) }}
+	if _, refused := s.take(w, r, s.uploadOf(w, r, maxSettingsBytes), j); refused != nil {
+		writeElasticRefusal(w, refused)
+		return
+	}
+	writeJSON(w, http.StatusOK, object{"acknowledged": true})
+}
+
+// beatsPipeline matches the names of the pipelines that come with a Beat's
+// modules. They remove only the fields that they have parsed into others.
+var beatsPipeline = regexp.MustCompile(`^[a-z]+beat-\d+\.\d+`)
+
+// additive are the processors that only derive fields from a document. If one
+// is not run, nothing is stored that its author meant to hide.
+var additive = []string{"append", "bytes", "community_id", "convert", "csv", "date", "dissect", "dot_expander", "geoip", "grok", "json", "kv",
+	"lowercase", "network_direction", "registered_domain", "rename", "split", "trim", "uppercase", "uri_parts", "urldecode", "user_agent"}
+
+// checkSettings refuses settings that would have Elasticsearch delete lines, or
+// hide part of them.
+func checkSettings(parts []string, body string) error {
+	if normal.Blank(strings.TrimSpace(body)) {
+		return nil
+	}
+	var value any
+	if err := json.Unmarshal([]byte(body), &value); err != nil {
+		return errors.New("the settings are not JSON")
+	}
+	stock := beatsPipeline.MatchString(parts[len(parts)-1])
+	return eachMember(value, "", func(parent, name string, value any) error {
+		switch {
+		case parent == "processors" || parent == "on_failure":
+			options, _ := value.(object)
+			hides := name == "redact" || !stock && !slices.Contains(additive, name) && (name != "set" || options["override"] != false)
+			if parts[0] == "_ingest" && hides {
+				return fmt.Errorf("pipelines are not run, so the %.40q processor would hide nothing: do that in the sender", name)
+			}
+		case parts[0] == "_ilm" && name == "delete", name == "data_retention" && parent != "properties" && value != nil:
+			return errors.New(`lifecycles are not run, so this would delete nothing: use "shardlight admin retention"`)
+		case parent == "_source" && (name == "excludes" || name == "includes"):
+			return errors.New("mappings are not applied, so this would hide nothing: remove those fields in the sender")
+		}
+		return nil
+	})
+}
+
+// eachMember calls f for every member of every object in value, with the name
+// of the member that holds its object, until f fails.
+func eachMember(value any, parent string, f func(parent, name string, value any) error) error {
+	switch value := value.(type) {
+	case []any:
+		for _, element := range value {
+			if err := eachMember(element, parent, f); err != nil {
+				return err
+			}
+		}
+	case object:
+		for name, member := range value {
+			if err := f(parent, name, member); err != nil {
+				return err
+			}
+			if err := eachMember(member, name, f); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,47 @@
+package intake
+
+import (
+	"errors"
+	"net/http"
+	"strings"
+	"time"
+
+	"golang.org/x/text/encoding/unicode"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/write/intake/normal"
+)
+
+const linesHold = 8 * time.Second
+
+// serveLines is the store's own protocol: one JSON object a line.
+func (s *Service) serveLines(w http.ResponseWriter, r *http.Request) {
+	lines, refused := s.take(w, r, s.uploadOf(w, r, MaxRequestBytes), &job{protocol: "json", hold: linesHold, decode: decodeLines})
+	if refused != nil {
+		writeRefusal(w, refused)
+		return
+	}
+	writeJSON(w, http.StatusOK, api.Accepted{Accepted: lines})
+}
+
+func decodeLines(b *normal.Builder, body string) (err error) {
+	switch {
+	case strings.HasPrefix(body, "\x1f\x8b\x08"), strings.HasPrefix(body, "\x28\xb5\x2f\xfd"):
+		return errors.New("the body is compressed: say how in Content-Encoding")
+	case strings.HasPrefix(body, "\xff\xfe"), strings.HasPrefix(body, "\xfe\xff"):
+		body, err = unicode.UTF16(unicode.LittleEndian, unicode.ExpectBOM).NewDecoder().String(body)
+	}
+	b.JSONLines(body)
+	return err
+}
+
+// serveInfo tells a sender, with no more than its ingest token, where its lines would go.
+func (s *Service) serveInfo(w http.ResponseWriter, _ *http.Request) {
+	cluster := s.config.ClusterID()
+	if cluster == "" {
+		w.Header().Set("Retry-After", "1")
+		writeRefusal(w, retry(errors.New("this gateway has not joined a cluster yet")))
+		return
+	}
+	writeJSON(w, http.StatusOK, api.IngestInfo{Cluster: cluster, MaxRequestBytes: MaxRequestBytes})
+}

@@ -1,0 +1,108 @@
+package normal
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/write/intake/text"
+)
+
+// needsReading reports whether the settled record's message may say something
+// that its fields do not. raw says that the sender passed the text on unread.
+func (b *Builder) needsReading(raw, leveled bool) bool {
+	switch {
+	case b.message == "", b.listedText, b.exported:
+		return false
+	case !leveled, !b.hasTime, b.timeObserved, text.MayHoldFields(b.message):
+		return true
+	}
+	return raw && mayEndInFields(b.message)
+}
+
+// mayEndInFields reports whether a text's last word may be a pair, or close the
+// quoted value of one.
+func mayEndInFields(message string) bool {
+	if strings.IndexByte(message, '=') < 0 {
+		return false
+	}
+	lastWord := message[strings.LastIndexByte(message, ' ')+1:]
+	return strings.IndexByte(lastWord, '=') >= 0 || strings.HasSuffix(lastWord, `"`)
+}
+
+// readBody adds what the message says about itself. The sender's own time and
+// fields win, and the message stays as it is. readBody reports whether a name
+// may then be repeated or reserved.
+func (b *Builder) readBody(leveled bool) (unsure bool) {
+	body := b.reader.Read(b.message, b.clock, &b.Arena)
+	if body.Level != "" && !leveled {
+		level := UsualLevel(body.Level)
+		b.put("level", level)
+		if level != body.Level && !b.hasAny(LevelOriginal) {
+			b.put(LevelOriginal, body.Level)
+		}
+		leveled = true
+	}
+	when, timed := body.Stamp, body.Timed && (body.Start == text.Marked || len(body.Fields) > 0)
+	if len(body.Fields) > 0 || body.Object != "" {
+		var inner Survey
+		inner, unsure = b.addInnerRecord(body, leveled)
+		if inner.HasTime() && (!timed || when.NoZone) {
+			when, timed = inner.Stamp, true
+		}
+	}
+	// A collector's clock is nearer the truth than a time whose zone is a guess.
+	guessed := when.NoYear || when.NoZone && b.clock.Zone == nil
+	if timed && (!b.hasTime || b.timeObserved && !guessed) {
+		b.time, b.hasTime = when.Nanos, true
+		b.borrowed = b.borrowed || when.NoYear
+	}
+	return unsure
+}
+
+// addInnerRecord settles the pairs or the object in a body as a record of their
+// own, and then adds those of its fields that the open record lacks.
+func (b *Builder) addInnerRecord(body *text.Line, leveled bool) (s Survey, unsure bool) {
+	open, outer, start := b.open, b.draft, len(b.fields)
+	b.open, b.draft = start, draft{}
+	b.fields = append(b.fields, body.Fields...)
+	if body.Object != "" && !b.addLooseJSON(body.Object) {
+		b.AddBrokenJSON(body.Object)
+	}
+	if len(b.fields)-start > MaxFields || len(outer.message) > MaxNameBytes {
+		b.fit()
+	}
+	b.survey(&s)
+	if body.Object == "" && (body.Timed || body.Level != "" || body.Start != text.Marked) {
+		// Pairs after prose are details, and none is the line's time or message.
+		unsure = s.HasTime() || s.HasMessage()
+		s.at[timeKind], s.at[messageKind] = 0, 0
+	} else if b.reshape(&s) {
+		b.survey(&s)
+	}
+	unsure = b.settle(&s) || unsure
+	b.fields = slices.Delete(b.fields, start, b.open)
+	b.open, b.draft = open, outer
+
+	sent := b.fields[open:start]
+	inner := slices.DeleteFunc(b.fields[start:], func(f line.Field) bool {
+		return indexOf(sent, f.Name) >= 0 || leveled && f.Name == LevelOriginal
+	})
+	added := sizeOf(inner)
+	if added > growthLimit(b.message) || len(b.message)+sizeOf(sent)+added > line.MaxLineBytes {
+		inner = slices.DeleteFunc(inner, func(f line.Field) bool { return f.Name != "level" })
+	}
+	b.fields = b.fields[:start+len(inner)]
+	if len(b.fields)-open > MaxFields+kinds {
+		b.fit()
+		unsure = true
+	}
+	return s, unsure
+}
+
+func sizeOf(fields []line.Field) (size int) {
+	for _, f := range fields {
+		size += fieldSize(f)
+	}
+	return size
+}

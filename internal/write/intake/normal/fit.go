@@ -1,0 +1,150 @@
+package normal
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/shardlight/shardlight/internal/base/scan"
+	"github.com/shardlight/shardlight/internal/model/line"
+)
+
+const (
+	// roomyFields leaves room under MaxFields for the names that the rules add.
+	roomyFields = MaxFields - 2*kinds
+	// maxFolds bounds the members of one record that fit turns into text.
+	maxFolds = 8
+)
+
+// growthLimit bounds the fields that a text may give. Dotted names repeat their
+// prefixes, and a batch is cut before they are known.
+func growthLimit(text string) int { return 4*len(text) + 256 }
+
+// rereadObject replaces the listing of a JSON record that is past the limits,
+// or not quite JSON, with its members. listed is where its fields are.
+func (b *Builder) rereadObject(text string, listed [2]int) {
+	start := len(b.fields)
+	if !b.addLooseJSON(text) {
+		return
+	}
+	// The members take the place of the listed fields, and so keep their rank.
+	members := slices.Clone(b.fields[start:])
+	b.fields = slices.Replace(b.fields[:start], b.open+listed[0], b.open+listed[1], members...)
+	b.listedText = true // the text stays the message only if no member is one
+}
+
+// addLooseJSON adds an object's members, whatever their number, and reports
+// whether text was one. A member that is too deep is kept as its text.
+func (b *Builder) addLooseJSON(text string) bool {
+	j := scan.NewJSON(text, &b.Arena)
+	j.NonFinite = true
+	start, room := len(b.fields), 2*growthLimit(text)
+	b.flattenLoosely(&j, "", 1, &room)
+	if !j.Done() {
+		b.fields = b.fields[:start]
+	}
+	return j.Done()
+}
+
+// flattenLoosely reads one object. room is how many more bytes its names may
+// take, past which the reader fails.
+func (b *Builder) flattenLoosely(j *scan.JSON, prefix string, depth int, room *int) {
+	ok := j.Enter('{')
+	if !ok && depth > 1 {
+		b.put(prefix, "{}")
+	}
+	for ; ok; ok = j.More('}') {
+		name := j.Key()
+		if depth > 1 {
+			name = b.Arena.Dotted(prefix, name)
+		}
+		*room -= len(name)
+		if *room < 0 {
+			j.Fail()
+		}
+		switch c := j.Peek(); {
+		case c == 'n':
+			j.Raw()
+		case c == '{' && depth < MaxDepth && len(name) < MaxNameBytes:
+			b.flattenLoosely(j, name, depth+1, room)
+		default:
+			b.put(name, j.Text())
+		}
+	}
+}
+
+// fit brings the open record within the limits on fields. The member that has
+// too many becomes one field of JSON text. If no member is to blame, the last
+// ordinary fields go to ExtraFields.
+func (b *Builder) fit() {
+	for range maxFolds {
+		count := len(b.fields) - b.open
+		if count <= MaxFields {
+			break
+		}
+		member := oversizedMember(b.fields[b.open:], count-roomyFields)
+		if member == "" {
+			break
+		}
+		b.fold(member)
+	}
+	var extra []byte
+	kept := b.fields[:b.open]
+	for _, f := range b.fields[b.open:] {
+		count := len(kept) - b.open
+		if len(f.Name) <= MaxNameBytes && (count < MaxFields || count < MaxFields+kinds && roleOf(f.Name).kind != ordinary) {
+			kept = append(kept, f)
+		} else {
+			extra = appendExtra(extra, f.Name, f.Value)
+		}
+	}
+	b.fields = kept
+	if extra != nil {
+		b.put(ExtraFields, scan.String(extra))
+	}
+}
+
+// oversizedMember returns the smallest member with more than surplus fields,
+// or else the largest. A member with few fields is never to blame.
+func oversizedMember(fields []line.Field, surplus int) string {
+	counts := map[string]int{}
+	var members []string // in order, so that ties are settled the same way each time
+	for _, f := range fields {
+		for i, depth := 1, 0; i < min(len(f.Name), MaxNameBytes) && depth < MaxDepth; i++ {
+			if f.Name[i] != '.' {
+				continue
+			}
+			if counts[f.Name[:i]] == 0 {
+				members = append(members, f.Name[:i])
+			}
+			counts[f.Name[:i]]++
+			depth++
+		}
+	}
+	enough := max(surplus+1, MaxFields/2)
+	best := ""
+	for _, member := range members {
+		switch n, most := counts[member], counts[best]; {
+		case n < fewFields:
+		case most < enough && n >= most, most >= enough && n >= enough && n <= most:
+			best = member
+		}
+	}
+	return best
+}
+
+// fold replaces the fields under a member with one, a JSON object of them.
+func (b *Builder) fold(member string) {
+	prefix, object := member+".", []byte{'{'}
+	kept := b.fields[:b.open]
+	for _, f := range b.fields[b.open:] {
+		name, under := strings.CutPrefix(f.Name, prefix)
+		if !under || roleOf(f.Name).kind != ordinary {
+			kept = append(kept, f)
+			continue
+		}
+		object = append(scan.AppendQuoted(append(scan.AppendQuoted(object, name), ':'), f.Value), ',')
+	}
+	object[len(object)-1] = '}'
+	b.fields = kept
+	b.put(member, scan.String(object))
+}

@@ -1,0 +1,69 @@
+package normal
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/write/intake/text"
+)
+
+// UsualLevel rewrites a well-known spelling of a level as trace, debug, info,
+// warn, error or fatal. Those six in any letter case, and levels that it does
+// not know, come back unchanged.
+func UsualLevel(level string) string {
+	usual := text.UsualLevel(level)
+	if usual == "" || len(usual) == len(level) && strings.EqualFold(usual, level) {
+		return level
+	}
+	return usual
+}
+
+// IsLevel reports whether word is a level in any well-known spelling.
+func IsLevel(word string) bool { return text.IsLevel(word) }
+
+// Each scale lists the levels of its steps, from 0.
+var (
+	syslogScale = []string{"fatal", "fatal", "fatal", "error", "warn", "info", "info", "debug"}
+	bunyanScale = []string{"", "trace", "debug", "info", "warn", "error", "fatal"}
+	pythonScale = []string{"", "debug", "info", "warn", "error", "fatal"}
+)
+
+// numberedLevel returns the usual word for a level that is a number or a
+// letter, where the record shows which scale it is on. Otherwise it returns "",
+// since 1 is "alert" to syslog and "info" to many a program.
+func numberedLevel(name, value string, fields []line.Field) string {
+	has := func(names ...string) bool {
+		return slices.ContainsFunc(fields, func(f line.Field) bool { return slices.Contains(names, f.Name) })
+	}
+	switch name {
+	case "PRIORITY":
+		return onScale(syslogScale, value, 1)
+	case "levelno":
+		return onScale(pythonScale, value, 10)
+	}
+	switch {
+	case name == "s" && !has("t.$date"):
+		return ""
+	case value != "" && text.LetterLevel(value[0]) != "" && strings.Trim(value[1:], "12345") == "":
+		return text.LetterLevel(value[0]) // MongoDB's debug levels are D1 to D5.
+	case has("short_message", "facility", "SYSLOG_FACILITY", "syslogfacility", "facility_label"):
+		return onScale(syslogScale, value, 1)
+	case name == "level" && (has("msg", "v") || has("pid") && has("hostname")) && !has("levelno"):
+		return onScale(bunyanScale, value, 10)
+	}
+	return ""
+}
+
+// onScale returns the level of a number on a scale whose steps are step apart, or "".
+func onScale(scale []string, number string, step int) string {
+	if number == "" || len(number) > 2 || number[0]-'0' >= 10 {
+		return ""
+	}
+	n, err := strconv.Atoi(number)
+	if err != nil || n%step != 0 || n/step >= len(scale) {
+		return ""
+	}
+	return scale[n/step]
+}

@@ -1,0 +1,76 @@
+package normal
+
+// normalise leaves the open record's time and message in the draft, and its
+// fields as they will be stored.
+func (b *Builder) normalise(s *Survey) {
+	raw := b.hasMessage && !b.listedText || s.HasMessage() && b.serving(s, messageKind).Name == "log"
+	leveled := s.at[levelKind] > 0
+	unsure := b.settle(s)
+	if leveled && !s.hasBase(levelKind) { // a severity number may say that there is no level
+		leveled = b.hasAny("level")
+	}
+	if b.needsReading(raw, leveled) {
+		unsure = b.readBody(leveled) || unsure
+	}
+	if unsure {
+		b.fields = b.fields[:b.open+len(b.mergeRepeats(b.fields[b.open:]))]
+	}
+	if !b.hasTime {
+		b.borrowed = true
+	}
+}
+
+// settle moves the open record's time and message from its fields into the
+// draft, and adds the plain names that it lacks. It reports whether a name may
+// then be repeated or reserved.
+func (b *Builder) settle(s *Survey) (unsure bool) {
+	unsure = s.repeats || s.badTime || s.times > 1
+	if s.at[levelKind] > 0 {
+		unsure = b.settleLevel(s) || unsure
+	}
+	// The other names stay, so that searches by them work too.
+	for kind := hostKind; kind <= spanKind; kind++ {
+		if s.at[kind] == 0 {
+			continue
+		}
+		f := b.serving(s, kind)
+		value := f.Value
+		if kind >= traceKind {
+			value = b.hexID(value)
+		}
+		if s.rank[kind] == 0 {
+			f.Value = value
+		} else {
+			b.put(plainName(kind), value)
+		}
+	}
+
+	// The fields that become the time and the message are used up.
+	timeAt, left := b.settleTime(s)
+	messageAt := s.at[messageKind]
+	if messageAt > 0 && b.hasMessage && !b.listedText {
+		messageAt, left = 0, true
+	} else if messageAt > 0 {
+		b.message, b.hasMessage, b.listedText = b.serving(s, messageKind).Value, true, false
+	}
+	b.useUp(timeAt, messageAt)
+	return unsure || left
+}
+
+// useUp removes two fields, each given as 1 more than its index, or as 0 for none.
+// The time nearly always comes first, so the record may then start one field later.
+func (b *Builder) useUp(one, other int) {
+	for _, at := range [...]int{max(one, other), min(one, other)} {
+		switch at {
+		case 0:
+		case 1:
+			b.open++
+		default:
+			last := len(b.fields) - 1
+			for i := b.open + at - 1; i < last; i++ {
+				b.fields[i] = b.fields[i+1]
+			}
+			b.fields = b.fields[:last]
+		}
+	}
+}

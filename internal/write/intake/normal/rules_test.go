@@ -1,0 +1,101 @@
+package normal_test
+
+import (
+	"testing"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/write/intake/intaketest"
+	"github.com/shardlight/shardlight/internal/write/intake/normal"
+)
+
+// expecter returns a function that checks the records of a body of JSON lines.
+func expecter(t *testing.T) func(body string, want ...string) {
+	return func(body string, want ...string) {
+		t.Helper()
+		intaketest.Expect(t, jsonLines, body, want...)
+	}
+}
+
+func TestWhichTimeServes(t *testing.T) {
+	f := expecter(t)
+	const old = "2019-01-01T00:00:00Z"
+	f(`{"ts":1799143200,"timestamp":"`+old+`"}`, at+"||timestamp="+old)
+	f(`{"time":250000000,"@timestamp":"`+at+`"}`, at+"||time_original=250000000")
+	f(`{"time":"`+old+`","@timestamp":"`+at+`"}`, old+"||@timestamp="+at)
+	f(`{"@timestamp":"`+at+`","ts":1799143199}`, at+"||ts=1799143199")
+	f(`{"ts":1799143200,"asctime":"2027-01-05 05:00:00"}`, at+"||asctime=2027-01-05 05:00:00")
+	f(`{"time":"1970-01-01T00:00:00Z"}`, arrival+"||time_original=1970-01-01T00:00:00Z")
+	f(`{"eventTime":"`+at+`"}`, at+"||eventTime="+at)
+	f(`{"timestamp":{"seconds":1799143200,"nanos":5000000}}`, "2027-01-05T10:00:00.005Z|")
+	f(`{"instant":{"epochSecond":1799143200,"nanoOfSecond":0}}`, at+"|")
+	f(`{"lease":{"seconds":1799143200}}`, arrival+"||lease.seconds=1799143200")
+	f(`{"date":"2027-01-05","time":"11:00:00","tz":"+0100"}`, at+"||date=2027-01-05|time_original=11:00:00|tz=+0100")
+}
+
+func TestWhichLevelServes(t *testing.T) {
+	f := expecter(t)
+	f(timed+`"level":30,"levelname":"WARNING"}`, at+"||level=warn|level_original=30|levelname=WARNING")
+	f(timed+`"level":30,"msg":"m"}`, at+"|m|level=info|level_original=30")
+	f(timed+`"level":1,"message":"m"}`, at+"|m|level=1")
+	f(timed+`"level":3,"short_message":"m"}`, at+"|m|level=error|level_original=3")
+	f(timed+`"PRIORITY":"4"}`, at+"||PRIORITY=4|level=warn")
+	f(timed+`"severity_number":17}`, at+"||level=error|severity_number=17")
+	f(timed+`"severity_number":0,"message":"WARN m"}`, at+"|WARN m|level=WARN|severity_number=0")
+	f(timed+`"severity_text":"500","severity_number":17}`, at+"||level=error|severity_number=17|severity_text=500")
+	f(`{"t":{"$date":"`+at+`"},"s":"E","msg":"m"}`, at+"|m|level=error|s=E")
+}
+
+func TestWrappedRecords(t *testing.T) {
+	f := expecter(t)
+	f(`{"id":"`+line.ID{}.String()+`","shard":3,"time":"`+at+`","message":"a=1 b=2","fields":{"id":"7","level":"error","ts":"1798761630"}}`,
+		at+"|a=1 b=2|id=7|level=error|ts=1798761630")
+	f(timed+`"id":"A-17","shard":"eu","message":"m","fields":{"a":1}}`, at+"|m|fields.a=1|id=A-17|shard=eu")
+	f(`{"labels":{"app":"cart"},"line":"ERROR m","timestamp":"`+at+`"}`, at+"|ERROR m|app=cart|level=ERROR")
+	f(`{"line":42,"timestamp":"`+at+`"}`, at+"||line=42")
+	f(`{"_index":"i","_id":"1","_source":{"@timestamp":"`+at+`","time":"2019-01-01T00:00:00Z","message":"m","log":{"level":"warn"}}}`,
+		at+"|m|_id=1|_index=i|level=warn|log.level=warn|time_original=2019-01-01T00:00:00Z")
+	f(`{"@timestamp":"`+at+`","body":{"text":"m"},"severity_number":17,"attributes":{"level":"gold","a":1},"resource":{"attributes":{"host.name":"h"}}}`,
+		at+"|m|a=1|attributes.level=gold|host=h|host.name=h|level=error|severity_number=17")
+	f(timed+`"body":"a reply"}`, at+"||body=a reply")
+	f(timed+`"fields":{"message":"m","order":77}}`, at+"|m|fields.order=77")
+	f(timed+`"traceId":"CvdlGRbNQ92ESOshHIAxnQ=="}`, at+"||traceId=CvdlGRbNQ92ESOshHIAxnQ==|trace_id=0af7651916cd43dd8448eb211c80319d")
+}
+
+func TestByteArrays(t *testing.T) {
+	f := expecter(t)
+	f(`{"__REALTIME_TIMESTAMP":"1799143200000000","MESSAGE":[104,7],"X":[105],"Y":["a"]}`, at+"|h\a|X=i|Y=[\"a\"]")
+	f(timed+`"message":[104,101,108,108,111]}`, at+"|hello")
+	f(timed+`"message":[1,2,3,4,5],"ports":[104,101,108,108,111]}`, at+"|[1,2,3,4,5]|ports=[104,101,108,108,111]")
+}
+
+func TestArraysOfRecords(t *testing.T) {
+	f := expecter(t)
+	const one, two = timed + `"message":"1"}`, timed + `"message":"2"}`
+	for _, body := range []string{"[" + one + ", " + two + "]", "\ufeff[\r\n " + one + ",\r\n " + two + "\r\n]\r\n", `{"Records":[` + one + "," + two + "]}", "[" + one + "]\n[" + two + "]"} {
+		f(body, at+"|1", at+"|2")
+	}
+	f("{\n  \"time\": \""+at+"\",\n  \"message\": \"1\"\n}\n", at+"|1")
+	f(`{"errors":[{"code":"E42"}]}`, arrival+`||errors=[{"code":"E42"}]`)
+	f(`[{},1]`, arrival+"|[{},1]")
+}
+
+func TestTextBodies(t *testing.T) {
+	f := expecter(t)
+	const inner = `{"level":"error","msg":"m","ts":1700000000,"order":77,"host":"inner"}`
+	f(timed+`"host":"h","log":"{\"level\":\"error\",\"msg\":\"m\",\"ts\":1700000000,\"order\":77,\"host\":\"inner\"}"}`, at+"|"+inner+"|host=h|level=error|order=77")
+	f(timed+`"level":"info","message":"level=err order=77"}`, at+"|level=err order=77|level=info|order=77")
+	f(at+" WARNING slow a=1 b=2", at+"|"+at+" WARNING slow a=1 b=2|a=1|b=2|level=warn|level_original=WARNING")
+	f(`{"message":"it expired at 2019-01-01T00:00:00Z"}`, arrival+"|it expired at 2019-01-01T00:00:00Z")
+}
+
+func TestARunOfTimesReadsAsEachAlone(t *testing.T) {
+	var b normal.Builder
+	for _, ending := range []string{"Z", ".5Z", ".000000001Z", ".1234567891Z", ".Z", ".5x5Z", ".5", "+01:00", ".25Z"} {
+		for _, second := range []string{"2027-01-05T10:00:00", "2027-01-05T10:00:00", "2027-02-30T10:00:00", "1970-01-01T00:00:00", "2027-01-05T10:00:00"} {
+			got, gotOK := b.ParseTime(second + ending)
+			if want, ok := b.Clock().Parse(second + ending); gotOK != ok || ok && got != want {
+				t.Errorf("%s%s: got %v %t, want %v %t", second, ending, got, gotOK, want, ok)
+			}
+		}
+	}
+}

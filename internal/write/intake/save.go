@@ -1,0 +1,169 @@
+package intake
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/shardlight/shardlight/internal/write/ingest"
+	"github.com/shardlight/shardlight/internal/write/intake/normal"
+	"github.com/shardlight/shardlight/internal/write/intake/otlp"
+	"github.com/shardlight/shardlight/internal/write/intake/stamp"
+)
+
+// MaxSequence is the largest "sequence" parameter. The rest of a batch ID's
+// sequence number counts the request's chunks.
+const MaxSequence = ingest.MaxSequence / normal.MaxChunks
+
+// refusal is a request's failure, as an HTTP status. 503 means "send it again".
+type refusal struct {
+	status int
+	text   string
+}
+
+func (r *refusal) Error() string { return r.text }
+
+func invalid(err error) *refusal { return &refusal{http.StatusBadRequest, err.Error()} }
+
+func retry(err error) *refusal {
+	return &refusal{http.StatusServiceUnavailable, err.Error() + ": send the request again"}
+}
+
+// refusalOf classifies an error from reading or decoding a request.
+func refusalOf(err error) *refusal {
+	if r, ok := errors.AsType[*refusal](err); ok {
+		return r
+	}
+	switch {
+	case errors.Is(err, ingest.ErrBusy):
+		return retry(err)
+	case errors.Is(err, normal.ErrExpands):
+		return &refusal{http.StatusRequestEntityTooLarge, err.Error()}
+	case errors.Is(err, normal.ErrNoTime):
+		return &refusal{http.StatusBadRequest, "no line has a usable time, and a request with an Idempotency-Key cannot take " +
+			"the gateway's, which would differ on a retry: give the lines a time, or set the sent_at parameter"}
+	}
+	return invalid(err)
+}
+
+// params are what a sender says about its request, beside the body.
+type params struct {
+	key      string
+	clock    stamp.Context // Near is sent_at, or 0
+	stream   string
+	sequence uint64
+}
+
+// job is one request on its way to being saved.
+type job struct {
+	protocol string
+	sender   string
+	// variant is whatever else changes how the body is read.
+	variant string
+	params
+	// hold is how long the sender is willing to wait.
+	hold   time.Duration
+	decode func(b *normal.Builder, body string) error
+	// identified, if set, reports whether every line decoded so far carries
+	// its sender's own ID. Such lines need no key to be recognised.
+	identified func() bool
+	// local says that the key is the gateway's own, so no other release will see it.
+	local bool
+	// charged is the bytes that have been counted against the rate of the sender's token.
+	charged int
+}
+
+// save normalises and writes a body, and returns its number of lines.
+func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body string) (int, error) {
+	s.chargeRate(j.sender, len(body)-j.charged)
+	j.charged = len(body)
+	if err := s.config.Pacer.Wait(ctx, flowOf(j.sender, len(body)), arrival, requestCost+time.Duration(len(body))*decodeCost); err != nil {
+		return 0, retry(err)
+	}
+	options := normal.Options{Clock: j.clock, InputBytes: len(body), DecodeOTLP: otlp.DecodeJSON}
+	if j.key == "" {
+		options.Keyed = j.identified
+	} else if !j.local {
+		options.Keyed = func() bool { return true }
+	}
+	if j.key == "" && j.clock.Near == 0 {
+		near, err := s.clusterTime(ctx, arrival, j.hold)
+		if err != nil {
+			return 0, retry(err)
+		}
+		options.Clock.Near = near
+	}
+	digest := sync.OnceValue(func() [32]byte { return j.digest(body) })
+	decode := func(b *normal.Builder) error { return j.decode(b, body) }
+	var attempts []*ingest.Attempt // by chunk
+	if j.key == "" {
+		attempts = s.refused.take(digest)
+	}
+	lines, err := normal.Run(options, decode, func(chunk normal.Chunk) error {
+		request := ingest.Request{Records: chunk.Records, Sizes: chunk.Sizes, Stream: j.stream, Sequence: j.sequence*normal.MaxChunks + uint64(chunk.Number)}
+		if request.Stream == "" && !chunk.Only {
+			whole := digest()
+			request.Stream = string(whole[:]) // keeps the chunks in order
+		}
+		if j.key != "" || j.identified != nil && j.identified() && chunk.OwnTimes {
+			whole := digest()
+			request.Digest = new(sha256.Sum256(slices.Concat(whole[:], []byte{byte(chunk.Number)}, chunk.Variant)))
+		} else if chunk.OwnTimes { // or else a retry's records would differ
+			for len(attempts) <= chunk.Number {
+				attempts = append(attempts, new(ingest.Attempt))
+			}
+			request.Attempt = attempts[chunk.Number]
+		}
+		// A request that was slow to admit or to upload still gets a fair try.
+		ctx, cancel := context.WithTimeout(ctx, max(j.hold-time.Since(arrival), j.hold/5))
+		defer cancel()
+		if err := s.config.Writer.Write(ctx, request); err != nil {
+			return retry(err)
+		}
+		return nil
+	})
+	if err == nil {
+		s.metrics.saved(j.protocol, s.config.Token(j.sender), lines, len(body))
+	} else if len(attempts) > 0 {
+		s.refused.put(digest(), attempts)
+	}
+	return lines, err
+}
+
+// clusterTime returns the cluster's time at a past moment, in Unix nanoseconds.
+// A gateway that has just started waits up to hold to learn it.
+func (s *Service) clusterTime(ctx context.Context, at time.Time, hold time.Duration) (int64, error) {
+	ctx, cancel := context.WithTimeout(ctx, hold)
+	defer cancel()
+	now, err := s.config.Now(ctx)
+	if err != nil {
+		return 0, ingest.ErrUnavailable
+	}
+	return now - int64(time.Since(at)), nil
+}
+
+// digest names a request. It must never change, or a retry that crosses an
+// upgrade would be stored twice.
+//
+// The content goes through a hash that is fast, and not cryptographic: a
+// collision would need the same key too, so it could only hurt its own maker.
+func (j *job) digest(body string) [32]byte {
+	zone := cmp.Or(j.clock.Zone, time.UTC).String()
+	var b []byte
+	for _, text := range []string{j.protocol, j.variant, j.key, zone, j.stream} {
+		b = append(binary.BigEndian.AppendUint64(b, uint64(len(text))), text...)
+	}
+	content := xxh3.HashString128(body)
+	for _, n := range []uint64{uint64(j.clock.Near), j.sequence, uint64(len(body)), content.Hi, content.Lo} {
+		b = binary.BigEndian.AppendUint64(b, n)
+	}
+	return sha256.Sum256(b)
+}

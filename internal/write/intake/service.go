@@ -1,0 +1,122 @@
+// Package intake is where logs come in. Each protocol is a thin decoder in
+// front of one path: admit, read, normalise, save, and only then reply.
+//
+// Two rules hold for them all. Success is reported only once every line is
+// saved. Under overload a request is held for about as long as its sender will
+// wait, and then gets the reply that its protocol says to retry.
+package intake
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/shardlight/shardlight/internal/base/fair"
+	"github.com/shardlight/shardlight/internal/base/gosched"
+	"github.com/shardlight/shardlight/internal/write/ingest"
+)
+
+// Writer saves records. *ingest.Writer is the real one.
+type Writer interface {
+	// Admit waits until bytes of memory may be used on the sender's behalf.
+	Admit(ctx context.Context, sender fair.Flow, bytes int) (release func(), err error)
+	// Write returns nil once the records are saved, and keeps none of them.
+	Write(ctx context.Context, request ingest.Request) error
+}
+
+// DefaultElasticVersion is the version that Elasticsearch clients are told.
+const DefaultElasticVersion = "8.19.0"
+
+// Config wires a Service. Only Writer is required.
+type Config struct {
+	Writer Writer
+	// Pacer paces the reading and decoding, so that searches do not wait behind them.
+	Pacer *gosched.Pacer
+	// Caller names the sender of an HTTP request, for fair sharing.
+	Caller func(context.Context) string
+	// Token returns the name of the token behind a sender, or "".
+	Token func(sender string) string
+	// Rate returns the bytes a second that tokens of that name may send, or 0 for any amount.
+	Rate func(token string) uint64
+	// ClusterID returns "" until the cluster's ID is known.
+	ClusterID func() string
+	// Now returns the cluster's time in Unix nanoseconds, or an error if ctx ends
+	// before that is known. Nil means this machine's.
+	Now func(ctx context.Context) (int64, error)
+	// SyslogZone is the zone of syslog times that name none. Nil means UTC.
+	SyslogZone     *time.Location
+	ElasticVersion string
+	Metrics        prometheus.Registerer
+	Log            *slog.Logger
+}
+
+// Service takes logs by every protocol. It is the http.Handler of the requests
+// that Handles reports.
+type Service struct {
+	config  Config
+	mux     *http.ServeMux
+	reserve *reserve
+	refused refusedWrites
+	rates   tokenRates
+	metrics *metrics
+}
+
+// New returns a service. It starts nothing.
+func New(config Config) *Service {
+	if config.Caller == nil {
+		config.Caller = func(context.Context) string { return "" }
+	}
+	if config.Token == nil {
+		config.Token = func(string) string { return "" }
+	}
+	if config.Rate == nil {
+		config.Rate = func(string) uint64 { return 0 }
+	}
+	if config.Now == nil {
+		config.Now = func(context.Context) (int64, error) { return time.Now().UnixNano(), nil }
+	}
+	if config.ClusterID == nil {
+		config.ClusterID = func() string { return "" }
+	}
+	config.ElasticVersion = cmp.Or(config.ElasticVersion, DefaultElasticVersion)
+	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	s := &Service{config: config, mux: http.NewServeMux(), reserve: newReserve(), metrics: newMetrics(config.Metrics, config.Log)}
+	s.mux.HandleFunc("POST "+linesPath, s.serveLines)
+	s.mux.HandleFunc("GET "+linesPath, s.serveInfo)
+	s.mux.HandleFunc("POST "+otlpPath, s.serveOTLP)
+	s.mux.HandleFunc("POST "+otlpAlias, s.serveOTLP)
+	s.mux.HandleFunc("POST "+lokiPath, s.serveLoki)
+	return s
+}
+
+const (
+	linesPath = "/api/v1/ingest"
+	otlpPath  = "/v1/logs"
+	otlpAlias = "/otlp" + otlpPath // where Loki takes OTLP
+	lokiPath  = "/loki/api/v1/push"
+)
+
+// Handles reports whether r is a sender's request. Elasticsearch's paths start
+// with an index's name, so they cannot share a ServeMux with other routes.
+func Handles(r *http.Request) bool {
+	switch r.URL.Path {
+	case linesPath, otlpPath, otlpAlias, lokiPath:
+		return true
+	case "/":
+		return !strings.Contains(r.Header.Get("Accept"), "text/html")
+	}
+	return isElastic(r)
+}
+
+func (s *Service) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.URL.Path == "/" || isElastic(r) {
+		s.serveElastic(w, r)
+		return
+	}
+	s.mux.ServeHTTP(w, r)
+}

@@ -1,0 +1,233 @@
+package intake
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"net"
+	"net/http"
+	"os"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/base/scan"
+	"github.com/shardlight/shardlight/internal/write/ingest"
+	"github.com/shardlight/shardlight/internal/write/intake/normal"
+	"github.com/shardlight/shardlight/internal/write/intake/stamp"
+)
+
+const (
+	// idleBufferBytes is all that a quiet connection holds.
+	idleBufferBytes = 4 << 10
+	// busyBufferBytes is the most that one round reads, unless a frame is larger.
+	busyBufferBytes = 1 << 20
+	// frameTimeout is how long a frame beyond idleBufferBytes may take to arrive.
+	frameTimeout = time.Minute
+	// A round reads for readStep at a time. Its pauses add up to under twice longestPause.
+	readStep     = 2 * time.Millisecond
+	longestPause = 200 * time.Millisecond
+)
+
+// linger is how a round waits for more messages.
+type linger struct {
+	first       time.Duration
+	enoughBytes int
+	// awaitsReplies says that a silent sender may be waiting for the round to end.
+	awaitsReplies bool
+}
+
+// session is one syslog or RELP connection. It works in rounds: read what has
+// arrived, and save it. Nothing is read meanwhile, which slows the sender.
+type session struct {
+	service  *Service
+	port     Port
+	protocol string
+	linger   linger
+	conn     net.Conn
+	peer     Peer
+	host     string
+	sender   string // the name under which it shares memory and turns
+	// stream and round keep the connection's lines in order. They also key
+	// each round, so that saving it again cannot repeat a line.
+	stream string
+	round  uint64
+	// streams says that the sender last went on without waiting for a reply.
+	streams bool
+	// stopping ends when the gateway stops, and saving drainTimeout later.
+	stopping, saving context.Context
+}
+
+// frameHandler deals with the whole frames in data, and returns their length.
+// With last set, no more will come.
+type frameHandler func(c *session, data string, last bool) (int, error)
+
+var errClosed = errors.New("the sender closed the session")
+
+func (s *Service) serveSessions(ctx context.Context, port Port, protocol string, linger linger, newHandler func() frameHandler) error {
+	saving, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(drainTimeout, cancel) })()
+	return port.serveConnections(ctx, func(conn net.Conn, peer Peer) {
+		c := &session{service: s, port: port, protocol: protocol, linger: linger, conn: conn, peer: peer, stream: rand.Text(), stopping: ctx, saving: saving}
+		c.host, _, _ = net.SplitHostPort(peer.Addr.String())
+		if err := c.run(newHandler()); err != nil && !errors.Is(err, errClosed) {
+			s.config.Log.Warn("closed a sender's connection", "protocol", protocol, "sender", peer.Addr.String(), "error", err)
+		}
+	})
+}
+
+// run reads rounds until the connection ends.
+func (c *session) run(handle frameHandler) error {
+	if _, err := c.authorize(); err != nil {
+		return err
+	}
+	defer context.AfterFunc(c.stopping, func() { _ = c.conn.SetReadDeadline(time.Now()) })()
+	held := make([]byte, 0, idleBufferBytes)
+	size := c.linger.enoughBytes
+	for last := false; !last; {
+		_ = c.conn.SetReadDeadline(time.Time{}) // a broken connection shows in Read
+		last = c.stopping.Err() != nil
+		if !last {
+			n, err := c.conn.Read(held[len(held):cap(held)])
+			held, last = held[:len(held)+n], err != nil
+		}
+		if len(held) == 0 {
+			continue
+		}
+		var err error
+		held, size, last, err = c.runRound(held, size, handle)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runRound returns what is left unhandled, and the size to start the next round with.
+func (c *session) runRound(held []byte, size int, handle frameHandler) (_ []byte, next int, last bool, err error) {
+	sender, err := c.authorize()
+	if err != nil {
+		return nil, 0, true, err
+	}
+	c.sender = sender
+	c.keepToRate()
+	memory, err := c.service.admit(c.saving, flowOf(sender, size), size+normal.WorkingBytes(size))
+	for err != nil && c.pause() {
+		memory, err = c.service.admit(c.saving, flowOf(sender, size), size+normal.WorkingBytes(size))
+	}
+	if err != nil {
+		return nil, 0, true, err
+	}
+	defer memory.close()
+	data, _ := memory.buffer(c.saving, size) // admitted, so it cannot fail
+	data = append(data, held...)
+	defer func() { memory.free(data) }()
+
+	progress := time.Now()
+	for {
+		var ended bool
+		data, ended = c.gather(data)
+		stuck := time.Since(progress) > frameTimeout
+		last = ended || stuck || c.stopping.Err() != nil && len(data) < cap(data)
+		next = min(max(bufferBytes(2*len(data)), c.linger.enoughBytes), busyBufferBytes)
+		var used int
+		used, err = handle(c, scan.String(data), last)
+		if err != nil || last {
+			return nil, 0, true, err
+		}
+		data = data[:copy(data, data[used:])]
+		if len(data) < cap(held) {
+			return append(held[:0], data...), next, false, nil
+		}
+		if used > 0 {
+			c.keepToRate()
+			progress = time.Now()
+		}
+		if len(data) == cap(data) {
+			larger, err := memory.buffer(c.saving, 2*cap(data))
+			if err != nil {
+				return nil, 0, true, err
+			}
+			larger = append(larger, data...)
+			memory.free(data)
+			data = larger
+		}
+	}
+}
+
+// keepToRate waits while the sender's token is over its rate.
+func (c *session) keepToRate() {
+	_, _ = c.service.awaitRate(c.stopping, c.sender, 0) // A gateway that is stopping saves what it has read.
+}
+
+// gather reads on for as long as more keeps coming, with pauses that double. A
+// trickle would otherwise cost a wake-up, and perhaps a batch, for each line.
+func (c *session) gather(data []byte) (_ []byte, ended bool) {
+	for pause := c.linger.first; ; pause *= 2 {
+		_ = c.conn.SetReadDeadline(time.Now().Add(readStep))
+		before := len(data)
+		var err error
+		for err == nil && len(data) < cap(data) {
+			var n int
+			n, err = c.conn.Read(data[len(data):cap(data)])
+			data = data[:len(data)+n]
+		}
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			return data, err != nil
+		}
+		silent := len(data) == before && (pause > c.linger.first || c.linger.awaitsReplies && !c.streams)
+		if pause == 2*c.linger.first {
+			c.streams = !silent
+		}
+		if silent || len(data) >= c.linger.enoughBytes || pause > longestPause || c.stopping.Err() != nil {
+			return data, false
+		}
+		time.Sleep(pause)
+	}
+}
+
+// authorize waits out a guard that is not ready yet.
+func (c *session) authorize() (string, error) {
+	for {
+		sender, refused := c.port.authorize(c.peer)
+		if refused == nil {
+			return sender, nil
+		}
+		if refused.status != http.StatusServiceUnavailable || !c.pause() {
+			c.service.metrics.refused(c.protocol, c.host, refused)
+			return "", refused
+		}
+	}
+}
+
+// pause waits before another try, and reports whether there is time for one.
+func (c *session) pause() bool {
+	select {
+	case <-c.saving.Done():
+		return false
+	case <-time.After(200 * time.Millisecond):
+		return true
+	}
+}
+
+// save tries until the records are saved or ctx ends. The sender cannot be told
+// to try again, or would repeat lines if it were.
+func (c *session) save(ctx context.Context, data string, decode func(*normal.Builder, string) error) error {
+	c.round++
+	now, err := c.service.config.Now(ctx)
+	if err != nil {
+		return retry(ingest.ErrUnavailable)
+	}
+	clock := stamp.Context{Zone: c.service.config.SyslogZone, Near: now}
+	j := &job{protocol: c.protocol, sender: c.sender, params: params{c.stream, clock, c.stream, c.round}, local: true, hold: longHold, decode: decode}
+	for {
+		_, err := c.service.save(ctx, j, time.Now(), data)
+		if err == nil {
+			return nil
+		}
+		refused := refusalOf(err)
+		c.service.metrics.refused(c.protocol, c.sender, refused)
+		if refused.status != http.StatusServiceUnavailable || !c.pause() || ctx.Err() != nil {
+			return err
+		}
+	}
+}

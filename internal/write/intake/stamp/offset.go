@@ -1,0 +1,96 @@
+package stamp
+
+import "strings"
+
+// zone reads Z, an offset or an abbreviation, if there is one.
+func (r *reader) zone() {
+	if r.take('Z') || r.take('z') {
+		r.hasOffset = true
+		return
+	}
+	end := r.i
+	spaced := r.take(' ')
+	if !spaced && strings.HasPrefix(r.s[r.i:], noBreakSpace) {
+		r.i, spaced = r.i+len(noBreakSpace), true
+	}
+	name := r.capitals(r.i)
+	minutes, known := 0, false
+	if name != "" {
+		minutes, known = zoneMinutes[name]
+	}
+	if known {
+		r.i += len(name)
+		r.offset, r.hasOffset = minutes*60, true
+		if minutes != 0 {
+			return
+		}
+		end, spaced = r.i, false // GMT+0100
+		if r.shortOffset() {
+			return
+		}
+	} else if r.whole && len(name) >= 3 && len(name) <= 5 {
+		r.i += len(name) // CST or IST, which several zones use
+		return
+	}
+	if !r.numericOffset(spaced && !r.whole) {
+		r.i = end
+	}
+}
+
+// shortOffset reads the +2 or +5:30 that may follow UTC or GMT.
+func (r *reader) shortOffset() bool {
+	sign := r.peek()
+	if sign != '+' && sign != '-' || countDigits(r.s[r.i+1:]) != 1 {
+		return false
+	}
+	hours, minutes := int(r.s[r.i+1]-'0'), 0
+	r.i += 2
+	if r.take(':') && !r.digits(2, &minutes) {
+		r.i--
+	}
+	r.offset = hours*3600 + minutes*60
+	if sign == '-' {
+		r.offset = -r.offset
+	}
+	return true
+}
+
+// numericOffset reads +01, +0100 or +01:00. A doubtful one might instead be a
+// number at the start of the message, so it has to be an offset in real use.
+func (r *reader) numericOffset(doubtful bool) bool {
+	sign, hours, minutes := 1, 0, 0
+	if r.take('-') {
+		sign = -1
+	} else if !r.take('+') {
+		return false
+	}
+	if !r.digits(2, &hours) {
+		return false
+	}
+	if colon := r.take(':'); !r.digits(2, &minutes) && colon {
+		r.i--
+	}
+	if hours > 23 || minutes > 59 || isDigit(r.peek()) || doubtful && (hours > 14 || minutes%15 != 0 || isLetter(r.peek())) {
+		return false
+	}
+	r.offset, r.hasOffset = sign*(hours*3600+minutes*60), true
+	return true
+}
+
+// trailer skips what Go ("UTC m=+0.01"), Java ("[Europe/Paris]") and
+// JavaScript ("(Central European Time)") write after an offset.
+func (r *reader) trailer() {
+	r.spaces()
+	if c := r.peek(); r.hasOffset && (c == '[' || c == '(' || c == '+' || c == '-' || isLetter(c)) {
+		r.i = len(r.s)
+	}
+}
+
+// zoneMinutes holds the abbreviations that mean one thing nearly everywhere.
+var zoneMinutes = map[string]int{
+	"Z": 0, "UT": 0, "UTC": 0, "GMT": 0, "WET": 0, "WEST": 60, "BST": 60, "CET": 60, "CEST": 120,
+	"EET": 120, "EEST": 180, "SAST": 120, "MSK": 180, "HKT": 480, "SGT": 480, "AWST": 480,
+	"JST": 540, "KST": 540, "ACST": 570, "ACDT": 630, "AEST": 600, "AEDT": 660, "NZST": 720, "NZDT": 780,
+	"EST": -300, "EDT": -240, "CDT": -300, "MST": -420, "MDT": -360, "PST": -480, "PDT": -420,
+	"AKST": -540, "AKDT": -480, "HST": -600,
+}

@@ -1,0 +1,64 @@
+package stamp
+
+import (
+	"cmp"
+	"testing"
+	"time"
+)
+
+func TestTheLineBeforeSettlesATime(t *testing.T) {
+	clock := paris(t)
+	for _, step := range [][2]string{
+		{"2026-10-25 02:50:00", "2026-10-25T00:50:00Z"},
+		{"2026-10-25 02:49:30", "2026-10-25T00:49:30Z"}, // A little disorder is not the second pass.
+		{"2026-10-25 02:01:00", "2026-10-25T01:01:00Z"},
+		{"2026-10-25 02:59:59", "2026-10-25T01:59:59Z"},
+		{"2026-10-25 03:00:00", "2026-10-25T02:00:00Z"},
+		{"10/31/2026 12:00:00", "2026-10-31T11:00:00Z"},
+		{"11/01/2026 12:00:00", "2026-11-01T11:00:00Z"},
+		{"2027-03-28 03:30:00", "2027-03-28T01:30:00Z"},
+	} {
+		got, ok := clock.Parse(step[0])
+		if !ok || format(got.Nanos) != step[1] {
+			t.Fatalf("%q: got %s (%t), want %s", step[0], format(got.Nanos), ok, step[1])
+		}
+		clock.Previous, clock.Order = got.Nanos, cmp.Or(got.Order, clock.Order)
+	}
+}
+
+func TestAnAmbiguousDateIsNotGuessed(t *testing.T) {
+	const date = "07/08/2027 12:00:00"
+	if got, n, ok := (Context{}).Prefix(date + " up"); ok || n != len(date) || !got.Ambiguous {
+		t.Errorf("it gave %+v and %d bytes (%t)", got, n, ok)
+	}
+	clock := Context{Written: time.Date(2027, 8, 8, 0, 0, 0, 0, time.UTC).UnixNano()}
+	if got, ok := clock.Parse(date); !ok || format(got.Nanos) != "2027-08-07T12:00:00Z" {
+		t.Errorf("written the next day, it gave %s (%t)", format(got.Nanos), ok)
+	}
+}
+
+func TestLayouts(t *testing.T) {
+	clock := Context{Near: time.Date(2026, 6, 1, 0, 0, 0, 0, time.UTC).UnixNano()}
+	for _, c := range [][3]string{
+		{"%y/%m/%d %T", "26/03/17 09:00:00.5 up", "2026-03-17T09:00:00.5Z"},
+		{"%m/%d/%Y %I:%M:%S %p %z", "3/4/2026 1:00:00 PM +0100 up", "2026-03-04T12:00:00Z"},
+		{"%Y%m%d%H%M%S", "20260317090000 up", "2026-03-17T09:00:00Z"},
+		{"%Y年%m月%d日 %H:%M", "2026年3月17日 09:00 up", "2026-03-17T09:00:00Z"},
+		{"%b %e %H.%M.%S,%f", "Mar  7 09.00.00,25 up", "2026-03-07T09:00:00.25Z"},
+		{"%Y-%j %R", "2026-076 09:00 up", "2026-03-17T09:00:00Z"},
+		{"%s", "1773738000 up", "2026-03-17T09:00:00Z"},
+	} {
+		layout, err := NewLayout(c[0])
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got, n, ok := layout.Prefix(clock, c[1]); !ok || format(got.Nanos) != c[2] || c[1][n:] != " up" {
+			t.Errorf("%q in %q: got %s (%t), leaving %q", c[1], c[0], format(got.Nanos), ok, c[1][n:])
+		}
+	}
+	for _, bad := range []string{"", "2006-01-02", "yyyy-MM-dd", "%H:%M", "%d/%m %Q", "%d/%m %"} {
+		if _, err := NewLayout(bad); err == nil {
+			t.Errorf("%q was accepted", bad)
+		}
+	}
+}

@@ -1,0 +1,155 @@
+// Package stamp reads timestamps in the spellings that programs write, to the
+// nanosecond, with no floating point and no allocation.
+//
+// The standard library needs the layout in advance, and trying a few dozen in
+// turn would cost more than the rest of a line's ingest.
+package stamp
+
+import (
+	"math"
+	"time"
+)
+
+// Context supplies what a timestamp leaves out.
+type Context struct {
+	// Zone is the zone of a time that names none. Nil means UTC.
+	Zone *time.Location
+	// Near picks the year of a time that has none: the one that puts it
+	// closest. If Near is 0, such a time is not usable.
+	Near int64
+	// Previous is the time of the line before, in the same file, or 0. It
+	// settles the hour that is repeated in autumn.
+	Previous int64
+	// Order is the order of a date such as 03/04/2026, if other lines show it.
+	Order Order
+	// Written is when the text was last written to, or 0. Without an Order,
+	// such a date is read only if one reading falls in the days around this.
+	Written int64
+}
+
+// Stamp is a timestamp that was read.
+type Stamp struct {
+	Nanos int64 // since the Unix epoch
+	// NoZone and NoYear say which parts came from the Context.
+	NoZone, NoYear bool
+	// Order is set by a date of numbers that can be read in only one order.
+	Order Order
+	// Ambiguous marks one that could be read in several, so that the Context had to choose.
+	Ambiguous bool
+}
+
+// Parse reads a value that is a timestamp and nothing else: a date and time,
+// or a number of seconds, milliseconds, microseconds or nanoseconds.
+func (c Context) Parse(s string) (Stamp, bool) {
+	r := reader{s: s, whole: true}
+	if r.rfc3339() {
+		return c.resolve(&r.civil)
+	}
+	r.spaces()
+	start := r.i
+	if r.dateTime() {
+		r.trailer()
+		if r.i != len(s) {
+			return Stamp{}, false
+		}
+		return c.resolve(&r.civil)
+	}
+	nanos, ok := epoch(s[start:])
+	return Stamp{Nanos: nanos}, ok
+}
+
+// Prefix reads a date and time at the start of s, and returns its length. Text
+// that is shaped like a time but is ambiguous or impossible has a length too.
+func (c Context) Prefix(s string) (Stamp, int, bool) {
+	r := reader{s: s}
+	if !r.dateTime() || isDigit(r.peek()) {
+		return Stamp{}, 0, false
+	}
+	stamp, ok := c.resolve(&r.civil)
+	return stamp, r.i, ok
+}
+
+// Klog reads the "0105 10:00:00.123456" that follows the level's letter in
+// the logs of Kubernetes and of other programs that use glog's layout.
+func (c Context) Klog(s string) (Stamp, bool) {
+	r := reader{s: s}
+	if !r.digits(2, &r.month) || !r.digits(2, &r.day) || !r.take(' ') || !r.clock() {
+		return Stamp{}, false
+	}
+	return c.resolve(&r.civil)
+}
+
+// civil is a time as written.
+type civil struct {
+	year, month, day     int
+	hour, minute, second int
+	nanos                int
+	offset               int // seconds east of UTC
+	hasYear, hasOffset   bool
+	// eitherOrder says that the day and month may be the other way round, and
+	// shortYear that the year has two digits, and so may be the first number.
+	eitherOrder, shortYear bool
+}
+
+const nanosPerDay = int64(24 * time.Hour)
+
+// Unset reports whether a time is in the first day of 1970, which is what a
+// clock or a variable holds when nobody has set it.
+func Unset(nanos int64) bool { return nanos >= 0 && nanos < nanosPerDay }
+
+func (c Context) resolve(t *civil) (Stamp, bool) {
+	if t.eitherOrder {
+		return c.resolveOrder(t)
+	}
+	stamp := Stamp{NoZone: !t.hasOffset, NoYear: !t.hasYear}
+	if t.hasYear {
+		var ok bool
+		stamp.Nanos, ok = c.instant(t, t.year)
+		unset := Unset(stamp.Nanos) || t.year == 1970 && t.month == 1 && t.day == 1
+		return stamp, ok && !unset
+	}
+	if c.Near == 0 {
+		return Stamp{}, false
+	}
+	near := time.Unix(0, c.Near).UTC().Year()
+	best, bestYear := uint64(math.MaxUint64), 0
+	for year := near - 1; year <= near+1; year++ {
+		nanos, ok := Context{}.instant(t, year) // The zone moves a time too little to matter here.
+		if distance := uint64(max(nanos, c.Near) - min(nanos, c.Near)); ok && distance < best {
+			best, bestYear = distance, year
+		}
+	}
+	var ok bool
+	stamp.Nanos, ok = c.instant(t, bestYear)
+	return stamp, ok
+}
+
+// instant places t in a year. It fails for a day that does not exist, and
+// outside the years that 64 bits of nanoseconds can hold.
+func (c Context) instant(t *civil, year int) (int64, bool) {
+	if year < 1678 || year > 2261 || t.month < 1 || t.month > 12 || t.day < 1 || t.day > daysIn(year, t.month) ||
+		t.hour > 23 || t.minute > 59 || t.second > 60 {
+		return 0, false
+	}
+	seconds := daysSinceEpoch(year, t.month, t.day)*86400 + int64(t.hour*3600+t.minute*60+t.second-t.offset)
+	if !t.hasOffset && c.Zone != nil && c.Zone != time.UTC {
+		seconds = c.fromWallClock(seconds)
+	}
+	return seconds*1e9 + int64(t.nanos), true
+}
+
+func daysIn(year, month int) int {
+	if month == 2 && year%4 == 0 && (year%100 != 0 || year%400 == 0) {
+		return 29
+	}
+	return int("\x1f\x1c\x1f\x1e\x1f\x1e\x1f\x1f\x1e\x1f\x1e\x1f"[month-1])
+}
+
+// daysSinceEpoch counts years from March, which puts the leap day last.
+func daysSinceEpoch(year, month, day int) int64 {
+	if month < 3 {
+		year, month = year-1, month+12
+	}
+	const daysToEpoch = 719468 // from 1 March of the year 0
+	return int64(year*365 + year/4 - year/100 + year/400 + (153*(month-3)+2)/5 + day - 1 - daysToEpoch)
+}

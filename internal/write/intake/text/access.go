@@ -1,0 +1,177 @@
+package text
+
+import (
+	"slices"
+	"strings"
+)
+
+// readRequest reads the line of an access log, whose mark is a quoted request:
+//
+//	client - user [time] "GET /path HTTP/1.1" status bytes "referer" "user agent"
+//
+// Servers add and leave out columns, so each part but the request is optional.
+func (r *Reader) readRequest(text string) bool {
+	open := findRequest(text)
+	if open < 0 {
+		return false
+	}
+	request, rest, ok := cutQuoted(text[open:])
+	if !ok {
+		return false
+	}
+	before := text[:open]
+	method, target, _ := strings.Cut(request, " ")
+	space := strings.LastIndex(target, " HTTP/")
+	status, afterStatus := cutWord(strings.TrimPrefix(rest, " status:"))
+	if space < 0 && !isStatus(status) {
+		return false
+	}
+
+	r.readClient(before)
+	if space >= 0 {
+		r.add("method", method)
+		r.add("path", target[:space])
+		r.add("protocol", target[space+1:])
+	}
+	if !isStatus(status) {
+		r.readEarlierStatus(before)
+		return true
+	}
+	r.add("status", status)
+	size, rest := cutWord(afterStatus)
+	if isNumber(size) {
+		r.add("bytes", size)
+	}
+	referer, rest, _ := cutQuoted(skipBlank(rest))
+	agent, rest, both := cutQuoted(skipBlank(rest))
+	if both {
+		r.addUnlessDash("referer", referer)
+		r.addUnlessDash("user_agent", agent)
+	}
+	r.readLastPairs(rest)
+	return true
+}
+
+// readBareRequest reads a request with no quotes, as application servers write
+// it. Its status follows the path, or else the protocol: "GET /a 200".
+func (r *Reader) readBareRequest(text string) {
+	if strings.IndexByte(text, '/') < 0 { // This is far quicker than the search below, in a line full of spaces.
+		return
+	}
+	slash := strings.Index(text, " /")
+	if slash < 0 {
+		return
+	}
+	_, method := cutLastWord(text[:slash])
+	if !slices.Contains(methods, method) {
+		return
+	}
+	path, rest := cutWord(text[slash:])
+	status, _ := cutWord(rest)
+	if _, versioned, found := strings.Cut(rest, "HTTP/"); found && !isStatus(status) {
+		_, rest = cutWord(versioned)
+		status, _ = cutWord(rest)
+		status = strings.TrimSuffix(status, ")")
+	}
+	if isStatus(status) {
+		r.add("method", method)
+		r.add("path", path)
+		r.add("status", status)
+	}
+}
+
+var methods = []string{"GET", "POST", "PUT", "DELETE", "HEAD", "PATCH", "OPTIONS"}
+
+// findRequest returns the index of the quote that opens a request, or -1.
+// What a client sent in place of a request counts if it follows the time.
+func findRequest(text string) int {
+	version := strings.Index(text, " HTTP/")
+	open := strings.Index(text, `] "`)
+	if open >= 0 && (version < 0 || open < version) && strings.Contains(text[:open], " - ") {
+		return open + len("] ")
+	}
+	if version < 0 {
+		return -1
+	}
+	open = strings.LastIndexByte(text[:version], '"')
+	method, _, _ := strings.Cut(text[open+1:], " ")
+	if open < 0 || method == "" || strings.Trim(method, "ABCDEFGHIJKLMNOPQRSTUVWXYZ") != "" {
+		return -1
+	}
+	return open
+}
+
+// readClient reads the "client - user " that stands before a bracketed time.
+func (r *Reader) readClient(before string) {
+	end := strings.LastIndex(before, " [")
+	if end < 0 {
+		return
+	}
+	rest, user := cutLastWord(before[:end])
+	rest, identity := cutLastWord(rest)
+	_, client := cutLastWord(rest)
+	if identity == "-" && client != "" {
+		r.addUnlessDash("client_ip", client)
+		r.addUnlessDash("user", user)
+	}
+}
+
+// readEarlierStatus reads the status that a proxy writes before the request,
+// straight after its timings.
+func (r *Reader) readEarlierStatus(before string) {
+	previous := ""
+	for word := range strings.SplitSeq(before, " ") {
+		if isStatus(word) && previous != "" && !isNumber(previous) && strings.Trim(previous, "0123456789./+-") == "" {
+			r.add("status", word)
+			return
+		}
+		previous = word
+	}
+}
+
+func (r *Reader) addUnlessDash(name, value string) {
+	if value != "-" && value != "" {
+		r.add(name, value)
+	}
+}
+
+// cutQuoted reads a quoted column. Its escapes stay as they were written. A
+// line that was cut short may lack the closing quote.
+func cutQuoted(text string) (value, rest string, ok bool) {
+	if !strings.HasPrefix(text, `"`) {
+		return "", text, false
+	}
+	for end := 1; ; end++ {
+		n := strings.IndexByte(text[end:], '"')
+		if n < 0 {
+			return text[1:], "", true
+		}
+		end += n
+		if text[end-1] != '\\' {
+			return text[1:end], text[end+1:], true
+		}
+	}
+}
+
+func cutWord(text string) (word, rest string) {
+	word, rest, _ = strings.Cut(skipBlank(text), " ")
+	return word, rest
+}
+
+func cutLastWord(text string) (rest, word string) {
+	space := strings.LastIndexByte(text, ' ')
+	return text[:max(space, 0)], text[space+1:]
+}
+
+func isStatus(word string) bool {
+	return len(word) == 3 && word[0] >= '1' && word[0] <= '5' && isNumber(word)
+}
+
+func isNumber(word string) bool {
+	for _, c := range []byte(word) {
+		if !isDigit(c) {
+			return false
+		}
+	}
+	return word != ""
+}

@@ -1,0 +1,120 @@
+package text
+
+import (
+	"strings"
+
+	"github.com/shardlight/shardlight/internal/write/intake/stamp"
+)
+
+// readHead finds the time and the level in a body's first line.
+func (r *Reader) readHead(first string) {
+	l := &r.line
+	r.rest = first
+	head := first[:min(len(first), headBytes)]
+	if r.readKlog(head) {
+		return
+	}
+	start, end := r.findTime(head)
+	if start > 0 && r.Layout == nil && inMessage(head[:start]) {
+		l.Stamp, l.Timed, end = stamp.Stamp{}, false, 0
+	}
+	if end == 0 {
+		var at int
+		l.Level, at = findLevel(head, 3, false)
+		if l.Level != "" && levelLeads(head[:at]) || startsWithClock(head) {
+			l.Start = Marked
+		}
+		return
+	}
+
+	before, after := head[:start], first[end:]
+	var at int
+	l.Level, at = findLevel(before, 3, false)
+	switch {
+	case l.Level != "" && levelLeads(before[:at]), timeLeads(before):
+		l.Start = Marked
+	case !strings.HasSuffix(before, "'"): // A time in single quotes is a value in SQL or in code.
+		l.Start = Dated
+	}
+	tagged := false
+	if before == "" {
+		after, tagged = r.cutSyslogTag(head[:end], after)
+		r.rest = after
+	}
+	isPlaced := l.Timed && l.Start == Marked
+	if l.Level == "" && (!isPlaced || !r.SkipLateLevel) {
+		l.Level = r.levelAfterTime(before, after[:min(len(after), headBytes)], tagged)
+	}
+}
+
+// inMessage reports whether a time after this text is past the line's head:
+// the line began with a clock, or many words have gone by.
+func inMessage(before string) bool {
+	if startsWithClock(before) {
+		return true
+	}
+	if strings.HasSuffix(before, "[") || columnEdges[before[len(before)-1]] && !strings.HasSuffix(before, ` "`) {
+		return false
+	}
+	level, at := findLevel(before, 3, false)
+	if level != "" {
+		return countWords(before[at:]) > 3
+	}
+	return countWords(before) > 8
+}
+
+func countWords(text string) (n int) {
+	for range strings.FieldsSeq(text) {
+		n++
+	}
+	return n
+}
+
+// levelLeads reports whether a level after this text starts its line, but for
+// brackets or numbers. Some loggers pad the shorter names with a space.
+func levelLeads(before string) bool {
+	before = strings.TrimRight(strings.TrimPrefix(before, " "), `[<"`)
+	if before == "" || before[0] == '[' && strings.HasSuffix(before, "] ") {
+		return true
+	}
+	return isDigit(before[0]) && strings.Trim(before, "0123456789 .,:/-") == ""
+}
+
+// startsWithClock recognises a time of day with no date, which starts an event but cannot place it.
+func startsWithClock(head string) bool {
+	head = strings.TrimPrefix(head, "[")
+	return len(head) >= len("10:00:00") && head[2] == ':' && head[5] == ':' && isNumber(head[:2]) && isNumber(head[3:5]) && isNumber(head[6:8])
+}
+
+// timeLeads reports whether a time after this text is where loggers put one:
+// first, after one word, in a column of its own, or in square brackets.
+func timeLeads(before string) bool {
+	if before == "" {
+		return true
+	}
+	if before[0] == ' ' || before[0] == '\t' {
+		return false
+	}
+	unquoted := strings.TrimSuffix(before, `"`)
+	if strings.HasSuffix(before, "[") || unquoted != "" && columnEdges[unquoted[len(unquoted)-1]] {
+		return true
+	}
+	word := strings.TrimRight(before, " \t[(<\"*")
+	return word == "" || !strings.ContainsAny(word, " \t='") && !strings.HasSuffix(word, ":") || strings.HasSuffix(word, "]")
+}
+
+// readKlog reads "E0105 10:00:00.123456", the head of Kubernetes' own logs.
+func (r *Reader) readKlog(head string) bool {
+	l := &r.line
+	if len(head) < 2 || letterLevels[head[0]] == "" || !isDigit(head[1]) {
+		return false
+	}
+	l.Stamp, l.Timed = r.clock.Klog(head[1:])
+	if !l.Timed {
+		l.Stamp, _, l.Timed = r.clock.Prefix(head[1:]) // Newer versions write the year.
+	}
+	if l.Timed {
+		l.Level, l.Start = letterLevels[head[0]], Marked
+	}
+	return l.Timed
+}

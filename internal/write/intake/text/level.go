@@ -1,0 +1,166 @@
+package text
+
+import "strings"
+
+// UsualLevel returns trace, debug, info, warn, error or fatal for a well-known
+// name of a level in any letter case, and "" for any other word.
+func UsualLevel(word string) string {
+	var lower [len("informational")]byte
+	if len(word) < 3 || len(word) > len(lower) || !startsLevel[word[0]|0x20] {
+		return ""
+	}
+	for i, c := range []byte(word) {
+		if c-'A' < 26 {
+			c += 'a' - 'A'
+		}
+		lower[i] = c
+	}
+	switch string(lower[:len(word)]) {
+	case "trace", "trc", "trce", "trac", "finer", "finest", "verbose", "vrb", "silly":
+		return "trace"
+	case "debug", "dbg", "dbug", "debu", "fine":
+		return "debug"
+	case "info", "inf", "information", "informational", "notice":
+		return "info"
+	case "warn", "wrn", "warning":
+		return "warn"
+	case "error", "err", "eror", "erro", "severe", "fail":
+		return "error"
+	case "fatal", "ftl", "fata", "crit", "critical", "alert", "emerg", "emergency", "panic", "dpanic":
+		return "fatal"
+	}
+	return ""
+}
+
+// IsLevel reports whether word is a well-known name of a level.
+func IsLevel(word string) bool { return UsualLevel(word) != "" }
+
+// LetterLevel returns the level that one capital letter stands for, or "".
+func LetterLevel(letter byte) string { return letterLevels[letter] }
+
+var (
+	letterLevels = [256]string{'D': "debug", 'I': "info", 'W': "warn", 'E': "error", 'F': "fatal"}
+	// signLevels holds the signs that follow "pid:role time" in Redis's layout.
+	signLevels = [256]string{'.': "debug", '-': "debug", '*': "info", '#': "warn"}
+
+	// startsLevel holds the first letters of the names in UsualLevel.
+	startsLevel = byteSet("acdefinpstvw")
+
+	// unremarkable holds the commonest bytes that findLevel has no use for.
+	unremarkable = byteSet("0123456789.-:/,")
+
+	beforeCapitals = byteSet(" \t[(<|:.,;\"*]-")
+	afterCapitals  = byteSet(" \t])>|:[,;\"*/!")
+	columnEdges    = byteSet("\t|,;\"")
+)
+
+// levelAfterTime finds the level in the text that follows a time.
+func (r *Reader) levelAfterTime(before, after string, tagged bool) string {
+	role := len(before) > 3 && isDigit(before[0]) && before[len(before)-3] == ':'
+	if role && len(after) > 2 && after[0] == ' ' && after[2] == ' ' && signLevels[after[1]] != "" {
+		return signLevels[after[1]]
+	}
+	if strings.HasPrefix(after, `] "`) {
+		return "" // An access log's request follows, which is the client's text.
+	}
+	level, _ := findLevel(after, 6, !tagged)
+	return level
+}
+
+// findLevel looks through the first few words for a level that is marked as
+// one: in capitals, in brackets, in a column of its own, after "level=", or
+// first and before a colon. Straight after a time, it needs no mark. findLevel
+// returns the level and where it starts.
+func findLevel(text string, words int, afterTime bool) (string, int) {
+	// What stands in brackets counts as one word, as do columns between commas, and a number as none.
+	inBrackets, lettered := false, false
+	for i, first := 0, true; i < len(text) && words > 0; {
+		if unremarkable[text[i]] {
+			i++
+			continue
+		}
+		if !isLetter(text[i]) {
+			inBrackets = text[i] == '[' || inBrackets && text[i] != ']'
+			if text[i] == ' ' && lettered && !inBrackets && text[i-1] != ',' {
+				words, lettered = words-1, false
+			}
+			i++
+			continue
+		}
+		start, capitals := i, true
+		lettered = true
+		for ; i < len(text) && isLetter(text[i]); i++ {
+			capitals = capitals && text[i] <= 'Z'
+		}
+		word, before, after := text[start:i], byte(' '), byte(' ')
+		if start > 0 {
+			before = text[start-1]
+		}
+		if i < len(text) {
+			after = text[i]
+		}
+		leading := first && afterTime && before != '/' && before != '_' && !isDigit(before)
+		switch {
+		case len(word) == 1:
+			bracketed := before == '[' && after == ']'
+			if letterLevels[word[0]] != "" && (bracketed || leading && strings.IndexByte(" \t!/", after) >= 0) {
+				return letterLevels[word[0]], start
+			}
+		case word == "LOG" && (strings.HasPrefix(text[i:], ":  ") || first && (after == ':' || afterTime) || before == ',' && after == ','):
+			return "info", start // PostgreSQL's name for it
+		case word == "Note" && before == '[' && after == ']':
+			return "info", start // MySQL's name for it
+		case before == ' ' && after == ' ' && !capitals && !leading && !nearMark(text, i), !IsLevel(word):
+		case capitals && beforeCapitals[before] && afterCapitals[after] && (before != '-' || start == 1),
+			isBracketed(text[:start], text[i:]),
+			isColumn(text[:start], text[i:]),
+			strings.HasSuffix(text[:start], "level="),
+			before == ' ' && strings.HasPrefix(text[i:], ":  "),
+			first && (after == ':' || after == '\t') && before != '/',
+			leading && (after == ' ' || after == ',') && isPlainLevel(word):
+			return word, start
+		}
+		first = false
+	}
+	return "", 0
+}
+
+// nearMark reports whether a word between two spaces might be padded inside a
+// column or brackets. One that is followed by another word cannot be.
+func nearMark(text string, end int) bool { return end+1 < len(text) && !isLetter(text[end+1]) }
+
+// isBracketed recognises [error], <error>, [core:error] and [info ].
+func isBracketed(before, after string) bool {
+	before, after = strings.TrimRight(before, " "), strings.TrimLeft(after, " ")
+	return before != "" && after != "" && strings.IndexByte("[<:", before[len(before)-1]) >= 0 && (after[0] == ']' || after[0] == '>')
+}
+
+// isColumn reports whether a word stands alone between two like separators.
+func isColumn(before, after string) bool {
+	if strings.HasSuffix(before, " - ") && strings.HasPrefix(after, " - ") {
+		return true
+	}
+	if before == "" || before == `"` { // the first column
+		rest, closed := strings.CutPrefix(after, before)
+		return closed && rest != "" && columnEdges[rest[0]] && !strings.HasPrefix(rest[1:], " ")
+	}
+	padded := strings.HasSuffix(before, " ")
+	before, after = strings.TrimRight(before, " "), strings.TrimLeft(after, " ")
+	if before == "" || after == "" || before[len(before)-1] != after[0] {
+		return false
+	}
+	if after[0] == '"' {
+		return len(before) > 1 && columnEdges[before[len(before)-2]]
+	}
+	return columnEdges[after[0]] && (!padded || after[0] == '|')
+}
+
+// isPlainLevel leaves out the names that more often start a sentence, such as "alert".
+func isPlainLevel(word string) bool {
+	for _, name := range [...]string{"alert", "fine", "fail", "silly", "panic", "emergency", "severe"} {
+		if strings.EqualFold(word, name) {
+			return false
+		}
+	}
+	return true
+}

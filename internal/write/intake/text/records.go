@@ -1,0 +1,48 @@
+package text
+
+import (
+	"iter"
+
+	"github.com/shardlight/shardlight/internal/base/scan"
+)
+
+// Records appends to dst the objects of a JSON array of records. The array may
+// stand alone, or be the only member of an object, as in {"Records":[…]}. For
+// any other text, Records returns dst as it was.
+func Records(dst []string, text string, arena *scan.Arena) []string {
+	records := dst
+	isList := eachRecord(text, arena, func(record string) bool {
+		records = append(records, record)
+		return true
+	})
+	if !isList {
+		return dst
+	}
+	return records
+}
+
+// RecordsOf is Records for a text that may have too many to list at once. It
+// returns nil if there are none.
+func RecordsOf(text string, arena *scan.Arena) iter.Seq[string] {
+	if !eachRecord(text, arena, func(string) bool { return true }) {
+		return nil
+	}
+	return func(yield func(string) bool) { eachRecord(text, arena, yield) }
+}
+
+// eachRecord passes on the objects of an array for as long as yield returns
+// true. It reports whether text turned out to be an array of records.
+func eachRecord(text string, arena *scan.Arena, yield func(string) bool) bool {
+	j := scan.NewJSON(text, arena)
+	wrapped := j.Peek() == '{'
+	// An OTLP export has this shape too, but its elements are not records.
+	if wrapped && (!j.Enter('{') || j.Key() == "resourceLogs") || j.Peek() != '[' || !j.Enter('[') {
+		return false
+	}
+	for ok := true; ok; ok = j.More(']') {
+		if j.Peek() != '{' || !yield(j.Raw()) {
+			return false
+		}
+	}
+	return (!wrapped || !j.More('}')) && j.Done()
+}

@@ -1,0 +1,69 @@
+package text
+
+import (
+	"strings"
+
+	"github.com/shardlight/shardlight/internal/base/scan"
+)
+
+// cutSource takes a container's name off the Body, as "docker compose logs"
+// and "kubectl logs --prefix" print it. It reports whether the name is surely
+// one. If it is not, "name | value" may be a row of a table.
+func (r *Reader) cutSource() (certain bool) {
+	l := &r.line
+	if rest, ok := strings.CutPrefix(l.Body, "[pod/"); ok {
+		name, body, found := strings.Cut(rest, "] ")
+		pod, container, both := strings.Cut(name, "/")
+		if !found || !both || strings.Contains(name, " ") {
+			return false
+		}
+		r.add("pod", pod)
+		r.add("container", container)
+		l.Source, l.Body, l.SourceFields = name, body, 2
+		return true
+	}
+	name := l.Body[:scan.KeyLength(l.Body)]
+	padding := l.Body[len(name):]
+	if name == "" || !strings.HasPrefix(padding, " ") {
+		return false
+	}
+	rest := strings.TrimLeft(padding, " ")
+	if rest == "" || rest[0] != '|' || len(rest) > 1 && rest[1] != ' ' || IsLevel(name) {
+		return false
+	}
+	r.add("container", name)
+	l.Source, l.Body, l.SourceFields = name, rest[min(2, len(rest)):], 1
+	// Compose numbers the copies of a service: web-1, or web_1.
+	service := strings.TrimRight(name, "0123456789")
+	return service != name && (strings.HasSuffix(service, "-") || strings.HasSuffix(service, "_"))
+}
+
+// cutSyslogTag reads the host and program that follow the time in a file that
+// syslog wrote, and returns the text after them. In other layouts, the word
+// after the time is a level or a logger's name.
+func (r *Reader) cutSyslogTag(written, after string) (string, bool) {
+	l := &r.line
+	rfc3339 := len(written) > 10 && written[10] == 'T' && !l.Stamp.NoZone
+	if !strings.HasPrefix(after, " ") || !isLetter(written[0]) && !rfc3339 {
+		return after, false
+	}
+	h, tagged := CutTag(after)
+	if !tagged || !isHost(h.Host) || IsLevel(h.App) {
+		return after, false
+	}
+	r.add("host", h.Host)
+	r.add("app", h.App)
+	l.SourceFields += 2
+	return h.Text, true
+}
+
+func isHost(word string) bool {
+	for _, c := range []byte(word) {
+		if notInHost[c] {
+			return false
+		}
+	}
+	return word != "" && (isLetter(word[0]) || isDigit(word[0])) && !IsLevel(word)
+}
+
+var notInHost = byteSet("[]=()")

@@ -1,0 +1,246 @@
+// Package text is the one line parser. It finds what a body of text says about
+// itself: its time, its level, and the fields inside it. Ship and every
+// protocol of the gateway use it, so a line means the same by every route.
+//
+// A line is a head, then prose, and then perhaps a record:
+//
+//	web-1 | 2027-01-05 10:00:00 ERROR charge failed order=77 user=ann
+//	source  time                level prose         record
+//
+// Each part may be missing. The record is logfmt, a JSON object, or the request
+// of an access log. This package only finds names and values. Package normal
+// decides which member of a record is its time, message or level.
+package text
+
+import (
+	"strings"
+
+	"github.com/shardlight/shardlight/internal/base/scan"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/write/intake/stamp"
+)
+
+const (
+	// headBytes is how far into a line its time and level may lie.
+	headBytes = 200
+	// maxPairs bounds the logfmt pairs that are read from one line.
+	maxPairs = 500
+)
+
+// Line is what was found in a body. Its strings point into the body or the arena.
+type Line struct {
+	// Level is the level in the head, as it was written, or "".
+	Level string
+	// Stamp is the time in the head, if Timed.
+	Stamp stamp.Stamp
+	Timed bool
+	// Fields are the source's names, and then the pairs or the request's parts.
+	Fields []line.Field
+	// Object is the text of a JSON object, which may turn out not to be sound.
+	Object string
+	// Whole says that Body is only the Object, or only logfmt pairs.
+	Whole bool
+
+	// Source is the name before a " | " or in "[pod/…] ", which may be a container's.
+	Source string
+	// SourceFields is how many of Fields say where the line came from.
+	SourceFields int
+	// Body is the text after a container's name, without its colours.
+	Body string
+	// Start says how plainly the line begins an event.
+	Start Start
+}
+
+// Start grades the signs that a line begins an event.
+type Start uint8
+
+const (
+	// Unmarked lines have neither a time nor a leading level.
+	Unmarked Start = iota
+	// Dated lines have a time, but in a later column.
+	Dated
+	// Marked lines start with a time or a level, or are a record.
+	Marked
+)
+
+// Reader holds the space that reading needs. The zero value is ready to use.
+type Reader struct {
+	// Layout, if set, is tried before the usual spellings of a time.
+	Layout *stamp.Layout
+	// SkipLateLevel leaves out a level that follows the time of a Marked line. It
+	// is for a caller that needs levels only to tell where events start.
+	SkipLateLevel bool
+
+	line  Line
+	clock stamp.Context
+	arena *scan.Arena
+	// rest is the first line of the body, after its time.
+	rest string
+	// lastTime is the text of lastStamp, and the bracket after it.
+	lastTime  []byte
+	lastStamp stamp.Stamp
+}
+
+// inFirstWord holds the bytes of a logfmt key, and the colon of a time.
+var inFirstWord = func() (set [256]bool) {
+	for c := range set {
+		set[c] = scan.IsKeyByte(byte(c)) || c == ':'
+	}
+	return set
+}()
+
+// MayHoldFields reports whether a body looks like JSON, logfmt, or a logger's
+// whole line with its head, rather than prose. It is for callers that know the
+// level already, and looks only at the first word and the last byte.
+func MayHoldFields(body string) bool {
+	if body == "" {
+		return false
+	}
+	first := body[0]
+	if first == '{' || first == '[' || first == 0x1b || body[len(body)-1] == '}' {
+		return true
+	}
+	n := 0
+	for n < len(body) && n < 48 && inFirstWord[body[n]] {
+		n++
+	}
+	dated := n >= len("2027-1-5") && isDigit(body[0])
+	return dated || n > 0 && n < len(body) && (body[n] == '=' || strings.HasPrefix(body[n:], " - "))
+}
+
+// Read finds everything in a body. Only its first line counts, unless it is a
+// JSON object. The result is valid until the next call.
+func (r *Reader) Read(body string, clock stamp.Context, arena *scan.Arena) *Line {
+	r.ReadHead(body, clock, arena)
+	r.ReadRest()
+	return &r.line
+}
+
+// ReadHead is Read without the search for a record behind the head.
+func (r *Reader) ReadHead(body string, clock stamp.Context, arena *scan.Arena) *Line {
+	r.clock, r.arena, r.rest = clock, arena, ""
+	l := &r.line
+	*l = Line{Fields: l.Fields[:0]}
+	l.Body = r.withoutEscapes(body)
+	if l.Body == "" {
+		return l
+	}
+	whole := l.Body
+	certain := r.cutSource()
+	r.readBody()
+	if l.Source != "" && !certain && !l.Timed && l.Start != Marked {
+		*l = Line{Fields: l.Fields[:0], Source: l.Source, Body: whole}
+		r.readBody()
+	}
+	return l
+}
+
+// readBody reads the head of Body, or the record that Body starts with.
+func (r *Reader) readBody() {
+	l := &r.line
+	r.rest = ""
+	if startsObject(l.Body) {
+		l.Object, l.Whole, l.Start = strings.TrimSpace(l.Body), true, Marked
+		return
+	}
+	first, more := l.Body, ""
+	newline := strings.IndexByte(first, '\n')
+	if newline >= 0 {
+		first, more = first[:newline], first[newline+1:]
+	}
+	first = strings.TrimSuffix(first, "\r")
+	rest, pairs := r.readPairs(first)
+	if pairs >= 2 {
+		l.Whole = rest == "" && more == ""
+		l.Start = Marked
+		return
+	}
+	l.Fields = l.Fields[:l.SourceFields]
+	r.readHead(first)
+}
+
+// ReadRest adds to ReadHead's result the record that follows the head.
+func (r *Reader) ReadRest() {
+	rest := r.rest
+	r.rest = ""
+	if strings.IndexByte(rest, '"') >= 0 && (r.readObject(rest) || r.readRequest(rest)) {
+		return
+	}
+	r.readLastPairs(rest)
+	if len(r.line.Fields) == r.line.SourceFields {
+		r.readBareRequest(rest)
+	}
+}
+
+// startsObject reports whether text starts as a JSON object does.
+func startsObject(text string) bool {
+	text = skipBlank(text)
+	if text == "" || text[0] != '{' {
+		return false
+	}
+	text = skipBlank(text[1:])
+	return text != "" && (text[0] == '"' || text[0] == '}')
+}
+
+// readObject finds the first JSON object that stands by itself in the line.
+func (r *Reader) readObject(text string) bool {
+	// A brace in the prose may come first. A few tries keep the work linear.
+	for range 4 {
+		at := strings.IndexByte(text, '{')
+		if at < 0 {
+			break
+		}
+		j := scan.NewJSON(text[at:], r.arena)
+		object := j.Raw()
+		rest, sound := j.Rest()
+		isValue := at > 0 && (text[at-1] == '=' || text[at-1] == '[') // of a pair, or in an array
+		if len(object) > len("{}") && !isValue && (rest == "" || rest[0] == ' ' || rest[0] == '\t') {
+			r.line.Object = object
+			return true
+		}
+		text = text[at+1:]
+		if sound {
+			text = rest
+		}
+	}
+	return false
+}
+
+func (r *Reader) add(name, value string) {
+	r.line.Fields = append(r.line.Fields, line.Field{Name: name, Value: value})
+}
+
+// withoutEscapes removes terminal colours, which can fall inside a timestamp.
+func (r *Reader) withoutEscapes(text string) string {
+	if strings.IndexByte(text, 0x1b) < 0 {
+		return text
+	}
+	plain := r.arena.Room(len(text))
+	for i := 0; i < len(text); {
+		n := query.EscapeLen(text[i:])
+		if n == 0 {
+			plain = append(plain, text[i])
+		}
+		i += max(n, 1)
+	}
+	return r.arena.Keep(plain)
+}
+
+func skipBlank(text string) string {
+	for text != "" && (text[0] == ' ' || text[0] == '\t' || text[0] == '\n' || text[0] == '\r') {
+		text = text[1:]
+	}
+	return text
+}
+
+func isLetter(c byte) bool { return (c|0x20)-'a' < 26 }
+func isDigit(c byte) bool  { return c-'0' < 10 }
+
+// byteSet makes a table of the bytes in members.
+func byteSet(members string) (set [256]bool) {
+	for _, c := range []byte(members) {
+		set[c] = true
+	}
+	return set
+}

@@ -1,0 +1,107 @@
+package ship
+
+import (
+	"fmt"
+	"slices"
+	"time"
+	"unicode/utf8"
+
+	"github.com/klauspost/compress/s2"
+	"golang.org/x/text/encoding"
+
+	"github.com/shardlight/shardlight/internal/base/scan"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/write/ship/parse"
+)
+
+// requestBytes is where a request closes. Each costs four syncs.
+const requestBytes = 2 << 20
+
+// batch is the request being filled, and the one place where progress is made durable.
+type batch struct {
+	dir     string
+	state   *state
+	outbox  *outbox
+	parser  parse.Parser
+	report  *reporter
+	untimed untimed
+	// describe brings the state's cursors and watches up to date.
+	describe func(*state)
+
+	text, compressed []byte
+	lines            int
+	dirty            bool // the state has changed, even if no line came of it
+	committed        time.Time
+}
+
+// text is some unread text, and how to read it.
+type text struct {
+	data     []byte
+	flush    parse.Flush
+	fields   []line.Field
+	modified time.Time
+	carry    *parse.Carry
+	name     string
+	encoding encoding.Encoding
+}
+
+// add takes the lines that are ready from t. It tells advance about each
+// stretch of bytes that it has used, before any commit that includes them.
+func (b *batch) add(t text, advance func(used int)) error {
+	unread, err := decode(t.data, t.encoding, t.flush == parse.End)
+	if err != nil {
+		return fmt.Errorf("decoding %s: %w", t.name, err)
+	}
+	for len(unread.text) > 0 {
+		var used, lines int
+		b.text, used, lines = b.parser.Append(b.text, requestBytes, parse.Input{
+			Data: scan.String(unread.text), Flush: t.flush, Fields: t.fields, Modified: t.modified, Now: time.Now(), Carry: t.carry,
+		})
+		if used == 0 {
+			break
+		}
+		if t.encoding == nil && !utf8.Valid(unread.text[:used]) {
+			b.report.notUTF8(t.name)
+		}
+		b.untimed.add(t.name, b.parser.Untimed)
+		b.lines, b.dirty = b.lines+lines, true
+		advance(unread.skip(used))
+		if len(b.text) >= requestBytes {
+			if err := b.commit(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// commit stores the request, and then the state. Saving the state is the
+// moment at which the lines pass from their files to the outbox: a crash before
+// it reads them again, and a crash after it sends the stored request again.
+func (b *batch) commit() (err error) {
+	if !b.dirty {
+		return nil
+	}
+	number, size := b.state.Next, int64(0)
+	if b.lines > 0 {
+		b.compressed = s2.EncodeSnappy(slices.Grow(b.compressed[:0], s2.MaxEncodedLen(len(b.text))), b.text)
+		size, err = b.outbox.write(number, b.lines, b.compressed)
+		b.state.Next += sequenceStep
+	}
+	b.describe(b.state)
+	if err == nil {
+		err = b.state.save(b.dir)
+	}
+	if err != nil {
+		return fmt.Errorf("saving progress: %w", err)
+	}
+	if b.lines > 0 {
+		b.outbox.release(number, size)
+	}
+	// Memory follows the rate: a backlog's buffers go once it has been cleared.
+	if cap(b.text) > 8*len(b.text)+256<<10 {
+		b.text, b.compressed = nil, nil
+	}
+	b.text, b.lines, b.dirty, b.committed = b.text[:0], 0, false, time.Now()
+	return nil
+}

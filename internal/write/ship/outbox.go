@@ -1,0 +1,150 @@
+package ship
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+)
+
+// outbox holds the requests that have been made and not yet acknowledged, one
+// file each. The cluster knows a retry by its bytes, and the lines' own file
+// may have been rotated away or truncated by then, so the bytes are kept.
+//
+//	0          8       12       16
+//	| SLSHIPQ1 | lines | crc32c | body, as one Snappy block
+type outbox struct {
+	dir     string
+	bytes   atomic.Int64 // of the requests not yet acknowledged
+	changed chan struct{}
+
+	mu     sync.Mutex
+	queue  []uint64      // requests that no sender has taken, oldest first
+	queued chan struct{} // signalled while the queue is not empty
+}
+
+const (
+	requestMagic       = "SLSHIPQ1"
+	requestHeaderBytes = 16
+	requestName        = "%016d.request"
+)
+
+// openOutbox finds the requests below next. One numbered next or higher was
+// never committed, so never sent, and its lines will be read again.
+func openOutbox(dir string, next uint64, committed bool) (*outbox, error) {
+	o := &outbox{dir: dir, changed: make(chan struct{}, 1), queued: make(chan struct{}, 1)}
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range entries {
+		var number uint64
+		if _, err := fmt.Sscanf(entry.Name(), requestName, &number); err != nil {
+			continue
+		}
+		if entry.Name() != fmt.Sprintf(requestName, number) { // the request's splits
+			if missing(filename(o.path(number))) {
+				_ = os.Remove(filepath.Join(dir, entry.Name())) // a leftover does no harm
+			}
+			continue
+		}
+		if !committed {
+			return nil, fmt.Errorf("%s has unsent requests but no state file. To start afresh, which sends every file again, delete the directory", dir)
+		}
+		info, err := entry.Info()
+		if err == nil && number >= next {
+			err = os.Remove(o.path(number))
+		} else if err == nil {
+			o.release(number, info.Size())
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return o, nil
+}
+
+func (o *outbox) path(number uint64) string {
+	return filepath.Join(o.dir, fmt.Sprintf(requestName, number))
+}
+
+// write stores a request durably, and returns its size.
+func (o *outbox) write(number uint64, lines int, body []byte) (int64, error) {
+	header := binary.BigEndian.AppendUint32([]byte(requestMagic), uint32(lines))
+	header = binary.BigEndian.AppendUint32(header, requestChecksum(header, body))
+	if err := writeSynced(o.path(number), header, body); err != nil {
+		return 0, err
+	}
+	return int64(len(header) + len(body)), syncDir(o.dir)
+}
+
+func requestChecksum(header, body []byte) uint32 {
+	return crc32.Update(crc32.Checksum(header, castagnoli), castagnoli, body)
+}
+
+// release lets a request be sent, once the state that counts it is durable.
+func (o *outbox) release(number uint64, size int64) {
+	o.bytes.Add(size)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.queue = append(o.queue, number)
+	signal(o.queued)
+}
+
+// take waits for a request to send.
+func (o *outbox) take(ctx context.Context) (number uint64, ok bool) {
+	for !ok {
+		select {
+		case <-ctx.Done():
+			return 0, false
+		case <-o.queued:
+		}
+		o.mu.Lock()
+		ok = len(o.queue) > 0
+		if ok {
+			number, o.queue = o.queue[0], o.queue[1:]
+		}
+		if len(o.queue) > 0 {
+			signal(o.queued)
+		}
+		o.mu.Unlock()
+	}
+	return number, true
+}
+
+func (o *outbox) read(number uint64) (body []byte, lines int, err error) {
+	data, err := os.ReadFile(o.path(number))
+	if err != nil {
+		return nil, 0, err
+	}
+	if len(data) < requestHeaderBytes || string(data[:8]) != requestMagic ||
+		binary.BigEndian.Uint32(data[12:]) != requestChecksum(data[:12], data[requestHeaderBytes:]) {
+		return nil, 0, fmt.Errorf("%s is damaged, or was written by a later release. Deleting it loses its lines and lets the rest go on", o.path(number))
+	}
+	return data[requestHeaderBytes:], int(binary.BigEndian.Uint32(data[8:])), nil
+}
+
+// remove needs no sync: a request that comes back is sent again, and stored once.
+func (o *outbox) remove(number uint64, split bool) error {
+	if err := os.Remove(o.path(number)); err != nil || !split {
+		return err
+	}
+	return o.removeSplits(number)
+}
+
+// done makes room, when this run has nothing more to do for a request.
+func (o *outbox) done(body []byte) {
+	o.bytes.Add(-int64(requestHeaderBytes + len(body)))
+	signal(o.changed)
+}
+
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,102 @@
+package parse
+
+import (
+	"strings"
+
+	"github.com/shardlight/shardlight/internal/base/scan"
+	"github.com/shardlight/shardlight/internal/write/intake/normal"
+)
+
+// envelope is what a container runtime wrote around a program's line.
+type envelope struct {
+	stream  string // stdout or stderr; empty if there is no envelope
+	time    int64
+	members string // any other JSON members, each followed by a comma
+	partial bool   // the line goes on in the next envelope
+}
+
+// unwrap takes a line that lies between start and end out of its envelope.
+// Runtimes cut long lines at 16 KB, so it also puts the cuts back together. It
+// returns the new end, or false if the rest is still to come.
+func (p *Parser) unwrap(e *entry, start, end int) (int, bool) {
+	if e.text == "" || e.text[0] != '{' && e.text[0]-'0' >= 10 { // An envelope starts with a brace or a year.
+		return end, true
+	}
+	e.text, e.container = p.open(e.text)
+	if !e.container.partial {
+		return end, true
+	}
+	if !p.regroup(start) {
+		return start, false
+	}
+	whole := []byte(e.text)
+	for partial := true; partial; {
+		raw, after, ok := p.physical(end)
+		if !ok && p.mayWait(start) && !p.insideRegrouped(start+1) {
+			return start, false
+		}
+		text, next := p.open(raw)
+		if next.stream != e.container.stream || after-start > MaxLineBytes {
+			break
+		}
+		whole, partial, end = append(whole, text...), next.partial, after
+	}
+	e.text = scan.String(whole)
+	return end, true
+}
+
+// mayWait reports whether what begins at start can be left for a later call.
+func (p *Parser) mayWait(start int) bool {
+	return p.in.Flush != End && (start > 0 || len(p.in.Data) < MaxLineBytes)
+}
+
+func (p *Parser) open(raw string) (string, envelope) {
+	if strings.HasPrefix(raw, `{"log":"`) {
+		return p.openDocker(raw)
+	}
+	// Kubernetes: 2027-01-05T10:00:00.123456789Z stdout F text
+	space := strings.IndexByte(raw[:min(len(raw), 48)], ' ')
+	if space < 0 {
+		return raw, envelope{}
+	}
+	when, rest := raw[:space], raw[space+1:min(len(raw), 48)]
+	if len(rest) < 8 || rest[:7] != "stdout " && rest[:7] != "stderr " || rest[7] != 'F' && rest[7] != 'P' {
+		return raw, envelope{}
+	}
+	t, ok := p.clock.Parse(when)
+	text := raw[len(when)+len(" stdout F"):]
+	if !ok || text != "" && text[0] != ' ' {
+		return raw, envelope{}
+	}
+	return strings.TrimPrefix(text, " "), envelope{stream: rest[:6], time: t.Nanos, partial: rest[7] == 'P'}
+}
+
+// openDocker reads {"log":"text\n","stream":"stdout","time":"…"}.
+func (p *Parser) openDocker(raw string) (text string, e envelope) {
+	j := scan.NewJSON(raw, &p.builder.Arena)
+	for ok := j.Enter('{'); ok; ok = j.More('}') {
+		switch j.Key() {
+		case "log":
+			text = j.String()
+		case "stream":
+			e.stream = j.String()
+		case "time":
+			t, _ := p.clock.Parse(j.String())
+			e.time = t.Nanos
+		case "attrs":
+			e.members = `"attrs":` + j.Raw() + ","
+		default:
+			j.Fail()
+		}
+	}
+	if !j.Done() || e.time == 0 || e.stream != "stdout" && e.stream != "stderr" {
+		return raw, envelope{}
+	}
+	text, ended := strings.CutSuffix(text, "\n")
+	// Only a full buffer is cut short. Anything less is a program's last words.
+	e.partial = !ended && len(text) >= 16<<10
+	if strings.Contains(text, "\n") {
+		return raw, envelope{}
+	}
+	return normal.TrimLine(text), e
+}

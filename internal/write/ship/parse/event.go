@@ -1,0 +1,95 @@
+package parse
+
+import (
+	"strings"
+
+	"github.com/shardlight/shardlight/internal/base/scan"
+	"github.com/shardlight/shardlight/internal/write/intake/normal"
+	"github.com/shardlight/shardlight/internal/write/intake/text"
+)
+
+// maxLooseLines bounds the lines of an event that do not look like a stack
+// trace. Past it, the first line was only a banner over lines of another kind.
+const maxLooseLines = 200
+
+// gather joins to head, which lies between start and end, the lines that
+// continue it. It returns head's new end, and reads the following entry into
+// next, which ends at after. If after is negative, head has to wait for more.
+func (p *Parser) gather(head *entry, start, end int, next *entry) (_, after int, ok bool) {
+	if head.piece > 0 {
+		return end, end, false // How to read what follows depends on the Carry that it leaves.
+	}
+	p.learnFrom(head)
+	after, ok = p.read(end, next)
+	if !p.Join || head.json || head.row || normal.Blank(head.text) {
+		return end, after, ok
+	}
+	event, blanks, grown := event{head: head, trace: newTrace(head)}, 0, false
+	for ; ok && end-start < maxJoinedBytes; after, ok = p.read(after, next) {
+		if normal.Blank(next.text) && after-end < maxJoinedBytes {
+			blanks++
+			continue
+		}
+		if !event.takes(next, blanks) {
+			break
+		}
+		if !grown {
+			p.joined, grown = append(p.joined[:0], head.text...), true
+		}
+		for range blanks + 1 {
+			p.joined = append(p.joined, '\n')
+		}
+		p.joined = append(p.joined, next.written...)
+		end, blanks = after, 0
+	}
+	if !ok && p.in.Flush == More {
+		return end, -1, false
+	}
+	if grown {
+		head.text = scan.String(p.joined)
+		if event.trace.document && p.recogniseJSON(head, head.text) {
+			head.text = strings.ReplaceAll(head.text, "\n", " ")
+		}
+	}
+	return end, after, ok
+}
+
+// event decides which lines continue its head. If the head has a time or a
+// level, every line does that does not start so too.
+type event struct {
+	head  *entry
+	trace trace
+	loose int
+}
+
+func (e *event) takes(next *entry, blanks int) bool {
+	head := e.head
+	otherSource := (head.prefixed || next.prefixed) && next.source != head.source
+	if otherSource || next.row || next.container.stream != head.container.stream {
+		return false
+	}
+	if e.trace.document {
+		return e.trace.takes(next.written, blanks)
+	}
+	starts := e.startsAnother(next)
+	// An exception called Error looks like a level, so a trace may take even that.
+	if (!starts || !next.timed && !next.json && !isIndented(next.written)) && e.trace.takes(next.written, blanks) {
+		return true
+	}
+	e.loose++
+	return !starts && head.start != text.Unmarked && e.loose <= maxLooseLines && !startsGoTrace(next.written)
+}
+
+// startsAnother reports whether a line starts an event. A time in a later
+// column does so only if that is where the head has its own, or with a level.
+func (e *event) startsAnother(next *entry) bool {
+	if next.start != text.Dated {
+		return next.start == text.Marked
+	}
+	if isIndented(next.written) && !isIndented(e.head.written) {
+		return next.level != ""
+	}
+	return e.head.start != text.Marked || next.level != ""
+}
+
+func isIndented(line string) bool { return line != "" && (line[0] == ' ' || line[0] == '\t') }

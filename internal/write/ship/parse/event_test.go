@@ -1,0 +1,59 @@
+package parse_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/shardlight/shardlight/internal/write/ship/parse"
+)
+
+// expectEvents checks that the events, written one after another, come out as themselves.
+func expectEvents(t *testing.T, events ...string) {
+	t.Helper()
+	file := strings.Join(events, "\n")
+	for _, step := range []int{len(file), 1, 7} {
+		var got []string
+		for _, r := range convert(t, file, step) {
+			got = append(got, r.Message)
+		}
+		if strings.Join(got, "\x00") != strings.Join(events, "\x00") {
+			t.Errorf("%d bytes at a time:\n got %q\nwant %q", step, got, events)
+			return
+		}
+	}
+}
+
+func TestALineThatStartsNoEventContinuesOne(t *testing.T) {
+	expectEvents(t, at+" ERROR no\n### SQL: insert\n\n\nDate: Tue, 05 Jan 2027 09:00:00 GMT\nid=3 name=x\n{\"a\":1}", at+" INFO next")
+	expectEvents(t, at+" ERROR no\nError: boom\n    at f (/a.js:1:2)", "INFO: another logger", "panic: boom")
+	expectEvents(t, "info: Shop[14]\n      listening", "fail: Shop[0]\n      no gateway", " WARN padded")
+	expectEvents(t, "# Time: "+at+"\nSELECT 1 WHERE d > '2027-01-01 10:00:00';", "# Time: "+at+"\nSELECT 2;")
+	expectEvents(t, "7,web,"+at+",\"two\nlines\"", "8,web server,"+at+",one")
+	expectEvents(t, "web-1 | "+at+" no\nweb-1 | at fault", "db-1  | ready")
+	expectEvents(t, "03/04/2020 09:00:00 ambiguous\nmore", "03/04/2020 09:00:01 too")
+	expectEvents(t, "banner", "no marks", "here")
+}
+
+func TestABannerDoesNotSwallowAFile(t *testing.T) {
+	if got := convert(t, at+" started\n"+strings.Repeat("tick\n", 1000), 1<<20); len(got) != 801 {
+		t.Errorf("there are %d lines", len(got))
+	}
+}
+
+func TestCutLinesAreJoinedForEachStream(t *testing.T) {
+	cri := func(cuts ...string) string { return at + " " + strings.Join(cuts, "\n"+at+" ") }
+	expect(t, cri("stdout P a", "stderr P x", "stdout P b", "stderr F y", "stderr F z", "stdout F c"),
+		at+"|abc|stream=stdout", at+"|xy|stream=stderr", at+"|z|stream=stderr")
+	expect(t, cri("stdout P never ended", "stderr F x"), at+"|never ended|stream=stdout", at+"|x|stream=stderr")
+
+	expect(t, strings.ReplaceAll(cri("stdout P a", "stderr F x", "stdout F b", "stdout F c"), "\n", "\r"),
+		at+"|ab|stream=stdout", at+"|x|stream=stderr", at+"|c|stream=stdout")
+
+	// The last line might yet grow into a trace, so the cuts around it wait with it.
+	first := cri("stdout F first") + "\n"
+	data := first + cri("stdout P a", "stderr F x", "stdout F b") + "\n"
+	parser := parse.Parser{Join: true}
+	if _, used, lines := parser.Append(nil, 1000, parse.Input{Data: data, Carry: new(parse.Carry)}); used != len(first) || lines != 1 {
+		t.Errorf("it took %d lines, in %q", lines, data[:used])
+	}
+}

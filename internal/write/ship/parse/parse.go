@@ -1,0 +1,227 @@
+// Package parse turns the text of log files into the ingest API's JSON lines.
+//
+// It does what needs the whole file: it finds where each event ends, takes off
+// a container runtime's wrapping, and gives every line a complete time, so the
+// gateway's clock and zone never matter. Each line is recognised by itself, by
+// package text, since real files mix formats. The gateway reads the level and
+// the fields inside a message, as it does for every sender.
+package parse
+
+import (
+	"strings"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/write/intake/normal"
+	"github.com/shardlight/shardlight/internal/write/intake/stamp"
+	"github.com/shardlight/shardlight/internal/write/intake/text"
+)
+
+const (
+	// MaxLineBytes is the longest line that is read whole. A longer one is sent
+	// in numbered pieces. Escaped, one still fits in a request.
+	MaxLineBytes = 8 << 20
+	// maxJoinedBytes ends an event that seems to have no end.
+	maxJoinedBytes = 1 << 20
+	// lookAhead is how many lines are searched for a file's first time.
+	lookAhead = 200
+)
+
+// Flush says how much more to expect after the data.
+type Flush int
+
+const (
+	// More may follow at once, so a last line that could grow into a trace waits.
+	More Flush = iota
+	// Quiet means that the writer has paused. Only a line with no end waits.
+	Quiet
+	// End means that nothing follows.
+	End
+)
+
+// Carry is what one call leaves for the next on the same file.
+type Carry struct {
+	// Time is the last time seen, which lines without one take. It may be 0.
+	Time int64 `json:"time,omitempty"`
+	// Piece counts the pieces sent of a line beyond MaxLineBytes.
+	Piece int `json:"piece,omitempty"`
+	// Order is the order of day, month and year that the file's dates have shown.
+	Order stamp.Order `json:"date_order,omitempty"`
+	// Columns is the file's last "#Fields:" directive, without that word.
+	Columns string `json:"columns,omitempty"`
+}
+
+// Input is some unread text of one file.
+type Input struct {
+	Data  string
+	Flush Flush
+	// Fields are added to each line that lacks them, unless their value is empty.
+	Fields []line.Field
+	// Modified is when the text was last written to, and Now the present.
+	Modified, Now time.Time
+	Carry         *Carry
+}
+
+// Parser holds settings and scratch space.
+type Parser struct {
+	// Zone is the zone of times that name none.
+	Zone *time.Location
+	// Join keeps the lines of an event, such as a stack trace, together as one.
+	Join bool
+	// TimeField names the field that holds a record's time, and TimeLayout says
+	// how times are spelled. Lines that they do not fit are read as usual.
+	TimeField  string
+	TimeLayout *stamp.Layout
+
+	// Untimed counts the lines of the last call that took Input.Now.
+	Untimed int
+
+	in          Input
+	clock       stamp.Context
+	columns     string // Carry.Columns, as of the event being gathered
+	reader      text.Reader
+	builder     normal.Builder
+	records     []string // scratch
+	lastNewline int      // in Input.Data, or -1
+	regrouping
+	added  []string // Input.Fields, as JSON members
+	joined []byte
+	// looked is set once this call has searched for a first timestamp.
+	looked         bool
+	lookedForOrder bool
+	second         int64 // the last that was written, as secondText
+	secondText     []byte
+	out            []byte
+	lines          int
+}
+
+// entry is one line, unwrapped and recognised.
+type entry struct {
+	text      string // a JSON object, or else the message
+	written   string // the line as it stands, inside any envelope
+	json      bool
+	stamp     stamp.Stamp
+	timed     bool
+	overruled bool // the time is not the one that the gateway would pick
+	piece     int
+	start     text.Start
+	level     string // of a plain line
+	source    string // the container's name before the line
+	// prefixed is set if source is surely a container's name.
+	prefixed  bool
+	row       bool         // a row or a directive of a W3C log, which is always one line
+	fields    []line.Field // what the gateway cannot read from the text
+	container envelope
+	has       uint64 // which of Input.Fields the line has already
+}
+
+// Append appends JSON lines to out until it has limit bytes or the input runs
+// out. It returns how much of the input it used, and how many lines it made.
+func (p *Parser) Append(out []byte, limit int, in Input) (_ []byte, used, lines int) {
+	if len(in.Data) >= MaxLineBytes {
+		in.Flush = max(in.Flush, Quiet)
+	}
+	p.begin(out, in)
+	done := p.mark(0)
+	head, next := new(entry), new(entry)
+	end, ok := p.read(0, head)
+	for start := 0; ok && done.bytes < limit; {
+		var after int
+		end, after, ok = p.gather(head, start, end, next)
+		if after < 0 {
+			break
+		}
+		p.emit(head, end)
+		if !p.insideRegrouped(end) {
+			done = p.mark(end)
+		}
+		start, end, head, next = end, after, next, head
+	}
+	out, *in.Carry, p.Untimed = p.out[:done.bytes], done.carry, done.untimed
+	p.in, p.out, p.regrouping = Input{}, nil, regrouping{}
+	return out, min(done.used, len(in.Data)), done.lines
+}
+
+func (p *Parser) begin(out []byte, in Input) {
+	p.in, p.out, p.lines, p.Untimed = in, out, 0, 0
+	p.looked, p.lookedForOrder = false, false
+	p.lastNewline = strings.LastIndexByte(in.Data, '\n')
+	p.columns, p.reader.Layout = in.Carry.Columns, p.TimeLayout
+	p.reader.SkipLateLevel = p.TimeLayout == nil && !hasField(in.Fields, "level")
+	p.clock = stamp.Context{
+		Zone: p.Zone, Previous: in.Carry.Time, Order: in.Carry.Order, Written: in.Modified.UnixNano(),
+		// A time with no year is in the year before the file was last written.
+		Near: in.Modified.Add(-180 * 24 * time.Hour).UnixNano(),
+	}
+	p.builder.Arena.Reset()
+	p.added = p.added[:0]
+	for _, f := range in.Fields {
+		p.added = append(p.added, p.builder.Arena.Keep(appendMember(p.builder.Arena.Room(0), f.Name, f.Value)))
+	}
+}
+
+// progress is a point at which a call can stop.
+type progress struct {
+	used, bytes, lines, untimed int
+	carry                       Carry
+}
+
+func (p *Parser) mark(used int) progress {
+	return progress{used, len(p.out), p.lines, p.Untimed, *p.in.Carry}
+}
+
+// read recognises the line at an offset, and returns its end. It returns false
+// if there is no whole line there yet.
+func (p *Parser) read(at int, e *entry) (end int, ok bool) {
+	*e = entry{fields: e.fields[:0]}
+	raw, end, ok := p.physical(at)
+	if !ok && at == 0 && len(p.in.Data) >= MaxLineBytes || at == 0 && end > MaxLineBytes+1 {
+		e.text, _ = normal.Cut(p.in.Data, MaxLineBytes-1)
+		e.piece = p.in.Carry.Piece + 1
+		p.recognisePlain(e, p.reader.ReadHead(e.text, p.clock, &p.builder.Arena))
+		return len(e.text), true
+	}
+	if !ok || end-at > MaxLineBytes+1 {
+		return at, false
+	}
+	e.text = raw
+	if at == 0 && p.in.Carry.Piece > 0 {
+		e.piece = p.in.Carry.Piece + 1
+		return end, true
+	}
+	end, ok = p.unwrap(e, at, end)
+	if !ok {
+		return at, false
+	}
+	p.recognise(e)
+	if e.stamp.Ambiguous && p.learnOrder(end) {
+		return p.read(at, e)
+	}
+	return end, true
+}
+
+// physical returns the text up to the next newline. A writer that keeps its
+// place in a truncated file leaves zeros before its text, which are dropped.
+func (p *Parser) physical(at int) (text string, end int, ok bool) {
+	text = p.in.Data[at:]
+	n := -1
+	if at <= p.lastNewline {
+		n = strings.IndexByte(text, '\n')
+	} else if p.in.Flush == End || len(p.in.Data)-p.lastNewline > MaxLineBytes {
+		n = strings.IndexAny(text, "\r\n") // No newline is coming, so carriage returns end the lines.
+	}
+	ok = n >= 0
+	if ok {
+		text = text[:n]
+	}
+	end = at + len(text)
+	if ok {
+		end++
+	} else if text == "" || p.in.Flush != End && strings.TrimLeft(text, "\x00") != "" {
+		return "", at, false
+	}
+	for text != "" && text[0] == 0 {
+		text = text[1:]
+	}
+	return normal.TrimLine(strings.TrimSuffix(text, "\r")), end, true
+}

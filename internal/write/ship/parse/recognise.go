@@ -1,0 +1,170 @@
+package parse
+
+import (
+	"strings"
+
+	"github.com/shardlight/shardlight/internal/base/scan"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/write/intake/text"
+)
+
+// MaxFields is the most Input.Fields that there may be.
+const MaxFields = 64
+
+// recognise finds what kind of line an entry is, and its time.
+func (p *Parser) recognise(e *entry) {
+	e.written = e.text
+	if p.recogniseJSON(e, e.text) || p.recogniseRow(e) {
+		return
+	}
+	l := p.reader.ReadHead(e.text, p.clock, &p.builder.Arena)
+	e.source, e.prefixed = l.Source, l.Source != "" && l.SourceFields > 0
+	switch {
+	case l.Whole && l.Object == "":
+		p.recogniseLogfmt(e, l)
+	case l.Whole && p.recogniseJSON(e, l.Object):
+		e.fields = append(e.fields, l.Fields...)
+	default:
+		p.recognisePlain(e, l)
+	}
+}
+
+// recogniseJSON reads just enough of an object to know what it lacks. Its text
+// is sent as it is, so the gateway's rules apply as they do to any sender.
+func (p *Parser) recogniseJSON(e *entry, object string) bool {
+	if !mayBeObject(object) {
+		return false
+	}
+	// An element of an array may have a comma or one of the brackets on its line.
+	object = trimBlankEnd(object)
+	if rest, more := strings.CutSuffix(object, ","); more {
+		object = strings.TrimPrefix(rest, "[")
+	} else {
+		object = strings.TrimSuffix(object, "]")
+	}
+	defer p.builder.Discard()
+	e.json = p.builder.AddJSON(object)
+	if !e.json && p.isLooseObject(object) {
+		p.builder.Discard()
+		p.builder.AddDocument(object)
+		e.json = true
+	}
+	if e.json {
+		e.text = object
+		p.survey(e)
+	}
+	return e.json
+}
+
+func trimBlankEnd(text string) string {
+	for text != "" && (text[len(text)-1] == ' ' || text[len(text)-1] == '\t') {
+		text = text[:len(text)-1]
+	}
+	return text
+}
+
+// mayBeObject dismisses most plain lines by their first byte or two.
+func mayBeObject(text string) bool {
+	return text != "" && (text[0] == '{' || text[0] <= ' ' || text[0] == '[' && mayBeObject(text[1:min(len(text), 2)]))
+}
+
+// isLooseObject recognises an object that holds a NaN or is past the limits, which the gateway also takes.
+func (p *Parser) isLooseObject(object string) bool {
+	j := scan.NewJSON(object, &p.builder.Arena)
+	j.NonFinite = true
+	return j.Peek() == '{' && j.Raw() != "" && j.Done()
+}
+
+// recogniseLogfmt rewrites a line of pairs as JSON. If no pair is a message, the whole line is.
+func (p *Parser) recogniseLogfmt(e *entry, l *text.Line) {
+	defer p.builder.Discard()
+	e.fields = append(e.fields, l.Fields[:l.SourceFields]...)
+	pairs := l.Fields[l.SourceFields:]
+	for _, f := range pairs {
+		p.builder.Add(f.Name, f.Value)
+	}
+	hasMessage := p.survey(e)
+	if !e.timed {
+		p.findTime(e, l.Body)
+	}
+	const punctuationBytes = len(`"":"",`)
+	object := append(p.builder.Arena.Room(2*len(e.text)+punctuationBytes*(len(pairs)+2)), '{')
+	for _, f := range pairs {
+		object = append(append(append(object, '"'), f.Name...), '"', ':') // A key needs no escaping.
+		object = append(scan.AppendQuoted(object, f.Value), ',')
+	}
+	if !hasMessage {
+		object = appendMember(object, "message", e.text)
+	}
+	object[len(object)-1] = '}'
+	e.text, e.json = p.builder.Arena.Keep(object), true
+}
+
+// recognisePlain reads a line that is sent whole, as the message.
+func (p *Parser) recognisePlain(e *entry, l *text.Line) {
+	e.stamp, e.timed, e.start, e.level = l.Stamp, l.Timed, l.Start, l.Level
+	if p.TimeLayout != nil && l.Level != "" {
+		// The gateway does not know the layout, so it might not find where the level stands.
+		e.fields = append(e.fields, line.Field{Name: "level", Value: l.Level})
+	}
+	if !l.Timed || l.Start != text.Marked || p.TimeField != "" || len(p.in.Fields) > usualFields {
+		p.surveyInner(e, l)
+	}
+	for i, f := range p.in.Fields {
+		if f.Name == "level" && l.Level != "" || hasField(l.Fields[:l.SourceFields], f.Name) {
+			e.has |= 1 << i
+		}
+	}
+}
+
+// usualFields counts the host and the file's name, which ship adds unasked.
+const usualFields = 2
+
+// surveyInner looks through the record behind a plain line's head, or through
+// what comes before the fault in a broken record.
+func (p *Parser) surveyInner(e *entry, l *text.Line) {
+	p.reader.ReadRest()
+	pairs := l.Fields[l.SourceFields:]
+	if l.Object == "" && len(pairs) == 0 {
+		return
+	}
+	defer p.builder.Discard()
+	for _, f := range pairs {
+		p.builder.Add(f.Name, f.Value)
+	}
+	p.builder.AddBrokenJSON(l.Object)
+	var inner entry
+	p.survey(&inner)
+	for i, f := range p.in.Fields {
+		if f.Name != "host" { // In prose, host=db-1 is more often the other end.
+			e.has |= inner.has & (1 << i)
+		}
+	}
+	switch {
+	case inner.timed && (inner.overruled || !l.Timed || l.Start != text.Marked):
+		e.stamp, e.timed = inner.stamp, true
+		e.start = max(e.start, text.Dated)
+	case l.Object == "" && !l.Timed && l.Start == text.Marked && l.Level == "":
+		p.findTime(e, l.Body)
+	}
+}
+
+// survey notes what the builder's open record has.
+func (p *Parser) survey(e *entry) (hasMessage bool) {
+	survey := p.builder.Survey(p.clock)
+	e.stamp, e.timed = survey.Stamp, survey.HasTime()
+	for i, f := range p.in.Fields {
+		if p.builder.Has(&survey, f.Name) {
+			e.has |= 1 << i
+		}
+	}
+	hasMessage = survey.HasMessage()
+	e.start = text.Unmarked
+	if e.timed || hasMessage || p.builder.Has(&survey, "level") {
+		e.start = text.Marked
+	}
+	if p.TimeField != "" || p.TimeLayout != nil || !e.timed && !p.lookedForOrder {
+		p.chooseTime(e, p.builder.Listed())
+	}
+	return hasMessage
+}

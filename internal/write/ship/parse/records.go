@@ -1,0 +1,76 @@
+package parse
+
+import (
+	"strings"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/write/intake/normal"
+	"github.com/shardlight/shardlight/internal/write/intake/otlp"
+	"github.com/shardlight/shardlight/internal/write/intake/stamp"
+	"github.com/shardlight/shardlight/internal/write/intake/text"
+)
+
+// emitArray writes the records of a JSON array. It reports whether the entry was one.
+func (p *Parser) emitArray(e *entry, end int) bool {
+	p.records = text.Records(p.records[:0], e.text, &p.builder.Arena)
+	defer clear(p.records)
+	before := p.mark(end)
+	for i, object := range p.records {
+		object = strings.ReplaceAll(object, "\n", " ")
+		record := entry{text: object, container: e.container, fields: e.fields}
+		p.recogniseJSON(&record, object)
+		if i == 0 && e.json && !record.timed {
+			return false // In {"Records":[…]}, a time is what tells records from one line's details.
+		}
+		p.emitLine(&record, end)
+		if len(p.out)-before.bytes > maxRecordsBytes {
+			p.out, p.lines, p.Untimed = p.out[:before.bytes], before.lines, before.untimed
+			return false
+		}
+	}
+	return len(p.records) > 0
+}
+
+// maxRecordsBytes bounds what one line's records may grow to, within a request's limit.
+const maxRecordsBytes = 32 << 20
+
+// emitOTLP writes the records of an OTLP export, as the Collector's file
+// exporter saves them. It reports whether the entry was one.
+func (p *Parser) emitOTLP(e *entry, end int) bool {
+	quote := strings.IndexByte(e.text, '"')
+	if quote < 0 || !strings.HasPrefix(e.text[quote:], `"resourceLogs"`) || strings.Trim(e.text[:quote], "{ \t") != "" {
+		return false
+	}
+	start, lines := len(p.out), p.lines
+	fallback, _ := p.timeOf(e, end)
+	options := normal.Options{Clock: stamp.Context{Zone: p.Zone, Near: fallback}, InputBytes: len(e.text)}
+	decode := func(b *normal.Builder) error { return otlp.DecodeJSON(b, e.text) }
+	n, err := normal.Run(options, decode, func(chunk normal.Chunk) error {
+		for i := range chunk.Records {
+			p.emitRecord(&chunk.Records[i])
+			if len(p.out)-start > maxRecordsBytes {
+				return normal.ErrExpands
+			}
+		}
+		return nil
+	})
+	if err != nil || n == 0 {
+		p.out, p.lines = p.out[:start], lines
+		return false
+	}
+	return true
+}
+
+func (p *Parser) emitRecord(r *line.Record) {
+	p.out = append(p.appendTime(append(p.out, `{"time":`...), r.Time), ',')
+	p.member("message", r.Message)
+	for _, f := range r.Fields {
+		p.member(f.Name, f.Value)
+	}
+	for _, f := range p.in.Fields {
+		if _, has := r.Field(f.Name); !has && f.Value != "" {
+			p.member(f.Name, f.Value)
+		}
+	}
+	p.closeObject()
+}

@@ -1,0 +1,102 @@
+package parse
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shardlight/shardlight/internal/base/scan"
+)
+
+// maxRegroupedLines bounds how far apart the cuts of one line may lie. At 16 KB
+// each, it is twice the cuts of the longest line.
+const maxRegroupedLines = 1024
+
+// regrouping is what one call knows about the stretches of its input in which
+// the cuts of a container's two streams alternate. It reads a copy in which
+// each line's cuts stand together. An offset inside such a stretch means
+// nothing in the file, so the call takes the whole stretch or none of it.
+type regrouping struct {
+	copied    []byte
+	stretches []stretch // in order
+}
+
+type stretch struct{ start, end int }
+
+func (r *regrouping) insideRegrouped(offset int) bool {
+	_, inside := slices.BinarySearchFunc(r.stretches, offset, func(s stretch, offset int) int {
+		if offset >= s.end {
+			return -1
+		}
+		if offset <= s.start {
+			return 1
+		}
+		return 0
+	})
+	return inside
+}
+
+// cut is one line of the file. Cuts of one line share a group.
+type cut struct {
+	stretch
+	group int
+}
+
+// regroup brings together the cuts of the line at start, and of any line that
+// begins among them. It returns false if the rest is still to come.
+func (p *Parser) regroup(start int) bool {
+	if len(p.stretches) > 0 && start < p.stretches[len(p.stretches)-1].end {
+		return true
+	}
+	var cuts []cut
+	open := map[string]int{} // the group that each stream has left unfinished
+	for at := start; len(cuts) == 0 || len(open) > 0 && len(cuts) < maxRegroupedLines; {
+		raw, end, ok := p.physical(at)
+		if !ok && p.mayWait(start) {
+			return false
+		}
+		if !ok || end-start > MaxLineBytes && len(cuts) > 0 {
+			break
+		}
+		_, wrapping := p.open(raw)
+		group, continues := open[wrapping.stream]
+		if !continues {
+			group = len(cuts)
+		}
+		delete(open, wrapping.stream)
+		if wrapping.partial {
+			open[wrapping.stream] = group
+		}
+		cuts = append(cuts, cut{stretch{at, end}, group})
+		at = end
+	}
+	p.rewrite(cuts)
+	return true
+}
+
+// rewrite sorts consecutive cuts by their group, in the copy of the input.
+func (p *Parser) rewrite(cuts []cut) {
+	byGroup := func(a, b cut) int { return cmp.Compare(a.group, b.group) }
+	if slices.IsSortedFunc(cuts, byGroup) {
+		return
+	}
+	start := cuts[0].start
+	slices.SortStableFunc(cuts, byGroup)
+	var sorted []byte
+	for _, c := range cuts {
+		sorted = append(sorted, p.in.Data[c.start:c.end]...)
+		last := sorted[len(sorted)-1]
+		if last == '\n' || last == '\r' {
+			sorted = sorted[:len(sorted)-1]
+		}
+		sorted = append(sorted, '\n')
+	}
+	if p.copied == nil {
+		// The spare byte is for the newline that a file's last line may lack.
+		p.copied = append(make([]byte, 0, len(p.in.Data)+1), p.in.Data...)
+	}
+	end := start + len(sorted)
+	p.copied = p.copied[:max(end, len(p.copied))]
+	copy(p.copied[start:], sorted)
+	p.in.Data = scan.String(p.copied)
+	p.stretches = append(p.stretches, stretch{start, end})
+}

@@ -1,0 +1,96 @@
+package parse
+
+import (
+	"cmp"
+	"strings"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/write/intake/text"
+)
+
+// timeOf picks an entry's time, and says whether the gateway would find the same.
+func (p *Parser) timeOf(e *entry, end int) (nanos int64, own bool) {
+	carry := p.in.Carry
+	complete := e.timed && !e.stamp.NoZone && !e.stamp.NoYear
+	switch {
+	case e.container.time != 0 && !complete:
+		carry.Time = e.container.time
+	case e.timed:
+		carry.Time = e.stamp.Nanos
+		return carry.Time, complete && !e.overruled && !e.stamp.Ambiguous
+	case carry.Time == 0 && !p.looked:
+		p.looked = true
+		var next entry
+		for n, ok := 0, true; n < lookAhead && ok && !next.timed; n++ {
+			end, ok = p.read(end, &next)
+		}
+		if next.timed {
+			carry.Time = next.stamp.Nanos
+		}
+	}
+	if carry.Time == 0 {
+		p.Untimed++
+		return p.in.Now.UnixNano(), false
+	}
+	return carry.Time, false
+}
+
+// learnFrom keeps what an event's first line shows about the lines after it.
+func (p *Parser) learnFrom(head *entry) {
+	if head.timed {
+		p.clock.Previous = head.stamp.Nanos
+		p.clock.Order = cmp.Or(head.stamp.Order, p.clock.Order)
+	}
+	if columns, ok := strings.CutPrefix(head.text, columnsDirective); ok {
+		p.columns = strings.Clone(strings.TrimSpace(columns))
+	}
+}
+
+// learnOrder searches the lines from an offset for a date, such as 03/17/2026,
+// that shows the order of the file's dates. It reports whether it found one.
+func (p *Parser) learnOrder(from int) bool {
+	if p.lookedForOrder || p.clock.Order != 0 {
+		return false
+	}
+	p.lookedForOrder = true
+	var next entry
+	for ok := true; ok && next.stamp.Order == 0; {
+		from, ok = p.read(from, &next)
+	}
+	p.clock.Order = cmp.Or(next.stamp.Order, p.clock.Order)
+	return next.stamp.Order != 0
+}
+
+// chooseTime applies the user's time field and layout to a record's fields. It
+// also notes an ambiguous date in a record that has no time.
+func (p *Parser) chooseTime(e *entry, fields []line.Field) {
+	for _, f := range fields {
+		named := f.Name == p.TimeField
+		if p.TimeLayout != nil && (named || p.TimeField == "") {
+			found, n, ok := p.TimeLayout.Prefix(p.clock, f.Value)
+			if ok && n == len(f.Value) {
+				e.stamp, e.timed, e.overruled, e.start = found, true, true, text.Marked
+				return
+			}
+		}
+		if !named && e.timed {
+			continue
+		}
+		found, ok := p.clock.Parse(f.Value)
+		if named && ok {
+			e.stamp, e.timed, e.overruled, e.start = found, true, true, text.Marked
+			return
+		}
+		e.stamp.Ambiguous = e.stamp.Ambiguous || found.Ambiguous
+	}
+}
+
+// findTime gives pairs that name no time the first time among them. One that
+// is later than the file is a deadline or the like.
+func (p *Parser) findTime(e *entry, body string) {
+	found, ok := p.reader.FindTime(body, p.clock)
+	if ok && found.Nanos < p.in.Modified.Add(24*time.Hour).UnixNano() {
+		e.stamp, e.timed, e.overruled, e.start = found, true, true, text.Marked
+	}
+}

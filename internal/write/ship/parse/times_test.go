@@ -1,0 +1,58 @@
+package parse_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/write/intake/stamp"
+	"github.com/shardlight/shardlight/internal/write/ship/parse"
+)
+
+func expectTimes(t *testing.T, parser *parse.Parser, text string, want ...string) {
+	t.Helper()
+	var got []string
+	for _, r := range convertWith(t, parser, text, len(text)) {
+		got = append(got, time.Unix(0, r.Time).UTC().Format(time.RFC3339Nano))
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("%q\n got %s\nwant %s", text, got, want)
+	}
+}
+
+func TestOneDateShowsTheOrderOfAFile(t *testing.T) {
+	parser := new(parse.Parser)
+	expectTimes(t, parser, "03/04/2026 09:00:00 a\n03/17/2026 09:00:00 b\n06/02/2026 09:00:00 c",
+		"2026-03-04T09:00:00Z", "2026-03-17T09:00:00Z", "2026-06-02T09:00:00Z")
+	expectTimes(t, parser, `{"time":"03/04/2026 09:00:00Z"}`+"\n"+`{"time":"17/04/2026 09:00:00Z"}`,
+		"2026-04-03T09:00:00Z", "2026-04-17T09:00:00Z")
+	expectTimes(t, parser, "05/01/2027 10:00:00 written yesterday", at)
+	expectTimes(t, parser, "03/04/2026 09:00:00 a\n03/05/2026 09:00:00 b", now, now)
+	if parser.Untimed != 2 {
+		t.Errorf("%d lines were counted as taking the present", parser.Untimed)
+	}
+}
+
+func TestTheTimeOfARecordBehindAPrefix(t *testing.T) {
+	expectTimes(t, new(parse.Parser), `app[7]: {"due":"2020-01-01 10:00:00","ts":1799143200}`, at)
+	expectTimes(t, new(parse.Parser), `type=PATH msg=audit(1799143200.000:9): item=0`, at)
+	expectTimes(t, new(parse.Parser), `msg=renewed until=2030-01-01T00:00:00Z`, now)
+}
+
+func TestTimeFieldAndLayout(t *testing.T) {
+	layout, err := stamp.NewLayout("%y%m%d %H%M%S")
+	if err != nil {
+		t.Fatal(err)
+	}
+	const other = "2026-01-01T00:00:00Z"
+	expectTimes(t, &parse.Parser{TimeField: "a.seen"}, `{"time":"`+other+`","a":{"seen":1799143200}}`+"\n"+`{"time":"`+other+`"}`, at, other)
+	expectTimes(t, &parse.Parser{TimeField: "seen", TimeLayout: layout}, `born="200101 000000" seen="270105 100000"`, at)
+	expectTimes(t, &parse.Parser{TimeLayout: layout}, "270105 100000 148 INFO up", at)
+}
+
+func TestW3CLogs(t *testing.T) {
+	const row = "2027-01-05 10:00:00 GET /a - 502"
+	expect(t, "#Date: 2027-01-05 10:00:00\n#Fields: date time cs-method cs-uri-stem c-ip sc-status\n"+row+"\n#Fields: date time x\n2027-01-05\t10:00:00\ta b",
+		at+"|#Date: 2027-01-05 10:00:00", at+"|#Fields: date time cs-method cs-uri-stem c-ip sc-status",
+		at+"|"+row+"|method=GET|path=/a|status=502", at+"|#Fields: date time x", at+"|2027-01-05\t10:00:00\ta b|x=a b")
+}

@@ -1,0 +1,319 @@
+// Package ship sends log files to a cluster, each line exactly once.
+//
+// Two steps make that so. Lines move from their files to an outbox on disk in
+// one atomic step with the cursors that have passed them (batch.commit). Each
+// request in the outbox is then sent, always as the same bytes under the same
+// key, until it is acknowledged, and the cluster stores a keyed request once.
+//
+// What remains is to keep each cursor with its content while rotation renames,
+// copies, truncates and compresses files, which is the tracker's job.
+package ship
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/text/encoding"
+
+	"github.com/shardlight/shardlight/client"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/write/intake/stamp"
+	"github.com/shardlight/shardlight/internal/write/ship/parse"
+)
+
+// DefaultOutboxBytes holds about three hours of a host that logs 300 lines a second.
+const DefaultOutboxBytes = 256 << 20
+
+// FileField names the file that a line came from. Loggers use "file" for their source code.
+const FileField = "log_file"
+
+const (
+	pollEvery = 250 * time.Millisecond
+	// commitEvery bounds the rate of small requests. After a silence, the first goes at once.
+	commitEvery = time.Second
+	// stopGrace is how long a shipper that was told to stop goes on sending.
+	stopGrace = 3 * time.Second
+)
+
+// Config says what to ship, and where.
+type Config struct {
+	Client *client.Client
+	// Reconnect, if set, is called when the token is refused. It returns a
+	// client with the token that its file holds by then.
+	Reconnect func() (*client.Client, error)
+	// Inputs are files, globs and pipes. "-" is Stdin.
+	Inputs []string
+	Stdin  io.Reader
+	Follow bool
+	// StateDir holds the progress. If Shared is set, other runs and other
+	// clusters may use it too, and each cluster gets a directory below it.
+	StateDir string
+	Shared   bool
+	// Fields are added to each line that lacks them, unless their value is empty.
+	Fields []line.Field
+	// Zone is the zone of times that name none. Nil means UTC.
+	Zone *time.Location
+	Join bool
+	// TimeField and TimeLayout, if set, say where times are and how they are spelled.
+	TimeField  string
+	TimeLayout *stamp.Layout
+	// Encoding is that of inputs with no byte-order mark. Nil means UTF-8, with a notice about any that is not.
+	Encoding encoding.Encoding
+	// OutboxBytes is the size at which reading waits for sending.
+	OutboxBytes int64
+	// Notice, which may be called from any goroutine, gets what the user should know.
+	Notice func(string)
+	// Progress, if set, is called often.
+	Progress func(Progress)
+}
+
+// Progress is how far a run has come.
+type Progress struct {
+	Saved int64 // lines acknowledged in this run
+	// Read and Total are the files' bytes, including those of earlier runs.
+	Read, Total int64
+	Unsent      int64 // bytes in the outbox
+	StateDir    string
+}
+
+type shipper struct {
+	Config
+	link    *link
+	batch   *batch
+	tracker *tracker
+	pipes   []*pipe
+	report  *reporter
+	wake    chan struct{}
+}
+
+func newShipper(config Config) *shipper {
+	config.OutboxBytes = cmp.Or(config.OutboxBytes, DefaultOutboxBytes)
+	report := &reporter{tell: config.Notice, problems: map[string]string{}, foreign: map[string]bool{}}
+	link := &link{reconnect: config.Reconnect, follow: config.Follow, notice: report.notice}
+	link.client.Store(config.Client)
+	return &shipper{Config: config, report: report, link: link, wake: make(chan struct{}, 1)}
+}
+
+// Run ships until every input has been saved or, with Follow, until ctx ends.
+// A later run with the same state goes on where this one stopped.
+func Run(ctx context.Context, config Config) (Progress, error) {
+	if len(config.Fields) >= parse.MaxFields {
+		return Progress{}, fmt.Errorf("at most %d fields can be added, counting the host", parse.MaxFields-1)
+	}
+	s := newShipper(config)
+	files, pipes, err := s.sortInputs()
+	if err != nil {
+		return Progress{}, err
+	}
+	dir := s.StateDir
+	if s.Shared {
+		cluster, err := s.link.clusterID(ctx)
+		if err != nil {
+			return Progress{}, err
+		}
+		dir = filepath.Join(dir, "cluster-"+url.PathEscape(cluster))
+	}
+	locked, dir, err := lock(ctx, dir, s.Shared && len(files) == 0)
+	if err != nil {
+		return Progress{}, err
+	}
+	defer locked.Close()
+	if err := s.open(dir, files); err != nil {
+		return Progress{}, err
+	}
+	defer s.tracker.close()
+	err = s.run(ctx, pipes)
+	s.batch.untimed.tellTotals(s.report)
+	return s.progress(), err
+}
+
+// sortInputs tells files from pipes, and catches mistakes before anything is sent.
+func (s *shipper) sortInputs() (files patterns, pipes []string, _ error) {
+	for _, input := range s.Inputs {
+		info, err := os.Stat(input)
+		switch {
+		case input == "-", err == nil && !info.IsDir() && !info.Mode().IsRegular(), input == "/dev/stdin":
+			if !slices.Contains(pipes, input) {
+				pipes = append(pipes, input)
+			}
+			continue
+		case err == nil && info.IsDir():
+			return nil, nil, fmt.Errorf("%s is a directory: name its files, as in '%s'", input, filepath.Join(input, "*.log"))
+		case len(expand(input)) > 0:
+		case s.Follow:
+			s.report.notice("waiting for %s to appear", input)
+		default:
+			return nil, nil, cmp.Or(err, os.ErrNotExist)
+		}
+		path, err := filepath.Abs(input)
+		if err != nil {
+			return nil, nil, err
+		}
+		files = append(files, path)
+	}
+	return files, pipes, nil
+}
+
+func (s *shipper) open(dir string, files patterns) error {
+	state, existed, err := loadState(dir)
+	if err != nil {
+		return err
+	}
+	parser := parse.Parser{Zone: s.Zone, Join: s.Join, TimeField: s.TimeField, TimeLayout: s.TimeLayout}
+	b := &batch{dir: dir, state: state, report: s.report, parser: parser}
+	b.outbox, err = openOutbox(dir, state.Next, existed)
+	if err != nil {
+		return err
+	}
+	s.batch, s.tracker = b, &tracker{patterns: files, follow: s.Follow, fields: s.Fields, encoding: s.Encoding, patience: copyPatience, batch: b, report: s.report}
+	s.tracker.restore(state)
+	b.describe = s.tracker.describe
+	// Also when nothing is new: what was just read may never have been synced.
+	return state.save(dir)
+}
+
+func (s *shipper) run(ctx context.Context, pipes []string) error {
+	// Sending outlives ctx by a little, so that a stop leaves no lines behind.
+	sending, stopSending := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopSending()
+	group, sending := errgroup.WithContext(sending)
+	for range senders {
+		group.Go(func() error { return s.link.send(sending, s.batch.outbox, s.batch.state.Stream) })
+	}
+	reading, stopReading := context.WithCancel(ctx)
+	defer stopReading()
+	defer context.AfterFunc(sending, stopReading)()
+	for _, name := range pipes {
+		s.pipes = append(s.pipes, startPipe(sending, name, &s.Config, s.wake))
+	}
+
+	err := s.read(reading)
+	finished := reading.Err() == nil
+	if err == nil {
+		err = s.finish()
+	}
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(stopGrace, stopSending) })()
+	for err == nil && s.batch.outbox.bytes.Load() > 0 && sending.Err() == nil {
+		s.wait(sending, pollEvery, s.batch.outbox.changed)
+	}
+	stopSending()
+	if failure := group.Wait(); !errors.Is(failure, context.Canceled) {
+		err = errors.Join(err, failure)
+	}
+	switch {
+	case err != nil || s.Follow:
+		return err
+	case !finished || s.batch.outbox.bytes.Load() > 0:
+		return errors.New("stopped before the end: run the same command to go on")
+	case s.link.stuck.Load():
+		return errLineTooLarge
+	case len(s.report.problems) > 0:
+		return errors.New("some input could not be read")
+	}
+	return nil
+}
+
+// read fills the outbox until the inputs or ctx end.
+func (s *shipper) read(ctx context.Context) error {
+	room := func() bool { return s.batch.outbox.bytes.Load() < s.OutboxBytes && ctx.Err() == nil }
+	var nextScan time.Time
+	for ctx.Err() == nil {
+		if now := time.Now(); !now.Before(nextScan) {
+			if err := s.tracker.scan(); err != nil {
+				return err
+			}
+			// With thousands of files, scan less often rather than burn a core.
+			nextScan = now.Add(min(max(50*time.Since(now), pollEvery), 2*time.Second))
+			if !s.Follow {
+				nextScan = now.Add(24 * time.Hour)
+			}
+		}
+		more, err := s.tracker.readRound(room)
+		open := false
+		for _, p := range s.pipes {
+			for turn, arrived := 0, true; err == nil && arrived && room() && turn < turnBytes/pipeChunkBytes; turn++ {
+				arrived, err = p.readOnce(s.batch, s.report)
+			}
+			open, more = open || !p.ended, more || len(p.chunks) > 0
+		}
+		if err == nil && time.Since(s.batch.committed) >= commitEvery {
+			err = s.batch.commit()
+		}
+		if err != nil {
+			return err
+		}
+		switch {
+		case !room():
+			s.wait(ctx, pollEvery, s.batch.outbox.changed)
+		case more:
+			s.show()
+		case open, s.Follow && len(s.tracker.patterns) > 0:
+			s.batch.untimed.tellNew(s.report)
+			// Reading any sooner than the next commit would send nothing sooner.
+			s.wait(ctx, max(pollEvery, commitEvery-time.Since(s.batch.committed)), s.wake)
+		case len(s.tracker.abandoned) > 0, len(s.tracker.moving) > 0: // rotated while it was being read
+			nextScan = time.Time{}
+		case s.tracker.undecided:
+			s.wait(ctx, pollEvery, nil)
+			nextScan = time.Time{}
+		default:
+			return nil
+		}
+	}
+	return nil
+}
+
+// finish commits what has been read. Files keep their unfinished lines for the next run.
+func (s *shipper) finish() error {
+	// The signal that stops a pipeline reaches the writer too, which may have last words.
+	deadline := time.Now().Add(quietAfter)
+	for _, p := range s.pipes {
+		for !p.ended && time.Now().Before(deadline) {
+			if more, err := p.readOnce(s.batch, s.report); err != nil {
+				return err
+			} else if !more && !p.ended {
+				s.wait(context.Background(), time.Until(deadline), s.wake)
+			}
+		}
+		if err := p.deliver(s.batch, parse.End); err != nil {
+			return err
+		}
+	}
+	for _, f := range s.tracker.files {
+		if f.caughtUp {
+			if err := f.deliver(s.batch, f.window, parse.Quiet); err != nil {
+				return err
+			}
+		}
+	}
+	return s.batch.commit()
+}
+
+func (s *shipper) wait(ctx context.Context, d time.Duration, event <-chan struct{}) {
+	s.show()
+	select {
+	case <-ctx.Done():
+	case <-event:
+	case <-time.After(d):
+	}
+}
+
+func (s *shipper) show() {
+	if s.Progress != nil {
+		s.Progress(s.progress())
+	}
+}
+
+func (s *shipper) progress() Progress {
+	read, total := s.tracker.progress()
+	return Progress{Saved: s.link.saved.Load(), Read: read, Total: total, Unsent: s.batch.outbox.bytes.Load(), StateDir: s.batch.dir}
+}

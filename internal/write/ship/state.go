@@ -1,0 +1,190 @@
+package ship
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"net/url"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/write/ship/parse"
+)
+
+// state is what survives a restart. It changes only together with a request:
+// the cursors always stand just past the lines of request Next-1.
+// docs/formats/ship-state.md specifies the files.
+type state struct {
+	// Stream is this shipper's random name. With a request's number, it orders
+	// and keys the request.
+	Stream  string    `json:"stream"`
+	Next    uint64    `json:"next"`
+	Cursors []*cursor `json:"cursors"`
+	Watches []watch   `json:"watches"`
+}
+
+// cursor is a file that ship has seen, and how far its content has been read,
+// which may be not at all. It follows the content, which outlives any name or
+// inode: rotation renames, copies and compresses it.
+type cursor struct {
+	// Path is the name that the lines are shipped under.
+	Path filename `json:"path"`
+	// Family is the real path, without any rotation suffix.
+	Family filename `json:"family"`
+	fileID
+	// At is the real path at which the file was last seen.
+	At filename `json:"at,omitempty"`
+	// Modified is the file's time of modification when last seen, in Unix nanoseconds.
+	Modified int64 `json:"modified,omitempty"`
+	// Rotated says that the file was no longer under the name that a program
+	// writes to, and Packed that it was compressed.
+	Rotated bool `json:"rotated,omitempty"`
+	Packed  bool `json:"packed,omitempty"`
+	// Copies are files that were found to repeat the content.
+	Copies []fileID `json:"copies,omitempty"`
+	// Offset counts the bytes that unpack gives.
+	Offset int64 `json:"offset"`
+	// Head and Tail recognise the content: the first bytes that were seen, and
+	// a hash of those just before Offset.
+	Head []byte `json:"head"`
+	Tail uint64 `json:"tail,string"`
+	parse.Carry
+	// Finished is the size on disk of a compressed file that was read to its end.
+	Finished int64 `json:"finished,omitempty"`
+	// Replaced says that the inode was seen to hold something else.
+	Replaced bool `json:"replaced,omitempty"`
+	// Deleted says that the file was seen to lose its last name.
+	Deleted bool `json:"deleted,omitempty"`
+	// Ended is when a search for a copy failed, although the file was known to be gone.
+	Ended int64 `json:"ended,omitempty"`
+	// Lost is when the content could last not be found.
+	Lost time.Time `json:"lost,omitzero"`
+}
+
+type identity struct {
+	Device uint64 `json:"device,string"`
+	Inode  uint64 `json:"inode,string"`
+}
+
+// fileID tells a file from a later one that has its inode.
+type fileID struct {
+	identity
+	// Born is when the file was made, in Unix nanoseconds, or 0 if that is not known.
+	Born int64 `json:"born,omitempty"`
+}
+
+// watch records since when a log has been shipped. Its rotated files from
+// before then were not asked for, and those from after must not be skipped.
+type watch struct {
+	Path   filename  `json:"path"`
+	Family filename  `json:"family"`
+	Since  time.Time `json:"since"`
+	// Shapes are the shapeOf the names, other than the usual ones, that the log was rotated to.
+	Shapes []filename `json:"shapes,omitempty"`
+}
+
+// filename is a path, which unlike a JSON string may hold any bytes.
+type filename string
+
+func (n filename) MarshalText() ([]byte, error) {
+	return []byte((&url.URL{Path: string(n)}).EscapedPath()), nil
+}
+
+func (n *filename) UnmarshalText(text []byte) error {
+	path, err := url.PathUnescape(string(text))
+	*n = filename(path)
+	return err
+}
+
+const stateFile = "state"
+
+// headerFor returns the first line of a file. The kind includes the format's version.
+func headerFor(kind string, body []byte) []byte {
+	return fmt.Appendf(nil, "shardlight ship %s crc32c %08x\n", kind, crc32.Checksum(body, castagnoli))
+}
+
+func unseal(kind string, data []byte) (body []byte, ok bool) {
+	header, body, _ := bytes.Cut(data, []byte("\n"))
+	return body, string(header)+"\n" == string(headerFor(kind, body))
+}
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func loadState(dir string) (s *state, existed bool, err error) {
+	path := filepath.Join(dir, stateFile)
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return &state{Stream: rand.Text()}, false, nil
+	} else if err != nil {
+		return nil, false, err
+	}
+	s, err = decodeState(data)
+	if err != nil {
+		return nil, true, fmt.Errorf("%s %w. To start afresh, which sends every file again, delete %s", path, err, dir)
+	}
+	return s, true, nil
+}
+
+func decodeState(data []byte) (*state, error) {
+	body, ok := unseal("state 2", data)
+	if !ok {
+		body, ok = unseal("state 1", data) // the same, with fewer keys
+	}
+	if !ok {
+		return nil, errors.New("is damaged, or was written by a later release")
+	}
+	s := new(state)
+	if err := json.Unmarshal(body, s); err != nil {
+		return nil, fmt.Errorf("is damaged: %w", err)
+	}
+	for _, c := range s.Cursors {
+		if c == nil || c.Offset < 0 || len(c.Head) > headBytes || c.Offset > 0 && len(c.Head) == 0 {
+			return nil, errors.New("is damaged: a cursor is impossible")
+		}
+	}
+	return s, nil
+}
+
+func (s *state) save(dir string) error {
+	return saveSealed(filepath.Join(dir, stateFile), "state 2", s)
+}
+
+// saveSealed replaces a file with a header and a value's JSON, atomically and durably.
+func saveSealed(path, kind string, value any) error {
+	body, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	if err := writeSynced(path+".new", headerFor(kind, body), body); err != nil {
+		return err
+	}
+	if err := os.Rename(path+".new", path); err != nil {
+		return err
+	}
+	return syncDir(filepath.Dir(path))
+}
+
+func writeSynced(path string, header, body []byte) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(header)
+	if err == nil {
+		_, err = f.Write(body)
+	}
+	return errors.Join(err, f.Sync(), f.Close())
+}
+
+func syncDir(dir string) error {
+	f, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}

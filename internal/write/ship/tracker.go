@@ -1,0 +1,261 @@
+package ship
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/text/encoding"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/write/ship/parse"
+)
+
+const (
+	// turnBytes is how much one file may send before the others get a turn.
+	turnBytes = 16 * readBytes
+	// deletedGrace is how long a deleted file stays open after its last line.
+	deletedGrace = 2 * staleAfter
+	// A missing file's cursor is kept for keepMissing, however many there are:
+	// its directory may come back. One whose file was seen to end is kept for
+	// keepEnded, in case a copy turns up. The newest minLostKept never expire.
+	keepMissing = 30 * 24 * time.Hour
+	keepEnded   = 10 * time.Minute
+	minLostKept = 256
+)
+
+// tracker gives every file that it sees a cursor, which is saved whether or not
+// anything was read, and keeps it with its content whatever rotation does to
+// names and inodes. scan.go lists files, match.go gives them cursors, copies.go
+// says which files are copies, and this file reads them.
+type tracker struct {
+	patterns patterns
+	follow   bool
+	fields   []line.Field
+	encoding encoding.Encoding
+	// patience is copyPatience, unless a test shortens it.
+	patience time.Duration
+	batch    *batch
+	report   *reporter
+
+	files   []*file   // each family's oldest first
+	idle    []*cursor // with no open file: lost, or not asked for in this run
+	watches map[filename]watch
+	// dismissed holds files that need no second look until they change, or
+	// until a cursor falls idle.
+	dismissed map[identity]fs.FileInfo
+	// abandoned holds replaced files' last bytes, in case no copy has them.
+	abandoned []*file
+	families  map[string]filename // familyOf's answers in the last scan
+	scanned   bool
+	looked    time.Time         // when the last look began
+	moving    map[filename]bool // the families that the last look found changing
+	undecided bool              // the last look left a file that may or may not be a copy
+	work      []byte
+}
+
+func (t *tracker) restore(s *state) {
+	t.idle = slices.Clone(s.Cursors)
+	t.watches, t.dismissed, t.moving = map[filename]watch{}, map[identity]fs.FileInfo{}, map[filename]bool{}
+	for _, w := range s.Watches {
+		t.watches[w.Family] = w
+	}
+}
+
+func (t *tracker) describe(s *state) {
+	s.Cursors, s.Watches = append(s.Cursors[:0], t.idle...), s.Watches[:0]
+	for _, f := range t.files {
+		s.Cursors = append(s.Cursors, f.cursor)
+	}
+	for _, w := range t.watches {
+		s.Watches = append(s.Watches, w)
+	}
+}
+
+func (t *tracker) close() {
+	for _, f := range t.files {
+		f.handle.Close()
+	}
+}
+
+// readRound gives each file a turn while room allows, and reports whether any
+// has more. A file waits for the older ones of its family, which keeps order.
+func (t *tracker) readRound(room func() bool) (more bool, err error) {
+	var behind []filename
+	for _, f := range slices.Clone(t.files) {
+		if t.moving[f.Family] || slices.Contains(behind, f.Family) {
+			continue
+		}
+		unread := true
+		for turn := 0; unread && turn < turnBytes/readBytes; turn++ {
+			if !room() {
+				return true, nil
+			}
+			unread, err = t.readOnce(f)
+			if err != nil {
+				return false, err
+			}
+		}
+		if unread && !t.follow {
+			return true, nil
+		} else if unread {
+			more, behind = true, append(behind, f.Family)
+		}
+	}
+	return more, nil
+}
+
+// readOnce returns only errors that should stop the shipper.
+func (t *tracker) readOnce(f *file) (more bool, _ error) {
+	work, err := f.read(append(t.work[:0], f.window...))
+	if errors.Is(err, errReplaced) {
+		return false, t.replaced(f)
+	}
+	ended := errors.Is(err, io.EOF)
+	// A followed file that ends too soon is still being compressed.
+	if err != nil && !ended && (!t.follow || !errors.Is(err, io.ErrUnexpectedEOF)) {
+		t.report.problem(f.handle.Name(), err)
+	}
+	if work == nil {
+		return false, nil
+	}
+	t.work = work
+	if len(work) > len(f.window) {
+		if time.Since(f.lastData) > staleAfter && t.follow && f.caughtUp {
+			f.Time = 0
+		}
+		f.lastData = time.Now()
+	}
+	f.caughtUp = ended
+	flush := parse.More
+	switch silence := time.Since(f.lastData); {
+	case err == nil:
+	case !ended || f.broken:
+		flush = parse.Quiet
+	case !t.follow, silence > staleAfter && (f.rotated || f.packed):
+		flush = parse.End
+	case silence > quietAfter, f.rotated:
+		flush = parse.Quiet
+	}
+	if err := f.deliver(t.batch, work, flush); err != nil {
+		return false, err
+	}
+	if f.packed && ended && f.held == 0 && f.Finished == 0 && !f.broken {
+		f.Finished, t.batch.dirty = f.stalled, true
+	}
+	if cap(t.work) > 4*readBytes && f.held < readBytes {
+		t.work = nil
+	}
+	if ended && deleted(f.info) && time.Since(f.lastData) > deletedGrace {
+		f.Lost, f.Deleted = time.Now(), true
+		t.retire(f)
+	}
+	return err == nil, nil
+}
+
+// replaced gives up a file that was truncated. Its cursor waits for a copy, and
+// the next scan finds the new content as a new file.
+func (t *tracker) replaced(f *file) error {
+	err := f.deliver(t.batch, f.window, parse.Quiet)
+	f.Replaced = true
+	t.retire(f)
+	t.abandoned = append(t.abandoned, f)
+	return err
+}
+
+func (t *tracker) retire(f *file) {
+	f.handle.Close()
+	t.files = slices.DeleteFunc(t.files, func(other *file) bool { return other == f })
+	if len(f.Head) > 0 {
+		t.idle = append(t.idle, f.cursor)
+	}
+	clear(t.dismissed)
+	t.batch.dirty = true
+}
+
+// settle deals with the cursors that a scan found no file for.
+func (t *tracker) settle() error {
+	for _, f := range t.abandoned {
+		if slices.Contains(t.idle, f.cursor) {
+			if err := f.deliver(t.batch, f.window, parse.End); err != nil {
+				return err
+			}
+		}
+	}
+	t.abandoned = nil
+
+	now, lost := time.Now(), 0
+	for i := len(t.idle) - 1; i >= 0; i-- {
+		c := t.idle[i]
+		switch {
+		case !c.Lost.IsZero(), t.moving[c.Family]:
+		case t.patterns.match(c.Path):
+			t.reportLost(c)
+			c.Lost, t.batch.dirty = now, true
+		case !t.scanned && missing(c.Path):
+			c.Lost = now
+		}
+		if c.Lost.IsZero() {
+			continue
+		}
+		if c.Ended == 0 && t.patterns.match(c.Path) && !t.moving[c.Family] && t.knownGone(c) {
+			c.Ended, t.batch.dirty = now.UnixNano(), true
+		}
+		lost++
+		keep := keepMissing
+		if c.Replaced || c.Deleted {
+			keep = keepEnded
+		}
+		if lost > minLostKept && now.Sub(c.Lost) > keep {
+			t.idle = slices.Delete(t.idle, i, i+1)
+			t.unwatch(c.Family)
+		}
+	}
+	return nil
+}
+
+func (t *tracker) reportLost(c *cursor) {
+	switch {
+	case len(c.Head) == 0:
+	case c.Replaced:
+		t.report.notice("%s was truncated or replaced, and no copy was found: anything written after byte %d can no longer be read", c.Path, c.Offset)
+	default:
+		t.report.notice("%s is gone, and no copy was found: unless it comes back, anything written after byte %d can no longer be read", c.Path, c.Offset)
+	}
+}
+
+// unwatch forgets a family once nothing is left of it.
+func (t *tracker) unwatch(family filename) {
+	if missing(family) && !slices.ContainsFunc(t.idle, func(c *cursor) bool { return c.Family == family }) &&
+		!slices.ContainsFunc(t.files, func(f *file) bool { return f.Family == family }) {
+		delete(t.watches, family)
+	}
+}
+
+func missing(path filename) bool {
+	_, err := os.Stat(string(path))
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+// typicalRatio turns a place in a compressed file's text into a guess at its place on disk.
+const typicalRatio = 10
+
+// progress returns about how many bytes on disk have been read, and how many there are.
+func (t *tracker) progress() (read, total int64) {
+	for _, f := range t.files {
+		size := f.info.Size()
+		total += size
+		switch {
+		case !f.packed:
+			read += min(f.Offset, size)
+		case f.text != nil:
+			read += min(f.position()/typicalRatio, size)
+		case f.Finished > 0 || f.stalled > 0:
+			read += size
+		}
+	}
+	return read, total
+}

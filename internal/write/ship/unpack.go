@@ -1,0 +1,194 @@
+package ship
+
+import (
+	"archive/tar"
+	"bufio"
+	"bytes"
+	"compress/bzip2"
+	"errors"
+	"fmt"
+	"io"
+	"path"
+	"strings"
+
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/zstd"
+	"github.com/ulikunitz/xz"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/encoding/unicode/utf32"
+)
+
+const (
+	// magicBytes is enough of a file's start to tell every format apart.
+	magicBytes = 512
+	// maxLayers allows for compressed files in a compressed archive, twice over.
+	maxLayers = 6
+)
+
+var (
+	errUnknownPacking = errors.New("it is compressed, and not with gzip, zstd, xz or bzip2: decompress it into ship's standard input")
+	errTooManyLayers  = errors.New("it is packed in too many layers: decompress it into ship's standard input")
+)
+
+func hasMagic(start []byte, magics ...string) bool {
+	for _, magic := range magics {
+		if bytes.HasPrefix(start, []byte(magic)) {
+			return true
+		}
+	}
+	return false
+}
+
+// decompressor returns the reader for a compressed format, or nil.
+func decompressor(start []byte) func(io.Reader) (io.Reader, error) {
+	switch {
+	case hasMagic(start, "\x1f\x8b"):
+		return func(r io.Reader) (io.Reader, error) { return gzip.NewReader(r) }
+	case hasMagic(start, "\x28\xb5\x2f\xfd", "\x50\x2a\x4d\x18"): // pzstd starts with a skippable frame
+		// Without concurrency, the decoder has no goroutines and need not be closed.
+		return func(r io.Reader) (io.Reader, error) { return zstd.NewReader(r, zstd.WithDecoderConcurrency(1)) }
+	case hasMagic(start, "\xfd7zXZ"):
+		return func(r io.Reader) (io.Reader, error) { return xz.NewReader(&xzEnd{from: r}) }
+	case hasMagic(start, "BZh") && len(start) > 4 && hasMagic(start[4:], "1AY&SY", "\x17rE8P\x90"):
+		return func(r io.Reader) (io.Reader, error) { return bzip2.NewReader(r), nil }
+	case hasMagic(start, "PK\x03\x04", "\x04\x22\x4d\x18", "7z\xbc\xaf\x27\x1c", "\x1f\x9d"):
+		return func(io.Reader) (io.Reader, error) { return nil, errUnknownPacking }
+	}
+	return nil
+}
+
+func isTar(start []byte) bool {
+	return len(start) > 257 && hasMagic(start[257:], "ustar\x00", "ustar  \x00")
+}
+
+func isUTF16(start []byte) bool { return hasMagic(start, "\xff\xfe", "\xfe\xff") }
+
+func isUTF32(start []byte) bool { return hasMagic(start, "\xff\xfe\x00\x00", "\x00\x00\xfe\xff") }
+
+// isPacked reports whether a file's bytes are not its text as they stand.
+func isPacked(start []byte) bool {
+	return decompressor(start) != nil || isTar(start) || isUTF16(start) || isUTF32(start)
+}
+
+// unpacked is the text in a file or a pipe.
+type unpacked struct {
+	io.Reader
+	// marked says that a byte-order mark named the encoding, and the text is now UTF-8.
+	marked bool
+}
+
+// unpack returns the text in r. A pipe is judged by its first read, since
+// waiting for more would hold back a first line that is short.
+func unpack(r io.Reader, isPipe bool, layers int) (unpacked, error) {
+	if layers > maxLayers {
+		return unpacked{}, errTooManyLayers
+	}
+	buffered := bufio.NewReaderSize(&stickyReader{from: r}, 32<<10)
+	want := magicBytes
+	if isPipe {
+		_, _ = buffered.Peek(2) // a failure to peek shows again at the next read
+		want = buffered.Buffered()
+	}
+	start, _ := buffered.Peek(want)
+	open := decompressor(start)
+	switch {
+	case open != nil:
+		inner, err := open(buffered)
+		if errors.Is(err, io.EOF) {
+			err = io.ErrUnexpectedEOF
+		}
+		if err != nil {
+			return unpacked{}, err
+		}
+		return unpack(inner, false, layers+1)
+	case isTar(start):
+		return unpacked{Reader: &tarText{archive: tar.NewReader(buffered), layers: layers + 1}}, nil
+	case isUTF32(start):
+		return unpacked{utf32.UTF32(utf32.LittleEndian, utf32.ExpectBOM).NewDecoder().Reader(buffered), true}, nil
+	case isUTF16(start):
+		return unpacked{unicode.UTF16(unicode.LittleEndian, unicode.ExpectBOM).NewDecoder().Reader(buffered), true}, nil
+	}
+	return unpacked{Reader: buffered}, nil
+}
+
+var errCutShort = fmt.Errorf("xz: %w", io.ErrUnexpectedEOF)
+
+// xzEnd fails if its input ends without an xz stream's last bytes. The xz
+// library takes a file that is cut short between two blocks for complete.
+type xzEnd struct {
+	from io.Reader
+	last []byte // without the zeros that may pad a stream
+}
+
+func (x *xzEnd) Read(p []byte) (int, error) {
+	n, err := x.from.Read(p)
+	x.last = append(x.last, tail(bytes.TrimRight(p[:n], "\x00"), 2)...)
+	x.last = x.last[:copy(x.last, tail(x.last, 2))]
+	if errors.Is(err, io.EOF) && string(x.last) != "YZ" {
+		err = errCutShort
+	}
+	return n, err
+}
+
+// stickyReader repeats its first error, which a peek would otherwise use up.
+type stickyReader struct {
+	from io.Reader
+	err  error
+}
+
+func (s *stickyReader) Read(p []byte) (n int, _ error) {
+	if s.err == nil {
+		n, s.err = s.from.Read(p)
+	}
+	return n, s.err
+}
+
+// tarText is the text of an archive's files, one after another, each ending with a newline.
+type tarText struct {
+	archive *tar.Reader
+	layers  int
+	member  io.Reader
+	midLine bool
+}
+
+func (t *tarText) Read(p []byte) (int, error) {
+	for len(p) > 0 {
+		if t.member != nil {
+			n, err := t.member.Read(p)
+			if errors.Is(err, io.EOF) {
+				t.member, err = nil, nil
+			}
+			if n > 0 {
+				// The newline of UTF-16LE and UTF-32LE ends in zeros.
+				last := bytes.TrimRight(p[:n], "\x00")
+				t.midLine = len(last) == 0 && t.midLine || len(last) > 0 && last[len(last)-1] != '\n'
+			}
+			if n > 0 || err != nil {
+				return n, err
+			}
+			continue
+		}
+		if t.midLine {
+			p[0], t.midLine = '\n', false
+			return 1, nil
+		}
+		if err := t.next(); err != nil {
+			return 0, err
+		}
+	}
+	return 0, nil
+}
+
+func (t *tarText) next() error {
+	header, err := t.archive.Next()
+	if err != nil {
+		return err
+	}
+	// macOS adds a file of attributes, "._NAME", for each file.
+	if !header.FileInfo().Mode().IsRegular() || header.Typeflag == tar.TypeXGlobalHeader || strings.HasPrefix(path.Base(header.Name), "._") {
+		return nil
+	}
+	member, err := unpack(t.archive, false, t.layers)
+	t.member = member.Reader
+	return err
+}

@@ -1,0 +1,54 @@
+package ship
+
+import (
+	"maps"
+	"slices"
+)
+
+// untimed counts, for each input, the lines that took the time of shipping
+// because they showed none. A search by the time they were written misses them.
+type untimed struct {
+	counts map[string]int
+	told   map[string]int // the counts as they were last reported
+}
+
+func (u *untimed) add(name string, lines int) {
+	if lines == 0 {
+		return
+	}
+	if u.counts == nil {
+		u.counts, u.told = map[string]int{}, map[string]int{}
+	}
+	u.counts[name] += lines
+}
+
+// tellNew reports the inputs that have not been reported yet. It is for a run
+// that goes on, in which one message for each input is enough.
+func (u *untimed) tellNew(report *reporter) {
+	if len(u.told) < len(u.counts) {
+		u.tell(report, func(name string) bool { return u.told[name] == 0 })
+	}
+}
+
+// tellTotals reports every count that has grown since it was reported.
+func (u *untimed) tellTotals(report *reporter) {
+	u.tell(report, func(name string) bool { return u.told[name] < u.counts[name] })
+}
+
+func (u *untimed) tell(report *reporter, due func(name string) bool) {
+	for _, name := range slices.Sorted(maps.Keys(u.counts)) {
+		if !due(name) {
+			continue
+		}
+		count, shown, noun := u.counts[name], name, "lines"
+		u.told[name] = count
+		if name == "-" {
+			shown = "standard input"
+		}
+		if count == 1 {
+			noun = "line"
+		}
+		report.notice("%d %s of %s took the time of shipping, since no time was found, or the date could be read in two ways. "+
+			"Use --time-format to say how times are spelled, or --time-field to name their field", count, noun, shown)
+	}
+}

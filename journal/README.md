@@ -1,0 +1,121 @@
+# Journal
+
+One entry for each key decision: what was decided, the problem, the options with their numbers, and what went wrong.
+Figures here are of their time. [The docs](../README.md#documentation) have the current ones.
+
+## Storage
+
+- [A segment is searched where it lies](engine.md)
+- [Cache the checked pages that searches come back to](page-cache.md)
+- [What a search costs a node: vector passes, and remembering a query](search-cost.md)
+- [A segment is built with one scan of each value, and no table of IDs](building.md)
+- [A bulk load is built once, and a batch's repeats are found once](ingest-cpu.md)
+- [Pieces of words are found in the vocabulary, and expressions by an automaton over patterns](matching.md)
+- [Phrases are found by a filter of joints, and stack frames by their own postings](joints.md)
+- [Field names are merged as sorted lists, cached by the half minute, and sent only when they change](field-names.md)
+- [Day-old segments are compressed, not rebuilt](dense.md)
+- [Old segments are converted a full piece at a time, and searched in small parts until then](converting.md)
+- [How a node runs long searches](long-searches.md)
+- [A yield that does not sleep](yield.md)
+- [Nodes report their queues](fleet-overload.md)
+- [Fourteen days of segments on one node](fourteen-days.md)
+- [One log file is the store's only commit point](store.md)
+- [Every replica builds its own segments](who-builds.md)
+- [Rebuilding a replica from whole segments](rebuild.md)
+- [An expired copy makes way for a new one](expired-copies.md)
+- [When members collect garbage](collector.md)
+- [A long match pauses where it is](cancelling.md)
+
+## Searching
+
+- [Rounds, watermarks and the fan-out](merge.md)
+- [The first credit, and how it grows](credit.md)
+- [One request a shard, sized from the shard's own histogram](overview.md)
+- [When to hedge](hedging.md)
+- [Hedges that cannot win, and slow machines](slow-groups.md)
+- [Relays between machines](tree.md)
+- [A relay on each machine](relay.md)
+- [No step of an answer waits for the slowest shard](bystanders.md)
+- [A past outage's batches are counted as ordinary ones](diverted-counts.md)
+- [The top values of a field like an ID](top-values.md)
+- [End an export where a shard stops](partial-exports.md)
+- [Following a shard that has no single log](tail.md)
+- [Tails search new batches where they are stored](many-tails.md)
+- [One design for admission](admission.md)
+
+## Queries
+
+- [What an index may assume about a query](query-language.md)
+- [What a query matches](query-matching.md)
+- [Hints from stored lines come from probes after the answer](hints-from-data.md)
+- [Statistics ride on the count](statistics.md)
+- [Statistics work once for many lines](statistics-speed.md)
+- [A line's template is its own, and the gateway folds templates into patterns](patterns.md)
+
+## Taking lines in
+
+- [Decoding senders' requests](decoders.md)
+- [One line parser, applied at the gateway](line-parser.md)
+- [What a record means](record-rules.md)
+- [Reading a line costs no more than it did at b2e3646](decode-cost.md)
+- [Where a keyed request is cut](keyed-cut.md)
+- [Retries from senders that have no key](refusals.md)
+- [Arrival by the nodes' clocks, and asking before deleting](arrival.md)
+- [Packets on the way to an acknowledgement](packets.md)
+- [Exactly once from a file](ship.md)
+- [Record every file, and never merge two on their text alone](ship-files-and-copies.md)
+- [A rate for each token](token-rates.md)
+
+## Replication and control
+
+- [Replication with no leader, and what the model found](replication.md)
+- [The barrier against read leases](read-leases.md)
+- [Everybody keeps marks, and a replica that lacks one is lost](rollbacks.md)
+- [A proof keeps its peers' histories, and checks late evidence against them](late-evidence.md)
+- [A replica stores its proofs, and tells them to those that copy it](remembered-proofs.md)
+- [Members pull from given-up nodes, and only an operator ends a doubt](accepted-loss.md)
+- [Who is answering](identity.md)
+- [A proof beside a disk that stores nothing](proof-beside-a-full-disk.md)
+- [Slow, full and unreliable nodes](slow-and-full-disks.md)
+- [Control](control.md)
+- [A gateway that sees a newer epoch asks every node for the map](stale-gateway-map.md)
+- [Whose word drops a member](silent-members.md)
+- [A planned move with no pair in it](swap.md)
+- [Placement](placement.md)
+- [What a recovered control may do](recovered-settings.md)
+- [The transport between members](transport.md)
+- [Credentials](credentials.md)
+- [A delete is a list of line IDs that every node keeps](deleting.md)
+- [Adding shards without moving a line](adding-shards.md)
+- [Growing from 3 nodes to 30, its model, and a line's size](growing-to-thirty.md)
+- [Growths that stood still, and answers that were needlessly partial](stalls-and-partial-answers.md)
+
+## The page and the audit
+
+- [The web page](page.md)
+- [One range for an answer, and the gateway spells filters](page-one-range.md)
+- [The audit, and how a proxy proves itself](audit.md)
+
+## Testing and measuring
+
+- [Simulating the real code, goroutines included](simulation.md)
+- [The node and the simulation share their hosting, and the checkers share little](one-host.md)
+- [A hundred thousand fresh seeds, and the 14 that failed](hundred-thousand-seeds.md)
+- [Checking the promises on real processes](fault-testing.md)
+- [Checking every answer over two billion lines](oracle.md)
+- [Measure four shapes, new queries and the whole page](workload.md)
+- [The baseline](baseline.md)
+- [A node, measured against its goals and the last release](node-results.md)
+- [A node, measured again after the work on speed](node-remeasured.md)
+- [600 nodes with container-platform lines](container-fleet.md)
+- [600 nodes, one to a machine](one-core-fleet.md)
+- [Getting to 600 nodes on separate machines](fleet-run.md)
+- [Run every package under the race detector, real processes included](race-detector.md)
+
+## Designs that have been replaced
+
+- [The layout: patterns and byte planes, grouped by level and statement](layout.md)
+- [The index: a filter for each block, and sketches of patterns](index.md)
+- [Counts come from what blocks remember, not from stored summaries](counts.md)
+- [Deadlines and useful work in overload](overload.md)
+- [Figures that were taken only with the first storage engine](first-engine-figures.md)

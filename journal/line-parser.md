@@ -1,0 +1,87 @@
+# One line parser, applied at the gateway
+
+**Decision.** `internal/write/intake/text` finds the time, level and fields in a body of text. The gateway
+applies it to every route's messages. `ship` uses it only for what needs the whole file (the time,
+and where events end), and sends plain lines with no level or fields of its own making.
+
+## The problem
+
+At b2e3646 the rules lived in `internal/write/ship/parse`. Three error lines sent through the OpenTelemetry
+Collector gave 0 for `level:error 77-9001`, and 3 through `ship`. The rules were also a list of
+layouts: a time counted only in a line's first two words, and lines joined only if they looked
+like one of six languages' traces. `internal/testing/cases` holds the small files that showed it.
+
+## Options
+
+| option | outcome |
+| --- | --- |
+| `ship` sends the level and fields too, and the gateway reads only other senders' text | Only reasoned about. The rules for merging inner fields with the sender's would be written twice, and a line with no level, such as an access log's, would be read twice anyway |
+| `text` also picks the time, message and level among a record's members | Only reasoned about. It needs `normal`'s table of names, and `normal` imports `text`. So `text` finds names and values, and `normal` gives them meaning |
+| the gateway reads everything, and `ship` only the head | Chosen. The routes cannot disagree, since there is one reader of fields. The cost is gateway time for each plain line, and that `ship` must not be newer than its gateways |
+| Go's `time.Parse` for `--time-format` | Only reasoned about. It cannot say where a time ends inside a line, and operators know strftime better. The directives reuse `stamp`'s reader |
+
+## What it costs
+
+`ship`'s parsing got slower, until that was [won back](decode-cost.md). These are nanoseconds a line from `BenchmarkAppend` in `internal/write/ship/parse`, with
+the same benchmark copied into b2e3646. Each is the median of 31 alternating runs on one core of a 32-core AMD EPYC
+whose load average was about 140, so only the ratios mean much.
+
+| line | b2e3646 | this change |
+| --- | --- | --- |
+| JSON | 510 | 695 |
+| logfmt | 702 | 1,000 |
+| plain, with a time and level | 727 | 862 |
+| plain, with neither | 734 | 720 |
+| syslog file | 993 | 1,267 |
+| access log | 707 | 963 |
+| CRI | 829 | 983 |
+
+JSON does not pass through `text` at all. Its difference was not profiled, and includes `normal`'s wider survey of a
+record's members. A first version (3120668) took 1.9 times as long as b2e3646 on access logs and 1.7 on syslog files. It looked for a
+level inside the request, placed a time with no year in the zone three times, and lower-cased every word.
+
+In the same runs, `text.Read` took 179 ns on prose, 153 on logfmt, 297 on a Java line and 756 on an access log's, with no allocation.
+`MayHoldFields`, which is all that a line with its own level pays, took 10. The fastest runs took 50 to 68% of these.
+
+## What real logs showed
+
+The hand-written cases all passed with "the first time in the first 200 bytes". Public logs of about a hundred
+services then showed it wrong: a program that starts its lines with only a clock had dates from its messages taken as their times,
+years off and with no warning. Since f0f2c55 a time is part of the message if it follows a clock, eight words, or a level and
+more than two words. The same logs gave `LOG` with no colon, one-digit minutes, and a year after an unknown zone.
+
+Times that are still not found, and are reported instead: a date with no separators (`081109 203615`), a count since 1970 between spaces
+in a later column, and a JSON member with an unusual name. Taking any member that parses as a time was rejected by
+reasoning, since `user.created_at` would file a live line years back.
+
+## Ambiguous dates
+
+The first rule (10cc649) read `03/04/2026` as whichever date lay within a week of the line before. It needed
+no state, and it was wrong for sparse files: after `3/17/2026`, the line `4/2/2026` had no reading that near, and
+silently took the earlier line's time. Since 1038a91 an unambiguous date fixes the file's order, which is kept with the
+cursor and looked for ahead.
+
+Taking whichever reading of `26/03/17` falls in the last year would make Spark's logs work unasked. It was
+rejected by reasoning: an old file's `23/05/26` would become a date in 2026, with no warning. Only a reading
+within three days of the file's last change is taken. Otherwise `ship` reports the lines and names `--time-format`.
+
+## Events
+
+"A line that starts no event continues one" has two known ways to go wrong, and each has a bound.
+
+- One timed banner over thousands of bare lines would make them one line. After 200 lines that do not look like a trace,
+  the event ends. The number is a judgement, and was not measured.
+- A time in any column makes `WHERE d > '2027-01-01 10:00'` look like a new event. So a time in a later column starts
+  one only where the event before had its own time in a later column too, and one in single quotes never does.
+
+## Cut container lines
+
+The cuts of stdout and stderr can alternate, while a cursor is one offset. Keeping the unfinished line in the
+cursor was rejected by reasoning: it would put up to 8 MiB in a state file that is rewritten every second. Instead
+the parser reorders that stretch in a copy, and takes all of it or none.
+
+## Keyed retries
+
+Where a keyed request is cut depends on which fields the first release took for times. Marking each new spelling
+inside the live reader would have taken about 14 marks, which every later change would have had to keep right.
+`stamp/frozen` is a copy that never changes.

@@ -1,0 +1,23 @@
+rule_files: [../alerts.yml]
+tests:
+  - name: the last gateway dies after 10 minutes
+    interval: 1m
+    input_series:
+      - {series: 'shardlight_member_info{role="gateway",member="g0"}', values: "1x5 stale"}
+      - {series: 'shardlight_member_info{role="gateway",member="g1"}', values: "1x10 stale"}
+      - {series: 'shardlight_member_info{role="node",member="n0"}', values: "1x20"}
+      - {series: 'shardlight_control_leading', values: "1x20"}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{severity="page"})', eval_time: 10m, exp_samples: []}
+      - expr: 'count by (alertname) (ALERTS{severity="page",alertstate="firing"})'
+        eval_time: 13m
+        exp_samples: [{labels: '{alertname="ShardlightNoGateway"}', value: 1}]
+  - name: a sender's certificate is running out
+    interval: 1m
+    input_series:
+      - {series: 'shardlight_expiring_sender_certificates{instance="a"}', values: "0x5 1x5"}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{severity="ticket"})', eval_time: 5m, exp_samples: []}
+      - expr: 'count by (alertname) (ALERTS{severity="ticket",alertstate="firing"})'
+        eval_time: 7m
+        exp_samples: [{labels: '{alertname="ShardlightSenderCertificateExpiring"}', value: 1}]

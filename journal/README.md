@@ -3,6 +3,8 @@
 One entry for each key decision: what was decided, the problem, the options with their numbers, and what went wrong.
 Figures here are of their time. [The docs](../README.md#documentation) have the current ones.
 
+Each bug has an entry too. [Bugs](bugs.md) lists them by state.
+
 ## Storage
 
 - [A segment is searched where it lies](engine.md)

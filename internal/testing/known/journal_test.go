@@ -1,0 +1,135 @@
+package known
+
+import (
+	"flag"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+var update = flag.Bool("update", false, "rewrite journal/bugs.md from the bugs' own files")
+
+const root = "../../.."
+
+// states are those that a bug can have, in the order of the index.
+var states = []string{"open", "cannot be fixed", "fixed"}
+
+var (
+	headPattern = regexp.MustCompile(`\A# (.+)\n\s*State: (` + strings.Join(states, "|") + `)\b`)
+	callPattern = regexp.MustCompile(`(?m)^\s*(?:[^/\s].*)?known\.Bug\(\s*\w+,\s*"([^"]+)"`)
+	linkPattern = regexp.MustCompile(`\(journal/(bug-[^)#]+)`)
+)
+
+// A bug is what the top of its journal file says.
+type bug struct{ file, title, state string }
+
+func read(t *testing.T, path string) string {
+	t.Helper()
+	text, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(text)
+}
+
+func readBugs(t *testing.T) (bugs []bug) {
+	t.Helper()
+	paths, err := filepath.Glob(root + "/journal/bug-*.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, path := range paths {
+		head := headPattern.FindStringSubmatch(read(t, path))
+		if head == nil {
+			t.Errorf("%s must start with a title, and then \"State:\" and one of %q", path, states)
+			continue
+		}
+		bugs = append(bugs, bug{file: filepath.Base(path), title: head[1], state: head[2]})
+	}
+	return bugs
+}
+
+func index(bugs []bug) string {
+	var text strings.Builder
+	text.WriteString("# Bugs\n\nOne entry for each bug: who found it, how it showed, its cause, its fix and its test.\n")
+	text.WriteString("`go generate ./internal/testing/known` writes this list from the entries.\n")
+	for _, state := range states {
+		var lines []string
+		for _, b := range bugs {
+			if b.state == state {
+				lines = append(lines, fmt.Sprintf("- [%s](%s)\n", b.title, b.file))
+			}
+		}
+		if len(lines) > 0 {
+			fmt.Fprintf(&text, "\n## %s%s\n\n%s", strings.ToUpper(state[:1]), state[1:], strings.Join(lines, ""))
+		}
+	}
+	return text.String()
+}
+
+func TestTheIndexListsEveryBug(t *testing.T) {
+	const path = root + "/journal/bugs.md"
+	want := index(readBugs(t))
+	if *update {
+		if err := os.WriteFile(path, []byte(want), 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if read(t, path) != want {
+		t.Error("journal/bugs.md is out of date: run go generate ./internal/testing/known")
+	}
+}
+
+// checkNames fails unless the journal files that something names are exactly those of the bugs that are not fixed.
+func checkNames(t *testing.T, something string, pattern *regexp.Regexp, text string) {
+	t.Helper()
+	var named, unfixed []string
+	for _, match := range pattern.FindAllStringSubmatch(text, -1) {
+		named = append(named, match[1])
+	}
+	for _, b := range readBugs(t) {
+		if b.state != "fixed" {
+			unfixed = append(unfixed, b.file)
+		}
+	}
+	for _, file := range unfixed {
+		if !slices.Contains(named, file) {
+			t.Errorf("journal/%s is not fixed, so %s must name it", file, something)
+		}
+	}
+	for _, file := range named {
+		if !slices.Contains(unfixed, file) {
+			t.Errorf("%s names journal/%s, which is fixed or does not exist", something, file)
+		}
+	}
+}
+
+func TestEveryOpenBugHasATest(t *testing.T) {
+	var tests strings.Builder
+	err := filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+			return err
+		case path != root && (entry.Name() == "node_modules" || entry.IsDir() && strings.HasPrefix(entry.Name(), ".")):
+			return filepath.SkipDir
+		case strings.HasSuffix(path, "_test.go"):
+			tests.WriteString(read(t, path))
+		}
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	checkNames(t, "a call of known.Bug", callPattern, tests.String())
+}
+
+func TestEveryOpenBugIsAKnownIssue(t *testing.T) {
+	_, section, _ := strings.Cut(read(t, root+"/README.md"), "\n## Known issues\n")
+	section, _, _ = strings.Cut(section, "\n## ")
+	checkNames(t, "the README's \"Known issues\"", linkPattern, section)
+}

@@ -1,0 +1,98 @@
+// Package known runs the tests that show open bugs, and so are expected to fail.
+//
+//	func TestAnswersSurviveAWrongClock(t *testing.T) {
+//		known.Bug(t, "bug-wrong-clock.md", func(t *testing.T) {
+//			// An ordinary test of the right behaviour.
+//		})
+//	}
+//
+// The body runs in a copy of the test's process, so it may fail, panic, hang or leak, and use any
+// helper that takes a *testing.T. The test logs what happened and passes either way, since a
+// bug that shows only under some timing must not fail a run by showing or by hiding.
+// With SHARDLIGHT_STRICT=1 the body runs as an ordinary test, and its failure counts.
+//
+// The package's own tests keep the journal, its index of bugs, these tests and the README in step.
+package known
+
+//go:generate go test -run TestTheIndexListsEveryBug -update
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+)
+
+// strictVariable names the environment variable that makes an expected failure a real one.
+const strictVariable = "SHARDLIGHT_STRICT"
+
+// patience is how long a body may run before it counts as hung.
+var patience = 2 * time.Minute
+
+// Bug runs body, which is expected to fail because of the bug that journalFile describes.
+// journalFile is a literal name in the journal folder. The call must be the last thing that
+// its test or subtest does, and whatever comes before it runs twice.
+func Bug(t *testing.T, journalFile string, body func(t *testing.T)) {
+	t.Helper()
+	if os.Getenv(strictVariable) != "" {
+		t.Logf("known bug: journal/%s", journalFile)
+		body(t)
+		return
+	}
+	output, err := runApart(t)
+	t.Logf("known bug journal/%s: %s\n%s", journalFile, verdict(t.Name(), output, err), quote(output))
+}
+
+// runApart runs the test alone and strictly in a new process. It leaves the
+// package most of the time that it has left, so that a hung body cannot use it up.
+func runApart(t *testing.T) (output string, err error) {
+	limit := patience
+	if deadline, ok := t.Deadline(); ok {
+		limit = min(limit, time.Until(deadline)/4)
+	}
+	program, err := os.Executable()
+	if err != nil {
+		return "", err
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), limit)
+	defer cancel()
+	command := exec.CommandContext(ctx, program, "-test.v", "-test.run="+only(t.Name()))
+	command.Env = append(os.Environ(), strictVariable+"=1")
+	command.WaitDelay = time.Second // A process that the body left behind may hold the output open.
+	printed, err := command.CombinedOutput()
+	if ctx.Err() != nil {
+		err = fmt.Errorf("still running after %v", limit)
+	}
+	return string(printed), err
+}
+
+// only returns the value of -test.run that picks the named test and no other.
+func only(name string) string {
+	levels := strings.Split(name, "/")
+	for i, level := range levels {
+		levels[i] = "^" + regexp.QuoteMeta(level) + "$"
+	}
+	return strings.Join(levels, "/")
+}
+
+// verdict says what became of the named test, given its process's output and end.
+func verdict(name, output string, err error) string {
+	switch {
+	case !strings.Contains(output, "=== RUN   "+name+"\n"):
+		return fmt.Sprintf("DID NOT RUN (%v)", err)
+	case strings.Contains(output, "--- SKIP: "+name+" "):
+		return "DID NOT RUN (skipped)"
+	case strings.Contains(output, "--- PASS: "+name+" "):
+		return "DID NOT SHOW this time"
+	}
+	return fmt.Sprintf("failed as expected (%v)", err)
+}
+
+// quote marks each line of a body's output, so that no reader or tool takes it for this run's own.
+func quote(output string) string {
+	return "| " + strings.ReplaceAll(strings.TrimSpace(output), "\n", "\n| ")
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"os"
@@ -52,7 +53,9 @@ type session struct {
 	round  uint64
 	// streams says that the sender last went on without waiting for a reply.
 	streams bool
-	// stopping ends when the gateway stops, and saving drainTimeout later.
+	// hungUp says that the sender has closed the connection, and failed that the connection broke first.
+	hungUp, failed bool
+	// stopping ends when the gateway stops, and saving drainTimeout later, or when the sender is revoked.
 	stopping, saving context.Context
 }
 
@@ -87,8 +90,9 @@ func (c *session) run(handle frameHandler) error {
 		_ = c.conn.SetReadDeadline(time.Time{}) // a broken connection shows in Read
 		last = c.stopping.Err() != nil
 		if !last {
-			n, err := c.conn.Read(held[len(held):cap(held)])
-			held, last = held[:len(held)+n], err != nil
+			var err error
+			held, err = c.read(held)
+			last = err != nil
 		}
 		if len(held) == 0 {
 			continue
@@ -167,9 +171,7 @@ func (c *session) gather(data []byte) (_ []byte, ended bool) {
 		before := len(data)
 		var err error
 		for err == nil && len(data) < cap(data) {
-			var n int
-			n, err = c.conn.Read(data[len(data):cap(data)])
-			data = data[:len(data)+n]
+			data, err = c.read(data)
 		}
 		if !errors.Is(err, os.ErrDeadlineExceeded) {
 			return data, err != nil
@@ -183,6 +185,18 @@ func (c *session) gather(data []byte) (_ []byte, ended bool) {
 		}
 		time.Sleep(pause)
 	}
+}
+
+// read appends to data, within its capacity. A reset is reported to one read only, and
+// looks like a clean end to the next, so read remembers which came first.
+func (c *session) read(data []byte) ([]byte, error) {
+	n, err := c.conn.Read(data[len(data):cap(data)])
+	if errors.Is(err, io.EOF) {
+		c.hungUp = !c.failed
+	} else if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+		c.failed = true
+	}
+	return data[:len(data)+n], err
 }
 
 // authorize waits out a guard that is not ready yet.

@@ -32,6 +32,7 @@ type syslogStream struct {
 }
 
 func (t *syslogStream) handle(c *session, data string, last bool) (used int, err error) {
+	t.framer.Broken = last && !c.hungUp
 	before := t.framer
 	first, n := t.framer.Next(data, last)
 	if n == 0 {

@@ -17,12 +17,24 @@ const MaxFrameBytes = 4 << 20
 // Piece is the field that numbers the pieces of a line too long to read whole.
 const Piece = "line_piece"
 
+// Cut is the field that marks a message whose connection ended before it did.
+const Cut = "line_cut"
+
+// headerBytes of a message in pieces are kept, for the later pieces' time and fields.
+const headerBytes = 1 << 10
+
 // Framer cuts one TCP connection's bytes into messages. Each may be framed
 // either way: "LENGTH <PRI>…", or ended by a newline or a NUL.
 type Framer struct {
+	// Broken says that the connection's end was not the sender's choice.
+	Broken bool
+
 	// In a message beyond MaxFrameBytes: how many pieces it has had, and how
 	// many bytes it has left, or 0 if it runs to a newline.
 	pieces, left int
+	header       string
+	// started says that a message has been whole, so the sender is one that shows where they end.
+	started bool
 	// nul says that the last message ended with a NUL, so the next may have newlines.
 	nul bool
 }
@@ -31,6 +43,10 @@ type Framer struct {
 type Frame struct {
 	Text  string
 	Piece int
+	// Header is the start of the first piece, in the later ones.
+	Header string
+	// Cut says that the message's end never came.
+	Cut bool
 }
 
 // Next returns the frame that data starts with, and its length in data, which
@@ -39,10 +55,10 @@ func (f *Framer) Next(data string, last bool) (Frame, int) {
 	start, length := 0, f.left
 	if f.pieces == 0 {
 		count, digits := number(data, 9)
-		if digits > 0 && len(data) < digits+2 && !last && !strings.Contains(data, "\n") {
+		if digits > 0 && len(data) < digits+3 && !last && !strings.Contains(data, "\n") {
 			return Frame{}, 0
 		}
-		if count > 0 && strings.HasPrefix(data[digits:], " <") {
+		if count > 0 && strings.HasPrefix(data[digits:], " <") && mayBePriority(data[digits+2:]) {
 			start, length = digits+1, count
 		}
 	}
@@ -52,24 +68,34 @@ func (f *Framer) Next(data string, last bool) (Frame, int) {
 	} else if length <= len(text) {
 		end = length
 	}
+	frame := Frame{Header: f.header}
 	if end < 0 && last {
 		end = len(text)
+		frame.Cut = length > 0 || f.started || f.Broken
 	}
 	if end >= 0 {
-		frame := Frame{Text: text[:end]}
+		frame.Text = text[:end]
 		if f.pieces > 0 {
 			frame.Piece = f.pieces + 1
 		}
-		*f = Framer{nul: length == 0 && strings.HasSuffix(frame.Text, "\x00")}
+		*f = Framer{Broken: f.Broken, started: true, nul: length == 0 && strings.HasSuffix(frame.Text, "\x00")}
 		return frame, start + end
 	}
 	if len(text) < MaxFrameBytes {
 		return Frame{}, 0
 	}
+	if f.pieces == 0 {
+		f.header = strings.Clone(text[:headerBytes])
+	}
 	f.pieces++
 	f.left = max(length-len(text), 0)
-	return Frame{Text: text, Piece: f.pieces}, len(data)
+	frame.Text, frame.Piece = text, f.pieces
+	return frame, len(data)
 }
+
+// mayBePriority reports whether text, which follows a "<", can be the rest of a priority.
+// It tells a message's length from a line such as "404 <html>". Until a byte has come, it can.
+func mayBePriority(text string) bool { return text == "" || text[0]-'0' < 10 }
 
 // trailerEnd returns the length of the message that text starts with, or -1.
 //
@@ -137,7 +163,16 @@ func AddFrame(b *normal.Builder, frame Frame, peer string) {
 	} else if normal.Blank(strings.TrimRight(frame.Text, "\n\x00")) {
 		return
 	}
-	Add(b, frame.Text, peer)
+	if frame.Cut {
+		b.Add(Cut, "true")
+	}
+	if frame.Header == "" {
+		Add(b, frame.Text, peer)
+		return
+	}
+	addHeader(b, frame.Header, peer)
+	b.SetMessage(trimTrailer(frame.Text))
+	b.End()
 }
 
 // Command is a RELP frame: "TXNR COMMAND LENGTH DATA\n".

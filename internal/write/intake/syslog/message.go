@@ -20,9 +20,12 @@ var (
 // Add adds one message as a record. Whatever is not a recognisable header is
 // text. A message with no time takes b.Clock().Near, and one with no host, peer.
 func Add(b *normal.Builder, message, peer string) {
-	for message != "" && isTrailer(message[len(message)-1]) {
-		message = message[:len(message)-1]
-	}
+	b.SetMessage(addHeader(b, trimTrailer(message), peer))
+	b.End()
+}
+
+// addHeader adds the time and the fields of a message's header, and returns the text after it.
+func addHeader(b *normal.Builder, message, peer string) string {
 	if priority, rest, ok := cutPriority(message); ok {
 		b.Add("level", severities[priority%8])
 		b.Add("facility", facilities[priority/8])
@@ -39,8 +42,14 @@ func Add(b *normal.Builder, message, peer string) {
 	b.Add("host", h.Host)
 	b.AddIfSet("app", h.App)
 	b.AddIfSet("procid", h.Process)
-	b.SetMessage(strings.TrimPrefix(h.Text, normal.ByteOrderMark))
-	b.End()
+	return strings.TrimPrefix(h.Text, normal.ByteOrderMark)
+}
+
+func trimTrailer(message string) string {
+	for message != "" && isTrailer(message[len(message)-1]) {
+		message = message[:len(message)-1]
+	}
+	return message
 }
 
 func isTrailer(c byte) bool { return c == '\n' || c == '\r' || c == 0 }

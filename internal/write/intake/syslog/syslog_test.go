@@ -57,8 +57,9 @@ func frames(stream string, step int) (got []syslog.Frame) {
 }
 
 func TestBothFramingsAtAnyReadBoundary(t *testing.T) {
-	const stream = "<1>one\n11 <2>two\nmore2027 is a year\n7\n5 <3>xy<4>cut"
-	want := []syslog.Frame{{Text: "<1>one\n"}, {Text: "<2>two\nmore"}, {Text: "2027 is a year\n"}, {Text: "7\n"}, {Text: "<3>xy"}, {Text: "<4>cut"}}
+	const stream = "<1>one\n11 <2>two\nmore2027 is a year\n7\n404 <html>\n5 <3>xy<4>cut"
+	want := []syslog.Frame{{Text: "<1>one\n"}, {Text: "<2>two\nmore"}, {Text: "2027 is a year\n"}, {Text: "7\n"}, {Text: "404 <html>\n"},
+		{Text: "<3>xy"}, {Text: "<4>cut", Cut: true}}
 	for step := 1; step <= len(stream); step++ {
 		if got := frames(stream, step); !slices.Equal(got, want) {
 			t.Fatalf("step %d: %+v", step, got)

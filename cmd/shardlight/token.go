@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"text/tabwriter"
 	"time"
 
@@ -80,7 +79,7 @@ func newTokenListCommand() *cobra.Command {
 				if !g.Expires.IsZero() {
 					expires = g.Expires.Format(time.RFC3339)
 				}
-				if slices.Contains(revoked, g.ID) {
+				if g.RevokedBy(revoked) {
 					state = "revoked"
 				} else if g.Expired(time.Now()) {
 					state = "expired"

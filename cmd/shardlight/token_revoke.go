@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -21,10 +21,11 @@ func newTokenRevokeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "revoke {DIR NAME | ID}",
 		Short: "Make every member refuse a token or a sender certificate, for good",
-		Long:  "A name is looked up among those issued from DIR. If several in use share it, revoke each by its ID.",
-		Args:  cobra.RangeArgs(1, 2),
+		Long: "A name or an ID is looked up among those issued from DIR, or else from the directory of --token-file, if that is\n" +
+			"where the credentials were created. If several in use share a name, revoke each by its ID.",
+		Args: cobra.RangeArgs(1, 2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			id := args[0]
+			id := args[len(args)-1]
 			if len(args) == 1 && !creds.IsGrantID(id) {
 				return errors.New("that is not a token's ID; to revoke by name, run: shardlight token revoke DIR NAME")
 			}
@@ -32,29 +33,34 @@ func newTokenRevokeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			dir := filepath.Dir(flags.tokenFile)
 			if len(args) == 2 {
-				id, err = idOfName(cmd.Context(), c, args[0], args[1])
+				dir = args[0]
+			}
+			lookUp := len(args) == 2 || flags.tokenFile != "" && creds.HasAuthority(dir)
+			if lookUp {
+				id, err = issuedID(cmd.Context(), c, dir, id)
 				if err != nil {
 					return err
 				}
 			}
-			if err := c.Call(cmd.Context(), http.MethodPost, "/api/v1/admin/tokens/revoke", api.AdminRequest{ID: id}, nil); err != nil {
+			var reply api.AdminReply
+			if err := c.Call(cmd.Context(), http.MethodPost, "/api/v1/admin/tokens/revoke", api.AdminRequest{ID: id}, &reply); err != nil {
 				return err
 			}
-			fmt.Fprintln(cmd.OutOrStdout(), "Revoked", id)
-			// A name of 12 letters, such as alertmanager, has the form of an ID.
-			if len(args) == 1 && !strings.ContainsAny(id, "234567") {
-				fmt.Fprintf(cmd.ErrOrStderr(), "That was taken as an ID. If it is a name, the token still works; run: shardlight token revoke DIR %s\n", id)
+			if lookUp {
+				reply.Message = "Revoked " + id
 			}
-			return nil
+			_, err = fmt.Fprintln(cmd.OutOrStdout(), reply.Message)
+			return err
 		},
 	}
 	flags.register(cmd)
 	return cmd
 }
 
-// idOfName returns the ID of the one working token that has a name.
-func idOfName(ctx context.Context, c *client.Client, dir, name string) (string, error) {
+// issuedID returns the ID of the token that has that ID, or of the one working token that has that name.
+func issuedID(ctx context.Context, c *client.Client, dir, name string) (string, error) {
 	grants, err := issuedFrom(dir)
 	if err != nil {
 		return "", err
@@ -65,13 +71,16 @@ func idOfName(ctx context.Context, c *client.Client, dir, name string) (string, 
 	}
 	var working []string
 	for _, g := range grants {
-		if (g.Name == name || g.ID == name) && !g.Expired(time.Now()) && !slices.Contains(revoked, g.ID) {
+		if strings.EqualFold(g.ID, name) {
+			return g.ID, nil
+		}
+		if g.Name == name && !g.Expired(time.Now()) && !g.RevokedBy(revoked) {
 			working = append(working, g.ID)
 		}
 	}
 	switch len(working) {
 	case 0:
-		return "", fmt.Errorf("no working token is named %q; `shardlight token list` shows them", name)
+		return "", fmt.Errorf("no working token issued from %s has the name or ID %q; `shardlight token list` shows them", dir, name)
 	case 1:
 		return working[0], nil
 	}

@@ -83,6 +83,12 @@ func OpenAuthority(dir string) (*Authority, error) {
 	return &Authority{dir: dir, member: member, public: public, tokenKey: ed25519.NewKeyFromSeed(seed)}, nil
 }
 
+// HasAuthority reports whether dir is a directory that Create made.
+func HasAuthority(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, AuthorityDir, issuedFile))
+	return err == nil
+}
+
 // Renew replaces the certificates that this authority signed, keys included.
 // With no hosts, the gateway certificate keeps its present ones. An operator's
 // own gateway certificate is left alone.

@@ -94,7 +94,7 @@ func (m *Member) SenderTLS() *tls.Config {
 
 // SenderGrant returns what a certificate that SenderTLS accepted states.
 func SenderGrant(cert *x509.Certificate) Grant {
-	return Grant{ID: cert.Subject.SerialNumber, Name: cert.Subject.CommonName, Scope: Ingest}
+	return Grant{ID: cert.Subject.SerialNumber, Name: cert.Subject.CommonName, Scope: Ingest, Expires: cert.NotAfter}
 }
 
 // Verify checks a token's signature. Revocation is the caller's to check.

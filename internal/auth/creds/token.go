@@ -45,6 +45,15 @@ func (g Grant) Allows(scope Scope) bool {
 // Expired reports whether the grant has run out by now.
 func (g Grant) Expired(now time.Time) bool { return !g.Expires.IsZero() && !now.Before(g.Expires) }
 
+// RevokedBy reports whether a cluster's list of revoked IDs covers the grant. A cluster has no list of
+// tokens, and so cannot tell an ID from a name of the same form, such as "alertmanager". An entry stands for both.
+func (g Grant) RevokedBy(ids []string) bool {
+	nameCounts := IsGrantID(g.Name)
+	return slices.ContainsFunc(ids, func(id string) bool {
+		return strings.EqualFold(id, g.ID) || nameCounts && strings.EqualFold(id, g.Name)
+	})
+}
+
 // ErrBadToken reports a token that this cluster did not sign.
 var ErrBadToken = errors.New("the token is not one of this cluster's")
 
@@ -53,14 +62,16 @@ var ErrBadToken = errors.New("the token is not one of this cluster's")
 // Ed25519 signature, in URL-safe base64, covers all before its dot.
 const lastingVersion, expiringVersion = "sl1", "sl2"
 
+const idLength = 12
+
 var (
 	validName     = regexp.MustCompile(`^[A-Za-z0-9_.@-]{1,64}$`)
-	validID       = regexp.MustCompile(`^[a-z2-7]{12}$`)
+	validID       = regexp.MustCompile(`^[A-Za-z2-7]*$`)
 	signatureText = base64.RawURLEncoding.Strict()
 )
 
-// IsGrantID reports whether s has the form of a Grant's ID.
-func IsGrantID(s string) bool { return validID.MatchString(s) }
+// IsGrantID reports whether s has the form of a Grant's ID, in either letter case.
+func IsGrantID(s string) bool { return len(s) == idLength && validID.MatchString(s) }
 
 func newGrant(name string, scope Scope, expires time.Time) (Grant, error) {
 	if !slices.Contains([]Scope{Ingest, Search, Metrics, Admin, Proxy}, scope) {
@@ -70,7 +81,7 @@ func newGrant(name string, scope Scope, expires time.Time) (Grant, error) {
 		return Grant{}, fmt.Errorf("name %q must be 1 to 64 letters, digits or characters from _.@-", name)
 	}
 	return Grant{
-		ID: strings.ToLower(rand.Text()[:12]), Name: name, Scope: scope,
+		ID: strings.ToLower(rand.Text()[:idLength]), Name: name, Scope: scope,
 		Issued: time.Now().UTC().Truncate(time.Second), Expires: expires.UTC().Truncate(time.Second),
 	}, nil
 }

@@ -7,11 +7,11 @@
 package guard
 
 import (
+	"context"
 	"crypto/tls"
 	"encoding/base64"
 	"fmt"
 	"net/http"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -27,12 +27,12 @@ type Guard struct {
 
 	credentials *creds.Member // nil on loopback
 	revoked     atomic.Pointer[[]string]
-	running     sync.Map // *running → nil: the HTTP requests that showed a token
+	running     sync.Map // *running → nil: what Watch has been given
 }
 
 type running struct {
-	tokenID string
-	cancel  func()
+	grant  creds.Grant
+	cancel func()
 }
 
 // Refusal says why a client may not go on.
@@ -53,9 +53,34 @@ func New(credentials *creds.Member) *Guard {
 func (g *Guard) SetRevoked(ids []string) {
 	g.revoked.Store(&ids)
 	for key := range g.running.Range {
-		if r := key.(*running); slices.Contains(ids, r.tokenID) {
+		if r := key.(*running); r.grant.RevokedBy(ids) {
 			r.cancel()
 		}
+	}
+}
+
+// Watch returns a context that ends when the grant is revoked or expires, for a request
+// or a connection that it has been accepted for. The caller must call stop.
+func (g *Guard) Watch(ctx context.Context, grant creds.Grant) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	if grant.ID == "" {
+		return ctx, cancel
+	}
+	r := &running{grant, cancel}
+	g.running.Store(r, nil)
+	if revoked := g.revoked.Load(); revoked != nil && grant.RevokedBy(*revoked) { // since it was accepted
+		cancel()
+	}
+	var expiry *time.Timer
+	if !grant.Expires.IsZero() {
+		expiry = time.AfterFunc(time.Until(grant.Expires), cancel)
+	}
+	return ctx, func() {
+		if expiry != nil {
+			expiry.Stop()
+		}
+		g.running.Delete(r)
+		cancel()
 	}
 }
 
@@ -90,8 +115,8 @@ func (g *Guard) check(grant creds.Grant, scope creds.Scope) error {
 	switch {
 	case revoked == nil:
 		return &Refusal{http.StatusServiceUnavailable, "this member has not yet heard which tokens are revoked"}
-	case slices.Contains(*revoked, grant.ID):
-		return &Refusal{http.StatusUnauthorized, "the token has been revoked"}
+	case grant.RevokedBy(*revoked):
+		return &Refusal{http.StatusUnauthorized, "the token has been revoked, by its ID or by its name"}
 	case grant.Expired(time.Now()):
 		return &Refusal{http.StatusUnauthorized, "the token expired at " + grant.Expires.Format(time.RFC3339)}
 	case !grant.Allows(scope):

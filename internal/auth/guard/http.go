@@ -10,7 +10,6 @@ import (
 	"net/netip"
 	"net/url"
 	"strings"
-	"time"
 
 	"github.com/shardlight/shardlight/internal/auth/audit"
 	"github.com/shardlight/shardlight/internal/auth/creds"
@@ -79,17 +78,8 @@ func (g *Guard) WrapAndReport(scope creds.Scope, next http.Handler, report func(
 			Refuse(w, r, refusal)
 			return
 		}
-		ctx, cancel := context.WithCancel(context.WithValue(r.Context(), callerKey{}, who.caller(r)))
-		defer cancel()
-		if !who.Expires.IsZero() {
-			expiry := time.AfterFunc(time.Until(who.Expires), cancel)
-			defer expiry.Stop()
-		}
-		if who.ID != "" {
-			request := &running{who.ID, cancel}
-			g.running.Store(request, nil)
-			defer g.running.Delete(request)
-		}
+		ctx, stop := g.Watch(context.WithValue(r.Context(), callerKey{}, who.caller(r)), who.Grant)
+		defer stop()
 		next.ServeHTTP(w, r.WithContext(ctx))
 	})
 }

@@ -54,7 +54,7 @@ func TestBackUpAndRestore(t *testing.T) {
 	dir := t.TempDir()
 	old := clustertest.Start(t, clustertest.Options{Shards: 2})
 	feed(t, old, 0, 10*time.Second)
-	if err := old.Client().Call(t.Context(), http.MethodPost, "/api/v1/admin/tokens/revoke", api.AdminRequest{ID: "leaked"}, nil); err != nil {
+	if err := old.Client().Call(t.Context(), http.MethodPost, "/api/v1/admin/tokens/revoke", api.AdminRequest{ID: "leakedtoken2"}, nil); err != nil {
 		t.Fatal(err)
 	}
 	old.Nodes[0].Kill()
@@ -86,7 +86,7 @@ func TestBackUpAndRestore(t *testing.T) {
 	run(t, c, 0, "", "count", "--from", time.Now().Format(time.RFC3339Nano), "--to", "2100-01-01T00:00:00Z", "--timeout", "1m", "*")
 
 	run(t, c, 0, "Backed up", "backup", dir+"/again", "--since", "1ns")
-	if m, err := backup.Open(dir + "/again"); err != nil || !cmp.Equal(m.Revoked, []string{"leaked"}) {
+	if m, err := backup.Open(dir + "/again"); err != nil || !cmp.Equal(m.Revoked, []string{"leakedtoken2"}) {
 		t.Errorf("the revocation was not restored: %+v, %v", m, err)
 	}
 }

@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/auth/creds"
 	"github.com/shardlight/shardlight/internal/cluster/diagnose"
 	"github.com/shardlight/shardlight/internal/cluster/identity"
 	"github.com/shardlight/shardlight/internal/cluster/placement"
@@ -17,6 +19,9 @@ import (
 const maxRevoked = 10_000
 
 const maxTokenIDBytes = 40
+
+// errNoTokenID does not echo what was given, which may be the token itself.
+var errNoTokenID = badRequest{errors.New(`"id" must be a token's ID, as "shardlight token list" shows it`)}
 
 func createCluster(c *controller, d *draft, request api.AdminRequest) (string, error) {
 	if request.Shards < 0 || request.Shards > MaxShards {
@@ -131,18 +136,22 @@ func unconfirmed(format string, args ...any) error {
 }
 
 func revokeToken(_ *controller, d *draft, request api.AdminRequest) (string, error) {
-	revoked, err := withRevoked(d.read().Revoked, request.ID)
+	if !creds.IsGrantID(request.ID) {
+		return "", errNoTokenID
+	}
+	id := strings.ToLower(request.ID)
+	revoked, err := withRevoked(d.read().Revoked, id)
 	if err != nil {
 		return "", err
 	}
 	d.edit().Revoked = revoked
-	return "Revoked " + request.ID + ".", nil
+	return "Any token with the ID or the name " + id + " is now refused. `shardlight token list` shows whether there is one.", nil
 }
 
 func withRevoked(revoked []string, ids ...string) ([]string, error) {
 	for _, id := range ids {
-		if identity.CheckName("", id) != nil || len(id) > maxTokenIDBytes { // never echoed: it may be the token itself
-			return nil, badRequest{errors.New(`"id" must be a token's ID, as "shardlight token list" shows it`)}
+		if identity.CheckName("", id) != nil || len(id) > maxTokenIDBytes {
+			return nil, errNoTokenID
 		}
 	}
 	revoked = slices.Compact(slices.Sorted(slices.Values(slices.Concat(revoked, ids))))

@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"io"
+	"net/http"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -36,6 +37,27 @@ func checkRevokingByName(s *secured) {
 	s.mustRun("token", "revoke", s.dir, "leaver")
 	refused("revoked", "count", second)
 	refused("no working token", "token", "revoke", s.dir, "leaver")
+
+	// What has the form of an ID is either revoked or refused.
+	refused("no working token", "token", "revoke", "mistyped2345")
+	for name, given := range map[string]func(token string) string{
+		"paymentsteam": func(string) string { return "paymentsteam" },
+		"capitals":     func(token string) string { return strings.ToUpper(strings.Split(token, ".")[2]) },
+	} {
+		flag, token := s.tokenFile(name, "--scope", "search")
+		if status := s.revokeByAPI(given(token)); status != http.StatusOK {
+			s.t.Errorf("revoking %s gave %d", name, status)
+		}
+		refused("revoked", "count", flag)
+	}
+	if status := s.revokeByAPI("on-call"); status != http.StatusBadRequest {
+		s.t.Errorf("revoking a name as an ID gave %d", status)
+	}
+}
+
+func (s *secured) revokeByAPI(id string) int {
+	const path = "/api/v1/admin/tokens/revoke"
+	return s.request(http.MethodPost, httpPort, path, s.token("admin"), "application/json", []byte(`{"id":"`+id+`"}`)).StatusCode //nolint:bodyclose // request closes it
 }
 
 // senderUntil returns a sender's certificate, signed again with another end.

@@ -57,6 +57,10 @@ func openSenderPorts(env *member.Env, config Config, senders *intake.Service) (s
 				grant, err := protocol.authorize(p)
 				return guard.CallerName(grant, p.Addr.String()), err
 			}
+			port.Watch = func(ctx context.Context, p intake.Peer) (context.Context, func()) {
+				grant, _ := protocol.authorize(p) // Watch ends at once for a grant that has just been revoked
+				return env.Guard.Watch(ctx, grant)
+			}
 		}
 		servers = append(servers, func(ctx context.Context) error { return protocol.serve(ctx, port) })
 	}

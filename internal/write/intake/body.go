@@ -81,21 +81,24 @@ func (l *lease) readAll(ctx context.Context, r io.Reader, size, limit int) ([]by
 	return b, err
 }
 
-// pacedReader fails a request body that stalls or trickles.
+// pacedReader fails a request body that stalls or trickles, or whose request has been ended.
 type pacedReader struct {
-	body    io.Reader
+	request *http.Request
 	control *http.ResponseController
 	credit  time.Duration
 }
 
-func newPacedReader(w http.ResponseWriter, body io.Reader) *pacedReader {
-	return &pacedReader{body: body, control: http.NewResponseController(w), credit: bodyGrace}
+func newPacedReader(w http.ResponseWriter, r *http.Request) *pacedReader {
+	return &pacedReader{request: r, control: http.NewResponseController(w), credit: bodyGrace}
 }
 
 func (p *pacedReader) Read(b []byte) (int, error) {
+	if p.request.Context().Err() != nil {
+		return 0, retry(errEnded)
+	}
 	start := time.Now()
 	_ = p.control.SetReadDeadline(start.Add(p.credit)) // unsupported only by a test's recorder
-	n, err := p.body.Read(b)
+	n, err := p.request.Body.Read(b)
 	p.credit = min(p.credit-time.Since(start)+time.Duration(n)*time.Second/minBodyRate, bodyGrace)
 	if err == nil || errors.Is(err, io.EOF) {
 		_ = p.control.SetReadDeadline(time.Time{})

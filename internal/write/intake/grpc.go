@@ -109,7 +109,8 @@ func (s *Service) serveCall(w http.ResponseWriter, r *http.Request, port Port) {
 
 func (s *Service) export(w http.ResponseWriter, r *http.Request, port Port) *refusal {
 	address, _ := netip.ParseAddrPort(r.RemoteAddr) // net/http wrote it
-	sender, refused := port.authorize(Peer{net.TCPAddrFromAddrPort(address), r.Header.Get("Authorization"), r.TLS})
+	peer := Peer{net.TCPAddrFromAddrPort(address), r.Header.Get("Authorization"), r.TLS}
+	sender, refused := port.authorize(peer)
 	if refused != nil {
 		s.metrics.refused("otlp-grpc", address.Addr().String(), refused)
 		return refused
@@ -117,7 +118,10 @@ func (s *Service) export(w http.ResponseWriter, r *http.Request, port Port) *ref
 	if r.URL.Path != exportPath {
 		return &refusal{http.StatusNotFound, "only logs are taken here"}
 	}
-	body := newPacedReader(w, r.Body)
+	ctx, stop := port.watch(r.Context(), peer)
+	defer stop()
+	r = r.WithContext(ctx)
+	body := newPacedReader(w, r)
 	var prefix [5]byte // a compression flag, and a length
 	if _, err := io.ReadFull(body, prefix[:]); err != nil {
 		return retry(err)

@@ -38,7 +38,7 @@ func (s *Service) uploadOf(w http.ResponseWriter, r *http.Request, limit int) up
 	if encoding == "identity" {
 		encoding = ""
 	}
-	return upload{sender: s.config.Caller(r.Context()), body: newPacedReader(w, r.Body), length: int(r.ContentLength), encoding: encoding, limit: limit}
+	return upload{sender: s.config.Caller(r.Context()), body: newPacedReader(w, r), length: int(r.ContentLength), encoding: encoding, limit: limit}
 }
 
 // take saves a request's lines, and returns how many there were.

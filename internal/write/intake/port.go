@@ -23,6 +23,8 @@ type Port struct {
 	// Nil admits everyone. It is asked again for every request or batch, so
 	// that a revocation takes effect.
 	Authorize func(Peer) (caller string, err error)
+	// Watch, which may be nil, returns a context that ends when an admitted peer is revoked or expires.
+	Watch func(context.Context, Peer) (_ context.Context, stop func())
 	// HandshakeFailed, which may be nil, is told why a syslog or RELP sender could not connect.
 	HandshakeFailed func(net.Addr, error)
 }
@@ -46,6 +48,14 @@ func (p Port) authorize(peer Peer) (string, *refusal) {
 		return "", &refusal{http.StatusUnauthorized, err.Error()}
 	}
 	return name, nil
+}
+
+// watch is Watch, for any port.
+func (p Port) watch(ctx context.Context, peer Peer) (_ context.Context, stop func()) {
+	if p.Watch == nil {
+		return context.WithCancel(ctx)
+	}
+	return p.Watch(ctx, peer)
 }
 
 const (

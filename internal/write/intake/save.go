@@ -37,6 +37,8 @@ func retry(err error) *refusal {
 	return &refusal{http.StatusServiceUnavailable, err.Error() + ": send the request again"}
 }
 
+var errEnded = errors.New("the request was cancelled, or its credentials were revoked or ran out")
+
 // refusalOf classifies an error from reading or decoding a request.
 func refusalOf(err error) *refusal {
 	if r, ok := errors.AsType[*refusal](err); ok {
@@ -108,6 +110,9 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 		attempts = s.refused.take(digest)
 	}
 	lines, err := normal.Run(options, decode, func(chunk normal.Chunk) error {
+		if errors.Is(ctx.Err(), context.Canceled) {
+			return retry(errEnded)
+		}
 		request := ingest.Request{Records: chunk.Records, Sizes: chunk.Sizes, Stream: j.stream, Sequence: j.sequence*normal.MaxChunks + uint64(chunk.Number)}
 		if request.Stream == "" && !chunk.Only {
 			whole := digest()

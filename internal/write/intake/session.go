@@ -83,6 +83,10 @@ func (c *session) run(handle frameHandler) error {
 	if _, err := c.authorize(); err != nil {
 		return err
 	}
+	saving, stop := c.port.watch(c.saving, c.peer)
+	defer stop()
+	c.saving = saving
+	defer context.AfterFunc(c.saving, func() { c.conn.Close() })()
 	defer context.AfterFunc(c.stopping, func() { _ = c.conn.SetReadDeadline(time.Now()) })()
 	held := make([]byte, 0, idleBufferBytes)
 	size := c.linger.enoughBytes

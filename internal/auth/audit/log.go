@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
+	"github.com/shardlight/shardlight/internal/base/throttle"
 )
 
 const (
@@ -27,12 +27,12 @@ type Log struct {
 	// running is held for reading by each request, and for good by Close.
 	running sync.RWMutex
 	// unnamed limits the entries of clients that were denied and have no name, so that they cannot fill a disk.
-	unnamed *rate.Limiter
+	unnamed *throttle.Limiter
 }
 
 // NewLog returns a log that writes to handler, whatever the handler's level. The caller must Close it.
 func NewLog(handler slog.Handler) *Log {
-	l := &Log{queue: make(chan slog.Record, queueLength), drained: make(chan struct{}), unnamed: rate.NewLimiter(2, 20)}
+	l := &Log{queue: make(chan slog.Record, queueLength), drained: make(chan struct{}), unnamed: throttle.New(2, 20)}
 	go func() {
 		defer close(l.drained)
 		for record := range l.queue {

@@ -29,6 +29,7 @@ import (
 	"github.com/shardlight/shardlight/internal/storage/segment"
 	"github.com/shardlight/shardlight/internal/storage/store"
 	"github.com/shardlight/shardlight/internal/storage/vfs"
+	"github.com/shardlight/shardlight/internal/testing/clustertest"
 	"github.com/shardlight/shardlight/internal/write/intake/normal"
 )
 
@@ -102,8 +103,15 @@ func newRig(t fatal, c rigConfig) *rig {
 		first := shardmap.NodeID(i/3%per*3 + 1)
 		m.Shards = append(m.Shards, shardmap.Shard{ID: line.ShardID(i), Epoch: 1, Members: []shardmap.NodeID{first, first + 1, first + 2}})
 	}
+	ports := make([]int, len(r.kill))
+	if tb, ok := t.(testing.TB); ok { // A killed node is still dialled, so no other test may get its port.
+		first := clustertest.Ports(tb, len(ports))
+		for i := range ports {
+			ports[i] = first + i
+		}
+	}
 	for i := range r.kill {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		listener, err := net.Listen("tcp", clustertest.Address(ports[i]))
 		if err != nil {
 			t.Fatal(err)
 		}

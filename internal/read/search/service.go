@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/time/rate"
 
 	"github.com/shardlight/shardlight/internal/base/gosched"
+	"github.com/shardlight/shardlight/internal/base/throttle"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/read/fanout"
 	"github.com/shardlight/shardlight/internal/replication/replica"
@@ -57,7 +57,7 @@ type Service struct {
 	yielding  yielding
 	metrics   *metrics
 	// slowLog limits the log of slow searches, since in an outage every search is slow.
-	slowLog *rate.Limiter
+	slowLog *throttle.Limiter
 	// largeTallies is a semaphore, with an element for each large count under way.
 	largeTallies chan struct{}
 	// probers is a semaphore, with an element for each answer that is probing the shards for hints.
@@ -81,7 +81,7 @@ func New(config Config) *Service {
 		config:       config,
 		cluster:      fanout.NewCluster(config.Maps, config.Security, config.Tree, config.Log),
 		admission:    newAdmission(config.MemoryBytes),
-		slowLog:      rate.NewLimiter(2, 20),
+		slowLog:      throttle.New(2, 20),
 		largeTallies: make(chan struct{}, maxLargeTallies),
 		probers:      make(chan struct{}, maxProbers),
 	}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/base/backoff"
+	"github.com/shardlight/shardlight/internal/base/sleep"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
@@ -172,7 +173,7 @@ func (l *Link) maintain() {
 			return
 		case <-time.After(delay/2 + rand.N(delay/2)):
 		}
-		if failed && l.pool.redials.Wait(l.ctx) != nil {
+		if failed && !sleep.For(l.ctx, l.pool.redials.Reserve(1)) {
 			return
 		}
 		delay = redial.Next(delay)
@@ -188,8 +189,7 @@ func rootCause(err error) string {
 }
 
 func (l *Link) dial() (*Conn, error) {
-	dialer := net.Dialer{Timeout: dialTimeout}
-	tcp, err := dialer.DialContext(l.ctx, "tcp", l.target.Address)
+	tcp, err := l.pool.dial(l.ctx, "tcp", l.target.Address)
 	if err != nil {
 		return nil, err
 	}

@@ -4,10 +4,11 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"net"
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
+	"github.com/shardlight/shardlight/internal/base/throttle"
 )
 
 const (
@@ -47,8 +48,9 @@ type Pool struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	wg     sync.WaitGroup
+	dial   func(ctx context.Context, network, address string) (net.Conn, error)
 	// The links share these limits, since hundreds can fail and return together.
-	redials, warnings *rate.Limiter
+	redials, warnings *throttle.Limiter
 
 	mu    sync.RWMutex
 	links map[Target]*Link
@@ -59,8 +61,8 @@ func NewPool(config PoolConfig) *Pool {
 	config.Heartbeat = cmp.Or(config.Heartbeat, time.Second)
 	config.Timeout = cmp.Or(config.Timeout, 5*time.Second)
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
-	p := &Pool{config: config, links: map[Target]*Link{}}
-	p.redials, p.warnings = rate.NewLimiter(redialsPerSecond, redialBurst), rate.NewLimiter(warningsPerSecond, warningBurst)
+	p := &Pool{config: config, dial: (&net.Dialer{Timeout: dialTimeout}).DialContext, links: map[Target]*Link{}}
+	p.redials, p.warnings = throttle.New(redialsPerSecond, redialBurst), throttle.New(warningsPerSecond, warningBurst)
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	return p
 }

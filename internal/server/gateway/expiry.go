@@ -12,9 +12,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/time/rate"
 
 	"github.com/shardlight/shardlight/internal/auth/creds"
+	"github.com/shardlight/shardlight/internal/base/throttle"
 )
 
 const (
@@ -27,7 +27,7 @@ const (
 // expiryWatch reports the senders whose certificates are about to run out, or have.
 type expiryWatch struct {
 	log      *slog.Logger
-	refusals *rate.Limiter
+	refusals *throttle.Limiter
 
 	mu sync.Mutex
 	// expiring is keyed by the certificate's ID, so it is no larger than the certificates issued.
@@ -37,7 +37,7 @@ type expiryWatch struct {
 type certificateUse struct{ last, logged time.Time }
 
 func newExpiryWatch(log *slog.Logger, metrics prometheus.Registerer) *expiryWatch {
-	w := &expiryWatch{log: log, refusals: rate.NewLimiter(rate.Every(10*time.Second), 5), expiring: map[string]certificateUse{}}
+	w := &expiryWatch{log: log, refusals: throttle.New(0.1, 5), expiring: map[string]certificateUse{}}
 	promauto.With(metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "shardlight_expiring_sender_certificates",
 		Help: "Senders' certificates that were used in the last day, and run out within 30 days or have run out. The log names them.",

@@ -167,6 +167,5 @@ func (d *driver) drain(q *queue) {
 
 // Pace implements replica.Host. All of a node's replicas share one rate.
 func (d *driver) Pace(bytes int) time.Duration {
-	limiter := d.node.repair
-	return limiter.ReserveN(time.Now(), min(bytes, limiter.Burst())).Delay()
+	return d.node.repair.Reserve(bytes)
 }

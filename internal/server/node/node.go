@@ -16,8 +16,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
+	"github.com/shardlight/shardlight/internal/base/throttle"
 	"github.com/shardlight/shardlight/internal/cluster/agent"
 	"github.com/shardlight/shardlight/internal/cluster/backup"
 	"github.com/shardlight/shardlight/internal/cluster/deletes"
@@ -53,7 +53,7 @@ type Node struct {
 
 	urgent, bulk *wire.Pool
 	reach        reach
-	repair       *rate.Limiter
+	repair       *throttle.Limiter
 	writeBytes   atomic.Int64
 	backpressure backpressure
 	continuity   *continuity
@@ -74,7 +74,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	n := &Node{
 		disk: disk,
 		env:  env, mapChanged: make(chan struct{}, 1),
-		repair: rate.NewLimiter(rate.Limit(config.RepairBytes), wire.MaxFrameBytes),
+		repair: throttle.New(float64(config.RepairBytes), wire.MaxFrameBytes),
 		stores: store.NewShared(store.SharedConfig{FS: disk.files, Log: env.Log, Metrics: env.Metrics, CacheBytes: store.CacheBytes()}),
 	}
 	defer n.stores.Close()

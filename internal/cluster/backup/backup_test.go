@@ -126,6 +126,26 @@ func TestARestoreTakesAnyNumberOfShards(t *testing.T) {
 	}
 }
 
+func TestLinesThatComeBackThroughAnotherClusterAreStoredOnce(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	first, second := clustertest.Start(t, clustertest.Options{Shards: 3}), clustertest.Start(t, clustertest.Options{Shards: 2})
+	for range 30 {
+		clustertest.Eventually(t, "a line with no key to be saved", func() error {
+			_, err := first.Client().Ingest(t.Context(), client.IngestRequest{Body: []byte(`{"time":"2027-01-01T00:00:01Z","message":"unkeyed"}`)})
+			return err
+		})
+	}
+	run(t, first, 0, "Backed up", "backup", dir+"/first")
+	run(t, second, 0, "Restored", "restore", "--yes", dir+"/first")
+	run(t, second, 0, "Backed up", "backup", dir+"/second")
+	first.WaitHealthy()
+	run(t, first, 0, "Restored", "restore", "--yes", dir+"/second")
+	run(t, first, 0, "may lack lines", "admin", "acknowledge", "--yes")
+	lines, _ := everything(t, first)
+	expectCount(t, first, "unkeyed", len(lines))
+}
+
 func TestBackupSaysWhatItWaitsFor(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Shards: 1})

@@ -18,7 +18,7 @@ const safeOverlap = 65 * time.Second
 
 // Coverage says, in sentences, what a set of backups leaves out.
 type Coverage struct {
-	// Gaps are times between two of the backups whose lines are in neither.
+	// Gaps are times between two of the backups whose lines are in neither, and files that a manifest leaves out.
 	Gaps []string
 	// Notes are the other omissions, which may well be meant.
 	Notes []string
@@ -27,10 +27,13 @@ type Coverage struct {
 // Cover works out what backups leave out, for each cluster that they came from.
 func Cover(backups []*Manifest) Coverage {
 	byCluster := map[string][]*Manifest{}
+	var c Coverage
 	for _, m := range backups {
 		byCluster[m.Cluster] = append(byCluster[m.Cluster], m)
+		if shards := m.unlisted(); len(shards) > 0 {
+			c.Gaps = append(c.Gaps, fmt.Sprintf("%s: left out of the manifest in %s, since two backups were written to that one directory.", diagnose.Subject("shard", shards), m.dir))
+		}
 	}
-	var c Coverage
 	for _, cluster := range slices.Sorted(maps.Keys(byCluster)) {
 		c.add(byCluster[cluster])
 	}

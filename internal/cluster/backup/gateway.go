@@ -1,12 +1,14 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -31,7 +33,14 @@ const (
 	// maxRequests bounds a gateway's memory, at about 8 MB for each.
 	maxRequests    = 16
 	writesInFlight = 64
+	// A request with a body of up to smallBody waits its turn, for less than a snapshot waits for it.
+	// A larger one is told to come again, since its unread body would hold up others on its connection.
+	smallBody = 4 << 10
+	turnWait  = sessionIdle * 3 / 4
 )
+
+// errBusy gets 429. Nothing has been done, and the same request will be served once others end.
+var errBusy = errors.New("too many backups are under way")
 
 // clusterInfo is the reply of "info".
 type clusterInfo struct {
@@ -109,20 +118,22 @@ func endpoint[In any](g Gateway, slots chan struct{}, do func(context.Context, I
 		return do(ctx, in)
 	}
 	return func(w http.ResponseWriter, r *http.Request) {
+		admitted := awaitSlot(r, slots)
 		control, deadline := http.NewResponseController(w), time.Now().Add(2*requestTimeout)
 		_, _ = control.SetReadDeadline(deadline), control.SetWriteDeadline(deadline) // not every writer has deadlines
 		defer control.SetWriteDeadline(time.Time{})                                  //nolint:errcheck // likewise
 		var out any
-		err := errors.New("this gateway is serving too many backups")
-		select {
-		case slots <- struct{}{}:
+		err := errBusy
+		if admitted {
 			defer func() { <-slots }()
 			out, err = answer(r)
-		default:
 		}
 		w.Header().Set("Content-Type", "application/json")
 		if _, ok := errors.AsType[invalid](err); ok {
 			w.WriteHeader(http.StatusBadRequest)
+		} else if errors.Is(err, errBusy) {
+			w.Header().Set("Retry-After", "1")
+			w.WriteHeader(http.StatusTooManyRequests)
 		} else if err != nil {
 			w.Header().Set("Retry-After", "1")
 			w.WriteHeader(http.StatusServiceUnavailable)
@@ -132,6 +143,25 @@ func endpoint[In any](g Gateway, slots chan struct{}, do func(context.Context, I
 		}
 		_ = json.NewEncoder(w).Encode(out) // the client has gone
 	}
+}
+
+// awaitSlot reports whether it has taken a slot. Those who wait are served in order.
+func awaitSlot(r *http.Request, slots chan struct{}) bool {
+	select {
+	case slots <- struct{}{}:
+		return true
+	default:
+	}
+	if r.ContentLength < 0 || r.ContentLength > smallBody {
+		return false
+	}
+	select {
+	case slots <- struct{}{}:
+		return true
+	case <-time.After(turnWait):
+	case <-r.Context().Done():
+	}
+	return false
 }
 
 func (g Gateway) info(ctx context.Context, _ struct{}) (any, error) {
@@ -185,33 +215,40 @@ func (g Gateway) read(ctx context.Context, at snapshotPosition) (any, error) {
 		return nil, invalid{errors.New("no such shard or node")}
 	}
 	nodes := []shardmap.NodeID{at.Node}
-	if members := m.Shards[at.Shard].Members; at.Node == 0 {
-		nodes = nil
-		for _, i := range rand.Perm(len(members)) {
-			nodes = append(nodes, members[i])
-		}
+	if at.Node == 0 {
+		nodes = m.Shards[at.Shard].Members
 	}
 	pool := g.pool(wire.Control)
 	defer pool.Close()
-	var failures []error
-	for _, id := range nodes {
-		reply, err := callNode(ctx, pool.Link(wire.NodeTarget(m, id)), &msg.Export{Shard: at.Shard, Session: at.Session, After: at.After, Since: at.Since, GrowthStep: at.GrowthStep})
-		exported, ok := reply.(*msg.Exported)
-		if !ok {
-			failures = append(failures, fmt.Errorf("%s: %w", m.Name(id), err))
-			continue
-		}
-		out := transfer{Deletions: exported.Deletions}
-		if len(exported.Batches) > 0 {
-			read := &page{at.Shard, exported.Batches, exported.Blanks}
-			out.Page, entry.Lines = read.encode(), read.lines()
-		}
-		if !exported.Done {
-			out.Next = &snapshotPosition{Shard: at.Shard, Since: at.Since, Node: id, Session: exported.Session, After: exported.UpTo}
-		}
-		return out, nil
+	exported, from, err := askMembers(ctx, pool, m, nodes, &msg.Export{Shard: at.Shard, Session: at.Session, After: at.After, Since: at.Since, GrowthStep: at.GrowthStep})
+	if err != nil {
+		return nil, err
 	}
-	return nil, errors.Join(failures...)
+	out := transfer{Deletions: exported.Deletions}
+	if len(exported.Batches) > 0 {
+		read := &page{at.Shard, exported.Batches, exported.Blanks}
+		out.Page, entry.Lines = read.encode(), read.lines()
+	}
+	if !exported.Done {
+		out.Next = &snapshotPosition{Shard: at.Shard, Since: at.Since, Node: from, Session: exported.Session, After: exported.UpTo}
+	}
+	return out, nil
+}
+
+// askMembers tries the nodes in a random order, and returns the first reply and who gave it.
+func askMembers(ctx context.Context, pool *wire.Pool, m *shardmap.Map, nodes []shardmap.NodeID, request *msg.Export) (*msg.Exported, shardmap.NodeID, error) {
+	failures := make([]error, 0, len(nodes))
+	for _, i := range rand.Perm(len(nodes)) {
+		reply, err := callNode(ctx, pool.Link(wire.NodeTarget(m, nodes[i])), request)
+		if exported, ok := reply.(*msg.Exported); ok {
+			return exported, nodes[i], nil
+		}
+		if err != nil && strings.HasSuffix(err.Error(), errBusy.Error()) { // which arrives as text
+			err = errBusy
+		}
+		failures = append(failures, fmt.Errorf("%s: %w", m.Name(nodes[i]), err))
+	}
+	return nil, 0, cmp.Or(errors.Join(failures...), errors.New("its replicas are changing"))
 }
 
 func (g Gateway) write(ctx context.Context, in transfer) (any, error) {
@@ -234,6 +271,12 @@ func (g Gateway) write(ctx context.Context, in transfer) (any, error) {
 		if writes[i].Batch.Arrival != b.Arrival {
 			out.Renewed += int64(b.Lines)
 		}
+	}
+	if len(writes) == 0 {
+		return out, nil
+	}
+	if err := g.sendToHolders(ctx, m, writes); err != nil {
+		return nil, err
 	}
 	pool := g.pool(wire.Ingest)
 	defer pool.Close()

@@ -61,6 +61,20 @@ func (m *Manifest) path(shard line.ShardID) string {
 	return filepath.Join(m.dir, fmt.Sprintf("shard-%04d.batches", shard))
 }
 
+// unlisted returns the shards that have a file in the backup's directory, and none in its manifest.
+func (m *Manifest) unlisted() (shards []string) {
+	listed := map[line.ShardID]bool{}
+	for _, f := range m.Files {
+		listed[f.Shard] = true
+	}
+	for shard := range line.ShardID(m.Shards) {
+		if _, err := os.Stat(m.path(shard)); err == nil && !listed[shard] {
+			shards = append(shards, fmt.Sprint(shard))
+		}
+	}
+	return shards
+}
+
 // Open reads a backup's manifest.
 func Open(dir string) (*Manifest, error) {
 	if err := checkIsPath(dir); err != nil {

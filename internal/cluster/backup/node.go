@@ -90,6 +90,10 @@ func (s *Source) export(request *msg.Export) (*msg.Exported, error) {
 		lines, all, err := snapshot.LinesBefore(request.CountBefore)
 		return &msg.Exported{Lines: lines, Done: all}, err
 	}
+	if len(request.Find) > 0 {
+		defer snapshot.Release()
+		return findIn(snapshot, request.Find)
+	}
 	s.reading.Lock()
 	reply, err := ReadPage(snapshot, request.After, request.Since)
 	s.reading.Unlock()
@@ -112,8 +116,8 @@ func (s *Source) snapshot(request *msg.Export) (snapshot *store.Snapshot, err er
 	s.mu.Lock()
 	full := len(s.sessions) >= maxSessions
 	s.mu.Unlock()
-	if full {
-		return nil, errors.New("too many backups are under way")
+	if full && request.CountBefore == 0 && len(request.Find) == 0 {
+		return nil, errBusy
 	}
 	done := make(chan struct{})
 	s.replicas.Read(request.Shard, nil, barrierBudget, func(st *store.Store, verdict replica.Verdict) {

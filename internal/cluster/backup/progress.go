@@ -44,7 +44,7 @@ func begin(ctx context.Context, c *client.Client, dir string, options Options, n
 	}
 	resuming := err == nil
 	if !resuming && !isEmpty(dir) {
-		return nil, fmt.Errorf("%s is not empty; each backup needs its own directory", dir)
+		return nil, fmt.Errorf("%s is not empty; each backup, and each part of one, needs its own directory", dir)
 	}
 	var info clusterInfo
 	if err := c.Call(ctx, http.MethodPost, Prefix+"info", struct{}{}, &info); err != nil {
@@ -71,15 +71,12 @@ func begin(ctx context.Context, c *client.Client, dir string, options Options, n
 	if options.Since > 0 {
 		p.Since = info.Now.Add(-options.Since)
 	}
-	if err := vfs.OS.MkdirAll(dir); err != nil {
-		return nil, err
-	}
 	return p, writeJSON(filepath.Join(dir, progressFile), p)
 }
 
 // isEmpty overlooks what a crash during the first write of progressFile leaves.
 func isEmpty(dir string) bool {
-	entries, _ := os.ReadDir(dir) // creating the directory reports any trouble
+	entries, _ := os.ReadDir(dir) // locking the directory has shown any trouble
 	return !slices.ContainsFunc(entries, func(e os.DirEntry) bool { return e.Name() != progressFile+vfs.TempSuffix })
 }
 
@@ -109,6 +106,10 @@ func (p *progress) record(f ShardFile) error {
 
 // finish turns the directory into a backup.
 func (p *progress) finish() (*Manifest, error) {
+	// A file system that several machines share may keep each one's locks to itself.
+	if len(p.unlisted()) > 0 || slices.ContainsFunc(p.Files, p.isCutShort) {
+		return nil, fmt.Errorf("another backup has been writing to %s, so it holds neither; each backup, and each part of one, needs its own directory", p.dir)
+	}
 	slices.SortFunc(p.Files, func(a, b ShardFile) int { return int(a.Shard) - int(b.Shard) })
 	repeated, err := p.countRepeated(p.DivertedTo)
 	if err != nil {

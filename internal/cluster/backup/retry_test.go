@@ -26,3 +26,22 @@ func TestOnlyALastingFailureIsMentioned(t *testing.T) {
 		})
 	}
 }
+
+func TestFaultsFarApartDoNotAddUp(t *testing.T) {
+	for faults, ends := range map[int]bool{3: false, 100: true} {
+		synctest.Test(t, func(t *testing.T) {
+			c, tries := newShardCaller(nil, 3, quiet), 0
+			err := c.retry(t.Context(), func() error {
+				time.Sleep(2 * patience)
+				c.answered++
+				if tries++; tries <= faults {
+					return errors.New("the snapshot has gone")
+				}
+				return nil
+			})
+			if (err != nil) != ends {
+				t.Errorf("%d faults gave %v", faults, err)
+			}
+		})
+	}
+}

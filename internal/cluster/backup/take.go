@@ -37,6 +37,14 @@ func Take(ctx context.Context, c *client.Client, dir string, options Options, no
 	if err := checkIsPath(dir); err != nil {
 		return nil, err
 	}
+	if err := vfs.OS.MkdirAll(dir); err != nil {
+		return nil, err
+	}
+	lock, err := vfs.LockDir(dir)
+	if err != nil {
+		return nil, fmt.Errorf("%w; each backup, and each part of one, needs its own directory", err)
+	}
+	defer lock.Close()
 	p, err := begin(ctx, c, dir, options, notices)
 	if err != nil {
 		return nil, err

@@ -25,6 +25,8 @@ type Export struct {
 	GrowthStep uint64
 	// CountBefore, unless 0, asks only how many lines arrived before it.
 	CountBefore int64
+	// Find, unless empty, asks only which of these batches the shard holds.
+	Find []line.BatchRef
 }
 
 func (*Export) Kind() Kind { return 90 }
@@ -34,6 +36,7 @@ func (m *Export) Walk(c *pb.Codec) {
 	pb.Uint(c, 3, &m.After)
 	pb.Int(c, 4, &m.Since)
 	pb.Int(c, 5, &m.CountBefore)
+	pb.Refs(c, 6, &m.Find)
 	pb.Uint(c, 12, &m.GrowthStep)
 }
 
@@ -45,6 +48,8 @@ type Exported struct {
 	Batches []*line.Batch
 	// Lines answers CountBefore. Unless Done, it is only a lower bound.
 	Lines int64
+	// Found answers Find, by the batches' indexes in it.
+	Found []uint32
 	// Deletions are those that the replica hides, and Blanks is how many lines of Batches they have.
 	Deletions []deletion.ID
 	Blanks    int64
@@ -57,6 +62,7 @@ func (m *Exported) Walk(c *pb.Codec) {
 	pb.Bool(c, 3, &m.Done)
 	pb.Batches(c, 4, &m.Batches)
 	pb.Int(c, 5, &m.Lines)
+	pb.Uints(c, 6, &m.Found)
 	pb.List(c, 30, &m.Deletions, func(c *pb.Codec, id *deletion.ID) { pb.Array(c, 1, id[:]) })
 	pb.Uint(c, 31, &m.Blanks)
 }

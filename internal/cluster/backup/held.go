@@ -1,0 +1,75 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/rpc/wire"
+	"github.com/shardlight/shardlight/internal/storage/store"
+)
+
+// sendToHolders redirects each write whose batch another shard holds already. Nothing in the ID of a batch that was sent without a
+// key says where it lies, and a backup may have it under another shard, if it has been through another cluster. So every shard is asked.
+func (g Gateway) sendToHolders(ctx context.Context, m *shardmap.Map, writes []*msg.Write) error {
+	refs := make([]line.BatchRef, len(writes))
+	for i, write := range writes {
+		refs[i] = write.Batch.BatchRef
+	}
+	pool := g.pool(wire.Control)
+	defer pool.Close()
+	var mu sync.Mutex
+	holders := map[uint32]line.ShardID{}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(censusShardsAtOnce)
+	for _, shard := range m.Shards[:m.Written()] {
+		group.Go(func() error {
+			reply, _, err := askMembers(ctx, pool, m, shard.Members, &msg.Export{Shard: shard.ID, Find: refs})
+			if err != nil {
+				return fmt.Errorf("shard %d cannot say which lines it has: %w", shard.ID, err)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			for _, i := range reply.Found {
+				if int(i) >= len(writes) {
+					return errors.New("a node found a batch that it was not asked for")
+				}
+				if _, known := holders[i]; !known || shard.ID == writes[i].Shard {
+					holders[i] = shard.ID
+				}
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	// The write is still made, since the holder's copy may have expired, or be on one replica only.
+	for i, holder := range holders {
+		if write := writes[i]; holder != write.Shard {
+			write.Shard, write.Batch.Diverted = holder, holder != write.Batch.Home
+		}
+	}
+	return nil
+}
+
+// findIn is a node's side of sendToHolders.
+func findIn(snapshot *store.Snapshot, refs []line.BatchRef) (*msg.Exported, error) {
+	reply := new(msg.Exported)
+	for i, ref := range refs {
+		pos, err := snapshot.Find(ref)
+		if err != nil {
+			return nil, err
+		}
+		if pos != 0 {
+			reply.Found = append(reply.Found, uint32(i))
+		}
+	}
+	return reply, nil
+}

@@ -128,14 +128,41 @@ func gunzip(ctx context.Context, l *lease, data []byte, limit int) ([]byte, erro
 }
 
 func inflate(ctx context.Context, l *lease, data []byte, limit int) ([]byte, error) {
-	r, err := zlib.NewReader(bytes.NewReader(data))
+	return l.readAll(ctx, &deflateStreams{source: bytes.NewReader(data)}, len(data)*typicalRatio, limit)
+}
+
+// deflateStreams reads one stream after another to the end of its source, as gzip's reader does by itself.
+type deflateStreams struct {
+	source *bytes.Reader // an io.ByteReader, so no stream reads past its own end
+	stream io.Reader
+	ended  bool
+}
+
+func (d *deflateStreams) Read(b []byte) (n int, err error) {
+	if d.stream == nil || d.ended {
+		if err := d.open(); err != nil {
+			return 0, err
+		}
+	}
+	n, err = d.stream.Read(b)
+	d.ended = errors.Is(err, io.EOF)
+	if d.ended && d.source.Len() > 0 {
+		return n, nil
+	}
+	return n, err
+}
+
+// open starts the next stream. It reuses the reader, since a stream may be only two bytes long.
+func (d *deflateStreams) open() (err error) {
+	if reader, ok := d.stream.(flate.Resetter); ok {
+		return reader.Reset(d.source, nil)
+	}
+	d.stream, err = zlib.NewReader(d.source)
 	if errors.Is(err, zlib.ErrHeader) { // Loki's senders mean the bare stream by "deflate"
-		r, err = flate.NewReader(bytes.NewReader(data)), nil
+		_, err = d.source.Seek(0, io.SeekStart)
+		d.stream = flate.NewReader(d.source)
 	}
-	if err != nil {
-		return nil, err
-	}
-	return l.readAll(ctx, r, len(data)*typicalRatio, limit)
+	return err
 }
 
 // zstdDecoder writes straight into the caller's buffer, so that it needs no

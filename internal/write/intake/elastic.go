@@ -80,7 +80,14 @@ func (s *Service) serveBulk(w http.ResponseWriter, r *http.Request, index string
 // serveDocument saves one document. With an ID, a retry is stored once.
 func (s *Service) serveDocument(w http.ResponseWriter, r *http.Request, index, id string) {
 	j := &job{protocol: "bulk", variant: index + "/_doc", hold: longHold, decode: func(b *normal.Builder, body string) error {
-		bulk.AddDocument(b, strings.TrimSpace(body), index, id)
+		text, err := textOf(body)
+		if err != nil {
+			return err
+		}
+		if text != body {
+			b.Regroup() // the base rules read UTF-16 as bytes here
+		}
+		bulk.AddDocument(b, strings.TrimSpace(text), index, id)
 		return nil
 	}}
 	if id != "" {

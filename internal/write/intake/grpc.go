@@ -138,7 +138,7 @@ func (s *Service) export(w http.ResponseWriter, r *http.Request, port Port) *ref
 	return refused
 }
 
-// exactReader reads left bytes, and fails if there are fewer.
+// exactReader reads left bytes, and fails if there are fewer or more.
 type exactReader struct {
 	from io.Reader
 	left int
@@ -146,7 +146,10 @@ type exactReader struct {
 
 func (e *exactReader) Read(b []byte) (int, error) {
 	if e.left == 0 {
-		return 0, io.EOF
+		if _, err := io.ReadFull(e.from, make([]byte, 1)); err != nil {
+			return 0, err
+		}
+		return 0, errors.New("a call may carry only one message")
 	}
 	n, err := e.from.Read(b[:min(len(b), e.left)])
 	e.left -= n

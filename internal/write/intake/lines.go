@@ -3,6 +3,7 @@ package intake
 import (
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -24,15 +25,24 @@ func (s *Service) serveLines(w http.ResponseWriter, r *http.Request) {
 	writeJSON(w, http.StatusOK, api.Accepted{Accepted: lines})
 }
 
-func decodeLines(b *normal.Builder, body string) (err error) {
-	switch {
-	case strings.HasPrefix(body, "\x1f\x8b\x08"), strings.HasPrefix(body, "\x28\xb5\x2f\xfd"):
-		return errors.New("the body is compressed: say how in Content-Encoding")
-	case strings.HasPrefix(body, "\xff\xfe"), strings.HasPrefix(body, "\xfe\xff"):
-		body, err = unicode.UTF16(unicode.LittleEndian, unicode.ExpectBOM).NewDecoder().String(body)
-	}
-	b.JSONLines(body)
+func decodeLines(b *normal.Builder, body string) error {
+	text, err := textOf(body)
+	b.JSONLines(text)
 	return err
+}
+
+// compressedStarts begin gzip, zstd, zlib, xz, lz4 and framed snappy. No line of text begins so.
+var compressedStarts = []string{"\x1f\x8b\x08", "\x28\xb5\x2f\xfd", "\x78\x9c", "\x78\x01", "\xfd7zXZ\x00", "\x04\x22\x4d\x18", "\xff\x06\x00\x00sNaPpY"}
+
+// textOf returns a body that should be text, as UTF-8.
+func textOf(body string) (string, error) {
+	switch {
+	case slices.ContainsFunc(compressedStarts, func(start string) bool { return strings.HasPrefix(body, start) }):
+		return "", errors.New("the body is compressed: say how in Content-Encoding")
+	case strings.HasPrefix(body, "\xff\xfe"), strings.HasPrefix(body, "\xfe\xff"):
+		return unicode.UTF16(unicode.LittleEndian, unicode.ExpectBOM).NewDecoder().String(body)
+	}
+	return body, nil
 }
 
 // serveInfo tells a sender, with no more than its ingest token, where its lines would go.

@@ -23,28 +23,34 @@ const (
 // is acknowledged has batches of its own.
 type refusedWrites struct {
 	mu          sync.Mutex
-	generations [2]map[[32]byte][]retryRecord // the newer first
-	count       int                           // of records put into the newer
+	generations [2]map[refusalKey][]retryRecord // the newer first
+	count       int                             // of records put into the newer
 	opened      time.Time
+}
+
+// refusalKey is what a request and its retry have in common.
+type refusalKey struct {
+	digest [32]byte
+	token  string
 }
 
 // retryRecord holds an attempt for each chunk of a request.
 type retryRecord = []*ingest.Attempt
 
-func (r *refusedWrites) put(digest [32]byte, t retryRecord) {
+func (r *refusedWrites) put(key refusalKey, t retryRecord) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.age()
 	if r.generations[0] == nil {
-		r.generations[0] = map[[32]byte][]retryRecord{}
+		r.generations[0] = map[refusalKey][]retryRecord{}
 	}
-	r.generations[0][digest] = append(r.generations[0][digest], t)
+	r.generations[0][key] = append(r.generations[0][key], t)
 	r.count++
 }
 
 // take returns nil if there is no retryRecord. Usually there is none for any
 // request, and then it spares computing the digest.
-func (r *refusedWrites) take(digest func() [32]byte) retryRecord {
+func (r *refusedWrites) take(keyOf func() refusalKey) retryRecord {
 	r.mu.Lock()
 	r.age()
 	none := len(r.generations[0])+len(r.generations[1]) == 0
@@ -52,7 +58,7 @@ func (r *refusedWrites) take(digest func() [32]byte) retryRecord {
 	if none {
 		return nil
 	}
-	key := digest()
+	key := keyOf()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, generation := range r.generations {

@@ -106,8 +106,10 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 	digest := sync.OnceValue(func() [32]byte { return j.digest(body) })
 	decode := func(b *normal.Builder) error { return j.decode(b, body) }
 	var attempts []*ingest.Attempt // by chunk
+	// Another token's request is no retry, whatever its bytes. Another address may be, behind a proxy.
+	refusedAs := func() refusalKey { return refusalKey{digest(), s.config.Token(j.sender)} }
 	if j.key == "" {
-		attempts = s.refused.take(digest)
+		attempts = s.refused.take(refusedAs)
 	}
 	lines, err := normal.Run(options, decode, func(chunk normal.Chunk) error {
 		if errors.Is(ctx.Err(), context.Canceled) {
@@ -138,7 +140,7 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 	if err == nil {
 		s.metrics.saved(j.protocol, s.config.Token(j.sender), lines, len(body))
 	} else if len(attempts) > 0 {
-		s.refused.put(digest(), attempts)
+		s.refused.put(refusedAs(), attempts)
 	}
 	return lines, err
 }

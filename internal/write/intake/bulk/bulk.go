@@ -6,7 +6,9 @@
 package bulk
 
 import (
+	"encoding/json"
 	"fmt"
+	"strings"
 
 	"github.com/shardlight/shardlight/internal/base/scan"
 	"github.com/shardlight/shardlight/internal/write/intake/normal"
@@ -49,19 +51,32 @@ func (r *Request) Decode(b *normal.Builder, body string) error {
 	var current action
 	var currentText string
 	var reply int32
-	wantDocument := false
-	for text := range normal.Lines(body) {
+	wantDocument, lastDocument := false, ""
+	for rest := body; ; {
+		var text string
+		var afterBlank bool
+		text, rest, afterBlank = normal.NextLine(rest)
+		if text == "" {
+			break
+		}
 		if wantDocument {
 			r.anonymous = r.anonymous || current.id == ""
-			if current.verb == update {
+			absent := startsNextItem(text, rest, afterBlank, &b.Arena)
+			document := text
+			if absent {
+				b.Regroup() // the base rules take the next action for the document
+				document = "{}"
+			} else if current.verb == update {
 				b.Unwrap("doc")
 			}
-			AddDocument(b, text, current.index, current.id)
+			AddDocument(b, document, current.index, current.id)
 			if b.Stopped() {
 				return nil
 			}
-			wantDocument = false
-			continue
+			wantDocument, lastDocument = false, document
+			if !absent {
+				continue
+			}
 		}
 		if text != currentText { // with no _id, every action is the same
 			next, ok := parseAction(text, r.Index, &b.Arena)
@@ -69,8 +84,13 @@ func (r *Request) Decode(b *normal.Builder, body string) error {
 				return fmt.Errorf(`the first line is not an action, such as {"create":{}}: %.60q`, text)
 			}
 			if !ok {
-				// A document with a raw newline in it. Its rest is kept as a line.
-				AddDocument(b, text, current.index, current.id)
+				// The line is kept. It has the last item's ID only if it is the rest of a document with a raw newline in it.
+				id := current.id
+				if id != "" && (current.verb == remove || json.Valid([]byte(lastDocument))) {
+					b.Regroup()
+					id, lastDocument = "", "{}"
+				}
+				AddDocument(b, text, current.index, id)
 				continue
 			}
 			if next.extended {
@@ -89,6 +109,17 @@ func (r *Request) Decode(b *normal.Builder, body string) error {
 		r.items = r.items[:len(r.items)-1] // an item that is not acknowledged gets sent again
 	}
 	return nil
+}
+
+// startsNextItem reports whether the line that stands in a document's place is the next action, so that the document
+// is blank or absent. A document may look like an action, but then no document follows it, and it has no ID after a blank line.
+func startsNextItem(text, rest string, afterBlank bool, arena *scan.Arena) bool {
+	if _, ok := parseAction(text, "", arena); !ok {
+		return false
+	}
+	following, _, _ := normal.NextLine(rest)
+	_, isAction := parseAction(following, "", arena)
+	return following != "" && !isAction || afterBlank && strings.Contains(text, `"_id"`)
 }
 
 // Identified reports whether every document so far had an _id.
@@ -114,6 +145,9 @@ func parseAction(text, defaultIndex string, arena *scan.Arena) (a action, ok boo
 	}
 	a.index = defaultIndex
 	a.verb, ok = verbs[j.Key()]
+	if !ok {
+		return a, false
+	}
 	for more := j.Enter('{'); more; more = j.More('}') {
 		switch key, value := j.Key(), j.Text(); key {
 		case "_index":
@@ -122,10 +156,10 @@ func parseAction(text, defaultIndex string, arena *scan.Arena) (a action, ok boo
 			a.id = value
 		}
 	}
-	for ok && j.More('}') {
+	for j.More('}') {
 		j.Key()
 		j.Raw()
 		a.extended = true
 	}
-	return a, ok && j.Done()
+	return a, j.Done()
 }

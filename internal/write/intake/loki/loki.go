@@ -158,16 +158,27 @@ func DecodeJSON(b *normal.Builder, body string) error {
 
 func addJSONStream(b *normal.Builder, j *scan.JSON, labels *normal.Shared) {
 	labels.Clear()
-	labelled := false
+	labelled, added := false, false
 	var early string // values that came before their labels
 	for ok := j.Enter('{'); ok; ok = j.More('}') {
 		switch key := j.Key(); {
-		case key == "stream":
-			addJSONPairs(b, j)
+		case (key == "stream" || key == "labels") && added: // labels that would go unsaved
+			j.Fail()
+		case key == "stream", key == "labels":
+			if key == "labels" || labelled {
+				b.Regroup() // the base rules keep only the last "stream"
+			}
+			b.AddAll(labels)
+			if key == "labels" && j.Peek() == '"' { // as in protobuf
+				addLabels(b, j.Text())
+			} else {
+				addJSONPairs(b, j)
+			}
 			b.Take(labels)
-			labelled = true
+			labelled = labelled || key == "stream"
 		case key == "values" && labelled:
 			addJSONValues(b, j, labels)
+			added = true
 		case key == "values" && early == "":
 			early = j.Raw()
 		case key == "values", key == "entries": // lines that would go unsaved

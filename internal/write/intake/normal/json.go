@@ -16,15 +16,23 @@ const ByteOrderMark = "\ufeff"
 // Any of them may start with a byte-order mark, since files get concatenated.
 func Lines(text string) iter.Seq[string] {
 	return func(yield func(string) bool) {
-		for text != "" {
-			var next string
-			next, text = cutLine(text)
-			next = TrimLine(next)
-			if !Blank(next) && !yield(next) {
-				return
-			}
+		next, rest, _ := NextLine(text)
+		for next != "" && yield(next) {
+			next, rest, _ = NextLine(rest)
 		}
 	}
+}
+
+// NextLine returns the first of Lines, or "" if there is none, and says whether a blank line came before it.
+func NextLine(text string) (next, rest string, afterBlank bool) {
+	for rest = text; rest != ""; afterBlank = true {
+		next, rest = cutLine(rest)
+		next = TrimLine(next)
+		if !Blank(next) {
+			return next, rest, afterBlank
+		}
+	}
+	return "", "", afterBlank
 }
 
 // cutLine is strings.Cut at a newline, which is slower for being general.
@@ -64,19 +72,29 @@ func (b *Builder) AddDocument(text string) {
 }
 
 // AddBody is AddDocument for a protocol whose lines are text. An object that
-// has no message is also the message.
+// has no message is also the message. The fields before it are labels, and none of those is.
 func (b *Builder) AddBody(text string) {
+	labels := len(b.fields) - b.open
 	b.AddDocument(text)
 	if b.hasMessage {
 		return
 	}
-	for _, f := range b.fields[b.open:] {
-		if r := roleOf(f.Name); r.kind == messageKind && r.isBase() {
-			return
+	var best role
+	isLabel := false
+	for i, f := range b.fields[b.open:] {
+		if r := roleOf(f.Name); r.kind == messageKind && (best.kind != messageKind || r.rank < best.rank) {
+			best, isLabel = r, i < labels
 		}
 	}
+	isBase := best.kind == messageKind && best.isBase()
+	if isBase && !isLabel {
+		return
+	}
+	if isBase {
+		b.Regroup() // the base rules take the label for the message
+	}
 	b.SetMessage(text)
-	b.listedText = true
+	b.listedText = !isLabel // or else the label would take the text's place
 }
 
 func looksLikeObject(text string) bool {

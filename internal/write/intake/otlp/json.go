@@ -2,6 +2,7 @@ package otlp
 
 import (
 	"errors"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -56,22 +57,41 @@ func (d *jsonDecoder) reread(raw string, f func()) {
 	d.j = outer
 }
 
+// A list has two present names, in JSON's spelling and in protobuf's. Those after them are from before OTLP 0.15.
+const presentNames = 2
+
+var (
+	resourceKeys   = []string{"resource"}
+	scopeListKeys  = []string{"scopeLogs", "scope_logs", "instrumentationLibraryLogs", "instrumentation_library_logs"}
+	scopeKeys      = []string{"scope", "instrumentationLibrary", "instrumentation_library"}
+	recordListKeys = []string{"logRecords", "log_records", "logs"}
+)
+
 // container reads an object with a head and a list of items that depend on it.
-func (d *jsonDecoder) container(headKey string, head func(), listKeys [2]string, item func()) {
-	headed := false
-	var early []string
+func (d *jsonDecoder) container(headKeys []string, head func(), listKeys []string, item func()) {
+	headed, listed := false, false
+	var early, old []string
 	for ok := d.j.Enter('{'); ok; ok = d.j.More('}') {
-		switch key := d.j.Key(); {
-		case key == headKey:
+		key := d.j.Key()
+		list := slices.Index(listKeys, key)
+		listed = listed || list >= 0 && list < presentNames
+		switch {
+		case slices.Contains(headKeys, key):
 			head()
 			headed = true
-		case key != listKeys[0] && key != listKeys[1]:
+		case list < 0:
 			d.j.Raw()
+		case list >= presentNames:
+			old = append(old, d.j.Raw())
 		case headed:
 			d.each(item)
 		default:
 			early = append(early, d.j.Raw())
 		}
+	}
+	if !listed && len(old) > 0 { // a sender that fills both puts the same records in each
+		d.b.Regroup() // the base rules skip these
+		early = old
 	}
 	for _, list := range early {
 		d.reread(list, func() { d.each(item) })
@@ -80,15 +100,15 @@ func (d *jsonDecoder) container(headKey string, head func(), listKeys [2]string,
 
 func (d *jsonDecoder) resourceLogs() {
 	d.resource.Clear()
-	d.container("resource", func() {
+	d.container(resourceKeys, func() {
 		d.addList("attributes", "", 1)
 		d.b.Take(&d.resource)
-	}, [2]string{"scopeLogs", "scope_logs"}, d.scopeLogs)
+	}, scopeListKeys, d.scopeLogs)
 }
 
 func (d *jsonDecoder) scopeLogs() {
 	d.scope.Clear()
-	d.container("scope", func() {
+	d.container(scopeKeys, func() {
 		for ok := d.j.Enter('{'); ok; ok = d.j.More('}') {
 			switch d.j.Key() {
 			case "name":
@@ -102,7 +122,7 @@ func (d *jsonDecoder) scopeLogs() {
 			}
 		}
 		d.b.Take(&d.scope)
-	}, [2]string{"logRecords", "log_records"}, d.record)
+	}, recordListKeys, d.record)
 }
 
 func (d *jsonDecoder) record() {

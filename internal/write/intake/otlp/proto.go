@@ -17,6 +17,9 @@ const (
 	first  = 1*scan.Field + scan.Sized
 	second = 2*scan.Field + scan.Sized
 
+	// libraryLogs is where OTLP 0.15 to 0.18 may put a resource's scopes, in place of second.
+	libraryLogs = 1000*scan.Field + scan.Sized
+
 	scopeAttributes = 3*scan.Field + scan.Sized
 
 	recordTime         = 1*scan.Field + scan.Fixed64
@@ -67,7 +70,17 @@ func (d *protoDecoder) each(message string, tag scan.Tag, f func(string)) {
 func (d *protoDecoder) resourceLogs(message string) {
 	d.each(message, first, func(resource string) { d.addMap(resource, "", 1) })
 	d.b.Take(&d.resource)
-	d.each(message, second, d.scopeLogs)
+	found := false
+	d.each(message, second, func(scope string) {
+		found = true
+		d.scopeLogs(scope)
+	})
+	if !found { // a sender that fills both puts the same records in each
+		d.each(message, libraryLogs, func(scope string) {
+			d.b.Regroup() // the base rules skip these
+			d.scopeLogs(scope)
+		})
+	}
 }
 
 func (d *protoDecoder) scopeLogs(message string) {

@@ -1,0 +1,114 @@
+package intake_test
+
+import (
+	"bytes"
+	"compress/flate"
+	"compress/zlib"
+	"context"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/shardlight/shardlight/internal/write/ingest"
+	"github.com/shardlight/shardlight/internal/write/intake"
+	"github.com/shardlight/shardlight/internal/write/intake/intaketest"
+)
+
+func deflate(bare bool, text string) string {
+	var b bytes.Buffer
+	var w io.WriteCloser = zlib.NewWriter(&b)
+	if bare {
+		w, _ = flate.NewWriter(&b, flate.DefaultCompression)
+	}
+	_, _ = io.WriteString(w, text)
+	w.Close()
+	return b.String()
+}
+
+func TestABodyIsReadToItsEndOrRefused(t *testing.T) {
+	for _, bare := range []bool{false, true} {
+		g, stream := newGateway(t), deflate(bare, timed)
+		g.expect(g.post(ingestPath, stream+deflate(bare, "")+stream, "Content-Encoding", "deflate"), http.StatusOK, `"accepted":2`, 2)
+		for _, rest := range []string{timed, stream[:len(stream)/2], stream[:1]} {
+			g.expect(g.post(ingestPath, stream+rest, "Content-Encoding", "deflate"), http.StatusBadRequest, "not valid deflate", 2)
+		}
+	}
+	g := newGateway(t)
+	for _, body := range []string{compress("gzip", timed), compress("zstd", timed), deflate(false, timed)} {
+		g.expect(g.post("/logs/_doc", body), http.StatusBadRequest, "compressed", 0)
+		g.expect(g.post(ingestPath, body), http.StatusBadRequest, "compressed", 0)
+	}
+	if status := callGRPC(t, g.listen(g.service.ServeGRPC, intake.Port{}), bytes.NewReader(slices.Repeat(grpcMessage(), 2))); status != "3" {
+		t.Errorf("a call with two messages got the status %s", status)
+	}
+}
+
+// stored posts a body, and returns its lines without their times.
+func stored(t *testing.T, path, contentType, body string) string {
+	g := newGateway(t)
+	if w := g.post(path, body, "Content-Type", contentType); w.Code/100 != 2 {
+		t.Errorf("%s: %d %s", body, w.Code, w.Body)
+	}
+	var lines []string
+	for _, r := range g.store.Records() {
+		_, rest, _ := strings.Cut(intaketest.Format(r), "|")
+		lines = append(lines, rest)
+	}
+	return strings.Join(lines, "\n")
+}
+
+func TestNoRecordIsDroppedOrFiledUnderAnother(t *testing.T) {
+	f := func(path, body string, want ...string) {
+		t.Helper()
+		if got := stored(t, path, "application/json", body); got != strings.Join(want, "\n") {
+			t.Errorf("%s\ngave\n%s", body, got)
+		}
+	}
+	const first, second, two = `{"index":{"_id":"1"}}` + "\n", `{"index":{"_id":"2"}}` + "\n", `{"message":"two"}` + "\n"
+	f("/_bulk", first+"\n"+second+two, "|_id=1", "two|_id=2")
+	f("/_bulk", first+second+two, "|_id=1", "two|_id=2")
+	f("/_bulk", first+"\n"+`{"delete":{"_id":"3"}}`+"\n"+second+two, "|_id=1", "two|_id=2")
+	f("/_bulk", first+"\n"+two, "two|_id=1")
+	f("/_bulk", first+"{}\n"+`{"indx":{"_id":"2"}}`+"\n"+two, "|_id=1", "|indx._id=2", "two")
+	f("/_bulk", first+"{\"message\":\"a\nb\"}\n", `{"message":"a|_id=1`, `b"}|_id=1`)
+
+	loki := func(labels, text string, want string) {
+		t.Helper()
+		f("/loki/api/v1/push", `{"streams":[{`+labels+`,"values":[["1799143200000000000","`+strings.ReplaceAll(text, `"`, `\"`)+`"]]}]}`, want)
+	}
+	loki(`"stream":{"log":"access"}`, `{"status":500}`, `{"status":500}|log=access|status=500`)
+	loki(`"stream":{"textPayload":"x"}`, `{"status":500}`, `{"status":500}|status=500|textPayload=x`)
+	loki(`"stream":{"log":"access"}`, `{"msg":"m"}`, `m|log=access`)
+	loki(`"labels":"{job=\"a\"}"`, "m", "m|job=a")
+	loki(`"labels":{"job":"a"},"stream":{"app":"b"}`, "m", "m|app=b|job=a")
+
+	f("/v1/logs", `{"resourceLogs":[{"instrumentationLibraryLogs":[{"instrumentationLibrary":{"name":"n"},"logs":[{"body":{"stringValue":"m"}}]}]}]}`, "m|scope.name=n")
+	const logs = `[{"logRecords":[{"body":{"stringValue":"m"}}]}]`
+	f("/v1/logs", `{"resourceLogs":[{"instrumentationLibraryLogs":`+logs+`,"scopeLogs":`+logs+`}]}`, "m")
+	scope, _ := proto.Marshal(intaketest.OTLP(sample).GetResourceLogs()[0].GetScopeLogs()[0])
+	field := func(number protowire.Number, value []byte) []byte {
+		return protowire.AppendBytes(protowire.AppendTag(nil, number, protowire.BytesType), value)
+	}
+	for _, resource := range [][]byte{field(1000, scope), append(field(1000, scope), field(2, scope)...)} {
+		if got := stored(t, "/v1/logs", "application/x-protobuf", string(field(1, resource))); strings.Count(got, sample[0].Message) != 1 {
+			t.Errorf("the scopes of OTLP 0.15 gave %q", got)
+		}
+	}
+}
+
+func TestAnotherTokensRequestIsNoRetry(t *testing.T) {
+	g, token := newGateway(t), "first"
+	g.service = intake.New(intake.Config{Writer: g.store, Caller: func(context.Context) string { return token }, Token: func(sender string) string { return sender }})
+	g.store.SetFault(func() (bool, error) { return true, ingest.ErrBusy })
+	g.expect(g.post(ingestPath, timed), http.StatusServiceUnavailable, "", 1)
+	g.store.SetFault(nil)
+	token = "second"
+	g.expect(g.post(ingestPath, timed), http.StatusOK, "", 2)
+	token = "first"
+	g.expect(g.post(ingestPath, timed), http.StatusOK, "", 2)
+}

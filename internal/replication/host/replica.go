@@ -42,6 +42,7 @@ func (r *Replica) Hosted() *Replica { return r }
 func (r *Replica) Start(driver Driver, a *Assignment, shard shardmap.Shard, random *rand.Rand, log *slog.Logger) (err error) {
 	r.driver = driver
 	r.Store.Delete(a.Deleted)
+	r.Store.Expire(a.Horizon)
 	r.Core, err = replica.New(replica.Config{
 		Self: a.Self, Shard: shard, Log: r.Store, Host: driver, Rand: random, Logger: log.With("shard", r.Shard),
 	})

@@ -32,6 +32,8 @@ type disk struct {
 	retryAt    time.Time
 	// damaged is set until the store has discarded what is damaged.
 	damaged bool
+
+	takingBack takingBack
 }
 
 type waiter struct {

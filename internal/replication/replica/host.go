@@ -39,7 +39,7 @@ const (
 )
 
 // Log is the replica's disk. *store.Store implements it, and documents it. Only
-// End, State, Damage, Writable, Expire and Horizon are called outside a job.
+// End, State, Damage, Writable, Expire, Horizon, HasSetAside and Whole are called outside a job.
 type Log interface {
 	Append(b *line.Batch) (pos line.Pos, fresh bool, err error)
 	Writable() error
@@ -56,6 +56,9 @@ type Log interface {
 	Damage() error
 	Discard(state []byte) error
 	Discarded() (through line.Pos, bounded bool)
+	HasSetAside() bool
+	ReadSetAside(maxBytes int) ([]*line.Batch, error)
+	Whole(through line.Pos) bool
 	SegmentAfter(pos line.Pos) (store.SegmentInfo, bool)
 	ReadSegment(info store.SegmentInfo, offset int64, maxBytes int) ([]byte, error)
 	Import(info store.SegmentInfo) (*store.Import, error)

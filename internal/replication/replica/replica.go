@@ -247,6 +247,7 @@ func (r *Replica) advance() {
 	r.advanceReads()
 	r.advancePulls()
 	r.advanceRecovery()
+	r.advanceTakingBack()
 	r.advanceProof()
 	r.advanceSurvey()
 	r.advanceDisk()

@@ -73,6 +73,12 @@ func (s *state) Walk(c *pb.Codec) {
 	s.evidence.Field(c, 21)
 }
 
+// CheckRecord returns why a stored record, which may be empty, cannot be read.
+func CheckRecord(record []byte) error {
+	_, err := loadState(record)
+	return err
+}
+
 // loadState reads a record. With none, the disk is new, or was emptied.
 func loadState(record []byte) (state, error) {
 	s := state{

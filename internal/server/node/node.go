@@ -75,7 +75,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 		disk: disk,
 		env:  env, mapChanged: make(chan struct{}, 1),
 		repair: throttle.New(float64(config.RepairBytes), wire.MaxFrameBytes),
-		stores: store.NewShared(store.SharedConfig{FS: disk.files, Log: env.Log, Metrics: env.Metrics, CacheBytes: store.CacheBytes()}),
+		stores: store.NewShared(store.SharedConfig{FS: disk.files, Log: env.Log, Metrics: env.Metrics, CacheBytes: store.CacheBytes(), CheckState: replica.CheckRecord}),
 	}
 	defer n.stores.Close()
 	n.continuity = newContinuity(env.Log)

@@ -42,6 +42,27 @@ func repeatedRecords() []line.Record {
 	return slices.Repeat([]line.Record{{Time: sampleStart, Message: "panic: " + strings.Repeat("at frame; ", 1600)}}, 60)
 }
 
+// wideRecords are the batches of segment-v1-wide. One line at the end gives every
+// number of the others 8 bytes, so that its block has 100 MB of planes.
+func wideRecords() (batches [][]line.Record) {
+	for batch := range 41 {
+		number, lines := "0,", 50
+		if batch == 40 {
+			number, lines = "9223372036854775807,", 2
+		}
+		records := make([]line.Record, lines)
+		for i := range records {
+			n := uint64(batch*50 + i)
+			records[i] = line.Record{Time: sampleStart + int64(n), Message: fmt.Sprintf("stats %d %d %d", n, n*0x9e3779b97f4a7c15>>40, n*n%7/6*200)}
+			for field := range 250 * min(i, 1) {
+				records[i].Fields = append(records[i].Fields, line.Field{Name: fmt.Sprint("h", field), Value: strings.Repeat(number, 25)})
+			}
+		}
+		batches = append(batches, records)
+	}
+	return batches
+}
+
 // countedReader counts the reads of a file.
 type countedReader struct {
 	*bytes.Reader
@@ -81,8 +102,8 @@ func TestStrayTimesWidenNoOldBlock(t *testing.T) {
 		}
 	}
 	search()
-	// Each of two blocks has its headers read. One then has its headers, head and rows read, for its times.
-	if file.reads != 5 || s.Info().Spans.Overlaps(from, to) {
+	// Each of two blocks has its headers read. One then has its head and rows read, for its times.
+	if file.reads != 4 || s.Info().Spans.Overlaps(from, to) {
 		t.Errorf("after %d reads the segment has the spans %v", file.reads, s.Info().Spans.All())
 	}
 	file.reads = 0
@@ -156,5 +177,25 @@ func TestRepeatedLongLinesTakeBoundedMemory(t *testing.T) {
 	}
 	if lines != 300*60 {
 		t.Errorf("%d lines were reloaded", lines)
+	}
+}
+
+// The release that wrote this block could not read it.
+func TestAnOversizedOldBlockIsReadWhole(t *testing.T) {
+	s, _ := openSample(t, "segment-v1-wide")
+	want := wideRecords()
+	before, visited := liveHeap(), 0
+	err := s.(batchReader).readBatches(s.Info().Positions(), nil, func(pos line.Pos, _ *line.Batch, records []line.Record) error {
+		visited++
+		if !slices.EqualFunc(records, want[pos-1], func(a, b line.Record) bool { return sameRecord(canonical(a), canonical(b)) }) {
+			t.Errorf("batch %d has other records", pos)
+		}
+		if pos%20 == 0 && liveHeap()-before > 40<<20 {
+			t.Errorf("reading batch %d holds %d MB", pos, (liveHeap()-before)>>20)
+		}
+		return nil
+	})
+	if err != nil || visited != len(want) {
+		t.Fatalf("%d batches: %v", visited, err)
 	}
 }

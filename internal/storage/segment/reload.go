@@ -26,7 +26,7 @@ func Reload(s Segment, first, last line.Pos, maxLines int64, deleted deletion.Se
 	add := func(pos line.Pos, header *line.Batch, records []line.Record) error {
 		deleted.Blank(header, records)
 		if err := active.table.AddRecords(pos, header, records); err != nil {
-			return codec.Corrupt(err.Error())
+			return codec.Unreadable(err.Error())
 		}
 		info := active.Info()
 		if full.Lines+info.Lines >= min(maxLines, MaxLines-line.MaxBatchLines) || full.Bytes+info.Bytes >= maxReloadedBytes {

@@ -15,8 +15,12 @@ import (
 	"github.com/shardlight/shardlight/internal/storage/segment/table"
 )
 
-// ErrCorrupt is wrapped by every error that reports damaged bytes.
-var ErrCorrupt = codec.ErrCorrupt
+var (
+	// ErrCorrupt is wrapped by every error that reports damaged bytes.
+	ErrCorrupt = codec.ErrCorrupt
+	// ErrUnreadable is wrapped by every error about bytes that have a right checksum and do not parse.
+	ErrUnreadable = codec.ErrUnreadable
+)
 
 // Source is an immutable run of consecutive batches of one replica's log. It
 // is safe for concurrent use.

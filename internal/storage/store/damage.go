@@ -12,14 +12,20 @@ import (
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 	"github.com/shardlight/shardlight/internal/storage/store/wal"
+	"github.com/shardlight/shardlight/internal/storage/vfs"
 )
 
 // isDamage tells an error that means lost bytes from one that may pass, such as
 // having too many files open.
 func isDamage(err error) bool {
-	return slices.ContainsFunc(
+	return isBadInode(err) || slices.ContainsFunc(
 		[]error{segment.ErrCorrupt, wal.ErrCorrupt, fs.ErrNotExist, io.EOF, io.ErrUnexpectedEOF, syscall.EIO},
 		func(target error) bool { return errors.Is(err, target) })
+}
+
+// isBadInode reports whether the file system has found its own record of a file to be damaged.
+func isBadInode(err error) bool {
+	return errors.Is(err, vfs.ErrBadStructure) || errors.Is(err, syscall.EBADMSG)
 }
 
 func damageError(name string, cause error) error {
@@ -132,11 +138,11 @@ func (s *Store) Discard(state []byte) error {
 }
 
 // quarantine renames damaged files rather than removing them, in case the fault
-// was in the path to the disk and no peer has their lines. Scrubs remove them.
+// was in the path to the disk and no peer has their lines. Scrubs remove them once they are needless.
 func (s *Store) quarantine(names []string) error {
 	for _, name := range names {
 		err := s.shared.fs.Rename(s.path(name), s.path(name+quarantineSuffix))
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err != nil && !errors.Is(err, fs.ErrNotExist) && !isBadInode(err) { // Such a file cannot be opened either.
 			return err
 		}
 	}

@@ -72,7 +72,7 @@ func (s *Store) RemoveLeftovers(damagedToo bool) (none bool) {
 	names := slices.Sorted(maps.Keys(s.unremoved))
 	clear(s.unremoved)
 	s.mu.Unlock()
-	if damagedToo {
+	if damagedToo && !s.HasSetAside() {
 		names, damaged = append(names, damaged...), nil
 	}
 	s.remove(names...)

@@ -94,29 +94,39 @@ func (s *Store) expire() (worked bool, err error) {
 	s.shared.metrics.expiredSegments.Add(float64(len(gone)))
 	_, err = s.Sync()
 	if err != nil {
-		// On a full disk this is what makes room for the commit. With no room even
-		// for the markers, a crash before that commit looks like damage, which is safe.
-		if unmarked := s.markExpired(gone); unmarked == nil || errors.Is(unmarked, syscall.ENOSPC) {
-			s.remove(gone...)
+		// On a full disk this is what makes room for the commit. A segment that cannot
+		// be marked stays, since after a crash every replica would take its absence for damage.
+		for _, name := range gone {
+			if s.markExpired(name) == nil {
+				s.remove(name)
+			}
 		}
 	}
 	return true, err
 }
 
-// markExpired leaves an empty file for each segment that is to be deleted while
-// the log still lists it.
-func (s *Store) markExpired(names []string) error {
-	for _, name := range names {
-		marker, err := s.shared.fs.Create(s.path(name + expiredSuffix))
-		if err != nil {
-			return err
+// markExpired durably leaves an empty file for a segment that is to be deleted while
+// the log still lists it. If there is no room for a new file, the segment becomes that file.
+func (s *Store) markExpired(name string) error {
+	fs, path := s.shared.fs, s.path(name+expiredSuffix)
+	s.mu.Lock()
+	s.obsolete = append(s.obsolete, name+expiredSuffix)
+	s.mu.Unlock()
+	marker, err := fs.Create(path)
+	if errors.Is(err, syscall.ENOSPC) {
+		err = fs.Rename(s.path(name), path)
+		if err == nil {
+			err = fs.SyncDir(s.dir)
 		}
-		_ = marker.Close() // only its name matters
-		s.mu.Lock()
-		s.obsolete = append(s.obsolete, name+expiredSuffix)
-		s.mu.Unlock()
+		if err == nil {
+			marker, err = fs.Create(path)
+		}
 	}
-	return s.shared.fs.SyncDir(s.dir)
+	if err != nil {
+		return err
+	}
+	_ = marker.Close() // only its name matters
+	return fs.SyncDir(s.dir)
 }
 
 // withoutExpired returns the listed segments that have no marker among names. A

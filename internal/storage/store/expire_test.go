@@ -56,13 +56,18 @@ func TestExpireFreesAFullDisk(t *testing.T) {
 }
 
 func TestExpiryIsNotDamageAfterACrash(t *testing.T) {
+	t.Run("no room to write", func(t *testing.T) { checkExpiryOnAFullDisk(t, vfs.OpWrite) })
+	t.Run("no room for a file", func(t *testing.T) { checkExpiryOnAFullDisk(t, vfs.OpWrite, vfs.OpCreate) })
+}
+
+func checkExpiryOnAFullDisk(t *testing.T, refused ...vfs.Op) {
 	fs := vfs.NewMem()
 	s := openManual(t, fs)
 	s.Expire(1)
 	fill(t, s, 0, 300)
 	settle(t, s)
 	fs.SetHook(func(op vfs.Op, _ string) error {
-		if op == vfs.OpWrite {
+		if slices.Contains(refused, op) {
 			return syscall.ENOSPC
 		}
 		return nil

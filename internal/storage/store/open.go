@@ -13,12 +13,14 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/pb"
+	"github.com/shardlight/shardlight/internal/storage/segment"
 	"github.com/shardlight/shardlight/internal/storage/store/wal"
 	"github.com/shardlight/shardlight/internal/storage/vfs"
 )
 
 // Open opens or creates the store in dir. Damage does not fail it, so check
-// Store.Damage. Nor does a disk that cannot be written. onDamage, which may be
+// Store.Damage. Nor does a disk that cannot be written. Sound data that this
+// release cannot read does, and is left alone. onDamage, which may be
 // nil and must not block, is called on any goroutine when damage is found later.
 func (h *Shared) Open(dir string, onDamage func()) (*Store, error) {
 	s := &Store{
@@ -68,6 +70,7 @@ func (s *Store) resumeLog() {
 	}
 }
 
+// recover reads the directory. If it returns an error, it has changed no file.
 func (s *Store) recover() error {
 	if err := s.shared.fs.MkdirAll(s.dir); err != nil {
 		return err
@@ -77,13 +80,16 @@ func (s *Store) recover() error {
 		return err
 	}
 	var numbers []uint64 // of the segments on disk
+	var temporary []string
 	for _, name := range names {
 		number, ok := fileNumber(name)
 		if ok {
 			s.nextFile = max(s.nextFile, number+1)
 		}
 		if strings.HasSuffix(name, vfs.TempSuffix) {
-			s.remove(name)
+			temporary = append(temporary, name)
+		} else if isSetAside(name) {
+			s.aside.waiting = append(s.aside.waiting, name)
 		} else if ok && name == segmentName(number) {
 			numbers = append(numbers, number)
 		}
@@ -94,6 +100,9 @@ func (s *Store) recover() error {
 		err = nil // a new store
 	}
 	if err := s.noteIfDamage(logName, err); err != nil {
+		return err
+	}
+	if err := s.shared.checkState(saved.State); err != nil {
 		return err
 	}
 	if saved.Horizon > 0 {
@@ -137,10 +146,15 @@ func (s *Store) recover() error {
 			continue
 		}
 		b.Payload = bytes.Clone(b.Payload) // so as not to keep the whole file
-		if err := s.add(b); err != nil {
-			return s.noteIfDamage(logName, err)
+		err = s.add(b)
+		if err != nil {
+			break
 		}
 	}
+	if err := s.noteIfDamage(logName, err); err != nil {
+		return err
+	}
+	s.remove(temporary...)
 	return nil
 }
 
@@ -154,7 +168,7 @@ func (s *Store) readLog() (sum change, err error) {
 	for i, body := range bodies {
 		var ch change
 		if pb.Decode(body, &ch) != nil || !sum.apply(&ch) {
-			return sum, fmt.Errorf("%w: record %d makes no sense", wal.ErrCorrupt, i)
+			return sum, fmt.Errorf("record %d of the log: %w", i, segment.ErrUnreadable)
 		}
 	}
 	return sum, err

@@ -3,8 +3,6 @@ package store
 import (
 	"errors"
 	"io"
-	"slices"
-	"strings"
 
 	"github.com/shardlight/shardlight/internal/storage/segment"
 	"github.com/shardlight/shardlight/internal/storage/store/wal"
@@ -91,10 +89,4 @@ func (s *Store) scrubLog() error {
 	s.log.Warn("the log does not read back; rewriting it from memory", "error", err)
 	s.dropLog()
 	return s.commit()
-}
-
-// quarantined lists the damaged files that were set aside.
-func (s *Store) quarantined() []string {
-	names, _ := s.shared.fs.List(s.dir) // on failure they stay until the next scrub
-	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, quarantineSuffix) })
 }

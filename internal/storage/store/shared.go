@@ -44,18 +44,21 @@ type SharedConfig struct {
 	// PileBytes bounds the memory that is promised to bulk loads. 0 suits the process's
 	// memory limit, or means none if Manual or SealLines is set.
 	PileBytes int64
+	// CheckState, if set, is given a store's record, which may be empty, before Open changes any file. Its error fails Open.
+	CheckState func(state []byte) error
 }
 
 // Shared is what the stores of one process share: a disk, limits on
 // background work, the scrub, and metrics.
 type Shared struct {
-	fs        vfs.FS
-	log       *slog.Logger
-	metrics   metrics
-	manual    bool
-	sealLines int64
-	cache     *segment.Cache // or nil
-	piles     pileMemory
+	fs         vfs.FS
+	log        *slog.Logger
+	metrics    metrics
+	manual     bool
+	sealLines  int64
+	cache      *segment.Cache // or nil
+	piles      pileMemory
+	checkState func(state []byte) error
 
 	sealSlots, mergeSlots chan struct{}
 	pileSlots             chan struct{}
@@ -86,6 +89,10 @@ func NewShared(c SharedConfig) *Shared {
 	h.piles.limit, h.piles.nanosPerByte = c.PileBytes, firstNanosPerByte
 	if c.PileBytes == 0 && !c.Manual && c.SealLines == 0 {
 		h.piles.limit = defaultPileBytes()
+	}
+	h.checkState = c.CheckState
+	if h.checkState == nil {
+		h.checkState = func([]byte) error { return nil }
 	}
 	if c.CacheBytes > 0 {
 		h.cache = segment.NewCache(c.CacheBytes)
@@ -194,16 +201,16 @@ func (h *Shared) scrubForever() {
 		defer func() { owed = 0 }()
 		return h.sleep(owed)
 	}
-	setAside := map[*Store][]string{} // quarantined files, as of the scrub before
+	earlier := map[*Store][]string{} // quarantined files, as of the scrub before
 	for rest := firstScrubAfter; h.sleep(rest/2+rand.N(rest/2)) == nil; rest = scrubRest {
 		found := map[*Store][]string{}
 		for _, s := range h.openStores() {
-			s.remove(setAside[s]...)
+			s.removeNeedless(earlier[s])
 			found[s] = s.quarantined()
 			if err := s.scrub(pace); err != nil && !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrClosed) {
 				s.log.Warn("the scrub did not finish", "error", err)
 			}
 		}
-		setAside = found
+		earlier = found
 	}
 }

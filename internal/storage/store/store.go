@@ -90,6 +90,7 @@ type Store struct {
 	damage        error
 	lostThrough   line.Pos // the last position in anything found damaged, or unknownExtent
 	unreadable    []string // segments that would not open, for Discard to quarantine
+	aside         setAside
 
 	hidden    *segment.Hidden // the deleted lines, or nil
 	unremoved map[string]bool // files that could not be removed

@@ -1,6 +1,6 @@
 // Package codec has the small encodings that payloads and segments are built
 // from: checksummed sections, varints and zstd frames. Every
-// decoder takes any bytes, and reports those it cannot read as ErrCorrupt.
+// decoder takes any bytes, and reports those it cannot read as ErrCorrupt or ErrUnreadable.
 package codec
 
 import (
@@ -12,11 +12,19 @@ import (
 	"math"
 )
 
-// ErrCorrupt is wrapped by every error that reports damaged bytes.
-var ErrCorrupt = errors.New("corrupt data")
+var (
+	// ErrCorrupt is wrapped by every error that reports bytes which are missing, or fail their checksum.
+	ErrCorrupt = errors.New("corrupt data")
+	// ErrUnreadable is wrapped by every error about bytes whose checksum is right. They are as they were
+	// written, so other replicas probably hold the same, and they must not be discarded as damage.
+	ErrUnreadable = errors.New("the checksum is right, but this release cannot read the data")
+)
 
 // Corrupt returns an ErrCorrupt that names what is damaged.
 func Corrupt(what string) error { return fmt.Errorf("%s: %w", what, ErrCorrupt) }
+
+// Unreadable returns an ErrUnreadable that names what does not parse.
+func Unreadable(what string) error { return fmt.Errorf("%s: %w", what, ErrUnreadable) }
 
 // ChecksumSize is what Seal adds to a section.
 const ChecksumSize = 4
@@ -86,10 +94,10 @@ func (r *Reader) Failed() bool { return r.failed }
 // Len is the number of bytes left.
 func (r *Reader) Len() int { return len(r.b) }
 
-// Close returns an error if there was a fault, or if bytes are left over.
+// Close returns an ErrUnreadable if there was a fault, or if bytes are left over.
 func (r *Reader) Close(what string) error {
 	if r.failed || len(r.b) > 0 {
-		return Corrupt(what)
+		return Unreadable(what)
 	}
 	return nil
 }

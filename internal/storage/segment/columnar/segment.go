@@ -75,7 +75,7 @@ func Open(r io.ReaderAt, size int64, trailer Trailer) (_ *Segment, err error) {
 	defer window.Close()
 	stored := window.At(s.file.Bytes()-int64(trailer.DirectoryBytes), trailer.DirectoryBytes)
 	if pb.Decode(stored, &s.directory) != nil || !s.isSound() {
-		return nil, codec.Corrupt("segment directory")
+		return nil, codec.Unreadable("segment directory")
 	}
 	s.info.Bytes, s.file.Frames = size, s.frames
 	for i := range s.columns {

@@ -55,7 +55,7 @@ func (f *File) readFrames(room []byte, first int64) []byte {
 	for i := range count {
 		size := startOf(i+1) - startOf(i)
 		if size < 0 || size > len(stored) {
-			Fail(codec.Corrupt("the table of frames"))
+			Fail(codec.Unreadable("the table of frames"))
 		}
 		f.unpack(room[i*FrameBytes:], stored[:size])
 		stored = stored[size:]
@@ -74,7 +74,7 @@ func (f *File) unpack(room, frame []byte) {
 		f.Meter.Spend(FrameBytes / 4)
 		unpacked, err := codec.Decompress(room[:0], frame)
 		if err != nil || len(unpacked) != FrameBytes {
-			Fail(codec.Corrupt("a frame"))
+			Fail(codec.Unreadable("a frame"))
 		}
 		copy(room, unpacked)
 	}

@@ -105,7 +105,7 @@ func (w *Window) move(offset int64, n int) []byte {
 		return nil
 	}
 	if offset < 0 || n < 0 || offset+int64(n) > w.file.Bytes() {
-		Fail(codec.Corrupt("a range past the end of the file"))
+		Fail(codec.Unreadable("a range past the end of the file"))
 	}
 	first, last := offset/Payload, (offset+int64(n)-1)/Payload
 	data, start := w.file.cached(first, last)
@@ -133,7 +133,7 @@ func (w *Window) move(offset int64, n int) []byte {
 		frames := (end - first + framePages - 1) / framePages
 		w.data = w.file.readFrames(w.room(int(frames)*framePages*Size), first/framePages)
 	default:
-		Fail(codec.Corrupt("a range past the end of the frames"))
+		Fail(codec.Unreadable("a range past the end of the frames"))
 	}
 	w.start = first * Payload
 	return w.data[offset-w.start:][:n]

@@ -97,7 +97,7 @@ func (d *Decoder) Decode(payload []byte) (*Batch, error) {
 		return nil, fmt.Errorf("batch payload has a version that this release does not read: %x", payload[0])
 	}
 	if !d.decompress(section[1:]) || !d.batch.read(d.plain) {
-		return nil, codec.Corrupt("batch payload")
+		return nil, codec.Unreadable("batch payload")
 	}
 	return &d.batch, nil
 }

@@ -103,6 +103,6 @@ func (c *Cursor) decode(number int, b *block) {
 		b.bounds = append(b.bounds, run{uint32(end - size), uint32(end)})
 	}
 	if r.Failed() {
-		page.Fail(codec.Corrupt("a block of text"))
+		page.Fail(codec.Unreadable("a block of text"))
 	}
 }

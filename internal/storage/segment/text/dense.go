@@ -38,7 +38,7 @@ func (c *Cursor) decompress(room []byte, block int) (text []byte) {
 		text, err = minlz.Decode(room[:cap(room)], compressed)
 	}
 	if err != nil {
-		page.Fail(codec.Corrupt("a block of text"))
+		page.Fail(codec.Unreadable("a block of text"))
 	}
 	c.file.Meter.Spend(len(text) / 16)
 	return text

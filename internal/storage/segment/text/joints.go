@@ -176,7 +176,7 @@ func (c *Cursor) stringsWith(j *Joints, sets *rowset.Arena) rowset.Set {
 	sieve, set := &c.store.Joints, sets.New(c.store.Len)
 	for _, r := range sieve.thingsOf(c.file, sieve.zonesIn(c.file, j.rows...)) {
 		if int(r.to) > c.store.Len {
-			page.Fail(codec.Corrupt("the filter of joints"))
+			page.Fail(codec.Unreadable("the filter of joints"))
 		}
 		set.AddRange(int(r.from), int(r.to))
 	}

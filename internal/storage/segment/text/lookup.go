@@ -51,7 +51,7 @@ func (c *Cursor) walkChunk(chunk []byte, from string, visit func(key string, p P
 		shared, at = varint(chunk, at)
 		size, at = varint(chunk, at)
 		if shared > len(key) || size > len(chunk)-at {
-			page.Fail(codec.Corrupt("the vocabulary"))
+			page.Fail(codec.Unreadable("the vocabulary"))
 		}
 		key = append(key[:shared], chunk[at:at+size]...)
 		p.offset += int64(p.size)
@@ -112,7 +112,7 @@ func (c *Cursor) eachRun(p Postings, set rowset.Set, visit func(from, to int)) {
 		}
 		switch {
 		case end > c.store.Len:
-			page.Fail(codec.Corrupt("postings"))
+			page.Fail(codec.Unreadable("postings"))
 		case visit != nil:
 			visit(from, end)
 		case step&1 == 0:
@@ -138,7 +138,7 @@ func varint(b []byte, at int) (x, next int) {
 	}
 	value, size := binary.Uvarint(b[at:])
 	if size <= 0 || value >= 1<<48 {
-		page.Fail(codec.Corrupt("the index of the text"))
+		page.Fail(codec.Unreadable("the index of the text"))
 	}
 	return int(value), at + size
 }

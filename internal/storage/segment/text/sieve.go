@@ -94,7 +94,7 @@ func (s *Sieve) rowBytes() int { return (s.Zones.Len - 1 + 7) / 8 }
 func (s *Sieve) zonesIn(file *page.File, rows ...uint32) (passed []byte) {
 	size := s.rowBytes()
 	if int64(size)*sieveRows > file.Bytes() {
-		page.Fail(codec.Corrupt("a filter of the text"))
+		page.Fail(codec.Unreadable("a filter of the text"))
 	}
 	window := file.Window()
 	defer window.Close()

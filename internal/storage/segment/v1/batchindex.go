@@ -62,7 +62,7 @@ func (s *File) Find(ref line.BatchRef) (line.Pos, error) {
 			}
 			pos := s.Info().First + line.Pos(uint32(entry))
 			if pos > s.Info().Last {
-				return 0, codec.Corrupt("batch index")
+				return 0, codec.Unreadable("batch index")
 			}
 			b := s.BlockAt(pos)
 			headers, err := b.Headers()

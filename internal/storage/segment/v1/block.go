@@ -1,6 +1,7 @@
 package v1
 
 import (
+	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +26,12 @@ type Block struct {
 	info     atomic.Pointer[table.Info]
 	narrowed atomic.Bool
 	parts    atomic.Pointer[[]*Part]
+	windows  atomic.Pointer[[]window]
+}
+
+// window is some of a block's batches, which are decoded together.
+type window struct {
+	indexes
 	contents shared[contents]
 }
 
@@ -60,46 +67,88 @@ func (b *Block) Headers() ([]line.Batch, error) {
 	}
 	headers, err := readHeaders(section)
 	if err == nil && len(headers) != b.Info().Batches() {
-		return nil, codec.Corrupt("batch headers differ from the directory")
+		return nil, codec.Unreadable("batch headers differ from the directory")
 	}
 	return headers, err
 }
 
-// read decodes the block. Without values it decodes only the lines' times.
-func (b *Block) read(values bool) (*contents, error) {
-	headers, err := b.Headers()
+func (b *Block) readLayout() (*layout, error) {
+	head, err := codec.ReadSection(b.file.reader, b.offset+int64(b.headersBytes), b.headBytes)
 	if err != nil {
 		return nil, err
 	}
-	offset := b.offset + int64(b.headersBytes)
+	l, err := readLayout(head, b.bodyBytes)
+	if err == nil && (len(l.batches) != b.Info().Batches() || int64(l.lines) != b.Info().Lines) {
+		return nil, codec.Unreadable("block differs from the directory")
+	}
+	return l, err
+}
+
+// readTimes decodes the block as far as the lines' times, and returns the sections that follow.
+func (b *Block) readTimes() (*layout, sectionSource, error) {
+	l, err := b.readLayout()
+	if err != nil {
+		return nil, nil, err
+	}
+	offset := b.offset + int64(b.headersBytes+b.headBytes)
 	next := func(size int) ([]byte, error) {
 		start := offset
 		offset += int64(size)
 		return codec.ReadSection(b.file.reader, start, size)
 	}
-	head, err := next(b.headBytes)
+	return l, next, l.readTimes(next)
+}
+
+func (b *Block) readWindow(batches indexes) (*contents, error) {
+	l, next, err := b.readTimes()
 	if err != nil {
 		return nil, err
 	}
-	c, err := readStored(head, b.bodyBytes, values, next)
+	l.headers, err = b.Headers()
 	if err != nil {
 		return nil, err
 	}
-	if len(c.batches) != len(headers) || int64(c.lines) != b.Info().Lines {
-		return nil, codec.Corrupt("block differs from the directory")
+	return l.contents, l.readValues(batches, next)
+}
+
+// windowOf returns the window that has a batch.
+func (b *Block) windowOf(number int) (*window, error) {
+	if b.windows.Load() == nil {
+		l, _, err := b.readTimes()
+		if err != nil {
+			return nil, err
+		}
+		b.divide(l.windows(windowBytes))
 	}
-	c.headers = headers
-	return c, nil
+	windows := *b.windows.Load()
+	return &windows[sort.Search(len(windows), func(i int) bool { return windows[i].first > number })-1], nil
+}
+
+func (b *Block) divide(parts []indexes) {
+	windows := make([]window, len(parts))
+	for i, part := range parts {
+		windows[i].indexes = part
+	}
+	b.windows.CompareAndSwap(nil, &windows)
 }
 
 // Read calls visit with each batch at the positions, which must be in the block, and its records.
 func (b *Block) Read(positions []line.Pos, visit func(pos line.Pos, header *line.Batch, records []line.Record) error) error {
-	c, err := b.contents.get(func() (*contents, error) { return b.read(true) })
-	if err != nil {
-		return err
-	}
+	var c *contents
+	var held indexes
 	for _, pos := range positions {
 		number := int(pos - b.Info().First)
+		if !held.has(number) {
+			w, err := b.windowOf(number)
+			if err != nil {
+				return err
+			}
+			held = w.indexes
+			c, err = w.contents.get(func() (*contents, error) { return b.readWindow(w.indexes) })
+			if err != nil {
+				return err
+			}
+		}
 		records, err := c.records(number)
 		if err != nil {
 			return err
@@ -128,14 +177,14 @@ func (b *Block) Narrow() error {
 		return err
 	}
 	info.Spans = table.Spans{}
-	var timed *contents
+	var timed *layout
 	for number, h := range headers {
 		if !isWide(h.MinTime, h.MaxTime) {
 			info.Cover(table.Span{First: h.MinTime, Last: h.MaxTime})
 			continue
 		}
 		if timed == nil {
-			timed, err = b.read(false)
+			timed, _, err = b.readTimes()
 			if err != nil {
 				return err
 			}

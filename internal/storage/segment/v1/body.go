@@ -13,26 +13,28 @@ type column struct {
 	fixed uint64
 	// varying has bit i set if byte i of the numbers has a plane.
 	varying uint8
-	planes  []byte
+	// planes has only the lines that the group holds.
+	planes []byte
 }
 
 func (c *column) planeBytes(lines int) int { return lines * bits.OnesCount8(c.varying) }
 
-// get returns the number of one of the group's lines.
-func (c *column) get(index, lines int) uint64 {
-	number := c.fixed
+// get returns the number of one of the group's lines, which must be among those that are held.
+func (c *column) get(index int, held indexes) uint64 {
+	number, at := c.fixed, index-held.first
 	for left := c.varying; left != 0; left &= left - 1 {
-		number |= uint64(c.planes[index]) << (8 * bits.TrailingZeros8(left))
-		index += lines
+		number |= uint64(c.planes[at]) << (8 * bits.TrailingZeros8(left))
+		at += held.count
 	}
 	return number
 }
 
 // set is the inverse of get.
-func (c *column) set(index, lines int, number uint64) {
+func (c *column) set(index int, held indexes, number uint64) {
+	at := index - held.first
 	for left := c.varying; left != 0; left &= left - 1 {
-		c.planes[index] = byte(number >> (8 * bits.TrailingZeros8(left)))
-		index += lines
+		c.planes[at] = byte(number >> (8 * bits.TrailingZeros8(left)))
+		at += held.count
 	}
 }
 
@@ -47,7 +49,7 @@ func (c *contents) readRows(section []byte) error {
 	var lines [len(timeUnits)]int
 	for i, unit := range units {
 		if int(unit) >= len(timeUnits) {
-			return codec.Corrupt("unit of time")
+			return codec.Unreadable("unit of time")
 		}
 		lines[unit] += c.batches[i].lines
 	}
@@ -68,7 +70,7 @@ func (c *contents) readRows(section []byte) error {
 			ticks += codec.Unzigzag(gap)
 			time = ticks * timeUnits[unit]
 			if time < c.minTime || time > c.maxTime {
-				return codec.Corrupt("a line's time")
+				return codec.Unreadable("a line's time")
 			}
 			c.times = append(c.times, time)
 		}
@@ -77,7 +79,7 @@ func (c *contents) readRows(section []byte) error {
 	filled := make([]int, len(c.groups))
 	for _, group := range groups {
 		if group >= uint64(len(filled)) || filled[group] == c.groups[group].lines {
-			return codec.Corrupt("a line's group")
+			return codec.Unreadable("a line's group")
 		}
 		c.places = append(c.places, place{uint16(group), uint16(filled[group])})
 		filled[group]++
@@ -91,7 +93,7 @@ func readPage(section []byte, fields []*field) error {
 	const sharedPage = 1
 	for _, f := range fields {
 		for i := range f.columns {
-			f.columns[i].planes = make([]byte, f.columns[i].planeBytes(f.lines))
+			f.columns[i].planes = make([]byte, f.columns[i].planeBytes(f.group.held.count))
 		}
 	}
 	r := newReader(section)
@@ -105,8 +107,9 @@ func readPage(section []byte, fields []*field) error {
 			columns = columns[:1]
 		}
 		for _, c := range columns {
-			for plane := range slices.Chunk(c.planes, f.lines) {
-				r.plane(plane)
+			held := f.group.held
+			for plane := range c.planeBytes(1) {
+				r.partOfPlane(c.planes[plane*held.count:][:held.count], held.first, f.group.lines)
 			}
 		}
 	}
@@ -117,7 +120,7 @@ func readPage(section []byte, fields []*field) error {
 func readShared(r *reader, fields []*field) {
 	lines := 0
 	for _, f := range fields {
-		lines += f.lines
+		lines += f.group.lines
 	}
 	unlike := func(f *field) bool { return len(f.columns) != len(fields[0].columns) }
 	if len(fields) == 0 || lines > maxLines || slices.ContainsFunc(fields, unlike) {
@@ -131,7 +134,7 @@ func readShared(r *reader, fields []*field) {
 	// A reference counts from 1, and is 0 for a list's first use.
 	references, used := r.numbers(lines), uint64(0)
 	for _, f := range fields {
-		for index, reference := range references[:f.lines] {
+		for index, reference := range references[:f.group.lines] {
 			if reference == 0 {
 				used++
 				reference = used
@@ -140,11 +143,14 @@ func readShared(r *reader, fields []*field) {
 				r.Fail()
 				return
 			}
+			if !f.group.held.has(index) {
+				continue
+			}
 			for slot := range cells {
-				f.columns[1+slot].set(index, f.lines, cells[slot][reference-1])
+				f.columns[1+slot].set(index, f.group.held, cells[slot][reference-1])
 			}
 		}
-		references = references[f.lines:]
+		references = references[f.group.lines:]
 	}
 }
 
@@ -153,7 +159,7 @@ func readTextPage(section []byte, patterns []pattern) error {
 	r := newReader(section)
 	texts := r.cut(r.text())
 	if len(texts) != len(patterns) {
-		return codec.Corrupt("block text")
+		return codec.Unreadable("block text")
 	}
 	for i, stub := range patterns {
 		if !stub.isStub() {
@@ -161,7 +167,7 @@ func readTextPage(section []byte, patterns []pattern) error {
 		}
 		long := pattern(texts[i])
 		if !long.valid() || long.slots() != stub.slots() {
-			return codec.Corrupt("block text")
+			return codec.Unreadable("block text")
 		}
 		patterns[i] = long
 	}

@@ -11,7 +11,7 @@ import (
 // The limits of a block.
 const maxLines, maxBatches = 1 << 16, 1 << 14
 
-// contents is a decoded block or payload. It never changes once it has been read.
+// contents is a decoded payload, or one window of a block. It never changes once it has been read.
 //
 // Each value is a pattern and some cells. Lines with the same fields and similar
 // patterns form a group, which stores each of its fields by column:
@@ -48,6 +48,10 @@ type group struct {
 	lines int
 	// fields starts with the message.
 	fields []*field
+	// lineBytes is what each line takes in the planes.
+	lineBytes int
+	// held is the lines that are in the window.
+	held indexes
 }
 
 // place is where a line's cells are.
@@ -56,7 +60,7 @@ type place struct{ group, index uint16 }
 // field is one field of one group.
 type field struct {
 	name  string
-	lines int
+	group *group
 	// choices are numbers of patterns. Column 0 has each line's index into them, and column 1+i its cell for slot i.
 	choices []uint32
 	columns []column
@@ -77,12 +81,13 @@ func DecodePayload(payload []byte) ([]line.Record, error) {
 		return nil, err
 	}
 	if len(c.batches) != 1 || len(c.pages) != 1 {
-		return nil, codec.Corrupt("batch payload")
+		return nil, codec.Unreadable("batch payload")
 	}
 	rows := r.Bytes(r.Count())
 	for _, f := range c.pages[0] {
+		f.group.held = indexes{0, f.group.lines}
 		for i := range f.columns {
-			f.columns[i].planes = r.Bytes(f.columns[i].planeBytes(f.lines))
+			f.columns[i].planes = r.Bytes(f.columns[i].planeBytes(f.group.lines))
 		}
 	}
 	if err := r.Close("batch payload"); err != nil {
@@ -97,18 +102,26 @@ func DecodePayload(payload []byte) ([]line.Record, error) {
 	return c.records(0)
 }
 
-// readStored reads a stored block from its head. Each call of next returns the
-// next section of its body. Without values it reads only the lines' times.
-func readStored(head []byte, bodyBytes int, values bool, next func(size int) ([]byte, error)) (*contents, error) {
+// layout is a stored block's head, and says how to decode the sections of its body: the rows, the pages and the text pages.
+type layout struct {
+	*contents
+	sections []section
+}
+
+type section struct {
+	size   int
+	decode func(section []byte) error
+}
+
+func readLayout(head []byte, bodyBytes int) (*layout, error) {
 	r := newReader(head)
 	c, err := readHead(r)
 	if err != nil {
 		return nil, err
 	}
-	// The sections are the rows, the pages and the text pages.
-	decoders := []func(section []byte) error{c.readRows}
+	sections := []section{{decode: c.readRows}}
 	for _, fields := range c.pages {
-		decoders = append(decoders, func(section []byte) error { return readPage(section, fields) })
+		sections = append(sections, section{decode: func(section []byte) error { return readPage(section, fields) }})
 	}
 	rest := c.patterns
 	for range r.Count() {
@@ -117,46 +130,61 @@ func readStored(head []byte, bodyBytes int, values bool, next func(size int) ([]
 			break
 		}
 		patterns := rest[:count]
-		decoders, rest = append(decoders, func(section []byte) error { return readTextPage(section, patterns) }), rest[count:]
+		sections, rest = append(sections, section{decode: func(section []byte) error { return readTextPage(section, patterns) }}), rest[count:]
 	}
-	sizes := make([]int, len(decoders))
-	for i := range sizes {
-		sizes[i] = r.Int(bodyBytes)
-		bodyBytes -= sizes[i]
+	for i := range sections {
+		sections[i].size = r.Int(bodyBytes)
+		bodyBytes -= sections[i].size
 	}
 	if bodyBytes != 0 {
 		r.Fail()
 	}
-	if err := r.Close("block head"); err != nil {
-		return nil, err
+	return &layout{c, sections}, r.Close("block head")
+}
+
+// sectionSource returns the next section of a block's body.
+type sectionSource func(size int) ([]byte, error)
+
+// readTimes decodes the lines' times and places.
+func (l *layout) readTimes(next sectionSource) error { return decodeAll(l.sections[:1], next) }
+
+// readValues follows readTimes, and decodes the values of a window's batches.
+func (l *layout) readValues(w indexes, next sectionSource) error {
+	if err := l.hold(w); err != nil {
+		return err
 	}
-	for i, decode := range decoders {
-		section, err := next(sizes[i])
+	if err := decodeAll(l.sections[1:], next); err != nil {
+		return err
+	}
+	return l.checkValues()
+}
+
+func decodeAll(sections []section, next sectionSource) error {
+	for _, s := range sections {
+		stored, err := next(s.size)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		if err := decode(section); err != nil {
-			return nil, err
-		}
-		if !values {
-			return c, nil
+		if err := s.decode(stored); err != nil {
+			return err
 		}
 	}
-	return c, c.checkValues()
+	return nil
 }
 
 // checkValues makes sure that every line can be spelled.
 func (c *contents) checkValues() error {
 	for _, p := range c.patterns {
 		if p.isStub() {
-			return codec.Corrupt("a pattern is in no text page")
+			return codec.Unreadable("a pattern is in no text page")
 		}
 	}
 	for _, fields := range c.pages {
 		for _, f := range fields {
-			for i := range f.lines {
-				if f.columns[0].get(i, f.lines) >= uint64(len(f.choices)) {
-					return codec.Corrupt("choice of pattern")
+			held := f.group.held
+			for i := range held.count {
+				if f.columns[0].get(held.first+i, held) >= uint64(len(f.choices)) {
+					return codec.Unreadable("choice of pattern")
 				}
 			}
 		}
@@ -169,19 +197,19 @@ func (c *contents) timesOf(number int) []int64 {
 	return c.times[c.batches[number].firstRow:][:c.batches[number].lines]
 }
 
-// These bound what damaged counts can make records allocate. No batch within line.MaxBatchBytes comes near them.
+// These bound what senseless counts can make records allocate. No batch within line.MaxBatchBytes comes near them.
 const maxValues, maxSpelledBytes = 4 << 20, 64 << 20
 
-// records returns one batch's records, which are the caller's to keep.
+// records returns the records of one of the window's batches. They are the caller's to keep.
 func (c *contents) records(number int) ([]line.Record, error) {
 	const usualLineBytes = 96
 	b := &c.batches[number]
-	places, values := c.places[b.firstRow:][:b.lines], 0
+	places, values := c.placesOf(number), 0
 	for _, at := range places {
 		values += len(c.groups[at.group].fields) - 1 + len(b.common)
 	}
 	if values > maxValues {
-		return nil, codec.Corrupt("too many fields in a batch")
+		return nil, codec.Unreadable("too many fields in a batch")
 	}
 	records, fields := make([]line.Record, b.lines), make([]line.Field, 0, values)
 	text := make([]byte, 0, usualLineBytes*b.lines)
@@ -194,7 +222,7 @@ func (c *contents) records(number int) ([]line.Record, error) {
 		fields = append(fields, b.common...)
 		records[i] = line.Record{Time: c.times[b.firstRow+i], Message: message, Fields: fields[start:len(fields):len(fields)]}
 		if len(text) > maxSpelledBytes {
-			return nil, codec.Corrupt("too much text in a batch")
+			return nil, codec.Unreadable("too much text in a batch")
 		}
 	}
 	return records, nil
@@ -202,13 +230,13 @@ func (c *contents) records(number int) ([]line.Record, error) {
 
 // spell returns a field's value in one line of its group. It may keep the value in text, by appending.
 func (c *contents) spell(f *field, index int, text *[]byte) string {
-	p := c.patterns[f.choices[f.columns[0].get(index, f.lines)]]
+	p := c.patterns[f.choices[f.columns[0].get(index, f.group.held)]]
 	if p.slots() == 0 {
 		return p.text()
 	}
 	var cells [maxSlots]uint64
 	for slot := range p.slots() {
-		cells[slot] = f.columns[1+slot].get(index, f.lines)
+		cells[slot] = f.columns[1+slot].get(index, f.group.held)
 	}
 	start := len(*text)
 	*text = p.render(*text, cells[:p.slots()])

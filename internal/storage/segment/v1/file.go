@@ -6,6 +6,7 @@
 package v1
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -51,7 +52,7 @@ func (f *File) sumUp() {
 	f.info.Store(&sum)
 }
 
-// Open reads the directory, which is a section that ends at directoryEnd.
+// Open reads the directory, which is a section that ends at directoryEnd. It refuses a file whose first block it cannot parse.
 func Open(r io.ReaderAt, size, directoryEnd int64, directoryBytes int) (*File, error) {
 	directoryAt := directoryEnd - int64(directoryBytes)
 	directory, err := codec.ReadSection(r, directoryAt, directoryBytes)
@@ -68,13 +69,20 @@ func Open(r io.ReaderAt, size, directoryEnd int64, directoryBytes int) (*File, e
 		f.Blocks = append(f.Blocks, b)
 	}
 	f.index = readBatchIndex(&in, offset, int(next-first))
-	if first == 0 || len(f.Blocks) == 0 || offset+f.index.size() != directoryAt {
+	if first == 0 || len(f.Blocks) == 0 {
 		in.Fail()
 	}
 	if err := in.Close("segment directory"); err != nil {
 		return nil, err
 	}
+	if offset+f.index.size() != directoryAt {
+		return nil, codec.Corrupt("segment's size")
+	}
 	f.sumUp()
+	// Builds before the first release had other blocks under the same version. Damage is left to whoever needs the block.
+	if _, err := f.Blocks[0].readLayout(); errors.Is(err, codec.ErrUnreadable) {
+		return nil, err
+	}
 	return f, nil
 }
 

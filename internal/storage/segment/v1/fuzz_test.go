@@ -13,7 +13,7 @@ import (
 // These fuzzers reach behind the checksums. Any bytes must give an error, or lines that can be spelled.
 
 // samples returns the files that the last release of this format wrote.
-func samples(f *testing.F) (files []*File, data [][]byte) {
+func samples(f testing.TB) (files []*File, data [][]byte) {
 	for _, name := range []string{"segment-v1", "segment-v1-repeats"} {
 		stored, err := os.ReadFile("../testdata/" + name)
 		if err != nil {
@@ -38,16 +38,21 @@ func FuzzBlock(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, headers, head, body []byte) {
 		_, _ = readHeaders(headers)
-		c, err := readStored(head, len(body), true, func(size int) ([]byte, error) {
+		next := func(size int) ([]byte, error) {
 			section := body[:max(0, size-codec.ChecksumSize)]
 			body = body[size:]
 			return section, nil
-		})
-		if err != nil {
+		}
+		l, err := readLayout(head, len(body))
+		if err != nil || len(l.batches) == 0 || l.readTimes(next) != nil {
 			return
 		}
-		for number, b := range c.batches {
-			if records, err := c.records(number); err == nil && len(records) != b.lines {
+		w := l.windows(windowBytes)[0]
+		if l.readValues(w, next) != nil {
+			return
+		}
+		for number, b := range l.batches[:w.count] {
+			if records, err := l.records(number); err == nil && len(records) != b.lines {
 				t.Fatalf("batch %d has %d of %d lines", number, len(records), b.lines)
 			}
 		}

@@ -7,9 +7,6 @@ import (
 	"github.com/shardlight/shardlight/internal/storage/segment/codec"
 )
 
-// maxPlaneBytes bounds what damaged counts can make a decoder allocate.
-const maxPlaneBytes = 64 << 20
-
 // readHeaders decodes a stored block's first section.
 func readHeaders(section []byte) ([]line.Batch, error) {
 	const idBytes = len(line.BatchID{})
@@ -17,7 +14,7 @@ func readHeaders(section []byte) ([]line.Batch, error) {
 	ids := in.text()
 	r := newReader(in.text())
 	if in.Close("") != nil || len(ids) == 0 || len(ids)%idBytes != 0 || len(ids) > maxBatches*idBytes {
-		return nil, codec.Corrupt("batch headers")
+		return nil, codec.Unreadable("batch headers")
 	}
 	headers := make([]line.Batch, len(ids)/idBytes)
 	var h line.Batch
@@ -40,8 +37,7 @@ type headReader struct {
 	*contents
 	names []string
 	// unused is the first pattern that no field has chosen so far.
-	unused     int
-	planeBytes int
+	unused int
 }
 
 func readHead(in *reader) (*contents, error) {
@@ -54,7 +50,7 @@ func readHead(in *reader) (*contents, error) {
 	for _, text := range r.cut(patterns) {
 		p := pattern(text)
 		if !p.isStub() && !p.valid() {
-			return nil, codec.Corrupt("pattern")
+			return nil, codec.Unreadable("pattern")
 		}
 		r.patterns = append(r.patterns, p)
 	}
@@ -108,7 +104,7 @@ func (r *headReader) readGroups() {
 		fields := r.Count() + 1
 		r.Bytes(kinBytes)
 		for range fields {
-			f := &field{name: r.name(), lines: g.lines}
+			f := &field{name: r.name(), group: g}
 			page := r.Int(len(r.pages) - 1)
 			r.readColumns(f, r.readChoices(f))
 			if r.Failed() {
@@ -124,7 +120,7 @@ func (r *headReader) readGroups() {
 
 // readChoices returns the number of slots, which is the same in all of a field's patterns.
 func (r *headReader) readChoices(f *field) (slots int) {
-	for i := range r.Int(f.lines-1) + 1 {
+	for i := range r.Int(f.group.lines-1) + 1 {
 		choice := r.Int(len(r.patterns)) - 1
 		if choice < 0 {
 			choice = r.unused
@@ -143,9 +139,6 @@ func (r *headReader) readColumns(f *field, slots int) {
 	f.columns = make([]column, 1+slots)
 	for i := range f.columns {
 		f.columns[i] = column{varying: r.Byte(), fixed: r.Uint()}
-		r.planeBytes += f.columns[i].planeBytes(f.lines)
-	}
-	if r.planeBytes > maxPlaneBytes {
-		r.Fail()
+		f.group.lineBytes += f.columns[i].planeBytes(1)
 	}
 }

@@ -93,7 +93,7 @@ func (p *Part) decode() (*memtable.Snapshot, error) {
 	t := memtable.New(p.info.First)
 	err := p.block.Read(p.info.Positions(), func(pos line.Pos, header *line.Batch, records []line.Record) error {
 		if err := t.AddRecords(pos, header, records); err != nil {
-			return codec.Corrupt(err.Error())
+			return codec.Unreadable(err.Error())
 		}
 		return nil
 	})

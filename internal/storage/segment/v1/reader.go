@@ -14,9 +14,13 @@ import (
 )
 
 // reader adds to a codec.Reader the encodings that only this format has.
-type reader struct{ codec.Reader }
+type reader struct {
+	codec.Reader
+	// whole is memory for a plane of which only a part is wanted.
+	whole []byte
+}
 
-func newReader(b []byte) *reader { return &reader{codec.NewReader(b)} }
+func newReader(b []byte) *reader { return &reader{Reader: codec.NewReader(b)} }
 
 // The first byte of a text says how it is kept.
 const (
@@ -79,43 +83,58 @@ const (
 )
 
 // plane takes a plane, into a buffer of the plane's length.
-func (r *reader) plane(plane []byte) {
+func (r *reader) plane(plane []byte) { r.partOfPlane(plane, 0, len(plane)) }
+
+// partOfPlane takes a plane of so many values, and fills part with those from first on.
+func (r *reader) partOfPlane(part []byte, first, values int) {
 	switch method := r.Byte(); {
 	case method == planeStored:
-		copy(plane, r.Bytes(len(plane)))
+		if stored := r.Bytes(values); !r.Failed() {
+			copy(part, stored[first:])
+		}
 	case method < planeRuns:
-		r.packed(plane, int(method-planePacked))
+		r.packed(part, first, values, int(method-planePacked))
 	case method == planeRuns:
-		r.runs(plane)
+		r.runs(part, first, values)
+	case method == planeHuffman && len(part) == values:
+		r.huffman(part)
 	case method == planeHuffman:
-		r.huffman(plane)
+		r.whole = slices.Grow(r.whole[:0], values)[:values]
+		r.huffman(r.whole)
+		copy(part, r.whole[first:])
 	default:
 		r.Fail()
 	}
 }
 
-func (r *reader) packed(plane []byte, width int) {
+// packed goes by eights of values, each of which takes width bytes.
+func (r *reader) packed(part []byte, first, values, width int) {
 	least := r.Byte()
-	packed := r.Bytes((len(plane)*width + 7) / 8)
-	for values := range slices.Chunk(plane, 8) {
+	packed := r.Bytes((values*width + 7) / 8)
+	if r.Failed() {
+		return
+	}
+	packed = packed[first/8*width:]
+	for skipped := first % 8; len(part) > 0; skipped = 0 {
 		var raw [8]byte
 		packed = packed[copy(raw[:width], packed):]
-		word := binary.LittleEndian.Uint64(raw[:])
-		for i := range values {
-			values[i] = least + byte(word)&(1<<width-1)
+		word, count := binary.LittleEndian.Uint64(raw[:])>>(skipped*width), min(8-skipped, len(part))
+		for i := range count {
+			part[i] = least + byte(word)&(1<<width-1)
 			word >>= width
 		}
+		part = part[count:]
 	}
 }
 
-func (r *reader) runs(plane []byte) {
-	for len(plane) > 0 && !r.Failed() {
+func (r *reader) runs(part []byte, first, values int) {
+	for at := 0; at < values && !r.Failed(); {
 		value := r.Byte()
-		length := r.Int(len(plane)-1) + 1
-		for i := range length {
-			plane[i] = value
+		end := at + r.Int(values-at-1) + 1
+		for i := max(at-first, 0); i < min(end-first, len(part)); i++ {
+			part[i] = value
 		}
-		plane = plane[length:]
+		at = end
 	}
 }
 

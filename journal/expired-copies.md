@@ -47,6 +47,4 @@ and seeds from 800000. Ten took at most 6 seeds. A write without its horizon too
 
 - A retry just *before* the horizon passes is a plain duplicate, and goes with its first copy. Those lines were kept
   for a whole retention. Renewing them would need the swap of two live copies to be atomic on three replicas.
-- A tail knows old batches by position, and the new copy has a new one. One connection remembers the last 8,192 to
-  16,384 batches that it showed. The cursor has no room for them, so after a reconnection the lines show as a new arrival.
 - A trim runs in the merge job, and its cost on a full-sized segment was not measured. The writer is told "busy" meanwhile.

@@ -37,7 +37,9 @@ func BenchmarkTailJob(b *testing.B) {
 			for b.Loop() {
 				for at, snapshot := range snapshots {
 					request := &msg.Tail{Query: q, Bytes: 1 << 30, Marks: []msg.Cursor{{Incarnation: 1, Pos: line.Pos(at)}}}
-					if reply, err := (&tailJob{request: request, log: snapshot, logs: &fakeReplica{incarnation: 1}}).Step(); reply == nil {
+					request.Budget = time.Second
+					job := &tailJob{request: request, log: snapshot, logs: &fakeReplica{incarnation: 1}, pause: neverPause, parked: &parked, now: time.Now}
+					if _, err := run(job); err != nil {
 						b.Fatal(err)
 					}
 				}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"slices"
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
@@ -13,13 +14,19 @@ import (
 
 // A tail's cursor is URL-safe base64 of varints, and then their CRC-32:
 //
-//	version | CRC-32 of the query | shards | for each shard:
-//	    marks | position... | forgotten | (position, first, last)... | shown | (tag, time, position)...
-//	| for each shard that has had a loss: shard, the epoch of that loss
+//	version | CRC-32 of the query | shards | began* | for each shard:
+//	    caught up* | loss epoch* | marks | position...
+//	    | forgotten | (position, first, last, kind*, at*)...
+//	    | shown | (tag, time, position)... | settled*...
 //
 // A position is an incarnation and an offset in its log. Incarnations are XORed with the
 // one before, and positions and times are signed distances from the one before.
-const cursorVersion = 1
+// Each number in settled has a bit
+// for each of flagsAtOnce shown batches. Version 1 lacks the starred parts.
+const (
+	cursorVersion = 2
+	flagsAtOnce   = 63
+)
 
 var (
 	errCursor      = errors.New("cursor is not that of a tail's checkpoint: it may have been cut short")
@@ -35,7 +42,8 @@ func (p *progress) cursor(query string) string {
 	}
 	var time int64
 	putTime := func(t int64) { b, time = binary.AppendVarint(b, t-time), t }
-	put(cursorVersion, uint64(crc32.ChecksumIEEE([]byte(query))), uint64(len(p.shards)))
+	put(cursorVersion, uint64(crc32.ChecksumIEEE([]byte(query))), uint64(len(p.shards)), uint64(p.began))
+	var caughtUp int64
 	for i := range p.shards {
 		s := &p.shards[i]
 		var position msg.Cursor
@@ -43,7 +51,8 @@ func (p *progress) cursor(query string) string {
 			put(uint64(c.Incarnation ^ position.Incarnation))
 			b, position = binary.AppendVarint(b, int64(c.Pos-position.Pos)), c
 		}
-		put(uint64(len(s.marks)))
+		b, caughtUp = binary.AppendVarint(b, s.caughtUp-caughtUp), s.caughtUp
+		put(uint64(s.lossEpoch), uint64(len(s.marks)))
 		for _, m := range s.marks {
 			putPosition(m)
 		}
@@ -52,6 +61,8 @@ func (p *progress) cursor(query string) string {
 			putPosition(f.In)
 			putTime(f.First)
 			putTime(f.Last)
+			put(uint64(f.Kind))
+			putTime(f.At)
 		}
 		put(uint64(len(s.shown)))
 		for _, shown := range s.shown {
@@ -59,10 +70,14 @@ func (p *progress) cursor(query string) string {
 			putTime(shown.time)
 			putPosition(shown.from)
 		}
-	}
-	for i := range p.shards {
-		if epoch := p.shards[i].lossEpoch; epoch != 0 {
-			put(uint64(i), uint64(epoch))
+		for some := range slices.Chunk(s.shown, flagsAtOnce) {
+			var flags uint64
+			for bit, shown := range some {
+				if shown.settled {
+					flags |= 1 << bit
+				}
+			}
+			put(flags)
 		}
 	}
 	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b)))
@@ -89,7 +104,8 @@ func parseCursor(text, query string) (*progress, error) {
 		time += getSigned()
 		return time
 	}
-	if get() != cursorVersion {
+	version := get()
+	if version != 1 && version != cursorVersion {
 		return nil, errCursor
 	}
 	if get() != uint64(crc32.ChecksumIEEE([]byte(query))) {
@@ -100,8 +116,16 @@ func parseCursor(text, query string) (*progress, error) {
 		return nil, errCursor
 	}
 	p := &progress{shards: make([]shardProgress, shards)}
+	if version > 1 {
+		p.began = int64(get())
+	}
+	var caughtUp int64
 	for i := range p.shards {
 		s := &p.shards[i]
+		if version > 1 {
+			caughtUp += getSigned()
+			s.caughtUp, s.lossEpoch = caughtUp, shardmap.Epoch(get())
+		}
 		var position msg.Cursor
 		getPosition := func() msg.Cursor {
 			position = msg.Cursor{Incarnation: position.Incarnation ^ msg.Incarnation(get()), Pos: position.Pos + line.Pos(getSigned())}
@@ -111,21 +135,24 @@ func parseCursor(text, query string) (*progress, error) {
 			s.marks = append(s.marks, getPosition())
 		}
 		for n := get(); n > 0 && ok; n-- {
-			s.forget(msg.Forgotten{In: getPosition(), First: getTime(), Last: getTime()})
+			f := msg.Forgotten{In: getPosition(), First: getTime(), Last: getTime()}
+			if version > 1 {
+				f.Kind, f.At = msg.ForgottenKind(min(get(), uint64(msg.JumpedOver))), getTime()
+			}
+			s.forget(f)
 		}
 		for n := get(); n > 0 && ok; n-- {
-			s.shown = append(s.shown, shownBatch{get(), getTime(), getPosition()})
+			s.shown = append(s.shown, shownBatch{tag: get(), time: getTime(), from: getPosition()})
+		}
+		for k := 0; version > 1 && k < len(s.shown) && ok; k += flagsAtOnce {
+			flags := get()
+			for bit := range min(flagsAtOnce, len(s.shown)-k) {
+				s.shown[k+bit].settled = flags>>bit&1 != 0
+			}
 		}
 		ok = ok && len(s.marks) <= maxMarks && len(s.shown) <= rememberedBatches
 	}
-	for ok && len(b) > 0 {
-		shard, epoch := get(), get()
-		if shard >= shards {
-			return nil, errCursor
-		}
-		p.shards[shard].lossEpoch = shardmap.Epoch(epoch)
-	}
-	if !ok {
+	if !ok || len(b) > 0 {
 		return nil, errCursor
 	}
 	return p, nil

@@ -17,16 +17,24 @@
 // to B skips nothing. Past B's mark lie w, which is new, and y, which is not.
 // To tell them apart the tail remembers the batches that it showed lately.
 //
-// That memory is bounded. A batch is forgotten once the log being read has held
-// it for 8 s, and is then known only as part of that log's prefix. Each replica
-// can say by which position it held such a prefix. It stores no batch twice, so
-// whatever lies past that is new, however late or often it was sent.
+// That memory is bounded. A batch is settled once the log being read has held it
+// for 8 s. It may then be forgotten, and is known only as part of that log's prefix,
+// and of a span of timestamps. Each replica can say by which position it held such
+// a prefix. It stores no batch twice, so whatever lies past that is new, however late
+// or often it was sent. If no replica remembers the prefix, the end of a log that
+// has passed a barrier since takes its place, as that log has every saved batch.
 //
 // A batch between the mark and that position may or may not have been shown,
 // unless its timestamp settles it. A replica that would have to send one refuses
 // while another might answer. If none does, the tail leaves the batch out and
-// announces a gap. A diverted batch is in no log of its home shard, so it is
-// remembered for as long as there is room.
+// announces a gap.
+//
+// No position can speak for a diverted batch, nor for one that was saved again after
+// an expiry or a loss. So the settled batches with the latest timestamps stay listed,
+// and batches dated ahead are kept out of the span that lines on time are judged by.
+//
+// A node replies within a part of the round's time, with however far it has come. A
+// batch that takes longer than that by itself becomes a slowMatch, which the node keeps for the next round.
 //
 // All of this is in the cursor, so a gateway keeps nothing between connections.
 package explore
@@ -36,6 +44,7 @@ import (
 	"net/http"
 	"strconv"
 	"sync/atomic"
+	"time"
 
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/read/search"
@@ -58,11 +67,14 @@ func Routes(mux *http.ServeMux, s *search.Service) {
 	}
 }
 
+// parked serves all of the process's stores.
+var parked parkedMatches
+
 // Job is a node's serve.Config.Jobs.
 func Job(request msg.Request, snapshot *store.Snapshot, logs replica.LogMapping, pause query.Pause) serve.Job {
 	switch m := request.(type) {
 	case *msg.Tail:
-		return &tailJob{request: m, log: snapshot, logs: logs, peers: logs.Peers, pause: pause}
+		return &tailJob{request: m, log: snapshot, logs: logs, peers: logs.Peers, pause: pause, parked: &parked, now: time.Now}
 	case *msg.ListFields:
 		return newFieldsJob(m, snapshot, pause)
 	}

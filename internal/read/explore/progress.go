@@ -1,7 +1,7 @@
 package explore
 
 import (
-	"slices"
+	"cmp"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -13,16 +13,17 @@ import (
 
 const (
 	// rememberFor is how long the log being read must have held a batch, before
-	// a tail forgets it. Replicas pull from each other at least twice as often.
+	// a tail may forget it. Replicas pull from each other at least twice as often.
 	rememberFor = 8 * time.Second
-	// rememberedBatches bounds those lists together, and so the cursor, to about 150 KB.
-	rememberedBatches = 8192
-	// maxForgotten bounds the logs by which a shard's other batches are known.
-	maxForgotten = 4
+	// doubtFor is how long batches stay in doubt if no replica remembers their log. One that
+	// was never saved may have gone with that log, and its sender's retry comes sooner than this.
+	doubtFor = 30 * time.Second
 
 	gapUnsure    = "the tail left out lines that it may have shown already, from another replica"
 	gapLoss      = "the shard accepted a loss, or was restored from a backup, so lines that the tail had not reached may be gone"
 	gapLateStart = "the shard could not be reached when the tail began"
+	gapAway      = "the tail was behind by more than the retention, so lines may have expired before it reached them"
+	gapResent    = "the tail left out lines from before the retention, which it may have shown before they expired"
 )
 
 // tagOf shortens a batch's ID to 49 bits, which take 7 bytes in a cursor. A new
@@ -30,9 +31,12 @@ const (
 func tagOf(id line.BatchID) uint64 { return xxh3.Hash(id[:]) >> 15 }
 
 // progress is how far a tail has come. It has no I/O and no clock.
+// Its times are the cluster's, in Unix milliseconds.
 type progress struct {
 	shards []shardProgress
-	seen   seen // not part of the cursor
+	// began is when a shard first answered.
+	began int64
+	seen  seen // not part of the cursor
 }
 
 type shardProgress struct {
@@ -40,18 +44,21 @@ type shardProgress struct {
 	// shown lists the latest batches that were shown and have their home here,
 	// wherever they were read, oldest first.
 	shown []shownBatch
-	// forgotten covers the batches dropped from shown, with one entry a log.
+	// forgotten covers the batches dropped from shown, with one entry for each log and kind.
 	forgotten []msg.Forgotten
 	// lossEpoch is that of the shard's latest loss when it last answered, or 0.
 	lossEpoch shardmap.Epoch
+	// caughtUp is a time, in whole seconds, such that the tail has passed what had arrived by then. It is 0 if unknown.
+	caughtUp int64
 }
 
 type shownBatch struct {
 	tag  uint64
 	time int64
-	// from is where it was read. It is zero for a diverted batch, which a retry
+	// from is a prefix of a log that has it. It is zero for a diverted batch, which a retry
 	// may bring to its home at any time.
-	from msg.Cursor
+	from    msg.Cursor
+	settled bool
 }
 
 // extend makes room for shards that were added. A tail that has begun reads them from their first batch.
@@ -59,10 +66,18 @@ func (p *progress) extend(shards int, begun bool) {
 	for len(p.shards) < shards {
 		var added shardProgress
 		if begun {
-			added.marks = []msg.Cursor{{}}
+			added.marks, added.caughtUp = []msg.Cursor{{}}, p.lastCaughtUp()
 		}
 		p.shards = append(p.shards, added)
 	}
+}
+
+// lastCaughtUp returns the latest time up to which any shard has been followed.
+func (p *progress) lastCaughtUp() (seconds int64) {
+	for i := range p.shards {
+		seconds = max(seconds, p.shards[i].caughtUp)
+	}
+	return seconds
 }
 
 // request fills in the shard's part of m.
@@ -74,16 +89,21 @@ func (p *progress) request(shard line.ShardID, m *msg.Tail) {
 	}
 }
 
-// advance takes a shard's reply. It returns the batches to show, and the reason
-// for a gap if there is one.
-func (p *progress) advance(shard line.ShardID, m *msg.Tailed) (show []msg.TailedBatch, gap string) {
+// advance takes a shard's reply to a round that began at now. It returns the batches to
+// show, the reason for a gap if there is one, and whether the shard has more.
+func (p *progress) advance(shard line.ShardID, m *msg.Tailed, now int64) (show []msg.TailedBatch, gap string, more bool) {
 	s := &p.shards[shard]
-	gap = m.Gap
-	if len(s.marks) > 0 && m.Loss.Epoch > s.lossEpoch {
-		gap = gapLoss
+	p.began = cmp.Or(p.began, now)
+	lost := len(s.marks) > 0 && m.Loss.Epoch > s.lossEpoch
+	s.lossEpoch = max(s.lossEpoch, m.Loss.Epoch)
+	if lost { // The replica went by positions that no longer hold, so it is asked again.
+		s.unplace()
+		return nil, gapLoss, true
 	}
-	s.marks, s.lossEpoch = m.Marks, max(s.lossEpoch, m.Loss.Epoch)
+	gap = cmp.Or(m.Gap, s.catchUp(m, now))
+	s.marks = m.Marks
 	for _, passed := range m.Passed {
+		passed.At = now
 		s.forget(passed)
 	}
 	listed := listedTags{}
@@ -98,8 +118,11 @@ func (p *progress) advance(shard line.ShardID, m *msg.Tailed) (show []msg.Tailed
 		case listed.of(home)[shown.tag]:
 			continue
 		case m.Jumped:
-		case b.Diverted && slices.ContainsFunc(home.forgotten, func(f msg.Forgotten) bool { return f.Spans(b.Time) }):
+		case b.Diverted && home.mayHaveShown(&b):
 			gap = gapUnsure // no position in a stand-in's log can show that it is new
+			continue
+		case max(p.began, b.Time) < m.Horizon && home.mayHaveShown(&b):
+			gap = gapResent // a log takes a batch again once it has expired
 			continue
 		default:
 			isNew := p.seen.add(shown.tag)
@@ -110,10 +133,24 @@ func (p *progress) advance(shard line.ShardID, m *msg.Tailed) (show []msg.Tailed
 		home.shown = append(home.shown, shown)
 		listed.of(home)[shown.tag] = true
 	}
-	if len(m.Settled) > 0 {
+	if !m.More {
 		s.settle(m.Settled)
+		s.adopt(m.Held, now)
 	}
-	return show, gap
+	return show, gap, m.More
+}
+
+// catchUp notes how far a reply has brought the tail. It returns the reason for a gap if lines may have
+// expired first, which leaves no hole in the log of a replica that never had them.
+func (s *shardProgress) catchUp(m *msg.Tailed, now int64) (gap string) {
+	if s.caughtUp != 0 && s.caughtUp < m.Horizon/1000 {
+		gap, s.caughtUp = gapAway, m.Horizon/1000
+	}
+	if m.More {
+		now = min(now, m.Reached)
+	}
+	s.caughtUp = max(s.caughtUp, now/1000)
+	return gap
 }
 
 // listedTags has the tags in shards' lists of shown batches, which small batches make too long to search for each.
@@ -127,59 +164,4 @@ func (l listedTags) of(s *shardProgress) map[uint64]bool {
 		}
 	}
 	return l[s]
-}
-
-// settle forgets the batches that lie in the given prefixes, all of which the
-// first one holds. From now on they are known by that one, which is in a live log.
-func (s *shardProgress) settle(prefixes []msg.Cursor) {
-	old := s.forgotten
-	s.forgotten = nil
-	for _, f := range old {
-		if f.In.Within(prefixes) {
-			f.In = prefixes[0]
-		}
-		s.forget(f)
-	}
-	s.shown = slices.DeleteFunc(s.shown, func(b shownBatch) bool {
-		settled := b.from.Within(prefixes)
-		if settled {
-			s.forget(msg.Forgotten{In: prefixes[0], First: b.time, Last: b.time})
-		}
-		return settled
-	})
-}
-
-func (s *shardProgress) forget(f msg.Forgotten) {
-	i := slices.IndexFunc(s.forgotten, func(g msg.Forgotten) bool { return g.In.Incarnation == f.In.Incarnation })
-	if i >= 0 {
-		g := &s.forgotten[i]
-		g.In.Pos, g.First, g.Last = max(g.In.Pos, f.In.Pos), min(g.First, f.First), max(g.Last, f.Last)
-		return
-	}
-	s.forgotten = append(s.forgotten, f)
-	for len(s.forgotten) > maxForgotten { // only timestamps are kept of the log that is longest gone
-		i := slices.IndexFunc(s.forgotten, func(g msg.Forgotten) bool { return g.In.Incarnation != 0 })
-		oldest := s.forgotten[i]
-		s.forgotten, oldest.In = slices.Delete(s.forgotten, i, i+1), msg.Cursor{}
-		s.forget(oldest)
-	}
-}
-
-// trim holds the lists to rememberedBatches, at the expense of the longest.
-func (p *progress) trim() {
-	lengths := make([]int, len(p.shards))
-	for i := range p.shards {
-		lengths[i] = len(p.shards[i].shown)
-	}
-	slices.Sort(lengths)
-	room, most := rememberedBatches, 0
-	for i, length := range lengths {
-		most = room / (len(lengths) - i)
-		room -= min(length, most)
-	}
-	for i := range p.shards {
-		for s := &p.shards[i]; len(s.shown) > most; s.shown = s.shown[1:] {
-			s.forget(msg.Forgotten{In: s.shown[0].from, First: s.shown[0].time, Last: s.shown[0].time})
-		}
-	}
 }

@@ -78,6 +78,29 @@ type world struct {
 	progress *progress
 	shown    map[line.BatchID]bool
 	gaps     []string
+
+	query  string
+	parked parkedMatches
+	// The nodes' clock moves by tick at each reading, and steps counts the readings of the last round.
+	tick  time.Duration
+	steps int
+	last  *msg.Tailed
+	loss  msg.Loss
+}
+
+func neverPause() error { return nil }
+
+func run(job *tailJob) (*msg.Tailed, error) {
+	defer job.Close()
+	for {
+		reply, err := job.Step()
+		if err != nil {
+			return nil, err
+		}
+		if reply != nil {
+			return reply.(*msg.Tailed), nil
+		}
+	}
 }
 
 const worldQuery = "error"
@@ -91,6 +114,12 @@ func (w *world) check(err error) {
 
 func newWorld(t *testing.T) *world {
 	w := &world{t: t, now: time.Unix(1_800_000_000, 0), progress: &progress{shards: make([]shardProgress, 2)}, shown: map[line.BatchID]bool{}}
+	w.query = worldQuery
+	t.Cleanup(func() {
+		for len(w.parked.matches) > 0 {
+			w.parked.take(w.parked.matches[0].key).stop()
+		}
+	})
 	host := store.NewShared(store.SharedConfig{FS: vfs.NewMem(), Manual: true, SealLines: 64})
 	for i := range 6 {
 		s, err := host.Open(fmt.Sprint("/", i), nil)
@@ -155,27 +184,29 @@ func (w *world) pullAll(replicas ...*fakeReplica) {
 
 // round has one replica answer, to a gateway that knows only the cursor.
 func (w *world) round(shard line.ShardID, r *fakeReplica, credit int, lastResort bool) (more bool, err error) {
-	request := &msg.Tail{Query: worldQuery, Bytes: credit}
-	request.Shard, request.LastResort = shard, lastResort
+	request := &msg.Tail{Query: w.query, Bytes: credit}
+	request.Shard, request.LastResort, request.Budget = shard, lastResort, roundTimeout
 	w.progress, err = parseCursor(w.progress.cursor(worldQuery), worldQuery)
 	w.check(err)
 	w.progress.request(shard, request)
 	snapshot, err := r.Snapshot()
 	w.check(err)
 	defer snapshot.Release()
-	job := &tailJob{request: request, log: snapshot, logs: r}
+	w.steps = 0
+	job := &tailJob{request: request, log: snapshot, logs: r, pause: neverPause, parked: &w.parked, now: func() time.Time {
+		w.steps++
+		return w.now.Add(time.Duration(w.steps) * w.tick)
+	}}
 	for incarnation, pos := range r.cursors {
 		job.peers = append(job.peers, msg.Cursor{Incarnation: incarnation, Pos: pos})
 	}
-	var reply msg.Reply
-	for reply == nil {
-		reply, err = job.Step()
-		if err != nil {
-			return false, err
-		}
+	w.last, err = run(job)
+	if err != nil {
+		return false, err
 	}
-	show, gap := w.progress.advance(shard, reply.(*msg.Tailed))
-	w.progress.trim()
+	w.last.Loss = w.loss
+	show, gap, more := w.progress.advance(shard, w.last, w.now.UnixMilli())
+	w.progress.trim(w.now.UnixMilli())
 	for _, b := range show {
 		if w.shown[b.ID] || len(b.Times) != 1 {
 			w.t.Fatalf("batch %x: shown before = %v, with %d lines", b.ID[:8], w.shown[b.ID], len(b.Times))
@@ -185,7 +216,7 @@ func (w *world) round(shard line.ShardID, r *fakeReplica, credit int, lastResort
 	if gap != "" {
 		w.gaps = append(w.gaps, gap)
 	}
-	return reply.(*msg.Tailed).More, nil
+	return more, nil
 }
 
 func (w *world) drain(shard line.ShardID, r *fakeReplica) {
@@ -232,6 +263,9 @@ func TestTailAcrossReplicas(t *testing.T) {
 				continue
 			}
 			sent = append(sent, b)
+			if seed%4 < 2 {
+				w.forgetSettled()
+			}
 			if rng.IntN(4) == 0 {
 				i := rng.IntN(len(sent))
 				w.retry(sent[i], w.shards[homes[sent[i]]][rng.IntN(3)])
@@ -254,8 +288,9 @@ func TestTailAcrossReplicas(t *testing.T) {
 		if healthy && w.gaps != nil || w.gaps == nil && !maps.Equal(w.shown, want) {
 			t.Fatalf("seed %d: showed %d batches of %d, with gaps %q", seed, len(w.shown), len(want), w.gaps)
 		}
+		w.forgetSettled()
 		if size := len(w.progress.cursor(worldQuery)); healthy && size > 1000 {
-			t.Fatalf("seed %d: the cursor has grown to %d bytes", seed, size)
+			t.Fatalf("seed %d: without its settled batches, the cursor has grown to %d bytes", seed, size)
 		}
 	}
 	if gaps == 0 {
@@ -273,6 +308,7 @@ func TestReturningReplicaWaitsItsTurn(t *testing.T) {
 		w.pullAll(a, b)
 		w.drain(0, a)
 	}
+	w.forgetSettled()
 	w.pull(c, a)
 	if _, err := w.round(0, c, 1<<20, false); !errors.Is(err, errStale) {
 		t.Fatalf("a replica with a stale mark answered with %v", err)
@@ -293,6 +329,12 @@ func (w *world) pass(replicas ...*fakeReplica) {
 		w.pullAll(replicas...)
 		w.drain(0, replicas[0])
 	}
+	w.forgetSettled()
+}
+
+// forgetSettled does what many more batches would.
+func (w *world) forgetSettled() {
+	w.progress.keepNearest(0, w.now.UnixMilli(), func(b shownBatch) bool { return b.settled })
 }
 
 // Each case shows a batch, and a minute later its retry reaches a replica that
@@ -356,9 +398,9 @@ func TestCursorIsBoundedAndChecked(t *testing.T) {
 	p := &progress{shards: make([]shardProgress, 600)}
 	for i := range 100_000 {
 		s := &p.shards[i%600%(1+i%7*100)]
-		s.shown = append(s.shown, shownBatch{1<<48 + uint64(i), 1.8e12 + int64(i), msg.Cursor{Incarnation: 1 << 33, Pos: line.Pos(len(s.shown))}})
+		s.shown = append(s.shown, shownBatch{tag: 1<<48 + uint64(i), time: 1.8e12 + int64(i), from: msg.Cursor{Incarnation: 1 << 33, Pos: line.Pos(len(s.shown))}})
 	}
-	p.trim()
+	p.trim(1.8e12 + 90_000)
 	text := p.cursor("q")
 	if _, err := parseCursor(text, "q"); err != nil || len(text) > 150_000 {
 		t.Fatalf("a cursor of %d bytes gave %v", len(text), err)

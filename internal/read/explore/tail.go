@@ -37,6 +37,8 @@ const (
 	// pollBytes. One batch may overdraw, as batches are shown whole. Most tails are never
 	// behind, so backlogBytes is borrowed for each round, and is leastBacklogBytes if that fails.
 	backlogBytes, leastBacklogBytes, pollBytes = 768 << 10, 64 << 10, 192 << 10
+
+	missingMatching = "the query is costly, and is still being matched against a batch of new lines"
 )
 
 // tail is a gateway's side of one connection of a live tail.
@@ -51,6 +53,7 @@ type tail struct {
 	begun    bool
 	told     int // the most shards that a replica has said that there are
 
+	now     int64             // when this round began, in the cluster's Unix milliseconds
 	batches []msg.TailedBatch // of this round
 	gaps    []api.Gap
 
@@ -147,6 +150,7 @@ func (t *tail) renew(budget scatter.Budget) {
 func (t *tail) round(poll bool) error {
 	c, now := t.call, fanout.Now()
 	t.renew(scatter.Budget{Arrival: now, Timeout: min(roundTimeout, c.Budget.Stop()-now)})
+	t.now = c.Now() / millisecond
 	backlog := leastBacklogBytes
 	if t.shardsBehind() > 0 && c.Borrow(backlogBytes+pollBytes) {
 		defer c.Repay(backlogBytes + pollBytes)
@@ -167,7 +171,7 @@ func (t *tail) round(poll bool) error {
 	t.stats.Hedges += stats.Hedges
 	t.stats.Failovers += stats.Failovers
 	t.begun = true
-	t.progress.trim()
+	t.progress.trim(t.now)
 	if len(t.batches) == 0 && len(t.gaps) == 0 && t.lastSent != 0 && fanout.Now()-t.lastSent < quietFor {
 		return nil
 	}
@@ -227,9 +231,12 @@ func (t *tail) Reply(shard line.ShardID, reply msg.Reply) error {
 	t.told = max(t.told, m.Shards)
 	t.progress.extend(t.told, t.begun)
 	s := &t.shards[shard]
-	s.owed, s.missing, s.behind, s.nextBytes = false, "", m.More, m.NextBytes
 	late := t.begun && len(t.progress.shards[shard].marks) == 0
-	show, gap := t.progress.advance(shard, m)
+	show, gap, more := t.progress.advance(shard, m, t.now)
+	s.owed, s.missing, s.behind, s.nextBytes = false, "", more, m.NextBytes
+	if m.Matching {
+		s.missing = missingMatching
+	}
 	if late {
 		gap = gapLateStart
 	}

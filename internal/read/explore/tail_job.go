@@ -3,7 +3,6 @@ package explore
 import (
 	"cmp"
 	"errors"
-	"math"
 	"slices"
 	"time"
 
@@ -23,6 +22,10 @@ const (
 	stepLines, replyLines = 4096, 64 << 10
 	// A step lists up to listedAtOnce batches, or more if that many are too few lines.
 	listedAtOnce = 256
+	// A step that needs over stepPauses is given up, and done again in smaller ones.
+	stepPauses = 64
+	// A job replies with what it has after replyAfter, or a quarter of its budget.
+	replyAfter = 100 * time.Millisecond
 	// maxMarks is enough for three replicas that have each just restarted.
 	maxMarks = 6
 	replicas = 3
@@ -36,6 +39,7 @@ const (
 var (
 	errUnproven = errors.New("the replica cannot reach another")
 	errStale    = errors.New("the replica cannot tell which of its lines the tail has shown")
+	errLongStep = errors.New("the step is too long")
 )
 
 // logMapping is a replica.LogMapping.
@@ -53,6 +57,8 @@ type tailJob struct {
 	logs    logMapping
 	peers   []msg.Cursor
 	pause   query.Pause
+	parked  *parkedMatches
+	now     func() time.Time
 
 	plan         *segment.Plan // nil until the first step
 	shown        map[uint64]bool
@@ -62,9 +68,26 @@ type tailJob struct {
 	renderer     serve.Renderer
 	// matchedThrough is the position at which the last match stopped short, or 0.
 	matchedThrough line.Pos
+
+	replyAt time.Time
+	// worked is set once the job has done something that the next round need not repeat.
+	worked bool
+	// stepBatches is the most batches that a step matches, and pauses counts the present step's.
+	stepBatches, pauses int
+	// slow, if set, is the match of the next batch that is wanted.
+	slow *slowMatch
+	// namesAll means that a jump has no time to tell which batches match.
+	namesAll bool
 }
 
-func (j *tailJob) Close() {}
+func (j *tailJob) Close() { j.park() }
+
+func (j *tailJob) park() {
+	if j.slow != nil {
+		j.parked.put(j.slow)
+		j.slow = nil
+	}
+}
 
 func (j *tailJob) Step() (msg.Reply, error) {
 	if j.plan == nil {
@@ -76,15 +99,29 @@ func (j *tailJob) Step() (msg.Reply, error) {
 		return nil, err
 	}
 	j.reply.More = j.at < j.log.End()
-	if j.reply.More && (j.reply.Jumped || j.reply.NextBytes == 0 && j.lines < replyLines) {
+	hasRoom := j.reply.NextBytes == 0 && j.lines < replyLines
+	if j.reply.More && (j.reply.Jumped || hasRoom && (!j.worked || !j.overdue())) {
 		return nil, nil
 	}
+	j.reply.Matching = j.slow != nil && j.lines == 0 && j.reply.NextBytes == 0
+	j.park() // before the reply, which the next round follows closely
+	j.reply.Marks, j.reply.Horizon = j.marks(), j.log.Store().Horizon()/millisecond
 	// While the tail is behind, its other marks stand still, so all is worth remembering.
-	j.reply.Marks = j.marks()
 	if !j.reply.More {
-		j.reply.Settled = j.logs.Held(rememberFor)
+		j.reply.Settled, j.reply.Held = j.logs.Held(rememberFor), append(j.logs.Held(0), j.reply.Marks[0])
 	}
 	return &j.reply, nil
+}
+
+func (j *tailJob) overdue() bool { return !j.now().Before(j.replyAt) }
+
+// pauseStep is the plan's Pause.
+func (j *tailJob) pauseStep() error {
+	j.pauses++
+	if j.pauses > stepPauses || j.overdue() {
+		return errLongStep
+	}
+	return j.pause()
 }
 
 func (j *tailJob) begin() error {
@@ -96,7 +133,8 @@ func (j *tailJob) begin() error {
 	if err != nil {
 		return err
 	}
-	j.plan = segment.NewPlan(q).Pausing(j.pause)
+	j.plan = segment.NewPlan(q).Pausing(j.pauseStep)
+	j.replyAt, j.stepBatches = j.now().Add(min(replyAfter, m.Budget/4)), stepLines
 	if len(m.Marks) == 0 {
 		return j.jump()
 	}
@@ -109,9 +147,10 @@ func (j *tailJob) begin() error {
 			j.shown[tag] = true
 		}
 	}
+	farBehind, err := j.log.SurelyHasAfter(j.at, maxBacklogLines)
 	switch {
-	case j.log.LinesAfter(j.at) <= maxBacklogLines:
-		return nil
+	case err != nil || !farBehind:
+		return err
 	case m.Marks[0].Incarnation != j.logs.Incarnation() && !m.LastResort:
 		return errStale
 	}
@@ -126,41 +165,27 @@ func (j *tailJob) jump() error {
 	j.reply.Jumped, j.shown = true, nil
 	entries, _, err := j.log.Refs(end-min(end, rememberedBatches), rememberedBatches)
 	j.at = end
-	i, lines := len(entries), 0
-	for ; i > 0 && lines < replyLines && entries[len(entries)-1].Arrival-entries[i-1].Arrival < int64(rememberFor); i-- {
+	for i, lines := len(entries), 0; i > 0 && lines < replyLines && entries[len(entries)-1].Arrival-entries[i-1].Arrival < int64(rememberFor); i-- {
 		j.at, lines = entries[i-1].Pos-1, lines+int(entries[i-1].Lines)
 	}
-	if i == 0 && j.at > 0 && len(entries) > 0 {
-		i = 1 // the batches before the list are about as old as its first
-	}
-	if i > 0 {
-		last := slices.MaxFunc(entries[:i], func(a, b segment.Entry) int { return cmp.Compare(a.MinTime, b.MinTime) })
+	if j.at > 0 && len(entries) > 0 {
 		in := msg.Cursor{Incarnation: j.logs.Incarnation(), Pos: j.at}
-		j.reply.Passed = []msg.Forgotten{{In: in, First: math.MinInt64 / millisecond, Last: last.MinTime / millisecond}}
+		j.reply.Passed = []msg.Forgotten{{In: in, Kind: msg.JumpedOver, Last: j.log.LatestArrival() / millisecond}}
 	}
 	return err
 }
 
-// read passes the next few batches.
+// read passes the next few batches, or else works a little on a costly one.
 func (j *tailJob) read() error {
-	batchesLeft, linesLeft := int64(j.log.End()-j.at), j.log.LinesAfter(j.at)
-	entries, upTo, err := j.log.Refs(j.at, int(min(max(listedAtOnce, stepLines*batchesLeft/(1+linesLeft)), stepLines)))
+	entries, wanted, upTo, err := j.list()
 	if err != nil {
 		return err
 	}
-	var wanted []line.Pos
-	for i, lines := 0, 0; i < len(entries); i++ {
-		if !j.shown[tagOf(entries[i].ID)] {
-			wanted, lines = append(wanted, entries[i].Pos), lines+int(entries[i].Lines)
-		}
-		if lines >= stepLines {
-			entries, upTo = entries[:i+1], entries[i].Pos
-		}
-	}
-	matched, err := j.match(entries, wanted)
-	if err != nil {
+	matched, done, err := j.matchSome(wanted)
+	if err != nil || !done {
 		return err
 	}
+	j.worked = true
 	for i := range entries {
 		e := &entries[i]
 		j.skipTo(e.Pos - 1)
@@ -170,8 +195,11 @@ func (j *tailJob) read() error {
 			}
 			matched = matched[1:]
 		}
-		j.at = e.Pos
+		j.at, j.reply.Reached = e.Pos, e.Arrival/millisecond
 		j.lines += int(e.Lines)
+		if j.slow != nil && j.slow.key.batch == e.BatchRef {
+			j.park()
+		}
 		if e.Pos == j.matchedThrough {
 			return nil
 		}
@@ -180,10 +208,93 @@ func (j *tailJob) read() error {
 	return nil
 }
 
-// match returns the matches of those entries that are wanted and have any. It stops
+// list returns a step's batches, which are all that the log has up to upTo, and those of them that are to be matched.
+func (j *tailJob) list() (entries, wanted []segment.Entry, upTo line.Pos, err error) {
+	batchesLeft, linesLeft := int64(j.log.End()-j.at), j.log.LinesAfter(j.at)
+	most := min(max(listedAtOnce, stepLines*batchesLeft/(1+linesLeft)), int64(j.stepBatches))
+	entries, upTo, err = j.log.Refs(j.at, int(most))
+	for i, lines := 0, 0; i < len(entries); i++ {
+		if !j.shown[tagOf(entries[i].ID)] {
+			wanted, lines = append(wanted, entries[i]), lines+int(entries[i].Lines)
+		}
+		if lines >= stepLines {
+			entries, upTo = entries[:i+1], entries[i].Pos
+		}
+	}
+	return entries, wanted, upTo, err
+}
+
+// matchSome is match, unless that would be a long step. It then prepares for
+// shorter ones, and reports that it is not done.
+func (j *tailJob) matchSome(wanted []segment.Entry) (matched []msg.TailedBatch, done bool, err error) {
+	j.matchedThrough, j.pauses = 0, 0
+	switch {
+	case len(wanted) == 0:
+		return nil, true, nil
+	case j.slow != nil:
+		return j.matchSlowly(&wanted[0])
+	case j.reply.Jumped && (j.namesAll || j.overdue()):
+		for i := range wanted {
+			matched = append(matched, named(&wanted[i]))
+		}
+		return matched, true, nil
+	}
+	key := slowKey{store: j.log.Store(), query: j.request.Query, batch: wanted[0].BatchRef, deletions: len(j.log.Deleted())}
+	if !j.reply.Jumped {
+		j.slow = j.parked.take(key)
+	}
+	if j.slow != nil {
+		j.stepBatches = 1
+		return nil, false, nil
+	}
+	matched, err = j.match(wanted)
+	switch {
+	case !errors.Is(err, errLongStep):
+		if j.pauses <= stepPauses/4 {
+			j.stepBatches = min(2*j.stepBatches, stepLines)
+		}
+		return matched, true, err
+	case j.reply.Jumped:
+		j.namesAll, j.stepBatches = true, stepLines
+	case len(wanted) == 1 && (!j.worked || !j.overdue()):
+		j.slow, j.stepBatches = newSlowMatch(key, j.plan, j.request.Shard), 1
+	default:
+		j.stepBatches = 1
+	}
+	return nil, false, nil
+}
+
+// matchSlowly advances the slow match, which is of that batch.
+func (j *tailJob) matchSlowly(e *segment.Entry) (matched []msg.TailedBatch, done bool, err error) {
+	slow := j.slow
+	j.worked = true
+	if _, more := slow.resume(); more {
+		return nil, false, nil
+	}
+	if slow.err != nil {
+		j.slow = nil
+		return nil, false, slow.err
+	}
+	if len(slow.found.Times) > 0 {
+		b := named(e)
+		b.Times, b.Lines = slow.found.Times, slow.found.Lines
+		matched = append(matched, b)
+	}
+	return matched, true, nil
+}
+
+// named returns a batch without its lines.
+func named(e *segment.Entry) msg.TailedBatch {
+	return msg.TailedBatch{ID: e.ID, Pos: e.Pos, Time: e.MinTime / millisecond, Arrival: e.Arrival / millisecond, Diverted: e.Diverted, Home: e.Home}
+}
+
+// match returns the matches of those entries that have any. It stops
 // after the batch that exhausts the credit, and then sets matchedThrough.
-func (j *tailJob) match(entries []segment.Entry, wanted []line.Pos) (matched []msg.TailedBatch, err error) {
-	j.matchedThrough = 0
+func (j *tailJob) match(entries []segment.Entry) (matched []msg.TailedBatch, err error) {
+	wanted := make([]line.Pos, len(entries))
+	for i := range entries {
+		wanted[i] = entries[i].Pos
+	}
 	bytes := j.bytes
 	err = j.log.MatchBatches(j.plan, wanted, func(pos line.Pos, index uint32, r *line.Record) bool {
 		if len(matched) == 0 || matched[len(matched)-1].Pos != pos {
@@ -194,8 +305,7 @@ func (j *tailJob) match(entries []segment.Entry, wanted []line.Pos) (matched []m
 			for entries[0].Pos < pos {
 				entries = entries[1:]
 			}
-			e := &entries[0]
-			matched = append(matched, msg.TailedBatch{ID: e.ID, Pos: pos, Time: e.MinTime / millisecond, Diverted: e.Diverted, Home: e.Home})
+			matched = append(matched, named(&entries[0]))
 		}
 		// After a jump the lines are not shown, and only their batches are named.
 		if b := &matched[len(matched)-1]; !j.reply.Jumped {
@@ -219,11 +329,12 @@ func (j *tailJob) skipTo(pos line.Pos) {
 
 // add puts a batch's matches in the reply, or sets NextBytes if they do not fit.
 func (j *tailJob) add(out msg.TailedBatch) error {
+	unsure, placed := j.mayBeForgotten(&out)
 	switch {
 	case j.reply.Jumped:
 		j.reply.Batches = append(j.reply.Batches, out)
-	case !out.Diverted && j.mayBeForgotten(&out):
-		if !j.request.LastResort {
+	case unsure:
+		if placed && !j.request.LastResort {
 			return errStale
 		}
 		j.reply.Gap = gapUnsure
@@ -236,16 +347,22 @@ func (j *tailJob) add(out msg.TailedBatch) error {
 	return nil
 }
 
-// mayBeForgotten reports whether a batch could be one that the tail has shown
+// mayBeForgotten reports whether a batch could be one that the tail has passed
 // and no longer lists. It is not, if this log had all of those before it came.
-func (j *tailJob) mayBeForgotten(b *msg.TailedBatch) bool {
-	return slices.ContainsFunc(j.request.Forgotten, func(f msg.Forgotten) bool {
-		if !f.Spans(b.Time) {
-			return false
+// Another replica may be able to tell, if they are placed in some log.
+// Whether a diverted batch was shown is recorded under its home, so the gateway decides that.
+func (j *tailJob) mayBeForgotten(b *msg.TailedBatch) (unsure, placed bool) {
+	for _, f := range j.request.Forgotten {
+		if !f.Covers(b) || b.Diverted && f.Kind != msg.JumpedOver {
+			continue
+		}
+		if f.In.Incarnation == 0 {
+			return true, false
 		}
 		by, known := j.logs.Holding(f.In)
-		return !known || b.Pos <= by
-	})
+		unsure = unsure || !known || b.Pos <= by
+	}
+	return unsure, true
 }
 
 // marks returns the tail's marks once it has taken the reply. The peers' count

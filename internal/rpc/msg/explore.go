@@ -26,20 +26,43 @@ func (c Cursor) Within(prefixes []Cursor) bool {
 // Forgotten stands for some batches that a tail has passed and no longer lists.
 type Forgotten struct {
 	// In is a prefix of a log that has them all, or zero if none is known.
-	In Cursor
+	In   Cursor
+	Kind ForgottenKind
 	// Their first timestamps lie from First to Last, in Unix milliseconds. Unlike
 	// its arrival, a batch's timestamps are the same in every retry.
 	First, Last int64
+	// At is when the last of them was forgotten, in Unix milliseconds. Only gateways use it.
+	At int64
 }
 
-// Spans reports whether a batch with that first timestamp could be one of them.
-func (f Forgotten) Spans(time int64) bool { return f.First <= time && time <= f.Last }
+// ForgottenKind keeps apart batches that one span of time would describe badly.
+type ForgottenKind uint8
+
+const (
+	// ShownPast batches were shown, and their time had come when they were forgotten.
+	ShownPast ForgottenKind = iota
+	// ShownAhead batches were shown, and were still dated ahead.
+	ShownAhead
+	// JumpedOver batches were never shown, so a retry of one is no repeat.
+	// For them, First and Last bound the arrivals, and not the timestamps.
+	JumpedOver
+)
+
+// Covers reports whether a batch could be one of them.
+func (f Forgotten) Covers(b *TailedBatch) bool {
+	time := b.Time
+	if f.Kind == JumpedOver {
+		time = b.Arrival
+	}
+	return f.First <= time && time <= f.Last
+}
 
 // Walk lists the fields.
 func (f *Forgotten) Walk(c *pb.Codec) {
 	pb.Struct(c, 1, &f.In)
 	pb.Int(c, 2, &f.First)
 	pb.Int(c, 3, &f.Last)
+	pb.Uint(c, 4, &f.Kind)
 }
 
 // Tail asks for the matches in the batches that a live tail has not passed.
@@ -81,12 +104,19 @@ type Tailed struct {
 	// Settled are prefixes that the log has held for some time, its own first.
 	// The tail may forget the batches in them.
 	Settled []Cursor
+	// Held are the prefixes that it holds now. Neither is set while there is More.
+	Held []Cursor
 	// Gap, if set, is why lines were skipped.
 	Gap string
 	// More means that the log goes on. NextBytes is the credit that its next
 	// batch needs, if that is why the reply ends.
 	More      bool
 	NextBytes int
+	// Matching means that the whole round went on one batch, which is not finished.
+	Matching bool
+	// Reached is the arrival of the last batch that was passed, and Horizon is
+	// the replica's. Both are in Unix milliseconds, or 0.
+	Reached, Horizon int64
 }
 
 func (*Tailed) Kind() Kind { return 61 }
@@ -100,6 +130,10 @@ func (m *Tailed) Walk(c *pb.Codec) {
 	pb.String(c, 13, &m.Gap)
 	pb.Bool(c, 14, &m.More)
 	pb.Uint(c, 15, &m.NextBytes)
+	pb.Structs(c, 16, &m.Held)
+	pb.Bool(c, 17, &m.Matching)
+	pb.Int(c, 18, &m.Reached)
+	pb.Int(c, 19, &m.Horizon)
 }
 
 // TailedBatch is the matches of one batch.
@@ -107,6 +141,7 @@ type TailedBatch struct {
 	ID       line.BatchID
 	Pos      line.Pos
 	Time     int64 // of its first line, matching or not, in Unix milliseconds
+	Arrival  int64 // likewise
 	Diverted bool
 	Home     line.ShardID
 	// Lines holds a line of JSON for each of Times, in the order of their keys.
@@ -123,6 +158,7 @@ func (b *TailedBatch) Walk(c *pb.Codec) {
 	pb.Uints(c, 5, &b.Times)
 	pb.Bytes(c, 6, &b.Lines)
 	pb.Int(c, 7, &b.Time)
+	pb.Int(c, 8, &b.Arrival)
 }
 
 // ListFields asks for the names of the fields of lines with From <= time < To.

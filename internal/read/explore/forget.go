@@ -1,0 +1,191 @@
+package explore
+
+import (
+	"math"
+	"slices"
+
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+)
+
+const (
+	// rememberedBatches bounds the shards' lists of shown batches together, and so the cursor, to about 150 KB.
+	rememberedBatches = 8192
+	// Of the settled batches, they keep pastBatches with the latest timestamps that
+	// have come, and aheadBatches with the earliest that have not.
+	pastBatches, aheadBatches = 1024, 2048
+	// maxForgotten bounds the logs by which a shard's other batches of one kind are known.
+	maxForgotten = 4
+)
+
+// mayHaveShown reports whether a batch has the timestamp of one that was shown and forgotten.
+func (s *shardProgress) mayHaveShown(b *msg.TailedBatch) bool {
+	return slices.ContainsFunc(s.forgotten, func(f msg.Forgotten) bool { return f.Kind != msg.JumpedOver && f.Covers(b) })
+}
+
+// settle notes that a live log has long held some prefixes, of which the first is its own.
+// From now on their batches are known by that one.
+func (s *shardProgress) settle(prefixes []msg.Cursor) {
+	s.changeForgotten(func(f *msg.Forgotten) {
+		if f.In.Within(prefixes) {
+			f.In = prefixes[0]
+		}
+	})
+	for i := range s.shown {
+		if b := &s.shown[i]; b.from.Within(prefixes) {
+			b.from, b.settled = prefixes[0], true
+		}
+	}
+}
+
+// adopt finds a new place for the batches whose prefix is not among those that the log being
+// read holds. The tail has just read it to its end, after a barrier, so all that were saved lie before that.
+func (s *shardProgress) adopt(held []msg.Cursor, now int64) {
+	strayed := func(place msg.Cursor) bool { return place.Incarnation != 0 && !place.Within(held) }
+	s.changeForgotten(func(f *msg.Forgotten) {
+		if strayed(f.In) && (f.Kind == msg.JumpedOver || now-f.At >= doubtFor.Milliseconds()) {
+			f.In = s.marks[0]
+		}
+	})
+	for i := range s.shown {
+		if b := &s.shown[i]; b.settled && strayed(b.from) {
+			b.from = s.marks[0]
+		}
+	}
+}
+
+// unplace drops the places of the batches that were shown, after a loss. A
+// restore or a sender may bring any of them back, at a new position.
+func (s *shardProgress) unplace() {
+	s.changeForgotten(func(f *msg.Forgotten) {
+		if f.Kind != msg.JumpedOver {
+			f.In = msg.Cursor{}
+		}
+	})
+	for i := range s.shown {
+		s.shown[i].from, s.shown[i].settled = msg.Cursor{}, true
+	}
+}
+
+func (s *shardProgress) changeForgotten(change func(*msg.Forgotten)) {
+	old := s.forgotten
+	s.forgotten = nil
+	for _, f := range old {
+		change(&f)
+		s.forget(f)
+	}
+}
+
+func (s *shardProgress) forget(f msg.Forgotten) {
+	placed, oldest := 0, -1
+	for i := range s.forgotten {
+		g := &s.forgotten[i]
+		switch {
+		case g.Kind != f.Kind:
+		case g.In.Incarnation == f.In.Incarnation:
+			g.In.Pos, g.First, g.Last, g.At = max(g.In.Pos, f.In.Pos), min(g.First, f.First), max(g.Last, f.Last), max(g.At, f.At)
+			return
+		case g.In.Incarnation != 0:
+			placed++
+			if oldest < 0 {
+				oldest = i
+			}
+		}
+	}
+	s.forgotten = append(s.forgotten, f)
+	if placed == maxForgotten && f.In.Incarnation != 0 { // only times are kept of the log that is longest gone
+		gone := s.forgotten[oldest]
+		s.forgotten, gone.In = slices.Delete(s.forgotten, oldest, oldest+1), msg.Cursor{}
+		s.forget(gone)
+	}
+}
+
+// drop forgets the first n of the listed batches that are chosen.
+func (s *shardProgress) drop(n int, now int64, chosen func(shownBatch) bool) {
+	s.shown = slices.DeleteFunc(s.shown, func(b shownBatch) bool {
+		if n <= 0 || !chosen(b) {
+			return false
+		}
+		f := msg.Forgotten{In: b.from, First: b.time, Last: b.time, At: now}
+		if b.time > now {
+			f.Kind = msg.ShownAhead
+		}
+		s.forget(f)
+		n--
+		return true
+	})
+}
+
+// trim holds the lists to their bounds.
+func (p *progress) trim(now int64) {
+	past := func(b shownBatch) bool { return b.settled && b.time <= now }
+	ahead := func(b shownBatch) bool { return b.settled && b.time > now }
+	p.keepNearest(aheadBatches, now, ahead)
+	others := 0
+	for i := range p.shards {
+		others += len(p.shards[i].shown) - count(p.shards[i].shown, past)
+	}
+	p.keepNearest(min(pastBatches, max(0, rememberedBatches-others)), now, past)
+	if others <= rememberedBatches {
+		return
+	}
+	most := p.longestList()
+	for i := range p.shards { // Batches dated ahead keep up to half of the room.
+		s := &p.shards[i]
+		isAhead := func(b shownBatch) bool { return b.time > now }
+		s.drop(min(len(s.shown)-most, count(s.shown, isAhead)-most/2), now, isAhead)
+		s.drop(len(s.shown)-most, now, func(b shownBatch) bool { return !isAhead(b) })
+	}
+}
+
+// keepNearest keeps the n chosen batches whose timestamps are nearest to now, and forgets the other chosen ones.
+func (p *progress) keepNearest(n int, now int64, chosen func(shownBatch) bool) {
+	distance := func(b shownBatch) int64 { return max(b.time-now, now-b.time) }
+	var distances []int64
+	for i := range p.shards {
+		for _, b := range p.shards[i].shown {
+			if chosen(b) {
+				distances = append(distances, distance(b))
+			}
+		}
+	}
+	if len(distances) <= n {
+		return
+	}
+	slices.Sort(distances)
+	limit := distances[n]
+	nearer, _ := slices.BinarySearch(distances, limit)
+	ties := n - nearer // how many at the limit may stay
+	for i := range p.shards {
+		p.shards[i].drop(math.MaxInt, now, func(b shownBatch) bool {
+			if chosen(b) && distance(b) == limit && ties > 0 {
+				ties--
+				return false
+			}
+			return chosen(b) && distance(b) >= limit
+		})
+	}
+}
+
+// longestList returns the length to which the longest lists must be cut, for all to fit in rememberedBatches.
+func (p *progress) longestList() (most int) {
+	lengths := make([]int, len(p.shards))
+	for i := range p.shards {
+		lengths[i] = len(p.shards[i].shown)
+	}
+	slices.Sort(lengths)
+	room := rememberedBatches
+	for i, length := range lengths {
+		most = room / (len(lengths) - i)
+		room -= min(length, most)
+	}
+	return most
+}
+
+func count(batches []shownBatch, chosen func(shownBatch) bool) (n int) {
+	for _, b := range batches {
+		if chosen(b) {
+			n++
+		}
+	}
+	return n
+}

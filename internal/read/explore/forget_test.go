@@ -1,0 +1,217 @@
+package explore
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+)
+
+// expect checks how many batches have been shown, and the gaps since it was last called.
+func (w *world) expect(shown int, gaps ...string) {
+	w.t.Helper()
+	if len(w.shown) != shown || !slices.Equal(slices.Compact(w.gaps), gaps) {
+		w.t.Fatalf("%d batches and gaps %q, and want %d and %q", len(w.shown), w.gaps, shown, gaps)
+	}
+	w.gaps = nil
+}
+
+// divert stores a batch of shard 0 on shard 1, and lets the tail read it.
+func (w *world) divert(b *line.Batch) {
+	diverted := *b
+	diverted.Diverted, diverted.Arrival = true, w.now.UnixNano()
+	w.write(&diverted, w.shards[1][0])
+	w.drain(1, w.shards[1][0])
+}
+
+func TestDivertedLinesAreShownWhateverCameBeforeTheTail(t *testing.T) {
+	w := newWorld(t)
+	a := w.shards[0][0]
+	w.write(w.batch("fine", -2*time.Hour), a)
+	w.now = w.now.Add(time.Minute)
+	w.write(w.batch("fine", 0), a)
+	w.drain(0, a)
+	w.drain(1, w.shards[1][0])
+	w.divert(w.batch("error", 0))
+	w.divert(w.batch("error", time.Hour))
+	w.expect(2)
+}
+
+func TestLateDivertedLinesAreToldFromRetries(t *testing.T) {
+	w := newWorld(t)
+	a := w.shards[0][0]
+	w.drain(0, a)
+	w.drain(1, w.shards[1][0])
+	var sent []*line.Batch
+	for range 60 {
+		w.now = w.now.Add(time.Second)
+		sent = append(sent, w.write(w.batch("error", 0), a))
+		w.pullAll(w.shards[0][:]...)
+		w.drain(0, a)
+	}
+	w.divert(sent[10])
+	w.divert(w.batch("error", 30*time.Second))
+	w.expect(61)
+
+	w.forgetSettled()
+	w.divert(sent[20])
+	w.expect(61, gapUnsure)
+}
+
+// The tail shows more batches than it can list, both on time and dated ahead.
+func TestLinesDatedAheadAffectNoOthers(t *testing.T) {
+	for _, ahead := range []time.Duration{20 * time.Second, 2 * time.Hour} {
+		p, now := &progress{shards: make([]shardProgress, 2)}, int64(1.8e12)
+		var pos line.Pos
+		round := func(shard line.ShardID, times ...int64) (shown int, gap string) {
+			m := &msg.Tailed{Settled: []msg.Cursor{{Incarnation: 1, Pos: pos - min(pos, 8*40)}}}
+			for _, time := range times {
+				pos++
+				m.Batches = append(m.Batches, msg.TailedBatch{ID: line.BatchID{byte(pos), byte(pos >> 8)}, Pos: pos, Time: time, Diverted: shard == 1})
+			}
+			m.Marks = []msg.Cursor{{Incarnation: 1, Pos: pos}}
+			m.Held = m.Marks
+			show, gap, _ := p.advance(shard, m, now)
+			p.trim(now)
+			return len(show), gap
+		}
+		for range 300 {
+			now += 1000
+			round(0, slices.Repeat([]int64{now, now + ahead.Milliseconds()}, 20)...)
+		}
+		if listed := len(p.shards[0].shown); listed > pastBatches+aheadBatches+9*40 {
+			t.Errorf("%d batches are listed", listed)
+		}
+		for range 60 {
+			now += 1000
+			if shown, gap := round(1, now-5000, now); shown != 2 || gap != "" {
+				t.Fatalf("beside lines %v ahead, %d of 2 diverted batches were shown: %s", ahead, shown, gap)
+			}
+		}
+	}
+}
+
+// The log that the tail read is lost, and its peers no longer remember it.
+func TestATailRecoversFromALogThatNobodyRemembers(t *testing.T) {
+	w := newWorld(t)
+	a, b := w.shards[0][0], w.shards[0][1]
+	w.drain(0, a)
+	w.write(w.batch("error", -2*time.Hour), a, b)
+	w.pass(a, b)
+	b.history, b.cursors = nil, map[msg.Incarnation]line.Pos{}
+	w.write(w.batch("error", 0), b)
+	w.drain(0, b)
+	w.expect(62)
+
+	w.now = w.now.Add(time.Second)
+	w.write(w.batch("error", 0), b)
+	_, err := w.round(0, b, 1<<20, false)
+	w.check(err)
+	w.expect(63)
+	w.write(w.batch("error", 30*time.Second), b) // It could be one that only a had.
+	if _, err := w.round(0, b, 1<<20, false); !errors.Is(err, errStale) {
+		t.Fatal(err)
+	}
+	w.now = w.now.Add(doubtFor)
+	w.drain(0, b)
+	w.expect(63, gapUnsure)
+
+	w.write(w.batch("error", 70*time.Second), b)
+	_, err = w.round(0, b, 1<<20, false)
+	w.check(err)
+	w.expect(64)
+}
+
+func TestARebuiltReplicaShowsNothingFromBeforeTheTail(t *testing.T) {
+	w := newWorld(t)
+	a, rebuilt := w.shards[0][0], w.shards[0][1]
+	w.write(w.batch("error", -2*time.Hour), a)
+	for range rememberedBatches + 1 {
+		w.now = w.now.Add(10 * time.Millisecond)
+		_, _, err := a.Append(w.batch("fine", 0))
+		w.check(err)
+		_, err = a.Step()
+		w.check(err)
+	}
+	w.drain(0, a)
+	first, err := a.Snapshot()
+	w.check(err)
+	defer first.Release()
+	old, err := first.Batches([]line.Pos{1})
+	w.check(err)
+	w.now = w.now.Add(time.Second)
+	w.write(old[0], rebuilt)
+	w.write(w.batch("error", time.Hour), rebuilt)
+	w.drain(0, rebuilt)
+	w.expect(1, gapUnsure)
+}
+
+func TestExpiryIsAGapOnAReplicaThatNeverHadTheLines(t *testing.T) {
+	w := newWorld(t)
+	a, rebuilt := w.shards[0][0], w.shards[0][1]
+	w.drain(0, a)
+	w.write(w.batch("error", 0), a)
+	w.now = w.now.Add(time.Hour)
+	rebuilt.Expire(w.now.Add(-time.Minute).UnixNano())
+	w.write(w.batch("error", 0), rebuilt)
+	w.drain(0, rebuilt)
+	w.expect(1, gapAway)
+
+	for range 10 { // An idle shard is not behind.
+		w.now = w.now.Add(30 * time.Second)
+		rebuilt.Expire(w.now.Add(-time.Minute).UnixNano())
+		w.drain(0, rebuilt)
+	}
+	w.expect(1)
+}
+
+// round goes through a cursor, so each is a new connection, and it fails the test on a repeat.
+func TestABatchThatIsSavedAgainIsNotRepeated(t *testing.T) {
+	for _, name := range []string{"expired", "expired and forgotten", "restored", "restored and forgotten"} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			a, b := w.shards[0][0], w.shards[0][1]
+			w.drain(0, a)
+			first := w.write(w.batch("error", 0), a)
+			for range 3 {
+				w.now = w.now.Add(10 * time.Second)
+				a.passMilestone()
+				w.drain(0, a)
+			}
+			var gaps []string
+			switch name {
+			case "expired and forgotten":
+				w.forgetSettled()
+				gaps = []string{gapResent}
+				fallthrough
+			case "expired":
+				w.check(a.Flush())
+				a.Expire(w.now.Add(-15 * time.Second).UnixNano())
+				_, err := a.Step()
+				w.check(err)
+			case "restored and forgotten":
+				w.forgetSettled()
+				gaps = []string{gapUnsure}
+				fallthrough
+			default: // b is taken to hold all of a's log, as after a loss that it was refilled from.
+				b.cursors[a.incarnation] = a.End()
+				a, w.loss.Epoch, gaps = b, 7, append([]string{gapLoss}, gaps...)
+				a.passMilestone()
+			}
+			w.retry(first, a)
+			w.write(w.batch("error", 0), a)
+			w.drain(0, a)
+			w.expect(2, gaps...)
+		})
+	}
+}
+
+func TestACursorOfTheFirstVersionIsRead(t *testing.T) {
+	p, err := parseCursor("AdvM5E0DA9vv1aoWAruon-sPAOn7yVIAAAHE0-fRrq50nu_X5N1o0tPWuQ8AA6ruy4wbAtrXl8kFALDojrAMAAABuJzJ8aH0Vgjqv5n5CQAD_K_5jBgCwajodQC4853HCgAAAYPf976vnDkG-dv1sgoAWsbuQw", "*")
+	if err != nil || len(p.shards) != 3 || len(p.shards[0].marks) == 0 {
+		t.Fatalf("%+v, %v", p, err)
+	}
+}

@@ -41,6 +41,9 @@ func (j *JSON) Done() bool {
 	return !j.failed
 }
 
+// Fault returns how many bytes came before the fault, in a text that is not Done.
+func (j *JSON) Fault() int { return j.fault }
+
 // Rest returns the text that has not been read, and whether all before it was sound.
 func (j *JSON) Rest() (string, bool) { return j.text[j.at:], !j.failed }
 

@@ -252,7 +252,7 @@ func TestBulkIsKeyedByItsIDs(t *testing.T) {
 	for body, stored := range map[string]int{
 		item(`"_id":"1"`, timed) + item(`"_id":"2"`, timed): 2,
 		item(`"_id":"1"`, timed) + item("", timed):          4,
-		item(`"_id":"1"`, timed) + item(`"_id":"2"`, "{}"):  4,
+		item(`"_id":"1"`, timed) + item(`"_id":"2"`, "{}"):  2,
 	} {
 		g := newGateway(t)
 		g.post("/logs/_bulk", body)

@@ -120,9 +120,12 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 			whole := digest()
 			request.Stream = string(whole[:]) // keeps the chunks in order
 		}
-		if j.key != "" || j.identified != nil && j.identified() && chunk.OwnTimes {
-			whole := digest()
-			request.Digest = new(sha256.Sum256(slices.Concat(whole[:], []byte{byte(chunk.Number)}, chunk.Variant)))
+		if j.key != "" || j.identified != nil && j.identified() {
+			whole, variant := digest(), chunk.Variant
+			if j.key == "" && !chunk.OwnTimes { // The gateway's clock may give a retry other times, and then it needs other IDs.
+				variant = chunk.Hash()
+			}
+			request.Digest = new(sha256.Sum256(slices.Concat(whole[:], []byte{byte(chunk.Number)}, variant)))
 		} else if chunk.OwnTimes { // or else a retry's records would differ
 			for len(attempts) <= chunk.Number {
 				attempts = append(attempts, new(ingest.Attempt))

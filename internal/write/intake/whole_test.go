@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -111,4 +113,28 @@ func TestAnotherTokensRequestIsNoRetry(t *testing.T) {
 	g.expect(g.post(ingestPath, timed), http.StatusOK, "", 2)
 	token = "first"
 	g.expect(g.post(ingestPath, timed), http.StatusOK, "", 2)
+}
+
+func TestARetryWithIDsIsStoredOnceWhateverOtherTimesItNames(t *testing.T) {
+	for _, document := range []string{
+		`{"@timestamp":"2027-01-05T10:00:00Z","message":"{\"timestamp\":\"2027-01-05T10:00:00Z\",\"date\":\"2200-01-01T00:00:00Z\"}"}`,
+		`{"@timestamp":"2027-01-05T10:00:00Z","message":"time=\"Jan  5 10:00:00\" level=info msg=hi"}`,
+		`{"timestamp":"2200-01-01T00:00:00Z","ts":"2200-01-01T00:00:01Z"}`,
+		`{"time":"Jan  5 10:00:00"}`,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			g := newGateway(t)
+			for range 2 {
+				g.expect(g.post("/_bulk", `{"create":{"_id":"1"}}`+"\n"+document), http.StatusOK, "", 1)
+				time.Sleep(time.Second)
+			}
+			if !strings.Contains(document, "@timestamp") {
+				return
+			}
+			g.store.SetFault(func() (bool, error) { return true, ingest.ErrBusy })
+			g.expect(g.post(ingestPath, document), http.StatusServiceUnavailable, "", 2)
+			g.store.SetFault(nil)
+			g.expect(g.post(ingestPath, document), http.StatusOK, "", 2)
+		})
+	}
 }

@@ -72,7 +72,7 @@ func isText(bytes string) bool {
 // Unwrap says that the open record's document is inside the named member.
 func (b *Builder) Unwrap(member string) { b.wrapper, b.amended = member, true }
 
-// amend applies the amendments.
+// amend applies the amendments. The record may then be past the limits.
 func (b *Builder) amend() {
 	b.closeExtra()
 	a := b.amendments
@@ -101,5 +101,4 @@ func (b *Builder) amend() {
 	if a.wrapper != "" {
 		b.unwrapUpdate(a.wrapper)
 	}
-	b.fit()
 }

@@ -44,18 +44,21 @@ func (b *Builder) readBody(leveled bool) (unsure bool) {
 		leveled = true
 	}
 	when, timed := body.Stamp, body.Timed && (body.Start == text.Marked || len(body.Fields) > 0)
+	unsteady := false // a retry might find another time
 	if len(body.Fields) > 0 || body.Object != "" {
 		var inner Survey
+		borrowed := b.borrowed
 		inner, unsure = b.addInnerRecord(body, leveled)
 		if inner.HasTime() && (!timed || when.NoZone) {
-			when, timed = inner.Stamp, true
+			when, timed, unsteady = inner.Stamp, true, b.borrowed
 		}
+		b.borrowed = borrowed
 	}
 	// A collector's clock is nearer the truth than a time whose zone is a guess.
 	guessed := when.NoYear || when.NoZone && b.clock.Zone == nil
 	if timed && (!b.hasTime || b.timeObserved && !guessed) {
 		b.time, b.hasTime = when.Nanos, true
-		b.borrowed = b.borrowed || when.NoYear
+		b.borrowed = b.borrowed || when.NoYear || unsteady
 	}
 	return unsure
 }

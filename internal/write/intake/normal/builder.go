@@ -99,6 +99,7 @@ type draft struct {
 	// timeObserved is set if time only says when a collector saw the line.
 	timeObserved bool
 	timeName     string // the field in which the protocol puts the line's time
+	document     string // the JSON object whose members are listed, if any
 	severity     string // the level that OpenTelemetry's severity number gives
 	// listedText says that the message is JSON whose members are fields already.
 	listedText bool

@@ -134,7 +134,7 @@ func (b *Builder) flush(last bool) {
 	case !b.searching:
 		b.lendTimes(b.previous)
 		if b.departed {
-			b.hashVariant()
+			b.variant = Chunk{Records: b.records, Sizes: b.sizes, Variant: b.variant}.Hash()
 		}
 		b.err = b.sink(Chunk{
 			Records: b.records, Sizes: b.sizes, Variant: b.variant, Number: b.number, Only: last && b.number == 0, OwnTimes: !b.borrowed,
@@ -144,19 +144,19 @@ func (b *Builder) flush(last bool) {
 	b.dropChunk()
 }
 
-// hashVariant folds the chunk's times and sizes into those of the chunks before
-// it. A rule that moves one line's bounds thus renames all that follows.
-func (b *Builder) hashVariant() {
+// Hash folds the chunk's times and sizes into its Variant, which holds those of the chunks
+// before it. A rule that moves one line's bounds thus renames all that follows.
+func (c Chunk) Hash() []byte {
 	hash := xxh3.New()
-	_, _ = hash.Write(b.variant) // a hash takes everything
+	_, _ = hash.Write(c.Variant) // a hash takes everything
 	var entry [16]byte
-	for i := range b.records {
-		binary.BigEndian.PutUint64(entry[:], uint64(b.records[i].Time))
-		binary.BigEndian.PutUint64(entry[8:], uint64(b.sizes[i]))
+	for i := range c.Records {
+		binary.BigEndian.PutUint64(entry[:], uint64(c.Records[i].Time))
+		binary.BigEndian.PutUint64(entry[8:], uint64(c.Sizes[i]))
 		_, _ = hash.Write(entry[:])
 	}
 	sum := hash.Sum128().Bytes()
-	b.variant = sum[:]
+	return sum[:]
 }
 
 // Regroup says that the decoder is about to find other lines in its input than

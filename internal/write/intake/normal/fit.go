@@ -75,9 +75,12 @@ func (b *Builder) flattenLoosely(j *scan.JSON, prefix string, depth int, room *i
 // fit brings the open record within the limits on fields. The member that has
 // too many becomes one field of JSON text. If no member is to blame, the last
 // ordinary fields go to ExtraFields.
-func (b *Builder) fit() {
+func (b *Builder) fit() { b.fitBeside(0) }
+
+// fitBeside is fit for a record of which some fields will be used up.
+func (b *Builder) fitBeside(usedUp int) {
 	for range maxFolds {
-		count := len(b.fields) - b.open
+		count := len(b.fields) - b.open - usedUp
 		if count <= MaxFields {
 			break
 		}
@@ -90,7 +93,7 @@ func (b *Builder) fit() {
 	var extra []byte
 	kept := b.fields[:b.open]
 	for _, f := range b.fields[b.open:] {
-		count := len(kept) - b.open
+		count := len(kept) - b.open - usedUp
 		if len(f.Name) <= MaxNameBytes && (count < MaxFields || count < MaxFields+kinds && roleOf(f.Name).kind != ordinary) {
 			kept = append(kept, f)
 		} else {

@@ -117,6 +117,7 @@ func (b *Builder) AddJSON(text string) bool {
 	}
 	start := len(b.fields)
 	b.marks.Find(text)
+	b.document = text
 	within := b.flatten(&j, "", 1)
 	if !j.Done() {
 		b.fields = b.fields[:start]
@@ -139,8 +140,13 @@ func (b *Builder) AddBrokenJSON(text string) {
 	start := len(b.fields)
 	b.marks.Find(text)
 	b.flatten(&j, "", 1)
-	if last := len(b.fields) - 1; last >= start && b.fields[last].Value == "" && !j.Done() {
-		b.fields = b.fields[:last] // the member in which the fault lies
+	last := len(b.fields) - 1
+	if last < start || j.Done() {
+		return
+	}
+	// The fault lies in a member that has no value, and may lie in a number that it ends.
+	if value := b.fields[last].Value; value == "" || value[len(value)-1]-'0' < 10 && strings.HasSuffix(text[:j.Fault()], value) {
+		b.fields = b.fields[:last]
 	}
 }
 

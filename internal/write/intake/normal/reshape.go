@@ -1,6 +1,7 @@
 package normal
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 
@@ -14,6 +15,12 @@ import (
 func (b *Builder) reshape(s *Survey) (changed bool) {
 	if b.amended {
 		b.amend()
+		exported := b.unwrapExport() // first, since the wrapping counts against the limits
+		if exported {
+			b.fitBeside(2) // the time and the message
+			return true
+		}
+		b.fit()
 		changed = true
 		b.survey(s)
 	}
@@ -28,10 +35,10 @@ func (b *Builder) reshape(s *Survey) (changed bool) {
 		changed = b.unwrapHit() || changed
 		changed = b.unwrapLogcli() || b.unwrapOTel() || changed
 	case timeName == "__REALTIME_TIMESTAMP", s.at[shapeKind] > 0 && b.hasAny("__CURSOR"):
-		changed = b.decodeByteArrays(b.fields[b.open:], true) || changed
-	case s.HasMessage() && strings.HasPrefix(b.serving(s, messageKind).Value, "["):
+		changed = b.decodeByteArrays(b.fields[b.open:]) || changed
+	case s.HasMessage() && b.serving(s, messageKind).Name == "MESSAGE":
 		at := b.open + s.at[messageKind]
-		changed = b.decodeByteArrays(b.fields[at-1:at], false) || changed
+		changed = b.decodeByteArrays(b.fields[at-1:at]) || changed
 	}
 	if s.at[levelKind] == 0 && b.hasAny("t.$date") {
 		changed = b.addMongoLevel() || changed
@@ -66,11 +73,37 @@ func (b *Builder) unwrapExport() bool {
 	if _, err := line.ParseID(id); err != nil || !b.hasAny("message") {
 		return false
 	}
-	b.remove("id", "shard", "fields")
+	b.remove("id", "shard")
+	if fields, _ := b.value("fields"); fields == "{}" {
+		b.remove("fields")
+	}
+	b.unquote()
 	b.lift("fields.")
 	b.preferTime("time")
 	b.exported = true
 	return true
+}
+
+// unquote gives an exported line's fields their exact bytes, where JSON could not carry them.
+func (b *Builder) unquote() {
+	exact := map[string]string{}
+	kept := slices.DeleteFunc(b.fields[b.open:], func(f line.Field) bool {
+		name, isQuoted := strings.CutPrefix(f.Name, "quoted.")
+		if !isQuoted {
+			return false
+		}
+		value, err := strconv.Unquote(strings.TrimPrefix(f.Value, "$"))
+		if err == nil {
+			exact["fields."+name] = value
+		}
+		return err == nil
+	})
+	b.fields = b.fields[:b.open+len(kept)]
+	for i, f := range kept {
+		if value, ok := exact[f.Name]; ok {
+			kept[i].Value = value
+		}
+	}
 }
 
 // unwrapLogcli reads {"labels":{…},"line":…,"timestamp":…}, as Loki's logcli writes it.
@@ -114,12 +147,11 @@ func (b *Builder) unwrapUpdate(member string) {
 	}
 }
 
-// decodeByteArrays turns each value such as [104,105] into those bytes.
-// journald writes so any value that has a control character. From another
-// source, the numbers must spell more than a few characters of text.
-func (b *Builder) decodeByteArrays(fields []line.Field, journald bool) (changed bool) {
+// decodeByteArrays turns each array such as [104,7] into those bytes. journald writes so any
+// value that has a control character, or is not UTF-8. A string that looks like an array stays text.
+func (b *Builder) decodeByteArrays(fields []line.Field) (changed bool) {
 	for i, f := range fields {
-		if !strings.HasPrefix(f.Value, "[") || !strings.HasSuffix(f.Value, "]") {
+		if !strings.HasPrefix(f.Value, "[") || !strings.HasSuffix(f.Value, "]") || b.isString(f.Value) {
 			continue
 		}
 		j := scan.NewJSON(f.Value, &b.Arena)
@@ -131,9 +163,12 @@ func (b *Builder) decodeByteArrays(fields []line.Field, journald bool) (changed 
 			}
 			bytes = append(bytes, byte(n))
 		}
-		if j.Done() && (journald || len(bytes) > 4 && isText(scan.String(bytes))) {
+		if j.Done() && len(bytes) > 0 {
 			fields[i].Value, changed = scan.String(bytes), true
 		}
 	}
 	return changed
 }
+
+// isString reports whether a value that looks like an array of numbers was sent in quotes. The listing does not keep types.
+func (b *Builder) isString(value string) bool { return strings.Contains(b.document, `"`+value+`"`) }

@@ -1,6 +1,8 @@
 package normal_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/shardlight/shardlight/internal/model/line"
@@ -28,6 +30,7 @@ func TestWhichTimeServes(t *testing.T) {
 	f(`{"eventTime":"`+at+`"}`, at+"||eventTime="+at)
 	f(`{"timestamp":{"seconds":1799143200,"nanos":5000000}}`, "2027-01-05T10:00:00.005Z|")
 	f(`{"instant":{"epochSecond":1799143200,"nanoOfSecond":0}}`, at+"|")
+	f(`{"timeSeconds":12.3456789}`, arrival+"||timeSeconds=12.3456789")
 	f(`{"lease":{"seconds":1799143200}}`, arrival+"||lease.seconds=1799143200")
 	f(`{"date":"2027-01-05","time":"11:00:00","tz":"+0100"}`, at+"||date=2027-01-05|time_original=11:00:00|tz=+0100")
 }
@@ -64,7 +67,10 @@ func TestWrappedRecords(t *testing.T) {
 func TestByteArrays(t *testing.T) {
 	f := expecter(t)
 	f(`{"__REALTIME_TIMESTAMP":"1799143200000000","MESSAGE":[104,7],"X":[105],"Y":["a"]}`, at+"|h\a|X=i|Y=[\"a\"]")
-	f(timed+`"message":[104,101,108,108,111]}`, at+"|hello")
+	f(`{"__REALTIME_TIMESTAMP":"1799143200000000","MESSAGE":"[1, 2, 3]"}`, at+"|[1, 2, 3]")
+	f(timed+`"MESSAGE":[104,101,108,108,111]}`, at+"|hello")
+	f(timed+`"message":[72,85,90,66,78]}`, at+"|[72,85,90,66,78]")
+	f(timed+`"message":"[72, 85, 90, 66, 78]"}`, at+"|[72, 85, 90, 66, 78]")
 	f(timed+`"message":[1,2,3,4,5],"ports":[104,101,108,108,111]}`, at+"|[1,2,3,4,5]|ports=[104,101,108,108,111]")
 }
 
@@ -97,5 +103,23 @@ func TestARunOfTimesReadsAsEachAlone(t *testing.T) {
 				t.Errorf("%s%s: got %v %t, want %v %t", second, ending, got, gotOK, want, ok)
 			}
 		}
+	}
+}
+
+func TestAnExportedLineKeepsEveryField(t *testing.T) {
+	f := expecter(t)
+	head := `{"id":"` + line.ID{}.String() + `","shard":3,"time":"` + at + `","message":"m","fields":{`
+	f(head+`"user":"caf\ufffd","a":"b"},"quoted":{"user":"$\"caf\\xe9\""}}`, at+"|m|a=b|user=caf\xe9")
+	var members, fields []string
+	for i := range normal.MaxFields {
+		members, fields = append(members, fmt.Sprintf(`"k%04d":"v"`, i)), append(fields, fmt.Sprintf("k%04d=v", i))
+	}
+	f(head+strings.Join(members, ",")+"}}", at+"|m|"+strings.Join(fields, "|"))
+}
+
+func TestANumberThatMayBeCutIsNoField(t *testing.T) {
+	f := expecter(t)
+	for text, fields := range map[string]string{`{"a":1,"amount":12`: "|a=1", `{"a":1,"n":01,"b":2}`: "|a=1", `{"a":"1","b":"12"`: "|a=1|b=12", `{"a":12,`: "|a=12"} {
+		f(fmt.Sprintf(`%s"message":%q}`, timed, text), at+"|"+text+fields)
 	}
 }

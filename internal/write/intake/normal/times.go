@@ -29,8 +29,8 @@ func (b *Builder) settleTime(s *Survey) (usedAt int, left bool) {
 	case !s.HasTime():
 		return 0, left
 	}
-	b.borrowed = b.borrowed || s.Stamp.NoYear
 	if !b.hasTime {
+		b.borrowed = b.borrowed || s.Stamp.NoYear
 		b.time, b.hasTime = s.Stamp.Nanos, true
 	}
 	if b.time != s.Stamp.Nanos || !s.hasBase(timeKind) { // a name such as eventTime says more than "time"
@@ -46,7 +46,10 @@ func (b *Builder) chooseTime(s *Survey) {
 		return
 	}
 	s.at[timeKind] = 0
-	chosenIsOwn, future := false, false
+	chosenIsOwn, future, sending := false, false, b.clock.Near
+	if b.hasTime {
+		sending = 0 // The choice only says which field is used up, and that must be the same on a retry.
+	}
 	for i, f := range b.fields[b.open:] {
 		r := roleOf(f.Name)
 		if r.kind != timeKind {
@@ -66,15 +69,15 @@ func (b *Builder) chooseTime(s *Survey) {
 		case chosenIsOwn:
 			continue
 		case own, !s.HasTime():
-		case r.rank >= s.rank[timeKind] && (!r.isBase() || !displaces(t, s.Stamp, b.clock.Near)):
+		case r.rank >= s.rank[timeKind] && (!r.isBase() || !displaces(t, s.Stamp, sending)):
 			continue
-		case r.rank < s.rank[timeKind] && s.hasBase(timeKind) && displaces(s.Stamp, t, b.clock.Near):
+		case r.rank < s.rank[timeKind] && s.hasBase(timeKind) && displaces(s.Stamp, t, sending):
 			continue
 		}
 		s.Stamp, s.at[timeKind], s.rank[timeKind], chosenIsOwn = t, i+1, r.rank, own
 	}
 	// A later retry could choose otherwise only if some time still lies ahead.
-	b.borrowed = b.borrowed || future && !chosenIsOwn && s.times > 1
+	b.borrowed = b.borrowed || future && !chosenIsOwn && !b.hasTime
 }
 
 // displaces reports whether a time is so much nearer to the sending that it
@@ -126,7 +129,7 @@ func (b *Builder) joinSplitTime() bool {
 		return true
 	}
 	for _, f := range b.fields[b.open:] {
-		if n := len(f.Value); n < 9 || n > 10 || !isNumber(f.Value) {
+		if n := len(f.Value); n < 9 || n > 10 || strings.Trim(f.Value, "0123456789") != "" {
 			continue
 		}
 		for _, endings := range splitTimes {
@@ -139,8 +142,12 @@ func (b *Builder) joinSplitTime() bool {
 			if present && (err != nil || nanos >= 1e9) {
 				continue
 			}
+			joined := f.Value + "." + strconv.FormatUint(1e9+nanos, 10)[1:]
+			if _, ok := b.clock.Parse(joined); !ok {
+				continue
+			}
 			b.remove(f.Name, name+endings[1])
-			b.put("timestamp", f.Value+"."+strconv.FormatUint(1e9+nanos, 10)[1:])
+			b.put("timestamp", joined)
 			return true
 		}
 	}

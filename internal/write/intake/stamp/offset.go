@@ -18,6 +18,11 @@ func (r *reader) zone() {
 	if name != "" {
 		minutes, known = zoneMinutes[name]
 	}
+	// A number after UTC or GMT is an offset.
+	if rest := r.s[r.i+len(name):]; known && continuesName(rest) && (minutes != 0 || !isDigit(rest[1])) {
+		r.i = end
+		return
+	}
 	if known {
 		r.i += len(name)
 		r.offset, r.hasOffset = minutes*60, true

@@ -59,10 +59,20 @@ func (r *reader) clock() bool {
 	default:
 		r.i = end
 	}
-	if r.hour >= 1 && r.hour <= 12 {
-		r.halfOfDay()
+	if hour, end := r.hour, r.i; hour >= 1 && hour <= 12 && r.halfOfDay() && continuesName(r.s[r.i:]) {
+		r.hour, r.i = hour, end
 	}
 	return true
+}
+
+// continuesName reports whether text goes on with a host's or a logger's name, so that the
+// word before it, as in pm-web1 or MSK.example.com, is no part of a time. An offset is no name.
+func continuesName(text string) bool {
+	if len(text) < 2 || !strings.ContainsRune("-._", rune(text[0])) || !isLetter(text[1]) && !isDigit(text[1]) {
+		return false
+	}
+	offset := reader{s: text}
+	return !offset.numericOffset(true) || offset.i < len("-0500")
 }
 
 // halfOfDay reads an AM or PM, if there is one, and corrects the hour.

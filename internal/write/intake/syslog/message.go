@@ -108,7 +108,7 @@ func cutModernHeader(b *normal.Builder, message string) (text.Header, bool) {
 func hasParameter(text string) bool {
 	for strings.HasPrefix(text, "[") {
 		end := strings.IndexByte(text, ']')
-		if end < 0 || strings.IndexByte(text[:end], '=') >= 0 {
+		if end < 0 || strings.Contains(text[:end], `="`) {
 			return end >= 0
 		}
 		text = text[end+1:]
@@ -124,7 +124,7 @@ func cutStructuredData(b *normal.Builder, text string) string {
 		for end < len(text) && text[end] != ' ' && text[end] != ']' {
 			end++
 		}
-		if end < 2 || end == len(text) || end > normal.MaxNameBytes {
+		if end < 2 || end == len(text) || end > normal.MaxNameBytes || strings.ContainsAny(text[:end], `="`) {
 			return text
 		}
 		id, rest := text[1:end], text[end:]

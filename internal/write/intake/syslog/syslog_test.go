@@ -29,6 +29,11 @@ func TestMessages(t *testing.T) {
 	f("<999>not a priority", arrival+"|<999>not a priority|host=peer")
 	f("<14>1 apple a day, and more besides", arrival+"|1 apple a day, and more besides|facility=user|host=peer|level=info")
 	f("<14>1 "+at+" h a - - [req-7731] text", at+"|[req-7731] text|app=a|facility=user|host=h|level=info")
+	f("<14>1 "+at+" h a - - [order=7] text", at+"|[order=7] text|app=a|facility=user|host=h|level=info")
+	f("<14>1 "+at+` h a - - [a x="1"][order=7] text`, at+"|[order=7] text|a.x=1|app=a|facility=user|host=h|level=info")
+	for _, host := range []string{"pm-web1", "pm.example.com", "am_db", "PM-01", "MSK-FW01", "EST.example.com", "UTC-SRV"} {
+		f("<14>Dec 31 03:56:00 "+host+" app: text", "2026-12-31T03:56:00Z|text|app=app|facility=user|host="+host+"|level=info")
+	}
 	f("<14> Jan  1 00:00:29 web-17 app: text", "2027-01-01T00:00:29Z|text|app=app|facility=user|host=web-17|level=info")
 	f("<14>Jan  1 00:00:29 1970 web-17 text", arrival+"|text|facility=user|host=web-17|level=info|time_original=Jan  1 00:00:29 1970")
 	f("<14>note: Jan  1 00:00:29 was late", arrival+"|note: Jan  1 00:00:29 was late|facility=user|host=peer|level=info")

@@ -21,10 +21,13 @@ func acceptLoss(c *controller, d *draft, request api.AdminRequest) (string, erro
 		return "No shard is waiting for that. Nothing was changed. " +
 			"A shard waits once its lost nodes have been silent for about 10 s, and the others have opened their replicas.", nil
 	}
-	var whole, doubted []string
+	var whole, doubted, left []string
 	for _, s := range changes {
 		if s.Forming {
 			doubted = append(doubted, fmt.Sprint(s.ID))
+			for _, node := range s.GivenUp {
+				left = append(left, d.read().Name(node))
+			}
 		} else {
 			whole = append(whole, fmt.Sprint(s.ID))
 		}
@@ -36,6 +39,10 @@ func acceptLoss(c *controller, d *draft, request api.AdminRequest) (string, erro
 	if len(doubted) > 0 {
 		effects = append(effects, diagnose.Subject("shard", doubted)+" will start over from what the nodes that are up still hold. "+
 			"Other lines are lost for good, unless a node returns with them. Every answer stays partial until you run `shardlight admin acknowledge`")
+	}
+	if len(left) > 0 {
+		slices.Sort(left)
+		effects = append(effects, diagnose.Subject("node", slices.Compact(left))+" will be left out")
 	}
 	if !request.Confirm {
 		return "", unconfirmed("%s", strings.Join(effects, ". "))

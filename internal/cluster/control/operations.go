@@ -113,9 +113,7 @@ func recordRestore(c *controller, d *draft, request api.AdminRequest) (string, e
 		if s.Leaving != 0 || !s.Forming && !s.Available(c.roster.reports[i]) {
 			return "", fmt.Errorf("shard %d is out of service or changing; see `shardlight status`, and try again", i)
 		}
-		// Those that are proven hold every saved line between them.
-		up := slices.DeleteFunc(slices.Clone(s.Members), func(n shardmap.NodeID) bool { return !s.Forming && !c.roster.reports[i][n].Proven })
-		shards[i], _ = s.Accept(up, doubt)
+		shards[i] = s.Question(doubt)
 	}
 	revoked, err := withRevoked(m.Revoked, request.Revoked...)
 	if err != nil {

@@ -112,8 +112,9 @@ func (d *description) shardProblems() {
 	stranded := func(s api.ShardStatus) bool { return slices.Contains(d.Stranded, s.Shard) }
 	awaited := map[string]bool{}
 	for _, shard := range d.Stranded {
-		for _, n := range d.Map.Shards[shard].Sources() {
-			if d.heard[n] == nil {
+		s, reports := d.Map.Shards[shard], d.reports[shard]
+		for _, n := range s.Sources() {
+			if _, reported := reports[n]; !reported || s.Unusable(n, reports) {
 				awaited[d.Map.Name(n)] = true
 			}
 		}

@@ -120,13 +120,13 @@ type ties [4]int
 func (r rank) less(other rank) bool { return slices.Compare(r[:], other[:]) < 0 }
 
 // best returns the usable node that should join set, or 0 if no machine is
-// left. tieBreak orders nodes that are alike in zone and load.
-func (l *layout) best(set []nodeID, tieBreak func(nodeID) ties) nodeID {
+// left. tieBreak orders nodes that are alike in zone and load. It is none of except.
+func (l *layout) best(set []nodeID, tieBreak func(nodeID) ties, except ...nodeID) nodeID {
 	var chosen nodeID
 	var top rank
 	for _, n := range l.usable {
 		machine, zone := l.clashes(n, set)
-		if machine > 0 || slices.Contains(set, n) {
+		if machine > 0 || slices.Contains(set, n) || slices.Contains(except, n) {
 			continue
 		}
 		r := rank{2*count(l.nodes[n].avoided) + count(l.load(n) >= l.maxLoad), zone, l.load(n)}
@@ -142,8 +142,8 @@ func (l *layout) best(set []nodeID, tieBreak func(nodeID) ties) nodeID {
 	return chosen
 }
 
-// fill makes set the shard's, with as many more nodes as it lacks and can get.
-func (l *layout) fill(shard int, set []nodeID) []nodeID {
+// fill makes set the shard's, with as many more nodes as it lacks and can get, other than except.
+func (l *layout) fill(shard int, set []nodeID, except ...nodeID) []nodeID {
 	for _, n := range l.sets[shard] {
 		l.remove(shard, n)
 	}
@@ -151,7 +151,7 @@ func (l *layout) fill(shard int, set []nodeID) []nodeID {
 		l.add(shard, n)
 	}
 	for len(l.sets[shard]) < shardmap.Copies {
-		n := l.best(l.sets[shard], func(n nodeID) ties { return ties{l.newPairs(n, l.sets[shard]), l.machineLoad(n)} })
+		n := l.best(l.sets[shard], func(n nodeID) ties { return ties{l.newPairs(n, l.sets[shard]), l.machineLoad(n)} }, except...)
 		if n == 0 {
 			break
 		}

@@ -3,9 +3,13 @@ package placement
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
+
+// openPatience is how long a running node may take to open its replica, before an operator may give it up.
+const openPatience = 5 * time.Minute
 
 // Stranded reports whether the shard can only serve again when a node returns
 // or an operator accepts the loss.
@@ -14,16 +18,30 @@ func (p *Planner) Stranded(shard int) bool {
 	return shard < len(p.shards) && p.last-p.shards[shard].viable >= p.policy.ShrinkAfter
 }
 
-func (v View) stranded(s shardmap.Shard) bool {
-	if s.Forming {
-		return !slices.ContainsFunc(s.Members, func(n nodeID) bool { return v.Nodes[n].Up })
-	}
+func (p *Planner) stranded(v View, s *shardmap.Shard) bool {
+	reports := v.Reports[s.ID]
 	// A node that is still opening its replica may have all that is needed.
-	opening := func(n nodeID) bool {
-		_, reported := v.Reports[s.ID][n]
-		return v.Nodes[n].Up && !reported
+	opening := slices.ContainsFunc(s.Sources(), func(n nodeID) bool { return v.opening(s, n) })
+	if opening && p.last-p.shards[s.ID].opened < openPatience {
+		return false
 	}
-	return s.Stranded(v.Reports[s.ID]) && !slices.ContainsFunc(s.Sources(), opening)
+	if !s.Forming {
+		return s.Stranded(reports)
+	}
+	stay := slices.DeleteFunc(slices.Clone(s.Members), func(n nodeID) bool { return !v.Nodes[n].Up || v.useless(s, n) })
+	_, mayGoOn := s.Reform(stay, reports)
+	return !mayGoOn
+}
+
+// opening reports whether a node is up, and has yet to report on the shard.
+func (v View) opening(s *shardmap.Shard, n nodeID) bool {
+	_, reported := v.Reports[s.ID][n]
+	return v.Nodes[n].Up && !reported
+}
+
+// useless reports whether a stranded shard could not start over with one of its sources, though that is up.
+func (v View) useless(s *shardmap.Shard, source nodeID) bool {
+	return v.opening(s, source) || s.Unusable(source, v.Reports[s.ID])
 }
 
 // AcceptLoss gives up on the nodes that the stranded shards are waiting for, and
@@ -34,22 +52,23 @@ func (p *Planner) AcceptLoss(v View, doubt shardmap.Doubt) []shardmap.Shard {
 	r := round{View: v}
 	var changes []shardmap.Shard
 	for i, s := range v.Map.Shards {
-		if !p.Stranded(i) || !v.stranded(s) {
+		if !p.Stranded(i) || !p.stranded(v, &s) {
 			continue
 		}
-		if silent := slices.IndexFunc(s.Members, func(n nodeID) bool { return !v.Nodes[n].Up }); silent >= 0 {
-			if next, ok := s.Abandon(s.Members[silent], v.Reports[i]); ok {
+		absent := slices.DeleteFunc(slices.Clone(s.Sources()), func(n nodeID) bool { return v.Nodes[n].Up && !v.useless(&s, n) })
+		if len(absent) > 0 {
+			if next, ok := s.Abandon(absent[0], v.Reports[i]); ok {
 				changes = append(changes, next)
 				continue
 			}
 		}
 		var members []nodeID
 		for _, n := range v.survivors(s) {
-			if len(members) < shardmap.Copies && !r.sharesMachine(n, members) {
+			if len(members) < shardmap.Copies && !slices.Contains(absent, n) && !r.sharesMachine(n, members) {
 				members = append(members, n)
 			}
 		}
-		if next, ok := s.Accept(r.intended().fill(i, members), doubt); ok {
+		if next, ok := s.Accept(r.intended().fill(i, members, absent...), doubt); ok {
 			changes = append(changes, next)
 		}
 	}

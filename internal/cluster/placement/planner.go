@@ -90,6 +90,7 @@ type watch struct {
 	goneSince time.Duration
 	learnerOK time.Duration // when the learner was last fit to go on
 	viable    time.Duration // when the shard was last not stranded
+	opened    time.Duration // when no source was last opening its replica
 
 	// These two outlast an epoch.
 	displaced bool          // a learner has made way for a retired node, since the shard was last healthy
@@ -150,19 +151,22 @@ func (r *round) observe(shard int) {
 	s, w, reports := &r.Map.Shards[shard], &r.shards[shard], r.Reports[shard]
 	var out []nodeID
 	for _, n := range s.Members {
-		if s.Forming && !r.Nodes[n].Up || !s.Forming && (!s.Proven(n, reports) || reports[n].Failing) {
+		if s.Forming && r.holdsUp(s, n) || !s.Forming && (!s.Proven(n, reports) || reports[n].Failing) {
 			out = append(out, n)
 		}
 	}
 	if w.epoch != s.Epoch {
-		*w = watch{epoch: s.Epoch, epochSince: r.now, outSince: r.now, goneSince: r.now, learnerOK: r.now, viable: r.now, displaced: w.displaced, retryAt: w.retryAt}
+		*w = watch{epoch: s.Epoch, epochSince: r.now, outSince: r.now, goneSince: r.now, learnerOK: r.now, viable: r.now, opened: r.now, displaced: w.displaced, retryAt: w.retryAt}
 	}
 	w.displaced = w.displaced && !s.Healthy(reports)
 	if !slices.Equal(out, w.out) {
 		w.out, w.outSince = out, r.now
 	}
 	r.observeSilence(s)
-	if len(out) == 0 || !r.stranded(*s) {
+	if !slices.ContainsFunc(s.Sources(), func(n nodeID) bool { return r.opening(s, n) }) {
+		w.opened = r.now
+	}
+	if len(out) == 0 || !r.stranded(r.View, s) {
 		w.viable = r.now
 	}
 	// A learner is only to blame while some member is there to copy from.
@@ -229,15 +233,7 @@ func (r *round) settle(s shardmap.Shard) (shardmap.Shard, bool) {
 		return next, true
 	}
 	if s.Forming {
-		if len(w.out) == 0 || len(w.out) == len(s.Members) || r.now-w.outSince < r.policy.BalanceAfter {
-			return s, false
-		}
-		// A lone member would serve nothing, and could not prove itself after a restart.
-		stay := slices.DeleteFunc(slices.Clone(s.Members), func(n nodeID) bool { return slices.Contains(w.out, n) })
-		if members := r.intended().fill(int(s.ID), stay); len(members) >= 2 {
-			return s.Reform(members)
-		}
-		return s, false
+		return r.reform(s)
 	}
 	// Those that stay may be up, and yet unable to reach each other.
 	// A full disk that has taken up the new epoch is no reason to go back to another.

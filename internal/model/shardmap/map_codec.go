@@ -102,7 +102,7 @@ func (m *Map) wellFormed() bool {
 		if int(s.ID) != i || int(s.Leaving) > len(m.Nodes) || int(s.Learner) > len(m.Nodes) {
 			return false
 		}
-		for _, ids := range [][]NodeID{s.Members, s.Retired} {
+		for _, ids := range [][]NodeID{s.Members, s.Retired, s.GivenUp} {
 			for _, id := range ids {
 				if m.Node(id) == nil {
 					return false

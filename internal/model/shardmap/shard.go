@@ -42,6 +42,8 @@ type Shard struct {
 	Since map[NodeID]Epoch
 	// Forming members are pooling what they hold, and serve nothing yet.
 	Forming bool
+	// Recruits are the members of a forming shard that brought no lines to it.
+	Recruits []NodeID
 	// Doubts are the accepted losses and the restores. Doubted is the epoch of the latest, for good.
 	Doubts  []Doubt
 	Doubted Epoch
@@ -90,6 +92,7 @@ type Report struct {
 	// Slow means that the disk works, but takes long over each fsync.
 	Slow bool
 	// Unanswered has bit i set if Members[i] did not answer this replica's latest request as a proven member.
+	// While the shard is forming, any answer counts.
 	Unanswered uint8
 	// Surveyed means that Ahead covers the earliest timestamps of the replica's batches, from its Fence's SurveyFrom on.
 	Surveyed bool
@@ -101,7 +104,7 @@ type Reports map[NodeID]Report
 
 // NewShard returns the first configuration of a shard that has never existed.
 func NewShard(id line.ShardID, members []NodeID) Shard {
-	return Shard{ID: id}.form(members)
+	return Shard{ID: id}.form(members, nil)
 }
 
 // IsMember reports whether the node is one of Members.
@@ -145,7 +148,7 @@ func (s Shard) Stranded(reports Reports) bool {
 	proven, lost, silent := 0, 0, 0
 	for _, n := range s.Sources() {
 		switch r, ok := reports[n]; {
-		case !ok:
+		case !ok || s.Unusable(n, reports):
 			silent++
 		case r.Proven && s.IsMember(n):
 			proven++
@@ -217,7 +220,7 @@ func (s Shard) Commit(reports Reports) (Shard, bool) {
 		s.Seen = s.Current(s.Seen)
 	}
 	s.Epoch++
-	s.Leaving, s.Entrant, s.Forming = 0, 0, false
+	s.Leaving, s.Entrant, s.Forming, s.Recruits = 0, 0, false, nil
 	return s, true
 }
 
@@ -260,31 +263,6 @@ func (s Shard) Release(reports Reports) (Shard, bool) {
 	}
 	s.Retired = nil
 	return s, true
-}
-
-// Reform changes the members of a shard that is still forming, for when one of
-// them falls silent.
-func (s Shard) Reform(members []NodeID) (Shard, bool) {
-	if !s.Forming || len(members) == 0 || len(members) > Copies {
-		return s, false
-	}
-	return s.form(members), true
-}
-
-func (s Shard) form(members []NodeID) Shard {
-	if len(s.Doubts) > 0 {
-		s.GivenUp = s.Keepers()
-	}
-	s.GivenUp, s.Seen = without(s.GivenUp, members...), nil
-	s.Retired = without(slices.Concat(s.Retired, s.Sources()), members...)
-	s.Epoch++
-	s.Members, s.Forming = slices.Clone(members), true
-	s.Leaving, s.Entrant, s.Learner = 0, 0, 0
-	s.Since = make(map[NodeID]Epoch, len(members))
-	for _, n := range members {
-		s.Since[n] = s.Epoch
-	}
-	return s
 }
 
 // synced reports whether every member is proven and synced in this epoch.

@@ -26,6 +26,7 @@ func (s *Shard) Walk(c *pb.Codec) {
 	if c.Decoding() || s.Fence != (Fence{}) {
 		pb.Struct(c, 15, &s.Fence)
 	}
+	pb.Uints(c, 16, &s.Recruits)
 	pb.Uint(c, 30, &s.Deletions)
 }
 

@@ -39,10 +39,23 @@ func (s Shard) Accept(members []NodeID, doubt Doubt) (Shard, bool) {
 	if len(members) == 0 || len(members) > Copies {
 		return s, false
 	}
+	s = s.withDoubt(doubt)
+	return s.form(members, s.Keepers()), true
+}
+
+// Question records a doubt in a new epoch, and changes nothing else. So the members go on
+// serving, and any that are out of reach are dropped, or not, as at any other time.
+func (s Shard) Question(doubt Doubt) Shard {
+	s = s.withDoubt(doubt)
+	s.Epoch++
+	return s
+}
+
+// withDoubt adds a doubt that the next epoch brings.
+func (s Shard) withDoubt(doubt Doubt) Shard {
 	s.Doubts = append(slices.Clone(s.Doubts), doubt)
-	s = s.form(members)
-	s.Doubted = s.Epoch
-	return s, true
+	s.Doubted = s.Epoch + 1
+	return s
 }
 
 // Acknowledge makes answers complete again, as of now (Unix nanoseconds). Only an

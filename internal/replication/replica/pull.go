@@ -47,7 +47,7 @@ func (r *Replica) pullFinished(t *transfer) {
 		return
 	}
 	if p.givenUp {
-		r.recoveryFinished(p)
+		r.recoveryFinished(p, m)
 		return
 	}
 	if t.second && r.mayRestOn(p, m) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
 // A node that an operator gave up may hold saved batches that no member has. It
@@ -34,7 +35,11 @@ func (r *Replica) advanceRecovery() {
 }
 
 // recoveryFinished ends a pull that has reached the end of a given-up node's log.
-func (r *Replica) recoveryFinished(p *peer) {
+func (r *Replica) recoveryFinished(p *peer, m *msg.Listing) {
+	if m.Unstored {
+		r.retryPull(p) // after a restart, the node could be back in its old epoch
+		return
+	}
 	p.pulled = true
 	r.changed() // so that the next sync, which covers the batches, is awaited
 	r.whenStored(func(stored bool) {
@@ -54,6 +59,8 @@ func (r *Replica) recovered() (bits uint64) {
 	}
 	return bits
 }
+
+func (r *Replica) isGivenUp() bool { return slices.Contains(r.config.GivenUp, r.self) }
 
 func (r *Replica) givenUpPeer(id shardmap.NodeID) *peer {
 	i := slices.IndexFunc(r.givenUp, func(p *peer) bool { return p.id == id })

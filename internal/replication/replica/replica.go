@@ -200,9 +200,11 @@ func (r *Replica) Report() shardmap.Report {
 	}
 	if r.proven {
 		report.Incarnation, report.Recovered = uint64(r.chain.last()), r.recovered()
-		report.Unanswered = r.unanswered()
 	} else if r.isLearner() && r.synced {
 		report.Incarnation = uint64(r.chain.last())
+	}
+	if r.proven || r.config.Forming {
+		report.Unanswered = r.unanswered()
 	}
 	for _, p := range r.peers {
 		awaited := !p.told || !p.pulled && r.allTold()

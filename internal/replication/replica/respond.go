@@ -96,6 +96,7 @@ func (r *Replica) serveBarrier(q peerRequest, m *msg.Barrier) {
 //
 // A proven replica whose disk stores nothing lists all the same, and says so. It
 // keeps that promise from memory, and after a restart its own proof reminds it.
+// So does a given-up one, whose lines may be nowhere else.
 func (r *Replica) servePull(q peerRequest, m *msg.Pull) {
 	r.answerCharges(m.Charges)
 	for _, marks := range m.Saved {
@@ -121,7 +122,7 @@ func (r *Replica) servePull(q peerRequest, m *msg.Pull) {
 	if p != nil && p.failures > 0 {
 		p.pullAt = r.now // it is back
 	}
-	if r.proven && !r.stored() && (r.syncFailed || r.stalled) {
+	if (r.proven || r.isGivenUp()) && !r.stored() && (r.syncFailed || r.stalled) {
 		q.unstored = true
 		r.list(q, m.Cursor, m.Rebuilding)
 		return

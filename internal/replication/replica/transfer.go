@@ -118,7 +118,7 @@ func (r *Replica) onListing(t *transfer, m *msg.Listing) {
 		r.fail(t, msg.ReasonAlone)
 		return
 	}
-	t.peer.unanswered = !m.Proven
+	t.peer.unanswered = !m.Proven && !r.config.Forming
 	if !m.Lost {
 		t.peer.charges = nil
 	}

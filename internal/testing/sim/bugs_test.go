@@ -63,7 +63,7 @@ var mutants = []mutant{
 		`reason == "" && loss.Reason != ""`, `reason == "" && loss.Reason != "" && from < loss.Until-int64(time.Hour)`),
 	plant("a later page forgets a doubt", "read/search/search.go",
 		" || c.Fanout.InDoubt(shard) {", " {"),
-	plant("a given-up node is not looked for", "model/shardmap/shard.go",
+	plant("a given-up node is not looked for", "model/shardmap/shard_forming.go",
 		"s.GivenUp = s.Keepers()", "s.GivenUp = nil"),
 	plant("a given-up node is retired before its log is copied", "model/shardmap/shard_loss.go",
 		"reports[member].Recovered>>i&1 == 0", "reports[member].Recovered>>i&1 > 1"),

@@ -10,7 +10,7 @@ func init() {
 	rarePaths = append(rarePaths, "a node restarts beside a disk that stores nothing", "a shard leaves a full member and a dead one")
 	mutants = append(mutants,
 		plant("a disk that stores nothing serves no pull", "replication/replica/respond.go",
-			"r.proven && !r.stored() && (", "false && !r.stored() && ("),
+			"(r.proven || r.isGivenUp()) && !r.stored() && (", "false && !r.stored() && ("),
 		plant("a dead member stays beside a full one", "cluster/placement/fulldisks.go",
 			"\treturn unproven[0]\n", "\treturn 0\n"),
 	)

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -42,15 +43,31 @@ type batchReader interface {
 	readBatches(positions []line.Pos, pause query.Pause, visit batchVisitor) error
 }
 
+// A segment does not record how large each batch is, and its mean says little: a flood may
+// follow a quiet spell. So the memory that rebuilding takes is measured as it goes.
+const (
+	// maxEncodedBytes of payloads end a call of Batches.
+	maxEncodedBytes = 16 << 20
+	// maxDecodedBytes bounds the lines that are held at once. It is checked after each chunk
+	// of rows from at most chunkBatches batches, each of which has about line.MaxBatchBytes at most.
+	maxDecodedBytes = 64 << 20
+	chunkBatches    = 64
+)
+
+var errTooLarge = errors.New("the batches are too large to rebuild together")
+
 func encodeBatches(s batchReader, positions []line.Pos) ([]*line.Batch, error) {
-	batches := make([]*line.Batch, 0, len(positions))
+	batches, bytes := make([]*line.Batch, 0, len(positions)), 0
 	err := s.readBatches(positions, nil, func(_ line.Pos, header *line.Batch, records []line.Record) error {
 		b := *header
 		b.Payload = EncodeBatch(records)
-		batches = append(batches, &b)
+		batches, bytes = append(batches, &b), bytes+len(b.Payload)
+		if bytes > maxEncodedBytes {
+			return errTooLarge
+		}
 		return nil
 	})
-	if err != nil {
+	if err != nil && !errors.Is(err, errTooLarge) {
 		return nil, err
 	}
 	return batches, nil
@@ -78,43 +95,91 @@ func rowsOf(c table.Cursor, sets *rowset.Arena, info *Info, positions []line.Pos
 // rowsBetweenPauses take a millisecond or two to read.
 const rowsBetweenPauses = 4096
 
-// readBatches reads the lines of all the batches together, since they share pages.
+// readBatches reads as many batches together as fit in memory, since they share pages.
 func (s source) readBatches(positions []line.Pos, pause query.Pause, visit batchVisitor) error {
-	info := s.Info()
-	if err := checkPositions(info, positions); err != nil {
+	if err := checkPositions(s.Info(), positions); err != nil {
 		return err
 	}
-	headers := make([]line.Batch, len(positions))
-	var origins []table.Origin
-	var lines []table.Records // Each has rowsAtOnce of them.
-	rowsAtOnce := math.MaxInt32
+	for run := len(positions); len(positions) > 0; {
+		run = min(run, len(positions))
+		d, fits, err := s.decode(positions[:run], pause)
+		if err != nil {
+			return err
+		}
+		if !fits {
+			run = max(run/8, chunkBatches)
+			continue
+		}
+		if err := d.each(s.Info(), positions[:run], visit); err != nil {
+			return err
+		}
+		positions, run = positions[run:], 2*run
+	}
+	return nil
+}
+
+// decoded is the lines of some batches, in the order of their rows.
+type decoded struct {
+	headers []line.Batch
+	origins []table.Origin
+	// chunks has the lines, and starts the place in origins of each chunk's first.
+	chunks []table.Records
+	starts []int
+}
+
+// decode gives up once it holds too much, unless the batches are few.
+func (s source) decode(positions []line.Pos, pause query.Pause) (d decoded, fits bool, err error) {
+	info, rowsAtOnce := s.Info(), math.MaxInt32
 	if pause != nil {
 		rowsAtOnce = rowsBetweenPauses
 	}
-	err := table.Use(s.table, pause, func(c table.Cursor, sets *rowset.Arena) {
+	err = table.Use(s.table, pause, func(c table.Cursor, sets *rowset.Arena) {
 		rows := rowsOf(c, sets, info, positions).AppendTo(nil)
-		origins = make([]table.Origin, len(rows))
-		c.Origins(rows, origins)
-		meter := query.Meter{Pause: pause}
-		for some := range slices.Chunk(rows, rowsAtOnce) {
+		d.origins = make([]table.Origin, len(rows))
+		c.Origins(rows, d.origins)
+		meter, bytes := query.Meter{Pause: pause}, 0
+		for start := 0; start < len(rows); {
 			meter.Spend(math.MaxInt32)
-			lines = append(lines, table.Records{})
-			lines[len(lines)-1].Read(c, some)
+			end := start + min(rowsAtOnce, len(rows)-start)
+			if len(positions) > chunkBatches {
+				end = start + chunkLength(d.origins[start:end])
+			}
+			var chunk table.Records
+			chunk.Read(c, rows[start:end])
+			bytes += chunk.Bytes()
+			if bytes > maxDecodedBytes && len(positions) > chunkBatches {
+				return
+			}
+			d.chunks, d.starts, start = append(d.chunks, chunk), append(d.starts, start), end
 		}
-		for i, pos := range positions {
-			headers[i] = c.Batch(uint32(pos - info.First))
+		for _, pos := range positions {
+			d.headers = append(d.headers, c.Batch(uint32(pos-info.First)))
 		}
+		fits = true
 	})
-	if err != nil {
-		return err
-	}
+	return d, fits, err
+}
 
+// chunkLength returns how many of the first rows come from at most chunkBatches batches.
+func chunkLength(origins []table.Origin) int {
+	batches := make(map[uint32]bool, chunkBatches+1)
+	for i, o := range origins {
+		batches[o.Batch] = true
+		if len(batches) > chunkBatches {
+			return i
+		}
+	}
+	return len(origins)
+}
+
+// each visits the batches, which are those at the positions.
+func (d *decoded) each(info *Info, positions []line.Pos, visit batchVisitor) error {
 	// byIndex has, for each batch, the place in origins of each of its lines.
 	byIndex := map[uint32][]int{}
 	for i, pos := range positions {
-		byIndex[uint32(pos-info.First)] = make([]int, headers[i].Lines)
+		byIndex[uint32(pos-info.First)] = make([]int, d.headers[i].Lines)
 	}
-	for place, o := range origins {
+	for place, o := range d.origins {
 		byIndex[o.Batch][o.Index] = place
 	}
 	var records []line.Record
@@ -123,12 +188,13 @@ func (s source) readBatches(positions []line.Pos, pause query.Pause, visit batch
 		records, fields = records[:0], fields[:0]
 		for _, place := range byIndex[uint32(pos-info.First)] {
 			start := len(fields)
-			record := line.Record{Time: origins[place].Time, Fields: fields}
-			lines[place/rowsAtOnce].Get(place%rowsAtOnce, &record)
+			record := line.Record{Time: d.origins[place].Time, Fields: fields}
+			next, _ := slices.BinarySearch(d.starts, place+1)
+			d.chunks[next-1].Get(place-d.starts[next-1], &record)
 			fields, record.Fields = record.Fields, slices.Clip(record.Fields[start:])
 			records = append(records, record)
 		}
-		if err := visit(pos, &headers[i], records); err != nil {
+		if err := visit(pos, &d.headers[i], records); err != nil {
 			return err
 		}
 	}

@@ -38,7 +38,8 @@ type Source interface {
 	Find(ref line.BatchRef) (line.Pos, error)
 	// Entries appends up to limit entries, starting at position first.
 	Entries(dst []Entry, first line.Pos, limit int) ([]Entry, error)
-	// Batches returns the batches at the given positions, in the order asked.
+	// Batches returns the batches at the given positions, in the order asked. It
+	// stops early, after at least one, once their payloads have passed 16 MiB.
 	// A payload holds the same records as the one added, not always the same
 	// bytes. Neighbouring positions are far cheaper to read in one call.
 	Batches(positions []line.Pos) ([]*line.Batch, error)

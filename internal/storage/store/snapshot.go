@@ -156,7 +156,8 @@ func (n *Snapshot) Read(refs []line.BatchRef, maxBytes int) (batches []*line.Bat
 	return batches, nil
 }
 
-// Batches returns the batches at the given positions, with nil for a hole.
+// Batches returns the batches at the given positions, with nil for a hole. It may stop
+// early, as segment.Source.Batches does.
 func (n *Snapshot) Batches(positions []line.Pos) ([]*line.Batch, error) {
 	batches := make([]*line.Batch, 0, len(positions))
 	for len(positions) > 0 {
@@ -174,6 +175,9 @@ func (n *Snapshot) Batches(positions []line.Pos) ([]*line.Batch, error) {
 			return nil, n.store.readFailed(p.file, err)
 		}
 		batches, positions = append(batches, read...), positions[run:]
+		if p.file != nil {
+			break // so that no call has more than one segment's limit
+		}
 	}
 	return batches, nil
 }

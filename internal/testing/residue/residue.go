@@ -52,9 +52,20 @@ func Batches(path string, data []byte) ([]*line.Batch, error) {
 		if err != nil {
 			return nil, err
 		}
-		return s.Batches(s.Info().Positions())
+		return segmentBatches(s)
 	}
 	return nil, nil
+}
+
+func segmentBatches(s segment.Segment) (batches []*line.Batch, err error) {
+	for positions := s.Info().Positions(); len(batches) < len(positions); {
+		more, err := s.Batches(positions[len(batches):])
+		if err != nil {
+			return nil, err
+		}
+		batches = append(batches, more...)
+	}
+	return batches, nil
 }
 
 // batchField is the field of a message that has its batches, by its number in docs/formats.

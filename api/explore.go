@@ -25,7 +25,7 @@ type Checkpoint struct {
 	Gaps []Gap `json:"gaps,omitempty"`
 }
 
-// Gap says that a tail skipped some of a shard's lines. A search finds them.
+// Gap says that a tail skipped some of a shard's lines. A search finds those that are still stored.
 type Gap struct {
 	Shard  int    `json:"shard"`
 	Reason string `json:"reason"`

@@ -15,7 +15,7 @@ import (
 type IngestRequest struct {
 	// Body is one JSON object a line. Any other line is saved as a message.
 	Body []byte
-	// Encoding says how the caller compressed Body: "", "gzip", "zstd" or "snappy" (a block).
+	// Encoding says how the caller compressed Body: "", "gzip", "zstd", "deflate" or "snappy" (a block).
 	Encoding string
 	// Key makes the request safe to repeat: it is stored once, however often
 	// and to whichever gateways it is sent.

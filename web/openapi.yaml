@@ -30,7 +30,7 @@ paths:
       description: 200 means that every line is saved. Any other outcome promises nothing, and the request may be sent again.
       parameters:
         - {name: Idempotency-Key, in: header, schema: {type: string}, description: "The same key and content, sent again to any gateway, is stored once."}
-        - {name: Content-Encoding, in: header, schema: {type: string, enum: [gzip, zstd, identity]}}
+        - {name: Content-Encoding, in: header, schema: {type: string, enum: [gzip, zstd, deflate, snappy, identity]}}
         - {name: sent_at, in: query, schema: {type: string}, description: The time of lines that have none and no neighbour with one.}
         - {name: zone, in: query, schema: {type: string}, description: The zone of times that name none. The default is UTC.}
         - {name: stream, in: query, schema: {type: string}, description: "With sequence, keeps equal timestamps in the order sent across one sender's requests."}
@@ -46,7 +46,6 @@ paths:
         "200":
           description: Every line is saved.
           content: {application/json: {schema: {$ref: "#/components/schemas/Accepted"}}}
-        "429": {$ref: "#/components/responses/Later"}
         "503": {$ref: "#/components/responses/Later"}
         default: {$ref: "#/components/responses/Refused"}
     get:
@@ -340,7 +339,8 @@ components:
       headers: {Retry-After: {$ref: "#/components/headers/RetryAfter"}}
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
     Refused:
-      description: A bad request (400), a token's fault (401, 403), a state that forbids it (409), too large a body (413), or a gateway that is not ready (503).
+      description: A bad request (400), a token's fault (401, 403), a state that forbids it (409), too large a body (413), an unknown encoding (415), or a gateway that is not ready (503). Every 503 has Retry-After.
+      headers: {Retry-After: {description: "Seconds to wait, with a 503.", schema: {type: integer}}}
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
 
   schemas:
@@ -438,7 +438,7 @@ components:
       properties:
         cursor: {type: string, description: Absent if unchanged since this stream's last checkpoint.}
         missing: {type: array, items: {$ref: "#/components/schemas/Missing"}, description: "Shards that cannot be followed now. Their lines come later, or a gap does."}
-        gaps: {type: array, items: {$ref: "#/components/schemas/Gap"}, description: Shards of which this round skipped lines for good. A search finds them.}
+        gaps: {type: array, items: {$ref: "#/components/schemas/Gap"}, description: Shards of which this round skipped lines for good. A search finds those that are still stored.}
     Count:
       type: object
       required: [total, buckets, summary]

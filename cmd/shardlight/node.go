@@ -21,7 +21,8 @@ func newNodeCommand() *cobra.Command {
 		Use:   "node",
 		Short: "Run one storage node",
 		Long: "A storage node holds replicas of a few shards. It may be stopped or killed at any\n" +
-			"time, and may come back with its directory intact, old or empty.",
+			"time, and may come back with its directory intact, old or empty. If two replicas of\n" +
+			"a shard lose data together, the shard is missing until you accept the loss.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if repairMiB < 1 {

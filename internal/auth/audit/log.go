@@ -53,6 +53,7 @@ func (l *Log) Close() {
 func (l *Log) Wrap(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if !l.running.TryRLock() {
+			w.Header().Set("Retry-After", "1")
 			http.Error(w, "the gateway is stopping", http.StatusServiceUnavailable)
 			return
 		}

@@ -57,3 +57,12 @@ func BenchmarkEntry(b *testing.B) {
 		handler.ServeHTTP(w, r)
 	}
 }
+
+func TestAStoppingGatewaySaysWhenToRetry(t *testing.T) {
+	log, w := NewLog(slog.DiscardHandler), httptest.NewRecorder()
+	log.Close()
+	log.Wrap(http.NotFoundHandler()).ServeHTTP(w, httptest.NewRequest(http.MethodGet, "/", nil))
+	if w.Code != http.StatusServiceUnavailable || w.Header().Get("Retry-After") == "" {
+		t.Errorf("%d, with the headers %v", w.Code, w.Header())
+	}
+}

@@ -53,7 +53,6 @@ func (a *Agent) serveAdmin(w http.ResponseWriter, r *http.Request) {
 	}
 	reply, err := a.askController(r.Context(), &msg.Admin{Operation: r.PathValue("operation"), Request: body}, adminTimeout)
 	if err != nil {
-		w.Header().Set("Retry-After", "2")
 		writeJSON(w, http.StatusServiceUnavailable, api.Error{Error: errNoController.Error()})
 		return
 	}
@@ -107,6 +106,9 @@ func relay(w http.ResponseWriter, reply *msg.AdminReply) {
 func writeJSON(w http.ResponseWriter, status int, body any) {
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Cache-Control", "no-store")
+	if status == http.StatusServiceUnavailable {
+		w.Header().Set("Retry-After", "2")
+	}
 	w.WriteHeader(status)
 	_ = json.NewEncoder(w).Encode(body) // the client has gone
 }

@@ -13,4 +13,6 @@ State: fixed
 **Cost.** A clock that is set forward makes a replica prove itself again.
 
 **Test.** `TestRevertedMemoryIsNoticed`, `TestAPeerNoticesRevertedMemory` in `internal/replication/replica`; `TestContinuity` in
-`internal/server/node`. They set a replica's fields and feed it made-up clocks. The original case needs CRIU, and has not been run on the fix.
+`internal/server/node`. They set a replica's fields and feed it made-up clocks.
+`TestANodePutBackWithItsMemoryGivesNoCompleteAnswer` in `tools/fault` uses a patched build.
+The original case needs CRIU, and has not been run on the fix.

@@ -17,7 +17,7 @@ var update = flag.Bool("update", false, "rewrite journal/bugs.md from the bugs' 
 const root = "../../.."
 
 // states are those that a bug can have, in the order of the index.
-var states = []string{"open", "cannot be fixed", "fixed"}
+var states = []string{"open", "cannot be fixed", "not reproduced", "fixed"}
 
 var (
 	headPattern = regexp.MustCompile(`\A# (.+)\n\s*State: (` + strings.Join(states, "|") + `)\b`)
@@ -85,15 +85,15 @@ func TestTheIndexListsEveryBug(t *testing.T) {
 	}
 }
 
-// checkNames fails unless the journal files that something names are exactly those of the bugs that are not fixed.
-func checkNames(t *testing.T, something string, pattern *regexp.Regexp, text string) {
+// checkNames fails unless the journal files that something names are exactly those of the bugs in the given states.
+func checkNames(t *testing.T, something string, pattern *regexp.Regexp, text string, in ...string) {
 	t.Helper()
 	var named, unfixed []string
 	for _, match := range pattern.FindAllStringSubmatch(text, -1) {
 		named = append(named, match[1])
 	}
 	for _, b := range readBugs(t) {
-		if b.state != "fixed" {
+		if slices.Contains(in, b.state) {
 			unfixed = append(unfixed, b.file)
 		}
 	}
@@ -104,7 +104,7 @@ func checkNames(t *testing.T, something string, pattern *regexp.Regexp, text str
 	}
 	for _, file := range named {
 		if !slices.Contains(unfixed, file) {
-			t.Errorf("%s names journal/%s, which is fixed or does not exist", something, file)
+			t.Errorf("%s names journal/%s, which is not open or does not exist", something, file)
 		}
 	}
 }
@@ -125,11 +125,11 @@ func TestEveryOpenBugHasATest(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	checkNames(t, "a call of known.Bug", callPattern, tests.String())
+	checkNames(t, "a call of known.Bug", callPattern, tests.String(), "open", "cannot be fixed")
 }
 
 func TestEveryOpenBugIsAKnownIssue(t *testing.T) {
 	_, section, _ := strings.Cut(read(t, root+"/README.md"), "\n## Known issues\n")
 	section, _, _ = strings.Cut(section, "\n## ")
-	checkNames(t, "the README's \"Known issues\"", linkPattern, section)
+	checkNames(t, "the README's \"Known issues\"", linkPattern, section, "open", "cannot be fixed", "not reproduced")
 }

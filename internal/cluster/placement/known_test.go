@@ -1,0 +1,61 @@
+package placement
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/testing/known"
+)
+
+func TestANodeThatNoPeerReachesIsReplaced(t *testing.T) {
+	known.Bug(t, "bug-unreachable-node-is-kept.md", func(t *testing.T) {
+		const isolated = 4
+		w := worldOf(9, 3)
+		w.reaches = func(from, to nodeID) bool { return from != isolated && to != isolated }
+		w.run(time.Hour)
+		if slices.ContainsFunc(w.Map.Shards, func(s shardmap.Shard) bool { return s.IsMember(isolated) }) {
+			t.Error("after an hour it is still a member")
+		}
+	})
+}
+
+// The disks have a third to spare for full-grown replicas, and a node dies while the replicas are small.
+func TestRepairLeavesRoomForReplicasToGrow(t *testing.T) {
+	known.Bug(t, "bug-repair-fills-a-disk.md", func(t *testing.T) {
+		const young, grown, disk = 10, 100, 4 * 100
+		w := worldOf(6, 3)
+		w.ReplicaBytes = young
+		for _, n := range w.Map.Nodes {
+			w.Nodes[n.ID].SpareBytes = disk - 3*young
+		}
+		w.setUp(false, only(1))
+		w.run(time.Hour)
+		if most := w.survey().maxLoad; most*grown > disk {
+			t.Errorf("one node has %d replicas, and room for %d", most, disk/grown)
+		}
+	})
+}
+
+func TestEveryShardSurvivesTheLossOfOneOfThreeUnevenZones(t *testing.T) {
+	known.Bug(t, "bug-small-zone-is-left-out.md", func(t *testing.T) {
+		nodes := fleet(21, 1, 2)
+		nodes[0].Zone = "small"
+		shards, _ := Initial(nodes, len(nodes))
+		if got := surveyOf(nodes, shards); got.minZones < 3 {
+			t.Errorf("a shard spans only %d zones", got.minZones)
+		}
+	})
+}
+
+func TestShardsAreHealthyAMinuteAfterAZoneDies(t *testing.T) {
+	known.Bug(t, "bug-dead-zone-waits.md", func(t *testing.T) {
+		w := worldOf(12, 3)
+		w.setUp(false, func(n shardmap.Node) bool { return n.Zone == "z0" })
+		w.run(time.Minute + 12*copyTime)
+		if n := w.unhealthy(); n > 0 {
+			t.Errorf("%d shards are not healthy, and %d copies have been started", n, w.copies)
+		}
+	})
+}

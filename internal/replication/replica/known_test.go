@@ -1,0 +1,149 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/storage/vfs"
+	"github.com/shardlight/shardlight/internal/testing/known"
+)
+
+// In these tests any verdict will do, since the world fails a barrier that passes without a saved batch.
+
+func TestTwoOldDisksThatNobodyRemembersGiveNoWrongAnswer(t *testing.T) {
+	known.Bug(t, "bug-rollback-without-witness.md", func(t *testing.T) {
+		w := newWorld(t, 1)
+		w.rollBackTwoDisks()
+		w.read(c)
+	})
+}
+
+// rollBackTwoDisks takes a saved batch from both of its holders. It returns the gateway's marks, which nobody has been shown.
+func (w *world) rollBackTwoDisks() shardmap.Marks {
+	w.run(time.Second)
+	oldA, oldB := w.nodes[a].disk.Clone(), w.nodes[b].disk.Clone()
+	marks := w.saveBehindC()
+	w.restart(a, oldA)
+	w.restart(b, oldB)
+	w.nodes[c].cut = false
+	w.run(time.Minute)
+	return marks
+}
+
+func TestTwoOldDisksWithOneMarkGiveNoWrongAnswer(t *testing.T) {
+	known.Bug(t, "bug-two-rollbacks-look-like-one.md", func(t *testing.T) {
+		w := newWorld(t, 1)
+		marks := w.rollBackTwoDisks().Only(a)
+		w.show(a, marks)
+		w.run(time.Minute)
+		w.examine(c, &msg.Ask{Marks: marks})
+		w.read(c)
+	})
+}
+
+// b has the mark that would expose a, and is out of reach.
+func TestASearchAheadOfTheEvidenceGivesNoWrongAnswer(t *testing.T) {
+	known.Bug(t, "bug-answer-before-evidence.md", func(t *testing.T) {
+		w := newWorld(t, 1)
+		revert := w.checkpoint(a)
+		w.saveBehindC()
+		w.run(5 * time.Second)
+		w.nodes[b].cut, w.nodes[c].cut = true, false
+		revert()
+		w.read(c)
+	})
+}
+
+func TestRevertedMemoryThatOutrunsItsMarkGivesNoWrongAnswer(t *testing.T) {
+	known.Bug(t, "bug-revert-outruns-its-mark.md", func(t *testing.T) {
+		w := newWorld(t, 1)
+		revert := w.checkpoint(a)
+		marks := w.saveBehindC()
+		w.nodes[b].cut, w.nodes[c].cut = true, false
+		revert()
+		for range recentBatches + 1 {
+			w.save(a, c)
+		}
+		w.examine(a, &msg.Ask{Marks: marks})
+		w.read(a)
+	})
+}
+
+func TestNodesThatWereGivenUpBeyondACutGiveNoWrongAnswer(t *testing.T) {
+	known.Bug(t, "bug-gateway-beyond-a-cut.md", func(t *testing.T) {
+		w := newWorld(t, 1)
+		side := func(reached bool) { // Only one side runs at a time, so the two never meet.
+			w.nodes[a].cut, w.nodes[b].cut, w.nodes[c].cut, w.nodes[d].cut = !reached, !reached, reached, reached
+		}
+		side(false)
+		w.try(w.shard.Accept([]shardmap.NodeID{c, d}, shardmap.Doubt{Until: 100, Reason: "accepted"}))
+		w.change(shardmap.Shard.Commit)
+		w.run(5 * time.Second)
+		w.save(c, d)
+		side(true)
+		w.read(a)
+	})
+}
+
+func TestARestartBesideADeadPeerLeavesTheShardAvailable(t *testing.T) {
+	known.Bug(t, "bug-restart-beside-dead-peer.md", func(t *testing.T) {
+		w := newWorld(t, 1)
+		w.save(a, b, c)
+		w.crash(c)
+		w.crash(a)
+		w.start(a)
+		w.run(time.Minute)
+		w.expectRead(b, 0)
+	})
+}
+
+// c has come back whole, but control has yet to add it.
+func TestAPairThatLosesAMemberUsesTheOneThatReturned(t *testing.T) {
+	known.Bug(t, "bug-pair-needs-both.md", func(t *testing.T) {
+		w := newWorld(t, 1)
+		w.save(a, b, c)
+		w.crash(c)
+		w.shrink(c)
+		w.start(c)
+		w.run(time.Second)
+		w.nodes[b].cut = true
+		w.run(time.Minute)
+		w.expectRead(a, 0)
+	})
+}
+
+func TestLateEvidenceOfARollbackThatWasMadeGoodStrandsNothing(t *testing.T) {
+	known.Bug(t, "bug-late-evidence-strands.md", func(t *testing.T) {
+		w := newWorld(t, 1)
+		w.run(time.Second)
+		oldB := w.nodes[b].disk.Clone()
+		marks := w.restoreUnnoticed()
+		w.restart(c, vfs.NewMem())
+		w.awaitHealthy()
+		for range 4 {
+			w.reboot(a)
+		}
+		w.restart(b, oldB)
+		w.awaitHealthy()
+		w.expectExcused(marks)
+	})
+}
+
+func TestAReplicaThatRestartsOnAFullDiskCatchesUp(t *testing.T) {
+	known.Bug(t, "bug-restart-on-full-disk.md", func(t *testing.T) {
+		w := filledWorld(t, 100)
+		w.crash(a)
+		for range 4000 { // more than the zeros at the end of a's log can take
+			w.save(b, c)
+		}
+		disk := w.nodes[a].disk
+		space, _ := disk.Space("shard")
+		disk.SetCapacity((space.TotalBytes - space.FreeBytes) / 2)
+		w.start(a)
+		w.run(time.Minute)
+		w.nodes[c].cut = true
+		w.expectRead(b, 0)
+	})
+}

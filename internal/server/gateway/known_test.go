@@ -1,0 +1,112 @@
+package gateway_test
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/auth/creds"
+	"github.com/shardlight/shardlight/internal/base/connlimit"
+	"github.com/shardlight/shardlight/internal/testing/clustertest"
+	"github.com/shardlight/shardlight/internal/testing/known"
+)
+
+func TestHalfSentHandshakesOnASendersPortShareABoundedMemory(t *testing.T) {
+	known.Bug(t, "bug-sender-ports-have-no-memory-rule.md", func(t *testing.T) {
+		const records, recordBytes = 3, 16 << 10
+		// The start of a ClientHello of 65,535 bytes.
+		record := append([]byte{22, 3, 1, recordBytes >> 8, 0}, make([]byte, recordBytes)...)
+		hello := slices.Repeat(record, records)
+		copy(hello[5:], []byte{1, 0, 0xff, 0xff})
+		s := startSecured(t)
+		for name, port := range map[string]int{"gRPC": grpcPort, "syslog": syslogPort, "RELP": relpPort} {
+			conns := make([]net.Conn, connlimit.SharedBytes*3/2/len(hello))
+			for i := range conns {
+				conn, err := net.Dial("tcp", s.addr(port))
+				if err != nil {
+					t.Fatal(err)
+				}
+				conns[i] = conn
+				_, _ = conn.Write(hello) // It fails if the gateway has closed it, as it may.
+			}
+			_ = conns[0].SetReadDeadline(time.Now().Add(time.Second))
+			if _, err := conns[0].Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
+				t.Errorf("%s: the oldest is still open after %d MiB of half-sent handshakes", name, len(conns)*len(hello)>>20)
+			}
+			for _, conn := range conns {
+				conn.Close()
+			}
+		}
+	})
+}
+
+// role returns the members that run one command, such as "node".
+func (s *secured) role(name string) []*clustertest.Member {
+	return slices.DeleteFunc(slices.Clone(s.members), func(m *clustertest.Member) bool { return m.Argv[1] != name })
+}
+
+func TestMembersThatMissedARevocationRefuseTheToken(t *testing.T) {
+	known.Bug(t, "bug-cut-off-member-honours-revoked-token.md", func(t *testing.T) {
+		s := startSecured(t)
+		token := s.token("search")
+		cutOff := slices.Concat(s.role("node"), s.role("gateway"))
+		for _, m := range cutOff {
+			m.Stop()
+		}
+		other := clustertest.NewMember(t, "g1", s.role("gateway")[0].Argv[1:]...)
+		other.Argv = append(other.Argv, "--name", "g1", "--dir", other.Dir)
+		other.Start()
+		clustertest.Eventually(t, "the revocation", func() error {
+			if r := s.run("token", "revoke", strings.Split(token, ".")[2]); r.Code != 0 {
+				return errors.New(r.Stderr)
+			}
+			return nil
+		})
+		clustertest.KillAll(append(s.role("control"), other))
+		for _, m := range cutOff {
+			m.Start()
+		}
+		s.awaitCount("*", "0")
+		if status := s.status(httpPort, "GET /api/v1/search?q=*", token); status == http.StatusOK {
+			t.Error("the revoked token searched")
+		}
+	})
+}
+
+func TestAMembersOldCertificateCanBeShutOut(t *testing.T) {
+	known.Bug(t, "bug-member-cannot-be-revoked.md", func(t *testing.T) {
+		s := startSecured(t)
+		old := loadCertificate(t, filepath.Join(s.dir, creds.MemberDir, creds.MemberCertFile))
+		s.mustRun("credentials", "renew", s.dir)
+		_, err := s.talk(nodePort, old, strings.Repeat("not a greeting", 10))
+		if !strings.Contains(fmt.Sprint(err), "remote error: tls") {
+			t.Errorf("a node let the old certificate through its handshake: %v", err)
+		}
+	})
+}
+
+// The pause stands for other programs that take the gateway's cores.
+func TestAGatewayThatIsNotRunKeepsItsDeadline(t *testing.T) {
+	known.Bug(t, "bug-starved-gateway-is-late.md", func(t *testing.T) {
+		const timeout, allowance = 100 * time.Millisecond, 100 * time.Millisecond
+		gateway := clustertest.Start(t, clustertest.Options{Shards: 1}).Gateways[0]
+		gateway.Pause()
+		asked := time.Now()
+		defer time.AfterFunc(2*(timeout+allowance), gateway.Resume).Stop()
+		reply, err := http.Get(fmt.Sprint(gateway.URL, "/api/v1/search?q=*&timeout=", timeout))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer reply.Body.Close()
+		if took := time.Since(asked); took > timeout+allowance {
+			t.Errorf("a search with a timeout of %v took %v", timeout, took)
+		}
+	})
+}

@@ -1,0 +1,13 @@
+# Two long stalls on a crowded machine were never explained
+
+State: not reproduced
+
+**Found by** a benchmark of control, and the fault tool.
+
+**How it showed.** With 1,000 nodes on one machine at a load average of 400 to 900, two of four zone outages had not been repaired after 110 s.
+In another run, the acknowledgements of seven unrelated clusters took 3 to 8 s for the same 20 s. No line was lost, and no answer was wrong.
+
+**Cause.** Not known. The seven clusters [shared one physical disk](fault-testing.md) with other work, and stalled and recovered together, which points
+to that disk. On a quieter machine each step of the outage takes under 5 s. Neither case has been run again under such a load.
+
+**Test.** None shows it. `BenchmarkZoneOutage` in `internal/cluster/control` is the first case.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/base/sleep"
@@ -24,6 +25,9 @@ const (
 	// refusalPatience is how long a refusal that may pass is put up with.
 	refusalPatience = 15 * time.Second
 )
+
+// thisRun is as in msg.Heartbeat.
+var thisRun = rand.Uint64()
 
 // followController finds the controller, and heartbeats to it for as long as
 // it answers. Meanwhile it holds one connection.
@@ -100,7 +104,7 @@ func (a *Agent) beatUntilFailure(link *wire.Link) error {
 func (a *Agent) heartbeat(first bool) *msg.Heartbeat {
 	c, id, disk, m := &a.config, a.identity.Load(), a.disk.Load(), a.received.Load()
 	beat := &msg.Heartbeat{
-		Gateway: a.isGateway(), Name: c.Name, Address: c.Address, Zone: c.Zone, Machine: c.Machine,
+		Gateway: a.isGateway(), Name: c.Name, Address: c.Address, Zone: c.Zone, Machine: c.Machine, Run: thisRun,
 		Cluster: id.Cluster, Node: id.Node, Version: versionOf(m), Release: c.Release,
 		Clock: time.Now().UnixNano(), DiskUsed: disk.used, DiskTotal: disk.total, Stored: disk.stored, Unconverted: disk.unconverted,
 	}

@@ -64,8 +64,11 @@ func (c *controller) refusal(conn *wire.Conn, beat *msg.Heartbeat) (why string, 
 	if beat.Gateway {
 		return "", false
 	}
-	if old := c.roster.nodes[beat.Name]; old != nil && old.conn != conn && old.beat.Address != beat.Address && c.roster.now-old.heard < takeoverAfter {
-		return fmt.Sprintf("a node named %s is already running at %s; give this one its own --name", beat.Name, old.beat.Address), false
+	if old := c.roster.nodes[beat.Name]; old != nil && old.conn != conn && old.beat.Run != beat.Run {
+		// A node that restarts where it was has closed its connection, or has been quiet for as long as a machine takes to boot.
+		if old.up || old.beat.Address != beat.Address && c.roster.now-old.heard < takeoverAfter {
+			return fmt.Sprintf("a node named %s is already running at %s; give this one its own --name", beat.Name, old.beat.Address), false
+		}
 	}
 	if c.current == nil {
 		return "", false
@@ -80,7 +83,9 @@ func (c *controller) refusal(conn *wire.Conn, beat *msg.Heartbeat) (why string, 
 	if n == nil && len(c.roster.ids) >= MaxNodes {
 		return fmt.Sprintf("the cluster already has %d nodes, which is the most it can", MaxNodes), true
 	}
-	if n != nil && beat.Node == 0 && n.Address != beat.Address && c.roster.calm-c.roster.lastUp[n.ID] < takeoverAfter && !n.Down {
+	// Just after an election the name's owner may not have been heard yet.
+	mayBeTaken := n != nil && (n.Address != beat.Address || c.roster.nodes[beat.Name] == nil && c.roster.now < quietAfter)
+	if mayBeTaken && beat.Node == 0 && c.roster.calm-c.roster.lastUp[n.ID] < takeoverAfter && !n.Down {
 		return fmt.Sprintf("the name %s belongs to the node at %s; give this one its own --name", beat.Name, n.Address), false
 	}
 	return "", false

@@ -104,3 +104,32 @@ func TestNoNodeIsAddedWhileAMemberKnowsMore(t *testing.T) {
 		t.Error("control would give out IDs that a member's later map may have used")
 	}
 }
+
+func TestACloneWithTheSameAddressIsRefused(t *testing.T) {
+	m := formedMap(t, 3)
+	c := &controller{current: m, roster: newRoster()}
+	c.roster.adopt(m)
+	original, first := heartbeats(m, "")[0], new(wire.Conn)
+	original.Run = 1
+	empty, copied := *original, *original
+	empty.Run, empty.Node, copied.Run = 2, 0, 3
+	expect := func(what string, beat *msg.Heartbeat, refused bool) {
+		t.Helper()
+		if why, _ := c.refusal(new(wire.Conn), beat); (why != "") != refused {
+			t.Errorf("%s: the refusal is %q", what, why)
+		}
+	}
+	expect("an empty clone, just after an election", &empty, true)
+	for range 20 {
+		c.roster.record(first, original)
+		c.roster.advance(time.Second)
+		expect("an empty clone", &empty, true)
+		expect("a clone with a copy of the directory", &copied, true)
+		expect("the node itself, reconnecting", original, false)
+	}
+	c.roster.advance(quietAfter)
+	expect("the node, after a loss of power", &copied, false)
+	c.roster.record(first, original)
+	c.roster.disconnect(first)
+	expect("the node, restarted empty", &empty, false)
+}

@@ -28,6 +28,8 @@ type Heartbeat struct {
 	Address string
 	Zone    string
 	Machine string
+	// Run is drawn when the member starts. It tells a member that reconnects from a clone of it.
+	Run uint64
 
 	// Cluster, Version and Node come from the member's map, if it has one.
 	Cluster string
@@ -78,6 +80,7 @@ func (m *Heartbeat) Walk(c *pb.Codec) {
 	pb.Struct(c, 30, &m.Extent)
 	pb.String(c, 40, &m.Release)
 	pb.Uint(c, 50, &m.Erased)
+	pb.Uint(c, 60, &m.Run)
 }
 
 // HeartbeatReply answers a Heartbeat.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 
 	"github.com/shardlight/shardlight/api"
@@ -17,6 +18,10 @@ import (
 
 // statusProbeTimeout is well within the time that a gateway waits for a status.
 const statusProbeTimeout = 500 * time.Millisecond
+
+// removedPrefix and an address are a key in etcd while the member that was there is removed for good.
+// The others go on listing it in their --control until they are restarted, and must not wait for it.
+const removedPrefix = "/shardlight/removed/"
 
 // readmit answers a Rejoin. The member comes back under a new etcd ID, so no
 // copy of its old disk can ever vote again.
@@ -48,6 +53,9 @@ func (m *Member) replaceMember(joiner msg.ControlMember) (*msg.Founding, error) 
 				return nil, err
 			}
 		}
+	}
+	if _, err := e.client.Delete(ctx, removedPrefix+joiner.Address); err != nil {
+		return nil, err
 	}
 	now := time.Now()
 	members, err := e.Server.AddMember(ctx, *membership.NewMemberAsLearner(joiner.Name, urls, "", &now))
@@ -87,9 +95,13 @@ func (m *Member) removeMember(ctx context.Context, e *etcd, name string) error {
 	m.reconfiguring.Lock()
 	defer m.reconfiguring.Unlock()
 	for _, each := range e.Server.Cluster().Members() {
-		if each.Name == name {
-			return e.remove(ctx, each)
+		if each.Name != name {
+			continue
 		}
+		if _, err := e.client.Put(ctx, removedPrefix+addressOf(each), ""); err != nil {
+			return err
+		}
+		return e.remove(ctx, each)
 	}
 	return fmt.Errorf("there is no control member named %q", name)
 }
@@ -108,6 +120,15 @@ func (m *Member) describeMembers(e *etcd) []api.ControlStatus {
 	defer cancel()
 	members := e.Server.Cluster().Members()
 	addrs := slices.Clone(m.env.Control)
+	if reply, err := e.client.Get(ctx, removedPrefix, clientv3.WithPrefix(), clientv3.WithSerializable()); err == nil {
+		for _, entry := range reply.Kvs {
+			gone := strings.TrimPrefix(string(entry.Key), removedPrefix)
+			if !slices.ContainsFunc(members, func(each *membership.Member) bool { return addressOf(each) == gone }) {
+				addrs = slices.DeleteFunc(addrs, func(addr string) bool { return addr == gone })
+			}
+		}
+	}
+	listed := len(addrs)
 	for _, each := range members {
 		addrs = append(addrs, addressOf(each))
 	}
@@ -115,7 +136,7 @@ func (m *Member) describeMembers(e *etcd) []api.ControlStatus {
 	var statuses []api.ControlStatus
 	var silent []string
 	for i, s := range answers {
-		if s == nil && i < len(m.env.Control) {
+		if s == nil && i < listed {
 			silent = append(silent, addrs[i])
 		}
 		if s == nil || slices.ContainsFunc(statuses, func(seen api.ControlStatus) bool { return seen.Address == s.Address }) {

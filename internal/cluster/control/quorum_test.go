@@ -65,11 +65,8 @@ func TestReplaceAControlMachine(t *testing.T) {
 	newcomer := clustertest.NewMember(t, "c3", "control", "--name", "c3", "--listen", addr, "--control", list)
 	newcomer.Argv = append(newcomer.Argv, "--dir", newcomer.Dir)
 	newcomer.Start()
-	voting := func(s *api.Cluster) bool {
-		return len(slices.DeleteFunc(s.Controls, func(m api.ControlStatus) bool { return !m.Voting })) == 3
-	}
 	for _, m := range c.Controls[:2] {
-		c.WaitFor("three members to vote", voting)
+		c.WaitFor("three members to vote, and no other to be missed", func(s *api.Cluster) bool { return diagnose.Settled(s) && len(s.Controls) == 3 })
 		m.Stop()
 		m.Argv = append(m.Argv[:slices.Index(m.Argv, "--control")], "--control", list)
 		m.Start()

@@ -43,6 +43,8 @@ func (a *Agent) load() error {
 	data, err := os.ReadFile(filepath.Join(c.Dir, MapFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
+	} else if vfs.IsUnreadable(err) {
+		data = nil // which is as damaged as any
 	} else if err != nil {
 		return err
 	}

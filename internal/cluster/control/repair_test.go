@@ -13,7 +13,9 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/client"
+	"github.com/shardlight/shardlight/internal/cluster/agent"
 	"github.com/shardlight/shardlight/internal/cluster/diagnose"
+	"github.com/shardlight/shardlight/internal/cluster/identity"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
 )
 
@@ -252,4 +254,24 @@ func TestRetentionDeletesOldLinesOnly(t *testing.T) {
 	if got := countSince(t, c, "2000-01-01T00:00:00Z", "late"); got != "1\n" {
 		t.Errorf("a line with an old timestamp: %s", got)
 	}
+}
+
+func TestANodeWithAnUnreadableMapOrIdentityRejoins(t *testing.T) {
+	c, l := start(t, clustertest.Options{})
+	n := c.Nodes[0]
+	for _, name := range []string{agent.MapFile, identity.File} {
+		n.Stop()
+		path := filepath.Join(n.Dir, name)
+		// Nothing is mapped at a process's address 0, so reading this file gives EIO.
+		if err := errors.Join(os.Remove(path), os.Symlink("/proc/self/mem", path)); err != nil {
+			t.Fatal(err)
+		}
+		n.Start()
+		clustertest.Eventually(t, name+" to be written again", func() error {
+			_, err := os.ReadFile(path)
+			return err
+		})
+		c.WaitHealthy()
+	}
+	l.check()
 }

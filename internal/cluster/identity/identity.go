@@ -51,7 +51,7 @@ func CheckName(flag, name string) error {
 // from repairing itself.
 func Load(dir, role string) (Identity, error) {
 	data, err := os.ReadFile(filepath.Join(dir, File))
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || vfs.IsUnreadable(err) {
 		return Identity{}, nil
 	} else if err != nil {
 		return Identity{}, err

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"math"
 	"slices"
-	"syscall"
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/storage/segment"
@@ -18,14 +17,9 @@ import (
 // isDamage tells an error that means lost bytes from one that may pass, such as
 // having too many files open.
 func isDamage(err error) bool {
-	return isBadInode(err) || slices.ContainsFunc(
-		[]error{segment.ErrCorrupt, wal.ErrCorrupt, fs.ErrNotExist, io.EOF, io.ErrUnexpectedEOF, syscall.EIO},
+	return vfs.IsUnreadable(err) || slices.ContainsFunc(
+		[]error{segment.ErrCorrupt, wal.ErrCorrupt, fs.ErrNotExist, io.EOF, io.ErrUnexpectedEOF},
 		func(target error) bool { return errors.Is(err, target) })
-}
-
-// isBadInode reports whether the file system has found its own record of a file to be damaged.
-func isBadInode(err error) bool {
-	return errors.Is(err, vfs.ErrBadStructure) || errors.Is(err, syscall.EBADMSG)
 }
 
 func damageError(name string, cause error) error {
@@ -142,7 +136,7 @@ func (s *Store) Discard(state []byte) error {
 func (s *Store) quarantine(names []string) error {
 	for _, name := range names {
 		err := s.shared.fs.Rename(s.path(name), s.path(name+quarantineSuffix))
-		if err != nil && !errors.Is(err, fs.ErrNotExist) && !isBadInode(err) { // Such a file cannot be opened either.
+		if err != nil && !errors.Is(err, fs.ErrNotExist) && !vfs.IsBadInode(err) { // Such a file cannot be opened either.
 			return err
 		}
 	}

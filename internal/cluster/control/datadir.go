@@ -3,10 +3,12 @@ package control
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"syscall"
 	"time"
 	"unsafe"
@@ -53,21 +55,43 @@ var parentDeathSignal = func() (signal int32) {
 
 // startOver is etcd's last word on damage that it can name, such as a disk older
 // than the leader remembers. By then it cannot be stopped, so the program drops
-// its data and replaces itself, keeping its process ID.
+// its data and replaces itself, keeping its process ID. A full disk is no damage:
+// the data is kept, and the program waits for room first.
 type startOver struct{ *Member }
 
 // OnWrite implements zapcore.CheckWriteHook.
-func (m startOver) OnWrite(entry *zapcore.CheckedEntry, _ []zapcore.Field) {
-	if program, err := os.Executable(); err == nil && m.ctx.Err() == nil {
+func (m startOver) OnWrite(entry *zapcore.CheckedEntry, fields []zapcore.Field) {
+	namesFullDisk := func(f zapcore.Field) bool {
+		return f.Type == zapcore.ErrorType && saysDiskIsFull(fmt.Sprint(f.Interface))
+	}
+	if saysDiskIsFull(entry.Message) || slices.ContainsFunc(fields, namesFullDisk) || !m.hasRoom() {
+		m.stallUntilRoom()
+		replaceProgram()
+	} else if m.ctx.Err() == nil {
 		m.env.Log.Warn("etcd cannot go on; starting over without its data", "why", entry.Message)
 		time.Sleep(lookInterval) // in case the next run meets the same
 		if err := os.Remove(filepath.Join(m.etcdDir(), joinedFile)); err == nil || errors.Is(err, os.ErrNotExist) {
-			runtime.LockOSThread()
-			_ = unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(parentDeathSignal), 0, 0, 0) // the value came from the kernel
-			_ = syscall.Exec(program, os.Args, os.Environ())                           // returns only if it failed
+			m.exitIfStopping()
+			replaceProgram()
 		}
 	}
 	panic(entry.Message)
+}
+
+// replaceProgram returns only if it fails.
+func replaceProgram() {
+	if program, err := os.Executable(); err == nil {
+		runtime.LockOSThread()
+		_ = unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(parentDeathSignal), 0, 0, 0) // the value came from the kernel
+		_ = syscall.Exec(program, os.Args, os.Environ())                           // the caller panics
+	}
+}
+
+// exitIfStopping is for when etcd cannot be stopped, and the next program would not know of the signal.
+func (m *Member) exitIfStopping() {
+	if m.ctx.Err() != nil {
+		os.Exit(0)
+	}
 }
 
 // learnFromCrashes discards etcd's data if etcd panicked in the last run, and
@@ -75,7 +99,7 @@ func (m startOver) OnWrite(entry *zapcore.CheckedEntry, _ []zapcore.Field) {
 // etcd's own, cannot be caught, and would recur at every start.
 func (m *Member) learnFromCrashes() error {
 	path := filepath.Join(m.env.Dir, crashFile)
-	if stack, _ := os.ReadFile(path); panickedInEtcd(stack) { // there is none at first
+	if stack, _ := os.ReadFile(path); panickedInEtcd(stack) && !saysDiskIsFull(string(stack)) { // there is none at first
 		m.env.Log.Warn("etcd crashed in the last run; discarding its data, to learn it again")
 		if err := errors.Join(os.RemoveAll(m.etcdDir()), vfs.OS.SyncDir(m.env.Dir)); err != nil {
 			return err

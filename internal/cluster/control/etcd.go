@@ -6,17 +6,23 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net"
+	"net/http"
 	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
@@ -48,6 +54,10 @@ type etcd struct {
 	*embed.Etcd
 	client   *clientv3.Client
 	logLevel zap.AtomicLevel
+	// closePort closes the port that is served for etcd, if one is.
+	closePort func()
+	// stalled is set for good once etcd has met a full disk.
+	stalled atomic.Bool
 }
 
 func (m *Member) startEtcd(d decision) (_ *etcd, err error) {
@@ -80,6 +90,14 @@ func (m *Member) startEtcd(d decision) (_ *etcd, err error) {
 		}
 		c.TlsMinVersion = "TLS1.3"
 	}
+	var port net.Listener
+	if m.env.Credentials == nil {
+		c.ListenPeerUrls = nil
+		port, err = transport.NewListenerWithOpts(listen.Host, listen.Scheme, transport.WithTimeout(rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout))
+		if err != nil {
+			return nil, err
+		}
+	}
 
 	c.InitialCluster = m.env.Name + "=" + m.peerURL // unused when there is data
 	if d.entry != resume {
@@ -98,12 +116,37 @@ func (m *Member) startEtcd(d decision) (_ *etcd, err error) {
 		if problem := recover(); problem != nil { // how etcd reports some kinds of damage
 			err = fmt.Errorf("%w: %v", errEtcdUnusable, problem)
 		}
+		if err != nil && port != nil {
+			port.Close()
+		}
 	}()
 	server, err := embed.StartEtcd(c)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errEtcdUnusable, err)
 	}
-	return &etcd{Etcd: server, client: v3client.New(server.Server), logLevel: logLevel}, nil
+	e := &etcd{Etcd: server, client: v3client.New(server.Server), logLevel: logLevel, closePort: func() {}}
+	if port != nil {
+		e.closePort = m.serveGuarded(port, advertise.Host, etcdhttp.NewPeerHandler(server.GetLogger(), server.Server))
+	}
+	return e, nil
+}
+
+// serveGuarded serves etcd's peers on a port with no TLS, where etcd itself would also answer any web page. It returns a function that stops it.
+func (m *Member) serveGuarded(port net.Listener, advertised string, peers http.Handler) (stop func()) {
+	guarded := m.env.Guard.Wrap(creds.Admin, peers)
+	server := &http.Server{ReadHeaderTimeout: time.Minute, ErrorLog: slog.NewLogLogger(m.env.Log.Handler(), slog.LevelDebug)}
+	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Host == advertised { // The operator chose that name.
+			r.Host = "localhost"
+		}
+		guarded.ServeHTTP(w, r)
+	})
+	var serving sync.WaitGroup
+	serving.Go(func() { _ = server.Serve(port) }) // It ends when it is closed.
+	return func() {
+		server.Close()
+		serving.Wait()
+	}
 }
 
 // etcdLogger passes on errors alone. etcd warns at length of every peer that is
@@ -152,14 +195,15 @@ func (e *etcd) stop() {
 	e.logLevel.SetLevel(zapcore.PanicLevel) // etcd logs the closing of its own port as an error
 	e.client.Close()
 	e.Server.HardStop()
+	e.closePort()
 	e.Close()
 }
 
-func (e *etcd) leading() bool { return e.Server.Leader() == e.Server.MemberID() }
+func (e *etcd) leading() bool { return !e.stalled.Load() && e.Server.Leader() == e.Server.MemberID() }
 
 func (e *etcd) voting() bool {
 	self := e.Server.Cluster().Member(e.Server.MemberID())
-	return self != nil && !self.IsLearner
+	return !e.stalled.Load() && self != nil && !self.IsLearner
 }
 
 // voters returns the peer URL of each, by ID.

@@ -135,6 +135,9 @@ func (m *Member) checkedStanding() *msg.Standing {
 
 // enter runs etcd, until it stops or there is a better way in.
 func (m *Member) enter(ctx context.Context, d decision) error {
+	if !m.hasRoom() {
+		return errNoRoom
+	}
 	if d.entry == rejoin {
 		m.env.Log.Info("rejoining the control quorum as a learner", "leader", d.leader.Name)
 		founding, err := m.askToRejoin(ctx, d.leader.Address)
@@ -165,7 +168,7 @@ func (m *Member) enter(ctx context.Context, d decision) error {
 		m.etcd.Store(nil)
 		e.stop()
 	}
-	if errors.Is(err, errEtcdUnusable) {
+	if errors.Is(err, errEtcdUnusable) && !saysDiskIsFull(err.Error()) {
 		m.mu.Lock()
 		m.standing.Empty = true
 		m.mu.Unlock()

@@ -28,7 +28,7 @@ var bugs = map[string]rig.Patch{
 	}
 $0`},
 	// Lines arrive by the gateway's own clock, however wrong that is.
-	"own-clock": {File: "internal/read/fanout/clock.go", Old: "return ownUnlessFarFrom(cmp.Or(c.clock.offset.Load(), c.clock.guess.Load())), nil", New: "if true { return time.Now().UnixNano(), nil }\n$0"},
+	"own-clock": {File: "internal/read/fanout/clock.go", Old: "return c.clock.read(cmp.Or(c.clock.offset.Load(), c.clock.guess.Load())).arrival(), nil", New: "if true { return time.Now().UnixNano(), nil }\n$0"},
 	// A restore skips the batches that retention has passed, and counts them as restored.
 	"expired-restore": {File: "internal/cluster/backup/gateway.go", Old: "for _, write := range writes {", New: "for i, write := range writes { if write.Batch.Arrival != p.batches[i].Arrival { continue }"},
 	// A delete also takes the line after each one that matches.

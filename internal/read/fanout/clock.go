@@ -15,8 +15,10 @@ import (
 )
 
 const (
-	// maxSkew is how far the gateway's clock may be from the nodes' and still be used.
+	// maxSkew is how far the gateway's clock may be from the nodes', on the side that hides no line, and still be used.
 	maxSkew = 2 * time.Second
+	// drift is how far two clocks may run apart between readings.
+	drift = 2 * time.Millisecond
 	// A reading counts only if it comes back within clockTimeout, which
 	// therefore bounds its error.
 	clockTimeout = 500 * time.Millisecond
@@ -32,6 +34,7 @@ const (
 type clock struct {
 	known  chan struct{} // closed once offset is set
 	offset atomic.Int64
+	slack  atomic.Int64 // how far offset may be wrong, for the time that its readings took
 	// Lines need a time even while the machines that are up disagree. Until offset
 	// is set, guess follows the middle of their clocks and the gateway's.
 	guessed chan struct{} // closed once offset or guess is set
@@ -39,7 +42,7 @@ type clock struct {
 }
 
 // ArrivalTime returns the time at which to date new lines, in Unix nanoseconds.
-// It is WallClock's once that is checked. It waits until some node has been heard.
+// It is the gateway's, unless that is ahead of the nodes', or far behind. It waits until some node has been heard.
 func (c *Cluster) ArrivalTime(ctx context.Context) (int64, error) {
 	select {
 	case <-c.clock.guessed:
@@ -50,20 +53,38 @@ func (c *Cluster) ArrivalTime(ctx context.Context) (int64, error) {
 			return 0, ctx.Err()
 		}
 	}
-	return ownUnlessFarFrom(cmp.Or(c.clock.offset.Load(), c.clock.guess.Load())), nil
+	return c.clock.read(cmp.Or(c.clock.offset.Load(), c.clock.guess.Load())).arrival(), nil
 }
 
-// ownUnlessFarFrom reads the gateway's clock, or the nodes' if the two are far apart.
-func ownUnlessFarFrom(offset int64) int64 {
-	own, theirs := time.Now().UnixNano(), offset+int64(Now())
-	if time.Duration(own-theirs).Abs() > maxSkew {
-		return theirs
+// reading is the gateway's clock, and the bounds of the nodes' at that moment, in Unix nanoseconds.
+//
+// A search up to now must reach every line that was saved before it, through any gateway. So
+// no gateway dates a line later than the nodes would, and none ends a range earlier.
+type reading struct{ own, earliest, latest int64 }
+
+func (c *clock) read(offset int64) reading {
+	slack := c.slack.Load() + int64(drift)
+	before := Now()
+	own := time.Now().UnixNano()
+	return reading{own, offset + int64(before) - slack, offset + int64(Now()) + slack}
+}
+
+func (r reading) arrival() int64 {
+	if r.own > r.latest || r.own < r.earliest-int64(maxSkew) {
+		return r.earliest
 	}
-	return own
+	return r.own
+}
+
+func (r reading) now() int64 {
+	if r.own < r.earliest || r.own > r.latest+int64(maxSkew) {
+		return r.latest
+	}
+	return r.own
 }
 
 // WallClock returns the time that "now" stands for, in Unix nanoseconds: the
-// gateway's, unless that is far from the nodes'. A gateway that has yet to learn
+// gateway's, unless that is behind the nodes', or far ahead. A gateway that has yet to learn
 // theirs waits for that, and reports false if it has not by until.
 func (c *Cluster) WallClock(until scatter.Time) (unixNano int64, checked bool) {
 	select {
@@ -75,7 +96,7 @@ func (c *Cluster) WallClock(until scatter.Time) (unixNano int64, checked bool) {
 			return time.Now().UnixNano(), false
 		}
 	}
-	return ownUnlessFarFrom(c.clock.offset.Load()), true
+	return c.clock.read(c.clock.offset.Load()).now(), true
 }
 
 // Skew returns how far the gateway's clock is ahead of the nodes'.
@@ -92,7 +113,7 @@ func (c *Cluster) watchClock(ctx context.Context) {
 	var firstHeard scatter.Time
 	random := rand.New(rand.NewPCG(1, 1)) // The seed is fixed so that a simulation replays.
 	for warned := false; ; {
-		offsets, majority := c.readClocks(ctx, random)
+		offsets, slack, majority := c.readClocks(ctx, random)
 		offset, ok := agreed(offsets, majority)
 		if !ok && len(offsets) > 0 && c.clock.offset.Load() == 0 {
 			// Most machines may be down. Then the few that are up must all agree with the gateway.
@@ -107,6 +128,7 @@ func (c *Cluster) watchClock(ctx context.Context) {
 			}
 		}
 		if ok {
+			c.clock.slack.Store(int64(slack))
 			c.clock.offset.Store(offset)
 			announce()
 			announceGuess()
@@ -140,15 +162,15 @@ func agreed(offsets []int64, n int) (offset int64, ok bool) {
 }
 
 // readClocks asks a connected node on each of a few machines, and returns their
-// offsets once a majority of the sample agrees, or no more will come.
-func (c *Cluster) readClocks(ctx context.Context, random *rand.Rand) (offsets []int64, majority int) {
+// offsets once a majority of the sample agrees, or no more will come. Each is right to within slack.
+func (c *Cluster) readClocks(ctx context.Context, random *rand.Rand) (offsets []int64, slack time.Duration, majority int) {
 	v := c.topology.Load()
 	if v == nil {
-		return nil, 0
+		return nil, 0, 0
 	}
 	ctx, cancel := context.WithTimeout(ctx, clockTimeout)
 	defer cancel()
-	readings := make(chan int64, clockSample) // 0 from a node that fails
+	readings, began := make(chan int64, clockSample), Now() // 0 from a node that fails
 	machines, asked := map[string]bool{}, 0
 	for _, i := range random.Perm(len(v.nodes)) {
 		l, machine := link(v.nodes[i]), v.machines[i]
@@ -177,11 +199,11 @@ func (c *Cluster) readClocks(ctx context.Context, random *rand.Rand) (offsets []
 	}
 	for range asked {
 		if offset := <-readings; offset != 0 {
-			offsets = append(offsets, offset)
+			offsets, slack = append(offsets, offset), (Now()-began)/2
 		}
 		if _, ok := agreed(offsets, majority); ok {
 			break
 		}
 	}
-	return offsets, majority
+	return offsets, slack, majority
 }

@@ -8,7 +8,7 @@ func init() {
 // retentionMutants each take away one rule of retention, backup or restore.
 var retentionMutants = []mutant{
 	plant("retention: lines arrive by the gateway's clock", "read/fanout/clock.go",
-		"return ownUnlessFarFrom(cmp.Or(c.clock.offset.Load(), c.clock.guess.Load())), nil", "return time.Now().UnixNano(), nil"),
+		"return c.clock.read(cmp.Or(c.clock.offset.Load(), c.clock.guess.Load())).arrival(), nil", "return time.Now().UnixNano(), nil"),
 	plant("retention: an expired copy stands for a retry", "storage/store/trim.go",
 		"if horizon == 0 || b.Arrival < horizon {", "if true {"),
 	plant("retention: a trim drops live batches", "storage/store/rewrite.go",

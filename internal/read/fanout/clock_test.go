@@ -1,0 +1,35 @@
+package fanout
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// gatewayAheadBy returns a gateway that has read the nodes' clocks.
+func gatewayAheadBy(ahead time.Duration) *Cluster {
+	c := &Cluster{}
+	c.clock.known, c.clock.guessed = make(chan struct{}), make(chan struct{})
+	close(c.clock.known)
+	close(c.clock.guessed)
+	c.clock.offset.Store(time.Now().UnixNano() - int64(Now()) - int64(ahead))
+	return c
+}
+
+func TestASearchUpToNowReachesALineSavedThroughAnyGateway(t *testing.T) {
+	skews := []time.Duration{-time.Hour, -1900 * time.Millisecond, -50 * time.Millisecond, 0, 50 * time.Millisecond, 1900 * time.Millisecond, time.Hour}
+	synctest.Test(t, func(t *testing.T) {
+		for _, writer := range skews {
+			for _, reader := range skews {
+				// Each time is given beside the nodes', by which a sender may date a line too.
+				arrival, _ := gatewayAheadBy(writer).ArrivalTime(t.Context())
+				now, _ := gatewayAheadBy(reader).WallClock(Now())
+				dated := time.Duration(arrival-time.Now().UnixNano()) + writer
+				end := time.Duration(now-time.Now().UnixNano()) + reader
+				if dated > 0 || end < 0 || dated < -maxSkew || end > maxSkew {
+					t.Errorf("a gateway %v ahead dates a line %v, and one %v ahead searches up to %v", writer, dated, reader, end)
+				}
+			}
+		}
+	})
+}

@@ -1,58 +1,69 @@
 package ship
 
 import (
+	"bufio"
 	"bytes"
 	"errors"
 	"io"
 	"math"
-	"os"
-
-	"github.com/zeebo/xxh3"
 )
 
-// How much of a file recognises it.
 const (
+	// headBytes of a file's start, and tailBytes before its cursor, are checked
+	// at each read. They show quickly that it has changed, never that it has not.
 	headBytes = 512
 	tailBytes = 1024
-	// compareBytes is how much of a compressed file is compared with another file.
+	// compareBytes is how much of a text is compared at a time.
 	compareBytes = 64 << 10
 )
 
 // content is an open file's text, by offset.
 type content struct {
-	handle *os.File
+	handle *handle
 	packed bool
 }
 
-func newContent(handle *os.File) content {
+func newContent(h *handle) content {
 	var start [magicBytes]byte
-	n, _ := handle.ReadAt(start[:], 0) // a failure shows again at the next read
-	return content{handle, isPacked(start[:n])}
+	n, _ := h.ReadAt(start[:], 0) // a failure shows again at the next read
+	return content{h, isPacked(start[:n])}
+}
+
+// open returns the text from its start.
+func (c content) open() (unpacked, error) {
+	if c.packed {
+		return unpack(io.NewSectionReader(c.handle, 0, math.MaxInt64), false, 0)
+	}
+	return c.plainFrom(0), nil
+}
+
+func (c content) plainFrom(offset int64) unpacked {
+	return unpacked{Reader: bufio.NewReader(io.NewSectionReader(c.handle, offset, math.MaxInt64-offset))}
 }
 
 // span returns the last n bytes before offset, or before the text's end if that
-// comes first. It also returns where it stopped, and the text from there on.
-func (c content) span(offset int64, n int) (data []byte, end int64, rest unpacked, err error) {
+// comes first. It also reports whether a byte-order mark named the encoding.
+func (c content) span(offset int64, n int) (data []byte, marked bool, err error) {
 	if !c.packed {
 		info, err := c.handle.Stat()
 		if err != nil {
-			return nil, 0, rest, err
+			return nil, false, err
 		}
-		end = min(offset, info.Size())
+		end := min(offset, info.Size())
 		data = make([]byte, min(int64(n), end))
 		_, err = c.handle.ReadAt(data, end-int64(len(data)))
-		return data, end, rest, err
+		return data, false, err
 	}
-	rest, err = unpack(io.NewSectionReader(c.handle, 0, math.MaxInt64), false, 0)
+	text, err := c.open()
 	if err != nil {
-		return nil, 0, rest, err
+		return nil, false, err
 	}
 	last := &lastBytes{n: n}
-	end, err = io.CopyN(last, rest, offset)
+	_, err = io.CopyN(last, text, offset)
 	if errors.Is(err, io.EOF) {
 		err = nil
 	}
-	return last.data, end, rest, err
+	return last.data, text.marked, err
 }
 
 // holds reports whether a plain file has data, of at most tailBytes, at an offset.
@@ -70,55 +81,49 @@ type lastBytes struct {
 }
 
 func (l *lastBytes) Write(p []byte) (int, error) {
-	l.data = append(l.data, p...)
-	l.data = l.data[:copy(l.data, tail(l.data, l.n))]
+	l.data = keepLast(l.data, p, l.n)
 	return len(p), nil
+}
+
+// keepLast appends more to kept, and drops all but the last n bytes.
+func keepLast(kept, more []byte, n int) []byte {
+	kept = append(kept, tail(more, n)...)
+	return kept[:copy(kept, tail(kept, n))]
 }
 
 func tail(data []byte, n int) []byte { return data[max(len(data)-n, 0):] }
 
-// likeness is how a file's text compares with what a cursor has read.
-type likeness int
-
-const (
-	different likeness = iota
-	// undecided: the file is being written or changed, and cannot be judged yet.
-	undecided
-	// shorter: it starts the same, and ends before what was seen.
-	shorter
-	same
-)
-
-func headsAgree(a, b []byte) bool { return bytes.HasPrefix(a, b) || bytes.HasPrefix(b, a) }
-
-// compare also returns the bytes before the cursor, or before the text's end,
-// and where they stop. head is the start of the text.
-func (c content) compare(head []byte, cur *cursor) (_ likeness, before []byte, end int64) {
-	if !headsAgree(head, cur.Head) {
-		return different, nil, 0
+// isStartOf reports whether c's text, up to a limit, could be a copy of other's,
+// perhaps unfinished. It also returns where c's text ends, without any zeros there.
+func (c content) isStartOf(other content, limit int64) (_ bool, end mark) {
+	ours, err := c.open()
+	if err != nil {
+		return errors.Is(err, io.ErrUnexpectedEOF), end
 	}
-	before, end, _, err := c.span(cur.Offset, tailBytes)
-	switch {
-	case err != nil:
-		return undecided, nil, 0
-	case end < cur.Offset:
-		return shorter, before, end
-	case cur.Offset > 0 && xxh3.Hash(before) != cur.Tail:
-		return different, nil, 0
-	case len(head) < len(cur.Head):
-		return shorter, before, end
+	theirs, err := other.open()
+	if err != nil {
+		return false, end
 	}
-	return same, before, end
-}
-
-// isStartOf reports whether c's text could be a copy of other's, perhaps
-// unfinished. It also returns how far it compared them.
-func (c content) isStartOf(other content) (bool, int64) {
-	offset := int64(math.MaxInt64)
-	if c.packed || other.packed {
-		offset = compareBytes
+	var at mark
+	our, their := make([]byte, tailBytes), make([]byte, tailBytes)
+	for onlyZerosLeft := false; at.offset < limit; {
+		n, err := io.ReadFull(ours, our)
+		m, _ := io.ReadFull(theirs, their[:n])
+		text := trimZeros(our[:n])
+		if len(text) > 0 {
+			if onlyZerosLeft || !bytes.HasPrefix(their[:m], text) {
+				return false, end
+			}
+			end = at.after(text)
+		}
+		if err != nil { // an unfinished copy ends too soon
+			return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF), end
+		}
+		onlyZerosLeft = onlyZerosLeft || !bytes.Equal(our[:n], their[:m])
+		at = at.after(our[:n])
+		if len(our) < compareBytes { // most texts differ at once
+			our, their = make([]byte, compareBytes), make([]byte, compareBytes)
+		}
 	}
-	ours, end, _, _ := c.span(offset, compareBytes) // an unfinished copy ends in an error
-	theirs, _, _, err := other.span(end, compareBytes)
-	return err == nil && bytes.Equal(ours, theirs), end
+	return true, end
 }

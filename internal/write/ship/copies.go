@@ -2,6 +2,8 @@ package ship
 
 import (
 	"cmp"
+	"errors"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -36,13 +38,17 @@ const (
 // kinship compares names. Dated files such as app-20270105.log share a family,
 // and often a first line, but rotation never makes one from another.
 func (t *tracker) kinship(a *arrival, c *cursor) kinship {
-	_, otherLog := t.watches[a.family]
+	plain, dir := withoutCompression(a.path), filepath.Dir(string(c.Log))
 	switch {
-	case a.family == c.Family && (a.file.packed || a.named == c.Path || familyOf(string(c.Path)) == c.Path):
+	case a.inPlaceOf(c), slices.Contains(a.ancestors, c.Log), a.shaped && a.log == c.Log:
 		return likely
-	case a.family == c.Family, otherLog && !isNumbered(a.path, c.Family), filepath.Dir(a.path) != filepath.Dir(string(c.Family)):
+	case a.file.packed && (plain == string(c.At) || withoutGeneration(plain) == withoutGeneration(string(c.Log))):
+		return likely
+	case filepath.Dir(a.path) != dir:
 		return unrelated
-	case a.file.packed, a.named == "", isNumbered(a.path, c.Family):
+	case isNumbered(a.path, c.Log), a.file.packed && c.Rotated && shapeAfter(dir, plain) == shapeAfter(dir, string(c.At)):
+		return possible
+	case !a.watched && (a.file.packed || a.named == "" && a.family != c.Family):
 		return possible
 	}
 	return unrelated
@@ -57,7 +63,12 @@ func (a *arrival) couldBeMadeFrom(c *cursor) bool {
 }
 
 // inPlaceOf reports whether a has the name under which a cursor's file was written.
-func (a *arrival) inPlaceOf(c *cursor) bool { return a.path == string(c.Family) || a.named == c.Path }
+func (a *arrival) inPlaceOf(c *cursor) bool { return a.path == string(c.Log) || a.named == c.Path }
+
+// isRecordedIn reports whether a was once found to be a copy of a cursor's file.
+func (a *arrival) isRecordedIn(c *cursor) bool {
+	return slices.ContainsFunc(c.Copies, func(known copied) bool { return known.fileID == a.id() })
+}
 
 // keptTimeOf reports whether a has the time of modification of a cursor's
 // file, which gzip, logrotate, rsync and "cp -p" all carry over.
@@ -69,21 +80,23 @@ func (a *arrival) keptTimeOf(c *cursor) bool {
 func (t *tracker) mayInherit(a *arrival, c *cursor, want likeness) bool {
 	kin := t.kinship(a, c)
 	switch {
-	case len(a.head) == 0, len(c.Head) == 0, kin == unrelated:
+	case len(a.head) == 0, len(c.Head) == 0, kin == unrelated, !t.asksFor(a, c):
 		return false
-	case kin == possible && stillExists(c): // it is only that this run did not ask for it
+	case kin == possible && t.stillExists(c): // it is only that this run did not ask for it
 		return false
-	case slices.Contains(c.Copies, a.id()):
+	case a.isRecordedIn(c):
 		return true
 	case a.inPlaceOf(c) && (c.Replaced || want == shorter): // what follows a truncation is new, however like the old
 		return false
-	case a.path == string(c.Family) && c.Rotated:
+	case a.path == string(c.Log) && c.Rotated:
 		return false
-	case want == shorter && (c.Rotated || kin == possible && a.named == "" && !a.file.packed):
+	case want == shorter && a.file.packed && withoutCompression(a.path) == string(c.At): // it was written to while it was being compressed
+		return a.couldBeMadeFrom(c)
+	case want == shorter && (!c.Replaced || c.Rotated || kin == possible && a.named == "" && !a.file.packed):
 		return false
 	case a.keptTimeOf(c):
 		return true
-	case a.named == "" && a.info.ModTime().Before(t.watches[c.Family].Since) && a.info.ModTime().UnixNano() < c.Modified:
+	case a.named == "" && a.info.ModTime().Before(t.watches.sinceOf(c)) && a.info.ModTime().UnixNano() < c.Modified:
 		return false // an older generation, which nobody asked for
 	case c.Ended != 0 && a.born > c.Ended:
 		return a.inPlaceOf(c) && !c.Rotated
@@ -93,23 +106,37 @@ func (t *tracker) mayInherit(a *arrival, c *cursor, want likeness) bool {
 	return a.couldBeMadeFrom(c)
 }
 
+// descends reports whether a file that may inherit a cursor, and has its text, holds the same lines.
+func (t *tracker) descends(a *arrival, c *cursor) bool {
+	switch {
+	case a.isRecordedIn(c), a.keptTimeOf(c):
+		return true
+	case a.inPlaceOf(c) && c.Deleted: // its file was seen to end, with nothing in its place
+		a.repeats = c.Offset
+		return false
+	case a.inPlaceOf(c) && (!c.Rotated || a.file.packed == c.Packed), a.named != "" && t.kinship(a, c) == possible && !isNumbered(a.path, c.Log):
+		return t.continues(a, c)
+	}
+	return true
+}
+
 // stillExists reports whether an idle cursor's file is where it was last seen.
-func stillExists(c *cursor) bool {
+func (t *tracker) stillExists(c *cursor) bool {
 	info, err := os.Stat(string(cmp.Or(c.At, c.Path)))
 	if err != nil || c.Replaced || c.Deleted || identityOf(info) != c.identity {
 		return false
 	}
-	handle, err := os.Open(string(cmp.Or(c.At, c.Path)))
+	f, id, err := t.descriptors.openFile(string(cmp.Or(c.At, c.Path)))
 	if err != nil {
 		return false
 	}
-	defer handle.Close()
-	return c.Born == 0 || birthOf(handle) == c.Born
+	f.Close()
+	return c.Born == 0 || id.Born == c.Born
 }
 
 // knownGone reports whether an idle cursor's file has ended, and is not just out of reach.
 func (t *tracker) knownGone(c *cursor) bool {
-	return c.Replaced || c.Deleted || slices.ContainsFunc(t.files, func(f *file) bool { return f.Family == c.Family && !f.inherited })
+	return c.Replaced || c.Deleted || slices.ContainsFunc(t.files, func(f *file) bool { return f.Log == c.Log && !f.inherited })
 }
 
 // beingCompressed holds back a file while the plain file that it is made from
@@ -119,6 +146,7 @@ func (t *tracker) beingCompressed(a *arrival) verdict {
 	if path == a.path || !a.file.packed {
 		return pass
 	}
+	t.descriptors.pause()
 	info, err := os.Stat(path)
 	if err != nil || !info.Mode().IsRegular() {
 		return pass
@@ -127,20 +155,31 @@ func (t *tracker) beingCompressed(a *arrival) verdict {
 	if open < 0 && a.named != "" && !t.patterns.match(filename(path)) {
 		return pass // only the compressed file was asked for
 	}
-	handle, err := os.Open(path)
+	handle, err := t.descriptors.open(path)
 	if err != nil {
 		return pass
 	}
 	defer handle.Close()
-	isStart, _ := a.file.isStartOf(newContent(handle))
-	switch {
-	case !isStart, a.born != 0 && a.born < birthOf(handle):
+	source := newContent(handle)
+	if isStart, _ := a.file.isStartOf(source, compareBytes); !isStart || a.born != 0 && a.born < handle.id.Born {
 		return pass
-	case open >= 0:
-		t.reportCopy(a, t.files[open])
-		return dismiss
 	}
-	return revisit
+	if open < 0 || t.stillGrowing(a) {
+		return revisit
+	}
+	if isStart, _ := a.file.isStartOf(source, math.MaxInt64); !isStart {
+		return pass
+	}
+	t.reportCopy(a, t.files[open])
+	return dismiss
+}
+
+// largeBytes is a size at which comparing a file at every scan would hold up the others.
+const largeBytes = 4 << 20
+
+// stillGrowing reports whether a large file that starts like another should rest before they are compared in full.
+func (t *tracker) stillGrowing(a *arrival) bool {
+	return t.follow && a.info.Size() > largeBytes && time.Since(changeOf(a.info)).Abs() < quietAfter
 }
 
 // copiesOpenFile sets aside what may be a copy of an open file. Once the source
@@ -149,28 +188,34 @@ func (t *tracker) copiesOpenFile(a *arrival) verdict {
 	result := pass
 	for _, source := range t.files {
 		kin := t.kinship(a, source.cursor)
-		known := slices.Contains(source.Copies, a.id())
-		if !known && (kin == unrelated || a.path == string(source.Family) || !a.couldBeMadeFrom(source.cursor)) {
+		// A backup may have been made before its source was rotated.
+		known := a.isRecordedIn(source.cursor) || kin == likely && isBackup(a.path) && source.Rotated && (source.inherited || a.born > source.Born)
+		if source.remnant || !known && (kin == unrelated || a.path == string(source.Log) || !a.couldBeMadeFrom(source.cursor)) {
 			continue
 		}
-		source.stat()
-		isStart, length := a.file.isStartOf(source.content)
+		_ = source.stat() // a failure shows again in the comparison
+		isStart, end := a.file.isStartOf(source.content, compareBytes)
+		if isStart && t.stillGrowing(a) {
+			return revisit
+		} else if isStart {
+			isStart, end = a.file.isStartOf(source.content, math.MaxInt64)
+		}
 		if !isStart {
-			if !source.intact() { // truncated since this scan began
+			if errors.Is(source.stat(), errMoved) || !source.intact() { // truncated since this scan began
 				t.moving[source.Family], t.moving[a.family] = true, true
 				return revisit
 			}
 			continue
 		}
 		// A source that changed after the copy, and is no longer, was emptied and written again.
-		rewritten := length == source.info.Size() && source.info.ModTime().After(a.info.ModTime())
-		byNames := kin == likely && source.original && !source.Rotated && !a.file.packed
+		rewritten := end.offset == source.info.Size() && source.info.ModTime().After(a.info.ModTime())
+		byNames := kin == likely && (source.original || slices.Contains(a.ancestors, source.At)) && !source.Rotated && !a.file.packed
 		bornTogether := a.born != 0 && a.born == source.Born
 		switch {
 		case deleted(source.info) && !rewritten:
 			return dismiss
 		case !rewritten && (known || byNames && !bornTogether):
-			return t.setAside(a, source)
+			return t.setAside(a, source, end)
 		case time.Since(changeOf(a.info)).Abs() < t.patience:
 			result, t.undecided = revisit, true
 		}
@@ -185,14 +230,15 @@ func (t *tracker) reportCopy(a *arrival, source *file) {
 }
 
 // setAside remembers that a is a copy of source, for as long as both exist.
-func (t *tracker) setAside(a *arrival, source *file) verdict {
+func (t *tracker) setAside(a *arrival, source *file, end mark) verdict {
 	t.reportCopy(a, source)
 	// Truncating a file that was empty when last seen would go unnoticed.
 	if len(source.Head) == 0 {
 		return revisit
 	}
-	if !slices.Contains(source.Copies, a.id()) {
-		source.Copies = append(source.Copies[max(len(source.Copies)+1-maxCopies, 0):], a.id())
+	if record := (copied{a.id(), end.offset, end.sum}); !slices.Contains(source.Copies, record) {
+		others := slices.DeleteFunc(source.Copies, func(known copied) bool { return known.fileID == a.id() })
+		source.Copies = append(others[max(len(others)+1-maxCopies, 0):], record)
 		t.batch.dirty = true
 	}
 	return dismiss

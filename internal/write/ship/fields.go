@@ -25,7 +25,7 @@ func fieldsFor(c *cursor, given []line.Field) []line.Field {
 	}
 	add(FileField, string(c.Path))
 	for _, pattern := range podPaths {
-		for _, path := range []filename{c.Family, c.Path} {
+		for _, path := range []filename{c.Log, c.Path} {
 			for i, value := range pattern.FindStringSubmatch(string(path)) {
 				if i > 0 {
 					add(pattern.SubexpNames()[i], value)

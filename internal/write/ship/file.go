@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zeebo/xxh3"
 	"golang.org/x/text/encoding"
 
 	"github.com/shardlight/shardlight/internal/model/line"
@@ -37,24 +36,30 @@ type file struct {
 	marked   bool
 	// path is where a scan last saw the file.
 	path string
-	// original says that the file was found under a name with no rotation
-	// suffix, and rotated that it no longer has the name it was found under.
+	// original says that the file was found under a log's own name, and
+	// rotated that it no longer has the name it was found under.
 	original, rotated bool
 	// inherited says that the cursor came from another file, with the same text.
 	inherited bool
+	// remnant says that the file is deleted, and its cursor is not worth saving.
+	remnant bool
 
 	// window is up to tailBytes before the cursor, and then the held bytes:
 	// those that have been read, and wait for the rest of their line or trace.
 	window []byte
 	held   int
 
-	info     os.FileInfo // as of the last scan
-	lastData time.Time
-	caughtUp bool // the last read reached the end
-	// For a packed file: the text being read, and the size at which it last ran out.
-	text    io.Reader
-	stalled int64
-	broken  bool // it ran out in the middle of its compressed data
+	info        os.FileInfo // as of the last scan
+	lastData    time.Time
+	caughtUp    bool // the last read reached the end
+	auditing    audit
+	zeros       zeroSearch
+	unsynced    int  // lines read since the file was last synced
+	toldWaiting bool // the user knows that its last line waits
+	// For a packed file: the text being read, and the file as it was when that began.
+	text   io.Reader
+	opened os.FileInfo
+	broken bool // it ran out in the middle of its compressed data
 }
 
 // position is how far the file has been read.
@@ -80,7 +85,20 @@ func (f *file) read(work []byte) ([]byte, error) {
 	overlap := tail(f.window, tailBytes)
 	start := len(work) - len(overlap)
 	work = slices.Grow(work, readBytes)
-	n, err := f.handle.ReadAt(work[start:len(work)+readBytes], f.position()-int64(len(overlap)))
+	from := f.position() - int64(len(overlap))
+	n, err := f.handle.ReadAt(work[start:len(work)+readBytes], from)
+	if fresh := work[len(work):max(start+n, len(work))]; bytes.IndexByte(fresh, 0) >= 0 && (err == nil || errors.Is(err, io.EOF)) {
+		// The writer may have filled some of the zeros while they were being read.
+		var written int
+		written, err = f.written(fresh)
+		if err != nil {
+			return nil, err
+		}
+		n, err = f.handle.ReadAt(work[start:len(work)+written], from)
+		if err == nil && written == 0 {
+			err = io.EOF
+		}
+	}
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
@@ -98,19 +116,20 @@ func (f *file) readPacked(work []byte) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		if size := info.Size(); size == f.Finished || size == f.stalled {
+		if f.opened != nil && unchanged(f.opened, info) && changeOf(f.opened).Equal(changeOf(info)) {
 			return work, io.EOF
 		}
-		f.stalled, f.Finished, f.broken = info.Size(), 0, true
-		before, end, text, err := f.span(f.Offset, tailBytes)
-		if err != nil {
-			return nil, err
-		}
-		if f.Offset > 0 && (end < f.Offset || xxh3.Hash(before) != f.Tail) {
+		f.opened, f.Finished, f.broken = info, 0, true
+		version := versionOf(info, time.Now())
+		p := f.prove(f.cursor)
+		if p.like == undecided {
+			return nil, p.err
+		} else if p.like != same {
 			return nil, errReplaced
 		}
-		f.marked = text.marked
-		f.text, f.window, f.held, work = text, before, 0, append(work[:0], before...)
+		f.moveTo(p)
+		f.marked, f.Proven = p.rest.marked, version
+		f.text, f.window, f.held, work = p.rest, p.before, 0, append(work[:0], p.before...)
 	}
 	work = slices.Grow(work, readBytes)
 	for limit := len(work) + readBytes; len(work) < limit; {
@@ -124,21 +143,24 @@ func (f *file) readPacked(work []byte) ([]byte, error) {
 	return work, nil
 }
 
-func (f *file) stat() {
-	if info, err := f.handle.Stat(); err == nil {
+func (f *file) stat() error {
+	info, err := f.handle.Stat()
+	if err == nil {
 		f.info = info
 	}
+	return err
 }
 
-// refresh takes a new look at the file, and reports whether it is intact.
-func (f *file) refresh() bool {
-	f.stat()
+// refresh takes a new look at the file's first and last bytes, and reports whether it is intact.
+func (f *file) refresh(was os.FileInfo) bool {
 	var head []byte
-	if len(f.Head) < headBytes && (len(f.Head) == 0 || !f.packed) && f.info.Size() > int64(len(f.Head)) {
+	// Looking beyond zeros takes long, so a file that ends in them is looked at when it changes.
+	roomy := f.info.Size() > readBytes && unchanged(was, f.info) && f.provenFor(f.info)
+	if len(f.Head) < headBytes && (len(f.Head) == 0 || !f.packed) && f.info.Size() > int64(len(f.Head)) && !roomy {
 		if len(f.Head) == 0 {
 			f.content = newContent(f.handle)
 		}
-		head, _, _, _ = f.span(headBytes, headBytes) // a failure shows again at the next look or read
+		head, _, _ = f.head(f.info.Size()) // a failure shows again at the next look or read
 	}
 	if len(head) > len(f.Head) && bytes.HasPrefix(head, f.Head) {
 		f.Head = head
@@ -160,20 +182,39 @@ func (f *file) intact() bool {
 // window followed by whatever was just read, and keeps the rest.
 func (f *file) deliver(b *batch, work []byte, flush parse.Flush) error {
 	at := len(f.window) - f.held
-	modified := f.info.ModTime()
-	err := b.add(text{work[at:], flush, f.fields, modified, &f.Carry, string(f.Path), encodingOf(f.encoding, f.Head, f.marked)}, func(used int) {
-		if seen, end := int64(len(f.Head)), min(f.Offset+int64(used), headBytes); f.Offset <= seen && seen < end {
-			f.Head = append(f.Head, work[at:][seen-f.Offset:end-f.Offset]...)
-		}
+	unread, from := work[at:], encodingOf(f.encoding, f.Head, f.marked)
+	if len(f.Cuts) > 0 {
+		unread = slices.Concat(f.Cuts, unread)
+	}
+	byLine := unitOf(from) == 1
+	err := b.add(text{unread, flush, f.fields, f.info.ModTime(), &f.Carry, string(f.Path), from}, func(used int) {
+		carried := min(used, len(f.Cuts))
+		f.Cuts, used = f.Cuts[carried:], used-carried
+		f.pass(work[at:at+used], byLine)
 		at += used
-		f.Offset += int64(used)
-		f.Tail = xxh3.Hash(tail(work[:at], tailBytes))
+		if used > 0 {
+			f.Unended = flush == parse.End && byLine && at == len(work) && work[at-1] != '\n' && work[at-1] != '\r' && f.Piece == 0
+		}
 	})
+	f.keep(work, at)
+	return err
+}
+
+// pass moves the cursor over some text.
+func (f *file) pass(text []byte, byLine bool) {
+	if seen, end := int64(len(f.Head)), min(f.Offset+int64(len(text)), headBytes); f.Offset <= seen && seen < end {
+		f.Head = append(f.Head, text[seen-f.Offset:end-f.Offset]...)
+	}
+	f.Offset += int64(len(text))
+	f.unsynced += f.Marks.add(text, byLine)
+}
+
+// keep makes the window from work, in which the cursor stands at an index.
+func (f *file) keep(work []byte, at int) {
 	f.held = len(work) - at
 	keep := work[max(at-tailBytes, 0):]
 	if cap(f.window) > 4*len(keep) {
 		f.window = nil
 	}
 	f.window = append(f.window[:0], keep...)
-	return err
 }

@@ -38,6 +38,10 @@ type history struct {
 	p      *stepper
 	steps  []string
 
+	name string // of the log
+	// add appends a line to the log, and renew does what follows its rotation.
+	add   func(message string)
+	renew func()
 	// nameOf returns the name of a generation, counting from 1.
 	nameOf func(n int) string
 	// shifts says that the newest generation is always number 1, as with logrotate.
@@ -96,7 +100,7 @@ func (h *history) write() {
 			message = fmt.Sprint("crash ", n)
 		}
 		h.note("write %.8q", message)
-		h.log("app.log", message)
+		h.add(message)
 		h.look()
 	}
 }
@@ -144,15 +148,16 @@ func (h *history) rotate() {
 	}
 	h.rotated = append(h.rotated, to)
 	if h.copyTruncate {
-		h.copyInSteps("app.log", to, h.read("app.log"))
+		h.copyInSteps(h.name, to, h.read(h.name))
 		h.note("truncate")
-		h.truncate("app.log")
+		h.truncate(h.name)
 	} else {
 		h.note("rename to %s", to)
-		h.rename("app.log", to)
+		h.rename(h.name, to)
 		h.look()
-		h.appendText("app.log", "")
+		h.appendText(h.name, "")
 	}
+	h.renew()
 	h.look()
 	if !h.delay {
 		h.compressNewest()
@@ -182,7 +187,7 @@ func TestRandomHistories(t *testing.T) {
 		func(n int) string { return fmt.Sprintf("app_%d.log", n) },
 		func(n int) string { return fmt.Sprintf("app-03-17-2026-%d.log", n) },
 	}
-	for seed := range uint64(*histories) {
+	for seed := range seeds(*histories) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 1))
@@ -193,6 +198,7 @@ func TestRandomHistories(t *testing.T) {
 				copyTruncate: random.IntN(3) == 0, delay: either(), keepsTimes: either(),
 				suffix: []string{"", ".gz", ".zst", ".xz"}[random.IntN(4)],
 			}
+			h.name, h.add, h.renew = "app.log", func(message string) { h.log("app.log", message) }, func() {}
 			// A file that is emptied and refilled unseen with the same text is beyond any shipper.
 			h.crashLoop = !h.copyTruncate && either()
 			h.appendText("other.txt", "")

@@ -3,6 +3,7 @@ package ship_test
 import (
 	"compress/gzip"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -18,14 +19,14 @@ import (
 
 // rotatingLog is a program that logs numbered lines, and its logrotate.
 type rotatingLog struct {
-	path         string
+	path, time   string
 	copyTruncate bool
 	lines        int
 }
 
 func (l *rotatingLog) text(n int) string {
 	if l.copyTruncate {
-		return fmt.Sprintf("2027-01-05T10:00:00Z ERROR %d\n\tat Main.run(Main.java:1)", n)
+		return fmt.Sprintf("%s ERROR %d\n\tat Main.run(Main.java:1)", l.time, n)
 	}
 	return fmt.Sprint(n)
 }
@@ -36,7 +37,7 @@ func (l *rotatingLog) write(random *rand.Rand, stop <-chan struct{}) error {
 		f, err := os.OpenFile(l.path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 		for burst := random.IntN(60); burst >= 0 && err == nil; burst-- {
 			for n := random.IntN(100); n > 0 && err == nil; n-- {
-				format := `{"time":"2027-01-05T10:00:00Z","message":%q}` + "\n"
+				format := `{"time":"` + l.time + `","message":%q}` + "\n"
 				if l.copyTruncate {
 					format = "%s\n"
 				}
@@ -94,12 +95,15 @@ func copyFile(from, to string, compress bool) error {
 // has the same timestamp, so the order of the answer is ship's doing too.
 func TestExactlyOnceThroughKills(t *testing.T) {
 	t.Parallel()
-	seed := rand.Uint64()
-	t.Log("seed", seed)
+	seed := flag.Lookup("seed").Value.(flag.Getter).Get().(uint64)
 	random := rand.New(rand.NewPCG(seed, 0))
 	c := clustertest.Start(t, clustertest.Options{Gateways: 2})
 	dir := t.TempDir()
-	logs := []*rotatingLog{{path: filepath.Join(dir, "renamed.log")}, {path: filepath.Join(dir, "truncated.log"), copyTruncate: true}}
+	ago := func(d time.Duration) string { return time.Now().Add(-d).UTC().Format(time.RFC3339) }
+	logs := []*rotatingLog{
+		{path: filepath.Join(dir, "renamed.log"), time: ago(time.Hour)},
+		{path: filepath.Join(dir, "truncated.log"), time: ago(time.Hour), copyTruncate: true},
+	}
 	args := []string{"ship", "--state", t.TempDir(), "--url", c.Gateways[0].URL + "," + c.Gateways[1].URL, filepath.Join(dir, "*.log")}
 	toTheEnd := func() {
 		if result := clustertest.Run(t, nil, args...); result.Code != 0 {
@@ -147,7 +151,7 @@ func TestExactlyOnceThroughKills(t *testing.T) {
 		var got []string
 		clustertest.Eventually(t, "a complete answer", func() error {
 			lines, summary, err := c.Client().SearchAll(t.Context(), client.SearchRequest{
-				Query: "log_file:" + filepath.Base(l.path), From: "2027-01-05T00:00:00Z", To: "2027-01-06T00:00:00Z", Timeout: time.Minute,
+				Query: "log_file:" + filepath.Base(l.path), From: ago(24 * time.Hour), To: ago(time.Minute), Timeout: time.Minute,
 			})
 			if err != nil || summary.Status != "complete" {
 				return fmt.Errorf("%+v: %w", summary, err)

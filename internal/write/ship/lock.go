@@ -35,13 +35,15 @@ func tryLock(dir string) (*os.File, error) {
 // lockPatience lets a short run, or a process that is on its way out, finish first.
 const lockPatience = 10 * time.Second
 
+const sparePrefix = "pipe-"
+
 // lock takes dir. With spare set it takes the first free directory below dir
 // instead, since pipes have no position to share and often run side by side.
 func lock(ctx context.Context, dir string, spare bool) (_ *os.File, taken string, err error) {
 	for n, start := 0, time.Now(); ; n++ {
 		taken = dir
 		if spare {
-			taken = filepath.Join(dir, fmt.Sprintf("pipe-%d", n))
+			taken = filepath.Join(dir, fmt.Sprint(sparePrefix, n))
 		}
 		if f, err := tryLock(taken); f != nil || err != nil {
 			return f, taken, err

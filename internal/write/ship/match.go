@@ -9,8 +9,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/zeebo/xxh3"
 )
 
 // arrival is a candidate that has been opened, and has no cursor yet.
@@ -19,6 +17,8 @@ type arrival struct {
 	file *file
 	head []byte
 	born int64
+	// repeats is how many bytes at its start were sent before, perhaps from another file.
+	repeats int64
 }
 
 func (a *arrival) id() fileID { return fileID{identityOf(a.info), a.born} }
@@ -48,10 +48,12 @@ func (t *tracker) match(candidates []candidate) {
 			}
 		}
 	}
-	// A cursor goes to a rotated file, if one fits, before the log's new file.
-	arrivals = t.apply(arrivals, func(a *arrival) int { return (a.distance() + 2) % 3 }, t.byInode, t.beingCompressed, t.byTime, t.byContent)
+	// A cursor goes to a rotated file, if one fits, before the log's new file or a backup.
+	arrivals = t.apply(arrivals, (*arrival).claim, t.byInode, t.beingCompressed, t.byTime, t.byContent)
+	arrivals = t.applyAmong(arrivals, t.byReplacement)
 	// A backup takes the cursor only if rotation left no copy, and the longest backup first.
 	arrivals = t.apply(arrivals, func(a *arrival) int { return -int(a.info.Size()) }, t.byRecord)
+	arrivals = t.applyAmong(arrivals, t.byCutEnd)
 	// A file is taken before whatever may be a copy of it.
 	t.apply(arrivals, (*arrival).distance, t.byElimination)
 }
@@ -59,12 +61,12 @@ func (t *tracker) match(candidates []candidate) {
 // apply runs rules over arrivals, by rank and then the oldest first, and returns those that all rules passed.
 func (t *tracker) apply(arrivals []*arrival, rank func(*arrival) int, rules ...func(*arrival) verdict) []*arrival {
 	slices.SortStableFunc(arrivals, func(a, b *arrival) int {
-		return cmp.Or(cmp.Compare(rank(a), rank(b)), a.info.ModTime().Compare(b.info.ModTime()), strings.Compare(a.path, b.path))
+		return cmp.Or(cmp.Compare(rank(a), rank(b)), a.info.ModTime().Compare(b.info.ModTime()), olderName(a.path, b.path, a.log))
 	})
 	for _, rule := range rules {
 		arrivals = slices.DeleteFunc(arrivals, func(a *arrival) bool {
 			v := revisit // a new name has been learnt, so the families in this listing are out of date
-			if t.families != nil {
+			if !t.outdated {
 				v = rule(a)
 			}
 			switch v {
@@ -82,10 +84,18 @@ func (t *tracker) apply(arrivals []*arrival, rank func(*arrival) int, rules ...f
 	return arrivals
 }
 
+// applyAmong is apply for a rule that has to know the other arrivals.
+func (t *tracker) applyAmong(arrivals []*arrival, rule func(a *arrival, rivals []*arrival) verdict) []*arrival {
+	rivals := slices.Clone(arrivals)
+	return t.apply(arrivals, (*arrival).claim, func(a *arrival) verdict { return rule(a, rivals) })
+}
+
 // distance counts the steps of rotation between a file and the original.
 func (a *arrival) distance() int {
 	switch {
-	case a.original() && a.named != "" && !a.file.packed:
+	case isBackup(a.path):
+		return 3
+	case a.original() && !a.file.packed:
 		return 0
 	case !a.file.packed:
 		return 1
@@ -93,17 +103,21 @@ func (a *arrival) distance() int {
 	return 2
 }
 
+// claim ranks the files that fit one cursor.
+func (a *arrival) claim() int { return [...]int{2, 0, 1, 3}[a.distance()] }
+
 // minCompressedBytes is the longest magic number of a compressed format.
 const minCompressedBytes = 10
 
 func (t *tracker) openCandidate(c candidate) *arrival {
 	complain := func(err error) {
-		// A followed file that ends too soon is still being compressed.
-		if c.named != "" && !errors.Is(err, fs.ErrNotExist) && (!t.follow || !errors.Is(err, io.ErrUnexpectedEOF)) {
+		// A file that ends too soon is still being compressed, unless one run was to read it by name.
+		unfinished := errors.Is(err, io.ErrUnexpectedEOF) && (t.follow || c.named == "")
+		if c.wanted() && !errors.Is(err, fs.ErrNotExist) && !unfinished {
 			t.report.problem(c.path, err)
 		}
 	}
-	handle, err := os.Open(c.path)
+	handle, err := t.descriptors.open(c.path)
 	if err != nil {
 		if errors.Is(err, fs.ErrNotExist) {
 			t.moving[c.family] = true
@@ -122,11 +136,12 @@ func (t *tracker) openCandidate(c candidate) *arrival {
 		return nil
 	}
 	c.info = info
-	a := &arrival{candidate: c, born: birthOf(handle), file: &file{content: newContent(handle), info: info, lastData: time.Now()}}
-	var text unpacked
-	a.head, _, text, err = a.file.span(headBytes, headBytes)
+	a := &arrival{candidate: c, born: handle.id.Born, file: &file{content: newContent(handle), info: info, lastData: time.Now()}}
+	a.head, a.file.marked, err = a.file.head(info.Size())
 	if err != nil && (t.follow || len(a.head) == 0) {
 		switch {
+		case errors.Is(err, errMoved):
+			t.moving[c.family] = true
 		case a.file.packed:
 			t.dismissed[identityOf(info)] = info
 			complain(err)
@@ -138,7 +153,6 @@ func (t *tracker) openCandidate(c candidate) *arrival {
 		handle.Close()
 		return nil
 	}
-	a.file.marked = text.marked
 	return a
 }
 
@@ -147,33 +161,46 @@ func (t *tracker) take(a *arrival) {
 	f := a.file
 	t.idle = slices.DeleteFunc(t.idle, func(c *cursor) bool { return c == f.cursor })
 	f.fileID, f.Replaced, f.Deleted, f.Lost = a.id(), false, false, time.Time{}
-	f.At, f.Ended = filename(a.path), 0
+	f.At, f.Ended, f.Proven = filename(a.path), 0, versionOf(a.info, t.looked)
+	f.unsynced = min(len(f.Marks), recentLines-1)
 	f.Head, f.Modified = a.head, a.info.ModTime().UnixNano()
-	f.path, f.original, f.rotated = a.path, a.original() && f.Family == a.family, f.Path != a.named
+	f.path, f.original, f.rotated = a.path, a.original() && (f.Log == a.log || f.Path == a.named), f.Path != a.named
 	f.Packed = f.packed && withoutCompression(a.path) != a.path
-	f.Rotated = f.rotated || !f.original && (f.Packed || generationSuffix.MatchString(a.path) || a.family != familyOf(a.path))
+	f.Rotated = f.rotated || !f.original && (f.Packed || generationSuffix.MatchString(a.path) || a.shaped)
 	f.fields, f.encoding = fieldsFor(f.cursor, t.fields), t.encoding
 	t.files, t.moving[f.Family], t.batch.dirty = append(t.files, f), true, true
-	if _, watched := t.watches[f.Family]; !watched && f.original && a.named != "" {
-		t.watches[f.Family] = watch{Path: a.named, Family: f.Family, Since: t.looked}
+	if f.original {
+		f.Log = a.log
 	}
-	t.learnName(a.path, f.Family)
+	t.learnName(f)
 	t.report.resolved(a.path)
 }
 
-// ownCursor returns the idle cursor that was last in a's inode. Device numbers
-// may change when a machine restarts, and the time of birth then stands in.
-func (t *tracker) ownCursor(a *arrival) *cursor {
+// resume gives a file a cursor, at the place up to which its text is proved to be sent.
+func (a *arrival) resume(c *cursor, p proof) {
+	c.moveTo(p)
+	a.file.cursor, a.file.window = c, p.before
+}
+
+// hasInodeOf reports whether a is the file that a cursor was last in. Device
+// numbers may change when a machine restarts, and the time of birth then stands in.
+func (a *arrival) hasInodeOf(c *cursor) bool {
 	id := a.id()
+	if c.Born != 0 && id.Born != 0 {
+		return c.Inode == id.Inode && c.Born == id.Born
+	}
+	return c.identity == id.identity && (len(c.Head) > 0 || strings.HasPrefix(a.path, stemOf(c.Family)))
+}
+
+// asksFor reports whether this run is to read a file, if it has a cursor's text.
+func (t *tracker) asksFor(a *arrival, c *cursor) bool {
+	return a.named != "" || a.owner != "" || t.patterns.match(c.Path)
+}
+
+// ownCursor returns the idle cursor that was last in a's inode.
+func (t *tracker) ownCursor(a *arrival) *cursor {
 	for _, c := range slices.Backward(t.idle) {
-		if c.Inode != id.Inode || c.Replaced || c.Deleted || a.named == "" && !t.patterns.match(c.Path) && a.family != c.Family {
-			continue
-		}
-		if c.Born != 0 && id.Born != 0 {
-			if c.Born == id.Born {
-				return c
-			}
-		} else if c.Device == id.Device && (len(c.Head) > 0 || strings.HasPrefix(a.path, stemOf(c.Family))) {
+		if a.hasInodeOf(c) && !c.Replaced && !c.Deleted {
 			return c
 		}
 	}
@@ -187,21 +214,47 @@ func (t *tracker) byInode(a *arrival) verdict {
 		return pass
 	}
 	// Version 1 of the state counts an archive's headers as text. What it finished stays finished.
-	oldArchive := isTar(own.Head) && (own.Finished == a.info.Size() || own.Offset == a.info.Size())
-	if f.packed && (oldArchive || own.Finished == a.info.Size() && slices.Equal(a.head, own.Head)) {
-		f.cursor, own.Finished = own, a.info.Size()
-		return taken
+	oldArchive := f.packed && own.Tail != 0 && isTar(own.Head) && (own.Finished == a.info.Size() || own.Offset == a.info.Size())
+	switch {
+	case own.Born != 0 && !t.asksFor(a, own):
+		return dismiss
+	case oldArchive:
+		f.cursor, own.Finished, a.head = own, a.info.Size(), own.Head
+	case own.provenFor(a.info) && f.packed:
+		f.cursor = own
+	default:
+		p := f.recognise(a, own)
+		switch {
+		case p.like == undecided:
+			return t.postpone(a)
+		case p.like != same:
+			own.Replaced = true
+			clear(t.dismissed)
+			return pass
+		case !t.asksFor(a, own):
+			return dismiss
+		case own.Born == 0 && !a.inPlaceOf(own) && a.original() && a.family != own.Family && !t.continues(a, own):
+			own.Deleted = true // with no time of birth, another log that got the inode looks the same
+			return pass
+		}
+		a.resume(own, p)
 	}
-	switch like, before, _ := f.compare(a.head, own); like {
-	case same:
-		f.cursor, f.window = own, before
-		return taken
-	case undecided:
-		return t.postpone(a)
+	if own.Finished == a.info.Size() {
+		f.opened = a.info
 	}
-	own.Replaced = true
-	clear(t.dismissed)
-	return pass
+	return taken
+}
+
+// recognise compares a file with its own cursor. It need not read a file that has not changed.
+func (c content) recognise(a *arrival, own *cursor) proof {
+	if !own.provenFor(a.info) {
+		return c.compare(a.head, own)
+	}
+	before, _, err := c.span(own.Offset, tailBytes)
+	if err != nil {
+		return proof{like: undecided, err: err}
+	}
+	return proof{like: same, sent: own.Marks, before: before}
 }
 
 // postpone deals with a file that could not be read as far as its size promised.
@@ -215,7 +268,7 @@ func (t *tracker) postpone(a *arrival) verdict {
 
 // byRecord gives a file the cursor that it was seen to be a copy of.
 func (t *tracker) byRecord(a *arrival) verdict {
-	return t.inherit(a, same, func(c *cursor) bool { return slices.Contains(c.Copies, a.id()) })
+	return t.inherit(a, same, a.isRecordedIn)
 }
 
 // byTime gives a copy the cursor of the file whose text and time of modification it has.
@@ -223,16 +276,15 @@ func (t *tracker) byTime(a *arrival) verdict { return t.inherit(a, same, a.keptT
 
 // byContent gives a copy the cursor of the file that it was made from.
 func (t *tracker) byContent(a *arrival) verdict {
-	return t.inherit(a, same, func(c *cursor) bool { return !slices.Contains(c.Copies, a.id()) })
+	return t.inherit(a, same, func(c *cursor) bool { return !a.isRecordedIn(c) })
 }
 
 // byElimination deals with files that hold no cursor's place.
 func (t *tracker) byElimination(a *arrival) verdict {
-	w, watched := t.watches[a.family]
-	if len(a.head) == 0 && (!a.original() || a.named == "") { // it may yet become a copy of anything
+	if len(a.head) == 0 && !a.original() { // it may yet become a copy of anything
 		return dismiss
 	}
-	if len(a.head) > 0 && (a.named != "" || watched) {
+	if len(a.head) > 0 && (a.named != "" || a.owner != "") {
 		if v := t.copiesOpenFile(a); v != pass {
 			return v
 		}
@@ -246,12 +298,13 @@ func (t *tracker) byElimination(a *arrival) verdict {
 	case !a.file.packed && !a.file.holds(a.head, 0): // truncated since it was opened
 		t.moving[a.family] = true
 		return revisit
-	case a.named != "":
-		a.file.cursor = &cursor{Path: a.named, Family: a.family}
-	case !watched || !t.patterns.match(w.Path) || a.info.ModTime().Before(w.Since):
+	case !a.wanted():
 		return dismiss
-	default: // rotated before it was ever seen
-		a.file.cursor = &cursor{Path: w.Path, Family: a.family}
+	}
+	// If it is not named, it was rotated before it was ever seen.
+	a.file.cursor = &cursor{Path: cmp.Or(a.named, a.owner), Log: a.log, Family: a.family}
+	if a.repeats > 0 {
+		t.report.notice("%s starts with %d bytes that were sent before, but nothing shows that they are the same lines: sending all of it", a.path, a.repeats)
 	}
 	return taken
 }
@@ -260,22 +313,26 @@ func (t *tracker) byElimination(a *arrival) verdict {
 // likeness: the one that has read most, and of those the newest.
 func (t *tracker) inherit(a *arrival, want likeness, only func(*cursor) bool) verdict {
 	var best *cursor
-	var bestEnd int64
+	var bestProof proof
 	for _, c := range slices.Backward(t.idle) {
 		if best != nil && c.Offset <= best.Offset || only != nil && !only(c) || !headsAgree(a.head, c.Head) || !t.mayInherit(a, c, want) {
 			continue
 		}
-		switch like, before, end := a.file.compare(a.head, c); like {
-		case undecided:
+		p := a.file.compare(a.head, c)
+		switch {
+		case p.like == undecided:
 			return t.postpone(a)
-		case want:
-			best, bestEnd, a.file.window = c, end, before
+		case want == same && p.like == same && t.descends(a, c), want == shorter && p.isShorterCopy():
+			best, bestProof = c, p
 		}
 	}
 	if best == nil {
 		return pass
 	}
-	a.file.cursor, a.file.inherited = best, true
-	best.Offset, best.Tail, best.Finished = bestEnd, xxh3.Hash(a.file.window), 0
+	if bestProof.doubtful {
+		t.report.notice("%s is a copy of %s as far as byte %d. The rest cannot be checked, so it is sent, and may repeat lines", a.path, best.Path, bestProof.sent.last().offset)
+	}
+	a.resume(best, bestProof)
+	a.file.inherited, best.Finished = true, 0
 	return taken
 }

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 )
@@ -14,45 +15,89 @@ import (
 // What rotation adds to a name: app.log.1, app.log-20270105, app.log.old, and
 // app-2027-01-05T10-00-00.log, each perhaps compressed.
 var (
-	rotationSuffix    = regexp.MustCompile(`[._-](\d[\d._T-]*|old|bak|prev|previous)$`)
+	rotationSuffix    = regexp.MustCompile(`^([._-](\d[\d._T-]*|old|bak|prev|previous))+$`)
+	rotationInfix     = regexp.MustCompile(`^[._-]\d{4}-?\d\d-?\d\d[\d._T-]*(\.[A-Za-z]+)$`)
 	compressionSuffix = regexp.MustCompile(`\.(gz|zst|zstd|xz|bz2)$`)
 	digits            = regexp.MustCompile(`\d+`)
 	// generationSuffix is a name that passes from each generation to the next.
 	generationSuffix = regexp.MustCompile(`\.\d{1,3}$`)
-	rotationInfix    = regexp.MustCompile(`[._-]\d{4}-?\d\d-?\d\d[\d._T-]*(\.[A-Za-z]+)$`)
+	// rsyncName is the name under which rsync builds the next version of a file.
+	rsyncName   = regexp.MustCompile(`^(.*/)\.([^/]+)\.[A-Za-z0-9]{6}$`)
+	shortNumber = regexp.MustCompile(`^(.*)[._-](\d{1,3})$`)
 )
 
-// familyOf returns the path that a file had before it was rotated.
-func familyOf(path string) filename {
+// ancestorsOf returns every path that rotation could have turned into this one,
+// the nearest first. A name alone does not say which of them is the log:
+// worker-1.2 may come from worker-1, or from worker.
+func ancestorsOf(path string) (ancestors []filename) {
 	dir, name := filepath.Split(withoutCompression(path))
-	plain := rotationSuffix.ReplaceAllString(name, "")
-	if plain == name {
-		plain = rotationInfix.ReplaceAllString(name, "$1")
+	if dir+name != path && name != "" {
+		ancestors = append(ancestors, filename(dir+name))
 	}
-	return filename(dir + cmp.Or(plain, name))
+	names := []string{name}
+	for i := len(name) - 1; i > 0; i-- {
+		if isSeparator(name[i]) && rotationSuffix.MatchString(name[i:]) {
+			names, ancestors = append(names, name[:i]), append(ancestors, filename(dir+name[:i]))
+		}
+	}
+	for _, name := range names {
+		for i := len(name) - 1; i > 0; i-- {
+			if isSeparator(name[i]) && rotationInfix.MatchString(name[i:]) {
+				ancestors = append(ancestors, filename(dir+name[:i]+filepath.Ext(name)))
+			}
+		}
+	}
+	return ancestors
+}
+
+func isSeparator(c byte) bool { return c == '.' || c == '_' || c == '-' }
+
+// familyOf returns a path without anything that rotation could have added. A
+// family may hold several logs. Its files are listed together, and read in turn.
+func familyOf(path string) filename {
+	if ancestors := ancestorsOf(path); len(ancestors) > 0 {
+		return ancestors[len(ancestors)-1]
+	}
+	return filename(path)
 }
 
 func withoutCompression(path string) string { return compressionSuffix.ReplaceAllString(path, "") }
 
+func withoutGeneration(path string) string {
+	return generationSuffix.ReplaceAllString(withoutCompression(path), "")
+}
+
+// isBackup reports whether a name is the one that people give to copies.
+func isBackup(path string) bool { return strings.HasSuffix(withoutCompression(path), "bak") }
+
 // stemOf returns a log's path without its extension.
-func stemOf(family filename) string {
-	return strings.TrimSuffix(string(family), filepath.Ext(string(family)))
+func stemOf(log filename) string {
+	return strings.TrimSuffix(string(log), filepath.Ext(string(log)))
 }
 
 // shapeOf returns a path with a mark for each number that is not part of the
 // log's own name. The generations of a log have one shape, such as app_#.log.
-func shapeOf(path string, family filename) filename {
-	kept := stemOf(family)
+func shapeOf(path string, log filename) filename {
+	kept := stemOf(log)
 	if !strings.HasPrefix(path, kept) {
 		kept, _ = filepath.Split(path)
 	}
-	return filename(kept + digits.ReplaceAllString(withoutCompression(path[len(kept):]), "#"))
+	return filename(kept) + shapeAfter(kept, path)
+}
+
+// shapeAfter returns what follows a prefix in a path, with a mark for each number.
+func shapeAfter(prefix, path string) filename {
+	rest, ok := strings.CutPrefix(path, prefix)
+	if !ok {
+		return ""
+	}
+	return filename(digits.ReplaceAllString(withoutCompression(rest), "#"))
 }
 
 // isNumbered reports whether a path is a log's with only numbers added, such as app_1.log.
-func isNumbered(path string, family filename) bool {
-	added, ok := strings.CutPrefix(string(shapeOf(path, family)), stemOf(family))
-	added = strings.TrimSuffix(added, filepath.Ext(string(family)))
+func isNumbered(path string, log filename) bool {
+	added, ok := strings.CutPrefix(string(shapeOf(path, log)), stemOf(log))
+	added = strings.TrimSuffix(added, filepath.Ext(string(log)))
 	return ok && added != "" && added[0] != '#' && strings.Trim(added, "#._-T") == ""
 }
 
@@ -60,9 +105,9 @@ func isNumbered(path string, family filename) bool {
 type patterns []string
 
 func (p patterns) match(path filename) bool {
-	return slices.ContainsFunc(p, func(pattern string) bool {
+	return slices.Contains(p, string(path)) || slices.ContainsFunc(p, func(pattern string) bool {
 		matched, _ := filepath.Match(pattern, string(path)) // a malformed pattern is a plain name
-		return matched || pattern == string(path)
+		return matched
 	})
 }
 
@@ -75,17 +120,6 @@ func expand(pattern string) []string {
 	return paths
 }
 
-// candidate is a file in a listing.
-type candidate struct {
-	path   string // with no symbolic links
-	named  filename
-	family filename
-	info   fs.FileInfo
-}
-
-// original reports whether the file is not a rotated one, by its name.
-func (c *candidate) original() bool { return c.path == string(c.family) }
-
 // olderFirst puts rotated files before those being written, the oldest first.
 func olderFirst(a, b *file) int {
 	switch aLive, bLive := a.original && !a.rotated, b.original && !b.rotated; {
@@ -96,12 +130,19 @@ func olderFirst(a, b *file) int {
 	case bLive:
 		return -1
 	}
-	byName := strings.Compare(a.path, b.path)
-	suffix := func(f *file) int { return len(withoutCompression(f.path)) - len(f.Family) }
-	if max(suffix(a), suffix(b)) <= len(".999") {
-		byName = -byName // app.log.2 is older than app.log.1, unlike dates
+	return cmp.Or(a.info.ModTime().Compare(b.info.ModTime()), olderName(a.path, b.path, a.Log))
+}
+
+// olderName orders two generations of a log by their names. Dates rise, but
+// app.log.10 is older than app.log.9.
+func olderName(a, b string, log filename) int {
+	x, y := shortNumber.FindStringSubmatch(withoutCompression(a)), shortNumber.FindStringSubmatch(withoutCompression(b))
+	if x == nil || y == nil || x[1] != y[1] || x[1] != string(log) && strings.TrimRight(x[1], "0123456789") != x[1] {
+		return strings.Compare(a, b)
 	}
-	return cmp.Or(a.info.ModTime().Compare(b.info.ModTime()), byName)
+	m, _ := strconv.Atoi(x[2]) // they are digits
+	n, _ := strconv.Atoi(y[2])
+	return cmp.Compare(n, m)
 }
 
 func identityOf(info fs.FileInfo) identity {

@@ -2,6 +2,7 @@ package ship
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
@@ -15,8 +16,11 @@ import (
 // file each. The cluster knows a retry by its bytes, and the lines' own file
 // may have been rotated away or truncated by then, so the bytes are kept.
 //
-//	0          8       12       16
-//	| SLSHIPQ1 | lines | crc32c | body, as one Snappy block
+//	0          8       12       16      32
+//	| SLSHIPQ2 | lines | crc32c | nonce | body, as one Snappy block
+//
+// The nonce is random, and part of the request's key. So two machines with copies
+// of one state share the keys of the requests that were copied, and no others.
 type outbox struct {
 	dir     string
 	bytes   atomic.Int64 // of the requests not yet acknowledged
@@ -28,7 +32,9 @@ type outbox struct {
 }
 
 const (
-	requestMagic       = "SLSHIPQ1"
+	requestMagic       = "SLSHIPQ2"
+	requestMagicV1     = "SLSHIPQ1" // it has no nonce
+	nonceBytes         = 16
 	requestHeaderBytes = 16
 	requestName        = "%016d.request"
 )
@@ -75,15 +81,20 @@ func (o *outbox) path(number uint64) string {
 // write stores a request durably, and returns its size.
 func (o *outbox) write(number uint64, lines int, body []byte) (int64, error) {
 	header := binary.BigEndian.AppendUint32([]byte(requestMagic), uint32(lines))
-	header = binary.BigEndian.AppendUint32(header, requestChecksum(header, body))
+	nonce := make([]byte, nonceBytes)
+	_, _ = rand.Read(nonce) // it never fails
+	header = append(binary.BigEndian.AppendUint32(header, requestChecksum(header, nonce, body)), nonce...)
 	if err := writeSynced(o.path(number), header, body); err != nil {
 		return 0, err
 	}
 	return int64(len(header) + len(body)), syncDir(o.dir)
 }
 
-func requestChecksum(header, body []byte) uint32 {
-	return crc32.Update(crc32.Checksum(header, castagnoli), castagnoli, body)
+func requestChecksum(parts ...[]byte) (sum uint32) {
+	for _, part := range parts {
+		sum = crc32.Update(sum, castagnoli, part)
+	}
+	return sum
 }
 
 // release lets a request be sent, once the state that counts it is durable.
@@ -116,16 +127,26 @@ func (o *outbox) take(ctx context.Context) (number uint64, ok bool) {
 	return number, true
 }
 
-func (o *outbox) read(number uint64) (body []byte, lines int, err error) {
+// request is what a file of the outbox holds.
+type request struct {
+	lines       int
+	nonce, body []byte
+}
+
+func (o *outbox) read(number uint64) (request, error) {
 	data, err := os.ReadFile(o.path(number))
 	if err != nil {
-		return nil, 0, err
+		return request{}, err
 	}
-	if len(data) < requestHeaderBytes || string(data[:8]) != requestMagic ||
+	start := requestHeaderBytes
+	if hasMagic(data, requestMagic) {
+		start += nonceBytes
+	}
+	if len(data) < start || !hasMagic(data, requestMagic, requestMagicV1) ||
 		binary.BigEndian.Uint32(data[12:]) != requestChecksum(data[:12], data[requestHeaderBytes:]) {
-		return nil, 0, fmt.Errorf("%s is damaged, or was written by a later release. Deleting it loses its lines and lets the rest go on", o.path(number))
+		return request{}, fmt.Errorf("%s is damaged, or was written by a later release. Deleting it loses its lines and lets the rest go on", o.path(number))
 	}
-	return data[requestHeaderBytes:], int(binary.BigEndian.Uint32(data[8:])), nil
+	return request{int(binary.BigEndian.Uint32(data[8:])), data[requestHeaderBytes:start], data[start:]}, nil
 }
 
 // remove needs no sync: a request that comes back is sent again, and stored once.
@@ -137,8 +158,8 @@ func (o *outbox) remove(number uint64, split bool) error {
 }
 
 // done makes room, when this run has nothing more to do for a request.
-func (o *outbox) done(body []byte) {
-	o.bytes.Add(-int64(requestHeaderBytes + len(body)))
+func (o *outbox) done(r request) {
+	o.bytes.Add(-int64(requestHeaderBytes + len(r.nonce) + len(r.body)))
 	signal(o.changed)
 }
 

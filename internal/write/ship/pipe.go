@@ -1,10 +1,10 @@
 package ship
 
 import (
-	"context"
 	"errors"
 	"io"
-	"os"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/text/encoding"
@@ -17,57 +17,96 @@ import (
 type pipe struct {
 	name   string
 	fields []line.Field
-	chunks chan []byte // closed at the end
+	chunks chan chunk // closed at the end
 	// err is set before chunks is closed.
-	err      error
-	encoding encoding.Encoding // set before the first chunk
+	err     error
+	stopped atomic.Pointer[time.Time]
 
+	encoding encoding.Encoding
 	held     []byte
 	carry    parse.Carry
 	lastData time.Time
 	ended    bool
 }
 
+// chunk is one read's text. The last of a writer's has ended set.
+type chunk struct {
+	data     []byte
+	encoding encoding.Encoding
+	ended    bool
+}
+
 const pipeChunkBytes = 64 << 10
 
-// startPipe reads in the background, and signals wake for each chunk. A read
-// cannot be interrupted, so the goroutine ends only when that read returns.
-func startPipe(ctx context.Context, name string, config *Config, wake chan<- struct{}) *pipe {
-	p := &pipe{name: name, fields: config.Fields, chunks: make(chan []byte, 4), lastData: time.Now()}
+// startPipe reads in the background, and signals wake for each chunk. Every
+// chunk must be taken, until the pipe ends by itself or after stop.
+func startPipe(name string, config *Config, wake chan<- struct{}) *pipe {
+	p := &pipe{name: name, fields: config.Fields, chunks: make(chan chunk, 4), lastData: time.Now()}
 	go func() {
 		defer signal(wake)
 		defer close(p.chunks)
-		from := config.Stdin
-		if name != "-" {
-			var f *os.File
-			f, p.err = os.Open(name)
-			if p.err != nil {
-				return
-			}
-			defer f.Close()
-			from = f
+		var err error
+		if name == "-" {
+			err = p.pump(&source{from: config.Stdin, stopped: &p.stopped}, config, wake)
+		} else {
+			err = p.pumpNamed(config, wake)
 		}
-		var text unpacked
-		text, p.err = unpack(from, true, 0)
-		buffer := make([]byte, pipeChunkBytes)
-		for first := true; p.err == nil; signal(wake) {
-			var n int
-			n, p.err = text.Read(buffer)
-			if first {
-				first, p.encoding = false, encodingOf(config.Encoding, buffer[:n], text.marked)
-				if p.encoding == nil && isWide(buffer[:min(n, headBytes)]) {
-					p.err = errWide
-					return
-				}
-			}
-			select {
-			case p.chunks <- append([]byte(nil), buffer[:n]...):
-			case <-ctx.Done():
-				return
-			}
+		if !errors.Is(err, io.EOF) && !errors.Is(err, errStopped) {
+			p.err = err
 		}
 	}()
 	return p
+}
+
+// pumpNamed reads a pipe by its name. A named pipe that is followed goes on with its next writer.
+func (p *pipe) pumpNamed(config *Config, wake chan<- struct{}) error {
+	f, err := openPipe(p.name)
+	for err == nil {
+		from, old := &source{from: f, stopped: &p.stopped}, f
+		if config.Follow && isNamedPipe(p.name) {
+			from.fifo = p.name
+		}
+		err = p.pump(from, config, wake)
+		if errors.Is(err, io.EOF) && from.fifo != "" {
+			if !from.used { // some systems report an end for as long as there is no writer
+				time.Sleep(pollMillis * time.Millisecond)
+			}
+			f, err = openPipe(p.name) // before the old is closed, so that the pipe always has a reader
+		}
+		old.Close()
+	}
+	return err
+}
+
+// pump passes on one writer's text, and returns what ended it.
+func (p *pipe) pump(from *source, config *Config, wake chan<- struct{}) error {
+	text, err := unpack(from, true, 0)
+	buffer := make([]byte, pipeChunkBytes)
+	var in encoding.Encoding
+	for first := true; err == nil; first = false {
+		var n int
+		n, err = text.Read(buffer)
+		if first {
+			in = encodingOf(config.Encoding, buffer[:n], text.marked)
+			if in == nil && isWide(buffer[:min(n, headBytes)]) {
+				return errWide
+			}
+		}
+		p.chunks <- chunk{slices.Clone(buffer[:n]), in, err != nil}
+		signal(wake)
+	}
+	return err
+}
+
+// stop makes the pipe end, at the end of a line if that comes within quietAfter.
+func (p *pipe) stop() { p.stopped.CompareAndSwap(nil, new(time.Now())) }
+
+// abandon ends a pipe whose text cannot be kept.
+func (p *pipe) abandon() {
+	p.stop()
+	for open := true; open; {
+		_, open = <-p.chunks
+	}
 }
 
 // readOnce passes the batch what has arrived, and reports whether there was any.
@@ -77,7 +116,7 @@ func (p *pipe) readOnce(b *batch, report *reporter) (more bool, err error) {
 	case chunk, open := <-p.chunks:
 		more = open
 		if !open {
-			if !p.ended && !errors.Is(p.err, io.EOF) && p.err != nil {
+			if !p.ended && p.err != nil {
 				report.problem(p.name, p.err)
 			}
 			p.ended = true
@@ -86,7 +125,10 @@ func (p *pipe) readOnce(b *batch, report *reporter) (more bool, err error) {
 		if time.Since(p.lastData) > staleAfter && len(p.chunks) == 0 {
 			p.carry.Time = 0
 		}
-		p.held, p.lastData = append(p.held, chunk...), time.Now()
+		p.held, p.encoding, p.lastData = append(p.held, chunk.data...), chunk.encoding, time.Now()
+		if chunk.ended {
+			flush = parse.End
+		}
 	default:
 		if time.Since(p.lastData) > quietAfter {
 			flush = parse.Quiet

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"compress/gzip"
 	"context"
+	"flag"
+	"iter"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -29,6 +31,8 @@ type rig struct {
 	// proxy, if set, sees each request first, and reports whether it has answered.
 	proxy atomic.Pointer[func(http.ResponseWriter, *http.Request) bool]
 	url   string
+	// prepare, if set, sees the tracker of each stepper first.
+	prepare func(*tracker)
 
 	mu      sync.Mutex
 	notices []string
@@ -120,6 +124,39 @@ func (r *rig) gzip(name string) {
 // tick lets the file system's coarse clock move on.
 func tick() { time.Sleep(15 * time.Millisecond) }
 
+// clock returns a quicker tick, which waits only until a file's time has changed.
+func (r *rig) clock() (tick func()) {
+	path := filepath.Join(r.t.TempDir(), "clock")
+	now := func() time.Time {
+		r.must(os.WriteFile(path, nil, 0o600))
+		info, err := os.Stat(path)
+		r.must(err)
+		return info.ModTime()
+	}
+	return func() {
+		for start := now(); !now().After(start); {
+			time.Sleep(time.Millisecond)
+		}
+	}
+}
+
+// reserveInode keeps a file's inode from going to another file, which would happen only by chance.
+func (r *rig) reserveInode(name string) {
+	f, err := os.Open(r.path(name))
+	r.must(err)
+	r.t.Cleanup(func() { f.Close() })
+}
+
+var firstSeed = flag.Uint64("seed", 0, "the first seed of the random tests")
+
+// seeds returns the seeds of some trials.
+func seeds(trials int) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for n := 0; n < trials && yield(*firstSeed+uint64(n)); n++ {
+		}
+	}
+}
+
 // ship runs once, to the end.
 func (r *rig) ship() {
 	r.t.Helper()
@@ -192,6 +229,9 @@ func (r *rig) start() *stepper {
 	r.must(s.open(config.StateDir, config.Inputs))
 	r.t.Cleanup(s.tracker.close)
 	s.tracker.patience = time.Hour // the test may stall between the steps of a rotation
+	if r.prepare != nil {
+		r.prepare(s.tracker)
+	}
 	return &stepper{r, s}
 }
 

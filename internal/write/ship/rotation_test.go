@@ -160,7 +160,7 @@ func TestRotationBehindASymbolicLink(t *testing.T) {
 // A seed picks how a log is written, rotated and compressed, one system call at
 // a time, and where the shipper looks and crashes.
 func TestRandomRotationsAndCrashes(t *testing.T) {
-	for seed := range uint64(200) {
+	for seed := range seeds(200) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 0))
@@ -218,7 +218,7 @@ func TestRandomRotationsAndCrashes(t *testing.T) {
 			}
 			r.ship()
 			if got := r.store.Messages(); !slices.Equal(got, r.written) {
-				t.Fatalf("stored %.3q\n  want %.3q", got, r.written)
+				t.Fatalf("stored %.20q\n  want %.20q\nnotices: %q", got, r.written, r.notices)
 			}
 		})
 	}

@@ -3,14 +3,21 @@ package ship
 import (
 	"errors"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"time"
 )
 
-// maxLooks bounds a scan of files that keep moving.
-const maxLooks = 5
+const (
+	// maxLooks bounds a scan of files that keep moving.
+	maxLooks = 5
+	// auditBytes is how much a look reads again of all the files that grow, but
+	// each may have minAuditBytes.
+	auditBytes    = 1 << 20
+	minAuditBytes = 64 << 10
+)
 
 // scan notices truncations, and opens the files that have appeared. It looks
 // again for as long as something changes: a listing taken in the middle of a
@@ -29,143 +36,150 @@ func (t *tracker) scan() error {
 		}
 		candidates := t.list()
 		for _, f := range t.files {
-			if f.rotated && t.families[f.path] != f.Family {
-				t.learnName(f.path, f.Family)
+			if f.rotated {
+				t.learnName(f)
 			}
 		}
 		t.match(candidates)
 	}
 	if moved {
 		for _, f := range t.files {
-			f.stat()
+			_ = f.stat() // the next scan deals with a failure
 		}
 		slices.SortStableFunc(t.files, olderFirst)
 	}
 	err := t.settle()
-	t.scanned = true
+	t.scanned, t.batch.dirty, t.watches.changed = true, t.batch.dirty || t.watches.changed, false
 	return err
 }
 
 func (t *tracker) refresh(f *file) error {
 	was, seen := f.info, len(f.Head)
-	if !f.refresh() {
+	if errors.Is(f.stat(), errMoved) {
+		t.retire(f)
+		return nil
+	}
+	budget := max(auditBytes/int64(len(t.files)), minAuditBytes)
+	if f.info.Size() == was.Size() && !unchanged(was, f.info) { // perhaps written again, so that its copies are no longer copies
+		clear(t.dismissed)
+		if f.position() == was.Size() {
+			f.auditing, budget = audit{}, math.MaxInt64
+		}
+	}
+	if !f.refresh(was) || !f.audit(budget, t.looked) {
 		return t.replaced(f)
 	}
 	t.batch.dirty = t.batch.dirty || len(f.Head) > seen
-	if f.info.Size() == was.Size() && !unchanged(was, f.info) { // perhaps written again, so that its copies are no longer copies
+	return nil
+}
+
+// learnName notes the name that a file has been rotated to.
+func (t *tracker) learnName(f *file) {
+	if t.watches.learn(f.path, f.Log) {
+		t.moving[f.Family], t.outdated = true, true
 		clear(t.dismissed)
 	}
-	return nil
 }
 
 // searchFor is how long after a file's loss its whole directory is searched for a copy.
 const searchFor = time.Minute
 
-// familyOf also knows the names that each log was seen to rotate to.
-func (t *tracker) familyOf(path string) filename {
-	family := familyOf(path)
-	for _, w := range t.watches {
-		if len(w.Shapes) > 0 && slices.Contains(w.Shapes, shapeOf(path, w.Family)) {
-			return w.Family
-		}
-	}
-	return family
+// candidate is a file in a listing.
+type candidate struct {
+	path  string // with no symbolic links
+	named filename
+	info  fs.FileInfo
+	lineage
 }
 
-// learnName notes that a log was rotated to a path, if that is no usual name.
-// Other generations, which ship never saw, can then be known by theirs.
-func (t *tracker) learnName(path string, family filename) {
-	w, watched := t.watches[family]
-	if !watched || path == string(w.Path) || filepath.Dir(path) != filepath.Dir(string(family)) || t.familyOf(path) == family {
-		return
-	}
-	w.Shapes = append(w.Shapes[max(len(w.Shapes)+1-maxShapes, 0):], shapeOf(path, family))
-	t.watches[family], t.families = w, nil
-	t.moving[family], t.batch.dirty = true, true
-	clear(t.dismissed)
+// original reports whether the file is a log that was asked for, and no generation of another.
+func (c *candidate) original() bool { return c.named != "" && c.path == string(c.log) }
+
+// wanted reports whether the file is to be sent, unless it repeats another.
+func (c *candidate) wanted() bool {
+	return c.named != "" || c.owner != "" && !c.info.ModTime().Before(c.since)
 }
 
-const maxShapes = 8
+var errLatePipe = errors.New("it became a pipe after ship had started: start ship again")
 
 // list returns the files that are not open and might be wanted: those that the
 // patterns name, their rotated relatives, and the neighbours of a missing file.
 func (t *tracker) list() []candidate {
 	open := make(map[identity]*file, len(t.files))
 	families := map[filename]bool{}
+	dirs := t.watches.begin(t.looked)
 	for _, f := range t.files {
-		open[f.identity], families[f.Family] = f, true
-		f.rotated = true
+		open[f.identity], families[f.Family], f.rotated = f, true, true
+		dirs = append(dirs, filepath.Dir(string(f.Log)))
 	}
 	var found []candidate
 	var present []*file
 	listed := map[string]bool{}
-	known := t.families
-	t.families = make(map[string]filename, len(known))
-	family := func(path string) filename {
-		f, ok := known[path]
-		if !ok {
-			f = t.familyOf(path)
-		}
-		t.families[path] = f
-		return f
-	}
-	add := func(path string, named bool) {
+	add := func(path string, named bool) fs.FileInfo {
+		t.descriptors.pause()
 		info, err := os.Stat(path)
 		if err != nil && named && !errors.Is(err, fs.ErrNotExist) {
 			t.report.problem(path, err)
 		}
-		if !named && errors.Is(err, fs.ErrNotExist) && families[family(path)] {
-			t.moving[family(path)] = true
-		}
 		listed[path] = true
 		if err != nil || !info.Mode().IsRegular() {
-			return
+			return info
 		}
 		if f := open[identityOf(info)]; f != nil {
 			f.path, f.rotated = path, f.rotated && path != string(f.Path)
 			present = append(present, f)
-			return
+			return info
 		}
 		c := candidate{path: path, info: info}
 		if named {
-			c.named = filename(path)
-			if real, err := filepath.EvalSymlinks(path); err == nil {
-				c.path = real
+			t.descriptors.pause()
+			real, err := filepath.EvalSymlinks(path)
+			if err != nil { // it has just moved
+				t.moving[familyOf(path)] = true
+				return info
+			}
+			c.named, c.path = filename(path), real
+			if t.watches.watch(c.named, filename(real)) {
+				clear(t.dismissed)
 			}
 		}
-		c.family = family(c.path)
-		families[c.family] = families[c.family] || named
-		if old, ok := t.dismissed[identityOf(info)]; !ok || old.Name() != info.Name() || !unchanged(old, info) {
-			found = append(found, c)
-		}
+		found = append(found, c)
+		return info
 	}
 	for _, pattern := range t.patterns {
 		for _, path := range expand(pattern) {
-			add(path, true)
+			if path != pattern && t.watches.isBeingSynced(path) {
+				listed[path] = true
+			} else if info := add(path, true); path == pattern && info != nil && info.Mode()&fs.ModeNamedPipe != 0 {
+				t.report.problem(path, errLatePipe)
+			}
 		}
+	}
+	for _, c := range found {
+		families[t.watches.lineageOf(c.path).family] = true
+		dirs = append(dirs, filepath.Dir(c.path))
 	}
 	searched := map[string]bool{} // directories in which a file may have any name
 	for _, c := range t.idle {
-		wanted := t.patterns.match(c.Path)
-		families[c.Family] = families[c.Family] || wanted
-		if wanted && (!t.scanned || c.Lost.IsZero() || time.Since(c.Lost) < searchFor) {
-			searched[filepath.Dir(string(c.Family))] = true
+		if dir := filepath.Dir(string(c.Log)); t.patterns.match(c.Path) {
+			families[c.Family], dirs = true, append(dirs, dir)
+			searched[dir] = searched[dir] || !t.scanned || c.Lost.IsZero() || time.Since(c.Lost) < searchFor
 		}
 	}
-	for _, w := range t.watches {
-		families[w.Family] = families[w.Family] || t.patterns.match(w.Path)
-	}
-	dirs := map[string]bool{}
-	for f, wanted := range families {
-		if wanted {
-			dirs[filepath.Dir(string(f))] = true
-		}
-	}
-	for dir := range dirs {
+	dirs = append(dirs, t.watches.directories()...)
+	slices.Sort(dirs)
+	for _, dir := range slices.Compact(dirs) {
+		t.descriptors.pause()
 		entries, _ := os.ReadDir(dir) // rotation may have taken the directory too
 		for _, entry := range entries {
-			if path := filepath.Join(dir, entry.Name()); !listed[path] && entry.Type().IsRegular() && (families[family(path)] || searched[dir]) {
-				add(path, false)
+			path := filepath.Join(dir, entry.Name())
+			if listed[path] || !entry.Type().IsRegular() {
+				continue
+			}
+			from := t.watches.lineageOf(path)
+			related := families[from.family] || from.owner != ""
+			if (related || searched[dir]) && add(path, false) == nil && related {
+				t.moving[from.family] = true
 			}
 		}
 	}
@@ -174,5 +188,15 @@ func (t *tracker) list() []candidate {
 			f.At, f.Rotated = filename(f.path), true
 		}
 	}
-	return found
+	for _, f := range t.files {
+		f.Deleted = f.Deleted || deleted(f.info) && !listed[string(f.Path)]
+	}
+	for i := range found {
+		found[i].lineage = t.watches.lineageOf(found[i].path)
+	}
+	t.outdated = false
+	return slices.DeleteFunc(found, func(c candidate) bool {
+		old, ok := t.dismissed[identityOf(c.info)]
+		return ok && old.Name() == c.info.Name() && unchanged(old, c.info) && changeOf(old).Equal(changeOf(c.info))
+	})
 }

@@ -109,23 +109,26 @@ func (l *link) send(ctx context.Context, o *outbox, stream string) error {
 		if !ok {
 			return nil
 		}
-		body, lines, err := o.read(number)
+		r, err := o.read(number)
 		if err != nil {
 			return err
 		}
-		d := &delivery{link: l, outbox: o, stream: stream, number: number}
-		switch err = d.send(ctx, body); {
+		d := &delivery{link: l, outbox: o, stream: stream, number: number, key: fmt.Sprintf("%s-%d", stream, number)}
+		if len(r.nonce) > 0 {
+			d.key += fmt.Sprintf("-%x", r.nonce)
+		}
+		switch err = d.send(ctx, r.body); {
 		case errors.Is(err, errLineTooLarge):
 			l.stuck.Store(true)
 			l.notice("%v (413). It waits in %s: raise the limit, such as nginx's client_max_body_size, and start ship again", err, o.path(number))
 		case err != nil:
 			return err
 		default:
-			l.saved.Add(int64(lines))
+			l.saved.Add(int64(r.lines))
 			if err := o.remove(number, len(d.splits.Halved) > 0); err != nil {
 				return err
 			}
 		}
-		o.done(body)
+		o.done(r)
 	}
 }

@@ -50,7 +50,7 @@ type Config struct {
 	// Reconnect, if set, is called when the token is refused. It returns a
 	// client with the token that its file holds by then.
 	Reconnect func() (*client.Client, error)
-	// Inputs are files, globs and pipes. "-" is Stdin.
+	// Inputs are files, globs and pipes. "-" is Stdin, which must be a file or never block.
 	Inputs []string
 	Stdin  io.Reader
 	Follow bool
@@ -87,12 +87,13 @@ type Progress struct {
 
 type shipper struct {
 	Config
-	link    *link
-	batch   *batch
-	tracker *tracker
-	pipes   []*pipe
-	report  *reporter
-	wake    chan struct{}
+	link      *link
+	batch     *batch
+	tracker   *tracker
+	pipes     []*pipe
+	leftovers []leftover
+	report    *reporter
+	wake      chan struct{}
 }
 
 func newShipper(config Config) *shipper {
@@ -122,7 +123,8 @@ func Run(ctx context.Context, config Config) (Progress, error) {
 		}
 		dir = filepath.Join(dir, "cluster-"+url.PathEscape(cluster))
 	}
-	locked, dir, err := lock(ctx, dir, s.Shared && len(files) == 0)
+	root := dir
+	locked, dir, err := lock(ctx, root, s.Shared && len(files) == 0)
 	if err != nil {
 		return Progress{}, err
 	}
@@ -131,6 +133,15 @@ func Run(ctx context.Context, config Config) (Progress, error) {
 		return Progress{}, err
 	}
 	defer s.tracker.close()
+	if s.Shared {
+		s.leftovers, err = openLeftovers(root)
+		for _, l := range s.leftovers {
+			defer l.lock.Close()
+		}
+		if err != nil {
+			return Progress{}, err
+		}
+	}
 	err = s.run(ctx, pipes)
 	s.batch.untimed.tellTotals(s.report)
 	return s.progress(), err
@@ -189,11 +200,14 @@ func (s *shipper) run(ctx context.Context, pipes []string) error {
 	for range senders {
 		group.Go(func() error { return s.link.send(sending, s.batch.outbox, s.batch.state.Stream) })
 	}
+	for _, l := range s.leftovers {
+		group.Go(func() error { return l.send(sending, s.link) })
+	}
 	reading, stopReading := context.WithCancel(ctx)
 	defer stopReading()
 	defer context.AfterFunc(sending, stopReading)()
 	for _, name := range pipes {
-		s.pipes = append(s.pipes, startPipe(sending, name, &s.Config, s.wake))
+		s.pipes = append(s.pipes, startPipe(name, &s.Config, s.wake))
 	}
 
 	err := s.read(reading)
@@ -201,8 +215,11 @@ func (s *shipper) run(ctx context.Context, pipes []string) error {
 	if err == nil {
 		err = s.finish()
 	}
+	for _, p := range s.pipes {
+		p.abandon()
+	}
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(stopGrace, stopSending) })()
-	for err == nil && s.batch.outbox.bytes.Load() > 0 && sending.Err() == nil {
+	for err == nil && s.unsent() > 0 && sending.Err() == nil {
 		s.wait(sending, pollEvery, s.batch.outbox.changed)
 	}
 	stopSending()
@@ -210,9 +227,11 @@ func (s *shipper) run(ctx context.Context, pipes []string) error {
 		err = errors.Join(err, failure)
 	}
 	switch {
-	case err != nil || s.Follow:
+	case err != nil:
 		return err
-	case !finished || s.batch.outbox.bytes.Load() > 0:
+	case s.Follow && !finished && !s.pipeFailed():
+		return nil
+	case !finished || s.unsent() > 0:
 		return errors.New("stopped before the end: run the same command to go on")
 	case s.link.stuck.Load():
 		return errLineTooLarge
@@ -220,6 +239,19 @@ func (s *shipper) run(ctx context.Context, pipes []string) error {
 		return errors.New("some input could not be read")
 	}
 	return nil
+}
+
+// unsent returns the bytes of the requests that this run has yet to send.
+func (s *shipper) unsent() int64 {
+	bytes := s.batch.outbox.bytes.Load()
+	for _, l := range s.leftovers {
+		bytes += l.outbox.bytes.Load()
+	}
+	return bytes
+}
+
+func (s *shipper) pipeFailed() bool {
+	return slices.ContainsFunc(s.pipes, func(p *pipe) bool { return p.ended && p.err != nil })
 }
 
 // read fills the outbox until the inputs or ctx end.
@@ -252,6 +284,8 @@ func (s *shipper) read(ctx context.Context) error {
 			return err
 		}
 		switch {
+		case s.Follow && s.pipeFailed(): // its writer would wait for ever, unless a supervisor starts ship again
+			return nil
 		case !room():
 			s.wait(ctx, pollEvery, s.batch.outbox.changed)
 		case more:
@@ -276,16 +310,21 @@ func (s *shipper) read(ctx context.Context) error {
 func (s *shipper) finish() error {
 	// The signal that stops a pipeline reaches the writer too, which may have last words.
 	deadline := time.Now().Add(quietAfter)
-	for _, p := range s.pipes {
-		for !p.ended && time.Now().Before(deadline) {
-			if more, err := p.readOnce(s.batch, s.report); err != nil {
-				return err
-			} else if !more && !p.ended {
-				s.wait(context.Background(), time.Until(deadline), s.wake)
+	for open := true; open; {
+		arrived, late := false, time.Now().After(deadline)
+		open = false
+		for _, p := range s.pipes {
+			if late {
+				p.stop()
 			}
+			more, err := p.readOnce(s.batch, s.report)
+			if err != nil {
+				return err
+			}
+			open, arrived = open || !p.ended, arrived || more
 		}
-		if err := p.deliver(s.batch, parse.End); err != nil {
-			return err
+		if open && !arrived {
+			s.wait(context.Background(), pollMillis*time.Millisecond, s.wake)
 		}
 	}
 	for _, f := range s.tracker.files {
@@ -315,5 +354,5 @@ func (s *shipper) show() {
 
 func (s *shipper) progress() Progress {
 	read, total := s.tracker.progress()
-	return Progress{Saved: s.link.saved.Load(), Read: read, Total: total, Unsent: s.batch.outbox.bytes.Load(), StateDir: s.batch.dir}
+	return Progress{Saved: s.link.saved.Load(), Read: read, Total: total, Unsent: s.unsent(), StateDir: s.batch.dir}
 }

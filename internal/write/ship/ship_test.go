@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -114,8 +115,10 @@ func TestPipesRunSideBySideAndSendTheirLastWords(t *testing.T) {
 	r := newRig(t)
 	r.config.Inputs, r.config.Shared = []string{"-"}, true
 	slow := r.config
-	var writer *io.PipeWriter
-	slow.Stdin, writer = io.Pipe()
+	reader, writer, err := os.Pipe()
+	r.must(err)
+	slow.Stdin = reader
+	defer reader.Close()
 	defer writer.Close()
 	ctx, interrupt := context.WithCancel(t.Context())
 	done := make(chan error)

@@ -47,6 +47,7 @@ type delivery struct {
 	outbox *outbox
 	stream string
 	number uint64
+	key    string
 	text   []byte
 	splits splits
 }
@@ -125,7 +126,7 @@ func (d *delivery) middle(p part) int {
 func (d *delivery) post(ctx context.Context, body []byte, encoding, keySuffix string, step uint64) error {
 	request := client.IngestRequest{
 		Body: body, Encoding: encoding, Stream: d.stream, Sequence: d.number + step,
-		Key: d.stream + "-" + strconv.FormatUint(d.number, 10) + keySuffix,
+		Key: d.key + keySuffix,
 	}
 	return d.link.persist(ctx, func(ctx context.Context, c *client.Client) error {
 		_, err := c.Ingest(ctx, request)

@@ -34,7 +34,8 @@ type state struct {
 type cursor struct {
 	// Path is the name that the lines are shipped under.
 	Path filename `json:"path"`
-	// Family is the real path, without any rotation suffix.
+	// Log is the real path under which the text was written, and Family is its familyOf.
+	Log    filename `json:"log"`
 	Family filename `json:"family"`
 	fileID
 	// At is the real path at which the file was last seen.
@@ -46,13 +47,21 @@ type cursor struct {
 	Rotated bool `json:"rotated,omitempty"`
 	Packed  bool `json:"packed,omitempty"`
 	// Copies are files that were found to repeat the content.
-	Copies []fileID `json:"copies,omitempty"`
+	Copies []copied `json:"copies,omitempty"`
 	// Offset counts the bytes that unpack gives.
 	Offset int64 `json:"offset"`
-	// Head and Tail recognise the content: the first bytes that were seen, and
-	// a hash of those just before Offset.
+	// Head is the first bytes that were seen, read or not.
 	Head []byte `json:"head"`
-	Tail uint64 `json:"tail,string"`
+	// Marks prove that a text is the one that was read. The last is at Offset.
+	Marks marks `json:"marks,omitempty"`
+	// Tail stands in for them in a cursor from version 1. It is a hash of the bytes just before Offset.
+	Tail uint64 `json:"tail,string,omitempty"`
+	// Proven is the file's time of change when it was last found to fit the marks.
+	Proven int64 `json:"proven,omitempty"`
+	// Unended says that the last line was sent although it had no newline.
+	Unended bool `json:"unended,omitempty"`
+	// Cuts are the start of a container's line, from the end of the generation before.
+	Cuts []byte `json:"cuts,omitempty"`
 	parse.Carry
 	// Finished is the size on disk of a compressed file that was read to its end.
 	Finished int64 `json:"finished,omitempty"`
@@ -78,14 +87,31 @@ type fileID struct {
 	Born int64 `json:"born,omitempty"`
 }
 
+// copied is a file that was found to hold the first Length bytes of a cursor's text.
+type copied struct {
+	fileID
+	Length int64  `json:"length"`
+	Sum    uint64 `json:"sum,string"`
+}
+
 // watch records since when a log has been shipped. Its rotated files from
 // before then were not asked for, and those from after must not be skipped.
 type watch struct {
-	Path   filename  `json:"path"`
-	Family filename  `json:"family"`
-	Since  time.Time `json:"since"`
+	// Path is the name that was asked for, and Log the real path that it last
+	// led to. A glob has no Log, and nor has a file that is still awaited.
+	Path  filename  `json:"path"`
+	Log   filename  `json:"log,omitempty"`
+	Since time.Time `json:"since"`
 	// Shapes are the shapeOf the names, other than the usual ones, that the log was rotated to.
 	Shapes []filename `json:"shapes,omitempty"`
+	// Targets are the shapes of the paths that Path, a link, has moved between.
+	Targets []targets `json:"targets,omitempty"`
+}
+
+// targets are the paths under a directory that differ only in their numbers.
+type targets struct {
+	Under filename `json:"under"`
+	Shape filename `json:"shape"` // of the rest of the path
 }
 
 // filename is a path, which unlike a JSON string may hold any bytes.
@@ -123,17 +149,22 @@ func loadState(dir string) (s *state, existed bool, err error) {
 	} else if err != nil {
 		return nil, false, err
 	}
-	s, err = decodeState(data)
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, true, err
+	}
+	s, err = decodeState(data, info.ModTime())
 	if err != nil {
 		return nil, true, fmt.Errorf("%s %w. To start afresh, which sends every file again, delete %s", path, err, dir)
 	}
 	return s, true, nil
 }
 
-func decodeState(data []byte) (*state, error) {
-	body, ok := unseal("state 2", data)
+func decodeState(data []byte, saved time.Time) (*state, error) {
+	body, current := unseal("state 3", data)
+	ok := current
 	if !ok {
-		body, ok = unseal("state 1", data) // the same, with fewer keys
+		body, ok = unseal("state 1", data)
 	}
 	if !ok {
 		return nil, errors.New("is damaged, or was written by a later release")
@@ -143,15 +174,20 @@ func decodeState(data []byte) (*state, error) {
 		return nil, fmt.Errorf("is damaged: %w", err)
 	}
 	for _, c := range s.Cursors {
-		if c == nil || c.Offset < 0 || len(c.Head) > headBytes || c.Offset > 0 && len(c.Head) == 0 {
+		if c == nil || c.Offset < 0 || len(c.Head) > headBytes || c.Offset > 0 && len(c.Head) == 0 || c.Tail == 0 && c.Marks.last().offset != c.Offset {
 			return nil, errors.New("is damaged: a cursor is impossible")
+		}
+	}
+	if !current {
+		if err := s.upgrade(body, saved); err != nil {
+			return nil, fmt.Errorf("is damaged: %w", err)
 		}
 	}
 	return s, nil
 }
 
 func (s *state) save(dir string) error {
-	return saveSealed(filepath.Join(dir, stateFile), "state 2", s)
+	return saveSealed(filepath.Join(dir, stateFile), "state 3", s)
 }
 
 // saveSealed replaces a file with a header and a value's JSON, atomically and durably.

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 )
 
 // testdata/state-1 was written by the first release, and every later one must
@@ -15,7 +16,8 @@ func TestOpensTheStoredSample(t *testing.T) {
 	r.must(os.CopyFS(r.config.StateDir, os.DirFS("testdata/state-1")))
 	s, _, err := loadState(r.config.StateDir)
 	r.must(err)
-	s.Cursors[0].Path, s.Cursors[0].Family = filename(r.path("app.log")), filename(r.path("app.log"))
+	log := filename(r.path("app.log"))
+	s.Cursors[0].Path, s.Cursors[0].Log, s.Cursors[0].Family = log, log, log
 	r.must(s.save(r.config.StateDir))
 
 	r.appendText("app.log", tied("sent"))
@@ -72,7 +74,7 @@ func FuzzState(f *testing.F) {
 	f.Add([]byte(body))
 	f.Add([]byte(`{"stream":"s","cursors":[null]}`))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		s, err := decodeState(append(headerFor("state 2", body), body...))
+		s, err := decodeState(append(headerFor("state 1", body), body...), time.Time{})
 		if err != nil {
 			return
 		}

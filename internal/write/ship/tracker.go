@@ -29,8 +29,12 @@ const (
 
 // tracker gives every file that it sees a cursor, which is saved whether or not
 // anything was read, and keeps it with its content whatever rotation does to
-// names and inodes. scan.go lists files, match.go gives them cursors, copies.go
-// says which files are copies, and this file reads them.
+// names and inodes. scan.go lists files, match.go gives them cursors, and this
+// file reads them.
+//
+// A file is read from its start, unless two things hold for the bytes that are
+// skipped. They are the very bytes that a cursor has passed (proof.go), and the
+// file is that cursor's, or was made from it (copies.go and replacement.go).
 type tracker struct {
 	patterns patterns
 	follow   bool
@@ -41,15 +45,16 @@ type tracker struct {
 	batch    *batch
 	report   *reporter
 
-	files   []*file   // each family's oldest first
-	idle    []*cursor // with no open file: lost, or not asked for in this run
-	watches map[filename]watch
+	files       []*file   // each family's oldest first
+	idle        []*cursor // with no open file: lost, or not asked for in this run
+	watches     *watchlist
+	descriptors *descriptors
 	// dismissed holds files that need no second look until they change, or
 	// until a cursor falls idle.
 	dismissed map[identity]fs.FileInfo
 	// abandoned holds replaced files' last bytes, in case no copy has them.
 	abandoned []*file
-	families  map[string]filename // familyOf's answers in the last scan
+	outdated  bool // a name has been learnt since the last listing
 	scanned   bool
 	looked    time.Time         // when the last look began
 	moving    map[filename]bool // the families that the last look found changing
@@ -59,20 +64,31 @@ type tracker struct {
 
 func (t *tracker) restore(s *state) {
 	t.idle = slices.Clone(s.Cursors)
-	t.watches, t.dismissed, t.moving = map[filename]watch{}, map[identity]fs.FileInfo{}, map[filename]bool{}
-	for _, w := range s.Watches {
-		t.watches[w.Family] = w
-	}
+	t.watches, t.descriptors = newWatchlist(s, t.patterns), newDescriptors()
+	t.dismissed, t.moving = map[identity]fs.FileInfo{}, map[filename]bool{}
 }
 
+// describe brings up to date a state that is about to be saved.
 func (t *tracker) describe(s *state) {
-	s.Cursors, s.Watches = append(s.Cursors[:0], t.idle...), s.Watches[:0]
+	s.Cursors = append(s.Cursors[:0], t.idle...)
 	for _, f := range t.files {
+		if f.remnant {
+			continue
+		}
 		s.Cursors = append(s.Cursors, f.cursor)
+		if f.unsynced >= recentLines && !f.packed {
+			_ = f.handle.use((*os.File).Sync) // not every file system can, and the marks still bound a repeat
+			f.unsynced = 0
+		}
 	}
-	for _, w := range t.watches {
-		s.Watches = append(s.Watches, w)
+	for _, c := range s.Cursors {
+		if time.Since(time.Unix(0, c.Modified)) > restsAfter {
+			c.Marks.thin(restingLines)
+		} else {
+			c.Marks.thin(recentLines)
+		}
 	}
+	t.watches.describe(s)
 }
 
 func (t *tracker) close() {
@@ -114,15 +130,23 @@ func (t *tracker) readOnce(f *file) (more bool, _ error) {
 	if errors.Is(err, errReplaced) {
 		return false, t.replaced(f)
 	}
+	if errors.Is(err, errMoved) {
+		t.retire(f)
+		t.moving[f.Family] = true
+		return false, nil
+	}
 	ended := errors.Is(err, io.EOF)
 	// A followed file that ends too soon is still being compressed.
 	if err != nil && !ended && (!t.follow || !errors.Is(err, io.ErrUnexpectedEOF)) {
-		t.report.problem(f.handle.Name(), err)
+		t.report.problem(f.handle.path, err)
 	}
 	if work == nil {
 		return false, nil
 	}
 	t.work = work
+	if t.reopenLine(f, work[len(f.window)-f.held:]) {
+		return true, nil
+	}
 	if len(work) > len(f.window) {
 		if time.Since(f.lastData) > staleAfter && t.follow && f.caughtUp {
 			f.Time = 0
@@ -131,20 +155,19 @@ func (t *tracker) readOnce(f *file) (more bool, _ error) {
 	}
 	f.caughtUp = ended
 	flush := parse.More
-	switch silence := time.Since(f.lastData); {
-	case err == nil:
-	case !ended || f.broken:
-		flush = parse.Quiet
-	case !t.follow, silence > staleAfter && (f.rotated || f.packed):
-		flush = parse.End
-	case silence > quietAfter, f.rotated:
+	if err != nil && (!ended || f.broken || !t.follow || f.rotated || time.Since(f.lastData) > quietAfter) {
 		flush = parse.Quiet
 	}
 	if err := f.deliver(t.batch, work, flush); err != nil {
 		return false, err
 	}
+	if ended && !f.broken && f.held+len(f.Cuts) > 0 {
+		if err := t.endText(f); err != nil {
+			return false, err
+		}
+	}
 	if f.packed && ended && f.held == 0 && f.Finished == 0 && !f.broken {
-		f.Finished, t.batch.dirty = f.stalled, true
+		f.Finished, t.batch.dirty = f.opened.Size(), true
 	}
 	if cap(t.work) > 4*readBytes && f.held < readBytes {
 		t.work = nil
@@ -169,7 +192,7 @@ func (t *tracker) replaced(f *file) error {
 func (t *tracker) retire(f *file) {
 	f.handle.Close()
 	t.files = slices.DeleteFunc(t.files, func(other *file) bool { return other == f })
-	if len(f.Head) > 0 {
+	if !f.remnant && (len(f.Head) > 0 || !f.Replaced && !f.Deleted) {
 		t.idle = append(t.idle, f.cursor)
 	}
 	clear(t.dismissed)
@@ -179,7 +202,7 @@ func (t *tracker) retire(f *file) {
 // settle deals with the cursors that a scan found no file for.
 func (t *tracker) settle() error {
 	for _, f := range t.abandoned {
-		if slices.Contains(t.idle, f.cursor) {
+		if f.remnant || slices.Contains(t.idle, f.cursor) {
 			if err := f.deliver(t.batch, f.window, parse.End); err != nil {
 				return err
 			}
@@ -187,7 +210,7 @@ func (t *tracker) settle() error {
 	}
 	t.abandoned = nil
 
-	now, lost := time.Now(), 0
+	now, lost, known := time.Now(), 0, len(t.idle)
 	for i := len(t.idle) - 1; i >= 0; i-- {
 		c := t.idle[i]
 		switch {
@@ -211,8 +234,10 @@ func (t *tracker) settle() error {
 		}
 		if lost > minLostKept && now.Sub(c.Lost) > keep {
 			t.idle = slices.Delete(t.idle, i, i+1)
-			t.unwatch(c.Family)
 		}
+	}
+	if len(t.idle) < known {
+		t.unwatch()
 	}
 	return nil
 }
@@ -227,12 +252,16 @@ func (t *tracker) reportLost(c *cursor) {
 	}
 }
 
-// unwatch forgets a family once nothing is left of it.
-func (t *tracker) unwatch(family filename) {
-	if missing(family) && !slices.ContainsFunc(t.idle, func(c *cursor) bool { return c.Family == family }) &&
-		!slices.ContainsFunc(t.files, func(f *file) bool { return f.Family == family }) {
-		delete(t.watches, family)
+// unwatch forgets the logs of which nothing is left.
+func (t *tracker) unwatch() {
+	needed := map[filename]bool{}
+	for _, c := range t.idle {
+		needed[c.Path], needed[c.Log] = true, true
 	}
+	for _, f := range t.files {
+		needed[f.Path], needed[f.Log] = true, true
+	}
+	t.watches.forget(needed)
 }
 
 func missing(path filename) bool {
@@ -253,7 +282,7 @@ func (t *tracker) progress() (read, total int64) {
 			read += min(f.Offset, size)
 		case f.text != nil:
 			read += min(f.position()/typicalRatio, size)
-		case f.Finished > 0 || f.stalled > 0:
+		case f.opened != nil:
 			read += size
 		}
 	}

@@ -55,6 +55,9 @@ func (p *Parser) emitLine(e *entry, end int) {
 			p.out = append(p.out, p.added[i]...)
 		}
 	}
+	if e.bare && p.addsMessage {
+		p.member("message", "")
+	}
 	if e.json {
 		p.out = append(p.out, membersOf(e.text)...)
 	} else {

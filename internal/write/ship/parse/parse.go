@@ -84,8 +84,10 @@ type Parser struct {
 	records     []string // scratch
 	lastNewline int      // in Input.Data, or -1
 	regrouping
-	added  []string // Input.Fields, as JSON members
-	joined []byte
+	added []string // Input.Fields, as JSON members
+	// addsMessage says that the gateway would take one of them for a missing message.
+	addsMessage bool
+	joined      []byte
 	// looked is set once this call has searched for a first timestamp.
 	looked         bool
 	lookedForOrder bool
@@ -100,6 +102,7 @@ type entry struct {
 	text      string // a JSON object, or else the message
 	written   string // the line as it stands, inside any envelope
 	json      bool
+	bare      bool // it is an object with no message
 	stamp     stamp.Stamp
 	timed     bool
 	overruled bool // the time is not the one that the gateway would pick
@@ -157,7 +160,11 @@ func (p *Parser) begin(out []byte, in Input) {
 	p.added = p.added[:0]
 	for _, f := range in.Fields {
 		p.added = append(p.added, p.builder.Arena.Keep(appendMember(p.builder.Arena.Room(0), f.Name, f.Value)))
+		p.builder.AddIfSet(f.Name, f.Value)
 	}
+	survey := p.builder.Survey(p.clock)
+	p.addsMessage = survey.HasMessage()
+	p.builder.Discard()
 }
 
 // progress is a point at which a call can stop.

@@ -11,18 +11,23 @@ import (
 // MaxFields is the most Input.Fields that there may be.
 const MaxFields = 64
 
+// maxRepeatedBytes is the longest line whose pairs or columns are sent beside its
+// text. Escaped, each byte may become six, and both must fit in a request.
+const maxRepeatedBytes = MaxLineBytes / 2
+
 // recognise finds what kind of line an entry is, and its time.
 func (p *Parser) recognise(e *entry) {
 	e.written = e.text
-	if p.recogniseJSON(e, e.text) || p.recogniseRow(e) {
+	short := len(e.text) <= maxRepeatedBytes
+	if p.recogniseJSON(e, e.text) || short && p.recogniseRow(e) {
 		return
 	}
 	l := p.reader.ReadHead(e.text, p.clock, &p.builder.Arena)
 	e.source, e.prefixed = l.Source, l.Source != "" && l.SourceFields > 0
 	switch {
-	case l.Whole && l.Object == "":
+	case l.Whole && l.Object == "" && short:
 		p.recogniseLogfmt(e, l)
-	case l.Whole && p.recogniseJSON(e, l.Object):
+	case l.Whole && l.Object != "" && p.recogniseJSON(e, l.Object):
 		e.fields = append(e.fields, l.Fields...)
 	default:
 		p.recognisePlain(e, l)
@@ -51,7 +56,7 @@ func (p *Parser) recogniseJSON(e *entry, object string) bool {
 	}
 	if e.json {
 		e.text = object
-		p.survey(e)
+		e.bare = !p.survey(e)
 	}
 	return e.json
 }

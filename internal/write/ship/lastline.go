@@ -1,0 +1,86 @@
+package ship
+
+import (
+	"bytes"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/write/ship/parse"
+)
+
+// writerPatience is how long after its last write a file that a program may
+// have open is expected to get the rest of its last line.
+const writerPatience = time.Hour
+
+// endText deals with what is held at a file's end: a line with no newline, or
+// the first cuts of a container's line. It is sent if no more of it will come.
+func (t *tracker) endText(f *file) error {
+	if t.passCutsOn(f) {
+		return nil
+	}
+	if t.follow && (time.Since(f.lastData) <= staleAfter || !f.rotated && !f.Packed) {
+		return nil
+	}
+	// A deleted file, which the next run cannot open, waits only for as long as this one keeps it.
+	last := deleted(f.info) && (!t.follow || time.Since(f.lastData) > deletedGrace)
+	if age := time.Since(f.info.ModTime()).Abs(); !last && !f.Packed && age < writerPatience && f.mayBeWritten() {
+		if !t.follow && age < quietAfter {
+			t.undecided = true
+		} else if !t.follow && !f.toldWaiting {
+			f.toldWaiting = true
+			t.report.notice("the last line of %s is still being written, and waits for the next run", f.path)
+		}
+		return nil
+	}
+	return f.deliver(t.batch, f.window, parse.End)
+}
+
+// mayBeWritten reports whether a program may have the file open for writing, or has written more.
+func (f *file) mayBeWritten() bool {
+	closed := false
+	_ = f.handle.use(func(open *os.File) error { closed = hasNoWriter(open); return nil }) // a failure leaves the doubt
+	was := f.info
+	return !closed || f.stat() != nil || !unchanged(was, f.info)
+}
+
+// passCutsOn moves the cuts of a container's line that a rotation interrupted to
+// the start of the next generation. Both cursors change in one commit.
+func (t *tracker) passCutsOn(f *file) bool {
+	held := tail(f.window, f.held)
+	if f.original && !f.rotated && !f.Packed || f.held > 0 && !bytes.HasSuffix(held, []byte("\n")) {
+		return false
+	}
+	later := t.files[slices.Index(t.files, f)+1:]
+	i := slices.IndexFunc(later, func(next *file) bool { return next.Log == f.Log && len(next.Head) > 0 })
+	if i < 0 || later[i].position() > 0 || later[i].remnant {
+		return false
+	}
+	later[i].Cuts, f.Cuts = slices.Concat(f.Cuts, held, later[i].Cuts), nil
+	f.pass(held, true)
+	f.keep(f.window, len(f.window))
+	t.batch.dirty = true
+	return true
+}
+
+// reopenLine goes back to the start of a last line that was sent with no newline
+// and has now grown, so that it is stored whole. It reports whether it did.
+func (t *tracker) reopenLine(f *file, unread []byte) bool {
+	if !f.Unended || len(unread) == 0 {
+		return false
+	}
+	f.Unended = false
+	if unread[0] == '\n' || unread[0] == '\r' || f.remnant {
+		return false
+	}
+	earlier := f.Marks[:len(f.Marks)-1]
+	before, _, err := f.span(earlier.last().offset, tailBytes)
+	if err != nil {
+		return false
+	}
+	t.report.notice("the last line of %s was sent before it was finished: sending it again, whole", f.path)
+	f.moveTo(proof{like: shorter, sent: earlier})
+	f.window, f.held, f.auditing, f.text, f.opened = before, 0, audit{}, nil, nil
+	t.batch.dirty = true
+	return true
+}

@@ -1,0 +1,139 @@
+package ship
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/write/ship/parse"
+)
+
+// A log's name may come to hold text that starts with bytes which were sent.
+// They are the same lines if rsync brought a longer copy, or a loss of power cut
+// the end off. They are new lines if a job ran again and said the same. Where the
+// files' times cannot tell which, the lines' own times can: a job that runs again
+// writes other times. Failing that, the text is sent.
+
+const (
+	// timesBytes is how far back a text is searched for a line with a time.
+	timesBytes = 16 << 10
+	// longBytes is more text than any header or banner has.
+	longBytes = 64 << 10
+)
+
+// hasTimes reports whether the last lines before an offset carry their own times.
+func (t *tracker) hasTimes(a *arrival, offset int64) bool {
+	raw, _, err := a.file.span(offset, timesBytes)
+	if err != nil {
+		return false
+	}
+	decoded, err := decode(raw, encodingOf(t.encoding, a.head, a.file.marked), true)
+	if err != nil {
+		return false
+	}
+	text := decoded.text
+	if offset > timesBytes {
+		_, text, _ = bytes.Cut(text, []byte("\n"))
+	}
+	like := &t.batch.parser
+	parser := parse.Parser{Zone: like.Zone, TimeField: like.TimeField, TimeLayout: like.TimeLayout}
+	_, _, lines := parser.Append(nil, math.MaxInt, parse.Input{
+		Data: string(text), Flush: parse.End, Modified: a.info.ModTime(), Now: time.Now(), Carry: new(parse.Carry),
+	})
+	return parser.Untimed < lines
+}
+
+// continues reports whether a file that starts with all that a cursor has passed
+// is that cursor's log still. If not, the user is told when the file is sent.
+func (t *tracker) continues(a *arrival, c *cursor) bool {
+	grown := !a.file.packed && a.info.Size() > c.Offset
+	if c.Offset == 0 || a.keptTimeOf(c) || c.Offset >= longBytes && grown || t.hasTimes(a, c.Offset) {
+		return true
+	}
+	a.repeats = max(a.repeats, c.Offset)
+	return false
+}
+
+// byReplacement gives a file the cursor of an open file that has been deleted, if
+// it starts with all of that file's text. Rsync and editors rename such a file
+// over the old, and it may have been rotated since.
+func (t *tracker) byReplacement(a *arrival, rivals []*arrival) verdict {
+	for _, old := range t.files {
+		c := old.cursor
+		if old.remnant || old.Family != a.family && c.Path != a.named || !t.asksFor(a, c) || t.kinship(a, c) != likely || old.stat() != nil || !deleted(old.info) {
+			continue
+		}
+		c.Modified = old.info.ModTime().UnixNano()
+		if c.Rotated && !a.keptTimeOf(c) && (a.path != string(c.Log) || c.At != c.Log) || a.born != 0 && a.born < c.Born {
+			continue
+		}
+		isStart, end := old.isStartOf(a.file.content, math.MaxInt64)
+		rotated := a.inPlaceOf(c) && slices.ContainsFunc(rivals, func(b *arrival) bool { return t.mayBeRotated(b, c) })
+		if !isStart || end.offset == 0 || rotated {
+			continue
+		}
+		// Losing its last name was the old file's last change, unless it is still being written.
+		bornBeside := a.born != 0 && a.born < changeOf(old.info).UnixNano()
+		if c.Deleted && a.inPlaceOf(c) && !bornBeside && !a.keptTimeOf(c) { // it was seen to end, with nothing in its place
+			a.repeats = c.Offset
+			continue
+		}
+		p := a.file.prove(c)
+		if p.like != same || !bornBeside && !t.continues(a, c) {
+			continue
+		}
+		a.file.inherited, c.Finished = true, 0
+		a.resume(old.cursor, p)
+		t.leave(old, max(end.offset, old.Offset))
+		return taken
+	}
+	return pass
+}
+
+// mayBeRotated reports whether a file could be what rotation made of a cursor's.
+func (t *tracker) mayBeRotated(a *arrival, c *cursor) bool {
+	return !a.inPlaceOf(c) && a.file.cursor == nil && !isBackup(a.path) && len(a.head) > 0 && headsAgree(a.head, c.Head) && t.kinship(a, c) != unrelated &&
+		a.couldBeMadeFrom(c) && a.info.ModTime().UnixNano() >= c.Modified
+}
+
+// leave keeps a deleted file open after its cursor has gone to another, in case
+// a program still writes to it. Its text up to end is in that other file.
+func (t *tracker) leave(f *file, end int64) {
+	before, _, err := f.span(end, tailBytes)
+	f.cursor = &cursor{Path: f.Path, Log: f.Log, Family: f.Family, fileID: f.fileID, Rotated: true, Offset: end, Head: f.Head, Carry: f.Carry}
+	f.remnant, f.window, f.held = true, before, 0
+	if err != nil || f.packed {
+		t.retire(f)
+	}
+}
+
+// byCutEnd gives a file back its own cursor, at the last line that it still
+// has, if it has lost only its end.
+func (t *tracker) byCutEnd(a *arrival, rivals []*arrival) verdict {
+	for _, c := range slices.Backward(t.idle) {
+		if !c.Replaced || !c.Lost.IsZero() || !a.hasInodeOf(c) {
+			continue
+		}
+		p := a.file.prove(c)
+		kept := p.sent.last().offset
+		if p.like == undecided || kept == 0 {
+			return pass
+		}
+		copied := slices.ContainsFunc(rivals, func(b *arrival) bool {
+			return b != a && !isBackup(b.path) && t.mayInherit(b, c, shorter) && b.file.compare(b.head, c).isShorterCopy()
+		})
+		if copied {
+			return pass
+		}
+		if kept < longBytes && 2*kept < c.Offset || !t.hasTimes(a, kept) {
+			a.repeats = kept
+			return pass
+		}
+		t.report.notice("%s has lost or changed what it held after byte %d, as after a loss of power: reading on from there", c.Path, kept)
+		p.like, c.Copies = shorter, nil
+		a.resume(c, p)
+		return taken
+	}
+	return pass
+}

@@ -1,0 +1,102 @@
+package ship
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// errStopped ends the text of a pipe that still has a writer.
+var errStopped = errors.New("ship was told to stop")
+
+// pollMillis is how long a silent pipe may take to notice a stop.
+const pollMillis = 50
+
+// source reads a pipe until it is told to stop, and after that takes only the
+// rest of the line. What it leaves in the pipe is there for the next ship.
+type source struct {
+	// from is waited for if it is a file. Any other reader must not block.
+	from io.Reader
+	// fifo is the path of a named pipe that should be opened again for each writer.
+	fifo          string
+	stopped       *atomic.Pointer[time.Time]
+	used, midLine bool
+}
+
+// openPipe does not wait for a named pipe's writer, as a plain open would.
+func openPipe(name string) (*os.File, error) {
+	return os.OpenFile(name, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+}
+
+// isNamedPipe tells a pipe that another writer can open from one such as /dev/fd/63.
+func isNamedPipe(name string) bool {
+	real, err := filepath.EvalSymlinks(name)
+	if err != nil {
+		return false
+	}
+	info, err := os.Stat(real)
+	return err == nil && info.Mode()&fs.ModeNamedPipe != 0 && filepath.Dir(real) != "/dev/fd"
+}
+
+func (s *source) Read(p []byte) (int, error) {
+	for {
+		if stopped := s.stopped.Load(); stopped != nil {
+			if !s.midLine || time.Since(*stopped) > quietAfter {
+				return 0, errStopped
+			}
+			p = p[:min(len(p), 1)]
+		}
+		ready, err := s.wait()
+		if err != nil {
+			return 0, err
+		}
+		if ready {
+			n, err := s.from.Read(p)
+			if n > 0 {
+				s.used, s.midLine = true, p[n-1] != '\n'
+			}
+			return n, err
+		}
+	}
+}
+
+// wait reports, within pollMillis, whether a read would return at once.
+func (s *source) wait() (ready bool, err error) {
+	f, ok := s.from.(*os.File)
+	if !ok {
+		return true, nil
+	}
+	raw, err := f.SyscallConn()
+	if err != nil {
+		return false, err
+	}
+	var n int
+	var failure error
+	err = raw.Control(func(fd uintptr) {
+		n, failure = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, pollMillis)
+	})
+	switch {
+	case errors.Is(failure, unix.EINTR):
+		return false, nil
+	case err == nil && n == 0 && s.wasReplaced(f):
+		return false, io.EOF
+	}
+	return n > 0, errors.Join(err, failure)
+}
+
+// wasReplaced reports whether a new named pipe has taken the place of one that nothing was written to.
+func (s *source) wasReplaced(f *os.File) bool {
+	if s.fifo == "" || s.used {
+		return false
+	}
+	was, err := f.Stat()
+	is, other := os.Stat(s.fifo)
+	return err == nil && other == nil && !os.SameFile(was, is)
+}

@@ -1,0 +1,32 @@
+package ship
+
+import (
+	"encoding/json"
+	"path/filepath"
+	"time"
+)
+
+// upgrade fills in what version 1 of the state lacks, given its text and when it
+// was saved. Its cursors get their marks when their files are next read.
+func (s *state) upgrade(body []byte, saved time.Time) error {
+	var old struct{ Watches []struct{ Family filename } }
+	if err := json.Unmarshal(body, &old); err != nil {
+		return err
+	}
+	watched := map[filename]bool{}
+	for i, w := range old.Watches {
+		s.Watches[i].Log, watched[s.Watches[i].Path] = w.Family, true
+	}
+	for _, c := range s.Cursors {
+		// Version 1 kept only the log's name less one rotation suffix.
+		c.Log, c.Family = c.Family, familyOf(string(c.Family))
+		if named := withoutGeneration(filepath.Join(filepath.Dir(string(c.Log)), filepath.Base(string(c.Path)))); familyOf(named) == c.Family {
+			c.Log = filename(named)
+		}
+		// It watched no log whose name looked rotated. What has changed since its last run is unsent.
+		if !watched[c.Path] && withoutCompression(string(c.Path)) == string(c.Path) {
+			s.Watches, watched[c.Path] = append(s.Watches, watch{Path: c.Path, Log: c.Log, Since: saved}), true
+		}
+	}
+	return nil
+}

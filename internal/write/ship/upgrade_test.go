@@ -1,0 +1,66 @@
+package ship
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/zeebo/xxh3"
+)
+
+// shippedByVersion1 writes the state that release 0.1.0 left after sending a
+// file. It kept no marks, and no watch for a log whose name looked rotated.
+func (r *rig) shippedByVersion1(name, family string) {
+	info, err := os.Stat(r.path(name))
+	r.must(err)
+	id, text := identityOf(info), r.read(name)
+	cursor := map[string]any{
+		"path": filename(r.path(name)), "family": filename(r.path(family)), "device": fmt.Sprint(id.Device), "inode": fmt.Sprint(id.Inode),
+		"offset": len(text), "head": text[:min(len(text), headBytes)], "tail": fmt.Sprint(xxh3.Hash(tail(text, tailBytes))),
+	}
+	watches := []any{}
+	if name == family {
+		watches = append(watches, map[string]any{"path": cursor["path"], "family": cursor["family"], "since": info.ModTime()})
+	}
+	r.must(saveSealed(filepath.Join(r.config.StateDir, stateFile), "state 1", map[string]any{"stream": "s", "next": 1, "cursors": []any{cursor}, "watches": watches}))
+	tick()
+}
+
+func TestVersion1StateSendsNothingTwice(t *testing.T) {
+	for name, family := range map[string]string{"app.log": "app.log", "worker-1": "worker", "app-2027-01-05.log": "app.log"} {
+		for how, rotate := range map[string]func(r *rig){
+			"not rotated": func(*rig) {},
+			"copied":      func(r *rig) { r.copy(name, name+".1"); r.truncate(name) },
+			"compressed":  func(r *rig) { r.rename(name, name+".2"); r.gzip(name + ".2"); tick(); r.log(name+".1", "unseen") },
+		} {
+			t.Run(name+"/"+how, func(t *testing.T) {
+				r := newRig(t, name)
+				r.appendText(name+".9", tied("not asked for"))
+				tick()
+				r.log(name, numbers(100)...)
+				r.shippedByVersion1(name, family)
+				r.written = nil
+				r.log(name, "unread")
+				rotate(r)
+				r.log(name, "new")
+				r.ship()
+				r.log(name, "newer")
+				r.ship()
+				r.check()
+			})
+		}
+	}
+}
+
+func TestVersion1StateThatPassedZerosGoesBackToTheText(t *testing.T) {
+	r := newRig(t, "app.log")
+	r.appendText("app.log", tied("sent"))
+	r.must(os.Truncate(r.path("app.log"), 4096))
+	r.shippedByVersion1("app.log", "app.log")
+	r.ship()
+	r.must(os.Truncate(r.path("app.log"), int64(len(tied("sent")))))
+	r.log("app.log", "new")
+	r.ship()
+	r.check()
+}

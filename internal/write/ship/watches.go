@@ -1,0 +1,272 @@
+package ship
+
+import (
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+)
+
+// maxShapes bounds the unusual names that are remembered for a log.
+const maxShapes = 8
+
+// watchlist knows which logs have been asked for, and so which log a path is a
+// generation of. Any name that the user gives is a log, whatever it looks like.
+type watchlist struct {
+	patterns patterns
+	byPath   map[filename]*watch
+	// since says, for each glob and each file that was awaited, when it was first asked for.
+	since map[filename]time.Time
+	// aliases are the names by which the patterns know each real directory.
+	aliases map[string]string
+	changed bool // since the state was last told
+
+	// These are made from the above when they are needed.
+	byLog    map[filename]*watch
+	shaped   []*watch
+	lineages map[string]lineage
+	previous map[string]lineage // those of the listing before
+}
+
+// lineage is what names say about where a file comes from.
+type lineage struct {
+	family    filename
+	ancestors []filename
+	// log is the real path under which its text was written. It is the file's
+	// own unless derived is set, and shaped says that the name is an unusual one.
+	log             filename
+	derived, shaped bool
+	// watched says that the log is one that has been named, in any run.
+	watched bool
+	// owner, if set, is the name by which this run asks for the file as a
+	// generation, provided that it has changed since.
+	owner filename
+	since time.Time
+}
+
+func newWatchlist(s *state, asked patterns) *watchlist {
+	l := &watchlist{patterns: asked, byPath: map[filename]*watch{}, since: map[filename]time.Time{}}
+	for _, w := range s.Watches {
+		if w.Log == "" {
+			l.since[w.Path] = w.Since
+		} else {
+			l.byPath[w.Path] = &w
+		}
+	}
+	return l
+}
+
+func (l *watchlist) describe(s *state) {
+	s.Watches = s.Watches[:0]
+	for _, w := range l.byPath {
+		s.Watches = append(s.Watches, *w)
+	}
+	for pattern, since := range l.since {
+		s.Watches = append(s.Watches, watch{Path: pattern, Since: since})
+	}
+}
+
+// invalidate forgets what was worked out from the watches.
+func (l *watchlist) invalidate() {
+	l.byLog, l.shaped, l.lineages, l.previous, l.changed = nil, nil, nil, nil, true
+}
+
+// begin starts a listing, and returns the real directories that the patterns name.
+func (l *watchlist) begin(now time.Time) []string {
+	aliases, seen := map[string]string{}, map[string]bool{}
+	for _, pattern := range l.patterns {
+		if _, known := l.since[filename(pattern)]; !known && l.byPath[filename(pattern)] == nil {
+			l.since[filename(pattern)] = now
+			l.invalidate()
+		}
+		if parent := filepath.Dir(pattern); !seen[parent] {
+			seen[parent] = true
+			for _, dir := range expand(parent) {
+				if real, err := filepath.EvalSymlinks(dir); err == nil {
+					aliases[real] = dir
+				}
+			}
+		}
+	}
+	l.previous, l.lineages = l.lineages, nil
+	if !maps.Equal(aliases, l.aliases) {
+		l.aliases, l.previous = aliases, nil
+	}
+	return slices.Collect(maps.Keys(aliases))
+}
+
+// askedSince returns when a name was first asked for, by itself or by one of this run's globs.
+func (l *watchlist) askedSince(path filename) (first time.Time, ok bool) {
+	if w := l.byPath[path]; w != nil && l.patterns.match(path) {
+		return w.Since, true
+	}
+	if since, awaited := l.since[path]; awaited && slices.Contains(l.patterns, string(path)) {
+		return since, true
+	}
+	for _, pattern := range l.patterns {
+		since, known := l.since[filename(pattern)]
+		if known && (patterns{pattern}).match(path) && (!ok || since.Before(first)) {
+			first, ok = since, true
+		}
+	}
+	return first, ok
+}
+
+// isBeingSynced reports whether a path is a log's next version, which will get the log's name.
+func (l *watchlist) isBeingSynced(path string) bool {
+	if !strings.HasPrefix(filepath.Base(path), ".") {
+		return false
+	}
+	parts := rsyncName.FindStringSubmatch(path)
+	return parts != nil && l.byPath[filename(parts[1]+parts[2])] != nil
+}
+
+// sinceOf returns since when a cursor's log has been shipped, or zero.
+func (l *watchlist) sinceOf(c *cursor) time.Time {
+	since, _ := l.askedSince(c.Path)
+	return since
+}
+
+// watch notes that a name which was asked for leads to a real path. It reports
+// whether that may make generations of files that were none before.
+func (l *watchlist) watch(named, real filename) (news bool) {
+	w := l.byPath[named]
+	switch {
+	case w != nil && w.Log == real, withoutCompression(string(real)) != string(real):
+		return false
+	case w == nil:
+		since, _ := l.askedSince(named) // begin has noted its pattern
+		l.byPath[named] = &watch{Path: named, Log: real, Since: since}
+		delete(l.since, named)
+	default: // a link has moved on, perhaps past files that were never seen
+		dir := filepath.Dir(string(real))
+		for !strings.HasPrefix(string(w.Log), strings.TrimSuffix(dir, "/")+"/") && dir != filepath.Dir(dir) {
+			dir = filepath.Dir(dir)
+		}
+		if like := targetsOf(filename(dir), real); like == targetsOf(filename(dir), w.Log) && !slices.Contains(w.Targets, like) {
+			w.Targets = appendShape(w.Targets, like)
+		}
+		w.Log = real
+	}
+	l.invalidate()
+	return true
+}
+
+func appendShape[T any](shapes []T, shape T) []T {
+	return append(shapes[max(len(shapes)+1-maxShapes, 0):], shape)
+}
+
+// hasTarget reports whether a path differs only in its numbers from those that a link has had.
+func (w *watch) hasTarget(path filename) bool {
+	return slices.ContainsFunc(w.Targets, func(like targets) bool { return targetsOf(like.Under, path) == like })
+}
+
+func targetsOf(dir, path filename) targets {
+	return targets{dir, shapeAfter(string(dir), string(path))}
+}
+
+// learn notes that a log was rotated to a path, and reports whether that is a
+// new kind of name. Generations that ship never saw can then be known by theirs.
+func (l *watchlist) learn(path string, log filename) bool {
+	from := l.lineageOf(path)
+	w := l.byLog[log]
+	if w == nil || path == string(log) || path == string(w.Path) || filepath.Dir(path) != filepath.Dir(string(log)) ||
+		from.shaped || from.log == log || slices.Contains(from.ancestors, log) {
+		return false
+	}
+	w.Shapes = appendShape(w.Shapes, shapeOf(path, log))
+	l.invalidate()
+	return true
+}
+
+// forget drops the watches of logs that are gone, and that no cursor needs.
+func (l *watchlist) forget(needed map[filename]bool) {
+	maps.DeleteFunc(l.byPath, func(path filename, w *watch) bool { return !needed[path] && !needed[w.Log] && missing(path) })
+	l.invalidate()
+}
+
+func (l *watchlist) index() {
+	l.byLog = make(map[filename]*watch, len(l.byPath))
+	for _, path := range slices.Sorted(maps.Keys(l.byPath)) {
+		w := l.byPath[path]
+		if other := l.byLog[w.Log]; other == nil || !l.patterns.match(other.Path) {
+			l.byLog[w.Log] = w
+		}
+		if len(w.Shapes)+len(w.Targets) > 0 {
+			l.shaped = append(l.shaped, w)
+		}
+	}
+}
+
+func (l *watchlist) lineageOf(path string) lineage {
+	if l.byLog == nil {
+		l.index()
+	}
+	if l.lineages == nil {
+		l.lineages = make(map[string]lineage, len(l.previous))
+	}
+	from, ok := l.lineages[path]
+	if !ok {
+		from, ok = l.previous[path]
+	}
+	if !ok {
+		from = l.trace(path)
+	}
+	l.lineages[path] = from
+	return from
+}
+
+// trace takes the farthest ancestor that is watched for the log, and the nearest that is asked for as the owner.
+func (l *watchlist) trace(path string) lineage {
+	from := lineage{family: familyOf(path), ancestors: ancestorsOf(path), log: filename(withoutCompression(path))}
+	own := func(name filename) {
+		if from.owner != "" {
+			return
+		}
+		if since, asked := l.askedSince(name); asked {
+			from.owner, from.since = name, since
+		}
+	}
+	from.watched = l.byLog[from.log] != nil
+	for _, ancestor := range from.ancestors {
+		dir, name := filepath.Split(string(ancestor))
+		if w := l.byLog[ancestor]; w != nil {
+			from.log, from.derived, from.watched = ancestor, true, true
+			own(w.Path)
+		}
+		if alias, ok := l.aliases[filepath.Clean(dir)]; ok {
+			own(filename(filepath.Join(alias, name)))
+		}
+	}
+	for _, w := range l.shaped {
+		switch {
+		case path != string(w.Log) && slices.Contains(w.Shapes, shapeOf(path, w.Log)):
+			from.family, from.log, from.derived, from.shaped, from.watched = familyOf(string(w.Log)), w.Log, true, true, true
+			own(w.Path)
+		case w.hasTarget(filename(path)), slices.ContainsFunc(from.ancestors, w.hasTarget):
+			own(w.Path)
+		}
+	}
+	return from
+}
+
+// directories returns where the generations of the logs that this run asks for may lie.
+func (l *watchlist) directories() (dirs []string) {
+	for _, w := range l.byPath {
+		if !l.patterns.match(w.Path) {
+			continue
+		}
+		dirs = append(dirs, filepath.Dir(string(w.Log)))
+		for _, like := range w.Targets {
+			below := strings.ReplaceAll(filepath.Dir(filepath.Join(".", string(like.Shape))), "#", "[0-9]*")
+			found, _ := fs.Glob(os.DirFS(string(like.Under)), below) // a malformed pattern names nothing
+			for _, dir := range found {
+				dirs = append(dirs, filepath.Join(string(like.Under), dir))
+			}
+		}
+	}
+	return dirs
+}

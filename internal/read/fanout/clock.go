@@ -5,6 +5,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -171,9 +172,14 @@ func (c *Cluster) readClocks(ctx context.Context, random *rand.Rand) (offsets []
 	ctx, cancel := context.WithTimeout(ctx, clockTimeout)
 	defer cancel()
 	readings, began := make(chan int64, clockSample), Now() // 0 from a node that fails
+	elsewhere := func(n shardmap.Node) bool { return cmp.Or(n.Machine, n.Name) != v.machines[0] }
+	oneName := len(v.machines) == 0 || !slices.ContainsFunc(v.Nodes, elsewhere)
 	machines, asked := map[string]bool{}, 0
 	for _, i := range random.Perm(len(v.nodes)) {
 		l, machine := link(v.nodes[i]), v.machines[i]
+		if oneName { // Cloned machines share a name and not a clock, so each node counts.
+			machine = strconv.Itoa(i)
+		}
 		if machines[machine] {
 			continue
 		}
@@ -193,8 +199,7 @@ func (c *Cluster) readClocks(ctx context.Context, random *rand.Rand) (offsets []
 	}
 	majority = min(len(machines), clockSample)/2 + 1
 	// After an accepted loss, one machine may hold every shard. It is still no majority of the cluster.
-	elsewhere := func(n shardmap.Node) bool { return cmp.Or(n.Machine, n.Name) != v.machines[0] }
-	if len(machines) == 1 && slices.ContainsFunc(v.Nodes, elsewhere) {
+	if len(machines) == 1 && len(v.Nodes) > 1 {
 		majority = 2
 	}
 	for range asked {

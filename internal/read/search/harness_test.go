@@ -2,6 +2,7 @@ package search
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -81,7 +82,8 @@ func (n rigNode) Read(shard line.ShardID, _ []*msg.Ask, _ time.Duration, done fu
 
 type rigConfig struct {
 	shards     int
-	perMachine int // nodes; 0 means 1
+	perMachine int    // nodes; 0 means 1
+	machine    string // if set, every node claims it
 	stall      serve.Stall
 	config     Config
 	wrap       func(wire.Handler) wire.Handler
@@ -116,7 +118,7 @@ func newRig(t fatal, c rigConfig) *rig {
 			t.Fatal(err)
 		}
 		m.Nodes = append(m.Nodes, shardmap.Node{
-			ID: shardmap.NodeID(i + 1), Name: fmt.Sprint("n", i), Machine: fmt.Sprint("m", i%3), Address: listener.Addr().String(),
+			ID: shardmap.NodeID(i + 1), Name: fmt.Sprint("n", i), Machine: cmp.Or(c.machine, fmt.Sprint("m", i%3)), Address: listener.Addr().String(),
 		})
 		config := serve.Config{Replicas: rigNode{r, i}, Stall: c.stall}
 		r.relays = append(r.relays, relay.New(wire.Security{}, nil))

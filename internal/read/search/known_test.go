@@ -3,10 +3,13 @@ package search
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/read/merge"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/rpc/wire"
 	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
@@ -18,6 +21,22 @@ func TestALargePageThatLosesUnsavedLinesIsComplete(t *testing.T) {
 		r.save([]line.Record{{Time: at(1000), Message: "unsaved"}, {Time: at(1100), Message: "unsaved"}}, 0, 0)
 		if lines, summary := r.search("newest", 1000); summary.Status != api.Complete {
 			t.Errorf("%d lines, with the shards %+v missing", len(lines), summary.Missing)
+		}
+	})
+}
+
+func TestARelativeRangeIsRightWhenMostClocksAreWrong(t *testing.T) {
+	known.Bug(t, "bug-most-clocks-wrong.md", func(t *testing.T) {
+		r := newRig(t, rigConfig{shards: 1, wrap: filtering(func(c *wire.Conn, id uint64, m msg.Message) bool {
+			_, clock := m.(*msg.Clock)
+			if clock {
+				_ = c.Send(id, &msg.Clock{UnixNano: time.Now().Add(48 * time.Hour).UnixNano()})
+			}
+			return !clock
+		})})
+		r.save([]line.Record{{Time: time.Now().Add(-time.Minute).UnixNano(), Message: "a minute ago"}}, 0, 0)
+		if lines, s := r.search("from", "", "to", "", "timeout", "1m"); s.Status == api.Complete && len(lines) != 1 {
+			t.Errorf("the last 30 minutes are complete without the line: %+v", s)
 		}
 	})
 }

@@ -6,6 +6,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 ## Open
 
 - [If every clock jumps ahead, retention deletes lines early](bug-all-clocks-jump-ahead.md)
+- [A `_bulk` retry is stored twice if the sender batches it differently](bug-bulk-retry-rebatched.md)
+- [A busy tail leaves out late lines that were diverted](bug-busy-tail-skips-late-diverted.md)
 - [A damaged copy counts as good for up to a day](bug-damage-found-late.md)
 - [After a zone dies, shards stay on two copies for 15 minutes](bug-dead-zone-waits.md)
 - [After control loses its data, a node that stays away can lose its ID](bug-forgotten-node-loses-its-id.md)
@@ -21,6 +23,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Repair can give a node more replicas than its disk will hold](bug-repair-fills-a-disk.md)
 - [A restart just after another node has died leaves their shards missing](bug-restart-beside-dead-peer.md)
 - [A node that restarts on a full disk cannot answer](bug-restart-on-full-disk.md)
+- [A request with no key is stored twice if its retry goes to another gateway](bug-retry-at-another-gateway.md)
 - [A restored virtual machine that goes on working hides the lines that it lost](bug-revert-outruns-its-mark.md)
 - [Clients with no credentials can fill a gateway through its gRPC, syslog and RELP ports](bug-sender-ports-have-no-memory-rule.md)
 - [With uneven zones, losing one can take two replicas of a shard](bug-small-zone-is-left-out.md)
@@ -34,6 +37,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A search that comes before the evidence of a rollback is complete without saved lines](bug-answer-before-evidence.md)
 - [Members that are cut off from control go on honouring a revoked token](bug-cut-off-member-honours-revoked-token.md)
 - [After `accept-loss`, a gateway beyond a cut answers without the newer lines](bug-gateway-beyond-a-cut.md)
+- [If most nodes' clocks are wrong, "the last 30 minutes" are other minutes](bug-most-clocks-wrong.md)
 - [Two disks that go back unseen give a complete answer without saved lines](bug-rollback-without-witness.md)
 
 ## Not reproduced
@@ -47,7 +51,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Six parts of a backup starve each other, and all fail](bug-backup-parts-starve.md)
 - [`backup s3://bucket/x` succeeds, and writes to a local folder](bug-backup-to-a-url.md)
 - [A `_bulk` retry with IDs is stored twice if a document mentions another date](bug-bulk-with-ids-stored-twice.md)
+- [A replica that catches up on large batches kills both of its peers](bug-catch-up-kills-peers.md)
 - [One host a year ahead makes searches partial and rebuilds slow](bug-clock-a-year-ahead.md)
+- [A cloned node keeps outdating the real one, and `status --wait` passes](bug-clone-takes-a-running-nodes-place.md)
+- [On a full disk a control member discards its data, and restarts in a loop](bug-control-discards-its-data-on-a-full-disk.md)
 - [After control loses its data, intact nodes exit as "removed"](bug-control-reuses-node-ids.md)
 - [After an outage, one slow shard makes a count lose the healthy ones](bug-count-beside-slow-shard.md)
 - [JSON that is cut inside a number gives a field with the wrong number](bug-cut-json-gives-cut-number.md)
@@ -55,10 +62,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a loss, answers about later times are complete without the lost lines](bug-doubt-misses-lines-dated-ahead.md)
 - [A duration named `timeSeconds` is rewritten](bug-duration-taken-for-split-time.md)
 - [The Elasticsearch API confirms deletions and redactions that it does not do](bug-elasticsearch-stubs-confirm.md)
+- [Without credentials, etcd's port answers other web sites](bug-etcd-port-serves-any-site.md)
 - [An export that stops early says that nothing can follow](bug-export-has-no-next.md)
 - [Moving a wide line to another cluster drops all its fields](bug-export-import-drops-fields.md)
 - [A misplaced shard folder spreads foreign lines to all three copies](bug-foreign-replica-spreads.md)
 - [Writes do not resume after two disks fill, though there is room again](bug-full-disks-block-writes.md)
+- [A gateway that is a second behind leaves just-saved lines out of "the last 30 minutes"](bug-gateway-a-second-behind.md)
 - [Lines saved beyond a cut are deleted after `accept-loss`](bug-given-up-nodes-delete-lines.md)
 - [Hedges triple the load on a slow group of replicas, for good](bug-hedges-bury-slow-group.md)
 - [Lines from a host named `pm-web1` are stored 12 hours ahead](bug-host-named-pm.md)
@@ -69,6 +78,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A message that is a list of numbers is stored as letters](bug-number-list-becomes-letters.md)
 - [Odd requests are confirmed, though their lines were dropped or changed](bug-odd-requests-confirmed-changed.md)
 - [With no fault at all, an error loop of wide lines made every replica set a segment aside](bug-old-wide-blocks.md)
+- [One node's wrong clock moves "now" when all nodes claim one machine](bug-one-clock-on-cloned-machines.md)
 - [One machine acknowledges a line alone](bug-one-machine-acknowledges.md)
 - [One paused node makes a shard missing, in a planned move or on a small cluster](bug-one-pause-loses-a-shard.md)
 - [Another cluster's lines come back as a complete answer](bug-other-clusters-node-answers.md)
@@ -78,15 +88,19 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [On a busy machine, a member redials dead nodes faster than its limit](bug-redials-pass-their-rate.md)
 - [Some 503s lack `Retry-After`, and the API's description differs from the gateway](bug-reference-contradicts-gateway.md)
 - [Another sender's equal request is taken for a retry, and a tail misses it](bug-refusal-taken-by-another-sender.md)
+- [`status --wait` waits for a control member that was removed](bug-removed-control-blocks-status-wait.md)
 - [Lines that are restored back from another cluster are counted twice](bug-restore-back-counts-twice.md)
+- [A restore just after a network cut loses lines that are acknowledged later](bug-restore-beside-a-cut.md)
 - [`restore` says that it restored lines, and restores none](bug-restore-skips.md)
 - [Setting a retention deletes restored lines without asking](bug-restore-then-retention.md)
 - [A retention that was turned off comes back and deletes lines](bug-retention-comes-back.md)
 - [A late retry is acknowledged, and deleted seconds later](bug-retry-past-horizon.md)
+- [A revoked token works again after control loses its data](bug-revocation-is-forgotten.md)
 - [`token revoke` says "Revoked", and the token still works](bug-revoke-confirms-nothing.md)
 - [A revoked sender goes on storing lines](bug-revoked-sender-goes-on.md)
 - [Only the first part of a body is stored, under a success reply](bug-second-stream-dropped.md)
 - [One sender gets two shares by using two ports](bug-sender-has-two-names.md)
+- [One bad disk or unreachable node keeps a shard "forming" for good](bug-shard-stays-forming.md)
 - [Common shippers lose or repeat lines, some with our own configurations](bug-shippers-lose-lines.md)
 - [A log that is cut short gives a complete answer with half the lines](bug-short-log.md)
 - [Retention deletes new lines that came through a gateway with a slow clock](bug-slow-clock-retention.md)
@@ -94,6 +108,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A slow or crash-looping node is never replaced](bug-slow-node-is-never-replaced.md)
 - [Files with right checksums were taken for damage, or changed before they were refused](bug-sound-bytes-called-damage.md)
 - [A cut that spreads link by link makes control drop healthy replicas](bug-spreading-cut-drops-healthy.md)
+- [After `accept-loss`, a reboot of the survivor loses most of its lines](bug-survivor-dropped-while-forming.md)
 - [Searches stay partial after nodes restart on each other's addresses](bug-swapped-addresses.md)
 - [`[order=88-4123]` vanishes from the start of a syslog message](bug-syslog-bracket-text-vanishes.md)
 - [Half of a syslog message is stored as if it were all of it](bug-syslog-half-message.md)
@@ -105,4 +120,5 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A tail that is behind on long lines never moves again](bug-tail-stuck-behind-backlog.md)
 - [A tail with a costly expression never gets past one batch](bug-tail-stuck-on-one-batch.md)
 - [Two old disks give a complete answer without the later lines](bug-two-old-disks.md)
+- [One bad sector under `map` or `identity` keeps a node down](bug-unreadable-map-stops-node.md)
 - [Words after escapes, Hangul, accents, numbers and arrays match wrongly](bug-wrong-matches.md)

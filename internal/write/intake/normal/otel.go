@@ -72,8 +72,7 @@ func (b *Builder) unwrapOTel() bool {
 	}
 	b.preferTime("time", "@timestamp", "timestamp", "Timestamp")
 	for _, name := range otelBodies {
-		if body, ok := b.value(name); ok {
-			b.remove(name)
+		if body, ok := b.take(name); ok {
 			b.SetMessage(body)
 			break
 		}

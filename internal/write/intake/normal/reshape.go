@@ -73,7 +73,8 @@ func (b *Builder) unwrapExport() bool {
 	if _, err := line.ParseID(id); err != nil || !b.hasAny("message") {
 		return false
 	}
-	b.remove("id", "shard")
+	b.take("id")
+	b.take("shard")
 	if fields, _ := b.value("fields"); fields == "{}" {
 		b.remove("fields")
 	}
@@ -113,7 +114,7 @@ func (b *Builder) unwrapLogcli() bool {
 		return false
 	}
 	b.preferTime("time", "timestamp")
-	b.remove("line")
+	b.take("line")
 	if labels, _ := b.value("labels"); labels == "{}" {
 		b.remove("labels")
 	}

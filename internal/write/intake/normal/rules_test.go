@@ -59,6 +59,8 @@ func TestWrappedRecords(t *testing.T) {
 		at+"|m|_id=1|_index=i|level=warn|log.level=warn|time_original=2019-01-01T00:00:00Z")
 	f(`{"@timestamp":"`+at+`","body":{"text":"m"},"severity_number":17,"attributes":{"level":"gold","a":1},"resource":{"attributes":{"host.name":"h"}}}`,
 		at+"|m|a=1|attributes.level=gold|host=h|host.name=h|level=error|severity_number=17")
+	f(timed+`"body":"m","body":"more","severity_text":"info"}`, at+"|m|body=more|level=info|severity_text=info")
+	f(`{"labels":{},"line":"m","line":"more","timestamp":"`+at+`"}`, at+"|m|line=more")
 	f(timed+`"body":"a reply"}`, at+"||body=a reply")
 	f(timed+`"fields":{"message":"m","order":77}}`, at+"|m|fields.order=77")
 	f(timed+`"traceId":"CvdlGRbNQ92ESOshHIAxnQ=="}`, at+"||traceId=CvdlGRbNQ92ESOshHIAxnQ==|trace_id=0af7651916cd43dd8448eb211c80319d")

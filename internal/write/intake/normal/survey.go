@@ -125,6 +125,17 @@ func (b *Builder) remove(names ...string) {
 	b.fields = b.fields[:b.open+len(kept)]
 }
 
+// take removes the open record's first field of that name, and returns its value. Any repeats of the name stay.
+func (b *Builder) take(name string) (value string, ok bool) {
+	i := indexOf(b.fields[b.open:], name)
+	if i < 0 {
+		return "", false
+	}
+	value = b.fields[b.open+i].Value
+	b.fields = slices.Delete(b.fields, b.open+i, b.open+i+1)
+	return value, true
+}
+
 // put adds a field, whatever the limits.
 func (b *Builder) put(name, value string) {
 	b.fields = append(b.fields, line.Field{Name: name, Value: value})

@@ -5,8 +5,8 @@ import (
 )
 
 // Upkeep adds to a round's changes what control records about shards without
-// moving them: the states that their members report, and the given-up nodes whose
-// logs have been recovered.
+// moving them: the states that their members report, and the nodes whose
+// logs have been recovered, or need to be.
 func Upkeep(v View, planned []shardmap.Shard) []shardmap.Shard {
 	moves := make(map[int]shardmap.Shard, len(planned))
 	for _, s := range planned {
@@ -21,7 +21,8 @@ func Upkeep(v View, planned []shardmap.Shard) []shardmap.Shard {
 			continue
 		}
 		s, recovered := s.Recover(v.Reports[i])
-		if seen || recovered {
+		s, reclaimed := s.Reclaim(v.Reports[i])
+		if seen || recovered || reclaimed {
 			changes = append(changes, s)
 		}
 	}

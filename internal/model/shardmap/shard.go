@@ -44,6 +44,8 @@ type Shard struct {
 	Forming bool
 	// Recruits are the members of a forming shard that brought no lines to it.
 	Recruits []NodeID
+	// Lone is the epoch since which the shard has had just one member, or 0.
+	Lone Epoch
 	// Doubts are the accepted losses and the restores. Doubted is the epoch of the latest, for good.
 	Doubts  []Doubt
 	Doubted Epoch
@@ -87,6 +89,8 @@ type Report struct {
 	Incarnation uint64
 	// Recovered has bit i set if, in this epoch, the replica has durably copied the whole log of GivenUp[i].
 	Recovered uint64
+	// Unpooled means that the replica may hold saved lines that the members lack, since a loss was accepted without it.
+	Unpooled bool
 	// Unreached means that a fellow member has yet to connect to this one.
 	Unreached bool
 	// Slow means that the disk works, but takes long over each fsync.
@@ -194,6 +198,7 @@ func (s Shard) drop(drop NodeID, reports Reports) (Shard, bool) {
 	}
 	s.Epoch++
 	s.Members, s.Leaving = stay, drop
+	s.noteLone()
 	return s, true
 }
 
@@ -204,7 +209,7 @@ func (s Shard) Restore() (Shard, bool) {
 		return s, false
 	}
 	s.Epoch++
-	s.Members, s.Leaving = s.Sources(), 0
+	s.Members, s.Leaving, s.Lone = s.Sources(), 0, 0
 	return s, true
 }
 
@@ -249,7 +254,7 @@ func (s Shard) Add(reports Reports) (Shard, bool) {
 		return s, false // as a member, it could be dropped again before its batches were copied
 	}
 	s.Epoch++
-	s.Members = append(slices.Clone(s.Members), s.Learner)
+	s.Members, s.Lone = append(slices.Clone(s.Members), s.Learner), 0
 	s.Since = maps.Clone(s.Since)
 	s.Since[s.Learner] = s.Epoch
 	s.Retired, s.Learner = without(s.Retired, s.Learner), 0
@@ -263,6 +268,14 @@ func (s Shard) Release(reports Reports) (Shard, bool) {
 	}
 	s.Retired = nil
 	return s, true
+}
+
+// noteLone sets Lone, in an epoch that has changed the members.
+func (s *Shard) noteLone() {
+	s.Lone = 0
+	if len(s.Members) == 1 {
+		s.Lone = s.Epoch
+	}
 }
 
 // synced reports whether every member is proven and synced in this epoch.

@@ -27,6 +27,7 @@ func (s *Shard) Walk(c *pb.Codec) {
 		pb.Struct(c, 15, &s.Fence)
 	}
 	pb.Uints(c, 16, &s.Recruits)
+	pb.Uint(c, 17, &s.Lone)
 	pb.Uint(c, 30, &s.Deletions)
 }
 
@@ -93,6 +94,7 @@ func (r *Report) Walk(c *pb.Codec) {
 	pb.Bool(c, 15, &r.Unreached)
 	pb.Bool(c, 16, &r.Slow)
 	pb.Uint(c, 17, &r.Unanswered)
+	pb.Bool(c, 18, &r.Unpooled)
 	pb.Bool(c, 20, &r.Surveyed)
 	r.Ahead.Field(c, 21)
 }

@@ -35,6 +35,7 @@ func (s Shard) form(members, holders []NodeID) Shard {
 	s.Epoch++
 	s.Members, s.Recruits, s.Forming = slices.Clone(members), without(members, holders...), true
 	s.Leaving, s.Entrant, s.Learner = 0, 0, 0
+	s.noteLone()
 	s.Since = make(map[NodeID]Epoch, len(members))
 	for _, n := range members {
 		s.Since[n] = s.Epoch

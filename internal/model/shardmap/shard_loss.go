@@ -101,6 +101,23 @@ func (s Shard) Recover(reports Reports) (Shard, bool) {
 	return s, changed
 }
 
+// Reclaim gives up the nodes that have no part in the shard, and yet may hold lines that it has lost.
+func (s Shard) Reclaim(reports Reports) (Shard, bool) {
+	var found []NodeID
+	for node, r := range reports {
+		if r.Unpooled && r.Epoch <= s.Epoch && !s.Holds(node) {
+			found = append(found, node)
+		}
+	}
+	if len(found) == 0 || !s.Settled() {
+		return s, false
+	}
+	slices.Sort(found)
+	s.Epoch++
+	s.GivenUp = slices.Concat(s.GivenUp, found)
+	return s, true
+}
+
 // Forget stops looking for some given-up nodes. Unless their logs have been
 // recovered, only an operator may ask for it.
 func (s Shard) Forget(nodes ...NodeID) (Shard, bool) {

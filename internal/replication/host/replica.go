@@ -32,25 +32,27 @@ type Replica struct {
 	Core *replica.Replica
 
 	driver Driver
-	report atomic.Pointer[shardmap.Report]
+	// released is what JustReleased last saw.
+	released bool
+	report   atomic.Pointer[shardmap.Report]
 }
 
 // Hosted lets a Set reach the Replica that a Driver embeds.
 func (r *Replica) Hosted() *Replica { return r }
 
-// Start makes the Core, once the caller has set Shard and opened Store.
-func (r *Replica) Start(driver Driver, a *Assignment, shard shardmap.Shard, random *rand.Rand, log *slog.Logger) (err error) {
+// Start makes the Core, once the caller has set Shard and opened Store. The Core uses that through stored.
+func (r *Replica) Start(driver Driver, stored replica.Log, a *Assignment, shard shardmap.Shard, random *rand.Rand, log *slog.Logger) (err error) {
 	r.driver = driver
 	r.Store.Delete(a.Deleted)
 	r.Store.Expire(a.Horizon)
 	r.Core, err = replica.New(replica.Config{
-		Self: a.Self, Shard: shard, Log: r.Store, Host: driver, Rand: random, Logger: log.With("shard", r.Shard),
+		Self: a.Self, Shard: shard, Log: stored, Host: driver, Rand: random, Logger: log.With("shard", r.Shard),
 	})
 	return err
 }
 
 // Follow tells the replica of a new map. The replica may have heard of a later epoch than
-// the map's. So the node still holds the shard if either says so, and the peers are those of both.
+// the map's. So the peers are those of both, and the node holds the shard until both have released it.
 func (r *Replica) Follow(a *Assignment) (held bool, peers []shardmap.NodeID) {
 	mapped := a.Entry(r.Shard)
 	r.driver.Event(func() {
@@ -58,10 +60,17 @@ func (r *Replica) Follow(a *Assignment) (held bool, peers []shardmap.NodeID) {
 		r.Core.Configure(mapped)
 		r.Core.Expire(a.Horizon)
 		latest := r.Core.Shard()
-		held = mapped.Holds(a.Self) || latest.Holds(a.Self)
+		held = mapped.Holds(a.Self) || !r.Core.Released()
 		peers = slices.Concat(Peers(mapped), Peers(latest))
 	})
 	return held, peers
+}
+
+// JustReleased reports, at the end of an event, that the replica should Follow its map again, to be deleted.
+func (r *Replica) JustReleased() bool {
+	was := r.released
+	r.released = r.Core.Released()
+	return r.released && !was
 }
 
 // Peers returns the nodes that a shard's replica may need to reach, perhaps with its own.

@@ -32,6 +32,8 @@ import (
 type proof struct {
 	// proven lasts across epochs, for as long as the replica stays a source.
 	proven bool
+	// provenAlone means that it is proven by its record alone.
+	provenAlone bool
 	// synced is as in shardmap.Report.
 	synced bool
 	// claiming is set while the batches behind either claim are made durable.
@@ -57,7 +59,10 @@ func (r *Replica) adopt(s shardmap.Shard) {
 	r.proven = r.proven && stays(r.self)
 	if !stays(r.self) {
 		r.repaired, r.proofs = 0, nil // they excuse no mark of another membership
+		r.unannounced = r.lost
 	}
+	r.followLone(s)
+	r.followPooling(s, stays(r.self))
 	r.noteDepartures(stays)
 	maps.DeleteFunc(r.known, func(n shardmap.NodeID, _ msg.Incarnation) bool { return !stays(n) })
 	r.config, r.seen = s, s.Current(r.seen)
@@ -95,7 +100,7 @@ func (r *Replica) startOver() {
 		r.abandonSegment(p.pull)
 		p.pull, p.barrier = nil, nil
 	}
-	r.peers = nil
+	r.peers, r.heirs = nil, nil
 	if !r.stopped && (r.isSource() || r.isLearner()) {
 		for _, id := range r.config.Sources() {
 			if id != r.self {
@@ -166,7 +171,7 @@ func (r *Replica) announceAgain() {
 
 // told notes that a peer has stored what the replica knows, if its list says so.
 func (r *Replica) told(p *peer, known []msg.Incarnation) {
-	if p.told || !slices.Equal(known, r.incarnations()) {
+	if p.told || r.withholding() || !slices.Equal(known, r.incarnations()) {
 		return
 	}
 	p.told = true
@@ -230,21 +235,28 @@ func (r *Replica) fillHole(cursors []msg.Cursor) {
 func (r *Replica) advanceProof() {
 	// With no peer to pull from, an old disk would pass for the right one.
 	alone := len(r.peers) == 0 && !r.proven && (!r.config.Forming || !r.isSource())
-	if r.claiming || r.synced || r.stopped || alone {
+	byRecord := !r.proven && r.wasLeftAlone()
+	if r.claiming || r.synced || r.stopped || alone && !byRecord {
 		return
 	}
-	proven := r.proven || r.isSource() && r.enoughPeers(func(p *peer) bool { return p.pulled })
+	proven := r.proven || byRecord || r.isSource() && r.enoughPeers(func(p *peer) bool { return p.pulled })
 	synced := (proven || r.isLearner()) && r.caughtUp()
 	if proven == r.proven && !synced {
 		return
 	}
-	if !r.proven {
+	if !r.proven && !byRecord {
 		r.noteProof()
+	}
+	if proven {
+		r.alone = r.config.Lone
+	}
+	if !r.proven {
+		r.provenAlone = byRecord
 	}
 	if r.lost {
 		r.noteRepair()
 	}
-	r.claiming, r.lost, r.hole = true, false, 0
+	r.claiming, r.lost, r.hole, r.unannounced = true, false, 0, false
 	r.charges, r.evidence, r.accusers, r.accused = nil, nil, nil, false
 	r.changed()
 	attempt := r.attempt

@@ -28,7 +28,7 @@ func (r *Replica) startPull(p *peer) {
 	p.endAtPull = r.end
 	p.pull = &transfer{peer: p, second: r.allTold(), started: r.now}
 	r.ask(p.pull, &msg.Pull{
-		Config: r.config, Known: r.incarnations(), Cursor: r.cursors[p.id],
+		Config: r.config, Known: r.announcement(), Cursor: r.cursors[p.id],
 		Rebuilding: !r.proven && !r.synced && !r.entering(), Marks: slices.Concat(r.evidence, r.marks()), Charges: r.charges, Lost: r.lost,
 		Saved: r.accusers,
 	})

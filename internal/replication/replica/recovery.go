@@ -61,11 +61,3 @@ func (r *Replica) recovered() (bits uint64) {
 }
 
 func (r *Replica) isGivenUp() bool { return slices.Contains(r.config.GivenUp, r.self) }
-
-func (r *Replica) givenUpPeer(id shardmap.NodeID) *peer {
-	i := slices.IndexFunc(r.givenUp, func(p *peer) bool { return p.id == id })
-	if i < 0 {
-		return nil
-	}
-	return r.givenUp[i]
-}

@@ -39,6 +39,7 @@ type Replica struct {
 	proof
 	writes
 	reads
+	release
 
 	peers []*peer
 	// givenUp has a peer for each node in the configuration's GivenUp, in that order.
@@ -76,6 +77,8 @@ type peer struct {
 	told, pulled, synced bool
 	// unstored means that the pull behind pulled was answered from memory.
 	unstored bool
+	// sound means that the peer was not lost when it last answered a replica that is withholding.
+	sound bool
 	// wasLost means that the peer was lost when it answered that pull.
 	wasLost bool
 	// unanswered means that the latest request got no answer from a proven replica.
@@ -197,6 +200,7 @@ func (r *Replica) Report() shardmap.Report {
 	report := shardmap.Report{
 		Shard: r.config.ID, Epoch: r.storedEpoch,
 		Proven: r.proven, Synced: r.synced && r.lag() <= uint64(r.recent.allowance.farBehind()), Lost: r.lost, Failing: r.failing(),
+		Unpooled: r.unpooled,
 	}
 	if r.proven {
 		report.Incarnation, report.Recovered = uint64(r.chain.last()), r.recovered()
@@ -249,6 +253,7 @@ func (r *Replica) advance() {
 	r.advanceReads()
 	r.advancePulls()
 	r.advanceRecovery()
+	r.advanceRelease()
 	r.advanceTakingBack()
 	r.advanceProof()
 	r.advanceSurvey()
@@ -303,10 +308,12 @@ func (r *Replica) isSource() bool { return r.config.IsMember(r.self) || r.self =
 func (r *Replica) isLearner() bool { return r.self == r.config.Learner }
 
 func (r *Replica) peer(id shardmap.NodeID) *peer {
-	for _, p := range r.peers {
-		if p.id == id {
-			return p
+	for _, peers := range [...][]*peer{r.peers, r.givenUp, r.heirs} {
+		for _, p := range peers {
+			if p.id == id {
+				return p
+			}
 		}
 	}
-	return r.givenUpPeer(id)
+	return nil
 }

@@ -114,6 +114,11 @@ func (r *Replica) servePull(q peerRequest, m *msg.Pull) {
 		return
 	}
 	r.learn(m.Known)
+	if r.withholding() {
+		q.refuse(msg.ReasonUnproven)
+		return
+	}
+	r.drained = r.drained || r.isGivenUp()
 	p := r.peer(m.Asker)
 	if p != nil {
 		r.reliedOn = r.reliedOn || m.Lost && !r.lost

@@ -47,6 +47,12 @@ type state struct {
 	evidence shardmap.Marks
 	// accusers are as in msg.Pull's Saved, for as long as the replica is lost.
 	accusers []shardmap.Marks
+	// unannounced means that no peer has been told of this disk since it was empty, or joined while it was lost.
+	unannounced bool
+	// alone is the configuration's Lone, as it was when the replica was last proven.
+	alone shardmap.Epoch
+	// unpooled means that a loss was accepted without this disk, and that the members have not copied it since.
+	unpooled bool
 }
 
 func (s *state) Walk(c *pb.Codec) {
@@ -71,6 +77,9 @@ func (s *state) Walk(c *pb.Codec) {
 	pb.Structs(c, 19, &s.peersProofs)
 	shardmap.MarkLists(c, 20, &s.accusers)
 	s.evidence.Field(c, 21)
+	pb.Bool(c, 22, &s.unannounced)
+	pb.Uint(c, 23, &s.alone)
+	pb.Bool(c, 24, &s.unpooled)
 }
 
 // CheckRecord returns why a stored record, which may be empty, cannot be read.
@@ -87,7 +96,7 @@ func loadState(record []byte) (state, error) {
 		whole:   map[shardmap.NodeID]msg.Cursor{},
 	}
 	if len(record) == 0 {
-		s.version, s.lost = stateVersion, true
+		s.version, s.lost, s.unannounced = stateVersion, true, true
 		return s, nil
 	}
 	if err := pb.Decode(record, &s); err != nil {

@@ -108,9 +108,16 @@ func (r *Replica) awaiting(route *msg.Route) *transfer {
 }
 
 func (r *Replica) onListing(t *transfer, m *msg.Listing) {
+	if slices.Contains(r.heirs, t.peer) {
+		r.heirAnswered(t, m)
+		return
+	}
 	r.answerCharges(m.Charges)
 	r.witness(m.Marks)
 	r.learn(m.Known)
+	if t.live() && r.withholding() && !t.peer.givenUp {
+		r.sound(t, m)
+	}
 	if !t.live() {
 		return
 	}

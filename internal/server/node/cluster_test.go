@@ -277,3 +277,24 @@ func flipBit(t *testing.T, dir, pattern string, at float64) {
 		t.Fatal(err)
 	}
 }
+
+func TestAFolderThatIsDeletedUnderARunningNodeIsRefilled(t *testing.T) {
+	s := startShard(t)
+	s.control((*clustertest.Member).Pause)
+	s.c.Pause()
+	s.a.Pause()
+	proofs := strings.Count(s.a.Output(), "replica is proven")
+	if err := os.RemoveAll(filepath.Join(s.a.Dir, "shards")); err != nil {
+		t.Fatal(err)
+	}
+	s.a.Resume()
+	line := []byte(`{"time":"2020-01-01T00:00:00Z","message":"on one disk"}`)
+	if _, err := s.Client().Ingest(t.Context(), client.IngestRequest{Body: line, Key: "k"}); err == nil {
+		t.Fatal("a deleted log confirmed a line")
+	}
+	s.c.Resume()
+	s.awaitLog(s.a, "replica is proven", proofs+1)
+	s.awaitLog(s.a, "will be refilled", 1)
+	clustertest.Eventually(t, "a new log", func() error { _, err := findFile(s.a.Dir, "log"); return err })
+	s.expectComplete()
+}

@@ -34,9 +34,10 @@ func newDisk(dir string) *disk {
 	return d
 }
 
-// tendDisk keeps the ballast whole, and the verdict on the disk's pace fresh.
+// tendDisk notices deleted replicas, and keeps the ballast whole and the verdict on the disk's pace fresh.
 func (n *Node) tendDisk(ctx context.Context) error {
 	for wasSlow := false; ctx.Err() == nil; sleep.For(ctx, diskInterval) {
+		n.checkFolders()
 		if n.stores.HasRoom(n.env.Dir) {
 			_ = n.disk.ballast.Fill() // the stores report a disk that fails
 		}

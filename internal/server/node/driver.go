@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"math/rand/v2"
+	"os"
 	"sync"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 type driver struct {
 	host.Replica
 	node *Node
+	log  *checkedStore
 	// workers counts the queues that have a goroutine.
 	workers sync.WaitGroup
 
@@ -46,7 +48,11 @@ func openReplica(n *Node, dir string, a *host.Assignment, shard shardmap.Shard) 
 		d.timer.Stop()
 		return nil, err
 	}
-	err = d.Start(d, a, shard, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), n.env.Log)
+	d.log = &checkedStore{Store: d.Store, dir: dir}
+	d.log.opened, err = os.Stat(dir)
+	if err == nil {
+		err = d.Start(d, d.log, a, shard, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), n.env.Log)
+	}
 	if err != nil {
 		d.timer.Stop()
 		return nil, errors.Join(err, d.Store.Close())
@@ -95,6 +101,9 @@ func (d *driver) afterEvent() {
 	}
 	if d.PublishReport() {
 		d.node.agent.ReportNow()
+	}
+	if d.JustReleased() {
+		d.node.wake()
 	}
 }
 

@@ -103,7 +103,9 @@ func (r *reconciler) follow(ctx context.Context, m *shardmap.Map) {
 		held, sources := shard.Holds(a.Self), host.Peers(shard)
 		if d := r.replicas.Get(shard.ID); d != nil {
 			held, sources = d.Follow(a)
-			if !held {
+			if d.log.vanished.Load() {
+				r.start(shard.ID, func() { r.forget(d) })
+			} else if !held {
 				r.start(shard.ID, func() { r.delete(d) })
 			}
 		} else if held || slices.Contains(r.found, shard.ID) {
@@ -151,6 +153,13 @@ func (r *reconciler) open(ctx context.Context, a *host.Assignment, shard shardma
 	r.unopened.Delete(shard.ID)
 	r.replicas.Add(d)
 	d.tick()
+}
+
+// forget closes a replica whose files have vanished. If the node still holds the shard, it is then opened afresh.
+func (r *reconciler) forget(d *driver) {
+	r.env.Log.Error("a replica's files were deleted or moved while it ran; it will be refilled from its peers", "shard", d.Shard)
+	r.replicas.Remove(d.Shard)
+	d.close()
 }
 
 func (r *reconciler) delete(d *driver) {

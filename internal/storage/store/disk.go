@@ -25,6 +25,9 @@ func isFull(d vfs.Space) bool {
 
 func reserveBytes(d vfs.Space) int64 { return min(d.TotalBytes/100*reservePercent, maxReserveBytes) }
 
+// LogPath returns where the store in dir keeps its log, which exists from its first Sync on.
+func LogPath(dir string) string { return filepath.Join(dir, logName) }
+
 // IsLog reports whether path is a store's log, or the one that is to replace it.
 // A replica cannot take up a new epoch unless it can write there.
 func IsLog(path string) bool {

@@ -167,7 +167,7 @@ func (w *world) flipBit(n *node) {
 func (w *world) reviewHurt() {
 	for _, n := range w.nodes {
 		if n.hurt && !w.recovering() && w.madeGood(n) {
-			n.hurt, n.lacking = w.hasUnheardLoss(n), false
+			n.hurt, n.lacking = false, false
 		}
 	}
 }
@@ -201,14 +201,4 @@ func (w *world) madeGood(n *node) bool {
 		}
 	}
 	return n.running() // a scrub may write
-}
-
-// hasUnheardLoss reports whether one of the node's learners is lost, and control
-// has yet to hear so. Control may still add it, as a member that is not rebuilt.
-func (w *world) hasUnheardLoss(n *node) bool {
-	latest := w.control.sessions[n.id]
-	return !n.destroyed && slices.ContainsFunc(w.control.layout.Shards, func(shard shardmap.Shard) bool {
-		s := n.run.replicas.Get(shard.ID)
-		return shard.Learner == n.id && s != nil && s.Report().Lost && (latest == nil || latest.sent <= s.lostAt)
-	})
 }

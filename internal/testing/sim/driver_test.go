@@ -17,8 +17,7 @@ import (
 type driver struct {
 	host.Replica
 	run     *nodeRun
-	failing bool          // failing is set if the store could not be opened.
-	lostAt  time.Duration // lostAt is when the report last came to say lost.
+	failing bool // failing is set if the store could not be opened.
 
 	armed       time.Time
 	free        [replica.Queues]time.Duration // when each queue's last job ends
@@ -54,7 +53,7 @@ func (d *driver) open(shard shardmap.Shard) (err error) {
 			r.peer(id, wire.Peer)
 		}
 	}
-	err = d.Start(d, r.replicas.Assignment(), shard, rand.New(rand.NewPCG(w.rand.Uint64(), 0)), w.logger(r.site.name))
+	err = d.Start(d, d.Store, r.replicas.Assignment(), shard, rand.New(rand.NewPCG(w.rand.Uint64(), 0)), w.logger(r.site.name))
 	if err != nil {
 		w.failf("%s cannot start its replica of shard %d: %v", r.site.name, d.Shard, err)
 		return err
@@ -102,13 +101,12 @@ func (d *driver) Event(f func()) {
 			})
 		})
 	}
-	wasLost := d.Report().Lost
+	if d.JustReleased() {
+		d.run.after(0, func() { d.run.follow(d.run.layout) })
+	}
 	if d.PublishReport() {
 		report := d.Report()
 		d.run.w.tracef("%s reports %+v", d.run.site.name, report)
-		if report.Lost && !wasLost {
-			d.lostAt = d.run.w.now
-		}
 		d.run.agent.reportNow()
 	}
 }

@@ -67,24 +67,15 @@ func TestAShardNeverFormsOnOneNode(t *testing.T) {
 	})
 }
 
-// Seed 8804: a learner lost its lines just after it had reported itself ready, a
-// member lost its disk, and control added the learner. That is two hurt disks, so
-// a storm may not do it. It needs an operator, but the third copy loses nothing.
+// Seed 8804: a learner lost its lines just after it had reported itself ready, a member lost
+// its disk, and control added the learner. The learner had confirmed nothing, so no operator is needed.
 func TestALearnerIsAddedBeforeControlHearsOfItsLoss(t *testing.T) {
 	script(t, func(w *world) {
-		member := w.nodes[0]
 		w.loseReadyLearner(heartbeatGap / 4)
-		if w.mayHurt(member) {
-			w.failf("a storm may hurt a second disk, while control takes a lost learner to be ready")
-		}
-		w.replaceDisk(member)
+		w.replaceDisk(w.nodes[0])
 		w.plan.searchGap = planEvery
 		w.keepSearching()
-		if !w.runUntil(healthyWithin, func() bool { return w.control.planner.Stranded(0) }) {
-			w.failf("the shard is not stranded:%s", w.status())
-		}
-		w.control.acceptLoss()
-		w.awaitHealthy("the loss was accepted")
+		w.awaitHealthy("two hurt disks")
 		if short, copies := w.audit(0, shardmap.Copies); short != nil {
 			w.failf("request %s has only %d copies", short.name, copies)
 		}

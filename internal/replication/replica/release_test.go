@@ -1,0 +1,95 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/storage/vfs"
+)
+
+// replaceWithD puts d in the place of a member that is down, and releases that member.
+func (w *world) replaceWithD(member shardmap.NodeID) {
+	w.t.Helper()
+	w.shrink(member)
+	w.try(w.shard.Learn(d))
+	w.change(shardmap.Shard.Add)
+	w.change(shardmap.Shard.Release)
+}
+
+func (w *world) expectKept(id shardmap.NodeID) {
+	w.t.Helper()
+	if w.until(time.Minute, w.nodes[id].replica.Released) {
+		w.t.Fatalf("node %d may delete its files: %+v", id, w.shard)
+	}
+}
+
+func TestAReleasedReplicaWaitsForEveryMembersWord(t *testing.T) {
+	w := filledWorld(t, 10)
+	w.crash(c)
+	w.replaceWithD(c)
+	w.nodes[d].cut = true
+	w.start(c)
+	w.expectKept(c)
+	w.nodes[d].cut = false
+	w.await("a release", w.nodes[c].replica.Released)
+}
+
+func TestAReleasedReplicaGivesBackWhatTheShardHasSinceLost(t *testing.T) {
+	for _, backBeforeTheAcceptance := range []bool{false, true} {
+		w := newWorld(t, 1)
+		batch := w.save(a, c)
+		w.crash(c)
+		w.replaceWithD(c)
+		for _, id := range w.shard.Members {
+			w.restart(id, vfs.NewMem())
+		}
+		if backBeforeTheAcceptance {
+			w.start(c)
+			w.expectKept(c)
+		}
+		w.accept(w.shard.Members...)
+		w.crash(c)
+		w.start(c)
+		w.expectKept(c)
+		w.change(shardmap.Shard.Reclaim)
+		w.change(shardmap.Shard.Recover)
+		w.change(shardmap.Shard.Release)
+		w.await("a release", w.nodes[c].replica.Released)
+		if !w.nodes[a].holds(batch) || !w.nodes[b].holds(batch) || !w.nodes[d].holds(batch) {
+			t.Error("the last copy may be deleted")
+		}
+	}
+}
+
+func TestAnEmptyDirectoryDoesNotStandForAGivenUpDisk(t *testing.T) {
+	w := newWorld(t, 1)
+	w.nodes[c].cut = true
+	batch := w.save(a, b)
+	w.crash(a)
+	volume := w.nodes[a].disk
+	w.restart(b, vfs.NewMem())
+	w.nodes[c].cut = false
+	w.accept(b, c, d)
+	w.restart(a, vfs.NewMem())
+	w.change(shardmap.Shard.Recover)
+	w.change(shardmap.Shard.Release)
+	w.await("the empty directory's release", w.nodes[a].replica.Released)
+
+	w.restart(a, volume)
+	w.expectKept(a)
+	w.change(shardmap.Shard.Reclaim)
+	w.await("a copy", func() bool { return w.nodes[c].holds(batch) })
+}
+
+func TestARestoreHoldsUpNoRelease(t *testing.T) {
+	w := filledWorld(t, 10)
+	w.shrink(c)
+	w.run(time.Second)
+	w.try(w.shard.Question(shardmap.Doubt{Until: 100}), true)
+	w.run(time.Second)
+	w.try(w.shard.Learn(d))
+	w.change(shardmap.Shard.Add)
+	w.change(shardmap.Shard.Release)
+	w.await("a release", w.nodes[c].replica.Released)
+}

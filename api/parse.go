@@ -15,6 +15,14 @@ func ParseLine(raw []byte) (Line, error) {
 	var arena scan.Arena
 	var shardErr, timeErr error
 	j := scan.NewJSON(string(raw), &arena)
+	members := func() map[string]string {
+		values := map[string]string{}
+		for ok := j.Enter('{'); ok; ok = j.More('}') {
+			name := j.Key()
+			values[name] = j.String()
+		}
+		return values
+	}
 	for ok := j.Enter('{'); ok; ok = j.More('}') {
 		switch j.Key() {
 		case "id":
@@ -26,11 +34,9 @@ func ParseLine(raw []byte) (Line, error) {
 		case "message":
 			line.Message = j.String()
 		case "fields":
-			line.Fields = map[string]string{}
-			for ok := j.Enter('{'); ok; ok = j.More('}') {
-				name := j.Key()
-				line.Fields[name] = j.String()
-			}
+			line.Fields = members()
+		case "quoted":
+			line.Quoted = members()
 		default:
 			j.Raw()
 		}

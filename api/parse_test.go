@@ -17,6 +17,7 @@ func TestParseLineInvertsMarshal(t *testing.T) {
 			Time:    time.Unix(0, rapid.Int64().Draw(t, "time")).UTC(),
 			Message: rapid.String().Draw(t, "message"),
 			Fields:  rapid.MapOf(rapid.String(), rapid.String()).Draw(t, "fields"),
+			Quoted:  rapid.MapOfN(rapid.String(), rapid.String(), 1, 3).Draw(t, "quoted"),
 		}
 		raw, _ := json.Marshal(struct {
 			Line

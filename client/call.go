@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -11,6 +12,8 @@ import (
 
 // callPatience bounds a call whose context has no deadline of its own.
 const callPatience = 2 * time.Minute
+
+var errBrokeOff = errors.New("the reply broke off")
 
 // Call makes any JSON request, such as an administrator's. The path starts
 // with "/api/" and may carry a query. In, unless nil, is sent as the body, and
@@ -39,8 +42,11 @@ func decodeInto(out any) func(io.ReadCloser) error {
 	return func(body io.ReadCloser) error {
 		defer body.Close()
 		data, err := io.ReadAll(body)
-		if err != nil || out == nil {
-			return err
+		if err != nil {
+			return fmt.Errorf("%w: %w", errBrokeOff, err)
+		}
+		if out == nil {
+			return nil
 		}
 		if err := json.Unmarshal(data, out); err != nil {
 			return fmt.Errorf("the reply is not a Shardlight gateway's: %w", err)

@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -135,30 +137,53 @@ func (c *Client) attempt(ctx context.Context, i int, req request, spare bool, ac
 	return true, accept(body)
 }
 
-// fallsSilent probes the gateway until it fails to reply or ctx ends. Any reply
-// will do, even a refusal. So will a refused connection: a gateway that is
-// shutting down finishes its requests, and a dead one breaks them by itself.
+// fallsSilent probes the gateway until it fails to reply or ctx ends.
 func (c *Client) fallsSilent(ctx context.Context, gateway string, timeout time.Duration) bool {
-	for {
-		probeCtx, cancel := context.WithTimeout(ctx, timeout)
-		req, err := http.NewRequestWithContext(probeCtx, http.MethodHead, gateway+probePath, nil)
-		if err == nil {
-			var resp *http.Response
-			resp, err = c.http.Do(req)
-			if err == nil {
-				resp.Body.Close()
-			}
-		}
-		cancel()
-		if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
-			return true
-		}
+	for c.repliesWithin(ctx, gateway, timeout) {
 		select {
 		case <-ctx.Done():
 			return false
 		case <-time.After(timeout / 3):
 		}
 	}
+	return ctx.Err() == nil
+}
+
+// repliesWithin probes the gateway. Any reply will do, even a refusal. So will a
+// refused connection: a gateway that is shutting down finishes its requests, and a dead
+// one breaks them by itself. A dial or a handshake that gives up early is tried again.
+func (c *Client) repliesWithin(ctx context.Context, gateway string, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for ctx.Err() == nil {
+		err := c.probe(ctx, gateway)
+		if err == nil || ctx.Err() == nil && !unanswered(err) {
+			return true
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(probeAfter):
+		}
+	}
+	return false
+}
+
+func (c *Client) probe(ctx context.Context, gateway string) error {
+	req, err := http.NewRequestWithContext(ctx, http.MethodHead, gateway+probePath, nil)
+	if err != nil {
+		return err
+	}
+	resp, err := c.http.Do(req)
+	if err != nil {
+		return err
+	}
+	return resp.Body.Close()
+}
+
+// unanswered reports whether a request failed with no word from the gateway's machine.
+func unanswered(err error) bool {
+	netErr, ok := errors.AsType[net.Error](err)
+	return ok && netErr.Timeout() || errors.Is(err, syscall.EHOSTUNREACH) || errors.Is(err, syscall.ENETUNREACH)
 }
 
 // watchedBody fails a read that waits too long. Time that the caller spends

@@ -3,6 +3,8 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -83,6 +85,9 @@ func (c *Client) readObject(ctx context.Context, req request, out any, summary *
 	if busy := busySummary(err); busy != nil {
 		*summary = *busy
 		return nil
+	}
+	if errors.Is(err, errBrokeOff) {
+		return fmt.Errorf("%w: %w", ErrNoSummary, err)
 	}
 	if err == nil && summary.Status == "" {
 		return ErrNoSummary

@@ -45,7 +45,7 @@ func (a *asker) count(ctx context.Context, request client.CountRequest) error {
 	if err != nil {
 		return err
 	}
-	if request.By == "level" && a.printer.Format != term.JSON {
+	if a.sumsLevels(request.By) && !count.Truncated {
 		count.Buckets = term.FoldCase(count.Buckets)
 	}
 	if count.Summary.Status == api.Busy {

@@ -16,8 +16,12 @@ import (
 
 func init() { commands = append(commands, newSearchCommand) }
 
-// exportTimeout is the deadline of a search for every match: the longest there is.
-const exportTimeout = time.Hour
+const (
+	// defaultReadTimeout is the gateways' own default.
+	defaultReadTimeout = 2 * time.Second
+	// exportTimeout is the deadline of a search for every match: the longest there is.
+	exportTimeout = time.Hour
+)
 
 func newSearchCommand() *cobra.Command {
 	var (

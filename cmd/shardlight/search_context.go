@@ -8,9 +8,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/client"
@@ -20,8 +21,8 @@ import (
 const (
 	// maxContextMatches bounds -C, for which each match is a request to every shard.
 	maxContextMatches = 200
-	// contextRequests is how many of those are in flight.
-	contextRequests = 4
+	// A query has room for maxScopeBytes of values. Of one that does not fit, it gets scopeStartBytes.
+	maxScopeBytes, scopeStartBytes = 30_000, 200
 )
 
 type contextFlags struct {
@@ -34,15 +35,38 @@ func (f *contextFlags) register(cmd *cobra.Command) {
 	cmd.Flags().StringSliceVar(&f.same, "same", []string{"host"}, "with -C, keep to lines that share these `FIELDS` with the match ('' for any line)")
 }
 
-// scope returns the query for the lines that count as a match's neighbours.
+// scope returns a query for the lines that count as a match's neighbours. If a value is too long for that, it also finds others.
 func (f *contextFlags) scope(match *api.Line) string {
 	var filters []string
 	for _, name := range f.same {
-		if value, ok := match.Fields[name]; ok {
-			filters = append(filters, query.Quote(name)+":="+query.Quote(value))
+		value, ok := match.Fields[name]
+		if !ok {
+			continue
+		}
+		spelled, isQuoted := match.Quoted[name]
+		if !isQuoted {
+			spelled = query.Quote(value)
+		}
+		isExact := isQuoted || len(value) <= api.MaxQuotedBytes || !strings.ContainsRune(value, utf8.RuneError)
+		start, _, _ := strings.Cut(strings.ToValidUTF8(value[:min(len(value), scopeStartBytes)], ""), string(utf8.RuneError))
+		switch {
+		case isExact && len(spelled) <= maxScopeBytes/len(f.same):
+			filters = append(filters, query.Quote(name)+":="+spelled)
+		case start != "":
+			filters = append(filters, query.Quote(name)+":"+query.Quote(start)+"*")
+		default:
+			filters = append(filters, query.Quote(name)+":*")
 		}
 	}
 	return strings.Join(filters, " ")
+}
+
+// shares reports whether a line that scope finds has the match's values, and not only their starts.
+func (f *contextFlags) shares(match, line *api.Line) bool {
+	return !slices.ContainsFunc(f.same, func(name string) bool {
+		value := match.Fields[name]
+		return len(value) > scopeStartBytes && line.Fields[name] != value
+	})
 }
 
 // searchWithContext prints each match among its neighbours, as grep -C does.
@@ -54,6 +78,11 @@ func (a *asker) searchWithContext(ctx context.Context, request client.SearchRequ
 		request.Oldest = maxContextMatches + 1
 	}
 	request.Newest = min(request.Newest, maxContextMatches+1)
+	var deadline time.Time
+	if request.Timeout > 0 {
+		deadline = time.Now().Add(request.Timeout)
+		request.Timeout -= request.Timeout / 3 // The rest is for the neighbours.
+	}
 	matches, summary, err := a.client.SearchAll(ctx, request)
 	if err != nil {
 		return err
@@ -62,31 +91,9 @@ func (a *asker) searchWithContext(ctx context.Context, request client.SearchRequ
 		return fmt.Errorf("-C takes at most %d matches: narrow the search, or add --newest 20", maxContextMatches)
 	}
 
-	neighbours := make([][]api.Line, len(matches))
-	verdicts := make([]*api.Summary, len(matches))
-	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(contextRequests)
-	for i, match := range matches {
-		group.Go(func() error {
-			stream, err := a.client.Context(groupCtx, client.ContextRequest{
-				ID: match.ID, Time: match.Time, Before: around.lines, After: around.lines,
-				Query: around.scope(&match), Timeout: request.Timeout,
-			})
-			if err != nil {
-				return err
-			}
-			neighbours[i], verdicts[i], err = stream.All()
-			if err == nil && verdicts[i].Status == api.Busy {
-				return client.ErrBusy
-			}
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
+	neighbours, err := a.fetchNeighbours(ctx, matches, around, deadline, summary)
+	if err != nil {
 		return err
-	}
-	for _, verdict := range verdicts {
-		addMissing(summary, verdict.Missing)
 	}
 	summary.Lines, err = a.printBlocks(joinBlocks(matches, neighbours, around), matches)
 	if err != nil {
@@ -103,9 +110,10 @@ func joinBlocks(matches []api.Line, neighbours [][]api.Line, around contextFlags
 	var blocks [][]api.Line
 	latest := map[string]int{} // by scope, an index of blocks
 	for i, match := range matches {
-		lines := union(neighbours[i], []api.Line{match}) // a partial context may lack its match
+		sharing := slices.DeleteFunc(neighbours[i], func(l api.Line) bool { return !around.shares(&match, &l) })
+		lines := union(sharing, []api.Line{match}) // a partial context may lack its match
 		scope := around.scope(&match)
-		if b, ok := latest[scope]; ok && compareLines(lines[0], blocks[b][len(blocks[b])-1]) <= 0 {
+		if b, ok := latest[scope]; ok && around.shares(&match, &blocks[b][0]) && compareLines(lines[0], blocks[b][len(blocks[b])-1]) <= 0 {
 			blocks[b] = union(blocks[b], lines)
 		} else {
 			latest[scope], blocks = len(blocks), append(blocks, lines)
@@ -142,15 +150,4 @@ func (a *asker) printBlocks(blocks [][]api.Line, matches []api.Line) (printed in
 		}
 	}
 	return printed, nil
-}
-
-// addMissing makes summary cover another request, which missed some shards.
-func addMissing(summary *api.Summary, missing []api.Missing) {
-	for _, m := range missing {
-		if i := slices.Index(summary.Answered, m.Shard); i >= 0 {
-			summary.Status = api.Partial
-			summary.Answered = slices.Delete(summary.Answered, i, i+1)
-			summary.Missing = append(summary.Missing, m)
-		}
-	}
 }

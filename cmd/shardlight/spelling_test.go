@@ -54,6 +54,10 @@ func TestTimesFieldsAndLevelsInATerminal(t *testing.T) {
 		expectRun(t, ask("fields", "--prefix", "LEV"), 0, "level\n", "")
 		expectRun(t, ask("fields", "--prefix", "=", "-o", "csv"), 0, `"field"`+"\n"+`"'=app"`+"\n", "")
 		expectRun(t, ask("fields", "--field", "level", "-level:info"), 0, "error\t3\n", "")
+		expectRun(t, ask("fields", "--field", "level", "--limit", "1"), 0, "error\t3\n", "there are more than these")
+		if got := ask("overview", "--field", "level", "--values", "1"); !strings.HasSuffix(got.Stdout, "\nlevel=error\t3\n") {
+			t.Errorf("got %+v", got)
+		}
 		expectRun(t, ask("fields", "level"), 1, "", "give --field NAME")
 		if got := ask("fields", "-o", "json"); !strings.HasPrefix(got.Stdout, `{"names":["=app","level"],"summary":{"status":"complete"`) {
 			t.Errorf("got %+v", got)

@@ -45,12 +45,16 @@ func newTailCommand() *cobra.Command {
 	return cmd
 }
 
+// tailSilence is longer than a working gateway goes between checkpoints.
+const tailSilence = 2 * time.Second
+
 // follower prints one tail.
 type follower struct {
 	*asker
 	backlog client.SearchRequest
 
 	begun       bool
+	heard       time.Time       // when the last round came
 	shown       map[string]bool // the backlog's IDs, which the tail may bring again
 	missing     []api.Missing
 	interrupted bool
@@ -59,6 +63,7 @@ type follower struct {
 
 func (f *follower) follow(ctx context.Context) error {
 	err := f.client.Tail(ctx, client.TailRequest{Query: f.query}, func(round client.Round) error {
+		f.heard = time.Now()
 		if !f.begun {
 			f.begun = true
 			// After the tail has begun, so that no line falls between the two.
@@ -72,33 +77,35 @@ func (f *follower) follow(ctx context.Context) error {
 		}
 		return f.printRound(round)
 	})
-	if ctx.Err() == nil || !f.begun {
-		return err
-	}
-	if f.skipped || f.interrupted || len(f.missing) > 0 {
+	timedOut := errors.Is(ctx.Err(), context.DeadlineExceeded)
+	switch {
+	case timedOut && !f.begun:
+		return errors.New("--timeout ran out before the tail had begun")
+	case !f.begun || ctx.Err() == nil || !errors.Is(err, context.Cause(ctx)):
+		return errors.Join(err, f.printer.Flush())
+	case f.skipped || f.interrupted || len(f.missing) > 0:
+		return exitError{code: exitPartial}
+	case timedOut && time.Since(f.heard) > tailSilence:
+		f.notices.Warn("nothing was heard for the last %v, so lines saved meanwhile are missing", time.Since(f.heard).Round(time.Second))
 		return exitError{code: exitPartial}
 	}
 	return nil
 }
 
+// printBacklog prints the newest lines, or else says that it has not.
 func (f *follower) printBacklog(ctx context.Context) error {
 	if f.backlog.Newest == 0 {
 		return nil
 	}
-	stream, err := f.client.Search(ctx, f.backlog)
-	if err != nil {
-		return err
+	if deadline, ok := ctx.Deadline(); ok { // so that a dead shard leaves time for the others' lines
+		f.backlog.Timeout = min(max(time.Until(deadline)*9/10, time.Millisecond), defaultReadTimeout)
 	}
-	defer stream.Close()
-	f.shown = map[string]bool{}
-	for stream.Next() {
-		line, err := stream.Line()
-		if err := errors.Join(err, f.printer.Line(stream.Raw())); err != nil {
-			return err
-		}
-		f.shown[line.ID] = true
+	summary, err := f.searchBacklog(ctx)
+	if err != nil && ctx.Err() != nil {
+		f.skipped = true
+		f.notices.Warn("the tail was stopped before it had printed the newest lines")
+		return nil
 	}
-	summary, err := stream.Summary()
 	if err != nil {
 		return err
 	}
@@ -107,6 +114,23 @@ func (f *follower) printBacklog(ctx context.Context) error {
 		f.skipped, err = true, nil
 	}
 	return err
+}
+
+func (f *follower) searchBacklog(ctx context.Context) (*api.Summary, error) {
+	stream, err := f.client.Search(ctx, f.backlog)
+	if err != nil {
+		return nil, err
+	}
+	defer stream.Close()
+	f.shown = map[string]bool{}
+	for stream.Next() {
+		line, err := stream.Line()
+		if err := errors.Join(err, f.printer.Line(stream.Raw())); err != nil {
+			return nil, err
+		}
+		f.shown[line.ID] = true
+	}
+	return stream.Summary()
 }
 
 func (f *follower) printRound(round client.Round) error {

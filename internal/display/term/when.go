@@ -52,7 +52,7 @@ func ParseBound(text, from string, now time.Time) (string, error) {
 		return "", err
 	}
 	if date == "" {
-		date = dateFor(clock, from, now.In(zone))
+		date = dateFor(clock+"."+(fraction + "000000000")[:9], from, now.In(zone))
 	}
 	written, err := time.Parse(time.DateTime, date+" "+clock)
 	if err != nil {
@@ -92,14 +92,14 @@ func zoneOf(text string, fallback *time.Location) (*time.Location, error) {
 	return time.FixedZone(text, offset), nil
 }
 
-// dateFor chooses the day of a time that has none.
+// dateFor chooses the day of a time that has none. The clock has nine decimals.
 func dateFor(clock, from string, now time.Time) string {
 	anchor, days := now, 0
 	start, err := time.Parse(time.RFC3339, from)
 	if err == nil {
 		anchor = start.In(now.Location())
 	}
-	later := clock > anchor.Format(time.TimeOnly)
+	later := clock > anchor.Format("15:04:05.000000000")
 	switch {
 	case err == nil && !later:
 		days = 1

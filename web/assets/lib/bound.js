@@ -29,7 +29,7 @@ function offsetOf(zone) {
 
 /**
  * Chooses the day of a time that has none: the first after a fixed start, or else the latest up to now.
- * @param {string} clock
+ * @param {string} clock with nine decimals
  * @param {string | undefined} zone
  * @param {string} from
  * @param {number} now
@@ -38,7 +38,8 @@ function dateFor(clock, zone, from, now) {
   const fixed = from.includes('T');
   const anchor = fixed ? Date.parse(from) : now;
   const shown = anchor + (zone ? offsetOf(zone) : zoneOffset(anchor));
-  const later = clock > new Date(shown).toISOString().slice(11, 19);
+  const fraction = /\.(\d+)/.exec(fixed ? from : new Date(now).toISOString())?.[1] ?? '';
+  const later = clock > `${new Date(shown).toISOString().slice(11, 19)}.${fraction.padEnd(9, '0')}`;
   const days = fixed ? Number(!later) : -Number(later);
   return new Date(shown + days * day).toISOString().slice(0, 10);
 }
@@ -61,7 +62,7 @@ export function parseBound(text, from = '', now = gatewayNow()) {
   const [, date, hours, minutes = '00', seconds = '00', fraction, zone] = clockSpelling.exec(text) ?? [];
   if (!date && !hours) throw new Error(notATime);
   const clock = `${(hours ?? '').padStart(2, '0')}:${minutes}:${seconds}`;
-  const spelled = `${date ?? dateFor(clock, zone, from, now)}T${clock}Z`;
+  const spelled = `${date ?? dateFor(`${clock}.${(fraction ?? '').padEnd(9, '0')}`, zone, from, now)}T${clock}Z`;
   const written = Date.parse(spelled);
   if (Number.isNaN(written) || spell(written) !== spelled) throw new Error(notATime); // such as 30 February
   // A day starts at its first moment, even where the clocks change at midnight.

@@ -1,0 +1,115 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/testing/clustertest"
+)
+
+const partialSummary = `{"summary":{"status":"partial","answered":[0],"missing":[{"shard":1,"reason":"stalled"}]}}`
+
+func TestContextKeepsTheDeadlineBesideAStalledShard(t *testing.T) {
+	t.Parallel()
+	for _, flags := range [][]string{{"--timeout", "2s"}, nil} {
+		var granted atomic.Int64
+		gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			switch r.URL.Path {
+			case "/api/v1/search":
+				for i := range 100 {
+					fmt.Fprintf(w, `{"id":"%03d","shard":0,"time":"2027-01-05T10:00:00Z","message":"match","fields":{}}`+"\n", i)
+				}
+			case "/api/v1/context":
+				timeout, err := time.ParseDuration(r.FormValue("timeout"))
+				if err != nil {
+					timeout = defaultReadTimeout
+				}
+				granted.Add(int64(timeout))
+				time.Sleep(timeout)
+			}
+			fmt.Fprintln(w, partialSummary)
+		}))
+		got := clustertest.Run(t, nil, append([]string{"search", "--url", gateway.URL, "--newest", "100", "-C", "3"}, flags...)...)
+		gateway.Close()
+		if waited := time.Duration(granted.Load()) / waitingContextRequests; got.Code != exitPartial || strings.Count(got.Stdout, "match") != 100 || waited > 2*time.Second {
+			t.Errorf("%v: after waiting %v for the shard, got %+v", flags, waited, got)
+		}
+	}
+}
+
+func TestAnyValueGivesAScope(t *testing.T) {
+	around := contextFlags{same: []string{"host"}}
+	long := strings.Repeat("é ", 20_000)
+	for want, match := range map[string]api.Line{
+		`"host":=$"caf\xe9"`: {Fields: map[string]string{"host": "caf\ufffd"}, Quoted: map[string]string{"host": `$"caf\xe9"`}},
+		`"host":"caf"*`:      {Fields: map[string]string{"host": "caf\ufffd" + long}},
+		`"host":"` + strings.Repeat("é ", 66) + `é"*`: {Fields: map[string]string{"host": long}},
+	} {
+		got := around.scope(&match)
+		if _, err := query.Parse(got); err != nil || got != want {
+			t.Errorf("got %.300s, %v, and want %s", got, err, want)
+		}
+	}
+	if around.shares(&api.Line{Fields: map[string]string{"host": long}}, &api.Line{Fields: map[string]string{"host": long + "2"}}) {
+		t.Error("a line whose value only starts alike is a neighbour")
+	}
+}
+
+// freezingGateway begins a tail, and says nothing more. It calls onSearch for each search.
+func freezingGateway(t *testing.T, onSearch func(*http.Request)) string {
+	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_ = r.ParseForm()
+		switch r.URL.Path {
+		case "/api/v1/tail":
+			if r.FormValue("cursor") == "" {
+				fmt.Fprintln(w, `{"checkpoint":{"cursor":"1"}}`)
+				_ = http.NewResponseController(w).Flush()
+			}
+		case "/api/v1/search":
+			onSearch(r)
+		}
+		<-r.Context().Done()
+	}))
+	t.Cleanup(gateway.Close)
+	return gateway.URL
+}
+
+func TestATailStoppedBeforeItsBacklogIsPartial(t *testing.T) {
+	t.Parallel()
+	started := make(chan *os.Process, 1)
+	url := freezingGateway(t, func(*http.Request) { _ = (<-started).Signal(os.Interrupt) })
+	cmd := exec.CommandContext(t.Context(), clustertest.Binary(t), "tail", "--url", url, "--newest", "20")
+	var stderr strings.Builder
+	cmd.Stderr = &stderr
+	if err := cmd.Start(); err != nil {
+		t.Fatal(err)
+	}
+	started <- cmd.Process
+	if err := cmd.Wait(); cmd.ProcessState.ExitCode() != exitPartial || !strings.Contains(stderr.String(), "before it had printed the newest lines") {
+		t.Errorf("got %v and %q", err, stderr.String())
+	}
+}
+
+// On a slow machine these may end in other ways, but never as complete.
+func TestATailThatTimesOutUnansweredIsNotComplete(t *testing.T) {
+	t.Parallel()
+	url := freezingGateway(t, func(r *http.Request) {
+		if timeout, err := time.ParseDuration(r.FormValue("timeout")); err != nil || timeout >= 1500*time.Millisecond {
+			t.Errorf("the newest lines were asked for with a timeout of %q", r.FormValue("timeout"))
+		}
+	})
+	for _, flags := range [][]string{{"--timeout", "1500ms", "--newest", "20"}, {"--timeout", "4500ms"}} {
+		if got := clustertest.Run(t, nil, append([]string{"tail", "--url", url}, flags...)...); got.Code == 0 || got.Stderr == "" {
+			t.Errorf("%v: got %+v", flags, got)
+		}
+	}
+}

@@ -1,0 +1,91 @@
+package main
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/client"
+)
+
+const (
+	// So many matches' neighbours are asked for at once. While a shard is
+	// missing, each request spends its time waiting for it, so there can be more.
+	contextRequests, waitingContextRequests = 4, 32
+	// minContextTimeout is the least time that a request is worth making with.
+	minContextTimeout = 10 * time.Millisecond
+)
+
+// fetchNeighbours gets the lines around each match by the deadline, and makes summary cover that.
+// With a zero deadline it goes on while all shards answer, and for defaultReadTimeout after one has not.
+func (a *asker) fetchNeighbours(ctx context.Context, matches []api.Line, around contextFlags, deadline time.Time, summary *api.Summary) ([][]api.Line, error) {
+	var neighbours [][]api.Line
+	for len(neighbours) < len(matches) {
+		left := matches[len(neighbours):]
+		waiting := slices.ContainsFunc(summary.Missing, func(m api.Missing) bool { return !m.Doubt })
+		if waiting && deadline.IsZero() {
+			deadline = time.Now().Add(defaultReadTimeout)
+		}
+		atOnce, timeout := contextRequests, defaultReadTimeout
+		if !deadline.IsZero() {
+			timeout = time.Until(deadline)
+		}
+		if waiting {
+			atOnce = waitingContextRequests
+			timeout /= time.Duration((len(left) + atOnce - 1) / atOnce)
+		}
+		if timeout < minContextTimeout {
+			for _, shard := range slices.Clone(summary.Answered) {
+				addMissing(summary, api.Missing{Shard: shard, Reason: "--timeout ran out before the lines around every match were fetched"})
+			}
+			return append(neighbours, make([][]api.Line, len(left))...), nil
+		}
+		lines, verdicts, err := a.askContexts(ctx, left[:min(atOnce, len(left))], around, timeout)
+		if err != nil {
+			return nil, err
+		}
+		for _, verdict := range verdicts {
+			if verdict.Status == api.Busy && !waiting {
+				return nil, client.ErrBusy
+			}
+			addMissing(summary, verdict.Missing...)
+		}
+		neighbours = append(neighbours, lines...)
+	}
+	return neighbours, nil
+}
+
+// askContexts makes a request for each match, all at once.
+func (a *asker) askContexts(ctx context.Context, matches []api.Line, around contextFlags, timeout time.Duration) ([][]api.Line, []*api.Summary, error) {
+	lines, verdicts := make([][]api.Line, len(matches)), make([]*api.Summary, len(matches))
+	group, ctx := errgroup.WithContext(ctx)
+	for i, match := range matches {
+		group.Go(func() error {
+			stream, err := a.client.Context(ctx, client.ContextRequest{
+				ID: match.ID, Time: match.Time, Before: around.lines, After: around.lines, Query: around.scope(&match), Timeout: timeout,
+			})
+			if err != nil {
+				return err
+			}
+			lines[i], verdicts[i], err = stream.All()
+			return err
+		})
+	}
+	return lines, verdicts, group.Wait()
+}
+
+// addMissing makes summary cover another request, which missed some shards.
+func addMissing(summary *api.Summary, missing ...api.Missing) {
+	for _, m := range missing {
+		if i := slices.Index(summary.Answered, m.Shard); i >= 0 {
+			summary.Status = api.Partial
+			summary.Answered = slices.Delete(summary.Answered, i, i+1)
+			summary.Missing = append(summary.Missing, m)
+		} else if i := slices.IndexFunc(summary.Missing, func(old api.Missing) bool { return old.Shard == m.Shard && old.Doubt }); i >= 0 {
+			summary.Missing[i] = m
+		}
+	}
+}

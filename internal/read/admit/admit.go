@@ -25,6 +25,7 @@
 package admit
 
 import (
+	"cmp"
 	"container/list"
 	"time"
 
@@ -104,14 +105,14 @@ type Controller[T any] struct {
 	pool      pool
 	window    window
 	queue     fair.Queue[*Search[T]]
-	holders   list.List      // of *Search[T], oldest first
-	running   map[string]int // by caller
+	holders   list.List           // of *Search[T], oldest first
+	running   map[string]*account // by caller
 	decisions []Decision[T]
 }
 
 // New returns a Controller whose searches share so much memory.
 func New[T any](memoryBytes int) *Controller[T] {
-	c := &Controller[T]{window: window{searches: firstSearches}, running: map[string]int{}}
+	c := &Controller[T]{window: window{searches: firstSearches}, running: map[string]*account{}}
 	c.pool.size = int64(memoryBytes)
 	c.queue.Burst = burstCost
 	return c
@@ -198,8 +199,9 @@ func (c *Controller[T]) Leave(now Time, s *Search[T]) {
 		s.running = false
 		c.release(s)
 		s.Memory.close()
-		c.running[s.Flow.Caller]--
-		if c.running[s.Flow.Caller] == 0 {
+		caller := c.running[s.Flow.Caller]
+		caller.searches--
+		if caller.searches == 0 {
 			delete(c.running, s.Flow.Caller)
 		}
 	}
@@ -246,8 +248,10 @@ func (c *Controller[T]) start(now Time, s *Search[T]) {
 	s.running, s.started, s.measured = true, now, !s.Flow.Bulk
 	s.holder, s.open = c.holders.PushBack(s), s.Shards
 	c.window.open += s.weight()
-	c.running[s.Flow.Caller]++
-	s.Memory = c.pool.lease(s.LeastBytes, s.Flow.Bulk)
+	caller := cmp.Or(c.running[s.Flow.Caller], new(account))
+	caller.searches++
+	c.running[s.Flow.Caller] = caller
+	s.Memory = c.pool.lease(s.LeastBytes, s.Flow.Bulk, caller)
 	c.decisions = append(c.decisions, Decision[T]{Search: s, Start: true})
 }
 
@@ -272,8 +276,8 @@ func (c *Controller[T]) fits(s *Search[T]) bool {
 	if len(c.running) == 0 {
 		return true // However small the pool, one search runs.
 	}
-	callerIsRunning := c.running[s.Flow.Caller] > 0
-	return c.window.hasRoom(!callerIsRunning) && c.pool.fits(s.LeastBytes, s.Flow.Bulk, callerIsRunning)
+	caller := c.running[s.Flow.Caller]
+	return c.window.hasRoom(caller == nil) && c.pool.fits(s.LeastBytes, s.Flow.Bulk, caller)
 }
 
 func (c *Controller[T]) backlogged(s *Search[T]) bool {

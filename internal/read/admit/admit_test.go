@@ -136,3 +136,22 @@ func TestBulkSearchesLeaveRoomForInteractiveOnes(t *testing.T) {
 		t.Errorf("left over: %+v", got)
 	}
 }
+
+func TestOneCallersPagesLeaveMemoryForOthers(t *testing.T) {
+	s := newScript(t, 3, 1000)
+	unread := s.arrive(0, "unread", scriptFlow, 10)
+	s.expect("unread")
+	if !unread.Memory.Take(750) || unread.Memory.Take(4) {
+		t.Error("a caller should get three quarters of the pool, and no more")
+	}
+	s.Blocked(0, unread)
+	unread.Memory.Force(400) // as the replies to a count do
+	s.arrive(ms, "more", scriptFlow, 10)
+	quiet := s.arrive(ms, "quiet", engineerFlow, 100)
+	s.expect("quiet")
+	if !quiet.Memory.Take(180) || quiet.Memory.Take(100) {
+		t.Error("the quiet caller should get most of the last quarter")
+	}
+	s.Leave(ms, unread)
+	s.expect("more")
+}

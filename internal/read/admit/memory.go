@@ -9,37 +9,57 @@ const (
 )
 
 // pool is the memory of all searches. Bulk ones share three fifths of it, so that
-// interactive ones always find room. Running searches draw on it without a lock.
+// interactive ones always find room. Those can be held up by their readers too, so a caller must leave
+// free a third of what its own hold: it gets three quarters of what there is. Running searches draw on it without a lock.
 type pool struct {
 	size       int64
 	used       atomic.Int64
 	bulkUsed   atomic.Int64
 	bulkLeases atomic.Int64
+	// overdrawn is how far callers have been forced past their parts. Up to the size of the pool, that is not held against the others.
+	overdrawn atomic.Int64
 	// bulkLeast adds up the least memory that each bulk search was promised.
 	bulkLeast int64
 }
 
 func (p *pool) bulkSize() int64 { return p.size / 5 * 3 }
 
+func (p *pool) callerSize() int64 { return p.size / 4 * 3 }
+
+// account is what one caller has running.
+type account struct {
+	searches int
+	// used is the memory of those that are interactive.
+	used atomic.Int64
+}
+
+// hasRoom reports whether a caller, which is nil if it has nothing running, may use more bytes.
+func (p *pool) hasRoom(caller *account, bytes int64) bool {
+	if caller != nil {
+		bytes += caller.used.Load() / 3
+	}
+	return p.used.Load()-min(p.overdrawn.Load(), p.size)+bytes <= p.size
+}
+
 // fits reports whether a search may start. Running bulk searches shrink to make room, down
 // to their least. The last quarter of their part is kept for callers who have nothing running.
-func (p *pool) fits(leastBytes int, bulk, callerIsRunning bool) bool {
+func (p *pool) fits(leastBytes int, bulk bool, caller *account) bool {
 	least := int64(leastBytes)
-	if p.used.Load()+least > p.size {
+	if !p.hasRoom(caller, least) {
 		return false
 	}
 	if !bulk {
 		return true
 	}
 	bytes, leases := p.bulkSize(), int64(maxBulk)
-	if callerIsRunning {
+	if caller != nil {
 		bytes, leases = bytes/4*3, leases/4*3
 	}
 	return p.bulkLeast+least <= bytes && p.bulkLeases.Load() < leases
 }
 
-func (p *pool) lease(leastBytes int, bulk bool) Lease {
-	l := Lease{pool: p, bulk: bulk, least: int64(leastBytes)}
+func (p *pool) lease(leastBytes int, bulk bool, caller *account) Lease {
+	l := Lease{pool: p, caller: caller, bulk: bulk, least: int64(leastBytes)}
 	if bulk {
 		p.bulkLeases.Add(1)
 		p.bulkLeast += l.least
@@ -52,6 +72,7 @@ func (p *pool) lease(leastBytes int, bulk bool) Lease {
 // The pool is charged for least at all times, and for used when that is more.
 type Lease struct {
 	pool        *pool
+	caller      *account
 	bulk        bool
 	least, used int64
 }
@@ -60,7 +81,10 @@ type Lease struct {
 func (l *Lease) Take(n int) bool {
 	p := l.pool
 	if extra := l.extra(n); extra > 0 {
-		if p.used.Load()+extra > p.size || l.bulk && p.bulkUsed.Load()+extra > p.bulkSize() {
+		if !l.bulk {
+			extra += extra / 3
+		}
+		if !p.hasRoom(l.caller, extra) || l.bulk && p.bulkUsed.Load()+extra > p.bulkSize() {
 			return false
 		}
 	}
@@ -98,7 +122,10 @@ func (l *Lease) charge(n int64) {
 	l.pool.used.Add(n)
 	if l.bulk {
 		l.pool.bulkUsed.Add(n)
+		return
 	}
+	over := l.caller.used.Add(n) - l.pool.callerSize()
+	l.pool.overdrawn.Add(max(over, 0) - max(over-n, 0))
 }
 
 // lowerLeast gives back what was reserved for an interactive search's first grants.

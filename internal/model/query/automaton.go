@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"regexp/syntax"
 	"slices"
+	"sync/atomic"
 	"unicode/utf8"
 
 	"github.com/shardlight/shardlight/internal/base/find"
@@ -52,6 +53,10 @@ type Automaton struct {
 	numbers map[string]State
 	ascii   [][utf8.RuneSelf]State
 	wide    map[wideStep]State
+
+	// keyBytes is the size of the keys of numbers. charged is the automaton's part of keptBytes.
+	keyBytes int
+	charged  *atomic.Int64
 
 	// The rest is memory for advance.
 	seen        []bool
@@ -272,5 +277,6 @@ func (a *Automaton) stateOf(instructions []uint32, previous rune) State {
 	a.states = append(a.states, threads{gaps: key[1:], previous: previous})
 	a.ascii = append(a.ascii, [utf8.RuneSelf]State{})
 	a.numbers[asString(key)] = s
+	a.keyBytes += len(key)
 	return s
 }

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"runtime"
 	"strings"
 	"testing"
 )
@@ -49,5 +50,69 @@ func BenchmarkParse(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+func TestLookingForAnEndIsBounded(t *testing.T) {
+	for _, term := range []string{"'a=b ", "!`a ", "f:=‘a ", " /[:", "/[a "} {
+		p := parser{src: strings.Repeat(term, 1000) + strings.Repeat("x", MaxLength-1000*len(term))}
+		if _, err := p.parse(); err == nil || !strings.Contains(err.Error(), "never closed") {
+			t.Errorf("%q: %v after %d bytes", term, err, p.scanned)
+		}
+	}
+	for _, source := range []string{"/" + strings.Repeat("[:", 16000), strings.Repeat("/api/orders/88-4123 OR ", 1000) + "a", strings.Repeat("'pasted text' ", 1000)} {
+		p := parser{src: source}
+		if _, err := p.parse(); err != nil || p.scanned > 16*len(source) {
+			t.Errorf("%.20q: %v after %d bytes", source, err, p.scanned)
+		}
+	}
+}
+
+func liveHeap() int {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc)
+}
+
+func TestAQueryTakesNoMoreMemoryThanItSays(t *testing.T) {
+	var scattered strings.Builder
+	for r := range rune(5000) {
+		scattered.WriteRune(0x4e00 + 2*r)
+	}
+	for _, source := range []string{`/^\pL{990}$/`, "/^[" + scattered.String() + "]{990}$/", strings.Repeat(`/\pL1/ `, 190), strings.Repeat(`"a few words" `, 1000)} {
+		before := liveHeap()
+		q := MustParse(source)
+		if took := liveHeap() - before; took > q.Bytes() || q.Bytes() > 8<<20 {
+			t.Errorf("%.20q takes %d kB, and says %d", source, took>>10, q.Bytes()>>10)
+		}
+	}
+	anchored := MustParse(`/^\pL{20}$|^x/`).Root
+	for value, want := range map[string]bool{strings.Repeat("é", 20): true, "x1": true, "1x": false, strings.Repeat("é", 21): false} {
+		if anchored.expression.re.MatchString(value) != want {
+			t.Errorf("%q does not give %v", value, want)
+		}
+	}
+}
+
+func TestKeptAutomataShareOneBound(t *testing.T) {
+	const each = 1 << 20
+	leaf := MustParse("/a.b/").Root
+	var kept []*Automaton
+	for range 2 * maxKeptBytes / each {
+		if a := leaf.NewAutomaton(); a.Keep(each) {
+			kept = append(kept, a)
+		}
+	}
+	if len(kept)*each > maxKeptBytes {
+		t.Errorf("%d MB were kept", len(kept))
+	}
+	kept = nil
+	for len(kept) < maxKeptBytes/each/2 { // The collector gives the room back.
+		if a := leaf.NewAutomaton(); a.Keep(each) {
+			kept = append(kept, a)
+		} else {
+			runtime.GC()
+		}
 	}
 }

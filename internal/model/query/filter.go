@@ -11,7 +11,7 @@ import (
 // outer is the field of the enclosing group.
 func (p *parser) parseFilter(outer string) (*Node, error) {
 	h, ok := cutHead(p.rest())
-	if !ok || h.mayBeText() && outer != "" || h.spaced && startsOtherTerm(p.rest()[h.length:]) {
+	if !ok || h.mayBeText() && outer != "" || h.spaced && p.startsOtherTerm(p.rest()[h.length:]) {
 		return nil, nil
 	}
 	if err := p.refuseForeignFilter(h); err != nil {
@@ -46,10 +46,10 @@ func (p *parser) keepRefusal(h head, err error) error {
 }
 
 // startsOtherTerm reports whether what follows "name: " is a term in its own right.
-func startsOtherTerm(s string) bool {
+func (p *parser) startsOtherTerm(s string) bool {
 	word := firstWord(s)
 	isNegation := strings.HasPrefix(s, "-") && KindOf(strings.TrimRight(word, ")")) == Untyped
-	return isNegation || strings.HasSuffix(word, ":") || !strings.HasPrefix(s, "(") && shapeOf(s) == filterShape
+	return isNegation || strings.HasSuffix(word, ":") || !strings.HasPrefix(s, "(") && p.shapeOf(s) == filterShape
 }
 
 // parseTail reads what follows a filter's head, which started at an offset.

@@ -90,7 +90,7 @@ func (p *parser) doubtTerm(field string) {
 }
 
 func (p *parser) doubtOperator(operator string) {
-	hasNext := shapeOf(trimSpace(p.rest()[len(operator):])) != noShape
+	hasNext := p.shapeOf(trimSpace(p.rest()[len(operator):])) != noShape
 	isValue := strings.HasSuffix(p.src[:p.at], ":")
 	if hasNext && !isValue && (operator == "NOT" && !p.isEnglishNot() || operator != "NOT" && p.previous != noShape) {
 		p.doubt(len(operator), operator, "The words and, or and not were searched for as text. As operators, they are written in capitals.")

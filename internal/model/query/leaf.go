@@ -29,7 +29,7 @@ func (p *parser) parseLeaf(field string) (*Node, error) {
 		return n, nil
 	}
 	start := p.at
-	if expr, ok := cutExpression(p.rest()); ok {
+	if expr, ok := p.cutExpression(p.rest()); ok {
 		p.at += len(expr) + len("//")
 		return p.parseRegexp(field, expr, start)
 	}
@@ -86,7 +86,7 @@ func (p *parser) takePieces(field string) ([]piece, error) {
 		wildcards = "*?"
 	}
 	first := strings.TrimLeft(p.rest(), wildcards)
-	if _, _, isSingleQuoted := cutSingleQuoted(first); !isSingleQuoted && !startsQuote(first) {
+	if _, _, isSingleQuoted := p.cutSingleQuoted(first); !isSingleQuoted && !startsQuote(first) {
 		word := p.takeWord()
 		isURL := strings.Contains(word, "=") || strings.Contains(word, "://")
 		return splitWildcards(word, isFilterField(field) && !isURL), nil
@@ -98,7 +98,7 @@ func (p *parser) takePieces(field string) ([]piece, error) {
 			pieces = appendPiece(pieces, piece{wildcard: p.rest()[0]})
 			p.at++
 		}
-		text, rest, isSingleQuoted := cutSingleQuoted(p.rest())
+		text, rest, isSingleQuoted := p.cutSingleQuoted(p.rest())
 		if afterText && p.at == start || !isSingleQuoted && !startsQuote(p.rest()) {
 			return pieces, nil
 		}

@@ -20,7 +20,7 @@ const (
 )
 
 // shapeOf judges the term at the start of s, past any negations.
-func shapeOf(s string) shape {
+func (p *parser) shapeOf(s string) shape {
 	least := wordShape
 	for range MaxDepth {
 		rest := strings.TrimLeft(s, "-!+(")
@@ -33,8 +33,8 @@ func shapeOf(s string) shape {
 		}
 		s = trimSpace(s[len("not"):])
 	}
-	_, isExpression := cutExpression(s)
-	_, _, isSingleQuoted := cutSingleQuoted(s)
+	_, isExpression := p.cutExpression(s)
+	_, _, isSingleQuoted := p.cutSingleQuoted(s)
 	switch head, isFilter := cutHead(s); {
 	case endsTerm(s):
 		return noShape
@@ -77,7 +77,7 @@ func (p *parser) operatorLen(operator, field string) int {
 // readsAsOperator judges the and, or or not that comes next.
 func (p *parser) readsAsOperator(operator, field string) bool {
 	next := trimSpace(p.rest()[len(operator):])
-	before, after := p.previous, shapeOf(next)
+	before, after := p.previous, p.shapeOf(next)
 	switch {
 	case after == noShape || startsJoiner(next) || operator == "NOT" && p.isEnglishNot():
 		return false
@@ -101,7 +101,7 @@ func (p *parser) isEnglishNot() bool {
 	after := trimSpace(p.rest()[len("not"):])
 	word := after[:len(after)-len(strings.TrimLeftFunc(after, unicode.IsLetter))]
 	return slices.Contains(verbsBeforeNot, strings.ToLower(before)) ||
-		slices.Contains(wordsAfterNot, strings.ToLower(word)) && shapeOf(after) == wordShape
+		slices.Contains(wordsAfterNot, strings.ToLower(word)) && p.shapeOf(after) == wordShape
 }
 
 func (p *parser) takeOperator(operator, field string) bool {
@@ -116,7 +116,7 @@ func (p *parser) takeOperator(operator, field string) bool {
 // "--flag" or "->", is text, and so is a "!" before a mere word.
 func (p *parser) takeNegation() bool {
 	if after, ok := strings.CutPrefix(p.rest(), "!"); ok {
-		return shapeOf(after) > wordShape && p.take("!")
+		return p.shapeOf(after) > wordShape && p.take("!")
 	}
 	after, ok := strings.CutPrefix(p.rest(), "-")
 	if !ok || endsTerm(after) || after[0] == '-' || after[0] == '>' {

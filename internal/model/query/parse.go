@@ -19,6 +19,9 @@ const (
 // maxSteps bounds the work on text that is read twice, once as a filter and once as text.
 const maxSteps = 4 * MaxLeaves
 
+// maxScanned bounds the bytes that are searched for the ends of quotes and expressions. Each that is never closed takes the rest of the query.
+const maxScanned = 128 * MaxLength
+
 // Error is a mistake in a query, and where it is.
 type Error struct {
 	Offset  int // in bytes, from 0
@@ -74,7 +77,8 @@ func (p *parser) parse() (*Query, error) {
 	if p.rest() != "" {
 		return nil, p.errorAt(p.at, `this ")" closes nothing; to search for it, put the text in quotes`)
 	}
-	q.mentions = p.mentions
+	const leafBytes, textBytes, stepBytes, classBytes = 1024, 32, 1024, 16
+	q.mentions, q.bytes = p.mentions, p.leaves*leafBytes+len(source)*textBytes+p.cost*stepBytes+p.parseCost*classBytes
 	return q, nil
 }
 
@@ -96,7 +100,7 @@ type parser struct {
 
 	depth int
 	// These count work, even that of a reading which was given up.
-	steps, cost, parseCost int
+	steps, cost, parseCost, scanned int
 }
 
 // progress is the part of a parser that is put back when a reading is given up.
@@ -168,7 +172,7 @@ func (p *parser) parseAnd(field string) (*Node, error) {
 			return nil, err
 		}
 		children = append(children, n)
-		p.previous = shapeOf(start)
+		p.previous = p.shapeOf(start)
 		p.skipSpace()
 		if p.atGroupEnd() || p.operatorLen("OR", field) > 0 {
 			return combine(And, children), nil
@@ -211,6 +215,8 @@ func (p *parser) parseUnary(field string) (*Node, error) {
 	switch {
 	case p.leaves >= MaxLeaves || p.steps > maxSteps:
 		return nil, p.errorAt(p.at, "a query may have %d terms", MaxLeaves)
+	case p.scanned > maxScanned:
+		return nil, p.errorAt(p.at, "too many quotes or brackets are never closed; to search for them, put the text in double quotes")
 	case p.atGroupEnd():
 		return nil, p.errorAt(p.at, "expected something to search for")
 	case startsJoiner(p.rest()):
@@ -223,7 +229,7 @@ func (p *parser) parseUnary(field string) (*Node, error) {
 		}
 		return negate(n), nil
 	}
-	if strings.HasPrefix(p.rest(), "+") && shapeOf(p.rest()[1:]) > wordShape {
+	if strings.HasPrefix(p.rest(), "+") && p.shapeOf(p.rest()[1:]) > wordShape {
 		p.at++ // Lucene's "must match", which every term here must
 	}
 	if err := p.refuseForeignTerm(); err != nil {

@@ -39,7 +39,7 @@ func isPasted(name, value string) bool {
 // cutExpression returns what is between the slashes if s starts with an
 // expression. The first slash that is neither escaped nor in a character class
 // must end the term, so /api/orders and /api/orders/ are text.
-func cutExpression(s string) (expr string, ok bool) {
+func (p *parser) cutExpression(s string) (expr string, ok bool) {
 	if !strings.HasPrefix(s, "/") {
 		return "", false
 	}
@@ -52,11 +52,16 @@ func cutExpression(s string) (expr string, ok bool) {
 			if mayClose {
 				length := classLen(s[i:])
 				i, mayClose = i+length, length > 0
+				if !mayClose {
+					p.scanned += len(s) - i
+				}
 			}
 		case '/':
+			p.scanned += i
 			return s[1:i], i > 1 && endsTerm(s[i+1:])
 		}
 	}
+	p.scanned += len(s)
 	return "", false
 }
 

@@ -46,7 +46,11 @@ type Query struct {
 	// staged says that the text has a stage, even one that became a part of Root.
 	staged   bool
 	mentions []mention
+	bytes    int
 }
+
+// Bytes estimates the memory of the query and of a plan for it. It leaves out the automata, which have a bound of their own.
+func (q *Query) Bytes() int { return q.bytes }
 
 // Node is an operator over its Children, or a leaf.
 type Node struct {

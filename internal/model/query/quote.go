@@ -24,7 +24,7 @@ func startsQuote(s string) bool {
 
 // cutSingleQuoted reads text in single quotes or backquotes, which has no escapes.
 // The closing quote must end the term, so that an apostrophe is only text.
-func cutSingleQuoted(s string) (text, rest string, ok bool) {
+func (p *parser) cutSingleQuoted(s string) (text, rest string, ok bool) {
 	opener, start := utf8.DecodeRuneInString(s)
 	closer := opener
 	if opener == '‘' {
@@ -41,6 +41,7 @@ func cutSingleQuoted(s string) (text, rest string, ok bool) {
 			return s[start : start+i], rest, true
 		}
 	}
+	p.scanned += len(s)
 	return "", s, false
 }
 

@@ -54,7 +54,7 @@ func newRegexp(field, expr string, budget int) (n *Node, cost int, err error) {
 	if cost > budget {
 		return nil, 0, fmt.Errorf("the expressions are too costly: a query's may have %d steps, once repeats are written out", MaxExpressionCost)
 	}
-	re, err := regexp.Compile(expr)
+	re, err := regexp.Compile(withoutLargeTables(expr, tree, cost))
 	if err != nil {
 		return nil, 0, err
 	}
@@ -91,7 +91,9 @@ func (e *expression) match(v string, meter *Meter) bool {
 	a.Meter = meter
 	verdict := a.match(v)
 	a.Meter = nil
-	e.automata.Put(a)
+	if a.Keep(0) {
+		e.automata.Put(a)
+	}
 	if verdict != Overflowed {
 		return verdict == Accepted
 	}
@@ -118,6 +120,24 @@ func expressionCost(re *syntax.Regexp) int {
 		return cost*max(re.Min, re.Max, 1) + 1
 	}
 	return cost + 1
+}
+
+// withoutLargeTables returns an expression that means the same, and that takes little memory once compiled. For one that
+// starts with ^, package regexp gives each step its own table of the characters that may follow: 17 MB for /^\pL{990}$/.
+func withoutLargeTables(expr string, tree *syntax.Regexp, cost int) string {
+	const maxTableRunes = 16 << 10
+	if cost*runesIn(tree) > maxTableRunes {
+		return "(?:)" + expr
+	}
+	return expr
+}
+
+func runesIn(re *syntax.Regexp) int {
+	runes := len(re.Rune)
+	for _, sub := range re.Sub {
+		runes += runesIn(sub)
+	}
+	return runes
 }
 
 func namesEscape(re *syntax.Regexp) bool {

@@ -99,6 +99,9 @@ func (c *Call) open() (err error) {
 		}
 	}
 	c.Form = c.r.Form
+	if err := c.checkLengths(); err != nil {
+		return err
+	}
 	c.Budget.Timeout, err = c.Duration("timeout", DefaultTimeout, MaxTimeout)
 	if err != nil {
 		return err
@@ -117,13 +120,13 @@ func (c *Call) open() (err error) {
 	return nil
 }
 
-// Admit waits for admission with leastBytes of memory, and starts the Fanout.
+// Admit waits for admission with leastBytes of memory beside that of its requests, and starts the Fanout.
 // A call is bulk if it may run long or move many lines.
 func (c *Call) Admit(leastBytes int, bulk bool) (err error) {
 	ctx := c.r.Context()
 	c.permit, err = c.service.admission.enter(ctx, admit.Request{
 		Flow: fair.Flow{Caller: c.service.config.Caller(ctx), Bulk: bulk}, Shards: c.Shards,
-		LeastBytes: leastBytes, IdleBytes: outputBytes,
+		LeastBytes: leastBytes + c.questionBytes(), IdleBytes: outputBytes,
 		Arrival: c.Budget.Arrival, Patience: c.Budget.Admit() - c.Budget.Arrival,
 	})
 	if err != nil {

@@ -80,10 +80,16 @@ func (c *Call) Count(request msg.Count, maxValues int) (*Counted, error) {
 }
 
 func (c *Call) admitCount(request msg.Count) error {
-	if request.By == "" && !request.Stats {
-		return c.Admit(c.Shards*histogramBytes, false)
+	// No credit cuts a shard's row of lines with no value, or its largest value's.
+	const cellBytes = 3
+	var rowBytes int
+	if request.Step > 0 {
+		rowBytes = cellBytes * int(min(uint64(request.To-request.From)/uint64(request.Step), msg.MaxCountSteps))
 	}
-	return c.Admit(firstCountBytes, false)
+	if request.By == "" && !request.Stats {
+		return c.Admit(min(c.Shards*max(histogramBytes, rowBytes), maxReservedBytes), false)
+	}
+	return c.Admit(min(max(firstCountBytes, 2*c.Shards*rowBytes), maxReservedBytes), false)
 }
 
 // CountLimits bounds what a count by value may move.

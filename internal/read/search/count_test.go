@@ -159,3 +159,24 @@ func TestSecondPassDoesNotWaitForASilentShard(t *testing.T) {
 		}
 	}
 }
+
+// The lines with no value and those of each value have over half the limit of steps each.
+func TestACountByValueWithManySteps(t *testing.T) {
+	t.Parallel()
+	const steps = msg.MaxCountSteps * 3 / 4
+	r := newRig(t, rigConfig{shards: 1})
+	var records []line.Record
+	for step := range steps {
+		records = append(records, line.Record{Time: at(step)})
+		for _, value := range []string{"a", "b"} {
+			records = append(records, line.Record{Time: at(step), Fields: []line.Field{{Name: "v", Value: value}}})
+		}
+	}
+	for chunk := range slices.Chunk(records, 4000) {
+		r.save(chunk, 0, 0)
+	}
+	c := r.count("by", "v", "step", "1ms", "timeout", "10m")
+	if c.Total != 3*steps || len(c.Buckets) != 2*steps || !c.Truncated {
+		t.Errorf("%d lines in %d buckets", c.Total, len(c.Buckets))
+	}
+}

@@ -232,9 +232,21 @@ func (n *counter) planSecondPass() (err error) {
 		n.held = need
 		return nil
 	}
-	n.only, n.unlisted, err = first.leaders(n.candidates(), min(secondCountBytes/len(n.shards), maxLeaderBytes))
+	n.only, n.unlisted, err = first.leaders(n.candidates(), n.takeForLeaders()/len(n.shards))
 	n.unlisted = max(n.unlisted+n.undercount-n.leastUndercount(), n.undercount)
 	return err
+}
+
+// takeForLeaders takes what memory the pool can spare for the second pass, whose requests list the leading values.
+func (n *counter) takeForLeaders() int {
+	bytes := min(secondCountBytes, maxLeaderBytes*len(n.shards))
+	for ; bytes > maxLeaderBytes; bytes /= 2 {
+		if n.call.permit.Take(bytes) {
+			n.held += bytes
+			break
+		}
+	}
+	return bytes
 }
 
 // leastUndercount returns how much of the undercount surely does not apply to a value that some shard has listed.
@@ -303,6 +315,8 @@ func (n *counter) grow() error {
 	default:
 		select {
 		case permits <- struct{}{}:
+		case <-n.call.r.Context().Done():
+			return n.call.r.Context().Err()
 		case <-time.After(n.call.Budget.Stop() - fanout.Now()):
 			if len(n.group.scanners)+len(n.group.ended) == 0 {
 				return ErrBusy

@@ -43,6 +43,9 @@ func TestBadRequestsSayWhatIsWrong(t *testing.T) {
 	refused("search", "another search", "newest", 1, "q", "line", "cursor", page.Next)
 	refused("count", "step must be", "step", "0s")
 	refused("count", "give a step", "by", "time")
+	refused("count", "by may be 1024 bytes", "by", strings.Repeat("x", 1025))
+	refused("count", "field may be 1024 bytes", "field", strings.Repeat("x", 1025))
+	refused("count", "prefix may be 32768 bytes", "prefix", strings.Repeat("x", 32769))
 }
 
 func TestPostedFormAndFarRanges(t *testing.T) {
@@ -93,4 +96,11 @@ func FuzzCursor(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestCopiesOfAQuestionAreReserved(t *testing.T) {
+	c := &Call{name: "overview", Shards: 600, Form: url.Values{"q": {strings.Repeat("x", 10_000)}, "field": {"host", "level"}}}
+	if got := c.questionBytes(); got < 4*600*10_000 {
+		t.Errorf("%d bytes are reserved", got)
+	}
 }

@@ -18,6 +18,8 @@ const (
 	// maxCells, at about cellBytes each, and maxLongBytes of long values bound a count's memory.
 	// Past either the rarer half of the values is dropped, and the reply owns up to that in its MaxUndercount.
 	maxCells, cellBytes, maxLongBytes = 2 * msg.MaxCountSteps, 128, maxCountBytes
+	// maxNeededCells is for the rows that cannot be dropped: one with no value, and as many values as a second pass asks for.
+	maxNeededCells = 3 * msg.MaxCountSteps
 	// maxStateBytes takes the place of maxLongBytes if the cells have states.
 	maxStateBytes = 64 << 20
 	// A count of over largeCells needs one of a node's maxLargeCounts permits, so
@@ -50,6 +52,7 @@ type countJob struct {
 	// prefix is the request's Prefix, after query.Fold.
 	prefix string
 	sifted int // the size that the last sift left
+	pruned int // the cells that the last prune left
 	// known holds the diverted batches that the gateway already knows of, or is nil.
 	known    *diversions
 	holdings holdings
@@ -79,6 +82,7 @@ func newCountJob(m *msg.Count, plan *segment.Plan, stats *agg.Plan, known *diver
 func (j *countJob) begin() {
 	j.closeCounter()
 	j.counts, j.reply, j.sifted = segment.Counts{Step: j.request.Step, By: j.request.By, Stats: j.stats, Sieve: j.sieve}, msg.Counts{}, 0
+	j.pruned = 0
 	j.holdings = holdings{snapshot: j.session.snapshot, asked: j.request.Holds, known: j.known}
 	if j.known != nil && j.request.Fold {
 		j.counts.Folded = j.known.folded
@@ -157,7 +161,7 @@ func (j *countJob) Step() (msg.Reply, error) {
 			case j.large && j.wantsSieve():
 				j.sieve = segment.NewSieve()
 				j.begin()
-			case (len(j.counts.Buckets) > maxCells || j.extraBytes() > j.maxExtraBytes()) && !j.prune():
+			case (len(j.counts.Buckets) > max(maxCells, j.pruned+maxCells/2) || j.extraBytes() > j.maxExtraBytes()) && !j.prune():
 				return &msg.Counts{TooManySteps: j.stats == nil, TooLarge: j.stats != nil}, nil
 			}
 		case !j.holdings.done():
@@ -276,24 +280,24 @@ func compareRows(a, b *row) int {
 	return strings.Compare(a.value, b.value)
 }
 
-// prune drops values until at most half of each bound is left. It reports false
-// if the steps alone are too many.
+// prune drops values until at most half of each bound is left, but keeps the lines with no value, the
+// largest value, and any that the request lists. It reports false if those alone are too much.
 func (j *countJob) prune() bool {
 	j.sift()
 	kept, cells, bytes := map[string]bool{}, 0, 0
 	for _, r := range rank.Sorted(j.rows(j.counts.Buckets, j.counts.States), compareRows) {
 		cells, bytes = cells+len(r.cells), bytes+r.bytes()
-		if cells <= maxCells/2 && bytes <= j.maxExtraBytes()/2 {
-			if r.present {
-				kept[r.value] = true
-			}
-			continue
+		needed := j.only != nil || !r.present || len(kept) == 0
+		if !needed && (cells > maxCells/2 || bytes > j.maxExtraBytes()/2) {
+			j.reply.MaxUndercount += r.total
+			break
 		}
-		if j.only != nil || !r.present || len(kept) == 0 {
+		if len(r.cells) > msg.MaxCountSteps || cells > maxNeededCells || bytes > j.maxExtraBytes()/2 {
 			return false
 		}
-		j.reply.MaxUndercount += r.total
-		break
+		if r.present {
+			kept[r.value] = true
+		}
 	}
 	j.counts.Drop(func(b segment.Bucket, count uint64) bool {
 		dropped := !b.Absent && !kept[b.Value]
@@ -302,7 +306,7 @@ func (j *countJob) prune() bool {
 		}
 		return dropped
 	})
-	j.sifted = j.size()
+	j.sifted, j.pruned = j.size(), len(j.counts.Buckets)
 	return true
 }
 

@@ -169,7 +169,7 @@ func TestAScanPausesForItsCurrentRound(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s, plan := &session{snapshot: snapshot}, segment.NewPlan(query.MustParse(`/[a-z ]{900}$|\d$/`))
+	s, plan := &session{server: new(Server), snapshot: snapshot}, segment.NewPlan(query.MustParse(`/[a-z ]{900}$|\d$/`))
 	defer s.close()
 	m := msg.Scan{Start: line.FirstKey(0), End: line.LastKey(2 * streamLines), Lines: 1, Bytes: 64 << 20, Keep: true}
 	for _, stop := range []error{nil, errUnwanted} {

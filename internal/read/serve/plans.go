@@ -14,7 +14,7 @@ import (
 // Most queries are used for a moment: by the parts and rounds of one search, on each of the node's shards.
 // Others are asked again and again, as in an outage. Those have places of their own, which the rest cannot take.
 const (
-	maxNewPlans                        = 32
+	maxNewPlans, maxNewBytes           = 32, 64 << 20
 	maxRepeatedPlans, maxRepeatedBytes = 192, 64 << 20
 	// The bounds are enforced at every trimEvery-th search, since that takes a pass over all the plans.
 	trimEvery = 8
@@ -99,15 +99,16 @@ func (c *planCache) trim() {
 		all = append(all, aged{source, p})
 	}
 	slices.SortFunc(all, func(a, b aged) int { return cmp.Compare(b.used, a.used) })
-	fresh, repeated, bytes := 0, 0, int64(0)
+	type room struct{ plans, bytes int64 }
+	fresh, repeated := room{maxNewPlans, maxNewBytes}, room{maxRepeatedPlans, maxRepeatedBytes}
 	for _, p := range all {
+		left := &fresh
 		if p.repeated {
-			repeated++
-			bytes += p.Bytes()
-		} else {
-			fresh++
+			left = &repeated
 		}
-		if p.repeated && (repeated > maxRepeatedPlans || bytes > maxRepeatedBytes) || !p.repeated && fresh > maxNewPlans {
+		left.plans--
+		left.bytes -= p.Bytes()
+		if left.plans < 0 || left.bytes < 0 {
 			delete(c.plans, p.source)
 		}
 	}

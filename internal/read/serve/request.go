@@ -134,8 +134,8 @@ func (r *request) work() (reply msg.Reply, err error) {
 			if count, ok := r.job.(interface{ shrink() }); ok {
 				count.shrink()
 			}
-			r.job = nil          // Its buffers may be in any state.
-			r.session.scan = nil // It is not closed, since its buffers may be in any state.
+			r.job = nil            // Its buffers may be in any state.
+			r.session.forgetScan() // It is not closed, since its buffers may be in any state.
 			reply, err = nil, fmt.Errorf("internal error: %v", p)
 		}
 	}()

@@ -2,6 +2,7 @@ package serve
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
@@ -31,6 +32,24 @@ type openScan struct {
 	holdsMatch bool // the scanner stands on a line that has not been sent
 	// pause is that of the round that is stepping the scanner.
 	pause query.Pause
+	// charged is the scan's part of the server's scanBytes.
+	charged int
+}
+
+// maxScanBytes bounds the lines that a node's scans hold between their steps and rounds. Past it they read fewer at a time.
+const maxScanBytes = 128 << 20
+
+// settle charges the total for what the scan holds, after making it shed that if there is no room.
+func (scan *openScan) settle(total *atomic.Int64) {
+	if held := scan.Held(); held > scan.charged && total.Load()+int64(held-scan.charged) > maxScanBytes {
+		scan.Shed()
+	}
+	scan.charge(total, scan.Held())
+}
+
+func (scan *openScan) charge(total *atomic.Int64, bytes int) {
+	total.Add(int64(bytes - scan.charged))
+	scan.charged = bytes
 }
 
 // stopBefore leaves the scanner's line for the next round.
@@ -90,6 +109,14 @@ func (j *scanJob) Close() {
 }
 
 func (j *scanJob) Step() (msg.Reply, error) {
+	reply, err := j.fill()
+	if s := j.session; s.scan != nil {
+		s.scan.settle(&s.server.scanBytes)
+	}
+	return reply, err
+}
+
+func (j *scanJob) fill() (msg.Reply, error) {
 	scan, start := j.session.scan, time.Now()
 	for {
 		step := segment.Found

@@ -18,6 +18,7 @@ import (
 	"cmp"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -74,6 +75,8 @@ type Server struct {
 	pending map[requestID]*request
 
 	largeCounts, maySuspend semaphore
+	// scanBytes is the memory of the lines that open scans hold.
+	scanBytes atomic.Int64
 }
 
 // maxPending bounds the unanswered requests. A node that is this far behind

@@ -78,6 +78,14 @@ func (s *session) charge(began time.Time) (now time.Time) {
 func (s *session) closeScan() {
 	if s.scan != nil {
 		s.scan.Close()
+		s.forgetScan()
+	}
+}
+
+// forgetScan lets go of the scan, if there is one, without closing it. Its helpers stop when the session is closed.
+func (s *session) forgetScan() {
+	if s.scan != nil {
+		s.scan.charge(&s.server.scanBytes, 0)
 		s.scan = nil
 	}
 }

@@ -199,9 +199,7 @@ func (n *counter) takeRows(left *[]uint32) []uint32 {
 
 func listRows(rows rowset.Set) []uint32 { return rows.AppendTo(make([]uint32, 0, rows.Count())) }
 
-func rowsPerStep(info *Info) int {
-	return min(maxStepValues, 1+int(maxStepBytes*info.Lines/(1+info.TextBytes)))
-}
+func rowsPerStep(info *Info) int { return info.RowsIn(maxStepValues, maxStepBytes) }
 
 // addDiverted takes some of the rows of diverted batches.
 func (n *counter) addDiverted(c table.Cursor) {

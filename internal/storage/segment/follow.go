@@ -82,7 +82,7 @@ func (p *Plan) visitMatches(t table.Table, c table.Cursor, sets *rowset.Arena, p
 	var lines table.Records
 	var record line.Record
 	pipeline := p.query.NewPipeline(p.pause)
-	for chunk := range slices.Chunk(order, min(maxChunk, 1+int(maxChunkBytes*info.Lines/(1+info.TextBytes)))) {
+	for chunk := range slices.Chunk(order, info.RowsIn(maxChunk, maxChunkBytes)) {
 		lines.Read(c, packed.Pick(rows, chunk))
 		for i, place := range chunk {
 			o := origins[place]

@@ -79,9 +79,19 @@ func fileOf(t testing.TB, sources ...Source) []byte {
 	return file.Bytes()
 }
 
+// checkDigest checks that a segment would pass for its sources when it is read back.
+func checkDigest(t testing.TB, s Segment, sources ...Source) Segment {
+	t.Helper()
+	want, wantErr := Digest(nil, sources...)
+	if got, err := Digest(nil, s); got != want || err != nil || wantErr != nil {
+		t.Fatalf("the segment's digest is %x (%v), and that of its sources %x (%v)", got, err, want, wantErr)
+	}
+	return s
+}
+
 func segmentOf(t testing.TB, sources ...Source) Segment {
 	t.Helper()
-	return openBytes(t, fileOf(t, sources...))
+	return checkDigest(t, openBytes(t, fileOf(t, sources...)), sources...)
 }
 
 func denseFileOf(t testing.TB, sources ...Source) []byte {

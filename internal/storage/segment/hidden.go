@@ -87,7 +87,7 @@ func (h *Hidden) examine(t table.Table, c table.Cursor, sets *rowset.Arena) (kno
 		// A memory table grows, and only its new batches are examined.
 		more := deletedRows(h.during(info), c, sets, info, known.batches)
 		known.rows, known.batches = append(slices.Clip(known.rows), more...), info.Batches()
-		fieldsOfRows(c, more, func(string) bool {
+		fieldsOfRows(c, t.Info(), more, func(string) bool {
 			known.haveFields = true
 			return false
 		})

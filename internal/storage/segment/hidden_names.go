@@ -15,14 +15,14 @@ func (h *Hidden) visitNames(t table.Table, c table.Cursor, sets *rowset.Arena, s
 	live := sets.New(lines)
 	c.During(span, sets.Full(lines), live)
 	h.removeFrom(live, t, c, sets)
-	fieldsOfRows(c, listRows(live), func(name string) bool {
+	fieldsOfRows(c, t.Info(), listRows(live), func(name string) bool {
 		visit(name)
 		return true // The names come in no order, so a later one may be wanted.
 	})
 }
 
 // fieldsOfRows calls visit, until it returns false, with the name of each field that one of the rows has. A name may repeat.
-func fieldsOfRows(c table.Cursor, rows []uint32, visit func(name string) bool) {
+func fieldsOfRows(c table.Cursor, info *Info, rows []uint32, visit func(name string) bool) {
 	const rowsAtOnce = 256
 	var codes [rowsAtOnce]uint32
 	hasValue := func(code uint32) bool { return code != 0 }
@@ -40,7 +40,7 @@ func fieldsOfRows(c table.Cursor, rows []uint32, visit func(name string) bool) {
 	}
 	var values [rowsAtOnce]string
 	var text []byte
-	for chunk := range slices.Chunk(rows, rowsAtOnce) {
+	for chunk := range slices.Chunk(rows, info.AtOnce(rowsAtOnce)) {
 		c.Codes(table.Rare, chunk, codes[:len(chunk)])
 		present := slices.Compact(slices.DeleteFunc(codes[:len(chunk)], func(code uint32) bool { return code == 0 }))
 		text = text[:0]

@@ -107,5 +107,5 @@ func (m *memo) dropOlderHalf() {
 	}
 }
 
-// Bytes returns the memory of what the Plan remembers.
-func (p *Plan) Bytes() int64 { return p.memo.bytes.Load() }
+// Bytes returns the memory of the Plan and of what it remembers.
+func (p *Plan) Bytes() int64 { return int64(p.query.Bytes()) + p.memo.bytes.Load() }

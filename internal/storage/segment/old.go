@@ -245,6 +245,19 @@ func (s *oldScanner) Key() line.Key {
 
 func (s *oldScanner) Record(r *line.Record) error { return s.parts.Record(r) }
 
+func (s *oldScanner) Held() int {
+	if s.parts == nil {
+		return 0
+	}
+	return s.parts.Held()
+}
+
+func (s *oldScanner) Shed() {
+	if s.parts != nil {
+		s.parts.Shed()
+	}
+}
+
 func (s *oldScanner) Close() {
 	if s.parts != nil {
 		s.parts.Close()

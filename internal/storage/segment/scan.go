@@ -43,10 +43,12 @@ type scanner struct {
 	chunkKeys      []line.Key
 	at             int // the line that Next found, in the chunk
 	read, expected int
-	// records has the chunk's lines from firstRecord on, once one is asked for.
-	records     *table.Records
-	firstRecord int
-	pipeline    *query.Pipeline // nil until it is needed
+	// records has the chunk's lines from firstRecord up to endRecord, once one is asked for.
+	records                *table.Records
+	firstRecord, endRecord int
+	// mostRows, unless 0, is the most lines to read at a time, since the scanner has had to shed some.
+	mostRows int
+	pipeline *query.Pipeline // nil until it is needed
 	// stream is nil if there are no helpers. readWhole counts the lines that Record has given.
 	stream    *stream
 	readWhole int
@@ -154,7 +156,7 @@ func (s *scanner) nextChunk() error {
 	case err != nil:
 		return err
 	case helped:
-		s.chunkKeys, s.records, s.firstRecord = whole.keys, whole.records, 0
+		s.chunkKeys, s.records, s.firstRecord, s.endRecord = whole.keys, whole.records, 0, len(whole.keys)
 		s.leaveWindow(len(whole.keys))
 		return nil
 	}
@@ -166,10 +168,7 @@ func (s *scanner) nextChunk() error {
 	return err
 }
 
-func (s *scanner) largestChunk() int {
-	info := s.table.Info()
-	return min(maxChunk, 1+int(s.chunkBytes*info.Lines/(1+info.TextBytes)))
-}
+func (s *scanner) largestChunk() int { return s.table.Info().RowsIn(maxChunk, s.chunkBytes) }
 
 func (s *scanner) takeChunk(c table.Cursor, sets *rowset.Arena) {
 	if len(s.window) == 0 {
@@ -215,13 +214,10 @@ func keysOf(c table.Cursor, rows []uint32, keys []line.Key) []line.Key {
 }
 
 func (s *scanner) Record(r *line.Record) error {
-	if s.records == nil {
-		records := recordBuffers.Get().(*table.Records)
-		err := table.Use(s.table, s.plan.pause, func(c table.Cursor, _ *rowset.Arena) { records.Read(c, s.chunk[s.at:]) })
-		if err != nil {
+	if s.records == nil || s.at >= s.endRecord {
+		if err := s.readRecords(); err != nil {
 			return err
 		}
-		s.records, s.firstRecord = records, s.at
 	}
 	s.readWhole++
 	r.Time, r.Fields = s.key.Time, r.Fields[:0]
@@ -232,12 +228,56 @@ func (s *scanner) Record(r *line.Record) error {
 	return nil
 }
 
-func (s *scanner) dropChunk() {
-	if s.records != nil && s.records.Bytes() <= 4*maxChunkBytes {
+// readRecords reads the chunk's lines from the current one on.
+func (s *scanner) readRecords() error {
+	s.dropRecords()
+	var records *table.Records
+	end := len(s.chunk)
+	if s.mostRows == 0 {
+		records = recordBuffers.Get().(*table.Records)
+	} else { // A used buffer may be far larger than needed.
+		records, end = new(table.Records), min(end, s.at+s.mostRows)
+	}
+	err := table.Use(s.table, s.plan.pause, func(c table.Cursor, _ *rowset.Arena) { records.Read(c, s.chunk[s.at:end]) })
+	if err == nil {
+		s.records, s.firstRecord, s.endRecord = records, s.at, end
+	}
+	return err
+}
+
+func (s *scanner) Held() int {
+	switch {
+	case s.records == nil:
+		return 0
+	case s.stream != nil && s.stream.prefetcher != nil:
+		return (1 + streamAhead) * s.records.Bytes()
+	}
+	return s.records.Bytes()
+}
+
+func (s *scanner) Shed() {
+	if s.records == nil {
+		return
+	}
+	s.mostRows = max(1, (s.endRecord-s.firstRecord)/2)
+	s.dropRecords()
+	if s.stream != nil {
+		s.stream.end()
+		s.stream = nil
+	}
+}
+
+func (s *scanner) dropRecords() {
+	if s.records != nil && s.mostRows == 0 && s.records.Bytes() <= 4*maxChunkBytes {
 		s.records.Reset()
 		recordBuffers.Put(s.records)
 	}
-	s.records, s.chunk = nil, nil
+	s.records = nil
+}
+
+func (s *scanner) dropChunk() {
+	s.dropRecords()
+	s.chunk = nil
 }
 
 func (s *scanner) Close() {

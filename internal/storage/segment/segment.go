@@ -88,16 +88,42 @@ func WriteDense(w io.Writer, pause query.Pause, s Segment) error {
 	return current.file.WriteDense(w, pause)
 }
 
+// ErrTooLarge is Write's error for several sources that must be written apart. A single memory table never gives it.
+var ErrTooLarge = columnar.ErrTooLarge
+
+// Digest reads every line of some sources, and returns a hash that any segment of just their batches has too. pause is as for Write.
+func Digest(pause query.Pause, sources ...Source) (sum uint64, err error) {
+	tables, err := tablesOf(sources)
+	if err != nil {
+		return 0, err
+	}
+	for _, t := range tables {
+		digest, err := table.Digest(t, pause)
+		if err != nil {
+			return 0, err
+		}
+		sum += digest
+	}
+	return sum, nil
+}
+
 // Write writes sources, which are in log order with no gap between them, as one segment. w should be buffered.
 // pause, which may be nil, is called about every millisecond, and stops the work by returning an error.
 func Write(w io.Writer, pause query.Pause, sources ...Source) error {
-	var tables []table.Table
+	tables, err := tablesOf(sources)
+	if err != nil {
+		return err
+	}
+	return columnar.Write(w, pause, tables...)
+}
+
+func tablesOf(sources []Source) (tables []table.Table, err error) {
 	for _, s := range sources {
 		more, err := s.Tables()
 		if err != nil {
-			return err
+			return nil, err
 		}
 		tables = append(tables, more...)
 	}
-	return columnar.Write(w, pause, tables...)
+	return tables, nil
 }

@@ -84,6 +84,10 @@ type Scanner interface {
 	// Record reads the line that Next just found into r, reusing r.Fields. The
 	// strings are valid only until the next call on the Scanner.
 	Record(r *line.Record) error
+	// Held returns the memory of the lines that the Scanner has read ahead.
+	Held() int
+	// Shed lets go of those lines, and of the strings of the last Record, and makes the Scanner read fewer at a time.
+	Shed()
 	// Close frees the Scanner's buffers for other searches.
 	Close()
 }

@@ -13,6 +13,8 @@ const (
 	unhelpedSources = 16
 	// A helper reads up to prefetchedLines of a source, to bring them into the page cache.
 	prefetchedLines = 64
+	// maxHeldBytes bounds the lines that a scan reads ahead in all its sources, of which hundreds may overlap in time.
+	maxHeldBytes = 24 << 20
 )
 
 // Scan merges the sources' scans. A source is touched only once the scan nears
@@ -87,6 +89,7 @@ type input struct {
 	scanner Scanner // nil until the scan gets here
 	key     line.Key
 	found   bool
+	held    int // as the scanner last said
 }
 
 // inputs is a heap, with the input that is furthest behind on top.
@@ -128,6 +131,7 @@ type unionScanner struct {
 	plan     *Plan
 	keys     Range
 	expected int
+	held     int // by all the inputs
 	err      error
 	// prefetcher's results say whether a source has no match.
 	prefetcher *prefetcher[bool]
@@ -179,14 +183,40 @@ func (s *unionScanner) step(in *input) (Step, error) {
 		in.scanner.Close()
 		in.scanner = nil
 	}
+	s.noteHeld(in)
 	return step, err
+}
+
+func (s *unionScanner) noteHeld(in *input) {
+	s.held -= in.held
+	in.held = 0
+	if in.scanner != nil {
+		in.held = in.scanner.Held()
+	}
+	s.held += in.held
+}
+
+func (s *unionScanner) Held() int { return s.held }
+
+func (s *unionScanner) Shed() {
+	for _, in := range s.heap {
+		if in.held > 0 {
+			in.scanner.Shed()
+			s.noteHeld(in)
+		}
+	}
 }
 
 func (s *unionScanner) Key() line.Key { return s.heap[0].key }
 
 func (s *unionScanner) Record(r *line.Record) error {
+	if s.held > maxHeldBytes {
+		s.Shed()
+	}
 	in := s.heap[0]
-	return s.failed(in.source, in.scanner.Record(r))
+	err := in.scanner.Record(r)
+	s.noteHeld(in)
+	return s.failed(in.source, err)
 }
 
 func (s *unionScanner) Close() {

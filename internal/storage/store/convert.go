@@ -29,10 +29,10 @@ type conversion struct {
 	retry *time.Timer
 }
 
-// newestOld returns the last segment that is in an earlier format, or nil.
+// newestOld returns the last segment that is in an earlier format and can be converted, or nil.
 func newestOld(files []*file) *file {
 	for _, f := range slices.Backward(files) {
-		if f.source.Old() {
+		if f.source.Old() && !f.unwritable.Load() {
 			return f
 		}
 	}
@@ -66,6 +66,7 @@ func (s *Store) convert(snap *Snapshot) (worked bool, err error) {
 		c.abandon()
 		return true, nil
 	case err != nil:
+		r.old.unwritable.Store(wouldRecur(err))
 		c.abandon()
 		return true, err
 	case !finished:

@@ -22,7 +22,7 @@ func (s *Store) nextToCompress(files []*file) *file {
 	newest, maxSpan := s.newestArrival(), s.maxArrivalSpan()
 	for _, f := range files {
 		age := newest - f.info.MaxArrival
-		if f.source.Dense() || f.source.Old() || age < int64(denseAfter) || f.info.MaxArrival-int64(minDenseLife) < s.horizon {
+		if f.source.Dense() || f.source.Old() || f.unwritable.Load() || age < int64(denseAfter) || f.info.MaxArrival-int64(minDenseLife) < s.horizon {
 			continue
 		}
 		// A dense segment is never merged, so it must be too large for that, or too old to be joined by new ones.
@@ -41,9 +41,14 @@ func (s *Store) compress(snap *Snapshot) (worked bool, err error) {
 	if f == nil {
 		return false, nil
 	}
-	return s.replaceRun([]*file{f}, denseWriterOf(f))
+	worked, err = s.replaceRun([]*file{f}, denseFormOf(f))
+	f.unwritable.Store(wouldRecur(err))
+	return worked, err
 }
 
-func denseWriterOf(f *file) segmentWriter {
-	return func(w io.Writer, pause query.Pause) error { return segment.WriteDense(w, pause, f.source) }
+func denseFormOf(f *file) recipe {
+	return recipe{
+		write:  func(w io.Writer, pause query.Pause) error { return segment.WriteDense(w, pause, f.source) },
+		digest: mergeOf([]*file{f}).digest,
+	}
 }

@@ -32,14 +32,14 @@ func pickMerge(files []*file, maxSpan int64) []*file {
 }
 
 // worthMerging returns the longest run that starts with the first of the files, if that is worth merging.
-// No run spans a hole, an old or dense segment, or more than maxSpan of arrival times.
+// No run spans a hole, an old, dense or unmergeable segment, or more than maxSpan of arrival times.
 func worthMerging(files []*file, maxSpan int64) (run []*file, lines int64) {
 	var textBytes, largest int64
 	earliest, latest := files[0].info.MaxArrival, files[0].info.MaxArrival
 	gain := int64(mergeGain)
 	for i, f := range files[:min(len(files), maxInputs)] {
 		earliest, latest = min(earliest, f.info.MaxArrival), max(latest, f.info.MaxArrival)
-		if f.source.Old() || f.source.Dense() || i > 0 && f.info.First != files[i-1].info.Last+1 {
+		if f.source.Old() || f.source.Dense() || f.unmergeable.Load() || i > 0 && f.info.First != files[i-1].info.Last+1 {
 			break
 		}
 		textBytes += f.info.TextBytes
@@ -82,11 +82,7 @@ func (s *Store) mergeStep() (worked bool, err error) {
 	s.mu.Unlock()
 
 	if run != nil {
-		var sources []segment.Source
-		for _, f := range run {
-			sources = append(sources, f.source)
-		}
-		return s.replaceRun(run, writerOf(sources...))
+		return s.merge(run)
 	}
 	// Compressing goes first. Otherwise all the old days would be in the larger form at once.
 	worked, err = s.compress(snap)
@@ -96,8 +92,23 @@ func (s *Store) mergeStep() (worked bool, err error) {
 	return s.convert(snap)
 }
 
-// replaceRun replaces a run of segments with the one that write makes of them, if the disk has room.
-func (s *Store) replaceRun(run []*file, write segmentWriter) (worked bool, err error) {
+// merge joins as many of a run's first segments as can make one.
+func (s *Store) merge(run []*file) (worked bool, err error) {
+	_, err = writeLeading(len(run), 2, func(n int) (err error) {
+		worked, err = s.replaceRun(run[:n], mergeOf(run[:n]))
+		return err
+	})
+	if wouldRecur(err) {
+		run[0].unmergeable.Store(true)
+	}
+	if errors.Is(err, segment.ErrTooLarge) {
+		return true, nil
+	}
+	return worked, err
+}
+
+// replaceRun replaces a run of segments with one that is made of them, if the disk has room.
+func (s *Store) replaceRun(run []*file, r recipe) (worked bool, err error) {
 	space := s.shared.space(s.dir)
 	for _, f := range run {
 		space.FreeBytes -= f.bytes
@@ -105,7 +116,7 @@ func (s *Store) replaceRun(run []*file, write segmentWriter) (worked bool, err e
 	if isFull(space) {
 		return false, nil // the next seal asks again
 	}
-	merged, err := s.writeSegment(s.shared.newPause(false), write)
+	merged, err := s.writeSegment(s.shared.newPause(false), r)
 	if isDamage(err) {
 		// The error does not say which file it is about.
 		for _, f := range run {

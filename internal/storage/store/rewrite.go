@@ -42,16 +42,20 @@ func (r *rewrite) writePiece(last line.Pos) error {
 	if err != nil {
 		return s.readFailed(r.old, err)
 	}
+	var piece *newSegment
+	written, err := writeLeading(len(tables), 1, func(n int) (err error) {
+		piece, err = s.writeTemporary(pause, recipeOf(tables[:n]...))
+		return err
+	})
+	if err != nil {
+		return err
+	}
 	var read segment.Info
-	for _, t := range tables {
+	for _, t := range tables[:written] {
 		read.Append(t.Info())
 	}
 	if read.Last < last && read.Lines < maxLines {
 		r.fitLines = read.Lines
-	}
-	piece, err := s.writeTemporary(pause, writerOf(tables...))
-	if err != nil {
-		return err
 	}
 	r.pieces, r.next = append(r.pieces, piece), read.Last+1
 	r.lines += read.Lines

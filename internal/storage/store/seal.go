@@ -85,11 +85,16 @@ func (s *Store) seal() (worked bool, err error) {
 		sources[i] = tables[i].source
 	}
 	endSealing := s.shared.piles.beginSealing(piledBytes(tables))
-	f, err := s.writeSegment(s.shared.newSealPause(urgent), writerOf(sources...))
+	var f *file
+	sealed, err := writeLeading(len(sources), 1, func(n int) (err error) {
+		f, err = s.writeSegment(s.shared.newSealPause(urgent), recipeOf(sources[:n]...))
+		return err
+	})
 	endSealing()
 	if err != nil {
 		return true, err
 	}
+	tables = tables[:sealed]
 	s.mu.Lock()
 	if s.view == nil {
 		s.mu.Unlock()
@@ -106,41 +111,40 @@ func (s *Store) seal() (worked bool, err error) {
 	return true, err
 }
 
-// segmentWriter writes the bytes of a segment, and calls pause as segment.Write does.
-type segmentWriter func(w io.Writer, pause query.Pause) error
-
-// writerOf returns what writes adjacent sources as one segment.
-func writerOf(sources ...segment.Source) segmentWriter {
-	return func(w io.Writer, pause query.Pause) error { return segment.Write(w, pause, sources...) }
-}
-
 // writeSegment durably writes a segment, and opens it.
-func (s *Store) writeSegment(pause func(), write segmentWriter) (*file, error) {
-	out, err := s.writeTemporary(pause, write)
+func (s *Store) writeSegment(pause func(), r recipe) (*file, error) {
+	out, err := s.writeTemporary(pause, r)
 	if err != nil {
 		return nil, err
 	}
 	return out.finish(func(*file) error { return nil })
 }
 
-// writeTemporary writes a segment, which the caller finishes or abandons.
-func (s *Store) writeTemporary(pause func(), write segmentWriter) (*newSegment, error) {
+// writeTemporary writes a segment and reads it back. The caller finishes or abandons it.
+func (s *Store) writeTemporary(pause func(), r recipe) (*newSegment, error) {
 	out, err := s.createSegment()
 	if err != nil {
 		return nil, err
 	}
-	const bufferBytes = 256 << 10
-	buffered := bufio.NewWriterSize(out, bufferBytes)
 	pause()
-	err = write(buffered, s.untilClosed(pause))
-	if err == nil {
-		err = buffered.Flush()
-	}
-	if err != nil {
+	if err := out.fill(r, s.untilClosed(pause)); err != nil {
 		out.abandon()
 		return nil, err
 	}
 	return out, nil
+}
+
+func (n *newSegment) fill(r recipe, pause query.Pause) (err error) {
+	defer catchBug(&err)
+	const bufferBytes = 256 << 10
+	buffered := bufio.NewWriterSize(n, bufferBytes)
+	if err := r.write(buffered, pause); err != nil {
+		return err
+	}
+	if err := buffered.Flush(); err != nil {
+		return err
+	}
+	return n.readBack(r, pause)
 }
 
 // untilClosed returns a pause that also stops the work once the store is closing.
@@ -163,6 +167,7 @@ type newSegment struct {
 	handle   vfs.File
 	w        io.Writer
 	unsynced int
+	digest   uint64 // 0 unless the segment has been read back
 }
 
 func (s *Store) createSegment() (*newSegment, error) {
@@ -208,6 +213,7 @@ func (n *newSegment) finish(check func(*file) error) (f *file, err error) {
 	if err != nil {
 		return nil, err
 	}
+	f.digest = n.digest
 	if err = check(f); err == nil {
 		err = s.shared.fs.Rename(s.path(n.tempName()), s.path(name))
 	}

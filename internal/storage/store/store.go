@@ -52,6 +52,10 @@ const (
 	maxTables  = 5
 )
 
+// fullPayloadBytes of batches also make a table full. They stay in memory and in the log until
+// it is sealed, and each has its own copy of a long value that the table keeps once.
+const fullPayloadBytes = 24 << 20
+
 // Store is one replica's directory. It is safe for concurrent use.
 type Store struct {
 	shared   *Shared
@@ -177,7 +181,7 @@ func (s *Store) add(batch *line.Batch) error {
 	active.payloadBytes += int64(len(b.Payload))
 	active.minArrival = min(active.minArrival, b.Arrival)
 	limit := s.shared.sealLines
-	if s.memtable.Fullness() >= s.freezeAt || limit > 0 && source.Info().Lines >= limit {
+	if max(s.memtable.Fullness(), float64(active.payloadBytes)/fullPayloadBytes) >= s.freezeAt || limit > 0 && source.Info().Lines >= limit {
 		s.pileUp(true)
 		s.freezeAt = 1
 		s.retireActive()

@@ -40,6 +40,10 @@ type file struct {
 	uncache func()
 	refs    atomic.Int32
 	damaged bool // under the store's mu
+	// digest is the segment.Digest, or 0 if that is not known. It is under mergeMu.
+	digest uint64
+	// unmergeable is set once the file has proved unfit to be merged, and unwritable if it cannot be rewritten at all. Both last until it is closed.
+	unmergeable, unwritable atomic.Bool
 }
 
 func (f *file) name() string { return segmentName(f.number) }

@@ -118,7 +118,7 @@ func load(b *testing.B, s *Store, g *gen.Generator) {
 	for _, f := range s.view.files {
 		if *workloadDense {
 			timed("compress", func() (bool, error) {
-				_, err := s.replaceRun([]*file{f}, denseWriterOf(f))
+				_, err := s.replaceRun([]*file{f}, denseFormOf(f))
 				return false, err
 			})
 		}

@@ -139,6 +139,7 @@ func (d *directory) walkInfo(c *pb.Codec) {
 		pb.Int(c, 2, &s.Last)
 	})
 	pb.Uint(c, 8, &info.MessageBytes)
+	pb.Uint(c, 9, &info.SafeRows)
 	for _, s := range spans {
 		info.Cover(s)
 	}

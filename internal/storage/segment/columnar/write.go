@@ -38,6 +38,7 @@ type builder struct {
 	textWriter  *text.Writer
 	nameWriter  nameWriter
 	idWriter    idfilter.Builder
+	lengths     lengths
 
 	// byRow has the input number of each row.
 	byRow []uint32
@@ -83,6 +84,7 @@ type input struct {
 
 // Write writes tables, which are in log order with no gap between them, as one file. w should be buffered.
 // pause, which may be nil, is called about every millisecond, and stops the work by returning an error.
+// The error may be ErrTooLarge if there are several tables.
 func Write(w io.Writer, pause query.Pause, tables ...table.Table) (err error) {
 	if len(tables) == 0 {
 		return errors.New("a segment needs a source")
@@ -168,6 +170,7 @@ func (b *builder) writeLines() {
 		}
 	}
 	b.writeMessages(byRank, fields)
+	b.lengths.endColumn()
 	ranks := b.pick(rankOf, b.byRow)
 	intern.Free(b.arena, rankOf)
 	b.ranks = packed.Write(b.out, ranks)
@@ -179,6 +182,7 @@ func (b *builder) writeLines() {
 	}
 	b.noteRareNames(fields.rare)
 	b.writeFields(fields)
+	b.info.SafeRows = b.lengths.safeRows()
 	b.writeNames()
 }
 

@@ -36,7 +36,7 @@ func (b *builder) split(s *splitValues, values []string) {
 	patterns, text := room[:0], b.scratch[:0]
 	for _, v := range values {
 		b.meter.Spend(32 + len(v)/3)
-		b.info.TextBytes += int64(len(v))
+		b.noteEntry(v)
 		plain, start := b.scanner.Scan(v), len(text)
 		variables := b.scanner.Variables()
 		text = pattern.AppendSplit(text, v, variables)
@@ -51,6 +51,12 @@ func (b *builder) split(s *splitValues, values []string) {
 	first := len(s.patternOf)
 	b.scratch, s.patternOf = text, slices.Grow(s.patternOf, len(values))[:first+len(values)]
 	s.patterns.AddAll(patterns, s.patternOf[first:])
+}
+
+// noteEntry counts one entry of the column that is being written.
+func (b *builder) noteEntry(v string) {
+	b.info.TextBytes += int64(len(v))
+	b.lengths.add(v)
 }
 
 // placesOf returns the place of each pattern in the order of their text. Text of one pattern, or of similar ones, compresses well together.
@@ -152,6 +158,7 @@ func (b *builder) writeRun(col *column, values *intern.Lists, numbers []uint32, 
 // writeDictionary writes the values that a field's rows have. It returns the stored
 // code of each row, in memory that the next field reuses.
 func (b *builder) writeDictionary(col *column, f *field, rare bool) []uint32 {
+	defer b.lengths.endColumn()
 	codes := packed.PickInto(b.rowCodes, f.codes, b.byRow, b.meter)
 	// Values that seldom repeat go in the order of their rows, so that codes ascend and pack tightly.
 	b.numbers, b.stored = intern.Resize(b.arena, b.numbers, f.values.Len()), intern.Resize(b.arena, b.stored, f.values.Len()+1)
@@ -167,7 +174,7 @@ func (b *builder) writeDictionary(col *column, f *field, rare bool) []uint32 {
 		}
 	}
 	col.Rows, col.groups.First = rows, b.groupWriter.Len()
-	if rare && 2*len(numbers) > rows {
+	if rare && 2*len(numbers) > rows && b.repeatsAreShort(&f.values.List, codes) {
 		return b.writeOrdered(col, &f.values.List, codes)
 	}
 	if rare {
@@ -180,6 +187,20 @@ func (b *builder) writeDictionary(col *column, f *field, rare bool) []uint32 {
 		stored[number+1] = uint32(entry + 1)
 	}
 	return packed.PickInto(codes, stored, codes, b.meter)
+}
+
+// repeatsAreShort reports whether writing each row's value would add little to writing each value once.
+func (b *builder) repeatsAreShort(values *intern.List, codes []uint32) bool {
+	const slackBytes = 4 << 20
+	bytes := 0
+	for from, to := range b.pieces(len(codes)) {
+		for _, code := range codes[from:to] {
+			if code != 0 {
+				bytes += len(values.At(int(code - 1)))
+			}
+		}
+	}
+	return bytes <= len(values.Text)+len(values.Text)/2+slackBytes
 }
 
 // writeOrdered writes the rare fields of each row, even if another has the same. It changes the codes to the stored ones.
@@ -222,7 +243,7 @@ func (b *builder) writeValues(col *column, values *intern.List, numbers []uint32
 }
 
 func (b *builder) indexRare(v string) {
-	b.info.TextBytes += int64(len(v))
+	b.noteEntry(v)
 	for f := range table.RareFields(v).All {
 		b.textWriter.IndexName(f.Name)
 		plain := b.indexValue(f.Value)

@@ -26,6 +26,8 @@ type fieldPlan struct {
 	rare *field
 	// current is the one that was read last.
 	current *field
+	// movedBytes is the memory that moving fields has taken.
+	movedBytes int
 }
 
 type lineValue struct {
@@ -44,8 +46,8 @@ func (in *input) readEntries(column int, visit func(first int, values []string))
 	if column == table.Message {
 		total = len(in.rows)
 	}
-	for first := 0; first < total; first += entriesAtOnce {
-		n := min(entriesAtOnce, total-first)
+	for first, atOnce := 0, in.info.AtOnce(entriesAtOnce); first < total; first += atOnce {
+		n := min(atOnce, total-first)
 		for i := range n {
 			codes[i] = uint32(first + i + 1)
 		}

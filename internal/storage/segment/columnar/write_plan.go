@@ -2,24 +2,70 @@ package columnar
 
 import (
 	"cmp"
+	"errors"
 	"hash/maphash"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/storage/segment/intern"
+	"github.com/shardlight/shardlight/internal/storage/segment/page"
 	"github.com/shardlight/shardlight/internal/storage/segment/table"
 )
 
-// planFields gives columns to the most frequent fields, and moves the others between columns and the column Rare.
+// ErrTooLarge means that some tables differ so much in their fields that one segment of them would be far larger than they are.
+var ErrTooLarge = errors.New("the tables would make too large a segment")
+
+// A column keeps a value once, and the column Rare keeps it again with each different set of a line's other rare fields.
+// So a long value that thousands of lines share can grow to gigabytes when its field loses its column.
+// maxMovedBytes bounds what moving fields may add to the memory of a Write. Each moved field takes movedFieldBytes, beside its text.
+const maxMovedBytes, movedFieldBytes = 96 << 20, 40
+
+// planFields gives columns to the most frequent fields. If that would move too much, the fields keep the columns that they have.
 func (b *builder) planFields() *fieldPlan {
+	rare := b.readRare()
+	if plan := b.planColumns(b.inOrder(b.frequentFields(rare)), rare, maxMovedBytes); plan != nil {
+		return plan
+	}
+	rare.values.Free()
+	intern.Free(b.arena, rare.values.Text)
+	intern.Free(b.arena, rare.values.Ends)
+	intern.Free(b.arena, rare.codes)
+	limit := maxMovedBytes
+	if len(b.inputs) == 1 {
+		limit = math.MaxInt // No field loses its column, and a table has few lines in which such a field is rare.
+	}
+	if names := slices.Collect(maps.Keys(b.columnRows())); len(names) <= table.MaxFields {
+		if plan := b.planColumns(b.inOrder(names), b.readRare(), limit); plan != nil {
+			return plan
+		}
+	}
+	page.Fail(ErrTooLarge)
+	return nil
+}
+
+func (b *builder) readRare() *field {
 	rare := b.newField()
 	rare.distinct = len(b.inputs) == 1
 	for i := range b.inputs {
 		b.readInto(rare, &b.inputs[i], table.Rare)
 	}
-	plan := &fieldPlan{columns: b.chooseColumns(rare), promoted: map[string][]lineValue{}, rare: rare, current: b.newField()}
+	return rare
+}
+
+// planColumns moves fields between the column Rare and those of the names. It returns nil once that has taken over limit bytes.
+func (b *builder) planColumns(names []string, rare *field, limit int) *fieldPlan {
+	plan := &fieldPlan{columns: names, promoted: map[string][]lineValue{}, rare: rare}
+	for name, rows := range b.columnRows() {
+		if !slices.Contains(names, name) {
+			plan.movedBytes += rows * movedFieldBytes
+		}
+	}
+	if plan.movedBytes > limit {
+		return nil
+	}
 	for _, name := range plan.columns {
 		plan.promoted[name] = nil
 	}
@@ -40,8 +86,12 @@ func (b *builder) planFields() *fieldPlan {
 		if gains > 0 || losesField[code] {
 			b.moveFields(plan, uint32(number), demoted[:gains])
 		}
+		if plan.movedBytes > limit {
+			return nil
+		}
 		demoted = demoted[gains:]
 	}
+	plan.current = b.newField()
 	return plan
 }
 
@@ -52,6 +102,7 @@ func (b *builder) moveFields(plan *fieldPlan, number uint32, demoted []lineValue
 		for f := range table.RareFields(rare.values.At(int(code - 1))).All {
 			if promoted, ok := plan.promoted[f.Name]; ok {
 				plan.promoted[f.Name] = append(promoted, lineValue{number, f.Value})
+				plan.movedBytes += movedFieldBytes
 			} else {
 				kept = table.AppendRare(kept, f)
 			}
@@ -63,25 +114,42 @@ func (b *builder) moveFields(plan *fieldPlan, number uint32, demoted []lineValue
 	b.scratch, rare.codes[number] = kept, 0
 	b.meter.Spend(16 + len(kept))
 	if len(kept) > 0 {
-		entry, _ := rare.values.Add(intern.String(kept))
+		entry, fresh := rare.values.Add(intern.String(kept))
 		rare.codes[number] = uint32(entry + 1)
+		if fresh {
+			plan.movedBytes += len(kept)
+		}
 	}
 }
 
-// chooseColumns returns the names of the frequent fields. The host comes first, and then those with the most values.
-func (b *builder) chooseColumns(rare *field) []string {
-	rows, entries := map[string]int{}, map[string]int{}
+// columnRows returns how many rows have each field in a column of an input.
+func (b *builder) columnRows() map[string]int {
+	rows := map[string]int{}
 	for _, in := range b.inputs {
 		for _, c := range in.Columns()[table.FirstField:] {
 			rows[c.Name] += c.Rows
-			entries[c.Name] = max(entries[c.Name], c.Entries)
 		}
 	}
+	return rows
+}
+
+func (b *builder) frequentFields(rare *field) []string {
+	rows := b.columnRows()
 	b.countRare(rare, rows)
 	maps.DeleteFunc(rows, func(_ string, lines int) bool { return lines <= b.lines/table.RareBelow })
 	names := slices.Sorted(maps.Keys(rows))
 	slices.SortStableFunc(names, func(x, y string) int { return cmp.Compare(rows[y], rows[x]) })
-	names = names[:min(len(names), table.MaxFields)]
+	return names[:min(len(names), table.MaxFields)]
+}
+
+// inOrder sorts the names of columns. The host comes first, and then those with the most values.
+func (b *builder) inOrder(names []string) []string {
+	entries := map[string]int{}
+	for _, in := range b.inputs {
+		for _, c := range in.Columns()[table.FirstField:] {
+			entries[c.Name] = max(entries[c.Name], c.Entries)
+		}
+	}
 	entries[streamField] = b.lines + 1
 	slices.SortFunc(names, func(x, y string) int { return cmp.Or(cmp.Compare(entries[y], entries[x]), strings.Compare(x, y)) })
 	return names

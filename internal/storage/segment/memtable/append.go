@@ -22,6 +22,8 @@ type appender struct {
 	// uses and columnOf are by the batch's names. The column Rare stands for having none.
 	uses     []uint32
 	columnOf []int
+	// rareUntil is also by name: the row after the last in which the field was rare.
+	rareUntil []int
 	// cells and hashes are by the batch's pairs.
 	cells  []cell
 	hashes []uint32
@@ -173,14 +175,19 @@ func (t *Table) addCodes(a *appender, b *payload.Batch, firstRow int) {
 		a.codes[column] = t.columns[column].extend(firstRow, b.Len())
 	}
 	a.rare = intern.List{Text: a.rare.Text[:0], Ends: a.rare.Ends[:0]}
+	a.rareUntil = resized(a.rareUntil, len(b.Names))
+	clear(a.rareUntil)
 	var start uint32
+	// A record should not repeat a name. If one does, its first value stands.
 	for row, end := range b.FieldEnds {
 		for _, pair := range b.Fields[start:end] {
 			c := a.cells[pair]
 			switch codes := a.codes[c.column]; {
 			case c.column == table.Rare:
-				a.rare.Text = table.AppendRare(a.rare.Text, line.Field{Name: b.Names[b.Pairs[pair].Name], Value: b.Pairs[pair].Value})
-			case codes[row] == 0: // A record should not repeat a name. If one does, its first value stands.
+				if p := b.Pairs[pair]; a.rareUntil[p.Name] <= row {
+					a.rare.Text, a.rareUntil[p.Name] = table.AppendRare(a.rare.Text, line.Field{Name: b.Names[p.Name], Value: p.Value}), row+1
+				}
+			case codes[row] == 0:
 				codes[row] = c.code
 			}
 		}

@@ -45,7 +45,7 @@ type Matcher struct {
 
 // Close keeps what the Matcher has worked out for the next segment. An abandoned Matcher need not be closed.
 func (m *Matcher) Close() {
-	if m.runner != nil {
+	if m.runner != nil && m.runner.Keep(m.runner.bytes()) {
 		m.runner.Meter = nil
 		m.leaf.runners.Put(m.runner)
 	}

@@ -19,6 +19,24 @@ type runner struct {
 	numbers []*[10 + 100 + 1000]query.State
 }
 
+// bytes is about the memory of what has been worked out.
+func (r *runner) bytes() int {
+	const reachBytes, listBytes, rangeBytes, numbersBytes = 96, 128, 16, 2304
+	bytes := 0
+	for _, reached := range r.reached {
+		bytes += reachBytes + 2*cap(reached)
+	}
+	for _, list := range r.lists {
+		bytes += listBytes + rangeBytes*len(list.ranges) + 8*len(list.set)
+	}
+	for _, numbers := range r.numbers {
+		if numbers != nil {
+			bytes += numbersBytes
+		}
+	}
+	return bytes
+}
+
 // reachKey stands for all the words of an alphabet with shortest <= length <= longest, from one state.
 type reachKey struct {
 	from              query.State

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -23,6 +24,20 @@ type Info struct {
 	TextBytes int64
 	// MessageBytes is the part of TextBytes that is messages.
 	MessageBytes int64
+	// SafeRows, unless 0, is a number of rows whose text takes at most SafeBytes to read, whichever rows they are.
+	// A table whose text is in memory already has no such limit.
+	SafeRows int
+}
+
+// SafeBytes bounds the memory of one read, where a table's longest lines lie together. A single line may take more.
+const SafeBytes = 8 << 20
+
+// AtOnce returns how many rows, or entries of a column, to read together: most, unless that is not safe.
+func (i *Info) AtOnce(most int) int { return min(most, cmp.Or(i.SafeRows, most)) }
+
+// RowsIn is AtOnce, and also keeps rows of average length within about so many bytes.
+func (i *Info) RowsIn(most int, bytes int64) int {
+	return i.AtOnce(min(most, 1+int(bytes*i.Lines/(1+i.TextBytes))))
 }
 
 // Batches returns the number of batches.

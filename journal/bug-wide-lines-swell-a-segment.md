@@ -1,0 +1,22 @@
+# A few wide lines made all three replicas run out of memory, again at every start
+
+State: fixed
+
+**Found by** an independent tester of writes, in the first engine. Reading the second found three more cases.
+
+**How it showed.** One line among 15,000 wide ones swelled a table of 4 MiB to 750 MB as it was sealed. Under 1.5 GiB all three
+nodes died, and died again at each start, since the table was in their logs.
+
+**Cause.** Sealing and merging were sized by their inputs, in which a repeated value takes no room. The second engine did the same
+for a long field value that many lines share. It was copied for each line if its field lost its column in a merge, or if most other
+rare values differed. And each batch kept its own copy in memory and in the log, which did not count towards a full table.
+
+**Fix.** The writer measures what moving fields adds. Past 96 MiB the fields keep their columns, or else the tables are written apart.
+Rare values are repeated only if that adds little. A table is also full at 24 MiB of batches.
+
+Every new segment is now read back before its source goes: its checksums, and a hash of every batch and line against the source's.
+If that fails, or the writer panics, the log or the earlier segments stay, and the error is logged.
+
+**Cost.** Reading back adds to the processor time of each seal, merge and conversion. A segment's directory has one more field.
+
+**Test.** `internal/storage/segment/growth_test.go` and `internal/storage/store/read_back_test.go`.

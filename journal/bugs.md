@@ -46,6 +46,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Fixed
 
+- [`accept-loss` is not offered when it is needed, or is needed when nothing is lost](bug-accept-loss-withheld-or-needless.md)
 - [Backups with a hole between them pass `--check`](bug-backup-chain-with-hole.md)
 - [Two parts of a backup in one directory both succeed, and half the lines are gone](bug-backup-parts-share-a-directory.md)
 - [Six parts of a backup starve each other, and all fail](bug-backup-parts-starve.md)
@@ -54,12 +55,17 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A replica that catches up on large batches kills both of its peers](bug-catch-up-kills-peers.md)
 - [One host a year ahead makes searches partial and rebuilds slow](bug-clock-a-year-ahead.md)
 - [A cloned node keeps outdating the real one, and `status --wait` passes](bug-clone-takes-a-running-nodes-place.md)
+- [`search -C` takes 42 s against a timeout of 2 s](bug-context-ignores-deadline.md)
+- [`search -C` finds no neighbours, or fails, for an odd host](bug-context-of-odd-values.md)
 - [On a full disk a control member discards its data, and restarts in a loop](bug-control-discards-its-data-on-a-full-disk.md)
 - [After control loses its data, intact nodes exit as "removed"](bug-control-reuses-node-ids.md)
 - [After an outage, one slow shard makes a count lose the healthy ones](bug-count-beside-slow-shard.md)
 - [JSON that is cut inside a number gives a field with the wrong number](bug-cut-json-gives-cut-number.md)
 - [A cut list of field names has a hole](bug-cut-names-have-a-hole.md)
+- [A node whose folder is deleted confirms lines into the deleted log, and is never refilled](bug-deleted-folder.md)
+- [Two nodes that start once before their disks are mounted strand the shard](bug-disks-mounted-late.md)
 - [After a loss, answers about later times are complete without the lost lines](bug-doubt-misses-lines-dated-ahead.md)
+- [Searches stay partial after the retention has passed a restore](bug-doubt-outlives-retention.md)
 - [A duration named `timeSeconds` is rewritten](bug-duration-taken-for-split-time.md)
 - [The Elasticsearch API confirms deletions and redactions that it does not do](bug-elasticsearch-stubs-confirm.md)
 - [Without credentials, etcd's port answers other web sites](bug-etcd-port-serves-any-site.md)
@@ -72,9 +78,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Hedges triple the load on a slow group of replicas, for good](bug-hedges-bury-slow-group.md)
 - [Lines from a host named `pm-web1` are stored 12 hours ahead](bug-host-named-pm.md)
 - [A change to parsing makes a keyed retry lose or repeat lines](bug-keyed-cut-moves.md)
+- [`overview` and `fields` give too low a count for a level](bug-level-count-too-low.md)
+- [A restart of a shard's only member strands it, though it holds every line](bug-lone-survivor-restarts.md)
 - [A node's malformed count is a 400 for the client](bug-malformed-count-blames-client.md)
 - [A node that is put back with its memory answers without saved lines](bug-memory-snapshot.md)
 - [Times, levels and wrapped records are misread, and differently by each route](bug-misread-inputs.md)
+- [A failure during a move leaves two replicas on one machine, which acknowledges alone](bug-move-shares-a-machine.md)
 - [A message that is a list of numbers is stored as letters](bug-number-list-becomes-letters.md)
 - [Odd requests are confirmed, though their lines were dropped or changed](bug-odd-requests-confirmed-changed.md)
 - [With no fault at all, an error loop of wide lines made every replica set a segment aside](bug-old-wide-blocks.md)
@@ -85,10 +94,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The page and the terminal show totals and states that are not true](bug-page-and-terminal-mislead.md)
 - [Quiet senders wait for seconds while others replay a backlog](bug-quiet-senders-wait.md)
 - [A search that reaches past the retention gives no notice](bug-range-past-retention.md)
+- [A range between two times of day in one second lasts a day](bug-range-within-a-second.md)
 - [On a busy machine, a member redials dead nodes faster than its limit](bug-redials-pass-their-rate.md)
 - [Some 503s lack `Retry-After`, and the API's description differs from the gateway](bug-reference-contradicts-gateway.md)
 - [Another sender's equal request is taken for a retry, and a tail misses it](bug-refusal-taken-by-another-sender.md)
+- [A node that returns after a loss deletes the last copy of the lost lines](bug-released-replica-deletes-last-copy.md)
 - [`status --wait` waits for a control member that was removed](bug-removed-control-blocks-status-wait.md)
+- [A wrapped record with its `body` or `line` twice loses the second](bug-repeated-body-is-dropped.md)
+- [Lines that are resent after their retention never reach a replica that missed the write](bug-resent-lines-miss-a-replica.md)
 - [Lines that are restored back from another cluster are counted twice](bug-restore-back-counts-twice.md)
 - [A restore just after a network cut loses lines that are acknowledged later](bug-restore-beside-a-cut.md)
 - [`restore` says that it restored lines, and restores none](bug-restore-skips.md)
@@ -112,6 +125,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Searches stay partial after nodes restart on each other's addresses](bug-swapped-addresses.md)
 - [`[order=88-4123]` vanishes from the start of a syslog message](bug-syslog-bracket-text-vanishes.md)
 - [Half of a syslog message is stored as if it were all of it](bug-syslog-half-message.md)
+- [`tail --newest` prints nothing and exits 0 while a shard is down](bug-tail-exits-0-without-backlog.md)
 - [A tail that is one million lines behind skips them all](bug-tail-gap-under-two-million.md)
 - [A resumed tail skips expired lines with no gap](bug-tail-misses-expired.md)
 - [A tail shows a line twice if it is saved again after it was deleted](bug-tail-repeats-resaved.md)
@@ -119,6 +133,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a node gets a new disk, a tail drops all of a shard's new lines](bug-tail-stays-blind.md)
 - [A tail that is behind on long lines never moves again](bug-tail-stuck-behind-backlog.md)
 - [A tail with a costly expression never gets past one batch](bug-tail-stuck-on-one-batch.md)
+- [Over TLS, an export waits an hour on a frozen gateway](bug-tls-export-hangs.md)
 - [Two old disks give a complete answer without the later lines](bug-two-old-disks.md)
 - [One bad sector under `map` or `identity` keeps a node down](bug-unreadable-map-stops-node.md)
 - [Words after escapes, Hangul, accents, numbers and arrays match wrongly](bug-wrong-matches.md)

@@ -40,6 +40,8 @@ const (
 func (t *tracker) kinship(a *arrival, c *cursor) kinship {
 	plain, dir := withoutCompression(a.path), filepath.Dir(string(c.Log))
 	switch {
+	case !c.Rotated && c.At != "" && c.At != c.Log && !a.file.packed && a.named != c.Path && !slices.Contains(a.ancestors, c.At):
+		return unrelated // its name is a generation's, or that of another log such as worker-1
 	case a.inPlaceOf(c), slices.Contains(a.ancestors, c.Log), a.shaped && a.log == c.Log:
 		return likely
 	case a.file.packed && (plain == string(c.At) || withoutGeneration(plain) == withoutGeneration(string(c.Log))):

@@ -49,12 +49,14 @@ type file struct {
 	window []byte
 	held   int
 
-	info        os.FileInfo // as of the last scan
-	lastData    time.Time
-	caughtUp    bool // the last read reached the end
-	auditing    audit
-	zeros       zeroSearch
-	unsynced    int  // lines read since the file was last synced
+	info     os.FileInfo // as of the last scan
+	lastData time.Time
+	caughtUp bool // the last read reached the end
+	auditing audit
+	zeros    zeroSearch
+	unsynced int // lines read since the file was last synced
+	// waiting is since when one run has waited for the end of the last line.
+	waiting     time.Time
 	toldWaiting bool // the user knows that its last line waits
 	// For a packed file: the text being read, and the file as it was when that began.
 	text   io.Reader

@@ -159,6 +159,30 @@ func TestAJobThatSaysTheSameAgainIsSentAgain(t *testing.T) {
 	})
 }
 
+func TestABannerWithADateIsSentAgain(t *testing.T) {
+	runningOrStopped(t, "job.log", func(r *rig, poll func()) {
+		for run := range 2 {
+			r.must(os.WriteFile(r.path("job.log"), nil, 0o600))
+			r.say("job.log", "2027-01-05T10:00:00Z is when this was built", header, fmt.Sprint("run ", run))
+			poll()
+		}
+	})
+}
+
+func TestEqualDatedGenerationsUnderAGlobAreAllSent(t *testing.T) {
+	r := newRig(t, "app.log*")
+	r.log("app.log", "first")
+	r.ship()
+	tick()
+	r.log("app.log-20270105", "crash")
+	r.ship()
+	tick()
+	r.log("app.log-20270106", "crash")
+	r.remove("app.log-20270105")
+	r.ship()
+	r.checkInAnyOrder()
+}
+
 func TestAFileRefilledBetweenTheSameEndsIsSent(t *testing.T) {
 	runningOrStopped(t, "job.log", func(r *rig, poll func()) {
 		for run := range 3 {
@@ -184,6 +208,21 @@ func TestARsyncedLogIsSentOnce(t *testing.T) {
 			r.replace("app.log", text)
 		}
 	})
+}
+
+func TestAQuietLogThatIsRsyncedBetweenAScanAndARead(t *testing.T) {
+	r := newRig(t, "app.log")
+	r.log("app.log", "first")
+	p := r.start()
+	p.poll()
+	r.replace("app.log", r.read("app.log"))
+	f := p.s.tracker.files[0]
+	f.lastData = time.Now().Add(-time.Hour)
+	r.must(f.stat())
+	p.readAll()
+	p.poll()
+	r.ship()
+	r.check()
 }
 
 func TestAWriterIsFollowedAfterAnEditorReplacesItsLog(t *testing.T) {
@@ -215,6 +254,16 @@ func TestALogThatLostItsEndIsNotSentAgain(t *testing.T) {
 			r.log("app.log", "after", "the restart")
 		})
 	}
+}
+
+func TestAYoungLogThatLostMostOfItsLinesIsNotSentAgain(t *testing.T) {
+	runningOrStopped(t, "app.log", func(r *rig, poll func()) {
+		r.log("app.log", numbers(20)...)
+		synced := len(r.read("app.log"))
+		r.log("app.log", slices.Repeat([]string{"unsynced"}, 100)...)
+		poll()
+		r.must(os.Truncate(r.path("app.log"), int64(synced)))
+	})
 }
 
 func TestZerosAheadOfTheWriterAreNotPassed(t *testing.T) {

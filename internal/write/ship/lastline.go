@@ -2,6 +2,7 @@ package ship
 
 import (
 	"bytes"
+	"cmp"
 	"os"
 	"slices"
 	"time"
@@ -9,9 +10,13 @@ import (
 	"github.com/shardlight/shardlight/internal/write/ship/parse"
 )
 
-// writerPatience is how long after its last write a file that a program may
-// have open is expected to get the rest of its last line.
-const writerPatience = time.Hour
+const (
+	// writerPatience is how long after its last write a file that a program has
+	// open is expected to get the rest of its last line.
+	writerPatience = time.Hour
+	// blockBytes divides the size of a file whose writer flushes only full buffers.
+	blockBytes = 1024
+)
 
 // endText deals with what is held at a file's end: a line with no newline, or
 // the first cuts of a container's line. It is sent if no more of it will come.
@@ -24,8 +29,9 @@ func (t *tracker) endText(f *file) error {
 	}
 	// A deleted file, which the next run cannot open, waits only for as long as this one keeps it.
 	last := deleted(f.info) && (!t.follow || time.Since(f.lastData) > deletedGrace)
-	if age := time.Since(f.info.ModTime()).Abs(); !last && !f.Packed && age < writerPatience && f.mayBeWritten() {
-		if !t.follow && age < quietAfter {
+	if !last && !f.Packed && f.mayBeWritten() {
+		f.waiting = cmp.Or(f.waiting, time.Now())
+		if !t.follow && time.Since(f.waiting) < 2*quietAfter && time.Since(f.info.ModTime()) < 2*quietAfter {
 			t.undecided = true
 		} else if !t.follow && !f.toldWaiting {
 			f.toldWaiting = true
@@ -36,12 +42,20 @@ func (t *tracker) endText(f *file) error {
 	return f.deliver(t.batch, f.window, parse.End)
 }
 
-// mayBeWritten reports whether a program may have the file open for writing, or has written more.
+// mayBeWritten reports whether more of a file is to be expected. Where the system
+// does not say if it has a writer, that is while it changes, or ends at a block.
 func (f *file) mayBeWritten() bool {
-	closed := false
-	_ = f.handle.use(func(open *os.File) error { closed = hasNoWriter(open); return nil }) // a failure leaves the doubt
+	has, known := true, false
+	_ = f.handle.use(func(open *os.File) error { has, known = hasWriter(open); return nil }) // a failure leaves it unknown
 	was := f.info
-	return !closed || f.stat() != nil || !unchanged(was, f.info)
+	if f.stat() != nil || !unchanged(was, f.info) {
+		return true
+	}
+	age := time.Since(f.info.ModTime()).Abs()
+	if !known && f.info.Size()%blockBytes != 0 {
+		return age < quietAfter
+	}
+	return has && age < writerPatience
 }
 
 // passCutsOn moves the cuts of a container's line that a rotation interrupted to

@@ -29,6 +29,21 @@ func TestOneRunLeavesALineThatIsBeingWritten(t *testing.T) {
 	}
 }
 
+func TestOneRunEndsThoughItsLogNeverRests(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, "app.log")
+	program, err := os.Create(r.path("app.log"))
+	r.must(err)
+	defer program.Close()
+	r.config.Progress = func(Progress) {
+		_, err := program.WriteString("more")
+		r.must(err)
+	}
+	r.config.Progress(Progress{})
+	r.ship()
+	r.check()
+}
+
 func TestALineThatWasSentTooSoonIsSentWhole(t *testing.T) {
 	r := newRig(t, "app.log")
 	for _, part := range []string{"one\ntw", "o\nthree", "\nfour\n"} {

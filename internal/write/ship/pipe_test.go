@@ -75,25 +75,35 @@ func TestEveryFreeOutboxIsSentByTheNextRun(t *testing.T) {
 }
 
 func TestAFollowedNamedPipeOutlivesItsWriters(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, "fifo", "other.log")
-	r.must(syscall.Mkfifo(r.path("fifo"), 0o600))
-	r.log("other.log", "in a file")
-	stop := r.follow()
-	for _, message := range numbers(3) {
-		var writer *os.File
-		r.eventually("the pipe has a reader", func() bool {
-			writer, _ = os.OpenFile(r.path("fifo"), os.O_WRONLY|syscall.O_NONBLOCK, 0)
-			return writer != nil
+	for _, late := range []bool{false, true} {
+		t.Run(fmt.Sprint("late=", late), func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, "fifo", "other.log")
+			if !late {
+				r.must(syscall.Mkfifo(r.path("fifo"), 0o600))
+			}
+			r.log("other.log", "in a file")
+			stop := r.follow()
+			r.await()
+			if late {
+				r.must(syscall.Mkfifo(r.path("fifo"), 0o600))
+			}
+			for _, message := range numbers(3) {
+				var writer *os.File
+				r.eventually("the pipe has a reader", func() bool {
+					writer, _ = os.OpenFile(r.path("fifo"), os.O_WRONLY|syscall.O_NONBLOCK, 0)
+					return writer != nil
+				})
+				_, err := writer.WriteString(tied(message))
+				r.must(err)
+				r.must(writer.Close())
+				r.written = append(r.written, message)
+				r.await()
+			}
+			stop()
+			r.checkInAnyOrder()
 		})
-		_, err := writer.WriteString(tied(message))
-		r.must(err)
-		r.must(writer.Close())
-		r.written = append(r.written, message)
-		r.await()
 	}
-	stop()
-	r.checkInAnyOrder()
 }
 
 func TestAnUnreadablePipeFailsAFollowingRun(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/write/ship/parse"
@@ -17,38 +18,47 @@ import (
 
 const (
 	// timesBytes is how far back a text is searched for a line with a time.
-	timesBytes = 16 << 10
+	timesBytes = 64 << 10
 	// longBytes is more text than any header or banner has.
 	longBytes = 64 << 10
+	// manyLines is more lines with fixed times than any header or banner has.
+	manyLines = 8
 )
 
-// hasTimes reports whether the last lines before an offset carry their own times.
-func (t *tracker) hasTimes(a *arrival, offset int64) bool {
+// timedLines counts the last lines before an offset that carry their own times.
+// A lone one among others counts for nothing: it may be a banner's date of build.
+func (t *tracker) timedLines(a *arrival, offset int64) (timed int) {
 	raw, _, err := a.file.span(offset, timesBytes)
 	if err != nil {
-		return false
+		return 0
 	}
 	decoded, err := decode(raw, encodingOf(t.encoding, a.head, a.file.marked), true)
 	if err != nil {
-		return false
+		return 0
 	}
 	text := decoded.text
 	if offset > timesBytes {
 		_, text, _ = bytes.Cut(text, []byte("\n"))
 	}
-	like := &t.batch.parser
+	like, all := &t.batch.parser, 0
 	parser := parse.Parser{Zone: like.Zone, TimeField: like.TimeField, TimeLayout: like.TimeLayout}
-	_, _, lines := parser.Append(nil, math.MaxInt, parse.Input{
-		Data: string(text), Flush: parse.End, Modified: a.info.ModTime(), Now: time.Now(), Carry: new(parse.Carry),
-	})
-	return parser.Untimed < lines
+	for line := range strings.Lines(string(text)) {
+		_, _, made := parser.Append(nil, math.MaxInt, parse.Input{
+			Data: line, Flush: parse.End, Modified: a.info.ModTime(), Now: time.Now(), Carry: new(parse.Carry),
+		})
+		timed, all = timed+made-parser.Untimed, all+made
+	}
+	if timed == 1 && all > 1 {
+		return 0
+	}
+	return timed
 }
 
 // continues reports whether a file that starts with all that a cursor has passed
 // is that cursor's log still. If not, the user is told when the file is sent.
 func (t *tracker) continues(a *arrival, c *cursor) bool {
 	grown := !a.file.packed && a.info.Size() > c.Offset
-	if c.Offset == 0 || a.keptTimeOf(c) || c.Offset >= longBytes && grown || t.hasTimes(a, c.Offset) {
+	if c.Offset == 0 || a.keptTimeOf(c) || c.Offset >= longBytes && grown || t.timedLines(a, c.Offset) > 0 {
 		return true
 	}
 	a.repeats = max(a.repeats, c.Offset)
@@ -126,7 +136,7 @@ func (t *tracker) byCutEnd(a *arrival, rivals []*arrival) verdict {
 		if copied {
 			return pass
 		}
-		if kept < longBytes && 2*kept < c.Offset || !t.hasTimes(a, kept) {
+		if timed := t.timedLines(a, kept); timed == 0 || timed < manyLines && kept < longBytes && 2*kept < c.Offset {
 			a.repeats = kept
 			return pass
 		}

@@ -100,8 +100,6 @@ func (c *candidate) wanted() bool {
 	return c.named != "" || c.owner != "" && !c.info.ModTime().Before(c.since)
 }
 
-var errLatePipe = errors.New("it became a pipe after ship had started: start ship again")
-
 // list returns the files that are not open and might be wanted: those that the
 // patterns name, their rotated relatives, and the neighbours of a missing file.
 func (t *tracker) list() []candidate {
@@ -150,8 +148,8 @@ func (t *tracker) list() []candidate {
 		for _, path := range expand(pattern) {
 			if path != pattern && t.watches.isBeingSynced(path) {
 				listed[path] = true
-			} else if info := add(path, true); path == pattern && info != nil && info.Mode()&fs.ModeNamedPipe != 0 {
-				t.report.problem(path, errLatePipe)
+			} else if info := add(path, true); path == pattern && info != nil && info.Mode()&fs.ModeNamedPipe != 0 && !slices.Contains(t.pipes, path) {
+				t.pipes = append(t.pipes, path)
 			}
 		}
 	}

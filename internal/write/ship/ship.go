@@ -74,6 +74,9 @@ type Config struct {
 	Notice func(string)
 	// Progress, if set, is called often.
 	Progress func(Progress)
+
+	// grace is stopGrace, unless a test lengthens it.
+	grace time.Duration
 }
 
 // Progress is how far a run has come.
@@ -218,7 +221,7 @@ func (s *shipper) run(ctx context.Context, pipes []string) error {
 	for _, p := range s.pipes {
 		p.abandon()
 	}
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(stopGrace, stopSending) })()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(cmp.Or(s.grace, stopGrace), stopSending) })()
 	for err == nil && s.unsent() > 0 && sending.Err() == nil {
 		s.wait(sending, pollEvery, s.batch.outbox.changed)
 	}
@@ -262,6 +265,11 @@ func (s *shipper) read(ctx context.Context) error {
 		if now := time.Now(); !now.Before(nextScan) {
 			if err := s.tracker.scan(); err != nil {
 				return err
+			}
+			for _, name := range s.tracker.pipes {
+				if !slices.ContainsFunc(s.pipes, func(p *pipe) bool { return p.name == name }) {
+					s.pipes = append(s.pipes, startPipe(name, &s.Config, s.wake))
+				}
 			}
 			// With thousands of files, scan less often rather than burn a core.
 			nextScan = now.Add(min(max(50*time.Since(now), pollEvery), 2*time.Second))

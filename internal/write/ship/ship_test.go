@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/write/ingest"
@@ -117,7 +118,7 @@ func TestPipesRunSideBySideAndSendTheirLastWords(t *testing.T) {
 	slow := r.config
 	reader, writer, err := os.Pipe()
 	r.must(err)
-	slow.Stdin = reader
+	slow.Stdin, slow.grace = reader, time.Hour
 	defer reader.Close()
 	defer writer.Close()
 	ctx, interrupt := context.WithCancel(t.Context())

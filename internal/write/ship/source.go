@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/shardlight/shardlight/internal/write/ship/parse"
 )
 
 // errStopped ends the text of a pipe that still has a writer.
@@ -28,6 +30,7 @@ type source struct {
 	fifo          string
 	stopped       *atomic.Pointer[time.Time]
 	used, midLine bool
+	sinceStop     int // reads, of a byte each
 }
 
 // openPipe does not wait for a named pipe's writer, as a plain open would.
@@ -47,15 +50,23 @@ func isNamedPipe(name string) bool {
 
 func (s *source) Read(p []byte) (int, error) {
 	for {
+		patience := pollMillis
 		if stopped := s.stopped.Load(); stopped != nil {
-			if !s.midLine || time.Since(*stopped) > quietAfter {
+			if !s.midLine || s.sinceStop >= parse.MaxLineBytes {
 				return 0, errStopped
 			}
+			if time.Since(*stopped) > quietAfter {
+				patience = 0
+			}
 			p = p[:min(len(p), 1)]
+			s.sinceStop++
 		}
-		ready, err := s.wait()
+		ready, err := s.wait(patience)
 		if err != nil {
 			return 0, err
+		}
+		if !ready && patience == 0 {
+			return 0, errStopped
 		}
 		if ready {
 			n, err := s.from.Read(p)
@@ -67,8 +78,8 @@ func (s *source) Read(p []byte) (int, error) {
 	}
 }
 
-// wait reports, within pollMillis, whether a read would return at once.
-func (s *source) wait() (ready bool, err error) {
+// wait reports, within some milliseconds, whether a read would return at once.
+func (s *source) wait(millis int) (ready bool, err error) {
 	f, ok := s.from.(*os.File)
 	if !ok {
 		return true, nil
@@ -80,12 +91,11 @@ func (s *source) wait() (ready bool, err error) {
 	var n int
 	var failure error
 	err = raw.Control(func(fd uintptr) {
-		n, failure = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, pollMillis)
+		for failure = unix.EINTR; errors.Is(failure, unix.EINTR); {
+			n, failure = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, millis)
+		}
 	})
-	switch {
-	case errors.Is(failure, unix.EINTR):
-		return false, nil
-	case err == nil && n == 0 && s.wasReplaced(f):
+	if err == nil && n == 0 && s.wasReplaced(f) {
 		return false, io.EOF
 	}
 	return n > 0, errors.Join(err, failure)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"net/http"
 	"os"
 	"slices"
@@ -17,11 +18,15 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/shardlight/shardlight/client"
+	"github.com/shardlight/shardlight/internal/write/intake"
 )
 
 // sequenceStep is the distance between requests' numbers. It leaves room to
 // keep a request's parts in order, if a proxy finds the whole too large.
 const sequenceStep = 256
+
+// maxKeptValueBytes is the longest field that stays beside the message of a line that is too large.
+const maxKeptValueBytes = 1 << 10
 
 var errLineTooLarge = errors.New("a line is larger, even compressed, than a proxy in front of the gateway allows")
 
@@ -87,7 +92,7 @@ func (d *delivery) sendPart(ctx context.Context, p part) error {
 			suffix = "-" + strconv.Itoa(p.From)
 		}
 		step := uint64(p.From) * sequenceStep / uint64(len(d.text))
-		err := d.post(ctx, tighter().EncodeAll(d.text[p.From:p.To], nil), "zstd", suffix, step)
+		err := d.post(ctx, tighter().EncodeAll(withinLimit(d.text[p.From:p.To], middle == p.From), nil), "zstd", suffix, step)
 		if err == nil && !whole { // a later run, under a lower limit, must not halve this part
 			d.splits.Saved = append(d.splits.Saved, p)
 			return d.outbox.writeSplits(d.number, d.splits)
@@ -111,6 +116,20 @@ func (d *delivery) sendPart(ctx context.Context, p part) error {
 		return err
 	}
 	return first
+}
+
+// withinLimit mends a line from release 0.1.0 that no gateway takes, because a
+// long value is both a field and part of the message. It keeps it in the message.
+func withinLimit(text []byte, oneLine bool) []byte {
+	var members map[string]json.RawMessage
+	if !oneLine || len(text) <= intake.MaxRequestBytes || json.Unmarshal(text, &members) != nil {
+		return text
+	}
+	maps.DeleteFunc(members, func(name string, value json.RawMessage) bool {
+		return name != "message" && len(value) > maxKeptValueBytes
+	})
+	mended, _ := json.Marshal(members) // they have just been parsed
+	return append(mended, '\n')
 }
 
 // middle returns where a part's second half starts, or p.From if it has one line.

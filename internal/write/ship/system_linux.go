@@ -1,8 +1,10 @@
 package ship
 
 import (
+	"errors"
 	"io/fs"
 	"os"
+	"slices"
 	"syscall"
 	"time"
 
@@ -21,12 +23,19 @@ func birthOf(f *os.File) int64 {
 // changeOf returns when a file was last written or renamed. No program can set that time.
 func changeOf(info fs.FileInfo) time.Time { return time.Unix(info.Sys().(*syscall.Stat_t).Ctim.Unix()) }
 
-// hasNoWriter reports whether it is certain that no program has a file open for
-// writing. Only then does the kernel grant a lease, which is given back at once.
-func hasNoWriter(f *os.File) bool {
+// hasWriter reports whether a program has a file open for writing, and whether
+// that is known. The kernel grants a lease only if none has. It is given back at once.
+func hasWriter(f *os.File) (has, known bool) {
 	if _, err := unix.FcntlInt(f.Fd(), unix.F_SETLEASE, unix.F_RDLCK); err != nil {
-		return false
+		return true, errors.Is(err, unix.EAGAIN) && !isRemote(f)
 	}
 	_, _ = unix.FcntlInt(f.Fd(), unix.F_SETLEASE, unix.F_UNLCK) // a lease that was just granted can be given back
-	return true
+	return false, true
+}
+
+// isRemote reports whether a file is on a server, which refuses leases for reasons of its own.
+func isRemote(f *os.File) bool {
+	var stat unix.Statfs_t
+	return unix.Fstatfs(int(f.Fd()), &stat) != nil ||
+		slices.Contains([]uint32{unix.NFS_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC}, uint32(stat.Type))
 }

@@ -59,7 +59,9 @@ type tracker struct {
 	looked    time.Time         // when the last look began
 	moving    map[filename]bool // the families that the last look found changing
 	undecided bool              // the last look left a file that may or may not be a copy
-	work      []byte
+	// pipes are the named pipes that have appeared in place of files that were awaited.
+	pipes []string
+	work  []byte
 }
 
 func (t *tracker) restore(s *state) {
@@ -161,7 +163,7 @@ func (t *tracker) readOnce(f *file) (more bool, _ error) {
 	if err := f.deliver(t.batch, work, flush); err != nil {
 		return false, err
 	}
-	if ended && !f.broken && f.held+len(f.Cuts) > 0 {
+	if ended && flush == parse.Quiet && !f.broken && f.held+len(f.Cuts) > 0 {
 		if err := t.endText(f); err != nil {
 			return false, err
 		}
@@ -172,7 +174,8 @@ func (t *tracker) readOnce(f *file) (more bool, _ error) {
 	if cap(t.work) > 4*readBytes && f.held < readBytes {
 		t.work = nil
 	}
-	if ended && deleted(f.info) && time.Since(f.lastData) > deletedGrace {
+	// A deleted file stays until a listing has shown what took its name.
+	if ended && (f.held+len(f.Cuts) == 0 || f.broken) && deleted(f.info) && f.rotated && time.Since(f.lastData) > deletedGrace {
 		f.Lost, f.Deleted = time.Now(), true
 		t.retire(f)
 	}

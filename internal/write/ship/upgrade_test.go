@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
+	"github.com/klauspost/compress/s2"
 	"github.com/zeebo/xxh3"
 )
 
@@ -50,6 +52,21 @@ func TestVersion1StateSendsNothingTwice(t *testing.T) {
 				r.check()
 			})
 		}
+	}
+}
+
+func TestVersion1RequestThatNoGatewayTakesIsMended(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	hole := strings.Repeat(`\u0000`, 6<<20)
+	text := tied("before") + `{"time":1799143200,"level":"info","event":"pay` + hole + `","message":"level=info event=pay` + hole + `"}` + "\n" + tied("after")
+	o := &outbox{dir: r.config.StateDir}
+	_, err := o.write(0, 3, s2.EncodeSnappy(nil, []byte(text)))
+	r.must(err)
+	r.must(saveSealed(filepath.Join(o.dir, stateFile), "state 1", map[string]any{"stream": "s", "next": 1}))
+	r.sendOutbox()
+	if got := r.store.Messages(); len(got) < 3 || !strings.HasPrefix(got[1], "level=info event=pay") {
+		t.Errorf("stored %.30q", got)
 	}
 }
 

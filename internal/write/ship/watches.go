@@ -78,7 +78,7 @@ func (l *watchlist) invalidate() {
 func (l *watchlist) begin(now time.Time) []string {
 	aliases, seen := map[string]string{}, map[string]bool{}
 	for _, pattern := range l.patterns {
-		if _, known := l.since[filename(pattern)]; !known && l.byPath[filename(pattern)] == nil {
+		if _, known := l.since[filename(pattern)]; !known && l.byPath[filename(pattern)] == nil && withoutCompression(pattern) == pattern {
 			l.since[filename(pattern)] = now
 			l.invalidate()
 		}

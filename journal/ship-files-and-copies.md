@@ -19,7 +19,8 @@ The random test missed them because every line in it was unique, and ship always
 ## Options
 
 - **Inodes alone** (reasoned about). Simple, and right for renaming. It repeats every copied, compressed or restored file.
-- **A hash of all that was read** (reasoned about). It cannot help: a crash loop's generations *are* equal.
+- **A hash of all that was read** (reasoned about). It cannot help here: a crash loop's generations *are* equal. It is needed
+  all the same, for [files that only begin alike](bug-ship-skips-files-that-begin-alike.md).
 - **Wait, and see whether the source goes away** (reasoned about). It tells rotation's copies from equal generations, but sends
   every backup again. It stays as the last resort, 5 seconds, where the evidence is unclear.
 - **The order of births** (chosen). `statx` gives a time of birth that no program sets. A copy is born after its source and

@@ -41,6 +41,25 @@ func TestSampleFiles(t *testing.T) {
 	}
 }
 
+func TestBzip2IsKnownAtEveryLevel(t *testing.T) {
+	for level := '1'; level <= '9'; level++ {
+		r := newRig(t, "log")
+		r.appendText("log", "BZh"+string(level)+sample(t, "rotated-bz2.log.1.bz2")[4:])
+		r.ship()
+		if got := r.store.Messages(); len(got) != 2 || len(r.notices) > 0 {
+			t.Errorf("level %c: stored %q, with notices %q", level, got, r.notices)
+		}
+	}
+}
+
+func TestIndentedJSONMayHaveAnObjectOnOneLine(t *testing.T) {
+	r := newRig(t, "log")
+	r.appendText("log", "{\n  \"items\": [\n    {}\n  ],\n  \"message\": \"whole\"\n}\n")
+	r.written = []string{"whole"}
+	r.ship()
+	r.check()
+}
+
 func TestTextThatIsNotUTF8IsNamed(t *testing.T) {
 	r := newRig(t, "latin", "wide")
 	r.appendText("latin", "caf\xe9\n")

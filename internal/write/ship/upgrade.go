@@ -2,6 +2,7 @@ package ship
 
 import (
 	"encoding/json"
+	"os"
 	"path/filepath"
 	"time"
 )
@@ -23,10 +24,23 @@ func (s *state) upgrade(body []byte, saved time.Time) error {
 		if named := withoutGeneration(filepath.Join(filepath.Dir(string(c.Log)), filepath.Base(string(c.Path)))); familyOf(named) == c.Family {
 			c.Log = filename(named)
 		}
+		if real, ok := targetOf(c); ok {
+			c.Log = filename(real)
+		}
 		// It watched no log whose name looked rotated. What has changed since its last run is unsent.
 		if !watched[c.Path] && withoutCompression(string(c.Path)) == string(c.Path) {
 			s.Watches, watched[c.Path] = append(s.Watches, watch{Path: c.Path, Log: c.Log, Since: saved}), true
 		}
 	}
 	return nil
+}
+
+// targetOf returns the real path of a cursor's name, if that still leads to its file.
+func targetOf(c *cursor) (string, bool) {
+	real, err := filepath.EvalSymlinks(string(c.Path))
+	if err != nil {
+		return "", false
+	}
+	info, err := os.Stat(real)
+	return withoutCompression(real), err == nil && identityOf(info) == c.identity && filepath.Base(real) != filepath.Base(string(c.Path))
 }

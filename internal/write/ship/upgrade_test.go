@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -55,6 +56,22 @@ func TestVersion1StateSendsNothingTwice(t *testing.T) {
 	}
 }
 
+func TestVersion1StateOfALinkFindsTheDaysSince(t *testing.T) {
+	r := newRig(t, "current")
+	r.appendText("day-2027-01-04.log", tied("not asked for"))
+	tick()
+	r.appendText("day-2027-01-05.log", tied("sent"))
+	r.link("current", "day-2027-01-05.log")
+	r.shippedByVersion1("current", "day.log")
+	for _, name := range []string{"day-2027-01-05.log", "day-2027-01-06.log", "day-2027-01-07.log"} {
+		r.log(name, name)
+		r.link("current", name)
+	}
+	r.gzip("day-2027-01-05.log")
+	r.ship()
+	r.check()
+}
+
 func TestVersion1RequestThatNoGatewayTakesIsMended(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
@@ -65,7 +82,7 @@ func TestVersion1RequestThatNoGatewayTakesIsMended(t *testing.T) {
 	r.must(err)
 	r.must(saveSealed(filepath.Join(o.dir, stateFile), "state 1", map[string]any{"stream": "s", "next": 1}))
 	r.sendOutbox()
-	if got := r.store.Messages(); len(got) < 3 || !strings.HasPrefix(got[1], "level=info event=pay") {
+	if got := r.store.Messages(); !slices.Contains(got, "before") || !slices.Contains(got, "after") || !strings.Contains(strings.Join(got, ""), "level=info event=pay") {
 		t.Errorf("stored %.30q", got)
 	}
 }

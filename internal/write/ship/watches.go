@@ -146,7 +146,9 @@ func (l *watchlist) watch(named, real filename) (news bool) {
 		for !strings.HasPrefix(string(w.Log), strings.TrimSuffix(dir, "/")+"/") && dir != filepath.Dir(dir) {
 			dir = filepath.Dir(dir)
 		}
-		if like := targetsOf(filename(dir), real); like == targetsOf(filename(dir), w.Log) && !slices.Contains(w.Targets, like) {
+		// Version 1 of the state kept only an ancestor of the old target.
+		like := targetsOf(filename(dir), real)
+		if (like == targetsOf(filename(dir), w.Log) || slices.Contains(ancestorsOf(string(real)), w.Log)) && !slices.Contains(w.Targets, like) {
 			w.Targets = appendShape(w.Targets, like)
 		}
 		w.Log = real

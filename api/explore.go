@@ -23,6 +23,9 @@ type Checkpoint struct {
 	Missing []Missing `json:"missing,omitempty"`
 	// Gaps lists what this round skipped for good.
 	Gaps []Gap `json:"gaps,omitempty"`
+	// Behind means that some shard has more lines waiting, so the next
+	// rounds may bring lines that are older than this round's.
+	Behind bool `json:"behind,omitempty"`
 }
 
 // Gap says that a tail skipped some of a shard's lines. A search finds those that are still stored.

@@ -157,7 +157,7 @@ func TestAHiddenTailGivesUpItsConnection(t *testing.T) {
 	})))
 	t.Cleanup(gateway.Close)
 	b := openBrowser(t, gateway.URL+"/?live=1")
-	b.expect(".toolbar .verdict", "following every shard")
+	b.expect(".toolbar .verdict", "Live")
 	b.click(".toolbar button", "Pause")
 	b.expectFocus("button", "Resume")
 	b.press(kb.Enter)
@@ -172,5 +172,5 @@ func TestAHiddenTailGivesUpItsConnection(t *testing.T) {
 			return nil
 		})
 	}
-	b.expect(".toolbar .verdict", "following every shard")
+	b.expect(".toolbar .verdict", "Live")
 }

@@ -439,6 +439,7 @@ components:
         cursor: {type: string, description: Absent if unchanged since this stream's last checkpoint.}
         missing: {type: array, items: {$ref: "#/components/schemas/Missing"}, description: "Shards that cannot be followed now. Their lines come later, or a gap does."}
         gaps: {type: array, items: {$ref: "#/components/schemas/Gap"}, description: Shards of which this round skipped lines for good. A search finds those that are still stored.}
+        behind: {type: boolean, description: "Some shard has more lines waiting, so the next rounds may bring lines older than this round's."}
     Count:
       type: object
       required: [total, buckets, summary]

@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/chromedp/chromedp/kb"
@@ -19,7 +20,8 @@ import (
 // script is a gateway whose replies a test sets as it goes.
 type script struct {
 	url     string
-	replies sync.Map // by endpoint, a func(*http.Request) string
+	replies sync.Map    // by endpoint, a func(*http.Request) string
+	frozen  atomic.Bool // it does not even answer probes
 }
 
 func newScript(t *testing.T) *script {
@@ -35,6 +37,11 @@ func newScript(t *testing.T) *script {
 		}
 		_ = r.ParseForm()
 		fmt.Fprintln(w, reply.(func(*http.Request) string)(r))
+	})
+	mux.HandleFunc("/healthz", func(_ http.ResponseWriter, r *http.Request) {
+		if s.frozen.Load() {
+			<-r.Context().Done()
+		}
 	})
 	gateway := httptest.NewServer(web.Public(mux))
 	t.Cleanup(gateway.Close)

@@ -278,7 +278,7 @@ func (t *tail) writeLines() error {
 }
 
 func (t *tail) writeCheckpoint() error {
-	checkpoint := api.Checkpoint{Gaps: t.gaps}
+	checkpoint := api.Checkpoint{Gaps: t.gaps, Behind: t.shardsBehind() > 0}
 	if cursor := t.progress.cursor(t.request.Query); cursor != t.lastCursor {
 		checkpoint.Cursor, t.lastCursor = cursor, cursor
 	}

@@ -33,6 +33,9 @@ addEventListener('keydown', (event) => {
   event.preventDefault();
 });
 
+// A hidden page asks nothing, so its token may have been revoked, and the cluster may have changed.
+document.addEventListener('visibilitychange', () => document.hidden || cluster.watch());
+
 signInOnDemand(show);
 onChange(show);
 show();

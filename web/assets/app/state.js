@@ -33,6 +33,7 @@ function fromURL() {
   const params = new URLSearchParams(`${location.search}&${location.hash.slice(1)}`);
   const read = { ...defaults };
   for (const name of names) read[name] = params.get(name) ?? defaults[name];
+  if (read.to === 'now') read.to = '';
   return read;
 }
 

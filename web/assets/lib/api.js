@@ -137,6 +137,19 @@ export async function collect(endpoint, params, signal) {
   return { lines: chunks.flat(), summary };
 }
 
+/**
+ * Whether the gateway replies to something trivial in time, which tells a long search from a frozen gateway.
+ * A refused connection counts as a reply, since a dead gateway breaks its requests by itself.
+ * @param {number} ms
+ * @param {AbortSignal} signal
+ */
+export function repliesWithin(ms, signal) {
+  const over = new AbortController();
+  const either = AbortSignal.any([signal, over.signal]);
+  const reply = fetch('healthz', { method: 'HEAD', cache: 'no-store', signal: either }).then((response) => response.status !== 504, () => true);
+  return Promise.race([reply, pause(ms, either).then(() => false)]).finally(() => over.abort());
+}
+
 /** Keeps only the latest of some requests alive. */
 export class Latest {
   #controller = new AbortController();

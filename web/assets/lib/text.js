@@ -4,7 +4,7 @@ import { h } from './dom.js';
 
 /** @import {Term} from './types.js' */
 
-const colourCode = /\x1b\[[0-?]*m/g;
+export const colourCode = /\x1b\[[0-?]*m/g;
 const unsafe = /[\0-\x08\x0b-\x1f\x7f-\x9f\u2028\u2029\p{Bidi_Control}]/gu;
 
 /**
@@ -13,12 +13,24 @@ const unsafe = /[\0-\x08\x0b-\x1f\x7f-\x9f\u2028\u2029\p{Bidi_Control}]/gu;
  * @param {string} text
  */
 export function visible(text) {
-  return text.replaceAll('\r\n', '\n').replace(colourCode, '').replace(unsafe, (c) => {
-    const code = c.charCodeAt(0);
-    if (c === '\r') return '\\r';
-    return code < 0x80 ? `\\x${code.toString(16).padStart(2, '0')}` : `\\u${code.toString(16).padStart(4, '0')}`;
-  });
+  return text.replaceAll('\r\n', '\n').replace(colourCode, '').replace(unsafe, spellOut);
 }
+
+/** @param {string} c one UTF-16 unit */
+function spellOut(c) {
+  const code = c.charCodeAt(0);
+  if (c === '\r') return '\\r';
+  return code < 0x80 ? `\\x${code.toString(16).padStart(2, '0')}` : `\\u${code.toString(16).padStart(4, '0')}`;
+}
+
+/** More marks on one letter than any language has. Thousands take a browser minutes to lay out. */
+const pileOfMarks = /([\p{M}\p{Grapheme_Extend}\p{Emoji_Modifier}\u200d]{30})([\p{M}\p{Grapheme_Extend}\p{Emoji_Modifier}\u200d]+)/gu;
+
+/**
+ * Like visible, for text of any length that is to be laid out.
+ * @param {string} text
+ */
+export const visibleAtLength = (text) => visible(text).replace(pileOfMarks, (_, kept, rest) => kept + rest.replace(/[^]/g, spellOut));
 
 /**
  * Escapes the same characters in JSON text, which keeps its meaning.

@@ -13,7 +13,7 @@
  * @typedef {{status: 'complete' | 'partial' | 'busy', lines: number, answered: number[], missing: Missing[],
  *   from?: string, to?: string, next?: string, hints?: Hint[], stats: Stats}} Summary
  */
-/** @typedef {{cursor?: string, missing?: Missing[], gaps?: Missing[]}} Checkpoint */
+/** @typedef {{cursor?: string, missing?: Missing[], gaps?: Missing[], behind?: boolean}} Checkpoint */
 /** @typedef {{time?: string, value?: string, quoted?: string, count: number}} Bucket */
 /** @typedef {{total: number, buckets: Bucket[], truncated?: boolean, summary: Summary}} Count */
 /** @typedef {{field?: string, unlisted_at_most?: number, names?: string[], values?: {value: string, quoted?: string, count: number}[], total?: number, truncated?: boolean, summary: Summary}} Fields */

@@ -5,7 +5,7 @@ import { collect, Latest, messageOf } from '../lib/api.js';
 import { fill, h, keepingFocus } from '../lib/dom.js';
 import { bytes } from '../lib/format.js';
 import { levelKind } from '../lib/levels.js';
-import { brief, Highlighter, indentJSON, safeJSON, visible } from '../lib/text.js';
+import { brief, Highlighter, indentJSON, safeJSON, visibleAtLength } from '../lib/text.js';
 import { between, exactStamp, minute } from '../lib/time.js';
 import { button, copy, iconButton } from '../lib/widgets.js';
 import { columnButton, filterButtons, termFor } from './actions.js';
@@ -136,9 +136,9 @@ export class Detail {
       // A stack trace reads best with one frame to a row, so only its first line wraps.
       const end = `${part.trimEnd()}\n`.indexOf('\n');
       const [first, rest] = /^\s*[{[]\s*["{]/.test(part) ? [part, ''] : [part.slice(0, end).trimEnd(), part.slice(end + 1)];
-      const marked = this.highlighter.mark(field, visible(indentJSON(first)));
-      fill(element, field === 'message' ? linkIDs(marked) : marked,
-        rest && h('span', { class: 'frames', tabindex: 0 }, this.highlighter.mark(field, visible(rest))));
+      const marked = this.highlighter.mark(field, visibleAtLength(indentJSON(first)));
+      fill(element, field === 'message' ? linkIDs(marked, text) : marked,
+        rest && h('span', { class: 'frames', tabindex: 0 }, this.highlighter.mark(field, visibleAtLength(rest))));
     };
     show(text.slice(0, eagerLength));
     if (text.length <= eagerLength) return element;

@@ -3,6 +3,7 @@
 import { follower, link } from '../app/state.js';
 import { h } from '../lib/dom.js';
 import { mentions } from '../lib/filters.js';
+import { colourCode } from '../lib/text.js';
 
 /** Whole words, perhaps joined by hyphens, dots or underscores. */
 const joinedWords = /(?<![\p{L}\p{M}\p{N}\\])[A-Za-z0-9]+(?:[-._][A-Za-z0-9]+)*(?![\p{L}\p{M}\p{N}])/gu;
@@ -12,11 +13,13 @@ const isID = (text) => text.length >= 6 && text.length <= 128 && /\d.*\d/.test(t
 
 /**
  * @param {(string | HTMLElement)[]} parts text and marks. An ID that is marked already stays as it is.
+ * @param {string} message as it is stored. A search finds only its own words, and dropping a colour code can join two.
  * @returns {(string | HTMLElement)[]}
  */
-export function linkIDs(parts) {
+export function linkIDs(parts, message) {
+  const stored = new Set(message.replace(colourCode, ' ').match(joinedWords));
   const texts = parts.map((part) => (typeof part === 'string' ? part : part.textContent ?? ''));
-  const ids = [...texts.join('').matchAll(joinedWords)].filter(([text]) => isID(text)).slice(0, 100);
+  const ids = [...texts.join('').matchAll(joinedWords)].filter(([text]) => isID(text) && stored.has(text)).slice(0, 100);
   let end = 0;
   return parts.flatMap((part, i) => {
     const start = end;

@@ -16,6 +16,12 @@ const sampleLines = 200;
 /** How many lines the list loads, at most, on its way to a line that it seeks. */
 const maxSeekLines = 10_000;
 
+/**
+ * @param {Line} a
+ * @param {Line} b
+ */
+const newestFirst = (a, b) => ((a.time === b.time ? a.id < b.id : a.time < b.time) ? 1 : -1);
+
 export class LineList {
   /** @type {Line[]} */
   lines = [];
@@ -66,11 +72,13 @@ export class LineList {
    * unless the reader is at the top with no line open.
    * @param {Line[]} lines
    * @param {number} limit
+   * @param {number} among how many of the top lines they are sorted in with, newest first
    */
-  prepend(lines, limit) {
+  prepend(lines, limit, among) {
     const top = this.element.scrollTop;
     const anchored = this.lines.length > 0 && (top > 0 || this.#selected !== '');
-    this.lines = lines.concat(this.lines).slice(0, limit);
+    const sorted = lines.concat(this.lines.slice(0, among)).sort(newestFirst);
+    this.lines = sorted.concat(this.lines.slice(among)).slice(0, limit);
     if (anchored) {
       this.#resize();
       this.element.scrollTop = top + lines.length * this.#rowHeight;

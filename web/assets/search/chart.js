@@ -3,8 +3,9 @@
 import { fill, h, styled, svg } from '../lib/dom.js';
 import { compact, grouped } from '../lib/format.js';
 import { levelKind, levelKinds } from '../lib/levels.js';
-import { day, hour, minute, second, stamp, zoneOffset } from '../lib/time.js';
+import { between, day, hour, minute, second, stamp, zoneOffset } from '../lib/time.js';
 
+/** @import {Range} from '../lib/time.js' */
 /** @import {Count} from '../lib/types.js' */
 
 const steps = [
@@ -54,25 +55,27 @@ export class Chart {
   #start = 0;
   #end = 0;
   #step = 1;
+  /** The ends of the range, with every digit. */
+  #range = { from: '', to: '' };
   /** Where the pointer went down. @type {number | null} */
   #dragFrom = null;
 
-  /** @param {(start: number, end: number) => void} onZoom */
+  /** @param {(range: Range) => void} onZoom */
   constructor(onZoom) {
     const { element } = this;
     new ResizeObserver(() => this.redraw()).observe(element);
     element.addEventListener('pointerdown', (event) => {
-      if (event.button !== 0 || this.#bars.size === 0) return;
+      if (event.button !== 0 || this.#inert) return;
       this.#dragFrom = this.#pointerX(event);
       element.setPointerCapture(event.pointerId);
     });
     element.addEventListener('pointermove', (event) => this.#hover(this.#pointerX(event)));
     element.addEventListener('pointerup', (event) => {
       const [start, end] = this.#selection(this.#pointerX(event));
-      if (this.#dragFrom !== null && start < end) onZoom(start, end);
-      this.#leave();
+      if (this.#dragFrom !== null && start < end) onZoom(this.#clip(start, end));
+      this.leave();
     });
-    for (const name of ['pointerleave', 'pointercancel']) element.addEventListener(name, () => this.#leave());
+    for (const name of ['pointerleave', 'pointercancel']) element.addEventListener(name, () => this.leave());
   }
 
   /**
@@ -81,8 +84,9 @@ export class Chart {
    */
   show(count, step) {
     this.#step = step;
-    this.#start = Date.parse(count?.summary.from ?? '');
-    this.#end = Date.parse(count?.summary.to ?? '');
+    this.#range = { from: count?.summary.from ?? '', to: count?.summary.to ?? '' };
+    this.#start = Date.parse(this.#range.from);
+    this.#end = Date.parse(this.#range.to);
     this.#bars = new Map();
     for (const bucket of count?.buckets ?? []) {
       const time = Date.parse(bucket.time ?? '');
@@ -91,6 +95,11 @@ export class Chart {
       this.#bars.set(time, bar);
     }
     this.redraw();
+  }
+
+  /** Whether it has no bars, or only those of an earlier search. */
+  get #inert() {
+    return this.#bars.size === 0 || this.element.closest('.stale') !== null;
   }
 
   get #width() {
@@ -142,13 +151,24 @@ export class Chart {
     return [first, last + this.#step];
   }
 
+  /**
+   * The part of some steps that was counted. Those at the edges reach outside the range.
+   * @param {number} start
+   * @param {number} end
+   * @returns {Range}
+   */
+  #clip(start, end) {
+    const { from, to } = between(start, end);
+    return { from: start <= this.#start ? this.#range.from : from, to: end > this.#end ? this.#range.to : to };
+  }
+
   /** @param {number} x */
   #hover(x) {
-    if (this.#bars.size === 0) return;
+    if (this.#inert) return;
     const [start, end] = this.#selection(x);
     const covered = [...this.#bars].filter(([time]) => time >= start && time < end);
     const length = this.#step < second ? 23 : 19;
-    fill(this.#tip, h('strong', {}, `${stamp(start).slice(5, length)} – ${stamp(end).slice(end - start < day ? 11 : 5, length)}`),
+    fill(this.#tip, h('strong', {}, `${stamp(Math.max(start, this.#start)).slice(5, length)} – ${stamp(Math.min(end, this.#end)).slice(end - start < day ? 11 : 5, length)}`),
       levelKinds.map((kind, i) => {
         const count = covered.reduce((sum, [, bar]) => sum + bar[i], 0);
         return count > 0 && h('div', `level-${kind}`, h('span', 'swatch'), kind, h('span', {}, grouped(count)));
@@ -158,7 +178,8 @@ export class Chart {
     this.#band.hidden = this.#tip.hidden = false;
   }
 
-  #leave() {
+  /** Ends any hover or drag. */
+  leave() {
     this.#dragFrom = null;
     this.#band.hidden = this.#tip.hidden = true;
   }

@@ -1,6 +1,6 @@
 // Saves every match of the range as a file, however few the list has loaded.
 
-import { messageOf, stream } from '../lib/api.js';
+import { messageOf, pause, repliesWithin, stream } from '../lib/api.js';
 import { fill, h } from '../lib/dom.js';
 import { bytes, counted, shardRanges } from '../lib/format.js';
 import { safeJSON, visible } from '../lib/text.js';
@@ -10,6 +10,23 @@ import { button, icon, toast } from '../lib/widgets.js';
 
 /** A browser holds the file until it is whole. */
 const maxBytes = 1e9;
+/** After quietMS with no line the gateway is probed, and it has probeMS to reply. */
+const quietMS = 5000, probeMS = 15_000;
+
+/**
+ * Stops an export whose gateway has frozen, until the export is stopped or has ended.
+ * @param {AbortController} controller
+ * @param {() => number} progress
+ */
+async function watchGateway(controller, progress) {
+  const { signal } = controller;
+  while (!signal.aborted) {
+    const before = progress();
+    await pause(quietMS, signal);
+    if (progress() !== before || await repliesWithin(probeMS, signal)) continue;
+    if (progress() === before) controller.abort(new Error('The gateway is silent.'));
+  }
+}
 
 /**
  * Quotes a cell, and puts an apostrophe before text that a spreadsheet would run as a formula.
@@ -30,6 +47,7 @@ const csvRow = (cells) => `${cells.map(csvCell).join(',')}\r\n`;
  * @param {string[]} columns fields that get a CSV column, besides the last one, which has them all
  */
 export async function exportLines(format, params, columns) {
+  for (const earlier of document.querySelectorAll('.toast.failed-export')) earlier.remove();
   const controller = new AbortController();
   const progress = h('span', {}, 'Exporting…');
   const box = toast(h('span', 'spinner'), progress, button('Cancel', () => controller.abort(), { class: 'small' }));
@@ -40,6 +58,7 @@ export async function exportLines(format, params, columns) {
   // The byte order mark tells spreadsheets that the text is UTF-8.
   const parts = [new Blob(format === 'csv' ? ['\ufeff', csvRow(['time', 'level', ...columns, 'message', 'fields'])] : [])];
   let count = 0, size = 0;
+  watchGateway(controller, () => count);
   try {
     const summary = await stream('search', params, controller.signal, (lines) => {
       const part = new Blob([lines.map(spell).join('')]);
@@ -61,7 +80,9 @@ export async function exportLines(format, params, columns) {
     }
   } catch (error) {
     if (error instanceof DOMException && error.name === 'AbortError') box.remove();
-    else fill(box, icon('alert'), `Nothing was exported. ${messageOf(error)}`, dismiss);
+    else fill(box, icon('alert'), `Nothing was exported. ${messageOf(error)}`, dismiss).classList.add('failed-export');
+  } finally {
+    controller.abort();
   }
 }
 

@@ -39,15 +39,28 @@ export class FieldsPanel {
   #range = { from: state.from, to: state.to };
   /** By field, its values or why there are none. @type {Map<string, Fields | string>} */
   #values = new Map();
+  /** The fields whose values are being counted. */
+  #counting = new Set();
+  /** Whether the range is this search's. No values are counted before that. */
+  #ready = false;
   #request = new Latest();
   #signal = this.#request.next();
 
   element = h('aside', { class: 'fields', 'aria-label': 'Fields' },
     h('header', {}, this.#filter, iconButton('close', 'Close the fields', () => this.toggle())), this.#list, this.#note);
 
+  constructor() {
+    // Values are counted only while they can be seen.
+    new ResizeObserver(() => this.#ready && this.#lacksValues() && this.#loadValues()).observe(this.element);
+  }
+
+  #lacksValues() {
+    return this.element.offsetWidth > 0 && this.names.some((name) => this.#open.has(name) && !this.#values.has(name) && !this.#counting.has(name));
+  }
+
   /** Shows or hides the panel where the window is too narrow to keep it. */
   toggle() {
-    if (this.element.classList.toggle('shown')) this.#loadValues();
+    this.element.classList.toggle('shown');
   }
 
   /** Drops values that belong to the last search. */
@@ -58,6 +71,8 @@ export class FieldsPanel {
     }
     remember('open-fields', [...this.#open]);
     this.#values.clear();
+    this.#counting.clear();
+    this.#ready = false;
     this.element.classList.add('stale');
   }
 
@@ -111,6 +126,7 @@ export class FieldsPanel {
       if (signal.aborted) return;
       fill(this.#note, messageOf(error));
     }
+    this.#ready = true;
     await this.#loadValues();
   }
 
@@ -134,10 +150,13 @@ export class FieldsPanel {
 
   /** @param {string} field */
   async #loadField(field) {
+    if (this.#counting.has(field)) return;
+    this.#counting.add(field);
     const signal = this.#signal;
     const params = { field, q: state.q.trim() || '*', ...this.#range, limit: manyValues, timeout: countTimeout(this.#shardsMissing) };
     const reply = await ask('fields', params, signal).catch(messageOf);
     if (signal.aborted) return;
+    this.#counting.delete(field);
     this.#values.set(field, reply);
     if (!this.element.matches('.stale')) this.redraw();
   }
@@ -156,7 +175,7 @@ export class FieldsPanel {
     const onclick = () => {
       if (!this.#open.delete(name)) this.#open.add(name);
       remember('open-fields', [...this.#open]);
-      if (!open && !this.#values.has(name)) this.#loadField(name);
+      if (!open && this.#ready && !this.#values.has(name)) this.#loadField(name);
       this.redraw();
     };
     return h('section', {},

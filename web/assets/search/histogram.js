@@ -6,7 +6,7 @@ import { fill, h } from '../lib/dom.js';
 import { counted, grouped } from '../lib/format.js';
 import { levelKind, levelKinds } from '../lib/levels.js';
 import { brief } from '../lib/text.js';
-import { between, resolve } from '../lib/time.js';
+import { resolve } from '../lib/time.js';
 import { button } from '../lib/widgets.js';
 import { filterBy } from '../lines/actions.js';
 import { Chart, niceStep } from './chart.js';
@@ -28,7 +28,7 @@ export const countTimeout = (shardsMissing) => `${Math.max(pageTimeout(), shards
 export class Histogram {
   /** How many lines match, if every shard has said. @type {number | null} */
   total = null;
-  chart = new Chart((start, end) => go({ ...between(start, end), live: '' }));
+  chart = new Chart((range) => go({ ...range, live: '' }));
   #legend = h('div', 'legend', h('span', 'muted', 'Counting…'));
   #request = new Latest();
   #patient = false;
@@ -46,6 +46,7 @@ export class Histogram {
     this.#request.cancel();
     this.total = null;
     this.#patient = false;
+    this.chart.leave();
     this.element.classList.add('stale');
   }
 
@@ -56,7 +57,7 @@ export class Histogram {
 
   /**
    * @param {Range} range
-   * @param {{quietly?: boolean, shardsMissing?: boolean}} [options] quietly keeps the last chart undimmed meanwhile
+   * @param {{quietly?: boolean, shardsMissing?: boolean}} [options] quietly does not dim the chart meanwhile
    */
   async load(range, { quietly = false, shardsMissing = false } = {}) {
     const signal = this.#request.next();
@@ -64,7 +65,7 @@ export class Histogram {
     const step = this.stepFor(range);
     this.total = null;
     this.#patient = !shardsMissing;
-    this.element.classList.toggle('stale', !quietly);
+    if (!quietly) this.element.classList.add('stale');
     try {
       const timeout = countTimeout(shardsMissing);
       /** @type {Count} */

@@ -17,7 +17,7 @@ const maxLines = 250_000;
 const maxOverviewLines = 10_000;
 const longTimeout = 30;
 const widerRanges = [['24h', '24 hours'], ['7d', '7 days'], ['30d', '30 days']];
-const allTime = { from: '1970-01-01T00:00:00Z', to: '2200-01-01T00:00:00Z' };
+const allTime = { from: '1678-01-01T00:00:00Z', to: '2262-01-01T00:00:00Z' };
 
 export const pageSize = () => Math.min(Math.max(Math.floor(Number(state.size)) || 500, 1), maxLines);
 
@@ -57,11 +57,7 @@ export class Results {
    * @param {import('../lib/api.js').Params} [overview] what else to ask in the same request, unless the page is too large for that
    */
   start(overview) {
-    const newest = state.first !== 'oldest';
-    this.#params = {
-      q: state.q.trim() || '*', ...rangeParams(state), timeout: `${pageTimeout()}s`,
-      [newest ? 'newest' : 'oldest']: pageSize(), order: newest ? 'desc' : 'asc',
-    };
+    this.#params = { q: state.q.trim() || '*', ...rangeParams(state), timeout: `${pageTimeout()}s`, order: state.first === 'oldest' ? 'asc' : 'desc' };
     this.summary = this.first = this.telling = null;
     this.#pages = 0;
     return this.#load(undefined, pageSize() <= maxOverviewLines ? overview : undefined);
@@ -105,7 +101,8 @@ export class Results {
     this.error = null;
     this.onChange();
     try {
-      const params = { ...this.#params, cursor, trace: true, ...(overview && { ...overview, order: undefined }) };
+      const size = { [this.#params.order === 'asc' ? 'oldest' : 'newest']: Math.min(pageSize(), maxLines - (cursor ? kept : 0)) };
+      const params = { ...this.#params, ...size, cursor, trace: true, ...(overview && { ...overview, order: undefined }) };
       const records = trailers(overview ? 'overview' : 'search', params, signal, (lines) => {
         replace();
         list.append(lines);

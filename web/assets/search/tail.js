@@ -16,6 +16,8 @@ const maxLines = 100_000, backlogLines = 100;
 /** Checkpoints come every second, so this much silence means a dead connection. */
 const patienceMS = 6000;
 const retryMS = 1000;
+/** A busy tail is often behind for a moment, which is not worth saying. */
+const briefLagMS = 1000;
 /** A hidden tab that shares connections reads for so long, and then rests. */
 const turnMS = 1000, restMS = 9000;
 
@@ -58,6 +60,15 @@ export class Tail {
   #gaps = new Map();
   #lastGap = 0;
   #received = 0;
+  /** Whether a checkpoint has come since the tail was started or resumed. */
+  #heard = false;
+  /** Whether it was paused or cut off before its first checkpoint, when it had no place to resume from. */
+  #beganLate = false;
+  #beganAt = 0;
+  /** Since when some shard has had more lines waiting, or 0. */
+  #behindSince = 0;
+  /** How many of the top lines the next round may belong among, because shards catch up at their own pace. */
+  #unsettled = 0;
 
   /**
    * @param {LineList} list
@@ -85,7 +96,8 @@ export class Tail {
     this.#cursor = '';
     this.#seeded = false;
     this.#backlog.clear();
-    this.#received = 0;
+    this.#received = this.#unsettled = 0;
+    this.#beganLate = false;
     this.#missing = [];
     this.#gaps.clear();
     this.list.clear();
@@ -107,12 +119,14 @@ export class Tail {
     if (this.paused) return void this.#follow();
     this.stop();
     this.paused = true;
+    this.#beganLate ||= !this.#cursor;
     this.onChange();
   }
 
   async #follow() {
     const signal = this.#following.next();
-    this.paused = false;
+    this.paused = this.#heard = false;
+    this.#behindSince = 0;
     this.error = null;
     this.#trouble = '';
     this.onChange();
@@ -130,6 +144,7 @@ export class Tail {
           return this.onChange();
         }
         this.#trouble = messageOf(error);
+        this.#beganLate ||= !this.#cursor;
         this.onChange();
         await pause(retryMS, signal);
       }
@@ -145,6 +160,7 @@ export class Tail {
     this.#backlogSummary = summary;
     this.#backlog = new Set(backlog.map((line) => line.id));
     this.list.append(backlog);
+    this.#unsettled = this.list.lines.length;
     this.#seeded = true;
     this.#advance();
     this.#onSeeded();
@@ -188,7 +204,10 @@ export class Tail {
    * @param {Line[]} lines
    * @param {Checkpoint} checkpoint
    */
-  #commit(lines, { cursor, missing = [], gaps = [] }) {
+  #commit(lines, { cursor, missing = [], gaps = [], behind = false }) {
+    if (!this.#cursor) this.#beganAt = Date.now();
+    this.#heard = true;
+    this.#behindSince = behind ? this.#behindSince || Date.now() : 0;
     this.#cursor = cursor || this.#cursor;
     this.#advance();
     this.#trouble = '';
@@ -197,7 +216,8 @@ export class Tail {
     if (gaps.length > 0) this.#lastGap = Date.now();
     const fresh = lines.filter((line) => !this.#backlog.has(line.id));
     this.#received += fresh.length;
-    if (fresh.length > 0) this.list.prepend(fresh.reverse(), maxLines);
+    if (fresh.length > 0) this.list.prepend(fresh.reverse(), maxLines, this.#unsettled);
+    this.#unsettled = behind ? this.#unsettled + fresh.length : 0;
     this.onChange();
   }
 
@@ -218,12 +238,15 @@ export class Tail {
   }
 
   #verdict() {
-    if (this.paused) return badge('caution', 'Paused', 'resumes where it stopped');
-    if (this.#trouble) return badge('caution', 'Reconnecting', 'resumes where it stopped');
-    if (!this.#cursor) return badge('', 'Connecting');
+    const outlook = this.#cursor ? 'resumes where it stopped' : 'before the tail had begun';
+    if (this.paused) return badge('caution', 'Paused', outlook);
+    if (this.#trouble) return badge('caution', 'Reconnecting', outlook);
+    if (!this.#heard || !this.#seeded) return badge('', 'Connecting');
     if (this.#missing.length > 0) return badge('caution', 'Live', `waiting for ${counted(this.#missing.length, 'shard')}`);
-    if (this.#gaps.size > 0 || this.#backlogSummary?.status === 'partial') return badge('caution', 'Live', 'with gaps');
-    return this.list.unseen > 0 ? badge('caution', 'Held', `${counted(this.list.unseen, 'newer line')} above`) : badge('live', 'Live', 'following every shard');
+    if (this.#behindSince && Date.now() - this.#behindSince >= briefLagMS) return badge('caution', 'Catching up');
+    if (this.list.unseen > 0) return badge('caution', 'Held', `${counted(this.list.unseen, 'newer line')} above`);
+    if (this.#gaps.size > 0 || this.#beganLate || this.#backlogSummary?.status === 'partial') return badge('caution', 'Live', 'with gaps');
+    return badge('live', 'Live', 'following every shard');
   }
 
   /** @param {() => void} again */
@@ -231,15 +254,19 @@ export class Tail {
     const holes = this.#backlogSummary?.missing ?? [];
     const dismiss = () => {
       this.#gaps.clear();
+      this.#beganLate = false;
       this.onChange();
     };
+    const beganLate = this.#beganLate && this.#cursor !== '';
     const content = [
       this.#trouble && h('p', {}, this.#trouble),
+      beganLate && h('div', {}, h('strong', {}, `The tail began late, at ${stamp(this.#beganAt).slice(11, 19)}, and may have skipped lines. `),
+        `Of those from before then, it has only the newest ${backlogLines}. A search finds the rest.`),
       holes.length > 0 && h('div', {}, h('strong', {}, 'Lines from before the tail began may be missing.'), missingList(holes)),
       this.#missing.length > 0 && h('div', {}, h('strong', {}, 'Some lines are held up.'), missingList(this.#missing)),
       this.#gaps.size > 0 && h('div', {}, h('strong', {}, `The tail skipped lines, last at ${stamp(this.#lastGap).slice(11, 19)}. `),
         'A search still finds them.', missingList([...this.#gaps.values()])),
     ];
-    return content.some(Boolean) ? banner('caution', content, holes.length > 0 && button('Start again', again), this.#gaps.size > 0 && button('Dismiss', dismiss)) : undefined;
+    return content.some(Boolean) ? banner('caution', content, holes.length > 0 && button('Start again', again), (beganLate || this.#gaps.size > 0) && button('Dismiss', dismiss)) : undefined;
   }
 }

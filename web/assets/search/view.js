@@ -36,6 +36,12 @@ const question = () => JSON.stringify([state.q, state.from, state.to, state.firs
 /** @param {string} q */
 const oneLine = (q) => q.replace(/[\r\n]/g, ' ');
 
+/** Back, or a link, can change the question under these. */
+function closeWhatIsAboutTheAnswer() {
+  for (const menu of document.querySelectorAll('.menu:popover-open')) /** @type {HTMLElement} */ (menu).hidePopover();
+  for (const dialog of document.querySelectorAll('dialog.fanout, dialog.alert-recipe')) /** @type {HTMLDialogElement} */ (dialog).close();
+}
+
 export class SearchView {
   /** @type {LineList} */
   list = new LineList({ onSelect: (line) => this.#detail.open(line), onNearEnd: () => this.results.continueIfSound(), onTopChange: () => this.#showStatus() });
@@ -179,6 +185,7 @@ export class SearchView {
   /** @param {string} [place] the line to scroll to, as time_id */
   async #search(place = '') {
     const signal = this.#run.next();
+    closeWhatIsAboutTheAnswer();
     this.list.seek(place);
     this.#asked = question();
     this.#box.input.value = oneLine(state.q);

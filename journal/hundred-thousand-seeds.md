@@ -103,4 +103,4 @@ Each run here had 2.8 million faults and 5.1 million answers checked. In neither
 | --- | --- | --- | --- |
 | from 8,840,000,000 at 94b82dd | 8840024224 | a shard did not leave a full member and a dead one | **The set-up was wrong.** An earlier fault had left 16 KiB of ballast, in place of the 1 MiB that this one means to lay. A real node has 4 MiB. 7b8e7b2 mends that, and a second, model-made review found the test as strict as before |
 | from 8,950,000,000 at 18cee9b | 8950090554 | a gateway took "now" to be two hours later, so a relative range was wrong | [**Mended since.**](bug-one-clock-on-cloned-machines.md) Two faults had given all three nodes one machine's name, and then one node's clock was stepped. A gateway asks one node of each machine, so that node seems to have been a majority by itself. |
-| | 8950040727 | every shard stayed missing after a storm | **Not mended.** n1 was emptied and rebuilt, and 0.1 s later n3 was rolled back. Both were then taken for old copies, and waited for each other. Why n1 was is not diagnosed |
+| | 8950040727 | every shard stayed missing after a storm | [**Mended since.**](bug-learner-refutes-a-repair.md) n1 was emptied and rebuilt, and 0.1 s later n3 was rolled back. Both were then taken for old copies, and waited for each other |

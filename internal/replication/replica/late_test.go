@@ -322,3 +322,24 @@ func TestAChargeSparesARepairThatCameFirst(t *testing.T) {
 	w.nodes[a].replica.reliedOn = true
 	w.expectExcused(marks)
 }
+
+// The simulation's seed 8950040727: only the learner had heard of a run, which was therefore never proven.
+func TestARunThatOnlyALearnerSawRefutesNoRepair(t *testing.T) {
+	w := newWorld(t, 1)
+	w.shrink(c)
+	w.try(w.shard.Learn(d))
+	w.run(time.Second)
+	w.nodes[b].cut = true
+	for range 4 {
+		w.crash(a)
+		w.start(a)
+		w.run(5 * time.Second)
+	}
+	w.nodes[b].cut, w.nodes[d].cut = false, true
+	w.restart(a, vfs.NewMem())
+	w.await("a repair", func() bool { return w.shard.Proven(a, w.reports()) })
+	w.nodes[d].cut = false
+	if w.until(time.Minute, func() bool { return w.nodes[a].replica.Report().Lost }) {
+		t.Error("a is taken for an old copy")
+	}
+}

@@ -114,7 +114,9 @@ func (r *Replica) onListing(t *transfer, m *msg.Listing) {
 	}
 	r.answerCharges(m.Charges)
 	r.witness(m.Marks)
-	r.learn(m.Known)
+	if r.isSource() || m.Proven { // No proof asks a learner, so it must not be the only one to know of a run.
+		r.learn(m.Known)
+	}
 	if t.live() && r.withholding() && !t.peer.givenUp {
 		r.sound(t, m)
 	}

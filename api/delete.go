@@ -26,7 +26,7 @@ type DeleteReply struct {
 	Deleted bool `json:"deleted"`
 	// Sample has the newest few of them, each a Line, unless they were deleted.
 	Sample []json.RawMessage `json:"sample,omitempty"`
-	// Obstacle says why so many lines cannot be deleted at once, if they cannot.
+	// Obstacle says why these lines cannot be deleted now, if they cannot.
 	Obstacle string `json:"obstacle,omitempty"`
 	Hints    []Hint `json:"hints,omitempty"`
 }

@@ -571,7 +571,7 @@ components:
         to: {type: string, format: date-time}
         deleted: {type: boolean, description: The request was confirmed.}
         sample: {type: array, items: {$ref: "#/components/schemas/Line"}, description: "The newest few lines, unless they were deleted."}
-        obstacle: {type: string, description: "Why so many lines cannot be deleted at once, if they cannot."}
+        obstacle: {type: string, description: "Why these lines cannot be deleted now, if they cannot."}
         hints: {type: array, items: {$ref: "#/components/schemas/Hint"}}
     Deletions:
       type: object

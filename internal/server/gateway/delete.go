@@ -16,6 +16,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/read/search"
 )
 
@@ -77,8 +78,13 @@ func (d *deleter) serve(r *http.Request) (*api.DeleteReply, error) {
 	defer func() {
 		entry.Query, entry.Request = fingerprint(request.Query), fmt.Sprintf("confirm=%t%s", request.Confirm, outcome)
 	}()
-	if d.committer.Control.Current() == nil {
+	m := d.committer.Control.Current()
+	if m == nil {
 		return nil, failure{http.StatusServiceUnavailable, errors.New("the cluster is not running yet")}
+	}
+	unseen := unseenLines(m) // before the search, since they may be copied back behind it
+	if unseen != nil && request.Confirm {
+		return nil, failure{http.StatusConflict, fmt.Errorf("nothing was deleted: %w", unseen)}
 	}
 	selection := d.searches.Select(r, request)
 	lines, err := selection.Count()
@@ -90,6 +96,8 @@ func (d *deleter) serve(r *http.Request) (*api.DeleteReply, error) {
 	if !request.Confirm {
 		if lines > deletion.MaxLines {
 			reply.Obstacle = errTooManyLines.Error()
+		} else if unseen != nil {
+			reply.Obstacle = unseen.Error()
 		}
 		reply.Sample, err = selection.Sample()
 		entry.Lines = int64(len(reply.Sample))
@@ -119,6 +127,17 @@ func (d *deleter) serve(r *http.Request) (*api.DeleteReply, error) {
 		return nil, failure{http.StatusServiceUnavailable, err}
 	}
 	return reply, nil
+}
+
+// unseenLines returns an error if a node may hold lines that no search finds, and that its return would bring back.
+func unseenLines(m *shardmap.Map) error {
+	for _, s := range m.Shards {
+		if len(s.GivenUp) > 0 {
+			return fmt.Errorf("%[1]s was given up, and may hold matching lines that would come back. Start it and wait until "+
+				"`shardlight status` no longer names it, or destroy its disk and run `shardlight admin remove %[1]s`", m.Name(s.GivenUp[0]))
+		}
+	}
+	return nil
 }
 
 func readDeleteRequest(r *http.Request) (request api.DeleteRequest, err error) {

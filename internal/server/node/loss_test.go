@@ -135,8 +135,9 @@ func TestTwoOldDisksAreNoticed(t *testing.T) {
 	})
 }
 
-func TestWhatAGivenUpNodeHoldsIsKept(t *testing.T) {
-	s := startShard(t)
+// giveUpAAndB accepts the loss of 1,000 more lines, which are on a and b alone. Those two are paused.
+func (s *shard) giveUpAAndB() {
+	s.t.Helper()
 	s.control((*clustertest.Member).Pause)
 	s.saveWithoutC(1000)
 	s.a.Pause()
@@ -148,6 +149,34 @@ func TestWhatAGivenUpNodeHoldsIsKept(t *testing.T) {
 	s.WaitFor("the new nodes", func(c *api.Cluster) bool { return len(c.Nodes) == 5 })
 	s.acceptLoss()
 	s.WaitHealthy()
+}
+
+func TestADeleteIsRefusedWhileAGivenUpNodeMayHoldItsLines(t *testing.T) {
+	s := startShard(t)
+	s.giveUpAAndB()
+	if r := s.Run("admin", "acknowledge", "--yes"); r.Code != 0 {
+		t.Fatalf("%+v", r)
+	}
+	all := client.SearchRequest{Query: "line"}
+	s.awaitLines(all, 1000, api.Complete)
+	deleteAll := []string{"admin", "delete", "line", "--from", "1h", "--yes"}
+	if r := s.Run(deleteAll...); r.Code == 0 || !strings.Contains(r.Stderr, "given up") {
+		t.Fatalf("beside given-up nodes: %+v", r)
+	}
+	s.a.Resume()
+	s.b.Resume()
+	clustertest.Eventually(t, "the delete is taken", func() error {
+		if r := s.Run(deleteAll...); r.Code != 0 {
+			return fmt.Errorf("%+v", r)
+		}
+		return nil
+	})
+	s.awaitLines(all, 0, api.Complete)
+}
+
+func TestWhatAGivenUpNodeHoldsIsKept(t *testing.T) {
+	s := startShard(t)
+	s.giveUpAAndB()
 	all := client.SearchRequest{Query: "line"}
 	s.awaitLines(all, 1000, api.Partial)
 	if out := s.Run("status").Stdout; !strings.Contains(out, "with the disk as it is") {

@@ -16,6 +16,10 @@ func (r *Replica) advancePulls() {
 		r.step(p.pull)
 		// An incarnation is on this disk before any peer hears of it.
 		needless := p.id == r.config.Leaving && (r.proven || r.isLearner())
+		if needless && p.pull == nil { // its last listing may not have been the end
+			r.yield(p)
+			p.lag = 0
+		}
 		burst := p.failures == 0 && r.end >= p.endAtPull+r.recent.allowance.pullBatches()
 		if p.pull != nil || !r.stored() || needless || !burst && !r.due(p.pullAt) {
 			continue

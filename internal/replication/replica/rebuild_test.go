@@ -86,3 +86,18 @@ func TestSegmentThatCannotBeWrittenIsCopiedBatchByBatch(t *testing.T) {
 	}
 	w.expectRead(a, 0)
 }
+
+func TestTheTurnToCopyDoesNotStayWithALeavingMember(t *testing.T) {
+	w := newWorld(t, 1)
+	w.try(w.shard.Shrink(c, w.reports()))
+	w.run(time.Second)
+	// a is proven between two listings of a long pull from c.
+	r := w.nodes[a].replica
+	r.copying, r.peer(c).lag = r.peer(c), 2*maxLag
+	w.nodes[a].cut = true
+	batch := w.write(b).batch
+	w.run(time.Second)
+	w.nodes[a].cut = false
+	w.await("a pull from b", func() bool { return w.nodes[a].holds(batch) })
+	w.save(a, b)
+}

@@ -31,7 +31,7 @@ var (
 	probeDelays = backoff.Policy{Min: 20 * time.Millisecond, Max: 80 * time.Millisecond}
 )
 
-var errInvalidBatch = errors.New("a replica found the batch malformed")
+var errInvalidBatch = errors.New("two replicas found the batch malformed")
 
 // Network is a Router's view of the nodes.
 type Network interface {
@@ -93,6 +93,7 @@ type attempt struct {
 	waiting   bool
 	confirmed bool
 	refusing  bool      // its last reply was a refusal other than busy
+	invalid   bool      // it found the batch malformed, which alone may be the fault of its disk
 	throttle  *throttle // set if its last reply was busy
 	retryAt   time.Duration
 	delay     time.Duration
@@ -163,7 +164,8 @@ func (r *Router) Reply(now time.Duration, from shardmap.NodeID, id uint64, m msg
 			f.attempt(node).backOff(now)
 		}
 	case *msg.Refuse:
-		if m.Reason == msg.ReasonInvalid {
+		a.invalid = m.Reason == msg.ReasonInvalid
+		if a.invalid && slices.ContainsFunc(f.attempts, func(o attempt) bool { return o.invalid && o.node != from }) {
 			r.finish(f, errInvalidBatch)
 			return
 		}

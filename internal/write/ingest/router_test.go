@@ -212,3 +212,16 @@ func TestADeadShardsBatchesAreSpreadOverTheOthers(t *testing.T) {
 		}
 	}
 }
+
+func TestOneReplicasOddErrorFailsNoWrite(t *testing.T) {
+	s := newScene(t)
+	s.reply(1, &msg.Refuse{Reason: msg.ReasonInvalid})
+	s.confirm(2, 1, 1, 1)
+	s.confirm(3, 1, 1, 1)
+	s.expect(nil)
+
+	s = newScene(t)
+	s.reply(1, &msg.Refuse{Reason: msg.ReasonInvalid})
+	s.reply(2, &msg.Refuse{Reason: msg.ReasonInvalid})
+	s.expect(errInvalidBatch)
+}

@@ -65,7 +65,7 @@ func TestOnlyAnOperatorGivesUpASurvivor(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := newSurvivor(t)
 			hinder(w, 3)
-			if w.until(30*time.Second, func(s shardmap.Shard) bool { return !s.IsMember(3) }) {
+			if w.until(uselessPatience+time.Minute, func(s shardmap.Shard) bool { return !s.IsMember(3) }) {
 				t.Fatalf("got %+v", w.shard())
 			}
 			w.acceptLoss(t)
@@ -122,7 +122,11 @@ func TestANodeThatNeverOpensItsReplicaCanBeGivenUp(t *testing.T) {
 					report.Proven, report.Lost = false, true
 				}
 			}
-			w.wait(openPatience + time.Minute)
+			w.wait(uselessPatience / 2)
+			if w.planner.Stranded(0) {
+				t.Error("a passing fault of the disk invites the operator to accept a loss")
+			}
+			w.wait(uselessPatience)
 			w.acceptLoss(t)
 			if !w.until(time.Minute, shardmap.Shard.Serving) || !slices.Contains(w.shard().GivenUp, 2) {
 				t.Errorf("got %+v", w.shard())

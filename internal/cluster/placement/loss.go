@@ -8,8 +8,8 @@ import (
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
-// openPatience is how long a running node may take to open its replica, before an operator may give it up.
-const openPatience = 5 * time.Minute
+// uselessPatience is how long a running node may be of no use, before an operator may give it up.
+const uselessPatience = 2 * time.Minute
 
 // Stranded reports whether the shard can only serve again when a node returns
 // or an operator accepts the loss.
@@ -20,9 +20,8 @@ func (p *Planner) Stranded(shard int) bool {
 
 func (p *Planner) stranded(v View, s *shardmap.Shard) bool {
 	reports := v.Reports[s.ID]
-	// A node that is still opening its replica may have all that is needed.
-	opening := slices.ContainsFunc(s.Sources(), func(n nodeID) bool { return v.opening(s, n) })
-	if opening && p.last-p.shards[s.ID].opened < openPatience {
+	// A node that is still opening its replica, or whose disk has stalled, may have all that is needed.
+	if v.hasUseless(s) && p.last-p.shards[s.ID].useful < uselessPatience {
 		return false
 	}
 	if !s.Forming {
@@ -33,15 +32,14 @@ func (p *Planner) stranded(v View, s *shardmap.Shard) bool {
 	return !mayGoOn
 }
 
-// opening reports whether a node is up, and has yet to report on the shard.
-func (v View) opening(s *shardmap.Shard, n nodeID) bool {
-	_, reported := v.Reports[s.ID][n]
-	return v.Nodes[n].Up && !reported
+// useless reports whether a source is up, and yet has not opened its replica or is unusable.
+func (v View) useless(s *shardmap.Shard, source nodeID) bool {
+	_, reported := v.Reports[s.ID][source]
+	return v.Nodes[source].Up && (!reported || s.Unusable(source, v.Reports[s.ID]))
 }
 
-// useless reports whether a stranded shard could not start over with one of its sources, though that is up.
-func (v View) useless(s *shardmap.Shard, source nodeID) bool {
-	return v.opening(s, source) || s.Unusable(source, v.Reports[s.ID])
+func (v View) hasUseless(s *shardmap.Shard) bool {
+	return slices.ContainsFunc(s.Sources(), func(n nodeID) bool { return v.useless(s, n) })
 }
 
 // AcceptLoss gives up on the nodes that the stranded shards are waiting for, and

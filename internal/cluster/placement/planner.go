@@ -90,7 +90,7 @@ type watch struct {
 	goneSince time.Duration
 	learnerOK time.Duration // when the learner was last fit to go on
 	viable    time.Duration // when the shard was last not stranded
-	opened    time.Duration // when no source was last opening its replica
+	useful    time.Duration // when no source was last useless
 
 	// These two outlast an epoch.
 	displaced bool          // a learner has made way for a retired node, since the shard was last healthy
@@ -156,15 +156,15 @@ func (r *round) observe(shard int) {
 		}
 	}
 	if w.epoch != s.Epoch {
-		*w = watch{epoch: s.Epoch, epochSince: r.now, outSince: r.now, goneSince: r.now, learnerOK: r.now, viable: r.now, opened: r.now, displaced: w.displaced, retryAt: w.retryAt}
+		*w = watch{epoch: s.Epoch, epochSince: r.now, outSince: r.now, goneSince: r.now, learnerOK: r.now, viable: r.now, useful: r.now, displaced: w.displaced, retryAt: w.retryAt}
 	}
 	w.displaced = w.displaced && !s.Healthy(reports)
 	if !slices.Equal(out, w.out) {
 		w.out, w.outSince = out, r.now
 	}
 	r.observeSilence(s)
-	if !slices.ContainsFunc(s.Sources(), func(n nodeID) bool { return r.opening(s, n) }) {
-		w.opened = r.now
+	if !r.hasUseless(s) {
+		w.useful = r.now
 	}
 	if len(out) == 0 || !r.stranded(r.View, s) {
 		w.viable = r.now

@@ -12,6 +12,7 @@ for a long field value that many lines share. It was copied for each line if its
 rare values differed. And each batch kept its own copy in memory and in the log, which did not count towards a full table.
 
 **Fix.** The writer measures what moving fields adds. Past 96 MiB the fields keep their columns, or else the tables are written apart.
+So they are if the index of their words passes 256 MiB, as base64 can.
 Rare values are repeated only if that adds little. A table is also full at 24 MiB of batches.
 
 Every new segment is now read back before its source goes: its checksums, and a hash of every batch and line against the source's.

@@ -13,6 +13,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/segment/nameset"
 	"github.com/shardlight/shardlight/internal/storage/segment/table"
+	"github.com/shardlight/shardlight/internal/testing/race"
 )
 
 // tableAt returns a memory table of batches of so many lines each, which give makes by their numbers.
@@ -162,5 +163,26 @@ func TestListingManyNamesCanBeStopped(t *testing.T) {
 		if err := finish(s.Fields(0, 1, nil, func() error { return errStopped }, nameset.New(1000, "absent"))); !errors.Is(err, errStopped) {
 			t.Errorf("listing a %T gave %v", s, err)
 		}
+	}
+}
+
+func TestTablesWithTooManyWordsAreNotJoined(t *testing.T) {
+	race.Skip(t, race.MeasuresMemory)
+	var sources []Source
+	word := 0
+	for first := line.Pos(1); len(sources) < 2; first += 10 {
+		sources = append(sources, tableAt(t, first, 10, 100, func(int) line.Record {
+			var message []byte
+			for range 1500 {
+				for n, i := word, 0; i < 5; n, i = n/26, i+1 {
+					message = append(message, 'a'+byte(n%26))
+				}
+				message, word = append(message, ' '), word+1
+			}
+			return line.Record{Message: string(message)}
+		}))
+	}
+	if err := Write(io.Discard, nil, sources...); !errors.Is(err, ErrTooLarge) {
+		t.Errorf("Write = %v", err)
 	}
 }

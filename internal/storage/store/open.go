@@ -70,7 +70,7 @@ func (s *Store) resumeLog() {
 	}
 }
 
-// recover reads the directory. If it returns an error, it has changed no file.
+// recover reads the directory. It changes no file before it knows that it can read them all.
 func (s *Store) recover() error {
 	if err := s.shared.fs.MkdirAll(s.dir); err != nil {
 		return err
@@ -141,16 +141,7 @@ func (s *Store) recover() error {
 		s.lostThrough = unknownExtent
 	}
 	s.startTable(sealed + 1)
-	for i, b := range saved.Batches {
-		if saved.First+line.Pos(i) <= sealed {
-			continue
-		}
-		b.Payload = bytes.Clone(b.Payload) // so as not to keep the whole file
-		err = s.add(b)
-		if err != nil {
-			break
-		}
-	}
+	err = s.replay(saved.Batches[min(sealed-saved.Sealed, line.Pos(len(saved.Batches))):])
 	if err := s.noteIfDamage(logName, err); err != nil {
 		return err
 	}

@@ -80,6 +80,15 @@ func (s *Store) seal() (worked bool, err error) {
 			return true, err
 		}
 	}
+	if err := s.sealTables(tables, urgent); err != nil {
+		return true, err
+	}
+	_, err = s.Sync()
+	return true, err
+}
+
+// sealTables replaces the first frozen tables, or as many of them as can make one, with a segment. The next commit lists it.
+func (s *Store) sealTables(tables []table, urgent bool) error {
 	sources := make([]segment.Source, len(tables))
 	for i := range tables {
 		sources[i] = tables[i].source
@@ -92,14 +101,14 @@ func (s *Store) seal() (worked bool, err error) {
 	})
 	endSealing()
 	if err != nil {
-		return true, err
+		return err
 	}
 	tables = tables[:sealed]
 	s.mu.Lock()
 	if s.view == nil {
 		s.mu.Unlock()
 		closeFiles([]*file{f})
-		return true, ErrClosed
+		return ErrClosed
 	}
 	s.setView(append(slices.Clip(s.view.files), f), slices.Clone(s.view.frozen[len(tables):]))
 	s.shared.piles.release(piledBytes(tables))
@@ -107,8 +116,7 @@ func (s *Store) seal() (worked bool, err error) {
 	s.startMerging()
 	s.mu.Unlock()
 	s.shared.metrics.sealedBytes.Add(float64(f.bytes))
-	_, err = s.Sync()
-	return true, err
+	return nil
 }
 
 // writeSegment durably writes a segment, and opens it.

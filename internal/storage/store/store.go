@@ -84,6 +84,8 @@ type Store struct {
 	trimAt   line.Pos // an expired copy that holds up a new one, or 0
 	nextFile uint64
 	closing  bool
+	// replaying is set while Open reads the log, which is no bulk load.
+	replaying bool
 
 	durable       line.Pos
 	logBytes      int64
@@ -182,7 +184,7 @@ func (s *Store) add(batch *line.Batch) error {
 	active.minArrival = min(active.minArrival, b.Arrival)
 	limit := s.shared.sealLines
 	if max(s.memtable.Fullness(), float64(active.payloadBytes)/fullPayloadBytes) >= s.freezeAt || limit > 0 && source.Info().Lines >= limit {
-		s.pileUp(true)
+		s.pileUp(!s.replaying)
 		s.freezeAt = 1
 		s.retireActive()
 	}

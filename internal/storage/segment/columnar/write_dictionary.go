@@ -9,6 +9,7 @@ import (
 	"github.com/shardlight/shardlight/internal/storage/segment/intern"
 	"github.com/shardlight/shardlight/internal/storage/segment/lex"
 	"github.com/shardlight/shardlight/internal/storage/segment/packed"
+	"github.com/shardlight/shardlight/internal/storage/segment/page"
 	"github.com/shardlight/shardlight/internal/storage/segment/pattern"
 	"github.com/shardlight/shardlight/internal/storage/segment/table"
 	"github.com/shardlight/shardlight/internal/storage/segment/text"
@@ -23,6 +24,9 @@ const (
 	patternBytesPerEntry = 8
 	maxPatternBytes      = 1024
 )
+
+// maxIndexBytes bounds the index of a merge's words. Text whose words all differ, such as base64, takes up to ten times its size there.
+const maxIndexBytes = 256 << 20
 
 // splitValues has the pattern of each value of a dictionary.
 type splitValues struct {
@@ -152,6 +156,9 @@ func (b *builder) writeRun(col *column, values *intern.Lists, numbers []uint32, 
 		b.meter.Spend(64 + len(v))
 		b.textWriter.Add(v)
 		index(v)
+		if len(b.inputs) > 1 && b.textWriter.IndexBytes() > maxIndexBytes {
+			page.Fail(ErrTooLarge)
+		}
 	}
 }
 

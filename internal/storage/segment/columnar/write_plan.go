@@ -15,7 +15,7 @@ import (
 	"github.com/shardlight/shardlight/internal/storage/segment/table"
 )
 
-// ErrTooLarge means that some tables differ so much in their fields that one segment of them would be far larger than they are.
+// ErrTooLarge means that some tables differ so much, in their fields or their words, that one segment of them would take too much memory to write.
 var ErrTooLarge = errors.New("the tables would make too large a segment")
 
 // A column keeps a value once, and the column Rare keeps it again with each different set of a line's other rare fields.

@@ -15,6 +15,8 @@ type idIndex struct {
 	lists [(lastMark + 2) * 256]*idList
 	// recent finds a key that the string before had too, so that its run can go on. It is by the key's hash.
 	recent [1 << 11]recentID
+	// bytes is about the memory of the lists, with their spare room.
+	bytes int
 }
 
 // idList has a key for each run of strings. A key may have several.
@@ -44,6 +46,8 @@ func (x *idIndex) add(mark string, rest []byte, number uint32) {
 	}
 	*recent = recentID{hash, uint32(l.keys.Append(key)), number + 1}
 	l.runs = append(intern.Grow(l.runs, 1), run{number, number + 1})
+	const runBytes = 12
+	x.bytes += (len(key) + runBytes) * 3 / 2
 }
 
 // each calls visit with each key and its postings, in order.

@@ -155,9 +155,24 @@ func (x *wordIndex) closeRun(slot *wordSlot) {
 	slot.closedTo = slot.open.to
 }
 
+// grownSlots grows a small table by more, which spares most of the moving.
+func grownSlots(slots int) int {
+	const large = 1 << 20
+	if slots >= large {
+		return 2 * slots
+	}
+	return 4 * slots
+}
+
+// bytes is the index's memory, and that of sorting its keys at the end.
+func (x *wordIndex) bytes() int {
+	const slotBytes, postingBytes, sortBytes = 32, 10, 32
+	return len(x.slots)*slotBytes + x.closed.Len()*postingBytes + x.keys.Bytes() + x.keys.Len()*sortBytes
+}
+
 func (x *wordIndex) grow() {
 	old := x.slots
-	x.slots = make([]wordSlot, 4*len(old))
+	x.slots = make([]wordSlot, grownSlots(len(old)))
 	for i := range old {
 		if old[i].key.high != 0 {
 			*x.find(old[i].key) = old[i]

@@ -83,6 +83,9 @@ func NewWriter(out *page.Writer, meter *query.Meter) *Writer {
 // Len returns the number that the next string will get.
 func (w *Writer) Len() int { return w.count }
 
+// IndexBytes returns about the memory that the index of the words takes until Finish.
+func (w *Writer) IndexBytes() int { return w.index.words.bytes() + w.index.ids.bytes }
+
 // Add stores a string. It is found by the words, kinds and names that are indexed next.
 func (w *Writer) Add(s string) {
 	w.meter.Spend(1 + len(s))

@@ -8,7 +8,9 @@ State: fixed
 
 **Cause.** The rule for journald's arrays of bytes was applied to any message of five printable numbers. A record's listing keeps no types, so it also took strings for arrays, in journald's own records too.
 
-**Fix.** Only journald's records, and its name `MESSAGE`, are decoded, and only where the document has the array without quotes.
+**Fix.** Only journald's records, and its name `MESSAGE`, are decoded, and only where the decoder saw a real array.
+
+**What failed.** The first fix looked for the value in quotes in the JSON text. A tester of that fix showed that OTLP has no such text, so all its strings passed for arrays, and that an escape hid a string too.
 
 **Cost.** None.
 

@@ -11,7 +11,7 @@ State: fixed
 | A Loki label named `log` became the message, and the line's text was lost | Labels and the line's members were one list when the message was chosen | If the best name for the message is a label's, the text is the message |
 | Loki's `labels` beside `values` were dropped | An unknown member | They are read |
 | OTLP from before 0.15 got 200, with nothing stored | Its lists have other names, and in protobuf another number | They are read |
-| Undeclared gzip to `_doc` was stored as a message | Only JSON lines looked for it | Both share the check, which knows zlib, xz and lz4 too |
+| Undeclared gzip to `_doc` was stored as a message | Only JSON lines looked for it | Both share the check, which knows zlib, bzip2, xz and lz4 too. Its first form knew two of zlib's four headers, since the others can begin text. Such a body is now inflated, to see |
 
 A sixth, a nested level and host after 1,000 other fields, went with [the one line parser](line-parser.md).
 

@@ -2,11 +2,13 @@ package intake
 
 import (
 	"errors"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/klauspost/compress/zlib"
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/shardlight/shardlight/api"
@@ -31,13 +33,29 @@ func decodeLines(b *normal.Builder, body string) error {
 	return err
 }
 
-// compressedStarts begin gzip, zstd, zlib, xz, lz4 and framed snappy. No line of text begins so.
-var compressedStarts = []string{"\x1f\x8b\x08", "\x28\xb5\x2f\xfd", "\x78\x9c", "\x78\x01", "\xfd7zXZ\x00", "\x04\x22\x4d\x18", "\xff\x06\x00\x00sNaPpY"}
+// compressedStarts begin gzip, zstd, xz, lz4 and framed snappy. No line of text begins so.
+var compressedStarts = []string{"\x1f\x8b\x08", "\x28\xb5\x2f\xfd", "\xfd7zXZ\x00", "\x04\x22\x4d\x18", "\xff\x06\x00\x00sNaPpY"}
+
+func isBzip2(body string) bool {
+	return len(body) > 4 && body[:3] == "BZh" && strings.HasPrefix(body[4:], "1AY&SY")
+}
+
+// isZlib goes by more than the header, which can also be text, such as "x^". Text does not inflate and then end with its checksum, nor go on for long.
+func isZlib(body string) bool {
+	if !strings.HasPrefix(body, "x") {
+		return false
+	}
+	r, err := zlib.NewReader(strings.NewReader(body))
+	if err == nil {
+		_, err = io.CopyN(io.Discard, r, 64<<10)
+	}
+	return err == nil || err == io.EOF //nolint:errorlint // CopyN never wraps it
+}
 
 // textOf returns a body that should be text, as UTF-8.
 func textOf(body string) (string, error) {
 	switch {
-	case slices.ContainsFunc(compressedStarts, func(start string) bool { return strings.HasPrefix(body, start) }):
+	case slices.ContainsFunc(compressedStarts, func(start string) bool { return strings.HasPrefix(body, start) }), isBzip2(body), isZlib(body):
 		return "", errors.New("the body is compressed: say how in Content-Encoding")
 	case strings.HasPrefix(body, "\xff\xfe"), strings.HasPrefix(body, "\xfe\xff"):
 		return unicode.UTF16(unicode.LittleEndian, unicode.ExpectBOM).NewDecoder().String(body)

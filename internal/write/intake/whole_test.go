@@ -41,10 +41,11 @@ func TestABodyIsReadToItsEndOrRefused(t *testing.T) {
 		}
 	}
 	g := newGateway(t)
-	for _, body := range []string{compress("gzip", timed), compress("zstd", timed), deflate(false, timed)} {
+	for _, body := range []string{compress("gzip", timed), compress("zstd", timed), deflate(false, timed), "\x78\xda" + deflate(false, timed)[2:], "BZh91AY&SY"} {
 		g.expect(g.post("/logs/_doc", body), http.StatusBadRequest, "compressed", 0)
 		g.expect(g.post(ingestPath, body), http.StatusBadRequest, "compressed", 0)
 	}
+	g.expect(g.post(ingestPath, "x^2 is too large"), http.StatusOK, "", 1)
 	if status := callGRPC(t, g.listen(g.service.ServeGRPC, intake.Port{}), bytes.NewReader(slices.Repeat(grpcMessage(), 2))); status != "3" {
 		t.Errorf("a call with two messages got the status %s", status)
 	}
@@ -90,6 +91,13 @@ func TestNoRecordIsDroppedOrFiledUnderAnother(t *testing.T) {
 	loki(`"labels":{"job":"a"},"stream":{"app":"b"}`, "m", "m|app=b|job=a")
 
 	f("/v1/logs", `{"resourceLogs":[{"instrumentationLibraryLogs":[{"instrumentationLibrary":{"name":"n"},"logs":[{"body":{"stringValue":"m"}}]}]}]}`, "m|scope.name=n")
+	journald := func(message, want string) {
+		t.Helper()
+		f("/v1/logs", `{"resourceLogs":[{"scopeLogs":[{"logRecords":[{"body":{"kvlistValue":{"values":[{"key":"__CURSOR","value":{"stringValue":"c"}},`+
+			`{"key":"MESSAGE","value":`+message+`}]}}}]}]}]}`, want+"|__CURSOR=c")
+	}
+	journald(`{"stringValue":"[104,7]"}`, "[104,7]")
+	journald(`{"arrayValue":{"values":[{"intValue":104},{"intValue":7}]}}`, "h\a")
 	const logs = `[{"logRecords":[{"body":{"stringValue":"m"}}]}]`
 	f("/v1/logs", `{"resourceLogs":[{"instrumentationLibraryLogs":`+logs+`,"scopeLogs":`+logs+`}]}`, "m")
 	scope, _ := proto.Marshal(intaketest.OTLP(sample).GetResourceLogs()[0].GetScopeLogs()[0])

@@ -98,9 +98,9 @@ type draft struct {
 	observed int64 // when a collector first saw the line, or 0
 	// timeObserved is set if time only says when a collector saw the line.
 	timeObserved bool
-	timeName     string // the field in which the protocol puts the line's time
-	document     string // the JSON object whose members are listed, if any
-	severity     string // the level that OpenTelemetry's severity number gives
+	timeName     string   // the field in which the protocol puts the line's time
+	arrays       []string // the values that NoteArray has kept
+	severity     string   // the level that OpenTelemetry's severity number gives
 	// listedText says that the message is JSON whose members are fields already.
 	listedText bool
 	// exported says that the record has been through these rules before.

@@ -66,6 +66,8 @@ func (b *Builder) flattenLoosely(j *scan.JSON, prefix string, depth int, room *i
 			j.Raw()
 		case c == '{' && depth < MaxDepth && len(name) < MaxNameBytes:
 			b.flattenLoosely(j, name, depth+1, room)
+		case c == '[':
+			b.put(name, b.NoteArray(j.Raw()))
 		default:
 			b.put(name, j.Text())
 		}

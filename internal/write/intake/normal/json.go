@@ -117,7 +117,6 @@ func (b *Builder) AddJSON(text string) bool {
 	}
 	start := len(b.fields)
 	b.marks.Find(text)
-	b.document = text
 	within := b.flatten(&j, "", 1)
 	if !j.Done() {
 		b.fields = b.fields[:start]
@@ -176,6 +175,8 @@ func (b *Builder) flatten(j *scan.JSON, prefix string, depth int) (within bool) 
 			within = b.addMember(name, j.String()) && within
 		case c == 'n':
 			j.Raw()
+		case c == '[':
+			within = b.addMember(name, b.NoteArray(j.Raw())) && within
 		case c != '{':
 			within = b.addMember(name, j.Raw()) && within
 		case within && depth < MaxDepth && len(name) < MaxNameBytes:

@@ -35,10 +35,10 @@ func (b *Builder) reshape(s *Survey) (changed bool) {
 		changed = b.unwrapHit() || changed
 		changed = b.unwrapLogcli() || b.unwrapOTel() || changed
 	case timeName == "__REALTIME_TIMESTAMP", s.at[shapeKind] > 0 && b.hasAny("__CURSOR"):
-		changed = b.decodeByteArrays(b.fields[b.open:]) || changed
+		changed = b.decodeByteArrays(b.fields[b.open:], true) || changed
 	case s.HasMessage() && b.serving(s, messageKind).Name == "MESSAGE":
 		at := b.open + s.at[messageKind]
-		changed = b.decodeByteArrays(b.fields[at-1:at]) || changed
+		changed = b.decodeByteArrays(b.fields[at-1:at], false) || changed
 	}
 	if s.at[levelKind] == 0 && b.hasAny("t.$date") {
 		changed = b.addMongoLevel() || changed
@@ -149,10 +149,10 @@ func (b *Builder) unwrapUpdate(member string) {
 }
 
 // decodeByteArrays turns each array such as [104,7] into those bytes. journald writes so any
-// value that has a control character, or is not UTF-8. A string that looks like an array stays text.
-func (b *Builder) decodeByteArrays(fields []line.Field) (changed bool) {
+// value that has a control character, or is not UTF-8. Unless the record is surely journald's, the bytes must be text.
+func (b *Builder) decodeByteArrays(fields []line.Field, journald bool) (changed bool) {
 	for i, f := range fields {
-		if !strings.HasPrefix(f.Value, "[") || !strings.HasSuffix(f.Value, "]") || b.isString(f.Value) {
+		if !slices.Contains(b.arrays, f.Value) {
 			continue
 		}
 		j := scan.NewJSON(f.Value, &b.Arena)
@@ -164,12 +164,17 @@ func (b *Builder) decodeByteArrays(fields []line.Field) (changed bool) {
 			}
 			bytes = append(bytes, byte(n))
 		}
-		if j.Done() && len(bytes) > 0 {
+		if j.Done() && (journald || len(bytes) > 4 && isText(scan.String(bytes))) {
 			fields[i].Value, changed = scan.String(bytes), true
 		}
 	}
 	return changed
 }
 
-// isString reports whether a value that looks like an array of numbers was sent in quotes. The listing does not keep types.
-func (b *Builder) isString(value string) bool { return strings.Contains(b.document, `"`+value+`"`) }
+// NoteArray returns text, which is a value of the open record that was sent as an array, and not as a string. The listing keeps no types.
+func (b *Builder) NoteArray(text string) string {
+	if rest := strings.TrimLeft(text, "[ \t\r\n"); rest != "" && rest[0]-'0' < 10 && len(b.arrays) < MaxFields {
+		b.arrays = append(b.arrays, text)
+	}
+	return text
+}

@@ -70,6 +70,8 @@ func TestByteArrays(t *testing.T) {
 	f := expecter(t)
 	f(`{"__REALTIME_TIMESTAMP":"1799143200000000","MESSAGE":[104,7],"X":[105],"Y":["a"]}`, at+"|h\a|X=i|Y=[\"a\"]")
 	f(`{"__REALTIME_TIMESTAMP":"1799143200000000","MESSAGE":"[1, 2, 3]"}`, at+"|[1, 2, 3]")
+	f(`{"__REALTIME_TIMESTAMP":"1799143200000000","MESSAGE":"[1,\n2]"}`, at+"|[1,\n2]")
+	f(timed+`"MESSAGE":[200,201]}`, at+"|[200,201]")
 	f(timed+`"MESSAGE":[104,101,108,108,111]}`, at+"|hello")
 	f(timed+`"message":[72,85,90,66,78]}`, at+"|[72,85,90,66,78]")
 	f(timed+`"message":"[72, 85, 90, 66, 78]"}`, at+"|[72, 85, 90, 66, 78]")

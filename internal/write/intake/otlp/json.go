@@ -273,7 +273,7 @@ func (d *jsonDecoder) value(name string, depth int) (text string, form int) {
 				text, form = "{}", plain
 			}
 		case isMap(kind), isArray(kind):
-			text, form = string(d.appendValues(nil, isMap(kind), 1)), plain
+			text, form = d.b.NoteArray(string(d.appendValues(nil, isMap(kind), 1))), plain
 		case d.j.Peek() == 'n':
 			d.j.Raw()
 		case kind == "bytesValue", kind == "bytes_value":

@@ -192,6 +192,8 @@ func (d *protoDecoder) addPair(message, prefix string, depth int) {
 		d.addMap(v.data, name, depth+1)
 	case v.tag == bytesValue:
 		d.b.AddBytes(name, d.text(v))
+	case v.tag == arrayValue:
+		d.b.Add(name, d.b.NoteArray(d.text(v)))
 	case v.tag != 0:
 		d.b.Add(name, d.text(v))
 	}

@@ -115,7 +115,7 @@ func (c *adminCommand) post(operation string) error {
 	if err := client.Call(ctx, http.MethodPost, "/api/v1/admin/"+operation, c.request, &reply); err != nil {
 		return err
 	}
-	_, err = fmt.Fprintln(c.OutOrStdout(), term.Safe(reply.Message))
+	_, err = fmt.Fprintln(c.OutOrStdout(), term.SafeLines(reply.Message))
 	return err
 }
 

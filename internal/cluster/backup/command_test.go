@@ -53,6 +53,22 @@ func TestAGapBetweenBackupsIsRefused(t *testing.T) {
 	}
 }
 
+func TestRestoredLinesAreInTheNextBackup(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	c := clustertest.Start(t, clustertest.Options{Shards: 1})
+	run(t, c, 0, "Restored 2 lines", "restore", "--yes", "testdata/v1")
+	run(t, c, 0, "Backed up 2 lines", "backup", dir+"/in-doubt", "--since", "1h")
+	run(t, c, 0, "Acknowledged", "admin", "acknowledge", "--yes")
+	run(t, c, 0, "Backed up 2 lines", "backup", dir+"/after", "--since", "1h")
+	clustertest.Eventually(t, "a later backup to leave them out", func() error {
+		if result := c.Run("backup", t.TempDir(), "--since", "1ns"); !strings.Contains(result.Stdout, "Backed up 0 lines") {
+			return fmt.Errorf("got %+v", result)
+		}
+		return nil
+	})
+}
+
 func TestCover(t *testing.T) {
 	// Times are in hours, and a since of 0 is a full backup.
 	of := func(since, started float64, shards ...backup.ShardFile) *backup.Manifest {

@@ -52,6 +52,8 @@ type clusterInfo struct {
 	GrowthStep uint64 `json:"growth_step"`
 	// InDoubt names the shards that may lack saved lines.
 	InDoubt []string `json:"in_doubt,omitempty"`
+	// Refilled is as in shardmap.Shard, for the shards that have been. For one that still may be, it is now.
+	Refilled map[line.ShardID]int64 `json:"refilled,omitempty"`
 }
 
 // snapshotPosition is a place in one replica's snapshot of a shard.
@@ -176,9 +178,12 @@ func (g Gateway) info(ctx context.Context, _ struct{}) (any, error) {
 		step--
 	}
 	info := clusterInfo{Cluster: m.Cluster, Shards: m.Written(), GrowthStep: step, Revoked: m.Revoked, Now: time.Unix(0, now).UTC()}
+	info.Refilled = map[line.ShardID]int64{}
 	for _, s := range m.Shards {
 		if s.InDoubt() {
-			info.InDoubt = append(info.InDoubt, fmt.Sprint(s.ID))
+			info.InDoubt, info.Refilled[s.ID] = append(info.InDoubt, fmt.Sprint(s.ID)), now
+		} else if s.Refilled != 0 {
+			info.Refilled[s.ID] = s.Refilled
 		}
 	}
 	return info, nil

@@ -25,7 +25,8 @@ const progressFile = "unfinished.json"
 // progress is a backup under way. A backup that resumes keeps its first start
 // and its first Since, which the shards that are read later satisfy too.
 type progress struct {
-	growthStep uint64 // as in msg.Export
+	growthStep uint64                 // as in msg.Export
+	refilled   map[line.ShardID]int64 // as in clusterInfo
 
 	Manifest
 	Options Options `json:"options"`
@@ -50,7 +51,7 @@ func begin(ctx context.Context, c *client.Client, dir string, options Options, n
 	if err := c.Call(ctx, http.MethodPost, Prefix+"info", struct{}{}, &info); err != nil {
 		return nil, err
 	}
-	p.growthStep = info.GrowthStep
+	p.growthStep, p.refilled = info.GrowthStep, info.Refilled
 	if len(info.InDoubt) > 0 {
 		notices.Printf("%s may lack saved lines, and so may this backup; `shardlight status` says why", diagnose.Subject("shard", info.InDoubt))
 	}
@@ -83,6 +84,15 @@ func isEmpty(dir string) bool {
 func (p *progress) isCutShort(f ShardFile) bool {
 	info, err := os.Stat(p.path(f.Shard))
 	return err != nil || info.Size() != f.Bytes
+}
+
+// since returns the arrival from which a shard is read. Lines that were restored, or copied back, keep their
+// old arrival, and are in no earlier backup. So a shard that has taken any since then is read whole.
+func (p *progress) since(shard line.ShardID) int64 {
+	if p.Since.IsZero() || p.refilled[shard] >= p.Since.UnixNano() {
+		return 0
+	}
+	return p.Since.UnixNano()
 }
 
 // remaining lists the shards that are still to be read.

@@ -4,12 +4,14 @@ import (
 	"context"
 	"fmt"
 	"log"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shardlight/shardlight/client"
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/storage/vfs"
 )
 
@@ -52,6 +54,9 @@ func Take(ctx context.Context, c *client.Client, dir string, options Options, no
 	if len(p.Files) > 0 {
 		notices.Printf("resuming the backup begun at %s; shards finished so far: %d", stamp(p.Started), len(p.Files))
 	}
+	if !p.Since.IsZero() && slices.ContainsFunc(p.remaining(), func(shard line.ShardID) bool { return p.since(shard) == 0 }) {
+		notices.Print("some shards have had a restore or an accepted loss within --since, so they are read whole")
+	}
 	var group errgroup.Group
 	var failed atomic.Int32
 	group.SetLimit(shardsAtOnce)
@@ -80,10 +85,6 @@ func Take(ctx context.Context, c *client.Client, dir string, options Options, no
 // takeShard starts the file over if its replica fails, since replicas order
 // their batches differently.
 func (p *progress) takeShard(ctx context.Context, c *shardCaller) (f ShardFile, err error) {
-	var since int64
-	if !p.Since.IsZero() {
-		since = p.Since.UnixNano()
-	}
 	err = c.retry(ctx, func() error {
 		f = ShardFile{Shard: c.shard}
 		file, err := vfs.OS.Create(p.path(f.Shard))
@@ -91,7 +92,7 @@ func (p *progress) takeShard(ctx context.Context, c *shardCaller) (f ShardFile, 
 			return invalid{err}
 		}
 		defer file.Close()
-		for at := (&snapshotPosition{Shard: f.Shard, GrowthStep: p.growthStep, Since: since}); at != nil; {
+		for at := (&snapshotPosition{Shard: f.Shard, GrowthStep: p.growthStep, Since: p.since(f.Shard)}); at != nil; {
 			var got transfer
 			if err := c.call(ctx, "read", at, &got); err != nil {
 				return err

@@ -168,6 +168,7 @@ func (c *controller) plan(calls []*adminCall) *shardmap.Map {
 		call.apply(c, draft)
 	}
 	c.advanceDeletions(draft)
+	c.noteRefills(draft)
 	if draft.changed != nil {
 		draft.changed.Version++
 	}

@@ -115,3 +115,17 @@ func forgetRemoved(m *shardmap.Map) {
 		m.Shards[i], _ = s.Forget(removed...)
 	}
 }
+
+// noteRefills dates the end of each restore, and of each copy from a given-up node. A backup since a time before that must read the whole shard.
+func (c *controller) noteRefills(d *draft) {
+	if d.base == nil || d.changed == nil {
+		return
+	}
+	for i, before := range d.base.Shards {
+		after := &d.changed.Shards[i]
+		returned := slices.ContainsFunc(before.GivenUp, func(n shardmap.NodeID) bool { return !slices.Contains(after.GivenUp, n) })
+		if returned || after.Acknowledged > before.Acknowledged {
+			after.Refilled = c.newDoubt("").Until
+		}
+	}
+}

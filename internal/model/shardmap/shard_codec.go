@@ -29,6 +29,7 @@ func (s *Shard) Walk(c *pb.Codec) {
 	pb.Uints(c, 16, &s.Recruits)
 	pb.Uint(c, 17, &s.Lone)
 	pb.Uint(c, 30, &s.Deletions)
+	pb.Int(c, 40, &s.Refilled)
 }
 
 // markNumbers is how many numbers stand for one mark.

@@ -91,7 +91,7 @@ type Report struct {
 	Incarnation uint64
 	// Recovered has bit i set if, in this epoch, the replica has durably copied the whole log of GivenUp[i].
 	Recovered uint64
-	// Unpooled means that the replica may hold saved lines that the members lack, since a loss was accepted without it.
+	// Unpooled means that the replica may hold saved lines that the members lack, since a loss was accepted.
 	Unpooled bool
 	// Unreached means that a fellow member has yet to connect to this one.
 	Unreached bool

@@ -40,11 +40,9 @@ func (r *Replica) followPooling(s shardmap.Shard, stays bool) {
 	missedLoss := r.config.Epoch != 0 && s.Doubted > r.config.Epoch && (s.Forming || s.Epoch > r.config.Epoch+1)
 	givenUp := slices.Contains(s.GivenUp, r.self)
 	switch {
-	case s.Forming && s.IsMember(r.self):
-		r.unpooled = false
-	case missedLoss && !stays:
+	case s.Forming && s.IsMember(r.self) && len(s.Doubts) > 0, missedLoss && !stays:
 		r.unpooled = true
-	case r.drained && !givenUp:
+	case r.config.Forming && !s.Forming && r.proven, r.drained && !givenUp:
 		r.unpooled = false
 	}
 	r.drained = r.drained && givenUp

@@ -93,3 +93,26 @@ func TestARestoreHoldsUpNoRelease(t *testing.T) {
 	w.change(shardmap.Shard.Release)
 	w.await("a release", w.nodes[c].replica.Released)
 }
+
+func TestAnEmptyDirectoryDoesNotStandForASurvivorsDisk(t *testing.T) {
+	w := newWorld(t, 1)
+	w.save(a, c)
+	w.crash(a)
+	w.crash(b)
+	w.try(w.shard.Accept([]shardmap.NodeID{c, a, b}, shardmap.Doubt{Until: 100, Reason: "accepted"}))
+	w.run(time.Second)
+	w.crash(c)
+	volume := w.nodes[c].disk
+	for _, id := range w.shard.Members {
+		w.restart(id, vfs.NewMem())
+	}
+	w.change(shardmap.Shard.Commit)
+	w.awaitHealthy()
+	if w.nodes[c].replica.Report().Unpooled {
+		t.Error("a member that formed the shard is not pooled")
+	}
+	w.crash(c)
+	w.replaceWithD(c)
+	w.restart(c, volume)
+	w.expectKept(c)
+}

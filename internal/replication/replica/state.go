@@ -51,7 +51,7 @@ type state struct {
 	unannounced bool
 	// alone is the configuration's Lone, as it was when the replica was last proven.
 	alone shardmap.Epoch
-	// unpooled means that a loss was accepted without this disk, and that the members have not copied it since.
+	// unpooled means that a loss was accepted, and that the members are not known to have copied this disk since.
 	unpooled bool
 }
 

@@ -36,7 +36,7 @@ $0`},
 	// An accepted loss leaves no doubt.
 	"no-doubt": {File: "internal/model/shardmap/shard_loss.go", Old: "s.Doubts = append(slices.Clone(s.Doubts), doubt)", New: "if false { $0 }"},
 	// Nobody copies what a given-up node holds when it returns.
-	"forgotten-node": {File: "internal/model/shardmap/shard_forming.go", Old: "s.GivenUp = s.Keepers()", New: "s.GivenUp = nil"},
+	"forgotten-node": {File: "internal/replication/replica/transfer.go", Old: "\tt.stage, t.at = toLookUp, r.now\n", New: "$0\tif t.peer.givenUp { t.missing = nil }\n"},
 	// A log that has lost synced bytes passes for one with a torn tail.
 	"torn-log": {File: "internal/storage/store/wal/wal.go", Old: " || uint64(at) < h.synced", New: ""},
 	// A replica goes on when it is shown that it has been rolled back.

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -63,5 +64,13 @@ func TestAnObjectThatBreaksOffHasNoSummary(t *testing.T) {
 	_, fieldsErr := c.Fields(t.Context(), client.FieldsRequest{Timeout: time.Hour})
 	if !errors.Is(countErr, client.ErrNoSummary) || !errors.Is(fieldsErr, client.ErrNoSummary) {
 		t.Errorf("got %v and %v", countErr, fieldsErr)
+	}
+}
+
+func TestTheLongestLineIsRead(t *testing.T) {
+	long := strings.Replace(lineJSON("a"), `"m"`, `"`+strings.Repeat(`\u0001`, 3<<20)+`"`, 1)
+	lines, _, err := newClient(t, newGateway(t, reply(http.StatusOK, long+completeSummary)).url).SearchAll(t.Context(), client.SearchRequest{Timeout: time.Hour})
+	if err != nil || len(lines) != 1 || len(lines[0].Message) != 3<<20 {
+		t.Errorf("got %d lines and %v", len(lines), err)
 	}
 }

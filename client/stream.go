@@ -11,8 +11,8 @@ import (
 	"github.com/shardlight/shardlight/api"
 )
 
-// maxRecordBytes has room for a line of 1 MiB whose every byte is escaped.
-const maxRecordBytes = 16 << 20
+// maxRecordBytes has room for a line of 1 MiB and the 2 MiB that stages may add, with every byte escaped and quoted.
+const maxRecordBytes = 64 << 20
 
 // Stream is an answer being read:
 //

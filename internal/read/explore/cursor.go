@@ -18,6 +18,7 @@ import (
 //	    caught up* | loss epoch* | marks | position...
 //	    | forgotten | (position, first, last, kind*, at*)...
 //	    | shown | (tag, time, position)... | settled*...
+//	| for each batch that was shown in part: tag*, next*
 //
 // A position is an incarnation and an offset in its log. Incarnations are XORed with the
 // one before, and positions and times are signed distances from the one before.
@@ -79,6 +80,9 @@ func (p *progress) cursor(query string) string {
 			}
 			put(flags)
 		}
+	}
+	for _, begun := range p.begun {
+		put(begun.Tag, uint64(begun.Next))
 	}
 	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b)))
 }
@@ -152,7 +156,10 @@ func parseCursor(text, query string) (*progress, error) {
 		}
 		ok = ok && len(s.marks) <= maxMarks && len(s.shown) <= rememberedBatches
 	}
-	if !ok || len(b) > 0 {
+	for ok && len(b) > 0 {
+		p.begun = append(p.begun, msg.BegunBatch{Tag: get(), Next: uint32(get())})
+	}
+	if !ok || len(p.begun) > maxBegun {
 		return nil, errCursor
 	}
 	return p, nil

@@ -36,6 +36,8 @@ type progress struct {
 	shards []shardProgress
 	// began is when a shard first answered.
 	began int64
+	// begun lists the batches of which only the first parts have been passed. They are in no shard's shown.
+	begun []msg.BegunBatch
 	seen  seen // not part of the cursor
 }
 
@@ -83,7 +85,7 @@ func (p *progress) lastCaughtUp() (seconds int64) {
 // request fills in the shard's part of m.
 func (p *progress) request(shard line.ShardID, m *msg.Tail) {
 	s := &p.shards[shard]
-	m.Marks, m.Forgotten, m.Shown = s.marks, s.forgotten, m.Shown[:0]
+	m.Marks, m.Forgotten, m.Begun, m.Shown = s.marks, s.forgotten, p.begun, m.Shown[:0]
 	for _, b := range s.shown {
 		m.Shown = append(m.Shown, b.tag)
 	}
@@ -115,7 +117,7 @@ func (p *progress) advance(shard line.ShardID, m *msg.Tailed, now int64) (show [
 			home = &p.shards[b.Home]
 		}
 		switch {
-		case listed.of(home)[shown.tag]:
+		case !p.takePart(&b), listed.of(home)[shown.tag]:
 			continue
 		case m.Jumped:
 		case b.Diverted && home.mayHaveShown(&b):
@@ -123,6 +125,11 @@ func (p *progress) advance(shard line.ShardID, m *msg.Tailed, now int64) (show [
 			continue
 		case max(p.began, b.Time) < m.Horizon && home.mayHaveShown(&b):
 			gap = gapResent // a log takes a batch again once it has expired
+			continue
+		case b.Rest != 0:
+			if !p.seen.has(shown.tag) {
+				show = append(show, b)
+			}
 			continue
 		default:
 			isNew := p.seen.add(shown.tag)

@@ -86,6 +86,8 @@ type world struct {
 	steps int
 	last  *msg.Tailed
 	loss  msg.Loss
+	// takeLines, if set, replaces the check that each batch shows once, with one line.
+	takeLines func([]byte)
 }
 
 func neverPause() error { return nil }
@@ -208,6 +210,10 @@ func (w *world) round(shard line.ShardID, r *fakeReplica, credit int, lastResort
 	show, gap, more := w.progress.advance(shard, w.last, w.now.UnixMilli())
 	w.progress.trim(w.now.UnixMilli())
 	for _, b := range show {
+		if w.takeLines != nil {
+			w.takeLines(b.Lines)
+			continue
+		}
 		if w.shown[b.ID] || len(b.Times) != 1 {
 			w.t.Fatalf("batch %x: shown before = %v, with %d lines", b.ID[:8], w.shown[b.ID], len(b.Times))
 		}

@@ -13,11 +13,16 @@ type seen struct {
 
 // add remembers a batch's tag, and reports whether the tag is new.
 func (s *seen) add(tag uint64) bool {
-	_, inNewer := s.newer[tag]
-	_, inOlder := s.older[tag]
+	had := s.has(tag)
 	if s.newer == nil || len(s.newer) >= seenBatches {
 		s.newer, s.older = map[uint64]struct{}{}, s.newer
 	}
 	s.newer[tag] = struct{}{}
-	return !inNewer && !inOlder
+	return !had
+}
+
+func (s *seen) has(tag uint64) bool {
+	_, inNewer := s.newer[tag]
+	_, inOlder := s.older[tag]
+	return inNewer || inOlder
 }

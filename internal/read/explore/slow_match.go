@@ -45,6 +45,7 @@ type slowKey struct {
 	store     *store.Store
 	query     string
 	batch     line.BatchRef
+	from      uint32 // the index of the first line that is wanted
 	deletions int
 }
 
@@ -78,10 +79,9 @@ func (m *slowMatch) run(shard line.ShardID, plan *segment.Plan) error {
 		return errors.New("a batch was removed while it was being read")
 	}
 	var renderer serve.Renderer
+	m.found.ID = m.key.batch.ID
 	return log.MatchBatches(plan, []line.Pos{pos}, func(_ line.Pos, index uint32, r *line.Record) bool {
-		m.found.Times = append(m.found.Times, r.Time)
-		m.found.Lines = renderer.Append(m.found.Lines, shard, line.ID{Batch: m.key.batch.ID, Index: index}, r)
-		return true
+		return index < m.key.from || appendMatch(&m.found, &renderer, shard, index, r)
 	})
 }
 

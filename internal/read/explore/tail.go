@@ -34,7 +34,7 @@ const (
 	quietFor = 500 * time.Millisecond
 
 	// The shards that are behind share backlogBytes of credit in a round, and the others
-	// pollBytes. One batch may overdraw, as batches are shown whole. Most tails are never
+	// pollBytes. One batch may overdraw, as batches are shown whole up to partBytes. Most tails are never
 	// behind, so backlogBytes is borrowed for each round, and is leastBacklogBytes if that fails.
 	backlogBytes, leastBacklogBytes, pollBytes = 768 << 10, 64 << 10, 192 << 10
 

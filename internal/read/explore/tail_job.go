@@ -78,6 +78,8 @@ type tailJob struct {
 	slow *slowMatch
 	// namesAll means that a jump has no time to tell which batches match.
 	namesAll bool
+	// cut means that the reply ends with a part of a batch.
+	cut bool
 }
 
 func (j *tailJob) Close() { j.park() }
@@ -99,11 +101,11 @@ func (j *tailJob) Step() (msg.Reply, error) {
 		return nil, err
 	}
 	j.reply.More = j.at < j.log.End()
-	hasRoom := j.reply.NextBytes == 0 && j.lines < replyLines
+	hasRoom := !j.cut && j.reply.NextBytes == 0 && j.lines < replyLines
 	if j.reply.More && (j.reply.Jumped || hasRoom && (!j.worked || !j.overdue())) {
 		return nil, nil
 	}
-	j.reply.Matching = j.slow != nil && j.lines == 0 && j.reply.NextBytes == 0
+	j.reply.Matching = j.slow != nil && !j.slow.finished && j.lines == 0
 	j.park() // before the reply, which the next round follows closely
 	j.reply.Marks, j.reply.Horizon = j.marks(), j.log.Store().Horizon()/millisecond
 	// While the tail is behind, its other marks stand still, so all is worth remembering.
@@ -190,7 +192,7 @@ func (j *tailJob) read() error {
 		e := &entries[i]
 		j.skipTo(e.Pos - 1)
 		if len(matched) > 0 && matched[0].Pos == e.Pos {
-			if err := j.add(matched[0]); err != nil || j.reply.NextBytes > 0 {
+			if err := j.add(matched[0]); err != nil || j.cut || j.reply.NextBytes > 0 {
 				return err
 			}
 			matched = matched[1:]
@@ -235,11 +237,14 @@ func (j *tailJob) matchSome(wanted []segment.Entry) (matched []msg.TailedBatch, 
 		return j.matchSlowly(&wanted[0])
 	case j.reply.Jumped && (j.namesAll || j.overdue()):
 		for i := range wanted {
-			matched = append(matched, named(&wanted[i]))
+			matched = append(matched, j.named(&wanted[i]))
 		}
 		return matched, true, nil
 	}
-	key := slowKey{store: j.log.Store(), query: j.request.Query, batch: wanted[0].BatchRef, deletions: len(j.log.Deleted())}
+	key := slowKey{
+		store: j.log.Store(), query: j.request.Query, deletions: len(j.log.Deleted()),
+		batch: wanted[0].BatchRef, from: nextPart(j.request.Begun, wanted[0].ID),
+	}
 	if !j.reply.Jumped {
 		j.slow = j.parked.take(key)
 	}
@@ -276,20 +281,23 @@ func (j *tailJob) matchSlowly(e *segment.Entry) (matched []msg.TailedBatch, done
 		return nil, false, slow.err
 	}
 	if len(slow.found.Times) > 0 {
-		b := named(e)
-		b.Times, b.Lines = slow.found.Times, slow.found.Lines
+		b := j.named(e)
+		b.Times, b.Lines, b.Rest = slow.found.Times, slow.found.Lines, slow.found.Rest
 		matched = append(matched, b)
 	}
 	return matched, true, nil
 }
 
 // named returns a batch without its lines.
-func named(e *segment.Entry) msg.TailedBatch {
-	return msg.TailedBatch{ID: e.ID, Pos: e.Pos, Time: e.MinTime / millisecond, Arrival: e.Arrival / millisecond, Diverted: e.Diverted, Home: e.Home}
+func (j *tailJob) named(e *segment.Entry) msg.TailedBatch {
+	return msg.TailedBatch{
+		ID: e.ID, Pos: e.Pos, Time: e.MinTime / millisecond, Arrival: e.Arrival / millisecond,
+		Diverted: e.Diverted, Home: e.Home, From: nextPart(j.request.Begun, e.ID),
+	}
 }
 
 // match returns the matches of those entries that have any. It stops
-// after the batch that exhausts the credit, and then sets matchedThrough.
+// after the batch that exhausts the credit or is cut, and then sets matchedThrough.
 func (j *tailJob) match(entries []segment.Entry) (matched []msg.TailedBatch, err error) {
 	wanted := make([]line.Pos, len(entries))
 	for i := range entries {
@@ -305,13 +313,15 @@ func (j *tailJob) match(entries []segment.Entry) (matched []msg.TailedBatch, err
 			for entries[0].Pos < pos {
 				entries = entries[1:]
 			}
-			matched = append(matched, named(&entries[0]))
+			matched = append(matched, j.named(&entries[0]))
 		}
 		// After a jump the lines are not shown, and only their batches are named.
-		if b := &matched[len(matched)-1]; !j.reply.Jumped {
+		if b := &matched[len(matched)-1]; !j.reply.Jumped && index >= b.From {
 			bytes -= len(b.Lines)
-			b.Times = append(b.Times, r.Time)
-			b.Lines = j.renderer.Append(b.Lines, j.request.Shard, line.ID{Batch: b.ID, Index: index}, r)
+			if !appendMatch(b, &j.renderer, j.request.Shard, index, r) {
+				j.matchedThrough = pos
+				return false
+			}
 			bytes += len(b.Lines)
 		}
 		return true
@@ -341,7 +351,7 @@ func (j *tailJob) add(out msg.TailedBatch) error {
 	case j.bytes+len(out.Lines) > j.request.Bytes:
 		j.reply.NextBytes = len(out.Lines)
 	default:
-		j.bytes += len(out.Lines)
+		j.bytes, j.cut = j.bytes+len(out.Lines), out.Rest != 0
 		j.reply.Batches = append(j.reply.Batches, out)
 	}
 	return nil

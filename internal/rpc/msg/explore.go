@@ -78,6 +78,20 @@ type Tail struct {
 	Forgotten []Forgotten
 	// Bytes is the credit.
 	Bytes int
+	// Begun lists the batches that it has in part, on any shard.
+	Begun []BegunBatch
+}
+
+// BegunBatch is a batch that a tail has passed up to the line with the index Next.
+type BegunBatch struct {
+	Tag  uint64
+	Next uint32
+}
+
+// Walk lists the fields.
+func (b *BegunBatch) Walk(c *pb.Codec) {
+	pb.Uint(c, 1, &b.Tag)
+	pb.Uint(c, 2, &b.Next)
 }
 
 func (*Tail) Kind() Kind { return 60 }
@@ -88,6 +102,7 @@ func (m *Tail) Walk(c *pb.Codec) {
 	pb.Uints(c, 10, &m.Shown)
 	pb.Structs(c, 11, &m.Forgotten)
 	pb.Uint(c, 12, &m.Bytes)
+	pb.Structs(c, 13, &m.Begun)
 }
 
 // Tailed answers a Tail.
@@ -147,6 +162,8 @@ type TailedBatch struct {
 	// Lines holds a line of JSON for each of Times, in the order of their keys.
 	Times []int64
 	Lines []byte
+	// These are the matches from the index From on. If they are cut short, Rest is the index of the next.
+	From, Rest uint32
 }
 
 // Walk lists the fields.
@@ -159,6 +176,8 @@ func (b *TailedBatch) Walk(c *pb.Codec) {
 	pb.Bytes(c, 6, &b.Lines)
 	pb.Int(c, 7, &b.Time)
 	pb.Int(c, 8, &b.Arrival)
+	pb.Uint(c, 9, &b.From)
+	pb.Uint(c, 10, &b.Rest)
 }
 
 // ListFields asks for the names of the fields of lines with From <= time < To.

@@ -35,7 +35,7 @@ const (
 type clock struct {
 	known  chan struct{} // closed once offset is set
 	offset atomic.Int64
-	slack  atomic.Int64 // how far offset may be wrong, for the time that its readings took
+	bounds atomic.Pointer[bounds]
 	// Lines need a time even while the machines that are up disagree. Until offset
 	// is set, guess follows the middle of their clocks and the gateway's.
 	guessed chan struct{} // closed once offset or guess is set
@@ -57,31 +57,47 @@ func (c *Cluster) ArrivalTime(ctx context.Context) (int64, error) {
 	return c.clock.read(cmp.Or(c.clock.offset.Load(), c.clock.guess.Load())).arrival(), nil
 }
 
-// reading is the gateway's clock, and the bounds of the nodes' at that moment, in Unix nanoseconds.
+// reading is the gateway's clock, and the nodes' at that moment, in Unix nanoseconds. The middle one
+// of the nodes' clocks lies from earliest to latest, each of which is right to within slack.
 //
 // A search up to now must reach every line that was saved before it, through any gateway. So
-// no gateway dates a line later than the nodes would, and none ends a range earlier.
-type reading struct{ own, earliest, latest int64 }
+// no gateway dates a line later than that middle clock, and none ends a range earlier.
+type reading struct{ own, earliest, latest, slack int64 }
 
 func (c *clock) read(offset int64) reading {
-	slack := c.slack.Load() + int64(drift)
+	var known bounds
+	if b := c.bounds.Load(); b != nil {
+		known = *b
+	}
 	before := Now()
 	own := time.Now().UnixNano()
-	return reading{own, offset + int64(before) - slack, offset + int64(Now()) + slack}
+	theirs := offset + int64(before)
+	return reading{own, theirs - known.below, theirs + known.above, int64(known.slack + drift + Now() - before)}
 }
 
 func (r reading) arrival() int64 {
-	if r.own > r.latest || r.own < r.earliest-int64(maxSkew) {
-		return r.earliest
+	if r.own > r.earliest+r.slack || r.own < r.earliest-int64(maxSkew) {
+		return r.earliest - r.slack
 	}
 	return r.own
 }
 
 func (r reading) now() int64 {
-	if r.own < r.earliest || r.own > r.latest+int64(maxSkew) {
-		return r.latest
+	if r.own < r.latest-r.slack || r.own > r.latest+int64(maxSkew) {
+		return r.latest + r.slack
 	}
 	return r.own
+}
+
+// bounds say how far from the agreed offset the middle machine's may be, since some machines were not heard.
+type bounds struct {
+	below, above int64
+	slack        time.Duration // for the time that the readings took
+}
+
+// boundsOf takes sorted offsets, of which majority agree on offset.
+func boundsOf(offsets []int64, majority int, offset int64, slack time.Duration) *bounds {
+	return &bounds{offset - offsets[len(offsets)-majority], offsets[majority-1] - offset, slack}
 }
 
 // WallClock returns the time that "now" stands for, in Unix nanoseconds: the
@@ -121,7 +137,8 @@ func (c *Cluster) watchClock(ctx context.Context) {
 			firstHeard = cmp.Or(firstHeard, Now())
 			if Now()-firstHeard > majorityWait {
 				offsets = append(offsets, time.Now().UnixNano()-int64(Now()))
-				offset, ok = agreed(offsets, len(offsets))
+				majority = len(offsets)
+				offset, ok = agreed(offsets, majority)
 				if len(offsets) > 2 { // fewer nodes could not save a line either
 					c.clock.guess.Store(offsets[len(offsets)/2])
 					announceGuess()
@@ -129,7 +146,7 @@ func (c *Cluster) watchClock(ctx context.Context) {
 			}
 		}
 		if ok {
-			c.clock.slack.Store(int64(slack))
+			c.clock.bounds.Store(boundsOf(offsets, majority, offset, slack))
 			c.clock.offset.Store(offset)
 			announce()
 			announceGuess()
@@ -163,7 +180,8 @@ func agreed(offsets []int64, n int) (offset int64, ok bool) {
 }
 
 // readClocks asks a connected node on each of a few machines, and returns their
-// offsets once a majority of the sample agrees, or no more will come. Each is right to within slack.
+// offsets once no more will come. A gateway that has no time yet settles for a majority that agrees.
+// The first such majority is right to within slack.
 func (c *Cluster) readClocks(ctx context.Context, random *rand.Rand) (offsets []int64, slack time.Duration, majority int) {
 	v := c.topology.Load()
 	if v == nil {
@@ -202,11 +220,18 @@ func (c *Cluster) readClocks(ctx context.Context, random *rand.Rand) (offsets []
 	if len(machines) == 1 && len(v.Nodes) > 1 {
 		majority = 2
 	}
+	ok := false
 	for range asked {
-		if offset := <-readings; offset != 0 {
-			offsets, slack = append(offsets, offset), (Now()-began)/2
+		offset := <-readings
+		if offset == 0 {
+			continue
 		}
-		if _, ok := agreed(offsets, majority); ok {
+		if !ok {
+			slack = (Now() - began) / 2
+		}
+		offsets = append(offsets, offset)
+		_, ok = agreed(offsets, majority)
+		if ok && c.clock.offset.Load() == 0 {
 			break
 		}
 	}

@@ -33,3 +33,28 @@ func TestASearchUpToNowReachesALineSavedThroughAnyGateway(t *testing.T) {
 		}
 	})
 }
+
+func TestOneMachineThatIsALittleOffHidesNoLine(t *testing.T) {
+	const second = int64(time.Second)
+	for _, off := range []int64{-second, second} {
+		// A gateway's clock is right or is that machine's, and it has heard all three machines or any two.
+		var readings []reading
+		for _, own := range []int64{0, off} {
+			for _, heard := range [][]int64{{0, 0, off}, {0, 0}, {0, off}} {
+				offset, _ := agreed(heard, 2)
+				b := boundsOf(heard, 2, offset, 0)
+				readings = append(readings, reading{own: own, earliest: offset - b.below, latest: offset + b.above})
+			}
+		}
+		for _, writer := range readings {
+			for _, reader := range readings {
+				if writer.arrival() > reader.now() {
+					t.Errorf("%+v dates a line after the end of a range of %+v", writer, reader)
+				}
+			}
+		}
+		if r := readings[0]; r.arrival() != 0 || r.now() != 0 {
+			t.Errorf("one machine moved the time of a gateway that heard all: %+v", r)
+		}
+	}
+}

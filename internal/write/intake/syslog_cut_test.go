@@ -77,6 +77,8 @@ func TestASyslogMessageThatIsCutIsMarked(t *testing.T) {
 		{half, "stop", true},
 		{whole + "\n" + half, "close", true},
 		{half + strings.Repeat(" ", 5000), "silence", true},
+		{"9999999 " + half + strings.Repeat("x", 2*syslog.MaxFrameBytes-len(half)-8), "close", true},
+		{"9999999 " + half + strings.Repeat("x", syslog.MaxFrameBytes+100), "close", true},
 		{whole, "close", false},
 		{whole + "\n", "reset", false},
 		{counted + whole, "stop", false},

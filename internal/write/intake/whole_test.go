@@ -76,6 +76,8 @@ func TestNoRecordIsDroppedOrFiledUnderAnother(t *testing.T) {
 	f("/_bulk", first+"\n"+second+two, "|_id=1", "two|_id=2")
 	f("/_bulk", first+second+two, "|_id=1", "two|_id=2")
 	f("/_bulk", first+"\n"+`{"delete":{"_id":"3"}}`+"\n"+second+two, "|_id=1", "two|_id=2")
+	f("/_bulk", strings.Repeat(`{"create":{}}`+"\n\n", 3), "", "", "")
+	f("/_bulk", second+two+first+"\n", "two|_id=2", "|_id=1")
 	f("/_bulk", first+"\n"+two, "two|_id=1")
 	f("/_bulk", first+"{}\n"+`{"indx":{"_id":"2"}}`+"\n"+two, "|_id=1", "|indx._id=2", "two")
 	f("/_bulk", first+"{\"message\":\"a\nb\"}\n", `{"message":"a|_id=1`, `b"}|_id=1`)

@@ -8,7 +8,6 @@ package bulk
 import (
 	"encoding/json"
 	"fmt"
-	"strings"
 
 	"github.com/shardlight/shardlight/internal/base/scan"
 	"github.com/shardlight/shardlight/internal/write/intake/normal"
@@ -39,9 +38,10 @@ type Request struct {
 }
 
 type action struct {
-	verb      verb
-	index, id string
-	extended  bool // the line has further members, which mean nothing
+	verb       verb
+	index, id  string
+	hasMembers bool
+	extended   bool // the line has further members, which mean nothing
 }
 
 // Decode adds each document as a record.
@@ -56,12 +56,12 @@ func (r *Request) Decode(b *normal.Builder, body string) error {
 		var text string
 		var afterBlank bool
 		text, rest, afterBlank = normal.NextLine(rest)
-		if text == "" {
+		if text == "" && (!wantDocument || !afterBlank) {
 			break
 		}
 		if wantDocument {
 			r.anonymous = r.anonymous || current.id == ""
-			absent := startsNextItem(text, rest, afterBlank, &b.Arena)
+			absent := text == "" || startsNextItem(text, rest, afterBlank, &b.Arena)
 			document := text
 			if absent {
 				b.Regroup() // the base rules take the next action for the document
@@ -74,7 +74,7 @@ func (r *Request) Decode(b *normal.Builder, body string) error {
 				return nil
 			}
 			wantDocument, lastDocument = false, document
-			if !absent {
+			if !absent || text == "" {
 				continue
 			}
 		}
@@ -112,14 +112,15 @@ func (r *Request) Decode(b *normal.Builder, body string) error {
 }
 
 // startsNextItem reports whether the line that stands in a document's place is the next action, so that the document
-// is blank or absent. A document may look like an action, but then no document follows it, and it has no ID after a blank line.
+// is blank or absent. A document may look like an action, but then no document follows it, and after a blank line it must have members, but no ID or index.
 func startsNextItem(text, rest string, afterBlank bool, arena *scan.Arena) bool {
-	if _, ok := parseAction(text, "", arena); !ok {
+	a, ok := parseAction(text, "", arena)
+	if !ok {
 		return false
 	}
 	following, _, _ := normal.NextLine(rest)
 	_, isAction := parseAction(following, "", arena)
-	return following != "" && !isAction || afterBlank && strings.Contains(text, `"_id"`)
+	return following != "" && !isAction || afterBlank && (a.id != "" || a.index != "" || !a.hasMembers)
 }
 
 // Identified reports whether every document so far had an _id.
@@ -149,6 +150,7 @@ func parseAction(text, defaultIndex string, arena *scan.Arena) (a action, ok boo
 		return a, false
 	}
 	for more := j.Enter('{'); more; more = j.More('}') {
+		a.hasMembers = true
 		switch key, value := j.Key(), j.Text(); key {
 		case "_index":
 			a.index = value

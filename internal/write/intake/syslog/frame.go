@@ -87,10 +87,11 @@ func (f *Framer) Next(data string, last bool) (Frame, int) {
 	if f.pieces == 0 {
 		f.header = strings.Clone(text[:headerBytes])
 	}
+	text = text[:len(text)-1] // One byte stays, to carry the mark if no more come.
 	f.pieces++
 	f.left = max(length-len(text), 0)
 	frame.Text, frame.Piece = text, f.pieces
-	return frame, len(data)
+	return frame, len(data) - 1
 }
 
 // mayBePriority reports whether text, which follows a "<", can be the rest of a priority.

@@ -11,6 +11,8 @@ nodes died, and died again at each start, since the table was in their logs.
 for a long field value that many lines share. It was copied for each line if its field lost its column in a merge, or if most other
 rare values differed. And each batch kept its own copy in memory and in the log, which did not count towards a full table.
 
+A tester of restores also killed all three nodes with 430,000 lines of 300 small fields, each of which took 24 bytes as it lost its column.
+
 **Fix.** The writer measures what moving fields adds. Past 96 MiB the fields keep their columns, or else the tables are written apart.
 So they are if the index of their words passes 256 MiB, as base64 can.
 Rare values are repeated only if that adds little. A table is also full at 24 MiB of batches.

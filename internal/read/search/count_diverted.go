@@ -16,9 +16,16 @@ import (
 //  2. The gateway remembers the batch. Later counts ask the home about it in their first round.
 //  3. While no second copy has been seen, they also have the stand-in fold the batch in with its ordinary ones.
 //     If a copy then turns up, that is a conflict, and the stand-in is asked again without folding.
+//
+// A stand-in with too much to count apart only names its batches, and the count starts over with those known.
 
 // shortDiversions is the most batches that are listed in every request. Longer lists are sent only to a node that lacks them.
 const shortDiversions = 16
+
+// maxCountTries allows for learning the batches, then their copies, and a few that come meanwhile.
+const maxCountTries = 4
+
+const reasonManyDiverted = "the shard has too many values in diverted batches to count them in time: ask again, or narrow the time range"
 
 // divertedBatch is what one count knows of a batch that a stand-in counted apart.
 type divertedBatch struct {
@@ -90,6 +97,34 @@ func (n *counter) noteDiverted(standIn line.ShardID, batches []msg.DivertedCount
 			n.askIfOwed(batches[i].Home)
 		}
 	}
+}
+
+// noteOverflow takes the names of a stand-in's batches in place of its counts.
+func (n *counter) noteOverflow(standIn line.ShardID, batches []msg.DivertedCounts) {
+	s := &n.shards[standIn]
+	s.reply, s.diverted, s.overflowed = nil, nil, true
+	n.call.service.diversions.noteStoodIn(standIn, batches, fanout.Now())
+}
+
+// startOver asks every shard afresh, if one has overflowed, more is known now, and half of the time is left. No round may be open.
+func (n *counter) startOver() bool {
+	if !slices.ContainsFunc(n.shards, func(s countShard) bool { return s.overflowed }) {
+		return false
+	}
+	now := fanout.Now()
+	known := n.call.service.diversions.latest(now)
+	if known == n.known || now > n.call.Budget.Arrival+n.call.Budget.Timeout/2 {
+		return false
+	}
+	clear(n.shards)
+	*n = counter{
+		call: n.call, group: n.group, part: n.part, request: n.request, limits: n.limits, held: n.held,
+		shards: n.shards, diverted: map[line.BatchID]*divertedBatch{}, known: known,
+	}
+	for i := range n.shards {
+		n.askIfOwed(line.ShardID(i))
+	}
+	return true
 }
 
 // noteHeld takes a home's word on the batches that it holds.

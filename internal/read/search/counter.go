@@ -61,6 +61,8 @@ type countShard struct {
 	asked, answered countQuestion
 	// late says that some of its diverted batches had to be left out.
 	late bool
+	// overflowed says that it had too many to count apart, and gave no counts.
+	overflowed bool
 }
 
 // countQuestion is what differs between a count's requests.
@@ -98,7 +100,7 @@ func (n *counter) owes(s *countShard) bool {
 // askIfOwed also brings up to date a question that is still waiting for its round.
 func (n *counter) askIfOwed(shard line.ShardID) {
 	s := &n.shards[shard]
-	if !n.settled && n.owes(s) && !n.group.isOpen(n.part, shard) {
+	if !n.settled && !s.overflowed && n.owes(s) && !n.group.isOpen(n.part, shard) {
 		s.asked = countQuestion{holds: len(s.holds), secondPass: n.planned, fold: !s.mustUnfold, withLists: s.lacksLists}
 		n.group.want(n.part, shard)
 	}
@@ -126,6 +128,10 @@ func (n *counter) Reply(shard line.ShardID, reply msg.Reply) error {
 	if m.LacksLists {
 		s.lacksLists = true
 		n.askIfOwed(shard)
+		return nil
+	}
+	if m.ManyDiverted {
+		n.noteOverflow(shard, m.Diverted)
 		return nil
 	}
 	size, largest, err := n.check(shard, m)
@@ -265,9 +271,14 @@ func (n *counter) leastUndercount() uint64 {
 
 // await runs the rounds, and settles which replies count.
 func (n *counter) await() error {
-	for n.advance(); n.group.owed[n.part] > 0; n.advance() {
-		if err := n.group.Await(n.part); err != nil {
-			return err
+	for tries := 1; ; tries++ {
+		for n.advance(); n.group.owed[n.part] > 0; n.advance() {
+			if err := n.group.Await(n.part); err != nil {
+				return err
+			}
+		}
+		if tries == maxCountTries || !n.startOver() {
+			break
 		}
 	}
 	n.settled = true
@@ -277,6 +288,9 @@ func (n *counter) await() error {
 
 // missing says why a shard did not answer, or is "" if it did.
 func (n *counter) missing(shard line.ShardID) string {
+	if n.shards[shard].overflowed {
+		return reasonManyDiverted
+	}
 	if n.owes(&n.shards[shard]) {
 		return n.call.Fanout.Unfinished(shard)
 	}

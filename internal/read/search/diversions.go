@@ -112,6 +112,16 @@ func (d *diversions) known(now scatter.Time) *knownDiversions {
 	return d.published
 }
 
+// latest is known, with all that has been learnt so far.
+func (d *diversions) latest(now scatter.Time) *knownDiversions {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.changed {
+		d.published, d.publishedAt, d.changed = publish(d.batches), now, false
+	}
+	return d.published
+}
+
 func (d *diversions) sweep(now scatter.Time) {
 	if now-d.sweptAt < forgetDiversion/6 {
 		return

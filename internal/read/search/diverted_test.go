@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -105,5 +106,26 @@ func TestAStandInThatCannotUnfoldIsMissing(t *testing.T) {
 	})
 	if c := r.count("timeout", "5s"); c.Total != 2 || !slices.Equal(missingShards(c.Summary), []int{1}) {
 		t.Errorf("%+v", c)
+	}
+}
+
+func TestACountOfMoreDivertedValuesThanFitAReply(t *testing.T) {
+	t.Parallel()
+	for _, copies := range []int{0, 2} {
+		r := newRig(t, rigConfig{shards: 2})
+		padding := strings.Repeat(".", 9000)
+		for batch := range 32 {
+			records := make([]line.Record, 100)
+			for i := range records {
+				records[i] = line.Record{Time: at(len(r.lines) + i), Fields: []line.Field{{Name: "v", Value: fmt.Sprint(max(batch*100+i, 50), padding)}}}
+			}
+			if b := r.save(records, 0, 1); batch < copies {
+				r.store(b, 0)
+			}
+		}
+		c := r.count("by", "v", "timeout", "8m")
+		if c.Summary.Status != api.Complete || c.Total != 3200 || c.Buckets[0].Count != 51 {
+			t.Errorf("with %d copies: %d lines, %+v", copies, c.Total, c.Summary)
+		}
 	}
 }

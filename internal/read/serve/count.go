@@ -75,7 +75,7 @@ func newCountJob(m *msg.Count, plan *segment.Plan, stats *agg.Plan, known *diver
 			j.only[value] = true
 		}
 	}
-	return j
+	return newCountOrList(j, m, plan, s)
 }
 
 // begin starts from nothing.
@@ -92,7 +92,7 @@ func (j *countJob) begin() {
 
 // size is the count's memory, in cells.
 func (j *countJob) size() int {
-	return len(j.counts.Buckets) + (j.extraBytes()+j.counts.DivertedStateBytes)/cellBytes
+	return len(j.counts.Buckets) + (j.extraBytes()+j.counts.DivertedBytes)/cellBytes
 }
 
 // extraBytes is the memory that the cells' long values and states take.
@@ -143,8 +143,8 @@ func (j *countJob) Step() (msg.Reply, error) {
 			if err != nil {
 				return nil, err
 			}
-			if j.counts.DivertedStateBytes > maxStateBytes {
-				return nil, errCountTooLarge
+			if j.counts.DivertedBytes > maxStateBytes {
+				return nil, errManyDiverted
 			}
 			if done || j.size() > 2*j.sifted+siftCells {
 				j.sift()
@@ -340,7 +340,7 @@ func (j *countJob) finish() (msg.Reply, error) {
 		reply.Diverted = append(reply.Diverted, share)
 	}
 	if reply.Size() > maxCountBytes {
-		return nil, errCountTooLarge
+		return nil, tooLarge(reply)
 	}
 	j.session.park = j.session.park || reply.MaxUndercount > 0
 	return reply, nil

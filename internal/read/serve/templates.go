@@ -40,7 +40,7 @@ func newTemplatesJob(m *msg.Count, plan *segment.Plan, known *diversions, s *ses
 		j.patterns = template.NewSet(m.Only)
 	}
 	j.begin()
-	return j
+	return newCountOrList(j, m, plan, s)
 }
 
 // begin starts from nothing.
@@ -93,7 +93,7 @@ func (j *templatesJob) countSome() error {
 	case err != nil:
 		return err
 	case t.DivertedBytes > maxTemplateBytes:
-		return errCountTooLarge
+		return errManyDiverted
 	case t.Bytes+t.DivertedBytes > largeTemplateBytes && !j.large && !j.grow():
 		j.begin()
 		return errNoRoom
@@ -233,7 +233,7 @@ func (j *templatesJob) finish() (msg.Reply, error) {
 		reply.Diverted = append(reply.Diverted, msg.DivertedCounts{Ref: d.BatchRef, Home: d.Home, Table: table})
 	}
 	if reply.Size() > maxCountBytes {
-		return nil, errCountTooLarge
+		return nil, tooLarge(reply)
 	}
 	j.session.park = j.pruned
 	return reply, nil

@@ -99,6 +99,8 @@ type Counts struct {
 	LacksLists bool
 	// Samples is all that is filled in if the request asked for them.
 	Samples []SampleLine
+	// ManyDiverted means that the diverted batches were too much to count apart. Diverted names them, and nothing is counted.
+	ManyDiverted bool
 }
 
 func (*Counts) Kind() Kind { return 47 }
@@ -117,6 +119,7 @@ func (m *Counts) Walk(c *pb.Codec) {
 	pb.Bool(c, 18, &m.LacksLists)
 	pb.Structs(c, 30, &m.Samples)
 	pb.Bool(c, 31, &m.WholeRows)
+	pb.Bool(c, 32, &m.ManyDiverted)
 }
 
 // Size is about how many bytes the reply's counts take.

@@ -213,7 +213,7 @@ func (n *counter) addDiverted(c table.Cursor) {
 		n.plan.readFields(c, []string{n.counts.By}, rows, func(i, _ int, value string) { buckets[i].Value, buckets[i].Absent = strings.Clone(value), false })
 	}
 	for i, o := range origins {
-		add(&n.divertedCounts(c, o.Batch).Buckets, buckets[i], 1)
+		n.counts.addDiverted(n.divertedCounts(c, o.Batch), buckets[i], 1)
 	}
 }
 

@@ -104,7 +104,7 @@ func (n *counter) addValues(c table.Cursor, rows []uint32, fields []fieldValues,
 	}
 	bytes := &counts.StateBytes
 	if diverted {
-		bytes = &counts.DivertedStateBytes
+		bytes = &counts.DivertedBytes
 		groups.divideBy(func(i int) int64 { return int64(origins[i].Batch) })
 	}
 
@@ -120,14 +120,15 @@ func (n *counter) addValues(c table.Cursor, rows []uint32, fields []fieldValues,
 		if counts.Step != 0 {
 			b.Time = table.StepStart(origins[first].Time, counts.Step)
 		}
-		buckets, all := &counts.Buckets, &counts.States
+		all := &counts.States
 		if diverted {
 			share := n.divertedCounts(c, origins[first].Batch)
-			buckets, all = &share.Buckets, &share.States
+			counts.addDiverted(share, b, lines)
+			all = &share.States
 		} else {
 			b.Value = counts.own(b.Value)
+			add(&counts.Buckets, b, lines)
 		}
-		add(buckets, b, lines)
 		var isNew bool
 		states[group], isNew = counts.statesOf(all, b)
 		if !isNew {

@@ -34,8 +34,8 @@ type Counts struct {
 	// Buckets leaves out the batches in Diverted. It is nil until there is a match.
 	Buckets map[Bucket]uint64
 	States  map[Bucket]agg.States
-	// StateBytes is about the memory of States, and DivertedStateBytes that of the states in Diverted.
-	StateBytes, DivertedStateBytes int
+	// StateBytes is about the memory of States, and DivertedBytes that of the buckets and states in Diverted.
+	StateBytes, DivertedBytes int
 	// Diverted lists the other diverted batches that have matches.
 	Diverted []DivertedCounts
 	// LongBytes is the size of the long values in Buckets, each of which is held once.
@@ -87,6 +87,14 @@ func add(buckets *map[Bucket]uint64, b Bucket, lines uint64) {
 		*buckets = map[Bucket]uint64{}
 	}
 	(*buckets)[b] += lines
+}
+
+// addDiverted counts lines in a diverted batch's bucket, whose value must be the share's to keep.
+func (c *Counts) addDiverted(share *DivertedCounts, b Bucket, lines uint64) {
+	const bucketBytes = 64
+	before := len(share.Buckets)
+	add(&share.Buckets, b, lines)
+	c.DivertedBytes += (len(share.Buckets) - before) * (bucketBytes + len(b.Value))
 }
 
 // expect makes room for so many buckets, if they are many more than there are. A map that grows by itself hashes each key several times.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -184,5 +185,21 @@ func TestTablesWithTooManyWordsAreNotJoined(t *testing.T) {
 	}
 	if err := Write(io.Discard, nil, sources...); !errors.Is(err, ErrTooLarge) {
 		t.Errorf("Write = %v", err)
+	}
+}
+
+func TestLinesOfManySmallFieldsKeepTheirColumns(t *testing.T) {
+	race.Skip(t, race.MeasuresMemory)
+	fields := numberedFields("k", 300)
+	wide := func(first line.Pos, batches int) Source {
+		return tableAt(t, first, batches, 1000, func(int) line.Record { return line.Record{Fields: fields} })
+	}
+	sources := []Source{segmentOf(t, wide(1, 1)), wide(2, 20)}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	err := Write(io.Discard, nil, sources...)
+	runtime.ReadMemStats(&after)
+	if took := after.TotalAlloc - before.TotalAlloc; err != nil || took > 100<<20 {
+		t.Errorf("the merge allocated %d MB: %v", took>>20, err)
 	}
 }

@@ -39,7 +39,7 @@ func (u Union) Count(p *Plan, from, to int64, c *Counts) Counter {
 		}
 		own := &Counts{Step: step, By: by, Stats: stats, Folded: folded, Sieve: sieve}
 		small := func() bool {
-			return len(own.Buckets)+len(own.Diverted) < maxPrefetchedCells && own.LongBytes+own.StateBytes+own.DivertedStateBytes < maxPrefetchedBytes
+			return len(own.Buckets)+len(own.Diverted) < maxPrefetchedCells && own.LongBytes+own.StateBytes+own.DivertedBytes < maxPrefetchedBytes
 		}
 		return func() { c.merge(own) }, runToEnd(s.Count(p.Pausing(w.Pause), from, to, own), small)
 	}))
@@ -58,7 +58,7 @@ func (c *Counts) merge(other *Counts) {
 	}
 	c.Sifted += other.Sifted
 	c.Diverted = append(c.Diverted, other.Diverted...)
-	c.DivertedStateBytes += other.DivertedStateBytes
+	c.DivertedBytes += other.DivertedBytes
 }
 
 func (c *Counts) mergeStates(b Bucket, other agg.States) {

@@ -134,11 +134,15 @@ func (b *builder) columnRows() map[string]int {
 }
 
 func (b *builder) frequentFields(rare *field) []string {
-	rows := b.columnRows()
+	inColumns := b.columnRows()
+	rows := maps.Clone(inColumns)
 	b.countRare(rare, rows)
 	maps.DeleteFunc(rows, func(_ string, lines int) bool { return lines <= b.lines/table.RareBelow })
 	names := slices.Sorted(maps.Keys(rows))
-	slices.SortStableFunc(names, func(x, y string) int { return cmp.Compare(rows[y], rows[x]) })
+	// Of equally frequent fields, those that have columns keep them.
+	slices.SortStableFunc(names, func(x, y string) int {
+		return cmp.Or(cmp.Compare(rows[y], rows[x]), cmp.Compare(inColumns[y], inColumns[x]))
+	})
 	return names[:min(len(names), table.MaxFields)]
 }
 

@@ -8,7 +8,7 @@ State: fixed
 | --- | --- | --- |
 | After a blank `_bulk` document, the next was stored under the wrong `_id` | Blank lines were skipped, so the next action was taken for the document, and its own document for the rest of that | An action in a document's place starts the next item, if a document follows it, or it has an ID and follows a blank line |
 | The document of a misspelled action took its neighbour's `_id` | Any stray line counted as the rest of the last document | It does only if that document was not whole JSON |
-| A Loki label named `log` became the message, and the line's text was lost | Labels and the line's members were one list when the message was chosen | If the best name for the message is a label's, the text is the message |
+| A Loki label named `log` became the message, and the line's text was lost | Labels and the line's members were one list when the message was chosen | If the best name for the message is a label's, the text is the message. A tester of that fix found the same with an OTLP resource's attribute, which can no longer serve either |
 | Loki's `labels` beside `values` were dropped | An unknown member | They are read |
 | OTLP from before 0.15 got 200, with nothing stored | Its lists have other names, and in protobuf another number | They are read |
 | Undeclared gzip to `_doc` was stored as a message | Only JSON lines looked for it | Both share the check, which knows zlib, bzip2, xz and lz4 too. Its first form knew two of zlib's four headers, since the others can begin text. Such a body is now inflated, to see |

@@ -93,6 +93,10 @@ func TestNoRecordIsDroppedOrFiledUnderAnother(t *testing.T) {
 	loki(`"labels":{"job":"a"},"stream":{"app":"b"}`, "m", "m|app=b|job=a")
 
 	f("/v1/logs", `{"resourceLogs":[{"instrumentationLibraryLogs":[{"instrumentationLibrary":{"name":"n"},"logs":[{"body":{"stringValue":"m"}}]}]}]}`, "m|scope.name=n")
+	for body, want := range map[string]string{"status": "|log=access|status=m", "@m": "m|log=access"} {
+		f("/v1/logs", `{"resourceLogs":[{"resource":{"attributes":[{"key":"log","value":{"stringValue":"access"}}]},"scopeLogs":[{"logRecords":[`+
+			`{"body":{"kvlistValue":{"values":[{"key":"`+body+`","value":{"stringValue":"m"}}]}}}]}]}]}`, want)
+	}
 	journald := func(message, want string) {
 		t.Helper()
 		f("/v1/logs", `{"resourceLogs":[{"scopeLogs":[{"logRecords":[{"body":{"kvlistValue":{"values":[{"key":"__CURSOR","value":{"stringValue":"c"}},`+

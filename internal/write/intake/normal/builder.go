@@ -148,17 +148,37 @@ func appendExtra(extra []byte, name, value string) []byte {
 type Shared struct {
 	fields []line.Field
 	texts  []decodedField
+	// NamesMessage says that one of the fields has a name that a message may have.
+	NamesMessage bool
 }
 
 // Clear empties s.
-func (s *Shared) Clear() { s.fields, s.texts = s.fields[:0], s.texts[:0] }
+func (s *Shared) Clear() { *s = Shared{fields: s.fields[:0], texts: s.texts[:0]} }
 
 // Take moves the fields added so far out of the open record, in place of those of s.
 func (b *Builder) Take(s *Shared) {
 	b.closeExtra()
 	s.fields = append(s.fields[:0], b.fields[b.open:]...)
 	s.texts = append(s.texts[:0], b.texts...)
+	s.NamesMessage = slices.ContainsFunc(s.fields, func(f line.Field) bool { return roleOf(f.Name).kind == messageKind })
 	b.Discard()
+}
+
+// SettleMessage gives the open record its message from the fields so far, so that no later one can serve.
+func (b *Builder) SettleMessage() {
+	if b.hasMessage {
+		return
+	}
+	b.Regroup() // the base rules let a later field serve
+	b.amend()
+	b.fit()
+	var s Survey
+	b.survey(&s)
+	message := ""
+	if s.HasMessage() {
+		message, _ = b.take(b.serving(&s, messageKind).Name)
+	}
+	b.SetMessage(message)
 }
 
 // AddAll adds fields that several records share.

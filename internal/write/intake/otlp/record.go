@@ -36,6 +36,9 @@ func (r *record) end(b *normal.Builder, from *origin) {
 		b.SetObservedTime(int64(r.observed))
 	}
 	b.AddMembers(&r.Members)
+	if from.scope.NamesMessage || from.resource.NamesMessage {
+		b.SettleMessage()
+	}
 	b.AddAll(&from.scope)
 	b.AddAll(&from.resource)
 	b.End()

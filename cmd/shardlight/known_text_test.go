@@ -1,0 +1,50 @@
+package main
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/shardlight/shardlight/client"
+	"github.com/shardlight/shardlight/internal/testing/clustertest"
+	"github.com/shardlight/shardlight/internal/testing/known"
+)
+
+// searchAfter saves a body in a new cluster, and returns a query's lines as JSON.
+func searchAfter(t *testing.T, body, query string) string {
+	c := clustertest.Start(t, clustertest.Options{Shards: 1})
+	c.Ingest(client.IngestRequest{Body: []byte(body), Key: "one"})
+	r := c.Run("search", "--from", "2026-01-01T00:00:00Z", "--to", "2026-02-01T00:00:00Z", "--timeout", "1m", "-o", "json", query)
+	if r.Code != 0 {
+		t.Fatalf("%+v", r)
+	}
+	return r.Stdout
+}
+
+func TestATimeInAnAmbiguousZoneIsNotSilentlyTakenForUTC(t *testing.T) {
+	known.Bug(t, "bug-ambiguous-zone-is-utc.md", func(t *testing.T) {
+		got := searchAfter(t, `{"time":"2026-01-06 10:00:00 CST","message":"paid"}`, "paid")
+		if strings.Contains(got, "T10:00:00") && !strings.Contains(got, "CST") {
+			t.Errorf("the line has the wrong time, and no trace of its zone: %s", got)
+		}
+	})
+}
+
+func TestMessagesThatDifferInInvalidBytesComeBackDifferent(t *testing.T) {
+	known.Bug(t, "bug-invalid-utf8-comes-back-changed.md", func(t *testing.T) {
+		const start = `{"time":"2026-01-06T10:00:00Z","message":"caf`
+		lines := strings.Split(searchAfter(t, start+"\xe9\"}\n"+start+"\xe8\"}\n", "*"), "\n")
+		_, first, _ := strings.Cut(lines[0], `"time"`)
+		_, second, _ := strings.Cut(lines[1], `"time"`)
+		if first == second {
+			t.Errorf("both came back as %s", first)
+		}
+	})
+}
+
+func TestPastedTextFindsItsLine(t *testing.T) {
+	known.Bug(t, "bug-pasted-text-is-syntax.md", func(t *testing.T) {
+		if got := searchAfter(t, `{"time":"2026-01-06T10:00:00Z","message":"dial localhost:8080"}`, "localhost:8080"); !strings.Contains(got, "dial") {
+			t.Errorf("the search gives %q", got)
+		}
+	})
+}

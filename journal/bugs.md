@@ -6,11 +6,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 ## Open
 
 - [If every clock jumps ahead, retention deletes lines early](bug-all-clocks-jump-ahead.md)
+- [Times in `CST` or `IST` are stored hours off, with no notice](bug-ambiguous-zone-is-utc.md)
 - [A `_bulk` retry is stored twice if the sender batches it differently](bug-bulk-retry-rebatched.md)
 - [A busy tail leaves out late lines that were diverted](bug-busy-tail-skips-late-diverted.md)
 - [A damaged copy counts as good for up to a day](bug-damage-found-late.md)
 - [After a zone dies, shards stay on two copies for 15 minutes](bug-dead-zone-waits.md)
 - [After control loses its data, a node that stays away can lose its ID](bug-forgotten-node-loses-its-id.md)
+- [Invalid UTF-8 in a message comes back changed](bug-invalid-utf8-comes-back-changed.md)
 - [`kill -9` of `ship` loses lines that it has read from a pipe](bug-killed-ship-loses-piped-lines.md)
 - [A page of over 16 MiB lists every shard as missing if lines leave it](bug-large-page-misses-every-shard.md)
 - [Late evidence of old disks strands a shard that has every line](bug-late-evidence-strands.md)
@@ -20,6 +22,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A node can take over 1 GiB in a flood of writes](bug-node-passes-a-gibibyte.md)
 - [In overload, some searches are partial where they should be refused as busy](bug-overload-answers-partial.md)
 - [A shard that has shrunk to two is missing while either is away](bug-pair-needs-both.md)
+- [Pasted `localhost:8080`, `/api/` and `-5` are read as syntax](bug-pasted-text-is-syntax.md)
 - [Repair can give a node more replicas than its disk will hold](bug-repair-fills-a-disk.md)
 - [A restart just after another node has died leaves their shards missing](bug-restart-beside-dead-peer.md)
 - [A node that restarts on a full disk cannot answer](bug-restart-on-full-disk.md)
@@ -60,8 +63,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [On a full disk a control member discards its data, and restarts in a loop](bug-control-discards-its-data-on-a-full-disk.md)
 - [After control loses its data, intact nodes exit as "removed"](bug-control-reuses-node-ids.md)
 - [After an outage, one slow shard makes a count lose the healthy ones](bug-count-beside-slow-shard.md)
+- [After an outage, a count by a field with many values stayed partial on a healthy cluster](bug-count-fails-after-outage.md)
+- [A count of 172,800 steps was refused as having over 200,000](bug-count-refused-under-limit.md)
 - [JSON that is cut inside a number gives a field with the wrong number](bug-cut-json-gives-cut-number.md)
 - [A cut list of field names has a hole](bug-cut-names-have-a-hole.md)
+- [A given-up node brings back lines that a delete should have removed](bug-delete-undone-by-given-up-node.md)
 - [A node whose folder is deleted confirms lines into the deleted log, and is never refilled](bug-deleted-folder.md)
 - [Two nodes that start once before their disks are mounted strand the shard](bug-disks-mounted-late.md)
 - [After a loss, answers about later times are complete without the lost lines](bug-doubt-misses-lines-dated-ahead.md)
@@ -78,7 +84,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Hedges triple the load on a slow group of replicas, for good](bug-hedges-bury-slow-group.md)
 - [Lines from a host named `pm-web1` are stored 12 hours ahead](bug-host-named-pm.md)
 - [A change to parsing makes a keyed retry lose or repeat lines](bug-keyed-cut-moves.md)
+- [A rebuilt replica is taken for an old copy, and one more hurt disk strands the shard](bug-learner-refutes-a-repair.md)
 - [`overview` and `fields` give too low a count for a level](bug-level-count-too-low.md)
+- [Listing field names held a worker, and could not be cancelled](bug-listing-names-cannot-stop.md)
 - [A restart of a shard's only member strands it, though it holds every line](bug-lone-survivor-restarts.md)
 - [A node's malformed count is a 400 for the client](bug-malformed-count-blames-client.md)
 - [A node that is put back with its memory answers without saved lines](bug-memory-snapshot.md)
@@ -86,12 +94,20 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A failure during a move leaves two replicas on one machine, which acknowledges alone](bug-move-shares-a-machine.md)
 - [A message that is a list of numbers is stored as letters](bug-number-list-becomes-letters.md)
 - [Odd requests are confirmed, though their lines were dropped or changed](bug-odd-requests-confirmed-changed.md)
+- [After an upgrade, every node ran out of memory while it opened its logs](bug-old-log-fills-memory.md)
 - [With no fault at all, an error loop of wide lines made every replica set a segment aside](bug-old-wide-blocks.md)
 - [One node's wrong clock moves "now" when all nodes claim one machine](bug-one-clock-on-cloned-machines.md)
 - [One machine acknowledges a line alone](bug-one-machine-acknowledges.md)
 - [One paused node makes a shard missing, in a planned move or on a small cluster](bug-one-pause-loses-a-shard.md)
+- [One replica's odd read error fails a write that two others would save](bug-one-replica-fails-a-write.md)
 - [Another cluster's lines come back as a complete answer](bug-other-clusters-node-answers.md)
+- [After signing out, Back shows the lines again](bug-page-after-sign-out.md)
 - [The page and the terminal show totals and states that are not true](bug-page-and-terminal-mislead.md)
+- [A clicked filter gives "Complete, 0 lines"](bug-page-filter-changes-query.md)
+- [An export, or a long line, hangs the page](bug-page-hangs.md)
+- [Parts of the page outlive what they describe](bug-page-shows-stale-parts.md)
+- [The page's tail skips lines in silence, and says Live when it is not](bug-page-tail-skips-silently.md)
+- [The page counts one range and lists another](bug-page-wrong-ranges.md)
 - [Quiet senders wait for seconds while others replay a backlog](bug-quiet-senders-wait.md)
 - [A search that reaches past the retention gives no notice](bug-range-past-retention.md)
 - [A range between two times of day in one second lasts a day](bug-range-within-a-second.md)
@@ -111,14 +127,44 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A revoked token works again after control loses its data](bug-revocation-is-forgotten.md)
 - [`token revoke` says "Revoked", and the token still works](bug-revoke-confirms-nothing.md)
 - [A revoked sender goes on storing lines](bug-revoked-sender-goes-on.md)
+- [Legal searches made nodes and gateways run out of memory](bug-searches-fill-memory.md)
 - [Only the first part of a body is stored, under a success reply](bug-second-stream-dropped.md)
 - [One sender gets two shares by using two ports](bug-sender-has-two-names.md)
 - [One bad disk or unreachable node keeps a shard "forming" for good](bug-shard-stays-forming.md)
+- [`ship --follow` abandons a named pipe when its writer restarts](bug-ship-abandons-named-pipe.md)
+- [`--field log=access` becomes the message of a JSON line that has none](bug-ship-added-field-becomes-message.md)
+- [A backup made while `ship` is stopped makes it send a rotated file again](bug-ship-backup-takes-cursor.md)
+- [Two hosts with copies of one `ship` state store equal lines once](bug-ship-cloned-state.md)
+- [`ship` stores a container's long line as two if the log rotates between its pieces](bug-ship-container-line-across-rotation.md)
+- [`ship` stores a line that is still being written as two](bug-ship-cuts-line-being-written.md)
+- [`ship` loses or repeats rotated lines if the log's name has a date or a number, or is a link](bug-ship-dated-or-numbered-names.md)
+- [`ship` stores rotated files with equal text as one](bug-ship-drops-equal-generations.md)
+- [`ship --follow` exits 0 on a pipe that it cannot read](bug-ship-exits-0-on-unreadable-pipe.md)
+- [`ship` sends logs again if their folder is absent when it starts](bug-ship-forgets-absent-files.md)
+- [`ship` sends `app.log.9` before `app.log.10`](bug-ship-misorders-generations.md)
+- [`ship` stores a bzip2 file of a level below 9 as if it were text](bug-ship-misreads-bzip2.md)
+- [`ship` misses a file that it last saw empty, and that was then written and renamed](bug-ship-misses-renamed-empty-file.md)
+- [`ship` sends nothing if a glob names more files than it may have open](bug-ship-more-files-than-descriptors.md)
+- [`ship` skips a new file's first lines if a deleted file had the same](bug-ship-new-file-takes-dead-cursor.md)
+- [`ship` jams on a request of its own that is too large](bug-ship-oversized-request.md)
+- [`ship` never reads what is written into a preallocated log](bug-ship-passes-zeros-ahead-of-writer.md)
+- [`ship` sends a whole log again after the log lost its unsynced end](bug-ship-resends-after-power-loss.md)
+- [`ship --follow` sends a whole log again each time that rsync updates it](bug-ship-resends-rsynced-file.md)
+- [`ship` skips a file because it begins or ends like one that it has sent](bug-ship-skips-files-that-begin-alike.md)
+- [`ship` never sends a file that it had seen but not read, once that file rotates](bug-ship-skips-unread-rotated.md)
+- [`ship` splits indented JSON at a line that is a whole object](bug-ship-splits-indented-json.md)
+- [`ship` stores a container's long line as two if the other stream writes between its pieces](bug-ship-splits-interleaved-container-lines.md)
+- [On SIGTERM, `ship` drops lines that it has read from a pipe](bug-ship-stop-drops-piped-lines.md)
+- [Lines that a second piped `ship` left in its outbox are never sent](bug-ship-strands-piped-lines.md)
+- [Two of `ship`'s tests can fail by chance](bug-ship-tests-fail-by-chance.md)
+- [`ship` skips in silence a rotated file that it cannot read](bug-ship-unreadable-generation.md)
 - [Common shippers lose or repeat lines, some with our own configurations](bug-shippers-lose-lines.md)
 - [A log that is cut short gives a complete answer with half the lines](bug-short-log.md)
+- [Restored lines are in no later `--since` backup](bug-since-misses-restored-lines.md)
 - [Retention deletes new lines that came through a gateway with a slow clock](bug-slow-clock-retention.md)
 - [One slow disk holds up every acknowledgement](bug-slow-disk-holds-senders.md)
 - [A slow or crash-looping node is never replaced](bug-slow-node-is-never-replaced.md)
+- [Parsing a legal query took seconds or minutes, past its deadline](bug-slow-parsing.md)
 - [Files with right checksums were taken for damage, or changed before they were refused](bug-sound-bytes-called-damage.md)
 - [A cut that spreads link by link makes control drop healthy replicas](bug-spreading-cut-drops-healthy.md)
 - [After `accept-loss`, a reboot of the survivor loses most of its lines](bug-survivor-dropped-while-forming.md)
@@ -133,7 +179,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a node gets a new disk, a tail drops all of a shard's new lines](bug-tail-stays-blind.md)
 - [A tail that is behind on long lines never moves again](bug-tail-stuck-behind-backlog.md)
 - [A tail with a costly expression never gets past one batch](bug-tail-stuck-on-one-batch.md)
+- [A tail with `extract` never gets past a batch that its fields swell](bug-tail-stuck-on-swollen-batch.md)
+- [Beside many small senders, tails deliver a sixth of their lines](bug-tails-beside-small-senders.md)
 - [Over TLS, an export waits an hour on a frozen gateway](bug-tls-export-hangs.md)
+- [A replica stops catching up, and refuses writes, during a shrink or a swap](bug-turn-stays-with-leaving-member.md)
 - [Two old disks give a complete answer without the later lines](bug-two-old-disks.md)
+- [One caller's unread pages made everybody's searches busy](bug-unread-pages-shut-out-others.md)
 - [One bad sector under `map` or `identity` keeps a node down](bug-unreadable-map-stops-node.md)
+- [A few wide lines made all three replicas run out of memory, again at every start](bug-wide-lines-swell-a-segment.md)
 - [Words after escapes, Hangul, accents, numbers and arrays match wrongly](bug-wrong-matches.md)

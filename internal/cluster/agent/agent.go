@@ -71,6 +71,7 @@ type Agent struct {
 	current    atomic.Pointer[shardmap.Map]
 	identity   atomic.Pointer[identity.Identity]
 	controller atomic.Pointer[wire.Link] // nil while it cannot be reached
+	accepted   atomic.Bool               // as in msg.Heartbeat
 	disk       atomic.Pointer[diskSpace]
 	reportNow  chan struct{}
 	// located is set once this run has met one of its own control members. It is locate's.

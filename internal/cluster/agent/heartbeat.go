@@ -69,6 +69,7 @@ func (a *Agent) beatUntilFailure(link *wire.Link) error {
 		case *msg.Redirect:
 			return errors.New("it has stepped down")
 		case *msg.HeartbeatReply:
+			a.accepted.Store(reply.Refusal == "")
 			if reply.Refusal == "" {
 				refusedAt = time.Time{}
 			} else if refusedAt.IsZero() {
@@ -104,7 +105,7 @@ func (a *Agent) beatUntilFailure(link *wire.Link) error {
 func (a *Agent) heartbeat(first bool) *msg.Heartbeat {
 	c, id, disk, m := &a.config, a.identity.Load(), a.disk.Load(), a.received.Load()
 	beat := &msg.Heartbeat{
-		Gateway: a.isGateway(), Name: c.Name, Address: c.Address, Zone: c.Zone, Machine: c.Machine, Run: thisRun,
+		Gateway: a.isGateway(), Name: c.Name, Address: c.Address, Zone: c.Zone, Machine: c.Machine, Run: thisRun, Accepted: a.accepted.Load(),
 		Cluster: id.Cluster, Node: id.Node, Version: versionOf(m), Release: c.Release,
 		Clock: time.Now().UnixNano(), DiskUsed: disk.used, DiskTotal: disk.total, Stored: disk.stored, Unconverted: disk.unconverted,
 	}

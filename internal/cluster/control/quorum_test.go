@@ -320,12 +320,18 @@ func TestDirectoriesRefuseAnotherCluster(t *testing.T) {
 
 func TestTwoNodesCannotShareAName(t *testing.T) {
 	c, l := start(t, clustertest.Options{})
-	twin := c.NewNode("n0")
+	twins := []*clustertest.Member{c.NewNode("n0"), c.NewNode("n1", "--advertise", c.Nodes[1].Flag("--listen"))}
 	l.underLoad(func() {
-		twin.Start()
-		twin.WaitExit()
+		for _, twin := range twins {
+			twin.Start()
+		}
+		for _, twin := range twins {
+			twin.WaitExit()
+		}
 	})
-	if !strings.Contains(twin.Output(), "its own --name") || nodeIn(c.Status(), "n0").Address != c.Nodes[0].Flag("--listen") {
-		t.Errorf("got %s", twin.Output())
+	for i, twin := range twins {
+		if !strings.Contains(twin.Output(), "its own --name") || nodeIn(c.Status(), twin.Name).Address != c.Nodes[i].Flag("--listen") {
+			t.Errorf("got %s", twin.Output())
+		}
 	}
 }

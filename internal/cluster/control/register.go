@@ -66,7 +66,10 @@ func (c *controller) refusal(conn *wire.Conn, beat *msg.Heartbeat) (why string, 
 	}
 	if old := c.roster.nodes[beat.Name]; old != nil && old.conn != conn && old.beat.Run != beat.Run {
 		// A node that restarts where it was has closed its connection, or has been quiet for as long as a machine takes to boot.
-		if old.up || old.beat.Address != beat.Address && c.roster.now-old.heard < takeoverAfter {
+		running := old.up || old.beat.Address != beat.Address && c.roster.now-old.heard < takeoverAfter
+		// A clone may be the first to find a new controller.
+		reclaims := beat.Accepted && !old.incumbent && c.roster.now < regroupTime
+		if running && !reclaims {
 			return fmt.Sprintf("a node named %s is already running at %s; give this one its own --name", beat.Name, old.beat.Address), false
 		}
 	}

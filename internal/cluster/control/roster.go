@@ -35,6 +35,8 @@ type session struct {
 	node  shardmap.NodeID // 0 for a gateway, or a node that is not in the map yet
 	heard time.Duration
 	up    bool
+	// incumbent says that the member had been accepted before it made this connection.
+	incumbent bool
 
 	// The member's map.
 	version   uint64 // the last one sent, or 0 if it needs a whole map
@@ -107,7 +109,7 @@ func (r *roster) record(conn *wire.Conn, beat *msg.Heartbeat) (s *session, fresh
 			old.conn.Close()
 			r.disconnect(old.conn)
 		}
-		s, fresh = &session{conn: conn, beat: beat}, true
+		s, fresh = &session{conn: conn, beat: beat, incumbent: beat.Accepted}, true
 		if !beat.Gateway {
 			s.node = r.ids[beat.Name]
 		}

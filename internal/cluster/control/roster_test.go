@@ -133,3 +133,24 @@ func TestACloneWithTheSameAddressIsRefused(t *testing.T) {
 	c.roster.disconnect(first)
 	expect("the node, restarted empty", &empty, false)
 }
+
+func TestACloneGainsNothingByAnElection(t *testing.T) {
+	m := formedMap(t, 3)
+	c := &controller{current: m, roster: newRoster()}
+	c.roster.adopt(m)
+	original := heartbeats(m, "")[0]
+	clone := *original
+	original.Run, original.Accepted, clone.Run = 1, true, 2
+	cloneConn := new(wire.Conn)
+	c.roster.record(cloneConn, &clone)
+	clone.Accepted = true
+	c.roster.advance(time.Second)
+	if why, _ := c.refusal(new(wire.Conn), original); why != "" {
+		t.Fatalf("the node that the last controller knew is refused: %s", why)
+	}
+	c.roster.disconnect(cloneConn)
+	c.roster.record(new(wire.Conn), original)
+	if why, _ := c.refusal(new(wire.Conn), &clone); why == "" {
+		t.Error("the clone takes the name back")
+	}
+}

@@ -30,6 +30,8 @@ type Heartbeat struct {
 	Machine string
 	// Run is drawn when the member starts. It tells a member that reconnects from a clone of it.
 	Run uint64
+	// Accepted says that the last controller to answer this run let it in.
+	Accepted bool
 
 	// Cluster, Version and Node come from the member's map, if it has one.
 	Cluster string
@@ -81,6 +83,7 @@ func (m *Heartbeat) Walk(c *pb.Codec) {
 	pb.String(c, 40, &m.Release)
 	pb.Uint(c, 50, &m.Erased)
 	pb.Uint(c, 60, &m.Run)
+	pb.Bool(c, 61, &m.Accepted)
 }
 
 // HeartbeatReply answers a Heartbeat.

@@ -14,7 +14,9 @@ So A got a second copy on another shard, and counts drop only the copies that ar
 **What was weighed.** Asking only for another cluster's backup would miss the reverse order: B's copy restored into A after a loss, and then A's own older backup.
 A list of ancestors in the manifest would miss what the first release has already restored.
 
-**Cost.** A restore sends each page's IDs to every shard, so it needs every shard available, and its traffic grows with their number.
+**What failed.** The first fix asked a shard's members in turn. A tester of it made one node silent, and every page waited 8 s for that node. All are now asked at once.
+
+**Cost.** A restore sends each page's IDs to every replica, so it needs every shard available, and its traffic grows with their number.
 Two restores that run at the same moment, from different clusters' backups of the same lines, can still each place a copy.
 
 **Test.** `TestLinesThatComeBackThroughAnotherClusterAreStoredOnce` in `internal/cluster/backup`.

@@ -30,7 +30,11 @@ func (g Gateway) sendToHolders(ctx context.Context, m *shardmap.Map, writes []*m
 	group.SetLimit(censusShardsAtOnce)
 	for _, shard := range m.Shards[:m.Written()] {
 		group.Go(func() error {
-			reply, _, err := askMembers(ctx, pool, m, shard.Members, &msg.Export{Shard: shard.ID, Find: refs})
+			request := &msg.Export{Shard: shard.ID, Find: refs}
+			reply, err := firstToAnswer(ctx, shard.Members, func(ctx context.Context, member shardmap.NodeID) (*msg.Exported, error) {
+				reply, _, err := askMembers(ctx, pool, m, []shardmap.NodeID{member}, request)
+				return reply, err
+			})
 			if err != nil {
 				return fmt.Errorf("shard %d cannot say which lines it has: %w", shard.ID, err)
 			}
@@ -57,6 +61,34 @@ func (g Gateway) sendToHolders(ctx context.Context, m *shardmap.Map, writes []*m
 		}
 	}
 	return nil
+}
+
+// firstToAnswer asks all of a shard's members at once. Every page needs every shard, so it must never wait for one that is silent.
+func firstToAnswer(ctx context.Context, members []shardmap.NodeID, ask func(context.Context, shardmap.NodeID) (*msg.Exported, error)) (*msg.Exported, error) {
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		reply *msg.Exported
+		err   error
+	}
+	answers := make(chan answer, len(members))
+	for _, member := range members {
+		asking.Go(func() {
+			reply, err := ask(ctx, member)
+			answers <- answer{reply, err}
+		})
+	}
+	failure := errors.New("its replicas are changing")
+	for range members {
+		a := <-answers
+		if a.err == nil {
+			return a.reply, nil
+		}
+		failure = a.err
+	}
+	return nil, failure
 }
 
 // findIn is a node's side of sendToHolders.

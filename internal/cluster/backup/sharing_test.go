@@ -18,7 +18,9 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/client"
+	"github.com/shardlight/shardlight/internal/base/sleep"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
 var quiet = log.New(io.Discard, "", 0)
@@ -120,4 +122,19 @@ func TestABusyRefusalRepeatsTheCallAlone(t *testing.T) {
 	if err := c.call(t.Context(), "read", struct{}{}, nil); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestARestoreDoesNotWaitForASilentMember(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		reply, err := firstToAnswer(t.Context(), []shardmap.NodeID{1, 2, 3}, func(ctx context.Context, member shardmap.NodeID) (*msg.Exported, error) {
+			if member == 1 && !sleep.For(ctx, nodeTimeout) || member == 2 {
+				return nil, io.EOF
+			}
+			return new(msg.Exported), nil
+		})
+		if reply == nil || time.Since(began) > 0 {
+			t.Errorf("after %v: %v", time.Since(began), err)
+		}
+	})
 }

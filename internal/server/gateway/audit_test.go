@@ -87,7 +87,7 @@ func TestAuditAndCredentials(t *testing.T) {
 	}
 	for name, check := range map[string]func(*secured){
 		"reads": checkReadsAreAudited, "actions": checkActionsAreAudited, "expiry": checkTokensExpire, "proxy": checkProxyNamesUsers,
-		"revoking by name": checkRevokingByName, "expiring senders": checkExpiringSendersAreReported,
+		"revoking by name": checkRevokingByName, "revoking a connection": checkRevokingEndsAConnection, "expiring senders": checkExpiringSendersAreReported,
 	} {
 		t.Run(name, func(t *testing.T) {
 			own := *s

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -52,6 +53,24 @@ func checkRevokingByName(s *secured) {
 	}
 	if status := s.revokeByAPI("on-call"); status != http.StatusBadRequest {
 		s.t.Errorf("revoking a name as an ID gave %d", status)
+	}
+}
+
+func checkRevokingEndsAConnection(s *secured) {
+	cert, id := senderCertificate(s.t, s.dir)
+	conn, err := tls.Dial("tcp", s.addr(relpPort), &tls.Config{InsecureSkipVerify: true, Certificates: []tls.Certificate{*cert}}) // the server's check is under test
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	defer conn.Close()
+	_, _ = io.WriteString(conn, "1 open 30 relp_version=0\ncommands=syslog\n")
+	if _, err := conn.Read(make([]byte, 1)); err != nil {
+		s.t.Fatal(err)
+	}
+	s.mustRun("token", "revoke", id)
+	_ = conn.SetDeadline(time.Now().Add(clustertest.Patience))
+	if _, err := io.ReadAll(conn); errors.Is(err, os.ErrDeadlineExceeded) {
+		s.t.Error("a silent connection outlived its certificate")
 	}
 }
 

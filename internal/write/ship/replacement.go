@@ -79,7 +79,7 @@ func (t *tracker) byReplacement(a *arrival, rivals []*arrival) verdict {
 			continue
 		}
 		isStart, end := old.isStartOf(a.file.content, math.MaxInt64)
-		rotated := a.inPlaceOf(c) && slices.ContainsFunc(rivals, func(b *arrival) bool { return t.mayBeRotated(b, c) })
+		rotated := a.inPlaceOf(c) && slices.ContainsFunc(rivals, func(b *arrival) bool { return t.mayBeRotated(b, old) })
 		if !isStart || end.offset == 0 || rotated {
 			continue
 		}
@@ -101,10 +101,14 @@ func (t *tracker) byReplacement(a *arrival, rivals []*arrival) verdict {
 	return pass
 }
 
-// mayBeRotated reports whether a file could be what rotation made of a cursor's.
-func (t *tracker) mayBeRotated(a *arrival, c *cursor) bool {
-	return !a.inPlaceOf(c) && a.file.cursor == nil && !isBackup(a.path) && len(a.head) > 0 && headsAgree(a.head, c.Head) && t.kinship(a, c) != unrelated &&
-		a.couldBeMadeFrom(c) && a.info.ModTime().UnixNano() >= c.Modified
+// mayBeRotated reports whether a file could be what rotation made of an open one.
+func (t *tracker) mayBeRotated(a *arrival, old *file) bool {
+	c := old.cursor
+	if a.inPlaceOf(c) || a.file.cursor != nil || isBackup(a.path) || len(a.head) == 0 || t.kinship(a, c) == unrelated || !a.couldBeMadeFrom(c) {
+		return false
+	}
+	isStart, _ := a.file.isStartOf(old.content, math.MaxInt64)
+	return isStart
 }
 
 // leave keeps a deleted file open after its cursor has gone to another, in case

@@ -80,7 +80,7 @@ func (t *tracker) byReplacement(a *arrival, rivals []*arrival) verdict {
 		}
 		isStart, end := old.isStartOf(a.file.content, math.MaxInt64)
 		rotated := a.inPlaceOf(c) && slices.ContainsFunc(rivals, func(b *arrival) bool { return t.mayBeRotated(b, old) })
-		if !isStart || end.offset == 0 || rotated {
+		if !isStart || end.offset == 0 || rotated || t.compressesDeletedFile(a) {
 			continue
 		}
 		// Losing its last name was the old file's last change, unless it is still being written.
@@ -99,6 +99,14 @@ func (t *tracker) byReplacement(a *arrival, rivals []*arrival) verdict {
 		return taken
 	}
 	return pass
+}
+
+// compressesDeletedFile reports whether a file may be what became of a deleted
+// one that is still open. It gets that one's cursor, once it has been read.
+func (t *tracker) compressesDeletedFile(a *arrival) bool {
+	return a.file.packed && !a.original() && slices.ContainsFunc(t.files, func(f *file) bool {
+		return !f.remnant && deleted(f.info) && t.mayBeRotated(a, f)
+	})
 }
 
 // mayBeRotated reports whether a file could be what rotation made of an open one.

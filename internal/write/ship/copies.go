@@ -44,7 +44,9 @@ func (t *tracker) kinship(a *arrival, c *cursor) kinship {
 		return unrelated // its name is a generation's, or that of another log such as worker-1
 	case a.inPlaceOf(c), slices.Contains(a.ancestors, c.Log), a.shaped && a.log == c.Log:
 		return likely
-	case a.file.packed && (plain == string(c.At) || withoutGeneration(plain) == withoutGeneration(string(c.Log))):
+	case a.compresses(c), a.file.packed && withoutGeneration(plain) == withoutGeneration(string(c.Log)):
+		return likely
+	case a.file.packed && a.shaped && a.log == t.watches.lineageOf(string(c.Log)).log: // c was taken for a log before the name was learnt
 		return likely
 	case filepath.Dir(a.path) != dir:
 		return unrelated
@@ -66,6 +68,11 @@ func (a *arrival) couldBeMadeFrom(c *cursor) bool {
 
 // inPlaceOf reports whether a has the name under which a cursor's file was written.
 func (a *arrival) inPlaceOf(c *cursor) bool { return a.path == string(c.Log) || a.named == c.Path }
+
+// compresses reports whether a has the name that compressing a cursor's file would give.
+func (a *arrival) compresses(c *cursor) bool {
+	return a.file.packed && withoutCompression(a.path) == string(c.At)
+}
 
 // isRecordedIn reports whether a was once found to be a copy of a cursor's file.
 func (a *arrival) isRecordedIn(c *cursor) bool {
@@ -92,7 +99,7 @@ func (t *tracker) mayInherit(a *arrival, c *cursor, want likeness) bool {
 		return false
 	case a.path == string(c.Log) && c.Rotated:
 		return false
-	case want == shorter && a.file.packed && withoutCompression(a.path) == string(c.At): // it was written to while it was being compressed
+	case want == shorter && a.compresses(c): // it was written to while it was being compressed
 		return a.couldBeMadeFrom(c)
 	case want == shorter && (!c.Replaced || c.Rotated || kin == possible && a.named == "" && !a.file.packed):
 		return false

@@ -49,7 +49,7 @@ func (t *tracker) match(candidates []candidate) {
 		}
 	}
 	// A cursor goes to a rotated file, if one fits, before the log's new file or a backup.
-	arrivals = t.apply(arrivals, (*arrival).claim, t.byInode, t.beingCompressed, t.byTime, t.byContent)
+	arrivals = t.apply(arrivals, (*arrival).claim, t.byInode, t.beingCompressed, t.byTime, t.compressesDeletedFile, t.byContent)
 	arrivals = t.applyAmong(arrivals, t.byReplacement)
 	// A backup takes the cursor only if rotation left no copy, and the longest backup first.
 	arrivals = t.apply(arrivals, func(a *arrival) int { return -int(a.info.Size()) }, t.byRecord)
@@ -310,12 +310,13 @@ func (t *tracker) byElimination(a *arrival) verdict {
 }
 
 // inherit gives a file an idle cursor to whose content it has the wanted
-// likeness: the one that has read most, and of those the newest.
+// likeness: the one that has read most, and of those the one whose name it has, or else the newest.
 func (t *tracker) inherit(a *arrival, want likeness, only func(*cursor) bool) verdict {
 	var best *cursor
 	var bestProof proof
 	for _, c := range slices.Backward(t.idle) {
-		if best != nil && c.Offset <= best.Offset || only != nil && !only(c) || !headsAgree(a.head, c.Head) || !t.mayInherit(a, c, want) {
+		better := best == nil || c.Offset > best.Offset || c.Offset == best.Offset && a.compresses(c) && !a.compresses(best)
+		if !better || only != nil && !only(c) || !headsAgree(a.head, c.Head) || !t.mayInherit(a, c, want) {
 			continue
 		}
 		p := a.file.compare(a.head, c)

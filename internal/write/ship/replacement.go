@@ -80,7 +80,7 @@ func (t *tracker) byReplacement(a *arrival, rivals []*arrival) verdict {
 		}
 		isStart, end := old.isStartOf(a.file.content, math.MaxInt64)
 		rotated := a.inPlaceOf(c) && slices.ContainsFunc(rivals, func(b *arrival) bool { return t.mayBeRotated(b, old) })
-		if !isStart || end.offset == 0 || rotated || t.compressesDeletedFile(a) {
+		if !isStart || end.offset == 0 || rotated {
 			continue
 		}
 		// Losing its last name was the old file's last change, unless it is still being written.
@@ -101,12 +101,15 @@ func (t *tracker) byReplacement(a *arrival, rivals []*arrival) verdict {
 	return pass
 }
 
-// compressesDeletedFile reports whether a file may be what became of a deleted
-// one that is still open. It gets that one's cursor, once it has been read.
-func (t *tracker) compressesDeletedFile(a *arrival) bool {
-	return a.file.packed && !a.original() && slices.ContainsFunc(t.files, func(f *file) bool {
-		return !f.remnant && deleted(f.info) && t.mayBeRotated(a, f)
-	})
+// compressesDeletedFile holds back what may have become of a deleted file that is
+// still open. It is to get that file's cursor, and no other that happens to fit.
+func (t *tracker) compressesDeletedFile(a *arrival) verdict {
+	for _, f := range t.files {
+		if a.file.packed && !f.remnant && deleted(f.info) && t.mayBeRotated(a, f) {
+			return dismiss
+		}
+	}
+	return pass
 }
 
 // mayBeRotated reports whether a file could be what rotation made of an open one.

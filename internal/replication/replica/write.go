@@ -85,6 +85,9 @@ func (r *Replica) appendRefusal(err error) msg.Reason {
 		return msg.ReasonDisk
 	}
 	r.logger.Error("refused a batch", "error", err)
+	if !errors.Is(err, store.ErrBadBatch) {
+		return msg.ReasonDisk
+	}
 	return msg.ReasonInvalid
 }
 

@@ -21,6 +21,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"math"
 	"path/filepath"
@@ -41,6 +42,8 @@ var (
 	ErrBusy = errors.New("the disk is behind")
 	// ErrDiskFull means that the disk is too full to take new writes.
 	ErrDiskFull = errors.New("the disk is nearly full")
+	// ErrBadBatch means that a batch itself is malformed, so that no store would take it.
+	ErrBadBatch = errors.New("the batch is malformed")
 	// ErrClosed means that the store was closed.
 	ErrClosed = errors.New("the store is closed")
 )
@@ -156,11 +159,11 @@ func (s *Store) Append(b *line.Batch) (pos line.Pos, fresh bool, err error) {
 		return 0, false, ErrBusy
 	}
 	b, err = segment.Blanked(b, snap.Deleted())
-	if err != nil {
-		return 0, false, err
+	if err == nil {
+		err = s.add(b)
 	}
-	if err := s.add(b); err != nil {
-		return 0, false, err
+	if err != nil {
+		return 0, false, fmt.Errorf("%w: %w", ErrBadBatch, err)
 	}
 	s.shared.metrics.appendedLines.Add(float64(b.Lines))
 	return snap.End() + 1, true, nil

@@ -14,6 +14,9 @@ before the tail, and all that it had shown over 8 s before.
 and 2,048 that are dated ahead, so a tail that has shown fewer is exact, and for a busier one only lines later than all of those
 are in doubt. They are still left out with a gap: a bounded cursor cannot tell them from a retry while their home is down.
 
+While a shard is down or behind, the cursor lists as many as it has room for, so a home that catches up first does not put its
+stand-in's lines in doubt.
+
 **Cost.** A cursor grows to about 15 KB once a tail has shown 1,024 batches, and to 45 KB with lines dated ahead.
 
 **Test.** `TestDivertedLinesAreShownWhateverCameBeforeTheTail`, `TestLateDivertedLinesAreToldFromRetries` and

@@ -124,7 +124,15 @@ func (p *progress) trim(now int64) {
 	for i := range p.shards {
 		others += len(p.shards[i].shown) - count(p.shards[i].shown, past)
 	}
-	p.keepNearest(min(pastBatches, max(0, rememberedBatches-others)), now, past)
+	room := max(0, rememberedBatches-others)
+	// A shard that lags may have diverted lines as old as its lag, and one that is down has its late lines diverted.
+	lags := func(s shardProgress) bool {
+		return s.caughtUp != 0 && now-1000*s.caughtUp > rememberFor.Milliseconds()/2
+	}
+	if !slices.ContainsFunc(p.shards, lags) {
+		room = min(room, pastBatches)
+	}
+	p.keepNearest(room, now, past)
 	if others <= rememberedBatches {
 		return
 	}

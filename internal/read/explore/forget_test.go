@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 // expect checks how many batches have been shown, and the gaps since it was last called.
@@ -214,4 +215,39 @@ func TestACursorOfTheFirstVersionIsRead(t *testing.T) {
 	if err != nil || len(p.shards) != 3 || len(p.shards[0].marks) == 0 {
 		t.Fatalf("%+v, %v", p, err)
 	}
+}
+
+func TestDivertedLinesAreShownThoughTheirHomeCatchesUpFirst(t *testing.T) {
+	w := newWorld(t)
+	a, standIn := w.shards[0][0], w.shards[1][0]
+	w.drain(0, a)
+	w.drain(1, standIn)
+	for i := range pastBatches + 100 {
+		w.now = w.now.Add(10 * time.Millisecond)
+		b := w.batch("error", 0)
+		if b.Diverted = i == 10; b.Diverted {
+			w.write(b, standIn)
+		} else {
+			w.write(b, a)
+		}
+	}
+	a.passMilestone()
+	w.now = w.now.Add(10 * time.Second)
+	w.drain(0, a)
+	w.drain(1, standIn)
+	w.expect(pastBatches + 100)
+	if listed := len(w.progress.shards[0].shown); listed != pastBatches+1 {
+		t.Errorf("once every shard has caught up, %d batches are listed", listed)
+	}
+}
+
+func TestABusyTailShowsLateDivertedLines(t *testing.T) {
+	known.Bug(t, "bug-busy-tail-skips-late-lines.md", func(t *testing.T) {
+		w := newWorld(t)
+		w.drain(0, w.shards[0][0])
+		w.drain(1, w.shards[1][0])
+		w.pass(w.shards[0][:]...)
+		w.divert(w.batch("error", 30*time.Second))
+		w.expect(61)
+	})
 }

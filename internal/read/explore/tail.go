@@ -31,7 +31,8 @@ const (
 	// None starts with less than minRoundTimeout of the tail's own time left.
 	roundTimeout, minRoundTimeout = 900 * time.Millisecond, 250 * time.Millisecond
 	// quietFor is how long a tail with no news goes between checkpoints.
-	quietFor = 500 * time.Millisecond
+	// After maxQuiet one is sent even in the middle of a round.
+	quietFor, maxQuiet = 500 * time.Millisecond, 850 * time.Millisecond
 
 	// The shards that are behind share backlogBytes of credit in a round, and the others
 	// pollBytes. One batch may overdraw, as batches are shown whole up to partBytes. Most tails are never
@@ -121,7 +122,7 @@ func (t *tail) follow() error {
 			err = t.round(false)
 		default:
 			t.renew(c.Budget)
-			err = c.Wait(pollAt)
+			err = t.wait(pollAt)
 		}
 		if err != nil && !errors.Is(err, fanout.ErrDeadline) {
 			return err
@@ -158,8 +159,10 @@ func (t *tail) round(poll bool) error {
 	}
 	asked := t.grant(poll, backlog)
 	c.Fanout.Ask(asked...)
-	if err := c.AwaitRounds(); err != nil {
-		return err
+	for c.Fanout.Open() > 0 {
+		if err := t.wait(c.Budget.Deadline()); err != nil && !errors.Is(err, fanout.ErrDeadline) {
+			return err
+		}
 	}
 	for _, shard := range asked {
 		if s := &t.shards[shard]; s.owed {
@@ -171,10 +174,28 @@ func (t *tail) round(poll bool) error {
 	t.stats.Hedges += stats.Hedges
 	t.stats.Failovers += stats.Failovers
 	t.begun = true
-	t.progress.trim(t.now)
 	if len(t.batches) == 0 && len(t.gaps) == 0 && t.lastSent != 0 && fanout.Now()-t.lastSent < quietFor {
 		return nil
 	}
+	return t.writeRound()
+}
+
+// wait is Call.Wait, and meanwhile sends a checkpoint if one is due.
+func (t *tail) wait(until scatter.Time) error {
+	if t.lastSent == 0 { // The first checkpoint says where every shard begins.
+		return t.call.Wait(until)
+	}
+	if fanout.Now() >= t.lastSent+maxQuiet {
+		if err := t.writeRound(); err != nil {
+			return err
+		}
+	}
+	return t.call.Wait(min(until, t.lastSent+maxQuiet))
+}
+
+// writeRound sends the lines that have come, and the checkpoint that follows them.
+func (t *tail) writeRound() error {
+	t.progress.trim(t.now)
 	if err := t.writeLines(); err != nil {
 		return err
 	}

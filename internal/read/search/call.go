@@ -165,16 +165,6 @@ func (c *Call) Renew(budget scatter.Budget) {
 	c.Fanout = c.service.cluster.Start(c.r.Context(), c.Shards, budget, false)
 }
 
-// AwaitRounds runs the fan-out until each open round has ended, one way or another.
-func (c *Call) AwaitRounds() error {
-	for c.Fanout.Open() > 0 {
-		if err := c.Wait(c.Budget.Deadline()); err != nil && !errors.Is(err, fanout.ErrDeadline) {
-			return err
-		}
-	}
-	return nil
-}
-
 // Wait is Fanout.Wait, and meanwhile sends lines that have waited too long.
 func (c *Call) Wait(until scatter.Time) error {
 	now := fanout.Now()

@@ -33,7 +33,9 @@ func blankDeleted(reply *msg.Exported, set deletion.Set) (err error) {
 		}
 	}
 	for _, r := range set {
-		reply.Deletions = append(reply.Deletions, r.ID())
+		if r.Lines() > 0 {
+			reply.Deletions = append(reply.Deletions, r.ID())
+		}
 	}
 	return nil
 }

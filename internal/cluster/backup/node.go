@@ -167,6 +167,9 @@ func (s *Source) take(id uint64) *store.Snapshot {
 
 // ReadPage returns the next batches past after that arrived from since on.
 func ReadPage(snapshot *store.Snapshot, after line.Pos, since int64) (*msg.Exported, error) {
+	if horizon := snapshot.Deleted().Horizon(); horizon > 0 {
+		since = max(since, horizon) // A delete has removed the earlier ones.
+	}
 	entries, upTo, err := snapshot.Refs(snapshot.SkipOlder(after, since), refsPerPage)
 	if err != nil {
 		return nil, err

@@ -65,6 +65,9 @@ func (c *controller) administer(m *msg.Admin) *msg.AdminReply {
 	if m.Operation == msg.DeleteOperation {
 		return c.administerDelete(m.Request)
 	}
+	if m.Operation == msg.AwaitDeletesOperation {
+		return c.awaitDeletes()
+	}
 	call := &adminCall{name: m.Operation, run: operations[m.Operation], committed: make(chan struct{})}
 	decoder := json.NewDecoder(bytes.NewReader(m.Request))
 	decoder.DisallowUnknownFields()

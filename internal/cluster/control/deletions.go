@@ -17,12 +17,15 @@ var errTooSoon = errors.New("a shard is being repaired, and the last delete was 
 
 // administerDelete answers msg.DeleteOperation.
 func (c *controller) administerDelete(data []byte) *msg.AdminReply {
-	if len(data) > 0 {
-		status, err := c.listDeletion(data)
-		if err != nil {
-			return jsonReply(status, api.Error{Error: err.Error()})
-		}
+	status, err := c.listDeletion(data)
+	if err != nil {
+		return jsonReply(status, api.Error{Error: err.Error()})
 	}
+	return c.awaitDeletes()
+}
+
+// awaitDeletes answers msg.AwaitDeletesOperation.
+func (c *controller) awaitDeletes() *msg.AdminReply {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if err := c.awaitedByDeletions(); err != nil {
@@ -32,13 +35,17 @@ func (c *controller) administerDelete(data []byte) *msg.AdminReply {
 }
 
 // listDeletion stores a record, so that it outlives the nodes' disks, and then commits a map that lists it.
+// That map's horizon is at least that of any replica whose lines the record lists.
 func (c *controller) listDeletion(data []byte) (status int, err error) {
-	r, err := deletion.Decode(bytes.Clone(data))
-	if err != nil {
-		return http.StatusBadRequest, err
-	}
-	if err := c.member.deletions.Store(r); err != nil {
-		return http.StatusServiceUnavailable, err
+	var r *deletion.Record
+	if len(data) > 0 {
+		r, err = deletion.Decode(bytes.Clone(data))
+		if err != nil {
+			return http.StatusBadRequest, err
+		}
+		if err := c.member.deletions.Store(r); err != nil {
+			return http.StatusServiceUnavailable, err
+		}
 	}
 	list := func(c *controller, d *draft, _ api.AdminRequest) (string, error) { return addDeletion(c, d, r) }
 	call := &adminCall{name: msg.DeleteOperation, run: list, committed: make(chan struct{})}
@@ -48,7 +55,7 @@ func (c *controller) listDeletion(data []byte) (status int, err error) {
 	if errors.Is(call.err, errTooSoon) || errors.Is(call.err, errRecovering) {
 		return http.StatusServiceUnavailable, call.err
 	}
-	if call.err == nil {
+	if call.err == nil && r != nil {
 		c.member.env.Log.Info("operator request", "operation", call.name, "id", r.ID(), "lines", r.Lines())
 	}
 	return http.StatusConflict, call.err
@@ -56,13 +63,17 @@ func (c *controller) listDeletion(data []byte) (status int, err error) {
 
 func addDeletion(c *controller, d *draft, r *deletion.Record) (string, error) {
 	m := d.read()
-	if m.HasDeletion(r.ID()) {
+	if !m.NeedsDeletion(r) {
 		return "", nil
 	}
 	if len(m.Unheard()) > 0 || c.isBehind() {
 		return "", errors.New("control has yet to hear from nodes that may know of other deletes; `shardlight status` names them")
 	}
-	if err := m.RoomForDeletion(len(r.Bytes())); err != nil {
+	size := 0
+	if r != nil {
+		size = len(r.Bytes())
+	}
+	if err := m.RoomForDeletion(size); err != nil {
 		return "", err
 	}
 	now := time.Now().UnixNano()

@@ -197,3 +197,24 @@ func TestAnOldDiskThatReachesNobodyShowsNothingAsALastResort(t *testing.T) {
 		return nil
 	})
 }
+
+// Expired lines may match on a replica that did not answer, so such a delete must take effect too.
+func TestADeleteThatFindsNoLineStillRemovesTheExpiredOnes(t *testing.T) {
+	t.Parallel()
+	c, backup := clustertest.Start(t, clustertest.Options{Shards: 1}), t.TempDir()+"/backup"
+	sendAll(c)
+	succeed(t, c, "admin", "retention", "1d", "--yes")
+	succeed(t, c, "admin", "retention", "off") // The horizon stays, and stands still.
+	c.Nodes[0].Stop()
+	for range 2 {
+		succeed(t, c, "admin", "delete", "absent", "--from", "1d", "--yes")
+	}
+	c.WaitFor("one delete, which the stopped node owes", func(s *api.Cluster) bool {
+		return s.Deletions != nil && s.Deletions.Count == 1 && !s.Deletions.Erased
+	})
+	c.Nodes[0].Start()
+	deleteSecret(t, c)
+	expectRest(t, c)
+	succeed(t, c, "backup", backup)
+	succeed(t, c, "restore", "--check", backup)
+}

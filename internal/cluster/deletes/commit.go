@@ -36,11 +36,13 @@ type Committer struct {
 // Refusal is a failure that changed nothing, and that trying again at once will not mend.
 type Refusal struct{ error }
 
-// Commit returns nil once no replica answers with the record's lines, or with those of any
-// earlier delete. A nil record only waits for the earlier ones. Repeating a Commit is safe.
+// Commit returns nil once no replica answers with the record's lines, with lines that have expired
+// by now, or with those of any earlier delete. The record may be nil. Repeating a Commit is safe.
 func (c Committer) Commit(ctx context.Context, r *deletion.Record) error {
 	m, request := c.Control.Current(), &msg.Admin{Operation: msg.DeleteOperation}
-	if r != nil && !m.HasDeletion(r.ID()) {
+	if r != nil && m.HasDeletion(r.ID()) {
+		request.Operation = msg.AwaitDeletesOperation
+	} else if r != nil {
 		if err := m.RoomForDeletion(len(r.Bytes())); err != nil {
 			return Refusal{err}
 		}
@@ -59,7 +61,7 @@ func (c Committer) Commit(ctx context.Context, r *deletion.Record) error {
 		case reply.Status == http.StatusOK:
 			return nil
 		case reply.Status == http.StatusAccepted:
-			request.Request, obstacle = nil, errorIn(reply)
+			request, obstacle = &msg.Admin{Operation: msg.AwaitDeletesOperation}, errorIn(reply)
 		case reply.Status == http.StatusServiceUnavailable:
 			obstacle = errorIn(reply)
 		default:

@@ -132,9 +132,12 @@ func (k *Keeper) Follow(m *shardmap.Map) {
 // Held returns those of a map's deletes whose records are here. It may read the disk.
 func (k *Keeper) Held(m *shardmap.Map) (held deletion.Set) {
 	for _, d := range m.Deletions {
-		r, _ := k.get(d.ID)
+		r := new(deletion.Record)
+		if d.HasRecord() {
+			r, _ = k.get(d.ID)
+		}
 		if r != nil {
-			held = append(held, r)
+			held = append(held, r.WithHorizon(d.Horizon))
 		}
 	}
 	return held
@@ -166,6 +169,9 @@ func (k *Keeper) catchUp(ctx context.Context, fetched func()) (failures error) {
 	m := k.layout
 	k.mu.Unlock()
 	for _, d := range m.Deletions {
+		if !d.HasRecord() {
+			continue
+		}
 		r, stored := k.get(d.ID)
 		if r == nil {
 			var err error

@@ -2,7 +2,10 @@
 //
 // A delete resolves its query once, into a Record of line IDs. The record holds no
 // text, so it can be kept for good. It applies to every copy of those lines, on
-// any shard and whenever that copy arrives, and to no other line.
+// any shard and whenever that copy arrives, and to no other line within the retention.
+//
+// Replicas drop expired batches at different times, so no search can list the matches among those.
+// A delete therefore also removes every batch that arrived before the retention horizon of its time.
 package deletion
 
 import (
@@ -60,6 +63,15 @@ type Record struct {
 	offsets []uint32
 	// times has the time of one deleted line of each batch, in ascending order.
 	times []int64
+	// horizon is the map's to say, and is no part of data, which a backup may take to another cluster.
+	horizon int64
+}
+
+// WithHorizon returns the record of a delete that also removes the batches that arrived before horizon.
+// The zero Record serves for a delete that listed no line.
+func (r Record) WithHorizon(horizon int64) *Record {
+	r.horizon = horizon
+	return &r
 }
 
 const idBytes, timeBytes, indexBytes = len(line.BatchID{}), 8, 2

@@ -9,6 +9,25 @@ import (
 // Set is the lines of several deletes. It is immutable, and nil is empty.
 type Set []*Record
 
+// Equal reports whether two sets have the same deletes, in the same order.
+func (s Set) Equal(other Set) bool {
+	return slices.EqualFunc(s, other, func(a, b *Record) bool { return a.id == b.id && a.horizon == b.horizon })
+}
+
+// Horizon returns the arrival before which the set removes whole batches, or 0 if it removes none.
+func (s Set) Horizon() (horizon int64) {
+	for _, r := range s {
+		horizon = max(horizon, r.horizon)
+	}
+	return horizon
+}
+
+// Removes reports whether the set removes a batch whole.
+func (s Set) Removes(b *line.Batch) bool {
+	horizon := s.Horizon()
+	return horizon > 0 && b.Arrival < horizon
+}
+
 // During returns the records that may have lines in a batch, all of whose lines have first <= time <= last.
 func (s Set) During(first, last int64) (touching Set) {
 	for _, r := range s {

@@ -3,6 +3,7 @@ package shardmap
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -13,6 +14,7 @@ import (
 )
 
 // Deletes are kept for good. Every change to the map carries their list, and every node holds their records in memory.
+// Those that listed no line have no record, and a MaxDeletions of their own.
 const (
 	MaxDeletions     = 1000
 	MaxDeletionBytes = 64 << 20
@@ -23,8 +25,10 @@ type Deletion struct {
 	ID deletion.ID
 	// At is when the delete was made, in Unix nanoseconds.
 	At int64
-	// Lines and Bytes are the record's.
+	// Lines and Bytes are the record's, or 0 if the delete listed no line.
 	Lines, Bytes int
+	// Horizon is the map's at that time. The delete removes every batch that arrived before it.
+	Horizon int64
 	// Erased means that every node has reported its disk to be free of the lines.
 	Erased bool
 }
@@ -36,7 +40,11 @@ func (d *Deletion) Walk(c *pb.Codec) {
 	pb.Uint(c, 3, &d.Lines)
 	pb.Uint(c, 4, &d.Bytes)
 	pb.Bool(c, 5, &d.Erased)
+	pb.Int(c, 6, &d.Horizon)
 }
+
+// HasRecord reports whether the delete listed any line.
+func (d Deletion) HasRecord() bool { return d.Lines > 0 }
 
 // HasDeletion reports whether the map lists a record.
 func (m *Map) HasDeletion(id deletion.ID) bool {
@@ -44,11 +52,19 @@ func (m *Map) HasDeletion(id deletion.ID) bool {
 }
 
 // RoomForDeletion returns an error unless the cluster can keep one more record, of that size.
+// A size of 0 is for a delete that listed no line.
 func (m *Map) RoomForDeletion(bytes int) error {
+	hasRecord, alike := bytes > 0, 0
 	for _, d := range m.Deletions {
 		bytes += d.Bytes
+		if d.HasRecord() == hasRecord {
+			alike++
+		}
 	}
-	if len(m.Deletions) >= MaxDeletions {
+	if alike >= MaxDeletions && !hasRecord {
+		return fmt.Errorf("no line within the retention matches, and a cluster removes its expired lines for at most %d such deletes", MaxDeletions)
+	}
+	if alike >= MaxDeletions {
 		return fmt.Errorf("a cluster keeps the records of at most %d deletes, and has that many", MaxDeletions)
 	}
 	if bytes > MaxDeletionBytes {
@@ -69,11 +85,26 @@ func (m *Map) DeletionMustWait(now int64, reports []Reports) bool {
 	return slices.ContainsFunc(m.Shards, func(s Shard) bool { return int(s.ID) >= len(reports) || !s.Healthy(reports[s.ID]) })
 }
 
-// AddDeletion lists a record, unless it is listed. FenceDeletions must follow.
-func (m *Map) AddDeletion(r *deletion.Record, now int64) {
-	if !m.HasDeletion(r.ID()) {
-		m.Deletions = append(slices.Clip(m.Deletions), Deletion{ID: r.ID(), At: now, Lines: r.Lines(), Bytes: len(r.Bytes())})
+// NeedsDeletion reports whether a delete would change anything. r is nil if it listed no line.
+func (m *Map) NeedsDeletion(r *deletion.Record) bool {
+	if r != nil {
+		return !m.HasDeletion(r.ID())
 	}
+	return m.Horizon > 0 && !slices.ContainsFunc(m.Deletions, func(d Deletion) bool { return d.Horizon >= m.Horizon })
+}
+
+// AddDeletion lists a delete, if it is needed. FenceDeletions must follow.
+func (m *Map) AddDeletion(r *deletion.Record, now int64) {
+	if !m.NeedsDeletion(r) {
+		return
+	}
+	d := Deletion{At: now, Horizon: m.Horizon}
+	if r != nil {
+		d.ID, d.Lines, d.Bytes = r.ID(), r.Lines(), len(r.Bytes())
+	} else {
+		binary.BigEndian.PutUint64(d.ID[:], uint64(m.Horizon))
+	}
+	m.Deletions = append(slices.Clip(m.Deletions), d)
 }
 
 // DeletionsFenced reports whether every shard's epoch demands every delete.

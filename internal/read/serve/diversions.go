@@ -106,8 +106,8 @@ func (h *holdings) step(reply *msg.Counts) (err error) {
 }
 
 func (h *holdings) appendIfHeld(held []int, refs []line.BatchRef, index int) ([]int, error) {
-	pos, err := h.snapshot.Find(refs[index])
-	if pos != 0 {
+	shown, err := h.snapshot.Shows(refs[index])
+	if shown {
 		held = append(held, index)
 	}
 	return held, err

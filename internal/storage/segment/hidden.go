@@ -15,6 +15,8 @@ import (
 // they still hold their text or have been blanked. It is safe for concurrent use, and nil hides nothing.
 type Hidden struct {
 	set deletion.Set
+	// horizon is the set's. Every row of a batch that arrived before it is hidden.
+	horizon int64
 
 	mu     sync.Mutex
 	tables map[table.ID]hiddenRows
@@ -37,7 +39,7 @@ func Hide(set deletion.Set) *Hidden {
 	if len(set) == 0 {
 		return nil
 	}
-	return &Hidden{set: set, tables: map[table.ID]hiddenRows{}}
+	return &Hidden{set: set, horizon: set.Horizon(), tables: map[table.ID]hiddenRows{}}
 }
 
 // Set returns the lines that are hidden.
@@ -85,7 +87,7 @@ func (h *Hidden) examine(t table.Table, c table.Cursor, sets *rowset.Arena) (kno
 	h.mu.Unlock()
 	if known.batches < info.Batches() {
 		// A memory table grows, and only its new batches are examined.
-		more := deletedRows(h.during(info), c, sets, info, known.batches)
+		more := h.deletedRows(c, sets, info, known.batches)
 		known.rows, known.batches = append(slices.Clip(known.rows), more...), info.Batches()
 		fieldsOfRows(c, t.Info(), more, func(string) bool {
 			known.haveFields = true
@@ -115,11 +117,16 @@ func (h *Hidden) remember(id table.ID, found hiddenRows) {
 	}
 }
 
-// deletedRows returns the rows of a set's lines among a table's batches, from the one numbered first.
-func deletedRows(set deletion.Set, c table.Cursor, sets *rowset.Arena, info *Info, first int) (deleted []uint32) {
-	indexes := map[uint32][]uint32{} // by the batch's number
+// deletedRows returns the rows to hide among a table's batches, from the one numbered first.
+func (h *Hidden) deletedRows(c table.Cursor, sets *rowset.Arena, info *Info, first int) (deleted []uint32) {
+	set := h.during(info)
+	indexes, whole := map[uint32][]uint32{}, map[uint32]bool{} // by the batch's number
 	var positions []line.Pos
-	for number := uint32(first); len(set) > 0 && int(number) < info.Batches(); number++ {
+	for number := uint32(first); (len(set) > 0 || h.horizon > 0) && int(number) < info.Batches(); number++ {
+		if h.horizon > 0 && c.Batch(number).Arrival < h.horizon {
+			whole[number], positions = true, append(positions, info.First+line.Pos(number))
+			continue
+		}
 		own := set.Indexes(c.BatchID(number))
 		if len(own) > 0 {
 			indexes[number], positions = own, append(positions, info.First+line.Pos(number))
@@ -134,7 +141,7 @@ func deletedRows(set deletion.Set, c table.Cursor, sets *rowset.Arena, info *Inf
 		c.Origins(rows, origins[:len(rows)])
 		for i, row := range rows {
 			_, isDeleted := slices.BinarySearch(indexes[origins[i].Batch], origins[i].Index)
-			if isDeleted {
+			if isDeleted || whole[origins[i].Batch] {
 				deleted = append(deleted, row)
 			}
 		}
@@ -160,8 +167,18 @@ func (h *Hidden) without(found rowset.Frozen, t table.Table, c table.Cursor, set
 	return rowset.Freeze(live)
 }
 
-// HasText reports whether a source still holds the text of a hidden line. pause may be nil.
+// HasText reports whether a source still holds the text of a hidden line, or a batch that is hidden whole. pause may be nil.
 func (h *Hidden) HasText(s Source, pause query.Pause) (found bool, err error) {
+	if info := s.Info(); h.Set().Horizon() > 0 && info.Lines > 0 {
+		entries, err := s.Entries(nil, info.First, info.Batches())
+		if err != nil || slices.ContainsFunc(entries, func(e Entry) bool { return e.Arrival < h.horizon }) {
+			return err == nil, err
+		}
+	}
+	return h.hasListedText(s, pause)
+}
+
+func (h *Hidden) hasListedText(s Source, pause query.Pause) (found bool, err error) {
 	if len(h.during(s.Info())) == 0 {
 		return false, nil
 	}
@@ -179,7 +196,7 @@ func (h *Hidden) HasText(s Source, pause query.Pause) (found bool, err error) {
 
 func (h *Hidden) anyHasText(sources []Source, pause query.Pause) (found bool, err error) {
 	for i := 0; i < len(sources) && err == nil && !found; i++ {
-		found, err = h.HasText(sources[i], pause)
+		found, err = h.hasListedText(sources[i], pause)
 	}
 	return found, err
 }

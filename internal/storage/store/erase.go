@@ -1,8 +1,10 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -14,6 +16,7 @@ import (
 // Deleted lines are hidden at once, and blanked in every batch that is appended later.
 // Their text then leaves the disk in one pass over the log. The pass seals each memory
 // table that has such text, rewrites each such segment, and ends by writing a new log file.
+// The batches that had expired at the time of a delete are hidden too, and the pass drops them.
 // It keeps no state on disk: after a start it runs again, and finds the lines blank.
 
 // erasure is the state of that pass. It is under mu, and is replaced to start over.
@@ -27,9 +30,10 @@ type erasure struct {
 // Delete hides a set's lines, and starts to erase them. The set replaces any earlier one, and
 // must include it. The store does not record it, so give it again after each Open.
 func (s *Store) Delete(set deletion.Set) {
+	s.Expire(set.Horizon()) // so that a batch which is saved again can take the place of its hidden copy
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !slices.Equal(set, s.hidden.Set()) {
+	if !set.Equal(s.hidden.Set()) {
 		s.hidden = segment.Hide(set)
 		s.eraseAgain()
 	}
@@ -170,7 +174,7 @@ func (s *Store) eraseSegmentAfter(pos line.Pos) (checked line.Pos, unsealed bool
 	return pos, false, s.rewriteBlanked(p.file) // The next steps check what has taken its place.
 }
 
-// rewriteBlanked replaces a segment with one whose deleted lines are blank. The caller holds mergeMu and a snapshot.
+// rewriteBlanked replaces a segment with one whose deleted lines are blank or gone. The caller holds mergeMu and a snapshot.
 func (s *Store) rewriteBlanked(old *file) error {
 	if !s.hasRoomFor(old.bytes) {
 		return ErrDiskFull
@@ -179,11 +183,9 @@ func (s *Store) rewriteBlanked(old *file) error {
 		c.abandon()
 	}
 	r := &rewrite{store: s, old: old, next: old.info.First, pause: s.shared.newErasePause()}
-	for r.next <= old.info.Last {
-		if err := r.writePiece(old.info.Last); err != nil {
-			r.abandon()
-			return err
-		}
+	if err := r.writeUnexpired(cmp.Or(s.Deleted().Horizon(), math.MinInt64)); err != nil {
+		r.abandon()
+		return err
 	}
 	err := r.commit()
 	s.mu.Lock()

@@ -34,11 +34,16 @@ func recordOf(t fataler, batches int, q string) *deletion.Record {
 // checkHidden checks that scans, counts and tails find exactly the lines of the first batches that match left.
 func checkHidden(t *testing.T, s *Store, batches int, left string) {
 	t.Helper()
+	checkShown(t, s, upTo(batches), left)
+}
+
+func checkShown(t *testing.T, s *Store, batches []int, left string) {
+	t.Helper()
 	n, err := s.Snapshot()
 	must(t, err)
 	defer n.Release()
 	for _, q := range []string{"*", "level:error", "-paid", doomed} {
-		want := filterAndSort(upTo(batches), query.MustParse("("+q+") ("+left+")"), everything, false)
+		want := filterAndSort(batches, query.MustParse("("+q+") ("+left+")"), everything, false)
 		var shown []string
 		for _, l := range want {
 			shown = append(shown, show(l.Key(), &l.Record))
@@ -249,4 +254,45 @@ func TestAnErasureRestsOnlyWhileTheNodeIsSearched(t *testing.T) {
 			t.Errorf("beside searches, it rested for %v after %v of work", rest, work)
 		}
 	})
+}
+
+// Another replica may have dropped these batches already, so the record need not list their lines.
+func TestADeleteRemovesTheBatchesThatHadExpired(t *testing.T) {
+	const batches = 61
+	for _, expired := range []int{1, 17, 40, batches - 1, batches} {
+		fs := vfs.NewMem()
+		s := openManual(t, fs)
+		fill(t, s, 0, batches)
+		left := upTo(batches)[expired:]
+		set := deletion.Set{new(deletion.Record).WithHorizon(testBatch(expired).Arrival)}
+		s.Delete(set)
+		for worked := true; worked; {
+			checkShown(t, s, left, "*")
+			n, err := s.Snapshot()
+			must(t, err)
+			if shown, err := n.Shows(testBatch(expired - 1).BatchRef); shown || err != nil {
+				t.Fatalf("an expired batch counts as shown: %v", err)
+			}
+			n.Release()
+			worked, err = s.Step()
+			must(t, err)
+		}
+		_, _, err := s.Append(testBatch(0)) // as a pull may, that began before the delete
+		must(t, err)
+		checkShown(t, s, left, "*")
+		settle(t, s)
+		if s.Erased() != 1 {
+			t.Fatal("the erasure has not ended")
+		}
+		s = openManual(t, fs.Crash(nil))
+		checkShown(t, s, left, "*") // with nothing hidden
+
+		s.Delete(set)
+		again := testBatch(0)
+		again.Arrival = testBatch(batches).Arrival
+		_, _, err = s.Append(again)
+		must(t, err)
+		settle(t, s)
+		checkShown(t, s, append(left, 0), "*")
+	}
 }

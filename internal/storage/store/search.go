@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 	"github.com/shardlight/shardlight/internal/storage/segment/nameset"
@@ -19,6 +20,16 @@ func (n *Snapshot) Scan(p *segment.Plan, r segment.Range, descending bool) segme
 // Count adds to c the matches with from <= time < to.
 func (n *Snapshot) Count(p *segment.Plan, from, to int64, c *segment.Counts) segment.Counter {
 	return n.union(from, to).Count(p.Hiding(n.hidden), from, to, c)
+}
+
+// Shows reports whether the snapshot has a batch, and no delete has removed that copy whole.
+func (n *Snapshot) Shows(ref line.BatchRef) (bool, error) {
+	pos, err := n.Find(ref)
+	if pos == 0 || n.Deleted().Horizon() == 0 {
+		return pos != 0, err
+	}
+	held, _, err := n.Refs(pos-1, 1)
+	return err == nil && held[0].Arrival >= n.Deleted().Horizon(), err
 }
 
 // Fields is segment.Source's Fields, for all of the snapshot.

@@ -165,6 +165,11 @@ func (s *Store) Append(b *line.Batch) (pos line.Pos, fresh bool, err error) {
 	if err != nil {
 		return 0, false, fmt.Errorf("%w: %w", ErrBadBatch, err)
 	}
+	if snap.Deleted().Removes(b) { // It was on its way when the delete came.
+		s.mu.Lock()
+		s.eraseAgain()
+		s.mu.Unlock()
+	}
 	s.shared.metrics.appendedLines.Add(float64(b.Lines))
 	return snap.End() + 1, true, nil
 }

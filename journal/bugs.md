@@ -8,7 +8,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [If every clock jumps ahead, retention deletes lines early](bug-all-clocks-jump-ahead.md)
 - [Times in `CST` or `IST` are stored hours off, with no notice](bug-ambiguous-zone-is-utc.md)
 - [A `_bulk` retry is stored twice if the sender batches it differently](bug-bulk-retry-rebatched.md)
-- [A busy tail leaves out late lines that were diverted](bug-busy-tail-skips-late-diverted.md)
+- [A busy tail leaves out late lines around an outage, with a gap](bug-busy-tail-skips-late-lines.md)
 - [A damaged copy counts as good for up to a day](bug-damage-found-late.md)
 - [After a zone dies, shards stay on two copies for 15 minutes](bug-dead-zone-waits.md)
 - [After control loses its data, a node that stays away can lose its ID](bug-forgotten-node-loses-its-id.md)
@@ -24,6 +24,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A shard that has shrunk to two is missing while either is away](bug-pair-needs-both.md)
 - [Pasted `localhost:8080`, `/api/` and `-5` are read as syntax](bug-pasted-text-is-syntax.md)
 - [Repair can give a node more replicas than its disk will hold](bug-repair-fills-a-disk.md)
+- [A node that was replaced before a loss brings back lines that a later delete would have removed](bug-replaced-node-undoes-a-delete.md)
 - [A restart just after another node has died leaves their shards missing](bug-restart-beside-dead-peer.md)
 - [A node that restarts on a full disk cannot answer](bug-restart-on-full-disk.md)
 - [A request with no key is stored twice if its retry goes to another gateway](bug-retry-at-another-gateway.md)
@@ -111,6 +112,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Quiet senders wait for seconds while others replay a backlog](bug-quiet-senders-wait.md)
 - [A search that reaches past the retention gives no notice](bug-range-past-retention.md)
 - [A range between two times of day in one second lasts a day](bug-range-within-a-second.md)
+- [One replica's odd read error was reported as a malformed batch](bug-read-error-called-bad-batch.md)
 - [On a busy machine, a member redials dead nodes faster than its limit](bug-redials-pass-their-rate.md)
 - [Some 503s lack `Retry-After`, and the API's description differs from the gateway](bug-reference-contradicts-gateway.md)
 - [Another sender's equal request is taken for a retry, and a tail misses it](bug-refusal-taken-by-another-sender.md)
@@ -171,6 +173,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Searches stay partial after nodes restart on each other's addresses](bug-swapped-addresses.md)
 - [`[order=88-4123]` vanishes from the start of a syslog message](bug-syslog-bracket-text-vanishes.md)
 - [Half of a syslog message is stored as if it were all of it](bug-syslog-half-message.md)
+- [A tail's checkpoints come 1.4 s apart](bug-tail-checkpoints-late.md)
 - [`tail --newest` prints nothing and exits 0 while a shard is down](bug-tail-exits-0-without-backlog.md)
 - [A tail that is one million lines behind skips them all](bug-tail-gap-under-two-million.md)
 - [A resumed tail skips expired lines with no gap](bug-tail-misses-expired.md)

@@ -68,6 +68,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A count of 172,800 steps was refused as having over 200,000](bug-count-refused-under-limit.md)
 - [JSON that is cut inside a number gives a field with the wrong number](bug-cut-json-gives-cut-number.md)
 - [A cut list of field names has a hole](bug-cut-names-have-a-hole.md)
+- [A delete misses lines that have just passed the retention](bug-delete-misses-expired-lines.md)
 - [A given-up node brings back lines that a delete should have removed](bug-delete-undone-by-given-up-node.md)
 - [A node whose folder is deleted confirms lines into the deleted log, and is never refilled](bug-deleted-folder.md)
 - [Two nodes that start once before their disks are mounted strand the shard](bug-disks-mounted-late.md)

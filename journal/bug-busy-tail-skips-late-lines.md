@@ -9,12 +9,14 @@ gap, if it is diverted. So is one that comes after the tail has forgotten divert
 retention in a tail that is older than that. With a retention of 30 s and many late lines, a run under faults left out 2,701 of
 126,625 lines this way, and repeated none.
 
+Lines on time are affected in one case: the tail has forgotten batches dated ahead, of which it lists 2,048, and has run until the very
+times that they bear.
+
 **Cause.** In those cases no position in a log shows whether the batch is a retry of one that was shown. A bounded cursor has only
 the span of the forgotten timestamps.
 
 **Fix.** None that is whole. The cursor now lists 1,024 settled batches, and up to 8,192 while a shard is down or behind, and
-[lines dated ahead are kept apart](bug-tail-skips-diverted.md). So only late lines in a busy tail are affected. A search finds
-them.
+[lines dated ahead are kept apart](bug-tail-skips-diverted.md). So only a busy tail is affected. A search finds the lines.
 
 **What failed or was guessed wrong.** Two ways were reasoned about, and not built. Holding the line back until its home can be
 asked does not cover a first copy on another stand-in. A Bloom filter in the cursor only moves the limit.

@@ -17,6 +17,9 @@ are in doubt. They are still left out with a gap: a bounded cursor cannot tell t
 While a shard is down or behind, the cursor lists as many as it has room for, so a home that catches up first does not put its
 stand-in's lines in doubt.
 
+**What failed or was guessed wrong.** Forgotten batches dated ahead first shared one span. With two wrong clocks the present moved into
+it, as a tester showed, so there are now up to four. `TestThePresentPassesBetweenTwoWrongClocks` keeps that case.
+
 **Cost.** A cursor grows to about 15 KB once a tail has shown 1,024 batches, and to 45 KB with lines dated ahead.
 
 **Test.** `TestDivertedLinesAreShownWhateverCameBeforeTheTail`, `TestLateDivertedLinesAreToldFromRetries` and

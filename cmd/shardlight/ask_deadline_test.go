@@ -113,3 +113,17 @@ func TestATailThatTimesOutUnansweredIsNotComplete(t *testing.T) {
 		}
 	}
 }
+
+func TestATailThatTimesOutBehindIsNotComplete(t *testing.T) {
+	t.Parallel()
+	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		for _ = r.ParseForm(); r.Context().Err() == nil; time.Sleep(50 * time.Millisecond) {
+			fmt.Fprintln(w, `{"checkpoint":{"cursor":"1","behind":true}}`)
+			_ = http.NewResponseController(w).Flush()
+		}
+	}))
+	defer gateway.Close()
+	if got := clustertest.Run(t, nil, "tail", "--url", gateway.URL, "--timeout", "1s"); got.Code == 0 || got.Stderr == "" {
+		t.Errorf("got %+v", got)
+	}
+}

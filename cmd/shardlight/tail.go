@@ -54,7 +54,10 @@ type follower struct {
 	backlog client.SearchRequest
 
 	begun       bool
-	heard       time.Time       // when the last round came
+	heard       time.Time       // when the tail last had to wait for a round, and so had read all that was sent
+	printed     time.Time       // when it finished printing the last round
+	printing    time.Duration   // how long that took
+	behind      bool            // the gateway had more lines waiting
 	shown       map[string]bool // the backlog's IDs, which the tail may bring again
 	missing     []api.Missing
 	interrupted bool
@@ -63,7 +66,11 @@ type follower struct {
 
 func (f *follower) follow(ctx context.Context) error {
 	err := f.client.Tail(ctx, client.TailRequest{Query: f.query}, func(round client.Round) error {
-		f.heard = time.Now()
+		came := time.Now()
+		if came.Sub(f.printed) >= f.printing/4 {
+			f.heard = came
+		}
+		defer func() { f.printed, f.printing, f.behind = time.Now(), time.Since(came), round.Behind }()
 		if !f.begun {
 			f.begun = true
 			// After the tail has begun, so that no line falls between the two.
@@ -85,8 +92,8 @@ func (f *follower) follow(ctx context.Context) error {
 		return errors.Join(err, f.printer.Flush())
 	case f.skipped || f.interrupted || len(f.missing) > 0:
 		return exitError{code: exitPartial}
-	case timedOut && time.Since(f.heard) > tailSilence:
-		f.notices.Warn("nothing was heard for the last %v, so lines saved meanwhile are missing", time.Since(f.heard).Round(time.Second))
+	case timedOut && (f.behind || time.Since(f.heard) > tailSilence):
+		f.notices.Warn("the tail ended behind, so the latest lines may be missing: the gateway was silent, or lines came faster than they were read")
 		return exitError{code: exitPartial}
 	}
 	return nil

@@ -3,6 +3,7 @@ package explore
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
@@ -15,6 +16,8 @@ const (
 	pastBatches, aheadBatches = 1024, 2048
 	// maxForgotten bounds the logs by which a shard's other batches of one kind are known.
 	maxForgotten = 4
+	// Those dated ahead have up to aheadSpans for each log, where they lie over aheadSpansApart from each other.
+	aheadSpans, aheadSpansApart = 4, time.Minute
 )
 
 // mayHaveShown reports whether a batch has the timestamp of one that was shown and forgotten.
@@ -76,27 +79,43 @@ func (s *shardProgress) changeForgotten(change func(*msg.Forgotten)) {
 }
 
 func (s *shardProgress) forget(f msg.Forgotten) {
-	placed, oldest := 0, -1
+	if g := s.spanFor(f); g != nil {
+		g.In.Pos, g.First, g.Last, g.At = max(g.In.Pos, f.In.Pos), min(g.First, f.First), max(g.Last, f.Last), max(g.At, f.At)
+		return
+	}
+	s.forgotten = append(s.forgotten, f)
+	var logs []msg.Incarnation
+	for _, g := range s.forgotten {
+		if g.Kind == f.Kind && g.In.Incarnation != 0 && !slices.Contains(logs, g.In.Incarnation) {
+			logs = append(logs, g.In.Incarnation)
+		}
+	}
+	if len(logs) > maxForgotten { // only times are kept of the log that is longest gone
+		s.changeForgotten(func(g *msg.Forgotten) {
+			if g.Kind == f.Kind && g.In.Incarnation == logs[0] {
+				g.In = msg.Cursor{}
+			}
+		})
+	}
+}
+
+// spanFor returns the entry that should take in f, or nil. Each wrong clock gets
+// a span of its own if there is room, since the present will pass between them.
+func (s *shardProgress) spanFor(f msg.Forgotten) (nearest *msg.Forgotten) {
+	apart := func(g *msg.Forgotten) int64 { return max(g.First-f.Last, f.First-g.Last) }
+	spans := 0
 	for i := range s.forgotten {
-		g := &s.forgotten[i]
-		switch {
-		case g.Kind != f.Kind:
-		case g.In.Incarnation == f.In.Incarnation:
-			g.In.Pos, g.First, g.Last, g.At = max(g.In.Pos, f.In.Pos), min(g.First, f.First), max(g.Last, f.Last), max(g.At, f.At)
-			return
-		case g.In.Incarnation != 0:
-			placed++
-			if oldest < 0 {
-				oldest = i
+		if g := &s.forgotten[i]; g.Kind == f.Kind && g.In.Incarnation == f.In.Incarnation {
+			spans++
+			if nearest == nil || apart(g) < apart(nearest) {
+				nearest = g
 			}
 		}
 	}
-	s.forgotten = append(s.forgotten, f)
-	if placed == maxForgotten && f.In.Incarnation != 0 { // only times are kept of the log that is longest gone
-		gone := s.forgotten[oldest]
-		s.forgotten, gone.In = slices.Delete(s.forgotten, oldest, oldest+1), msg.Cursor{}
-		s.forget(gone)
+	if nearest != nil && f.Kind == msg.ShownAhead && spans < aheadSpans && apart(nearest) > aheadSpansApart.Milliseconds() {
+		return nil
 	}
+	return nearest
 }
 
 // drop forgets the first n of the listed batches that are chosen.

@@ -251,3 +251,21 @@ func TestABusyTailShowsLateDivertedLines(t *testing.T) {
 		w.expect(61)
 	})
 }
+
+func TestThePresentPassesBetweenTwoWrongClocks(t *testing.T) {
+	w := newWorld(t)
+	a := w.shards[0][0]
+	w.drain(0, a)
+	w.drain(1, w.shards[1][0])
+	soon := w.write(w.batch("error", -30*time.Second), a)
+	w.write(w.batch("error", -time.Hour), a)
+	a.passMilestone()
+	w.now = w.now.Add(10 * time.Second)
+	w.drain(0, a)
+	w.forgetSettled()
+	w.now = w.now.Add(time.Minute)
+	w.divert(w.batch("error", 0))
+	w.expect(3)
+	w.divert(soon)
+	w.expect(3, gapUnsure)
+}

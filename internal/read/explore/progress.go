@@ -46,7 +46,7 @@ type shardProgress struct {
 	// shown lists the latest batches that were shown and have their home here,
 	// wherever they were read, oldest first.
 	shown []shownBatch
-	// forgotten covers the batches dropped from shown, with one entry for each log and kind.
+	// forgotten covers the batches dropped from shown, by log and kind.
 	forgotten []msg.Forgotten
 	// lossEpoch is that of the shard's latest loss when it last answered, or 0.
 	lossEpoch shardmap.Epoch

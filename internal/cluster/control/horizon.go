@@ -15,10 +15,16 @@ const (
 
 // horizonClock moves the retention horizon. It goes at most a quarter faster
 // than the controller's own monotonic clock: enough to make up for an outage of
-// control, while clocks that all step a year ahead cost 6 hours of lines a day.
+// control. If it sees the clocks jump ahead, it makes up for nothing until the
+// lines from before the jump have had their time.
 type horizonClock struct {
 	movedAt time.Duration
+	// offset is the agreed time less the controller's monotonic one, when it was last read, or 0.
+	offset int64
 }
+
+// minJump is more than the agreed time varies by, as nodes come and go.
+const minJump = 10 * time.Second
 
 // advance moves the horizon about a hundred times in each retention period, and
 // at least once a minute.
@@ -32,9 +38,18 @@ func (h *horizonClock) advance(d *draft, now time.Duration, agreedTime func() (i
 		return
 	}
 	h.movedAt = now
-	if present, ok := agreedTime(); ok {
-		moveHorizon(d, min(present-int64(m.Retention), m.Horizon+int64(elapsed+elapsed/4)))
+	present, ok := agreedTime()
+	if !ok {
+		return
 	}
+	if expected := h.offset + int64(now); h.offset != 0 && present > expected+int64(minJump) {
+		d.edit().JumpedAt = max(m.JumpedAt, expected)
+	}
+	h.offset = present - int64(now)
+	if m.Horizon >= d.read().JumpedAt {
+		elapsed += elapsed / 4
+	}
+	moveHorizon(d, min(present-int64(m.Retention), m.Horizon+int64(elapsed)))
 }
 
 func moveHorizon(d *draft, horizon int64) {

@@ -24,6 +24,29 @@ func TestHorizonUnderSteppedClocks(t *testing.T) {
 	}
 }
 
+func TestClocksThatJumpAheadUnderAControllerDeleteNothingEarly(t *testing.T) {
+	const start, retention = 1000 * day, 14 * day
+	for _, jump := range []time.Duration{time.Minute, day, 365 * day} {
+		m := &shardmap.Map{Retention: retention, Horizon: int64(start - retention)}
+		var h horizonClock
+		for now := time.Duration(0); now <= retention+day; now += time.Minute {
+			shown := start + now
+			if now > day {
+				shown += jump
+			}
+			if now == 3*day {
+				h = horizonClock{movedAt: now} // another controller takes over
+			}
+			d := &draft{base: m}
+			h.advance(d, now, func() (int64, bool) { return int64(shown), true })
+			m = d.read()
+			if kept := start + now - time.Duration(m.Horizon); kept < retention || kept > retention+2*time.Minute {
+				t.Fatalf("%v after a jump of %v, lines are kept for %v", now-day, jump, kept)
+			}
+		}
+	}
+}
+
 func TestOneClockCannotAdvanceTheTime(t *testing.T) {
 	r, behind := newRoster(), time.Now().Add(-time.Hour).UnixNano()
 	for name, clock := range map[string]int64{"a": behind, "b": behind + int64(365*day)} {

@@ -9,7 +9,7 @@ import (
 )
 
 func TestClocksThatAllJumpAheadDeleteNothingEarly(t *testing.T) {
-	known.Bug(t, "bug-all-clocks-jump-ahead.md", func(t *testing.T) {
+	known.Bug(t, "bug-clocks-jump-unseen.md", func(t *testing.T) {
 		const start, retention, jump = 1000 * day, 14 * day, 365 * day
 		m := &shardmap.Map{Retention: retention, Horizon: int64(start - retention)}
 		var h horizonClock

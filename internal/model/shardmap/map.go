@@ -81,6 +81,9 @@ type Map struct {
 	// arrives before it. Horizon+Retention can be in the future, just after the
 	// retention was raised.
 	Present int64
+	// JumpedAt is what the time would have been when the clocks last jumped ahead, or 0.
+	// Lines that arrived before it are younger than the clocks say.
+	JumpedAt int64
 	// Created is when the cluster was, in Unix nanoseconds.
 	Created int64
 	// OneMachine marks a cluster whose nodes only pose as separate machines.

@@ -29,6 +29,7 @@ func (m *Map) keepSettings(other *Map) {
 	}
 	m.keepDeletions(other)
 	m.Horizon, m.Present = max(m.Horizon, other.Horizon), max(m.Present, other.Present)
+	m.JumpedAt = max(m.JumpedAt, other.JumpedAt)
 	if !slices.Equal(m.Revoked, other.Revoked) {
 		m.Revoked = slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.Revoked, other.Revoked))))
 	}

@@ -20,11 +20,11 @@ func searchAfter(t *testing.T, body, query string) string {
 	return r.Stdout
 }
 
-func TestATimeInAnAmbiguousZoneIsNotSilentlyTakenForUTC(t *testing.T) {
+func TestATimeInAnAmbiguousZoneIsNotTakenForUTC(t *testing.T) {
 	known.Bug(t, "bug-ambiguous-zone-is-utc.md", func(t *testing.T) {
 		got := searchAfter(t, `{"time":"2026-01-06 10:00:00 CST","message":"paid"}`, "paid")
-		if strings.Contains(got, "T10:00:00") && !strings.Contains(got, "CST") {
-			t.Errorf("the line has the wrong time, and no trace of its zone: %s", got)
+		if strings.Contains(got, "T10:00:00") {
+			t.Errorf("the line has the wrong time: %s", got)
 		}
 	})
 }

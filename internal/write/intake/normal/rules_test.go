@@ -31,6 +31,8 @@ func TestWhichTimeServes(t *testing.T) {
 	f(`{"timestamp":{"seconds":1799143200,"nanos":5000000}}`, "2027-01-05T10:00:00.005Z|")
 	f(`{"instant":{"epochSecond":1799143200,"nanoOfSecond":0}}`, at+"|")
 	f(`{"timeSeconds":12.3456789}`, arrival+"||timeSeconds=12.3456789")
+	f(`{"time":"2027-01-05 10:00:00 CST"}`, at+"||time_original=2027-01-05 10:00:00 CST")
+	f(`{"ts":"Tue Jan  5 10:00:00 IST 2027"}`, at+"||ts=Tue Jan  5 10:00:00 IST 2027")
 	f(`{"lease":{"seconds":1799143200}}`, arrival+"||lease.seconds=1799143200")
 	f(`{"date":"2027-01-05","time":"11:00:00","tz":"+0100"}`, at+"||date=2027-01-05|time_original=11:00:00|tz=+0100")
 }

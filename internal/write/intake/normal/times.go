@@ -36,6 +36,9 @@ func (b *Builder) settleTime(s *Survey) (usedAt int, left bool) {
 	if b.time != s.Stamp.Nanos || !s.hasBase(timeKind) { // a name such as eventTime says more than "time"
 		return 0, left
 	}
+	if s.Stamp.UnreadZone && b.clock.Zone == nil { // UTC is a guess, so what was written stays
+		return 0, left
+	}
 	return s.at[timeKind], s.times > 1
 }
 

@@ -150,7 +150,8 @@ func (r *reader) monthFirst(weekday bool) bool {
 			r.i += len(name)
 		}
 	}
-	if r.lastYear() {
+	if named := r.i > zoned; r.lastYear() {
+		r.unreadZone = r.unreadZone || named
 		return true
 	}
 	r.i = zoned

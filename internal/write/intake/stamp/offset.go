@@ -34,7 +34,7 @@ func (r *reader) zone() {
 			return
 		}
 	} else if r.whole && len(name) >= 3 && len(name) <= 5 {
-		r.i += len(name) // CST or IST, which several zones use
+		r.i, r.unreadZone = r.i+len(name), true // CST or IST, which several zones use
 		return
 	}
 	if !r.numericOffset(spaced && !r.whole) {

@@ -24,7 +24,7 @@ func (c Context) resolveOrder(t *civil) (Stamp, bool) {
 		dates[YearFirst] = [3]int{fullYear(t.day), t.month, t.year % 100}
 	}
 	var known, recent int64
-	stamp := Stamp{NoZone: !t.hasOffset}
+	stamp := Stamp{NoZone: !t.hasOffset, UnreadZone: t.unreadZone}
 	for order := DayFirst; order <= YearFirst; order++ {
 		reading := *t
 		reading.year, reading.month, reading.day = dates[order][0], dates[order][1], dates[order][2]

@@ -32,6 +32,8 @@ type Stamp struct {
 	Nanos int64 // since the Unix epoch
 	// NoZone and NoYear say which parts came from the Context.
 	NoZone, NoYear bool
+	// UnreadZone says that the time names a zone such as CST, which several places use.
+	UnreadZone bool
 	// Order is set by a date of numbers that can be read in only one order.
 	Order Order
 	// Ambiguous marks one that could be read in several, so that the Context had to choose.
@@ -86,6 +88,7 @@ type civil struct {
 	nanos                int
 	offset               int // seconds east of UTC
 	hasYear, hasOffset   bool
+	unreadZone           bool
 	// eitherOrder says that the day and month may be the other way round, and
 	// shortYear that the year has two digits, and so may be the first number.
 	eitherOrder, shortYear bool
@@ -101,7 +104,7 @@ func (c Context) resolve(t *civil) (Stamp, bool) {
 	if t.eitherOrder {
 		return c.resolveOrder(t)
 	}
-	stamp := Stamp{NoZone: !t.hasOffset, NoYear: !t.hasYear}
+	stamp := Stamp{NoZone: !t.hasOffset, UnreadZone: t.unreadZone, NoYear: !t.hasYear}
 	if t.hasYear {
 		var ok bool
 		stamp.Nanos, ok = c.instant(t, t.year)

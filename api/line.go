@@ -18,7 +18,7 @@ type Line struct {
 	Message string            `json:"message"`
 	Fields  map[string]string `json:"fields"`
 	// Quoted has the fields whose values are not UTF-8, and so come with U+FFFD
-	// in them. It spells each value's exact bytes as a query takes them.
+	// in them, and such a message under "message". It spells each value's exact bytes as a query takes them.
 	Quoted map[string]string `json:"quoted,omitempty"`
 }
 

@@ -357,7 +357,7 @@ components:
         time: {type: string, format: date-time}
         message: {type: string}
         fields: {type: object, additionalProperties: {type: string}}
-        quoted: {type: object, additionalProperties: {type: string}, description: "For each field whose value is not UTF-8 and has at most 8,000 bytes, that value as a query spells it."}
+        quoted: {type: object, additionalProperties: {type: string}, description: "For each field whose value is not UTF-8 and has at most 8,000 bytes, that value as a query spells it. Such a message is under the name message."}
     Trailer:
       type: object
       description: A record that is not a line.

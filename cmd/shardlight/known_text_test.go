@@ -29,15 +29,23 @@ func TestATimeInAnAmbiguousZoneIsNotTakenForUTC(t *testing.T) {
 	})
 }
 
+func expectInvalidBytesToComeBack(t *testing.T, before string) {
+	start := `{"time":"2026-01-06T10:00:00Z","message":"` + before
+	lines := strings.Split(searchAfter(t, start+"\xe9\"}\n"+start+"\xe8\"}\n", "*"), "\n")
+	_, first, _ := strings.Cut(lines[0], `"time"`)
+	_, second, _ := strings.Cut(lines[1], `"time"`)
+	if first == second {
+		t.Errorf("both came back as %.200s", first)
+	}
+}
+
 func TestMessagesThatDifferInInvalidBytesComeBackDifferent(t *testing.T) {
+	expectInvalidBytesToComeBack(t, "caf")
+}
+
+func TestLongMessagesThatDifferInInvalidBytesComeBackDifferent(t *testing.T) {
 	known.Bug(t, "bug-invalid-utf8-comes-back-changed.md", func(t *testing.T) {
-		const start = `{"time":"2026-01-06T10:00:00Z","message":"caf`
-		lines := strings.Split(searchAfter(t, start+"\xe9\"}\n"+start+"\xe8\"}\n", "*"), "\n")
-		_, first, _ := strings.Cut(lines[0], `"time"`)
-		_, second, _ := strings.Cut(lines[1], `"time"`)
-		if first == second {
-			t.Errorf("both came back as %s", first)
-		}
+		expectInvalidBytesToComeBack(t, strings.Repeat("caf", 3000))
 	})
 }
 

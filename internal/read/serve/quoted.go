@@ -16,11 +16,11 @@ func Quoted(value string) string {
 	return query.Quote(value)
 }
 
-// appendQuoted appends the member "quoted" of an api.Line, if any field needs it.
-func appendQuoted(dst []byte, fields []line.Field) []byte {
+// appendQuoted appends the member "quoted" of an api.Line, if the message or any field needs it. No field is named "message".
+func appendQuoted(dst []byte, record *line.Record) []byte {
 	const first = `,"quoted":{"`
 	before := first
-	for _, f := range fields {
+	for _, f := range append([]line.Field{{Name: "message", Value: record.Message}}, record.Fields...) {
 		if quoted := Quoted(f.Value); quoted != "" {
 			dst, _ = appendEscaped(append(dst, before...), f.Name)
 			dst, _ = appendEscaped(append(dst, `":"`...), quoted)

@@ -24,9 +24,8 @@ func (r *Renderer) Append(dst []byte, shard line.ShardID, id line.ID, record *li
 	dst = id.AppendString(append(dst, `{"id":"`...))
 	dst = strconv.AppendUint(append(dst, `","shard":`...), uint64(shard), 10)
 	dst = r.appendTime(append(dst, `,"time":"`...), record.Time)
-	dst, _ = appendEscaped(append(dst, `","message":"`...), record.Message)
+	dst, allValid := appendEscaped(append(dst, `","message":"`...), record.Message)
 	dst = append(dst, `","fields":{`...)
-	allValid := true
 	for i := range record.Fields {
 		if i > 0 {
 			dst = append(dst, ',')
@@ -39,7 +38,7 @@ func (r *Renderer) Append(dst []byte, shard line.ShardID, id line.ID, record *li
 	}
 	dst = append(dst, '}')
 	if !allValid {
-		dst = appendQuoted(dst, record.Fields)
+		dst = appendQuoted(dst, record)
 	}
 	return append(dst, "}\n"...)
 }

@@ -94,8 +94,11 @@ func (b *Builder) unquote() {
 			return false
 		}
 		value, err := strconv.Unquote(strings.TrimPrefix(f.Value, "$"))
+		if name != "message" {
+			name = "fields." + name
+		}
 		if err == nil {
-			exact["fields."+name] = value
+			exact[name] = value
 		}
 		return err == nil
 	})

@@ -116,6 +116,7 @@ func TestAnExportedLineKeepsEveryField(t *testing.T) {
 	f := expecter(t)
 	head := `{"id":"` + line.ID{}.String() + `","shard":3,"time":"` + at + `","message":"m","fields":{`
 	f(head+`"user":"caf\ufffd","a":"b"},"quoted":{"user":"$\"caf\\xe9\""}}`, at+"|m|a=b|user=caf\xe9")
+	f(head+`},"quoted":{"message":"$\"m\\xe9\""}}`, at+"|m\xe9")
 	var members, fields []string
 	for i := range normal.MaxFields {
 		members, fields = append(members, fmt.Sprintf(`"k%04d":"v"`, i)), append(fields, fmt.Sprintf("k%04d=v", i))

@@ -5,14 +5,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Open
 
-- [If every clock jumps ahead, retention deletes lines early](bug-all-clocks-jump-ahead.md)
-- [Times in `CST` or `IST` are stored hours off, with no notice](bug-ambiguous-zone-is-utc.md)
 - [A `_bulk` retry is stored twice if the sender batches it differently](bug-bulk-retry-rebatched.md)
 - [A busy tail leaves out late lines around an outage, with a gap](bug-busy-tail-skips-late-lines.md)
+- [If every clock jumps ahead while control is down, retention deletes lines early](bug-clocks-jump-unseen.md)
 - [A damaged copy counts as good for up to a day](bug-damage-found-late.md)
 - [After a zone dies, shards stay on two copies for 15 minutes](bug-dead-zone-waits.md)
 - [After control loses its data, a node that stays away can lose its ID](bug-forgotten-node-loses-its-id.md)
-- [Invalid UTF-8 in a message comes back changed](bug-invalid-utf8-comes-back-changed.md)
+- [Invalid UTF-8 in a long message comes back changed](bug-invalid-utf8-comes-back-changed.md)
 - [`kill -9` of `ship` loses lines that it has read from a pipe](bug-killed-ship-loses-piped-lines.md)
 - [A page of over 16 MiB lists every shard as missing if lines leave it](bug-large-page-misses-every-shard.md)
 - [Late evidence of old disks strands a shard that has every line](bug-late-evidence-strands.md)
@@ -38,6 +37,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Cannot be fixed
 
+- [Times in `CST` or `IST` are stored hours off](bug-ambiguous-zone-is-utc.md)
 - [A search that comes before the evidence of a rollback is complete without saved lines](bug-answer-before-evidence.md)
 - [Members that are cut off from control go on honouring a revoked token](bug-cut-off-member-honours-revoked-token.md)
 - [After `accept-loss`, a gateway beyond a cut answers without the newer lines](bug-gateway-beyond-a-cut.md)
@@ -51,6 +51,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 ## Fixed
 
 - [`accept-loss` is not offered when it is needed, or is needed when nothing is lost](bug-accept-loss-withheld-or-needless.md)
+- [If every clock jumps ahead, retention deletes lines early](bug-all-clocks-jump-ahead.md)
 - [Backups with a hole between them pass `--check`](bug-backup-chain-with-hole.md)
 - [Two parts of a backup in one directory both succeed, and half the lines are gone](bug-backup-parts-share-a-directory.md)
 - [Six parts of a backup starve each other, and all fail](bug-backup-parts-starve.md)

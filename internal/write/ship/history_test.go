@@ -187,7 +187,7 @@ func TestRandomHistories(t *testing.T) {
 		func(n int) string { return fmt.Sprintf("app_%d.log", n) },
 		func(n int) string { return fmt.Sprintf("app-03-17-2026-%d.log", n) },
 	}
-	for _, seed := range slices.AppendSeq([]uint64{7000135, 9000963, 11000009, 11000708}, seeds(*histories)) { // the first few once failed
+	for _, seed := range slices.AppendSeq([]uint64{7000135, 9000963, 11000009, 11000708, 15000235, 15002262}, seeds(*histories)) { // the first few once failed
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 1))

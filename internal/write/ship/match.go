@@ -309,13 +309,22 @@ func (t *tracker) byElimination(a *arrival) verdict {
 	return taken
 }
 
+// prefers chooses between cursors that have read the same text. Files choose the
+// oldest first, so one that has neither's name leaves the newer to those after it.
+func (a *arrival) prefers(c, other *cursor) bool {
+	if a.compresses(c) != a.compresses(other) {
+		return a.compresses(c)
+	}
+	return c.Born < other.Born
+}
+
 // inherit gives a file an idle cursor to whose content it has the wanted
-// likeness: the one that has read most, and of those the one whose name it has, or else the newest.
+// likeness: the one that has read most, and of those the one that it prefers.
 func (t *tracker) inherit(a *arrival, want likeness, only func(*cursor) bool) verdict {
 	var best *cursor
 	var bestProof proof
 	for _, c := range slices.Backward(t.idle) {
-		better := best == nil || c.Offset > best.Offset || c.Offset == best.Offset && a.compresses(c) && !a.compresses(best)
+		better := best == nil || c.Offset > best.Offset || c.Offset == best.Offset && a.prefers(c, best)
 		if !better || only != nil && !only(c) || !headsAgree(a.head, c.Head) || !t.mayInherit(a, c, want) {
 			continue
 		}

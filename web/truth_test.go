@@ -293,3 +293,19 @@ func TestAHiddenPageChecksItsTokenWhenItIsShown(t *testing.T) {
 	b.expect(".sign-in", "no longer accepts")
 	b.expectNo("body", "one line")
 }
+
+func TestTheLastVerdictGoesWhileAStatsQueryIsParsed(t *testing.T) {
+	s := newScript(t)
+	s.reply("search", lineAt(1, "a"), summary(complete))
+	s.reply("tail", `{"checkpoint":{"cursor":"1"}}`, summary(complete))
+	b := openBrowser(t, "about:blank")
+	for link, verdict := range map[string]string{"/": "Complete", "/?live=1": "Live"} {
+		b.do(chromedp.Navigate(s.url + link))
+		b.expect(".toolbar .verdict", verdict)
+		b.expect(".rows", "line 1")
+		evaluate[bool](b, `window.fetch = () => new Promise(() => {}), true`)
+		b.typeOver("#query", "other | stats count()"+kb.Enter)
+		b.expect(".toolbar .verdict", "Searching")
+		b.expectNo(".rows", "line 1")
+	}
+}

@@ -86,13 +86,14 @@ func shieldTerms(root *cobra.Command, args []string) []string {
 
 // asker is what a command needs to put one query and show its answer.
 type asker struct {
-	query    string
-	client   *client.Client
-	screen   term.Screen
-	printer  *term.Printer
-	notices  *term.Notices
-	hasStats bool       // The query ends with a stats stage.
-	hints    []api.Hint // of the query's text, for a command that gets no summary
+	query     string
+	client    *client.Client
+	screen    term.Screen
+	printer   *term.Printer
+	notices   *term.Notices
+	hasStages bool
+	hasStats  bool       // The query ends with a stats stage.
+	hints     []api.Hint // of the query's text, for a command that gets no summary
 }
 
 // run adapts ask to cobra. The command's arguments, joined, are the query.
@@ -132,7 +133,7 @@ func (f *askFlags) newAsker(cmd *cobra.Command, source string) (*asker, error) {
 	// The gateway judges the query. Here it is parsed only for its highlights and hints.
 	if q, err := query.Parse(source); err == nil {
 		options.Highlight, a.hints = highlight.New(q), q.Hints()
-		a.hasStats = q.Stats != nil
+		a.hasStages, a.hasStats = q.HasStages(), q.Stats != nil
 	}
 	a.printer = term.NewPrinter(a.screen, options)
 	var err error

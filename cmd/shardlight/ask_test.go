@@ -64,6 +64,7 @@ func TestAskingFromATerminal(t *testing.T) {
 
 	t.Run("context", func(t *testing.T) {
 		expectRun(t, ask("search", "88-4123", "-C", "1", "--fields", "message"), 0, "  start\n> charging 88-4123\n> failed 88-4123\n  retry\n", "")
+		expectRun(t, ask("search", `failed | extract /(?P<host>[\d-]+)/`, "-C", "1", "--fields", "host"), 0, "  web-1\n> 88-4123\n  web-1\n", "")
 		expectRun(t, ask("search", "start OR retry", "-C", "1", "--same", "", "--fields", "message"), 0,
 			"> start\n  other host\n--\n  other again\n> retry\n  idle\n", "")
 	})

@@ -91,11 +91,15 @@ func (a *asker) searchWithContext(ctx context.Context, request client.SearchRequ
 		return fmt.Errorf("-C takes at most %d matches: narrow the search, or add --newest 20", maxContextMatches)
 	}
 
-	neighbours, err := a.fetchNeighbours(ctx, matches, around, deadline, summary)
+	stored, err := a.asStored(ctx, matches, deadline, summary)
 	if err != nil {
 		return err
 	}
-	summary.Lines, err = a.printBlocks(joinBlocks(matches, neighbours, around), matches)
+	neighbours, err := a.fetchNeighbours(ctx, stored, around, deadline, summary)
+	if err != nil {
+		return err
+	}
+	summary.Lines, err = a.printBlocks(joinBlocks(stored, neighbours, around), matches)
 	if err != nil {
 		return err
 	}
@@ -138,11 +142,14 @@ func (a *asker) printBlocks(blocks [][]api.Line, matches []api.Line) (printed in
 			}
 		}
 		for _, line := range block {
+			at, isMatch := slices.BinarySearchFunc(matches, line, compareLines)
+			if isMatch {
+				line = matches[at] // with the fields that stages made
+			}
 			raw, err := json.Marshal(line)
 			if err != nil {
 				return 0, err
 			}
-			_, isMatch := slices.BinarySearchFunc(matches, line, compareLines)
 			if err := a.printer.ContextLine(raw, isMatch); err != nil {
 				return 0, err
 			}

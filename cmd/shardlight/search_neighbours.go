@@ -19,6 +19,25 @@ const (
 	minContextTimeout = 10 * time.Millisecond
 )
 
+// asStored returns the matches without what the query's stages did to them, since it is by
+// their stored fields that they have neighbours. It takes up to half of the time that is left.
+func (a *asker) asStored(ctx context.Context, matches []api.Line, deadline time.Time, summary *api.Summary) ([]api.Line, error) {
+	if !a.hasStages {
+		return matches, nil
+	}
+	if !deadline.IsZero() {
+		deadline = deadline.Add(-time.Until(deadline) / 2)
+	}
+	found, err := a.fetchNeighbours(ctx, matches, contextFlags{}, deadline, summary)
+	stored := slices.Clone(matches)
+	for i, lines := range found {
+		if len(lines) > 0 {
+			stored[i] = lines[0]
+		}
+	}
+	return stored, err
+}
+
 // fetchNeighbours gets the lines around each match by the deadline, and makes summary cover that.
 // With a zero deadline it goes on while all shards answer, and for defaultReadTimeout after one has not.
 func (a *asker) fetchNeighbours(ctx context.Context, matches []api.Line, around contextFlags, deadline time.Time, summary *api.Summary) ([][]api.Line, error) {

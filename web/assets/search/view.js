@@ -65,6 +65,8 @@ export class SearchView {
   #context = null;
   #run = new Latest();
   #asked = '';
+  /** Whether it is not yet known if the answer is lines or a table. */
+  #awaitsParser = false;
   /** Whether the search has fixed its range and listed the fields, which the patterns wait for. */
   #settled = false;
   /** The range when the search began, until its summary gives the gateway's own. */
@@ -201,8 +203,14 @@ export class SearchView {
     this.#settled = false;
     this.#showPatterns();
     // Only a query that may have a stats stage waits for the parser's word.
-    const tabular = /\|\s+stats\s/.test(state.q) && await hasStats(state.q, signal);
+    this.#awaitsParser = /\|\s+stats\s/.test(state.q);
+    if (this.#awaitsParser) {
+      this.list.clear();
+      this.#showStatus();
+    }
+    const tabular = this.#awaitsParser && await hasStats(state.q, signal);
     if (signal.aborted) return;
+    this.#awaitsParser = false;
     this.element.classList.toggle('tabular', tabular);
     if (tabular) {
       // The box completes the names of fields, which no search has listed.
@@ -302,6 +310,7 @@ export class SearchView {
   #showStatus() {
     const again = () => this.#search();
     if (this.element.matches('.mistaken')) this.#toolbar.show({ verdict: badge('bad', 'Not searched', 'the query has a mistake') });
+    else if (this.#awaitsParser) this.#toolbar.show({ verdict: badge('', 'Searching') });
     else if (this.byPattern) this.#toolbar.show(this.#patterns.status);
     else this.#toolbar.show(state.live ? this.tail.status(again) : this.results.status(this.#histogram.total, again));
   }

@@ -102,12 +102,8 @@ func TestCover(t *testing.T) {
 	expect("", "overlap by only", of(0, 1), of(1, 2))
 }
 
-func TestAnInterruptedBackupResumes(t *testing.T) {
-	t.Parallel()
-	dir := filepath.Join(t.TempDir(), "backup")
-	c := clustertest.Start(t, clustertest.Options{Nodes: 6, Shards: 2})
-	feed(t, c, 0, time.Second)
-	want, _ := everything(t, c)
+// interruptBackup leaves a backup that has only the second of two shards.
+func interruptBackup(t *testing.T, c *clustertest.Cluster, dir string) {
 	down := c.WaitHealthy().Shards[0].Replicas
 	for _, name := range down {
 		c.Member(name).Kill()
@@ -129,11 +125,35 @@ func TestAnInterruptedBackupResumes(t *testing.T) {
 	interrupt()
 	_ = cmd.Wait() // it was killed
 	run(t, c, 1, "not a finished backup", "restore", "--check", dir)
-
-	// With shard 1 out of reach, only the file that is already there can supply it.
 	for _, name := range down {
 		c.Member(name).Start()
 	}
+}
+
+func TestAResumedBackupLacksTheLinesThatWereDeletedMeanwhile(t *testing.T) {
+	t.Parallel()
+	dir := filepath.Join(t.TempDir(), "backup")
+	c := clustertest.Start(t, clustertest.Options{Nodes: 6, Shards: 2})
+	feed(t, c, 0, time.Second)
+	interruptBackup(t, c, dir)
+	clustertest.Eventually(t, "the delete", func() error {
+		if r := c.Run("admin", "delete", "*", "--from", "2000-01-01", "--to", "2100-01-01", "--yes"); r.Code != 0 {
+			return errors.New(r.Stderr)
+		}
+		return nil
+	})
+	run(t, c, 0, "Backed up 0 lines", "backup", dir)
+}
+
+func TestAnInterruptedBackupResumes(t *testing.T) {
+	t.Parallel()
+	dir := filepath.Join(t.TempDir(), "backup")
+	c := clustertest.Start(t, clustertest.Options{Nodes: 6, Shards: 2})
+	feed(t, c, 0, time.Second)
+	want, _ := everything(t, c)
+	interruptBackup(t, c, dir)
+
+	// With shard 1 out of reach, only the file that is already there can supply it.
 	resume := c.PauseShard(1)
 	run(t, c, 1, "another --since", "backup", dir, "--since", "1h")
 	run(t, c, 0, fmt.Sprintf("Backed up %d lines", len(want)), "backup", dir)

@@ -52,6 +52,8 @@ type clusterInfo struct {
 	GrowthStep uint64 `json:"growth_step"`
 	// InDoubt names the shards that may lack saved lines.
 	InDoubt []string `json:"in_doubt,omitempty"`
+	// Deletes is how many the map lists.
+	Deletes int `json:"deletes,omitempty"`
 	// Refilled is as in shardmap.Shard, for the shards that have been. For one that still may be, it is now.
 	Refilled map[line.ShardID]int64 `json:"refilled,omitempty"`
 }
@@ -177,7 +179,7 @@ func (g Gateway) info(ctx context.Context, _ struct{}) (any, error) {
 	if m.LastGrowth().Fenced() {
 		step--
 	}
-	info := clusterInfo{Cluster: m.Cluster, Shards: m.Written(), GrowthStep: step, Revoked: m.Revoked, Now: time.Unix(0, now).UTC()}
+	info := clusterInfo{Cluster: m.Cluster, Shards: m.Written(), GrowthStep: step, Revoked: m.Revoked, Deletes: len(m.Deletions), Now: time.Unix(0, now).UTC()}
 	info.Refilled = map[line.ShardID]int64{}
 	for _, s := range m.Shards {
 		if s.InDoubt() {

@@ -32,6 +32,8 @@ type progress struct {
 	Options Options `json:"options"`
 	// DivertedTo lists the shards in which a diverted batch has been seen.
 	DivertedTo []line.ShardID `json:"diverted_to,omitempty"`
+	// Deletes is how many the cluster had before any of Files was read.
+	Deletes int `json:"deletes,omitempty"`
 
 	mu sync.Mutex
 }
@@ -64,11 +66,16 @@ func begin(ctx context.Context, c *client.Client, dir string, options Options, n
 		}
 		p.Revoked = info.Revoked
 		p.Files = slices.DeleteFunc(p.Files, p.isCutShort)
+		if p.Deletes != info.Deletes && len(p.Files) > 0 {
+			notices.Print("lines have been deleted since this backup began, so every shard is read again")
+			p.Files = p.Files[:0]
+		}
+		p.Deletes = info.Deletes
 		return p, nil
 	}
 
 	p.Manifest = Manifest{Version: formatVersion, Cluster: info.Cluster, Shards: info.Shards, Started: info.Now, Revoked: info.Revoked, Files: []ShardFile{}, dir: dir}
-	p.Options = options
+	p.Options, p.Deletes = options, info.Deletes
 	if options.Since > 0 {
 		p.Since = info.Now.Add(-options.Since)
 	}

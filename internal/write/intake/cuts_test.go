@@ -157,6 +157,20 @@ func cutsOf(t *testing.T, path, body string) []string {
 	return append([]string{fmt.Sprintf("%x", all.Sum(nil)[:4])}, batches...)
 }
 
+// releasedCuts reads cutsFile, by the name of each request.
+func releasedCuts(t *testing.T) map[string][]string {
+	text, err := os.ReadFile(cutsFile)
+	if err != nil {
+		t.Fatal(err)
+	}
+	released := map[string][]string{}
+	for row := range strings.Lines(string(text)) {
+		words := strings.Fields(row)
+		released[words[0]] = words[1:]
+	}
+	return released
+}
+
 // A retry may reach a cluster that holds any of the batches that an earlier
 // release made of the request.
 func TestKeyedRetriesAcrossReleases(t *testing.T) {
@@ -170,15 +184,7 @@ func TestKeyedRetriesAcrossReleases(t *testing.T) {
 		}
 		return
 	}
-	text, err := os.ReadFile(cutsFile)
-	if err != nil {
-		t.Fatal(err)
-	}
-	released := map[string][]string{}
-	for row := range strings.Lines(string(text)) {
-		words := strings.Fields(row)
-		released[words[0]] = words[1:]
-	}
+	released := releasedCuts(t)
 	same, changed := 0, 0
 	keyedRequests(func(name, path, body string) {
 		before, now := released[name], cutsOf(t, path, body)

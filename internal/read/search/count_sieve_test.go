@@ -2,8 +2,10 @@ package search
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
+	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
 )
 
@@ -62,4 +64,49 @@ func TestTheCommonestOfVeryManyValues(t *testing.T) {
 	if int(counted.Total) != total || !counted.Truncated || got["busy-6"] == 0 {
 		t.Errorf("a total of %d, want %d; truncated is %v", counted.Total, total, counted.Truncated)
 	}
+}
+
+// saveSpreadValues gives each of two shards 160,000 values of one or two lines, which are more than its sieve passes.
+// Ten other values have three lines, but only one or two on either shard.
+func saveSpreadValues(r *rig) {
+	for shard := range 2 {
+		var records []line.Record
+		add := func(value string, lines int) {
+			for range lines {
+				records = append(records, line.Record{Time: at(1), Fields: fieldsOf("id", value)})
+			}
+		}
+		for i := range 10 {
+			add(fmt.Sprint("spread-", i), 1+(i+shard)%2)
+		}
+		for i := range 160_000 {
+			add(fmt.Sprintf("%d-%x", shard, i), 1+i%2)
+		}
+		for batch := range slices.Chunk(records, 4000) {
+			r.save(batch, shard, shard)
+		}
+	}
+}
+
+func expectSpreadValues(t *testing.T, s api.Statistics) {
+	t.Helper()
+	if s.Summary.Status != api.Complete || len(s.Rows) < 10 {
+		t.Fatalf("%d rows: %+v", len(s.Rows), s.Summary)
+	}
+	for _, row := range s.Rows[:10] {
+		if lines := *row.Values["count()"]; lines != 3 {
+			t.Fatalf("%s, with %v lines, is among the highest", row.By["id"], lines)
+		}
+	}
+}
+
+func TestTheHighestRowsAreFoundThoughTheyLeadOnNoShard(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, rigConfig{shards: 2})
+	saveSpreadValues(r)
+	top := r.stats("q", "* | stats count() by id | top 10", "timeout", "30m")
+	if expectSpreadValues(t, top); top.Truncated {
+		t.Error("the top is truncated")
+	}
+	expectSpreadValues(t, r.stats("q", "* | stats count() by id", "timeout", "30m"))
 }

@@ -42,6 +42,8 @@ type counter struct {
 	// only, if set, is the values of the second pass. No other has over unlisted lines.
 	only     []string
 	unlisted uint64
+	// allBytes is what the shards that were cut short need to give all their values, or 0 if one could not say.
+	allBytes int
 
 	err   error
 	cells []msg.Cell // scratch space
@@ -226,6 +228,9 @@ func (n *counter) planSecondPass() (err error) {
 		}
 	}
 	need += need / n.heard * (len(n.shards) - n.heard)
+	if possible {
+		n.allBytes = need
+	}
 	first, err := n.tally()
 	if err != nil {
 		return err

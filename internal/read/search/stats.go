@@ -5,10 +5,12 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/agg"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/read/fanout"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
@@ -21,6 +23,13 @@ const maxStatsBytes = 2 * secondCountBytes
 // A top by count() is sought as a list of at least leastRanked values, so that it can mostly be proved to lack none.
 // A field that stages make keeps the full credit, since a second pass would run them again.
 const leastRanked = 100
+
+// The shards first give only their leading groups. If those are not provably the highest, the count runs again for all groups.
+// That needs groupByteTime for each of their bytes, with room for a busy machine, or allGroupsTime if their size is not known.
+const groupByteTime, allGroupsTime = 300 * time.Nanosecond, 8 * time.Second
+
+// maxThoroughShards is how many shards could send all their groups, if each had enough to be sieved.
+const maxThoroughShards = 32
 
 // stats serves /api/v1/stats.
 func stats(c *Call) error {
@@ -43,23 +52,62 @@ func (c *Call) statistics() (*api.Statistics, func(line.ShardID) string, error) 
 	if err := c.admitCount(request); err != nil {
 		return nil, nil, err
 	}
-	limits := FullLimits(MaxValues)
+	values := MaxValues
 	if plan.Top > 0 && plan.RanksByLines() && request.Step == 0 && !slices.ContainsFunc(plan.By, c.parsed.MayMake) {
-		limits = FullLimits(max(plan.Top, leastRanked))
+		values = max(plan.Top, leastRanked)
 	}
-	limits.Groups = maxGroups / 2
-	n := c.NewGroup().newCounter(request, limits)
-	if err := n.await(); err != nil {
+	group, fewShards := c.NewGroup(), c.Shards <= maxThoroughShards
+	request.Thorough = fewShards && request.Stats // Only a plain count has a quicker way.
+	t, err := group.statsTable(plan, request, values)
+	if err != nil {
 		return nil, nil, err
 	}
-	defer n.shrink()
-	t := statsTable{counter: n, plan: plan}
-	if err := t.fill(); err != nil && !errors.Is(err, errOverdue) {
-		return nil, nil, err
+	if t.mayLackHigherRows() && (request.Thorough != fewShards || values < MaxValues) && t.hasTimeForAllGroups() {
+		request.Thorough = fewShards
+		all, err := group.statsTable(plan, request, MaxValues)
+		if err == nil && all.isComplete() && all.unlisted <= t.unlisted { // Otherwise the first table stands, and says that it is truncated.
+			t = all
+		}
 	}
 	c.matched = int64(t.lines)
 	reply, err := t.reply()
-	return reply, n.missing, err
+	return reply, t.missing, err
+}
+
+// statsTable runs a count that seeks so many values, and returns its trimmed rows.
+func (g *Group) statsTable(plan *agg.Plan, request msg.Count, values int) (*statsTable, error) {
+	limits := FullLimits(values)
+	limits.Groups = maxGroups / 2
+	t := &statsTable{counter: g.newCounter(request, limits), plan: plan}
+	if err := t.await(); err != nil {
+		return nil, err
+	}
+	defer t.shrink()
+	if err := t.fill(); err != nil && !errors.Is(err, errOverdue) {
+		return nil, err
+	}
+	t.groups, t.shares = nil, nil
+	t.trim()
+	return t, nil
+}
+
+// hasTimeForAllGroups reports whether a settled count is worth running again, to read every group.
+func (n *counter) hasTimeForAllGroups() bool {
+	budget, now := n.call.Budget, fanout.Now()
+	need := allGroupsTime
+	if n.allBytes > 0 {
+		need = min(need, time.Duration(n.allBytes)*groupByteTime)
+	}
+	return n.isComplete() && budget.Deadline()-now >= max(need, 3*(now-budget.Arrival))
+}
+
+func (n *counter) isComplete() bool {
+	for i := range n.shards {
+		if n.missing(line.ShardID(i)) != "" {
+			return false
+		}
+	}
+	return true
 }
 
 func (c *Call) statsRequest() (plan *agg.Plan, request msg.Count, err error) {

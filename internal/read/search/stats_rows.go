@@ -46,17 +46,20 @@ func (t *statsTable) trim() {
 
 // truncated reports whether the rows lack one that the query asks for, or may.
 func (t *statsTable) truncated() bool {
-	top := t.plan.Top
-	if top == 0 {
+	if t.plan.Top == 0 {
 		return t.dropped || t.unlisted > 0
 	}
-	surelyHighest := t.plan.RanksByLines() && len(t.rows) == top && t.rows[top-1].results[0].Number >= float64(t.unlisted)
+	return t.mayLackHigherRows()
+}
+
+// mayLackHigherRows reports whether a group that the shards left out may belong among the trimmed rows.
+func (t *statsTable) mayLackHigherRows() bool {
+	want := t.maxRows()
+	surelyHighest := t.plan.RanksByLines() && len(t.rows) == want && t.rows[want-1].results[0].Number >= float64(t.unlisted)
 	return t.unlisted > 0 && !surelyHighest
 }
 
 func (t *statsTable) reply() (*api.Statistics, error) {
-	t.groups, t.shares = nil, nil
-	t.trim()
 	reply := &api.Statistics{Rows: make([]api.Row, len(t.rows)), By: t.plan.By, Error: map[string]float64{}, Truncated: t.truncated()}
 	for _, f := range t.plan.Functions {
 		reply.Functions = append(reply.Functions, f.Label)

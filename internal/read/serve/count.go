@@ -18,6 +18,8 @@ const (
 	// maxCells, at about cellBytes each, and maxLongBytes of long values bound a count's memory.
 	// Past either the rarer half of the values is dropped, and the reply owns up to that in its MaxUndercount.
 	maxCells, cellBytes, maxLongBytes = 2 * msg.MaxCountSteps, 128, maxCountBytes
+	// maxThoroughCells takes the place of maxCells in a thorough count.
+	maxThoroughCells = 1 << 20
 	// maxNeededCells is for the rows that cannot be dropped: one with no value, and as many values as a second pass asks for.
 	maxNeededCells = 3 * msg.MaxCountSteps
 	// maxStateBytes takes the place of maxLongBytes if the cells have states.
@@ -98,6 +100,13 @@ func (j *countJob) size() int {
 // extraBytes is the memory that the cells' long values and states take.
 func (j *countJob) extraBytes() int { return j.counts.LongBytes + j.counts.StateBytes }
 
+func (j *countJob) maxCells() int {
+	if j.request.Thorough {
+		return maxThoroughCells
+	}
+	return maxCells
+}
+
 func (j *countJob) maxExtraBytes() int {
 	if j.stats != nil {
 		return maxStateBytes
@@ -161,7 +170,7 @@ func (j *countJob) Step() (msg.Reply, error) {
 			case j.large && j.wantsSieve():
 				j.sieve = segment.NewSieve()
 				j.begin()
-			case (len(j.counts.Buckets) > max(maxCells, j.pruned+maxCells/2) || j.extraBytes() > j.maxExtraBytes()) && !j.prune():
+			case (len(j.counts.Buckets) > max(j.maxCells(), j.pruned+maxCells/2) || j.extraBytes() > j.maxExtraBytes()) && !j.prune():
 				return &msg.Counts{TooManySteps: j.stats == nil, TooLarge: j.stats != nil}, nil
 			}
 		case !j.holdings.done():

@@ -16,7 +16,7 @@ const sievedRowBytes, leastSieved = 32, 4096
 // wantsSieve reports whether a large count would gain by a sieve. A field that stages make costs too much to work out twice.
 func (j *countJob) wantsSieve() bool {
 	m := j.request
-	return j.sieve == nil && j.stats == nil && m.By != "" && j.prefix == "" && m.Bytes < math.MaxInt32 && !j.plan.Query().MayMake(m.By)
+	return j.sieve == nil && !m.Thorough && j.stats == nil && m.By != "" && j.prefix == "" && m.Bytes < math.MaxInt32 && !j.plan.Query().MayMake(m.By)
 }
 
 // sieveOfOnly returns a sieve for the values that the request lists, or nil.

@@ -47,6 +47,8 @@ type Count struct {
 	Compare   int64
 	// Samples, if set, asks for no counts, but for a line of each of the first so many patterns in Only.
 	Samples int
+	// Thorough asks a shard to keep as many values as it can, though that is slow, so that a second pass may give them all.
+	Thorough bool
 }
 
 func (*Count) Kind() Kind { return 46 }
@@ -70,6 +72,7 @@ func (m *Count) Walk(c *pb.Codec) {
 	pb.Bool(c, 30, &m.Templates)
 	pb.Uint(c, 31, &m.Compare)
 	pb.Uint(c, 32, &m.Samples)
+	pb.Bool(c, 33, &m.Thorough)
 }
 
 // Counts answers a Count, from one snapshot.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -40,7 +41,11 @@ const (
 func (t *tracker) kinship(a *arrival, c *cursor) kinship {
 	plain, dir := withoutCompression(a.path), filepath.Dir(string(c.Log))
 	switch {
-	case !c.Rotated && c.At != "" && c.At != c.Log && !a.file.packed && a.named != c.Path && !slices.Contains(a.ancestors, c.At):
+	case slices.Contains(a.ancestors, c.At), c.isTemporary() && !a.original() && strings.HasPrefix(string(c.At), string(a.log)):
+		return likely
+	case c.isTemporary() && a.file.packed && filepath.Dir(a.path) == filepath.Dir(string(c.At)) && !slices.Contains(a.ancestors, c.Log):
+		return possible
+	case !c.Rotated && c.At != "" && c.At != c.Log && !a.file.packed && a.named != c.Path:
 		return unrelated // its name is a generation's, or that of another log such as worker-1
 	case a.inPlaceOf(c), slices.Contains(a.ancestors, c.Log), a.shaped && a.log == c.Log:
 		return likely
@@ -63,7 +68,27 @@ func (a *arrival) couldBeMadeFrom(c *cursor) bool {
 	if a.born != 0 && a.born < c.Born {
 		return false
 	}
-	return !c.Rotated || a.file.packed && !c.Packed
+	if a.file.packed {
+		return !c.Rotated || !c.Packed
+	}
+	return !c.Rotated || slices.Contains(a.ancestors, c.At) || c.isTemporary() && !a.original()
+}
+
+// isTemporary reports whether a cursor's file was last seen on its way to another name.
+func (c *cursor) isTemporary() bool { return strings.HasSuffix(string(c.At), temporarySuffix) }
+
+// wasSentBy reports whether a is a known copy of a cursor's file, and ends before the cursor.
+func (a *arrival) wasSentBy(c *cursor) bool {
+	if !a.isRecordedIn(c) {
+		return false
+	}
+	p := a.file.compare(a.head, c)
+	return p.isShorterCopy() && !p.doubtful
+}
+
+// isUnpackedFrom reports whether a is what decompressing an open file has put beside it.
+func (a *arrival) isUnpackedFrom(source *file) bool {
+	return source.Packed && a.path == withoutCompression(string(source.At)) && (a.born > source.Born || a.born == 0 && a.keptTimeOf(source.cursor))
 }
 
 // inPlaceOf reports whether a has the name under which a cursor's file was written.
@@ -101,11 +126,11 @@ func (t *tracker) mayInherit(a *arrival, c *cursor, want likeness) bool {
 		return false
 	case want == shorter && a.compresses(c): // it was written to while it was being compressed
 		return a.couldBeMadeFrom(c)
-	case want == shorter && (!c.Replaced || c.Rotated || kin == possible && a.named == "" && !a.file.packed):
+	case want == shorter && (!c.Replaced || c.Rotated && !slices.Contains(a.ancestors, c.At) || kin == possible && a.named == "" && !a.file.packed):
 		return false
 	case a.keptTimeOf(c):
 		return true
-	case a.named == "" && a.info.ModTime().Before(t.watches.sinceOf(c)) && a.info.ModTime().UnixNano() < c.Modified:
+	case a.named == "" && modifiedBefore(a.info, t.watches.sinceOf(c)) && modifiedBefore(a.info, time.Unix(0, c.Modified)):
 		return false // an older generation, which nobody asked for
 	case c.Ended != 0 && a.born > c.Ended:
 		return a.inPlaceOf(c) && !c.Rotated
@@ -151,7 +176,7 @@ func (t *tracker) knownGone(c *cursor) bool {
 // beingCompressed holds back a file while the plain file that it is made from
 // still stands beside it. Until then, it could pass for any generation.
 func (t *tracker) beingCompressed(a *arrival) verdict {
-	path := withoutCompression(a.path)
+	path := withoutCompression(strings.TrimSuffix(a.path, temporarySuffix))
 	if path == a.path || !a.file.packed {
 		return pass
 	}
@@ -198,7 +223,7 @@ func (t *tracker) copiesOpenFile(a *arrival) verdict {
 	for _, source := range t.files {
 		kin := t.kinship(a, source.cursor)
 		// A backup may have been made before its source was rotated.
-		known := a.isRecordedIn(source.cursor) || kin == likely && isBackup(a.path) && source.Rotated && (source.inherited || a.born > source.Born)
+		known := a.isRecordedIn(source.cursor) || a.isUnpackedFrom(source) || kin == likely && isBackup(a.path) && source.Rotated && (source.inherited || a.born > source.Born)
 		if source.remnant || !known && (kin == unrelated || a.path == string(source.Log) || !a.couldBeMadeFrom(source.cursor)) {
 			continue
 		}
@@ -218,7 +243,10 @@ func (t *tracker) copiesOpenFile(a *arrival) verdict {
 		}
 		// A source that changed after the copy, and is no longer, was emptied and written again.
 		rewritten := end.offset == source.info.Size() && source.info.ModTime().After(a.info.ModTime())
-		byNames := kin == likely && (source.original || slices.Contains(a.ancestors, source.At)) && !source.Rotated && !a.file.packed
+		// A compressed file may be an older generation, unless it was made after the source was first seen.
+		older := a.file.packed && cmp.Or(a.born, a.info.ModTime().UnixNano()) <= source.Seen
+		beside := slices.Contains(a.ancestors, source.At) && !a.compresses(source.cursor)
+		byNames := kin == likely && (source.original && !source.Rotated || beside) && !older
 		bornTogether := a.born != 0 && a.born == source.Born
 		switch {
 		case deleted(source.info) && !rewritten:
@@ -227,6 +255,8 @@ func (t *tracker) copiesOpenFile(a *arrival) verdict {
 			return t.setAside(a, source, end)
 		case time.Since(changeOf(a.info)).Abs() < t.patience:
 			result, t.undecided = revisit, true
+		default:
+			a.repeats = min(end.offset, source.Offset)
 		}
 	}
 	return result

@@ -34,8 +34,8 @@ type file struct {
 	// encoding is what the user named, and marked says that a byte-order mark has overruled it.
 	encoding encoding.Encoding
 	marked   bool
-	// path is where a scan last saw the file.
-	path string
+	// path is where a scan last saw the file, and located is the path that At was worked out from.
+	path, located string
 	// original says that the file was found under a log's own name, and
 	// rotated that it no longer has the name it was found under.
 	original, rotated bool

@@ -131,7 +131,9 @@ func (t *tracker) openCandidate(c candidate) *arrival {
 		handle.Close()
 		return nil
 	}
-	if compressionSuffix.MatchString(c.path) && info.Size() < minCompressedBytes && !newContent(handle).packed { // too little to show that it is compressed
+	source, temporary := strings.CutSuffix(c.path, temporarySuffix)
+	mayBePacked := compressionSuffix.MatchString(c.path) || temporary && !missing(filename(source))
+	if mayBePacked && info.Size() < minCompressedBytes && !newContent(handle).packed { // too little to show that it is compressed
 		handle.Close()
 		return nil
 	}
@@ -164,6 +166,10 @@ func (t *tracker) take(a *arrival) {
 	f.At, f.Ended, f.Proven = filename(a.path), 0, versionOf(a.info, t.looked)
 	f.unsynced = min(len(f.Marks), recentLines-1)
 	f.Head, f.Modified = a.head, a.info.ModTime().UnixNano()
+	if a.original() && a.path == string(f.Log) && !t.patterns.match(f.Path) { // this run has another name for the log
+		f.Path = a.named
+	}
+	f.located = cmp.Or(string(a.named), a.path)
 	f.path, f.original, f.rotated = a.path, a.original() && (f.Log == a.log || f.Path == a.named), f.Path != a.named
 	f.Packed = f.packed && withoutCompression(a.path) != a.path
 	f.Rotated = f.rotated || !f.original && (f.Packed || generationSuffix.MatchString(a.path) || a.shaped)
@@ -289,6 +295,9 @@ func (t *tracker) byElimination(a *arrival) verdict {
 			return v
 		}
 	}
+	if a.file.packed && slices.ContainsFunc(t.idle, a.wasSentBy) {
+		return dismiss
+	}
 	// This copy was made before the last lines were written. Those were read
 	// from the original, and all of the copy with them.
 	if v := t.inherit(a, shorter, nil); v != pass {
@@ -302,7 +311,7 @@ func (t *tracker) byElimination(a *arrival) verdict {
 		return dismiss
 	}
 	// If it is not named, it was rotated before it was ever seen.
-	a.file.cursor = &cursor{Path: cmp.Or(a.named, a.owner), Log: a.log, Family: a.family}
+	a.file.cursor = &cursor{Path: cmp.Or(a.named, a.owner), Log: a.log, Family: a.family, Seen: time.Now().UnixNano()}
 	if a.repeats > 0 {
 		t.report.notice("%s starts with %d bytes that were sent before, but nothing shows that they are the same lines: sending all of it", a.path, a.repeats)
 	}

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 )
 
 // What rotation adds to a name: app.log.1, app.log-20270105, app.log.old, and
@@ -66,6 +67,9 @@ func withoutCompression(path string) string { return compressionSuffix.ReplaceAl
 func withoutGeneration(path string) string {
 	return generationSuffix.ReplaceAllString(withoutCompression(path), "")
 }
+
+// temporarySuffix is on the name of a file that rotation is still working on.
+const temporarySuffix = ".tmp"
 
 // isBackup reports whether a name is the one that people give to copies.
 func isBackup(path string) bool { return strings.HasSuffix(withoutCompression(path), "bak") }
@@ -151,6 +155,15 @@ func identityOf(info fs.FileInfo) identity {
 }
 
 func deleted(info fs.FileInfo) bool { return info.Sys().(*syscall.Stat_t).Nlink == 0 }
+
+// modifiedBefore reports whether a file was surely last written before a time.
+// Some tools, such as bzip2, keep only the whole seconds of that time.
+func modifiedBefore(info fs.FileInfo, t time.Time) bool {
+	if info.ModTime().Nanosecond() == 0 {
+		t = t.Truncate(time.Second)
+	}
+	return info.ModTime().Before(t)
+}
 
 func unchanged(was, is fs.FileInfo) bool {
 	return was.Size() == is.Size() && was.ModTime().Equal(is.ModTime())

@@ -97,7 +97,22 @@ func (c *candidate) original() bool { return c.named != "" && c.path == string(c
 
 // wanted reports whether the file is to be sent, unless it repeats another.
 func (c *candidate) wanted() bool {
-	return c.named != "" || c.owner != "" && !c.info.ModTime().Before(c.since)
+	return c.named != "" || c.owner != "" && !modifiedBefore(c.info, c.since)
+}
+
+// relocate records where a listing has found an open file.
+func (f *file) relocate() {
+	if f.path != f.located {
+		f.At, f.located = filename(f.path), f.path
+		if real, err := filepath.EvalSymlinks(f.path); err == nil {
+			f.At = filename(real)
+		}
+	}
+	if f.rotated {
+		f.Rotated = true
+	} else if f.At == f.Log && !f.Packed { // it has its own name, perhaps again
+		f.Rotated = false
+	}
 }
 
 // list returns the files that are not open and might be wanted: those that the
@@ -116,8 +131,12 @@ func (t *tracker) list() []candidate {
 	add := func(path string, named bool) fs.FileInfo {
 		t.descriptors.pause()
 		info, err := os.Stat(path)
-		if err != nil && named && !errors.Is(err, fs.ErrNotExist) {
+		switch {
+		case err == nil:
+		case !errors.Is(err, fs.ErrNotExist) && (named || t.watches.lineageOf(path).owner != ""):
 			t.report.problem(path, err)
+		case errors.Is(err, fs.ErrNotExist) && !named && families[t.watches.lineageOf(path).family]:
+			t.moving[t.watches.lineageOf(path).family] = true
 		}
 		listed[path] = true
 		if err != nil || !info.Mode().IsRegular() {
@@ -132,9 +151,11 @@ func (t *tracker) list() []candidate {
 		if named {
 			t.descriptors.pause()
 			real, err := filepath.EvalSymlinks(path)
-			if err != nil { // it has just moved
+			if errors.Is(err, fs.ErrNotExist) { // it has just moved
 				t.moving[familyOf(path)] = true
 				return info
+			} else if err != nil {
+				real = path
 			}
 			c.named, c.path = filename(path), real
 			if t.watches.watch(c.named, filename(real)) {
@@ -175,16 +196,14 @@ func (t *tracker) list() []candidate {
 				continue
 			}
 			from := t.watches.lineageOf(path)
-			related := families[from.family] || from.owner != ""
-			if (related || searched[dir]) && add(path, false) == nil && related {
-				t.moving[from.family] = true
+			families[from.family] = families[from.family] || from.owner != ""
+			if families[from.family] || searched[dir] {
+				add(path, false)
 			}
 		}
 	}
 	for _, f := range present {
-		if f.rotated {
-			f.At, f.Rotated = filename(f.path), true
-		}
+		f.relocate()
 	}
 	for _, f := range t.files {
 		f.Deleted = f.Deleted || deleted(f.info) && !listed[string(f.Path)]

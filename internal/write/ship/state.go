@@ -42,6 +42,8 @@ type cursor struct {
 	At filename `json:"at,omitempty"`
 	// Modified is the file's time of modification when last seen, in Unix nanoseconds.
 	Modified int64 `json:"modified,omitempty"`
+	// Seen is when the cursor was made, in Unix nanoseconds.
+	Seen int64 `json:"seen,omitempty"`
 	// Rotated says that the file was no longer under the name that a program
 	// writes to, and Packed that it was compressed.
 	Rotated bool `json:"rotated,omitempty"`

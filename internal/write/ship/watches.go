@@ -176,7 +176,7 @@ func (l *watchlist) learn(path string, log filename) bool {
 	from := l.lineageOf(path)
 	w := l.byLog[log]
 	if w == nil || path == string(log) || path == string(w.Path) || filepath.Dir(path) != filepath.Dir(string(log)) ||
-		from.shaped || from.log == log || slices.Contains(from.ancestors, log) {
+		from.shaped || from.log == log || from.log != filename(withoutCompression(path)) || slices.Contains(from.ancestors, log) {
 		return false
 	}
 	w.Shapes = appendShape(w.Shapes, shapeOf(path, log))

@@ -1,0 +1,154 @@
+package ship
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestACompressorMayKeepOnlyWholeSeconds(t *testing.T) {
+	r := newRig(t, "app.log")
+	r.log("app.log", "unread")
+	written := time.Now().Add(-time.Hour).Truncate(time.Second)
+	r.must(os.Chtimes(r.path("app.log"), written, written.Add(time.Second/2)))
+	p := r.start()
+	p.scan()
+	r.must(p.s.batch.commit())
+	r.rename("app.log", "app.log.1")
+	r.gzip("app.log.1")
+	r.must(os.Chtimes(r.path("app.log.1.gz"), written, written))
+	r.log("app.log", "new")
+	r.ship()
+	r.check()
+}
+
+func TestRotationThroughATemporaryName(t *testing.T) {
+	for name, rotate := range map[string]func(r *rig, poll func()){
+		"as the kubelet does": func(r *rig, poll func()) {
+			r.rename("0.log", "0.log.20270105-100000")
+			packed := gzipped(r.read("0.log.20270105-100000"))
+			for _, n := range []int{0, 12, len(packed)} {
+				r.must(os.WriteFile(r.path("0.log.20270105-100000.tmp"), packed[:n], 0o600))
+				poll()
+			}
+			r.rename("0.log.20270105-100000.tmp", "0.log.20270105-100000.gz")
+			poll()
+			r.remove("0.log.20270105-100000")
+		},
+		"as renamecopy does": func(r *rig, poll func()) {
+			r.rename("0.log", "0.log.tmp")
+			poll()
+			r.copy("0.log.tmp", "0.log.1")
+			poll()
+			r.remove("0.log.tmp")
+		},
+		"as Logback does": func(r *rig, poll func()) {
+			r.log("0.2027-01-05.0.log123456.tmp", "never seen under the log's name")
+			poll()
+			r.appendText("0.2027-01-05.0.log.gz", string(gzipped(r.read("0.2027-01-05.0.log123456.tmp"))))
+			poll()
+			r.remove("0.2027-01-05.0.log123456.tmp")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runningOrStopped(t, "*", func(r *rig, poll func()) {
+				r.log("0.log", "first")
+				poll()
+				rotate(r, poll)
+				r.log("0.log", "new")
+			})
+		})
+	}
+}
+
+func TestCompressedCopiesOfALiveLogAreNotSent(t *testing.T) {
+	for _, pattern := range []string{"app.log", "app.log*"} {
+		runningOrStopped(t, pattern, func(r *rig, poll func()) {
+			r.log("app.log", "first")
+			poll()
+			for n, name := range []string{"app.log.2", "app.log.1", "app.log.bak"} {
+				r.log("app.log", fmt.Sprint(n))
+				r.copy("app.log", name)
+				r.gzip(name)
+				r.log("app.log", "after "+name)
+				poll()
+			}
+			r.truncate("app.log")
+			r.log("app.log", "new")
+		})
+	}
+}
+
+func TestAGenerationThatIsUnpackedBesideItselfIsNotSent(t *testing.T) {
+	r := newRig(t, "app.log")
+	r.log("app.log", "first")
+	r.ship()
+	tick()
+	r.log("app.log", "second")
+	text := r.read("app.log")
+	r.rename("app.log", "app.log.1")
+	r.gzip("app.log.1")
+	r.log("app.log", "new")
+	r.ship()
+	tick()
+	r.appendText("app.log.1", string(text))
+	r.ship()
+	r.check()
+}
+
+func TestALogThatHadAnotherNameMayBeCopiedAndTruncated(t *testing.T) {
+	for how, move := range map[string]func(r *rig, poll func()) string{
+		"put back": func(r *rig, poll func()) string {
+			r.rename("a/app.log", "a/app.log.1")
+			poll()
+			r.rename("a/app.log.1", "a/app.log")
+			return "a/app.log"
+		},
+		"renamed":             func(r *rig, _ func()) string { r.rename("a/app.log", "a/svc.log"); return "a/svc.log" },
+		"its directory moved": func(r *rig, _ func()) string { r.rename("a", "b"); return "b/app.log" },
+		"through a link": func(r *rig, _ func()) string {
+			r.link(".current", "a")
+			r.config.Inputs = []string{r.path(".current/app.log")}
+			return "a/app.log"
+		},
+	} {
+		t.Run(how, func(t *testing.T) {
+			runningOrStopped(t, "[ab]/*.log", func(r *rig, poll func()) {
+				r.must(os.Mkdir(r.path("a"), 0o700))
+				r.log("a/app.log", "first")
+				poll()
+				name := move(r, poll)
+				for n := range 2 {
+					poll()
+					r.log(name, fmt.Sprint("unread ", n))
+					r.copy(name, fmt.Sprint(name, ".", 2-n))
+					poll()
+					r.truncate(name)
+					r.log(name, fmt.Sprint("new ", n))
+				}
+			})
+		})
+	}
+}
+
+// A name that is too long fails for every user, as a directory that cannot be entered does for most.
+func TestAGenerationThatCannotBeReachedEndsTheRun(t *testing.T) {
+	r := newRig(t)
+	dir := ""
+	for len(r.path(dir)) < 3900 {
+		dir += "/" + strings.Repeat("d", 50)
+	}
+	r.must(os.MkdirAll(r.path(dir), 0o700))
+	r.config.Inputs = []string{r.path(dir + "/app.log")}
+	r.log(dir+"/app.log", "first")
+	root, err := os.OpenRoot(r.path(dir))
+	r.must(err)
+	defer root.Close()
+	r.must(root.WriteFile("app.log."+strings.Repeat("1", 240), nil, 0o600))
+	if _, err := Run(t.Context(), r.config); err == nil || !r.noticed("too long") {
+		t.Errorf("%v, with notices %q", err, r.notices)
+	}
+	r.check()
+}

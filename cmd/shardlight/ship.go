@@ -71,7 +71,8 @@ func (f *shipFlags) run(cmd *cobra.Command, args []string) (err error) {
 	if config.OutboxBytes <= 0 {
 		return fmt.Errorf("--outbox-mib must be at least 1")
 	}
-	if f.zone != "" {
+	config.ZoneNamed = f.zone != ""
+	if config.ZoneNamed {
 		config.Zone, err = stamp.LoadZone(f.zone)
 		if err != nil {
 			return fmt.Errorf("--time-zone: %w", err)

@@ -19,12 +19,13 @@ const requestBytes = 2 << 20
 
 // batch is the request being filled, and the one place where progress is made durable.
 type batch struct {
-	dir     string
-	state   *state
-	outbox  *outbox
-	parser  parse.Parser
-	report  *reporter
-	untimed untimed
+	dir              string
+	state            *state
+	outbox           *outbox
+	parser           parse.Parser
+	report           *reporter
+	untimed, unzoned untimed
+	zoneNamed        bool
 	// describe brings the state's cursors and watches up to date.
 	describe func(*state)
 
@@ -64,6 +65,9 @@ func (b *batch) add(t text, advance func(used int)) error {
 			b.report.notUTF8(t.name)
 		}
 		b.untimed.add(t.name, b.parser.Untimed)
+		if !b.zoneNamed {
+			b.unzoned.add(t.name, b.parser.Unzoned)
+		}
 		b.lines, b.dirty = b.lines+lines, true
 		advance(unread.skip(used))
 		if len(b.text) >= requestBytes {

@@ -39,7 +39,8 @@ const (
 // kinship compares names. Dated files such as app-20270105.log share a family,
 // and often a first line, but rotation never makes one from another.
 func (t *tracker) kinship(a *arrival, c *cursor) kinship {
-	plain, dir := withoutCompression(a.path), filepath.Dir(string(c.Log))
+	plain := withoutCompression(a.path)
+	dir, _ := filepath.Split(string(c.Log))
 	switch {
 	case slices.Contains(a.ancestors, c.At), c.isTemporary() && !a.original() && strings.HasPrefix(string(c.At), string(a.log)):
 		return likely
@@ -53,7 +54,7 @@ func (t *tracker) kinship(a *arrival, c *cursor) kinship {
 		return likely
 	case a.file.packed && a.shaped && a.log == t.watches.lineageOf(string(c.Log)).log: // c was taken for a log before the name was learnt
 		return likely
-	case filepath.Dir(a.path) != dir:
+	case !strings.HasPrefix(a.path, dir) || strings.Contains(a.path[len(dir):], "/"):
 		return unrelated
 	case isNumbered(a.path, c.Log), a.file.packed && c.Rotated && shapeAfter(dir, plain) == shapeAfter(dir, string(c.At)):
 		return possible
@@ -221,6 +222,9 @@ func (t *tracker) stillGrowing(a *arrival) bool {
 func (t *tracker) copiesOpenFile(a *arrival) verdict {
 	result := pass
 	for _, source := range t.files {
+		if source.Family != a.family && !headsAgree(a.head, source.Head) {
+			continue
+		}
 		kin := t.kinship(a, source.cursor)
 		// A backup may have been made before its source was rotated.
 		known := a.isRecordedIn(source.cursor) || a.isUnpackedFrom(source) || kin == likely && isBackup(a.path) && source.Rotated && (source.inherited || a.born > source.Born)

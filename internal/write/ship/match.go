@@ -132,7 +132,7 @@ func (t *tracker) openCandidate(c candidate) *arrival {
 		return nil
 	}
 	source, temporary := strings.CutSuffix(c.path, temporarySuffix)
-	mayBePacked := compressionSuffix.MatchString(c.path) || temporary && !missing(filename(source))
+	mayBePacked := withoutCompression(c.path) != c.path || temporary && !missing(filename(source))
 	if mayBePacked && info.Size() < minCompressedBytes && !newContent(handle).packed { // too little to show that it is compressed
 		handle.Close()
 		return nil

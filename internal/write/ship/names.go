@@ -16,10 +16,9 @@ import (
 // What rotation adds to a name: app.log.1, app.log-20270105, app.log.old, and
 // app-2027-01-05T10-00-00.log, each perhaps compressed.
 var (
-	rotationSuffix    = regexp.MustCompile(`^([._-](\d[\d._T-]*|old|bak|prev|previous))+$`)
-	rotationInfix     = regexp.MustCompile(`^[._-]\d{4}-?\d\d-?\d\d[\d._T-]*(\.[A-Za-z]+)$`)
-	compressionSuffix = regexp.MustCompile(`\.(gz|zst|zstd|xz|bz2)$`)
-	digits            = regexp.MustCompile(`\d+`)
+	rotationSuffix = regexp.MustCompile(`^([._-](\d[\d._T-]*|old|bak|prev|previous))+$`)
+	rotationInfix  = regexp.MustCompile(`^[._-]\d{4}-?\d\d-?\d\d[\d._T-]*(\.[A-Za-z]+)$`)
+	digits         = regexp.MustCompile(`\d+`)
 	// generationSuffix is a name that passes from each generation to the next.
 	generationSuffix = regexp.MustCompile(`\.\d{1,3}$`)
 	// rsyncName is the name under which rsync builds the next version of a file.
@@ -62,10 +61,20 @@ func familyOf(path string) filename {
 	return filename(path)
 }
 
-func withoutCompression(path string) string { return compressionSuffix.ReplaceAllString(path, "") }
+func withoutCompression(path string) string {
+	switch suffix := filepath.Ext(path); suffix {
+	case ".gz", ".zst", ".zstd", ".xz", ".bz2":
+		return strings.TrimSuffix(path, suffix)
+	}
+	return path
+}
 
 func withoutGeneration(path string) string {
-	return generationSuffix.ReplaceAllString(withoutCompression(path), "")
+	path = withoutCompression(path)
+	if suffix := filepath.Ext(path); generationSuffix.MatchString(suffix) {
+		return strings.TrimSuffix(path, suffix)
+	}
+	return path
 }
 
 // temporarySuffix is on the name of a file that rotation is still working on.
@@ -100,6 +109,9 @@ func shapeAfter(prefix, path string) filename {
 
 // isNumbered reports whether a path is a log's with only numbers added, such as app_1.log.
 func isNumbered(path string, log filename) bool {
+	if !strings.HasPrefix(path, stemOf(log)) {
+		return false
+	}
 	added, ok := strings.CutPrefix(string(shapeOf(path, log)), stemOf(log))
 	added = strings.TrimSuffix(added, filepath.Ext(string(log)))
 	return ok && added != "" && added[0] != '#' && strings.Trim(added, "#._-T") == ""

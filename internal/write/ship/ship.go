@@ -62,7 +62,9 @@ type Config struct {
 	Fields []line.Field
 	// Zone is the zone of times that name none. Nil means UTC.
 	Zone *time.Location
-	Join bool
+	// ZoneNamed says that the user chose it.
+	ZoneNamed bool
+	Join      bool
 	// TimeField and TimeLayout, if set, say where times are and how they are spelled.
 	TimeField  string
 	TimeLayout *stamp.Layout
@@ -147,6 +149,7 @@ func Run(ctx context.Context, config Config) (Progress, error) {
 	}
 	err = s.run(ctx, pipes)
 	s.batch.untimed.tellTotals(s.report)
+	s.batch.unzoned.tellTotals(s.report)
 	return s.progress(), err
 }
 
@@ -183,7 +186,8 @@ func (s *shipper) open(dir string, files patterns) error {
 		return err
 	}
 	parser := parse.Parser{Zone: s.Zone, Join: s.Join, TimeField: s.TimeField, TimeLayout: s.TimeLayout}
-	b := &batch{dir: dir, state: state, report: s.report, parser: parser}
+	b := &batch{dir: dir, state: state, report: s.report, parser: parser, zoneNamed: s.ZoneNamed}
+	b.untimed.notice, b.unzoned.notice = untimedNotice, unzonedNotice
 	b.outbox, err = openOutbox(dir, state.Next, existed)
 	if err != nil {
 		return err
@@ -300,6 +304,7 @@ func (s *shipper) read(ctx context.Context) error {
 			s.show()
 		case open, s.Follow && len(s.tracker.patterns) > 0:
 			s.batch.untimed.tellNew(s.report)
+			s.batch.unzoned.tellNew(s.report)
 			// Reading any sooner than the next commit would send nothing sooner.
 			s.wait(ctx, max(pollEvery, commitEvery-time.Since(s.batch.committed)), s.wake)
 		case len(s.tracker.abandoned) > 0, len(s.tracker.moving) > 0: // rotated while it was being read

@@ -26,6 +26,8 @@ type state struct {
 	Next    uint64    `json:"next"`
 	Cursors []*cursor `json:"cursors"`
 	Watches []watch   `json:"watches"`
+	// upgraded is when the state was saved, if that was in version 1.
+	upgraded time.Time
 }
 
 // cursor is a file that ship has seen, and how far its content has been read,

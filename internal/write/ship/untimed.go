@@ -5,9 +5,17 @@ import (
 	"slices"
 )
 
-// untimed counts, for each input, the lines that took the time of shipping
-// because they showed none. A search by the time they were written misses them.
+const (
+	untimedNotice = "%d %s of %s took the time of shipping, since no time was found, or the date could be read in two ways. " +
+		"Use --time-format to say how times are spelled, or --time-field to name their field"
+	unzonedNotice = "%d %s of %s named a zone that several places use, such as CST or IST, and took this machine's zone instead. " +
+		"Use --time-zone to say which is meant"
+)
+
+// untimed counts, for each input, the lines whose time had to be guessed. A
+// search by the time they were written may miss them.
 type untimed struct {
+	notice string
 	counts map[string]int
 	told   map[string]int // the counts as they were last reported
 }
@@ -48,7 +56,6 @@ func (u *untimed) tell(report *reporter, due func(name string) bool) {
 		if count == 1 {
 			noun = "line"
 		}
-		report.notice("%d %s of %s took the time of shipping, since no time was found, or the date could be read in two ways. "+
-			"Use --time-format to say how times are spelled, or --time-field to name their field", count, noun, shown)
+		report.notice(u.notice, count, noun, shown)
 	}
 }

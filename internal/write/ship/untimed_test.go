@@ -11,3 +11,15 @@ func TestLinesThatTakeTheShippingTimeAreReported(t *testing.T) {
 		t.Error("only the file with no times should be reported, with its count")
 	}
 }
+
+func TestLinesWithAZoneOfSeveralPlacesAreCounted(t *testing.T) {
+	for _, named := range []bool{false, true} {
+		r := newRig(t, "app.log")
+		r.config.ZoneNamed = named
+		r.appendText("app.log", "Tue Jan  5 10:00:00 CST 2027 one\n2027-01-05 10:00:00 UTC two\n"+`{"time":"2027-01-05 10:00:00 IST"}`+"\n")
+		r.ship()
+		if r.noticed("2 lines of "+r.path("app.log")+" named a zone") == named {
+			t.Errorf("with a zone named: %t, the notices are %q", named, r.notices)
+		}
+	}
+}

@@ -14,6 +14,7 @@ func (s *state) upgrade(body []byte, saved time.Time) error {
 	if err := json.Unmarshal(body, &old); err != nil {
 		return err
 	}
+	s.upgraded = saved
 	watched := map[filename]bool{}
 	for i, w := range old.Watches {
 		s.Watches[i].Log, watched[s.Watches[i].Path] = w.Family, true

@@ -72,6 +72,30 @@ func TestVersion1StateOfALinkFindsTheDaysSince(t *testing.T) {
 	r.check()
 }
 
+func TestVersion1StateUnderAGlobFindsCompressedGenerations(t *testing.T) {
+	r := newRig(t, "*.log")
+	r.appendText("app.log", tied("sent"))
+	r.shippedByVersion1("app.log", "app.log")
+	for _, name := range []string{"app-2027-01-07-1.log", "other.log"} {
+		r.log(name, name)
+		r.gzip(name)
+	}
+	r.ship()
+	r.checkInAnyOrder()
+}
+
+func TestAWiderGlobKeepsALogsGenerations(t *testing.T) {
+	r := newRig(t, "app.log")
+	r.log("app.log", "first")
+	r.ship()
+	tick()
+	r.log("app-2027-01-07-1.log", "rotated")
+	r.gzip("app-2027-01-07-1.log")
+	r.config.Inputs = []string{r.path("*.log")}
+	r.ship()
+	r.check()
+}
+
 func TestVersion1RequestThatNoGatewayTakesIsMended(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)

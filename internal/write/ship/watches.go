@@ -1,6 +1,7 @@
 package ship
 
 import (
+	"cmp"
 	"io/fs"
 	"maps"
 	"os"
@@ -54,6 +55,13 @@ func newWatchlist(s *state, asked patterns) *watchlist {
 			l.since[w.Path] = w.Since
 		} else {
 			l.byPath[w.Path] = &w
+		}
+	}
+	// Version 1 of the state has no globs, but the logs that they found show which it was given.
+	for _, pattern := range asked {
+		found := func(w watch) bool { return patterns{pattern}.match(w.Path) }
+		if !s.upgraded.IsZero() && l.byPath[filename(pattern)] == nil && slices.ContainsFunc(s.Watches, found) {
+			l.since[filename(pattern)] = s.upgraded
 		}
 	}
 	return l
@@ -221,24 +229,25 @@ func (l *watchlist) lineageOf(path string) lineage {
 	return from
 }
 
-// trace takes the farthest ancestor that is watched for the log, and the nearest that is asked for as the owner.
+// trace takes the farthest ancestor that is watched for the log, and the nearest that is asked
+// for as the owner. The file is wanted from when the first of them was asked for.
 func (l *watchlist) trace(path string) lineage {
 	from := lineage{family: familyOf(path), ancestors: ancestorsOf(path), log: filename(withoutCompression(path))}
 	own := func(name filename) {
-		if from.owner != "" {
-			return
-		}
-		if since, asked := l.askedSince(name); asked {
-			from.owner, from.since = name, since
+		since, asked := l.askedSince(name)
+		if asked && (from.owner == "" || since.Before(from.since)) {
+			from.owner, from.since = cmp.Or(from.owner, name), since
 		}
 	}
 	from.watched = l.byLog[from.log] != nil
 	for _, ancestor := range from.ancestors {
-		dir, name := filepath.Split(string(ancestor))
 		if w := l.byLog[ancestor]; w != nil {
 			from.log, from.derived, from.watched = ancestor, true, true
 			own(w.Path)
 		}
+	}
+	for _, ancestor := range from.ancestors {
+		dir, name := filepath.Split(string(ancestor))
 		if alias, ok := l.aliases[filepath.Clean(dir)]; ok {
 			own(filename(filepath.Join(alias, name)))
 		}

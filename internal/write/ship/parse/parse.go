@@ -75,6 +75,8 @@ type Parser struct {
 
 	// Untimed counts the lines of the last call that took Input.Now.
 	Untimed int
+	// Unzoned counts those whose time names a zone that several places use, and so was read in Zone.
+	Unzoned int
 
 	in          Input
 	clock       stamp.Context
@@ -140,13 +142,13 @@ func (p *Parser) Append(out []byte, limit int, in Input) (_ []byte, used, lines 
 		}
 		start, end, head, next = end, after, next, head
 	}
-	out, *in.Carry, p.Untimed = p.out[:done.bytes], done.carry, done.untimed
+	out, *in.Carry, p.Untimed, p.Unzoned = p.out[:done.bytes], done.carry, done.untimed, done.unzoned
 	p.in, p.out, p.regrouping = Input{}, nil, regrouping{}
 	return out, min(done.used, len(in.Data)), done.lines
 }
 
 func (p *Parser) begin(out []byte, in Input) {
-	p.in, p.out, p.lines, p.Untimed = in, out, 0, 0
+	p.in, p.out, p.lines, p.Untimed, p.Unzoned = in, out, 0, 0, 0
 	p.looked, p.lookedForOrder = false, false
 	p.lastNewline = strings.LastIndexByte(in.Data, '\n')
 	p.columns, p.reader.Layout = in.Carry.Columns, p.TimeLayout
@@ -169,12 +171,12 @@ func (p *Parser) begin(out []byte, in Input) {
 
 // progress is a point at which a call can stop.
 type progress struct {
-	used, bytes, lines, untimed int
-	carry                       Carry
+	used, bytes, lines, untimed, unzoned int
+	carry                                Carry
 }
 
 func (p *Parser) mark(used int) progress {
-	return progress{used, len(p.out), p.lines, p.Untimed, *p.in.Carry}
+	return progress{used, len(p.out), p.lines, p.Untimed, p.Unzoned, *p.in.Carry}
 }
 
 // read recognises the line at an offset, and returns its end. It returns false

@@ -17,6 +17,9 @@ func (p *Parser) timeOf(e *entry, end int) (nanos int64, own bool) {
 	case e.container.time != 0 && !complete:
 		carry.Time = e.container.time
 	case e.timed:
+		if e.stamp.UnreadZone {
+			p.Unzoned++
+		}
 		carry.Time = e.stamp.Nanos
 		return carry.Time, complete && !e.overruled && !e.stamp.Ambiguous
 	case carry.Time == 0 && !p.looked:

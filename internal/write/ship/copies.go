@@ -97,7 +97,7 @@ func (a *arrival) inPlaceOf(c *cursor) bool { return a.path == string(c.Log) || 
 
 // compresses reports whether a has the name that compressing a cursor's file would give.
 func (a *arrival) compresses(c *cursor) bool {
-	return a.file.packed && withoutCompression(a.path) == string(c.At)
+	return a.file.packed && a.path != string(c.At) && withoutCompression(a.path) == string(c.At)
 }
 
 // isRecordedIn reports whether a was once found to be a copy of a cursor's file.

@@ -152,3 +152,39 @@ func TestAGenerationThatCannotBeReachedEndsTheRun(t *testing.T) {
 	}
 	r.check()
 }
+
+func TestALiveLogThatIsNotPlainTextMayBeCopiedAndTruncated(t *testing.T) {
+	for name, encode := range map[string]func(text string, first bool) string{
+		"gzip": func(text string, _ bool) string { return string(gzipped([]byte(text))) },
+		"UTF-16": func(text string, first bool) string {
+			wide := strings.Join(strings.Split(text, ""), "\x00") + "\x00"
+			if first {
+				return "\xff\xfe" + wide
+			}
+			return wide
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runningOrStopped(t, "app.log", func(r *rig, poll func()) {
+				log := func(message string, first bool) {
+					r.appendText("app.log", encode(tied(message), first))
+					r.written = append(r.written, message)
+				}
+				log("first", true)
+				for n := 3; n > 0; n-- {
+					poll()
+					log(fmt.Sprint("unread ", n), false)
+					r.copy("app.log", fmt.Sprint("app.log.", n))
+					if n == 2 {
+						poll()
+					}
+					r.truncate("app.log")
+					if n == 1 {
+						poll()
+					}
+					log(fmt.Sprint("new ", n), true)
+				}
+			})
+		})
+	}
+}

@@ -59,9 +59,10 @@ type file struct {
 	waiting     time.Time
 	toldWaiting bool // the user knows that its last line waits
 	// For a packed file: the text being read, and the file as it was when that began.
-	text   io.Reader
-	opened os.FileInfo
-	broken bool // it ran out in the middle of its compressed data
+	text     io.Reader
+	opened   os.FileInfo
+	compared os.FileInfo // the file as it was when it was last found intact
+	broken   bool        // it ran out in the middle of its compressed data
 }
 
 // position is how far the file has been read.
@@ -174,10 +175,27 @@ func (f *file) refresh(was os.FileInfo) bool {
 	return true
 }
 
-// intact reports whether a plain file still holds what was read from it.
+// intact reports whether a file still holds what was read from it.
 func (f *file) intact() bool {
+	if f.packed {
+		return f.intactPacked()
+	}
 	overlap := tail(f.window, tailBytes)
-	return f.packed || f.holds(f.Head, 0) && f.holds(overlap, f.position()-int64(len(overlap)))
+	return f.holds(f.Head, 0) && f.holds(overlap, f.position()-int64(len(overlap)))
+}
+
+// intactPacked has to unpack the file from its start, so it does that once for each change.
+func (f *file) intactPacked() bool {
+	if f.compared != nil && unchanged(f.compared, f.info) {
+		return true
+	}
+	head, _, _ := f.head(f.info.Size()) // a failure shows again in the comparison
+	like := f.compare(head, f.cursor).like
+	if like == different || like == shorter {
+		return false
+	}
+	f.compared = f.info
+	return true
 }
 
 // deliver passes the batch the lines that are ready in work, which is the

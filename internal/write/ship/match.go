@@ -164,6 +164,7 @@ func (t *tracker) take(a *arrival) {
 	t.idle = slices.DeleteFunc(t.idle, func(c *cursor) bool { return c == f.cursor })
 	f.fileID, f.Replaced, f.Deleted, f.Lost = a.id(), false, false, time.Time{}
 	f.At, f.Ended, f.Proven = filename(a.path), 0, versionOf(a.info, t.looked)
+	f.compared = a.info
 	f.unsynced = min(len(f.Marks), recentLines-1)
 	f.Head, f.Modified = a.head, a.info.ModTime().UnixNano()
 	if a.original() && a.path == string(f.Log) && !t.patterns.match(f.Path) { // this run has another name for the log

@@ -12,6 +12,9 @@ State: fixed
 
 **What was weighed.** Giving restored lines a new arrival would keep them for a whole retention more. Refusing the chain at the restore would tell the operator when it is too late.
 
-**Cost.** The backups after a restore or an accepted loss are full ones for those shards, until `--since` no longer reaches it. The map has one more field.
+**What failed.** The first fix dated only acknowledgements and given-up nodes. A tester of it brought the lost lines back on a member's own old disk, which control cannot tell from any restart.
+So while a shard has a doubt, every restart or change of its nodes is dated.
+
+**Cost.** The backups after a restore, an accepted loss or such a restart are full ones for those shards, until `--since` no longer reaches it. The map has one more field.
 
 **Test.** `TestRestoredLinesAreInTheNextBackup` in `internal/cluster/backup`.

@@ -67,6 +67,16 @@ func TestRestoredLinesAreInTheNextBackup(t *testing.T) {
 		}
 		return nil
 	})
+
+	before := time.Now()
+	c.Nodes[0].Stop()
+	c.Nodes[0].Start() // which may be on a disk that has lost lines
+	clustertest.Eventually(t, "a backup after a restart to read the shard whole", func() error {
+		if result := c.Run("backup", t.TempDir(), "--since", time.Since(before).String()); !strings.Contains(result.Stdout, "Backed up 2 lines") {
+			return fmt.Errorf("got %+v", result)
+		}
+		return nil
+	})
 }
 
 func TestCover(t *testing.T) {

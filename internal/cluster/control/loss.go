@@ -116,7 +116,7 @@ func forgetRemoved(m *shardmap.Map) {
 	}
 }
 
-// noteRefills dates the end of each restore, and of each copy from a given-up node. A backup since a time before that must read the whole shard.
+// noteRefills dates each event that may have brought a shard lines with old arrivals. A backup since a time before that must read the whole shard.
 func (c *controller) noteRefills(d *draft) {
 	if d.base == nil || d.changed == nil {
 		return
@@ -124,7 +124,9 @@ func (c *controller) noteRefills(d *draft) {
 	for i, before := range d.base.Shards {
 		after := &d.changed.Shards[i]
 		returned := slices.ContainsFunc(before.GivenUp, func(n shardmap.NodeID) bool { return !slices.Contains(after.GivenUp, n) })
-		if returned || after.Acknowledged > before.Acknowledged {
+		// After a loss, any node that starts or joins may do so on a disk that has the lost lines.
+		restarted := len(after.Doubts) > 0 && !slices.Equal(before.Seen, after.Seen)
+		if returned || restarted || after.Acknowledged > before.Acknowledged {
 			after.Refilled = c.newDoubt("").Until
 		}
 	}

@@ -49,7 +49,7 @@ type Shard struct {
 	// Doubts are the accepted losses and the restores. Doubted is the epoch of the latest, for good.
 	Doubts  []Doubt
 	Doubted Epoch
-	// Refilled is when the shard last finished taking in lines with old arrivals, from a restore or a given-up node, in Unix nanoseconds.
+	// Refilled is when the shard may last have taken in lines with old arrivals, from a restore or a disk that came back, in Unix nanoseconds.
 	Refilled int64
 	// GivenUp are the nodes that had files when the shard started over without them.
 	// They keep those files until the members have copied them.

@@ -121,6 +121,7 @@ func TestHelpersStopWithTheirSearch(t *testing.T) {
 				r := newPauseRig(t)
 				r.askHelped(r.computing)
 				time.Sleep(100 * time.Millisecond)
+				synctest.Wait() // for the work that ends at this same instant
 				before := r.done.Load()
 				end(r)
 				time.Sleep(firstProgress + yieldEvery)

@@ -16,5 +16,6 @@ histories showed that.
 
 **Cost.** None.
 
-**Test.** `TestARsyncedLogIsSentOnce`, `TestAWriterIsFollowedAfterAnEditorReplacesItsLog`, `TestAQuietLogThatIsRsyncedBetweenAScanAndARead` in
+**Test.** `TestAnOlderGenerationWithTheSameHeaderDoesNotBlockRsync`,
+`TestARsyncedLogIsSentOnce`, `TestAWriterIsFollowedAfterAnEditorReplacesItsLog`, `TestAQuietLogThatIsRsyncedBetweenAScanAndARead` in
 `internal/write/ship`.

@@ -4,7 +4,7 @@ State: fixed
 
 **Found by** a review of the code of `ship`.
 
-**How it showed.** A generation in an unknown format, or without permission, was left out, and ship exited 0.
+**How it showed.** A generation that was damaged, in an unknown format or without permission, was left out, and ship exited 0.
 
 **Cause.** Only files that were named could be problems.
 
@@ -12,4 +12,4 @@ State: fixed
 
 **Cost.** None.
 
-**Test.** `TestAGenerationThatCannotBeReadIsReported` in `internal/write/ship`.
+**Test.** `TestADamagedCopyOfAnUnfinishedLogIsReported`, `TestAGenerationThatCannotBeReadIsReported` in `internal/write/ship`.

@@ -188,3 +188,36 @@ func TestALiveLogThatIsNotPlainTextMayBeCopiedAndTruncated(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOlderGenerationWithTheSameHeaderDoesNotBlockRsync(t *testing.T) {
+	r := newRig(t, "app.log")
+	r.appendText("app.log.1", tied(header)+tied("not asked for"))
+	tick()
+	r.log("app.log", header, "first")
+	r.must(os.Chtimes(r.path("app.log"), time.Time{}, time.Now().Add(-2*time.Hour)))
+	p := r.start()
+	p.poll()
+	tick()
+	r.gzip("app.log.1")
+	r.age("app.log.1.gz", time.Hour)
+	r.written = append(r.written, "second")
+	r.replace("app.log", append(r.read("app.log"), tied("second")...))
+	p.poll()
+	r.ship()
+	r.check()
+}
+
+func TestADamagedCopyOfAnUnfinishedLogIsReported(t *testing.T) {
+	r := newRig(t, "app.log")
+	r.log("app.log", numbers(20_000)...)
+	r.ship()
+	r.appendText("app.log", tied("unread"))
+	packed := gzipped(r.read("app.log"))
+	r.appendText("app.log.1.gz", string(packed[:len(packed)/2]))
+	r.must(os.Chtimes(r.path("app.log.1.gz"), time.Time{}, time.Now().Add(time.Hour)))
+	r.truncate("app.log")
+	if _, err := Run(t.Context(), r.config); err == nil || !r.noticed("app.log.1.gz: unexpected EOF") {
+		t.Errorf("%v, with notices %q", err, r.notices)
+	}
+	r.check()
+}

@@ -233,7 +233,7 @@ func (t *tracker) byInode(a *arrival) verdict {
 		p := f.recognise(a, own)
 		switch {
 		case p.like == undecided:
-			return t.postpone(a)
+			return t.postpone(a, p.err)
 		case p.like != same:
 			own.Replaced = true
 			clear(t.dismissed)
@@ -265,7 +265,12 @@ func (c content) recognise(a *arrival, own *cursor) proof {
 }
 
 // postpone deals with a file that could not be read as far as its size promised.
-func (t *tracker) postpone(a *arrival) verdict {
+func (t *tracker) postpone(a *arrival, why error) verdict {
+	// A compressed file that ends too soon is still being written, unless it has rested.
+	unfinished := errors.Is(why, io.ErrUnexpectedEOF) && (t.follow || time.Since(a.info.ModTime()).Abs() < t.patience)
+	if a.wanted() && !unfinished && !errors.Is(why, errMoved) && !errors.Is(why, io.EOF) {
+		t.report.problem(a.path, why)
+	}
 	if info, err := a.file.handle.Stat(); a.file.packed || err != nil || unchanged(a.info, info) {
 		return dismiss
 	}
@@ -341,7 +346,7 @@ func (t *tracker) inherit(a *arrival, want likeness, only func(*cursor) bool) ve
 		p := a.file.compare(a.head, c)
 		switch {
 		case p.like == undecided:
-			return t.postpone(a)
+			return t.postpone(a, p.err)
 		case want == same && p.like == same && t.descends(a, c), want == shorter && p.isShorterCopy():
 			best, bestProof = c, p
 		}

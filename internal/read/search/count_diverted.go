@@ -18,6 +18,7 @@ import (
 //     If a copy then turns up, that is a conflict, and the stand-in is asked again without folding.
 //
 // A stand-in with too much to count apart only names its batches, and the count starts over with those known.
+// It is then told to omit those that their homes hold, and is missing if a home turns out not to count one.
 
 // shortDiversions is the most batches that are listed in every request. Longer lists are sent only to a node that lacks them.
 const shortDiversions = 16
@@ -102,7 +103,7 @@ func (n *counter) noteDiverted(standIn line.ShardID, batches []msg.DivertedCount
 // noteOverflow takes the names of a stand-in's batches in place of its counts.
 func (n *counter) noteOverflow(standIn line.ShardID, batches []msg.DivertedCounts) {
 	s := &n.shards[standIn]
-	s.reply, s.diverted, s.overflowed = nil, nil, true
+	s.reply, s.diverted, s.overflowed, s.named = nil, nil, true, batches
 	n.call.service.diversions.noteStoodIn(standIn, batches, fanout.Now())
 }
 
@@ -113,10 +114,25 @@ func (n *counter) startOver() bool {
 	}
 	now := fanout.Now()
 	known := n.call.service.diversions.latest(now)
-	if known == n.known || now > n.call.Budget.Arrival+n.call.Budget.Timeout/2 {
+	if now > n.call.Budget.Arrival+n.call.Budget.Timeout/2 {
 		return false
 	}
-	clear(n.shards)
+	atHome, omitsMore := n.countedAtHome(), false
+	omitted := make([][]line.BatchRef, len(n.shards))
+	for i := range n.shards {
+		s := &n.shards[i]
+		omitted[i] = s.omitted
+		if s.overflowed {
+			omitted[i] = namedAmong(s.named, atHome, line.ShardID(i))
+			omitsMore = omitsMore || len(omitted[i]) > len(s.omitted)
+		}
+	}
+	if known == n.known && !omitsMore {
+		return false
+	}
+	for i := range n.shards {
+		n.shards[i] = countShard{omitted: omitted[i]}
+	}
 	*n = counter{
 		call: n.call, group: n.group, part: n.part, request: n.request, limits: n.limits, held: n.held,
 		shards: n.shards, diverted: map[line.BatchID]*divertedBatch{}, known: known,
@@ -125,6 +141,42 @@ func (n *counter) startOver() bool {
 		n.askIfOwed(line.ShardID(i))
 	}
 	return true
+}
+
+// countedAtHome returns the known batches that the latest replies of their homes include.
+func (n *counter) countedAtHome() map[line.BatchID]bool {
+	counted := map[line.BatchID]bool{}
+	for i := range n.shards {
+		if reply := n.shards[i].reply; reply != nil {
+			away := n.known.of(line.ShardID(i)).Away
+			for _, index := range reply.HeldAway {
+				counted[away[index].ID] = true
+			}
+		}
+	}
+	return counted
+}
+
+// namedAmong returns those of a stand-in's batches that are in a set.
+func namedAmong(named []msg.DivertedCounts, set map[line.BatchID]bool, standIn line.ShardID) (refs []line.BatchRef) {
+	for _, d := range named {
+		if set[d.Ref.ID] && d.Home != standIn {
+			refs = append(refs, d.Ref)
+		}
+	}
+	return refs
+}
+
+// settleOmitted makes a stand-in missing if it has left out a batch that no reply includes.
+func (n *counter) settleOmitted() {
+	if !slices.ContainsFunc(n.shards, func(s countShard) bool { return len(s.omitted) > 0 }) {
+		return
+	}
+	atHome := n.countedAtHome()
+	for i := range n.shards {
+		s := &n.shards[i]
+		s.late = s.late || slices.ContainsFunc(s.omitted, func(ref line.BatchRef) bool { return !atHome[ref.ID] })
+	}
 }
 
 // noteHeld takes a home's word on the batches that it holds.
@@ -176,6 +228,7 @@ func (n *counter) settleDiverted() {
 		s := &n.shards[i]
 		s.late = slices.ContainsFunc(s.diverted, func(d msg.DivertedCounts) bool { return n.unchecked(n.diverted[d.Ref.ID]) })
 	}
+	n.settleOmitted()
 }
 
 // eachDiverted visits each batch that was counted apart, and that no home has counted, once.

@@ -65,6 +65,9 @@ type countShard struct {
 	late bool
 	// overflowed says that it had too many to count apart, and gave no counts.
 	overflowed bool
+	// named is the batches that it then gave. omitted are those that it is told to leave out, after an earlier try.
+	named   []msg.DivertedCounts
+	omitted []line.BatchRef
 }
 
 // countQuestion is what differs between a count's requests.
@@ -111,7 +114,7 @@ func (n *counter) askIfOwed(shard line.ShardID) {
 func (n *counter) Request(shard line.ShardID) msg.Request {
 	s, r := &n.shards[shard], &n.request
 	r.Holds, r.Only, r.Bytes = s.holds[:s.asked.holds], nil, math.MaxInt32
-	r.Known, r.Fold = n.diversionsFor(shard), s.asked.fold
+	r.Known, r.Fold, r.Omit = n.diversionsFor(shard), s.asked.fold, s.omitted
 	switch {
 	case s.asked.secondPass:
 		r.Only = n.only

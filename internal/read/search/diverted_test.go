@@ -111,7 +111,7 @@ func TestAStandInThatCannotUnfoldIsMissing(t *testing.T) {
 
 func TestACountOfMoreDivertedValuesThanFitAReply(t *testing.T) {
 	t.Parallel()
-	for _, copies := range []int{0, 2} {
+	for _, copies := range []int{0, 2, 31} {
 		r := newRig(t, rigConfig{shards: 2})
 		padding := strings.Repeat(".", 9000)
 		for batch := range 32 {

@@ -89,7 +89,16 @@ func (j *countJob) begin() {
 	if j.known != nil && j.request.Fold {
 		j.counts.Folded = j.known.folded
 	}
+	j.counts.Omitted = j.omitted()
 	j.counter = j.session.snapshot.Count(j.plan, j.request.From, j.request.To, &j.counts)
+}
+
+// omitted returns the batches that the request leaves out, or nil.
+func (j *countJob) omitted() *segment.Folded {
+	if len(j.request.Omit) == 0 {
+		return nil
+	}
+	return segment.NewFolded(j.request.Omit)
 }
 
 // size is the count's memory, in cells.

@@ -56,7 +56,7 @@ func (j *templatesJob) begin() {
 func (j *templatesJob) beginRange(from, to, step int64, cell int) {
 	j.closeCounter()
 	j.templates.FirstCell = cell
-	counts := &segment.Counts{Step: step, Templates: &j.templates}
+	counts := &segment.Counts{Step: step, Templates: &j.templates, Omitted: j.omitted()}
 	if j.known != nil && j.request.Fold {
 		counts.Folded = j.known.folded
 	}

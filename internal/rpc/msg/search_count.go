@@ -49,6 +49,8 @@ type Count struct {
 	Samples int
 	// Thorough asks a shard to keep as many values as it can, though that is slow, so that a second pass may give them all.
 	Thorough bool
+	// Omit lists diverted batches to leave out, since their homes count them.
+	Omit []line.BatchRef
 }
 
 func (*Count) Kind() Kind { return 46 }
@@ -73,6 +75,7 @@ func (m *Count) Walk(c *pb.Codec) {
 	pb.Uint(c, 31, &m.Compare)
 	pb.Uint(c, 32, &m.Samples)
 	pb.Bool(c, 33, &m.Thorough)
+	pb.Refs(c, 34, &m.Omit)
 }
 
 // Counts answers a Count, from one snapshot.

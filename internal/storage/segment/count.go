@@ -99,6 +99,7 @@ func (n *counter) tally(c table.Cursor, sets *rowset.Arena) {
 		return aside.AppendTo(nil)
 	}
 	if n.table.Info().Diverted > 0 {
+		rows = n.counts.Omitted.without(rows, n.table, c, sets)
 		n.diverted = setAside(n.counts.Folded.apart(n.table, c, sets))
 	}
 	n.column = noColumn

@@ -24,13 +24,15 @@ type Counts struct {
 	By   string // a field's name, "message", or empty for none
 	// Stats, if set, takes the place of By. Each bucket's Value is then a key of its fields, and each bucket has States.
 	Stats *agg.Plan
-	// Templates, if set, takes the place of all but Step and Folded.
+	// Templates, if set, takes the place of all but Step, Folded and Omitted.
 	Templates *TemplateCounts
 	// Sieve, if set, keeps some values of By out of Buckets. Sifted counts their lines.
 	Sieve  *Sieve
 	Sifted uint64
 	// Folded has the diverted batches that may be counted as ordinary ones.
 	Folded *Folded
+	// Omitted has other diverted batches, which are not counted at all.
+	Omitted *Folded
 	// Buckets leaves out the batches in Diverted. It is nil until there is a match.
 	Buckets map[Bucket]uint64
 	States  map[Bucket]agg.States

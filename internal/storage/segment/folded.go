@@ -52,6 +52,18 @@ func (f *Folded) apart(t table.Table, c table.Cursor, sets *rowset.Arena) func(l
 	}
 }
 
+// without returns those of a table's rows that are in no diverted batch of the set. It leaves rows as it is.
+func (f *Folded) without(rows rowset.Set, t table.Table, c table.Cursor, sets *rowset.Arena) rowset.Set {
+	if f == nil || len(f.ids) == 0 {
+		return rows
+	}
+	left, diverted := sets.Clone(rows), sets.New(int(t.Info().Lines))
+	c.Diverted(rows, diverted)
+	left.AndNot(diverted)
+	f.apart(t, c, sets)(rows, left)
+	return left
+}
+
 func (f *Folded) otherRows(t table.Table, c table.Cursor, sets *rowset.Arena) otherRows {
 	info := t.Info()
 	f.mu.Lock()

@@ -18,8 +18,9 @@ type templateCounter struct {
 	plan   *Plan
 	span   table.Span
 	step   int64
-	folded *Folded
 	counts *TemplateCounts
+	// folded and omitted are as in Counts.
+	folded, omitted *Folded
 
 	matched bool
 	pieces  []piece
@@ -28,7 +29,7 @@ type templateCounter struct {
 }
 
 func (s source) countTemplates(p *Plan, from, to int64, c *Counts) Counter {
-	n := &templateCounter{table: s.table, plan: p, span: table.Span{First: from, Last: to - 1}, step: c.Step, folded: c.Folded, counts: c.Templates}
+	n := &templateCounter{table: s.table, plan: p, span: table.Span{First: from, Last: to - 1}, step: c.Step, folded: c.Folded, omitted: c.Omitted, counts: c.Templates}
 	n.matched = from >= to || s.Info().Lines == 0 || !s.Info().Spans.Overlaps(from, to-1)
 	return n
 }
@@ -76,6 +77,7 @@ func (n *templateCounter) match(c table.Cursor, sets *rowset.Arena) {
 	n.rows = slices.Clone(found.Thaw(sets, lines))
 	n.own = n.rows
 	if n.table.Info().Diverted > 0 {
+		n.rows = slices.Clone(n.omitted.without(n.rows, n.table, c, sets))
 		n.diverted, n.own = rowset.New(lines), slices.Clone(n.rows)
 		n.folded.apart(n.table, c, sets)(n.rows, n.diverted)
 		n.own.AndNot(n.diverted)

@@ -175,7 +175,7 @@ func (t *TemplateCounts) merge(other *TemplateCounts) {
 
 // countTemplates is Count for Counts that have Templates.
 func (u Union) countTemplates(p *Plan, from, to int64, c *Counts) Counter {
-	step, folded, question := c.Step, c.Folded, c.Templates.TemplateQuestion
+	step, folded, omitted, question := c.Step, c.Folded, c.Omitted, c.Templates.TemplateQuestion
 	begin := func(s Source) Counter { return s.Count(p, from, to, c) }
 	return u.each(begin, func(s Source, w Worker) (func(), bool) {
 		if question.Sampler != nil { // It mostly ends within the first source.
@@ -183,6 +183,6 @@ func (u Union) countTemplates(p *Plan, from, to int64, c *Counts) Counter {
 		}
 		own := &TemplateCounts{TemplateQuestion: question}
 		small := func() bool { return own.Bytes+own.DivertedBytes < maxPrefetchedBytes }
-		return func() { c.Templates.merge(own) }, runToEnd(s.Count(p.Pausing(w.Pause), from, to, &Counts{Step: step, Folded: folded, Templates: own}), small)
+		return func() { c.Templates.merge(own) }, runToEnd(s.Count(p.Pausing(w.Pause), from, to, &Counts{Step: step, Folded: folded, Omitted: omitted, Templates: own}), small)
 	})
 }

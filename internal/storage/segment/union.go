@@ -30,14 +30,14 @@ func (u Union) Count(p *Plan, from, to int64, c *Counts) Counter {
 	if c.Templates != nil {
 		return u.countTemplates(p, from, to, c)
 	}
-	step, by, stats, folded, sieve := c.Step, c.By, c.Stats, c.Folded, c.Sieve
+	step, by, stats, folded, omitted, sieve := c.Step, c.By, c.Stats, c.Folded, c.Omitted, c.Sieve
 	filling := sieve.Filling()
 	begin := func(s Source) Counter { return s.Count(p, from, to, c) }
 	return c.settleAfter(u.each(begin, func(s Source, w Worker) (func(), bool) {
 		if filling { // The sieve is then for one goroutine.
 			return nil, false
 		}
-		own := &Counts{Step: step, By: by, Stats: stats, Folded: folded, Sieve: sieve}
+		own := &Counts{Step: step, By: by, Stats: stats, Folded: folded, Omitted: omitted, Sieve: sieve}
 		small := func() bool {
 			return len(own.Buckets)+len(own.Diverted) < maxPrefetchedCells && own.LongBytes+own.StateBytes+own.DivertedBytes < maxPrefetchedBytes
 		}

@@ -105,15 +105,9 @@ func newRig(t fatal, c rigConfig) *rig {
 		first := shardmap.NodeID(i/3%per*3 + 1)
 		m.Shards = append(m.Shards, shardmap.Shard{ID: line.ShardID(i), Epoch: 1, Members: []shardmap.NodeID{first, first + 1, first + 2}})
 	}
-	ports := make([]int, len(r.kill))
-	if tb, ok := t.(testing.TB); ok { // A killed node is still dialled, so no other test may get its port.
-		first := clustertest.Ports(tb, len(ports))
-		for i := range ports {
-			ports[i] = first + i
-		}
-	}
+	firstPort := clustertest.Ports(t, len(r.kill)) // A killed node is still dialled, so no other test may get its port.
 	for i := range r.kill {
-		listener, err := net.Listen("tcp", clustertest.Address(ports[i]))
+		listener, err := net.Listen("tcp", clustertest.Address(firstPort+i))
 		if err != nil {
 			t.Fatal(err)
 		}

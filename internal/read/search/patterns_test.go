@@ -123,7 +123,7 @@ func TestPatternsAgainstAPlainComputation(t *testing.T) {
 		r.checkPatterns(got, q, from, to, compare, step)
 		for _, p := range got.Patterns[:min(len(got.Patterns), 8)] {
 			if counted := r.count(append(span, "q", p.Query)...); counted.Total != p.Count {
-				t.Fatalf("%s counts %d lines, and the pattern has %d", p.Query, counted.Total, p.Count)
+				t.Fatalf("%s counts %d lines, and the pattern has %d: %+v", p.Query, counted.Total, p.Count, counted.Summary)
 			}
 		}
 	})

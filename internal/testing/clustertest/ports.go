@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"testing"
 )
 
 // Test ports lie below the kernel's ephemeral range, so that no outgoing
@@ -15,9 +14,16 @@ const (
 	blockSize = 20
 )
 
+// Test is what Ports needs of a test. A property test's trial has it too.
+type Test interface {
+	Helper()
+	Fatalf(format string, args ...any)
+	Cleanup(func())
+}
+
 // Ports reserves count consecutive loopback ports until the test ends, against
 // every other test process too, and returns the first.
-func Ports(t testing.TB, count int) int {
+func Ports(t Test, count int) int {
 	t.Helper()
 	blocks := (count + blockSize - 1) / blockSize
 	starts := (lastPort-firstPort)/blockSize - blocks + 1

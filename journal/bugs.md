@@ -26,11 +26,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A node that was replaced before a loss brings back lines that a later delete would have removed](bug-replaced-node-undoes-a-delete.md)
 - [A restart just after another node has died leaves their shards missing](bug-restart-beside-dead-peer.md)
 - [A node that restarts on a full disk cannot answer](bug-restart-on-full-disk.md)
+- [A keyed retry that crosses an upgrade can bring back a deleted line](bug-retry-across-upgrade-undoes-delete.md)
 - [A request with no key is stored twice if its retry goes to another gateway](bug-retry-at-another-gateway.md)
 - [A restored virtual machine that goes on working hides the lines that it lost](bug-revert-outruns-its-mark.md)
 - [Clients with no credentials can fill a gateway through its gRPC, syslog and RELP ports](bug-sender-ports-have-no-memory-rule.md)
 - [With uneven zones, losing one can take two replicas of a shard](bug-small-zone-is-left-out.md)
 - [A gateway that is short of processors or network passes its deadline](bug-starved-gateway-is-late.md)
+- [A truncated table may lack its highest rows](bug-truncated-rows-not-highest.md)
 - [Two disks lose a line, only one is noticed, and the answer is complete](bug-two-rollbacks-look-like-one.md)
 - [A node that reaches control but not its peers is never replaced](bug-unreachable-node-is-kept.md)
 - [With a zone down, a busy cluster gives partial answers](bug-zone-outage-under-load.md)
@@ -61,6 +63,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One host a year ahead makes searches partial and rebuilds slow](bug-clock-a-year-ahead.md)
 - [A cloned node keeps outdating the real one, and `status --wait` passes](bug-clone-takes-a-running-nodes-place.md)
 - [`search -C` takes 42 s against a timeout of 2 s](bug-context-ignores-deadline.md)
+- [`search -C` with a stage finds no neighbours](bug-context-ignores-stages.md)
 - [`search -C` finds no neighbours, or fails, for an odd host](bug-context-of-odd-values.md)
 - [On a full disk a control member discards its data, and restarts in a loop](bug-control-discards-its-data-on-a-full-disk.md)
 - [After control loses its data, intact nodes exit as "removed"](bug-control-reuses-node-ids.md)
@@ -77,6 +80,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Searches stay partial after the retention has passed a restore](bug-doubt-outlives-retention.md)
 - [A duration named `timeSeconds` is rewritten](bug-duration-taken-for-split-time.md)
 - [The Elasticsearch API confirms deletions and redactions that it does not do](bug-elasticsearch-stubs-confirm.md)
+- [Two empty replicas prove each other, and answer complete with no lines](bug-empty-partner-vouches-for-empty-disk.md)
 - [Without credentials, etcd's port answers other web sites](bug-etcd-port-serves-any-site.md)
 - [An export that stops early says that nothing can follow](bug-export-has-no-next.md)
 - [Moving a wide line to another cluster drops all its fields](bug-export-import-drops-fields.md)
@@ -108,6 +112,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The page and the terminal show totals and states that are not true](bug-page-and-terminal-mislead.md)
 - [A clicked filter gives "Complete, 0 lines"](bug-page-filter-changes-query.md)
 - [An export, or a long line, hangs the page](bug-page-hangs.md)
+- [The page keeps "Complete" over the last query's lines under a new `stats` query](bug-page-keeps-verdict-for-stats.md)
 - [Parts of the page outlive what they describe](bug-page-shows-stale-parts.md)
 - [The page's tail skips lines in silence, and says Live when it is not](bug-page-tail-skips-silently.md)
 - [The page counts one range and lists another](bug-page-wrong-ranges.md)
@@ -126,11 +131,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A restore just after a network cut loses lines that are acknowledged later](bug-restore-beside-a-cut.md)
 - [`restore` says that it restored lines, and restores none](bug-restore-skips.md)
 - [Setting a retention deletes restored lines without asking](bug-restore-then-retention.md)
+- [A resumed backup keeps lines that were deleted meanwhile](bug-resumed-backup-keeps-deleted-lines.md)
 - [A retention that was turned off comes back and deletes lines](bug-retention-comes-back.md)
 - [A late retry is acknowledged, and deleted seconds later](bug-retry-past-horizon.md)
 - [A revoked token works again after control loses its data](bug-revocation-is-forgotten.md)
 - [`token revoke` says "Revoked", and the token still works](bug-revoke-confirms-nothing.md)
 - [A revoked sender goes on storing lines](bug-revoked-sender-goes-on.md)
+- [A test of patterns fails by chance, with a count that is too low](bug-search-tests-share-a-port.md)
 - [Legal searches made nodes and gateways run out of memory](bug-searches-fill-memory.md)
 - [Only the first part of a body is stored, under a success reply](bug-second-stream-dropped.md)
 - [One sender gets two shares by using two ports](bug-sender-has-two-names.md)
@@ -139,29 +146,38 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`--field log=access` becomes the message of a JSON line that has none](bug-ship-added-field-becomes-message.md)
 - [A backup made while `ship` is stopped makes it send a rotated file again](bug-ship-backup-takes-cursor.md)
 - [Two hosts with copies of one `ship` state store equal lines once](bug-ship-cloned-state.md)
+- [`ship` sends a compressed copy of a live log, and a generation that is unpacked beside itself](bug-ship-compressed-copies.md)
 - [`ship` stores a container's long line as two if the log rotates between its pieces](bug-ship-container-line-across-rotation.md)
+- [`ship --follow` repeats a UTF-16 log that is copied and truncated](bug-ship-copied-utf16-log.md)
 - [`ship` stores a line that is still being written as two](bug-ship-cuts-line-being-written.md)
 - [`ship` loses or repeats rotated lines if the log's name has a date or a number, or is a link](bug-ship-dated-or-numbered-names.md)
 - [`ship` stores rotated files with equal text as one](bug-ship-drops-equal-generations.md)
 - [`ship --follow` exits 0 on a pipe that it cannot read](bug-ship-exits-0-on-unreadable-pipe.md)
 - [`ship` sends logs again if their folder is absent when it starts](bug-ship-forgets-absent-files.md)
+- [`ship` reads a zone such as CST as the machine's own, and says nothing](bug-ship-guesses-zone-in-silence.md)
+- [`ship` repeats a log that is copied and truncated after it has had another name](bug-ship-log-with-a-second-name.md)
 - [`ship` sends `app.log.9` before `app.log.10`](bug-ship-misorders-generations.md)
 - [`ship` stores a bzip2 file of a level below 9 as if it were text](bug-ship-misreads-bzip2.md)
 - [`ship` misses a file that it last saw empty, and that was then written and renamed](bug-ship-misses-renamed-empty-file.md)
 - [`ship` sends nothing if a glob names more files than it may have open](bug-ship-more-files-than-descriptors.md)
 - [`ship` skips a new file's first lines if a deleted file had the same](bug-ship-new-file-takes-dead-cursor.md)
+- [`ship` skips compressed generations after an upgrade, or when a name is widened to a glob](bug-ship-new-glob-hides-generations.md)
 - [`ship` jams on a request of its own that is too large](bug-ship-oversized-request.md)
 - [`ship` never reads what is written into a preallocated log](bug-ship-passes-zeros-ahead-of-writer.md)
 - [`ship` sends a whole log again after the log lost its unsynced end](bug-ship-resends-after-power-loss.md)
 - [`ship --follow` sends a whole log again each time that rsync updates it](bug-ship-resends-rsynced-file.md)
 - [`ship` skips a file because it begins or ends like one that it has sent](bug-ship-skips-files-that-begin-alike.md)
 - [`ship` never sends a file that it had seen but not read, once that file rotates](bug-ship-skips-unread-rotated.md)
+- [`ship` sends nothing for many seconds when it first meets thousands of files](bug-ship-slow-first-scan.md)
+- [One run of `ship` never ends if its glob covers a directory that it cannot enter](bug-ship-spins-on-unreachable-file.md)
 - [`ship` splits indented JSON at a line that is a whole object](bug-ship-splits-indented-json.md)
 - [`ship` stores a container's long line as two if the other stream writes between its pieces](bug-ship-splits-interleaved-container-lines.md)
 - [On SIGTERM, `ship` drops lines that it has read from a pipe](bug-ship-stop-drops-piped-lines.md)
 - [Lines that a second piped `ship` left in its outbox are never sent](bug-ship-strands-piped-lines.md)
+- [`ship` repeats a generation that rotation passes through a `.tmp` name](bug-ship-temporary-names.md)
 - [Two of `ship`'s tests can fail by chance](bug-ship-tests-fail-by-chance.md)
 - [`ship` skips in silence a rotated file that it cannot read](bug-ship-unreadable-generation.md)
+- [`ship` loses the unread lines of a log that bzip2 compresses](bug-ship-whole-second-compressor.md)
 - [Common shippers lose or repeat lines, some with our own configurations](bug-shippers-lose-lines.md)
 - [A log that is cut short gives a complete answer with half the lines](bug-short-log.md)
 - [Restored lines are in no later `--since` backup](bug-since-misses-restored-lines.md)
@@ -176,6 +192,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`[order=88-4123]` vanishes from the start of a syslog message](bug-syslog-bracket-text-vanishes.md)
 - [Half of a syslog message is stored as if it were all of it](bug-syslog-half-message.md)
 - [A tail's checkpoints come 1.4 s apart](bug-tail-checkpoints-late.md)
+- [`tail --timeout` exits 0 while it is far behind](bug-tail-exits-0-while-behind.md)
 - [`tail --newest` prints nothing and exits 0 while a shard is down](bug-tail-exits-0-without-backlog.md)
 - [A tail that is one million lines behind skips them all](bug-tail-gap-under-two-million.md)
 - [A resumed tail skips expired lines with no gap](bug-tail-misses-expired.md)
@@ -187,6 +204,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A tail with `extract` never gets past a batch that its fields swell](bug-tail-stuck-on-swollen-batch.md)
 - [Beside many small senders, tails deliver a sixth of their lines](bug-tails-beside-small-senders.md)
 - [Over TLS, an export waits an hour on a frozen gateway](bug-tls-export-hangs.md)
+- [`top` lacks the highest rows, well within the limit on groups](bug-top-misses-spread-groups.md)
 - [A replica stops catching up, and refuses writes, during a shrink or a swap](bug-turn-stays-with-leaving-member.md)
 - [Two old disks give a complete answer without the later lines](bug-two-old-disks.md)
 - [One caller's unread pages made everybody's searches busy](bug-unread-pages-shut-out-others.md)

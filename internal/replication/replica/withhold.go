@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
@@ -47,9 +48,10 @@ func (r *Replica) sound(t *transfer, m *msg.Listing) {
 
 // neverProven reports whether a listing shows that the replica has confirmed nothing as a member, and so
 // has lost nothing that the shard counts on. In the epoch that adds a member, each of its proofs tells
-// every fellow of an incarnation.
+// every fellow of an incarnation. That holds only for a third member: a proof in a pair may rest on
+// one lost replica because the other has every line.
 func (r *Replica) neverProven(m *msg.Listing) bool {
-	added := r.config.Settled() && r.config.Since[r.self] == r.config.Epoch
+	added := len(r.config.Members) == shardmap.Copies && r.config.Settled() && r.config.Since[r.self] == r.config.Epoch
 	slot := slices.Index(r.config.Sources(), r.self)
 	return added && m.Proven && slot < len(m.Known) && m.Known[slot] == 0
 }

@@ -80,3 +80,21 @@ func TestANewMemberThatHasConfirmedIsASecondLoss(t *testing.T) {
 	w.run(time.Minute)
 	w.expectRead(a, msg.ReasonAlone)
 }
+
+func TestAnEmptyPartnerCannotVouchForALoneMembersEmptyDisk(t *testing.T) {
+	w := filledWorld(t, 1000)
+	w.shrink(c)
+	w.abandon(b)
+	w.change(shardmap.Shard.Commit)
+	w.try(w.shard.Learn(d))
+	w.change(shardmap.Shard.Add)
+	w.restart(d, vfs.NewMem())
+	w.await("the first exchange", func() bool { return !w.nodes[d].replica.withholding() })
+	w.restart(a, vfs.NewMem())
+	w.run(time.Minute)
+	for _, id := range w.shard.Members {
+		if verdict, _ := w.read(id); verdict.Refusal == 0 {
+			t.Errorf("node %d answers, without the saved batches", id)
+		}
+	}
+}

@@ -108,7 +108,9 @@ func (a *arrival) isRecordedIn(c *cursor) bool {
 // keptTimeOf reports whether a has the time of modification of a cursor's
 // file, which gzip, logrotate, rsync and "cp -p" all carry over.
 func (a *arrival) keptTimeOf(c *cursor) bool {
-	return identityOf(a.info) != c.identity && a.info.ModTime().UnixNano() == c.Modified
+	is, was := a.info.ModTime(), time.Unix(0, c.Modified)
+	restored := a.path == string(c.At) && is.Equal(was.Truncate(time.Second)) // tar keeps only whole seconds
+	return a.id() != c.fileID && (is.Equal(was) || restored)
 }
 
 // mayInherit reports whether a may take an idle cursor, provided that its text fits.

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 func TestACompressorMayKeepOnlyWholeSeconds(t *testing.T) {
@@ -220,4 +222,69 @@ func TestADamagedCopyOfAnUnfinishedLogIsReported(t *testing.T) {
 		t.Errorf("%v, with notices %q", err, r.notices)
 	}
 	r.check()
+}
+
+func TestADirectoryThatIsReplacedByItsCopyIsNotSentAgain(t *testing.T) {
+	names := []string{"app.log.2.gz", "app.log.1", "app.log"}
+	for how, replace := range map[string]func(r *rig){
+		"cp -r": func(r *rig) {
+			r.must(os.CopyFS(r.path("copy"), os.DirFS(r.path("logs"))))
+			tick()
+			r.must(os.RemoveAll(r.path("logs")))
+			r.rename("copy", "logs")
+		},
+		"tar": func(r *rig) {
+			for _, name := range names {
+				name = "logs/" + name
+				info, err := os.Stat(r.path(name))
+				r.must(err)
+				text := r.read(name)
+				r.remove(name)
+				tick()
+				r.appendText(name, string(text))
+				r.must(os.Chtimes(r.path(name), time.Time{}, info.ModTime().Truncate(time.Second)))
+			}
+		},
+	} {
+		t.Run(how, func(t *testing.T) {
+			runningOrStopped(t, "logs/app.log*", func(r *rig, poll func()) {
+				r.must(os.Mkdir(r.path("logs"), 0o700))
+				for _, name := range names {
+					r.log("logs/"+withoutCompression(name), name)
+				}
+				r.gzip("logs/app.log.2")
+				poll()
+				replace(r)
+				r.log("logs/app.log", "new")
+			})
+		})
+	}
+}
+
+func TestACompressedGenerationMayBeOverwrittenByTheNext(t *testing.T) {
+	runningOrStopped(t, "app.log", func(r *rig, poll func()) {
+		for _, message := range numbers(4) {
+			r.log("app.log", "read "+message)
+			poll()
+			r.log("app.log", "unread "+message)
+			r.must(os.WriteFile(r.path("app.log.1.gz"), gzipped(r.read("app.log")), 0o600))
+			r.truncate("app.log")
+			poll()
+		}
+	})
+}
+
+func TestALogThatIsAppendedToAnArchiveIsNotSentAgain(t *testing.T) {
+	known.Bug(t, "bug-ship-repeats-appended-archive.md", func(t *testing.T) {
+		r := newRig(t, "app.log")
+		for _, message := range numbers(2) {
+			r.log("app.log", message)
+			r.ship()
+			tick()
+			r.appendText("app.log.old.gz", string(gzipped(r.read("app.log"))))
+			r.truncate("app.log")
+			r.ship()
+		}
+		r.check()
+	})
 }

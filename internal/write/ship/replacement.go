@@ -75,7 +75,7 @@ func (t *tracker) byReplacement(a *arrival, rivals []*arrival) verdict {
 			continue
 		}
 		c.Modified = old.info.ModTime().UnixNano()
-		if c.Rotated && !a.keptTimeOf(c) && (a.path != string(c.Log) || c.At != c.Log) || a.born != 0 && a.born < c.Born {
+		if c.Rotated && !a.keptTimeOf(c) && a.path != string(c.At) || a.born != 0 && a.born < c.Born {
 			continue
 		}
 		isStart, end := old.isStartOf(a.file.content, math.MaxInt64)
@@ -87,6 +87,10 @@ func (t *tracker) byReplacement(a *arrival, rivals []*arrival) verdict {
 		bornBeside := a.born != 0 && a.born < changeOf(old.info).UnixNano()
 		if c.Deleted && a.inPlaceOf(c) && !bornBeside && !a.keptTimeOf(c) { // it was seen to end, with nothing in its place
 			a.repeats = c.Offset
+			continue
+		}
+		// A later generation takes the same name, so a rotated file needs both signs.
+		if c.Rotated && c.At != c.Log && !a.keptTimeOf(c) && (!bornBeside || !t.continues(a, c)) {
 			continue
 		}
 		p := a.file.prove(c)

@@ -30,6 +30,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A request with no key is stored twice if its retry goes to another gateway](bug-retry-at-another-gateway.md)
 - [A restored virtual machine that goes on working hides the lines that it lost](bug-revert-outruns-its-mark.md)
 - [Clients with no credentials can fill a gateway through its gRPC, syslog and RELP ports](bug-sender-ports-have-no-memory-rule.md)
+- [`ship` repeats a log that rotation appends to one archive](bug-ship-repeats-appended-archive.md)
 - [With uneven zones, losing one can take two replicas of a shard](bug-small-zone-is-left-out.md)
 - [A gateway that is short of processors or network passes its deadline](bug-starved-gateway-is-late.md)
 - [A truncated table may lack its highest rows](bug-truncated-rows-not-highest.md)
@@ -98,6 +99,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A node's malformed count is a 400 for the client](bug-malformed-count-blames-client.md)
 - [A node that is put back with its memory answers without saved lines](bug-memory-snapshot.md)
 - [Times, levels and wrapped records are misread, and differently by each route](bug-misread-inputs.md)
+- [A disk that is mounted under a running node has its log overwritten](bug-mount-over-a-running-node.md)
 - [A failure during a move leaves two replicas on one machine, which acknowledges alone](bug-move-shares-a-machine.md)
 - [A message that is a list of numbers is stored as letters](bug-number-list-becomes-letters.md)
 - [Odd requests are confirmed, though their lines were dropped or changed](bug-odd-requests-confirmed-changed.md)
@@ -151,6 +153,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship --follow` repeats a UTF-16 log that is copied and truncated](bug-ship-copied-utf16-log.md)
 - [`ship` stores a line that is still being written as two](bug-ship-cuts-line-being-written.md)
 - [`ship` loses or repeats rotated lines if the log's name has a date or a number, or is a link](bug-ship-dated-or-numbered-names.md)
+- [`ship --follow` repeats a generation when the logs' directory is replaced by a copy](bug-ship-directory-replaced-by-copy.md)
 - [`ship` stores rotated files with equal text as one](bug-ship-drops-equal-generations.md)
 - [`ship --follow` exits 0 on a pipe that it cannot read](bug-ship-exits-0-on-unreadable-pipe.md)
 - [`ship` sends logs again if their folder is absent when it starts](bug-ship-forgets-absent-files.md)

@@ -23,14 +23,14 @@ const (
 
 // disk is the node's view of the file system under its replicas.
 type disk struct {
-	files   vfs.FS // for the stores
+	files   *pinnedFS // for the stores
 	ballast vfs.Ballast
 	pace    vfs.SyncPace
 }
 
 func newDisk(dir string) *disk {
 	d := &disk{ballast: vfs.Ballast{FS: vfs.OS, Dir: filepath.Join(dir, ballastDir), Bytes: ballastBytes}}
-	d.files = d.pace.Timed(d.ballast.For(store.IsLog))
+	d.files = &pinnedFS{FS: d.pace.Timed(d.ballast.For(store.IsLog))}
 	return d
 }
 

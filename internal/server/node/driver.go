@@ -3,7 +3,6 @@ package node
 import (
 	"errors"
 	"math/rand/v2"
-	"os"
 	"sync"
 	"time"
 
@@ -38,22 +37,21 @@ type queue struct {
 type job struct{ work, then func() }
 
 func openReplica(n *Node, dir string, a *host.Assignment, shard shardmap.Shard) (*driver, error) {
+	opened, err := n.disk.files.pin(dir)
+	if err != nil {
+		return nil, err
+	}
 	d := &driver{Replica: host.Replica{Shard: shard.ID}, node: n, breaks: n.continuity.count()}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.timer = time.AfterFunc(time.Hour, d.tick)
-	var err error
 	d.Store, err = n.stores.Open(dir, func() { go d.tick() })
 	if err != nil {
 		d.timer.Stop()
 		return nil, err
 	}
-	d.log = &checkedStore{Store: d.Store, dir: dir}
-	d.log.opened, err = os.Stat(dir)
-	if err == nil {
-		err = d.Start(d, d.log, a, shard, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), n.env.Log)
-	}
-	if err != nil {
+	d.log = &checkedStore{Store: d.Store, dir: dir, opened: opened}
+	if err := d.Start(d, d.log, a, shard, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), n.env.Log); err != nil {
 		d.timer.Stop()
 		return nil, errors.Join(err, d.Store.Close())
 	}

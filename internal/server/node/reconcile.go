@@ -165,6 +165,9 @@ func (r *reconciler) forget(d *driver) {
 func (r *reconciler) delete(d *driver) {
 	r.replicas.Remove(d.Shard)
 	d.close()
+	if d.log.check() {
+		return // What is there now is not what was released.
+	}
 	dir := r.dir(d.Shard)
 	if err := cmp.Or(os.Rename(dir, dir+deletedSuffix), os.RemoveAll(dir+deletedSuffix)); err != nil {
 		r.env.Log.Error("cannot delete a replica that has moved away", "shard", d.Shard, "error", err)

@@ -18,6 +18,7 @@ A sixth, a nested level and host after 1,000 other fields, went with [the one li
 **What was weighed.** Refusing a whole `_bulk` request for one absent document, as Elasticsearch does, makes shippers drop the sound ones too.
 Taking every blank line for a document would break bodies with a blank line after each line.
 
-**Cost.** Each `_bulk` document's first name is read twice. A keyed request of these kinds that is retried across the upgrade may be stored in both forms.
+**Cost.** Each `_bulk` document's first name is read twice. That is lost in the noise: 919, 682 and 701 ns a line before, and 742, 653 and 636 after, in alternating runs of
+`go test ./internal/write/intake -run '^$' -bench Request -cpu 2`. JSON lines took 620 to 655 before and 531 to 683 after, and syslog 555 to 1,092 and 619 to 883. A keyed request of these kinds that is retried across the upgrade may be stored in both forms.
 
 **Test.** `TestNoRecordIsDroppedOrFiledUnderAnother` and `TestABodyIsReadToItsEndOrRefused` in `internal/write/intake`.

@@ -6,7 +6,7 @@ State: open
 **How it showed.** A node is down and is replaced. The shard then loses its lines, and the operator accepts and acknowledges that. A delete finds nothing.
 The node is started, [gives the lost lines back](bug-released-replica-deletes-last-copy.md), and searches show those that match the delete. Running the delete again removes them.
 **Cause.** A delete is the list of lines that one search found. Control forgets a node once it has released it, so it cannot refuse the delete on that node's account.
-For the same reason, adding shards does not survey that node. By the code, a lost batch that is dated ahead, and is resent after shards were added, could then be counted twice.
+For the same reason, [a count can be too high](bug-replaced-node-doubles-a-count.md).
 **Fix.** None was built. The map could remember the nodes that were released in their absence, and `accept-loss` give those up too.
 Before, such a node deleted the only copy of the lines, which was worse.
 **Cost.** None.

@@ -20,6 +20,7 @@ Rare values are repeated only if that adds little. A table is also full at 24 Mi
 Every new segment is now read back before its source goes: its checksums, and a hash of every batch and line against the source's.
 If that fails, or the writer panics, the log or the earlier segments stay, and the error is logged.
 
-**Cost.** Reading back adds to the processor time of each seal, merge and conversion. A segment's directory has one more field.
+**Cost.** Reading back adds to the processor time of each seal, merge and conversion. Sealing went from 1,290, 1,194 and 1,239 ns a line at 4ed6b19 to 1,798, 1,920 and 1,815 at d72d8da,
+in alternating runs of `go test ./internal/storage/store -run '^$' -bench BuildOrCopy -benchtime 3x -cpu 2` on a quiet 32-core AMD EPYC. Appending was 911 to 973 before, and 939 to 1,038 after. A segment's directory has one more field.
 
 **Test.** `internal/storage/segment/growth_test.go` and `internal/storage/store/read_back_test.go`.

@@ -23,6 +23,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A shard that has shrunk to two is missing while either is away](bug-pair-needs-both.md)
 - [Pasted `localhost:8080`, `/api/` and `-5` are read as syntax](bug-pasted-text-is-syntax.md)
 - [Repair can give a node more replicas than its disk will hold](bug-repair-fills-a-disk.md)
+- [Lines that a replaced node gives back are counted twice, if shards were added meanwhile](bug-replaced-node-doubles-a-count.md)
 - [A node that was replaced before a loss brings back lines that a later delete would have removed](bug-replaced-node-undoes-a-delete.md)
 - [A restart just after another node has died leaves their shards missing](bug-restart-beside-dead-peer.md)
 - [A node that restarts on a full disk cannot answer](bug-restart-on-full-disk.md)

@@ -78,6 +78,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A given-up node brings back lines that a delete should have removed](bug-delete-undone-by-given-up-node.md)
 - [A node whose folder is deleted confirms lines into the deleted log, and is never refilled](bug-deleted-folder.md)
 - [Two nodes that start once before their disks are mounted strand the shard](bug-disks-mounted-late.md)
+- [Lines whose field names seldom repeat run every replica out of memory](bug-distinct-names-kill-nodes.md)
 - [After a loss, answers about later times are complete without the lost lines](bug-doubt-misses-lines-dated-ahead.md)
 - [Searches stay partial after the retention has passed a restore](bug-doubt-outlives-retention.md)
 - [A duration named `timeSeconds` is rewritten](bug-duration-taken-for-split-time.md)

@@ -188,6 +188,18 @@ func TestTablesWithTooManyWordsAreNotJoined(t *testing.T) {
 	}
 }
 
+func TestTablesWithTooManyNamesAreNotJoined(t *testing.T) {
+	race.Skip(t, race.MeasuresMemory)
+	keyedByIDs := func(first line.Pos) Source {
+		return tableAt(t, first, 7, 100, func(n int) line.Record {
+			return line.Record{Fields: numberedFields(fmt.Sprint(first, "x", n, "x"), 900)}
+		})
+	}
+	if err := Write(io.Discard, nil, keyedByIDs(1), keyedByIDs(8)); !errors.Is(err, ErrTooLarge) {
+		t.Errorf("Write = %v", err)
+	}
+}
+
 func TestLinesOfManySmallFieldsKeepTheirColumns(t *testing.T) {
 	race.Skip(t, race.MeasuresMemory)
 	fields := numberedFields("k", 300)

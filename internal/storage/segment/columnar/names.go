@@ -8,6 +8,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/pb"
 	"github.com/shardlight/shardlight/internal/storage/segment/intern"
 	"github.com/shardlight/shardlight/internal/storage/segment/packed"
+	"github.com/shardlight/shardlight/internal/storage/segment/page"
 	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
 	"github.com/shardlight/shardlight/internal/storage/segment/table"
 	"github.com/shardlight/shardlight/internal/storage/segment/text"
@@ -52,6 +53,10 @@ func (w *nameWriter) addColumn(name string, codes []uint32) {
 	w.add(name, intervals)
 }
 
+// maxMergedNames bounds the different names in a merge, each of which takes about 100 bytes to list, sort and index.
+// Lines that are maps keyed by IDs can have a new one in every 7 bytes.
+const maxMergedNames = 1 << 20
+
 // noteRareNames notes the fields of the column Rare, whose codes are by input number.
 func (b *builder) noteRareNames(rare *field) {
 	if rare.values.Len() == 0 {
@@ -66,6 +71,9 @@ func (b *builder) noteRareNames(rare *field) {
 		for f := range table.RareFields(rare.values.At(entry)).All {
 			b.nameWriter.add(f.Name, in)
 			b.meter.Spend(16 + len(f.Name))
+		}
+		if len(b.inputs) > 1 && len(b.nameWriter.intervals) > maxMergedNames {
+			page.Fail(ErrTooLarge)
 		}
 	}
 }

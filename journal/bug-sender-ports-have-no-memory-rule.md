@@ -1,14 +1,16 @@
-# Clients with no credentials can fill a gateway through its gRPC, syslog and RELP ports
+# Half-sent handshakes can fill a gateway through its gRPC, syslog and RELP ports
 
-State: open
+State: fixed
 
 **Found by** a review of the limits.
 
-**How it showed.** Each of these ports holds 95 MiB of half-sent TLS handshakes, where the HTTP port closes the oldest at 64 MiB. Only the 16,384
-connections and 10 s for a handshake bound it. On HTTP/2, headers are counted as compressed, and not at all beside a request that was let in.
+**How it showed.** Each of these ports held 95 MiB of half-sent TLS handshakes, where the HTTP port closes the oldest at 64 MiB.
 
-**Cause.** These ports use `connlimit.Bound`, which counts connections and not bytes.
+**Cause.** These ports used `connlimit.Bound`, which counted connections and not bytes.
 
-**What a fix needs.** Each protocol must say when its peer is admitted, as HTTP/1 does, and HTTP/2 must count decoded headers. It has not been tried.
+**Fix.** Every port counts the bytes of peers that are not admitted. A syslog or RELP connection is admitted with its certificate, and a gRPC call
+with its token. [HTTP/2's headers are still undercounted](bug-http2-headers-are-undercounted.md).
 
-**Test.** `TestHalfSentHandshakesOnASendersPortShareABoundedMemory` in `internal/server/gateway`. It leaves out HTTP/2.
+**Cost.** None.
+
+**Test.** `TestHalfSentHandshakesOnASendersPortShareABoundedMemory` and `TestAnAdmittedSenderIsNotChargedForWhatItSends` in `internal/write/intake`.

@@ -11,6 +11,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A damaged copy counts as good for up to a day](bug-damage-found-late.md)
 - [After a zone dies, shards stay on two copies for 15 minutes](bug-dead-zone-waits.md)
 - [After control loses its data, a node that stays away can lose its ID](bug-forgotten-node-loses-its-id.md)
+- [Clients with no credentials can fill a gateway with half-sent HTTP/2 headers](bug-http2-headers-are-undercounted.md)
 - [Invalid UTF-8 in a long message comes back changed](bug-invalid-utf8-comes-back-changed.md)
 - [`kill -9` of `ship` loses lines that it has read from a pipe](bug-killed-ship-loses-piped-lines.md)
 - [A page of over 16 MiB lists every shard as missing if lines leave it](bug-large-page-misses-every-shard.md)
@@ -30,7 +31,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A keyed retry that crosses an upgrade can bring back a deleted line](bug-retry-across-upgrade-undoes-delete.md)
 - [A request with no key is stored twice if its retry goes to another gateway](bug-retry-at-another-gateway.md)
 - [A restored virtual machine that goes on working hides the lines that it lost](bug-revert-outruns-its-mark.md)
-- [Clients with no credentials can fill a gateway through its gRPC, syslog and RELP ports](bug-sender-ports-have-no-memory-rule.md)
 - [`ship` repeats a log that rotation appends to one archive](bug-ship-repeats-appended-archive.md)
 - [With uneven zones, losing one can take two replicas of a shard](bug-small-zone-is-left-out.md)
 - [A gateway that is short of processors or network passes its deadline](bug-starved-gateway-is-late.md)
@@ -145,6 +145,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Legal searches made nodes and gateways run out of memory](bug-searches-fill-memory.md)
 - [Only the first part of a body is stored, under a success reply](bug-second-stream-dropped.md)
 - [One sender gets two shares by using two ports](bug-sender-has-two-names.md)
+- [Half-sent handshakes can fill a gateway through its gRPC, syslog and RELP ports](bug-sender-ports-have-no-memory-rule.md)
 - [One bad disk or unreachable node keeps a shard "forming" for good](bug-shard-stays-forming.md)
 - [`ship --follow` abandons a named pipe when its writer restarts](bug-ship-abandons-named-pipe.md)
 - [`--field log=access` becomes the message of a JSON line that has none](bug-ship-added-field-becomes-message.md)
@@ -195,6 +196,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After `accept-loss`, a reboot of the survivor loses most of its lines](bug-survivor-dropped-while-forming.md)
 - [Searches stay partial after nodes restart on each other's addresses](bug-swapped-addresses.md)
 - [`[order=88-4123]` vanishes from the start of a syslog message](bug-syslog-bracket-text-vanishes.md)
+- [A large syslog message is cut, and its connection closed, when memory is short](bug-syslog-cut-while-memory-is-short.md)
 - [Half of a syslog message is stored as if it were all of it](bug-syslog-half-message.md)
 - [A tail's checkpoints come 1.4 s apart](bug-tail-checkpoints-late.md)
 - [`tail --timeout` exits 0 while it is far behind](bug-tail-exits-0-while-behind.md)

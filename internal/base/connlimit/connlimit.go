@@ -5,6 +5,7 @@ package connlimit
 
 import (
 	"container/list"
+	"crypto/tls"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -17,13 +18,13 @@ const (
 	SharedBytes = 64 << 20
 )
 
-// Bound limits a listener whose server bounds its own memory. Past the limit, a newcomer
-// displaces a connection of the address that has most, or else is closed at once.
+// Bound limits a listener whose server calls MarkAdmitted once it knows a peer. Past the limit,
+// a newcomer displaces a connection of the address that has most, or else is closed at once.
 func Bound(inner net.Listener, limit int) net.Listener {
 	return &listener{Listener: inner, limit: limit, byAddress: map[string]map[*Conn]struct{}{}}
 }
 
-// ForRequests is Bound for a server that calls MarkAdmitted on each request. A newcomer
+// ForRequests is Bound for a server that can answer a stranger. A newcomer
 // that displaces nobody is handed over as Surplus, so that it can be told why it is refused.
 func ForRequests(inner net.Listener, limit int) net.Listener {
 	return &listener{Listener: inner, limit: limit, requests: true, byAddress: map[string]map[*Conn]struct{}{}}
@@ -190,9 +191,20 @@ func (c *Conn) MarkAdmitted() (done func()) {
 	return func() { c.running.Add(-1) }
 }
 
+// MarkAdmitted is Conn.MarkAdmitted for a connection that may be under TLS, or from another listener.
+func MarkAdmitted(conn net.Conn) (done func()) {
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn()
+	}
+	if c, ok := conn.(*Conn); ok {
+		return c.MarkAdmitted()
+	}
+	return func() {}
+}
+
 func (c *Conn) Read(b []byte) (int, error) {
 	n, err := c.Conn.Read(b)
-	if !c.listener.requests || c.running.Load() > 0 {
+	if c.running.Load() > 0 {
 		return n, err
 	}
 	unadmitted := c.unadmitted.Add(int64(n))

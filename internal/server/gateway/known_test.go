@@ -3,9 +3,7 @@ package gateway_test
 import (
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -13,39 +11,9 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/auth/creds"
-	"github.com/shardlight/shardlight/internal/base/connlimit"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
 	"github.com/shardlight/shardlight/internal/testing/known"
 )
-
-func TestHalfSentHandshakesOnASendersPortShareABoundedMemory(t *testing.T) {
-	known.Bug(t, "bug-sender-ports-have-no-memory-rule.md", func(t *testing.T) {
-		const records, recordBytes = 3, 16 << 10
-		// The start of a ClientHello of 65,535 bytes.
-		record := append([]byte{22, 3, 1, recordBytes >> 8, 0}, make([]byte, recordBytes)...)
-		hello := slices.Repeat(record, records)
-		copy(hello[5:], []byte{1, 0, 0xff, 0xff})
-		s := startSecured(t)
-		for name, port := range map[string]int{"gRPC": grpcPort, "syslog": syslogPort, "RELP": relpPort} {
-			conns := make([]net.Conn, connlimit.SharedBytes*3/2/len(hello))
-			for i := range conns {
-				conn, err := net.Dial("tcp", s.addr(port))
-				if err != nil {
-					t.Fatal(err)
-				}
-				conns[i] = conn
-				_, _ = conn.Write(hello) // It fails if the gateway has closed it, as it may.
-			}
-			_ = conns[0].SetReadDeadline(time.Now().Add(time.Second))
-			if _, err := conns[0].Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
-				t.Errorf("%s: the oldest is still open after %d MiB of half-sent handshakes", name, len(conns)*len(hello)>>20)
-			}
-			for _, conn := range conns {
-				conn.Close()
-			}
-		}
-	})
-}
 
 // role returns the members that run one command, such as "node".
 func (s *secured) role(name string) []*clustertest.Member {

@@ -17,6 +17,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 
+	"github.com/shardlight/shardlight/internal/base/connlimit"
 	"github.com/shardlight/shardlight/internal/write/intake/otlp"
 )
 
@@ -40,6 +41,9 @@ func (s *Service) ServeGRPC(ctx context.Context, port Port) error {
 		IdleTimeout:       5 * time.Minute,
 		MaxHeaderBytes:    64 << 10,
 		ErrorLog:          slog.NewLogLogger(s.config.Log.Handler(), slog.LevelDebug),
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			return context.WithValue(ctx, connKey{}, conn)
+		},
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams:          grpcStreams,
 			MaxReceiveBufferPerStream:     grpcWindowBytes,
@@ -71,6 +75,8 @@ func (s *Service) ServeGRPC(ctx context.Context, port Port) error {
 	}
 	return nil
 }
+
+type connKey struct{}
 
 // withHTTP2 makes config offer HTTP/2, also when it is chosen for each client.
 func withHTTP2(config *tls.Config) *tls.Config {
@@ -118,6 +124,7 @@ func (s *Service) export(w http.ResponseWriter, r *http.Request, port Port) *ref
 	if r.URL.Path != exportPath {
 		return &refusal{http.StatusNotFound, "only logs are taken here"}
 	}
+	defer connlimit.MarkAdmitted(r.Context().Value(connKey{}).(net.Conn))()
 	ctx, stop := port.watch(r.Context(), peer)
 	defer stop()
 	r = r.WithContext(ctx)

@@ -15,7 +15,7 @@ import (
 
 // Port is a listener of its own, for a protocol that is not HTTP/1.
 type Port struct {
-	// Listener must bound the connections.
+	// Listener must bound the connections. If it is connlimit's, it is told which are admitted.
 	Listener net.Listener
 	// TLS is nil for a plain port.
 	TLS *tls.Config

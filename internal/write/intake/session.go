@@ -10,6 +10,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/base/connlimit"
 	"github.com/shardlight/shardlight/internal/base/scan"
 	"github.com/shardlight/shardlight/internal/write/ingest"
 	"github.com/shardlight/shardlight/internal/write/intake/normal"
@@ -83,6 +84,7 @@ func (c *session) run(handle frameHandler) error {
 	if _, err := c.authorize(); err != nil {
 		return err
 	}
+	defer connlimit.MarkAdmitted(c.conn)()
 	saving, stop := c.port.watch(c.saving, c.peer)
 	defer stop()
 	c.saving = saving
@@ -151,10 +153,15 @@ func (c *session) runRound(held []byte, size int, handle frameHandler) (_ []byte
 			progress = time.Now()
 		}
 		if len(data) == cap(data) {
+			asked := time.Now()
 			larger, err := memory.buffer(c.saving, 2*cap(data))
+			for err != nil && c.pause() {
+				larger, err = memory.buffer(c.saving, 2*cap(data))
+			}
 			if err != nil {
 				return nil, 0, true, err
 			}
+			progress = progress.Add(time.Since(asked)) // The wait is not the sender's doing.
 			larger = append(larger, data...)
 			memory.free(data)
 			data = larger

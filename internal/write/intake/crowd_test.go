@@ -1,0 +1,188 @@
+package intake_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
+	logsv1 "go.opentelemetry.io/proto/otlp/collector/logs/v1"
+
+	"github.com/shardlight/shardlight/internal/base/connlimit"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/testing/known"
+	"github.com/shardlight/shardlight/internal/write/intake"
+	"github.com/shardlight/shardlight/internal/write/intake/intaketest"
+	"github.com/shardlight/shardlight/internal/write/intake/syslog"
+)
+
+// crowd is a listener for many connections, which are in memory.
+type crowd struct {
+	arrivals chan net.Conn
+	closed   chan struct{}
+	once     sync.Once
+	clients  []net.Conn
+}
+
+func (c *crowd) Accept() (net.Conn, error) {
+	select {
+	case conn := <-c.arrivals:
+		return conn, nil
+	case <-c.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (c *crowd) Close() error   { c.once.Do(func() { close(c.closed) }); return nil }
+func (c *crowd) Addr() net.Addr { return &net.TCPAddr{} }
+
+func (c *crowd) dial() net.Conn {
+	client, server := net.Pipe()
+	c.arrivals <- server
+	c.clients = append(c.clients, client)
+	return client
+}
+
+// oldestIsClosed sends data on so many connections, with no time passing.
+func (c *crowd) oldestIsClosed(connections int, data []byte) bool {
+	ended := make([]chan struct{}, connections)
+	for i := range ended {
+		conn := c.dial()
+		ended[i] = make(chan struct{})
+		go func() { _, _ = io.Copy(io.Discard, conn); close(ended[i]) }()
+		_, _ = conn.Write(data) // It fails if the gateway has closed it, as it may.
+	}
+	synctest.Wait()
+	select {
+	case <-ended[0]:
+		return true
+	default:
+		return false
+	}
+}
+
+// serveCrowd serves a bounded port until stop is called.
+func (g *gateway) serveCrowd(serve func(context.Context, intake.Port) error, secure *tls.Config) (c *crowd, stop func()) {
+	c = &crowd{arrivals: make(chan net.Conn), closed: make(chan struct{})}
+	ctx, cancel := context.WithCancel(g.t.Context())
+	var serving sync.WaitGroup
+	serving.Go(func() { _ = serve(ctx, intake.Port{Listener: connlimit.Bound(c, 16384), TLS: secure}) })
+	return c, func() {
+		for _, conn := range c.clients {
+			conn.Close()
+		}
+		cancel()
+		serving.Wait()
+		time.Sleep(time.Minute) // for the timers of closed connections
+	}
+}
+
+func TestHalfSentHandshakesOnASendersPortShareABoundedMemory(t *testing.T) {
+	const records, recordBytes = 3, 16 << 10
+	// The start of a ClientHello of 65,535 bytes.
+	hello := slices.Repeat(append([]byte{22, 3, 1, recordBytes >> 8, 0}, make([]byte, recordBytes)...), records)
+	copy(hello[5:], []byte{1, 0, 0xff, 0xff})
+	fitting := connlimit.SharedBytes / (len(hello) - connlimit.FreeBytes)
+	secure, _ := testTLS(t)
+	synctest.Test(t, func(t *testing.T) {
+		g := newGateway(t)
+		for name, serve := range map[string]func(context.Context, intake.Port) error{
+			"gRPC": g.service.ServeGRPC, "syslog": g.service.ServeSyslog, "RELP": g.service.ServeRELP,
+		} {
+			c, stop := g.serveCrowd(serve, secure)
+			if c.oldestIsClosed(1, hello) || c.oldestIsClosed(fitting-1, hello) {
+				t.Errorf("%s: a handshake was closed while there was room", name)
+			}
+			if !c.oldestIsClosed(fitting+1, hello) {
+				t.Errorf("%s: the oldest is still open past the limit", name)
+			}
+			stop()
+		}
+	})
+}
+
+func TestAnAdmittedSenderIsNotChargedForWhatItSends(t *testing.T) {
+	const size = 512 << 10
+	const messages = connlimit.SharedBytes/size + 2
+	message := strings.Repeat("x", size)
+	synctest.Test(t, func(t *testing.T) {
+		g := newGateway(t)
+		c, stop := g.serveCrowd(g.service.ServeSyslog, nil)
+		defer stop()
+		conn := c.dial()
+		for range messages {
+			if _, err := io.WriteString(conn, message+"\n"); err != nil {
+				t.Fatal(err)
+			}
+		}
+	})
+	g := newGateway(t)
+	bounded := func(ctx context.Context, port intake.Port) error {
+		port.Listener = connlimit.Bound(port.Listener, 8)
+		return g.service.ServeGRPC(ctx, port)
+	}
+	conn, err := grpc.NewClient(g.listen(bounded, intake.Port{}), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	for i := range messages {
+		if _, err := logsv1.NewLogsServiceClient(conn).Export(t.Context(), intaketest.OTLP([]line.Record{{Time: int64(i + 1), Message: message}})); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestHalfSentHTTP2HeadersAreCountedAsDecoded(t *testing.T) {
+	known.Bug(t, "bug-http2-headers-are-undercounted.md", func(t *testing.T) {
+		// Each byte stands for "accept-encoding: gzip, deflate", which HTTP/2 counts as 60.
+		const fields, fieldBytes = 1000, 60
+		data := []byte("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\x00\x00\x00\x04\x00\x00\x00\x00\x00")
+		data = append(data, 0, fields>>8, fields&0xff, 1, 0, 0, 0, 0, 1) // HEADERS, with more to come
+		data = append(data, bytes.Repeat([]byte{0x90}, fields)...)
+		var closed bool
+		synctest.Test(t, func(t *testing.T) {
+			g := newGateway(t)
+			c, stop := g.serveCrowd(g.service.ServeGRPC, nil)
+			defer stop()
+			closed = c.oldestIsClosed(connlimit.SharedBytes*3/2/(fields*fieldBytes), data)
+		})
+		if !closed {
+			t.Error("the oldest is still open after 96 MiB of half-sent headers")
+		}
+	})
+}
+
+func TestASyslogMessageThatWaitsForMemoryIsNotCut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newGateway(t)
+		c, stop := g.serveCrowd(g.service.ServeSyslog, nil)
+		defer stop()
+		message := strings.Repeat("x", 700<<10)
+		time.AfterFunc(2*time.Minute, g.service.HoldReserve(t.Context()))
+		sender, began := c.dial(), time.Now()
+		_, err := io.WriteString(sender, message)
+		waited := time.Since(began)
+		time.Sleep(time.Second)
+		_, _ = io.WriteString(sender, "\nnext\n")
+		time.Sleep(time.Minute)
+		if err != nil || waited < 2*time.Minute {
+			t.Fatalf("the sender was held for %v: %v", waited, err)
+		}
+		for _, want := range []string{message, "next"} {
+			if !slices.ContainsFunc(g.store.Records(), func(r line.Record) bool { return r.Message == want && !hasField(r, syslog.Cut, "true") }) {
+				t.Errorf("the message of %d bytes was not stored whole", len(want))
+			}
+		}
+	})
+}

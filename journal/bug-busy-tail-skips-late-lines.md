@@ -10,8 +10,7 @@ retention in a tail that is older than that. With a retention of 30 s and many l
 126,625 lines this way, and repeated none.
 
 After an outage that diverted 12,000 matching batches, a tail on a cluster that was healthy again showed 43 of 100 lines that a host had
-written during it. Lines on time are affected in one case: the tail has forgotten batches dated ahead, of which it lists 2,048, and has run until the very
-times that they bear.
+written during it. [Beside a wrong clock](bug-tail-skips-beside-wrong-clock.md), lines on time are left out for the same cause.
 
 **Cause.** In those cases no position in a log shows whether the batch is a retry of one that was shown. A bounded cursor has only
 the span of the forgotten timestamps.
@@ -21,6 +20,9 @@ the span of the forgotten timestamps.
 
 **What failed or was guessed wrong.** Two ways were reasoned about, and not built. Holding the line back until its home can be
 asked does not cover a first copy on another stand-in. A Bloom filter in the cursor only moves the limit.
+
+Giving a diverted batch a place in its home's log, so that it settles like any other, was built. The tail then repeats a retry that
+reaches the home later, as `TestLateRetryIsNotRepeated` shows.
 
 A way that may be whole, and was not tried for want of time: ask every shard whether it holds the doubtful batch, and hold the tail's place
 until all have answered. It would not help after an expiry or a loss, when the first copy is gone.

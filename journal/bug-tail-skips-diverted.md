@@ -20,7 +20,7 @@ stand-in's lines in doubt.
 **What failed or was guessed wrong.** Forgotten batches dated ahead first shared one span. With two wrong clocks the present moved into
 it, as a tester showed, so there are now up to four. `TestThePresentPassesBetweenTwoWrongClocks` keeps that case.
 
-**Cost.** A cursor grows to about 15 KB once a tail has shown 1,024 batches, and to 45 KB with lines dated ahead.
+**Cost.** A cursor grows to about 15 KB once a tail has shown 1,024 batches, and further [with lines dated ahead](bug-tail-skips-beside-wrong-clock.md).
 
 **Test.** `TestDivertedLinesAreShownWhateverCameBeforeTheTail`, `TestLateDivertedLinesAreToldFromRetries` and
 `TestLinesDatedAheadAffectNoOthers` in `internal/read/explore/forget_test.go`.

@@ -14,6 +14,8 @@ const (
 	// Of the settled batches, they keep pastBatches with the latest timestamps that
 	// have come, and aheadBatches with the earliest that have not.
 	pastBatches, aheadBatches = 1024, 2048
+	// Those whose time comes within aheadSoon also have whatever room is spare, as lines on time will soon bear their timestamps.
+	aheadSoon = 10 * time.Minute
 	// maxForgotten bounds the logs by which a shard's other batches of one kind are known.
 	maxForgotten = 4
 	// Those dated ahead have up to aheadSpans for each log, where they lie over aheadSpansApart from each other.
@@ -138,20 +140,19 @@ func (s *shardProgress) drop(n int, now int64, chosen func(shownBatch) bool) {
 func (p *progress) trim(now int64) {
 	past := func(b shownBatch) bool { return b.settled && b.time <= now }
 	ahead := func(b shownBatch) bool { return b.settled && b.time > now }
-	p.keepNearest(aheadBatches, now, ahead)
-	others := 0
-	for i := range p.shards {
-		others += len(p.shards[i].shown) - count(p.shards[i].shown, past)
-	}
-	room := max(0, rememberedBatches-others)
+	soon := func(b shownBatch) bool { return ahead(b) && b.time-now <= aheadSoon.Milliseconds() }
 	// A shard that lags may have diverted lines as old as its lag, and one that is down has its late lines diverted.
 	lags := func(s shardProgress) bool {
 		return s.caughtUp != 0 && now-1000*s.caughtUp > rememberFor.Milliseconds()/2
 	}
+	keepPast := p.listed(past)
 	if !slices.ContainsFunc(p.shards, lags) {
-		room = min(room, pastBatches)
+		keepPast = min(keepPast, pastBatches)
 	}
-	p.keepNearest(room, now, past)
+	spare := rememberedBatches - keepPast - p.listed(func(b shownBatch) bool { return !b.settled })
+	p.keepNearest(max(aheadBatches, min(spare, p.listed(soon))), now, ahead)
+	others := p.listed(func(b shownBatch) bool { return !past(b) })
+	p.keepNearest(min(keepPast, max(0, rememberedBatches-others)), now, past)
 	if others <= rememberedBatches {
 		return
 	}
@@ -206,6 +207,14 @@ func (p *progress) longestList() (most int) {
 		room -= min(length, most)
 	}
 	return most
+}
+
+// listed counts the chosen batches in all of the lists.
+func (p *progress) listed(chosen func(shownBatch) bool) (n int) {
+	for i := range p.shards {
+		n += count(p.shards[i].shown, chosen)
+	}
+	return n
 }
 
 func count(batches []shownBatch, chosen func(shownBatch) bool) (n int) {

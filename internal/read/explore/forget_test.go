@@ -269,3 +269,65 @@ func TestThePresentPassesBetweenTwoWrongClocks(t *testing.T) {
 	w.divert(soon)
 	w.expect(3, gapUnsure)
 }
+
+// besideASteadyClock follows one sender of 150 batches a second, whose clock is ahead, until
+// the present is well into its timestamps. Then lines on time are diverted, and so is a retry.
+func besideASteadyClock(t *testing.T, ahead time.Duration) {
+	p, now := &progress{shards: make([]shardProgress, 2)}, int64(1.8e12)
+	const perSecond = 150
+	var pos line.Pos
+	var sent []msg.TailedBatch
+	for range 2 * ahead / time.Second {
+		now += 1000
+		m := &msg.Tailed{Settled: []msg.Cursor{{Incarnation: 1, Pos: pos - min(pos, 8*perSecond)}}}
+		for i := range int64(perSecond) {
+			pos++
+			m.Batches = append(m.Batches, msg.TailedBatch{ID: line.BatchID{byte(pos), byte(pos >> 8)}, Pos: pos, Time: now + ahead.Milliseconds() - i})
+		}
+		m.Marks = []msg.Cursor{{Incarnation: 1, Pos: pos}}
+		m.Held, sent = m.Marks, append(sent, m.Batches...)
+		p.advance(0, m, now)
+		p.trim(now)
+		if listed := len(p.shards[0].shown); listed > rememberedBatches {
+			t.Fatalf("%d batches are listed", listed)
+		}
+	}
+	divert := func(batches ...msg.TailedBatch) (shown int, gap string) {
+		for i := range batches {
+			batches[i].Diverted, batches[i].Arrival = true, now
+		}
+		p.seen = seen{} // as on a new connection
+		show, gap, _ := p.advance(1, &msg.Tailed{Marks: []msg.Cursor{{Incarnation: 2, Pos: 1}}, Batches: batches}, now)
+		return len(show), gap
+	}
+	if shown, _ := divert(sent...); shown != 0 {
+		t.Fatalf("%d retries were repeated", shown)
+	}
+	if shown, gap := divert(msg.TailedBatch{ID: line.BatchID{2: 1}, Time: now}); shown != 1 || gap != "" {
+		t.Fatalf("%d of 1 batch on time was shown: %s", shown, gap)
+	}
+}
+
+func TestASteadyClockThatIsALittleAheadAffectsNoOthers(t *testing.T) {
+	besideASteadyClock(t, 40*time.Second)
+}
+
+func TestASteadyClockThatIsFarAheadAffectsNoOthers(t *testing.T) {
+	known.Bug(t, "bug-tail-skips-beside-wrong-clock.md", func(t *testing.T) { besideASteadyClock(t, 2*time.Minute) })
+}
+
+func TestDivertedLinesDatedAheadAffectNoLaterOnes(t *testing.T) {
+	known.Bug(t, "bug-tail-skips-beside-wrong-clock.md", func(t *testing.T) {
+		w := newWorld(t)
+		a := w.shards[0][0]
+		w.drain(0, a)
+		w.drain(1, w.shards[1][0])
+		w.divert(w.batch("error", -50*time.Second))
+		w.divert(w.batch("error", -70*time.Second))
+		w.progress.keepNearest(0, w.now.UnixMilli(), func(shownBatch) bool { return true }) // as many more would
+		w.now = w.now.Add(time.Minute)
+		w.write(w.batch("error", 0), a)
+		w.drain(0, a)
+		w.expect(3)
+	})
+}

@@ -158,6 +158,14 @@ func TestAHiddenTailGivesUpItsConnection(t *testing.T) {
 	t.Cleanup(gateway.Close)
 	b := openBrowser(t, gateway.URL+"/?live=1")
 	b.expect(".toolbar .verdict", "Live")
+	var began string // with gaps, if a starved browser dropped the first connection
+	clustertest.Eventually(t, "the tail to be live", func() error {
+		began = b.text(".toolbar .verdict")
+		if !strings.Contains(began, "Live") {
+			return fmt.Errorf("it is %q", began)
+		}
+		return nil
+	})
 	b.click(".toolbar button", "Pause")
 	b.expectFocus("button", "Resume")
 	b.press(kb.Enter)
@@ -172,5 +180,5 @@ func TestAHiddenTailGivesUpItsConnection(t *testing.T) {
 			return nil
 		})
 	}
-	b.expect(".toolbar .verdict", "Live")
+	b.expect(".toolbar .verdict", began)
 }

@@ -16,4 +16,19 @@ complete.
 **What failed or was guessed wrong.** [Three causes of the earlier collapse](fleet-overload.md) were removed. The model's test of a cut failed at half
 of the capacity, and its load was lowered to 0.4. This test has the load that failed.
 
+**Compared with 0.1.0.** Each build ran three times, in turn, as 150 node processes in three zones, 2 gateways and 3 control members, on one quiet
+32-core machine. The runs used `fault fleet --nodes 150 --shard-rate 100 --searches 20 --seed 1`, with uncommitted changes: the phases below, disks in memory,
+two minutes of history, no field lists, and no check of the answers' lines. The cells are complete jobs, of all jobs in the three runs.
+
+| phase | s | 0.1.0 (b2e3646) | a58243a |
+| --- | --- | --- | --- |
+| a zone and a control member cut off | 7 | 433 of 433 | 454 of 454 |
+| the same members killed | 6 | 353 of 353 | 358 of 358 |
+| a zone and the controller cut off: a fifth of the links each second, and those within control last | 10 | 513 of 649 | 608 of 608 |
+| the stretches after each of those | 4 to 7 | 877 of 877 | 875 of 875 |
+
+This does not clear the bug. The load was 10 to 15% of what the cluster completed in overload, and a shard held about 12,000 lines, against 3.6 million on the 600 machines.
+When calm, the nodes used 4.4 to 5.7 cores in all, and those of 0.1.0 used 3.0 to 3.5, so they may have less room to lose a zone. Half of the capacity was not tried
+on real processes, and no fix was tried after these runs.
+
 **Test.** `TestAFleetAtHalfItsCapacitySurvivesAZoneCut` in `internal/read/serve`.

@@ -18,7 +18,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Late evidence of old disks strands a shard that has every line](bug-late-evidence-strands.md)
 - [Costly searches over many hours do not finish in 2 s](bug-long-searches-run-out-of-time.md)
 - [A member's certificate cannot be revoked](bug-member-cannot-be-revoked.md)
-- [Lines outlive a new or shorter retention by more than a quarter](bug-merged-lines-outlive-retention.md)
 - [A node can take over 1 GiB in a flood of writes](bug-node-passes-a-gibibyte.md)
 - [In overload, some searches are partial where they should be refused as busy](bug-overload-answers-partial.md)
 - [A shard that has shrunk to two is missing while either is away](bug-pair-needs-both.md)
@@ -101,6 +100,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A restart of a shard's only member strands it, though it holds every line](bug-lone-survivor-restarts.md)
 - [A node's malformed count is a 400 for the client](bug-malformed-count-blames-client.md)
 - [A node that is put back with its memory answers without saved lines](bug-memory-snapshot.md)
+- [Lines outlive a new or shorter retention by more than a quarter](bug-merged-lines-outlive-retention.md)
 - [Times, levels and wrapped records are misread, and differently by each route](bug-misread-inputs.md)
 - [A disk that is mounted under a running node has its log overwritten](bug-mount-over-a-running-node.md)
 - [A failure during a move leaves two replicas on one machine, which acknowledges alone](bug-move-shares-a-machine.md)

@@ -22,6 +22,9 @@ func (s *Store) Expire(horizon int64) {
 	if s.activeIsOld() || slices.ContainsFunc(s.view.summaries, hasExpired) {
 		s.start(&s.sealing)
 	}
+	if s.mayBeOverdue(s.view.files) {
+		s.start(&s.merging)
+	}
 }
 
 // Horizon returns the latest horizon given to Expire, or 0. One that was given

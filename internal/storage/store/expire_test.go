@@ -88,3 +88,22 @@ func checkExpiryOnAFullDisk(t *testing.T, refused ...vfs.Op) {
 		t.Fatalf("markers are left in %v", fs.Paths())
 	}
 }
+
+func TestLinesMergedBeforeARetentionWasSetExpireInTime(t *testing.T) {
+	const batches, kept = 600, 160
+	fs := vfs.NewMem()
+	s := openManual(t, fs)
+	fill(t, s, 0, batches)
+	for n := batches; n < 2*batches; n++ {
+		fill(t, s, n, n+1)
+		s.Expire(testBatch(n).Arrival - kept)
+		settle(t, s)
+		got := held(t, s)
+		if len(got) <= kept || len(got) > kept*5/4 || !slices.Equal(got, upTo(n + 1)[got[0]:]) {
+			t.Fatalf("after batch %d, with a retention of %d batches, the store has %v", n, kept, got)
+		}
+		if n%50 == 0 {
+			checkHolds(t, openManual(t, fs.Crash(nil)), got)
+		}
+	}
+}

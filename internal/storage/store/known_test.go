@@ -7,7 +7,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/shardlight/shardlight/internal/storage/vfs"
 	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
@@ -30,22 +29,6 @@ func TestDamageThatNobodyReadsIsFoundWithinTheHour(t *testing.T) {
 				t.Errorf("the replica passed for whole for %v", took)
 			}
 		})
-	})
-}
-
-func TestLinesMergedBeforeARetentionWasSetExpireInTime(t *testing.T) {
-	known.Bug(t, "bug-merged-lines-outlive-retention.md", func(t *testing.T) {
-		const batches, kept = 600, 160
-		s := openManual(t, vfs.NewMem())
-		fill(t, s, 0, batches)
-		for n := batches; n < 2*batches; n++ {
-			fill(t, s, n, n+1)
-			s.Expire(testBatch(n).Arrival - kept)
-			settle(t, s)
-			if got := held(t, s); len(got) > kept*5/4 {
-				t.Fatalf("with a retention of %d batches, the store holds %d", kept, len(got))
-			}
-		}
 	})
 }
 

@@ -58,7 +58,7 @@ func worthMerging(files []*file, maxSpan int64) (run []*file, lines int64) {
 // startMerging starts the merge job if it has work. The caller holds mu.
 func (s *Store) startMerging() {
 	files := s.view.files
-	if s.trimAt != 0 || newestOld(files) != nil || pickMerge(files, s.maxArrivalSpan()) != nil || s.nextToCompress(files) != nil {
+	if s.trimAt != 0 || s.mayBeOverdue(files) || newestOld(files) != nil || pickMerge(files, s.maxArrivalSpan()) != nil || s.nextToCompress(files) != nil {
 		s.start(&s.merging)
 	}
 }

@@ -59,12 +59,61 @@ func (s *Store) trim() (worked bool, err error) {
 	defer snap.Release()
 	old := s.fileToTrim(snap)
 	if old == nil {
-		return false, nil
+		return s.trimOverdue(snap)
 	}
 	r := &rewrite{store: s, old: old, next: old.info.First}
 	if err := r.writeUnexpired(s.Horizon()); err != nil {
 		r.abandon()
 		return true, err
+	}
+	return true, r.commit()
+}
+
+// mayBeOverdue reports whether the first of the files has not expired, but may start with a
+// batch that has outlived the retention by a fifth. A segment that was merged under no
+// retention, or a longer one, gets that far. The caller holds mu.
+func (s *Store) mayBeOverdue(files []*file) bool {
+	if s.horizon <= 0 || len(files) == 0 || s.expired(files[0]) || files[0].unwritable.Load() {
+		return false
+	}
+	return files[0].firstArrival.Load() < s.horizon-(s.newestArrival()-s.horizon)/5
+}
+
+// trimOverdue drops the expired batches at the start of the log, if they are overdue and the disk has room.
+func (s *Store) trimOverdue(snap *Snapshot) (worked bool, err error) {
+	overdue := func() bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return s.usable() == nil && s.mayBeOverdue(snap.view.files)
+	}
+	if !overdue() {
+		return false, nil
+	}
+	old := snap.view.files[0]
+	space := s.shared.space(s.dir)
+	space.FreeBytes -= old.bytes
+	if isFull(space) {
+		return false, nil // the next horizon asks again
+	}
+	entries, err := old.source.Entries(nil, old.info.First, old.info.Batches())
+	if err != nil {
+		old.unwritable.Store(wouldRecur(err))
+		return true, s.readFailed(old, err)
+	}
+	old.firstArrival.Store(entries[0].Arrival)
+	if !overdue() {
+		return false, nil
+	}
+	r, horizon := &rewrite{store: s, old: old, next: old.info.First}, s.Horizon()
+	for ; len(entries) > 0 && entries[0].Arrival < horizon; entries = entries[1:] {
+		r.next++
+	}
+	for r.next <= old.info.Last {
+		if err := r.writePiece(old.info.Last); err != nil {
+			r.abandon()
+			old.unwritable.Store(wouldRecur(err))
+			return true, err
+		}
 	}
 	return true, r.commit()
 }

@@ -42,6 +42,8 @@ type file struct {
 	damaged bool // under the store's mu
 	// digest is the segment.Digest, or 0 if that is not known. It is under mergeMu.
 	digest uint64
+	// firstArrival is that of the first batch, or 0 until it has been read.
+	firstArrival atomic.Int64
 	// unmergeable is set once the file has proved unfit to be merged, and unwritable if it cannot be rewritten at all. Both last until it is closed.
 	unmergeable, unwritable atomic.Bool
 }

@@ -84,3 +84,16 @@ func TestALoneProofLapsesWhenTheShardHasGrown(t *testing.T) {
 	w.run(time.Second)
 	w.expectRead(a, msg.ReasonUnproven)
 }
+
+func TestALoneSurvivorsDamagedDiskProvesNothing(t *testing.T) {
+	w := filledWorld(t, 10)
+	w.shrink(c)
+	w.abandon(b)
+	w.change(shardmap.Shard.Commit)
+	w.run(time.Second)
+	w.damage(a)
+	w.run(time.Minute)
+	if w.nodes[a].replica.Report().Proven {
+		t.Error("the damaged disk is proven")
+	}
+}

@@ -37,7 +37,7 @@ func (r *Replica) advanceRecovery() {
 // recoveryFinished ends a pull that has reached the end of a given-up node's log.
 func (r *Replica) recoveryFinished(p *peer, m *msg.Listing) {
 	if m.Unstored {
-		r.retryPull(p) // after a restart, the node could be back in its old epoch
+		r.retryPull(p) // the node has more to list, or after a restart could be back in its old epoch
 		return
 	}
 	p.pulled = true
@@ -48,6 +48,11 @@ func (r *Replica) recoveryFinished(p *peer, m *msg.Listing) {
 			r.retryPull(p)
 		}
 	})
+}
+
+// hasMoreToGive reports whether the node is given up, and has yet to list batches of its set-aside files.
+func (r *Replica) hasMoreToGive() bool {
+	return r.isGivenUp() && (r.log.HasSetAside() || r.vouched() < r.end)
 }
 
 // recovered is as in shardmap.Report.

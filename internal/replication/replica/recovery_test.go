@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -48,6 +50,45 @@ func TestAFormingShardsMembersSayWhomTheyMiss(t *testing.T) {
 	for _, n := range w.shard.Members {
 		if got := w.shard.Unusable(n, w.reports()); got != (n == a) {
 			t.Errorf("node %d is unusable: %v, by %+v", n, got, w.reports())
+		}
+	}
+}
+
+func TestAGivenUpNodeIsKeptUntilItsSetAsideFilesAreCopied(t *testing.T) {
+	w := newWorld(t, 1)
+	w.nodes[c].cut = true
+	batch := w.save(a, b)
+	if err := w.nodes[a].store.Flush(); err != nil {
+		t.Fatal(err)
+	}
+	w.crash(a)
+	w.restart(b, vfs.NewMem())
+	w.nodes[c].cut = false
+	w.accept(b, c, d)
+	disk := w.nodes[a].disk
+	for _, path := range disk.Paths() {
+		if strings.HasSuffix(path, ".seg") {
+			if err := disk.Rename(path, path+".damaged"); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	disk.SetHook(func(_ vfs.Op, path string) error {
+		if strings.HasSuffix(path, ".damaged") {
+			return syscall.EMFILE
+		}
+		return nil
+	})
+	w.start(a)
+	w.run(time.Minute)
+	if _, recovered := w.shard.Recover(w.reports()); recovered {
+		t.Fatal("the node is retired before it has read the file")
+	}
+	disk.SetHook(nil)
+	w.change(shardmap.Shard.Recover)
+	for _, id := range w.shard.Members {
+		if !w.nodes[id].holds(batch) {
+			t.Errorf("node %d lacks the batch", id)
 		}
 	}
 }

@@ -36,8 +36,10 @@ func (r *Replica) leftOut() bool {
 
 // followPooling keeps track, as the replica moves to a later epoch, of whether the members may lack its batches.
 func (r *Replica) followPooling(s shardmap.Shard, stays bool) {
+	// Batches that have outlived their record may be from any epoch. The members copy a source's anyway.
+	hasPast := r.config.Epoch != 0 || (r.end > 0 || r.log.HasSetAside()) && !slices.Contains(s.Sources(), r.self)
 	// The next epoch alone, if it is not forming, can only have brought a restore.
-	missedLoss := r.config.Epoch != 0 && s.Doubted > r.config.Epoch && (s.Forming || s.Epoch > r.config.Epoch+1)
+	missedLoss := hasPast && s.Doubted > r.config.Epoch && (s.Forming || s.Epoch > r.config.Epoch+1)
 	givenUp := slices.Contains(s.GivenUp, r.self)
 	switch {
 	case s.Forming && s.IsMember(r.self) && len(s.Doubts) > 0, missedLoss && !stays:

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/storage/store"
 	"github.com/shardlight/shardlight/internal/storage/vfs"
 )
 
@@ -115,4 +116,53 @@ func TestAnEmptyDirectoryDoesNotStandForASurvivorsDisk(t *testing.T) {
 	w.replaceWithD(c)
 	w.restart(c, volume)
 	w.expectKept(c)
+}
+
+func TestAnUnprovenMembersWordReleasesNothing(t *testing.T) {
+	w := filledWorld(t, 10)
+	w.crash(c)
+	w.replaceWithD(c)
+	// The members keep their records, so they answer pulls, but none can be proven.
+	w.damage(a)
+	w.damage(b)
+	w.damage(d)
+	w.start(c)
+	w.expectKept(c)
+}
+
+func TestAPairsWordReleasesNothing(t *testing.T) {
+	w := filledWorld(t, 10)
+	w.crash(c)
+	w.replaceWithD(c)
+	w.shrink(d)
+	w.start(c)
+	w.expectKept(c)
+	w.add(d)
+	w.await("a release", w.nodes[c].replica.Released)
+}
+
+func TestAReleasedReplicaWithoutItsRecordGivesBackWhatTheShardHasLost(t *testing.T) {
+	w := newWorld(t, 1)
+	batch := w.save(a, c)
+	if err := w.nodes[c].store.Flush(); err != nil {
+		t.Fatal(err)
+	}
+	w.crash(c)
+	w.replaceWithD(c)
+	for _, id := range w.shard.Members {
+		w.restart(id, vfs.NewMem())
+	}
+	w.accept(w.shard.Members...)
+	if err := w.nodes[c].disk.Remove(store.LogPath("shard")); err != nil {
+		t.Fatal(err)
+	}
+	w.start(c)
+	w.expectKept(c)
+	w.change(shardmap.Shard.Reclaim)
+	w.change(shardmap.Shard.Recover)
+	w.change(shardmap.Shard.Release)
+	w.await("a release", w.nodes[c].replica.Released)
+	if !w.nodes[a].holds(batch) {
+		t.Error("the last copy may be deleted")
+	}
 }

@@ -160,6 +160,7 @@ func (r *Replica) list(q peerRequest, cursor msg.Cursor, rebuilding bool) {
 		Route: q.route, Known: r.incarnations(), Marks: r.marks(), Proven: r.proven, Lost: r.lost, Horizon: r.log.Horizon(),
 		Through: msg.Cursor{Incarnation: r.chain.last(), Pos: end}, Unstored: q.unstored, Charges: r.chargesAgainst(q.route.Asker),
 	}
+	m.Unstored = m.Unstored || r.hasMoreToGive()
 	if rebuilding {
 		m.History, m.Proofs = r.ownHistory(), r.proofsFor(q.route.Asker)
 		m.RepairedFrom = msg.Incarnation(r.repairedFrom.of(q.route.Asker, r.config.Epoch).latest())

@@ -98,3 +98,18 @@ func TestAnEmptyPartnerCannotVouchForALoneMembersEmptyDisk(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUnprovenMemberCannotSayThatANewOneNeverConfirmed(t *testing.T) {
+	w := newWorld(t, 1)
+	w.addD()
+	old := w.nodes[a].disk.Clone() // it knows no incarnation of d
+	w.awaitHealthy()
+	w.save(b, d)
+	w.crash(b)
+	w.restart(a, old)
+	w.restart(d, vfs.NewMem())
+	w.run(time.Minute)
+	if !w.nodes[d].replica.Report().Lost {
+		t.Error("an empty disk that had confirmed a batch does not count as lost")
+	}
+}

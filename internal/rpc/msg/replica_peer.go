@@ -141,6 +141,7 @@ type Listing struct {
 	// Horizon is the sender's. A copy from before it cannot stand for one in Refs.
 	Horizon int64
 	// Unstored means that the sender is proven, and knows the pull's epoch and incarnations only in memory.
+	// From a given-up node, it means that the listing is not its last word.
 	Unstored bool
 	// Charges are those that the sender has had from a third replica, if they name the asker.
 	Charges shardmap.Marks

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/klauspost/compress/zlib"
 	"golang.org/x/text/encoding/unicode"
@@ -40,16 +41,19 @@ func isBzip2(body string) bool {
 	return len(body) > 4 && body[:3] == "BZh" && strings.HasPrefix(body[4:], "1AY&SY")
 }
 
-// isZlib goes by more than the header, which can also be text, such as "x^". Text does not inflate and then end with its checksum, nor go on for long.
+// isZlib goes by more than the header, which can also be text, such as "x^". The body must inflate, as far as it goes, and not be UTF-8.
 func isZlib(body string) bool {
-	if !strings.HasPrefix(body, "x") {
+	const deflateMethod = 8
+	if body == "" || body[0]&0x0f != deflateMethod {
 		return false
 	}
 	r, err := zlib.NewReader(strings.NewReader(body))
-	if err == nil {
-		_, err = io.CopyN(io.Discard, r, 64<<10)
+	if err != nil {
+		return false
 	}
-	return err == nil || err == io.EOF //nolint:errorlint // CopyN never wraps it
+	inflated, err := io.CopyN(io.Discard, r, 64<<10)
+	sound := err == nil || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) && inflated > 0
+	return sound && !utf8.ValidString(body)
 }
 
 // textOf returns a body that should be text, as UTF-8.

@@ -41,7 +41,8 @@ func TestABodyIsReadToItsEndOrRefused(t *testing.T) {
 		}
 	}
 	g := newGateway(t)
-	for _, body := range []string{compress("gzip", timed), compress("zstd", timed), deflate(false, timed), "\x78\xda" + deflate(false, timed)[2:], "BZh91AY&SY"} {
+	stream := deflate(false, timed)
+	for _, body := range []string{stream[:len(stream)-4], "\x48\x89" + stream[2:], compress("gzip", timed), compress("zstd", timed), deflate(false, timed), "\x78\xda" + deflate(false, timed)[2:], "BZh91AY&SY"} {
 		g.expect(g.post("/logs/_doc", body), http.StatusBadRequest, "compressed", 0)
 		g.expect(g.post(ingestPath, body), http.StatusBadRequest, "compressed", 0)
 	}

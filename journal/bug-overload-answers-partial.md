@@ -27,7 +27,20 @@ Each cell has the three runs.
 | complete in the 3 s after those | all | all |
 
 The partial answers gave the reason "no replica answered in time". They were not traced, so their cause may not be the one above. Three runs cannot show whether
-this is worse than 0.1.0, which had none. Longer overloads and deeper shards were not compared, and no fix was tried after these runs.
+this is worse than 0.1.0, which had none. Longer overloads were not compared.
+
+**Just after a bulk load it was worse than 0.1.0.** In the single runs of 18 nodes on a busy machine, 4.3 million lines were loaded in about 6 s. About 3 s later the searches
+began, and the nodes were confined to three cores.
+
+| complete, busy, partial | 0.1.0 | 603db3e |
+| --- | --- | --- |
+| 50 jobs a second, the first 3 s | 146, 0, 0 | 84, 27, **31** |
+| the next 4 s | 222, 0, 0 | 212, 0, 0 |
+| 100 jobs a second, the first 3 s | 323, 0, 0 | 64, 195, **44** |
+| the next 4 s | 384, 0, 0 | 291, 56, **24** |
+
+Work left over from the load, such as sealing, is a guess at the cause. It was not profiled. Later in those runs, 300 and 600 jobs a second gave no partial answer in either build.
+No fix was tried after these runs.
 
 **Test.** `TestOverloadIsRefusedAndNotAnsweredInPart` in `internal/read/serve`. It runs the real admission, scatter and queue in virtual time. Slower
 nodes stand for a flood of writes.

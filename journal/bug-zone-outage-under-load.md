@@ -28,7 +28,19 @@ two minutes of history, no field lists, and no check of the answers' lines. The 
 | the stretches after each of those | 4 to 7 | 877 of 877 | 875 of 875 |
 
 This does not clear the bug. The load was 10 to 15% of what the cluster completed in overload, and a shard held about 12,000 lines, against 3.6 million on the 600 machines.
-When calm, the nodes used 4.4 to 5.7 cores in all, and those of 0.1.0 used 3.0 to 3.5, so they may have less room to lose a zone. Half of the capacity was not tried
-on real processes, and no fix was tried after these runs.
+When calm, the nodes used 4.4 to 5.7 cores in all, and those of 0.1.0 used 3.0 to 3.5, so they may have less room to lose a zone. And since all nodes shared the cores,
+losing a zone took no processors away.
+
+So the same phases ran on 18 nodes with each zone confined to one core, and 240,000 lines a shard. These are single runs, on a machine whose load average
+was 37 to 184, so they show large effects only. At 50 jobs a second, both builds completed every job in all three faults. At 100, which is 43 to 53% of what
+they completed in overload:
+
+| complete, busy, partial | 0.1.0 | 603db3e |
+| --- | --- | --- |
+| cut off | 732, 20, 0 | 714, 0, **4** |
+| killed | 574, 27, 0 | 583, 0, 0 |
+| cut off link by link, with the controller | 982, 18, 0 | 976, 0, 0 |
+
+The cut began while 603db3e was [still recovering from loading the history](bug-overload-answers-partial.md), which may explain its four. No fix was tried after these runs.
 
 **Test.** `TestAFleetAtHalfItsCapacitySurvivesAZoneCut` in `internal/read/serve`.

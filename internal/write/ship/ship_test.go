@@ -118,7 +118,11 @@ func TestPipesRunSideBySideAndSendTheirLastWords(t *testing.T) {
 	slow := r.config
 	reader, writer, err := os.Pipe()
 	r.must(err)
-	slow.Stdin, slow.grace = reader, time.Hour
+	// A starved machine may need longer than the real grace, which is checked apart.
+	slow.Stdin, slow.grace = reader, stopGrace*1000
+	if stopGrace < time.Second {
+		t.Errorf("a stopped shipper has only %v to send its last lines", stopGrace)
+	}
 	defer reader.Close()
 	defer writer.Close()
 	ctx, interrupt := context.WithCancel(t.Context())

@@ -166,6 +166,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` sends logs again if their folder is absent when it starts](bug-ship-forgets-absent-files.md)
 - [`ship` reads a zone such as CST as the machine's own, and says nothing](bug-ship-guesses-zone-in-silence.md)
 - [`ship` repeats a log that is copied and truncated after it has had another name](bug-ship-log-with-a-second-name.md)
+- [`ship` loses lines of a log that is written compressed, when it rotates](bug-ship-loses-rotated-live-archive.md)
 - [`ship` sends `app.log.9` before `app.log.10`](bug-ship-misorders-generations.md)
 - [`ship` stores a bzip2 file of a level below 9 as if it were text](bug-ship-misreads-bzip2.md)
 - [`ship` misses a file that it last saw empty, and that was then written and renamed](bug-ship-misses-renamed-empty-file.md)
@@ -174,6 +175,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` skips compressed generations after an upgrade, or when a name is widened to a glob](bug-ship-new-glob-hides-generations.md)
 - [`ship` jams on a request of its own that is too large](bug-ship-oversized-request.md)
 - [`ship` never reads what is written into a preallocated log](bug-ship-passes-zeros-ahead-of-writer.md)
+- [`ship` repeats a log that is copied onto an older file](bug-ship-repeats-overwritten-copy.md)
 - [`ship` sends a whole log again after the log lost its unsynced end](bug-ship-resends-after-power-loss.md)
 - [`ship --follow` sends a whole log again each time that rsync updates it](bug-ship-resends-rsynced-file.md)
 - [`ship` skips a file because it begins or ends like one that it has sent](bug-ship-skips-files-that-begin-alike.md)

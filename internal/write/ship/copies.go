@@ -15,7 +15,7 @@ import (
 // start writes the same lines in every generation of its log. So a file counts
 // as a copy only if its text fits, and rotation could have made it:
 //
-//   - A copy is born after its source, and while its source exists.
+//   - A copy is made after its source is born, and while its source exists.
 //   - Rotation copies only the file that is being written. After that, it only
 //     renames and compresses, and it never compresses twice.
 //   - A cursor goes to one file. A second file with the same text is new.
@@ -65,14 +65,26 @@ func (t *tracker) kinship(a *arrival, c *cursor) kinship {
 }
 
 // couldBeMadeFrom reports whether rotation has a step that leads from a cursor's file to a.
-func (a *arrival) couldBeMadeFrom(c *cursor) bool {
-	if a.born != 0 && a.born < c.Born {
+func (t *tracker) couldBeMadeFrom(a *arrival, c *cursor) bool {
+	if made := t.madeAt(a, c); made != 0 && made < c.Born {
 		return false
 	}
 	if a.file.packed {
-		return !c.Rotated || !c.Packed
+		return !c.Rotated || !c.Packed || a.rotatesArchive(c) && (c.Replaced || t.isOpenAndNamed(c))
 	}
 	return !c.Rotated || slices.Contains(a.ancestors, c.At) || c.isTemporary() && !a.original()
+}
+
+// rotatesArchive reports whether a is named as a generation of a cursor's file, and
+// that file as a log that is written compressed: app.log.gz, with no number or date.
+func (a *arrival) rotatesArchive(c *cursor) bool {
+	return withoutCompression(string(c.At)) == string(c.Family) && a.path != string(c.At) &&
+		(slices.Contains(a.ancestors, c.Family) || slices.Contains(a.ancestors, c.At))
+}
+
+// isOpenAndNamed reports whether a cursor's file is open, and still has the name that it is shipped under.
+func (t *tracker) isOpenAndNamed(c *cursor) bool {
+	return slices.ContainsFunc(t.files, func(f *file) bool { return f.cursor == c && !f.rotated })
 }
 
 // isTemporary reports whether a cursor's file was last seen on its way to another name.
@@ -128,19 +140,19 @@ func (t *tracker) mayInherit(a *arrival, c *cursor, want likeness) bool {
 	case a.path == string(c.Log) && c.Rotated:
 		return false
 	case want == shorter && a.compresses(c): // it was written to while it was being compressed
-		return a.couldBeMadeFrom(c)
+		return t.couldBeMadeFrom(a, c)
 	case want == shorter && (!c.Replaced || c.Rotated && !slices.Contains(a.ancestors, c.At) || kin == possible && a.named == "" && !a.file.packed):
 		return false
 	case a.keptTimeOf(c):
 		return true
 	case a.named == "" && modifiedBefore(a.info, t.watches.sinceOf(c)) && modifiedBefore(a.info, time.Unix(0, c.Modified)):
 		return false // an older generation, which nobody asked for
-	case c.Ended != 0 && a.born > c.Ended:
+	case c.Ended != 0 && t.madeAt(a, c) > c.Ended:
 		return a.inPlaceOf(c) && !c.Rotated
 	case kin == likely && c.Ended == 0 && !t.knownGone(c) && a.path == string(c.At): // the whole directory may have been restored from a backup
 		return a.born == 0 || a.born >= c.Born
 	}
-	return a.couldBeMadeFrom(c)
+	return t.couldBeMadeFrom(a, c)
 }
 
 // descends reports whether a file that may inherit a cursor, and has its text, holds the same lines.
@@ -229,8 +241,8 @@ func (t *tracker) copiesOpenFile(a *arrival) verdict {
 		}
 		kin := t.kinship(a, source.cursor)
 		// A backup may have been made before its source was rotated.
-		known := a.isRecordedIn(source.cursor) || a.isUnpackedFrom(source) || kin == likely && isBackup(a.path) && source.Rotated && (source.inherited || a.born > source.Born)
-		if source.remnant || !known && (kin == unrelated || a.path == string(source.Log) || !a.couldBeMadeFrom(source.cursor)) {
+		known := a.isRecordedIn(source.cursor) || a.isUnpackedFrom(source) || kin == likely && isBackup(a.path) && source.Rotated && (source.inherited || t.madeAt(a, source.cursor) > source.Born)
+		if source.remnant || !known && (kin == unrelated || a.path == string(source.Log) || !t.couldBeMadeFrom(a, source.cursor)) {
 			continue
 		}
 		_ = source.stat() // a failure shows again in the comparison
@@ -250,7 +262,7 @@ func (t *tracker) copiesOpenFile(a *arrival) verdict {
 		// A source that changed after the copy, and is no longer, was emptied and written again.
 		rewritten := end.offset == source.info.Size() && source.info.ModTime().After(a.info.ModTime())
 		// A compressed file may be an older generation, unless it was made after the source was first seen.
-		older := a.file.packed && cmp.Or(a.born, a.info.ModTime().UnixNano()) <= source.Seen
+		older := a.file.packed && cmp.Or(t.madeAt(a, source.cursor), a.info.ModTime().UnixNano()) <= source.Seen
 		beside := slices.Contains(a.ancestors, source.At) && !a.compresses(source.cursor)
 		byNames := kin == likely && (source.original && !source.Rotated || beside) && !older
 		bornTogether := a.born != 0 && a.born == source.Born

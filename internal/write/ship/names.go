@@ -69,6 +69,12 @@ func withoutCompression(path string) string {
 	return path
 }
 
+// isCompressedGeneration reports whether a name is both compressed and rotated, as app.log.1.gz is and app.log.gz is not.
+func isCompressedGeneration(path string) bool {
+	plain := withoutCompression(path)
+	return plain != path && familyOf(path) != filename(plain)
+}
+
 func withoutGeneration(path string) string {
 	path = withoutCompression(path)
 	if suffix := filepath.Ext(path); generationSuffix.MatchString(suffix) {

@@ -119,7 +119,7 @@ func (t *tracker) compressesDeletedFile(a *arrival) verdict {
 // mayBeRotated reports whether a file could be what rotation made of an open one.
 func (t *tracker) mayBeRotated(a *arrival, old *file) bool {
 	c := old.cursor
-	if a.inPlaceOf(c) || a.file.cursor != nil || isBackup(a.path) || len(a.head) == 0 || t.kinship(a, c) == unrelated || !a.couldBeMadeFrom(c) {
+	if a.inPlaceOf(c) || a.file.cursor != nil || isBackup(a.path) || len(a.head) == 0 || t.kinship(a, c) == unrelated || !t.couldBeMadeFrom(a, c) {
 		return false
 	}
 	isStart, _ := a.file.isStartOf(old.content, math.MaxInt64)

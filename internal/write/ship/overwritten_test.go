@@ -1,0 +1,56 @@
+package ship
+
+import (
+	"fmt"
+	"os"
+	"testing"
+)
+
+func TestACopyMayOverwriteAFileThatIsOlderThanTheLog(t *testing.T) {
+	for how, rotate := range map[string]func(r *rig, poll func(), n int){
+		"copied and truncated": func(r *rig, _ func(), _ int) {
+			r.copy("app.log", "app.log.1")
+			r.truncate("app.log")
+		},
+		"compressed and deleted": func(r *rig, _ func(), _ int) {
+			r.must(os.WriteFile(r.path("app.log.2.gz"), gzipped(r.read("app.log")), 0o600))
+			r.reserveInode("app.log")
+			r.remove("app.log")
+		},
+		"backed up": func(r *rig, poll func(), n int) {
+			r.copy("app.log", "app.log.bak")
+			poll()
+			r.rename("app.log", fmt.Sprint("app.log-2027010", n+1))
+		},
+	} {
+		t.Run(how, func(t *testing.T) {
+			runningOrStopped(t, "app.log", func(r *rig, poll func()) {
+				r.log("app.log", "first")
+				poll()
+				r.rename("app.log", "app.log.1")
+				for n := range 3 {
+					r.log("app.log", fmt.Sprint("read ", n))
+					poll()
+					r.log("app.log", fmt.Sprint("unread ", n))
+					rotate(r, poll, n)
+					tick()
+				}
+				r.log("app.log", "last")
+			})
+		})
+	}
+}
+
+func TestAnOlderGenerationThatIsWrittenLateIsNoCopy(t *testing.T) {
+	r := newRig(t, "app.log")
+	r.appendText("app.log.1", "")
+	tick()
+	r.appendText("app.log", "starting\n")
+	r.ship()
+	tick()
+	r.appendText("app.log.1", "starting\n")
+	r.truncate("app.log")
+	r.ship()
+	r.written = []string{"starting", "starting"}
+	r.check()
+}

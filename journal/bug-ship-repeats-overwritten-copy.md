@@ -1,0 +1,15 @@
+# `ship` repeats a log that is copied onto an older file
+
+State: fixed
+
+**Found by** an independent tester of `ship`.
+
+**How it showed.** With `cp app.log app.log.1; : > app.log`, or a daily `cp app.log app.log.bak`, each generation was stored twice if the target was older than the log. 0.1.0 did not do that.
+
+**Cause.** A copy had to be born after its source, but `cp` and `>` keep their target's inode and its time of birth.
+
+**Fix.** An older file counts as made when it was last modified, if it was seen with other text, or shares lines with the log that carry their own times. The time of modification alone would not do: a program may go on writing to a renamed generation.
+
+**Cost.** None. Where neither sign is there, the text is sent again, since it may be another generation's.
+
+**Test.** `TestACopyMayOverwriteAFileThatIsOlderThanTheLog` in `internal/write/ship`. `TestAnOlderGenerationThatIsWrittenLateIsNoCopy` guards against skipping too much.

@@ -8,7 +8,9 @@ State: fixed
 
 **Cause.** A copy had to be born after its source, but `cp` and `>` keep their target's inode and its time of birth.
 
-**Fix.** An older file counts as made when it was last modified, if it was seen with other text, or shares lines with the log that carry their own times. The time of modification alone would not do: a program may go on writing to a renamed generation.
+**Fix.** An older file with the name of a copy counts as made when it was last modified, if it was seen with other text, or shares lines with the log that carry their own times. The time of modification alone would not do: a program may go on writing to a renamed generation.
+
+**What failed.** The first version asked nothing of the name, and so sent a neighbour that started with the same line. `TestANeighbourThatStartsTheSameIsNotSent` showed that only when the clock had moved on, so it now waits for that.
 
 **Cost.** None. Where neither sign is there, the text is sent again, since it may be another generation's.
 

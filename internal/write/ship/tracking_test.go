@@ -152,6 +152,7 @@ func TestANeighbourThatStartsTheSameIsNotSent(t *testing.T) {
 	tick()
 	r.log("app.log", "banner")
 	r.ship()
+	tick()
 	r.appendText("private.log", tied("private"))
 	r.remove("app.log")
 	r.log("app.log", "new")

@@ -61,9 +61,11 @@ func familyOf(path string) filename {
 	return filename(path)
 }
 
+// compressionSuffixes are what compressing adds to a name.
+var compressionSuffixes = []string{".gz", ".zst", ".zstd", ".xz", ".bz2"}
+
 func withoutCompression(path string) string {
-	switch suffix := filepath.Ext(path); suffix {
-	case ".gz", ".zst", ".zstd", ".xz", ".bz2":
+	if suffix := filepath.Ext(path); slices.Contains(compressionSuffixes, suffix) {
 		return strings.TrimSuffix(path, suffix)
 	}
 	return path

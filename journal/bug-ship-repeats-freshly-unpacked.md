@@ -1,6 +1,6 @@
 # `ship` repeats a generation that is unpacked just after it was compressed
 
-State: fixed
+State: open
 
 **Found by** an independent tester of `ship`.
 
@@ -8,8 +8,7 @@ State: fixed
 
 **Cause.** An unpacked file was known only beside an open archive. The archive is not open while the deleted original still holds the cursor, nor if both appear between two scans.
 
-**Fix.** A plain file beside an older archive of its name waits for as long as the archive does, and the archive has the first claim to the cursor. The two must share their time of modification, or lines that carry their own times.
-
-**Cost.** A few `stat` calls for each new rotated file.
+**What failed.** A fix made a plain file wait beside an older archive of its name, and gave the archive the first claim to the cursor. With it, an independent tester lost a generation
+of a crash loop in 10 of 12 runs, where none had been lost without it. A loss is worse than a repeat, so it was undone.
 
 **Test.** `TestAGenerationMayBeUnpackedAsSoonAsItIsCompressed` in `internal/write/ship`.

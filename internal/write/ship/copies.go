@@ -70,21 +70,9 @@ func (t *tracker) couldBeMadeFrom(a *arrival, c *cursor) bool {
 		return false
 	}
 	if a.file.packed {
-		return !c.Rotated || !c.Packed || a.rotatesArchive(c) && (c.Replaced || t.isOpenAndNamed(c))
+		return !c.Rotated || !c.Packed
 	}
 	return !c.Rotated || slices.Contains(a.ancestors, c.At) || c.isTemporary() && !a.original()
-}
-
-// rotatesArchive reports whether a is named as a generation of a cursor's file, and
-// that file as a log that is written compressed: app.log.gz, with no number or date.
-func (a *arrival) rotatesArchive(c *cursor) bool {
-	return withoutCompression(string(c.At)) == string(c.Family) && a.path != string(c.At) &&
-		(slices.Contains(a.ancestors, c.Family) || slices.Contains(a.ancestors, c.At))
-}
-
-// isOpenAndNamed reports whether a cursor's file is open, and still has the name that it is shipped under.
-func (t *tracker) isOpenAndNamed(c *cursor) bool {
-	return slices.ContainsFunc(t.files, func(f *file) bool { return f.cursor == c && !f.rotated })
 }
 
 // isTemporary reports whether a cursor's file was last seen on its way to another name.

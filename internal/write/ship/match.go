@@ -19,8 +19,6 @@ type arrival struct {
 	born int64
 	// repeats is how many bytes at its start were sent before, perhaps from another file.
 	repeats int64
-	// unpacked says that it seems to be made from an archive beside it, which goes first.
-	unpacked bool
 }
 
 func (a *arrival) id() fileID { return fileID{identityOf(a.info), a.born} }
@@ -95,7 +93,7 @@ func (t *tracker) applyAmong(arrivals []*arrival, rule func(a *arrival, rivals [
 // distance counts the steps of rotation between a file and the original.
 func (a *arrival) distance() int {
 	switch {
-	case isBackup(a.path), a.unpacked:
+	case isBackup(a.path):
 		return 3
 	case a.original() && !a.file.packed:
 		return 0
@@ -157,7 +155,6 @@ func (t *tracker) openCandidate(c candidate) *arrival {
 		handle.Close()
 		return nil
 	}
-	a.unpacked = t.standsBesideItsArchive(a)
 	return a
 }
 

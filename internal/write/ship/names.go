@@ -61,20 +61,12 @@ func familyOf(path string) filename {
 	return filename(path)
 }
 
-// compressionSuffixes are what compressing adds to a name.
-var compressionSuffixes = []string{".gz", ".zst", ".zstd", ".xz", ".bz2"}
-
 func withoutCompression(path string) string {
-	if suffix := filepath.Ext(path); slices.Contains(compressionSuffixes, suffix) {
+	switch suffix := filepath.Ext(path); suffix {
+	case ".gz", ".zst", ".zstd", ".xz", ".bz2":
 		return strings.TrimSuffix(path, suffix)
 	}
 	return path
-}
-
-// isCompressedGeneration reports whether a name is both compressed and rotated, as app.log.1.gz is and app.log.gz is not.
-func isCompressedGeneration(path string) bool {
-	plain := withoutCompression(path)
-	return plain != path && familyOf(path) != filename(plain)
 }
 
 func withoutGeneration(path string) string {

@@ -9,9 +9,10 @@ import "slices"
 // A late time of modification is no proof of that, since a program may go on
 // writing to a generation that has been renamed. So the file must be named as the log's
 // copy, and have been seen with other text or share lines that carry their own times.
+// A file that the user named may be a log of its own, which a job has rewritten with the same text.
 func (t *tracker) madeAt(a *arrival, c *cursor) int64 {
 	modified := a.info.ModTime().UnixNano()
-	if a.born == 0 || a.born >= c.Born || modified <= c.Born || a.original() || t.kinship(a, c) != likely {
+	if a.born == 0 || a.born >= c.Born || modified <= c.Born || a.named != "" || t.kinship(a, c) != likely {
 		return a.born
 	}
 	if t.heldOtherText(a) || modified > c.Seen && headsAgree(a.head, c.Head) && t.timedLines(a, int64(min(len(a.head), len(c.Head)))) > 0 {

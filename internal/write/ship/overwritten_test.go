@@ -54,3 +54,20 @@ func TestAnOlderGenerationThatIsWrittenLateIsNoCopy(t *testing.T) {
 	r.written = []string{"starting", "starting"}
 	r.check()
 }
+
+func TestANamedLogThatIsRewrittenLikeItsNeighbourIsNoCopy(t *testing.T) {
+	r := newRig(t, "worker*")
+	for _, name := range []string{"worker-1", "worker"} {
+		r.appendText(name, name+"\n")
+		tick()
+	}
+	r.ship()
+	for _, name := range []string{"worker", "worker-1"} {
+		tick()
+		r.truncate(name)
+		r.appendText(name, "same\n")
+	}
+	r.ship()
+	r.written = []string{"worker", "worker-1", "same", "same"}
+	r.checkInAnyOrder()
+}

@@ -109,16 +109,8 @@ func (t *tracker) byReplacement(a *arrival, rivals []*arrival) verdict {
 // still open. It is to get that file's cursor, and no other that happens to fit.
 func (t *tracker) compressesDeletedFile(a *arrival) verdict {
 	for _, f := range t.files {
-		if f.remnant || !deleted(f.info) {
-			continue
-		}
-		if a.file.packed && t.mayBeRotated(a, f) {
+		if a.file.packed && !f.remnant && deleted(f.info) && t.mayBeRotated(a, f) {
 			return dismiss
-		}
-		if a.unpacked && t.kinship(a, f.cursor) == likely {
-			if isStart, _ := a.file.isStartOf(f.content, math.MaxInt64); isStart {
-				return dismiss
-			}
 		}
 	}
 	return pass

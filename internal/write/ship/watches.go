@@ -86,7 +86,7 @@ func (l *watchlist) invalidate() {
 func (l *watchlist) begin(now time.Time) []string {
 	aliases, seen := map[string]string{}, map[string]bool{}
 	for _, pattern := range l.patterns {
-		if _, known := l.since[filename(pattern)]; !known && l.byPath[filename(pattern)] == nil && !isCompressedGeneration(pattern) {
+		if _, known := l.since[filename(pattern)]; !known && l.byPath[filename(pattern)] == nil && withoutCompression(pattern) == pattern {
 			l.since[filename(pattern)] = now
 			l.invalidate()
 		}
@@ -250,13 +250,6 @@ func (l *watchlist) trace(path string) lineage {
 		dir, name := filepath.Split(string(ancestor))
 		if alias, ok := l.aliases[filepath.Clean(dir)]; ok {
 			own(filename(filepath.Join(alias, name)))
-		}
-	}
-	// A log that is written compressed may keep its suffix last: app.log.gz becomes app.log.1.gz.
-	if suffix := strings.TrimPrefix(path, withoutCompression(path)); suffix != "" {
-		dir, name := filepath.Split(string(from.family))
-		if alias, ok := l.aliases[filepath.Clean(dir)]; ok && isCompressedGeneration(path) {
-			own(filename(filepath.Join(alias, name+suffix)))
 		}
 	}
 	for _, w := range l.shaped {

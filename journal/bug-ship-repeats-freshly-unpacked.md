@@ -9,6 +9,6 @@ State: open
 **Cause.** An unpacked file was known only beside an open archive. The archive is not open while the deleted original still holds the cursor, nor if both appear between two scans.
 
 **What failed.** A fix made a plain file wait beside an older archive of its name, and gave the archive the first claim to the cursor. With it, an independent tester lost a generation
-of a crash loop in 10 of 12 runs, where none had been lost without it. A loss is worse than a repeat, so it was undone.
+of a crash loop in 10 of 12 runs, where none had been lost without it. It also missed an unpacked copy that is then renamed. A loss is worse than a repeat, so it was undone.
 
 **Test.** `TestAGenerationMayBeUnpackedAsSoonAsItIsCompressed` in `internal/write/ship`.

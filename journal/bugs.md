@@ -193,6 +193,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Lines that a second piped `ship` left in its outbox are never sent](bug-ship-strands-piped-lines.md)
 - [`ship` repeats a generation that rotation passes through a `.tmp` name](bug-ship-temporary-names.md)
 - [Two of `ship`'s tests can fail by chance](bug-ship-tests-fail-by-chance.md)
+- [`ship` repeats a generation if a quiet log is truncated just as it starts](bug-ship-trusts-a-stale-look.md)
 - [`ship` skips in silence a rotated file that it cannot read](bug-ship-unreadable-generation.md)
 - [`ship` loses the unread lines of a log that bzip2 compresses](bug-ship-whole-second-compressor.md)
 - [Common shippers lose or repeat lines, some with our own configurations](bug-shippers-lose-lines.md)

@@ -258,6 +258,9 @@ func (c content) recognise(a *arrival, own *cursor) proof {
 		return c.compare(a.head, own)
 	}
 	before, _, err := c.span(own.Offset, tailBytes)
+	if now, statErr := c.handle.Stat(); statErr != nil || !own.provenFor(now) { // It was rotated while it was being read.
+		return c.compare(a.head, own)
+	}
 	if err != nil {
 		return proof{like: undecided, err: err}
 	}

@@ -84,6 +84,9 @@ func TestRotationRacesTheScan(t *testing.T) {
 				}
 			}
 			r.log("app.log", "first")
+			if seed%16 == 2 { // A file that has rested is trusted by its time of change.
+				time.Sleep(clockGrain + clockGrain/10)
+			}
 			p := r.start()
 			p.poll()
 			tick()

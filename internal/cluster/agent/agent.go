@@ -73,6 +73,7 @@ type Agent struct {
 	controller atomic.Pointer[wire.Link] // nil while it cannot be reached
 	accepted   atomic.Bool               // as in msg.Heartbeat
 	disk       atomic.Pointer[diskSpace]
+	stopwatch  stopwatch
 	reportNow  chan struct{}
 	// located is set once this run has met one of its own control members. It is locate's.
 	located bool

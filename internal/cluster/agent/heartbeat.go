@@ -110,7 +110,7 @@ func (a *Agent) heartbeat(first bool) *msg.Heartbeat {
 		Clock: time.Now().UnixNano(), DiskUsed: disk.used, DiskTotal: disk.total, Stored: disk.stored, Unconverted: disk.unconverted,
 	}
 	if m != nil {
-		beat.Extent = m.Extent()
+		beat.Extent, beat.Counted = m.Extent(), a.counted()
 	}
 	if first && m != nil {
 		beat.Sum = m.Sum()

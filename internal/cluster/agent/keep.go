@@ -132,6 +132,7 @@ func (a *Agent) keep() {
 	ticker := time.NewTicker(keepInterval)
 	defer ticker.Stop()
 	for a.measureDisk(); a.ctx.Err() == nil; {
+		a.counted() // no heartbeat does, while control is down
 		select {
 		case <-a.ctx.Done():
 		case <-a.arrived:

@@ -13,22 +13,22 @@ const (
 	day          = 24 * time.Hour
 )
 
-// horizonClock moves the retention horizon. It goes at most a quarter faster
-// than the controller's own monotonic clock: enough to make up for an outage of
-// control. If it sees the clocks jump ahead, it makes up for nothing until the
-// lines from before the jump have had their time.
+// horizonClock moves the retention horizon, as far as the map's Tally allows. It goes at most
+// a quarter faster than the controller's own monotonic clock, to make up for an outage of control.
 type horizonClock struct {
 	movedAt time.Duration
-	// offset is the agreed time less the controller's monotonic one, when it was last read, or 0.
-	offset int64
 }
 
-// minJump is more than the agreed time varies by, as nodes come and go.
-const minJump = 10 * time.Second
+// nodesTime is what the nodes say of the time, in Unix nanoseconds.
+type nodesTime struct {
+	agreed int64
+	// counted is as far as most nodes have counted the map's Tally on.
+	counted int64
+}
 
 // advance moves the horizon about a hundred times in each retention period, and
 // at least once a minute.
-func (h *horizonClock) advance(d *draft, now time.Duration, agreedTime func() (int64, bool)) {
+func (h *horizonClock) advance(d *draft, now time.Duration, ask func() (nodesTime, bool)) {
 	m, elapsed := d.read(), now-h.movedAt
 	if !m.Expiring() {
 		h.movedAt = now
@@ -38,28 +38,24 @@ func (h *horizonClock) advance(d *draft, now time.Duration, agreedTime func() (i
 		return
 	}
 	h.movedAt = now
-	present, ok := agreedTime()
+	told, ok := ask()
 	if !ok {
 		return
 	}
-	if expected := h.offset + int64(now); h.offset != 0 && present > expected+int64(minJump) {
-		d.edit().JumpedAt = max(m.JumpedAt, expected)
+	counted := max(m.Tally.Counted, m.Present) + int64(elapsed)
+	tally := m.NextTally(max(counted, told.counted), told.agreed)
+	if tally != m.Tally {
+		d.edit().Tally = tally
+		movePresent(d, min(tally.Counted, m.Present+int64(elapsed+elapsed/4)))
 	}
-	h.offset = present - int64(now)
-	if m.Horizon >= d.read().JumpedAt {
-		elapsed += elapsed / 4
-	}
-	moveHorizon(d, min(present-int64(m.Retention), m.Horizon+int64(elapsed)))
 }
 
-func moveHorizon(d *draft, horizon int64) {
-	if horizon <= d.read().Horizon {
-		return
-	}
+// movePresent takes the horizon along. Neither goes back.
+func movePresent(d *draft, present int64) {
 	m := d.edit()
-	m.Horizon, m.Present = horizon, horizon+int64(m.Retention)
+	m.Present, m.Horizon = max(m.Present, present), max(m.Horizon, present-int64(m.Retention))
 	for i, s := range m.Shards {
-		m.Shards[i], _ = s.Expire(horizon)
+		m.Shards[i], _ = s.Expire(m.Horizon)
 	}
 }
 

@@ -42,13 +42,15 @@ func (c *controller) mayAddNodes(m *shardmap.Map) bool {
 	return 2*unheard < len(c.roster.ids) && waited
 }
 
-// timeForDeleting returns the agreed time, unless control may be behind without
+// timeForDeleting returns the nodes' time, unless control may be behind without
 // knowing it yet, as it is after its disks went back to an old copy.
-func (c *controller) timeForDeleting() (nanos int64, ok bool) {
+func (c *controller) timeForDeleting() (told nodesTime, ok bool) {
 	if c.roster.mostlySilent || c.isBehind() {
-		return 0, false
+		return told, false
 	}
-	return c.roster.agreedTime()
+	told.counted, _ = c.roster.median(func(s *session) int64 { return s.beat.Counted })
+	told.agreed, ok = c.roster.agreedTime()
+	return told, ok
 }
 
 // isBehind reports whether a member that is up knows more than control does.

@@ -32,7 +32,9 @@ func setRetention(c *controller, d *draft, request api.AdminRequest) (string, er
 	median, _ := c.roster.medianClock()
 	d.edit().SetRetention(retention, max(time.Now().UnixNano(), median))
 	if shorter {
-		moveHorizon(d, horizon)
+		d.edit().Tally = shardmap.Tally{Counted: present}
+		movePresent(d, present)
+		c.horizon.movedAt = c.roster.now
 	}
 	if retention == 0 {
 		return "Lines are now kept for good.", nil

@@ -276,15 +276,20 @@ func (r *roster) agreedTime() (nanos int64, ok bool) {
 }
 
 func (r *roster) medianClock() (nanos int64, ok bool) {
-	var clocks []int64
+	return r.median(func(s *session) int64 { return s.beat.Clock + int64(r.now-s.heard) })
+}
+
+// median returns the lower median of a value among the nodes that are up, if there are at least two.
+func (r *roster) median(of func(*session) int64) (median int64, ok bool) {
+	var values []int64
 	for _, s := range r.nodes {
 		if s.up {
-			clocks = append(clocks, s.beat.Clock+int64(r.now-s.heard))
+			values = append(values, of(s))
 		}
 	}
-	if len(clocks) < 2 {
+	if len(values) < 2 {
 		return 0, false
 	}
-	slices.Sort(clocks)
-	return clocks[(len(clocks)-1)/2], true
+	slices.Sort(values)
+	return values[(len(values)-1)/2], true
 }

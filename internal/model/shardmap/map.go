@@ -77,13 +77,11 @@ type Map struct {
 	// Rates are sorted by name, and RatesSet orders their settings as RetentionSet does.
 	Rates    []Rate
 	RatesSet int64
-	// Present is the time that Horizon trailed when it last moved, so nothing
-	// arrives before it. Horizon+Retention can be in the future, just after the
-	// retention was raised.
+	// Present is the time that Horizon trails, so nothing arrives before it.
+	// Horizon+Retention can be in the future, just after the retention was raised.
 	Present int64
-	// JumpedAt is what the time would have been when the clocks last jumped ahead, or 0.
-	// Lines that arrived before it are younger than the clocks say.
-	JumpedAt int64
+	// Tally says how far Present may go.
+	Tally Tally
 	// Created is when the cluster was, in Unix nanoseconds.
 	Created int64
 	// OneMachine marks a cluster whose nodes only pose as separate machines.

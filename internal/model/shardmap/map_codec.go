@@ -55,7 +55,9 @@ func (m *Map) Walk(c *pb.Codec) {
 	pb.Structs(c, 17, &m.Rates)
 	pb.Int(c, 18, &m.RatesSet)
 	pb.Structs(c, 30, &m.Deletions)
-	pb.Int(c, 40, &m.JumpedAt)
+	if c.Decoding() || m.Tally != (Tally{}) {
+		pb.Struct(c, 41, &m.Tally)
+	}
 }
 
 // Sum tells apart two maps with the same version, which can only arise after

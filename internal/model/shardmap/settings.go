@@ -28,8 +28,10 @@ func (m *Map) keepSettings(other *Map) {
 		m.Growths = other.Growths
 	}
 	m.keepDeletions(other)
-	m.Horizon, m.Present = max(m.Horizon, other.Horizon), max(m.Present, other.Present)
-	m.JumpedAt = max(m.JumpedAt, other.JumpedAt)
+	m.Horizon = max(m.Horizon, other.Horizon)
+	if other.Present > m.Present {
+		m.Present, m.Tally = other.Present, other.Tally
+	}
 	if !slices.Equal(m.Revoked, other.Revoked) {
 		m.Revoked = slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.Revoked, other.Revoked))))
 	}

@@ -57,6 +57,8 @@ type Heartbeat struct {
 	Release string
 	// Erased is how many deletes have left the node's disk: all that its map lists, or none.
 	Erased int
+	// Counted is the member's own count of the map's Tally, or 0.
+	Counted int64
 }
 
 func (*Heartbeat) Kind() Kind { return 70 }
@@ -84,6 +86,7 @@ func (m *Heartbeat) Walk(c *pb.Codec) {
 	pb.Uint(c, 50, &m.Erased)
 	pb.Uint(c, 60, &m.Run)
 	pb.Bool(c, 61, &m.Accepted)
+	pb.Int(c, 70, &m.Counted)
 }
 
 // HeartbeatReply answers a Heartbeat.

@@ -1,0 +1,36 @@
+package agent
+
+import (
+	"sync"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+)
+
+// stopwatch carries a map's Tally on by the member's monotonic clock. It tells a new
+// controller how much time has truly passed, whatever the wall clocks did meanwhile.
+type stopwatch struct {
+	mu      sync.Mutex
+	counted int64
+	readAt  time.Duration
+}
+
+// started is the zero of the monotonic times below.
+var started = time.Now()
+
+// counted is as in msg.Heartbeat. It must be called now and then, to notice new maps and a clock that has gone back.
+func (a *Agent) counted() int64 {
+	a.stopwatch.mu.Lock()
+	defer a.stopwatch.mu.Unlock()
+	now := time.Now()
+	return a.stopwatch.read(a.received.Load(), now.Sub(started), now.UnixNano())
+}
+
+func (s *stopwatch) read(m *shardmap.Map, now time.Duration, clock int64) int64 {
+	elapsed := now - s.readAt
+	s.readAt = now
+	if m != nil && m.Present != 0 {
+		s.counted = m.BoundCount(max(s.counted+int64(elapsed), m.Tally.Counted), clock)
+	}
+	return s.counted
+}

@@ -12,6 +12,6 @@ the leaders a second time. A group whose lines are spread over the shards leads 
 **Fix.** If the rows are not provably the highest and there is time, the count runs again without the shortcuts. A shard then keeps up to a million groups.
 
 **Cost.** Such a question takes longer: about 2 s in place of 0.3 s in that case, on a busy machine. A node's two large counts may each hold a million groups.
-[With too little time](bug-truncated-rows-not-highest.md) the answer is as before.
+[With too little time](bug-truncated-rows-not-highest.md) the answer is partial.
 
 **Test.** `TestTheHighestRowsAreFoundThoughTheyLeadOnNoShard` in `internal/read/search/count_sieve_test.go`.

@@ -1,10 +1,12 @@
 package search
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
 
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
@@ -29,6 +31,8 @@ const (
 	histogramBytes = 512
 )
 
+const reasonUnranked = "there are too many groups to rank them all, so higher ones may be left out: narrow the query or its range, or give stats a longer timeout"
+
 var errTooManySteps = fmt.Errorf("more than %d steps have a match: use a longer step or a shorter range", msg.MaxCountSteps)
 
 var errTooLarge = errors.New("the statistics take too much memory: use a longer step, a shorter range, or fewer percentiles and distinct counts")
@@ -42,6 +46,11 @@ func refusalIn(reply *msg.Counts) error {
 		return errTooLarge
 	}
 	return nil
+}
+
+// unranked makes every shard missing, for an answer whose groups may not be the highest. Any shard may have lines of a higher one.
+func unranked(missing func(line.ShardID) string) func(line.ShardID) string {
+	return func(shard line.ShardID) string { return cmp.Or(missing(shard), reasonUnranked) }
 }
 
 // count serves /api/v1/count.
@@ -65,6 +74,7 @@ func count(c *Call) error {
 	if err != nil {
 		return err
 	}
+	result.keepSurelyLargest()
 	c.wantsAdvice, c.matched = true, result.Total
 	reply := result.Head()
 	return FinishList(c, reply, &reply.Summary, result.Buckets(), result.Missing)

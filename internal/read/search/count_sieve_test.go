@@ -110,3 +110,34 @@ func TestTheHighestRowsAreFoundThoughTheyLeadOnNoShard(t *testing.T) {
 	}
 	expectSpreadValues(t, r.stats("q", "* | stats count() by id", "timeout", "30m"))
 }
+
+// With a timeout of under allGroupsTime, only the shards' leading groups are ranked.
+func TestRowsThatMayNotBeTheHighestAreNotComplete(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, rigConfig{shards: 2})
+	saveSpreadValues(r)
+	for _, stages := range []string{"count() by id | top 10", "count() by id", "count(), distinct(id) by id | top 10"} {
+		if s := r.stats("q", "* | stats "+stages, "timeout", "7s"); s.Summary.Status != api.Partial {
+			expectSpreadValues(t, s)
+		}
+	}
+}
+
+func TestACompleteCountListsOnlyTheLargestValues(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, rigConfig{shards: 2})
+	saveSpreadValues(r)
+	c := r.count("by", "id", "timeout", "30m")
+	if missing := c.Summary.Missing; len(missing) != 2 || missing[0].Reason != reasonUnranked || len(c.Buckets) == 0 {
+		t.Errorf("with no value that is surely the largest, %d are listed and %+v are missing", len(c.Buckets), missing)
+	}
+
+	r.save(slices.Repeat([]line.Record{{Time: at(1), Fields: fieldsOf("id", "busy")}}, 100), 0, 0)
+	c = r.count("by", "id", "timeout", "30m")
+	if c.Summary.Status != api.Complete || !c.Truncated || *c.Buckets[0].Value != "busy" {
+		t.Fatalf("%+v", c.Summary)
+	}
+	if last := c.Buckets[len(c.Buckets)-1]; last.Count < c.UnlistedAtMost {
+		t.Errorf("%s is listed with %d lines, and one that is left out may have %d", *last.Value, last.Count, c.UnlistedAtMost)
+	}
+}

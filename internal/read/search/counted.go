@@ -68,6 +68,24 @@ func (r *Counted) list(t *tally, maxValues int, unlisted uint64) error {
 	return nil
 }
 
+// keepSurelyLargest leaves out the values that an unlisted one may exceed. If that would be all of them, they stay, and the answer is partial.
+func (r *Counted) keepSurelyLargest() {
+	if r.UnlistedAtMost == 0 {
+		return
+	}
+	totals := make([]uint64, len(r.values))
+	for _, b := range r.buckets {
+		totals[b.value] += b.Count
+	}
+	isSure := func(total uint64) bool { return total >= uint64(r.UnlistedAtMost) }
+	absent := len(totals) - 1
+	if !slices.ContainsFunc(totals[:absent], isSure) {
+		r.Missing = unranked(r.Missing)
+		return
+	}
+	r.buckets = slices.DeleteFunc(r.buckets, func(b bucket) bool { return b.value != absent && !isSure(totals[b.value]) })
+}
+
 // Head returns the reply to a count, but for its buckets and summary.
 func (r *Counted) Head() *api.Count {
 	return &api.Count{Total: r.Total, Buckets: []api.Bucket{}, Truncated: r.UnlistedAtMost > 0, UnlistedAtMost: r.UnlistedAtMost}

@@ -40,11 +40,3 @@ func TestARelativeRangeIsRightWhenMostClocksAreWrong(t *testing.T) {
 		}
 	})
 }
-
-func TestTheHighestRowsAreFoundWithinAShortTimeout(t *testing.T) {
-	known.Bug(t, "bug-truncated-rows-not-highest.md", func(t *testing.T) {
-		r := newRig(t, rigConfig{shards: 2})
-		saveSpreadValues(r)
-		expectSpreadValues(t, r.stats("q", "* | stats count() by id | top 10", "timeout", "7s"))
-	})
-}

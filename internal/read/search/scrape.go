@@ -41,12 +41,12 @@ func scrape(c *Call) error {
 	text, whole := exposition(reply)
 	c.w.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
 	switch {
+	case !whole:
+		text, c.out.status = []byte(tooMany), http.StatusServiceUnavailable
 	case summary.Status != api.Complete:
 		first := summary.Missing[0]
 		text = fmt.Appendf(nil, "the answer is partial: %d of %d shards are missing; shard %d: %s\n", len(summary.Missing), len(summary.Answered)+len(summary.Missing), first.Shard, first.Reason)
 		c.out.status = http.StatusServiceUnavailable
-	case !whole:
-		text, c.out.status = []byte(tooMany), http.StatusServiceUnavailable
 	}
 	c.out.last = true
 	if _, err := c.Write(text); err != nil {

@@ -65,12 +65,15 @@ func (c *Call) statistics() (*api.Statistics, func(line.ShardID) string, error) 
 	if t.mayLackHigherRows() && (request.Thorough != fewShards || values < MaxValues) && t.hasTimeForAllGroups() {
 		request.Thorough = fewShards
 		all, err := group.statsTable(plan, request, MaxValues)
-		if err == nil && all.isComplete() && all.unlisted <= t.unlisted { // Otherwise the first table stands, and says that it is truncated.
+		if err == nil && all.isComplete() && all.unlisted <= t.unlisted { // Otherwise the first table stands, and is partial.
 			t = all
 		}
 	}
 	c.matched = int64(t.lines)
 	reply, err := t.reply()
+	if t.mayLackHigherRows() {
+		return reply, unranked(t.missing), err
+	}
 	return reply, t.missing, err
 }
 

@@ -1,15 +1,27 @@
 # Pasted `localhost:8080`, `/api/` and `-5` are read as syntax
 
-State: open
+State: fixed
 
 **Found by** a review of the documents.
 
-**How it showed.** `localhost:8080` finds nothing, as a filter on a field, and `got -5` leaves out the line that has it. Both answers carry
-[a hint](hints-from-data.md) with the quoted spelling. `/api/` is an expression, and also finds `api`, with no hint.
+**How it showed.** `localhost:8080` found nothing, as a filter on a field, and `got -5` left out the line that has it. Both answers carried
+[a hint](hints-from-data.md) with the quoted spelling. `/api/` is an expression, and also found `api`, with no hint.
 
 **Cause.** The same characters spell a filter, an expression and a negation.
 
-**What a fix needs.** Matching both readings would make `level:error` find lines that only mention it. That has not been tried for names that no line
-has.
+**Fix.** Each keeps its meaning, and gains only lines that say what was typed (`query/as_typed.go`).
 
-**Test.** `TestPastedTextFindsItsLine` in `cmd/shardlight`.
+- `name:value` matches as text in a line that lacks the field. A line that has the field is judged by it alone, and no other line has a say, so a query means the same at any time.
+  `level`, `host` and `service` stay pure filters: `level:error` never finds a line that only mentions it.
+- `-5` also matches the negative number. `java -jar` and `404 NOT FOUND` also match that very phrase.
+- `/api/` always found its line. It now has a hint with the quoted spelling.
+
+**What was weighed.** Letting any `-word` match as text would make `error -debug` find `java -debug`, and `-4123` find `88-4123`. So a word needs its neighbour, and a number must
+not end a word. `NOT` needs its capitals, or `payment NOT authorized` would find the lines that it is typed to leave out.
+
+**What stays.** Such a query also finds the lines that its syntax selects, with a hint for numbers and for options of the usual shapes. A lone `-jar` or `NOT FOUND` is only a
+negation, and `status:500` does not look at the text of a line that has a `status`. Each is the documented meaning, and nothing in the query says otherwise.
+
+**Cost.** A change of meaning: these queries match more lines, and their negations fewer, in a delete too. A filter costs a search for its text among the lines that lack its field.
+
+**Test.** `TestPastedTextFindsItsLine` in `cmd/shardlight`. `TestPastedTextThatIsAlsoSyntaxFindsItsLine` and `TestSyntaxGainsOnlyLinesThatSayWhatWasTyped` in `internal/model/query`.

@@ -25,8 +25,8 @@ was quadratic. An escape now has at most 64 bytes of parameters (aa82084).
 Numbers are compared as decimal text. A float cannot tell 9007199254740993 from its neighbour, and an integer cannot hold a
 fraction or a 128-bit ID.
 
-`localhost:8080` cannot be told from `status:500`, and stays a field filter. Guessing from the fields in the data would make a
-query's meaning change over time.
+`localhost:8080` cannot be told from `status:500`. Guessing from the fields in the data would make a query's meaning change over
+time, so [each line decides for itself](bug-pasted-text-is-syntax.md).
 
 ## Numbers
 

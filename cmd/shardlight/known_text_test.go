@@ -50,9 +50,8 @@ func TestLongMessagesThatDifferInInvalidBytesComeBackDifferent(t *testing.T) {
 }
 
 func TestPastedTextFindsItsLine(t *testing.T) {
-	known.Bug(t, "bug-pasted-text-is-syntax.md", func(t *testing.T) {
-		if got := searchAfter(t, `{"time":"2026-01-06T10:00:00Z","message":"dial localhost:8080"}`, "localhost:8080"); !strings.Contains(got, "dial") {
-			t.Errorf("the search gives %q", got)
-		}
-	})
+	const pasted = "localhost:8080 got -5 from /api/ 404 NOT FOUND"
+	if got := searchAfter(t, `{"time":"2026-01-06T10:00:00Z","message":"dial `+pasted+`"}`, pasted); !strings.Contains(got, "dial") {
+		t.Errorf("the search gives %q", got)
+	}
 }

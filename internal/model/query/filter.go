@@ -4,8 +4,8 @@ import (
 	"strings"
 )
 
-// name:value is only ever a filter. Other spellings, such as order=88-4123 and
-// "error: disk full", are also what lines say. They match the field or the text.
+// name:value is a filter in any line that has the field. Other spellings, such as order=88-4123
+// and "error: disk full", are also what such lines say. They match the field or the text.
 
 // parseFilter reads a filter, or returns nil and takes nothing if none comes next.
 // outer is the field of the enclosing group.
@@ -23,6 +23,9 @@ func (p *parser) parseFilter(outer string) (*Node, error) {
 	n, err := p.parseTail(h, before.at)
 	p.mentions[len(before.mentions)].termEnd = p.at
 	if !h.mayBeText() {
+		if err == nil && outer == "" {
+			n = p.orWithoutField(n, h, before.at)
+		}
 		return n, err
 	}
 	if err != nil || !endsTerm(p.rest()) {

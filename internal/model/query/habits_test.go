@@ -104,6 +104,8 @@ func TestHints(t *testing.T) {
 	f(`-v timeout`, `NOT timeout`)
 	f(`"id":7, "c":"NET"`, `"\"id\":7, \"c\":\"NET\""`)
 	f(`exit -1`, `exit "-1"`)
+	f(`GET /api/`, `GET "/api/"`)
+	f(`path:/v1.2/`, `path:"/v1.2/"`)
 	for _, source := range []string{`ip:10.*`, `com.example.*`, `"C:\temp\new"`, `C:\Users\sam`, `state:or x`, `/api/orders`, `error in (main)`, `"a or b"`} {
 		if hints := MustParse(source).Hints(); hints != nil {
 			t.Errorf("%s has the hints %q", source, hints)

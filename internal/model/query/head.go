@@ -92,7 +92,7 @@ func nameLen(s string) int {
 
 func startsUsualName(r rune) bool { return unicode.IsLetter(r) || r == '_' || r == '@' }
 
-// isUsualName reports whether name:value is always a filter, and never text.
+// isUsualName reports whether name:value tests only the field, in a line that has it.
 func isUsualName(name string) bool {
 	first, size := utf8.DecodeRuneInString(name)
 	return startsUsualName(first) && !strings.ContainsFunc(name[size:], func(r rune) bool {

@@ -30,6 +30,7 @@ func (p *parser) parseLeaf(field string) (*Node, error) {
 	}
 	start := p.at
 	if expr, ok := p.cutExpression(p.rest()); ok {
+		p.doubtExpression(field, expr)
 		p.at += len(expr) + len("//")
 		return p.parseRegexp(field, expr, start)
 	}

@@ -78,7 +78,7 @@ func (p *parser) parse() (*Query, error) {
 		return nil, p.errorAt(p.at, `this ")" closes nothing; to search for it, put the text in quotes`)
 	}
 	const leafBytes, textBytes, stepBytes, classBytes = 1024, 32, 1024, 16
-	q.mentions, q.bytes = p.mentions, p.leaves*leafBytes+len(source)*textBytes+p.cost*stepBytes+p.parseCost*classBytes
+	q.mentions, q.bytes = p.mentions, (p.leaves+p.addedLeaves)*leafBytes+len(source)*textBytes+(p.cost+p.addedCost)*stepBytes+p.parseCost*classBytes
 	return q, nil
 }
 
@@ -101,6 +101,8 @@ type parser struct {
 	depth int
 	// These count work, even that of a reading which was given up.
 	steps, cost, parseCost, scanned int
+	// These are the leaves and the steps of expressions that second readings add. They take memory, but are under no limit.
+	addedLeaves, addedCost int
 }
 
 // progress is the part of a parser that is put back when a reading is given up.
@@ -211,6 +213,7 @@ func (p *parser) parseUnary(field string) (*Node, error) {
 	p.depth++
 	defer func() { p.depth-- }()
 
+	start, followsTerm := p.at, p.previous != noShape
 	p.steps++
 	switch {
 	case p.leaves >= MaxLeaves || p.steps > maxSteps:
@@ -227,7 +230,7 @@ func (p *parser) parseUnary(field string) (*Node, error) {
 		if err != nil {
 			return nil, err
 		}
-		return negate(n), nil
+		return p.orUnnegated(negate(n), field, start, followsTerm), nil
 	}
 	if strings.HasPrefix(p.rest(), "+") && p.shapeOf(p.rest()[1:]) > wordShape {
 		p.at++ // Lucene's "must match", which every term here must

@@ -2,6 +2,7 @@ package query
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 )
@@ -16,13 +17,16 @@ func TestParse(t *testing.T) {
 			t.Errorf("%s was read as %s, want %s", source, got, want)
 		}
 	}
+	fieldOrText := func(name, value string) string {
+		return fmt.Sprintf(`(%q:%q OR (NOT %[1]q:* AND "%[1]s:%[2]s"))`, name, value)
+	}
 	f(``, `*`)
 	f(" \t\n", `*`)
 	f(`* error`, `"error"`)
 	f(`a b OR c AND d`, `(("a" AND "b") OR ("c" AND "d"))`)
 	f(`a (b OR c)`, `("a" AND ("b" OR "c"))`)
 	f(`(a)(b)`, `("a" AND "b")`)
-	f(`NOT a -b NOT(c) -"d e"`, `(NOT "a" AND NOT "b" AND NOT "c" AND NOT "d e")`)
+	f(`NOT a -b NOT(c) -"d e"`, `((NOT "a" OR ("NOT a -b" AND /NOT a -b/)) AND (NOT "b" OR "a -b") AND NOT "c" AND NOT "d e")`)
 	f(`NOT NOT a`, `"a"`)
 	f(`a or b not c`, `("a" AND "or" AND "b" AND "not" AND "c")`)
 	f(`ORDER NOTICE ANDROID`, `("ORDER" AND "NOTICE" AND "ANDROID")`)
@@ -41,10 +45,10 @@ func TestParse(t *testing.T) {
 	f(`/5\d\d ms/ path:/^.api/`, `(/5\d\d ms/ AND "path":/^.api/)`)
 	f(`(/a\/b/ OR /[^/]+[[:alpha:]/]/)`, `(/a\/b/ OR /[^/]+[[:alpha:]/]/)`)
 	f(`"say \"hi\"" "C:\temp\new" "a\\"`, `("say \"hi\"" AND "C:\\temp\\new" AND "a\\")`)
-	f(`url:https://example.com/a`, `"url":"https://example.com/a"`)
-	f(`path:/api/orders`, `"path":"/api/orders"`)
-	f(`ip:fe80::1 ip:::1 at:12:30:01`, `("ip":"fe80::1" AND "ip":"::1" AND "at":"12:30:01")`)
-	f(`db:1 cafe:beef`, `("db":"1" AND "cafe":"beef")`)
+	f(`url:https://example.com/a`, fieldOrText("url", "https://example.com/a"))
+	f(`path:/api/orders`, fieldOrText("path", "/api/orders"))
+	f(`ip:fe80::1 ip:::1 at:12:30:01`, "("+fieldOrText("ip", "fe80::1")+" AND "+fieldOrText("ip", "::1")+" AND "+fieldOrText("at", "12:30:01")+")")
+	f(`db:1 cafe:beef`, "("+fieldOrText("db", "1")+" AND "+fieldOrText("cafe", "beef")+")")
 	f(`(connect(fd, addr) OR x)`, `(("connect(fd," AND "addr)") OR "x")`)
 	f(`/health OR /api/orders`, `("/health" OR "/api/orders")`)
 	f(`GET /health - 200`, `("GET" AND "/health" AND "-" AND "200")`)

@@ -81,6 +81,7 @@ type Node struct {
 	// Choices, if there are any, say more than Terms: all the terms of one of them fit any value that the leaf matches.
 	Choices [][]Term
 
+	asTyped    bool       // the node is a term's second reading, as pasted text
 	ascii      bool       // Folded, or an Exact leaf's Value, is ASCII
 	probe      find.Probe // of Folded
 	operand    operand

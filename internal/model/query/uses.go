@@ -9,8 +9,8 @@ import (
 
 // Use is how a query tests one field.
 type Use struct {
-	// Required says that every matching line has the field. Negated says that a
-	// term with the field is under a NOT.
+	// Required says that every matching line has the field, or says name:value in its place.
+	// Negated says that a term with the field is under a NOT.
 	Required, Negated bool
 	// Comparison is one of the Compare leaves on the field, or nil.
 	Comparison *Node
@@ -32,13 +32,17 @@ func (u *Use) gather(n *Node, name string, negated bool) bool {
 		}
 		return true
 	}
-	requiring := 0
+	requiring, children := 0, 0
 	for _, child := range n.Children {
+		if child.asTyped {
+			continue
+		}
+		children++
 		if u.gather(child, name, negated != (n.Op == Not)) {
 			requiring++
 		}
 	}
-	return n.Op == And && requiring > 0 || n.Op == Or && requiring == len(n.Children)
+	return n.Op == And && requiring > 0 || n.Op == Or && requiring == children
 }
 
 // Readable returns the query for the lines with a value that a Compare leaf can read.

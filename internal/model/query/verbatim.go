@@ -29,7 +29,7 @@ func (q *Query) HintsIfEmpty() []api.Hint {
 	return []api.Hint{{Message: "Part of the query was read as syntax. To search for it as it was typed, put all of it in quotes.", Query: q.Verbatim()}}
 }
 
-// hasFilter reports whether some term is only a filter, and never text.
+// hasFilter reports whether some term is only a filter, in lines that have its field.
 func (q *Query) hasFilter() bool {
 	return slices.ContainsFunc(q.mentions, func(m mention) bool { return !m.MayBeText })
 }
@@ -40,7 +40,7 @@ func (q *Query) missesOwnText() bool {
 }
 
 func (n *Node) hasExpression() bool {
-	return n.Op == Regexp || slices.ContainsFunc(n.Children, (*Node).hasExpression)
+	return n.Op == Regexp || !n.asTyped && slices.ContainsFunc(n.Children, (*Node).hasExpression)
 }
 
 // commandOption is what follows the "-" of a command's or a compiler's option, of a time zone, or of a lone dash.

@@ -16,7 +16,7 @@ func TestHintsFromStoredLines(t *testing.T) {
 	c := clustertest.Start(t, clustertest.Options{})
 	at := time.Now().Add(-time.Minute)
 	c.Save(
-		clustertest.Record{"@timestamp": at, "time": 2.5, "msg": "slow query uid:7 java -jar", "service": "payments", "level": "error"},
+		clustertest.Record{"@timestamp": at, "time": 2.5, "msg": "slow query host:7 uid:7 java -jar", "service": "payments", "level": "error"},
 		clustertest.Record{"time": at, "message": "served", "took": "750ms", "upstream": "502, 200", "status": "-", "user name": "sam"},
 		clustertest.Record{"time": at, "message": "served", "upstream": 503, "status": 200, "errors": []any{map[string]any{"code": "E1"}}},
 		clustertest.Record{"time": at.Add(-time.Hour), "message": "old", "former": "x"},
@@ -47,14 +47,14 @@ func TestHintsFromStoredLines(t *testing.T) {
 	f(`msg:slow`, `stored as message`, `message:slow`)
 	f(`time:>1`, `stored as time_original`, `time_original:>1`)
 	f(`user name:sam`, `needs quotes`, `"user name":sam`)
-	f(`query uid:7`, `as text`, `"query uid:7"`)
-	f(`level:error uid:7`, `as text`, `level:error "uid:7"`)
-	f(`java -jar`, `as it was typed`, `"java -jar"`)
+	f(`query host:7`, `as text`, `"query host:7"`)
+	f(`level:error host:7`, `as text`, `level:error "host:7"`)
+	f(`"C:\\a",`, `as it was typed`, `"\"C:\\\\a\","`)
 	f(`took:>500`, `"750ms"`, `took:>500ms`)
 	f(`took > 500`, `"750ms"`, `took > 500ms`)
 	f(`upstream:>=500`, `"502, 200"`, ``)
 	f(`level:>3`, `"error"`, ``)
-	for _, q := range []string{`level:error 88-4123`, `-level:error`, `order=88-4123`, `status:>=500`, `took:>1s`, `errors.code:E2`, `served -slow`} {
+	for _, q := range []string{`level:error 88-4123`, `-level:error`, `order=88-4123`, `status:>=500`, `took:>1s`, `errors.code:E2`, `served -slow`, `uid:7`, `java -jar`} {
 		f(q, "", "")
 	}
 }

@@ -11,6 +11,8 @@ import (
 // Survey is what a record's fields offer.
 type Survey struct {
 	Stamp stamp.Stamp
+	// Disputed says that a keyed request with no sent_at and no zone would give the record another of its times.
+	Disputed bool
 	// at holds, for each kind, 1 more than the index of the field that serves.
 	at   [kinds]int
 	rank [kinds]uint8
@@ -43,7 +45,16 @@ func (b *Builder) Survey(clock stamp.Context) (s Survey) {
 	if b.reshape(&s) {
 		b.survey(&s)
 	}
-	b.chooseTime(&s)
+	if s.times > 1 && clock.Written != 0 {
+		keyed := s
+		b.clock = stamp.Context{}
+		b.chooseTime(&keyed, 0)
+		b.clock = clock
+		b.chooseTime(&s, clock.Written)
+		s.Disputed = keyed.at[timeKind] != s.at[timeKind]
+	} else {
+		b.chooseTime(&s, clock.Near)
+	}
 	return s
 }
 

@@ -21,7 +21,7 @@ func (b *Builder) settleTime(s *Survey) (usedAt int, left bool) {
 		b.put(TimeOriginal, time.Unix(0, b.time).UTC().Format(time.RFC3339Nano))
 		b.hasTime, left = false, true
 	}
-	b.chooseTime(s)
+	b.chooseTime(s, b.clock.Near)
 	switch {
 	case !s.HasTime() && !b.hasTime && b.observed != 0 && !stamp.Unset(b.observed):
 		b.time, b.hasTime, b.timeObserved = b.observed, true, true
@@ -44,12 +44,12 @@ func (b *Builder) settleTime(s *Survey) (usedAt int, left bool) {
 
 // chooseTime picks among the open record's times: the protocol's own, or else
 // the one nearest to the sending.
-func (b *Builder) chooseTime(s *Survey) {
+func (b *Builder) chooseTime(s *Survey, sending int64) {
 	if !s.HasTime() || s.times == 1 {
 		return
 	}
 	s.at[timeKind] = 0
-	chosenIsOwn, future, sending := false, false, b.clock.Near
+	chosenIsOwn, future := false, false
 	if b.hasTime {
 		sending = 0 // The choice only says which field is used up, and that must be the same on a retry.
 	}

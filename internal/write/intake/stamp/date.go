@@ -179,6 +179,9 @@ func (r *reader) lastYear() bool {
 	if !r.whole && (year < 1970 || year > 2261 || next != 0 && strings.IndexByte(" \t:,;|])\"", next) < 0) {
 		return false
 	}
+	if rest := r.s[r.i:]; !r.whole && len(rest) > 1 && rest[0] == ':' && strings.IndexByte(":0123456789abcdefABCDEF", rest[1]) >= 0 {
+		return false // an address, such as 2001:db8::17
+	}
 	r.year, r.hasYear = year, true
 	if !r.hasOffset {
 		r.zone()

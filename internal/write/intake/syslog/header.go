@@ -2,6 +2,7 @@ package syslog
 
 import (
 	"strings"
+	"unicode"
 
 	"github.com/shardlight/shardlight/internal/write/intake/normal"
 	"github.com/shardlight/shardlight/internal/write/intake/text"
@@ -20,6 +21,9 @@ func cutTraditionalHeader(b *normal.Builder, message string) text.Header {
 		written := strings.TrimLeft(rest, "*.") // marks of a clock that is not synchronised
 		t, n, ok := b.Clock().Prefix(written)
 		after, colon := strings.CutPrefix(written[n:], ":")
+		if isProgramsTime(written[:n]) && strings.Contains(written[:n], ",") && !colon { // Python's and log4j's, in the sender's zone
+			return text.Header{Text: message}
+		}
 		if n > 0 && (count == 0 || colon) {
 			if ok {
 				b.SetTime(t.Nanos)
@@ -29,8 +33,7 @@ func cutTraditionalHeader(b *normal.Builder, message string) text.Header {
 			if colon {
 				return deviceHeader(b, labels[:count], strings.TrimLeft(after, " "))
 			}
-			h, _ := text.CutTag(after)
-			return withoutColon(h)
+			return cutSender(after, isProgramsTime(written[:n]))
 		}
 		label, next, _ := strings.Cut(rest, " ")
 		if count == maxLabels || len(label) < 2 || !strings.HasSuffix(label, ":") {
@@ -38,6 +41,29 @@ func cutTraditionalHeader(b *normal.Builder, message string) text.Header {
 		}
 		labels[count], rest = label[:len(label)-1], next
 	}
+}
+
+// isProgramsTime reports whether a time is spelled like "2027-01-05 10:00:00". No RFC has
+// that. A few devices write it in their header, and many programs at the start of their text.
+func isProgramsTime(written string) bool {
+	_, digits := number(written, 4)
+	return digits == 4 && len(written) > 10 && written[4] != ' ' && written[10] == ' '
+}
+
+// cutSender reads the host and the tag that follow the time. If they may be the
+// first words of a program's text, they stay in it.
+func cutSender(after string, mayBeText bool) text.Header {
+	h, _ := text.CutTag(after)
+	whole := text.Header{Text: strings.TrimLeft(after, " ")}
+	switch {
+	case len(h.Host) > 1 && text.IsLevel(h.Host) && h.Host == strings.ToUpper(h.Host):
+		return whole
+	case !mayBeText || h.Host == "" || h.Process != "":
+		return withoutColon(h)
+	case unicode.IsLetter(rune(h.Host[0])) && strings.ContainsAny(h.Host, "0123456789"):
+		whole.Host, whole.App = h.Host, h.App
+	}
+	return whole
 }
 
 // deviceHeader reads the labels, of which a number counts the device's messages.

@@ -39,6 +39,20 @@ func TestMessages(t *testing.T) {
 	f("<14>note: Jan  1 00:00:29 was late", arrival+"|note: Jan  1 00:00:29 was late|facility=user|host=peer|level=info")
 	f(`<14>1 `+at+` h a - - - {"level":"error","order":77}`, at+`|{"level":"error","order":77}|app=a|facility=user|host=h|level=info|order=77`)
 
+	for _, host := range []string{"2001:db8::17", "2001::1", "2003:a:b::c"} {
+		f("<14>Dec 31 03:56:00 "+host+" app[1]: text", "2026-12-31T03:56:00Z|text|app=app|facility=user|host="+host+"|level=info|procid=1")
+	}
+	// A program's own format is no header.
+	for _, text := range []string{"payment failed", "payment failed: no funds", "INFO paid", "INFO app.db: paid", "- app - INFO - paid", "app[7]: paid"} {
+		f("<14>2026-12-31 19:00:29,629 "+text, arrival+"|2026-12-31 19:00:29,629 "+text+"|facility=user|host=peer|level=info")
+	}
+	for _, text := range []string{"payment failed", "payment failed: no funds", "INFO paid", "- app - INFO - paid", "88-4123 failed"} {
+		f("<14>2027-01-01 00:00:29 "+text, "2027-01-01T00:00:29Z|"+text+"|facility=user|host=peer|level=info")
+	}
+	f("<14>2027-01-01 00:00:29 sw-2 %%01IFNET/4/LINK(l):down", "2027-01-01T00:00:29Z|sw-2 %%01IFNET/4/LINK(l):down|facility=user|host=sw-2|level=info")
+	f("<14>2027-01-01 00:00:29 web app[7]: text", "2027-01-01T00:00:29Z|text|app=app|facility=user|host=web|level=info|procid=7")
+	f("<14>Jan  1 00:00:29 INFO app.db: paid", "2027-01-01T00:00:29Z|INFO app.db: paid|facility=user|host=peer|level=info")
+
 	const april = "2026-04-01T10:00:00Z|%X-6-1: text|facility=user|"
 	f("<14>Apr 01 2026 10:00:00: %X-6-1: text", april+"host=peer|level=info")
 	f("<14>Apr 01 2026 10:00:00 fw-1 : %X-6-1: text", april+"host=fw-1|level=info")

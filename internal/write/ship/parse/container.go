@@ -2,6 +2,7 @@ package parse
 
 import (
 	"strings"
+	"time"
 
 	"github.com/shardlight/shardlight/internal/base/scan"
 	"github.com/shardlight/shardlight/internal/write/intake/normal"
@@ -13,6 +14,13 @@ type envelope struct {
 	time    int64
 	members string // any other JSON members, each followed by a comma
 	partial bool   // the line goes on in the next envelope
+}
+
+// couldBeFrom reports whether a time in the text may be the line's own. A program may
+// replay an old file, but a size or a duration that reads as a time is years off.
+func (e *envelope) couldBeFrom(nanos int64) bool {
+	const day = int64(24 * time.Hour)
+	return nanos <= e.time+day && nanos >= e.time-365*day
 }
 
 // unwrap takes a line that lies between start and end out of its envelope.

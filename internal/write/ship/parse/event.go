@@ -2,6 +2,7 @@ package parse
 
 import (
 	"strings"
+	"time"
 
 	"github.com/shardlight/shardlight/internal/base/scan"
 	"github.com/shardlight/shardlight/internal/write/intake/normal"
@@ -11,6 +12,9 @@ import (
 // maxLooseLines bounds the lines of an event that do not look like a stack
 // trace. Past it, the first line was only a banner over lines of another kind.
 const maxLooseLines = 200
+
+// maxPause is the silence that ends an event. A container runtime's times show it in a backlog too.
+const maxPause = time.Second
 
 // gather joins to head, which lies between start and end, the lines that
 // continue it. It returns head's new end, and reads the following entry into
@@ -24,7 +28,7 @@ func (p *Parser) gather(head *entry, start, end int, next *entry) (_, after int,
 	if !p.Join || head.json || head.row || normal.Blank(head.text) {
 		return end, after, ok
 	}
-	event, blanks, grown := event{head: head, trace: newTrace(head)}, 0, false
+	event, blanks, grown := event{head: head, trace: newTrace(head), last: head.container.time}, 0, false
 	for ; ok && end-start < maxJoinedBytes; after, ok = p.read(after, next) {
 		if normal.Blank(next.text) && after-end < maxJoinedBytes {
 			blanks++
@@ -60,6 +64,7 @@ type event struct {
 	head  *entry
 	trace trace
 	loose int
+	last  int64 // when a container runtime saw its latest line
 }
 
 func (e *event) takes(next *entry, blanks int) bool {
@@ -71,6 +76,10 @@ func (e *event) takes(next *entry, blanks int) bool {
 	if e.trace.document {
 		return e.trace.takes(next.written, blanks)
 	}
+	if next.container.time-e.last > int64(maxPause) {
+		return false
+	}
+	e.last = next.container.time
 	starts := e.startsAnother(next)
 	// An exception called Error looks like a level, so a trace may take even that.
 	if (!starts || !next.timed && !next.json && !isIndented(next.written)) && e.trace.takes(next.written, blanks) {

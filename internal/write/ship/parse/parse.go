@@ -108,6 +108,8 @@ type entry struct {
 	stamp     stamp.Stamp
 	timed     bool
 	overruled bool // the time is not the one that the gateway would pick
+	disputed  bool // the gateway, which does not know when the file was written, would pick another of the record's times
+	leveled   bool // it is a record with a level
 	piece     int
 	start     text.Start
 	level     string // of a plain line

@@ -139,14 +139,16 @@ func (p *Parser) surveyInner(e *entry, l *text.Line) {
 	}
 	p.builder.AddBrokenJSON(l.Object)
 	var inner entry
-	p.survey(&inner)
+	hasMessage := p.survey(&inner)
+	// Pairs after prose are its details, unless they have a message or a level of their own.
+	details := l.Object == "" && (l.Timed || l.Level != "" || l.Start != text.Marked) && !hasMessage && !inner.leveled
 	for i, f := range p.in.Fields {
 		if f.Name != "host" { // In prose, host=db-1 is more often the other end.
 			e.has |= inner.has & (1 << i)
 		}
 	}
 	switch {
-	case inner.timed && (inner.overruled || !l.Timed || l.Start != text.Marked):
+	case inner.timed && (inner.overruled || !details && (!l.Timed || l.Start != text.Marked)):
 		e.stamp, e.timed = inner.stamp, true
 		e.start = max(e.start, text.Dated)
 	case l.Object == "" && !l.Timed && l.Start == text.Marked && l.Level == "":
@@ -157,15 +159,15 @@ func (p *Parser) surveyInner(e *entry, l *text.Line) {
 // survey notes what the builder's open record has.
 func (p *Parser) survey(e *entry) (hasMessage bool) {
 	survey := p.builder.Survey(p.clock)
-	e.stamp, e.timed = survey.Stamp, survey.HasTime()
+	e.stamp, e.timed, e.disputed = survey.Stamp, survey.HasTime(), survey.Disputed
 	for i, f := range p.in.Fields {
 		if p.builder.Has(&survey, f.Name) {
 			e.has |= 1 << i
 		}
 	}
-	hasMessage = survey.HasMessage()
+	hasMessage, e.leveled = survey.HasMessage(), p.builder.Has(&survey, "level")
 	e.start = text.Unmarked
-	if e.timed || hasMessage || p.builder.Has(&survey, "level") {
+	if e.timed || hasMessage || e.leveled {
 		e.start = text.Marked
 	}
 	if p.TimeField != "" || p.TimeLayout != nil || !e.timed && !p.lookedForOrder {

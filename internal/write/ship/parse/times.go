@@ -14,14 +14,14 @@ func (p *Parser) timeOf(e *entry, end int) (nanos int64, own bool) {
 	carry := p.in.Carry
 	complete := e.timed && !e.stamp.NoZone && !e.stamp.NoYear
 	switch {
-	case e.container.time != 0 && !complete:
+	case e.container.time != 0 && (!complete || !e.container.couldBeFrom(e.stamp.Nanos) && p.TimeField == "" && p.TimeLayout == nil):
 		carry.Time = e.container.time
 	case e.timed:
 		if e.stamp.UnreadZone {
 			p.Unzoned++
 		}
 		carry.Time = e.stamp.Nanos
-		return carry.Time, complete && !e.overruled && !e.stamp.Ambiguous
+		return carry.Time, complete && !e.overruled && !e.disputed && !e.stamp.Ambiguous
 	case carry.Time == 0 && !p.looked:
 		p.looked = true
 		var next entry

@@ -56,3 +56,35 @@ func TestW3CLogs(t *testing.T) {
 		at+"|#Date: 2027-01-05 10:00:00", at+"|#Fields: date time cs-method cs-uri-stem c-ip sc-status",
 		at+"|"+row+"|method=GET|path=/a|status=502", at+"|#Fields: date time x", at+"|2027-01-05\t10:00:00\ta b|x=a b")
 }
+
+func TestOtherTimesInARecordDoNotMoveIt(t *testing.T) {
+	const written, soon = "2027-01-05T23:59:00Z", "2027-02-15T00:00:00Z"
+	for _, record := range []string{
+		`{"timestamp":"` + written + `","date":"` + soon + `"}`, `{"ts":1799193540,"datetime":"2027-02-15 00:00:00"}`,
+		`{"time":1799193540000,"t":"` + soon + `"}`, `{"@timestamp":"` + written + `","time":2500000000}`, `{"@timestamp":"` + written + `","time":250000000}`,
+		`ts=` + written + ` msg=booked date=` + soon, `{"timestamp":"` + written + `","date":"2026-11-01 00:00:00"}`,
+	} {
+		expectTimes(t, new(parse.Parser), record, written)
+	}
+	expect(t, `{"timestamp":"`+written+`","msg":"m","date":"`+soon+`"}`, written+"|m|date="+soon+"|timestamp="+written)
+}
+
+func TestATimeAmongTheDetailsOfProseIsNotTheLines(t *testing.T) {
+	expectTimes(t, new(parse.Parser), "ERROR charge failed order=77 date=2020-01-01T00:00:00Z\nERROR retry failed", now, now)
+	expectTimes(t, new(parse.Parser), "app[7]: ts="+at+" msg=paid", at)
+}
+
+func TestTheRuntimesTimeBeatsOneThatIsFarOff(t *testing.T) {
+	for _, text := range []string{`{"msg":"query done","time":250000000}`, `{"msg":"query done","time":2500000000}`, "1500000000 bytes copied"} {
+		expectTimes(t, new(parse.Parser), at+" stdout F "+text, at)
+	}
+	expectTimes(t, new(parse.Parser), at+" stdout F 2026-12-01T00:00:00Z replayed", "2026-12-01T00:00:00Z")
+}
+
+func TestContainerLinesThatWereWrittenApartAreNotJoined(t *testing.T) {
+	const soon, later = "2027-01-05T10:00:00.9Z", "2027-01-05T13:00:00Z"
+	for _, next := range []string{"payment failed", "Traceback (most recent call last):"} {
+		text := at + " stdout F INFO started\n" + soon + " stdout F on port 80\n" + later + " stdout F " + next
+		expectTimes(t, &parse.Parser{Join: true}, text, at, later)
+	}
+}

@@ -1,0 +1,15 @@
+# Syslog from the host `2001:db8::17` is stored in the year 2001
+
+State: fixed
+
+**Found by** an independent tester of the clients and connectors.
+
+**How it showed.** `Jan  7 09:44:07 2001:db8::17 app[1]: disk failed` was stored in 2001, by RELP and by `ship`, so a complete search of the last 30 minutes lacked it.
+
+**Cause.** A year may follow the clock, and a colon may follow the year. It is the mistake of [the host named `pm-web1`](bug-host-named-pm.md).
+
+**Fix.** Four digits are no year if a colon and more of an address follow them.
+
+**Cost.** None.
+
+**Test.** `TestMessages` in `internal/write/intake/syslog`.

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
-	"slices"
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
@@ -16,17 +15,19 @@ import (
 //
 //	version | CRC-32 of the query | shards | began* | for each shard:
 //	    caught up* | loss epoch* | marks | position...
-//	    | forgotten | (position, first, last, kind*, at*)...
-//	    | shown | (tag, time, position)... | settled*...
+//	    | forgotten | (position, first, last, kind*, at*, lead*)...
+//	    | shown | (tag, time, flags*, position)...
 //	| for each batch that was shown in part: tag*, next*
 //
 // A position is an incarnation and an offset in its log. Incarnations are XORed with the
 // one before, and positions and times are signed distances from the one before.
-// Each number in settled has a bit
-// for each of flagsAtOnce shown batches. Version 1 lacks the starred parts.
+// The flags are the lead, and then the bits sameLog and isSettled. Version 1 lacks the starred parts.
 const (
 	cursorVersion = 2
-	flagsAtOnce   = 63
+	maxLead       = 62
+
+	// With sameLog, the position's incarnation is that of the one before, and is left out.
+	isSettled, sameLog, flagBits = 1, 2, 2
 )
 
 var (
@@ -48,9 +49,10 @@ func (p *progress) cursor(query string) string {
 	for i := range p.shards {
 		s := &p.shards[i]
 		var position msg.Cursor
+		putOffset := func(c msg.Cursor) { b, position = binary.AppendVarint(b, int64(c.Pos-position.Pos)), c }
 		putPosition := func(c msg.Cursor) {
 			put(uint64(c.Incarnation ^ position.Incarnation))
-			b, position = binary.AppendVarint(b, int64(c.Pos-position.Pos)), c
+			putOffset(c)
 		}
 		b, caughtUp = binary.AppendVarint(b, s.caughtUp-caughtUp), s.caughtUp
 		put(uint64(s.lossEpoch), uint64(len(s.marks)))
@@ -64,21 +66,23 @@ func (p *progress) cursor(query string) string {
 			putTime(f.Last)
 			put(uint64(f.Kind))
 			putTime(f.At)
+			put(uint64(f.Lead))
 		}
 		put(uint64(len(s.shown)))
 		for _, shown := range s.shown {
 			put(shown.tag)
 			putTime(shown.time)
-			putPosition(shown.from)
-		}
-		for some := range slices.Chunk(s.shown, flagsAtOnce) {
-			var flags uint64
-			for bit, shown := range some {
-				if shown.settled {
-					flags |= 1 << bit
-				}
+			flags := uint64(shown.lead) << flagBits
+			if shown.settled {
+				flags |= isSettled
 			}
-			put(flags)
+			if shown.from.Incarnation == position.Incarnation {
+				put(flags | sameLog)
+				putOffset(shown.from)
+			} else {
+				put(flags)
+				putPosition(shown.from)
+			}
 		}
 	}
 	for _, begun := range p.begun {
@@ -131,9 +135,13 @@ func parseCursor(text, query string) (*progress, error) {
 			s.caughtUp, s.lossEpoch = caughtUp, shardmap.Epoch(get())
 		}
 		var position msg.Cursor
-		getPosition := func() msg.Cursor {
-			position = msg.Cursor{Incarnation: position.Incarnation ^ msg.Incarnation(get()), Pos: position.Pos + line.Pos(getSigned())}
+		getOffset := func() msg.Cursor {
+			position.Pos += line.Pos(getSigned())
 			return position
+		}
+		getPosition := func() msg.Cursor {
+			position.Incarnation ^= msg.Incarnation(get())
+			return getOffset()
 		}
 		for n := get(); n > 0 && ok; n-- {
 			s.marks = append(s.marks, getPosition())
@@ -142,17 +150,23 @@ func parseCursor(text, query string) (*progress, error) {
 			f := msg.Forgotten{In: getPosition(), First: getTime(), Last: getTime()}
 			if version > 1 {
 				f.Kind, f.At = msg.ForgottenKind(min(get(), uint64(msg.JumpedOver))), getTime()
+				f.Lead = uint8(min(get(), maxLead))
 			}
 			s.forget(f)
 		}
 		for n := get(); n > 0 && ok; n-- {
-			s.shown = append(s.shown, shownBatch{tag: get(), time: getTime(), from: getPosition()})
-		}
-		for k := 0; version > 1 && k < len(s.shown) && ok; k += flagsAtOnce {
-			flags := get()
-			for bit := range min(flagsAtOnce, len(s.shown)-k) {
-				s.shown[k+bit].settled = flags>>bit&1 != 0
+			shown := shownBatch{tag: get(), time: getTime()}
+			var flags uint64
+			if version > 1 {
+				flags = get()
 			}
+			shown.lead, shown.settled = uint8(min(flags>>flagBits, maxLead)), flags&isSettled != 0
+			if flags&sameLog != 0 {
+				shown.from = getOffset()
+			} else {
+				shown.from = getPosition()
+			}
+			s.shown = append(s.shown, shown)
 		}
 		ok = ok && len(s.marks) <= maxMarks && len(s.shown) <= rememberedBatches
 	}

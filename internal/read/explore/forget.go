@@ -27,6 +27,13 @@ func (s *shardProgress) mayHaveShown(b *msg.TailedBatch) bool {
 	return slices.ContainsFunc(s.forgotten, func(f msg.Forgotten) bool { return f.Kind != msg.JumpedOver && f.Covers(b) })
 }
 
+// mayHaveExpired reports whether a batch could be one that was shown and forgotten, and that had arrived before the horizon.
+func (s *shardProgress) mayHaveExpired(b *msg.TailedBatch, horizon int64) bool {
+	return slices.ContainsFunc(s.forgotten, func(f msg.Forgotten) bool {
+		return f.Kind != msg.JumpedOver && f.Covers(b) && b.Time-1<<f.Lead < horizon
+	})
+}
+
 // settle notes that a live log has long held some prefixes, of which the first is its own.
 // From now on their batches are known by that one.
 func (s *shardProgress) settle(prefixes []msg.Cursor) {
@@ -83,6 +90,7 @@ func (s *shardProgress) changeForgotten(change func(*msg.Forgotten)) {
 func (s *shardProgress) forget(f msg.Forgotten) {
 	if g := s.spanFor(f); g != nil {
 		g.In.Pos, g.First, g.Last, g.At = max(g.In.Pos, f.In.Pos), min(g.First, f.First), max(g.Last, f.Last), max(g.At, f.At)
+		g.Lead = max(g.Lead, f.Lead)
 		return
 	}
 	s.forgotten = append(s.forgotten, f)
@@ -126,7 +134,7 @@ func (s *shardProgress) drop(n int, now int64, chosen func(shownBatch) bool) {
 		if n <= 0 || !chosen(b) {
 			return false
 		}
-		f := msg.Forgotten{In: b.from, First: b.time, Last: b.time, At: now}
+		f := msg.Forgotten{In: b.from, First: b.time, Last: b.time, At: now, Lead: b.lead}
 		if b.time > now {
 			f.Kind = msg.ShownAhead
 		}

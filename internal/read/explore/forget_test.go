@@ -210,6 +210,30 @@ func TestABatchThatIsSavedAgainIsNotRepeated(t *testing.T) {
 	}
 }
 
+// The batch expires by its arrival, while its timestamp is still within the retention.
+func TestABatchDatedAheadThatIsSavedAgainIsNotRepeated(t *testing.T) {
+	for _, ahead := range []time.Duration{20 * time.Second, 2 * time.Hour} {
+		w := newWorld(t)
+		a := w.shards[0][0]
+		w.drain(0, a)
+		first := w.write(w.batch("error", -ahead), a)
+		for range 3 {
+			w.now = w.now.Add(10 * time.Second)
+			a.passMilestone()
+			w.drain(0, a)
+		}
+		w.forgetSettled()
+		w.check(a.Flush())
+		a.Expire(w.now.Add(-25 * time.Second).UnixNano())
+		_, err := a.Step()
+		w.check(err)
+		w.retry(first, a)
+		w.write(w.batch("error", 0), a)
+		w.drain(0, a)
+		w.expect(2, gapResent)
+	}
+}
+
 func TestACursorOfTheFirstVersionIsRead(t *testing.T) {
 	p, err := parseCursor("AdvM5E0DA9vv1aoWAruon-sPAOn7yVIAAAHE0-fRrq50nu_X5N1o0tPWuQ8AA6ruy4wbAtrXl8kFALDojrAMAAABuJzJ8aH0Vgjqv5n5CQAD_K_5jBgCwajodQC4853HCgAAAYPf976vnDkG-dv1sgoAWsbuQw", "*")
 	if err != nil || len(p.shards) != 3 || len(p.shards[0].marks) == 0 {

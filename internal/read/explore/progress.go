@@ -2,6 +2,7 @@ package explore
 
 import (
 	"cmp"
+	"math/bits"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -23,7 +24,7 @@ const (
 	gapLoss      = "the shard accepted a loss, or was restored from a backup, so lines that the tail had not reached may be gone"
 	gapLateStart = "the shard could not be reached when the tail began"
 	gapAway      = "the tail was behind by more than the retention, so lines may have expired before it reached them"
-	gapResent    = "the tail left out lines from before the retention, which it may have shown before they expired"
+	gapResent    = "the tail left out lines that it may have shown already, before they expired"
 )
 
 // tagOf shortens a batch's ID to 49 bits, which take 7 bytes in a cursor. A new
@@ -57,6 +58,7 @@ type shardProgress struct {
 type shownBatch struct {
 	tag  uint64
 	time int64
+	lead uint8 // as in msg.Forgotten
 	// from is a prefix of a log that has it. It is zero for a diverted batch, which a retry
 	// may bring to its home at any time.
 	from    msg.Cursor
@@ -110,7 +112,7 @@ func (p *progress) advance(shard line.ShardID, m *msg.Tailed, now int64) (show [
 	}
 	listed := listedTags{}
 	for _, b := range m.Batches {
-		home, shown := s, shownBatch{tag: tagOf(b.ID), time: b.Time}
+		home, shown := s, shownBatch{tag: tagOf(b.ID), time: b.Time, lead: uint8(bits.Len64(uint64(max(b.Time-b.Arrival, 0))))}
 		if !b.Diverted {
 			shown.from = msg.Cursor{Incarnation: m.Marks[0].Incarnation, Pos: b.Pos}
 		} else if int(b.Home) < len(p.shards) {
@@ -123,7 +125,7 @@ func (p *progress) advance(shard line.ShardID, m *msg.Tailed, now int64) (show [
 		case b.Diverted && home.mayHaveShown(&b):
 			gap = gapUnsure // no position in a stand-in's log can show that it is new
 			continue
-		case max(p.began, b.Time) < m.Horizon && home.mayHaveShown(&b):
+		case p.began < m.Horizon && home.mayHaveExpired(&b, m.Horizon):
 			gap = gapResent // a log takes a batch again once it has expired
 			continue
 		case b.Rest != 0:

@@ -33,6 +33,8 @@ type Forgotten struct {
 	First, Last int64
 	// At is when the last of them was forgotten, in Unix milliseconds. Only gateways use it.
 	At int64
+	// None was dated 1<<Lead milliseconds or more after its arrival. Only gateways use it.
+	Lead uint8
 }
 
 // ForgottenKind keeps apart batches that one span of time would describe badly.

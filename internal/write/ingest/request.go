@@ -14,6 +14,12 @@ var (
 	ErrUnavailable = errors.New("too few replicas are reachable and able to write")
 )
 
+// Unsent is the failure of a write that no node was sent any part of.
+type Unsent struct{ Err error }
+
+func (u Unsent) Error() string { return u.Err.Error() }
+func (u Unsent) Unwrap() error { return u.Err }
+
 // MaxSequence is the largest sequence number that fits in a batch ID.
 const MaxSequence = 1<<48 - 1
 

@@ -83,6 +83,7 @@ type flight struct {
 
 	quorum   replica.Quorum
 	attempts []attempt
+	sent     bool // to any node of any shard
 	down     bool // the shard lacked a quorum at the last look
 }
 
@@ -263,6 +264,9 @@ func (r *Router) launch(f *flight) {
 
 func (r *Router) finish(f *flight, err error) {
 	delete(r.flights, f.id)
+	if err != nil && !f.sent {
+		err = Unsent{err}
+	}
 	f.done(err)
 }
 
@@ -293,6 +297,7 @@ func (r *Router) advance(now time.Duration, f *flight) {
 			f.write.Marks = r.Saved.Of(f.write.Shard)
 			a.waiting = r.net.Send(node, f.id, &f.write)
 			if a.waiting {
+				f.sent = true
 				r.window(node).sent(now, f.id, &f.write)
 			}
 		}

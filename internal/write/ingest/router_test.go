@@ -225,3 +225,16 @@ func TestOneReplicasOddErrorFailsNoWrite(t *testing.T) {
 	s.reply(2, &msg.Refuse{Reason: msg.ReasonInvalid})
 	s.expect(errInvalidBatch)
 }
+
+func TestAFailureSaysWhetherAnyNodeWasSentTheBatch(t *testing.T) {
+	s := newScene(t)
+	for node := range shardmap.NodeID(7) {
+		s.dead[node] = true
+	}
+	var second error
+	s.router.Start(0, time.Second, &line.Batch{Lines: 1}, false, func(err error) { second = err })
+	s.wait(11 * time.Second)
+	if unsent := (Unsent{ErrUnavailable}); errors.Is(s.outcome, unsent) || !errors.Is(second, unsent) {
+		t.Errorf("the batch that was sent gives %#v, and the other %#v", s.outcome, second)
+	}
+}

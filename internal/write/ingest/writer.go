@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
+	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -128,11 +129,11 @@ func (w *Writer) write(ctx context.Context, req Request, start time.Time) error 
 	select {
 	case <-w.mapped:
 	case <-ctx.Done():
-		return ErrUnavailable
+		return Unsent{ErrUnavailable}
 	}
 	arrival, err := w.now(ctx)
 	if err != nil {
-		return ErrUnavailable
+		return Unsent{ErrUnavailable}
 	}
 
 	// The fields below are guarded by w.mu. The request itself counts as one.
@@ -170,6 +171,9 @@ func (w *Writer) write(ctx context.Context, req Request, start time.Time) error 
 	// memory without holding room.
 	select {
 	case err := <-outcome:
+		if unsent, ok := errors.AsType[Unsent](err); ok && part > 1 {
+			return unsent.Err // Another of its batches may have been sent.
+		}
 		return err
 	case <-time.After(time.Until(deadline) + 2*TickEvery):
 		return ErrBusy

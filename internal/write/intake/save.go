@@ -111,6 +111,8 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 	if j.key == "" {
 		attempts = s.refused.take(refusedAs)
 	}
+	identified := func() bool { return j.key == "" && j.identified != nil && j.identified() }
+	docs := documents{writer: s.config.Writer, doubtful: &s.doubtful, token: s.config.Token(j.sender)}
 	lines, err := normal.Run(options, decode, func(chunk normal.Chunk) error {
 		if errors.Is(ctx.Err(), context.Canceled) {
 			return retry(errEnded)
@@ -120,7 +122,7 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 			whole := digest()
 			request.Stream = string(whole[:]) // keeps the chunks in order
 		}
-		if j.key != "" || j.identified != nil && j.identified() {
+		if j.key != "" || identified() {
 			whole, variant := digest(), chunk.Variant
 			if j.key == "" && !chunk.OwnTimes { // The gateway's clock may give a retry other times, and then it needs other IDs.
 				variant = chunk.Hash()
@@ -135,15 +137,24 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 		// A request that was slow to admit or to upload still gets a fair try.
 		ctx, cancel := context.WithTimeout(ctx, max(j.hold-time.Since(arrival), j.hold/5))
 		defer cancel()
-		if err := s.config.Writer.Write(ctx, request); err != nil {
+		write := s.config.Writer.Write
+		if identified() {
+			write = docs.write
+		}
+		if err := write(ctx, request); err != nil {
 			return retry(err)
 		}
 		return nil
 	})
 	if err == nil {
 		s.metrics.saved(j.protocol, s.config.Token(j.sender), lines, len(body))
-	} else if len(attempts) > 0 {
+		return lines, nil
+	}
+	if len(attempts) > 0 {
 		s.refused.put(refusedAs(), attempts)
+	}
+	if identified() { // or else a second reading would not be cut as the first was
+		docs.refused(func(sink func(normal.Chunk) error) { _, _ = normal.Run(options, decode, sink) }) // it ends as the sink says
 	}
 	return lines, err
 }

@@ -58,12 +58,13 @@ type Config struct {
 // Service takes logs by every protocol. It is the http.Handler of the requests
 // that Handles reports.
 type Service struct {
-	config  Config
-	mux     *http.ServeMux
-	reserve *reserve
-	refused refusedWrites
-	rates   tokenRates
-	metrics *metrics
+	config   Config
+	mux      *http.ServeMux
+	reserve  *reserve
+	refused  refusedWrites
+	doubtful doubtfulWrites
+	rates    tokenRates
+	metrics  *metrics
 }
 
 // New returns a service. It starts nothing.

@@ -230,7 +230,7 @@ func (t *tracker) copiesOpenFile(a *arrival) verdict {
 		kin := t.kinship(a, source.cursor)
 		// A backup may have been made before its source was rotated.
 		known := a.isRecordedIn(source.cursor) || a.isUnpackedFrom(source) || kin == likely && isBackup(a.path) && source.Rotated && (source.inherited || t.madeAt(a, source.cursor) > source.Born)
-		if source.remnant || !known && (kin == unrelated || a.path == string(source.Log) || !t.couldBeMadeFrom(a, source.cursor)) {
+		if source.remnant || !known && (source.archived || kin == unrelated || a.path == string(source.Log) || !t.couldBeMadeFrom(a, source.cursor)) {
 			continue
 		}
 		_ = source.stat() // a failure shows again in the comparison
@@ -251,21 +251,30 @@ func (t *tracker) copiesOpenFile(a *arrival) verdict {
 		rewritten := end.offset == source.info.Size() && source.info.ModTime().After(a.info.ModTime())
 		// A compressed file may be an older generation, unless it was made after the source was first seen.
 		older := a.file.packed && cmp.Or(t.madeAt(a, source.cursor), a.info.ModTime().UnixNano()) <= source.Seen
+		older = older || a.file.packed && t.fitsAnotherGeneration(a, source)
 		beside := slices.Contains(a.ancestors, source.At) && !a.compresses(source.cursor)
 		byNames := kin == likely && (source.original && !source.Rotated || beside) && !older
 		bornTogether := a.born != 0 && a.born == source.Born
 		switch {
 		case deleted(source.info) && !rewritten:
 			return dismiss
-		case !rewritten && (known || byNames && !bornTogether):
+		case !rewritten && (known || byNames && !bornTogether && !t.mayBeTwinOf(a, source, end.offset)):
 			return t.setAside(a, source, end)
 		case time.Since(changeOf(a.info)).Abs() < t.patience:
 			result, t.undecided = revisit, true
 		default:
-			a.repeats = min(end.offset, source.Offset)
+			a.repeats = end.offset
 		}
 	}
 	return result
+}
+
+// fitsAnotherGeneration reports whether a's text is also that of a generation before
+// source. Compression may come at any time after rotation, so a may be either's.
+func (t *tracker) fitsAnotherGeneration(a *arrival, source *file) bool {
+	return slices.ContainsFunc(t.cursors(), func(c *cursor) bool {
+		return c != source.cursor && c.Log == source.Log && len(c.Head) > 0 && a.file.compare(a.head, c).like != different
+	})
 }
 
 func (t *tracker) reportCopy(a *arrival, source *file) {

@@ -322,7 +322,7 @@ func (t *tracker) byElimination(a *arrival) verdict {
 	// If it is not named, it was rotated before it was ever seen.
 	a.file.cursor = &cursor{Path: cmp.Or(a.named, a.owner), Log: a.log, Family: a.family, Seen: time.Now().UnixNano()}
 	if a.repeats > 0 {
-		t.report.notice("%s starts with %d bytes that were sent before, but nothing shows that they are the same lines: sending all of it", a.path, a.repeats)
+		t.report.notice("%s starts with %d bytes that were seen before, but nothing shows that they are the same lines: sending all of it", a.path, a.repeats)
 	}
 	return taken
 }
@@ -351,7 +351,9 @@ func (t *tracker) inherit(a *arrival, want likeness, only func(*cursor) bool) ve
 		case p.like == undecided:
 			return t.postpone(a, p.err)
 		case want == same && p.like == same && t.descends(a, c), want == shorter && p.isShorterCopy():
-			best, bestProof = c, p
+			if !t.mayEcho(a, c) {
+				best, bestProof = c, p
+			}
 		}
 	}
 	if best == nil {

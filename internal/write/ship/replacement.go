@@ -79,8 +79,8 @@ func (t *tracker) byReplacement(a *arrival, rivals []*arrival) verdict {
 			continue
 		}
 		isStart, end := old.isStartOf(a.file.content, math.MaxInt64)
-		rotated := a.inPlaceOf(c) && slices.ContainsFunc(rivals, func(b *arrival) bool { return t.mayBeRotated(b, old) })
-		if !isStart || end.offset == 0 || rotated {
+		rotated := old.archived || a.inPlaceOf(c) && slices.ContainsFunc(rivals, func(b *arrival) bool { return t.mayBeRotated(b, old) })
+		if !isStart || end.offset == 0 || rotated || t.mayEcho(a, c) {
 			continue
 		}
 		// Losing its last name was the old file's last change, unless it is still being written.
@@ -108,12 +108,13 @@ func (t *tracker) byReplacement(a *arrival, rivals []*arrival) verdict {
 // compressesDeletedFile holds back what may have become of a deleted file that is
 // still open. It is to get that file's cursor, and no other that happens to fit.
 func (t *tracker) compressesDeletedFile(a *arrival) verdict {
+	result := pass
 	for _, f := range t.files {
 		if a.file.packed && !f.remnant && deleted(f.info) && t.mayBeRotated(a, f) {
-			return dismiss
+			f.archived, result = true, dismiss
 		}
 	}
-	return pass
+	return result
 }
 
 // mayBeRotated reports whether a file could be what rotation made of an open one.

@@ -70,15 +70,22 @@ func (t *tracker) restore(s *state) {
 	t.dismissed, t.moving = map[identity]fs.FileInfo{}, map[filename]bool{}
 }
 
+// cursors returns the idle cursors, and then those of the open files.
+func (t *tracker) cursors() []*cursor {
+	all := slices.Clone(t.idle)
+	for _, f := range t.files {
+		if !f.remnant {
+			all = append(all, f.cursor)
+		}
+	}
+	return all
+}
+
 // describe brings up to date a state that is about to be saved.
 func (t *tracker) describe(s *state) {
-	s.Cursors = append(s.Cursors[:0], t.idle...)
+	s.Cursors = t.cursors()
 	for _, f := range t.files {
-		if f.remnant {
-			continue
-		}
-		s.Cursors = append(s.Cursors, f.cursor)
-		if f.unsynced >= recentLines && !f.packed {
+		if f.unsynced >= recentLines && !f.packed && !f.remnant {
 			_ = f.handle.use((*os.File).Sync) // not every file system can, and the marks still bound a repeat
 			f.unsynced = 0
 		}

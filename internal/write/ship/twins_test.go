@@ -1,56 +1,90 @@
 package ship
 
 import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
-	"time"
-
-	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
-func TestACrashLoopThatIsCompressedTwiceBetweenLooksLosesNothing(t *testing.T) {
-	known.Bug(t, "bug-ship-loses-compressed-crash-loop.md", func(t *testing.T) {
-		r := newRig(t, "app.log")
-		r.config.Join = false
-		crash := func() {
-			r.appendText("app.log", "start\n")
-			r.written = append(r.written, "start")
-			tick()
+func TestAYoungerNamedLogWithItsNeighboursTextIsSent(t *testing.T) {
+	for _, names := range [][]string{{"worker", "worker-1"}, {"worker", "worker.2"}, {"worker.log", "worker.log.1"}, {"worker.log", "worker-1.log"}} {
+		for _, same := range []string{"same\n", tied("same")} {
+			t.Run(names[1]+" "+same, func(t *testing.T) {
+				r := newRig(t, "worker*")
+				r.config.Join = false
+				p := r.start()
+				for _, name := range names {
+					r.appendText(name, name+"\n")
+					tick()
+				}
+				p.rest()
+				for _, name := range names {
+					tick()
+					r.truncate(name)
+					r.appendText(name, same)
+				}
+				p.rest()
+				r.sendOutbox()
+				r.written = append(slices.Clone(names), "same", "same")
+				r.checkInAnyOrder()
+				if !r.noticed("sending all of it") {
+					t.Errorf("no word of a possible repeat in %q", r.notices)
+				}
+			})
 		}
-		crash()
-		p := r.start()
-		p.poll()
-		for _, name := range []string{"app.log.2", "app.log.1"} {
-			r.rename("app.log", name)
-			r.appendText("app.log", "")
-			tick()
-			r.gzip(name)
-			crash()
-		}
-		for range 15 { // past the wait for a deleted file's last lines
-			p.poll()
-			time.Sleep(time.Second)
-		}
-		r.sendOutbox()
-		r.checkInAnyOrder()
-	})
+	}
 }
 
-func TestAYoungerNamedLogWithItsNeighboursTextIsSent(t *testing.T) {
-	known.Bug(t, "bug-ship-takes-numbered-twin-for-copy.md", func(t *testing.T) {
-		r := newRig(t, "worker*")
-		names := []string{"worker", "worker-1"}
-		for _, name := range names {
-			r.appendText(name, name+"\n")
-			tick()
-		}
-		r.ship()
-		for _, name := range names {
-			tick()
-			r.truncate(name)
-			r.appendText(name, "same\n")
-		}
-		r.ship()
-		r.written = []string{"worker", "worker-1", "same", "same"}
-		r.checkInAnyOrder()
-	})
+// Jobs rewrite numbered logs with texts that their neighbours have, or had. Every line must be stored once.
+func TestRandomHistoriesOfTwins(t *testing.T) {
+	for seed := range seeds(*histories) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 6))
+			h := &history{rig: newRig(t, "worker*"), random: random}
+			h.config.Join = false
+			names := [][]string{{"worker", "worker-1", "worker-2"}, {"worker", "worker.1", "worker_31337"}, {"worker.log", "worker-1.log", "worker_2.log"}}[random.IntN(3)]
+			tick, deletes, last := h.clock(), random.IntN(2) == 0, map[string]int{}
+			h.p = h.start()
+			for round := range 5 {
+				stopped := random.IntN(2) == 0
+				for _, i := range random.Perm(len(names)) {
+					name := names[i]
+					if round > 0 && random.IntN(4) == 0 {
+						continue
+					}
+					if tick(); round > 0 && deletes {
+						h.reserveInode(name)
+						h.remove(name)
+					} else if round > 0 {
+						h.truncate(name)
+					}
+					// A file that is refilled with its own text counts as unchanged.
+					last[name] = (last[name] + 1 + random.IntN(2)) % 3
+					for n := range 1 + random.IntN(2) {
+						message := fmt.Sprint("text ", last[name], " line ", n)
+						h.note("%s: %s", name, message)
+						h.appendText(name, message+"\n")
+						h.written = append(h.written, message)
+					}
+					if !stopped && random.IntN(3) == 0 {
+						h.note("POLL")
+						h.p.poll()
+					}
+				}
+				if stopped {
+					h.note("KILL")
+					h.kill()
+				}
+				h.note("REST")
+				h.p.rest()
+			}
+			h.sendOutbox()
+			if got := h.store.Messages(); !slices.Equal(slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(h.written))) {
+				t.Fatalf("stored %d lines of %d: deletes %t: %s\nnotices: %q", len(got), len(h.written), deletes, strings.Join(h.steps, "; "), h.notices)
+			}
+		})
+	}
 }

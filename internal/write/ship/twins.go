@@ -1,0 +1,49 @@
+package ship
+
+import (
+	"regexp"
+	"slices"
+)
+
+// worker-1 may be what rotation made of worker, or the log of a second worker
+// that says the same. If the user named both, its name does not make it a copy.
+
+var (
+	// instanceSuffix is a number that is too short to be a date, perhaps before an extension.
+	instanceSuffix = regexp.MustCompile(`[._-]\d{1,7}(\.[A-Za-z]+)?$`)
+	// extensionAndNumber ends a name such as app.log.1, which programs leave to rotation.
+	extensionAndNumber = regexp.MustCompile(`[^/]\.[A-Za-z]+\.\d+$`)
+)
+
+// isNumberedBeside reports whether a is asked for by a numbered name, other than a cursor's.
+func (a *arrival) isNumberedBeside(c *cursor) bool {
+	return a.named != "" && !a.inPlaceOf(c) && a.path != string(c.At) && withoutCompression(a.path) == a.path && instanceSuffix.MatchString(a.path)
+}
+
+// wasLog reports whether text has been sent under a's name, and never moved on from there.
+func (t *tracker) wasLog(a *arrival) bool {
+	return slices.ContainsFunc(t.cursors(), func(c *cursor) bool { return c.Path == a.named && string(c.At) == a.path })
+}
+
+// mayBeTwinOf reports whether a file that repeats the start of an open one may be a log of its own.
+// A copy that rotation is making loses nothing by that, since its source is soon truncated.
+func (t *tracker) mayBeTwinOf(a *arrival, source *file, length int64) bool {
+	if !a.isNumberedBeside(source.cursor) {
+		return false
+	}
+	return t.wasLog(a) || !extensionAndNumber.MatchString(a.path) && t.timedLines(a, length) == 0
+}
+
+// mayEcho reports whether a file with the text that a cursor's file has lost may be
+// a log of its own, which now says what its neighbour said before.
+func (t *tracker) mayEcho(a *arrival, c *cursor) bool {
+	if !a.isNumberedBeside(c) || extensionAndNumber.MatchString(a.path) || a.isRecordedIn(c) || !t.wasLog(a) {
+		return false
+	}
+	writtenSince := c.Ended != 0 && a.info.ModTime().UnixNano() > c.Ended
+	if writtenSince || c.Offset > 0 && t.timedLines(a, c.Offset) == 0 {
+		a.repeats = max(a.repeats, min(c.Offset, a.info.Size()))
+		return true
+	}
+	return false
+}

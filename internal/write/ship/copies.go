@@ -17,7 +17,7 @@ import (
 //
 //   - A copy is made after its source is born, and while its source exists.
 //   - Rotation copies only the file that is being written. After that, it only
-//     renames and compresses, and it never compresses twice.
+//     renames and compresses, and it never compresses twice to one name.
 //   - A cursor goes to one file. A second file with the same text is new.
 
 // copyPatience is how long a file that may be a copy must rest beside its
@@ -70,7 +70,7 @@ func (t *tracker) couldBeMadeFrom(a *arrival, c *cursor) bool {
 		return false
 	}
 	if a.file.packed {
-		return !c.Rotated || !c.Packed
+		return !c.Rotated || !c.Packed || a.mayCopyArchive(c) || a.compresses(c)
 	}
 	return !c.Rotated || slices.Contains(a.ancestors, c.At) || c.isTemporary() && !a.original()
 }
@@ -230,7 +230,7 @@ func (t *tracker) copiesOpenFile(a *arrival) verdict {
 		kin := t.kinship(a, source.cursor)
 		// A backup may have been made before its source was rotated.
 		known := a.isRecordedIn(source.cursor) || a.isUnpackedFrom(source) || kin == likely && isBackup(a.path) && source.Rotated && (source.inherited || t.madeAt(a, source.cursor) > source.Born)
-		if source.remnant || !known && (source.archived || kin == unrelated || a.path == string(source.Log) || !t.couldBeMadeFrom(a, source.cursor)) {
+		if source.remnant || !known && (source.archived && !isBackup(a.path) || kin == unrelated || a.path == string(source.Log) || !t.couldBeMadeFrom(a, source.cursor) && !a.isNamedAfter(source.cursor)) {
 			continue
 		}
 		_ = source.stat() // a failure shows again in the comparison

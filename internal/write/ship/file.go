@@ -126,7 +126,8 @@ func (f *file) readPacked(work []byte) ([]byte, error) {
 		}
 		f.opened, f.Finished, f.broken = info, 0, true
 		version := versionOf(info, time.Now())
-		p := f.prove(f.cursor)
+		head, _, _ := f.head(info.Size()) // a failure shows again in the comparison
+		p := f.compare(head, f.cursor)
 		if p.like == undecided {
 			return nil, p.err
 		} else if p.like != same {

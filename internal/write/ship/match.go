@@ -94,17 +94,19 @@ func (t *tracker) applyAmong(arrivals []*arrival, rule func(a *arrival, rivals [
 func (a *arrival) distance() int {
 	switch {
 	case isBackup(a.path):
-		return 3
+		return 4
 	case a.original() && !a.file.packed:
 		return 0
 	case !a.file.packed:
 		return 1
+	case a.archive == nil:
+		return 2
 	}
-	return 2
+	return 3
 }
 
 // claim ranks the files that fit one cursor.
-func (a *arrival) claim() int { return [...]int{2, 0, 1, 3}[a.distance()] }
+func (a *arrival) claim() int { return [...]int{2, 0, 1, 1, 3}[a.distance()] }
 
 // minCompressedBytes is the longest magic number of a compressed format.
 const minCompressedBytes = 10
@@ -132,7 +134,7 @@ func (t *tracker) openCandidate(c candidate) *arrival {
 		return nil
 	}
 	source, temporary := strings.CutSuffix(c.path, temporarySuffix)
-	mayBePacked := withoutCompression(c.path) != c.path || temporary && !missing(filename(source))
+	mayBePacked := withoutCompression(c.path) != c.path || c.archive != nil || temporary && !missing(filename(source))
 	if mayBePacked && info.Size() < minCompressedBytes && !newContent(handle).packed { // too little to show that it is compressed
 		handle.Close()
 		return nil

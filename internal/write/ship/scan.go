@@ -75,7 +75,7 @@ func (t *tracker) refresh(f *file) error {
 
 // learnName notes the name that a file has been rotated to.
 func (t *tracker) learnName(f *file) {
-	if t.watches.learn(f.path, f.Log) {
+	if t.watches.learn(f.path, f.Log) || t.watches.noteRotatedArchive(f.Path, f.path) {
 		t.moving[f.Family], t.outdated = true, true
 		clear(t.dismissed)
 	}
@@ -143,6 +143,9 @@ func (t *tracker) list() []candidate {
 			return info
 		}
 		if f := open[identityOf(info)]; f != nil {
+			if named && t.watches.noteArchive(filename(path), info) {
+				clear(t.dismissed)
+			}
 			f.path, f.rotated = path, f.rotated && path != string(f.Path)
 			present = append(present, f)
 			return info
@@ -158,7 +161,7 @@ func (t *tracker) list() []candidate {
 				real = path
 			}
 			c.named, c.path = filename(path), real
-			if t.watches.watch(c.named, filename(real)) {
+			if news := t.watches.watch(c.named, filename(real)); t.watches.noteArchive(c.named, info) || news {
 				clear(t.dismissed)
 			}
 		}

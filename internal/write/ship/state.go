@@ -110,6 +110,10 @@ type watch struct {
 	Shapes []filename `json:"shapes,omitempty"`
 	// Targets are the shapes of the paths that Path, a link, has moved between.
 	Targets []targets `json:"targets,omitempty"`
+	// If Log is a compressed name, Modified is its time of modification when first
+	// seen, in Unix nanoseconds, and Written says that it has changed or been rotated since.
+	Modified int64 `json:"modified,omitempty"`
+	Written  bool  `json:"written,omitempty"`
 }
 
 // targets are the paths under a directory that differ only in their numbers.

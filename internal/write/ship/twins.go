@@ -17,7 +17,8 @@ var (
 
 // isNumberedBeside reports whether a is asked for by a numbered name, other than a cursor's.
 func (a *arrival) isNumberedBeside(c *cursor) bool {
-	return a.named != "" && !a.inPlaceOf(c) && a.path != string(c.At) && withoutCompression(a.path) == a.path && instanceSuffix.MatchString(a.path)
+	return a.named != "" && !a.inPlaceOf(c) && a.path != string(c.At) &&
+		(!isArchive(filename(a.path)) || a.isNamedAfter(c)) && instanceSuffix.MatchString(withoutCompression(a.path))
 }
 
 // wasLog reports whether text has been sent under a's name, and never moved on from there.
@@ -28,6 +29,9 @@ func (t *tracker) wasLog(a *arrival) bool {
 // mayBeTwinOf reports whether a file that repeats the start of an open one may be a log of its own.
 // A copy that rotation is making loses nothing by that, since its source is soon truncated.
 func (t *tracker) mayBeTwinOf(a *arrival, source *file, length int64) bool {
+	if a.named != "" && a.isNamedAfter(source.cursor) && !isBackup(a.path) {
+		return true
+	}
 	if !a.isNumberedBeside(source.cursor) {
 		return false
 	}
@@ -37,7 +41,7 @@ func (t *tracker) mayBeTwinOf(a *arrival, source *file, length int64) bool {
 // mayEcho reports whether a file with the text that a cursor's file has lost may be
 // a log of its own, which now says what its neighbour said before.
 func (t *tracker) mayEcho(a *arrival, c *cursor) bool {
-	if !a.isNumberedBeside(c) || extensionAndNumber.MatchString(a.path) || a.isRecordedIn(c) || !t.wasLog(a) {
+	if !a.isNumberedBeside(c) || extensionAndNumber.MatchString(withoutCompression(a.path)) || a.isRecordedIn(c) || !t.wasLog(a) {
 		return false
 	}
 	writtenSince := c.Ended != 0 && a.info.ModTime().UnixNano() > c.Ended

@@ -27,6 +27,7 @@ type watchlist struct {
 
 	// These are made from the above when they are needed.
 	byLog    map[filename]*watch
+	archives map[filename]*watch // those with a compressed name, which byLog lacks
 	shaped   []*watch
 	lineages map[string]lineage
 	previous map[string]lineage // those of the listing before
@@ -46,6 +47,8 @@ type lineage struct {
 	// generation, provided that it has changed since.
 	owner filename
 	since time.Time
+	// archive is the watch of a compressed file that it is named after, if there is one.
+	archive *watch
 }
 
 func newWatchlist(s *state, asked patterns) *watchlist {
@@ -86,7 +89,7 @@ func (l *watchlist) invalidate() {
 func (l *watchlist) begin(now time.Time) []string {
 	aliases, seen := map[string]string{}, map[string]bool{}
 	for _, pattern := range l.patterns {
-		if _, known := l.since[filename(pattern)]; !known && l.byPath[filename(pattern)] == nil && withoutCompression(pattern) == pattern {
+		if _, known := l.since[filename(pattern)]; !known && l.byPath[filename(pattern)] == nil {
 			l.since[filename(pattern)] = now
 			l.invalidate()
 		}
@@ -143,7 +146,7 @@ func (l *watchlist) sinceOf(c *cursor) time.Time {
 func (l *watchlist) watch(named, real filename) (news bool) {
 	w := l.byPath[named]
 	switch {
-	case w != nil && w.Log == real, withoutCompression(string(real)) != string(real):
+	case w != nil && w.Log == real, w != nil && isArchive(real) && !isArchive(w.Log):
 		return false
 	case w == nil:
 		since, _ := l.askedSince(named) // begin has noted its pattern
@@ -199,11 +202,14 @@ func (l *watchlist) forget(needed map[filename]bool) {
 }
 
 func (l *watchlist) index() {
-	l.byLog = make(map[filename]*watch, len(l.byPath))
+	l.byLog, l.archives = make(map[filename]*watch, len(l.byPath)), map[filename]*watch{}
 	for _, path := range slices.Sorted(maps.Keys(l.byPath)) {
-		w := l.byPath[path]
-		if other := l.byLog[w.Log]; other == nil || !l.patterns.match(other.Path) {
-			l.byLog[w.Log] = w
+		w, index := l.byPath[path], l.byLog
+		if isArchive(w.Log) {
+			index = l.archives
+		}
+		if other := index[w.Log]; other == nil || !l.patterns.match(other.Path) {
+			index[w.Log] = w
 		}
 		if len(w.Shapes)+len(w.Targets) > 0 {
 			l.shaped = append(l.shaped, w)
@@ -251,6 +257,9 @@ func (l *watchlist) trace(path string) lineage {
 		if alias, ok := l.aliases[filepath.Clean(dir)]; ok {
 			own(filename(filepath.Join(alias, name)))
 		}
+	}
+	if l.traceArchive(path, &from); from.archive != nil && from.archive.Written {
+		own(from.archive.Path)
 	}
 	for _, w := range l.shaped {
 		switch {

@@ -1,6 +1,6 @@
 # `kill -9` of `ship` loses lines that it has read from a pipe
 
-State: open
+State: fixed
 
 **Found by** a review of the guarantees.
 
@@ -8,6 +8,13 @@ State: open
 
 **Cause.** Reading a pipe consumes it, and lines are gathered for up to a second before they are written to the outbox.
 
-**What a fix needs.** The bytes must be moved from the pipe to a file in one step, as `splice` can, and parsed from there. It has not been tried.
+**Fix.** `splice` moves the bytes from the pipe into a spool in the state directory, in one step, and they are parsed from there. The place in the spool is committed with the lines.
+The next run reads what is left, with the settings of the dead one. If it has the same pipe, it goes on from the spool into the pipe, so a line or a gzip stream that the kill cut stays whole.
 
-**Test.** `TestAKilledShipLosesNoLineThatItReadFromAPipe` in `cmd/shardlight`.
+**What remains.** A socket, or a system without `splice`, needs a read and then a write, and a kill between them loses that read. A decompressor's state cannot be saved, so a packed stream is kept from
+its start, and only up to `--outbox-mib`. Beyond that a kill loses up to a second, as before. The spool is not synced, since a loss of power empties the pipe too.
+
+**Cost.** Each piped byte is written to the page cache once more. The state has a new key, and its directory holds up to about 4 MiB for each plain pipe.
+
+**Test.** `TestAKilledShipLosesNoLineThatItReadFromAPipe` and `TestAPipeIsStoredOnceThroughKills` in `cmd/shardlight`.
+`TestASpoolDoesNotGrowWithItsStream` and `TestANewWriterOfANamedPipeDoesNotFinishTheLastOnesLine` in `internal/write/ship`.

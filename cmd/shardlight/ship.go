@@ -16,7 +16,6 @@ import (
 
 	"github.com/shardlight/shardlight/internal/display/term"
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/write/intake/stamp"
 	"github.com/shardlight/shardlight/internal/write/ship"
 )
 
@@ -26,9 +25,7 @@ type shipFlags struct {
 	clientFlags
 	config    ship.Config
 	fields    []string
-	zone      string
-	layout    string
-	encoding  string
+	spelling  ship.Spelling
 	outboxMiB int64
 }
 
@@ -49,10 +46,10 @@ func newShipCommand() *cobra.Command {
 	flags.BoolVarP(&f.config.Follow, "follow", "f", false, "keep sending as files grow, rotate and appear")
 	flags.StringVar(&f.config.StateDir, "state", "", "keep progress in `DIR` (default: under ~/.local/state/shardlight)")
 	flags.StringArrayVar(&f.fields, "field", nil, "add `NAME=VALUE` to lines that lack it; NAME= leaves out host or log_file")
-	flags.StringVar(&f.zone, "time-zone", "", "the `ZONE` of times that name none, such as Europe/Paris (default: this machine's)")
+	flags.StringVar(&f.spelling.Zone, "time-zone", "", "the `ZONE` of times that name none, such as Europe/Paris (default: this machine's)")
 	flags.StringVar(&f.config.TimeField, "time-field", "", "take each record's time from the field `NAME`")
-	flags.StringVar(&f.layout, "time-format", "", "how times are spelled, as a strftime `FORMAT` such as '%d/%m/%y %H:%M:%S'")
-	flags.StringVar(&f.encoding, "encoding", "", "the `NAME` of the text's encoding, such as windows-1252, utf-16le or gbk (default: UTF-8)")
+	flags.StringVar(&f.spelling.TimeFormat, "time-format", "", "how times are spelled, as a strftime `FORMAT` such as '%d/%m/%y %H:%M:%S'")
+	flags.StringVar(&f.spelling.Encoding, "encoding", "", "the `NAME` of the text's encoding, such as windows-1252, utf-16le or gbk (default: UTF-8)")
 	flags.BoolVar(&f.config.Join, "join", true, "keep each event, such as a stack trace, as one line")
 	flags.Int64Var(&f.outboxMiB, "outbox-mib", ship.DefaultOutboxBytes>>20, "in an outage, read ahead until this many `MiB` wait on disk")
 	return cmd
@@ -63,7 +60,7 @@ func (f *shipFlags) run(cmd *cobra.Command, args []string) (err error) {
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 2))
 	releaseUnusedCode()
 	config := f.config
-	config.Inputs, config.Stdin, config.Zone = args, cmd.InOrStdin(), time.Local
+	config.Inputs, config.Stdin = args, cmd.InOrStdin()
 	if len(args) == 0 {
 		config.Inputs = []string{"-"}
 	}
@@ -71,24 +68,8 @@ func (f *shipFlags) run(cmd *cobra.Command, args []string) (err error) {
 	if config.OutboxBytes <= 0 {
 		return fmt.Errorf("--outbox-mib must be at least 1")
 	}
-	config.ZoneNamed = f.zone != ""
-	if config.ZoneNamed {
-		config.Zone, err = stamp.LoadZone(f.zone)
-		if err != nil {
-			return fmt.Errorf("--time-zone: %w", err)
-		}
-	}
-	if f.layout != "" {
-		config.TimeLayout, err = stamp.NewLayout(f.layout)
-		if err != nil {
-			return fmt.Errorf("--time-format: %w", err)
-		}
-	}
-	if f.encoding != "" {
-		config.Encoding, err = ship.LookupEncoding(f.encoding)
-		if err != nil {
-			return fmt.Errorf("--encoding: %w", err)
-		}
+	if err := config.Spell(f.spelling); err != nil {
+		return err
 	}
 	config.Fields, err = shipFields(f.fields)
 	if err != nil {

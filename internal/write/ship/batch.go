@@ -28,11 +28,23 @@ type batch struct {
 	zoneNamed        bool
 	// describe brings the state's cursors and watches up to date.
 	describe func(*state)
+	spools   []*spool // those that the state counts
 
 	text, compressed []byte
 	lines            int
 	dirty            bool // the state has changed, even if no line came of it
 	committed        time.Time
+}
+
+func newBatch(dir string, config *Config, report *reporter) (*batch, error) {
+	loaded, existed, err := loadState(dir)
+	if err != nil {
+		return nil, err
+	}
+	b := &batch{dir: dir, state: loaded, report: report, parser: config.parser(), zoneNamed: config.ZoneNamed, describe: func(*state) {}}
+	b.untimed.notice, b.unzoned.notice = untimedNotice, unzonedNotice
+	b.outbox, err = openOutbox(dir, loaded.Next, existed)
+	return b, err
 }
 
 // text is some unread text, and how to read it.
@@ -102,6 +114,7 @@ func (b *batch) commit() (err error) {
 	if b.lines > 0 {
 		b.outbox.release(number, size)
 	}
+	b.releaseSpools()
 	// Memory follows the rate: a backlog's buffers go once it has been cleared.
 	if cap(b.text) > 8*len(b.text)+256<<10 {
 		b.text, b.compressed = nil, nil

@@ -31,10 +31,12 @@ func LookupEncoding(name string) (encoding.Encoding, error) {
 	return found, nil
 }
 
+const utf8Mark = "\xef\xbb\xbf"
+
 // encodingOf returns the encoding of a text that starts with head. A byte-order
 // mark wins over the flag. Nil means that the user has named none.
 func encodingOf(flag encoding.Encoding, head []byte, marked bool) encoding.Encoding {
-	if marked || flag != nil && hasMagic(head, "\xef\xbb\xbf") {
+	if marked || flag != nil && hasMagic(head, utf8Mark) {
 		return unicode.UTF8
 	}
 	return flag

@@ -18,8 +18,8 @@ type leftover struct {
 	stream string
 }
 
-// openLeftovers locks the directories of a cluster that are free and have unsent requests.
-func openLeftovers(root string) (found []leftover, _ error) {
+// openLeftovers locks the directories of a cluster that are free and have unsent requests or spools.
+func openLeftovers(root string, report *reporter) (found []leftover, _ error) {
 	entries, err := os.ReadDir(root)
 	if err != nil {
 		return nil, err
@@ -31,7 +31,7 @@ func openLeftovers(root string) (found []leftover, _ error) {
 		}
 	}
 	for _, dir := range dirs {
-		l, err := openLeftover(dir)
+		l, err := openLeftover(dir, report)
 		if err != nil {
 			return found, err
 		}
@@ -42,21 +42,22 @@ func openLeftovers(root string) (found []leftover, _ error) {
 	return found, nil
 }
 
-func openLeftover(dir string) (l leftover, err error) {
-	if requests, err := fs.Glob(os.DirFS(dir), "*.request"); len(requests) == 0 {
+func openLeftover(dir string, report *reporter) (l leftover, err error) {
+	requests, err := fs.Glob(os.DirFS(dir), "*.request")
+	if spools, _ := fs.Glob(os.DirFS(dir), spoolPrefix+"*"); len(requests)+len(spools) == 0 {
 		return l, err
 	}
 	l.lock, err = tryLock(dir)
 	if l.lock == nil {
 		return l, err
 	}
-	state, existed, err := loadState(dir)
+	b, err := newBatch(dir, new(Config), report)
 	if err == nil {
 		err = syncDir(dir) // the state that counts the last request may never have been synced
 	}
 	if err == nil {
-		l.stream = state.Stream
-		l.outbox, err = openOutbox(dir, state.Next, existed)
+		l.stream, l.outbox = b.state.Stream, b.outbox
+		_, err = b.recoverSpools(nil)
 	}
 	if err != nil {
 		l.lock.Close()

@@ -3,70 +3,92 @@ package ship
 import (
 	"errors"
 	"io"
+	"io/fs"
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/text/encoding"
 
-	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/write/ship/parse"
 )
 
 // pipe is an input that can be read only once, such as standard input.
 type pipe struct {
 	name   string
-	fields []line.Field
+	config *Config
+	dir    string // for its spools
+	wake   chan<- struct{}
 	chunks chan chunk // closed at the end
 	// err is set before chunks is closed.
 	err     error
 	stopped atomic.Pointer[time.Time]
+	// resumed is what a killed run had taken from this very pipe.
+	resumed *spool
 
-	encoding encoding.Encoding
+	stream   *stream // that held comes from
+	offset   int64   // of held in it
 	held     []byte
 	carry    parse.Carry
 	lastData time.Time
 	ended    bool
 }
 
-// chunk is one read's text. The last of a writer's has ended set.
+// stream is one writer's text. It does not change once a chunk has it.
+type stream struct {
+	spool          *spool // nil if the input needs none
+	encoding       encoding.Encoding
+	packed, marked bool
+}
+
+// chunk is one read's text. The last of a stream has ended set.
 type chunk struct {
-	data     []byte
-	encoding encoding.Encoding
-	ended    bool
+	data   []byte
+	stream *stream
+	ended  bool
 }
 
 const pipeChunkBytes = 64 << 10
 
-// startPipe reads in the background, and signals wake for each chunk. Every
+func newPipe(name string, config *Config, dir string, wake chan<- struct{}) *pipe {
+	return &pipe{name: name, config: config, dir: dir, wake: wake, chunks: make(chan chunk, 4), lastData: time.Now()}
+}
+
+// start reads in the background, and signals wake for each chunk. Every
 // chunk must be taken, until the pipe ends by itself or after stop.
-func startPipe(name string, config *Config, wake chan<- struct{}) *pipe {
-	p := &pipe{name: name, fields: config.Fields, chunks: make(chan chunk, 4), lastData: time.Now()}
+func (p *pipe) start(read func() error) {
 	go func() {
-		defer signal(wake)
+		defer signal(p.wake)
 		defer close(p.chunks)
-		var err error
-		if name == "-" {
-			err = p.pump(&source{from: config.Stdin, stopped: &p.stopped}, config, wake)
-		} else {
-			err = p.pumpNamed(config, wake)
-		}
-		if !errors.Is(err, io.EOF) && !errors.Is(err, errStopped) {
+		if err := read(); !errors.Is(err, io.EOF) && !errors.Is(err, errStopped) {
 			p.err = err
 		}
 	}()
-	return p
 }
 
-// pumpNamed reads a pipe by its name. A named pipe that is followed goes on with its next writer.
-func (p *pipe) pumpNamed(config *Config, wake chan<- struct{}) error {
+func (p *pipe) identity() (_ identity, ok bool) {
+	if p.name != "-" {
+		return pipeIdentity(os.Stat(p.name))
+	}
+	if f, isFile := p.config.Stdin.(*os.File); isFile {
+		return pipeIdentity(f.Stat())
+	}
+	return identity{}, false
+}
+
+// pumpAll reads the input. A named pipe that is followed goes on with its next writer.
+func (p *pipe) pumpAll() error {
+	if p.name == "-" {
+		return p.pumpWriter(&source{from: p.config.Stdin, stopped: &p.stopped})
+	}
 	f, err := openPipe(p.name)
 	for err == nil {
 		from, old := &source{from: f, stopped: &p.stopped}, f
-		if config.Follow && isNamedPipe(p.name) {
+		if p.config.Follow && isNamedPipe(p.name) {
 			from.fifo = p.name
 		}
-		err = p.pump(from, config, wake)
+		err = p.pumpWriter(from)
 		if errors.Is(err, io.EOF) && from.fifo != "" {
 			if !from.used { // some systems report an end for as long as there is no writer
 				time.Sleep(pollMillis * time.Millisecond)
@@ -78,24 +100,100 @@ func (p *pipe) pumpNamed(config *Config, wake chan<- struct{}) error {
 	return err
 }
 
-// pump passes on one writer's text, and returns what ended it.
-func (p *pipe) pump(from *source, config *Config, wake chan<- struct{}) error {
-	text, err := unpack(from, true, 0)
+// pumpWriter gives one writer's text a spool, and passes it on.
+func (p *pipe) pumpWriter(from *source) error {
+	f, isFile := from.from.(*os.File)
+	if !isFile {
+		return p.pump(from, nil)
+	}
+	id, isPipe := pipeIdentity(f.Stat())
+	if old := p.resumed; old != nil {
+		p.resumed = nil
+		if old.origin.identity == id && from.hasOldWriter(f) {
+			from.midLine = true // for all that is known
+			return p.pump(from, old)
+		}
+		if err := p.pump(nil, old); isStorageError(err) {
+			return err
+		}
+	}
+	if !isPipe {
+		return p.pump(from, nil)
+	}
+	return p.pump(from, newSpool(p.dir, origin{id, filename(p.name), p.config.settings()}))
+}
+
+// isStorageError tells a failure of the system from the end of a text, or a fault in it.
+func isStorageError(err error) bool {
+	_, is := errors.AsType[*fs.PathError](err)
+	return is
+}
+
+// pump passes on what a spool holds and then what a source gives, and returns what ended the text. Either may be nil.
+func (p *pipe) pump(from *source, kept *spool) error {
+	st := &stream{spool: kept}
+	text, err := st.open(from)
 	buffer := make([]byte, pipeChunkBytes)
-	var in encoding.Encoding
 	for first := true; err == nil; first = false {
 		var n int
 		n, err = text.Read(buffer)
 		if first {
-			in = encodingOf(config.Encoding, buffer[:n], text.marked)
-			if in == nil && isWide(buffer[:min(n, headBytes)]) {
-				return errWide
+			atStart := kept == nil || kept.start.Offset == 0
+			st.marked = st.marked || atStart && p.config.Encoding != nil && hasMagic(buffer[:n], utf8Mark)
+			st.encoding = encodingOf(p.config.Encoding, nil, st.marked)
+			if st.encoding == nil && atStart && isWide(buffer[:min(n, headBytes)]) {
+				n, err = 0, errWide
 			}
 		}
-		p.chunks <- chunk{slices.Clone(buffer[:n]), in, err != nil}
-		signal(wake)
+		// Packed text can be read again only from its start, so none of it can be deleted before its end.
+		if st.packed && kept != nil && from != nil && from.used && !kept.dropped && kept.end > p.config.OutboxBytes && err == nil {
+			err = kept.drop()
+		}
+		if n > 0 {
+			p.chunks <- chunk{data: slices.Clone(buffer[:n]), stream: st}
+			signal(p.wake)
+		}
+	}
+	if kept != nil {
+		kept.close()
+	}
+	// After a failure, the spool keeps what is unread for the next run.
+	if kept == nil || kept.made && (!isStorageError(err) || kept.dropped) {
+		p.chunks <- chunk{stream: st, ended: true}
+		signal(p.wake)
 	}
 	return err
+}
+
+// open returns a stream's text, from where an earlier run has left it.
+func (st *stream) open(from *source) (io.Reader, error) {
+	var raw []io.Reader
+	var start spooled
+	if kept := st.spool; kept != nil && kept.made {
+		start = kept.start
+		at := start.Offset
+		if start.Packed {
+			at = 0
+		}
+		left, err := kept.replay(at)
+		if err != nil {
+			return nil, err
+		}
+		raw = append(raw, left)
+	}
+	if from != nil {
+		raw, from.spool = append(raw, from), st.spool
+	}
+	st.packed, st.marked = start.Packed, start.Marked
+	if start.Offset > 0 && !start.Packed {
+		return io.MultiReader(raw...), nil
+	}
+	text, err := unpack(io.MultiReader(raw...), true, 0)
+	if err == nil {
+		st.packed, st.marked = !text.bare, st.marked || text.marked
+		_, err = io.CopyN(io.Discard, text, start.Offset)
+	}
+	return text, err
 }
 
 // stop makes the pipe end, at the end of a line if that comes within quietAfter.
@@ -111,38 +209,57 @@ func (p *pipe) abandon() {
 
 // readOnce passes the batch what has arrived, and reports whether there was any.
 func (p *pipe) readOnce(b *batch, report *reporter) (more bool, err error) {
-	flush := parse.More
 	select {
-	case chunk, open := <-p.chunks:
-		more = open
-		if !open {
-			if !p.ended && p.err != nil {
-				report.problem(p.name, p.err)
-			}
-			p.ended = true
-			return false, p.deliver(b, parse.End)
+	case next, open := <-p.chunks:
+		if open {
+			return true, p.accept(b, next)
 		}
-		if time.Since(p.lastData) > staleAfter && len(p.chunks) == 0 {
-			p.carry.Time = 0
+		if !p.ended && p.err != nil {
+			report.problem(p.name, p.err)
 		}
-		p.held, p.encoding, p.lastData = append(p.held, chunk.data...), chunk.encoding, time.Now()
-		if chunk.ended {
-			flush = parse.End
-		}
+		p.ended = true
+		return false, p.deliver(b, parse.Quiet)
 	default:
 		if time.Since(p.lastData) > quietAfter {
-			flush = parse.Quiet
+			return false, p.deliver(b, parse.Quiet)
+		}
+		return false, p.deliver(b, parse.More)
+	}
+}
+
+func (p *pipe) accept(b *batch, next chunk) error {
+	if time.Since(p.lastData) > staleAfter && len(p.chunks) == 0 {
+		p.carry.Time = 0
+	}
+	kept := next.stream.spool
+	if next.stream != p.stream {
+		p.stream, p.offset = next.stream, 0
+		if kept != nil && kept.start.Offset > 0 {
+			p.offset, p.carry = kept.start.Offset, kept.start.Carry
 		}
 	}
-	return more, p.deliver(b, flush)
+	p.held, p.lastData = append(p.held, next.data...), time.Now()
+	if !next.ended {
+		return p.deliver(b, parse.More)
+	}
+	err := p.deliver(b, parse.End)
+	if err == nil && kept != nil {
+		b.note(kept, spooled{Ended: true})
+	}
+	return err
 }
 
 func (p *pipe) deliver(b *batch, flush parse.Flush) error {
 	if len(p.held) == 0 {
 		return nil
 	}
-	taken := 0
-	err := b.add(text{p.held, flush, p.fields, time.Now(), &p.carry, p.name, p.encoding}, func(used int) { taken += used })
+	st, taken := p.stream, 0
+	err := b.add(text{p.held, flush, p.config.Fields, time.Now(), &p.carry, p.name, st.encoding}, func(used int) {
+		taken, p.offset = taken+used, p.offset+int64(used)
+		if st.spool != nil {
+			b.note(st.spool, spooled{Offset: p.offset, Packed: st.packed, Marked: st.marked, Carry: p.carry})
+		}
+	})
 	p.held = p.held[:copy(p.held, p.held[taken:])]
 	return err
 }

@@ -161,7 +161,8 @@ func (t *tracker) list() []candidate {
 				real = path
 			}
 			c.named, c.path = filename(path), real
-			if news := t.watches.watch(c.named, filename(real)); t.watches.noteArchive(c.named, info) || news {
+			news := t.watches.watch(c.named, filename(real))
+			if t.watches.noteArchive(c.named, info) || news {
 				clear(t.dismissed)
 			}
 		}

@@ -77,6 +77,7 @@ type Config struct {
 	// Progress, if set, is called often.
 	Progress func(Progress)
 
+	spelling Spelling // as given to Spell
 	// grace is stopGrace, unless a test lengthens it.
 	grace time.Duration
 }
@@ -138,8 +139,11 @@ func Run(ctx context.Context, config Config) (Progress, error) {
 		return Progress{}, err
 	}
 	defer s.tracker.close()
+	if err := s.openPipes(pipes); err != nil {
+		return Progress{}, err
+	}
 	if s.Shared {
-		s.leftovers, err = openLeftovers(root)
+		s.leftovers, err = openLeftovers(root, s.report)
 		for _, l := range s.leftovers {
 			defer l.lock.Close()
 		}
@@ -147,7 +151,7 @@ func Run(ctx context.Context, config Config) (Progress, error) {
 			return Progress{}, err
 		}
 	}
-	err = s.run(ctx, pipes)
+	err = s.run(ctx)
 	s.batch.untimed.tellTotals(s.report)
 	s.batch.unzoned.tellTotals(s.report)
 	return s.progress(), err
@@ -181,25 +185,37 @@ func (s *shipper) sortInputs() (files patterns, pipes []string, _ error) {
 }
 
 func (s *shipper) open(dir string, files patterns) error {
-	state, existed, err := loadState(dir)
-	if err != nil {
-		return err
-	}
-	parser := parse.Parser{Zone: s.Zone, Join: s.Join, TimeField: s.TimeField, TimeLayout: s.TimeLayout}
-	b := &batch{dir: dir, state: state, report: s.report, parser: parser, zoneNamed: s.ZoneNamed}
-	b.untimed.notice, b.unzoned.notice = untimedNotice, unzonedNotice
-	b.outbox, err = openOutbox(dir, state.Next, existed)
+	b, err := newBatch(dir, &s.Config, s.report)
 	if err != nil {
 		return err
 	}
 	s.batch, s.tracker = b, &tracker{patterns: files, follow: s.Follow, fields: s.Fields, encoding: s.Encoding, patience: copyPatience, batch: b, report: s.report}
-	s.tracker.restore(state)
+	s.tracker.restore(b.state)
 	b.describe = s.tracker.describe
 	// Also when nothing is new: what was just read may never have been synced.
-	return state.save(dir)
+	return b.state.save(dir)
 }
 
-func (s *shipper) run(ctx context.Context, pipes []string) error {
+// openPipes puts what a killed run had taken from its pipes ahead of anything new.
+func (s *shipper) openPipes(names []string) error {
+	ids := map[identity]bool{}
+	for _, name := range names {
+		p := newPipe(name, &s.Config, s.batch.dir, s.wake)
+		if id, ok := p.identity(); ok {
+			ids[id] = true
+		}
+		s.pipes = append(s.pipes, p)
+	}
+	resumed, err := s.batch.recoverSpools(ids)
+	for _, p := range s.pipes {
+		id, _ := p.identity()
+		p.resumed = resumed[id]
+		delete(resumed, id)
+	}
+	return err
+}
+
+func (s *shipper) run(ctx context.Context) error {
 	// Sending outlives ctx by a little, so that a stop leaves no lines behind.
 	sending, stopSending := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopSending()
@@ -213,8 +229,8 @@ func (s *shipper) run(ctx context.Context, pipes []string) error {
 	reading, stopReading := context.WithCancel(ctx)
 	defer stopReading()
 	defer context.AfterFunc(sending, stopReading)()
-	for _, name := range pipes {
-		s.pipes = append(s.pipes, startPipe(name, &s.Config, s.wake))
+	for _, p := range s.pipes {
+		p.start(p.pumpAll)
 	}
 
 	err := s.read(reading)
@@ -272,7 +288,9 @@ func (s *shipper) read(ctx context.Context) error {
 			}
 			for _, name := range s.tracker.pipes {
 				if !slices.ContainsFunc(s.pipes, func(p *pipe) bool { return p.name == name }) {
-					s.pipes = append(s.pipes, startPipe(name, &s.Config, s.wake))
+					p := newPipe(name, &s.Config, s.batch.dir, s.wake)
+					p.start(p.pumpAll)
+					s.pipes = append(s.pipes, p)
 				}
 			}
 			// With thousands of files, scan less often rather than burn a core.

@@ -26,6 +26,8 @@ const pollMillis = 50
 type source struct {
 	// from is waited for if it is a file. Any other reader must not block.
 	from io.Reader
+	// spool, if set, keeps what is read from that file.
+	spool *spool
 	// fifo is the path of a named pipe that should be opened again for each writer.
 	fifo          string
 	stopped       *atomic.Pointer[time.Time]
@@ -69,13 +71,36 @@ func (s *source) Read(p []byte) (int, error) {
 			return 0, errStopped
 		}
 		if ready {
-			n, err := s.from.Read(p)
+			n, err := s.take(p)
 			if n > 0 {
 				s.used, s.midLine = true, p[n-1] != '\n'
 			}
-			return n, err
+			if !errors.Is(err, unix.EAGAIN) { // another reader was quicker
+				return n, err
+			}
 		}
 	}
+}
+
+func (s *source) take(p []byte) (int, error) {
+	if f, isFile := s.from.(*os.File); isFile && s.spool != nil {
+		return s.spool.take(f, p)
+	}
+	return s.from.Read(p)
+}
+
+// hasOldWriter reports whether a pipe that a killed run was reading goes on with the same text. A named
+// pipe may have a new writer, but it keeps its bytes only while one lasts, and a new one has had no time.
+func (s *source) hasOldWriter(f *os.File) bool {
+	name := f.Name()
+	if f == os.Stdin {
+		name = "/dev/fd/0"
+	}
+	if !isNamedPipe(name) {
+		return true
+	}
+	ready, _ := s.wait(0) // a failure shows again at the next read
+	return ready
 }
 
 // wait reports, within some milliseconds, whether a read would return at once.

@@ -26,6 +26,8 @@ type state struct {
 	Next    uint64    `json:"next"`
 	Cursors []*cursor `json:"cursors"`
 	Watches []watch   `json:"watches"`
+	// Spools says how far each has been read, by its name.
+	Spools map[string]spooled `json:"spools,omitempty"`
 	// upgraded is when the state was saved, if that was in version 1.
 	upgraded time.Time
 }

@@ -2,6 +2,7 @@ package ship
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"slices"
@@ -31,6 +32,32 @@ func hasWriter(f *os.File) (has, known bool) {
 	}
 	_, _ = unix.FcntlInt(f.Fd(), unix.F_SETLEASE, unix.F_UNLCK) // a lease that was just granted can be given back
 	return false, true
+}
+
+// splice moves up to n bytes from a pipe to a place in a file, in one step that no signal can divide.
+func splice(from, to *os.File, at int64, n int) (moved int, _ error) {
+	raw, err := from.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	var failure error
+	err = raw.Control(func(fd uintptr) {
+		for failure = unix.EINTR; errors.Is(failure, unix.EINTR); {
+			count, err := unix.Splice(int(fd), nil, int(to.Fd()), &at, n, unix.SPLICE_F_NONBLOCK)
+			moved, failure = max(int(count), 0), err
+		}
+	})
+	switch {
+	case err != nil:
+		return 0, err
+	case errors.Is(failure, unix.EINVAL), errors.Is(failure, unix.EPERM): // a socket, a file system that cannot, or a sandbox
+		return 0, errors.ErrUnsupported
+	case failure != nil:
+		return 0, &fs.PathError{Op: "write", Path: to.Name(), Err: failure}
+	case moved == 0:
+		return 0, io.EOF
+	}
+	return moved, nil
 }
 
 // isRemote reports whether a file is on a server, which refuses leases for reasons of its own.

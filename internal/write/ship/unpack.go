@@ -75,6 +75,8 @@ type unpacked struct {
 	io.Reader
 	// marked says that a byte-order mark named the encoding, and the text is now UTF-8.
 	marked bool
+	// bare says that the text is the input's own bytes.
+	bare bool
 }
 
 // unpack returns the text in r. A pipe is judged by its first read, since
@@ -104,11 +106,11 @@ func unpack(r io.Reader, isPipe bool, layers int) (unpacked, error) {
 	case isTar(start):
 		return unpacked{Reader: &tarText{archive: tar.NewReader(buffered), layers: layers + 1}}, nil
 	case isUTF32(start):
-		return unpacked{utf32.UTF32(utf32.LittleEndian, utf32.ExpectBOM).NewDecoder().Reader(buffered), true}, nil
+		return unpacked{Reader: utf32.UTF32(utf32.LittleEndian, utf32.ExpectBOM).NewDecoder().Reader(buffered), marked: true}, nil
 	case isUTF16(start):
-		return unpacked{unicode.UTF16(unicode.LittleEndian, unicode.ExpectBOM).NewDecoder().Reader(buffered), true}, nil
+		return unpacked{Reader: unicode.UTF16(unicode.LittleEndian, unicode.ExpectBOM).NewDecoder().Reader(buffered), marked: true}, nil
 	}
-	return unpacked{Reader: buffered}, nil
+	return unpacked{Reader: buffered, bare: layers == 0}, nil
 }
 
 var errCutShort = fmt.Errorf("xz: %w", io.ErrUnexpectedEOF)

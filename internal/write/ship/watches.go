@@ -258,7 +258,8 @@ func (l *watchlist) trace(path string) lineage {
 			own(filename(filepath.Join(alias, name)))
 		}
 	}
-	if l.traceArchive(path, &from); from.archive != nil && from.archive.Written {
+	l.traceArchive(path, &from)
+	if from.archive != nil && from.archive.Written {
 		own(from.archive.Path)
 	}
 	for _, w := range l.shaped {

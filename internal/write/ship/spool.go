@@ -1,0 +1,189 @@
+package ship
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+)
+
+const (
+	spoolPrefix = "spool-"
+	originFile  = "origin"
+	originKind  = "pipe 1"
+	// partBytes is the size at which a spool starts its next file, so that the last can be deleted.
+	partBytes = 1 << 20
+)
+
+// spool is a directory with the bytes that have been taken from a pipe, until
+// their lines are in the outbox. The kernel moves them there, so whenever ship
+// dies, each byte is in the pipe or in the spool. Each file is named after the
+// place of its first byte in the stream.
+type spool struct {
+	dir    string
+	origin origin
+	// start is how far an earlier run had come.
+	start spooled
+
+	// The rest belongs to the goroutine that reads the pipe.
+	part           *os.File
+	partStart, end int64
+	made, dropped  bool
+}
+
+// origin is what another run must know to read a spool as the run that made it would have.
+type origin struct {
+	identity          // of the pipe
+	Name     filename `json:"name"`
+	Settings settings `json:"settings"`
+}
+
+func newSpool(stateDir string, from origin) *spool {
+	return &spool{dir: filepath.Join(stateDir, fmt.Sprint(spoolPrefix, time.Now().UnixNano(), "-", from.Inode)), origin: from}
+}
+
+func (s *spool) name() string { return filepath.Base(s.dir) }
+
+// findSpools returns those that earlier runs have left, the oldest first.
+func findSpools(dir string, progress map[string]spooled) (found []*spool, _ error) {
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		if !entry.IsDir() || !strings.HasPrefix(entry.Name(), spoolPrefix) {
+			continue
+		}
+		s := &spool{dir: filepath.Join(dir, entry.Name()), start: progress[entry.Name()], made: true}
+		data, _ := os.ReadFile(filepath.Join(s.dir, originFile)) // a loss of power may have taken it, and the lines still count
+		if body, ok := unseal(originKind, data); !ok || json.Unmarshal(body, &s.origin) != nil {
+			s.origin = origin{Name: "-", Settings: settings{Join: true}}
+		}
+		found = append(found, s)
+	}
+	return found, err
+}
+
+// parts returns where each of the spool's files starts, in order.
+func (s *spool) parts() (starts []int64, _ error) {
+	entries, err := os.ReadDir(s.dir)
+	for _, entry := range entries {
+		if start, err := strconv.ParseInt(entry.Name(), 10, 64); err == nil {
+			starts = append(starts, start)
+		}
+	}
+	return starts, err
+}
+
+func (s *spool) partPath(start int64) string {
+	return filepath.Join(s.dir, fmt.Sprintf("%020d", start))
+}
+
+// replay returns the bytes that an earlier run has left, from a place in the stream up to any gap.
+func (s *spool) replay(from int64) (io.Reader, error) {
+	starts, err := s.parts()
+	var rest []io.Reader
+	s.end = from
+	for _, start := range starts {
+		info, err := os.Stat(s.partPath(start))
+		if err != nil {
+			return nil, err
+		}
+		if end := start + info.Size(); start <= s.end && end > s.end {
+			rest, s.end = append(rest, &partReader{path: s.partPath(start), at: max(from-start, 0)}), end
+		}
+	}
+	return io.MultiReader(rest...), err
+}
+
+// partReader reads a file, and keeps it open for no longer than a read.
+type partReader struct {
+	path string
+	at   int64
+}
+
+func (r *partReader) Read(p []byte) (int, error) {
+	f, err := os.Open(r.path)
+	if err != nil {
+		return 0, err
+	}
+	defer f.Close()
+	n, err := f.ReadAt(p, r.at)
+	r.at += int64(n)
+	if n > 0 {
+		return n, nil
+	}
+	return 0, err
+}
+
+// take reads a pipe that is ready, by way of the spool.
+func (s *spool) take(from *os.File, p []byte) (int, error) {
+	if s.dropped {
+		return from.Read(p)
+	}
+	if err := s.makeRoom(); err != nil {
+		return 0, err
+	}
+	at := s.end - s.partStart
+	n, err := splice(from, s.part, at, len(p))
+	switch {
+	case errors.Is(err, errors.ErrUnsupported):
+		n, err = from.Read(p)
+		if n > 0 {
+			_, err = s.part.WriteAt(p[:n], at)
+		}
+	case n > 0:
+		n, err = s.part.ReadAt(p[:n], at)
+	}
+	s.end += int64(n)
+	return n, err
+}
+
+func (s *spool) makeRoom() (err error) {
+	if !s.made {
+		body, err := json.Marshal(s.origin)
+		if err == nil {
+			err = os.Mkdir(s.dir, 0o700)
+		}
+		if err == nil {
+			err = os.WriteFile(filepath.Join(s.dir, originFile), append(headerFor(originKind, body), body...), 0o600)
+		}
+		if err != nil {
+			return err
+		}
+		s.made = true
+	}
+	if s.part == nil || s.end-s.partStart >= partBytes {
+		s.close()
+		s.partStart = s.end
+		s.part, err = os.OpenFile(s.partPath(s.end), os.O_RDWR|os.O_CREATE, 0o600)
+	}
+	return err
+}
+
+func (s *spool) close() {
+	if s.part != nil {
+		s.part.Close()
+		s.part = nil
+	}
+}
+
+// drop stops keeping the stream. The first part goes first, so that a crash leaves nothing to replay.
+func (s *spool) drop() error {
+	s.close()
+	s.dropped = true
+	if err := os.Remove(s.partPath(0)); err != nil {
+		return err
+	}
+	return os.RemoveAll(s.dir)
+}
+
+// trim deletes the files that end before a place. A failure only leaves them for later.
+func (s *spool) trim(before int64) {
+	starts, _ := s.parts()
+	for ; len(starts) > 1 && starts[1] <= before; starts = starts[1:] {
+		_ = os.Remove(s.partPath(starts[0]))
+	}
+}

@@ -1,0 +1,110 @@
+package ship
+
+import (
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"slices"
+
+	"github.com/shardlight/shardlight/internal/write/ship/parse"
+)
+
+// spooled is how far a spool's text has been read. It is saved with the lines, as a cursor is.
+type spooled struct {
+	// Offset counts the bytes that unpack gives. Unless Packed is set, they are the spool's own.
+	Offset int64 `json:"offset"`
+	Packed bool  `json:"packed,omitempty"`
+	// Marked says that a byte-order mark has overruled the user's encoding.
+	Marked bool `json:"marked,omitempty"`
+	// Ended says that all of the text has been read.
+	Ended bool `json:"ended,omitempty"`
+	parse.Carry
+}
+
+// note records progress in a spool, for the next commit.
+func (b *batch) note(s *spool, progress spooled) {
+	if b.state.Spools == nil {
+		b.state.Spools = map[string]spooled{}
+	}
+	if !slices.Contains(b.spools, s) {
+		b.spools = append(b.spools, s)
+	}
+	b.state.Spools[s.name()], b.dirty = progress, true
+}
+
+// releaseSpools deletes what a commit has put into the outbox. The state forgets
+// a spool only once that is gone for good, or it would be read again from its start.
+func (b *batch) releaseSpools() {
+	b.spools = slices.DeleteFunc(b.spools, func(s *spool) bool {
+		progress := b.state.Spools[s.name()]
+		if progress.Ended && os.RemoveAll(s.dir) == nil && syncDir(b.dir) == nil {
+			delete(b.state.Spools, s.name())
+			return true
+		}
+		if !progress.Packed {
+			s.trim(progress.Offset)
+		}
+		return false
+	})
+}
+
+// recoverSpools moves to the outbox what a killed run had taken from its pipes. It leaves
+// out, and returns, the spools of pipes that are still to be read, which may end inside a line.
+func (b *batch) recoverSpools(pipes map[identity]bool) (resumed map[identity]*spool, _ error) {
+	found, err := findSpools(b.dir, b.state.Spools)
+	if err != nil {
+		return nil, err
+	}
+	maps.DeleteFunc(b.state.Spools, func(name string, _ spooled) bool {
+		return !slices.ContainsFunc(found, func(s *spool) bool { return s.name() == name })
+	})
+	resumed = map[identity]*spool{}
+	for i, s := range found {
+		id := s.origin.identity
+		last := !slices.ContainsFunc(found[i+1:], func(later *spool) bool { return later.origin.identity == id })
+		switch {
+		case s.start.Ended:
+			b.note(s, s.start)
+		case pipes[id] && last:
+			resumed[id] = s
+		default:
+			if err := b.drain(s); err != nil {
+				return nil, fmt.Errorf("reading %s: %w", s.dir, err)
+			}
+		}
+	}
+	return resumed, b.commit()
+}
+
+// drain reads a spool to its end, with the settings of the run that made it.
+func (b *batch) drain(s *spool) error {
+	config, err := s.origin.Settings.config()
+	if err != nil {
+		return err
+	}
+	own := b.parser
+	b.parser = config.parser()
+	defer func() { b.parser = own }()
+	p := newPipe(string(s.origin.Name), config, b.dir, nil)
+	p.start(func() error { return p.pump(nil, s) })
+	defer p.abandon()
+	for next := range p.chunks {
+		if err := p.accept(b, next); err != nil {
+			return err
+		}
+	}
+	if p.err != nil && !isStorageError(p.err) { // such as a compressed stream that was cut off
+		b.report.notice("an earlier run was reading %s when it died, and the rest cannot be read: %v", p.name, p.err)
+		return nil
+	}
+	return p.err
+}
+
+// pipeIdentity returns what an input is, if it is one whose bytes can be read only once.
+func pipeIdentity(info fs.FileInfo, err error) (_ identity, ok bool) {
+	if err != nil || info.Mode()&(fs.ModeNamedPipe|fs.ModeSocket) == 0 {
+		return identity{}, false
+	}
+	return identityOf(info), true
+}

@@ -11,7 +11,7 @@ var bugs = map[string]rig.Patch{
 	// A record that is added to the log is not synced.
 	"no-fsync": {File: "internal/storage/store/wal/wal.go", Old: "\tif err := w.file.Sync(); err != nil {\n", New: "if w.records > 8 { return nil }\n$0"},
 	// A replica answers from what it has, without asking a peer.
-	"skipped-barrier": {File: "internal/replication/replica/barrier.go", Old: "\tr.sendBarriers()\n", New: "\tif r.settle(r.lastRead, 0) { return }\n$0"},
+	"skipped-barrier": {File: "internal/replication/replica/barrier.go", Old: "\tr.sendBarriers()\n", New: "\tif r.settle(r.lastRead, 0); true { return }\n$0"},
 	// A gateway forgets the key of a request, so that a retry is stored again.
 	"duplicate": {File: "internal/write/intake/http.go", Old: `r.Header.Get("Idempotency-Key")`, New: `""`},
 	// Now and then the gateway sends a line after the one that follows it.

@@ -25,6 +25,9 @@ type Batch struct {
 	BatchRef
 	MaxTime int64
 	Lines   uint32
+	// Tag, unless 0, is the hash that a replica gave this copy as it appended it. It has
+	// a meaning only in that replica's log, where it is compared with marks.
+	Tag uint32
 	// Arrival is the cluster's time, in Unix nanoseconds, when a gateway took the
 	// request. Retention counts from it. Copies made by a retry may differ here.
 	Arrival int64

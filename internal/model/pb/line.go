@@ -49,4 +49,5 @@ func WalkBatch(c *Codec, b *line.Batch) {
 	Bool(c, 6, &b.Diverted)
 	Uint(c, 7, &b.Home)
 	Bytes(c, 8, &b.Payload)
+	Uint(c, 9, &b.Tag)
 }

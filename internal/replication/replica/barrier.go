@@ -10,8 +10,10 @@ import (
 
 // reads are the searches that await a barrier.
 type reads struct {
-	waiting   []read // in order of number
-	lastRead  uint64
+	waiting  []read // in order of number
+	lastRead uint64
+	// passed is the last read for which a barrier has passed. It may still wait for marks to be checked.
+	passed    uint64
 	overtaken []overtakenMark
 	roundTrip time.Duration // a barrier's, smoothed
 }
@@ -47,11 +49,14 @@ func (r *Replica) advanceReads() {
 	for _, p := range r.peers {
 		r.step(p.barrier)
 	}
-	if len(r.waiting) == 0 {
-		return
-	}
 	if refusal := r.refusal(); refusal != 0 {
 		r.settle(r.lastRead, refusal)
+	} else if r.cannotCheck() {
+		r.settle(r.lastRead, msg.ReasonDisk)
+	} else if !r.checking() {
+		r.settle(r.passed, 0)
+	}
+	if len(r.waiting) == 0 {
 		return
 	}
 	r.sendBarriers()
@@ -80,6 +85,9 @@ func (r *Replica) advanceReads() {
 // if any peer is free to take one. Peers are in order of preference.
 func (r *Replica) sendBarriers() {
 	newest := r.waiting[len(r.waiting)-1].number
+	if newest <= r.passed {
+		return
+	}
 	patience := min(minHedge+3*r.roundTrip, maxHedge)
 	hedge := false
 	for _, p := range r.peers {
@@ -98,7 +106,7 @@ func (r *Replica) sendBarriers() {
 		saved, others := r.waitingMarks()
 		r.ask(p.barrier, &msg.Barrier{
 			Epoch: r.config.Epoch, Members: r.config.Members, Known: r.incarnations(), Cursor: r.cursors[p.id],
-			Marks: append(r.withOvertaken(r.seen.Only(p.id)), others...), Saved: saved,
+			Marks: r.withDisplaced(p.barrier, append(r.withOvertaken(r.seen.Only(p.id)), others...)), Saved: saved,
 		})
 		if p.barrier != nil {
 			r.stats.Barriers++
@@ -129,15 +137,13 @@ func (r *Replica) waitingMarks() (saved []shardmap.Marks, others shardmap.Marks)
 	return saved, others
 }
 
-// settle gives a verdict to every read up to a number, and reports whether
-// there was one.
-func (r *Replica) settle(through uint64, refusal msg.Reason) bool {
+// settle gives a verdict to every read up to a number.
+func (r *Replica) settle(through uint64, refusal msg.Reason) {
 	n := 0
 	for ; n < len(r.waiting) && r.waiting[n].number <= through; n++ {
 		r.waiting[n].done(r.verdict(refusal))
 	}
 	r.waiting = slices.Delete(r.waiting, 0, n)
-	return n > 0
 }
 
 func (r *Replica) barrierPassed(t *transfer) {
@@ -146,7 +152,8 @@ func (r *Replica) barrierPassed(t *transfer) {
 	if p.synced {
 		p.pullAt, p.endAtPull = r.now.Add(p.interval), r.end
 	}
-	if r.settle(t.covers, 0) { // it won, so it is asked first next time
+	if t.covers > r.passed { // it won, so it is asked first next time
+		r.passed = t.covers
 		i := slices.Index(r.peers, p)
 		r.peers[0], r.peers[i] = p, r.peers[0]
 	}

@@ -148,11 +148,14 @@ func (r *Replica) wakeWaiters() {
 	}
 }
 
-// appendAll adds batches to the log. It passes then the last position that they
+// appendAll adds batches to the log, and keeps the slice. It passes then the last position that they
 // have, and whether the replica is still the incarnation that asked.
 func (r *Replica) appendAll(batches []*line.Batch, then func(last line.Pos, same bool, err error)) {
 	incarnation := r.chain.last()
 	fresh := make([]line.Pos, len(batches))
+	for i, b := range batches {
+		batches[i] = tagged(b, r.now)
+	}
 	var last line.Pos
 	var err error
 	r.run(Appends, func() {
@@ -173,7 +176,7 @@ func (r *Replica) appendAll(batches []*line.Batch, then func(last line.Pos, same
 		r.end = max(r.end, last)
 		for i, pos := range fresh {
 			if pos != 0 && same {
-				r.recent.add(pos, batches[i], r.now)
+				r.recent.add(pos, batches[i])
 			}
 		}
 		then(last, same, err)

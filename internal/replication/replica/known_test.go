@@ -56,21 +56,6 @@ func TestASearchAheadOfTheEvidenceGivesNoWrongAnswer(t *testing.T) {
 	})
 }
 
-func TestRevertedMemoryThatOutrunsItsMarkGivesNoWrongAnswer(t *testing.T) {
-	known.Bug(t, "bug-revert-outruns-its-mark.md", func(t *testing.T) {
-		w := newWorld(t, 1)
-		revert := w.checkpoint(a)
-		marks := w.saveBehindC()
-		w.nodes[b].cut, w.nodes[c].cut = true, false
-		revert()
-		for range recentBatches + 1 {
-			w.save(a, c)
-		}
-		w.examine(a, &msg.Ask{Marks: marks})
-		w.read(a)
-	})
-}
-
 func TestNodesThatWereGivenUpBeyondACutGiveNoWrongAnswer(t *testing.T) {
 	known.Bug(t, "bug-gateway-beyond-a-cut.md", func(t *testing.T) {
 		w := newWorld(t, 1)

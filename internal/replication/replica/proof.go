@@ -65,6 +65,7 @@ func (r *Replica) adopt(s shardmap.Shard) {
 	r.followPooling(s, stays(r.self))
 	r.noteDepartures(stays)
 	maps.DeleteFunc(r.known, func(n shardmap.NodeID, _ msg.Incarnation) bool { return !stays(n) })
+	maps.DeleteFunc(r.displaced, func(n shardmap.NodeID, _ displaced) bool { return !stays(n) })
 	r.config, r.seen = s, s.Current(r.seen)
 	gone := func(n shardmap.NodeID, _ msg.Cursor) bool { return !s.Holds(n) }
 	maps.DeleteFunc(r.cursors, gone)
@@ -236,7 +237,7 @@ func (r *Replica) advanceProof() {
 	// With no peer to pull from, an old disk would pass for the right one.
 	alone := len(r.peers) == 0 && !r.proven && (!r.config.Forming || !r.isSource())
 	byRecord := !r.proven && r.wasLeftAlone()
-	if r.claiming || r.synced || r.stopped || alone && !byRecord {
+	if r.claiming || r.synced || r.stopped || r.checking() || alone && !byRecord {
 		return
 	}
 	proven := r.proven || byRecord || r.isSource() && r.enoughPeers(func(p *peer) bool { return p.pulled })

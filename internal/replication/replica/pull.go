@@ -33,8 +33,8 @@ func (r *Replica) startPull(p *peer) {
 	p.pull = &transfer{peer: p, second: r.allTold(), started: r.now}
 	r.ask(p.pull, &msg.Pull{
 		Config: r.config, Known: r.announcement(), Cursor: r.cursors[p.id],
-		Rebuilding: !r.proven && !r.synced && !r.entering(), Marks: slices.Concat(r.evidence, r.marks()), Charges: r.charges, Lost: r.lost,
-		Saved: r.accusers,
+		Rebuilding: !r.proven && !r.synced && !r.entering(), Charges: r.charges, Lost: r.lost,
+		Marks: r.withDisplaced(p.pull, slices.Concat(r.evidence, r.marks())), Saved: r.accusers,
 	})
 }
 

@@ -21,7 +21,7 @@ type recent struct {
 }
 
 // add records a new batch. A gap in positions starts the list again.
-func (r *recent) add(pos line.Pos, b *line.Batch, now time.Time) {
+func (r *recent) add(pos line.Pos, b *line.Batch) {
 	if r.ids == nil || pos != r.after+line.Pos(len(r.refs))+1 {
 		*r = recent{after: pos - 1, ids: map[line.BatchID]int64{}, allowance: r.allowance}
 	}
@@ -32,7 +32,7 @@ func (r *recent) add(pos line.Pos, b *line.Batch, now time.Time) {
 		r.after++
 	}
 	r.refs = append(r.refs, b.BatchRef)
-	r.tags = append(r.tags, crc32.ChecksumIEEE(b.ID[:])^uint32(now.UnixNano()))
+	r.tags = append(r.tags, b.Tag)
 	r.ids[b.ID] = b.Arrival
 }
 
@@ -48,8 +48,15 @@ func (r *recent) between(after, through line.Pos) ([]line.BatchRef, bool) {
 	return r.refs[after-r.after : through-r.after], true
 }
 
-// tag returns a hash of the batch at a position and of when it was appended, or 0 if it is not recent.
+// tagged returns a copy of a batch that is about to be appended, with a hash of its ID and of the time.
 // The time tells a process that went back with its memory, and fetched the same batch again, from one that did not.
+func tagged(b *line.Batch, now time.Time) *line.Batch {
+	own := *b
+	own.Tag = max(1, crc32.ChecksumIEEE(b.ID[:])^uint32(now.UnixNano()))
+	return &own
+}
+
+// tag returns the tag of the batch at a position, or 0 if it is not recent.
 func (r *recent) tag(pos line.Pos) uint32 {
 	if pos <= r.after || pos > r.after+line.Pos(len(r.refs)) {
 		return 0

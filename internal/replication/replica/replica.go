@@ -39,11 +39,15 @@ type Replica struct {
 	proof
 	writes
 	reads
+	oldMarks
 	release
 
 	peers []*peer
 	// givenUp has a peer for each node in the configuration's GivenUp, in that order.
 	givenUp []*peer
+	// displaced has marks of the peers, by node.
+	displaced map[shardmap.NodeID]displaced
+
 	recent  recent
 	history milestones
 	survey  survey
@@ -113,8 +117,9 @@ func New(c Config) (*Replica, error) {
 	}
 	r := &Replica{
 		self: c.Self, log: c.Log, host: c.Host, rand: c.Rand, state: s,
-		logger:  cmp.Or(c.Logger, slog.New(slog.DiscardHandler)),
-		request: c.Rand.Uint64N(1 << 34), // so that no reply to an earlier run matches
+		displaced: map[shardmap.NodeID]displaced{},
+		logger:    cmp.Or(c.Logger, slog.New(slog.DiscardHandler)),
+		request:   c.Rand.Uint64N(1 << 34), // so that no reply to an earlier run matches
 	}
 	r.now = r.host.Now()
 	if r.end > r.log.End() {
@@ -250,6 +255,7 @@ func (r *Replica) begin() {
 // advance closes every event, by starting whatever can now be done.
 func (r *Replica) advance() {
 	r.wakeAt = time.Time{}
+	r.advanceOldMarks()
 	r.advanceReads()
 	r.advancePulls()
 	r.advanceRecovery()

@@ -74,6 +74,10 @@ func (r *Replica) serveBarrier(q peerRequest, m *msg.Barrier) {
 		r.witnessSaved(marks)
 	}
 	r.witness(m.Marks)
+	if r.checking() {
+		q.postpone(func() { r.serveBarrier(q, m) })
+		return
+	}
 	if !r.inEpoch(m.Epoch, m.Members) {
 		q.refuse(msg.ReasonEpoch)
 		return
@@ -106,6 +110,10 @@ func (r *Replica) servePull(q peerRequest, m *msg.Pull) {
 		r.noticeRollback(r.markOf(r.self, 0), m.Marks)
 	}
 	r.witness(m.Marks)
+	if r.checking() {
+		q.postpone(func() { r.servePull(q, m) })
+		return
+	}
 	if m.Config.Epoch > r.config.Epoch {
 		r.adopt(m.Config)
 	}
@@ -160,6 +168,7 @@ func (r *Replica) list(q peerRequest, cursor msg.Cursor, rebuilding bool) {
 		Route: q.route, Known: r.incarnations(), Marks: r.marks(), Proven: r.proven, Lost: r.lost, Horizon: r.log.Horizon(),
 		Through: msg.Cursor{Incarnation: r.chain.last(), Pos: end}, Unstored: q.unstored, Charges: r.chargesAgainst(q.route.Asker),
 	}
+	m.Marks = r.withUnlisted(q.route.Asker, m.Marks)
 	m.Unstored = m.Unstored || r.hasMoreToGive()
 	if rebuilding {
 		m.History, m.Proofs = r.ownHistory(), r.proofsFor(q.route.Asker)

@@ -47,18 +47,19 @@ func (r *Replica) Interrupted() {
 	r.advance()
 }
 
-// lacks reports whether a mark is the replica's own, and is not in its history.
+// lacks reports whether a mark is the replica's own, and is not in its history. An old mark may be
+// lacking all the same, so whoever examines a list calls checkLater too.
 func (r *Replica) lacks(m shardmap.Mark) bool {
 	if m.Node != r.self || !r.config.Concerns(m) {
 		return false
 	}
+	if tag, _ := r.tagAt(m.Pos); tag != 0 && m.Tag != 0 && tag != m.Tag {
+		return true
+	}
 	i := r.chain.index(msg.Incarnation(m.Incarnation))
 	if i < 0 {
 		forgotten := len(r.chain) == maxChain && msg.Incarnation(m.Incarnation) < r.chain[0].incarnation
-		return !forgotten
-	}
-	if tag := r.recent.tag(m.Pos); tag != 0 && m.Tag != 0 && tag != m.Tag {
-		return true
+		return !forgotten || m.Pos > r.chain[0].start
 	}
 	if i == len(r.chain)-1 {
 		return m.Pos > r.end || m.Epoch > r.config.Epoch
@@ -69,6 +70,7 @@ func (r *Replica) lacks(m shardmap.Mark) bool {
 
 // witnessSaved is witness for one gateway's marks, which are of runs that overlapped.
 func (r *Replica) witnessSaved(marks shardmap.Marks) {
+	r.checkLater(marks, simultaneousMarks)
 	m := marks.Of(r.self)
 	if r.lacks(m) && !r.excuse(m, marks, true) {
 		stranded := r.outlivedHolder(m, marks)
@@ -85,6 +87,7 @@ func (r *Replica) witnessSaved(marks shardmap.Marks) {
 
 // witness checks the replica's own mark, and keeps the others' marks.
 func (r *Replica) witness(marks shardmap.Marks) {
+	r.checkLater(marks, looseMarks)
 	for _, m := range marks {
 		if r.lacks(m) && !r.excuse(m, marks, false) {
 			r.noticeRollback(m, marks)
@@ -105,6 +108,7 @@ func (r *Replica) remember(m shardmap.Mark) {
 	if old.Node != 0 && old.Incarnation < m.Incarnation {
 		r.keepOvertaken(old) // it may have come after the peer's proof pulled from here
 	}
+	r.keepIfDisplaced(m, old)
 	seen, changed := r.seen.With(m)
 	if changed {
 		r.seen = seen
@@ -133,6 +137,7 @@ func (r *Replica) markOf(node shardmap.NodeID, incarnation msg.Incarnation) shar
 // passed for sound. This replica may have repaired itself from that peer, so here
 // a proof excuses the lack of a mark only if its histories cover all of the others.
 func (r *Replica) answerCharges(charges shardmap.Marks) {
+	r.checkLater(charges, chargingMarks)
 	for _, m := range charges {
 		if r.lacks(m) && (r.lost || m.Pos == unreachable || !r.excuse(m, charges, true)) {
 			r.noticeRollback(m, charges)

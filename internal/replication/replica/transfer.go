@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/base/backoff"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/storage/store"
 )
@@ -20,6 +21,7 @@ type transfer struct {
 	covers  uint64 // the last read that began before the barrier did
 	second  bool   // a pull of a proof's second round
 	started time.Time
+	shown   shardmap.Marks // the displaced marks that its first request had
 
 	stage stage
 	// request is the number of the request that awaits its reply.
@@ -112,6 +114,7 @@ func (r *Replica) onListing(t *transfer, m *msg.Listing) {
 		r.heirAnswered(t, m)
 		return
 	}
+	r.forgetShown(t)
 	r.answerCharges(m.Charges)
 	r.witness(m.Marks)
 	if r.isSource() || m.Proven { // No proof asks a learner, so it must not be the only one to know of a run.

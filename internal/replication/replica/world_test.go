@@ -70,6 +70,8 @@ type process struct {
 	searches []*msg.Ask
 	// syncTime is added to every fsync.
 	syncTime time.Duration
+	// readTime is added to every urgent read.
+	readTime time.Duration
 }
 
 // newWorld returns a healthy shard on a, b and c.
@@ -316,6 +318,9 @@ func (p *process) Go(q Queue, work, then func()) {
 	begin := max(0, p.free[q].Sub(p.w.now)) + p.w.delay()
 	if q == Syncs {
 		begin += p.syncTime
+	}
+	if q == Urgent {
+		begin += p.readTime
 	}
 	end := begin + p.w.delay()
 	p.free[q] = p.w.now.Add(end)

@@ -96,14 +96,14 @@ func (r *Replica) appendRefusal(err error) msg.Reason {
 // so a peer that pulls either gets the batch, or is named in the confirmation.
 func (r *Replica) confirmDurable() {
 	refusal := r.refusal()
-	if refusal == 0 && r.syncFailed {
+	if refusal == 0 && (r.syncFailed || r.cannotCheck()) {
 		refusal = msg.ReasonDisk
 	}
 	r.unsynced = slices.DeleteFunc(r.unsynced, func(w write) bool {
 		switch {
 		case refusal != 0:
 			r.answer(w, &msg.Refuse{Reason: refusal})
-		case w.pos <= r.vouched() && r.stored():
+		case w.pos <= r.vouched() && r.stored() && !r.checking():
 			slot := slices.Index(r.config.Members, r.self)
 			r.answer(w, &msg.Confirm{
 				Epoch: r.config.Epoch, Slot: uint32(slot), Known: r.incarnations(), End: r.vouched(), Tag: r.recent.tag(r.vouched()),

@@ -126,6 +126,9 @@ func TestDeletedLinesAreHiddenAtOnceAndThenErased(t *testing.T) {
 	checkHidden(t, s, batches, "-level:warn -"+doomed)
 	checkErased(t, s, fs)
 	checkHidden(t, s, batches, "-level:warn -"+doomed)
+	if got := held(t, s); !slices.Equal(got, upTo(batches)) {
+		t.Errorf("the log has the batches %v", got)
+	}
 }
 
 func TestADeletedLineThatArrivesAgainNeverReachesTheDisk(t *testing.T) {

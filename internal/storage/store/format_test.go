@@ -42,7 +42,7 @@ func TestSamplesOpen(t *testing.T) {
 		must(t, err)
 		must(t, s.Scrub())
 		checkHolds(t, s, upTo(sampleBatches))
-		if got := held(t, s); !slices.Equal(got, upTo(sampleBatches)) || string(s.State()) != "record" {
+		if got := heldWithTags(t, s, func(int) uint32 { return 0 }); !slices.Equal(got, upTo(sampleBatches)) || string(s.State()) != "record" {
 			t.Errorf("%s has the batches %v and the record %q", sample, got, s.State())
 		}
 		must(t, s.Close())

@@ -56,7 +56,7 @@ func batchNumber(id line.BatchID) int { return int(binary.BigEndian.Uint64(id[16
 func newBatch(n int, records []line.Record) *line.Batch {
 	b := &line.Batch{
 		BatchRef: line.BatchRef{ID: batchID(n), MinTime: records[0].Time},
-		Lines:    uint32(len(records)), Arrival: int64(1000 + n), Payload: segment.EncodeBatch(records),
+		Lines:    uint32(len(records)), Tag: uint32(n + 1), Arrival: int64(1000 + n), Payload: segment.EncodeBatch(records),
 	}
 	for _, r := range records {
 		b.MinTime, b.MaxTime = min(b.MinTime, r.Time), max(b.MaxTime, r.Time)
@@ -103,14 +103,23 @@ func upTo(n int) (numbers []int) {
 	return numbers
 }
 
-// held lists the numbers of a store's batches, in log order.
-func held(t fataler, s *Store) (numbers []int) {
+// held lists the numbers of a store's batches, in log order, and checks that they have kept their tags.
+func held(t fataler, s *Store) []int {
+	t.Helper()
+	return heldWithTags(t, s, func(n int) uint32 { return uint32(n + 1) })
+}
+
+func heldWithTags(t fataler, s *Store, tag func(n int) uint32) (numbers []int) {
 	t.Helper()
 	for after := line.Pos(0); after < s.End(); {
 		entries, upTo, err := s.Refs(after, 7)
 		must(t, err)
 		for _, e := range entries {
-			numbers = append(numbers, batchNumber(e.ID))
+			n := batchNumber(e.ID)
+			if e.Tag != tag(n) {
+				t.Fatalf("batch %d has tag %d", n, e.Tag)
+			}
+			numbers = append(numbers, n)
 		}
 		after = upTo
 	}

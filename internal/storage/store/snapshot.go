@@ -174,6 +174,9 @@ func (n *Snapshot) Batches(positions []line.Pos) ([]*line.Batch, error) {
 		if err != nil {
 			return nil, n.store.readFailed(p.file, err)
 		}
+		for _, b := range read {
+			b.Tag = 0 // These go to peers and backups.
+		}
 		batches, positions = append(batches, read...), positions[run:]
 		if p.file != nil {
 			break // so that no call has more than one segment's limit

@@ -22,9 +22,9 @@ var mutants = []mutant{
 		"snap.Find(b.BatchRef)\n\tif pos != 0 || err != nil", "snap.Find(b.BatchRef)\n\tif err != nil"),
 
 	plant("no barrier", "replication/replica/barrier.go",
-		"\tr.sendBarriers()\n", "\tif r.settle(r.lastRead, 0) { return }\n"),
+		"\tr.sendBarriers()\n", "\tif r.settle(r.lastRead, 0); true { return }\n"),
 	plant("a search shares a barrier in flight", "replication/replica/barrier.go",
-		"r.settle(t.covers, 0)", "r.settle(r.lastRead, 0)"),
+		"r.passed = t.covers", "r.passed = r.lastRead"),
 	plant("a barrier does not fetch", "replication/replica/transfer.go",
 		"if len(t.missing) == 0 {\n\t\tr.finish(t)", "if len(t.missing) == 0 || t.urgent {\n\t\tr.finish(t)"),
 	plant("an unproven peer vouches", "replication/replica/respond.go",
@@ -76,7 +76,7 @@ var mutants = []mutant{
 	plant("control keeps no marks", "model/shardmap/shard_marks.go",
 		"|| r.Incarnation == 0 {", "|| true {"),
 	plant("a mark of the running incarnation is not checked", "replication/replica/rollback.go",
-		"\tif tag := r.recent.tag(m.Pos);", "\tif i == len(r.chain)-1 { return false }\n\tif tag := r.recent.tag(m.Pos);"),
+		"\tif tag, _ := r.tagAt(m.Pos);", "\tif m.Incarnation == uint64(r.chain.last()) { return false }\n\tif tag, _ := r.tagAt(m.Pos);"),
 	plant("a rolled-back replica is not lost", "replication/replica/rollback.go",
 		"r.lost, r.hole, r.history = true, 0, milestones{}", "r.repaired = lacked + 1"),
 

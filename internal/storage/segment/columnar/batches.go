@@ -11,6 +11,7 @@ import (
 type batchCursor struct {
 	batchOf, indexOf                        packed.Cursor
 	lines, minTime, duration, arrival, home packed.Cursor
+	tags                                    packed.Cursor
 }
 
 func (c *cursor) batchCursor() *batchCursor {
@@ -19,6 +20,7 @@ func (c *cursor) batchCursor() *batchCursor {
 		c.batches = &batchCursor{
 			batchOf: s.batchOf.Open(f), indexOf: s.indexOf.Open(f),
 			lines: b.lines.Open(f), minTime: b.minTime.Open(f), duration: b.duration.Open(f), arrival: b.arrival.Open(f), home: b.home.Open(f),
+			tags: b.tags.Open(f),
 		}
 	}
 	return c.batches
@@ -28,7 +30,7 @@ func (b *batchCursor) close() {
 	if b == nil {
 		return
 	}
-	for _, array := range [...]*packed.Cursor{&b.batchOf, &b.indexOf, &b.lines, &b.minTime, &b.duration, &b.arrival, &b.home} {
+	for _, array := range [...]*packed.Cursor{&b.batchOf, &b.indexOf, &b.lines, &b.minTime, &b.duration, &b.arrival, &b.home, &b.tags} {
 		array.Close()
 	}
 }
@@ -63,10 +65,15 @@ func (c *cursor) BatchID(number uint32) line.BatchID {
 func (c *cursor) Batch(number uint32) line.Batch {
 	b, i := c.batchCursor(), int(number)
 	minTime, home := signed(b.minTime.Get(i)), b.home.Get(i)
+	var tag uint32
+	if b.tags.Len() > 0 {
+		tag = uint32(b.tags.Get(i))
+	}
 	return line.Batch{
 		BatchRef: line.BatchRef{ID: c.BatchID(number), MinTime: minTime},
 		MaxTime:  minTime + int64(b.duration.Get(i)),
 		Lines:    uint32(b.lines.Get(i)),
+		Tag:      tag,
 		Arrival:  signed(b.arrival.Get(i)),
 		Diverted: home&1 != 0,
 		Home:     line.ShardID(home >> 1),

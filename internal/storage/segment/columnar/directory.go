@@ -96,6 +96,8 @@ type batchTable struct {
 	lines, minTime, duration, arrival, home packed.Array
 	// index is sorted. It has the high half of each ID's hash, above the batch's number.
 	index packed.Array
+	// tags is empty if no batch has one.
+	tags packed.Array
 }
 
 func (d *directory) Walk(c *pb.Codec) {
@@ -174,6 +176,9 @@ func (b *batchTable) Walk(c *pb.Codec) {
 	pb.Struct(c, 5, &b.arrival)
 	pb.Struct(c, 6, &b.home)
 	pb.Struct(c, 7, &b.index)
+	if c.Decoding() || b.tags.Len > 0 {
+		pb.Struct(c, 8, &b.tags)
+	}
 }
 
 // unsigned maps times to numbers in the same order, and signed maps them back.

@@ -220,6 +220,9 @@ func (b *builder) writeBatches(batches []line.Batch) {
 		}
 		return uint64(b.Home) << 1
 	})
+	if slices.ContainsFunc(batches, func(b line.Batch) bool { return b.Tag != 0 }) {
+		b.batches.tags = write(func(b *line.Batch) uint64 { return uint64(b.Tag) })
+	}
 	for i := range batches {
 		values[i] = indexEntry(&batches[i].ID, i)
 	}

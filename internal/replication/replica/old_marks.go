@@ -1,0 +1,169 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+)
+
+// A process that is put back with its memory may go far past a mark, or restart, before it is shown that mark.
+// Only the log then has the tag to compare it with. So the replica reads that tag, and examines the marks
+// again. Until it has, it confirms nothing, lists nothing, passes no read and ends no proof.
+
+const (
+	// maxOldTags bounds the tags that are kept once they have been read. An idle gateway shows one mark again and again.
+	maxOldTags = 4096
+	// Past maxUnchecked lists, only those wait that need another tag.
+	maxUnchecked = 256
+)
+
+// oldMarks are the replica's own marks of positions that are no longer recent.
+type oldMarks struct {
+	// oldTags has 0 for a batch that has left the log. While a log is open, no position is used twice.
+	oldTags   map[line.Pos]uint32
+	unchecked []uncheckedMarks
+	// postponed are the peers' requests that wait for those.
+	postponed []postponedRequest
+
+	readingTags, tagsUnreadable bool
+	readTagsAt                  time.Time
+}
+
+// uncheckedMarks is a list that is to be examined again, once the tag at pos is known.
+type uncheckedMarks struct {
+	marks shardmap.Marks
+	role  markRole
+	pos   line.Pos
+}
+
+// markRole says how a list of marks is examined.
+type markRole uint8
+
+const (
+	looseMarks markRole = iota
+	simultaneousMarks
+	chargingMarks
+)
+
+type postponedRequest struct {
+	peerRequest
+	resume func()
+}
+
+// tagAt returns the tag of the batch at a position, if that is in memory.
+func (r *Replica) tagAt(pos line.Pos) (tag uint32, known bool) {
+	if tag := r.recent.tag(pos); tag != 0 {
+		return tag, true
+	}
+	tag, known = r.oldTags[pos]
+	return tag, known
+}
+
+// checkLater keeps a list if one of its marks can only be compared with the log.
+func (r *Replica) checkLater(marks shardmap.Marks, role markRole) {
+	for _, m := range marks {
+		if m.Node != r.self || m.Tag == 0 || !r.config.Concerns(m) {
+			continue
+		}
+		if _, known := r.tagAt(m.Pos); known || r.lacks(m) {
+			continue
+		}
+		waits := slices.ContainsFunc(r.unchecked, func(u uncheckedMarks) bool {
+			return u.pos == m.Pos && (len(r.unchecked) >= maxUnchecked || u.role == role && slices.Equal(u.marks, marks))
+		})
+		if !waits {
+			r.unchecked = append(r.unchecked, uncheckedMarks{slices.Clone(marks), role, m.Pos})
+		}
+	}
+}
+
+// checking reports whether the replica has been shown a mark that it may lack.
+func (r *Replica) checking() bool { return len(r.unchecked) > 0 }
+
+// cannotCheck reports whether that is going to last.
+func (r *Replica) cannotCheck() bool {
+	return r.checking() && (r.stopped || r.tagsUnreadable || r.damaged && r.syncFailed)
+}
+
+// postpone has a request served anew once the marks are checked.
+func (q peerRequest) postpone(resume func()) {
+	q.r.serving++
+	q.r.postponed = append(q.r.postponed, postponedRequest{q, resume})
+}
+
+func (r *Replica) advanceOldMarks() {
+	if !r.checking() || r.cannotCheck() {
+		r.resumePostponed()
+	}
+	if r.checking() && !r.readingTags && !r.stopped && !r.damaged && r.due(r.readTagsAt) {
+		r.readTags()
+	}
+}
+
+func (r *Replica) resumePostponed() {
+	postponed := r.postponed
+	r.postponed, r.serving = nil, r.serving-len(postponed)
+	for _, q := range postponed {
+		if r.stopped || r.cannotCheck() {
+			q.refuse(msg.ReasonDisk)
+		} else {
+			q.resume()
+		}
+	}
+}
+
+func (r *Replica) readTags() {
+	tags := map[line.Pos]uint32{}
+	for _, u := range r.unchecked {
+		tags[u.pos] = 0
+	}
+	var err error
+	r.readingTags = true
+	r.run(Urgent, func() { err = fillTags(r.log, tags) }, func() {
+		r.readingTags, r.tagsUnreadable = false, err != nil && !r.damaged
+		if err == nil {
+			r.checkAgain(tags)
+		} else if r.tagsUnreadable {
+			r.readTagsAt = r.now.Add(diskRetry)
+		}
+		r.confirmDurable()
+	})
+}
+
+// fillTags reads the tag at each of the map's positions. Jobs call it.
+func fillTags(log Log, tags map[line.Pos]uint32) error {
+	for _, pos := range slices.Sorted(maps.Keys(tags)) {
+		entries, _, err := log.Refs(pos-1, 1)
+		if err != nil {
+			return err
+		}
+		if len(entries) > 0 && entries[0].Pos == pos {
+			tags[pos] = entries[0].Tag
+		}
+	}
+	return nil
+}
+
+// checkAgain examines the lists that waited. Those that need further tags go on waiting.
+func (r *Replica) checkAgain(tags map[line.Pos]uint32) {
+	if r.oldTags == nil || len(r.oldTags) > maxOldTags {
+		r.oldTags = map[line.Pos]uint32{}
+	}
+	maps.Copy(r.oldTags, tags)
+	unchecked := r.unchecked
+	r.unchecked = nil
+	for _, u := range unchecked {
+		switch u.role {
+		case looseMarks:
+			r.witness(u.marks)
+		case simultaneousMarks:
+			r.witnessSaved(u.marks)
+		case chargingMarks:
+			r.answerCharges(u.marks)
+		}
+	}
+}

@@ -1,16 +1,25 @@
 # Two disks lose a line, only one is noticed, and the answer is complete
 
-State: open
+State: cannot be fixed
 
 **Found by** the simulation.
 
 **How it showed.** Two holders go back, and the only mark that survives is about one of them. That one is repaired from the other, and searches are
-complete without the line. The same follows if both are rebuilt again before the marks come.
+complete without the line.
 
-**Cause.** The evidence is that of one old disk, which the cluster promises to repair with no operator. In the second form, the record of the repair
-has gone with the disks.
+**Cause.** The evidence is that of one old disk, which the cluster promises to repair with no operator.
 
-**What a fix needs.** A mark would have to be met by the very batch that it names before a repair counts. The records of all repairs would have to be
-handed on, which [grows without bound](remembered-proofs.md#left). Neither has been built.
+**What was fixed.** If the mark is a gateway's, [it now names a saved batch](bug-repair-lacks-a-saved-batch.md), and the lack of that batch strands the shard.
+That leaves marks from a peer or from control, and a gateway whose named batches all survive.
 
-**Test.** `TestTwoOldDisksWithOneMarkGiveNoWrongAnswer` in `internal/replication/replica`. It has the first form.
+**Why no fix is possible for those.** Take a history in which the lost batch reached only the first disk and was never saved, that disk alone went back,
+and the second node merely restarted. Every disk, every memory and the one mark are the same as here. That history must end in complete answers with no
+operator, so this one does too. Only a record of every saved batch outside the two disks would tell them apart, and that is a third copy before each acknowledgement.
+
+The same follows if both disks are rebuilt again before marks of both come, and those name no missing batch. There the evidence exists, but telling it
+from disks that were emptied in turn takes the record of every repair, which [grows without bound](remembered-proofs.md#left).
+
+**What failed or was guessed wrong.** Demanding the batch at the marked position was the first plan. It may never have been saved, so one old disk
+would strand the shard. `TestOneOldDiskThatLostAnUnsavedBatchIsRepaired` has that case.
+
+**Test.** `TestTwoOldDisksWithOneMarkGiveNoWrongAnswer` in `internal/replication/replica`.

@@ -32,26 +32,45 @@ func (s *Shard) Walk(c *pb.Codec) {
 	pb.Int(c, 40, &s.Refilled)
 }
 
-// markNumbers is how many numbers stand for one mark.
-const markNumbers = 5
+const (
+	// markNumbers is how many numbers stand for one mark.
+	markNumbers = 5
+	// withSaved is set in a mark's last number if savedBytes follow, which name a saved batch.
+	withSaved  = 1 << 32
+	savedBytes = len(line.BatchID{}) + 16
+)
 
 // Field walks the marks as a field of a larger message: one packed list of varints.
 // Every search carries marks, and nested messages would take twice as long.
 func (marks *Marks) Field(c *pb.Codec, num pb.Number) {
 	var packed []byte
 	if !c.Decoding() {
-		var room [128]byte
+		var room [256]byte
 		packed = room[:0]
 		for _, m := range *marks {
-			for _, n := range [markNumbers]uint64{uint64(m.Node), m.Incarnation, uint64(m.Epoch), uint64(m.Pos), uint64(m.Tag)} {
-				packed = binary.AppendUvarint(packed, n)
-			}
+			packed = m.appendTo(packed)
 		}
 	}
 	pb.Bytes(c, num, &packed)
 	if c.Decoding() && len(packed) > 0 && !marks.unpack(packed) {
 		c.Fail()
 	}
+}
+
+func (m Mark) appendTo(packed []byte) []byte {
+	last := uint64(m.Tag)
+	if m.Saved != (SavedBatch{}) {
+		last |= withSaved
+	}
+	for _, n := range [markNumbers]uint64{uint64(m.Node), m.Incarnation, uint64(m.Epoch), uint64(m.Pos), last} {
+		packed = binary.AppendUvarint(packed, n)
+	}
+	if last&withSaved != 0 {
+		packed = append(packed, m.Saved.ID[:]...)
+		packed = binary.LittleEndian.AppendUint64(packed, uint64(m.Saved.MinTime))
+		packed = binary.LittleEndian.AppendUint64(packed, uint64(m.Saved.Until))
+	}
+	return packed
 }
 
 // MarkLists walks a repeated field, each of whose messages has marks in field 1.
@@ -70,7 +89,16 @@ func (marks *Marks) unpack(packed []byte) (ok bool) {
 			}
 			numbers[i], packed = n, packed[size:]
 		}
-		*marks = append(*marks, Mark{NodeID(numbers[0]), numbers[1], Epoch(numbers[2]), line.Pos(numbers[3]), uint32(numbers[4])})
+		m := Mark{Node: NodeID(numbers[0]), Incarnation: numbers[1], Epoch: Epoch(numbers[2]), Pos: line.Pos(numbers[3]), Tag: uint32(numbers[4])}
+		if numbers[4]&withSaved != 0 {
+			if len(packed) < savedBytes {
+				return false
+			}
+			times := packed[copy(m.Saved.ID[:], packed):]
+			m.Saved.MinTime, m.Saved.Until = int64(binary.LittleEndian.Uint64(times)), int64(binary.LittleEndian.Uint64(times[8:]))
+			packed = packed[savedBytes:]
+		}
+		*marks = append(*marks, m)
 	}
 	return true
 }

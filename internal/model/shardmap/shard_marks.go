@@ -18,6 +18,15 @@ type Mark struct {
 	// Tag, unless 0, is a hash of the batch at Pos and of when it was appended. A process that was put back with
 	// its memory keeps its incarnation, and may reach that position again.
 	Tag uint32
+	// Saved, unless zero, is the batch that the replica was confirming. Only a gateway can tell that it was saved.
+	Saved SavedBatch
+}
+
+// SavedBatch is a batch that two replicas have confirmed.
+type SavedBatch struct {
+	line.BatchRef
+	// Until is a retention horizon that leaves every copy of the batch in place.
+	Until int64
 }
 
 // Marks holds the latest mark of each of some nodes, in order of node. Treat it as immutable.
@@ -62,7 +71,7 @@ func (marks Marks) With(m Mark) (_ Marks, changed bool) {
 	if m.Incarnation == old.Incarnation {
 		m.Epoch = max(m.Epoch, old.Epoch)
 		if m.Pos <= old.Pos {
-			m.Pos, m.Tag = old.Pos, old.Tag
+			m.Pos, m.Tag, m.Saved = old.Pos, old.Tag, old.Saved
 		}
 	}
 	if m.Incarnation < old.Incarnation || m == old {

@@ -12,7 +12,7 @@ import (
 type reads struct {
 	waiting  []read // in order of number
 	lastRead uint64
-	// passed is the last read for which a barrier has passed. It may still wait for marks to be checked.
+	// passed is the last read for which a barrier has passed. It may still wait for marks and debts to be checked.
 	passed    uint64
 	overtaken []overtakenMark
 	roundTrip time.Duration // a barrier's, smoothed
@@ -53,7 +53,9 @@ func (r *Replica) advanceReads() {
 		r.settle(r.lastRead, refusal)
 	} else if r.cannotCheck() {
 		r.settle(r.lastRead, msg.ReasonDisk)
-	} else if !r.checking() {
+	} else if r.missesSavedBatch() {
+		r.settle(r.lastRead, msg.ReasonUnproven)
+	} else if !r.checking() && !r.inDebt() {
 		r.settle(r.passed, 0)
 	}
 	if len(r.waiting) == 0 {
@@ -102,7 +104,7 @@ func (r *Replica) sendBarriers() {
 		if p.barrier != nil || p.failedThrough >= newest || !r.config.IsMember(p.id) || !r.due(p.askAt) {
 			continue
 		}
-		p.barrier = &transfer{peer: p, urgent: true, covers: r.lastRead, started: r.now}
+		p.barrier = &transfer{peer: p, urgent: true, covers: r.lastRead, started: r.now, lastDebt: r.lastDebt}
 		saved, others := r.waitingMarks()
 		r.ask(p.barrier, &msg.Barrier{
 			Epoch: r.config.Epoch, Members: r.config.Members, Known: r.incarnations(), Cursor: r.cursors[p.id],

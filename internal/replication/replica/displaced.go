@@ -27,6 +27,7 @@ func (r *Replica) keepIfDisplaced(m, old shardmap.Mark) {
 	if m.Pos > old.Pos {
 		m = old
 	}
+	m.Saved = shardmap.SavedBatch{}
 	d := r.displaced[m.Node]
 	if m.Tag != 0 && len(d.marks) < maxDisplaced && !slices.Contains(d.marks, m) {
 		d.marks = append(d.marks, m)

@@ -32,10 +32,12 @@ func (w *world) rollBackTwoDisks() shardmap.Marks {
 	return marks
 }
 
+// The mark is a peer's, which cannot know that anything was saved.
 func TestTwoOldDisksWithOneMarkGiveNoWrongAnswer(t *testing.T) {
 	known.Bug(t, "bug-two-rollbacks-look-like-one.md", func(t *testing.T) {
 		w := newWorld(t, 1)
 		marks := w.rollBackTwoDisks().Only(a)
+		marks[0].Saved = shardmap.SavedBatch{}
 		w.show(a, marks)
 		w.run(time.Minute)
 		w.examine(c, &msg.Ask{Marks: marks})

@@ -197,3 +197,21 @@ func (r *Replica) chargeAllPeers() {
 		r.charges = append(r.charges, shardmap.Mark{Node: p.id, Incarnation: uint64(r.known[p.id]), Epoch: r.config.Epoch, Pos: unreachable})
 	}
 }
+
+// noteCopiedByLost records that a lost peer is repairing itself from the log as it is now.
+func (r *Replica) noteCopiedByLost() {
+	if run := &r.chain[len(r.chain)-1]; run.copied < r.end {
+		run.copied = r.end
+		r.changed()
+	}
+}
+
+// handedOnLoss reports whether the process went back with its memory, passed m's position again, and only then
+// had a lost peer copy it. The history that the peer was told seems to cover m, so only this replica can tell.
+func (r *Replica) handedOnLoss(m shardmap.Mark) bool {
+	if m.Node != r.self || !r.config.Concerns(m) || m.Epoch < r.config.Doubted || !r.diverged(m) {
+		return false
+	}
+	i := r.chain.index(msg.Incarnation(m.Incarnation))
+	return i >= 0 && m.Pos <= r.chain[i].copied
+}

@@ -63,13 +63,19 @@ func (r *Replica) tagAt(pos line.Pos) (tag uint32, known bool) {
 	return tag, known
 }
 
+// diverged reports whether the log is known to have another batch in a mark's position, or the same one appended anew.
+func (r *Replica) diverged(m shardmap.Mark) bool {
+	tag, _ := r.tagAt(m.Pos)
+	return tag != 0 && m.Tag != 0 && tag != m.Tag
+}
+
 // checkLater keeps a list if one of its marks can only be compared with the log.
 func (r *Replica) checkLater(marks shardmap.Marks, role markRole) {
 	for _, m := range marks {
 		if m.Node != r.self || m.Tag == 0 || !r.config.Concerns(m) {
 			continue
 		}
-		if _, known := r.tagAt(m.Pos); known || r.lacks(m) {
+		if _, known := r.tagAt(m.Pos); known || m.Pos > r.end {
 			continue
 		}
 		waits := slices.ContainsFunc(r.unchecked, func(u uncheckedMarks) bool {

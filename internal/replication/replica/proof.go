@@ -88,6 +88,10 @@ func (r *Replica) lose(why string) {
 	r.logger.Error("replica is damaged, and will be repaired from its peers", "damage", why)
 	r.holeBefore, r.boundedBefore = r.hole, !r.lost || r.hole != 0
 	r.lost, r.hole, r.recent, r.history = true, 0, recent{}, milestones{}
+	for i := range r.chain {
+		r.chain[i].copied = 0 // positions may be used again
+	}
+	clear(r.found)
 	clear(r.cursors)
 	clear(r.whole)
 	r.storedWhole, r.provenFrom, r.proofs = nil, nil, nil

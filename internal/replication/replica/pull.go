@@ -30,7 +30,7 @@ func (r *Replica) advancePulls() {
 
 func (r *Replica) startPull(p *peer) {
 	p.endAtPull = r.end
-	p.pull = &transfer{peer: p, second: r.allTold(), started: r.now}
+	p.pull = &transfer{peer: p, second: r.allTold(), started: r.now, lastDebt: r.lastDebt}
 	r.ask(p.pull, &msg.Pull{
 		Config: r.config, Known: r.announcement(), Cursor: r.cursors[p.id],
 		Rebuilding: !r.proven && !r.synced && !r.entering(), Charges: r.charges, Lost: r.lost,

@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
@@ -17,6 +18,8 @@ type Quorum struct {
 type vote struct {
 	from shardmap.NodeID
 	msg.Confirm
+	// saved is set once a gateway knows that the batch was saved.
+	saved shardmap.SavedBatch
 }
 
 // Add records a confirmation, in place of any earlier one from that node, and
@@ -25,7 +28,7 @@ func (q *Quorum) Add(from shardmap.NodeID, c *msg.Confirm) (saved bool) {
 	if int(c.Slot) >= len(c.Known) {
 		return false
 	}
-	v := vote{from, *c}
+	v := vote{from: from, Confirm: *c}
 	q.votes = slices.DeleteFunc(q.votes, func(o vote) bool { return o.from == from })
 	saved = slices.ContainsFunc(q.votes, func(o vote) bool {
 		return o.Epoch == v.Epoch && o.Slot != v.Slot && !o.Machine.Is(v.Machine) && !o.outdates(v) && !v.outdates(o)
@@ -46,9 +49,25 @@ func (q *Quorum) Stale() (resend []shardmap.NodeID) {
 	return resend
 }
 
+// naming returns the votes of a quorum that has just saved a batch. Those of the epoch in which it did so name the batch.
+func (q *Quorum) naming(ref line.BatchRef) []vote {
+	last := q.votes[len(q.votes)-1]
+	saved := shardmap.SavedBatch{BatchRef: ref, Until: last.Until}
+	for _, v := range q.votes {
+		saved.Until = min(saved.Until, v.Until)
+	}
+	votes := slices.Clone(q.votes)
+	for i, v := range votes {
+		if v.Epoch == last.Epoch {
+			votes[i].saved = saved
+		}
+	}
+	return votes
+}
+
 // mark is the state in which the confirmation left its sender.
 func (v vote) mark() shardmap.Mark {
-	return shardmap.Mark{Node: v.from, Incarnation: uint64(v.Known[v.Slot]), Epoch: v.Epoch, Pos: v.End, Tag: v.Tag}
+	return shardmap.Mark{Node: v.from, Incarnation: uint64(v.Known[v.Slot]), Epoch: v.Epoch, Pos: v.End, Tag: v.Tag, Saved: v.saved}
 }
 
 // outdates reports whether v shows o to come from an earlier epoch, or from a

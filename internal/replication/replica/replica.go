@@ -40,6 +40,7 @@ type Replica struct {
 	writes
 	reads
 	oldMarks
+	debts
 	release
 
 	peers []*peer
@@ -93,6 +94,8 @@ type peer struct {
 	proofs []msg.Proof
 	// charges are those of its latest pull, until it is known not to be lost.
 	charges shardmap.Marks
+	// lastDebt is the last batch that was owed before all of its log was copied.
+	lastDebt uint64
 
 	askAt         time.Time // no barrier goes to it before this
 	failedThrough uint64    // the last read for which its barrier failed
@@ -256,6 +259,7 @@ func (r *Replica) begin() {
 func (r *Replica) advance() {
 	r.wakeAt = time.Time{}
 	r.advanceOldMarks()
+	r.advanceDebts()
 	r.advanceReads()
 	r.advancePulls()
 	r.advanceRecovery()

@@ -85,6 +85,8 @@ func (r *Replica) serveBarrier(q peerRequest, m *msg.Barrier) {
 	r.learn(m.Known)
 	if refusal := r.refusal(); refusal != 0 {
 		q.refuse(refusal)
+	} else if r.missesSavedBatch() {
+		q.refuse(msg.ReasonUnproven)
 	} else if r.superseded(m.Asker, m.Known) {
 		q.refuse(msg.ReasonSuperseded)
 	} else if r.vouched() > r.chain.resume(m.Cursor)+maxListed {
@@ -131,6 +133,9 @@ func (r *Replica) servePull(q peerRequest, m *msg.Pull) {
 	if p != nil {
 		r.reliedOn = r.reliedOn || m.Lost && !r.lost
 		p.charges = m.Charges
+	}
+	if p != nil && m.Lost && !r.lost {
+		r.noteCopiedByLost()
 	}
 	if p != nil && p.failures > 0 {
 		p.pullAt = r.now // it is back
@@ -200,7 +205,7 @@ func (r *Replica) list(q peerRequest, cursor msg.Cursor, rebuilding bool) {
 				break
 			}
 		}
-		m.Through.Pos = min(upTo, end)
+		m.Through.Pos, m.Horizon = min(upTo, end), r.log.Horizon()
 		m.Left = uint64(end - m.Through.Pos)
 		return m, err
 	})
@@ -213,7 +218,7 @@ func (r *Replica) serveFetch(q peerRequest, m *msg.Fetch) {
 	}
 	q.withoutLaterDeletions(m.Deletions).read(func() (msg.Message, error) {
 		batches, err := r.log.Read(m.Refs, fetchBytes)
-		bodies := &msg.Bodies{Route: q.route, Taken: len(batches)}
+		bodies := &msg.Bodies{Route: q.route, Taken: len(batches), Horizon: r.log.Horizon()}
 		bodies.Batches = slices.DeleteFunc(batches, func(b *line.Batch) bool { return b == nil })
 		return bodies, err
 	})

@@ -53,7 +53,7 @@ func (r *Replica) lacks(m shardmap.Mark) bool {
 	if m.Node != r.self || !r.config.Concerns(m) {
 		return false
 	}
-	if tag, _ := r.tagAt(m.Pos); tag != 0 && m.Tag != 0 && tag != m.Tag {
+	if r.diverged(m) {
 		return true
 	}
 	i := r.chain.index(msg.Incarnation(m.Incarnation))
@@ -92,7 +92,12 @@ func (r *Replica) witness(marks shardmap.Marks) {
 		if r.lacks(m) && !r.excuse(m, marks, false) {
 			r.noticeRollback(m, marks)
 		}
+		if r.handedOnLoss(m) {
+			r.noticeRollback(m, marks)
+			r.chargeAllPeers()
+		}
 		r.remember(m)
+		r.owe(m)
 		if r.lost && r.isOvertaken(m) {
 			r.addEvidence(m)
 		}

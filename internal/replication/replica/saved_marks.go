@@ -24,11 +24,11 @@ type confirmed struct {
 }
 
 // Record notes a quorum that has just saved a batch.
-func (s *SavedMarks) Record(shard line.ShardID, q *Quorum) {
+func (s *SavedMarks) Record(shard line.ShardID, ref line.BatchRef, q *Quorum) {
 	if s == nil {
 		return
 	}
-	votes := slices.Concat(s.load(shard).votes, q.votes)
+	votes := append(q.naming(ref), s.load(shard).votes...)
 	slices.SortFunc(votes, func(a, b vote) int {
 		return cmp.Or(cmp.Compare(b.Epoch, a.Epoch), cmp.Compare(b.Known[b.Slot], a.Known[a.Slot]), cmp.Compare(b.End, a.End))
 	})

@@ -63,6 +63,7 @@ func (s *state) Walk(c *pb.Codec) {
 		pb.Uint(c, 1, &l.incarnation)
 		pb.Uint(c, 2, &l.start)
 		pb.Uint(c, 3, &l.epoch)
+		pb.Uint(c, 4, &l.copied)
 	})
 	pb.Map(c, 5, &s.cursors, func(k *msg.Cursor) { pb.Struct(c, 2, k) })
 	pb.Bool(c, 6, &s.lost)
@@ -116,6 +117,8 @@ type link struct {
 	incarnation msg.Incarnation
 	start       line.Pos
 	epoch       shardmap.Epoch // 0 if it is not known
+	// copied is where the log ended when a lost peer last pulled from this incarnation.
+	copied line.Pos
 }
 
 func (c chain) last() msg.Incarnation {
@@ -134,7 +137,7 @@ func (c chain) index(n msg.Incarnation) int {
 // which count alike, still differ.
 func (c chain) extend(floor msg.Incarnation, random uint32, start line.Pos, epoch shardmap.Epoch) chain {
 	next := (count(max(c.last(), floor))+1)<<32 | msg.Incarnation(random)
-	return append(c[max(0, len(c)+1-maxChain):], link{next, start, epoch})
+	return append(c[max(0, len(c)+1-maxChain):], link{incarnation: next, start: start, epoch: epoch})
 }
 
 // count is the half of an incarnation that counts.

@@ -21,7 +21,9 @@ type transfer struct {
 	covers  uint64 // the last read that began before the barrier did
 	second  bool   // a pull of a proof's second round
 	started time.Time
-	shown   shardmap.Marks // the displaced marks that its first request had
+	// lastDebt is the last batch that was owed before it began.
+	lastDebt uint64
+	shown    shardmap.Marks // the displaced marks that its first request had
 
 	stage stage
 	// request is the number of the request that awaits its reply.
@@ -235,6 +237,7 @@ func (r *Replica) onBodies(t *transfer, m *msg.Bodies) {
 		r.stats.RepairedBatches += uint64(len(m.Batches))
 		r.pace(bytes)
 	}
+	r.Expire(m.Horizon)
 	horizon := r.log.Horizon()
 	batches := slices.DeleteFunc(slices.Clone(m.Batches), func(b *line.Batch) bool { return b.Arrival < horizon })
 	r.appendAll(batches, func(_ line.Pos, _ bool, err error) {
@@ -268,6 +271,7 @@ func (r *Replica) finish(t *transfer) {
 		r.whole[p.id] = r.cursors[p.id]
 	}
 	r.passMilestone()
+	r.noteCopied(t)
 	if t.urgent {
 		r.barrierPassed(t)
 	} else {

@@ -16,6 +16,7 @@ type writes struct {
 }
 
 type write struct {
+	id    line.BatchID
 	pos   line.Pos
 	bytes int
 	reply func(msg.Message)
@@ -26,7 +27,7 @@ type write struct {
 func (r *Replica) Write(b *line.Batch, reply func(msg.Message)) {
 	r.begin()
 	defer r.advance()
-	w := write{bytes: len(b.Payload) + writeOverhead, reply: reply}
+	w := write{id: b.ID, bytes: len(b.Payload) + writeOverhead, reply: reply}
 	refusal := r.refusal()
 	if refusal == 0 && r.lag() > r.recent.allowance.maxLag() {
 		// Under overload each replica would miss a different third, until none
@@ -107,12 +108,23 @@ func (r *Replica) confirmDurable() {
 			slot := slices.Index(r.config.Members, r.self)
 			r.answer(w, &msg.Confirm{
 				Epoch: r.config.Epoch, Slot: uint32(slot), Known: r.incarnations(), End: r.vouched(), Tag: r.recent.tag(r.vouched()),
+				Until: r.keptUntil(w.id),
 			})
 		default:
 			return false
 		}
 		return true
 	})
+}
+
+// keptUntil is as in msg.Confirm's Until. A copy from an earlier attempt may lie unseen on the third replica,
+// and expires sooner than this one. So it is only half way from the horizon to this copy's arrival.
+func (r *Replica) keptUntil(id line.BatchID) int64 {
+	horizon := r.log.Horizon()
+	if !r.recent.has(id, horizon) {
+		return 0
+	}
+	return horizon + (r.recent.ids[id]-horizon)/2
 }
 
 func (r *Replica) answer(w write, m msg.Message) {

@@ -78,6 +78,8 @@ type Confirm struct {
 	// End is how far the sender's log is durable, and Tag is as in shardmap.Mark.
 	End line.Pos
 	Tag uint32
+	// Until is as in shardmap.SavedBatch, as far as the sender can tell.
+	Until int64
 	// Machine is where the sender runs. The node fills it in.
 	Machine Machine
 }
@@ -92,6 +94,7 @@ func (m *Confirm) Walk(c *pb.Codec) {
 	pb.Uints(c, 3, &m.Known)
 	pb.Uint(c, 8, &m.End)
 	pb.Uint(c, 9, &m.Tag)
+	pb.Int(c, 10, &m.Until)
 	pb.Uint(c, 15, &m.Machine)
 }
 

@@ -204,6 +204,8 @@ type Bodies struct {
 	Route
 	Taken   int
 	Batches []*line.Batch
+	// Horizon is the sender's, which accounts for any batch that has expired since it was listed.
+	Horizon int64
 }
 
 // Kind implements Message.
@@ -214,6 +216,7 @@ func (m *Bodies) Walk(c *pb.Codec) {
 	m.walk(c)
 	pb.Uint(c, 6, &m.Taken)
 	pb.Batches(c, 7, &m.Batches)
+	pb.Int(c, 15, &m.Horizon)
 }
 
 // PeerRefusal refuses a peer's request.

@@ -76,7 +76,7 @@ var mutants = []mutant{
 	plant("control keeps no marks", "model/shardmap/shard_marks.go",
 		"|| r.Incarnation == 0 {", "|| true {"),
 	plant("a mark of the running incarnation is not checked", "replication/replica/rollback.go",
-		"\tif tag, _ := r.tagAt(m.Pos);", "\tif m.Incarnation == uint64(r.chain.last()) { return false }\n\tif tag, _ := r.tagAt(m.Pos);"),
+		"\tif r.diverged(m) {", "\tif m.Incarnation == uint64(r.chain.last()) { return false }\n\tif r.diverged(m) {"),
 	plant("a rolled-back replica is not lost", "replication/replica/rollback.go",
 		"r.lost, r.hole, r.history = true, 0, milestones{}", "r.repaired = lacked + 1"),
 

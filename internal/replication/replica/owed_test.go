@@ -1,0 +1,182 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/storage/vfs"
+)
+
+// empty has nodes rebuilt, one after another.
+func (w *world) empty(ids ...shardmap.NodeID) {
+	for _, id := range ids {
+		w.restart(id, vfs.NewMem())
+		w.awaitHealthy()
+	}
+}
+
+// expectNoAnswer requires a search with marks to be refused, and the shard to be stranded until its loss is accepted.
+func (w *world) expectNoAnswer(asked shardmap.NodeID, marks shardmap.Marks) {
+	w.t.Helper()
+	w.examine(asked, &msg.Ask{Marks: marks})
+	if v, _ := w.read(asked); v.Refusal == 0 {
+		w.t.Error("the search passed")
+	}
+	w.expectStranded()
+	w.try(w.shard.Accept(w.shard.Members, shardmap.Doubt{Until: w.now.UnixNano(), Reason: "accepted"}))
+	w.change(shardmap.Shard.Commit)
+	w.expectExcused(marks)
+}
+
+func TestTwoOldDisksWithOneGatewaysMarkGiveNoWrongAnswer(t *testing.T) {
+	for name, before := range map[string]func(*world, shardmap.Marks){
+		"at once":                func(*world, shardmap.Marks) {},
+		"after a repair":         func(w *world, marks shardmap.Marks) { w.show(a, marks); w.run(time.Minute) },
+		"after both are rebuilt": func(w *world, _ shardmap.Marks) { w.empty(a, b, a, b, c) },
+		"after both are replaced": func(w *world, _ shardmap.Marks) {
+			for _, move := range [][2]shardmap.NodeID{{a, d}, {b, a}} {
+				w.shrink(move[0])
+				w.restart(move[0], vfs.NewMem())
+				w.try(w.shard.Learn(move[1]))
+				w.change(shardmap.Shard.Add)
+				w.awaitHealthy()
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, asked := range []shardmap.NodeID{a, c} {
+				w := newWorld(t, 1)
+				marks := w.rollBackUnnoticed().Only(a)
+				before(w, marks)
+				w.expectNoAnswer(asked, marks)
+			}
+		})
+	}
+}
+
+// No search comes. The gateway only connects.
+func TestASavedBatchThatNoReplicaHasStrandsTheShard(t *testing.T) {
+	w := newWorld(t, 1)
+	marks := w.rollBackUnnoticed()
+	w.empty(a, b, a, b)
+	w.show(c, marks)
+	w.expectStranded()
+}
+
+// The batch at the marked position was never saved, and is gone for good.
+func TestOneOldDiskThatLostAnUnsavedBatchIsRepaired(t *testing.T) {
+	w := newWorld(t, 1)
+	w.run(time.Second)
+	old := w.nodes[a].disk.Clone()
+	w.nodes[c].cut = true
+	wr := w.write(a, b)
+	unsaved := w.write(a)
+	w.await("saved", func() bool { return wr.saved && unsaved.replies[a] != nil })
+	wr.send(a)
+	w.await("a later confirmation", func() bool { return wr.replies[a].(*msg.Confirm).End == 2 })
+	wr.quorum.Add(a, wr.replies[a].(*msg.Confirm))
+	var saved SavedMarks
+	saved.Record(0, wr.batch.BatchRef, &wr.quorum)
+	w.restart(a, old)
+	w.nodes[c].cut = false
+	w.expectExcused(saved.Of(0))
+	if w.nodes[b].holds(unsaved.batch) {
+		t.Error("the test needs a batch that only the old disk had")
+	}
+}
+
+// b has the batch, and is only out of reach. The mark of a, which would expose it, is not shown.
+func TestABatchThatAnAbsentFellowMayHaveStrandsNothing(t *testing.T) {
+	w := newWorld(t, 1)
+	mark := w.revertBesideACut().Of(b)
+	mark.Incarnation-- // as if b had restarted since
+	w.nodes[c].replica.owe(mark)
+	w.expectRead(c, msg.ReasonUnproven)
+	w.expectRead(a, msg.ReasonAlone)
+	w.run(time.Minute)
+	w.nodes[b].cut = false
+	w.run(time.Minute)
+	w.expectRead(c, 0)
+}
+
+func TestAnExpiredBatchIsNotOwed(t *testing.T) {
+	const retention = time.Hour
+	for name, retried := range map[string]bool{"one attempt": false, "an earlier attempt on the third": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1)
+			expire := func(horizon int64) {
+				for _, id := range w.shard.Members {
+					w.nodes[id].replica.Expire(horizon)
+					w.nodes[id].after(0, w.nodes[id].maintain)
+				}
+			}
+			expire(w.now.Add(-retention).UnixNano())
+			w.nodes[a].cut, w.nodes[b].cut = true, true
+			wr := w.write()
+			first := wr.batch.Arrival
+			if retried {
+				wr.send(c)
+				w.run(time.Minute)
+				again := *wr.batch
+				again.Arrival = w.now.UnixNano()
+				wr.batch, wr.quorum = &again, Quorum{}
+			}
+			w.nodes[a].cut, w.nodes[b].cut, w.nodes[c].cut = false, false, true
+			wr.send(a, b)
+			w.await("saved", func() bool { return wr.saved })
+			var saved SavedMarks
+			saved.Record(0, wr.batch.BatchRef, &wr.quorum)
+			w.nodes[c].cut = false
+			w.run(time.Minute)
+
+			expire(first + 1)
+			w.await("the batch to expire", func() bool { return !w.nodes[c].holds(wr.batch) })
+			w.saved = nil
+			w.reboot(c)
+			w.reboot(a)
+			w.expectExcused(saved.Of(0))
+		})
+	}
+}
+
+// The gateway's last batch reached c, so only the mark's tag shows that b was rebuilt from a log with a hole.
+func TestARepairFromRevertedMemoryVouchesForNothing(t *testing.T) {
+	for name, restarts := range map[string]int{"at once": 0, "after restarts": 2} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1)
+			revert := w.checkpoint(a)
+			w.saveBehindC()
+			marks := w.saveBehindC()
+			w.nodes[b].cut, w.nodes[c].cut = true, false
+			revert()
+			(&writing{w: w, batch: w.saved[1], saved: true, replies: map[shardmap.NodeID]msg.Message{}}).send(a, c)
+			w.save(a, c)
+			w.nodes[b].cut = false
+			w.empty(b)
+			for range restarts {
+				w.reboot(a)
+			}
+			w.expectNoAnswer(a, marks)
+		})
+	}
+}
+
+func TestARepairFromMemoryThatWasRevertedLaterStands(t *testing.T) {
+	w := newWorld(t, 1)
+	early := w.saveBehindC()
+	w.nodes[c].cut = false
+	w.empty(b)
+	revert := w.checkpoint(a)
+	marks := w.saveBehindC()
+	w.nodes[c].cut = false
+	w.empty(b)
+	w.nodes[b].cut = true
+	revert()
+	w.save(a, c)
+	w.show(a, marks)
+	w.nodes[b].cut = false
+	w.expectExcused(marks)
+	w.expectExcused(early)
+}

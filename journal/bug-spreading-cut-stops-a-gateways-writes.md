@@ -1,13 +1,21 @@
 # While the controller's zone is cut off link by link, one gateway can refuse writes
 
-State: open
+State: fixed
 
-**Found by** seed 9127000532 of the simulation, one of 2,000. A further 3,600 seeds passed.
+**Found by** seed 9127000532 of the simulation, one of 2,000.
 
 **How it showed.** A gateway's write failed for want of replicas, though the shard had two outside the cut. No line was lost.
 
-**Cause.** Control dropped a healthy member outside its zone. It is inferred, and not shown, that only this gateway got the new map, and so wrote to one reachable replica.
+**Cause.** The seed's trace shows two. A replica had pulled from a fellow that was still proving itself, and went on reporting it as missed until its next
+pull, 4 s later. Control lost that replica meanwhile, and dropped the healthy fellow on its old word. Of those outside the cut, only one gateway
+got the new map. It wrote to one reachable member, while the two nodes went on in the old epoch.
 
-**What a fix needs.** A gateway would have to go on writing to a member that its map has dropped, until the others have the new epoch. That changes the write path, and has not been tried.
+**Fix.** A replica pulls every 0.5 s from a fellow that it misses, which is within the second that control waits. And when a shard's members cannot
+save a batch, a gateway sends it to the leaving node too. The quorum rule is unchanged, and never depended on the gateway's map.
 
-**Test.** `TestWritesGoOnWhileTheControllersZoneIsCutLinkByLink` in `internal/testing/sim`. It plays the seed, so a change to messages or timers may hide the bug.
+**What failed or was guessed wrong.** The first guess was that only the write path was at fault.
+
+**Cost.** More pulls from a member while it is being rebuilt.
+
+**Test.** `TestAFellowThatWasProvingItselfIsSoonHeardAgain` in `internal/replication/replica`; `TestAGatewayAheadOfTheNodesGoesOnWriting` in
+`internal/testing/sim`. They replace the seed, whose history changes with any message or timer.

@@ -72,7 +72,7 @@ func (r *Replica) pullFinished(t *transfer) {
 	switch {
 	case len(m.Refs) > r.recent.allowance.farBehind() || t.fetched:
 		p.interval = pullInterval / 4 // keep the next barrier short
-	case r.isLearner():
+	case r.isLearner() || p.unanswered: // Control acts on what it last heard of either.
 		p.interval = pullInterval
 	case len(m.Refs) > 0:
 		p.interval = min(2*p.interval, calmPullInterval)

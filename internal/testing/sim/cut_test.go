@@ -125,3 +125,32 @@ func TestAControllerInsideACutDropsNoHealthyMember(t *testing.T) {
 		w.run(2 * patientSearch)
 	})
 }
+
+// Control has dropped a member outside the cut, and of those outside only the gateway has heard.
+func TestAGatewayAheadOfTheNodesGoesOnWriting(t *testing.T) {
+	script(t, func(w *world) {
+		w.awaitHealthy("the start")
+		part := func(a, b int) { w.endings = append(w.endings, raise(&w.cuts[a][b], &w.cuts[b][a])) }
+		inside, dropped, g := w.nodes[0], w.nodes[1], w.gateways[0]
+		for _, outside := range []int{dropped.index, w.nodes[2].index, g.index} {
+			part(w.control.index, outside)
+			part(inside.index, outside)
+		}
+		ahead := *g.run.layout
+		ahead.Shards = slices.Clone(ahead.Shards)
+		shard := &ahead.Shards[0]
+		shard.Epoch, shard.Leaving = shard.Epoch+1, dropped.id
+		shard.Members = slices.DeleteFunc(slices.Clone(shard.Members), func(n shardmap.NodeID) bool { return n == dropped.id })
+		g.run.router.SetMap(&ahead)
+		w.servingSince = w.now
+		for range 5 {
+			w.plan.weather = fair // in which senders are patient
+			w.send(w.newRequest(1), g)
+			w.plan.weather = storm
+			w.run(3 * time.Second)
+		}
+		if len(w.acks) < 5 {
+			t.Errorf("%d of 5 batches were saved", len(w.acks))
+		}
+	})
+}

@@ -288,7 +288,7 @@ func (r *Router) advance(now time.Duration, f *flight) {
 			}
 		}
 	}
-	for _, node := range r.layout.Shards[f.write.Shard].Members {
+	for _, node := range r.recipients(f) {
 		if r.awaitsDisk(f.write.Shard, node) {
 			continue
 		}
@@ -312,7 +312,21 @@ func firstStandIn(f *flight, shards int) line.ShardID {
 
 // viable reports whether f's shard may yet give it confirmations from two machines.
 func (r *Router) viable(f *flight) bool {
-	return r.layout.TwoMachines(r.layout.Shards[f.write.Shard].Members, func(node shardmap.NodeID) bool {
+	return r.mayConfirm(f, r.layout.Shards[f.write.Shard].Members)
+}
+
+// recipients returns the nodes that are sent f. If the members cannot save it, they include the one that is
+// leaving: it and another may not have heard of the change, and their confirmations are as good as any.
+func (r *Router) recipients(f *flight) []shardmap.NodeID {
+	shard := &r.layout.Shards[f.write.Shard]
+	if shard.Leaving != 0 && !r.viable(f) {
+		return shard.Sources()
+	}
+	return shard.Members
+}
+
+func (r *Router) mayConfirm(f *flight, nodes []shardmap.NodeID) bool {
+	return r.layout.TwoMachines(nodes, func(node shardmap.NodeID) bool {
 		a := f.attempt(node)
 		return a.confirmed || !a.refusing && r.net.Alive(node)
 	})

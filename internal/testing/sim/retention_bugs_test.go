@@ -18,7 +18,7 @@ var retentionMutants = []mutant{
 	plant("retention: a recent batch never expires", "replication/replica/recent.go",
 		"ok && arrival >= horizon", "ok || arrival != 0"),
 	plant("retention: a listing carries no horizon", "replication/replica/transfer.go",
-		"r.Expire(m.Horizon)", ""),
+		"r.Expire(m.Horizon) //", "//"),
 	plant("retention: a write carries no horizon", "write/ingest/router.go",
 		"f.write.Horizon = r.layout.Horizon", ""),
 	plant("retention: the newer map's setting wins", "model/shardmap/settings.go",

@@ -1,6 +1,6 @@
 # A shard that has shrunk to two is missing while either is away
 
-State: open
+State: cannot be fixed
 
 **Found by** the simulation.
 
@@ -9,7 +9,17 @@ third is back with every line.
 
 **Cause.** The remaining member cannot know that it has not been replaced, and a dropped replica is no part of a barrier.
 
-**What a fix needs.** Control would have to add a replica on one member's word. The model gives [a wrong answer](swap.md#options) for the simple form
-of that. Planned moves no longer pass through a pair.
+**Why no fix is possible.** Say that the pair is A and B, and C has been dropped. Two things would have to hold:
+
+1. While B is away, control joins C to A, and the two save lines. That is the fix.
+2. With control and C out of reach, A restarts, proves itself from B, and the pair answers. That is what a shrink is for, and nodes may restart while control is down.
+
+Let the first happen, so that A and C save a line. Then A restarts on an empty or old disk, where it reaches only B and a gateway that missed the change.
+None of those three knows of C's addition, so they are in the second case, and answer complete without the line. One bad disk and a cut would give a wrong answer,
+which today takes two. The model finds [the same](swap.md#options). Forbidding the second case would only move the outage, to every restart in a pair while control is down.
+
+Nor can A answer alone, or with the dropped C: it cannot know that a second process has not taken its place beside B.
+
+Planned moves do not pass through a pair. `accept-loss` continues from the remaining member with no loss, on an operator's word that B is gone.
 
 **Test.** `TestAPairThatLosesAMemberUsesTheOneThatReturned` in `internal/replication/replica`.

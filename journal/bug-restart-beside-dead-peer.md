@@ -1,6 +1,6 @@
 # A restart just after another node has died leaves their shards missing
 
-State: open
+State: cannot be fixed
 
 **Found by** the simulation.
 
@@ -9,7 +9,19 @@ The shard is missing, with two good disks, until the dead one returns or the los
 
 **Cause.** A replica cannot tell its own disk from an old copy, so its proof needs every member. It may have confirmed a line with the dead one alone.
 
-**What a fix needs.** A way for a node to know that its disk has not gone back. Trusting the disk would turn one old disk beside a dead node into a
-wrong answer.
+**Why no fix is possible.** Say that A restarts, B runs and C is dead. Take a second history, in which A and C saved one more batch while B missed it, and
+A's machine then came back on a copy of its disk from just before. A's disk, B and control are the same in both. So any rule that answers in the first gives
+a wrong complete answer in the second, after one old disk and one dead node, with the line safe on C's disk. A right answer comes first.
+
+**What was considered.** None of these was built, and none helps after a loss of power:
+
+| sign that the disk has not gone back | verdict |
+| --- | --- |
+| the record says that the last stop was graceful | unsound: a copy taken during an earlier stop says so too |
+| the kernel's boot ID is the same | unsound: a directory can be put back without a reboot |
+| a stopping replica tells its peers where its log ended, and they later vouch that no run came between | seems sound, for graceful stops only. It needs a new message, and a second kind of proof in the model |
+| the end of the log is kept in the machine's memory, outside the process | seems sound for a crash too, but needs a write outside the data directory before each confirmation |
+
+`status --wait` already tells an operator when a planned restart is safe.
 
 **Test.** `TestARestartBesideADeadPeerLeavesTheShardAvailable` in `internal/replication/replica`.

@@ -238,6 +238,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/q"
         - {name: and, in: query, schema: {type: string}, description: A filter to add to the query.}
+        - {name: making, in: query, schema: {type: string}, description: A field's name.}
       responses: &parse
         "200":
           description: The query is sound.
@@ -250,6 +251,7 @@ paths:
                   terms: {type: array, items: {$ref: "#/components/schemas/Term"}}
                   query: {type: string, description: "With and: a query for the lines that match both."}
                   stats: {type: boolean, description: The query has a stats stage.}
+                  making: {type: string, description: "With making, if a stage may make that field: a query for every line, with the stages that make fields."}
         default: {$ref: "#/components/responses/Refused"}
     post: {operationId: parseByForm, summary: "The same, as a form", requestBody: *form, responses: *parse}
 

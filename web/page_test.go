@@ -52,6 +52,28 @@ func TestPage(t *testing.T) {
 		b.expect(".search-bar", "There is no function mean")
 	})
 
+	t.Run("a field that a stage made", func(t *testing.T) {
+		b := openBrowser(t, search(`failed | extract /(?P<order>88-\d+)/ | where trace_id:t1`))
+		b.click(".rows .row", "order 88-4123")
+		b.click(".detail button", "Every line with this order, oldest first")
+		b.expect(".extent", "All 3 lines")
+
+		b = b.newTab(search(`failed trace_id:t1 | logfmt`))
+		b.click(".rows .row", "order 88-4123")
+		b.click(".detail button", "Whole trace")
+		b.expect(".extent", "All 3 lines")
+		if q := b.query(); q != "trace_id:=t1" {
+			t.Errorf("a stored field is followed by %s", q)
+		}
+	})
+
+	t.Run("lines around by a field that a stage made", func(t *testing.T) {
+		b := openBrowser(t, search(`POST | extract /(?P<host>88-\d+)/`))
+		b.click(".rows .row", "POST")
+		b.click(".detail button", "Lines around")
+		b.expect(".context .row", "payment failed for order 88-4123")
+	})
+
 	t.Run("from errors to a trace", func(t *testing.T) {
 		b := openBrowser(t, search("app:shop"))
 		b.expect(".verdict", "Complete, 6 of 6 shards")

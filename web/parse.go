@@ -11,7 +11,8 @@ import (
 )
 
 // serveParse checks a query without running it and lists what to highlight,
-// so that the page needs no parser of its own. It also adds the term in "and".
+// so that the page needs no parser of its own. It also adds the term in "and",
+// and gives the stages that may make the field in "making".
 func serveParse(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Type", "application/json")
 	r.Body = http.MaxBytesReader(w, r.Body, 7*query.MaxLength) // a form may spell a byte with three
@@ -33,9 +34,14 @@ func serveParse(w http.ResponseWriter, r *http.Request) {
 		_ = json.NewEncoder(w).Encode(refusal) // fails only if the client has gone
 		return
 	}
+	var making string
+	if r.Form.Has("making") {
+		making = q.Making(r.Form.Get("making"))
+	}
 	_ = json.NewEncoder(w).Encode(struct {
-		Terms []highlight.Term `json:"terms"`
-		Query string           `json:"query,omitempty"`
-		Stats bool             `json:"stats,omitempty"`
-	}{highlight.Terms(q), narrowed, q.Stats != nil})
+		Terms  []highlight.Term `json:"terms"`
+		Query  string           `json:"query,omitempty"`
+		Stats  bool             `json:"stats,omitempty"`
+		Making string           `json:"making,omitempty"`
+	}{highlight.Terms(q), narrowed, q.Stats != nil, making})
 }

@@ -35,6 +35,7 @@ type Stage struct {
 	Filter *Node
 
 	expression *expression // of an Extract
+	typed      string      // from its "|" on, unless it is a Where
 }
 
 var stageWords = []string{"extract", "json", "logfmt", "size", "where", "stats", "top"}
@@ -84,6 +85,9 @@ func (p *parser) parseStages(q *Query) error {
 		p.skipSpace()
 		if err := p.parseStage(q, word, start); err != nil {
 			return err
+		}
+		if last := len(q.Stages) - 1; last >= 0 && q.Stages[last].Op != Where && q.Stages[last].typed == "" {
+			q.Stages[last].typed = strings.TrimSpace(p.src[start:p.at])
 		}
 		if !p.atStageEnd() && word != "where" {
 			return p.errorAt(p.at, `expected the end of the query, or " | " and one of %s`, strings.Join(stageWords, ", "))
@@ -226,4 +230,18 @@ func (q *Query) Where(filter string) (string, error) {
 	narrowed := strings.TrimSpace(strings.TrimSpace(q.Source[:end]) + " | where " + filter + " " + q.Source[end:])
 	_, err := Parse(narrowed)
 	return narrowed, err
+}
+
+// Making returns a query for every line, with those of q's stages that make fields. It is "" if none can make the named one.
+func (q *Query) Making(name string) string {
+	if !q.MayMake(name) {
+		return ""
+	}
+	parts := []string{"*"}
+	for _, s := range q.Stages {
+		if s.Op != Where {
+			parts = append(parts, s.typed)
+		}
+	}
+	return strings.Join(parts, " ")
 }

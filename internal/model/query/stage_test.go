@@ -81,3 +81,10 @@ func TestBadStages(t *testing.T) {
 		}
 	}
 }
+
+func TestMakingKeepsOnlyTheStagesThatMakeFields(t *testing.T) {
+	q := MustParse(`a | extract /(?P<n>\d+) \| x/ from b | where n>1 | size | stats count() by n`)
+	if got, want := q.Making("n"), `* | extract /(?P<n>\d+) \| x/ from b | size`; got != want || q.Making("host") != "" {
+		t.Errorf("got %q and %q", got, q.Making("host"))
+	}
+}

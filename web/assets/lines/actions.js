@@ -1,16 +1,18 @@
 // What a reader can do with a field or one of its values.
 
-import { go, onShow } from '../app/state.js';
-import { ask, Latest, messageOf } from '../lib/api.js';
+import { go, onShow, state } from '../app/state.js';
+import { ask, collect, Latest, messageOf } from '../lib/api.js';
 import { equals, fitsInQuery } from '../lib/filters.js';
 import { brief } from '../lib/text.js';
 import { iconButton, toast } from '../lib/widgets.js';
 import { columns, toggleColumn } from './columns.js';
 
+/** @import {Line} from '../lib/types.js' */
+
 const narrowing = new Latest();
 
 /** @param {string} text */
-function mention(text) {
+export function mention(text) {
   const box = toast(text);
   setTimeout(() => box.remove(), 6000);
 }
@@ -24,6 +26,22 @@ function mention(text) {
 export function termFor(name, value, quoted) {
   if (!fitsInQuery(value, quoted)) mention('This value is too long for a query, so the filter has only its start.');
   return equals(name, value, quoted);
+}
+
+/**
+ * The query for every line that a term on one of this line's fields matches. If the value was made by a stage, the query keeps the stages.
+ * @param {Line} line
+ * @param {string} name
+ * @param {string} term
+ * @param {AbortSignal} signal
+ * @returns {Promise<string>}
+ */
+export async function queryForAll(line, name, term, signal) {
+  if (!state.q.includes('|')) return term;
+  const { making } = await ask('parse', { q: state.q, making: name }, signal);
+  if (!making) return term;
+  const { lines: [stored] } = await collect('context', { id: line.id, time: line.time, before: 0, after: 0 }, signal);
+  return stored?.fields[name] === line.fields[name] ? term : `${making} | where ${term}`;
 }
 
 /**

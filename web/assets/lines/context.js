@@ -7,6 +7,7 @@ import { equals } from '../lib/filters.js';
 import { brief } from '../lib/text.js';
 import { button, dialog } from '../lib/widgets.js';
 import { missingList, verdictOf } from '../search/verdict.js';
+import { queryForAll } from './actions.js';
 import { usualColumns } from './columns.js';
 import { scopeFields, traceFields } from './detail.js';
 import { datesFor, gridFor, renderRow } from './row.js';
@@ -96,9 +97,10 @@ export class ContextDialog {
   async #load(grown) {
     const { anchor } = this;
     const signal = this.#request.next();
-    const q = state.around in anchor.fields ? equals(state.around, anchor.fields[state.around], anchor.quoted?.[state.around]) : '*';
+    const name = state.around;
     fill(this.#verdict, h('span', 'verdict', h('span', 'spinner'), 'Searching'));
     try {
+      const q = name in anchor.fields ? await queryForAll(anchor, name, equals(name, anchor.fields[name], anchor.quoted?.[name]), signal) : '*';
       const { lines, summary } = await collect('context', { id: anchor.id, time: anchor.time, q, ...this.#wanted, timeout: '5s' }, signal);
       const whole = summary.status === 'complete';
       fill(this.#verdict, verdictOf(summary), !whole && button('Retry', () => this.#load(grown)),

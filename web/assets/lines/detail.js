@@ -8,7 +8,7 @@ import { levelKind } from '../lib/levels.js';
 import { brief, Highlighter, indentJSON, safeJSON, visibleAtLength } from '../lib/text.js';
 import { between, exactStamp, minute } from '../lib/time.js';
 import { button, copy, iconButton } from '../lib/widgets.js';
-import { columnButton, filterButtons, termFor } from './actions.js';
+import { columnButton, filterButtons, mention, queryForAll, termFor } from './actions.js';
 import { linkIDs } from './ids.js';
 import { lineRef, parseLineRef } from './row.js';
 
@@ -27,13 +27,23 @@ export const scopeFields = ['host', 'service'];
  */
 export const traceFields = (line) => Object.keys(line.fields).filter((name) => /^(trace|request)[._]?id$/i.test(name)).sort().reverse();
 
+const following = new Latest();
+
 /**
  * Lists every line with this line's value of a field, in the order that things happened. The panel closes, so that they can be read whole.
  * @param {Line} line
  * @param {string} name
  * @param {Partial<Range>} [range]
  */
-const follow = (line, name, range) => go({ q: termFor(name, line.fields[name], line.quoted?.[name]), first: 'oldest', live: '', line: '', ...range });
+async function follow(line, name, range) {
+  const [signal, from] = [following.next(), state.line];
+  try {
+    const q = await queryForAll(line, name, termFor(name, line.fields[name], line.quoted?.[name]), signal);
+    if (state.line === from) go({ q, first: 'oldest', live: '', line: '', ...range });
+  } catch (error) {
+    if (!signal.aborted) mention(messageOf(error));
+  }
+}
 
 /**
  * A range that a line's whole trace should fit in, which a zoomed one may not.

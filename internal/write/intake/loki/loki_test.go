@@ -57,3 +57,8 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestALabelWinsOverAMemberOfItsName(t *testing.T) {
+	intaketest.Expect(t, loki.DecodeJSON, `{"streams":[{"stream":{"host":"web-1","app":"a"},"values":[["1799143200000000001","{\"msg\":\"m\",\"host\":\"db\",\"app\":\"a\"}"]]}]}`,
+		at+"|m|app=a|host=web-1|host_2=db")
+}

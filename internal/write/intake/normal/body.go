@@ -58,7 +58,7 @@ func (b *Builder) readBody(leveled bool) (unsure bool) {
 	guessed := when.NoYear || when.NoZone && b.clock.Zone == nil
 	if timed && (!b.hasTime || b.timeObserved && !guessed) {
 		b.time, b.hasTime = when.Nanos, true
-		b.borrowed = b.borrowed || when.NoYear || unsteady
+		b.borrowed = b.borrowed || when.NeedsNear() || unsteady
 	}
 	return unsure
 }

@@ -70,7 +70,8 @@ func (b *Builder) lift(prefix string) {
 // where it was stored, and are not part of it.
 func (b *Builder) unwrapExport() bool {
 	id, _ := b.value("id")
-	if _, err := line.ParseID(id); err != nil || !b.hasAny("message") {
+	shard, _ := b.value("shard")
+	if _, err := line.ParseID(id); err != nil || !b.hasAny("message") || !isNumber(shard) || !b.hasAny("fields") && !b.hasUnder("fields.") {
 		return false
 	}
 	b.take("id")

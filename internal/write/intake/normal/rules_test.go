@@ -130,3 +130,11 @@ func TestANumberThatMayBeCutIsNoField(t *testing.T) {
 		f(fmt.Sprintf(`%s"message":%q}`, timed, text), at+"|"+text+fields)
 	}
 }
+
+func TestAnIDAloneDoesNotMakeAnExport(t *testing.T) {
+	f, id := expecter(t), line.ID{}.String()
+	head := `{"id":"` + id + `","time":"` + at + `","message":"m"`
+	f(head+`,"shard":"eu-3"}`, at+"|m|id="+id+"|shard=eu-3")
+	f(head+`,"shard":3}`, at+"|m|id="+id+"|shard=3")
+	f(head+`,"fields":{"a":"b"}}`, at+"|m|fields.a=b|id="+id)
+}

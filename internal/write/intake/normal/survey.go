@@ -36,6 +36,9 @@ func (s *Survey) hasBase(kind uint8) bool { return s.at[kind] > 0 && role{kind, 
 // serving returns the open record's field of a kind, which it must have.
 func (b *Builder) serving(s *Survey, kind int) *line.Field { return &b.fields[b.open+s.at[kind]-1] }
 
+// Message returns the message of the open record, in which s has found one.
+func (b *Builder) Message(s *Survey) string { return b.serving(s, messageKind).Value }
+
 // Survey says what the open record will offer once it is unwrapped, reading
 // times in the given context. It changes the listing, so it is for callers that
 // Discard the record, and not for decoders.

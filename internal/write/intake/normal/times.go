@@ -30,7 +30,7 @@ func (b *Builder) settleTime(s *Survey) (usedAt int, left bool) {
 		return 0, left
 	}
 	if !b.hasTime {
-		b.borrowed = b.borrowed || s.Stamp.NoYear
+		b.borrowed = b.borrowed || s.Stamp.NeedsNear()
 		b.time, b.hasTime = s.Stamp.Nanos, true
 	}
 	if b.time != s.Stamp.Nanos || !s.hasBase(timeKind) { // a name such as eventTime says more than "time"

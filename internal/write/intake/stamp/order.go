@@ -80,6 +80,22 @@ func (c Context) fromWallClock(wall int64) int64 {
 	return first
 }
 
+// settlePass moves a time that the clocks showed twice to its second pass, if it was sent around then.
+func (c Context) settlePass(s *Stamp) {
+	const hour = int64(time.Hour)
+	// These bounds are those below for a change of up to an hour, and spare most times the look at the zone.
+	if c.Written != 0 || c.Near < s.Nanos+hour/4 || c.Near > s.Nanos+2*hour {
+		return
+	}
+	first := s.Nanos / 1e9
+	later := c.offsetAt(first + 7200)
+	back := c.offsetAt(first) - later
+	second := s.Nanos + back*1e9
+	if back > 0 && c.offsetAt(first+back) == later && max(c.Near-second, second-c.Near) < back*1e9/2 {
+		s.Nanos, s.SecondPass = second, true
+	}
+}
+
 func (c Context) offsetAt(seconds int64) int64 {
 	_, offset := time.Unix(seconds, 0).In(c.Zone).Zone()
 	return int64(offset)

@@ -62,3 +62,34 @@ func TestLayouts(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOffsetMayStandApartFromUTC(t *testing.T) {
+	for text, want := range map[string]string{"UTC +05:30": "03:30", "GMT +0100": "08:00", "UTC -08:00": "17:00"} {
+		whole, _ := Context{}.Parse("2027-01-05 09:00:00 " + text)
+		first, _, _ := Context{}.Prefix("2027-01-05 09:00:00 " + text + " up")
+		if want = "2027-01-05T" + want + ":00Z"; format(whole.Nanos) != want || whole != first {
+			t.Errorf("%s gives %s, and %s before text", text, format(whole.Nanos), format(first.Nanos))
+		}
+	}
+	if got, _, _ := (Context{}).Prefix("2027-01-05 09:00:00 UTC -10 degrees"); format(got.Nanos) != "2027-01-05T09:00:00Z" {
+		t.Errorf("a number was taken for an offset: %s", format(got.Nanos))
+	}
+}
+
+func TestTheTimeOfSendingSettlesTheRepeatedHour(t *testing.T) {
+	paris, err := LoadZone("Europe/Paris")
+	if err != nil {
+		t.Fatal(err)
+	}
+	first := time.Date(2026, 10, 25, 0, 30, 0, 0, time.UTC)
+	for sent, want := range map[time.Duration]time.Duration{0: 0, 20 * time.Minute: 0, 59 * time.Minute: time.Hour, 80 * time.Minute: time.Hour, 48 * time.Hour: 0} {
+		for _, text := range []string{"2026-10-25 02:30:00", "Oct 25 02:30:00"} {
+			if got, _ := (Context{Zone: paris, Near: first.Add(sent).UnixNano()}).Parse(text); got.Nanos != first.Add(want).UnixNano() {
+				t.Errorf("%s, sent %s after its first pass, gives %s", text, sent, format(got.Nanos))
+			}
+		}
+	}
+	if got, _ := (Context{Zone: paris, Near: first.UnixNano()}).Parse("2026-10-25 01:30:00"); got.Nanos != first.Add(-time.Hour).UnixNano() {
+		t.Errorf("a time that is shown once gives %s", format(got.Nanos))
+	}
+}

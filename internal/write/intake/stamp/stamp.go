@@ -15,7 +15,8 @@ type Context struct {
 	// Zone is the zone of a time that names none. Nil means UTC.
 	Zone *time.Location
 	// Near picks the year of a time that has none: the one that puts it
-	// closest. If Near is 0, such a time is not usable.
+	// closest. If Near is 0, such a time is not usable. Outside a
+	// file, it also settles the hour that is repeated in autumn.
 	Near int64
 	// Previous is the time of the line before, in the same file, or 0. It
 	// settles the hour that is repeated in autumn.
@@ -34,11 +35,16 @@ type Stamp struct {
 	NoZone, NoYear bool
 	// UnreadZone says that the time names a zone such as CST, which several places use.
 	UnreadZone bool
+	// SecondPass says that the clocks showed the time twice, and that Context.Near chose the second.
+	SecondPass bool
 	// Order is set by a date of numbers that can be read in only one order.
 	Order Order
 	// Ambiguous marks one that could be read in several, so that the Context had to choose.
 	Ambiguous bool
 }
+
+// NeedsNear reports whether another Context.Near might give another time.
+func (s Stamp) NeedsNear() bool { return s.NoYear || s.SecondPass }
 
 // Parse reads a value that is a timestamp and nothing else: a date and time,
 // or a number of seconds, milliseconds, microseconds or nanoseconds.
@@ -101,6 +107,14 @@ const nanosPerDay = int64(24 * time.Hour)
 func Unset(nanos int64) bool { return nanos >= 0 && nanos < nanosPerDay }
 
 func (c Context) resolve(t *civil) (Stamp, bool) {
+	stamp, ok := c.resolveDate(t)
+	if ok && stamp.NoZone && c.Zone != nil {
+		c.settlePass(&stamp)
+	}
+	return stamp, ok
+}
+
+func (c Context) resolveDate(t *civil) (Stamp, bool) {
 	if t.eitherOrder {
 		return c.resolveOrder(t)
 	}

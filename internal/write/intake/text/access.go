@@ -147,7 +147,7 @@ func cutQuoted(text string) (value, rest string, ok bool) {
 			return text[1:], "", true
 		}
 		end += n
-		if text[end-1] != '\\' {
+		if backslashes := end - len(strings.TrimRight(text[:end], `\`)); backslashes%2 == 0 {
 			return text[1:end], text[end+1:], true
 		}
 	}

@@ -18,17 +18,27 @@ func (p *Parser) emit(e *entry, end int) {
 		p.in.Carry.Piece = e.piece
 	}
 	p.in.Carry.Order, p.in.Carry.Columns = p.clock.Order, p.columns
-	trimmed := strings.TrimSpace(e.text)
+	trimmed, afterRecord := strings.TrimSpace(e.text), p.in.Carry.AfterRecord
+	p.in.Carry.AfterRecord = e.json || afterRecord && trimmed == ""
 	switch {
 	case normal.Blank(e.text):
 	case e.piece > 0:
 		p.emitLine(e, end)
-	case trimmed == "[" || trimmed == "]": // These enclose an array that has a record on each line.
+	case trimmed == "[" && p.recordFollows(end), trimmed == "]" && afterRecord: // These enclose an array that has a record on each line.
 	case e.json && p.emitOTLP(e, end):
 	case (e.json && !e.timed || strings.HasPrefix(trimmed, "[")) && p.emitArray(e, end):
 	default:
 		p.emitLine(e, end)
 	}
+}
+
+// recordFollows reports whether the first line from an offset that is not blank starts an object.
+func (p *Parser) recordFollows(at int) bool {
+	var next entry
+	for ok := true; ok && normal.Blank(next.written); {
+		at, ok = p.read(at, &next)
+	}
+	return strings.HasPrefix(strings.TrimSpace(next.written), "{")
 }
 
 func (p *Parser) emitLine(e *entry, end int) {

@@ -25,6 +25,9 @@ func (p *Parser) gather(head *entry, start, end int, next *entry) (_, after int,
 	}
 	p.learnFrom(head)
 	after, ok = p.read(end, next)
+	if !ok && p.in.Flush == More && strings.TrimSpace(head.text) == "[" {
+		return end, -1, false // What follows shows whether it opens an array of records.
+	}
 	if !p.Join || head.json || head.row || normal.Blank(head.text) {
 		return end, after, ok
 	}

@@ -57,3 +57,15 @@ func TestCutLinesAreJoinedForEachStream(t *testing.T) {
 		t.Errorf("it took %d lines, in %q", lines, data[:used])
 	}
 }
+
+func TestOnlyTheBracketsAroundRecordsAreLeftOut(t *testing.T) {
+	expectEvents(t, "hosts", "[", "1", "]", "end")
+	expect(t, "[\n"+`{"time":"`+at+`","msg":"a"},`+"\n"+`{"msg":"b"}`+"\n]\n", at+"|a", at+"|b")
+}
+
+func TestAnEscapedBackslashMayEndAQuotedColumn(t *testing.T) {
+	got := convert(t, `::1 - - [05/Jan/2027:09:00:00 +0000] "GET / HTTP/1.1" 500 1 "http://x/\\" "curl"`, 1000)
+	if agent, _ := got[0].Field("user_agent"); agent != "curl" {
+		t.Errorf("got %v", got)
+	}
+}

@@ -49,6 +49,8 @@ type Carry struct {
 	Order stamp.Order `json:"date_order,omitempty"`
 	// Columns is the file's last "#Fields:" directive, without that word.
 	Columns string `json:"columns,omitempty"`
+	// AfterRecord says that the last line was a JSON object, so a "]" may close an array of them.
+	AfterRecord bool `json:"after_record,omitempty"`
 }
 
 // Input is some unread text of one file.
@@ -103,6 +105,7 @@ type Parser struct {
 type entry struct {
 	text      string // a JSON object, or else the message
 	written   string // the line as it stands, inside any envelope
+	message   string // that of an object, if the object has no time
 	json      bool
 	bare      bool // it is an object with no message
 	stamp     stamp.Stamp

@@ -166,6 +166,9 @@ func (p *Parser) survey(e *entry) (hasMessage bool) {
 		}
 	}
 	hasMessage, e.leveled = survey.HasMessage(), p.builder.Has(&survey, "level")
+	if hasMessage && !e.timed {
+		e.message = p.builder.Message(&survey)
+	}
 	e.start = text.Unmarked
 	if e.timed || hasMessage || e.leveled {
 		e.start = text.Marked

@@ -38,7 +38,7 @@ const maxRecordsBytes = 32 << 20
 // exporter saves them. It reports whether the entry was one.
 func (p *Parser) emitOTLP(e *entry, end int) bool {
 	quote := strings.IndexByte(e.text, '"')
-	if quote < 0 || !strings.HasPrefix(e.text[quote:], `"resourceLogs"`) || strings.Trim(e.text[:quote], "{ \t") != "" {
+	if quote < 0 || !strings.HasPrefix(e.text[quote:], `"resourceLogs"`) && !strings.HasPrefix(e.text[quote:], `"resource_logs"`) || strings.Trim(e.text[:quote], "{ \t") != "" {
 		return false
 	}
 	start, lines := len(p.out), p.lines

@@ -12,6 +12,13 @@ import (
 // timeOf picks an entry's time, and says whether the gateway would find the same.
 func (p *Parser) timeOf(e *entry, end int) (nanos int64, own bool) {
 	carry := p.in.Carry
+	if !e.timed && e.message != "" {
+		inner := entry{text: strings.TrimRight(e.message, "\r\n")}
+		p.recognise(&inner)
+		if inner.timed && inner.start == text.Marked {
+			e.stamp, e.timed, e.overruled = inner.stamp, true, true
+		}
+	}
 	complete := e.timed && !e.stamp.NoZone && !e.stamp.NoYear
 	switch {
 	case e.container.time != 0 && (!complete || !e.container.couldBeFrom(e.stamp.Nanos) && p.TimeField == "" && p.TimeLayout == nil):

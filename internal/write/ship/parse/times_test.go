@@ -88,3 +88,13 @@ func TestContainerLinesThatWereWrittenApartAreNotJoined(t *testing.T) {
 		expectTimes(t, &parse.Parser{Join: true}, text, at, later)
 	}
 }
+
+func TestARecordTakesTheTimeInItsMessageAsAtTheGateway(t *testing.T) {
+	for _, record := range []string{
+		`{"log":"` + at + ` ERROR one\n","kubernetes":{"pod":"a"}}`, `{"message":"2027-01-05 10:00:00 ERROR two"}`, `{"log":"{\"ts\":1799143200}"}`,
+		`{"resource_logs":[{"scope_logs":[{"log_records":[{"time_unix_nano":1799143200000000000,"body":{"string_value":"three"}}]}]}]}`,
+	} {
+		expectTimes(t, new(parse.Parser), record, at)
+	}
+	expectTimes(t, new(parse.Parser), `{"message":"order due `+at+`"}`, now)
+}

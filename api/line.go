@@ -22,9 +22,6 @@ type Line struct {
 	Quoted map[string]string `json:"quoted,omitempty"`
 }
 
-// MaxQuotedBytes is the longest value that gets a quoted spelling. That of a longer one might not fit in a query.
-const MaxQuotedBytes = 8000
-
 // Trailer is a record of a stream that is not a line. Exactly one of its
 // members is set.
 type Trailer struct {

@@ -1,6 +1,6 @@
 # Invalid UTF-8 in a long message comes back changed
 
-State: open
+State: fixed
 
 **Found by** a review of the documents.
 
@@ -9,9 +9,13 @@ query can name them.
 
 **Cause.** JSON cannot carry such bytes. An answer spelled them in `quoted` for fields of up to 8,000 bytes, and not for the message.
 
-**What was done.** `quoted` has the message too, and an export that is sent back gets its bytes again.
+**Fix.** `quoted` has the message too, and values of any length, in lines, buckets and rows. An export that is sent back gets its bytes again.
 
-**What a fix needs.** A message or a value of over 8,000 bytes still has no exact spelling. That takes up to five times its size, so a line of 1 MiB would
-have to be paid for in the searches' memory and in the client's longest record.
+The limit was thought to protect memory. But a line of many short values could already take eleven times its size, so the largest stored line is no larger now. Stages can triple a line, which
+would not fit in a frame, so one line has at most 2 MiB quoted.
 
-**Test.** `TestLongMessagesThatDifferInInvalidBytesComeBackDifferent` in `cmd/shardlight` is expected to fail. `TestMessagesThatDifferInInvalidBytesComeBackDifferent` passes.
+**What stays.** A field's name has no exact spelling, and comes back with U+FFFD.
+
+**Cost.** A long value that is not UTF-8 is sent twice.
+
+**Test.** `TestLongMessagesThatDifferInInvalidBytesComeBackDifferent` in `cmd/shardlight`, and `TestTheLargestLinesHaveExactBytesAndFitInAFrame` in `internal/read/serve`.

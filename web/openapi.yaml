@@ -359,7 +359,7 @@ components:
         time: {type: string, format: date-time}
         message: {type: string}
         fields: {type: object, additionalProperties: {type: string}}
-        quoted: {type: object, additionalProperties: {type: string}, description: "For each field whose value is not UTF-8 and has at most 8,000 bytes, that value as a query spells it. Such a message is under the name message."}
+        quoted: {type: object, additionalProperties: {type: string}, description: "For each field whose value is not UTF-8, that value as a query spells it. Such a message is under the name message."}
     Trailer:
       type: object
       description: A record that is not a line.
@@ -457,7 +457,7 @@ components:
       properties:
         time: {type: string, format: date-time, description: The start of the step.}
         value: {type: string, description: Absent for the lines that lack the by field.}
-        quoted: {type: string, description: "The value as a query spells it, if it is not UTF-8 and has at most 8,000 bytes."}
+        quoted: {type: string, description: "The value as a query spells it, if it is not UTF-8."}
         count: {type: integer, format: int64}
     Statistics:
       type: object
@@ -516,7 +516,7 @@ components:
       required: [value, count]
       properties:
         value: {type: string}
-        quoted: {type: string, description: "The value as a query spells it, if it is not UTF-8 and has at most 8,000 bytes."}
+        quoted: {type: string, description: "The value as a query spells it, if it is not UTF-8."}
         count: {type: integer, format: int64}
     Term:
       type: object

@@ -191,6 +191,7 @@ func TestGatewayFollowsItsDescription(t *testing.T) {
 	c.read(ok, "overview", "oldest=1")
 	c.read(ok, "parse", "q=a+host:%3Db+/c/")
 	c.read(ok, "parse", "q=a+OR+b&and=host:%3Db")
+	c.read(ok, "parse", "q=a+%7C+logfmt&making=host")
 	lines, _, err := cluster.Client().SearchAll(t.Context(), client.SearchRequest{Query: "plain", Timeout: time.Minute})
 	if err != nil || len(lines) != 1 {
 		t.Fatal(lines, err)

@@ -51,7 +51,7 @@ func TestAnyValueGivesAScope(t *testing.T) {
 	long := strings.Repeat("é ", 20_000)
 	for want, match := range map[string]api.Line{
 		`"host":=$"caf\xe9"`: {Fields: map[string]string{"host": "caf\ufffd"}, Quoted: map[string]string{"host": `$"caf\xe9"`}},
-		`"host":"caf"*`:      {Fields: map[string]string{"host": "caf\ufffd" + long}},
+		`"host":"caf"*`:      {Fields: map[string]string{"host": "caf\ufffd" + long}, Quoted: map[string]string{"host": `$"caf\xe9` + long + `"`}},
 		`"host":"` + strings.Repeat("é ", 66) + `é"*`: {Fields: map[string]string{"host": long}},
 	} {
 		got := around.scope(&match)

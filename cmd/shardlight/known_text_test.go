@@ -44,9 +44,8 @@ func TestMessagesThatDifferInInvalidBytesComeBackDifferent(t *testing.T) {
 }
 
 func TestLongMessagesThatDifferInInvalidBytesComeBackDifferent(t *testing.T) {
-	known.Bug(t, "bug-invalid-utf8-comes-back-changed.md", func(t *testing.T) {
-		expectInvalidBytesToComeBack(t, strings.Repeat("caf", 3000))
-	})
+	expectInvalidBytesToComeBack(t, strings.Repeat("caf", 3000))
+	expectInvalidBytesToComeBack(t, strings.Repeat("\xe9", 1_000_000))
 }
 
 func TestPastedTextFindsItsLine(t *testing.T) {

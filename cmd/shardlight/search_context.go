@@ -47,10 +47,9 @@ func (f *contextFlags) scope(match *api.Line) string {
 		if !isQuoted {
 			spelled = query.Quote(value)
 		}
-		isExact := isQuoted || len(value) <= api.MaxQuotedBytes || !strings.ContainsRune(value, utf8.RuneError)
 		start, _, _ := strings.Cut(strings.ToValidUTF8(value[:min(len(value), scopeStartBytes)], ""), string(utf8.RuneError))
 		switch {
-		case isExact && len(spelled) <= maxScopeBytes/len(f.same):
+		case len(spelled) <= maxScopeBytes/len(f.same):
 			filters = append(filters, query.Quote(name)+":="+spelled)
 		case start != "":
 			filters = append(filters, query.Quote(name)+":"+query.Quote(start)+"*")
@@ -65,7 +64,7 @@ func (f *contextFlags) scope(match *api.Line) string {
 func (f *contextFlags) shares(match, line *api.Line) bool {
 	return !slices.ContainsFunc(f.same, func(name string) bool {
 		value := match.Fields[name]
-		return len(value) > scopeStartBytes && line.Fields[name] != value
+		return len(value) > scopeStartBytes && (line.Fields[name] != value || line.Quoted[name] != match.Quoted[name])
 	})
 }
 

@@ -42,10 +42,12 @@ func CutPair(text string, arena *Arena) (key, value, rest string, ok bool) {
 	return text[:n], value, rest, ok
 }
 
+func endsValue(c byte) bool { return c <= ' ' && (c == ' ' || c == '\t' || c == '\n' || c == '\r') }
+
 func cutValue(text string, arena *Arena) (value, rest string, ok bool) {
 	if !strings.HasPrefix(text, `"`) {
 		end := 0
-		for end < len(text) && (text[end] > ' ' || text[end] != ' ' && text[end] != '\t') {
+		for end < len(text) && !endsValue(text[end]) {
 			end++
 		}
 		return text[:end], text[end:], true
@@ -61,7 +63,7 @@ func cutValue(text string, arena *Arena) (value, rest string, ok bool) {
 	if !ok {
 		value, rest, ok = cutGoString(text)
 	}
-	return value, rest, ok && (rest == "" || rest[0] == ' ' || rest[0] == '\t')
+	return value, rest, ok && (rest == "" || endsValue(rest[0]))
 }
 
 // cutGoString reads what JSON has no place for, such as \x1b or a bare tab.

@@ -107,7 +107,7 @@ func (p *Pipeline) addFields(stage int, r *line.Record) {
 	case JSON:
 		p.readJSON(text)
 	case Logfmt:
-		p.readLogfmt(text)
+		p.readLogfmt(shown(text))
 	case Size:
 		p.add(SizeField, strconv.Itoa(p.size))
 	}
@@ -189,7 +189,7 @@ func (p *Pipeline) readLogfmt(text string) {
 			p.add(key, value)
 			text = rest
 		}
-		space := strings.IndexAny(text, " \t\n")
+		space := strings.IndexAny(text, " \t\n\r")
 		if space < 0 {
 			return
 		}

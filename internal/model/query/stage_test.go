@@ -88,3 +88,12 @@ func TestMakingKeepsOnlyTheStagesThatMakeFields(t *testing.T) {
 		t.Errorf("got %q and %q", got, q.Making("host"))
 	}
 }
+
+func TestLogfmtValuesEndWithTheirLineAndIgnoreColours(t *testing.T) {
+	q := MustParse(`* | logfmt | where "took"==250`)
+	for _, message := range []string{"took=250\njava.lang.Error: x", "took=250\r\n", "a=1\rtook=\"250\"\nat x", "took=\"250\"\r\n", "\x1b[31mtook\x1b[0m=250"} {
+		if !q.Match(&line.Record{Message: message}) {
+			t.Errorf("%q has no such field", message)
+		}
+	}
+}

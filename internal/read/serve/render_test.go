@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/rpc/wire"
 )
 
 func FuzzRenderedLineReadsBack(f *testing.F) {
@@ -30,10 +31,19 @@ func FuzzRenderedLineReadsBack(f *testing.F) {
 		if got.ID != id.String() || got.Shard != 3 || got.Time.UnixNano() != time || got.Message != want || got.Fields["a"+want] != want || len(got.Fields) != 2 {
 			t.Errorf("%q came back as %+v", text, got)
 		}
-		if quoted := got.Quoted["a"+want]; want != text && len(text) <= api.MaxQuotedBytes && quoted != "$"+strconv.Quote(text) || want == text && got.Quoted != nil {
+		if quoted := got.Quoted["a"+want]; want != text && quoted != "$"+strconv.Quote(text) || want == text && got.Quoted != nil {
 			t.Errorf("%q is quoted as %q", text, got.Quoted)
 		}
 	})
+}
+
+func TestTheLargestLinesHaveExactBytesAndFitInAFrame(t *testing.T) {
+	text := "\xff" + strings.Repeat("\x01", line.MaxLineBytes-1)
+	out := new(Renderer).Append(nil, 0, line.ID{}, &line.Record{Message: text, Fields: []line.Field{{Name: "a", Value: text}, {Name: "b", Value: text}}})
+	var got api.Line
+	if err := json.Unmarshal(out, &got); err != nil || got.Quoted["message"] != "$"+strconv.Quote(text) || len(out) > wire.MaxFrameBytes-line.MaxLineBytes {
+		t.Errorf("%d bytes spell the message in %d: %v", len(out), len(got.Quoted["message"]), err)
+	}
 }
 
 func BenchmarkRender(b *testing.B) {

@@ -1,7 +1,7 @@
 // Writes pieces of queries. The gateway is the only parser.
 
-/** The gateway's api.MaxQuotedBytes, and most of the 32 KiB that a query may have. */
-const maxQuotedBytes = 8000, maxTermBytes = 30_000;
+/** Most of the 32 KiB that a query may have. */
+const maxTermBytes = 30_000;
 /** How much of a value a filter has, if the whole cannot fit. */
 const startLength = 500;
 
@@ -26,8 +26,7 @@ const byteLength = (text) => new TextEncoder().encode(text).length;
  * @param {string} value
  * @param {string} [quoted]
  */
-export const fitsInQuery = (value, quoted) =>
-  byteLength(quoted ?? quote(value)) <= maxTermBytes && (quoted !== undefined || !value.includes('\ufffd') || byteLength(value) <= maxQuotedBytes);
+export const fitsInQuery = (value, quoted) => byteLength(quoted ?? quote(value)) <= maxTermBytes;
 
 /** @param {string} name */
 export const spellName = (name) => (/^[A-Za-z_@][\w.-]*$/.test(name) ? name : quote(name));

@@ -1,6 +1,7 @@
 package ship
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"strings"
@@ -8,6 +9,8 @@ import (
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/ianaindex"
+	"golang.org/x/text/encoding/japanese"
+	"golang.org/x/text/encoding/simplifiedchinese"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/encoding/unicode/utf32"
 	"golang.org/x/text/transform"
@@ -49,6 +52,10 @@ type decoding struct {
 	raw     []byte
 	decoder transform.Transformer // nil if the text is the raw bytes
 	ended   bool
+	// shifts says that the encoding has sequences which only change its state. The
+	// decoder takes those at a line's start early, and ahead counts their bytes.
+	shifts bool
+	ahead  int
 }
 
 // decode leaves out a last character that is incomplete, unless the text has ended.
@@ -64,19 +71,26 @@ func decode(raw []byte, from encoding.Encoding, ended bool) (decoding, error) {
 		return decoding{}, err
 	}
 	decoder.Reset()
-	return decoding{text[:n], raw, decoder, ended}, nil
+	shifts := from == japanese.ISO2022JP || from == simplifiedchinese.HZGB2312
+	return decoding{text: text[:n], raw: raw, decoder: decoder, ended: ended, shifts: shifts}, nil
 }
 
 // skip drops n bytes of the text, and returns how many raw bytes they came from.
 func (d *decoding) skip(n int) int {
+	endsLine := bytes.HasSuffix(d.text[:n], []byte("\n"))
 	d.text = d.text[n:]
 	if d.decoder == nil {
 		return n
 	}
 	// Decoding stops, with an error that says so, when it has filled n bytes.
 	_, used, _ := d.decoder.Transform(make([]byte, n), d.raw, d.ended)
+	owed := d.ahead
+	d.ahead = 0
+	if d.shifts && endsLine && (!d.ended || len(d.text) > 0) { // the next read starts a new decoder, which needs them
+		d.ahead = used - (bytes.LastIndexByte(d.raw[:used], '\n') + 1)
+	}
 	d.raw = d.raw[used:]
-	return used
+	return owed + used - d.ahead
 }
 
 var errWide = errors.New("it is not UTF-8: zero bytes stand between its letters. Name its encoding, as in --encoding utf-16le")

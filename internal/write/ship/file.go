@@ -134,6 +134,7 @@ func (f *file) readPacked(work []byte) ([]byte, error) {
 			return nil, errReplaced
 		}
 		f.moveTo(p)
+		pauseBetweenFiles(p.rest.Reader)
 		f.marked, f.Proven = p.rest.marked, version
 		f.text, f.window, f.held, work = p.rest, p.before, 0, append(work[:0], p.before...)
 	}
@@ -142,11 +143,33 @@ func (f *file) readPacked(work []byte) ([]byte, error) {
 		n, err := f.text.Read(work[len(work):limit])
 		work = work[:len(work)+n]
 		if err != nil {
-			f.text, f.broken = nil, !errors.Is(err, io.EOF)
+			if !errors.Is(err, errNextFile) {
+				f.text, f.broken = nil, !errors.Is(err, io.EOF)
+			}
 			return work, err
 		}
 	}
 	return work, nil
+}
+
+// noteEnd records that the text has been read to its end, at an offset.
+func (f *file) noteEnd(offset int64) {
+	if offset == f.End {
+		return
+	}
+	if info, err := f.handle.Stat(); err == nil {
+		f.End, f.Paused = offset, info.ModTime().UnixNano()
+	}
+}
+
+// wasSilent reports whether a file's next text may have been written long after
+// the last. It goes by the file's times, since ship may not have been running.
+func (f *file) wasSilent() bool {
+	if f.Time == 0 || f.Paused == 0 || f.position() != f.End {
+		return false
+	}
+	info, err := f.handle.Stat()
+	return err == nil && info.ModTime().Sub(time.Unix(0, f.Paused)) > staleAfter
 }
 
 func (f *file) stat() error {

@@ -47,6 +47,8 @@ type chunk struct {
 	data   []byte
 	stream *stream
 	ended  bool
+	// endsFile says that it ends one of an archive's files.
+	endsFile bool
 }
 
 const pipeChunkBytes = 64 << 10
@@ -137,6 +139,10 @@ func (p *pipe) pump(from *source, kept *spool) error {
 	for first := true; err == nil; first = false {
 		var n int
 		n, err = text.Read(buffer)
+		endsFile := errors.Is(err, errNextFile)
+		if endsFile {
+			err = nil
+		}
 		if first {
 			atStart := kept == nil || kept.start.Offset == 0
 			st.marked = st.marked || atStart && p.config.Encoding != nil && hasMagic(buffer[:n], utf8Mark)
@@ -149,8 +155,8 @@ func (p *pipe) pump(from *source, kept *spool) error {
 		if st.packed && kept != nil && from != nil && from.used && !kept.dropped && kept.end > p.config.OutboxBytes && err == nil {
 			err = kept.drop()
 		}
-		if n > 0 {
-			p.chunks <- chunk{data: slices.Clone(buffer[:n]), stream: st}
+		if n > 0 || endsFile {
+			p.chunks <- chunk{data: slices.Clone(buffer[:n]), stream: st, endsFile: endsFile}
 			signal(p.wake)
 		}
 	}
@@ -192,6 +198,7 @@ func (st *stream) open(from *source) (io.Reader, error) {
 	if err == nil {
 		st.packed, st.marked = !text.bare, st.marked || text.marked
 		_, err = io.CopyN(io.Discard, text, start.Offset)
+		pauseBetweenFiles(text.Reader)
 	}
 	return text, err
 }
@@ -239,11 +246,13 @@ func (p *pipe) accept(b *batch, next chunk) error {
 		}
 	}
 	p.held, p.lastData = append(p.held, next.data...), time.Now()
-	if !next.ended {
+	if !next.ended && !next.endsFile {
 		return p.deliver(b, parse.More)
 	}
 	err := p.deliver(b, parse.End)
-	if err == nil && kept != nil {
+	if next.endsFile {
+		p.carry = parse.Carry{}
+	} else if err == nil && kept != nil {
 		b.note(kept, spooled{Ended: true})
 	}
 	return err

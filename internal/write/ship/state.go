@@ -69,6 +69,9 @@ type cursor struct {
 	// Cuts are the start of a container's line, from the end of the generation before.
 	Cuts []byte `json:"cuts,omitempty"`
 	parse.Carry
+	// End is where the text ended when it was last read to its end, and Paused the file's time of modification then.
+	End    int64 `json:"end,omitempty"`
+	Paused int64 `json:"paused,omitempty"`
 	// Finished is the size on disk of a compressed file that was read to its end.
 	Finished int64 `json:"finished,omitempty"`
 	// Replaced says that the inode was seen to hold something else.

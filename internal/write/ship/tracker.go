@@ -144,6 +144,11 @@ func (t *tracker) readOnce(f *file) (more bool, _ error) {
 		t.moving[f.Family] = true
 		return false, nil
 	}
+	if errors.Is(err, errNextFile) {
+		err = f.deliver(t.batch, work, parse.End)
+		f.Carry = parse.Carry{}
+		return true, err
+	}
 	ended := errors.Is(err, io.EOF)
 	// A followed file that ends too soon is still being compressed.
 	if err != nil && !ended && (!t.follow || !errors.Is(err, io.ErrUnexpectedEOF)) {
@@ -157,12 +162,15 @@ func (t *tracker) readOnce(f *file) (more bool, _ error) {
 		return true, nil
 	}
 	if len(work) > len(f.window) {
-		if time.Since(f.lastData) > staleAfter && t.follow && f.caughtUp {
+		if time.Since(f.lastData) > staleAfter && t.follow && f.caughtUp || f.wasSilent() {
 			f.Time = 0
 		}
 		f.lastData = time.Now()
 	}
 	f.caughtUp = ended
+	if ended {
+		f.noteEnd(f.position() + int64(len(work)-len(f.window)))
+	}
 	flush := parse.More
 	if err != nil && (!ended || f.broken || !t.follow || f.rotated || time.Since(f.lastData) > quietAfter) {
 		flush = parse.Quiet

@@ -151,6 +151,19 @@ type tarText struct {
 	layers  int
 	member  io.Reader
 	midLine bool
+	// pauses makes Read return errNextFile after each file, and inFile says that it is still to.
+	pauses, inFile bool
+}
+
+// errNextFile is no failure: one of an archive's files has ended, and reading may go on.
+var errNextFile = errors.New("the archive's next file follows")
+
+// pauseBetweenFiles makes a text return errNextFile where that applies.
+func pauseBetweenFiles(text io.Reader) {
+	if t, isArchive := text.(*tarText); isArchive {
+		t.pauses = true
+		pauseBetweenFiles(t.member)
+	}
 }
 
 func (t *tarText) Read(p []byte) (int, error) {
@@ -174,6 +187,10 @@ func (t *tarText) Read(p []byte) (int, error) {
 			p[0], t.midLine = '\n', false
 			return 1, nil
 		}
+		if t.inFile && t.pauses {
+			t.inFile = false
+			return 0, errNextFile
+		}
 		if err := t.next(); err != nil {
 			return 0, err
 		}
@@ -191,6 +208,9 @@ func (t *tarText) next() error {
 		return nil
 	}
 	member, err := unpack(t.archive, false, t.layers)
-	t.member = member.Reader
+	t.member, t.inFile = member.Reader, true
+	if t.pauses {
+		pauseBetweenFiles(t.member)
+	}
 	return err
 }

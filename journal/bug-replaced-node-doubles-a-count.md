@@ -1,6 +1,6 @@
 # Lines that a replaced node gives back are counted twice, if shards were added meanwhile
 
-State: open
+State: fixed
 
 **Found by** an independent tester of [the fix that keeps such a node's lines](bug-released-replica-deletes-last-copy.md), after its developer had suspected it.
 
@@ -10,7 +10,10 @@ and the lines were restored or sent again. When the replaced node was started, a
 **Cause.** Adding shards keeps a batch's home only if the survey saw a line so late, and it does not ask a node that control has released. So the second copies went to
 the new shards. The first came back to the old one, unmarked, and counts drop only the copies that are marked as diverted.
 
-**What a fix needs.** Batches that come back after a growth could be marked as diverted from their new home. A replica does not know the homes, and the lines can also
-come back on a member's own old disk, by ordinary pulls. It has not been tried. The fix that exposed it stays: before, that node deleted the only copy.
+**Fix.** After an accepted loss every node is [unchecked](bug-replaced-node-undoes-a-delete.md) until it has reported on its disk. `admin shards` is refused while
+such a node is down, and a growth that had begun sets no fence. So the survey sees the lines that come back. [A disk that is put back later](bug-disk-put-back-after-a-loss.md) is left.
 
-**Test.** `TestAReplacedNodeCountsNoLineTwiceAfterShardsWereAdded` in `internal/server/node`.
+**Cost.** After a loss, no new shards until every node that was down is back or removed.
+
+**Test.** `TestAReplacedNodeCountsNoLineTwiceAfterShardsWereAdded` in `internal/server/node`, which now demands the refusal first, and
+`TestNoFenceIsSetWhileANodeMayHoldLostLines` in `internal/cluster/placement`.

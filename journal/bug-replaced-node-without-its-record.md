@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** A replica that has batches and no record, and is not a member, takes itself to have missed any loss that its shard has had. The members copy it before it is released.
 
-**Cost.** Such a node is also copied needlessly, once, if the loss or a restore came before it was replaced. What it gives back is subject to [the open bug about deletes](bug-replaced-node-undoes-a-delete.md).
+**Cost.** Such a node is also copied needlessly, once, if the loss or a restore came before it was replaced.
 
 **Test.** `TestAReleasedReplicaWithoutItsRecordGivesBackWhatTheShardHasLost` in `internal/replication/replica`.

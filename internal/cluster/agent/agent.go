@@ -55,6 +55,8 @@ type Config struct {
 	SlowDisk func() bool
 	// Erased is as in msg.Heartbeat. It is called as Reports is.
 	Erased func() int
+	// Followed is as in msg.Heartbeat. It is called just before Reports.
+	Followed func() uint64
 	// SlowShards, which a gateway may set, lists the shards that hold up its searches.
 	SlowShards func() []line.ShardID
 	// Stored returns the size of those replicas, and their lines in an earlier format. It may wait for a disk.

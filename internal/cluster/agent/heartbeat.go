@@ -116,6 +116,9 @@ func (a *Agent) heartbeat(first bool) *msg.Heartbeat {
 		beat.Sum = m.Sum()
 	}
 	if !beat.Gateway && a.Current() != nil {
+		if c.Followed != nil {
+			beat.Followed = c.Followed()
+		}
 		beat.Reports, beat.Unreachable = c.Reports(), c.Unreachable()
 		beat.SlowDisk = c.SlowDisk != nil && c.SlowDisk()
 	}

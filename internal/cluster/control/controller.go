@@ -157,6 +157,7 @@ func (c *controller) plan(calls []*adminCall) *shardmap.Map {
 		}
 		c.roster.updateNodes(draft, c.member.config.Policy.ShrinkAfter)
 		c.followRecovery(draft)
+		c.checkNodes(draft)
 		if c.mayAddNodes(draft.read()) {
 			c.roster.addNewcomers(draft)
 		}

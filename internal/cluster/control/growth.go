@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/cluster/diagnose"
 	"github.com/shardlight/shardlight/internal/cluster/placement"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
@@ -24,6 +25,11 @@ func addShards(c *controller, d *draft, request api.AdminRequest) (string, error
 		return "", fmt.Errorf("the cluster is still growing to %d shards; `shardlight status` says what that waits for", len(m.Shards))
 	case len(m.Unheard()) > 0 || c.roster.mostlySilent || c.isBehind():
 		return "", errors.New("control has yet to hear from nodes that may know of more shards; `shardlight status` names them")
+	}
+	for _, id := range m.Unchecked() {
+		if m.Node(id).Down {
+			return "", diagnose.UncheckedError(m.Name(id))
+		}
 	}
 	view := c.roster.view()
 	view.Map = m

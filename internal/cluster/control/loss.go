@@ -50,7 +50,27 @@ func acceptLoss(c *controller, d *draft, request api.AdminRequest) (string, erro
 	for _, s := range changes {
 		d.edit().Shards[s.ID] = s
 	}
+	if len(doubted) > 0 {
+		d.edit().UncheckNodes(d.base.Version + 1)
+	}
 	return strings.Join(effects, ". ") + ".", nil
+}
+
+// checkNodes notes each node whose disk, since the last loss, has turned out to hold nothing that the map overlooks.
+func (c *controller) checkNodes(d *draft) {
+	m := d.read()
+	for _, id := range m.Unchecked() {
+		s := c.roster.nodes[m.Name(id)]
+		if s == nil || !s.up || s.node != id || s.beat.Followed < m.Node(id).Unchecked {
+			continue
+		}
+		overlooked := func(r shardmap.Report) bool {
+			return int(r.Shard) < len(m.Shards) && m.Shards[r.Shard].Overlooks(id, c.roster.reports[r.Shard])
+		}
+		if !slices.ContainsFunc(s.beat.Reports, overlooked) {
+			d.edit().Nodes[id-1].Unchecked = 0
+		}
+	}
 }
 
 // acknowledge makes answers complete again, once the operator has been told what they may lack.

@@ -36,4 +36,20 @@ func (d *description) lossProblems() {
 		"If a disk survives, start its node with the disk as it is, and the lines are copied back. Otherwise run: shardlight admin remove "+strings.Join(away, " "))
 	d.report(Notice, "node", d.nodes(func(n api.NodeStatus) bool { return givenUp[n.Name] && n.Up }),
 		"was given up and has returned. Its lines are being copied back.", "were given up and have returned. Their lines are being copied back.", "")
+
+	var unchecked []string
+	for _, id := range d.Map.Unchecked() {
+		if name := d.Map.Name(id); !givenUp[name] && (d.heard[id] == nil || d.heard[id].Followed < d.Map.Node(id).Unchecked) {
+			unchecked = append(unchecked, name)
+		}
+	}
+	const waits = " not reported since a loss was accepted, and may hold lost lines. Deletes and new shards wait for that."
+	d.report(Notice, "node", unchecked, "has"+waits, "have"+waits,
+		"If a disk survives, start its node with the disk as it is. Otherwise run: shardlight admin remove "+strings.Join(unchecked, " "))
+}
+
+// UncheckedError refuses a change that a node in Map.Unchecked holds up.
+func UncheckedError(node string) error {
+	return fmt.Errorf("%[1]s has not reported on its disk since a loss was accepted, and may hold lost lines that would come back. Start it and wait until "+
+		"`shardlight status` no longer names it, or destroy its disk and run `shardlight admin remove %[1]s`", node)
 }

@@ -60,6 +60,8 @@ func (g *Grower) Step(m *shardmap.Map, reports []shardmap.Reports, now time.Dura
 		if all(m.Shards[growth.Before:], func(s shardmap.Shard) bool { return s.Available(reports[s.ID]) }) {
 			return (*shardmap.Map).SearchNewShards
 		}
+	case len(m.Unchecked()) > 0:
+		// No survey would see what such a node holds.
 	case now-g.since >= searchFirst && all(m.Shards[:growth.Before], func(s shardmap.Shard) bool { return mayFence(s, reports[s.ID]) }):
 		g.fenceEnds = now + fenceTime
 		// Lines that are dated now stay clear of the fence for as long as it may last.

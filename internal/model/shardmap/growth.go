@@ -157,6 +157,7 @@ func (s Shard) CannotSurvey(reports Reports) []NodeID {
 // GrowthAwaits lists the nodes that hold up the last growth, in order. That must be unfinished.
 func (m *Map) GrowthAwaits(reports []Reports) (nodes []NodeID) {
 	g := m.LastGrowth()
+	nodes = m.Unchecked()
 	for i, s := range m.Shards {
 		switch {
 		case i < g.Before:

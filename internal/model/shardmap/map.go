@@ -50,6 +50,8 @@ type Node struct {
 	// Unheard means that control has lost state since it last heard from the
 	// node, which may therefore know of changes that the map lacks.
 	Unheard bool
+	// Unchecked is the version of the last map that accepted a loss, until the node has reported on its disk. Then it is 0.
+	Unchecked uint64
 }
 
 // Map is one version of the cluster's layout. It is immutable once published.

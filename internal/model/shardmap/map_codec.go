@@ -36,6 +36,7 @@ func (n *Node) Walk(c *pb.Codec) {
 	pb.Uint(c, 6, &n.State)
 	pb.Bool(c, 7, &n.Down)
 	pb.Bool(c, 8, &n.Unheard)
+	pb.Uint(c, 9, &n.Unchecked)
 }
 
 // Walk implements pb.Walker.

@@ -57,6 +57,8 @@ type Heartbeat struct {
 	Release string
 	// Erased is how many deletes have left the node's disk: all that its map lists, or none.
 	Erased int
+	// Followed is the version of a map that every replica on the node's disk had taken up before Reports were made, or 0.
+	Followed uint64
 	// Counted is the member's own count of the map's Tally, or 0.
 	Counted int64
 }
@@ -87,6 +89,7 @@ func (m *Heartbeat) Walk(c *pb.Codec) {
 	pb.Uint(c, 60, &m.Run)
 	pb.Bool(c, 61, &m.Accepted)
 	pb.Int(c, 70, &m.Counted)
+	pb.Uint(c, 71, &m.Followed)
 }
 
 // HeartbeatReply answers a Heartbeat.

@@ -13,6 +13,7 @@ import (
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/auth/audit"
 	"github.com/shardlight/shardlight/internal/cluster/deletes"
+	"github.com/shardlight/shardlight/internal/cluster/diagnose"
 	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
@@ -136,6 +137,9 @@ func unseenLines(m *shardmap.Map) error {
 			return fmt.Errorf("%[1]s was given up, and may hold matching lines that would come back. Start it and wait until "+
 				"`shardlight status` no longer names it, or destroy its disk and run `shardlight admin remove %[1]s`", m.Name(s.GivenUp[0]))
 		}
+	}
+	if unchecked := m.Unchecked(); len(unchecked) > 0 {
+		return diagnose.UncheckedError(m.Name(unchecked[0]))
 	}
 	return nil
 }

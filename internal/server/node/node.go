@@ -64,6 +64,7 @@ type Node struct {
 	replicas host.Set[*driver]
 	// unopened holds the IDs of the shards whose directories could not be opened.
 	unopened sync.Map
+	followed atomic.Uint64 // as in msg.Heartbeat
 	// mapChanged wakes the reconciler.
 	mapChanged chan struct{}
 }
@@ -93,7 +94,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 		Name: env.Name, Dir: env.Dir, Address: env.Advertise, Control: env.Control, Release: member.Version(),
 		Security: env.Security, Log: env.Log, Metrics: env.Metrics,
 		Zone: config.Zone, Machine: config.Machine, Reports: n.fullReports, Stored: n.stored, Unreachable: n.unreachable,
-		SlowDisk: disk.pace.Slow, Erased: func() int { return int(n.erased.Load()) },
+		SlowDisk: disk.pace.Slow, Erased: func() int { return int(n.erased.Load()) }, Followed: n.followed.Load,
 	})
 	if err != nil {
 		return err

@@ -103,6 +103,7 @@ func (r *reconciler) follow(ctx context.Context, m *shardmap.Map) {
 		held, sources := shard.Holds(a.Self), host.Peers(shard)
 		if d := r.replicas.Get(shard.ID); d != nil {
 			held, sources = d.Follow(a)
+			r.found = slices.DeleteFunc(r.found, func(id line.ShardID) bool { return id == shard.ID })
 			if d.log.vanished.Load() {
 				r.start(shard.ID, func() { r.forget(d) })
 			} else if !held {
@@ -117,7 +118,12 @@ func (r *reconciler) follow(ctx context.Context, m *shardmap.Map) {
 			}
 		}
 	}
-	r.found = nil
+	if !slices.ContainsFunc(r.found, func(id line.ShardID) bool { return int(id) < len(m.Shards) }) {
+		r.followed.Store(m.Version)
+	}
+	if self.Unchecked != 0 {
+		r.agent.ReportNow()
+	}
 	for _, pool := range r.pools() {
 		pool.Retain(func(t wire.Target) bool { return peers[t] })
 		for peer := range peers {

@@ -58,9 +58,9 @@ func newBackupCommand() *cobra.Command {
 
 func newRestoreCommand() *cobra.Command {
 	var (
-		connection     clientFlags
-		check, confirm bool
-		allowGaps      bool
+		connection       clientFlags
+		check, allowGaps bool
+		options          backup.RestoreOptions
 	)
 	cmd := &cobra.Command{
 		Use:   "restore DIR...",
@@ -87,23 +87,30 @@ func newRestoreCommand() *cobra.Command {
 			if len(coverage.Gaps) > 0 && !allowGaps {
 				return errors.New("the backups have a gap; add the backup that covers it, or go ahead without those lines by adding --allow-gaps")
 			}
-			verb, renewed := "Checked", int64(0)
+			verb, restored := "Checked", backup.Restored{}
 			if !check {
 				c, err := connection.client()
 				if err != nil {
 					return err
 				}
 				verb = "Restored"
-				renewed, err = backup.Restore(cmd.Context(), c, backups, confirm, notices)
+				restored, err = backup.Restore(cmd.Context(), c, backups, options, notices)
 				if err != nil {
 					return err
 				}
 			}
+			if restored.LeftOut > 0 {
+				verb = "Read"
+			}
 			for _, m := range backups {
 				fmt.Fprintln(cmd.OutOrStdout(), verb, describeBackup(m))
 			}
-			if renewed > 0 {
-				fmt.Fprintf(cmd.OutOrStdout(), "%d lines had passed the retention. Their age now counts from this restore.\n", renewed)
+			if restored.LeftOut > 0 {
+				fmt.Fprintf(cmd.OutOrStdout(), "Restored all but %d lines. Those had expired before a delete, so they may have what it was meant to remove.\n"+
+					"To have them back, restore again with --with-expired, and then repeat the delete.\n", restored.LeftOut)
+			}
+			if restored.Renewed > 0 {
+				fmt.Fprintf(cmd.OutOrStdout(), "%d lines had passed the retention. Their age now counts from this restore.\n", restored.Renewed)
 			}
 			return nil
 		},
@@ -111,7 +118,8 @@ func newRestoreCommand() *cobra.Command {
 	connection.register(cmd)
 	cmd.Flags().BoolVar(&check, "check", false, "only read the backups through, and check them; needs no cluster")
 	cmd.Flags().BoolVar(&allowGaps, "allow-gaps", false, "accept backups that leave out some time between them")
-	cmd.Flags().BoolVar(&confirm, "yes", false, "go ahead; without it, only say what would happen")
+	cmd.Flags().BoolVar(&options.WithExpired, "with-expired", false, "also restore lines that had expired before a delete, and that may match it")
+	cmd.Flags().BoolVar(&options.Confirm, "yes", false, "go ahead; without it, only say what would happen")
 	return cmd
 }
 

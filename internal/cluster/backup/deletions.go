@@ -100,6 +100,20 @@ func (m *Manifest) eachDeletion(use func(*deletion.Record) error) error {
 	return nil
 }
 
+// deletedBefore returns, by cluster, the arrival before which its deletes removed every batch, as far as the backups
+// and the cluster that is being restored know. No record lists those lines, since no search could find them.
+func deletedBefore(ctx context.Context, c *shardCaller, backups []*Manifest) (map[string]int64, error) {
+	var info clusterInfo
+	if err := c.retry(ctx, func() error { return c.call(ctx, "info", struct{}{}, &info) }); err != nil {
+		return nil, fmt.Errorf("the restore is unfinished, and is safe to run again: %w", err)
+	}
+	before := map[string]int64{info.Cluster: info.DeletedBefore}
+	for _, m := range backups {
+		before[m.Cluster] = max(before[m.Cluster], m.DeletedBefore)
+	}
+	return before, nil
+}
+
 // restoreDeletions commits the backups' records in the cluster.
 func restoreDeletions(ctx context.Context, c *shardCaller, backups []*Manifest) error {
 	done := map[deletion.ID]bool{}

@@ -54,6 +54,8 @@ type clusterInfo struct {
 	InDoubt []string `json:"in_doubt,omitempty"`
 	// Deletes is how many the map lists.
 	Deletes int `json:"deletes,omitempty"`
+	// DeletedBefore is the map's.
+	DeletedBefore int64 `json:"deleted_before,omitempty"`
 	// Refilled is as in shardmap.Shard, for the shards that have been. For one that still may be, it is now.
 	Refilled map[line.ShardID]int64 `json:"refilled,omitempty"`
 }
@@ -76,12 +78,16 @@ type transfer struct {
 	Deletions []deletion.ID `json:"deletions,omitempty"`
 	// Origin comes with a write.
 	Origin Origin `json:"origin,omitzero"`
+	// From comes with a write. Batches that arrived before it are left out.
+	From int64 `json:"from,omitempty"`
 }
 
 // written is the reply of "write".
 type written struct {
 	// Renewed counts the lines that had expired, and so were given a new arrival.
 	Renewed int64 `json:"renewed"`
+	// LeftOut counts the lines from before the request's From.
+	LeftOut int64 `json:"left_out"`
 }
 
 // Gateway is a gateway's side of backup and restore.
@@ -180,7 +186,7 @@ func (g Gateway) info(ctx context.Context, _ struct{}) (any, error) {
 		step--
 	}
 	info := clusterInfo{Cluster: m.Cluster, Shards: m.Written(), GrowthStep: step, Revoked: m.Revoked, Deletes: len(m.Deletions), Now: time.Unix(0, now).UTC()}
-	info.Refilled = map[line.ShardID]int64{}
+	info.Refilled, info.DeletedBefore = map[line.ShardID]int64{}, m.DeletedBefore()
 	for _, s := range m.Shards {
 		if s.InDoubt() {
 			info.InDoubt, info.Refilled[s.ID] = append(info.InDoubt, fmt.Sprint(s.ID)), now
@@ -269,15 +275,20 @@ func (g Gateway) write(ctx context.Context, in transfer) (any, error) {
 		return nil, err
 	}
 	var out written
-	writes := make([]*msg.Write, len(p.batches))
-	for i, b := range p.batches {
-		writes[i], err = WriteFor(m, in.Origin, p.shard, b, now)
+	var writes []*msg.Write
+	for _, b := range p.batches {
+		if in.From != 0 && b.Arrival < in.From {
+			out.LeftOut = min(out.LeftOut+int64(b.Lines), p.lines()) // which leaves out blanks
+			continue
+		}
+		write, err := WriteFor(m, in.Origin, p.shard, b, now)
 		if err != nil {
 			return nil, err
 		}
-		if writes[i].Batch.Arrival != b.Arrival {
+		if write.Batch.Arrival != b.Arrival {
 			out.Renewed += int64(b.Lines)
 		}
+		writes = append(writes, write)
 	}
 	if len(writes) == 0 {
 		return out, nil

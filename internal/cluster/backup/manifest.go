@@ -36,6 +36,8 @@ type Manifest struct {
 	Files   []ShardFile `json:"files"`
 	// Deletions names the records in the folder deletes.Dir.
 	Deletions []deletion.ID `json:"deletions,omitempty"`
+	// DeletedBefore is as in shardmap.Map. It is for older backups that are restored with this one.
+	DeletedBefore int64 `json:"deleted_before,omitempty"`
 	// Repeated is how many of the files' lines are further copies, of batches that were diverted.
 	Repeated int64 `json:"repeated_lines,omitempty"`
 

@@ -70,12 +70,12 @@ func begin(ctx context.Context, c *client.Client, dir string, options Options, n
 			notices.Print("lines have been deleted since this backup began, so every shard is read again")
 			p.Files = p.Files[:0]
 		}
-		p.Deletes = info.Deletes
+		p.Deletes, p.DeletedBefore = info.Deletes, info.DeletedBefore
 		return p, nil
 	}
 
 	p.Manifest = Manifest{Version: formatVersion, Cluster: info.Cluster, Shards: info.Shards, Started: info.Now, Revoked: info.Revoked, Files: []ShardFile{}, dir: dir}
-	p.Options, p.Deletes = options, info.Deletes
+	p.Options, p.Deletes, p.DeletedBefore = options, info.Deletes, info.DeletedBefore
 	if options.Since > 0 {
 		p.Since = info.Now.Add(-options.Since)
 	}

@@ -14,25 +14,48 @@ import (
 	"github.com/shardlight/shardlight/client"
 )
 
+// RestoreOptions are an operator's choices.
+type RestoreOptions struct {
+	Confirm bool
+	// WithExpired also restores the lines that a delete removed for having expired.
+	WithExpired bool
+}
+
+// Restored counts the lines that had expired.
+type Restored struct {
+	// Renewed lines were given a new arrival.
+	Renewed int64
+	// LeftOut lines had expired before a delete, which therefore could not tell whether they matched.
+	LeftOut int64
+}
+
 // Restore writes backups into a running cluster. The doubt is
 // recorded before the first line, so a restore that stops half way never passes
 // for a whole one. It tells notices of each shard that it has to wait for.
-// It returns how many lines had expired, and so were given a new arrival.
-func Restore(ctx context.Context, c *client.Client, backups []*Manifest, confirm bool, notices *log.Logger) (renewed int64, err error) {
-	request := api.AdminRequest{Confirm: confirm}
+func Restore(ctx context.Context, c *client.Client, backups []*Manifest, options RestoreOptions, notices *log.Logger) (Restored, error) {
+	request := api.AdminRequest{Confirm: options.Confirm}
 	for _, m := range backups {
 		request.Revoked = append(request.Revoked, m.Revoked...)
 	}
 	request.Revoked = slices.Compact(slices.Sorted(slices.Values(request.Revoked)))
 	if err := c.Call(ctx, http.MethodPost, "/api/v1/admin/restore", request, nil); err != nil {
-		return 0, err
+		return Restored{}, err
 	}
 
-	if err := restoreDeletions(ctx, newShardCaller(c, 0, notices), backups); err != nil {
-		return 0, err
+	caller := newShardCaller(c, 0, notices)
+	var from map[string]int64
+	var err error
+	if !options.WithExpired {
+		from, err = deletedBefore(ctx, caller, backups)
+	}
+	if err == nil {
+		err = restoreDeletions(ctx, caller, backups)
+	}
+	if err != nil {
+		return Restored{}, err
 	}
 
-	var total atomic.Int64
+	var renewed, leftOut atomic.Int64
 	for _, m := range backups {
 		origin := Origin{Cluster: m.Cluster, Shards: m.Shards}
 		group, ctx := errgroup.WithContext(ctx)
@@ -42,15 +65,17 @@ func Restore(ctx context.Context, c *client.Client, backups []*Manifest, confirm
 				shard := newShardCaller(c, f.Shard, notices)
 				return m.eachPage(f, func(data []byte) error {
 					var reply written
-					err := shard.retry(ctx, func() error { return shard.call(ctx, "write", transfer{Page: data, Origin: origin}, &reply) })
-					total.Add(reply.Renewed)
+					request := transfer{Page: data, Origin: origin, From: from[m.Cluster]}
+					err := shard.retry(ctx, func() error { return shard.call(ctx, "write", request, &reply) })
+					renewed.Add(reply.Renewed)
+					leftOut.Add(reply.LeftOut)
 					return err
 				})
 			})
 		}
 		if err := group.Wait(); err != nil {
-			return 0, fmt.Errorf("the restore is unfinished, and is safe to run again: %w", err)
+			return Restored{}, fmt.Errorf("the restore is unfinished, and is safe to run again: %w", err)
 		}
 	}
-	return total.Load(), nil
+	return Restored{renewed.Load(), leftOut.Load()}, nil
 }

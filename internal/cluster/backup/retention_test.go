@@ -166,6 +166,34 @@ func TestRestoreUndoesAMistakenRetention(t *testing.T) {
 	awaitLines(t, c, 100)
 }
 
+func TestLinesThatHadExpiredAtADeleteAreNotRestored(t *testing.T) {
+	t.Parallel()
+	older, later := t.TempDir(), t.TempDir()
+	c := clustertest.Start(t, clustertest.Options{Shards: 1})
+	send(t, c, "secret")
+	expireUpTo := mark(t, c)
+	send(t, c, "kept")
+	run(t, c, 0, "Backed up 200 lines", "backup", older)
+	expireUpTo()
+	anyTime := []string{"--from", "2020-01-01T00:00:00Z", "--to", "2100-01-01T00:00:00Z", "--timeout", "1m", "--yes"}
+	// This one removes the expired lines, so the next finds none of them.
+	run(t, c, 0, "", append([]string{"admin", "delete", "other"}, anyTime...)...)
+	run(t, c, 0, "", append([]string{"admin", "delete", "secret"}, anyTime...)...)
+	run(t, c, 0, "Backed up 100 lines", "backup", later)
+
+	run(t, c, 0, "Restored all but 100 lines", "restore", "--yes", older)
+	expectCount(t, c, "secret", 0)
+	expectCount(t, c, "kept", 100)
+	run(t, c, 0, "Restored 200 lines", "restore", "--yes", "--with-expired", older)
+	expectCount(t, c, "secret", 100)
+	c.Stop()
+
+	another := clustertest.Start(t, clustertest.Options{Shards: 1})
+	run(t, another, 0, "Restored all but 100 lines", "restore", "--yes", older, later)
+	expectCount(t, another, "secret", 0)
+	expectCount(t, another, "kept", 100)
+}
+
 func TestRestoreReplacesExpiredCopies(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()

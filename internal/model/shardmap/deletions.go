@@ -51,6 +51,14 @@ func (m *Map) HasDeletion(id deletion.ID) bool {
 	return slices.ContainsFunc(m.Deletions, func(d Deletion) bool { return d.ID == id })
 }
 
+// DeletedBefore returns the arrival before which the deletes have removed every batch, or 0.
+func (m *Map) DeletedBefore() (horizon int64) {
+	for _, d := range m.Deletions {
+		horizon = max(horizon, d.Horizon)
+	}
+	return horizon
+}
+
 // RoomForDeletion returns an error unless the cluster can keep one more record, of that size.
 // A size of 0 is for a delete that listed no line.
 func (m *Map) RoomForDeletion(bytes int) error {
@@ -90,7 +98,7 @@ func (m *Map) NeedsDeletion(r *deletion.Record) bool {
 	if r != nil {
 		return !m.HasDeletion(r.ID())
 	}
-	return m.Horizon > 0 && !slices.ContainsFunc(m.Deletions, func(d Deletion) bool { return d.Horizon >= m.Horizon })
+	return m.Horizon > m.DeletedBefore()
 }
 
 // AddDeletion lists a delete, if it is needed. FenceDeletions must follow.

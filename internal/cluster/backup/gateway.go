@@ -233,6 +233,13 @@ func (g Gateway) read(ctx context.Context, at snapshotPosition) (any, error) {
 	}
 	pool := g.pool(wire.Control)
 	defer pool.Close()
+	if at.Node == 0 && at.Since != 0 {
+		since, err := g.reachBack(ctx, pool, m, at.Shard, at.Since)
+		if err != nil {
+			return nil, err
+		}
+		at.Since = since
+	}
 	exported, from, err := askMembers(ctx, pool, m, nodes, &msg.Export{Shard: at.Shard, Session: at.Session, After: at.After, Since: at.Since, GrowthStep: at.GrowthStep})
 	if err != nil {
 		return nil, err

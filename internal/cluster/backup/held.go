@@ -31,7 +31,7 @@ func (g Gateway) sendToHolders(ctx context.Context, m *shardmap.Map, writes []*m
 	for _, shard := range m.Shards[:m.Written()] {
 		group.Go(func() error {
 			request := &msg.Export{Shard: shard.ID, Find: refs}
-			reply, err := firstToAnswer(ctx, shard.Members, func(ctx context.Context, member shardmap.NodeID) (*msg.Exported, error) {
+			replies, err := firstToAnswer(ctx, 1, shard.Members, func(ctx context.Context, member shardmap.NodeID) (*msg.Exported, error) {
 				reply, _, err := askMembers(ctx, pool, m, []shardmap.NodeID{member}, request)
 				return reply, err
 			})
@@ -40,7 +40,7 @@ func (g Gateway) sendToHolders(ctx context.Context, m *shardmap.Map, writes []*m
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			for _, i := range reply.Found {
+			for _, i := range replies[0].Found {
 				if int(i) >= len(writes) {
 					return errors.New("a node found a batch that it was not asked for")
 				}
@@ -63,8 +63,8 @@ func (g Gateway) sendToHolders(ctx context.Context, m *shardmap.Map, writes []*m
 	return nil
 }
 
-// firstToAnswer asks all of a shard's members at once. Every page needs every shard, so it must never wait for one that is silent.
-func firstToAnswer(ctx context.Context, members []shardmap.NodeID, ask func(context.Context, shardmap.NodeID) (*msg.Exported, error)) (*msg.Exported, error) {
+// firstToAnswer asks all of a shard's members at once, and returns so many replies. Every page needs every shard, so it must never wait for one that is silent.
+func firstToAnswer(ctx context.Context, wanted int, members []shardmap.NodeID, ask func(context.Context, shardmap.NodeID) (*msg.Exported, error)) (replies []*msg.Exported, err error) {
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -83,10 +83,14 @@ func firstToAnswer(ctx context.Context, members []shardmap.NodeID, ask func(cont
 	failure := errors.New("its replicas are changing")
 	for range members {
 		a := <-answers
-		if a.err == nil {
-			return a.reply, nil
+		if a.err != nil {
+			failure = a.err
+			continue
 		}
-		failure = a.err
+		replies = append(replies, a.reply)
+		if len(replies) == wanted {
+			return replies, nil
+		}
 	}
 	return nil, failure
 }

@@ -32,6 +32,7 @@ type Replicas interface {
 type Source struct {
 	wire.Handler
 	replicas Replicas
+	contacts *Contacts
 	tasks    sync.WaitGroup
 	// reading lets one page be read at a time, so a backup takes at most one
 	// core from searches.
@@ -47,8 +48,8 @@ type session struct {
 }
 
 // NewSource returns a source, which the caller must Close after its last Handle.
-func NewSource(replicas Replicas, next wire.Handler) *Source {
-	return &Source{Handler: next, replicas: replicas, sessions: map[uint64]*session{}}
+func NewSource(replicas Replicas, contacts *Contacts, next wire.Handler) *Source {
+	return &Source{Handler: next, replicas: replicas, contacts: contacts, sessions: map[uint64]*session{}}
 }
 
 // Handle implements wire.Handler.
@@ -81,6 +82,9 @@ func (s *Source) Close() {
 }
 
 func (s *Source) export(request *msg.Export) (*msg.Exported, error) {
+	if request.SinceAgo != 0 {
+		return &msg.Exported{Further: s.contacts.further(request.Shard, request.SinceAgo, time.Now().UnixNano())}, nil
+	}
 	snapshot, err := s.snapshot(request)
 	if err != nil {
 		return nil, err

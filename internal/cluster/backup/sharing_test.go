@@ -127,7 +127,7 @@ func TestABusyRefusalRepeatsTheCallAlone(t *testing.T) {
 func TestARestoreDoesNotWaitForASilentMember(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
-		reply, err := firstToAnswer(t.Context(), []shardmap.NodeID{1, 2, 3}, func(ctx context.Context, member shardmap.NodeID) (*msg.Exported, error) {
+		reply, err := firstToAnswer(t.Context(), 1, []shardmap.NodeID{1, 2, 3}, func(ctx context.Context, member shardmap.NodeID) (*msg.Exported, error) {
 			if member == 1 && !sleep.For(ctx, nodeTimeout) || member == 2 {
 				return nil, io.EOF
 			}

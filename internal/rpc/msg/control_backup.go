@@ -1,6 +1,8 @@
 package msg
 
 import (
+	"time"
+
 	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/pb"
@@ -27,6 +29,8 @@ type Export struct {
 	CountBefore int64
 	// Find, unless empty, asks only which of these batches the shard holds.
 	Find []line.BatchRef
+	// SinceAgo, unless 0, asks only how much further a backup must read, if it is to reach back so long.
+	SinceAgo time.Duration
 }
 
 func (*Export) Kind() Kind { return 90 }
@@ -37,6 +41,7 @@ func (m *Export) Walk(c *pb.Codec) {
 	pb.Int(c, 4, &m.Since)
 	pb.Int(c, 5, &m.CountBefore)
 	pb.Refs(c, 6, &m.Find)
+	pb.Int(c, 7, &m.SinceAgo)
 	pb.Uint(c, 12, &m.GrowthStep)
 }
 
@@ -50,6 +55,8 @@ type Exported struct {
 	Lines int64
 	// Found answers Find, by the batches' indexes in it.
 	Found []uint32
+	// Further answers SinceAgo.
+	Further time.Duration
 	// Deletions are those that the replica hides, and Blanks is how many lines of Batches they have.
 	Deletions []deletion.ID
 	Blanks    int64
@@ -63,6 +70,7 @@ func (m *Exported) Walk(c *pb.Codec) {
 	pb.Batches(c, 4, &m.Batches)
 	pb.Int(c, 5, &m.Lines)
 	pb.Uints(c, 6, &m.Found)
+	pb.Int(c, 7, &m.Further)
 	pb.List(c, 30, &m.Deletions, func(c *pb.Codec, id *deletion.ID) { pb.Array(c, 1, id[:]) })
 	pb.Uint(c, 31, &m.Blanks)
 }

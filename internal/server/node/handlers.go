@@ -47,6 +47,7 @@ func (h ingestHandler) Handle(c *wire.Conn, id uint64, m msg.Message) {
 	case queued > maxWriteBytes:
 		reply(&msg.Refuse{Reason: msg.ReasonBusy})
 	default:
+		h.noteWrite(w)
 		d.Write(w, func(m msg.Message) { h.backpressure.reply(w, d.Store.Behind, c, func() { reply(m) }) })
 	}
 }

@@ -1,20 +1,12 @@
 package node_test
 
 import (
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/shardlight/shardlight/client"
-	"github.com/shardlight/shardlight/internal/cluster/agent"
-	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/model/shardmap"
-	"github.com/shardlight/shardlight/internal/rpc/msg"
-	"github.com/shardlight/shardlight/internal/rpc/wire"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
 	"github.com/shardlight/shardlight/internal/testing/known"
-	"github.com/shardlight/shardlight/internal/write/ingest"
 )
 
 // expectNoLine searches for some seconds, and fails if any answer has a line.
@@ -70,33 +62,9 @@ func TestMembersThatMissedADeleteShowNoDeletedLine(t *testing.T) {
 func TestAnUnconfirmedLineOnANodeThatIsDownIsDeletedToo(t *testing.T) {
 	known.Bug(t, "bug-unconfirmed-line-outlives-a-delete.md", func(t *testing.T) {
 		s := startShard(t)
-		s.a.Pause()
-		s.b.Pause()
-		s.writeTo(s.c, "secret")
-		s.c.Kill()
-		s.a.Resume()
-		s.b.Resume()
+		s.strandOnC("secret")
 		s.succeed("admin", "delete", "secret", "--from", "1h", "--yes")
 		s.restart(s.c)
 		s.expectNoLine(s.Client(), "secret")
 	})
-}
-
-// writeTo stores a line on one node, as a gateway does that dies before it reaches the others.
-func (s *shard) writeTo(node *clustertest.Member, message string) {
-	saved, readErr := os.ReadFile(filepath.Join(node.Dir, agent.MapFile))
-	m, err := shardmap.Decode(saved)
-	if err != nil {
-		s.t.Fatal(readErr, err)
-	}
-	pool := wire.NewPool(wire.PoolConfig{Lane: wire.Ingest})
-	defer pool.Close()
-	request := ingest.Request{Records: []line.Record{{Time: s.start.UnixNano(), Message: message}}}
-	for b := range ingest.Batches(request, line.BatchID{1}) {
-		b.Arrival = time.Now().UnixNano()
-		reply, err := pool.Link(wire.NodeTarget(m, m.NodeNamed(node.Name).ID)).Call(s.t.Context(), &msg.Write{Batch: *b})
-		if _, confirmed := reply.(*msg.Confirm); !confirmed {
-			s.t.Fatalf("%s did not take the line: %+v, %v", node.Name, reply, err)
-		}
-	}
 }

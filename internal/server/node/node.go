@@ -57,6 +57,7 @@ type Node struct {
 	writeBytes   atomic.Int64
 	backpressure backpressure
 	continuity   *continuity
+	contacts     *backup.Contacts
 
 	deletions *deletes.Keeper
 	erased    atomic.Int64 // as in msg.Heartbeat
@@ -73,8 +74,8 @@ type Node struct {
 func Run(ctx context.Context, env *member.Env, config Config) error {
 	disk := newDisk(env.Dir)
 	n := &Node{
-		disk: disk,
-		env:  env, mapChanged: make(chan struct{}, 1),
+		disk: disk, contacts: backup.LoadContacts(env.Dir),
+		env: env, mapChanged: make(chan struct{}, 1),
 		repair: throttle.New(float64(config.RepairBytes), wire.MaxFrameBytes),
 		stores: store.NewShared(store.SharedConfig{FS: disk.files, Log: env.Log, Metrics: env.Metrics, CacheBytes: store.CacheBytes(), CheckState: replica.CheckRecord}),
 	}
@@ -112,7 +113,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 		Replicas: n, Jobs: explore.Job, Relay: neighbours, Metrics: env.Metrics, Log: env.Log, Stall: config.Stall,
 	})
 	defer searches.Close()
-	backups := backup.NewSource(n, n.deletions.Handler(n.withLineage(n.agent.Handler())))
+	backups := backup.NewSource(n, n.contacts, n.deletions.Handler(n.withLineage(n.agent.Handler())))
 	defer backups.Close()
 
 	group.Go(n.agent.Wait)
@@ -121,6 +122,8 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 		n.deletions.Run(ctx, n.wake)
 		return nil
 	})
+	group.Go(func() error { return n.watchContacts(ctx) })
+	group.Go(func() error { return n.saveContacts(ctx) })
 	group.Go(func() error { return n.tendDisk(ctx) })
 	group.Go(func() error { return n.keepReplicas(ctx) })
 	group.Go(func() error {

@@ -121,6 +121,7 @@ func (r *reconciler) follow(ctx context.Context, m *shardmap.Map) {
 	if !slices.ContainsFunc(r.found, func(id line.ShardID) bool { return int(id) < len(m.Shards) }) {
 		r.followed.Store(m.Version)
 	}
+	r.observeContacts()
 	if self.Unchecked != 0 {
 		r.agent.ReportNow()
 	}

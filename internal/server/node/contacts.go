@@ -1,0 +1,48 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/base/sleep"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+)
+
+const (
+	contactCheck = 500 * time.Millisecond
+	contactSave  = time.Minute
+)
+
+// watchContacts keeps n.contacts up to date, until ctx ends.
+func (n *Node) watchContacts(ctx context.Context) error {
+	for sleep.For(ctx, contactCheck) {
+		n.observeContacts()
+	}
+	return nil
+}
+
+func (n *Node) observeContacts() {
+	for _, d := range n.replicas.All() {
+		a := n.replicas.Assignment()
+		n.contacts.Observe(a.Map, a.Entry(d.Shard), a.Self, d.Report(), time.Now().UnixNano())
+	}
+}
+
+// noteWrite looks out for a restore that is still writing after it has been acknowledged.
+func (n *Node) noteWrite(w *msg.Write) {
+	if len(n.replicas.Assignment().Entry(w.Shard).Doubts) > 0 {
+		n.contacts.NoteWrite(w.Shard, w.Batch.Arrival, time.Now().UnixNano())
+	}
+}
+
+// saveContacts saves n.contacts now and then, and when ctx ends. It has a goroutine of its own, since it waits for the disk.
+func (n *Node) saveContacts(ctx context.Context) error {
+	for running := true; running; {
+		running = sleep.For(ctx, contactSave)
+		if a := n.replicas.Assignment(); a != nil {
+			_ = n.contacts.Save(func(shard line.ShardID) bool { return a.Entry(shard).Holds(a.Self) }) // an older file will do
+		}
+	}
+	return nil
+}

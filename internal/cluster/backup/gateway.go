@@ -42,6 +42,8 @@ const (
 // errBusy gets 429. Nothing has been done, and the same request will be served once others end.
 var errBusy = errors.New("too many backups are under way")
 
+var errOldCommand = errors.New("this shardlight is too old to back up a cluster that has had a delete, more shards or a restore; upgrade it to the cluster's release")
+
 // clusterInfo is the reply of "info".
 type clusterInfo struct {
 	Cluster string    `json:"cluster"`
@@ -244,13 +246,18 @@ func (g Gateway) read(ctx context.Context, at snapshotPosition) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	// Release 0.1.0 sends no step. It would keep no record of a delete, and notice no growth or refill.
+	refilled := at.Since != 0 && (m.Shards[at.Shard].InDoubt() || m.Shards[at.Shard].Refilled >= at.Since)
+	if at.GrowthStep == 0 && (len(exported.Deletions) > 0 || len(m.Growths) > 0 || refilled) {
+		return nil, invalid{errOldCommand}
+	}
 	out := transfer{Deletions: exported.Deletions}
 	if len(exported.Batches) > 0 {
 		read := &page{at.Shard, exported.Batches, exported.Blanks}
 		out.Page, entry.Lines = read.encode(), read.lines()
 	}
 	if !exported.Done {
-		out.Next = &snapshotPosition{Shard: at.Shard, Since: at.Since, Node: from, Session: exported.Session, After: exported.UpTo}
+		out.Next = &snapshotPosition{Shard: at.Shard, GrowthStep: at.GrowthStep, Since: at.Since, Node: from, Session: exported.Session, After: exported.UpTo}
 	}
 	return out, nil
 }

@@ -166,6 +166,9 @@ func TestRestoreUndoesAMistakenRetention(t *testing.T) {
 	awaitLines(t, c, 100)
 }
 
+// anyTime is the rest of a delete that is confirmed.
+var anyTime = []string{"--from", "2020-01-01T00:00:00Z", "--to", "2100-01-01T00:00:00Z", "--timeout", "1m", "--yes"}
+
 func TestLinesThatHadExpiredAtADeleteAreNotRestored(t *testing.T) {
 	t.Parallel()
 	older, later := t.TempDir(), t.TempDir()
@@ -175,7 +178,6 @@ func TestLinesThatHadExpiredAtADeleteAreNotRestored(t *testing.T) {
 	send(t, c, "kept")
 	run(t, c, 0, "Backed up 200 lines", "backup", older)
 	expireUpTo()
-	anyTime := []string{"--from", "2020-01-01T00:00:00Z", "--to", "2100-01-01T00:00:00Z", "--timeout", "1m", "--yes"}
 	// This one removes the expired lines, so the next finds none of them.
 	run(t, c, 0, "", append([]string{"admin", "delete", "other"}, anyTime...)...)
 	run(t, c, 0, "", append([]string{"admin", "delete", "secret"}, anyTime...)...)
@@ -241,4 +243,25 @@ func TestARangePastTheRetentionGetsAHint(t *testing.T) {
 	if !hinted("30d") || hinted("13d") {
 		t.Errorf("with a retention of 14d, hinted at 30d: %t; at 13d: %t", hinted("30d"), hinted("13d"))
 	}
+}
+
+func TestABackupCommandThatKnowsNoDeletesIsRefused(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Shards: 1})
+	send(t, c, "secret")
+	readAsFirstRelease := func() error {
+		return c.Client().Call(t.Context(), http.MethodPost, "/api/v1/admin/backup/read", map[string]int{"shard": 0}, nil)
+	}
+	clustertest.Eventually(t, "a read before any delete", readAsFirstRelease)
+	run(t, c, 0, "Deleted 100 lines", append([]string{"admin", "delete", "secret"}, anyTime...)...)
+	clustertest.Eventually(t, "a refusal", func() error {
+		err := readAsFirstRelease()
+		if err == nil {
+			t.Fatal("the read was served")
+		}
+		if strings.Contains(err.Error(), "upgrade it") {
+			return nil
+		}
+		return err
+	})
 }

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/shardlight/shardlight/internal/cluster/identity"
+	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
@@ -55,6 +56,8 @@ type Config struct {
 	SlowDisk func() bool
 	// Erased is as in msg.Heartbeat. It is called as Reports is.
 	Erased func() int
+	// Lacking is as in msg.Heartbeat. It is called as Reports is.
+	Lacking func() []deletion.ID
 	// Followed is as in msg.Heartbeat. It is called just before Reports.
 	Followed func() uint64
 	// SlowShards, which a gateway may set, lists the shards that hold up its searches.

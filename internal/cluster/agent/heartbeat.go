@@ -125,6 +125,9 @@ func (a *Agent) heartbeat(first bool) *msg.Heartbeat {
 	if c.Erased != nil {
 		beat.Erased = c.Erased()
 	}
+	if c.Lacking != nil {
+		beat.Lacking = c.Lacking()
+	}
 	if c.SlowShards != nil {
 		beat.SlowShards = c.SlowShards()
 	}

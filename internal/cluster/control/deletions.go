@@ -3,11 +3,13 @@ package control
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"time"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/cluster/diagnose"
 	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
@@ -63,6 +65,9 @@ func (c *controller) listDeletion(data []byte) (status int, err error) {
 
 func addDeletion(c *controller, d *draft, r *deletion.Record) (string, error) {
 	m := d.read()
+	if r != nil && m.HasDeletion(r.ID()) && !m.InForce(r.ID()) {
+		d.edit().SetLost(false, r.ID())
+	}
 	if !m.NeedsDeletion(r) {
 		return "", nil
 	}
@@ -82,6 +87,25 @@ func addDeletion(c *controller, d *draft, r *deletion.Record) (string, error) {
 	}
 	d.edit().AddDeletion(r, now)
 	return "", nil
+}
+
+// giveUpRecords lets the cluster go on without the records that no member has. It returns "" if there are none.
+func (c *controller) giveUpRecords(d *draft, confirm bool) (string, error) {
+	lost := slices.DeleteFunc(diagnose.LostRecords(c.roster.heard(nil)), func(id deletion.ID) bool {
+		return !d.read().InForce(id) || !slices.Contains(c.member.deletions.Lacking(), id)
+	})
+	// Until every shard serves, no restore has had the chance to supply them.
+	unavailable := func(s shardmap.Shard) bool { return !s.Available(c.roster.reports[s.ID]) }
+	if len(lost) == 0 || slices.ContainsFunc(d.base.Shards, unavailable) {
+		return "", nil
+	}
+	effect := fmt.Sprintf("The cluster will go on without the records of %d of its deletes. Their lines can come back from an older backup or a sender, "+
+		"until you delete them again or restore a backup that was taken after those deletes", len(lost))
+	if !confirm {
+		return "", unconfirmed("%s", effect)
+	}
+	d.edit().SetLost(true, lost...)
+	return effect + ".", nil
 }
 
 // awaitedByDeletions says why some member might still answer with deleted lines, or is nil if none can.

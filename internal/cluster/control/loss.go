@@ -18,6 +18,9 @@ func acceptLoss(c *controller, d *draft, request api.AdminRequest) (string, erro
 		return d.read().Shards[s.ID].Epoch != d.base.Shards[s.ID].Epoch
 	})
 	if len(changes) == 0 {
+		if effect, err := c.giveUpRecords(d, request.Confirm); effect != "" || err != nil {
+			return effect, err
+		}
 		return "No shard is waiting for that. Nothing was changed. " +
 			"A shard waits once its lost nodes have been silent for about 10 s, and the others have opened their replicas.", nil
 	}

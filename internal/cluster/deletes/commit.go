@@ -40,12 +40,13 @@ type Refusal struct{ error }
 // by now, or with those of any earlier delete. The record may be nil. Repeating a Commit is safe.
 func (c Committer) Commit(ctx context.Context, r *deletion.Record) error {
 	m, request := c.Control.Current(), &msg.Admin{Operation: msg.DeleteOperation}
-	if r != nil && m.HasDeletion(r.ID()) {
-		request.Operation = msg.AwaitDeletesOperation
-	} else if r != nil {
+	if r != nil && !m.HasDeletion(r.ID()) {
 		if err := m.RoomForDeletion(len(r.Bytes())); err != nil {
 			return Refusal{err}
 		}
+	}
+	if r != nil {
+		// A record that is listed is spread too, since every member may have lost it.
 		if err := c.spread(ctx, m, r); err != nil {
 			return fmt.Errorf("nothing was deleted, since %w", err)
 		}

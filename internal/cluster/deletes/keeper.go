@@ -12,6 +12,7 @@ package deletes
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -47,13 +48,15 @@ type Keeper struct {
 	layout  *shardmap.Map
 	records map[deletion.ID]*deletion.Record
 	stored  map[deletion.ID]bool
+	// refused are the records that a fetch has failed to get.
+	refused map[deletion.ID]bool
 }
 
 // NewKeeper returns the keeper for a member's directory.
 func NewKeeper(dir string, sources Sources, log *slog.Logger) *Keeper {
 	return &Keeper{
 		dir: dir, sources: sources, log: log, wake: make(chan struct{}, 1),
-		records: map[deletion.ID]*deletion.Record{}, stored: map[deletion.ID]bool{},
+		records: map[deletion.ID]*deletion.Record{}, stored: map[deletion.ID]bool{}, refused: map[deletion.ID]bool{},
 	}
 }
 
@@ -136,6 +139,9 @@ func (k *Keeper) Held(m *shardmap.Map) (held deletion.Set) {
 		if d.HasRecord() {
 			r, _ = k.get(d.ID)
 		}
+		if r == nil && d.Lost {
+			r = new(deletion.Record)
+		}
 		if r != nil {
 			held = append(held, r.WithHorizon(d.Horizon))
 		}
@@ -143,7 +149,22 @@ func (k *Keeper) Held(m *shardmap.Map) (held deletion.Set) {
 	return held
 }
 
-// Run fetches and stores the records that are lacking, until ctx ends. It calls fetched after each.
+// Lacking lists the records that the member needs, and that no other has given it when asked. It never waits for the disk.
+func (k *Keeper) Lacking() (ids []deletion.ID) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.layout == nil {
+		return nil
+	}
+	for _, d := range k.layout.Deletions {
+		if d.NeedsRecord() && k.refused[d.ID] && k.records[d.ID] == nil {
+			ids = append(ids, d.ID)
+		}
+	}
+	return ids
+}
+
+// Run fetches and stores the records that are lacking, until ctx ends. It calls fetched whenever more may be held.
 func (k *Keeper) Run(ctx context.Context, fetched func()) {
 	for {
 		select {
@@ -153,6 +174,9 @@ func (k *Keeper) Run(ctx context.Context, fetched func()) {
 		}
 		for warned := false; ctx.Err() == nil; sleep.For(ctx, retryAfter) {
 			err := k.catchUp(ctx, fetched)
+			if warned {
+				fetched() // a gateway may have given the record meanwhile
+			}
 			if err == nil {
 				break
 			}
@@ -169,7 +193,7 @@ func (k *Keeper) catchUp(ctx context.Context, fetched func()) (failures error) {
 	m := k.layout
 	k.mu.Unlock()
 	for _, d := range m.Deletions {
-		if !d.HasRecord() {
+		if !d.NeedsRecord() {
 			continue
 		}
 		r, stored := k.get(d.ID)
@@ -177,7 +201,11 @@ func (k *Keeper) catchUp(ctx context.Context, fetched func()) (failures error) {
 			var err error
 			r, err = k.sources.Fetch(ctx, m, d.ID)
 			if err != nil {
-				return err
+				k.mu.Lock()
+				k.refused[d.ID] = true
+				k.mu.Unlock()
+				failures = cmp.Or(failures, err)
+				continue
 			}
 			k.hold(r, false)
 			fetched()

@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
 // describeDeletions says whose disks may still hold deleted lines. A node that is up speaks
@@ -40,6 +42,26 @@ func (d *description) describeDeletions() {
 		"That ends by itself, unless the disk is full, or shards/ there has a .misplaced folder, which only you may remove.")
 	d.report(Warning, "node", away, "is down, and its disk may still hold deleted lines.", "are down, and their disks may still hold deleted lines.",
 		"A node erases them when it starts. Otherwise destroy its disk, and run: shardlight admin remove NODE")
+}
+
+// LostRecords lists the records of deletes that all of these nodes lack.
+func LostRecords(heard []*msg.Heartbeat) (lost []deletion.ID) {
+	if len(heard) > 0 {
+		lost = slices.Clone(heard[0].Lacking)
+	}
+	for _, beat := range heard {
+		lost = slices.DeleteFunc(lost, func(id deletion.ID) bool { return !slices.Contains(beat.Lacking, id) })
+	}
+	return lost
+}
+
+func (d *description) recordProblems() {
+	if len(LostRecords(d.Heard)) > 0 {
+		d.out.Problems = append(d.out.Problems, api.Problem{
+			Severity: Critical, Message: "No member that is up has the record of an earlier delete, so no shard can be searched.",
+			Action: "Start a node that has its disk, or restore a backup that was taken after the last delete. If there is none, run: shardlight admin accept-loss",
+		})
+	}
 }
 
 func printDeletions(w io.Writer, c *api.Cluster) {

@@ -32,6 +32,7 @@ func (d *description) findProblems() {
 	if d.Map != nil {
 		d.shardProblems()
 		d.recoveryProblems()
+		d.recordProblems()
 		d.growthProblems()
 		d.nodeProblems()
 		d.reachProblems()

@@ -31,6 +31,8 @@ type Deletion struct {
 	Horizon int64
 	// Erased means that every node has reported its disk to be free of the lines.
 	Erased bool
+	// Lost means that an operator has given up on the record, which no member had. It ends if a restore supplies the record.
+	Lost bool
 }
 
 // Walk implements pb.Walker.
@@ -41,10 +43,29 @@ func (d *Deletion) Walk(c *pb.Codec) {
 	pb.Uint(c, 4, &d.Bytes)
 	pb.Bool(c, 5, &d.Erased)
 	pb.Int(c, 6, &d.Horizon)
+	pb.Bool(c, 7, &d.Lost)
 }
 
 // HasRecord reports whether the delete listed any line.
 func (d Deletion) HasRecord() bool { return d.Lines > 0 }
+
+// NeedsRecord reports whether a replica may answer only if it has the delete's record.
+func (d Deletion) NeedsRecord() bool { return d.HasRecord() && !d.Lost }
+
+// InForce reports whether the map lists a record, and has not given it up.
+func (m *Map) InForce(id deletion.ID) bool {
+	return slices.ContainsFunc(m.Deletions, func(d Deletion) bool { return d.ID == id && !d.Lost })
+}
+
+// SetLost gives up on some records, or takes that back.
+func (m *Map) SetLost(lost bool, ids ...deletion.ID) {
+	m.Deletions = slices.Clone(m.Deletions)
+	for i, d := range m.Deletions {
+		if slices.Contains(ids, d.ID) {
+			m.Deletions[i].Lost = lost
+		}
+	}
+}
 
 // HasDeletion reports whether the map lists a record.
 func (m *Map) HasDeletion(id deletion.ID) bool {

@@ -156,8 +156,9 @@ func (s Shard) hasQuorum(counts func(NodeID) bool) bool {
 // SameSettings reports whether the retention, the growths, the rates, the deletes and the revoked tokens are as in m.
 // Every node saves a change to them at once, so that it outlives control's disks.
 func (m *Map) SameSettings(later *Map) bool {
+	equallyLost := func(a, b Deletion) bool { return a.Lost == b.Lost }
 	return m.Retention == later.Retention && m.RetentionSet == later.RetentionSet && len(m.Revoked) == len(later.Revoked) &&
-		m.GrowthStep() == later.GrowthStep() && m.RatesSet == later.RatesSet && len(m.Deletions) == len(later.Deletions)
+		m.GrowthStep() == later.GrowthStep() && m.RatesSet == later.RatesSet && slices.EqualFunc(m.Deletions, later.Deletions, equallyLost)
 }
 
 // IsRevoked reports whether the token with that ID has been revoked.

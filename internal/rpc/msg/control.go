@@ -1,6 +1,7 @@
 package msg
 
 import (
+	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/pb"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
@@ -57,6 +58,8 @@ type Heartbeat struct {
 	Release string
 	// Erased is how many deletes have left the node's disk: all that its map lists, or none.
 	Erased int
+	// Lacking are the records of deletes that the node cannot get. It answers no search without them.
+	Lacking []deletion.ID
 	// Followed is the version of a map that every replica on the node's disk had taken up before Reports were made, or 0.
 	Followed uint64
 	// Counted is the member's own count of the map's Tally, or 0.
@@ -90,6 +93,7 @@ func (m *Heartbeat) Walk(c *pb.Codec) {
 	pb.Bool(c, 61, &m.Accepted)
 	pb.Int(c, 70, &m.Counted)
 	pb.Uint(c, 71, &m.Followed)
+	pb.List(c, 72, &m.Lacking, walkDeletionID)
 }
 
 // HeartbeatReply answers a Heartbeat.

@@ -71,6 +71,8 @@ func (m *Exported) Walk(c *pb.Codec) {
 	pb.Int(c, 5, &m.Lines)
 	pb.Uints(c, 6, &m.Found)
 	pb.Int(c, 7, &m.Further)
-	pb.List(c, 30, &m.Deletions, func(c *pb.Codec, id *deletion.ID) { pb.Array(c, 1, id[:]) })
+	pb.List(c, 30, &m.Deletions, walkDeletionID)
 	pb.Uint(c, 31, &m.Blanks)
 }
+
+func walkDeletionID(c *pb.Codec, id *deletion.ID) { pb.Array(c, 1, id[:]) }

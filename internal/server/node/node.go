@@ -90,18 +90,18 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	if err != nil {
 		return err
 	}
+	n.deletions = deletes.NewKeeper(env.Dir, deletes.Sources{Security: env.Security, Control: env.Control}, env.Log)
 	group, ctx := errgroup.WithContext(ctx)
 	n.agent, err = agent.Start(ctx, agent.Config{
 		Name: env.Name, Dir: env.Dir, Address: env.Advertise, Control: env.Control, Release: member.Version(),
 		Security: env.Security, Log: env.Log, Metrics: env.Metrics,
 		Zone: config.Zone, Machine: config.Machine, Reports: n.fullReports, Stored: n.stored, Unreachable: n.unreachable,
-		SlowDisk: disk.pace.Slow, Erased: func() int { return int(n.erased.Load()) }, Followed: n.followed.Load,
+		SlowDisk: disk.pace.Slow, Erased: func() int { return int(n.erased.Load()) }, Followed: n.followed.Load, Lacking: n.deletions.Lacking,
 	})
 	if err != nil {
 		return err
 	}
 	n.machine = msg.MachineNamed(n.agent.Machine())
-	n.deletions = deletes.NewKeeper(env.Dir, deletes.Sources{Security: env.Security, Control: env.Control}, env.Log)
 	n.agent.Subscribe(n.deletions.Follow)
 	n.agent.Subscribe(func(*shardmap.Map) { n.wake() })
 	env.SetReady(n.ready)

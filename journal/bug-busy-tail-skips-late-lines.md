@@ -1,32 +1,40 @@
-# A busy tail leaves out late lines around an outage, with a gap
+# A busy tail leaves out late lines around an outage or a loss, with a gap
 
 State: open
 
 **Found by** a review of the documented gaps, and an independent tester of the core.
 
-**How it showed.** A tail has shown more batches than its cursor lists. A new line that is as old as those is left out, with a
-gap, if it is diverted. So is one that comes after the tail has forgotten diverted batches, after a loss, or from before the
+**How it showed.** A tail has shown more batches than its cursor lists. A new line that is as old as those was left out, with a
+gap, if it was diverted. So was one that came after the tail had forgotten diverted batches, after a loss, or from before the
 retention in a tail that is older than that. With a retention of 30 s and many late lines, a run under faults left out 2,701 of
 126,625 lines this way, and repeated none.
 
 After an outage that diverted 12,000 matching batches, a tail on a cluster that was healthy again showed 43 of 100 lines that a host had
-written during it. [Beside a wrong clock](bug-tail-skips-beside-wrong-clock.md), lines on time are left out for the same cause.
+written during it. [Beside a wrong clock](bug-tail-skips-beside-wrong-clock.md), lines on time were left out for the same cause.
 
-**Cause.** In those cases no position in a log shows whether the batch is a retry of one that was shown. A bounded cursor has only
+**Cause.** In those cases no position in the log being read shows whether the batch is a retry of one that was shown. A bounded cursor has only
 the span of the forgotten timestamps.
 
-**Fix.** None that is whole. The cursor now lists 1,024 settled batches, and up to 8,192 while a shard is down or behind, and
-[lines dated ahead are kept apart](bug-tail-skips-diverted.md). So only a busy tail is affected. A search finds the lines.
+**Fix.** For outages, an *inquiry*. The cursor now also records up to where each stand-in's log gave diverted batches. Before a tail takes a reply with a doubtful
+batch, it asks the shards on which the forgotten ones were read whether the batch lies in those prefixes of their logs. That is a question about the past,
+so one surviving replica that holds the prefix can answer with no barrier. If all say no, the batch is shown. If a shard does not answer, the reply is dropped and
+asked for again, up to three times.
 
-**What failed or was guessed wrong.** Two ways were reasoned about, and not built. Holding the line back until its home can be
-asked does not cover a first copy on another stand-in. A Bloom filter in the cursor only moves the limit.
+**What remains.** There is still a gap where nobody can tell:
+
+- After a loss or an expiry, the first copy may be gone from every log. Only a cursor that listed every batch could decide, and cursors are bounded.
+- A shard that has to be asked has no replica left, or only one that had not kept up or has restarted. Holding the tail's place until it returns would stop
+  the lines of every stand-in, which is every shard.
+
+A search finds the lines.
+
+**What failed or was guessed wrong.** A Bloom filter in the cursor only moves the limit, and so would a list of batches to fetch once their home is back. Neither was built.
 
 Giving a diverted batch a place in its home's log, so that it settles like any other, was built. The tail then repeats a retry that
 reaches the home later, as `TestLateRetryIsNotRepeated` shows.
 
-A way that may be whole, and was not tried for want of time: ask every shard whether it holds the doubtful batch, and hold the tail's place
-until all have answered. It would not help after an expiry or a loss, when the first copy is gone.
+**Cost.** Two new messages, `FindPassed` and `FoundPassed`, and a span in the cursor for each stand-in. A round with a doubtful batch takes a second round trip,
+or up to 900 ms more if a shard that is asked is silent. Other rounds ask nothing more.
 
-**Cost.** None.
-
-**Test.** `TestABusyTailShowsLateDivertedLines` in `internal/read/explore/forget_test.go`, which is expected to fail.
+**Test.** In `internal/read/explore`: `TestABusyTailShowsLateDivertedLines`, `TestAnInquiryRepeatsNothing`, `TestATailWaitsALittleForAnInquiry` and
+`TestEachBatchIsShownOrAnnounced`. `TestABusyTailShowsLateLinesAfterALoss` is expected to fail.

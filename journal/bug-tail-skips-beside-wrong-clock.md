@@ -11,16 +11,16 @@ healthy again, the tail showed 91 of 200. Both announced a gap, and a search fou
 **Cause.** The cursor listed 2,048 batches that are dated ahead, and had only the span of the others' timestamps. The present
 reaches that span. A new batch in it cannot be told from a retry if it is diverted, or if the forgotten ones were.
 
-**Fix.** In part. Batches dated up to 10 minutes ahead now have all of the cursor's spare room, which is about 7,000 batches. The
-first case shows 200 of 200. That only moves the limit: a clock 2 minutes ahead at that rate passes it, and the second case still shows 103 of 200.
+**Fix.** In part. Batches dated up to 10 minutes ahead have all of the cursor's spare room, which is about 7,000 batches. Past that, a batch that falls
+in the span is settled by [an inquiry](bug-busy-tail-skips-late-lines.md) of the shards on which the span was read. That mends both cases.
+
+It remains if such a shard has no replica that can answer: all three are away, or the survivor had not kept up or has restarted. The lines then cannot be told from a retry.
 
 **What failed or was guessed wrong.** Two ways to decide without a list were built, and each repeated a line. One took a batch that is on time
 when it arrives for a new one, but a retry can come just as its time does (`TestThePresentPassesBetweenTwoWrongClocks`). The other gave
 diverted batches a place in their home's log (`TestLateRetryIsNotRepeated`).
 
-[Asking every shard for the doubtful batch](bug-busy-tail-skips-late-lines.md) may mend both cases. It needs a new request, and was not built for want of time.
-
 **Cost.** Beside a busy sender that is a little ahead, a cursor can reach its 150 KB on a healthy cluster.
 
-**Test.** `TestASteadyClockThatIsALittleAheadAffectsNoOthers` in `internal/read/explore/forget_test.go`. There too,
-`TestASteadyClockThatIsFarAheadAffectsNoOthers` and `TestDivertedLinesDatedAheadAffectNoLaterOnes` are expected to fail.
+**Test.** `TestASteadyClockThatIsALittleAheadAffectsNoOthers`, `TestASteadyClockThatIsFarAheadAffectsNoOthers` and `TestDivertedLinesDatedAheadAffectNoLaterOnes` in
+`internal/read/explore/forget_test.go`. There too, `TestASteadyClockThatIsFarAheadAffectsNoOthersOfAShardThatIsAllAway` is expected to fail.

@@ -3,6 +3,7 @@ package explore
 import (
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -15,29 +16,34 @@ import (
 	"github.com/shardlight/shardlight/internal/rpc/wire"
 )
 
-// stallingNode is a cluster of one node, which answers tails until stallsAt.
-type stallingNode struct {
-	stallsAt time.Time
-	mu       sync.Mutex // one message is delivered at a time
+// fakeNode is a cluster of one node, which says nothing if answer returns nil.
+type fakeNode struct {
+	shards int
+	answer func(msg.Request) msg.Reply
+	mu     sync.Mutex // one message is delivered at a time
 }
 
-func (n *stallingNode) Current() *shardmap.Map {
+func (n *fakeNode) Current() *shardmap.Map {
 	return &shardmap.Map{
 		Version: 1, Nodes: []shardmap.Node{{ID: 1, Name: "n0", Address: "n0"}},
-		Shards: []shardmap.Shard{{Epoch: 1, Members: []shardmap.NodeID{1}}},
+		Shards: slices.Repeat([]shardmap.Shard{{Epoch: 1, Members: []shardmap.NodeID{1}}}, n.shards),
 	}
 }
 
-func (n *stallingNode) Subscribe(f func(*shardmap.Map)) { f(n.Current()) }
+func (n *fakeNode) Subscribe(f func(*shardmap.Map)) { f(n.Current()) }
 
-func (n *stallingNode) Watch(l *wire.Link) {
+func (n *fakeNode) Watch(l *wire.Link) {
 	go func() {
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		var conn wire.FakeConn
 		conn = l.ConnectFake(func(id uint64, m msg.Message) {
-			if request, ok := m.(*msg.Tail); ok && time.Now().Before(n.stallsAt) {
-				reply := &msg.Tailed{Answer: msg.Answer{Attempt: request.Attempt}, Marks: []msg.Cursor{{Incarnation: 1}}}
+			request, ok := m.(msg.Request)
+			if !ok {
+				return
+			}
+			if reply := n.answer(request); reply != nil {
+				reply.Answering().Attempt = request.Asking().Attempt
 				go func() {
 					n.mu.Lock()
 					defer n.mu.Unlock()
@@ -60,19 +66,30 @@ func (r *timedRecorder) Write(p []byte) (int, error) {
 	return r.ResponseRecorder.Write(p)
 }
 
+// tail serves one connection, inside a synctest bubble.
+func (n *fakeNode) tail(t *testing.T, parameters string) *timedRecorder {
+	service := search.New(search.Config{Maps: n, Security: wire.Security{Fake: n}})
+	defer service.Close()
+	mux := http.NewServeMux()
+	Routes(mux, service)
+	synctest.Wait()
+	w := &timedRecorder{ResponseRecorder: httptest.NewRecorder(), last: time.Now()}
+	mux.ServeHTTP(w, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/api/v1/tail?"+parameters, nil))
+	return w
+}
+
 func TestCheckpointsComeEverySecondWheneverAShardStalls(t *testing.T) {
 	for stall := time.Second; stall < 2*time.Second; stall += 100 * time.Millisecond {
 		synctest.Test(t, func(t *testing.T) {
 			time.Sleep(time.Second - fanout.Now()) // A bubble begins long before the fan-outs' clock does.
-			node := &stallingNode{stallsAt: time.Now().Add(stall)}
-			service := search.New(search.Config{Maps: node, Security: wire.Security{Fake: node}})
-			defer service.Close()
-			mux := http.NewServeMux()
-			Routes(mux, service)
-			synctest.Wait()
-			w := &timedRecorder{ResponseRecorder: httptest.NewRecorder(), last: time.Now()}
-			mux.ServeHTTP(w, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/api/v1/tail?q=*&timeout=5s", nil))
-			if w.Code != http.StatusOK || w.longest > time.Second {
+			stallsAt := time.Now().Add(stall)
+			node := &fakeNode{shards: 1, answer: func(m msg.Request) msg.Reply {
+				if _, ok := m.(*msg.Tail); ok && time.Now().Before(stallsAt) {
+					return &msg.Tailed{Marks: []msg.Cursor{{Incarnation: 1}}}
+				}
+				return nil
+			}}
+			if w := node.tail(t, "q=*&timeout=5s"); w.Code != http.StatusOK || w.longest > time.Second {
 				t.Errorf("with a stall at %v, the tail was quiet for %v: %d %s", stall, w.longest, w.Code, w.Body)
 			}
 		})

@@ -15,7 +15,7 @@ import (
 //
 //	version | CRC-32 of the query | shards | began* | for each shard:
 //	    caught up* | loss epoch* | marks | position...
-//	    | forgotten | (position, first, last, kind*, at*, lead*)...
+//	    | forgotten | (position, first, last, 2 × kind + diverted*, at*, lead*)...
 //	    | shown | (tag, time, flags*, position)...
 //	| for each batch that was shown in part: tag*, next*
 //
@@ -64,7 +64,11 @@ func (p *progress) cursor(query string) string {
 			putPosition(f.In)
 			putTime(f.First)
 			putTime(f.Last)
-			put(uint64(f.Kind))
+			kind := uint64(f.Kind) << 1
+			if f.Diverted {
+				kind |= 1
+			}
+			put(kind)
 			putTime(f.At)
 			put(uint64(f.Lead))
 		}
@@ -149,8 +153,9 @@ func parseCursor(text, query string) (*progress, error) {
 		for n := get(); n > 0 && ok; n-- {
 			f := msg.Forgotten{In: getPosition(), First: getTime(), Last: getTime()}
 			if version > 1 {
-				f.Kind, f.At = msg.ForgottenKind(min(get(), uint64(msg.JumpedOver))), getTime()
-				f.Lead = uint8(min(get(), maxLead))
+				kind := get()
+				f.Kind, f.Diverted = msg.ForgottenKind(min(kind>>1, uint64(msg.ReadDiverted))), kind&1 != 0
+				f.At, f.Lead = getTime(), uint8(min(get(), maxLead))
 			}
 			s.forget(f)
 		}
@@ -166,6 +171,8 @@ func parseCursor(text, query string) (*progress, error) {
 			} else {
 				shown.from = getPosition()
 			}
+			// Version 1 does not say where it read diverted batches.
+			shown.settled = shown.settled || version == 1 && shown.from.Incarnation == 0
 			s.shown = append(s.shown, shown)
 		}
 		ok = ok && len(s.marks) <= maxMarks && len(s.shown) <= rememberedBatches

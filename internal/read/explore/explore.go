@@ -29,8 +29,10 @@
 // while another might answer. If none does, the tail leaves the batch out and
 // announces a gap.
 //
-// No position can speak for a diverted batch, nor for one that was saved again after
-// an expiry or a loss. So the settled batches with the latest timestamps stay listed,
+// A position in one shard's log cannot speak for a batch that another shard may have too, because one
+// copy was diverted. If such a batch lies in a forgotten span, an inquiry asks the shards on which that span was read.
+// Nothing can speak for one that was saved again after an expiry or a loss, or whose shards have no replica
+// left to ask. So the settled batches with the latest timestamps stay listed,
 // and batches dated ahead are kept out of the span that lines on time are judged by.
 //
 // A node replies within a part of the round's time, with however far it has come. A
@@ -75,6 +77,8 @@ func Job(request msg.Request, snapshot *store.Snapshot, logs replica.LogMapping,
 	switch m := request.(type) {
 	case *msg.Tail:
 		return &tailJob{request: m, log: snapshot, logs: logs, peers: logs.Peers, pause: pause, parked: &parked, now: time.Now}
+	case *msg.FindPassed:
+		return &findPassedJob{request: m, log: snapshot, logs: logs}
 	case *msg.ListFields:
 		return newFieldsJob(m, snapshot, pause)
 	}

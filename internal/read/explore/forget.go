@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
@@ -22,15 +23,12 @@ const (
 	aheadSpans, aheadSpansApart = 4, time.Minute
 )
 
-// mayHaveShown reports whether a batch has the timestamp of one that was shown and forgotten.
-func (s *shardProgress) mayHaveShown(b *msg.TailedBatch) bool {
-	return slices.ContainsFunc(s.forgotten, func(f msg.Forgotten) bool { return f.Kind != msg.JumpedOver && f.Covers(b) })
-}
+func wasShown(f msg.Forgotten) bool { return f.Kind == msg.ShownPast || f.Kind == msg.ShownAhead }
 
 // mayHaveExpired reports whether a batch could be one that was shown and forgotten, and that had arrived before the horizon.
-func (s *shardProgress) mayHaveExpired(b *msg.TailedBatch, horizon int64) bool {
-	return slices.ContainsFunc(s.forgotten, func(f msg.Forgotten) bool {
-		return f.Kind != msg.JumpedOver && f.Covers(b) && b.Time-1<<f.Lead < horizon
+func (p *progress) mayHaveExpired(shard line.ShardID, b *msg.TailedBatch, horizon int64) bool {
+	return p.began < horizon && slices.ContainsFunc(p.shards[p.homeOf(shard, b)].forgotten, func(f msg.Forgotten) bool {
+		return wasShown(f) && f.Covers(b) && b.Time-1<<f.Lead < horizon
 	})
 }
 
@@ -54,7 +52,11 @@ func (s *shardProgress) settle(prefixes []msg.Cursor) {
 func (s *shardProgress) adopt(held []msg.Cursor, now int64) {
 	strayed := func(place msg.Cursor) bool { return place.Incarnation != 0 && !place.Within(held) }
 	s.changeForgotten(func(f *msg.Forgotten) {
-		if strayed(f.In) && (f.Kind == msg.JumpedOver || now-f.At >= doubtFor.Milliseconds()) {
+		switch {
+		case !strayed(f.In), f.Kind != msg.JumpedOver && now-f.At < doubtFor.Milliseconds():
+		case f.Kind == msg.ReadDiverted: // These need not have been held for any time.
+			f.In = msg.Cursor{}
+		default:
 			f.In = s.marks[0]
 		}
 	})
@@ -115,7 +117,7 @@ func (s *shardProgress) spanFor(f msg.Forgotten) (nearest *msg.Forgotten) {
 	apart := func(g *msg.Forgotten) int64 { return max(g.First-f.Last, f.First-g.Last) }
 	spans := 0
 	for i := range s.forgotten {
-		if g := &s.forgotten[i]; g.Kind == f.Kind && g.In.Incarnation == f.In.Incarnation {
+		if g := &s.forgotten[i]; g.Kind == f.Kind && g.Diverted == f.Diverted && g.In.Incarnation == f.In.Incarnation {
 			spans++
 			if nearest == nil || apart(g) < apart(nearest) {
 				nearest = g
@@ -134,7 +136,7 @@ func (s *shardProgress) drop(n int, now int64, chosen func(shownBatch) bool) {
 		if n <= 0 || !chosen(b) {
 			return false
 		}
-		f := msg.Forgotten{In: b.from, First: b.time, Last: b.time, At: now, Lead: b.lead}
+		f := msg.Forgotten{In: b.from, First: b.time, Last: b.time, At: now, Lead: b.lead, Diverted: b.from.Incarnation == 0 && !b.settled}
 		if b.time > now {
 			f.Kind = msg.ShownAhead
 		}

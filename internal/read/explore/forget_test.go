@@ -71,11 +71,11 @@ func TestLinesDatedAheadAffectNoOthers(t *testing.T) {
 			m := &msg.Tailed{Settled: []msg.Cursor{{Incarnation: 1, Pos: pos - min(pos, 8*40)}}}
 			for _, time := range times {
 				pos++
-				m.Batches = append(m.Batches, msg.TailedBatch{ID: line.BatchID{byte(pos), byte(pos >> 8)}, Pos: pos, Time: time, Diverted: shard == 1})
+				m.Batches = append(m.Batches, msg.TailedBatch{BatchRef: line.BatchRef{ID: line.BatchID{byte(pos), byte(pos >> 8)}}, Pos: pos, Time: time, Diverted: shard == 1})
 			}
 			m.Marks = []msg.Cursor{{Incarnation: 1, Pos: pos}}
 			m.Held = m.Marks
-			show, gap, _ := p.advance(shard, m, now)
+			show, gap, _ := p.advance(shard, m, now, nil)
 			p.trim(now)
 			return len(show), gap
 		}
@@ -266,12 +266,26 @@ func TestDivertedLinesAreShownThoughTheirHomeCatchesUpFirst(t *testing.T) {
 }
 
 func TestABusyTailShowsLateDivertedLines(t *testing.T) {
+	w := newWorld(t)
+	w.drain(0, w.shards[0][0])
+	w.drain(1, w.shards[1][0])
+	w.pass(w.shards[0][:]...)
+	w.away = map[*fakeReplica]bool{w.shards[0][0]: true, w.shards[0][1]: true}
+	w.divert(w.batch("error", 30*time.Second))
+	w.expect(61)
+}
+
+func TestABusyTailShowsLateLinesAfterALoss(t *testing.T) {
 	known.Bug(t, "bug-busy-tail-skips-late-lines.md", func(t *testing.T) {
 		w := newWorld(t)
-		w.drain(0, w.shards[0][0])
-		w.drain(1, w.shards[1][0])
+		a := w.shards[0][0]
+		w.drain(0, a)
 		w.pass(w.shards[0][:]...)
-		w.divert(w.batch("error", 30*time.Second))
+		w.loss.Epoch = 7
+		w.drain(0, a)
+		w.expect(60, gapLoss)
+		w.write(w.batch("error", 30*time.Second), a)
+		w.drain(0, a)
 		w.expect(61)
 	})
 }
@@ -296,7 +310,7 @@ func TestThePresentPassesBetweenTwoWrongClocks(t *testing.T) {
 
 // besideASteadyClock follows one sender of 150 batches a second, whose clock is ahead, until
 // the present is well into its timestamps. Then lines on time are diverted, and so is a retry.
-func besideASteadyClock(t *testing.T, ahead time.Duration) {
+func besideASteadyClock(t *testing.T, ahead time.Duration, homeAnswers bool) {
 	p, now := &progress{shards: make([]shardProgress, 2)}, int64(1.8e12)
 	const perSecond = 150
 	var pos line.Pos
@@ -306,52 +320,73 @@ func besideASteadyClock(t *testing.T, ahead time.Duration) {
 		m := &msg.Tailed{Settled: []msg.Cursor{{Incarnation: 1, Pos: pos - min(pos, 8*perSecond)}}}
 		for i := range int64(perSecond) {
 			pos++
-			m.Batches = append(m.Batches, msg.TailedBatch{ID: line.BatchID{byte(pos), byte(pos >> 8)}, Pos: pos, Time: now + ahead.Milliseconds() - i})
+			m.Batches = append(m.Batches, msg.TailedBatch{BatchRef: line.BatchRef{ID: line.BatchID{byte(pos), byte(pos >> 8)}}, Pos: pos, Time: now + ahead.Milliseconds() - i})
 		}
 		m.Marks = []msg.Cursor{{Incarnation: 1, Pos: pos}}
 		m.Held, sent = m.Marks, append(sent, m.Batches...)
-		p.advance(0, m, now)
+		p.advance(0, m, now, nil)
 		p.trim(now)
 		if listed := len(p.shards[0].shown); listed > rememberedBatches {
 			t.Fatalf("%d batches are listed", listed)
 		}
+	}
+	home := func(_ line.ShardID, m *msg.FindPassed) msg.Reply {
+		if !homeAnswers {
+			return nil
+		}
+		reply := new(msg.FoundPassed)
+		for i, b := range m.Batches {
+			if b.ID[2] != 0 { // It is not among those sent.
+				reply.Absent = append(reply.Absent, i)
+			}
+		}
+		return reply
 	}
 	divert := func(batches ...msg.TailedBatch) (shown int, gap string) {
 		for i := range batches {
 			batches[i].Diverted, batches[i].Arrival = true, now
 		}
 		p.seen = seen{} // as on a new connection
-		show, gap, _ := p.advance(1, &msg.Tailed{Marks: []msg.Cursor{{Incarnation: 2, Pos: 1}}, Batches: batches}, now)
+		m := &msg.Tailed{Marks: []msg.Cursor{{Incarnation: 2, Pos: 1}}, Batches: batches}
+		show, gap, _ := p.advance(1, m, now, inquire(p, shardReply{1, m}, home))
 		return len(show), gap
 	}
 	if shown, _ := divert(sent...); shown != 0 {
 		t.Fatalf("%d retries were repeated", shown)
 	}
-	if shown, gap := divert(msg.TailedBatch{ID: line.BatchID{2: 1}, Time: now}); shown != 1 || gap != "" {
+	if shown, gap := divert(msg.TailedBatch{BatchRef: line.BatchRef{ID: line.BatchID{2: 1}}, Time: now}); shown != 1 || gap != "" {
 		t.Fatalf("%d of 1 batch on time was shown: %s", shown, gap)
 	}
 }
 
 func TestASteadyClockThatIsALittleAheadAffectsNoOthers(t *testing.T) {
-	besideASteadyClock(t, 40*time.Second)
+	besideASteadyClock(t, 40*time.Second, false)
 }
 
 func TestASteadyClockThatIsFarAheadAffectsNoOthers(t *testing.T) {
-	known.Bug(t, "bug-tail-skips-beside-wrong-clock.md", func(t *testing.T) { besideASteadyClock(t, 2*time.Minute) })
+	besideASteadyClock(t, 2*time.Minute, true)
+}
+
+func TestASteadyClockThatIsFarAheadAffectsNoOthersOfAShardThatIsAllAway(t *testing.T) {
+	known.Bug(t, "bug-tail-skips-beside-wrong-clock.md", func(t *testing.T) { besideASteadyClock(t, 2*time.Minute, false) })
 }
 
 func TestDivertedLinesDatedAheadAffectNoLaterOnes(t *testing.T) {
-	known.Bug(t, "bug-tail-skips-beside-wrong-clock.md", func(t *testing.T) {
-		w := newWorld(t)
-		a := w.shards[0][0]
-		w.drain(0, a)
-		w.drain(1, w.shards[1][0])
-		w.divert(w.batch("error", -50*time.Second))
-		w.divert(w.batch("error", -70*time.Second))
-		w.progress.keepNearest(0, w.now.UnixMilli(), func(shownBatch) bool { return true }) // as many more would
-		w.now = w.now.Add(time.Minute)
-		w.write(w.batch("error", 0), a)
-		w.drain(0, a)
-		w.expect(3)
-	})
+	w := newWorld(t)
+	a := w.shards[0][0]
+	w.drain(0, a)
+	w.drain(1, w.shards[1][0])
+	first := w.batch("error", -50*time.Second)
+	w.divert(first)
+	w.divert(w.batch("error", -70*time.Second))
+	w.forgetAll()
+	w.now = w.now.Add(time.Minute)
+	w.write(w.batch("error", 0), a)
+	w.drain(0, a)
+	w.divert(w.batch("error", 0))
+	w.expect(4)
+
+	w.retry(first, a)
+	w.drain(0, a)
+	w.expect(4, gapUnsure)
 }

@@ -60,7 +60,7 @@ type shownBatch struct {
 	time int64
 	lead uint8 // as in msg.Forgotten
 	// from is a prefix of a log that has it. It is zero for a diverted batch, which a retry
-	// may bring to its home at any time.
+	// may bring to its home at any time. A batch that is settled and has no prefix cannot be sought anywhere.
 	from    msg.Cursor
 	settled bool
 }
@@ -87,15 +87,20 @@ func (p *progress) lastCaughtUp() (seconds int64) {
 // request fills in the shard's part of m.
 func (p *progress) request(shard line.ShardID, m *msg.Tail) {
 	s := &p.shards[shard]
-	m.Marks, m.Forgotten, m.Begun, m.Shown = s.marks, s.forgotten, p.begun, m.Shown[:0]
+	m.Marks, m.Forgotten, m.Begun, m.Shown = s.marks, m.Forgotten[:0], p.begun, m.Shown[:0]
+	for _, f := range s.forgotten {
+		if !f.Diverted && f.Kind != msg.ReadDiverted { // The others are for an inquiry.
+			m.Forgotten = append(m.Forgotten, f)
+		}
+	}
 	for _, b := range s.shown {
 		m.Shown = append(m.Shown, b.tag)
 	}
 }
 
-// advance takes a shard's reply to a round that began at now. It returns the batches to
+// advance takes a shard's reply to a round that began at now, and any inquiry into it. It returns the batches to
 // show, the reason for a gap if there is one, and whether the shard has more.
-func (p *progress) advance(shard line.ShardID, m *msg.Tailed, now int64) (show []msg.TailedBatch, gap string, more bool) {
+func (p *progress) advance(shard line.ShardID, m *msg.Tailed, now int64, q *inquiry) (show []msg.TailedBatch, gap string, more bool) {
 	s := &p.shards[shard]
 	p.began = cmp.Or(p.began, now)
 	lost := len(s.marks) > 0 && m.Loss.Epoch > s.lossEpoch
@@ -111,22 +116,18 @@ func (p *progress) advance(shard line.ShardID, m *msg.Tailed, now int64) (show [
 		s.forget(passed)
 	}
 	listed := listedTags{}
-	for _, b := range m.Batches {
-		home, shown := s, shownBatch{tag: tagOf(b.ID), time: b.Time, lead: uint8(bits.Len64(uint64(max(b.Time-b.Arrival, 0))))}
-		if !b.Diverted {
-			shown.from = msg.Cursor{Incarnation: m.Marks[0].Incarnation, Pos: b.Pos}
-		} else if int(b.Home) < len(p.shards) {
-			home = &p.shards[b.Home]
-		}
+	for i, b := range m.Batches {
+		home := &p.shards[p.homeOf(shard, &b)]
+		shown := shownBatch{tag: tagOf(b.ID), time: b.Time, lead: uint8(bits.Len64(uint64(max(b.Time-b.Arrival, 0))))}
 		switch {
 		case !p.takePart(&b), listed.of(home)[shown.tag]:
 			continue
 		case m.Jumped:
-		case b.Diverted && home.mayHaveShown(&b):
-			gap = gapUnsure // no position in a stand-in's log can show that it is new
-			continue
-		case p.began < m.Horizon && home.mayHaveExpired(&b, m.Horizon):
+		case p.mayHaveExpired(shard, &b, m.Horizon):
 			gap = gapResent // a log takes a batch again once it has expired
+			continue
+		case !q.isNew(&m.Batches[i]) && len(p.placesOf(shardReply{shard, m}, &b)) > 0:
+			gap = gapUnsure
 			continue
 		case b.Rest != 0:
 			if !p.seen.has(shown.tag) {
@@ -139,6 +140,12 @@ func (p *progress) advance(shard line.ShardID, m *msg.Tailed, now int64) (show [
 				show = append(show, b)
 			}
 		}
+		in := msg.Cursor{Incarnation: m.Marks[0].Incarnation, Pos: b.Pos}
+		if b.Diverted {
+			s.forget(msg.Forgotten{In: in, Kind: msg.ReadDiverted, First: b.Time, Last: b.Time, At: now})
+		} else {
+			shown.from = in
+		}
 		home.shown = append(home.shown, shown)
 		listed.of(home)[shown.tag] = true
 	}
@@ -147,6 +154,14 @@ func (p *progress) advance(shard line.ShardID, m *msg.Tailed, now int64) (show [
 		s.adopt(m.Held, now)
 	}
 	return show, gap, m.More
+}
+
+// homeOf returns the shard that lists a batch which was met on another, or on the same.
+func (p *progress) homeOf(met line.ShardID, b *msg.TailedBatch) line.ShardID {
+	if b.Diverted && int(b.Home) < len(p.shards) {
+		return b.Home
+	}
+	return met
 }
 
 // catchUp notes how far a reply has brought the tail. It returns the reason for a gap if lines may have

@@ -86,6 +86,8 @@ type world struct {
 	steps int
 	last  *msg.Tailed
 	loss  msg.Loss
+	// away has the replicas that answer no inquiry.
+	away map[*fakeReplica]bool
 	// takeLines, if set, replaces the check that each batch shows once, with one line.
 	takeLines func([]byte)
 }
@@ -207,7 +209,7 @@ func (w *world) round(shard line.ShardID, r *fakeReplica, credit int, lastResort
 		return false, err
 	}
 	w.last.Loss = w.loss
-	show, gap, more := w.progress.advance(shard, w.last, w.now.UnixMilli())
+	show, gap, more := w.progress.advance(shard, w.last, w.now.UnixMilli(), inquire(w.progress, shardReply{shard, w.last}, w.findPassed))
 	w.progress.trim(w.now.UnixMilli())
 	for _, b := range show {
 		if w.takeLines != nil {
@@ -223,6 +225,43 @@ func (w *world) round(shard line.ShardID, r *fakeReplica, credit int, lastResort
 		w.gaps = append(w.gaps, gap)
 	}
 	return more, nil
+}
+
+// inquire runs any inquiry that a reply needs. A shard's answer may be nil.
+func inquire(p *progress, reply shardReply, answer func(line.ShardID, *msg.FindPassed) msg.Reply) *inquiry {
+	if !p.needsInquiry(reply) {
+		return nil
+	}
+	q := newInquiry(p, []shardReply{reply})
+	for shards := q.nextPass(); len(shards) > 0; shards = q.nextPass() {
+		for _, shard := range shards {
+			if m := answer(shard, q.Request(shard).(*msg.FindPassed)); m != nil {
+				_ = q.Reply(shard, m)
+			}
+		}
+	}
+	return q
+}
+
+// findPassed asks a shard's replicas in turn, and then again as a last resort.
+func (w *world) findPassed(shard line.ShardID, m *msg.FindPassed) (reply msg.Reply) {
+	for try := 0; try < 6 && reply == nil; try++ {
+		r := w.shards[shard][(w.sent+try)%3]
+		if w.away[r] {
+			continue
+		}
+		snapshot, err := r.Snapshot()
+		w.check(err)
+		m.LastResort = try >= 3
+		for job := (&findPassedJob{request: m, log: snapshot, logs: r}); reply == nil && err == nil; {
+			reply, err = job.Step()
+		}
+		snapshot.Release()
+	}
+	if reply != nil {
+		reply.Answering().Loss = w.loss
+	}
+	return reply
 }
 
 func (w *world) drain(shard line.ShardID, r *fakeReplica) {
@@ -341,6 +380,11 @@ func (w *world) pass(replicas ...*fakeReplica) {
 // forgetSettled does what many more batches would.
 func (w *world) forgetSettled() {
 	w.progress.keepNearest(0, w.now.UnixMilli(), func(b shownBatch) bool { return b.settled })
+}
+
+// forgetAll does what a flood of batches would.
+func (w *world) forgetAll() {
+	w.progress.keepNearest(0, w.now.UnixMilli(), func(shownBatch) bool { return true })
 }
 
 // Each case shows a batch, and a minute later its retry reaches a replica that

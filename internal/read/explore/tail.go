@@ -39,6 +39,9 @@ const (
 	// behind, so backlogBytes is borrowed for each round, and is leastBacklogBytes if that fails.
 	backlogBytes, leastBacklogBytes, pollBytes = 768 << 10, 64 << 10, 192 << 10
 
+	// A reply is put off up to maxPutOff times in a row, if its inquiry gets no answer.
+	maxPutOff = 3
+
 	missingMatching = "the query is costly, and is still being matched against a batch of new lines"
 )
 
@@ -57,6 +60,9 @@ type tail struct {
 	now     int64             // when this round began, in the cluster's Unix milliseconds
 	batches []msg.TailedBatch // of this round
 	gaps    []api.Gap
+	// doubtful are the round's replies that await an inquiry.
+	doubtful []shardReply
+	rounds   int // that this connection has ended
 
 	lastCursor string
 	lastSent   scatter.Time
@@ -72,6 +78,8 @@ type tailShard struct {
 	missing   string // why it did not answer the last time that it was asked
 	// gap is the reason for the shard's first gap in this connection.
 	gap string
+	// putOff counts its replies that were put off since an inquiry was last answered.
+	putOff int
 }
 
 // serveTail serves /api/v1/tail.
@@ -149,8 +157,8 @@ func (t *tail) renew(budget scatter.Budget) {
 
 // round asks the shards that are behind, and in a poll the others too.
 func (t *tail) round(poll bool) error {
-	c, now := t.call, fanout.Now()
-	t.renew(scatter.Budget{Arrival: now, Timeout: min(roundTimeout, c.Budget.Stop()-now)})
+	c := t.call
+	t.renew(t.roundBudget())
 	t.now = c.Now() / millisecond
 	backlog := leastBacklogBytes
 	if t.shardsBehind() > 0 && c.Borrow(backlogBytes+pollBytes) {
@@ -158,26 +166,75 @@ func (t *tail) round(poll bool) error {
 		backlog = backlogBytes
 	}
 	asked := t.grant(poll, backlog)
-	c.Fanout.Ask(asked...)
-	for c.Fanout.Open() > 0 {
-		if err := t.wait(c.Budget.Deadline()); err != nil && !errors.Is(err, fanout.ErrDeadline) {
-			return err
-		}
+	if err := t.ask(asked); err != nil {
+		return err
 	}
 	for _, shard := range asked {
 		if s := &t.shards[shard]; s.owed {
 			s.missing, s.behind = c.Fanout.Unfinished(shard), false
 		}
 	}
-	stats := c.Fanout.Summary(math.MaxInt64, func(line.ShardID) string { return "" }).Stats
-	t.stats.ShardRequests += stats.ShardRequests
-	t.stats.Hedges += stats.Hedges
-	t.stats.Failovers += stats.Failovers
 	t.begun = true
+	if err := t.inquire(); err != nil {
+		return err
+	}
+	t.rounds++
 	if len(t.batches) == 0 && len(t.gaps) == 0 && t.lastSent != 0 && fanout.Now()-t.lastSent < quietFor {
 		return nil
 	}
 	return t.writeRound()
+}
+
+func (t *tail) roundBudget() scatter.Budget {
+	now := fanout.Now()
+	return scatter.Budget{Arrival: now, Timeout: min(roundTimeout, t.call.Budget.Stop()-now)}
+}
+
+// ask runs the fan-out until those shards have answered, or its time is up.
+func (t *tail) ask(shards []line.ShardID) error {
+	c := t.call
+	c.Fanout.Ask(shards...)
+	for c.Fanout.Open() > 0 {
+		if err := t.wait(c.Budget.Deadline()); err != nil && !errors.Is(err, fanout.ErrDeadline) {
+			return err
+		}
+	}
+	stats := c.Fanout.Summary(math.MaxInt64, func(line.ShardID) string { return "" }).Stats
+	t.stats.ShardRequests += stats.ShardRequests
+	t.stats.Hedges += stats.Hedges
+	t.stats.Failovers += stats.Failovers
+	return nil
+}
+
+// inquire runs the round's inquiry, and takes the replies that await it. If a shard does not answer, a reply
+// may be put off, which is to drop it and ask again. A connection's first round never is, so that a short one moves on too.
+func (t *tail) inquire() error {
+	if len(t.doubtful) == 0 {
+		return nil
+	}
+	if err := t.writeRound(); err != nil {
+		return err
+	}
+	q := newInquiry(t.progress, t.doubtful)
+	for shards := q.nextPass(); len(shards) > 0; shards = q.nextPass() {
+		t.renew(t.roundBudget())
+		t.call.Fanout.Use(q)
+		if err := t.ask(shards); err != nil {
+			return err
+		}
+	}
+	for _, reply := range t.doubtful {
+		switch s := &t.shards[reply.shard]; {
+		case len(q.silent) == 0:
+			s.putOff = 0
+		case t.rounds > 0 && s.putOff < maxPutOff:
+			s.putOff++
+			continue
+		}
+		t.take(reply.shard, reply.Tailed, q)
+	}
+	t.doubtful = nil
+	return nil
 }
 
 // wait is Call.Wait, and meanwhile sends a checkpoint if one is due.
@@ -251,9 +308,21 @@ func (t *tail) Reply(shard line.ShardID, reply msg.Reply) error {
 	}
 	t.told = max(t.told, m.Shards)
 	t.progress.extend(t.told, t.begun)
+	if t.progress.needsInquiry(shardReply{shard, m}) {
+		s := &t.shards[shard]
+		s.owed, s.missing, s.behind = false, "", true
+		t.doubtful = append(t.doubtful, shardReply{shard, m})
+	} else {
+		t.take(shard, m, nil)
+	}
+	return nil
+}
+
+// take moves the tail past a reply.
+func (t *tail) take(shard line.ShardID, m *msg.Tailed, q *inquiry) {
 	s := &t.shards[shard]
 	late := t.begun && len(t.progress.shards[shard].marks) == 0
-	show, gap, more := t.progress.advance(shard, m, t.now)
+	show, gap, more := t.progress.advance(shard, m, t.now, q)
 	s.owed, s.missing, s.behind, s.nextBytes = false, "", more, m.NextBytes
 	if m.Matching {
 		s.missing = missingMatching
@@ -269,7 +338,6 @@ func (t *tail) Reply(shard line.ShardID, reply msg.Reply) error {
 		t.stats.LinesFromShards += int64(len(m.Batches[i].Times))
 		t.stats.BytesFromShards += int64(len(m.Batches[i].Lines))
 	}
-	return nil
 }
 
 // writeLines writes the round's lines in the order of their keys.

@@ -291,7 +291,7 @@ func (j *tailJob) matchSlowly(e *segment.Entry) (matched []msg.TailedBatch, done
 // named returns a batch without its lines.
 func (j *tailJob) named(e *segment.Entry) msg.TailedBatch {
 	return msg.TailedBatch{
-		ID: e.ID, Pos: e.Pos, Time: e.MinTime / millisecond, Arrival: e.Arrival / millisecond,
+		BatchRef: e.BatchRef, Pos: e.Pos, Time: e.MinTime / millisecond, Arrival: e.Arrival / millisecond,
 		Diverted: e.Diverted, Home: e.Home, From: nextPart(j.request.Begun, e.ID),
 	}
 }
@@ -360,7 +360,7 @@ func (j *tailJob) add(out msg.TailedBatch) error {
 // mayBeForgotten reports whether a batch could be one that the tail has passed
 // and no longer lists. It is not, if this log had all of those before it came.
 // Another replica may be able to tell, if they are placed in some log.
-// Whether a diverted batch was shown is recorded under its home, so the gateway decides that.
+// Whether it was shown from another shard is for the gateway to decide.
 func (j *tailJob) mayBeForgotten(b *msg.TailedBatch) (unsure, placed bool) {
 	for _, f := range j.request.Forgotten {
 		if !f.Covers(b) || b.Diverted && f.Kind != msg.JumpedOver {

@@ -27,7 +27,7 @@ func (s *Server) begin(arrived []*request) {
 			s.workers.add(r)
 			return true
 		}
-		if r.message.Asking().LastResort {
+		if r.mayGoAlone() {
 			s.barrier([]*request{r}, min(r.timeLeft(now)/4, lastResortBarrier))
 			return true
 		}
@@ -54,10 +54,16 @@ func (s *Server) barrier(group []*request, budget time.Duration) {
 	})
 }
 
+// mayGoAlone reports whether the request is answered even if no peer vouches for the replica.
+func (r *request) mayGoAlone() bool {
+	_, aboutThePast := r.message.(*msg.FindPassed)
+	return aboutThePast || r.message.Asking().LastResort
+}
+
 // open takes the snapshot, or refuses. That must be in the same step as the
 // barrier's verdict: a later snapshot could follow the discarding of damaged data.
 func (r *request) open(st *store.Store, verdict replica.Verdict) bool {
-	if st == nil || verdict.Refusal != 0 && !r.message.Asking().LastResort {
+	if st == nil || verdict.Refusal != 0 && !r.mayGoAlone() {
 		r.refuse(refused, fmt.Sprint(verdict.Refusal))
 		return false
 	}
@@ -73,8 +79,11 @@ func (r *request) open(st *store.Store, verdict replica.Verdict) bool {
 	}
 	r.session = &session{server: r.server, snapshot: snapshot, unproven: verdict.Refusal != 0, loss: verdict.Loss, shards: verdict.Fence.Shards}
 	snapshot.SetScheduler(r.session)
-	if _, tail := r.message.(*msg.Tail); tail {
+	switch r.message.(type) {
+	case *msg.Tail:
 		r.logs = verdict.LogMapping()
+	case *msg.FindPassed:
+		r.logs = verdict.LogMappingAlone()
 	}
 	return true
 }

@@ -55,7 +55,7 @@ type Config struct {
 	Log      *slog.Logger
 	// Jobs starts the work of a request that is not a scan or a count, or
 	// returns nil if it does not know the request. The snapshot outlives the Job.
-	// The LogMapping is set only for a msg.Tail. A Job that matches lines must use the Pause.
+	// The LogMapping is set only for a msg.Tail or msg.FindPassed. A Job that matches lines must use the Pause.
 	Jobs func(msg.Request, *store.Snapshot, replica.LogMapping, query.Pause) Job
 	// Relay, if set, takes the messages that are for the other nodes of this node's sector.
 	Relay wire.Handler

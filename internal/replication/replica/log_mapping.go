@@ -79,8 +79,17 @@ type LogMapping struct {
 // LogMapping describes the replica that passed a barrier, and is empty after a
 // refusal. Call it only inside Read's done, where it agrees with the snapshot.
 func (v Verdict) LogMapping() LogMapping {
+	if v.Refusal != 0 {
+		return LogMapping{}
+	}
+	return v.LogMappingAlone()
+}
+
+// LogMappingAlone is LogMapping for a reader that needs no barrier, since it asks only what
+// the log held in the past. It is empty unless the replica is a proven member.
+func (v Verdict) LogMappingAlone() LogMapping {
 	r := v.replica
-	if v.Refusal != 0 || r == nil {
+	if r == nil || v.Refusal != 0 && (r.refusal() != 0 || r.lost) {
 		return LogMapping{}
 	}
 	r.passMilestone()

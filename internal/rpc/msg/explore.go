@@ -13,6 +13,8 @@ func init() {
 		func() Message { return new(Tailed) },
 		func() Message { return new(ListFields) },
 		func() Message { return new(FieldNames) },
+		func() Message { return new(FindPassed) },
+		func() Message { return new(FoundPassed) },
 	)
 }
 
@@ -35,6 +37,8 @@ type Forgotten struct {
 	At int64
 	// None was dated 1<<Lead milliseconds or more after its arrival. Only gateways use it.
 	Lead uint8
+	// Diverted means that they were read on stand-ins, whose ReadDiverted spans place them. Only gateways use it.
+	Diverted bool
 }
 
 // ForgottenKind keeps apart batches that one span of time would describe badly.
@@ -48,6 +52,8 @@ const (
 	// JumpedOver batches were never shown, so a retry of one is no repeat.
 	// For them, First and Last bound the arrivals, and not the timestamps.
 	JumpedOver
+	// ReadDiverted batches are other shards', and were read on this one. They may still be listed.
+	ReadDiverted
 )
 
 // Covers reports whether a batch could be one of them.
@@ -155,9 +161,9 @@ func (m *Tailed) Walk(c *pb.Codec) {
 
 // TailedBatch is the matches of one batch.
 type TailedBatch struct {
-	ID       line.BatchID
+	line.BatchRef
 	Pos      line.Pos
-	Time     int64 // of its first line, matching or not, in Unix milliseconds
+	Time     int64 // MinTime, in Unix milliseconds
 	Arrival  int64 // likewise
 	Diverted bool
 	Home     line.ShardID
@@ -180,6 +186,39 @@ func (b *TailedBatch) Walk(c *pb.Codec) {
 	pb.Int(c, 8, &b.Arrival)
 	pb.Uint(c, 9, &b.From)
 	pb.Uint(c, 10, &b.Rest)
+	pb.Int(c, 11, &b.MinTime)
+}
+
+// FindPassed asks whether batches lie in prefixes of a shard's logs that a tail has passed.
+// Any replica that holds those prefixes can tell, with no help from a peer.
+type FindPassed struct {
+	Ask
+	// Batches[i] is sought in In[i].
+	Batches []line.BatchRef
+	In      []Cursor
+}
+
+func (*FindPassed) Kind() Kind { return 64 }
+func (m *FindPassed) Walk(c *pb.Codec) {
+	m.WalkAsk(c)
+	pb.Refs(c, 8, &m.Batches)
+	pb.Structs(c, 9, &m.In)
+}
+
+// FoundPassed answers a FindPassed.
+type FoundPassed struct {
+	Answer
+	// Absent lists, in ascending order, the indexes of the batches that are surely not in their prefixes, unless they have expired.
+	Absent []int
+	// Horizon is the replica's, in Unix milliseconds.
+	Horizon int64
+}
+
+func (*FoundPassed) Kind() Kind { return 65 }
+func (m *FoundPassed) Walk(c *pb.Codec) {
+	m.WalkAnswer(c)
+	pb.Uints(c, 8, &m.Absent)
+	pb.Int(c, 9, &m.Horizon)
 }
 
 // ListFields asks for the names of the fields of lines with From <= time < To.

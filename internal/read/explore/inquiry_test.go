@@ -12,11 +12,12 @@ import (
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/read/fanout"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/testing/race"
 )
 
 var (
 	firstSeed = flag.Uint64("first", 0, "the first seed of TestEachBatchIsShownOrAnnounced")
-	seeds     = flag.Uint64("seeds", 4, "how many seeds it runs")
+	seeds     = flag.Uint64("seeds", uint64(race.Trials(4)), "how many seeds it runs")
 )
 
 // In each case a diverted batch was shown and forgotten. round fails the test if its retry is shown.

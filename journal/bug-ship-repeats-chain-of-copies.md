@@ -1,6 +1,6 @@
 # `ship` repeats generations that rotation shifts by copying
 
-State: open
+State: fixed
 
 **Found by** an independent tester of `ship`.
 
@@ -8,6 +8,10 @@ State: open
 
 **Cause.** Ship assumes that rotation copies only the file that is being written. That is how it tells apart generations with the same text.
 
-**What a fix needs.** A rotated file's cursor would pass to a plain copy once that file is overwritten, without ever passing to another generation with the same text. It has not been tried.
+**Fix.** Once a generation has been overwritten, which renaming never does, its cursor may pass to a file with a higher number that has its text and is not older. Until then such a file waits, for up to 5 seconds.
 
-**Test.** `TestGenerationsMayBeShiftedByCopying` in `internal/write/ship`.
+**What failed.** The first version lost a generation in random histories: a file that had taken a cursor was still on record as that cursor's copy, and was skipped when it later held an equal generation. Taking a cursor now clears the record.
+
+**Cost.** Generations with the very same text can still be repeated, since overwriting one with another leaves no trace.
+
+**Test.** `TestGenerationsMayBeShiftedByCopying` and `TestRandomHistoriesOfCopies` in `internal/write/ship`.

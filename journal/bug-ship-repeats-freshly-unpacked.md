@@ -1,6 +1,6 @@
 # `ship` repeats a generation that is unpacked just after it was compressed
 
-State: open
+State: fixed
 
 **Found by** an independent tester of `ship`.
 
@@ -11,4 +11,17 @@ State: open
 **What failed.** A fix made a plain file wait beside an older archive of its name, and gave the archive the first claim to the cursor. With it, an independent tester lost a generation
 of a crash loop in 10 of 12 runs, where none had been lost without it. It also missed an unpacked copy that is then renamed. A loss is worse than a repeat, so it was undone.
 
-**Test.** `TestAGenerationMayBeUnpackedAsSoonAsItIsCompressed` in `internal/write/ship`.
+**Fix.** A plain file waits beside an older archive of its name only if it cannot be a renamed log: it was born after its own last write, as `gunzip -k` leaves it, or after the log that is now being written.
+A file of the first kind that has an open archive's time and text is its copy under any name.
+
+The older rule asked for neither sign, and so skipped an equal generation that was renamed beside an archive. It now does.
+
+**Cost.** If the log has rotated again before `ship` looks, these two leave the same files, so `ship` sends the text and says that it may be repeating:
+
+| new lines | a repeat |
+| --- | --- |
+| `job > app.log; mv app.log app.log.1` | `zcat app.log.1.gz > app.log.1` |
+
+A copy that is unpacked and renamed before its archive has been read can also be repeated.
+
+**Test.** `TestAGenerationMayBeUnpackedAsSoonAsItIsCompressed`, `TestAnUnpackedGenerationMayBeRenamed`, `TestAGenerationThatIsRenamedBesideAnEqualArchiveIsSent` and `TestRandomHistoriesOfCopies` in `internal/write/ship`.

@@ -1,6 +1,6 @@
 # `ship` repeats the logs of a directory that is replaced by its copy, if the old one is kept
 
-State: open
+State: fixed
 
 **Found by** an independent tester of `ship`.
 
@@ -8,6 +8,13 @@ State: open
 
 **Cause.** A cursor passes to a copy only once its own file is deleted or truncated. The old files still exist, so the copies count as new.
 
-**What a fix needs.** A log that is renamed out of its directory, and followed by a generation with the same text, looks the same, and skipping that would lose lines. A cursor would have to record its directory's identity. It has not been tried.
+**Fix.** A file that has taken an open file's name gets a cursor of its own, past the text that both share. It must have the old file's time of modification, or else share lines
+that carry their own times and be older than the renaming of its directory or link. It waits until the old file has been read, and the old file keeps its cursor.
 
-**Test.** `TestADirectoryThatIsReplacedByItsCopyMayBeKept` in `internal/write/ship`.
+**Cost.** With neither sign, these two leave the same files, so `ship` sends the text and says that it may be repeating:
+
+| new lines | a repeat |
+| --- | --- |
+| `mkdir new; job > new/app.log; mv logs old; mv new logs` | `cp -r logs new; mv logs old; mv new logs` |
+
+**Test.** `TestADirectoryThatIsReplacedByItsCopyMayBeKept` and `TestRandomHistoriesOfCopies` in `internal/write/ship`. The first now lets the file system's clock move between the copy and the renaming.

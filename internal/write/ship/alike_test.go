@@ -42,7 +42,8 @@ func TestRandomCrashLoops(t *testing.T) {
 			rarity, tick := []int{2, 6, 20}[random.IntN(3)], h.clock()
 			step := func(format string, args ...any) {
 				h.note(format, args...)
-				if tick(); random.IntN(rarity) > 0 {
+				tick()
+				if random.IntN(rarity) > 0 {
 					return
 				}
 				if kills && random.IntN(4) == 0 {

@@ -17,7 +17,8 @@ import (
 //
 //   - A copy is made after its source is born, and while its source exists.
 //   - Rotation copies only the file that is being written. After that, it only
-//     renames and compresses, and it never compresses twice to one name.
+//     renames and compresses, and it never compresses twice to one name. But a
+//     generation that is overwritten may first have been copied to the next number.
 //   - A cursor goes to one file. A second file with the same text is new.
 
 // copyPatience is how long a file that may be a copy must rest beside its
@@ -66,6 +67,9 @@ func (t *tracker) kinship(a *arrival, c *cursor) kinship {
 
 // couldBeMadeFrom reports whether rotation has a step that leads from a cursor's file to a.
 func (t *tracker) couldBeMadeFrom(a *arrival, c *cursor) bool {
+	if c.Replaced && a.mayBeShiftedFrom(c) {
+		return true
+	}
 	if made := t.madeAt(a, c); made != 0 && made < c.Born {
 		return false
 	}
@@ -73,6 +77,13 @@ func (t *tracker) couldBeMadeFrom(a *arrival, c *cursor) bool {
 		return !c.Rotated || !c.Packed || a.mayCopyArchive(c) || a.compresses(c)
 	}
 	return !c.Rotated || slices.Contains(a.ancestors, c.At) || c.isTemporary() && !a.original()
+}
+
+// mayBeShiftedFrom reports whether a could be a rotated file's copy under a higher number, made so that the file can be overwritten.
+func (a *arrival) mayBeShiftedFrom(c *cursor) bool {
+	from, to := shortNumber.FindStringSubmatch(withoutCompression(string(c.At))), shortNumber.FindStringSubmatch(withoutCompression(a.path))
+	return c.Rotated && from != nil && to != nil && from[1] == string(c.Log) && to[1] == from[1] && a.log == c.Log &&
+		olderName(a.path, string(c.At), c.Log) < 0 && a.info.ModTime().UnixNano() >= c.Modified
 }
 
 // isTemporary reports whether a cursor's file was last seen on its way to another name.
@@ -85,11 +96,6 @@ func (a *arrival) wasSentBy(c *cursor) bool {
 	}
 	p := a.file.compare(a.head, c)
 	return p.isShorterCopy() && !p.doubtful
-}
-
-// isUnpackedFrom reports whether a is what decompressing an open file has put beside it.
-func (a *arrival) isUnpackedFrom(source *file) bool {
-	return source.Packed && a.path == withoutCompression(string(source.At)) && (a.born > source.Born || a.born == 0 && a.keptTimeOf(source.cursor))
 }
 
 // inPlaceOf reports whether a has the name under which a cursor's file was written.
@@ -229,8 +235,10 @@ func (t *tracker) copiesOpenFile(a *arrival) verdict {
 		}
 		kin := t.kinship(a, source.cursor)
 		// A backup may have been made before its source was rotated.
-		known := a.isRecordedIn(source.cursor) || a.isUnpackedFrom(source) || kin == likely && isBackup(a.path) && source.Rotated && (source.inherited || t.madeAt(a, source.cursor) > source.Born)
-		if source.remnant || !known && (source.archived && !isBackup(a.path) || kin == unrelated || a.path == string(source.Log) || !t.couldBeMadeFrom(a, source.cursor) && !a.isNamedAfter(source.cursor)) {
+		known := a.isRecordedIn(source.cursor) || t.isUnpackedFrom(a, source) || kin == likely && isBackup(a.path) && source.Rotated && (source.inherited || t.madeAt(a, source.cursor) > source.Born)
+		mayBeInTheMaking := a.isNamedAfter(source.cursor) || a.mayBeShiftedFrom(source.cursor) || a.keptTimeOf(source.cursor) ||
+			withoutCompression(a.path) == withoutCompression(string(source.At)) && a.file.packed != source.packed
+		if source.remnant || !known && (source.heir != nil && !isBackup(a.path) || kin == unrelated || a.path == string(source.Log) || !t.couldBeMadeFrom(a, source.cursor) && !mayBeInTheMaking) {
 			continue
 		}
 		_ = source.stat() // a failure shows again in the comparison

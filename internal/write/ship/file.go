@@ -43,8 +43,8 @@ type file struct {
 	inherited bool
 	// remnant says that the file is deleted, and its cursor is not worth saving.
 	remnant bool
-	// archived says that the file is deleted, and a compressed file waits for its cursor.
-	archived bool
+	// heir, if the file is deleted, is a compressed file that waits for its cursor. It is not open.
+	heir *arrival
 
 	// window is up to tailBytes before the cursor, and then the held bytes:
 	// those that have been read, and wait for the rest of their line or trace.

@@ -49,11 +49,14 @@ func (t *tracker) match(candidates []candidate) {
 		}
 	}
 	// A cursor goes to a rotated file, if one fits, before the log's new file or a backup.
-	arrivals = t.apply(arrivals, (*arrival).claim, t.byInode, t.beingCompressed, t.byTime, t.compressesDeletedFile, t.byContent)
+	arrivals = t.apply(arrivals, (*arrival).claim, t.byInode)
+	arrivals = t.applyAmong(arrivals, t.beingUnpacked)
+	arrivals = t.apply(arrivals, (*arrival).claim, t.beingCompressed, t.byTime, t.compressesDeletedFile, t.byContent)
 	arrivals = t.applyAmong(arrivals, t.byReplacement)
 	// A backup takes the cursor only if rotation left no copy, and the longest backup first.
 	arrivals = t.apply(arrivals, func(a *arrival) int { return -int(a.info.Size()) }, t.byRecord)
 	arrivals = t.applyAmong(arrivals, t.byCutEnd)
+	arrivals = t.apply(arrivals, (*arrival).claim, t.byMovedDirectory)
 	// A file is taken before whatever may be a copy of it.
 	t.apply(arrivals, (*arrival).distance, t.byElimination)
 }
@@ -166,6 +169,7 @@ func (t *tracker) take(a *arrival) {
 	t.idle = slices.DeleteFunc(t.idle, func(c *cursor) bool { return c == f.cursor })
 	f.fileID, f.Replaced, f.Deleted, f.Lost = a.id(), false, false, time.Time{}
 	f.At, f.Ended, f.Proven = filename(a.path), 0, versionOf(a.info, t.looked)
+	f.Copies = slices.DeleteFunc(f.Copies, func(known copied) bool { return known.fileID == a.id() })
 	f.compared = a.info
 	f.unsynced = min(len(f.Marks), recentLines-1)
 	f.Head, f.Modified = a.head, a.info.ModTime().UnixNano()

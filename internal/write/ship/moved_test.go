@@ -1,44 +1,181 @@
 package ship
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"os"
+	"slices"
+	"strings"
 	"testing"
-
-	"github.com/shardlight/shardlight/internal/testing/known"
+	"time"
 )
 
 func TestADirectoryThatIsReplacedByItsCopyMayBeKept(t *testing.T) {
-	known.Bug(t, "bug-ship-repeats-moved-directory.md", func(t *testing.T) {
-		r := newRig(t, "logs/app.log")
-		r.config.Join = false
-		r.must(os.Mkdir(r.path("logs"), 0o700))
-		r.log("logs/app.log", "first")
-		p := r.start()
-		p.poll()
-		tick()
-		r.must(os.CopyFS(r.path("copy"), os.DirFS(r.path("logs"))))
-		r.rename("logs", "logs.old")
-		r.rename("copy", "logs")
-		r.log("logs/app.log", "new")
-		p.poll()
-		r.sendOutbox()
-		r.check()
-	})
+	r := newRig(t, "logs/app.log")
+	r.config.Join = false
+	r.must(os.Mkdir(r.path("logs"), 0o700))
+	r.log("logs/app.log", "first")
+	p := r.start()
+	p.poll()
+	tick()
+	r.must(os.CopyFS(r.path("copy"), os.DirFS(r.path("logs"))))
+	tick()
+	r.rename("logs", "logs.old")
+	r.rename("copy", "logs")
+	r.log("logs/app.log", "new")
+	p.poll()
+	r.sendOutbox()
+	r.check()
 }
 
 func TestGenerationsMayBeShiftedByCopying(t *testing.T) {
-	known.Bug(t, "bug-ship-repeats-chain-of-copies.md", func(t *testing.T) {
-		r := newRig(t, "app.log")
-		r.appendText("app.log.1", "")
-		for _, message := range numbers(3) {
-			r.log("app.log", message)
-			r.ship()
-			tick()
-			r.copy("app.log.1", "app.log.2")
-			r.copy("app.log", "app.log.1")
-			r.truncate("app.log")
-			r.ship()
-		}
-		r.check()
-	})
+	r := newRig(t, "app.log")
+	r.appendText("app.log.1", "")
+	for _, message := range numbers(3) {
+		r.log("app.log", message)
+		r.ship()
+		tick()
+		r.copy("app.log.1", "app.log.2")
+		r.copy("app.log", "app.log.1")
+		r.truncate("app.log")
+		r.ship()
+	}
+	r.check()
+}
+
+// copyTo copies a file, perhaps with its time of modification.
+func (h *history) copyTo(from, to string) {
+	info, err := os.Stat(h.path(from))
+	h.must(err)
+	h.copy(from, to)
+	if h.keepsTimes {
+		h.must(os.Chtimes(h.path(to), time.Time{}, info.ModTime()))
+	}
+}
+
+// Generations are shifted by copying, unpacked beside their archives, or moved with
+// their directory. No line may be lost, and none repeated unless it could be a new generation.
+func TestRandomHistoriesOfCopies(t *testing.T) {
+	for seed := range seeds(2 * *histories) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 8))
+			either := func() bool { return random.IntN(2) == 0 }
+			kind := []string{"chain", "unpack", "directory", "link"}[random.IntN(4)]
+			h := &history{rig: newRig(t, "logs/app.log"), random: random, keepsTimes: either(), crashLoop: either()}
+			h.config.Join = false
+			tick, restarts := h.clock(), either()
+			// A file that replaces a missing one, and has its lines with their own times, counts as that file.
+			untimed := either() || restarts && (kind == "directory" || kind == "link")
+			step := func(what string) {
+				h.note("%s", what)
+				tick()
+				if random.IntN(3) > 0 {
+					return
+				}
+				if restarts && either() {
+					h.note("KILL")
+					h.kill()
+				}
+				h.note("POLL")
+				h.p.poll()
+			}
+			write := func(generation int) {
+				for n := range 2 {
+					message := fmt.Sprint(len(h.written))
+					if h.crashLoop && kind == "chain" { // A file that is refilled with its own text counts as unchanged.
+						message = fmt.Sprint("crash ", generation%2, n)
+					} else if h.crashLoop {
+						message = fmt.Sprint("crash ", n)
+					}
+					if h.crashLoop && untimed {
+						h.appendText("logs/app.log", message+"\n")
+						h.written = append(h.written, message)
+					} else {
+						h.log("logs/app.log", message)
+					}
+					step("write")
+				}
+			}
+			name := func(n int, suffix string) string { return fmt.Sprint("logs/app.log.", n, suffix) }
+			if kind == "link" {
+				h.must(os.Mkdir(h.path("first"), 0o700))
+				h.link("logs", "first")
+			} else {
+				h.must(os.Mkdir(h.path("logs"), 0o700))
+			}
+			h.appendText("logs/app.log", "")
+			h.p = h.start()
+			h.p.poll()
+			time.Sleep(15 * time.Millisecond)
+			write(0)
+			for n := 1; n <= 4; n++ {
+				switch kind {
+				case "chain":
+					for i := n; i > 1; i-- {
+						h.copyTo(name(i-1, ""), name(i, ""))
+						step(fmt.Sprint("copy to ", i))
+					}
+					h.copyTo("logs/app.log", name(1, ""))
+					step("copy to 1")
+					h.truncate("logs/app.log")
+					step("truncate")
+					if h.crashLoop && n%2 == 0 { // or the log could come round to its old text unseen
+						h.p.poll()
+					}
+				case "unpack":
+					text, to := h.read("logs/app.log"), fmt.Sprint("logs/app.log-", 20270100+n)
+					h.rename("logs/app.log", to)
+					h.appendText("logs/app.log", "")
+					step("rotate")
+					h.gzip(to)
+					step("gzip")
+					if either() {
+						h.appendText(to, string(text))
+						if info, err := os.Stat(h.path(to + ".gz")); err == nil && h.keepsTimes {
+							h.must(os.Chtimes(h.path(to), time.Time{}, info.ModTime()))
+						}
+						step("unpack")
+					}
+				default:
+					h.p.poll() // A file that has left with its directory cannot be found again.
+					next := fmt.Sprint("next-", strings.Repeat("x", n))
+					h.must(os.Mkdir(h.path(next), 0o700))
+					tick()
+					if !h.crashLoop || either() {
+						h.copyTo("logs/app.log", next+"/app.log")
+						h.note("copy")
+					}
+					tick()
+					if kind == "link" {
+						h.link("logs", next)
+					} else {
+						h.rename("logs", next+".old")
+						h.rename(next, "logs")
+					}
+					step("switch")
+				}
+				write(n)
+				if random.IntN(3) == 0 {
+					h.note("REST")
+					h.p.rest()
+				}
+			}
+			h.p.rest()
+			h.sendOutbox()
+			got := h.store.Messages()
+			extra := slices.Clone(got)
+			lost := slices.DeleteFunc(slices.Clone(h.written), func(message string) bool {
+				i := slices.Index(extra, message)
+				if i >= 0 {
+					extra = slices.Delete(extra, i, i+1)
+				}
+				return i >= 0
+			})
+			mayRepeat := h.crashLoop || kind == "unpack" && !h.keepsTimes && h.noticed("sending all of it")
+			if len(lost) > 0 || len(extra) > 0 && !mayRepeat {
+				t.Fatalf("stored %d lines of %d: kind is %s, crash loop %t, keeping times %t: %s\nnotices: %q", len(got), len(h.written), kind, h.crashLoop, h.keepsTimes, strings.Join(h.steps, "; "), h.notices)
+			}
+		})
+	}
 }

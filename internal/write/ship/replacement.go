@@ -79,7 +79,7 @@ func (t *tracker) byReplacement(a *arrival, rivals []*arrival) verdict {
 			continue
 		}
 		isStart, end := old.isStartOf(a.file.content, math.MaxInt64)
-		rotated := old.archived || a.inPlaceOf(c) && slices.ContainsFunc(rivals, func(b *arrival) bool { return t.mayBeRotated(b, old) })
+		rotated := old.heir != nil || a.inPlaceOf(c) && slices.ContainsFunc(rivals, func(b *arrival) bool { return t.mayBeRotated(b, old) })
 		if !isStart || end.offset == 0 || rotated || t.mayEcho(a, c) {
 			continue
 		}
@@ -111,7 +111,7 @@ func (t *tracker) compressesDeletedFile(a *arrival) verdict {
 	result := pass
 	for _, f := range t.files {
 		if a.file.packed && !f.remnant && deleted(f.info) && t.mayBeRotated(a, f) {
-			f.archived, result = true, dismiss
+			f.heir, result = a, dismiss
 		}
 	}
 	return result

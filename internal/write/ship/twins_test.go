@@ -55,7 +55,8 @@ func TestRandomHistoriesOfTwins(t *testing.T) {
 					if round > 0 && random.IntN(4) == 0 {
 						continue
 					}
-					if tick(); round > 0 && deletes {
+					tick()
+					if round > 0 && deletes {
 						h.reserveInode(name)
 						h.remove(name)
 					} else if round > 0 {

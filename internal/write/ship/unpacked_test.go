@@ -1,32 +1,67 @@
 package ship
 
 import (
+	"os"
 	"testing"
-
-	"github.com/shardlight/shardlight/internal/testing/known"
+	"time"
 )
 
 func TestAGenerationMayBeUnpackedAsSoonAsItIsCompressed(t *testing.T) {
-	known.Bug(t, "bug-ship-repeats-freshly-unpacked.md", func(t *testing.T) {
-		for name, between := range map[string]bool{"seen compressed": true, "unseen": false} {
-			t.Run(name, func(t *testing.T) {
-				runningOrStopped(t, "app.log", func(r *rig, poll func()) {
-					r.log("app.log", "read")
+	for name, between := range map[string]bool{"seen compressed": true, "unseen": false} {
+		t.Run(name, func(t *testing.T) {
+			runningOrStopped(t, "app.log", func(r *rig, poll func()) {
+				r.log("app.log", "read")
+				poll()
+				r.log("app.log", "unread")
+				text := r.read("app.log")
+				r.reserveInode("app.log")
+				r.rename("app.log", "app.log.1")
+				r.gzip("app.log.1")
+				r.log("app.log", "new")
+				tick()
+				if between {
 					poll()
-					r.log("app.log", "unread")
-					text := r.read("app.log")
-					r.reserveInode("app.log")
-					r.rename("app.log", "app.log.1")
-					r.gzip("app.log.1")
-					r.log("app.log", "new")
-					tick()
-					if between {
-						poll()
-					}
-					r.appendText("app.log.1", string(text))
-					poll()
-				})
+				}
+				r.appendText("app.log.1", string(text))
+				poll()
 			})
+		})
+	}
+}
+
+func TestAGenerationThatIsRenamedBesideAnEqualArchiveIsSent(t *testing.T) {
+	r := newRig(t, "app.log")
+	p := r.start()
+	p.poll()
+	for n := range 2 {
+		tick()
+		r.log("app.log", "crash")
+		r.rename("app.log", "app.log.1")
+		if n == 0 {
+			r.gzip("app.log.1")
 		}
-	})
+		p.rest()
+	}
+	r.sendOutbox()
+	r.check()
+}
+
+func TestAnUnpackedGenerationMayBeRenamed(t *testing.T) {
+	r := newRig(t, "app.log")
+	r.log("app.log", "first")
+	r.ship()
+	tick()
+	r.log("app.log", "second")
+	text := r.read("app.log")
+	r.rename("app.log", "app.log.1")
+	r.gzip("app.log.1")
+	r.log("app.log", "new")
+	r.ship()
+	tick()
+	info, err := os.Stat(r.path("app.log.1.gz"))
+	r.must(err)
+	r.appendText("app.log.old", string(text))
+	r.must(os.Chtimes(r.path("app.log.old"), time.Time{}, info.ModTime()))
+	r.ship()
+	r.check()
 }

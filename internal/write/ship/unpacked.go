@@ -1,0 +1,52 @@
+package ship
+
+import "slices"
+
+// A plain file beside its archive was unpacked from it, or is the next generation, renamed
+// onto the same name. No renamed file is born after its own last write, or after the log
+// that followed it. Without one of those signs, the file is sent.
+
+// isUnpackedFrom reports whether a is what decompressing an open file has made.
+func (t *tracker) isUnpackedFrom(a *arrival, source *file) bool {
+	beside, keptTime := a.path == withoutCompression(string(source.At)), a.keptTimeOf(source.cursor)
+	switch {
+	case !source.Packed, a.file.packed:
+		return false
+	case a.born == 0:
+		return beside && keptTime
+	case a.born <= source.Born:
+		return false
+	case beside:
+		return a.original() || t.isNoRenamedLog(a, nil)
+	}
+	return keptTime && a.born > source.Modified && a.info.ModTime().Nanosecond() != 0
+}
+
+// isNoRenamedLog reports whether a was born too late to have been written under its log's name.
+func (t *tracker) isNoRenamedLog(a *arrival, rivals []*arrival) bool {
+	return a.born > a.info.ModTime().UnixNano() ||
+		slices.ContainsFunc(rivals, func(b *arrival) bool { return b.path == string(a.log) && b.born < a.born }) ||
+		slices.ContainsFunc(t.files, func(f *file) bool { return !f.rotated && f.At == a.log && f.Born < a.born })
+}
+
+// beingUnpacked holds back a file that was unpacked beside its archive, until that has its cursor.
+func (t *tracker) beingUnpacked(a *arrival, rivals []*arrival) verdict {
+	isSource := func(b *arrival) bool {
+		return b != nil && b.file.packed && b.born < a.born && withoutCompression(b.path) == a.path && headsAgree(a.head, b.head)
+	}
+	if a.file.packed || a.original() || len(a.head) == 0 {
+		return pass
+	}
+	awaited := slices.ContainsFunc(t.files, func(f *file) bool { return isSource(f.heir) })
+	switch {
+	case !awaited && !slices.ContainsFunc(rivals, isSource):
+		return pass
+	case !t.isNoRenamedLog(a, rivals):
+		a.repeats = int64(len(a.head))
+		return pass
+	case awaited:
+		return dismiss // until the deleted file's cursor falls idle
+	}
+	t.undecided = true
+	return revisit
+}

@@ -16,8 +16,9 @@ import (
 //
 // docs/formats/map.md lists the fields.
 const (
-	mapMagic         = "SLMP"
-	mapFormatVersion = 1
+	mapMagic = "SLMP"
+	// Version 2 only adds fields. It keeps out release 0.1.0, which would write the map back without them.
+	mapFormatVersion = 2
 	mapHeaderSize    = 12
 )
 
@@ -84,7 +85,7 @@ func Decode(data []byte) (*Map, error) {
 	if len(data) < mapHeaderSize || string(data[:4]) != mapMagic || binary.LittleEndian.Uint32(data[8:]) != checksum(data) {
 		return nil, ErrDamagedMap
 	}
-	if version := binary.LittleEndian.Uint32(data[4:]); version != mapFormatVersion {
+	if version := binary.LittleEndian.Uint32(data[4:]); version < 1 || version > mapFormatVersion {
 		return nil, fmt.Errorf("the stored shard map has format %d, which needs a later release", version)
 	}
 	m := new(Map)

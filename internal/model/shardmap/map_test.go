@@ -1,6 +1,7 @@
 package shardmap_test
 
 import (
+	"encoding/binary"
 	"errors"
 	"flag"
 	"os"
@@ -16,7 +17,7 @@ import (
 
 var writeMapSample = flag.Bool("write-map-sample", false, "write the stored sample of the present format")
 
-const mapSamplePath = "testdata/map-v1"
+const mapSamplePath = "testdata/map-v2"
 
 func sampleMap() *shardmap.Map {
 	return &shardmap.Map{
@@ -44,7 +45,19 @@ func TestStoredMapSampleOpens(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	data, err := os.ReadFile(mapSamplePath)
+	checkMapSample(t, "testdata/map-v1")
+	checkMapSample(t, mapSamplePath)
+}
+
+// Release 0.1.0 takes a map of version 1, skips the fields that it does not know, and saves it without them.
+func TestTheFirstReleaseCannotReadTheMap(t *testing.T) {
+	if version := binary.LittleEndian.Uint32(sampleMap().Encode()[4:]); version <= 1 {
+		t.Errorf("the map has version %d", version)
+	}
+}
+
+func checkMapSample(t *testing.T, path string) {
+	data, err := os.ReadFile(path)
 	if err != nil {
 		t.Fatal(err)
 	}

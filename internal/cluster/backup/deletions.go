@@ -9,6 +9,7 @@ import (
 	"github.com/shardlight/shardlight/internal/auth/audit"
 	"github.com/shardlight/shardlight/internal/cluster/deletes"
 	"github.com/shardlight/shardlight/internal/model/deletion"
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 )
@@ -17,10 +18,12 @@ import (
 // IDs. It also has the deletes' records, and a restore commits those first. So the blanks are
 // hidden in any cluster, and so are those lines in an older backup that is restored beside it.
 
-// recordTransfer is the request and reply of "read-deletion" and "write-deletion".
+// recordTransfer is the request and reply of "read-deletion", "weigh-deletion" and "write-deletion".
 type recordTransfer struct {
 	ID     deletion.ID `json:"id"`
 	Record []byte      `json:"record,omitempty"`
+	// Held is how many of the cluster's lines the record would delete.
+	Held int `json:"held,omitempty"`
 }
 
 // blankDeleted takes the text of a set's lines out of a page, and names the set.
@@ -46,7 +49,29 @@ func (g Gateway) readDeletion(ctx context.Context, in recordTransfer) (any, erro
 	if err != nil {
 		return nil, err
 	}
-	return recordTransfer{r.ID(), r.Bytes()}, nil
+	return recordTransfer{ID: r.ID(), Record: r.Bytes()}, nil
+}
+
+func (g Gateway) weighDeletion(ctx context.Context, in recordTransfer) (any, error) {
+	const refsAtOnce = 8192
+	r, err := deletion.Decode(in.Record)
+	if err != nil {
+		return nil, invalid{err}
+	}
+	m, out := g.Maps.Current(), recordTransfer{ID: r.ID()}
+	if m.HasDeletion(r.ID()) {
+		return out, nil
+	}
+	for refs := range slices.Chunk(r.Refs(), refsAtOnce) {
+		held := map[int]bool{}
+		if err := g.find(ctx, m, refs, func(i int, _ line.ShardID) { held[i] = true }); err != nil {
+			return nil, err
+		}
+		for i := range held {
+			out.Held += r.LinesIn(refs[i].ID)
+		}
+	}
+	return out, nil
 }
 
 func (g Gateway) writeDeletion(ctx context.Context, in recordTransfer) (any, error) {
@@ -114,20 +139,34 @@ func deletedBefore(ctx context.Context, c *shardCaller, backups []*Manifest) (ma
 	return before, nil
 }
 
-// restoreDeletions commits the backups' records in the cluster.
-func restoreDeletions(ctx context.Context, c *shardCaller, backups []*Manifest) error {
+// sendDeletions gives each of the backups' records to an endpoint, and adds up the replies' Held.
+func sendDeletions(ctx context.Context, c *shardCaller, backups []*Manifest, endpoint string) (held int, err error) {
 	done := map[deletion.ID]bool{}
-	commit := func(r *deletion.Record) error {
+	send := func(r *deletion.Record) error {
 		if done[r.ID()] {
 			return nil
 		}
 		done[r.ID()] = true
-		return c.retry(ctx, func() error { return c.call(ctx, "write-deletion", recordTransfer{r.ID(), r.Bytes()}, nil) })
+		var reply recordTransfer
+		err := c.retry(ctx, func() error { return c.call(ctx, endpoint, recordTransfer{ID: r.ID(), Record: r.Bytes()}, &reply) })
+		held += reply.Held
+		return err
 	}
 	for _, m := range backups {
-		if err := m.eachDeletion(commit); err != nil {
-			return fmt.Errorf("the restore is unfinished, and is safe to run again: %w", err)
+		if err := m.eachDeletion(send); err != nil {
+			return 0, fmt.Errorf("the restore is unfinished, and is safe to run again: %w", err)
 		}
 	}
-	return nil
+	return held, nil
+}
+
+// checkDeletions returns an error if the backups' records would delete lines that the cluster has. Lines keep
+// their IDs from one cluster to another, so a delete that was made in a copy would reach the original.
+func checkDeletions(ctx context.Context, c *shardCaller, backups []*Manifest) error {
+	held, err := sendDeletions(ctx, c, backups, "weigh-deletion")
+	if held > 0 {
+		return fmt.Errorf("nothing was restored: these backups carry deletes that this cluster has not had, which would remove %d of its lines for good. "+
+			"If that is meant, add --apply-deletes. Otherwise restore them into another cluster", held)
+	}
+	return err
 }

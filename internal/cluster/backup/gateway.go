@@ -112,6 +112,7 @@ func (g Gateway) Handler() http.Handler {
 	mux.Handle("POST "+Prefix+"read", endpoint(g, slots, g.read))
 	mux.Handle("POST "+Prefix+"write", endpoint(g, slots, g.write))
 	mux.Handle("POST "+Prefix+"read-deletion", endpoint(g, slots, g.readDeletion))
+	mux.Handle("POST "+Prefix+"weigh-deletion", endpoint(g, slots, g.weighDeletion))
 	mux.Handle("POST "+Prefix+"write-deletion", endpoint(g, slots, g.writeDeletion))
 	return http.MaxBytesHandler(mux, 2*maxPageBytes) // a page, in base64
 }

@@ -22,10 +22,29 @@ func (g Gateway) sendToHolders(ctx context.Context, m *shardmap.Map, writes []*m
 	for i, write := range writes {
 		refs[i] = write.Batch.BatchRef
 	}
+	holders := map[int]line.ShardID{}
+	err := g.find(ctx, m, refs, func(i int, shard line.ShardID) {
+		if _, known := holders[i]; !known || shard == writes[i].Shard {
+			holders[i] = shard
+		}
+	})
+	if err != nil {
+		return err
+	}
+	// The write is still made, since the holder's copy may have expired, or be on one replica only.
+	for i, holder := range holders {
+		if write := writes[i]; holder != write.Shard {
+			write.Shard, write.Batch.Diverted = holder, holder != write.Batch.Home
+		}
+	}
+	return nil
+}
+
+// find asks every shard which of the batches it holds, and calls found with each one's index, one call at a time.
+func (g Gateway) find(ctx context.Context, m *shardmap.Map, refs []line.BatchRef, found func(i int, shard line.ShardID)) error {
 	pool := g.pool(wire.Control)
 	defer pool.Close()
 	var mu sync.Mutex
-	holders := map[uint32]line.ShardID{}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(censusShardsAtOnce)
 	for _, shard := range m.Shards[:m.Written()] {
@@ -41,26 +60,15 @@ func (g Gateway) sendToHolders(ctx context.Context, m *shardmap.Map, writes []*m
 			mu.Lock()
 			defer mu.Unlock()
 			for _, i := range replies[0].Found {
-				if int(i) >= len(writes) {
+				if int(i) >= len(refs) {
 					return errors.New("a node found a batch that it was not asked for")
 				}
-				if _, known := holders[i]; !known || shard.ID == writes[i].Shard {
-					holders[i] = shard.ID
-				}
+				found(int(i), shard.ID)
 			}
 			return nil
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	// The write is still made, since the holder's copy may have expired, or be on one replica only.
-	for i, holder := range holders {
-		if write := writes[i]; holder != write.Shard {
-			write.Shard, write.Batch.Diverted = holder, holder != write.Batch.Home
-		}
-	}
-	return nil
+	return group.Wait()
 }
 
 // firstToAnswer asks all of a shard's members at once, and returns so many replies. Every page needs every shard, so it must never wait for one that is silent.
@@ -95,7 +103,7 @@ func firstToAnswer(ctx context.Context, wanted int, members []shardmap.NodeID, a
 	return nil, failure
 }
 
-// findIn is a node's side of sendToHolders.
+// findIn is a node's side of find.
 func findIn(snapshot *store.Snapshot, refs []line.BatchRef) (*msg.Exported, error) {
 	reply := new(msg.Exported)
 	for i, ref := range refs {

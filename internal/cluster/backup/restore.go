@@ -19,6 +19,8 @@ type RestoreOptions struct {
 	Confirm bool
 	// WithExpired also restores the lines that a delete removed for having expired.
 	WithExpired bool
+	// ApplyDeletes lets the backups' deletes remove lines that the cluster has.
+	ApplyDeletes bool
 }
 
 // Restored counts the lines that had expired.
@@ -33,6 +35,12 @@ type Restored struct {
 // recorded before the first line, so a restore that stops half way never passes
 // for a whole one. It tells notices of each shard that it has to wait for.
 func Restore(ctx context.Context, c *client.Client, backups []*Manifest, options RestoreOptions, notices *log.Logger) (Restored, error) {
+	caller := newShardCaller(c, 0, notices)
+	if !options.ApplyDeletes {
+		if err := checkDeletions(ctx, caller, backups); err != nil {
+			return Restored{}, err
+		}
+	}
 	request := api.AdminRequest{Confirm: options.Confirm}
 	for _, m := range backups {
 		request.Revoked = append(request.Revoked, m.Revoked...)
@@ -42,14 +50,13 @@ func Restore(ctx context.Context, c *client.Client, backups []*Manifest, options
 		return Restored{}, err
 	}
 
-	caller := newShardCaller(c, 0, notices)
 	var from map[string]int64
 	var err error
 	if !options.WithExpired {
 		from, err = deletedBefore(ctx, caller, backups)
 	}
 	if err == nil {
-		err = restoreDeletions(ctx, caller, backups)
+		_, err = sendDeletions(ctx, caller, backups, "write-deletion")
 	}
 	if err != nil {
 		return Restored{}, err

@@ -265,3 +265,31 @@ func TestABackupCommandThatKnowsNoDeletesIsRefused(t *testing.T) {
 		return err
 	})
 }
+
+func TestARestoreDeletesNoLineUnasked(t *testing.T) {
+	t.Parallel()
+	whole, scrubbed := t.TempDir(), t.TempDir()
+	c := clustertest.Start(t, clustertest.Options{Shards: 2})
+	send(t, c, "audit")
+	send(t, c, "orders")
+	run(t, c, 0, "Backed up 200 lines", "backup", whole)
+
+	scratch := clustertest.Start(t, clustertest.Options{Shards: 1})
+	run(t, scratch, 0, "Restored 200 lines", "restore", "--yes", whole)
+	run(t, scratch, 0, "Acknowledged", "admin", "acknowledge", "--yes")
+	clustertest.Eventually(t, "the delete", func() error {
+		if r := scratch.Run(append([]string{"admin", "delete", "orders"}, anyTime...)...); r.Code != 0 {
+			return fmt.Errorf("%+v", r)
+		}
+		return nil
+	})
+	run(t, scratch, 0, "Backed up 100 lines", "backup", scrubbed)
+	scratch.Stop()
+
+	run(t, c, 1, "remove 100 of its lines", "restore", scrubbed)
+	run(t, c, 1, "remove 100 of its lines", "restore", "--yes", scrubbed)
+	expectCount(t, c, "orders", 100)
+	run(t, c, 0, "Restored 100 lines", "restore", "--yes", "--apply-deletes", scrubbed)
+	expectCount(t, c, "orders", 0)
+	expectCount(t, c, "audit", 100)
+}

@@ -135,6 +135,18 @@ func (r *Record) Lines() int { return r.lines }
 // Batches returns how many batches those lines are in.
 func (r *Record) Batches() int { return len(r.offsets) }
 
+// Refs returns what finds each of those batches. Its time is any line's, which lies in the same table as the earliest.
+func (r *Record) Refs() []line.BatchRef {
+	refs := make([]line.BatchRef, len(r.offsets))
+	for i, offset := range r.offsets {
+		refs[i] = line.BatchRef{ID: line.BatchID(r.data[offset:]), MinTime: int64(binary.LittleEndian.Uint64(r.data[offset:][idBytes:]))}
+	}
+	return refs
+}
+
+// LinesIn returns how many of a batch's lines the record has.
+func (r *Record) LinesIn(batch line.BatchID) int { return len(r.appendIndexes(nil, batch)) }
+
 // touches reports whether one of the record's times has first <= time <= last.
 func (r *Record) touches(first, last int64) bool {
 	at, _ := slices.BinarySearch(r.times, first)

@@ -12,11 +12,10 @@ alone decided, for ever, and the batch dated ahead had stretched it over the pre
 
 **Fix.** Batches dated ahead stay listed until their time has come, and any that do not fit have a span of their own. A prefix
 that no replica remembers is replaced by the end of a log that the tail has read after a barrier, which has every saved batch.
-That waits 30 s from the last forgetting, for the retry of a batch that only the lost log had. Batches from before the tail began
+That waits 30 s from the last forgetting, and is [only for batches that two replicas held](bug-tail-repeats-after-node-returns.md). Batches from before the tail began
 are known by their arrival, so old lines dated ahead do not show on a rebuilt replica either.
 
-**Cost.** Cursors have a second version; the first is still read. A batch that was shown but never saved, whose only log is lost,
-can show again if it is retried over 30 s after it was forgotten, on another connection.
+**Cost.** Cursors have a second version; the first is still read.
 
 **Test.** `TestATailRecoversFromALogThatNobodyRemembers` and `TestARebuiltReplicaShowsNothingFromBeforeTheTail` in
 `internal/read/explore/forget_test.go`.

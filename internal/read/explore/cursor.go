@@ -15,25 +15,33 @@ import (
 //
 //	version | CRC-32 of the query | shards | began* | for each shard:
 //	    caught up* | loss epoch* | marks | position...
-//	    | forgotten | (position, first, last, 2 × kind + diverted*, at*, lead*)...
+//	    | forgotten | (position, first, last, kind*, at*, lead*)...
 //	    | shown | (tag, time, flags*, position)...
 //	| for each batch that was shown in part: tag*, next*
 //
 // A position is an incarnation and an offset in its log. Incarnations are XORed with the
 // one before, and positions and times are signed distances from the one before.
-// The flags are the lead, and then the bits sameLog and isSettled. Version 1 lacks the starred parts.
+// The flags are the lead, and then the bits sameLog and isSettled.
+// A kind is followed by the bits isDiverted and isSettled. Version 1 lacks the starred parts.
 const (
 	cursorVersion = 2
 	maxLead       = 62
 
 	// With sameLog, the position's incarnation is that of the one before, and is left out.
-	isSettled, sameLog, flagBits = 1, 2, 2
+	isSettled, sameLog, isDiverted, flagBits = 1, 2, 2, 2
 )
 
 var (
 	errCursor      = errors.New("cursor is not that of a tail's checkpoint: it may have been cut short")
 	errCursorOther = errors.New("cursor belongs to another tail: send it with the same q")
 )
+
+func bitIf(set bool, bit uint64) uint64 {
+	if set {
+		return bit
+	}
+	return 0
+}
 
 func (p *progress) cursor(query string) string {
 	var b []byte
@@ -64,11 +72,7 @@ func (p *progress) cursor(query string) string {
 			putPosition(f.In)
 			putTime(f.First)
 			putTime(f.Last)
-			kind := uint64(f.Kind) << 1
-			if f.Diverted {
-				kind |= 1
-			}
-			put(kind)
+			put(uint64(f.Kind)<<flagBits | bitIf(f.Settled, isSettled) | bitIf(f.Diverted, isDiverted))
 			putTime(f.At)
 			put(uint64(f.Lead))
 		}
@@ -76,10 +80,7 @@ func (p *progress) cursor(query string) string {
 		for _, shown := range s.shown {
 			put(shown.tag)
 			putTime(shown.time)
-			flags := uint64(shown.lead) << flagBits
-			if shown.settled {
-				flags |= isSettled
-			}
+			flags := uint64(shown.lead)<<flagBits | bitIf(shown.settled, isSettled)
 			if shown.from.Incarnation == position.Incarnation {
 				put(flags | sameLog)
 				putOffset(shown.from)
@@ -154,7 +155,8 @@ func parseCursor(text, query string) (*progress, error) {
 			f := msg.Forgotten{In: getPosition(), First: getTime(), Last: getTime()}
 			if version > 1 {
 				kind := get()
-				f.Kind, f.Diverted = msg.ForgottenKind(min(kind>>1, uint64(msg.ReadDiverted))), kind&1 != 0
+				f.Kind = msg.ForgottenKind(min(kind>>flagBits, uint64(msg.ReadDiverted)))
+				f.Settled, f.Diverted = kind&isSettled != 0, kind&isDiverted != 0
 				f.At, f.Lead = getTime(), uint8(min(get(), maxLead))
 			}
 			s.forget(f)

@@ -18,11 +18,12 @@
 // To tell them apart the tail remembers the batches that it showed lately.
 //
 // That memory is bounded. A batch is settled once the log being read has held it
-// for 8 s. It may then be forgotten, and is known only as part of that log's prefix,
+// for 8 s, and a peer has copied it. It may then be forgotten, and is known only as part of that log's prefix,
 // and of a span of timestamps. Each replica can say by which position it held such
 // a prefix. It stores no batch twice, so whatever lies past that is new, however late
 // or often it was sent. If no replica remembers the prefix, the end of a log that
-// has passed a barrier since takes its place, as that log has every saved batch.
+// has passed a barrier since takes its place, as that log has every batch that two replicas held.
+// Batches that a flood pushed out before they settled get no such new place.
 //
 // A batch between the mark and that position may or may not have been shown,
 // unless its timestamp settles it. A replica that would have to send one refuses

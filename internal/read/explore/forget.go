@@ -37,7 +37,7 @@ func (p *progress) mayHaveExpired(shard line.ShardID, b *msg.TailedBatch, horizo
 func (s *shardProgress) settle(prefixes []msg.Cursor) {
 	s.changeForgotten(func(f *msg.Forgotten) {
 		if f.In.Within(prefixes) {
-			f.In = prefixes[0]
+			f.In, f.Settled = prefixes[0], true
 		}
 	})
 	for i := range s.shown {
@@ -48,15 +48,12 @@ func (s *shardProgress) settle(prefixes []msg.Cursor) {
 }
 
 // adopt finds a new place for the batches whose prefix is not among those that the log being
-// read holds. The tail has just read it to its end, after a barrier, so all that were saved lie before that.
+// read holds. The tail has just read it to its end, after a barrier, so all that two replicas held lie before that.
+// A batch that never settled may have had one copy, which its replica or its sender can bring back at any time.
 func (s *shardProgress) adopt(held []msg.Cursor, now int64) {
 	strayed := func(place msg.Cursor) bool { return place.Incarnation != 0 && !place.Within(held) }
 	s.changeForgotten(func(f *msg.Forgotten) {
-		switch {
-		case !strayed(f.In), f.Kind != msg.JumpedOver && now-f.At < doubtFor.Milliseconds():
-		case f.Kind == msg.ReadDiverted: // These need not have been held for any time.
-			f.In = msg.Cursor{}
-		default:
+		if strayed(f.In) && (f.Kind == msg.JumpedOver || f.Settled && now-f.At >= doubtFor.Milliseconds()) {
 			f.In = s.marks[0]
 		}
 	})
@@ -117,7 +114,7 @@ func (s *shardProgress) spanFor(f msg.Forgotten) (nearest *msg.Forgotten) {
 	apart := func(g *msg.Forgotten) int64 { return max(g.First-f.Last, f.First-g.Last) }
 	spans := 0
 	for i := range s.forgotten {
-		if g := &s.forgotten[i]; g.Kind == f.Kind && g.Diverted == f.Diverted && g.In.Incarnation == f.In.Incarnation {
+		if g := &s.forgotten[i]; g.Kind == f.Kind && g.Diverted == f.Diverted && g.Settled == f.Settled && g.In.Incarnation == f.In.Incarnation {
 			spans++
 			if nearest == nil || apart(g) < apart(nearest) {
 				nearest = g
@@ -136,7 +133,8 @@ func (s *shardProgress) drop(n int, now int64, chosen func(shownBatch) bool) {
 		if n <= 0 || !chosen(b) {
 			return false
 		}
-		f := msg.Forgotten{In: b.from, First: b.time, Last: b.time, At: now, Lead: b.lead, Diverted: b.from.Incarnation == 0 && !b.settled}
+		f := msg.Forgotten{In: b.from, First: b.time, Last: b.time, At: now, Lead: b.lead, Settled: b.settled}
+		f.Diverted = b.from.Incarnation == 0 && !b.settled
 		if b.time > now {
 			f.Kind = msg.ShownAhead
 		}

@@ -126,6 +126,39 @@ func TestATailRecoversFromALogThatNobodyRemembers(t *testing.T) {
 	w.expect(64)
 }
 
+// The tail shows a batch that only one replica has, and forgets it in a flood. round fails the test on a repeat.
+func TestABatchWhoseOnlyCopyWasAwayIsNotRepeated(t *testing.T) {
+	for _, name := range []string{"the replica returns", "the sender retries", "the retry is diverted"} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			a, b, c := w.shards[0][0], w.shards[0][1], w.shards[0][2]
+			w.drain(0, a)
+			w.drain(1, w.shards[1][0])
+			w.pass(a, b, c)
+			w.now = w.now.Add(10 * time.Second)
+			w.drain(0, a)
+			first := w.write(w.batch("error", 0), a)
+			w.drain(0, a)
+			w.forgetAll()
+			w.away = map[*fakeReplica]bool{a: true}
+			w.pass(b, c)
+			w.write(w.batch("error", 100*time.Second), b) // As old as settled ones, which are not in doubt.
+			w.drain(0, b)
+			w.expect(122)
+			switch name {
+			case "the replica returns":
+				w.pull(b, a)
+			case "the sender retries":
+				w.retry(first, b)
+			default:
+				w.divert(first)
+			}
+			w.drain(0, b)
+			w.expect(122, gapUnsure)
+		})
+	}
+}
+
 func TestARebuiltReplicaShowsNothingFromBeforeTheTail(t *testing.T) {
 	w := newWorld(t)
 	a, rebuilt := w.shards[0][0], w.shards[0][1]

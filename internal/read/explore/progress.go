@@ -16,8 +16,7 @@ const (
 	// rememberFor is how long the log being read must have held a batch, before
 	// a tail may forget it. Replicas pull from each other at least twice as often.
 	rememberFor = 8 * time.Second
-	// doubtFor is how long batches stay in doubt if no replica remembers their log. One that
-	// was never saved may have gone with that log, and its sender's retry comes sooner than this.
+	// doubtFor is how long settled batches stay in doubt if no replica remembers their log.
 	doubtFor = 30 * time.Second
 
 	gapUnsure    = "the tail left out lines that it may have shown already, from another replica or shard"

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
@@ -24,7 +25,9 @@ type milestones struct {
 	// floor is where the log ended then. Batches that were lost and fetched
 	// again lie before it, at new positions.
 	floor line.Pos
-	list  []milestone // a LogMapping shares these, so none is ever changed
+	// copied is how much of the log some other member has said that it holds.
+	copied line.Pos
+	list   []milestone // a LogMapping shares these, so none is ever changed
 }
 
 // milestone says that the log up to end has every batch of the prefixes in held.
@@ -64,6 +67,13 @@ func (r *Replica) passMilestone() {
 		return
 	}
 	h.list = append(h.list[max(0, n+1-maxMilestones):], m)
+}
+
+// notePeerHolds takes a peer's word that it holds the log up to a position.
+func (r *Replica) notePeerHolds(peer shardmap.NodeID, through line.Pos) {
+	if r.config.IsMember(peer) {
+		r.history.copied = max(r.history.copied, through)
+	}
 }
 
 // LogMapping relates a replica's log to its peers' logs, and to its own earlier
@@ -118,10 +128,10 @@ func (p LogMapping) Holding(prefix msg.Cursor) (pos line.Pos, known bool) {
 }
 
 // Held returns the prefixes that this log held at least age ago, with its own
-// first, or nil if its history is too short.
+// first, or nil if its history is too short. Unless age is 0, another member holds them too.
 func (p LogMapping) Held(age time.Duration) []msg.Cursor {
 	for _, m := range slices.Backward(p.history.list) {
-		if p.present.at.Sub(m.at) < age {
+		if p.present.at.Sub(m.at) < age || age > 0 && m.end > p.history.copied {
 			continue
 		}
 		var held []msg.Cursor

@@ -56,3 +56,23 @@ func TestHoldingBoundsEveryCopy(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyWhatAPeerHasCopiedIsHeldForLong(t *testing.T) {
+	w := filledWorld(t, 10)
+	w.run(time.Minute)
+	mapping := w.place(a)
+	end := mapping.present.end
+	if held := mapping.Held(time.Second); held == nil || held[0].Pos != end {
+		t.Fatalf("the log ends at %d, and has long held %v", end, held)
+	}
+
+	w.nodes[b].cut, w.nodes[c].cut = true, true
+	w.write(a)
+	for range 20 {
+		w.run(time.Second)
+		w.startRead(a, func(v Verdict) { mapping = v.LogMappingAlone() })
+	}
+	if held := mapping.Held(time.Second); mapping.Held(0)[0].Pos != end+1 || held[0].Pos != end {
+		t.Errorf("peers have copied up to %d, and the log has long held %v", end, held)
+	}
+}

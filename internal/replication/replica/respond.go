@@ -169,6 +169,7 @@ func (r *Replica) servePull(q peerRequest, m *msg.Pull) {
 func (r *Replica) list(q peerRequest, cursor msg.Cursor, rebuilding bool) {
 	end := r.vouched()
 	after := min(r.chain.resume(cursor), end)
+	r.notePeerHolds(q.route.Asker, after)
 	m := &msg.Listing{
 		Route: q.route, Known: r.incarnations(), Marks: r.marks(), Proven: r.proven, Lost: r.lost, Horizon: r.log.Horizon(),
 		Through: msg.Cursor{Incarnation: r.chain.last(), Pos: end}, Unstored: q.unstored, Charges: r.chargesAgainst(q.route.Asker),

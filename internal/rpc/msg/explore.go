@@ -39,6 +39,8 @@ type Forgotten struct {
 	Lead uint8
 	// Diverted means that they were read on stand-ins, whose ReadDiverted spans place them. Only gateways use it.
 	Diverted bool
+	// Settled means that two replicas have held them all. Only gateways use it.
+	Settled bool
 }
 
 // ForgottenKind keeps apart batches that one span of time would describe badly.
@@ -124,7 +126,7 @@ type Tailed struct {
 	// those before them.
 	Jumped bool
 	Passed []Forgotten
-	// Settled are prefixes that the log has held for some time, its own first.
+	// Settled are prefixes that the log has held for some time, and a peer holds too, its own first.
 	// The tail may forget the batches in them.
 	Settled []Cursor
 	// Held are the prefixes that it holds now. Neither is set while there is More.

@@ -53,6 +53,9 @@ type Conn struct {
 	running atomic.Int32
 	// unadmitted is the bytes read since the last admission. Up to FreeBytes it needs no lock.
 	unadmitted atomic.Int64
+	// known says that it has been admitted at least once. Until then it is also charged for what its HTTP/2 headers may decode to.
+	known atomic.Bool
+	http2 http2Charge
 
 	// These are guarded by listener.mu.
 	owed int
@@ -134,7 +137,7 @@ func (l *listener) yieldingTo(address string) (c *Conn) {
 func (l *listener) charge(c *Conn) (displaced []*Conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	owed := int(c.unadmitted.Load()) - FreeBytes
+	owed := c.charged() - FreeBytes
 	if c.gone || c.running.Load() > 0 || owed <= 0 {
 		return nil
 	}
@@ -182,8 +185,9 @@ func (c *Conn) Surplus() bool { return c.surplus != nil }
 // MarkAdmitted stops charging c for what it reads, until done is called.
 func (c *Conn) MarkAdmitted() (done func()) {
 	c.running.Add(1)
+	wasKnown := c.known.Swap(true)
 	unadmitted := c.unadmitted.Swap(0)
-	if unadmitted > FreeBytes {
+	if unadmitted > FreeBytes || !wasKnown {
 		c.listener.mu.Lock()
 		defer c.listener.mu.Unlock()
 		c.listener.repay(c)
@@ -193,13 +197,19 @@ func (c *Conn) MarkAdmitted() (done func()) {
 
 // MarkAdmitted is Conn.MarkAdmitted for a connection that may be under TLS, or from another listener.
 func MarkAdmitted(conn net.Conn) (done func()) {
-	if secure, ok := conn.(*tls.Conn); ok {
-		conn = secure.NetConn()
-	}
-	if c, ok := conn.(*Conn); ok {
+	if c := under(conn); c != nil {
 		return c.MarkAdmitted()
 	}
 	return func() {}
+}
+
+// under returns nil for a connection from another listener.
+func under(conn net.Conn) *Conn {
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn()
+	}
+	c, _ := conn.(*Conn)
+	return c
 }
 
 func (c *Conn) Read(b []byte) (int, error) {
@@ -207,13 +217,18 @@ func (c *Conn) Read(b []byte) (int, error) {
 	if c.running.Load() > 0 {
 		return n, err
 	}
-	unadmitted := c.unadmitted.Add(int64(n))
-	if unadmitted > FreeBytes {
+	c.unadmitted.Add(int64(n))
+	c.borrow()
+	return n, err
+}
+
+// borrow pays for what c is charged beyond FreeBytes, which may close it or others.
+func (c *Conn) borrow() {
+	if c.charged() > FreeBytes {
 		for _, displaced := range c.listener.charge(c) {
 			displaced.Conn.Close()
 		}
 	}
-	return n, err
 }
 
 // Close frees the connection's share.

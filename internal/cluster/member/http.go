@@ -34,7 +34,10 @@ func (e *Env) ServeHTTP(listener net.Listener, maxConnections int, handler http.
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
-		ErrorLog:          slog.NewLogLogger(e.Log.Handler(), slog.LevelDebug),
+		// A frame's buffer is made as soon as its length is read, which is before its bytes are charged for.
+		HTTP2:     &http.HTTP2Config{MaxReadFrameSize: 16 << 10},
+		ErrorLog:  slog.NewLogLogger(e.Log.Handler(), slog.LevelDebug),
+		ConnState: connlimit.NoteState,
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			if secure, ok := conn.(*tls.Conn); ok {
 				conn = secure.NetConn()
@@ -42,6 +45,7 @@ func (e *Env) ServeHTTP(listener net.Listener, maxConnections int, handler http.
 			return context.WithValue(ctx, connKey{}, conn)
 		},
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			connlimit.ChargeRequest(connOf(r), r)
 			if r.ContentLength != 0 {
 				_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout)) // fails only once closed
 			}
@@ -60,7 +64,7 @@ func (e *Env) ServeHTTP(listener net.Listener, maxConnections int, handler http.
 			stopped <- server.Serve(listener)
 			return
 		}
-		server.TLSConfig = e.PaceHandshakes(e.Credentials.PublicTLS())
+		server.TLSConfig = connlimit.WatchForHTTP2(e.PaceHandshakes(e.Credentials.PublicTLS()), maxHeaderBytes)
 		stopped <- server.ServeTLS(listener, "", "")
 	}()
 	return server, stopped

@@ -1,9 +1,9 @@
 package intake_test
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
+	"encoding/binary"
 	"io"
 	"net"
 	"slices"
@@ -20,7 +20,6 @@ import (
 
 	"github.com/shardlight/shardlight/internal/base/connlimit"
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/testing/known"
 	"github.com/shardlight/shardlight/internal/write/intake"
 	"github.com/shardlight/shardlight/internal/write/intake/intaketest"
 	"github.com/shardlight/shardlight/internal/write/intake/syslog"
@@ -32,6 +31,8 @@ type crowd struct {
 	closed   chan struct{}
 	once     sync.Once
 	clients  []net.Conn
+	patient  bool // each client waits for the gateway to deal with the one before
+	secure   bool // the clients speak HTTP/2 under TLS
 }
 
 func (c *crowd) Accept() (net.Conn, error) {
@@ -50,6 +51,9 @@ func (c *crowd) dial() net.Conn {
 	client, server := net.Pipe()
 	c.arrivals <- server
 	c.clients = append(c.clients, client)
+	if c.secure {
+		return tls.Client(client, &tls.Config{InsecureSkipVerify: true, NextProtos: []string{"h2"}}) //nolint:gosec // It is a pipe to this test's own server.
+	}
 	return client
 }
 
@@ -61,6 +65,9 @@ func (c *crowd) oldestIsClosed(connections int, data []byte) bool {
 		ended[i] = make(chan struct{})
 		go func() { _, _ = io.Copy(io.Discard, conn); close(ended[i]) }()
 		_, _ = conn.Write(data) // It fails if the gateway has closed it, as it may.
+		if c.patient {
+			synctest.Wait()
+		}
 	}
 	synctest.Wait()
 	select {
@@ -143,22 +150,60 @@ func TestAnAdmittedSenderIsNotChargedForWhatItSends(t *testing.T) {
 	}
 }
 
+const http2Preface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
+
+func http2Frame(kind, flags byte, stream uint32, payload string) string {
+	head := binary.BigEndian.AppendUint32([]byte{0, byte(len(payload) >> 8), byte(len(payload)), kind, flags}, stream)
+	return string(head) + payload
+}
+
 func TestHalfSentHTTP2HeadersAreCountedAsDecoded(t *testing.T) {
-	known.Bug(t, "bug-http2-headers-are-undercounted.md", func(t *testing.T) {
-		// Each byte stands for "accept-encoding: gzip, deflate", which HTTP/2 counts as 60.
-		const fields, fieldBytes = 1000, 60
-		data := []byte("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\x00\x00\x00\x04\x00\x00\x00\x00\x00")
-		data = append(data, 0, fields>>8, fields&0xff, 1, 0, 0, 0, 0, 1) // HEADERS, with more to come
-		data = append(data, bytes.Repeat([]byte{0x90}, fields)...)
-		var closed bool
+	// Each byte stands for "accept-encoding: gzip, deflate", which HTTP/2 counts as 60.
+	const fields, fieldBytes = 1000, 60
+	const connections = connlimit.SharedBytes * 3 / 2 / (fields * fieldBytes)
+	data := []byte(http2Preface + http2Frame(4, 0, 0, "") + http2Frame(1, 0, 1, strings.Repeat("\x90", fields))) // HEADERS, with more to come
+	secure, _ := testTLS(t)
+	for _, config := range []*tls.Config{nil, secure} {
 		synctest.Test(t, func(t *testing.T) {
 			g := newGateway(t)
-			c, stop := g.serveCrowd(g.service.ServeGRPC, nil)
+			c, stop := g.serveCrowd(g.service.ServeGRPC, config)
 			defer stop()
-			closed = c.oldestIsClosed(connlimit.SharedBytes*3/2/(fields*fieldBytes), data)
+			c.secure = config != nil
+			if c.oldestIsClosed(100, data) || !c.oldestIsClosed(connections, data) {
+				t.Errorf("TLS %t: the oldest is closed early, or is still open after 96 MiB of half-sent headers", c.secure)
+			}
 		})
-		if !closed {
-			t.Error("the oldest is still open after 96 MiB of half-sent headers")
+	}
+}
+
+func TestRequestsThatAStrangerKeepsWaitingAreCounted(t *testing.T) {
+	// The window is 0, so no reply can be written. Each request is POST http /, and its cookies are 12 references to one of 3,000 bytes.
+	const streams, cookies, cookieBytes = 15, 12, 3000
+	const noWindow = "\x00\x04\x00\x00\x00\x00"
+	data := http2Preface + http2Frame(4, 0, 0, noWindow)
+	for i := range uint32(streams) {
+		block := "\x83\x86\x84"
+		if i == 0 {
+			block += "\x60\x7f\xb9\x16" + strings.Repeat("c", cookieBytes)
+		}
+		data += http2Frame(1, 5, 2*i+1, block+strings.Repeat("\xbe", cookies))
+	}
+	synctest.Test(t, func(t *testing.T) {
+		g := newGateway(t)
+		c, stop := g.serveCrowd(g.service.ServeGRPC, nil)
+		defer stop()
+		if !c.oldestIsClosed(connlimit.SharedBytes*3/2/(streams*cookies*cookieBytes), []byte(data)) {
+			t.Error("the oldest is still open after 96 MiB of requests")
+		}
+	})
+	synctest.Test(t, func(t *testing.T) {
+		g := newGateway(t)
+		c, stop := g.serveCrowd(g.service.ServeGRPC, nil)
+		defer stop()
+		c.patient = true
+		answered := strings.Replace(data, http2Frame(4, 0, 0, noWindow), http2Frame(4, 0, 0, ""), 1)
+		if c.oldestIsClosed(connlimit.SharedBytes*3/2/(streams*cookies*cookieBytes), []byte(answered)) {
+			t.Error("requests are still charged for once they are answered")
 		}
 	})
 }

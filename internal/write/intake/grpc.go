@@ -27,6 +27,7 @@ const (
 	// waiting for memory cannot block one that has been admitted.
 	grpcStreams     = 15
 	grpcWindowBytes = 256 << 10
+	grpcHeaderBytes = 64 << 10
 )
 
 // ServeGRPC serves OTLP over gRPC until ctx ends.
@@ -39,9 +40,13 @@ func (s *Service) ServeGRPC(ctx context.Context, port Port) error {
 		Protocols:         new(http.Protocols),
 		ReadHeaderTimeout: handshakeTimeout,
 		IdleTimeout:       5 * time.Minute,
-		MaxHeaderBytes:    64 << 10,
+		MaxHeaderBytes:    grpcHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(s.config.Log.Handler(), slog.LevelDebug),
+		ConnState:         connlimit.NoteState,
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			if port.TLS == nil {
+				connlimit.ExpectHTTP2(conn, grpcHeaderBytes)
+			}
 			return context.WithValue(ctx, connKey{}, conn)
 		},
 		HTTP2: &http.HTTP2Config{
@@ -56,7 +61,7 @@ func (s *Service) ServeGRPC(ctx context.Context, port Port) error {
 	server.Protocols.SetUnencryptedHTTP2(port.TLS == nil)
 	server.Protocols.SetHTTP2(port.TLS != nil)
 	if port.TLS != nil {
-		listener = tls.NewListener(listener, withHTTP2(port.TLS))
+		listener = tls.NewListener(listener, connlimit.WatchForHTTP2(withHTTP2(port.TLS), grpcHeaderBytes))
 	}
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(listener) }()
@@ -95,6 +100,7 @@ func withHTTP2(config *tls.Config) *tls.Config {
 }
 
 func (s *Service) serveCall(w http.ResponseWriter, r *http.Request, port Port) {
+	connlimit.ChargeRequest(r.Context().Value(connKey{}).(net.Conn), r)
 	// No browser can set this type on a cross-site request without asking first.
 	if r.Method != http.MethodPost || !strings.HasPrefix(mediaType(r), "application/grpc") {
 		http.Error(w, "this port takes OTLP over gRPC only", http.StatusUnsupportedMediaType)

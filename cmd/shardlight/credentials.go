@@ -16,7 +16,7 @@ const hostsUsage = "host names and addresses by which clients reach gateways and
 
 func newCredentialsCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "credentials", Short: "Create and renew a cluster's certificates"}
-	cmd.AddCommand(newCredentialsCreateCommand(), newCredentialsRenewCommand(), newCredentialsSenderCommand())
+	cmd.AddCommand(newCredentialsCreateCommand(), newCredentialsRenewCommand(), newCredentialsRevokeCommand(), newCredentialsSenderCommand())
 	return cmd
 }
 
@@ -71,6 +71,27 @@ func newCredentialsRenewCommand() *cobra.Command {
 	}
 	cmd.Flags().StringSliceVar(&hosts, "hosts", nil, hostsUsage+" (default: the present ones)")
 	return cmd
+}
+
+func newCredentialsRevokeCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "revoke DIR",
+		Short: "Shut out the members' certificates that renew has replaced, once every member has the new one",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			authority, err := creds.OpenAuthority(args[0])
+			if err != nil {
+				return err
+			}
+			count, err := authority.RevokeReplaced()
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "Certificates revoked: %d. Copy %s to every member's machine again.\n"+
+				"Then restart the members one at a time, which ends the connections that are open, and brings the list to etcd.\n", count, filepath.Join(args[0], creds.MemberDir))
+			return nil
+		},
+	}
 }
 
 func newCredentialsSenderCommand() *cobra.Command {

@@ -97,10 +97,18 @@ func (a *Authority) Renew(gatewayHosts []string) error {
 	if err := a.renewGateway(filepath.Join(dir, GatewayCertFile), gatewayHosts); err != nil {
 		return err
 	}
+	// A certificate that is absent or damaged can still be replaced. It was noted when it was made, if at all.
+	if _, err := load(filepath.Join(dir, MemberCertFile), parsePair); err == nil {
+		if _, err := a.noteMemberCertificate(); err != nil {
+			return err
+		}
+	}
 	member := leafTemplate(MemberName, []string{MemberName}, x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth)
-	return errors.Join(
-		writeLeaf(filepath.Join(dir, MemberCertFile), member, a.member),
-		writeLeaf(filepath.Join(dir, localhostCertFile), gatewayTemplate([]string{"localhost"}), a.public))
+	if err := writeLeaf(filepath.Join(dir, MemberCertFile), member, a.member); err != nil {
+		return err
+	}
+	_, err := a.noteMemberCertificate()
+	return errors.Join(err, writeLeaf(filepath.Join(dir, localhostCertFile), gatewayTemplate([]string{"localhost"}), a.public))
 }
 
 func (a *Authority) renewGateway(path string, hosts []string) error {

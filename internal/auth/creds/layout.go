@@ -21,6 +21,8 @@ const (
 	MemberCAFile    = "member-ca.pem"
 	MemberCertFile  = "member.pem"
 	GatewayCertFile = "gateway.pem"
+	// RevokedMembersFile lists the members' certificates that are shut out, as an X.509 CRL. It may be absent.
+	RevokedMembersFile = "revoked.crl"
 	// localhostCertFile is shown to clients that ask for localhost, if an operator's own GatewayCertFile lacks that name.
 	localhostCertFile = "localhost.pem"
 	tokenPublicFile   = "token.pub"
@@ -32,6 +34,7 @@ const (
 	publicAuthorityFile = "public-authority.pem"
 	tokenKeyFile        = "token.key"
 	issuedFile          = "issued.jsonl"
+	memberSerialsFile   = "member-serials.txt"
 )
 
 // MemberName is the name in the members' certificate. Members trust the

@@ -21,7 +21,8 @@ type Member struct {
 
 	memberCA, publicCA *x509.CertPool
 	member, gateway    *reloading[*tls.Certificate]
-	localhost          *reloading[*tls.Certificate] // holds nil while the directory has no such file
+	localhost          *reloading[*tls.Certificate]     // holds nil while the directory has no such file
+	revoked            *reloading[*x509.RevocationList] // likewise
 	tokenKey           ed25519.PublicKey
 	verified           sync.Map // token → Grant; no larger than the tokens issued
 }
@@ -40,6 +41,9 @@ func LoadMember(dir string) (*Member, error) {
 	m.tokenKey, errs[4] = load(filepath.Join(dir, tokenPublicFile), parseKey)
 	m.localhost = &reloading[*tls.Certificate]{path: filepath.Join(dir, localhostCertFile), parse: parsePair}
 	if err := errors.Join(errs[:]...); err != nil {
+		return nil, err
+	}
+	if err := m.loadRevoked(); err != nil {
 		return nil, err
 	}
 	return m, nil
@@ -63,6 +67,7 @@ func (m *Member) PeerTLS() *tls.Config {
 		ClientAuth:                  tls.RequireAndVerifyClientCert,
 		GetCertificate:              func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return m.member.get(), nil },
 		GetClientCertificate:        func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return m.member.get(), nil },
+		VerifyConnection:            m.refuseRevoked,
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true, // small first records would cost a write each
 	}

@@ -86,7 +86,7 @@ func (m *Member) startEtcd(d decision) (_ *etcd, err error) {
 		certificate := filepath.Join(credentials.Dir, creds.MemberCertFile) // read at each handshake
 		c.PeerTLSInfo = transport.TLSInfo{
 			CertFile: certificate, KeyFile: certificate, TrustedCAFile: filepath.Join(credentials.Dir, creds.MemberCAFile),
-			ClientCertAuth: true, ServerName: creds.MemberName, SkipClientSANVerify: true,
+			ClientCertAuth: true, ServerName: creds.MemberName, SkipClientSANVerify: true, CRLFile: credentials.RevokedFile(),
 		}
 		c.TlsMinVersion = "TLS1.3"
 	}

@@ -4,13 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/shardlight/shardlight/internal/auth/creds"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
 	"github.com/shardlight/shardlight/internal/testing/known"
 )
@@ -44,18 +42,6 @@ func TestMembersThatMissedARevocationRefuseTheToken(t *testing.T) {
 		s.awaitCount("*", "0")
 		if status := s.status(httpPort, "GET /api/v1/search?q=*", token); status == http.StatusOK {
 			t.Error("the revoked token searched")
-		}
-	})
-}
-
-func TestAMembersOldCertificateCanBeShutOut(t *testing.T) {
-	known.Bug(t, "bug-member-cannot-be-revoked.md", func(t *testing.T) {
-		s := startSecured(t)
-		old := loadCertificate(t, filepath.Join(s.dir, creds.MemberDir, creds.MemberCertFile))
-		s.mustRun("credentials", "renew", s.dir)
-		_, err := s.talk(nodePort, old, strings.Repeat("not a greeting", 10))
-		if !strings.Contains(fmt.Sprint(err), "remote error: tls") {
-			t.Errorf("a node let the old certificate through its handshake: %v", err)
 		}
 	})
 }

@@ -10,6 +10,12 @@ with no shard answered, on a healthy cluster. Its `next` reaches the rest.
 **Cause.** Such a page is read twice, to find its edge and then to stream it. The second pass may go to other replicas, and the lines that would fill
 the page lie before those already sent.
 
-**What a fix needs.** Both passes must read one snapshot, or the page must be spooled to disk. It has not been tried.
+**What a fix needs.** Both passes must read one snapshot, or the page must be spooled to disk. Neither has been built, as each has a price, and neither is whole:
+
+| way | why not |
+| --- | --- |
+| One snapshot | The second pass could not be hedged, so one slow replica would stall the page, and a dead one would still lose its lines |
+| A spool | A page may be gigabytes. It needs a bound and today's two passes beyond that, and puts a gateway's disk in the way of deadlines |
+| Keeping the newest 16 MiB from the first pass | That covers lines that are on time, but not late ones, and every large page would hold a tenth of the search memory while it is read |
 
 **Test.** `TestALargePageThatLosesUnsavedLinesIsComplete` in `internal/read/search`.

@@ -41,6 +41,25 @@ func TestDivertedLinesAreShownWhateverCameBeforeTheTail(t *testing.T) {
 	w.expect(2)
 }
 
+// A batch is on its home and on a stand-in. The tail starts late on one of them, and announces a gap only for that shard.
+func TestAJumpOnOneShardHidesNoLineOfAnother(t *testing.T) {
+	for late := range line.ShardID(2) {
+		w := newWorld(t)
+		followed := 1 - late
+		w.drain(followed, w.shards[followed][0])
+		b := w.write(w.batch("error", 0), w.shards[0][:]...)
+		diverted := *b
+		diverted.Diverted = true
+		w.write(&diverted, w.shards[1][:]...)
+		w.drain(late, w.shards[late][0])
+		w.drain(late, w.shards[late][1])
+		w.expect(0)
+		w.drain(followed, w.shards[followed][0])
+		w.drain(late, w.shards[late][2])
+		w.expect(1)
+	}
+}
+
 func TestLateDivertedLinesAreToldFromRetries(t *testing.T) {
 	w := newWorld(t)
 	a := w.shards[0][0]

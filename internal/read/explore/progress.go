@@ -30,6 +30,10 @@ const (
 // batch has under one chance in 10^10 of being taken for one that was shown.
 func tagOf(id line.BatchID) uint64 { return xxh3.Hash(id[:]) >> 15 }
 
+// jumpedTag is the tag under which a shard lists a batch that the tail jumped over there.
+// It keeps that shard's other replicas from sending the batch, but a copy on another shard is still shown.
+func jumpedTag(tag uint64) uint64 { return tag ^ 1 }
+
 // progress is how far a tail has come. It has no I/O and no clock.
 // Its times are the cluster's, in Unix milliseconds.
 type progress struct {
@@ -44,7 +48,7 @@ type progress struct {
 type shardProgress struct {
 	marks []msg.Cursor // none until the shard has first answered
 	// shown lists the latest batches that were shown and have their home here,
-	// wherever they were read, oldest first.
+	// wherever they were read, and those that were jumped over here, oldest first.
 	shown []shownBatch
 	// forgotten covers the batches dropped from shown, by log and kind.
 	forgotten []msg.Forgotten
@@ -119,9 +123,13 @@ func (p *progress) advance(shard line.ShardID, m *msg.Tailed, now int64, q *inqu
 		home := &p.shards[p.homeOf(shard, &b)]
 		shown := shownBatch{tag: tagOf(b.ID), time: b.Time, lead: uint8(bits.Len64(uint64(max(b.Time-b.Arrival, 0))))}
 		switch {
+		case m.Jumped: // Diverted or not, it is listed and placed as one of this shard's own.
+			home, shown.tag, b.Diverted = s, jumpedTag(shown.tag), false
+			if listed.of(s)[shown.tag] {
+				continue
+			}
 		case !p.takePart(&b), listed.of(home)[shown.tag]:
 			continue
-		case m.Jumped:
 		case p.mayHaveExpired(shard, &b, m.Horizon):
 			gap = gapResent // a log takes a batch again once it has expired
 			continue

@@ -216,7 +216,7 @@ func (j *tailJob) list() (entries, wanted []segment.Entry, upTo line.Pos, err er
 	most := min(max(listedAtOnce, stepLines*batchesLeft/(1+linesLeft)), int64(j.stepBatches))
 	entries, upTo, err = j.log.Refs(j.at, int(most))
 	for i, lines := 0, 0; i < len(entries); i++ {
-		if !j.shown[tagOf(entries[i].ID)] {
+		if tag := tagOf(entries[i].ID); !j.shown[tag] && !j.shown[jumpedTag(tag)] {
 			wanted, lines = append(wanted, entries[i]), lines+int(entries[i].Lines)
 		}
 		if lines >= stepLines {

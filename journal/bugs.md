@@ -5,44 +5,24 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Open
 
-- [A `_bulk` retry is stored twice if the sender batches it differently](bug-bulk-retry-rebatched.md)
-- [A busy tail leaves out late lines around an outage, with a gap](bug-busy-tail-skips-late-lines.md)
-- [If every clock jumps ahead while control is down, retention deletes lines early](bug-clocks-jump-unseen.md)
-- [A damaged copy counts as good for up to a day](bug-damage-found-late.md)
+- [A busy tail leaves out late lines around an outage or a loss, with a gap](bug-busy-tail-skips-late-lines.md)
+- [A gateway and a replica that both missed a delete show its lines](bug-cut-off-gateway-shows-deleted-lines.md)
 - [After a zone dies, shards stay on two copies for 15 minutes](bug-dead-zone-waits.md)
+- [A lost disk that is put back later undoes a delete, or doubles a count](bug-disk-put-back-after-a-loss.md)
 - [After control loses its data, a node that stays away can lose its ID](bug-forgotten-node-loses-its-id.md)
-- [Clients with no credentials can fill a gateway with half-sent HTTP/2 headers](bug-http2-headers-are-undercounted.md)
-- [Invalid UTF-8 in a long message comes back changed](bug-invalid-utf8-comes-back-changed.md)
-- [`kill -9` of `ship` loses lines that it has read from a pipe](bug-killed-ship-loses-piped-lines.md)
 - [A page of over 16 MiB lists every shard as missing if lines leave it](bug-large-page-misses-every-shard.md)
 - [Late evidence of old disks strands a shard that has every line](bug-late-evidence-strands.md)
 - [Costly searches over many hours do not finish in 2 s](bug-long-searches-run-out-of-time.md)
-- [A member's certificate cannot be revoked](bug-member-cannot-be-revoked.md)
 - [A node can take over 1 GiB in a flood of writes](bug-node-passes-a-gibibyte.md)
 - [In overload, some searches are partial where they should be refused as busy](bug-overload-answers-partial.md)
-- [A shard that has shrunk to two is missing while either is away](bug-pair-needs-both.md)
-- [Pasted `localhost:8080`, `/api/` and `-5` are read as syntax](bug-pasted-text-is-syntax.md)
 - [Repair can give a node more replicas than its disk will hold](bug-repair-fills-a-disk.md)
-- [Lines that a replaced node gives back are counted twice, if shards were added meanwhile](bug-replaced-node-doubles-a-count.md)
-- [A node that was replaced before a loss brings back lines that a later delete would have removed](bug-replaced-node-undoes-a-delete.md)
-- [A restart just after another node has died leaves their shards missing](bug-restart-beside-dead-peer.md)
 - [A node that restarts on a full disk cannot answer](bug-restart-on-full-disk.md)
-- [A keyed retry that crosses an upgrade can bring back a deleted line](bug-retry-across-upgrade-undoes-delete.md)
 - [A request with no key is stored twice if its retry goes to another gateway](bug-retry-at-another-gateway.md)
-- [A restored virtual machine that goes on working hides the lines that it lost](bug-revert-outruns-its-mark.md)
-- [`ship` can lose a generation of a crash loop that is compressed twice in quick succession](bug-ship-loses-compressed-crash-loop.md)
-- [`ship` loses lines of a log that is written compressed, when it rotates](bug-ship-loses-rotated-live-archive.md)
 - [`ship` repeats a log that rotation appends to one archive](bug-ship-repeats-appended-archive.md)
-- [`ship` repeats generations that rotation shifts by copying](bug-ship-repeats-chain-of-copies.md)
-- [`ship` repeats a generation that is unpacked just after it was compressed](bug-ship-repeats-freshly-unpacked.md)
-- [`ship` repeats the logs of a directory that is replaced by its copy, if the old one is kept](bug-ship-repeats-moved-directory.md)
-- [`ship` skips a numbered log that is rewritten with its neighbour's text](bug-ship-takes-numbered-twin-for-copy.md)
 - [With uneven zones, losing one can take two replicas of a shard](bug-small-zone-is-left-out.md)
-- [While the controller's zone is cut off link by link, one gateway can refuse writes](bug-spreading-cut-stops-a-gateways-writes.md)
 - [A gateway that is short of processors or network passes its deadline](bug-starved-gateway-is-late.md)
 - [Beside a sender whose clock is ahead, a tail leaves out lines that are on time, with a gap](bug-tail-skips-beside-wrong-clock.md)
-- [A truncated table may lack its highest rows](bug-truncated-rows-not-highest.md)
-- [Two disks lose a line, only one is noticed, and the answer is complete](bug-two-rollbacks-look-like-one.md)
+- [A line that only a stopped node has outlives a delete](bug-unconfirmed-line-outlives-a-delete.md)
 - [A node that reaches control but not its peers is never replaced](bug-unreachable-node-is-kept.md)
 - [With a zone down, a busy cluster gives partial answers](bug-zone-outage-under-load.md)
 
@@ -51,9 +31,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Times in `CST` or `IST` are stored hours off](bug-ambiguous-zone-is-utc.md)
 - [A search that comes before the evidence of a rollback is complete without saved lines](bug-answer-before-evidence.md)
 - [Members that are cut off from control go on honouring a revoked token](bug-cut-off-member-honours-revoked-token.md)
+- [A damaged copy counts as good for up to a day](bug-damage-found-late.md)
 - [After `accept-loss`, a gateway beyond a cut answers without the newer lines](bug-gateway-beyond-a-cut.md)
 - [If most nodes' clocks are wrong, "the last 30 minutes" are other minutes](bug-most-clocks-wrong.md)
+- [A shard that has shrunk to two is missing while either is away](bug-pair-needs-both.md)
+- [A restart just after another node has died leaves their shards missing](bug-restart-beside-dead-peer.md)
 - [Two disks that go back unseen give a complete answer without saved lines](bug-rollback-without-witness.md)
+- [Two disks lose a line, only one is noticed, and the answer is complete](bug-two-rollbacks-look-like-one.md)
 
 ## Not reproduced
 
@@ -67,10 +51,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Two parts of a backup in one directory both succeed, and half the lines are gone](bug-backup-parts-share-a-directory.md)
 - [Six parts of a backup starve each other, and all fail](bug-backup-parts-starve.md)
 - [`backup s3://bucket/x` succeeds, and writes to a local folder](bug-backup-to-a-url.md)
+- [A `_bulk` retry is stored twice if the sender batches it differently](bug-bulk-retry-rebatched.md)
 - [A `_bulk` retry with IDs is stored twice if a document mentions another date](bug-bulk-with-ids-stored-twice.md)
 - [A replica that catches up on large batches kills both of its peers](bug-catch-up-kills-peers.md)
 - [One host a year ahead makes searches partial and rebuilds slow](bug-clock-a-year-ahead.md)
+- [If every clock jumps ahead while control is down, retention deletes lines early](bug-clocks-jump-unseen.md)
 - [A cloned node keeps outdating the real one, and `status --wait` passes](bug-clone-takes-a-running-nodes-place.md)
+- [`ship` stores a container's lines hours or decades from the runtime's time](bug-container-lines-get-wrong-times.md)
 - [`search -C` takes 42 s against a timeout of 2 s](bug-context-ignores-deadline.md)
 - [`search -C` with a stage finds no neighbours](bug-context-ignores-stages.md)
 - [`search -C` finds no neighbours, or fails, for an odd host](bug-context-of-odd-values.md)
@@ -101,12 +88,20 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Lines saved beyond a cut are deleted after `accept-loss`](bug-given-up-nodes-delete-lines.md)
 - [Hedges triple the load on a slow group of replicas, for good](bug-hedges-bury-slow-group.md)
 - [Lines from a host named `pm-web1` are stored 12 hours ahead](bug-host-named-pm.md)
+- [Clients with no credentials can fill a gateway with half-sent HTTP/2 headers](bug-http2-headers-are-undercounted.md)
+- [Invalid UTF-8 in a long message comes back changed](bug-invalid-utf8-comes-back-changed.md)
+- [Syslog from the host `2001:db8::17` is stored in the year 2001](bug-ipv6-host-is-a-year.md)
 - [A change to parsing makes a keyed retry lose or repeat lines](bug-keyed-cut-moves.md)
+- [`kill -9` of `ship` loses lines that it has read from a pipe](bug-killed-ship-loses-piped-lines.md)
+- [The check for leaked goroutines fails by chance on the runtime's own](bug-leak-check-blames-the-runtime.md)
 - [A rebuilt replica is taken for an old copy, and one more hurt disk strands the shard](bug-learner-refutes-a-repair.md)
 - [`overview` and `fields` give too low a count for a level](bug-level-count-too-low.md)
 - [Listing field names held a worker, and could not be cancelled](bug-listing-names-cannot-stop.md)
+- [`| logfmt` runs a value on past a newline](bug-logfmt-stage-runs-past-newline.md)
 - [A restart of a shard's only member strands it, though it holds every line](bug-lone-survivor-restarts.md)
+- [After every disk is lost, a cluster that had a delete can never be searched again](bug-lost-delete-record-stops-searches.md)
 - [A node's malformed count is a 400 for the client](bug-malformed-count-blames-client.md)
+- [A member's certificate cannot be revoked](bug-member-cannot-be-revoked.md)
 - [A node that is put back with its memory answers without saved lines](bug-memory-snapshot.md)
 - [Lines outlive a new or shorter retention by more than a quarter](bug-merged-lines-outlive-retention.md)
 - [Times, levels and wrapped records are misread, and differently by each route](bug-misread-inputs.md)
@@ -114,7 +109,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A failure during a move leaves two replicas on one machine, which acknowledges alone](bug-move-shares-a-machine.md)
 - [A message that is a list of numbers is stored as letters](bug-number-list-becomes-letters.md)
 - [Odd requests are confirmed, though their lines were dropped or changed](bug-odd-requests-confirmed-changed.md)
+- [After a delete, the backup command of 0.1.0 makes backups that nothing can restore](bug-old-backup-command-ignores-deletes.md)
 - [After an upgrade, every node ran out of memory while it opened its logs](bug-old-log-fills-memory.md)
+- [A minute of 0.1.0 takes the deletes and growths out of an upgraded cluster's map](bug-old-release-strips-the-map.md)
 - [With no fault at all, an error loop of wide lines made every replica set a segment aside](bug-old-wide-blocks.md)
 - [One node's wrong clock moves "now" when all nodes claim one machine](bug-one-clock-on-cloned-machines.md)
 - [One machine acknowledges a line alone](bug-one-machine-acknowledges.md)
@@ -125,10 +122,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The page and the terminal show totals and states that are not true](bug-page-and-terminal-mislead.md)
 - [A clicked filter gives "Complete, 0 lines"](bug-page-filter-changes-query.md)
 - [An export, or a long line, hangs the page](bug-page-hangs.md)
+- [The page finds no lines for a field that a stage made](bug-page-ignores-stage-fields.md)
 - [The page keeps "Complete" over the last query's lines under a new `stats` query](bug-page-keeps-verdict-for-stats.md)
 - [Parts of the page outlive what they describe](bug-page-shows-stale-parts.md)
 - [The page's tail skips lines in silence, and says Live when it is not](bug-page-tail-skips-silently.md)
 - [The page counts one range and lists another](bug-page-wrong-ranges.md)
+- [Pasted `localhost:8080`, `/api/` and `-5` are read as syntax](bug-pasted-text-is-syntax.md)
+- [Python's `SysLogHandler` loses its message's first word to the host](bug-python-syslog-loses-first-word.md)
 - [Quiet senders wait for seconds while others replay a backlog](bug-quiet-senders-wait.md)
 - [A search that reaches past the retention gives no notice](bug-range-past-retention.md)
 - [A range between two times of day in one second lasts a day](bug-range-within-a-second.md)
@@ -138,16 +138,24 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Another sender's equal request is taken for a retry, and a tail misses it](bug-refusal-taken-by-another-sender.md)
 - [A node that returns after a loss deletes the last copy of the lost lines](bug-released-replica-deletes-last-copy.md)
 - [`status --wait` waits for a control member that was removed](bug-removed-control-blocks-status-wait.md)
+- [A repair counts though a gateway knows of a saved batch that no replica has](bug-repair-lacks-a-saved-batch.md)
 - [A wrapped record with its `body` or `line` twice loses the second](bug-repeated-body-is-dropped.md)
+- [Lines that a replaced node gives back are counted twice, if shards were added meanwhile](bug-replaced-node-doubles-a-count.md)
+- [A node that was replaced before a loss brings back lines that a later delete would have removed](bug-replaced-node-undoes-a-delete.md)
 - [A replaced node with a damaged log deletes the last copy of lost lines](bug-replaced-node-without-its-record.md)
 - [Lines that are resent after their retention never reach a replica that missed the write](bug-resent-lines-miss-a-replica.md)
 - [Lines that are restored back from another cluster are counted twice](bug-restore-back-counts-twice.md)
 - [A restore just after a network cut loses lines that are acknowledged later](bug-restore-beside-a-cut.md)
+- [A restore brings back lines that had expired when they were to be deleted](bug-restore-brings-back-expired-secret.md)
+- [A restore deletes the cluster's own lines, and does not say so](bug-restore-deletes-live-lines.md)
+- [A backup cannot be restored into its own cluster, if that has gone back to fewer shards](bug-restore-into-own-smaller-cluster.md)
 - [`restore` says that it restored lines, and restores none](bug-restore-skips.md)
 - [Setting a retention deletes restored lines without asking](bug-restore-then-retention.md)
 - [A resumed backup keeps lines that were deleted meanwhile](bug-resumed-backup-keeps-deleted-lines.md)
 - [A retention that was turned off comes back and deletes lines](bug-retention-comes-back.md)
+- [A keyed retry that crosses an upgrade can bring back a deleted line](bug-retry-across-upgrade-undoes-delete.md)
 - [A late retry is acknowledged, and deleted seconds later](bug-retry-past-horizon.md)
+- [A restored virtual machine that goes on working hides the lines that it lost](bug-revert-outruns-its-mark.md)
 - [A revoked token works again after control loses its data](bug-revocation-is-forgotten.md)
 - [`token revoke` says "Revoked", and the token still works](bug-revoke-confirms-nothing.md)
 - [A revoked sender goes on storing lines](bug-revoked-sender-goes-on.md)
@@ -166,20 +174,29 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship --follow` repeats a UTF-16 log that is copied and truncated](bug-ship-copied-utf16-log.md)
 - [`ship` stores a line that is still being written as two](bug-ship-cuts-line-being-written.md)
 - [`ship` loses or repeats rotated lines if the log's name has a date or a number, or is a link](bug-ship-dated-or-numbered-names.md)
+- [After a restart, `ship` dates a line that has no time by the last line, however old](bug-ship-dates-lines-before-restart.md)
 - [`ship --follow` repeats a generation when the logs' directory is replaced by a copy](bug-ship-directory-replaced-by-copy.md)
 - [`ship` stores rotated files with equal text as one](bug-ship-drops-equal-generations.md)
 - [`ship --follow` exits 0 on a pipe that it cannot read](bug-ship-exits-0-on-unreadable-pipe.md)
 - [`ship` sends logs again if their folder is absent when it starts](bug-ship-forgets-absent-files.md)
+- [`ship` garbles one line in each read of ISO-2022-JP](bug-ship-garbles-shifting-encodings.md)
 - [`ship` reads a zone such as CST as the machine's own, and says nothing](bug-ship-guesses-zone-in-silence.md)
+- [`ship` reads the files of a tar archive as one text](bug-ship-joins-archived-files.md)
 - [`ship` repeats a log that is copied and truncated after it has had another name](bug-ship-log-with-a-second-name.md)
+- [`ship` can lose a generation of a crash loop that is compressed twice in quick succession](bug-ship-loses-compressed-crash-loop.md)
+- [`ship` loses lines of a log that is written compressed, when it rotates](bug-ship-loses-rotated-live-archive.md)
 - [`ship` sends `app.log.9` before `app.log.10`](bug-ship-misorders-generations.md)
 - [`ship` stores a bzip2 file of a level below 9 as if it were text](bug-ship-misreads-bzip2.md)
 - [`ship` misses a file that it last saw empty, and that was then written and renamed](bug-ship-misses-renamed-empty-file.md)
 - [`ship` sends nothing if a glob names more files than it may have open](bug-ship-more-files-than-descriptors.md)
 - [`ship` skips a new file's first lines if a deleted file had the same](bug-ship-new-file-takes-dead-cursor.md)
 - [`ship` skips compressed generations after an upgrade, or when a name is widened to a glob](bug-ship-new-glob-hides-generations.md)
+- [`ship` gives the time of shipping to records whose message has a time](bug-ship-overrides-inner-time.md)
 - [`ship` jams on a request of its own that is too large](bug-ship-oversized-request.md)
 - [`ship` never reads what is written into a preallocated log](bug-ship-passes-zeros-ahead-of-writer.md)
+- [`ship` repeats generations that rotation shifts by copying](bug-ship-repeats-chain-of-copies.md)
+- [`ship` repeats a generation that is unpacked just after it was compressed](bug-ship-repeats-freshly-unpacked.md)
+- [`ship` repeats the logs of a directory that is replaced by its copy, if the old one is kept](bug-ship-repeats-moved-directory.md)
 - [`ship` repeats a log that is copied onto an older file](bug-ship-repeats-overwritten-copy.md)
 - [`ship` sends a whole log again after the log lost its unsynced end](bug-ship-resends-after-power-loss.md)
 - [`ship --follow` sends a whole log again each time that rsync updates it](bug-ship-resends-rsynced-file.md)
@@ -191,6 +208,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` stores a container's long line as two if the other stream writes between its pieces](bug-ship-splits-interleaved-container-lines.md)
 - [On SIGTERM, `ship` drops lines that it has read from a pipe](bug-ship-stop-drops-piped-lines.md)
 - [Lines that a second piped `ship` left in its outbox are never sent](bug-ship-strands-piped-lines.md)
+- [`ship` stores a record in the future if it mentions a later date](bug-ship-takes-later-date.md)
+- [`ship` skips a numbered log that is rewritten with its neighbour's text](bug-ship-takes-numbered-twin-for-copy.md)
 - [`ship` repeats a generation that rotation passes through a `.tmp` name](bug-ship-temporary-names.md)
 - [Two of `ship`'s tests can fail by chance](bug-ship-tests-fail-by-chance.md)
 - [`ship` repeats a generation if a quiet log is truncated just as it starts](bug-ship-trusts-a-stale-look.md)
@@ -199,12 +218,15 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Common shippers lose or repeat lines, some with our own configurations](bug-shippers-lose-lines.md)
 - [A log that is cut short gives a complete answer with half the lines](bug-short-log.md)
 - [Restored lines are in no later `--since` backup](bug-since-misses-restored-lines.md)
+- [Lines that are saved after a cut are in neither a backup nor the next](bug-since-misses-retried-lines.md)
+- [Six odd inputs are confirmed, and stored changed](bug-six-small-misreads.md)
 - [Retention deletes new lines that came through a gateway with a slow clock](bug-slow-clock-retention.md)
 - [One slow disk holds up every acknowledgement](bug-slow-disk-holds-senders.md)
 - [A slow or crash-looping node is never replaced](bug-slow-node-is-never-replaced.md)
 - [Parsing a legal query took seconds or minutes, past its deadline](bug-slow-parsing.md)
 - [Files with right checksums were taken for damage, or changed before they were refused](bug-sound-bytes-called-damage.md)
 - [A cut that spreads link by link makes control drop healthy replicas](bug-spreading-cut-drops-healthy.md)
+- [While the controller's zone is cut off link by link, one gateway can refuse writes](bug-spreading-cut-stops-a-gateways-writes.md)
 - [After `accept-loss`, a reboot of the survivor loses most of its lines](bug-survivor-dropped-while-forming.md)
 - [Searches stay partial after nodes restart on each other's addresses](bug-swapped-addresses.md)
 - [`[order=88-4123]` vanishes from the start of a syslog message](bug-syslog-bracket-text-vanishes.md)
@@ -215,7 +237,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`tail --newest` prints nothing and exits 0 while a shard is down](bug-tail-exits-0-without-backlog.md)
 - [A tail that is one million lines behind skips them all](bug-tail-gap-under-two-million.md)
 - [A resumed tail skips expired lines with no gap](bug-tail-misses-expired.md)
+- [A busy tail repeats a line when the only node that had it returns](bug-tail-repeats-after-node-returns.md)
 - [A tail shows a line twice if it is saved again after it was deleted](bug-tail-repeats-resaved.md)
+- [A tail repeats a line that was dated ahead, expired, and was sent again](bug-tail-repeats-resent-ahead.md)
+- [A tail skips a line with no gap on its shard](bug-tail-skipped-once.md)
 - [While a shard is down, a tail skips its diverted lines](bug-tail-skips-diverted.md)
 - [After a node gets a new disk, a tail drops all of a shard's new lines](bug-tail-stays-blind.md)
 - [A tail that is behind on long lines never moves again](bug-tail-stuck-behind-backlog.md)
@@ -224,6 +249,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Beside many small senders, tails deliver a sixth of their lines](bug-tails-beside-small-senders.md)
 - [Over TLS, an export waits an hour on a frozen gateway](bug-tls-export-hangs.md)
 - [`top` lacks the highest rows, well within the limit on groups](bug-top-misses-spread-groups.md)
+- [A complete table may lack its highest rows](bug-truncated-rows-not-highest.md)
 - [A replica stops catching up, and refuses writes, during a shrink or a swap](bug-turn-stays-with-leaving-member.md)
 - [Two old disks give a complete answer without the later lines](bug-two-old-disks.md)
 - [One caller's unread pages made everybody's searches busy](bug-unread-pages-shut-out-others.md)

@@ -41,9 +41,8 @@ heard most of them, or 30 s have passed.
 
 ## What is left
 
-If most of a stale map's nodes are that stale too, and the newer ones stay away for 30 s, an ID can still be reused.
-So it can under a rolled-back control that hears no newer node for 30 s. The returning node then exits, names the node that
-has its ID, and says to keep its directory. Nothing yet gives it a new ID.
+If most of a stale map's nodes are that stale too, and the newer ones stay away for 30 s, the wait does not help.
+So control now [skips a block of IDs](bug-forgotten-node-loses-its-id.md) as well, which leaves fewer cases.
 
 The simulation's control never loses epochs. It forgets only the retention, and runs the product's `Merge`, `Extent`
 and `Expiring`. The wait for IDs is tested with real processes alone (`internal/cluster/control/recovery_test.go`).

@@ -159,7 +159,7 @@ func (c *controller) plan(calls []*adminCall) *shardmap.Map {
 		c.followRecovery(draft)
 		c.checkNodes(draft)
 		if c.mayAddNodes(draft.read()) {
-			c.roster.addNewcomers(draft)
+			c.roster.addNewcomers(draft, !c.heardMost)
 		}
 		c.advanceGrowth(draft)
 		c.horizon.advance(draft, c.roster.now, c.timeForDeleting)
@@ -248,7 +248,7 @@ func (c *controller) logChanges(next *shardmap.Map) {
 		return
 	}
 	for i, n := range next.Nodes {
-		if i >= len(c.current.Nodes) || n != c.current.Nodes[i] {
+		if !n.Reserved() && (i >= len(c.current.Nodes) || n != c.current.Nodes[i]) {
 			log.Info("node changed", "node", n.Name, "address", n.Address, "zone", n.Zone, "state", n.State.String(), "down", n.Down)
 		}
 	}

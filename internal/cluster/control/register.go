@@ -76,6 +76,12 @@ func (c *controller) refusal(conn *wire.Conn, beat *msg.Heartbeat) (why string, 
 	if c.current == nil {
 		return "", false
 	}
+	if n := c.current.Node(beat.Node); n != nil && n.Reserved() && c.roster.ids[beat.Name] == 0 {
+		return "", false // control had forgotten it, and asks for its map
+	}
+	if n := c.current.Node(beat.Node); n != nil && n.Reserved() {
+		return fmt.Sprintf("control lost its state, and gave the name %s to another node; keep this directory, since it may hold saved lines that others lack", beat.Name), true
+	}
 	if n := c.current.Node(beat.Node); n != nil && n.Name != beat.Name {
 		return fmt.Sprintf("control lost its state, and gave the ID of node %s to %s; keep this directory, since it may hold saved lines that others lack", beat.Name, n.Name), true
 	}
@@ -107,6 +113,9 @@ func (c *controller) knowsMore(beat *msg.Heartbeat) bool {
 	m := cmp.Or(c.offered, c.current)
 	if m == nil {
 		return beat.Version > 0
+	}
+	if n := m.Node(beat.Node); n != nil && n.Reserved() && beat.Version > 0 {
+		return true
 	}
 	return beat.Version > m.Version || beat.Extent.Exceeds(m.Extent()) ||
 		slices.ContainsFunc(beat.Reports, func(r shardmap.Report) bool {

@@ -55,6 +55,8 @@ type roster struct {
 	calm         time.Duration
 	doubtUntil   time.Duration
 	mostlySilent bool
+	// reserved is set once this controller has left room for forgotten nodes.
+	reserved bool
 
 	current  *shardmap.Map
 	ids      map[string]shardmap.NodeID // of the nodes not removed
@@ -255,11 +257,15 @@ func (r *roster) updateNodes(d *draft, downAfter time.Duration) {
 	}
 }
 
-// addNewcomers gives IDs to the nodes that have none.
-func (r *roster) addNewcomers(d *draft) {
+// addNewcomers gives IDs to the nodes that have none. inDoubt says that control may be behind, though the map does not show it.
+func (r *roster) addNewcomers(d *draft, inDoubt bool) {
 	// A node that already has an ID is waiting for control to recover its state.
 	for _, beat := range r.heard(func(s *session) bool { return s.node == 0 && s.beat.Node == 0 }) {
 		m := d.edit()
+		if m.MayLackNodes || inDoubt && !r.reserved {
+			m.ReserveIDs()
+			r.reserved = true
+		}
 		m.Nodes = append(m.Nodes, nodeFrom(beat, len(m.Nodes)+1))
 	}
 }

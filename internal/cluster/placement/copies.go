@@ -68,6 +68,7 @@ type copier struct {
 	copies  []int // under way, by node ID
 	inbound []int // by the learner's machine, whose nodes may share a disk
 	moves   int   // those of them that are planned moves
+	nodes   int   // that have not been removed
 }
 
 // startCopies gives learners to the shards that need them: first those that are
@@ -75,7 +76,7 @@ type copier struct {
 func (r *round) startCopies() {
 	r.outage.observe(r.View, r.now, r.policy.ReplaceAfter)
 	r.wantsRoom = false
-	c := copier{round: r, copies: make([]int, len(r.Nodes)), inbound: make([]int, len(r.Nodes))}
+	c := copier{round: r, copies: make([]int, len(r.Nodes)), inbound: make([]int, len(r.Nodes)), nodes: r.Map.NodesInUse()}
 	for i := range r.Map.Shards {
 		s := &r.Map.Shards[i]
 		if s.Learner != 0 {
@@ -143,7 +144,7 @@ func (c *copier) free(shard, limit int) bool {
 
 // movable reports whether the shard may start a planned move.
 func (c *copier) movable(shard int) bool {
-	return c.moves < max(2, len(c.Map.Nodes)/nodesPerMove) && c.free(shard, movesPerNode) &&
+	return c.moves < max(2, c.nodes/nodesPerMove) && c.free(shard, movesPerNode) &&
 		len(c.Map.Shards[shard].Retired) == 0 && c.Map.Shards[shard].Healthy(c.Reports[shard])
 }
 

@@ -73,14 +73,7 @@ func Merge(a, b *Map) *Map {
 		a, b = b, a
 	}
 	m := a.Clone()
-	if len(b.Nodes) > len(m.Nodes) {
-		m.Nodes = append(m.Nodes, b.Nodes[len(m.Nodes):]...)
-	}
-	for i, n := range b.Nodes {
-		if n.State == Removed && n.Name == m.Nodes[i].Name {
-			m.Nodes[i].State = Removed
-		}
-	}
+	m.mergeNodes(b)
 	if len(b.Shards) > len(m.Shards) {
 		m.Shards = append(m.Shards, b.Shards[len(m.Shards):]...)
 	}

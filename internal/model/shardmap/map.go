@@ -60,6 +60,8 @@ type Map struct {
 	Version uint64
 	// Nodes holds the node with ID i at index i-1, removed ones included.
 	Nodes []Node
+	// MayLackNodes means that control has lost state since it last reserved IDs.
+	MayLackNodes bool
 	// Shards holds shard i at index i. Its length never falls.
 	Shards []Shard
 	// Growths are the times that shards were added, oldest first. Only the last can be unfinished.

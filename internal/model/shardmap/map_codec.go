@@ -57,6 +57,7 @@ func (m *Map) Walk(c *pb.Codec) {
 	pb.Structs(c, 17, &m.Rates)
 	pb.Int(c, 18, &m.RatesSet)
 	pb.Structs(c, 30, &m.Deletions)
+	pb.Bool(c, 31, &m.MayLackNodes)
 	if c.Decoding() || m.Tally != (Tally{}) {
 		pb.Struct(c, 41, &m.Tally)
 	}

@@ -111,3 +111,25 @@ func FuzzDelta(f *testing.F) {
 		}
 	})
 }
+
+func TestMergeFillsReservedIDs(t *testing.T) {
+	join := func(m *shardmap.Map, names ...string) {
+		for _, name := range names {
+			m.Nodes = append(m.Nodes, shardmap.Node{ID: shardmap.NodeID(len(m.Nodes) + 1), Name: name})
+		}
+	}
+	for _, versionAhead := range []uint64{0, 2} {
+		forgotten, recovered := sampleMap(), sampleMap()
+		join(forgotten, "away", "replaced")
+		forgotten.Version += versionAhead
+		recovered.Version++
+		recovered.ReserveIDs()
+		join(recovered, "new", "replaced")
+		m := shardmap.Merge(forgotten, recovered)
+		for name, from := range map[string]*shardmap.Map{"away": forgotten, "new": recovered, "replaced": recovered} {
+			if got := m.NodeNamed(name); got == nil || got.ID != from.NodeNamed(name).ID {
+				t.Errorf("%s is %+v", name, got)
+			}
+		}
+	}
+}

@@ -84,8 +84,9 @@ func (e *Extent) Walk(c *pb.Codec) {
 // BeginRecovery records that m was pieced together from members' maps, so that
 // any node may yet know more.
 func (m *Map) BeginRecovery() {
+	m.MayLackNodes = true
 	for i := range m.Nodes {
-		m.Nodes[i].Unheard = true
+		m.Nodes[i].Unheard = !m.Nodes[i].Reserved()
 	}
 }
 

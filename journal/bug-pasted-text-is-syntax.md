@@ -23,5 +23,12 @@ not end a word. `NOT` needs its capitals, or `payment NOT authorized` would find
 negation, and `status:500` does not look at the text of a line that has a `status`. Each is the documented meaning, and nothing in the query says otherwise.
 
 **Cost.** A change of meaning: these queries match more lines, and their negations fewer, in a delete too. A filter costs a search for its text among the lines that lack its field.
+These are the CPU-ms of one job on one shard, in three alternating runs of `BenchmarkWorkload/untidy` over 8 minutes, with `-workload-query`. A filter on `level`, `host` or `service` is parsed as before.
+
+| query | before | after |
+| --- | --- | --- |
+| `status:500` | 2.0, 1.8, 1.6 | 3.2, 3.1, 2.0 |
+| `level:error status:500 timeout` | 0.66, 0.83, 0.69 | 2.1, 2.1, 2.1 |
+| `error -healthcheck` | 9.1, 10.0, 10.1 | 9.6, 8.9, 11.2 |
 
 **Test.** `TestPastedTextFindsItsLine` in `cmd/shardlight`. `TestPastedTextThatIsAlsoSyntaxFindsItsLine` and `TestSyntaxGainsOnlyLinesThatSayWhatWasTyped` in `internal/model/query`.

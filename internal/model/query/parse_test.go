@@ -93,7 +93,7 @@ func TestParseErrors(t *testing.T) {
 
 // A query prints as one that parses to the same thing, and errors lie within it.
 func FuzzParse(f *testing.F) {
-	for _, seed := range []string{`a OR -b:(c* "d\"")`, `x:>=1e3 /a[/]b/ y:=z f(x)`, `"a b":* *c*`} {
+	for _, seed := range []string{`a OR -b:(c* "d\"")`, `x:>=1e3 /a[/]b/ y:=z f(x)`, `"a b":* *c*`, `got -5 a:b -c NOT d é`} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, source string) {

@@ -16,6 +16,8 @@ A file of the first kind that has an open archive's time and text is its copy un
 
 The older rule asked for neither sign, and so skipped an equal generation that was renamed beside an archive. It now does.
 
+The first version of this fix made a new copy wait beside an archive that had since been renamed, and a random history (seed 26000223) repeated a generation.
+
 **Cost.** If the log has rotated again before `ship` looks, these two leave the same files, so `ship` sends the text and says that it may be repeating:
 
 | new lines | a repeat |

@@ -21,20 +21,26 @@ const (
 type content struct {
 	handle *handle
 	packed bool
+	// skip is where in the text open starts.
+	skip int64
 }
 
 func newContent(h *handle) content {
 	var start [magicBytes]byte
 	n, _ := h.ReadAt(start[:], 0) // a failure shows again at the next read
-	return content{h, isPacked(start[:n])}
+	return content{handle: h, packed: isPacked(start[:n])}
 }
 
 // open returns the text from its start.
 func (c content) open() (unpacked, error) {
-	if c.packed {
-		return unpack(io.NewSectionReader(c.handle, 0, math.MaxInt64), false, 0)
+	if !c.packed {
+		return c.plainFrom(c.skip), nil
 	}
-	return c.plainFrom(0), nil
+	text, err := unpack(io.NewSectionReader(c.handle, 0, math.MaxInt64), false, 0)
+	if err == nil {
+		_, err = io.CopyN(io.Discard, text, c.skip)
+	}
+	return text, err
 }
 
 func (c content) plainFrom(offset int64) unpacked {

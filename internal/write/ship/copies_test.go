@@ -6,8 +6,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 func TestACompressorMayKeepOnlyWholeSeconds(t *testing.T) {
@@ -275,16 +273,46 @@ func TestACompressedGenerationMayBeOverwrittenByTheNext(t *testing.T) {
 }
 
 func TestALogThatIsAppendedToAnArchiveIsNotSentAgain(t *testing.T) {
-	known.Bug(t, "bug-ship-repeats-appended-archive.md", func(t *testing.T) {
-		r := newRig(t, "app.log")
+	r := newRig(t, "app.log")
+	for _, message := range numbers(2) {
+		r.log("app.log", message)
+		r.ship()
+		tick()
+		r.appendText("app.log.old.gz", string(gzipped(r.read("app.log"))))
+		r.truncate("app.log")
+		r.ship()
+	}
+	r.check()
+}
+
+func TestALogMayBeAppendedToAnArchiveThatIsOlderThanShip(t *testing.T) {
+	runningOrStopped(t, "app.log", func(r *rig, poll func()) {
+		r.appendText("app.log.old.gz", string(gzipped([]byte(tied("from before")))))
+		r.written = append(r.written, "from before") // The archive is sent once it changes.
+		tick()
 		for _, message := range numbers(2) {
-			r.log("app.log", message)
-			r.ship()
-			tick()
+			r.log("app.log", "read "+message)
+			poll()
+			r.log("app.log", "unread "+message)
 			r.appendText("app.log.old.gz", string(gzipped(r.read("app.log"))))
 			r.truncate("app.log")
-			r.ship()
+			poll()
+			poll()
 		}
-		r.check()
+	})
+}
+
+func TestAGenerationThatSaysTwiceWhatTheLastSaidIsNotAnAppendedOne(t *testing.T) {
+	runningOrStopped(t, "app.log", func(r *rig, poll func()) {
+		r.log("app.log", "crash")
+		poll()
+		r.rename("app.log", "app.log.old")
+		r.log("app.log", "start")
+		poll()
+		r.log("app.log", "crash")
+		r.copy("app.log", "app.log.old")
+		r.truncate("app.log")
+		poll()
+		poll()
 	})
 }

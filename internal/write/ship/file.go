@@ -56,7 +56,11 @@ type file struct {
 	caughtUp bool // the last read reached the end
 	auditing audit
 	zeros    zeroSearch
-	unsynced int // lines read since the file was last synced
+	tried    int64 // the End after which the text is no appended generation, until the next end is reached
+	// stopAt is where an appended generation may start, and unsearched says that none has been looked for.
+	stopAt     int64
+	unsearched bool
+	unsynced   int // lines read since the file was last synced
 	// waiting is since when one run has waited for the end of the last line.
 	waiting     time.Time
 	toldWaiting bool // the user knows that its last line waits
@@ -154,9 +158,10 @@ func (f *file) readPacked(work []byte) ([]byte, error) {
 
 // noteEnd records that the text has been read to its end, at an offset.
 func (f *file) noteEnd(offset int64) {
-	if offset == f.End {
+	if offset == f.End && f.tried == 0 {
 		return
 	}
+	f.tried = 0
 	if info, err := f.handle.Stat(); err == nil {
 		f.End, f.Paused = offset, info.ModTime().UnixNano()
 	}

@@ -170,7 +170,10 @@ func (t *tracker) take(a *arrival) {
 	f.fileID, f.Replaced, f.Deleted, f.Lost = a.id(), false, false, time.Time{}
 	f.At, f.Ended, f.Proven = filename(a.path), 0, versionOf(a.info, t.looked)
 	f.Copies = slices.DeleteFunc(f.Copies, func(known copied) bool { return known.fileID == a.id() })
-	f.compared = a.info
+	if f.inherited && !f.mayCollect() { // what follows the cursor is the rest of its own generation
+		f.tried = f.End
+	}
+	f.compared, f.unsearched = a.info, !a.original()
 	f.unsynced = min(len(f.Marks), recentLines-1)
 	f.Head, f.Modified = a.head, a.info.ModTime().UnixNano()
 	if a.original() && a.path == string(f.Log) && !t.patterns.match(f.Path) { // this run has another name for the log

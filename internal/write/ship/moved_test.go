@@ -53,7 +53,7 @@ func (h *history) copyTo(from, to string) {
 	}
 }
 
-// Generations are shifted by copying, unpacked beside their archives, or moved with
+// Generations are shifted by copying, appended to one file, unpacked beside their archives, or moved with
 // their directory. No line may be lost, and none repeated unless it could be a new generation.
 func TestRandomHistoriesOfCopies(t *testing.T) {
 	for seed := range seeds(2 * *histories) {
@@ -61,7 +61,7 @@ func TestRandomHistoriesOfCopies(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 8))
 			either := func() bool { return random.IntN(2) == 0 }
-			kind := []string{"chain", "unpack", "directory", "link"}[random.IntN(4)]
+			kind := []string{"chain", "unpack", "directory", "link", "append", "append plain"}[random.IntN(6)]
 			h := &history{rig: newRig(t, "logs/app.log"), random: random, keepsTimes: either(), crashLoop: either()}
 			h.config.Join = false
 			tick, restarts := h.clock(), either()
@@ -83,10 +83,13 @@ func TestRandomHistoriesOfCopies(t *testing.T) {
 			write := func(generation int) {
 				for n := range 2 {
 					message := fmt.Sprint(len(h.written))
-					if h.crashLoop && kind == "chain" { // A file that is refilled with its own text counts as unchanged.
+					if h.crashLoop && (kind == "chain" || strings.HasPrefix(kind, "append")) { // A file that is refilled with its own text counts as unchanged.
 						message = fmt.Sprint("crash ", generation%2, n)
 					} else if h.crashLoop {
 						message = fmt.Sprint("crash ", n)
+					}
+					if kind == "append" { // An unfinished archive is not opened until it has a whole head.
+						message += strings.Repeat(" filler", headBytes/12)
 					}
 					if h.crashLoop && untimed {
 						h.appendText("logs/app.log", message+"\n")
@@ -121,6 +124,21 @@ func TestRandomHistoriesOfCopies(t *testing.T) {
 					h.truncate("logs/app.log")
 					step("truncate")
 					if h.crashLoop && n%2 == 0 { // or the log could come round to its old text unseen
+						h.p.poll()
+					}
+				case "append", "append plain":
+					to, text := "logs/app.log.old", h.read("logs/app.log")
+					if kind == "append" {
+						to, text = to+".gz", gzipped(text)
+					}
+					cut := random.IntN(len(text))
+					h.appendText(to, string(text[:cut]))
+					step("begin")
+					h.appendText(to, string(text[cut:]))
+					step("finish")
+					h.truncate("logs/app.log")
+					step("truncate")
+					if h.crashLoop && n%2 == 0 {
 						h.p.poll()
 					}
 				case "unpack":

@@ -48,6 +48,7 @@ func (t *tracker) scan() error {
 		}
 		slices.SortStableFunc(t.files, olderFirst)
 	}
+	t.tryAppended()
 	err := t.settle()
 	t.scanned, t.batch.dirty, t.watches.changed = true, t.batch.dirty || t.watches.changed, false
 	return err

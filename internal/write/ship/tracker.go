@@ -135,6 +135,10 @@ func (t *tracker) readRound(room func() bool) (more bool, err error) {
 
 // readOnce returns only errors that should stop the shipper.
 func (t *tracker) readOnce(f *file) (more bool, _ error) {
+	if f.hasUntriedText() {
+		t.undecided = true
+		return false, nil
+	}
 	work, err := f.read(append(t.work[:0], f.window...))
 	if errors.Is(err, errReplaced) {
 		return false, t.replaced(f)
@@ -143,6 +147,9 @@ func (t *tracker) readOnce(f *file) (more bool, _ error) {
 		t.retire(f)
 		t.moving[f.Family] = true
 		return false, nil
+	}
+	if f.stopAt > f.position() && f.position()+int64(len(work)-len(f.window)) >= f.stopAt {
+		return false, t.stop(f, work)
 	}
 	if errors.Is(err, errNextFile) {
 		err = f.deliver(t.batch, work, parse.End)

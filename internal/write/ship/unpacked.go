@@ -1,6 +1,9 @@
 package ship
 
-import "slices"
+import (
+	"os"
+	"slices"
+)
 
 // A plain file beside its archive was unpacked from it, or is the next generation, renamed
 // onto the same name. No renamed file is born after its own last write, or after the log
@@ -32,7 +35,11 @@ func (t *tracker) isNoRenamedLog(a *arrival, rivals []*arrival) bool {
 // beingUnpacked holds back a file that was unpacked beside its archive, until that has its cursor.
 func (t *tracker) beingUnpacked(a *arrival, rivals []*arrival) verdict {
 	isSource := func(b *arrival) bool {
-		return b != nil && b.file.packed && b.born < a.born && withoutCompression(b.path) == a.path && headsAgree(a.head, b.head)
+		if b == nil || !b.file.packed || b.born >= a.born || withoutCompression(b.path) != a.path || !headsAgree(a.head, b.head) {
+			return false
+		}
+		info, err := os.Stat(b.path) // an heir may have been renamed since it was seen
+		return err == nil && os.SameFile(info, b.info)
 	}
 	if a.file.packed || a.original() || len(a.head) == 0 {
 		return pass

@@ -15,6 +15,7 @@ The next run reads what is left, with the settings of the dead one. If it has th
 its start, and only up to `--outbox-mib`. Beyond that a kill loses up to a second, as before. The spool is not synced, since a loss of power empties the pipe too.
 
 **Cost.** Each piped byte is written to the page cache once more. The state has a new key, and its directory holds up to about 4 MiB for each plain pipe.
+A million JSON lines through `cat`, on a 32-core AMD EPYC, took 1.25, 1.03 and 1.01 s before, and 1.13, 1.01 and 1.09 s after.
 
 **Test.** `TestAKilledShipLosesNoLineThatItReadFromAPipe` and `TestAPipeIsStoredOnceThroughKills` in `cmd/shardlight`.
 `TestASpoolDoesNotGrowWithItsStream` and `TestANewWriterOfANamedPipeDoesNotFinishTheLastOnesLine` in `internal/write/ship`.

@@ -36,6 +36,7 @@ func (t *tracker) byMovedDirectory(a *arrival) verdict {
 		}
 		shared := p.sent.last().offset
 		if shared == 0 || p.like == different && t.timedLines(a, shared) < manyLines {
+			a.repeats = max(a.repeats, shared)
 			continue
 		}
 		if p.like != same && (p.doubtful || p.like == different) {

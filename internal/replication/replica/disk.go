@@ -20,6 +20,7 @@ type disk struct {
 	// said that rests on them. Cursors are not among those.
 	edits, storedEdits uint64
 	storedEpoch        shardmap.Epoch
+	storedRun          msg.Incarnation
 	storedWhole        map[shardmap.NodeID]msg.Cursor
 	waiters            []waiter
 	cursorsAt          time.Time // when moved cursors are due to be stored
@@ -97,7 +98,7 @@ func (r *Replica) sync(save bool) {
 	if save {
 		record, whole, r.cursorsAt = pb.Append(nil, &r.state), maps.Clone(r.whole), time.Time{}
 	}
-	edits, epoch, discard := r.edits, r.config.Epoch, r.damaged
+	edits, epoch, run, discard := r.edits, r.config.Epoch, r.chain.last(), r.damaged
 	var durable, hole line.Pos
 	var bounded bool
 	var err error
@@ -116,7 +117,7 @@ func (r *Replica) sync(save bool) {
 	}, func() {
 		r.syncing = false
 		if err == nil {
-			r.durable, r.storedEdits, r.storedEpoch = max(r.durable, durable), edits, epoch
+			r.durable, r.storedEdits, r.storedEpoch, r.storedRun = max(r.durable, durable), edits, epoch, run
 			if save && !r.damaged {
 				r.storedWhole = whole
 			}

@@ -117,20 +117,3 @@ func TestLateEvidenceOfARollbackThatWasMadeGoodStrandsNothing(t *testing.T) {
 		w.expectExcused(marks)
 	})
 }
-
-func TestAReplicaThatRestartsOnAFullDiskCatchesUp(t *testing.T) {
-	known.Bug(t, "bug-restart-on-full-disk.md", func(t *testing.T) {
-		w := filledWorld(t, 100)
-		w.crash(a)
-		for range 4000 { // more than the zeros at the end of a's log can take
-			w.save(b, c)
-		}
-		disk := w.nodes[a].disk
-		space, _ := disk.Space("shard")
-		disk.SetCapacity((space.TotalBytes - space.FreeBytes) / 2)
-		w.start(a)
-		w.run(time.Minute)
-		w.nodes[c].cut = true
-		w.expectRead(b, 0)
-	})
-}

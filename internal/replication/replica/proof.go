@@ -170,7 +170,7 @@ func (r *Replica) announceAgain() {
 		if p.told && !r.proven {
 			p.pullAt = r.now
 		}
-		p.told, p.pulled = false, false
+		p.told, p.pulled, p.unfetched = false, false, unfetched{}
 	}
 }
 

@@ -21,7 +21,7 @@ func (r *Replica) advancePulls() {
 			p.lag = 0
 		}
 		burst := p.failures == 0 && r.end >= p.endAtPull+r.recent.allowance.pullBatches()
-		if p.pull != nil || !r.stored() || needless || !burst && !r.due(p.pullAt) {
+		if p.pull != nil || !r.stored() && !r.provingWithoutRoom() || needless || !burst && !r.due(p.pullAt) {
 			continue
 		}
 		r.startPull(p)

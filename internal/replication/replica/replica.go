@@ -95,7 +95,8 @@ type peer struct {
 	// charges are those of its latest pull, until it is known not to be lost.
 	charges shardmap.Marks
 	// lastDebt is the last batch that was owed before all of its log was copied.
-	lastDebt uint64
+	lastDebt  uint64
+	unfetched unfetched
 
 	askAt         time.Time // no barrier goes to it before this
 	failedThrough uint64    // the last read for which its barrier failed
@@ -265,6 +266,7 @@ func (r *Replica) advance() {
 	r.advanceRecovery()
 	r.advanceRelease()
 	r.advanceTakingBack()
+	r.advanceProofWithoutRoom()
 	r.advanceProof()
 	r.advanceSurvey()
 	r.advanceDisk()

@@ -146,6 +146,10 @@ func (r *Replica) onListing(t *transfer, m *msg.Listing) {
 		}
 	}
 	r.Expire(m.Horizon) // the peer may list a batch again that this log holds from before then
+	if r.provingWithoutRoom() {
+		r.skipListing(t, m)
+		return
+	}
 	t.listing, t.missing = m, r.recent.notRecent(m.Refs, r.log.Horizon())
 	t.stage, t.at = toLookUp, r.now
 	if len(t.missing) == 0 {
@@ -207,6 +211,9 @@ func (r *Replica) lookUp(t *transfer) {
 func (r *Replica) fetch(t *transfer) {
 	if t.urgent {
 		r.stats.BarrierFetches++
+	} else if r.provingWithoutRoom() {
+		r.skipListing(t, t.listing)
+		return
 	} else {
 		t.peer.lag = uint64(len(t.missing)) + t.unlisted()
 		if !r.due(r.copyAt) {

@@ -44,6 +44,7 @@ const (
 	entrantTrustsProvenOnly rule = "an entrant's two peers are proven"
 	oneLostPeer             rule = "a proof rests on at most one lost peer"
 	oneUnstoredPeer         rule = "a proof rests on at most one peer that stores nothing"
+	peersHoldEachOthersLogs rule = "a proof fetches nothing only if its peers hold each other's logs"
 
 	lackingAMarkIsLoss rule = "a replica that lacks one of its marks is lost"
 	pullsShowMarks     rule = "a pull shows the peer the asker's marks"
@@ -83,6 +84,7 @@ func TestProtocolIsSafe(t *testing.T) {
 		{nodes: 4, script: wholeMove, faults: 1},
 		{nodes: 4, script: swap, faults: 1},
 		{nodes: 3, faults: 3, full: 1 << 2},
+		{nodes: 3, faults: 2, full: 1 << 2, noRoom: 1 << 2},
 	}
 	if *long {
 		sizes = append(sizes,
@@ -95,6 +97,12 @@ func TestProtocolIsSafe(t *testing.T) {
 			size{nodes: 3, faults: 4, full: 1 << 2},
 			size{nodes: 3, script: "drops C, commits", faults: 2, full: 1 << 2},
 			size{nodes: 3, changes: 2, faults: 2, full: 1 << 2},
+			size{nodes: 3, faults: 4, full: 1 << 2, noRoom: 1 << 2},
+			size{nodes: 3, faults: 3, noRoom: 1<<3 - 1},
+			size{nodes: 3, faults: 2, rollbacks: true, noRoom: 1 << 2},
+			size{nodes: 3, changes: 2, faults: 2, noRoom: 1 << 2},
+			size{nodes: 3, script: "drops C, commits, adds C", faults: 2, noRoom: 1<<3 - 1},
+			size{nodes: 4, script: swap, faults: 1, noRoom: 1<<3 - 1},
 			size{nodes: 3, faults: 4},
 			size{nodes: 3, faults: 3, rollbacks: true},
 			size{nodes: 3, faults: 3, delays: true},
@@ -127,6 +135,7 @@ func TestEveryRuleIsNeeded(t *testing.T) {
 		entrantTrustsProvenOnly: {nodes: 4, script: swap, faults: 1},
 		oneLostPeer:             {nodes: 4, script: swap, faults: 3, afterwards: true},
 		oneUnstoredPeer:         {nodes: 3, faults: 4, full: 1<<1 | 1<<2},
+		peersHoldEachOthersLogs: {nodes: 3, faults: 1, noRoom: 1 << 2},
 		lackingAMarkIsLoss:      rollbacks,
 		pullsShowMarks:          rollbacks,
 		searchesCarryMarks:      rollbacks,

@@ -29,6 +29,8 @@ type size struct {
 	afterwards bool
 	// full are the nodes that serve pulls from memory, so that any restart may make them forget.
 	full set
+	// noRoom are the nodes that may also prove themselves without fetching.
+	noRoom set
 }
 
 type protocol struct {
@@ -61,6 +63,7 @@ type node struct {
 	entrant                    bool // control has named this run for a swap
 	told, pulled, pulledProven set
 	pulledLost                 set  // those of pulled that were lost
+	listed, listedBatch        set  // the peers of a proof with no room, and those of them that had the batch
 	marks                      set  // the nodes against which it has evidence
 	hurt                       hurt // for the fault model only
 }
@@ -231,6 +234,11 @@ func (m *protocol) pulls(w world, a, b int, emit emitter) {
 		next.listing = message{true, uint8(b), uint8(a), node{known: sender.known, holds: sender.holds, lost: sender.lost, proven: sender.proven}, m.enough(asker, asker.told, m.epochs[asker.epoch].sources&^(1<<a))}
 		emit(next, "%b serves a pull from %a, whose reply is delayed", a, b)
 	}
+	if m.noRoom.has(a) {
+		next := w
+		m.skip(&next, a, b, sender)
+		emit(next, "%a pulls from %b, and has no room to fetch", a, b)
+	}
 	m.apply(&w, a, b, sender, true)
 	emit(w, "%a pulls from %b", a, b)
 }
@@ -290,6 +298,30 @@ func (m *protocol) apply(w *world, a, b int, sender node, second bool) {
 	}
 }
 
+// skip has a take in a listing from b, and fetch nothing.
+func (m *protocol) skip(w *world, a, b int, sender node) {
+	n := &w.nodes[a]
+	own, e := n.known[a], &m.epochs[n.epoch]
+	m.showMarks(w, a, sender.marks)
+	m.learn(w, a, sender.known)
+	if n.known[a] != own || n.proven || n.lost || !e.Settled() || len(e.Members) != 3 || !e.members.has(a) {
+		return
+	}
+	peers := e.members &^ (1 << a)
+	if n.told&peers == peers && sender.proven {
+		n.listedBatch &= n.listed
+		n.listed |= 1 << b
+		if sender.holds {
+			n.listedBatch |= 1 << b
+		}
+	}
+	n.told |= 1 << b
+	alike := n.listedBatch == 0 || n.listedBatch == peers || !m.keeps(peersHoldEachOthersLogs)
+	if n.listed == peers && alike {
+		n.proven, n.hurt = true, unhurt
+	}
+}
+
 func (m *protocol) entering(n node) bool {
 	return n.entrant && !n.proven && !n.lost && m.epochs[n.epoch].Swapping()
 }
@@ -311,7 +343,7 @@ func (m *protocol) learn(w *world, a int, known incarnations) {
 		case b != a:
 			n.known[b] = known[b]
 			if m.keeps(restartVoidsPulls) {
-				n.told, n.pulled = 0, 0
+				n.told, n.pulled, n.listed = 0, 0, 0
 				w.listing.second = w.listing.second && int(w.listing.to) != a
 			}
 		case m.keeps(incarnationAbovePeers):
@@ -343,7 +375,7 @@ func (m *protocol) adopt(w *world, a int, to uint8) {
 
 func (m *protocol) startOver(w *world, a int) {
 	n := &w.nodes[a]
-	n.told, n.pulled, n.pulledProven = 0, 0, 0
+	n.told, n.pulled, n.pulledProven, n.listed = 0, 0, 0, 0
 	if w.listing.sent && int(w.listing.to) == a {
 		w.listing = message{}
 	}
@@ -370,9 +402,10 @@ func (m *protocol) tidy(w world) world {
 			n.known[a] = own
 		}
 		if n.proven || learner && m.keeps(proofRestartsWithEpoch) {
-			n.told, n.pulled = 0, 0
+			n.told, n.pulled, n.listed = 0, 0, 0
 		}
 		n.pulledLost &= n.pulled
+		n.listedBatch &= n.listed
 	}
 	for b := range nodes {
 		// Once b has no confirmation to void, and no news of it could send a proof

@@ -39,7 +39,7 @@ func (r *Replica) followPooling(s shardmap.Shard, stays bool) {
 	// Batches that have outlived their record may be from any epoch. The members copy a source's anyway.
 	hasPast := r.config.Epoch != 0 || (r.end > 0 || r.log.HasSetAside()) && !slices.Contains(s.Sources(), r.self)
 	// The next epoch alone, if it is not forming, can only have brought a restore.
-	missedLoss := hasPast && s.Doubted > r.config.Epoch && (s.Forming || s.Epoch > r.config.Epoch+1)
+	missedLoss := hasPast && r.missedDoubt(s) && (s.Forming || s.Epoch > r.config.Epoch+1)
 	givenUp := slices.Contains(s.GivenUp, r.self)
 	switch {
 	case s.Forming && s.IsMember(r.self) && len(s.Doubts) > 0, missedLoss && !stays:
@@ -48,6 +48,14 @@ func (r *Replica) followPooling(s shardmap.Shard, stays bool) {
 		r.unpooled = false
 	}
 	r.drained = r.drained && givenUp
+}
+
+// missedDoubt reports whether a later configuration has a doubt that the replica has not heard of.
+func (r *Replica) missedDoubt(s shardmap.Shard) bool {
+	if s.Doubted == 0 { // Release 0.1.0 did not record the epoch.
+		return s.LastDoubt().Until > r.config.LastDoubt().Until
+	}
+	return s.Doubted > r.config.Epoch
 }
 
 // advanceRelease keeps asking each member whether it is proven. The pull names no

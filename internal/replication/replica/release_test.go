@@ -166,3 +166,37 @@ func TestAReleasedReplicaWithoutItsRecordGivesBackWhatTheShardHasLost(t *testing
 		t.Error("the last copy may be deleted")
 	}
 }
+
+// Release 0.1.0 recorded neither the epoch of a loss nor the nodes that it gave up.
+func TestANodeGivenUpByTheFirstReleaseGivesBackItsLines(t *testing.T) {
+	w := newWorld(t, 1)
+	w.nodes[c].cut = true
+	batch := w.save(a, b)
+	w.crash(a)
+	w.restart(b, vfs.NewMem())
+	w.nodes[c].cut = false
+	accepted, _ := w.shard.Accept([]shardmap.NodeID{b, c, d}, shardmap.Doubt{Until: 100, Reason: "accepted"})
+	accepted.Doubted, accepted.GivenUp, accepted.Retired = 0, nil, nil
+	w.try(accepted, true)
+	w.change(shardmap.Shard.Commit)
+	w.awaitHealthy()
+
+	w.start(a)
+	w.expectKept(a)
+	w.change(shardmap.Shard.Reclaim)
+	w.change(shardmap.Shard.Recover)
+	w.change(shardmap.Shard.Release)
+	w.await("a release", w.nodes[a].replica.Released)
+	if !w.nodes[c].holds(batch) {
+		t.Error("the last copy may be deleted")
+	}
+
+	// A node that knew of the loss holds nothing that was lost.
+	w.crash(d)
+	w.shrink(d)
+	w.restart(a, vfs.NewMem())
+	w.add(a)
+	w.change(shardmap.Shard.Release)
+	w.start(d)
+	w.await("a release", w.nodes[d].replica.Released)
+}

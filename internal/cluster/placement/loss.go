@@ -66,6 +66,9 @@ func (p *Planner) AcceptLoss(v View, doubt shardmap.Doubt) []shardmap.Shard {
 				members = append(members, n)
 			}
 		}
+		// Control may have missed later epochs, which only the absent nodes know. Were one of those to
+		// outrank this loss, it would release the new members. Epochs come far less often than seconds.
+		s.Epoch = max(s.Epoch, shardmap.Epoch(max(0, doubt.Until/int64(time.Second))))
 		if next, ok := s.Accept(r.intended().fill(i, members, absent...), doubt); ok {
 			changes = append(changes, next)
 		}

@@ -20,4 +20,4 @@ those batches to its peers, and a busy shard would fill any bound in minutes.
 
 **Cost.** None in a healthy shard. The proof waits for the peers to store their cursors, which they do every 10 s.
 
-**Test.** `TestAReplicaThatRestartsOnAFullDiskVouchesAgain` and `TestAFullDiskIsNotProvenWhileOnePeerAloneHasABatch` in `internal/replication/replica`.
+**Test.** `TestAReplicaThatRestartsOnAFullDiskVouchesAgain`, `TestAFullDiskIsNotProvenWhileOnePeerAloneHasABatch` and `TestRandomRestartsWithNoRoom` in `internal/replication/replica`.

@@ -221,8 +221,6 @@ func (h traceHandler) Handle(_ context.Context, r slog.Record) error {
 		return true
 	})
 	h.w.tracef("%s", text)
-	h.w.tookIf(strings.Contains(r.Message, "no room for what it missed"), "a replica is proven with no room")
-	h.w.tookIf(strings.HasPrefix(r.Message, "no replica has a batch"), "a saved batch is found to be gone")
 	if panicked {
 		h.w.post(0, func() { h.w.failf("%s", text) })
 	}

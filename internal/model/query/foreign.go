@@ -23,7 +23,7 @@ var (
 	quotedOperand = regexp.MustCompile(`^` + foreignString)
 	pipeCommand   = regexp.MustCompile(`^\|\s*(count|count_over_time|dedup|e?grep|eval|extract|fields|filter|head|json|limit|line_format|` +
 		`logfmt|parse|pattern|regexp?|rex|search|sort|stats|summarize|table|tail|timechart|top|uniq|wc|where)(\s|$)`)
-	proximity = regexp.MustCompile(`^("[^"]*")[~^]\d`)
+	proximity = regexp.MustCompile(`^("(?:[^"\\]|\\.)*")[~^]\d`)
 )
 
 // refuseLogQL refuses a query that starts with a stream selector, and translates it.

@@ -26,7 +26,8 @@ asked for again, up to three times.
 - A shard that has to be asked has no replica left, or only one that had not kept up or has restarted. Holding the tail's place until it returns would stop
   the lines of every stand-in, which is every shard.
 
-A search finds the lines.
+A search finds the lines. In three runs of 200 s under overlapping faults, with about 150,000 tailed lines each, tails left out 118, 131 and 103 lines under a gap before
+the inquiry, and 93, 62 and 23 with it. Those that remain were not traced one by one.
 
 **What failed or was guessed wrong.** A Bloom filter in the cursor only moves the limit, and so would a list of batches to fetch once their home is back. Neither was built.
 

@@ -8,8 +8,12 @@ State: open
 been out of reach shows its marks. The shard is missing until `accept-loss`.
 [One seed in 100,000](hundred-thousand-seeds.md#the-latest-two-runs) also stranded shards after an emptied disk and an old one, and is not diagnosed.
 
-**Cause.** A replica keeps only its last repair and three other proofs, so it can no longer show that the loss was made good.
+**Cause.** A replica keeps only its last repair and up to six other proofs, so it can no longer show that the loss was made good.
 
-**What a fix needs.** Keeping every proof's record, which [grows without bound](remembered-proofs.md#left).
+**What narrows it.** Any four restarts used to push out the proof that mattered. A replica now drops first the proofs that a later one stands for, so
+plain restarts push out none. It takes four or more rebuilds of a peer, each followed by a restart, or the loss of the disk that has the record.
 
-**Test.** `TestLateEvidenceOfARollbackThatWasMadeGoodStrandsNothing` in `internal/replication/replica`.
+**What a fix needs.** Keeping every proof's record, and handing it on, which [grows without bound](remembered-proofs.md#left). Finding the batch that a
+gateway's mark names is not enough, since an earlier one may be gone.
+
+**Test.** `TestLateEvidenceOfARollbackThatWasMadeGoodStrandsNothing` in `internal/replication/replica`. `TestRestartsPushOutNoProofThatMadeARollbackGood` has the part that is mended.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
-	"github.com/shardlight/shardlight/internal/storage/vfs"
 	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
@@ -107,9 +106,8 @@ func TestLateEvidenceOfARollbackThatWasMadeGoodStrandsNothing(t *testing.T) {
 		w.run(time.Second)
 		oldB := w.nodes[b].disk.Clone()
 		marks := w.restoreUnnoticed()
-		w.restart(c, vfs.NewMem())
-		w.awaitHealthy()
-		for range 4 {
+		for range maxProofs {
+			w.empty(c)
 			w.reboot(a)
 		}
 		w.restart(b, oldB)

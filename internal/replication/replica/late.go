@@ -15,8 +15,9 @@ import (
 // list, a mark of a peer's latest run may only show what that peer has done since.
 
 const (
-	// maxProofs is how many of its proofs a replica remembers, beside its last repair.
-	maxProofs = 3
+	// A replica remembers its last repair, its latestProofs, and as many older ones that no later proof stands for.
+	latestProofs = 3
+	maxProofs    = 2 * latestProofs
 	// unreachable is a position that no log reaches.
 	unreachable = math.MaxUint64
 )
@@ -39,8 +40,17 @@ func (r *Replica) noteProof() {
 		proof.Since = max(proof.Since, p.restores)
 	}
 	if proof.Since < proof.Run {
-		r.proofs = append(slices.Clone(r.proofs[max(0, len(r.proofs)+1-maxProofs):]), proof)
+		r.proofs = thinned(append(slices.Clone(r.proofs), proof))
 	}
+}
+
+// thinned drops a proof that is no longer among the latest, if the next would restore all the same runs.
+// So plain restarts, however many, push out no proof that came before a peer's repair.
+func thinned(proofs []msg.Proof) []msg.Proof {
+	if i := len(proofs) - 1 - latestProofs; i >= 0 && proofs[i+1].Since <= proofs[i].Since {
+		proofs = slices.Delete(proofs, i, i+1)
+	}
+	return proofs[max(0, len(proofs)-maxProofs):]
 }
 
 // noteRepair records that a proof has made a loss good, and what it rested on.

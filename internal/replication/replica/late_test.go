@@ -343,3 +343,23 @@ func TestARunThatOnlyALearnerSawRefutesNoRepair(t *testing.T) {
 		t.Error("a is taken for an old copy")
 	}
 }
+
+func TestRestartsPushOutNoProofThatMadeARollbackGood(t *testing.T) {
+	for rebuilds := 1; rebuilds <= latestProofs; rebuilds++ {
+		for _, restarts := range []int{latestProofs + 1, 20} {
+			w := newWorld(t, 1)
+			w.run(time.Second)
+			oldB := w.nodes[b].disk.Clone()
+			marks := w.restoreUnnoticed()
+			for range rebuilds {
+				w.empty(c)
+				for range restarts {
+					w.reboot(a)
+				}
+			}
+			w.restart(b, oldB)
+			w.awaitHealthy()
+			w.expectExcused(marks)
+		}
+	}
+}

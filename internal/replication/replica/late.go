@@ -109,7 +109,7 @@ func (r *Replica) excuse(m shardmap.Mark, marks shardmap.Marks, simultaneous boo
 	}
 	r.logger.Warn("replica was an old copy, and has caught up from its peers")
 	r.repaired, r.repairedFrom, r.peersProofs = r.proofs[i].Run, r.proofs[i].From, nil
-	r.changed()
+	r.disownCursors(0)
 	return true
 }
 

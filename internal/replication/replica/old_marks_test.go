@@ -187,3 +187,39 @@ func (w *world) expectNoExchange(f func()) {
 		w.t.Fatal("a pull has shown the marks")
 	}
 }
+
+// The simulation's seed 11500502810: c's cursor was from before a went back, and a restart came before the evidence.
+func TestNoCursorOutlivesRevertedMemoryThatHasRestarted(t *testing.T) {
+	for name, late := range map[string]bool{"noticed in its proof": false, "noticed after it": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1)
+			revert := w.checkpoint(a)
+			w.nodes[b].cut = true
+			w.save(a, c)
+			w.expectRead(c, 0)
+			w.nodes[b].cut = false
+			w.nodes[b].replica.copyAt = w.now.Add(time.Hour)
+			w.saveBehindC()
+			marks := w.saveBehindC()
+			w.nodes[b].replica.seen, w.nodes[c].replica.seen = nil, nil // as if both had restarted
+			clear(w.nodes[b].replica.displaced)
+			clear(w.nodes[c].replica.displaced)
+			revert()
+			w.await("what b has", func() bool { return w.nodes[a].holds(w.saved[2]) })
+			w.run(10 * time.Millisecond)
+			w.crash(a)
+			w.start(a)
+			w.nodes[c].cut = false
+			w.nodes[b].replica.copyAt = w.now
+			w.nodes[c].replica.copyAt = w.now.Add(time.Hour) // so that only a barrier fetches
+			if late {
+				w.await("a proof", func() bool { return w.nodes[a].replica.proven })
+				w.run(time.Second)
+			}
+			w.show(a, marks)
+			w.await("a proof", func() bool { return w.nodes[a].replica.proven })
+			w.nodes[b].cut = true
+			w.expectRead(c, 0)
+		})
+	}
+}

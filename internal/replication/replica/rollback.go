@@ -211,10 +211,16 @@ func (r *Replica) noticeRollback(m shardmap.Mark, marks shardmap.Marks) {
 	r.lost, r.hole, r.history = true, 0, milestones{}
 	r.proofs = nil
 	reverted := r.chain[len(r.chain)-1]
-	r.reincarnate(lacked)
+	r.disownCursors(lacked)
 	if lacked == reverted.incarnation {
-		// The process itself went back, and may have used positions a second time.
-		// So no cursor into this run's part of the log can be trusted.
+		// The process itself went back, so no mark of this run can be taken to be met.
 		r.chain[len(r.chain)-1].start = reverted.start
 	}
+}
+
+// disownCursors begins a run above floor, whose log the peers list from the start. A replica that finds that it went back cannot tell
+// whether it did so with its memory. If so it used positions a second time, and cursors that have moved on since skip those too.
+func (r *Replica) disownCursors(floor msg.Incarnation) {
+	r.reincarnate(floor)
+	r.chain[len(r.chain)-1].disowns = true
 }

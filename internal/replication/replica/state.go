@@ -64,6 +64,7 @@ func (s *state) Walk(c *pb.Codec) {
 		pb.Uint(c, 2, &l.start)
 		pb.Uint(c, 3, &l.epoch)
 		pb.Uint(c, 4, &l.copied)
+		pb.Bool(c, 5, &l.disowns)
 	})
 	pb.Map(c, 5, &s.cursors, func(k *msg.Cursor) { pb.Struct(c, 2, k) })
 	pb.Bool(c, 6, &s.lost)
@@ -119,6 +120,8 @@ type link struct {
 	epoch       shardmap.Epoch // 0 if it is not known
 	// copied is where the log ended when a lost peer last pulled from this incarnation.
 	copied line.Pos
+	// disowns means that no cursor into an earlier incarnation can be trusted.
+	disowns bool
 }
 
 func (c chain) last() msg.Incarnation {
@@ -159,6 +162,9 @@ func (c chain) resume(cursor msg.Cursor) line.Pos {
 	pos := cursor.Pos
 	for _, later := range c[i+1:] {
 		pos = min(pos, later.start)
+		if later.disowns {
+			return 0
+		}
 	}
 	return pos
 }

@@ -23,7 +23,7 @@ func sampleState() state {
 			ID: 7, Epoch: 5, Members: []shardmap.NodeID{a, b}, Leaving: c, Since: map[shardmap.NodeID]shardmap.Epoch{a: 1, b: 1, c: 4},
 		},
 		known:   map[shardmap.NodeID]msg.Incarnation{b: 2<<32 | 11, c: 1<<32 | 12},
-		chain:   chain{{1<<32 | 13, 0, 0, 0}, {2<<32 | 14, 90, 0, 0}},
+		chain:   chain{{1<<32 | 13, 0, 0, 0, false}, {2<<32 | 14, 90, 0, 0, false}},
 		cursors: map[shardmap.NodeID]msg.Cursor{b: {Incarnation: 2<<32 | 11, Pos: 99}},
 		whole:   map[shardmap.NodeID]msg.Cursor{b: {Incarnation: 1<<32 | 15, Pos: 80}},
 		lost:    true, hole: 40, end: 100,

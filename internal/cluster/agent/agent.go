@@ -56,8 +56,8 @@ type Config struct {
 	SlowDisk func() bool
 	// Erased is as in msg.Heartbeat. It is called as Reports is.
 	Erased func() int
-	// Lacking is as in msg.Heartbeat. It is called as Reports is.
-	Lacking func() []deletion.ID
+	// Records returns Fetching and Lacking, as in msg.Heartbeat. It is called just after Reports.
+	Records func() (fetching bool, lacking []deletion.ID)
 	// Followed is as in msg.Heartbeat. It is called just before Reports.
 	Followed func() uint64
 	// SlowShards, which a gateway may set, lists the shards that hold up its searches.

@@ -125,8 +125,8 @@ func (a *Agent) heartbeat(first bool) *msg.Heartbeat {
 	if c.Erased != nil {
 		beat.Erased = c.Erased()
 	}
-	if c.Lacking != nil {
-		beat.Lacking = c.Lacking()
+	if c.Records != nil {
+		beat.Fetching, beat.Lacking = c.Records()
 	}
 	if c.SlowShards != nil {
 		beat.SlowShards = c.SlowShards()

@@ -94,7 +94,7 @@ func (d *description) index() {
 		id := ids[beat.Name]
 		d.heard[id] = beat
 		for _, report := range beat.Reports {
-			report.Proven = report.Proven && len(beat.Lacking) == 0 // it answers no search
+			report.Proven = report.Proven && !beat.Fetching // it answers no search
 			if int(report.Shard) < len(d.reports) {
 				d.reports[report.Shard][id] = report
 			}
@@ -161,7 +161,7 @@ func (d *description) detail(s shardmap.Shard, reports shardmap.Reports) string 
 			say("%s is starting", name)
 		case report.Failing:
 			say("the disk of %s refuses writes", name)
-		case len(d.heard[n].Lacking) > 0:
+		case d.heard[n].Fetching:
 			say("%s lacks the record of a delete", name)
 		case !report.Proven && report.Awaiting != 0:
 			say("%s waits to catch up from %s", name, d.Map.Name(report.Awaiting))

@@ -13,6 +13,7 @@ func TestWhatStatusSaysOfOneShard(t *testing.T) {
 	slow := func(b *msg.Heartbeat) { b.SlowDisk, b.Reports[0].Slow = true, true }
 	full := func(b *msg.Heartbeat) { b.Reports[0].Failing = true }
 	unreached := func(b *msg.Heartbeat) { b.Reports[0].Unreached = true }
+	fetching := func(b *msg.Heartbeat) { b.Fetching = true }
 	moved := func(b *msg.Heartbeat) { b.Machine = "m3" }
 	for _, c := range []struct {
 		troubles           []func(*msg.Heartbeat) // of the first nodes
@@ -22,6 +23,8 @@ func TestWhatStatusSaysOfOneShard(t *testing.T) {
 		{[]func(*msg.Heartbeat){slow}, false, true, "Node n1 has a slow disk"},
 		{[]func(*msg.Heartbeat){slow, slow, slow}, true, true, "have slow disks"},
 		{[]func(*msg.Heartbeat){unreached}, false, true, "a peer has yet to reach n1"},
+		{[]func(*msg.Heartbeat){fetching}, false, true, "n1 lacks the record of a delete"},
+		{[]func(*msg.Heartbeat){fetching, fetching}, false, false, "n2 lacks the record of a delete"},
 		{[]func(*msg.Heartbeat){full, full}, false, false, "disks are full or failing"},
 		{[]func(*msg.Heartbeat){moved}, false, true, "has two replicas on one machine"},
 		{[]func(*msg.Heartbeat){moved, full}, false, false, "working replicas are on one machine"},

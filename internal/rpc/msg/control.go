@@ -58,7 +58,9 @@ type Heartbeat struct {
 	Release string
 	// Erased is how many deletes have left the node's disk: all that its map lists, or none.
 	Erased int
-	// Lacking are the records of deletes that the node cannot get. It answers no search without them.
+	// Fetching means that the node has yet to get the record of some delete, and so answers no search.
+	Fetching bool
+	// Lacking are those of the records that no member has given it when asked.
 	Lacking []deletion.ID
 	// Followed is the version of a map that every replica on the node's disk had taken up before Reports were made, or 0.
 	Followed uint64
@@ -94,6 +96,7 @@ func (m *Heartbeat) Walk(c *pb.Codec) {
 	pb.Int(c, 70, &m.Counted)
 	pb.Uint(c, 71, &m.Followed)
 	pb.List(c, 72, &m.Lacking, walkDeletionID)
+	pb.Bool(c, 73, &m.Fetching)
 }
 
 // HeartbeatReply answers a Heartbeat.

@@ -22,6 +22,7 @@ import (
 	"github.com/shardlight/shardlight/internal/cluster/backup"
 	"github.com/shardlight/shardlight/internal/cluster/deletes"
 	"github.com/shardlight/shardlight/internal/cluster/member"
+	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/read/explore"
@@ -96,7 +97,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 		Name: env.Name, Dir: env.Dir, Address: env.Advertise, Control: env.Control, Release: member.Version(),
 		Security: env.Security, Log: env.Log, Metrics: env.Metrics,
 		Zone: config.Zone, Machine: config.Machine, Reports: n.fullReports, Stored: n.stored, Unreachable: n.unreachable,
-		SlowDisk: disk.pace.Slow, Erased: func() int { return int(n.erased.Load()) }, Followed: n.followed.Load, Lacking: n.deletions.Lacking,
+		SlowDisk: disk.pace.Slow, Erased: func() int { return int(n.erased.Load()) }, Followed: n.followed.Load, Records: n.records,
 	})
 	if err != nil {
 		return err
@@ -161,13 +162,18 @@ func (n *Node) stored() (bytes, unconvertedLines uint64) {
 	return bytes, unconvertedLines
 }
 
+func (n *Node) records() (fetching bool, lacking []deletion.ID) {
+	a := n.replicas.Assignment()
+	return a != nil && len(a.Deleted) < len(a.Deletions), n.deletions.Lacking()
+}
+
 // ready says what keeps the node from counting in all of its shards.
 func (n *Node) ready() error {
 	v := n.replicas.Assignment()
 	if v == nil {
 		return errors.New("waiting for the shard map")
 	}
-	if len(v.Deleted) < len(v.Deletions) {
+	if fetching, _ := n.records(); fetching {
 		return errors.New("fetching the records of deletes")
 	}
 	for _, shard := range v.Shards {

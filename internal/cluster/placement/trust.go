@@ -62,14 +62,14 @@ func (r *round) noteFailure(n nodeID) {
 // avoided reports whether the node is slow, isolated or unreliable. Nobody waits for such a
 // node to return, and it gets a replica only if no other node could.
 func (r *round) avoided(n nodeID) bool {
-	if r.Nodes[n].Slow || r.isolated(n) {
+	if r.Nodes[n].Slow {
 		return true
 	}
 	if r.Planner == nil || int(n) >= len(r.conduct) {
 		return false // nothing is remembered of it
 	}
 	failures := r.conduct[n].failures
-	return len(failures) == unreliableAfter && r.now-failures[0] < failureMemory
+	return r.isolated(n) || len(failures) == unreliableAfter && r.now-failures[0] < failureMemory
 }
 
 // slowForLong reports whether the node's replicas should move to quicker disks.

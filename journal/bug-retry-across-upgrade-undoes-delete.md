@@ -1,6 +1,6 @@
 # A keyed retry that crosses an upgrade can bring back a deleted line
 
-State: fixed
+State: open
 
 **Found by** an independent tester of the operator's tools.
 
@@ -8,13 +8,12 @@ State: fixed
 
 **Cause.** The new rules give that line another time, so its batch takes another ID, or else one ID would name two batches and lose lines. A delete names IDs.
 
-**Fix.** Before it writes a keyed request that it reads differently from the first release, a gateway works out the IDs that the first release gave it. If a delete names one, the request gets 400.
-The gateway fetches each delete's record when it first needs it, and keeps 8 bytes for each batch (`deletes/batches.go`).
+A `_bulk` request with `_id`s, in which some line lacks a full time, is alike: 0.1.0 gave it no key, so its retry after the upgrade is stored again.
 
-**What was weighed.** Leaving out only the deleted lines needs their places in the new form, which differ if the request is regrouped, and would store the others twice. A reply of 200 would confirm
-lines that the first try may not have saved. 409 would make some senders retry for ever.
+**What failed.** A fix had the gateway work out the IDs that the earlier release would have given such a request, and answer 400 if a delete named one. No deleted line came back.
+But an independent tester of it found that `ship` then stopped for good, with that request first in its outbox: six runs stored 12,083 of 120,000 later lines.
+A sender that drops a refused request would also lose those of its lines that the first try had not saved. Those are worse than a line that must be deleted again, so the fix was undone.
 
-**Cost.** Such a retry is refused. After a delete, other keyed requests that are read differently wait for its record, and get 503 if no member gives it. A gateway holds up to 16 MB for this.
-A gateway goes by its own map, so one that has not yet heard of the delete takes the retry.
+**What a fix needs.** The retry must be saved without its deleted lines. Their places in the new form are known only if the gateway can also read the request by the old rules.
 
-**Test.** `TestADeleteCoversAKeyedRetryAcrossReleases` in `internal/write/intake` has IDs that 0.1.0 gave. The same three requests were also run through both programs, with a delete between.
+**Test.** `TestADeleteCoversAKeyedRetryAcrossReleases` in `internal/write/intake`.

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -112,7 +113,6 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 	}
 	identified := func() bool { return j.key == "" && j.identified != nil && j.identified() }
 	docs := documents{writer: s.config.Writer, doubtful: &s.doubtful, token: s.config.Token(j.sender)}
-	departed := j.local // No other release has seen the gateway's own key.
 	lines, err := normal.Run(options, decode, func(chunk normal.Chunk) error {
 		if errors.Is(ctx.Err(), context.Canceled) {
 			return retry(errEnded)
@@ -127,7 +127,7 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 			if j.key == "" && !chunk.OwnTimes { // The gateway's clock may give a retry other times, and then it needs other IDs.
 				variant = chunk.Hash()
 			}
-			request.Digest = chunkDigest(whole, chunk.Number, variant)
+			request.Digest = new(sha256.Sum256(slices.Concat(whole[:], []byte{byte(chunk.Number)}, variant)))
 		} else if chunk.OwnTimes { // or else a retry's records would differ
 			for len(attempts) <= chunk.Number {
 				attempts = append(attempts, new(ingest.Attempt))
@@ -137,12 +137,6 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 		// A request that was slow to admit or to upload still gets a fair try.
 		ctx, cancel := context.WithTimeout(ctx, max(j.hold-time.Since(arrival), j.hold/5))
 		defer cancel()
-		if request.Digest != nil && chunk.Variant != nil && !departed {
-			departed = true
-			if err := s.checkNotDeleted(ctx, digest(), chunk.Number); err != nil {
-				return err
-			}
-		}
 		write := s.config.Writer.Write
 		if identified() {
 			write = docs.write

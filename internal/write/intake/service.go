@@ -48,8 +48,6 @@ type Config struct {
 	// Now returns the cluster's time in Unix nanoseconds, or an error if ctx ends
 	// before that is known. Nil means this machine's.
 	Now func(ctx context.Context) (int64, error)
-	// Deleted returns ingest.MarkOf each batch that has deleted lines, in ascending order.
-	Deleted func(ctx context.Context) ([]uint64, error)
 	// SyslogZone is the zone of syslog times that name none. Nil means UTC.
 	SyslogZone     *time.Location
 	ElasticVersion string

@@ -19,6 +19,9 @@ State: fixed
 **What was weighed.** Letting any `-word` match as text would make `error -debug` find `java -debug`, and `-4123` find `88-4123`. So a word needs its neighbour, and a number must
 not end a word. `NOT` needs its capitals, or `payment NOT authorized` would find the lines that it is typed to leave out.
 
+**What went wrong.** The first form checked only numbers for what came before the minus, and only in ASCII. An independent tester of it found that `-proxy timeout` matched
+`kube-proxy timeout`, so a delete removed the very line that it was typed to spare. The minus must now follow a space, an opening bracket or the like.
+
 **What stays.** Such a query also finds the lines that its syntax selects, with a hint for numbers and for options of the usual shapes. A lone `-jar` or `NOT FOUND` is only a
 negation, and `status:500` does not look at the text of a line that has a `status`. Each is the documented meaning, and nothing in the query says otherwise.
 

@@ -15,6 +15,9 @@ import (
 // ownFields are the fields that are filters wherever they are typed. Nearly every line has them.
 var ownFields = []string{MessageField, "level", "host", "service"}
 
+// minusStarts is what comes before a minus that starts an option or a number. The one in web-5 or kube-proxy does not.
+const minusStarts = `(?:^|[\s(\[{<>=:,;|"'])`
+
 // isOnlyField reports whether a filter with this head never matches as text.
 func (h head) isOnlyField() bool {
 	return !h.mayBeText() && (h.quoted || slices.Contains(ownFields, h.name))
@@ -58,7 +61,7 @@ func (p *parser) orUnnegated(n *Node, field string, start int, followsTerm bool)
 		return n
 	}
 	if isMinus && (KindOf(term) == Number || KindOf(term) == Duration) && !strings.HasSuffix(term, ".") {
-		return p.orAsTyped(n, newText(field, typed, true, true), literalLeaf(field, `\B%s\b`, typed)) // not the end of web-5
+		return p.orAsTyped(n, newText(field, typed, true, true), literalLeaf(field, minusStarts+`%s\b`, typed))
 	}
 	before, after := strings.TrimLeft(lastWord(p.src[:start]), "("), strings.TrimRight(firstWord(trimSpace(p.rest())), ")")
 	switch {
@@ -71,10 +74,15 @@ func (p *parser) orUnnegated(n *Node, field string, start int, followsTerm bool)
 	}
 	if len(typed) > maxHabitLength {
 		return n
-	} else if isMinus {
-		return p.orAsTyped(n, newText(field, typed, true, true))
 	}
-	return p.orAsTyped(n, newText(field, typed, true, true), literalLeaf(field, "%s", typed)) // not the English "not"
+	conditions := []*Node{newText(field, typed, true, true)}
+	if !isMinus {
+		conditions = append(conditions, literalLeaf(field, "%s", typed)) // not the English "not"
+	}
+	if typed[0] == '-' {
+		conditions = append(conditions, literalLeaf(field, minusStarts+"(?i:%s)", typed))
+	}
+	return p.orAsTyped(n, conditions...)
 }
 
 // mayBePastedWord reports whether s is one word with no sign of being meant as syntax.

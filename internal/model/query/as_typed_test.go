@@ -38,6 +38,10 @@ func TestSyntaxGainsOnlyLinesThatSayWhatWasTyped(t *testing.T) {
 	}
 	f(`timeout -4123`, `timeout for 88-4123`, ``)
 	f(`-5`, `web-5 got -50`, ``)
+	f(`down -5`, `café-5 down, узел-5 down`, ``)
+	f(`-proxy timeout`, `kube-proxy timeout, café-proxy timeout, my_-proxy timeout, run --proxy timeout`, ``)
+	f(`-proxy -v`, `kube-proxy -v`, ``)
+	f(`level:error -proxy timeout`, `kube-proxy timeout`, `level error`)
 	f(`error -debug`, `error in java -debug`, ``)
 	f(`-debug`, `java -debug`, ``)
 	f(`error -"debug"`, `error -debug`, ``)

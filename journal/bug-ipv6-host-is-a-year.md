@@ -8,8 +8,11 @@ State: fixed
 
 **Cause.** A year may follow the clock, and a colon may follow the year. It is the mistake of [the host named `pm-web1`](bug-host-named-pm.md).
 
-**Fix.** Four digits are no year if a colon and more of an address follow them.
+**Fix.** Four digits are no year if the word that they start parses as an address.
+
+**What failed.** The first fix looked only at the character after the colon. An independent tester of it found that `2025:ERROR:disk full` lost its year, and that
+`2027:Backup` became a host.
 
 **Cost.** None.
 
-**Test.** `TestMessages` in `internal/write/intake/syslog`.
+**Test.** `TestMessages` in `internal/write/intake/syslog`, and `TestAYearMayComeBeforeAColon` in `internal/write/intake/stamp`.

@@ -10,6 +10,9 @@ State: fixed
 
 **Fix.** A record with no time has its message read as a line, and takes a time that starts it. Both spellings are exports.
 
+**What went wrong.** The first fix took any such time. An independent tester of it found that `2030-01-01 00:00:00 certificate expires` sent that record, and the untimed ones
+after it, years ahead. A time over a day after the file's last change is now left alone, and a container runtime's time wins.
+
 **Cost.** The message of such a record is read twice.
 
 **Test.** `TestARecordTakesTheTimeInItsMessageAsAtTheGateway` in `internal/write/ship/parse`.

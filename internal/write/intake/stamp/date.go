@@ -1,6 +1,9 @@
 package stamp
 
-import "strings"
+import (
+	"net/netip"
+	"strings"
+)
 
 // dateTime reads any of these, with the separators that programs vary:
 //
@@ -179,14 +182,21 @@ func (r *reader) lastYear() bool {
 	if !r.whole && (year < 1970 || year > 2261 || next != 0 && strings.IndexByte(" \t:,;|])\"", next) < 0) {
 		return false
 	}
-	if rest := r.s[r.i:]; !r.whole && len(rest) > 1 && rest[0] == ':' && strings.IndexByte(":0123456789abcdefABCDEF", rest[1]) >= 0 {
-		return false // an address, such as 2001:db8::17
+	if !r.whole && next == ':' && startsWithAddress(r.s[r.i-len("2001"):]) {
+		return false
 	}
 	r.year, r.hasYear = year, true
 	if !r.hasOffset {
 		r.zone()
 	}
 	return true
+}
+
+// startsWithAddress reports whether the first word of s is an address, such as 2001:db8::17.
+func startsWithAddress(s string) bool {
+	rest := strings.TrimLeft(s, "0123456789abcdefABCDEF:.")
+	_, err := netip.ParseAddr(strings.TrimRight(s[:len(s)-len(rest)], ":."))
+	return err == nil && (rest == "" || !isLetter(rest[0]))
 }
 
 // timeOfDay reads the clock that follows a date, and its zone.

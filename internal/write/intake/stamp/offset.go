@@ -33,8 +33,8 @@ func (r *reader) zone() {
 		if r.shortOffset() {
 			return
 		}
-		// UTC +05:30. In a line, a number that stands apart is an offset only if it has minutes.
-		if rest := r.s[r.i:]; len(rest) >= len(" +0100") && rest[0] == ' ' && (r.whole || rest[4] == ':' || isDigit(rest[4]) && isDigit(rest[5])) {
+		// UTC +05:30. In a line, a number that stands apart is an offset only if it has a colon.
+		if rest := r.s[r.i:]; len(rest) >= len(" +0100") && rest[0] == ' ' && (r.whole || rest[4] == ':') {
 			r.i, spaced = r.i+1, true
 		}
 	} else if r.whole && len(name) >= 3 && len(name) <= 5 {

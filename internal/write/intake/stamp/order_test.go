@@ -64,15 +64,34 @@ func TestLayouts(t *testing.T) {
 }
 
 func TestAnOffsetMayStandApartFromUTC(t *testing.T) {
-	for text, want := range map[string]string{"UTC +05:30": "03:30", "GMT +0100": "08:00", "UTC -08:00": "17:00"} {
+	for text, want := range map[string]string{"UTC +05:30": "03:30", "GMT +01:00": "08:00", "UTC -08:00": "17:00"} {
 		whole, _ := Context{}.Parse("2027-01-05 09:00:00 " + text)
 		first, _, _ := Context{}.Prefix("2027-01-05 09:00:00 " + text + " up")
 		if want = "2027-01-05T" + want + ":00Z"; format(whole.Nanos) != want || whole != first {
 			t.Errorf("%s gives %s, and %s before text", text, format(whole.Nanos), format(first.Nanos))
 		}
 	}
-	if got, _, _ := (Context{}).Prefix("2027-01-05 09:00:00 UTC -10 degrees"); format(got.Nanos) != "2027-01-05T09:00:00Z" {
-		t.Errorf("a number was taken for an offset: %s", format(got.Nanos))
+	if got, _ := (Context{}).Parse("2027-01-05 09:00:00 GMT +0100"); format(got.Nanos) != "2027-01-05T08:00:00Z" {
+		t.Errorf("a whole value with an offset gives %s", format(got.Nanos))
+	}
+	for _, text := range []string{"-10 degrees", "+1200 points"} {
+		if got, _, _ := (Context{}).Prefix("2027-01-05 09:00:00 UTC " + text); format(got.Nanos) != "2027-01-05T09:00:00Z" {
+			t.Errorf("%q was taken for an offset: %s", text, format(got.Nanos))
+		}
+	}
+}
+
+func TestAYearMayComeBeforeAColon(t *testing.T) {
+	clock := Context{Near: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano()}
+	for _, text := range []string{":ERROR:disk full", ":Backup done", ":4711:up", ":: up", "::DEBUG", ":"} {
+		if got, _, _ := clock.Prefix("Tue Mar  4 10:00:00 2025" + text); format(got.Nanos) != "2025-03-04T10:00:00Z" {
+			t.Errorf("before %q the time is %s", text, format(got.Nanos))
+		}
+	}
+	for _, address := range []string{"2001:db8::17 app", "2001:db8::17: up", "2001:db8::17%eth0 app", "2001:db8::10.0.0.1", "2001:db8:0:0:0:0:0:17"} {
+		if got, _, _ := clock.Prefix("Mar  4 10:00:00 " + address); format(got.Nanos) != "2027-03-04T10:00:00Z" {
+			t.Errorf("before %q the time is %s", address, format(got.Nanos))
+		}
 	}
 }
 

@@ -12,10 +12,10 @@ import (
 // timeOf picks an entry's time, and says whether the gateway would find the same.
 func (p *Parser) timeOf(e *entry, end int) (nanos int64, own bool) {
 	carry := p.in.Carry
-	if !e.timed && e.message != "" {
+	if !e.timed && e.message != "" && e.container.time == 0 {
 		inner := entry{text: strings.TrimRight(e.message, "\r\n")}
 		p.recognise(&inner)
-		if inner.timed && inner.start == text.Marked {
+		if inner.timed && inner.start == text.Marked && !p.isDeadline(inner.stamp.Nanos) {
 			e.stamp, e.timed, e.overruled = inner.stamp, true, true
 		}
 	}
@@ -96,11 +96,15 @@ func (p *Parser) chooseTime(e *entry, fields []line.Field) {
 	}
 }
 
-// findTime gives pairs that name no time the first time among them. One that
-// is later than the file is a deadline or the like.
+// isDeadline reports whether a time in a line's text is later than the file, and so not when the line was written.
+func (p *Parser) isDeadline(nanos int64) bool {
+	return nanos >= p.in.Modified.Add(24*time.Hour).UnixNano()
+}
+
+// findTime gives pairs that name no time the first time among them.
 func (p *Parser) findTime(e *entry, body string) {
 	found, ok := p.reader.FindTime(body, p.clock)
-	if ok && found.Nanos < p.in.Modified.Add(24*time.Hour).UnixNano() {
+	if ok && !p.isDeadline(found.Nanos) {
 		e.stamp, e.timed, e.overruled, e.start = found, true, true, text.Marked
 	}
 }

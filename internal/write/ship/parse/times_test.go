@@ -97,4 +97,6 @@ func TestARecordTakesTheTimeInItsMessageAsAtTheGateway(t *testing.T) {
 		expectTimes(t, new(parse.Parser), record, at)
 	}
 	expectTimes(t, new(parse.Parser), `{"message":"order due `+at+`"}`, now)
+	expectTimes(t, new(parse.Parser), `{"msg":"2030-01-01 00:00:00 certificate expires"}`+"\n"+`{"msg":"disk full"}`, now, now)
+	expectTimes(t, new(parse.Parser), at+` stdout F {"msg":"2026-10-01T00:00:00Z partition dropped"}`, at)
 }

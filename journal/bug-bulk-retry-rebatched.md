@@ -14,6 +14,7 @@ stores nothing twice, and then writes only its other documents. A document is le
 A write that no node was sent is not kept. That is most of what an outage or an overload refuses, and finishing it would store documents whose retry may go elsewhere.
 
 **What stays.** A differently batched retry still repeats lines [at another gateway, or after a lost reply](bug-retry-at-another-gateway.md). So it does after a restart, or past 64 MiB of such refusals.
+A request that mixes refused documents with new ones [loses its own key](bug-merged-bulk-loses-its-key.md).
 
 **What was weighed.**
 

@@ -9,16 +9,15 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A gateway and a replica that both missed a delete show its lines](bug-cut-off-gateway-shows-deleted-lines.md)
 - [After a zone dies, shards stay on two copies for 15 minutes](bug-dead-zone-waits.md)
 - [A lost disk that is put back later undoes a delete, or doubles a count](bug-disk-put-back-after-a-loss.md)
-- [After control loses its data, a node that stays away can lose its ID](bug-forgotten-node-loses-its-id.md)
 - [A page of over 16 MiB lists every shard as missing if lines leave it](bug-large-page-misses-every-shard.md)
 - [Late evidence of old disks strands a shard that has every line](bug-late-evidence-strands.md)
 - [Costly searches over many hours do not finish in 2 s](bug-long-searches-run-out-of-time.md)
+- [A `_bulk` request that includes refused documents is stored again if it is retried elsewhere](bug-merged-bulk-loses-its-key.md)
 - [A node can take over 1 GiB in a flood of writes](bug-node-passes-a-gibibyte.md)
 - [In overload, some searches are partial where they should be refused as busy](bug-overload-answers-partial.md)
 - [Repair can give a node more replicas than its disk will hold](bug-repair-fills-a-disk.md)
-- [A node that restarts on a full disk cannot answer](bug-restart-on-full-disk.md)
+- [A keyed retry that crosses an upgrade can bring back a deleted line](bug-retry-across-upgrade-undoes-delete.md)
 - [A request with no key is stored twice if its retry goes to another gateway](bug-retry-at-another-gateway.md)
-- [`ship` repeats a log that rotation appends to one archive](bug-ship-repeats-appended-archive.md)
 - [With uneven zones, losing one can take two replicas of a shard](bug-small-zone-is-left-out.md)
 - [A gateway that is short of processors or network passes its deadline](bug-starved-gateway-is-late.md)
 - [Beside a sender whose clock is ahead, a tail leaves out lines that are on time, with a gap](bug-tail-skips-beside-wrong-clock.md)
@@ -66,6 +65,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After an outage, one slow shard makes a count lose the healthy ones](bug-count-beside-slow-shard.md)
 - [After an outage, a count by a field with many values stayed partial on a healthy cluster](bug-count-fails-after-outage.md)
 - [A count of 172,800 steps was refused as having over 200,000](bug-count-refused-under-limit.md)
+- [A peer's cursor skips lines after a restored virtual machine has restarted](bug-cursor-outlives-reverted-memory.md)
 - [JSON that is cut inside a number gives a field with the wrong number](bug-cut-json-gives-cut-number.md)
 - [A cut list of field names has a hole](bug-cut-names-have-a-hole.md)
 - [A delete misses lines that have just passed the retention](bug-delete-misses-expired-lines.md)
@@ -78,10 +78,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A duration named `timeSeconds` is rewritten](bug-duration-taken-for-split-time.md)
 - [The Elasticsearch API confirms deletions and redactions that it does not do](bug-elasticsearch-stubs-confirm.md)
 - [Two empty replicas prove each other, and answer complete with no lines](bug-empty-partner-vouches-for-empty-disk.md)
+- [A quoted query with `\"~0` in it is refused](bug-escaped-quote-ends-a-phrase.md)
 - [Without credentials, etcd's port answers other web sites](bug-etcd-port-serves-any-site.md)
 - [An export that stops early says that nothing can follow](bug-export-has-no-next.md)
 - [Moving a wide line to another cluster drops all its fields](bug-export-import-drops-fields.md)
 - [A misplaced shard folder spreads foreign lines to all three copies](bug-foreign-replica-spreads.md)
+- [After control loses its data, a node that stays away can lose its ID](bug-forgotten-node-loses-its-id.md)
 - [Writes do not resume after two disks fill, though there is room again](bug-full-disks-block-writes.md)
 - [A gateway that is a second behind leaves just-saved lines out of "the last 30 minutes"](bug-gateway-a-second-behind.md)
 - [A given-up node is released with sound lines in a file that it had set aside](bug-given-up-node-retired-too-soon.md)
@@ -99,6 +101,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Listing field names held a worker, and could not be cancelled](bug-listing-names-cannot-stop.md)
 - [`| logfmt` runs a value on past a newline](bug-logfmt-stage-runs-past-newline.md)
 - [A restart of a shard's only member strands it, though it holds every line](bug-lone-survivor-restarts.md)
+- [Returning nodes undo a loss that was accepted on an old map, and the lines saved since are deleted](bug-loss-on-a-recovered-map.md)
 - [After every disk is lost, a cluster that had a delete can never be searched again](bug-lost-delete-record-stops-searches.md)
 - [A node's malformed count is a 400 for the client](bug-malformed-count-blames-client.md)
 - [A member's certificate cannot be revoked](bug-member-cannot-be-revoked.md)
@@ -144,6 +147,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A node that was replaced before a loss brings back lines that a later delete would have removed](bug-replaced-node-undoes-a-delete.md)
 - [A replaced node with a damaged log deletes the last copy of lost lines](bug-replaced-node-without-its-record.md)
 - [Lines that are resent after their retention never reach a replica that missed the write](bug-resent-lines-miss-a-replica.md)
+- [A node that restarts on a full disk cannot answer](bug-restart-on-full-disk.md)
 - [Lines that are restored back from another cluster are counted twice](bug-restore-back-counts-twice.md)
 - [A restore just after a network cut loses lines that are acknowledged later](bug-restore-beside-a-cut.md)
 - [A restore brings back lines that had expired when they were to be deleted](bug-restore-brings-back-expired-secret.md)
@@ -153,7 +157,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Setting a retention deletes restored lines without asking](bug-restore-then-retention.md)
 - [A resumed backup keeps lines that were deleted meanwhile](bug-resumed-backup-keeps-deleted-lines.md)
 - [A retention that was turned off comes back and deletes lines](bug-retention-comes-back.md)
-- [A keyed retry that crosses an upgrade can bring back a deleted line](bug-retry-across-upgrade-undoes-delete.md)
 - [A late retry is acknowledged, and deleted seconds later](bug-retry-past-horizon.md)
 - [A restored virtual machine that goes on working hides the lines that it lost](bug-revert-outruns-its-mark.md)
 - [A revoked token works again after control loses its data](bug-revocation-is-forgotten.md)
@@ -194,6 +197,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` gives the time of shipping to records whose message has a time](bug-ship-overrides-inner-time.md)
 - [`ship` jams on a request of its own that is too large](bug-ship-oversized-request.md)
 - [`ship` never reads what is written into a preallocated log](bug-ship-passes-zeros-ahead-of-writer.md)
+- [`ship` repeats a log that rotation appends to one archive](bug-ship-repeats-appended-archive.md)
 - [`ship` repeats generations that rotation shifts by copying](bug-ship-repeats-chain-of-copies.md)
 - [`ship` repeats a generation that is unpacked just after it was compressed](bug-ship-repeats-freshly-unpacked.md)
 - [`ship` repeats the logs of a directory that is replaced by its copy, if the old one is kept](bug-ship-repeats-moved-directory.md)
@@ -254,5 +258,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Two old disks give a complete answer without the later lines](bug-two-old-disks.md)
 - [One caller's unread pages made everybody's searches busy](bug-unread-pages-shut-out-others.md)
 - [One bad sector under `map` or `identity` keeps a node down](bug-unreadable-map-stops-node.md)
+- [After an upgrade, nodes that 0.1.0 gave up delete the last copies of lost lines](bug-upgrade-forgets-given-up-nodes.md)
 - [A few wide lines made all three replicas run out of memory, again at every start](bug-wide-lines-swell-a-segment.md)
 - [Words after escapes, Hangul, accents, numbers and arrays match wrongly](bug-wrong-matches.md)

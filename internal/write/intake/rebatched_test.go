@@ -133,6 +133,16 @@ func TestDocumentsAreStoredOnceHoweverTheyAreRetried(t *testing.T) {
 	})
 }
 
+func TestAnIdenticalRetryOfAMergedBulkIsStoredOnceAtAnotherGateway(t *testing.T) {
+	known.Bug(t, "bug-merged-bulk-loses-its-key.md", func(t *testing.T) {
+		first := newGateway(t)
+		second := &gateway{t: t, store: first.store, service: intake.New(intake.Config{Writer: first.store})}
+		first.refuse(documents(0, 1), true, ingest.ErrBusy)
+		first.expect(first.post(bulkPath, documents(0, 1, 2)), http.StatusOK, "", 2)
+		second.expect(second.post(bulkPath, documents(0, 1, 2)), http.StatusOK, "", 2)
+	})
+}
+
 func TestABulkRetryInOtherBatchesAtAnotherGatewayIsStoredOnce(t *testing.T) {
 	known.Bug(t, "bug-retry-at-another-gateway.md", func(t *testing.T) {
 		first := newGateway(t)

@@ -28,3 +28,5 @@ A sync before a pull by a lost peer, if the log has grown. A shard can be strand
 its retry was saved, and that gateway then saved nothing more there until the first copy expired.
 
 **Test.** `TestTwoOldDisksWithOneGatewaysMarkGiveNoWrongAnswer` and the others in `internal/replication/replica/owed_test.go`.
+
+The fault tool's planted bug `unnoticed-rollback` stopped giving a wrong answer with this fix, so its test no longer caught it. It now turns off both checks, and is caught in the first scene.

@@ -3,19 +3,19 @@ package main
 import "github.com/shardlight/shardlight/tools/fault/rig"
 
 // bugs can be planted in the program under test, to show that the checks notice.
-var bugs = map[string]rig.Patch{
+var bugs = map[string][]rig.Patch{
 	// One confirmation acknowledges a batch.
-	"early-ack": {File: "internal/write/ingest/router.go", Old: "f.quorum.Add(from, m)", New: "($0 || true)"},
+	"early-ack": {{File: "internal/write/ingest/router.go", Old: "f.quorum.Add(from, m)", New: "($0 || true)"}},
 	// A replica confirms a batch while its fsync is still running.
-	"unsynced-ack": {File: "internal/storage/vfs/os_linux.go", Old: "knobs.Sleep(", New: "go knobs.Sleep("},
+	"unsynced-ack": {{File: "internal/storage/vfs/os_linux.go", Old: "knobs.Sleep(", New: "go knobs.Sleep("}},
 	// A record that is added to the log is not synced.
-	"no-fsync": {File: "internal/storage/store/wal/wal.go", Old: "\tif err := w.file.Sync(); err != nil {\n", New: "if w.records > 8 { return nil }\n$0"},
+	"no-fsync": {{File: "internal/storage/store/wal/wal.go", Old: "\tif err := w.file.Sync(); err != nil {\n", New: "if w.records > 8 { return nil }\n$0"}},
 	// A replica answers from what it has, without asking a peer.
-	"skipped-barrier": {File: "internal/replication/replica/barrier.go", Old: "\tr.sendBarriers()\n", New: "\tif r.settle(r.lastRead, 0); true { return }\n$0"},
+	"skipped-barrier": {{File: "internal/replication/replica/barrier.go", Old: "\tr.sendBarriers()\n", New: "\tif r.settle(r.lastRead, 0); true { return }\n$0"}},
 	// A gateway forgets the key of a request, so that a retry is stored again.
-	"duplicate": {File: "internal/write/intake/http.go", Old: `r.Header.Get("Idempotency-Key")`, New: `""`},
+	"duplicate": {{File: "internal/write/intake/http.go", Old: `r.Header.Get("Idempotency-Key")`, New: `""`}},
 	// Now and then the gateway sends a line after the one that follows it.
-	"reorder": {File: "internal/read/search/page.go", Old: "\to := Outcome{", New: `
+	"reorder": {{File: "internal/read/search/page.go", Old: "\to := Outcome{", New: `
 	var held []byte
 	straight := emit
 	defer func() { _ = straight(held) }()
@@ -26,27 +26,30 @@ var bugs = map[string]rig.Patch{
 		}
 		return straight(body)
 	}
-$0`},
+$0`}},
 	// Lines arrive by the gateway's own clock, however wrong that is.
-	"own-clock": {File: "internal/read/fanout/clock.go", Old: "return c.clock.read(cmp.Or(c.clock.offset.Load(), c.clock.guess.Load())).arrival(), nil", New: "if true { return time.Now().UnixNano(), nil }\n$0"},
+	"own-clock": {{File: "internal/read/fanout/clock.go", Old: "return c.clock.read(cmp.Or(c.clock.offset.Load(), c.clock.guess.Load())).arrival(), nil", New: "if true { return time.Now().UnixNano(), nil }\n$0"}},
 	// A restore skips the batches that retention has passed, and counts them as restored.
-	"expired-restore": {File: "internal/cluster/backup/gateway.go", Old: "for _, write := range writes {", New: "for i, write := range writes { if write.Batch.Arrival != p.batches[i].Arrival { continue }"},
+	"expired-restore": {{File: "internal/cluster/backup/gateway.go", Old: "for _, write := range writes {", New: "for i, write := range writes { if write.Batch.Arrival != p.batches[i].Arrival { continue }"}},
 	// A delete also takes the line after each one that matches.
-	"greedy-delete": {File: "internal/server/gateway/delete.go", Old: "return deletion.Decode(deletion.Encode(keys))", New: "for _, key := range keys { key.ID.Index++; keys = append(keys, key) }\n$0"},
+	"greedy-delete": {{File: "internal/server/gateway/delete.go", Old: "return deletion.Decode(deletion.Encode(keys))", New: "for _, key := range keys { key.ID.Index++; keys = append(keys, key) }\n$0"}},
 	// An accepted loss leaves no doubt.
-	"no-doubt": {File: "internal/model/shardmap/shard_loss.go", Old: "s.Doubts = append(slices.Clone(s.Doubts), doubt)", New: "if false { $0 }"},
+	"no-doubt": {{File: "internal/model/shardmap/shard_loss.go", Old: "s.Doubts = append(slices.Clone(s.Doubts), doubt)", New: "if false { $0 }"}},
 	// Nobody copies what a given-up node holds when it returns.
-	"forgotten-node": {File: "internal/replication/replica/transfer.go", Old: "\tt.stage, t.at = toLookUp, r.now\n", New: "$0\tif t.peer.givenUp { t.missing = nil }\n"},
+	"forgotten-node": {{File: "internal/replication/replica/transfer.go", Old: "\tt.stage, t.at = toLookUp, r.now\n", New: "$0\tif t.peer.givenUp { t.missing = nil }\n"}},
 	// A log that has lost synced bytes passes for one with a torn tail.
-	"torn-log": {File: "internal/storage/store/wal/wal.go", Old: " || uint64(at) < h.synced", New: ""},
-	// A replica goes on when it is shown that it has been rolled back.
-	"unnoticed-rollback": {File: "internal/replication/replica/rollback.go", Old: "r.lost, r.hole, r.history = true, 0, milestones{}", New: "r.repaired = lacked + 1"},
+	"torn-log": {{File: "internal/storage/store/wal/wal.go", Old: " || uint64(at) < h.synced", New: ""}},
+	// A replica goes on when it is shown that it has been rolled back, by a mark or by the lack of the saved batch that one names.
+	"unnoticed-rollback": {
+		{File: "internal/replication/replica/rollback.go", Old: "r.lost, r.hole, r.history = true, 0, milestones{}", New: "r.repaired = lacked + 1"},
+		{File: "internal/replication/replica/rollback.go", Old: "\t\tr.owe(m)\n", New: ""},
+	},
 	// The controller drops a member that it alone does not hear.
-	"lone-observer": {File: "internal/cluster/placement/silence.go", Old: "r.Reports[s.ID][out].Failing || w.gone", New: "true || $0"},
+	"lone-observer": {{File: "internal/cluster/placement/silence.go", Old: "r.Reports[s.ID][out].Failing || w.gone", New: "true || $0"}},
 	// The summary of a partial answer comes half a second late.
-	"late-reply": {File: "internal/read/search/call.go", Old: "\tc.out.last = true\n", New: `$0
+	"late-reply": {{File: "internal/read/search/call.go", Old: "\tc.out.last = true\n", New: `$0
 	if summary.Status == api.Partial {
 		time.Sleep(max(0, c.Budget.Deadline()-fanout.Now()) + 500*time.Millisecond)
 	}
-`},
+`}},
 }

@@ -61,7 +61,7 @@ func requireRight(t *testing.T, r *run) {
 
 func TestPlantedBugsStillApply(t *testing.T) {
 	for name, bug := range bugs {
-		if _, _, err := rig.Apply(slices.Concat(rig.Hooks, rig.SmallSegments, []rig.Patch{bug})); err != nil {
+		if _, _, err := rig.Apply(slices.Concat(rig.Hooks, rig.SmallSegments, bug)); err != nil {
 			t.Errorf("%s: %v", name, err)
 		}
 	}

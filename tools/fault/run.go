@@ -149,7 +149,7 @@ func (r *run) prepare() (err error) {
 		patches = append(patches, rig.SmallSegments...)
 	}
 	if bug, known := bugs[r.bug]; known {
-		patches = append(patches, bug)
+		patches = append(patches, bug...)
 	} else if r.bug != "" {
 		return fmt.Errorf("there is no bug %q to plant", r.bug)
 	}

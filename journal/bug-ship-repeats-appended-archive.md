@@ -18,6 +18,6 @@ While the log still starts with the added text, the archive waits for up to 5 se
 | `app.log` holds `a`. Then `echo a >> app.log.old; : > app.log` | `cat app.log >> app.log.old; : > app.log` |
 
 A late line of a rotated file waits one more scan, and an archive that grows is unpacked a few times more.
-One repeat is left: an archive with under 512 bytes of text cannot be opened while it is half written, and a generation whose cursor is given up at that moment is sent again.
+[A small archive that is half written](bug-ship-repeats-small-half-written-archive.md) can still cause a repeat.
 
 **Test.** `TestALogThatIsAppendedToAnArchiveIsNotSentAgain`, `TestALogMayBeAppendedToAnArchiveThatIsOlderThanShip`, `TestAGenerationThatSaysTwiceWhatTheLastSaidIsNotAnAppendedOne` and `TestRandomHistoriesOfCopies` in `internal/write/ship`.

@@ -24,6 +24,6 @@ The first version of this fix made a new copy wait beside an archive that had si
 | --- | --- |
 | `job > app.log; mv app.log app.log.1` | `zcat app.log.1.gz > app.log.1` |
 
-A copy that is unpacked and renamed before its archive has been read can also be repeated.
+A copy that is [unpacked and renamed before its archive has been read](bug-ship-repeats-renamed-unpacked-copy.md) can also be repeated.
 
 **Test.** `TestAGenerationMayBeUnpackedAsSoonAsItIsCompressed`, `TestAnUnpackedGenerationMayBeRenamed`, `TestAGenerationThatIsRenamedBesideAnEqualArchiveIsSent` and `TestRandomHistoriesOfCopies` in `internal/write/ship`.

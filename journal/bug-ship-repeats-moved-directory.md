@@ -17,6 +17,6 @@ that carry their own times and be older than the renaming of its directory or li
 | --- | --- |
 | `mkdir new; job > new/app.log; mv logs old; mv new logs` | `cp -r logs new; mv logs old; mv new logs` |
 
-So it does if both files have grown apart since the copy, and share fewer than 8 lines with times, as two runs with one banner would.
+So it does if both files have grown apart since the copy, and [share few lines](bug-ship-repeats-directory-with-few-times.md), as two runs with one banner would.
 
 **Test.** `TestADirectoryThatIsReplacedByItsCopyMayBeKept` and `TestRandomHistoriesOfCopies` in `internal/write/ship`. The first now lets the file system's clock move between the copy and the renaming.

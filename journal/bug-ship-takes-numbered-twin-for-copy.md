@@ -20,6 +20,6 @@ It waits 5 seconds, in case its source is truncated, and is then sent. A name th
 | `worker` holds `a`. Then `echo a > worker-1; echo b > worker` | `worker` holds `a`. Then `cp worker worker-1; echo b > worker` |
 
 The right-hand column is still assumed where the shared lines carry their own times, or the name is like `app.log.1`, except in the first row for a name that was a log before.
-Otherwise no copy by logrotate could ever be skipped under a glob.
+Otherwise no copy by logrotate could ever be skipped under a glob. The lines that this can lose are [an open bug](bug-ship-skips-new-numbered-twin.md).
 
 **Test.** `TestAYoungerNamedLogWithItsNeighboursTextIsSent` and `TestRandomHistoriesOfTwins` in `internal/write/ship`.

@@ -1,0 +1,171 @@
+package ship
+
+import (
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/testing/known"
+)
+
+// resting starts a shipper that joins no lines, and lets it see the files as they are.
+func (r *rig) resting() *stepper {
+	r.config.Join = false
+	p := r.start()
+	p.rest()
+	tick()
+	return p
+}
+
+// storesEachLineOnce lets a shipper finish, and checks what it has sent.
+func (p *stepper) storesEachLineOnce() {
+	p.t.Helper()
+	p.rest()
+	p.sendOutbox()
+	p.checkInAnyOrder()
+}
+
+// logUntimed is log for lines that carry no time.
+func (r *rig) logUntimed(name, message string) {
+	r.appendText(name, message+"\n")
+	r.written = append(r.written, message)
+}
+
+func TestANewNumberedLogThatRepeatsItsNeighbourIsSent(t *testing.T) {
+	for name, text := range map[string]string{"worker-1": tied("same"), "worker.log.1": "same\n"} {
+		t.Run(name, func(t *testing.T) {
+			known.Bug(t, "bug-ship-skips-new-numbered-twin.md", func(t *testing.T) {
+				r := newRig(t, "worker*")
+				r.appendText(map[string]string{"worker-1": "worker", "worker.log.1": "worker.log"}[name], text)
+				p := r.resting()
+				r.appendText(name, text)
+				r.written = []string{"same", "same"}
+				p.storesEachLineOnce()
+			})
+		})
+	}
+}
+
+func TestADirectorysCopyMayShareLittleWithIt(t *testing.T) {
+	for name, shared := range map[string][]string{
+		"few lines": slices.Repeat([]string{strings.Repeat("filler ", 20)}, manyLines-1),
+		"few bytes": numbers(manyLines + 1),
+	} {
+		t.Run(name, func(t *testing.T) {
+			known.Bug(t, "bug-ship-repeats-directory-with-few-times.md", func(t *testing.T) {
+				r := newRig(t, "logs/app.log")
+				r.must(os.Mkdir(r.path("logs"), 0o700))
+				r.log("logs/app.log", shared...)
+				p := r.resting()
+				r.must(os.CopyFS(r.path("copy"), os.DirFS(r.path("logs"))))
+				r.log("logs/app.log", "only in the old")
+				p.poll()
+				tick()
+				r.rename("logs", "logs.old")
+				r.rename("copy", "logs")
+				r.log("logs/app.log", "only in the new")
+				p.storesEachLineOnce()
+			})
+		})
+	}
+}
+
+func TestASmallArchiveMayBeHalfWrittenWhenShipStarts(t *testing.T) {
+	known.Bug(t, "bug-ship-repeats-small-half-written-archive.md", func(t *testing.T) {
+		r := newRig(t, "app.log")
+		p := r.resting()
+		for n, message := range numbers(3) {
+			r.log("app.log", message)
+			if tick(); n < 2 {
+				p.rest()
+			}
+			packed := string(gzipped(r.read("app.log")))
+			r.appendText("app.log.old.gz", packed[:len(packed)/2])
+			if tick(); n == 2 {
+				p.s.tracker.close()
+				p = r.start()
+				p.poll()
+				tick()
+			}
+			r.appendText("app.log.old.gz", packed[len(packed)/2:])
+			r.truncate("app.log")
+			tick()
+		}
+		p.storesEachLineOnce()
+	})
+}
+
+func TestAGenerationMayBeUnpackedAndRenamedUnseen(t *testing.T) {
+	known.Bug(t, "bug-ship-repeats-renamed-unpacked-copy.md", func(t *testing.T) {
+		r := newRig(t, "app.log")
+		r.log("app.log", "first")
+		p := r.resting()
+		r.log("app.log", "second")
+		text := r.read("app.log")
+		r.rename("app.log", "app.log.1")
+		r.gzip("app.log.1")
+		r.log("app.log", "new")
+		tick()
+		info, err := os.Stat(r.path("app.log.1.gz"))
+		r.must(err)
+		r.appendText("app.log.old", string(text))
+		r.must(os.Chtimes(r.path("app.log.old"), time.Time{}, info.ModTime()))
+		p.storesEachLineOnce()
+	})
+}
+
+// Each story leaves the same files as one in which the text is new, and must be sent.
+func TestACopyOfLinesWithNoTimesIsNotSent(t *testing.T) {
+	for name, story := range map[string]func(r *stepper){
+		"to a numbered name": func(r *stepper) { r.copy("logs/app.log", "logs/app.log-1") },
+		"to the end of a plain archive": func(r *stepper) {
+			for _, next := range []string{"second", "third"} {
+				r.appendText("logs/app.log.old", string(r.read("logs/app.log")))
+				r.truncate("logs/app.log")
+				r.logUntimed("logs/app.log", next)
+				r.rest()
+				tick()
+			}
+		},
+		"with its directory": func(r *stepper) {
+			r.must(os.CopyFS(r.path("copy"), os.DirFS(r.path("logs"))))
+			tick()
+			r.rename("logs", "logs.old")
+			r.rename("copy", "logs")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			known.Bug(t, "bug-ship-cannot-tell-some-copies.md", func(t *testing.T) {
+				r := newRig(t, "logs/app.log", "logs/app.log-*")
+				r.must(os.Mkdir(r.path("logs"), 0o700))
+				r.logUntimed("logs/app.log", "once")
+				p := r.resting()
+				story(p)
+				p.storesEachLineOnce()
+			})
+		})
+	}
+}
+
+func TestGenerationsOfOneInstantKeepTheirOrder(t *testing.T) {
+	known.Bug(t, "bug-ship-swaps-tied-generations.md", func(t *testing.T) {
+		r := newRig(t, "app.log")
+		r.appendText("app.log", "")
+		p := r.resting()
+		r.log("app.log", "older")
+		r.copy("app.log", "app.log-20270101")
+		r.truncate("app.log")
+		r.log("app.log", "newer")
+		r.rename("app.log", "app.log-20270102")
+		info, err := os.Stat(r.path("app.log-20270102"))
+		r.must(err)
+		r.must(os.Chtimes(r.path("app.log-20270101"), time.Time{}, info.ModTime()))
+		r.gzip("app.log-20270102")
+		r.appendText("app.log", "")
+		p.rest()
+		r.sendOutbox()
+		r.check()
+	})
+}

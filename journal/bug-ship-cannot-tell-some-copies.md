@@ -1,0 +1,22 @@
+# `ship` repeats a copy that leaves the same files as new lines would
+
+State: cannot be fixed
+
+**Found by** the author of the fixes that the table links to.
+
+**How it shows.** A file is a copy of lines that were sent, and they are stored again. `ship` says that it may be repeating, except where generations have the very same text. Nothing is lost.
+
+**Why no fix is possible.** Each row's histories leave the same names, bytes and order of times, and `ship` sees only files. A rule that skips the repeat also skips the new lines, and a loss is worse than a repeat.
+
+| case | new lines | a repeat |
+| --- | --- | --- |
+| [a numbered name](bug-ship-takes-numbered-twin-for-copy.md) | `echo a > worker; echo a > worker-1` | `echo a > worker; cp worker worker-1` |
+| [a plain archive](bug-ship-repeats-appended-archive.md) | `app.log` holds `a`. Then `echo a >> app.log.old; : > app.log` | `cat app.log >> app.log.old; : > app.log` |
+| [a directory](bug-ship-repeats-moved-directory.md) | `mkdir new; job > new/app.log; mv logs old; mv new logs` | `cp -r logs new; mv logs old; mv new logs` |
+| [an unpacked generation](bug-ship-repeats-freshly-unpacked.md), after another rotation | `job > app.log; mv app.log app.log.1` | `zcat app.log.1.gz > app.log.1` |
+| [equal generations](bug-ship-repeats-chain-of-copies.md) | `job > app.log.2` | `cp app.log.1 app.log.2` |
+| [a compressed copy](bug-ship-loses-compressed-crash-loop.md) of a log with an equal generation | that generation's archive | `gzip -c app.log > app.log.1.gz` |
+
+In the first three, lines that carry their own times are taken for a copy.
+
+**Test.** `TestACopyOfLinesWithNoTimesIsNotSent` in `internal/write/ship` shows the first three.

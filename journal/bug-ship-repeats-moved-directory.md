@@ -19,4 +19,4 @@ that carry their own times and be older than the renaming of its directory or li
 
 So it does if both files have grown apart since the copy, and [share few lines](bug-ship-repeats-directory-with-few-times.md), as two runs with one banner would.
 
-**Test.** `TestADirectoryThatIsReplacedByItsCopyMayBeKept` and `TestRandomHistoriesOfCopies` in `internal/write/ship`. The first now lets the file system's clock move between the copy and the renaming.
+**Test.** `TestADirectoryThatIsReplacedByItsCopyMayBeKept` and `TestRandomHistoriesOfCopies` in `internal/write/ship`. The first lets the file system's clock move between the copy and the renaming, [without which lines still repeat](bug-ship-repeats-directory-swapped-at-once.md).

@@ -59,6 +59,9 @@ func TestAnyValueGivesAScope(t *testing.T) {
 			t.Errorf("got %.300s, %v, and want %s", got, err, want)
 		}
 	}
+	if got := around.scope(&api.Line{Fields: map[string]string{"host": "caf\ufffd" + long}}); got != `"host":"caf"*` {
+		t.Errorf("a value with no exact spelling gives %.300s", got)
+	}
 	if around.shares(&api.Line{Fields: map[string]string{"host": long}}, &api.Line{Fields: map[string]string{"host": long + "2"}}) {
 		t.Error("a line whose value only starts alike is a neighbour")
 	}

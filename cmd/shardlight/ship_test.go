@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -46,11 +47,12 @@ func (p *shipPipe) command(env []string, args ...string) *exec.Cmd {
 }
 
 // feedAndKill kills a ship as soon as it has taken all of some data from the pipe.
+// It does not sleep, so that the kill can fall between a read and whatever follows it.
 func (p *shipPipe) feedAndKill(ship *exec.Cmd, data []byte) {
 	p.must(ship.Start())
 	_, err := p.writer.Write(data)
 	p.must(err)
-	for unread := 1; unread > 0; time.Sleep(100 * time.Microsecond) {
+	for unread := 1; unread > 0; runtime.Gosched() {
 		unread, err = unix.IoctlGetInt(int(p.reader.Fd()), unix.TIOCINQ)
 		p.must(err)
 	}

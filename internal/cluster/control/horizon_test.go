@@ -141,9 +141,14 @@ func TestLinesFromBeforeAJumpGoOnTime(t *testing.T) {
 	for _, jump := range []time.Duration{time.Minute, day, 365 * day} {
 		a := newAging(t, retention)
 		a.ahead = jump
-		a.run(retention, true)
-		if a.longest > retention+2*time.Minute {
-			t.Errorf("after a jump of %v, lines are kept for %v", jump, a.longest)
+		for since := time.Duration(0); since < retention; since += time.Minute {
+			if since == 2*day {
+				a.h = horizonClock{movedAt: a.now} // another controller takes over
+			}
+			a.run(time.Minute, true)
+			if kept := clocksStart + a.now - time.Duration(a.m.Horizon); kept < retention || max(kept, a.longest) > retention+2*time.Minute {
+				t.Fatalf("%v after a jump of %v, lines are kept for %v, and one was for %v", since, jump, kept, a.longest)
+			}
 		}
 	}
 }

@@ -40,3 +40,11 @@ func TestARelativeRangeIsRightWhenMostClocksAreWrong(t *testing.T) {
 		}
 	})
 }
+
+func TestTheHighestRowsAreFoundWithinAShortTimeout(t *testing.T) {
+	known.Bug(t, "bug-many-groups-are-partial.md", func(t *testing.T) {
+		r := newRig(t, rigConfig{shards: 2})
+		saveSpreadValues(r)
+		expectSpreadValues(t, r.stats("q", "* | stats count() by id | top 10", "timeout", "7s"))
+	})
+}

@@ -79,6 +79,9 @@ func TestAReplacedNodeBringsBackNoDeletedLine(t *testing.T) {
 	s.c.Start()
 	s.succeed(deleteEveryLine...) // at the first moment that it is taken
 	s.awaitLog(s.c, "deleted a replica", 1)
+	if lines, _, err := s.Client().SearchAll(t.Context(), client.SearchRequest{Query: "line", Timeout: time.Minute}); len(lines) > 0 {
+		t.Errorf("%d lines are back: %v", len(lines), err)
+	}
 	s.awaitLines(client.SearchRequest{Query: "line"}, 0, api.Complete)
 }
 

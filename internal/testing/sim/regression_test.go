@@ -15,6 +15,7 @@ func TestSeedsThatFoundBugs(t *testing.T) {
 		runSeed(3884).check(t)
 		runSeed(3337).check(t)
 		runSeed(8804).check(t)
+		runSeed(9127000532).check(t)
 		runSeed(13966412769).check(t) // its script is package placement's TestNoLossIsOfferedWhileANodeOpensItsReplica
 		runSeed(1016817).check(t)     // its script is package store's TestExpiryIsNotDamageAfterACrash
 	})

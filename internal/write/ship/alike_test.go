@@ -166,3 +166,20 @@ func TestACrashLoopThatIsCompressedTwiceBetweenLooksLosesNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestACrashLoopWithNoTimesThatIsCompressedTwiceUnseenLosesNothing(t *testing.T) {
+	r := newRig(t, "app.log")
+	r.logUntimed("app.log", "start")
+	tick()
+	p := r.resting()
+	for _, name := range []string{"app.log.2", "app.log.1"} {
+		r.rename("app.log", name)
+		r.appendText("app.log", "")
+		tick()
+		r.gzip(name)
+		r.logUntimed("app.log", "start")
+		tick()
+	}
+	p.poll()
+	p.storesEachLineOnce()
+}

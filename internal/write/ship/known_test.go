@@ -72,6 +72,23 @@ func TestADirectorysCopyMayShareLittleWithIt(t *testing.T) {
 	}
 }
 
+// The bug shows only if the file system's clock stands still between the copy and the renaming, so there are several tries.
+func TestADirectoryMayBeCopiedAndReplacedInOneInstant(t *testing.T) {
+	known.Bug(t, "bug-ship-repeats-directory-swapped-at-once.md", func(t *testing.T) {
+		for range 20 {
+			r := newRig(t, "logs/app.log")
+			r.must(os.Mkdir(r.path("logs"), 0o700))
+			r.log("logs/app.log", "first")
+			p := r.resting()
+			r.must(os.CopyFS(r.path("copy"), os.DirFS(r.path("logs"))))
+			r.rename("logs", "logs.old")
+			r.rename("copy", "logs")
+			r.log("logs/app.log", "new")
+			p.storesEachLineOnce()
+		}
+	})
+}
+
 func TestASmallArchiveMayBeHalfWrittenWhenShipStarts(t *testing.T) {
 	known.Bug(t, "bug-ship-repeats-small-half-written-archive.md", func(t *testing.T) {
 		r := newRig(t, "app.log")

@@ -37,6 +37,23 @@ func TestAYoungerNamedLogWithItsNeighboursTextIsSent(t *testing.T) {
 	}
 }
 
+func TestTwinsThatAreRewrittenBetweenRunsAreBothSent(t *testing.T) {
+	r := newRig(t, "worker*")
+	names := []string{"worker", "worker-1"}
+	for _, name := range names {
+		r.logUntimed(name, name)
+		tick()
+	}
+	r.ship()
+	for _, name := range names {
+		tick()
+		r.truncate(name)
+		r.logUntimed(name, "same")
+	}
+	r.ship()
+	r.checkInAnyOrder()
+}
+
 // Jobs rewrite numbered logs with texts that their neighbours have, or had. Every line must be stored once.
 func TestRandomHistoriesOfTwins(t *testing.T) {
 	for seed := range seeds(*histories) {

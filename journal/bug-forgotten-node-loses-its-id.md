@@ -14,7 +14,7 @@ A node that returns with a reserved ID is asked for its map, and the merge fills
 
 **What was weighed.** Giving the returning node a new ID would mean opening its replicas under records that name another member.
 
-**What is left.** An ID can still be reused if more nodes were forgotten than that, if control is recovered twice from the same old map,
+**What is left.** An ID can [still be reused](bug-second-recovery-reuses-an-id.md) if more nodes were forgotten than that, if control is recovered twice from the same old map,
 or if its disks go back while most of the nodes are as old as they are. The node then exits as before, and keeps its directory.
 
 **Cost.** About 2 KB of map for each recovery that a new node follows, and one more field.

@@ -12,8 +12,8 @@ and a restart of the whole cluster.
 **Fix.** `renew` notes the serial number of each members' certificate. `credentials revoke` lists all but the present one in `member/revoked.crl`, and both ends of a connection between members refuse those.
 It is a standard list, because etcd's port takes no other check. It is a step of its own, since members that get the new certificate first must go on talking to the others.
 
-**What stays.** Connections that are open last until a restart, which may be of one member at a time. Clients have no such list, so the stolen gateway certificate is good until it expires.
-A certificate that 0.1.0 replaced was never noted.
+**What stays.** Connections that are open last until a restart, which may be of one member at a time. Clients have no such list, so [the stolen gateway certificate](bug-gateway-certificate-outlives-revoke.md) is good until it expires.
+[A certificate that 0.1.0 replaced](bug-unnoted-certificate-outlives-revoke.md) was never noted.
 
 **Cost.** A new command, and two new files among the credentials. Each handshake between members looks for the list.
 

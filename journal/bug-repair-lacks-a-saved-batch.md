@@ -24,7 +24,7 @@ the shard if a mark's tag differs within that stretch. Fetched batches now come 
 
 **Cost.** 40 more bytes in each of a gateway's marks, of which a write or a search has up to three. After a restart, one lookup in the log for each idle gateway's mark.
 With [the tags](bug-revert-outruns-its-mark.md), `BenchmarkBarrier` went from 12.1, 12.7 and 13.4 µs at b30ef7d to 12.6, 14.9 and 16.7 µs at 175a2d6, in alternate runs, and from 2.8 to 3.3 KB allocated.
-A sync before a pull by a lost peer, if the log has grown. A shard can be stranded needlessly if a first attempt lay on one cut-off replica for half the retention before
+A sync before a pull by a lost peer, if the log has grown. A shard can be [stranded needlessly](bug-late-retry-strands.md) if a first attempt lay on one cut-off replica for half the retention before
 its retry was saved, and that gateway then saved nothing more there until the first copy expired.
 
 **Test.** `TestTwoOldDisksWithOneGatewaysMarkGiveNoWrongAnswer` and the others in `internal/replication/replica/owed_test.go`.

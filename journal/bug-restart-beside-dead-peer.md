@@ -1,6 +1,6 @@
 # A restart just after another node has died leaves their shards missing
 
-State: cannot be fixed
+State: open
 
 **Found by** the simulation.
 
@@ -9,11 +9,11 @@ The shard is missing, with two good disks, until the dead one returns or the los
 
 **Cause.** A replica cannot tell its own disk from an old copy, so its proof needs every member. It may have confirmed a line with the dead one alone.
 
-**Why no fix is possible.** Say that A restarts, B runs and C is dead. Take a second history, in which A and C saved one more batch while B missed it, and
+**After a loss of power, no fix is possible.** Nothing is then left of the replica but its disk. Say that A restarts, B runs and C is dead. Take a second history, in which A and C saved one more batch while B missed it, and
 A's machine then came back on a copy of its disk from just before. A's disk, B and control are the same in both. So any rule that answers in the first gives
 a wrong complete answer in the second, after one old disk and one dead node, with the line safe on C's disk. A right answer comes first.
 
-**What was considered.** None of these was built, and none helps after a loss of power:
+**Left to try.** After a graceful stop or a crash of the process, something besides the disk could tell the two histories apart. The last two of these seem sound, and none was built:
 
 | sign that the disk has not gone back | verdict |
 | --- | --- |

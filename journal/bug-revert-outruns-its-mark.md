@@ -19,7 +19,7 @@ nothing, answers no peer and passes no search. If the read fails, it refuses. A 
 - A new proof for each mark that is too old. An idle gateway's marks are old in a healthy shard, so one dead node would stop searches.
 - Comparing only the batch's ID, which the log had already. A restored process can fetch the marked batch into the same place, and lack another.
 
-**Left.** A mark passes once the batch in its position has expired. The lost lines are then about as old as the retention.
+**Left.** A mark passes [once the batch in its position has expired](bug-mark-on-an-expired-position.md). The lost lines are then about as old as the retention.
 
 **Cost.** 4 bytes for each batch in a segment, and about 6 in the log. One read of a batch's header for each old mark, which a search may wait for.
 Pulls and barriers carry up to 32 more marks while a shard takes writes.

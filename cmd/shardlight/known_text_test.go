@@ -31,7 +31,11 @@ func TestATimeInAnAmbiguousZoneIsNotTakenForUTC(t *testing.T) {
 
 func expectInvalidBytesToComeBack(t *testing.T, before string) {
 	start := `{"time":"2026-01-06T10:00:00Z","message":"` + before
-	lines := strings.Split(searchAfter(t, start+"\xe9\"}\n"+start+"\xe8\"}\n", "*"), "\n")
+	expectTwoDifferentLines(t, start+"\xe9\"}\n"+start+"\xe8\"}\n")
+}
+
+func expectTwoDifferentLines(t *testing.T, body string) {
+	lines := strings.Split(searchAfter(t, body, "*"), "\n")
 	_, first, _ := strings.Cut(lines[0], `"time"`)
 	_, second, _ := strings.Cut(lines[1], `"time"`)
 	if first == second {
@@ -53,4 +57,11 @@ func TestPastedTextFindsItsLine(t *testing.T) {
 	if got := searchAfter(t, `{"time":"2026-01-06T10:00:00Z","message":"dial `+pasted+`"}`, pasted); !strings.Contains(got, "dial") {
 		t.Errorf("the search gives %q", got)
 	}
+}
+
+func TestFieldNamesThatDifferInInvalidBytesComeBackDifferent(t *testing.T) {
+	known.Bug(t, "bug-invalid-utf8-in-a-name.md", func(t *testing.T) {
+		start := `{"time":"2026-01-06T10:00:00Z","message":"paid","caf`
+		expectTwoDifferentLines(t, start+"\xe9\":1}\n"+start+"\xe8\":1}\n")
+	})
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/storage/vfs"
+	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 // empty has nodes rebuilt, one after another.
@@ -102,43 +103,52 @@ func TestABatchThatAnAbsentFellowMayHaveStrandsNothing(t *testing.T) {
 }
 
 func TestAnExpiredBatchIsNotOwed(t *testing.T) {
-	const retention = time.Hour
-	for name, retried := range map[string]bool{"one attempt": false, "an earlier attempt on the third": true} {
-		t.Run(name, func(t *testing.T) {
-			w := newWorld(t, 1)
-			expire := func(horizon int64) {
-				for _, id := range w.shard.Members {
-					w.nodes[id].replica.Expire(horizon)
-					w.nodes[id].after(0, w.nodes[id].maintain)
-				}
-			}
-			expire(w.now.Add(-retention).UnixNano())
-			w.nodes[a].cut, w.nodes[b].cut = true, true
-			wr := w.write()
-			first := wr.batch.Arrival
-			if retried {
-				wr.send(c)
-				w.run(time.Minute)
-				again := *wr.batch
-				again.Arrival = w.now.UnixNano()
-				wr.batch, wr.quorum = &again, Quorum{}
-			}
-			w.nodes[a].cut, w.nodes[b].cut, w.nodes[c].cut = false, false, true
-			wr.send(a, b)
-			w.await("saved", func() bool { return wr.saved })
-			var saved SavedMarks
-			saved.Record(0, wr.batch.BatchRef, &wr.quorum)
-			w.nodes[c].cut = false
-			w.run(time.Minute)
+	t.Run("one attempt", func(t *testing.T) { expectNoExpiredBatchOwed(t, 0) })
+	t.Run("an earlier attempt on the third", func(t *testing.T) { expectNoExpiredBatchOwed(t, time.Minute) })
+}
 
-			expire(first + 1)
-			w.await("the batch to expire", func() bool { return !w.nodes[c].holds(wr.batch) })
-			w.saved = nil
-			w.reboot(c)
-			w.reboot(a)
-			w.expectExcused(saved.Of(0))
-		})
+func TestALateRetrysExpiredBatchIsNotOwed(t *testing.T) {
+	known.Bug(t, "bug-late-retry-strands.md", func(t *testing.T) { expectNoExpiredBatchOwed(t, 40*time.Minute) })
+}
+
+// expectNoExpiredBatchOwed saves a batch under a retention of an hour, perhaps some time after an attempt that only c got, and lets the first copy expire.
+func expectNoExpiredBatchOwed(t *testing.T, retryAfter time.Duration) {
+	const retention = time.Hour
+	w := newWorld(t, 1)
+	expire := func(horizon int64) {
+		for _, id := range w.shard.Members {
+			w.nodes[id].replica.Expire(horizon)
+			w.nodes[id].after(0, w.nodes[id].maintain)
+		}
 	}
+	expire(w.now.Add(-retention).UnixNano())
+	w.nodes[a].cut, w.nodes[b].cut = true, true
+	wr := w.write()
+	first := wr.batch.Arrival
+	if retryAfter > 0 {
+		wr.send(c)
+		w.run(retryAfter)
+		if retryAfter > retention/2 {
+			expire(w.now.Add(-retention).UnixNano())
+		}
+		again := *wr.batch
+		again.Arrival = w.now.UnixNano()
+		wr.batch, wr.quorum = &again, Quorum{}
+	}
+	w.nodes[a].cut, w.nodes[b].cut, w.nodes[c].cut = false, false, true
+	wr.send(a, b)
+	w.await("saved", func() bool { return wr.saved })
+	var saved SavedMarks
+	saved.Record(0, wr.batch.BatchRef, &wr.quorum)
+	w.nodes[c].cut = false
+	w.run(time.Minute)
+
+	expire(first + 1)
+	w.await("the batch to expire", func() bool { return !w.nodes[c].holds(wr.batch) })
+	w.saved = nil
+	w.reboot(c)
+	w.reboot(a)
+	w.expectExcused(saved.Of(0))
 }
 
 // The gateway's last batch reached c, so only the mark's tag shows that b was rebuilt from a log with a hole.

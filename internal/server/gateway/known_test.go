@@ -1,14 +1,20 @@
 package gateway_test
 
 import (
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/auth/creds"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
 	"github.com/shardlight/shardlight/internal/testing/known"
 )
@@ -42,6 +48,52 @@ func TestMembersThatMissedARevocationRefuseTheToken(t *testing.T) {
 		s.awaitCount("*", "0")
 		if status := s.status(httpPort, "GET /api/v1/search?q=*", token); status == http.StatusOK {
 			t.Error("the revoked token searched")
+		}
+	})
+}
+
+func TestAReplacedGatewayCertificateCanBeShutOut(t *testing.T) {
+	known.Bug(t, "bug-gateway-certificate-outlives-revoke.md", func(t *testing.T) {
+		dir, _ := newCredentials(t)
+		var reached atomic.Bool
+		server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			reached.Store(true)
+			w.WriteHeader(http.StatusBadRequest)
+		}))
+		run := func(args ...string) clustertest.Result {
+			return clustertest.Run(t, []string{
+				"SHARDLIGHT_CA=" + filepath.Join(dir, creds.PublicCAFile), "SHARDLIGHT_TOKEN_FILE=" + filepath.Join(dir, creds.AdminTokenFile),
+			}, args...)
+		}
+		mustRun := func(args ...string) {
+			if r := run(args...); r.Code != 0 {
+				t.Fatalf("%+v", r)
+			}
+		}
+		mustRun("credentials", "renew", dir, "--hosts", "127.0.0.1")
+		server.TLS = &tls.Config{Certificates: []tls.Certificate{*loadCertificate(t, filepath.Join(dir, creds.MemberDir, creds.GatewayCertFile))}}
+		server.StartTLS()
+		defer server.Close()
+		mustRun("credentials", "renew", dir)
+		mustRun("credentials", "revoke", dir)
+		if run("count", "--url", server.URL, "*"); reached.Load() {
+			t.Error("a client sent its request to a server with the replaced certificate")
+		}
+	})
+}
+
+func TestACertificateThatTheFirstReleaseReplacedCanBeShutOut(t *testing.T) {
+	known.Bug(t, "bug-unnoted-certificate-outlives-revoke.md", func(t *testing.T) {
+		s := startSecured(t)
+		old := loadCertificate(t, filepath.Join(s.dir, creds.MemberDir, creds.MemberCertFile))
+		s.mustRun("credentials", "renew", s.dir)
+		if err := os.Remove(filepath.Join(s.dir, creds.AuthorityDir, "member-serials.txt")); err != nil { // Release 0.1.0 kept none.
+			t.Fatal(err)
+		}
+		s.mustRun("credentials", "renew", s.dir)
+		s.mustRun("credentials", "revoke", s.dir)
+		if _, err := s.talk(nodePort, old, strings.Repeat("not a greeting", 10)); !strings.Contains(fmt.Sprint(err), "remote error: tls") {
+			t.Errorf("a node let the old certificate through its handshake: %v", err)
 		}
 	})
 }

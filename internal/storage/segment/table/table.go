@@ -184,7 +184,10 @@ func StepOf(time, length int64) Span {
 	if length == 0 {
 		return all
 	}
-	past := (time%length + length) % length
+	past := time % length
+	if past < 0 {
+		past += length
+	}
 	step := Span{time - past, time + (length - 1 - past)}
 	if step.First > time {
 		step.First = all.First

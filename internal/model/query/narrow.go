@@ -25,10 +25,59 @@ func (q *Query) Narrow(term string) (string, error) {
 		}
 	}
 	source := strings.TrimSpace(q.Source)
-	for _, spelling := range []string{source, term, source + " " + term, "(" + source + ") " + term, "(" + q.Root.String() + ") " + term} {
-		var both *Query
-		both, err = Parse(spelling)
-		if err == nil && slices.Equal(conjuncts(both.Root), want) {
+	meansBoth := func(both *Query) bool { return slices.Equal(conjuncts(both.Root), want) }
+	return firstThat(meansBoth, source, term, source+" "+term, "("+source+") "+term, "("+q.Root.String()+") "+term)
+}
+
+// Where returns the query with a last where stage for a filter, before any stats. It keeps the user's spelling where it can.
+func (q *Query) Where(filter string) (string, error) {
+	added, err := Parse(filter)
+	if err != nil {
+		return "", err
+	}
+	want, stats := slices.Concat(q.lineSteps(), added.lineSteps()), q.statsText()
+	meansBoth := func(both *Query) bool { return slices.Equal(both.lineSteps(), want) && both.statsText() == stats }
+	after := func(start string) string {
+		return strings.TrimSpace(strings.TrimSpace(start) + " | where " + filter + " " + stats)
+	}
+	respelled := q.Root.String()
+	for _, s := range q.Stages {
+		if s.Op == Where {
+			respelled += " | where " + s.Filter.String()
+		} else {
+			respelled += " " + s.typed
+		}
+	}
+	return firstThat(meansBoth, after(strings.TrimSuffix(strings.TrimSpace(q.Source), stats)), after(respelled))
+}
+
+// lineSteps spells the conditions and the stages that a line goes through, in order.
+func (q *Query) lineSteps() []string {
+	steps := conjuncts(q.Root)
+	for _, s := range q.Stages {
+		if s.Op == Where {
+			steps = append(steps, conjuncts(s.Filter)...)
+		} else {
+			steps = append(steps, s.typed)
+		}
+	}
+	return steps
+}
+
+// statsText returns the query from its stats stage on, or "".
+func (q *Query) statsText() string {
+	if q.Stats == nil {
+		return ""
+	}
+	return strings.TrimSpace(q.Source[q.Stats.Offset:])
+}
+
+// firstThat returns the first of the spellings that has the wanted meaning.
+func firstThat(means func(*Query) bool, spellings ...string) (_ string, err error) {
+	for _, spelling := range spellings {
+		var q *Query
+		q, err = Parse(spelling)
+		if err == nil && means(q) {
 			return spelling, nil
 		}
 	}

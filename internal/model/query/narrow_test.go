@@ -20,3 +20,21 @@ func TestNarrow(t *testing.T) {
 		t.Error("a query grew past its limit")
 	}
 }
+
+func TestAFilterAfterStagesChangesNothingBeforeIt(t *testing.T) {
+	const filter = `path:="v1/ users"`
+	for source, want := range map[string]string{
+		"a | json | stats count() by k | top 3":   `a | json | where ` + filter + ` | stats count() by k | top 3`,
+		"a -b | json | where x -jar":              `a -b | json | where x -jar | where ` + filter,
+		"/api | json":                             `"/api" | json | where ` + filter,
+		"a | logfmt | where /api | stats count()": `"a" | logfmt | where "/api" | where ` + filter + ` | stats count()`,
+		"a | json | where error: ":                `"a" | json | where "error:" | where ` + filter,
+	} {
+		if got, err := MustParse(source).Narrow(filter); got != want || err != nil {
+			t.Errorf("%q became %q, %v", source, got, err)
+		}
+	}
+	if got, err := MustParse("a | json").Narrow("x | stats count()"); err == nil {
+		t.Errorf("a filter turned lines into a table: %q", got)
+	}
+}

@@ -221,17 +221,6 @@ func (q *Query) ErrorAt(offset int, format string, args ...any) error {
 	return p.errorAt(offset, format, args...)
 }
 
-// Where returns the query as it was typed, with a last where stage for a filter, before any stats.
-func (q *Query) Where(filter string) (string, error) {
-	end := len(q.Source)
-	if q.Stats != nil {
-		end = q.Stats.Offset
-	}
-	narrowed := strings.TrimSpace(strings.TrimSpace(q.Source[:end]) + " | where " + filter + " " + q.Source[end:])
-	_, err := Parse(narrowed)
-	return narrowed, err
-}
-
 // Making returns a query for every line, with those of q's stages that make fields. It is "" if none can make the named one.
 func (q *Query) Making(name string) string {
 	if !q.MayMake(name) {

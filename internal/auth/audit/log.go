@@ -3,7 +3,6 @@ package audit
 import (
 	"cmp"
 	"context"
-	"io"
 	"log/slog"
 	"net/http"
 	"strings"
@@ -96,25 +95,3 @@ func (w *statusWriter) Write(p []byte) (int, error) {
 
 // Unwrap lets an http.ResponseController flush, and set deadlines.
 func (w *statusWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
-
-// WithBody records the start of each request's body, as next reads it.
-func WithBody(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		copied := *r
-		copied.Body = &notedBody{r.Body, EntryOf(r.Context())}
-		next.ServeHTTP(w, &copied)
-	})
-}
-
-type notedBody struct {
-	io.ReadCloser
-	entry *Entry
-}
-
-func (b *notedBody) Read(p []byte) (int, error) {
-	n, err := b.ReadCloser.Read(p)
-	if len(b.entry.Request) <= MaxTextBytes {
-		b.entry.Request += string(p[:n])
-	}
-	return n, err
-}

@@ -36,10 +36,9 @@ func TestTheLargestEntryFitsInTheJournal(t *testing.T) {
 	var out bytes.Buffer
 	long := strings.Repeat("\x01", 1<<20)
 	log := NewLog(slog.NewJSONHandler(&out, nil))
-	log.Wrap(WithBody(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		EntryOf(r.Context()).Query = long
-		_, _ = io.Copy(w, r.Body)
-	}))).ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", strings.NewReader(long)))
+	log.Wrap(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		*EntryOf(r.Context()) = Entry{Query: long, Request: long}
+	})).ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", nil))
 	log.Close()
 	if out.Len() > 48<<10 || strings.Count(out.String(), "…") != 2 {
 		t.Errorf("%d bytes: %.200s", out.Len(), &out)

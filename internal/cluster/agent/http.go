@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/auth/audit"
 	"github.com/shardlight/shardlight/internal/base/sleep"
 	"github.com/shardlight/shardlight/internal/cluster/diagnose"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
@@ -48,6 +50,9 @@ func (a *Agent) serveAdmin(w http.ResponseWriter, r *http.Request) {
 		writeJSON(w, http.StatusBadRequest, api.Error{Error: "reading the request: " + err.Error()})
 		return
 	}
+	if isAdminRequest(body) { // Any other may be a delete with a mistyped path, and hold a secret.
+		audit.EntryOf(r.Context()).Request = string(body)
+	}
 	for deadline := time.Now().Add(replyTimeout); a.controller.Load() == nil && time.Now().Before(deadline); {
 		sleep.For(a.ctx, retryDelays.Min) // an election may be about to end
 	}
@@ -64,6 +69,12 @@ func (a *Agent) serveAdmin(w http.ResponseWriter, r *http.Request) {
 	a.publishing.Lock()
 	a.publishing.Unlock() //nolint:staticcheck // waits for the subscribers
 	relay(w, reply)
+}
+
+func isAdminRequest(body []byte) bool {
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode(new(api.AdminRequest)) == nil
 }
 
 // AskController puts an operator's request to the controller, once.

@@ -144,6 +144,10 @@ func checkActionsAreAudited(s *secured) {
 	reader, _ := s.tokenFile("reader", "--scope", "search")
 	s.run("admin", "retention", "off", reader)
 	s.awaitAudit(fields{"who": "reader", "action": "admin/retention", "verdict": "denied"})
+	for action, body := range map[string]string{"admin/delete/": "from=1h&q=" + leaked, "admin/deletes": `{"q":"` + leaked + `"}`} {
+		s.request(http.MethodPost, httpPort, "/api/v1/"+action, s.token("admin"), "text/plain", []byte(body)) //nolint:bodyclose // request closes it
+		s.awaitAudit(fields{"action": action, "request": "<nil>"})
+	}
 
 	s.mustRun("backup", filepath.Join(s.t.TempDir(), "backup"))
 	lines := 0.0

@@ -37,8 +37,7 @@ func routes(env *member.Env, maps *agent.Agent, searches *search.Service, sender
 	scoped := http.NewServeMux()
 	env.StatusRoutes(scoped)
 	scoped.Handle(backup.Prefix, trail.Wrap(env.Guard.Wrap(creds.Admin, member.LetIn(backups.Handler()))))
-	scoped.Handle("/api/v1/admin/", trail.Wrap(env.Guard.Wrap(creds.Admin, audit.WithBody(small))))
-	// The body of a delete may hold a secret, so the audit does not get it.
+	scoped.Handle("/api/v1/admin/", trail.Wrap(env.Guard.Wrap(creds.Admin, small)))
 	scoped.Handle("POST "+deletePath, trail.Wrap(env.Guard.Wrap(creds.Admin, deleting)))
 	searching := env.Guard.Wrap(creds.Search, small)
 	scoped.Handle("/api/", trail.Wrap(searching))

@@ -293,3 +293,30 @@ func TestARestoreDeletesNoLineUnasked(t *testing.T) {
 	expectCount(t, c, "orders", 0)
 	expectCount(t, c, "audit", 100)
 }
+
+func TestARetryAfterTheRetentionIsKeptThoughTheHorizonLags(t *testing.T) {
+	t.Parallel()
+	const retention = 5 * time.Second
+	c := clustertest.Start(t, clustertest.Options{Shards: 2})
+	request := api.AdminRequest{Retention: retention.String(), Confirm: true}
+	if err := c.Client().Call(t.Context(), http.MethodPost, "/api/v1/admin/retention", request, nil); err != nil {
+		t.Fatal(err)
+	}
+	for _, m := range c.Controls {
+		m.Kill() // the horizon stands still
+	}
+	send(t, c, "first")
+	time.Sleep(retention + time.Second)
+	send(t, c, "first")
+	clustertest.Eventually(t, "both shards to have a copy", func() error {
+		var stored float64
+		for _, n := range c.Nodes {
+			stored += n.Metrics()["shardlight_store_lines"]
+		}
+		if stored != 2*3*100 {
+			return fmt.Errorf("the nodes hold %v lines", stored)
+		}
+		return nil
+	})
+	expectCount(t, c, "first", 100)
+}

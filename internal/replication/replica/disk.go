@@ -150,7 +150,8 @@ func (r *Replica) wakeWaiters() {
 }
 
 // appendAll adds batches to the log, and keeps the slice. It passes then the last position that they
-// have, and whether the replica is still the incarnation that asked.
+// have, and whether the replica is still the incarnation that asked. Once there is a horizon, it
+// gives each of the slice the arrival of the log's copy.
 func (r *Replica) appendAll(batches []*line.Batch, then func(last line.Pos, same bool, err error)) {
 	incarnation := r.chain.last()
 	fresh := make([]line.Pos, len(batches))
@@ -164,6 +165,9 @@ func (r *Replica) appendAll(batches []*line.Batch, then func(last line.Pos, same
 			var pos line.Pos
 			var isFresh bool
 			pos, isFresh, err = r.log.Append(b)
+			if err == nil && !isFresh && r.log.Horizon() > 0 {
+				b.Arrival, err = arrivalAt(r.log, pos)
+			}
 			if err != nil {
 				return
 			}

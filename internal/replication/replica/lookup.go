@@ -1,6 +1,9 @@
 package replica
 
-import "github.com/shardlight/shardlight/internal/model/line"
+import (
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/storage/store"
+)
 
 // lacking returns those of refs that the log does not hold, or holds only
 // from before the horizon. Jobs call it.
@@ -42,4 +45,16 @@ func lacking(log Log, refs []line.BatchRef, horizon int64) (missing []line.Batch
 		}
 	}
 	return missing, nil
+}
+
+// arrivalAt returns the arrival of the batch at a position, or ErrBusy if it has just been deleted. Jobs call it.
+func arrivalAt(log Log, pos line.Pos) (int64, error) {
+	entries, _, err := log.Refs(pos-1, 1)
+	if err != nil {
+		return 0, err
+	}
+	if len(entries) == 0 || entries[0].Pos != pos {
+		return 0, store.ErrBusy
+	}
+	return entries[0].Arrival, nil
 }

@@ -20,6 +20,8 @@ type write struct {
 	pos   line.Pos
 	bytes int
 	reply func(msg.Message)
+	// earlier is as in msg.Confirm.
+	earlier int64
 }
 
 // Write saves a batch, which the replica keeps. It calls reply once, with a
@@ -51,8 +53,12 @@ func (r *Replica) Write(b *line.Batch, reply func(msg.Message)) {
 		return
 	}
 	r.writeBytes += w.bytes
-	r.appendAll([]*line.Batch{b}, func(pos line.Pos, same bool, err error) {
+	held := []*line.Batch{b}
+	r.appendAll(held, func(pos line.Pos, same bool, err error) {
 		w.pos = pos
+		if held[0].Arrival < b.Arrival {
+			w.earlier = held[0].Arrival
+		}
 		switch {
 		case !same:
 			r.answer(w, &msg.Refuse{Reason: msg.ReasonUnproven})
@@ -108,7 +114,7 @@ func (r *Replica) confirmDurable() {
 			slot := slices.Index(r.config.Members, r.self)
 			r.answer(w, &msg.Confirm{
 				Epoch: r.config.Epoch, Slot: uint32(slot), Known: r.incarnations(), End: r.vouched(), Tag: r.recent.tag(r.vouched()),
-				Until: r.keptUntil(w.id),
+				Until: r.keptUntil(w.id), Earlier: w.earlier,
 			})
 		default:
 			return false

@@ -80,6 +80,8 @@ type Confirm struct {
 	Tag uint32
 	// Until is as in shardmap.SavedBatch, as far as the sender can tell.
 	Until int64
+	// Earlier is the arrival of the sender's copy, if it is before the write's and there is a horizon. Otherwise it is 0.
+	Earlier int64
 	// Machine is where the sender runs. The node fills it in.
 	Machine Machine
 }
@@ -95,6 +97,7 @@ func (m *Confirm) Walk(c *pb.Codec) {
 	pb.Uint(c, 8, &m.End)
 	pb.Uint(c, 9, &m.Tag)
 	pb.Int(c, 10, &m.Until)
+	pb.Int(c, 11, &m.Earlier)
 	pb.Uint(c, 15, &m.Machine)
 }
 

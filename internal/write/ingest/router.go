@@ -85,6 +85,8 @@ type flight struct {
 	attempts []attempt
 	sent     bool // to any node of any shard
 	down     bool // the shard lacked a quorum at the last look
+	// outlived lists the shards whose copy is older than the retention.
+	outlived []line.ShardID
 }
 
 // attempt is a flight's standing with one node.
@@ -153,6 +155,9 @@ func (r *Router) Reply(now time.Duration, from shardmap.NodeID, id uint64, m msg
 		a.confirmed, a.refusing = true, false
 		if g != nil {
 			g.confirmed()
+		}
+		if r.hasOutlived(f, m) && r.passOver(now, f, a, m) {
+			break
 		}
 		if f.quorum.Add(from, m) {
 			r.Saved.Record(f.write.Shard, f.write.Batch.BatchRef, &f.quorum)
@@ -280,12 +285,8 @@ func (r *Router) advance(now time.Duration, f *flight) {
 	f.write.Batch.Arrival = r.layout.Unexpired(f.write.Batch.Arrival, r.layout.Present)
 	f.down = !r.viable(f)
 	if f.down && r.noteOutage(now, f.write.Shard) >= divertAfter {
-		if standIn, ok := r.nextUp(now, firstStandIn(f, r.layout.Written())); ok && standIn != f.write.Shard {
-			f.write.Shard, f.write.Batch.Diverted = standIn, standIn != f.write.Batch.Home
-			r.launch(f)
-			if r.OnDivert != nil {
-				r.OnDivert()
-			}
+		if standIn, ok := r.nextUp(now, firstStandIn(f, r.layout.Written()), f.outlived...); ok && standIn != f.write.Shard {
+			r.divert(f, standIn)
 		}
 	}
 	for _, node := range r.recipients(f) {
@@ -301,6 +302,14 @@ func (r *Router) advance(now time.Duration, f *flight) {
 				r.window(node).sent(now, f.id, &f.write)
 			}
 		}
+	}
+}
+
+func (r *Router) divert(f *flight, standIn line.ShardID) {
+	f.write.Shard, f.write.Batch.Diverted = standIn, standIn != f.write.Batch.Home
+	r.launch(f)
+	if r.OnDivert != nil {
+		r.OnDivert()
 	}
 }
 
@@ -344,12 +353,12 @@ func (r *Router) noteOutage(now time.Duration, shard line.ShardID) time.Duration
 }
 
 // nextUp returns the first shard, counting round from start, that looks able to
-// take a write.
-func (r *Router) nextUp(now time.Duration, start line.ShardID) (_ line.ShardID, found bool) {
+// take a write, and is not among except.
+func (r *Router) nextUp(now time.Duration, start line.ShardID, except ...line.ShardID) (_ line.ShardID, found bool) {
 	shards := r.layout.Shards[:r.layout.Written()]
 	for i := range shards {
 		id := line.ShardID((int(start) + i) % len(shards))
-		alive := r.layout.TwoMachines(shards[id].Members, r.net.Alive)
+		alive := r.layout.TwoMachines(shards[id].Members, r.net.Alive) && !slices.Contains(except, id)
 		if o, known := r.outages[id]; alive && shards[id].Serving() && (!known || now-o.last > divertAfter) {
 			return id, true
 		}

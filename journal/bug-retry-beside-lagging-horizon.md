@@ -20,4 +20,7 @@ for at least two fifths of a retention. A retry within the retention is still a 
 **Cost.** One more field in a confirmation, and one read of a batch's header for each duplicate. Two shards hold such a batch until the horizon passes its first copy.
 A cluster of one shard answers such a retry with 503 until then.
 
+**What failed.** The simulation demanded that every write succeed in fair weather, and 2 of 1,500 seeds met that 503. It now allows it where a 200 would be wrong,
+and checks that no acknowledgement rests on such a copy.
+
 **Test.** `TestARetryAfterTheRetentionIsKeptThoughTheHorizonLags` in `internal/cluster/backup`, and `internal/write/ingest/outlived_test.go`.

@@ -11,6 +11,8 @@ var retentionMutants = []mutant{
 		"return c.clock.read(cmp.Or(c.clock.offset.Load(), c.clock.guess.Load())).arrival(), nil", "return time.Now().UnixNano(), nil"),
 	plant("retention: an expired copy stands for a retry", "storage/store/trim.go",
 		"if horizon == 0 || b.Arrival < horizon {", "if true {"),
+	plant("retention: an outlived copy stands for a retry", "write/ingest/outlived.go",
+		"m.Earlier != 0 && ", "false && "),
 	plant("retention: a trim drops live batches", "storage/store/rewrite.go",
 		"!s.replace([]*file{r.old}, files...)", "!s.replace([]*file{r.old})"),
 	plant("retention: a lookup counts an expired copy", "replication/replica/lookup.go",

@@ -13,11 +13,10 @@ are lost meanwhile, so are the lines. Damaged bytes are never served.
 So the window is at least the time that it takes to read the whole disk. For three replicas of 80 GB that is 20 minutes at 200 MB/s, with nothing left for
 searches. Counting unread copies as bad would make every shard unhealthy for good.
 
-**What narrows it.** Damage matters once another copy has gone. So when a shard has had fewer than three members for a minute, the scrub reads its remaining
-copies first, and damage in one is mended from the other. It stops when the third is back. With control down, no member is dropped, and so this does not happen.
+**What failed or was guessed wrong.** Damage matters once another copy has gone, so a change scrubbed a shard's remaining copies first when it had lacked a member for a minute.
+An independent tester of it damaged both of those copies, and kept the sound third away for 140 s. Both were found at once, with nothing to mend them from, and the shard then
+needed `accept-loss` although the third returned with every line. Without the change that outage heals, so it was undone.
 
-**What failed or was guessed wrong.** A rest in proportion to the data was only reasoned about. It would pass the test, whose store is tiny, and change nothing on a full node.
+A rest in proportion to the data was only reasoned about. It would pass the test, whose store is tiny, and change nothing on a full node.
 
-**Cost.** Up to 8 MiB/s of reading on the two remaining nodes, once for each such spell. A damaged one of the two cannot answer until it is mended, and so neither can the shard.
-
-**Test.** `TestDamageThatNobodyReadsIsFoundWithinTheHour` and `TestTheCopiesThatAreLeftAreScrubbedAtOnce` in `internal/storage/store`.
+**Test.** `TestDamageThatNobodyReadsIsFoundWithinTheHour` in `internal/storage/store`.

@@ -60,7 +60,6 @@ func (r *Replica) Follow(a *Assignment) (held bool, peers []shardmap.NodeID) {
 		r.Core.Configure(mapped)
 		r.Core.Expire(a.Horizon)
 		latest := r.Core.Shard()
-		r.Store.SetDegraded(latest.IsMember(a.Self) && len(latest.Members) < shardmap.Copies)
 		held = mapped.Holds(a.Self) || !r.Core.Released()
 		peers = slices.Concat(Peers(mapped), Peers(latest))
 	})

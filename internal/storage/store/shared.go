@@ -2,8 +2,10 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync"
@@ -15,6 +17,14 @@ import (
 	"github.com/shardlight/shardlight/internal/base/gosched"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 	"github.com/shardlight/shardlight/internal/storage/vfs"
+)
+
+// The scrub reads every file, rests for half to all of scrubRest, and starts
+// again. At scrubBytesPerSecond, three replicas of 80 GB take 8 hours.
+const (
+	scrubRest           = 24 * time.Hour
+	firstScrubAfter     = 20 * time.Minute
+	scrubBytesPerSecond = 8 << 20
 )
 
 // maxMerges run at once in a process. One takes up to about 700 MB, so two would take a node past 1 GiB.
@@ -178,4 +188,29 @@ func (e *event) recent() bool { return e.within(recentFor) }
 func (e *event) within(d time.Duration) bool {
 	at := e.at.Load()
 	return at != nil && time.Since(*at) < d
+}
+
+func (h *Shared) scrubForever() {
+	var owed time.Duration
+	pace := func(bytes int) error {
+		const shortestSleep = 50 * time.Millisecond
+		owed += time.Duration(bytes) * time.Second / scrubBytesPerSecond
+		if owed < shortestSleep {
+			return nil
+		}
+		defer func() { owed = 0 }()
+		return h.sleep(owed)
+	}
+	earlier := map[*Store][]string{} // quarantined files, as of the scrub before
+	for rest := firstScrubAfter; h.sleep(rest/2+rand.N(rest/2)) == nil; rest = scrubRest {
+		found := map[*Store][]string{}
+		for _, s := range h.openStores() {
+			s.removeNeedless(earlier[s])
+			found[s] = s.quarantined()
+			if err := s.scrub(pace); err != nil && !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrClosed) {
+				s.log.Warn("the scrub did not finish", "error", err)
+			}
+		}
+		earlier = found
+	}
 }

@@ -27,7 +27,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
@@ -69,7 +68,6 @@ type Store struct {
 	done     chan struct{}  // closed by Close
 	jobs     sync.WaitGroup // background goroutines
 	names    segment.NameCache
-	degraded atomic.Pointer[degradation] // or nil
 
 	// Locks are taken in this order. Only mu is never held across I/O.
 	appendMu sync.Mutex // the right to add to the log, or to freeze a table

@@ -9,20 +9,37 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A gateway and a replica that both missed a delete show its lines](bug-cut-off-gateway-shows-deleted-lines.md)
 - [After a zone dies, shards stay on two copies for 15 minutes](bug-dead-zone-waits.md)
 - [A lost disk that is put back later undoes a delete, or doubles a count](bug-disk-put-back-after-a-loss.md)
+- [A stolen `gateway.pem` stays valid after `credentials revoke`](bug-gateway-certificate-outlives-revoke.md)
+- [Invalid UTF-8 in a field's name comes back changed](bug-invalid-utf8-in-a-name.md)
+- [`kill -9` of `ship` loses lines of a long compressed or UTF-16 pipe](bug-killed-ship-loses-long-packed-pipe.md)
+- [`kill -9` of `ship` can lose one read from a socket](bug-killed-ship-loses-socket-read.md)
 - [A page of over 16 MiB lists every shard as missing if lines leave it](bug-large-page-misses-every-shard.md)
 - [Late evidence of old disks strands a shard that has every line](bug-late-evidence-strands.md)
+- [A retry that comes over half a retention late can strand a shard needlessly](bug-late-retry-strands.md)
 - [Costly searches over many hours do not finish in 2 s](bug-long-searches-run-out-of-time.md)
+- [A table of very many groups is partial under a short timeout](bug-many-groups-are-partial.md)
+- [A restored virtual machine goes unnoticed once the batch in the marked position has expired](bug-mark-on-an-expired-position.md)
 - [A `_bulk` request that includes refused documents is stored again if it is retried elsewhere](bug-merged-bulk-loses-its-key.md)
 - [A node can take over 1 GiB in a flood of writes](bug-node-passes-a-gibibyte.md)
 - [In overload, some searches are partial where they should be refused as busy](bug-overload-answers-partial.md)
 - [Repair can give a node more replicas than its disk will hold](bug-repair-fills-a-disk.md)
+- [A restart just after another node has died leaves their shards missing](bug-restart-beside-dead-peer.md)
+- [Lines that are restored while senders write stay for up to twice the retention](bug-restored-lines-outlive-retention.md)
 - [A keyed retry that crosses an upgrade can bring back a deleted line](bug-retry-across-upgrade-undoes-delete.md)
 - [A request with no key is stored twice if its retry goes to another gateway](bug-retry-at-another-gateway.md)
+- [An accepted loss is undone by an earlier one that control has missed, if its clock has gone back](bug-second-loss-on-an-earlier-clock.md)
+- [Two recoveries of control from one old map can give two nodes one ID](bug-second-recovery-reuses-an-id.md)
+- [`ship` repeats a log whose directory is copied and replaced within one tick of the clock](bug-ship-repeats-directory-swapped-at-once.md)
+- [`ship` repeats the few lines that a directory's copy shares with it](bug-ship-repeats-directory-with-few-times.md)
+- [`ship` repeats a generation that is unpacked under another name before its archive is read](bug-ship-repeats-renamed-unpacked-copy.md)
+- [`ship` repeats a generation of a small archive that is half written when it starts](bug-ship-repeats-small-half-written-archive.md)
+- [`ship` skips a new numbered log that repeats its neighbour](bug-ship-skips-new-numbered-twin.md)
+- [`ship` can swap two generations that were last written in one tick of the clock](bug-ship-swaps-tied-generations.md)
 - [With uneven zones, losing one can take two replicas of a shard](bug-small-zone-is-left-out.md)
 - [A gateway that is short of processors or network passes its deadline](bug-starved-gateway-is-late.md)
 - [Beside a sender whose clock is ahead, a tail leaves out lines that are on time, with a gap](bug-tail-skips-beside-wrong-clock.md)
 - [A line that only a stopped node has outlives a delete](bug-unconfirmed-line-outlives-a-delete.md)
-- [A node that reaches control but not its peers is never replaced](bug-unreachable-node-is-kept.md)
+- [A members' certificate that 0.1.0 replaced cannot be revoked](bug-unnoted-certificate-outlives-revoke.md)
 - [With a zone down, a busy cluster gives partial answers](bug-zone-outage-under-load.md)
 
 ## Cannot be fixed
@@ -34,8 +51,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After `accept-loss`, a gateway beyond a cut answers without the newer lines](bug-gateway-beyond-a-cut.md)
 - [If most nodes' clocks are wrong, "the last 30 minutes" are other minutes](bug-most-clocks-wrong.md)
 - [A shard that has shrunk to two is missing while either is away](bug-pair-needs-both.md)
-- [A restart just after another node has died leaves their shards missing](bug-restart-beside-dead-peer.md)
 - [Two disks that go back unseen give a complete answer without saved lines](bug-rollback-without-witness.md)
+- [`ship` repeats a copy that leaves the same files as new lines would](bug-ship-cannot-tell-some-copies.md)
 - [Two disks lose a line, only one is noticed, and the answer is complete](bug-two-rollbacks-look-like-one.md)
 
 ## Not reproduced
@@ -45,6 +62,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 ## Fixed
 
 - [`accept-loss` is not offered when it is needed, or is needed when nothing is lost](bug-accept-loss-withheld-or-needless.md)
+- [Adding a filter to a query with stages can change what the query means](bug-added-filter-changes-stages.md)
 - [If every clock jumps ahead, retention deletes lines early](bug-all-clocks-jump-ahead.md)
 - [Backups with a hole between them pass `--check`](bug-backup-chain-with-hole.md)
 - [Two parts of a backup in one directory both succeed, and half the lines are gone](bug-backup-parts-share-a-directory.md)
@@ -101,6 +119,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Listing field names held a worker, and could not be cancelled](bug-listing-names-cannot-stop.md)
 - [`| logfmt` runs a value on past a newline](bug-logfmt-stage-runs-past-newline.md)
 - [A restart of a shard's only member strands it, though it holds every line](bug-lone-survivor-restarts.md)
+- [A step of over 146 years puts lines in the wrong bucket](bug-long-step-wrong-bucket.md)
 - [Returning nodes undo a loss that was accepted on an old map, and the lines saved since are deleted](bug-loss-on-a-recovered-map.md)
 - [After every disk is lost, a cluster that had a delete can never be searched again](bug-lost-delete-record-stops-searches.md)
 - [A node's malformed count is a 400 for the client](bug-malformed-count-blames-client.md)
@@ -108,6 +127,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A node that is put back with its memory answers without saved lines](bug-memory-snapshot.md)
 - [Lines outlive a new or shorter retention by more than a quarter](bug-merged-lines-outlive-retention.md)
 - [Times, levels and wrapped records are misread, and differently by each route](bug-misread-inputs.md)
+- [A delete with a mistyped path writes its secret to the audit](bug-mistyped-delete-is-audited.md)
 - [A disk that is mounted under a running node has its log overwritten](bug-mount-over-a-running-node.md)
 - [A failure during a move leaves two replicas on one machine, which acknowledges alone](bug-move-shares-a-machine.md)
 - [A message that is a list of numbers is stored as letters](bug-number-list-becomes-letters.md)
@@ -157,6 +177,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Setting a retention deletes restored lines without asking](bug-restore-then-retention.md)
 - [A resumed backup keeps lines that were deleted meanwhile](bug-resumed-backup-keeps-deleted-lines.md)
 - [A retention that was turned off comes back and deletes lines](bug-retention-comes-back.md)
+- [A retry after the retention is acknowledged, and goes with its first copy, while the horizon lags](bug-retry-beside-lagging-horizon.md)
 - [A late retry is acknowledged, and deleted seconds later](bug-retry-past-horizon.md)
 - [A restored virtual machine that goes on working hides the lines that it lost](bug-revert-outruns-its-mark.md)
 - [A revoked token works again after control loses its data](bug-revocation-is-forgotten.md)
@@ -231,6 +252,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Files with right checksums were taken for damage, or changed before they were refused](bug-sound-bytes-called-damage.md)
 - [A cut that spreads link by link makes control drop healthy replicas](bug-spreading-cut-drops-healthy.md)
 - [While the controller's zone is cut off link by link, one gateway can refuse writes](bug-spreading-cut-stops-a-gateways-writes.md)
+- [`status --wait` passes while a refilled node still refuses searches](bug-status-passes-before-delete-records.md)
 - [After `accept-loss`, a reboot of the survivor loses most of its lines](bug-survivor-dropped-while-forming.md)
 - [Searches stay partial after nodes restart on each other's addresses](bug-swapped-addresses.md)
 - [`[order=88-4123]` vanishes from the start of a syslog message](bug-syslog-bracket-text-vanishes.md)
@@ -256,6 +278,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A complete table may lack its highest rows](bug-truncated-rows-not-highest.md)
 - [A replica stops catching up, and refuses writes, during a shrink or a swap](bug-turn-stays-with-leaving-member.md)
 - [Two old disks give a complete answer without the later lines](bug-two-old-disks.md)
+- [A node that reaches control but not its peers is never replaced](bug-unreachable-node-is-kept.md)
 - [One caller's unread pages made everybody's searches busy](bug-unread-pages-shut-out-others.md)
 - [One bad sector under `map` or `identity` keeps a node down](bug-unreadable-map-stops-node.md)
 - [After an upgrade, nodes that 0.1.0 gave up delete the last copies of lost lines](bug-upgrade-forgets-given-up-nodes.md)

@@ -9,7 +9,7 @@ State: fixed
 **Cause.** Reading a pipe consumes it, and lines are gathered for up to a second before they are written to the outbox.
 
 **Fix.** `splice` moves the bytes from the pipe into a spool in the state directory, in one step, and they are parsed from there. The place in the spool is committed with the lines.
-The next run reads what is left, with the settings of the dead one. If it has the same pipe, it goes on from the spool into the pipe, so a line or a gzip stream that the kill cut stays whole.
+The next run reads what is left, with the settings of the dead one. If it has the same unnamed pipe, it goes on from the spool into the pipe, so a line or a gzip stream that the kill cut stays whole.
 
 **What remains.** [A socket, or a system without `splice`](bug-killed-ship-loses-socket-read.md), and [a long compressed or UTF-16 stream](bug-killed-ship-loses-long-packed-pipe.md) are bugs of their own.
 The spool is not synced, since a loss of power empties the pipe too.

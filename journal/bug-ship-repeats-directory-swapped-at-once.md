@@ -6,8 +6,6 @@ State: open
 
 **How it shows.** A program copies a log's directory, without its times, and puts the copy in its place a few milliseconds later at most. The old one is kept. The lines are stored again, with a notice, though they carry their own times.
 
-**Cause.** `wasPutInPlace` knows a renamed directory by a time of change that is later than its time of modification and than the file's birth. Within one tick of the file system's clock they are equal.
-
-**Left to try.** Notice that the directory has another inode than at the last look. It was not built.
+**Cause.** That of moved directories, whose fix was undone. It had also missed this case, since it went by times that are equal within one tick of the clock.
 
 **Test.** `TestADirectoryMayBeCopiedAndReplacedInOneInstant` in `internal/write/ship`.

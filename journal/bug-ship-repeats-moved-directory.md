@@ -1,6 +1,6 @@
 # `ship` repeats the logs of a directory that is replaced by its copy, if the old one is kept
 
-State: fixed
+State: open
 
 **Found by** an independent tester of `ship`.
 
@@ -8,15 +8,18 @@ State: fixed
 
 **Cause.** A cursor passes to a copy only once its own file is deleted or truncated. The old files still exist, so the copies count as new.
 
-**Fix.** A file that has taken an open file's name gets a cursor of its own, past the text that both share. It must have the old file's time of modification, or else share lines
-that carry their own times and be older than the renaming of its directory or link. It waits until the old file has been read, and the old file keeps its cursor.
+**Tried, and undone.** A file that had taken an open file's name got a cursor past the text that both shared, if it had the old file's time of modification, or shared lines
+with times of their own and was older than the renaming. An independent tester showed two losses:
 
-**Cost.** With neither sign, these two leave the same files, so `ship` sends the text and says that it may be repeating:
+- A new release whose banner has a fixed date passed for a copy, and its first lines were skipped in silence. Times in lines prove nothing.
+- The old file's cursor was marked as ended, to keep it from the copy's generations. Its last lines were then lost if it was compressed.
+
+These two leave the same files, so `ship` sends the text and says that it may be repeating:
 
 | new lines | a repeat |
 | --- | --- |
 | `mkdir new; job > new/app.log; mv logs old; mv new logs` | `cp -r logs new; mv logs old; mv new logs` |
 
-So it does if both files have grown apart since the copy, and [share few lines](bug-ship-repeats-directory-with-few-times.md), as two runs with one banner would.
+**Left to try.** Trust only a time of modification that was kept to the nanosecond, as by `cp -a`, and tell the two files' heirs apart by their directories.
 
-**Test.** `TestADirectoryThatIsReplacedByItsCopyMayBeKept` and `TestRandomHistoriesOfCopies` in `internal/write/ship`. The first lets the file system's clock move between the copy and the renaming, [without which lines still repeat](bug-ship-repeats-directory-swapped-at-once.md).
+**Test.** `TestADirectoryThatIsReplacedByItsCopyMayBeKept` in `internal/write/ship`. `TestANewReleasesBannerIsNoCopy` and `TestTheLogOfADirectoryThatWasCopiedMayBeCompressed` guard against the two losses.

@@ -2,10 +2,12 @@ package ship
 
 import (
 	"context"
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -19,7 +21,7 @@ type leftover struct {
 }
 
 // openLeftovers locks the directories of a cluster that are free and have unsent requests or spools.
-func openLeftovers(root string, report *reporter) (found []leftover, _ error) {
+func (s *shipper) openLeftovers(ctx context.Context, root string) (found []leftover, _ error) {
 	entries, err := os.ReadDir(root)
 	if err != nil {
 		return nil, err
@@ -31,7 +33,7 @@ func openLeftovers(root string, report *reporter) (found []leftover, _ error) {
 		}
 	}
 	for _, dir := range dirs {
-		l, err := openLeftover(dir, report)
+		l, err := s.openLeftover(ctx, dir)
 		if err != nil {
 			return found, err
 		}
@@ -42,33 +44,82 @@ func openLeftovers(root string, report *reporter) (found []leftover, _ error) {
 	return found, nil
 }
 
-func openLeftover(dir string, report *reporter) (l leftover, err error) {
+func (s *shipper) openLeftover(ctx context.Context, dir string) (leftover, error) {
 	requests, err := fs.Glob(os.DirFS(dir), "*.request")
-	if spools, _ := fs.Glob(os.DirFS(dir), spoolPrefix+"*"); len(requests)+len(spools) == 0 {
-		return l, err
-	}
-	l.lock, err = tryLock(dir)
-	if l.lock == nil {
-		return l, err
-	}
-	b, err := newBatch(dir, new(Config), report)
-	if err == nil {
-		err = syncDir(dir) // the state that counts the last request may never have been synced
-	}
-	if err == nil {
-		l.stream, l.outbox = b.state.Stream, b.outbox
-		_, err = b.recoverSpools(nil)
-	}
-	if err != nil {
-		l.lock.Close()
+	if len(requests) == 0 && !hasSpools(dir) {
 		return leftover{}, err
 	}
-	return l, nil
+	locked, err := tryLock(dir)
+	if locked == nil {
+		return leftover{}, err
+	}
+	var b *batch
+	err = s.recoverSpools(ctx, dir, nil)
+	if err == nil {
+		b, err = s.reopen(dir)
+	}
+	if err != nil {
+		locked.Close()
+		return leftover{}, err
+	}
+	return leftover{locked, b.outbox, b.state.Stream}, nil
+}
+
+func hasSpools(dir string) bool {
+	spools, _ := fs.Glob(os.DirFS(dir), spoolPrefix+"*") // the pattern is sound
+	return len(spools) > 0
+}
+
+// reopen returns a batch that reads no files, for a directory that is locked.
+func (s *shipper) reopen(dir string) (*batch, error) {
+	b, err := newBatch(dir, new(Config), s.report)
+	if err != nil {
+		return nil, err
+	}
+	return b, syncDir(dir) // the state that counts the last request may never have been synced
+}
+
+// recoverSpools drains a directory's spools. If the disk is full, it sends the outbox to make
+// room. A spool that still cannot be read waits for a later run, and does not hold up this one.
+func (s *shipper) recoverSpools(ctx context.Context, dir string, pipes map[identity]bool) error {
+	for hasSpools(dir) {
+		b, err := s.reopen(dir)
+		if err != nil {
+			return err
+		}
+		failure, saved := b.drainSpools(pipes), s.link.saved.Load()
+		if failure == nil {
+			break
+		}
+		if isDiskFull(failure) {
+			b, err = s.reopen(dir) // a batch is of no use after a failed commit
+			if err != nil {
+				return err
+			}
+			err = leftover{outbox: b.outbox, stream: b.state.Stream}.empty(ctx, s.link)
+			if err != nil && !errors.Is(err, context.Canceled) {
+				return err
+			}
+		}
+		if s.link.saved.Load() == saved {
+			s.report.problem(dir, failure)
+			break
+		}
+	}
+	return nil
+}
+
+func isDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
 // send empties the outbox, and lets its directory go.
 func (l leftover) send(ctx context.Context, link *link) error {
 	defer l.lock.Close()
+	return l.empty(ctx, link)
+}
+
+func (l leftover) empty(ctx context.Context, link *link) error {
 	sending, stop := context.WithCancel(ctx)
 	defer stop()
 	group, sending := errgroup.WithContext(sending)

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -39,7 +41,21 @@ const sparePrefix = "pipe-"
 
 // lock takes dir. With spare set it takes the first free directory below dir
 // instead, since pipes have no position to share and often run side by side.
-func lock(ctx context.Context, dir string, spare bool) (_ *os.File, taken string, err error) {
+// But one that has the spool of one of this run's pipes goes first.
+func lock(ctx context.Context, dir string, spare bool, pipes map[identity]bool) (_ *os.File, taken string, err error) {
+	entries, _ := os.ReadDir(dir) // it may not exist yet
+	for _, entry := range entries {
+		taken = filepath.Join(dir, entry.Name())
+		if !spare || !strings.HasPrefix(entry.Name(), sparePrefix) {
+			continue
+		}
+		spools, _ := findSpools(taken, nil) // a failure shows again when it is opened
+		if slices.ContainsFunc(spools, func(s *spool) bool { return s.isFrom(pipes) }) {
+			if f, err := tryLock(taken); f != nil || err != nil {
+				return f, taken, err
+			}
+		}
+	}
 	for n, start := 0, time.Now(); ; n++ {
 		taken = dir
 		if spare {

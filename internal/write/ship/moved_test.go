@@ -8,24 +8,61 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 func TestADirectoryThatIsReplacedByItsCopyMayBeKept(t *testing.T) {
+	known.Bug(t, "bug-ship-repeats-moved-directory.md", func(t *testing.T) {
+		r := newRig(t, "logs/app.log")
+		r.config.Join = false
+		r.must(os.Mkdir(r.path("logs"), 0o700))
+		r.log("logs/app.log", "first")
+		p := r.start()
+		p.poll()
+		tick()
+		r.must(os.CopyFS(r.path("copy"), os.DirFS(r.path("logs"))))
+		tick()
+		r.rename("logs", "logs.old")
+		r.rename("copy", "logs")
+		r.log("logs/app.log", "new")
+		p.poll()
+		r.sendOutbox()
+		r.check()
+	})
+}
+
+func TestANewReleasesBannerIsNoCopy(t *testing.T) {
 	r := newRig(t, "logs/app.log")
-	r.config.Join = false
-	r.must(os.Mkdir(r.path("logs"), 0o700))
-	r.log("logs/app.log", "first")
-	p := r.start()
-	p.poll()
+	r.must(os.Mkdir(r.path("a"), 0o700))
+	r.must(os.Mkdir(r.path("b"), 0o700))
+	r.link("logs", "a")
+	r.log("a/app.log", "banner", "first run")
+	p := r.resting()
+	r.log("b/app.log", "banner")
 	tick()
-	r.must(os.CopyFS(r.path("copy"), os.DirFS(r.path("logs"))))
+	r.link("logs", "b")
+	p.storesEachLineOnce()
+}
+
+func TestTheLogOfADirectoryThatWasCopiedMayBeCompressed(t *testing.T) {
+	r := newRig(t, "logs/app.log")
+	r.must(os.Mkdir(r.path("a"), 0o700))
+	r.link("logs", "a")
+	r.log("a/app.log", "first")
+	r.ship()
 	tick()
-	r.rename("logs", "logs.old")
-	r.rename("copy", "logs")
-	r.log("logs/app.log", "new")
-	p.poll()
-	r.sendOutbox()
-	r.check()
+	r.must(os.CopyFS(r.path("b"), os.DirFS(r.path("a"))))
+	tick()
+	r.link("logs", "b")
+	r.ship()
+	tick()
+	r.log("a/app.log", "last words")
+	r.gzip("a/app.log")
+	r.ship()
+	if got := r.store.Messages(); !slices.Contains(got, "last words") {
+		t.Errorf("stored %q", got)
+	}
 }
 
 func TestGenerationsMayBeShiftedByCopying(t *testing.T) {
@@ -190,7 +227,7 @@ func TestRandomHistoriesOfCopies(t *testing.T) {
 				}
 				return i >= 0
 			})
-			mayRepeat := h.crashLoop || kind == "unpack" && !h.keepsTimes && h.noticed("sending all of it")
+			mayRepeat := h.crashLoop || (kind == "directory" || kind == "link" || kind == "unpack" && !h.keepsTimes) && h.noticed("sending all of it")
 			if len(lost) > 0 || len(extra) > 0 && !mayRepeat {
 				t.Fatalf("stored %d lines of %d: kind is %s, crash loop %t, keeping times %t: %s\nnotices: %q", len(got), len(h.written), kind, h.crashLoop, h.keepsTimes, strings.Join(h.steps, "; "), h.notices)
 			}

@@ -49,6 +49,8 @@ type chunk struct {
 	ended  bool
 	// endsFile says that it ends one of an archive's files.
 	endsFile bool
+	// afterSilence says that it comes long after the last bytes that a killed run took.
+	afterSilence bool
 }
 
 const pipeChunkBytes = 64 << 10
@@ -69,14 +71,19 @@ func (p *pipe) start(read func() error) {
 	}()
 }
 
+// identity returns what the input is, if it is a pipe whose text goes on from one run to the next.
+// A named pipe's may not: it can have a new writer by then, and nothing shows whether it has.
 func (p *pipe) identity() (_ identity, ok bool) {
 	if p.name != "-" {
-		return pipeIdentity(os.Stat(p.name))
+		id, ok := pipeIdentity(os.Stat(p.name))
+		return id, ok && !isNamedPipe(p.name)
 	}
-	if f, isFile := p.config.Stdin.(*os.File); isFile {
-		return pipeIdentity(f.Stat())
+	f, isFile := p.config.Stdin.(*os.File)
+	if !isFile {
+		return identity{}, false
 	}
-	return identity{}, false
+	id, ok := pipeIdentity(f.Stat())
+	return id, ok && (f != os.Stdin || !isNamedPipe("/dev/fd/0"))
 }
 
 // pumpAll reads the input. A named pipe that is followed goes on with its next writer.
@@ -110,19 +117,13 @@ func (p *pipe) pumpWriter(from *source) error {
 	}
 	id, isPipe := pipeIdentity(f.Stat())
 	if old := p.resumed; old != nil {
-		p.resumed = nil
-		if old.origin.identity == id && from.hasOldWriter(f) {
-			from.midLine = true // for all that is known
-			return p.pump(from, old)
-		}
-		if err := p.pump(nil, old); isStorageError(err) {
-			return err
-		}
+		p.resumed, from.midLine = nil, true // for all that is known
+		return p.pump(from, old)
 	}
 	if !isPipe {
 		return p.pump(from, nil)
 	}
-	return p.pump(from, newSpool(p.dir, origin{id, filename(p.name), p.config.settings()}))
+	return p.pump(from, newSpool(p.dir, origin{id, bootID(), filename(p.name), p.config.settings()}))
 }
 
 // isStorageError tells a failure of the system from the end of a text, or a fault in it.
@@ -135,6 +136,7 @@ func isStorageError(err error) bool {
 func (p *pipe) pump(from *source, kept *spool) error {
 	st := &stream{spool: kept}
 	text, err := st.open(from)
+	resuming := from != nil && kept != nil && !kept.written.IsZero()
 	buffer := make([]byte, pipeChunkBytes)
 	for first := true; err == nil; first = false {
 		var n int
@@ -152,11 +154,15 @@ func (p *pipe) pump(from *source, kept *spool) error {
 			}
 		}
 		// Packed text can be read again only from its start, so none of it can be deleted before its end.
-		if st.packed && kept != nil && from != nil && from.used && !kept.dropped && kept.end > p.config.OutboxBytes && err == nil {
+		if st.packed && kept != nil && from != nil && from.used && !kept.dropped && err == nil && kept.isTooLarge(p.config.OutboxBytes) {
 			err = kept.drop()
 		}
 		if n > 0 || endsFile {
-			p.chunks <- chunk{data: slices.Clone(buffer[:n]), stream: st, endsFile: endsFile}
+			next := chunk{data: slices.Clone(buffer[:n]), stream: st, endsFile: endsFile}
+			if resuming && from.used {
+				resuming, next.afterSilence = false, time.Since(kept.written) > staleAfter
+			}
+			p.chunks <- next
 			signal(p.wake)
 		}
 	}
@@ -244,6 +250,9 @@ func (p *pipe) accept(b *batch, next chunk) error {
 		if kept != nil && kept.start.Offset > 0 {
 			p.offset, p.carry = kept.start.Offset, kept.start.Carry
 		}
+	}
+	if next.afterSilence {
+		p.carry.Time = 0
 	}
 	p.held, p.lastData = append(p.held, next.data...), time.Now()
 	if !next.ended && !next.endsFile {

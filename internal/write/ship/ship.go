@@ -130,20 +130,24 @@ func Run(ctx context.Context, config Config) (Progress, error) {
 		dir = filepath.Join(dir, "cluster-"+url.PathEscape(cluster))
 	}
 	root := dir
-	locked, dir, err := lock(ctx, root, s.Shared && len(files) == 0)
+	ids := s.addPipes(pipes)
+	locked, dir, err := lock(ctx, root, s.Shared && len(files) == 0, ids)
 	if err != nil {
 		return Progress{}, err
 	}
 	defer locked.Close()
+	if err := s.recoverSpools(ctx, dir, ids); err != nil {
+		return Progress{}, err
+	}
 	if err := s.open(dir, files); err != nil {
 		return Progress{}, err
 	}
 	defer s.tracker.close()
-	if err := s.openPipes(pipes); err != nil {
+	if err := s.openPipes(ids); err != nil {
 		return Progress{}, err
 	}
 	if s.Shared {
-		s.leftovers, err = openLeftovers(root, s.report)
+		s.leftovers, err = s.openLeftovers(ctx, root)
 		for _, l := range s.leftovers {
 			defer l.lock.Close()
 		}
@@ -196,20 +200,25 @@ func (s *shipper) open(dir string, files patterns) error {
 	return b.state.save(dir)
 }
 
-// openPipes puts what a killed run had taken from its pipes ahead of anything new.
-func (s *shipper) openPipes(names []string) error {
+// addPipes returns the identities of those that a killed run may have left in the middle of a line.
+func (s *shipper) addPipes(names []string) map[identity]bool {
 	ids := map[identity]bool{}
 	for _, name := range names {
-		p := newPipe(name, &s.Config, s.batch.dir, s.wake)
+		p := newPipe(name, &s.Config, "", s.wake)
 		if id, ok := p.identity(); ok {
 			ids[id] = true
 		}
 		s.pipes = append(s.pipes, p)
 	}
-	resumed, err := s.batch.recoverSpools(ids)
+	return ids
+}
+
+// openPipes puts what a killed run had taken from each pipe ahead of anything new.
+func (s *shipper) openPipes(ids map[identity]bool) error {
+	resumed, _, err := s.batch.sortSpools(ids)
 	for _, p := range s.pipes {
 		id, _ := p.identity()
-		p.resumed = resumed[id]
+		p.dir, p.resumed = s.batch.dir, resumed[id]
 		delete(resumed, id)
 	}
 	return err
@@ -242,7 +251,10 @@ func (s *shipper) run(ctx context.Context) error {
 		p.abandon()
 	}
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(cmp.Or(s.grace, stopGrace), stopSending) })()
-	for err == nil && s.unsent() > 0 && sending.Err() == nil {
+	if isDiskFull(err) { // sending makes room for the next run
+		defer time.AfterFunc(cmp.Or(s.grace, stopGrace), stopSending).Stop()
+	}
+	for (err == nil || isDiskFull(err)) && s.unsent() > 0 && sending.Err() == nil {
 		s.wait(sending, pollEvery, s.batch.outbox.changed)
 	}
 	stopSending()

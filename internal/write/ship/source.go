@@ -89,20 +89,6 @@ func (s *source) take(p []byte) (int, error) {
 	return s.from.Read(p)
 }
 
-// hasOldWriter reports whether a pipe that a killed run was reading goes on with the same text. A named
-// pipe may have a new writer, but it keeps its bytes only while one lasts, and a new one has had no time.
-func (s *source) hasOldWriter(f *os.File) bool {
-	name := f.Name()
-	if f == os.Stdin {
-		name = "/dev/fd/0"
-	}
-	if !isNamedPipe(name) {
-		return true
-	}
-	ready, _ := s.wait(0) // a failure shows again at the next read
-	return ready
-}
-
 // wait reports, within some milliseconds, whether a read would return at once.
 func (s *source) wait(millis int) (ready bool, err error) {
 	f, ok := s.from.(*os.File)

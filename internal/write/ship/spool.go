@@ -5,10 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 )
 
@@ -18,6 +21,8 @@ const (
 	originKind  = "pipe 1"
 	// partBytes is the size at which a spool starts its next file, so that the last can be deleted.
 	partBytes = 1 << 20
+	// spareBytes is what a spool leaves free on its disk, so that the next run can save its state.
+	spareBytes = 256 << 10
 )
 
 // spool is a directory with the bytes that have been taken from a pipe, until
@@ -34,11 +39,13 @@ type spool struct {
 	part           *os.File
 	partStart, end int64
 	made, dropped  bool
+	written        time.Time // when an earlier run last added to it
 }
 
 // origin is what another run must know to read a spool as the run that made it would have.
 type origin struct {
 	identity          // of the pipe
+	Boot     string   `json:"boot"` // a pipe's number means nothing once the machine has restarted
 	Name     filename `json:"name"`
 	Settings settings `json:"settings"`
 }
@@ -91,6 +98,7 @@ func (s *spool) replay(from int64) (io.Reader, error) {
 		if err != nil {
 			return nil, err
 		}
+		s.written = info.ModTime()
 		if end := start + info.Size(); start <= s.end && end > s.end {
 			rest, s.end = append(rest, &partReader{path: s.partPath(start), at: max(from-start, 0)}), end
 		}
@@ -141,7 +149,15 @@ func (s *spool) take(from *os.File, p []byte) (int, error) {
 	return n, err
 }
 
+// isTooLarge reports whether a spool that is kept whole has passed a limit, or takes room that requests need.
+func (s *spool) isTooLarge(limit int64) bool {
+	return s.end > limit || freeBytes(s.dir) < s.end+2*requestBytes
+}
+
 func (s *spool) makeRoom() (err error) {
+	if s.made && freeBytes(s.dir) < min(s.end, spareBytes) {
+		return &fs.PathError{Op: "write", Path: s.dir, Err: syscall.ENOSPC}
+	}
 	if !s.made {
 		body, err := json.Marshal(s.origin)
 		if err == nil {
@@ -186,4 +202,22 @@ func (s *spool) trim(before int64) {
 	for ; len(starts) > 1 && starts[1] <= before; starts = starts[1:] {
 		_ = os.Remove(s.partPath(starts[0]))
 	}
+}
+
+// freeBytes returns the room on a directory's disk, and assumes plenty if that is not known.
+func freeBytes(dir string) int64 {
+	var stat syscall.Statfs_t
+	if syscall.Statfs(dir, &stat) != nil || stat.Blocks == 0 {
+		return math.MaxInt64
+	}
+	if os.Geteuid() == 0 {
+		return int64(stat.Bfree) * int64(stat.Bsize) //nolint:unconvert // the types differ between systems
+	}
+	return int64(stat.Bavail) * int64(stat.Bsize) //nolint:unconvert // likewise
+}
+
+// bootID names this start of the machine. It is empty on a system that does not say.
+func bootID() string {
+	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return strings.TrimSpace(string(id))
 }

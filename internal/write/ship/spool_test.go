@@ -3,12 +3,16 @@ package ship
 import (
 	"crypto/rand"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync"
 	"syscall"
 	"testing"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 func (r *rig) spooledBytes() (total int64) {
@@ -72,4 +76,124 @@ func TestANewWriterOfANamedPipeDoesNotFinishTheLastOnesLine(t *testing.T) {
 	r.await()
 	stop()
 	r.checkInAnyOrder()
+}
+
+// leaveSpool makes what a run leaves that is killed after it has taken some text from a pipe.
+func (r *rig) leaveSpool(dir string, pipe *os.File, boot, text string) *spool {
+	id, _ := pipeIdentity(pipe.Stat())
+	r.must(os.MkdirAll(dir, 0o700))
+	left := newSpool(dir, origin{identity: id, Boot: boot, Name: "-"})
+	r.must(left.makeRoom())
+	_, err := left.part.WriteString(text)
+	r.must(err)
+	left.close()
+	return left
+}
+
+// pipeIn gives the next run a pipe that holds some text, and has ended.
+func (r *rig) pipeIn(text string) *os.File {
+	reader, writer, err := os.Pipe()
+	r.must(err)
+	r.t.Cleanup(func() { reader.Close() })
+	_, err = writer.WriteString(text)
+	r.must(err)
+	r.must(writer.Close())
+	r.config.Inputs, r.config.Stdin, r.config.Join = []string{"-"}, reader, false
+	return reader
+}
+
+// restartOnNamedPipe runs on a named pipe in which text is waiting, after a run that died inside a line.
+func (r *rig) restartOnNamedPipe(waiting string) {
+	r.must(syscall.Mkfifo(r.path("fifo"), 0o600))
+	writer, err := os.OpenFile(r.path("fifo"), os.O_RDWR, 0)
+	r.must(err)
+	defer writer.Close()
+	r.leaveSpool(r.config.StateDir, writer, bootID(), "cut sho")
+	_, err = writer.WriteString(waiting)
+	r.must(err)
+	stop := r.follow()
+	r.await()
+	stop()
+}
+
+func TestAWriterThatWaitsAtANamedPipeMayBeNew(t *testing.T) {
+	r := newRig(t, "fifo")
+	r.written = []string{"cut sho", "new"}
+	r.restartOnNamedPipe(tied("new"))
+	r.checkInAnyOrder()
+}
+
+func TestANamedPipesOldWriterFinishesItsLine(t *testing.T) {
+	known.Bug(t, "bug-killed-ship-tears-named-pipe.md", func(t *testing.T) {
+		r := newRig(t, "fifo")
+		r.written = []string{"cut short"}
+		r.restartOnNamedPipe("rt\n")
+		r.check()
+	})
+}
+
+func TestAPipesNumberMeansNothingAfterTheMachineRestarts(t *testing.T) {
+	r := newRig(t)
+	r.leaveSpool(r.config.StateDir, r.pipeIn("new\n"), "an earlier boot", "cut sho")
+	r.written = []string{"cut sho", "new"}
+	r.ship()
+	r.checkInAnyOrder()
+}
+
+func TestARunFindsItsSpoolAmongTheSharedDirectories(t *testing.T) {
+	if bootID() == "" {
+		t.Skip("this system's pipes are not resumed")
+	}
+	r := newRig(t)
+	r.config.Shared = true
+	r.leaveSpool(filepath.Join(r.config.StateDir, "cluster-c", sparePrefix+"1"), r.pipeIn("rt\n"), bootID(), "cut sho")
+	r.written = []string{"cut short"}
+	r.ship()
+	r.check()
+}
+
+func TestALineLongAfterAKilledRunsLastTakesThePresent(t *testing.T) {
+	r := newRig(t)
+	left := r.leaveSpool(r.config.StateDir, r.pipeIn("panic\n"), bootID(), "2021-01-01T00:00:00Z started\n")
+	began := time.Now().Add(-time.Minute)
+	r.must(os.Chtimes(left.partPath(0), began, began))
+	r.ship()
+	if lines := r.store.Records(); len(lines) != 2 || lines[1].Time < began.UnixNano() {
+		t.Errorf("stored %v", lines)
+	}
+}
+
+func TestAFullDiskIsClearedBySendingBeforeASpoolIsRead(t *testing.T) {
+	if missing("/dev/full") {
+		t.Skip("this system has no /dev/full")
+	}
+	r := newRig(t, "app.log")
+	r.log("app.log", "in the outbox")
+	r.start().poll()
+	r.leaveSpool(r.config.StateDir, r.pipeIn(""), "", "in the spool\n")
+	r.written = append(r.written, "in the spool")
+	full := filepath.Join(r.config.StateDir, stateFile+".new")
+	r.must(os.Symlink("/dev/full", full))
+	makeRoom := sync.OnceValue(func() error { return os.Remove(full) })
+	r.proxy.Store(new(func(http.ResponseWriter, *http.Request) bool { return makeRoom() != nil }))
+	r.ship()
+	r.checkInAnyOrder()
+}
+
+func TestASpoolThatCannotBeReadDoesNotHoldUpARun(t *testing.T) {
+	r := newRig(t)
+	left := r.leaveSpool(r.config.StateDir, r.pipeIn("new\n"), "", "")
+	r.must(os.Symlink("nowhere", left.partPath(1)))
+	r.written = []string{"new"}
+	if _, err := Run(t.Context(), r.config); err == nil || missing(filename(left.dir)) {
+		t.Errorf("the spool must be kept, and reported: %v", err)
+	}
+	r.check()
+}
+
+func TestAWholeSpoolLeavesRoomForRequests(t *testing.T) {
+	s := spool{dir: t.TempDir()}
+	if s.end = freeBytes(s.dir) / 2 * 3; s.end > 0 && !s.isTooLarge(s.end) {
+		t.Error("a spool that is larger than its disk's free room is kept")
+	}
 }

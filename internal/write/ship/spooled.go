@@ -49,12 +49,11 @@ func (b *batch) releaseSpools() {
 	})
 }
 
-// recoverSpools moves to the outbox what a killed run had taken from its pipes. It leaves
-// out, and returns, the spools of pipes that are still to be read, which may end inside a line.
-func (b *batch) recoverSpools(pipes map[identity]bool) (resumed map[identity]*spool, _ error) {
+// sortSpools returns what earlier runs have left: the last spool of each of some pipes, which may end inside a line, and the rest.
+func (b *batch) sortSpools(pipes map[identity]bool) (resumed map[identity]*spool, rest []*spool, _ error) {
 	found, err := findSpools(b.dir, b.state.Spools)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	maps.DeleteFunc(b.state.Spools, func(name string, _ spooled) bool {
 		return !slices.ContainsFunc(found, func(s *spool) bool { return s.name() == name })
@@ -63,18 +62,33 @@ func (b *batch) recoverSpools(pipes map[identity]bool) (resumed map[identity]*sp
 	for i, s := range found {
 		id := s.origin.identity
 		last := !slices.ContainsFunc(found[i+1:], func(later *spool) bool { return later.origin.identity == id })
-		switch {
-		case s.start.Ended:
-			b.note(s, s.start)
-		case pipes[id] && last:
+		if last && !s.start.Ended && s.isFrom(pipes) {
 			resumed[id] = s
-		default:
-			if err := b.drain(s); err != nil {
-				return nil, fmt.Errorf("reading %s: %w", s.dir, err)
-			}
+		} else {
+			rest = append(rest, s)
 		}
 	}
-	return resumed, b.commit()
+	return resumed, rest, nil
+}
+
+func (s *spool) isFrom(pipes map[identity]bool) bool {
+	return pipes[s.origin.identity] && s.origin.Boot != "" && s.origin.Boot == bootID()
+}
+
+// drainSpools moves to the outbox what killed runs had taken from their pipes, but for those that are to be resumed.
+func (b *batch) drainSpools(pipes map[identity]bool) error {
+	_, rest, err := b.sortSpools(pipes)
+	for _, s := range rest {
+		if s.start.Ended {
+			b.note(s, s.start)
+		} else if err := b.drain(s); err != nil {
+			return fmt.Errorf("reading %s: %w", s.dir, err)
+		}
+		if err := b.commit(); err != nil {
+			return err
+		}
+	}
+	return err
 }
 
 // drain reads a spool to its end, with the settings of the run that made it.

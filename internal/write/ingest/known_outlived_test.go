@@ -1,0 +1,18 @@
+package ingest
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/testing/known"
+)
+
+func TestAnOutlivedCopyNeverServesARetryOnOneShard(t *testing.T) {
+	known.Bug(t, "bug-outlived-copy-has-nowhere-to-go.md", func(t *testing.T) {
+		s := resend(t, 1, time.Duration(retention))
+		s.confirmAll(outlivedAt, 1, 2)
+		if s.outcome == nil {
+			t.Error("the retry is acknowledged for a copy that has outlived the retention")
+		}
+	})
+}

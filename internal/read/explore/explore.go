@@ -23,7 +23,7 @@
 // a prefix. It stores no batch twice, so whatever lies past that is new, however late
 // or often it was sent. If no replica remembers the prefix, the end of a log that
 // has passed a barrier since takes its place, as that log has every batch that two replicas held.
-// Batches that a flood pushed out before they settled get no such new place.
+// Batches that a flood pushed out before they settled get no such new place, so a flood spares those of a log that the tail has left.
 //
 // A batch between the mark and that position may or may not have been shown,
 // unless its timestamp settles it. A replica that would have to send one refuses

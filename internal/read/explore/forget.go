@@ -17,6 +17,8 @@ const (
 	pastBatches, aheadBatches = 1024, 2048
 	// Those whose time comes within aheadSoon also have whatever room is spare, as lines on time will soon bear their timestamps.
 	aheadSoon = 10 * time.Minute
+	// strayBatches is how many strays a flood cannot push out of the lists.
+	strayBatches = 2048
 	// maxForgotten bounds the logs by which a shard's other batches of one kind are known.
 	maxForgotten = 4
 	// Those dated ahead have up to aheadSpans for each log, where they lie over aheadSpansApart from each other.
@@ -161,16 +163,39 @@ func (p *progress) trim(now int64) {
 	p.keepNearest(max(aheadBatches, min(spare, p.listed(soon))), now, ahead)
 	others := p.listed(func(b shownBatch) bool { return !past(b) })
 	p.keepNearest(min(keepPast, max(0, rememberedBatches-others)), now, past)
-	if others <= rememberedBatches {
-		return
+	if others > rememberedBatches {
+		p.cutLongest(now)
 	}
-	most := p.longestList()
+}
+
+// cutLongest cuts the longest lists, so that all fit in rememberedBatches. It spares the oldest strays.
+func (p *progress) cutLongest(now int64) {
+	mostStrays := p.fairShare(strayBatches, func(s *shardProgress) int { return count(s.shown, s.isStray) })
+	spared, room := make([][]shownBatch, len(p.shards)), rememberedBatches
+	for i := range p.shards {
+		s := &p.shards[i]
+		s.shown = slices.DeleteFunc(s.shown, func(b shownBatch) bool {
+			spare := len(spared[i]) < mostStrays && s.isStray(b)
+			if spare {
+				spared[i], room = append(spared[i], b), room-1
+			}
+			return spare
+		})
+	}
+	most := p.fairShare(room, func(s *shardProgress) int { return len(s.shown) })
 	for i := range p.shards { // Batches dated ahead keep up to half of the room.
 		s := &p.shards[i]
 		isAhead := func(b shownBatch) bool { return b.time > now }
 		s.drop(min(len(s.shown)-most, count(s.shown, isAhead)-most/2), now, isAhead)
 		s.drop(len(s.shown)-most, now, func(b shownBatch) bool { return !isAhead(b) })
+		s.shown = slices.Insert(s.shown, 0, spared[i]...)
 	}
+}
+
+// isStray reports whether a batch has yet to settle in a log that the tail has left.
+// If that log is gone it never will, and to forget it would leave its timestamp in doubt for good.
+func (s *shardProgress) isStray(b shownBatch) bool {
+	return !b.settled && b.from.Incarnation != 0 && len(s.marks) > 0 && b.from.Incarnation != s.marks[0].Incarnation
 }
 
 // keepNearest keeps the n chosen batches whose timestamps are nearest to now, and forgets the other chosen ones.
@@ -202,14 +227,13 @@ func (p *progress) keepNearest(n int, now int64, chosen func(shownBatch) bool) {
 	}
 }
 
-// longestList returns the length to which the longest lists must be cut, for all to fit in rememberedBatches.
-func (p *progress) longestList() (most int) {
+// fairShare returns the length to which the shards' longest lists must be cut, for all to fit in room.
+func (p *progress) fairShare(room int, lengthOf func(*shardProgress) int) (most int) {
 	lengths := make([]int, len(p.shards))
 	for i := range p.shards {
-		lengths[i] = len(p.shards[i].shown)
+		lengths[i] = lengthOf(&p.shards[i])
 	}
 	slices.Sort(lengths)
-	room := rememberedBatches
 	for i, length := range lengths {
 		most = room / (len(lengths) - i)
 		room -= min(length, most)

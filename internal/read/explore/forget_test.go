@@ -442,3 +442,48 @@ func TestDivertedLinesDatedAheadAffectNoLaterOnes(t *testing.T) {
 	w.drain(0, a)
 	w.expect(4, gapUnsure)
 }
+
+// The tail's replica dies before its peers have pulled its last batches, so those never settle. Then comes a flood.
+func TestAFloodAfterADeathLeavesNoLastingDoubt(t *testing.T) {
+	w := newWorld(t)
+	a, b, c := w.shards[0][0], w.shards[0][1], w.shards[0][2]
+	w.drain(0, a)
+	w.write(w.batch("error", time.Hour), a, b)
+	alone := w.write(w.batch("error", 3*time.Hour), a)
+	w.drain(0, a)
+	for range rememberedBatches + 100 {
+		w.write(w.batch("error", 0), b)
+	}
+	w.drain(0, b)
+	w.pullAll(b, c)
+	w.now = w.now.Add(time.Minute)
+	w.drain(0, b)
+	w.expect(rememberedBatches + 102)
+
+	w.write(w.batch("error", 2*time.Hour), b)
+	w.retry(alone, b)
+	w.drain(0, b)
+	w.expect(rememberedBatches + 103)
+}
+
+func TestABatchFromBeforeTheTailIsShownIfItExpiresAndIsSavedAgain(t *testing.T) {
+	w := newWorld(t)
+	a, b := w.shards[0][0], w.shards[0][1]
+	a.Expire(w.now.Add(-time.Minute).UnixNano())
+	b.Expire(w.now.Add(-time.Minute).UnixNano())
+	first := w.write(w.batch("error", 0), a, b)
+	w.now = w.now.Add(5 * time.Second)
+	w.drain(0, a)
+	w.drain(0, b)
+	w.expect(0)
+	w.check(b.Flush())
+	b.Expire(w.now.Add(-time.Second).UnixNano())
+	_, err := b.Step()
+	w.check(err)
+	w.now = w.now.Add(time.Second)
+	w.retry(first, b)
+	w.drain(0, b)
+	w.expect(1)
+	w.drain(0, a)
+	w.expect(1)
+}

@@ -106,6 +106,33 @@ func TestATailWaitsALittleForAnInquiry(t *testing.T) {
 	}
 }
 
+// Shard 0 is silent. A doubtful batch on shard 1 is too large for a connection's first round.
+func TestAShortTailGetsPastALargeDoubtfulBatch(t *testing.T) {
+	for _, timeout := range []string{"3s", "5s"} {
+		synctest.Test(t, func(t *testing.T) {
+			time.Sleep(time.Second - fanout.Now())
+			marks := []msg.Cursor{{Incarnation: 1}}
+			node := &fakeNode{shards: 2, answer: func(m msg.Request) msg.Reply {
+				tail, ok := m.(*msg.Tail)
+				switch {
+				case !ok || tail.Shard == 0:
+					return nil
+				case tail.Marks[0].Pos > 0:
+					return &msg.Tailed{Marks: []msg.Cursor{tail.Marks[0]}, Held: marks}
+				case tail.Bytes < pollBytes:
+					return &msg.Tailed{Marks: marks, More: true, NextBytes: pollBytes}
+				}
+				b := msg.TailedBatch{Pos: 1, Time: 5, Diverted: true, Times: []int64{5}, Lines: []byte("doubtful\n")}
+				return &msg.Tailed{Marks: []msg.Cursor{{Incarnation: 1, Pos: 1}}, Batches: []msg.TailedBatch{b}}
+			}}
+			p := &progress{shards: []shardProgress{{marks: marks, forgotten: []msg.Forgotten{{In: marks[0], Last: 9}}}, {marks: marks}}}
+			if body := node.tail(t, "q=*&timeout="+timeout+"&cursor="+p.cursor("*")).Body.String(); !strings.Contains(body, gapUnsure) {
+				t.Errorf("in %s the tail did not move on: %s", timeout, body)
+			}
+		})
+	}
+}
+
 // Batches are late, dated ahead, diverted and sent again, the tail forgets them early, and costly matches cut its rounds short.
 // A batch that is not shown must have been passed in a round with a gap. While replicas keep in touch and nothing is sent twice, there is none.
 func TestEachBatchIsShownOrAnnounced(t *testing.T) {

@@ -62,7 +62,6 @@ type tail struct {
 	gaps    []api.Gap
 	// doubtful are the round's replies that await an inquiry.
 	doubtful []shardReply
-	rounds   int // that this connection has ended
 
 	lastCursor string
 	lastSent   scatter.Time
@@ -80,6 +79,8 @@ type tailShard struct {
 	gap string
 	// putOff counts its replies that were put off since an inquiry was last answered.
 	putOff int
+	// moved is set once this connection has passed one of its matching batches, or reached its end.
+	moved bool
 }
 
 // serveTail serves /api/v1/tail.
@@ -178,7 +179,6 @@ func (t *tail) round(poll bool) error {
 	if err := t.inquire(); err != nil {
 		return err
 	}
-	t.rounds++
 	if len(t.batches) == 0 && len(t.gaps) == 0 && t.lastSent != 0 && fanout.Now()-t.lastSent < quietFor {
 		return nil
 	}
@@ -207,7 +207,7 @@ func (t *tail) ask(shards []line.ShardID) error {
 }
 
 // inquire runs the round's inquiry, and takes the replies that await it. If a shard does not answer, a reply
-// may be put off, which is to drop it and ask again. A connection's first round never is, so that a short one moves on too.
+// may be put off, which is to drop it and ask again. None is before its shard has moved, so that a short connection moves on too.
 func (t *tail) inquire() error {
 	if len(t.doubtful) == 0 {
 		return nil
@@ -227,7 +227,7 @@ func (t *tail) inquire() error {
 		switch s := &t.shards[reply.shard]; {
 		case len(q.silent) == 0:
 			s.putOff = 0
-		case t.rounds > 0 && s.putOff < maxPutOff:
+		case s.moved && s.putOff < maxPutOff:
 			s.putOff++
 			continue
 		}
@@ -324,6 +324,7 @@ func (t *tail) take(shard line.ShardID, m *msg.Tailed, q *inquiry) {
 	late := t.begun && len(t.progress.shards[shard].marks) == 0
 	show, gap, more := t.progress.advance(shard, m, t.now, q)
 	s.owed, s.missing, s.behind, s.nextBytes = false, "", more, m.NextBytes
+	s.moved = s.moved || !more || len(m.Batches) > 0
 	if m.Matching {
 		s.missing = missingMatching
 	}

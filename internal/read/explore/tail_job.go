@@ -216,7 +216,7 @@ func (j *tailJob) list() (entries, wanted []segment.Entry, upTo line.Pos, err er
 	most := min(max(listedAtOnce, stepLines*batchesLeft/(1+linesLeft)), int64(j.stepBatches))
 	entries, upTo, err = j.log.Refs(j.at, int(most))
 	for i, lines := 0, 0; i < len(entries); i++ {
-		if tag := tagOf(entries[i].ID); !j.shown[tag] && !j.shown[jumpedTag(tag)] {
+		if !j.isListed(&entries[i]) {
 			wanted, lines = append(wanted, entries[i]), lines+int(entries[i].Lines)
 		}
 		if lines >= stepLines {
@@ -224,6 +224,13 @@ func (j *tailJob) list() (entries, wanted []segment.Entry, upTo line.Pos, err er
 		}
 	}
 	return entries, wanted, upTo, err
+}
+
+// isListed reports whether the tail lists a batch as shown, or as jumped over. Under a retention, a copy that
+// arrived after the tail began is wanted even so, since the one that was jumped over may have expired.
+func (j *tailJob) isListed(e *segment.Entry) bool {
+	tag := tagOf(e.ID)
+	return j.shown[tag] || j.shown[jumpedTag(tag)] && (e.Arrival/millisecond <= j.request.Began || j.log.Store().Horizon() <= 0)
 }
 
 // matchSome is match, unless that would be a long step. It then prepares for

@@ -90,6 +90,8 @@ type Tail struct {
 	Bytes int
 	// Begun lists the batches that it has in part, on any shard.
 	Begun []BegunBatch
+	// Began is when the tail did, in Unix milliseconds.
+	Began int64
 }
 
 // BegunBatch is a batch that a tail has passed up to the line with the index Next.
@@ -113,6 +115,7 @@ func (m *Tail) Walk(c *pb.Codec) {
 	pb.Structs(c, 11, &m.Forgotten)
 	pb.Uint(c, 12, &m.Bytes)
 	pb.Structs(c, 13, &m.Begun)
+	pb.Int(c, 14, &m.Began)
 }
 
 // Tailed answers a Tail.

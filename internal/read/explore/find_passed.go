@@ -50,7 +50,7 @@ func (j *findPassedJob) isAbsent(batch line.BatchRef, prefix msg.Cursor) (bool, 
 	if err != nil {
 		return false, err
 	}
-	by, known := j.logs.Holding(prefix)
+	by, known := holding(j.log, j.logs, prefix)
 	absent := known && (pos == 0 || pos > by)
 	if !absent && prefix.Incarnation != j.logs.Incarnation() && !j.request.LastResort {
 		return false, errStale

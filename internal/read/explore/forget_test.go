@@ -487,3 +487,29 @@ func TestABatchFromBeforeTheTailIsShownIfItExpiresAndIsSavedAgain(t *testing.T) 
 	w.drain(0, a)
 	w.expect(1)
 }
+
+// acrossARestart saves a late batch while the reader is away, and then restarts the replica that it reads.
+func acrossARestart(t *testing.T, expires bool) {
+	w := newWorld(t)
+	a := w.shards[0][0]
+	w.write(w.batch("fine", 0), a)
+	w.check(a.Flush())
+	w.now = w.now.Add(time.Minute)
+	if expires {
+		a.Expire(w.now.Add(-time.Second).UnixNano())
+		_, err := a.Step()
+		w.check(err)
+	}
+	w.drain(0, a)
+	w.pass(w.shards[0][:]...)
+	w.write(w.batch("error", 30*time.Second), a)
+	a.floor = a.End()
+	w.drain(0, a)
+	w.expect(61)
+}
+
+func TestLateLinesAreShownAfterARestart(t *testing.T) { acrossARestart(t, false) }
+
+func TestLateLinesAreShownAfterARestartOfALogThatHasLostItsStart(t *testing.T) {
+	known.Bug(t, "bug-restart-makes-tail-drop-late-lines.md", func(t *testing.T) { acrossARestart(t, true) })
+}

@@ -24,6 +24,7 @@ type fakeReplica struct {
 	cursors     map[msg.Incarnation]line.Pos
 	now         *time.Time
 	history     []fakeMilestone
+	floor       line.Pos // where the log ended at its last start
 }
 
 type fakeMilestone struct {
@@ -41,7 +42,7 @@ func (r *fakeReplica) passMilestone() {
 
 func (r *fakeReplica) Holding(c msg.Cursor) (line.Pos, bool) {
 	if c.Incarnation == r.incarnation {
-		return c.Pos, true
+		return max(c.Pos, r.floor), true
 	}
 	for _, m := range r.history {
 		if c.Within(m.held) {
@@ -128,7 +129,7 @@ func newWorld(t *testing.T) *world {
 	for i := range 6 {
 		s, err := host.Open(fmt.Sprint("/", i), nil)
 		w.check(err)
-		w.shards[i/3][i%3] = &fakeReplica{s, msg.Incarnation(i + 1), map[msg.Incarnation]line.Pos{}, &w.now, nil}
+		w.shards[i/3][i%3] = &fakeReplica{s, msg.Incarnation(i + 1), map[msg.Incarnation]line.Pos{}, &w.now, nil, 0}
 	}
 	return w
 }

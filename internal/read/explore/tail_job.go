@@ -50,6 +50,16 @@ type logMapping interface {
 	Held(time.Duration) []msg.Cursor
 }
 
+// holding is logs.Holding, which allows for a repair before the replica's last start.
+// A prefix of the log itself needs no such allowance while all of its batches are in their places.
+func holding(log *store.Snapshot, logs logMapping, prefix msg.Cursor) (by line.Pos, known bool) {
+	by, known = logs.Holding(prefix)
+	if known && 0 < prefix.Pos && prefix.Pos < by && logs.Resume(prefix) == prefix.Pos && log.Unbroken(prefix.Pos) {
+		by = prefix.Pos
+	}
+	return by, known
+}
+
 // tailJob reads one replica's log onwards from a tail's mark.
 type tailJob struct {
 	request *msg.Tail
@@ -376,7 +386,7 @@ func (j *tailJob) mayBeForgotten(b *msg.TailedBatch) (unsure, placed bool) {
 		if f.In.Incarnation == 0 {
 			return true, false
 		}
-		by, known := j.logs.Holding(f.In)
+		by, known := holding(j.log, j.logs, f.In)
 		unsure = unsure || !known || b.Pos <= by
 	}
 	return unsure, true

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/storage/vfs"
 )
 
@@ -46,6 +47,26 @@ func TestASoundSetAsideFileIsTakenBackOnce(t *testing.T) {
 		}
 		fs = fs.Crash(nil)
 		s = openManual(t, fs)
+	}
+}
+
+func TestALogIsBrokenWhereBatchesHaveMoved(t *testing.T) {
+	unbroken := func(s *Store, through line.Pos) bool {
+		snap, err := s.Snapshot()
+		must(t, err)
+		defer snap.Release()
+		return snap.Unbroken(through)
+	}
+	sound := openManual(t, vfs.NewMem())
+	fill(t, sound, 0, sampleBatches)
+	if !unbroken(sound, 1) || !unbroken(sound, sound.End()) || unbroken(sound, sound.End()+1) {
+		t.Error("a sound log is not unbroken up to just its end")
+	}
+	fs, lost := setAsideDisk(t)
+	s := openManual(t, fs)
+	takeBack(t, s)
+	if unbroken(s, line.Pos(lost)) || unbroken(s, s.End()) {
+		t.Error("a repaired log is unbroken")
 	}
 }
 

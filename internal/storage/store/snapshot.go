@@ -89,6 +89,19 @@ func (n *Snapshot) partAfter(pos line.Pos) int {
 	return sort.Search(n.parts(), func(i int) bool { return n.part(i).Info().Last > pos })
 }
 
+// Unbroken reports whether every batch up to a position is still where it was appended. It does no I/O.
+func (n *Snapshot) Unbroken(through line.Pos) bool {
+	var covered line.Pos
+	for i := 0; i < n.parts() && covered < through; i++ {
+		info := n.part(i).Info()
+		if info.First != covered+1 {
+			return false
+		}
+		covered = info.Last
+	}
+	return covered >= through
+}
+
 // Find returns a batch's position, or 0.
 func (n *Snapshot) Find(ref line.BatchRef) (line.Pos, error) {
 	for p := range n.overlapping(ref.MinTime, ref.MinTime) {

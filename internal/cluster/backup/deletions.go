@@ -24,6 +24,10 @@ type recordTransfer struct {
 	Record []byte      `json:"record,omitempty"`
 	// Held is how many of the cluster's lines the record would delete.
 	Held int `json:"held,omitempty"`
+	// Cluster is the one whose backup has the record.
+	Cluster string `json:"cluster,omitempty"`
+	// Unsure means that the record may also list lines that the cluster has had, and could get back.
+	Unsure bool `json:"unsure,omitempty"`
 }
 
 // blankDeleted takes the text of a set's lines out of a page, and names the set.
@@ -62,6 +66,7 @@ func (g Gateway) weighDeletion(ctx context.Context, in recordTransfer) (any, err
 	if m.HasDeletion(r.ID()) {
 		return out, nil
 	}
+	out.Unsure = in.Cluster != m.Cluster && m.MayHaveHadMore()
 	for refs := range slices.Chunk(r.Refs(), refsAtOnce) {
 		held := map[int]bool{}
 		if err := g.find(ctx, m, refs, func(i int, _ line.ShardID) { held[i] = true }); err != nil {
@@ -125,48 +130,54 @@ func (m *Manifest) eachDeletion(use func(*deletion.Record) error) error {
 	return nil
 }
 
-// deletedBefore returns, by cluster, the arrival before which its deletes removed every batch, as far as the backups
-// and the cluster that is being restored know. No record lists those lines, since no search could find them.
-func deletedBefore(ctx context.Context, c *shardCaller, backups []*Manifest) (map[string]int64, error) {
+// deletedBefore returns the arrival before which deletes removed every batch, as far as the backups and the cluster
+// that is being restored know. No record lists those lines, since no search could find them. It holds for every
+// backup, since lines keep their arrivals from one cluster to another, and nothing says where they have been.
+func deletedBefore(ctx context.Context, c *shardCaller, backups []*Manifest) (int64, error) {
 	var info clusterInfo
 	if err := c.retry(ctx, func() error { return c.call(ctx, "info", struct{}{}, &info) }); err != nil {
-		return nil, fmt.Errorf("the restore is unfinished, and is safe to run again: %w", err)
+		return 0, fmt.Errorf("the restore is unfinished, and is safe to run again: %w", err)
 	}
-	before := map[string]int64{info.Cluster: info.DeletedBefore}
+	before := info.DeletedBefore
 	for _, m := range backups {
-		before[m.Cluster] = max(before[m.Cluster], m.DeletedBefore)
+		before = max(before, m.DeletedBefore)
 	}
 	return before, nil
 }
 
-// sendDeletions gives each of the backups' records to an endpoint, and adds up the replies' Held.
-func sendDeletions(ctx context.Context, c *shardCaller, backups []*Manifest, endpoint string) (held int, err error) {
+// sendDeletions gives each of the backups' records to an endpoint, and adds up the replies' Held and Unsure.
+func sendDeletions(ctx context.Context, c *shardCaller, backups []*Manifest, endpoint string) (total recordTransfer, err error) {
 	done := map[deletion.ID]bool{}
-	send := func(r *deletion.Record) error {
+	send := func(cluster string, r *deletion.Record) error {
 		if done[r.ID()] {
 			return nil
 		}
 		done[r.ID()] = true
 		var reply recordTransfer
-		err := c.retry(ctx, func() error { return c.call(ctx, endpoint, recordTransfer{ID: r.ID(), Record: r.Bytes()}, &reply) })
-		held += reply.Held
+		request := recordTransfer{ID: r.ID(), Record: r.Bytes(), Cluster: cluster}
+		err := c.retry(ctx, func() error { return c.call(ctx, endpoint, request, &reply) })
+		total.Held, total.Unsure = total.Held+reply.Held, total.Unsure || reply.Unsure
 		return err
 	}
 	for _, m := range backups {
-		if err := m.eachDeletion(send); err != nil {
-			return 0, fmt.Errorf("the restore is unfinished, and is safe to run again: %w", err)
+		if err := m.eachDeletion(func(r *deletion.Record) error { return send(m.Cluster, r) }); err != nil {
+			return total, fmt.Errorf("the restore is unfinished, and is safe to run again: %w", err)
 		}
 	}
-	return held, nil
+	return total, nil
 }
 
-// checkDeletions returns an error if the backups' records would delete lines that the cluster has. Lines keep
+// checkDeletions returns an error if the backups' records would delete lines that the cluster has, or may get back. Lines keep
 // their IDs from one cluster to another, so a delete that was made in a copy would reach the original.
 func checkDeletions(ctx context.Context, c *shardCaller, backups []*Manifest) error {
-	held, err := sendDeletions(ctx, c, backups, "weigh-deletion")
-	if held > 0 {
-		return fmt.Errorf("nothing was restored: these backups carry deletes that this cluster has not had, which would remove %d of its lines for good. "+
-			"If that is meant, add --apply-deletes. Otherwise restore them into another cluster", held)
+	const refusal = "nothing was restored: these backups carry deletes that this cluster has not had, which %s for good. " +
+		"If that is meant, add --apply-deletes. Otherwise restore them into another cluster"
+	weight, err := sendDeletions(ctx, c, backups, "weigh-deletion")
+	switch {
+	case weight.Held > 0:
+		return fmt.Errorf(refusal, fmt.Sprintf("would remove %d of its lines", weight.Held))
+	case weight.Unsure:
+		return fmt.Errorf(refusal, "may list lines that it has lost or let expire. No returning node or backup could then bring those back, so they would be gone")
 	}
 	return err
 }

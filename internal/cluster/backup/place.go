@@ -2,6 +2,8 @@ package backup
 
 import (
 	"errors"
+	"slices"
+	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
@@ -12,6 +14,19 @@ import (
 type Origin struct {
 	Cluster string `json:"cluster"`
 	Shards  int    `json:"shards"`
+	// Started is the backup's.
+	Started time.Time `json:"started,omitzero"`
+}
+
+// growthLead is more than a growth's From lies ahead of the moment at which it opens.
+const growthLead = 3 * time.Second
+
+// hasLostGrowth reports whether the backup has shards from a growth that its own cluster no longer knows.
+// The cluster then has fewer, or has added them only after the backup began.
+func (o Origin) hasLostGrowth(m *shardmap.Map) bool {
+	return o.Shards > len(m.Shards) || !o.Started.IsZero() && slices.ContainsFunc(m.Growths, func(g shardmap.Growth) bool {
+		return g.Before < o.Shards && g.From > o.Started.Add(growthLead).UnixNano()
+	})
 }
 
 var errGrowing = errors.New("the cluster is adding shards")
@@ -30,7 +45,7 @@ func WriteFor(m *shardmap.Map, origin Origin, shard line.ShardID, b *line.Batch,
 	}
 	write := &msg.Write{Shard: shard, Batch: *b, Horizon: m.Horizon, GrowthStep: m.GrowthStep()}
 	write.Batch.Arrival = m.Unexpired(b.Arrival, now)
-	if origin.Cluster != m.Cluster || homes > origin.Shards || origin.Shards > len(m.Shards) {
+	if origin.Cluster != m.Cluster || homes > origin.Shards || origin.hasLostGrowth(m) {
 		write.Shard = shardmap.Home(b.ID, homes)
 		write.Batch.Home, write.Batch.Diverted = write.Shard, false
 	}

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"testing"
+	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
@@ -14,6 +15,22 @@ func TestABackupFitsItsOwnClusterFromBeforeAGrowth(t *testing.T) {
 		write, err := WriteFor(m, Origin{Cluster: "ours", Shards: 4}, shard, b, 0)
 		if err != nil || write.Shard != shardmap.Home(b.ID, 2) {
 			t.Errorf("from shard %d: %+v, %v", shard, write, err)
+		}
+	}
+}
+
+func TestABackupFitsItsOwnClusterThatHasMadeAGrowthAgain(t *testing.T) {
+	started := time.Unix(1000, 0)
+	// The backup began just after the first growth, or before the second.
+	for from, moves := range map[time.Duration]bool{2 * time.Second: false, time.Minute: true} {
+		m := &shardmap.Map{Cluster: "ours", Shards: make([]shardmap.Shard, 1)}
+		m.BeginGrowth(make([]shardmap.Shard, 3))
+		m.SearchNewShards()
+		m.FenceOldShards(started.Add(from).UnixNano())
+		m.OpenNewShards(nil)
+		write, err := WriteFor(m, Origin{Cluster: "ours", Shards: 4, Started: started}, 3, &line.Batch{Home: 3}, 0)
+		if err != nil || (write.Shard == 0) != moves {
+			t.Errorf("with a growth %v after the backup: %+v, %v", from, write, err)
 		}
 	}
 }

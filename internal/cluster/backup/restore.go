@@ -50,7 +50,7 @@ func Restore(ctx context.Context, c *client.Client, backups []*Manifest, options
 		return Restored{}, err
 	}
 
-	var from map[string]int64
+	var from int64
 	var err error
 	if !options.WithExpired {
 		from, err = deletedBefore(ctx, caller, backups)
@@ -64,7 +64,7 @@ func Restore(ctx context.Context, c *client.Client, backups []*Manifest, options
 
 	var renewed, leftOut atomic.Int64
 	for _, m := range backups {
-		origin := Origin{Cluster: m.Cluster, Shards: m.Shards}
+		origin := Origin{Cluster: m.Cluster, Shards: m.Shards, Started: m.Started}
 		group, ctx := errgroup.WithContext(ctx)
 		group.SetLimit(shardsAtOnce)
 		for _, f := range m.Files {
@@ -72,7 +72,7 @@ func Restore(ctx context.Context, c *client.Client, backups []*Manifest, options
 				shard := newShardCaller(c, f.Shard, notices)
 				return m.eachPage(f, func(data []byte) error {
 					var reply written
-					request := transfer{Page: data, Origin: origin, From: from[m.Cluster]}
+					request := transfer{Page: data, Origin: origin, From: from}
 					err := shard.retry(ctx, func() error { return shard.call(ctx, "write", request, &reply) })
 					renewed.Add(reply.Renewed)
 					leftOut.Add(reply.LeftOut)

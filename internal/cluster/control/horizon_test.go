@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 const clocksStart = 1000 * day
@@ -173,6 +174,19 @@ func TestAnOutageIsMadeUpFor(t *testing.T) {
 	if a.lag() > time.Minute {
 		t.Errorf("19 days after the cluster was off for one, the horizon lags by %v", a.lag())
 	}
+}
+
+func TestLinesGoOnTimeAfterAnUpgradeThatFollowsARaisedRetention(t *testing.T) {
+	known.Bug(t, "bug-upgrade-after-a-raised-retention.md", func(t *testing.T) {
+		// Release 0.1.0 raised the retention from 1 day to 14, and left Present standing for 10 days.
+		m := &shardmap.Map{Retention: 14 * day, Horizon: int64(clocksStart - day), Present: int64(clocksStart)}
+		a := &aging{t: t, m: m, lines: []agingLine{{arrival: int64(clocksStart)}}}
+		a.restartAll(10 * day)
+		a.run(20*day, true)
+		if a.longest > 14*day*5/4 {
+			t.Errorf("a line was kept for %v", a.longest)
+		}
+	})
 }
 
 func TestOneClockCannotAdvanceTheTime(t *testing.T) {

@@ -61,6 +61,10 @@ func acceptLoss(c *controller, d *draft, request api.AdminRequest) (string, erro
 
 // checkNodes notes each node whose disk, since the last loss, has turned out to hold nothing that the map overlooks.
 func (c *controller) checkNodes(d *draft) {
+	if d.base.HasUnnotedLoss() {
+		d.edit().UncheckNodes(d.base.Version + 1)
+		d.edit().OldLossNoted = true
+	}
 	m := d.read()
 	for _, id := range m.Unchecked() {
 		s := c.roster.nodes[m.Name(id)]

@@ -36,3 +36,25 @@ func TestANodeIsCheckedOnlyOnceTheMapAccountsForItsDisk(t *testing.T) {
 		}
 	}
 }
+
+func TestNodesAreUncheckedOnceForALossOfTheFirstRelease(t *testing.T) {
+	m := &shardmap.Map{
+		Cluster: "ours", Version: 6, Nodes: []shardmap.Node{{ID: 1, Name: "n0"}, {ID: 2, Name: "away"}},
+		Shards: []shardmap.Shard{{Doubts: []shardmap.Doubt{{Until: 1}}}},
+	}
+	c, conn := &controller{roster: newRoster()}, new(wire.Conn)
+	for tick, want := range []int{2, 1, 1} {
+		d := &draft{base: m}
+		c.roster.adopt(m)
+		c.roster.record(conn, &msg.Heartbeat{Name: "n0", Followed: m.Version})
+		c.checkNodes(d)
+		d.edit().Version++
+		var err error
+		if m, err = shardmap.Decode(d.read().Encode()); err != nil {
+			t.Fatal(err)
+		}
+		if len(m.Unchecked()) != want {
+			t.Fatalf("after tick %d, the unchecked nodes are %v", tick, m.Unchecked())
+		}
+	}
+}

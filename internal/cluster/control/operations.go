@@ -107,7 +107,7 @@ func recordRestore(c *controller, d *draft, request api.AdminRequest) (string, e
 	if !request.Confirm {
 		return "", unconfirmed("lines saved after the backup may be missing, so after a restore, every answer is partial until you run `shardlight admin acknowledge`")
 	}
-	doubt := c.newDoubt("restored from a backup, which may lack later lines")
+	doubt := c.newDoubt(shardmap.RestoreReason)
 	shards := make([]shardmap.Shard, len(m.Shards))
 	for i, s := range m.Shards {
 		if s.Leaving != 0 || !s.Forming && !s.Available(c.roster.reports[i]) {

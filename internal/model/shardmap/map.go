@@ -62,6 +62,8 @@ type Map struct {
 	Nodes []Node
 	// MayLackNodes means that control has lost state since it last reserved IDs.
 	MayLackNodes bool
+	// OldLossNoted means that the nodes have been made unchecked for the losses that release 0.1.0 accepted.
+	OldLossNoted bool
 	// Shards holds shard i at index i. Its length never falls.
 	Shards []Shard
 	// Growths are the times that shards were added, oldest first. Only the last can be unfinished.

@@ -58,6 +58,7 @@ func (m *Map) Walk(c *pb.Codec) {
 	pb.Int(c, 18, &m.RatesSet)
 	pb.Structs(c, 30, &m.Deletions)
 	pb.Bool(c, 31, &m.MayLackNodes)
+	pb.Bool(c, 32, &m.OldLossNoted)
 	if c.Decoding() || m.Tally != (Tally{}) {
 		pb.Struct(c, 41, &m.Tally)
 	}

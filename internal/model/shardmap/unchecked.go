@@ -16,6 +16,12 @@ func (m *Map) UncheckNodes(version uint64) {
 	}
 }
 
+// HasUnnotedLoss reports whether release 0.1.0 may have accepted a loss, and no node has been made unchecked for it.
+// That release recorded neither the doubt's epoch nor the nodes that it gave up.
+func (m *Map) HasUnnotedLoss() bool {
+	return !m.OldLossNoted && slices.ContainsFunc(m.Shards, func(s Shard) bool { return len(s.Doubts) > 0 && s.Doubted == 0 })
+}
+
 // Unchecked lists the nodes that may hold lost lines which no shard knows of.
 func (m *Map) Unchecked() (nodes []NodeID) {
 	for _, n := range m.Nodes {

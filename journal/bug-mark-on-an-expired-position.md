@@ -9,6 +9,13 @@ The mark then passes, and a search is complete without the lost batch while its 
 
 **Cause.** The tag expires with its batch, and a mark that cannot be compared passes. The run has not ended, so nobody looks for the saved batch that the mark names.
 
-**Left to try.** Look for that batch whenever a mark's tag cannot be read, as is done once a run has ended. It was not built.
+**What was tried.** When the position has left a sound log, the replica looks there for the batch that the mark names, and lacks the mark if that has gone before its time.
+With the horizon that a mark carries, the test still failed: that horizon ends at half the retention, or at once if the retention is newer than the batch.
+With the arrival of the confirmed copies added to the mark, in 8 bytes, it passed. A peer's mark names no batch, and still went unnoticed.
+
+That build is not merged. It passed 3,000 plain seeds and 3,000 with `-retention`, but one of 3,000 with `-rollbacks` failed.
+That seed, 77500001185, fails in the same way without the change: a replica passes a barrier without a saved batch. Its cause has not been looked for.
+
+**Left to try.** Merge that build once the seed is explained. Or have every mark carry the arrival of the batch in its position, so that a position which expired too early counts as lacking.
 
 **Test.** `TestRevertedMemoryWhoseMarkedPositionHasExpiredGivesNoWrongAnswer` in `internal/replication/replica`.

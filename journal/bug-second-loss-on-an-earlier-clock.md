@@ -9,6 +9,12 @@ That is the state in which the new members were seen to delete their replicas, w
 
 **Cause.** A loss takes the time as its epoch, and the higher epoch wins.
 
-**Left to try.** A merge could notice two losses of which neither knows the other, and copy both sides' members before it releases any. It was not built.
+**What was tried.** A test of the replicas showed that, with an hour between the clocks, the second loss's members keep their files and are copied. They may delete them only if the winner's loss
+is from no later an epoch than their own, as when the clocks are seconds apart. Either way the second doubt vanishes, so answers can be complete without the lines saved since.
+
+In a single history, the latest doubt's epoch is the one that a replica knows, or is later than the replica's epoch. A replica that keeps its files when shown any other passed that test.
+It is not merged, since it shared [a long run in which one seed failed](bug-mark-on-an-expired-position.md).
+
+**Left to try.** Merge that rule. And a merge of maps could notice two losses of which neither knows the other, and copy both sides' members before it releases any. It was not built.
 
 **Test.** `TestAnAcceptedLossOutranksOneThatControlMissedOnALaterClock` in `internal/cluster/placement` shows the merge.

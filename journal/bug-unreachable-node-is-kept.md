@@ -1,6 +1,6 @@
 # A node that reaches control but not its peers is never replaced
 
-State: fixed
+State: open
 
 **Found by** a review of the guarantees.
 
@@ -9,11 +9,13 @@ it.
 
 **Cause.** Control drops only a node that it misses itself, since [a cut can make healthy peers miss each other](silent-members.md).
 
-**Fix.** A node that both fellows have missed for `--replace-after`, and that no fellow in any shard hears, is dropped if another node can take its place.
-Nothing is dropped while over 2 nodes and a fifth of all are missed so, as in a cut around a zone. The node is then the last choice for a replica, until it restarts, or for a day.
+**What failed.** Copying first and then swapping, as for a slow disk, passed the planner's tests and hung on real processes: a learner pulls from every member.
 
-**What failed.** The first attempt copied first and then swapped, as for a slow disk. It passed the planner's tests, and hung on real processes: a learner pulls from every member.
+A second fix dropped a node that both fellows had missed for `--replace-after`, and gave it no replica for a day. An independent tester of it found two faults, so it was undone:
 
-**Cost.** A node that is mended without a restart stays empty for up to a day. Each new controller may try it once more.
+- When two replicas could not open connections, control dropped the healthy third. Searches were then partial, where all 173 had been complete without the fix.
+- A cut of 40 s emptied a zone of two nodes for a day. Losing another zone then left half of the shards missing.
 
-**Test.** The tests in `internal/cluster/placement/reach_test.go`, and `TestANodeWhosePortIsClosedIsReplaced` in `internal/cluster/control`.
+**What a fix needs.** The two that stay must be shown to hear each other, and the spread over zones must come before avoiding the node.
+
+**Test.** `TestANodeThatNoPeerReachesIsReplaced` in `internal/cluster/placement`.

@@ -119,7 +119,6 @@ func (p *Planner) Plan(v View, now time.Duration) []shardmap.Shard {
 	for i := range v.Map.Shards {
 		r.observe(i)
 	}
-	r.observeReach(holders)
 	for i, s := range v.Map.Shards {
 		if next, ok := r.step(s); ok {
 			r.changed[i] = next
@@ -210,11 +209,8 @@ func (r *round) step(s shardmap.Shard) (shardmap.Shard, bool) {
 // toDrop returns the member that a full shard should go on without, or 0.
 func (r *round) toDrop(s shardmap.Shard) nodeID {
 	w := &r.shards[s.ID]
-	if len(w.out) == 0 {
-		return r.isolatedMember(s)
-	}
 	waited := r.now - w.outSince
-	if len(s.Members) != shardmap.Copies || waited < r.policy.ShrinkAfter {
+	if len(s.Members) != shardmap.Copies || len(w.out) == 0 || waited < r.policy.ShrinkAfter {
 		return 0
 	}
 	out := w.out[0]

@@ -23,15 +23,13 @@ type conduct struct {
 	failures []time.Duration // the latest, oldest first
 	blamed   bool            // the latest of them is its present silence
 	quickAt  time.Duration   // when it was last not slow
-	// reachedAt is when its fellows last did not all miss it. It is shunned for that until isolatedUntil.
-	reachedAt, isolatedUntil time.Duration
 }
 
 // observeNodes keeps each node's conduct. While many are silent, that is the fault of none
 // of them. Otherwise a zone that was cut off three times would be replaced as a whole.
 func (r *round) observeNodes(manySilent bool) {
 	for len(r.conduct) < len(r.Nodes) {
-		r.conduct = append(r.conduct, conduct{quickAt: r.now, reachedAt: r.now})
+		r.conduct = append(r.conduct, conduct{quickAt: r.now})
 	}
 	for n, condition := range r.Nodes {
 		c := &r.conduct[n]
@@ -59,7 +57,7 @@ func (r *round) noteFailure(n nodeID) {
 	c.failures = append(c.failures[max(0, len(c.failures)+1-unreliableAfter):], r.now)
 }
 
-// avoided reports whether the node is slow, isolated or unreliable. Nobody waits for such a
+// avoided reports whether the node is slow or unreliable. Nobody waits for such a
 // node to return, and it gets a replica only if no other node could.
 func (r *round) avoided(n nodeID) bool {
 	if r.Nodes[n].Slow {
@@ -69,7 +67,7 @@ func (r *round) avoided(n nodeID) bool {
 		return false // nothing is remembered of it
 	}
 	failures := r.conduct[n].failures
-	return r.isolated(n) || len(failures) == unreliableAfter && r.now-failures[0] < failureMemory
+	return len(failures) == unreliableAfter && r.now-failures[0] < failureMemory
 }
 
 // slowForLong reports whether the node's replicas should move to quicker disks.

@@ -8,10 +8,10 @@ State: fixed
 
 **Cause.** A year may follow the clock, and a colon may follow the year. It is the mistake of [the host named `pm-web1`](bug-host-named-pm.md).
 
-**Fix.** Four digits are no year if the word that they start parses as an address.
+**Fix.** 2001, 2002 and 2003 are no year if the word that they start parses as an address. No other year starts an allocated one.
 
 **What failed.** The first fix looked only at the character after the colon. An independent tester of it found that `2025:ERROR:disk full` lost its year, and that
-`2027:Backup` became a host.
+`2027:Backup` became a host. The second parsed the word for any year, with its last colons trimmed. Another tester found that it missed `2001:db8:1::`, and took `2025::Add` for an address.
 
 **Cost.** None.
 

@@ -182,7 +182,8 @@ func (r *reader) lastYear() bool {
 	if !r.whole && (year < 1970 || year > 2261 || next != 0 && strings.IndexByte(" \t:,;|])\"", next) < 0) {
 		return false
 	}
-	if !r.whole && next == ':' && startsWithAddress(r.s[r.i-len("2001"):]) {
+	// No other year starts an address that has been allocated.
+	if !r.whole && next == ':' && 2001 <= year && year <= 2003 && startsWithAddress(r.s[r.i-len("2001"):]) {
 		return false
 	}
 	r.year, r.hasYear = year, true
@@ -195,7 +196,11 @@ func (r *reader) lastYear() bool {
 // startsWithAddress reports whether the first word of s is an address, such as 2001:db8::17.
 func startsWithAddress(s string) bool {
 	rest := strings.TrimLeft(s, "0123456789abcdefABCDEF:.")
-	_, err := netip.ParseAddr(strings.TrimRight(s[:len(s)-len(rest)], ":."))
+	word := s[:len(s)-len(rest)]
+	_, err := netip.ParseAddr(word)
+	if err != nil {
+		_, err = netip.ParseAddr(strings.TrimSuffix(word, ":")) // the colon after a host
+	}
 	return err == nil && (rest == "" || !isLetter(rest[0]))
 }
 

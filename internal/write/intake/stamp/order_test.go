@@ -83,12 +83,12 @@ func TestAnOffsetMayStandApartFromUTC(t *testing.T) {
 
 func TestAYearMayComeBeforeAColon(t *testing.T) {
 	clock := Context{Near: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano()}
-	for _, text := range []string{":ERROR:disk full", ":Backup done", ":4711:up", ":: up", "::DEBUG", ":"} {
+	for _, text := range []string{":ERROR:disk full", ":Backup done", ":4711:up", ":: up", "::DEBUG", "::Add user", "::404 gone", ":"} {
 		if got, _, _ := clock.Prefix("Tue Mar  4 10:00:00 2025" + text); format(got.Nanos) != "2025-03-04T10:00:00Z" {
 			t.Errorf("before %q the time is %s", text, format(got.Nanos))
 		}
 	}
-	for _, address := range []string{"2001:db8::17 app", "2001:db8::17: up", "2001:db8::17%eth0 app", "2001:db8::10.0.0.1", "2001:db8:0:0:0:0:0:17"} {
+	for _, address := range []string{"2001:db8::17 app", "2001:db8::17: up", "2001:db8::17%eth0 app", "2001:db8::10.0.0.1", "2001:db8:0:0:0:0:0:17", "2001:db8:1:: app", "2003:a::: up"} {
 		if got, _, _ := clock.Prefix("Mar  4 10:00:00 " + address); format(got.Nanos) != "2027-03-04T10:00:00Z" {
 			t.Errorf("before %q the time is %s", address, format(got.Nanos))
 		}

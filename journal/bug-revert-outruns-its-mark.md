@@ -25,3 +25,15 @@ nothing, answers no peer and passes no search. If the read fails, it refuses. A 
 Pulls and barriers carry up to 32 more marks while a shard takes writes.
 
 **Test.** `TestRevertedMemoryThatOutrunsItsMarkGivesNoWrongAnswer` and the others in `internal/replication/replica/old_marks_test.go`.
+
+**Ingest, before and after.** These cover this fix together with the others between c138a26 and 5123975, which touch the gateway's marks, confirmations, `_bulk` and HTTP/2.
+Each commit ran `GOMAXPROCS=8 go run ./tools/bench --targets protocols --shape plain --scale 0.25` three times, in turn, on a quiet 32-core AMD EPYC.
+
+| CPU-µs a line | before | after |
+| --- | --- | --- |
+| JSON lines | 20.7, 15.1, 15.0 | 15.4, 14.2, 14.2 |
+| `_bulk` | 17.4, 15.2, 15.9 | 15.5, 15.9, 14.3 |
+| OTLP over gRPC | 16.2, 15.5, 15.4 | 17.2, 16.8, 15.4 |
+| syslog | 11.9, 11.8, 11.4 | 12.2, 12.3, 10.9 |
+| all nine protocols: CPU-seconds for the run | 115, 107, 107 | 110, 110, 103 |
+| the same: seconds of wall time | 65.9, 68.0, 65.5 | 67.6, 70.6, 69.3 |

@@ -13,6 +13,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Invalid UTF-8 in a field's name comes back changed](bug-invalid-utf8-in-a-name.md)
 - [`kill -9` of `ship` loses lines of a long compressed or UTF-16 pipe](bug-killed-ship-loses-long-packed-pipe.md)
 - [`kill -9` of `ship` can lose one read from a socket](bug-killed-ship-loses-socket-read.md)
+- [`kill -9` of `ship` tears the text of a named pipe whose writer stays](bug-killed-ship-tears-named-pipe.md)
 - [A page of over 16 MiB lists every shard as missing if lines leave it](bug-large-page-misses-every-shard.md)
 - [Late evidence of old disks strands a shard that has every line](bug-late-evidence-strands.md)
 - [A retry that comes over half a retention late can strand a shard needlessly](bug-late-retry-strands.md)
@@ -20,17 +21,23 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A table of very many groups is partial under a short timeout](bug-many-groups-are-partial.md)
 - [A restored virtual machine goes unnoticed once the batch in the marked position has expired](bug-mark-on-an-expired-position.md)
 - [A `_bulk` request that includes refused documents is stored again if it is retried elsewhere](bug-merged-bulk-loses-its-key.md)
+- [A loss accepted on a map that missed a growth makes counts too high](bug-missed-growth-counts-retries-twice.md)
 - [A node can take over 1 GiB in a flood of writes](bug-node-passes-a-gibibyte.md)
+- [Without `--state`, another `ship` can end a killed one's text](bug-other-ship-ends-a-spool.md)
+- [On one shard, a retry after the retention waits for a lagging horizon, or its lines go early](bug-outlived-copy-has-nowhere-to-go.md)
 - [In overload, some searches are partial where they should be refused as busy](bug-overload-answers-partial.md)
 - [Repair can give a node more replicas than its disk will hold](bug-repair-fills-a-disk.md)
 - [A restart just after another node has died leaves their shards missing](bug-restart-beside-dead-peer.md)
+- [After all of a shard's replicas restart, a tail leaves out late lines that it had not read](bug-restart-makes-tail-drop-late-lines.md)
 - [Lines that are restored while senders write stay for up to twice the retention](bug-restored-lines-outlive-retention.md)
 - [A keyed retry that crosses an upgrade can bring back a deleted line](bug-retry-across-upgrade-undoes-delete.md)
 - [A request with no key is stored twice if its retry goes to another gateway](bug-retry-at-another-gateway.md)
 - [An accepted loss is undone by an earlier one that control has missed, if its clock has gone back](bug-second-loss-on-an-earlier-clock.md)
 - [Two recoveries of control from one old map can give two nodes one ID](bug-second-recovery-reuses-an-id.md)
+- [A second restore into a new cluster brings back an expired secret that was deleted](bug-second-restore-forgets-a-delete.md)
 - [`ship` repeats a log whose directory is copied and replaced within one tick of the clock](bug-ship-repeats-directory-swapped-at-once.md)
 - [`ship` repeats the few lines that a directory's copy shares with it](bug-ship-repeats-directory-with-few-times.md)
+- [`ship` repeats the logs of a directory that is replaced by its copy, if the old one is kept](bug-ship-repeats-moved-directory.md)
 - [`ship` repeats a generation that is unpacked under another name before its archive is read](bug-ship-repeats-renamed-unpacked-copy.md)
 - [`ship` repeats a generation of a small archive that is half written when it starts](bug-ship-repeats-small-half-written-archive.md)
 - [`ship` skips a new numbered log that repeats its neighbour](bug-ship-skips-new-numbered-twin.md)
@@ -40,6 +47,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Beside a sender whose clock is ahead, a tail leaves out lines that are on time, with a gap](bug-tail-skips-beside-wrong-clock.md)
 - [A line that only a stopped node has outlives a delete](bug-unconfirmed-line-outlives-a-delete.md)
 - [A members' certificate that 0.1.0 replaced cannot be revoked](bug-unnoted-certificate-outlives-revoke.md)
+- [A node that reaches control but not its peers is never replaced](bug-unreachable-node-is-kept.md)
+- [After an upgrade, lines outlive a retention that was raised under 0.1.0](bug-upgrade-after-a-raised-retention.md)
 - [With a zone down, a busy cluster gives partial answers](bug-zone-outage-under-load.md)
 
 ## Cannot be fixed
@@ -87,6 +96,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [JSON that is cut inside a number gives a field with the wrong number](bug-cut-json-gives-cut-number.md)
 - [A cut list of field names has a hole](bug-cut-names-have-a-hole.md)
 - [A delete misses lines that have just passed the retention](bug-delete-misses-expired-lines.md)
+- [A delete or a growth does not wait for nodes that 0.1.0 gave up](bug-delete-misses-nodes-given-up-before-an-upgrade.md)
 - [A given-up node brings back lines that a delete should have removed](bug-delete-undone-by-given-up-node.md)
 - [A node whose folder is deleted confirms lines into the deleted log, and is never refilled](bug-deleted-folder.md)
 - [Two nodes that start once before their disks are mounted strand the shard](bug-disks-mounted-late.md)
@@ -151,6 +161,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The page's tail skips lines in silence, and says Live when it is not](bug-page-tail-skips-silently.md)
 - [The page counts one range and lists another](bug-page-wrong-ranges.md)
 - [Pasted `localhost:8080`, `/api/` and `-5` are read as syntax](bug-pasted-text-is-syntax.md)
+- [The backup of an earlier cluster brings back an expired secret that was deleted](bug-predecessors-backup-brings-back-a-secret.md)
 - [Python's `SysLogHandler` loses its message's first word to the host](bug-python-syslog-loses-first-word.md)
 - [Quiet senders wait for seconds while others replay a backlog](bug-quiet-senders-wait.md)
 - [A search that reaches past the retention gives no notice](bug-range-past-retention.md)
@@ -168,10 +179,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A replaced node with a damaged log deletes the last copy of lost lines](bug-replaced-node-without-its-record.md)
 - [Lines that are resent after their retention never reach a replica that missed the write](bug-resent-lines-miss-a-replica.md)
 - [A node that restarts on a full disk cannot answer](bug-restart-on-full-disk.md)
+- [A restore into a cluster that went back and grew again makes counts too high](bug-restore-after-growing-again.md)
 - [Lines that are restored back from another cluster are counted twice](bug-restore-back-counts-twice.md)
 - [A restore just after a network cut loses lines that are acknowledged later](bug-restore-beside-a-cut.md)
 - [A restore brings back lines that had expired when they were to be deleted](bug-restore-brings-back-expired-secret.md)
 - [A restore deletes the cluster's own lines, and does not say so](bug-restore-deletes-live-lines.md)
+- [After a loss, a restore applies another cluster's deletes unasked](bug-restore-deletes-lost-lines.md)
 - [A backup cannot be restored into its own cluster, if that has gone back to fewer shards](bug-restore-into-own-smaller-cluster.md)
 - [`restore` says that it restored lines, and restores none](bug-restore-skips.md)
 - [Setting a retention deletes restored lines without asking](bug-restore-then-retention.md)
@@ -199,6 +212,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` stores a line that is still being written as two](bug-ship-cuts-line-being-written.md)
 - [`ship` loses or repeats rotated lines if the log's name has a date or a number, or is a link](bug-ship-dated-or-numbered-names.md)
 - [After a restart, `ship` dates a line that has no time by the last line, however old](bug-ship-dates-lines-before-restart.md)
+- [After `kill -9`, a piped line with no time takes the dead run's last time](bug-ship-dates-piped-line-before-kill.md)
 - [`ship --follow` repeats a generation when the logs' directory is replaced by a copy](bug-ship-directory-replaced-by-copy.md)
 - [`ship` stores rotated files with equal text as one](bug-ship-drops-equal-generations.md)
 - [`ship --follow` exits 0 on a pipe that it cannot read](bug-ship-exits-0-on-unreadable-pipe.md)
@@ -206,11 +220,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` garbles one line in each read of ISO-2022-JP](bug-ship-garbles-shifting-encodings.md)
 - [`ship` reads a zone such as CST as the machine's own, and says nothing](bug-ship-guesses-zone-in-silence.md)
 - [`ship` reads the files of a tar archive as one text](bug-ship-joins-archived-files.md)
+- [After `kill -9`, `ship` joins a named pipe's new writer to the old one's text](bug-ship-joins-new-writer-to-spool.md)
 - [`ship` repeats a log that is copied and truncated after it has had another name](bug-ship-log-with-a-second-name.md)
 - [`ship` can lose a generation of a crash loop that is compressed twice in quick succession](bug-ship-loses-compressed-crash-loop.md)
 - [`ship` loses lines of a log that is written compressed, when it rotates](bug-ship-loses-rotated-live-archive.md)
 - [`ship` sends `app.log.9` before `app.log.10`](bug-ship-misorders-generations.md)
 - [`ship` stores a bzip2 file of a level below 9 as if it were text](bug-ship-misreads-bzip2.md)
+- [Without `--state`, a restarted `ship` may miss its own spool](bug-ship-misses-own-spool.md)
 - [`ship` misses a file that it last saw empty, and that was then written and renamed](bug-ship-misses-renamed-empty-file.md)
 - [`ship` sends nothing if a glob names more files than it may have open](bug-ship-more-files-than-descriptors.md)
 - [`ship` skips a new file's first lines if a deleted file had the same](bug-ship-new-file-takes-dead-cursor.md)
@@ -221,7 +237,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` repeats a log that rotation appends to one archive](bug-ship-repeats-appended-archive.md)
 - [`ship` repeats generations that rotation shifts by copying](bug-ship-repeats-chain-of-copies.md)
 - [`ship` repeats a generation that is unpacked just after it was compressed](bug-ship-repeats-freshly-unpacked.md)
-- [`ship` repeats the logs of a directory that is replaced by its copy, if the old one is kept](bug-ship-repeats-moved-directory.md)
 - [`ship` repeats a log that is copied onto an older file](bug-ship-repeats-overwritten-copy.md)
 - [`ship` sends a whole log again after the log lost its unsynced end](bug-ship-resends-after-power-loss.md)
 - [`ship --follow` sends a whole log again each time that rsync updates it](bug-ship-resends-rsynced-file.md)
@@ -231,6 +246,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One run of `ship` never ends if its glob covers a directory that it cannot enter](bug-ship-spins-on-unreachable-file.md)
 - [`ship` splits indented JSON at a line that is a whole object](bug-ship-splits-indented-json.md)
 - [`ship` stores a container's long line as two if the other stream writes between its pieces](bug-ship-splits-interleaved-container-lines.md)
+- [A pipe's spool fills the disk, and then stops every `ship` with that state](bug-ship-spool-jams-full-disk.md)
 - [On SIGTERM, `ship` drops lines that it has read from a pipe](bug-ship-stop-drops-piped-lines.md)
 - [Lines that a second piped `ship` left in its outbox are never sent](bug-ship-strands-piped-lines.md)
 - [`ship` stores a record in the future if it mentions a later date](bug-ship-takes-later-date.md)
@@ -242,6 +258,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` loses the unread lines of a log that bzip2 compresses](bug-ship-whole-second-compressor.md)
 - [Common shippers lose or repeat lines, some with our own configurations](bug-shippers-lose-lines.md)
 - [A log that is cut short gives a complete answer with half the lines](bug-short-log.md)
+- [A tail with short connections stalls on a healthy shard while another is silent](bug-short-tail-stalls.md)
 - [Restored lines are in no later `--since` backup](bug-since-misses-restored-lines.md)
 - [Lines that are saved after a cut are in neither a backup nor the next](bug-since-misses-retried-lines.md)
 - [Six odd inputs are confirmed, and stored changed](bug-six-small-misreads.md)
@@ -258,6 +275,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`[order=88-4123]` vanishes from the start of a syslog message](bug-syslog-bracket-text-vanishes.md)
 - [A large syslog message is cut, and its connection closed, when memory is short](bug-syslog-cut-while-memory-is-short.md)
 - [Half of a syslog message is stored as if it were all of it](bug-syslog-half-message.md)
+- [After a node's death and a later flood, a tail leaves out late lines for good](bug-tail-blind-after-a-death.md)
 - [A tail's checkpoints come 1.4 s apart](bug-tail-checkpoints-late.md)
 - [`tail --timeout` exits 0 while it is far behind](bug-tail-exits-0-while-behind.md)
 - [`tail --newest` prints nothing and exits 0 while a shard is down](bug-tail-exits-0-without-backlog.md)
@@ -268,6 +286,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A tail repeats a line that was dated ahead, expired, and was sent again](bug-tail-repeats-resent-ahead.md)
 - [A tail skips a line with no gap on its shard](bug-tail-skipped-once.md)
 - [While a shard is down, a tail skips its diverted lines](bug-tail-skips-diverted.md)
+- [A tail skips a request that was saved just before it began, expired, and was saved again](bug-tail-skips-resent-after-start.md)
 - [After a node gets a new disk, a tail drops all of a shard's new lines](bug-tail-stays-blind.md)
 - [A tail that is behind on long lines never moves again](bug-tail-stuck-behind-backlog.md)
 - [A tail with a costly expression never gets past one batch](bug-tail-stuck-on-one-batch.md)
@@ -278,7 +297,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A complete table may lack its highest rows](bug-truncated-rows-not-highest.md)
 - [A replica stops catching up, and refuses writes, during a shrink or a swap](bug-turn-stays-with-leaving-member.md)
 - [Two old disks give a complete answer without the later lines](bug-two-old-disks.md)
-- [A node that reaches control but not its peers is never replaced](bug-unreachable-node-is-kept.md)
 - [One caller's unread pages made everybody's searches busy](bug-unread-pages-shut-out-others.md)
 - [One bad sector under `map` or `identity` keeps a node down](bug-unreadable-map-stops-node.md)
 - [After an upgrade, nodes that 0.1.0 gave up delete the last copies of lost lines](bug-upgrade-forgets-given-up-nodes.md)

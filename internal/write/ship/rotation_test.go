@@ -184,7 +184,7 @@ func TestRandomRotationsAndCrashes(t *testing.T) {
 				}
 			}
 			var earlier time.Time // when the last generation was last written
-			var unordered []string
+			var unordered [][]string
 			for generation := range 12 {
 				first := len(r.written)
 				for range random.IntN(4) {
@@ -213,7 +213,7 @@ func TestRandomRotationsAndCrashes(t *testing.T) {
 					r.appendText(rotated+".gz", string(packed[cut:]))
 					look()
 					if p.mayMisplace(rotated, earlier) {
-						unordered = append(unordered, r.written[first:]...)
+						unordered = append(unordered, r.written[first:])
 					}
 					r.remove(rotated)
 					last += ".gz"
@@ -231,7 +231,13 @@ func TestRandomRotationsAndCrashes(t *testing.T) {
 			r.ship()
 			r.checkInAnyOrder()
 			ordered := func(messages []string) []string {
-				return slices.DeleteFunc(slices.Clone(messages), func(m string) bool { return slices.Contains(unordered, m) })
+				return slices.DeleteFunc(slices.Clone(messages), func(m string) bool { return slices.Contains(slices.Concat(unordered...), m) })
+			}
+			for _, want := range unordered { // A generation may be misplaced, but not shuffled.
+				got := slices.DeleteFunc(slices.Clone(r.store.Messages()), func(m string) bool { return !slices.Contains(want, m) })
+				if !slices.Equal(got, want) {
+					t.Errorf("stored %.20q\n  want %.20q", got, want)
+				}
 			}
 			if got := r.store.Messages(); !slices.Equal(ordered(got), ordered(r.written)) {
 				t.Fatalf("stored %.20q\n  want %.20q\nnotices: %q", got, r.written, r.notices)

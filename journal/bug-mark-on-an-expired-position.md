@@ -14,7 +14,7 @@ With the horizon that a mark carries, the test still failed: that horizon ends a
 With the arrival of the confirmed copies added to the mark, in 8 bytes, it passed. A peer's mark names no batch, and still went unnoticed.
 
 That build is not merged. It passed 3,000 plain seeds and 3,000 with `-retention`, but one of 3,000 with `-rollbacks` failed.
-That seed, 77500001185, fails in the same way without the change: a replica passes a barrier without a saved batch. Its cause has not been looked for.
+That seed, 77500001185, fails in the same way without the change: a replica passes a barrier without a saved batch. It is [another bug](bug-old-disks-revive-an-epoch.md).
 
 **Left to try.** Merge that build once the seed is explained. Or have every mark carry the arrival of the batch in its position, so that a position which expired too early counts as lacking.
 

@@ -9,6 +9,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A gateway and a replica that both missed a delete show its lines](bug-cut-off-gateway-shows-deleted-lines.md)
 - [After a zone dies, shards stay on two copies for 15 minutes](bug-dead-zone-waits.md)
 - [A lost disk that is put back later undoes a delete, or doubles a count](bug-disk-put-back-after-a-loss.md)
+- [A drain moves a shard to nodes that still refuse searches](bug-drain-outruns-delete-records.md)
 - [A stolen `gateway.pem` stays valid after `credentials revoke`](bug-gateway-certificate-outlives-revoke.md)
 - [Invalid UTF-8 in a field's name comes back changed](bug-invalid-utf8-in-a-name.md)
 - [`kill -9` of `ship` loses lines of a long compressed or UTF-16 pipe](bug-killed-ship-loses-long-packed-pipe.md)
@@ -23,9 +24,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A `_bulk` request that includes refused documents is stored again if it is retried elsewhere](bug-merged-bulk-loses-its-key.md)
 - [A loss accepted on a map that missed a growth makes counts too high](bug-missed-growth-counts-retries-twice.md)
 - [A node can take over 1 GiB in a flood of writes](bug-node-passes-a-gibibyte.md)
+- [Two old disks revive an ended epoch, whose answers are complete without newer lines](bug-old-disks-revive-an-epoch.md)
 - [Without `--state`, another `ship` can end a killed one's text](bug-other-ship-ends-a-spool.md)
 - [On one shard, a retry after the retention waits for a lagging horizon, or its lines go early](bug-outlived-copy-has-nowhere-to-go.md)
 - [In overload, some searches are partial where they should be refused as busy](bug-overload-answers-partial.md)
+- [A pasted option or negative number misses its line after some punctuation](bug-pasted-minus-after-punctuation.md)
 - [Repair can give a node more replicas than its disk will hold](bug-repair-fills-a-disk.md)
 - [A restart just after another node has died leaves their shards missing](bug-restart-beside-dead-peer.md)
 - [After all of a shard's replicas restart, a tail leaves out late lines that it had not read](bug-restart-makes-tail-drop-late-lines.md)
@@ -35,6 +38,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An accepted loss is undone by an earlier one that control has missed, if its clock has gone back](bug-second-loss-on-an-earlier-clock.md)
 - [Two recoveries of control from one old map can give two nodes one ID](bug-second-recovery-reuses-an-id.md)
 - [A second restore into a new cluster brings back an expired secret that was deleted](bug-second-restore-forgets-a-delete.md)
+- [`ship` loses generations of a compressed log that rotates during the upgrade from 0.1.0](bug-ship-loses-archive-generations-at-upgrade.md)
+- [`ship` takes a crash loop's generation for a copy of an archive with the same text](bug-ship-loses-generation-equal-to-archive.md)
+- [`ship` reads only the first of several joined tar archives](bug-ship-loses-joined-tars.md)
+- [`ship --follow` skips a crash loop's generation under logrotate's `renamecopy`](bug-ship-loses-renamecopy-generation.md)
+- [`ship` loses what a program writes to its log in a renamed directory](bug-ship-loses-renamed-directory.md)
 - [`ship` repeats a log whose directory is copied and replaced within one tick of the clock](bug-ship-repeats-directory-swapped-at-once.md)
 - [`ship` repeats the few lines that a directory's copy shares with it](bug-ship-repeats-directory-with-few-times.md)
 - [`ship` repeats the logs of a directory that is replaced by its copy, if the old one is kept](bug-ship-repeats-moved-directory.md)
@@ -49,6 +57,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A members' certificate that 0.1.0 replaced cannot be revoked](bug-unnoted-certificate-outlives-revoke.md)
 - [A node that reaches control but not its peers is never replaced](bug-unreachable-node-is-kept.md)
 - [After an upgrade, lines outlive a retention that was raised under 0.1.0](bug-upgrade-after-a-raised-retention.md)
+- ["Whole trace" drops the query's stage if the clicked line also stores the field](bug-whole-trace-drops-a-stage.md)
 - [With a zone down, a busy cluster gives partial answers](bug-zone-outage-under-load.md)
 
 ## Cannot be fixed

@@ -14,3 +14,6 @@ One that still cannot be read is kept and reported, and the run goes on. A run t
 **Cost.** On a small disk, [a kill loses lines of a packed pipe](bug-killed-ship-loses-long-packed-pipe.md) sooner. A plain pipe needs up to 4 MiB beside its requests.
 
 **Test.** `TestAFullDiskIsClearedBySendingBeforeASpoolIsRead`, `TestASpoolThatCannotBeReadDoesNotHoldUpARun` and `TestAWholeSpoolLeavesRoomForRequests` in `internal/write/ship`.
+
+**What went wrong.** The first fix let root count all free blocks. An independent tester of it found that ext4 keeps up to 16 MiB of those for itself, so the guard never fired there.
+Those are now left out (`TestRoomThatExt4KeepsForItselfIsNotUsable`). A quota is not seen; that case has not been run.

@@ -130,17 +130,16 @@ func (m *Manifest) eachDeletion(use func(*deletion.Record) error) error {
 	return nil
 }
 
-// deletedBefore returns the arrival before which deletes removed every batch, as far as the backups and the cluster
-// that is being restored know. No record lists those lines, since no search could find them. It holds for every
-// backup, since lines keep their arrivals from one cluster to another, and nothing says where they have been.
-func deletedBefore(ctx context.Context, c *shardCaller, backups []*Manifest) (int64, error) {
+// deletedBefore returns, by cluster, the arrival before which its deletes removed every batch, as far as the backups
+// and the cluster that is being restored know. No record lists those lines, since no search could find them.
+func deletedBefore(ctx context.Context, c *shardCaller, backups []*Manifest) (map[string]int64, error) {
 	var info clusterInfo
 	if err := c.retry(ctx, func() error { return c.call(ctx, "info", struct{}{}, &info) }); err != nil {
-		return 0, fmt.Errorf("the restore is unfinished, and is safe to run again: %w", err)
+		return nil, fmt.Errorf("the restore is unfinished, and is safe to run again: %w", err)
 	}
-	before := info.DeletedBefore
+	before := map[string]int64{info.Cluster: info.DeletedBefore}
 	for _, m := range backups {
-		before = max(before, m.DeletedBefore)
+		before[m.Cluster] = max(before[m.Cluster], m.DeletedBefore)
 	}
 	return before, nil
 }

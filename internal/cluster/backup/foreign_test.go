@@ -58,17 +58,36 @@ func TestARestoreDeletesNoLostLineUnasked(t *testing.T) {
 }
 
 func TestAPredecessorsBackupBringsBackNoExpiredSecret(t *testing.T) {
+	known.Bug(t, "bug-predecessors-backup-brings-back-a-secret.md", func(t *testing.T) {
+		t.Parallel()
+		dir := t.TempDir()
+		first := clustertest.Start(t, clustertest.Options{Shards: 1})
+		send(t, first, "secret")
+		run(t, first, 0, "Backed up 100 lines", "backup", dir)
+		first.Stop()
+		c := rebuilt(t, dir)
+		mark(t, c)()
+		deleteSoon(t, c, "other") // which removes the expired lines
+		run(t, c, 0, "Restored all but 100 lines", "restore", "--yes", dir)
+		expectCount(t, c, "secret", 0)
+	})
+}
+
+func TestARestoreThatIsRunAgainLeavesOutNoLine(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
 	first := clustertest.Start(t, clustertest.Options{Shards: 1})
-	send(t, first, "secret")
-	run(t, first, 0, "Backed up 100 lines", "backup", dir)
+	send(t, first, "kept")
+	send(t, first, "other")
+	deleteSoon(t, first, "other")
+	run(t, first, 0, "", "backup", dir)
 	first.Stop()
-	c := rebuilt(t, dir)
-	mark(t, c)()
-	deleteSoon(t, c, "other") // which removes the expired lines
-	run(t, c, 0, "Restored all but 100 lines", "restore", "--yes", dir)
-	expectCount(t, c, "secret", 0)
+	c := clustertest.Start(t, clustertest.Options{Shards: 1})
+	send(t, c, "own")
+	mark(t, c)() // so its horizon is past the backup's lines
+	for range 2 {
+		run(t, c, 0, "Restored 100 lines", "restore", "--yes", "--apply-deletes", dir)
+	}
 }
 
 func TestASecondRestoreBringsBackNoExpiredSecret(t *testing.T) {

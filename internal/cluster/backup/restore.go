@@ -50,7 +50,7 @@ func Restore(ctx context.Context, c *client.Client, backups []*Manifest, options
 		return Restored{}, err
 	}
 
-	var from int64
+	var from map[string]int64
 	var err error
 	if !options.WithExpired {
 		from, err = deletedBefore(ctx, caller, backups)
@@ -72,7 +72,7 @@ func Restore(ctx context.Context, c *client.Client, backups []*Manifest, options
 				shard := newShardCaller(c, f.Shard, notices)
 				return m.eachPage(f, func(data []byte) error {
 					var reply written
-					request := transfer{Page: data, Origin: origin, From: from}
+					request := transfer{Page: data, Origin: origin, From: from[m.Cluster]}
 					err := shard.retry(ctx, func() error { return shard.call(ctx, "write", request, &reply) })
 					renewed.Add(reply.Renewed)
 					leftOut.Add(reply.LeftOut)

@@ -210,10 +210,17 @@ func freeBytes(dir string) int64 {
 	if syscall.Statfs(dir, &stat) != nil || stat.Blocks == 0 {
 		return math.MaxInt64
 	}
-	if os.Geteuid() == 0 {
-		return int64(stat.Bfree) * int64(stat.Bsize) //nolint:unconvert // the types differ between systems
+	size := int64(stat.Bsize) //nolint:unconvert // the types differ between systems
+	return usableBytes(int64(stat.Bavail)*size, int64(stat.Bfree)*size, os.Geteuid() == 0)
+}
+
+// usableBytes takes the room that anybody may use, and all that is free. Root may use that too, but for what ext4 keeps for itself.
+func usableBytes(available, free int64, root bool) int64 {
+	const keptByExt4 = 16 << 20
+	if root {
+		return max(available, free-keptByExt4)
 	}
-	return int64(stat.Bavail) * int64(stat.Bsize) //nolint:unconvert // likewise
+	return available
 }
 
 // bootID names this start of the machine. It is empty on a system that does not say.

@@ -197,3 +197,15 @@ func TestAWholeSpoolLeavesRoomForRequests(t *testing.T) {
 		t.Error("a spool that is larger than its disk's free room is kept")
 	}
 }
+
+func TestRoomThatExt4KeepsForItselfIsNotUsable(t *testing.T) {
+	const mib = 1 << 20
+	for _, c := range []struct {
+		available, free, want int64
+		root                  bool
+	}{{10 * mib, 26 * mib, 10 * mib, true}, {0, 16 * mib, 0, true}, {0, 516 * mib, 500 * mib, true}, {0, 516 * mib, 0, false}, {3 * mib, 3 * mib, 3 * mib, true}} {
+		if got := usableBytes(c.available, c.free, c.root); got != c.want {
+			t.Errorf("%+v gives %d", c, got)
+		}
+	}
+}

@@ -171,6 +171,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The page's tail skips lines in silence, and says Live when it is not](bug-page-tail-skips-silently.md)
 - [The page counts one range and lists another](bug-page-wrong-ranges.md)
 - [Pasted `localhost:8080`, `/api/` and `-5` are read as syntax](bug-pasted-text-is-syntax.md)
+- [The test of queries fails by chance on a network with two stars](bug-plain-matcher-knows-one-star.md)
 - [Python's `SysLogHandler` loses its message's first word to the host](bug-python-syslog-loses-first-word.md)
 - [Quiet senders wait for seconds while others replay a backlog](bug-quiet-senders-wait.md)
 - [A search that reaches past the retention gives no notice](bug-range-past-retention.md)

@@ -129,3 +129,17 @@ func FuzzArrays(f *testing.F) {
 		indexWords(v)
 	})
 }
+
+func TestANetworkMayHaveSeveralStars(t *testing.T) {
+	for _, stars := range [][]string{{"*"}, {"*", "*"}, {"*", ".", "*"}, {"*", ".", "*", "*"}} {
+		for _, whole := range []bool{false, true} {
+			want := querytest.Text("a", whole, append([]string{"2."}, stars...)...)
+			for value, in := range map[string]bool{"2.1.0.5": true, "::ffff:2.1.0.5": true, "10.2.0.5": false} {
+				record := &line.Record{Fields: []line.Field{{Name: "a", Value: value}}}
+				if got, plain := MustParse(want.Source).Match(record), want.Match(record); got != in || plain != in {
+					t.Errorf("%s on %s gives %v, and %v by the plain matcher", want.Source, value, got, plain)
+				}
+			}
+		}
+	}
+}

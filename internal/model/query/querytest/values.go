@@ -78,10 +78,13 @@ func typedOrder(a, b string) (order int, ok bool) {
 	return p.Compare(q), okP && okQ && p.Is4() == q.Is4()
 }
 
+// onlyStars is what may follow the octets of a network, as in 10.*.*.*. Stars in a row are one star.
+var onlyStars = regexp.MustCompile(`^\*+(\.\*+)*$`)
+
 // typedEqual applies the rule for a term and a whole value of one kind.
 func typedEqual(pieces []string, v string) (equal, typed bool) {
 	a, isAddress := address(v)
-	if len(pieces) == 2 && pieces[1] == "*" && octets.MatchString(pieces[0]+"*") {
+	if len(pieces) > 1 && onlyStars.MatchString(strings.Join(pieces[1:], "")) && octets.MatchString(pieces[0]+"*") {
 		_, isRange := address(pieces[0] + strings.Repeat("0.", 3-strings.Count(pieces[0], ".")) + "0")
 		return strings.HasPrefix(a.String(), pieces[0]), isAddress && isRange
 	}

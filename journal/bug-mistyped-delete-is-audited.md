@@ -10,6 +10,8 @@ State: fixed
 
 **Fix.** It records only a body that is a well-formed admin request, which has no field for a query. Control acts on no other.
 
+**What stays.** An independent tester of the fix saw that text after a first, valid JSON object is still recorded. That has no test.
+
 **Cost.** The entry of a malformed admin request has no `request`.
 
 **Test.** `TestAuditAndCredentials/actions` in `internal/server/gateway`.

@@ -14,4 +14,10 @@ State: open
 The replica's record would have to say where its last repair ended. That was not built.
 The tester also saw needless gaps with a cursor of 0.1.0 that had shown diverted batches, since it does not say where they were read.
 
+An independent tester of that fix found two more forms, with no hole in any log. No fix was tried, and neither has a test of its own.
+
+- A tail followed a backfill of 500 requests a second through three quick rolling restarts, and left out 13 to 28% of it, with gaps. Nothing settles for 8 s after a start, so the cursor forgets
+  batches under old incarnations of several logs. Each replica then knows only its own, and `mayBeForgotten` needs one that knows them all.
+- When one node then came back empty, the tail showed only 72 to 167 of 200 new late lines after 45 s of health. `adopt` moves only settled spans, so nothing clears that node's. At a higher rate one rolling restart was enough. A new tail is the way out.
+
 **Test.** `TestLateLinesAreShownAfterARestart` in `internal/read/explore`, and `TestLateLinesAreShownAfterARestartOfALogThatHasLostItsStart` for what remains.

@@ -118,6 +118,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Two empty replicas prove each other, and answer complete with no lines](bug-empty-partner-vouches-for-empty-disk.md)
 - [A quoted query with `\"~0` in it is refused](bug-escaped-quote-ends-a-phrase.md)
 - [Without credentials, etcd's port answers other web sites](bug-etcd-port-serves-any-site.md)
+- [The test of expiring tokens fails by chance if the tail is slow to start](bug-expiry-test-races-its-token.md)
 - [An export that stops early says that nothing can follow](bug-export-has-no-next.md)
 - [Moving a wide line to another cluster drops all its fields](bug-export-import-drops-fields.md)
 - [A misplaced shard folder spreads foreign lines to all three copies](bug-foreign-replica-spreads.md)

@@ -164,7 +164,7 @@ func checkTokensExpire(s *secured) {
 	valid, _ := s.tokenFile("for.a.day", "--scope", "search", "--expires", "1d")
 	s.mustRun("count", valid, "https")
 	s.awaitAudit(fields{"who": "for.a.day", "verdict": "complete"})
-	brief, _ := s.tokenFile("brief", "--scope", "search", "--expires", "2s")
+	brief, _ := s.tokenFile("brief", "--scope", "search", "--expires", "15s") // The tail must have begun by then.
 	// A tail runs until its token expires, and is then refused.
 	if r := s.run("tail", brief, "https"); r.Code != 1 || !strings.Contains(r.Stderr, "expired at") {
 		s.t.Errorf("exit %d: %s", r.Code, r.Stderr)

@@ -1,6 +1,6 @@
 # The backup of an earlier cluster brings back an expired secret that was deleted
 
-State: open
+State: fixed
 
 **Found by** an independent tester of backups.
 
@@ -12,6 +12,14 @@ State: open
 It restored 0 of 1,000 lines, and said that they had expired before a delete. The first run had adopted a delete's record, which took the new cluster's own horizon.
 Leaving out saved lines is worse, so the fix was undone. `TestARestoreThatIsRunAgainLeavesOutNoLine` has that case.
 
-**Left to try.** Give a record that a restore adopts no horizon, or its backup's, and then apply the horizon to every backup again. That may also mend [a second restore](bug-second-restore-forgets-a-delete.md).
+**Fix.** The map has a *lineage*. When the restore of another cluster's backup has finished, it notes the range of arrivals that came in, and the horizon before which they arrived anew.
+A later delete's horizon then holds for just those lines. Backups carry the lineage, so it reaches a third cluster too.
+A record that a restore adopts [takes no horizon](bug-adopted-delete-takes-a-horizon.md).
 
-**Test.** `TestAPredecessorsBackupBringsBackNoExpiredSecret` in `internal/cluster/backup`.
+**What was weighed.** With that last change alone, one horizon for every backup would still leave out lines that had never been in the cluster, or that a restore had renewed.
+An import is noted only at its end for the same reason. So a restore that was never finished keeps nothing out, and neither does one by an earlier release.
+
+**Cost.** Two more fields in the map, and one more key in the manifest. Members of the release before ignore them. A restore through a new gateway needs control to be upgraded first, and says so.
+
+**Test.** `TestAPredecessorsBackupBringsBackNoExpiredSecret`, `TestADeleteKeepsNoOtherClustersLinesOut` and `TestADeleteInACopyHoldsForItsHeirsAndNotForTheOriginal` in `internal/cluster/backup`.
+`TestADeletePurgesOnlyTheImportsThatHadExpiredHere` in `internal/model/shardmap`.

@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"io"
 	"log"
 	"slices"
 	"time"
@@ -46,7 +47,7 @@ func newBackupCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			_, err = fmt.Fprintln(cmd.OutOrStdout(), "Backed up", describeBackup(m))
+			_, err = fmt.Fprintln(cmd.OutOrStdout(), "Backed up", describeBackup(m, 0))
 			return err
 		},
 	}
@@ -87,31 +88,21 @@ func newRestoreCommand() *cobra.Command {
 			if len(coverage.Gaps) > 0 && !allowGaps {
 				return errors.New("the backups have a gap; add the backup that covers it, or go ahead without those lines by adding --allow-gaps")
 			}
-			verb, restored := "Checked", backup.Restored{}
-			if !check {
-				c, err := connection.client()
-				if err != nil {
-					return err
+			if check {
+				for _, m := range backups {
+					fmt.Fprintln(cmd.OutOrStdout(), "Checked", describeBackup(m, 0))
 				}
-				verb = "Restored"
-				restored, err = backup.Restore(cmd.Context(), c, backups, options, notices)
-				if err != nil {
-					return err
-				}
+				return nil
 			}
-			if restored.LeftOut > 0 {
-				verb = "Read"
+			c, err := connection.client()
+			if err != nil {
+				return err
 			}
-			for _, m := range backups {
-				fmt.Fprintln(cmd.OutOrStdout(), verb, describeBackup(m))
+			counts, err := backup.Restore(cmd.Context(), c, backups, options, notices)
+			if err != nil {
+				return err
 			}
-			if restored.LeftOut > 0 {
-				fmt.Fprintf(cmd.OutOrStdout(), "Restored all but %d lines. Those had expired before a delete, so they may have what it was meant to remove.\n"+
-					"To have them back, restore again with --with-expired, and then repeat the delete.\n", restored.LeftOut)
-			}
-			if restored.Renewed > 0 {
-				fmt.Fprintf(cmd.OutOrStdout(), "%d lines had passed the retention. Their age now counts from this restore.\n", restored.Renewed)
-			}
+			printRestored(cmd.OutOrStdout(), backups, counts)
 			return nil
 		},
 	}
@@ -124,11 +115,35 @@ func newRestoreCommand() *cobra.Command {
 	return cmd
 }
 
+func printRestored(w io.Writer, backups []*backup.Manifest, counts []backup.Restored) {
+	var total backup.Restored
+	for _, each := range counts {
+		total.Renewed, total.LeftOut, total.Deleted = total.Renewed+each.Renewed, total.LeftOut+each.LeftOut, total.Deleted+each.Deleted
+	}
+	verb := "Restored"
+	if total.LeftOut > 0 {
+		verb = "Read"
+	}
+	for i, m := range backups {
+		fmt.Fprintln(w, verb, describeBackup(m, counts[i].Deleted))
+	}
+	if total.Deleted > 0 {
+		fmt.Fprintf(w, "Another %d lines were deleted after their backup was taken, and stay deleted.\n", total.Deleted)
+	}
+	if total.LeftOut > 0 {
+		fmt.Fprintf(w, "Restored all but %d lines. Those had expired before a delete, so they may have what it was meant to remove.\n"+
+			"To have them back, restore again with --with-expired, and then repeat the delete.\n", total.LeftOut)
+	}
+	if total.Renewed > 0 {
+		fmt.Fprintf(w, "%d lines had passed the retention. Their age now counts from this restore.\n", total.Renewed)
+	}
+}
+
 func waitNotices(cmd *cobra.Command) *log.Logger {
 	return log.New(cmd.ErrOrStderr(), "shardlight: ", 0)
 }
 
-func describeBackup(m *backup.Manifest) string {
+func describeBackup(m *backup.Manifest, deleted int64) string {
 	lines, bytes := m.Totals()
-	return fmt.Sprintf("%d lines (%.1f MB) in %d of %d shards, as of %s.", lines, float64(bytes)/1e6, len(m.Files), m.Shards, m.Started.Format(time.RFC3339))
+	return fmt.Sprintf("%d lines (%.1f MB) in %d of %d shards, as of %s.", lines-deleted, float64(bytes)/1e6, len(m.Files), m.Shards, m.Started.Format(time.RFC3339))
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/shardlight/shardlight/internal/auth/audit"
@@ -85,11 +86,19 @@ func (g Gateway) writeDeletion(ctx context.Context, in recordTransfer) (any, err
 		return nil, invalid{err}
 	}
 	audit.EntryOf(ctx).Request = "id=" + r.ID().String()
-	err = g.Deletes.Commit(ctx, r)
+	err = g.Deletes.Adopt(ctx, r)
 	if _, refused := errors.AsType[deletes.Refusal](err); refused {
 		return nil, invalid{err}
 	}
 	return recordTransfer{ID: r.ID()}, err
+}
+
+func fetchDeletion(ctx context.Context, c *shardCaller, id deletion.ID) (*deletion.Record, error) {
+	var got recordTransfer
+	if err := c.call(ctx, "read-deletion", recordTransfer{ID: id}, &got); err != nil {
+		return nil, err
+	}
+	return deletion.Decode(got.Record)
 }
 
 // keepDeletions adds to the backup those of the records that it lacks. It is safe for concurrent use.
@@ -100,11 +109,7 @@ func (p *progress) keepDeletions(ctx context.Context, c *shardCaller, ids []dele
 		if slices.Contains(p.Deletions, id) {
 			continue
 		}
-		var got recordTransfer
-		if err := c.call(ctx, "read-deletion", recordTransfer{ID: id}, &got); err != nil {
-			return err
-		}
-		r, err := deletion.Decode(got.Record)
+		r, err := fetchDeletion(ctx, c, id)
 		if err != nil {
 			return err
 		}
@@ -130,18 +135,39 @@ func (m *Manifest) eachDeletion(use func(*deletion.Record) error) error {
 	return nil
 }
 
-// deletedBefore returns, by cluster, the arrival before which its deletes removed every batch, as far as the backups
-// and the cluster that is being restored know. No record lists those lines, since no search could find them.
-func deletedBefore(ctx context.Context, c *shardCaller, backups []*Manifest) (map[string]int64, error) {
-	var info clusterInfo
-	if err := c.retry(ctx, func() error { return c.call(ctx, "info", struct{}{}, &info) }); err != nil {
-		return nil, fmt.Errorf("the restore is unfinished, and is safe to run again: %w", err)
-	}
-	before := map[string]int64{info.Cluster: info.DeletedBefore}
+func (m *Manifest) deletions() (set deletion.Set, err error) {
+	err = m.eachDeletion(func(r *deletion.Record) error {
+		set = append(set, r)
+		return nil
+	})
+	return set, err
+}
+
+// knownDeletions returns the backups' records, and those of the cluster's that can be had. They serve only
+// to count lines, so one that no member gives must not stop the restore, which may be the way to mend the cluster.
+func knownDeletions(ctx context.Context, c *shardCaller, backups []*Manifest, inCluster []deletion.ID) (deletion.Set, error) {
+	known := map[deletion.ID]*deletion.Record{}
 	for _, m := range backups {
-		before[m.Cluster] = max(before[m.Cluster], m.DeletedBefore)
+		err := m.eachDeletion(func(r *deletion.Record) error {
+			known[r.ID()] = r
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
 	}
-	return before, nil
+	for _, id := range inCluster {
+		if known[id] != nil {
+			continue
+		}
+		r, err := fetchDeletion(ctx, c, id)
+		if err != nil {
+			c.notices.Printf("the counts may include deleted lines: %v", err)
+			break
+		}
+		known[id] = r
+	}
+	return slices.Collect(maps.Values(known)), nil
 }
 
 // sendDeletions gives each of the backups' records to an endpoint, and adds up the replies' Held and Unsure.
@@ -160,7 +186,7 @@ func sendDeletions(ctx context.Context, c *shardCaller, backups []*Manifest, end
 	}
 	for _, m := range backups {
 		if err := m.eachDeletion(func(r *deletion.Record) error { return send(m.Cluster, r) }); err != nil {
-			return total, fmt.Errorf("the restore is unfinished, and is safe to run again: %w", err)
+			return total, unfinished(err)
 		}
 	}
 	return total, nil

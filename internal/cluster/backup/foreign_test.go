@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
-	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 func deleteSoon(t *testing.T, c *clustertest.Cluster, query string) {
@@ -58,19 +57,17 @@ func TestARestoreDeletesNoLostLineUnasked(t *testing.T) {
 }
 
 func TestAPredecessorsBackupBringsBackNoExpiredSecret(t *testing.T) {
-	known.Bug(t, "bug-predecessors-backup-brings-back-a-secret.md", func(t *testing.T) {
-		t.Parallel()
-		dir := t.TempDir()
-		first := clustertest.Start(t, clustertest.Options{Shards: 1})
-		send(t, first, "secret")
-		run(t, first, 0, "Backed up 100 lines", "backup", dir)
-		first.Stop()
-		c := rebuilt(t, dir)
-		mark(t, c)()
-		deleteSoon(t, c, "other") // which removes the expired lines
-		run(t, c, 0, "Restored all but 100 lines", "restore", "--yes", dir)
-		expectCount(t, c, "secret", 0)
-	})
+	t.Parallel()
+	dir := t.TempDir()
+	first := clustertest.Start(t, clustertest.Options{Shards: 1})
+	send(t, first, "secret")
+	run(t, first, 0, "Backed up 100 lines", "backup", dir)
+	first.Stop()
+	c := rebuilt(t, dir)
+	mark(t, c)()
+	deleteSoon(t, c, "other") // which removes the expired lines
+	run(t, c, 0, "Restored all but 100 lines", "restore", "--yes", dir)
+	expectCount(t, c, "secret", 0)
 }
 
 func TestARestoreThatIsRunAgainLeavesOutNoLine(t *testing.T) {
@@ -91,19 +88,102 @@ func TestARestoreThatIsRunAgainLeavesOutNoLine(t *testing.T) {
 }
 
 func TestASecondRestoreBringsBackNoExpiredSecret(t *testing.T) {
-	known.Bug(t, "bug-second-restore-forgets-a-delete.md", func(t *testing.T) {
-		t.Parallel()
-		older, later := t.TempDir(), t.TempDir()
-		c := clustertest.Start(t, clustertest.Options{Shards: 1})
-		send(t, c, "secret")
-		run(t, c, 0, "Backed up 100 lines", "backup", older)
-		mark(t, c)()
-		deleteSoon(t, c, "other") // which removes the expired lines
-		send(t, c, "kept")
-		run(t, c, 0, "Backed up 100 lines", "backup", later)
-		c.Stop()
-		another := rebuilt(t, later)
-		run(t, another, 0, "", "restore", "--yes", older)
-		expectCount(t, another, "secret", 0)
-	})
+	t.Parallel()
+	older, later := t.TempDir(), t.TempDir()
+	c := clustertest.Start(t, clustertest.Options{Shards: 1})
+	send(t, c, "secret")
+	run(t, c, 0, "Backed up 100 lines", "backup", older)
+	mark(t, c)()
+	deleteSoon(t, c, "other") // which removes the expired lines
+	send(t, c, "kept")
+	run(t, c, 0, "Backed up 100 lines", "backup", later)
+	c.Stop()
+	another := rebuilt(t, later)
+	run(t, another, 0, "", "restore", "--yes", older)
+	expectCount(t, another, "secret", 0)
+}
+
+// Its lines were not in the cluster when it deleted, or had arrived anew.
+func TestADeleteKeepsNoOtherClustersLinesOut(t *testing.T) {
+	t.Parallel()
+	early, late := t.TempDir(), t.TempDir()
+	first := clustertest.Start(t, clustertest.Options{Shards: 1})
+	send(t, first, "early")
+	run(t, first, 0, "Backed up 100 lines", "backup", early)
+	send(t, first, "late")
+	run(t, first, 0, "Backed up 200 lines", "backup", late)
+	first.Stop()
+	c := clustertest.Start(t, clustertest.Options{Shards: 1})
+	mark(t, c)()
+	deleteSoon(t, c, "other")
+	run(t, c, 0, "100 lines had passed the retention", "restore", "--yes", early)
+	run(t, c, 0, "Acknowledged", "admin", "acknowledge", "--yes")
+	send(t, c, "another")
+	deleteSoon(t, c, "another")
+	run(t, c, 0, "Restored 200 lines", "restore", "--yes", late)
+	expectCount(t, c, "early", 100)
+	expectCount(t, c, "late", 100)
+}
+
+func TestABackupsDeleteKeepsNoExpiredLineOut(t *testing.T) {
+	t.Parallel()
+	own, foreign := t.TempDir(), t.TempDir()
+	other := clustertest.Start(t, clustertest.Options{Shards: 1})
+	send(t, other, "secret")
+	deleteSoon(t, other, "secret")
+	run(t, other, 0, "Backed up 0 lines", "backup", foreign)
+	other.Stop()
+	c := clustertest.Start(t, clustertest.Options{Shards: 1})
+	send(t, c, "own")
+	run(t, c, 0, "Backed up 100 lines", "backup", own)
+	mark(t, c)()
+	run(t, c, 0, "Restored 0 lines", "restore", "--yes", "--apply-deletes", foreign)
+	run(t, c, 0, "Restored 100 lines", "restore", "--yes", own)
+	expectCount(t, c, "own", 100)
+}
+
+func TestADeleteInACopyHoldsForItsHeirsAndNotForTheOriginal(t *testing.T) {
+	t.Parallel()
+	whole, copied, scrubbed := t.TempDir(), t.TempDir(), t.TempDir()
+	c := clustertest.Start(t, clustertest.Options{Shards: 1})
+	send(t, c, "secret")
+	run(t, c, 0, "Backed up 100 lines", "backup", whole)
+	second := rebuilt(t, whole)
+	run(t, second, 0, "Backed up 100 lines", "backup", copied)
+	second.Stop()
+	third := rebuilt(t, copied)
+	mark(t, third)()
+	deleteSoon(t, third, "other") // which removes the expired lines
+	run(t, third, 0, "Backed up 0 lines", "backup", scrubbed)
+	third.Stop()
+
+	heir := rebuilt(t, scrubbed)
+	run(t, heir, 0, "Restored all but 200 lines", "restore", "--yes", whole, copied)
+	expectCount(t, heir, "secret", 0)
+	run(t, heir, 0, "Restored 100 lines", "restore", "--yes", "--with-expired", whole)
+	expectCount(t, heir, "secret", 100)
+	run(t, c, 0, "Restored 100 lines", "restore", "--yes", scrubbed, whole)
+	run(t, c, 0, "Restored 100 lines", "restore", "--yes", whole)
+}
+
+func TestARestoreCountsNoDeletedLine(t *testing.T) {
+	t.Parallel()
+	older, later := t.TempDir(), t.TempDir()
+	c := clustertest.Start(t, clustertest.Options{Shards: 2})
+	send(t, c, "first")
+	send(t, c, "second")
+	run(t, c, 0, "Backed up 200 lines", "backup", older)
+	deleteSoon(t, c, "7")
+	run(t, c, 0, "Backed up 198 lines", "backup", later)
+	deleteSoon(t, c, "second")
+	mark(t, c)()
+	for dir, deleted := range map[string]int{older: 101, later: 99} {
+		r := c.Run("restore", "--yes", dir)
+		for _, want := range []string{"Restored 99 lines", fmt.Sprintf("Another %d lines", deleted), "\n99 lines had passed the retention"} {
+			if !strings.Contains(r.Stdout, want) {
+				t.Errorf("got %+v, want %q", r, want)
+			}
+		}
+	}
+	expectCount(t, c, "*", 99)
 }

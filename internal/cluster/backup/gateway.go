@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -58,6 +59,10 @@ type clusterInfo struct {
 	Deletes int `json:"deletes,omitempty"`
 	// DeletedBefore is the map's.
 	DeletedBefore int64 `json:"deleted_before,omitempty"`
+	// Records are the deletes' that are in force.
+	Records []deletion.ID `json:"records,omitempty"`
+	// Lineage is nil from a gateway that has no "inherit".
+	Lineage *shardmap.Lineage `json:"lineage"`
 	// Refilled is as in shardmap.Shard, for the shards that have been. For one that still may be, it is now.
 	Refilled map[line.ShardID]int64 `json:"refilled,omitempty"`
 }
@@ -80,15 +85,18 @@ type transfer struct {
 	Deletions []deletion.ID `json:"deletions,omitempty"`
 	// Origin comes with a write.
 	Origin Origin `json:"origin,omitzero"`
-	// From comes with a write. Batches that arrived before it are left out.
-	From int64 `json:"from,omitempty"`
+	// From and Purged come with a write. Batches that arrived before the one, or are in the other, are left out.
+	From   int64               `json:"from,omitempty"`
+	Purged []shardmap.Arrivals `json:"purged,omitempty"`
+	// Deleted comes with a write. It says, by index, how many of a batch's lines the reply must not count.
+	Deleted map[int]int64 `json:"deleted,omitempty"`
 }
 
 // written is the reply of "write".
 type written struct {
 	// Renewed counts the lines that had expired, and so were given a new arrival.
 	Renewed int64 `json:"renewed"`
-	// LeftOut counts the lines from before the request's From.
+	// LeftOut counts the lines of the batches that were left out.
 	LeftOut int64 `json:"left_out"`
 }
 
@@ -114,6 +122,7 @@ func (g Gateway) Handler() http.Handler {
 	mux.Handle("POST "+Prefix+"read-deletion", endpoint(g, slots, g.readDeletion))
 	mux.Handle("POST "+Prefix+"weigh-deletion", endpoint(g, slots, g.weighDeletion))
 	mux.Handle("POST "+Prefix+"write-deletion", endpoint(g, slots, g.writeDeletion))
+	mux.Handle("POST "+Prefix+"inherit", endpoint(g, slots, g.inherit))
 	return http.MaxBytesHandler(mux, 2*maxPageBytes) // a page, in base64
 }
 
@@ -190,6 +199,12 @@ func (g Gateway) info(ctx context.Context, _ struct{}) (any, error) {
 	}
 	info := clusterInfo{Cluster: m.Cluster, Shards: m.Written(), GrowthStep: step, Revoked: m.Revoked, Deletes: len(m.Deletions), Now: time.Unix(0, now).UTC()}
 	info.Refilled, info.DeletedBefore = map[line.ShardID]int64{}, m.DeletedBefore()
+	info.Lineage = new(m.LineageNow())
+	for _, d := range m.Deletions {
+		if d.NeedsRecord() {
+			info.Records = append(info.Records, d.ID)
+		}
+	}
 	for _, s := range m.Shards {
 		if s.InDoubt() {
 			info.InDoubt, info.Refilled[s.ID] = append(info.InDoubt, fmt.Sprint(s.ID)), now
@@ -291,9 +306,10 @@ func (g Gateway) write(ctx context.Context, in transfer) (any, error) {
 	}
 	var out written
 	var writes []*msg.Write
-	for _, b := range p.batches {
-		if in.From != 0 && b.Arrival < in.From {
-			out.LeftOut = min(out.LeftOut+int64(b.Lines), p.lines()) // which leaves out blanks
+	for i, b := range p.batches {
+		lines := int64(b.Lines) - in.Deleted[i]
+		if in.From != 0 && b.Arrival < in.From || slices.ContainsFunc(in.Purged, func(s shardmap.Arrivals) bool { return s.Has(p.shard, b.Arrival) }) {
+			out.LeftOut = min(out.LeftOut+lines, p.lines()) // An earlier release's command sends no Deleted.
 			continue
 		}
 		write, err := WriteFor(m, in.Origin, p.shard, b, now)
@@ -301,7 +317,7 @@ func (g Gateway) write(ctx context.Context, in transfer) (any, error) {
 			return nil, err
 		}
 		if write.Batch.Arrival != b.Arrival {
-			out.Renewed += int64(b.Lines)
+			out.Renewed += lines
 		}
 		writes = append(writes, write)
 	}

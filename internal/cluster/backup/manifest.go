@@ -13,6 +13,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/storage/vfs"
 )
 
@@ -38,6 +39,8 @@ type Manifest struct {
 	Deletions []deletion.ID `json:"deletions,omitempty"`
 	// DeletedBefore is as in shardmap.Map. It is for older backups that are restored with this one.
 	DeletedBefore int64 `json:"deleted_before,omitempty"`
+	// Lineage is the cluster's. It is for the backups of those whose lines it had.
+	Lineage shardmap.Lineage `json:"lineage,omitzero"`
 	// Repeated is how many of the files' lines are further copies, of batches that were diverted.
 	Repeated int64 `json:"repeated_lines,omitempty"`
 
@@ -136,7 +139,7 @@ func writeJSON(path string, from any) error {
 // Verify reads every page, and checks it and the totals.
 func (m *Manifest) Verify() error {
 	for _, f := range m.Files {
-		if err := m.eachPage(f, func([]byte) error { return nil }); err != nil {
+		if err := m.eachPage(f, func(*page, []byte) error { return nil }); err != nil {
 			return err
 		}
 	}
@@ -144,7 +147,7 @@ func (m *Manifest) Verify() error {
 }
 
 // eachPage passes on the checked pages of one file.
-func (m *Manifest) eachPage(want ShardFile, use func(data []byte) error) error {
+func (m *Manifest) eachPage(want ShardFile, use func(p *page, data []byte) error) error {
 	file, err := os.Open(m.path(want.Shard))
 	if err != nil {
 		return err
@@ -169,7 +172,7 @@ func (m *Manifest) eachPage(want ShardFile, use func(data []byte) error) error {
 			return fmt.Errorf("%s, at byte %d: %w", file.Name(), got.Bytes, err)
 		}
 		got.Lines, got.Bytes = got.Lines+p.lines(), got.Bytes+int64(len(data))
-		if err := use(data); err != nil {
+		if err := use(p, data); err != nil {
 			return err
 		}
 	}

@@ -3,7 +3,6 @@ package backup
 import (
 	"slices"
 
-	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
 )
 
@@ -27,11 +26,7 @@ func (m *Manifest) countRepeated(divertedTo []line.ShardID) (lines int64, err er
 	if len(divertedTo) == 0 {
 		return 0, nil
 	}
-	var deleted deletion.Set
-	err = m.eachDeletion(func(r *deletion.Record) error {
-		deleted = append(deleted, r)
-		return nil
-	})
+	deleted, err := m.deletions()
 	if err != nil {
 		return 0, err
 	}
@@ -64,11 +59,7 @@ func (m *Manifest) eachBatch(wanted func(line.ShardID) bool, visit func(*line.Ba
 		if !wanted(f.Shard) {
 			continue
 		}
-		err := m.eachPage(f, func(data []byte) error {
-			p, err := decodePage(data)
-			if err != nil {
-				return err
-			}
+		err := m.eachPage(f, func(p *page, _ []byte) error {
 			for _, b := range p.batches {
 				visit(b)
 			}

@@ -6,12 +6,14 @@ import (
 	"log"
 	"net/http"
 	"slices"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/client"
+	"github.com/shardlight/shardlight/internal/model/deletion"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
 // RestoreOptions are an operator's choices.
@@ -23,22 +25,14 @@ type RestoreOptions struct {
 	ApplyDeletes bool
 }
 
-// Restored counts the lines that had expired.
-type Restored struct {
-	// Renewed lines were given a new arrival.
-	Renewed int64
-	// LeftOut lines had expired before a delete, which therefore could not tell whether they matched.
-	LeftOut int64
-}
-
-// Restore writes backups into a running cluster. The doubt is
+// Restore writes backups into a running cluster, and returns the counts of each. The doubt is
 // recorded before the first line, so a restore that stops half way never passes
 // for a whole one. It tells notices of each shard that it has to wait for.
-func Restore(ctx context.Context, c *client.Client, backups []*Manifest, options RestoreOptions, notices *log.Logger) (Restored, error) {
+func Restore(ctx context.Context, c *client.Client, backups []*Manifest, options RestoreOptions, notices *log.Logger) ([]Restored, error) {
 	caller := newShardCaller(c, 0, notices)
 	if !options.ApplyDeletes {
 		if err := checkDeletions(ctx, caller, backups); err != nil {
-			return Restored{}, err
+			return nil, err
 		}
 	}
 	request := api.AdminRequest{Confirm: options.Confirm}
@@ -47,42 +41,88 @@ func Restore(ctx context.Context, c *client.Client, backups []*Manifest, options
 	}
 	request.Revoked = slices.Compact(slices.Sorted(slices.Values(request.Revoked)))
 	if err := c.Call(ctx, http.MethodPost, "/api/v1/admin/restore", request, nil); err != nil {
-		return Restored{}, err
+		return nil, err
 	}
+	if _, err := sendDeletions(ctx, caller, backups, "write-deletion"); err != nil {
+		return nil, err
+	}
+	r := &restore{shardCaller: caller}
+	if err := r.begin(ctx, backups, options); err != nil {
+		return nil, unfinished(err)
+	}
+	var counts []Restored
+	for _, m := range backups {
+		restored, err := r.write(ctx, m)
+		if err != nil {
+			return nil, unfinished(err)
+		}
+		counts = append(counts, restored)
+	}
+	return counts, nil
+}
 
-	var from map[string]int64
-	var err error
+func unfinished(err error) error {
+	return fmt.Errorf("the restore is unfinished, and is safe to run again: %w", err)
+}
+
+// restore is what the backups of one command share.
+type restore struct {
+	*shardCaller
+	info    clusterInfo
+	deleted deletion.Set
+	purged  []shardmap.Arrivals
+}
+
+// begin pools what the cluster and the backups know of deletes.
+func (r *restore) begin(ctx context.Context, backups []*Manifest, options RestoreOptions) (err error) {
+	if err := r.retry(ctx, func() error { return r.call(ctx, "info", struct{}{}, &r.info) }); err != nil {
+		return err
+	}
+	r.deleted, err = knownDeletions(ctx, r.shardCaller, backups, r.info.Records)
+	if err != nil {
+		return err
+	}
+	purged := purgedBy(backups, r.info.Cluster)
 	if !options.WithExpired {
-		from, err = deletedBefore(ctx, caller, backups)
+		r.purged = append(slices.Clone(purged), shardmap.Arrivals{Cluster: r.info.Cluster, Until: r.info.DeletedBefore})
+		if r.info.Lineage != nil {
+			r.purged = append(r.purged, r.info.Lineage.Purged...)
+		}
 	}
-	if err == nil {
-		_, err = sendDeletions(ctx, caller, backups, "write-deletion")
+	return r.inherit(ctx, shardmap.Lineage{Purged: purged})
+}
+
+func (r *restore) inherit(ctx context.Context, more shardmap.Lineage) error {
+	if r.info.Lineage == nil || len(more.Purged)+len(more.Imports) == 0 {
+		return nil
 	}
+	return r.retry(ctx, func() error { return r.call(ctx, "inherit", more, nil) })
+}
+
+func (r *restore) write(ctx context.Context, m *Manifest) (Restored, error) {
+	own, err := m.deletions()
 	if err != nil {
 		return Restored{}, err
 	}
-
-	var renewed, leftOut atomic.Int64
-	for _, m := range backups {
-		origin := Origin{Cluster: m.Cluster, Shards: m.Shards, Started: m.Started}
-		group, ctx := errgroup.WithContext(ctx)
-		group.SetLimit(shardsAtOnce)
-		for _, f := range m.Files {
-			group.Go(func() error {
-				shard := newShardCaller(c, f.Shard, notices)
-				return m.eachPage(f, func(data []byte) error {
-					var reply written
-					request := transfer{Page: data, Origin: origin, From: from[m.Cluster]}
-					err := shard.retry(ctx, func() error { return shard.call(ctx, "write", request, &reply) })
-					renewed.Add(reply.Renewed)
-					leftOut.Add(reply.LeftOut)
-					return err
-				})
+	t := &tally{own: own, all: r.deleted, counted: map[line.BatchID]bool{}}
+	common := transfer{Origin: Origin{Cluster: m.Cluster, Shards: m.Shards, Started: m.Started}}
+	common.leaveOut(r.purged)
+	group, writing := errgroup.WithContext(ctx)
+	group.SetLimit(shardsAtOnce)
+	for _, f := range m.Files {
+		group.Go(func() error {
+			shard, request := newShardCaller(r.client, f.Shard, r.notices), common
+			return m.eachPage(f, func(p *page, data []byte) error {
+				var reply written
+				request.Page, request.Deleted = data, t.deletedIn(p)
+				err := shard.retry(writing, func() error { return shard.call(writing, "write", request, &reply) })
+				t.add(p, request.Deleted, reply)
+				return err
 			})
-		}
-		if err := group.Wait(); err != nil {
-			return Restored{}, fmt.Errorf("the restore is unfinished, and is safe to run again: %w", err)
-		}
+		})
 	}
-	return Restored{renewed.Load(), leftOut.Load()}, nil
+	if err := group.Wait(); err != nil {
+		return Restored{}, err
+	}
+	return t.Restored, r.inherit(ctx, shardmap.Lineage{Imports: m.imports(t.arrivals, r.info.Cluster)})
 }

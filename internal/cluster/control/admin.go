@@ -62,8 +62,11 @@ func (c *controller) administer(m *msg.Admin) *msg.AdminReply {
 	if m.Operation == "status" {
 		return jsonReply(http.StatusOK, diagnose.Describe(c.facts()))
 	}
-	if m.Operation == msg.DeleteOperation {
-		return c.administerDelete(m.Request)
+	if m.Operation == msg.DeleteOperation || m.Operation == msg.AdoptDeleteOperation {
+		return c.administerDelete(m)
+	}
+	if m.Operation == msg.InheritOperation {
+		return c.inherit(m.Request)
 	}
 	if m.Operation == msg.AwaitDeletesOperation {
 		return c.awaitDeletes()

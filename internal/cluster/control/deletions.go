@@ -2,6 +2,7 @@ package control
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -17,13 +18,33 @@ import (
 
 var errTooSoon = errors.New("a shard is being repaired, and the last delete was only a moment ago")
 
-// administerDelete answers msg.DeleteOperation.
-func (c *controller) administerDelete(data []byte) *msg.AdminReply {
-	status, err := c.listDeletion(data)
+// administerDelete answers msg.DeleteOperation and msg.AdoptDeleteOperation.
+func (c *controller) administerDelete(m *msg.Admin) *msg.AdminReply {
+	status, err := c.listDeletion(m.Operation, m.Request)
 	if err != nil {
 		return jsonReply(status, api.Error{Error: err.Error()})
 	}
 	return c.awaitDeletes()
+}
+
+// inherit answers msg.InheritOperation.
+func (c *controller) inherit(data []byte) *msg.AdminReply {
+	var more shardmap.Lineage
+	if err := json.Unmarshal(data, &more); err != nil {
+		return jsonReply(http.StatusBadRequest, api.Error{Error: err.Error()})
+	}
+	add := func(_ *controller, d *draft, _ api.AdminRequest) (string, error) {
+		d.edit().Inherit(more, time.Now().UnixNano())
+		return "", nil
+	}
+	call := &adminCall{name: msg.InheritOperation, run: add, committed: make(chan struct{})}
+	if !c.submit(call) {
+		return jsonReply(http.StatusServiceUnavailable, api.Error{Error: "the controller changed"})
+	}
+	if call.err != nil {
+		return jsonReply(http.StatusServiceUnavailable, api.Error{Error: call.err.Error()})
+	}
+	return jsonReply(http.StatusOK, api.AdminReply{})
 }
 
 // awaitDeletes answers msg.AwaitDeletesOperation.
@@ -38,9 +59,13 @@ func (c *controller) awaitDeletes() *msg.AdminReply {
 
 // listDeletion stores a record, so that it outlives the nodes' disks, and then commits a map that lists it.
 // That map's horizon is at least that of any replica whose lines the record lists.
-func (c *controller) listDeletion(data []byte) (status int, err error) {
+func (c *controller) listDeletion(operation string, data []byte) (status int, err error) {
 	var r *deletion.Record
-	if len(data) > 0 {
+	add := (*shardmap.Map).AddDeletion
+	if operation == msg.AdoptDeleteOperation {
+		add = (*shardmap.Map).AdoptDeletion
+	}
+	if len(data) > 0 || operation == msg.AdoptDeleteOperation {
 		r, err = deletion.Decode(bytes.Clone(data))
 		if err != nil {
 			return http.StatusBadRequest, err
@@ -49,8 +74,8 @@ func (c *controller) listDeletion(data []byte) (status int, err error) {
 			return http.StatusServiceUnavailable, err
 		}
 	}
-	list := func(c *controller, d *draft, _ api.AdminRequest) (string, error) { return addDeletion(c, d, r) }
-	call := &adminCall{name: msg.DeleteOperation, run: list, committed: make(chan struct{})}
+	list := func(c *controller, d *draft, _ api.AdminRequest) (string, error) { return addDeletion(c, d, r, add) }
+	call := &adminCall{name: operation, run: list, committed: make(chan struct{})}
 	if !c.submit(call) {
 		return http.StatusServiceUnavailable, errors.New("the controller changed")
 	}
@@ -63,7 +88,7 @@ func (c *controller) listDeletion(data []byte) (status int, err error) {
 	return http.StatusConflict, call.err
 }
 
-func addDeletion(c *controller, d *draft, r *deletion.Record) (string, error) {
+func addDeletion(c *controller, d *draft, r *deletion.Record, add func(*shardmap.Map, *deletion.Record, int64)) (string, error) {
 	m := d.read()
 	if r != nil && m.HasDeletion(r.ID()) && !m.InForce(r.ID()) {
 		d.edit().SetLost(false, r.ID())
@@ -85,7 +110,7 @@ func addDeletion(c *controller, d *draft, r *deletion.Record) (string, error) {
 	if m.DeletionMustWait(now, c.roster.reports) {
 		return "", errTooSoon
 	}
-	d.edit().AddDeletion(r, now)
+	add(d.edit(), r, now)
 	return "", nil
 }
 

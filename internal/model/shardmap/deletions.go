@@ -27,7 +27,7 @@ type Deletion struct {
 	At int64
 	// Lines and Bytes are the record's, or 0 if the delete listed no line.
 	Lines, Bytes int
-	// Horizon is the map's at that time. The delete removes every batch that arrived before it.
+	// Horizon is the map's at that time, or 0 if a restore brought the record. The delete removes every batch that arrived before it.
 	Horizon int64
 	// Erased means that every node has reported its disk to be free of the lines.
 	Erased bool
@@ -123,15 +123,20 @@ func (m *Map) NeedsDeletion(r *deletion.Record) bool {
 }
 
 // AddDeletion lists a delete, if it is needed. FenceDeletions must follow.
-func (m *Map) AddDeletion(r *deletion.Record, now int64) {
+func (m *Map) AddDeletion(r *deletion.Record, now int64) { m.addDeletion(r, m.Horizon, now) }
+
+// AdoptDeletion is AddDeletion for a backup's record. Nobody has asked to delete what has expired here, so it removes only its own lines.
+func (m *Map) AdoptDeletion(r *deletion.Record, now int64) { m.addDeletion(r, 0, now) }
+
+func (m *Map) addDeletion(r *deletion.Record, horizon, now int64) {
 	if !m.NeedsDeletion(r) {
 		return
 	}
-	d := Deletion{At: now, Horizon: m.Horizon}
+	d := Deletion{At: now, Horizon: horizon}
 	if r != nil {
 		d.ID, d.Lines, d.Bytes = r.ID(), r.Lines(), len(r.Bytes())
 	} else {
-		binary.BigEndian.PutUint64(d.ID[:], uint64(m.Horizon))
+		binary.BigEndian.PutUint64(d.ID[:], uint64(horizon))
 	}
 	m.Deletions = append(slices.Clip(m.Deletions), d)
 }

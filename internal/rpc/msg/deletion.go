@@ -39,3 +39,7 @@ type AskDeletion struct {
 
 func (*AskDeletion) Kind() Kind         { return 132 }
 func (m *AskDeletion) Walk(c *pb.Codec) { pb.Array(c, 1, m.ID[:]) }
+
+// AdoptDeleteOperation is DeleteOperation for a backup's record, which leaves expired lines alone.
+// InheritOperation adds to the map's lineage. Its Request is a shardmap.Lineage, in JSON.
+const AdoptDeleteOperation, InheritOperation = "adopt-delete", "inherit"

@@ -1,0 +1,117 @@
+package shardmap
+
+import (
+	"slices"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/pb"
+)
+
+// A delete removes every batch that has expired, and no record lists those. So a restore has to leave
+// them out by their arrivals. Batches go from one cluster to another in backups, and a horizon says
+// nothing about those that were never here. The lineage says which ones were.
+
+// maxLineage bounds each of a Lineage's lists. Forgetting the oldest entry only lets a restore keep more.
+const maxLineage = 500
+
+// Arrivals is the batches of one cluster's backups that have From <= arrival < Until.
+type Arrivals struct {
+	Cluster string `json:"cluster"`
+	From    int64  `json:"from"`
+	Until   int64  `json:"until"`
+	// Shards, unless it is empty, narrows the span to the files of those shards.
+	Shards []line.ShardID `json:"shards,omitempty"`
+}
+
+// Has reports whether the span has a batch of its cluster.
+func (s Arrivals) Has(shard line.ShardID, arrival int64) bool {
+	return s.From <= arrival && arrival < s.Until && (len(s.Shards) == 0 || slices.Contains(s.Shards, shard))
+}
+
+func (s Arrivals) covers(other Arrivals) bool {
+	return s.Cluster == other.Cluster && s.From <= other.From && other.Until <= s.Until && (len(s.Shards) == 0 || slices.Equal(s.Shards, other.Shards))
+}
+
+// Walk implements pb.Walker.
+func (s *Arrivals) Walk(c *pb.Codec) {
+	pb.String(c, 1, &s.Cluster)
+	pb.Int(c, 2, &s.From)
+	pb.Int(c, 3, &s.Until)
+	pb.Uints(c, 4, &s.Shards)
+}
+
+// Import is another cluster's batches that a restore has brought in.
+type Import struct {
+	Arrivals
+	// Those that had arrived before Horizon may have arrived anew, at Renewed or earlier. Both are 0 if none has.
+	Horizon int64 `json:"horizon,omitempty"`
+	Renewed int64 `json:"renewed,omitempty"`
+}
+
+// Walk implements pb.Walker.
+func (i *Import) Walk(c *pb.Codec) {
+	i.Arrivals.Walk(c)
+	pb.Int(c, 5, &i.Horizon)
+	pb.Int(c, 6, &i.Renewed)
+}
+
+// before returns the batches that a delete with that horizon has removed.
+func (i Import) before(horizon int64) Arrivals {
+	i.Until = min(i.Until, horizon)
+	if horizon <= i.Renewed {
+		i.From = max(i.From, i.Horizon)
+	}
+	return i.Arrivals
+}
+
+// Lineage is what a cluster has learnt from restores. Only restores read it, and backups pass it on.
+type Lineage struct {
+	// Purged are batches that had expired at a delete.
+	Purged  []Arrivals `json:"purged,omitempty"`
+	Imports []Import   `json:"imports,omitempty"`
+}
+
+// Walk implements pb.Walker.
+func (l *Lineage) Walk(c *pb.Codec) {
+	pb.Structs(c, 1, &l.Purged)
+	pb.Structs(c, 2, &l.Imports)
+}
+
+// withPurged adds a span to a list, which it may change.
+func withPurged(spans []Arrivals, s Arrivals) []Arrivals {
+	if s.From >= s.Until || slices.ContainsFunc(spans, func(known Arrivals) bool { return known.covers(s) }) {
+		return spans
+	}
+	return append(slices.DeleteFunc(spans, s.covers), s)
+}
+
+// LineageNow returns the lineage, with what this cluster's deletes have purged of its imports.
+func (m *Map) LineageNow() Lineage {
+	l, horizon := Lineage{Purged: slices.Clone(m.Lineage.Purged)}, m.DeletedBefore()
+	for _, i := range m.Lineage.Imports {
+		purged := i.before(horizon)
+		l.Purged = withPurged(l.Purged, purged)
+		if !purged.covers(i.Arrivals) {
+			l.Imports = append(l.Imports, i)
+		}
+	}
+	return l
+}
+
+// Inherit adds to the lineage. Each import's Renewed must be a time by which all of it had been written.
+// now is in Unix nanoseconds.
+func (m *Map) Inherit(more Lineage, now int64) {
+	l := m.LineageNow()
+	for _, s := range more.Purged {
+		l.Purged = withPurged(l.Purged, s)
+	}
+	for _, i := range more.Imports {
+		i.Horizon = max(i.Horizon, m.Horizon)
+		if i.Horizon <= i.From {
+			i.Horizon, i.Renewed = 0, 0
+		}
+		l.Imports = append(slices.DeleteFunc(l.Imports, func(earlier Import) bool { return i.covers(earlier.Arrivals) }), i)
+	}
+	m.Lineage = Lineage{Purged: l.Purged[max(0, len(l.Purged)-maxLineage):], Imports: l.Imports[max(0, len(l.Imports)-maxLineage):]}
+	m.LineageSet = max(now, m.LineageSet+1)
+}

@@ -20,17 +20,54 @@ type leftover struct {
 	stream string
 }
 
-// openLeftovers locks the directories of a cluster that are free and have unsent requests or spools.
-func (s *shipper) openLeftovers(ctx context.Context, root string) (found []leftover, _ error) {
+// stateDirs returns the directories whose outboxes this run answers for.
+func (s *shipper) stateDirs(root string) ([]string, error) {
 	entries, err := os.ReadDir(root)
-	if err != nil {
-		return nil, err
-	}
 	dirs := []string{root}
 	for _, entry := range entries {
-		if entry.IsDir() && strings.HasPrefix(entry.Name(), sparePrefix) {
+		if s.Shared && entry.IsDir() && strings.HasPrefix(entry.Name(), sparePrefix) {
 			dirs = append(dirs, filepath.Join(root, entry.Name()))
 		}
+	}
+	return dirs, err
+}
+
+// sendFreeOutboxes makes room on a full disk, and needs none.
+func (s *shipper) sendFreeOutboxes(ctx context.Context, root string) error {
+	dirs, _ := s.stateDirs(root) // there may have been no room to make it
+	for _, dir := range dirs {
+		if !hasRequests(dir) {
+			continue
+		}
+		locked, err := tryLock(dir)
+		if locked != nil {
+			err = s.sendOutbox(ctx, dir)
+			locked.Close()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sendOutbox empties that of a directory which is locked.
+func (s *shipper) sendOutbox(ctx context.Context, dir string) error {
+	b, err := s.reopen(dir)
+	if err == nil {
+		err = leftover{outbox: b.outbox, stream: b.state.Stream}.empty(ctx, s.link)
+	}
+	if errors.Is(err, context.Canceled) {
+		return nil
+	}
+	return err
+}
+
+// openLeftovers locks the directories of a cluster that are free and have unsent requests or spools.
+func (s *shipper) openLeftovers(ctx context.Context, root string) (found []leftover, _ error) {
+	dirs, err := s.stateDirs(root)
+	if err != nil {
+		return nil, err
 	}
 	for _, dir := range dirs {
 		l, err := s.openLeftover(ctx, dir)
@@ -45,9 +82,8 @@ func (s *shipper) openLeftovers(ctx context.Context, root string) (found []lefto
 }
 
 func (s *shipper) openLeftover(ctx context.Context, dir string) (leftover, error) {
-	requests, err := fs.Glob(os.DirFS(dir), "*.request")
-	if len(requests) == 0 && !hasSpools(dir) {
-		return leftover{}, err
+	if !hasRequests(dir) && !hasSpools(dir) {
+		return leftover{}, nil
 	}
 	locked, err := tryLock(dir)
 	if locked == nil {
@@ -63,6 +99,11 @@ func (s *shipper) openLeftover(ctx context.Context, dir string) (leftover, error
 		return leftover{}, err
 	}
 	return leftover{locked, b.outbox, b.state.Stream}, nil
+}
+
+func hasRequests(dir string) bool {
+	requests, _ := fs.Glob(os.DirFS(dir), "*.request") // the pattern is sound
+	return len(requests) > 0
 }
 
 func hasSpools(dir string) bool {
@@ -89,15 +130,11 @@ func (s *shipper) recoverSpools(ctx context.Context, dir string, pipes map[ident
 		}
 		failure, saved := b.drainSpools(pipes), s.link.saved.Load()
 		if failure == nil {
+			s.report.resolved(dir)
 			break
 		}
 		if isDiskFull(failure) {
-			b, err = s.reopen(dir) // a batch is of no use after a failed commit
-			if err != nil {
-				return err
-			}
-			err = leftover{outbox: b.outbox, stream: b.state.Stream}.empty(ctx, s.link)
-			if err != nil && !errors.Is(err, context.Canceled) {
+			if err := s.sendOutbox(ctx, dir); err != nil {
 				return err
 			}
 		}

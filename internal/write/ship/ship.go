@@ -121,27 +121,27 @@ func Run(ctx context.Context, config Config) (Progress, error) {
 	if err != nil {
 		return Progress{}, err
 	}
-	dir := s.StateDir
+	root := s.StateDir
 	if s.Shared {
 		cluster, err := s.link.clusterID(ctx)
 		if err != nil {
 			return Progress{}, err
 		}
-		dir = filepath.Join(dir, "cluster-"+url.PathEscape(cluster))
+		root = filepath.Join(root, "cluster-"+url.PathEscape(cluster))
 	}
-	root := dir
 	ids := s.addPipes(pipes)
-	locked, dir, err := lock(ctx, root, s.Shared && len(files) == 0, ids)
+	locked, err := s.begin(ctx, root, files, ids)
+	for isDiskFull(err) {
+		saved := s.link.saved.Load()
+		if failure := s.sendFreeOutboxes(ctx, root); failure != nil || s.link.saved.Load() == saved {
+			return Progress{Saved: s.link.saved.Load()}, errors.Join(err, failure)
+		}
+		locked, err = s.begin(ctx, root, files, ids)
+	}
 	if err != nil {
 		return Progress{}, err
 	}
 	defer locked.Close()
-	if err := s.recoverSpools(ctx, dir, ids); err != nil {
-		return Progress{}, err
-	}
-	if err := s.open(dir, files); err != nil {
-		return Progress{}, err
-	}
 	defer s.tracker.close()
 	if err := s.openPipes(ids); err != nil {
 		return Progress{}, err
@@ -159,6 +159,23 @@ func Run(ctx context.Context, config Config) (Progress, error) {
 	s.batch.untimed.tellTotals(s.report)
 	s.batch.unzoned.tellTotals(s.report)
 	return s.progress(), err
+}
+
+// begin locks a state directory, and opens it. Each step needs room on the disk.
+func (s *shipper) begin(ctx context.Context, root string, files patterns, ids map[identity]bool) (*os.File, error) {
+	locked, dir, err := lock(ctx, root, s.Shared && len(files) == 0, ids)
+	if err != nil {
+		return nil, err
+	}
+	err = s.recoverSpools(ctx, dir, ids)
+	if err == nil {
+		err = s.open(dir, files)
+	}
+	if err != nil {
+		locked.Close()
+		return nil, err
+	}
+	return locked, nil
 }
 
 // sortInputs tells files from pipes, and catches mistakes before anything is sent.

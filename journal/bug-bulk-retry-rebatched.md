@@ -13,8 +13,8 @@ stores nothing twice, and then writes only its other documents. A document is le
 
 A write that no node was sent is not kept. That is most of what an outage or an overload refuses, and finishing it would store documents whose retry may go elsewhere.
 
-**What stays.** A differently batched retry still repeats lines [at another gateway, or after a lost reply](bug-retry-at-another-gateway.md). So it does after a restart, or past 64 MiB of such refusals.
-A request that mixes refused documents with new ones [loses its own key](bug-merged-bulk-loses-its-key.md).
+**What stays.** A differently batched retry still repeats lines [after a lost reply or a restart](bug-refusal-is-out-of-reach.md), or past 64 MiB of such refusals.
+Later fixes cover [other gateways](bug-retry-at-another-gateway.md), and a request that [mixes refused documents with new ones](bug-merged-bulk-loses-its-key.md).
 
 **What was weighed.**
 

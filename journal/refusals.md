@@ -33,4 +33,4 @@ finds no repeats from any sender, and requires that.
   retry. A client that closes its sending half looks the same, and still reads its 200. Its
   ticket would let an equal request be acknowledged and not stored.
 - **Lines with no time** would get another arrival time, and so different content under one ID.
-- **Other gateways** know nothing of a ticket. Sharing them would put control on the write path.
+- **Other gateways** knew nothing of a ticket. They now [ask its holder for it](bug-retry-at-another-gateway.md).

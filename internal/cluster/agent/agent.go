@@ -42,6 +42,8 @@ type Config struct {
 	// OnRevoked, if set, is given the revoked tokens of each map, and none while
 	// control says that the cluster is yet to be created.
 	OnRevoked func(tokenIDs []string)
+	// OnNotice, which a gateway may set, is given the notices of other gateways. It must not block, and calls answer once.
+	OnNotice func(body []byte, answer func([]byte))
 
 	// The rest is for nodes. A member with no Reports is a gateway.
 	Zone    string
@@ -83,6 +85,11 @@ type Agent struct {
 	// located is set once this run has met one of its own control members. It is locate's.
 	located bool
 
+	// noticeLink is controller, if that takes notices. caughtUp ends at its first reply, or after noticePatience.
+	noticeLink atomic.Pointer[wire.Link]
+	caughtUp   context.Context
+	catchUp    context.CancelFunc
+
 	// received is the newest map, which becomes current once it is saved.
 	receiving sync.Mutex
 	received  atomic.Pointer[shardmap.Map]
@@ -114,6 +121,7 @@ func Start(ctx context.Context, config Config) (*Agent, error) {
 	}
 	a.registerMetrics()
 	a.ctx, a.fail = context.WithCancelCause(ctx)
+	a.caughtUp, a.catchUp = context.WithTimeout(a.ctx, noticePatience)
 	a.wg.Go(a.keep)
 	a.wg.Go(a.followController)
 	a.wg.Go(a.askNodesWhileCutOff)

@@ -41,6 +41,7 @@ func (a *Agent) followController() {
 		pool.Retain(func(t wire.Target) bool { return t == link.Target() })
 		err := a.beatUntilFailure(link)
 		a.controller.Store(nil)
+		a.noticeLink.Store(nil)
 		a.config.Log.Debug("lost the controller", "addr", link.Target().Address, "error", err)
 		// The controller knows by the connection which map a member has.
 		pool.Retain(func(wire.Target) bool { return false })
@@ -85,6 +86,10 @@ func (a *Agent) beatUntilFailure(link *wire.Link) error {
 				a.noteUncreated()
 			}
 			a.controller.Store(link)
+			if reply.Notices {
+				a.noticeLink.Store(link)
+			}
+			a.catchUp()
 		default:
 			return fmt.Errorf("unexpected reply %T", reply)
 		}
@@ -106,7 +111,7 @@ func (a *Agent) heartbeat(first bool) *msg.Heartbeat {
 	c, id, disk, m := &a.config, a.identity.Load(), a.disk.Load(), a.received.Load()
 	beat := &msg.Heartbeat{
 		Gateway: a.isGateway(), Name: c.Name, Address: c.Address, Zone: c.Zone, Machine: c.Machine, Run: thisRun, Accepted: a.accepted.Load(),
-		Cluster: id.Cluster, Node: id.Node, Version: versionOf(m), Release: c.Release,
+		Cluster: id.Cluster, Node: id.Node, Version: versionOf(m), Release: c.Release, Notices: c.OnNotice != nil,
 		Clock: time.Now().UnixNano(), DiskUsed: disk.used, DiskTotal: disk.total, Stored: disk.stored, Unconverted: disk.unconverted,
 	}
 	if m != nil {
@@ -142,10 +147,13 @@ func call(ctx context.Context, link *wire.Link, m msg.Message, timeout time.Dura
 	return link.Call(ctx, m)
 }
 
-// updates receives the maps that the controller pushes.
+// updates receives the maps and notices that the controller pushes.
 type updates struct{ *Agent }
 
-func (u updates) Handle(c *wire.Conn, _ uint64, m msg.Message) {
+func (u updates) Handle(c *wire.Conn, id uint64, m msg.Message) {
+	if notice, ok := m.(*msg.Notice); ok {
+		u.hearNotice(c, id, notice)
+	}
 	if update, ok := m.(*msg.MapUpdate); ok && u.receive(update.Delta) != nil {
 		c.Close() // a new connection starts from the map that this member has
 	}

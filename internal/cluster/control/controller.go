@@ -36,6 +36,7 @@ type controller struct {
 	revision int64
 	roster   *roster
 	feed     feed
+	notices  notices
 	planner  *placement.Planner
 	grower   placement.Grower
 	horizon  horizonClock
@@ -57,7 +58,7 @@ func (m *Member) lead(ctx context.Context, e *etcd) error {
 	if err != nil {
 		return err
 	}
-	c := &controller{member: m, etcd: e, done: make(chan struct{}), revision: revision, roster: newRoster(), planner: placement.NewPlanner(m.config.Policy)}
+	c := &controller{member: m, etcd: e, done: make(chan struct{}), revision: revision, roster: newRoster(), notices: newNotices(), planner: placement.NewPlanner(m.config.Policy)}
 	if stored != nil {
 		if err := m.belongTo(stored.Cluster); err != nil {
 			return err
@@ -112,6 +113,7 @@ func (c *controller) tick(ctx context.Context, elapsed time.Duration) error {
 	c.mu.Lock()
 	started := time.Now()
 	c.roster.advance(elapsed)
+	c.notices.advance(c.roster)
 	calls := c.requests
 	c.requests = nil
 	next := c.plan(calls)
@@ -227,7 +229,16 @@ func (c *controller) handle(conn *wire.Conn, id uint64, m msg.Message) {
 		if !c.planner.CutOff() {
 			c.heardAt = c.roster.now
 		}
-		_ = conn.SendNow(id, c.hear(conn, m)) // the member beats again
+		reply := c.hear(conn, m)
+		if m.Notices && c.roster.isUp(conn) {
+			c.notices.subscribe(conn)
+			reply.Notices = true
+		}
+		_ = conn.SendNow(id, reply) // the member beats again
+	case *msg.Notice:
+		c.notices.post(c.roster, conn, id, m)
+	case *msg.NoticeAnswers:
+		c.notices.answer(c.roster, conn, id, m)
 	case *msg.MapUpdate:
 		c.takeOffer(m)
 	default:
@@ -239,6 +250,7 @@ func (c *controller) closed(conn *wire.Conn) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.roster.disconnect(conn)
+	delete(c.notices.readers, conn)
 }
 
 func (c *controller) logChanges(next *shardmap.Map) {

@@ -66,6 +66,8 @@ type Heartbeat struct {
 	Followed uint64
 	// Counted is the member's own count of the map's Tally, or 0.
 	Counted int64
+	// Notices means that the gateway takes Notice messages.
+	Notices bool
 }
 
 func (*Heartbeat) Kind() Kind { return 70 }
@@ -97,6 +99,7 @@ func (m *Heartbeat) Walk(c *pb.Codec) {
 	pb.Uint(c, 71, &m.Followed)
 	pb.List(c, 72, &m.Lacking, walkDeletionID)
 	pb.Bool(c, 73, &m.Fetching)
+	pb.Bool(c, 90, &m.Notices)
 }
 
 // HeartbeatReply answers a Heartbeat.
@@ -108,6 +111,8 @@ type HeartbeatReply struct {
 	WantMap bool
 	// Uncreated means that there is no cluster yet, and so no map to wait for.
 	Uncreated bool
+	// Notices means that the controller takes Notice messages, and has sent those that it had kept.
+	Notices bool
 }
 
 func (*HeartbeatReply) Kind() Kind { return 71 }
@@ -116,6 +121,7 @@ func (m *HeartbeatReply) Walk(c *pb.Codec) {
 	pb.Bool(c, 2, &m.Final)
 	pb.Bool(c, 3, &m.WantMap)
 	pb.Bool(c, 4, &m.Uncreated)
+	pb.Bool(c, 10, &m.Notices)
 }
 
 // MapUpdate carries a shardmap.Delta, encoded once for all who need it.

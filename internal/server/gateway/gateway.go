@@ -68,10 +68,16 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	agentCtx, stopAgent := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopAgent()
 	var serving atomic.Pointer[search.Service] // Heartbeats start before the service can.
+	var senders *intake.Service
+	sendersMade := make(chan struct{})
 	maps, err := agent.Start(agentCtx, agent.Config{
 		Name: env.Name, Dir: env.Dir, Address: publicURL(env), Control: env.Control, Release: member.Version(),
 		Security: env.Security, Log: env.Log, Metrics: env.Metrics, OnRevoked: env.Guard.SetRevoked,
 		SlowShards: func() []line.ShardID { return serving.Load().SlowShards() },
+		OnNotice: func(body []byte, answer func([]byte)) {
+			<-sendersMade
+			senders.Hear(body, answer)
+		},
 	})
 	if err != nil {
 		return err
@@ -89,10 +95,10 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 		Now: searches.ArrivalTime, Saved: saved,
 	})
 	defer writer.Close()
-	senders := intake.New(intake.Config{
+	senders = intake.New(intake.Config{
 		Writer: writer, Pacer: senderPacer, Caller: guard.Caller, Metrics: env.Metrics, Log: env.Log,
 		Now: searches.ArrivalTime, SyslogZone: config.SyslogZone, ElasticVersion: config.ElasticVersion,
-		Token: guard.GrantName,
+		Token: guard.GrantName, Peers: maps, Map: maps.Current,
 		Rate: func(token string) uint64 {
 			if m := maps.Current(); m != nil {
 				return m.RateOf(token)
@@ -106,6 +112,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 			return ""
 		},
 	})
+	close(sendersMade)
 
 	ports, err := openSenderPorts(env, config, senders)
 	if err != nil {
@@ -141,6 +148,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 		grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopGrace)
 		defer cancel()
 		_ = server.Shutdown(grace) // what outlasts the grace, such as a tail, is cut
+		senders.HandOver(agentCtx)
 		return nil
 	})
 	return group.Wait()

@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/pb"
 )
 
 // Both errors mean "send it again later". Part of the request may be stored.
@@ -47,4 +48,10 @@ type Request struct {
 type Attempt struct {
 	ID    line.BatchID // zero until the first Write
 	homes []line.ShardID
+}
+
+// Walk implements pb.Walker, so that another gateway can resume the attempt.
+func (a *Attempt) Walk(c *pb.Codec) {
+	pb.Array(c, 1, a.ID[:])
+	pb.Uints(c, 2, &a.homes)
 }

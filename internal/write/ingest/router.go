@@ -125,6 +125,10 @@ func (r *Router) Start(now, deadline time.Duration, b *line.Batch, keyed bool, d
 
 // Resume is Start for an unkeyed batch that keeps the Home that an earlier Start gave it.
 func (r *Router) Resume(now, deadline time.Duration, b *line.Batch, done func(error)) {
+	if int(b.Home) >= r.layout.Written() { // Another gateway began it, by a later map.
+		done(Unsent{ErrUnavailable})
+		return
+	}
 	r.start(now, deadline, b, false, done)
 }
 

@@ -5,6 +5,8 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"slices"
+	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/write/ingest"
@@ -13,10 +15,10 @@ import (
 
 // documents writes the chunks of one request whose lines all have their sender's IDs.
 type documents struct {
-	writer   Writer
-	doubtful *doubtfulWrites
-	token    string
-	taken    map[uint64]int
+	service *Service
+	token   string
+	// seen counts the documents so far.
+	seen map[documentHash]int
 	// sent has each chunk that may be stored, by number.
 	sent []sentChunk
 }
@@ -29,44 +31,142 @@ type sentChunk struct {
 
 // write saves a chunk. Its documents that an earlier request may have stored are saved as that request's.
 func (d *documents) write(ctx context.Context, request ingest.Request) error {
-	if d.taken == nil {
-		d.taken = map[uint64]int{}
+	held, err := d.saveEarlier(ctx, request)
+	if err != nil {
+		return err
 	}
-	held, earlier := d.doubtful.find(d.token, request.Records, d.taken)
-	for _, w := range earlier {
-		if err := w.finish(ctx, d.writer); err != nil {
-			return err
-		}
-	}
-	var err error
 	if len(held) < len(request.Records) {
-		err = d.writer.Write(ctx, without(request, held))
+		err = d.service.config.Writer.Write(ctx, without(request, held))
 	}
-	if _, unsent := errors.AsType[ingest.Unsent](err); !unsent {
+	if !isUnsent(err) {
 		request.Records, request.Sizes = nil, nil
 		d.sent = append(d.sent, sentChunk{request, held})
 	}
 	return err
 }
 
+// saveEarlier returns the rising indexes of the chunk's documents that are saved as other requests'.
+func (d *documents) saveEarlier(ctx context.Context, request ingest.Request) (held []int, err error) {
+	s := d.service
+	earlier, merged := s.merges.get(*request.Digest)
+	if !merged && s.hints.isEmpty() && s.doubtful.isEmpty() {
+		return nil, nil
+	}
+	now, err := s.config.Now(ctx)
+	layout := s.config.Map()
+	if err != nil || layout == nil {
+		return nil, ingest.ErrUnavailable
+	}
+	if merged && earlier.holds(layout, now) {
+		held = earlier.without
+	}
+	rest := omit(d.list(request.Records), held)
+	if len(rest) == 0 || s.hints.has(hintOf(without(request, held).Digest[:])) {
+		return held, nil // This very write has been refused, so making it again stores nothing twice.
+	}
+	here, err := s.doubtful.save(ctx, s.config.Writer, d.token, rest)
+	if err != nil {
+		return nil, err
+	}
+	elsewhere, err := d.saveElsewhere(ctx, omit(rest, here))
+	if err != nil || len(here)+len(elsewhere) == 0 {
+		return held, err
+	}
+	if len(held) > 0 {
+		now = earlier.at
+	}
+	held = slices.Compact(slices.Sorted(slices.Values(slices.Concat(held, here, elsewhere))))
+	m := merge{digest: *request.Digest, without: held, at: now, losses: lossesOf(layout)}
+	s.merges.put(m)
+	s.tell(ctx, tellWait, notice{merges: []merge{m}})
+	return held, nil
+}
+
+func (d *documents) list(records []line.Record) []document {
+	if d.seen == nil {
+		d.seen = map[documentHash]int{}
+	}
+	list := make([]document, len(records))
+	for i, hash := range hashDocuments(records) {
+		list[i] = document{index: i, hash: hash, equals: d.seen[hash]}
+		d.seen[hash]++
+	}
+	return list
+}
+
+// omit removes the documents that have some rising indexes.
+func omit(list []document, indexes []int) []document {
+	return slices.DeleteFunc(list, func(doc document) bool {
+		_, found := slices.BinarySearch(indexes, doc.index)
+		return found
+	})
+}
+
+// saveElsewhere has other gateways finish their doubtful writes that hold any of the documents, and returns the indexes of those.
+func (d *documents) saveElsewhere(ctx context.Context, list []document) (indexes []int, err error) {
+	s := d.service
+	// Two gateways may hold the same write, so they cannot tell a second copy from the first.
+	list = slices.DeleteFunc(list, func(doc document) bool { return doc.equals > 0 || !s.hints.has(hintOf(doc.hash[:])) })
+	if len(list) == 0 {
+		return nil, nil
+	}
+	deadline, _ := ctx.Deadline()
+	wait := time.Until(deadline)
+	question := notice{token: d.token, wait: wait - tellWait}
+	for _, doc := range list {
+		question.documents = append(question.documents, doc.hash)
+	}
+	for _, answer := range s.ask(ctx, wait, question) {
+		if answer.failed {
+			return nil, ingest.ErrBusy
+		}
+		for _, i := range answer.saved {
+			indexes = append(indexes, list[i].index)
+		}
+	}
+	if time.Until(deadline) < tellWait { // An answer may have been cut off.
+		return nil, ingest.ErrBusy
+	}
+	return indexes, nil
+}
+
+// saveDocuments answers another gateway's saveElsewhere.
+func (s *Service) saveDocuments(question *notice) *notice {
+	ctx, cancel := context.WithTimeout(context.Background(), question.wait)
+	defer cancel()
+	list := make([]document, len(question.documents))
+	for i, hash := range question.documents {
+		list[i] = document{index: i, hash: hash}
+	}
+	saved, err := s.doubtful.save(ctx, s.config.Writer, question.token, list)
+	return &notice{saved: saved, failed: err != nil}
+}
+
 var errEnough = errors.New("no further chunk was sent")
 
-// refused keeps the writes that may be stored. Their records are gone, so it has the request decoded again.
-func (d *documents) refused(decode func(sink func(normal.Chunk) error)) {
+// refused keeps the writes that may be stored, and returns their hints. Their records are gone, so it has the request decoded again.
+func (d *documents) refused(decode func(sink func(normal.Chunk) error)) (hints []uint64) {
 	if len(d.sent) == 0 {
-		return
+		return nil
 	}
 	decode(func(chunk normal.Chunk) error {
 		sent := d.sent[chunk.Number]
 		sent.request.Records, sent.request.Sizes = chunk.Records, chunk.Sizes
 		if len(sent.without) < len(chunk.Records) {
-			d.doubtful.put(d.token, without(sent.request, sent.without))
+			request := without(sent.request, sent.without)
+			hashes := hashDocuments(request.Records)
+			d.service.doubtful.put(d.token, request, hashes)
+			hints = append(hints, hintOf(request.Digest[:]))
+			for _, hash := range hashes[:min(len(hashes), max(hintGeneration-len(hints), 0))] {
+				hints = append(hints, hintOf(hash[:]))
+			}
 		}
 		if chunk.Number == len(d.sent)-1 {
 			return errEnough
 		}
 		return nil
 	})
+	return hints
 }
 
 // without returns a keyed request less the records at some rising indexes. Other records need other batch IDs.

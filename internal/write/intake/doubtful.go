@@ -3,12 +3,14 @@ package intake
 import (
 	"container/list"
 	"context"
-	"hash/maphash"
+	"encoding/binary"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/write/ingest"
@@ -19,7 +21,7 @@ const (
 	doubtfulBytes = 64 << 20
 	doubtfulTime  = 10 * time.Minute
 	// What a record and a field take there, beyond their text.
-	doubtfulRecordBytes, doubtfulFieldBytes = 160, 32
+	doubtfulRecordBytes, doubtfulFieldBytes = 200, 32
 )
 
 // doubtfulWrites lets a sender retry documents that have IDs in other requests than at first.
@@ -29,17 +31,17 @@ const (
 // nothing twice, and leaves the document out of its own. So a document is only ever left
 // out once a batch that holds it has just been saved, and forgetting a write loses nothing.
 type doubtfulWrites struct {
-	mu     sync.Mutex
-	byAge  list.List // of *doubtfulWrite, from the longest unused
-	places map[uint64][]place
-	bytes  int
+	mu       sync.Mutex
+	byAge    list.List                        // of *doubtfulWrite, from the longest unused
+	places   map[documentKey][]*doubtfulWrite // once for each copy of the document
+	byDigest map[[32]byte]*doubtfulWrite
+	bytes    int
 }
 
 // doubtfulWrite is one chunk of a refused request.
 type doubtfulWrite struct {
 	request ingest.Request // with a Digest, and records of its own
-	token   string
-	hashes  []uint64 // of its records, each once
+	keys    []documentKey  // of its records, each once
 	bytes   int
 
 	// These are guarded by doubtfulWrites.mu.
@@ -50,34 +52,34 @@ type doubtfulWrite struct {
 	saves atomic.Uint64
 }
 
-// place is where a document is.
-type place struct {
-	write *doubtfulWrite
-	index int
+// documentHash covers a document's time, message and fields, with its index and ID among those. It is the same at every gateway.
+// As in job.digest, a collision would need the same token too.
+type documentHash [16]byte
+
+type documentKey struct {
+	token string
+	hash  documentHash
 }
 
-var documentSeed = maphash.MakeSeed()
-
-func hashDocument(token string, r *line.Record) uint64 {
-	var h maphash.Hash
-	h.SetSeed(documentSeed)
-	maphash.WriteComparable(&h, r.Time)
-	h.WriteString(token)
-	h.WriteString(r.Message)
-	for _, f := range r.Fields {
-		h.WriteString(f.Value)
+func hashDocuments(records []line.Record) []documentHash {
+	hashes := make([]documentHash, len(records))
+	var text []byte
+	add := func(s string) { text = append(binary.AppendUvarint(text, uint64(len(s))), s...) }
+	for i := range records {
+		text = binary.BigEndian.AppendUint64(text[:0], uint64(records[i].Time))
+		add(records[i].Message)
+		for _, f := range records[i].Fields {
+			add(f.Name)
+			add(f.Value)
+		}
+		hashes[i] = xxh3.Hash128(text).Bytes()
 	}
-	return h.Sum64()
+	return hashes
 }
 
-func (p place) holds(token string, r *line.Record) bool {
-	held := &p.write.request.Records[p.index]
-	return p.write.token == token && held.Time == r.Time && held.Message == r.Message && slices.Equal(held.Fields, r.Fields)
-}
-
-// put keeps a copy of a write, in place of those that have been unused for longest.
-func (d *doubtfulWrites) put(token string, request ingest.Request) {
-	w := &doubtfulWrite{request: request, token: token, turn: make(chan struct{}, 1)}
+// put keeps a copy of a write, in place of those that have been unused for longest. hashes are those of its records.
+func (d *doubtfulWrites) put(token string, request ingest.Request, hashes []documentHash) {
+	w := &doubtfulWrite{request: request, turn: make(chan struct{}, 1)}
 	for i := range request.Records {
 		w.bytes += request.Records[i].Size() + doubtfulRecordBytes + doubtfulFieldBytes*len(request.Records[i].Fields)
 	}
@@ -87,21 +89,31 @@ func (d *doubtfulWrites) put(token string, request ingest.Request) {
 	// Copying under the lock keeps many refusals at once within the bound.
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if known := d.byDigest[*request.Digest]; known != nil {
+		d.touch(known)
+		return
+	}
 	d.bytes += w.bytes
 	d.trim()
 	if d.places == nil {
-		d.places = map[uint64][]place{}
+		d.places, d.byDigest = map[documentKey][]*doubtfulWrite{}, map[[32]byte]*doubtfulWrite{}
 	}
 	w.request.Records, w.request.Sizes = cloneRecords(request.Records), slices.Clone(request.Sizes)
-	for i := range request.Records {
-		hash := hashDocument(token, &request.Records[i])
-		places := d.places[hash]
-		if len(places) == 0 || places[len(places)-1].write != w {
-			w.hashes = append(w.hashes, hash)
+	for _, hash := range hashes {
+		key := documentKey{token, hash}
+		places := d.places[key]
+		if len(places) == 0 || places[len(places)-1] != w {
+			w.keys = append(w.keys, key)
 		}
-		d.places[hash] = append(places, place{w, i})
+		d.places[key] = append(places, w)
 	}
+	d.byDigest[*request.Digest] = w
 	w.element, w.used = d.byAge.PushBack(w), time.Now()
+}
+
+func (d *doubtfulWrites) touch(w *doubtfulWrite) {
+	w.used = time.Now()
+	d.byAge.MoveToBack(w.element)
 }
 
 func cloneRecords(records []line.Record) []line.Record {
@@ -123,45 +135,53 @@ func (d *doubtfulWrites) trim() {
 		}
 		d.byAge.Remove(w.element)
 		d.bytes -= w.bytes
-		for _, hash := range w.hashes {
-			d.places[hash] = slices.DeleteFunc(d.places[hash], func(p place) bool { return p.write == w })
-			if len(d.places[hash]) == 0 {
-				delete(d.places, hash)
+		delete(d.byDigest, *w.request.Digest)
+		for _, key := range w.keys {
+			d.places[key] = slices.DeleteFunc(d.places[key], func(p *doubtfulWrite) bool { return p == w })
+			if len(d.places[key]) == 0 {
+				delete(d.places, key)
 			}
 		}
 	}
 }
 
-// find returns the indexes of the records that doubtful writes hold, and those writes. taken counts
-// the places that the request has used so far, by hash, so that equal documents each need their own.
-func (d *doubtfulWrites) find(token string, records []line.Record, taken map[uint64]int) (indexes []int, writes []*doubtfulWrite) {
-	d.mu.Lock()
-	d.trim()
-	none := d.byAge.Len() == 0
-	d.mu.Unlock()
-	if none {
-		return nil, nil
-	}
-	hashes := make([]uint64, len(records))
-	for i := range records {
-		hashes[i] = hashDocument(token, &records[i])
-	}
+func (d *doubtfulWrites) isEmpty() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.trim()
+	return d.byAge.Len() == 0
+}
+
+// document is one of a request's. Equal ones each need a copy of their own, so it counts those before it.
+type document struct {
+	index  int
+	hash   documentHash
+	equals int
+}
+
+// save finishes the doubtful writes that hold any of the documents, and returns the indexes of those documents.
+func (d *doubtfulWrites) save(ctx context.Context, writer Writer, token string, documents []document) (indexes []int, err error) {
+	var writes []*doubtfulWrite
 	found := map[*doubtfulWrite]bool{}
-	for i, hash := range hashes {
-		places, next := d.places[hash], taken[hash]
-		if next >= len(places) || !places[next].holds(token, &records[i]) {
+	d.mu.Lock()
+	for _, doc := range documents {
+		places := d.places[documentKey{token, doc.hash}]
+		if doc.equals >= len(places) {
 			continue
 		}
-		taken[hash]++
-		indexes = append(indexes, i)
-		if w := places[next].write; !found[w] {
-			found[w], writes, w.used = true, append(writes, w), time.Now()
-			d.byAge.MoveToBack(w.element)
+		indexes = append(indexes, doc.index)
+		if w := places[doc.equals]; !found[w] {
+			found[w], writes = true, append(writes, w)
+			d.touch(w)
 		}
 	}
-	return indexes, writes
+	d.mu.Unlock()
+	for _, w := range writes {
+		if err := w.finish(ctx, writer); err != nil {
+			return nil, err
+		}
+	}
+	return indexes, nil
 }
 
 // finish returns nil once the write has been saved since the call. Callers take turns, so its batches are in memory once.

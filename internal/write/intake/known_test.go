@@ -8,16 +8,22 @@ import (
 
 	"github.com/shardlight/shardlight/internal/testing/known"
 	"github.com/shardlight/shardlight/internal/write/ingest"
-	"github.com/shardlight/shardlight/internal/write/intake"
 )
 
-func TestAnUnkeyedRetryAtAnotherGatewayIsStoredOnce(t *testing.T) {
-	known.Bug(t, "bug-retry-at-another-gateway.md", func(t *testing.T) {
-		first := newGateway(t)
-		second := &gateway{t: t, store: first.store, service: intake.New(intake.Config{Writer: first.store})}
-		first.store.SetFault(func() (stored bool, err error) { return true, ingest.ErrBusy })
-		first.expect(first.post(ingestPath, timed), http.StatusServiceUnavailable, "", 1)
-		first.store.SetFault(nil)
+func TestAnUnkeyedRetryAfterALostReplyIsStoredOnce(t *testing.T) {
+	known.Bug(t, "bug-retry-after-a-lost-reply.md", func(t *testing.T) {
+		g := newGateway(t)
+		g.post(ingestPath, timed)
+		g.expect(g.post(ingestPath, timed), http.StatusOK, "", 1)
+	})
+}
+
+func TestARefusalOutlivesItsGateway(t *testing.T) {
+	known.Bug(t, "bug-refusal-is-out-of-reach.md", func(t *testing.T) {
+		f := newFleet(t)
+		first, second := f.start(), f.start()
+		first.refuseAt(ingestPath, timed, true, ingest.ErrBusy)
+		f.kill(first)
 		second.expect(second.post(ingestPath, timed), http.StatusOK, "", 1)
 	})
 }

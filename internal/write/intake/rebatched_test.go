@@ -11,9 +11,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/shardlight/shardlight/internal/testing/known"
 	"github.com/shardlight/shardlight/internal/write/ingest"
-	"github.com/shardlight/shardlight/internal/write/intake"
 )
 
 const bulkPath = "/logs/_bulk"
@@ -36,9 +34,14 @@ func span(from, to int) (ids []int) {
 
 func (g *gateway) refuse(body string, stored bool, err error) {
 	g.t.Helper()
+	g.refuseAt(bulkPath, body, stored, err)
+}
+
+func (g *gateway) refuseAt(path, body string, stored bool, err error) {
+	g.t.Helper()
 	g.store.SetFault(func() (bool, error) { return stored, err })
 	defer g.store.SetFault(nil)
-	if w := g.post(bulkPath, body); w.Code != http.StatusServiceUnavailable {
+	if w := g.post(path, body); w.Code != http.StatusServiceUnavailable {
 		g.t.Fatalf("got %d %s", w.Code, w.Body)
 	}
 }
@@ -102,19 +105,24 @@ func TestAForgottenRefusalLosesNothing(t *testing.T) {
 	})
 }
 
+// drawFault has each write succeed, or fail in any way. From some try on, all succeed.
+func drawFault(r *rapid.T, try int) func() (stored bool, err error) {
+	return func() (bool, error) {
+		outcome := rapid.IntRange(0, 4).Draw(r, "outcome")
+		if outcome > 2 || try > 30 {
+			return true, nil
+		}
+		return outcome == 0, []error{ingest.ErrBusy, ingest.ErrBusy, ingest.Unsent{Err: ingest.ErrBusy}}[outcome]
+	}
+}
+
 // A sender takes any of its unacknowledged documents for each request, and any write may fail, stored or not.
 func TestDocumentsAreStoredOnceHoweverTheyAreRetried(t *testing.T) {
 	rapid.Check(t, func(r *rapid.T) {
 		const count = 12
 		g, waiting := newGateway(t), span(0, count)
 		for try := 0; len(waiting) > 0; try++ {
-			g.store.SetFault(func() (bool, error) {
-				outcome := rapid.IntRange(0, 4).Draw(r, "outcome")
-				if outcome > 2 || try > 30 {
-					return true, nil
-				}
-				return outcome == 0, []error{ingest.ErrBusy, ingest.ErrBusy, ingest.Unsent{Err: ingest.ErrBusy}}[outcome]
-			})
+			g.store.SetFault(drawFault(r, try))
 			waiting = rapid.Permutation(waiting).Draw(r, "order")
 			sent := waiting[:rapid.IntRange(1, len(waiting)).Draw(r, "length")]
 			if g.post(bulkPath, documents(0, sent...)).Code != http.StatusOK {
@@ -130,24 +138,5 @@ func TestDocumentsAreStoredOnceHoweverTheyAreRetried(t *testing.T) {
 		if got := g.store.Messages(); len(got) != count {
 			r.Fatalf("stored: %s", got)
 		}
-	})
-}
-
-func TestAnIdenticalRetryOfAMergedBulkIsStoredOnceAtAnotherGateway(t *testing.T) {
-	known.Bug(t, "bug-merged-bulk-loses-its-key.md", func(t *testing.T) {
-		first := newGateway(t)
-		second := &gateway{t: t, store: first.store, service: intake.New(intake.Config{Writer: first.store})}
-		first.refuse(documents(0, 1), true, ingest.ErrBusy)
-		first.expect(first.post(bulkPath, documents(0, 1, 2)), http.StatusOK, "", 2)
-		second.expect(second.post(bulkPath, documents(0, 1, 2)), http.StatusOK, "", 2)
-	})
-}
-
-func TestABulkRetryInOtherBatchesAtAnotherGatewayIsStoredOnce(t *testing.T) {
-	known.Bug(t, "bug-retry-at-another-gateway.md", func(t *testing.T) {
-		first := newGateway(t)
-		second := &gateway{t: t, store: first.store, service: intake.New(intake.Config{Writer: first.store})}
-		first.refuse(documents(0, 1, 2), true, ingest.ErrBusy)
-		second.expect(second.post(bulkPath, documents(0, 1)), http.StatusOK, "", 2)
 	})
 }

@@ -1,9 +1,11 @@
 package intake
 
 import (
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/model/pb"
 	"github.com/shardlight/shardlight/internal/write/ingest"
 )
 
@@ -22,10 +24,8 @@ const (
 // the retry, but then the retry finds no retryRecord: either way every request that
 // is acknowledged has batches of its own.
 type refusedWrites struct {
-	mu          sync.Mutex
-	generations [2]map[refusalKey][]retryRecord // the newer first
-	count       int                             // of records put into the newer
-	opened      time.Time
+	mu      sync.Mutex
+	records generations[refusalKey, []retryRecord]
 }
 
 // refusalKey is what a request and its retry have in common.
@@ -34,26 +34,71 @@ type refusalKey struct {
 	token  string
 }
 
+func (k refusalKey) hint() uint64 { return hintOf(k.digest[:]) }
+
+// Walk implements pb.Walker.
+func (k *refusalKey) Walk(c *pb.Codec) {
+	pb.Array(c, 1, k.digest[:])
+	pb.String(c, 2, &k.token)
+}
+
 // retryRecord holds an attempt for each chunk of a request.
-type retryRecord = []*ingest.Attempt
+type retryRecord []chunkAttempt
+
+type chunkAttempt struct {
+	ingest.Attempt
+	// shape is the chunk's Hash. A gateway of another release may read the request differently, and must then give it other IDs.
+	shape string
+	// sent says that some node may have the chunk.
+	sent bool
+}
+
+// attemptAt returns the attempt for a chunk of that number and shape.
+func (r *retryRecord) attemptAt(number int, shape string) *chunkAttempt {
+	for len(*r) <= number {
+		*r = append(*r, chunkAttempt{})
+	}
+	a := &(*r)[number]
+	if a.shape != shape {
+		*a = chunkAttempt{shape: shape}
+	}
+	return a
+}
+
+func (r retryRecord) anySent() bool {
+	return slices.ContainsFunc(r, func(a chunkAttempt) bool { return a.sent })
+}
+
+// heldRefusal is a retryRecord on its way to another gateway.
+type heldRefusal struct {
+	key    refusalKey
+	record retryRecord
+}
+
+// Walk implements pb.Walker.
+func (h *heldRefusal) Walk(c *pb.Codec) {
+	pb.Struct(c, 1, &h.key)
+	pb.List(c, 2, (*[]chunkAttempt)(&h.record), func(c *pb.Codec, a *chunkAttempt) {
+		pb.Struct(c, 1, &a.Attempt)
+		pb.String(c, 2, &a.shape)
+		pb.Bool(c, 3, &a.sent)
+	})
+}
 
 func (r *refusedWrites) put(key refusalKey, t retryRecord) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.age()
-	if r.generations[0] == nil {
-		r.generations[0] = map[refusalKey][]retryRecord{}
-	}
-	r.generations[0][key] = append(r.generations[0][key], t)
-	r.count++
+	r.records.age(refusedGeneration, refusedGenerationTime)
+	newer := r.records.newer()
+	newer[key] = append(newer[key], t)
 }
 
 // take returns nil if there is no retryRecord. Usually there is none for any
 // request, and then it spares computing the digest.
 func (r *refusedWrites) take(keyOf func() refusalKey) retryRecord {
 	r.mu.Lock()
-	r.age()
-	none := len(r.generations[0])+len(r.generations[1]) == 0
+	r.records.age(refusedGeneration, refusedGenerationTime)
+	none := r.records.isEmpty()
 	r.mu.Unlock()
 	if none {
 		return nil
@@ -61,7 +106,7 @@ func (r *refusedWrites) take(keyOf func() refusalKey) retryRecord {
 	key := keyOf()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, generation := range r.generations {
+	for _, generation := range r.records.maps {
 		if records := generation[key]; len(records) > 0 {
 			generation[key] = records[1:]
 			if len(records) == 1 {
@@ -73,12 +118,16 @@ func (r *refusedWrites) take(keyOf func() refusalKey) retryRecord {
 	return nil
 }
 
-func (r *refusedWrites) age() {
-	if age := time.Since(r.opened); r.count >= refusedGeneration || age > refusedGenerationTime {
-		if age > 2*refusedGenerationTime {
-			r.generations[0] = nil
+func (r *refusedWrites) takeAll() (all []heldRefusal) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, generation := range r.records.maps {
+		for key, records := range generation {
+			for _, record := range records {
+				all = append(all, heldRefusal{key, record})
+			}
 		}
-		r.generations[0], r.generations[1] = nil, r.generations[0]
-		r.count, r.opened = 0, time.Now()
+		clear(generation)
 	}
+	return all
 }

@@ -105,14 +105,15 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 	}
 	digest := sync.OnceValue(func() [32]byte { return j.digest(body) })
 	decode := func(b *normal.Builder) error { return j.decode(b, body) }
-	var attempts []*ingest.Attempt // by chunk
+	var attempts retryRecord
 	// Another token's request is no retry, whatever its bytes. Another address may be, behind a proxy.
 	refusedAs := func() refusalKey { return refusalKey{digest(), s.config.Token(j.sender)} }
 	if j.key == "" {
-		attempts = s.refused.take(refusedAs)
+		s.config.Peers.AwaitNotices(ctx)
+		attempts = s.redeem(ctx, refusedAs)
 	}
 	identified := func() bool { return j.key == "" && j.identified != nil && j.identified() }
-	docs := documents{writer: s.config.Writer, doubtful: &s.doubtful, token: s.config.Token(j.sender)}
+	docs := documents{service: s, token: s.config.Token(j.sender)}
 	lines, err := normal.Run(options, decode, func(chunk normal.Chunk) error {
 		if errors.Is(ctx.Err(), context.Canceled) {
 			return retry(errEnded)
@@ -122,6 +123,7 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 			whole := digest()
 			request.Stream = string(whole[:]) // keeps the chunks in order
 		}
+		var attempt *chunkAttempt
 		if j.key != "" || identified() {
 			whole, variant := digest(), chunk.Variant
 			if j.key == "" && !chunk.OwnTimes { // The gateway's clock may give a retry other times, and then it needs other IDs.
@@ -129,10 +131,8 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 			}
 			request.Digest = new(sha256.Sum256(slices.Concat(whole[:], []byte{byte(chunk.Number)}, variant)))
 		} else if chunk.OwnTimes { // or else a retry's records would differ
-			for len(attempts) <= chunk.Number {
-				attempts = append(attempts, new(ingest.Attempt))
-			}
-			request.Attempt = attempts[chunk.Number]
+			attempt = attempts.attemptAt(chunk.Number, string(chunk.Hash()))
+			request.Attempt = &attempt.Attempt
 		}
 		// A request that was slow to admit or to upload still gets a fair try.
 		ctx, cancel := context.WithTimeout(ctx, max(j.hold-time.Since(arrival), j.hold/5))
@@ -141,7 +141,11 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 		if identified() {
 			write = docs.write
 		}
-		if err := write(ctx, request); err != nil {
+		err := write(ctx, request)
+		if attempt != nil && !isUnsent(err) {
+			attempt.sent = true
+		}
+		if err != nil {
 			return retry(err)
 		}
 		return nil
@@ -150,13 +154,24 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 		s.metrics.saved(j.protocol, s.config.Token(j.sender), lines, len(body))
 		return lines, nil
 	}
-	if len(attempts) > 0 {
+	var hints []uint64
+	if attempts.anySent() {
 		s.refused.put(refusedAs(), attempts)
+		hints = append(hints, refusedAs().hint())
 	}
 	if identified() { // or else a second reading would not be cut as the first was
-		docs.refused(func(sink func(normal.Chunk) error) { _, _ = normal.Run(options, decode, sink) }) // it ends as the sink says
+		hints = append(hints, docs.refused(func(sink func(normal.Chunk) error) { _, _ = normal.Run(options, decode, sink) })...) // it ends as the sink says
+	}
+	if len(hints) > 0 {
+		s.hints.add(hints) // The refusal may move to another gateway, and its retry come back here.
+		s.tell(ctx, min(tellWait, j.hold/8), notice{hints: hints})
 	}
 	return lines, err
+}
+
+func isUnsent(err error) bool {
+	_, unsent := errors.AsType[ingest.Unsent](err)
+	return unsent
 }
 
 // clusterTime returns the cluster's time at a past moment, in Unix nanoseconds.

@@ -18,6 +18,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/base/fair"
 	"github.com/shardlight/shardlight/internal/base/gosched"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/write/ingest"
 )
 
@@ -48,6 +49,10 @@ type Config struct {
 	// Now returns the cluster's time in Unix nanoseconds, or an error if ctx ends
 	// before that is known. Nil means this machine's.
 	Now func(ctx context.Context) (int64, error)
+	// Map returns the shard map. It is nil until the first has come.
+	Map func() *shardmap.Map
+	// Peers reaches the other gateways, whose notices must be given to Hear.
+	Peers Peers
 	// SyslogZone is the zone of syslog times that name none. Nil means UTC.
 	SyslogZone     *time.Location
 	ElasticVersion string
@@ -63,6 +68,8 @@ type Service struct {
 	reserve  *reserve
 	refused  refusedWrites
 	doubtful doubtfulWrites
+	hints    hints
+	merges   merges
 	rates    tokenRates
 	metrics  *metrics
 }
@@ -83,6 +90,12 @@ func New(config Config) *Service {
 	}
 	if config.ClusterID == nil {
 		config.ClusterID = func() string { return "" }
+	}
+	if config.Map == nil {
+		config.Map = func() *shardmap.Map { return new(shardmap.Map) }
+	}
+	if config.Peers == nil {
+		config.Peers = noPeers{}
 	}
 	config.ElasticVersion = cmp.Or(config.ElasticVersion, DefaultElasticVersion)
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))

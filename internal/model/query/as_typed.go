@@ -16,7 +16,7 @@ import (
 var ownFields = []string{MessageField, "level", "host", "service"}
 
 // minusStarts is what comes before a minus that starts an option or a number. The one in web-5 or kube-proxy does not.
-const minusStarts = `(?:^|[\s(\[{<>=:,;|"'])`
+const minusStarts = `(?:^|[^\pL\pM\pN_-])`
 
 // isOnlyField reports whether a filter with this head never matches as text.
 func (h head) isOnlyField() bool {

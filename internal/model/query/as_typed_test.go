@@ -24,6 +24,16 @@ func TestPastedTextThatIsAlsoSyntaxFindsItsLine(t *testing.T) {
 	}
 }
 
+func TestAPastedMinusFindsItsLineAfterAnyPunctuation(t *testing.T) {
+	for _, before := range []string{"`", "“", "«", "$", "€", "1/", "a*", "~", "@", "#", "\u00a0", "（"} {
+		for _, pasted := range []string{"-m 644", "-12"} {
+			if message := "ran " + before + pasted + " ok"; !MustParse(pasted).Match(&line.Record{Message: message}) {
+				t.Errorf("%s misses %q", pasted, message)
+			}
+		}
+	}
+}
+
 func TestSyntaxGainsOnlyLinesThatSayWhatWasTyped(t *testing.T) {
 	f := func(source, message, fields string) {
 		t.Helper()

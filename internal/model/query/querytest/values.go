@@ -7,6 +7,7 @@ import (
 	"math/big"
 	"net/netip"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 )
@@ -78,13 +79,16 @@ func typedOrder(a, b string) (order int, ok bool) {
 	return p.Compare(q), okP && okQ && p.Is4() == q.Is4()
 }
 
-// onlyStars is what may follow the octets of a network, as in 10.*.*.*. Stars in a row are one star.
-var onlyStars = regexp.MustCompile(`^\*+(\.\*+)*$`)
+// onlyStars reports whether the pieces may follow the octets of a network, as in 10.*.*.*. Stars in a row are one star.
+func onlyStars(pieces []string) bool {
+	return len(pieces) > 0 && pieces[0] == "*" && pieces[len(pieces)-1] == "*" &&
+		!slices.ContainsFunc(pieces, func(p string) bool { return p != "*" && p != "." })
+}
 
 // typedEqual applies the rule for a term and a whole value of one kind.
 func typedEqual(pieces []string, v string) (equal, typed bool) {
 	a, isAddress := address(v)
-	if len(pieces) > 1 && onlyStars.MatchString(strings.Join(pieces[1:], "")) && octets.MatchString(pieces[0]+"*") {
+	if onlyStars(pieces[1:]) && octets.MatchString(pieces[0]+"*") {
 		_, isRange := address(pieces[0] + strings.Repeat("0.", 3-strings.Count(pieces[0], ".")) + "0")
 		return strings.HasPrefix(a.String(), pieces[0]), isAddress && isRange
 	}

@@ -28,8 +28,11 @@ const byteLength = (text) => new TextEncoder().encode(text).length;
  */
 export const fitsInQuery = (value, quoted) => byteLength(quoted ?? quote(value)) <= maxTermBytes;
 
+/** Without quotes, these would read as other tools' syntax. */
+const foreignNames = ['_exists_', '_missing_'];
+
 /** @param {string} name */
-export const spellName = (name) => (/^[A-Za-z_@][\w.-]*$/.test(name) ? name : quote(name));
+export const spellName = (name) => (/^[A-Za-z_@][\w.-]*$/.test(name) && !foreignNames.includes(name) ? name : quote(name));
 
 /**
  * The term for lines whose field is exactly value, or has its start if it is too long for a query.

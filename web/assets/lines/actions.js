@@ -9,6 +9,9 @@ import { columns, toggleColumn } from './columns.js';
 
 /** @import {Line} from '../lib/types.js' */
 
+/** The fields that say where a line was written, and by which to look around it, best first. */
+export const scopeFields = ['host', 'service'];
+
 const narrowing = new Latest();
 
 /** @param {string} text */
@@ -29,7 +32,8 @@ export function termFor(name, value, quoted) {
 }
 
 /**
- * The query for every line that a term on one of this line's fields matches. If the value was made by a stage, the query keeps the stages.
+ * The query for every line that a term on one of this line's fields matches. It keeps the stages that may make the field,
+ * since other lines may have it only in their text. A stored host or service needs none: a `host=db` in the text means another thing.
  * @param {Line} line
  * @param {string} name
  * @param {string} term
@@ -41,7 +45,11 @@ export async function queryForAll(line, name, term, signal) {
   const { making } = await ask('parse', { q: state.q, making: name }, signal);
   if (!making) return term;
   const { lines: [stored] } = await collect('context', { id: line.id, time: line.time, before: 0, after: 0 }, signal);
-  return stored?.fields[name] === line.fields[name] ? term : `${making} | where ${term}`;
+  const value = line.fields[name];
+  if (stored?.fields[name] !== value) return `${making} | where ${term}`;
+  if (scopeFields.includes(name)) return term;
+  // Such a value is written as it is, so the stages need to read only the lines that contain it.
+  return `${/^[\w-]{1,200}$/.test(value) ? `*"${value}"*${making.slice('*'.length)}` : making} | where ${term}`;
 }
 
 /**

@@ -7,9 +7,9 @@ import { equals } from '../lib/filters.js';
 import { brief } from '../lib/text.js';
 import { button, dialog } from '../lib/widgets.js';
 import { missingList, verdictOf } from '../search/verdict.js';
-import { queryForAll } from './actions.js';
+import { queryForAll, scopeFields } from './actions.js';
 import { usualColumns } from './columns.js';
-import { scopeFields, traceFields } from './detail.js';
+import { traceFields } from './detail.js';
 import { datesFor, gridFor, renderRow } from './row.js';
 
 /** @import {Line} from '../lib/types.js' */

@@ -8,7 +8,7 @@ import { levelKind } from '../lib/levels.js';
 import { brief, Highlighter, indentJSON, safeJSON, visibleAtLength } from '../lib/text.js';
 import { between, exactStamp, minute } from '../lib/time.js';
 import { button, copy, iconButton } from '../lib/widgets.js';
-import { columnButton, filterButtons, mention, queryForAll, termFor } from './actions.js';
+import { columnButton, filterButtons, mention, queryForAll, scopeFields, termFor } from './actions.js';
 import { linkIDs } from './ids.js';
 import { lineRef, parseLineRef } from './row.js';
 
@@ -17,9 +17,6 @@ import { lineRef, parseLineRef } from './row.js';
 
 /** Longer text waits for a click, since laying out a megabyte takes a moment. */
 const eagerLength = 20_000;
-
-/** The fields by which to look around a line, best first. */
-export const scopeFields = ['host', 'service'];
 
 /**
  * The fields that tie a line to the others of its request.

@@ -10,7 +10,7 @@ State: fixed
 
 **Fix.** It records only a body that is a well-formed admin request, which has no field for a query. Control acts on no other.
 
-**What stays.** An independent tester of the fix saw that text after a first, valid JSON object is still recorded. That has no test.
+**What was missed.** [Text after a first, valid JSON object](bug-admin-ignores-a-second-request.md) was still recorded.
 
 **Cost.** The entry of a malformed admin request has no `request`.
 

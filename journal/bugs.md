@@ -28,7 +28,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Without `--state`, another `ship` can end a killed one's text](bug-other-ship-ends-a-spool.md)
 - [On one shard, a retry after the retention waits for a lagging horizon, or its lines go early](bug-outlived-copy-has-nowhere-to-go.md)
 - [In overload, some searches are partial where they should be refused as busy](bug-overload-answers-partial.md)
-- [A pasted option or negative number misses its line after some punctuation](bug-pasted-minus-after-punctuation.md)
 - [The backup of an earlier cluster brings back an expired secret that was deleted](bug-predecessors-backup-brings-back-a-secret.md)
 - [Repair can give a node more replicas than its disk will hold](bug-repair-fills-a-disk.md)
 - [A restart just after another node has died leaves their shards missing](bug-restart-beside-dead-peer.md)
@@ -58,7 +57,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A members' certificate that 0.1.0 replaced cannot be revoked](bug-unnoted-certificate-outlives-revoke.md)
 - [A node that reaches control but not its peers is never replaced](bug-unreachable-node-is-kept.md)
 - [After an upgrade, lines outlive a retention that was raised under 0.1.0](bug-upgrade-after-a-raised-retention.md)
-- ["Whole trace" drops the query's stage if the clicked line also stores the field](bug-whole-trace-drops-a-stage.md)
 - [With a zone down, a busy cluster gives partial answers](bug-zone-outage-under-load.md)
 
 ## Cannot be fixed
@@ -82,6 +80,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 - [`accept-loss` is not offered when it is needed, or is needed when nothing is lost](bug-accept-loss-withheld-or-needless.md)
 - [Adding a filter to a query with stages can change what the query means](bug-added-filter-changes-stages.md)
+- [An admin request's text after its first JSON object is ignored, and audited](bug-admin-ignores-a-second-request.md)
 - [If every clock jumps ahead, retention deletes lines early](bug-all-clocks-jump-ahead.md)
 - [Backups with a hole between them pass `--check`](bug-backup-chain-with-hole.md)
 - [Two parts of a backup in one directory both succeed, and half the lines are gone](bug-backup-parts-share-a-directory.md)
@@ -164,6 +163,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Another cluster's lines come back as a complete answer](bug-other-clusters-node-answers.md)
 - [After signing out, Back shows the lines again](bug-page-after-sign-out.md)
 - [The page and the terminal show totals and states that are not true](bug-page-and-terminal-mislead.md)
+- [The page's filters fail on a field named `_exists_` or `_missing_`](bug-page-cannot-filter-foreign-names.md)
 - [A clicked filter gives "Complete, 0 lines"](bug-page-filter-changes-query.md)
 - [An export, or a long line, hangs the page](bug-page-hangs.md)
 - [The page finds no lines for a field that a stage made](bug-page-ignores-stage-fields.md)
@@ -171,6 +171,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Parts of the page outlive what they describe](bug-page-shows-stale-parts.md)
 - [The page's tail skips lines in silence, and says Live when it is not](bug-page-tail-skips-silently.md)
 - [The page counts one range and lists another](bug-page-wrong-ranges.md)
+- [A pasted option or negative number misses its line after some punctuation](bug-pasted-minus-after-punctuation.md)
 - [Pasted `localhost:8080`, `/api/` and `-5` are read as syntax](bug-pasted-text-is-syntax.md)
 - [The test of queries fails by chance on a network with two stars](bug-plain-matcher-knows-one-star.md)
 - [Python's `SysLogHandler` loses its message's first word to the host](bug-python-syslog-loses-first-word.md)
@@ -311,5 +312,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One caller's unread pages made everybody's searches busy](bug-unread-pages-shut-out-others.md)
 - [One bad sector under `map` or `identity` keeps a node down](bug-unreadable-map-stops-node.md)
 - [After an upgrade, nodes that 0.1.0 gave up delete the last copies of lost lines](bug-upgrade-forgets-given-up-nodes.md)
+- ["Whole trace" drops the query's stage if the clicked line also stores the field](bug-whole-trace-drops-a-stage.md)
 - [A few wide lines made all three replicas run out of memory, again at every start](bug-wide-lines-swell-a-segment.md)
 - [Words after escapes, Hangul, accents, numbers and arrays match wrongly](bug-wrong-matches.md)

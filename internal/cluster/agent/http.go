@@ -12,6 +12,7 @@ import (
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/auth/audit"
 	"github.com/shardlight/shardlight/internal/base/sleep"
+	"github.com/shardlight/shardlight/internal/base/strictjson"
 	"github.com/shardlight/shardlight/internal/cluster/diagnose"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
@@ -50,7 +51,7 @@ func (a *Agent) serveAdmin(w http.ResponseWriter, r *http.Request) {
 		writeJSON(w, http.StatusBadRequest, api.Error{Error: "reading the request: " + err.Error()})
 		return
 	}
-	if isAdminRequest(body) { // Any other may be a delete with a mistyped path, and hold a secret.
+	if strictjson.Decode(bytes.NewReader(body), new(api.AdminRequest)) == nil { // Any other may be a delete with a mistyped path, and hold a secret.
 		audit.EntryOf(r.Context()).Request = string(body)
 	}
 	for deadline := time.Now().Add(replyTimeout); a.controller.Load() == nil && time.Now().Before(deadline); {
@@ -69,12 +70,6 @@ func (a *Agent) serveAdmin(w http.ResponseWriter, r *http.Request) {
 	a.publishing.Lock()
 	a.publishing.Unlock() //nolint:staticcheck // waits for the subscribers
 	relay(w, reply)
-}
-
-func isAdminRequest(body []byte) bool {
-	decoder := json.NewDecoder(bytes.NewReader(body))
-	decoder.DisallowUnknownFields()
-	return decoder.Decode(new(api.AdminRequest)) == nil
 }
 
 // AskController puts an operator's request to the controller, once.

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/base/strictjson"
 	"github.com/shardlight/shardlight/internal/cluster/diagnose"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
@@ -72,9 +73,7 @@ func (c *controller) administer(m *msg.Admin) *msg.AdminReply {
 		return c.awaitDeletes()
 	}
 	call := &adminCall{name: m.Operation, run: operations[m.Operation], committed: make(chan struct{})}
-	decoder := json.NewDecoder(bytes.NewReader(m.Request))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&call.request); err != nil && len(m.Request) > 0 {
+	if err := strictjson.Decode(bytes.NewReader(m.Request), &call.request); err != nil && len(m.Request) > 0 {
 		return jsonReply(http.StatusBadRequest, api.Error{Error: "the request is not the expected JSON object: " + err.Error()})
 	}
 

@@ -144,9 +144,15 @@ func checkActionsAreAudited(s *secured) {
 	reader, _ := s.tokenFile("reader", "--scope", "search")
 	s.run("admin", "retention", "off", reader)
 	s.awaitAudit(fields{"who": "reader", "action": "admin/retention", "verdict": "denied"})
-	for action, body := range map[string]string{"admin/delete/": "from=1h&q=" + leaked, "admin/deletes": `{"q":"` + leaked + `"}`} {
+	for action, body := range map[string]string{"admin/delete/": "from=1h&q=" + leaked, "admin/deletes": `{"q":"` + leaked + `"}`, "admin/erase": "{} " + leaked} {
 		s.request(http.MethodPost, httpPort, "/api/v1/"+action, s.token("admin"), "text/plain", []byte(body)) //nolint:bodyclose // request closes it
 		s.awaitAudit(fields{"action": action, "request": "<nil>"})
+	}
+	for action, body := range map[string]string{"admin/delete": `{"query":"a","from":"1h"}`, "admin/retention": `{"retention":"15d","confirm":true}`} {
+		reply := s.request(http.MethodPost, httpPort, "/api/v1/"+action, s.token("admin"), "application/json", []byte(body+"\n"+body)) //nolint:bodyclose // request closes it
+		if reply.StatusCode != http.StatusBadRequest {
+			s.t.Errorf("two requests in one body of %s get %s", action, reply.Status)
+		}
 	}
 
 	s.mustRun("backup", filepath.Join(s.t.TempDir(), "backup"))

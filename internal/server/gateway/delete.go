@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/auth/audit"
+	"github.com/shardlight/shardlight/internal/base/strictjson"
 	"github.com/shardlight/shardlight/internal/cluster/deletes"
 	"github.com/shardlight/shardlight/internal/cluster/diagnose"
 	"github.com/shardlight/shardlight/internal/model/deletion"
@@ -145,9 +146,7 @@ func unseenLines(m *shardmap.Map) error {
 }
 
 func readDeleteRequest(r *http.Request) (request api.DeleteRequest, err error) {
-	decoder := json.NewDecoder(r.Body)
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&request); err != nil {
+	if err := strictjson.Decode(r.Body, &request); err != nil {
 		return request, fmt.Errorf("the request is not the expected JSON object: %w", err)
 	}
 	if strings.TrimSpace(request.Query) == "" {

@@ -23,6 +23,11 @@ const relpHold = 80 * time.Second
 
 // ServeSyslog serves syslog over TCP or TLS until ctx ends.
 func (s *Service) ServeSyslog(ctx context.Context, port Port) error {
+	if port.TLS != nil {
+		// A syslog sender never reads. If it closes with a ticket unread, its system resets the connection and drops the unsent lines.
+		port.TLS = port.TLS.Clone()
+		port.TLS.SessionTicketsDisabled = true
+	}
 	return s.serveSessions(ctx, port, "syslog", syslogLinger, func() frameHandler { return new(syslogStream).handle })
 }
 

@@ -13,7 +13,7 @@ State: fixed
 **What failed.** The first fix looked only at the character after the colon. An independent tester of it found that `2025:ERROR:disk full` lost its year, and that
 `2027:Backup` became a host. The second parsed the word for any year, with its last colons trimmed. Another tester found that it missed `2001:db8:1::`, and took `2025::Add` for an address.
 
-**What stays.** A word that is almost an address, as `2001:db8::17.` or `2001:db8::1:51400` is, still gives the year 2001. That has no test.
+**What it missed.** A word that is [almost an address](bug-address-with-a-port-is-a-year.md).
 
 **Cost.** None.
 

@@ -1,9 +1,6 @@
 package stamp
 
-import (
-	"net/netip"
-	"strings"
-)
+import "strings"
 
 // dateTime reads any of these, with the separators that programs vary:
 //
@@ -183,7 +180,7 @@ func (r *reader) lastYear() bool {
 		return false
 	}
 	// No other year starts an address that has been allocated.
-	if !r.whole && next == ':' && 2001 <= year && year <= 2003 && startsWithAddress(r.s[r.i-len("2001"):]) {
+	if !r.whole && next == ':' && 2001 <= year && year <= 2003 && continuesAddress(r.s[r.i:]) {
 		return false
 	}
 	r.year, r.hasYear = year, true
@@ -193,15 +190,19 @@ func (r *reader) lastYear() bool {
 	return true
 }
 
-// startsWithAddress reports whether the first word of s is an address, such as 2001:db8::17.
-func startsWithAddress(s string) bool {
-	rest := strings.TrimLeft(s, "0123456789abcdefABCDEF:.")
-	word := s[:len(s)-len(rest)]
-	_, err := netip.ParseAddr(word)
-	if err != nil {
-		_, err = netip.ParseAddr(strings.TrimSuffix(word, ":")) // the colon after a host
+// continuesAddress reports whether s, which starts with a colon, goes on as an address does after its first group: with another group and
+// a colon, or with "::" and no word. Whatever follows, such as a port, a prefix's length or a full stop, makes no difference.
+func continuesAddress(s string) bool {
+	const hexDigits, groupDigits = "0123456789abcdefABCDEF", 4
+	s, compressed := strings.CutPrefix(s[1:], ":")
+	rest := strings.TrimLeft(s, hexDigits)
+	if len(s)-len(rest) > groupDigits {
+		return false
 	}
-	return err == nil && (rest == "" || !isLetter(rest[0]))
+	if compressed {
+		return rest == "" || !isLetter(rest[0])
+	}
+	return strings.HasPrefix(rest, ":")
 }
 
 // timeOfDay reads the clock that follows a date, and its zone.

@@ -88,7 +88,15 @@ func TestAYearMayComeBeforeAColon(t *testing.T) {
 			t.Errorf("before %q the time is %s", text, format(got.Nanos))
 		}
 	}
-	for _, address := range []string{"2001:db8::17 app", "2001:db8::17: up", "2001:db8::17%eth0 app", "2001:db8::10.0.0.1", "2001:db8:0:0:0:0:0:17", "2001:db8:1:: app", "2003:a::: up"} {
+	for _, text := range []string{":ERROR:disk full", ":Backup done", ": up", "::DEBUG", ":"} {
+		if got, _, _ := clock.Prefix("Mar  4 10:00:00 2003" + text); format(got.Nanos) != "2003-03-04T10:00:00Z" {
+			t.Errorf("before %q the time is %s", text, format(got.Nanos))
+		}
+	}
+	for _, address := range []string{
+		"2001:db8::17 app", "2001:db8::17: up", "2001:db8::17%eth0 app", "2001:db8::10.0.0.1", "2001:db8:0:0:0:0:0:17", "2001:db8:1:: app", "2003:a::: up",
+		"2001:db8::17. x", "2001:db8::1:51400 x", "2001:db8:1:2:3:4:5:6:51400 x", "2001:db8::17.51400 x", "2001:db8::17:sshd x", "2001::/32 x", "2001:db8:1/48 x", "2002:c000:204::1abcde",
+	} {
 		if got, _, _ := clock.Prefix("Mar  4 10:00:00 " + address); format(got.Nanos) != "2027-03-04T10:00:00Z" {
 			t.Errorf("before %q the time is %s", address, format(got.Nanos))
 		}

@@ -3,10 +3,15 @@ package normal
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/write/intake/text"
 )
+
+// maxAhead is how far after its sending a time in a message may lie, and still be when the line was
+// written. That covers any zone. A later one is what the line is about, as in "2030-01-01 00:00:00 certificate expires".
+const maxAhead = 24 * time.Hour
 
 // needsReading reports whether the settled record's message may say something
 // that its fields do not. raw says that the sender passed the text on unread.
@@ -44,6 +49,9 @@ func (b *Builder) readBody(leveled bool) (unsure bool) {
 		leveled = true
 	}
 	when, timed := body.Stamp, body.Timed && (body.Start == text.Marked || len(body.Fields) > 0)
+	if timed && b.clock.Near != 0 && when.Nanos-int64(maxAhead) > max(b.clock.Near, b.observed) {
+		timed = false
+	}
 	unsteady := false // a retry might find another time
 	if len(body.Fields) > 0 || body.Object != "" {
 		var inner Survey

@@ -20,6 +20,9 @@ type Line struct {
 	// Quoted has the fields whose values are not UTF-8, and so come with U+FFFD
 	// in them, and such a message under "message". It spells each value's exact bytes as a query takes them.
 	Quoted map[string]string `json:"quoted,omitempty"`
+	// QuotedNames spells, in the same way, each name that is not UTF-8. Such a field's key, here and in Fields and Quoted,
+	// has U+FFFD in it, and ends in a number such as _2 if it would otherwise be another field's.
+	QuotedNames map[string]string `json:"quoted_names,omitempty"`
 }
 
 // Trailer is a record of a stream that is not a line. Exactly one of its

@@ -37,6 +37,8 @@ func ParseLine(raw []byte) (Line, error) {
 			line.Fields = members()
 		case "quoted":
 			line.Quoted = members()
+		case "quoted_names":
+			line.QuotedNames = members()
 		default:
 			j.Raw()
 		}

@@ -14,7 +14,7 @@ query can name them.
 The limit was thought to protect memory. But a line of many short values could already take eleven times its size, so the largest stored line is no larger now. Stages can triple a line, which
 would not fit in a frame, so one line has at most 2 MiB quoted.
 
-**What stays.** [A field's name](bug-invalid-utf8-in-a-name.md) has no exact spelling, and comes back with U+FFFD.
+**What it missed.** [A field's name](bug-invalid-utf8-in-a-name.md).
 
 **Cost.** A long value that is not UTF-8 is sent twice.
 

@@ -1,13 +1,17 @@
 # Invalid UTF-8 in a field's name comes back changed
 
-State: open
+State: fixed
 
 **Found by** the author of the fix for [messages and values](bug-invalid-utf8-comes-back-changed.md).
 
-**How it shows.** Two lines whose fields are named `caf\xe9` and `caf\xe8` come back equal, with U+FFFD in the name. So an export loses those bytes.
+**How it showed.** Two lines whose fields are named `caf\xe9` and `caf\xe8` came back equal, with U+FFFD in the name. So an export lost those bytes. In one line, the two had one key, and a reader kept only the last.
 
 **Cause.** JSON cannot carry such bytes, and `quoted` spells only values. Its own keys are the changed names.
 
-**Left to try.** A second member of a line that gives the exact spelling of each such name, and that ingest reads back from an export. It was not built.
+**Fix.** A line's `quoted_names` spells each such name, and ingest reads it back from an export. A key that would be another field's gets a number.
 
-**Test.** `TestFieldNamesThatDifferInInvalidBytesComeBackDifferent` in `cmd/shardlight`.
+**What stays.** The list of a range's field names still has U+FFFD for such bytes. Any line with the field gives the spelling.
+
+**Cost.** A new member in the lines that have such a name.
+
+**Test.** `TestFieldNamesThatDifferInInvalidBytesComeBackDifferent` and `TestAnExportKeepsNamesThatAreNotUTF8` in `cmd/shardlight`.

@@ -360,6 +360,7 @@ components:
         message: {type: string}
         fields: {type: object, additionalProperties: {type: string}}
         quoted: {type: object, additionalProperties: {type: string}, description: "For each field whose value is not UTF-8, that value as a query spells it. Such a message is under the name message."}
+        quoted_names: {type: object, additionalProperties: {type: string}, description: "For each field whose name is not UTF-8, that name as a query spells it, under the key that it has in fields."}
     Trailer:
       type: object
       description: A record that is not a line.

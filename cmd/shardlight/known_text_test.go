@@ -60,8 +60,16 @@ func TestPastedTextFindsItsLine(t *testing.T) {
 }
 
 func TestFieldNamesThatDifferInInvalidBytesComeBackDifferent(t *testing.T) {
-	known.Bug(t, "bug-invalid-utf8-in-a-name.md", func(t *testing.T) {
-		start := `{"time":"2026-01-06T10:00:00Z","message":"paid","caf`
-		expectTwoDifferentLines(t, start+"\xe9\":1}\n"+start+"\xe8\":1}\n")
-	})
+	start := `{"time":"2026-01-06T10:00:00Z","message":"paid","caf`
+	expectTwoDifferentLines(t, start+"\xe9\":1}\n"+start+"\xe8\":1}\n")
+}
+
+func TestAnExportKeepsNamesThatAreNotUTF8(t *testing.T) {
+	long := strings.Repeat("\xff", 1000)
+	export := searchAfter(t, `{"time":"2026-01-06T10:00:00Z","message":"paid",`+"\"caf\xe9\":1,\"caf\xe8\":\"\xe8\",\"caf\ufffd\":3,\""+long+"\":4}", "paid")
+	first, _, _ := strings.Cut(export, "\n")
+	query := `$"caf\xe9":=1 $"caf\xe8":=$"\xe8" "caf` + "\ufffd" + `":=3 $"` + strings.Repeat(`\xff`, 1000) + `":=4`
+	if got := searchAfter(t, first, query); !strings.Contains(got, `"message":"paid"`) {
+		t.Errorf("%s\nwas imported, and the search gives %s", first, got)
+	}
 }

@@ -21,26 +21,41 @@ type Renderer struct {
 
 // Append appends an api.Line and a newline. Invalid UTF-8 becomes U+FFFD.
 func (r *Renderer) Append(dst []byte, shard line.ShardID, id line.ID, record *line.Record) []byte {
+	start := len(dst)
 	dst = id.AppendString(append(dst, `{"id":"`...))
 	dst = strconv.AppendUint(append(dst, `","shard":`...), uint64(shard), 10)
 	dst = r.appendTime(append(dst, `,"time":"`...), record.Time)
-	dst, allValid := appendEscaped(append(dst, `","message":"`...), record.Message)
-	dst = append(dst, `","fields":{`...)
-	for i := range record.Fields {
+	dst, messageValid := appendEscaped(append(dst, `","message":"`...), record.Message)
+	dst = append(dst, `","fields":`...)
+	fieldsAt, keyed := len(dst), record.Fields
+	dst, namesValid, valuesValid := appendFields(dst, keyed)
+	if !namesValid {
+		keyed = withKeys(record.Fields)
+		dst, _, _ = appendFields(dst[:fieldsAt], keyed)
+	}
+	if !messageValid || !valuesValid {
+		dst = appendQuoted(dst, record.Message, keyed)
+	}
+	if !namesValid {
+		dst = appendQuotedNames(dst, start, record.Fields, keyed)
+	}
+	return append(dst, "}\n"...)
+}
+
+func appendFields(dst []byte, fields []line.Field) (_ []byte, namesValid, valuesValid bool) {
+	dst, namesValid, valuesValid = append(dst, '{'), true, true
+	for i := range fields {
 		if i > 0 {
 			dst = append(dst, ',')
 		}
-		dst, _ = appendEscaped(append(dst, '"'), record.Fields[i].Name)
 		var valid bool
-		dst, valid = appendEscaped(append(dst, `":"`...), record.Fields[i].Value)
-		allValid = allValid && valid
+		dst, valid = appendEscaped(append(dst, '"'), fields[i].Name)
+		namesValid = namesValid && valid
+		dst, valid = appendEscaped(append(dst, `":"`...), fields[i].Value)
+		valuesValid = valuesValid && valid
 		dst = append(dst, '"')
 	}
-	dst = append(dst, '}')
-	if !allValid {
-		dst = appendQuoted(dst, record)
-	}
-	return append(dst, "}\n"...)
+	return append(dst, '}'), namesValid, valuesValid
 }
 
 // appendTime always writes nine decimals, so that times also sort as text.

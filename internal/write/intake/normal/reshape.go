@@ -88,9 +88,23 @@ func (b *Builder) unwrapExport() bool {
 
 // unquote gives an exported line's fields their exact bytes, where JSON could not carry them.
 func (b *Builder) unquote() {
+	values, names := b.takeQuoted("quoted."), b.takeQuoted("quoted_names.")
+	for i := b.open; i < len(b.fields); i++ {
+		f := &b.fields[i]
+		if value, ok := values[f.Name]; ok {
+			f.Value = value
+		}
+		if name, ok := names[f.Name]; ok {
+			f.Name = "fields." + name
+		}
+	}
+}
+
+// takeQuoted removes the spellings under prefix, and returns their bytes by the name of the member that each stands for.
+func (b *Builder) takeQuoted(prefix string) map[string]string {
 	exact := map[string]string{}
 	kept := slices.DeleteFunc(b.fields[b.open:], func(f line.Field) bool {
-		name, isQuoted := strings.CutPrefix(f.Name, "quoted.")
+		name, isQuoted := strings.CutPrefix(f.Name, prefix)
 		if !isQuoted {
 			return false
 		}
@@ -104,11 +118,7 @@ func (b *Builder) unquote() {
 		return err == nil
 	})
 	b.fields = b.fields[:b.open+len(kept)]
-	for i, f := range kept {
-		if value, ok := exact[f.Name]; ok {
-			kept[i].Value = value
-		}
-	}
+	return exact
 }
 
 // unwrapLogcli reads {"labels":{…},"line":…,"timestamp":…}, as Loki's logcli writes it.

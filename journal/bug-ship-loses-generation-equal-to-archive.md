@@ -1,6 +1,6 @@
 # `ship` takes a crash loop's generation for a copy of an archive with the same text
 
-State: open
+State: fixed
 
 **Found by** an independent tester of `ship`.
 
@@ -12,13 +12,13 @@ State: open
 
 **Cause.**
 
-1. From reading the code: `copiesOpenFile` in `copies.go` sets each generation aside as a copy of the open archive, although that was written later. Its test for a rewritten source compares the length of the text with the size of the compressed file.
-2. `isUnpackedFrom` in `unpacked.go` accepts a log beside an archive (`beside && a.original()`), whatever its time.
-3. `isNoRenamedLog` goes by a birth after the live log's, which is true of every generation that copying makes.
+1. `copiesOpenFile` set each generation aside as a copy of the open archive, although that was written later. Its test for a rewritten source compared the length of the text with the size of the compressed file.
+2. `isUnpackedFrom` accepted a log beside an archive, whatever its time.
+3. `isNoRenamedLog` went by a birth after the live log's, which is true of every generation that copying makes.
 
-**A drafted fix, untested** against the package's tests and not applied.
+**Fix.** For 1, an archive and its generation are compared by their sizes on disk. For 2 and 3, a plain file counts as unpacked from the archive beside it only if it has the archive's time
+of modification, as `gunzip` gives it, or its lines carry their own times. A large one that is still growing waits, since `gunzip` sets the time last.
 
-- For 1, in `copiesOpenFile`: if the source is packed and the arrival `isNamedAfter` its cursor, `rewritten` compares the two files' sizes, in place of `end.offset` and the source's size. The source must still have changed after the arrival.
-- For 2 and 3, in the `beside` case of `isUnpackedFrom`: return false if the file has not kept the archive's time (`!keptTime`) and `timedLines` finds no line with a time in it. If `headsAgree`, first raise `a.repeats` to the shorter head's length. The likely cost is that such a file is sent again when it really was unpacked from the archive.
+**Cost.** `zcat app.log.1.gz > app.log.1` repeats lines that have no times, with a notice. It [leaves the same files](bug-ship-cannot-tell-some-copies.md) as case 3.
 
 **Test.** `TestACrashLoopsGenerationIsNoCopyOfAnArchive` in `internal/write/ship`.

@@ -1,6 +1,6 @@
 # `ship --follow` skips a crash loop's generation under logrotate's `renamecopy`
 
-State: open
+State: fixed
 
 **Found by** an independent tester of `ship`.
 
@@ -8,8 +8,21 @@ State: open
 
 The test varies the moments at which `ship` looks. Some lose two lines, and others store six lines twice.
 
-**Cause.** Not traced. Probably the generation waits as a possible copy, and its `app.log.1` is then matched with a deleted `app.log.tmp` that is still open: see `deleted(source.info)` in `copiesOpenFile`, and `byReplacement`.
+**Cause.** `renamecopy` renames the log to `app.log.tmp`, makes the new log, and then copies the old one to `app.log.1`. So a generation is born after the log that follows it.
 
-**Fix.** None has been tried.
+- The loss: a generation that `ship` had never seen, and that was the start of the new log, passed for a copy of that log.
+- The repeats: the deleted `app.log.tmp` gave its cursor to the first file that started with its text, which could be a later and longer generation.
 
-**Test.** `TestGenerationsThatAreRenamedAndCopiedMayStartAlike` in `internal/write/ship`.
+**Fix.**
+
+- A plain file that was born before `ship` first saw the log, or while `app.log.tmp` exists, may be the generation before (`mayPrecede`). It waits 5 seconds for a truncation, and is then sent.
+- An `app.log.tmp` that is older than the log is a generation, even if `ship` never saw it under the log's name. A younger one is not.
+- A deleted file's cursor goes first to a file with its very text (`copiesDeletedFile`). A plain generation leaves older cursors to the archives, which are older.
+
+**Wrong guess.** The loss was first put down to the deleted file. The first two rules for it still lost lines in 3 of 1,000 random histories, in which `ship` first saw a generation as `app.log.tmp`.
+Those histories also showed that a `.tmp` file of under 10 bytes was never opened, in case it was a compressed file's start.
+
+**Cost.** A lasting copy, as from logrotate's `copy`, is sent with a notice in two cases, if it was made before `ship` first saw the log's file:
+that file is newer than the first request for the log, or the copy is named, under 64 KiB, and has no times in its lines.
+
+**Tests.** `TestGenerationsThatAreRenamedAndCopiedMayStartAlike` and `TestRandomCrashLoopsThatAreRenamedAndCopied` in `internal/write/ship`.

@@ -29,7 +29,12 @@ func (p *stepper) rest() {
 
 // A program says the same in every generation, while a shipper that is seldom
 // restarted still holds the deleted ones open. Every line must be stored once.
-func TestRandomCrashLoops(t *testing.T) {
+func TestRandomCrashLoops(t *testing.T) { randomCrashLoops(t, false) }
+
+// The same, under logrotate's renamecopy.
+func TestRandomCrashLoopsThatAreRenamedAndCopied(t *testing.T) { randomCrashLoops(t, true) }
+
+func randomCrashLoops(t *testing.T, copies bool) {
 	for seed := range seeds(2 * *histories) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -100,14 +105,24 @@ func TestRandomCrashLoops(t *testing.T) {
 					}
 					to = "app.log.1"
 				}
-				h.rename("app.log", to)
+				first := to
+				if copies {
+					first = "app.log.tmp"
+				}
+				h.rename("app.log", first)
 				h.rotated = append(h.rotated, to)
-				step("rename to %s", to)
+				step("rename to %s", first)
 				h.appendText("app.log", "")
 				step("create")
 				early := either()
 				if early {
 					crash()
+				}
+				if copies {
+					h.copy(first, to)
+					step("copy to %s", to)
+					h.remove(first)
+					step("remove")
 				}
 				if !delay {
 					compress()

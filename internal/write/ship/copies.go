@@ -238,7 +238,9 @@ func (t *tracker) copiesOpenFile(a *arrival) verdict {
 		known := a.isRecordedIn(source.cursor) || t.isUnpackedFrom(a, source) || kin == likely && isBackup(a.path) && source.Rotated && (source.inherited || t.madeAt(a, source.cursor) > source.Born)
 		mayBeInTheMaking := a.isNamedAfter(source.cursor) || a.mayBeShiftedFrom(source.cursor) || a.keptTimeOf(source.cursor) ||
 			withoutCompression(a.path) == withoutCompression(string(source.At)) && a.file.packed != source.packed
-		if source.remnant || !known && (source.heir != nil && !isBackup(a.path) || kin == unrelated || a.path == string(source.Log) || !t.couldBeMadeFrom(a, source.cursor) && !mayBeInTheMaking) {
+		// A file with the log's own name is no copy, but one that is being unpacked has yet to get its archive's time.
+		isLog := a.path == string(source.Log) && (!source.Packed || !t.stillGrowing(a))
+		if source.remnant || !known && (source.heir != nil && !isBackup(a.path) || kin == unrelated || isLog || !t.couldBeMadeFrom(a, source.cursor) && !mayBeInTheMaking) {
 			continue
 		}
 		_ = source.stat() // a failure shows again in the comparison
@@ -256,10 +258,10 @@ func (t *tracker) copiesOpenFile(a *arrival) verdict {
 			continue
 		}
 		// A source that changed after the copy, and is no longer, was emptied and written again.
-		rewritten := end.offset == source.info.Size() && source.info.ModTime().After(a.info.ModTime())
+		rewritten := source.info.ModTime().After(a.info.ModTime()) && source.isNoLongerThan(a, end.offset)
 		// A compressed file may be an older generation, unless it was made after the source was first seen.
 		older := a.file.packed && cmp.Or(t.madeAt(a, source.cursor), a.info.ModTime().UnixNano()) <= source.Seen
-		older = older || a.file.packed && t.fitsAnotherGeneration(a, source)
+		older = older || a.file.packed && t.fitsAnotherGeneration(a, source) || t.mayPrecede(a, source, end.offset)
 		beside := slices.Contains(a.ancestors, source.At) && !a.compresses(source.cursor)
 		byNames := kin == likely && (source.original && !source.Rotated || beside) && !older
 		bornTogether := a.born != 0 && a.born == source.Born
@@ -275,6 +277,29 @@ func (t *tracker) copiesOpenFile(a *arrival) verdict {
 		}
 	}
 	return result
+}
+
+// isNoLongerThan reports whether a file ends with the text of a, which is its start and has some length.
+func (f *file) isNoLongerThan(a *arrival, length int64) bool {
+	if f.packed && a.isNamedAfter(f.cursor) {
+		return a.info.Size() == f.info.Size()
+	}
+	return length == f.info.Size()
+}
+
+// mayPrecede reports whether a plain file that starts the open log, and has some length, may be the generation before it.
+// Logrotate's renamecopy makes the new log first, and then copies the old one, under a temporary name, to its place.
+func (t *tracker) mayPrecede(a *arrival, source *file, length int64) bool {
+	switch {
+	case a.file.packed, isBackup(a.path):
+		return false
+	case a.inTransit:
+		return true
+	case a.born == 0, t.madeAt(a, source.cursor) > source.Seen:
+		return false
+	}
+	// A log that is older than ship's interest in it may never have been renamed, and only copied.
+	return source.Born > t.watches.sinceOf(source.cursor).UnixNano() || length < longBytes && t.timedLines(a, length) == 0
 }
 
 // fitsAnotherGeneration reports whether a's text is also that of a generation before

@@ -61,6 +61,15 @@ func (d *descriptors) openFile(path string) (*os.File, fileID, error) {
 	return f, fileID{identityOf(info), d.birth(f)}, nil
 }
 
+// birthAt returns when the file at a path was made, or 0 if that is not known.
+func (d *descriptors) birthAt(path string) int64 {
+	f, id, err := d.openFile(path)
+	if err == nil {
+		f.Close()
+	}
+	return id.Born
+}
+
 func (h *handle) release(f *os.File) {
 	if h.pool.free <= 0 {
 		f.Close()

@@ -19,6 +19,8 @@ type arrival struct {
 	born int64
 	// repeats is how many bytes at its start were sent before, perhaps from another file.
 	repeats int64
+	// inTransit says that it has a temporary name, or may be the copy of a generation that has. That is newer than any archive.
+	inTransit bool
 }
 
 func (a *arrival) id() fileID { return fileID{identityOf(a.info), a.born} }
@@ -51,7 +53,7 @@ func (t *tracker) match(candidates []candidate) {
 	// A cursor goes to a rotated file, if one fits, before the log's new file or a backup.
 	arrivals = t.apply(arrivals, (*arrival).claim, t.byInode)
 	arrivals = t.applyAmong(arrivals, t.beingUnpacked)
-	arrivals = t.apply(arrivals, (*arrival).claim, t.beingCompressed, t.byTime, t.compressesDeletedFile, t.byContent)
+	arrivals = t.apply(arrivals, (*arrival).claim, t.beingCompressed, t.byTime, t.copiesDeletedFile, t.compressesDeletedFile, t.byContent)
 	arrivals = t.applyAmong(arrivals, t.byReplacement)
 	// A backup takes the cursor only if rotation left no copy, and the longest backup first.
 	arrivals = t.apply(arrivals, func(a *arrival) int { return -int(a.info.Size()) }, t.byRecord)
@@ -109,7 +111,12 @@ func (a *arrival) distance() int {
 }
 
 // claim ranks the files that fit one cursor.
-func (a *arrival) claim() int { return [...]int{2, 0, 1, 1, 3}[a.distance()] }
+func (a *arrival) claim() int {
+	if a.inTransit && a.distance() == 1 {
+		return 2
+	}
+	return [...]int{2, 0, 1, 1, 3}[a.distance()]
+}
 
 // minCompressedBytes is the longest magic number of a compressed format.
 const minCompressedBytes = 10
@@ -137,13 +144,15 @@ func (t *tracker) openCandidate(c candidate) *arrival {
 		return nil
 	}
 	source, temporary := strings.CutSuffix(c.path, temporarySuffix)
-	mayBePacked := withoutCompression(c.path) != c.path || c.archive != nil || temporary && !missing(filename(source))
+	mayBePacked := withoutCompression(c.path) != c.path || c.archive != nil ||
+		temporary && !missing(filename(source)) && (info.Size() == 0 || !content{handle: handle}.holds([]byte("\n"), info.Size()-1))
 	if mayBePacked && info.Size() < minCompressedBytes && !newContent(handle).packed { // too little to show that it is compressed
 		handle.Close()
 		return nil
 	}
 	c.info = info
 	a := &arrival{candidate: c, born: handle.id.Born, file: &file{content: newContent(handle), info: info, lastData: time.Now()}}
+	a.inTransit = temporary || !a.original() && c.derived && t.watches.lineageOf(string(c.log)+temporarySuffix).shaped && !missing(c.log+temporarySuffix)
 	a.head, a.file.marked, err = a.file.head(info.Size())
 	if err != nil && (t.follow || len(a.head) == 0) {
 		switch {
@@ -168,7 +177,7 @@ func (t *tracker) take(a *arrival) {
 	f := a.file
 	t.idle = slices.DeleteFunc(t.idle, func(c *cursor) bool { return c == f.cursor })
 	f.fileID, f.Replaced, f.Deleted, f.Lost = a.id(), false, false, time.Time{}
-	f.At, f.Ended, f.Proven = filename(a.path), 0, versionOf(a.info, t.looked)
+	f.At, f.Ended, f.heirBorn, f.Proven = filename(a.path), 0, 0, versionOf(a.info, t.looked)
 	f.Copies = slices.DeleteFunc(f.Copies, func(known copied) bool { return known.fileID == a.id() })
 	if f.inherited && !f.mayCollect() { // what follows the cursor is the rest of its own generation
 		f.tried = f.End
@@ -300,7 +309,16 @@ func (t *tracker) byTime(a *arrival) verdict { return t.inherit(a, same, a.keptT
 
 // byContent gives a copy the cursor of the file that it was made from.
 func (t *tracker) byContent(a *arrival) verdict {
-	return t.inherit(a, same, func(c *cursor) bool { return !a.isRecordedIn(c) })
+	var recorded int64 // A cursor that has read less than a's known source is an earlier generation's.
+	for _, c := range t.idle {
+		if a.isRecordedIn(c) {
+			recorded = max(recorded, min(c.Offset, a.info.Size()))
+		}
+	}
+	return t.inherit(a, same, func(c *cursor) bool {
+		promised := c.heirBorn != 0 && c.heirBorn < a.born
+		return !a.isRecordedIn(c) && (a.file.packed || c.Offset >= recorded && !promised)
+	})
 }
 
 // byElimination deals with files that hold no cursor's place.
@@ -341,6 +359,9 @@ func (t *tracker) byElimination(a *arrival) verdict {
 func (a *arrival) prefers(c, other *cursor) bool {
 	if a.compresses(c) != a.compresses(other) {
 		return a.compresses(c)
+	}
+	if a.distance() == 1 { // Plain generations choose before archives, which are older.
+		return c.Born > other.Born
 	}
 	return c.Born < other.Born
 }

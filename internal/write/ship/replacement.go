@@ -97,12 +97,38 @@ func (t *tracker) byReplacement(a *arrival, rivals []*arrival) verdict {
 		if p.like != same || !bornBeside && !t.continues(a, c) {
 			continue
 		}
-		a.file.inherited, c.Finished = true, 0
-		a.resume(old.cursor, p)
-		t.leave(old, max(end.offset, old.Offset))
-		return taken
+		return t.succeed(a, old, p, end.offset)
 	}
 	return pass
+}
+
+// copiesDeletedFile gives a generation the cursor of a deleted file that is still open, if it was born
+// while that had a name, and has the very same text. One that only starts with that text may be the next.
+func (t *tracker) copiesDeletedFile(a *arrival) verdict {
+	if a.file.packed || a.original() || a.born == 0 {
+		return pass
+	}
+	for _, old := range t.files {
+		if old.remnant || old.packed || old.Family != a.family && !old.isTemporary() || old.stat() != nil || !deleted(old.info) {
+			continue
+		}
+		if old.info.Size() != a.info.Size() || a.born > changeOf(old.info).UnixNano() || !t.asksFor(a, old.cursor) || !t.mayBeRotated(a, old) || t.mayEcho(a, old.cursor) {
+			continue
+		}
+		isStart, end := old.isStartOf(a.file.content, math.MaxInt64)
+		if p := a.file.prove(old.cursor); isStart && p.like == same {
+			return t.succeed(a, old, p, end.offset)
+		}
+	}
+	return pass
+}
+
+// succeed gives a the cursor of a deleted file, whose text up to end it has.
+func (t *tracker) succeed(a *arrival, old *file, p proof, end int64) verdict {
+	a.file.inherited, old.Finished = true, 0
+	a.resume(old.cursor, p)
+	t.leave(old, max(end, old.Offset))
+	return taken
 }
 
 // compressesDeletedFile holds back what may have become of a deleted file that is
@@ -111,7 +137,7 @@ func (t *tracker) compressesDeletedFile(a *arrival) verdict {
 	result := pass
 	for _, f := range t.files {
 		if a.file.packed && !f.remnant && deleted(f.info) && t.mayBeRotated(a, f) {
-			f.heir, result = a, dismiss
+			f.heir, f.heirBorn, result = a, a.born, dismiss
 		}
 	}
 	return result

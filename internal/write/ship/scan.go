@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -78,6 +79,18 @@ func (t *tracker) refresh(f *file) error {
 func (t *tracker) learnName(f *file) {
 	if t.watches.learn(f.path, f.Log) || t.watches.noteRotatedArchive(f.Path, f.path) {
 		t.moving[f.Family], t.outdated = true, true
+		clear(t.dismissed)
+	}
+}
+
+// learnTemporaryName notes that a log is rotated through its name and ".tmp", if such a file is older than
+// the log. A younger one may be the log's next version, and is no generation.
+func (t *tracker) learnTemporaryName(path string) {
+	log, temporary := strings.CutSuffix(path, temporarySuffix)
+	if !temporary || !t.watches.lineageOf(log).watched || t.watches.lineageOf(path).shaped {
+		return
+	}
+	if born := t.descriptors.birthAt(path); born != 0 && born < t.descriptors.birthAt(log) && t.watches.learn(path, filename(log)) {
 		clear(t.dismissed)
 	}
 }
@@ -197,6 +210,9 @@ func (t *tracker) list() []candidate {
 		entries, _ := os.ReadDir(dir) // rotation may have taken the directory too
 		for _, entry := range entries {
 			path := filepath.Join(dir, entry.Name())
+			if entry.Type().IsRegular() {
+				t.learnTemporaryName(path)
+			}
 			if listed[path] || !entry.Type().IsRegular() {
 				continue
 			}

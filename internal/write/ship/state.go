@@ -82,6 +82,8 @@ type cursor struct {
 	Ended int64 `json:"ended,omitempty"`
 	// Lost is when the content could last not be found.
 	Lost time.Time `json:"lost,omitzero"`
+	// heirBorn is the birth of a compressed file that waits for the cursor. No later plain file may take it first.
+	heirBorn int64
 }
 
 type identity struct {

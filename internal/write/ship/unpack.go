@@ -102,9 +102,13 @@ func unpack(r io.Reader, isPipe bool, layers int) (unpacked, error) {
 		if err != nil {
 			return unpacked{}, err
 		}
-		return unpack(inner, false, layers+1)
+		text, err := unpack(inner, false, layers+1)
+		if t, isArchive := text.Reader.(*tarText); isArchive {
+			t.packed = buffered
+		}
+		return text, err
 	case isTar(start):
-		return unpacked{Reader: &tarText{archive: tar.NewReader(buffered), layers: layers + 1}}, nil
+		return unpacked{Reader: &tarText{archive: tar.NewReader(buffered), from: buffered, layers: layers + 1}}, nil
 	case isUTF32(start):
 		return unpacked{Reader: utf32.UTF32(utf32.LittleEndian, utf32.ExpectBOM).NewDecoder().Reader(buffered), marked: true}, nil
 	case isUTF16(start):
@@ -148,9 +152,11 @@ func (s *stickyReader) Read(p []byte) (n int, _ error) {
 // tarText is the text of an archive's files, one after another, each ending with a newline.
 type tarText struct {
 	archive *tar.Reader
-	layers  int
-	member  io.Reader
-	midLine bool
+	// from is what archive reads, and packed what that is decompressed from, if it is.
+	from, packed *bufio.Reader
+	layers       int
+	member       io.Reader
+	midLine      bool
 	// pauses makes Read return errNextFile after each file, and inFile says that it is still to.
 	pauses, inFile bool
 }
@@ -200,6 +206,9 @@ func (t *tarText) Read(p []byte) (int, error) {
 
 func (t *tarText) next() error {
 	header, err := t.archive.Next()
+	if errors.Is(err, io.EOF) {
+		return t.passEnd()
+	}
 	if err != nil {
 		return err
 	}
@@ -207,7 +216,42 @@ func (t *tarText) next() error {
 	if !header.FileInfo().Mode().IsRegular() || header.Typeflag == tar.TypeXGlobalHeader || strings.HasPrefix(path.Base(header.Name), "._") {
 		return nil
 	}
-	member, err := unpack(t.archive, false, t.layers)
+	return t.open(t.archive)
+}
+
+// passEnd goes on with whatever follows an archive's end, such as the next archive.
+func (t *tarText) passEnd() error {
+	if _, err := skipZeros(t.from); err != nil {
+		if t.packed != nil && !errors.Is(err, io.EOF) { // some tars pad what they have compressed
+			if padded, end := skipZeros(t.packed); padded && errors.Is(end, io.EOF) {
+				t.from.Reset(strings.NewReader(""))
+				return io.EOF
+			}
+		}
+		return err
+	}
+	if start, _ := t.from.Peek(magicBytes); isTar(start) { // a failure to peek shows again at the next read
+		t.archive = tar.NewReader(t.from)
+		return nil
+	}
+	return t.open(t.from)
+}
+
+// skipZeros reads up to the next byte that is not zero.
+func skipZeros(r *bufio.Reader) (skipped bool, _ error) {
+	for ; ; skipped = true {
+		b, err := r.ReadByte()
+		if err != nil {
+			return skipped, err
+		}
+		if b != 0 {
+			return skipped, r.UnreadByte()
+		}
+	}
+}
+
+func (t *tarText) open(file io.Reader) error {
+	member, err := unpack(file, false, t.layers)
 	t.member, t.inFile = member.Reader, true
 	if t.pauses {
 		pauseBetweenFiles(t.member)

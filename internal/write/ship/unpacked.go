@@ -20,6 +20,13 @@ func (t *tracker) isUnpackedFrom(a *arrival, source *file) bool {
 	case a.born <= source.Born:
 		return false
 	case beside:
+		// A program that starts again, or the next copy and truncation, makes such a file too.
+		if !keptTime && t.timedLines(a, a.info.Size()) == 0 {
+			if headsAgree(a.head, source.Head) {
+				a.repeats = max(a.repeats, int64(min(len(a.head), len(source.Head))))
+			}
+			return false
+		}
 		return a.original() || t.isNoRenamedLog(a, nil)
 	}
 	return keptTime && a.born > source.Modified && a.info.ModTime().Nanosecond() != 0

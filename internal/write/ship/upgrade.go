@@ -29,8 +29,12 @@ func (s *state) upgrade(body []byte, saved time.Time) error {
 			c.Log = filename(real)
 		}
 		// It watched no log whose name looked rotated. What has changed since its last run is unsent.
-		if !watched[c.Path] && withoutCompression(string(c.Path)) == string(c.Path) {
-			s.Watches, watched[c.Path] = append(s.Watches, watch{Path: c.Path, Log: c.Log, Since: saved}), true
+		if !watched[c.Path] {
+			w := watch{Path: c.Path, Log: c.Log, Since: saved}
+			if isArchive(c.Path) {
+				w.Log, w.Modified = archiveAsOf(c, saved)
+			}
+			s.Watches, watched[c.Path] = append(s.Watches, w), true
 		}
 	}
 	return nil
@@ -44,4 +48,17 @@ func targetOf(c *cursor) (string, bool) {
 	}
 	info, err := os.Stat(real)
 	return withoutCompression(real), err == nil && identityOf(info) == c.identity && filepath.Base(real) != filepath.Base(string(c.Path))
+}
+
+// archiveAsOf returns the real path of a cursor's compressed file, and a time of
+// modification that the file no longer has if it has changed since the state was saved.
+func archiveAsOf(c *cursor, saved time.Time) (real filename, modified int64) {
+	path, err := filepath.EvalSymlinks(string(c.Path))
+	if err != nil {
+		path = filepath.Join(filepath.Dir(string(c.Log)), filepath.Base(string(c.Path)))
+	}
+	if info, err := os.Stat(path); err == nil && info.ModTime().Before(saved) {
+		return filename(path), info.ModTime().UnixNano()
+	}
+	return filename(path), saved.UnixNano() - 1
 }

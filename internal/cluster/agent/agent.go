@@ -15,6 +15,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -79,6 +80,7 @@ type Agent struct {
 	identity   atomic.Pointer[identity.Identity]
 	controller atomic.Pointer[wire.Link] // nil while it cannot be reached
 	accepted   atomic.Bool               // as in msg.Heartbeat
+	answered   atomic.Pointer[time.Time] // when the last heartbeat that the controller answered was sent
 	disk       atomic.Pointer[diskSpace]
 	stopwatch  stopwatch
 	reportNow  chan struct{}

@@ -56,6 +56,7 @@ func (a *Agent) beatUntilFailure(link *wire.Link) error {
 	defer timer.Stop()
 	for {
 		beat := a.heartbeat(conn == nil)
+		sent := time.Now()
 		reply, err := call(a.ctx, link, beat, replyTimeout)
 		if err != nil {
 			return err
@@ -84,6 +85,9 @@ func (a *Agent) beatUntilFailure(link *wire.Link) error {
 			}
 			if reply.Uncreated {
 				a.noteUncreated()
+			}
+			if reply.Refusal == "" && !reply.WantMap {
+				a.answered.Store(&sent)
 			}
 			a.controller.Store(link)
 			if reply.Notices {

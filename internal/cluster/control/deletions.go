@@ -142,9 +142,18 @@ func (c *controller) awaitedByDeletions() error {
 	if !c.current.DeletionsInForce(count, c.roster.reports) {
 		return errors.New("some shard lacks two working replicas")
 	}
-	// A gateway that knows of a delete takes no answer from a replica that does not.
-	for _, s := range c.roster.byConn {
-		if s.up && s.beat.Gateway && s.beat.Extent.Deletions < count {
+	return c.roster.awaitedGateway(count)
+}
+
+// awaitedGateway says which gateway may take itself to know of every delete, and knows of fewer than count.
+// One that knows of a delete takes no answer from a replica that does not. One that has been
+// silent for quietAfter, even on a broken connection, takes none from a replica that reaches no peer.
+func (r *roster) awaitedGateway(count int) error {
+	if count > 0 && r.now <= quietAfter {
+		return errors.New("some gateways may have yet to find the new controller")
+	}
+	for _, s := range r.gateways {
+		if r.now-s.heard <= quietAfter && s.beat.Extent.Deletions < count {
 			return errors.New("gateway " + s.beat.Name + " has yet to hear of it")
 		}
 	}

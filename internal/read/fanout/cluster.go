@@ -34,6 +34,7 @@ type Cluster struct {
 	clock    clock
 	lag      gosched.Lag
 	saved    *replica.SavedMarks
+	informed func() bool
 	log      *slog.Logger
 	cancel   context.CancelFunc
 	wg       sync.WaitGroup

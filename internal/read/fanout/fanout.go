@@ -61,6 +61,7 @@ type shardState struct {
 	relayed       path
 	relayedSerial uint32
 	direct        bool // An attempt has gone straight to its node.
+	uninformed    bool // A last resort was asked for while the gateway may have missed a delete.
 }
 
 func newFanout(c *Cluster) *Fanout {
@@ -226,6 +227,10 @@ func (f *Fanout) handle(e *event) {
 	case *msg.ReadRefused:
 		f.scatter.Refused(a.Shard, a.Serial, reply.Reason, e.at)
 	default:
+		if a.Unproven && f.shards[a.Shard].uninformed {
+			f.scatter.Refused(a.Shard, a.Serial, reasonUninformed, e.at)
+			return
+		}
 		if !f.scatter.Replied(a.Shard, a.Serial, a.Unproven, e.at) {
 			return
 		}

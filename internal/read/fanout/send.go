@@ -11,6 +11,7 @@ func (f *Fanout) send(a scatter.Action, now scatter.Time) bool {
 	request, sh := f.asker.Request(a.Shard), &f.shards[a.Shard]
 	ask := request.Asking()
 	ask.Attempt, ask.Budget, ask.LastResort = msg.Attempt{Shard: a.Shard, Serial: a.Serial}, max(0, f.budget.Stop()-now), a.LastResort
+	sh.uninformed = sh.uninformed || a.LastResort && f.cluster.mayShowDeleted(request)
 	ask.Deletions = len(f.cluster.Map().Deletions)
 	f.cluster.addEvidence(ask)
 	p := f.choose(a, ask.Broad, now)

@@ -29,6 +29,8 @@ const (
 // Config describes a Service.
 type Config struct {
 	Maps shardmap.Source
+	// Informed, which may be nil, is as in fanout.Cluster.SetInformed.
+	Informed func() bool
 	// Saved, which may be nil, is shared with the gateway's ingest.
 	Saved    *replica.SavedMarks
 	Security wire.Security
@@ -85,6 +87,7 @@ func New(config Config) *Service {
 		largeTallies: make(chan struct{}, maxLargeTallies),
 		probers:      make(chan struct{}, maxProbers),
 	}
+	s.cluster.SetInformed(config.Informed)
 	s.cluster.ShowMarks(config.Saved)
 	s.metrics = newMetrics(config.Metrics, s)
 	return s

@@ -85,7 +85,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 
 	saved := new(replica.SavedMarks)
 	searches := search.New(search.Config{
-		Maps: maps, Security: env.Security, Metrics: env.Metrics, Log: env.Log, Caller: guard.Caller,
+		Maps: maps, Security: env.Security, Metrics: env.Metrics, Log: env.Log, Caller: guard.Caller, Informed: maps.Informed,
 		PlainName: normal.PlainName, MemoryBytes: config.SearchMemoryBytes, Pacer: searchPacer, Delays: member.Delays, Saved: saved,
 	})
 	defer searches.Close()

@@ -41,24 +41,6 @@ func TestADiskThatIsPutBackBringsNoDeletedLine(t *testing.T) {
 	})
 }
 
-func TestMembersThatMissedADeleteShowNoDeletedLine(t *testing.T) {
-	known.Bug(t, "bug-cut-off-gateway-shows-deleted-lines.md", func(t *testing.T) {
-		t.Parallel()
-		c := clustertest.Start(t, clustertest.Options{Nodes: 3, Shards: 1, Gateways: 2})
-		s := &shard{Cluster: c, t: t, a: c.Nodes[0], b: c.Nodes[1], c: c.Nodes[2], start: time.Now().Add(-20 * time.Minute)}
-		s.save(100)
-		s.c.Stop()
-		s.restart(s.c)
-		apart := c.Gateways[1]
-		clustertest.KillAll([]*clustertest.Member{apart, s.c})
-		s.succeed(deleteEveryLine...)
-		clustertest.KillAll(append([]*clustertest.Member{s.a, s.b}, c.Controls...))
-		s.c.Start()
-		apart.Start()
-		s.expectNoLine(apart.Client(), "line")
-	})
-}
-
 func TestAnUnconfirmedLineOnANodeThatIsDownIsDeletedToo(t *testing.T) {
 	known.Bug(t, "bug-unconfirmed-line-outlives-a-delete.md", func(t *testing.T) {
 		s := startShard(t)

@@ -37,6 +37,8 @@ type Framer struct {
 	started bool
 	// nul says that the last message ended with a NUL, so the next may have newlines.
 	nul bool
+	// prioritised says that some message has had a priority, so text with none may be the rest of one.
+	prioritised bool
 }
 
 // Frame is a message, or a numbered piece of one.
@@ -78,7 +80,7 @@ func (f *Framer) Next(data string, last bool) (Frame, int) {
 		if f.pieces > 0 {
 			frame.Piece = f.pieces + 1
 		}
-		*f = Framer{Broken: f.Broken, started: true, nul: length == 0 && strings.HasSuffix(frame.Text, "\x00")}
+		*f = Framer{Broken: f.Broken, started: true, prioritised: f.prioritised, nul: length == 0 && strings.HasSuffix(frame.Text, "\x00")}
 		return frame, start + end
 	}
 	if len(text) < MaxFrameBytes {
@@ -109,8 +111,9 @@ func (f *Framer) trailerEnd(text string) int {
 		return 1 // the end of a message that had a newline too
 	}
 	if _, _, ok := cutPriority(text); !ok {
-		return cmp.Or(strings.IndexByte(text, '\n')+1, -1)
+		return f.bareEnd(text)
 	}
+	f.prioritised = true
 	first := -1 // the end of the first line
 	for start := 0; ; {
 		length := lineLength(text[start:])
@@ -133,6 +136,18 @@ func (f *Framer) trailerEnd(text string) int {
 			return first
 		}
 	}
+}
+
+// bareEnd is trailerEnd for text with no priority. Until a NUL has come, a message is cut at its newlines, so this may be the last line of one.
+func (f *Framer) bareEnd(text string) int {
+	if !f.prioritised {
+		return cmp.Or(strings.IndexByte(text, '\n')+1, -1)
+	}
+	length := lineLength(text)
+	if length < len(text) || strings.HasSuffix(text, "\x00") {
+		return min(length+1, len(text))
+	}
+	return -1
 }
 
 // lineLength returns the length of text up to a newline, or to a NUL before a

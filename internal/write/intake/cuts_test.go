@@ -1,6 +1,7 @@
 package intake_test
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"flag"
@@ -133,11 +134,11 @@ func keyedRequests(f func(name, path, body string)) {
 
 // cutsOf returns a hash of the times of a request's lines, and then a word for
 // each batch: its ID, which lines it holds, and a hash of their times.
-func cutsOf(t *testing.T, path, body string) []string {
+func cutsOf(t *testing.T, path, body string, deleted ...uint64) []string {
 	var batches []string
 	all, lines := sha256.New(), 0
 	g := newGateway(t)
-	g.service = intake.New(intake.Config{Writer: writerFunc(func(r ingest.Request) {
+	g.service = intake.New(intake.Config{Deleted: marks(deleted...), Writer: writerFunc(func(r ingest.Request) {
 		rest := r.Records
 		for b := range ingest.Batches(r, line.BatchID{}) {
 			var times []byte
@@ -155,6 +156,10 @@ func cutsOf(t *testing.T, path, body string) []string {
 		t.Fatalf("%s: %d %s", path, w.Code, w.Body)
 	}
 	return append([]string{fmt.Sprintf("%x", all.Sum(nil)[:4])}, batches...)
+}
+
+func marks(deleted ...uint64) func(context.Context) ([]uint64, error) {
+	return func(context.Context) ([]uint64, error) { return slices.Sorted(slices.Values(deleted)), nil }
 }
 
 // releasedCuts reads cutsFile, by the name of each request.

@@ -84,7 +84,9 @@ func (s *Service) serveDocument(w http.ResponseWriter, r *http.Request, index, i
 		if err != nil {
 			return err
 		}
-		if text != body {
+		if b.BaseRules() {
+			text = body
+		} else if text != body {
 			b.Regroup() // the base rules read UTF-16 as bytes here
 		}
 		bulk.AddDocument(b, strings.TrimSpace(text), index, id)

@@ -3,11 +3,13 @@ package intake_test
 import (
 	"net/http"
 	"slices"
-	"strings"
 	"testing"
+	"time"
 
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/testing/known"
 	"github.com/shardlight/shardlight/internal/write/ingest"
+	"github.com/shardlight/shardlight/internal/write/intake"
 )
 
 func TestAnUnkeyedRetryAfterALostReplyIsStoredOnce(t *testing.T) {
@@ -28,17 +30,16 @@ func TestARefusalOutlivesItsGateway(t *testing.T) {
 	})
 }
 
-// A delete names batches, so it covers a retry only if that has the same ones.
-func TestADeleteCoversAKeyedRetryAcrossReleases(t *testing.T) {
-	known.Bug(t, "bug-retry-across-upgrade-undoes-delete.md", func(t *testing.T) {
-		released := releasedCuts(t)
-		keyedRequests(func(name, path, body string) {
-			for _, batch := range cutsOf(t, path, body)[1:] {
-				id, _, _ := strings.Cut(batch, "=")
-				if !slices.ContainsFunc(released[name], func(old string) bool { return strings.HasPrefix(old, id+"=") }) {
-					t.Fatalf("a retry of %s has a batch that no delete of the first try names", name)
-				}
+func TestADeleteCoversARetryOfWhatAnEarlierReleaseMisread(t *testing.T) {
+	known.Bug(t, "bug-misread-request-undoes-delete.md", func(t *testing.T) {
+		const blankDocument = `{"create":{"_id":"1"}}` + "\n\n" + `{"create":{"_id":"2"}}` + "\n" + timed
+		base := intake.BaseMarks("bulk", "logs", "k", cutsSentAt, blankDocument)
+		g := newGateway(t)
+		g.service = intake.New(intake.Config{Deleted: marks(base...), Writer: writerFunc(func(r ingest.Request) {
+			if !slices.Contains(base, ingest.MarkOf(line.BatchID(r.Digest[:]))) {
+				t.Error("the retry has a batch that no delete of the first try names")
 			}
-		})
+		})})
+		g.post(bulkPath+"?sent_at="+cutsSentAt.Format(time.RFC3339), blankDocument, "Idempotency-Key", "k")
 	})
 }

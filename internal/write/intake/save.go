@@ -7,7 +7,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
@@ -114,7 +113,8 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 	}
 	identified := func() bool { return j.key == "" && j.identified != nil && j.identified() }
 	docs := documents{service: s, token: s.config.Token(j.sender)}
-	lines, err := normal.Run(options, decode, func(chunk normal.Chunk) error {
+	checked := j.local // No other release has seen the gateway's own key.
+	sink := func(chunk normal.Chunk) error {
 		if errors.Is(ctx.Err(), context.Canceled) {
 			return retry(errEnded)
 		}
@@ -129,7 +129,7 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 			if j.key == "" && !chunk.OwnTimes { // The gateway's clock may give a retry other times, and then it needs other IDs.
 				variant = chunk.Hash()
 			}
-			request.Digest = new(sha256.Sum256(slices.Concat(whole[:], []byte{byte(chunk.Number)}, variant)))
+			request.Digest = chunkDigest(whole, chunk.Number, variant)
 		} else if chunk.OwnTimes { // or else a retry's records would differ
 			attempt = attempts.attemptAt(chunk.Number, string(chunk.Hash()))
 			request.Attempt = &attempt.Attempt
@@ -137,6 +137,12 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 		// A request that was slow to admit or to upload still gets a fair try.
 		ctx, cancel := context.WithTimeout(ctx, max(j.hold-time.Since(arrival), j.hold/5))
 		defer cancel()
+		if request.Digest != nil && chunk.Variant != nil && !checked {
+			checked = true
+			if err := s.checkBaseForm(ctx, digest(), chunk.Number); err != nil {
+				return err
+			}
+		}
 		write := s.config.Writer.Write
 		if identified() {
 			write = docs.write
@@ -149,7 +155,13 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 			return retry(err)
 		}
 		return nil
-	})
+	}
+	lines, err := normal.Run(options, decode, sink)
+	if errors.Is(err, errDeletedInBaseForm) { // The chunks so far are the same in both forms.
+		options.BaseRules = hasBaseForm(options, decode)
+		docs = documents{service: s, token: docs.token}
+		lines, err = normal.Run(options, decode, sink)
+	}
 	if err == nil {
 		s.metrics.saved(j.protocol, s.config.Token(j.sender), lines, len(body))
 		return lines, nil

@@ -51,6 +51,8 @@ type Config struct {
 	Now func(ctx context.Context) (int64, error)
 	// Map returns the shard map. It is nil until the first has come.
 	Map func() *shardmap.Map
+	// Deleted returns ingest.MarkOf each batch that has deleted lines, in ascending order.
+	Deleted func(ctx context.Context) ([]uint64, error)
 	// Peers reaches the other gateways, whose notices must be given to Hear.
 	Peers Peers
 	// SyslogZone is the zone of syslog times that name none. Nil means UTC.
@@ -93,6 +95,9 @@ func New(config Config) *Service {
 	}
 	if config.Map == nil {
 		config.Map = func() *shardmap.Map { return new(shardmap.Map) }
+	}
+	if config.Deleted == nil {
+		config.Deleted = func(context.Context) ([]uint64, error) { return nil, nil }
 	}
 	if config.Peers == nil {
 		config.Peers = noPeers{}

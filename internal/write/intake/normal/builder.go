@@ -61,6 +61,8 @@ type Options struct {
 	// Keyed, if set, reports whether another release may get a retry of the
 	// input. Once it has returned false, it must go on doing so.
 	Keyed func() bool
+	// BaseRules asks for the records that the base rules give. A chunk still has a Variant where those would skip or misfile a line.
+	BaseRules bool
 	// DecodeOTLP, if set, reads a JSON line that is a whole OTLP export request.
 	DecodeOTLP func(b *Builder, text string) error
 }
@@ -77,6 +79,7 @@ type Builder struct {
 	draft
 	amendments
 
+	baseRules  bool
 	clock      stamp.Context
 	decodeOTLP func(*Builder, string) error
 	lastSecond lastSecond
@@ -166,7 +169,7 @@ func (b *Builder) Take(s *Shared) {
 
 // SettleMessage gives the open record its message from the fields so far, so that no later one can serve.
 func (b *Builder) SettleMessage() {
-	if b.hasMessage {
+	if b.hasMessage || b.baseRules {
 		return
 	}
 	b.Regroup() // the base rules let a later field serve
@@ -250,6 +253,10 @@ func (b *Builder) End() {
 	b.closeExtra()
 	var s Survey
 	b.survey(&s)
+	if b.baseRules {
+		b.endByBaseRules(&s)
+		return
+	}
 	keyed := b.keyed != nil && b.keyed()
 	var base measure
 	if keyed {

@@ -68,7 +68,7 @@ type chunks struct {
 func Run(options Options, decode func(*Builder) error, sink func(Chunk) error) (int, error) {
 	b := builders.Get().(*Builder)
 	defer b.release()
-	b.clock, b.decodeOTLP = options.Clock, options.DecodeOTLP
+	b.clock, b.decodeOTLP, b.baseRules = options.Clock, options.DecodeOTLP, options.BaseRules
 	b.chunks = chunks{sink: sink, inputBytes: options.InputBytes, keyed: options.Keyed, records: b.records, sizes: b.sizes}
 
 	err := decode(b)
@@ -162,6 +162,9 @@ func (c Chunk) Hash() []byte {
 // Regroup says that the decoder is about to find other lines in its input than
 // the base rules do, such as the elements of an array.
 func (b *Builder) Regroup() { b.departed = true }
+
+// BaseRules reports whether the decoder should find the lines that the base rules do, if those keep all of the input.
+func (b *Builder) BaseRules() bool { return b.baseRules }
 
 func (b *Builder) dropChunk() {
 	b.sizes = b.sizes[:0]

@@ -90,7 +90,7 @@ func (b *Builder) AddBody(text string) {
 		}
 	}
 	isBase := best.kind == messageKind && best.isBase()
-	if isBase && !isLabel {
+	if isBase && (!isLabel || b.baseRules) {
 		return
 	}
 	if isBase {

@@ -12,7 +12,7 @@ import (
 // those objects, and the whole body may be one indented array or object.
 func (b *Builder) JSONLines(body string) {
 	whole := strings.TrimSpace(strings.TrimPrefix(body, ByteOrderMark))
-	if b.isIndented(whole) {
+	if !b.baseRules && b.isIndented(whole) {
 		b.Regroup()
 		b.addRecords(whole)
 		return
@@ -47,6 +47,7 @@ func (b *Builder) addRecords(document string) {
 	b.AddDocument(document)
 	var records iter.Seq[string]
 	switch fields := b.fields[b.open:]; {
+	case b.baseRules:
 	case b.hasMessage:
 		records = text.RecordsOf(document, &b.Arena)
 	case len(fields) != 1:

@@ -1,6 +1,6 @@
 # After an upgrade, lines outlive a retention that was raised under 0.1.0
 
-State: open
+State: cannot be fixed
 
 **Found by** an independent tester of backups. It came with the [tally](bug-clocks-jump-unseen.md).
 
@@ -8,7 +8,14 @@ State: open
 
 **Cause.** That release moves the map's present only with the horizon. The tally starts there, and takes the rest for time that nobody saw pass, which waits for a whole retention.
 
-**Left to try.** Starting the tally at the clocks' time would delete early if they jumped at the upgrade, and the old map cannot tell the two apart. It was not built.
+**Why no fix is possible.** Take a retention that is raised from 1 day to 14, and a line that arrives just then, in a cluster that is otherwise idle.
+
+| history | the line must |
+| --- | --- |
+| Ten days pass, and the cluster is upgraded | go within 7.5 days of the upgrade, or it outlives the retention by over a quarter |
+| The cluster is stopped at once, every clock jumps ten days, and it is upgraded | stay for 14 days after the upgrade, since no jump of the clocks may delete early |
+
+Release 0.1.0 stores no time in between, and its members cannot run beside later ones. So the new members start with the same disks and the same clocks in both, and keep the line, which loses nothing.
 Setting a slightly shorter retention with `--yes` starts the tally anew.
 
 **Test.** `TestLinesGoOnTimeAfterAnUpgradeThatFollowsARaisedRetention` in `internal/cluster/control`.

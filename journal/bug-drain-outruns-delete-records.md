@@ -1,6 +1,6 @@
 # A drain moves a shard to nodes that still refuse searches
 
-State: open
+State: fixed
 
 **Found by** an independent tester of the whole system.
 
@@ -8,9 +8,11 @@ State: open
 each while `status` said that the entrant lacked the record of a delete. Searches missed the shard for about 5 s, though no member had failed. The gap grows with the number of deletes and the time of a sync.
 With no deletes, all 106 counts were complete.
 
-**Cause.** A node answers no search until it has the record of every delete, and says so in `Heartbeat.Fetching`. Only `diagnose` reads that. `roster.view` does not pass it to the planner,
+**Cause.** A node answers no search until it has the record of every delete, and says so in `Heartbeat.Fetching`. Only `diagnose` read that. `roster.view` did not pass it to the planner,
 whose `step` swaps once the learner's copy is whole and the shard is healthy.
 
-**Left to try.** Put `Fetching` in `placement.Condition`, and give up no working member while the learner or a member that stays has it set. Repair of a shard that lacks a member should not wait for it. No fix was tried.
+**Fix.** The planner sees `Fetching`, and makes no swap while the learner has it set, unless the member that would leave has too. Repair of a shard that lacks a member does not wait.
+
+**Cost.** A planned move to a new node takes as much longer as that node needs for the records.
 
 **Test.** `TestADrainWaitsForANodeThatLacksDeleteRecords` in `internal/cluster/control`, where heartbeats become the planner's view.

@@ -222,7 +222,7 @@ func (r *roster) view() placement.View {
 			full := free < min(minFreeBytes, s.beat.DiskTotal*minFreePercent/100)
 			// A copy that filled the disk would stop the node's other replicas too.
 			margin := min(s.beat.DiskTotal*marginPercent/100, max(minFreeBytes, v.ReplicaBytes))
-			v.Nodes[s.node] = placement.Condition{Up: true, Unfit: failing || full, Slow: s.beat.SlowDisk, SpareBytes: free - min(free, margin)}
+			v.Nodes[s.node] = placement.Condition{Up: true, Unfit: failing || full, Slow: s.beat.SlowDisk, Fetching: s.beat.Fetching, SpareBytes: free - min(free, margin)}
 		}
 	}
 	return v

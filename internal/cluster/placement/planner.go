@@ -36,6 +36,8 @@ type Condition struct {
 	Unfit bool
 	// Slow nodes have a disk that works, but takes long over each fsync.
 	Slow bool
+	// Fetching nodes lack the record of a delete, and refuse searches until they have it.
+	Fetching bool
 	// SpareBytes is how much of its disk copies may take.
 	SpareBytes uint64
 }
@@ -199,6 +201,9 @@ func (r *round) step(s shardmap.Shard) (shardmap.Shard, bool) {
 	case len(s.Members) < shardmap.Copies:
 		return r.grow(s)
 	case s.LearnerReady(reports) && s.Healthy(reports):
+		if r.Nodes[s.Learner].Fetching && !r.Nodes[r.surplusOf(s)].Fetching {
+			return s, false // It would take the place of a member that can answer.
+		}
 		return s.Swap(r.surplusOf(s), reports)
 	case s.LearnerReady(reports) && r.readOnly(s) && r.now >= w.retryAt && !r.cutOff:
 		return s.Shrink(r.surplusOf(s), reports)

@@ -1,13 +1,18 @@
 # `kill -9` of `ship` can lose one read from a socket
 
-State: open
+State: fixed
 
 **Found by** the author of [the spool](bug-killed-ship-loses-piped-lines.md).
 
-**How it shows.** Standard input is a socket, and `ship` is killed just after a read. Those bytes are never sent. Thirty kills, each aimed at that moment, lost about 2,300 of 15,000 lines.
+**How it showed.** Standard input was a socket, and `ship` was killed just after a read. Those bytes were never sent. Thirty kills, each aimed at that moment, lost about 2,300 of 15,000 lines.
 
-**Cause.** `splice` needs a pipe at one end. From a socket, and on any system but Linux, `spool.take` reads and then writes, and between the two the bytes are only in memory.
+**Cause.** `splice` needs a pipe at one end. From a socket, `spool.take` read and then wrote, and between the two the bytes were only in memory.
 
-**Left to try.** Peek with `MSG_PEEK`, write to the spool, and only then consume. A kill before the last step would then repeat that read instead of losing it. This was not built, and does not help a pipe on another system.
+**Fix.** The read goes straight into a mapped file of the spool, so the call that consumes the bytes also stores them. The file is first filled with the complement of what `MSG_PEEK` shows,
+which tells the next run how many were read. Peeking, writing and then consuming was considered, and would have repeated a read after a kill.
 
-**Test.** `TestAKilledShipLosesNoLineThatItReadFromASocket` in `cmd/shardlight`.
+**What remains.** A pipe that cannot be spliced goes the same way, but cannot be peeked at: a kill can drop bytes of 0xFF from the end of one read. A file system that cannot map files reads and then writes, as before.
+
+**Cost.** Each read from a socket takes four more system calls, and its bytes are written to the page cache three more times.
+
+**Test.** `TestAKilledShipLosesNoLineThatItReadFromASocket` in `cmd/shardlight`, and `TestEachByteOfASocketIsInItOrInTheSpool` in `internal/write/ship`.

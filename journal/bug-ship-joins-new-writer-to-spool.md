@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** Only an unnamed pipe is resumed, and only within one boot of the machine, since its number may come again after that.
 
-**Cost.** [A named pipe's old writer is not resumed](bug-killed-ship-tears-named-pipe.md), nor is any pipe on a system other than Linux.
+**Cost.** A named pipe's old writer was not resumed, until [the pipe got a mark](bug-killed-ship-tears-named-pipe.md).
 
 **Test.** `TestAWriterThatWaitsAtANamedPipeMayBeNew` and `TestAPipesNumberMeansNothingAfterTheMachineRestarts` in `internal/write/ship`.

@@ -8,6 +8,6 @@ State: fixed
 
 **Cause.** The run took the first free directory, and read the other's spool as a text that had ended.
 
-**Fix.** A run first takes the directory that has a spool of one of its pipes. If another `ship` starts between the kill and the restart, that one [still reads the spool as ended](bug-other-ship-ends-a-spool.md). A service should have its own `--state`.
+**Fix.** A run first takes the directory that has a spool of one of its pipes. Another `ship` that starts between the kill and the restart was [a bug of its own](bug-other-ship-ends-a-spool.md).
 
 **Test.** `TestARunFindsItsSpoolAmongTheSharedDirectories` in `internal/write/ship`.

@@ -90,8 +90,10 @@ func TestAKilledShipLosesNoLineThatItReadFromAPipe(t *testing.T) {
 		p.must(os.WriteFile(empty, nil, 0o600))
 		args := append([]string{"ship", "--url", c.URL()}, state...)
 		p.feedAndKill(p.command(env, append(args, "--field", "run="+name, "--encoding", "latin1")...), []byte("a piped caf\xe9\nunended"))
+		p.must(p.reader.Close()) // or the last line could still be finished
+		other := newShipPipe(t)
 		for range 2 {
-			p.run(p.command(env, append(args, empty)...))
+			other.run(other.command(env, append(args, empty)...))
 		}
 		if got := strings.Join(shippedMessages(t, c, "run:"+name), "|"); got != "a piped café|unended" {
 			t.Errorf("with %s state, stored %q", name, got)

@@ -2,7 +2,6 @@ package ship
 
 import (
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -185,20 +184,5 @@ func TestGenerationsOfOneInstantKeepTheirOrder(t *testing.T) {
 		p.rest()
 		r.sendOutbox()
 		r.check()
-	})
-}
-
-func TestAnotherRunLeavesASpoolWhosePipeGoesOn(t *testing.T) {
-	known.Bug(t, "bug-other-ship-ends-a-spool.md", func(t *testing.T) {
-		r := newRig(t)
-		r.config.Shared = true
-		own := r.pipeIn("rt\n")
-		r.leaveSpool(filepath.Join(r.config.StateDir, "cluster-c", sparePrefix+"1"), own, bootID(), "cut sho")
-		r.pipeIn("another's\n")
-		r.ship()
-		r.config.Stdin = own
-		r.ship()
-		r.written = []string{"another's", "cut short"}
-		r.checkInAnyOrder()
 	})
 }

@@ -64,13 +64,17 @@ func (s *shipper) sendOutbox(ctx context.Context, dir string) error {
 }
 
 // openLeftovers locks the directories of a cluster that are free and have unsent requests or spools.
-func (s *shipper) openLeftovers(ctx context.Context, root string) (found []leftover, _ error) {
+func (s *shipper) openLeftovers(ctx context.Context, root string, ids map[identity]bool) (found []leftover, _ error) {
+	ended := map[identity]bool{} // no spool there goes on in one of this run's pipes
+	for id := range ids {
+		ended[id] = false
+	}
 	dirs, err := s.stateDirs(root)
 	if err != nil {
 		return nil, err
 	}
 	for _, dir := range dirs {
-		l, err := s.openLeftover(ctx, dir)
+		l, err := s.openLeftover(ctx, dir, ended)
 		if err != nil {
 			return found, err
 		}
@@ -81,7 +85,7 @@ func (s *shipper) openLeftovers(ctx context.Context, root string) (found []lefto
 	return found, nil
 }
 
-func (s *shipper) openLeftover(ctx context.Context, dir string) (leftover, error) {
+func (s *shipper) openLeftover(ctx context.Context, dir string, pipes map[identity]bool) (leftover, error) {
 	if !hasRequests(dir) && !hasSpools(dir) {
 		return leftover{}, nil
 	}
@@ -90,7 +94,7 @@ func (s *shipper) openLeftover(ctx context.Context, dir string) (leftover, error
 		return leftover{}, err
 	}
 	var b *batch
-	err = s.recoverSpools(ctx, dir, nil)
+	err = s.recoverSpools(ctx, dir, pipes)
 	if err == nil {
 		b, err = s.reopen(dir)
 	}

@@ -37,35 +37,67 @@ func tryLock(dir string) (*os.File, error) {
 // lockPatience lets a short run, or a process that is on its way out, finish first.
 const lockPatience = 10 * time.Second
 
+const lockEvery = 50 * time.Millisecond
+
 const sparePrefix = "pipe-"
 
-// lock takes dir. With spare set it takes the first free directory below dir
-// instead, since pipes have no position to share and often run side by side.
-// But one that has the spool of one of this run's pipes goes first.
-func lock(ctx context.Context, dir string, spare bool, pipes map[identity]bool) (_ *os.File, taken string, err error) {
-	entries, _ := os.ReadDir(dir) // it may not exist yet
-	for _, entry := range entries {
-		taken = filepath.Join(dir, entry.Name())
-		if !spare || !strings.HasPrefix(entry.Name(), sparePrefix) {
-			continue
+// lock takes dir. With spare set it takes a directory below dir instead,
+// since pipes have no position to share and often run side by side.
+func lock(ctx context.Context, dir string, spare bool, pipes map[identity]bool, report *reporter) (_ *os.File, taken string, err error) {
+	if spare {
+		return lockSpare(ctx, dir, pipes, report)
+	}
+	for start := time.Now(); ; {
+		if f, err := tryLock(dir); f != nil || err != nil {
+			return f, dir, err
 		}
-		spools, _ := findSpools(taken, nil) // a failure shows again when it is opened
-		if slices.ContainsFunc(spools, func(s *spool) bool { return s.isFrom(pipes) }) {
-			if f, err := tryLock(taken); f != nil || err != nil {
-				return f, taken, err
-			}
+		if time.Since(start) > lockPatience || !sleep.For(ctx, lockEvery) {
+			return nil, "", fmt.Errorf("another ship is using %s: give this one its own with --state", dir)
 		}
 	}
-	for n, start := 0, time.Now(); ; n++ {
-		taken = dir
-		if spare {
-			taken = filepath.Join(dir, fmt.Sprint(sparePrefix, n))
+}
+
+// lockSpare waits for the directory that has a spool of one of some pipes, which another run may be sending.
+// If there is none, it takes the first that is free, and that no other run could be coming back to.
+func lockSpare(ctx context.Context, root string, pipes map[identity]bool, report *reporter) (_ *os.File, taken string, err error) {
+	for start, told := time.Now(), false; ; {
+		taken = spareOf(root, pipes)
+		if taken == "" {
+			break
 		}
 		if f, err := tryLock(taken); f != nil || err != nil {
 			return f, taken, err
 		}
-		if !spare && (time.Since(start) > lockPatience || !sleep.For(ctx, 50*time.Millisecond)) {
-			return nil, "", fmt.Errorf("another ship is using %s: give this one its own with --state", dir)
+		if !told && time.Since(start) > time.Second {
+			told = true
+			report.notice("waiting for another ship to leave %s, which has the start of this one's input", taken)
+		}
+		if !sleep.For(ctx, lockEvery) {
+			return nil, "", fmt.Errorf("another ship is using %s", taken)
 		}
 	}
+	for n := 0; ; n++ {
+		taken = filepath.Join(root, fmt.Sprint(sparePrefix, n))
+		f, err := tryLock(taken)
+		if err != nil || f != nil && !hasSpools(taken) {
+			return f, taken, err
+		}
+		if f != nil {
+			f.Close()
+		}
+	}
+}
+
+// spareOf returns the directory that has a spool of one of some pipes, if any has.
+func spareOf(root string, pipes map[identity]bool) string {
+	entries, _ := os.ReadDir(root) // it may not exist yet
+	for _, entry := range entries {
+		if dir := filepath.Join(root, entry.Name()); strings.HasPrefix(entry.Name(), sparePrefix) {
+			spools, _ := findSpools(dir, nil) // a failure shows again when it is opened
+			if slices.ContainsFunc(spools, func(s *spool) bool { return s.isFrom(pipes) }) {
+				return dir
+			}
+		}
+	}
+	return ""
 }

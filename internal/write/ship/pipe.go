@@ -26,10 +26,15 @@ type pipe struct {
 	stopped atomic.Pointer[time.Time]
 	// resumed is what a killed run had taken from this very pipe.
 	resumed *spool
+	// opened is the input, if it was opened ahead of the reading.
+	opened *os.File
 
-	stream   *stream // that held comes from
-	offset   int64   // of held in it
-	held     []byte
+	stream *stream // that held comes from
+	offset int64   // of held in it
+	held   []byte
+	// restart is the last at or before offset, and ahead are those after it.
+	restart  *restart
+	ahead    []*restart
 	carry    parse.Carry
 	lastData time.Time
 	ended    bool
@@ -47,6 +52,8 @@ type chunk struct {
 	data   []byte
 	stream *stream
 	ended  bool
+	// restarts are those that were found since the last chunk.
+	restarts []*restart
 	// endsFile says that it ends one of an archive's files.
 	endsFile bool
 	// afterSilence says that it comes long after the last bytes that a killed run took.
@@ -71,19 +78,27 @@ func (p *pipe) start(read func() error) {
 	}()
 }
 
-// identity returns what the input is, if it is a pipe whose text goes on from one run to the next.
-// A named pipe's may not: it can have a new writer by then, and nothing shows whether it has.
+// identity returns what the input is, if it is a pipe or a socket.
 func (p *pipe) identity() (_ identity, ok bool) {
 	if p.name != "-" {
-		id, ok := pipeIdentity(os.Stat(p.name))
-		return id, ok && !isNamedPipe(p.name)
+		return pipeIdentity(os.Stat(p.name))
 	}
 	f, isFile := p.config.Stdin.(*os.File)
 	if !isFile {
 		return identity{}, false
 	}
-	id, ok := pipeIdentity(f.Stat())
-	return id, ok && (f != os.Stdin || !isNamedPipe("/dev/fd/0"))
+	return pipeIdentity(f.Stat())
+}
+
+// file returns an input that has an identity. It stays open, since to close a named pipe would fail its writer.
+func (p *pipe) file() (_ *os.File, err error) {
+	if p.name == "-" {
+		return p.config.Stdin.(*os.File), nil
+	}
+	if p.opened == nil {
+		p.opened, err = openPipe(p.name)
+	}
+	return p.opened, err
 }
 
 // pumpAll reads the input. A named pipe that is followed goes on with its next writer.
@@ -91,7 +106,7 @@ func (p *pipe) pumpAll() error {
 	if p.name == "-" {
 		return p.pumpWriter(&source{from: p.config.Stdin, stopped: &p.stopped})
 	}
-	f, err := openPipe(p.name)
+	f, err := p.file()
 	for err == nil {
 		from, old := &source{from: f, stopped: &p.stopped}, f
 		if p.config.Follow && isNamedPipe(p.name) {
@@ -115,15 +130,16 @@ func (p *pipe) pumpWriter(from *source) error {
 	if !isFile {
 		return p.pump(from, nil)
 	}
-	id, isPipe := pipeIdentity(f.Stat())
 	if old := p.resumed; old != nil {
-		p.resumed, from.midLine = nil, true // for all that is known
+		p.resumed, from.midLine, from.resumed = nil, true, true // in the middle of a line, for all that is known
 		return p.pump(from, old)
 	}
+	o, isPipe := originOf(f)
 	if !isPipe {
 		return p.pump(from, nil)
 	}
-	return p.pump(from, newSpool(p.dir, origin{id, bootID(), filename(p.name), p.config.settings()}))
+	o.Name, o.Settings = filename(p.name), p.config.settings()
+	return p.pump(from, newSpool(p.dir, o))
 }
 
 // isStorageError tells a failure of the system from the end of a text, or a fault in it.
@@ -135,7 +151,8 @@ func isStorageError(err error) bool {
 // pump passes on what a spool holds and then what a source gives, and returns what ended the text. Either may be nil.
 func (p *pipe) pump(from *source, kept *spool) error {
 	st := &stream{spool: kept}
-	text, err := st.open(from)
+	var passed restarts
+	text, err := st.open(from, &passed)
 	resuming := from != nil && kept != nil && !kept.written.IsZero()
 	buffer := make([]byte, pipeChunkBytes)
 	for first := true; err == nil; first = false {
@@ -153,12 +170,11 @@ func (p *pipe) pump(from *source, kept *spool) error {
 				n, err = 0, errWide
 			}
 		}
-		// Packed text can be read again only from its start, so none of it can be deleted before its end.
-		if st.packed && kept != nil && from != nil && from.used && !kept.dropped && err == nil && kept.isTooLarge(p.config.OutboxBytes) {
-			err = kept.drop()
+		if st.packed && kept != nil && from != nil && from.used && !kept.dropped && err == nil {
+			err = p.limit(kept, &passed)
 		}
 		if n > 0 || endsFile {
-			next := chunk{data: slices.Clone(buffer[:n]), stream: st, endsFile: endsFile}
+			next := chunk{data: slices.Clone(buffer[:n]), stream: st, endsFile: endsFile, restarts: passed.take()}
 			if resuming && from.used {
 				resuming, next.afterSilence = false, time.Since(kept.written) > staleAfter
 			}
@@ -169,25 +185,44 @@ func (p *pipe) pump(from *source, kept *spool) error {
 	if kept != nil {
 		kept.close()
 	}
-	// After a failure, the spool keeps what is unread for the next run.
-	if kept == nil || kept.made && (!isStorageError(err) || kept.dropped) {
+	// After a failure, the spool keeps what is unread for the next run. So it does after a stop,
+	// if the rest of the pipe would be of no use without it, or if this run is not the pipe's reader.
+	goesOn := isStorageError(err) || from != nil && from.cut && (st.packed || from.from == nil)
+	if kept == nil || kept.made && (!goesOn || kept.dropped) {
+		if kept != nil && from != nil {
+			if f, isFile := from.from.(*os.File); isFile {
+				kept.unmark(f)
+			}
+		}
 		p.chunks <- chunk{stream: st, ended: true}
 		signal(p.wake)
 	}
 	return err
 }
 
+// limit gives up a packed stream's spool before it fills the disk. It must keep all since the last restart.
+func (p *pipe) limit(kept *spool, passed *restarts) error {
+	size := kept.end - passed.last
+	if passed.possible && size <= partBytes || !kept.isTooLarge(size) && !p.config.short {
+		return nil
+	}
+	p.config.Notice("the disk has no room to keep a piped stream that is packed, so no later run can go on with it if this one is stopped")
+	return kept.drop()
+}
+
 // open returns a stream's text, from where an earlier run has left it.
-func (st *stream) open(from *source) (io.Reader, error) {
+func (st *stream) open(from *source, passed *restarts) (io.Reader, error) {
 	var raw []io.Reader
 	var start spooled
+	var at restart
 	if kept := st.spool; kept != nil && kept.made {
 		start = kept.start
-		at := start.Offset
-		if start.Packed {
-			at = 0
+		if start.Restart != nil {
+			at = *start.Restart
+		} else if !start.Packed {
+			at.Raw = start.Offset
 		}
-		left, err := kept.replay(at)
+		left, err := kept.replay(at.Raw)
 		if err != nil {
 			return nil, err
 		}
@@ -200,10 +235,16 @@ func (st *stream) open(from *source) (io.Reader, error) {
 	if start.Offset > 0 && !start.Packed {
 		return io.MultiReader(raw...), nil
 	}
-	text, err := unpack(io.MultiReader(raw...), true, 0)
+	var text unpacked
+	var err error
+	if start.Restart != nil {
+		text = passed.resume(io.MultiReader(raw...), at)
+	} else {
+		text, err = passed.unpack(io.MultiReader(raw...))
+	}
+	st.packed, st.marked = !text.bare, st.marked || text.marked
 	if err == nil {
-		st.packed, st.marked = !text.bare, st.marked || text.marked
-		_, err = io.CopyN(io.Discard, text, start.Offset)
+		_, err = io.CopyN(io.Discard, text, start.Offset-at.Text)
 		pauseBetweenFiles(text.Reader)
 	}
 	return text, err
@@ -246,14 +287,15 @@ func (p *pipe) accept(b *batch, next chunk) error {
 	}
 	kept := next.stream.spool
 	if next.stream != p.stream {
-		p.stream, p.offset = next.stream, 0
+		p.stream, p.offset, p.restart, p.ahead = next.stream, 0, nil, nil
 		if kept != nil && kept.start.Offset > 0 {
-			p.offset, p.carry = kept.start.Offset, kept.start.Carry
+			p.offset, p.carry, p.restart = kept.start.Offset, kept.start.Carry, kept.start.Restart
 		}
 	}
 	if next.afterSilence {
 		p.carry.Time = 0
 	}
+	p.ahead = append(p.ahead, next.restarts...)
 	p.held, p.lastData = append(p.held, next.data...), time.Now()
 	if !next.ended && !next.endsFile {
 		return p.deliver(b, parse.More)
@@ -274,8 +316,11 @@ func (p *pipe) deliver(b *batch, flush parse.Flush) error {
 	st, taken := p.stream, 0
 	err := b.add(text{p.held, flush, p.config.Fields, time.Now(), &p.carry, p.name, st.encoding}, func(used int) {
 		taken, p.offset = taken+used, p.offset+int64(used)
+		for len(p.ahead) > 0 && p.ahead[0].Text <= p.offset {
+			p.restart, p.ahead = p.ahead[0], p.ahead[1:]
+		}
 		if st.spool != nil {
-			b.note(st.spool, spooled{Offset: p.offset, Packed: st.packed, Marked: st.marked, Carry: p.carry})
+			b.note(st.spool, spooled{Offset: p.offset, Packed: st.packed, Marked: st.marked, Restart: p.restart, Carry: p.carry})
 		}
 	})
 	p.held = p.held[:copy(p.held, p.held[taken:])]

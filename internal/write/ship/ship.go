@@ -80,6 +80,8 @@ type Config struct {
 	spelling Spelling // as given to Spell
 	// grace is stopGrace, unless a test lengthens it.
 	grace time.Duration
+	// short makes a test's disk count as too small for a spool that is kept whole.
+	short bool
 }
 
 // Progress is how far a run has come.
@@ -130,6 +132,7 @@ func Run(ctx context.Context, config Config) (Progress, error) {
 		root = filepath.Join(root, "cluster-"+url.PathEscape(cluster))
 	}
 	ids := s.addPipes(pipes)
+	defer s.closePipes()
 	locked, err := s.begin(ctx, root, files, ids)
 	for isDiskFull(err) {
 		saved := s.link.saved.Load()
@@ -147,7 +150,7 @@ func Run(ctx context.Context, config Config) (Progress, error) {
 		return Progress{}, err
 	}
 	if s.Shared {
-		s.leftovers, err = s.openLeftovers(ctx, root)
+		s.leftovers, err = s.openLeftovers(ctx, root, ids)
 		for _, l := range s.leftovers {
 			defer l.lock.Close()
 		}
@@ -163,10 +166,11 @@ func Run(ctx context.Context, config Config) (Progress, error) {
 
 // begin locks a state directory, and opens it. Each step needs room on the disk.
 func (s *shipper) begin(ctx context.Context, root string, files patterns, ids map[identity]bool) (*os.File, error) {
-	locked, dir, err := lock(ctx, root, s.Shared && len(files) == 0, ids)
+	locked, dir, err := lock(ctx, root, s.Shared && len(files) == 0, ids, s.report)
 	if err != nil {
 		return nil, err
 	}
+	s.settlePipes(dir, ids)
 	err = s.recoverSpools(ctx, dir, ids)
 	if err == nil {
 		err = s.open(dir, files)
@@ -228,6 +232,15 @@ func (s *shipper) addPipes(names []string) map[identity]bool {
 		s.pipes = append(s.pipes, p)
 	}
 	return ids
+}
+
+// closePipes is for a run that fails before it reads them.
+func (s *shipper) closePipes() {
+	for _, p := range s.pipes {
+		if p.opened != nil {
+			p.opened.Close()
+		}
+	}
 }
 
 // openPipes puts what a killed run had taken from each pipe ahead of anything new.

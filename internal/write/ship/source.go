@@ -1,6 +1,7 @@
 package ship
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
@@ -33,6 +34,8 @@ type source struct {
 	stopped       *atomic.Pointer[time.Time]
 	used, midLine bool
 	sinceStop     int // reads, of a byte each
+	// resumed says that an earlier run began the text, and cut that a stop has ended this one's reading.
+	resumed, cut bool
 }
 
 // openPipe does not wait for a named pipe's writer, as a plain open would.
@@ -51,6 +54,12 @@ func isNamedPipe(name string) bool {
 }
 
 func (s *source) Read(p []byte) (int, error) {
+	n, err := s.read(p)
+	s.cut = s.cut || errors.Is(err, errStopped)
+	return n, err
+}
+
+func (s *source) read(p []byte) (int, error) {
 	for {
 		patience := pollMillis
 		if stopped := s.stopped.Load(); stopped != nil {
@@ -95,26 +104,36 @@ func (s *source) wait(millis int) (ready bool, err error) {
 	if !ok {
 		return true, nil
 	}
+	var n int
+	err = withDescriptor(f, func(fd int) (err error) {
+		n, err = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, millis)
+		return err
+	})
+	// Poll reports no end for a named pipe whose writer had left before it was opened.
+	if err == nil && n == 0 && (s.wasReplaced(f) || s.resumed && hasEnded(f)) {
+		return false, io.EOF
+	}
+	return n > 0, err
+}
+
+// withDescriptor makes a system call, again if a signal interrupts it. Unlike f.Fd, it leaves the file's mode alone.
+func withDescriptor(f *os.File, call func(fd int) error) error {
 	raw, err := f.SyscallConn()
 	if err != nil {
-		return false, err
+		return err
 	}
-	var n int
 	var failure error
 	err = raw.Control(func(fd uintptr) {
 		for failure = unix.EINTR; errors.Is(failure, unix.EINTR); {
-			n, failure = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, millis)
+			failure = call(int(fd))
 		}
 	})
-	if err == nil && n == 0 && s.wasReplaced(f) {
-		return false, io.EOF
-	}
-	return n > 0, errors.Join(err, failure)
+	return cmp.Or(err, failure)
 }
 
 // wasReplaced reports whether a new named pipe has taken the place of one that nothing was written to.
 func (s *source) wasReplaced(f *os.File) bool {
-	if s.fifo == "" || s.used {
+	if s.fifo == "" || s.used || s.resumed {
 		return false
 	}
 	was, err := f.Stat()

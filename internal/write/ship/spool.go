@@ -34,11 +34,16 @@ type spool struct {
 	origin origin
 	// start is how far an earlier run had come.
 	start spooled
+	// awaited says that it is its pipe's last, and that this run does not read that pipe.
+	awaited bool
 
 	// The rest belongs to the goroutine that reads the pipe.
 	part           *os.File
+	landing        *landing
 	partStart, end int64
 	made, dropped  bool
+	marked         bool      // its named pipe has been given the mark
+	probeAt        int64     // where isTooLarge next looks for a quota
 	written        time.Time // when an earlier run last added to it
 }
 
@@ -48,6 +53,11 @@ type origin struct {
 	Boot     string   `json:"boot"` // a pipe's number means nothing once the machine has restarted
 	Name     filename `json:"name"`
 	Settings settings `json:"settings"`
+	// Link is what /proc shows for the pipe, and Foreign says that it is another user's, whose processes /proc hides.
+	Link    filename `json:"link,omitempty"`
+	Foreign bool     `json:"foreign,omitempty"`
+	// Capacity is what a named pipe's was before it was marked.
+	Capacity int `json:"capacity,omitempty"`
 }
 
 func newSpool(stateDir string, from origin) *spool {
@@ -103,7 +113,11 @@ func (s *spool) replay(from int64) (io.Reader, error) {
 			rest, s.end = append(rest, &partReader{path: s.partPath(start), at: max(from-start, 0)}), end
 		}
 	}
-	return io.MultiReader(rest...), err
+	if err != nil {
+		return nil, err
+	}
+	last, err := s.rescue()
+	return io.MultiReader(append(rest, last)...), err
 }
 
 // partReader reads a file, and keeps it open for no longer than a read.
@@ -131,6 +145,7 @@ func (s *spool) take(from *os.File, p []byte) (int, error) {
 	if s.dropped {
 		return from.Read(p)
 	}
+	s.mark(from)
 	if err := s.makeRoom(); err != nil {
 		return 0, err
 	}
@@ -138,10 +153,7 @@ func (s *spool) take(from *os.File, p []byte) (int, error) {
 	n, err := splice(from, s.part, at, len(p))
 	switch {
 	case errors.Is(err, errors.ErrUnsupported):
-		n, err = from.Read(p)
-		if n > 0 {
-			_, err = s.part.WriteAt(p[:n], at)
-		}
+		n, err = s.land(from, p)
 	case n > 0:
 		n, err = s.part.ReadAt(p[:n], at)
 	}
@@ -149,9 +161,26 @@ func (s *spool) take(from *os.File, p []byte) (int, error) {
 	return n, err
 }
 
-// isTooLarge reports whether a spool that is kept whole has passed a limit, or takes room that requests need.
-func (s *spool) isTooLarge(limit int64) bool {
-	return s.end > limit || freeBytes(s.dir) < s.end+2*requestBytes
+// isTooLarge reports whether a spool that must keep so many bytes takes room that requests need.
+func (s *spool) isTooLarge(kept int64) bool {
+	if freeBytes(s.dir) < kept+2*requestBytes {
+		return true
+	}
+	if s.end < s.probeAt {
+		return false
+	}
+	s.probeAt = s.end + partBytes
+	return !canTake(s.dir, 2*requestBytes+partBytes)
+}
+
+// canTake tries to take some room, and gives it back. Nothing else shows a quota.
+func canTake(dir string, size int64) bool {
+	f, err := os.CreateTemp(dir, "probe")
+	if err == nil {
+		defer f.Close()
+		err = errors.Join(os.Remove(f.Name()), allocate(f, size))
+	}
+	return !isDiskFull(err)
 }
 
 func (s *spool) makeRoom() (err error) {
@@ -184,13 +213,17 @@ func (s *spool) close() {
 		s.part.Close()
 		s.part = nil
 	}
+	if s.landing != nil {
+		s.landing.close()
+		s.landing = nil
+	}
 }
 
 // drop stops keeping the stream. The first part goes first, so that a crash leaves nothing to replay.
 func (s *spool) drop() error {
 	s.close()
 	s.dropped = true
-	if err := os.Remove(s.partPath(0)); err != nil {
+	if err := os.Remove(s.partPath(0)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return os.RemoveAll(s.dir)
@@ -221,10 +254,4 @@ func usableBytes(available, free int64, root bool) int64 {
 		return max(available, free-keptByExt4)
 	}
 	return available
-}
-
-// bootID names this start of the machine. It is empty on a system that does not say.
-func bootID() string {
-	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	return strings.TrimSpace(string(id))
 }

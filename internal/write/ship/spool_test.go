@@ -11,8 +11,6 @@ import (
 	"syscall"
 	"testing"
 	"time"
-
-	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 func (r *rig) spooledBytes() (total int64) {
@@ -25,6 +23,13 @@ func (r *rig) spooledBytes() (total int64) {
 	return total
 }
 
+func randomText(words int) (text string) {
+	for range words {
+		text += rand.Text()
+	}
+	return text
+}
+
 func TestASpoolDoesNotGrowWithItsStream(t *testing.T) {
 	for name, pack := range map[string]func([]byte) []byte{"plain": func(text []byte) []byte { return text }, "gzip": gzipped} {
 		t.Run(name, func(t *testing.T) {
@@ -32,10 +37,7 @@ func TestASpoolDoesNotGrowWithItsStream(t *testing.T) {
 			r := newRig(t)
 			var text strings.Builder
 			for text.Len() < 6*partBytes {
-				message := ""
-				for range 40 {
-					message += rand.Text()
-				}
+				message := randomText(40)
 				r.written = append(r.written, message)
 				text.WriteString(tied(message))
 			}
@@ -80,9 +82,11 @@ func TestANewWriterOfANamedPipeDoesNotFinishTheLastOnesLine(t *testing.T) {
 
 // leaveSpool makes what a run leaves that is killed after it has taken some text from a pipe.
 func (r *rig) leaveSpool(dir string, pipe *os.File, boot, text string) *spool {
-	id, _ := pipeIdentity(pipe.Stat())
+	from, _ := originOf(pipe)
+	from.Boot, from.Name = boot, "-"
 	r.must(os.MkdirAll(dir, 0o700))
-	left := newSpool(dir, origin{identity: id, Boot: boot, Name: "-"})
+	left := newSpool(dir, from)
+	left.mark(pipe)
 	r.must(left.makeRoom())
 	_, err := left.part.WriteString(text)
 	r.must(err)
@@ -103,12 +107,17 @@ func (r *rig) pipeIn(text string) *os.File {
 }
 
 // restartOnNamedPipe runs on a named pipe in which text is waiting, after a run that died inside a line.
-func (r *rig) restartOnNamedPipe(waiting string) {
+func (r *rig) restartOnNamedPipe(waiting string, newWriter bool) {
 	r.must(syscall.Mkfifo(r.path("fifo"), 0o600))
 	writer, err := os.OpenFile(r.path("fifo"), os.O_RDWR, 0)
 	r.must(err)
-	defer writer.Close()
 	r.leaveSpool(r.config.StateDir, writer, bootID(), "cut sho")
+	if newWriter {
+		r.must(writer.Close())
+		writer, err = os.OpenFile(r.path("fifo"), os.O_RDWR, 0)
+		r.must(err)
+	}
+	defer writer.Close()
 	_, err = writer.WriteString(waiting)
 	r.must(err)
 	stop := r.follow()
@@ -119,17 +128,15 @@ func (r *rig) restartOnNamedPipe(waiting string) {
 func TestAWriterThatWaitsAtANamedPipeMayBeNew(t *testing.T) {
 	r := newRig(t, "fifo")
 	r.written = []string{"cut sho", "new"}
-	r.restartOnNamedPipe(tied("new"))
+	r.restartOnNamedPipe(tied("new"), true)
 	r.checkInAnyOrder()
 }
 
 func TestANamedPipesOldWriterFinishesItsLine(t *testing.T) {
-	known.Bug(t, "bug-killed-ship-tears-named-pipe.md", func(t *testing.T) {
-		r := newRig(t, "fifo")
-		r.written = []string{"cut short"}
-		r.restartOnNamedPipe("rt\n")
-		r.check()
-	})
+	r := newRig(t, "fifo")
+	r.written = []string{"cut short"}
+	r.restartOnNamedPipe("rt\n", false)
+	r.check()
 }
 
 func TestAPipesNumberMeansNothingAfterTheMachineRestarts(t *testing.T) {

@@ -2,7 +2,6 @@ package ship
 
 import (
 	"fmt"
-	"io/fs"
 	"maps"
 	"os"
 	"slices"
@@ -17,6 +16,8 @@ type spooled struct {
 	Packed bool  `json:"packed,omitempty"`
 	// Marked says that a byte-order mark has overruled the user's encoding.
 	Marked bool `json:"marked,omitempty"`
+	// Restart is the last at or before Offset. Without one, packed text is read again from its start.
+	Restart *restart `json:"restart,omitempty"`
 	// Ended says that all of the text has been read.
 	Ended bool `json:"ended,omitempty"`
 	parse.Carry
@@ -44,6 +45,8 @@ func (b *batch) releaseSpools() {
 		}
 		if !progress.Packed {
 			s.trim(progress.Offset)
+		} else if progress.Restart != nil {
+			s.trim(progress.Restart.Raw)
 		}
 		return false
 	})
@@ -62,6 +65,8 @@ func (b *batch) sortSpools(pipes map[identity]bool) (resumed map[identity]*spool
 	for i, s := range found {
 		id := s.origin.identity
 		last := !slices.ContainsFunc(found[i+1:], func(later *spool) bool { return later.origin.identity == id })
+		_, own := pipes[id]
+		s.awaited = last && !own
 		if last && !s.start.Ended && s.isFrom(pipes) {
 			resumed[id] = s
 		} else {
@@ -69,10 +74,6 @@ func (b *batch) sortSpools(pipes map[identity]bool) (resumed map[identity]*spool
 		}
 	}
 	return resumed, rest, nil
-}
-
-func (s *spool) isFrom(pipes map[identity]bool) bool {
-	return pipes[s.origin.identity] && s.origin.Boot != "" && s.origin.Boot == bootID()
 }
 
 // drainSpools moves to the outbox what killed runs had taken from their pipes, but for those that are to be resumed.
@@ -91,7 +92,7 @@ func (b *batch) drainSpools(pipes map[identity]bool) error {
 	return err
 }
 
-// drain reads a spool to its end, with the settings of the run that made it.
+// drain reads a spool with the settings of the run that made it. If its pipe may go on, an unfinished line stays for the run that gets the rest.
 func (b *batch) drain(s *spool) error {
 	config, err := s.origin.Settings.config()
 	if err != nil {
@@ -101,24 +102,24 @@ func (b *batch) drain(s *spool) error {
 	b.parser = config.parser()
 	defer func() { b.parser = own }()
 	p := newPipe(string(s.origin.Name), config, b.dir, nil)
-	p.start(func() error { return p.pump(nil, s) })
+	var from *source
+	if s.awaited && s.mayGoOn() {
+		p.stop()
+		from = &source{stopped: &p.stopped}
+	}
+	p.start(func() error { return p.pump(from, s) })
 	defer p.abandon()
 	for next := range p.chunks {
 		if err := p.accept(b, next); err != nil {
 			return err
 		}
 	}
+	if err := p.deliver(b, parse.Quiet); err != nil {
+		return err
+	}
 	if p.err != nil && !isStorageError(p.err) { // such as a compressed stream that was cut off
-		b.report.notice("an earlier run was reading %s when it died, and the rest cannot be read: %v", p.name, p.err)
+		b.report.notice("an earlier run was reading %s when it ended, and the rest cannot be read: %v", p.name, p.err)
 		return nil
 	}
 	return p.err
-}
-
-// pipeIdentity returns what an input is, if it is one whose bytes can be read only once.
-func pipeIdentity(info fs.FileInfo, err error) (_ identity, ok bool) {
-	if err != nil || info.Mode()&(fs.ModeNamedPipe|fs.ModeSocket) == 0 {
-		return identity{}, false
-	}
-	return identityOf(info), true
 }

@@ -36,20 +36,12 @@ func hasWriter(f *os.File) (has, known bool) {
 
 // splice moves up to n bytes from a pipe to a place in a file, in one step that no signal can divide.
 func splice(from, to *os.File, at int64, n int) (moved int, _ error) {
-	raw, err := from.SyscallConn()
-	if err != nil {
-		return 0, err
-	}
-	var failure error
-	err = raw.Control(func(fd uintptr) {
-		for failure = unix.EINTR; errors.Is(failure, unix.EINTR); {
-			count, err := unix.Splice(int(fd), nil, int(to.Fd()), &at, n, unix.SPLICE_F_NONBLOCK)
-			moved, failure = max(int(count), 0), err
-		}
+	failure := withDescriptor(from, func(fd int) error {
+		count, err := unix.Splice(fd, nil, int(to.Fd()), &at, n, unix.SPLICE_F_NONBLOCK)
+		moved = max(int(count), 0)
+		return err
 	})
 	switch {
-	case err != nil:
-		return 0, err
 	case errors.Is(failure, unix.EINVAL), errors.Is(failure, unix.EPERM): // a socket, a file system that cannot, or a sandbox
 		return 0, errors.ErrUnsupported
 	case failure != nil:
@@ -58,6 +50,41 @@ func splice(from, to *os.File, at int64, n int) (moved int, _ error) {
 		return 0, io.EOF
 	}
 	return moved, nil
+}
+
+// capacityOf returns how many bytes a pipe can hold, or 0 if that is not known.
+func capacityOf(pipe *os.File) (capacity int) {
+	_ = withDescriptor(pipe, func(fd int) (err error) {
+		capacity, err = unix.FcntlInt(uintptr(fd), unix.F_GETPIPE_SZ, 0)
+		return err
+	})
+	return max(capacity, 0)
+}
+
+func setCapacity(pipe *os.File, capacity int) error {
+	return withDescriptor(pipe, func(fd int) error {
+		_, err := unix.FcntlInt(uintptr(fd), unix.F_SETPIPE_SZ, capacity)
+		return err
+	})
+}
+
+// hasEnded reports whether a pipe is empty and has no writer. It takes nothing from it.
+func hasEnded(pipe *os.File) (ended bool) {
+	var copyTo [2]int
+	if unix.Pipe2(copyTo[:], unix.O_CLOEXEC) != nil {
+		return false
+	}
+	defer unix.Close(copyTo[0])
+	defer unix.Close(copyTo[1])
+	return withDescriptor(pipe, func(fd int) error {
+		n, err := unix.Tee(fd, copyTo[1], 1, unix.SPLICE_F_NONBLOCK)
+		ended = n == 0
+		return err
+	}) == nil && ended
+}
+
+func allocate(f *os.File, size int64) error {
+	return withDescriptor(f, func(fd int) error { return unix.Fallocate(fd, 0, 0, size) })
 }
 
 // isRemote reports whether a file is on a server, which refuses leases for reasons of its own.

@@ -16,3 +16,11 @@ func changeOf(info fs.FileInfo) time.Time { return info.ModTime() }
 func splice(_, _ *os.File, _ int64, _ int) (int, error) { return 0, errors.ErrUnsupported }
 
 func hasWriter(*os.File) (has, known bool) { return true, false }
+
+func capacityOf(*os.File) int { return 0 }
+
+func setCapacity(*os.File, int) error { return errors.ErrUnsupported }
+
+func hasEnded(*os.File) bool { return false }
+
+func allocate(*os.File, int64) error { return errors.ErrUnsupported }

@@ -22,6 +22,9 @@ const (
 	maxHeaderBytes = 128 << 10
 	// bodyTimeout holds for any body whose handler sets no deadline of its own.
 	bodyTimeout = 10 * time.Second
+	// An HTTP/2 connection's window more than covers all its streams' windows, so that requests which are held back, and
+	// so not read, cannot block the others. Clients count on this many streams, and this much of each, before they are told.
+	http2Streams, http2WindowBytes = 100, 64 << 10
 )
 
 // ServeHTTP serves handler on listener, over TLS if the member has credentials.
@@ -34,8 +37,13 @@ func (e *Env) ServeHTTP(listener net.Listener, maxConnections int, handler http.
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
-		// A frame's buffer is made as soon as its length is read, which is before its bytes are charged for.
-		HTTP2:     &http.HTTP2Config{MaxReadFrameSize: 16 << 10},
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams:          http2Streams,
+			MaxReceiveBufferPerStream:     http2WindowBytes,
+			MaxReceiveBufferPerConnection: (http2Streams + 1) * http2WindowBytes,
+			// A frame's buffer is made as soon as its length is read, which is before its bytes are charged for.
+			MaxReadFrameSize: 16 << 10,
+		},
 		ErrorLog:  slog.NewLogLogger(e.Log.Handler(), slog.LevelDebug),
 		ConnState: connlimit.NoteState,
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {

@@ -78,6 +78,13 @@ func (s *Service) awaitRate(ctx context.Context, sender string, bytes int) (char
 	return 0, nil
 }
 
+// isOverRate reports whether a sender would have to wait in awaitRate.
+func (s *Service) isOverRate(sender string) bool {
+	token := s.config.Token(sender)
+	rate := s.config.Rate(token)
+	return rate != 0 && s.rates.charge(token, rate, 0, time.Now(), 0) > 0
+}
+
 // chargeRate corrects what a sender's token has been charged.
 func (s *Service) chargeRate(sender string, bytes int) {
 	const anyDebt = 1<<63 - 1

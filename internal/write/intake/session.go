@@ -52,6 +52,8 @@ type session struct {
 	// each round, so that saving it again cannot repeat a line.
 	stream string
 	round  uint64
+	// waitingSince is when the messages that are yet to be handled began to wait.
+	waitingSince time.Time
 	// streams says that the sender last went on without waiting for a reply.
 	streams bool
 	// hungUp says that the sender has closed the connection, and failed that the connection broke first.
@@ -119,7 +121,10 @@ func (c *session) runRound(held []byte, size int, handle frameHandler) (_ []byte
 		return nil, 0, true, err
 	}
 	c.sender = sender
-	c.keepToRate()
+	c.waitingSince = time.Now()
+	if err := c.keepToRate(); err != nil {
+		return nil, 0, true, err
+	}
 	memory, err := c.service.admit(c.saving, flowOf(sender, size), size+normal.WorkingBytes(size))
 	for err != nil && c.pause() {
 		memory, err = c.service.admit(c.saving, flowOf(sender, size), size+normal.WorkingBytes(size))
@@ -133,11 +138,17 @@ func (c *session) runRound(held []byte, size int, handle frameHandler) (_ []byte
 	defer func() { memory.free(data) }()
 
 	progress := time.Now()
-	for {
-		var ended bool
-		data, ended = c.gather(data)
+	for overRate := false; ; {
+		// A sender that is over its rate must wait between rounds, where it holds no memory. So its
+		// frame is finished in steps, the last of which leaves no more than held has room for.
+		room := cap(data)
+		if overRate && c.stopping.Err() == nil {
+			room = min(room, len(data)+cap(held)-1)
+		}
+		gathered, ended := c.gather(data[:len(data):room])
+		data = data[:len(gathered)]
 		stuck := time.Since(progress) > frameTimeout
-		last = ended || stuck || c.stopping.Err() != nil && len(data) < cap(data)
+		last = ended || stuck || c.stopping.Err() != nil && len(data) < room
 		next = min(max(bufferBytes(2*len(data)), c.linger.enoughBytes), busyBufferBytes)
 		var used int
 		used, err = handle(c, scan.String(data), last)
@@ -149,8 +160,8 @@ func (c *session) runRound(held []byte, size int, handle frameHandler) (_ []byte
 			return append(held[:0], data...), next, false, nil
 		}
 		if used > 0 {
-			c.keepToRate()
-			progress = time.Now()
+			overRate = c.service.isOverRate(sender)
+			progress, c.waitingSince = time.Now(), time.Now()
 		}
 		if len(data) == cap(data) {
 			asked := time.Now()
@@ -169,9 +180,19 @@ func (c *session) runRound(held []byte, size int, handle frameHandler) (_ []byte
 	}
 }
 
-// keepToRate waits while the sender's token is over its rate.
-func (c *session) keepToRate() {
-	_, _ = c.service.awaitRate(c.stopping, c.sender, 0) // A gateway that is stopping saves what it has read.
+// keepToRate waits while the sender's token is over its rate. It fails if the sender cannot wait that long.
+func (c *session) keepToRate() error {
+	ctx := c.stopping
+	if c.linger.awaitsReplies {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, c.waitingSince.Add(relpWait))
+		defer cancel()
+	}
+	_, err := c.service.awaitRate(ctx, c.sender, 0)
+	if c.stopping.Err() != nil {
+		return nil // A gateway that is stopping saves what it has read.
+	}
+	return err
 }
 
 // gather reads on for as long as more keeps coming, with pauses that double. A

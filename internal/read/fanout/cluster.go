@@ -72,7 +72,7 @@ type Tree struct {
 func NewCluster(maps shardmap.Source, security wire.Security, tree Tree, log *slog.Logger) *Cluster {
 	tree.Seed = cmp.Or(tree.Seed, rand.Uint64())
 	c := &Cluster{log: log, tree: tree, nodes: map[wire.Target]*scatter.Node{}}
-	c.clock.known, c.clock.guessed = make(chan struct{}), make(chan struct{})
+	c.clock.known, c.clock.guessed, c.clock.stepped = make(chan struct{}), make(chan struct{}), make(chan struct{}, 1)
 	c.spare.New = func() any { return newFanout(c) }
 	c.pool = wire.NewPool(wire.PoolConfig{
 		Security: security, Lane: wire.Search, Handler: handler{c}, Idle: handler{c}.idle, IdleHeartbeat: idleHeartbeat, Log: log,

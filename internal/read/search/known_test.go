@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/read/fanout"
 	"github.com/shardlight/shardlight/internal/read/merge"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
@@ -37,6 +38,26 @@ func TestARelativeRangeIsRightWhenMostClocksAreWrong(t *testing.T) {
 		r.save([]line.Record{{Time: time.Now().Add(-time.Minute).UnixNano(), Message: "a minute ago"}}, 0, 0)
 		if lines, s := r.search("from", "", "to", "", "timeout", "1m"); s.Status == api.Complete && len(lines) != 1 {
 			t.Errorf("the last 30 minutes are complete without the line: %+v", s)
+		}
+	})
+}
+
+func TestANewGatewaySearchesBesideADeadNodeAndAWrongClock(t *testing.T) {
+	known.Bug(t, "bug-two-clocks-that-differ.md", func(t *testing.T) {
+		nodes := 0
+		r := newRig(t, rigConfig{shards: 1, wrap: func(h wire.Handler) wire.Handler {
+			node := nodes
+			nodes++
+			return filter{h, func(c *wire.Conn, id uint64, m msg.Message) bool {
+				_, clock := m.(*msg.Clock)
+				if clock && node == 1 {
+					_ = c.Send(id, &msg.Clock{UnixNano: time.Now().Add(time.Hour).UnixNano()})
+				}
+				return !clock || node == 2
+			}}
+		}})
+		if _, checked := r.service.cluster.WallClock(fanout.Now() + 3*time.Second); !checked {
+			t.Error("a relative range is refused")
 		}
 	})
 }

@@ -1,0 +1,15 @@
+# After the clocks jump, "now" is the old time for up to 2 s
+
+State: fixed
+
+**Found by** an independent tester of the core.
+
+**How it showed.** All wall clocks gained an hour, as when a laptop wakes or a time service steps them. For up to 1.4 s, default searches were complete without a line that had just been saved.
+
+**Cause.** The nodes' time is kept as an offset from the gateway's monotonic clock, so that a jump of the gateway's own wall clock is ignored. It was also ignored when the nodes' had jumped with it.
+
+**Fix.** Once its wall clock has jumped by over 1 s, the gateway reads the nodes' at once. Relative ranges and new lines wait for that.
+
+**Cost.** One round trip after a jump, or up to 1 s if a node is silent. A search that cannot wait so long is busy. If the nodes' clocks jump and the gateway's does not, it still learns that within 2 s.
+
+**Test.** `TestTheNodesClocksAreReadAgainWhenTheGatewaysHasJumped` in `internal/read/fanout`.

@@ -108,10 +108,30 @@ func (a *Agent) receive(encoded []byte) error {
 	return nil
 }
 
-// keep saves and publishes the maps received. It is the only part of the agent
+// publishAtOnce publishes a gateway's maps, and then passes them on to be saved. A gateway
+// serves on while its disk hangs, so it must not wait for that to learn of a move or a revocation.
+func (a *Agent) publishAtOnce(published chan struct{}) {
+	for {
+		select {
+		case <-a.ctx.Done():
+			return
+		case <-a.arrived:
+			if m := a.received.Load(); m != a.Current() {
+				a.publish(m)
+			}
+			signal(published)
+		}
+	}
+}
+
+// keep saves the maps received, and publishes a node's. It is the only part of the agent
 // that touches the disk, so a slow disk never holds up a heartbeat.
 func (a *Agent) keep() {
-	saved, savedAt := a.Current(), time.Now()
+	saved, savedAt, arrived := a.Current(), time.Now(), a.arrived
+	if a.isGateway() {
+		arrived = make(chan struct{}, 1)
+		a.wg.Go(func() { a.publishAtOnce(arrived) })
+	}
 	savedIdentity, _ := identity.Load(a.config.Dir, a.role()) // load has reported any error
 	failing := false
 	save := func(m *shardmap.Map) {
@@ -135,7 +155,7 @@ func (a *Agent) keep() {
 		a.counted() // no heartbeat does, while control is down
 		select {
 		case <-a.ctx.Done():
-		case <-a.arrived:
+		case <-arrived:
 		case <-ticker.C:
 			a.measureDisk()
 		}
@@ -143,7 +163,7 @@ func (a *Agent) keep() {
 		if m != saved && !a.isGateway() && a.concerns(saved, m) {
 			save(m) // first, so that a node never forgets a map that it acted on
 		}
-		if m != a.Current() && a.ctx.Err() == nil {
+		if m != a.Current() && !a.isGateway() && a.ctx.Err() == nil {
 			a.publish(m)
 		}
 		if m != saved && (a.isGateway() || a.ctx.Err() != nil || time.Since(savedAt) > lazySaveInterval) {

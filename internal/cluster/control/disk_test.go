@@ -37,6 +37,48 @@ func moveToSmallDisk(t *testing.T, m *clustertest.Member) (fill func()) {
 	}
 }
 
+// With one inode, etcd gets as far as locking its log.
+func TestControlKeepsItsDataAfterAStartThatLackedInodes(t *testing.T) {
+	c, l := start(t, clustertest.Options{})
+	c.WaitFor("control to settle", diagnose.Settled)
+	leaveInodes := func(free uint64) {
+		for _, m := range c.Controls {
+			var stat syscall.Statfs_t
+			err := syscall.Statfs(m.Dir, &stat)
+			limit := fmt.Sprint("nr_inodes=", stat.Files-stat.Ffree+free)
+			if err = errors.Join(err, syscall.Mount("tmpfs", m.Dir, "tmpfs", syscall.MS_REMOUNT, limit)); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	logs := func() (all string) {
+		for _, m := range c.Controls {
+			all += m.Output()
+		}
+		return all
+	}
+	for _, m := range c.Controls {
+		m.Stop()
+		moveToSmallDisk(t, m)
+	}
+	leaveInodes(1)
+	for _, m := range c.Controls {
+		m.Start()
+	}
+	clustertest.Eventually(t, "a member to meet the full disk", func() error {
+		if out := logs(); !strings.Contains(out, "no space left") && !strings.Contains(out, "the disk is full") {
+			return errors.New("none has")
+		}
+		return nil
+	})
+	leaveInodes(1000)
+	c.WaitFor("control to settle again", diagnose.Settled)
+	if strings.Contains(logs(), "without its data") {
+		t.Fatalf("a member gave up its data:\n%s", logs())
+	}
+	l.check()
+}
+
 func TestControlKeepsItsDataOnAFullDisk(t *testing.T) {
 	c, l := start(t, clustertest.Options{})
 	m := c.Controls[0]

@@ -162,6 +162,12 @@ func (m *Member) enter(ctx context.Context, d decision) error {
 	if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Op == "listen" {
 		return fatalError{fmt.Errorf("a control member also needs the two ports after its --listen: %w", failure)}
 	}
+	if err != nil && saysDiskIsFull(err.Error()) {
+		// The failed start keeps its log locked, which another in this program would take for damage.
+		m.stallUntilRoom()
+		replaceProgram()
+		return fatalError{err}
+	}
 	if err == nil {
 		m.etcd.Store(e)
 		err = m.attend(ctx, e)

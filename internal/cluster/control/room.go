@@ -15,6 +15,8 @@ import (
 const (
 	// roomBytes lets etcd start: two files of its log, and its database.
 	roomBytes = 16 << 20
+	// roomFiles is more than it creates meanwhile.
+	roomFiles = 8
 	roomFile  = "room"
 )
 
@@ -25,16 +27,21 @@ func saysDiskIsFull(text string) bool {
 	return strings.Contains(text, syscall.ENOSPC.Error()) || strings.Contains(text, syscall.EDQUOT.Error())
 }
 
-// hasRoom tries to take roomBytes. The free space alone says nothing of quotas, or of blocks that are kept for root.
+// hasRoom tries to take roomBytes, in roomFiles. The free space alone says nothing of quotas, or of blocks that are kept for root.
 func (m *Member) hasRoom() bool {
 	path := filepath.Join(m.env.Dir, roomFile)
-	file, err := os.Create(path)
-	if err == nil {
-		_ = os.Remove(path) // the next try takes the same name
-		err = unix.Fallocate(int(file.Fd()), 0, 0, roomBytes)
-		file.Close()
+	for range roomFiles {
+		file, err := os.Create(path)
+		if err == nil {
+			defer file.Close()
+			_ = os.Remove(path) // the next try takes the same name
+			err = unix.Fallocate(int(file.Fd()), 0, 0, roomBytes/roomFiles)
+		}
+		if err != nil {
+			return !saysDiskIsFull(err.Error())
+		}
 	}
-	return err == nil || !saysDiskIsFull(err.Error())
+	return true
 }
 
 // stallUntilRoom takes the member out of the quorum, as if it were paused, until its disk has room.

@@ -162,15 +162,25 @@ func (a *Authority) NewSenderCertificate(name, path string) (Grant, error) {
 	return grant, writeLeaf(path, t, a.public)
 }
 
+// entryStart begins each entry of issuedFile, and cannot occur within one.
+const entryStart = `{"id":`
+
 // Issued lists the tokens and sender certificates made here, oldest first.
 func (a *Authority) Issued() ([]Grant, error) {
 	return load(filepath.Join(a.dir, AuthorityDir, issuedFile), func(data []byte) (grants []Grant, err error) {
-		for entry := range bytes.Lines(data) {
-			var grant Grant
-			if err := json.Unmarshal(entry, &grant); err != nil {
-				return nil, err
+		for line := range bytes.Lines(data) {
+			// An entry with no line end may have been cut short, and then nothing was handed out. The next one follows it at once.
+			for i, entry := range bytes.Split(line, []byte(entryStart)) {
+				if i > 0 {
+					entry = append([]byte(entryStart), entry...)
+				}
+				var grant Grant
+				if err := json.Unmarshal(entry, &grant); err == nil {
+					grants = append(grants, grant)
+				} else if bytes.HasSuffix(entry, []byte("\n")) {
+					return nil, err
+				}
 			}
-			grants = append(grants, grant)
 		}
 		return grants, nil
 	})

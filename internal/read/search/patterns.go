@@ -68,7 +68,8 @@ func patterns(c *Call) error {
 
 // spellBeforeFilter returns what stands before a pattern's terms in a query for those lines of q.
 func spellBeforeFilter(q *query.Query) (string, error) {
-	term := query.SpellPattern(rand.Text()) // which q does not have already
+	// q does not have this term already. It has whatever could close a slash or a quote that q has as text.
+	term := query.SpellPattern(rand.Text() + "/ ]/ ' ’ ` ” ")
 	narrowed, err := q.Narrow(term)
 	return strings.TrimSuffix(narrowed, term), err
 }

@@ -130,6 +130,21 @@ func TestPatternsAgainstAPlainComputation(t *testing.T) {
 }
 
 // Shards with more templates than their credit, or than their memory, count the leading patterns again, so those are still exact.
+func TestAPatternsQueryIsNotClosedByItsOwnText(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, rigConfig{shards: 1})
+	r.save([]line.Record{{Time: at(1), Message: "copied a / b of 'admin and ‘admin and `admin to /data or /da[ta as x' y’ z` w] / v"}}, 0, 0)
+	for _, q := range []string{"/data", "/da[ta", "'admin", "‘admin", "`admin", "copied -/other", "/data | size"} {
+		got := r.patterns("q", q)
+		if len(got.Patterns) != 1 {
+			t.Fatalf("%s: %+v", q, got)
+		}
+		if counted := r.count("q", got.Patterns[0].Query); counted.Total != 1 {
+			t.Errorf("%s counts %d lines", got.Patterns[0].Query, counted.Total)
+		}
+	}
+}
+
 func TestPatternsOfTooManyTemplates(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, rigConfig{shards: 8})

@@ -38,6 +38,8 @@ type request struct {
 	repeatable bool
 	// patience is the longest wait for the reply's next byte.
 	patience time.Duration
+	// admission is how much longer the reply may take to begin.
+	admission time.Duration
 }
 
 // do sends the request to one gateway after another until accept takes a
@@ -120,7 +122,7 @@ func (c *Client) attempt(ctx context.Context, i int, req request, spare bool, ac
 	}
 
 	body := &watchedBody{cancel: cancel, patience: req.patience}
-	body.timer = time.AfterFunc(req.patience, func() { cancel(fmt.Errorf("no reply for %v", req.patience)) })
+	body.timer = time.AfterFunc(req.admission+req.patience, func() { cancel(fmt.Errorf("no reply for %v", req.patience)) })
 	resp, err := c.http.Do(httpReq)
 	body.timer.Stop()
 	if err != nil {

@@ -15,6 +15,8 @@ const (
 	tailTimeout = 10 * time.Minute
 	// tailPatience is several times the longest pause between checkpoints.
 	tailPatience = 5 * time.Second
+	// tailAdmission is the longest that a gateway lets a tail wait before it refuses it as busy.
+	tailAdmission = 10 * time.Second
 	// tailRetry is the pause before reconnecting after a failure.
 	tailRetry = 500 * time.Millisecond
 )
@@ -84,7 +86,7 @@ type tail struct {
 // those of a broken round are handed out only when they come again.
 func (t *tail) follow(ctx context.Context) error {
 	req := queryForm(t.query, "", "").text("cursor", t.cursor).post("/api/v1/tail", tailTimeout)
-	req.patience = tailPatience
+	req.patience, req.admission = tailPatience, tailAdmission
 	stream, err := t.client.openStream(ctx, req)
 	if err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/shardlight/shardlight/client"
 )
@@ -56,6 +57,19 @@ func TestTailEndsWhenRefused(t *testing.T) {
 	})
 	err := newClient(t, g.url).Tail(t.Context(), client.TailRequest{}, func(client.Round) error { return nil })
 	if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.StatusCode != http.StatusUnauthorized {
+		t.Errorf("got %v", err)
+	}
+}
+
+// A gateway lets a tail wait for 5 s, which is also the longest pause that the client allows between checkpoints.
+func TestATailThatIsRefusedAfterItsWaitIsBusy(t *testing.T) {
+	t.Parallel()
+	g := newGateway(t, func(w http.ResponseWriter, r *http.Request) {
+		time.Sleep(5200 * time.Millisecond)
+		reply(http.StatusTooManyRequests, `{"summary":{"status":"busy"}}`+"\n")(w, r)
+	})
+	err := newClient(t, g.url).Tail(t.Context(), client.TailRequest{}, func(client.Round) error { return nil })
+	if !errors.Is(err, client.ErrBusy) {
 		t.Errorf("got %v", err)
 	}
 }

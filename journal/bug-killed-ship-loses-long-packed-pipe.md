@@ -15,5 +15,6 @@ The spool is trimmed to there, so a stream that never ends needs a few MiB. zstd
 **What remains.** [A spool that is kept whole is given up before it fills the disk](bug-killed-ship-loses-stream-larger-than-disk.md).
 
 **Cost.** Such a spool can take up to half of the disk's free room until its stream ends. While gzip is piped, the state is 44 KB larger. After a stop, a packed stream's unfinished line waits for the next run.
+A million JSON lines of gzip through `cat`, on a 32-core AMD EPYC, took 1.33, 1.30 and 1.23 s before, and 1.36, 1.36 and 1.19 s after.
 
 **Test.** `TestAKilledShipLosesNoLineOfALongPackedPipe` in `cmd/shardlight`. `TestEveryRestartGivesTheRestOfTheText`, `TestAStoppedRunsPackedStreamGoesOnInTheNext` and `TestASpoolDoesNotGrowWithItsStream` in `internal/write/ship`.

@@ -1,6 +1,6 @@
 # `ship` repeats the logs of a directory that is replaced by its copy, if the old one is kept
 
-State: open
+State: fixed
 
 **Found by** an independent tester of `ship`.
 
@@ -11,15 +11,21 @@ State: open
 **Tried, and undone.** A file that had taken an open file's name got a cursor past the text that both shared, if it had the old file's time of modification, or shared lines
 with times of their own and was older than the renaming. An independent tester showed two losses:
 
-- A new release whose banner has a fixed date passed for a copy, and its first lines were skipped in silence. Times in lines prove nothing.
+- A new release whose banner has a fixed date passed for a copy, and its first lines were skipped in silence. That lines have times proves nothing.
 - The old file's cursor was marked as ended, to keep it from the copy's generations. Its last lines were then lost if it was compressed.
 
-These two leave the same files, so `ship` sends the text and says that it may be repeating:
+**Fix.** A copy gets a cursor of its own, past the lines that it shares with the old file, if one of these shows that they were copied (`fork.go`). The old file's cursor stays as it is.
 
-| new lines | a repeat |
-| --- | --- |
-| `mkdir new; job > new/app.log; mv logs old; mv new logs` | `cp -r logs new; mv logs old; mv new logs` |
+- The copy has the old file's time of modification, which is from before its own birth, as after `cp -a`, `rsync -a` or `tar`.
+- Its directory has the old directory's time in the same way. That lasts while the log is written to.
+- A shared line carries a time between the births of the two files. A banner's date is from before both.
 
-**Left to try.** Trust only a time of modification that was kept to the nanosecond, as by `cp -a`, and tell the two files' heirs apart by their directories.
+If both files have been written to since the copy, they may have got equal lines, so only what is known to be older than the copy is skipped. Shared lines that were not yet read are read from the copy.
 
-**Test.** `TestADirectoryThatIsReplacedByItsCopyMayBeKept` in `internal/write/ship`. `TestANewReleasesBannerIsNoCopy` and `TestTheLogOfADirectoryThatWasCopiedMayBeCompressed` guard against the two losses.
+**Wrong guess.** The copy first waited until the old file's shared lines had been read. Random histories showed that it was then lost if its directory was replaced again, since it had no cursor yet.
+
+**What remains** [cannot be told](bug-ship-cannot-tell-some-copies.md) from a new release: a copy that keeps no times, of lines with no time from the old file's life. It is sent with a notice.
+So is any copy on a file system that keeps no times of birth, or of UTF-16 with no byte-order mark.
+
+**Tests.** `TestADirectoryThatIsReplacedByItsCopyMayBeKept` and `TestRandomHistoriesOfCopies` in `internal/write/ship`. `TestANewReleasesBannerIsNoCopy`,
+`TestTheLogOfADirectoryThatWasCopiedMayBeCompressed` and `TestALogAndItsCopyMayGoOnWithTheSameLine` guard against losses.

@@ -164,11 +164,11 @@ func (f *file) skipTo(offset int64) bool {
 	if err != nil {
 		return false
 	}
-	w := walk{from: text, at: f.Marks.last(), last: slices.Clone(tail(f.window, tailBytes))}
+	w := walk{from: text, at: f.Marks.last(), last: slices.Clone(tail(f.window[:len(f.window)-f.held], tailBytes))}
 	if w.to(offset) != nil {
 		return false
 	}
 	f.Marks, f.Offset = append(f.Marks, w.at), offset
-	f.window, f.text, f.opened, f.Finished = w.last, nil, nil, 0
+	f.window, f.held, f.text, f.opened, f.Finished = w.last, 0, nil, nil, 0
 	return true
 }

@@ -41,6 +41,8 @@ type file struct {
 	original, rotated bool
 	// inherited says that the cursor came from another file, with the same text.
 	inherited bool
+	// away says that the run found it in a directory that had been renamed, and that no file has taken its name.
+	away bool
 	// remnant says that the file is deleted, and its cursor is not worth saving.
 	remnant bool
 	// heir, if the file is deleted, is a compressed file that waits for its cursor. It is not open.

@@ -54,39 +54,35 @@ func TestADirectorysCopyMayShareLittleWithIt(t *testing.T) {
 		"few bytes": numbers(manyLines + 1),
 	} {
 		t.Run(name, func(t *testing.T) {
-			known.Bug(t, "bug-ship-repeats-directory-with-few-times.md", func(t *testing.T) {
-				r := newRig(t, "logs/app.log")
-				r.must(os.Mkdir(r.path("logs"), 0o700))
-				r.log("logs/app.log", shared...)
-				p := r.resting()
-				r.must(os.CopyFS(r.path("copy"), os.DirFS(r.path("logs"))))
-				r.log("logs/app.log", "only in the old")
-				p.poll()
-				tick()
-				r.rename("logs", "logs.old")
-				r.rename("copy", "logs")
-				r.log("logs/app.log", "only in the new")
-				p.storesEachLineOnce()
-			})
+			r := newRig(t, "logs/app.log")
+			r.must(os.Mkdir(r.path("logs"), 0o700))
+			r.logNow("logs/app.log", shared...)
+			p := r.resting()
+			r.must(os.CopyFS(r.path("copy"), os.DirFS(r.path("logs"))))
+			r.log("logs/app.log", "only in the old")
+			p.poll()
+			tick()
+			r.rename("logs", "logs.old")
+			r.rename("copy", "logs")
+			r.log("logs/app.log", "only in the new")
+			p.storesEachLineOnce()
 		})
 	}
 }
 
 // The bug shows only if the file system's clock stands still between the copy and the renaming, so there are several tries.
 func TestADirectoryMayBeCopiedAndReplacedInOneInstant(t *testing.T) {
-	known.Bug(t, "bug-ship-repeats-directory-swapped-at-once.md", func(t *testing.T) {
-		for range 20 {
-			r := newRig(t, "logs/app.log")
-			r.must(os.Mkdir(r.path("logs"), 0o700))
-			r.log("logs/app.log", "first")
-			p := r.resting()
-			r.must(os.CopyFS(r.path("copy"), os.DirFS(r.path("logs"))))
-			r.rename("logs", "logs.old")
-			r.rename("copy", "logs")
-			r.log("logs/app.log", "new")
-			p.storesEachLineOnce()
-		}
-	})
+	for range 20 {
+		r := newRig(t, "logs/app.log")
+		r.must(os.Mkdir(r.path("logs"), 0o700))
+		r.logNow("logs/app.log", "first")
+		p := r.resting()
+		r.must(os.CopyFS(r.path("copy"), os.DirFS(r.path("logs"))))
+		r.rename("logs", "logs.old")
+		r.rename("copy", "logs")
+		r.log("logs/app.log", "new")
+		p.storesEachLineOnce()
+	}
 }
 
 func TestASmallArchiveMayBeHalfWrittenWhenShipStarts(t *testing.T) {
@@ -164,6 +160,21 @@ func TestACopyOfLinesWithNoTimesIsNotSent(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A new release that writes the same dated banner leaves the same files.
+func TestACopyOfLinesFromBeforeTheirFileIsNotSent(t *testing.T) {
+	known.Bug(t, "bug-ship-cannot-tell-some-copies.md", func(t *testing.T) {
+		r := newRig(t, "logs/app.log")
+		r.must(os.Mkdir(r.path("logs"), 0o700))
+		r.log("logs/app.log", "first")
+		p := r.resting()
+		r.copyLogs("copy", false)
+		r.rename("logs", "logs.old")
+		r.rename("copy", "logs")
+		r.log("logs/app.log", "new")
+		p.storesEachLineOnce()
+	})
 }
 
 func TestGenerationsOfOneInstantKeepTheirOrder(t *testing.T) {

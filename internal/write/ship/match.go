@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -50,6 +51,9 @@ func (t *tracker) match(candidates []candidate) {
 			}
 		}
 	}
+	if len(arrivals) > 0 {
+		t.relocateMoved()
+	}
 	// A cursor goes to a rotated file, if one fits, before the log's new file or a backup.
 	arrivals = t.apply(arrivals, (*arrival).claim, t.byInode)
 	arrivals = t.applyAmong(arrivals, t.beingUnpacked)
@@ -58,7 +62,6 @@ func (t *tracker) match(candidates []candidate) {
 	// A backup takes the cursor only if rotation left no copy, and the longest backup first.
 	arrivals = t.apply(arrivals, func(a *arrival) int { return -int(a.info.Size()) }, t.byRecord)
 	arrivals = t.applyAmong(arrivals, t.byCutEnd)
-	arrivals = t.apply(arrivals, (*arrival).claim, t.noteMovedDirectory)
 	// A file is taken before whatever may be a copy of it.
 	t.apply(arrivals, (*arrival).distance, t.byElimination)
 }
@@ -177,6 +180,7 @@ func (t *tracker) take(a *arrival) {
 	f := a.file
 	t.idle = slices.DeleteFunc(t.idle, func(c *cursor) bool { return c == f.cursor })
 	f.fileID, f.Replaced, f.Deleted, f.Lost = a.id(), false, false, time.Time{}
+	f.away = !t.scanned && a.named == "" && f.At == f.Log && filepath.Dir(a.path) != filepath.Dir(string(f.At))
 	f.At, f.Ended, f.heirBorn, f.Proven = filename(a.path), 0, 0, versionOf(a.info, t.looked)
 	f.Copies = slices.DeleteFunc(f.Copies, func(known copied) bool { return known.fileID == a.id() })
 	if f.inherited && !f.mayCollect() { // what follows the cursor is the rest of its own generation
@@ -348,6 +352,7 @@ func (t *tracker) byElimination(a *arrival) verdict {
 	}
 	// If it is not named, it was rotated before it was ever seen.
 	a.file.cursor = &cursor{Path: cmp.Or(a.named, a.owner), Log: a.log, Family: a.family, Seen: time.Now().UnixNano()}
+	t.fork(a)
 	if a.repeats > 0 {
 		t.report.notice("%s starts with %d bytes that were seen before, but nothing shows that they are the same lines: sending all of it", a.path, a.repeats)
 	}

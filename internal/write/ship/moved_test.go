@@ -4,32 +4,91 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
+// logNow is log for lines that carry the present time.
+func (r *rig) logNow(name string, messages ...string) {
+	r.appendText(name, "")
+	for _, message := range messages {
+		r.appendText(name, fmt.Sprintf("{\"time\":%q,\"message\":%q}\n", time.Now().Truncate(time.Microsecond).Add(1).Format(time.RFC3339Nano), message))
+	}
+	r.written = append(r.written, messages...)
+}
+
+// copyLogs copies the directory logs, which holds app.log, as "cp -r" does, or else as "cp -a".
+func (r *rig) copyLogs(to string, keepingTimes bool) {
+	r.must(os.CopyFS(r.path(to), os.DirFS(r.path("logs"))))
+	if keepingTimes {
+		r.keepTime("logs/app.log", to+"/app.log")
+		r.keepTime("logs", to)
+	}
+}
+
 func TestADirectoryThatIsReplacedByItsCopyMayBeKept(t *testing.T) {
-	known.Bug(t, "bug-ship-repeats-moved-directory.md", func(t *testing.T) {
-		r := newRig(t, "logs/app.log")
-		r.config.Join = false
-		r.must(os.Mkdir(r.path("logs"), 0o700))
-		r.log("logs/app.log", "first")
-		p := r.start()
-		p.poll()
-		tick()
-		r.must(os.CopyFS(r.path("copy"), os.DirFS(r.path("logs"))))
-		tick()
-		r.rename("logs", "logs.old")
-		r.rename("copy", "logs")
-		r.log("logs/app.log", "new")
-		p.poll()
-		r.sendOutbox()
-		r.check()
-	})
+	for _, keepingTimes := range []bool{false, true} {
+		for _, writers := range []string{"", "logs", "old", "logs old"} {
+			t.Run(fmt.Sprint(keepingTimes, " ", writers), func(t *testing.T) {
+				t.Parallel()
+				runningOrStopped(t, "logs/app.log", func(r *rig, poll func()) {
+					log := r.logNow // A copy is known by its files' times, or else by those of its lines.
+					if keepingTimes {
+						log = r.log
+					}
+					r.must(os.Mkdir(r.path("logs"), 0o700))
+					log("logs/app.log", "read")
+					poll()
+					log("logs/app.log", "unread")
+					tick()
+					r.copyLogs("copy", keepingTimes)
+					r.rename("logs", "old")
+					r.rename("copy", "logs")
+					for _, dir := range slices.Backward(strings.Fields(writers)) {
+						log(dir+"/app.log", "only in "+dir)
+					}
+					poll()
+					log("old/app.log", "last words")
+					poll()
+				})
+			})
+		}
+	}
+}
+
+func TestALogAndItsCopyMayGoOnWithTheSameLine(t *testing.T) {
+	r := newRig(t, "logs/app.log")
+	r.must(os.Mkdir(r.path("logs"), 0o700))
+	r.logNow("logs/app.log", "first")
+	p := r.resting()
+	r.copyLogs("copy", true)
+	r.rename("logs", "old")
+	r.rename("copy", "logs")
+	r.logUntimed("old/app.log", "alive")
+	r.logUntimed("logs/app.log", "alive")
+	p.storesEachLineOnce()
+}
+
+func TestARenamedDirectorysLogIsFoundUnderAnyParentAndName(t *testing.T) {
+	for moved, old := range map[string]string{"app": "old/logs/app.log", "app/logs": "app/old/app.log.1"} {
+		runningOrStopped(t, "app/logs/app.log", func(r *rig, poll func()) {
+			r.must(os.MkdirAll(r.path("app/logs"), 0o700))
+			r.log("app/logs/app.log", "first")
+			poll()
+			r.rename("app/logs/app.log", "app/logs/"+filepath.Base(old))
+			r.rename(moved, filepath.Join(filepath.Dir(moved), "old"))
+			r.must(os.MkdirAll(r.path("app/logs"), 0o700))
+			r.log(old, "late")
+			r.log("app/logs/app.log", "new")
+			poll()
+			r.log(old, "last words")
+			r.gzip(old)
+			poll()
+		})
+	}
 }
 
 func TestANewReleasesBannerIsNoCopy(t *testing.T) {
@@ -82,12 +141,17 @@ func TestGenerationsMayBeShiftedByCopying(t *testing.T) {
 
 // copyTo copies a file, perhaps with its time of modification.
 func (h *history) copyTo(from, to string) {
-	info, err := os.Stat(h.path(from))
-	h.must(err)
 	h.copy(from, to)
 	if h.keepsTimes {
-		h.must(os.Chtimes(h.path(to), time.Time{}, info.ModTime()))
+		h.keepTime(from, to)
 	}
+}
+
+// keepTime gives a copy its source's time of modification.
+func (r *rig) keepTime(from, to string) {
+	info, err := os.Stat(r.path(from))
+	r.must(err)
+	r.must(os.Chtimes(r.path(to), time.Time{}, info.ModTime()))
 }
 
 // Generations are shifted by copying, appended to one file, unpacked beside their archives, or moved with
@@ -193,13 +257,16 @@ func TestRandomHistoriesOfCopies(t *testing.T) {
 						step("unpack")
 					}
 				default:
-					h.p.poll() // A file that has left with its directory cannot be found again.
+					h.p.scan() // A file that leaves with its directory is found only if it has been seen.
+					h.must(h.p.s.batch.commit())
 					next := fmt.Sprint("next-", strings.Repeat("x", n))
 					h.must(os.Mkdir(h.path(next), 0o700))
 					tick()
 					if !h.crashLoop || either() {
 						h.copyTo("logs/app.log", next+"/app.log")
-						h.note("copy")
+						if h.note("copy"); h.keepsTimes {
+							h.keepTime("logs", next)
+						}
 					}
 					tick()
 					if kind == "link" {
@@ -227,7 +294,7 @@ func TestRandomHistoriesOfCopies(t *testing.T) {
 				}
 				return i >= 0
 			})
-			mayRepeat := h.crashLoop || (kind == "directory" || kind == "link" || kind == "unpack" && !h.keepsTimes) && h.noticed("sending all of it")
+			mayRepeat := h.crashLoop || (kind == "directory" || kind == "link" || kind == "unpack") && !h.keepsTimes && h.noticed("sending all of it")
 			if len(lost) > 0 || len(extra) > 0 && !mayRepeat {
 				t.Fatalf("stored %d lines of %d: kind is %s, crash loop %t, keeping times %t: %s\nnotices: %q", len(got), len(h.written), kind, h.crashLoop, h.keepsTimes, strings.Join(h.steps, "; "), h.notices)
 			}

@@ -27,31 +27,54 @@ const (
 
 // timedLines counts the last lines before an offset that carry their own times.
 // A lone one among others counts for nothing: it may be a banner's date of build.
-func (t *tracker) timedLines(a *arrival, offset int64) (timed int) {
+func (t *tracker) timedLines(a *arrival, offset int64) int {
+	times, all := t.lineTimes(a, offset)
+	if len(times) == 1 && all > 1 {
+		return 0
+	}
+	return len(times)
+}
+
+// timedLine is a line's own time, in Unix nanoseconds, and where the line ends if the text needs no decoding.
+type timedLine struct{ time, end int64 }
+
+// isBefore reports whether the line was surely written before a moment, although its time may be in whole seconds.
+func (l timedLine) isBefore(moment int64) bool {
+	if l.time%int64(time.Second) == 0 {
+		return l.time <= moment-int64(time.Second)
+	}
+	return l.time < moment
+}
+
+// lineTimes returns those of the last lines before an offset that carry their own times, and how many lines it looked at.
+func (t *tracker) lineTimes(a *arrival, offset int64) (times []timedLine, all int) {
 	raw, _, err := a.file.span(offset, timesBytes)
 	if err != nil {
-		return 0
+		return nil, 0
 	}
 	decoded, err := decode(raw, encodingOf(t.encoding, a.head, a.file.marked), true)
 	if err != nil {
-		return 0
+		return nil, 0
 	}
 	text := decoded.text
 	if offset > timesBytes {
 		_, text, _ = bytes.Cut(text, []byte("\n"))
 	}
-	like, all := &t.batch.parser, 0
+	like := &t.batch.parser
 	parser := parse.Parser{Zone: like.Zone, TimeField: like.TimeField, TimeLayout: like.TimeLayout}
+	end := offset - int64(len(text))
 	for line := range strings.Lines(string(text)) {
+		end += int64(len(line))
+		var carry parse.Carry
 		_, _, made := parser.Append(nil, math.MaxInt, parse.Input{
-			Data: line, Flush: parse.End, Modified: a.info.ModTime(), Now: time.Now(), Carry: new(parse.Carry),
+			Data: line, Flush: parse.End, Modified: a.info.ModTime(), Now: time.Now(), Carry: &carry,
 		})
-		timed, all = timed+made-parser.Untimed, all+made
+		for range made - parser.Untimed {
+			times = append(times, timedLine{carry.Time, end})
+		}
+		all += made
 	}
-	if timed == 1 && all > 1 {
-		return 0
-	}
-	return timed
+	return times, all
 }
 
 // continues reports whether a file that starts with all that a cursor has passed

@@ -98,6 +98,11 @@ func (t *tracker) learnTemporaryName(path string) {
 // searchFor is how long after a file's loss its whole directory is searched for a copy.
 const searchFor = time.Minute
 
+// isSearchedFor reports whether an idle cursor's file is still looked for under any name.
+func (t *tracker) isSearchedFor(c *cursor) bool {
+	return (!t.scanned || c.Lost.IsZero() || time.Since(c.Lost) < searchFor) && t.patterns.match(c.Path)
+}
+
 // candidate is a file in a listing.
 type candidate struct {
 	path  string // with no symbolic links
@@ -200,12 +205,11 @@ func (t *tracker) list() []candidate {
 	for _, c := range t.idle {
 		if dir := filepath.Dir(string(c.Log)); t.patterns.match(c.Path) {
 			families[c.Family], dirs = true, append(dirs, dir)
-			searched[dir] = searched[dir] || !t.scanned || c.Lost.IsZero() || time.Since(c.Lost) < searchFor
+			searched[dir] = searched[dir] || t.isSearchedFor(c)
 		}
 	}
 	dirs = append(dirs, t.watches.directories()...)
-	slices.Sort(dirs)
-	for _, dir := range slices.Compact(dirs) {
+	read := func(dir string) {
 		t.descriptors.pause()
 		entries, _ := os.ReadDir(dir) // rotation may have taken the directory too
 		for _, entry := range entries {
@@ -221,6 +225,16 @@ func (t *tracker) list() []candidate {
 			if families[from.family] || searched[dir] {
 				add(path, false)
 			}
+		}
+	}
+	slices.Sort(dirs)
+	for _, dir := range slices.Compact(dirs) {
+		read(dir)
+	}
+	for _, dir := range t.movedDirectories(found) {
+		if !searched[dir] {
+			searched[dir] = true
+			read(dir)
 		}
 	}
 	for _, f := range present {

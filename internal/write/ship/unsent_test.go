@@ -7,8 +7,6 @@ import (
 	"os"
 	"slices"
 	"testing"
-
-	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 func tarred(text string) []byte {
@@ -121,20 +119,18 @@ func TestACrashLoopsGenerationIsNoCopyOfAnArchive(t *testing.T) {
 }
 
 func TestARenamedDirectorysLogIsFinishedAfterARestart(t *testing.T) {
-	known.Bug(t, "bug-ship-loses-renamed-directory.md", func(t *testing.T) {
-		r := newRig(t, "logs/app.log")
-		r.must(os.Mkdir(r.path("logs"), 0o700))
-		r.log("logs/app.log", "first")
-		r.ship()
-		r.must(os.CopyFS(r.path("copy"), os.DirFS(r.path("logs"))))
-		r.rename("logs", "old")
-		r.rename("copy", "logs")
-		r.log("old/app.log", "last words")
-		r.ship()
-		if got := r.store.Messages(); !slices.Contains(got, "last words") {
-			t.Errorf("stored %q", got)
-		}
-	})
+	r := newRig(t, "logs/app.log")
+	r.must(os.Mkdir(r.path("logs"), 0o700))
+	r.log("logs/app.log", "first")
+	r.ship()
+	r.must(os.CopyFS(r.path("copy"), os.DirFS(r.path("logs"))))
+	r.rename("logs", "old")
+	r.rename("copy", "logs")
+	r.log("old/app.log", "last words")
+	r.ship()
+	if got := r.store.Messages(); !slices.Contains(got, "last words") {
+		t.Errorf("stored %q", got)
+	}
 }
 
 // This is logrotate's renamecopy. The bits of polls say after which steps ship looks.

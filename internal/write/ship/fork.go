@@ -1,0 +1,134 @@
+package ship
+
+import (
+	"bytes"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+)
+
+// The files of a directory that has replaced another may be copies of the old ones, or the logs of a new
+// release that starts with the same banner. Equal text cannot tell which, and only some times can.
+// A copy and its source are two logs from then on, and each has a cursor.
+
+// fork puts a file's new cursor past the text that it was copied with, if its source is open in a directory that was replaced.
+func (t *tracker) fork(a *arrival) {
+	var source *file
+	var length, equal int64
+	for _, old := range t.files {
+		if !old.rotated || old.remnant || deleted(old.info) || old.Path != a.named && old.Path != a.owner {
+			continue
+		}
+		namesake := filepath.Base(string(old.At)) == filepath.Base(a.path)
+		if !namesake && filepath.Dir(string(old.At)) == filepath.Dir(a.path) {
+			continue
+		}
+		shared := a.file.sharedWith(old.content)
+		if n := t.copiedLength(a, old, shared); n > length {
+			source, length, equal = old, n, shared
+		} else if namesake {
+			a.repeats = max(a.repeats, shared)
+		}
+		old.away = old.away && !namesake
+	}
+	if source == nil {
+		return
+	}
+	a.repeats = max(a.repeats, equal)
+	text, err := a.file.open()
+	w := walk{from: text}
+	if err != nil || w.to(min(length, source.Offset)) != nil || source.prove(source.cursor).like != same {
+		return
+	}
+	if length >= source.Offset && w.at != source.Marks.last() { // it has changed since they were compared
+		return
+	}
+	fresh := a.file.cursor
+	if a.repeats = 0; w.at.offset > 0 {
+		a.resume(fresh, proof{like: same, sent: marks{w.at}, before: w.last})
+	}
+	fresh.Order, fresh.Columns = source.Order, source.Columns
+	if length >= source.Offset {
+		fresh.Carry, fresh.Unended = source.Carry, source.Unended
+	}
+	// What both have, and is yet to be read, is read from the copy. Both cursors change in one commit.
+	if length > source.Offset && source.skipTo(length) {
+		fresh.Cuts, source.Cuts, source.Unended, source.Piece = source.Cuts, nil, false, 0
+	}
+	if equal > length {
+		t.report.notice("%s is a copy of %s as far as byte %d. The rest is sent, and may repeat lines", a.path, source.At, length)
+	}
+}
+
+// copiedLength returns how many of the bytes that a shares with an old file are shown to have been copied from it.
+func (t *tracker) copiedLength(a *arrival, old *file, shared int64) int64 {
+	if shared == 0 || a.born == 0 || a.born < old.Born || unitOf(encodingOf(t.encoding, a.head, a.file.marked)) > 1 || old.stat() != nil {
+		return 0
+	}
+	lines, _ := t.lineTimes(a, shared)
+	early := slices.DeleteFunc(lines, func(l timedLine) bool { return !l.isBefore(a.born) })
+	// A banner's date is from before the old file. A line with a time in that file's life was written once.
+	stamped := slices.ContainsFunc(early, func(l timedLine) bool { return l.time >= old.Born })
+	untouched := a.info.ModTime().UnixNano() < a.born
+	// A file that came with its directory may have been emptied since, and have its banner again.
+	whole := untouched || len(early) >= manyLines || shared == old.info.Size() || old.Offset > 0 && shared >= old.Offset
+	// What comes back to a name that has stood empty since ship started is judged as if the old file were gone.
+	restored := old.away && t.scanned && a.inPlaceOf(old.cursor) && shared >= old.Offset && old.Offset > 0 && t.continues(a, old.cursor)
+	if !stamped && !restored && !hasKeptTime(a.info, a.born, old.info) && (!whole || !cameWithDirectory(a, old)) {
+		return 0
+	}
+	if untouched || old.info.ModTime().UnixNano() < a.born {
+		return shared
+	}
+	// Both have been written to since, and perhaps with the same lines.
+	var length int64
+	if old.Paused < a.born && old.Offset == old.End {
+		length = min(old.End, shared)
+	}
+	if len(early) > 0 && t.encoding == nil {
+		length = max(length, early[len(early)-1].end)
+	}
+	return length
+}
+
+// cameWithDirectory reports whether a's directory is a copy of an old file's, in which no file has been made since.
+func cameWithDirectory(a *arrival, old *file) bool {
+	dir, name := filepath.Split(a.path)
+	oldDir, oldName := filepath.Split(string(old.At))
+	is, err := os.Stat(dir)
+	was, oldErr := os.Stat(oldDir)
+	return err == nil && oldErr == nil && !os.SameFile(is, was) && name == oldName && hasKeptTime(is, a.born, was)
+}
+
+// hasKeptTime reports whether a file has another's time of modification, which is from before a birth. Tar keeps only whole seconds.
+func hasKeptTime(info fs.FileInfo, born int64, from fs.FileInfo) bool {
+	is, was := info.ModTime(), from.ModTime()
+	return was.UnixNano() < born && (is.Equal(was) || is.Equal(was.Truncate(time.Second)))
+}
+
+// sharedWith returns the length of the whole lines with which two texts start.
+func (c content) sharedWith(other content) (length int64) {
+	ours, err := c.open()
+	theirs, otherErr := other.open()
+	if err != nil || otherErr != nil {
+		return 0
+	}
+	our, their := make([]byte, compareBytes), make([]byte, compareBytes)
+	for at := int64(0); ; at += compareBytes {
+		n, _ := io.ReadFull(ours, our) // a failure only makes the result shorter
+		m, _ := io.ReadFull(theirs, their)
+		equal := 0
+		for equal < min(n, m) && our[equal] == their[equal] {
+			equal++
+		}
+		if i := bytes.LastIndexByte(our[:equal], '\n'); i >= 0 {
+			length = at + int64(i) + 1
+		}
+		if equal < compareBytes {
+			return length
+		}
+	}
+}

@@ -17,6 +17,6 @@ State: cannot be fixed
 | [equal generations](bug-ship-repeats-chain-of-copies.md) | `job > app.log.2` | `cp app.log.1 app.log.2` |
 | [a compressed copy](bug-ship-loses-compressed-crash-loop.md) of a log with an equal generation | that generation's archive | `gzip -c app.log > app.log.1.gz` |
 
-In the first two, lines that carry their own times are taken for a copy. In the third, those times must lie in the old file's life.
+Lines that carry their own times are taken for a copy in the second, and in the third if those times lie in the old file's life.
 
 **Test.** `TestACopyOfLinesWithNoTimesIsNotSent` in `internal/write/ship` shows the first three, and `TestACopyOfLinesFromBeforeTheirFileIsNotSent` the third with older times.

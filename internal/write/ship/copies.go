@@ -235,7 +235,7 @@ func (t *tracker) copiesOpenFile(a *arrival) verdict {
 		}
 		kin := t.kinship(a, source.cursor)
 		// A backup may have been made before its source was rotated.
-		known := a.isRecordedIn(source.cursor) || t.isUnpackedFrom(a, source) || kin == likely && isBackup(a.path) && source.Rotated && (source.inherited || t.madeAt(a, source.cursor) > source.Born)
+		known := a.isRecordedIn(source.cursor) && !t.hasOutgrownRecord(a, source) || t.isUnpackedFrom(a, source) || kin == likely && isBackup(a.path) && source.Rotated && (source.inherited || t.madeAt(a, source.cursor) > source.Born)
 		mayBeInTheMaking := a.isNamedAfter(source.cursor) || a.mayBeShiftedFrom(source.cursor) || a.keptTimeOf(source.cursor) ||
 			withoutCompression(a.path) == withoutCompression(string(source.At)) && a.file.packed != source.packed
 		// A file with the log's own name is no copy, but one that is being unpacked has yet to get its archive's time.
@@ -324,6 +324,9 @@ func (t *tracker) setAside(a *arrival, source *file, end mark) verdict {
 		return revisit
 	}
 	if record := (copied{a.id(), end.offset, end.sum}); !slices.Contains(source.Copies, record) {
+		if t.follow && a.isNumberedBeside(source.cursor) && !a.isRecordedIn(source.cursor) {
+			t.report.notice("skipping %s for as long as it is a copy of %s", a.named, source.Path)
+		}
 		others := slices.DeleteFunc(source.Copies, func(known copied) bool { return known.fileID == a.id() })
 		source.Copies = append(others[max(len(others)+1-maxCopies, 0):], record)
 		t.batch.dirty = true

@@ -34,18 +34,38 @@ func (r *rig) logUntimed(name, message string) {
 }
 
 func TestANewNumberedLogThatRepeatsItsNeighbourIsSent(t *testing.T) {
-	for name, text := range map[string]string{"worker-1": tied("same"), "worker.log.1": "same\n"} {
+	for name, first := range map[string]string{"worker-1": "worker", "worker_2.log": "worker.log"} {
 		t.Run(name, func(t *testing.T) {
-			known.Bug(t, "bug-ship-skips-new-numbered-twin.md", func(t *testing.T) {
-				r := newRig(t, "worker*")
-				r.appendText(map[string]string{"worker-1": "worker", "worker.log.1": "worker.log"}[name], text)
-				p := r.resting()
-				r.appendText(name, text)
-				r.written = []string{"same", "same"}
-				p.storesEachLineOnce()
-			})
+			r := newRig(t, "worker*")
+			r.log(first, "same")
+			p := r.resting()
+			r.log(name, "same")
+			p.storesEachLineOnce()
 		})
 	}
+}
+
+func TestALogWithAGenerationsNameIsSentOnceItGrowsAsNoCopyDoes(t *testing.T) {
+	r := newRig(t, "worker*")
+	r.logUntimed("worker.log", "started")
+	r.logUntimed("worker.log", "alive")
+	p := r.resting()
+	r.logUntimed("worker.log.1", "started")
+	p.rest()
+	r.logUntimed("worker.log.1", "alive")
+	r.must(os.Chtimes(r.path("worker.log.1"), time.Time{}, time.Now().Add(time.Minute)))
+	p.storesEachLineOnce()
+}
+
+// Logrotate's "copy" leaves the same files, and must repeat nothing.
+func TestALogThatIsWrittenAtOnceUnderAGenerationsNameIsSent(t *testing.T) {
+	known.Bug(t, "bug-ship-skips-new-numbered-twin.md", func(t *testing.T) {
+		r := newRig(t, "worker*")
+		r.logUntimed("worker.log", "same")
+		p := r.resting()
+		r.logUntimed("worker.log.1", "same")
+		p.storesEachLineOnce()
+	})
 }
 
 func TestADirectorysCopyMayShareLittleWithIt(t *testing.T) {
@@ -86,47 +106,43 @@ func TestADirectoryMayBeCopiedAndReplacedInOneInstant(t *testing.T) {
 }
 
 func TestASmallArchiveMayBeHalfWrittenWhenShipStarts(t *testing.T) {
-	known.Bug(t, "bug-ship-repeats-small-half-written-archive.md", func(t *testing.T) {
-		r := newRig(t, "app.log")
-		p := r.resting()
-		for n, message := range numbers(3) {
-			r.log("app.log", message)
-			if tick(); n < 2 {
-				p.rest()
-			}
-			packed := string(gzipped(r.read("app.log")))
-			r.appendText("app.log.old.gz", packed[:len(packed)/2])
-			if tick(); n == 2 {
-				p.s.tracker.close()
-				p = r.start()
-				p.poll()
-				tick()
-			}
-			r.appendText("app.log.old.gz", packed[len(packed)/2:])
-			r.truncate("app.log")
+	r := newRig(t, "app.log")
+	p := r.resting()
+	for n, message := range numbers(3) {
+		r.log("app.log", message)
+		if tick(); n < 2 {
+			p.rest()
+		}
+		packed := string(gzipped(r.read("app.log")))
+		r.appendText("app.log.old.gz", packed[:len(packed)/2])
+		if tick(); n == 2 {
+			p.s.tracker.close()
+			p = r.start()
+			p.poll()
 			tick()
 		}
-		p.storesEachLineOnce()
-	})
+		r.appendText("app.log.old.gz", packed[len(packed)/2:])
+		r.truncate("app.log")
+		tick()
+	}
+	p.storesEachLineOnce()
 }
 
 func TestAGenerationMayBeUnpackedAndRenamedUnseen(t *testing.T) {
-	known.Bug(t, "bug-ship-repeats-renamed-unpacked-copy.md", func(t *testing.T) {
-		r := newRig(t, "app.log")
-		r.log("app.log", "first")
-		p := r.resting()
-		r.log("app.log", "second")
-		text := r.read("app.log")
-		r.rename("app.log", "app.log.1")
-		r.gzip("app.log.1")
-		r.log("app.log", "new")
-		tick()
-		info, err := os.Stat(r.path("app.log.1.gz"))
-		r.must(err)
-		r.appendText("app.log.old", string(text))
-		r.must(os.Chtimes(r.path("app.log.old"), time.Time{}, info.ModTime()))
-		p.storesEachLineOnce()
-	})
+	r := newRig(t, "app.log")
+	r.log("app.log", "first")
+	p := r.resting()
+	r.log("app.log", "second")
+	text := r.read("app.log")
+	r.rename("app.log", "app.log.1")
+	r.gzip("app.log.1")
+	r.log("app.log", "new")
+	tick()
+	info, err := os.Stat(r.path("app.log.1.gz"))
+	r.must(err)
+	r.appendText("app.log.old", string(text))
+	r.must(os.Chtimes(r.path("app.log.old"), time.Time{}, info.ModTime()))
+	p.storesEachLineOnce()
 }
 
 // Each story leaves the same files as one in which the text is new, and must be sent.
@@ -178,22 +194,20 @@ func TestACopyOfLinesFromBeforeTheirFileIsNotSent(t *testing.T) {
 }
 
 func TestGenerationsOfOneInstantKeepTheirOrder(t *testing.T) {
-	known.Bug(t, "bug-ship-swaps-tied-generations.md", func(t *testing.T) {
-		r := newRig(t, "app.log")
-		r.appendText("app.log", "")
-		p := r.resting()
-		r.log("app.log", "older")
-		r.copy("app.log", "app.log-20270101")
-		r.truncate("app.log")
-		r.log("app.log", "newer")
-		r.rename("app.log", "app.log-20270102")
-		info, err := os.Stat(r.path("app.log-20270102"))
-		r.must(err)
-		r.must(os.Chtimes(r.path("app.log-20270101"), time.Time{}, info.ModTime()))
-		r.gzip("app.log-20270102")
-		r.appendText("app.log", "")
-		p.rest()
-		r.sendOutbox()
-		r.check()
-	})
+	r := newRig(t, "app.log")
+	r.appendText("app.log", "")
+	p := r.resting()
+	r.log("app.log", "older")
+	r.copy("app.log", "app.log-20270101")
+	r.truncate("app.log")
+	r.log("app.log", "newer")
+	r.rename("app.log", "app.log-20270102")
+	info, err := os.Stat(r.path("app.log-20270102"))
+	r.must(err)
+	r.must(os.Chtimes(r.path("app.log-20270101"), time.Time{}, info.ModTime()))
+	r.gzip("app.log-20270102")
+	r.appendText("app.log", "")
+	p.rest()
+	r.sendOutbox()
+	r.check()
 }

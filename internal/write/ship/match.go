@@ -1,6 +1,7 @@
 package ship
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"io"
@@ -157,7 +158,11 @@ func (t *tracker) openCandidate(c candidate) *arrival {
 	a := &arrival{candidate: c, born: handle.id.Born, file: &file{content: newContent(handle), info: info, lastData: time.Now()}}
 	a.inTransit = temporary || !a.original() && c.derived && t.watches.lineageOf(string(c.log)+temporarySuffix).shaped && !missing(c.log+temporarySuffix)
 	a.head, a.file.marked, err = a.file.head(info.Size())
-	if err != nil && (t.follow || len(a.head) == 0) {
+	// An archive that is being appended to has finished parts, which may be shorter than a head.
+	appending := errors.Is(err, io.ErrUnexpectedEOF) && slices.ContainsFunc(t.idle, func(own *cursor) bool {
+		return a.hasInodeOf(own) && own.Rotated && len(own.Head) > 0 && bytes.HasPrefix(a.head, own.Head)
+	})
+	if err != nil && !appending && (t.follow || len(a.head) == 0) {
 		switch {
 		case errors.Is(err, errMoved):
 			t.moving[c.family] = true

@@ -189,7 +189,7 @@ func TestRandomHistoriesOfCopies(t *testing.T) {
 					} else if h.crashLoop {
 						message = fmt.Sprint("crash ", n)
 					}
-					if kind == "append" { // An unfinished archive is not opened until it has a whole head.
+					if kind == "append" && seed%2 == 0 { // An unfinished archive may have a whole head, or less.
 						message += strings.Repeat(" filler", headBytes/12)
 					}
 					if h.crashLoop && untimed {

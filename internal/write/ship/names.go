@@ -146,7 +146,15 @@ func olderFirst(a, b *file) int {
 	case bLive:
 		return -1
 	}
-	return cmp.Or(a.info.ModTime().Compare(b.info.ModTime()), olderName(a.path, b.path, a.Log))
+	return cmp.Or(a.info.ModTime().Compare(b.info.ModTime()), olderName(a.lastName(), b.lastName(), a.Log))
+}
+
+// lastName returns a file's path or, if it is deleted, that of the archive which was made of it.
+func (f *file) lastName() string {
+	if f.heir != nil {
+		return f.heir.path
+	}
+	return f.path
 }
 
 // olderName orders two generations of a log by their names. Dates rise, but

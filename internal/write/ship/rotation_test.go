@@ -4,10 +4,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"slices"
 	"strings"
 	"testing"
-	"time"
 )
 
 // In each story, poll is one look by the shipper. Every story is told with a
@@ -183,10 +181,7 @@ func TestRandomRotationsAndCrashes(t *testing.T) {
 					p = r.start()
 				}
 			}
-			var earlier time.Time // when the last generation was last written
-			var unordered [][]string
 			for generation := range 12 {
-				first := len(r.written)
 				for range random.IntN(4) {
 					r.log("app.log", fmt.Sprint(len(r.written), strings.Repeat(" filler", random.IntN(100))))
 					look()
@@ -204,7 +199,6 @@ func TestRandomRotationsAndCrashes(t *testing.T) {
 					look()
 					r.truncate("app.log")
 				}
-				last := rotated
 				if look(); random.IntN(2) == 0 {
 					packed := gzipped(r.read(rotated))
 					cut := random.IntN(len(packed))
@@ -212,16 +206,9 @@ func TestRandomRotationsAndCrashes(t *testing.T) {
 					look()
 					r.appendText(rotated+".gz", string(packed[cut:]))
 					look()
-					if p.mayMisplace(rotated, earlier) {
-						unordered = append(unordered, r.written[first:])
-					}
 					r.remove(rotated)
-					last += ".gz"
 					look()
 				}
-				info, err := os.Stat(r.path(last))
-				r.must(err)
-				earlier = info.ModTime()
 			}
 			p.poll()
 			p.poll()
@@ -229,31 +216,9 @@ func TestRandomRotationsAndCrashes(t *testing.T) {
 				t.Errorf("the running shipper sent %d lines of %d", len(r.store.Messages()), len(r.written))
 			}
 			r.ship()
-			r.checkInAnyOrder()
-			ordered := func(messages []string) []string {
-				return slices.DeleteFunc(slices.Clone(messages), func(m string) bool { return slices.Contains(slices.Concat(unordered...), m) })
-			}
-			for _, want := range unordered { // A generation may be misplaced, but not shuffled.
-				got := slices.DeleteFunc(slices.Clone(r.store.Messages()), func(m string) bool { return !slices.Contains(want, m) })
-				if !slices.Equal(got, want) {
-					t.Errorf("stored %.20q\n  want %.20q", got, want)
-				}
-			}
-			if got := r.store.Messages(); !slices.Equal(ordered(got), ordered(r.written)) {
-				t.Fatalf("stored %.20q\n  want %.20q\nnotices: %q", got, r.written, r.notices)
-			}
+			r.check()
 		})
 	}
-}
-
-// mayMisplace reports whether deleting a generation now meets journal/bug-ship-swaps-tied-generations.md:
-// the shipper has it open under the log's own name, and the clock has not moved since the generation before.
-func (p *stepper) mayMisplace(name string, earlier time.Time) bool {
-	info, err := os.Stat(p.path(name))
-	p.must(err)
-	return !info.ModTime().After(earlier) && slices.ContainsFunc(p.s.tracker.files, func(f *file) bool {
-		return f.identity == identityOf(info) && f.path == p.path("app.log")
-	})
 }
 
 func TestFamilies(t *testing.T) {

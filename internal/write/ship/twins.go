@@ -3,6 +3,7 @@ package ship
 import (
 	"regexp"
 	"slices"
+	"time"
 )
 
 // worker-1 may be what rotation made of worker, or the log of a second worker
@@ -11,6 +12,8 @@ import (
 var (
 	// instanceSuffix is a number that is too short to be a date, perhaps before an extension.
 	instanceSuffix = regexp.MustCompile(`[._-]\d{1,7}(\.[A-Za-z]+)?$`)
+	// instanceName has such a number after a sign that logrotate does not use for one, as in worker-1 and worker_2.log.
+	instanceName = regexp.MustCompile(`^(.*)[_-]\d{1,5}(\.[A-Za-z]+)?$`)
 	// extensionAndNumber ends a name such as app.log.1, which programs leave to rotation.
 	extensionAndNumber = regexp.MustCompile(`[^/]\.[A-Za-z]+\.\d+$`)
 )
@@ -35,7 +38,24 @@ func (t *tracker) mayBeTwinOf(a *arrival, source *file, length int64) bool {
 	if !a.isNumberedBeside(source.cursor) {
 		return false
 	}
-	return t.wasLog(a) || !extensionAndNumber.MatchString(a.path) && t.timedLines(a, length) == 0
+	if t.wasLog(a) || !a.shaped && instanceName.ReplaceAllString(a.path, "$1$2") == string(source.Log) {
+		return true
+	}
+	return (!extensionAndNumber.MatchString(a.path) || a.grewSlowly()) && t.timedLines(a, length) == 0
+}
+
+// slowestCopy is fewer bytes a second than any disk copies.
+const slowestCopy = 256 << 10
+
+// grewSlowly reports whether a was written to for longer than making a copy takes.
+func (a *arrival) grewSlowly() bool {
+	copying := copyPatience + time.Duration(a.info.Size()/slowestCopy)*time.Second
+	return a.born != 0 && a.info.ModTime().Sub(time.Unix(0, a.born)) > copying
+}
+
+// hasOutgrownRecord reports whether a file that passed for a copy of an open one has since behaved as a log does.
+func (t *tracker) hasOutgrownRecord(a *arrival, source *file) bool {
+	return a.isNumberedBeside(source.cursor) && !a.file.packed && a.grewSlowly() && t.timedLines(a, a.info.Size()) == 0
 }
 
 // mayEcho reports whether a file with the text that a cursor's file has lost may be

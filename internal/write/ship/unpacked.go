@@ -39,10 +39,15 @@ func (t *tracker) isNoRenamedLog(a *arrival, rivals []*arrival) bool {
 		slices.ContainsFunc(t.files, func(f *file) bool { return !f.rotated && f.At == a.log && f.Born < a.born })
 }
 
-// beingUnpacked holds back a file that was unpacked beside its archive, until that has its cursor.
+// beingUnpacked holds back a file that was unpacked beside its archive, or has its time, until the archive has its cursor.
 func (t *tracker) beingUnpacked(a *arrival, rivals []*arrival) verdict {
 	isSource := func(b *arrival) bool {
-		if b == nil || !b.file.packed || b.born >= a.born || withoutCompression(b.path) != a.path || !headsAgree(a.head, b.head) {
+		if b == nil || !b.file.packed || b.born >= a.born || !headsAgree(a.head, b.head) {
+			return false
+		}
+		modified := a.info.ModTime()
+		keptTime := a.log == b.log && modified.Equal(b.info.ModTime()) && modified.Nanosecond() != 0 && a.born > modified.UnixNano()
+		if withoutCompression(b.path) != a.path && !keptTime {
 			return false
 		}
 		info, err := os.Stat(b.path) // an heir may have been renamed since it was seen

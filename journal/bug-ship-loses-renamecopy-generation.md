@@ -22,6 +22,9 @@ The test varies the moments at which `ship` looks. Some lose two lines, and othe
 **Wrong guess.** The loss was first put down to the deleted file. The first two rules for it still lost lines in 3 of 1,000 random histories, in which `ship` first saw a generation as `app.log.tmp`.
 Those histories also showed that a `.tmp` file of under 10 bytes was never opened, in case it was a compressed file's start.
 
+**The fix caused a loss of its own,** which random runs of logrotate with `nocreate` showed. The next, equal generation took the deleted file's cursor, and that file's archive then passed for one from before the log was asked for.
+An archive that has the deleted file's time now has the first claim (`hasSureHeir`). `TestRandomCrashLoopsThatMakeTheirOwnLogs` shows it.
+
 **Cost.** A lasting copy, as from logrotate's `copy`, is sent with a notice in two cases, if it was made before `ship` first saw the log's file:
 that file is newer than the first request for the log, or the copy is named, under 64 KiB, and has no times in its lines.
 

@@ -11,7 +11,8 @@ State: fixed
 **Fix.** If a cursor's file is not in its directory, and that still exists, `findMoved` looks for its inode among the directory's siblings, and among those of each parent. It reads only directories that have changed since the file was born.
 The cursor records where the file was found, so later runs go straight there, and also find it compressed. An open file is located in the same way.
 
-**Cost.** While `ship` was stopped, the copy used to take over the missing file's cursor. It now needs [its own evidence](bug-ship-repeats-moved-directory.md), and is sent whole without that.
+**Cost.** While `ship` was stopped, the copy used to take over the missing file's cursor. It now needs [its own evidence](bug-ship-repeats-moved-directory.md), and is sent whole without that, with a notice.
+Lines with no times lose that evidence if the log is rotated before `ship` sees the copy.
 A directory that moves under another parent is not found, and counts as gone.
 
 **Tests.** `TestARenamedDirectorysLogIsFinishedAfterARestart` and `TestARenamedDirectorysLogIsFoundUnderAnyParentAndName` in `internal/write/ship`.

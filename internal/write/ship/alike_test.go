@@ -29,12 +29,16 @@ func (p *stepper) rest() {
 
 // A program says the same in every generation, while a shipper that is seldom
 // restarted still holds the deleted ones open. Every line must be stored once.
-func TestRandomCrashLoops(t *testing.T) { randomCrashLoops(t, false) }
+func TestRandomCrashLoops(t *testing.T) { randomCrashLoops(t, "create") }
 
 // The same, under logrotate's renamecopy.
-func TestRandomCrashLoopsThatAreRenamedAndCopied(t *testing.T) { randomCrashLoops(t, true) }
+func TestRandomCrashLoopsThatAreRenamedAndCopied(t *testing.T) { randomCrashLoops(t, "renamecopy") }
 
-func randomCrashLoops(t *testing.T, copies bool) {
+// The same, if the program makes each new log.
+func TestRandomCrashLoopsThatMakeTheirOwnLogs(t *testing.T) { randomCrashLoops(t, "nocreate") }
+
+func randomCrashLoops(t *testing.T, directive string) {
+	copies := directive == "renamecopy"
 	for seed := range seeds(2 * *histories) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -89,7 +93,9 @@ func randomCrashLoops(t *testing.T, copies bool) {
 				step("remove")
 			}
 			h.p = h.start()
-			h.p.poll()
+			if directive == "create" || seed%2 == 0 { // Otherwise the first generation is older than the request for its log.
+				h.p.poll()
+			}
 			tick()
 			crash()
 			h.p.poll()
@@ -112,8 +118,10 @@ func randomCrashLoops(t *testing.T, copies bool) {
 				h.rename("app.log", first)
 				h.rotated = append(h.rotated, to)
 				step("rename to %s", first)
-				h.appendText("app.log", "")
-				step("create")
+				if directive != "nocreate" {
+					h.appendText("app.log", "")
+					step("create")
+				}
 				early := either()
 				if early {
 					crash()

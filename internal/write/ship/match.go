@@ -58,7 +58,7 @@ func (t *tracker) match(candidates []candidate) {
 	// A cursor goes to a rotated file, if one fits, before the log's new file or a backup.
 	arrivals = t.apply(arrivals, (*arrival).claim, t.byInode)
 	arrivals = t.applyAmong(arrivals, t.beingUnpacked)
-	arrivals = t.apply(arrivals, (*arrival).claim, t.beingCompressed, t.byTime, t.copiesDeletedFile, t.compressesDeletedFile, t.byContent)
+	arrivals = t.apply(arrivals, (*arrival).claim, t.beingCompressed, t.byTime, t.compressesDeletedFile, t.copiesDeletedFile, t.byContent)
 	arrivals = t.applyAmong(arrivals, t.byReplacement)
 	// A backup takes the cursor only if rotation left no copy, and the longest backup first.
 	arrivals = t.apply(arrivals, func(a *arrival) int { return -int(a.info.Size()) }, t.byRecord)

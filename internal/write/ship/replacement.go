@@ -132,7 +132,7 @@ func (t *tracker) copiesDeletedFile(a *arrival) verdict {
 		return pass
 	}
 	for _, old := range t.files {
-		if old.remnant || old.packed || old.Family != a.family && !old.isTemporary() || old.stat() != nil || !deleted(old.info) {
+		if old.remnant || old.packed || old.Family != a.family && !old.isTemporary() || old.stat() != nil || !deleted(old.info) || old.hasSureHeir() {
 			continue
 		}
 		if old.info.Size() != a.info.Size() || a.born > changeOf(old.info).UnixNano() || !t.asksFor(a, old.cursor) || !t.mayBeRotated(a, old) || t.mayEcho(a, old.cursor) {
@@ -160,10 +160,18 @@ func (t *tracker) compressesDeletedFile(a *arrival) verdict {
 	result := pass
 	for _, f := range t.files {
 		if a.file.packed && !f.remnant && deleted(f.info) && t.mayBeRotated(a, f) {
-			f.heir, f.heirBorn, result = a, a.born, dismiss
+			if result = dismiss; !f.hasSureHeir() || f.heir.id() == a.id() {
+				f.heir, f.heirBorn = a, a.born
+			}
 		}
 	}
 	return result
+}
+
+// hasSureHeir reports whether the archive that waits for a deleted file's cursor has that file's time.
+// Without the cursor, it could pass for a generation from before the log was asked for.
+func (f *file) hasSureHeir() bool {
+	return f.heir != nil && hasKeptTime(f.heir.info, math.MaxInt64, f.info)
 }
 
 // mayBeRotated reports whether a file could be what rotation made of an open one.

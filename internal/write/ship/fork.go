@@ -47,7 +47,8 @@ func (t *tracker) fork(a *arrival) {
 		return
 	}
 	fresh := a.file.cursor
-	if a.repeats = 0; w.at.offset > 0 {
+	a.repeats = 0
+	if w.at.offset > 0 {
 		a.resume(fresh, proof{like: same, sent: marks{w.at}, before: w.last})
 	}
 	fresh.Order, fresh.Columns = source.Order, source.Columns

@@ -264,7 +264,8 @@ func TestRandomHistoriesOfCopies(t *testing.T) {
 					tick()
 					if !h.crashLoop || either() {
 						h.copyTo("logs/app.log", next+"/app.log")
-						if h.note("copy"); h.keepsTimes {
+						h.note("copy")
+						if h.keepsTimes {
 							h.keepTime("logs", next)
 						}
 					}

@@ -160,7 +160,8 @@ func (t *tracker) compressesDeletedFile(a *arrival) verdict {
 	result := pass
 	for _, f := range t.files {
 		if a.file.packed && !f.remnant && deleted(f.info) && t.mayBeRotated(a, f) {
-			if result = dismiss; !f.hasSureHeir() || f.heir.id() == a.id() {
+			result = dismiss
+			if !f.hasSureHeir() || f.heir.id() == a.id() {
 				f.heir, f.heirBorn = a, a.born
 			}
 		}

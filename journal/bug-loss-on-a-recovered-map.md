@@ -18,7 +18,7 @@ The returning nodes then see a loss that was accepted without them, and are copi
 - Jumping only then. Control can be behind without knowing it, after `end-recovery` or on old disks.
 - A fixed jump. Two losses on two old maps would take the same epoch.
 
-**Left.** If control has also missed an earlier accepted loss, [its clock must be later now than it was then](bug-second-loss-on-an-earlier-clock.md).
+A loss that control has missed, on a later clock, [took a further fix](bug-second-loss-on-an-earlier-clock.md), which also made the unit microseconds.
 
 **Cost.** After an accepted loss, a shard's epoch has ten digits, and takes 4 more bytes wherever it is sent.
 

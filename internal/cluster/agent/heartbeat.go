@@ -158,7 +158,7 @@ func (u updates) Handle(c *wire.Conn, id uint64, m msg.Message) {
 	if notice, ok := m.(*msg.Notice); ok {
 		u.hearNotice(c, id, notice)
 	}
-	if update, ok := m.(*msg.MapUpdate); ok && u.receive(update.Delta) != nil {
+	if update, ok := m.(*msg.MapUpdate); ok && u.receive(update.Delta, true) != nil {
 		c.Close() // a new connection starts from the map that this member has
 	}
 }

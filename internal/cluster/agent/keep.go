@@ -82,8 +82,8 @@ func (a *Agent) admit(m *shardmap.Map) bool {
 	return true
 }
 
-// receive takes an encoded shardmap.Delta. It never blocks for the disk.
-func (a *Agent) receive(encoded []byte) error {
+// receive takes an encoded shardmap.Delta, from control or from a node. It never blocks for the disk.
+func (a *Agent) receive(encoded []byte, fromControl bool) error {
 	var delta shardmap.Delta
 	if err := pb.Decode(encoded, &delta); err != nil {
 		return err
@@ -97,6 +97,9 @@ func (a *Agent) receive(encoded []byte) error {
 	m, err := delta.Apply(old)
 	if err != nil || !a.admit(m) {
 		return err
+	}
+	if old != nil && !fromControl && m.MayUndo(old) {
+		return nil // Only control can join two histories.
 	}
 	if old != nil && delta.Base == 0 {
 		// If control has lost its state, this member may be the only one left

@@ -123,7 +123,7 @@ func (a *Agent) askNodes(ctx context.Context, targets []wire.Target) []*msg.Hear
 			reply, _ := call(ctx, pool.Link(target), &msg.AskNode{Version: versionOf(a.received.Load())}, askTimeout)
 			if answer, ok := reply.(*msg.NodeAnswer); ok {
 				beats[i] = &answer.Heartbeat
-				_ = a.receive(answer.Delta) // another node may have a better one
+				_ = a.receive(answer.Delta, false) // another node may have a better one
 			}
 		})
 	}

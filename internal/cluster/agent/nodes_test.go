@@ -67,3 +67,28 @@ func TestACutOffGatewayGetsTheMapFromAShardsNewMember(t *testing.T) {
 	}
 	t.Fatal("the gateway kept its old map")
 }
+
+func TestANodesMapUndoesNoAcceptedLoss(t *testing.T) {
+	base := &shardmap.Map{Cluster: "test", Nodes: []shardmap.Node{{ID: 1}, {ID: 2}}, Shards: []shardmap.Shard{shardmap.NewShard(0, []shardmap.NodeID{1, 2})}}
+	accept := func(m *shardmap.Map, survivor shardmap.NodeID, at int64) *shardmap.Map {
+		m = m.Clone()
+		m.Version += uint64(survivor)
+		m.Shards[0], _ = m.Shards[0].Outrank(at).Accept([]shardmap.NodeID{survivor}, shardmap.Doubt{Until: at})
+		return m
+	}
+	own := accept(base, 1, 100e9)
+	for name, test := range map[string]struct {
+		offered            *shardmap.Map
+		fromControl, taken bool
+	}{
+		"a node's, of another history": {offered: accept(base, 2, 200e9)},
+		"a node's, of this history":    {offered: accept(own, 2, 200e9), taken: true},
+		"control's":                    {offered: accept(base, 2, 200e9), fromControl: true, taken: true},
+	} {
+		gateway := idleAgent(t.Context(), own, 0, Config{})
+		err := gateway.receive(whole(test.offered), test.fromControl)
+		if taken := gateway.received.Load() != own; err != nil || taken != test.taken {
+			t.Errorf("%s: taken is %t: %v", name, taken, err)
+		}
+	}
+}

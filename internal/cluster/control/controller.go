@@ -45,6 +45,8 @@ type controller struct {
 	// offered is what members know beyond current, since control lost state.
 	offered   *shardmap.Map
 	offeredAt time.Duration
+	// offeredLosses are the offers' entries that have had a doubt, whether or not offered outranks them.
+	offeredLosses []shardmap.Shard
 	// recoveredAt is when current last took in what was offered.
 	recoveredAt time.Duration
 	// heardMost is set once this controller has heard most of the nodes at one time.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/cluster/diagnose"
+	"github.com/shardlight/shardlight/internal/cluster/placement"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
@@ -57,6 +58,39 @@ func acceptLoss(c *controller, d *draft, request api.AdminRequest) (string, erro
 		d.edit().UncheckNodes(d.base.Version + 1)
 	}
 	return strings.Join(effects, ". ") + ".", nil
+}
+
+// keepLosses remembers the entries of a map whose losses a merge could undo.
+func (c *controller) keepLosses(m *shardmap.Map) {
+	for _, s := range m.Shards {
+		same := func(o shardmap.Shard) bool { return o.ID == s.ID && o.Epoch == s.Epoch && o.Doubted == s.Doubted }
+		if s.Doubted != 0 && !slices.ContainsFunc(c.offeredLosses, same) {
+			c.offeredLosses = append(c.offeredLosses, s)
+		}
+	}
+}
+
+// rejoinRivals keeps a recovered map from replacing a shard's history with one that may not know of its loss.
+func (c *controller) rejoinRivals(m *shardmap.Map) {
+	if c.current != nil {
+		c.keepLosses(c.current)
+		// Where control's own entry stands, so does its doubt. The others' nodes report their lines as they return.
+		c.offeredLosses = slices.DeleteFunc(c.offeredLosses, func(s shardmap.Shard) bool {
+			return int(s.ID) < len(c.current.Shards) && m.Shards[s.ID].Epoch == c.current.Shards[s.ID].Epoch
+		})
+	}
+	view := placement.View{Map: m, Nodes: make([]placement.Condition, len(m.Nodes)+1), Reports: make([]shardmap.Reports, len(m.Shards))}
+	for _, beat := range c.roster.heard(nil) {
+		if n := m.NodeNamed(beat.Name); n != nil && n.ID == beat.Node {
+			view.Nodes[n.ID].Up = true
+		}
+	}
+	doubt := c.newDoubt("control lost its state, and found nodes that may have missed an accepted loss")
+	for _, s := range placement.Rejoin(view, c.offeredLosses, doubt) {
+		s.Refilled = doubt.Until
+		m.Shards[s.ID] = s
+		m.UncheckNodes(m.Version + 1)
+	}
 }
 
 // checkNodes notes each node whose disk, since the last loss, has turned out to hold nothing that the map overlooks.

@@ -133,6 +133,7 @@ func (c *controller) takeOffer(update *msg.MapUpdate) {
 	if cluster := c.clusterID(); err != nil || cluster != "" && cluster != theirs.Cluster {
 		return
 	}
+	c.keepLosses(theirs)
 	if c.offered == nil {
 		c.offered, c.offeredAt = theirs, c.roster.now
 	} else {
@@ -150,7 +151,8 @@ func (c *controller) recoverFromMembers() *shardmap.Map {
 	m := shardmap.Merge(cmp.Or(c.current, c.offered), c.offered)
 	// A member takes no map of the version that it has, so a rival needs a new version too.
 	rival := c.current != nil && c.offered.Version == c.current.Version && c.offered.Sum() != c.current.Sum()
-	c.offered = nil
+	c.rejoinRivals(m)
+	c.offered, c.offeredLosses = nil, nil
 	if c.current != nil && m.Sum() == c.current.Sum() && !rival {
 		return nil
 	}

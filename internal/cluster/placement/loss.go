@@ -2,9 +2,11 @@ package placement
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
@@ -60,20 +62,48 @@ func (p *Planner) AcceptLoss(v View, doubt shardmap.Doubt) []shardmap.Shard {
 				continue
 			}
 		}
-		var members []nodeID
-		for _, n := range v.survivors(s) {
-			if len(members) < shardmap.Copies && !slices.Contains(absent, n) && !r.sharesMachine(n, members) {
-				members = append(members, n)
-			}
-		}
-		// Control may have missed later epochs, which only the absent nodes know. Were one of those to
-		// outrank this loss, it would release the new members. Epochs come far less often than seconds.
-		s.Epoch = max(s.Epoch, shardmap.Epoch(max(0, doubt.Until/int64(time.Second))))
-		if next, ok := s.Accept(r.intended().fill(i, members, absent...), doubt); ok {
+		members := r.intended().fill(i, r.firstApart(v.survivors(s), absent), absent...)
+		if next, ok := s.Outrank(doubt.Until).Accept(members, doubt); ok {
 			changes = append(changes, next)
 		}
 	}
 	return changes
+}
+
+// Rejoin starts over each shard of a merged map that may undo the loss in one of the entries that were merged,
+// and returns those shards. The nodes of both histories become members or are given up, so every line is copied.
+func Rejoin(v View, merged []shardmap.Shard, doubt shardmap.Doubt) []shardmap.Shard {
+	r := round{View: v}
+	rivals := map[line.ShardID][]shardmap.Shard{}
+	for _, other := range merged {
+		if v.Map.Shards[other.ID].MayUndo(other) {
+			rivals[other.ID] = append(rivals[other.ID], other)
+		}
+	}
+	var changes []shardmap.Shard
+	for _, id := range slices.Sorted(maps.Keys(rivals)) {
+		s := v.Map.Shards[id]
+		for _, rival := range rivals[id] {
+			s = s.WithRival(rival)
+		}
+		members := r.firstApart(v.survivors(s), nil)
+		if len(members) == 0 {
+			members = s.Members
+		}
+		s, _ = s.Outrank(doubt.Until).Accept(members, doubt)
+		changes = append(changes, s)
+	}
+	return changes
+}
+
+// firstApart returns the first of the nodes that could be members together.
+func (r *round) firstApart(nodes, except []nodeID) (members []nodeID) {
+	for _, n := range nodes {
+		if len(members) < shardmap.Copies && !slices.Contains(except, n) && !r.sharesMachine(n, members) {
+			members = append(members, n)
+		}
+	}
+	return members
 }
 
 // survivors lists the nodes that are up and have files of the shard, those

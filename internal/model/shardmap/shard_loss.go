@@ -3,6 +3,7 @@ package shardmap
 import (
 	"cmp"
 	"slices"
+	"time"
 )
 
 // MaxRecovering is how many of a shard's given-up nodes are looked for at once:
@@ -49,6 +50,10 @@ func (s Shard) MayBeSplit() bool { return len(s.GivenUp) >= 2 }
 func (s Shard) Accept(members []NodeID, doubt Doubt) (Shard, bool) {
 	if len(members) == 0 || len(members) > Copies {
 		return s, false
+	}
+	// An acknowledgement keeps the doubt that reaches furthest, and that must be this one, whatever the clock says.
+	if last := s.LastDoubt().Until; doubt.Until <= last && len(s.Doubts) > 0 {
+		doubt.Until = last + 1 + max(0, doubt.Until)%int64(time.Second)
 	}
 	s = s.withDoubt(doubt)
 	return s.form(members, s.Keepers()), true

@@ -39,7 +39,7 @@ func (r *Replica) followPooling(s shardmap.Shard, stays bool) {
 	// Batches that have outlived their record may be from any epoch. The members copy a source's anyway.
 	hasPast := r.config.Epoch != 0 || (r.end > 0 || r.log.HasSetAside()) && !slices.Contains(s.Sources(), r.self)
 	// The next epoch alone, if it is not forming, can only have brought a restore.
-	missedLoss := hasPast && r.missedDoubt(s) && (s.Forming || s.Epoch > r.config.Epoch+1)
+	missedLoss := hasPast && (r.missedDoubt(s) && (s.Forming || s.Epoch > r.config.Epoch+1) || s.Contradicts(r.config))
 	givenUp := slices.Contains(s.GivenUp, r.self)
 	switch {
 	case s.Forming && s.IsMember(r.self) && len(s.Doubts) > 0, missedLoss && !stays:

@@ -200,3 +200,47 @@ func TestANodeGivenUpByTheFirstReleaseGivesBackItsLines(t *testing.T) {
 	w.start(d)
 	w.await("a release", w.nodes[d].replica.Released)
 }
+
+// Control had missed one accepted loss when it accepted another, and the earlier one has the higher epoch.
+func TestAReplicaOfAnOutrankedLossGivesBackItsLines(t *testing.T) {
+	for name, epochs := range map[string]struct{ before, after shardmap.Epoch }{
+		"by an hour of the clock": {before: 4600},
+		"by the epochs after it":  {before: 990, after: 20},
+		"by one epoch":            {before: 999, after: 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1)
+			missed := w.shard
+			missed.Epoch = epochs.before
+			missed, _ = missed.Accept([]shardmap.NodeID{a, b, c}, shardmap.Doubt{Until: 200, Reason: "accepted"})
+
+			w.nodes[a].cut, w.nodes[b].cut = true, true
+			w.shard.Epoch = 1000
+			w.try(w.shard.Accept([]shardmap.NodeID{c, d}, shardmap.Doubt{Until: 100, Reason: "accepted"}))
+			w.change(shardmap.Shard.Commit)
+			w.run(5 * time.Second)
+			batch := w.save(c, d)
+			w.saved = nil
+			w.crash(c)
+			w.crash(d)
+
+			w.nodes[a].cut, w.nodes[b].cut = false, false
+			w.try(missed, true)
+			w.restart(c, vfs.NewMem())
+			w.change(shardmap.Shard.Commit)
+			w.shard.Epoch += epochs.after
+			w.publish()
+			w.awaitHealthy()
+
+			w.start(d)
+			w.expectKept(d)
+			w.change(shardmap.Shard.Reclaim)
+			w.change(shardmap.Shard.Recover)
+			w.change(shardmap.Shard.Release)
+			w.await("a release", w.nodes[d].replica.Released)
+			if !w.nodes[a].holds(batch) {
+				t.Error("the last copy may be deleted")
+			}
+		})
+	}
+}

@@ -1,21 +1,25 @@
 # A restored virtual machine goes unnoticed once the batch in the marked position has expired
 
-State: open
+State: fixed
 
 **Found by** the author of [the log's tags](bug-revert-outruns-its-mark.md).
 
-**How it shows.** A node is put back with its memory, and fills the position of a gateway's mark with a batch that had arrived earlier than the lost one. That batch expires, and the node takes over 4,096 more before the mark comes.
-The mark then passes, and a search is complete without the lost batch while its other holder is away. It lasts until that holder returns or the lost batch expires too.
+**How it showed.** A node is put back with its memory, and fills the position of a mark with a batch that had arrived earlier than the lost one. That batch expires, and the node takes over 4,096 more before the mark comes.
+The mark then passed, and a search was complete without the lost batch while its other holder was away. It was shown on replicas with a fake clock, not on real processes.
 
-**Cause.** The tag expires with its batch, and a mark that cannot be compared passes. The run has not ended, so nobody looks for the saved batch that the mark names.
+**Cause.** The tag expires with its batch, and a mark that could not be compared passed.
 
-**What was tried.** When the position has left a sound log, the replica looks there for the batch that the mark names, and lacks the mark if that has gone before its time.
-With the horizon that a mark carries, the test still failed: that horizon ends at half the retention, or at once if the retention is newer than the batch.
-With the arrival of the confirmed copies added to the mark, in 8 bytes, it passed. A peer's mark names no batch, and still went unnoticed.
+**Fix.**
 
-That build is not merged. It passed 3,000 plain seeds and 3,000 with `-retention`, but one of 3,000 with `-rollbacks` failed.
-That seed, 77500001185, fails in the same way without the change: a replica passes a barrier without a saved batch. It is [another bug](bug-old-disks-revive-an-epoch.md).
+- A mark carries the arrival of the batch in its position. If the position has left the log and the horizon has not passed that arrival, the replica lacks the mark. Runs up to the last damage are not judged so.
+- A confirmation names the last durable position that expires no sooner than the confirmed batch. So a gateway's mark says something for as long as its batch must be kept.
+- A peer's mark may be of a late copy, which expires before the batches below it. A replica that is shown one whose position has expired proves itself again, unless it has copied every peer's log since it filled that position.
 
-**Left to try.** Merge that build once the seed is explained. Or have every mark carry the arrival of the batch in its position, so that a position which expired too early counts as lacking.
+**What failed or was guessed wrong.** The first build looked in the log for the saved batch that a gateway's mark names. It missed peers' marks and batches that had been fetched again, and it lengthened a stored mark, which earlier builds could not have read.
+The arrival alone was not enough either: a test with a late batch in the marked position of both histories still failed. Counting every expired position as lacking would strand healthy shards, since an idle gateway shows one mark for ever.
 
-**Test.** `TestRevertedMemoryWhoseMarkedPositionHasExpiredGivesNoWrongAnswer` in `internal/replication/replica`.
+**Cost.** A mark grows by 4 or 5 bytes, in bits that earlier builds ignore, and a confirmation by 6. The replica's record has one more field. Marks that pass through an earlier build lose the arrival.
+The arrival is rounded down by up to 4.3 s, so a mark stops counting that long before its batch may expire. A replica that has been unable to pull from a fellow member for a whole retention
+may prove itself again needlessly, and then waits for that member. Speed was not measured.
+
+**Test.** In `internal/replication/replica`: `TestRevertedMemoryWhoseMarkedPositionHasExpiredGivesNoWrongAnswer`, `TestAGatewaysMarkOutlivesTheBatchThatItSaved`, and those named `TestAPeersMarkOf…` and `TestAMarkOfAPositionThat…`.

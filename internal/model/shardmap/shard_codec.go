@@ -38,6 +38,8 @@ const (
 	// withSaved is set in a mark's last number if savedBytes follow, which name a saved batch.
 	withSaved  = 1 << 32
 	savedBytes = len(line.BatchID{}) + 16
+	// arrivedShift is where that number has Arrived.
+	arrivedShift = 33
 )
 
 // Field walks the marks as a field of a larger message: one packed list of varints.
@@ -58,7 +60,7 @@ func (marks *Marks) Field(c *pb.Codec, num pb.Number) {
 }
 
 func (m Mark) appendTo(packed []byte) []byte {
-	last := uint64(m.Tag)
+	last := uint64(m.Tag) | uint64(m.Arrived)<<arrivedShift
 	if m.Saved != (SavedBatch{}) {
 		last |= withSaved
 	}
@@ -90,6 +92,7 @@ func (marks *Marks) unpack(packed []byte) (ok bool) {
 			numbers[i], packed = n, packed[size:]
 		}
 		m := Mark{Node: NodeID(numbers[0]), Incarnation: numbers[1], Epoch: Epoch(numbers[2]), Pos: line.Pos(numbers[3]), Tag: uint32(numbers[4])}
+		m.Arrived = RoughTime(numbers[4] >> arrivedShift)
 		if numbers[4]&withSaved != 0 {
 			if len(packed) < savedBytes {
 				return false

@@ -18,9 +18,20 @@ type Mark struct {
 	// Tag, unless 0, is a hash of the batch at Pos and of when it was appended. A process that was put back with
 	// its memory keeps its incarnation, and may reach that position again.
 	Tag uint32
+	// Arrived, unless 0, is about when the batch at Pos arrived. The log has that position until the horizon passes it.
+	Arrived RoughTime
 	// Saved, unless zero, is the batch that the replica was confirming. Only a gateway can tell that it was saved.
 	Saved SavedBatch
 }
+
+// RoughTime is a time that has been rounded down by up to 4.3 s, to fit in 31 bits.
+type RoughTime uint32
+
+// Roughly rounds a time in Unix nanoseconds.
+func Roughly(nanos int64) RoughTime { return RoughTime(max(0, nanos) >> 32) }
+
+// Nanos returns the time in Unix nanoseconds.
+func (t RoughTime) Nanos() int64 { return int64(t) << 32 }
 
 // SavedBatch is a batch that two replicas have confirmed.
 type SavedBatch struct {
@@ -71,7 +82,7 @@ func (marks Marks) With(m Mark) (_ Marks, changed bool) {
 	if m.Incarnation == old.Incarnation {
 		m.Epoch = max(m.Epoch, old.Epoch)
 		if m.Pos <= old.Pos {
-			m.Pos, m.Tag, m.Saved = old.Pos, old.Tag, old.Saved
+			m.Pos, m.Tag, m.Arrived, m.Saved = old.Pos, old.Tag, old.Arrived, old.Saved
 		}
 	}
 	if m.Incarnation < old.Incarnation || m == old {

@@ -57,27 +57,6 @@ func TestASearchAheadOfTheEvidenceGivesNoWrongAnswer(t *testing.T) {
 	})
 }
 
-// The restored process puts a batch that arrived earlier into the marked position, and that one expires first.
-func TestRevertedMemoryWhoseMarkedPositionHasExpiredGivesNoWrongAnswer(t *testing.T) {
-	known.Bug(t, "bug-mark-on-an-expired-position.md", func(t *testing.T) {
-		w := newWorld(t, 1)
-		early := w.write()
-		w.run(time.Minute)
-		marks := w.revertBesideACut()
-		early.send(a, c)
-		w.await("saved", func() bool { return early.saved })
-		w.saved = w.saved[:1]
-		for _, id := range []shardmap.NodeID{a, c} {
-			w.nodes[id].replica.Expire(early.batch.Arrival + 1)
-			w.nodes[id].after(0, w.nodes[id].maintain)
-		}
-		w.await("the batch to expire", func() bool { return !w.nodes[a].holds(early.batch) })
-		w.outrun()
-		w.examine(a, &msg.Ask{Marks: marks})
-		w.read(a)
-	})
-}
-
 func TestNodesThatWereGivenUpBeyondACutGiveNoWrongAnswer(t *testing.T) {
 	known.Bug(t, "bug-gateway-beyond-a-cut.md", func(t *testing.T) {
 		w := newWorld(t, 1)

@@ -13,6 +13,8 @@ import (
 // A process that is put back with its memory may go far past a mark, or restart, before it is shown that mark.
 // Only the log then has the tag to compare it with. So the replica reads that tag, and examines the marks
 // again. Until it has, it confirms nothing, lists nothing, passes no read and ends no proof.
+//
+// A tag expires with its batch. So a mark also says when that batch arrived, and a position that has gone too soon held another.
 
 const (
 	// maxOldTags bounds the tags that are kept once they have been read. An idle gateway shows one mark again and again.
@@ -23,14 +25,22 @@ const (
 
 // oldMarks are the replica's own marks of positions that are no longer recent.
 type oldMarks struct {
-	// oldTags has 0 for a batch that has left the log. While a log is open, no position is used twice.
-	oldTags   map[line.Pos]uint32
+	// oldTags are those that have been read. While a log is open, no position is used twice.
+	oldTags   map[line.Pos]oldTag
 	unchecked []uncheckedMarks
+	// madeGood is a position since whose append every peer's log has been copied. That restored all that was lost before it.
+	madeGood line.Pos
 	// postponed are the peers' requests that wait for those.
 	postponed []postponedRequest
 
 	readingTags, tagsUnreadable bool
 	readTagsAt                  time.Time
+}
+
+// oldTag is what the log has at a position.
+type oldTag struct {
+	tag  uint32
+	gone bool
 }
 
 // uncheckedMarks is a list that is to be examined again, once the tag at pos is known.
@@ -55,18 +65,38 @@ type postponedRequest struct {
 }
 
 // tagAt returns the tag of the batch at a position, if that is in memory.
-func (r *Replica) tagAt(pos line.Pos) (tag uint32, known bool) {
-	if tag := r.recent.tag(pos); tag != 0 {
-		return tag, true
+func (r *Replica) tagAt(pos line.Pos) (at oldTag, known bool) {
+	if tag := r.recent.stamp(pos).tag; tag != 0 {
+		return oldTag{tag: tag}, true
 	}
-	tag, known = r.oldTags[pos]
-	return tag, known
+	at, known = r.oldTags[pos]
+	return at, known
 }
 
 // diverged reports whether the log is known to have another batch in a mark's position, or the same one appended anew.
 func (r *Replica) diverged(m shardmap.Mark) bool {
-	tag, _ := r.tagAt(m.Pos)
-	return tag != 0 && m.Tag != 0 && tag != m.Tag
+	at, _ := r.tagAt(m.Pos)
+	if at.gone { // Only damage takes a batch before its time.
+		return m.Arrived != 0 && r.log.Horizon() <= m.Arrived.Nanos() && msg.Incarnation(m.Incarnation) > r.damagedIn
+	}
+	return at.tag != 0 && m.Tag != 0 && at.tag != m.Tag
+}
+
+// mayHideLoss reports whether a peer's mark of this run has expired with its position, and has not been made good. The
+// batch there may have been a late copy, behind others that last longer. A gateway's mark outlives all that it saved.
+func (r *Replica) mayHideLoss(m shardmap.Mark) bool {
+	own := m.Node == r.self && msg.Incarnation(m.Incarnation) == r.chain.last()
+	return own && m.Tag != 0 && m.Saved == (shardmap.SavedBatch{}) && m.Pos > r.madeGood && r.oldTags[m.Pos].gone
+}
+
+// noteMadeGood is for a pull that has reached the end of a peer's log.
+func (r *Replica) noteMadeGood(t *transfer) {
+	t.peer.copiedSince = t.ownEnd
+	least := t.ownEnd
+	for _, p := range r.peers {
+		least = min(least, p.copiedSince)
+	}
+	r.madeGood = max(r.madeGood, least)
 }
 
 // checkLater keeps a list if one of its marks can only be compared with the log.
@@ -123,9 +153,9 @@ func (r *Replica) resumePostponed() {
 }
 
 func (r *Replica) readTags() {
-	tags := map[line.Pos]uint32{}
+	tags := map[line.Pos]oldTag{}
 	for _, u := range r.unchecked {
-		tags[u.pos] = 0
+		tags[u.pos] = oldTag{gone: true}
 	}
 	var err error
 	r.readingTags = true
@@ -141,23 +171,23 @@ func (r *Replica) readTags() {
 }
 
 // fillTags reads the tag at each of the map's positions. Jobs call it.
-func fillTags(log Log, tags map[line.Pos]uint32) error {
+func fillTags(log Log, tags map[line.Pos]oldTag) error {
 	for _, pos := range slices.Sorted(maps.Keys(tags)) {
 		entries, _, err := log.Refs(pos-1, 1)
 		if err != nil {
 			return err
 		}
 		if len(entries) > 0 && entries[0].Pos == pos {
-			tags[pos] = entries[0].Tag
+			tags[pos] = oldTag{tag: entries[0].Tag}
 		}
 	}
 	return nil
 }
 
 // checkAgain examines the lists that waited. Those that need further tags go on waiting.
-func (r *Replica) checkAgain(tags map[line.Pos]uint32) {
+func (r *Replica) checkAgain(tags map[line.Pos]oldTag) {
 	if r.oldTags == nil || len(r.oldTags) > maxOldTags {
-		r.oldTags = map[line.Pos]uint32{}
+		r.oldTags = map[line.Pos]oldTag{}
 	}
 	maps.Copy(r.oldTags, tags)
 	unchecked := r.unchecked

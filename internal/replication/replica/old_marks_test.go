@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/storage/segment"
+	"github.com/shardlight/shardlight/internal/storage/vfs"
 )
 
 // revertBesideACut saves a batch on a and b, cuts b off, and puts a back with its memory. It returns the gateway's marks.
@@ -221,5 +223,153 @@ func TestNoCursorOutlivesRevertedMemoryThatHasRestarted(t *testing.T) {
 			w.nodes[b].cut = true
 			w.expectRead(c, 0)
 		})
+	}
+}
+
+// expireThrough has some nodes drop a batch, and all that arrived before it.
+func (w *world) expireThrough(batch *line.Batch, nodes ...shardmap.NodeID) {
+	w.saved = slices.DeleteFunc(w.saved, func(saved *line.Batch) bool { return saved.Arrival <= batch.Arrival })
+	for _, id := range nodes {
+		w.nodes[id].replica.Expire(batch.Arrival + 1)
+		w.nodes[id].after(0, w.nodes[id].maintain)
+	}
+	w.await("the batch to expire", func() bool { return !w.nodes[a].holds(batch) })
+}
+
+// revertAndExpireTheMarkedPosition has the restored process put a batch that arrived earlier there, which expires first.
+func (w *world) revertAndExpireTheMarkedPosition() shardmap.Marks {
+	early := w.write()
+	w.run(time.Minute)
+	marks := w.revertBesideACut()
+	early.send(a, c)
+	w.await("saved", func() bool { return early.saved })
+	w.expireThrough(early.batch, a, c)
+	w.outrun()
+	return marks
+}
+
+func TestRevertedMemoryWhoseMarkedPositionHasExpiredGivesNoWrongAnswer(t *testing.T) {
+	for asked, want := range map[shardmap.NodeID]msg.Reason{a: msg.ReasonUnproven, c: msg.ReasonAlone} {
+		t.Run(fmt.Sprint(asked), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 1)
+			marks := w.revertAndExpireTheMarkedPosition()
+			w.examine(asked, &msg.Ask{Marks: marks})
+			w.expectRead(asked, want)
+			w.nodes[b].cut = false
+			w.run(time.Minute)
+			w.expectExcused(marks)
+		})
+	}
+}
+
+func TestAPeersMarkOfAPositionThatExpiredTooSoonIsNotMet(t *testing.T) {
+	w := newWorld(t, 1)
+	marks := w.revertAndExpireTheMarkedPosition().Only(a)
+	marks[0].Saved = shardmap.SavedBatch{}
+	w.examine(a, &msg.Ask{Seen: marks})
+	w.expectLost(a)
+}
+
+func (w *world) expectLost(id shardmap.NodeID) {
+	w.t.Helper()
+	w.expectRead(id, msg.ReasonUnproven)
+	if !w.nodes[id].replica.Report().Lost {
+		w.t.Error("the replica does not know that it went back")
+	}
+}
+
+// revertBehindALateBatch has a lose a saved batch, and a late one that the same sync covered. Late batches
+// take both positions again, and expire. It returns the marks that the gateway and a peer would have.
+func (w *world) revertBehindALateBatch() (gateways, peers shardmap.Marks) {
+	late := []*writing{w.write(), w.write()}
+	w.run(time.Minute)
+	revert := w.checkpoint(a)
+	w.nodes[c].cut = true
+	first := w.nodes[a].replica.end + 1
+	lost := w.write()
+	for _, batch := range []*line.Batch{lost.batch, late[0].batch} {
+		w.nodes[a].replica.Write(batch, func(msg.Message) {})
+	}
+	w.await("a sync", func() bool { return w.nodes[a].replica.vouched() == first+1 })
+	lost.send(a, b)
+	w.await("saved", func() bool { return lost.saved })
+	var saved SavedMarks
+	saved.Record(0, lost.batch.BatchRef, &lost.quorum)
+	gateways, peers = saved.Of(0), w.nodes[a].replica.marks().Only(a)
+
+	w.nodes[b].cut, w.nodes[c].cut = true, false
+	revert()
+	for _, wr := range late {
+		wr.send(a, c)
+		w.await("saved", func() bool { return wr.saved })
+	}
+	w.expireThrough(late[1].batch, a, c)
+	w.outrun()
+	return gateways, peers
+}
+
+func TestAGatewaysMarkOutlivesTheBatchThatItSaved(t *testing.T) {
+	w := newWorld(t, 1)
+	marks, _ := w.revertBehindALateBatch()
+	w.examine(a, &msg.Ask{Marks: marks})
+	w.expectLost(a)
+}
+
+func TestAPeersMarkOfAnExpiredBatchGivesNoWrongAnswer(t *testing.T) {
+	w := newWorld(t, 1)
+	_, marks := w.revertBehindALateBatch()
+	w.examine(a, &msg.Ask{Seen: marks})
+	w.expectRead(a, msg.ReasonUnproven)
+	w.nodes[b].cut = false
+	w.awaitHealthy()
+	w.examine(a, &msg.Ask{Seen: marks})
+	w.expectRead(a, 0)
+}
+
+func TestAPeersMarkOfAnExpiredBatchCostsNoAnswerOnceEveryPeerWasCopied(t *testing.T) {
+	w := newWorld(t, 1)
+	first := w.save(a, b, c)
+	w.run(time.Minute)
+	marks := w.nodes[a].replica.marks().Only(a)
+	w.nodes[b].cut = true
+	w.expireThrough(first, a, c)
+	w.outrun()
+	w.expectMetThoughGone(marks)
+}
+
+func TestAMarkOfAPositionThatExpiredInItsTimeCostsNoAnswer(t *testing.T) {
+	w := newWorld(t, 1)
+	marks := w.saveBehindC()
+	w.nodes[c].cut = false
+	w.run(time.Minute)
+	w.expireThrough(w.saved[0], a, b, c)
+	w.reboot(a)
+	w.nodes[b].cut = true
+	w.expectMetThoughGone(marks)
+}
+
+// The damage is mended from a peer's cursor, which is no repair and so excuses no mark.
+func TestAMarkOfAPositionThatDamageTookCostsNoAnswer(t *testing.T) {
+	w := newWorld(t, 1)
+	marks := w.saveBehindC().Only(a)
+	w.nodes[c].cut = false
+	w.run(time.Minute)
+	w.restart(b, vfs.NewMem())
+	w.damage(a)
+	w.awaitHealthy()
+	w.reboot(a)
+	w.nodes[b].cut = true
+	w.expectMetThoughGone(marks)
+}
+
+func (w *world) expectMetThoughGone(marks shardmap.Marks) {
+	w.t.Helper()
+	for _, asked := range []shardmap.NodeID{c, a} {
+		w.examine(asked, &msg.Ask{Marks: marks})
+		w.expectRead(asked, 0)
+	}
+	if !w.nodes[a].replica.oldTags[marks.Of(a).Pos].gone {
+		w.t.Error("the log still has the marked position")
 	}
 }

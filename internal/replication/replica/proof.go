@@ -88,6 +88,7 @@ func (r *Replica) lose(why string) {
 	r.logger.Error("replica is damaged, and will be repaired from its peers", "damage", why)
 	r.holeBefore, r.boundedBefore = r.hole, !r.lost || r.hole != 0
 	r.lost, r.hole, r.recent, r.history = true, 0, recent{}, milestones{}
+	r.damagedIn = r.chain.last()
 	for i := range r.chain {
 		r.chain[i].copied = 0 // positions may be used again
 	}

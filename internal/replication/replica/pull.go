@@ -30,7 +30,7 @@ func (r *Replica) advancePulls() {
 
 func (r *Replica) startPull(p *peer) {
 	p.endAtPull = r.end
-	p.pull = &transfer{peer: p, second: r.allTold(), started: r.now, lastDebt: r.lastDebt}
+	p.pull = &transfer{peer: p, second: r.allTold(), started: r.now, ownEnd: r.end, lastDebt: r.lastDebt}
 	r.ask(p.pull, &msg.Pull{
 		Config: r.config, Known: r.announcement(), Cursor: r.cursors[p.id],
 		Rebuilding: !r.proven && !r.synced && !r.entering(), Charges: r.charges, Lost: r.lost,
@@ -54,6 +54,7 @@ func (r *Replica) pullFinished(t *transfer) {
 		r.recoveryFinished(p, m)
 		return
 	}
+	r.noteMadeGood(t)
 	if t.second && r.mayRestOn(p, m) {
 		p.pulled, p.unstored, p.wasLost = true, m.Unstored, m.Lost
 		r.restOn(p, m)

@@ -67,7 +67,7 @@ func (q *Quorum) naming(ref line.BatchRef) []vote {
 
 // mark is the state in which the confirmation left its sender.
 func (v vote) mark() shardmap.Mark {
-	return shardmap.Mark{Node: v.from, Incarnation: uint64(v.Known[v.Slot]), Epoch: v.Epoch, Pos: v.End, Tag: v.Tag, Saved: v.saved}
+	return shardmap.Mark{Node: v.from, Incarnation: uint64(v.Known[v.Slot]), Epoch: v.Epoch, Pos: v.End, Tag: v.Tag, Arrived: v.Arrived, Saved: v.saved}
 }
 
 // outdates reports whether v shows o to come from an earlier epoch, or from a

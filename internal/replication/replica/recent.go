@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
 // recent remembers the end of the log, so that both sides of a barrier can
@@ -12,12 +13,18 @@ import (
 type recent struct {
 	after line.Pos // refs[0] is at after+1
 	refs  []line.BatchRef
-	// tags has the tag of each of refs, as a mark would carry it.
-	tags []uint32
+	// stamps has one for each of refs.
+	stamps []stamp
 	// ids gives the time of arrival of each batch, by its ID.
 	ids map[line.BatchID]int64
 
 	allowance allowance
+}
+
+// stamp is what a mark says of the batch in its position.
+type stamp struct {
+	tag     uint32
+	arrived shardmap.RoughTime
 }
 
 // add records a new batch. A gap in positions starts the list again.
@@ -28,11 +35,11 @@ func (r *recent) add(pos line.Pos, b *line.Batch) {
 	r.allowance.note(b)
 	if len(r.refs) == recentBatches {
 		delete(r.ids, r.refs[0].ID)
-		r.refs, r.tags = r.refs[1:], r.tags[1:]
+		r.refs, r.stamps = r.refs[1:], r.stamps[1:]
 		r.after++
 	}
 	r.refs = append(r.refs, b.BatchRef)
-	r.tags = append(r.tags, b.Tag)
+	r.stamps = append(r.stamps, stamp{b.Tag, shardmap.Roughly(b.Arrival)})
 	r.ids[b.ID] = b.Arrival
 }
 
@@ -56,12 +63,20 @@ func tagged(b *line.Batch, now time.Time) *line.Batch {
 	return &own
 }
 
-// tag returns the tag of the batch at a position, or 0 if it is not recent.
-func (r *recent) tag(pos line.Pos) uint32 {
+// stamp returns that of the batch at a position, or the zero stamp if it is not recent.
+func (r *recent) stamp(pos line.Pos) stamp {
 	if pos <= r.after || pos > r.after+line.Pos(len(r.refs)) {
-		return 0
+		return stamp{}
 	}
-	return r.tags[pos-r.after-1]
+	return r.stamps[pos-r.after-1]
+}
+
+// lastToOutlive returns the last position up to end that expires no sooner than pos. A mark of a later one would say nothing once that had expired.
+func (r *recent) lastToOutlive(pos, end line.Pos) line.Pos {
+	for end > pos && r.stamp(end).arrived < r.stamp(pos).arrived {
+		end--
+	}
+	return end
 }
 
 // has reports whether the batch is recent, and has not expired.

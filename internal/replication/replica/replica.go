@@ -71,9 +71,11 @@ type peer struct {
 	pullAt time.Time
 	// endAtPull is where this replica's own log ended, when the last pull began or the last barrier passed.
 	endAtPull line.Pos
-	interval  time.Duration // between pulls
-	failures  int           // of pulls, in a row
-	timeouts  int           // of requests, in a row
+	// copiedSince is the ownEnd of the last pull that reached the end of the peer's log.
+	copiedSince line.Pos
+	interval    time.Duration // between pulls
+	failures    int           // of pulls, in a row
+	timeouts    int           // of requests, in a row
 	// lag counts the peer's batches that this replica is known to lack.
 	lag uint64
 	// told means that the peer has stored this epoch and these incarnations.

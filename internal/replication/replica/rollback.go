@@ -96,6 +96,9 @@ func (r *Replica) witness(marks shardmap.Marks) {
 			r.noticeRollback(m, marks)
 			r.chargeAllPeers()
 		}
+		if r.mayHideLoss(m) {
+			r.disownCursors(0) // and so proves itself again
+		}
 		r.remember(m)
 		r.owe(m)
 		if r.lost && r.isOvertaken(m) {
@@ -126,8 +129,9 @@ func (r *Replica) marks() shardmap.Marks {
 	if !r.proven {
 		return r.seen
 	}
+	last := r.recent.stamp(r.vouched())
 	marks, _ := r.seen.With(shardmap.Mark{
-		Node: r.self, Incarnation: uint64(r.chain.last()), Epoch: r.storedEpoch, Pos: r.vouched(), Tag: r.recent.tag(r.vouched()),
+		Node: r.self, Incarnation: uint64(r.chain.last()), Epoch: r.storedEpoch, Pos: r.vouched(), Tag: last.tag, Arrived: last.arrived,
 	})
 	return marks
 }

@@ -53,6 +53,8 @@ type state struct {
 	alone shardmap.Epoch
 	// unpooled means that a loss was accepted, and that the members are not known to have copied this disk since.
 	unpooled bool
+	// damagedIn is the last incarnation in which damage was found.
+	damagedIn msg.Incarnation
 }
 
 func (s *state) Walk(c *pb.Codec) {
@@ -82,6 +84,7 @@ func (s *state) Walk(c *pb.Codec) {
 	pb.Bool(c, 22, &s.unannounced)
 	pb.Uint(c, 23, &s.alone)
 	pb.Bool(c, 24, &s.unpooled)
+	pb.Uint(c, 25, &s.damagedIn)
 }
 
 // CheckRecord returns why a stored record, which may be empty, cannot be read.

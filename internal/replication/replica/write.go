@@ -112,8 +112,10 @@ func (r *Replica) confirmDurable() {
 			r.answer(w, &msg.Refuse{Reason: refusal})
 		case w.pos <= r.vouched() && r.stored() && !r.checking():
 			slot := slices.Index(r.config.Members, r.self)
+			end := r.recent.lastToOutlive(w.pos, r.vouched())
+			last := r.recent.stamp(end)
 			r.answer(w, &msg.Confirm{
-				Epoch: r.config.Epoch, Slot: uint32(slot), Known: r.incarnations(), End: r.vouched(), Tag: r.recent.tag(r.vouched()),
+				Epoch: r.config.Epoch, Slot: uint32(slot), Known: r.incarnations(), End: end, Tag: last.tag, Arrived: last.arrived,
 				Until: r.keptUntil(w.id), Earlier: w.earlier,
 			})
 		default:

@@ -75,9 +75,10 @@ type Confirm struct {
 	// Known is the newest incarnation that the sender knows of each of that
 	// epoch's Sources, which begin with its members.
 	Known []Incarnation
-	// End is how far the sender's log is durable, and Tag is as in shardmap.Mark.
-	End line.Pos
-	Tag uint32
+	// The sender's log is durable at least up to End, which is no earlier than the batch, and Tag and Arrived are as in shardmap.Mark.
+	End     line.Pos
+	Tag     uint32
+	Arrived shardmap.RoughTime
 	// Until is as in shardmap.SavedBatch, as far as the sender can tell.
 	Until int64
 	// Earlier is the arrival of the sender's copy, if it is before the write's and there is a horizon. Otherwise it is 0.
@@ -98,6 +99,7 @@ func (m *Confirm) Walk(c *pb.Codec) {
 	pb.Uint(c, 9, &m.Tag)
 	pb.Int(c, 10, &m.Until)
 	pb.Int(c, 11, &m.Earlier)
+	pb.Uint(c, 12, &m.Arrived)
 	pb.Uint(c, 15, &m.Machine)
 }
 

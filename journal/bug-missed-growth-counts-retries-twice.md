@@ -1,14 +1,25 @@
 # A loss accepted on a map that missed a growth makes counts too high
 
-State: open
+State: fixed
 
 **Found by** an independent tester of replication. It came with the fix that lets [such a loss stand](bug-loss-on-a-recovered-map.md), before which the first copies were lost.
 
-**How it shows.** Control is recovered from nodes that missed a growth, and a loss is accepted. Keyed requests are saved, the other nodes return, and the requests are sent again. A complete count has 210 of 120 lines. Searches are right.
+**How it showed.** Control is recovered from nodes that missed a growth, and a loss is accepted. Keyed requests are saved, the other nodes return, and the requests are sent again. A complete count had 210 of 120 lines. Searches were right.
 
-**Cause.** The merge brings back the growth, with its old times. Those give the retries other homes, and neither copy is marked as diverted.
+**Cause.** The merge brings back the growth, with its old times. Those give the retries other homes, and neither copy is marked as diverted. The shard also stayed without the growth's fence.
 
-**Left to try.** Survey the old shards again after such a merge, and mark as diverted the batches that are not at home. It was not built.
-Keeping those times on the old shards would move the homes of batches that were saved beyond the cut. A refusal has nothing to go by, since the recovered map has no sign of the growth.
+**Fix.** Control fences a shard that an open growth has passed by, and records the time in the map. Each count then carries that time and the growths. For a batch that arrived or is dated before it, and whose stored home fits an earlier
+number of shards, the node works out the true home, and counts the batch as a diverted one if that is elsewhere. No stored batch changes. A cluster that is already in this state is mended when its control is upgraded.
 
-**Test.** `TestAGrowthThatARecoveredMapMissedMovesNoHome` in `internal/model/shardmap`.
+**What failed or was guessed wrong.** These were only reasoned about:
+
+- Keeping those times on the old shards. That moves the homes of the batches that were saved in the other history.
+- Refusing. The recovered map has no sign of the growth.
+- Applying the rule on the fenced shard alone. A copy that had been diverted to another shard would then name another home, and each would be left to the other.
+
+**Left.** [A tail can show such a line again](bug-tail-repeats-a-stray.md). By reading, a backup's total has it twice, though a restore does not.
+
+**Cost.** None unless it happens. Then, until the retention has passed, every count reads the headers of the batches that it covers, and treats as diverted the strays and some unkeyed batches of those times.
+A count of very many can be partial. The time has a margin of 10 minutes, for the fence to reach the replicas. Nodes and gateways of earlier builds ignore the rule, and count as before. Speed was not measured.
+
+**Test.** `TestAGrowthThatALossMissedCountsNoRetryTwice` in `internal/server/node`, on real processes. `TestALossThatMissedAGrowthIsFencedLate` and `TestTheCopiesOfAStrayAgreeOnItsHome` in `internal/model/shardmap`. The tester's script now counts 120.

@@ -165,6 +165,7 @@ func (c *controller) plan(calls []*adminCall) *shardmap.Map {
 		if c.mayAddNodes(draft.read()) {
 			c.roster.addNewcomers(draft, !c.heardMost)
 		}
+		c.fenceLate(draft)
 		c.advanceGrowth(draft)
 		c.horizon.advance(draft, c.roster.now, c.timeForDeleting)
 		c.member.metrics.observe(view, c.planner)

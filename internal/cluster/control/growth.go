@@ -52,6 +52,15 @@ func addShards(c *controller, d *draft, request api.AdminRequest) (string, error
 	return "Raising the number of shards " + change + ".", nil
 }
 
+// fenceLate fences the shards that a growth has passed by, since they started over on a map that lacked it.
+func (c *controller) fenceLate(d *draft) {
+	for i := range d.read().Shards {
+		if m := d.read(); m.MissedGrowth(&m.Shards[i], d.base) {
+			d.edit().Shards[i] = m.FenceLate(m.Shards[i], c.newDoubt("").Until)
+		}
+	}
+}
+
 // advanceGrowth takes an unfinished growth one stage further, if that is due.
 func (c *controller) advanceGrowth(d *draft) {
 	if d.read().LastGrowth().Open() || c.isBehind() {

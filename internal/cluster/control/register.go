@@ -152,6 +152,7 @@ func (c *controller) recoverFromMembers() *shardmap.Map {
 	// A member takes no map of the version that it has, so a rival needs a new version too.
 	rival := c.current != nil && c.offered.Version == c.current.Version && c.offered.Sum() != c.current.Sum()
 	c.rejoinRivals(m)
+	c.fenceLate(&draft{base: c.current, changed: m})
 	c.offered, c.offeredLosses = nil, nil
 	if c.current != nil && m.Sum() == c.current.Sum() && !rival {
 		return nil

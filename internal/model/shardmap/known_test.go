@@ -20,20 +20,3 @@ func TestTwoRecoveriesFromOneMapGiveOutNoIDTwice(t *testing.T) {
 		}
 	})
 }
-
-func TestAGrowthThatARecoveredMapMissedMovesNoHome(t *testing.T) {
-	known.Bug(t, "bug-missed-growth-counts-retries-twice.md", func(t *testing.T) {
-		const grownAt, lossAt, sentAt = 1_799_300_000e9, 1_799_400_000e9, 1_799_400_001e9
-		recovered, grown := sampleMap(), sampleMap()
-		grown.BeginGrowth([]shardmap.Shard{{ID: 2, Epoch: 1, Members: []shardmap.NodeID{1, 2, 3}}})
-		grown.SearchNewShards()
-		grown.FenceOldShards(grownAt)
-		grown.OpenNewShards(nil)
-		recovered.Shards[0].Epoch += 100
-		recovered.Shards[0], _ = recovered.Shards[0].Accept([]shardmap.NodeID{1}, shardmap.Doubt{Until: lossAt})
-		before, _ := recovered.HomesFor(sentAt)
-		if after, decided := shardmap.Merge(recovered, grown).HomesFor(sentAt); decided && after != before {
-			t.Errorf("a batch had its home among %d shards, and its retry has it among %d", before, after)
-		}
-	})
-}

@@ -30,6 +30,7 @@ func (s *Shard) Walk(c *pb.Codec) {
 	pb.Uint(c, 17, &s.Lone)
 	pb.Uint(c, 30, &s.Deletions)
 	pb.Int(c, 40, &s.Refilled)
+	pb.Int(c, 41, &s.Strayed)
 }
 
 const (

@@ -58,9 +58,9 @@ func (s Shard) WithRival(rival Shard) Shard {
 			s.Doubts = append(s.Doubts, d)
 		}
 	}
-	s.Deletions = max(s.Deletions, rival.Deletions)
-	if rival.Fence.Step > s.Fence.Step {
-		s.Fence = rival.Fence
+	s.Deletions, s.Strayed = max(s.Deletions, rival.Deletions), max(s.Strayed, rival.Strayed)
+	if rival.Fence.Step < s.Fence.Step {
+		s.Fence = rival.Fence // which shows that one history missed a growth
 	}
 	return s
 }

@@ -82,6 +82,8 @@ func (g *Group) Count(request msg.Count, limits CountLimits) func() (*Counted, e
 }
 
 func (g *Group) newCounter(request msg.Count, limits CountLimits) *counter {
+	request.Strays = g.call.service.cluster.Map().Strays()
+	g.call.service.diversions.followStrays(request.Strays.Until)
 	n := &counter{
 		call: g.call, group: g, request: request, limits: limits,
 		shards: make([]countShard, g.call.Shards), diverted: map[line.BatchID]*divertedBatch{},
@@ -115,6 +117,7 @@ func (n *counter) Request(shard line.ShardID) msg.Request {
 	s, r := &n.shards[shard], &n.request
 	r.Holds, r.Only, r.Bytes = s.holds[:s.asked.holds], nil, math.MaxInt32
 	r.Known, r.Fold, r.Omit = n.diversionsFor(shard), s.asked.fold, s.omitted
+	r.Strays.Shard = shard
 	switch {
 	case s.asked.secondPass:
 		r.Only = n.only

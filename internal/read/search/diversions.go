@@ -37,6 +37,8 @@ type diversions struct {
 	published   *knownDiversions
 	publishedAt scatter.Time
 	sweptAt     scatter.Time
+	// strays is the Until of the shardmap.Strays by which the batches have their homes.
+	strays int64
 }
 
 type diversion struct {
@@ -97,6 +99,15 @@ func (d *diversions) markCopied(id line.BatchID) {
 		b.copied = true
 		d.batches[id] = b
 		d.changed = true
+	}
+}
+
+// followStrays forgets every batch when homes may have changed.
+func (d *diversions) followStrays(until int64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if until != d.strays {
+		d.strays, d.batches, d.published = until, nil, publish(nil)
 	}
 }
 

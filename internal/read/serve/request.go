@@ -182,6 +182,9 @@ func (r *request) jobFor(message msg.Request) (Job, error) {
 			r.session.park = true
 			return ready{&msg.Counts{LacksLists: true}}, nil
 		}
+		if m.Strays.Until != 0 {
+			plan = plan.Rehoming(m.Strays.Rehome)
+		}
 		return newCountJob(m, plan.Pausing(r.pause), stats, known, r.session, &r.server.largeCounts), nil
 	}
 	if jobs := r.server.config.Jobs; jobs != nil {

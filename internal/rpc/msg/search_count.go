@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/pb"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
 func init() {
@@ -51,6 +52,8 @@ type Count struct {
 	Thorough bool
 	// Omit lists diverted batches to leave out, since their homes count them.
 	Omit []line.BatchRef
+	// Strays are to be counted as diverted batches.
+	Strays shardmap.Strays
 }
 
 func (*Count) Kind() Kind { return 46 }
@@ -76,6 +79,9 @@ func (m *Count) Walk(c *pb.Codec) {
 	pb.Uint(c, 32, &m.Samples)
 	pb.Bool(c, 33, &m.Thorough)
 	pb.Refs(c, 34, &m.Omit)
+	if c.Decoding() || m.Strays.Until != 0 {
+		pb.Struct(c, 41, &m.Strays)
+	}
 }
 
 // Counts answers a Count, from one snapshot.

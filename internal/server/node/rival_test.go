@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,12 +13,20 @@ import (
 	"github.com/shardlight/shardlight/internal/cluster/agent"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
+	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
-// missedLoss gives some stopped nodes the map of a control that accepted and acknowledged a loss at that time, with them as the survivors.
-func (s *shard) missedLoss(at time.Time, nodes ...*clustertest.Member) {
+// loseAAndB gives up a and b, which are stopped. Their maps have a change that control never hears of, as if it had lost its state.
+// It returns the shard's new members.
+func (s *shard) loseAAndB(missed func(m *shardmap.Map, aAndB []shardmap.NodeID)) []*clustertest.Member {
 	s.t.Helper()
-	data, err := os.ReadFile(filepath.Join(nodes[0].Dir, agent.MapFile))
+	away := []*clustertest.Member{s.a, s.b}
+	s.WaitHealthy()
+	s.control((*clustertest.Member).Pause)
+	clustertest.KillAll(away)
+	s.control((*clustertest.Member).Resume)
+
+	data, err := os.ReadFile(filepath.Join(s.a.Dir, agent.MapFile))
 	if err != nil {
 		s.t.Fatal(err)
 	}
@@ -25,40 +34,30 @@ func (s *shard) missedLoss(at time.Time, nodes ...*clustertest.Member) {
 	if err != nil {
 		s.t.Fatal(err)
 	}
-	var members []shardmap.NodeID
-	for _, n := range nodes {
-		members = append(members, m.NodeNamed(n.Name).ID)
-	}
-	m.Shards[0].Epoch = shardmap.Epoch(at.UnixMicro())
-	m.Shards[0], _ = m.Shards[0].Accept(members, shardmap.Doubt{Until: at.UnixNano(), Reason: "accepted"})
-	m.Shards[0], _ = m.Shards[0].Acknowledge(at.UnixNano())
-	for _, n := range nodes {
+	missed(m, []shardmap.NodeID{m.NodeNamed(s.a.Name).ID, m.NodeNamed(s.b.Name).ID})
+	for _, n := range away {
 		if err := os.WriteFile(filepath.Join(n.Dir, agent.MapFile), m.Encode(), 0o600); err != nil {
 			s.t.Fatal(err)
 		}
 	}
+
+	members := []*clustertest.Member{s.c, s.NewNode("n3"), s.NewNode("n4")}
+	members[1].Start()
+	members[2].Start()
+	s.WaitFor("the new nodes", func(c *api.Cluster) bool { return len(c.Nodes) == 5 })
+	s.acceptLoss()
+	s.WaitHealthy()
+	s.succeed("admin", "acknowledge", "--yes")
+	return members
 }
 
 func TestALossOnALaterClockUndoesNoneThatCameAfterIt(t *testing.T) {
 	s := startShard(t)
-	acknowledge := func() {
-		if r := s.Run("admin", "acknowledge", "--yes"); r.Code != 0 {
-			t.Fatalf("%+v", r)
-		}
-	}
-	s.WaitHealthy()
-	s.control((*clustertest.Member).Pause)
-	clustertest.KillAll([]*clustertest.Member{s.a, s.b})
-	s.control((*clustertest.Member).Resume)
-	s.missedLoss(time.Now().Add(time.Hour), s.a, s.b)
-
-	latest := []*clustertest.Member{s.c, s.NewNode("n3"), s.NewNode("n4")}
-	latest[1].Start()
-	latest[2].Start()
-	s.WaitFor("the new nodes", func(c *api.Cluster) bool { return len(c.Nodes) == 5 })
-	s.acceptLoss()
-	s.WaitHealthy()
-	acknowledge()
+	latest := s.loseAAndB(func(m *shardmap.Map, aAndB []shardmap.NodeID) {
+		at := time.Now().Add(time.Hour).UnixNano()
+		m.Shards[0], _ = m.Shards[0].Outrank(at).Accept(aAndB, shardmap.Doubt{Until: at, Reason: "accepted"})
+		m.Shards[0], _ = m.Shards[0].Acknowledge(at)
+	})
 	s.save(10)
 	s.forgetWrites()
 
@@ -76,6 +75,93 @@ func TestALossOnALaterClockUndoesNoneThatCameAfterIt(t *testing.T) {
 		m.Start()
 	}
 	s.awaitLines(all, 1010, api.Partial)
-	acknowledge()
+	s.succeed("admin", "acknowledge", "--yes")
 	s.expectComplete()
+}
+
+// missGrowth accepts a loss, while only a and b know that there are three shards.
+func (s *shard) missGrowth() {
+	s.loseAAndB(func(m *shardmap.Map, aAndB []shardmap.NodeID) {
+		m.BeginGrowth([]shardmap.Shard{shardmap.NewShard(1, aAndB), shardmap.NewShard(2, aAndB)})
+		m.SearchNewShards()
+		m.FenceOldShards(s.start.UnixNano())
+		m.OpenNewShards(nil)
+	})
+}
+
+func (s *shard) bringGrowthBack() {
+	s.a.Start()
+	s.b.Start()
+	s.WaitFor("the new shards", func(c *api.Cluster) bool { return len(c.Shards) == 3 && c.Shards[1].Available && c.Shards[2].Available })
+}
+
+func TestAGrowthThatALossMissedCountsNoRetryTwice(t *testing.T) {
+	s := startShard(t)
+	s.missGrowth()
+	const requests = 30
+	now := time.Now()
+	send := func(every int) {
+		for i := 0; i < requests; i += every {
+			at := now.Add(time.Duration(i%3) * time.Hour) // most are dated ahead
+			s.Ingest(client.IngestRequest{Body: fmt.Appendf(nil, `{"time":%q,"message":"keyed"}`, client.Time(at)), Key: fmt.Sprint("keyed ", i)})
+		}
+	}
+	send(1)
+	s.bringGrowthBack()
+
+	to := client.Time(now.Add(3 * time.Hour))
+	expectEachOnce := func(what string, ask func() (int64, *api.Summary, error)) {
+		clustertest.Eventually(t, what, func() error {
+			total, summary, err := ask()
+			if err == nil && total > requests {
+				t.Fatalf("%s: %d lines of %d", what, total, requests)
+			}
+			if err == nil && (total != requests || summary.Status != api.Complete || len(summary.Answered) != 3) {
+				return fmt.Errorf("%d lines, %+v", total, summary)
+			}
+			return err
+		})
+	}
+	// The gateway learns of the strays before any has a copy.
+	for _, every := range []int{requests, 2, 1, 1} {
+		send(every)
+		expectEachOnce("a count", func() (int64, *api.Summary, error) {
+			count, err := s.Client().Count(t.Context(), client.CountRequest{Query: "keyed", To: to, Timeout: time.Minute})
+			if err != nil {
+				return 0, nil, err
+			}
+			return int64(count.Total), &count.Summary, nil
+		})
+		expectEachOnce("patterns", func() (int64, *api.Summary, error) {
+			patterns, err := s.Client().Patterns(t.Context(), client.PatternsRequest{Query: "keyed", To: to, Timeout: time.Minute})
+			if err != nil {
+				return 0, nil, err
+			}
+			return int64(patterns.Total), &patterns.Summary, nil
+		})
+	}
+}
+
+func TestATailShowsNoStrayAgain(t *testing.T) {
+	known.Bug(t, "bug-tail-repeats-a-stray.md", func(t *testing.T) {
+		s := startShard(t)
+		s.missGrowth()
+		cursor, shown := s.tailRound("").Cursor, 0
+		sendAndFollow := func() {
+			for i := range 30 {
+				s.Ingest(client.IngestRequest{Body: fmt.Appendf(nil, `{"time":%q,"message":"keyed"}`, client.Time(s.start)), Key: fmt.Sprint("keyed ", i)})
+			}
+			for range 5 {
+				round := s.tailRound(cursor)
+				cursor = round.Cursor
+				shown += len(slices.DeleteFunc(round.Lines, func(l api.Line) bool { return l.Message != "keyed" }))
+			}
+		}
+		sendAndFollow()
+		s.bringGrowthBack()
+		sendAndFollow()
+		if shown > 30 {
+			t.Errorf("the tail showed %d lines of 30", shown)
+		}
+	})
 }

@@ -82,7 +82,7 @@ func (n *counter) tally(c table.Cursor, sets *rowset.Arena) {
 		return
 	}
 	asked := tallyKey{n.counts.Step, n.counts.By}
-	if stored, ok := n.plan.storedTally(n.table, n.span, found.Count(), asked); ok && n.counts.Stats == nil && n.counts.Sieve == nil && n.table.Info().Diverted == 0 {
+	if stored, ok := n.plan.storedTally(n.table, n.span, found.Count(), asked); ok && n.counts.Stats == nil && n.counts.Sieve == nil && !n.plan.mayDivert(n.table) {
 		n.column, n.cells = stored.column, stored.cells
 		return
 	}
@@ -98,9 +98,10 @@ func (n *counter) tally(c table.Cursor, sets *rowset.Arena) {
 		rows.AndNot(aside)
 		return aside.AppendTo(nil)
 	}
-	if n.table.Info().Diverted > 0 {
-		rows = n.counts.Omitted.without(rows, n.table, c, sets)
-		n.diverted = setAside(n.counts.Folded.apart(n.table, c, sets))
+	if n.plan.mayDivert(n.table) {
+		kept, apart := n.plan.divide(n.table, c, sets, rows, n.counts.Folded, n.counts.Omitted)
+		rows = kept
+		n.diverted = setAside(apart)
 	}
 	n.column = noColumn
 	fields := n.counts.fields()
@@ -224,7 +225,7 @@ func (n *counter) divertedCounts(c table.Cursor, batch uint32) *DivertedCounts {
 		if n.listed == nil {
 			n.listed = map[uint32]int{}
 		}
-		b := c.Batch(batch)
+		b := n.plan.batch(c, batch)
 		place = len(n.counts.Diverted)
 		n.listed[batch] = place
 		n.counts.Diverted = append(n.counts.Diverted, DivertedCounts{BatchRef: b.BatchRef, Home: b.Home})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
 	"github.com/shardlight/shardlight/internal/storage/segment/table"
@@ -32,6 +33,8 @@ type Plan struct {
 	memo  *memo
 	// hidden is nil unless lines have been deleted.
 	hidden *Hidden
+	// rehome is nil unless some batches are stored with the wrong home.
+	rehome func(*line.Batch)
 }
 
 // node is a node of the query, with its children in the order to try them.

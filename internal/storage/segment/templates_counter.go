@@ -76,10 +76,11 @@ func (n *templateCounter) match(c table.Cursor, sets *rowset.Arena) {
 	lines := int(n.table.Info().Lines)
 	n.rows = slices.Clone(found.Thaw(sets, lines))
 	n.own = n.rows
-	if n.table.Info().Diverted > 0 {
-		n.rows = slices.Clone(n.omitted.without(n.rows, n.table, c, sets))
+	if n.plan.mayDivert(n.table) {
+		kept, apart := n.plan.divide(n.table, c, sets, n.rows, n.folded, n.omitted)
+		n.rows = slices.Clone(kept)
 		n.diverted, n.own = rowset.New(lines), slices.Clone(n.rows)
-		n.folded.apart(n.table, c, sets)(n.rows, n.diverted)
+		apart(n.rows, n.diverted)
 		n.own.AndNot(n.diverted)
 	}
 	n.pieces = slices.DeleteFunc(piecesOf(c, lines), func(p piece) bool { return !n.rows.AnyIn(p.from, p.to) })
@@ -169,7 +170,7 @@ func (n *templateCounter) countDiverted(c table.Cursor, stretches []stretch) {
 		for _, o := range origins {
 			b, known := batches[o.Batch]
 			if !known {
-				b = c.Batch(o.Batch)
+				b = n.plan.batch(c, o.Batch)
 				batches[o.Batch] = b
 			}
 			n.counts.divertedRow(b.BatchRef, b.Home, s.text)[n.cellAt(table.StepStart(o.Time, n.step))]++

@@ -1,0 +1,92 @@
+package shardmap
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/pb"
+)
+
+// A shard that started over on a map which had missed a growth goes on taking keyed batches by the
+// old number of shards. Once the growth is back those are strays: their homes are elsewhere, and may hold
+// them too. They are not marked as diverted, so each count tells the nodes how to know them.
+
+// strayMargin is how long a fence may take to reach the replicas, and stop further strays.
+const strayMargin = 10 * time.Minute
+
+// MissedGrowth reports whether a growth has opened without fencing the shard. before is the map that m follows, or nil.
+func (m *Map) MissedGrowth(s *Shard, before *Map) bool {
+	open := m.openGrowths()
+	if len(open) == 0 || int(s.ID) >= open[len(open)-1].Before {
+		return false
+	}
+	// Its fence may be one that was lifted. No growth opens on a fence that a loss has followed.
+	justOpened := before != nil && before.Written() < m.Written()
+	lostSinceFence := justOpened && s.Doubted > s.Fence.Epoch && int(s.ID) < len(before.Shards) && before.Shards[s.ID].Doubted > before.Shards[s.ID].Fence.Epoch
+	return s.Fence.Shards < m.Written() || lostSinceFence
+}
+
+// FenceLate gives a shard that has missed a growth its fence, in a new epoch. now is in Unix nanoseconds.
+func (m *Map) FenceLate(s Shard, now int64) Shard {
+	s.Epoch++
+	s.Fence = Fence{Shards: m.Written(), Step: uint64(len(m.openGrowths()))<<32 | openStep, Epoch: s.Epoch}
+	s.Strayed = max(s.Strayed, now+int64(strayMargin))
+	return s
+}
+
+func (m *Map) openGrowths() []Growth {
+	if m.LastGrowth().Open() {
+		return m.Growths
+	}
+	return m.Growths[:len(m.Growths)-1]
+}
+
+// Strays says which of a shard's batches may have been given their homes by a map that lacked a growth.
+type Strays struct {
+	Shard line.ShardID
+	// Until is the latest Strayed of any shard, or 0 if there are no strays.
+	Until int64
+	// Growths are those that have opened.
+	Growths []Growth
+}
+
+// Strays returns the rule for every shard, with Shard yet to be set. All must apply it, so that the copies of a batch agree on its home.
+func (m *Map) Strays() Strays {
+	if len(m.Growths) == 0 {
+		return Strays{}
+	}
+	var until int64
+	for i := range m.Shards {
+		until = max(until, m.Shards[i].Strayed)
+		if m.MissedGrowth(&m.Shards[i], nil) { // A member has merged the two maps before control has.
+			until = math.MaxInt64
+		}
+	}
+	if until == 0 || m.Horizon-int64(m.Retention) > until {
+		return Strays{}
+	}
+	return Strays{Until: until, Growths: m.openGrowths()}
+}
+
+// Rehome corrects a stray's Home and Diverted. An unkeyed batch may pass for one, which only makes a count ask a shard that lacks it.
+func (s *Strays) Rehome(b *line.Batch) {
+	// Copies differ in their arrivals, so the timestamp settles all that it can.
+	if min(b.MinTime, b.Arrival) > s.Until || len(s.Growths) == 0 {
+		return
+	}
+	homes, _ := (&Map{Growths: s.Growths}).HomesFor(b.MinTime)
+	hadHomeBefore := func(g Growth) bool { return 0 < g.Before && g.Before < homes && b.Home == Home(b.ID, g.Before) }
+	if slices.ContainsFunc(s.Growths, hadHomeBefore) {
+		b.Home = Home(b.ID, homes)
+		b.Diverted = b.Home != s.Shard
+	}
+}
+
+// Walk implements pb.Walker.
+func (s *Strays) Walk(c *pb.Codec) {
+	pb.Uint(c, 1, &s.Shard)
+	pb.Int(c, 2, &s.Until)
+	pb.Structs(c, 3, &s.Growths)
+}

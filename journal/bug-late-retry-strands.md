@@ -4,13 +4,16 @@ State: open
 
 **Found by** the author of the [check of saved batches](bug-repair-lacks-a-saved-batch.md), which causes it.
 
-**How it shows.** With a retention of an hour, a first attempt reaches only one replica, which is then cut off. The retry is saved on the other two 40 minutes later, and its gateway saves nothing more on that shard.
-The first copy expires, the replicas restart, and the shard is stranded until `accept-loss`. Nothing was lost. A retry after one minute strands nothing.
+**How it showed.** With a retention of an hour, a first attempt reaches only one replica, which is then cut off. The retry is saved on the other two 40 minutes later, and its gateway saves nothing more on that shard.
+The first copy expires, the replicas restart, and the shard was stranded until `accept-loss`. Nothing was lost. A retry after one minute strands nothing.
 
 **Cause.** The third replica keeps its own, older copy, which expires first. The gateway's mark says that every copy lasts until half way from the horizon to the retry's arrival (`keptUntil`).
 Between the two times, the replica takes the expired batch for a lost one.
 
-**Left to try.** A replica that meets a later arrival of a batch that it holds could store that copy too, so that all three expire together. It was not built.
+**What narrows it.** A replica that misses the batch now asks each fellow for it by name, and takes the later copy. Searches wait for that, which takes a round trip or two.
+The first build refused them meanwhile, and failed the test. The shard is now stranded only if both holders of the retry were also rebuilt or replaced from the older copy, before that expired.
+
+**Left to try.** A replica that meets a later arrival of a batch that it holds could store that copy too, so that all three expire together. Listings have no arrivals, and a log holds a batch only once, so it was not built.
 Shortening the mark's time instead would let real losses pass unnoticed sooner.
 
-**Test.** `TestALateRetrysExpiredBatchIsNotOwed` in `internal/replication/replica`.
+**Test.** `TestALateRetryWhoseHoldersWereBothRebuiltIsNotOwed` in `internal/replication/replica`. `TestALateRetrysExpiredBatchIsNotOwed` and `TestALateRetryWhoseHolderWasRebuiltIsNotOwed` have the part that is mended.

@@ -55,7 +55,7 @@ func (r *Replica) advanceReads() {
 		r.settle(r.lastRead, msg.ReasonDisk)
 	} else if r.missesSavedBatch() {
 		r.settle(r.lastRead, msg.ReasonUnproven)
-	} else if !r.checking() && !r.inDebt() {
+	} else if !r.checking() && !r.inDebt() && !r.lacksSavedBatch() {
 		r.settle(r.passed, 0)
 	}
 	if len(r.waiting) == 0 {

@@ -13,7 +13,8 @@ import (
 // hold such a batch between them, whatever has been repaired, and however often.
 //
 // So once a mark's run has ended, its batch is owed. The replica looks for it after it has next copied a
-// fellow's log. If it is not there, the replica vouches for nothing. If no fellow has it, the shard is stranded.
+// fellow's log. If it is not there, the replica vouches for nothing, and asks each fellow for it by name: it may have
+// passed over their copies for an earlier attempt's, which has expired. If no fellow has it, the shard is stranded.
 
 const (
 	maxOwed = maxGateways * shardmap.Copies
@@ -37,7 +38,8 @@ type debt struct {
 	epoch  shardmap.Epoch // in which it was saved
 	// copies counts the fellows' logs that have been copied since, and sought is that count at the last look.
 	copies, sought int
-	missing        bool
+	// absent means that a look has not found it, and missing that a fellow was asked for it in vain too.
+	absent, missing bool
 }
 
 // owe takes in the batch that a mark names, if any. While the mark's run lasts, that run answers for it.
@@ -68,6 +70,16 @@ func (r *Replica) noteCopied(t *transfer) {
 	}
 }
 
+// withMissed returns refs, and the batches that a transfer must ask for though they are not listed.
+func (r *Replica) withMissed(t *transfer, refs []line.BatchRef) []line.BatchRef {
+	for _, d := range r.owed {
+		if d.absent && d.number <= t.lastDebt && t.listing.Left == 0 && r.proven && !slices.Contains(refs, d.BatchRef) {
+			refs = append(refs, d.BatchRef)
+		}
+	}
+	return refs
+}
+
 // inDebt reports whether a batch that should be in the log by now has yet to be looked for.
 func (r *Replica) inDebt() bool {
 	return slices.ContainsFunc(r.owed, func(d *debt) bool { return d.sought < d.copies })
@@ -76,6 +88,11 @@ func (r *Replica) inDebt() bool {
 // missesSavedBatch reports whether this replica and a fellow have been shown to lack a saved batch.
 func (r *Replica) missesSavedBatch() bool {
 	return slices.ContainsFunc(r.owed, func(d *debt) bool { return d.missing })
+}
+
+// lacksSavedBatch reports whether a look has failed to find one, which a fellow may yet supply.
+func (r *Replica) lacksSavedBatch() bool {
+	return slices.ContainsFunc(r.owed, func(d *debt) bool { return d.absent })
 }
 
 // forgiven reports whether a batch may have expired, or was saved before a loss or a restore,
@@ -130,14 +147,21 @@ func (r *Replica) seekOwed() {
 }
 
 func (r *Replica) settleDebt(s search) {
-	s.sought, s.missing = s.copies, s.pos == 0
-	if s.pos != 0 {
+	s.sought, s.missing = s.copies, s.absent && s.pos == 0
+	switch {
+	case s.pos != 0:
 		if r.found == nil || len(r.found) >= maxFound {
 			r.found = map[line.BatchID]bool{}
 		}
 		r.found[s.ID] = true
 		r.owed = slices.DeleteFunc(r.owed, func(d *debt) bool { return d == s.debt })
-	} else if s.last && !r.forgiven(s.debt) {
+	case !s.absent: // Only the transfers that begin from now on ask for it.
+		r.lastDebt++
+		s.absent, s.number, s.sought = true, r.lastDebt, s.debt.copies
+		for _, p := range r.peers {
+			p.pullAt = r.now
+		}
+	case s.last && !r.forgiven(s.debt):
 		r.logger.Error("no replica has a batch that was saved, so more than one has lost lines")
 		r.noticeRollback(r.markOf(r.self, 0), nil)
 		r.chargeAllPeers()

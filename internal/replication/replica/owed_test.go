@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/storage/vfs"
@@ -108,11 +109,20 @@ func TestAnExpiredBatchIsNotOwed(t *testing.T) {
 }
 
 func TestALateRetrysExpiredBatchIsNotOwed(t *testing.T) {
-	known.Bug(t, "bug-late-retry-strands.md", func(t *testing.T) { expectNoExpiredBatchOwed(t, 40*time.Minute) })
+	expectNoExpiredBatchOwed(t, 40*time.Minute)
+}
+
+func TestALateRetryWhoseHolderWasRebuiltIsNotOwed(t *testing.T) {
+	expectNoExpiredBatchOwed(t, 40*time.Minute, a)
+}
+
+func TestALateRetryWhoseHoldersWereBothRebuiltIsNotOwed(t *testing.T) {
+	known.Bug(t, "bug-late-retry-strands.md", func(t *testing.T) { expectNoExpiredBatchOwed(t, 40*time.Minute, a, b) })
 }
 
 // expectNoExpiredBatchOwed saves a batch under a retention of an hour, perhaps some time after an attempt that only c got, and lets the first copy expire.
-func expectNoExpiredBatchOwed(t *testing.T, retryAfter time.Duration) {
+// Before that, some of the holders may be rebuilt from c.
+func expectNoExpiredBatchOwed(t *testing.T, retryAfter time.Duration, rebuilt ...shardmap.NodeID) {
 	const retention = time.Hour
 	w := newWorld(t, 1)
 	expire := func(horizon int64) {
@@ -142,6 +152,11 @@ func expectNoExpiredBatchOwed(t *testing.T, retryAfter time.Duration) {
 	saved.Record(0, wr.batch.BatchRef, &wr.quorum)
 	w.nodes[c].cut = false
 	w.run(time.Minute)
+	for _, id := range rebuilt {
+		for w.empty(id); w.arrivalOn(id, wr.batch) != first; {
+			w.empty(id) // until it happens to copy c first
+		}
+	}
 
 	expire(first + 1)
 	w.await("the batch to expire", func() bool { return !w.nodes[c].holds(wr.batch) })
@@ -189,4 +204,12 @@ func TestARepairFromMemoryThatWasRevertedLaterStands(t *testing.T) {
 	w.nodes[b].cut = false
 	w.expectExcused(marks)
 	w.expectExcused(early)
+}
+
+func (w *world) arrivalOn(id shardmap.NodeID, batch *line.Batch) int64 {
+	held, err := w.nodes[id].store.Read([]line.BatchRef{batch.BatchRef}, 1)
+	if err != nil || held[0] == nil {
+		w.t.Fatalf("node %d lacks the batch: %v", id, err)
+	}
+	return held[0].Arrival
 }

@@ -85,7 +85,7 @@ func (r *Replica) serveBarrier(q peerRequest, m *msg.Barrier) {
 	r.learn(m.Known)
 	if refusal := r.refusal(); refusal != 0 {
 		q.refuse(refusal)
-	} else if r.missesSavedBatch() {
+	} else if r.lacksSavedBatch() {
 		q.refuse(msg.ReasonUnproven)
 	} else if r.superseded(m.Asker, m.Known) {
 		q.refuse(msg.ReasonSuperseded)

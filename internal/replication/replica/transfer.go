@@ -152,7 +152,8 @@ func (r *Replica) onListing(t *transfer, m *msg.Listing) {
 		r.skipListing(t, m)
 		return
 	}
-	t.listing, t.missing = m, r.recent.notRecent(m.Refs, r.log.Horizon())
+	t.listing = m
+	t.missing = r.withMissed(t, r.recent.notRecent(m.Refs, r.log.Horizon()))
 	t.stage, t.at = toLookUp, r.now
 	if len(t.missing) == 0 {
 		r.finish(t)

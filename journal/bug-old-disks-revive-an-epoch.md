@@ -1,6 +1,6 @@
 # Two old disks revive an ended epoch, whose answers are complete without newer lines
 
-State: open
+State: cannot be fixed
 
 **Found by** the simulation: seed 77500001185 with `-rollbacks`, at commit 133299d. It has not been tried on real processes.
 
@@ -15,8 +15,9 @@ In the seed only the simulation's probe asks n3, and no gateway answers wrongly.
 from the rest. Its search is complete without a line that was saved *after* the rollback. The line is not lost. Without that cut, n1 and n3 learned of epoch 7
 within 0.7 s of n2, and the later search was right.
 
-**Cause,** inferred from the traces. An epoch ends because enough of its members have left it that the rest make no quorum. Two old disks forget that they left.
-The one that later notices does not take back the proof that it helped to give the other.
+**Cause.** An epoch ends because enough of its members have left it that the rest make no quorum. Two old disks forget that they left.
+The one that later notices does not take back the proof that it helped to give the other. The seed's trace has n2 and n3 proven in epoch 2 at 6.66 s,
+n2 in epoch 7 at 7.34 s, and n3's barrier at 7.47 s, with n3 still in epoch 2.
 
 **How it relates to other bugs.** The faults are those of [two disks that go back unseen](bug-rollback-without-witness.md), and the witnesses are out of reach, as in
 [a search ahead of the evidence](bug-answer-before-evidence.md). Those entries lose or miss lines saved before the rollback, and the simulation excuses only such lines.
@@ -25,7 +26,13 @@ The one that later notices does not take back the proof that it helped to give t
 the shard is still in epoch 3 at the rollback. It still fails after 6cdd98c, which undid a change to placement.
 Any change to placement or to messages may alter the seed's history, so the tests are scripts.
 
-**Left to try.** No fix has been tried. A replica that notices its rollback could tell the members of the epoch that it leaves. That would shorten the case, but not close it
-under a cut. It may be that nothing closes it: the cut-off side seems to be in the same state as if two nodes had merely restarted and one were now down.
+**Why no fix is possible.** Take two histories of a shard on A, B and C, with a gateway. In the first, control and the other nodes are down, and B and C restart. Its searches must be complete, since nodes may restart while control is down.
+In the second, A and the gateway are cut off, and the shard moves to D, E and F. B and C then start on A's side, on copies of their disks from before the move, and D, E and F save a line.
 
-**Test.** `TestAnEndedEpochPassesNoBarrier` and `TestAGatewayInAnEndedEpochGivesNoWrongAnswer` in `internal/testing/sim`.
+A, B, C and the gateway have the same state and get the same messages in both, so they answer in full in the second too. Nor can D, E and F hold back: to them the second history is one in which three nodes died in turn and were replaced,
+after which writes must be taken. Only a lease from control would tell the histories apart, and it would stop every search whenever control is down.
+
+**What failed or was guessed wrong.** In the seed, one old disk is still a member, and notices. It could refuse to serve until it has told the members of the ended epoch. That was not built: it leaves the case above,
+and strands a shard whose former members are dead. Without a cut they hear of the later epoch at their next pull.
+
+**Test.** `TestAnEndedEpochPassesNoBarrier` and `TestAGatewayInAnEndedEpochGivesNoWrongAnswer` in `internal/testing/sim`. `TestARevivedEpochLooksLikeTwoRestarts` runs the two histories, and compares the three replicas' configurations, reports and logs' ends.

@@ -19,7 +19,7 @@ a wrong complete answer in the second, after one old disk and one dead node, wit
 | --- | --- |
 | the record says that the last stop was graceful | unsound: a copy taken during an earlier stop says so too |
 | the kernel's boot ID is the same | unsound: a directory can be put back without a reboot |
-| a stopping replica tells its peers where its log ended, and they later vouch that no run came between | seems sound, for graceful stops only. It needs a new message, and a second kind of proof in the model |
+| a stopping replica tells its peers where its log ended, and they later vouch that no run came between | unsound if it tells both: it may then run beside one, and be vouched for by the other. It seems sound if it tells one, and every later proof must include that one. That covers graceful stops only, and needs a new message, and a second kind of proof in the model |
 | the end of the log is kept in the machine's memory, outside the process | seems sound for a crash too, but needs a write outside the data directory before each confirmation |
 
 `status --wait` already tells an operator when a planned restart is safe.

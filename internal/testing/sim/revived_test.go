@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -36,22 +37,12 @@ func afterARevivedEpoch(t *testing.T, read func(w *world, dropped *node)) {
 		w.run(time.Second)
 		members := w.control.layout.Shards[0].Members
 		asleep, stays, dropped := w.nodes[members[0]-1], w.nodes[members[1]-1], w.nodes[members[2]-1]
-		replace := func(n *node, copies int) {
-			for end := w.now + time.Minute; !w.stopped; w.run(planEvery) {
-				if s := w.control.layout.Shards[0]; s.Settled() && !s.IsMember(n.id) && len(s.Members) == copies {
-					return
-				}
-				if w.now > end {
-					w.failf("%s is never dropped:%s", n.name, w.status())
-				}
-			}
-		}
 		first, second := w.takeSnapshot(stays), w.takeSnapshot(dropped)
 		wakeGateway, wakeNode := w.gateways[1].pause(), asleep.pause()
-		replace(asleep, 3)
+		w.awaitDropped(asleep, 3)
 		w.run(time.Second)
 		w.kill(dropped)
-		replace(dropped, 2)
+		w.awaitDropped(dropped, 2)
 		w.run(time.Second)
 
 		w.control.pause()
@@ -89,4 +80,69 @@ func afterARevivedEpoch(t *testing.T, read func(w *world, dropped *node)) {
 			t.Error(w.violation)
 		}
 	})
+}
+
+// awaitDropped waits until the first shard has so many members, and a node is not among them.
+func (w *world) awaitDropped(n *node, copies int) {
+	for end := w.now + time.Minute; !w.stopped; w.run(planEvery) {
+		if s := w.control.layout.Shards[0]; s.Settled() && !s.IsMember(n.id) && len(s.Members) == copies {
+			return
+		}
+		if w.now > end {
+			w.failf("%s is never dropped:%s", n.name, w.status())
+		}
+	}
+}
+
+// This is why no rule can close the case. The first history must be answered in full. In the second, the shard saves lines
+// on three other nodes, none of which was rolled back or hears of a rollback.
+func TestARevivedEpochLooksLikeTwoRestarts(t *testing.T) {
+	if restarted, revived := cutOffSide(t, false), cutOffSide(t, true); restarted != revived {
+		t.Errorf("after two restarts:\n%safter a move and two old disks:\n%s", restarted, revived)
+	}
+}
+
+// cutOffSide describes what a shard's first members know, once two of them have started on copies of their disks beyond a cut.
+func cutOffSide(t *testing.T, moved bool) (knowledge string) {
+	simulate(t, func() {
+		w := newWorld(0, func(p *plan) {
+			*p = plan{weather: storm, nodes: 6, shards: 1, gateways: 1, policy: p.policy, hop: time.Millisecond, tie: 1, backlog: 100, auditOneIn: 1}
+		})
+		defer w.close()
+		w.awaitHealthy("the start")
+		w.run(time.Second)
+		var side []*node
+		sites := map[int]bool{}
+		for _, id := range w.control.layout.Shards[0].Members {
+			side, sites[w.nodes[id-1].index] = append(side, w.nodes[id-1]), true
+		}
+		first, second := w.takeSnapshot(side[1]), w.takeSnapshot(side[2])
+		wake := side[0].pause()
+		if moved {
+			w.awaitDropped(side[0], 3)
+			for _, n := range side[1:] {
+				w.run(time.Second)
+				w.kill(n)
+				w.awaitDropped(n, 3)
+			}
+		}
+		w.cutWhere(func(from, to int) bool { return sites[from] != sites[to] })
+		w.dropConnections(side[0])
+		w.rollBackTwo(first, second)
+		wake()
+		w.run(10 * time.Second)
+		for _, n := range side {
+			r := n.run.replicas.Get(0)
+			report := r.Report()
+			report.Incarnation >>= 32 // the rest is random
+			knowledge += fmt.Sprintf("%s: %+v %+v, up to %d\n", n.name, r.Core.Shard(), report, r.Store.End())
+			if !report.Proven {
+				t.Errorf("%s is not proven: %+v", n.name, report)
+			}
+		}
+		if w.violation != "" {
+			t.Error(w.violation)
+		}
+	})
+	return knowledge
 }

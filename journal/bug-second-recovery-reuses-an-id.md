@@ -7,8 +7,10 @@ State: open
 **How it shows.** Control recovers from an old map, and a node joins. It loses its data again, recovers from the same map while that node is away, and another joins. The first exits when it returns, and keeps its directory.
 The same happens if more nodes were forgotten than were reserved, or if control's disks go back while most nodes are as old.
 
-**Cause.** The next ID depends only on the map that control recovered.
+**Cause.** The next ID depended only on the map that control recovered.
 
-**Left to try.** Pick the reserve's length at random, which makes a clash rare, or let a returning node take a new ID. Neither was built.
+**What narrows it.** The reserve has a random part, of up to 1,023 more IDs. Two newcomers now clash about once in 1,000 such pairs of recoveries, and more often in proportion as more join. The map grows by that many empty entries.
 
-**Test.** `TestTwoRecoveriesFromOneMapGiveOutNoIDTwice` in `internal/model/shardmap` shows the first form.
+**Left to try.** Let a returning node take a new ID. Its replicas' records and its peers' marks name the old one, so it would have to come back as a given-up disk. It was not built.
+
+**Test.** `TestTwoRecoveriesFromOneMapGiveOutNoIDTwice` in `internal/model/shardmap` shows the first form, and `TestTwoRecoveriesFromOneMapSeldomGiveOutAnIDTwice` what narrows it.

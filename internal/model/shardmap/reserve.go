@@ -1,6 +1,9 @@
 package shardmap
 
-import "slices"
+import (
+	"math/rand/v2"
+	"slices"
+)
 
 // A control that has lost its state may have forgotten nodes, which keep their IDs. So before it gives
 // out another, it leaves room for them: entries with no name, which count as removed. A map that knows
@@ -9,12 +12,15 @@ import "slices"
 // minReserve is how many forgotten nodes a small cluster leaves room for. A larger one may have doubled.
 const minReserve = 256
 
+// reserveSpread bounds a reserve's random part, by which two recoveries from one map give out different IDs.
+const reserveSpread = 1024
+
 // Reserved reports whether the entry only keeps an ID free for a node that control may have forgotten.
 func (n *Node) Reserved() bool { return n.Name == "" && n.State == Removed }
 
 // ReserveIDs leaves room for the nodes that the map may lack.
 func (m *Map) ReserveIDs() {
-	for range max(minReserve, m.NodesInUse()) {
+	for range max(minReserve, m.NodesInUse()) + rand.IntN(reserveSpread) {
 		m.Nodes = append(m.Nodes, Node{ID: NodeID(len(m.Nodes) + 1), State: Removed})
 	}
 	m.MayLackNodes = false

@@ -130,14 +130,14 @@ func TestAGrowthThatALossMissedCountsNoRetryTwice(t *testing.T) {
 			if err != nil {
 				return 0, nil, err
 			}
-			return int64(count.Total), &count.Summary, nil
+			return count.Total, &count.Summary, nil
 		})
 		expectEachOnce("patterns", func() (int64, *api.Summary, error) {
 			patterns, err := s.Client().Patterns(t.Context(), client.PatternsRequest{Query: "keyed", To: to, Timeout: time.Minute})
 			if err != nil {
 				return 0, nil, err
 			}
-			return int64(patterns.Total), &patterns.Summary, nil
+			return patterns.Total, &patterns.Summary, nil
 		})
 	}
 }

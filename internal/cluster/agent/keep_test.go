@@ -24,7 +24,7 @@ func TestAGatewayWhoseDiskHangsTakesNewMaps(t *testing.T) {
 		for range 3 {
 			next := m.Clone()
 			next.Version++
-			if err := a.receive(pb.Append(nil, &shardmap.Delta{Base: m.Version, Changed: *next})); err != nil {
+			if err := a.receive(pb.Append(nil, &shardmap.Delta{Base: m.Version, Changed: *next}), true); err != nil {
 				t.Error(err)
 			}
 			if synctest.Wait(); a.Current().Version != next.Version {

@@ -9,6 +9,16 @@ If the horizon is within half a retention of the copy, the sender gets 503 until
 
 **Cause.** A retry can arrive anew only on a shard that lacks the batch.
 
-**Left to try.** Let the three replicas replace the copy with the later one. It was not built.
+**What failed.** Two fixes were built, and run on real processes: one shard, a retention of 40 s, and control down for 43 s between a request and its retry. As it is, the retry got 200 at once, and its lines stayed for 38 s.
+
+| fix | outcome |
+| --- | --- |
+| Store the retry under the batch's next ID | The lines stayed. But a complete search gave each twice for as long as the old copy lasted, and a line that had been deleted came back |
+| Always answer 503 until the horizon has passed the copy | The lines stayed, and were stored once. But the sender was refused for 34 s. Under a retention of 14 days that is 11 days, for which `ship` would send nothing else |
+
+Each is worse than lines that go early, having been kept for a whole retention since they were first saved. Neither was kept.
+
+**Left to try.** Let the three replicas replace the copy with the later one, which needs a new record in their logs. Or let a gateway have control hold the horizon at that copy for a retention,
+which needs a field in the map, and lets any sender put off every shard's expiry.
 
 **Test.** `TestAnOutlivedCopyNeverServesARetryOnOneShard` in `internal/write/ingest` shows the 200. The simulation allows the 503, in `retry.mustWait`, and a fix should remove that.

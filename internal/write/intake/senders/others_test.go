@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/shardlight/shardlight/client"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
@@ -51,6 +52,51 @@ level=error msg=declined order=77-9001
 	if repeats := s.await(t, to); repeats > 0 {
 		t.Errorf("%d lines were repeated", repeats)
 	}
+}
+
+// A backlog fills each batch at once, and the Collector drops one that is refused as too large.
+func TestACollectorDeliversABacklogOfLongLines(t *testing.T) {
+	const count, size = 12_000, 10_000
+	c := clustertest.Start(t, clustertest.Options{})
+	s, to := sender{"otelcol", "http", true}, plainTarget(c)
+	collector := s.start(t, to)
+	s.await(t, to)
+	c.Gateways[0].Stop()
+
+	input, err := os.OpenFile(filepath.Join(collector.Dir, "input.log"), os.O_APPEND|os.O_WRONLY, 0)
+	must(t, err)
+	defer input.Close()
+	queued := func() (bytes int64) {
+		files, _ := filepath.Glob(filepath.Join(collector.Dir, "storage", "*")) // The pattern is sound.
+		for _, file := range files {
+			if info, err := os.Stat(file); err == nil {
+				bytes += info.Size()
+			}
+		}
+		return bytes
+	}
+	for range 20 { // Small batches first take up all of its workers.
+		_, err = input.WriteString("early\n")
+		must(t, err)
+		time.Sleep(450 * time.Millisecond)
+	}
+	for range count {
+		_, err = input.WriteString("backlog " + strings.Repeat("x", size) + "\n")
+		must(t, err)
+	}
+	clustertest.Eventually(t, "the Collector to queue most of the lines", func() error {
+		if bytes := queued(); bytes < count*size*9/10 {
+			return fmt.Errorf("it has %d bytes", bytes)
+		}
+		return nil
+	})
+	c.Gateways[0].Start()
+	clustertest.Eventually(t, "every line", func() error {
+		if r := c.Run("count", "--from", "48h", "--timeout", "1m", "backlog"); strings.TrimSpace(r.Stdout) != fmt.Sprint(count) {
+			return fmt.Errorf("%+v", r)
+		}
+		return nil
+	})
 }
 
 const pythonSender = `

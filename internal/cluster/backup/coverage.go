@@ -26,18 +26,25 @@ type Coverage struct {
 
 // Cover works out what backups leave out, for each cluster that they came from.
 func Cover(backups []*Manifest) Coverage {
-	byCluster := map[string][]*Manifest{}
 	var c Coverage
 	for _, m := range backups {
-		byCluster[m.Cluster] = append(byCluster[m.Cluster], m)
 		if shards := m.unlisted(); len(shards) > 0 {
 			c.Gaps = append(c.Gaps, fmt.Sprintf("%s: left out of the manifest in %s, since two backups were written to that one directory.", diagnose.Subject("shard", shards), m.dir))
 		}
 	}
-	for _, cluster := range slices.Sorted(maps.Keys(byCluster)) {
-		c.add(byCluster[cluster])
+	groups := byCluster(backups)
+	for _, cluster := range slices.Sorted(maps.Keys(groups)) {
+		c.add(groups[cluster])
 	}
 	return c
+}
+
+func byCluster(backups []*Manifest) map[string][]*Manifest {
+	groups := map[string][]*Manifest{}
+	for _, m := range backups {
+		groups[m.Cluster] = append(groups[m.Cluster], m)
+	}
+	return groups
 }
 
 // add covers the backups of one cluster. Shards that lack the same lines share a sentence.

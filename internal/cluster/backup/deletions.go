@@ -70,7 +70,7 @@ func (g Gateway) weighDeletion(ctx context.Context, in recordTransfer) (any, err
 	out.Unsure = in.Cluster != m.Cluster && m.MayHaveHadMore()
 	for refs := range slices.Chunk(r.Refs(), refsAtOnce) {
 		held := map[int]bool{}
-		if err := g.find(ctx, m, refs, func(i int, _ line.ShardID) { held[i] = true }); err != nil {
+		if err := g.find(ctx, m, refs, func(i int, _ line.ShardID, _ int64) { held[i] = true }); err != nil {
 			return nil, err
 		}
 		for i := range held {

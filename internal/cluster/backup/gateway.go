@@ -90,6 +90,8 @@ type transfer struct {
 	Purged []shardmap.Arrivals `json:"purged,omitempty"`
 	// Deleted comes with a write. It says, by index, how many of a batch's lines the reply must not count.
 	Deleted map[int]int64 `json:"deleted,omitempty"`
+	// Superseded comes with a write. It has the indexes of the batches to skip, since the restore has later copies.
+	Superseded []int `json:"superseded,omitempty"`
 }
 
 // written is the reply of "write".
@@ -306,7 +308,11 @@ func (g Gateway) write(ctx context.Context, in transfer) (any, error) {
 	}
 	var out written
 	var writes []*msg.Write
+	var arrivals []int64
 	for i, b := range p.batches {
+		if slices.Contains(in.Superseded, i) {
+			continue
+		}
 		lines := int64(b.Lines) - in.Deleted[i]
 		if in.From != 0 && b.Arrival < in.From || slices.ContainsFunc(in.Purged, func(s shardmap.Arrivals) bool { return s.Has(p.shard, b.Arrival) }) {
 			out.LeftOut = min(out.LeftOut+lines, p.lines()) // An earlier release's command sends no Deleted.
@@ -319,12 +325,12 @@ func (g Gateway) write(ctx context.Context, in transfer) (any, error) {
 		if write.Batch.Arrival != b.Arrival {
 			out.Renewed += lines
 		}
-		writes = append(writes, write)
+		writes, arrivals = append(writes, write), append(arrivals, b.Arrival)
 	}
 	if len(writes) == 0 {
 		return out, nil
 	}
-	if err := g.sendToHolders(ctx, m, writes); err != nil {
+	if err := g.sendToHolders(ctx, m, writes, arrivals); err != nil {
 		return nil, err
 	}
 	pool := g.pool(wire.Ingest)
@@ -337,7 +343,7 @@ func (g Gateway) write(ctx context.Context, in transfer) (any, error) {
 	return out, group.Wait()
 }
 
-// save is one attempt at a quorum write. Unlike a sender's, it never diverts.
+// save is one attempt at a quorum write. Unlike a sender's, it never goes around a shard that is down.
 func save(ctx context.Context, pool *wire.Pool, m *shardmap.Map, write *msg.Write) error {
 	type answer struct {
 		from  shardmap.NodeID

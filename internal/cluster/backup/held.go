@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -17,31 +18,39 @@ import (
 
 // sendToHolders redirects each write whose batch another shard holds already. Nothing in the ID of a batch that was sent without a
 // key says where it lies, and a backup may have it under another shard, if it has been through another cluster. So every shard is asked.
-func (g Gateway) sendToHolders(ctx context.Context, m *shardmap.Map, writes []*msg.Write) error {
+// arrivals are the batches' in the backup.
+func (g Gateway) sendToHolders(ctx context.Context, m *shardmap.Map, writes []*msg.Write, arrivals []int64) error {
 	refs := make([]line.BatchRef, len(writes))
 	for i, write := range writes {
 		refs[i] = write.Batch.BatchRef
 	}
-	holders := map[int]line.ShardID{}
-	err := g.find(ctx, m, refs, func(i int, shard line.ShardID) {
-		if _, known := holders[i]; !known || shard == writes[i].Shard {
-			holders[i] = shard
+	holders, earlier := map[int][]line.ShardID{}, map[int][]line.ShardID{}
+	err := g.find(ctx, m, refs, func(i int, shard line.ShardID, arrival int64) {
+		if isEarlierRequest(m, arrival, arrivals[i]) {
+			earlier[i] = append(earlier[i], shard)
+		} else {
+			holders[i] = append(holders[i], shard)
 		}
 	})
 	if err != nil {
 		return err
 	}
 	// The write is still made, since the holder's copy may have expired, or be on one replica only.
-	for i, holder := range holders {
-		if write := writes[i]; holder != write.Shard {
-			write.Shard, write.Batch.Diverted = holder, holder != write.Batch.Home
+	for i, write := range writes {
+		shards := holders[i]
+		if len(shards) == 0 {
+			shards = besideEarlier(m, write, earlier[i])
+		}
+		if len(shards) > 0 && !slices.Contains(shards, write.Shard) {
+			write.Shard, write.Batch.Diverted = shards[0], shards[0] != write.Batch.Home
 		}
 	}
 	return nil
 }
 
 // find asks every shard which of the batches it holds, and calls found with each one's index, one call at a time.
-func (g Gateway) find(ctx context.Context, m *shardmap.Map, refs []line.BatchRef, found func(i int, shard line.ShardID)) error {
+// arrival is that of the shard's copy, or 0 if its node does not say.
+func (g Gateway) find(ctx context.Context, m *shardmap.Map, refs []line.BatchRef, found func(i int, shard line.ShardID, arrival int64)) error {
 	pool := g.pool(wire.Control)
 	defer pool.Close()
 	var mu sync.Mutex
@@ -59,11 +68,15 @@ func (g Gateway) find(ctx context.Context, m *shardmap.Map, refs []line.BatchRef
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			for _, i := range replies[0].Found {
+			for at, i := range replies[0].Found {
 				if int(i) >= len(refs) {
 					return errors.New("a node found a batch that it was not asked for")
 				}
-				found(int(i), shard.ID)
+				var arrival int64
+				if at < len(replies[0].Arrivals) {
+					arrival = replies[0].Arrivals[at]
+				}
+				found(int(i), shard.ID, arrival)
 			}
 			return nil
 		})
@@ -111,9 +124,14 @@ func findIn(snapshot *store.Snapshot, refs []line.BatchRef) (*msg.Exported, erro
 		if err != nil {
 			return nil, err
 		}
-		if pos != 0 {
-			reply.Found = append(reply.Found, uint32(i))
+		if pos == 0 {
+			continue
 		}
+		held, _, err := snapshot.Refs(pos-1, 1)
+		if err != nil {
+			return nil, err
+		}
+		reply.Found, reply.Arrivals = append(reply.Found, uint32(i)), append(reply.Arrivals, held[0].Arrival)
 	}
 	return reply, nil
 }

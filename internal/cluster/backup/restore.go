@@ -35,15 +35,18 @@ func Restore(ctx context.Context, c *client.Client, backups []*Manifest, options
 			return nil, err
 		}
 	}
+	// The records go ahead of the doubt, for which a second run would refuse those that the first had not reached.
+	if options.Confirm {
+		if _, err := sendDeletions(ctx, caller, backups, "write-deletion"); err != nil {
+			return nil, err
+		}
+	}
 	request := api.AdminRequest{Confirm: options.Confirm}
 	for _, m := range backups {
 		request.Revoked = append(request.Revoked, m.Revoked...)
 	}
 	request.Revoked = slices.Compact(slices.Sorted(slices.Values(request.Revoked)))
 	if err := c.Call(ctx, http.MethodPost, "/api/v1/admin/restore", request, nil); err != nil {
-		return nil, err
-	}
-	if _, err := sendDeletions(ctx, caller, backups, "write-deletion"); err != nil {
 		return nil, err
 	}
 	r := &restore{shardCaller: caller}
@@ -71,9 +74,10 @@ type restore struct {
 	info    clusterInfo
 	deleted deletion.Set
 	purged  []shardmap.Arrivals
+	resent  map[string]resent // by cluster
 }
 
-// begin pools what the cluster and the backups know of deletes.
+// begin pools what the cluster and the backups know of deletes, and of batches that were sent again.
 func (r *restore) begin(ctx context.Context, backups []*Manifest, options RestoreOptions) (err error) {
 	if err := r.retry(ctx, func() error { return r.call(ctx, "info", struct{}{}, &r.info) }); err != nil {
 		return err
@@ -81,6 +85,15 @@ func (r *restore) begin(ctx context.Context, backups []*Manifest, options Restor
 	r.deleted, err = knownDeletions(ctx, r.shardCaller, backups, r.info.Records)
 	if err != nil {
 		return err
+	}
+	r.resent = map[string]resent{}
+	for cluster, own := range byCluster(backups) {
+		if r.info.Shards == 1 {
+			r.resent[cluster], err = findResent(own)
+		}
+		if err != nil {
+			return err
+		}
 	}
 	purged := purgedBy(backups, r.info.Cluster)
 	if !options.WithExpired {
@@ -114,7 +127,7 @@ func (r *restore) write(ctx context.Context, m *Manifest) (Restored, error) {
 			shard, request := newShardCaller(r.client, f.Shard, r.notices), common
 			return m.eachPage(f, func(p *page, data []byte) error {
 				var reply written
-				request.Page, request.Deleted = data, t.deletedIn(p)
+				request.Page, request.Deleted, request.Superseded = data, t.deletedIn(p), r.resent[m.Cluster].superseded(p)
 				err := shard.retry(writing, func() error { return shard.call(writing, "write", request, &reply) })
 				t.add(p, request.Deleted, reply)
 				return err

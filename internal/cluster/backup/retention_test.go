@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -14,6 +17,7 @@ import (
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/client"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
+	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 // send saves 100 lines under a key. The same name makes the same request.
@@ -319,4 +323,93 @@ func TestARetryAfterTheRetentionIsKeptThoughTheHorizonLags(t *testing.T) {
 		return nil
 	})
 	expectCount(t, c, "first", 100)
+}
+
+// resentChain returns two backups. The request "first" expired after the one, and was sent again before the other.
+// expireUpTo moves c's horizon to between its two arrivals.
+func resentChain(t *testing.T, c *clustertest.Cluster) (full, later string, expireUpTo func()) {
+	t.Helper()
+	full, later = t.TempDir(), t.TempDir()
+	old := clustertest.Start(t, clustertest.Options{Shards: 1})
+	send(t, old, "first")
+	send(t, old, "second")
+	run(t, old, 0, "Backed up 200 lines", "backup", full)
+	run(t, old, 0, "kept", "admin", "retention", "1s", "--yes")
+	awaitLines(t, old, 0)
+	run(t, old, 0, "kept", "admin", "retention", "off")
+	expireUpTo = mark(t, c)
+	send(t, old, "first")
+	run(t, old, 0, "Backed up 100 lines", "backup", later, "--since", "1h")
+	old.Stop()
+	return full, later, expireUpTo
+}
+
+// expectLaterArrival needs c's horizon to be between the arrivals of a resentChain.
+func expectLaterArrival(t *testing.T, c *clustertest.Cluster) {
+	t.Helper()
+	run(t, c, 0, "Acknowledged", "admin", "acknowledge", "--yes")
+	deleteSoon(t, c, "other") // which removes the expired lines at once
+	expectCount(t, c, "second", 0)
+	expectCount(t, c, "first", 100)
+}
+
+func TestARestoreGivesAResentRequestItsLaterArrival(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Shards: 1})
+	full, later, expireUpTo := resentChain(t, c)
+	run(t, c, 0, "Restored 200 lines", "restore", "--yes", full, later)
+	expireUpTo()
+	expectLaterArrival(t, c)
+}
+
+func restoreResentChainInTurn(t *testing.T, shards int) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Shards: shards})
+	full, later, expireUpTo := resentChain(t, c)
+	run(t, c, 0, "Restored 200 lines", "restore", "--yes", full)
+	for range 2 {
+		run(t, c, 0, "Restored 100 lines", "restore", "--yes", later)
+	}
+	expectCount(t, c, "first", 100)
+	if shards > 1 {
+		awaitLines(t, c, 300)
+	}
+	expireUpTo()
+	expectLaterArrival(t, c)
+}
+
+func TestASecondRestoreGivesAResentRequestItsLaterArrival(t *testing.T) {
+	restoreResentChainInTurn(t, 3)
+}
+
+func TestASecondRestoreGivesAResentRequestItsLaterArrivalOnOneShard(t *testing.T) {
+	known.Bug(t, "bug-outlived-copy-has-nowhere-to-go.md", func(t *testing.T) { restoreResentChainInTurn(t, 1) })
+}
+
+func TestARestoreThatStopsAmongItsDeletesCanBeRunAgain(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	old := clustertest.Start(t, clustertest.Options{Shards: 1})
+	send(t, old, "kept")
+	send(t, old, "secret")
+	deleteSoon(t, old, "secret 1")
+	deleteSoon(t, old, "secret")
+	run(t, old, 0, "Backed up 100 lines", "backup", dir)
+	old.Stop()
+	c := clustertest.Start(t, clustertest.Options{Shards: 1})
+	run(t, c, 0, "kept", "admin", "retention", "14d", "--yes")
+
+	gateway, _ := url.Parse(c.URL())
+	var records atomic.Int32
+	breaksOff := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "write-deletion") && records.Add(1) > 1 {
+			http.Error(w, `{"error":"interrupted"}`, http.StatusBadRequest)
+			return
+		}
+		httputil.NewSingleHostReverseProxy(gateway).ServeHTTP(w, r)
+	}))
+	defer breaksOff.Close()
+	run(t, c, 1, "safe to run again", "restore", "--yes", "--url", breaksOff.URL, dir)
+	run(t, c, 0, "Restored 100 lines", "restore", "--yes", dir)
+	expectCount(t, c, "kept", 100)
 }

@@ -55,6 +55,8 @@ type Exported struct {
 	Lines int64
 	// Found answers Find, by the batches' indexes in it.
 	Found []uint32
+	// Arrivals has the arrival of each of Found. An earlier release sends none.
+	Arrivals []int64
 	// Further answers SinceAgo.
 	Further time.Duration
 	// Deletions are those that the replica hides, and Blanks is how many lines of Batches they have.
@@ -73,6 +75,7 @@ func (m *Exported) Walk(c *pb.Codec) {
 	pb.Int(c, 7, &m.Further)
 	pb.List(c, 30, &m.Deletions, walkDeletionID)
 	pb.Uint(c, 31, &m.Blanks)
+	pb.Uints(c, 32, &m.Arrivals)
 }
 
 func walkDeletionID(c *pb.Codec, id *deletion.ID) { pb.Array(c, 1, id[:]) }

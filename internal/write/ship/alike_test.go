@@ -206,3 +206,24 @@ func TestACrashLoopWithNoTimesThatIsCompressedTwiceUnseenLosesNothing(t *testing
 	p.poll()
 	p.storesEachLineOnce()
 }
+
+// This is logrotate's "extension", whose names ship has to learn.
+func TestACrashLoopsFirstGenerationMayGetAnUnusualName(t *testing.T) {
+	for how, finish := range map[string]func(r *rig){
+		"compressed": func(r *rig) { r.rename("app.log.tmp", "app.1.log"); r.gzip("app.1.log") },
+		"copied":     func(r *rig) { r.copy("app.log.tmp", "app.1.log"); r.remove("app.log.tmp") },
+	} {
+		t.Run(how, func(t *testing.T) {
+			r := newRig(t, "app.log")
+			r.logUntimed("app.log", "fatal")
+			tick()
+			p := r.resting()
+			r.rename("app.log", "app.log.tmp")
+			r.appendText("app.log", "")
+			tick()
+			finish(r)
+			r.logUntimed("app.log", "fatal")
+			p.storesEachLineOnce()
+		})
+	}
+}

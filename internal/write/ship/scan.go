@@ -139,10 +139,15 @@ func (f *file) relocate() {
 func (t *tracker) list() []candidate {
 	open := make(map[identity]*file, len(t.files))
 	families := map[filename]bool{}
+	unlinked := map[string][]filename{} // by directory, the logs of the open files that are deleted
 	dirs := t.watches.begin(t.looked)
 	for _, f := range t.files {
 		open[f.identity], families[f.Family], f.rotated = f, true, true
-		dirs = append(dirs, filepath.Dir(string(f.Log)))
+		dir := filepath.Dir(string(f.Log))
+		dirs = append(dirs, dir)
+		if !f.remnant && deleted(f.info) {
+			unlinked[dir] = append(unlinked[dir], f.Log)
+		}
 	}
 	var found []candidate
 	var present []*file
@@ -222,7 +227,9 @@ func (t *tracker) list() []candidate {
 			}
 			from := t.watches.lineageOf(path)
 			families[from.family] = families[from.family] || from.owner != ""
-			if families[from.family] || searched[dir] {
+			// What rotation has made of a deleted file must be seen before the log's next file passes for a longer copy of it.
+			mayBeHeir := func(log filename) bool { return isNumbered(path, log) }
+			if families[from.family] || searched[dir] || slices.ContainsFunc(unlinked[dir], mayBeHeir) {
 				add(path, false)
 			}
 		}

@@ -24,9 +24,9 @@ func (a *arrival) isNumberedBeside(c *cursor) bool {
 		(!isArchive(filename(a.path)) || a.isNamedAfter(c)) && instanceSuffix.MatchString(withoutCompression(a.path))
 }
 
-// wasLog reports whether text has been sent under a's name, and never moved on from there.
+// wasLog reports whether text has been sent under a's name, and never moved on from there, not even into an archive.
 func (t *tracker) wasLog(a *arrival) bool {
-	return slices.ContainsFunc(t.cursors(), func(c *cursor) bool { return c.Path == a.named && string(c.At) == a.path })
+	return slices.ContainsFunc(t.cursors(), func(c *cursor) bool { return c.Path == a.named && string(c.At) == a.path && c.heirBorn == 0 })
 }
 
 // mayBeTwinOf reports whether a file that repeats the start of an open one may be a log of its own.

@@ -106,3 +106,17 @@ func TestRandomHistoriesOfTwins(t *testing.T) {
 		})
 	}
 }
+
+// This is logrotate with "extension", "copytruncate" and "delaycompress".
+func TestANumberedGenerationThatWasCompressedLeavesItsNameToTheNext(t *testing.T) {
+	r := newRig(t, "app*")
+	r.logUntimed("app.1.log", "first")
+	tick()
+	r.logUntimed("app.log", "second")
+	p := r.resting()
+	r.gzip("app.1.log")
+	r.rename("app.1.log.gz", "app.2.log.gz")
+	r.copy("app.log", "app.1.log")
+	r.truncate("app.log")
+	p.storesEachLineOnce()
+}

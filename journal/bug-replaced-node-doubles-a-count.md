@@ -11,7 +11,7 @@ and the lines were restored or sent again. When the replaced node was started, a
 the new shards. The first came back to the old one, unmarked, and counts drop only the copies that are marked as diverted.
 
 **Fix.** After an accepted loss every node is [unchecked](bug-replaced-node-undoes-a-delete.md) until it has reported on its disk. `admin shards` is refused while
-such a node is down, and a growth that had begun sets no fence. So the survey sees the lines that come back. [A disk that is put back later](bug-disk-put-back-after-a-loss.md) is left.
+such a node is down, and a growth that had begun sets no fence. So the survey sees the lines that come back. [A disk that is put back later](bug-disk-put-back-doubles-a-count.md) is left.
 
 **Cost.** After a loss, no new shards until every node that was down is back or removed.
 

@@ -8,9 +8,18 @@ State: open
 
 **Cause.** A delete is the list of lines that one search found, and no running replica had this one.
 
-**What a fix needs.** None was built. A refusal would have to cover every delete while any node is down, since nobody knows what that node holds. A leaked secret would then stay
-readable for as long as the node is away. Or the returning replica could drop the batches that its peers lack. That is safe only if neither of them has lost a disk meanwhile,
-and a mistake deletes saved lines. Neither keeps the line out for certain: its sender was told to retry, and a retry after the delete is a new line.
+**What failed.** A refusal was built: control lists no delete while a node that has a shard's files is silent, since nobody knows what it holds. With one node of three stopped, every delete was refused
+for the three minutes that the tests wait, and two tests of deleting beside a stopped node failed. So a secret's *saved* lines stay readable for as long as any node is away, for the sake of a line that nobody was promised.
+That is worse, and it was dropped.
+
+**What else was weighed.** A delete that goes ahead must decide about the batch when the node returns. The query is gone by then, as it has to be, so these look alike:
+
+| history | the batch must |
+| --- | --- |
+| It matches, and only that node got it | go |
+| It does not match, and was saved. The node stopped, and the other two disks went back to before it | stay, as it does today. It is the last copy |
+
+So dropping the batches that the peers lack would let a delete remove saved lines that it does not match. No rule keeps the text out for certain, either: its sender was told to retry, and a retry after the delete is a new line.
 Running the delete again once `status` is healthy removes it.
 
 **Test.** `TestAnUnconfirmedLineOnANodeThatIsDownIsDeletedToo` in `internal/server/node`.

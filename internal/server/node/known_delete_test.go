@@ -1,9 +1,11 @@
 package node_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/client"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
 	"github.com/shardlight/shardlight/internal/testing/known"
@@ -19,24 +21,55 @@ func (s *shard) expectNoLine(c *client.Client, query string) {
 	}
 }
 
+// loseEveryDisk accepts and acknowledges the loss. It returns what starts c on its old disk.
+func (s *shard) loseEveryDisk() (putBack func()) {
+	s.c.Stop()
+	s.restart(s.c) // its proof fetches every line
+	clustertest.KillAll(s.Nodes)
+	rollBack := s.c.Snapshot()
+	for _, m := range s.Nodes {
+		m.Wipe()
+		m.Start()
+	}
+	s.acceptLoss()
+	s.WaitHealthy()
+	s.succeed("admin", "acknowledge", "--yes")
+	return func() {
+		s.c.Kill()
+		rollBack()
+		s.restart(s.c)
+	}
+}
+
+func TestADiskThatIsPutBackDoublesNoCount(t *testing.T) {
+	known.Bug(t, "bug-disk-put-back-doubles-a-count.md", func(t *testing.T) {
+		s := startShard(t)
+		const requests = 20
+		ahead := time.Now().Add(time.Hour)
+		send := func() {
+			for i := range requests {
+				s.Ingest(client.IngestRequest{Body: fmt.Appendf(nil, `{"time":%q,"message":"ahead"}`, client.Time(ahead)), Key: fmt.Sprint("ahead ", i)})
+			}
+		}
+		send()
+		putBack := s.loseEveryDisk()
+		s.succeed("admin", "shards", "4", "--yes")
+		send()
+		putBack()
+		s.awaitLines(client.SearchRequest{Query: "line"}, s.saved, api.Complete)
+		count, err := s.Client().Count(t.Context(), client.CountRequest{Query: "ahead", To: client.Time(ahead.Add(time.Hour)), Timeout: time.Minute})
+		if err != nil || count.Total > requests {
+			t.Errorf("%d lines are counted as %+v, %v", requests, count, err)
+		}
+	})
+}
+
 func TestADiskThatIsPutBackBringsNoDeletedLine(t *testing.T) {
 	known.Bug(t, "bug-disk-put-back-after-a-loss.md", func(t *testing.T) {
 		s := startShard(t)
-		s.c.Stop()
-		s.restart(s.c) // its proof fetches every line
-		clustertest.KillAll(s.Nodes)
-		putBack := s.c.Snapshot()
-		for _, m := range s.Nodes {
-			m.Wipe()
-			m.Start()
-		}
-		s.acceptLoss()
-		s.WaitHealthy()
-		s.succeed("admin", "acknowledge", "--yes")
+		putBack := s.loseEveryDisk()
 		s.succeed(deleteEveryLine...)
-		s.c.Kill()
 		putBack()
-		s.restart(s.c)
 		s.expectNoLine(s.Client(), "line")
 	})
 }

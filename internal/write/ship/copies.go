@@ -261,7 +261,7 @@ func (t *tracker) copiesOpenFile(a *arrival) verdict {
 		rewritten := source.info.ModTime().After(a.info.ModTime()) && source.isNoLongerThan(a, end.offset)
 		// A compressed file may be an older generation, unless it was made after the source was first seen.
 		older := a.file.packed && cmp.Or(t.madeAt(a, source.cursor), a.info.ModTime().UnixNano()) <= source.Seen
-		older = older || a.file.packed && t.fitsAnotherGeneration(a, source) || t.mayPrecede(a, source, end.offset)
+		older = older || a.file.packed && t.fitsAnotherGeneration(a, source) || t.mayPrecede(a, source, end.offset) || t.mayBeRefilled(a, source, end.offset)
 		beside := slices.Contains(a.ancestors, source.At) && !a.compresses(source.cursor)
 		byNames := kin == likely && (source.original && !source.Rotated || beside) && !older
 		bornTogether := a.born != 0 && a.born == source.Born
@@ -300,6 +300,13 @@ func (t *tracker) mayPrecede(a *arrival, source *file, length int64) bool {
 	}
 	// A log that is older than ship's interest in it may never have been renamed, and only copied.
 	return source.Born > t.watches.sinceOf(source.cursor).UnixNano() || length < longBytes && t.timedLines(a, length) == 0
+}
+
+// mayBeRefilled reports whether a log that rotation truncates may have lost a's text unseen, and been given the same again.
+// Its cursor has then passed those lines once for two generations, so sending a makes up for it.
+func (t *tracker) mayBeRefilled(a *arrival, source *file, length int64) bool {
+	w := t.watches.byPath[source.Path]
+	return w != nil && w.Truncated && !isBackup(a.path) && length < longBytes && t.timedLines(a, length) == 0
 }
 
 // fitsAnotherGeneration reports whether a's text is also that of a generation before

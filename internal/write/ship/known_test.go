@@ -211,3 +211,38 @@ func TestGenerationsOfOneInstantKeepTheirOrder(t *testing.T) {
 	r.sendOutbox()
 	r.check()
 }
+
+// refill copies and truncates a log, and writes its lines and one more before ship looks.
+func (p *stepper) refill(to string, lines int) {
+	p.copy("app.log", to)
+	p.truncate("app.log")
+	tick()
+	for _, message := range numbers(lines + 1) {
+		p.logUntimed("app.log", message)
+	}
+	p.rest()
+	tick()
+}
+
+func TestALogThatIsKnownToBeTruncatedMayBeRefilledWithMore(t *testing.T) {
+	r := newRig(t, "app.log")
+	r.logUntimed("app.log", "healthy")
+	p := r.resting()
+	p.refill("app.log-20270101", 0)
+	p.s.tracker.close()
+	p = r.resting()
+	p.refill("app.log-20270102", 1)
+	p.refill("app.log-20270103", 2)
+	p.storesEachLineOnce()
+}
+
+// Logrotate's "copy", and one more line, leave the same files.
+func TestALogMayBeRefilledWithMoreAtItsFirstTruncation(t *testing.T) {
+	known.Bug(t, "bug-ship-loses-refilled-crash-loop.md", func(t *testing.T) {
+		r := newRig(t, "app.log")
+		r.logUntimed("app.log", numbers(1)[0])
+		p := r.resting()
+		p.refill("app.log.1", 1)
+		p.storesEachLineOnce()
+	})
+}

@@ -1,0 +1,25 @@
+# `ship` loses a crash loop's lines under `copytruncate`
+
+State: open
+
+**Found by** random runs of logrotate, while [`renamecopy`](bug-ship-loses-renamecopy-generation.md) was being fixed.
+
+**How it shows.** A log is copied and truncated, and before `ship` looks, the program writes every line that the log had, and perhaps more. Those lines are stored once for two generations. There is a notice only if the copy is named.
+
+**Cause.** The log looks as if it had only grown, so the generation passes for a lasting copy of it.
+
+**Fixed in part.** The state now records that a log has been seen to be copied and truncated. From then on, a lasting copy of its start is sent, which makes up for the lines that the cursor passed.
+That holds for copies under 64 KiB whose lines have no times. Of 300 random runs of logrotate, two fifths of them crash loops, 15 lost lines before and 9 after. None repeated any.
+
+**Cost.** `cp app.log app.log.1` of such a log is sent again with a notice, if no truncation follows within 5 seconds.
+
+**What cannot be fixed.** Until a truncation has been seen, these leave the same files, and the second must repeat nothing:
+
+| new lines | a repeat |
+| --- | --- |
+| `echo a > app.log`, logrotate with `copytruncate`, `printf 'a\nb\n' >> app.log` | `echo a > app.log`, logrotate with `copy`, `echo b >> app.log` |
+
+**Left to try.** Under `copy`, no copy is shorter than an older one, or than what `ship` had read before it was made. One that is shows a truncation.
+Also, the archive of a log's first generation may keep a time from before the log was asked for. It is then left out, although the log was seen to be rewritten. Neither was built, and only that one of the 9 runs was traced.
+
+**Tests.** `TestALogThatIsKnownToBeTruncatedMayBeRefilledWithMore` in `internal/write/ship`. `TestALogMayBeRefilledWithMoreAtItsFirstTruncation` shows the rest.

@@ -19,6 +19,9 @@ and of each document with an `_id`. A gateway that gets a request with such a ha
 
 Any notice may be lost. That repeats lines, as before, and loses none.
 
+On real processes, 24 senders took each request to any of three gateways, while all nodes were paused three times. Of 28,235 acknowledged lines, 6,915 of them in equal requests, each was stored once.
+The build before stored 209 twice. With control also killed in each pause, 89 were stored twice. No run lost a line.
+
 **What was weighed.**
 
 | design | why not |

@@ -1,6 +1,7 @@
 package intake_test
 
 import (
+	"bufio"
 	"fmt"
 	"io"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/testing/known"
 	"github.com/shardlight/shardlight/internal/write/intake"
 )
 
@@ -38,29 +40,37 @@ func TestASyslogSenderHoldsNoMemoryWhileItIsOverItsRate(t *testing.T) {
 	})
 }
 
-// After 90 s rsyslog sends its unacknowledged messages again, on a new connection.
-func TestRELPMessagesAreNotSavedOnceTheirSenderHasGivenUp(t *testing.T) {
+// rsyslogPatience is how long rsyslog waits for a reply before it sends its messages again, on a new connection.
+const rsyslogPatience = 90 * time.Second
+
+// expectRELPRepliesInTime sends a backlog of messages of that size, under a rate of 5 kB/s.
+func expectRELPRepliesInTime(t *testing.T, count, size int) {
 	synctest.Test(t, func(t *testing.T) {
-		g := newCappedGateway(t, 10)
+		g := newCappedGateway(t, 5000)
 		sender, stop := g.connect(g.service.ServeRELP, intake.Port{}, nil)
 		defer stop()
 		defer sender.Close()
-		closed := make(chan struct{})
-		go func() { _, _ = io.Copy(io.Discard, sender); close(closed) }()
-		message := "<11>app: " + strings.Repeat("x", 2000)
-		for transaction := 1; transaction <= 2; transaction++ {
-			_, _ = fmt.Fprintf(sender, "%d syslog %d %s\n", transaction, len(message), message)
-			time.Sleep(time.Second)
+		message := "<11>app: " + strings.Repeat("x", size)
+		var backlog []byte
+		for i := range count {
+			backlog = fmt.Appendf(backlog, "%d syslog %d %s\n", i+1, len(message), message)
 		}
-		time.Sleep(80 * time.Second)
-		select {
-		case <-closed:
-		default:
-			t.Error("the connection is still open")
-		}
-		time.Sleep(10 * time.Minute)
-		if stored := len(g.store.Records()); stored != 1 {
-			t.Errorf("%d messages are stored, and one was acknowledged", stored)
+		go func() { _, _ = sender.Write(backlog) }()
+		replies := bufio.NewReader(sender)
+		for i := range count {
+			_ = sender.SetReadDeadline(time.Now().Add(rsyslogPatience))
+			if _, err := replies.ReadString('\n'); err != nil {
+				t.Errorf("after %d replies: %v", i, err)
+				return
+			}
 		}
 	})
+}
+
+func TestARELPSenderThatIsOverItsRateKeepsGettingReplies(t *testing.T) {
+	expectRELPRepliesInTime(t, 1500, 2000)
+}
+
+func TestARELPSenderGetsRepliesWhateverItsTokenOwes(t *testing.T) {
+	known.Bug(t, "bug-capped-relp-is-saved-late.md", func(t *testing.T) { expectRELPRepliesInTime(t, 3, 900_000) })
 }

@@ -52,8 +52,6 @@ type session struct {
 	// each round, so that saving it again cannot repeat a line.
 	stream string
 	round  uint64
-	// waitingSince is when the messages that are yet to be handled began to wait.
-	waitingSince time.Time
 	// streams says that the sender last went on without waiting for a reply.
 	streams bool
 	// hungUp says that the sender has closed the connection, and failed that the connection broke first.
@@ -121,9 +119,10 @@ func (c *session) runRound(held []byte, size int, handle frameHandler) (_ []byte
 		return nil, 0, true, err
 	}
 	c.sender = sender
-	c.waitingSince = time.Now()
-	if err := c.keepToRate(); err != nil {
-		return nil, 0, true, err
+	c.keepToRate()
+	if rate := c.service.config.Rate(c.service.config.Token(sender)); rate != 0 {
+		// The wait after a round is then short. A RELP sender that hears nothing for long sends its messages again.
+		size = min(size, bufferBytes(int(min(max(rate, 2*idleBufferBytes), busyBufferBytes))))
 	}
 	memory, err := c.service.admit(c.saving, flowOf(sender, size), size+normal.WorkingBytes(size))
 	for err != nil && c.pause() {
@@ -161,7 +160,7 @@ func (c *session) runRound(held []byte, size int, handle frameHandler) (_ []byte
 		}
 		if used > 0 {
 			overRate = c.service.isOverRate(sender)
-			progress, c.waitingSince = time.Now(), time.Now()
+			progress = time.Now()
 		}
 		if len(data) == cap(data) {
 			asked := time.Now()
@@ -180,19 +179,9 @@ func (c *session) runRound(held []byte, size int, handle frameHandler) (_ []byte
 	}
 }
 
-// keepToRate waits while the sender's token is over its rate. It fails if the sender cannot wait that long.
-func (c *session) keepToRate() error {
-	ctx := c.stopping
-	if c.linger.awaitsReplies {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadline(ctx, c.waitingSince.Add(relpWait))
-		defer cancel()
-	}
-	_, err := c.service.awaitRate(ctx, c.sender, 0)
-	if c.stopping.Err() != nil {
-		return nil // A gateway that is stopping saves what it has read.
-	}
-	return err
+// keepToRate waits while the sender's token is over its rate.
+func (c *session) keepToRate() {
+	_, _ = c.service.awaitRate(c.stopping, c.sender, 0) // A gateway that is stopping saves what it has read.
 }
 
 // gather reads on for as long as more keeps coming, with pauses that double. A

@@ -17,11 +17,9 @@ var (
 	relpLinger   = linger{first: 8 * time.Millisecond, enoughBytes: 16 << 10, awaitsReplies: true}
 )
 
-// relpHold ends before rsyslog's 90 seconds, after which it sends the same messages on a new connection.
-// Messages that have waited for relpWait are not written at all, as a write that is cut short may still be stored.
-const relpHold, relpWait = 80 * time.Second, 70 * time.Second
-
-var errWaitedTooLong = errors.New("the messages have waited for nearly as long as their sender will")
+// relpHold ends before rsyslog's 90 seconds, after which it sends the same
+// messages on a new connection.
+const relpHold = 80 * time.Second
 
 // ServeSyslog serves syslog over TCP or TLS until ctx ends.
 func (s *Service) ServeSyslog(ctx context.Context, port Port) error {
@@ -97,10 +95,7 @@ func handleRELP(c *session, data string, _ bool) (used int, fault error) {
 		replies = syslog.AppendResponse(replies, command.Transaction, reply)
 	}
 	if messages > 0 {
-		if time.Since(c.waitingSince) > relpWait {
-			return 0, errWaitedTooLong
-		}
-		ctx, cancel := context.WithDeadline(c.saving, c.waitingSince.Add(relpHold))
+		ctx, cancel := context.WithTimeout(c.saving, relpHold)
 		defer cancel()
 		err := c.save(ctx, data[:used], func(b *normal.Builder, data string) error {
 			for data != "" {

@@ -47,6 +47,8 @@ type Fanout struct {
 
 	// entrusted counts the shard requests that each relay has been given.
 	entrusted map[*scatter.Node]int
+	// detourAt is when a relayed attempt may next be due for a detour, or 0.
+	detourAt scatter.Time
 
 	bytes int64
 	heard scatter.Time
@@ -60,6 +62,7 @@ type shardState struct {
 	// relayed is how the attempt with relayedSerial went, which its Cancel must follow.
 	relayed       path
 	relayedSerial uint32
+	relayedAt     scatter.Time // 0 once it has had its detour
 	direct        bool // An attempt has gone straight to its node.
 	uninformed    bool // A last resort was asked for while the gateway may have missed a delete.
 }
@@ -74,7 +77,7 @@ func newFanout(c *Cluster) *Fanout {
 func (c *Cluster) Start(ctx context.Context, shards int, budget scatter.Budget, trace bool) *Fanout {
 	f := c.spare.Get().(*Fanout)
 	f.ctx, f.budget, f.trace, f.bytes = ctx, budget, trace, 0
-	f.heard, f.told = 0, 0
+	f.heard, f.told, f.detourAt = 0, 0, 0
 	f.shards = append(f.shards[:0], make([]shardState, shards)...)
 	f.scatter.Reset(scatter.Config{Fleet: &c.fleet, Shards: shards, Replicas: c.replicas, Budget: budget, Trace: trace})
 	f.id = c.lastID.Add(1)
@@ -180,7 +183,7 @@ func (f *Fanout) Wait(until scatter.Time) error {
 			f.act()
 			return ErrDeadline
 		}
-		next := f.scatter.Tick(now)
+		next := min(f.detour(now), f.scatter.Tick(now))
 		if f.act() {
 			continue
 		}

@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/base/scratch"
@@ -45,7 +46,7 @@ func (h handler) Handle(c *wire.Conn, id uint64, m msg.Message) {
 		h.deliver(from, id, m)
 	case *msg.Relayed:
 		routeTo(from).quietSince.Store(0)
-		h.unwrap(c, id, m)
+		h.unwrap(c, from, id, m)
 	case *msg.RelayLost:
 		routeTo(from).quietSince.Store(0)
 		if node := h.topology.Load().byID[m.Node]; node != nil {
@@ -56,8 +57,11 @@ func (h handler) Handle(c *wire.Conn, id uint64, m msg.Message) {
 }
 
 // unwrap takes a relayed reply. It decodes none whose search has ended.
-func (h handler) unwrap(c *wire.Conn, id uint64, m *msg.Relayed) {
+func (h handler) unwrap(c *wire.Conn, relay *scatter.Node, id uint64, m *msg.Relayed) {
 	node, opaque := h.topology.Load().byID[m.Node], m.Message.(*msg.Opaque)
+	if heard, ok := routeTo(relay).carried.Load(node); ok {
+		heard.(*atomic.Int64).Store(int64(Now()))
+	}
 	if _, wanted := h.inboxes.Load(id); !wanted {
 		noteReply(node, opaque, Now())
 		scratch.Free(opaque.Buffer)

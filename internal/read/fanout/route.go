@@ -31,7 +31,7 @@ type route struct {
 	directUntil atomic.Int64
 
 	// These describe the node as a relay.
-	carried    sync.Map     // the nodes that it has relayed to, whose requests end with its connection
+	carried    sync.Map     // a path's heard, for each node that it has relayed to. Their requests end with its connection.
 	quietSince atomic.Int64 // when it was given a request, if it has said nothing since; or 0
 }
 
@@ -115,6 +115,8 @@ type path struct {
 	// relay is the node at conn's other end, or nil if the request goes straight to its node.
 	relay *scatter.Node
 	conn  *wire.Conn
+	// heard is when the node last said anything through the relay, to any search.
+	heard *atomic.Int64
 }
 
 func direct(n *scatter.Node) path { return path{node: n, conn: link(n).Conn()} }
@@ -127,10 +129,11 @@ func relayed(n *scatter.Node, now scatter.Time) path {
 		return direct(n)
 	}
 	carried := &routeTo(via).carried
-	if _, ok := carried.Load(n); !ok {
-		carried.Store(n, nil)
+	heard, ok := carried.Load(n)
+	if !ok {
+		heard, _ = carried.LoadOrStore(n, new(atomic.Int64))
 	}
-	return path{node: n, relay: via, conn: link(via).Conn()}
+	return path{node: n, relay: via, conn: link(via).Conn(), heard: heard.(*atomic.Int64)}
 }
 
 // open reports whether a relayed path that was taken before can be taken to n again.

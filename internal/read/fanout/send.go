@@ -1,6 +1,8 @@
 package fanout
 
 import (
+	"cmp"
+
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/read/scatter"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
@@ -18,7 +20,8 @@ func (f *Fanout) send(a scatter.Action, now scatter.Time) bool {
 	if p.relay != nil {
 		routeTo(p.relay).quietSince.CompareAndSwap(0, int64(now))
 		if f.hold(p, request) {
-			sh.relayed, sh.relayedSerial = p, a.Serial
+			sh.relayed, sh.relayedSerial, sh.relayedAt = p, a.Serial, now
+			f.detourAt = cmp.Or(f.detourAt, now+f.detourDelay())
 			return true
 		}
 	}

@@ -187,6 +187,20 @@ func (s *Scatter) Lost(id line.ShardID, serial uint32, now Time) {
 	}
 }
 
+// AwaitsBlindly reports whether an attempt is running, while too few shards have been heard to tell that it is slow.
+func (s *Scatter) AwaitsBlindly(id line.ShardID, serial uint32) bool {
+	_, a := s.running(id, serial)
+	return a != nil && !s.roundTimes.known()
+}
+
+// Repeat gives an open round another attempt on a node, at no cost to the Fleet, since the request may not have reached it.
+// The round is timed from now, or its wait would make the cluster look slow, and keep other shards from being hedged.
+func (s *Scatter) Repeat(id line.ShardID, node *Node, now Time) {
+	sh := &s.shards[id]
+	sh.since = now
+	s.launch(sh, node, now)
+}
+
 // Disconnected fails every attempt on a node whose connection has broken.
 func (s *Scatter) Disconnected(node *Node, now Time) {
 	for i := range s.shards {

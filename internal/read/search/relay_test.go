@@ -8,7 +8,10 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/read/fanout"
+	"github.com/shardlight/shardlight/internal/read/scatter"
 	"github.com/shardlight/shardlight/internal/read/serve"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
@@ -99,6 +102,46 @@ func TestASilentRelayIsHedged(t *testing.T) {
 	r.intercept.Store(new(func(node int) bool { return node%3 == 0 }))
 	if s := r.ask(); s.Stats.Hedges == 0 {
 		t.Errorf("nothing was hedged: %+v", s.Stats)
+	}
+}
+
+// broadCount asks every shard for a count as a stream's rounds do, which take no relay.
+type broadCount struct{}
+
+func (broadCount) Request(line.ShardID) msg.Request {
+	return &msg.Count{Ask: msg.Ask{Broad: true}, Query: "*", To: 1}
+}
+func (broadCount) Reply(line.ShardID, msg.Reply) error { return nil }
+func (broadCount) Excluded(line.ShardID)               {}
+
+// askDirectly keeps the nodes from falling silent, as other searches would.
+func (r *relayRig) askDirectly(t *testing.T) {
+	budget := scatter.Budget{Arrival: fanout.Now(), Timeout: time.Second}
+	f := r.service.cluster.Start(t.Context(), relayShards, budget, false)
+	defer f.Close()
+	f.Use(broadCount{})
+	for f.AskAll(); f.Open() > 0 && f.Wait(budget.Stop()) == nil; {
+	}
+}
+
+// With most shards unheard the cluster looks overloaded, though each node would answer at once.
+func TestASearchGoesRoundRelaysThatAreAllStuck(t *testing.T) {
+	t.Parallel()
+	r := newRelayRig(t, rigConfig{})
+	r.settle(t)
+	r.intercept.Store(new(func(int) bool { return true }))
+	counted := make(chan api.Count)
+	go func() { counted <- r.count("timeout", "20s") }()
+	for {
+		select {
+		case c := <-counted:
+			if c.Summary.Status != api.Complete || c.Total != relayShards*relayLines {
+				t.Errorf("%d lines, with %d shards missing", c.Total, len(c.Summary.Missing))
+			}
+			return
+		case <-time.After(50 * time.Millisecond):
+			r.askDirectly(t)
+		}
 	}
 }
 

@@ -62,6 +62,11 @@ func (e *Env) ServeHTTP(listener net.Listener, maxConnections int, handler http.
 				guard.Refuse(w, r, &guard.Refusal{Status: http.StatusServiceUnavailable, Text: fmt.Sprintf("this port has its limit of %d connections", maxConnections)})
 				return
 			}
+			if r.ProtoMajor == 2 {
+				stream := &streamWriter{ResponseWriter: w, request: r}
+				defer stream.stop()
+				w = stream
+			}
 			handler.ServeHTTP(w, r)
 		}),
 	}

@@ -74,7 +74,11 @@ groups:
           summary: "{{ $labels.instance }} does not answer"
           runbook_url: https://github.com/shardlight/shardlight/blob/main/docs/runbook.md#shardlightmemberdown
       - alert: ShardlightDiskTrouble
-        expr: increase(shardlight_store_damage_total[1h]) + increase(shardlight_store_disk_errors_total[1h]) > 0
+        # A node that has been away for an hour has no earlier sample from which to rise.
+        expr: >-
+          increase(shardlight_store_damage_total[1h]) + increase(shardlight_store_disk_errors_total[1h]) > 0
+          or shardlight_store_damage_total + shardlight_store_disk_errors_total > 0
+          unless shardlight_store_damage_total offset 1h
         labels: {severity: ticket}
         annotations:
           summary: "The disk of {{ $labels.instance }} has damaged or refused data"

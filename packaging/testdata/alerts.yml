@@ -21,3 +21,13 @@ tests:
       - expr: 'count by (alertname) (ALERTS{severity="ticket",alertstate="firing"})'
         eval_time: 7m
         exp_samples: [{labels: '{alertname="ShardlightSenderCertificateExpiring"}', value: 1}]
+  - name: a node finds damage as it starts
+    interval: 1m
+    input_series:
+      - {series: 'shardlight_store_damage_total{instance="a"}', values: "_x90 1x90"}
+      - {series: 'shardlight_store_disk_errors_total{instance="a"}', values: "_x90 0x90"}
+    promql_expr_test:
+      - expr: 'count by (alertname) (ALERTS{severity="ticket",alertstate="firing"})'
+        eval_time: 95m
+        exp_samples: [{labels: '{alertname="ShardlightDiskTrouble"}', value: 1}]
+      - {expr: 'count(ALERTS{severity="ticket"})', eval_time: 160m, exp_samples: []}

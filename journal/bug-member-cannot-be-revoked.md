@@ -13,7 +13,7 @@ and a restart of the whole cluster.
 It is a standard list, because etcd's port takes no other check. It is a step of its own, since members that get the new certificate first must go on talking to the others.
 
 **What stays.** Connections that are open last until a restart, which may be of one member at a time. Clients have no such list, so [the stolen gateway certificate](bug-gateway-certificate-outlives-revoke.md) is good until it expires.
-[A certificate that 0.1.0 replaced](bug-unnoted-certificate-outlives-revoke.md) was never noted.
+[A certificate that 0.1.0 replaced](bug-unnoted-certificate-outlives-revoke.md) was never noted, which was a bug of its own.
 
 **Cost.** A new command, and two new files among the credentials. Each handshake between members looks for the list.
 

@@ -1,13 +1,16 @@
 # A members' certificate that 0.1.0 replaced cannot be revoked
 
-State: open
+State: fixed
 
 **Found by** the author of [`credentials revoke`](bug-member-cannot-be-revoked.md).
 
-**How it shows.** Release 0.1.0 renewed the credentials. After an upgrade, `renew` and `revoke`, the certificate from before that renewal still passes a node's handshake, until it expires.
+**How it showed.** Release 0.1.0 renewed the credentials. After an upgrade, `renew` and `revoke`, the certificate from before that renewal still passed a node's handshake, until it expired.
 
 **Cause.** The list is of serial numbers, and 0.1.0 noted none.
 
-**Left to try.** Members could refuse any members' certificate that was issued before the one that `revoke` spared. Etcd's port would still take it. This was not built.
+**Fix.** `renew` gives each members' certificate a name for its generation, and one for each before it. `revoke` writes the present number to `member/generation`, and members then demand that name.
+So every earlier certificate is refused, noted or not, and every later one passes. A rule by date of issue was considered, but etcd can check only a name. It checks that on its outgoing connections too, where it never read the list.
 
-**Test.** `TestACertificateThatTheFirstReleaseReplacedCanBeShutOut` in `internal/server/gateway`.
+**Cost.** One more file in `member/`, and one more name in the certificate at each renewal. After a `revoke`, a certificate from an earlier release's `renew` is refused. Members of an earlier release ignore the file.
+
+**Test.** `TestACertificateThatTheFirstReleaseReplacedCanBeShutOut` in `internal/server/gateway`, and `TestARenewalAfterARevocationIsLetIn` in `internal/auth/creds`. No test covers etcd's outgoing connections.

@@ -103,7 +103,7 @@ func (a *Authority) Renew(gatewayHosts []string) error {
 			return err
 		}
 	}
-	member := leafTemplate(MemberName, []string{MemberName}, x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth)
+	member := leafTemplate(MemberName, a.nextMemberNames(), x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth)
 	if err := writeLeaf(filepath.Join(dir, MemberCertFile), member, a.member); err != nil {
 		return err
 	}

@@ -23,6 +23,7 @@ type Member struct {
 	member, gateway    *reloading[*tls.Certificate]
 	localhost          *reloading[*tls.Certificate]     // holds nil while the directory has no such file
 	revoked            *reloading[*x509.RevocationList] // likewise
+	generation         *reloading[int]                  // 0 while it has none
 	tokenKey           ed25519.PublicKey
 	verified           sync.Map // token → Grant; no larger than the tokens issued
 }

@@ -64,14 +64,18 @@ func (a *Authority) RevokeReplaced() (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	return len(list.RevokedCertificateEntries), writePrivate(filepath.Join(a.dir, MemberDir, RevokedMembersFile), data)
+	err = writePrivate(filepath.Join(a.dir, MemberDir, RevokedMembersFile), data)
+	return len(list.RevokedCertificateEntries), errors.Join(err, a.demandGeneration())
 }
 
 // loadRevoked reads the list of revoked certificates, which a directory need not have.
 func (m *Member) loadRevoked() (err error) {
+	if err := m.loadGeneration(); err != nil {
+		return err
+	}
 	m.revoked, err = newReloading(filepath.Join(m.Dir, RevokedMembersFile), x509.ParseRevocationList)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+		err = nil
 	}
 	if err == nil && m.isRevoked(m.member.get().Leaf) {
 		return fmt.Errorf("%s in %s has been revoked: copy all of the %q directory again", MemberCertFile, m.Dir, MemberDir)
@@ -81,13 +85,13 @@ func (m *Member) loadRevoked() (err error) {
 
 func (m *Member) isRevoked(cert *x509.Certificate) bool {
 	list := m.revoked.get()
-	return list != nil && slices.ContainsFunc(list.RevokedCertificateEntries, func(e x509.RevocationListEntry) bool {
+	return cert.VerifyHostname(m.PeerName()) != nil || list != nil && slices.ContainsFunc(list.RevokedCertificateEntries, func(e x509.RevocationListEntry) bool {
 		return e.SerialNumber.Cmp(cert.SerialNumber) == 0
 	})
 }
 
 func (m *Member) refuseRevoked(state tls.ConnectionState) error {
-	if slices.ContainsFunc(state.PeerCertificates, m.isRevoked) {
+	if len(state.PeerCertificates) > 0 && m.isRevoked(state.PeerCertificates[0]) { // no other can stand between it and the authority
 		return errors.New("the other member's certificate has been revoked")
 	}
 	return nil

@@ -87,6 +87,7 @@ func (m *Member) startEtcd(d decision) (_ *etcd, err error) {
 		c.PeerTLSInfo = transport.TLSInfo{
 			CertFile: certificate, KeyFile: certificate, TrustedCAFile: filepath.Join(credentials.Dir, creds.MemberCAFile),
 			ClientCertAuth: true, ServerName: creds.MemberName, SkipClientSANVerify: true, CRLFile: credentials.RevokedFile(),
+			AllowedHostnames: []string{credentials.PeerName()},
 		}
 		c.TlsMinVersion = "TLS1.3"
 	}

@@ -83,19 +83,32 @@ func TestAReplacedGatewayCertificateCanBeShutOut(t *testing.T) {
 }
 
 func TestACertificateThatTheFirstReleaseReplacedCanBeShutOut(t *testing.T) {
-	known.Bug(t, "bug-unnoted-certificate-outlives-revoke.md", func(t *testing.T) {
-		s := startSecured(t)
-		old := loadCertificate(t, filepath.Join(s.dir, creds.MemberDir, creds.MemberCertFile))
-		s.mustRun("credentials", "renew", s.dir)
-		if err := os.Remove(filepath.Join(s.dir, creds.AuthorityDir, "member-serials.txt")); err != nil { // Release 0.1.0 kept none.
-			t.Fatal(err)
+	s := startSecured(t)
+	old := loadCertificate(t, filepath.Join(s.dir, creds.MemberDir, creds.MemberCertFile))
+	s.mustRun("credentials", "renew", s.dir)
+	if err := os.Remove(filepath.Join(s.dir, creds.AuthorityDir, "member-serials.txt")); err != nil { // Release 0.1.0 kept none.
+		t.Fatal(err)
+	}
+	s.mustRun("credentials", "renew", s.dir)
+	s.mustRun("credentials", "revoke", s.dir)
+	if _, err := s.talk(nodePort, old, strings.Repeat("not a greeting", 10)); !strings.Contains(fmt.Sprint(err), "remote error: tls") {
+		t.Errorf("a node let the old certificate through its handshake: %v", err)
+	}
+
+	s.members[0].Kill() // a control member
+	s.members[0].Start()
+	s.mustRun("credentials", "renew", s.dir)
+	const etcdPort, request = controlPort + 2, "GET /version HTTP/1.0\r\n\r\n"
+	clustertest.Eventually(t, "etcd to answer a certificate that is newer than the revocation", func() error {
+		if reply, err := s.talk(etcdPort, loadCertificate(t, filepath.Join(s.dir, creds.MemberDir, creds.MemberCertFile)), request); !strings.HasPrefix(reply, "HTTP") {
+			return fmt.Errorf("got %q: %w", reply, err)
 		}
-		s.mustRun("credentials", "renew", s.dir)
-		s.mustRun("credentials", "revoke", s.dir)
-		if _, err := s.talk(nodePort, old, strings.Repeat("not a greeting", 10)); !strings.Contains(fmt.Sprint(err), "remote error: tls") {
-			t.Errorf("a node let the old certificate through its handshake: %v", err)
-		}
+		return nil
 	})
+	if reply, _ := s.talk(etcdPort, old, request); reply != "" {
+		t.Errorf("etcd answers the old certificate with %q", reply)
+	}
+	s.awaitHealthy()
 }
 
 // The pause stands for other programs that take the gateway's cores.

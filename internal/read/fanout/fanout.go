@@ -63,8 +63,8 @@ type shardState struct {
 	relayed       path
 	relayedSerial uint32
 	relayedAt     scatter.Time // 0 once it has had its detour
-	direct        bool // An attempt has gone straight to its node.
-	uninformed    bool // A last resort was asked for while the gateway may have missed a delete.
+	direct        bool         // An attempt has gone straight to its node.
+	uninformed    bool         // A last resort was asked for while the gateway may have missed a delete.
 }
 
 func newFanout(c *Cluster) *Fanout {

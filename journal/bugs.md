@@ -6,57 +6,33 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 ## Open
 
 - [A busy tail leaves out late lines around an outage or a loss, with a gap](bug-busy-tail-skips-late-lines.md)
-- [A gateway and a replica that both missed a delete show its lines](bug-cut-off-gateway-shows-deleted-lines.md)
+- [A RELP sender that waits over 90 s for its rate has messages stored twice](bug-capped-relp-is-saved-late.md)
 - [After a zone dies, shards stay on two copies for 15 minutes](bug-dead-zone-waits.md)
-- [A lost disk that is put back later undoes a delete, or doubles a count](bug-disk-put-back-after-a-loss.md)
-- [A drain moves a shard to nodes that still refuse searches](bug-drain-outruns-delete-records.md)
+- [A lost disk that is put back after shards were added doubles a count](bug-disk-put-back-doubles-a-count.md)
 - [A stolen `gateway.pem` stays valid after `credentials revoke`](bug-gateway-certificate-outlives-revoke.md)
-- [Invalid UTF-8 in a field's name comes back changed](bug-invalid-utf8-in-a-name.md)
-- [`kill -9` of `ship` loses lines of a long compressed or UTF-16 pipe](bug-killed-ship-loses-long-packed-pipe.md)
-- [`kill -9` of `ship` can lose one read from a socket](bug-killed-ship-loses-socket-read.md)
-- [`kill -9` of `ship` tears the text of a named pipe whose writer stays](bug-killed-ship-tears-named-pipe.md)
+- [A killed `ship` cannot go on with a zstd, xz, bzip2 or tar stream that its disk had no room for](bug-killed-ship-loses-stream-larger-than-disk.md)
 - [A page of over 16 MiB lists every shard as missing if lines leave it](bug-large-page-misses-every-shard.md)
 - [Late evidence of old disks strands a shard that has every line](bug-late-evidence-strands.md)
 - [A retry that comes over half a retention late can strand a shard needlessly](bug-late-retry-strands.md)
 - [Costly searches over many hours do not finish in 2 s](bug-long-searches-run-out-of-time.md)
 - [A table of very many groups is partial under a short timeout](bug-many-groups-are-partial.md)
-- [A restored virtual machine goes unnoticed once the batch in the marked position has expired](bug-mark-on-an-expired-position.md)
-- [A `_bulk` request that includes refused documents is stored again if it is retried elsewhere](bug-merged-bulk-loses-its-key.md)
-- [A loss accepted on a map that missed a growth makes counts too high](bug-missed-growth-counts-retries-twice.md)
+- [A retry of a request that 0.1.0 misread, or gave no key, can bring back a deleted line](bug-misread-request-undoes-delete.md)
 - [A node can take over 1 GiB in a flood of writes](bug-node-passes-a-gibibyte.md)
-- [Two old disks revive an ended epoch, whose answers are complete without newer lines](bug-old-disks-revive-an-epoch.md)
-- [Without `--state`, another `ship` can end a killed one's text](bug-other-ship-ends-a-spool.md)
 - [On one shard, a retry after the retention waits for a lagging horizon, or its lines go early](bug-outlived-copy-has-nowhere-to-go.md)
 - [In overload, some searches are partial where they should be refused as busy](bug-overload-answers-partial.md)
-- [The backup of an earlier cluster brings back an expired secret that was deleted](bug-predecessors-backup-brings-back-a-secret.md)
+- [A retry is stored twice if the gateway that knows of its first try is out of reach](bug-refusal-is-out-of-reach.md)
 - [Repair can give a node more replicas than its disk will hold](bug-repair-fills-a-disk.md)
 - [A restart just after another node has died leaves their shards missing](bug-restart-beside-dead-peer.md)
 - [After all of a shard's replicas restart, a tail leaves out late lines that it had not read](bug-restart-makes-tail-drop-late-lines.md)
 - [Lines that are restored while senders write stay for up to twice the retention](bug-restored-lines-outlive-retention.md)
-- [A keyed retry that crosses an upgrade can bring back a deleted line](bug-retry-across-upgrade-undoes-delete.md)
-- [A request with no key is stored twice if its retry goes to another gateway](bug-retry-at-another-gateway.md)
-- [An accepted loss is undone by an earlier one that control has missed, if its clock has gone back](bug-second-loss-on-an-earlier-clock.md)
 - [Two recoveries of control from one old map can give two nodes one ID](bug-second-recovery-reuses-an-id.md)
-- [A second restore into a new cluster brings back an expired secret that was deleted](bug-second-restore-forgets-a-delete.md)
-- [`ship` loses generations of a compressed log that rotates during the upgrade from 0.1.0](bug-ship-loses-archive-generations-at-upgrade.md)
-- [`ship` takes a crash loop's generation for a copy of an archive with the same text](bug-ship-loses-generation-equal-to-archive.md)
-- [`ship` reads only the first of several joined tar archives](bug-ship-loses-joined-tars.md)
-- [`ship --follow` skips a crash loop's generation under logrotate's `renamecopy`](bug-ship-loses-renamecopy-generation.md)
-- [`ship` loses what a program writes to its log in a renamed directory](bug-ship-loses-renamed-directory.md)
-- [`ship` repeats a log whose directory is copied and replaced within one tick of the clock](bug-ship-repeats-directory-swapped-at-once.md)
-- [`ship` repeats the few lines that a directory's copy shares with it](bug-ship-repeats-directory-with-few-times.md)
-- [`ship` repeats the logs of a directory that is replaced by its copy, if the old one is kept](bug-ship-repeats-moved-directory.md)
-- [`ship` repeats a generation that is unpacked under another name before its archive is read](bug-ship-repeats-renamed-unpacked-copy.md)
-- [`ship` repeats a generation of a small archive that is half written when it starts](bug-ship-repeats-small-half-written-archive.md)
-- [`ship` skips a new numbered log that repeats its neighbour](bug-ship-skips-new-numbered-twin.md)
-- [`ship` can swap two generations that were last written in one tick of the clock](bug-ship-swaps-tied-generations.md)
+- [`ship` loses a crash loop's lines under `copytruncate`](bug-ship-loses-refilled-crash-loop.md)
 - [With uneven zones, losing one can take two replicas of a shard](bug-small-zone-is-left-out.md)
 - [A gateway that is short of processors or network passes its deadline](bug-starved-gateway-is-late.md)
+- [A tail shows a line again, when a growth that a loss had missed comes back](bug-tail-repeats-a-stray.md)
 - [Beside a sender whose clock is ahead, a tail leaves out lines that are on time, with a gap](bug-tail-skips-beside-wrong-clock.md)
 - [A line that only a stopped node has outlives a delete](bug-unconfirmed-line-outlives-a-delete.md)
-- [A members' certificate that 0.1.0 replaced cannot be revoked](bug-unnoted-certificate-outlives-revoke.md)
 - [A node that reaches control but not its peers is never replaced](bug-unreachable-node-is-kept.md)
-- [After an upgrade, lines outlive a retention that was raised under 0.1.0](bug-upgrade-after-a-raised-retention.md)
 - [With a zone down, a busy cluster gives partial answers](bug-zone-outage-under-load.md)
 
 ## Cannot be fixed
@@ -65,12 +41,19 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A search that comes before the evidence of a rollback is complete without saved lines](bug-answer-before-evidence.md)
 - [Members that are cut off from control go on honouring a revoked token](bug-cut-off-member-honours-revoked-token.md)
 - [A damaged copy counts as good for up to a day](bug-damage-found-late.md)
+- [A lost disk that is put back later undoes a delete](bug-disk-put-back-after-a-loss.md)
 - [After `accept-loss`, a gateway beyond a cut answers without the newer lines](bug-gateway-beyond-a-cut.md)
 - [If most nodes' clocks are wrong, "the last 30 minutes" are other minutes](bug-most-clocks-wrong.md)
+- [Two old disks revive an ended epoch, whose answers are complete without newer lines](bug-old-disks-revive-an-epoch.md)
 - [A shard that has shrunk to two is missing while either is away](bug-pair-needs-both.md)
+- [A request with no key is stored twice if its reply is lost](bug-retry-after-a-lost-reply.md)
 - [Two disks that go back unseen give a complete answer without saved lines](bug-rollback-without-witness.md)
 - [`ship` repeats a copy that leaves the same files as new lines would](bug-ship-cannot-tell-some-copies.md)
+- [A named pipe that is kept open can change its writer while `ship` is down](bug-ship-joins-writers-of-kept-pipe.md)
+- [`ship` skips a new numbered log that repeats its neighbour](bug-ship-skips-new-numbered-twin.md)
+- [With one node dead and another's clock wrong, a new gateway refuses relative ranges](bug-two-clocks-that-differ.md)
 - [Two disks lose a line, only one is noticed, and the answer is complete](bug-two-rollbacks-look-like-one.md)
+- [After an upgrade, lines outlive a retention that was raised under 0.1.0](bug-upgrade-after-a-raised-retention.md)
 
 ## Not reproduced
 
@@ -80,7 +63,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 - [`accept-loss` is not offered when it is needed, or is needed when nothing is lost](bug-accept-loss-withheld-or-needless.md)
 - [Adding a filter to a query with stages can change what the query means](bug-added-filter-changes-stages.md)
+- [An address with a port or a full stop, after a syslog clock, is read as the year 2001](bug-address-with-a-port-is-a-year.md)
 - [An admin request's text after its first JSON object is ignored, and audited](bug-admin-ignores-a-second-request.md)
+- [A delete that a restore brings removes the cluster's expired lines, and keeps them out of later restores](bug-adopted-delete-takes-a-horizon.md)
 - [If every clock jumps ahead, retention deletes lines early](bug-all-clocks-jump-ahead.md)
 - [Backups with a hole between them pass `--check`](bug-backup-chain-with-hole.md)
 - [Two parts of a backup in one directory both succeed, and half the lines are gone](bug-backup-parts-share-a-directory.md)
@@ -88,15 +73,19 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`backup s3://bucket/x` succeeds, and writes to a local folder](bug-backup-to-a-url.md)
 - [A `_bulk` retry is stored twice if the sender batches it differently](bug-bulk-retry-rebatched.md)
 - [A `_bulk` retry with IDs is stored twice if a document mentions another date](bug-bulk-with-ids-stored-twice.md)
+- [A tail that is refused as busy exits 1, and not 4](bug-busy-tail-exits-1.md)
+- [Syslog senders that are over their rate hold the memory that other senders need](bug-capped-syslog-holds-memory.md)
 - [A replica that catches up on large batches kills both of its peers](bug-catch-up-kills-peers.md)
 - [One host a year ahead makes searches partial and rebuilds slow](bug-clock-a-year-ahead.md)
 - [If every clock jumps ahead while control is down, retention deletes lines early](bug-clocks-jump-unseen.md)
 - [A cloned node keeps outdating the real one, and `status --wait` passes](bug-clone-takes-a-running-nodes-place.md)
+- [With the documented configuration, the Collector drops a backlog of long lines](bug-collector-drops-a-backlog.md)
 - [`ship` stores a container's lines hours or decades from the runtime's time](bug-container-lines-get-wrong-times.md)
 - [`search -C` takes 42 s against a timeout of 2 s](bug-context-ignores-deadline.md)
 - [`search -C` with a stage finds no neighbours](bug-context-ignores-stages.md)
 - [`search -C` finds no neighbours, or fails, for an odd host](bug-context-of-odd-values.md)
 - [On a full disk a control member discards its data, and restarts in a loop](bug-control-discards-its-data-on-a-full-disk.md)
+- [A control member that started with no free inodes discards its data once it has room](bug-control-drops-data-after-a-failed-start.md)
 - [After control loses its data, intact nodes exit as "removed"](bug-control-reuses-node-ids.md)
 - [After an outage, one slow shard makes a count lose the healthy ones](bug-count-beside-slow-shard.md)
 - [After an outage, a count by a field with many values stayed partial on a healthy cluster](bug-count-fails-after-outage.md)
@@ -104,6 +93,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A peer's cursor skips lines after a restored virtual machine has restarted](bug-cursor-outlives-reverted-memory.md)
 - [JSON that is cut inside a number gives a field with the wrong number](bug-cut-json-gives-cut-number.md)
 - [A cut list of field names has a hole](bug-cut-names-have-a-hole.md)
+- [A gateway and a replica that both missed a delete show its lines](bug-cut-off-gateway-shows-deleted-lines.md)
+- [Damage that a node finds as it starts can raise no alert](bug-damage-at-start-raises-no-alert.md)
 - [A delete misses lines that have just passed the retention](bug-delete-misses-expired-lines.md)
 - [A delete or a growth does not wait for nodes that 0.1.0 gave up](bug-delete-misses-nodes-given-up-before-an-upgrade.md)
 - [A given-up node brings back lines that a delete should have removed](bug-delete-undone-by-given-up-node.md)
@@ -112,6 +103,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Lines whose field names seldom repeat run every replica out of memory](bug-distinct-names-kill-nodes.md)
 - [After a loss, answers about later times are complete without the lost lines](bug-doubt-misses-lines-dated-ahead.md)
 - [Searches stay partial after the retention has passed a restore](bug-doubt-outlives-retention.md)
+- [A drain moves a shard to nodes that still refuse searches](bug-drain-outruns-delete-records.md)
 - [A duration named `timeSeconds` is rewritten](bug-duration-taken-for-split-time.md)
 - [The Elasticsearch API confirms deletions and redactions that it does not do](bug-elasticsearch-stubs-confirm.md)
 - [Two empty replicas prove each other, and answer complete with no lines](bug-empty-partner-vouches-for-empty-disk.md)
@@ -122,6 +114,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Moving a wide line to another cluster drops all its fields](bug-export-import-drops-fields.md)
 - [A misplaced shard folder spreads foreign lines to all three copies](bug-foreign-replica-spreads.md)
 - [After control loses its data, a node that stays away can lose its ID](bug-forgotten-node-loses-its-id.md)
+- [An HTTP/2 reader that stops reading is never cut off](bug-frozen-http2-reader-keeps-memory.md)
 - [Writes do not resume after two disks fill, though there is room again](bug-full-disks-block-writes.md)
 - [A gateway that is a second behind leaves just-saved lines out of "the last 30 minutes"](bug-gateway-a-second-behind.md)
 - [A given-up node is released with sound lines in a file that it had set aside](bug-given-up-node-retired-too-soon.md)
@@ -129,10 +122,17 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Hedges triple the load on a slow group of replicas, for good](bug-hedges-bury-slow-group.md)
 - [Lines from a host named `pm-web1` are stored 12 hours ahead](bug-host-named-pm.md)
 - [Clients with no credentials can fill a gateway with half-sent HTTP/2 headers](bug-http2-headers-are-undercounted.md)
+- [An HTTP/2 sender with a backlog stops for 8 s at a time, and so do searches on its connection](bug-http2-sender-deadlocks.md)
+- [A gateway whose disk hangs takes no new map, and honours revoked tokens](bug-hung-disk-stops-a-gateways-maps.md)
+- [A restore that stopped among its deletes is refused when it is run again](bug-interrupted-restore-is-refused.md)
 - [Invalid UTF-8 in a long message comes back changed](bug-invalid-utf8-comes-back-changed.md)
+- [Invalid UTF-8 in a field's name comes back changed](bug-invalid-utf8-in-a-name.md)
 - [Syslog from the host `2001:db8::17` is stored in the year 2001](bug-ipv6-host-is-a-year.md)
 - [A change to parsing makes a keyed retry lose or repeat lines](bug-keyed-cut-moves.md)
+- [`kill -9` of `ship` loses lines of a long compressed or UTF-16 pipe](bug-killed-ship-loses-long-packed-pipe.md)
 - [`kill -9` of `ship` loses lines that it has read from a pipe](bug-killed-ship-loses-piped-lines.md)
+- [`kill -9` of `ship` can lose one read from a socket](bug-killed-ship-loses-socket-read.md)
+- [`kill -9` of `ship` tears the text of a named pipe whose writer stays](bug-killed-ship-tears-named-pipe.md)
 - [The check for leaked goroutines fails by chance on the runtime's own](bug-leak-check-blames-the-runtime.md)
 - [A rebuilt replica is taken for an old copy, and one more hurt disk strands the shard](bug-learner-refutes-a-repair.md)
 - [`overview` and `fields` give too low a count for a level](bug-level-count-too-low.md)
@@ -143,10 +143,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Returning nodes undo a loss that was accepted on an old map, and the lines saved since are deleted](bug-loss-on-a-recovered-map.md)
 - [After every disk is lost, a cluster that had a delete can never be searched again](bug-lost-delete-record-stops-searches.md)
 - [A node's malformed count is a 400 for the client](bug-malformed-count-blames-client.md)
+- [A restored virtual machine goes unnoticed once the batch in the marked position has expired](bug-mark-on-an-expired-position.md)
 - [A member's certificate cannot be revoked](bug-member-cannot-be-revoked.md)
 - [A node that is put back with its memory answers without saved lines](bug-memory-snapshot.md)
+- [A `_bulk` request that includes refused documents is stored again if it is retried elsewhere](bug-merged-bulk-loses-its-key.md)
 - [Lines outlive a new or shorter retention by more than a quarter](bug-merged-lines-outlive-retention.md)
+- [Over HTTP, a message that starts with a far-off date gives that date to its neighbours](bug-message-dates-its-neighbours.md)
 - [Times, levels and wrapped records are misread, and differently by each route](bug-misread-inputs.md)
+- [A loss accepted on a map that missed a growth makes counts too high](bug-missed-growth-counts-retries-twice.md)
 - [A delete with a mistyped path writes its secret to the audit](bug-mistyped-delete-is-audited.md)
 - [A disk that is mounted under a running node has its log overwritten](bug-mount-over-a-running-node.md)
 - [A failure during a move leaves two replicas on one machine, which acknowledges alone](bug-move-shares-a-machine.md)
@@ -161,6 +165,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One paused node makes a shard missing, in a planned move or on a small cluster](bug-one-pause-loses-a-shard.md)
 - [One replica's odd read error fails a write that two others would save](bug-one-replica-fails-a-write.md)
 - [Another cluster's lines come back as a complete answer](bug-other-clusters-node-answers.md)
+- [Without `--state`, another `ship` can end a killed one's text](bug-other-ship-ends-a-spool.md)
 - [After signing out, Back shows the lines again](bug-page-after-sign-out.md)
 - [The page and the terminal show totals and states that are not true](bug-page-and-terminal-mislead.md)
 - [The page's filters fail on a field named `_exists_` or `_missing_`](bug-page-cannot-filter-foreign-names.md)
@@ -173,7 +178,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The page counts one range and lists another](bug-page-wrong-ranges.md)
 - [A pasted option or negative number misses its line after some punctuation](bug-pasted-minus-after-punctuation.md)
 - [Pasted `localhost:8080`, `/api/` and `-5` are read as syntax](bug-pasted-text-is-syntax.md)
+- [A pattern's query gets HTTP 400 if its text closes a slash or quote of the search](bug-patterns-query-is-refused.md)
 - [The test of queries fails by chance on a network with two stars](bug-plain-matcher-knows-one-star.md)
+- [The backup of an earlier cluster brings back an expired secret that was deleted](bug-predecessors-backup-brings-back-a-secret.md)
+- [After a first message that comes in two reads, Python's syslog is held back and glued into one line](bug-python-syslog-is-glued.md)
 - [Python's `SysLogHandler` loses its message's first word to the host](bug-python-syslog-loses-first-word.md)
 - [Quiet senders wait for seconds while others replay a backlog](bug-quiet-senders-wait.md)
 - [A search that reaches past the retention gives no notice](bug-range-past-retention.md)
@@ -195,21 +203,28 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Lines that are restored back from another cluster are counted twice](bug-restore-back-counts-twice.md)
 - [A restore just after a network cut loses lines that are acknowledged later](bug-restore-beside-a-cut.md)
 - [A restore brings back lines that had expired when they were to be deleted](bug-restore-brings-back-expired-secret.md)
+- [A restore counts deleted lines as restored](bug-restore-counts-deleted-lines.md)
 - [A restore deletes the cluster's own lines, and does not say so](bug-restore-deletes-live-lines.md)
 - [After a loss, a restore applies another cluster's deletes unasked](bug-restore-deletes-lost-lines.md)
 - [A backup cannot be restored into its own cluster, if that has gone back to fewer shards](bug-restore-into-own-smaller-cluster.md)
+- [A restore gives a request that was sent again its first arrival, so its lines go early](bug-restore-keeps-first-arrival.md)
 - [`restore` says that it restored lines, and restores none](bug-restore-skips.md)
 - [Setting a retention deletes restored lines without asking](bug-restore-then-retention.md)
 - [A resumed backup keeps lines that were deleted meanwhile](bug-resumed-backup-keeps-deleted-lines.md)
 - [A retention that was turned off comes back and deletes lines](bug-retention-comes-back.md)
+- [A keyed retry that crosses an upgrade can bring back a deleted line](bug-retry-across-upgrade-undoes-delete.md)
+- [A refused request with no key is stored twice if its retry goes to another gateway](bug-retry-at-another-gateway.md)
 - [A retry after the retention is acknowledged, and goes with its first copy, while the horizon lags](bug-retry-beside-lagging-horizon.md)
 - [A late retry is acknowledged, and deleted seconds later](bug-retry-past-horizon.md)
 - [A restored virtual machine that goes on working hides the lines that it lost](bug-revert-outruns-its-mark.md)
 - [A revoked token works again after control loses its data](bug-revocation-is-forgotten.md)
 - [`token revoke` says "Revoked", and the token still works](bug-revoke-confirms-nothing.md)
 - [A revoked sender goes on storing lines](bug-revoked-sender-goes-on.md)
+- [A minority of wrong clocks moves "now"](bug-sample-of-clocks-moves-now.md)
 - [A test of patterns fails by chance, with a count that is too low](bug-search-tests-share-a-port.md)
 - [Legal searches made nodes and gateways run out of memory](bug-searches-fill-memory.md)
+- [An accepted loss is undone by an earlier one that control has missed, if its clock has gone back](bug-second-loss-on-an-earlier-clock.md)
+- [A second restore into a new cluster brings back an expired secret that was deleted](bug-second-restore-forgets-a-delete.md)
 - [Only the first part of a body is stored, under a success reply](bug-second-stream-dropped.md)
 - [One sender gets two shares by using two ports](bug-sender-has-two-names.md)
 - [Half-sent handshakes can fill a gateway through its gRPC, syslog and RELP ports](bug-sender-ports-have-no-memory-rule.md)
@@ -234,13 +249,20 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` reads the files of a tar archive as one text](bug-ship-joins-archived-files.md)
 - [After `kill -9`, `ship` joins a named pipe's new writer to the old one's text](bug-ship-joins-new-writer-to-spool.md)
 - [`ship` repeats a log that is copied and truncated after it has had another name](bug-ship-log-with-a-second-name.md)
+- [`ship` loses generations of a compressed log that rotates during the upgrade from 0.1.0](bug-ship-loses-archive-generations-at-upgrade.md)
 - [`ship` can lose a generation of a crash loop that is compressed twice in quick succession](bug-ship-loses-compressed-crash-loop.md)
+- [`ship --follow` loses a crash loop's generation under logrotate's `extension`](bug-ship-loses-crash-loop-with-extension.md)
+- [`ship` takes a crash loop's generation for a copy of an archive with the same text](bug-ship-loses-generation-equal-to-archive.md)
+- [`ship` reads only the first of several joined tar archives](bug-ship-loses-joined-tars.md)
+- [`ship --follow` skips a crash loop's generation under logrotate's `renamecopy`](bug-ship-loses-renamecopy-generation.md)
+- [`ship` loses what a program writes to its log in a renamed directory](bug-ship-loses-renamed-directory.md)
 - [`ship` loses lines of a log that is written compressed, when it rotates](bug-ship-loses-rotated-live-archive.md)
 - [`ship` sends `app.log.9` before `app.log.10`](bug-ship-misorders-generations.md)
 - [`ship` stores a bzip2 file of a level below 9 as if it were text](bug-ship-misreads-bzip2.md)
 - [Without `--state`, a restarted `ship` may miss its own spool](bug-ship-misses-own-spool.md)
 - [`ship` misses a file that it last saw empty, and that was then written and renamed](bug-ship-misses-renamed-empty-file.md)
 - [`ship` sends nothing if a glob names more files than it may have open](bug-ship-more-files-than-descriptors.md)
+- [On a full disk, `ship` fails at every start and never sends its outbox](bug-ship-never-sends-on-full-disk.md)
 - [`ship` skips a new file's first lines if a deleted file had the same](bug-ship-new-file-takes-dead-cursor.md)
 - [`ship` skips compressed generations after an upgrade, or when a name is widened to a glob](bug-ship-new-glob-hides-generations.md)
 - [`ship` gives the time of shipping to records whose message has a time](bug-ship-overrides-inner-time.md)
@@ -248,8 +270,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` never reads what is written into a preallocated log](bug-ship-passes-zeros-ahead-of-writer.md)
 - [`ship` repeats a log that rotation appends to one archive](bug-ship-repeats-appended-archive.md)
 - [`ship` repeats generations that rotation shifts by copying](bug-ship-repeats-chain-of-copies.md)
+- [`ship` repeats a log whose directory is copied and replaced within one tick of the clock](bug-ship-repeats-directory-swapped-at-once.md)
+- [`ship` repeats the few lines that a directory's copy shares with it](bug-ship-repeats-directory-with-few-times.md)
 - [`ship` repeats a generation that is unpacked just after it was compressed](bug-ship-repeats-freshly-unpacked.md)
+- [`ship --follow` repeats a generation under logrotate's `extension` and a glob](bug-ship-repeats-generation-with-extension.md)
+- [`ship` repeats the logs of a directory that is replaced by its copy, if the old one is kept](bug-ship-repeats-moved-directory.md)
 - [`ship` repeats a log that is copied onto an older file](bug-ship-repeats-overwritten-copy.md)
+- [`ship` repeats a generation that is unpacked under another name before its archive is read](bug-ship-repeats-renamed-unpacked-copy.md)
+- [`ship` repeats a generation of a small archive that is half written when it starts](bug-ship-repeats-small-half-written-archive.md)
 - [`ship` sends a whole log again after the log lost its unsynced end](bug-ship-resends-after-power-loss.md)
 - [`ship --follow` sends a whole log again each time that rsync updates it](bug-ship-resends-rsynced-file.md)
 - [`ship` skips a file because it begins or ends like one that it has sent](bug-ship-skips-files-that-begin-alike.md)
@@ -261,6 +289,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A pipe's spool fills the disk, and then stops every `ship` with that state](bug-ship-spool-jams-full-disk.md)
 - [On SIGTERM, `ship` drops lines that it has read from a pipe](bug-ship-stop-drops-piped-lines.md)
 - [Lines that a second piped `ship` left in its outbox are never sent](bug-ship-strands-piped-lines.md)
+- [`ship` can swap two generations that were last written in one tick of the clock](bug-ship-swaps-tied-generations.md)
 - [`ship` stores a record in the future if it mentions a later date](bug-ship-takes-later-date.md)
 - [`ship` skips a numbered log that is rewritten with its neighbour's text](bug-ship-takes-numbered-twin-for-copy.md)
 - [`ship` repeats a generation that rotation passes through a `.tmp` name](bug-ship-temporary-names.md)
@@ -281,7 +310,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Files with right checksums were taken for damage, or changed before they were refused](bug-sound-bytes-called-damage.md)
 - [A cut that spreads link by link makes control drop healthy replicas](bug-spreading-cut-drops-healthy.md)
 - [While the controller's zone is cut off link by link, one gateway can refuse writes](bug-spreading-cut-stops-a-gateways-writes.md)
+- [After the clocks jump, "now" is the old time for up to 2 s](bug-stale-now-after-a-jump.md)
 - [`status --wait` passes while a refilled node still refuses searches](bug-status-passes-before-delete-records.md)
+- [Stuck relays make searches partial, though every replica can be reached](bug-stuck-relays-look-like-overload.md)
 - [After `accept-loss`, a reboot of the survivor loses most of its lines](bug-survivor-dropped-while-forming.md)
 - [Searches stay partial after nodes restart on each other's addresses](bug-swapped-addresses.md)
 - [`[order=88-4123]` vanishes from the start of a syslog message](bug-syslog-bracket-text-vanishes.md)
@@ -305,10 +336,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A tail with `extract` never gets past a batch that its fields swell](bug-tail-stuck-on-swollen-batch.md)
 - [Beside many small senders, tails deliver a sixth of their lines](bug-tails-beside-small-senders.md)
 - [Over TLS, an export waits an hour on a frozen gateway](bug-tls-export-hangs.md)
+- [Syslog over TLS loses a sender's last lines when it closes the connection](bug-tls-syslog-close-loses-lines.md)
 - [`top` lacks the highest rows, well within the limit on groups](bug-top-misses-spread-groups.md)
+- [After one `token create` on a full disk, tokens cannot be listed or revoked by name](bug-torn-token-list.md)
 - [A complete table may lack its highest rows](bug-truncated-rows-not-highest.md)
 - [A replica stops catching up, and refuses writes, during a shrink or a swap](bug-turn-stays-with-leaving-member.md)
 - [Two old disks give a complete answer without the later lines](bug-two-old-disks.md)
+- [A members' certificate that 0.1.0 replaced cannot be revoked](bug-unnoted-certificate-outlives-revoke.md)
 - [One caller's unread pages made everybody's searches busy](bug-unread-pages-shut-out-others.md)
 - [One bad sector under `map` or `identity` keeps a node down](bug-unreadable-map-stops-node.md)
 - [After an upgrade, nodes that 0.1.0 gave up delete the last copies of lost lines](bug-upgrade-forgets-given-up-nodes.md)

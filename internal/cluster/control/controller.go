@@ -166,6 +166,7 @@ func (c *controller) plan(calls []*adminCall) *shardmap.Map {
 			c.roster.addNewcomers(draft, !c.heardMost)
 		}
 		c.fenceLate(draft)
+		c.noteUnsurveyed(draft)
 		c.advanceGrowth(draft)
 		c.horizon.advance(draft, c.roster.now, c.timeForDeleting)
 		c.member.metrics.observe(view, c.planner)

@@ -56,7 +56,7 @@ type Shard struct {
 	GivenUp []NodeID
 	// Fence is from the last time that the cluster grew.
 	Fence Fence
-	// Strayed, unless 0, is when the shard last took batches by a map that lacked a growth, in Unix nanoseconds.
+	// Strayed, unless 0, is when the shard last took batches by a map that lacked a growth, or that a survey missed, in Unix nanoseconds.
 	Strayed int64
 	// Deletions is how many of the cluster's deletes a replica must hide before it answers.
 	Deletions int

@@ -36,6 +36,23 @@ func (m *Map) FenceLate(s Shard, now int64) Shard {
 	return s
 }
 
+// NoteUnsurveyed marks a shard as strayed if a disk has come back with lost lines that a growth's survey could not see.
+func (s Shard) NoteUnsurveyed(reports Reports) (Shard, bool) {
+	last := s.LastDoubt()
+	// A restore may be all that is left to show of a loss, which can then have come before the fence.
+	fencedSince := s.Fence.Epoch > s.Doubted || s.Fence.Epoch != 0 && last.Reason == RestoreReason
+	if !fencedSince || s.Strayed >= last.Until {
+		return s, false
+	}
+	for _, report := range reports {
+		if report.Unpooled {
+			s.Strayed = last.Until
+			return s, true
+		}
+	}
+	return s, false
+}
+
 func (m *Map) openGrowths() []Growth {
 	if m.LastGrowth().Open() {
 		return m.Growths

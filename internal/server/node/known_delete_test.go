@@ -41,25 +41,43 @@ func (s *shard) loseEveryDisk() (putBack func()) {
 	}
 }
 
+// resendAcrossALossAndAGrowth returns what puts a lost disk back, and what checks a count of the lines that were sent again.
+func (s *shard) resendAcrossALossAndAGrowth() (putBack func(), checkCount func() error) {
+	const requests = 20
+	ahead := time.Now().Add(time.Hour)
+	send := func() {
+		for i := range requests {
+			s.Ingest(client.IngestRequest{Body: fmt.Appendf(nil, `{"time":%q,"message":"ahead"}`, client.Time(ahead)), Key: fmt.Sprint("ahead ", i)})
+		}
+	}
+	send()
+	putBack = s.loseEveryDisk()
+	s.succeed("admin", "shards", "4", "--yes")
+	send()
+	return putBack, func() error {
+		s.awaitLines(client.SearchRequest{Query: "line"}, s.saved, api.Complete)
+		count, err := s.Client().Count(s.t.Context(), client.CountRequest{Query: "ahead", To: client.Time(ahead.Add(time.Hour)), Timeout: time.Minute})
+		if err == nil && (count.Total != requests || count.Summary.Status != api.Complete) {
+			return fmt.Errorf("%d lines are counted as %+v", requests, count)
+		}
+		return err
+	}
+}
+
 func TestADiskThatIsPutBackDoublesNoCount(t *testing.T) {
+	putBack, checkCount := startShard(t).resendAcrossALossAndAGrowth()
+	putBack()
+	clustertest.Eventually(t, "a right count", checkCount)
+}
+
+func TestADiskThatIsPutBackDoublesNoCountBeforeControlHearsOfIt(t *testing.T) {
 	known.Bug(t, "bug-disk-put-back-doubles-a-count.md", func(t *testing.T) {
 		s := startShard(t)
-		const requests = 20
-		ahead := time.Now().Add(time.Hour)
-		send := func() {
-			for i := range requests {
-				s.Ingest(client.IngestRequest{Body: fmt.Appendf(nil, `{"time":%q,"message":"ahead"}`, client.Time(ahead)), Key: fmt.Sprint("ahead ", i)})
-			}
-		}
-		send()
-		putBack := s.loseEveryDisk()
-		s.succeed("admin", "shards", "4", "--yes")
-		send()
+		putBack, checkCount := s.resendAcrossALossAndAGrowth()
+		s.control((*clustertest.Member).Pause)
 		putBack()
-		s.awaitLines(client.SearchRequest{Query: "line"}, s.saved, api.Complete)
-		count, err := s.Client().Count(t.Context(), client.CountRequest{Query: "ahead", To: client.Time(ahead.Add(time.Hour)), Timeout: time.Minute})
-		if err != nil || count.Total > requests {
-			t.Errorf("%d lines are counted as %+v, %v", requests, count, err)
+		if err := checkCount(); err != nil {
+			t.Error(err)
 		}
 	})
 }

@@ -20,6 +20,7 @@ The arrival alone was not enough either: a test with a late batch in the marked 
 
 **Cost.** A mark grows by 4 or 5 bytes, in bits that earlier builds ignore, and a confirmation by 6. The replica's record has one more field. Marks that pass through an earlier build lose the arrival.
 The arrival is rounded down by up to 4.3 s, so a mark stops counting that long before its batch may expire. A replica that has been unable to pull from a fellow member for a whole retention
-may prove itself again needlessly, and then waits for that member. Speed was not measured.
+may prove itself again needlessly, and then waits for that member.
+`BenchmarkBarrier` took 12.7, 13.1 and 13.8 µs at 0701e2b, and 13.2, 14.1 and 13.8 µs at 0f0857b, in alternate runs.
 
 **Test.** In `internal/replication/replica`: `TestRevertedMemoryWhoseMarkedPositionHasExpiredGivesNoWrongAnswer`, `TestAGatewaysMarkOutlivesTheBatchThatItSaved`, and those named `TestAPeersMarkOf…` and `TestAMarkOfAPositionThat…`.

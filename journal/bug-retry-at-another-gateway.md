@@ -36,5 +36,7 @@ The build before stored 209 twice. With control also killed in each pause, 89 we
 **Cost.** Two new messages on the control lane, which are sent only to members that say they take them. A refusal of a write that was sent waits for one round trip through control, and at most 0.5 s.
 Its retry elsewhere waits for another, and up to 2 s beside a frozen gateway. For up to 20 minutes after any such refusal, every gateway hashes each unkeyed request, and each document with an `_id`.
 A gateway that has just started holds unkeyed requests for up to 1 s if control is down. About 30 MiB more at a gateway, and 16 MiB at the controller.
+Every unkeyed chunk's times and sizes are hashed. `BenchmarkRequest` on plain lines, averaged over six protocols and run in turns, took 622, 678 and 759 ns a line at 5369d50, and 715, 814 and 759 at 6b4673e.
+The medians differ by 12%, and the ranges overlap.
 
 **Test.** `internal/write/intake/peers_test.go`, and on real processes `TestARefusedRequestIsStoredOnceThoughItsGatewayDoesNotGetTheRetry` in `internal/server/gateway`.

@@ -30,7 +30,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		"early-ack":       {"full-disk/all-but-one-node", judge.Durable},
 		"unsynced-ack":    {"slow-disk/all-nodes", judge.Durable},
 		"no-fsync":        {"power-loss/everything", judge.Present}, // or the gateways would notice the rollback
-		"skipped-barrier": {"lose/lagging-survivor", judge.Present},
+		"skipped-barrier": {"lose/briefly-lagging-survivor", judge.Present},
 		"duplicate":       {"kill/gateway", judge.Once},
 		"reorder":         {"kill/node", judge.Ordered},
 		"late-reply":      {"pause/all-nodes", judge.Deadline},

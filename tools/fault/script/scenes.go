@@ -86,7 +86,11 @@ func allScenes() (scenes []Scene) {
 		Scene{Name: "storm/anywhere", weight: 12, isolated: true, play: func(d *Director) { d.storm(d.some(5, d.Members)) }},
 		Scene{Name: "storm/one-shard", weight: 12, isolated: true, play: func(d *Director) { d.storm(append(d.replicas(), oneControl.pick(d)...)) }},
 		Scene{Name: "storm/control", weight: 6, isolated: true, play: func(d *Director) { d.storm(d.some(3, d.controls())) }},
-		Scene{Name: "lose/lagging-survivor", weight: 6, isolated: true, play: (*Director).loseOneCopy},
+		Scene{Name: "lose/lagging-survivor", weight: 6, isolated: true, play: func(d *Director) { d.loseOneCopy(hold, emptyDisk, oldDisk) }},
+		// The cut ends before control drops the lagging replica, so that only a barrier keeps it from answering.
+		Scene{Name: "lose/briefly-lagging-survivor", weight: 3, isolated: true, play: func(d *Director) {
+			d.loseOneCopy(func(*rand.Rand) time.Duration { return 0 }, emptyDisk)
+		}},
 		// These take all the CPU that they can get, so "*/*" leaves them out.
 		overload("ingest", rig.Node, lasting, (*traffic.Traffic).FloodWrite),
 		overload("ingest", rig.Gateway, lasting, (*traffic.Traffic).FloodWrite),
@@ -184,14 +188,14 @@ func (d *Director) storm(victims members) {
 
 // loseOneCopy wipes one of two replicas that alone have the newest lines, and
 // keeps the other away while the first and the lagging third are together.
-func (d *Director) loseOneCopy() {
+func (d *Director) loseOneCopy(lag func(*rand.Rand) time.Duration, losses ...harm) {
 	replicas := d.replicas()
 	d.allowOutage()
 	heal := sync.OnceFunc(cut.apply(&harming{Director: d, victims: replicas[:1]}))
 	defer d.fault("cut %v", replicas[:1])()
-	d.sleep(time.Second + hold(d.r))
+	d.sleep(time.Second + lag(d.r))
 	d.inflict(pick(d.r, kill, pause), replicas[1:2], d.r, func() {
-		d.inflict(pick(d.r, emptyDisk, oldDisk), replicas[2:], d.r, heal)
+		d.inflict(pick(d.r, losses...), replicas[2:], d.r, heal)
 		d.sleep(time.Second + hold(d.r))
 	})
 }

@@ -8,10 +8,10 @@ State: fixed
 
 **Cause.** JSON cannot carry such bytes, and `quoted` spells only values. Its own keys are the changed names.
 
-**Fix.** A line's `quoted_names` spells each such name, and ingest reads it back from an export. A key that would be another field's gets a number.
+**Fix.** A line's `quoted_names` spells each such name, and ingest reads it back from an export. A key that would be another field's gets a number. The page's filters use that spelling; without it they found nothing.
 
 **What stays.** The list of a range's field names still has U+FFFD for such bytes. Any line with the field gives the spelling.
 
 **Cost.** A new member in the lines that have such a name.
 
-**Test.** `TestFieldNamesThatDifferInInvalidBytesComeBackDifferent` and `TestAnExportKeepsNamesThatAreNotUTF8` in `cmd/shardlight`.
+**Test.** `TestFieldNamesThatDifferInInvalidBytesComeBackDifferent` and `TestAnExportKeepsNamesThatAreNotUTF8` in `cmd/shardlight`, and `TestAFieldWhoseNameIsNotUTF8CanBeFiltered` in `web`.

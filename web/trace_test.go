@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardlight/shardlight/client"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
 )
 
@@ -49,6 +50,19 @@ func TestAFieldWithTheNameOfOtherSyntaxCanBeFiltered(t *testing.T) {
 		b.expect(".extent", "All 2 lines")
 		b.click(".rows .row", "odd")
 		b.click(".detail button", "Only "+name)
+		b.expect(".extent", "1 line")
+	}
+}
+
+func TestAFieldWhoseNameIsNotUTF8CanBeFiltered(t *testing.T) {
+	c := clustertest.Start(t, clustertest.Options{Nodes: 3})
+	start := `{"time":"` + time.Now().Add(-time.Minute).Format(time.RFC3339) + `",`
+	c.Ingest(client.IngestRequest{Key: "k", Body: []byte(start + "\"message\":\"odd\",\"caf\xe9\":1}\n" + start + "\"message\":\"other\",\"caf\xe8\":1}\n")})
+	for _, button := range []string{"Only caf", "Every line with this caf"} {
+		b := openBrowser(t, c.URL()+patient+"&q=*")
+		b.expect(".extent", "All 2 lines")
+		b.click(".rows .row", "odd")
+		b.click(".detail button", button)
 		b.expect(".extent", "1 line")
 	}
 }

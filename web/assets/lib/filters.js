@@ -39,11 +39,12 @@ export const spellName = (name) => (/^[A-Za-z_@][\w.-]*$/.test(name) && !foreign
  * @param {string} name
  * @param {string} value
  * @param {string} [quoted] the gateway's spelling of a value that is not UTF-8
+ * @param {string} [quotedName] its spelling of such a name
  */
-export function equals(name, value, quoted) {
+export function equals(name, value, quoted, quotedName) {
   // Unquoted, a term with these names or a second colon can read as pasted text.
   const scheme = /^(mailto|urn|jdbc)$/.test(name);
-  const field = scheme ? quote(name) : spellName(name);
+  const field = quotedName ?? (scheme ? quote(name) : spellName(name));
   if (!fitsInQuery(value, quoted)) {
     const [start] = value.slice(0, startLength).split(/[\ufffd\p{Surrogate}]/u);
     return start === '' ? `${field}:*` : `${field}:${quote(start)}*`;

@@ -1,6 +1,6 @@
 // The API's shapes. openapi.yaml describes each member.
 
-/** @typedef {{id: string, shard: number, time: string, message: string, fields: Record<string, string>, quoted?: Record<string, string>}} Line */
+/** @typedef {{id: string, shard: number, time: string, message: string, fields: Record<string, string>, quoted?: Record<string, string>, quoted_names?: Record<string, string>}} Line */
 /** @typedef {{shard: number, reason: string, doubt?: boolean}} Missing */
 /** @typedef {{message: string, query?: string}} Hint */
 /** @typedef {{node: string, start_ms: number, end_ms: number, hedge?: boolean, outcome: string, reason?: string}} Attempt */

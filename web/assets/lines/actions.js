@@ -25,10 +25,11 @@ export function mention(text) {
  * @param {string} name
  * @param {string} value
  * @param {string} [quoted]
+ * @param {string} [quotedName]
  */
-export function termFor(name, value, quoted) {
+export function termFor(name, value, quoted, quotedName) {
   if (!fitsInQuery(value, quoted)) mention('This value is too long for a query, so the filter has only its start.');
-  return equals(name, value, quoted);
+  return equals(name, value, quoted, quotedName);
 }
 
 /**
@@ -72,20 +73,20 @@ export async function narrow(terms, changes = {}) {
  * @param {string} name
  * @param {string} value
  * @param {string} [quoted]
- * @param {boolean} [exclude]
  */
-export const filterBy = (name, value, quoted, exclude = false) => narrow((exclude ? '-' : '') + termFor(name, value, quoted));
+export const filterBy = (name, value, quoted) => narrow(termFor(name, value, quoted));
 
 /**
  * @param {string} name
  * @param {string} value
  * @param {string} [quoted]
+ * @param {string} [quotedName]
  */
-export function filterButtons(name, value, quoted) {
+export function filterButtons(name, value, quoted, quotedName) {
   const term = `${brief(name, 40)} ${brief(value, 40)}`;
   return [
-    iconButton('plus', `Only ${term}`, () => filterBy(name, value, quoted)),
-    iconButton('minus', `Exclude ${term}`, () => filterBy(name, value, quoted, true)),
+    iconButton('plus', `Only ${term}`, () => narrow(termFor(name, value, quoted, quotedName))),
+    iconButton('minus', `Exclude ${term}`, () => narrow(`-${termFor(name, value, quoted, quotedName)}`)),
   ];
 }
 

@@ -35,7 +35,7 @@ const following = new Latest();
 async function follow(line, name, range) {
   const [signal, from] = [following.next(), state.line];
   try {
-    const q = await queryForAll(line, name, termFor(name, line.fields[name], line.quoted?.[name]), signal);
+    const q = await queryForAll(line, name, termFor(name, line.fields[name], line.quoted?.[name], line.quoted_names?.[name]), signal);
     if (state.line === from) go({ q, first: 'oldest', live: '', line: '', ...range });
   } catch (error) {
     if (!signal.aborted) mention(messageOf(error));
@@ -128,7 +128,8 @@ export class Detail {
     return h('div', value.includes('\n') || value.length > 120 ? 'long' : value.length > 28 ? 'own-row' : '',
       h('dt', {}, brief(name)),
       h('dd', {}, this.#text(name, value, 'value')),
-      h('dd', 'tools', filterButtons(name, value, line.quoted?.[name]), name === 'level' ? h('span', 'icon-button') : columnButton(name),
+      h('dd', 'tools', filterButtons(name, value, line.quoted?.[name], line.quoted_names?.[name]),
+        name === 'level' ? h('span', 'icon-button') : columnButton(name),
         iconButton('search', `Every line with this ${brief(name, 40)}, oldest first`, () => follow(line, name))));
   }
 

@@ -62,7 +62,7 @@ func TestPage(t *testing.T) {
 		b.click(".rows .row", "order 88-4123")
 		b.click(".detail button", "Whole trace")
 		b.expect(".extent", "All 3 lines")
-		if q := b.query(); q != `*"t1"* | logfmt | where trace_id:=t1` {
+		if q := b.query(); !strings.HasPrefix(q, `*"t1"* |`) || !strings.HasSuffix(q, "| logfmt | where trace_id:=t1 OR stored_trace_id:=t1") {
 			t.Errorf("a stored field is followed by %s", q)
 		}
 	})

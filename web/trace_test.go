@@ -11,7 +11,7 @@ import (
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
 )
 
-// The clicked line stores its trace's ID. Two others have it only in their text.
+// The clicked line stores its trace's ID. Two others have it only in their text, and one stores it and names another.
 func TestWholeTraceKeepsAStageThatOtherLinesNeed(t *testing.T) {
 	c := clustertest.Start(t, clustertest.Options{Nodes: 3})
 	at := time.Now().Add(-time.Minute)
@@ -20,6 +20,7 @@ func TestWholeTraceKeepsAStageThatOtherLinesNeed(t *testing.T) {
 		{"message": "connecting", "host": "web", "args": "host=db"},
 		{"message": "declined", "args": "trace_id=A1"},
 		{"message": "refunded", "args": "trace_id=A11"},
+		{"message": "enqueued", "trace_id": "A1", "args": "trace_id=B2"},
 		{"message": "paid", "args": "trace_id=A1"},
 	} {
 		r["time"] = at.Add(time.Duration(i) * time.Second)
@@ -36,7 +37,7 @@ func TestWholeTraceKeepsAStageThatOtherLinesNeed(t *testing.T) {
 		b = b.newTab(c.URL() + patient + "&q=" + url.QueryEscape("created | "+stage))
 		b.click(".rows .row", "created")
 		b.click(".detail button", "Whole trace")
-		b.expect(".extent", "All 3 lines")
+		b.expect(".extent", "All 4 lines")
 		b.expect(".rows .row", "declined")
 	}
 }

@@ -2,7 +2,7 @@
 
 import { go, onShow, state } from '../app/state.js';
 import { ask, collect, Latest, messageOf } from '../lib/api.js';
-import { equals, fitsInQuery } from '../lib/filters.js';
+import { equals, fitsInQuery, spellName } from '../lib/filters.js';
 import { brief } from '../lib/text.js';
 import { iconButton, toast } from '../lib/widgets.js';
 import { columns, toggleColumn } from './columns.js';
@@ -46,11 +46,16 @@ export async function queryForAll(line, name, term, signal) {
   const { making } = await ask('parse', { q: state.q, making: name }, signal);
   if (!making) return term;
   const { lines: [stored] } = await collect('context', { id: line.id, time: line.time, before: 0, after: 0 }, signal);
-  const value = line.fields[name];
-  if (stored?.fields[name] !== value) return `${making} | where ${term}`;
-  if (scopeFields.includes(name)) return term;
-  // Such a value is written as it is, so the stages need to read only the lines that contain it.
-  return `${/^[\w-]{1,200}$/.test(value) ? `*"${value}"*${making.slice('*'.length)}` : making} | where ${term}`;
+  const value = line.fields[name], isStored = stored?.fields[name] === value;
+  const isLong = !fitsInQuery(value.repeat(8)); // It would not fit twice, and is no ID.
+  if (isStored && (isLong || scopeFields.includes(name))) return term;
+  if (isLong) return `${making} | where ${term}`;
+  // A plain value is written as it is, so the stages need to read only the lines that contain it.
+  const lines = isStored && /^[\w-]+$/.test(value) ? `*"${value}"*` : '*';
+  // What a stage makes replaces the stored field, so a copy of that is tested too.
+  const copy = `stored_${name.replace(/\W/g, '_')}`;
+  const copying = `| extract /(?s)(?P<${copy}>.+)/ from ${line.quoted_names?.[name] ?? spellName(name)}`;
+  return `${lines} ${copying}${making.slice('*'.length)} | where ${term} OR ${equals(copy, value, line.quoted?.[name])}`;
 }
 
 /**

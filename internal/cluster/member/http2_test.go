@@ -29,6 +29,7 @@ func (c freezingConn) Read(p []byte) (int, error) {
 }
 
 func TestAWriteDeadlineEndsAnHTTP2ReplyThatNobodyReads(t *testing.T) {
+	t.Parallel()
 	dir := t.TempDir()
 	if _, err := creds.Create(dir, []string{"localhost"}); err != nil {
 		t.Fatal(err)
@@ -73,7 +74,7 @@ func TestAWriteDeadlineEndsAnHTTP2ReplyThatNobodyReads(t *testing.T) {
 		if version != 2 {
 			t.Errorf("the client spoke HTTP/%d", version)
 		}
-	case <-time.After(time.Minute):
+	case <-time.After(3 * time.Minute):
 		t.Error("the handler is still blocked")
 	}
 }

@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** The last batches read from the dead log lie past every survivor's cursor into it, so they never settle. The burst pushed them out of the list, and their span of timestamps stayed in doubt.
 
-**Fix.** A flood spares the oldest 2,048 unsettled batches of logs that the tail has left. They stay listed, so nothing is in doubt.
+**Fix.** A flood spares the oldest 2,048 unsettled batches of logs that the tail has left, [unless the present log is known to hold them](bug-restart-makes-tail-drop-late-lines.md). They stay listed, so nothing is in doubt.
 A survivor could instead name the listed batches that it passes over, but it passes over only those beyond the tail's mark.
 
 **Cost.** They take up to a quarter of the list's room. Any more are forgotten as before.

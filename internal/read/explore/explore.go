@@ -20,7 +20,7 @@
 // That memory is bounded. A batch is settled once the log being read has held it
 // for 8 s, and a peer has copied it. It may then be forgotten, and is known only as part of that log's prefix,
 // and of a span of timestamps. Each replica can say by which position it held such
-// a prefix. It stores no batch twice, so whatever lies past that is new, however late
+// a prefix, even across restarts of either. It stores no batch twice, so whatever lies past that is new, however late
 // or often it was sent. If no replica remembers the prefix, the end of a log that
 // has passed a barrier since takes its place, as that log has every batch that two replicas held.
 // Batches that a flood pushed out before they settled get no such new place, so a flood spares those of a log that the tail has left.

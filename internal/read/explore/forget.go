@@ -20,7 +20,8 @@ const (
 	// strayBatches is how many strays a flood cannot push out of the lists.
 	strayBatches = 2048
 	// maxForgotten bounds the logs by which a shard's other batches of one kind are known.
-	maxForgotten = 4
+	// It allows for three replicas that restart twice before anything settles.
+	maxForgotten = 9
 	// Those dated ahead have up to aheadSpans for each log, where they lie over aheadSpansApart from each other.
 	aheadSpans, aheadSpansApart = 4, time.Minute
 )
@@ -192,10 +193,10 @@ func (p *progress) cutLongest(now int64) {
 	}
 }
 
-// isStray reports whether a batch has yet to settle in a log that the tail has left.
+// isStray reports whether a batch has yet to settle in a log that the tail has left, and the one that it reads is not known to hold it.
 // If that log is gone it never will, and to forget it would leave its timestamp in doubt for good.
 func (s *shardProgress) isStray(b shownBatch) bool {
-	return !b.settled && b.from.Incarnation != 0 && len(s.marks) > 0 && b.from.Incarnation != s.marks[0].Incarnation
+	return !b.settled && b.from.Incarnation != 0 && len(s.marks) > 0 && b.from.Incarnation != s.marks[0].Incarnation && !b.from.Within(s.held)
 }
 
 // keepNearest keeps the n chosen batches whose timestamps are nearest to now, and forgets the other chosen ones.

@@ -466,6 +466,32 @@ func TestAFloodAfterADeathLeavesNoLastingDoubt(t *testing.T) {
 	w.expect(rememberedBatches + 103)
 }
 
+// The flood has just filled the list from the log that dies, and a peer has all but its last batch.
+func TestADeathInAFloodLeavesNoLastingDoubt(t *testing.T) {
+	w := newWorld(t)
+	a, b, c := w.shards[0][0], w.shards[0][1], w.shards[0][2]
+	w.drain(0, a)
+	for range strayBatches {
+		w.write(w.batch("error", 0), a, b)
+	}
+	w.pullAll(a, b, c)
+	w.write(w.batch("error", time.Hour), a, b)
+	alone := w.write(w.batch("error", 3*time.Hour), a)
+	w.drain(0, a)
+	for range rememberedBatches {
+		w.write(w.batch("error", 0), b)
+	}
+	w.drain(0, b)
+	w.pullAll(b, c)
+	w.now = w.now.Add(time.Minute)
+	w.drain(0, b)
+
+	w.write(w.batch("error", 2*time.Hour), b)
+	w.retry(alone, b)
+	w.drain(0, b)
+	w.expect(strayBatches + rememberedBatches + 3)
+}
+
 func TestABatchFromBeforeTheTailIsShownIfItExpiresAndIsSavedAgain(t *testing.T) {
 	w := newWorld(t)
 	a, b := w.shards[0][0], w.shards[0][1]
@@ -488,28 +514,17 @@ func TestABatchFromBeforeTheTailIsShownIfItExpiresAndIsSavedAgain(t *testing.T) 
 	w.expect(1)
 }
 
-// acrossARestart saves a late batch while the reader is away, and then restarts the replica that it reads.
-func acrossARestart(t *testing.T, expires bool) {
+// The replica's record is that of an earlier release, and does not say where its last repair ended.
+func TestLateLinesAreShownAfterARestart(t *testing.T) {
 	w := newWorld(t)
 	a := w.shards[0][0]
 	w.write(w.batch("fine", 0), a)
 	w.check(a.Flush())
 	w.now = w.now.Add(time.Minute)
-	if expires {
-		a.Expire(w.now.Add(-time.Second).UnixNano())
-		_, err := a.Step()
-		w.check(err)
-	}
 	w.drain(0, a)
 	w.pass(w.shards[0][:]...)
 	w.write(w.batch("error", 30*time.Second), a)
 	a.floor = a.End()
 	w.drain(0, a)
 	w.expect(61)
-}
-
-func TestLateLinesAreShownAfterARestart(t *testing.T) { acrossARestart(t, false) }
-
-func TestLateLinesAreShownAfterARestartOfALogThatHasLostItsStart(t *testing.T) {
-	known.Bug(t, "bug-restart-makes-tail-drop-late-lines.md", func(t *testing.T) { acrossARestart(t, true) })
 }

@@ -56,6 +56,8 @@ type shardProgress struct {
 	lossEpoch shardmap.Epoch
 	// caughtUp is a time, in whole seconds, such that the tail has passed what had arrived by then. It is 0 if unknown.
 	caughtUp int64
+	// held is the latest reply's Held. It is not part of the cursor.
+	held []msg.Cursor
 }
 
 type shownBatch struct {
@@ -114,7 +116,7 @@ func (p *progress) advance(shard line.ShardID, m *msg.Tailed, now int64, q *inqu
 		return nil, gapLoss, true
 	}
 	gap = cmp.Or(m.Gap, s.catchUp(m, now))
-	s.marks = m.Marks
+	s.marks, s.held = m.Marks, m.Held
 	for _, passed := range m.Passed {
 		passed.At = now
 		s.forget(passed)

@@ -50,7 +50,7 @@ type logMapping interface {
 	Held(time.Duration) []msg.Cursor
 }
 
-// holding is logs.Holding, which allows for a repair before the replica's last start.
+// holding is logs.Holding, which allows for a repair before the replica's first milestone.
 // A prefix of the log itself needs no such allowance while all of its batches are in their places.
 func holding(log *store.Snapshot, logs logMapping, prefix msg.Cursor) (by line.Pos, known bool) {
 	by, known = logs.Holding(prefix)
@@ -118,9 +118,10 @@ func (j *tailJob) Step() (msg.Reply, error) {
 	j.reply.Matching = j.slow != nil && !j.slow.finished && j.lines == 0
 	j.park() // before the reply, which the next round follows closely
 	j.reply.Marks, j.reply.Horizon = j.marks(), j.log.Store().Horizon()/millisecond
+	j.reply.Held = append(j.logs.Held(0), j.reply.Marks[0])
 	// While the tail is behind, its other marks stand still, so all is worth remembering.
 	if !j.reply.More {
-		j.reply.Settled, j.reply.Held = j.logs.Held(rememberFor), append(j.logs.Held(0), j.reply.Marks[0])
+		j.reply.Settled = j.logs.Held(rememberFor)
 	}
 	return &j.reply, nil
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/pb"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
@@ -15,12 +16,16 @@ const (
 	// moved, and keeps the last maxMilestones: about 100 KB.
 	milestoneInterval = time.Second
 	maxMilestones     = 600
-	// maxHeld is enough cursors for two peers, each in three incarnations.
-	maxHeld = 6
+	// The record keeps up to storedMilestones of them, each at least twice as old as the one after it.
+	storedMilestones = 8
+	// maxHeld is enough cursors for two peers, each in four incarnations.
+	maxHeld = 8
+	// A listing tells of up to toldRuns earlier incarnations.
+	toldRuns = 2
 )
 
-// milestones say how much of its peers' logs a log held as it grew. They are only
-// in memory, and begin when the replica is proven, after a start or a repair.
+// milestones say how much of its peers' logs a log held as it grew. They begin when
+// the replica is first proven, and again after a repair. The floor and a few of them outlast a restart.
 type milestones struct {
 	// floor is where the log ended then. Batches that were lost and fetched
 	// again lie before it, at new positions.
@@ -33,15 +38,59 @@ type milestones struct {
 // milestone says that the log up to end has every batch of the prefixes in held.
 type milestone struct {
 	at   time.Time
+	run  msg.Incarnation // the replica's own, then
 	end  line.Pos
 	held []msg.Cursor
 }
 
+// walk has the record's fields.
+func (h *milestones) walk(c *pb.Codec) {
+	pb.Uint(c, 26, &h.floor)
+	list := &h.list
+	if !c.Decoding() {
+		list = new(h.thinned())
+	}
+	pb.Structs(c, 27, list)
+}
+
+// thinned returns the milestones that are stored.
+func (h *milestones) thinned() (kept []milestone) {
+	var due time.Duration
+	for _, m := range slices.Backward(h.list) {
+		if age := h.list[len(h.list)-1].at.Sub(m.at); age >= due && len(kept) < storedMilestones {
+			kept, due = append(kept, m), max(2*age, 2*milestoneInterval)
+		}
+	}
+	slices.Reverse(kept)
+	return kept
+}
+
+// notAfter dates stored milestones no later than now, in case the clock has gone back.
+func (h *milestones) notAfter(now time.Time) {
+	for i := range h.list {
+		h.list[i].at = now.Add(-max(now.Sub(h.list[i].at), 0))
+	}
+}
+
+func (m *milestone) Walk(c *pb.Codec) {
+	at := m.at.UnixMilli()
+	pb.Int(c, 1, &at)
+	if c.Decoding() {
+		m.at = time.UnixMilli(at)
+	}
+	pb.Uint(c, 2, &m.end)
+	pb.Structs(c, 3, &m.held)
+	pb.Uint(c, 4, &m.run)
+}
+
 // milestone describes the log as it is now.
 func (r *Replica) milestone() milestone {
-	m := milestone{at: r.now, end: r.end}
+	m := milestone{at: r.now, run: r.chain.last(), end: r.end}
 	for _, node := range slices.Sorted(maps.Keys(r.whole)) {
 		m.held = append(m.held, r.whole[node])
+	}
+	for _, p := range r.peers {
+		m.held = append(m.held, p.earlier...)
 	}
 	if n := len(r.history.list); n > 0 {
 		for _, old := range r.history.list[n-1].held {
@@ -63,10 +112,36 @@ func (r *Replica) passMilestone() {
 	m := r.milestone()
 	if n == 0 {
 		h.floor = m.end
-	} else if last := h.list[n-1]; last.end == m.end && slices.Equal(last.held, m.held) {
+	} else if last := h.list[n-1]; last.run == m.run && last.end == m.end && slices.Equal(last.held, m.held) {
 		return
 	}
 	h.list = append(h.list[max(0, n+1-maxMilestones):], m)
+}
+
+// earlierRuns is as msg.Listing's Earlier. It goes back no further than the last repair, which moved batches.
+func (r *Replica) earlierRuns(through line.Pos) (prefixes []msg.Cursor) {
+	for _, run := range slices.Backward(r.chain[max(0, len(r.chain)-1-toldRuns) : len(r.chain)-1]) {
+		if r.lost || run.incarnation < r.repaired || run.incarnation <= r.damagedIn {
+			break
+		}
+		prefixes = append(prefixes, r.chain.prefix(run.incarnation, through))
+	}
+	return prefixes
+}
+
+// noteEarlierRuns takes a listing that is now in the log.
+func (p *peer) noteEarlierRuns(m *msg.Listing) {
+	if len(m.Earlier) > 0 {
+		p.earlier = nil
+	}
+	for _, run := range m.Earlier {
+		p.earlier = append(p.earlier, msg.Cursor{Incarnation: run.Incarnation, Pos: min(run.Pos, m.Through.Pos)})
+	}
+}
+
+// prefix returns the part of an incarnation's log that lies in the present one up to a position.
+func (c chain) prefix(of msg.Incarnation, through line.Pos) msg.Cursor {
+	return msg.Cursor{Incarnation: of, Pos: c.resume(msg.Cursor{Incarnation: of, Pos: through})}
 }
 
 // notePeerHolds takes a peer's word that it holds the log up to a position.
@@ -134,11 +209,13 @@ func (p LogMapping) Held(age time.Duration) []msg.Cursor {
 		if p.present.at.Sub(m.at) < age || age > 0 && m.end > p.history.copied {
 			continue
 		}
+		// Peers know best the incarnation of that time, so it comes first.
 		var held []msg.Cursor
-		for _, l := range slices.Backward(p.chain[max(0, len(p.chain)-maxHeld):]) {
-			own := msg.Cursor{Incarnation: l.incarnation, Pos: m.end}
-			own.Pos = p.chain.resume(own)
+		if own := p.chain.prefix(m.run, m.end); own.Pos == m.end && m.run != p.chain.last() && p.chain.index(m.run) >= 0 {
 			held = append(held, own)
+		}
+		for _, l := range slices.Backward(p.chain[max(0, len(p.chain)-maxHeld):]) {
+			held = append(held, p.chain.prefix(l.incarnation, m.end))
 		}
 		return append(held, m.held...)
 	}

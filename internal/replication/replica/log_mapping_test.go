@@ -76,3 +76,101 @@ func TestOnlyWhatAPeerHasCopiedIsHeldForLong(t *testing.T) {
 		t.Errorf("peers have copied up to %d, and the log has long held %v", end, held)
 	}
 }
+
+// No peer pulls between the last batch of a run and its restart.
+func TestEveryReplicaPlacesEveryLogAfterRollingRestarts(t *testing.T) {
+	w := filledWorld(t, 10)
+	ids := []shardmap.NodeID{a, b, c}
+	last := map[msg.Cursor]*line.Batch{}
+	for range 3 {
+		for i, id := range ids {
+			incarnation := w.place(id).Incarnation()
+			batch := w.save(id, ids[(i+1)%3])
+			last[msg.Cursor{Incarnation: incarnation, Pos: w.nodes[id].store.End()}] = batch
+			w.stopAndStart(id)
+			w.run(1200 * time.Millisecond)
+		}
+	}
+	w.run(5 * time.Second)
+	later := w.save(a, b, c)
+	for _, id := range ids {
+		place, store := w.place(id), w.nodes[id].store
+		laterPos, _ := store.Find(later.BatchRef)
+		for prefix, batch := range last {
+			by, known := place.Holding(prefix)
+			if pos, _ := store.Find(batch.BatchRef); !known || pos == 0 || pos > by || laterPos <= by {
+				t.Errorf("node %d holds %v by %d (known: %v), with its last batch at %d and a later one at %d", id, prefix, by, known, pos, laterPos)
+			}
+		}
+		if place.Held(8*time.Second) == nil {
+			t.Errorf("node %d has held nothing for long", id)
+		}
+	}
+}
+
+// stopAndStart restarts a node gracefully.
+func (w *world) stopAndStart(id shardmap.NodeID) {
+	w.nodes[id].replica.Stop()
+	w.run(100 * time.Millisecond)
+	w.reboot(id)
+}
+
+func TestWhatSettlesJustAfterARestartIsLongKnownToPeers(t *testing.T) {
+	w := filledWorld(t, 10)
+	w.run(time.Minute)
+	recent := w.save(a, b, c)
+	w.stopAndStart(a)
+	w.place(b)
+	w.run(4 * time.Second) // for a peer to say what it has copied
+	settled := w.place(a).Held(8 * time.Second)
+	if settled == nil {
+		t.Fatal("nothing has settled")
+	}
+	pos, _ := w.nodes[b].store.Find(recent.BatchRef)
+	if by, known := w.place(b).Holding(settled[0]); !known || by >= pos {
+		t.Errorf("a peer holds %v by %d (known: %v), and has a recent batch at %d", settled[0], by, known, pos)
+	}
+}
+
+func TestARestartPutsNoPositionInDoubt(t *testing.T) {
+	for _, hole := range []string{"expiry", "repair"} {
+		t.Run(hole, func(t *testing.T) {
+			w := filledWorld(t, 40)
+			if hole == "repair" {
+				w.damage(a)
+				w.expectRead(a, msg.ReasonUnproven)
+				w.awaitHealthy()
+			} else {
+				w.run(time.Minute)
+				w.expireThrough(w.save(a, b, c), a, b, c)
+			}
+			prefix := msg.Cursor{Incarnation: w.place(a).Incarnation(), Pos: w.nodes[a].store.End()}
+			w.save(a, b, c)
+			w.run(time.Minute)
+			w.reboot(a)
+			if by, known := w.place(a).Holding(prefix); !known || by != prefix.Pos {
+				t.Errorf("the log holds its own prefix %v by %d (known: %v)", prefix, by, known)
+			}
+		})
+	}
+}
+
+func TestARepairIsRememberedAcrossARestart(t *testing.T) {
+	w := filledWorld(t, 40)
+	prefix := msg.Cursor{Incarnation: w.place(a).Incarnation(), Pos: w.nodes[a].store.End()}
+	w.run(time.Minute)
+	w.stopAndStart(a)
+	w.damage(a)
+	w.expectRead(a, msg.ReasonUnproven)
+	w.awaitHealthy()
+	w.run(time.Minute)
+	for _, id := range []shardmap.NodeID{a, b, c} {
+		w.stopAndStart(id)
+		by, known := w.place(id).Holding(prefix)
+		for _, batch := range w.saved {
+			if pos, _ := w.nodes[id].store.Find(batch.BatchRef); !known || pos == 0 || pos > by {
+				t.Errorf("node %d has batch %d at %d, and holds the prefix by %d (known: %v)", id, batch.MinTime, pos, by, known)
+			}
+		}
+	}
+}

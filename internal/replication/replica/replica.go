@@ -50,7 +50,6 @@ type Replica struct {
 	displaced map[shardmap.NodeID]displaced
 
 	recent  recent
-	history milestones
 	survey  survey
 	copying *peer     // the one whose pulls may look up and fetch
 	copyAt  time.Time // when a pull may next fetch
@@ -94,6 +93,8 @@ type peer struct {
 	restores msg.Incarnation
 	// proofs are those that the peer had behind it when it answered the pull behind pulled.
 	proofs []msg.Proof
+	// earlier are the prefixes of its earlier incarnations' logs that this one holds.
+	earlier []msg.Cursor
 	// charges are those of its latest pull, until it is known not to be lost.
 	charges shardmap.Marks
 	// lastDebt is the last batch that was owed before all of its log was copied.
@@ -128,6 +129,7 @@ func New(c Config) (*Replica, error) {
 		request:   c.Rand.Uint64N(1 << 34), // so that no reply to an earlier run matches
 	}
 	r.now = r.host.Now()
+	r.history.notAfter(r.now)
 	if r.end > r.log.End() {
 		r.lose("the log is shorter than its record says")
 	}

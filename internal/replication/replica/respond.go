@@ -176,6 +176,9 @@ func (r *Replica) list(q peerRequest, cursor msg.Cursor, rebuilding bool) {
 	}
 	m.Marks = r.withUnlisted(q.route.Asker, m.Marks)
 	m.Unstored = m.Unstored || r.hasMoreToGive()
+	if q.queue != Urgent || cursor.Incarnation != r.chain.last() {
+		m.Earlier = r.earlierRuns(end)
+	}
 	if rebuilding {
 		m.History, m.Proofs = r.ownHistory(), r.proofsFor(q.route.Asker)
 		m.RepairedFrom = msg.Incarnation(r.repairedFrom.of(q.route.Asker, r.config.Epoch).latest())

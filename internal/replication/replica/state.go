@@ -55,6 +55,7 @@ type state struct {
 	unpooled bool
 	// damagedIn is the last incarnation in which damage was found.
 	damagedIn msg.Incarnation
+	history   milestones
 }
 
 func (s *state) Walk(c *pb.Codec) {
@@ -85,6 +86,7 @@ func (s *state) Walk(c *pb.Codec) {
 	pb.Uint(c, 23, &s.alone)
 	pb.Bool(c, 24, &s.unpooled)
 	pb.Uint(c, 25, &s.damagedIn)
+	s.history.walk(c)
 }
 
 // CheckRecord returns why a stored record, which may be empty, cannot be read.

@@ -280,6 +280,7 @@ func (r *Replica) finish(t *transfer) {
 	if !t.listing.Lost {
 		r.whole[p.id] = r.cursors[p.id]
 	}
+	p.noteEarlierRuns(t.listing)
 	r.passMilestone()
 	r.noteCopied(t)
 	if t.urgent {

@@ -130,9 +130,9 @@ type Tailed struct {
 	Jumped bool
 	Passed []Forgotten
 	// Settled are prefixes that the log has held for some time, and a peer holds too, its own first.
-	// The tail may forget the batches in them.
+	// The tail may forget the batches in them. There are none while there is More.
 	Settled []Cursor
-	// Held are the prefixes that it holds now. Neither is set while there is More.
+	// Held are the prefixes that it holds now.
 	Held []Cursor
 	// Gap, if set, is why lines were skipped.
 	Gap string

@@ -153,6 +153,9 @@ type Listing struct {
 	// Proofs come with History. They are the sender's last repair, its latest other proofs,
 	// and those of the asker's that it was told of at that repair.
 	Proofs []Proof
+	// Earlier are prefixes of the sender's log in its last incarnations, whose batches still have those positions.
+	// So the asker holds them too, as far as Through. Only tails go by them, and most barriers get none.
+	Earlier []Cursor
 }
 
 // Kind implements Message.
@@ -176,6 +179,7 @@ func (m *Listing) Walk(c *pb.Codec) {
 	pb.Uint(c, 24, &m.RepairedFrom)
 	pb.Structs(c, 25, &m.Proofs)
 	pb.Int(c, 30, &m.Horizon)
+	pb.Structs(c, 31, &m.Earlier)
 }
 
 // Fetch asks for listed batches, from the incarnation that listed them.

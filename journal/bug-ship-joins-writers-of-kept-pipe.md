@@ -5,7 +5,7 @@ State: cannot be fixed
 **Found by** the author of [the mark on a named pipe](bug-killed-ship-tears-named-pipe.md).
 
 **How it shows.** `ship` is killed, or is stopped inside a compressed stream. Another process keeps the named pipe open. The writer leaves, and a new one opens the pipe before `ship` is back.
-The new text is read as the rest of the old: an unfinished line is joined to the next, and if either text is compressed, the new one is not read as it should be. A `ship` that had only been paused does the same.
+The new text is read as the rest of the old: an unfinished line is joined to the next, and a compressed text after a plain one is not read as it should be. [After a compressed one](bug-ship-loses-next-writer-after-packed-stream.md) the change mostly shows. A `ship` that had only been paused does the same.
 So does one whose new writer sets a new pipe's capacity to exactly the mark.
 
 **Why no fix is possible.** In one history the writer stays, and writes `rt` and a newline after `cut sho`. In the other it leaves, and a new writer sends the line `rt`.

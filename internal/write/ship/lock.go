@@ -31,7 +31,14 @@ func tryLock(dir string) (*os.File, error) {
 		}
 		return nil, fmt.Errorf("locking %s: %w", dir, err)
 	}
+	_ = f.Truncate(0) // At worst another run waits less.
 	return f, nil
+}
+
+// isKept reports whether the run that has locked a directory reads pipes into it, and does not only send its leftovers.
+func isKept(dir string) bool {
+	info, err := os.Stat(filepath.Join(dir, "lock"))
+	return err == nil && info.Size() > 0
 }
 
 // lockPatience lets a short run, or a process that is on its way out, finish first.
@@ -45,7 +52,11 @@ const sparePrefix = "pipe-"
 // since pipes have no position to share and often run side by side.
 func lock(ctx context.Context, dir string, spare bool, pipes map[identity]bool, report *reporter) (_ *os.File, taken string, err error) {
 	if spare {
-		return lockSpare(ctx, dir, pipes, report)
+		f, taken, err := lockSpare(ctx, dir, pipes, report)
+		if f != nil {
+			_ = f.Truncate(1) // for isKept. At worst another run waits longer.
+		}
+		return f, taken, err
 	}
 	for start := time.Now(); ; {
 		if f, err := tryLock(dir); f != nil || err != nil {
@@ -58,7 +69,7 @@ func lock(ctx context.Context, dir string, spare bool, pipes map[identity]bool, 
 }
 
 // lockSpare waits for the directory that has a spool of one of some pipes, which another run may be sending.
-// If there is none, it takes the first that is free, and that no other run could be coming back to.
+// If there is none, or another run keeps it for a pipe of its own, it takes the first that is free, and that no other run could be coming back to.
 func lockSpare(ctx context.Context, root string, pipes map[identity]bool, report *reporter) (_ *os.File, taken string, err error) {
 	for start, told := time.Now(), false; ; {
 		taken = spareOf(root, pipes)
@@ -67,6 +78,10 @@ func lockSpare(ctx context.Context, root string, pipes map[identity]bool, report
 		}
 		if f, err := tryLock(taken); f != nil || err != nil {
 			return f, taken, err
+		}
+		if time.Since(start) > lockPatience && isKept(taken) {
+			report.notice("another ship keeps %s, so a line that was unfinished there is stored as two", taken)
+			break
 		}
 		if !told && time.Since(start) > time.Second {
 			told = true

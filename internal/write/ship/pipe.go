@@ -1,6 +1,7 @@
 package ship
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
@@ -153,7 +154,8 @@ func (p *pipe) pump(from *source, kept *spool) error {
 	st := &stream{spool: kept}
 	var passed restarts
 	text, err := st.open(from, &passed)
-	resuming := from != nil && kept != nil && !kept.written.IsZero()
+	resumed := from != nil && kept != nil && !kept.written.IsZero()
+	resuming := resumed
 	buffer := make([]byte, pipeChunkBytes)
 	for first := true; err == nil; first = false {
 		var n int
@@ -184,6 +186,15 @@ func (p *pipe) pump(from *source, kept *spool) error {
 	}
 	if kept != nil {
 		kept.close()
+	}
+	if resumed && st.packed && !from.cut && isFaultInText(err) {
+		next, failure := kept.successor()
+		if next != nil {
+			p.chunks <- chunk{stream: st, ended: true}
+			signal(p.wake)
+			return p.pump(from, next)
+		}
+		err = cmp.Or(failure, err)
 	}
 	// After a failure, the spool keeps what is unread for the next run. So it does after a stop,
 	// if the rest of the pipe would be of no use without it, or if this run is not the pipe's reader.

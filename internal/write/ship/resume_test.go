@@ -113,6 +113,18 @@ func TestARunWaitsForTheDirectoryThatHasItsSpool(t *testing.T) {
 	r.check()
 }
 
+// One killed run had two pipes, and each now has a run of its own.
+func TestARunDoesNotWaitForEverForOneThatReadsAnotherPipe(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	other, dir, err := lock(t.Context(), filepath.Dir(r.spare("0")), true, nil, nil)
+	r.must(err)
+	defer other.Close()
+	r.leaveSpool(dir, r.pipeIn("second\n"), bootID(), "first\n")
+	r.follow()
+	r.eventually("the run reads its pipe", func() bool { return len(r.store.Messages()) > 0 })
+}
+
 func TestARunTakesNoDirectoryThatAnotherMayComeBackTo(t *testing.T) {
 	r := newRig(t)
 	r.leaveSpool(r.spare("0"), r.pipeIn("rt\n"), bootID(), "cut sho")

@@ -44,6 +44,7 @@ type spool struct {
 	made, dropped  bool
 	marked         bool      // its named pipe has been given the mark
 	probeAt        int64     // where isTooLarge next looks for a quota
+	resumedAt      int64     // where this run's bytes begin
 	written        time.Time // when an earlier run last added to it
 }
 
@@ -98,8 +99,19 @@ func (s *spool) partPath(start int64) string {
 	return filepath.Join(s.dir, fmt.Sprintf("%020d", start))
 }
 
-// replay returns the bytes that an earlier run has left, from a place in the stream up to any gap.
+// replay returns the bytes that an earlier run has left, from a place in the stream.
 func (s *spool) replay(from int64) (io.Reader, error) {
+	stored, err := s.stored(from)
+	if err != nil {
+		return nil, err
+	}
+	last, err := s.rescue()
+	s.resumedAt = s.end
+	return io.MultiReader(stored, last), err
+}
+
+// stored returns what the spool's files have from a place in the stream up to any gap, which becomes its end.
+func (s *spool) stored(from int64) (io.Reader, error) {
 	starts, err := s.parts()
 	var rest []io.Reader
 	s.end = from
@@ -113,11 +125,7 @@ func (s *spool) replay(from int64) (io.Reader, error) {
 			rest, s.end = append(rest, &partReader{path: s.partPath(start), at: max(from-start, 0)}), end
 		}
 	}
-	if err != nil {
-		return nil, err
-	}
-	last, err := s.rescue()
-	return io.MultiReader(append(rest, last)...), err
+	return io.MultiReader(rest...), err
 }
 
 // partReader reads a file, and keeps it open for no longer than a read.

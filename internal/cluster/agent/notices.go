@@ -34,7 +34,7 @@ func (a *Agent) Notify(ctx context.Context, to msg.Audience, wait time.Duration,
 	return nil
 }
 
-// AwaitNotices returns once a gateway that has just started has the earlier notices, or has waited long enough for them.
+// AwaitNotices returns once a gateway that has just started has the first of the earlier notices, or has waited long enough for them.
 func (a *Agent) AwaitNotices(ctx context.Context) {
 	select {
 	case <-a.caughtUp.Done():

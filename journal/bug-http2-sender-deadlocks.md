@@ -8,9 +8,16 @@ State: fixed
 
 **Cause.** A request that waits for memory or for its token's rate is not read. Its unread bytes took the connection's whole window of 1 MiB, so the admitted requests could not get their bodies, and freed no memory.
 
-**Fix.** As on the gRPC port, a connection's window covers all its streams' windows: 100 streams of 64 KiB. The same client then saved 65 a second, and no search was late.
+**Fix.** A connection's window is 2 MiB, of which waiting requests may take half. Any further ones are read ahead while they wait, into [bounded memory](../docs/limits.md#a-crowded-port),
+or else get 503 at once (`intake/unread.go`).
 
-**Cost.** One upload over HTTP/2 moves at most 64 KiB in a round trip, and not 1 MiB. On loopback, in one run each on a busy machine, a lone sender of 4 MB requests fell from 35 a second to 19, and four from 71 to 45.
-`ship` and the Go client use HTTP/1.1. A connection carries 100 requests at once, and not 250, and can hold 6.3 MiB of unread bodies, and not 1 MiB.
+**What failed.** Both gave a connection a window that covers all its 100 streams, and were tried with 200 connections of 100 held requests each. Before, a gateway stayed under 1 GB there.
 
-**Test.** `TestRequestsThatAreHeldBackDoNotBlockOthersOnTheirConnection` in `internal/server/gateway`.
+| attempt | outcome |
+| --- | --- |
+| Streams of 64 KiB | An independent tester found that 8 MB took 10 s over a round trip of 80 ms, and not 1 s, and that the gateway grew to 2.4 GB |
+| Streams of 1 MiB, and a handler that refuses a request once the waiting ones have too much | On a busy machine the bodies arrive before the handlers run, and the gateway grew to 4.2 GB |
+
+**Cost.** A connection can hold 2 MiB unread, and not 1 MiB, and a gateway 192 MiB more. A sender with over 144 MiB in requests that wait has the further ones refused, and not held.
+
+**Test.** `TestRequestsThatAreHeldBackDoNotBlockOthersOnTheirConnection` and `TestAnHTTP2UploadMayRunAMegabyteAhead` in `internal/server/gateway`, and `internal/write/intake/unread_test.go`.

@@ -22,9 +22,8 @@ const (
 	maxHeaderBytes = 128 << 10
 	// bodyTimeout holds for any body whose handler sets no deadline of its own.
 	bodyTimeout = 10 * time.Second
-	// An HTTP/2 connection's window more than covers all its streams' windows, so that requests which are held back, and
-	// so not read, cannot block the others. Clients count on this many streams, and this much of each, before they are told.
-	http2Streams, http2WindowBytes = 100, 64 << 10
+	// http2WindowBytes is a stream's window. A connection has two, so that one request may be left unread and block no other.
+	http2WindowBytes = 1 << 20
 )
 
 // ServeHTTP serves handler on listener, over TLS if the member has credentials.
@@ -38,9 +37,8 @@ func (e *Env) ServeHTTP(listener net.Listener, maxConnections int, handler http.
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
 		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams:          http2Streams,
 			MaxReceiveBufferPerStream:     http2WindowBytes,
-			MaxReceiveBufferPerConnection: (http2Streams + 1) * http2WindowBytes,
+			MaxReceiveBufferPerConnection: 2 * http2WindowBytes,
 			// A frame's buffer is made as soon as its length is read, which is before its bytes are charged for.
 			MaxReadFrameSize: 16 << 10,
 		},

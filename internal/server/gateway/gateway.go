@@ -100,7 +100,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	senders = intake.New(intake.Config{
 		Writer: writer, Pacer: senderPacer, Caller: guard.Caller, Metrics: env.Metrics, Log: env.Log,
 		Now: searches.ArrivalTime, SyslogZone: config.SyslogZone, ElasticVersion: config.ElasticVersion,
-		Token: guard.GrantName, Peers: maps, Map: maps.Current,
+		Token: guard.GrantName, Peers: maps, Map: maps.Current, CutOff: writer.CutOff,
 		Rate: func(token string) uint64 {
 			if m := maps.Current(); m != nil {
 				return m.RateOf(token)

@@ -2,8 +2,11 @@ package gateway_test
 
 import (
 	"context"
+	"crypto/tls"
+	"encoding/binary"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -71,4 +74,31 @@ func TestRequestsThatAreHeldBackDoNotBlockOthersOnTheirConnection(t *testing.T) 
 	if ended.Load() {
 		t.Error("another token's request waited until a held one was refused")
 	}
+}
+
+// An upload moves one stream's window in each round trip.
+func TestAnHTTP2UploadMayRunAMegabyteAhead(t *testing.T) {
+	s := startSecured(t)
+	config := s.http.Transport.(*http.Transport).TLSClientConfig.Clone()
+	config.NextProtos = []string{"h2"}
+	conn, err := tls.Dial("tcp", s.addr(httpPort), config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	const frameHeaderBytes, settingBytes, initialWindowSize = 9, 6, 4
+	header := make([]byte, frameHeaderBytes) // of the server's settings, which come unasked
+	if _, err := io.ReadFull(conn, header); err != nil {
+		t.Fatal(err)
+	}
+	settings := make([]byte, binary.BigEndian.Uint32(header)>>8)
+	if _, err := io.ReadFull(conn, settings); err != nil {
+		t.Fatal(err)
+	}
+	for setting := range slices.Chunk(settings, settingBytes) {
+		if binary.BigEndian.Uint16(setting) == initialWindowSize && binary.BigEndian.Uint32(setting[2:]) >= 1<<20 {
+			return
+		}
+	}
+	t.Errorf("the settings are %x", settings)
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -178,6 +179,14 @@ func (w *Writer) write(ctx context.Context, req Request, start time.Time) error 
 	case <-time.After(time.Until(deadline) + 2*TickEvery):
 		return ErrBusy
 	}
+}
+
+// CutOff reports whether no shard has two machines that this gateway hears.
+func (w *Writer) CutOff() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	m := w.router.layout
+	return m == nil || !slices.ContainsFunc(m.Shards[:m.Written()], func(s shardmap.Shard) bool { return m.TwoMachines(s.Members, w.links.Alive) })
 }
 
 func (w *Writer) freshID() (id line.BatchID) {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/base/sleep"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/write/ingest"
 	"github.com/shardlight/shardlight/internal/write/intake/normal"
@@ -64,8 +65,9 @@ func (d *documents) saveEarlier(ctx context.Context, request ingest.Request) (he
 	if len(rest) == 0 || s.hints.has(hintOf(without(request, held).Digest[:])) {
 		return held, nil // This very write has been refused, so making it again stores nothing twice.
 	}
-	here, err := s.doubtful.save(ctx, s.config.Writer, d.token, rest)
-	if err != nil {
+	here, writes := s.doubtful.find(d.token, rest)
+	s.doubtful.renew(writes)
+	if err := finishAll(ctx, s.config.Writer, writes); err != nil {
 		return nil, err
 	}
 	elsewhere, err := d.saveElsewhere(ctx, omit(rest, here))
@@ -110,24 +112,36 @@ func (d *documents) saveElsewhere(ctx context.Context, list []document) (indexes
 	if len(list) == 0 {
 		return nil, nil
 	}
-	deadline, _ := ctx.Deadline()
-	wait := time.Until(deadline)
-	question := notice{token: d.token, wait: wait - tellWait}
+	question := notice{token: d.token}
 	for _, doc := range list {
 		question.documents = append(question.documents, doc.hash)
 	}
-	for _, answer := range s.ask(ctx, wait, question) {
-		if answer.failed {
+	deadline, _ := ctx.Deadline()
+	for {
+		wasCutOff, holderCutOff := s.config.CutOff(), false
+		wait := time.Until(deadline)
+		question.wait = wait - tellWait
+		for _, answer := range s.ask(ctx, wait, question) {
+			if answer.failed {
+				return nil, ingest.ErrBusy
+			}
+			holderCutOff = holderCutOff || answer.cutOff
+			for _, i := range answer.saved {
+				indexes = append(indexes, list[i].index)
+			}
+		}
+		if time.Until(deadline) < tellWait { // An answer may have been too late.
 			return nil, ingest.ErrBusy
 		}
-		for _, i := range answer.saved {
-			indexes = append(indexes, list[i].index)
+		// A holder that alone is cut off counts as dead. If this gateway was too, the nodes may be away, and return to both.
+		if !holderCutOff || !wasCutOff && !s.config.CutOff() {
+			return indexes, nil
 		}
+		if ctx.Err() != nil {
+			return nil, ingest.ErrBusy
+		}
+		indexes = nil
 	}
-	if time.Until(deadline) < tellWait { // An answer may have been cut off.
-		return nil, ingest.ErrBusy
-	}
-	return indexes, nil
 }
 
 // saveDocuments answers another gateway's saveElsewhere.
@@ -138,8 +152,30 @@ func (s *Service) saveDocuments(question *notice) *notice {
 	for i, hash := range question.documents {
 		list[i] = document{index: i, hash: hash}
 	}
-	saved, err := s.doubtful.save(ctx, s.config.Writer, question.token, list)
-	return &notice{saved: saved, failed: err != nil}
+	saved, writes := s.doubtful.find(question.token, list)
+	if len(writes) > 0 && !s.awaitNodes(ctx) {
+		if question.wait < reachWait {
+			return &notice{failed: true}
+		}
+		s.doubtful.renew(writes)
+		return &notice{cutOff: true}
+	}
+	// A failure renews nothing, or a fault of this gateway's own could keep the others refusing for ever.
+	if finishAll(ctx, s.config.Writer, writes) != nil {
+		return &notice{failed: true}
+	}
+	s.doubtful.renew(writes)
+	return &notice{saved: saved}
+}
+
+// awaitNodes reports whether this gateway reaches the nodes within reachWait.
+func (s *Service) awaitNodes(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, reachWait)
+	defer cancel()
+	for s.config.CutOff() && ctx.Err() == nil {
+		sleep.For(ctx, reachRecheck)
+	}
+	return !s.config.CutOff()
 }
 
 var errEnough = errors.New("no further chunk was sent")

@@ -159,11 +159,12 @@ type document struct {
 	equals int
 }
 
-// save finishes the doubtful writes that hold any of the documents, and returns the indexes of those documents.
-func (d *doubtfulWrites) save(ctx context.Context, writer Writer, token string, documents []document) (indexes []int, err error) {
-	var writes []*doubtfulWrite
+// find returns the indexes of the documents that doubtful writes hold, and those writes.
+func (d *doubtfulWrites) find(token string, documents []document) (indexes []int, writes []*doubtfulWrite) {
 	found := map[*doubtfulWrite]bool{}
 	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.trim()
 	for _, doc := range documents {
 		places := d.places[documentKey{token, doc.hash}]
 		if doc.equals >= len(places) {
@@ -172,16 +173,27 @@ func (d *doubtfulWrites) save(ctx context.Context, writer Writer, token string, 
 		indexes = append(indexes, doc.index)
 		if w := places[doc.equals]; !found[w] {
 			found[w], writes = true, append(writes, w)
-			d.touch(w)
 		}
 	}
-	d.mu.Unlock()
+	return indexes, writes
+}
+
+// renew keeps the writes for another doubtfulTime, unless they are gone.
+func (d *doubtfulWrites) renew(writes []*doubtfulWrite) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, w := range writes {
+		d.touch(w)
+	}
+}
+
+func finishAll(ctx context.Context, writer Writer, writes []*doubtfulWrite) error {
 	for _, w := range writes {
 		if err := w.finish(ctx, writer); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return indexes, nil
+	return nil
 }
 
 // finish returns nil once the write has been saved since the call. Callers take turns, so its batches are in memory once.

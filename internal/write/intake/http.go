@@ -52,10 +52,15 @@ func (s *Service) take(w http.ResponseWriter, r *http.Request, u upload, j *job)
 	u.body, j.sender = inTurns(u.body), u.sender
 	j.params, err = paramsOf(r)
 	if err == nil {
-		lines, err = s.receive(r.Context(), u, j, arrival)
+		body := s.unread.hold(r, u, s.config.Token(u.sender))
+		defer body.close()
+		lines, err = s.receive(r.Context(), u, body, j, arrival)
 	}
 	if err == nil {
 		return lines, nil
+	}
+	if r.ProtoMajor == 2 {
+		r.Body.Close() // Otherwise its bytes take the connection's window until the reply has gone.
 	}
 	refused := refusalOf(err)
 	s.metrics.refused(j.protocol, u.sender, refused)
@@ -70,7 +75,7 @@ func (s *Service) take(w http.ResponseWriter, r *http.Request, u upload, j *job)
 	return 0, refused
 }
 
-func (s *Service) receive(ctx context.Context, u upload, j *job, arrival time.Time) (int, error) {
+func (s *Service) receive(ctx context.Context, u upload, held *heldBody, j *job, arrival time.Time) (int, error) {
 	decompress, known := decompressors[u.encoding]
 	if !known && u.encoding != "" {
 		return 0, &refusal{http.StatusUnsupportedMediaType, fmt.Sprintf("the encoding %q is not supported: use gzip or zstd", u.encoding)}
@@ -80,16 +85,22 @@ func (s *Service) receive(ctx context.Context, u upload, j *job, arrival time.Ti
 	}
 	waiting, cancel := context.WithTimeout(ctx, j.hold)
 	defer cancel()
-	charged, err := s.awaitRate(waiting, u.sender, max(u.length, 0))
+	var memory *lease
+	err := held.await(waiting, func(ctx context.Context) (err error) {
+		j.charged, err = s.awaitRate(ctx, u.sender, max(u.length, 0))
+		if err == nil {
+			memory, err = s.admit(ctx, u.flow(), expectedBytes(u.length, u.encoding, u.limit))
+		}
+		if err != nil {
+			return retry(err)
+		}
+		return nil
+	})
 	if err != nil {
-		return 0, retry(err)
-	}
-	j.charged = charged
-	memory, err := s.admit(waiting, u.flow(), expectedBytes(u.length, u.encoding, u.limit))
-	if err != nil {
-		return 0, retry(err)
+		return 0, err
 	}
 	defer memory.close()
+	memory.body = held
 
 	size := u.length
 	if size < 0 {
@@ -101,7 +112,7 @@ func (s *Service) receive(ctx context.Context, u upload, j *job, arrival time.Ti
 			return 0, retry(err)
 		}
 	}
-	body, err := memory.readAll(waiting, u.body, size, u.limit)
+	body, err := memory.readAll(waiting, held, size, u.limit)
 	defer func() { memory.free(body) }()
 	if err == nil && decompress != nil && len(body) > 0 {
 		if err := s.config.Pacer.Wait(ctx, u.flow(), arrival, time.Duration(len(body))*typicalRatio*readCost); err != nil {

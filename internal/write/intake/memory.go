@@ -40,6 +40,7 @@ type lease struct {
 	tier      *tier
 	leaveTier func()
 	used      int // the capacity of the buffers that it holds
+	body      *heldBody
 }
 
 func (s *Service) admit(ctx context.Context, sender fair.Flow, bytes int) (*lease, error) {
@@ -47,7 +48,7 @@ func (s *Service) admit(ctx context.Context, sender fair.Flow, bytes int) (*leas
 	if err != nil {
 		return nil, err
 	}
-	return &lease{reserve: s.reserve, sender: sender, admitted: bytes, release: release, leaveTier: func() {}}, nil
+	return &lease{reserve: s.reserve, sender: sender, admitted: bytes, release: release, leaveTier: func() {}, body: new(heldBody)}, nil
 }
 
 // cover waits until the lease allows bytes more than it uses.
@@ -60,13 +61,15 @@ func (l *lease) cover(ctx context.Context, bytes int) error {
 	for l.reserve[next].bytes < beyond {
 		next++
 	}
-	leave, ok := l.reserve[next].slots.Acquire(ctx, l.sender, 1)
-	if !ok {
-		return ingest.ErrBusy
-	}
-	l.leaveTier()
-	l.tier, l.leaveTier = &l.reserve[next], leave
-	return nil
+	return l.body.await(ctx, func(ctx context.Context) error {
+		leave, ok := l.reserve[next].slots.Acquire(ctx, l.sender, 1)
+		if !ok {
+			return ingest.ErrBusy
+		}
+		l.leaveTier()
+		l.tier, l.leaveTier = &l.reserve[next], leave
+		return nil
+	})
 }
 
 func (l *lease) close() {

@@ -35,6 +35,8 @@ const (
 	tellWait = 500 * time.Millisecond
 	// claimWait is how long they may take to give up a refusal.
 	claimWait = 2 * time.Second
+	// reachWait is how long one that holds documents may take to reach the nodes, after the asker has. It looks every reachRecheck.
+	reachWait, reachRecheck = 4 * time.Second, 100 * time.Millisecond
 )
 
 // notice is what one gateway tells or asks the others, or an answer. docs/formats/wire.md lists the fields.
@@ -46,12 +48,13 @@ type notice struct {
 	merges   []merge
 
 	// documents asks that those which token was refused be saved, within wait.
-	// The answer has the indexes of those that are saved, or else failed.
+	// The answer has the indexes of those that are saved, or else failed, or else cutOff if the holder does not reach the nodes.
 	token     string
 	documents []documentHash
 	wait      time.Duration
 	saved     []int
 	failed    bool
+	cutOff    bool
 }
 
 // Walk implements pb.Walker.
@@ -65,6 +68,7 @@ func (n *notice) Walk(c *pb.Codec) {
 	pb.Int(c, 7, &n.wait)
 	pb.Uints(c, 8, &n.saved)
 	pb.Bool(c, 9, &n.failed)
+	pb.Bool(c, 10, &n.cutOff)
 }
 
 // tell sends a notice to every gateway, even if the request's sender has hung up.

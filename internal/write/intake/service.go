@@ -53,6 +53,8 @@ type Config struct {
 	Map func() *shardmap.Map
 	// Deleted returns ingest.MarkOf each batch that has deleted lines, in ascending order.
 	Deleted func(ctx context.Context) ([]uint64, error)
+	// CutOff reports whether this gateway is out of reach of the nodes.
+	CutOff func() bool
 	// Peers reaches the other gateways, whose notices must be given to Hear.
 	Peers Peers
 	// SyslogZone is the zone of syslog times that name none. Nil means UTC.
@@ -68,6 +70,7 @@ type Service struct {
 	config   Config
 	mux      *http.ServeMux
 	reserve  *reserve
+	unread   unreadBodies
 	refused  refusedWrites
 	doubtful doubtfulWrites
 	hints    hints
@@ -98,6 +101,9 @@ func New(config Config) *Service {
 	}
 	if config.Deleted == nil {
 		config.Deleted = func(context.Context) ([]uint64, error) { return nil, nil }
+	}
+	if config.CutOff == nil {
+		config.CutOff = func() bool { return false }
 	}
 	if config.Peers == nil {
 		config.Peers = noPeers{}

@@ -1,17 +1,24 @@
-# A table of very many groups is partial under a short timeout
+# A table of very many groups is partial at any timeout
 
-State: open
+State: fixed
 
-**Found by** a review of the tests that [the fix of wrong rankings](bug-truncated-rows-not-highest.md) replaced.
+**Found by** a review of the tests that [the fix of wrong rankings](bug-truncated-rows-not-highest.md) replaced, and an independent tester of statistics.
 
-**How it shows.** The highest groups of `stats count() by id | top 10` lead on no shard. With a timeout of 7 s every shard is listed as missing, though all are well. With a long one, the rows are right and complete.
+**How it showed.** Of 1.4 million lines on 6 shards, each with its own ID, a count by that ID was partial at any timeout, though its total and its values were right.
+So was `stats count() by id | top 10` over 320,000 groups with a timeout of 7 s, if its highest groups led on no shard.
 
-An independent tester of statistics found the same of `count`. Of 1.4 million lines on 6 shards, each with its own ID, a count by that ID is partial at any timeout, though its total and its values are right.
-Of 24 such counts at once over 400,000 lines, 4 were partial. Before that fix they were complete, but could list values that were not the largest.
+**Cause.** The gateway ranked all groups only if they fitted in memory at once, and if 8 s were left. Otherwise it ranked those that lead on some shard, and could not rule out the others.
 
-**Cause.** Under a short timeout the gateway ranks only the groups that lead on some shard, and cannot rule out the others. Past the limits on groups, it does so at any timeout.
-A count does so when all of its values do not fit the memory that is free. A value that no shard listed may then have a line on each.
+**Fix.** An answer that would be partial for that reason is followed by a *sweep*. It counts the values in slices of their hashes, each small enough for every shard to give all that it has.
+A value is summed whole in one slice, and only the highest are kept between slices. The sweep stops once its pace shows that it cannot end by nine tenths of the timeout, and the first answer is then sent, as partial.
+A node says that it has applied the slice, so beside one of an earlier release the answer stays partial.
 
-**Left to try.** Read every group in whatever time is left, and fall back on the leaders. Past the limits, make several passes, each for a share of the groups. Neither was built.
+On real processes, the 1.4 million IDs gave a complete count in 4 s, and a complete `top 10` of a sum in 13 s, on 32 cores with a load of over 200. Under the default 2 s they were still partial there.
 
-**Test.** `TestTheHighestRowsAreFoundWithinAShortTimeout` and `TestACountOfVeryManyValuesIsComplete` in `internal/read/search`.
+**What failed or was guessed wrong.** The first slice was at first sized by how far the first replies had been cut. A second pass replaces those replies, so the sweep began with all values in one slice, and gave up.
+It now goes by the lines that the replies leave out.
+
+**Cost.** Such a question now works for up to its whole timeout, where it ended early as partial. It takes up to 16 MiB more of the search memory, and each slice searches the range again.
+Questions that were complete do no more work. `Count` gains a field 42, and `Counts` a field 33.
+
+**Test.** `TestASweepRanksMoreValuesThanFitInMemory`, `TestStatsByManyValues`, `TestACompleteCountListsOnlyTheLargestValues` and `TestASweepIsPartialBesideANodeThatKnowsNoSlices` in `internal/read/search`.

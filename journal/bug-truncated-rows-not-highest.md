@@ -16,7 +16,7 @@ The values of `fields` and of an overview are left as they were: they do not cla
 **What was tried.** [Reading every group](bug-top-misses-spread-groups.md) is right, but takes seconds, so under a short timeout it would give no rows at all.
 Past the limits, an exact ranking needs several passes, each for a share of the groups. That has not been built.
 
-**Cost.** Availability. A `top` or a count by a field like an ID, in which nothing stands out, is [partial](bug-many-groups-are-partial.md) where it was complete, even if its rows happen to be right.
+**Cost.** Availability. A `top` or a count by a field like an ID, in which nothing stands out, needs [a sweep](bug-many-groups-are-partial.md). Without the time for one it is partial, even if its rows happen to be right.
 The terminal then exits 3. A count by such a field may list fewer values.
 
 **Test.** `TestRowsThatMayNotBeTheHighestAreNotComplete` and `TestACompleteCountListsOnlyTheLargestValues` in `internal/read/search/count_sieve_test.go`,

@@ -31,7 +31,7 @@ const (
 	histogramBytes = 512
 )
 
-const reasonUnranked = "there are too many groups to rank them all, so higher ones may be left out: narrow the query or its range, or give stats a longer timeout"
+const reasonUnranked = "there are too many groups to rank them all, so higher ones may be left out: narrow the query or its range, or give a longer timeout"
 
 var errTooManySteps = fmt.Errorf("more than %d steps have a match: use a longer step or a shorter range", msg.MaxCountSteps)
 
@@ -70,11 +70,21 @@ func count(c *Call) error {
 	if request.By == "time" {
 		return errors.New("time is not a field: to count by time, give a step")
 	}
-	result, err := c.Count(request, MaxValues)
+	if err := c.admitCount(request); err != nil {
+		return err
+	}
+	n := c.NewGroup().newCounter(request, FullLimits(MaxValues))
+	result, err := n.result()
 	if err != nil {
 		return err
 	}
-	result.keepSurelyLargest()
+	if !result.keepSurelyLargest() {
+		if all := n.countAll(); all != nil && all.keepSurelyLargest() {
+			result = all
+		} else {
+			result.Missing = unranked(result.Missing)
+		}
+	}
 	c.wantsAdvice, c.matched = true, result.Total
 	reply := result.Head()
 	return FinishList(c, reply, &reply.Summary, result.Buckets(), result.Missing)
@@ -114,6 +124,8 @@ type CountLimits struct {
 	Groups int
 	// Leaders, if set, chooses what a second pass counts, and the shards are never asked for all their values.
 	Leaders func() ([]string, error)
+	// OnePass means that a shard whose values outgrow its credit is not asked again.
+	OnePass bool
 }
 
 // FullLimits are for a count that was asked for by itself.

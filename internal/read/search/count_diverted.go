@@ -134,7 +134,7 @@ func (n *counter) startOver() bool {
 		n.shards[i] = countShard{omitted: omitted[i]}
 	}
 	*n = counter{
-		call: n.call, group: n.group, part: n.part, request: n.request, limits: n.limits, held: n.held,
+		call: n.call, group: n.group, part: n.part, request: n.request, limits: n.limits, held: n.held, forced: n.forced,
 		shards: n.shards, diverted: map[line.BatchID]*divertedBatch{}, known: known,
 	}
 	for i := range n.shards {

@@ -3,6 +3,7 @@ package search
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/shardlight/shardlight/api"
@@ -111,7 +112,7 @@ func TestTheHighestRowsAreFoundThoughTheyLeadOnNoShard(t *testing.T) {
 	expectSpreadValues(t, r.stats("q", "* | stats count() by id", "timeout", "30m"))
 }
 
-// With a timeout of under allGroupsTime, only the shards' leading groups are ranked.
+// With a timeout of under allGroupsTime, a sweep follows the shards' leading groups, and may run out of time.
 func TestRowsThatMayNotBeTheHighestAreNotComplete(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, rigConfig{shards: 2})
@@ -128,8 +129,13 @@ func TestACompleteCountListsOnlyTheLargestValues(t *testing.T) {
 	r := newRig(t, rigConfig{shards: 2})
 	saveSpreadValues(r)
 	c := r.count("by", "id", "timeout", "30m")
-	if missing := c.Summary.Missing; len(missing) != 2 || missing[0].Reason != reasonUnranked || len(c.Buckets) == 0 {
-		t.Errorf("with no value that is surely the largest, %d are listed and %+v are missing", len(c.Buckets), missing)
+	if c.Summary.Status != api.Complete || c.Total != 480_030 || len(c.Buckets) != MaxValues || c.UnlistedAtMost != 2 {
+		t.Fatalf("%d values of %d lines are listed, with at most %d unlisted: %+v", len(c.Buckets), c.Total, c.UnlistedAtMost, c.Summary)
+	}
+	for i, b := range c.Buckets {
+		if spread := strings.HasPrefix(*b.Value, "spread"); spread != (i < 10) || spread != (b.Count == 3) || b.Count < 2 {
+			t.Fatalf("value %d is %s, with %d lines", i, *b.Value, b.Count)
+		}
 	}
 
 	r.save(slices.Repeat([]line.Record{{Time: at(1), Fields: fieldsOf("id", "busy")}}, 100), 0, 0)

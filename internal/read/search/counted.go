@@ -68,10 +68,10 @@ func (r *Counted) list(t *tally, maxValues int, unlisted uint64) error {
 	return nil
 }
 
-// keepSurelyLargest leaves out the values that an unlisted one may exceed. If that would be all of them, they stay, and the answer is partial.
-func (r *Counted) keepSurelyLargest() {
+// keepSurelyLargest leaves out the values that an unlisted one may exceed. If that would be all of them, they stay, and it reports false.
+func (r *Counted) keepSurelyLargest() bool {
 	if r.UnlistedAtMost == 0 {
-		return
+		return true
 	}
 	totals := make([]uint64, len(r.values))
 	for _, b := range r.buckets {
@@ -80,10 +80,10 @@ func (r *Counted) keepSurelyLargest() {
 	isSure := func(total uint64) bool { return total >= uint64(r.UnlistedAtMost) }
 	absent := len(totals) - 1
 	if !slices.ContainsFunc(totals[:absent], isSure) {
-		r.Missing = unranked(r.Missing)
-		return
+		return false
 	}
 	r.buckets = slices.DeleteFunc(r.buckets, func(b bucket) bool { return b.value != absent && !isSure(totals[b.value]) })
+	return true
 }
 
 // Head returns the reply to a count, but for its buckets and summary.

@@ -29,7 +29,8 @@ type counter struct {
 	shards  []countShard
 	// heard counts the shards that have replied.
 	heard int
-	held  int // bytes taken from the pool
+	// held is the bytes taken from the pool for replies to come, and forced those by which replies passed that.
+	held, forced int
 	// known has the diverted batches that earlier counts met, and diverted those that stand-ins counted apart.
 	known     *knownDiversions
 	diverted  map[line.BatchID]*divertedBatch
@@ -147,8 +148,9 @@ func (n *counter) Reply(shard line.ShardID, reply msg.Reply) error {
 		return fmt.Errorf("the replica's counts cannot be read: %w", err)
 	}
 	n.call.Fanout.Received(shard, 0, size)
-	n.call.permit.Force(max(size-n.held, 0))
-	n.held = max(n.held-size, 0)
+	excess := max(size-n.held, 0)
+	n.call.permit.Force(excess)
+	n.held, n.forced = n.held+excess-size, n.forced+excess
 	first, unfolded := s.reply == nil, s.answered.fold && !s.asked.fold
 	s.reply, s.answered = m, s.asked
 	if first {
@@ -199,7 +201,7 @@ func (n *counter) Excluded(line.ShardID) {}
 // waits for every first reply, but once a quarter of the time has gone, for only half of them.
 func (n *counter) advance() (next scatter.Time) {
 	budget := n.call.Budget
-	if n.planned || n.settled || n.undercount == 0 {
+	if n.planned || n.settled || n.undercount == 0 || n.limits.OnePass {
 		return budget.Deadline()
 	}
 	if owed := n.group.owed[n.part]; owed > 0 {

@@ -61,21 +61,3 @@ func TestANewGatewaySearchesBesideADeadNodeAndAWrongClock(t *testing.T) {
 		}
 	})
 }
-
-func TestTheHighestRowsAreFoundWithinAShortTimeout(t *testing.T) {
-	known.Bug(t, "bug-many-groups-are-partial.md", func(t *testing.T) {
-		r := newRig(t, rigConfig{shards: 2})
-		saveSpreadValues(r)
-		expectSpreadValues(t, r.stats("q", "* | stats count() by id | top 10", "timeout", "7s"))
-	})
-}
-
-func TestACountOfVeryManyValuesIsComplete(t *testing.T) {
-	known.Bug(t, "bug-many-groups-are-partial.md", func(t *testing.T) {
-		r := newRig(t, rigConfig{shards: 2})
-		saveSpreadValues(r)
-		if c := r.count("by", "id", "timeout", "30m"); c.Summary.Status != api.Complete {
-			t.Errorf("the shards %+v are missing", c.Summary.Missing)
-		}
-	})
-}

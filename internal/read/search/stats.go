@@ -65,9 +65,12 @@ func (c *Call) statistics() (*api.Statistics, func(line.ShardID) string, error) 
 	if t.mayLackHigherRows() && (request.Thorough != fewShards || values < MaxValues) && t.hasTimeForAllGroups() {
 		request.Thorough = fewShards
 		all, err := group.statsTable(plan, request, MaxValues)
-		if err == nil && all.isComplete() && all.unlisted <= t.unlisted { // Otherwise the first table stands, and is partial.
+		if err == nil && all.isComplete() && all.unlisted <= t.unlisted { // Otherwise the first table stands.
 			t = all
 		}
+	}
+	if t.mayLackHigherRows() {
+		t.rankAll()
 	}
 	c.matched = int64(t.lines)
 	reply, err := t.reply()

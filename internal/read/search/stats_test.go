@@ -172,7 +172,7 @@ func TestStatsAgainstAPlainComputation(t *testing.T) {
 	})
 }
 
-// With room for every group, top is exact by any function. Without, the reply is partial, and its rows are still exact.
+// top is exact by any function, with or without room for every group at once.
 func TestStatsByManyValues(t *testing.T) {
 	t.Parallel()
 	for _, memory := range []int{DefaultMemoryBytes, firstCountBytes} {
@@ -191,11 +191,10 @@ func TestStatsByManyValues(t *testing.T) {
 			t.Errorf("memory %d: %+v", memory, common)
 		}
 		highest := r.stats("q", "* | stats max(v) by v | top 1")
-		status := map[int]api.Status{DefaultMemoryBytes: api.Complete, firstCountBytes: api.Partial}[memory]
-		if highest.Summary.Status != status || highest.Truncated != (status == api.Partial) || !highest.Truncated && *highest.Rows[0].Values["max(v)"] != 24_999 {
+		if highest.Summary.Status != api.Complete || highest.Truncated || *highest.Rows[0].Values["max(v)"] != 24_999 {
 			t.Errorf("memory %d: %+v", memory, highest)
 		}
-		if all := r.stats("q", "* | stats max(v) by v"); !all.Truncated || len(all.Rows) > MaxValues || all.Summary.Status != status {
+		if all := r.stats("q", "* | stats max(v) by v"); !all.Truncated || len(all.Rows) != MaxValues || all.Summary.Status != api.Complete {
 			t.Errorf("memory %d: %d rows, truncated %v", memory, len(all.Rows), all.Truncated)
 		}
 		if status, body := r.get("probe", "q", "* | stats count() by v"); status != http.StatusServiceUnavailable || string(body) != tooMany {

@@ -12,6 +12,7 @@ import (
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
 	"github.com/shardlight/shardlight/internal/storage/segment"
+	values "github.com/shardlight/shardlight/internal/storage/segment/table"
 )
 
 const (
@@ -69,7 +70,7 @@ func newCountJob(m *msg.Count, plan *segment.Plan, stats *agg.Plan, known *diver
 		return newTemplatesJob(m, plan, known, s, largeCounts)
 	}
 	j := &countJob{request: m, session: s, plan: plan, stats: stats, known: known, largeCounts: largeCounts, prefix: query.Fold(m.Prefix)}
-	j.sieve = j.sieveOfOnly()
+	j.sieve = j.sieveOfWanted()
 	j.begin()
 	if len(m.Only) > 0 {
 		j.only = make(map[string]bool, len(m.Only))
@@ -219,15 +220,26 @@ func (r *row) appendTo(table msg.Table, encoded []byte) (msg.Table, []byte) {
 	return table.AppendRow(r.value, r.present, r.cells), encoded
 }
 
-// admits reports whether a bucket passes the request's Prefix.
+func (j *countJob) sliced() bool { return j.request.Slice.To != 0 }
+
+// admits reports whether a bucket passes the request's Prefix and Slice.
 func (j *countJob) admits(b segment.Bucket) bool {
+	if j.sliced() {
+		var hash uint32
+		if !b.Absent {
+			hash = values.HashValue(b.Value)
+		}
+		if !j.request.Slice.Has(hash) {
+			return false
+		}
+	}
 	return j.prefix == "" || strings.HasPrefix(query.Fold(b.Value), j.prefix)
 }
 
-// sift drops the cells that the request's Prefix or Only leaves out. Those that
-// only the latter does still count in the total.
+// sift drops the cells that the request's Prefix, Slice or Only leaves out. Those that
+// only the last does still count in the total.
 func (j *countJob) sift() {
-	if j.prefix == "" && j.only == nil {
+	if j.prefix == "" && j.only == nil && !j.sliced() {
 		return
 	}
 	j.counts.Drop(func(b segment.Bucket, count uint64) bool {
@@ -243,7 +255,7 @@ func (j *countJob) sift() {
 	j.sifted = j.size()
 }
 
-// rows groups by value the buckets that the request's Prefix admits.
+// rows groups by value the buckets that the request admits.
 func (j *countJob) rows(buckets map[segment.Bucket]uint64, states map[segment.Bucket]agg.States) []row {
 	var rows []row
 	var index map[segment.Bucket]int
@@ -330,7 +342,10 @@ func (j *countJob) prune() bool {
 
 func (j *countJob) finish() (msg.Reply, error) {
 	reply, rows := &j.reply, j.rows(j.counts.Buckets, j.counts.States)
-	reply.Total += j.counts.Sifted
+	reply.Sliced = j.sliced()
+	if !reply.Sliced {
+		reply.Total += j.counts.Sifted
+	}
 	pruned := reply.MaxUndercount > 0
 	for i := range rows {
 		r := &rows[i]

@@ -19,12 +19,15 @@ func (j *countJob) wantsSieve() bool {
 	return j.sieve == nil && !m.Thorough && j.stats == nil && m.By != "" && j.prefix == "" && m.Bytes < math.MaxInt32 && !j.plan.Query().MayMake(m.By)
 }
 
-// sieveOfOnly returns a sieve for the values that the request lists, or nil.
-func (j *countJob) sieveOfOnly() *segment.Sieve {
-	if len(j.request.Only) == 0 || j.stats != nil || j.prefix != "" {
-		return nil
+// sieveOfWanted returns a sieve for the values that the request lists, or for its slice, or nil.
+func (j *countJob) sieveOfWanted() *segment.Sieve {
+	switch {
+	case j.sliced():
+		return segment.NewSieveByHash(j.request.Slice.Has)
+	case len(j.request.Only) > 0 && j.stats == nil && j.prefix == "":
+		return segment.NewSieveOf(j.request.Only)
 	}
-	return segment.NewSieveOf(j.request.Only)
+	return nil
 }
 
 // settleSieve ends the count that filled the sieve, and begins the one that uses it.

@@ -54,6 +54,8 @@ type Count struct {
 	Omit []line.BatchRef
 	// Strays are to be counted as diverted batches.
 	Strays shardmap.Strays
+	// Slice leaves out the lines whose value is not in it, as Prefix does.
+	Slice Slice
 }
 
 func (*Count) Kind() Kind { return 46 }
@@ -81,6 +83,9 @@ func (m *Count) Walk(c *pb.Codec) {
 	pb.Refs(c, 34, &m.Omit)
 	if c.Decoding() || m.Strays.Until != 0 {
 		pb.Struct(c, 41, &m.Strays)
+	}
+	if c.Decoding() || m.Slice.To != 0 {
+		pb.Struct(c, 42, &m.Slice)
 	}
 }
 
@@ -113,6 +118,8 @@ type Counts struct {
 	Samples []SampleLine
 	// ManyDiverted means that the diverted batches were too much to count apart. Diverted names them, and nothing is counted.
 	ManyDiverted bool
+	// Sliced means that the request had a Slice, and that the node knows of those.
+	Sliced bool
 }
 
 func (*Counts) Kind() Kind { return 47 }
@@ -132,6 +139,7 @@ func (m *Counts) Walk(c *pb.Codec) {
 	pb.Structs(c, 30, &m.Samples)
 	pb.Bool(c, 31, &m.WholeRows)
 	pb.Bool(c, 32, &m.ManyDiverted)
+	pb.Bool(c, 33, &m.Sliced)
 }
 
 // Size is about how many bytes the reply's counts take.

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"github.com/shardlight/shardlight/internal/base/scan"
 	"github.com/shardlight/shardlight/internal/model/agg"
 	"github.com/shardlight/shardlight/internal/storage/segment/intern"
 	"github.com/shardlight/shardlight/internal/storage/segment/table"
@@ -116,6 +117,9 @@ func (n *counter) addValues(c table.Cursor, rows []uint32, fields []fieldValues,
 		for _, f := range fields[:len(stats.By)] {
 			key = agg.AppendKey(key, f.values[f.numbers[first]])
 		}
+		if !diverted && counts.sifts(scan.String(key), uint32(lines)) {
+			continue
+		}
 		b := Bucket{Value: string(key)}
 		if counts.Step != 0 {
 			b.Time = table.StepStart(origins[first].Time, counts.Step)
@@ -141,12 +145,12 @@ func (n *counter) addValues(c table.Cursor, rows []uint32, fields []fieldValues,
 	}
 }
 
-// addToStates gives each row's values to the states of its group.
+// addToStates gives each row's values to the states of its group, if it has any.
 func (n *counter) addToStates(groupOf []uint32, states []agg.States, fields []fieldValues) {
 	for slot, input := range n.counts.Stats.Inputs {
 		f := fields[input]
 		for i, number := range f.numbers {
-			if number != 0 {
+			if number != 0 && states[groupOf[i]] != nil {
 				states[groupOf[i]][slot].Add(f.values[number], 1)
 			}
 		}

@@ -26,7 +26,7 @@ type Counts struct {
 	Stats *agg.Plan
 	// Templates, if set, takes the place of all but Step, Folded and Omitted.
 	Templates *TemplateCounts
-	// Sieve, if set, keeps some values of By out of Buckets. Sifted counts their lines.
+	// Sieve, if set, keeps some values of By out of Buckets. Sifted counts their lines. With Stats it may let any key in.
 	Sieve  *Sieve
 	Sifted uint64
 	// Folded has the diverted batches that may be counted as ordinary ones.

@@ -22,9 +22,13 @@ asked for again, up to three times.
 
 **What remains.** There is still a gap where nobody can tell:
 
-- After a loss or an expiry, the first copy may be gone from every log. Only a cursor that listed every batch could decide, and cursors are bounded.
+- After a loss or an expiry, the first copy may be gone from every log. No fix is possible then. A cursor has 150 KB, so among the sets of a million batches that a tail may have shown,
+  two give the same cursor. Let all of them be lost or expire, and send a batch that is in only the first set. Cursor, logs and request are the same in both histories, and gateways keep nothing.
+  The batch must be left out in the first, and shown in the second. A repeat is never allowed, so the second gets a gap.
+- After a loss or a restore, a log may still have the whole prefix, as in the test below. It could tell, but the tail does not ask. To trust it, the cursor would have to mark the places
+  that `adopt` assumed and no log vouched for: after an unseen loss those lack batches that a restore brings back, which would be repeated. That was not built.
 - A shard that has to be asked has no replica left, or only one that had not kept up or has restarted. Holding the tail's place until it returns would stop
-  the lines of every stand-in, which is every shard.
+  the lines of every stand-in, which is every shard. A second mark in each stand-in's log, from which the doubtful batches are read again later, would not. That was not built.
 
 A search finds the lines. In three runs of 200 s under overlapping faults, with about 150,000 tailed lines each, tails left out 118, 131 and 103 lines under a gap before
 the inquiry, and 93, 62 and 23 with it. Those that remain were not traced one by one.

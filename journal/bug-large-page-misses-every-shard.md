@@ -18,4 +18,6 @@ the page lie before those already sent.
 | A spool | A page may be gigabytes. It needs a bound and today's two passes beyond that, and puts a gateway's disk in the way of deadlines |
 | Keeping the newest 16 MiB from the first pass | That covers lines that are on time, but not late ones, and every large page would hold a tenth of the search memory while it is read |
 
+**Left to try.** A node could mark the lines that no peer is known to hold, and the first pass keep those. Only a deletion, an expiry or too many such lines would then shorten a page. That was not built.
+
 **Test.** `TestALargePageThatLosesUnsavedLinesIsComplete` in `internal/read/search`.

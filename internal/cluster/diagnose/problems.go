@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/storage/store"
 )
 
 // The severities, worst first.
@@ -229,7 +230,8 @@ func (d *description) diskProblems() {
 	failing, slow := map[string]bool{}, map[string]bool{}
 	for _, beat := range d.Heard {
 		slow[beat.Name] = beat.SlowDisk
-		failing[beat.Name] = slices.ContainsFunc(beat.Reports, func(r shardmap.Report) bool { return r.Failing })
+		failing[beat.Name] = store.RefusesWrites(beat.DiskUsed, beat.DiskTotal) ||
+			slices.ContainsFunc(beat.Reports, func(r shardmap.Report) bool { return r.Failing })
 	}
 	d.report(Warning, "node", d.nodes(func(n api.NodeStatus) bool { return failing[n.Name] }),
 		"cannot write to its disk.", "cannot write to their disks.", "The node's log says why. Free some space, or replace the disk and start the node empty.")

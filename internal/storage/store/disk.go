@@ -66,6 +66,11 @@ func (h *Shared) space(dir string) vfs.Space {
 	return now
 }
 
+// RefusesWrites reports whether stores refuse writes on a disk that is so far used.
+func RefusesWrites(usedBytes, totalBytes uint64) bool {
+	return isFull(vfs.Space{TotalBytes: int64(totalBytes), FreeBytes: int64(totalBytes - usedBytes)})
+}
+
 // HasRoom reports whether the disk that holds dir has more than its reserve left.
 func (h *Shared) HasRoom(dir string) bool { return !isFull(h.space(dir)) }
 

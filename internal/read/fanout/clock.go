@@ -51,11 +51,16 @@ func (c *clock) endRound(own int64) {
 	}
 }
 
+// precedesJump reports whether the gateway's wall clock, whose offset is now own, has jumped since a round, if there was one.
+func (r *round) precedesJump(own int64) bool {
+	return r != nil && time.Duration(own-r.own).Abs() > maxStep
+}
+
 // outdated returns nil, unless the gateway's wall clock has jumped since the nodes' were read. Theirs may have
 // too, or its monotonic clock stood still while the machine slept. The channel is closed once they have been read again.
 func (c *clock) outdated() <-chan struct{} {
 	last := c.round.Load()
-	if last == nil || time.Duration(ownOffset()-last.own).Abs() <= maxStep {
+	if !last.precedesJump(ownOffset()) {
 		return nil
 	}
 	select {

@@ -23,6 +23,9 @@ const (
 	clockRetry   = 20 * time.Millisecond
 	clockSample  = 7 // machines
 	majorityWait = time.Second
+	// jumpPatience is how long after a jump of its own clock, and from the first answer, a gateway waits for a majority.
+	// It then goes on with the time that it had.
+	jumpPatience = 10 * time.Second
 )
 
 // poll is what some machines' clocks read, as offsets from the gateway's monotonic clock.
@@ -41,7 +44,7 @@ func (c *Cluster) watchClock(ctx context.Context) {
 	warnOfDispute := sync.OnceFunc(func() {
 		c.log.Warn("the clocks of the machines that are up disagree, so relative time ranges are refused as busy until most agree")
 	})
-	var firstHeard scatter.Time
+	var firstHeard, jumpedUntil scatter.Time
 	random := rand.New(rand.NewPCG(1, 1)) // The seed is fixed so that a simulation replays.
 	for warned := false; ; {
 		own, pause := ownOffset(), clockRetry
@@ -75,14 +78,24 @@ func (c *Cluster) watchClock(ctx context.Context) {
 			}
 			warned = skewed
 		}
-		if c.clock.offset.Load() != 0 {
-			pause = clockEvery
+		switch {
+		case c.clock.offset.Load() == 0:
+		case !ok && c.clock.round.Load().precedesJump(own) && (len(p.offsets) == 0 || Now() < cmp.Or(jumpedUntil, math.MaxInt64)):
+			if len(p.offsets) > 0 {
+				jumpedUntil = cmp.Or(jumpedUntil, Now()+jumpPatience)
+			}
+		default:
+			pause, jumpedUntil = clockEvery, 0
 			c.clock.endRound(own)
+		}
+		stepped := c.clock.stepped
+		if pause != clockEvery {
+			stepped = nil // Those who wait must not hurry a retry.
 		}
 		select {
 		case <-ctx.Done():
 			return
-		case <-c.clock.stepped:
+		case <-stepped:
 		case <-time.After(pause):
 		}
 	}

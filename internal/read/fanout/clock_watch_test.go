@@ -17,10 +17,13 @@ import (
 )
 
 // timeTeller is a node that answers only for its clock, which is so many nanoseconds ahead.
-type timeTeller struct{ ahead atomic.Int64 }
+type timeTeller struct {
+	ahead atomic.Int64
+	mute  atomic.Bool
+}
 
 func (n *timeTeller) Handle(c *wire.Conn, id uint64, m msg.Message) {
-	if _, ok := m.(*msg.Clock); ok {
+	if _, ok := m.(*msg.Clock); ok && !n.mute.Load() {
 		_ = c.Send(id, &msg.Clock{UnixNano: time.Now().UnixNano() + n.ahead.Load()})
 	}
 }
@@ -72,26 +75,39 @@ func TestOneZonesWrongClocksNeverMoveTheTime(t *testing.T) {
 	}
 }
 
-// When a machine wakes, every wall clock has gained on the gateway's monotonic one.
+// When machines wake, every wall clock has gained on the gateway's monotonic one. The nodes may be heard again only later.
 func TestTheNodesClocksAreReadAgainWhenTheGatewaysHasJumped(t *testing.T) {
-	const slept = 48 * time.Hour
+	const slept = int64(48 * time.Hour)
 	for name, now := range map[string]func(*Cluster) int64{
 		"a range": func(c *Cluster) int64 { at, _ := c.WallClock(Now() + time.Hour); return at },
 		"a line":  func(c *Cluster) int64 { at, _ := c.ArrivalTime(t.Context()); return at },
 	} {
-		c := gatewayAheadBy(slept)
-		c.clock.stepped = make(chan struct{}, 1)
-		c.clock.endRound(ownOffset() - int64(slept))
-		go func() {
-			select {
-			case <-c.clock.stepped:
-				c.clock.offset.Store(ownOffset())
-				c.clock.endRound(ownOffset())
-			case <-t.Context().Done():
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			nodes := make([]timeTeller, 3)
+			for i := range nodes {
+				nodes[i].ahead.Store(-slept)
 			}
-		}()
-		if got := time.Unix(0, now(c)); time.Since(got).Abs() > time.Hour {
-			t.Errorf("the time of %s is %v", name, got)
-		}
+			c := gatewayOf(t, nodes)
+			for i := range nodes {
+				nodes[i].mute.Store(true)
+				nodes[i].ahead.Store(0)
+			}
+			for range 2 { // No answer from before is still on its way.
+				for c.clock.round.Load() == nil {
+					time.Sleep(time.Millisecond)
+				}
+				<-c.clock.round.Load().replaced
+			}
+			c.clock.endRound(ownOffset() - slept)
+			defer time.AfterFunc(3*clockTimeout, func() {
+				for i := range nodes {
+					nodes[i].mute.Store(false)
+				}
+			}).Stop()
+			if got := time.Unix(0, now(c)); time.Since(got).Abs() > time.Hour {
+				t.Errorf("the time is %v", got)
+			}
+		})
 	}
 }

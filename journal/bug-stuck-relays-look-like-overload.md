@@ -17,6 +17,7 @@ The first fix mended the cut, and made the frozen machine worse: 8 of 8 freezes 
 They are now timed from the repeat. Only the tester's script shows that.
 Repeating every late relayed request would double the load in overload. A cap for each machine would mend only the frozen machine.
 
-**Cost.** If a whole cluster of over 30 nodes stands still, each waiting shard is asked once more. Each relayed reply takes one more map lookup. It was not timed.
+**Cost.** An independent tester starved 33 nodes of processors. With a timeout of 2 s it saw no clear cost. With 800 ms, when the least delay was 100 ms, hedges rose from 7% to 18% of requests,
+and partial answers from 249 to 437, beside as many complete ones. The least delay is now 250 ms, which was not measured again. If a whole cluster of over 30 nodes stands still, each waiting shard is asked once more. Each relayed reply takes one more map lookup. It was not timed.
 
 **Test.** `TestASearchGoesRoundRelaysThatAreAllStuck` in `internal/read/search`.

@@ -11,9 +11,9 @@ import (
 // A search that has heard few shards takes the cluster for overloaded, and does not hedge. But an
 // overloaded node still answers somebody. If nothing at all comes from it by a relay, the relay may be at fault.
 
-// detourDelay is how long a relayed path may be silent.
+// detourDelay is how long a relayed path may be silent. Any less, and nodes that are short of processors are asked twice.
 func (f *Fanout) detourDelay() time.Duration {
-	return min(max(f.budget.Timeout/8, stuckAfter), time.Second)
+	return min(max(f.budget.Timeout/8, 250*time.Millisecond), time.Second)
 }
 
 // detour repeats directly, once, each relayed attempt whose path is silent. It returns when to look again.

@@ -78,7 +78,15 @@ func (m *Member) loadRevoked() (err error) {
 		err = nil
 	}
 	if err == nil && m.isRevoked(m.member.get().Leaf) {
-		return fmt.Errorf("%s in %s has been revoked: copy all of the %q directory again", MemberCertFile, m.Dir, MemberDir)
+		return fmt.Errorf("%s in %s has been revoked: copy all of the %q directory again. If it is the latest, "+
+			"put this directory's %q into the credentials' %[3]q, and renew them with this release", MemberCertFile, m.Dir, MemberDir, generationFile)
+	}
+	m.member.parse = func(data []byte) (*tls.Certificate, error) { // A running member keeps the certificate that the others accept.
+		cert, err := parsePair(data)
+		if err == nil && m.isRevoked(cert.Leaf) {
+			return nil, errors.New("it has been revoked")
+		}
+		return cert, err
 	}
 	return err
 }

@@ -86,7 +86,7 @@ func (a *Agent) beatUntilFailure(link *wire.Link) error {
 			if reply.Uncreated {
 				a.noteUncreated()
 			}
-			if reply.Refusal == "" && !reply.WantMap {
+			if reply.Refusal == "" && !reply.WantMap && !reply.Unsure {
 				a.answered.Store(&sent)
 			}
 			a.controller.Store(link)

@@ -63,6 +63,11 @@ func (c *controller) isBehind() bool {
 	return false
 }
 
+// mayHaveForgotten reports whether some member, heard or not, could know of a change that control's map lacks.
+func (c *controller) mayHaveForgotten() bool {
+	return c.current == nil || !c.heardMost || c.isBehind() || len(c.current.Unheard()) > 0
+}
+
 // endRecovery gives up on the nodes that have not reported.
 func endRecovery(_ *controller, d *draft, request api.AdminRequest) (string, error) {
 	m := d.read()

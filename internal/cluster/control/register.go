@@ -53,7 +53,7 @@ func (c *controller) hear(conn *wire.Conn, beat *msg.Heartbeat) *msg.HeartbeatRe
 		s.nextWant = c.roster.now + wantInterval
 		return &msg.HeartbeatReply{WantMap: true}
 	}
-	return &msg.HeartbeatReply{Uncreated: beat.Gateway && c.current == nil && c.formerCluster() == ""}
+	return &msg.HeartbeatReply{Uncreated: beat.Gateway && c.current == nil && c.formerCluster() == "", Unsure: beat.Gateway && c.mayHaveForgotten()}
 }
 
 // refusal says why the member may not be part of the cluster, if it may not.

@@ -113,6 +113,8 @@ type HeartbeatReply struct {
 	Uncreated bool
 	// Notices means that the controller takes Notice messages, and has sent those that it had kept.
 	Notices bool
+	// Unsure tells a gateway that control may have lost the record of a delete.
+	Unsure bool
 }
 
 func (*HeartbeatReply) Kind() Kind { return 71 }
@@ -121,6 +123,7 @@ func (m *HeartbeatReply) Walk(c *pb.Codec) {
 	pb.Bool(c, 2, &m.Final)
 	pb.Bool(c, 3, &m.WantMap)
 	pb.Bool(c, 4, &m.Uncreated)
+	pb.Bool(c, 5, &m.Unsure)
 	pb.Bool(c, 10, &m.Notices)
 }
 

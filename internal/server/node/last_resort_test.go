@@ -9,8 +9,8 @@ import (
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
 )
 
-func TestMembersThatMissedADeleteShowNoDeletedLine(t *testing.T) {
-	t.Parallel()
+// missDelete leaves everything down. The gateway that it returns, and the shard's third node, were so during a delete.
+func missDelete(t *testing.T) (*shard, *clustertest.Member) {
 	c := clustertest.Start(t, clustertest.Options{Nodes: 3, Shards: 1, Gateways: 2})
 	s := &shard{Cluster: c, t: t, a: c.Nodes[0], b: c.Nodes[1], c: c.Nodes[2], start: time.Now().Add(-20 * time.Minute)}
 	s.save(100)
@@ -20,8 +20,34 @@ func TestMembersThatMissedADeleteShowNoDeletedLine(t *testing.T) {
 	clustertest.KillAll([]*clustertest.Member{apart, s.c})
 	s.succeed(deleteEveryLine...)
 	clustertest.KillAll(append([]*clustertest.Member{s.a, s.b}, c.Controls...))
+	return s, apart
+}
+
+func TestMembersThatMissedADeleteShowNoDeletedLine(t *testing.T) {
+	t.Parallel()
+	s, apart := missDelete(t)
 	s.c.Start()
 	apart.Start()
+	s.expectNoLine(apart.Client(), "line")
+}
+
+func TestAControlThatRecoversFromThoseMembersLetsNoDeletedLineShow(t *testing.T) {
+	t.Parallel()
+	s, apart := missDelete(t)
+	s.Gateways[0].Kill()
+	for _, m := range s.Controls {
+		m.Wipe()
+		m.Start()
+	}
+	s.c.Start()
+	apart.Start()
+	clustertest.Eventually(t, "the gateway to reach control", func() error {
+		status, err := apart.Client().Cluster(t.Context())
+		if err == nil && (status.Controller == "" || len(status.Nodes) == 0) {
+			return fmt.Errorf("got %+v", status)
+		}
+		return err
+	})
 	s.expectNoLine(apart.Client(), "line")
 }
 

@@ -32,6 +32,7 @@ asked for again, up to three times.
 
 A search finds the lines. In three runs of 200 s under overlapping faults, with about 150,000 tailed lines each, tails left out 118, 131 and 103 lines under a gap before
 the inquiry, and 93, 62 and 23 with it. Those that remain were not traced one by one.
+With a retention of 40 s and 30% of lines late, tails in a run of 130 s under faults left out 40,104 lines and showed 210,346. Most gaps were for lines that could have expired. None was repeated.
 
 **What failed or was guessed wrong.** A Bloom filter in the cursor only moves the limit, and so would a list of batches to fetch once their home is back. Neither was built.
 

@@ -21,13 +21,14 @@ Nothing settled for 8 s, so the cursor forgot batches under old incarnations of 
 - A cursor places forgotten batches in up to 9 logs of a shard, and not 4.
 
 On real processes, a tail showed all of 11,417 lines through six rolling restarts with no pause, and every line in the third form. A run of 120 s under mixed faults left out 2 of 215,063 tailed lines, under a gap.
-Before, the same seed left out 15,559 of 218,603 in 75 s. Neither had a repeat or a silent skip.
+At 7ce2b20 the same seed left out 15,559 of 218,603 in 75 s. Neither had a repeat or a silent skip.
 
 **What failed or was guessed wrong.** The first fix trusted a log that still had every position of the prefix. That helps only until a retention or a repair makes a hole, and remains for a record with no milestones.
 With stored milestones, batches at first settled under the incarnation that had just begun. Peers knew that one only from that moment, so one run still left out 6 lines. They now settle under the incarnation of the milestone.
 
 **Cost.** The record gains fields 26 and 27, about 1 KB, and a listing a field 31. Earlier releases skip them, so a restart from or to one of those behaves as before. No save is added.
 A reply to a tail that is behind is up to 200 bytes longer.
+In three alternating runs on a 32-core AMD EPYC, `BenchmarkBarrier` took 13.2, 14.2 and 15.1 µs before, and 14.0, 15.8 and 14.2 µs after.
 
 **Test.** `TestEveryReplicaPlacesEveryLogAfterRollingRestarts`, `TestARestartPutsNoPositionInDoubt`, `TestARepairIsRememberedAcrossARestart` and `TestWhatSettlesJustAfterARestartIsLongKnownToPeers`
 in `internal/replication/replica`. `TestLateLinesAreShownAfterARestart` and `TestADeathInAFloodLeavesNoLastingDoubt` in `internal/read/explore`.

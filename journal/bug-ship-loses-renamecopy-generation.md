@@ -26,6 +26,6 @@ Those histories also showed that a `.tmp` file of under 10 bytes was never opene
 An archive that has the deleted file's time now has the first claim (`hasSureHeir`). `TestRandomCrashLoopsThatMakeTheirOwnLogs` shows it.
 
 **Cost.** A lasting copy, as from logrotate's `copy`, is sent with a notice in two cases, if it was made before `ship` first saw the log's file:
-that file is newer than the first request for the log, or the copy is named, under 64 KiB, and has no times in its lines.
+that file is newer than the first request for the log, or the copy is named, under 64 KiB, and has no times in its lines. Neither holds if [its lines' times prove a copy](bug-ship-repeats-copies-after-twin-fixes.md).
 
 **Tests.** `TestGenerationsThatAreRenamedAndCopiedMayStartAlike` and `TestRandomCrashLoopsThatAreRenamedAndCopied` in `internal/write/ship`.

@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** `list` in `scan.go` looked only in the directories of the cursors' paths, so nothing found the renamed one.
 
-**Fix.** If a cursor's file is not in its directory, and that still exists, `findMoved` looks for its inode among the directory's siblings, and among those of each parent. It reads only directories that have changed since the file was born.
+**Fix.** If a cursor's file is not in its directory, and that still exists, `findMoved` looks whether that directory, or a parent, has another name in the same place. Its first version searched far more widely, and [stalled](bug-ship-stalls-after-deleted-logs.md).
 The cursor records where the file was found, so later runs go straight there, and also find it compressed. An open file is located in the same way.
 
 **Cost.** While `ship` was stopped, the copy used to take over the missing file's cursor. It now needs [its own evidence](bug-ship-repeats-moved-directory.md), and is sent whole without that, with a notice.

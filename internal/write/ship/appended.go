@@ -120,9 +120,12 @@ func (t *tracker) findAppended(f *file) {
 
 func (c content) isEmpty() bool {
 	text, err := c.open()
-	if err == nil {
-		_, err = io.ReadFull(text, make([]byte, 1))
-	}
+	return errors.Is(err, io.EOF) || err == nil && isAtEnd(text)
+}
+
+// isAtEnd tries to read a byte.
+func isAtEnd(text io.Reader) bool {
+	_, err := io.ReadFull(text, make([]byte, 1))
 	return errors.Is(err, io.EOF)
 }
 

@@ -298,9 +298,16 @@ func (t *tracker) mayPrecede(a *arrival, source *file, length int64) bool {
 	case a.born == 0, t.madeAt(a, source.cursor) > source.Seen:
 		return false
 	}
+	// No earlier generation has a line from the log's own life, or many of its lines from several moments.
+	lines := t.linesBefore(a, length, a.born)
+	if slices.ContainsFunc(lines, source.wasBornBy) || len(lines) >= manyLines && lines[0].time != lines[len(lines)-1].time {
+		return false
+	}
 	// A log that is older than ship's interest in it may never have been renamed, and only copied.
 	return source.Born > t.watches.sinceOf(source.cursor).UnixNano() || length < longBytes && t.timedLines(a, length) == 0
 }
+
+func (c *cursor) wasBornBy(l timedLine) bool { return c.Born != 0 && c.Born <= l.time }
 
 // mayBeRefilled reports whether a log that rotation truncates may have lost a's text unseen, and been given the same again.
 // Its cursor has then passed those lines once for two generations, so sending a makes up for it.

@@ -2,6 +2,7 @@ package ship
 
 import (
 	"bytes"
+	"cmp"
 	"io"
 	"io/fs"
 	"os"
@@ -19,7 +20,7 @@ func (t *tracker) fork(a *arrival) {
 	var source *file
 	var length, equal int64
 	for _, old := range t.files {
-		if !old.rotated || old.remnant || deleted(old.info) || old.Path != a.named && old.Path != a.owner {
+		if !old.rotated || old.remnant || deleted(old.info) || old.Path != a.named && old.Path != a.owner && (!a.shaped || a.log != t.successorOf(old.cursor)) {
 			continue
 		}
 		namesake := filepath.Base(string(old.At)) == filepath.Base(a.path)
@@ -29,7 +30,7 @@ func (t *tracker) fork(a *arrival) {
 		shared := a.file.sharedWith(old.content)
 		if n := t.copiedLength(a, old, shared); n > length {
 			source, length, equal = old, n, shared
-		} else if namesake {
+		} else if namesake || shared >= old.Offset {
 			a.repeats = max(a.repeats, shared)
 		}
 		old.away = old.away && !namesake
@@ -64,20 +65,90 @@ func (t *tracker) fork(a *arrival) {
 	}
 }
 
+// successorOf returns the real path that a cursor's log has now, if that is in another directory than the cursor's file.
+func (t *tracker) successorOf(c *cursor) (log filename) {
+	w := t.watches.byPath[c.Path]
+	if w == nil || c.At == "" || filepath.Base(string(w.Log)) != filepath.Base(string(c.Log)) || filepath.Dir(string(w.Log)) == filepath.Dir(string(c.At)) {
+		return ""
+	}
+	return w.Log
+}
+
+// replacingDirectories returns the directories in which a listing has found a file that succeeds a cursor's.
+func (t *tracker) replacingDirectories(listed []candidate) (dirs []string) {
+	fresh := map[filename]bool{}
+	for _, c := range listed {
+		if c.named != "" && !t.isDismissed(c) {
+			fresh[filename(c.path)] = true
+		}
+	}
+	if len(fresh) == 0 {
+		return nil
+	}
+	for _, c := range t.cursors() {
+		if log := t.successorOf(c); fresh[log] {
+			dirs = append(dirs, filepath.Dir(string(log)))
+		}
+	}
+	return dirs
+}
+
+// learnNamesFromCopies learns the names that logs were rotated to in a copy of their directory, before ship saw them there.
+// The old files keep their cursors, so none follows the text to such a name.
+func (t *tracker) learnNamesFromCopies(arrivals []*arrival) {
+	if len(arrivals) == 0 || t.outdated {
+		return
+	}
+	for _, old := range t.files {
+		log := t.successorOf(old.cursor)
+		if log == "" || old.remnant || len(old.Head) == 0 {
+			continue
+		}
+		dir := filepath.Dir(string(log))
+		seenThere := func(c *cursor) bool {
+			return c.Log == log && c.Seen > old.Seen && len(c.Head) > 0 && filepath.Dir(string(c.At)) == dir
+		}
+		for _, a := range arrivals {
+			if len(a.head) == 0 || !headsAgree(a.head, old.Head) || filepath.Dir(a.path) != dir || !a.mayBeRotatedCopyOf(old, log) || slices.ContainsFunc(t.cursors(), seenThere) {
+				continue
+			}
+			if p := a.file.compare(a.head, old.cursor); (p.like == same || p.isShorterCopy()) && t.watches.learn(a.path, log) {
+				t.moving[old.Family], t.outdated = true, true
+				clear(t.dismissed)
+			}
+		}
+	}
+}
+
+// mayBeRotatedCopyOf goes by a's name. One that the old directory has too may be another log's.
+func (a *arrival) mayBeRotatedCopyOf(old *file, log filename) bool {
+	namesake := filename(filepath.Join(filepath.Dir(string(old.At)), filepath.Base(a.path)))
+	isNew := namesake == old.At || missing(namesake)
+	if a.named != "" {
+		return isNumbered(a.path, log) && isNew
+	}
+	return isNumbered(a.path, log) || isNew
+}
+
 // copiedLength returns how many of the bytes that a shares with an old file are shown to have been copied from it.
 func (t *tracker) copiedLength(a *arrival, old *file, shared int64) int64 {
 	if shared == 0 || a.born == 0 || a.born < old.Born || unitOf(encodingOf(t.encoding, a.head, a.file.marked)) > 1 || old.stat() != nil {
 		return 0
 	}
-	lines, _ := t.lineTimes(a, shared)
-	early := slices.DeleteFunc(lines, func(l timedLine) bool { return !l.isBefore(a.born) })
+	early := t.linesBefore(a, shared, a.born)
 	// A banner's date is from before the old file. A line with a time in that file's life was written once.
-	stamped := slices.ContainsFunc(early, func(l timedLine) bool { return l.time >= old.Born })
+	stamped := slices.ContainsFunc(early, func(l timedLine) bool { return !l.isBefore(min(old.Born, cmp.Or(old.Seen, old.Born))) })
+	// An archive or a fetched log is younger than its lines. But a finished generation, or many timed lines, are more than a banner.
+	hasAll := old.Offset > 0 && shared >= old.Offset
+	if !stamped && hasAll {
+		timed := t.timedLines(a, shared)
+		stamped = timed >= manyLines || timed > 0 && filepath.Base(string(old.At)) != filepath.Base(string(old.Log))
+	}
 	untouched := a.info.ModTime().UnixNano() < a.born
 	// A file that came with its directory may have been emptied since, and have its banner again.
-	whole := untouched || len(early) >= manyLines || shared == old.info.Size() || old.Offset > 0 && shared >= old.Offset
-	// What comes back to a name that has stood empty since ship started is judged as if the old file were gone.
-	restored := old.away && t.scanned && a.inPlaceOf(old.cursor) && shared >= old.Offset && old.Offset > 0 && t.continues(a, old.cursor)
+	whole := untouched || len(early) >= manyLines || shared == old.info.Size() || hasAll
+	// What comes back to a name that has stood empty since ship started, or is long, is judged as if the old file were gone.
+	restored := old.away && (t.scanned || old.Offset >= longBytes) && a.inPlaceOf(old.cursor) && hasAll && t.continues(a, old.cursor)
 	if !stamped && !restored && !hasKeptTime(a.info, a.born, old.info) && (!whole || !cameWithDirectory(a, old)) {
 		return 0
 	}

@@ -52,9 +52,6 @@ func (t *tracker) match(candidates []candidate) {
 			}
 		}
 	}
-	if len(arrivals) > 0 {
-		t.relocateMoved()
-	}
 	// A cursor goes to a rotated file, if one fits, before the log's new file or a backup.
 	arrivals = t.apply(arrivals, (*arrival).claim, t.byInode)
 	arrivals = t.applyAmong(arrivals, t.beingUnpacked)
@@ -63,6 +60,7 @@ func (t *tracker) match(candidates []candidate) {
 	// A backup takes the cursor only if rotation left no copy, and the longest backup first.
 	arrivals = t.apply(arrivals, func(a *arrival) int { return -int(a.info.Size()) }, t.byRecord)
 	arrivals = t.applyAmong(arrivals, t.byCutEnd)
+	t.learnNamesFromCopies(arrivals)
 	// A file is taken before whatever may be a copy of it.
 	t.apply(arrivals, (*arrival).distance, t.byElimination)
 }
@@ -190,6 +188,7 @@ func (t *tracker) take(a *arrival) {
 	f.fileID, f.Replaced, f.Deleted, f.Lost = a.id(), false, false, time.Time{}
 	f.away = !t.scanned && a.named == "" && f.At == f.Log && filepath.Dir(a.path) != filepath.Dir(string(f.At))
 	f.At, f.Ended, f.heirBorn, f.Proven = filename(a.path), 0, 0, versionOf(a.info, t.looked)
+	f.noteDirectories()
 	f.Copies = slices.DeleteFunc(f.Copies, func(known copied) bool { return known.fileID == a.id() })
 	if f.inherited && !f.mayCollect() { // what follows the cursor is the rest of its own generation
 		f.tried = f.End
@@ -275,6 +274,9 @@ func (t *tracker) byInode(a *arrival) verdict {
 			return pass
 		}
 		a.resume(own, p)
+		if f.packed && own.Finished != 0 && !isAtEnd(p.rest) { // "tar -r" can add a file within an archive's padding
+			own.Finished = 0
+		}
 	}
 	if own.Finished == a.info.Size() {
 		f.opened = a.info

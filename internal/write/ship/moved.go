@@ -1,63 +1,88 @@
 package ship
 
 import (
-	"maps"
+	"cmp"
 	"os"
 	"path/filepath"
+	"strings"
 )
 
 // A log's directory may be renamed, and another put in its place. The old files are still
 // to be read, since a program may have them open. This file finds them, and fork.go deals with the new.
 
-// findMoved looks for the files of some cursors where their directory may have gone: under
-// another name in the same place, or below such a parent. It returns the paths that it finds.
-func findMoved(dir string, sought []*cursor) map[*cursor]string {
-	found, stems, born := map[*cursor]string{}, map[filename]bool{}, sought[0].Born
-	byInode := map[uint64]*cursor{}
-	for _, c := range sought {
-		byInode[c.Inode], born = c, min(born, c.Born)
-		stems[familyOf(filepath.Base(string(c.At)))], stems[familyOf(filepath.Base(string(c.Log)))] = true, true
-	}
-	for level, below := dir, ""; len(found) == 0 && level != filepath.Dir(level); level, below = filepath.Dir(level), filepath.Join(filepath.Base(level), below) {
-		// A renaming changes the parent, so most directories need not be read.
-		parent := filepath.Dir(level)
-		if info, err := os.Stat(parent); err != nil || changeOf(info).UnixNano() < born {
-			continue
-		}
-		siblings, _ := os.ReadDir(parent) // what cannot be listed holds nothing that could be read
-		for _, sibling := range siblings {
-			if !sibling.IsDir() || sibling.Name() == filepath.Base(level) {
-				continue
-			}
-			if info, err := sibling.Info(); err != nil || changeOf(info).UnixNano() < born {
-				continue
-			}
-			other := filepath.Join(parent, sibling.Name(), below)
-			entries, _ := os.ReadDir(other)
-			for _, entry := range entries {
-				if !stems[familyOf(entry.Name())] {
-					continue
-				}
-				if info, err := entry.Info(); err == nil && byInode[identityOf(info).Inode] != nil {
-					found[byInode[identityOf(info).Inode]] = filepath.Join(other, entry.Name())
-				}
-			}
-		}
-	}
-	return found
+// stepsTo returns the names that lead from the root to a directory.
+func stepsTo(dir string) []string {
+	return strings.FieldsFunc(dir, func(r rune) bool { return r == filepath.Separator })
 }
 
-// findAllMoved is findMoved for cursors in any directories. One that has
-// nothing in its place may come back, and its cursors wait for that.
-func findAllMoved(sought []*cursor) map[*cursor]string {
-	byDir, found := map[string][]*cursor{}, map[*cursor]string{}
-	for _, c := range sought {
-		dir := filepath.Dir(string(c.At))
-		byDir[dir] = append(byDir[dir], c)
+// noteDirectories records which directories lead to a file, unless it has just left them.
+func (f *file) noteDirectories() {
+	var keys []uint64
+	dir := "/"
+	for _, name := range stepsTo(filepath.Dir(string(f.At))) {
+		dir = filepath.Join(dir, name)
+		keys = append(keys, directoryKey(dir))
 	}
-	for dir, cursors := range byDir {
-		if filepath.IsAbs(dir) && (!missing(filename(dir)) || dir != filepath.Dir(string(cursors[0].Log))) {
-			maps.Copy(found, findMoved(dir, cursors))
+	if info, err := os.Stat(string(f.At)); err == nil && os.SameFile(info, f.info) {
+		f.Directories = keys
+	}
+}
+
+// subdirectories holds the names in the directories that one search has listed, by their keys.
+type subdirectories map[string]map[uint64]string
+
+func (s subdirectories) of(parent string) map[uint64]string {
+	if s[parent] == nil {
+		s[parent] = map[uint64]string{}
+		entries, _ := os.ReadDir(parent) // what cannot be listed holds nothing that could be read
+		for _, entry := range entries {
+			if entry.IsDir() {
+				s[parent][directoryKey(filepath.Join(parent, entry.Name()))] = entry.Name()
+			}
+		}
+	}
+	return s[parent]
+}
+
+// follow returns the present path of the directory in which a cursor's file was. It lists a
+// parent only where a name has lost its directory, and enters no other than the one that had the name.
+func (s subdirectories) follow(c *cursor) string {
+	dir := "/"
+	for i, name := range stepsTo(filepath.Dir(string(c.At))) {
+		if i < len(c.Directories) && c.Directories[i] != 0 && directoryKey(filepath.Join(dir, name)) != c.Directories[i] {
+			name = cmp.Or(s.of(dir)[c.Directories[i]], name)
+		}
+		dir = filepath.Join(dir, name)
+	}
+	return dir
+}
+
+// findMoved returns the paths of those cursors' files whose directory, or a parent, has another name in the same place.
+// A log's directory that has nothing in its place may come back, and its cursors wait for that.
+func findMoved(sought []*cursor) map[*cursor]string {
+	listed, byDir := subdirectories{}, map[string]map[uint64]*cursor{}
+	for _, c := range sought {
+		was := filepath.Dir(string(c.At))
+		if len(c.Directories) == 0 || was == filepath.Dir(string(c.Log)) && missing(filename(was)) {
+			continue
+		}
+		if dir := listed.follow(c); dir != was {
+			if byDir[dir] == nil {
+				byDir[dir] = map[uint64]*cursor{}
+			}
+			byDir[dir][c.Inode] = c
+		}
+	}
+	found := map[*cursor]string{}
+	for dir, byInode := range byDir {
+		entries, _ := os.ReadDir(dir) // it may have gone since
+		for _, entry := range entries {
+			if !entry.Type().IsRegular() {
+				continue
+			}
+			if info, err := entry.Info(); err == nil && byInode[identityOf(info).Inode] != nil {
+				found[byInode[identityOf(info).Inode]] = filepath.Join(dir, entry.Name())
+			}
 		}
 	}
 	return found
@@ -82,7 +107,7 @@ func (t *tracker) movedDirectories(listed []candidate) (dirs []string) {
 			sought = append(sought, c)
 		}
 	}
-	for _, path := range findAllMoved(sought) {
+	for _, path := range findMoved(sought) {
 		dirs = append(dirs, filepath.Dir(path))
 	}
 	return dirs
@@ -99,7 +124,7 @@ func (t *tracker) relocateMoved() {
 			sought = append(sought, f.cursor)
 		}
 	}
-	found := findAllMoved(sought)
+	found := findMoved(sought)
 	for _, f := range t.files {
 		if info, err := os.Stat(found[f.cursor]); found[f.cursor] != "" && err == nil && os.SameFile(info, f.info) {
 			f.path, t.batch.dirty = found[f.cursor], true

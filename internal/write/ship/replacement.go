@@ -46,6 +46,12 @@ func (l timedLine) isBefore(moment int64) bool {
 	return l.time < moment
 }
 
+// linesBefore returns those of the last lines before an offset whose own times are from before a moment.
+func (t *tracker) linesBefore(a *arrival, offset, moment int64) []timedLine {
+	lines, _ := t.lineTimes(a, offset)
+	return slices.DeleteFunc(lines, func(l timedLine) bool { return !l.isBefore(moment) })
+}
+
 // lineTimes returns those of the last lines before an offset that carry their own times, and how many lines it looked at.
 func (t *tracker) lineTimes(a *arrival, offset int64) (times []timedLine, all int) {
 	raw, _, err := a.file.span(offset, timesBytes)

@@ -126,6 +126,7 @@ func (f *file) relocate() {
 		if real, err := filepath.EvalSymlinks(f.path); err == nil {
 			f.At = filename(real)
 		}
+		f.noteDirectories()
 	}
 	if f.rotated {
 		f.Rotated = true
@@ -238,7 +239,10 @@ func (t *tracker) list() []candidate {
 	for _, dir := range slices.Compact(dirs) {
 		read(dir)
 	}
-	for _, dir := range t.movedDirectories(found) {
+	if slices.ContainsFunc(found, func(c candidate) bool { return !t.isDismissed(c) }) {
+		t.relocateMoved()
+	}
+	for _, dir := range append(t.movedDirectories(found), t.replacingDirectories(found)...) {
 		if !searched[dir] {
 			searched[dir] = true
 			read(dir)
@@ -254,8 +258,10 @@ func (t *tracker) list() []candidate {
 		found[i].lineage = t.watches.lineageOf(found[i].path)
 	}
 	t.outdated = false
-	return slices.DeleteFunc(found, func(c candidate) bool {
-		old, ok := t.dismissed[identityOf(c.info)]
-		return ok && old.Name() == c.info.Name() && unchanged(old, c.info) && changeOf(old).Equal(changeOf(c.info))
-	})
+	return slices.DeleteFunc(found, t.isDismissed)
+}
+
+func (t *tracker) isDismissed(c candidate) bool {
+	old, ok := t.dismissed[identityOf(c.info)]
+	return ok && old.Name() == c.info.Name() && unchanged(old, c.info) && changeOf(old).Equal(changeOf(c.info))
 }

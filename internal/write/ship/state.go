@@ -44,6 +44,8 @@ type cursor struct {
 	fileID
 	// At is the real path at which the file was last seen.
 	At filename `json:"at,omitempty"`
+	// Directories has the directoryKey of each directory on that path, from the top.
+	Directories []uint64 `json:"directories,omitempty"`
 	// Modified is the file's time of modification when last seen, in Unix nanoseconds.
 	Modified int64 `json:"modified,omitempty"`
 	// Seen is when the cursor was made, in Unix nanoseconds.

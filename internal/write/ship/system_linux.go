@@ -21,6 +21,19 @@ func birthOf(f *os.File) int64 {
 	return stat.Btime.Sec*1e9 + int64(stat.Btime.Nsec)
 }
 
+// directoryKey returns a number that a directory keeps when it is renamed, or 0 if there is none at a path.
+// It takes what the kernel remembers, so a mount whose server is dead cannot hold it up.
+func directoryKey(path string) uint64 {
+	var stat unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, path, unix.AT_SYMLINK_NOFOLLOW|unix.AT_NO_AUTOMOUNT|unix.AT_STATX_DONT_SYNC, unix.STATX_INO|unix.STATX_BTIME, &stat) != nil {
+		return 0
+	}
+	if stat.Mask&unix.STATX_BTIME == 0 {
+		return stat.Ino
+	}
+	return stat.Ino<<32 ^ uint64(stat.Btime.Sec*1e9+int64(stat.Btime.Nsec))
+}
+
 // changeOf returns when a file was last written or renamed. No program can set that time.
 func changeOf(info fs.FileInfo) time.Time { return time.Unix(info.Sys().(*syscall.Stat_t).Ctim.Unix()) }
 

@@ -24,3 +24,11 @@ func setCapacity(*os.File, int) error { return errors.ErrUnsupported }
 func hasEnded(*os.File) bool { return false }
 
 func allocate(*os.File, int64) error { return errors.ErrUnsupported }
+
+func directoryKey(path string) uint64 {
+	info, err := os.Lstat(path)
+	if err != nil {
+		return 0
+	}
+	return identityOf(info).Inode
+}

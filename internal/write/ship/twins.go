@@ -24,6 +24,11 @@ func (a *arrival) isNumberedBeside(c *cursor) bool {
 		(!isArchive(filename(a.path)) || a.isNamedAfter(c)) && instanceSuffix.MatchString(withoutCompression(a.path))
 }
 
+// isNumberedLog reports whether a is asked for by a name that a program might write to, such as worker-1.
+func (a *arrival) isNumberedLog() bool {
+	return a.named != "" && !a.shaped && instanceSuffix.MatchString(a.path) && !extensionAndNumber.MatchString(a.path)
+}
+
 // wasLog reports whether text has been sent under a's name, and never moved on from there, not even into an archive.
 func (t *tracker) wasLog(a *arrival) bool {
 	return slices.ContainsFunc(t.cursors(), func(c *cursor) bool { return c.Path == a.named && string(c.At) == a.path && c.heirBorn == 0 })
@@ -38,8 +43,12 @@ func (t *tracker) mayBeTwinOf(a *arrival, source *file, length int64) bool {
 	if !a.isNumberedBeside(source.cursor) {
 		return false
 	}
-	if t.wasLog(a) || !a.shaped && instanceName.ReplaceAllString(a.path, "$1$2") == string(source.Log) {
+	if t.wasLog(a) {
 		return true
+	}
+	// A short date makes such a name too, but no twin has a line that its neighbour wrote before it began.
+	if !a.shaped && instanceName.ReplaceAllString(a.path, "$1$2") == string(source.Log) {
+		return !slices.ContainsFunc(t.linesBefore(a, length, a.born-int64(time.Second)), source.wasBornBy)
 	}
 	return (!extensionAndNumber.MatchString(a.path) || a.grewSlowly()) && t.timedLines(a, length) == 0
 }

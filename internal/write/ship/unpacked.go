@@ -21,7 +21,7 @@ func (t *tracker) isUnpackedFrom(a *arrival, source *file) bool {
 		return false
 	case beside:
 		// A program that starts again, or the next copy and truncation, makes such a file too.
-		if !keptTime && t.timedLines(a, a.info.Size()) == 0 {
+		if !keptTime && !t.isNoTruncatedText(a, source) && t.timedLines(a, a.info.Size()) == 0 {
 			if headsAgree(a.head, source.Head) {
 				a.repeats = max(a.repeats, int64(min(len(a.head), len(source.Head))))
 			}
@@ -30,6 +30,18 @@ func (t *tracker) isUnpackedFrom(a *arrival, source *file) bool {
 		return a.original() || t.isNoRenamedLog(a, nil)
 	}
 	return keptTime && a.born > source.Modified && a.info.ModTime().Nanosecond() != 0
+}
+
+// isNoTruncatedText reports whether a has a generation's name, and its log cannot have been copied to it and truncated:
+// the log has other text from before a's birth, or was begun anew after the archive's last line, as renaming leaves it.
+func (t *tracker) isNoTruncatedText(a *arrival, archive *file) bool {
+	return a.derived && !a.inTransit && !a.isNumberedLog() && slices.ContainsFunc(t.files, func(f *file) bool {
+		if f.rotated || f.At != a.log || f.Born >= a.born || len(f.Head) > 0 && headsAgree(a.head, f.Head) {
+			return false
+		}
+		w := t.watches.byPath[f.Path]
+		return f.Modified < a.born || f.End > 0 && f.Paused != 0 && f.Paused < a.born || f.Born >= archive.Modified && w != nil && !w.Truncated
+	})
 }
 
 // isNoRenamedLog reports whether a was born too late to have been written under its log's name.

@@ -23,4 +23,6 @@ The arrival is rounded down by up to 4.3 s, so a mark stops counting that long b
 may prove itself again needlessly, and then waits for that member.
 `BenchmarkBarrier` took 12.7, 13.1 and 13.8 µs at 0701e2b, and 13.2, 14.1 and 13.8 µs at 0f0857b, in alternate runs.
 
+The first version [stranded healthy shards](bug-idle-gateway-strands-a-shard.md).
+
 **Test.** In `internal/replication/replica`: `TestRevertedMemoryWhoseMarkedPositionHasExpiredGivesNoWrongAnswer`, `TestAGatewaysMarkOutlivesTheBatchThatItSaved`, and those named `TestAPeersMarkOf…` and `TestAMarkOfAPositionThat…`.

@@ -104,7 +104,7 @@ func (r *Replica) sendBarriers() {
 		if p.barrier != nil || p.failedThrough >= newest || !r.config.IsMember(p.id) || !r.due(p.askAt) {
 			continue
 		}
-		p.barrier = &transfer{peer: p, urgent: true, covers: r.lastRead, started: r.now, lastDebt: r.lastDebt}
+		p.barrier = &transfer{peer: p, urgent: true, covers: r.lastRead, started: r.now, ownEnd: r.end, lastDebt: r.lastDebt}
 		saved, others := r.waitingMarks()
 		r.ask(p.barrier, &msg.Barrier{
 			Epoch: r.config.Epoch, Members: r.config.Members, Known: r.incarnations(), Cursor: r.cursors[p.id],
@@ -151,6 +151,7 @@ func (r *Replica) settle(through uint64, refusal msg.Reason) {
 func (r *Replica) barrierPassed(t *transfer) {
 	p := t.peer
 	p.failure, p.lag = 0, 0
+	r.noteMadeGood(t)
 	if p.synced {
 		p.pullAt, p.endAtPull = r.now.Add(p.interval), r.end
 	}

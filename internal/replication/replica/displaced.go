@@ -20,14 +20,15 @@ type displaced struct {
 }
 
 // keepIfDisplaced takes a mark of a peer, and the one that was known until then. Only the later of them is remembered.
+// A mark that comes late keeps its batch: it may be an idle gateway's, and must not pass for a peer's.
 func (r *Replica) keepIfDisplaced(m, old shardmap.Mark) {
 	if m.Incarnation != old.Incarnation || m.Pos == old.Pos && m.Tag == old.Tag {
 		return
 	}
 	if m.Pos > old.Pos {
 		m = old
+		m.Saved = shardmap.SavedBatch{}
 	}
-	m.Saved = shardmap.SavedBatch{}
 	d := r.displaced[m.Node]
 	if m.Tag != 0 && len(d.marks) < maxDisplaced && !slices.Contains(d.marks, m) {
 		d.marks = append(d.marks, m)

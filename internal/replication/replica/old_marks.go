@@ -89,10 +89,10 @@ func (r *Replica) mayHideLoss(m shardmap.Mark) bool {
 	return own && m.Tag != 0 && m.Saved == (shardmap.SavedBatch{}) && m.Pos > r.madeGood && r.oldTags[m.Pos].gone
 }
 
-// noteMadeGood is for a pull that has reached the end of a peer's log.
+// noteMadeGood is for a pull or a barrier that has reached the end of a peer's log.
 func (r *Replica) noteMadeGood(t *transfer) {
-	t.peer.copiedSince = t.ownEnd
-	least := t.ownEnd
+	t.peer.copiedSince = max(t.peer.copiedSince, t.ownEnd)
+	least := t.peer.copiedSince
 	for _, p := range r.peers {
 		least = min(least, p.copiedSince)
 	}

@@ -373,3 +373,44 @@ func (w *world) expectMetThoughGone(marks shardmap.Marks) {
 		w.t.Error("the log still has the marked position")
 	}
 }
+
+// A barrier puts off the next pull, so under steady searches one peer is never pulled from.
+func TestAPeersMarkOfAnExpiredBatchCostsNoAnswerUnderSteadySearches(t *testing.T) {
+	w := newWorld(t, 1)
+	searchFor := func(d time.Duration) {
+		for range d / (20 * time.Millisecond) {
+			w.expectRead(a, 0)
+			w.run(20 * time.Millisecond)
+		}
+	}
+	searchFor(10 * time.Second)
+	first := w.save(a, b, c)
+	searchFor(time.Second)
+	marks := w.nodes[a].replica.marks().Only(a)
+	searchFor(10 * time.Second)
+	w.nodes[b].cut, w.nodes[c].cut = true, true
+	w.run(10 * time.Second)
+	if got := w.nodes[a].replica.madeGood; got < marks[0].Pos {
+		t.Errorf("position %d has not been made good, but only %d", marks[0].Pos, got)
+	}
+	w.nodes[c].cut = false
+	w.expireThrough(first, a, c)
+	w.outrun()
+	w.expectMetThoughGone(marks)
+}
+
+func TestAnIdleGatewaysMarkCostsNoAnswerWhenAPeerHandsItOn(t *testing.T) {
+	w := newWorld(t, 1)
+	w.nodes[b].cut = true
+	wr := w.write(a, c)
+	w.await("saved", func() bool { return wr.saved })
+	var saved SavedMarks
+	saved.Record(0, wr.batch.BatchRef, &wr.quorum)
+	w.expireThrough(wr.batch, a, c)
+	w.outrun()
+	w.run(10 * time.Second)
+	for range 3 {
+		w.expectMetThoughGone(saved.Of(0))
+		w.run(10 * time.Second)
+	}
+}

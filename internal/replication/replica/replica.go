@@ -70,7 +70,7 @@ type peer struct {
 	pullAt time.Time
 	// endAtPull is where this replica's own log ended, when the last pull began or the last barrier passed.
 	endAtPull line.Pos
-	// copiedSince is the ownEnd of the last pull that reached the end of the peer's log.
+	// copiedSince is the ownEnd of the latest transfer that reached the end of the peer's log.
 	copiedSince line.Pos
 	interval    time.Duration // between pulls
 	failures    int           // of pulls, in a row

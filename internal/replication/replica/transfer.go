@@ -21,7 +21,7 @@ type transfer struct {
 	covers  uint64 // the last read that began before the barrier did
 	second  bool   // a pull of a proof's second round
 	started time.Time
-	// ownEnd is where this replica's log ended when the pull began.
+	// ownEnd is where this replica's log ended when the transfer began.
 	ownEnd line.Pos
 	// lastDebt is the last batch that was owed before it began.
 	lastDebt uint64

@@ -12,7 +12,7 @@ State: fixed
 It restored 0 of 1,000 lines, and said that they had expired before a delete. The first run had adopted a delete's record, which took the new cluster's own horizon.
 Leaving out saved lines is worse, so the fix was undone. `TestARestoreThatIsRunAgainLeavesOutNoLine` has that case.
 
-**Fix.** The map has a *lineage*. When the restore of another cluster's backup has finished, it notes the range of arrivals that came in, and the horizon before which they arrived anew.
+**Fix.** The map has a *lineage*. When the restore of another cluster's backup has finished, it notes [which batches](bug-restore-leaves-out-lines-never-imported.md) came in, and the horizon before which they arrived anew.
 A later delete's horizon then holds for just those lines. Backups carry the lineage, so it reaches a third cluster too.
 A record that a restore adopts [takes no horizon](bug-adopted-delete-takes-a-horizon.md).
 

@@ -187,3 +187,24 @@ func TestARestoreCountsNoDeletedLine(t *testing.T) {
 	}
 	expectCount(t, c, "*", 99)
 }
+
+// The first cluster gets lines with earlier arrivals after its first backup.
+func TestADeleteKeepsOutNoLineThatABackupLacked(t *testing.T) {
+	t.Parallel()
+	side, monday, tuesday := t.TempDir(), t.TempDir(), t.TempDir()
+	first, other := clustertest.Start(t, clustertest.Options{Shards: 1}), clustertest.Start(t, clustertest.Options{Shards: 1})
+	send(t, first, "early")
+	send(t, other, "between")
+	run(t, other, 0, "Backed up 100 lines", "backup", side)
+	other.Stop()
+	send(t, first, "late")
+	run(t, first, 0, "Backed up 200 lines", "backup", monday)
+	run(t, first, 0, "Restored 100 lines", "restore", "--yes", side)
+	run(t, first, 0, "Backed up 300 lines", "backup", tuesday)
+	first.Stop()
+	c := rebuilt(t, monday)
+	mark(t, c)()
+	deleteSoon(t, c, "other") // which removes the expired lines
+	run(t, c, 0, "repeat the delete", "restore", "--yes", tuesday)
+	expectCount(t, c, "between", 100)
+}

@@ -42,37 +42,32 @@ func purgedBy(backups []*Manifest, into string) (spans []shardmap.Arrivals) {
 	return spans
 }
 
-// leaveOut has a write skip those of the purged spans that are of its backup's cluster.
+// leaveOut has a write skip the spans, which are its backup's from recognize.
 func (t *transfer) leaveOut(purged []shardmap.Arrivals) {
 	for _, s := range purged {
-		switch {
-		case s.Cluster != t.Origin.Cluster:
-		case s.From == 0 && len(s.Shards) == 0:
+		if s.From == 0 && len(s.Shards) == 0 {
 			t.From = max(t.From, s.Until)
-		default:
-			t.Purged = append(t.Purged, s)
+			continue
 		}
+		s.Contents = shardmap.Contents{}
+		t.Purged = append(t.Purged, s)
 	}
 }
 
-// imports returns what the restore of a backup has brought into that cluster. arrivals spans the backup's batches.
-func (m *Manifest) imports(arrivals shardmap.Arrivals, into string) (imports []shardmap.Import) {
-	if arrivals.From >= arrivals.Until {
-		return nil
+// imports returns what the restore of a backup has brought into that cluster.
+func (m *Manifest) imports(t *tally, into string) (imports []shardmap.Import, err error) {
+	if len(t.contents.Sums) == 0 {
+		return nil, nil
 	}
-	arrivals.Cluster = m.Cluster
+	own := shardmap.Arrivals{Cluster: m.Cluster, From: t.contents.First, Until: t.contents.Last + 1, Contents: t.contents}
 	if len(m.Files) < m.Shards {
 		for _, f := range m.Files {
-			arrivals.Shards = append(arrivals.Shards, f.Shard)
-		}
-	} else if m.Since.IsZero() { // Only a whole backup is sure to have what its own cluster had imported.
-		for _, earlier := range m.Lineage.Imports {
-			if earlier.Renewed < arrivals.From {
-				earlier.From = max(earlier.From, arrivals.From) // The rest had gone by the time of the backup.
-			}
-			imports = append(imports, earlier)
+			own.Shards = append(own.Shards, f.Shard)
 		}
 	}
-	imports = append(imports, shardmap.Import{Arrivals: arrivals})
-	return slices.DeleteFunc(imports, func(i shardmap.Import) bool { return i.Cluster == into || i.From >= i.Until })
+	earlier, err := m.passedOn()
+	for _, s := range append(earlier, own) {
+		imports = append(imports, shardmap.Import{Arrivals: s})
+	}
+	return slices.DeleteFunc(imports, func(i shardmap.Import) bool { return i.Cluster == into || i.From >= i.Until }), err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log"
+	"maps"
 	"net/http"
 	"slices"
 
@@ -73,7 +74,7 @@ type restore struct {
 	*shardCaller
 	info    clusterInfo
 	deleted deletion.Set
-	purged  []shardmap.Arrivals
+	purged  map[*Manifest][]shardmap.Arrivals
 	resent  map[string]resent // by cluster
 }
 
@@ -97,12 +98,31 @@ func (r *restore) begin(ctx context.Context, backups []*Manifest, options Restor
 	}
 	purged := purgedBy(backups, r.info.Cluster)
 	if !options.WithExpired {
-		r.purged = append(slices.Clone(purged), shardmap.Arrivals{Cluster: r.info.Cluster, Until: r.info.DeletedBefore})
-		if r.info.Lineage != nil {
-			r.purged = append(r.purged, r.info.Lineage.Purged...)
+		if err := r.findPurged(backups, purged); err != nil {
+			return err
 		}
 	}
 	return r.inherit(ctx, shardmap.Lineage{Purged: purged})
+}
+
+// findPurged decides what to leave out of each backup. purged is what the backups know.
+func (r *restore) findPurged(backups []*Manifest, purged []shardmap.Arrivals) error {
+	purged = append(slices.Clone(purged), shardmap.Arrivals{Cluster: r.info.Cluster, Until: r.info.DeletedBefore})
+	if r.info.Lineage != nil {
+		purged = append(purged, r.info.Lineage.Purged...)
+	}
+	r.purged = map[*Manifest][]shardmap.Arrivals{}
+	for cluster, own := range byCluster(backups) {
+		spans, doubt, err := recognize(own, purged)
+		if err != nil {
+			return err
+		}
+		if doubt {
+			r.notices.Printf("some lines of cluster %s may have expired before a delete, or may be new here; they are restored, so repeat the delete", cluster)
+		}
+		maps.Copy(r.purged, spans)
+	}
+	return nil
 }
 
 func (r *restore) inherit(ctx context.Context, more shardmap.Lineage) error {
@@ -119,7 +139,7 @@ func (r *restore) write(ctx context.Context, m *Manifest) (Restored, error) {
 	}
 	t := &tally{own: own, all: r.deleted, counted: map[line.BatchID]bool{}}
 	common := transfer{Origin: Origin{Cluster: m.Cluster, Shards: m.Shards, Started: m.Started}}
-	common.leaveOut(r.purged)
+	common.leaveOut(r.purged[m])
 	group, writing := errgroup.WithContext(ctx)
 	group.SetLimit(shardsAtOnce)
 	for _, f := range m.Files {
@@ -137,5 +157,9 @@ func (r *restore) write(ctx context.Context, m *Manifest) (Restored, error) {
 	if err := group.Wait(); err != nil {
 		return Restored{}, err
 	}
-	return t.Restored, r.inherit(ctx, shardmap.Lineage{Imports: m.imports(t.arrivals, r.info.Cluster)})
+	imports, err := m.imports(t, r.info.Cluster)
+	if err != nil {
+		return Restored{}, err
+	}
+	return t.Restored, r.inherit(ctx, shardmap.Lineage{Imports: imports})
 }

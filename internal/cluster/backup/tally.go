@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"sync"
 
 	"github.com/shardlight/shardlight/internal/model/deletion"
@@ -26,7 +25,7 @@ type tally struct {
 
 	mu sync.Mutex
 	Restored
-	arrivals shardmap.Arrivals
+	contents shardmap.Contents
 	// counted has the batches with lines in Deleted, since a diverted one may come again.
 	counted map[line.BatchID]bool
 }
@@ -48,7 +47,7 @@ func (t *tally) add(p *page, deleted map[int]int64, reply written) {
 	defer t.mu.Unlock()
 	t.Renewed, t.LeftOut, t.Deleted = t.Renewed+reply.Renewed, t.LeftOut+reply.LeftOut, t.Deleted-p.blanks
 	for i, b := range p.batches {
-		t.arrivals.From, t.arrivals.Until = min(cmp.Or(t.arrivals.From, b.Arrival), b.Arrival), max(t.arrivals.Until, b.Arrival+1)
+		t.contents.Add(b.ID, b.Arrival)
 		switch {
 		case deleted[i] == 0:
 		case t.counted[b.ID]:

@@ -21,6 +21,8 @@ type Arrivals struct {
 	Until   int64  `json:"until"`
 	// Shards, unless it is empty, narrows the span to the files of those shards.
 	Shards []line.ShardID `json:"shards,omitempty"`
+	// Contents, unless it is empty, narrows the span to the batches that one restore brought. Has does not look at it.
+	Contents Contents `json:"contents,omitzero"`
 }
 
 // Has reports whether the span has a batch of its cluster.
@@ -29,15 +31,23 @@ func (s Arrivals) Has(shard line.ShardID, arrival int64) bool {
 }
 
 func (s Arrivals) covers(other Arrivals) bool {
-	return s.Cluster == other.Cluster && s.From <= other.From && other.Until <= s.Until && (len(s.Shards) == 0 || slices.Equal(s.Shards, other.Shards))
+	return s.Cluster == other.Cluster && s.From <= other.From && other.Until <= s.Until &&
+		(len(s.Shards) == 0 || slices.Equal(s.Shards, other.Shards)) && (len(s.Contents.Sums) == 0 || s.Contents.equal(other.Contents))
 }
 
 // Walk implements pb.Walker.
-func (s *Arrivals) Walk(c *pb.Codec) {
+func (s *Arrivals) Walk(c *pb.Codec) { s.walkAround(c, func() {}) }
+
+// walkAround leaves fields 5 and 6 to between, since fields go in the order of their numbers.
+func (s *Arrivals) walkAround(c *pb.Codec, between func()) {
 	pb.String(c, 1, &s.Cluster)
 	pb.Int(c, 2, &s.From)
 	pb.Int(c, 3, &s.Until)
 	pb.Uints(c, 4, &s.Shards)
+	between()
+	if c.Decoding() || len(s.Contents.Sums) > 0 {
+		pb.Struct(c, 7, &s.Contents)
+	}
 }
 
 // Import is another cluster's batches that a restore has brought in.
@@ -50,9 +60,17 @@ type Import struct {
 
 // Walk implements pb.Walker.
 func (i *Import) Walk(c *pb.Codec) {
-	i.Arrivals.Walk(c)
-	pb.Int(c, 5, &i.Horizon)
-	pb.Int(c, 6, &i.Renewed)
+	i.walkAround(c, func() {
+		pb.Int(c, 5, &i.Horizon)
+		pb.Int(c, 6, &i.Renewed)
+	})
+}
+
+// mayShare reports whether two spans can have a batch in common.
+func (s Arrivals) mayShare(other Arrivals) bool {
+	sameFile := len(s.Shards) == 0 || len(other.Shards) == 0 ||
+		slices.ContainsFunc(s.Shards, func(shard line.ShardID) bool { return slices.Contains(other.Shards, shard) })
+	return s.Cluster == other.Cluster && s.From < other.Until && other.From < s.Until && sameFile
 }
 
 // before returns the batches that a delete with that horizon has removed.
@@ -109,6 +127,11 @@ func (m *Map) Inherit(more Lineage, now int64) {
 		i.Horizon = max(i.Horizon, m.Horizon)
 		if i.Horizon <= i.From {
 			i.Horizon, i.Renewed = 0, 0
+		}
+		for at, earlier := range l.Imports {
+			if i.mayShare(earlier.Arrivals) && i.Horizon > earlier.From { // Its batches may have arrived anew too.
+				l.Imports[at].Horizon, l.Imports[at].Renewed = max(earlier.Horizon, i.Horizon), max(earlier.Renewed, i.Renewed)
+			}
 		}
 		l.Imports = append(slices.DeleteFunc(l.Imports, func(earlier Import) bool { return i.covers(earlier.Arrivals) }), i)
 	}

@@ -67,3 +67,14 @@ func TestTheLineageIsStoredAndOutlastsMembersThatDropIt(t *testing.T) {
 		t.Error("such a member's map would pass for a rival")
 	}
 }
+
+func TestARenewedImportIsStoredWithItsContents(t *testing.T) {
+	m := &Map{Cluster: "b", Version: 7, Horizon: 150, Shards: []Shard{{}}}
+	span := Arrivals{Cluster: "a", From: 100, Until: 200}
+	span.Contents.Add(line.BatchID{1}, 199)
+	span.Contents.Add(line.BatchID{2}, 100)
+	m.Inherit(Lineage{Imports: []Import{{Arrivals: span, Renewed: 300}}}, 300)
+	if stored, err := Decode(m.Encode()); err != nil || !reflect.DeepEqual(stored.Lineage, m.Lineage) {
+		t.Errorf("got %+v, %v", stored, err)
+	}
+}

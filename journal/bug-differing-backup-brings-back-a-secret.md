@@ -1,0 +1,16 @@
+# Another backup of an earlier cluster brings back an expired secret that was deleted
+
+State: open
+
+**Found by** a developer, while fixing [the opposite mistake](bug-restore-leaves-out-lines-never-imported.md). It is what remains of [an older bug](bug-predecessors-backup-brings-back-a-secret.md).
+
+**How it shows.** A cluster is rebuilt from a backup. A secret in those lines expires, and is deleted. Another backup of the first cluster is restored, which has more or fewer batches in the secret's slice of time.
+The secret is back, and the command says to repeat the delete.
+
+It also comes back, with no notice, if it reached the deleting cluster through one between whose backup differed in that slice: by lines of its own, another part's, or ages that began anew.
+
+**Cause.** A fingerprint says that a slice differs, and not in which batch. The restore keeps them all, since a loss is worse.
+
+**Left to try.** Keep each import's batch IDs outside the map, as a delete's record is kept. Or keep a sketch from which a small difference can be decoded.
+
+**Test.** `TestAnImportedBatchBesideANewOneIsLeftOut` in `internal/cluster/backup`.

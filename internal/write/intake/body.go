@@ -210,7 +210,13 @@ func unzstd(ctx context.Context, l *lease, data []byte, limit int) ([]byte, erro
 	}
 }
 
+// snappyStreamStart begins the framed format, which gRPC means by "snappy". No valid block begins so.
+const snappyStreamStart, snappyFrameBytes = "\xff\x06\x00\x00sNaPpY", 64 << 10
+
 func unsnappy(ctx context.Context, l *lease, data []byte, limit int) ([]byte, error) {
+	if bytes.HasPrefix(data, []byte(snappyStreamStart)) {
+		return l.readAll(ctx, s2.NewReader(bytes.NewReader(data), s2.ReaderMaxBlockSize(snappyFrameBytes)), len(data)*typicalRatio, limit)
+	}
 	size, err := s2.DecodedLen(data)
 	if err != nil {
 		return nil, err

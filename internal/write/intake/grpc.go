@@ -108,7 +108,7 @@ func (s *Service) serveCall(w http.ResponseWriter, r *http.Request, port Port) {
 	}
 	header := w.Header()
 	header.Set("Content-Type", "application/grpc")
-	header.Set("Grpc-Accept-Encoding", "gzip,zstd")
+	header.Set("Grpc-Accept-Encoding", "gzip,zstd,snappy")
 	if refused := s.export(w, r, port); refused != nil {
 		header.Set("Grpc-Status", strconv.Itoa(int(grpcCode(refused.status))))
 		header.Set("Grpc-Message", url.PathEscape(refused.text))
@@ -143,9 +143,6 @@ func (s *Service) export(w http.ResponseWriter, r *http.Request, port Port) *ref
 	u := upload{sender: sender, body: &exactReader{body, length}, length: length, limit: MaxRequestBytes}
 	if prefix[0] != 0 {
 		u.encoding = r.Header.Get("Grpc-Encoding")
-		if u.encoding == "snappy" {
-			u.encoding = "framed snappy" // not the block format that HTTP senders mean
-		}
 	}
 	_, refused = s.take(w, r, u, &job{protocol: "otlp-grpc", hold: grpcHold(r.Header.Get("Grpc-Timeout")), decode: otlp.DecodeProto})
 	return refused

@@ -1,6 +1,6 @@
 # A RELP sender that waits over 90 s for its rate has messages stored twice
 
-State: open
+State: fixed
 
 **Found by** a script of an independent tester of the clients and connectors.
 
@@ -8,13 +8,14 @@ State: open
 
 **Cause.** A connection's rounds grew to 1 MiB, which takes that rate 200 s to cover.
 
-**What is fixed.** Under a rate, a round reads about a second's worth, so replies keep coming. That script then stores each message once.
-
-**What is open.** The wait is still over 90 s if one message takes the rate that long, or if some dozens of backlogged connections share the name.
+**Fix.** Under a rate, a round reads about a second's worth, so replies keep coming. That is not enough if one message takes the rate 90 s, or if dozens of backlogged connections share the name.
+So a RELP connection that has waited 45 s gets a round all the same, of the least size. The token is charged for it.
 
 **What failed.** A fix closed the connection after 70 s, with its messages unsaved. No message was repeated, but only 886 were stored, even once the rate was off. rsyslog logged nothing. It seems to have
 handed all the others to its socket, and not to notice a close while it has nothing more to send. That is worse than a repeat, so the fix was undone.
 
-**Left to try.** Give connections their turns in order, and charge each its round in advance.
+**What was weighed.** Turns in order cannot help once the senders' smallest rounds together take the rate over 90 s.
 
-**Test.** `TestARELPSenderThatIsOverItsRateKeepsGettingReplies` and `TestARELPSenderGetsRepliesWhateverItsTokenOwes` in `internal/write/intake`.
+**Cost.** Each RELP connection can send up to 8 KiB, or one message, every 45 s whatever its rate. That is 730 kB/s for 4,000 hosts.
+
+**Test.** The three tests of RELP in `internal/write/intake/capped_test.go`.

@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/shardlight/shardlight/internal/testing/known"
 	"github.com/shardlight/shardlight/internal/write/intake"
 )
 
@@ -45,26 +45,27 @@ const rsyslogPatience = 90 * time.Second
 
 // expectRELPRepliesInTime sends a backlog of messages of that size, under a rate of 5 kB/s.
 func expectRELPRepliesInTime(t *testing.T, count, size int) {
-	synctest.Test(t, func(t *testing.T) {
-		g := newCappedGateway(t, 5000)
-		sender, stop := g.connect(g.service.ServeRELP, intake.Port{}, nil)
-		defer stop()
-		defer sender.Close()
-		message := "<11>app: " + strings.Repeat("x", size)
-		var backlog []byte
-		for i := range count {
-			backlog = fmt.Appendf(backlog, "%d syslog %d %s\n", i+1, len(message), message)
+	synctest.Test(t, func(t *testing.T) { sendRELPBacklog(t, newCappedGateway(t, 5000), count, size) })
+}
+
+func sendRELPBacklog(t *testing.T, g *gateway, count, size int) {
+	sender, stop := g.connect(g.service.ServeRELP, intake.Port{}, nil)
+	defer stop()
+	defer sender.Close()
+	message := "<11>app: " + strings.Repeat("x", size)
+	var backlog []byte
+	for i := range count {
+		backlog = fmt.Appendf(backlog, "%d syslog %d %s\n", i+1, len(message), message)
+	}
+	go func() { _, _ = sender.Write(backlog) }()
+	replies := bufio.NewReader(sender)
+	for i := range count {
+		_ = sender.SetReadDeadline(time.Now().Add(rsyslogPatience))
+		if _, err := replies.ReadString('\n'); err != nil {
+			t.Errorf("after %d replies: %v", i, err)
+			return
 		}
-		go func() { _, _ = sender.Write(backlog) }()
-		replies := bufio.NewReader(sender)
-		for i := range count {
-			_ = sender.SetReadDeadline(time.Now().Add(rsyslogPatience))
-			if _, err := replies.ReadString('\n'); err != nil {
-				t.Errorf("after %d replies: %v", i, err)
-				return
-			}
-		}
-	})
+	}
 }
 
 func TestARELPSenderThatIsOverItsRateKeepsGettingReplies(t *testing.T) {
@@ -72,5 +73,21 @@ func TestARELPSenderThatIsOverItsRateKeepsGettingReplies(t *testing.T) {
 }
 
 func TestARELPSenderGetsRepliesWhateverItsTokenOwes(t *testing.T) {
-	known.Bug(t, "bug-capped-relp-is-saved-late.md", func(t *testing.T) { expectRELPRepliesInTime(t, 3, 900_000) })
+	expectRELPRepliesInTime(t, 3, 900_000)
+}
+
+func TestRELPSendersThatShareARateAllGetReplies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const senders, count, size = 100, 40, 2000
+		g := newCappedGateway(t, 1000)
+		var all sync.WaitGroup
+		for range senders {
+			all.Go(func() { sendRELPBacklog(t, g, count, size) })
+		}
+		time.Sleep(2 * time.Minute)
+		if stored := len(g.store.Records()); stored > senders*count/2 {
+			t.Errorf("the rate has let %d messages through", stored)
+		}
+		all.Wait()
+	})
 }

@@ -27,6 +27,8 @@ const (
 	// A round reads for readStep at a time. Its pauses add up to under twice longestPause.
 	readStep     = 2 * time.Millisecond
 	longestPause = 200 * time.Millisecond
+	// replyWithin is the longest that a rate holds a sender that awaits replies. rsyslog sends its messages again after 90 s of silence.
+	replyWithin = 45 * time.Second
 )
 
 // linger is how a round waits for more messages.
@@ -119,7 +121,7 @@ func (c *session) runRound(held []byte, size int, handle frameHandler) (_ []byte
 		return nil, 0, true, err
 	}
 	c.sender = sender
-	c.keepToRate()
+	overRate := !c.keepToRate()
 	if rate := c.service.config.Rate(c.service.config.Token(sender)); rate != 0 {
 		// The wait after a round is then short. A RELP sender that hears nothing for long sends its messages again.
 		size = min(size, bufferBytes(int(min(max(rate, 2*idleBufferBytes), busyBufferBytes))))
@@ -137,7 +139,7 @@ func (c *session) runRound(held []byte, size int, handle frameHandler) (_ []byte
 	defer func() { memory.free(data) }()
 
 	progress := time.Now()
-	for overRate := false; ; {
+	for {
 		// A sender that is over its rate must wait between rounds, where it holds no memory. So its
 		// frame is finished in steps, the last of which leaves no more than held has room for.
 		room := cap(data)
@@ -179,9 +181,17 @@ func (c *session) runRound(held []byte, size int, handle frameHandler) (_ []byte
 	}
 }
 
-// keepToRate waits while the sender's token is over its rate.
-func (c *session) keepToRate() {
-	_, _ = c.service.awaitRate(c.stopping, c.sender, 0) // A gateway that is stopping saves what it has read.
+// keepToRate waits while the sender's token is over its rate. It reports false if a round must
+// come all the same: the sender is owed a reply, or the gateway is stopping and saves what it has read.
+func (c *session) keepToRate() bool {
+	ctx := c.stopping
+	if c.linger.awaitsReplies && c.service.config.Rate(c.service.config.Token(c.sender)) != 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, replyWithin)
+		defer cancel()
+	}
+	_, err := c.service.awaitRate(ctx, c.sender, 0)
+	return err == nil
 }
 
 // gather reads on for as long as more keeps coming, with pauses that double. A

@@ -10,8 +10,8 @@ import (
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
 )
 
-// A refusal's notice is not waited for long, and a busy machine may lose it. So each
-// case is tried until it holds, with a first copy that is known to be stored.
+// A refusal's notice is not waited for long, and a busy machine may lose it. So each case must hold
+// three times before it has repeated a line three times, with a first copy that is known to be stored. No try may lose one.
 func TestARefusedRequestIsStoredOnceThoughItsGatewayDoesNotGetTheRetry(t *testing.T) {
 	c := clustertest.Start(t, clustertest.Options{Shards: 1, Gateways: 2})
 	first, second := c.Gateways[0], c.Gateways[1]
@@ -23,42 +23,59 @@ func TestARefusedRequestIsStoredOnceThoughItsGatewayDoesNotGetTheRetry(t *testin
 		response.Body.Close()
 		return response.StatusCode
 	}
-	expectOne := func(word string) error {
-		if r := c.Run("search", "--timeout", "1m", word); r.Code != 0 || strings.Count(r.Stdout, word) != 1 {
-			return fmt.Errorf("the search gives %+v", r)
-		}
-		return nil
+	copies := func(word string) (count int) {
+		clustertest.Eventually(t, "a complete search", func() error {
+			r := c.Run("search", "--timeout", "1m", "-o", "json", word)
+			if !strings.Contains(r.Stdout, `"complete"`) || r.Code != 0 {
+				return fmt.Errorf("the search gives %+v", r)
+			}
+			count = strings.Count(r.Stdout, `"message":"`+word+`"`)
+			return nil
+		})
+		return count
 	}
 	try := 0
-	storedOnce := func(between func() (retryAt *clustertest.Member)) error {
-		try++
-		word := fmt.Sprint("order", try)
-		body := fmt.Sprintf(`{"time":%q,"message":%q}`, time.Now().Add(-time.Minute).Format(time.RFC3339), word)
-		resume := c.PauseShard(0)
-		status := post(first, body)
-		resume()
-		c.WaitHealthy()
-		if err := expectOne(word); status != http.StatusServiceUnavailable || err != nil {
-			return fmt.Errorf("the first try got %d, and is not stored: %w", status, err)
-		}
-		retryAt := between()
-		clustertest.Eventually(t, "the retry", func() error {
-			if status := post(retryAt, body); status != http.StatusOK {
-				return fmt.Errorf("status %d", status)
+	refuseAndStore := func() (word, body string) {
+		clustertest.Eventually(t, "a refusal that is stored", func() error {
+			try++
+			word = fmt.Sprint("order", try)
+			body = fmt.Sprintf(`{"time":%q,"message":%q}`, time.Now().Add(-time.Minute).Format(time.RFC3339), word)
+			resume := c.PauseShard(0)
+			status := post(first, body)
+			resume()
+			c.WaitHealthy()
+			if stored := copies(word); status != http.StatusServiceUnavailable || stored != 1 {
+				return fmt.Errorf("the first try got %d, and has %d copies", status, stored)
 			}
 			return nil
 		})
-		return expectOne(word)
+		return word, body
 	}
-	clustertest.Eventually(t, "a retry at another gateway", func() error {
-		return storedOnce(func() *clustertest.Member { return second })
-	})
+	expectStoredOnce := func(name string, between func() (retryAt *clustertest.Member)) {
+		for held, repeated := 0, 0; held < 3; {
+			word, body := refuseAndStore()
+			retryAt := between()
+			clustertest.Eventually(t, "the retry", func() error {
+				if status := post(retryAt, body); status != http.StatusOK {
+					return fmt.Errorf("status %d", status)
+				}
+				return nil
+			})
+			switch stored := copies(word); {
+			case stored == 1:
+				held++
+			case stored == 0 || repeated == 2:
+				t.Fatalf("%s leaves %d copies, after %d tries with one and %d with more", name, stored, held, repeated)
+			default:
+				repeated++
+			}
+		}
+	}
+	expectStoredOnce("a retry at another gateway", func() *clustertest.Member { return second })
 	second.Stop()
-	clustertest.Eventually(t, "a retry after a restart of the only gateway", func() error {
-		return storedOnce(func() *clustertest.Member {
-			first.Stop()
-			first.Start()
-			return first
-		})
+	expectStoredOnce("a retry after a restart of the only gateway", func() *clustertest.Member {
+		first.Stop()
+		first.Start()
+		return first
 	})
 }

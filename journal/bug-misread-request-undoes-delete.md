@@ -1,18 +1,19 @@
-# A retry of a request that 0.1.0 misread, or gave no key, can bring back a deleted line
+# A retry of a request that an earlier release misread, or gave no key, can bring back a deleted line
 
 State: open
 
 **Found by** the author of the fix for [keyed retries that cross an upgrade](bug-retry-across-upgrade-undoes-delete.md).
 
-**How it shows.** Release 0.1.0 saves one of these requests. After the upgrade some of its lines are deleted, and then the request is sent again. They come back, under new IDs.
+**How it shows.** An earlier release saves one of these requests. After the upgrade some of its lines are deleted, and then the request is sent again. They come back, under new IDs.
 
 | request | why it cannot take its old IDs |
 | --- | --- |
 | `_bulk` with `_id`s and no key, in which some line lacks a full time | 0.1.0 drew them at random |
 | `_bulk` with an absent document, a stray line, or an action with further members | 0.1.0 filed documents under their neighbours' `_id`s, and answered for other items than were sent |
 | OTLP with the names from before 0.15, or Loki's JSON with `labels` or two `stream`s | 0.1.0 skipped those records or labels |
+| text with a time that has no year, and then an IPv6 address with a port | 5369d50 [took the address for a year](bug-address-with-a-port-is-a-year.md), and that rule is gone |
 
-**Cause.** A delete names batch IDs, and only the old reading of a request has the old ones. For the last two rows, that reading would acknowledge what it does not store.
+**Cause.** A delete names batch IDs, and only the old reading of a request has the old ones. For the second and third rows, that reading would acknowledge what it does not store.
 
 **For the first row no fix is possible.** A delete's record has no text, and nothing links a random ID to a request. So the cluster is the same whether this request or another with the same times was saved and deleted, and must store it in the second case.
 

@@ -15,6 +15,7 @@ import (
 // A keyed request that departs from the base rules takes other batch IDs than release 0.1.0 gave it, so a delete of that
 // first form would not cover a retry. If a delete names one of the earlier IDs, the request is therefore read by the base
 // rules alone. It is then the same batches again, whose deleted lines stay deleted, and whose other lines are saved.
+// The same goes for the form in which a message's time serves however far ahead it lies, which is the release's after 0.1.0.
 
 var errDeletedInBaseForm = errors.New("a delete names a batch that the base rules give")
 
@@ -25,16 +26,53 @@ func chunkDigest(whole [32]byte, number int, variant []byte) *[32]byte {
 
 // checkBaseForm returns errDeletedInBaseForm if a delete names a chunk of the request's base form, from that number on.
 func (s *Service) checkBaseForm(ctx context.Context, whole [32]byte, from int) error {
-	deleted, err := s.config.Deleted(ctx)
-	if err != nil {
-		return retry(fmt.Errorf("the cluster's deletes cannot be read (%w)", err))
-	}
+	deleted, err := s.deletedMarks(ctx)
 	for number := from; number < normal.MaxChunks && len(deleted) > 0; number++ { // The base rules may have cut more chunks.
-		if _, found := slices.BinarySearch(deleted, ingest.MarkOf(line.BatchID(chunkDigest(whole, number, nil)[:]))); found {
+		if isMarked(deleted, chunkDigest(whole, number, nil)) {
 			return errDeletedInBaseForm
 		}
 	}
-	return nil
+	return err
+}
+
+// farTimeAndDeletes stops the reading of a request whose other form must be looked at. A decoder reads one form at a time.
+type farTimeAndDeletes struct {
+	deleted []uint64
+	from    int // the first chunk that may differ
+}
+
+func (farTimeAndDeletes) Error() string { return "a delete may name a batch that far times give" }
+
+// checkFarTime returns a farTimeAndDeletes if any line has been deleted.
+func (s *Service) checkFarTime(ctx context.Context, from int) error {
+	deleted, err := s.deletedMarks(ctx)
+	if len(deleted) == 0 {
+		return err
+	}
+	return farTimeAndDeletes{deleted, from}
+}
+
+// nameFarForm reports whether the deletes name a chunk that the request has under Options.FarTimes.
+func (f farTimeAndDeletes) nameFarForm(options normal.Options, decode func(*normal.Builder) error, digestOf func(normal.Chunk) *[32]byte) (named bool) {
+	options.FarTimes = true
+	_, err := normal.Run(options, decode, func(chunk normal.Chunk) error {
+		named = named || chunk.Number >= f.from && isMarked(f.deleted, digestOf(chunk))
+		return nil
+	})
+	return err == nil && named
+}
+
+func (s *Service) deletedMarks(ctx context.Context) ([]uint64, error) {
+	deleted, err := s.config.Deleted(ctx)
+	if err != nil {
+		return nil, retry(fmt.Errorf("the cluster's deletes cannot be read (%w)", err))
+	}
+	return deleted, nil
+}
+
+func isMarked(marks []uint64, digest *[32]byte) bool {
+	_, found := slices.BinarySearch(marks, ingest.MarkOf(line.BatchID(digest[:])))
+	return found
 }
 
 // hasBaseForm reports whether the base rules can read a request. They cannot where they would skip or misfile some of its lines.

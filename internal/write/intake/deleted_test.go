@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/write/ingest"
 	"github.com/shardlight/shardlight/internal/write/intake"
 )
 
@@ -53,4 +55,26 @@ func TestOnlyARequestThatDepartsWaitsForTheDeletes(t *testing.T) {
 	g.expect(g.post(ingestPath, "["+timed+"]", "Idempotency-Key", "k"), http.StatusServiceUnavailable, "deletes", 0)
 	g.expect(g.post(ingestPath, timed, "Idempotency-Key", "k"), http.StatusOK, "", 1)
 	g.expect(g.post(ingestPath, "["+timed+"]"), http.StatusOK, "", 2)
+}
+
+func TestADeleteCoversARetryOfARequestWithAFarTime(t *testing.T) {
+	const body = "2027-01-05 10:00:00 login password=hunter2\n2030-01-01 00:00:00 certificate expires\n"
+	const earlier uint64 = 0xa34ef3882dd54dc5 // what the release after 0.1.0 made of it
+	send := func(deleted uint64) (mark uint64, latest time.Time) {
+		g := newGateway(t)
+		g.service = intake.New(intake.Config{Deleted: marks(deleted), Writer: writerFunc(func(r ingest.Request) {
+			if mark != 0 {
+				t.Error("the request is written in two forms")
+			}
+			mark, latest = ingest.MarkOf(line.BatchID(r.Digest[:])), time.Unix(0, r.Records[1].Time)
+		})})
+		g.expect(g.post(ingestPath+"?sent_at="+cutsSentAt.Format(time.RFC3339), body, "Idempotency-Key", "k"), http.StatusOK, "2", 0)
+		return mark, latest
+	}
+	if mark, _ := send(earlier); mark != earlier {
+		t.Errorf("the retry is batch %#x, which the delete does not name", mark)
+	}
+	if _, latest := send(earlier + 1); latest.After(cutsSentAt) {
+		t.Errorf("another request's delete dates a line %v", latest)
+	}
 }

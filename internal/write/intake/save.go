@@ -113,7 +113,13 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 	}
 	identified := func() bool { return j.key == "" && j.identified != nil && j.identified() }
 	docs := documents{service: s, token: s.config.Token(j.sender)}
-	checked := j.local // No other release has seen the gateway's own key.
+	checked, checkedFar := j.local, j.local // No other release has seen the gateway's own key.
+	digestOf := func(chunk normal.Chunk) *[32]byte {
+		if j.key == "" && !chunk.OwnTimes { // The gateway's clock may give a retry other times, and then it needs other IDs.
+			return chunkDigest(digest(), chunk.Number, chunk.Hash())
+		}
+		return chunkDigest(digest(), chunk.Number, chunk.Variant)
+	}
 	sink := func(chunk normal.Chunk) error {
 		if errors.Is(ctx.Err(), context.Canceled) {
 			return retry(errEnded)
@@ -125,11 +131,7 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 		}
 		var attempt *chunkAttempt
 		if j.key != "" || identified() {
-			whole, variant := digest(), chunk.Variant
-			if j.key == "" && !chunk.OwnTimes { // The gateway's clock may give a retry other times, and then it needs other IDs.
-				variant = chunk.Hash()
-			}
-			request.Digest = chunkDigest(whole, chunk.Number, variant)
+			request.Digest = digestOf(chunk)
 		} else if chunk.OwnTimes { // or else a retry's records would differ
 			attempt = attempts.attemptAt(chunk.Number, string(chunk.Hash()))
 			request.Attempt = &attempt.Attempt
@@ -137,6 +139,12 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 		// A request that was slow to admit or to upload still gets a fair try.
 		ctx, cancel := context.WithTimeout(ctx, max(j.hold-time.Since(arrival), j.hold/5))
 		defer cancel()
+		if request.Digest != nil && chunk.PassedFarTime && !checkedFar {
+			checkedFar = true
+			if err := s.checkFarTime(ctx, chunk.Number); err != nil {
+				return err
+			}
+		}
 		if request.Digest != nil && chunk.Variant != nil && !checked {
 			checked = true
 			if err := s.checkBaseForm(ctx, digest(), chunk.Number); err != nil {
@@ -157,8 +165,14 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 		return nil
 	}
 	lines, err := normal.Run(options, decode, sink)
-	if errors.Is(err, errDeletedInBaseForm) { // The chunks so far are the same in both forms.
-		options.BaseRules = hasBaseForm(options, decode)
+	for { // Each of these comes once at most, and the chunks so far are the same in both forms.
+		if far, ok := errors.AsType[farTimeAndDeletes](err); ok {
+			options.FarTimes = far.nameFarForm(options, decode, digestOf)
+		} else if errors.Is(err, errDeletedInBaseForm) {
+			options.BaseRules = hasBaseForm(options, decode)
+		} else {
+			break
+		}
 		docs = documents{service: s, token: docs.token}
 		lines, err = normal.Run(options, decode, sink)
 	}

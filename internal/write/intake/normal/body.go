@@ -49,8 +49,8 @@ func (b *Builder) readBody(leveled bool) (unsure bool) {
 		leveled = true
 	}
 	when, timed := body.Stamp, body.Timed && (body.Start == text.Marked || len(body.Fields) > 0)
-	if timed && b.clock.Near != 0 && when.Nanos-int64(maxAhead) > max(b.clock.Near, b.observed) {
-		timed = false
+	if timed && !b.farTimes && b.clock.Near != 0 && when.Nanos-int64(maxAhead) > max(b.clock.Near, b.observed) {
+		timed, b.passedFarTime = false, true
 	}
 	unsteady := false // a retry might find another time
 	if len(body.Fields) > 0 || body.Object != "" {

@@ -63,6 +63,8 @@ type Options struct {
 	Keyed func() bool
 	// BaseRules asks for the records that the base rules give. A chunk still has a Variant where those would skip or misfile a line.
 	BaseRules bool
+	// FarTimes lets a time in a message serve though it lies beyond maxAhead, as it did in an earlier release.
+	FarTimes bool
 	// DecodeOTLP, if set, reads a JSON line that is a whole OTLP export request.
 	DecodeOTLP func(b *Builder, text string) error
 }
@@ -80,6 +82,7 @@ type Builder struct {
 	amendments
 
 	baseRules  bool
+	farTimes   bool
 	clock      stamp.Context
 	decodeOTLP func(*Builder, string) error
 	lastSecond lastSecond

@@ -16,3 +16,13 @@ func TestAnOutlivedCopyNeverServesARetryOnOneShard(t *testing.T) {
 		}
 	})
 }
+
+func TestACopyThatARetryMadeDoesNotServeWhateverItsLinesTimes(t *testing.T) {
+	known.Bug(t, "bug-resend-after-diversion-goes-early.md", func(t *testing.T) {
+		s := resendDated(t, 2, 0, outlivedAt-10*retention)
+		s.confirmAll(midway, 1, 2)
+		if s.outcome == nil {
+			t.Error("the retry is acknowledged for a copy that may not be the first")
+		}
+	})
+}

@@ -4,31 +4,64 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
 // A request that is sent again after the retention must be kept for another. Replicas see to that once
 // the horizon has passed their copy. But the horizon lags after an outage, and until it catches up a log
 // can neither drop its copy nor take a second. So the batch is diverted, and arrives anew on another shard.
+//
+// A copy need not be the first. A retry makes another on a shard that knows nothing of an earlier one, which may be
+// gone by now. So a retention is also counted from any other copy that the flight meets, and from the lines' own time.
 
-// hasOutlived reports whether a confirmation is for a copy that is older than the retention.
-func (r *Router) hasOutlived(f *flight, m *msg.Confirm) bool {
-	return m.Earlier != 0 && r.layout.Retention > 0 && m.Earlier < f.write.Batch.Arrival-int64(r.layout.Retention)
+// outlived is what a flight has learnt of copies that cannot serve it.
+type outlived struct {
+	shards []line.ShardID
+	// due is the end of the latest retention that is over. Only a copy that has arrived since then may serve.
+	due int64
+	// oldest is the earliest arrival of such a copy, and oldestOn its shard.
+	oldest   int64
+	oldestOn line.ShardID
 }
 
-// passOver diverts f, or else has it wait for the horizon or for another shard. It reports false
-// if the old copy must serve, as no shard can take a new one and the horizon is half a retention
-// away. That is so after a long shutdown, when a wait would stop the sender for as long.
-func (r *Router) passOver(now time.Duration, f *flight, a *attempt, m *msg.Confirm) bool {
-	if !slices.Contains(f.outlived, f.write.Shard) {
-		f.outlived = append(f.outlived, f.write.Shard)
+// hasOutlived reports whether a confirmation is for a copy from a retention that is over.
+func (r *Router) hasOutlived(f *flight, m *msg.Confirm) bool {
+	retention := int64(r.layout.Retention)
+	if m.Earlier == 0 || retention == 0 {
+		return false
 	}
-	if standIn, ok := r.nextUp(now, firstStandIn(f, r.layout.Written()), f.outlived...); ok {
+	for _, start := range []int64{m.Earlier, f.write.Batch.MinTime} {
+		if start < f.write.Batch.Arrival-retention {
+			f.outlived.due = max(f.outlived.due, start+retention)
+		}
+	}
+	return m.Earlier < f.outlived.due
+}
+
+// passOver diverts f, or else has it wait for the horizon or for another shard. It reports false if the old copy must
+// serve, as no shard can take a new one. Either every copy is within the retention, and so the first is among them. Or the
+// horizon is half a retention away, as after a long shutdown, when a wait would stop the sender for as long.
+func (r *Router) passOver(now time.Duration, f *flight, a *attempt, m *msg.Confirm) bool {
+	o, retention := &f.outlived, int64(r.layout.Retention)
+	if len(o.shards) == 0 || m.Earlier < o.oldest || o.oldestOn == f.write.Shard {
+		o.oldest, o.oldestOn = m.Earlier, f.write.Shard
+	}
+	if !slices.Contains(o.shards, f.write.Shard) {
+		o.shards = append(o.shards, f.write.Shard)
+	}
+	if standIn, ok := r.nextUp(now, firstStandIn(f, r.layout.Written()), o.shards...); ok {
 		r.divert(f, standIn)
 		return true
 	}
-	if len(f.outlived) >= r.layout.Written() && m.Earlier >= r.layout.Horizon+int64(r.layout.Retention/2) {
-		return false
+	if len(o.shards) >= r.layout.Written() {
+		if o.oldest >= min(f.write.Batch.Arrival-retention, r.layout.Horizon+retention/2) {
+			return false
+		}
+		if o.oldestOn != f.write.Shard { // That copy is the next to make way.
+			r.divert(f, o.oldestOn)
+			return true
+		}
 	}
 	a.confirmed = false
 	a.backOff(now)

@@ -76,3 +76,69 @@ func TestALongShutdownDoesNotStopTheSendersOfOneShard(t *testing.T) {
 	s.confirmAll(outlivedAt, 1, 2)
 	s.expect(nil)
 }
+
+// resendDated is resend for lines that have a time.
+func resendDated(t *testing.T, shards int, lag time.Duration, dated int64) *scene {
+	s := resend(t, shards, lag)
+	s.router = NewRouter(s, s.router.layout)
+	b := &line.Batch{Lines: 1, Arrival: resentAt}
+	b.MinTime, b.MaxTime = dated, dated
+	s.router.Start(0, 10*time.Second, b, true, func(err error) { s.outcome = err })
+	return s
+}
+
+// midway is the arrival of a copy that a retry made, half a retention after the first.
+const midway = outlivedAt + retention/2
+
+func TestACopyThatARetryMadeDoesNotServeOnceTheFirstHasExpired(t *testing.T) {
+	s := resendDated(t, 2, 0, outlivedAt)
+	s.confirmAll(midway, 1, 2, 3)
+	s.expect(errPending)
+	s.confirmAll(0, 4, 5)
+	s.expect(nil)
+}
+
+func TestACopyThatARetryMadeDoesNotServeBesideTheFirst(t *testing.T) {
+	for _, homeIsFirst := range []bool{false, true} {
+		s := resendDated(t, 2, time.Minute, outlivedAt)
+		arrivals := map[bool]int64{true: outlivedAt, false: midway}
+		for range 10 {
+			s.confirmAll(arrivals[homeIsFirst], 1, 2, 3)
+			s.confirmAll(arrivals[!homeIsFirst], 4, 5, 6)
+			s.wait(TickEvery)
+		}
+		s.expect(errPending)
+		s.wait(time.Second) // The horizon passes the first copy, and so it makes way.
+		if homeIsFirst {
+			s.confirmAll(0, 1, 2)
+		} else {
+			s.confirmAll(0, 4, 5)
+		}
+		s.expect(nil)
+	}
+}
+
+func TestOtherRetriesMakeNoFurtherCopy(t *testing.T) {
+	for name, c := range map[string]struct {
+		shards int
+		dated  int64
+	}{
+		"lines within the retention":                 {2, outlivedAt + 1},
+		"lines that were past it when they arrived":  {2, midway - retention},
+		"one shard, which has only the first's copy": {1, outlivedAt},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := resendDated(t, c.shards, time.Minute, c.dated)
+			s.confirmAll(midway, 1, 2)
+			s.expect(nil)
+		})
+	}
+}
+
+func TestACopyThatArrivedAnewServesBesideTheFirst(t *testing.T) {
+	const first = outlivedAt - int64(time.Minute)
+	s := resendDated(t, 2, time.Hour/4, first)
+	s.confirmAll(first, 1, 2, 3)
+	s.confirmAll(resentAt-int64(time.Second), 4, 5)
+	s.expect(nil)
+}

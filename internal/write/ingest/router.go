@@ -85,8 +85,7 @@ type flight struct {
 	attempts []attempt
 	sent     bool // to any node of any shard
 	down     bool // the shard lacked a quorum at the last look
-	// outlived lists the shards whose copy is older than the retention.
-	outlived []line.ShardID
+	outlived outlived
 }
 
 // attempt is a flight's standing with one node.
@@ -289,7 +288,7 @@ func (r *Router) advance(now time.Duration, f *flight) {
 	f.write.Batch.Arrival = r.layout.Unexpired(f.write.Batch.Arrival, r.layout.Present)
 	f.down = !r.viable(f)
 	if f.down && r.noteOutage(now, f.write.Shard) >= divertAfter {
-		if standIn, ok := r.nextUp(now, firstStandIn(f, r.layout.Written()), f.outlived...); ok && standIn != f.write.Shard {
+		if standIn, ok := r.nextUp(now, firstStandIn(f, r.layout.Written()), f.outlived.shards...); ok && standIn != f.write.Shard {
 			r.divert(f, standIn)
 		}
 	}

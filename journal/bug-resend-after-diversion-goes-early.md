@@ -1,0 +1,22 @@
+# A diverted request with old or future times goes early, if it is resent both before and after the retention
+
+State: open
+
+**Found by** an independent tester of the operator's tools.
+
+**How it showed.** With a retention of 20 s, keyed requests were diverted, and were sent again after 10 s and after 25 s. The last is owed a whole retention. At 40 s a complete search had 70 to 90 of 120 lines.
+
+**Cause.** The first resend goes to the home shard, which knows nothing of the stand-in's copy, and stores its own. The second resend takes that copy for the first, and within the retention.
+
+**What is fixed.** A gateway also counts a retention from any other copy that it meets, and from the time of the batch's earliest line. A copy from before the end of that does not serve a resend from after it,
+which goes to another shard. If every shard has a copy, it waits for the horizon to pass one that is older than the retention. The tester's case then keeps 120 of 120.
+
+**What is open.** Once the first copy has gone, the lines' time is all that is left of its arrival. So the lines can still go early, by at most the distance between the two. That is seconds for live logs, and up to a retention for an import.
+They are always kept for a whole retention from the resend in between.
+
+No rule can be exact there. The cluster is the same whether the request was first saved with that copy, and must keep that arrival, or was diverted earlier, and must arrive anew.
+Renewing every resend would keep the lines in both cases. But it stores another copy on another shard each time, so a rerun import would double the disks' load, and it fails once every shard has one. It was not built.
+
+**Cost.** A resend that comes over a retention after its lines' time, but within one of their arrival, is kept for another retention, on a second shard. It waits if every other shard is down.
+
+**Test.** `internal/write/ingest/outlived_test.go`, and for what is open `TestACopyThatARetryMadeDoesNotServeWhateverItsLinesTimes`.

@@ -28,7 +28,7 @@ type outlived struct {
 // hasOutlived reports whether a confirmation is for a copy from a retention that is over.
 func (r *Router) hasOutlived(f *flight, m *msg.Confirm) bool {
 	retention := int64(r.layout.Retention)
-	if m.Earlier == 0 || retention == 0 {
+	if ages := m.Earlier != 0 && retention > 0; !ages {
 		return false
 	}
 	for _, start := range []int64{m.Earlier, f.write.Batch.MinTime} {

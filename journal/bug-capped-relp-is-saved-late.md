@@ -10,6 +10,7 @@ State: fixed
 
 **Fix.** Under a rate, a round reads about a second's worth, so replies keep coming. That is not enough if one message takes the rate 90 s, or if dozens of backlogged connections share the name.
 So a RELP connection that has waited 45 s gets a round all the same, of the least size. The token is charged for it.
+Forty connections of rsyslog, with messages of 40 KB under 2 kB/s, then stored 480 of 480. Before, they stored 517.
 
 **What failed.** A fix closed the connection after 70 s, with its messages unsaved. No message was repeated, but only 886 were stored, even once the rate was off. rsyslog logged nothing. It seems to have
 handed all the others to its socket, and not to notice a close while it has nothing more to send. That is worse than a repeat, so the fix was undone.

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 // A request that is sent again after its retention arrives anew, so one cluster's backups can have a batch with
 // two arrivals. A shard keeps the first copy that it is given, and would let the lines go at that one's time.
 // So the later copy is diverted, as a sender's is. A cluster of one shard is given only the latest.
+// So is any cluster if one backup has both, since its files are written at once, and neither copy would find the other.
 
 // isEarlierRequest reports whether a shard's copy of a batch would stand for the backup's, and expire before it.
 // One that has expired makes way by itself.
@@ -36,6 +38,25 @@ func besideEarlier(m *shardmap.Map, write *msg.Write, earlier []line.ShardID) []
 
 // resent has the latest arrival of each batch that may have several.
 type resent map[line.BatchID]int64
+
+// resentIn returns what supersedes each backup's batches, for a restore into a cluster of so many shards.
+func resentIn(backups []*Manifest, shards int) (map[*Manifest]resent, error) {
+	groups := slices.Chunk(backups, 1)
+	if shards == 1 {
+		groups = maps.Values(byCluster(backups))
+	}
+	found := map[*Manifest]resent{}
+	for group := range groups {
+		latest, err := findResent(group)
+		if err != nil {
+			return nil, err
+		}
+		for _, m := range group {
+			found[m] = latest
+		}
+	}
+	return found, nil
+}
 
 // findResent reads one cluster's backups through. It cannot hold every ID, but few batches can be such a pair:
 //

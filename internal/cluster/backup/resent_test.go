@@ -36,3 +36,24 @@ func TestEveryEarlierCopyOfABatchIsSuperseded(t *testing.T) {
 		t.Errorf("got %v of %v, %v", got, found, err)
 	}
 }
+
+func TestTheEarlierOfTwoCopiesInOneBackupIsSuperseded(t *testing.T) {
+	m := &Manifest{Shards: 2, Started: time.Unix(0, 100), Repeated: 1, dir: t.TempDir()}
+	pages := []*page{
+		{shard: 0, batches: []*line.Batch{{Lines: 1, Arrival: 10}}},
+		{shard: 1, batches: []*line.Batch{{Lines: 1, Arrival: 80, Diverted: true}}},
+	}
+	for _, p := range pages {
+		data := p.encode()
+		if err := os.WriteFile(m.path(p.shard), data, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		m.Files = append(m.Files, ShardFile{Shard: p.shard, Lines: 1, Bytes: int64(len(data))})
+	}
+	for _, shards := range []int{1, 2, 24} {
+		found, err := resentIn([]*Manifest{m}, shards)
+		if err != nil || len(found[m].superseded(pages[0])) != 1 || len(found[m].superseded(pages[1])) != 0 {
+			t.Errorf("into %d shards: got %v, %v", shards, found[m], err)
+		}
+	}
+}

@@ -75,7 +75,7 @@ type restore struct {
 	info    clusterInfo
 	deleted deletion.Set
 	purged  map[*Manifest][]shardmap.Arrivals
-	resent  map[string]resent // by cluster
+	resent  map[*Manifest]resent
 }
 
 // begin pools what the cluster and the backups know of deletes, and of batches that were sent again.
@@ -87,14 +87,9 @@ func (r *restore) begin(ctx context.Context, backups []*Manifest, options Restor
 	if err != nil {
 		return err
 	}
-	r.resent = map[string]resent{}
-	for cluster, own := range byCluster(backups) {
-		if r.info.Shards == 1 {
-			r.resent[cluster], err = findResent(own)
-		}
-		if err != nil {
-			return err
-		}
+	r.resent, err = resentIn(backups, r.info.Shards)
+	if err != nil {
+		return err
 	}
 	purged := purgedBy(backups, r.info.Cluster)
 	if !options.WithExpired {
@@ -147,7 +142,7 @@ func (r *restore) write(ctx context.Context, m *Manifest) (Restored, error) {
 			shard, request := newShardCaller(r.client, f.Shard, r.notices), common
 			return m.eachPage(f, func(p *page, data []byte) error {
 				var reply written
-				request.Page, request.Deleted, request.Superseded = data, t.deletedIn(p), r.resent[m.Cluster].superseded(p)
+				request.Page, request.Deleted, request.Superseded = data, t.deletedIn(p), r.resent[m].superseded(p)
 				err := shard.retry(writing, func() error { return shard.call(writing, "write", request, &reply) })
 				t.add(p, request.Deleted, reply)
 				return err

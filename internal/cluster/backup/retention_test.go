@@ -362,6 +362,19 @@ func TestARestoreGivesAResentRequestItsLaterArrival(t *testing.T) {
 	expectLaterArrival(t, c)
 }
 
+func TestABackupWithBothArrivalsIsRestoredWithTheLater(t *testing.T) {
+	t.Parallel()
+	both := t.TempDir()
+	c, between := clustertest.Start(t, clustertest.Options{Shards: 2}), clustertest.Start(t, clustertest.Options{Shards: 2})
+	full, later, expireUpTo := resentChain(t, c)
+	run(t, between, 0, "Restored 200 lines", "restore", "--yes", full, later)
+	run(t, between, 0, "Backed up 200 lines", "backup", both)
+	between.Stop()
+	run(t, c, 0, "Restored 200 lines", "restore", "--yes", both)
+	expireUpTo()
+	expectLaterArrival(t, c)
+}
+
 func restoreResentChainInTurn(t *testing.T, shards int) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Shards: shards})

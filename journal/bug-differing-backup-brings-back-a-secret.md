@@ -8,9 +8,10 @@ State: open
 The secret is back, and the command says to repeat the delete.
 
 It also comes back, with no notice, if it reached the deleting cluster through one between whose backup differed in that slice: by lines of its own, another part's, or ages that began anew.
+So it does if a restore gave its lines new arrivals over some time, and the delete's horizon [fell within that time](bug-rerun-restore-disarms-a-delete.md).
 
-**Cause.** A fingerprint says that a slice differs, and not in which batch. The restore keeps them all, since a loss is worse.
+**Cause.** A fingerprint says that a slice differs, and not in which batch. Nor has an import each batch's own renewal. The restore keeps them all, since a loss is worse.
 
 **Left to try.** Keep each import's batch IDs outside the map, as a delete's record is kept. Or keep a sketch from which a small difference can be decoded.
 
-**Test.** `TestAnImportedBatchBesideANewOneIsLeftOut` in `internal/cluster/backup`.
+**Test.** `TestAnImportedBatchBesideANewOneIsLeftOut` and `TestABatchThatWasRenewedFirstIsPurgedFirst` in `internal/cluster/backup`.

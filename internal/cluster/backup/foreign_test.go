@@ -208,3 +208,22 @@ func TestADeleteKeepsOutNoLineThatABackupLacked(t *testing.T) {
 	run(t, c, 0, "repeat the delete", "restore", "--yes", tuesday)
 	expectCount(t, c, "between", 100)
 }
+
+func TestARestoreThatIsRunAgainBringsBackNoSecret(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	first := clustertest.Start(t, clustertest.Options{Shards: 1})
+	send(t, first, "secret")
+	run(t, first, 0, "Backed up 100 lines", "backup", dir)
+	first.Stop()
+	c := clustertest.Start(t, clustertest.Options{Shards: 1})
+	mark(t, c)()
+	run(t, c, 0, "100 lines had passed the retention", "restore", "--yes", dir)
+	expireUpTo := mark(t, c)
+	run(t, c, 0, "Restored 100 lines", "restore", "--yes", dir)
+	run(t, c, 0, "Acknowledged", "admin", "acknowledge", "--yes")
+	expireUpTo()
+	deleteSoon(t, c, "other") // which removes the expired lines
+	run(t, c, 0, "Restored all but 100 lines", "restore", "--yes", dir)
+	expectCount(t, c, "secret", 0)
+}

@@ -100,6 +100,8 @@ type written struct {
 	Renewed int64 `json:"renewed"`
 	// LeftOut counts the lines of the batches that were left out.
 	LeftOut int64 `json:"left_out"`
+	// Renewals are those of the batches that had expired.
+	Renewals renewals `json:"renewals,omitempty"`
 }
 
 // Gateway is a gateway's side of backup and restore.
@@ -330,9 +332,17 @@ func (g Gateway) write(ctx context.Context, in transfer) (any, error) {
 	if len(writes) == 0 {
 		return out, nil
 	}
-	if err := g.sendToHolders(ctx, m, writes, arrivals); err != nil {
+	kept, err := g.sendToHolders(ctx, m, writes, arrivals)
+	if err != nil {
 		return nil, err
 	}
+	var renewed []renewal
+	for i, write := range writes {
+		if write.Batch.Arrival != arrivals[i] {
+			renewed = append(renewed, renewal{arrivals[i], cmp.Or(kept[i], write.Batch.Arrival)})
+		}
+	}
+	out.Renewals = out.Renewals.with(renewed...)
 	pool := g.pool(wire.Ingest)
 	defer pool.Close()
 	group, ctx := errgroup.WithContext(ctx)

@@ -18,14 +18,22 @@ import (
 
 // sendToHolders redirects each write whose batch another shard holds already. Nothing in the ID of a batch that was sent without a
 // key says where it lies, and a backup may have it under another shard, if it has been through another cluster. So every shard is asked.
-// arrivals are the batches' in the backup.
-func (g Gateway) sendToHolders(ctx context.Context, m *shardmap.Map, writes []*msg.Write, arrivals []int64) error {
+// arrivals are the batches' in the backup. kept has, for each write, the arrival of the unexpired copy that its shard has, or 0.
+func (g Gateway) sendToHolders(ctx context.Context, m *shardmap.Map, writes []*msg.Write, arrivals []int64) (kept []int64, err error) {
 	refs := make([]line.BatchRef, len(writes))
 	for i, write := range writes {
 		refs[i] = write.Batch.BatchRef
 	}
 	holders, earlier := map[int][]line.ShardID{}, map[int][]line.ShardID{}
-	err := g.find(ctx, m, refs, func(i int, shard line.ShardID, arrival int64) {
+	type place struct {
+		write int
+		shard line.ShardID
+	}
+	unexpired := map[place]int64{}
+	err = g.find(ctx, m, refs, func(i int, shard line.ShardID, arrival int64) {
+		if arrival >= m.Horizon {
+			unexpired[place{i, shard}] = arrival
+		}
 		if isEarlierRequest(m, arrival, arrivals[i]) {
 			earlier[i] = append(earlier[i], shard)
 		} else {
@@ -33,7 +41,7 @@ func (g Gateway) sendToHolders(ctx context.Context, m *shardmap.Map, writes []*m
 		}
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	// The write is still made, since the holder's copy may have expired, or be on one replica only.
 	for i, write := range writes {
@@ -44,8 +52,9 @@ func (g Gateway) sendToHolders(ctx context.Context, m *shardmap.Map, writes []*m
 		if len(shards) > 0 && !slices.Contains(shards, write.Shard) {
 			write.Shard, write.Batch.Diverted = shards[0], shards[0] != write.Batch.Home
 		}
+		kept = append(kept, unexpired[place{i, write.Shard}])
 	}
-	return nil
+	return kept, nil
 }
 
 // find asks every shard which of the batches it holds, and calls found with each one's index, one call at a time.

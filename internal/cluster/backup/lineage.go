@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -17,7 +18,7 @@ func (g Gateway) inherit(ctx context.Context, more shardmap.Lineage) (any, error
 		return nil, err
 	}
 	for i := range more.Imports {
-		more.Imports[i].Renewed = now
+		more.Imports[i].Renewed = cmp.Or(more.Imports[i].Renewed, now)
 	}
 	err = g.Deletes.Inherit(ctx, more)
 	if _, refused := errors.AsType[deletes.Refusal](err); refused {
@@ -67,7 +68,7 @@ func (m *Manifest) imports(t *tally, into string) (imports []shardmap.Import, er
 	}
 	earlier, err := m.passedOn()
 	for _, s := range append(earlier, own) {
-		imports = append(imports, shardmap.Import{Arrivals: s})
+		imports = append(imports, t.renewals.divide(s)...)
 	}
 	return slices.DeleteFunc(imports, func(i shardmap.Import) bool { return i.Cluster == into || i.From >= i.Until }), err
 }

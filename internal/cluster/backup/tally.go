@@ -26,6 +26,7 @@ type tally struct {
 	mu sync.Mutex
 	Restored
 	contents shardmap.Contents
+	renewals renewals
 	// counted has the batches with lines in Deleted, since a diverted one may come again.
 	counted map[line.BatchID]bool
 }
@@ -46,6 +47,7 @@ func (t *tally) add(p *page, deleted map[int]int64, reply written) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.Renewed, t.LeftOut, t.Deleted = t.Renewed+reply.Renewed, t.LeftOut+reply.LeftOut, t.Deleted-p.blanks
+	t.renewals = t.renewals.with(reply.Renewals...)
 	for i, b := range p.batches {
 		t.contents.Add(b.ID, b.Arrival)
 		switch {

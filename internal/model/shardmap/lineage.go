@@ -116,7 +116,7 @@ func (m *Map) LineageNow() Lineage {
 	return l
 }
 
-// Inherit adds to the lineage. Each import's Renewed must be a time by which all of it had been written.
+// Inherit adds to the lineage. No batch of an import may have arrived anew after its Renewed.
 // now is in Unix nanoseconds.
 func (m *Map) Inherit(more Lineage, now int64) {
 	l := m.LineageNow()

@@ -1,14 +1,32 @@
 # A node can take over 1 GiB in a flood of writes
 
-State: open
+State: fixed
 
 **Found by** the fault tool.
 
 **How it showed.** Nodes peaked at 1,120 and 1,189 MiB in two overload scenes, and at 1.2 to 1.9 GB in bulk loads. None died.
 
-**Cause.** A bulk load may hold a fifth of the node's memory limit, up to 600 MiB, and one more pile while it is sealed. The collector adds a quarter.
-Whether that is what the two scenes met has not been looked into.
+**Cause.** To build each line only once, a bulk load kept its full tables in memory as [piles](ingest-cpu.md#piles): up to 600 MiB, and one more pile while that was
+sealed. Their sealing could run beside a merge, and the collector added a quarter and 128 MiB.
 
-**What a fix needs.** One budget for all of a node's tables, piles and merges. It has not been tried. A lower `GOMEMLIMIT` shrinks the piles.
+**Fix.** There are no piles: each full table is sealed at once. Past a heap of 512 MiB, the collector allows only the quarter.
 
-**Test.** `TestBulkLoadsKeepANodeUnderAGibibyte` in `internal/storage/store`. It counts what the piles may take, and does not replay the scenes.
+**What failed.** Allowing a node one pile at a time sufficed only for plain lines. These are the peaks in MiB of three nodes with three replicas each, on 4 threads, in 40 to 70 s of `load backfill`:
+
+| lines | before | one pile | no piles |
+| --- | --- | --- | --- |
+| plain | 1,284 | 887 | 510 |
+| container | | 1,056 | |
+| untidy | | 1,677 | 924 |
+| unique | | 1,560 | 960 |
+
+The figure for plain lines with no piles was taken without the collector's rule. The scene `overload-ingest-gateways` peaked at 1,040 and 940 MiB before, and at 741, 734 and 758 after.
+`overload-burst-gateways` peaked at 736.
+
+**What is not bounded by this.** A node's memory still grows with its replicas, its history and its cache of pages, as [capacity](../docs/capacity.md#memory) lists.
+Loads of many more replicas a node were not measured.
+
+**Cost.** A bulk load builds each line twice, as a steady one does. That [was measured](ingest-cpu.md) at about 1.5 times the CPU on plain lines, and 1.8 times on real ones.
+At a load average of 100 or more, `overload-ingest-gateways` served 105% and 69% of its capacity before, and 21%, 74% and 70% after. The last two ran beside the 69%. The 21% was not explained.
+
+**Test.** `TestAFloodOfWritesKeepsFewTablesInMemory` in `internal/storage/store`, and the `overload-*` scenes.

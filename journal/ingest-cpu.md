@@ -4,6 +4,8 @@
 full-sized segment (c139edb). List each batch's distinct fields at the gateway, so that replicas only copy (5476402). Keep one builder
 for seals and merges, with its large lists outside the heap (7da93fe). Keep the format of segments, and the sizes at which they merge.
 
+Piles were later removed, since they [took a node past 1 GiB](bug-node-passes-a-gibibyte.md).
+
 ## The problem
 
 Three copies took 1.5 times VictoriaLogs' CPU for one on plain lines, and 2.6 times on real ones. The goals are 0.7 and 1. A bulk load

@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/shardlight/shardlight/internal/base/gosched"
 	"github.com/shardlight/shardlight/internal/base/throttle"
 	"github.com/shardlight/shardlight/internal/cluster/agent"
 	"github.com/shardlight/shardlight/internal/cluster/backup"
@@ -42,6 +43,9 @@ type Config struct {
 	RepairBytes int
 	Stall       serve.Stall
 }
+
+// budgetBytes is what the collector holds the heap to, if it can. The rest of a GiB is for a merge's lists, which lie outside the heap.
+const budgetBytes = 512 << 20
 
 // Node is a running storage node.
 type Node struct {
@@ -118,6 +122,10 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	defer backups.Close()
 
 	group.Go(n.agent.Wait)
+	group.Go(func() error {
+		gosched.KeepWithin(ctx, budgetBytes)
+		return nil
+	})
 	group.Go(func() error { return n.watchErasure(ctx) })
 	group.Go(func() error {
 		n.deletions.Run(ctx, n.wake)

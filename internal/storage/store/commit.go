@@ -109,7 +109,7 @@ func (s *Store) logIsWasteful() bool {
 	if s.manifestDirty {
 		slack = 0 // expired lines must not linger in the log
 	}
-	const maxWaste = 128 << 20 // A bulk load keeps much in the log, and a restart reads it all.
+	const maxWaste = 128 << 20 // A restart reads it all.
 	return s.wal.Bytes()-live > min(4*live, max(live, maxWaste))+slack
 }
 

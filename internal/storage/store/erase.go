@@ -142,7 +142,6 @@ func (s *Store) eraseAfter(pos line.Pos) (checked line.Pos, err error) {
 	}
 	s.appendMu.Lock()
 	s.mu.Lock()
-	s.endLoad()
 	if s.usable() == nil && len(s.view.frozen) == 0 {
 		s.freeze()
 	}

@@ -11,7 +11,7 @@ const retryAfter = time.Second
 // work to do. Its fields are under the store's mu.
 type job struct {
 	name  string
-	slots func() chan struct{} // returns what limits the next step in the whole process; called under mu
+	slots chan struct{} // limits such work in the whole process
 	step  func() (worked bool, err error)
 
 	paused  bool // until the store is open
@@ -31,11 +31,8 @@ func (s *Store) start(j *job) {
 
 func (s *Store) run(j *job) {
 	for {
-		s.mu.Lock()
-		slots := j.slots()
-		s.mu.Unlock()
 		select {
-		case slots <- struct{}{}:
+		case j.slots <- struct{}{}:
 		case <-s.done:
 			return
 		}
@@ -43,7 +40,7 @@ func (s *Store) run(j *job) {
 		j.wanted = false
 		s.mu.Unlock()
 		worked, err := j.step()
-		<-slots
+		<-j.slots
 		if errors.Is(err, ErrDamaged) || errors.Is(err, ErrClosed) {
 			worked, err = false, nil // Discard starts the work again
 		}

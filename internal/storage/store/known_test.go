@@ -1,8 +1,6 @@
 package store
 
 import (
-	"math"
-	"runtime/debug"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -29,21 +27,5 @@ func TestDamageThatNobodyReadsIsFoundWithinTheHour(t *testing.T) {
 				t.Errorf("the replica passed for whole for %v", took)
 			}
 		})
-	})
-}
-
-// It counts what a node on a large machine would let bulk loads hold, and allocates none of it.
-func TestBulkLoadsKeepANodeUnderAGibibyte(t *testing.T) {
-	known.Bug(t, "bug-node-passes-a-gibibyte.md", func(t *testing.T) {
-		const tableBytes, collectorPercent = 23 << 20, 25
-		defer debug.SetMemoryLimit(debug.SetMemoryLimit(math.MaxInt64))
-		memory := pileMemory{limit: defaultPileBytes()}
-		for memory.promise((mergeGain + 1) * tableBytes) {
-		}
-		for memory.take(tableBytes) {
-		}
-		if heap := memory.used * (100 + collectorPercent) / 100; heap > 1<<30 {
-			t.Errorf("piles may hold %d MiB, for a heap of %d MiB", memory.used>>20, heap>>20)
-		}
 	})
 }

@@ -27,17 +27,14 @@ func (h *Shared) Open(dir string, onDamage func()) (*Store, error) {
 		shared: h, dir: dir, log: h.log.With("store", dir), onDamage: onDamage,
 		done: make(chan struct{}), horizon: math.MinInt64, nextFile: 1, freezeAt: h.firstFullness(),
 	}
-	mergeSlots := func() chan struct{} { return h.mergeSlots }
-	s.sealing = job{name: "seal", slots: s.sealSlots, step: s.sealStep, paused: true}
-	s.merging = job{name: "merge", slots: mergeSlots, step: s.mergeStep, paused: true}
-	s.erasing = job{name: "erase", slots: mergeSlots, step: s.eraseStep}
+	s.sealing = job{name: "seal", slots: h.sealSlots, step: s.sealStep, paused: true}
+	s.merging = job{name: "merge", slots: h.mergeSlots, step: s.mergeStep, paused: true}
+	s.erasing = job{name: "erase", slots: h.mergeSlots, step: s.eraseStep}
 	if err := s.recover(); err != nil {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.closing = true
-		s.endLoad()
 		if s.view != nil {
-			h.piles.release(piledBytes(s.view.frozen))
 			s.view.release()
 		}
 		return nil, fmt.Errorf("open the store in %s: %w", dir, err)

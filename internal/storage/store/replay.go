@@ -13,13 +13,11 @@ import (
 // gigabytes of tables. Tables beyond maxTables are therefore sealed while the log is being read.
 // Their segments are listed by the first commit, and a crash before that leaves the log as it was.
 
-// maxReplayedTables is about a bulk load's. So many may stay in memory if the disk takes no segment.
+// maxReplayedTables may stay in memory if the disk takes no segment. An earlier release's log can hold about so many.
 const maxReplayedTables = 32
 
 // replay adds the log's unsealed batches to the memory tables.
 func (s *Store) replay(batches []*line.Batch) error {
-	s.replaying = true
-	defer func() { s.replaying = false }()
 	var began bool
 	var sealErr error
 	for i, b := range batches {
@@ -37,7 +35,7 @@ func (s *Store) replay(batches []*line.Batch) error {
 			began, sealErr = true, s.syncOldLog()
 		}
 		if sealErr == nil {
-			sealErr = s.sealTables(s.view.frozen[:1], true)
+			sealErr = s.sealTable(s.view.frozen[0], true)
 		}
 		if len(s.view.frozen) > maxReplayedTables {
 			// The cause is not wrapped, since it is no damage to the log.

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/query"
-	"github.com/shardlight/shardlight/internal/storage/segment"
 	"github.com/shardlight/shardlight/internal/storage/vfs"
 )
 
@@ -59,59 +58,46 @@ func (s *Store) flush() error {
 	}
 }
 
-// seal turns the oldest frozen table, or its pile, into a segment.
+// seal turns the oldest frozen table into a segment.
 func (s *Store) seal() (worked bool, err error) {
 	s.sealMu.Lock()
 	defer s.sealMu.Unlock()
 	s.mu.Lock()
 	var tables []table
-	urgent := false
 	err = s.usable()
 	if err == nil {
-		tables, urgent = s.nextToSeal(), s.view.queued() > 1
+		tables = s.view.frozen
 	}
 	s.mu.Unlock()
 	if len(tables) == 0 {
 		return false, err
 	}
-	if s.Durable() < tables[len(tables)-1].last() {
+	if s.Durable() < tables[0].last() {
 		// A salvage relies on segments holding only positions that are durable.
 		if _, err := s.Sync(); err != nil {
 			return true, err
 		}
 	}
-	if err := s.sealTables(tables, urgent); err != nil {
+	if err := s.sealTable(tables[0], len(tables) > 1); err != nil {
 		return true, err
 	}
 	_, err = s.Sync()
 	return true, err
 }
 
-// sealTables replaces the first frozen tables, or as many of them as can make one, with a segment. The next commit lists it.
-func (s *Store) sealTables(tables []table, urgent bool) error {
-	sources := make([]segment.Source, len(tables))
-	for i := range tables {
-		sources[i] = tables[i].source
-	}
-	endSealing := s.shared.piles.beginSealing(piledBytes(tables))
-	var f *file
-	sealed, err := writeLeading(len(sources), 1, func(n int) (err error) {
-		f, err = s.writeSegment(s.shared.newSealPause(urgent), recipeOf(sources[:n]...))
-		return err
-	})
-	endSealing()
+// sealTable replaces the first frozen table with a segment. The next commit lists it.
+func (s *Store) sealTable(first table, urgent bool) error {
+	f, err := s.writeSegment(s.shared.newSealPause(urgent), recipeOf(first.source))
 	if err != nil {
 		return err
 	}
-	tables = tables[:sealed]
 	s.mu.Lock()
 	if s.view == nil {
 		s.mu.Unlock()
 		closeFiles([]*file{f})
 		return ErrClosed
 	}
-	s.setView(append(slices.Clip(s.view.files), f), slices.Clone(s.view.frozen[len(tables):]))
-	s.shared.piles.release(piledBytes(tables))
+	s.setView(append(slices.Clip(s.view.files), f), slices.Clone(s.view.frozen[1:]))
 	s.manifestDirty = true
 	s.startMerging()
 	s.mu.Unlock()

@@ -44,9 +44,6 @@ func (n *Snapshot) union(first, last int64) segment.Union {
 	var files []*file
 	for p := range n.overlapping(first, last) {
 		u.Sources, files = append(u.Sources, p.Source), append(files, p.file)
-		if p.file == nil && p.Info().Lines > 0 {
-			n.store.shared.tablesSearched.note()
-		}
 	}
 	slices.Reverse(u.Sources)
 	slices.Reverse(files)

@@ -41,9 +41,6 @@ type SharedConfig struct {
 	SealLines int64
 	// CacheBytes bounds the cache of the parts of segments that searches come back to. With 0 there is none.
 	CacheBytes int
-	// PileBytes bounds the memory that is promised to bulk loads. 0 suits the process's
-	// memory limit, or means none if Manual or SealLines is set.
-	PileBytes int64
 	// CheckState, if set, is given a store's record, which may be empty, before Open changes any file. Its error fails Open.
 	CheckState func(state []byte) error
 }
@@ -57,15 +54,12 @@ type Shared struct {
 	manual     bool
 	sealLines  int64
 	cache      *segment.Cache // or nil
-	piles      pileMemory
 	checkState func(state []byte) error
 
 	sealSlots, mergeSlots chan struct{}
-	pileSlots             chan struct{}
 	done                  chan struct{}
 	scrubber              sync.WaitGroup
 	searched, behind      event
-	tablesSearched        event
 	sealed                atomic.Pointer[time.Time] // the last moment of work on a table
 
 	mu     sync.Mutex
@@ -80,15 +74,10 @@ func NewShared(c SharedConfig) *Shared {
 		fs: cmp.Or(c.FS, vfs.OS), log: cmp.Or(c.Log, slog.New(slog.DiscardHandler)),
 		manual: c.Manual, sealLines: c.SealLines,
 		sealSlots:  make(chan struct{}, max(1, cores/2)),
-		pileSlots:  make(chan struct{}, max(1, cores/2)),
 		mergeSlots: make(chan struct{}, maxMerges),
 		done:       make(chan struct{}),
 		stores:     map[*Store]struct{}{},
 		metrics:    newMetrics(),
-	}
-	h.piles.limit, h.piles.nanosPerByte = c.PileBytes, firstNanosPerByte
-	if c.PileBytes == 0 && !c.Manual && c.SealLines == 0 {
-		h.piles.limit = defaultPileBytes()
 	}
 	h.checkState = c.CheckState
 	if h.checkState == nil {
@@ -140,8 +129,8 @@ func (h *Shared) sleep(d time.Duration) error {
 }
 
 // newPause returns what long work calls to let searches and writes go first. It yields, as Go looks
-// at the sockets only every 10 ms while every processor has work. It does not in a bulk load that nobody
-// is searching, or while tables queue to be sealed: then senders are about to be held back, and searches slowed by the tables.
+// at the sockets only every 10 ms while every processor has work. It does not while tables queue
+// to be sealed: then senders are about to be held back, and searches slowed by the tables.
 func (h *Shared) newPause(urgent bool) func() {
 	const workFor = time.Millisecond
 	rested := time.Now()
@@ -149,7 +138,7 @@ func (h *Shared) newPause(urgent bool) func() {
 		if urgent || h.manual || time.Since(rested) < workFor {
 			return
 		}
-		if !h.behind.recent() && (h.searched.recent() || h.piles.empty()) {
+		if !h.behind.recent() {
 			gosched.GiveWay()
 		}
 		rested = time.Now()
@@ -183,11 +172,9 @@ func (e *event) note() {
 	}
 }
 
-func (e *event) recent() bool { return e.within(recentFor) }
-
-func (e *event) within(d time.Duration) bool {
+func (e *event) recent() bool {
 	at := e.at.Load()
-	return at != nil && time.Since(*at) < d
+	return at != nil && time.Since(*at) < recentFor
 }
 
 func (h *Shared) scrubForever() {

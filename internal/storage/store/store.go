@@ -87,8 +87,6 @@ type Store struct {
 	trimAt   line.Pos // an expired copy that holds up a new one, or 0
 	nextFile uint64
 	closing  bool
-	// replaying is set while Open reads the log, which is no bulk load.
-	replaying bool
 
 	durable       line.Pos
 	logBytes      int64
@@ -110,7 +108,6 @@ type Store struct {
 
 	sealing, merging, erasing job
 	conversion                conversion
-	load                      bulkLoad
 	idle                      *time.Timer
 }
 
@@ -120,8 +117,6 @@ type table struct {
 	batches      []*line.Batch
 	payloadBytes int64
 	minArrival   int64
-	began        time.Time // when it got its first batch
-	pile         *pile     // or nil
 }
 
 func (t *table) last() line.Pos { return t.source.Info().Last }
@@ -155,7 +150,7 @@ func (s *Store) Append(b *line.Batch) (pos line.Pos, fresh bool, err error) {
 		}
 		return pos, false, err
 	}
-	if snap.view.queued() >= maxTables {
+	if len(snap.view.frozen) >= maxTables {
 		return 0, false, ErrBusy
 	}
 	b, err = segment.Blanked(b, snap.Deleted())
@@ -184,15 +179,11 @@ func (s *Store) add(batch *line.Batch) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	active := &s.active
-	if len(active.batches) == 0 {
-		active.began = time.Now()
-	}
 	active.source, active.batches = source, append(active.batches, &b)
 	active.payloadBytes += int64(len(b.Payload))
 	active.minArrival = min(active.minArrival, b.Arrival)
 	limit := s.shared.sealLines
 	if max(s.memtable.Fullness(), float64(active.payloadBytes)/fullPayloadBytes) >= s.freezeAt || limit > 0 && source.Info().Lines >= limit {
-		s.pileUp(!s.replaying)
 		s.freezeAt = 1
 		s.retireActive()
 	}
@@ -203,10 +194,8 @@ func (s *Store) add(batch *line.Batch) error {
 // freeze hands everything in memory over to be sealed. The caller holds appendMu and mu.
 func (s *Store) freeze() {
 	if len(s.active.batches) == 0 {
-		s.endLoad()
 		return
 	}
-	s.pileUp(false)
 	s.freezeAt = s.shared.firstFullness()
 	s.retireActive()
 }
@@ -214,7 +203,7 @@ func (s *Store) freeze() {
 // retireActive makes the active table the last of the frozen ones. The caller holds appendMu and mu.
 func (s *Store) retireActive() {
 	s.setView(s.view.files, append(slices.Clip(s.view.frozen), s.active))
-	if s.view.queued() > 1 {
+	if len(s.view.frozen) > 1 {
 		s.shared.behind.note()
 	}
 	s.startTable(s.active.last() + 1)
@@ -245,7 +234,7 @@ func (s *Store) Writable() error {
 		return ErrDiskFull
 	case s.diskErr != nil:
 		return s.diskErr
-	case s.view.queued() < busyTables:
+	case len(s.view.frozen) < busyTables:
 		return nil
 	case s.sealing.err != nil:
 		return s.sealing.err
@@ -253,11 +242,11 @@ func (s *Store) Writable() error {
 	return ErrBusy
 }
 
-// Behind reports whether a table waits behind another to be sealed, or a bulk load for memory, and that will pass.
+// Behind reports whether a table waits behind another to be sealed, and that will pass.
 func (s *Store) Behind() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.usable() == nil && (s.view.queued() > 1 || s.outrunsSealing()) && s.sealing.err == nil
+	return s.usable() == nil && len(s.view.frozen) > 1 && s.sealing.err == nil
 }
 
 // End is the last position given out.
@@ -299,7 +288,6 @@ func (s *Store) Close() error {
 	}
 	s.closing = true
 	close(s.done)
-	s.endLoad()
 	if s.idle != nil {
 		s.idle.Stop()
 	}
@@ -325,7 +313,6 @@ func (s *Store) Close() error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.shared.piles.release(piledBytes(s.view.frozen))
 	s.view.release()
 	s.view = nil
 	return err

@@ -24,7 +24,6 @@ var (
 	workloadHistory = flag.Duration("workload-history", 35*time.Minute, "how much of the workload a store holds")
 	workloadRange   = flag.Duration("workload-range", 30*time.Minute, "the range of each job")
 	workloadDense   = flag.Bool("workload-dense", false, "make the segments of a new store dense, as those over a day old are")
-	workloadPiles   = flag.Int64("workload-pile-bytes", 0, "load as a node does that nobody is searching, with this much memory for piles")
 	workloadLines   = flag.Int("workload-lines", 500, "the lines that each job reads")
 	workloadPage    = flag.Bool("workload-page", false, "also list the fields, and count by service and by host, as the page does")
 	workloadStats   = flag.String("workload-stats", "", "time this query's stats stage, in place of the main job")
@@ -48,7 +47,7 @@ func BenchmarkWorkload(b *testing.B) {
 			if err != nil {
 				b.Skip(err)
 			}
-			shared := NewShared(SharedConfig{Manual: true, PileBytes: *workloadPiles, CacheBytes: *workloadCache << 20})
+			shared := NewShared(SharedConfig{Manual: true, CacheBytes: *workloadCache << 20})
 			defer shared.Close()
 			s, err := shared.Open(filepath.Join(cmp.Or(*workloadDir, b.TempDir()), string(shape)), nil)
 			if err != nil {
@@ -113,7 +112,6 @@ func load(b *testing.B, s *Store, g *gen.Generator) {
 			timed("merge", s.mergeStep)
 		}
 	}
-	s.endLoad()
 	timed("seal", s.sealStep)
 	for _, f := range s.view.files {
 		if *workloadDense {

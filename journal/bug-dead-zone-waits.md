@@ -9,6 +9,18 @@ State: open
 
 **Cause.** The wait is meant: a zone usually returns, and copying a third of the data loads the rest in the middle of an outage.
 
-**What a fix needs.** Copies that start at once and yield to searches. It has not been tried. `--outage-replace-after` sets the wait.
+**What failed.** The usual wait of 30 s was tried for a zone too, with `--outage-replace-after 30s`, on nine real nodes in three zones. One zone was killed
+for 45 s, and another 6 s after its return.
 
-**Test.** `TestShardsAreHealthyAMinuteAfterAZoneDies` in `internal/cluster/placement`.
+| wait | healthy 45 s after the first zone died | shards missing after the second died |
+| --- | --- | --- |
+| 15 min | no | 0 of 9 |
+| 30 s | yes | 5 of 9 |
+
+With three zones the two goals exclude each other. A third copy within a minute must go to a zone that has one already, and the shard then cannot lose that zone
+until a planned move has undone it. Control cannot tell a zone that is gone for good from one that returns just before the next goes, as in maintenance zone by zone.
+Complete searches come first, so the wait stays.
+
+**What a fix needs.** With four zones or more, a copy can keep the spread, and could start at once if it yielded to searches. That has not been tried.
+
+**Test.** `TestShardsAreHealthyAMinuteAfterAZoneDies` in `internal/cluster/placement`. `TestZonesThatFailInTurnLeaveEveryShardAvailable` there shows what the wait protects.

@@ -13,5 +13,7 @@ live batches between two restored ones becomes a file of its own. A restore of a
 open files for each replica, for most of a retention. That is worse than keeping lines too long, so it was dropped.
 
 **What a fix needs.** Segments that can lack some of their positions, which changes their format, and every reader that takes a batch's number for its place.
+Blanking the expired batches in place, as a delete does, would keep their positions. But only a delete's record hides blanked lines, so searches would return them empty.
+That was not built.
 
 **Test.** `TestLinesRestoredBesideLiveOnesExpireInTime` in `internal/storage/store`.

@@ -1,6 +1,6 @@
 # With uneven zones, losing one can take two replicas of a shard
 
-State: open
+State: cannot be fixed
 
 **Found by** a review of the guarantees.
 
@@ -8,7 +8,12 @@ State: open
 
 **Cause.** No node gets over twice the mean number of replicas, and that rule comes before the spread over zones.
 
-**What a fix needs.** One rule must yield. The cap keeps a misspelt zone of one node from getting a replica of every shard, so `create` would have to
-ask. It has not been tried.
+**Why both cannot hold.** A shard survives the loss of any zone only if no zone has two of its three replicas. With three zones, each must then hold a replica
+of every shard. The one node of the small zone would hold 21, and the cap, which is promised too, allows it 6. No placement meets both.
 
-**Test.** `TestEveryShardSurvivesTheLossOfOneOfThreeUnevenZones` in `internal/cluster/placement`.
+The cap is the one to keep. A small zone looks the same as a misspelt `--zone`, and among 600 nodes that one would get 200 times the usual load.
+It would fill or fall behind, and every shard would be left with two working replicas, with no other fault.
+
+`status` names such a zone, and says to add nodes there or correct its name. That does not mend the shards.
+
+**Test.** `TestEveryShardSurvivesTheLossOfOneOfThreeUnevenZones` in `internal/cluster/placement`. `TestSmallZonesAreThoseThatShardsLeaveOut` there covers what `status` says.

@@ -17,5 +17,6 @@ A second fix dropped a node that both fellows had missed for `--replace-after`, 
 - A cut of 40 s emptied a zone of two nodes for a day. Losing another zone then left half of the shards missing.
 
 **What a fix needs.** The two that stay must be shown to hear each other, and the spread over zones must come before avoiding the node.
+The mark must also outlive a controller. A node with no replica has no peer to miss it, so a new controller would move replicas back to it, and those copies would hang.
 
 **Test.** `TestANodeThatNoPeerReachesIsReplaced` in `internal/cluster/placement`.

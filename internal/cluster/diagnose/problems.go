@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/cluster/placement"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/storage/store"
 )
@@ -36,6 +38,7 @@ func (d *description) findProblems() {
 		d.recordProblems()
 		d.growthProblems()
 		d.nodeProblems()
+		d.zoneProblems()
 		d.reachProblems()
 		d.diskProblems()
 		d.slowProblems()
@@ -196,6 +199,15 @@ func (d *description) nodeProblems() {
 		return time.Duration(clock(n)-clock(up[len(up)/2])).Abs() > time.Minute
 	})
 	d.report(Warning, "node", skewed, "has a clock over a minute from the others'.", "have clocks over a minute from the others'.", "Check the time service there.")
+}
+
+func (d *description) zoneProblems() {
+	small := placement.SmallZones(d.Map.Nodes, len(d.Map.Shards))
+	for i, zone := range small {
+		small[i] = strconv.Quote(zone) // it may be empty
+	}
+	const effect = " too few nodes for a replica of every shard, so losing another zone can make searches partial."
+	d.report(Warning, "zone", small, "has"+effect, "have"+effect, "Add nodes there, or correct the nodes' --zone.")
 }
 
 // answering names the silent nodes that a peer still gets answers from.

@@ -44,6 +44,15 @@ func beginGrowth(f *Facts) {
 	}
 }
 
+// unevenZones makes zones of 10, 10 and 1 nodes, with a shard for each node.
+func unevenZones(f *Facts) {
+	f.Map.Nodes, f.Map.Shards = nil, nil
+	for i := range 21 {
+		f.Map.Nodes = append(f.Map.Nodes, shardmap.Node{ID: shardmap.NodeID(i + 1), Name: fmt.Sprint("n", i+1), Zone: fmt.Sprint("z", i/10)})
+		f.Map.Shards = append(f.Map.Shards, shardmap.Shard{ID: line.ShardID(i)})
+	}
+}
+
 func TestStatusSaysWhatIsWrong(t *testing.T) {
 	for _, c := range []struct {
 		change  func(*Facts)
@@ -64,6 +73,7 @@ func TestStatusSaysWhatIsWrong(t *testing.T) {
 		{func(f *Facts) { f.Heard[0].Clock = 2 * 60e9 }, true, "Node n1 has a clock"},
 		{func(f *Facts) { beginGrowth(f); f.Heard[1].Reports[0].Failing = true }, true, "from 1 to 2 shards. Node n2 must first be up, caught up and able to write"},
 		{func(f *Facts) { beginGrowth(f); f.Map.Nodes[2].Unheard = true }, true, "Node n3 must first report, since control lost its state.\n  If a node is gone for good, run: shardlight admin end-recovery"},
+		{unevenZones, false, `warning: Zone "z2" has too few nodes for a replica of every shard`},
 		{loseFirstNode, true, "warning: Node n1 is down."},
 		{func(f *Facts) { f.Heard = f.Heard[1:] }, true, "warning: Node n1 answers its peers, but is not heard here."},
 		{func(f *Facts) { f.Heard = f.Heard[2:] }, false, "critical: Shard 0 lacks two working replicas"},

@@ -51,6 +51,8 @@ type controller struct {
 	recoveredAt time.Duration
 	// heardMost is set once this controller has heard most of the nodes at one time.
 	heardMost bool
+	// caughtUpWith has the nodes that this controller has heard, at a time when they knew no more than it did.
+	caughtUpWith map[shardmap.NodeID]bool
 }
 
 // lead is the controller's whole life. Any failure to commit ends it, since the

@@ -15,7 +15,7 @@ import (
 func acceptLoss(c *controller, d *draft, request api.AdminRequest) (string, error) {
 	doubt := c.newDoubt("an operator accepted that lines may have been lost")
 	// A shard that the planner has just changed may be on its way back.
-	changes := slices.DeleteFunc(c.planner.AcceptLoss(c.roster.view(), doubt), func(s shardmap.Shard) bool {
+	changes := slices.DeleteFunc(c.planner.AcceptLoss(c.roster.view(), doubt, c.mayKnowMore(d.base)...), func(s shardmap.Shard) bool {
 		return d.read().Shards[s.ID].Epoch != d.base.Shards[s.ID].Epoch
 	})
 	if len(changes) == 0 {

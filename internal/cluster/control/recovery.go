@@ -22,10 +22,28 @@ func (c *controller) followRecovery(d *draft) {
 	c.heardMost = c.heardMost || !c.roster.mostlySilent
 	for _, n := range d.base.Nodes {
 		s := c.roster.nodes[n.Name]
-		if n.Unheard && s != nil && s.up && s.node == n.ID && !c.knowsMore(s.beat) {
+		if !n.Unheard && c.caughtUpWith[n.ID] || s == nil || !s.up || s.node != n.ID || c.knowsMore(s.beat) {
+			continue
+		}
+		if c.caughtUpWith == nil {
+			c.caughtUpWith = map[shardmap.NodeID]bool{}
+		}
+		c.caughtUpWith[n.ID] = true
+		if n.Unheard {
 			d.edit().Nodes[n.ID-1].Unheard = false
 		}
 	}
+}
+
+// mayKnowMore lists the nodes that may know of epochs that m lacks. The map cannot vouch for a
+// node: an operator can end a recovery, and control's disks can go back with no sign of it.
+func (c *controller) mayKnowMore(m *shardmap.Map) (nodes []shardmap.NodeID) {
+	for _, n := range m.Nodes {
+		if !c.caughtUpWith[n.ID] {
+			nodes = append(nodes, n.ID)
+		}
+	}
+	return nodes
 }
 
 // mayAddNodes reports whether the IDs past the end of m can be taken to be unused.

@@ -47,8 +47,9 @@ func (v View) hasUseless(s *shardmap.Shard) bool {
 // AcceptLoss gives up on the nodes that the stranded shards are waiting for, and
 // returns the changed shards. One whose survivor is known to hold everything just
 // goes on. The others start over from what the nodes that are up still hold, and
-// record the doubt.
-func (p *Planner) AcceptLoss(v View, doubt shardmap.Doubt) []shardmap.Shard {
+// record the doubt. No survivor is known to hold everything if its fellow is among
+// the unheard, who may have gone on without it in epochs that the map lacks.
+func (p *Planner) AcceptLoss(v View, doubt shardmap.Doubt, unheard ...shardmap.NodeID) []shardmap.Shard {
 	r := round{View: v}
 	var changes []shardmap.Shard
 	for i, s := range v.Map.Shards {
@@ -56,7 +57,7 @@ func (p *Planner) AcceptLoss(v View, doubt shardmap.Doubt) []shardmap.Shard {
 			continue
 		}
 		absent := slices.DeleteFunc(slices.Clone(s.Sources()), func(n nodeID) bool { return v.Nodes[n].Up && !v.useless(&s, n) })
-		if len(absent) > 0 {
+		if len(absent) > 0 && !slices.Contains(unheard, absent[0]) {
 			if next, ok := s.Abandon(absent[0], v.Reports[i]); ok {
 				changes = append(changes, next)
 				continue

@@ -9,7 +9,7 @@ A complete count had most of those lines twice, for good.
 
 **Cause.** The growth's survey did not see the lost lines, so their second copies went to the new shards. Neither copy is marked as diverted, and counts drop only those that are.
 
-**Fixed in part.** A replica that has missed a loss tells control so. If the shard has been fenced since that loss, control marks it as strayed,
+**Fixed in part.** A replica that has missed a loss tells control so. If the shard has been fenced since any loss, control marks it as strayed,
 and counts [work out each batch's true home](bug-missed-growth-counts-retries-twice.md). So a count is too high only until that map reaches the gateway: a moment, or as long as control is down.
 
 **Cost.** That of strays, and only once such a disk is back.

@@ -64,7 +64,7 @@ func (c *controller) fenceLate(d *draft) {
 // noteUnsurveyed has counts look for second copies of the lines on a lost disk that is back.
 func (c *controller) noteUnsurveyed(d *draft) {
 	for i, reports := range c.roster.reports[:min(len(c.roster.reports), len(d.read().Shards))] {
-		if s, changed := d.read().Shards[i].NoteUnsurveyed(reports); changed {
+		if s, changed := d.read().NoteUnsurveyed(d.read().Shards[i], reports); changed {
 			d.edit().Shards[i] = s
 		}
 	}

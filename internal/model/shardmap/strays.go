@@ -37,20 +37,31 @@ func (m *Map) FenceLate(s Shard, now int64) Shard {
 }
 
 // NoteUnsurveyed marks a shard as strayed if a disk has come back with lost lines that a growth's survey could not see.
-func (s Shard) NoteUnsurveyed(reports Reports) (Shard, bool) {
-	last := s.LastDoubt()
-	// A restore may be all that is left to show of a loss, which can then have come before the fence.
-	fencedSince := s.Fence.Epoch > s.Doubted || s.Fence.Epoch != 0 && last.Reason == RestoreReason
-	if !fencedSince || s.Strayed >= last.Until {
+func (m *Map) NoteUnsurveyed(s Shard, reports Reports) (Shard, bool) {
+	if !m.mayHaveLostBeforeFence(s) {
 		return s, false
 	}
+	// Such lines arrived before both the loss and the fence. A later time would make unkeyed batches pass for strays.
+	var fenced int64
+	for _, g := range m.Growths {
+		fenced = max(fenced, g.From)
+	}
+	until := min(s.LastDoubt().Until, fenced)
 	for _, report := range reports {
-		if report.Unpooled {
-			s.Strayed = last.Until
+		if report.Unpooled && s.Strayed < until {
+			s.Strayed = until
 			return s, true
 		}
 	}
 	return s, false
+}
+
+// mayHaveLostBeforeFence cannot go by the doubts alone, since an acknowledgement keeps only the last. But a loss
+// leaves its time in every later epoch, unless release 0.1.0 accepted it or the clock was decades behind.
+func (m *Map) mayHaveLostBeforeFence(s Shard) bool {
+	const leastTimedEpoch = 1e9 // in Unix seconds, which earlier builds took
+	lastWasLoss := s.Fence.Epoch > s.Doubted && s.LastDoubt().Reason != RestoreReason
+	return s.Fence.Epoch >= leastTimedEpoch || lastWasLoss || s.Fence.Epoch != 0 && m.OldLossNoted
 }
 
 func (m *Map) openGrowths() []Growth {

@@ -1,25 +1,61 @@
 package shardmap
 
-import "testing"
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+)
 
 func TestOnlyADiskThatASurveyMissedMakesStrays(t *testing.T) {
-	for name, c := range map[string]struct {
-		fenced   Epoch
-		reason   string
-		unpooled bool
-		want     int64
-	}{
-		"a loss, a growth, and a disk":           {9, "lost", true, 100},
-		"a loss, a growth, a restore and a disk": {3, RestoreReason, true, 100},
-		"no disk":                                {9, "lost", false, 0},
-		"a growth before the loss":               {3, "lost", true, 0},
-		"no growth":                              {0, RestoreReason, true, 0},
+	// at is the time of a history's nth event.
+	at := func(n int) int64 { return time.Unix(1_800_000_000+60*int64(n), 0).UnixNano() }
+	for history, want := range map[string]int64{
+		"loss growth disk":                 at(0),
+		"loss growth restore disk":         at(1),
+		"loss growth loss disk":            at(1),
+		"growth loss growth loss disk":     at(2),
+		"seconds growth loss disk":         at(1),
+		"0.1.0 growth disk":                at(0),
+		"0.1.0 growth restore disk":        at(1),
+		"0.1.0 growth loss disk":           at(1),
+		"loss growth":                      0,
+		"growth loss disk":                 0,
+		"growth loss restore disk":         0,
+		"growth restore disk":              0,
+		"restore growth disk":              0,
+		"loss restore disk":                0,
+		"0.1.0 restore disk":               0,
+		"growth restore growth loss disk":  0,
+		"restore growth restore loss disk": 0,
 	} {
-		s := Shard{Doubted: 5, Doubts: []Doubt{{Until: 100, Reason: c.reason}}, Fence: Fence{Epoch: c.fenced}}
-		reports := Reports{1: {Unpooled: c.unpooled}}
-		s, changed := s.NoteUnsurveyed(reports)
-		if _, again := s.NoteUnsurveyed(reports); s.Strayed != c.want || changed != (c.want != 0) || again {
-			t.Errorf("%s: strayed until %d", name, s.Strayed)
+		members := []NodeID{1, 2, 3}
+		m, reports := &Map{Shards: []Shard{NewShard(0, members)}}, Reports{1: {}}
+		for i, event := range strings.Fields(history) {
+			switch s, doubt := &m.Shards[0], (Doubt{Until: at(i)}); event {
+			case "loss":
+				*s, _ = s.Outrank(at(i)).Accept(members, doubt)
+			case "seconds":
+				s.Epoch = Epoch(at(i) / int64(time.Second))
+				*s, _ = s.Accept(members, doubt)
+			case "0.1.0":
+				s.Doubts, m.OldLossNoted = []Doubt{doubt}, true
+			case "restore":
+				*s = s.Question(Doubt{Until: at(i), Reason: RestoreReason})
+			case "growth":
+				m.BeginGrowth([]Shard{NewShard(line.ShardID(len(m.Shards)), members)})
+				m.SearchNewShards()
+				m.FenceOldShards(at(i))
+				m.OpenNewShards(nil)
+			case "disk":
+				reports[1] = Report{Unpooled: true}
+			}
+			m.Shards[0], _ = m.Shards[0].Acknowledge(at(i))
+		}
+		s, changed := m.NoteUnsurveyed(m.Shards[0], reports)
+		if _, again := m.NoteUnsurveyed(s, reports); s.Strayed != want || changed != (want != 0) || again {
+			t.Errorf("%s: strayed until %d, not %d", history, s.Strayed, want)
 		}
 	}
 }

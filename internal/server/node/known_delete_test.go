@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -66,6 +67,27 @@ func (s *shard) resendAcrossALossAndAGrowth() (putBack func(), checkCount func()
 
 func TestADiskThatIsPutBackDoublesNoCount(t *testing.T) {
 	putBack, checkCount := startShard(t).resendAcrossALossAndAGrowth()
+	putBack()
+	clustertest.Eventually(t, "a right count", checkCount)
+}
+
+func TestADiskThatIsPutBackAfterASecondLossDoublesNoCount(t *testing.T) {
+	s := startShard(t)
+	putBack, checkCount := s.resendAcrossALossAndAGrowth()
+	s.WaitHealthy()
+	s.a.Stop()
+	s.restart(s.a) // its proof fetches every line
+	emptied := []*clustertest.Member{s.b, s.c}
+	clustertest.KillAll(emptied)
+	for _, m := range emptied {
+		m.Wipe()
+		m.Start()
+	}
+	s.WaitFor("every shard to start over", func(c *api.Cluster) bool {
+		s.Run("admin", "accept-loss", "--yes")
+		return !slices.ContainsFunc(c.Shards, func(s api.ShardStatus) bool { return !s.Healthy || s.DoubtUntil.IsZero() })
+	})
+	s.succeed("admin", "acknowledge", "--yes")
 	putBack()
 	clustertest.Eventually(t, "a right count", checkCount)
 }

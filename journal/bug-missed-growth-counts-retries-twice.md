@@ -20,6 +20,6 @@ number of shards, the node works out the true home, and counts the batch as a di
 **Left.** [A tail can show such a line again](bug-tail-repeats-a-stray.md). By reading, a backup's total has it twice, though a restore does not.
 
 **Cost.** None unless it happens. Then, until the retention has passed, every count reads the headers of the batches that it covers, and treats as diverted the strays and some unkeyed batches of those times.
-A count of very many can be partial. The time has a margin of 10 minutes, for the fence to reach the replicas. Nodes and gateways of earlier builds ignore the rule, and count as before. Speed was not measured.
+A count of very many can be partial. The time has a margin of 10 minutes, for the fence to reach the replicas. Gateways of earlier builds count as before, and nodes of those builds [are left out of counts](bug-mixed-builds-miscount-strays.md). Speed was not measured.
 
 **Test.** `TestAGrowthThatALossMissedCountsNoRetryTwice` in `internal/server/node`, on real processes. `TestALossThatMissedAGrowthIsFencedLate` and `TestTheCopiesOfAStrayAgreeOnItsHome` in `internal/model/shardmap`. The tester's script now counts 120.

@@ -139,6 +139,9 @@ func (n *counter) Reply(shard line.ShardID, reply msg.Reply) error {
 		n.askIfOwed(shard)
 		return nil
 	}
+	if n.request.Strays.Until != 0 && !m.Rehomed { // It would disagree with the others on the homes of diverted batches.
+		return errors.New("the replica's node must be upgraded before it can count this shard")
+	}
 	if m.ManyDiverted {
 		n.noteOverflow(shard, m.Diverted)
 		return nil

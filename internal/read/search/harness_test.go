@@ -87,6 +87,7 @@ type rigConfig struct {
 	stall      serve.Stall
 	config     Config
 	wrap       func(wire.Handler) wire.Handler
+	editMap    func(*shardmap.Map)
 }
 
 func newRig(t fatal, c rigConfig) *rig {
@@ -131,6 +132,9 @@ func newRig(t fatal, c rigConfig) *rig {
 		})
 		r.kill[i] = sync.OnceFunc(func() { cancel(); served.Wait(); server.Close() })
 		t.Cleanup(r.kill[i])
+	}
+	if c.editMap != nil {
+		c.editMap(m)
 	}
 	for i, relay := range r.relays {
 		relay.Follow(m, m.Nodes[i].Name)

@@ -118,6 +118,8 @@ type Counts struct {
 	Samples []SampleLine
 	// ManyDiverted means that the diverted batches were too much to count apart. Diverted names them, and nothing is counted.
 	ManyDiverted bool
+	// Rehomed means that the request's Strays were heeded. Earlier builds skip them.
+	Rehomed bool
 	// Sliced means that the request had a Slice, and that the node knows of those.
 	Sliced bool
 }
@@ -140,6 +142,7 @@ func (m *Counts) Walk(c *pb.Codec) {
 	pb.Bool(c, 31, &m.WholeRows)
 	pb.Bool(c, 32, &m.ManyDiverted)
 	pb.Bool(c, 33, &m.Sliced)
+	pb.Bool(c, 41, &m.Rehomed)
 }
 
 // Size is about how many bytes the reply's counts take.

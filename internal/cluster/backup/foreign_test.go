@@ -1,10 +1,18 @@
 package backup_test
 
 import (
+	"errors"
 	"fmt"
+	"io"
+	"log"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/shardlight/shardlight/internal/cluster/agent"
+	"github.com/shardlight/shardlight/internal/cluster/backup"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
 )
 
@@ -226,4 +234,39 @@ func TestARestoreThatIsRunAgainBringsBackNoSecret(t *testing.T) {
 	deleteSoon(t, c, "other") // which removes the expired lines
 	run(t, c, 0, "Restored all but 100 lines", "restore", "--yes", dir)
 	expectCount(t, c, "secret", 0)
+}
+
+// The release before saves its map without the lineage.
+func TestAnUpgradedGatewayBacksUpTheLineage(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	first := clustertest.Start(t, clustertest.Options{Shards: 1})
+	send(t, first, "kept")
+	run(t, first, 0, "Backed up 100 lines", "backup", dir)
+	first.Stop()
+	c := rebuilt(t, dir)
+	c.WaitHealthy()
+	gateway := c.Gateways[0]
+	path := filepath.Join(gateway.Flag("--dir"), agent.MapFile)
+	gateway.Stop()
+	data, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	m, err := shardmap.Decode(data)
+	if err != nil {
+		t.Fatal(err)
+	}
+	m.LineageSet = 0
+	if err := os.WriteFile(path, m.Encode(), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	gateway.Start()
+	clustertest.Eventually(t, "a backup with the lineage", func() error {
+		taken, err := backup.Take(t.Context(), c.Client(), t.TempDir(), backup.Options{}, log.New(io.Discard, "", 0))
+		if err == nil && len(taken.Lineage.Imports) == 0 {
+			return errors.New("it has none")
+		}
+		return err
+	})
 }

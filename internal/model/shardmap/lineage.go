@@ -116,6 +116,17 @@ func (m *Map) LineageNow() Lineage {
 	return l
 }
 
+// WithLineageOf returns a copy of m with other's lineage, if that is later, or else m, which may be nil.
+// An earlier release saves and passes on a map without its lineage, so a map's version does not vouch for that.
+func (m *Map) WithLineageOf(other *Map) *Map {
+	if m == nil || m.Cluster != other.Cluster || other.LineageSet <= m.LineageSet {
+		return m
+	}
+	mended := *m
+	mended.Lineage, mended.LineageSet = other.Lineage, other.LineageSet
+	return &mended
+}
+
 // Inherit adds to the lineage. No batch of an import may have arrived anew after its Renewed.
 // now is in Unix nanoseconds.
 func (m *Map) Inherit(more Lineage, now int64) {

@@ -1,6 +1,6 @@
 # After an upgrade, lines outlive a retention that was raised under 0.1.0
 
-State: cannot be fixed
+State: open
 
 **Found by** an independent tester of backups. It came with the [tally](bug-clocks-jump-unseen.md).
 
@@ -8,7 +8,7 @@ State: cannot be fixed
 
 **Cause.** That release moves the map's present only with the horizon. The tally starts there, and takes the rest for time that nobody saw pass, which waits for a whole retention.
 
-**Why no fix is possible.** Take a retention that is raised from 1 day to 14, and a line that arrives just then, in a cluster that is otherwise idle.
+**Why no fix is possible for an idle cluster.** Take a retention that is raised from 1 day to 14, and a line that arrives just then, in a cluster that is otherwise idle.
 
 | history | the line must |
 | --- | --- |
@@ -17,5 +17,8 @@ State: cannot be fixed
 
 Release 0.1.0 stores no time in between, and its members cannot run beside later ones. So the new members start with the same disks and the same clocks in both, and keep the line, which loses nothing.
 Setting a slightly shorter retention with `--yes` starts the tally anew.
+
+**Left to try.** An independent tester confirmed the idle case: 0.1.0 changed no file in 140 idle seconds. But the argument does not cover a busy cluster.
+Its stored arrivals run on without a break, which speaks against a jump of the clocks. The tally could start from the end of that unbroken run. This has not been built.
 
 **Test.** `TestLinesGoOnTimeAfterAnUpgradeThatFollowsARaisedRetention` in `internal/cluster/control`.

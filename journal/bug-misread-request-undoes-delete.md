@@ -9,7 +9,7 @@ State: open
 | request | why it cannot take its old IDs |
 | --- | --- |
 | `_bulk` with `_id`s and no key, in which some line lacks a full time | 0.1.0 drew them at random |
-| `_bulk` with an absent document, a stray line, or an action with further members | 0.1.0 filed documents under their neighbours' `_id`s, and answered for other items than were sent |
+| `_bulk` whose last document is blank, or with a document that looks like an action just after an odd item | 0.1.0 skipped that line |
 | OTLP with the names from before 0.15, or Loki's JSON with `labels` or two `stream`s | 0.1.0 skipped those records or labels |
 | text with a time that has no year, and then an IPv6 address with a port | 5369d50 [took the address for a year](bug-address-with-a-port-is-a-year.md), and that rule is gone |
 
@@ -17,6 +17,11 @@ State: open
 
 **For the first row no fix is possible.** A delete's record has no text, and nothing links a random ID to a request. So the cluster is the same whether this request or another with the same times was saved and deleted, and must store it in the second case.
 
-**Left to try.** For the others, map each line of the old reading to the new one, and leave out the deleted lines. It was not built.
+**What is fixed.** Other keyed `_bulk` requests with an absent document, a stray line, or an action with further members. 0.1.0 filed some of their lines under a neighbour's `_id`, but stored them all.
+So if a delete names one of its batches, the retry is read that way again (`bulk/base.go`), and answered for the items that were sent. With the real 0.1.0, five such requests each had a line deleted. All five came back before, and none does now.
 
-**Test.** `TestADeleteCoversARetryOfWhatAnEarlierReleaseMisread` in `internal/write/intake`.
+**Cost.** A batch of such a request that the first try had not saved is misfiled as the others were.
+
+**Left to try.** For the rest, map each line of the old reading to the new one, and leave out the deleted lines. It was not built.
+
+**Test.** `TestADeleteCoversARetryOfABulkThatTheFirstReleaseMisfiled` in `internal/write/intake`, and for what is open `TestADeleteCoversARetryOfWhatAnEarlierReleaseMisread`.

@@ -19,7 +19,9 @@ The same befalls a request whose two arrivals are [restored by two commands](bug
 
 Each is worse than lines that go early, having been kept for a whole retention since they were first saved. Neither was kept.
 
-**Left to try.** Let the three replicas replace the copy with the later one, which needs a new record in their logs. Or let a gateway have control hold the horizon at that copy for a retention,
-which needs a field in the map, and lets any sender put off every shard's expiry.
+**What was weighed.** A gateway could have control hold the horizon at that copy for a retention. It was not built. Nothing records which batch a hold is for, so each resend of a request must start another.
+A sender that repeats its requests daily would then stop all expiry for good, and fill the disks. With a limit on holds, the lines of later resends go early as they do now.
+
+**Left to try.** Let the three replicas replace the copy with the later one, which needs a new record in their logs.
 
 **Test.** `TestAnOutlivedCopyNeverServesARetryOnOneShard` in `internal/write/ingest` shows the 200. The simulation allows the 503, in `retry.mustWait`, and a fix should remove that.

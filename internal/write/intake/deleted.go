@@ -75,8 +75,12 @@ func isMarked(marks []uint64, digest *[32]byte) bool {
 	return found
 }
 
-// hasBaseForm reports whether the base rules can read a request. They cannot where they would skip or misfile some of its lines.
+// hasBaseForm reports whether the base rules can read a request. They cannot where they would skip some of its lines or labels.
 func hasBaseForm(options normal.Options, decode func(*normal.Builder) error) bool {
+	// The reply goes by the present rules, so they must have read it to the end.
+	if _, err := normal.Run(options, decode, func(normal.Chunk) error { return nil }); err != nil {
+		return false
+	}
 	options.BaseRules = true
 	departs := false
 	_, err := normal.Run(options, decode, func(chunk normal.Chunk) error {

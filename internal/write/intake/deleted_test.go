@@ -78,3 +78,37 @@ func TestADeleteCoversARetryOfARequestWithAFarTime(t *testing.T) {
 		t.Errorf("another request's delete dates a line %v", latest)
 	}
 }
+
+func TestADeleteCoversARetryOfABulkThatTheFirstReleaseMisfiled(t *testing.T) {
+	const (
+		first, second = `{"create":{"_id":"1"}}` + "\n", `{"create":{"_id":"2"}}` + "\n"
+		extended      = `{"create":{"_id":"2"},"x":1}` + "\n"
+	)
+	for name, c := range map[string]struct {
+		body         string
+		lines, items int
+		inBaseForm   bool
+	}{
+		"a blank document":              {first + "\n" + second + timed, 2, 2, true},
+		"an absent document":            {first + second + timed + first + timed, 3, 3, true},
+		"a stray line":                  {first + timed + "stray\n" + second + timed, 3, 2, true},
+		"further members":               {first + timed + extended + timed, 3, 2, true},
+		"many chunks":                   {first + second + timed + strings.Repeat(first+timed, 50_000), 50_002, 50_002, true},
+		"a blank last document":         {first + timed + second + "\n", 2, 2, false},
+		"a document like an action":     {first + timed + extended + `{"delete":{}}` + "\n", 2, 2, false},
+		"further members, at the start": {extended + timed, 1, 1, false},
+	} {
+		base := intake.BaseMarks("bulk", "logs", "k", cutsSentAt, c.body)
+		g, lines := newGateway(t), 0
+		g.service = intake.New(intake.Config{Deleted: marks(base...), Writer: writerFunc(func(r ingest.Request) {
+			lines += len(r.Records)
+			if slices.Contains(base, ingest.MarkOf(line.BatchID(r.Digest[:]))) != c.inBaseForm {
+				t.Errorf("%s: the retry is not in the form that it should have", name)
+			}
+		})})
+		w := g.post(bulkPath+"?sent_at="+cutsSentAt.Format(time.RFC3339), c.body, "Idempotency-Key", "k")
+		if items := strings.Count(w.Body.String(), `"status"`); w.Code != http.StatusOK || items != c.items || lines != c.lines {
+			t.Errorf("%s: got %d for %d items, with %d lines written", name, w.Code, items, lines)
+		}
+	}
+}

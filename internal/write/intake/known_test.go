@@ -32,14 +32,14 @@ func TestARefusalOutlivesItsGateway(t *testing.T) {
 
 func TestADeleteCoversARetryOfWhatAnEarlierReleaseMisread(t *testing.T) {
 	known.Bug(t, "bug-misread-request-undoes-delete.md", func(t *testing.T) {
-		const blankDocument = `{"create":{"_id":"1"}}` + "\n\n" + `{"create":{"_id":"2"}}` + "\n" + timed
-		base := intake.BaseMarks("bulk", "logs", "k", cutsSentAt, blankDocument)
+		const labelled = `{"streams":[{"labels":{"app":"cart"},"values":[["1799143200500000000","m"]]}]}`
+		base := intake.BaseMarks("loki", "json", "k", cutsSentAt, labelled)
 		g := newGateway(t)
 		g.service = intake.New(intake.Config{Deleted: marks(base...), Writer: writerFunc(func(r ingest.Request) {
 			if !slices.Contains(base, ingest.MarkOf(line.BatchID(r.Digest[:]))) {
 				t.Error("the retry has a batch that no delete of the first try names")
 			}
 		})})
-		g.post(bulkPath+"?sent_at="+cutsSentAt.Format(time.RFC3339), blankDocument, "Idempotency-Key", "k")
+		g.post("/loki/api/v1/push?sent_at="+cutsSentAt.Format(time.RFC3339), labelled, "Idempotency-Key", "k", "Content-Type", "application/json")
 	})
 }

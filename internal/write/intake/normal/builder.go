@@ -61,7 +61,7 @@ type Options struct {
 	// Keyed, if set, reports whether another release may get a retry of the
 	// input. Once it has returned false, it must go on doing so.
 	Keyed func() bool
-	// BaseRules asks for the records that the base rules give. A chunk still has a Variant where those would skip or misfile a line.
+	// BaseRules asks for the records that the base rules give. A chunk still has a Variant where those would skip a line or a label.
 	BaseRules bool
 	// FarTimes lets a time in a message serve though it lies beyond maxAhead, as it did in an earlier release.
 	FarTimes bool

@@ -235,7 +235,7 @@ func (t *tracker) copiesOpenFile(a *arrival) verdict {
 		}
 		kin := t.kinship(a, source.cursor)
 		// A backup may have been made before its source was rotated.
-		known := a.isRecordedIn(source.cursor) && !t.hasOutgrownRecord(a, source) || t.isUnpackedFrom(a, source) || kin == likely && isBackup(a.path) && source.Rotated && (source.inherited || t.madeAt(a, source.cursor) > source.Born)
+		known := t.isRecordedCopy(a, source) || t.isUnpackedFrom(a, source) || kin == likely && isBackup(a.path) && source.Rotated && (source.inherited || t.madeAt(a, source.cursor) > source.Born)
 		mayBeInTheMaking := a.isNamedAfter(source.cursor) || a.mayBeShiftedFrom(source.cursor) || a.keptTimeOf(source.cursor) ||
 			withoutCompression(a.path) == withoutCompression(string(source.At)) && a.file.packed != source.packed
 		// A file with the log's own name is no copy, but one that is being unpacked has yet to get its archive's time.
@@ -257,11 +257,19 @@ func (t *tracker) copiesOpenFile(a *arrival) verdict {
 			}
 			continue
 		}
+		if !known && kin == likely && t.showsTruncation(a, source, end.offset) {
+			if time.Since(changeOf(a.info)).Abs() < t.patience { // or it is not finished
+				t.undecided = true
+				return revisit
+			}
+			t.noteTruncated(source.cursor)
+		}
 		// A source that changed after the copy, and is no longer, was emptied and written again.
 		rewritten := source.info.ModTime().After(a.info.ModTime()) && source.isNoLongerThan(a, end.offset)
 		// A compressed file may be an older generation, unless it was made after the source was first seen.
 		older := a.file.packed && cmp.Or(t.madeAt(a, source.cursor), a.info.ModTime().UnixNano()) <= source.Seen
-		older = older || a.file.packed && t.fitsAnotherGeneration(a, source) || t.mayPrecede(a, source, end.offset) || t.mayBeRefilled(a, source, end.offset)
+		older = (older || a.file.packed && t.fitsAnotherGeneration(a, source)) && !t.spansLifeOf(a, source.cursor, end.offset)
+		older = older || t.mayPrecede(a, source, end.offset) || t.mayBeRefilled(a, source, end.offset)
 		beside := slices.Contains(a.ancestors, source.At) && !a.compresses(source.cursor)
 		byNames := kin == likely && (source.original && !source.Rotated || beside) && !older
 		bornTogether := a.born != 0 && a.born == source.Born
@@ -308,13 +316,6 @@ func (t *tracker) mayPrecede(a *arrival, source *file, length int64) bool {
 }
 
 func (c *cursor) wasBornBy(l timedLine) bool { return c.Born != 0 && c.Born <= l.time }
-
-// mayBeRefilled reports whether a log that rotation truncates may have lost a's text unseen, and been given the same again.
-// Its cursor has then passed those lines once for two generations, so sending a makes up for it.
-func (t *tracker) mayBeRefilled(a *arrival, source *file, length int64) bool {
-	w := t.watches.byPath[source.Path]
-	return w != nil && w.Truncated && !isBackup(a.path) && length < longBytes && t.timedLines(a, length) == 0
-}
 
 // fitsAnotherGeneration reports whether a's text is also that of a generation before
 // source. Compression may come at any time after rotation, so a may be either's.

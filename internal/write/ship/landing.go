@@ -23,7 +23,7 @@ import (
 const (
 	landingFile        = "landing"
 	landingHeaderBytes = 16
-	landingBytes       = landingHeaderBytes + 2*pipeChunkBytes
+	landingBytes       = landingHeaderBytes + 2*maxDatagramBytes
 )
 
 type landing struct {
@@ -51,7 +51,7 @@ func (l *landing) read(from *os.File, p []byte, place int64) (int, error) {
 	if l.mapped == nil {
 		return from.Read(p)
 	}
-	filler, err := fillerFor(from, p[:min(len(p), pipeChunkBytes)])
+	filler, err := fillerFor(from, p[:min(len(p), maxDatagramBytes)])
 	if err != nil {
 		return 0, err
 	}

@@ -71,3 +71,30 @@ func TestANamedLogThatIsRewrittenLikeItsNeighbourIsNoCopy(t *testing.T) {
 	r.written = []string{"worker", "worker-1", "same", "same"}
 	r.checkInAnyOrder()
 }
+
+func TestABackupThatIsMadeUnseenIsKnownByItsLinesTimes(t *testing.T) {
+	for _, name := range []string{"app.log.bak", "app.log.bak.gz"} {
+		for _, overwritten := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " ", overwritten), func(t *testing.T) {
+				r := newRig(t, "app.log")
+				r.log("app.log", "first")
+				if overwritten {
+					r.appendText(name, "")
+				}
+				r.ship()
+				tick()
+				r.rename("app.log", "app.log.1")
+				r.logNow("app.log", "second")
+				tick()
+				r.logNow("app.log", "third")
+				text := r.read("app.log")
+				if isArchive(filename(name)) {
+					text = gzipped(text)
+				}
+				r.appendText(name, string(text))
+				r.logNow("app.log", "fourth")
+				r.resting().storesEachLineOnce()
+			})
+		}
+	}
+}

@@ -68,7 +68,7 @@ func (s *spool) unmark(pipe *os.File) {
 
 // goesOnIn reports whether a pipe with the spool's inode is the very one, and has more to give.
 func (s *spool) goesOnIn(pipe *os.File) bool {
-	return !isNamedLink(linkOf(pipe)) || s.origin.Capacity > 0 && capacityOf(pipe) == markFor(s.origin.Capacity) && !hasEnded(pipe)
+	return !isNamedLink(linkOf(pipe)) || s.origin.Capacity > 0 && capacityOf(pipe) == markFor(s.origin.Capacity) && !hasEnded(pipe) || s.isWitnessedIn(pipe)
 }
 
 func (s *spool) isFrom(pipes map[identity]bool) bool {

@@ -22,6 +22,9 @@ var errStopped = errors.New("ship was told to stop")
 // pollMillis is how long a silent pipe may take to notice a stop.
 const pollMillis = 50
 
+// maxDatagramBytes is more than Linux can put in one datagram.
+const maxDatagramBytes = 8 << 20
+
 // source reads a pipe until it is told to stop, and after that takes only the
 // rest of the line. What it leaves in the pipe is there for the next ship.
 type source struct {
@@ -33,9 +36,12 @@ type source struct {
 	fifo          string
 	stopped       *atomic.Pointer[time.Time]
 	used, midLine bool
-	sinceStop     int // reads, of a byte each
+	sinceStop     int // bytes, and reads that found none
 	// resumed says that an earlier run began the text, and cut that a stop has ended this one's reading.
 	resumed, cut bool
+	// message has room for a datagram, if the input comes in those, and rest is what the last has left over.
+	message, rest []byte
+	examined      bool // the input's kind is known
 }
 
 // openPipe does not wait for a named pipe's writer, as a plain open would.
@@ -60,6 +66,39 @@ func (s *source) Read(p []byte) (int, error) {
 }
 
 func (s *source) read(p []byte) (int, error) {
+	if !s.examined && isDatagramSocket(s.from) {
+		s.message = make([]byte, maxDatagramBytes)
+	}
+	s.examined = true
+	if s.message == nil {
+		return s.await(p)
+	}
+	if len(s.rest) == 0 { // The kernel drops what a read leaves of a datagram.
+		n, err := s.await(s.message)
+		if n == 0 {
+			return 0, err
+		}
+		s.rest = s.message[:n]
+	}
+	n := copy(p, s.rest)
+	s.rest = s.rest[n:]
+	return n, nil
+}
+
+// isDatagramSocket reports whether each read of an input consumes one message.
+func isDatagramSocket(input io.Reader) (is bool) {
+	if f, isFile := input.(*os.File); isFile {
+		_ = withDescriptor(f, func(fd int) error { // it fails if the file is no socket
+			kind, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TYPE)
+			is = err == nil && kind != unix.SOCK_STREAM
+			return err
+		})
+	}
+	return is
+}
+
+// await reads as soon as there is something to read.
+func (s *source) await(p []byte) (int, error) {
 	for {
 		patience := pollMillis
 		if stopped := s.stopped.Load(); stopped != nil {
@@ -69,7 +108,9 @@ func (s *source) read(p []byte) (int, error) {
 			if time.Since(*stopped) > quietAfter {
 				patience = 0
 			}
-			p = p[:min(len(p), 1)]
+			if s.message == nil {
+				p = p[:min(len(p), 1)]
+			}
 			s.sinceStop++
 		}
 		ready, err := s.wait(patience)
@@ -83,6 +124,9 @@ func (s *source) read(p []byte) (int, error) {
 			n, err := s.take(p)
 			if n > 0 {
 				s.used, s.midLine = true, p[n-1] != '\n'
+				if s.sinceStop > 0 {
+					s.sinceStop += n - 1
+				}
 			}
 			if !errors.Is(err, unix.EAGAIN) { // another reader was quicker
 				return n, err

@@ -43,6 +43,7 @@ type spool struct {
 	partStart, end int64
 	made, dropped  bool
 	marked         bool      // its named pipe has been given the mark
+	witnessed      int64     // where its witness ends
 	probeAt        int64     // where isTooLarge next looks for a quota
 	resumedAt      int64     // where this run's bytes begin
 	written        time.Time // when an earlier run last added to it
@@ -155,6 +156,9 @@ func (s *spool) take(from *os.File, p []byte) (int, error) {
 	}
 	s.mark(from)
 	if err := s.makeRoom(); err != nil {
+		return 0, err
+	}
+	if err := s.witness(from, len(p)); err != nil {
 		return 0, err
 	}
 	at := s.end - s.partStart

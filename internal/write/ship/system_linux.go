@@ -82,18 +82,31 @@ func setCapacity(pipe *os.File, capacity int) error {
 }
 
 // hasEnded reports whether a pipe is empty and has no writer. It takes nothing from it.
-func hasEnded(pipe *os.File) (ended bool) {
+func hasEnded(pipe *os.File) bool {
+	held, err := peek(pipe, 1)
+	return err == nil && len(held) == 0
+}
+
+// peek returns up to limit of the bytes that a pipe holds, and leaves them there. It fails if the pipe is empty and has a writer.
+func peek(pipe *os.File, limit int) (held []byte, _ error) {
 	var copyTo [2]int
-	if unix.Pipe2(copyTo[:], unix.O_CLOEXEC) != nil {
-		return false
+	if err := unix.Pipe2(copyTo[:], unix.O_CLOEXEC); err != nil {
+		return nil, err
 	}
 	defer unix.Close(copyTo[0])
 	defer unix.Close(copyTo[1])
-	return withDescriptor(pipe, func(fd int) error {
-		n, err := unix.Tee(fd, copyTo[1], 1, unix.SPLICE_F_NONBLOCK)
-		ended = n == 0
+	_, _ = unix.FcntlInt(uintptr(copyTo[1]), unix.F_SETPIPE_SZ, limit) // a smaller pipe only shows fewer bytes
+	err := withDescriptor(pipe, func(fd int) error {
+		n, err := unix.Tee(fd, copyTo[1], limit, unix.SPLICE_F_NONBLOCK)
+		if err != nil || n == 0 {
+			return err
+		}
+		held = make([]byte, n)
+		read, err := unix.Read(copyTo[0], held)
+		held = held[:max(read, 0)]
 		return err
-	}) == nil && ended
+	})
+	return held, err
 }
 
 func allocate(f *os.File, size int64) error {

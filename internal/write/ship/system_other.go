@@ -23,6 +23,8 @@ func setCapacity(*os.File, int) error { return errors.ErrUnsupported }
 
 func hasEnded(*os.File) bool { return false }
 
+func peek(*os.File, int) ([]byte, error) { return nil, errors.ErrUnsupported }
+
 func allocate(*os.File, int64) error { return errors.ErrUnsupported }
 
 func directoryKey(path string) uint64 {

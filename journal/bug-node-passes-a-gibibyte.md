@@ -27,6 +27,8 @@ The figure for plain lines with no piles was taken without the collector's rule.
 Loads of many more replicas a node were not measured.
 
 **Cost.** A bulk load builds each line twice, as a steady one does. That [was measured](ingest-cpu.md) at about 1.5 times the CPU on plain lines, and 1.8 times on real ones.
+A short load showed no clear difference. Six million plain lines went into three nodes under `up`, three times in turn on 32 cores: 667, 502 and 734 thousand lines a second before,
+and 712, 768 and 625 after. Nodes peaked at 1,642 MiB before and 598 after. Merges that were left when the load ended are not counted.
 At a load average of 100 or more, `overload-ingest-gateways` served 105% and 69% of its capacity before, and 21%, 74% and 70% after. The last two ran beside the 69%. The 21% was not explained.
 
 **Test.** `TestAFloodOfWritesKeepsFewTablesInMemory` in `internal/storage/store`, and the `overload-*` scenes.

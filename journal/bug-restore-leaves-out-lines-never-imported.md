@@ -12,9 +12,12 @@ So it has after a backup that resumed, one with `--since` that read a shard whol
 **Fix.** An import has a fingerprint of its batches, in up to 32 slices of time. A restore first reads its backups, and leaves out a slice only if they have the very same batches in it.
 An import passes through a cluster between by the same test.
 
+**What failed.** The first version passed on nothing of a slice that differed. Lines that the cluster's own backup had brought back then counted as deleted, though they were live.
+So a restore now notes its renewals for all that the backup's cluster had imported, seen or not.
+
 **What was weighed.** Ending the range at the backup's start mends only the first two kinds. A write can be saved any time after its arrival, so no margin is safe.
 
 **Cost.** A slice that differs is restored whole, [with any secret in it](bug-differing-backup-brings-back-a-secret.md). An entry of the lineage grows by up to 350 bytes.
 A backup is read once more if a purged import is of its cluster, and once more if it carries imports. Neither was timed.
 
-**Test.** `TestADeleteKeepsOutNoLineThatABackupLacked`, `TestOnlyBatchesThatWereImportedAreLeftOut`, `TestAnImportIsRecognizedInParts` and `TestAClusterBetweenPassesOnNoBatchThatItLost` in `internal/cluster/backup`.
+**Test.** `TestLinesThatWereLiveAtADeleteComeFromAPredecessorsBackup`, `TestADeleteKeepsOutNoLineThatABackupLacked`, `TestOnlyBatchesThatWereImportedAreLeftOut`, `TestAnImportIsRecognizedInParts` and `TestAClusterBetweenPassesOnNoBatchThatItLost` in `internal/cluster/backup`.

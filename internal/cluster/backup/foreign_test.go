@@ -14,6 +14,7 @@ import (
 	"github.com/shardlight/shardlight/internal/cluster/backup"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
+	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 func deleteSoon(t *testing.T, c *clustertest.Cluster, query string) {
@@ -268,5 +269,39 @@ func TestAnUpgradedGatewayBacksUpTheLineage(t *testing.T) {
 			return errors.New("it has none")
 		}
 		return err
+	})
+}
+
+// liveAtADelete returns a cluster whose lines have expired, come back from its own backup, and outlived a delete.
+// They first came from the foreign backup, and arrived anew then.
+func liveAtADelete(t *testing.T) (c *clustertest.Cluster, foreign, own string) {
+	t.Helper()
+	foreign, own = t.TempDir(), t.TempDir()
+	first := clustertest.Start(t, clustertest.Options{Shards: 1})
+	send(t, first, "kept")
+	run(t, first, 0, "Backed up 100 lines", "backup", foreign)
+	first.Stop()
+	c = clustertest.Start(t, clustertest.Options{Shards: 1})
+	mark(t, c)()
+	run(t, c, 0, "100 lines had passed the retention", "restore", "--yes", foreign)
+	run(t, c, 0, "Backed up 100 lines", "backup", own)
+	mark(t, c)()
+	run(t, c, 0, "100 lines had passed the retention", "restore", "--yes", own)
+	run(t, c, 0, "Acknowledged", "admin", "acknowledge", "--yes")
+	deleteSoon(t, c, "other")
+	expectCount(t, c, "kept", 100)
+	return c, foreign, own
+}
+
+func TestLinesThatWereLiveAtADeleteComeFromAPredecessorsBackup(t *testing.T) {
+	t.Parallel()
+	c, foreign, _ := liveAtADelete(t)
+	run(t, c, 0, "Restored 100 lines", "restore", "--yes", foreign)
+}
+
+func TestLinesThatWereLiveAtADeleteComeFromTheClustersOwnBackup(t *testing.T) {
+	known.Bug(t, "bug-renewed-lines-are-left-out.md", func(t *testing.T) {
+		c, _, own := liveAtADelete(t)
+		run(t, c, 0, "Restored 100 lines", "restore", "--yes", own)
 	})
 }

@@ -72,3 +72,17 @@ func (m *Manifest) imports(t *tally, into string) (imports []shardmap.Import, er
 	}
 	return slices.DeleteFunc(imports, func(i shardmap.Import) bool { return i.Cluster == into || i.From >= i.Until }), err
 }
+
+// rumoured returns all that the backup's cluster had imported, each with the latest arrival that its batches can have now.
+func (m *Manifest) rumoured(t *tally) (imports []shardmap.Import) {
+	if len(t.contents.Sums) == 0 {
+		return nil
+	}
+	for _, i := range m.Lineage.Imports {
+		for _, step := range t.renewals {
+			i.Renewed = max(i.Renewed, step.At)
+		}
+		imports = append(imports, i)
+	}
+	return imports
+}

@@ -121,7 +121,7 @@ func (r *restore) findPurged(backups []*Manifest, purged []shardmap.Arrivals) er
 }
 
 func (r *restore) inherit(ctx context.Context, more shardmap.Lineage) error {
-	if r.info.Lineage == nil || len(more.Purged)+len(more.Imports) == 0 {
+	if r.info.Lineage == nil || len(more.Purged)+len(more.Imports)+len(more.Rumoured) == 0 {
 		return nil
 	}
 	return r.retry(ctx, func() error { return r.call(ctx, "inherit", more, nil) })
@@ -156,5 +156,5 @@ func (r *restore) write(ctx context.Context, m *Manifest) (Restored, error) {
 	if err != nil {
 		return Restored{}, err
 	}
-	return t.Restored, r.inherit(ctx, shardmap.Lineage{Imports: imports})
+	return t.Restored, r.inherit(ctx, shardmap.Lineage{Imports: imports, Rumoured: m.rumoured(t)})
 }

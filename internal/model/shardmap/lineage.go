@@ -87,6 +87,8 @@ type Lineage struct {
 	// Purged are batches that had expired at a delete.
 	Purged  []Arrivals `json:"purged,omitempty"`
 	Imports []Import   `json:"imports,omitempty"`
+	// Rumoured is only for Inherit. A restore may have brought these batches, so earlier imports of them may be live again.
+	Rumoured []Import `json:"rumoured,omitempty"`
 }
 
 // Walk implements pb.Walker.
@@ -116,6 +118,15 @@ func (m *Map) LineageNow() Lineage {
 	return l
 }
 
+// renew notes that the earlier imports' batches may have arrived anew with a later one.
+func (l *Lineage) renew(later Import) {
+	for at, earlier := range l.Imports {
+		if later.mayShare(earlier.Arrivals) && later.Horizon > earlier.From {
+			l.Imports[at].Horizon, l.Imports[at].Renewed = max(earlier.Horizon, later.Horizon), max(earlier.Renewed, later.Renewed)
+		}
+	}
+}
+
 // WithLineageOf returns a copy of m with other's lineage, if that is later, or else m, which may be nil.
 // An earlier release saves and passes on a map without its lineage, so a map's version does not vouch for that.
 func (m *Map) WithLineageOf(other *Map) *Map {
@@ -134,16 +145,16 @@ func (m *Map) Inherit(more Lineage, now int64) {
 	for _, s := range more.Purged {
 		l.Purged = withPurged(l.Purged, s)
 	}
+	for _, i := range more.Rumoured {
+		i.Horizon = max(i.Horizon, m.Horizon)
+		l.renew(i)
+	}
 	for _, i := range more.Imports {
 		i.Horizon = max(i.Horizon, m.Horizon)
 		if i.Horizon <= i.From {
 			i.Horizon, i.Renewed = 0, 0
 		}
-		for at, earlier := range l.Imports {
-			if i.mayShare(earlier.Arrivals) && i.Horizon > earlier.From { // Its batches may have arrived anew too.
-				l.Imports[at].Horizon, l.Imports[at].Renewed = max(earlier.Horizon, i.Horizon), max(earlier.Renewed, i.Renewed)
-			}
-		}
+		l.renew(i)
 		l.Imports = append(slices.DeleteFunc(l.Imports, func(earlier Import) bool { return i.covers(earlier.Arrivals) }), i)
 	}
 	m.Lineage = Lineage{Purged: l.Purged[max(0, len(l.Purged)-maxLineage):], Imports: l.Imports[max(0, len(l.Imports)-maxLineage):]}

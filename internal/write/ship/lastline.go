@@ -18,14 +18,34 @@ const (
 	blockBytes = 1024
 )
 
-// endText deals with what is held at a file's end: a line with no newline, or
-// the first cuts of a container's line. It is sent if no more of it will come.
-func (t *tracker) endText(f *file) error {
-	if t.passCutsOn(f) {
-		return nil
+// deliverLast delivers the text at the end of a file that is quiet. A last line with no newline may belong to
+// the event before it, so that waits for it, unless the wait would be long.
+func (t *tracker) deliverLast(f *file, work []byte) error {
+	flush := parse.Quiet
+	if !bytes.HasSuffix(bytes.TrimRight(work, "\x00"), []byte("\n")) { // Wide text pads its newline.
+		flush = parse.More
 	}
-	if t.follow && (time.Since(f.lastData) <= staleAfter || !f.rotated && !f.Packed) {
-		return nil
+	if err := f.deliver(t.batch, work, flush); err != nil || f.held+len(f.Cuts) == 0 {
+		return err
+	}
+	soon, err := t.endText(f)
+	if err != nil || soon || flush == parse.Quiet || f.held == 0 {
+		return err
+	}
+	return f.deliver(t.batch, f.window, parse.Quiet)
+}
+
+// endText deals with what is held at a file's end: a line with no newline, or the first cuts of
+// a container's line. It is sent if no more of it will come. soon says that this will be known within seconds.
+func (t *tracker) endText(f *file) (soon bool, _ error) {
+	if t.passCutsOn(f) {
+		return false, nil
+	}
+	if t.follow && !f.rotated && !f.Packed {
+		return false, nil
+	}
+	if t.follow && time.Since(f.lastData) <= staleAfter {
+		return !deleted(f.info), nil
 	}
 	// A deleted file, which the next run cannot open, waits only for as long as this one keeps it.
 	last := deleted(f.info) && (!t.follow || time.Since(f.lastData) > deletedGrace)
@@ -33,13 +53,15 @@ func (t *tracker) endText(f *file) error {
 		f.waiting = cmp.Or(f.waiting, time.Now())
 		if !t.follow && time.Since(f.waiting) < 2*quietAfter && time.Since(f.info.ModTime()) < 2*quietAfter {
 			t.undecided = true
-		} else if !t.follow && !f.toldWaiting {
+			return true, nil
+		}
+		if !t.follow && !f.toldWaiting {
 			f.toldWaiting = true
 			t.report.notice("the last line of %s is still being written, and waits for the next run", f.path)
 		}
-		return nil
+		return false, nil
 	}
-	return f.deliver(t.batch, f.window, parse.End)
+	return false, f.deliver(t.batch, f.window, parse.End)
 }
 
 // mayBeWritten reports whether more of a file is to be expected. Where the system

@@ -86,3 +86,33 @@ func TestAContainersLineIsJoinedAcrossARotation(t *testing.T) {
 		})
 	}
 }
+
+func TestALastLineWithNoNewlineStaysInItsEvent(t *testing.T) {
+	const event = "2027-01-05 09:00:01 ERROR query failed:\nduplicate key"
+	record := func(message string) string { return strings.TrimSpace(tied(message)) }
+	for _, c := range []struct {
+		name, text string
+		follow     bool
+		want       []string
+	}{
+		{"app.log", event, false, []string{event}},
+		{"app.log.gz", string(gzipped([]byte(event))), false, []string{event}},
+		{"app.log.gz", string(gzipped([]byte(event))), true, []string{event}},
+		{"export.json", "{\n  \"Records\": [\n    " + record("a") + ",\n    " + record("b") + "\n  ]\n}", false, []string{"a", "b"}},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, c.name)
+			r.config.Join = true
+			r.appendText(c.name, c.text)
+			r.written = c.want
+			if c.follow {
+				r.follow()
+				r.await()
+			} else {
+				r.ship()
+			}
+			r.checkInAnyOrder()
+		})
+	}
+}

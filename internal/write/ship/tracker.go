@@ -182,13 +182,12 @@ func (t *tracker) readOnce(f *file) (more bool, _ error) {
 	if err != nil && (!ended || f.broken || !t.follow || f.rotated || time.Since(f.lastData) > quietAfter) {
 		flush = parse.Quiet
 	}
-	if err := f.deliver(t.batch, work, flush); err != nil {
-		return false, err
-	}
-	if ended && flush == parse.Quiet && !f.broken && f.held+len(f.Cuts) > 0 {
-		if err := t.endText(f); err != nil {
+	if ended && flush == parse.Quiet && !f.broken {
+		if err := t.deliverLast(f, work); err != nil {
 			return false, err
 		}
+	} else if err := f.deliver(t.batch, work, flush); err != nil {
+		return false, err
 	}
 	if f.packed && ended && f.held == 0 && f.Finished == 0 && !f.broken {
 		f.Finished, t.batch.dirty = f.opened.Size(), true

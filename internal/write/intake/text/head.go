@@ -118,3 +118,10 @@ func (r *Reader) readKlog(head string) bool {
 	}
 	return l.Timed
 }
+
+// isKlogTime recognises the "0105 10:00:00.123456" after klog's letter by its shape, which needs no year.
+func isKlogTime(text string) bool {
+	date, clock, _ := strings.Cut(text[:min(len(text), len("20270105 10:00:00."))], " ")
+	const fraction = len("10:00:00")
+	return (len(date) == 4 || len(date) == 8) && isNumber(date) && len(clock) > fraction && clock[fraction] == '.' && startsWithClock(clock)
+}

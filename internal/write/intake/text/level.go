@@ -103,7 +103,7 @@ func findLevel(text string, words int, afterTime bool) (string, int) {
 		switch {
 		case len(word) == 1:
 			bracketed := before == '[' && after == ']'
-			if letterLevels[word[0]] != "" && (bracketed || leading && strings.IndexByte(" \t!/", after) >= 0) {
+			if letterLevels[word[0]] != "" && (bracketed || before == ' ' && isKlogTime(text[i:]) || leading && strings.IndexByte(" \t!/", after) >= 0) {
 				return letterLevels[word[0]], start
 			}
 		case word == "LOG" && (strings.HasPrefix(text[i:], ":  ") || first && (after == ':' || afterTime) || before == ',' && after == ','):

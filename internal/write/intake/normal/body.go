@@ -13,6 +13,14 @@ import (
 // written. That covers any zone. A later one is what the line is about, as in "2030-01-01 00:00:00 certificate expires".
 const maxAhead = 24 * time.Hour
 
+// maxWrappers bounds the messages that are read inside a message. A collector's copy of a container's JSON line has two.
+const maxWrappers = 3
+
+// isRaw reports whether the sender passed the open record's message on unread.
+func (b *Builder) isRaw(s *Survey) bool {
+	return b.hasMessage && !b.listedText || s.HasMessage() && b.serving(s, messageKind).Name == "log"
+}
+
 // needsReading reports whether the settled record's message may say something
 // that its fields do not. raw says that the sender passed the text on unread.
 func (b *Builder) needsReading(raw, leveled bool) bool {
@@ -40,26 +48,19 @@ func mayEndInFields(message string) bool {
 // may then be repeated or reserved.
 func (b *Builder) readBody(leveled bool) (unsure bool) {
 	body := b.reader.Read(b.message, b.clock, &b.Arena)
-	if body.Level != "" && !leveled {
-		level := UsualLevel(body.Level)
-		b.put("level", level)
-		if level != body.Level && !b.hasAny(LevelOriginal) {
-			b.put(LevelOriginal, body.Level)
-		}
-		leveled = true
-	}
+	leveled = leveled || b.addLevel(body.Level)
 	when, timed := body.Stamp, body.Timed && (body.Start == text.Marked || len(body.Fields) > 0)
 	if timed && !b.farTimes && b.clock.Near != 0 && when.Nanos-int64(maxAhead) > max(b.clock.Near, b.observed) {
 		timed, b.passedFarTime = false, true
 	}
 	unsteady := false // a retry might find another time
 	if len(body.Fields) > 0 || body.Object != "" {
-		var inner Survey
 		borrowed := b.borrowed
-		inner, unsure = b.addInnerRecord(body, leveled)
+		inner := b.addInnerRecord(body, leveled)
 		if inner.HasTime() && (!timed || when.NoZone) {
 			when, timed, unsteady = inner.Stamp, true, b.borrowed
 		}
+		unsure = b.readWrapped(inner.unread) || inner.unsure
 		b.borrowed = borrowed
 	}
 	// A collector's clock is nearer the truth than a time whose zone is a guess.
@@ -71,9 +72,50 @@ func (b *Builder) readBody(leveled bool) (unsure bool) {
 	return unsure
 }
 
+// addLevel gives the open record the level that a text has, and reports whether it has one.
+func (b *Builder) addLevel(written string) bool {
+	if written == "" {
+		return false
+	}
+	level := UsualLevel(written)
+	b.put("level", level)
+	if level != written && !b.hasAny(LevelOriginal) {
+		b.put(LevelOriginal, written)
+	}
+	return true
+}
+
+// readWrapped adds the level and the fields of a message that lies inside the open record's, and so on inwards. What is
+// further out wins. No time is taken from there, so a keyed request keeps the batch IDs that earlier releases gave it.
+func (b *Builder) readWrapped(message string) (unsure bool) {
+	for depth := 0; depth < maxWrappers && message != ""; depth++ {
+		inner := b.addDetails(b.reader.Read(message, b.clock, &b.Arena))
+		message, unsure = inner.unread, unsure || inner.unsure
+	}
+	return unsure
+}
+
+// addDetails adds a text's level and fields, where the open record lacks them.
+func (b *Builder) addDetails(body *text.Line) innerRecord {
+	leveled := b.hasAny("level") || b.addLevel(body.Level)
+	if len(body.Fields) == 0 && body.Object == "" {
+		return innerRecord{}
+	}
+	return b.addInnerRecord(body, leveled)
+}
+
+// innerRecord is what is left of the record in a body, once its fields are added.
+type innerRecord struct {
+	Survey
+	unsure bool   // a name may now be repeated or reserved
+	unread string // its own message, if that may say more
+}
+
 // addInnerRecord settles the pairs or the object in a body as a record of their
 // own, and then adds those of its fields that the open record lacks.
-func (b *Builder) addInnerRecord(body *text.Line, leveled bool) (s Survey, unsure bool) {
+func (b *Builder) addInnerRecord(body *text.Line, leveled bool) innerRecord {
+	var s Survey
+	unsure, unread := false, ""
 	open, outer, start := b.open, b.draft, len(b.fields)
 	b.open, b.draft = start, draft{}
 	b.fields = append(b.fields, body.Fields...)
@@ -91,7 +133,11 @@ func (b *Builder) addInnerRecord(body *text.Line, leveled bool) (s Survey, unsur
 	} else if b.reshape(&s) {
 		b.survey(&s)
 	}
+	raw, innerLeveled := b.isRaw(&s), s.at[levelKind] > 0
 	unsure = b.settle(&s) || unsure
+	if body.Level == "" && b.needsReading(raw, innerLeveled) { // Behind a level, a record is what the line is about.
+		unread = b.message
+	}
 	b.fields = slices.Delete(b.fields, start, b.open)
 	b.open, b.draft = open, outer
 
@@ -108,7 +154,7 @@ func (b *Builder) addInnerRecord(body *text.Line, leveled bool) (s Survey, unsur
 		b.fit()
 		unsure = true
 	}
-	return s, unsure
+	return innerRecord{s, unsure, unread}
 }
 
 func sizeOf(fields []line.Field) (size int) {

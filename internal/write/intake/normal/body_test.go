@@ -49,3 +49,18 @@ func TestKlogHasALevelByItsShape(t *testing.T) {
 		"gate E0105 10:00:00 is shut":            "",
 	})
 }
+
+func TestAWrappedMessageIsRead(t *testing.T) {
+	docker := func(text string) string { return `{"log":` + strconv.Quote(text+"\n") + `,"stream":"stderr"}` }
+	const want = "level=error|order=77|stream=stderr"
+	expectFields(t, map[string]string{
+		docker(`{"level":"error","msg":"declined","order":77}`):        want,
+		docker(`level=error msg="card declined" order=77`):             want,
+		docker(`2020-01-05 10:00:00 error declined order=77 stream=x`): want,
+		docker(`{"message":"[error] declined","order":77}`):            want,
+		docker("no error here"):                                        "stream=stderr",
+		`{"message":"GET /a 500"}`:                                     "method=GET|path=/a|status=500",
+		`{"level":"info","message":"WARNING: a=1"}`:                    "level=info",
+		`INFO got {"message":"host=db-1 level=warn"}`:                  "level=INFO",
+	})
+}

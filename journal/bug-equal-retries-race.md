@@ -4,8 +4,8 @@ State: open
 
 **Found by** a script of an independent tester of [retries at another gateway](bug-retry-at-another-gateway.md).
 
-**How it showed.** Each request was meant three times, and went to any of four gateways while the nodes were paused again and again. In 7 runs of 21, one of some thousands had a fourth copy.
-No reply was lost, and no line. That was 1 run of 11 before the [fixes to notices](bug-kept-notices-lock-gateway-out.md), and 6 of 10 after them. The difference is not explained.
+**How it showed.** Each request was meant three times, and went to any of four gateways while the nodes were paused again and again. In 14 runs of 33, one or two of some thousands had a fourth copy.
+No reply was lost, and no line. That was 8 runs of 23 before the [fixes to notices](bug-kept-notices-lock-gateway-out.md), and 6 of 10 after them.
 
 **Cause.** Not known for the real runs. The test shows one way: every gateway that holds a refusal answers a claim with one. While a spare one is on its way to the first asker, a second asker finds none, and writes new batches.
 

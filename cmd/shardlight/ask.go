@@ -20,6 +20,7 @@ import (
 	"github.com/shardlight/shardlight/internal/display/highlight"
 	"github.com/shardlight/shardlight/internal/display/term"
 	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/write/intake/text"
 )
 
 // The exit codes of answers that are not complete. An error is 1.
@@ -132,7 +133,7 @@ func (f *askFlags) newAsker(cmd *cobra.Command, source string) (*asker, error) {
 	}
 	// The gateway judges the query. Here it is parsed only for its highlights and hints.
 	if q, err := query.Parse(source); err == nil {
-		options.Highlight, a.hints = highlight.New(q), q.Hints()
+		options.Highlight, a.hints = highlight.New(q), append(q.Hints(), q.LevelHints(text.UsualLevel)...)
 		a.hasStages, a.hasStats = q.HasStages(), q.Stats != nil
 	}
 	a.printer = term.NewPrinter(a.screen, options)

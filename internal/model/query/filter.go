@@ -74,6 +74,7 @@ func (p *parser) parseTail(h head, start int) (*Node, error) {
 	if n, err := p.parseRange(h.name); n != nil || err != nil {
 		return n, err
 	}
+	p.doubtWholeValue(h, start)
 	pieces, err := p.takePieces(h.name)
 	if err != nil {
 		return nil, err

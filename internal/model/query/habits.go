@@ -10,8 +10,9 @@ type habit struct {
 	pattern *regexp.Regexp
 	// inFilter limits the habit to the values of filters on a field.
 	inFilter bool
-	respell  func(parts []string) string
-	message  string
+	// respell returns our spelling, the term itself if we have none, or "" if the term is not this habit after all.
+	respell func(parts []string) string
+	message string
 }
 
 // newHabit takes a pattern for a whole term. parts[0] is then the term, without what ends it.
@@ -41,16 +42,13 @@ var habits = []habit{
 	newHabit(`~([^\s/)][^\s)]*)`, true, func(m []string) string { return "/" + escapeSlashes(m[1]) + "/" }, expressionAdvice),
 	newHabit(`(?i:in)\(([^()]+)\)`, true, func(m []string) string { return anyOf(m[1], ",") }, listAdvice),
 	newHabit(`\[?(`+plainWord+`(?:,`+plainWord+`)+)\]?`, true, func(m []string) string { return anyOf(m[1], ",") }, listAdvice),
-	newHabit(`\S*[^\s&|](?:&&|\|\|)[^\s&|][^\s)]*`, false, func(m []string) string {
-		return strings.NewReplacer("&&", " AND ", "||", " OR ").Replace(m[0])
-	}, "&& and || are operators only with a space on each side."),
 	newHabit(plainWord+`(?:\\?\|`+plainWord+`)+`, false, func(m []string) string {
 		return anyOf(strings.ReplaceAll(m[0], `\`, ""), "|")
 	}, barAdvice),
 	newHabit(`\|`, false, func([]string) string { return "OR" }, barAdvice),
 	newHabit(`/([^/\s]+)/i`, false, func(m []string) string { return "/(?i)" + m[1] + "/" },
 		"A term that ends with /i was searched for as text. An expression ignores case if it starts with (?i)."),
-	newHabit(`(`+plainWord+`)[~^]\d[\d.]*`, false, func(m []string) string { return m[1] },
+	newHabit(`(`+plainWord+`)(?:[~^]\d[\d.]*|~)`, false, func(m []string) string { return m[1] },
 		"~ and ^ were searched for as text. There is no fuzzy search, and no ranking."),
 	newHabit(`([1-5])(?i:xx)`, true, func(m []string) string { return m[1] + "??" }, "x was searched for as a letter. The wildcard for one character is ?."),
 	newHabit(`"([^"\s\\]*\*[^"\s\\]*)"`, true, func(m []string) string { return m[1] }, "A * inside quotes was searched for as text. It is a wildcard outside them."),
@@ -60,6 +58,9 @@ var habits = []habit{
 		"A backslash was searched for as it is. Text needs no escapes inside quotes."),
 	newHabit(`\^\pL[^\s)]*|[^\s"]*\pL\$|(?:[^\s"]*(?:\pL\.\*[^\s.)]|\.\+|\\[dsw]\b|\[(?:0-9|a-z|A-Z))|\.\*)[^\s)]*`, false,
 		func(m []string) string { return "/" + escapeSlashes(m[0]) + "/" }, expressionAdvice),
+	newHabit(`\\[b<]\pL[^\s)]*|[^\s"\\]*\pL\\[b>]|\pL*\[\pL{1,3}\]\pL+`, false, func(m []string) string {
+		return "/" + escapeSlashes(strings.NewReplacer(`\<`, `\b`, `\>`, `\b`).Replace(m[0])) + "/"
+	}, expressionAdvice),
 	newHabit(`!(\pL[\pL\d_-]*)`, false, func(m []string) string { return "-" + m[1] }, "! was searched for as text. To leave lines out, write - or NOT."),
 	newHabit(`\+(\pL[\pL\d_-]*)`, false, func(m []string) string { return m[1] }, "+ was searched for as text. Every term must match without it."),
 }

@@ -22,7 +22,7 @@ type doubt struct {
 // jsonMember is a member of an object, with the comma or brace that no filter has.
 var jsonMember = regexp.MustCompile(`(^|\s)"[^"]+":\s*("[^"]*"|[\w.-]+)[,}]`)
 
-// Hints returns the other readings of the query's text. Each has a query that parses.
+// Hints returns the other readings of the query's text. A hint's query, if it has one, parses.
 // It reads the query again, so that a Parse which needs no hints does not pay for them.
 func (q *Query) Hints() []api.Hint {
 	p := parser{src: q.Source, doubting: true}
@@ -47,12 +47,18 @@ func (q *Query) Hints() []api.Hint {
 		messages, edits[message] = append(messages, message), []edit{{Span{0, len(q.Source)}, q.Verbatim()}}
 	}
 	for _, message := range messages[:min(len(messages), maxHints)] {
-		meant := applyEdits(q.Source, edits[message])
-		if _, err := Parse(meant); err == nil {
-			hints = append(hints, api.Hint{Message: message, Query: meant})
-		}
+		hints = append(hints, q.hint(message, edits[message]))
 	}
 	return hints
+}
+
+// hint offers the edited query, if that is another one and parses.
+func (q *Query) hint(message string, edits []edit) api.Hint {
+	meant := applyEdits(q.Source, edits)
+	if _, err := Parse(meant); err != nil || meant == q.Source {
+		meant = ""
+	}
+	return api.Hint{Message: message, Query: meant}
 }
 
 // doubt notes that the next length bytes were perhaps meant as something else.
@@ -80,12 +86,45 @@ func (p *parser) doubtTerm(field string) {
 		p.doubt(len(word), "/(?i)"+strings.ReplaceAll(word, "?", ".")+"/", "? was searched for as text. It is a wildcard only in a field's value.")
 		return
 	}
-	for _, h := range habits {
+	p.doubtHabits(habits, field)
+}
+
+// doubtHabits notes the first of the habits that the text that comes next has.
+func (p *parser) doubtHabits(list []habit, field string) {
+	if !p.doubting {
+		return
+	}
+	rest := p.rest()
+	for _, h := range list {
+		if h.inFilter && !isFilterField(field) {
+			continue
+		}
 		parts := h.pattern.FindStringSubmatch(rest[:min(len(rest), maxHabitLength)])
-		if parts != nil && len(parts[1]) < maxHabitLength && (!h.inFilter || isFilterField(field)) {
-			p.doubt(len(parts[1]), h.respell(parts[1:]), h.message)
+		if parts == nil || len(parts[1]) >= maxHabitLength {
+			continue
+		}
+		if meant := h.respell(parts[1:]); meant != "" {
+			p.doubt(len(parts[1]), meant, h.message)
 			return
 		}
+	}
+}
+
+// doubtWholeValue judges the value that comes next, after the "=" or "!=" of a filter that started at an offset.
+func (p *parser) doubtWholeValue(h head, start int) {
+	if !p.doubting {
+		return
+	}
+	known := len(p.doubts)
+	if expr, ok := p.cutExpression(p.rest()); ok {
+		p.doubt(len(expr)+len("//"), "/"+expr+"/", "An expression after = was searched for as text. It is written name:/expression/.")
+	} else {
+		p.doubtHabits(habits, h.name)
+	}
+	// Only a colon takes a group or an expression.
+	if len(p.doubts) > known && strings.IndexAny(p.doubts[known].text, "(/") == 0 {
+		d := &p.doubts[known]
+		d.Start, d.text = start, minusFor(h.operator)+spellName(h.name)+":"+d.text
 	}
 }
 

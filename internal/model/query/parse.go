@@ -238,6 +238,7 @@ func (p *parser) parseUnary(field string) (*Node, error) {
 	if err := p.refuseForeignTerm(); err != nil {
 		return nil, err
 	}
+	p.doubtHabits(wideHabits, field)
 	if n, err := p.parseFilter(field); n != nil || err != nil {
 		return n, err
 	}

@@ -46,3 +46,17 @@ func TestHintsReachEverySummaryAndTheTerminal(t *testing.T) {
 		}
 	}
 }
+
+func TestALevelAsItWasSentGetsAHintThatFindsTheLine(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Shards: 1})
+	c.Save(clustertest.Record{"time": time.Now().Add(-time.Minute), "message": "slow", "level": "WARNING"})
+	for typed, meant := range map[string]string{"level:WARNING slow": "level:warn slow", "NOT level=warning": "NOT level=warn"} {
+		if got := c.Run("count", "--timeout", "1m", "-o", "json", typed); !strings.Contains(got.Stdout, `"query":"`+meant+`"`) {
+			t.Errorf("%s: %+v", typed, got)
+		}
+	}
+	if got := c.Run("count", "--timeout", "1m", "level:warn slow"); got.Stdout != "1\n" || got.Stderr != "" {
+		t.Errorf("%+v", got)
+	}
+}

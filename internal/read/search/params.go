@@ -31,7 +31,7 @@ func (c *Call) anyQuery() (string, error) {
 	if err != nil {
 		return "", err
 	}
-	c.parsed, c.Hints = parsed, parsed.Hints()
+	c.parsed, c.Hints = parsed, append(parsed.Hints(), parsed.LevelHints(c.service.config.UsualLevel)...)
 	return q, nil
 }
 

@@ -47,6 +47,8 @@ type Config struct {
 	Pacer *gosched.Pacer
 	// PlainName, for hints, returns the name under which ingest stores a sender's field, or "" if it has no role.
 	PlainName func(string) string
+	// UsualLevel, for hints, returns the word that ingest stores for a level's name, or "" for any other word.
+	UsualLevel func(string) string
 	// SlowAfter is the time from which a search is logged as slow.
 	SlowAfter time.Duration
 }
@@ -78,6 +80,9 @@ func New(config Config) *Service {
 	}
 	if config.PlainName == nil {
 		config.PlainName = func(string) string { return "" }
+	}
+	if config.UsualLevel == nil {
+		config.UsualLevel = func(string) string { return "" }
 	}
 	s := &Service{
 		config:       config,

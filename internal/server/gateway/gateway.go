@@ -23,6 +23,7 @@ import (
 	"github.com/shardlight/shardlight/internal/write/ingest"
 	"github.com/shardlight/shardlight/internal/write/intake"
 	"github.com/shardlight/shardlight/internal/write/intake/normal"
+	"github.com/shardlight/shardlight/internal/write/intake/text"
 )
 
 const (
@@ -87,7 +88,8 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	saved := new(replica.SavedMarks)
 	searches := search.New(search.Config{
 		Maps: maps, Security: env.Security, Metrics: env.Metrics, Log: env.Log, Caller: guard.Caller, Informed: maps.Informed,
-		PlainName: normal.PlainName, MemoryBytes: config.SearchMemoryBytes, Pacer: searchPacer, Delays: member.Delays, Saved: saved,
+		PlainName: normal.PlainName, UsualLevel: text.UsualLevel,
+		MemoryBytes: config.SearchMemoryBytes, Pacer: searchPacer, Delays: member.Delays, Saved: saved,
 	})
 	defer searches.Close()
 	serving.Store(searches)

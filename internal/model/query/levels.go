@@ -1,0 +1,89 @@
+package query
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/shardlight/shardlight/api"
+)
+
+// Ingest stores "warning" as warn, and "notice" as info. A filter with the sender's spelling misses those
+// lines, and one with the usual word also selects other spellings' lines. So the query gets a hint.
+
+// usualLevels are in rising order.
+var usualLevels = []string{"trace", "debug", "info", "warn", "error", "fatal"}
+
+var levelWord = regexp.MustCompile(`\\?[\pL\d]+`)
+
+// LevelHints returns the hints for filters on a level that is stored in another spelling.
+// usualLevel returns the word that ingest stores for a level's name, or "" for any other word.
+func (q *Query) LevelHints(usualLevel func(string) string) []api.Hint {
+	var named, numbered []edit
+	for _, m := range q.mentions {
+		if m.Name != "level" {
+			continue
+		}
+		tail := q.Source[m.End:m.termEnd]
+		named = append(named, respellLevels(tail, m.End, usualLevel)...)
+		if isLevelNumber.MatchString(tail) {
+			typed, joiner := q.Source[m.Start:m.termEnd], " OR "
+			if strings.Contains(tail, "!=") {
+				joiner = " "
+			}
+			numbered = append(numbered, edit{Span{m.Start, m.termEnd}, "(" + typed + joiner + "level_original" + tail + ")"})
+		}
+	}
+	var hints []api.Hint
+	if named != nil {
+		hints = append(hints, q.hint("A level is stored as its usual word: trace, debug, info, warn, error or fatal. A filter on another spelling misses those lines.", named))
+	}
+	if numbered != nil {
+		hints = append(hints, q.hint("A level that was sent as a number may be stored as a word, such as error. The number is then in level_original.", numbered))
+	}
+	return hints
+}
+
+var isLevelNumber = regexp.MustCompile(`^[\s:=!("']+\d\d?(?:$|[\s)"'])`)
+
+// respellLevels returns the edits that put the usual words into what follows a filter's name, at an offset.
+func respellLevels(tail string, offset int, usualLevel func(string) string) (edits []edit) {
+	isExpression := strings.Contains(tail, "/")
+	places := levelWord.FindAllStringIndex(tail, -1)
+	typed := map[string]bool{}
+	for _, at := range places {
+		typed[strings.ToLower(tail[at[0]:at[1]])] = true
+	}
+	for _, at := range places {
+		word := strings.ToLower(tail[at[0]:at[1]])
+		usual := usualLevel(word)
+		if len(word) == 1 && !isExpression {
+			if i := slices.IndexFunc(usualLevels[1:], func(level string) bool { return level[0] == word[0] }); i >= 0 {
+				usual = usualLevels[1+i]
+			}
+		}
+		findsUsual := strings.HasPrefix(usual, word) && (strings.HasPrefix(tail[at[1]:], "*") || isExpression && !strings.Contains(tail, "$"))
+		if usual != "" && !typed[usual] && !findsUsual {
+			edits = append(edits, edit{Span{offset + at[0], offset + at[1]}, usual})
+		}
+	}
+	return edits
+}
+
+// levelsBy returns the filter for the levels that stand in a relation to one of the usual words, or "".
+func levelsBy(relation, bound string) string {
+	at := slices.Index(usualLevels, strings.ToLower(bound))
+	if at < 0 {
+		return ""
+	}
+	var levels []string
+	for i, level := range usualLevels {
+		if i < at && relation[0] == '<' || i > at && relation[0] == '>' || i == at && strings.HasSuffix(relation, "=") {
+			levels = append(levels, level)
+		}
+	}
+	if levels == nil {
+		return ""
+	}
+	return "level:(" + strings.Join(levels, " OR ") + ")"
+}

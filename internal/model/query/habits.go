@@ -27,10 +27,10 @@ const (
 )
 
 var habits = []habit{
-	newHabit(`(`+plainWord+`)\s+((?i:not)\s+)?(?i:in)\s*[(\[]([^()\[\]]+,[^()\[\]]+)[)\]]`, false, func(m []string) string {
+	newHabit(`(`+plainWord+`)\s+((?i:not)\s+)?(?i:in)\s*[(\[]([^()\[\]]+,[^()\[\]]+|"[^",]*"|'[^',]*')[)\]]`, false, func(m []string) string {
 		return strings.ToUpper(m[2]) + m[1] + ":" + anyOf(m[3], ",")
 	}, `"in" was searched for as text. A field with one of several values is written name:(a OR b).`),
-	newHabit(`(`+plainWord+`)\s+(?i:like)\s+['"]([^'"\s]*%[^'"\s]*)['"]`, false, func(m []string) string {
+	newHabit(`(`+plainWord+`)\s+(?i:like)\s+['"]?([^'"\s]*%[^'"\s)]*)['"]?`, false, func(m []string) string {
 		return m[1] + "=" + strings.ReplaceAll(m[2], "%", "*")
 	}, `"like" was searched for as text. The wildcard is *.`),
 	newHabit(`(`+plainWord+`)(!?)=(\([^()]+ (?i:or) [^()]+\))`, false, func(m []string) string {
@@ -51,6 +51,9 @@ var habits = []habit{
 	newHabit(`(`+plainWord+`)(?:[~^]\d[\d.]*|~)`, false, func(m []string) string { return m[1] },
 		"~ and ^ were searched for as text. There is no fuzzy search, and no ranking."),
 	newHabit(`([1-5])(?i:xx)`, true, func(m []string) string { return m[1] + "??" }, "x was searched for as a letter. The wildcard for one character is ?."),
+	newHabit(`([1-5])\.\.`, true, func(m []string) string { return m[1] + "??" }, ". was searched for as text. The wildcard for one character is ?."),
+	newHabit(`(\d+)\+`, true, func(m []string) string { return "(>=" + m[1] + ")" }, "+ was searched for as text. A lower bound is written name:>=500."),
+	newHabit(`%?\pL[\pL\d_.-]*%`, true, func(m []string) string { return strings.ReplaceAll(m[0], "%", "*") }, "% was searched for as text. The wildcard is *."),
 	newHabit(`"([^"\s\\]*\*[^"\s\\]*)"`, true, func(m []string) string { return m[1] }, "A * inside quotes was searched for as text. It is a wildcard outside them."),
 	newHabit(`"[^":]*\\(?:[nrt]|x[0-9a-fA-F]{2})[^"]*"`, false, func(m []string) string { return "$" + m[0] },
 		`A backslash was searched for as it is. Escapes such as \n work inside $"...".`),
@@ -58,7 +61,7 @@ var habits = []habit{
 		"A backslash was searched for as it is. Text needs no escapes inside quotes."),
 	newHabit(`\^\pL[^\s)]*|[^\s"]*\pL\$|(?:[^\s"]*(?:\pL\.\*[^\s.)]|\.\+|\\[dsw]\b|\[(?:0-9|a-z|A-Z))|\.\*)[^\s)]*`, false,
 		func(m []string) string { return "/" + escapeSlashes(m[0]) + "/" }, expressionAdvice),
-	newHabit(`\\[b<]\pL[^\s)]*|[^\s"\\]*\pL\\[b>]|\pL*\[\pL{1,3}\]\pL+`, false, func(m []string) string {
+	newHabit(`\\[b<]\pL[^\s)]*|[^\s"\\]*\pL\\[b>]|\pL*\[\pL{1,3}\]\pL+|[\pL\d]*\[\d-\d\][^\s)]*|\pL+\(\pL+(?:\|\pL+)+\)\pL*|\pL+\{\d+,\d*\}\pL*`, false, func(m []string) string {
 		return "/" + escapeSlashes(strings.NewReplacer(`\<`, `\b`, `\>`, `\b`).Replace(m[0])) + "/"
 	}, expressionAdvice),
 	newHabit(`!(\pL[\pL\d_-]*)`, false, func(m []string) string { return "-" + m[1] }, "! was searched for as text. To leave lines out, write - or NOT."),

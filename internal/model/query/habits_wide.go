@@ -35,7 +35,7 @@ var wideHabits = []habit{
 		}
 		return spaceOut(m[0], separatorOrQuoted)
 	}, "What stands between the filters was searched for as text. Filters are joined by a space, AND or OR."),
-	newHabit(`(`+habitName+`)(:|!?=)(?:\(([^()]+)\)|\[([^\[\]]+,[^\[\]]+)\])`, false, respellList,
+	newHabit(`(`+habitName+`)(:|!?=)(?:\(([^()]+)\)|[\[{]([^\[\]{}:=]+,[^\[\]{}:=]+)[\]}])`, false, respellList,
 		"The values in a list were not read as alternatives. A field with one of several values is written name:(a OR b)."),
 	newHabit(`((?:level|host|service)(?:!?=|:)`+habitValue+`)[,;]`, false, func(m []string) string { return m[1] },
 		"The sign after a filter was searched for as text. Terms are joined by a space, AND or OR."),
@@ -74,12 +74,33 @@ var wideHabits = []habit{
 		}
 		return m[1] + ":*"
 	}, "IS NULL was searched for as text. A field that is present is written name:*."),
+	newHabit(`(`+habitName+`)\s+(?i:(eq|ne|neq|gte?|lte?|ge|le))\s+(`+habitValue+`)`, false, func(m []string) string {
+		operator := ourOperators[strings.ToLower(m[2])]
+		if startsComparison(operator) && KindOf(m[3]) == Untyped || m[2] == "ne" && !slices.Contains(ownFields, m[1]) && KindOf(m[3]) == Untyped {
+			return "" // French, as in "serveur ne répond pas"
+		}
+		return m[1] + operator + m[3]
+	}, operatorAdvice),
+	newHabit(`(`+habitName+`)\s+(?i:contains)\s+(`+habitQuoted+`)`, false, func(m []string) string { return m[1] + ":*" + m[2] + "*" }, operatorAdvice),
+	newHabit(`(`+habitName+`)(?:\s*~\s*`+foreignString+`|~(\pL[^\s)]*))`, false, func(m []string) string {
+		if m[2] != "" {
+			m[3] = unquoteForeign(m[2])
+		}
+		return m[1] + ":/" + escapeSlashes(m[3]) + "/"
+	}, expressionAdvice),
+	newHabit(`(`+habitFilter+`)(\|=|\|~)\s*`+foreignString, false, func(m []string) string { return m[1] + " " + spellLineFilter(m[2], unquoteForeign(m[3])) },
+		"|= and |~ were searched for as text. Terms side by side narrow a search."),
+	newHabit(`"[^"]*"(?:\|"[^"]*")+`, false, func(m []string) string { return "(" + spaceOut(m[0], separatorOrQuoted) + ")" }, barAdvice),
+	newHabit(`\.(`+habitName+`\s*[!=]=\s*`+habitValue+`)`, false, func(m []string) string { return m[1] }, "A name with a dot in front was searched for as text."),
 	newHabit(`\(\?i\)\S+`, false, func(m []string) string { return "/" + escapeSlashes(m[0]) + "/" }, expressionAdvice),
 }
 
 var (
-	ourOperators = map[string]string{"<>": "!=", "!==": "!=", "=!": "!=", "===": "=", "=>": ">=", "=<": "<="}
-	ourJoiners   = map[string]string{"&&": " AND ", "||": " OR ", "&": " AND ", "|": " OR ", ",": " ", ";": " "}
+	ourOperators = map[string]string{
+		"<>": "!=", "!==": "!=", "=!": "!=", "===": "=", "=>": ">=", "=<": "<=",
+		"eq": "=", "ne": "!=", "neq": "!=", "gt": ">", "gte": ">=", "ge": ">=", "lt": "<", "lte": "<=", "le": "<=",
+	}
+	ourJoiners = map[string]string{"&&": " AND ", "||": " OR ", "&": " AND ", "|": " OR ", ",": " ", ";": " "}
 
 	wholeExpression   = regexp.MustCompile(`^(?:` + habitName + `:)?/.*/$`)
 	symbolOrQuoted    = regexp.MustCompile(habitQuoted + `|&&|\|\|`)

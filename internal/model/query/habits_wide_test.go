@@ -51,6 +51,23 @@ func TestOtherToolsHabitsGetAHint(t *testing.T) {
 		{`level<>info`, `level!=info`},
 		{`level !== 'info'`, `level!='info'`},
 		{`status=>500`, `status>=500`},
+		{`level eq error`, `level=error`},
+		{`status GTE 500`, `status>=500`},
+		{`path contains "api"`, `path:*"api"*`},
+		{`service ~ "ca.t"`, `service:/ca.t/`},
+		{`service~cart`, `service:/cart/`},
+		{`service=cart|="slow"`, `service=cart *"slow"*`},
+		{`"a b"|"c"`, `("a b" OR "c")`},
+		{`.level == "error"`, `level == "error"`},
+		{`service:{cart,payments}`, `service:(cart OR payments)`},
+		{`service in ("cart")`, `service:("cart")`},
+		{`status=5..`, `status=5??`},
+		{`status=500+`, `status:(>=500)`},
+		{`status:50[0-3]`, `status:/50[0-3]/`},
+		{`service:pay%`, `service:pay*`},
+		{`service like pay%`, `service=pay*`},
+		{`time(out|r)`, `/time(out|r)/`},
+		{`er{1,2}or`, `/er{1,2}or/`},
 		{`user IS NOT NULL`, `user:*`},
 	} {
 		if hints := MustParse(c[0]).Hints(); len(hints) != 1 || hints[0].Query != c[1] || hints[0].Message == "" {
@@ -64,6 +81,7 @@ func TestPlainQueriesGetNoHint(t *testing.T) {
 		`order=88-4123`, `order:1234-5678`, `day:2026-03-01`, `month=2000-03`, `List<String>`, `Map<K,V> x`, `a->b`, `sshd[123]: x`, `a[i]`, `[main] x`,
 		`"a&&b"`, `cmd:"a && b"`, `/a||b/`, `path:/a&&b/`, `a && b`, `(a)&&(b)`, `path=/api/orders`, `https://a.io/b?c=1&d=2`, `state=or x`, `user=""`,
 		`status:(>=500 <600)`, `level:(error || warn)`, `message:(disk full)`, `took>=1.5s`, `(took>"1s")`, `value is null`, `dir=C:\bin`, `key=>value`,
+		`serveur ne répond pas`, `pour le client`, `disk=95%`, `file contains errors`, `v={"a":1,"b":2}`,
 	} {
 		if hints := MustParse(source).Hints(); hints != nil {
 			t.Errorf("%s has the hints %q", source, hints)

@@ -15,7 +15,7 @@ import (
 // A keyed request that departs from the base rules takes other batch IDs than release 0.1.0 gave it, so a delete of that
 // first form would not cover a retry. If a delete names one of the earlier IDs, the request is therefore read by the base
 // rules alone. It is then the same batches again, whose deleted lines stay deleted, and whose other lines are saved.
-// The same goes for the form in which a message's time serves however far ahead it lies, which is the release's after 0.1.0.
+// The same goes for the form in which a message's time serves however far ahead it lies and rare spellings are unread, which is the release's after 0.1.0.
 
 var errDeletedInBaseForm = errors.New("a delete names a batch that the base rules give")
 

@@ -49,6 +49,7 @@ func mayEndInFields(message string) bool {
 func (b *Builder) readBody(leveled bool) (unsure bool) {
 	body := b.reader.Read(b.message, b.clock, &b.Arena)
 	leveled = leveled || b.addLevel(body.Level)
+	b.passedFarTime = b.passedFarTime || body.Stamp.Rare
 	when, timed := body.Stamp, body.Timed && (body.Start == text.Marked || len(body.Fields) > 0)
 	if timed && !b.farTimes && b.clock.Near != 0 && when.Nanos-int64(maxAhead) > max(b.clock.Near, b.observed) {
 		timed, b.passedFarTime = false, true

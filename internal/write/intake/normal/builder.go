@@ -63,7 +63,8 @@ type Options struct {
 	Keyed func() bool
 	// BaseRules asks for the records that the base rules give. A chunk still has a Variant where those would skip a line or a label.
 	BaseRules bool
-	// FarTimes lets a time in a message serve though it lies beyond maxAhead, as it did in an earlier release.
+	// FarTimes lets a time in a message serve though it lies beyond maxAhead, and leaves rare spellings
+	// of a time unread. Those are the times that the release after 0.1.0 gave.
 	FarTimes bool
 	// DecodeOTLP, if set, reads a JSON line that is a whole OTLP export request.
 	DecodeOTLP func(b *Builder, text string) error

@@ -72,6 +72,7 @@ func Run(options Options, decode func(*Builder) error, sink func(Chunk) error) (
 	b := builders.Get().(*Builder)
 	defer b.release()
 	b.clock, b.decodeOTLP, b.baseRules, b.farTimes = options.Clock, options.DecodeOTLP, options.BaseRules, options.FarTimes
+	b.clock.SkipRare = options.FarTimes
 	b.chunks = chunks{sink: sink, inputBytes: options.InputBytes, keyed: options.Keyed, records: b.records, sizes: b.sizes}
 
 	err := decode(b)

@@ -156,7 +156,7 @@ func (r *reader) monthFirst(weekday bool) bool {
 	}
 	r.i = zoned
 	if !r.whole && !weekday && r.peek() != ':' && r.peek() != ']' {
-		r.i, r.offset, r.hasOffset = end, 0, false
+		r.i, r.offset, r.hasOffset, r.place = end, 0, false, nil
 	}
 	return true
 }

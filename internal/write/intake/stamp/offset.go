@@ -18,6 +18,15 @@ func (r *reader) zone() {
 	if name != "" {
 		minutes, known = zoneMinutes[name]
 	}
+	if !known && spaced && isLetter(r.peek()) && !r.skipRare {
+		if r.place = r.placeName(); r.place != nil {
+			r.hasOffset, r.rare = true, true
+			return
+		}
+		if word, offset, ok := r.rareZone(); ok {
+			name, minutes, known, r.rare = word, offset, true, true
+		}
+	}
 	// A number after UTC or GMT is an offset.
 	if rest := r.s[r.i+len(name):]; known && continuesName(rest) && (minutes != 0 || !isDigit(rest[1])) {
 		r.i = end
@@ -41,6 +50,8 @@ func (r *reader) zone() {
 		r.i, r.unreadZone = r.i+len(name), true // CST or IST, which several zones use
 		return
 	}
+	// In a line, these are left in the text, where they may be a host's name.
+	r.unreadZone = r.unreadZone || r.hasYear && (name == "CST" || name == "IST" || name == "AST")
 	if !r.numericOffset(spaced && !r.whole) {
 		r.i = end
 	}

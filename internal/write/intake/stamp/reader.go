@@ -8,7 +8,8 @@ type reader struct {
 	i int
 	// whole says that nothing but the timestamp is expected, so that what
 	// follows the clock can be trusted to be a zone or a year.
-	whole bool
+	whole    bool
+	skipRare bool
 	civil
 }
 
@@ -79,18 +80,21 @@ func continuesName(text string) bool {
 func (r *reader) halfOfDay() bool {
 	// Java writes a narrow space here.
 	rest := strings.TrimPrefix(strings.TrimPrefix(r.s[r.i:], " "), "\u202f")
-	if len(rest) < 2 || rest[1]|0x20 != 'm' || len(rest) > 2 && (isLetter(rest[2]) || isDigit(rest[2])) {
+	if len(rest) < 2 || rest[0]|0x20 != 'a' && rest[0]|0x20 != 'p' {
 		return false
 	}
-	switch rest[0] | 0x20 {
-	case 'a':
-		r.hour %= 12
-	case 'p':
-		r.hour = r.hour%12 + 12
-	default:
+	n := len("pm")
+	if rest[1]|0x20 != 'm' {
+		n = r.dottedHalf(rest)
+	}
+	if n == 0 || len(rest) > n && (isLetter(rest[n]) || isDigit(rest[n])) {
 		return false
 	}
-	r.i = len(r.s) - len(rest) + 2
+	r.hour %= 12
+	if rest[0]|0x20 == 'p' {
+		r.hour += 12
+	}
+	r.i, r.rare = len(r.s)-len(rest)+n, n > len("pm")
 	return true
 }
 

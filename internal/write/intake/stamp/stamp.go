@@ -26,6 +26,8 @@ type Context struct {
 	// Written is when the text was last written to, or 0. Without an Order,
 	// such a date is read only if one reading falls in the days around this.
 	Written int64
+	// SkipRare leaves the spellings in rare.go unread, as the release after 0.1.0 did.
+	SkipRare bool
 }
 
 // Stamp is a timestamp that was read.
@@ -41,6 +43,8 @@ type Stamp struct {
 	Order Order
 	// Ambiguous marks one that could be read in several, so that the Context had to choose.
 	Ambiguous bool
+	// Rare marks a spelling that Context.SkipRare leaves unread.
+	Rare bool
 }
 
 // NeedsNear reports whether another Context.Near might give another time.
@@ -49,7 +53,7 @@ func (s Stamp) NeedsNear() bool { return s.NoYear || s.SecondPass }
 // Parse reads a value that is a timestamp and nothing else: a date and time,
 // or a number of seconds, milliseconds, microseconds or nanoseconds.
 func (c Context) Parse(s string) (Stamp, bool) {
-	r := reader{s: s, whole: true}
+	r := reader{s: s, whole: true, skipRare: c.SkipRare}
 	if r.rfc3339() {
 		return c.resolve(&r.civil)
 	}
@@ -69,7 +73,7 @@ func (c Context) Parse(s string) (Stamp, bool) {
 // Prefix reads a date and time at the start of s, and returns its length. Text
 // that is shaped like a time but is ambiguous or impossible has a length too.
 func (c Context) Prefix(s string) (Stamp, int, bool) {
-	r := reader{s: s}
+	r := reader{s: s, skipRare: c.SkipRare}
 	if !r.dateTime() || isDigit(r.peek()) {
 		return Stamp{}, 0, false
 	}
@@ -80,7 +84,7 @@ func (c Context) Prefix(s string) (Stamp, int, bool) {
 // Klog reads the "0105 10:00:00.123456" that follows the level's letter in
 // the logs of Kubernetes and of other programs that use glog's layout.
 func (c Context) Klog(s string) (Stamp, bool) {
-	r := reader{s: s}
+	r := reader{s: s, skipRare: c.SkipRare}
 	if !r.digits(2, &r.month) || !r.digits(2, &r.day) || !r.take(' ') || !r.clock() {
 		return Stamp{}, false
 	}
@@ -94,7 +98,8 @@ type civil struct {
 	nanos                int
 	offset               int // seconds east of UTC
 	hasYear, hasOffset   bool
-	unreadZone           bool
+	unreadZone, rare     bool
+	place                *time.Location // stands in for the offset, if the time names one such as Europe/Paris
 	// eitherOrder says that the day and month may be the other way round, and
 	// shortYear that the year has two digits, and so may be the first number.
 	eitherOrder, shortYear bool
@@ -107,10 +112,14 @@ const nanosPerDay = int64(24 * time.Hour)
 func Unset(nanos int64) bool { return nanos >= 0 && nanos < nanosPerDay }
 
 func (c Context) resolve(t *civil) (Stamp, bool) {
+	if t.place != nil {
+		c.Zone, t.hasOffset = t.place, false
+	}
 	stamp, ok := c.resolveDate(t)
 	if ok && stamp.NoZone && c.Zone != nil {
 		c.settlePass(&stamp)
 	}
+	stamp.NoZone, stamp.Rare = stamp.NoZone && t.place == nil, t.rare
 	return stamp, ok
 }
 

@@ -19,7 +19,8 @@ func (r *reader) zone() {
 		minutes, known = zoneMinutes[name]
 	}
 	if !known && spaced && isLetter(r.peek()) && !r.skipRare {
-		if r.place = r.placeName(); r.place != nil {
+		r.place = r.placeName()
+		if r.place != nil {
 			r.hasOffset, r.rare = true, true
 			return
 		}

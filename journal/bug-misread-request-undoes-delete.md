@@ -12,6 +12,7 @@ State: open
 | `_bulk` whose last document is blank, or with a document that looks like an action just after an odd item | 0.1.0 skipped that line |
 | OTLP with the names from before 0.15, or Loki's JSON with `labels` or two `stream`s | 0.1.0 skipped those records or labels |
 | text with a time that has no year, and then an IPv6 address with a port | 5369d50 [took the address for a year](bug-address-with-a-port-is-a-year.md), and that rule is gone |
+| text whose only time stands in a later column, with a request between bars or tabs; or klog text with no time beside it and no `sent_at`, with a date well into its message | the line's [request](bug-ordinary-layouts-are-misread.md) or [level](bug-klog-has-no-level.md) is now read, which decides whether that time serves. No test shows this row |
 
 **Cause.** A delete names batch IDs, and only the old reading of a request has the old ones. For the second and third rows, that reading would acknowledge what it does not store.
 

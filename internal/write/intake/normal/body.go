@@ -61,7 +61,7 @@ func (b *Builder) readBody(leveled bool) (unsure bool) {
 		if inner.HasTime() && (!timed || when.NoZone) {
 			when, timed, unsteady = inner.Stamp, true, b.borrowed
 		}
-		unsure = b.readWrapped(inner.unread) || inner.unsure
+		unsure = b.readFurther(inner, body.Aside)
 		b.borrowed = borrowed
 	}
 	// A collector's clock is nearer the truth than a time whose zone is a guess.
@@ -86,14 +86,20 @@ func (b *Builder) addLevel(written string) bool {
 	return true
 }
 
-// readWrapped adds the level and the fields of a message that lies inside the open record's, and so on inwards. What is
-// further out wins. No time is taken from there, so a keyed request keeps the batch IDs that earlier releases gave it.
-func (b *Builder) readWrapped(message string) (unsure bool) {
-	for depth := 0; depth < maxWrappers && message != ""; depth++ {
-		inner := b.addDetails(b.reader.Read(message, b.clock, &b.Arena))
-		message, unsure = inner.unread, unsure || inner.unsure
+// readFurther adds the level and the fields of the text beside an inner record, then those of its message, and so on inwards.
+// What is further out wins. No time is taken from there, so a keyed request keeps the batch IDs that earlier releases gave it.
+func (b *Builder) readFurther(inner innerRecord, aside string) (unsure bool) {
+	for depth := 0; ; depth++ {
+		unsure = unsure || inner.unsure
+		if aside != "" {
+			unsure = b.addDetails(b.reader.ReadAside(aside)).unsure || unsure
+		}
+		if inner.unread == "" || depth == maxWrappers {
+			return unsure
+		}
+		body := b.reader.Read(inner.unread, b.clock, &b.Arena)
+		inner, aside = b.addDetails(body), body.Aside
 	}
-	return unsure
 }
 
 // addDetails adds a text's level and fields, where the open record lacks them.

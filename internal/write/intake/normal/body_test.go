@@ -64,3 +64,47 @@ func TestAWrappedMessageIsRead(t *testing.T) {
 		`INFO got {"message":"host=db-1 level=warn"}`:                  "level=INFO",
 	})
 }
+
+func TestALevelOutranksABracketsFirstWord(t *testing.T) {
+	expectFields(t, map[string]string{
+		at + " [trace:abc] ERROR boom":             "level=ERROR",
+		at + " [trace: abc] [span:d] [error] boom": "level=error",
+		at + " [Error Handler] INFO ok":            "level=INFO",
+		"[trace:abc] WARN slow":                    "level=WARN",
+		at + " [error: db] got INFO frame":         "level=error",
+		at + " [warn main] info: none":             "level=warn",
+		at + " [error] INFO frame":                 "level=error",
+	})
+}
+
+func TestWhatFollowsLeadingPairs(t *testing.T) {
+	expectFields(t, map[string]string{
+		"a=1 msg=card declined level=error order=77": "a=1|level=error|order=77",
+		"a=1 level=error dry_run took=900":           "a=1|level=error|took=900",
+		"a=1 b=2 " + at + " ERROR boom":              "a=1|b=2|level=ERROR",
+		"a=1 lvl=info set a=2 level=debug ERROR":     "a=1|level=info|lvl=info",
+		`a=1 b=2 {"a":2,"c":"d e=3"}`:                "a=1|b=2|c=d e=3",
+		"a=1 b=2 no error in /x?c=3":                 "a=1|b=2",
+	})
+	intaketest.Expect(t, jsonLines, "a=1 b=2 due ts=2020-01-01T00:00:00Z", arrival+"|a=1 b=2 due ts=2020-01-01T00:00:00Z|a=1|b=2|ts=2020-01-01T00:00:00Z")
+}
+
+func TestAccessLayouts(t *testing.T) {
+	const head, get, want = "[05/Jan/2027:10:00:00 +0000] ", `"GET / HTTP/1.1"`, "method=GET|path=/|protocol=HTTP/1.1|status=500"
+	expectFields(t, map[string]string{
+		head + get + ` "500" "12"`:                                               "bytes=12|" + want,
+		head + "500 " + get + " 12":                                              want,
+		head + "123 " + get + " 500 12":                                          "bytes=12|" + want,
+		head + "\t" + get + "\t500\t12":                                          "bytes=12|" + want,
+		head + get + ` 500 12 {"a":1,"bytes":7}`:                                 "a=1|bytes=7|" + want,
+		`[GIN] 2027/01/05 - 10:00:00 | 500 |  1.2ms |  10.0.0.1 | GET      "/x"`: "method=GET|path=/x|status=500",
+		at + " | 500 | 200 | GET /x":                                             "",
+		at + " | 500 | GET help":                                                 "",
+	})
+}
+
+func TestPythonsLevelNumbers(t *testing.T) {
+	f := expecter(t)
+	f(timed+`"level":40,"lineno":3,"msg":"m"}`, at+"|m|level=error|level_original=40|lineno=3")
+	f(timed+`"level":40,"lineno":3,"msg":"m","v":0}`, at+"|m|level=warn|level_original=40|lineno=3|v=0")
+}

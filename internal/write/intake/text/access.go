@@ -22,7 +22,7 @@ func (r *Reader) readRequest(text string) bool {
 	before := text[:open]
 	method, target, _ := strings.Cut(request, " ")
 	space := strings.LastIndex(target, " HTTP/")
-	status, afterStatus := cutWord(strings.TrimPrefix(rest, " status:"))
+	status, afterStatus := cutColumn(strings.TrimPrefix(rest, " status:"))
 	if space < 0 && !isStatus(status) {
 		return false
 	}
@@ -38,7 +38,7 @@ func (r *Reader) readRequest(text string) bool {
 		return true
 	}
 	r.add("status", status)
-	size, rest := cutWord(afterStatus)
+	size, rest := cutColumn(afterStatus)
 	if isNumber(size) {
 		r.add("bytes", size)
 	}
@@ -74,6 +74,32 @@ func (r *Reader) readBareRequest(text string) {
 		status = strings.TrimSuffix(status, ")")
 	}
 	if isStatus(status) {
+		r.add("method", method)
+		r.add("path", path)
+		r.add("status", status)
+	}
+}
+
+// readRequestColumn reads columns between bars, if the last is a request and just one is a status: `| 500 | 1ms | GET "/a"`.
+func (r *Reader) readRequestColumn(text string) {
+	if strings.IndexByte(text, '|') < 0 {
+		return
+	}
+	bar := strings.LastIndexByte(text, '|')
+	method, rest := cutWord(text[bar+1:])
+	path, _ := cutWord(rest)
+	path = strings.Trim(path, `"`)
+	if !slices.Contains(methods, method) || !strings.HasPrefix(path, "/") {
+		return
+	}
+	status, statuses := "", 0
+	for column := range strings.SplitSeq(text[:bar], "|") {
+		column = strings.TrimSpace(column)
+		if isStatus(column) {
+			status, statuses = column, statuses+1
+		}
+	}
+	if statuses == 1 {
 		r.add("method", method)
 		r.add("path", path)
 		r.add("status", status)
@@ -117,7 +143,7 @@ func (r *Reader) readClient(before string) {
 }
 
 // readEarlierStatus reads the status that a proxy writes before the request,
-// straight after its timings.
+// straight after its timings or the bracketed time.
 func (r *Reader) readEarlierStatus(before string) {
 	previous := ""
 	for word := range strings.SplitSeq(before, " ") {
@@ -126,6 +152,9 @@ func (r *Reader) readEarlierStatus(before string) {
 			return
 		}
 		previous = word
+	}
+	if rest, last := cutLastWord(strings.TrimSuffix(before, " ")); isStatus(last) && strings.HasSuffix(rest, "]") {
+		r.add("status", last)
 	}
 }
 
@@ -154,7 +183,21 @@ func cutQuoted(text string) (value, rest string, ok bool) {
 }
 
 func cutWord(text string) (word, rest string) {
-	word, rest, _ = strings.Cut(skipBlank(text), " ")
+	text = skipBlank(text)
+	for i := range len(text) {
+		if text[i] == ' ' || text[i] == '\t' {
+			return text[:i], text[i+1:]
+		}
+	}
+	return text, ""
+}
+
+// cutColumn is cutWord for a number that may be in quotes.
+func cutColumn(text string) (word, rest string) {
+	word, rest = cutWord(text)
+	if len(word) > len(`""`) && word[0] == '"' && word[len(word)-1] == '"' && isNumber(word[1:len(word)-1]) {
+		word = word[1 : len(word)-1]
+	}
 	return word, rest
 }
 

@@ -115,14 +115,43 @@ func findLevel(text string, words int, afterTime bool) (string, int) {
 			isBracketed(text[:start], text[i:]),
 			isColumn(text[:start], text[i:]),
 			strings.HasSuffix(text[:start], "level="),
-			before == ' ' && strings.HasPrefix(text[i:], ":  "),
-			first && (after == ':' || after == '\t') && before != '/',
+			before == ' ' && strings.HasPrefix(text[i:], ":  "):
+			return word, start
+		case first && (after == ':' || after == '\t') && before != '/',
 			leading && (after == ' ' || after == ',') && isPlainLevel(word):
+			if inBrackets { // [trace:abc] and [Error Handler] are tags, if a level follows.
+				if level, at := levelAfterBrackets(text, i); level != "" {
+					return level, at
+				}
+			}
 			return word, start
 		}
 		first = false
 	}
 	return "", 0
+}
+
+// levelAfterBrackets finds a level, in capitals or in brackets, straight after the brackets that are open at from and any that follow them.
+func levelAfterBrackets(text string, from int) (string, int) {
+	for {
+		closed := strings.IndexByte(text[from:], ']')
+		if closed < 0 {
+			return "", 0
+		}
+		from += closed + 1
+		rest := strings.TrimLeft(text[from:], " \t-[")
+		at, n := len(text)-len(rest), 0
+		for n < len(rest) && isLetter(rest[n]) {
+			n++
+		}
+		word, after := rest[:n], rest[n:]
+		if IsLevel(word) && (isBracketed(text[:at], after) || word == strings.ToUpper(word) && (after == "" || afterCapitals[after[0]])) {
+			return word, at
+		}
+		if text[at-1] != '[' {
+			return "", 0
+		}
+	}
 }
 
 // nearMark reports whether a word between two spaces might be padded inside a

@@ -19,6 +19,18 @@ func (r *Reader) readPairs(text string) (rest string, pairs int) {
 	return text, pairs
 }
 
+// readLoosePairs adds the pairs in text, and passes over the words between them.
+func (r *Reader) readLoosePairs(text string) {
+	for words := 0; text != "" && words < maxPairs && len(r.line.Fields) < maxPairs; words++ {
+		text, _ = r.readPairs(skipBlank(text))
+		if _, after, quoted := cutQuoted(text); quoted {
+			text = after
+		} else {
+			_, text = cutWord(text)
+		}
+	}
+}
+
 // readLastPairs adds the pairs that end a line of prose, if there are at least two.
 func (r *Reader) readLastPairs(text string) {
 	known := len(r.line.Fields)

@@ -41,6 +41,8 @@ type Line struct {
 	Object string
 	// Whole says that Body is only the Object, or only logfmt pairs.
 	Whole bool
+	// Aside is text beside the record, for ReadAside: what follows leading pairs, or a request before an Object.
+	Aside string
 
 	// Source is the name before a " | " or in "[pod/…] ", which may be a container's.
 	Source string
@@ -154,6 +156,9 @@ func (r *Reader) readBody() {
 	if pairs >= 2 {
 		l.Whole = rest == "" && more == ""
 		l.Start = Marked
+		if pairs < maxPairs {
+			l.Aside = rest
+		}
 		return
 	}
 	l.Fields = l.Fields[:l.SourceFields]
@@ -171,6 +176,22 @@ func (r *Reader) ReadRest() {
 	if len(r.line.Fields) == r.line.SourceFields {
 		r.readBareRequest(rest)
 	}
+	if len(r.line.Fields) == r.line.SourceFields {
+		r.readRequestColumn(rest)
+	}
+}
+
+// ReadAside reads a Line's Aside, in which pairs may stand anywhere. Its level and fields serve only where the line has no others.
+func (r *Reader) ReadAside(aside string) *Line {
+	l := &r.line
+	*l = Line{Fields: l.Fields[:0], Body: aside}
+	r.readHead(aside)
+	r.rest, l.Fields = "", l.Fields[:0] // A syslog file's tag does not stand here.
+	if !r.readObject(aside) && !r.readRequest(aside) {
+		r.readLoosePairs(aside)
+	}
+	l.Start = Unmarked
+	return l
 }
 
 // startsObject reports whether text starts as a JSON object does.
@@ -185,6 +206,7 @@ func startsObject(text string) bool {
 
 // readObject finds the first JSON object that stands by itself in the line.
 func (r *Reader) readObject(text string) bool {
+	whole := text
 	// A brace in the prose may come first. A few tries keep the work linear.
 	for range 4 {
 		at := strings.IndexByte(text, '{')
@@ -197,6 +219,9 @@ func (r *Reader) readObject(text string) bool {
 		isValue := at > 0 && (text[at-1] == '=' || text[at-1] == '[') // of a pair, or in an array
 		if len(object) > len("{}") && !isValue && (rest == "" || rest[0] == ' ' || rest[0] == '\t') {
 			r.line.Object = object
+			if before := whole[:len(whole)-len(text)+at]; strings.Contains(before, " HTTP/") {
+				r.line.Aside = before
+			}
 			return true
 		}
 		text = text[at+1:]

@@ -185,6 +185,7 @@ func FuzzRead(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body string) {
 		Records(nil, body, new(scan.Arena))
 		for _, r := range []Reader{{}, {Layout: layout}} {
+			r.ReadAside(r.Read(body, clock, new(scan.Arena)).Aside)
 			for _, field := range r.Read(body, clock, new(scan.Arena)).Fields {
 				if field.Name == "" {
 					t.Fatalf("%q has a field with no name", body)

@@ -17,6 +17,7 @@ func (p *Parser) timeOf(e *entry, end int) (nanos int64, own bool) {
 		p.recognise(&inner)
 		if inner.timed && inner.start == text.Marked && !p.isDeadline(inner.stamp.Nanos) {
 			e.stamp, e.timed, e.overruled = inner.stamp, true, true
+			p.clock.Previous = inner.stamp.Nanos
 		}
 	}
 	complete := e.timed && !e.stamp.NoZone && !e.stamp.NoYear

@@ -58,6 +58,8 @@ type Call struct {
 	// work is how much has been done since overdue last looked at the clock.
 	work   int
 	gaveUp bool
+	// sweepUntil, during a sweep, is when that must be given up.
+	sweepUntil scatter.Time
 
 	parsed *query.Query
 	// wantsAdvice asks for the hints that depend on stored lines. matched then counts the answer's lines.

@@ -1,6 +1,7 @@
 package search
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -347,7 +348,7 @@ func (n *counter) grow() error {
 		case permits <- struct{}{}:
 		case <-n.call.r.Context().Done():
 			return n.call.r.Context().Err()
-		case <-time.After(n.call.Budget.Stop() - fanout.Now()):
+		case <-time.After(cmp.Or(n.call.sweepUntil, n.call.Budget.Stop()) - fanout.Now()):
 			if len(n.group.scanners)+len(n.group.ended) == 0 {
 				return ErrBusy
 			}

@@ -2,6 +2,7 @@ package search
 
 import (
 	"bytes"
+	"cmp"
 	"iter"
 
 	"github.com/shardlight/shardlight/api"
@@ -24,7 +25,7 @@ const (
 func (c *Call) overdue(work int) bool {
 	c.work += work
 	if c.work >= lookAfterWork {
-		c.work, c.gaveUp = 0, fanout.Now() > (c.Budget.Stop()+c.Budget.Deadline())/2
+		c.work, c.gaveUp = 0, fanout.Now() > cmp.Or(c.sweepUntil, (c.Budget.Stop()+c.Budget.Deadline())/2)
 	}
 	return c.gaveUp
 }

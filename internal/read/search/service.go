@@ -64,6 +64,8 @@ type Service struct {
 	slowLog *throttle.Limiter
 	// largeTallies is a semaphore, with an element for each large count under way.
 	largeTallies chan struct{}
+	// sweeps is one for the counts that read their values in slices.
+	sweeps chan struct{}
 	// probers is a semaphore, with an element for each answer that is probing the shards for hints.
 	probers    chan struct{}
 	sightings  sightings
@@ -89,8 +91,8 @@ func New(config Config) *Service {
 		cluster:      fanout.NewCluster(config.Maps, config.Security, config.Tree, config.Log),
 		admission:    newAdmission(config.MemoryBytes),
 		slowLog:      throttle.New(2, 20),
-		largeTallies: make(chan struct{}, maxLargeTallies),
-		probers:      make(chan struct{}, maxProbers),
+		largeTallies: make(chan struct{}, maxLargeTallies), sweeps: make(chan struct{}, maxSweeps),
+		probers: make(chan struct{}, maxProbers),
 	}
 	s.cluster.SetInformed(config.Informed)
 	s.cluster.ShowMarks(config.Saved)

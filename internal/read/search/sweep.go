@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/shardlight/shardlight/internal/read/fanout"
 	"github.com/shardlight/shardlight/internal/read/scatter"
@@ -21,6 +22,8 @@ const (
 	sliceFill, sliceRows = 0.75, 400_000
 	// maxKeptBytes bounds the values that are kept between slices.
 	maxKeptBytes = 24 << 20
+	// maxSweeps bounds how many keep such values at once, which is outside the pool.
+	maxSweeps = 2
 )
 
 // errNoSweep means that a sweep cannot be finished.
@@ -42,6 +45,18 @@ func (n *counter) sweep(take func(*counter) error) bool {
 	if !n.isComplete() || c.gaveUp || s.stop-now < (now-c.Budget.Arrival)/2 {
 		return false
 	}
+	select {
+	case c.service.sweeps <- struct{}{}:
+	case <-c.r.Context().Done():
+		return false
+	case <-time.After((s.stop - now) / 2):
+		return false
+	}
+	c.sweepUntil = s.stop
+	defer func() {
+		<-c.service.sweeps
+		c.sweepUntil, c.gaveUp = 0, false // The first answer stands, and there is time to send it.
+	}()
 	s.bytes = c.takeForSlices()
 	defer c.permit.Give(s.bytes)
 	err := s.run(take)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/shardlight/shardlight/api"
@@ -82,5 +83,27 @@ func TestASweepIsPartialBesideANodeThatKnowsNoSlices(t *testing.T) {
 	c := r.count("by", "id", "timeout", "30m")
 	if missing := c.Summary.Missing; len(missing) != 2 || missing[0].Reason != reasonUnranked || len(c.Buckets) == 0 || c.Total != 480_030 {
 		t.Errorf("with no value that is surely the largest, %d of %d lines are listed and %+v are missing", len(c.Buckets), c.Total, missing)
+	}
+}
+
+func TestASweepWaitsForItsTurn(t *testing.T) {
+	t.Parallel()
+	var sliced atomic.Bool
+	r := newRig(t, rigConfig{shards: 2, wrap: filtering(func(_ *wire.Conn, _ uint64, m msg.Message) bool {
+		if count, ok := m.(*msg.Count); ok && count.Slice != (msg.Slice{}) {
+			sliced.Store(true)
+		}
+		return true
+	})})
+	saveSpreadValues(r)
+	for range maxSweeps {
+		r.service.sweeps <- struct{}{}
+	}
+	if c := r.count("by", "id", "timeout", "20s"); sliced.Load() || c.Summary.Status == api.Complete {
+		t.Errorf("a sweep ran beside %d others: %+v", maxSweeps, c.Summary)
+	}
+	<-r.service.sweeps
+	if c := r.count("by", "id", "timeout", "30m"); c.Summary.Status != api.Complete || len(r.service.sweeps) != maxSweeps-1 {
+		t.Errorf("%d sweeps are under way after %+v", len(r.service.sweeps), c.Summary)
 	}
 }

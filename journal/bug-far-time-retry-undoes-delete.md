@@ -8,8 +8,11 @@ State: fixed
 
 **Cause.** That line [no longer takes the far time](bug-message-dates-its-neighbours.md), so its batch has another ID. Only the IDs of 0.1.0 were looked up.
 
-**Fix.** If a keyed request has such a time, and any line has been deleted, it is also read by the earlier rule. If a delete names one of those batches, it is saved in that form.
+**Fix.** If a keyed request has such a time, and any line has been deleted, it is also read by the earlier rule. If a delete names one of those batches, and the present rule does not give it too, the request is saved in that form.
 
-**Cost.** In a cluster with deletes, such a request is decoded up to three times.
+**What failed.** The first fix took any such batch for proof of the earlier form, even one that both forms share. An independent tester of that fix sent a keyed array of two chunks, deleted a line in each, and retried, all within one release.
+The second chunk was saved in a form that it had never had: 63,659 lines for 59,998, with the deleted one among them.
 
-**Test.** `TestADeleteCoversARetryOfARequestWithAFarTime` in `internal/write/intake`, with the ID that 5369d50 gave.
+**Cost.** In a cluster with deletes, such a request is decoded up to four times.
+
+**Test.** `TestADeleteCoversARetryOfARequestWithAFarTime` in `internal/write/intake`, with the ID that 5369d50 gave, and `TestADeleteInAChunkThatBothFormsShareChangesNoBatch`.

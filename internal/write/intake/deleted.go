@@ -52,14 +52,25 @@ func (s *Service) checkFarTime(ctx context.Context, from int) error {
 	return farTimeAndDeletes{deleted, from}
 }
 
-// nameFarForm reports whether the deletes name a chunk that the request has under Options.FarTimes.
-func (f farTimeAndDeletes) nameFarForm(options normal.Options, decode func(*normal.Builder) error, digestOf func(normal.Chunk) *[32]byte) (named bool) {
-	options.FarTimes = true
-	_, err := normal.Run(options, decode, func(chunk normal.Chunk) error {
-		named = named || chunk.Number >= f.from && isMarked(f.deleted, digestOf(chunk))
+// nameFarForm reports whether the deletes name a chunk that the request has only under Options.FarTimes.
+// A chunk that the present rules give too says nothing of the form in which the request was saved.
+func (f farTimeAndDeletes) nameFarForm(options normal.Options, decode func(*normal.Builder) error, digestOf func(normal.Chunk) *[32]byte) bool {
+	far, named := options, map[[32]byte]bool{}
+	far.FarTimes = true
+	_, err := normal.Run(far, decode, func(chunk normal.Chunk) error {
+		if digest := digestOf(chunk); chunk.Number >= f.from && isMarked(f.deleted, digest) {
+			named[*digest] = true
+		}
 		return nil
 	})
-	return err == nil && named
+	if err != nil || len(named) == 0 {
+		return false
+	}
+	_, _ = normal.Run(options, decode, func(chunk normal.Chunk) error { // Its chunks before an error are saved too.
+		delete(named, *digestOf(chunk))
+		return nil
+	})
+	return len(named) > 0
 }
 
 func (s *Service) deletedMarks(ctx context.Context) ([]uint64, error) {

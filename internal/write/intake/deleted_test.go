@@ -3,6 +3,7 @@ package intake_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -109,6 +110,29 @@ func TestADeleteCoversARetryOfABulkThatTheFirstReleaseMisfiled(t *testing.T) {
 		w := g.post(bulkPath+"?sent_at="+cutsSentAt.Format(time.RFC3339), c.body, "Idempotency-Key", "k")
 		if items := strings.Count(w.Body.String(), `"status"`); w.Code != http.StatusOK || items != c.items || lines != c.lines {
 			t.Errorf("%s: got %d for %d items, with %d lines written", name, w.Code, items, lines)
+		}
+	}
+}
+
+func TestADeleteInAChunkThatBothFormsShareChangesNoBatch(t *testing.T) {
+	const dated = `{"time":"2027-01-05T10:00:00Z","message":"%s"},`
+	for _, text := range []string{"2030-01-01 00:00:00 certificate expires", "[05-Jan-2027 10:00:00 Europe/Berlin] started"} {
+		// The text dates only the last line, which is not in the first chunk.
+		body := "[" + fmt.Sprintf(dated, text) + strings.Repeat(fmt.Sprintf(dated, strings.Repeat("pad ", 1000)), 5000) + `{"message":"` + text + `"}]`
+		send := func(deleted ...uint64) (written []uint64) {
+			g := newGateway(t)
+			g.service = intake.New(intake.Config{Deleted: marks(deleted...), Writer: writerFunc(func(r ingest.Request) {
+				written = append(written, ingest.MarkOf(line.BatchID(r.Digest[:])))
+			})})
+			g.expect(g.post(ingestPath+"?sent_at="+cutsSentAt.Format(time.RFC3339), body, "Idempotency-Key", "k"), http.StatusOK, "5002", 0)
+			return written
+		}
+		first := send()
+		if len(first) < 2 {
+			t.Fatalf("the request is %d chunks", len(first))
+		}
+		if retry := send(first[0]); !slices.Equal(retry, first) {
+			t.Errorf("%s: batches %x are retried as %x", text, first, retry)
 		}
 	}
 }

@@ -18,5 +18,6 @@ No rule can be exact there. The cluster is the same whether the request was firs
 Renewing every resend would keep the lines in both cases. But it stores another copy on another shard each time, so a rerun import would double the disks' load, and it fails once every shard has one. It was not built.
 
 **Cost.** A resend that comes over a retention after its lines' time, but within one of their arrival, is kept for another retention, on a second shard. It waits if every other shard is down.
+On two shards, that [leaves none for a third send](bug-resends-use-up-a-small-cluster.md) while the horizon lags.
 
 **Test.** `internal/write/ingest/outlived_test.go`, and for what is open `TestACopyThatARetryMadeDoesNotServeWhateverItsLinesTimes`.

@@ -4,12 +4,15 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/testing/known"
 	"github.com/shardlight/shardlight/internal/write/intake"
 )
 
@@ -48,16 +51,19 @@ func expectRELPRepliesInTime(t *testing.T, count, size int) {
 	synctest.Test(t, func(t *testing.T) { sendRELPBacklog(t, newCappedGateway(t, 5000), count, size) })
 }
 
+func relpBacklog(count, size int) (backlog []byte) {
+	message := "<11>app: " + strings.Repeat("x", size)
+	for i := range count {
+		backlog = fmt.Appendf(backlog, "%d syslog %d %s\n", i+1, len(message), message)
+	}
+	return backlog
+}
+
 func sendRELPBacklog(t *testing.T, g *gateway, count, size int) {
 	sender, stop := g.connect(g.service.ServeRELP, intake.Port{}, nil)
 	defer stop()
 	defer sender.Close()
-	message := "<11>app: " + strings.Repeat("x", size)
-	var backlog []byte
-	for i := range count {
-		backlog = fmt.Appendf(backlog, "%d syslog %d %s\n", i+1, len(message), message)
-	}
-	go func() { _, _ = sender.Write(backlog) }()
+	go func() { _, _ = sender.Write(relpBacklog(count, size)) }()
 	replies := bufio.NewReader(sender)
 	for i := range count {
 		_ = sender.SetReadDeadline(time.Now().Add(rsyslogPatience))
@@ -89,5 +95,55 @@ func TestRELPSendersThatShareARateAllGetReplies(t *testing.T) {
 			t.Errorf("the rate has let %d messages through", stored)
 		}
 		all.Wait()
+	})
+}
+
+func TestRELPBacklogsLeaveTurnsForOthersOfTheirName(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newCappedGateway(t, 2000)
+		var all sync.WaitGroup
+		for range 40 {
+			all.Go(func() { sendRELPBacklog(t, g, 1000, 400) })
+		}
+		time.Sleep(5 * time.Minute)
+		quiet, stop := g.connect(g.service.ServeSyslog, intake.Port{}, nil)
+		defer stop()
+		defer quiet.Close()
+		_, _ = io.WriteString(quiet, "<11>app: quiet\n")
+		time.Sleep(5 * time.Minute) // A round of each RELP sender takes the rate under 3 minutes.
+		if !slices.ContainsFunc(g.store.Records(), func(r line.Record) bool { return strings.Contains(r.Message, "quiet") }) {
+			t.Error("the syslog sender has had no turn")
+		}
+		all.Wait()
+	})
+}
+
+func TestARELPSenderThatIsBlockedInAWriteIsStoredOnce(t *testing.T) {
+	known.Bug(t, "bug-capped-rsyslog-blocked-in-a-write.md", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			const count, size = 100, 7000
+			g, lifted := newGateway(t), time.Now().Add(rsyslogPatience)
+			g.service = intake.New(intake.Config{Writer: g.store, Rate: func(string) uint64 {
+				if time.Now().Before(lifted) {
+					return 1000
+				}
+				return 0
+			}})
+			// A full socket takes more only once much of it has gone. Meanwhile rsyslog heeds no reply.
+			for sent := false; !sent; {
+				sender, stop := g.connect(g.service.ServeRELP, intake.Port{}, nil)
+				go func() { _, _ = io.Copy(io.Discard, sender) }()
+				_ = sender.SetWriteDeadline(time.Now().Add(rsyslogPatience - time.Second))
+				_, err := sender.Write(relpBacklog(count, size))
+				if sent = err == nil; sent {
+					time.Sleep(rsyslogPatience)
+				}
+				sender.Close()
+				stop()
+			}
+			if stored := len(g.store.Records()); stored != count {
+				t.Errorf("%d messages are stored as %d", count, stored)
+			}
+		})
 	})
 }

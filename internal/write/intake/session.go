@@ -56,6 +56,8 @@ type session struct {
 	round  uint64
 	// streams says that the sender last went on without waiting for a reply.
 	streams bool
+	// forced says that the round did not wait for its turn. It is not charged, or the debt could grow without end, and nobody would get one.
+	forced bool
 	// hungUp says that the sender has closed the connection, and failed that the connection broke first.
 	hungUp, failed bool
 	// stopping ends when the gateway stops, and saving drainTimeout later, or when the sender is revoked.
@@ -122,6 +124,7 @@ func (c *session) runRound(held []byte, size int, handle frameHandler) (_ []byte
 	}
 	c.sender = sender
 	overRate := !c.keepToRate()
+	c.forced = overRate
 	if rate := c.service.config.Rate(c.service.config.Token(sender)); rate != 0 {
 		// The wait after a round is then short. A RELP sender that hears nothing for long sends its messages again.
 		size = min(size, bufferBytes(int(min(max(rate, 2*idleBufferBytes), busyBufferBytes))))
@@ -162,6 +165,7 @@ func (c *session) runRound(held []byte, size int, handle frameHandler) (_ []byte
 		}
 		if used > 0 {
 			overRate = c.service.isOverRate(sender)
+			c.forced = c.forced && overRate
 			progress = time.Now()
 		}
 		if len(data) == cap(data) {
@@ -264,6 +268,9 @@ func (c *session) save(ctx context.Context, data string, decode func(*normal.Bui
 	}
 	clock := stamp.Context{Zone: c.service.config.SyslogZone, Near: now}
 	j := &job{protocol: c.protocol, sender: c.sender, params: params{c.stream, clock, c.stream, c.round}, local: true, hold: longHold, decode: decode}
+	if c.forced {
+		j.charged = len(data)
+	}
 	for {
 		_, err := c.service.save(ctx, j, time.Now(), data)
 		if err == nil {

@@ -9,12 +9,11 @@ State: fixed
 
 **Cause.** A replica learned that its disk was full only by refusing a write, and control goes by the replicas' reports.
 
-**Fix.** The node already reads the free space each second. While the disk is full, it reports each proven replica as failing. Unproven ones
-are left alone, since control takes a failing replica with no epoch for one that cannot be opened. `status` also names a node as unable to write from
-its disk's figures, which covers one whose replicas have been dropped.
+**Fix.** Each heartbeat has the disk's figures. `status` takes a proven replica on a full disk as unable to write, and names the node, even one whose replicas have been dropped. Placement does not.
 
-On real processes with three full disks, `status` exits 3 and searches stay complete, also after a node's restart. It exits 0 within 2 s of there being room.
+**What failed.** The first version had the node report such replicas as failing. Control then dropped them after 3 s, with no spare to copy to, and another node's death stranded the shard beside a whole copy.
+With three full disks it never dropped a dead member, so a restarted one could not prove itself. An independent tester of the core found both, and that report was taken back.
 
-**Cost.** Control drops a replica on a full disk after 3 s in an idle cluster too, as it does in one that is written to.
+**Not covered.** A node's own metric of a failing replica still waits for a write. A replica that does refuse a write [is dropped](bug-pair-needs-both.md), as before.
 
-**Test.** `TestAFullDiskIsReportedBeforeAnyWrite` in `internal/server/node`, and a case of `TestStatusSaysWhatIsWrong` in `internal/cluster/diagnose`.
+**Test.** Three cases of `TestStatusSaysWhatIsWrong` in `internal/cluster/diagnose`. On real processes, searches stay complete in both of the tester's cases.

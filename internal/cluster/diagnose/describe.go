@@ -12,6 +12,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/storage/store"
 )
 
 // Facts is what is known of a cluster.
@@ -93,7 +94,10 @@ func (d *description) index() {
 	for _, beat := range d.Heard {
 		id := ids[beat.Name]
 		d.heard[id] = beat
+		full := store.RefusesWrites(beat.DiskUsed, beat.DiskTotal)
 		for _, report := range beat.Reports {
+			// A replica learns of a full disk only from a write. Until then control keeps it, since it still answers searches.
+			report.Failing = report.Failing || report.Proven && full
 			report.Proven = report.Proven && !beat.Fetching // it answers no search
 			if int(report.Shard) < len(d.reports) {
 				d.reports[report.Shard][id] = report

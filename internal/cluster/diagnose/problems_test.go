@@ -62,6 +62,8 @@ func TestStatusSaysWhatIsWrong(t *testing.T) {
 		{func(*Facts) {}, true, "is healthy"},
 		{func(f *Facts) { f.Heard[0].DiskUsed = 81e9 }, true, "warning: Node n1 has a disk over 80% full.\n  Add nodes, or"},
 		{func(f *Facts) { f.Heard[0].DiskUsed, f.Heard[0].Reports = 99e9, nil }, true, "warning: Node n1 cannot write to its disk."},
+		{func(f *Facts) { f.Heard[0].DiskUsed = 99e9 }, true, "the disk of n1 refuses writes"},
+		{func(f *Facts) { f.Heard[0].DiskUsed, f.Heard[1].DiskUsed = 99e9, 99e9 }, false, "critical: Shard 0 can be searched, but not written"},
 		{func(f *Facts) { f.Heard[0].Reports[0].Failing = true }, true, "warning: Node n1 cannot write to its disk."},
 		{func(f *Facts) { f.Heard[0].Reports[0].Failing, f.Heard[1].Reports[0].Failing = true, true }, false, "critical: Shard 0 can be searched, but not written"},
 		{func(f *Facts) { f.SlowShards = []line.ShardID{0, 0, 7} }, true, "warning: Shard 0 keeps answering searches far later than the others.\n  Check the processors and disks of 3 nodes (n1, n2, n3)."},

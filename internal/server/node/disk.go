@@ -3,11 +3,9 @@ package node
 import (
 	"context"
 	"path/filepath"
-	"sync/atomic"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/base/sleep"
-	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
 	"github.com/shardlight/shardlight/internal/storage/store"
@@ -28,7 +26,6 @@ type disk struct {
 	files   *pinnedFS // for the stores
 	ballast vfs.Ballast
 	pace    vfs.SyncPace
-	full    atomic.Bool
 }
 
 func newDisk(dir string) *disk {
@@ -37,27 +34,11 @@ func newDisk(dir string) *disk {
 	return d
 }
 
-// checkRoom notes whether the disk is full, and reports whether that has changed.
-func (d *disk) checkRoom(stores *store.Shared, dir string) (changed bool) {
-	full := !stores.HasRoom(dir)
-	return d.full.Swap(full) != full
-}
-
-// describe adds the disk's state to a replica's report. A replica itself learns that the disk
-// is full only from a write. One that is not proven counts for nothing, with room or without.
-func (d *disk) describe(r *shardmap.Report) {
-	r.Slow = d.pace.Slow()
-	r.Failing = r.Failing || r.Proven && d.full.Load()
-}
-
-// tendDisk notices deleted replicas, and keeps the ballast whole and the verdicts on the disk's room and pace fresh.
+// tendDisk notices deleted replicas, and keeps the ballast whole and the verdict on the disk's pace fresh.
 func (n *Node) tendDisk(ctx context.Context) error {
 	for wasSlow := false; ctx.Err() == nil; sleep.For(ctx, diskInterval) {
 		n.checkFolders()
-		if n.disk.checkRoom(n.stores, n.env.Dir) {
-			n.agent.ReportNow()
-		}
-		if !n.disk.full.Load() {
+		if n.stores.HasRoom(n.env.Dir) {
 			_ = n.disk.ballast.Fill() // the stores report a disk that fails
 		}
 		if n.disk.pace.WantsProbe() {

@@ -109,7 +109,6 @@ func (c replicaCollector) Collect(out chan<- prometheus.Metric) {
 	for _, s := range c.replicas.All() {
 		now := sample{disk: s.Store.Stats()}
 		s.Event(func() { now.Report, now.Stats = s.Core.Report(), s.Core.Stats() })
-		c.disk.describe(&now.Report)
 		for _, series := range replicaSeries {
 			out <- prometheus.MustNewConstMetric(series.desc, series.kind, series.value(&now), fmt.Sprint(s.Shard))
 		}

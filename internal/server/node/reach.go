@@ -72,7 +72,7 @@ func (n *Node) fullReports() []shardmap.Report {
 	a := n.replicas.Assignment()
 	for i := range reports {
 		reports[i].Unreached = n.unreachedBy(a, a.Entry(reports[i].Shard)) != 0
-		n.disk.describe(&reports[i])
+		reports[i].Slow = n.disk.pace.Slow()
 	}
 	return reports
 }

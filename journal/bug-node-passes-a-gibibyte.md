@@ -1,17 +1,21 @@
 # A node can take over 1 GiB in a flood of writes
 
-State: fixed
+State: open
 
-**Found by** the fault tool.
+**Found by** the fault tool. An independent tester of the core found that it remains for wide lines.
 
-**How it showed.** Nodes peaked at 1,120 and 1,189 MiB in two overload scenes, and at 1.2 to 1.9 GB in bulk loads. None died.
+**How it shows.** Three nodes, with three replicas each and 4 threads, took 30 s of `load backfill --shape wide`, which has 200 fields a line. All six of two runs peaked at 1,102 to 1,226 MiB, against 2,704 before the fix below. None died.
+
+**Left to try.** Profile it. The peak comes 20 to 30 s in, which suggests a merge beside queued tables. The collector's limit follows live data upwards, so it bounds nothing.
+
+**How it showed at first.** Nodes peaked at 1,120 and 1,189 MiB in two overload scenes, and at 1.2 to 1.9 GB in bulk loads. None died.
 
 **Cause.** To build each line only once, a bulk load kept its full tables in memory as [piles](ingest-cpu.md#piles): up to 600 MiB, and one more pile while that was
 sealed. Their sealing could run beside a merge, and the collector added a quarter and 128 MiB.
 
-**Fix.** There are no piles: each full table is sealed at once. Past a heap of 512 MiB, the collector allows only the quarter.
+**Fix, for other lines.** There are no piles: each full table is sealed at once. Past a heap of 512 MiB, the collector allows only the quarter.
 
-**What failed.** Allowing a node one pile at a time sufficed only for plain lines. These are the peaks in MiB of three nodes with three replicas each, on 4 threads, in 40 to 70 s of `load backfill`:
+**What failed.** That fix was taken for a whole one without a trial of wide lines. Before it, allowing a node one pile at a time sufficed only for plain lines. These are the peaks in MiB of three nodes with three replicas each, on 4 threads, in 40 to 70 s of `load backfill`:
 
 | lines | before | one pile | no piles |
 | --- | --- | --- | --- |
@@ -31,4 +35,4 @@ A short load showed no clear difference. Six million plain lines went into three
 and 712, 768 and 625 after. Nodes peaked at 1,642 MiB before and 598 after. Merges that were left when the load ended are not counted.
 At a load average of 100 or more, `overload-ingest-gateways` served 105% and 69% of its capacity before, and 21%, 74% and 70% after. The last two ran beside the 69%. The 21% was not explained.
 
-**Test.** `TestAFloodOfWritesKeepsFewTablesInMemory` in `internal/storage/store`, and the `overload-*` scenes.
+**Test.** `TestAFloodOfWideLinesKeepsANodeUnderAGibibyte` in `internal/storage/store` shows it. `TestAFloodOfWritesKeepsFewTablesInMemory` and the `overload-*` scenes guard the fix.

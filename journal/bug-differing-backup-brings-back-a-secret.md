@@ -8,10 +8,15 @@ State: open
 The secret is back, and the command says to repeat the delete.
 
 It also comes back, with no notice, if it reached the deleting cluster through one between whose backup differed in that slice: by lines of its own, another part's, or ages that began anew.
-So it does if a restore gave its lines new arrivals over some time, and the delete's horizon [fell within that time](bug-rerun-restore-disarms-a-delete.md).
+It comes back too if a restore gave its lines new arrivals over some time, and the delete's horizon [fell within that time](bug-rerun-restore-disarms-a-delete.md).
 
-**Cause.** A fingerprint says that a slice differs, and not in which batch. Nor has an import each batch's own renewal. The restore keeps them all, since a loss is worse.
+The very same backup brings it back if an unrelated one was restored between the secret's expiry and the delete, and its lines were still live. An independent tester of restores found that.
+The command says to repeat the delete, as it does whenever the cluster's own lineage spares an import only for a renewal. That notice can be needless, if the lines did outlive the delete.
+
+**Cause.** Nothing says which batches of one cluster's backup are also in another's. A fingerprint says that a slice differs, and not in which batch. Nor has an import each batch's own renewal. The restore keeps them all, since a loss is worse.
+
+**What failed.** Renewing only the imports that a backup is seen to have, or names, [left out live lines](bug-restore-leaves-out-lines-never-imported.md).
 
 **Left to try.** Keep each import's batch IDs outside the map, as a delete's record is kept. Or keep a sketch from which a small difference can be decoded.
 
-**Test.** `TestAnImportedBatchBesideANewOneIsLeftOut` and `TestABatchThatWasRenewedFirstIsPurgedFirst` in `internal/cluster/backup`.
+**Test.** `TestAnImportedBatchBesideANewOneIsLeftOut`, `TestAnUnrelatedRestoreBringsBackNoSecret` and `TestABatchThatWasRenewedFirstIsPurgedFirst` in `internal/cluster/backup`. `TestARestoreThatMayBringBackASecretSaysSo` checks the notice.

@@ -7,6 +7,7 @@ State: open
 **How it shows.** A keyed request is sent again after the retention, while the horizon has yet to pass its first copy. The cluster has one shard, or every shard has such a copy.
 If the horizon is within half a retention of the copy, the sender gets 503 until it has passed. Otherwise it gets 200, and the lines go with the first copy, after as little as two fifths of a retention.
 The same befalls a request whose two arrivals are [restored by two commands](bug-restore-keeps-first-arrival.md) into a cluster of one shard, before its retention is set.
+So it does if one command restores them from two clusters' backups, as `TestTheLaterOfTwoClustersArrivalsIsKeptOnOneShard` in `internal/cluster/backup` shows.
 
 **Cause.** A retry can arrive anew only on a shard that lacks the batch.
 

@@ -12,7 +12,8 @@ State: fixed
 A later run may renew further batches, so an import is noted in up to four parts, each with its latest renewal.
 
 **Not covered.** Lines of one part count as renewed together, at the latest of their times. A delete whose horizon falls among those times [keeps none of them out](bug-differing-backup-brings-back-a-secret.md).
-The second run still prints that the lines' age counts from it.
+
+**What failed.** The first version left the second run [printing that the lines' age counts from it](bug-second-restore-claims-a-new-age.md).
 
 **Cost.** Up to four entries in the lineage for one backup, and one more key in a gateway's reply.
 

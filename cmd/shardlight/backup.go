@@ -119,6 +119,7 @@ func printRestored(w io.Writer, backups []*backup.Manifest, counts []backup.Rest
 	var total backup.Restored
 	for _, each := range counts {
 		total.Renewed, total.LeftOut, total.Deleted = total.Renewed+each.Renewed, total.LeftOut+each.LeftOut, total.Deleted+each.Deleted
+		total.Held += each.Held
 	}
 	verb := "Restored"
 	if total.LeftOut > 0 {
@@ -136,6 +137,9 @@ func printRestored(w io.Writer, backups []*backup.Manifest, counts []backup.Rest
 	}
 	if total.Renewed > 0 {
 		fmt.Fprintf(w, "%d lines had passed the retention. Their age now counts from this restore.\n", total.Renewed)
+	}
+	if total.Held > 0 {
+		fmt.Fprintf(w, "%d lines had passed the retention, but had already arrived anew in this cluster. Their age still counts from then.\n", total.Held)
 	}
 }
 

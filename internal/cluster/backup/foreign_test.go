@@ -305,3 +305,70 @@ func TestLinesThatWereLiveAtADeleteComeFromTheClustersOwnBackup(t *testing.T) {
 		run(t, c, 0, "Restored 100 lines", "restore", "--yes", own)
 	})
 }
+
+// The two backups have the same lines, and the first cluster's says nothing of its successor.
+func TestLinesThatWereLiveAtADeleteComeFromASuccessorsBackup(t *testing.T) {
+	t.Parallel()
+	older, later := t.TempDir(), t.TempDir()
+	first := clustertest.Start(t, clustertest.Options{Shards: 1})
+	send(t, first, "kept")
+	run(t, first, 0, "Backed up 100 lines", "backup", older)
+	first.Stop()
+	second := rebuilt(t, older)
+	run(t, second, 0, "Backed up 100 lines", "backup", later)
+	second.Stop()
+	c := rebuilt(t, later)
+	mark(t, c)()
+	run(t, c, 0, "Their age now counts from this restore", "restore", "--yes", older)
+	run(t, c, 0, "Acknowledged", "admin", "acknowledge", "--yes")
+	deleteSoon(t, c, "other")
+	expectCount(t, c, "kept", 100)
+	run(t, c, 0, "Restored 100 lines", "restore", "--yes", later)
+}
+
+func TestASecondRestoreClaimsNoNewAge(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	c := clustertest.Start(t, clustertest.Options{Shards: 1})
+	send(t, c, "kept")
+	run(t, c, 0, "Backed up 100 lines", "backup", dir)
+	mark(t, c)()
+	run(t, c, 0, "100 lines had passed the retention. Their age now counts from this restore", "restore", "--yes", dir)
+	c.WaitHealthy()
+	r := c.Run("restore", "--yes", dir)
+	if !strings.Contains(r.Stdout, "100 lines had passed the retention, but") || strings.Contains(r.Stdout, "counts from this restore") {
+		t.Errorf("got %+v", r)
+	}
+}
+
+// deletedAfterAnUnrelatedRestore returns a cluster in which the foreign backup's lines expired, and never came back before a delete.
+func deletedAfterAnUnrelatedRestore(t *testing.T) (c *clustertest.Cluster, foreign string) {
+	t.Helper()
+	foreign, own := t.TempDir(), t.TempDir()
+	first := clustertest.Start(t, clustertest.Options{Shards: 1})
+	send(t, first, "secret")
+	run(t, first, 0, "Backed up 100 lines", "backup", foreign)
+	first.Stop()
+	c = rebuilt(t, foreign)
+	mark(t, c)()
+	send(t, c, "own")
+	run(t, c, 0, "Backed up", "backup", own)
+	mark(t, c)()
+	run(t, c, 0, "had passed the retention", "restore", "--yes", own)
+	run(t, c, 0, "Acknowledged", "admin", "acknowledge", "--yes")
+	deleteSoon(t, c, "other") // which removes the expired lines
+	return c, foreign
+}
+
+func TestARestoreThatMayBringBackASecretSaysSo(t *testing.T) {
+	t.Parallel()
+	c, foreign := deletedAfterAnUnrelatedRestore(t)
+	run(t, c, 0, "repeat the delete", "restore", "--yes", foreign)
+}
+
+func TestAnUnrelatedRestoreBringsBackNoSecret(t *testing.T) {
+	known.Bug(t, "bug-differing-backup-brings-back-a-secret.md", func(t *testing.T) {
+		c, foreign := deletedAfterAnUnrelatedRestore(t)
+		run(t, c, 0, "Restored all but 100 lines", "restore", "--yes", foreign)
+	})
+}

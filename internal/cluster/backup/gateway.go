@@ -98,6 +98,8 @@ type transfer struct {
 type written struct {
 	// Renewed counts the lines that had expired, and so were given a new arrival.
 	Renewed int64 `json:"renewed"`
+	// Held counts the lines that had expired, but of which the cluster has later copies. Those keep their arrivals.
+	Held int64 `json:"held,omitempty"`
 	// LeftOut counts the lines of the batches that were left out.
 	LeftOut int64 `json:"left_out"`
 	// Renewals are those of the batches that had expired.
@@ -310,7 +312,7 @@ func (g Gateway) write(ctx context.Context, in transfer) (any, error) {
 	}
 	var out written
 	var writes []*msg.Write
-	var arrivals []int64
+	var arrivals, counts []int64
 	for i, b := range p.batches {
 		if slices.Contains(in.Superseded, i) {
 			continue
@@ -324,10 +326,7 @@ func (g Gateway) write(ctx context.Context, in transfer) (any, error) {
 		if err != nil {
 			return nil, err
 		}
-		if write.Batch.Arrival != b.Arrival {
-			out.Renewed += lines
-		}
-		writes, arrivals = append(writes, write), append(arrivals, b.Arrival)
+		writes, arrivals, counts = append(writes, write), append(arrivals, b.Arrival), append(counts, lines)
 	}
 	if len(writes) == 0 {
 		return out, nil
@@ -338,8 +337,14 @@ func (g Gateway) write(ctx context.Context, in transfer) (any, error) {
 	}
 	var renewed []renewal
 	for i, write := range writes {
-		if write.Batch.Arrival != arrivals[i] {
-			renewed = append(renewed, renewal{arrivals[i], cmp.Or(kept[i], write.Batch.Arrival)})
+		if write.Batch.Arrival == arrivals[i] {
+			continue
+		}
+		renewed = append(renewed, renewal{arrivals[i], cmp.Or(kept[i], write.Batch.Arrival)})
+		if kept[i] == 0 {
+			out.Renewed += counts[i]
+		} else {
+			out.Held += counts[i]
 		}
 	}
 	out.Renewals = out.Renewals.with(renewed...)

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -12,7 +11,7 @@ import (
 
 // A request that is sent again after its retention arrives anew, so one cluster's backups can have a batch with
 // two arrivals. A shard keeps the first copy that it is given, and would let the lines go at that one's time.
-// So the later copy is diverted, as a sender's is. A cluster of one shard is given only the latest.
+// So the later copy is diverted, as a sender's is. A cluster with fewer shards than there are backups is given only the latest.
 // So is any cluster if one backup has both, since its files are written at once, and neither copy would find the other.
 
 // isEarlierRequest reports whether a shard's copy of a batch would stand for the backup's, and expire before it.
@@ -41,12 +40,16 @@ type resent map[line.BatchID]int64
 
 // resentIn returns what supersedes each backup's batches, for a restore into a cluster of so many shards.
 func resentIn(backups []*Manifest, shards int) (map[*Manifest]resent, error) {
-	groups := slices.Chunk(backups, 1)
-	if shards == 1 {
-		groups = maps.Values(byCluster(backups))
+	var groups [][]*Manifest
+	for _, own := range byCluster(backups) {
+		if len(own) > shards {
+			groups = append(groups, own)
+		} else {
+			groups = slices.AppendSeq(groups, slices.Chunk(own, 1))
+		}
 	}
 	found := map[*Manifest]resent{}
-	for group := range groups {
+	for _, group := range groups {
 		latest, err := findResent(group)
 		if err != nil {
 			return nil, err
@@ -64,7 +67,7 @@ func resentIn(backups []*Manifest, shards int) (map[*Manifest]resent, error) {
 //     before that, or the earlier copy is dated after the start of its own backup.
 //   - Otherwise the two copies were stored at once, on different shards, and one is diverted.
 func findResent(backups []*Manifest) (resent, error) {
-	if len(backups) == 1 && backups[0].Repeated == 0 {
+	if len(backups) == 1 && len(backups[0].Files) < 2 { // Repeated cannot tell, since release 0.1.0 left it out.
 		return nil, nil
 	}
 	backups = slices.SortedFunc(slices.Values(backups), func(a, b *Manifest) int { return a.Started.Compare(b.Started) })

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 func TestEveryEarlierCopyOfABatchIsSuperseded(t *testing.T) {
@@ -38,7 +39,7 @@ func TestEveryEarlierCopyOfABatchIsSuperseded(t *testing.T) {
 }
 
 func TestTheEarlierOfTwoCopiesInOneBackupIsSuperseded(t *testing.T) {
-	m := &Manifest{Shards: 2, Started: time.Unix(0, 100), Repeated: 1, dir: t.TempDir()}
+	m := &Manifest{Shards: 2, Started: time.Unix(0, 100), dir: t.TempDir()} // with no Repeated, as from release 0.1.0
 	pages := []*page{
 		{shard: 0, batches: []*line.Batch{{Lines: 1, Arrival: 10}}},
 		{shard: 1, batches: []*line.Batch{{Lines: 1, Arrival: 80, Diverted: true}}},
@@ -56,4 +57,38 @@ func TestTheEarlierOfTwoCopiesInOneBackupIsSuperseded(t *testing.T) {
 			t.Errorf("into %d shards: got %v, %v", shards, found[m], err)
 		}
 	}
+}
+
+// expectOnlyTheLastArrival restores one backup for each of the clusters, each with a later arrival of one batch.
+func expectOnlyTheLastArrival(t *testing.T, shards int, clusters ...string) {
+	t.Helper()
+	var backups []*Manifest
+	var pages []*page
+	for i, cluster := range clusters {
+		m := &Manifest{Cluster: cluster, Shards: 1, Started: time.Unix(0, int64(100*i+100)), dir: t.TempDir()}
+		p := &page{batches: []*line.Batch{{Lines: 1, Arrival: int64(100*i + 50)}}}
+		data := p.encode()
+		if err := os.WriteFile(m.path(0), data, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		m.Files = []ShardFile{{Lines: 1, Bytes: int64(len(data))}}
+		backups, pages = append(backups, m), append(pages, p)
+	}
+	found, err := resentIn(backups, shards)
+	for i, m := range backups {
+		if written := len(found[m].superseded(pages[i])) == 0; err != nil || written != (i == len(backups)-1) {
+			t.Errorf("for backup %d, written is %v, with %v", i, written, err)
+		}
+	}
+}
+
+func TestTheLastOfMoreArrivalsThanShardsIsKept(t *testing.T) {
+	expectOnlyTheLastArrival(t, 2, "a", "a", "a")
+	expectOnlyTheLastArrival(t, 3, "a", "a", "a", "a")
+}
+
+func TestTheLaterOfTwoClustersArrivalsIsKeptOnOneShard(t *testing.T) {
+	known.Bug(t, "bug-outlived-copy-has-nowhere-to-go.md", func(t *testing.T) {
+		expectOnlyTheLastArrival(t, 1, "a", "b")
+	})
 }

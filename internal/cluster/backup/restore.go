@@ -103,8 +103,12 @@ func (r *restore) begin(ctx context.Context, backups []*Manifest, options Restor
 // findPurged decides what to leave out of each backup. purged is what the backups know.
 func (r *restore) findPurged(backups []*Manifest, purged []shardmap.Arrivals) error {
 	purged = append(slices.Clone(purged), shardmap.Arrivals{Cluster: r.info.Cluster, Until: r.info.DeletedBefore})
+	spared := map[string]bool{}
 	if r.info.Lineage != nil {
 		purged = append(purged, r.info.Lineage.Purged...)
+		for _, i := range r.info.Lineage.Imports {
+			spared[i.Cluster] = spared[i.Cluster] || i.Spared(r.info.DeletedBefore)
+		}
 	}
 	r.purged = map[*Manifest][]shardmap.Arrivals{}
 	for cluster, own := range byCluster(backups) {
@@ -112,8 +116,8 @@ func (r *restore) findPurged(backups []*Manifest, purged []shardmap.Arrivals) er
 		if err != nil {
 			return err
 		}
-		if doubt {
-			r.notices.Printf("some lines of cluster %s may have expired before a delete, or may be new here; they are restored, so repeat the delete", cluster)
+		if doubt || spared[cluster] {
+			r.notices.Printf("some lines of cluster %s may have expired before a delete; they are restored, so repeat the delete", cluster)
 		}
 		maps.Copy(r.purged, spans)
 	}

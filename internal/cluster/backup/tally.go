@@ -12,6 +12,8 @@ import (
 type Restored struct {
 	// Renewed lines had expired, and were given a new arrival.
 	Renewed int64
+	// Held lines had expired, but the cluster has later copies of them, which keep their arrivals.
+	Held int64
 	// LeftOut lines had expired before a delete, which therefore could not tell whether they matched.
 	LeftOut int64
 	// Deleted lines are listed by a delete that was made after the backup.
@@ -47,6 +49,7 @@ func (t *tally) add(p *page, deleted map[int]int64, reply written) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.Renewed, t.LeftOut, t.Deleted = t.Renewed+reply.Renewed, t.LeftOut+reply.LeftOut, t.Deleted-p.blanks
+	t.Held += reply.Held
 	t.renewals = t.renewals.with(reply.Renewals...)
 	for i, b := range p.batches {
 		t.contents.Add(b.ID, b.Arrival)

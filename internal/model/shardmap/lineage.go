@@ -82,6 +82,11 @@ func (i Import) before(horizon int64) Arrivals {
 	return i.Arrivals
 }
 
+// Spared reports whether a delete with that horizon purged less of the import, only because it may have arrived anew.
+func (i Import) Spared(horizon int64) bool {
+	return i.From < min(i.Horizon, horizon) && horizon <= i.Renewed
+}
+
 // Lineage is what a cluster has learnt from restores. Only restores read it, and backups pass it on.
 type Lineage struct {
 	// Purged are batches that had expired at a delete.
@@ -127,6 +132,20 @@ func (l *Lineage) renew(later Import) {
 	}
 }
 
+// renewForeign notes that a later import may have brought back any other cluster's batches that had expired by horizon.
+// One cluster may have been rebuilt from the other, with new arrivals, and a backup need not say so.
+func (l *Lineage) renewForeign(later Import, horizon int64) {
+	latest := later.Until
+	if max(later.Horizon, horizon) > later.From {
+		latest = max(latest, later.Renewed)
+	}
+	for at, earlier := range l.Imports {
+		if earlier.Cluster != later.Cluster && horizon > earlier.From {
+			l.Imports[at].Horizon, l.Imports[at].Renewed = max(earlier.Horizon, horizon), max(earlier.Renewed, latest)
+		}
+	}
+}
+
 // WithLineageOf returns a copy of m with other's lineage, if that is later, or else m, which may be nil.
 // An earlier release saves and passes on a map without its lineage, so a map's version does not vouch for that.
 func (m *Map) WithLineageOf(other *Map) *Map {
@@ -148,6 +167,9 @@ func (m *Map) Inherit(more Lineage, now int64) {
 	for _, i := range more.Rumoured {
 		i.Horizon = max(i.Horizon, m.Horizon)
 		l.renew(i)
+	}
+	for _, i := range more.Imports { // before any is added, since they do not renew each other
+		l.renewForeign(i, m.Horizon)
 	}
 	for _, i := range more.Imports {
 		i.Horizon = max(i.Horizon, m.Horizon)

@@ -78,3 +78,30 @@ func TestARenewedImportIsStoredWithItsContents(t *testing.T) {
 		t.Errorf("got %+v, %v", stored, err)
 	}
 }
+
+func TestAnotherClustersBackupMayBringAnExpiredImportBack(t *testing.T) {
+	for _, c := range []struct {
+		name            string
+		horizon         int64 // at the second restore
+		later           Arrivals
+		spared, expired int64 // horizons of deletes
+	}{
+		{"with the same arrivals", 250, Arrivals{Cluster: "b", From: 100, Until: 200}, 400, 401},
+		{"with earlier ones", 250, Arrivals{Cluster: "b", From: 10, Until: 20}, 400, 401},
+		{"with later ones, which stay", 250, Arrivals{Cluster: "b", From: 260, Until: 270}, 269, 271},
+		{"before any has expired", 50, Arrivals{Cluster: "b", From: 10, Until: 20}, 100, 200},
+	} {
+		m := new(Map)
+		m.Inherit(Lineage{Imports: []Import{{Arrivals: Arrivals{Cluster: "a", From: 100, Until: 200}, Renewed: 300}}}, 300)
+		m.Horizon = c.horizon
+		m.Inherit(Lineage{Imports: []Import{{Arrivals: c.later, Renewed: 400}}}, 400)
+		for _, horizon := range []int64{c.spared, c.expired} {
+			m.Horizon = horizon
+			m.AddDeletion(nil, 0)
+			purged := slices.ContainsFunc(m.LineageNow().Purged, func(s Arrivals) bool { return s.Cluster == "a" && s.Has(0, 150) })
+			if purged != (horizon == c.expired) {
+				t.Errorf("%s: purged is %v after a delete at %d", c.name, purged, horizon)
+			}
+		}
+	}
+}

@@ -10,6 +10,11 @@ State: fixed
 
 **Fix.** If a resumed stream cannot be unpacked, and the bytes that this run took begin like a text or a packed format, they move to a new spool and are read afresh. That spool is renamed into place whole, so a kill loses nothing.
 
-**Cost.** New text can pass for a few more bytes of an unfinished stream before it fails, and those are stored as garbled lines. UTF-16 never fails, so it stays [as it was](bug-ship-joins-writers-of-kept-pipe.md).
+UTF-16 and UTF-32 take any bytes, so such a stream counts as failed if the run's first read is lines of UTF-8 with no control bytes, or can be decompressed.
 
-**Test.** `TestANewWritersTextIsReadAfterAStoppedRunsPackedStream` in `internal/write/ship`.
+**Tried first.** The first version left UTF-16 out, and a second tester lost 200 of 200 lines after it. It also [repeated a stream that ended badly](bug-ship-repeats-resumed-stream.md).
+The first rule for UTF-16 took a run of 上, whose bytes are a newline and `N`, for plain lines. Lines must now average 4 bytes.
+
+**Cost.** New text after an unfinished stream can add [garbled lines](bug-ship-garbles-text-after-unfinished-stream.md). After UTF-16, a first read with under 16 bytes of whole lines, or in another encoding, is still [taken for the rest](bug-ship-joins-writers-of-kept-pipe.md).
+
+**Test.** `TestANewWritersTextIsReadAfterAStoppedRunsPackedStream` and `TestAResumedWideStreamGoesOnInAnyScript` in `internal/write/ship`.

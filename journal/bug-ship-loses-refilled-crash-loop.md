@@ -11,8 +11,8 @@ State: open
 **Fixed in part.** The state now records that a log has been seen to be copied and truncated. From then on, a lasting copy of its start is sent, which makes up for the lines that the cursor passed.
 That holds for copies under 64 KiB whose lines have no times. Of 300 random runs of logrotate, two fifths of them crash loops, 15 lost lines before and 9 after. None repeated any.
 
-Copies that had been skipped until then are judged again. A finished copy also shows a truncation if it is shorter than an older copy, or than what `ship` had read before it was made: logrotate's `copy` makes none like that.
-Of 200 short runs, all crash loops under `copytruncate`, these two rules took the runs that lost lines from 31 to about 26. In most of the rest, the log's only truncation went unseen.
+**Tried and undone.** Two more rules: skipped copies were judged again once their log was known to be truncated, and a copy that was shorter than an older one, or than what `ship` had read, counted as a truncation.
+Of 200 short runs, all crash loops under `copytruncate`, they took the runs that lost lines from 31 to about 26. But they [repeated lines in plain use](bug-ship-resends-skipped-copies.md), which was worse.
 
 **Cost.** `cp app.log app.log.1` of such a log is sent again with a notice, if no truncation follows within 5 seconds.
 
@@ -25,4 +25,4 @@ Of 200 short runs, all crash loops under `copytruncate`, these two rules took th
 **Left to try.** An empty generation could show a truncation too, though a copy onto a full disk leaves the same.
 Also, the archive of a log's first generation may keep a time from before the log was asked for. It is then left out, although the log was seen to be rewritten. Neither was built.
 
-**Tests.** `TestALogThatIsKnownToBeTruncatedMayBeRefilledWithMore`, `TestARefilledGenerationIsSentOnceTheLogIsSeenToBeTruncated`, `TestACopyThatIsShorterThanTheLogWasShowsATruncation` and `TestACopyThatIsUnfinishedShowsNoTruncation` in `internal/write/ship`. `TestALogMayBeRefilledWithMoreAtItsFirstTruncation` shows the rest.
+**Tests.** `TestALogThatIsKnownToBeTruncatedMayBeRefilledWithMore` and `TestACopyThatIsUnfinishedShowsNoTruncation` in `internal/write/ship`. `TestALogMayBeRefilledWithMoreAtItsFirstTruncation`, `TestARefilledGenerationIsSentOnceTheLogIsSeenToBeTruncated` and `TestACopyThatIsShorterThanTheLogWasShowsATruncation` show the rest.

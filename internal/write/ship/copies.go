@@ -235,7 +235,7 @@ func (t *tracker) copiesOpenFile(a *arrival) verdict {
 		}
 		kin := t.kinship(a, source.cursor)
 		// A backup may have been made before its source was rotated.
-		known := t.isRecordedCopy(a, source) || t.isUnpackedFrom(a, source) || kin == likely && isBackup(a.path) && source.Rotated && (source.inherited || t.madeAt(a, source.cursor) > source.Born)
+		known := a.isRecordedIn(source.cursor) && !t.hasOutgrownRecord(a, source) || t.isUnpackedFrom(a, source) || kin == likely && isBackup(a.path) && source.Rotated && (source.inherited || t.madeAt(a, source.cursor) > source.Born)
 		mayBeInTheMaking := a.isNamedAfter(source.cursor) || a.mayBeShiftedFrom(source.cursor) || a.keptTimeOf(source.cursor) ||
 			withoutCompression(a.path) == withoutCompression(string(source.At)) && a.file.packed != source.packed
 		// A file with the log's own name is no copy, but one that is being unpacked has yet to get its archive's time.
@@ -256,13 +256,6 @@ func (t *tracker) copiesOpenFile(a *arrival) verdict {
 				return revisit
 			}
 			continue
-		}
-		if !known && kin == likely && t.showsTruncation(a, source, end.offset) {
-			if time.Since(changeOf(a.info)).Abs() < t.patience { // or it is not finished
-				t.undecided = true
-				return revisit
-			}
-			t.noteTruncated(source.cursor)
 		}
 		// A source that changed after the copy, and is no longer, was emptied and written again.
 		rewritten := source.info.ModTime().After(a.info.ModTime()) && source.isNoLongerThan(a, end.offset)

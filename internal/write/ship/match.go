@@ -182,8 +182,8 @@ func (t *tracker) openCandidate(c candidate) *arrival {
 func (t *tracker) take(a *arrival) {
 	f := a.file
 	t.idle = slices.DeleteFunc(t.idle, func(c *cursor) bool { return c == f.cursor })
-	if f.inherited && f.Replaced && !f.Rotated {
-		t.noteTruncated(f.cursor)
+	if w := t.watches.byPath[f.Path]; w != nil && f.inherited && f.Replaced && !f.Rotated {
+		w.Truncated = true
 	}
 	f.fileID, f.Replaced, f.Deleted, f.Lost = a.id(), false, false, time.Time{}
 	f.away = !t.scanned && a.named == "" && f.At == f.Log && filepath.Dir(a.path) != filepath.Dir(string(f.At))

@@ -153,8 +153,10 @@ func isStorageError(err error) bool {
 func (p *pipe) pump(from *source, kept *spool) error {
 	st := &stream{spool: kept}
 	var passed restarts
+	var given []byte // the first text since this run began to read
+	isSuccessor := from != nil && from.used
 	text, err := st.open(from, &passed)
-	resumed := from != nil && kept != nil && !kept.written.IsZero()
+	resumed := from != nil && kept != nil && !kept.written.IsZero() && !isSuccessor
 	resuming := resumed
 	buffer := make([]byte, pipeChunkBytes)
 	for first := true; err == nil; first = false {
@@ -175,6 +177,9 @@ func (p *pipe) pump(from *source, kept *spool) error {
 		if st.packed && kept != nil && from != nil && from.used && !kept.dropped && err == nil {
 			err = p.limit(kept, &passed)
 		}
+		if resumed && st.packed && from.used && len(given) < givenBytes {
+			given = append(given, buffer[:n]...)
+		}
 		if n > 0 || endsFile {
 			next := chunk{data: slices.Clone(buffer[:n]), stream: st, endsFile: endsFile, restarts: passed.take()}
 			if resuming && from.used {
@@ -188,8 +193,10 @@ func (p *pipe) pump(from *source, kept *spool) error {
 		kept.close()
 	}
 	if resumed && st.packed && !from.cut && isFaultInText(err) {
-		next, failure := kept.successor()
+		_, isArchive := text.Reader.(*tarText)
+		next, failure := kept.successor(given, isArchive)
 		if next != nil {
+			from.rest = nil // the spool has all of a datagram
 			p.chunks <- chunk{stream: st, ended: true}
 			signal(p.wake)
 			return p.pump(from, next)
@@ -222,7 +229,7 @@ func (p *pipe) limit(kept *spool, passed *restarts) error {
 }
 
 // open returns a stream's text, from where an earlier run has left it.
-func (st *stream) open(from *source, passed *restarts) (io.Reader, error) {
+func (st *stream) open(from *source, passed *restarts) (unpacked, error) {
 	var raw []io.Reader
 	var start spooled
 	var at restart
@@ -235,16 +242,16 @@ func (st *stream) open(from *source, passed *restarts) (io.Reader, error) {
 		}
 		left, err := kept.replay(at.Raw)
 		if err != nil {
-			return nil, err
+			return unpacked{}, err
 		}
 		raw = append(raw, left)
 	}
 	if from != nil {
-		raw, from.spool = append(raw, from), st.spool
+		raw, from.spool = append(raw, unlessNewText(from, passed)), st.spool
 	}
 	st.packed, st.marked = start.Packed, start.Marked
 	if start.Offset > 0 && !start.Packed {
-		return io.MultiReader(raw...), nil
+		return unpacked{Reader: io.MultiReader(raw...), bare: true}, nil
 	}
 	var text unpacked
 	var err error

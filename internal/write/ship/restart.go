@@ -37,6 +37,7 @@ type restart struct {
 // restarts gathers those that a reader passes.
 type restarts struct {
 	possible bool
+	isWide   bool  // the stream is UTF-16 or UTF-32
 	last     int64 // the Raw of the latest
 	found    []*restart
 }
@@ -100,7 +101,7 @@ func (r *restarts) wide(raw io.Reader, at restart) unpacked {
 	if isUTF32(at.Mark) {
 		from = utf32.UTF32(utf32.LittleEndian, utf32.ExpectBOM)
 	}
-	r.possible = true
+	r.possible, r.isWide = true, true
 	return unpacked{Reader: transform.NewReader(raw, &wideDecoder{from.NewDecoder(), at, r}), marked: true}
 }
 

@@ -1,10 +1,12 @@
 package ship
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"unicode/utf8"
 )
 
@@ -14,13 +16,25 @@ import (
 // successorDir is where a spool's successor is built, so that no run finds half of it.
 const successorDir = "next-spool"
 
+const (
+	// givenBytes is how much of a resumed stream's text is kept, to tell whether a successor would repeat it.
+	givenBytes = 2 * partBytes
+	// sampleBytes is how much of a successor's text is looked for in that, if it is packed.
+	sampleBytes = 4 << 10
+	// minPlainBytes in all, and minLineBytes for each line, tell plain text from UTF-16 with no ASCII in it.
+	minPlainBytes, minLineBytes = 16, 4
+)
+
+var errNewText = errors.New("its text was UTF-16 or UTF-32, and goes on as something else")
+
 // isFaultInText reports whether an error that ended a stream is neither its end, a stop, nor a failure of the system.
 func isFaultInText(err error) bool {
 	return !errors.Is(err, io.EOF) && !errors.Is(err, errStopped) && !isStorageError(err)
 }
 
-// successor returns a new spool with the bytes that this run has added, if they are few and begin a text of their own. Otherwise it is nil.
-func (s *spool) successor() (*spool, error) {
+// successor returns a new spool with the bytes that this run has added, if they are few and begin a text of their own
+// that the old stream has not given. Otherwise it is nil.
+func (s *spool) successor(given []byte, isArchive bool) (*spool, error) {
 	if s.dropped || s.end-s.resumedAt > partBytes {
 		return nil, nil
 	}
@@ -29,7 +43,7 @@ func (s *spool) successor() (*spool, error) {
 		return nil, err
 	}
 	data, err := io.ReadAll(added)
-	if err != nil || !beginsText(data[:min(len(data), magicBytes)]) {
+	if err != nil || !beginsText(data[:min(len(data), magicBytes)]) || wasUnpacked(data, given, isArchive) {
 		return nil, err
 	}
 	stateDir := filepath.Dir(s.dir)
@@ -60,4 +74,42 @@ func beginsText(start []byte) bool {
 		}
 	}
 	return isPacked(start)
+}
+
+// wasUnpacked reports whether added bytes did go on with the old stream, so that its fault came later.
+func wasUnpacked(added, given []byte, isArchive bool) bool {
+	if isPacked(added) {
+		return bytes.Contains(given, sampleOf(added))
+	}
+	// An archive passes a file's bytes on as they are, and has zeros between its files.
+	return bytes.Contains(given, added) || isArchive && bytes.IndexByte(added, 0) >= 0
+}
+
+// sampleOf returns the first text in packed bytes.
+func sampleOf(packed []byte) []byte {
+	text, err := unpack(bytes.NewReader(packed), false, 0)
+	if err != nil {
+		return nil
+	}
+	sample, _ := io.ReadAll(io.LimitReader(text, sampleBytes)) // they may be cut short
+	return sample
+}
+
+// unlessNewText fails a resumed stream of UTF-16 or UTF-32 if this run's first bytes are something else. Its decoder would take anything.
+func unlessNewText(from *source, passed *restarts) io.Reader {
+	return readerFunc(func(p []byte) (int, error) {
+		first := from.resumed && !from.used
+		n, err := from.Read(p)
+		if first && passed.isWide && (isPlainLines(p[:n]) || decompressor(p[:n]) != nil && len(sampleOf(p[:n])) > 0) {
+			return 0, errNewText
+		}
+		return n, err
+	})
+}
+
+// isPlainLines reports whether bytes are UTF-8 with a newline, and lack the control bytes that most characters have in UTF-16.
+func isPlainLines(start []byte) bool {
+	lines := start[:bytes.LastIndexByte(start, '\n')+1]
+	return len(lines) >= max(minPlainBytes, minLineBytes*bytes.Count(lines, []byte("\n"))) && utf8.Valid(lines) &&
+		!bytes.ContainsFunc(start, func(r rune) bool { return r < ' ' && !strings.ContainsRune("\t\n\r\x1b", r) })
 }

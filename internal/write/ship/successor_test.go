@@ -1,28 +1,37 @@
 package ship
 
 import (
+	"archive/tar"
 	"bytes"
 	"compress/gzip"
 	"context"
+	"errors"
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/testing/known"
 )
+
+func unfinished(text []byte) []byte {
+	var packed bytes.Buffer
+	w := gzip.NewWriter(&packed)
+	_, _ = w.Write(text) // A buffer does not fail.
+	_ = w.Flush()
+	return packed.Bytes()
+}
 
 // A supervisor keeps the pipe, and restarts both the service and ship.
 func TestANewWritersTextIsReadAfterAStoppedRunsPackedStream(t *testing.T) {
-	unfinished := func(text []byte) []byte {
-		var packed bytes.Buffer
-		w := gzip.NewWriter(&packed)
-		_, _ = w.Write(text) // A buffer does not fail.
-		_ = w.Flush()
-		return packed.Bytes()
-	}
 	for name, packs := range map[string][2]func([]byte) []byte{
 		"gzip after unfinished gzip": {unfinished, gzipped},
 		"text after unfinished gzip": {unfinished, func(text []byte) []byte { return append([]byte("\n"), text...) }},
 		"text after gzip":            {gzipped, bytes.Clone},
+		"text after UTF-16":          {wide, bytes.Clone},
+		"gzip after UTF-16":          {wide, gzipped},
 		"UTF-16 after gzip":          {gzipped, wide},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -60,4 +69,87 @@ func TestANewWritersTextIsReadAfterAStoppedRunsPackedStream(t *testing.T) {
 			}
 		})
 	}
+}
+
+// resume runs on a pipe that holds the rest of a stream, after a run that died with its start.
+func (r *rig) resume(start, rest []byte) error {
+	r.leaveSpool(r.config.StateDir, r.pipeIn(string(rest)), bootID(), string(start))
+	_, err := Run(r.t.Context(), r.config)
+	return err
+}
+
+func TestAResumedStreamThatEndsBadlyIsNotRepeated(t *testing.T) {
+	archive := func(r *rig) (cutShort []byte, firstFileEnd int) {
+		var packed bytes.Buffer
+		w := tar.NewWriter(&packed)
+		for _, missing := range []int64{0, 5000} {
+			firstFileEnd = packed.Len()
+			text := r.randomLines(5000)
+			r.must(w.WriteHeader(&tar.Header{Name: "log", Size: int64(len(text)) + missing}))
+			_, err := w.Write(text)
+			r.must(err)
+		}
+		return packed.Bytes(), firstFileEnd
+	}
+	for name, stream := range map[string]func(r *rig) (start, rest []byte){
+		"gzip, cut short": func(r *rig) (_, _ []byte) {
+			return gzipped(r.randomLines(5000)), unfinished(r.randomLines(5000))
+		},
+		"gzip, with zeros after it": func(r *rig) (_, _ []byte) {
+			return gzipped(r.randomLines(5000)), append(gzipped(r.randomLines(5000)), make([]byte, 100)...)
+		},
+		"tar, resumed in its last file": func(r *rig) (_, _ []byte) {
+			all, _ := archive(r)
+			return all[:len(all)-2000], all[len(all)-2000:]
+		},
+		"tar, resumed between its files": func(r *rig) (_, _ []byte) {
+			all, at := archive(r)
+			return all[:at], all[at:]
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			_ = r.resume(stream(r)) // it reports the bad end
+			r.check()
+		})
+	}
+}
+
+func TestAResumedWideStreamGoesOnInAnyScript(t *testing.T) {
+	for _, text := range []string{"上上上上上上上上上上上上", "ЊЊЊЊЊЊЊЊЊЊЊЊ", "诟诟诟诟诟诟诟诟", "a line of plain letters\n"} {
+		from := &source{from: bytes.NewReader(wide([]byte(text))[2:]), resumed: true, stopped: new(atomic.Pointer[time.Time])}
+		if _, err := unlessNewText(from, &restarts{isWide: true}).Read(make([]byte, 100)); err != nil {
+			t.Errorf("%s: %v", text, err)
+		}
+	}
+}
+
+func TestTextAfterAnUnfinishedStreamAddsNoLines(t *testing.T) {
+	known.Bug(t, "bug-ship-garbles-text-after-unfinished-stream.md", func(t *testing.T) {
+		r := newRig(t)
+		start := unfinished(r.randomLines(20_000))
+		r.written = append(r.written, "new")
+		_ = r.resume(start, []byte(`{"message":"new"}`+"\n"))
+		r.checkInAnyOrder()
+	})
+}
+
+func TestAStopDoesNotTearALineWhoseWriterHasPaused(t *testing.T) {
+	known.Bug(t, "bug-stopped-ship-tears-paused-line.md", func(t *testing.T) {
+		r := newRig(t)
+		reader, writer, err := os.Pipe()
+		r.must(err)
+		defer reader.Close()
+		r.config.Inputs, r.config.Stdin, r.config.Join = []string{"-"}, reader, false
+		r.written = []string{"whole", "cut short"}
+		_, err = writer.WriteString("whole\ncut sho")
+		r.must(err)
+		stop := r.follow()
+		r.eventually("the first line arrives", func() bool { return len(r.store.Messages()) > 0 })
+		stop()
+		_, err = writer.WriteString("rt\n")
+		r.must(errors.Join(err, writer.Close()))
+		r.ship()
+		r.checkInAnyOrder()
+	})
 }

@@ -12,4 +12,7 @@ State: fixed
 
 **Cost.** Other times give other batch IDs. So a keyed request with such a time that is retried across the upgrade is stored twice, and never lost. If a delete names its earlier batches, it is [saved in that form](bug-far-time-retry-undoes-delete.md) instead. A JSON record that `ship` sends keeps such a time as a field.
 
+**What the first fix broke.** An independent tester showed that `[… 10:00:00 west]`, `Cet ID` and `US/Eastern region sync` moved a line by hours, so those are words again.
+A layout that names a place and goes on in lower case looks the same, and is read in `--time-zone`, as before.
+
 **Test.** `TestRareSpellings` and `TestAZoneOfSeveralPlacesIsNotedInALine` in `internal/write/intake/stamp`, and `TestARetryWithARareSpellingKeepsItsLinesAndItsDeletes` in `internal/write/intake`, with the IDs from before the fix.

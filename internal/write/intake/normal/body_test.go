@@ -73,8 +73,14 @@ func TestALevelOutranksABracketsFirstWord(t *testing.T) {
 		"[trace:abc] WARN slow":                    "level=WARN",
 		at + " [error: db] got INFO frame":         "level=error",
 		at + " [warn main] info: none":             "level=warn",
+		at + " [error 1234] TRACE /x":              "level=error",
 		at + " [error] INFO frame":                 "level=error",
 	})
+}
+
+func TestATimeIsReadAfterATagAndAPaddedLevel(t *testing.T) {
+	const message = "[trace:abc]  INFO 2020-01-01 00:00:00Z up"
+	intaketest.Expect(t, jsonLines, message, "2020-01-01T00:00:00Z|"+message+"|level=INFO")
 }
 
 func TestWhatFollowsLeadingPairs(t *testing.T) {
@@ -84,6 +90,8 @@ func TestWhatFollowsLeadingPairs(t *testing.T) {
 		"a=1 b=2 " + at + " ERROR boom":              "a=1|b=2|level=ERROR",
 		"a=1 lvl=info set a=2 level=debug ERROR":     "a=1|level=info|lvl=info",
 		`a=1 b=2 {"a":2,"c":"d e=3"}`:                "a=1|b=2|c=d e=3",
+		"a=1 b=2 0 FAIL 12 PASS":                     "a=1|b=2",
+		"a=1 msg=got ERROR from x level=info":        "a=1|level=info",
 		"a=1 b=2 no error in /x?c=3":                 "a=1|b=2",
 	})
 	intaketest.Expect(t, jsonLines, "a=1 b=2 due ts=2020-01-01T00:00:00Z", arrival+"|a=1 b=2 due ts=2020-01-01T00:00:00Z|a=1|b=2|ts=2020-01-01T00:00:00Z")
@@ -99,12 +107,14 @@ func TestAccessLayouts(t *testing.T) {
 		head + get + ` 500 12 {"a":1,"bytes":7}`:                                 "a=1|bytes=7|" + want,
 		`[GIN] 2027/01/05 - 10:00:00 | 500 |  1.2ms |  10.0.0.1 | GET      "/x"`: "method=GET|path=/x|status=500",
 		at + " | 500 | 200 | GET /x":                                             "",
+		at + " | 512 | GET /x returned 200":                                      "",
 		at + " | 500 | GET help":                                                 "",
 	})
 }
 
 func TestPythonsLevelNumbers(t *testing.T) {
 	f := expecter(t)
-	f(timed+`"level":40,"lineno":3,"msg":"m"}`, at+"|m|level=error|level_original=40|lineno=3")
+	f(timed+`"level":40,"lineno":3,"funcName":"f","msg":"m"}`, at+"|m|funcName=f|level=error|level_original=40|lineno=3")
+	f(timed+`"level":40,"lineno":3,"msg":"m"}`, at+"|m|level=warn|level_original=40|lineno=3")
 	f(timed+`"level":40,"lineno":3,"msg":"m","v":0}`, at+"|m|level=warn|level_original=40|lineno=3|v=0")
 }

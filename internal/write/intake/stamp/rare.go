@@ -43,7 +43,7 @@ func (r *reader) placeName() *time.Location {
 		n++
 	}
 	area, _, divided := strings.Cut(text[:n], "/")
-	if !divided || !slices.Contains(areas, area) || continuesName(r.s[r.i+n:]) {
+	if !divided || !slices.Contains(areas, area) || continuesName(r.s[r.i+n:]) || !r.whole && startsProse(r.s[r.i+n:]) {
 		return nil
 	}
 	place := loadPlace(text[:n])
@@ -51,6 +51,11 @@ func (r *reader) placeName() *time.Location {
 		r.i += n
 	}
 	return place
+}
+
+// startsProse reports whether a word in lower case follows.
+func startsProse(rest string) bool {
+	return len(rest) > 1 && rest[0] == ' ' && (rest[1]-'a' < 26 || rest[1] >= utf8.RuneSelf)
 }
 
 func loadPlace(name string) *time.Location {
@@ -89,6 +94,9 @@ func (r *reader) rareZone() (word string, minutes int, ok bool) {
 	if n < len("UTC") || !r.whole && !r.hasYear || rest != "" && isDigit(rest[0]) {
 		return "", 0, false
 	}
+	if !r.whole && word != string(upper[:n]) && (word != strings.ToLower(word) || word == "west" || word == "wet" || word == "est") {
+		return "", 0, false // These are words.
+	}
 	minutes, ok = zoneMinutes[string(upper[:n])]
 	if !ok {
 		minutes, ok = wordZones[word]
@@ -98,8 +106,7 @@ func (r *reader) rareZone() (word string, minutes int, ok bool) {
 	}
 	switch string(upper[:n]) {
 	case "UTC", "GMT", "CET", "CEST", "EET", "EEST":
-		inProse := len(rest) > 1 && rest[0] == ' ' && (rest[1]-'a' < 26 || rest[1] >= utf8.RuneSelf)
-		return word, minutes, r.whole || rest == "" || !inProse && strings.IndexByte(" \t])\",;|+-", rest[0]) >= 0
+		return word, minutes, r.whole || rest == "" || !startsProse(rest) && strings.IndexByte(" \t])\",;|+-", rest[0]) >= 0
 	}
 	beforePID := word == string(upper[:n]) && len(rest) > len(" [") && rest[:2] == " [" && isDigit(rest[2])
 	return word, minutes, r.whole || strings.HasPrefix(rest, "]") || beforePID

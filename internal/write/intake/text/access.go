@@ -87,9 +87,9 @@ func (r *Reader) readRequestColumn(text string) {
 	}
 	bar := strings.LastIndexByte(text, '|')
 	method, rest := cutWord(text[bar+1:])
-	path, _ := cutWord(rest)
+	path, rest := cutWord(rest)
 	path = strings.Trim(path, `"`)
-	if !slices.Contains(methods, method) || !strings.HasPrefix(path, "/") {
+	if !slices.Contains(methods, method) || !strings.HasPrefix(path, "/") || strings.TrimSpace(rest) != "" {
 		return
 	}
 	status, statuses := "", 0

@@ -1,6 +1,9 @@
 package text
 
-import "strings"
+import (
+	"cmp"
+	"strings"
+)
 
 // UsualLevel returns trace, debug, info, warn, error or fatal for a well-known
 // name of a level in any letter case, and "" for any other word.
@@ -119,10 +122,9 @@ func findLevel(text string, words int, afterTime bool) (string, int) {
 			return word, start
 		case first && (after == ':' || after == '\t') && before != '/',
 			leading && (after == ' ' || after == ',') && isPlainLevel(word):
-			if inBrackets { // [trace:abc] and [Error Handler] are tags, if a level follows.
-				if level, at := levelAfterBrackets(text, i); level != "" {
-					return level, at
-				}
+			// [trace:abc] and [Error Handler] are tags, if a level follows. [error 1234] is a level and a thread.
+			if inBrackets && (after == ':' || word != strings.ToLower(word)) {
+				word = cmp.Or(levelAfterBrackets(text, i), word)
 			}
 			return word, start
 		}
@@ -132,11 +134,11 @@ func findLevel(text string, words int, afterTime bool) (string, int) {
 }
 
 // levelAfterBrackets finds a level, in capitals or in brackets, straight after the brackets that are open at from and any that follow them.
-func levelAfterBrackets(text string, from int) (string, int) {
+func levelAfterBrackets(text string, from int) string {
 	for {
 		closed := strings.IndexByte(text[from:], ']')
 		if closed < 0 {
-			return "", 0
+			return ""
 		}
 		from += closed + 1
 		rest := strings.TrimLeft(text[from:], " \t-[")
@@ -146,10 +148,10 @@ func levelAfterBrackets(text string, from int) (string, int) {
 		}
 		word, after := rest[:n], rest[n:]
 		if IsLevel(word) && (isBracketed(text[:at], after) || word == strings.ToUpper(word) && (after == "" || afterCapitals[after[0]])) {
-			return word, at
+			return word
 		}
 		if text[at-1] != '[' {
-			return "", 0
+			return ""
 		}
 	}
 }

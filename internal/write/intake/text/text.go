@@ -186,6 +186,9 @@ func (r *Reader) ReadAside(aside string) *Line {
 	l := &r.line
 	*l = Line{Fields: l.Fields[:0], Body: aside}
 	r.readHead(aside)
+	if !l.Timed { // A word in capitals may be the rest of a value.
+		l.Level = ""
+	}
 	r.rest, l.Fields = "", l.Fields[:0] // A syslog file's tag does not stand here.
 	if !r.readObject(aside) && !r.readRequest(aside) {
 		r.readLoosePairs(aside)

@@ -11,7 +11,11 @@ State: open
 **What is fixed.** A gateway also counts a retention from any other copy that it meets, and from the time of the batch's earliest line. A copy from before the end of that does not serve a resend from after it,
 which goes to another shard. If every shard has a copy, it waits for the horizon to pass one that is older than the retention. The tester's case then keeps 120 of 120.
 
-**What is open.** Once the first copy has gone, the lines' time is all that is left of its arrival. So the lines can still go early, by at most the distance between the two. That is seconds for live logs, and up to a retention for an import.
+**What failed.** The first version put that new copy on the shard to which an outage diverts the batch. With the home down, a later resend took it for the first, and an import's 100 lines went within 9 s.
+An independent tester of restores found that. The copy now starts one shard further on.
+
+**What is open.** A resend whose home is down still meets such a copy on a cluster of two shards, or if other shards were down or have copies too. Its lines then go a retention after that copy arrived.
+Once the first copy has gone, the lines' time is all that is left of its arrival. So the lines can still go early, by at most the distance between the two. That is seconds for live logs, and up to a retention for an import.
 They are always kept for a whole retention from the resend in between.
 
 No rule can be exact there. The cluster is the same whether the request was first saved with that copy, and must keep that arrival, or was diverted earlier, and must arrive anew.
@@ -20,4 +24,4 @@ Renewing every resend would keep the lines in both cases. But it stores another 
 **Cost.** A resend that comes over a retention after its lines' time, but within one of their arrival, is kept for another retention, on a second shard. It waits if every other shard is down.
 On two shards, that [leaves none for a third send](bug-resends-use-up-a-small-cluster.md) while the horizon lags.
 
-**Test.** `internal/write/ingest/outlived_test.go`, and for what is open `TestACopyThatARetryMadeDoesNotServeWhateverItsLinesTimes`.
+**Test.** `internal/write/ingest/outlived_test.go`, and for what is open `TestACopyThatARetryMadeDoesNotServeWhateverItsLinesTimes` and `TestACopyThatARetryMadeDoesNotServeWhileTheHomeIsDown`.

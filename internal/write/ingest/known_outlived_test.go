@@ -59,3 +59,16 @@ func TestAThirdSendOfAnImportArrivesOnTwoShardsWhileTheHorizonLags(t *testing.T)
 		}
 	})
 }
+
+// The lines' time passed the retention just after their first arrival, so a resend soon after it made the stand-in's copy.
+func TestACopyThatARetryMadeDoesNotServeWhileTheHomeIsDown(t *testing.T) {
+	known.Bug(t, "bug-resend-after-diversion-goes-early.md", func(t *testing.T) {
+		s := resendDated(t, 2, 0, outlivedAt+retention/8-retention)
+		s.dead[1], s.dead[2] = true, true
+		s.wait(2 * divertAfter)
+		s.confirmAll(outlivedAt+retention/4, 4, 5)
+		if s.outcome == nil {
+			t.Error("the retry is acknowledged for a copy from within the first one's retention")
+		}
+	})
+}

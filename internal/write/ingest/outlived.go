@@ -50,7 +50,8 @@ func (r *Router) passOver(now time.Duration, f *flight, a *attempt, m *msg.Confi
 	if !slices.Contains(o.shards, f.write.Shard) {
 		o.shards = append(o.shards, f.write.Shard)
 	}
-	if standIn, ok := r.nextUp(now, firstStandIn(f, r.layout.Written()), o.shards...); ok {
+	// The first stand-in comes last. A later retry goes there if the home is down, and would take this copy for the first.
+	if standIn, ok := r.nextUp(now, firstStandIn(f, r.layout.Written())+1, o.shards...); ok {
 		r.divert(f, standIn)
 		return true
 	}

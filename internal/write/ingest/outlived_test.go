@@ -142,3 +142,30 @@ func TestACopyThatArrivedAnewServesBesideTheFirst(t *testing.T) {
 	s.confirmAll(resentAt-int64(time.Second), 4, 5)
 	s.expect(nil)
 }
+
+// A gateway that cannot ask the home would take that copy for the first.
+func TestARetryLeavesNoCopyWhereAnOutageWouldFindIt(t *testing.T) {
+	standIn := func(id byte, homeIsDown bool) line.ShardID {
+		s := resend(t, 2, 0)
+		m := s.router.layout
+		third := m.Shards[1]
+		third.ID = 2
+		m.Shards = append(m.Shards[:2:2], third)
+		s.router, s.dead[1], s.dead[2] = NewRouter(s, m), homeIsDown, homeIsDown
+		b := &line.Batch{Lines: 1, Arrival: resentAt}
+		b.ID[len(b.ID)-1] = id
+		s.router.Start(0, 10*time.Second, b, true, func(err error) { s.outcome = err })
+		if !homeIsDown {
+			s.confirmAll(outlivedAt, 1, 2, 3)
+		}
+		for s.inbox[4].write.Shard == 0 && s.router.InFlight() > 0 {
+			s.wait(TickEvery)
+		}
+		return s.inbox[4].write.Shard
+	}
+	for _, id := range []byte{3, 7, 9, 17} { // whose home is shard 0
+		if passedTo, divertedTo := standIn(id, false), standIn(id, true); passedTo == divertedTo {
+			t.Errorf("batch %d goes to shard %d in both cases", id, passedTo)
+		}
+	}
+}

@@ -35,4 +35,17 @@ A short load showed no clear difference. Six million plain lines went into three
 and 712, 768 and 625 after. Nodes peaked at 1,642 MiB before and 598 after. Merges that were left when the load ended are not counted.
 At a load average of 100 or more, `overload-ingest-gateways` served 105% and 69% of its capacity before, and 21%, 74% and 70% after. The last two ran beside the 69%. The 21% was not explained.
 
+**Ingest, before and after.** These cover this fix with all others between 5369d50 and bb2ecf4, which touch notices, HTTP/2 and the line parser.
+Each commit ran `GOMAXPROCS=8 go run ./tools/bench --targets protocols --shape plain --scale 0.15` three times, in turn, on a quiet 32-core AMD EPYC. So small a load may not show what piles saved.
+
+| CPU-µs a line | before | after |
+| --- | --- | --- |
+| JSON lines | 19.0, 15.9, 16.2 | 17.2, 16.3, 16.4 |
+| `_bulk` | 18.4, 15.3, 16.7 | 16.6, 16.9, 15.7 |
+| OTLP over gRPC | 18.7, 18.3, 16.7 | 18.1, 19.4, 17.6 |
+| RELP | 14.5, 14.0, 12.4 | 14.2, 14.9, 14.5 |
+| all nine protocols: CPU-seconds for the run | 84.6, 82.6, 82.3 | 79.0, 80.0, 78.8 |
+
+An independent tester ran `overload-ingest-gateways` in three pairs on a busy machine. It served 35, 103 and 113% of capacity before the piles went, and 34, 85 and 103% after.
+
 **Test.** `TestAFloodOfWideLinesKeepsANodeUnderAGibibyte` in `internal/storage/store` shows it. `TestAFloodOfWritesKeepsFewTablesInMemory` and the `overload-*` scenes guard the fix.

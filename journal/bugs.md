@@ -6,6 +6,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 ## Open
 
 - [A busy tail leaves out late lines around an outage or a loss, with a gap](bug-busy-tail-skips-late-lines.md)
+- [A capped rsyslog with a large backlog has RELP messages stored twice](bug-capped-rsyslog-blocked-in-a-write.md)
 - [After a crash loop of a whole shard, a busy tail goes on leaving out late lines](bug-crash-loop-blinds-a-tail.md)
 - [After a zone dies, shards stay on two copies for 15 minutes](bug-dead-zone-waits.md)
 - [Another backup of an earlier cluster brings back an expired secret that was deleted](bug-differing-backup-brings-back-a-secret.md)
@@ -19,18 +20,24 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A retry that comes over half a retention late can strand a shard needlessly](bug-late-retry-strands.md)
 - [Costly searches over many hours do not finish in 2 s](bug-long-searches-run-out-of-time.md)
 - [A retry of a request that an earlier release misread, or gave no key, can bring back a deleted line](bug-misread-request-undoes-delete.md)
+- [After a change of controller, `accept-loss` doubts a survivor that holds everything](bug-new-controller-doubts-a-whole-survivor.md)
+- [A node can take over 1 GiB in a flood of writes](bug-node-passes-a-gibibyte.md)
 - [On one shard, a retry after the retention waits for a lagging horizon, or its lines go early](bug-outlived-copy-has-nowhere-to-go.md)
 - [In overload, some searches are partial where they should be refused as busy](bug-overload-answers-partial.md)
 - [Some of other tools' habits are searched for as text, with no hint](bug-plain-looking-habits-get-no-hint.md)
 - [A retry is stored twice if the gateway that knows of its first try is out of reach](bug-refusal-is-out-of-reach.md)
 - [A restore leaves out lines that had expired, had come back, and were live at a delete](bug-renewed-lines-are-left-out.md)
+- [Repair can give a node more replicas than its disk will hold](bug-repair-fills-a-disk.md)
 - [A diverted request with old or future times goes early, if it is resent both before and after the retention](bug-resend-after-diversion-goes-early.md)
+- [On two shards, a third send of old lines waits for a lagging horizon, or goes early](bug-resends-use-up-a-small-cluster.md)
 - [A restart just after another node has died leaves their shards missing](bug-restart-beside-dead-peer.md)
 - [Lines that are restored while senders write stay for up to twice the retention](bug-restored-lines-outlive-retention.md)
 - [Two recoveries of control from one old map can give two nodes one ID](bug-second-recovery-reuses-an-id.md)
+- [A new writer's text after an unfinished packed stream adds garbled lines](bug-ship-garbles-text-after-unfinished-stream.md)
 - [`ship` loses a crash loop's lines under `copytruncate`](bug-ship-loses-refilled-crash-loop.md)
 - [`ship` loses lines if a log is rotated and its directory renamed before it looks](bug-ship-loses-rotation-in-renamed-directory.md)
 - [A gateway that is short of processors or network passes its deadline](bug-starved-gateway-is-late.md)
+- [A stop tears a pipe's line if its writer pauses inside it](bug-stopped-ship-tears-paused-line.md)
 - [A tail shows a line again, when a growth that a loss had missed comes back](bug-tail-repeats-a-stray.md)
 - [Beside a sender whose clock is ahead, a tail leaves out lines that are on time, with a gap](bug-tail-skips-beside-wrong-clock.md)
 - [A line that only a stopped node has outlives a delete](bug-unconfirmed-line-outlives-a-delete.md)
@@ -48,7 +55,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [If most nodes' clocks are wrong, "the last 30 minutes" are other minutes](bug-most-clocks-wrong.md)
 - [Two old disks revive an ended epoch, whose answers are complete without newer lines](bug-old-disks-revive-an-epoch.md)
 - [A shard that has shrunk to two is missing while either is away](bug-pair-needs-both.md)
-- [Repair can give a node more replicas than its disk will hold](bug-repair-fills-a-disk.md)
 - [A request with no key is stored twice if its reply is lost](bug-retry-after-a-lost-reply.md)
 - [Two disks that go back unseen give a complete answer without saved lines](bug-rollback-without-witness.md)
 - [`ship` repeats a copy that leaves the same files as new lines would](bug-ship-cannot-tell-some-copies.md)
@@ -169,7 +175,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A disk that is mounted under a running node has its log overwritten](bug-mount-over-a-running-node.md)
 - [A failure during a move leaves two replicas on one machine, which acknowledges alone](bug-move-shares-a-machine.md)
 - [Times with a named zone or "p.m." are stored hours off](bug-named-zones-are-ignored.md)
-- [A node can take over 1 GiB in a flood of writes](bug-node-passes-a-gibibyte.md)
 - [A message that is a list of numbers is stored as letters](bug-number-list-becomes-letters.md)
 - [Odd requests are confirmed, though their lines were dropped or changed](bug-odd-requests-confirmed-changed.md)
 - [After a delete, the backup command of 0.1.0 makes backups that nothing can restore](bug-old-backup-command-ignores-deletes.md)
@@ -249,6 +254,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Legal searches made nodes and gateways run out of memory](bug-searches-fill-memory.md)
 - [A lost disk that is put back doubles a count for good, if the shard has had another loss since the growth](bug-second-loss-hides-strays.md)
 - [An accepted loss is undone by an earlier one that control has missed, if its clock has gone back](bug-second-loss-on-an-earlier-clock.md)
+- [A second restore says that lines' age counts from it, though they go at the first one's time](bug-second-restore-claims-a-new-age.md)
 - [A second restore into a new cluster brings back an expired secret that was deleted](bug-second-restore-forgets-a-delete.md)
 - [Only the first part of a body is stored, under a success reply](bug-second-stream-dropped.md)
 - [One sender gets two shares by using two ports](bug-sender-has-two-names.md)
@@ -308,10 +314,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` repeats the logs of a directory that is replaced by its copy, if the old one is kept](bug-ship-repeats-moved-directory.md)
 - [`ship` repeats a log that is copied onto an older file](bug-ship-repeats-overwritten-copy.md)
 - [`ship` repeats a generation that is unpacked under another name before its archive is read](bug-ship-repeats-renamed-unpacked-copy.md)
+- [`ship` repeats a resumed gzip or tar stream that ends badly](bug-ship-repeats-resumed-stream.md)
 - [`ship` repeats a generation of a small archive that is half written when it starts](bug-ship-repeats-small-half-written-archive.md)
 - [`ship` repeats a backup that was made while it was stopped](bug-ship-repeats-unseen-backup.md)
 - [`ship` sends a whole log again after the log lost its unsynced end](bug-ship-resends-after-power-loss.md)
 - [`ship --follow` sends a whole log again each time that rsync updates it](bug-ship-resends-rsynced-file.md)
+- [`ship` sends copies that it had rightly skipped](bug-ship-resends-skipped-copies.md)
 - [`ship` skips a small file that is added to a tar archive](bug-ship-skips-appended-tar-member.md)
 - [`ship` skips a file because it begins or ends like one that it has sent](bug-ship-skips-files-that-begin-alike.md)
 - [`ship` never sends a file that it had seen but not read, once that file rotates](bug-ship-skips-unread-rotated.md)

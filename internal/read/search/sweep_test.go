@@ -41,8 +41,8 @@ func saveLongValues(r *rig) (lines int) {
 	return lines
 }
 
+// It runs alone. Each node queues 13 large counts, and whatever the timeout, a shard that waits 15 s for its turn is given up.
 func TestASweepRanksMoreValuesThanFitInMemory(t *testing.T) {
-	t.Parallel()
 	r := newRig(t, rigConfig{shards: 40})
 	lines := saveLongValues(r)
 	for _, step := range []string{"", "1s"} {

@@ -17,4 +17,7 @@ The first rule for UTF-16 took a run of 上, whose bytes are a newline and `N`, 
 
 **Cost.** New text after an unfinished stream can add [garbled lines](bug-ship-garbles-text-after-unfinished-stream.md). After UTF-16, a first read with under 16 bytes of whole lines, or in another encoding, is still [taken for the rest](bug-ship-joins-writers-of-kept-pipe.md).
 
+**A later slip.** The check against repeats took packed bytes that gave no text yet for text that had been sent, and so lost a writer that sends gzip's header apart. An independent tester found it
+(`TestPackedBytesThatGiveNoTextYetAreANewStream`). Such a writer after UTF-16 is still misread.
+
 **Test.** `TestANewWritersTextIsReadAfterAStoppedRunsPackedStream` and `TestAResumedWideStreamGoesOnInAnyScript` in `internal/write/ship`.

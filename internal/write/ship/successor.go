@@ -79,7 +79,8 @@ func beginsText(start []byte) bool {
 // wasUnpacked reports whether added bytes did go on with the old stream, so that its fault came later.
 func wasUnpacked(added, given []byte, isArchive bool) bool {
 	if isPacked(added) {
-		return bytes.Contains(given, sampleOf(added))
+		sample := sampleOf(added)
+		return len(sample) > 0 && bytes.Contains(given, sample)
 	}
 	// An archive passes a file's bytes on as they are, and has zeros between its files.
 	return bytes.Contains(given, added) || isArchive && bytes.IndexByte(added, 0) >= 0

@@ -71,6 +71,14 @@ func TestANewWritersTextIsReadAfterAStoppedRunsPackedStream(t *testing.T) {
 	}
 }
 
+// A writer's first read may be only gzip's header, or part of a block.
+func TestPackedBytesThatGiveNoTextYetAreANewStream(t *testing.T) {
+	const headerBytes = 10
+	if wasUnpacked(gzipped([]byte("new\n"))[:headerBytes], []byte("old\n"), false) {
+		t.Error("a header alone was taken for text that has been sent")
+	}
+}
+
 // resume runs on a pipe that holds the rest of a stream, after a run that died with its start.
 func (r *rig) resume(start, rest []byte) error {
 	r.leaveSpool(r.config.StateDir, r.pipeIn(string(rest)), bootID(), string(start))

@@ -108,6 +108,7 @@ func TestAccessLayouts(t *testing.T) {
 		`[GIN] 2027/01/05 - 10:00:00 | 500 |  1.2ms |  10.0.0.1 | GET      "/x"`: "method=GET|path=/x|status=500",
 		at + " | 500 | 200 | GET /x":                                             "",
 		at + " | 512 | GET /x returned 200":                                      "",
+		at + " | 512 | GET /x":                                                   "",
 		at + " | 500 | GET help":                                                 "",
 	})
 }
@@ -115,6 +116,7 @@ func TestAccessLayouts(t *testing.T) {
 func TestPythonsLevelNumbers(t *testing.T) {
 	f := expecter(t)
 	f(timed+`"level":40,"lineno":3,"funcName":"f","msg":"m"}`, at+"|m|funcName=f|level=error|level_original=40|lineno=3")
+	f(timed+`"level":40,"pathname":"/a","msg":"m"}`, at+"|m|level=warn|level_original=40|pathname=/a")
 	f(timed+`"level":40,"lineno":3,"msg":"m"}`, at+"|m|level=warn|level_original=40|lineno=3")
 	f(timed+`"level":40,"lineno":3,"msg":"m","v":0}`, at+"|m|level=warn|level_original=40|lineno=3|v=0")
 }

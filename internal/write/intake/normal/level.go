@@ -50,7 +50,7 @@ func numberedLevel(name, value string, fields []line.Field) string {
 		return text.LetterLevel(value[0]) // MongoDB's debug levels are D1 to D5.
 	case has("short_message", "facility", "SYSLOG_FACILITY", "syslogfacility", "facility_label"):
 		return onScale(syslogScale, value, 1)
-	case name == "level" && (has("pathname", "processName") || has("lineno") && has("funcName")) && has("msg") && !has("v", "levelno") && (!has("pid") || !has("hostname")):
+	case name == "level" && has("lineno") && has("funcName") && has("msg") && !has("v", "levelno") && (!has("pid") || !has("hostname")):
 		return onScale(pythonScale, value, 10) // These are the names in Python's own record.
 	case name == "level" && (has("msg", "v") || has("pid") && has("hostname")) && !has("levelno"):
 		return onScale(bunyanScale, value, 10)

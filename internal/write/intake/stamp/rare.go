@@ -43,7 +43,7 @@ func (r *reader) placeName() *time.Location {
 		n++
 	}
 	area, _, divided := strings.Cut(text[:n], "/")
-	if !divided || !slices.Contains(areas, area) || continuesName(r.s[r.i+n:]) || !r.whole && startsProse(r.s[r.i+n:]) {
+	if !divided || !slices.Contains(areas, area) || continuesName(r.s[r.i+n:]) || !r.whole && (startsProse(r.s[r.i+n:]) || strings.HasPrefix(r.s[r.i+n:], ":")) {
 		return nil
 	}
 	place := loadPlace(text[:n])

@@ -88,10 +88,10 @@ func (r *Reader) readRequestColumn(text string) {
 	bar := strings.LastIndexByte(text, '|')
 	method, rest := cutWord(text[bar+1:])
 	path, rest := cutWord(rest)
-	path = strings.Trim(path, `"`)
-	if !slices.Contains(methods, method) || !strings.HasPrefix(path, "/") || strings.TrimSpace(rest) != "" {
+	if !slices.Contains(methods, method) || !strings.HasPrefix(path, `"/`) || strings.TrimSpace(rest) != "" {
 		return
 	}
+	path = strings.Trim(path, `"`)
 	status, statuses := "", 0
 	for column := range strings.SplitSeq(text[:bar], "|") {
 		column = strings.TrimSpace(column)

@@ -38,7 +38,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` loses lines if a log is rotated and its directory renamed before it looks](bug-ship-loses-rotation-in-renamed-directory.md)
 - [A gateway that is short of processors or network passes its deadline](bug-starved-gateway-is-late.md)
 - [A stop tears a pipe's line if its writer pauses inside it](bug-stopped-ship-tears-paused-line.md)
-- [A tail shows a line again, when a growth that a loss had missed comes back](bug-tail-repeats-a-stray.md)
 - [Beside a sender whose clock is ahead, a tail leaves out lines that are on time, with a gap](bug-tail-skips-beside-wrong-clock.md)
 - [A line that only a stopped node has outlives a delete](bug-unconfirmed-line-outlives-a-delete.md)
 - [A node that reaches control but not its peers is never replaced](bug-unreachable-node-is-kept.md)
@@ -370,6 +369,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`tail --newest` prints nothing and exits 0 while a shard is down](bug-tail-exits-0-without-backlog.md)
 - [A tail that is one million lines behind skips them all](bug-tail-gap-under-two-million.md)
 - [A resumed tail skips expired lines with no gap](bug-tail-misses-expired.md)
+- [A tail shows a line again, when a growth that a loss had missed comes back](bug-tail-repeats-a-stray.md)
 - [A busy tail repeats a line when the only node that had it returns](bug-tail-repeats-after-node-returns.md)
 - [A tail shows a line twice if it is saved again after it was deleted](bug-tail-repeats-resaved.md)
 - [A tail repeats a line that was dated ahead, expired, and was sent again](bug-tail-repeats-resent-ahead.md)

@@ -82,6 +82,14 @@ type Strays struct {
 
 // Strays returns the rule for every shard, with Shard yet to be set. All must apply it, so that the copies of a batch agree on its home.
 func (m *Map) Strays() Strays {
+	if s := m.StraysEver(); m.Horizon-int64(m.Retention) <= s.Until {
+		return s
+	}
+	return Strays{}
+}
+
+// StraysEver is Strays, and goes on once they have all expired.
+func (m *Map) StraysEver() Strays {
 	if len(m.Growths) == 0 {
 		return Strays{}
 	}
@@ -92,7 +100,7 @@ func (m *Map) Strays() Strays {
 			until = math.MaxInt64
 		}
 	}
-	if until == 0 || m.Horizon-int64(m.Retention) > until {
+	if until == 0 {
 		return Strays{}
 	}
 	return Strays{Until: until, Growths: m.openGrowths()}
@@ -101,15 +109,31 @@ func (m *Map) Strays() Strays {
 // Rehome corrects a stray's Home and Diverted. An unkeyed batch may pass for one, which only makes a count ask a shard that lacks it.
 func (s *Strays) Rehome(b *line.Batch) {
 	// Copies differ in their arrivals, so the timestamp settles all that it can.
-	if min(b.MinTime, b.Arrival) > s.Until || len(s.Growths) == 0 {
+	if min(b.MinTime, b.Arrival) > s.Until {
 		return
 	}
-	homes, _ := (&Map{Growths: s.Growths}).HomesFor(b.MinTime)
-	hadHomeBefore := func(g Growth) bool { return 0 < g.Before && g.Before < homes && b.Home == Home(b.ID, g.Before) }
-	if slices.ContainsFunc(s.Growths, hadHomeBefore) {
-		b.Home = Home(b.ID, homes)
+	if homes := s.Homes(b.BatchRef); slices.Contains(homes, b.Home) && b.Home != homes[0] {
+		b.Home = homes[0]
 		b.Diverted = b.Home != s.Shard
 	}
+}
+
+// Homes returns a keyed batch's true home, and then the others that a map without some growth would give it.
+// It returns none if the batch's time lies before every growth.
+func (s *Strays) Homes(b line.BatchRef) (homes []line.ShardID) {
+	shards, _ := (&Map{Growths: s.Growths}).HomesFor(b.MinTime)
+	for _, g := range s.Growths {
+		if g.Before <= 0 || g.Before >= shards {
+			continue
+		}
+		if homes == nil {
+			homes = append(homes, Home(b.ID, shards))
+		}
+		if former := Home(b.ID, g.Before); !slices.Contains(homes, former) {
+			homes = append(homes, former)
+		}
+	}
+	return homes
 }
 
 // Walk implements pb.Walker.

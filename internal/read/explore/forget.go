@@ -30,10 +30,19 @@ func wasShown(f msg.Forgotten) bool { return f.Kind == msg.ShownPast || f.Kind =
 
 // mayHaveExpired reports whether a batch could be one that was shown and forgotten, and that had arrived before the horizon.
 func (p *progress) mayHaveExpired(shard line.ShardID, b *msg.TailedBatch, horizon int64) bool {
-	return p.began < horizon && slices.ContainsFunc(p.shards[p.homeOf(shard, b)].forgotten, func(f msg.Forgotten) bool {
-		return wasShown(f) && f.Covers(b) && b.Time-1<<f.Lead < horizon
-	})
+	if p.began >= horizon {
+		return false
+	}
+	for _, f := range p.spansOf(shard, b) {
+		if earliestArrival(f, b) < horizon {
+			return true
+		}
+	}
+	return false
 }
+
+// earliestArrival bounds when a copy of b had arrived, if it is in f.
+func earliestArrival(f msg.Forgotten, b *msg.TailedBatch) int64 { return b.Time - 1<<f.Lead }
 
 // settle notes that a live log has long held some prefixes, of which the first is its own.
 // From now on their batches are known by that one.

@@ -30,15 +30,14 @@ func (p *progress) needsInquiry(reply shardReply) bool {
 }
 
 // placesOf returns where the tail may have read one of a reply's batches before, if it no longer lists it.
-// The replica has already ruled out its own shard, unless one of the two copies was diverted.
+// The replica has already ruled out its own shard, unless one of the two copies was diverted or had another home.
 func (p *progress) placesOf(reply shardReply, b *msg.TailedBatch) (places []place) {
-	home, onStandIns := p.homeOf(reply.shard, b), false
-	for _, f := range p.shards[home].forgotten {
+	onStandIns := false
+	for home, f := range p.spansOf(reply.shard, b) {
 		switch {
-		case !wasShown(f) || !f.Covers(b):
 		case f.Diverted:
 			onStandIns = true
-		case b.Diverted:
+		case b.Diverted || home != reply.shard:
 			places = append(places, place{home, f.In})
 		}
 	}
@@ -87,7 +86,7 @@ func newInquiry(p *progress, replies []shardReply) *inquiry {
 	for _, reply := range replies {
 		for i := range reply.Batches {
 			b := &reply.Batches[i]
-			if !listed.of(&p.shards[p.homeOf(reply.shard, b)])[tagOf(b.ID)] {
+			if !p.lists(listed, reply.shard, b) {
 				q.doubts[b] = &doubt{reply: reply, batch: b}
 				q.waiting = append(q.waiting, q.doubts[b])
 			}

@@ -42,7 +42,9 @@ type progress struct {
 	began int64
 	// begun lists the batches of which only the first parts have been passed. They are in no shard's shown.
 	begun []msg.BegunBatch
-	seen  seen // not part of the cursor
+	// seen and strays are not part of the cursor.
+	seen   seen
+	strays shardmap.Strays
 }
 
 type shardProgress struct {
@@ -131,7 +133,7 @@ func (p *progress) advance(shard line.ShardID, m *msg.Tailed, now int64, q *inqu
 			if listed.of(s)[shown.tag] {
 				continue
 			}
-		case !p.takePart(&b), listed.of(home)[shown.tag]:
+		case !p.takePart(&b), p.lists(listed, shard, &b):
 			continue
 		case p.mayHaveExpired(shard, &b, m.Horizon):
 			gap = gapResent // a log takes a batch again once it has expired
@@ -164,14 +166,6 @@ func (p *progress) advance(shard line.ShardID, m *msg.Tailed, now int64, q *inqu
 		s.adopt(m.Held, now)
 	}
 	return show, gap, m.More
-}
-
-// homeOf returns the shard that lists a batch which was met on another, or on the same.
-func (p *progress) homeOf(met line.ShardID, b *msg.TailedBatch) line.ShardID {
-	if b.Diverted && int(b.Home) < len(p.shards) {
-		return b.Home
-	}
-	return met
 }
 
 // catchUp notes how far a reply has brought the tail. It returns the reason for a gap if lines may have

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 	"github.com/shardlight/shardlight/internal/storage/store"
@@ -83,10 +84,11 @@ type world struct {
 	query  string
 	parked parkedMatches
 	// The nodes' clock moves by tick at each reading, and steps counts the readings of the last round.
-	tick  time.Duration
-	steps int
-	last  *msg.Tailed
-	loss  msg.Loss
+	tick   time.Duration
+	steps  int
+	last   *msg.Tailed
+	loss   msg.Loss
+	strays shardmap.Strays
 	// away has the replicas that answer no inquiry.
 	away map[*fakeReplica]bool
 	// takeLines, if set, replaces the check that each batch shows once, with one line.
@@ -193,6 +195,7 @@ func (w *world) round(shard line.ShardID, r *fakeReplica, credit int, lastResort
 	request.Shard, request.LastResort, request.Budget = shard, lastResort, roundTimeout
 	w.progress, err = parseCursor(w.progress.cursor(worldQuery), worldQuery)
 	w.check(err)
+	w.progress.strays = w.strays
 	w.progress.request(shard, request)
 	snapshot, err := r.Snapshot()
 	w.check(err)

@@ -151,6 +151,7 @@ func pollInterval(tails int64, shards int) time.Duration {
 func (t *tail) renew(budget scatter.Budget) {
 	t.call.Renew(budget)
 	t.call.Fanout.Learn(t.told)
+	t.progress.strays = t.call.Strays()
 	t.progress.extend(t.call.Shards, t.begun)
 	t.shards = append(t.shards, make([]tailShard, t.call.Shards-len(t.shards))...)
 	t.call.Fanout.Use(t)

@@ -12,6 +12,7 @@ import (
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/base/fair"
 	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/read/admit"
 	"github.com/shardlight/shardlight/internal/read/fanout"
 	"github.com/shardlight/shardlight/internal/read/scatter"
@@ -166,6 +167,9 @@ func (c *Call) Renew(budget scatter.Budget) {
 	c.Shards = c.service.cluster.Map().Searched()
 	c.Fanout = c.service.cluster.Start(c.r.Context(), c.Shards, budget, false)
 }
+
+// Strays is the present map's StraysEver.
+func (c *Call) Strays() shardmap.Strays { return c.service.cluster.Map().StraysEver() }
 
 // Wait is Fanout.Wait, and meanwhile sends lines that have waited too long.
 func (c *Call) Wait(until scatter.Time) error {

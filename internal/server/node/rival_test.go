@@ -13,7 +13,6 @@ import (
 	"github.com/shardlight/shardlight/internal/cluster/agent"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
-	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 // loseAAndB gives up a and b, which are stopped. Their maps have a change that control never hears of, as if it had lost its state.
@@ -143,25 +142,23 @@ func TestAGrowthThatALossMissedCountsNoRetryTwice(t *testing.T) {
 }
 
 func TestATailShowsNoStrayAgain(t *testing.T) {
-	known.Bug(t, "bug-tail-repeats-a-stray.md", func(t *testing.T) {
-		s := startShard(t)
-		s.missGrowth()
-		cursor, shown := s.tailRound("").Cursor, 0
-		sendAndFollow := func() {
-			for i := range 30 {
-				s.Ingest(client.IngestRequest{Body: fmt.Appendf(nil, `{"time":%q,"message":"keyed"}`, client.Time(s.start)), Key: fmt.Sprint("keyed ", i)})
-			}
-			for range 5 {
-				round := s.tailRound(cursor)
-				cursor = round.Cursor
-				shown += len(slices.DeleteFunc(round.Lines, func(l api.Line) bool { return l.Message != "keyed" }))
-			}
+	s := startShard(t)
+	s.missGrowth()
+	cursor, shown := s.tailRound("").Cursor, 0
+	sendAndFollow := func() {
+		for i := range 30 {
+			s.Ingest(client.IngestRequest{Body: fmt.Appendf(nil, `{"time":%q,"message":"keyed"}`, client.Time(s.start)), Key: fmt.Sprint("keyed ", i)})
 		}
-		sendAndFollow()
-		s.bringGrowthBack()
-		sendAndFollow()
-		if shown > 30 {
-			t.Errorf("the tail showed %d lines of 30", shown)
+		for range 5 {
+			round := s.tailRound(cursor)
+			cursor = round.Cursor
+			shown += len(slices.DeleteFunc(round.Lines, func(l api.Line) bool { return l.Message != "keyed" }))
 		}
-	})
+	}
+	sendAndFollow()
+	s.bringGrowthBack()
+	sendAndFollow()
+	if shown != 30 {
+		t.Errorf("the tail showed %d lines of 30", shown)
+	}
 }

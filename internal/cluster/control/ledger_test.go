@@ -99,6 +99,7 @@ func (l *ledger) underLoad(do func()) {
 func start(t *testing.T, options clustertest.Options) (*clustertest.Cluster, *ledger) {
 	t.Parallel()
 	options.Env = append(options.Env, "SHARDLIGHT_REPLACE_AFTER=4s")
+	options.InMemory = true // or 4 s of slow fsyncs would move replicas
 	c := clustertest.Start(t, options)
 	l := &ledger{t: t, client: c.Client()}
 	l.check()

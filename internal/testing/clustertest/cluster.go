@@ -41,6 +41,9 @@ type Options struct {
 	Env []string
 	// Restart lets "up" restart members. By default that is left to the test.
 	Restart bool
+	// InMemory keeps the members' directories off the disk. Control moves replicas
+	// away from slow fsyncs, so a test that expects them to stay needs this.
+	InMemory bool
 }
 
 // Cluster is a running "shardlight up".
@@ -59,7 +62,7 @@ type Cluster struct {
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	options.Nodes, options.Gateways = cmp.Or(options.Nodes, 3), cmp.Or(options.Gateways, 1)
-	c := &Cluster{Dir: filepath.Join(t.TempDir(), "cluster"), t: t, options: options}
+	c := &Cluster{Dir: filepath.Join(dataDir(t, options.InMemory), "cluster"), t: t, options: options}
 	args := []string{
 		"up", "--dir", c.Dir, "--base-port", strconv.Itoa(Ports(t, local.Ports(options.Nodes, options.Gateways))),
 		"--nodes", strconv.Itoa(options.Nodes), "--gateways", strconv.Itoa(options.Gateways),
@@ -133,7 +136,7 @@ func (c *Cluster) Member(name string) *Member {
 // NewNode returns one more node for the cluster, which the caller may Start.
 func (c *Cluster) NewNode(name string, args ...string) *Member {
 	c.t.Helper()
-	m := NewMember(c.t, name)
+	m := newMemberIn(c.t, dataDir(c.t, c.options.InMemory), name)
 	m.Argv = slices.Concat(m.Argv, []string{
 		"node", "--name", name, "--machine", name, "--zone", "z0", "--dir", m.Dir,
 		"--listen", Address(Ports(c.t, 2)), "--control", c.Controls[0].Flag("--control"),

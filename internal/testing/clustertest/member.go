@@ -27,7 +27,11 @@ type Member struct {
 // started. Dir is a fresh directory, for the caller to add to Argv if needed.
 func NewMember(t testing.TB, name string, args ...string) *Member {
 	t.Helper()
-	dir := t.TempDir()
+	return newMemberIn(t, t.TempDir(), name, args...)
+}
+
+func newMemberIn(t testing.TB, dir, name string, args ...string) *Member {
+	t.Helper()
 	return adoptMember(t, &local.Member{
 		Name: name, Dir: filepath.Join(dir, name), Log: filepath.Join(dir, name+".log"), Argv: append([]string{Binary(t)}, args...),
 	})

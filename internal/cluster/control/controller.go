@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/cluster/placement"
@@ -30,6 +31,7 @@ type controller struct {
 	member *Member
 	etcd   *etcd
 	done   chan struct{}
+	sure   atomic.Bool // as in msg.Standing
 
 	mu       sync.Mutex
 	current  *shardmap.Map // the committed map; nil before creation
@@ -51,6 +53,8 @@ type controller struct {
 	recoveredAt time.Duration
 	// heardMost is set once this controller has heard most of the nodes at one time.
 	heardMost bool
+	// vouchedFor is set once most control members have been witnesses that its map lacks no delete.
+	vouchedFor bool
 	// caughtUpWith has the nodes that this controller has heard, at a time when they knew no more than it did.
 	caughtUpWith map[shardmap.NodeID]bool
 }

@@ -30,6 +30,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/auth/creds"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
 const (
@@ -58,6 +59,8 @@ type etcd struct {
 	closePort func()
 	// stalled is set for good once etcd has met a full disk.
 	stalled atomic.Bool
+	// testimony is nil until the member is a witness.
+	testimony atomic.Pointer[msg.Testimony]
 }
 
 func (m *Member) startEtcd(d decision) (_ *etcd, err error) {

@@ -25,6 +25,8 @@ type decision struct {
 	why      string       // for wait
 	// everyone is set if all the members answered.
 	everyone []msg.Standing
+	// answers are those that came, this member's own included.
+	answers []msg.Standing
 }
 
 // decide chooses a member's way in, given the others that answered and how many

@@ -92,6 +92,11 @@ func (m *Member) look(ctx context.Context) (decision, error) {
 		return decision{}, fmt.Errorf("--control must list this member too, and it is not among those that answered: %w", errors.Join(failures...))
 	}
 	d := decide(self, others, len(m.env.Control))
+	for _, s := range answers {
+		if s != nil {
+			d.answers = append(d.answers, *s)
+		}
+	}
 	if len(others)+1 == len(m.env.Control) {
 		d.everyone = append(others, self)
 	}
@@ -129,6 +134,12 @@ func (m *Member) checkedStanding() *msg.Standing {
 		s.EtcdID, s.Voting = uint64(e.Server.MemberID()), e.voting() && m.hasData()
 		s.Claims = e.leading()
 		s.Leading = s.Claims && e.confirmQuorum(m.ctx) == nil
+		if testimony := e.testimony.Load(); testimony != nil {
+			s.Testimony = *testimony
+		}
+	}
+	if c := m.controller.Load(); c != nil {
+		s.Sure = c.sure.Load()
 	}
 	return &s
 }
@@ -259,6 +270,7 @@ func (m *Member) watchOthers(ctx context.Context, e *etcd) error {
 		// A learner never times out, so it goes on naming a leader that is long gone.
 		if e.leading() || d.entry == rejoin && d.leader.EtcdID == uint64(e.Server.Leader()) {
 			leaderless = 0
+			m.bearWitness(ctx, e, d)
 			if err := m.followMap(ctx, e); err != nil {
 				return err
 			}

@@ -81,9 +81,9 @@ func (c *controller) isBehind() bool {
 	return false
 }
 
-// mayHaveForgotten reports whether some member, heard or not, could know of a change that control's map lacks.
+// mayHaveForgotten reports whether some member, heard or not, could know of a delete that control's map lacks.
 func (c *controller) mayHaveForgotten() bool {
-	return c.current == nil || !c.heardMost || c.isBehind() || len(c.current.Unheard()) > 0
+	return c.current == nil || c.offered != nil || !c.heardMost && !c.vouchedFor || c.isBehind() || len(c.current.Unheard()) > 0
 }
 
 // endRecovery gives up on the nodes that have not reported.

@@ -50,6 +50,17 @@ type Standing struct {
 	EtcdID uint64
 	// Release is the version of the member's program.
 	Release string
+	// Sure means that it is the controller, and has no reason to think that control has forgotten a delete.
+	Sure      bool
+	Testimony Testimony
+}
+
+// Testimony is what a control member remembers, if its etcd has run without a break since it followed a controller that was sure.
+type Testimony struct {
+	// Term is the last of etcd's terms that it has taken part in, or 0 if it has nothing to tell.
+	Term uint64
+	// Deletions is the most deletes that it had known of by then.
+	Deletions int
 }
 
 func (*Standing) Kind() Kind { return 81 }
@@ -63,6 +74,9 @@ func (m *Standing) Walk(c *pb.Codec) {
 	pb.Uint(c, 7, &m.EtcdID)
 	pb.Bool(c, 8, &m.Claims)
 	pb.String(c, 9, &m.Release)
+	pb.Bool(c, 10, &m.Sure)
+	pb.Uint(c, 11, &m.Testimony.Term)
+	pb.Uint(c, 12, &m.Testimony.Deletions)
 }
 
 // Rejoin asks the leader to forget the member and add it again as a learner.

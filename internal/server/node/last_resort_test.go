@@ -1,11 +1,16 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/client"
+	"github.com/shardlight/shardlight/internal/cluster/diagnose"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
 )
 
@@ -41,14 +46,64 @@ func TestAControlThatRecoversFromThoseMembersLetsNoDeletedLineShow(t *testing.T)
 	}
 	s.c.Start()
 	apart.Start()
+	awaitControl(t, apart)
+	s.expectNoLine(apart.Client(), "line")
+}
+
+func awaitControl(t *testing.T, gateway *clustertest.Member) {
+	t.Helper()
 	clustertest.Eventually(t, "the gateway to reach control", func() error {
-		status, err := apart.Client().Cluster(t.Context())
+		status, err := gateway.Client().Cluster(t.Context())
 		if err == nil && (status.Controller == "" || len(status.Nodes) == 0) {
 			return fmt.Errorf("got %+v", status)
 		}
 		return err
 	})
+}
+
+// The third control member runs throughout, but is paused during the delete.
+func TestAControlOnOldDisksLetsNoDeletedLineShow(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Nodes: 3, Shards: 1, Gateways: 2})
+	s := &shard{Cluster: c, t: t, a: c.Nodes[0], b: c.Nodes[1], c: c.Nodes[2], start: time.Now().Add(-20 * time.Minute)}
+	s.save(100)
+	s.c.Stop()
+	s.restart(s.c)
+	s.awaitWitnesses()
+	controller := c.Member(s.WaitFor("control to settle", diagnose.Settled).Controller)
+	others := slices.DeleteFunc(slices.Clone(c.Controls), func(m *clustertest.Member) bool { return m == controller })
+	witness, old, apart := others[0], []*clustertest.Member{controller, others[1]}, c.Gateways[1]
+	s.control((*clustertest.Member).Pause)
+	clustertest.KillAll([]*clustertest.Member{apart, s.c})
+	goBack := []func(){old[0].Snapshot(), old[1].Snapshot()}
+	for _, m := range old {
+		m.Resume()
+	}
+	s.succeed(deleteEveryLine...)
+
+	clustertest.KillAll(append([]*clustertest.Member{s.a, s.b, c.Gateways[0]}, old...))
+	for i, m := range old {
+		goBack[i]()
+		m.Start()
+	}
+	witness.Resume()
+	s.c.Start()
+	apart.Start()
+	awaitControl(t, apart)
 	s.expectNoLine(apart.Client(), "line")
+}
+
+// awaitWitnesses waits until each control member has followed a controller that was sure of its map, since it last started.
+func (s *shard) awaitWitnesses() {
+	s.t.Helper()
+	for _, m := range s.Controls {
+		clustertest.Eventually(s.t, m.Name+" to be a witness", func() error {
+			if log := m.Output(); strings.LastIndex(log, "can vouch for the map") <= strings.LastIndex(log, "as a learner") {
+				return errors.New("it is not")
+			}
+			return nil
+		})
+	}
 }
 
 func TestAGatewayThatReachesControlStillShowsALoneReplicasLines(t *testing.T) {
@@ -63,4 +118,15 @@ func TestAGatewayThatReachesControlStillShowsALoneReplicasLines(t *testing.T) {
 		}
 		return err
 	})
+}
+
+func TestALoneReplicasLinesStillShowAfterAnElection(t *testing.T) {
+	s := startShard(t)
+	s.c.Stop()
+	s.restart(s.c) // its proof fetches every line
+	s.awaitWitnesses()
+	clustertest.KillAll([]*clustertest.Member{s.a, s.b})
+	s.Member(s.WaitFor("a controller", func(c *api.Cluster) bool { return c.Controller != "" }).Controller).Kill()
+	s.forgetWrites() // and the last controller's word
+	s.awaitLines(client.SearchRequest{Query: "line", From: "1h", To: client.Time(time.Now())}, s.saved, api.Partial)
 }

@@ -16,8 +16,9 @@ const (
 	// moved, and keeps the last maxMilestones: about 100 KB.
 	milestoneInterval = time.Second
 	maxMilestones     = 600
-	// The record keeps up to storedMilestones of them, each at least twice as old as the one after it.
-	storedMilestones = 8
+	// The record keeps the last denseMilestones, so that they can age through runs that are short. It keeps
+	// up to storedMilestones in all, and each of the others is at least twice as old as the one after it.
+	denseMilestones, storedMilestones = 10, 14
 	// maxHeld is enough cursors for two peers, each in four incarnations.
 	maxHeld = 8
 	// A listing tells of up to toldRuns earlier incarnations.
@@ -57,8 +58,8 @@ func (h *milestones) walk(c *pb.Codec) {
 func (h *milestones) thinned() (kept []milestone) {
 	var due time.Duration
 	for _, m := range slices.Backward(h.list) {
-		if age := h.list[len(h.list)-1].at.Sub(m.at); age >= due && len(kept) < storedMilestones {
-			kept, due = append(kept, m), max(2*age, 2*milestoneInterval)
+		if age := h.list[len(h.list)-1].at.Sub(m.at); len(kept) < denseMilestones || age >= due && len(kept) < storedMilestones {
+			kept, due = append(kept, m), 2*age
 		}
 	}
 	slices.Reverse(kept)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -171,6 +172,33 @@ func TestARepairIsRememberedAcrossARestart(t *testing.T) {
 			if pos, _ := w.nodes[id].store.Find(batch.BatchRef); !known || pos == 0 || pos > by {
 				t.Errorf("node %d has batch %d at %d, and holds the prefix by %d (known: %v)", id, batch.MinTime, pos, by, known)
 			}
+		}
+	}
+}
+
+// A tail's cursor has room for what has not settled in about 9 logs.
+func TestBatchesSettleDuringACrashLoop(t *testing.T) {
+	for _, runFor := range []time.Duration{1200 * time.Millisecond, 1500 * time.Millisecond, 1900 * time.Millisecond} {
+		w := filledWorld(t, 10)
+		var unsettled []msg.Cursor
+		for run := range 30 {
+			began := w.now
+			w.save(a, b, c)
+			unsettled = append(unsettled, msg.Cursor{Incarnation: w.place(a).Incarnation(), Pos: w.nodes[a].store.End()})
+			w.place(b)
+			w.run(runFor - w.now.Sub(began))
+			settled := w.place(a).Held(8 * time.Second)
+			unsettled = slices.DeleteFunc(unsettled, func(prefix msg.Cursor) bool { return prefix.Within(settled) })
+			if len(unsettled) > 9 {
+				t.Fatalf("after %d runs of %v, these have not settled: %v", run+1, runFor, unsettled)
+			}
+			for _, id := range []shardmap.NodeID{a, b, c} {
+				w.crash(id)
+			}
+			for _, id := range []shardmap.NodeID{a, b, c} {
+				w.start(id)
+			}
+			w.awaitHealthy()
 		}
 	}
 }

@@ -17,7 +17,7 @@ State: fixed
 **Cost.** A line whose time stands in a later column gives that time only if it has fields. So one whose request is now read may gain a time, and with it other batch IDs. See [what that means for a retry](bug-misread-request-undoes-delete.md).
 
 **What the first fix broke.** An independent tester found four kinds of line that had been read rightly, and each rule was narrowed. pino's lines with a `lineno` took Python's scale; a Python record with no other sign is therefore still read on pino's. `[error 1234] TRACE /x` lost its level.
-Any column of three digits before `GET /cart returned 200` became the status. And `[trace:abc]  INFO`, with two spaces, no longer began an event. A `severity=critical` in prose after two pairs still gives a level, and `[Error 1234] TRACE /x` is a trace.
+Any column of three digits before `GET /cart returned 200` became the status. And `[trace:abc]  INFO`, with two spaces, no longer began an event. [Two more](bug-level-from-a-message-word.md) were mended later.
 The second fix took `pathname` for a sign of Python. Another tester pointed out that it is JavaScript's name for a URL's path, so only `lineno` with `funcName` counts. A request in a column now needs its path in quotes.
 
 **Test.** `TestALevelOutranksABracketsFirstWord`, `TestWhatFollowsLeadingPairs`, `TestAccessLayouts` and `TestPythonsLevelNumbers` in `internal/write/intake/normal`, and `TestOrderSettlesTheAutumnHourInARecordsMessage` in `internal/write/ship/parse`.

@@ -92,7 +92,7 @@ func (b *Builder) readFurther(inner innerRecord, aside string) (unsure bool) {
 	for depth := 0; ; depth++ {
 		unsure = unsure || inner.unsure
 		if aside != "" {
-			unsure = b.addDetails(b.reader.ReadAside(aside)).unsure || unsure
+			unsure = b.addAside(b.reader.ReadAside(aside)) || unsure
 		}
 		if inner.unread == "" || depth == maxWrappers {
 			return unsure
@@ -100,6 +100,21 @@ func (b *Builder) readFurther(inner innerRecord, aside string) (unsure bool) {
 		body := b.reader.Read(inner.unread, b.clock, &b.Arena)
 		inner, aside = b.addDetails(body), body.Aside
 	}
+}
+
+// addAside is addDetails for the text beside a record. A pair such as severity=critical in a sentence
+// says what the line is about, so it is a field and not the level.
+func (b *Builder) addAside(aside *text.Line) (unsure bool) {
+	mentioned := slices.DeleteFunc(aside.InProse, func(f line.Field) bool { return f.Name == "level" || roleOf(f.Name).kind != levelKind })
+	aside.Fields = slices.DeleteFunc(aside.Fields, func(f line.Field) bool { return slices.Contains(mentioned, f) })
+	unsure = b.addDetails(aside).unsure
+	mentioned = slices.DeleteFunc(mentioned, func(f line.Field) bool { return b.hasAny(f.Name) })
+	fields := b.fields[b.open:]
+	if len(mentioned) == 0 || len(fields)+len(mentioned) > MaxFields || len(b.message)+sizeOf(fields)+sizeOf(mentioned) > line.MaxLineBytes {
+		return unsure
+	}
+	b.fields = append(b.fields, mentioned...)
+	return true
 }
 
 // addDetails adds a text's level and fields, where the open record lacks them.

@@ -74,6 +74,12 @@ func TestALevelOutranksABracketsFirstWord(t *testing.T) {
 		at + " [error: db] got INFO frame":         "level=error",
 		at + " [warn main] info: none":             "level=warn",
 		at + " [error 1234] TRACE /x":              "level=error",
+		at + " [Error 1234] TRACE /x not allowed":  "level=Error",
+		at + " [Warn 77] DEBUG mode is on":         "level=Warn",
+		at + " [alert:12] INFO sent":               "level=INFO",
+		at + " [Trace 1234] ERROR boom":            "level=ERROR",
+		at + " [trace:1234] ERROR boom":            "level=ERROR",
+		at + " [Error 404 Handler] INFO ok":        "level=INFO",
 		at + " [error] INFO frame":                 "level=error",
 	})
 }
@@ -85,14 +91,22 @@ func TestATimeIsReadAfterATagAndAPaddedLevel(t *testing.T) {
 
 func TestWhatFollowsLeadingPairs(t *testing.T) {
 	expectFields(t, map[string]string{
-		"a=1 msg=card declined level=error order=77": "a=1|level=error|order=77",
-		"a=1 level=error dry_run took=900":           "a=1|level=error|took=900",
-		"a=1 b=2 " + at + " ERROR boom":              "a=1|b=2|level=ERROR",
-		"a=1 lvl=info set a=2 level=debug ERROR":     "a=1|level=info|lvl=info",
-		`a=1 b=2 {"a":2,"c":"d e=3"}`:                "a=1|b=2|c=d e=3",
-		"a=1 b=2 0 FAIL 12 PASS":                     "a=1|b=2",
-		"a=1 msg=got ERROR from x level=info":        "a=1|level=info",
-		"a=1 b=2 no error in /x?c=3":                 "a=1|b=2",
+		"a=1 msg=card declined level=error order=77":  "a=1|level=error|order=77",
+		"a=1 level=error dry_run took=900":            "a=1|level=error|took=900",
+		"a=1 b=2 " + at + " ERROR boom":               "a=1|b=2|level=ERROR",
+		"a=1 lvl=info set a=2 level=debug ERROR":      "a=1|level=info|lvl=info",
+		`a=1 b=2 {"a":2,"c":"d e=3"}`:                 "a=1|b=2|c=d e=3",
+		"a=1 b=2 opened with severity=critical today": "a=1|b=2|severity=critical",
+		"a=1 b=2 set loglevel=debug now, level=info":  "a=1|b=2|level=info|loglevel=debug",
+		"a=1 lvl=info set lvl=debug for c=3 now":      "a=1|c=3|level=info|lvl=info",
+		"a=1 b=2 from lvl=debug to lvl=info now":      `a=1|b=2|lvl=["debug","info"]`,
+		"a=1 msg=card declined severity=error":        "a=1|level=error|severity=error",
+		"a=1 msg=card declined lvl=error c=3 again":   "a=1|c=3|level=error|lvl=error",
+		"a=1 b=2 [main] severity=error card declined": "a=1|b=2|level=error|severity=error",
+		"a=1 b=pool worker level=error card declined": "a=1|b=pool|level=error",
+		"a=1 b=2 0 FAIL 12 PASS":                      "a=1|b=2",
+		"a=1 msg=got ERROR from x level=info":         "a=1|level=info",
+		"a=1 b=2 no error in /x?c=3":                  "a=1|b=2",
 	})
 	intaketest.Expect(t, jsonLines, "a=1 b=2 due ts=2020-01-01T00:00:00Z", arrival+"|a=1 b=2 due ts=2020-01-01T00:00:00Z|a=1|b=2|ts=2020-01-01T00:00:00Z")
 }

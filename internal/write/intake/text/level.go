@@ -122,8 +122,8 @@ func findLevel(text string, words int, afterTime bool) (string, int) {
 			return word, start
 		case first && (after == ':' || after == '\t') && before != '/',
 			leading && (after == ' ' || after == ',') && isPlainLevel(word):
-			// [trace:abc] and [Error Handler] are tags, if a level follows. [error 1234] is a level and a thread.
-			if inBrackets && (after == ':' || word != strings.ToLower(word)) {
+			// [trace:abc] and [Error Handler] are tags, if a level follows. [error db] and [Error 1234] are a level and a thread.
+			if inBrackets && (after == ':' || word != strings.ToLower(word)) && !namesThread(word, text[i:]) {
 				word = cmp.Or(levelAfterBrackets(text, i), word)
 			}
 			return word, start
@@ -131,6 +131,12 @@ func findLevel(text string, words int, afterTime bool) (string, int) {
 		first = false
 	}
 	return "", 0
+}
+
+// namesThread reports whether only a number stands between a level and its closing bracket. After "trace", that is an ID.
+func namesThread(level, after string) bool {
+	number, _, closed := strings.Cut(after, "]")
+	return closed && isNumber(strings.TrimSpace(number)) && UsualLevel(level) != "trace"
 }
 
 // levelAfterBrackets finds a level, in capitals or in brackets, straight after the brackets that are open at from and any that follow them.

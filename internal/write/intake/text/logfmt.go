@@ -2,6 +2,7 @@ package text
 
 import (
 	"strings"
+	"unicode"
 
 	"github.com/shardlight/shardlight/internal/base/scan"
 )
@@ -21,14 +22,26 @@ func (r *Reader) readPairs(text string) (rest string, pairs int) {
 
 // readLoosePairs adds the pairs in text, and passes over the words between them.
 func (r *Reader) readLoosePairs(text string) {
-	for words := 0; text != "" && words < maxPairs && len(r.line.Fields) < maxPairs; words++ {
-		text, _ = r.readPairs(skipBlank(text))
-		if _, after, quoted := cutQuoted(text); quoted {
+	l, previous := &r.line, ""
+	for words := 0; text != "" && words < maxPairs && len(l.Fields) < maxPairs; words++ {
+		rest, pairs := r.readPairs(skipBlank(text))
+		word := ""
+		if _, after, quoted := cutQuoted(rest); quoted {
 			text = after
 		} else {
-			_, text = cutWord(text)
+			word, text = cutWord(rest)
 		}
+		if pairs == 1 && isProse(previous) && isProse(word) {
+			l.InProse = append(l.InProse, l.Fields[len(l.Fields)-1])
+		}
+		previous = word
 	}
+}
+
+// isProse reports whether a word is in lower case, but for the sign that may end it.
+func isProse(word string) bool {
+	word = strings.TrimRight(word, ",.!?")
+	return word != "" && !strings.ContainsFunc(word, func(r rune) bool { return !unicode.IsLower(r) })
 }
 
 // readLastPairs adds the pairs that end a line of prose, if there are at least two.

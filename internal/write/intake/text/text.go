@@ -43,6 +43,8 @@ type Line struct {
 	Whole bool
 	// Aside is text beside the record, for ReadAside: what follows leading pairs, or a request before an Object.
 	Aside string
+	// InProse are those of an Aside's Fields that stand alone in a sentence, as in "opened with severity=critical today".
+	InProse []line.Field
 
 	// Source is the name before a " | " or in "[pod/…] ", which may be a container's.
 	Source string

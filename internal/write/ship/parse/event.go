@@ -24,12 +24,17 @@ func (p *Parser) gather(head *entry, start, end int, next *entry) (_, after int,
 		return end, end, false // How to read what follows depends on the Carry that it leaves.
 	}
 	p.learnFrom(head)
+	p.passListEnd(head)
 	after, ok = p.read(end, next)
 	if !ok && p.in.Flush == More && strings.TrimSpace(head.text) == "[" {
 		return end, -1, false // What follows shows whether it opens an array of records.
 	}
 	if !p.Join || head.json || head.row || normal.Blank(head.text) {
 		return end, after, ok
+	}
+	listed := p.sharesOpening(head.text)
+	if listed {
+		head.text = indentOf(head.text) + "{"
 	}
 	event, blanks, grown := event{head: head, trace: newTrace(head), last: head.container.time}, 0, false
 	for ; ok && end-start < maxJoinedBytes; after, ok = p.read(after, next) {
@@ -40,17 +45,30 @@ func (p *Parser) gather(head *entry, start, end int, next *entry) (_, after int,
 		if !event.takes(next, blanks) {
 			break
 		}
+		added := next.written
+		if listed && indentOf(added) == event.trace.indent && (partsRecords(added) || onlyCloses(added)) {
+			p.in.Carry.InList = isIndented(added) || partsRecords(added)
+			added, event.trace.closed = "}", true
+		}
 		if !grown {
 			p.joined, grown = append(p.joined[:0], head.text...), true
 		}
 		for range blanks + 1 {
 			p.joined = append(p.joined, '\n')
 		}
-		p.joined = append(p.joined, next.written...)
+		p.joined = append(p.joined, added...)
+		if listed && event.trace.closed && partsRecords(next.written) {
+			break // That line is the next record's head too.
+		}
 		end, blanks = after, 0
 	}
 	if !ok && p.in.Flush == More {
 		return end, -1, false
+	}
+	if event.trace.document && !event.trace.closed && end-start >= maxJoinedBytes {
+		if first := p.findList(start, end); first > start || first == start && !listed {
+			return p.gatherList(head, start, first, next)
+		}
 	}
 	if grown {
 		head.text = scan.String(p.joined)

@@ -51,6 +51,8 @@ type Carry struct {
 	Columns string `json:"columns,omitempty"`
 	// AfterRecord says that the last line was a JSON object, so a "]" may close an array of them.
 	AfterRecord bool `json:"after_record,omitempty"`
+	// InList says that the text so far ends inside an indented document whose records are read one by one.
+	InList bool `json:"in_list,omitempty"`
 }
 
 // Input is some unread text of one file.

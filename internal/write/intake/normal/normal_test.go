@@ -1,6 +1,7 @@
 package normal_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -192,15 +193,18 @@ func TestRefusals(t *testing.T) {
 
 func FuzzJSONLines(f *testing.F) {
 	f.Add(timed + `"message":"m","a":{"b":[1],"c":{}},"level":"err","level_original":1,"ts":"x"}` + "\r\nplain\n{\"time\":1,\"time\":2}")
+	f.Add("{\n\"a\": 1\n}\n[\n{}\n]{\n}\n{\n")
 	f.Fuzz(func(t *testing.T, body string) {
 		want := 0
 		for range normal.Lines(body) {
 			want++
 		}
 		least, most := want, want
-		whole := strings.TrimSpace(strings.TrimPrefix(body, normal.ByteOrderMark))
-		if json.Valid([]byte(whole)) { // The body may be one indented value.
-			least = min(want, 1)
+		for at := 0; at < len(body); at++ { // An indented value is one record.
+			var value json.RawMessage
+			if (body[at] == '{' || body[at] == '[') && json.NewDecoder(strings.NewReader(body[at:])).Decode(&value) == nil && bytes.Contains(value, []byte("\n")) {
+				least, at = max(1, least-bytes.Count(value, []byte("\n"))), at+len(value)-1
+			}
 		}
 		if strings.Contains(body, "[") { // Each object of an array is a record.
 			most += strings.Count(body, "{")

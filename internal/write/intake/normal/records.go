@@ -1,6 +1,7 @@
 package normal
 
 import (
+	"errors"
 	"iter"
 	"strings"
 
@@ -9,7 +10,7 @@ import (
 )
 
 // JSONLines decodes a body of one JSON object a line. An array of objects is
-// those objects, and the whole body may be one indented array or object.
+// those objects, and an array or an object may be indented over several lines.
 func (b *Builder) JSONLines(body string) {
 	whole := strings.TrimSpace(strings.TrimPrefix(body, ByteOrderMark))
 	if !b.baseRules && b.isIndented(whole) {
@@ -17,13 +18,66 @@ func (b *Builder) JSONLines(body string) {
 		b.addRecords(whole)
 		return
 	}
-	for next := range Lines(body) {
-		b.addRecords(next)
-		if b.Stopped() {
+	b.addLines(body, !b.baseRules)
+}
+
+// addLines adds the lines of a body. With join, it reads each indented document whole, until a line is not JSON.
+func (b *Builder) addLines(body string, join bool) {
+	joined := false
+	for rest := body; !b.Stopped(); {
+		next, after, _ := NextLine(rest)
+		if next == "" {
 			return
 		}
+		if join && next[len(next)-1] != '}' {
+			document, beyond := b.cutDocument(rest)
+			join = document != ""
+			if strings.Contains(document, "\n") {
+				joined = joined || b.mayJoin(body)
+				join = joined
+				if joined {
+					b.Regroup()
+					next, after = document, beyond
+				}
+			}
+		}
+		b.addRecords(next)
+		rest = after
 	}
 }
+
+// cutDocument returns the object, or the array of objects, that body starts with, or "". Only another may share its last line.
+func (b *Builder) cutDocument(body string) (document, rest string) {
+	j := scan.NewJSON(strings.TrimLeft(body, ByteOrderMark+" \t\r\n"), &b.Arena)
+	first := j.Peek()
+	if first != '{' && first != '[' {
+		return "", ""
+	}
+	document = j.Raw()
+	rest, sound := j.Rest()
+	if !sound || strings.IndexAny(strings.TrimLeft(rest, " \t\r"), "\n{[") != 0 && !Blank(rest) || first == '[' && text.RecordsOf(document, &b.Arena) == nil {
+		return "", ""
+	}
+	return document, rest
+}
+
+// mayJoin reports whether the indented documents of a body may be read whole. Earlier releases saved their lines one
+// by one, so a keyed retry would be stored in both forms, unless all of those refused it for having no time.
+func (b *Builder) mayJoin(body string) bool {
+	if b.keyed == nil || !b.keyed() {
+		return true
+	}
+	for _, options := range []Options{{}, {FarTimes: true}, {BaseRules: true}} {
+		options.Clock, options.InputBytes, options.Keyed, options.DecodeOTLP = b.clock, b.inputBytes, b.keyed, b.decodeOTLP
+		_, err := Run(options, func(other *Builder) error { other.addLines(body, false); return nil }, func(Chunk) error { return errTimed })
+		if !errors.Is(err, ErrNoTime) {
+			return false
+		}
+	}
+	return true
+}
+
+var errTimed = errors.New("the lines have times")
 
 // isIndented reports whether body is one object, or one array of objects, on
 // several lines. For JSON lines it reads no further than the first.

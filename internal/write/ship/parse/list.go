@@ -37,7 +37,8 @@ func (p *Parser) findList(start, end int) (first int) {
 	first = -1
 	var e entry
 	previous, depth := "", 0
-	for at, next, ok := start, 0, true; at < end && ok; at = next {
+	for next, ok := start, true; next < end && ok; {
+		at := next
 		next, ok = p.read(at, &e)
 		text, indent := e.written, len(indentOf(e.written))
 		if indent == len(text) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -217,4 +218,26 @@ func TestADeleteThatFindsNoLineStillRemovesTheExpiredOnes(t *testing.T) {
 	expectRest(t, c)
 	succeed(t, c, "backup", backup)
 	succeed(t, c, "restore", "--check", backup)
+}
+
+func TestADeleteThatSaysTwoThingsDeletesNothing(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Shards: 1})
+	sendAll(c)
+	for _, request := range [][2]string{
+		{"delete", `{"query":"` + secret + `","from":"1d","query":"*","confirm":true}`},
+		{"delete", `{"query":"*","from":"1d","confirm":false,"Confirm":true}`},
+		{"delete?to=2h", `{"query":"*","from":"1d","confirm":true}`},
+	} {
+		reply, err := http.Post(c.URL()+"/api/v1/admin/"+request[0], "application/json", strings.NewReader(request[1]))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if reply.Body.Close() != nil || reply.StatusCode != http.StatusBadRequest {
+			t.Errorf("%s got %s", request, reply.Status)
+		}
+	}
+	if count := succeed(t, c, "count", "*", "--from", "1d"); count != "80\n" {
+		t.Errorf("%s lines are left", count)
+	}
 }

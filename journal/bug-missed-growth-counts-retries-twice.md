@@ -17,7 +17,7 @@ number of shards, the node works out the true home, and counts the batch as a di
 - Refusing. The recovered map has no sign of the growth.
 - Applying the rule on the fenced shard alone. A copy that had been diverted to another shard would then name another home, and each would be left to the other.
 
-**Left.** Tails needed [a fix of their own](bug-tail-repeats-a-stray.md). By reading, a backup's total has it twice, though a restore does not.
+**Left.** Tails needed [a fix of their own](bug-tail-repeats-a-stray.md).
 
 **Cost.** None unless it happens. Then, until the retention has passed, every count reads the headers of the batches that it covers, and treats as diverted the strays and some unkeyed batches of those times.
 A count of very many can be partial. The time has a margin of 10 minutes, for the fence to reach the replicas. Gateways of earlier builds count as before, and nodes of those builds [are left out of counts](bug-mixed-builds-miscount-strays.md). Speed was not measured.

@@ -65,6 +65,8 @@ type clusterInfo struct {
 	Lineage *shardmap.Lineage `json:"lineage"`
 	// Refilled is as in shardmap.Shard, for the shards that have been. For one that still may be, it is now.
 	Refilled map[line.ShardID]int64 `json:"refilled,omitempty"`
+	// Strays is the map's.
+	Strays shardmap.Strays `json:"strays,omitzero"`
 }
 
 // snapshotPosition is a place in one replica's snapshot of a shard.
@@ -205,7 +207,7 @@ func (g Gateway) info(ctx context.Context, _ struct{}) (any, error) {
 	}
 	info := clusterInfo{Cluster: m.Cluster, Shards: m.Written(), GrowthStep: step, Revoked: m.Revoked, Deletes: len(m.Deletions), Now: time.Unix(0, now).UTC()}
 	info.Refilled, info.DeletedBefore = map[line.ShardID]int64{}, m.DeletedBefore()
-	info.Lineage = new(m.LineageNow())
+	info.Lineage, info.Strays = new(m.LineageNow()), m.Strays()
 	for _, d := range m.Deletions {
 		if d.NeedsRecord() {
 			info.Records = append(info.Records, d.ID)

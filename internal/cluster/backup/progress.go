@@ -15,6 +15,7 @@ import (
 	"github.com/shardlight/shardlight/client"
 	"github.com/shardlight/shardlight/internal/cluster/diagnose"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/storage/vfs"
 )
 
@@ -27,6 +28,7 @@ const progressFile = "unfinished.json"
 type progress struct {
 	growthStep uint64                 // as in msg.Export
 	refilled   map[line.ShardID]int64 // as in clusterInfo
+	strays     shardmap.Strays
 
 	Manifest
 	Options Options `json:"options"`
@@ -53,7 +55,7 @@ func begin(ctx context.Context, c *client.Client, dir string, options Options, n
 	if err := c.Call(ctx, http.MethodPost, Prefix+"info", struct{}{}, &info); err != nil {
 		return nil, err
 	}
-	p.growthStep, p.refilled = info.GrowthStep, info.Refilled
+	p.growthStep, p.refilled, p.strays = info.GrowthStep, info.Refilled, info.Strays
 	if len(info.InDoubt) > 0 {
 		notices.Printf("%s may lack saved lines, and so may this backup; `shardlight status` says why", diagnose.Subject("shard", info.InDoubt))
 	}
@@ -139,7 +141,7 @@ func (p *progress) finish() (*Manifest, error) {
 		return nil, fmt.Errorf("another backup has been writing to %s, so it holds neither; each backup, and each part of one, needs its own directory", p.dir)
 	}
 	slices.SortFunc(p.Files, func(a, b ShardFile) int { return int(a.Shard) - int(b.Shard) })
-	repeated, err := p.countRepeated(p.DivertedTo)
+	repeated, err := p.countRepeated()
 	if err != nil {
 		return nil, err
 	}

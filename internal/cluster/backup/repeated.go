@@ -21,12 +21,13 @@ func (p *progress) noteDiverted(read *page) {
 	}
 }
 
-// countRepeated returns the lines of all but one copy of each batch that was diverted to the given shards.
-func (m *Manifest) countRepeated(divertedTo []line.ShardID) (lines int64, err error) {
-	if len(divertedTo) == 0 {
+// countRepeated returns the lines of all but one copy of each batch that was diverted, or is a stray.
+func (p *progress) countRepeated() (lines int64, err error) {
+	hasStrays := p.strays.Until != 0
+	if len(p.DivertedTo) == 0 && !hasStrays {
 		return 0, nil
 	}
-	deleted, err := m.deletions()
+	deleted, err := p.deletions()
 	if err != nil {
 		return 0, err
 	}
@@ -36,7 +37,7 @@ func (m *Manifest) countRepeated(divertedTo []line.ShardID) (lines int64, err er
 			lines += int64(b.Lines) - int64(len(deleted.Of(b)))
 		}
 	}
-	err = m.eachBatch(func(shard line.ShardID) bool { return slices.Contains(divertedTo, shard) }, func(b *line.Batch) {
+	err = p.eachRehomed(func(shard line.ShardID) bool { return hasStrays || slices.Contains(p.DivertedTo, shard) }, func(b *line.Batch) {
 		if b.Diverted {
 			countIfSeen(b)
 			diverted[b.ID], homes[b.Home] = true, true
@@ -45,12 +46,28 @@ func (m *Manifest) countRepeated(divertedTo []line.ShardID) (lines int64, err er
 	if err != nil {
 		return 0, err
 	}
-	err = m.eachBatch(func(shard line.ShardID) bool { return homes[shard] }, func(b *line.Batch) {
+	err = p.eachRehomed(func(shard line.ShardID) bool { return homes[shard] }, func(b *line.Batch) {
 		if !b.Diverted {
 			countIfSeen(b)
 		}
 	})
 	return lines, err
+}
+
+// eachRehomed is eachBatch, with each batch as a count sees it.
+func (p *progress) eachRehomed(wanted func(line.ShardID) bool, visit func(*line.Batch)) error {
+	for _, f := range p.Files {
+		strays := p.strays
+		strays.Shard = f.Shard
+		err := p.eachBatch(func(shard line.ShardID) bool { return shard == f.Shard && wanted(shard) }, func(b *line.Batch) {
+			strays.Rehome(b)
+			visit(b)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // eachBatch visits the batches in the files of the wanted shards.

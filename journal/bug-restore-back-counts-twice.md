@@ -17,6 +17,6 @@ A list of ancestors in the manifest would miss what the first release has alread
 **What failed.** The first fix asked a shard's members in turn. A tester of it made one node silent, and every page waited 8 s for that node. All are now asked at once.
 
 **Cost.** A restore sends each page's IDs to every replica, so it needs every shard available, and its traffic grows with their number.
-Two restores that run at the same moment, from different clusters' backups of the same lines, can still each place a copy.
+Two restores that run at the same moment needed [a fix of their own](bug-two-restores-at-once.md).
 
 **Test.** `TestLinesThatComeBackThroughAnotherClusterAreStoredOnce` in `internal/cluster/backup`.

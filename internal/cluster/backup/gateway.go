@@ -333,6 +333,13 @@ func (g Gateway) write(ctx context.Context, in transfer) (any, error) {
 	if len(writes) == 0 {
 		return out, nil
 	}
+	if m.Written() > 1 {
+		release, err := g.claim(ctx, in.Origin, writes)
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+	}
 	kept, err := g.sendToHolders(ctx, m, writes, arrivals)
 	if err != nil {
 		return nil, err

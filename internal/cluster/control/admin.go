@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/base/strictjson"
@@ -68,6 +69,9 @@ func (c *controller) administer(m *msg.Admin) *msg.AdminReply {
 	}
 	if m.Operation == msg.InheritOperation {
 		return c.inherit(m.Request)
+	}
+	if m.Operation == msg.ClaimOperation {
+		return c.claims.Answer(m.Request, time.Now())
 	}
 	if m.Operation == msg.AwaitDeletesOperation {
 		return c.awaitDeletes()

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/cluster/backup"
 	"github.com/shardlight/shardlight/internal/cluster/placement"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
@@ -32,6 +33,7 @@ type controller struct {
 	etcd   *etcd
 	done   chan struct{}
 	sure   atomic.Bool // as in msg.Standing
+	claims backup.Claims
 
 	mu       sync.Mutex
 	current  *shardmap.Map // the committed map; nil before creation

@@ -1,0 +1,66 @@
+package backup_test
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/shardlight/shardlight/client"
+	"github.com/shardlight/shardlight/internal/testing/clustertest"
+)
+
+// A cluster's own backup puts a batch with no key where it was, and its successor's puts it where its ID says.
+func TestTwoRestoresAtOnceStoreNoLineTwice(t *testing.T) {
+	t.Parallel()
+	backups := []string{t.TempDir(), t.TempDir()}
+	c := clustertest.Start(t, clustertest.Options{Shards: 3, Gateways: 2})
+	for range 30 {
+		c.Ingest(client.IngestRequest{Body: []byte(`{"time":"2027-01-01T00:00:01Z","message":"unkeyed"}`)})
+	}
+	run(t, c, 0, "Backed up", "backup", backups[0])
+	successor := rebuilt(t, backups[0])
+	run(t, successor, 0, "Backed up", "backup", backups[1])
+	successor.Stop()
+	run(t, c, 0, "kept", "admin", "retention", "1s", "--yes")
+	awaitLines(t, c, 0)
+	run(t, c, 0, "kept", "admin", "retention", "off")
+
+	var restoring sync.WaitGroup
+	var ready atomic.Int32
+	bothReady := make(chan struct{})
+	for i, dir := range backups {
+		arrive := sync.OnceFunc(func() {
+			if ready.Add(1) == 2 {
+				close(bothReady)
+			}
+		})
+		proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: c.Gateways[i].Flag("--listen")})
+		front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if strings.HasSuffix(r.URL.Path, "/write") {
+				arrive()
+				<-bothReady
+			}
+			proxy.ServeHTTP(w, r)
+		}))
+		defer front.Close()
+		restoring.Go(func() {
+			defer arrive()
+			if r := c.Run("restore", "--yes", dir, "--url", front.URL); r.Code != 0 {
+				t.Errorf("%+v", r)
+			}
+		})
+	}
+	restoring.Wait()
+	c.WaitHealthy()
+	run(t, c, 0, "Acknowledged", "admin", "acknowledge", "--yes")
+	lines, _ := everything(t, c)
+	if len(lines) < 30 {
+		t.Errorf("%d lines are back", len(lines))
+	}
+	expectCount(t, c, "unkeyed", len(lines))
+}

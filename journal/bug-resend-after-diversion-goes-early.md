@@ -14,7 +14,10 @@ which goes to another shard. If every shard has a copy, it waits for the horizon
 **What failed.** The first version put that new copy on the shard to which an outage diverts the batch. With the home down, a later resend took it for the first, and an import's 100 lines went within 9 s.
 An independent tester of restores found that. The copy now starts one shard further on.
 
-**What is open.** A resend whose home is down still meets such a copy on a cluster of two shards, or if other shards were down or have copies too. Its lines then go a retention after that copy arrived.
+On two shards that was not enough: with the home down, the tester's case lost 100 of 100. So while the home cannot be asked, a stand-in's copy of lines that are dated before the retention
+serves only for a sixteenth of a retention. That covers plain retries. A later resend goes to another shard, or waits for the home, and the case keeps 100 of 100.
+
+**What is open.** Within that sixteenth, such a resend can go early by as much.
 Once the first copy has gone, the lines' time is all that is left of its arrival. So the lines can still go early, by at most the distance between the two. That is seconds for live logs, and up to a retention for an import.
 They are always kept for a whole retention from the resend in between.
 
@@ -22,6 +25,7 @@ No rule can be exact there. The cluster is the same whether the request was firs
 Renewing every resend would keep the lines in both cases. But it stores another copy on another shard each time, so a rerun import would double the disks' load, and it fails once every shard has one. It was not built.
 
 **Cost.** A resend that comes over a retention after its lines' time, but within one of their arrival, is kept for another retention, on a second shard. It waits if every other shard is down.
+So does a late resend of old lines whose home is down.
 On two shards, that [leaves none for a third send](bug-resends-use-up-a-small-cluster.md) while the horizon lags.
 
-**Test.** `internal/write/ingest/outlived_test.go`, and for what is open `TestACopyThatARetryMadeDoesNotServeWhateverItsLinesTimes` and `TestACopyThatARetryMadeDoesNotServeWhileTheHomeIsDown`.
+**Test.** `internal/write/ingest/outlived_test.go`, and for what is open `TestACopyThatARetryMadeDoesNotServeWhateverItsLinesTimes`.

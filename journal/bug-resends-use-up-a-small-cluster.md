@@ -1,20 +1,20 @@
-# On two shards, a third send of old lines waits for a lagging horizon, or goes early
+# On one or two shards, a resend waits for a lagging horizon
 
 State: open
 
-**Found by** an independent tester of the fix for [resends after a diversion](bug-resend-after-diversion-goes-early.md), which caused it. Commit 5369d50 does not have it.
+**Found by** the author of the fix for [retries beside a lagging horizon](bug-retry-beside-lagging-horizon.md), and on two shards by an independent tester of the fix for [resends after a diversion](bug-resend-after-diversion-goes-early.md).
 
-**How it shows.** Two shards have a retention of 30 s. Keyed requests with lines that are 27 s old are sent at 0, 5 and 32 s. With control down from 22 s, the third send gets 503, while a new request gets 200.
-With control down from 12 s it gets 200, and all 100 lines are gone 25 s later. Without the send at 5 s, they stay.
+**How it shows.** A keyed request is sent again after the retention, while the horizon has yet to pass its first copy, and every shard has a copy. It gets 503, while a new request gets 200. No line is lost.
+On one shard with a retention of 20 s, after 23 s without control, that lasted 17 s. After a shutdown it can last a whole retention, and `ship` sends nothing else meanwhile. Adding a shard ends it at once.
 
-**Cause.** The second send comes over a retention after its lines' time, so it arrives anew, on the only other shard. The third then finds a copy on each, and [has nowhere to go](bug-outlived-copy-has-nowhere-to-go.md).
-By the same steps, a larger cluster is used up by more resends.
+Two shards need three sends of old lines. With a retention of 30 s, lines that were 27 s old were sent at 0, 5 and 32 s, with control down from 22 s.
 
-**What failed.** A fix left the lines' time out of account on two shards. On real processes both cases above then kept 100 of 100. But the earlier bug was back: a complete search had 40 of 120 lines.
+**Cause.** A retry can arrive anew only on a shard that lacks the batch, and [an outlived copy must not serve](bug-outlived-copy-has-nowhere-to-go.md).
+On two shards, the second send comes over a retention after its lines' time, so it takes the only other shard. By the same steps, a larger cluster is used up by more resends.
+
+**What failed.** A fix left the lines' time out of account on two shards. The third send then got 200, and kept 100 of 100. But the earlier bug was back: a complete search had 40 of 120 lines.
 At the second send, the cluster is the same whether the lines were imported late, or were diverted when new and that copy has expired. The second case needs the other shard, and the first needs it left free.
 
-**Why the fix that caused it stays.** The earlier bug lost live lines on a cluster of any size, after a shard's brief outage. This one loses lines only if they were old on arrival, and the horizon lags by about half a retention.
+**Left to try.** Let the replicas replace a copy with a later one, which needs a new record in their logs.
 
-**Left to try.** Let the replicas replace a copy with a later one, so that a resend needs no other shard.
-
-**Test.** `TestAThirdSendOfAnImportArrivesOnTwoShardsWhileTheHorizonLags` in `internal/write/ingest` shows the 503.
+**Test.** `TestAThirdSendOfAnImportArrivesOnTwoShardsWhileTheHorizonLags` in `internal/write/ingest`. The simulation allows the 503, in `retry.mustWait`, and a fix should remove that.

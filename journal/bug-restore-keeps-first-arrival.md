@@ -10,7 +10,7 @@ The lines went at once there, while the first cluster still had them.
 **Cause.** The two backups have one batch with two arrivals, and a shard keeps the first copy that it gets.
 
 **Fix.** A restore already asks each shard which batches it has, and now learns their arrivals too. If the home has an earlier copy, the gateway diverts the batch to the next shard, as it does a sender's. With more backups of one cluster than there are shards, there may be no other,
-so the command reads them through first, and writes only the latest copy. It does so within each backup too. Two commands into one shard, or two clusters' backups, [still keep the first](bug-outlived-copy-has-nowhere-to-go.md).
+so the command reads them through first, and writes only the latest copy. It does so within each backup too. Two commands into one shard, or two clusters' backups, [still keep the first](bug-second-restore-keeps-first-arrival.md).
 
 **What failed.** Going by the earlier arrival in a replica's confirmation, as ingest does. A replica gives it only once there is a horizon.
 Comparing backups only for a cluster of one shard: an independent tester restored three arrivals into two shards, and the last was not kept.

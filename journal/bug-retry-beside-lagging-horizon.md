@@ -14,8 +14,8 @@ where it arrives anew. Searches and counts already take a diverted batch once. I
 **What was weighed.** None of these was built. A gateway that pushed the horizon on by its own clock would delete early after a jump. Replacing a live copy needs an atomic swap on three replicas.
 Refusing in every case would stop a sender for as long as the horizon lags, which after a shutdown is a whole retention.
 
-**What stays.** For that last reason a cluster of one shard, or one in which every shard has such a copy, [lets the copy serve](bug-outlived-copy-has-nowhere-to-go.md) if the horizon is over half a retention away from it. The lines then stay
-for at least two fifths of a retention. A retry within the retention is still a plain duplicate, and goes with its first copy.
+**What stays.** For that last reason, this fix let the copy serve if every shard had one and the horizon was far away. [That is fixed too](bug-outlived-copy-has-nowhere-to-go.md).
+A retry within the retention is still a plain duplicate, and goes with its first copy.
 
 **Cost.** One more field in a confirmation, and one read of a batch's header for each duplicate. Two shards hold such a batch until the horizon passes its first copy.
 A cluster of one shard answers such a retry with 503 until then.

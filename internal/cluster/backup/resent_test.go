@@ -88,7 +88,7 @@ func TestTheLastOfMoreArrivalsThanShardsIsKept(t *testing.T) {
 }
 
 func TestTheLaterOfTwoClustersArrivalsIsKeptOnOneShard(t *testing.T) {
-	known.Bug(t, "bug-outlived-copy-has-nowhere-to-go.md", func(t *testing.T) {
+	known.Bug(t, "bug-second-restore-keeps-first-arrival.md", func(t *testing.T) {
 		expectOnlyTheLastArrival(t, 1, "a", "b")
 	})
 }

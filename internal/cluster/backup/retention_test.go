@@ -396,7 +396,7 @@ func TestASecondRestoreGivesAResentRequestItsLaterArrival(t *testing.T) {
 }
 
 func TestASecondRestoreGivesAResentRequestItsLaterArrivalOnOneShard(t *testing.T) {
-	known.Bug(t, "bug-outlived-copy-has-nowhere-to-go.md", func(t *testing.T) { restoreResentChainInTurn(t, 1) })
+	known.Bug(t, "bug-second-restore-keeps-first-arrival.md", func(t *testing.T) { restoreResentChainInTurn(t, 1) })
 }
 
 func TestARestoreThatStopsAmongItsDeletesCanBeRunAgain(t *testing.T) {

@@ -27,14 +27,25 @@ func (r *gatewayRun) beginRetry(q *request) retry {
 	return retry{r, q, r.layout, max(now, r.layout.Present) - int64(r.layout.Retention)}
 }
 
-// mustWait reports whether every shard may still have such a copy, so that no acknowledgement would be true.
+// mustWait reports whether no acknowledgement would be true: one shard may still have such a copy,
+// and every other a copy from before the end of its retention, or of one from the lines' time.
 func (t retry) mustWait() bool {
 	if t.layout == nil {
 		return false
 	}
-	m, arrivals := t.gateway.layout, map[int64]bool{}
+	m, retention := t.gateway.layout, int64(t.layout.Retention)
+	var due int64
 	for _, c := range t.request.copies {
 		if m.Horizon <= c.arrival && c.arrival < t.outlived {
+			due = max(due, c.arrival+retention)
+		}
+	}
+	if dated := t.request.batch.MinTime; due != 0 && dated < t.outlived {
+		due = max(due, dated+retention)
+	}
+	arrivals := map[int64]bool{}
+	for _, c := range t.request.copies {
+		if m.Horizon <= c.arrival && c.arrival < due {
 			arrivals[c.arrival] = true
 		}
 	}
@@ -44,6 +55,9 @@ func (t retry) mustWait() bool {
 // checkKept fails if every running replica's copy of an acknowledged batch is too old, and soon to go.
 func (t retry) checkKept(shard line.ShardID, began time.Duration) {
 	if t.layout == nil || !t.gateway.w.mustServe(began) || t.gateway.layout.RetentionSet != t.layout.RetentionSet {
+		return
+	}
+	if t.layout.Horizon == 0 { // Only the stand-in for control publishes a retention without one.
 		return
 	}
 	w, old := t.gateway.w, 0
@@ -56,7 +70,7 @@ func (t retry) checkKept(shard line.ShardID, began time.Duration) {
 			if e.ID != t.request.batch.ID {
 				continue
 			}
-			if e.Arrival >= min(t.outlived, t.layout.Horizon+int64(t.layout.Retention/2)) {
+			if e.Arrival >= t.outlived {
 				return
 			}
 			old++

@@ -10,16 +10,6 @@ import (
 	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
-func TestAnOutlivedCopyNeverServesARetryOnOneShard(t *testing.T) {
-	known.Bug(t, "bug-outlived-copy-has-nowhere-to-go.md", func(t *testing.T) {
-		s := resend(t, 1, time.Duration(retention))
-		s.confirmAll(outlivedAt, 1, 2)
-		if s.outcome == nil {
-			t.Error("the retry is acknowledged for a copy that has outlived the retention")
-		}
-	})
-}
-
 func TestACopyThatARetryMadeDoesNotServeWhateverItsLinesTimes(t *testing.T) {
 	known.Bug(t, "bug-resend-after-diversion-goes-early.md", func(t *testing.T) {
 		s := resendDated(t, 2, 0, outlivedAt-10*retention)
@@ -56,19 +46,6 @@ func TestAThirdSendOfAnImportArrivesOnTwoShardsWhileTheHorizonLags(t *testing.T)
 		}
 		if max(held[0], held[1]) != resentAt {
 			t.Errorf("the third send is acknowledged for copies from %v", held)
-		}
-	})
-}
-
-// The lines' time passed the retention just after their first arrival, so a resend soon after it made the stand-in's copy.
-func TestACopyThatARetryMadeDoesNotServeWhileTheHomeIsDown(t *testing.T) {
-	known.Bug(t, "bug-resend-after-diversion-goes-early.md", func(t *testing.T) {
-		s := resendDated(t, 2, 0, outlivedAt+retention/8-retention)
-		s.dead[1], s.dead[2] = true, true
-		s.wait(2 * divertAfter)
-		s.confirmAll(outlivedAt+retention/4, 4, 5)
-		if s.outcome == nil {
-			t.Error("the retry is acknowledged for a copy from within the first one's retention")
 		}
 	})
 }

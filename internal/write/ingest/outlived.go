@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -15,6 +16,12 @@ import (
 // A copy need not be the first. A retry makes another on a shard that knows nothing of an earlier one, which may be
 // gone by now. So a retention is also counted from any other copy that the flight meets, and from the lines' own time.
 
+// retryShare is the part of a retention for which a copy of old lines serves without a word from their home. It spares
+// plain retries during an outage a copy each.
+const retryShare = 16
+
+var errOutlived = fmt.Errorf("%w: each shard that is up has an old copy of this request, which must expire first, unless a shard is added", ErrBusy)
+
 // outlived is what a flight has learnt of copies that cannot serve it.
 type outlived struct {
 	shards []line.ShardID
@@ -23,6 +30,8 @@ type outlived struct {
 	// oldest is the earliest arrival of such a copy, and oldestOn its shard.
 	oldest   int64
 	oldestOn line.ShardID
+	// waits says that the flight has found no shard to go to.
+	waits bool
 }
 
 // hasOutlived reports whether a confirmation is for a copy from a retention that is over.
@@ -36,12 +45,16 @@ func (r *Router) hasOutlived(f *flight, m *msg.Confirm) bool {
 			f.outlived.due = max(f.outlived.due, start+retention)
 		}
 	}
+	// Only the home could tell when lines this old first arrived.
+	b := &f.write.Batch
+	if b.Diverted && !slices.Contains(f.outlived.shards, b.Home) && b.MinTime < b.Arrival-retention && m.Earlier < b.Arrival-retention/retryShare {
+		return true
+	}
 	return m.Earlier < f.outlived.due
 }
 
 // passOver diverts f, or else has it wait for the horizon or for another shard. It reports false if the old copy must
-// serve, as no shard can take a new one. Either every copy is within the retention, and so the first is among them. Or the
-// horizon is half a retention away, as after a long shutdown, when a wait would stop the sender for as long.
+// serve: every shard has one that is within the retention, and so the first is among them.
 func (r *Router) passOver(now time.Duration, f *flight, a *attempt, m *msg.Confirm) bool {
 	o, retention := &f.outlived, int64(r.layout.Retention)
 	if len(o.shards) == 0 || m.Earlier < o.oldest || o.oldestOn == f.write.Shard {
@@ -56,7 +69,7 @@ func (r *Router) passOver(now time.Duration, f *flight, a *attempt, m *msg.Confi
 		return true
 	}
 	if len(o.shards) >= r.layout.Written() {
-		if o.oldest >= min(f.write.Batch.Arrival-retention, r.layout.Horizon+retention/2) {
+		if o.oldest >= f.write.Batch.Arrival-retention {
 			return false
 		}
 		if o.oldestOn != f.write.Shard { // That copy is the next to make way.
@@ -64,6 +77,7 @@ func (r *Router) passOver(now time.Duration, f *flight, a *attempt, m *msg.Confi
 			return true
 		}
 	}
+	o.waits = true
 	a.confirmed = false
 	a.backOff(now)
 	return true

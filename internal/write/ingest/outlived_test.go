@@ -60,21 +60,18 @@ func TestARetryOfAnOutlivedCopyArrivesOnAnotherShard(t *testing.T) {
 	}
 }
 
-func TestARetryWaitsIfEveryShardsCopyIsAboutToGo(t *testing.T) {
-	for shards := 1; shards <= 2; shards++ {
-		s := resend(t, shards, time.Minute)
-		for s.router.InFlight() > 0 {
-			s.confirmAll(outlivedAt, 1, 2, 3, 4, 5, 6)
-			s.wait(TickEvery)
+func TestARetryWaitsIfEveryShardsCopyHasOutlivedTheRetention(t *testing.T) {
+	for _, lag := range []time.Duration{time.Minute, time.Duration(retention)} {
+		for shards := 1; shards <= 2; shards++ {
+			s := resend(t, shards, lag)
+			for s.router.InFlight() > 0 {
+				s.confirmAll(outlivedAt, 1, 2, 3, 4, 5, 6)
+				s.wait(TickEvery)
+			}
+			s.expect(ErrBusy)
+			s.expect(errOutlived)
 		}
-		s.expect(ErrBusy)
 	}
-}
-
-func TestALongShutdownDoesNotStopTheSendersOfOneShard(t *testing.T) {
-	s := resend(t, 1, time.Duration(retention))
-	s.confirmAll(outlivedAt, 1, 2)
-	s.expect(nil)
 }
 
 // resendDated is resend for lines that have a time.
@@ -116,6 +113,43 @@ func TestACopyThatARetryMadeDoesNotServeBesideTheFirst(t *testing.T) {
 		}
 		s.expect(nil)
 	}
+}
+
+func TestAThirdSendOfAnImportWaitsOnTwoShardsAfterALongOutage(t *testing.T) {
+	s := resendDated(t, 2, time.Duration(retention), outlivedAt+retention/8-retention)
+	for s.router.InFlight() > 0 {
+		s.confirmAll(outlivedAt, 1, 2, 3)
+		s.confirmAll(outlivedAt+retention/4, 4, 5, 6)
+		s.wait(TickEvery)
+	}
+	s.expect(errOutlived)
+}
+
+// resendBesideDeadHome is resendDated, up to the point where the stand-in confirms a copy of that arrival.
+func resendBesideDeadHome(t *testing.T, dated, earlier int64) *scene {
+	s := resendDated(t, 2, 0, dated)
+	s.dead[1], s.dead[2] = true, true
+	s.wait(2 * divertAfter)
+	s.confirmAll(earlier, 4, 5)
+	return s
+}
+
+// The lines' time passed the retention just after their first arrival, so a resend soon after it made the stand-in's copy.
+func TestACopyThatARetryMadeDoesNotServeWhileTheHomeIsDown(t *testing.T) {
+	s := resendBesideDeadHome(t, outlivedAt+retention/8-retention, outlivedAt+retention/4)
+	s.expect(errPending)
+	clear(s.dead)
+	for range 100 {
+		s.wait(TickEvery)
+		s.confirmAll(outlivedAt+retention/4, 4, 5, 6)
+		s.confirmAll(0, 1, 2)
+	}
+	s.expect(nil)
+}
+
+func TestAStandInsCopyServesPlainRetriesWhileTheHomeIsDown(t *testing.T) {
+	resendBesideDeadHome(t, midway, midway).expect(nil)
+	resendBesideDeadHome(t, outlivedAt-10*retention, resentAt-int64(time.Minute)).expect(nil)
 }
 
 func TestOtherRetriesMakeNoFurtherCopy(t *testing.T) {

@@ -217,6 +217,8 @@ func (r *Router) Tick(now time.Duration) {
 			r.advance(now, f)
 		case f.down:
 			r.finish(f, ErrUnavailable)
+		case f.outlived.waits:
+			r.finish(f, errOutlived)
 		default:
 			r.finish(f, ErrBusy)
 		}

@@ -1,0 +1,17 @@
+# On one shard, a second restore leaves a resent request its first arrival, so its lines go early
+
+State: open
+
+**Found by** the author of the fix for [restores of a resent request](bug-restore-keeps-first-arrival.md).
+
+**How it shows.** A keyed request was saved, expired, and was saved again. Its two arrivals are restored into a cluster of one shard, before its retention is set: by two commands, or by one from two clusters' backups.
+The lines then go a retention after the first arrival.
+
+**Cause.** A later arrival can be stored only on a shard that lacks the batch.
+
+**What failed.** Storing the later copy under the batch's next ID [was built for senders](bug-outlived-copy-has-nowhere-to-go.md), and gave each line twice.
+A sender is now made to wait until the first copy has expired. A restore cannot wait so, since with no retention it never does.
+
+**Left to try.** Let the three replicas replace the copy with the later one, which needs a new record in their logs.
+
+**Test.** `TestASecondRestoreGivesAResentRequestItsLaterArrivalOnOneShard` and `TestTheLaterOfTwoClustersArrivalsIsKeptOnOneShard` in `internal/cluster/backup`.

@@ -1,18 +1,19 @@
 # A capped rsyslog with a large backlog has RELP messages stored twice
 
-State: open
+State: fixed
 
 **Found by** an independent tester of the fix for [RELP senders that wait for their rate](bug-capped-relp-is-saved-late.md). Commit 5369d50 has it too.
 
-**How it shows.** Eight connections of rsyslog 8.2302 with `windowSize="1024"` share 8 kB/s, and each has 1,100 lines of 7 KB to send. After about 90 s rsyslog logs `io error in RawSendCommand, session broken`, and resends.
-Of 8,800 lines, some 210 are stored twice. None is lost.
+**How it showed.** Eight connections of rsyslog 8.2302 with `windowSize="1024"` shared 8 kB/s, and each had 1,100 lines of 7 KB to send. After about 90 s rsyslog logged `io error in RawSendCommand, session broken`, and resent.
+Of 8,800 lines, 212 were stored twice.
 
-**Cause.** This is inferred from that message and its timing. The window is larger than the sockets' buffers, so rsyslog is blocked in a write, and heeds no reply. At 1 kB/s its socket gets no room within its timeout of 90 s.
+**Cause.** The window is larger than the sockets' buffers, so rsyslog is blocked in a write, and heeds no reply. At 1 kB/s its socket gets no room within its timeout of 90 s.
 
-**What failed.** A reply within 45 s, which is the earlier fix, helps only a sender that is waiting for one. No other fix was built.
+**Fix.** A RELP connection that waits for its rate is read ahead for a second, every 20 to 65 s, into a file with no name (`intake/spool.go`). Its messages are still saved and acknowledged at the rate.
+The same case then stored each line once, and 235 lines in its first 200 s, against 236 before.
 
-**What avoids it.** With `windowSize="128"`, or with `timeout="3600"`, the same case stored each line once. Longer lines may need a smaller window still. The longer timeout also delays rsyslog's notice of a silent gateway.
+**What failed.** A reply within 45 s, which is the earlier fix, helps only a sender that is waiting for one.
 
-**Left to try.** Read a capped connection's whole window ahead. That takes megabytes for each connection, which a sender over its rate must not hold in memory, so it needs a spool on disk.
+**Cost.** A gateway may use up to 1 GiB in its directory, 128 MiB for one connection, and a file descriptor for each. Past those limits, or on a full disk, the socket is left as it is, and the repeat can return.
 
-**Test.** `TestARELPSenderThatIsBlockedInAWriteIsStoredOnce` in `internal/write/intake`.
+**Test.** `TestARELPSenderThatIsBlockedInAWriteIsStoredOnce`, `TestARELPBacklogKeepsItsOrderAndRateWithOrWithoutADisk` and `TestASpoolIsAQueueWithinItsShare` in `internal/write/intake`.

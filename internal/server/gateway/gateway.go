@@ -100,7 +100,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	defer writer.Close()
 	deleted := deletes.NewMarks(deletes.Sources{Security: env.Security, Control: env.Control}.Fetch, ingest.MarkOf)
 	senders = intake.New(intake.Config{
-		Writer: writer, Pacer: senderPacer, Caller: guard.Caller, Metrics: env.Metrics, Log: env.Log,
+		Writer: writer, Pacer: senderPacer, Caller: guard.Caller, Metrics: env.Metrics, Log: env.Log, Dir: env.Dir,
 		Now: searches.ArrivalTime, SyslogZone: config.SyslogZone, ElasticVersion: config.ElasticVersion,
 		Token: guard.GrantName, Peers: maps, Map: maps.Current, CutOff: writer.CutOff,
 		Rate: func(token string) uint64 {

@@ -4,6 +4,8 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -12,7 +14,6 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/testing/known"
 	"github.com/shardlight/shardlight/internal/write/intake"
 )
 
@@ -119,31 +120,69 @@ func TestRELPBacklogsLeaveTurnsForOthersOfTheirName(t *testing.T) {
 }
 
 func TestARELPSenderThatIsBlockedInAWriteIsStoredOnce(t *testing.T) {
-	known.Bug(t, "bug-capped-rsyslog-blocked-in-a-write.md", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
-			const count, size = 100, 7000
-			g, lifted := newGateway(t), time.Now().Add(rsyslogPatience)
-			g.service = intake.New(intake.Config{Writer: g.store, Rate: func(string) uint64 {
-				if time.Now().Before(lifted) {
-					return 1000
-				}
-				return 0
-			}})
-			// A full socket takes more only once much of it has gone. Meanwhile rsyslog heeds no reply.
-			for sent := false; !sent; {
-				sender, stop := g.connect(g.service.ServeRELP, intake.Port{}, nil)
-				go func() { _, _ = io.Copy(io.Discard, sender) }()
-				_ = sender.SetWriteDeadline(time.Now().Add(rsyslogPatience - time.Second))
-				_, err := sender.Write(relpBacklog(count, size))
-				if sent = err == nil; sent {
-					time.Sleep(rsyslogPatience)
-				}
-				sender.Close()
-				stop()
+	synctest.Test(t, func(t *testing.T) {
+		const count, size = 100, 7000
+		g, lifted := newGateway(t), time.Now().Add(rsyslogPatience)
+		g.service = intake.New(intake.Config{Writer: g.store, Rate: func(string) uint64 {
+			if time.Now().Before(lifted) {
+				return 1000
 			}
-			if stored := len(g.store.Records()); stored != count {
-				t.Errorf("%d messages are stored as %d", count, stored)
+			return 0
+		}})
+		// A full socket takes more only once much of it has gone. Meanwhile rsyslog heeds no reply.
+		for sent := false; !sent; {
+			sender, stop := g.connect(g.service.ServeRELP, intake.Port{}, nil)
+			go func() { _, _ = io.Copy(io.Discard, sender) }()
+			_ = sender.SetWriteDeadline(time.Now().Add(rsyslogPatience - time.Second))
+			_, err := sender.Write(relpBacklog(count, size))
+			if sent = err == nil; sent {
+				time.Sleep(rsyslogPatience)
+			}
+			sender.Close()
+			stop()
+		}
+		if stored := len(g.store.Records()); stored != count {
+			t.Errorf("%d messages are stored as %d", count, stored)
+		}
+	})
+}
+
+func TestARELPBacklogKeepsItsOrderAndRateWithOrWithoutADisk(t *testing.T) {
+	for _, dir := range []string{t.TempDir(), filepath.Join(t.TempDir(), "absent")} {
+		synctest.Test(t, func(t *testing.T) {
+			const count, size, window, rate = 600, 7000, 100, 5000
+			g := newGateway(t)
+			g.service = intake.New(intake.Config{Writer: g.store, Dir: dir, Rate: func(string) uint64 { return rate }})
+			sender, stop := g.connect(g.service.ServeRELP, intake.Port{}, nil)
+			defer stop()
+			defer sender.Close()
+			var want []string
+			for i := range count {
+				want = append(want, fmt.Sprint("app: ", i, strings.Repeat("x", size)))
+			}
+			began, unanswered := time.Now(), make(chan struct{}, window)
+			go func() {
+				for i, text := range want {
+					unanswered <- struct{}{}
+					fmt.Fprintf(sender, "%d syslog %d <11>%s\n", i+1, len("<11>")+len(text), text)
+				}
+			}()
+			replies := bufio.NewReader(sender)
+			for range count {
+				if _, err := replies.ReadString('\n'); err != nil {
+					t.Fatal(err)
+				}
+				<-unanswered
+			}
+			if !slices.Equal(g.store.Messages(), want) {
+				t.Errorf("the messages that are stored are not those that were sent: %.12q", g.store.Messages())
+			}
+			if took := time.Since(began).Seconds(); took < 0.9*count*size/rate || took > 1.1*count*size/rate {
+				t.Errorf("the backlog took %.0f s", took)
+			}
+			if left, _ := os.ReadDir(dir); len(left) > 0 {
+				t.Errorf("%v is left", left)
 			}
 		})
-	})
+	}
 }

@@ -57,6 +57,8 @@ type Config struct {
 	CutOff func() bool
 	// Peers reaches the other gateways, whose notices must be given to Hear.
 	Peers Peers
+	// Dir takes temporary files. Empty means the system's place for them.
+	Dir string
 	// SyslogZone is the zone of syslog times that name none. Nil means UTC.
 	SyslogZone     *time.Location
 	ElasticVersion string
@@ -71,6 +73,7 @@ type Service struct {
 	mux      *http.ServeMux
 	reserve  *reserve
 	unread   unreadBodies
+	spooled  tally // by token
 	refused  refusedWrites
 	doubtful doubtfulWrites
 	hints    hints

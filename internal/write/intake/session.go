@@ -58,6 +58,9 @@ type session struct {
 	streams bool
 	// forced says that the round did not wait for its turn. It is not charged, or the debt could grow without end, and nobody would get one.
 	forced bool
+	// spool comes before the rest of conn, and was last filled at spooled.
+	spool   spool
+	spooled time.Time
 	// hungUp says that the sender has closed the connection, and failed that the connection broke first.
 	hungUp, failed bool
 	// stopping ends when the gateway stops, and saving drainTimeout later, or when the sender is revoked.
@@ -85,9 +88,12 @@ func (s *Service) serveSessions(ctx context.Context, port Port, protocol string,
 
 // run reads rounds until the connection ends.
 func (c *session) run(handle frameHandler) error {
-	if _, err := c.authorize(); err != nil {
+	sender, err := c.authorize()
+	if err != nil {
 		return err
 	}
+	c.spool, c.spooled = spool{dir: c.service.config.Dir, all: &c.service.spooled, token: c.service.config.Token(sender)}, time.Now()
+	defer c.spool.close()
 	defer connlimit.MarkAdmitted(c.conn)()
 	saving, stop := c.port.watch(c.saving, c.peer)
 	defer stop()
@@ -100,14 +106,12 @@ func (c *session) run(handle frameHandler) error {
 		_ = c.conn.SetReadDeadline(time.Time{}) // a broken connection shows in Read
 		last = c.stopping.Err() != nil
 		if !last {
-			var err error
 			held, err = c.read(held)
 			last = err != nil
 		}
 		if len(held) == 0 {
 			continue
 		}
-		var err error
 		held, size, last, err = c.runRound(held, size, handle)
 		if err != nil {
 			return err
@@ -123,6 +127,9 @@ func (c *session) runRound(held []byte, size int, handle frameHandler) (_ []byte
 		return nil, 0, true, err
 	}
 	c.sender = sender
+	if err := c.makeRoom(); err != nil {
+		return nil, 0, true, err
+	}
 	overRate := !c.keepToRate()
 	c.forced = overRate
 	if rate := c.service.config.Rate(c.service.config.Token(sender)); rate != 0 {
@@ -225,7 +232,11 @@ func (c *session) gather(data []byte) (_ []byte, ended bool) {
 // read appends to data, within its capacity. A reset is reported to one read only, and
 // looks like a clean end to the next, so read remembers which came first.
 func (c *session) read(data []byte) ([]byte, error) {
-	n, err := c.conn.Read(data[len(data):cap(data)])
+	from := io.Reader(c.conn)
+	if !c.spool.isEmpty() {
+		from = &c.spool
+	}
+	n, err := from.Read(data[len(data):cap(data)])
 	if errors.Is(err, io.EOF) {
 		c.hungUp = !c.failed
 	} else if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {

@@ -1,0 +1,47 @@
+package intake
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+func TestASpoolIsAQueueWithinItsShare(t *testing.T) {
+	dir := t.TempDir()
+	rapid.Check(t, func(t *rapid.T) {
+		const share = allSpoolBytes / 4 * 3
+		all, taken := new(tally), share-rapid.IntRange(0, 200_000).Draw(t, "room")
+		all.take("token", taken, share, 0)
+		s := spool{dir: dir, all: all, token: "token"}
+		var conn, want bytes.Buffer
+		sent := 0
+		for _, step := range rapid.SliceOf(rapid.IntRange(-60_000, 60_000)).Draw(t, "steps") {
+			for range step {
+				sent++
+				conn.WriteByte(byte(sent % 251))
+				want.WriteByte(byte(sent % 251))
+			}
+			if step > 0 {
+				if err := s.fill(conn.Read); err != nil && !errors.Is(err, io.EOF) {
+					t.Fatal(err)
+				}
+			} else if !s.isEmpty() {
+				got := make([]byte, -step)
+				n, err := s.Read(got)
+				if err != nil || n == 0 && step < 0 || !bytes.Equal(got[:n], want.Next(n)) {
+					t.Fatalf("read %d wrong bytes: %v", n, err)
+				}
+			}
+			if held := int(s.end-s.start) + len(s.unwritten); held+conn.Len() != want.Len() || all.of("token") != taken+int(s.end) {
+				t.Fatalf("it holds %d bytes, and is charged %d", held, all.of("token")-taken)
+			}
+		}
+		s.close()
+		if all.of("token") != taken {
+			t.Fatal("its room is not given back")
+		}
+	})
+}

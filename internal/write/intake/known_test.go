@@ -43,22 +43,3 @@ func TestADeleteCoversARetryOfWhatAnEarlierReleaseMisread(t *testing.T) {
 		g.post("/loki/api/v1/push?sent_at="+cutsSentAt.Format(time.RFC3339), labelled, "Idempotency-Key", "k", "Content-Type", "application/json")
 	})
 }
-
-func TestEqualRetriesAtTwoGatewaysAtOnceEachFindARefusal(t *testing.T) {
-	known.Bug(t, "bug-equal-retries-race.md", func(t *testing.T) {
-		f := newFleet(t)
-		holders, early, late := []*gateway{f.start(), f.start()}, f.start(), f.start()
-		holders[0].refuseAt(ingestPath, timed, true, ingest.ErrBusy)
-		f.lose = func() bool { return true } // as if the two were under way together
-		holders[1].refuseAt(ingestPath, timed, true, ingest.ErrBusy)
-		steps := 0
-		f.lose = func() bool {
-			steps++
-			if steps == 2*len(holders) { // Both have answered the early retry's claim.
-				late.post(ingestPath, timed)
-			}
-			return false
-		}
-		early.expect(early.post(ingestPath, timed), http.StatusOK, "", 2)
-	})
-}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/base/sleep"
 	"github.com/shardlight/shardlight/internal/model/pb"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
@@ -13,6 +14,9 @@ import (
 //  1. Before a gateway refuses a request that may be stored, it sends the others its hints, which are short hashes.
 //  2. A gateway that gets a request with such a hash asks the others for what they hold. The holder of an unkeyed
 //     refusal gives it away (refused.go). The holder of refused documents saves them, and says so (doubtful.go).
+//
+// Gateways answer at different moments, and a refusal on its way is in nobody's hands. So all may say that they have none while one
+// is free. But then one of them has just parted with an equal refusal. It says so, and the asker asks again.
 //
 // A refusal moves and is never copied, so no two acknowledged requests share their batches. Any notice or answer may be
 // lost, and the request is then written as a new one.
@@ -35,6 +39,8 @@ const (
 	tellWait = 500 * time.Millisecond
 	// claimWait is how long they may take to give up a refusal.
 	claimWait = 2 * time.Second
+	// movingFor is how long a refusal is given to get from one gateway to another. An asker's pauses start at firstClaimPause, and double.
+	movingFor, firstClaimPause = 300 * time.Millisecond, 20 * time.Millisecond
 	// reachWait is how long one that holds documents may take to reach the nodes, after the asker has. It looks every reachRecheck.
 	reachWait, reachRecheck = 4 * time.Second, 100 * time.Millisecond
 )
@@ -45,7 +51,9 @@ type notice struct {
 	// claims ask for one refusal each. The answer has refusals, and so does a stopping gateway's last notice.
 	claims   []refusalKey
 	refusals []heldRefusal
-	merges   []merge
+	// moving, in an answer with no refusal, says that the claim is worth repeating.
+	moving bool
+	merges []merge
 
 	// documents asks that those which token was refused be saved, within wait.
 	// The answer has the indexes of those that are saved, or else failed, or else cutOff if the holder does not reach the nodes.
@@ -69,6 +77,7 @@ func (n *notice) Walk(c *pb.Codec) {
 	pb.Uints(c, 8, &n.saved)
 	pb.Bool(c, 9, &n.failed)
 	pb.Bool(c, 10, &n.cutOff)
+	pb.Bool(c, 11, &n.moving)
 }
 
 // tell sends a notice to every gateway, even if the request's sender has hung up.
@@ -108,6 +117,8 @@ func (s *Service) Hear(body []byte, answer func([]byte)) {
 	for _, key := range heard.claims {
 		if record := s.refused.take(func() refusalKey { return key }); record != nil {
 			reply.refusals = append(reply.refusals, heldRefusal{key, record})
+		} else if s.refused.isMoving(key) {
+			reply.moving = true
 		}
 	}
 	answer(pb.Append(nil, &reply))
@@ -119,12 +130,24 @@ func (s *Service) redeem(ctx context.Context, keyOf func() refusalKey) retryReco
 	if record != nil || s.hints.isEmpty() || !s.hints.has(keyOf().hint()) {
 		return record
 	}
-	for _, answer := range s.ask(ctx, claimWait, notice{claims: []refusalKey{keyOf()}}) {
+	for pause, began := firstClaimPause, time.Now(); ; pause *= 2 {
+		record, moving := s.claim(ctx, keyOf())
+		if !moving || time.Since(began) >= movingFor || !sleep.For(ctx, pause) {
+			return record
+		}
+	}
+}
+
+// claim asks the other gateways once. Without a record, it reports whether one may be free all the same.
+func (s *Service) claim(ctx context.Context, key refusalKey) (_ retryRecord, moving bool) {
+	for _, answer := range s.ask(ctx, claimWait, notice{claims: []refusalKey{key}}) {
+		moving = moving || answer.moving
 		for _, r := range answer.refusals {
 			s.refused.put(r.key, r.record) // Several gateways may each have had one.
 		}
 	}
-	return s.refused.take(keyOf)
+	record := s.refused.take(func() refusalKey { return key })
+	return record, record == nil && (moving || s.refused.isMoving(key))
 }
 
 // HandOver gives this gateway's unkeyed refusals to another, or to the next that starts. Call it just before stopping.

@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -84,6 +86,39 @@ func TestAStoppingGatewayHandsItsRefusalsOver(t *testing.T) {
 	first.service.HandOver(t.Context())
 	third.expect(third.post(ingestPath, timed), http.StatusOK, "", 1)
 	first.expect(first.post(ingestPath, timed), http.StatusOK, "", 2)
+}
+
+// Two equal requests are refused. The late retry starts after each step of the early one's claim in turn.
+func TestEqualRetriesAtOnceEachFindARefusal(t *testing.T) {
+	for _, lateIsBesideEarly := range []bool{false, true} {
+		for lateAfter := 1; lateAfter <= 6; lateAfter++ {
+			synctest.Test(t, func(t *testing.T) {
+				f := newFleet(t)
+				holders, early, late := []*gateway{f.start(), f.start()}, f.start(), f.start()
+				if lateIsBesideEarly {
+					late = early
+				}
+				holders[0].refuseAt(ingestPath, timed, true, ingest.ErrBusy)
+				f.lose = func() bool { return true } // as if the two were under way together
+				holders[1].refuseAt(ingestPath, timed, true, ingest.ErrBusy)
+				var steps atomic.Int64
+				var retries sync.WaitGroup
+				f.lose = func() bool {
+					if steps.Add(1) == int64(lateAfter) {
+						retries.Go(func() { late.post(ingestPath, timed) })
+						synctest.Wait()
+					}
+					return false
+				}
+				early.post(ingestPath, timed)
+				retries.Wait()
+				if stored := len(f.store.Records()); stored != 2 {
+					t.Errorf("with the late retry after step %d, two requests are stored as %d", lateAfter, stored)
+				}
+				early.expect(early.post(ingestPath, timed), http.StatusOK, "", 3) // Both refusals are used up.
+			})
+		}
+	}
 }
 
 // Several senders have the same bytes to send, and each tries any gateway until it is acknowledged.

@@ -26,6 +26,7 @@ const (
 type refusedWrites struct {
 	mu      sync.Mutex
 	records generations[refusalKey, []retryRecord]
+	taken   generations[refusalKey, time.Time]
 }
 
 // refusalKey is what a request and its retry have in common.
@@ -112,10 +113,20 @@ func (r *refusedWrites) take(keyOf func() refusalKey) retryRecord {
 			if len(records) == 1 {
 				delete(generation, key)
 			}
+			r.taken.age(refusedGeneration, movingFor)
+			r.taken.newer()[key] = time.Now()
 			return records[0]
 		}
 	}
 	return nil
+}
+
+// isMoving reports whether a record with that key has been taken within movingFor.
+func (r *refusedWrites) isMoving(key refusalKey) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	at, found := r.taken.get(key)
+	return found && time.Since(at) < movingFor
 }
 
 func (r *refusedWrites) takeAll() (all []heldRefusal) {

@@ -83,6 +83,9 @@ func (s *Service) receive(ctx context.Context, u upload, held *heldBody, j *job,
 	if u.length > u.limit {
 		return 0, tooLarge(u.limit)
 	}
+	if held.isHopeless() {
+		return 0, retry(errTooManyWaiting)
+	}
 	waiting, cancel := context.WithTimeout(ctx, j.hold)
 	defer cancel()
 	var memory *lease

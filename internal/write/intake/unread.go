@@ -16,7 +16,10 @@ import (
 const (
 	// aheadBytes bounds what has been read ahead. One token gets three quarters.
 	aheadBytes      = 192 << 20
+	tokenAheadBytes = aheadBytes / 4 * 3
 	aheadPieceBytes = 32 << 10
+	// waiterBytes is the memory of a request that waits, beside its body.
+	waiterBytes = 32 << 10
 	// aheadAfter is how long a wait may be, and still not be worth a copy.
 	aheadAfter = 5 * time.Millisecond
 )
@@ -49,6 +52,12 @@ func (t *tally) take(name string, bytes, each, all int) bool {
 	t.total += bytes
 	t.byName[name] += bytes
 	return true
+}
+
+func (t *tally) of(name string) int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.byName[name]
 }
 
 func (t *tally) give(name string, bytes int) {
@@ -117,13 +126,19 @@ func (b *heldBody) close() {
 	}
 }
 
+// isHopeless reports whether the request is one of a flood that has used up its room. It is not worth a place in any
+// queue: thousands would be on their way in and out at once, each with its memory.
+func (b *heldBody) isHopeless() bool {
+	return b.window > 0 && b.all.inWindows.of(b.conn)+b.window > b.spare && b.all.ahead.of(b.token)+waiterBytes+aheadPieceBytes > tokenAheadBytes
+}
+
 // await runs wait, which must end with its context, and keeps the connection's window open meanwhile.
 func (b *heldBody) await(ctx context.Context, wait func(context.Context) error) error {
 	if b.window == 0 || b.err != nil {
 		return wait(ctx)
 	}
-	if b.all.inWindows.take(b.conn, b.window, b.spare, 0) {
-		defer b.all.inWindows.give(b.conn, b.window)
+	if b.all.inWindows.take(b.conn, b.window+waiterBytes, b.spare+waiterBytes, 0) {
+		defer b.all.inWindows.give(b.conn, b.window+waiterBytes)
 		return wait(ctx)
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -153,10 +168,14 @@ func (b *heldBody) readAhead() bool {
 	if b.length >= 0 {
 		size = min(size, b.length+1) // to see the end
 	}
-	if !b.all.ahead.take(b.token, size, aheadBytes/4*3, aheadBytes) {
+	charge := size
+	if b.charged == 0 {
+		charge += waiterBytes
+	}
+	if !b.all.ahead.take(b.token, charge, tokenAheadBytes, aheadBytes) {
 		return false
 	}
-	b.charged += size
+	b.charged += charge
 	piece, filled := make([]byte, size), 0
 	for filled < size && b.err == nil {
 		var n int

@@ -1,0 +1,16 @@
+# Hundreds of HTTP/2 connections with held uploads take a gateway past 1 GiB
+
+State: open
+
+**Found by** the author of the fix for [floods of held uploads](bug-held-http2-flood-memory.md).
+
+**How it shows.** The nodes are paused for 20 s, while 1,500 HTTP/2 connections each keep one request of 1,000 KiB under way. The gateway peaks at 2,153 MiB. HTTP/1.1 leaves such bodies in the sockets.
+
+**Cause.** `net/http` takes in up to a stream's window of 1 MiB before a request is read. That is bounded for each connection, and not for all together.
+
+**What failed.** A bound of 192 MiB on what waits in all windows, past which a request was read ahead or refused at once. The peak was still 1,442 MiB, since a body arrives whether or not it is refused.
+The senders also uploaded 14 times as often, and 3,912 requests failed with no reply. It was not kept. [Smaller windows](bug-http2-sender-deadlocks.md) make distant senders ten times slower.
+
+**Left to try.** An HTTP/2 server that starts each stream with a small window, and widens it on admission. `net/http` has no way to do so.
+
+**Test.** `TestHeldHTTP2RequestsOfManyConnectionsAreBounded` in `internal/write/intake`.

@@ -3,14 +3,12 @@ package node_test
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/client"
-	"github.com/shardlight/shardlight/internal/cluster/diagnose"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
 )
 
@@ -61,7 +59,6 @@ func awaitControl(t *testing.T, gateway *clustertest.Member) {
 	})
 }
 
-// The third control member runs throughout, but is paused during the delete.
 func TestAControlOnOldDisksLetsNoDeletedLineShow(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Nodes: 3, Shards: 1, Gateways: 2})
@@ -70,23 +67,20 @@ func TestAControlOnOldDisksLetsNoDeletedLineShow(t *testing.T) {
 	s.c.Stop()
 	s.restart(s.c)
 	s.awaitWitnesses()
-	controller := c.Member(s.WaitFor("control to settle", diagnose.Settled).Controller)
-	others := slices.DeleteFunc(slices.Clone(c.Controls), func(m *clustertest.Member) bool { return m == controller })
-	witness, old, apart := others[0], []*clustertest.Member{controller, others[1]}, c.Gateways[1]
+	apart := c.Gateways[1]
 	s.control((*clustertest.Member).Pause)
 	clustertest.KillAll([]*clustertest.Member{apart, s.c})
-	goBack := []func(){old[0].Snapshot(), old[1].Snapshot()}
-	for _, m := range old {
-		m.Resume()
-	}
+	var goBack []func()
+	s.control(func(m *clustertest.Member) { goBack = append(goBack, m.Snapshot()) })
+	s.control((*clustertest.Member).Resume)
+	s.WaitFor("a controller", func(c *api.Cluster) bool { return c.Controller != "" })
 	s.succeed(deleteEveryLine...)
 
-	clustertest.KillAll(append([]*clustertest.Member{s.a, s.b, c.Gateways[0]}, old...))
-	for i, m := range old {
+	clustertest.KillAll(c.Members())
+	for i, m := range c.Controls {
 		goBack[i]()
 		m.Start()
 	}
-	witness.Resume()
 	s.c.Start()
 	apart.Start()
 	awaitControl(t, apart)

@@ -4,7 +4,7 @@ State: cannot be fixed
 
 **Found by** an independent tester of the core.
 
-**How it showed.** Of three machines, one was dead and one was 5 s ahead. A gateway that started then answered 40 of 40 default searches as busy, and nothing named a clock. Absolute ranges and ingest worked, and so did a gateway that had been running.
+**How it showed.** Of three machines, one was dead and one was 5 s ahead. A gateway that started then answered 40 of 40 default searches as busy, and nothing named a clock. Absolute ranges and ingest worked, and so did a gateway that had been running. If the two differ by over a minute, the new gateway [refuses lines too](bug-guessed-time-deletes-new-lines.md).
 
 **Cause.** The two clocks that can be read differ, and the gateway will not search a range that may be the wrong one.
 

@@ -95,6 +95,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [On a full disk a control member discards its data, and restarts in a loop](bug-control-discards-its-data-on-a-full-disk.md)
 - [A control member that started with no free inodes discards its data once it has room](bug-control-drops-data-after-a-failed-start.md)
 - [After control loses its data, intact nodes exit as "removed"](bug-control-reuses-node-ids.md)
+- [Three tests of control fail on a slow disk](bug-control-tests-need-a-quick-disk.md)
 - [After an outage, one slow shard makes a count lose the healthy ones](bug-count-beside-slow-shard.md)
 - [After an outage, a count by a field with many values stayed partial on a healthy cluster](bug-count-fails-after-outage.md)
 - [A count of 172,800 steps was refused as having over 200,000](bug-count-refused-under-limit.md)
@@ -116,6 +117,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A drain moves a shard to nodes that still refuse searches](bug-drain-outruns-delete-records.md)
 - [A duration named `timeSeconds` is rewritten](bug-duration-taken-for-split-time.md)
 - [The Elasticsearch API confirms deletions and redactions that it does not do](bug-elasticsearch-stubs-confirm.md)
+- [An election while most nodes are down hides a lone replica's lines](bug-election-hides-a-lone-replica.md)
 - [Two empty replicas prove each other, and answer complete with no lines](bug-empty-partner-vouches-for-empty-disk.md)
 - [A quoted query with `\"~0` in it is refused](bug-escaped-quote-ends-a-phrase.md)
 - [Without credentials, etcd's port answers other web sites](bug-etcd-port-serves-any-site.md)
@@ -123,6 +125,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An export that stops early says that nothing can follow](bug-export-has-no-next.md)
 - [Moving a wide line to another cluster drops all its fields](bug-export-import-drops-fields.md)
 - [A keyed retry with a far time in a message brings back a deleted line after an upgrade](bug-far-time-retry-undoes-delete.md)
+- [The first machine to boot sets the time, though its clock is wrong](bug-first-machine-up-sets-the-time.md)
 - [A misplaced shard folder spreads foreign lines to all three copies](bug-foreign-replica-spreads.md)
 - [After control loses its data, a node that stays away can lose its ID](bug-forgotten-node-loses-its-id.md)
 - [An HTTP/2 reader that stops reading is never cut off](bug-frozen-http2-reader-keeps-memory.md)
@@ -131,6 +134,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A given-up node is released with sound lines in a file that it had set aside](bug-given-up-node-retired-too-soon.md)
 - [Lines saved beyond a cut are deleted after `accept-loss`](bug-given-up-nodes-delete-lines.md)
 - [OTLP over gRPC is refused if it is compressed with `snappy`](bug-grpc-snappy-is-refused.md)
+- [Beside a dead machine, a gateway dates lines by its own wrong clock, and a retention deletes them](bug-guessed-time-deletes-new-lines.md)
 - [Hedges triple the load on a slow group of replicas, for good](bug-hedges-bury-slow-group.md)
 - [Lines from a host named `pm-web1` are stored 12 hours ahead](bug-host-named-pm.md)
 - [Clients with no credentials can fill a gateway with half-sent HTTP/2 headers](bug-http2-headers-are-undercounted.md)

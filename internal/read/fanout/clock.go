@@ -25,8 +25,9 @@ type clock struct {
 	known  chan struct{} // closed once offset is set
 	offset atomic.Int64
 	bounds atomic.Pointer[bounds]
-	// Lines need a time even while the machines that are up disagree. Until offset
-	// is set, guess follows the middle of their clocks and the gateway's.
+	// alone says that only one of the machines is heard, and agrees with the gateway. It counts until offset is set.
+	alone atomic.Bool
+	// Until offset is set, guess dates lines while the machines that are up differ by a little.
 	guessed chan struct{} // closed once offset or guess is set
 	guess   atomic.Int64
 	// round is the last reading of the nodes' clocks, and stepped asks for the next.
@@ -71,7 +72,7 @@ func (c *clock) outdated() <-chan struct{} {
 }
 
 // ArrivalTime returns the time at which to date new lines, in Unix nanoseconds.
-// It is the gateway's, unless that is ahead of the nodes', or far behind. It waits until some node has been heard.
+// It is the gateway's, unless that is ahead of the nodes', or far behind. It waits until theirs is known.
 func (c *Cluster) ArrivalTime(ctx context.Context) (int64, error) {
 	select {
 	case <-c.clock.guessed:
@@ -135,28 +136,50 @@ func boundsOf(offsets []int64, majority int, offset int64, slack time.Duration) 
 	return &bounds{offset - offsets[len(offsets)-majority], offsets[majority-1] - offset, slack}
 }
 
+// Trust says how well a time has been checked.
+type Trust uint8
+
+const (
+	// Unchecked is a time that may be wrong, while shards may yet answer in full.
+	Unchecked Trust = iota
+	// Alone is the time of the only machine that is heard. An answer that rests on it needs Fanout.DoubtRange.
+	Alone
+	// Agreed is the cluster's time.
+	Agreed
+)
+
 // WallClock returns the time that "now" stands for, in Unix nanoseconds: the
 // gateway's, unless that is behind the nodes', or far ahead. A gateway that has yet to learn
-// theirs, or whose own has jumped since, waits for that, and reports false if it has not by until.
-func (c *Cluster) WallClock(until scatter.Time) (unixNano int64, checked bool) {
+// theirs, or whose own has jumped since, waits for that, but not beyond until.
+func (c *Cluster) WallClock(until scatter.Time) (unixNano int64, trust Trust) {
+	if !closesBy(c.clock.known, Now()+(until-Now())/2) && c.clock.alone.Load() {
+		return time.Now().UnixNano(), Alone
+	}
+	if !closesBy(c.clock.known, until) {
+		return time.Now().UnixNano(), Unchecked
+	}
+	trust = Agreed
+	for read := c.clock.outdated(); read != nil && trust == Agreed; read = c.clock.outdated() {
+		if !closesBy(read, until) {
+			trust = Unchecked
+		}
+	}
+	return c.clock.read(c.clock.offset.Load()).now(), trust
+}
+
+// closesBy waits for a channel to close, and reports whether it has by until.
+func closesBy(channel <-chan struct{}, until scatter.Time) bool {
 	select {
-	case <-c.clock.known:
+	case <-channel:
+		return true
 	default:
-		select {
-		case <-c.clock.known:
-		case <-time.After(until - Now()):
-			return time.Now().UnixNano(), false
-		}
 	}
-	checked = true
-	for read := c.clock.outdated(); read != nil && checked; read = c.clock.outdated() {
-		select {
-		case <-read:
-		case <-time.After(until - Now()):
-			checked = false
-		}
+	select {
+	case <-channel:
+		return true
+	case <-time.After(until - Now()):
+		return false
 	}
-	return c.clock.read(c.clock.offset.Load()).now(), checked
 }
 
 // Skew returns how far the gateway's clock is ahead of the nodes'.

@@ -26,6 +26,8 @@ const (
 	// jumpPatience is how long after a jump of its own clock, and from the first answer, a gateway waits for a majority.
 	// It then goes on with the time that it had.
 	jumpPatience = 10 * time.Second
+	// maxDispute is how far apart clocks may be, for lines to be dated by them while they have no majority.
+	maxDispute = time.Minute
 )
 
 // poll is what some machines' clocks read, as offsets from the gateway's monotonic clock.
@@ -36,13 +38,16 @@ type poll struct {
 	slack    time.Duration
 	// whole is set if it was a poll of all machines, and no sample.
 	whole bool
+	// machines is how many hold shards.
+	machines int
 }
 
 func (c *Cluster) watchClock(ctx context.Context) {
 	announce := sync.OnceFunc(func() { close(c.clock.known) })
 	announceGuess := sync.OnceFunc(func() { close(c.clock.guessed) })
 	warnOfDispute := sync.OnceFunc(func() {
-		c.log.Warn("the clocks of the machines that are up disagree, so relative time ranges are refused as busy until most agree")
+		c.log.Warn("the clocks of the machines that are up disagree, so relative time ranges are refused as busy until most agree," +
+			" and so are new lines if the clocks are over a minute apart")
 	})
 	var firstHeard, jumpedUntil scatter.Time
 	random := rand.New(rand.NewPCG(1, 1)) // The seed is fixed so that a simulation replays.
@@ -51,20 +56,24 @@ func (c *Cluster) watchClock(ctx context.Context) {
 		p := c.pollClocks(ctx, random)
 		offset, ok := agreed(p.offsets, p.majority)
 		if !ok && len(p.offsets) > 0 && c.clock.offset.Load() == 0 {
-			// Most machines may be down. Then nine in ten of those that are up, and the gateway, must agree.
 			firstHeard = cmp.Or(firstHeard, Now())
-			if Now()-firstHeard > majorityWait {
+			if Now()-firstHeard > majorityWait { // Most machines may be down.
 				pause *= time.Duration(1 + len(p.offsets)/(clockSample+1))
+				if guess, near := p.guess(); near {
+					c.clock.guess.Store(guess)
+					announceGuess()
+				}
+				// Nine in ten of those that are up, and the gateway, must agree.
+				alone := len(p.offsets) == 1 && p.machines > 1
 				p.offsets = append(p.offsets, ownOffset())
 				p.majority = len(p.offsets) - len(p.offsets)/10
 				offset, ok = agreed(p.offsets, p.majority)
 				if !ok {
 					warnOfDispute()
 				}
-				if len(p.offsets) > 2 { // fewer nodes could not save a line either
-					c.clock.guess.Store(p.offsets[len(p.offsets)/2])
-					announceGuess()
-				}
+				// The gateway may be on that one machine, so the two are no better than one clock.
+				c.clock.alone.Store(ok && alone)
+				ok = ok && !alone
 			}
 		}
 		if ok {
@@ -99,6 +108,20 @@ func (c *Cluster) watchClock(ctx context.Context) {
 		case <-time.After(pause):
 		}
 	}
+}
+
+// guess returns the earlier middle one of the offsets. It reports whether most of them, and at least two, lie within maxDispute of that.
+// The gateway's own clock has no say, since it may be one of them.
+func (p *poll) guess() (offset int64, near bool) {
+	slices.Sort(p.offsets)
+	offset = p.offsets[(len(p.offsets)-1)/2]
+	witnesses := 0
+	for _, other := range p.offsets {
+		if time.Duration(other-offset).Abs() <= maxDispute {
+			witnesses++
+		}
+	}
+	return offset, witnesses > max(1, len(p.offsets)/2)
 }
 
 // pollClocks asks a few machines. By chance most of those may have wrong clocks, so they can
@@ -172,6 +195,7 @@ func (c *Cluster) readClocks(ctx context.Context, random *rand.Rand, most int) (
 		})
 	}
 	p.majority, p.whole = min(len(machines), most)/2+1, len(machines) <= most
+	p.machines = len(machines)
 	// After an accepted loss, one machine may hold every shard. It is still no majority of the cluster.
 	if len(machines) == 1 && len(v.Nodes) > 1 {
 		p.majority = 2

@@ -53,6 +53,8 @@ type Fanout struct {
 	bytes int64
 	heard scatter.Time
 	told  int // the most shards that a replica has said that there are
+
+	rangeInDoubt bool
 }
 
 type shardState struct {
@@ -77,7 +79,7 @@ func newFanout(c *Cluster) *Fanout {
 func (c *Cluster) Start(ctx context.Context, shards int, budget scatter.Budget, trace bool) *Fanout {
 	f := c.spare.Get().(*Fanout)
 	f.ctx, f.budget, f.trace, f.bytes = ctx, budget, trace, 0
-	f.heard, f.told, f.detourAt = 0, 0, 0
+	f.heard, f.told, f.detourAt, f.rangeInDoubt = 0, 0, 0, false
 	f.shards = append(f.shards[:0], make([]shardState, shards)...)
 	f.scatter.Reset(scatter.Config{Fleet: &c.fleet, Shards: shards, Replicas: c.replicas, Budget: budget, Trace: trace})
 	f.id = c.lastID.Add(1)

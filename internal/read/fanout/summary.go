@@ -11,8 +11,16 @@ import (
 // ReasonDeadline is why a shard that was still at work is missing.
 const ReasonDeadline = "the deadline came before the shard had finished"
 
-// Unproven reports whether a shard has answered as a last resort.
-func (f *Fanout) Unproven(shard line.ShardID) bool { return f.scatter.Report(shard).Unproven }
+// ReasonOneClock is why a shard is missing from a search whose range may be the wrong one.
+const ReasonOneClock = "only one machine told the time, so the range may be wrong: give from and to as absolute times"
+
+// DoubtRange makes every shard missing, as the range comes from a time that is Alone.
+func (f *Fanout) DoubtRange() { f.rangeInDoubt = true }
+
+// Unproven reports whether a shard has answered as a last resort, or for a range that is in doubt.
+func (f *Fanout) Unproven(shard line.ShardID) bool {
+	return f.rangeInDoubt || f.scatter.Report(shard).Unproven
+}
 
 // Excluded reports whether the search has given up on a shard.
 func (f *Fanout) Excluded(shard line.ShardID) bool { return f.scatter.Report(shard).Excluded }
@@ -52,6 +60,9 @@ func (f *Fanout) Verdict(from int64, missing func(line.ShardID) string) api.Summ
 		reason := missing(shard)
 		if reason == "" && report.Unproven {
 			reason = scatter.ReasonUnproven
+		}
+		if reason == "" && f.rangeInDoubt {
+			reason = ReasonOneClock
 		}
 		loss := f.loss(shard)
 		acknowledged.add(loss, from)

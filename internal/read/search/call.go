@@ -59,6 +59,8 @@ type Call struct {
 	// work is how much has been done since overdue last looked at the clock.
 	work   int
 	gaveUp bool
+	// rangeInDoubt says that From or To rests on one machine's clock.
+	rangeInDoubt bool
 	// sweepUntil, during a sweep, is when that must be given up.
 	sweepUntil scatter.Time
 
@@ -142,6 +144,9 @@ func (c *Call) Admit(leastBytes int, bulk bool) (err error) {
 		c.service.yielding.sawNarrow(fanout.Now())
 	}
 	c.Fanout = c.service.cluster.Start(ctx, c.Shards, c.Budget, c.trace)
+	if c.rangeInDoubt {
+		c.Fanout.DoubtRange()
+	}
 	return nil
 }
 

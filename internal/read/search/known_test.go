@@ -56,7 +56,7 @@ func TestANewGatewaySearchesBesideADeadNodeAndAWrongClock(t *testing.T) {
 				return !clock || node == 2
 			}}
 		}})
-		if _, checked := r.service.cluster.WallClock(fanout.Now() + 3*time.Second); !checked {
+		if _, trust := r.service.cluster.WallClock(fanout.Now() + 3*time.Second); trust != fanout.Agreed {
 			t.Error("a relative range is refused")
 		}
 	})

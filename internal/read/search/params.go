@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/read/fanout"
 )
 
 const defaultFrom = "30m"
@@ -66,10 +67,10 @@ func (c *Call) number(name string) (int64, error) {
 
 // Range reads the from and to parameters into From and To.
 func (c *Call) Range() (err error) {
-	now, checked := int64(0), true
+	now, trust := int64(0), fanout.Agreed
 	clock := func() int64 {
 		if now == 0 {
-			now, checked = c.service.cluster.WallClock(c.Budget.Admit())
+			now, trust = c.service.cluster.WallClock(c.Budget.Admit())
 		}
 		return now
 	}
@@ -81,8 +82,9 @@ func (c *Call) Range() (err error) {
 	if err != nil {
 		return err
 	}
+	c.rangeInDoubt = trust == fanout.Alone
 	switch {
-	case !checked: // nodes may yet connect, and answer in full for the wrong range
+	case trust == fanout.Unchecked: // nodes may yet connect, and answer in full for the wrong range
 		c.From, c.To = 0, 0
 		return ErrBusy
 	case c.From <= c.To:

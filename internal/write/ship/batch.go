@@ -25,6 +25,7 @@ type batch struct {
 	parser           parse.Parser
 	report           *reporter
 	untimed, unzoned untimed
+	unread           untimed
 	zoneNamed        bool
 	// describe brings the state's cursors and watches up to date.
 	describe func(*state)
@@ -42,7 +43,7 @@ func newBatch(dir string, config *Config, report *reporter) (*batch, error) {
 		return nil, err
 	}
 	b := &batch{dir: dir, state: loaded, report: report, parser: config.parser(), zoneNamed: config.ZoneNamed, describe: func(*state) {}}
-	b.untimed.notice, b.unzoned.notice = untimedNotice, unzonedNotice
+	b.untimed.notice, b.unzoned.notice, b.unread.notice = untimedNotice, unzonedNotice, unreadNotice
 	b.outbox, err = openOutbox(dir, loaded.Next, existed)
 	return b, err
 }
@@ -77,6 +78,7 @@ func (b *batch) add(t text, advance func(used int)) error {
 			b.report.notUTF8(t.name)
 		}
 		b.untimed.add(t.name, b.parser.Untimed)
+		b.unread.add(t.name, b.parser.Unread)
 		if !b.zoneNamed {
 			b.unzoned.add(t.name, b.parser.Unzoned)
 		}

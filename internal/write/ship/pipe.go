@@ -300,7 +300,7 @@ func (p *pipe) readOnce(b *batch, report *reporter) (more bool, err error) {
 }
 
 func (p *pipe) accept(b *batch, next chunk) error {
-	if time.Since(p.lastData) > staleAfter && len(p.chunks) == 0 {
+	if max(time.Since(p.lastData), p.carry.TimeAge()) > staleAfter && len(p.chunks) == 0 {
 		p.carry.Time = 0
 	}
 	kept := next.stream.spool

@@ -161,6 +161,7 @@ func Run(ctx context.Context, config Config) (Progress, error) {
 	err = s.run(ctx)
 	s.batch.untimed.tellTotals(s.report)
 	s.batch.unzoned.tellTotals(s.report)
+	s.batch.unread.tellTotals(s.report)
 	return s.progress(), err
 }
 
@@ -365,6 +366,7 @@ func (s *shipper) read(ctx context.Context) error {
 		case open, s.Follow && len(s.tracker.patterns) > 0:
 			s.batch.untimed.tellNew(s.report)
 			s.batch.unzoned.tellNew(s.report)
+			s.batch.unread.tellNew(s.report)
 			// Reading any sooner than the next commit would send nothing sooner.
 			s.wait(ctx, max(pollEvery, commitEvery-time.Since(s.batch.committed)), s.wake)
 		case len(s.tracker.abandoned) > 0, len(s.tracker.moving) > 0: // rotated while it was being read

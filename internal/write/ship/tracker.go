@@ -169,7 +169,7 @@ func (t *tracker) readOnce(f *file) (more bool, _ error) {
 		return true, nil
 	}
 	if len(work) > len(f.window) {
-		if time.Since(f.lastData) > staleAfter && t.follow && f.caughtUp || f.wasSilent() {
+		if max(time.Since(f.lastData), f.TimeAge()) > staleAfter && t.follow && f.caughtUp || f.wasSilent() {
 			f.Time = 0
 		}
 		f.lastData = time.Now()

@@ -8,6 +8,8 @@ import (
 const (
 	untimedNotice = "%d %s of %s took the time of shipping, since no time was found, or the date could be read in two ways. " +
 		"Use --time-format to say how times are spelled, or --time-field to name their field"
+	unreadNotice = "at least %d %s of %s showed a time that could not be read, and took that of another line. " +
+		"Use --time-format to say how times are spelled, or --time-field to name their field"
 	unzonedNotice = "%d %s of %s named a zone that several places use, such as CST or IST, and took this machine's zone instead. " +
 		"Use --time-zone to say which is meant"
 )

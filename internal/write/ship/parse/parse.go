@@ -8,6 +8,7 @@
 package parse
 
 import (
+	"cmp"
 	"strings"
 	"time"
 
@@ -43,6 +44,8 @@ const (
 type Carry struct {
 	// Time is the last time seen, which lines without one take. It may be 0.
 	Time int64 `json:"time,omitempty"`
+	// TimeRead is when Time was read, or else when this run first had it, in Unix nanoseconds.
+	TimeRead int64 `json:"-"`
 	// Piece counts the pieces sent of a line beyond MaxLineBytes.
 	Piece int `json:"piece,omitempty"`
 	// Order is the order of day, month and year that the file's dates have shown.
@@ -53,6 +56,16 @@ type Carry struct {
 	AfterRecord bool `json:"after_record,omitempty"`
 	// InList says that the text so far ends inside an indented document whose records are read one by one.
 	InList bool `json:"in_list,omitempty"`
+	// afterUnread says that the last line showed a time that could not be read.
+	afterUnread bool
+}
+
+// TimeAge is how long no line has had a time of its own.
+func (c *Carry) TimeAge() time.Duration {
+	if c.TimeRead == 0 {
+		return 0
+	}
+	return time.Since(time.Unix(0, c.TimeRead))
 }
 
 // Input is some unread text of one file.
@@ -81,6 +94,8 @@ type Parser struct {
 	Untimed int
 	// Unzoned counts those whose time names a zone that several places use, and so was read in Zone.
 	Unzoned int
+	// Unread counts those that took another line's time, in a run of lines that show times which could not be read.
+	Unread int
 
 	in          Input
 	clock       stamp.Context
@@ -149,13 +164,14 @@ func (p *Parser) Append(out []byte, limit int, in Input) (_ []byte, used, lines 
 		}
 		start, end, head, next = end, after, next, head
 	}
-	out, *in.Carry, p.Untimed, p.Unzoned = p.out[:done.bytes], done.carry, done.untimed, done.unzoned
+	out, *in.Carry, p.Untimed, p.Unzoned, p.Unread = p.out[:done.bytes], done.carry, done.untimed, done.unzoned, done.unread
 	p.in, p.out, p.regrouping = Input{}, nil, regrouping{}
 	return out, min(done.used, len(in.Data)), done.lines
 }
 
 func (p *Parser) begin(out []byte, in Input) {
-	p.in, p.out, p.lines, p.Untimed, p.Unzoned = in, out, 0, 0, 0
+	p.in, p.out, p.lines, p.Untimed, p.Unzoned, p.Unread = in, out, 0, 0, 0, 0
+	in.Carry.TimeRead = cmp.Or(in.Carry.TimeRead, in.Now.UnixNano())
 	p.looked, p.lookedForOrder = false, false
 	p.lastNewline = strings.LastIndexByte(in.Data, '\n')
 	p.columns, p.reader.Layout = in.Carry.Columns, p.TimeLayout
@@ -178,12 +194,12 @@ func (p *Parser) begin(out []byte, in Input) {
 
 // progress is a point at which a call can stop.
 type progress struct {
-	used, bytes, lines, untimed, unzoned int
-	carry                                Carry
+	used, bytes, lines, untimed, unzoned, unread int
+	carry                                        Carry
 }
 
 func (p *Parser) mark(used int) progress {
-	return progress{used, len(p.out), p.lines, p.Untimed, p.Unzoned, *p.in.Carry}
+	return progress{used, len(p.out), p.lines, p.Untimed, p.Unzoned, p.Unread, *p.in.Carry}
 }
 
 // read recognises the line at an offset, and returns its end. It returns false

@@ -24,7 +24,7 @@ func (p *Parser) emitArray(e *entry, end int) bool {
 		}
 		p.emitLine(&record, end)
 		if len(p.out)-before.bytes > maxRecordsBytes {
-			p.out, p.lines, p.Untimed, p.Unzoned = p.out[:before.bytes], before.lines, before.untimed, before.unzoned
+			p.out, p.lines, p.Untimed, p.Unzoned, p.Unread = p.out[:before.bytes], before.lines, before.untimed, before.unzoned, before.unread
 			return false
 		}
 	}

@@ -21,6 +21,11 @@ func (p *Parser) timeOf(e *entry, end int) (nanos int64, own bool) {
 		}
 	}
 	complete := e.timed && !e.stamp.NoZone && !e.stamp.NoYear
+	dated, afterUnread := e.timed || e.container.time != 0, carry.afterUnread
+	carry.afterUnread = !dated && carry.Time != 0 && showsClock(e.text)
+	if dated {
+		carry.TimeRead = p.in.Now.UnixNano()
+	}
 	switch {
 	case e.container.time != 0 && (!complete || !e.container.couldBeFrom(e.stamp.Nanos) && p.TimeField == "" && p.TimeLayout == nil):
 		carry.Time = e.container.time
@@ -45,7 +50,24 @@ func (p *Parser) timeOf(e *entry, end int) (nanos int64, own bool) {
 		p.Untimed++
 		return p.in.Now.UnixNano(), false
 	}
+	if afterUnread && carry.afterUnread {
+		p.Unread++
+	}
 	return carry.Time, false
+}
+
+// showsClock reports whether text has a time of day, such as 10:00:00, near its start.
+func showsClock(text string) bool {
+	text = text[:min(len(text), 200)]
+	for i := 1; i+len(":00:00") <= len(text); i++ {
+		if text[i] != ':' || text[i+3] != ':' || strings.Trim(text[i-1:i+6], "0123456789:") != "" {
+			continue
+		}
+		if !strings.HasPrefix(text[i+6:], ":") && (i < 3 || text[i-3] != ':') { // as in a hardware address
+			return true
+		}
+	}
+	return false
 }
 
 // learnFrom keeps what an event's first line shows about the lines after it.

@@ -1,6 +1,6 @@
 # Some of other tools' habits are searched for as text, with no hint
 
-State: open
+State: fixed
 
 **Found by** a developer, who tried further spellings after [mending others](bug-typed-queries-get-no-hint.md).
 
@@ -10,6 +10,10 @@ State: open
 **Cause.** Hints come from lists of habits, which judge the query's text alone. Most of these are spelled like ordinary pasted text, such as
 `error in (main)` and `file contains errors`, which should get no hint.
 
-**Not tried.** The gateway knows which fields are stored. It could give the hint when the answer is empty and the first word is a field's name.
+**Fix.** The stored lines decide. If a complete search or count has no line, the gateway tries the other reading, and offers it only if that finds a line.
+So pasted text that is found never gets this hint, nor does text whose first word is no field.
 
-**Test.** `TestHabitsThatLookLikePlainTextGetAHint` in `internal/model/query`.
+**Cost.** An empty answer to such a query takes one probe more, within the eighth of `timeout` that probes have. Like the other hints from stored lines, it is skipped while searches queue, and a tail gets none.
+Nor does an answer that has lines, as that of `NOT service in (cart)`.
+
+**Test.** `TestHabitsThatLookLikePlainTextHaveAnotherReading` in `internal/model/query`, and `TestAPlainLookingHabitGetsAHintOnlyIfItsReadingFindsWhatWasMissed` in `internal/read/search`.

@@ -13,7 +13,7 @@ leaf, so the value after `=` was never judged, nor was anything that takes in a 
 **Fix.** Each of these gets a hint. Levels are judged by ingest's own table, the value after `=` and `!=` is judged as the one after `:` is, and
 a second list of habits is tried before each term is read. A reading that we cannot spell gets a hint with no query.
 
-No query changes its meaning. Nodes parse the query too, so a new meaning would give a mixed answer, marked complete, during an upgrade.
+The parser gave no query a new meaning, and levels are now [widened at the gateway](bug-level-as-sent-finds-nothing.md). Nodes parse the query too, so a new meaning would give a mixed answer, marked complete, during an upgrade.
 Nor do these mean only one thing: `a=b&&c=d` may be pasted from a shell command, and `level:notice` read as `level:info` would select, or under
 `NOT` drop, every other `info` line.
 
@@ -21,4 +21,4 @@ Nor do these mean only one thing: `a=b&&c=d` may be pasted from a shell command,
 Parsing a usual query with its hints took 0.06 ms before and 0.13 ms after, in one short run of `BenchmarkParse` on a busy machine.
 
 **Test.** `TestOtherToolsHabitsGetAHint`, `TestPlainQueriesGetNoHint` and `TestALevelThatIngestRewritesGetsAHint` in `internal/model/query`;
-`TestALevelAsItWasSentGetsAHintThatFindsTheLine` in `internal/read/search`.
+`TestALevelIsFoundAsItWasSent` in `internal/read/search`.

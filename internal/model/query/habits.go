@@ -29,7 +29,7 @@ const (
 var habits = []habit{
 	newHabit(`(`+plainWord+`)\s+((?i:not)\s+)?(?i:in)\s*[(\[]([^()\[\]]+,[^()\[\]]+|"[^",]*"|'[^',]*')[)\]]`, false, func(m []string) string {
 		return strings.ToUpper(m[2]) + m[1] + ":" + anyOf(m[3], ",")
-	}, `"in" was searched for as text. A field with one of several values is written name:(a OR b).`),
+	}, inAdvice),
 	newHabit(`(`+plainWord+`)\s+(?i:like)\s+['"]?([^'"\s]*%[^'"\s)]*)['"]?`, false, func(m []string) string {
 		return m[1] + "=" + strings.ReplaceAll(m[2], "%", "*")
 	}, `"like" was searched for as text. The wildcard is *.`),
@@ -71,6 +71,7 @@ var habits = []habit{
 const (
 	expressionAdvice = "A term that looks like an expression was searched for as text. An expression goes between slashes."
 	listAdvice       = "A list was searched for as one piece of text. A field with one of several values is written name:(a OR b)."
+	inAdvice         = `"in" was searched for as text. A field with one of several values is written name:(a OR b).`
 	barAdvice        = "| was searched for as text. Either of two terms is written a OR b."
 )
 

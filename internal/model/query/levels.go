@@ -8,8 +8,8 @@ import (
 	"github.com/shardlight/shardlight/api"
 )
 
-// Ingest stores "warning" as warn, and "notice" as info. A filter with the sender's spelling misses those
-// lines, and one with the usual word also selects other spellings' lines. So the query gets a hint.
+// Ingest stores "warning" as warn, and "notice" as info. Where WithStoredLevels cannot make a filter with
+// the sender's spelling find all of those lines, the query gets a hint.
 
 // usualLevels are in rising order.
 var usualLevels = []string{"trace", "debug", "info", "warn", "error", "fatal"}
@@ -19,13 +19,18 @@ var levelWord = regexp.MustCompile(`\\?[\pL\d]+`)
 // LevelHints returns the hints for filters on a level that is stored in another spelling.
 // usualLevel returns the word that ingest stores for a level's name, or "" for any other word.
 func (q *Query) LevelHints(usualLevel func(string) string) []api.Hint {
+	return q.levelHints(usualLevel, nil)
+}
+
+// levelHints is LevelHints for all but the served words.
+func (q *Query) levelHints(usualLevel func(string) string, served map[string]bool) []api.Hint {
 	var named, numbered []edit
 	for _, m := range q.mentions {
 		if m.Name != "level" {
 			continue
 		}
 		tail := q.Source[m.End:m.termEnd]
-		named = append(named, respellLevels(tail, m.End, usualLevel)...)
+		named = append(named, respellLevels(tail, m.End, usualLevel, served)...)
 		if isLevelNumber.MatchString(tail) {
 			typed, joiner := q.Source[m.Start:m.termEnd], " OR "
 			if strings.Contains(tail, "!=") {
@@ -36,7 +41,7 @@ func (q *Query) LevelHints(usualLevel func(string) string) []api.Hint {
 	}
 	var hints []api.Hint
 	if named != nil {
-		hints = append(hints, q.hint("A level is stored as its usual word: trace, debug, info, warn, error or fatal. A filter on another spelling misses those lines.", named))
+		hints = append(hints, q.hint("A level is stored as its usual word: trace, debug, info, warn, error or fatal. A filter on another spelling can miss those lines.", named))
 	}
 	if numbered != nil {
 		hints = append(hints, q.hint("A level that was sent as a number may be stored as a word, such as error. The number is then in level_original.", numbered))
@@ -47,7 +52,7 @@ func (q *Query) LevelHints(usualLevel func(string) string) []api.Hint {
 var isLevelNumber = regexp.MustCompile(`^[\s:=!("']+\d\d?(?:$|[\s)"'])`)
 
 // respellLevels returns the edits that put the usual words into what follows a filter's name, at an offset.
-func respellLevels(tail string, offset int, usualLevel func(string) string) (edits []edit) {
+func respellLevels(tail string, offset int, usualLevel func(string) string, served map[string]bool) (edits []edit) {
 	isExpression := strings.Contains(tail, "/")
 	places := levelWord.FindAllStringIndex(tail, -1)
 	typed := map[string]bool{}
@@ -56,18 +61,24 @@ func respellLevels(tail string, offset int, usualLevel func(string) string) (edi
 	}
 	for _, at := range places {
 		word := strings.ToLower(tail[at[0]:at[1]])
-		usual := usualLevel(word)
-		if len(word) == 1 && !isExpression {
-			if i := slices.IndexFunc(usualLevels[1:], func(level string) bool { return level[0] == word[0] }); i >= 0 {
-				usual = usualLevels[1+i]
-			}
+		if served[word] || len(word) == 1 && isExpression {
+			continue
 		}
+		usual := usualOf(word, usualLevel)
 		findsUsual := strings.HasPrefix(usual, word) && (strings.HasPrefix(tail[at[1]:], "*") || isExpression && !strings.Contains(tail, "$"))
 		if usual != "" && !typed[usual] && !findsUsual {
 			edits = append(edits, edit{Span{offset + at[0], offset + at[1]}, usual})
 		}
 	}
 	return edits
+}
+
+// usualOf is usualLevel for a word in lower case that may also be a level's letter.
+func usualOf(word string, usualLevel func(string) string) string {
+	if i := slices.IndexFunc(usualLevels[1:], func(level string) bool { return level[:1] == word }); i >= 0 {
+		return usualLevels[1+i]
+	}
+	return usualLevel(word)
 }
 
 // levelsBy returns the filter for the levels that stand in a relation to one of the usual words, or "".

@@ -40,15 +40,21 @@ func (q *Query) Where(filter string) (string, error) {
 	after := func(start string) string {
 		return strings.TrimSpace(strings.TrimSpace(start) + " | where " + filter + " " + stats)
 	}
-	respelled := q.Root.String()
+	respelled := q.spellSteps(func(n *Node) *Node { return n })
+	return firstThat(meansBoth, after(strings.TrimSuffix(strings.TrimSpace(q.Source), stats)), after(respelled))
+}
+
+// spellSteps spells the query without its stats stage, and with each condition as change returns it.
+func (q *Query) spellSteps(change func(*Node) *Node) string {
+	spelled := change(q.Root).String()
 	for _, s := range q.Stages {
 		if s.Op == Where {
-			respelled += " | where " + s.Filter.String()
+			spelled += " | where " + change(s.Filter).String()
 		} else {
-			respelled += " " + s.typed
+			spelled += " " + s.typed
 		}
 	}
-	return firstThat(meansBoth, after(strings.TrimSuffix(strings.TrimSpace(q.Source), stats)), after(respelled))
+	return spelled
 }
 
 // lineSteps spells the conditions and the stages that a line goes through, in order.

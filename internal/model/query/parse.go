@@ -94,6 +94,8 @@ func MustParse(source string) *Query {
 type parser struct {
 	src      string
 	doubting bool // whether to look for other tools' habits
+	// plainHabits adds the habits that look like plain text.
+	plainHabits bool
 	// sawOption says that a negation looks like a command's option.
 	sawOption bool
 	progress
@@ -237,6 +239,9 @@ func (p *parser) parseUnary(field string) (*Node, error) {
 	}
 	if err := p.refuseForeignTerm(); err != nil {
 		return nil, err
+	}
+	if p.plainHabits && field == "" {
+		p.doubtHabits(plainHabits, field)
 	}
 	p.doubtHabits(wideHabits, field)
 	if n, err := p.parseFilter(field); n != nil || err != nil {

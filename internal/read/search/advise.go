@@ -42,6 +42,7 @@ func (c *Call) advise(summary *api.Summary) {
 	}
 	if a.empty {
 		a.hints = append(a.hints, a.query.HintsIfEmpty()...)
+		a.tryOtherReading(summary.Hints)
 	}
 	for _, hint := range a.hints {
 		isKnown := func(other api.Hint) bool { return hint.Query != "" && other.Query == hint.Query }
@@ -51,6 +52,20 @@ func (c *Call) advise(summary *api.Summary) {
 	}
 	if a.until != 0 {
 		summary.Stats.ElapsedMS = c.elapsedMS()
+	}
+}
+
+// tryOtherReading offers the reading of a habit that looks like plain text, if that finds a line.
+func (a *advisor) tryOtherReading(given []api.Hint) {
+	hint := a.query.OtherReading()
+	other, err := query.Parse(hint.Query)
+	isGiven := slices.ContainsFunc(given, func(h api.Hint) bool { return h.Message == hint.Message })
+	if hint.Query == "" || isGiven || err != nil || other.Stats != nil {
+		return
+	}
+	probe, _ := other.WithStoredLevels(a.call.service.config.UsualLevel)
+	if found, _ := a.newest(probe); found != nil {
+		a.hints = append(a.hints, hint)
 	}
 }
 

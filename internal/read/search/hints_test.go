@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -47,16 +48,45 @@ func TestHintsReachEverySummaryAndTheTerminal(t *testing.T) {
 	}
 }
 
-func TestALevelAsItWasSentGetsAHintThatFindsTheLine(t *testing.T) {
+func TestALevelIsFoundAsItWasSent(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Shards: 1})
-	c.Save(clustertest.Record{"time": time.Now().Add(-time.Minute), "message": "slow", "level": "WARNING"})
-	for typed, meant := range map[string]string{"level:WARNING slow": "level:warn slow", "NOT level=warning": "NOT level=warn"} {
-		if got := c.Run("count", "--timeout", "1m", "-o", "json", typed); !strings.Contains(got.Stdout, `"query":"`+meant+`"`) {
+	at := time.Now().Add(-time.Minute)
+	c.Save(clustertest.Record{"time": at, "message": "slow", "level": "WARNING"}, clustertest.Record{"time": at, "message": "late", "severity": "Warning"},
+		clustertest.Record{"time": at, "message": "down", "level": "CRITICAL"}, clustertest.Record{"time": at, "message": "gone", "level": "fatal"})
+	for typed, want := range map[string]string{"level:warning": "2\n", "level:WARNING slow": "1\n", "level:warn slow": "1\n", "NOT level=warning": "2\n"} {
+		if got := c.Run("count", "--timeout", "1m", typed); got.Stdout != want || got.Stderr != "" {
 			t.Errorf("%s: %+v", typed, got)
 		}
 	}
-	if got := c.Run("count", "--timeout", "1m", "level:warn slow"); got.Stdout != "1\n" || got.Stderr != "" {
+	for typed, want := range map[string][2]string{"level:critical": {"1\n", "level:fatal"}, "level:=warning": {"0\n", "level:=warn"}} {
+		if got := c.Run("count", "--timeout", "1m", typed); got.Stdout != want[0] || !strings.Contains(got.Stderr, want[1]) {
+			t.Errorf("%s: %+v", typed, got)
+		}
+	}
+	if got := c.Run("search", "--timeout", "1m", "-o", "csv", "level:warning | stats count() by message"); !strings.Contains(got.Stdout, "slow") || strings.Contains(got.Stdout, "down") {
 		t.Errorf("%+v", got)
+	}
+}
+
+func TestAPlainLookingHabitGetsAHintOnlyIfItsReadingFindsWhatWasMissed(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Shards: 1})
+	at := time.Now().Add(-time.Minute)
+	c.Save(clustertest.Record{"time": at, "message": "slow timeout", "level": "warn", "service": "cart", "path": "/api/x"},
+		clustertest.Record{"time": at, "message": "file contains errors", "file": "errors.txt"})
+	for typed, meant := range map[string]string{
+		`service in (cart)`: `service:(cart)`, `service in [cart payments]`: `service:(cart OR payments)`, `path contains api`: `path=*"api"*`,
+		`level:"error,warning"`: `level:(error OR warning)`, `"slow","served"`: `("slow" OR "served")`, `level:(error)|(warn)`: `level:(error OR warn)`,
+		`grep timeout`: `timeout`,
+	} {
+		if got := c.Run("count", "--timeout", "10m", "-o", "json", typed); !strings.Contains(got.Stdout, `"query":`+strconv.Quote(meant)) {
+			t.Errorf("%s: %+v", typed, got)
+		}
+	}
+	for _, typed := range []string{"file contains errors", "error in (main)", "service is down", "disk is not full", "grep failed"} {
+		if got := c.Run("count", "--timeout", "1m", typed); got.Stderr != "" {
+			t.Errorf("%s: %+v", typed, got)
+		}
 	}
 }

@@ -16,7 +16,7 @@ import (
 
 const defaultFrom = "30m"
 
-// Query returns the q parameter, once it is known to parse and to select lines, and notes its hints.
+// Query returns what the nodes are asked for the q parameter, once that is known to parse and to select lines, and notes its hints.
 func (c *Call) Query() (string, error) {
 	q, err := c.anyQuery()
 	if err == nil && c.parsed.Stats != nil {
@@ -32,8 +32,12 @@ func (c *Call) anyQuery() (string, error) {
 	if err != nil {
 		return "", err
 	}
-	c.parsed, c.Hints = parsed, append(parsed.Hints(), parsed.LevelHints(c.service.config.UsualLevel)...)
-	return q, nil
+	sent, levelHints := parsed.WithStoredLevels(c.service.config.UsualLevel)
+	if c.name == "tail" { // Its cursor is bound to this text, and must serve at gateways of earlier releases too.
+		sent, levelHints = q, parsed.LevelHints(c.service.config.UsualLevel)
+	}
+	c.parsed, c.Hints = parsed, append(parsed.Hints(), levelHints...)
+	return sent, nil
 }
 
 // Duration reads a parameter that is above zero and at most limit.

@@ -10,14 +10,14 @@ State: fixed
 
 **Fix.** If a resumed stream cannot be unpacked, and the bytes that this run took begin like a text or a packed format, they move to a new spool and are read afresh. That spool is renamed into place whole, so a kill loses nothing.
 
-UTF-16 and UTF-32 take any bytes, so such a stream counts as failed if the run's first read is lines of UTF-8 with no control bytes, or can be decompressed.
+UTF-16 and UTF-32 take any bytes, so such a stream counts as failed if the run's first bytes are lines of UTF-8 with no control bytes, or [begin a packed format](bug-ship-loses-packed-writer-after-utf16.md).
 
 **Tried first.** The first version left UTF-16 out, and a second tester lost 200 of 200 lines after it. It also [repeated a stream that ended badly](bug-ship-repeats-resumed-stream.md).
 The first rule for UTF-16 took a run of 上, whose bytes are a newline and `N`, for plain lines. Lines must now average 4 bytes.
 
-**Cost.** New text after an unfinished stream can add [garbled lines](bug-ship-garbles-text-after-unfinished-stream.md). After UTF-16, a first read with under 16 bytes of whole lines, or in another encoding, is still [taken for the rest](bug-ship-joins-writers-of-kept-pipe.md).
+**Cost.** New text after an unfinished stream can add [garbled lines](bug-ship-garbles-text-after-unfinished-stream.md). After UTF-16, a text with under 16 bytes of whole lines, or in another encoding, is still [taken for the rest](bug-ship-joins-writers-of-kept-pipe.md).
 
 **A later slip.** The check against repeats took packed bytes that gave no text yet for text that had been sent, and so lost a writer that sends gzip's header apart. An independent tester found it
-(`TestPackedBytesThatGiveNoTextYetAreANewStream`). Such a writer after UTF-16 is still misread.
+(`TestPackedBytesThatGiveNoTextYetAreANewStream`).
 
 **Test.** `TestANewWritersTextIsReadAfterAStoppedRunsPackedStream` and `TestAResumedWideStreamGoesOnInAnyScript` in `internal/write/ship`.

@@ -98,14 +98,34 @@ func sampleOf(packed []byte) []byte {
 
 // unlessNewText fails a resumed stream of UTF-16 or UTF-32 if this run's first bytes are something else. Its decoder would take anything.
 func unlessNewText(from *source, passed *restarts) io.Reader {
+	sticky := &stickyReader{from: from}
 	return readerFunc(func(p []byte) (int, error) {
 		first := from.resumed && !from.used
-		n, err := from.Read(p)
-		if first && passed.isWide && (isPlainLines(p[:n]) || decompressor(p[:n]) != nil && len(sampleOf(p[:n])) > 0) {
-			return 0, errNewText
+		n, err := sticky.Read(p)
+		if !first || !passed.isWide {
+			return n, err
 		}
-		return n, err
+		// A wide newline has a zero byte, so to wait for one holds back no line.
+		for err == nil && n < min(len(p), magicBytes) && !looksNew(p[:n]) && bytes.IndexByte(p[:n], 0) < 0 {
+			var more int
+			more, err = sticky.Read(p[n:])
+			n += more
+		}
+		if looksNew(p[:n]) {
+			return 0, errNewText
+		} else if n > 0 {
+			return n, nil // an error shows again at the next read
+		}
+		return 0, err
 	})
+}
+
+// looksNew reports whether bytes start as a writer's text does, and as the middle of a wide one does not.
+func looksNew(start []byte) bool {
+	if hasMagic(start, "\x1f") { // Two bytes of magic could be a character, so gzip's method and flags must follow.
+		return hasMagic(start, "\x1f\x8b\x08") && len(start) > 3 && start[3] < 0x20
+	}
+	return decompressor(start) != nil || isTar(start) || isPlainLines(start)
 }
 
 // isPlainLines reports whether bytes are UTF-8 with a newline, and lack the control bytes that most characters have in UTF-16.

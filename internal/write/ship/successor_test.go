@@ -124,7 +124,7 @@ func TestAResumedStreamThatEndsBadlyIsNotRepeated(t *testing.T) {
 }
 
 func TestAResumedWideStreamGoesOnInAnyScript(t *testing.T) {
-	for _, text := range []string{"上上上上上上上上上上上上", "ЊЊЊЊЊЊЊЊЊЊЊЊ", "诟诟诟诟诟诟诟诟", "a line of plain letters\n"} {
+	for _, text := range []string{"上上上上上上上上上上上上", "ЊЊЊЊЊЊЊЊЊЊЊЊ", "诟诟诟诟诟诟诟诟", "謟媚\n", "鴟鴞\n", "a line of plain letters\n"} {
 		from := &source{from: bytes.NewReader(wide([]byte(text))[2:]), resumed: true, stopped: new(atomic.Pointer[time.Time])}
 		if _, err := unlessNewText(from, &restarts{isWide: true}).Read(make([]byte, 100)); err != nil {
 			t.Errorf("%s: %v", text, err)
@@ -160,4 +160,49 @@ func TestAStopDoesNotTearALineWhoseWriterHasPaused(t *testing.T) {
 		r.ship()
 		r.checkInAnyOrder()
 	})
+}
+
+// resumeInPieces is resume for a writer whose pieces each arrive in a read of their own.
+func (r *rig) resumeInPieces(start []byte, pieces ...[]byte) error {
+	reader, writer, err := os.Pipe()
+	r.must(err)
+	defer reader.Close()
+	r.config.Inputs, r.config.Stdin = []string{"-"}, reader
+	r.leaveSpool(r.config.StateDir, reader, bootID(), string(start))
+	ctx, ended := context.WithCancel(r.t.Context())
+	var writing sync.WaitGroup
+	writing.Go(func() {
+		defer writer.Close()
+		for _, piece := range pieces {
+			_, _ = writer.Write(piece) // a failure shows as missing lines
+			for unread := true; unread && ctx.Err() == nil; time.Sleep(time.Millisecond) {
+				unread, _ = (&source{from: reader}).wait(0)
+			}
+		}
+	})
+	_, err = Run(r.t.Context(), r.config)
+	ended()
+	writing.Wait()
+	return err
+}
+
+func TestANewWriterAfterWideTextMayStartWithNoText(t *testing.T) {
+	for name, c := range map[string]struct {
+		pack  func([]byte) []byte
+		first int
+	}{
+		"gzip's header":    {gzipped, 10},
+		"gzip's magic":     {gzipped, 2},
+		"a part of zstd":   {compressors[".zst"], 100},
+		"xz's header":      {compressors[".xz"], 12},
+		"a part of a line": {bytes.Clone, 5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			start := wide(r.randomLines(5000))
+			next := c.pack(r.randomLines(5000))
+			r.must(r.resumeInPieces(start, next[:c.first], next[c.first:]))
+			r.check()
+		})
+	}
 }

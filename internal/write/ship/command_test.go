@@ -10,11 +10,11 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
 	"github.com/shardlight/shardlight/internal/write/intake"
 	"github.com/shardlight/shardlight/internal/write/intake/intaketest"
+	"github.com/shardlight/shardlight/internal/write/ship"
 )
 
 // scene is the real command, and a gateway's intake behind a proxy like nginx.
@@ -55,7 +55,7 @@ func (s *scene) must(err error) {
 func (s *scene) path(name string) string { return filepath.Join(s.dir, name) }
 
 func (s *scene) write(name, text string) {
-	time.Sleep(15 * time.Millisecond) // the file system's clock is coarse
+	ship.Tick()
 	s.must(os.MkdirAll(filepath.Dir(s.path(name)), 0o700))
 	s.must(os.WriteFile(s.path(name), []byte(text), 0o600))
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/shardlight/shardlight/client"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
+	"github.com/shardlight/shardlight/internal/write/ship"
 )
 
 // rotatingLog is a program that logs numbered lines, and its logrotate.
@@ -116,7 +117,7 @@ func TestExactlyOnceThroughKills(t *testing.T) {
 		}
 	}
 	toTheEnd() // from here on, these logs have been asked for
-	time.Sleep(20 * time.Millisecond)
+	ship.Tick()
 
 	stop := make(chan struct{})
 	var writers sync.WaitGroup

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 )
 
 func TestALogThatIsWrittenCompressedMayBeRotated(t *testing.T) {
@@ -84,18 +83,18 @@ func TestRandomHistoriesOfACompressedLog(t *testing.T) {
 				first = 20270200
 			}
 			h.nameOf = func(n int) string { return fmt.Sprintf(naming, first+n) }
-			tick := h.clock()
+			quickTick := h.clock()
 			h.appendText(h.name, "")
 			if either() {
 				h.add("first")
 			}
 			h.p = h.start()
 			h.p.poll()
-			time.Sleep(15 * time.Millisecond)
+			tick()
 			for range 5 {
-				tick()
+				quickTick()
 				h.write()
-				tick()
+				quickTick()
 				h.rotate()
 			}
 			h.p.rest()

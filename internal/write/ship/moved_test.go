@@ -165,12 +165,12 @@ func TestRandomHistoriesOfCopies(t *testing.T) {
 			kind := []string{"chain", "unpack", "directory", "link", "append", "append plain"}[random.IntN(6)]
 			h := &history{rig: newRig(t, "logs/app.log"), random: random, keepsTimes: either(), crashLoop: either()}
 			h.config.Join = false
-			tick, restarts := h.clock(), either()
+			quickTick, restarts := h.clock(), either()
 			// A file that replaces a missing one, and has its lines with their own times, counts as that file.
 			untimed := either() || restarts && (kind == "directory" || kind == "link")
 			step := func(what string) {
 				h.note("%s", what)
-				tick()
+				quickTick()
 				if random.IntN(3) > 0 {
 					return
 				}
@@ -211,7 +211,7 @@ func TestRandomHistoriesOfCopies(t *testing.T) {
 			h.appendText("logs/app.log", "")
 			h.p = h.start()
 			h.p.poll()
-			time.Sleep(15 * time.Millisecond)
+			tick()
 			write(0)
 			for n := 1; n <= 4; n++ {
 				switch kind {
@@ -261,7 +261,7 @@ func TestRandomHistoriesOfCopies(t *testing.T) {
 					h.must(h.p.s.batch.commit())
 					next := fmt.Sprint("next-", strings.Repeat("x", n))
 					h.must(os.Mkdir(h.path(next), 0o700))
-					tick()
+					quickTick()
 					if !h.crashLoop || either() {
 						h.copyTo("logs/app.log", next+"/app.log")
 						h.note("copy")
@@ -269,7 +269,7 @@ func TestRandomHistoriesOfCopies(t *testing.T) {
 							h.keepTime("logs", next)
 						}
 					}
-					tick()
+					quickTick()
 					if kind == "link" {
 						h.link("logs", next)
 					} else {

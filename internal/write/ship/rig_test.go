@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"context"
+	"errors"
 	"flag"
 	"iter"
 	"net/http"
@@ -121,8 +122,32 @@ func (r *rig) gzip(name string) {
 	r.remove(name)
 }
 
-// tick lets the file system's coarse clock move on.
-func tick() { time.Sleep(15 * time.Millisecond) }
+// tick waits until any file would get a time that is later than the call. Files are
+// stamped by a coarse clock, which on a busy machine can lag by any amount.
+func tick() {
+	called := time.Now()
+	time.Sleep(15 * time.Millisecond)
+	for !fileClock().After(called) {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// Tick is tick for the tests outside the package.
+var Tick = tick
+
+// fileClock returns the time that a new file gets.
+func fileClock() time.Time {
+	f, err := os.CreateTemp("", "clock")
+	if err != nil {
+		panic(err)
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err := errors.Join(err, os.Remove(f.Name())); err != nil {
+		panic(err)
+	}
+	return info.ModTime()
+}
 
 // clock returns a quicker tick, which waits only until a file's time has changed.
 func (r *rig) clock() (tick func()) {

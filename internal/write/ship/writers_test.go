@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 )
 
 // writer is a program that logs in one of the ways that do not simply append.
@@ -132,7 +131,7 @@ func TestRandomHistoriesOfAnyLog(t *testing.T) {
 			}
 			// What rsync brings was rotated at its source.
 			h.copyTruncate = h.copyTruncate && w.kind != "rsync" && !w.link
-			tick := h.clock()
+			quickTick := h.clock()
 			h.p = h.start()
 			if w.link {
 				w.moveLink()
@@ -140,14 +139,14 @@ func TestRandomHistoriesOfAnyLog(t *testing.T) {
 			w.add("first")
 			h.kill()
 			h.p.poll()
-			time.Sleep(15 * time.Millisecond)
+			tick()
 			for range 6 {
-				tick()
+				quickTick()
 				h.write()
 				if w.kind == "appends" && random.IntN(4) == 0 {
 					w.losePower()
 				}
-				if tick(); w.link {
+				if quickTick(); w.link {
 					w.moveLink()
 				} else {
 					h.rotate()

@@ -11,6 +11,11 @@ the lines that it had read and not yet put in its outbox are lost. After a kill 
 
 **What failed.** Keeping the spool whatever its size [filled the disk](bug-ship-spool-jams-full-disk.md), and ended runs that nobody had killed.
 
-**Left to try.** Restart at each zstd frame, xz or bzip2 block, and tar header. One long zstd frame would need a decoder that can save its state.
+**No whole fix is possible.** The rest of a zstd or xz stream refers to its earlier text, as far back as its window: 8 MiB for plain `xz`, 64 MiB for `xz -9`, 128 MiB for `zstd --long`.
+Two streams can differ only in that earlier text and go on with the same bytes. If the disk has no room for the window, the next run sees the same in both, and owes different lines.
+To stop reading when the disk is full is the failure above: the pipe's writer would block for good.
+
+**What would narrow it, and was not built.** With room for the window, a decoder could save its state. Those in use cannot, and `zstd` writes one frame, so restarts between frames would not help its streams.
+Restarts at bzip2's blocks and inside an uncompressed tar are possible. Each is a new kind of restart in the state, for a case that takes a nearly full disk, an ignored notice and a stop.
 
 **Test.** `TestAStreamThatTheDiskCannotKeepGoesOnInTheNextRun` in `internal/write/ship`.

@@ -20,4 +20,7 @@ The first rule for UTF-16 took a run of 上, whose bytes are a newline and `N`, 
 **A later slip.** The check against repeats took packed bytes that gave no text yet for text that had been sent, and so lost a writer that sends gzip's header apart. An independent tester found it
 (`TestPackedBytesThatGiveNoTextYetAreANewStream`).
 
+**Two more.** After `kill -9`, a new writer whose first read repeated lines of a small finished stream was taken for text that had been sent, and all 53 of its lines were lost. That check now applies to plain text only if the stream was cut short
+(`TestANewWriterMayStartWithTheLinesOfAFinishedStream`). And gzip that was resumed in a stored block, and then cut short, was repeated as a new text. Its zero bytes now show that it is none (`TestGzipMayBeResumedAtAnyByteOfAStoredBlock`).
+
 **Test.** `TestANewWritersTextIsReadAfterAStoppedRunsPackedStream` and `TestAResumedWideStreamGoesOnInAnyScript` in `internal/write/ship`.

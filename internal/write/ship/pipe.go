@@ -194,7 +194,7 @@ func (p *pipe) pump(from *source, kept *spool) error {
 	}
 	if resumed && st.packed && !from.cut && isFaultInText(err) {
 		_, isArchive := text.Reader.(*tarText)
-		next, failure := kept.successor(given, isArchive)
+		next, failure := kept.successor(err, given, isArchive)
 		if next != nil {
 			from.rest = nil // the spool has all of a datagram
 			p.chunks <- chunk{stream: st, ended: true}

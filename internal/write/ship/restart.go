@@ -40,6 +40,8 @@ type restarts struct {
 	isWide   bool  // the stream is UTF-16 or UTF-32
 	last     int64 // the Raw of the latest
 	found    []*restart
+	// doubted is the stream's spool, if this run's first bytes look like another text.
+	doubted *spool
 }
 
 func (r *restarts) isDue(raw int64) bool { return raw-r.last >= restartEvery }
@@ -121,6 +123,7 @@ type gzipText struct {
 	header   gzip.Reader
 	member   io.Reader // nil before a header
 	ended    bool      // the member's trailer is next
+	block    int64     // where the member's present block starts in the stream, in bits
 	err      error
 	// at counts what from has read, and what has been given out.
 	at restart
@@ -136,7 +139,7 @@ func (r *restarts) gzip(raw io.Reader, at restart) *gzipText {
 	r.possible = true
 	z := &gzipText{restarts: r, at: at}
 	z.from = bufio.NewReaderSize(readerFunc(func(p []byte) (int, error) {
-		n, err := raw.Read(p)
+		n, err := z.readOld(raw, p)
 		z.at.Raw += int64(n)
 		return n, err
 	}), 32<<10)
@@ -146,7 +149,9 @@ func (r *restarts) gzip(raw io.Reader, at restart) *gzipText {
 // inflate starts on a member's blocks.
 func (z *gzipText) inflate(from flate.InflateCheckpoint) {
 	raw, text := z.at.Raw-int64(z.from.Buffered()), z.at.Text
+	z.block = 8*raw + int64(from.BitOffset)
 	z.member = flate.NewReaderOpts(z.from, flate.WithResumeFrom(from), flate.WithEobCallback(func(end flate.InflateCheckpoint) {
+		z.block = 8*(raw+end.CompressedOffset) + int64(end.BitOffset)
 		if z.next == nil && z.restarts.isDue(raw+end.CompressedOffset) {
 			z.next = &restart{
 				Raw: raw + end.CompressedOffset, Text: text + end.UncompressedOffset,

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"unicode/utf8"
 )
@@ -25,7 +26,7 @@ const (
 	minPlainBytes, minLineBytes = 16, 4
 )
 
-var errNewText = errors.New("its text was UTF-16 or UTF-32, and goes on as something else")
+var errNewText = errors.New("it goes on as another text than the one that an earlier run was reading")
 
 // isFaultInText reports whether an error that ended a stream is neither its end, a stop, nor a failure of the system.
 func isFaultInText(err error) bool {
@@ -34,7 +35,7 @@ func isFaultInText(err error) bool {
 
 // successor returns a new spool with the bytes that this run has added, if they are few and begin a text of their own
 // that the old stream has not given. Otherwise it is nil.
-func (s *spool) successor(given []byte, isArchive bool) (*spool, error) {
+func (s *spool) successor(fault error, given []byte, isArchive bool) (*spool, error) {
 	if s.dropped || s.end-s.resumedAt > partBytes {
 		return nil, nil
 	}
@@ -43,7 +44,12 @@ func (s *spool) successor(given []byte, isArchive bool) (*spool, error) {
 		return nil, err
 	}
 	data, err := io.ReadAll(added)
-	if err != nil || !beginsText(data[:min(len(data), magicBytes)]) || wasUnpacked(data, given, isArchive) {
+	// If the old stream has refused the bytes, it has not given them, although its own text may be the same.
+	cutShort := errors.Is(fault, io.ErrUnexpectedEOF)
+	if errors.Is(fault, errNewText) || !isPacked(data) && !cutShort {
+		given = nil
+	}
+	if err != nil || !beginsText(data[:min(len(data), magicBytes)]) || wasUnpacked(data, given, isArchive || cutShort) {
 		return nil, err
 	}
 	stateDir := filepath.Dir(s.dir)
@@ -77,13 +83,13 @@ func beginsText(start []byte) bool {
 }
 
 // wasUnpacked reports whether added bytes did go on with the old stream, so that its fault came later.
-func wasUnpacked(added, given []byte, isArchive bool) bool {
+func wasUnpacked(added, given []byte, zerosAreOld bool) bool {
 	if isPacked(added) {
 		sample := sampleOf(added)
 		return len(sample) > 0 && bytes.Contains(given, sample)
 	}
-	// An archive passes a file's bytes on as they are, and has zeros between its files.
-	return bytes.Contains(given, added) || isArchive && bytes.IndexByte(added, 0) >= 0
+	// An archive's files, and blocks that are stored uncompressed, are passed on as they are, and have zeros between them.
+	return bytes.Contains(given, added) || zerosAreOld && bytes.IndexByte(added, 0) >= 0
 }
 
 // sampleOf returns the first text in packed bytes.
@@ -97,11 +103,15 @@ func sampleOf(packed []byte) []byte {
 }
 
 // unlessNewText fails a resumed stream of UTF-16 or UTF-32 if this run's first bytes are something else. Its decoder would take anything.
+// In any other stream it notes the doubt.
 func unlessNewText(from *source, passed *restarts) io.Reader {
 	sticky := &stickyReader{from: from}
 	return readerFunc(func(p []byte) (int, error) {
 		first := from.resumed && !from.used
 		n, err := sticky.Read(p)
+		if first && looksNew(p[:n]) {
+			passed.doubted = from.spool
+		}
 		if !first || !passed.isWide {
 			return n, err
 		}
@@ -120,7 +130,34 @@ func unlessNewText(from *source, passed *restarts) io.Reader {
 	})
 }
 
-// looksNew reports whether bytes start as a writer's text does, and as the middle of a wide one does not.
+// readOld reads a stream of gzip, and fails where a run's first bytes look new and cannot be its own.
+// They would pass for coded data at first, and unpack to pieces of old lines.
+func (z *gzipText) readOld(raw io.Reader, p []byte) (int, error) {
+	if kept := z.restarts.doubted; kept != nil && kept.resumedAt > z.at.Raw {
+		p = p[:min(int64(len(p)), kept.resumedAt-z.at.Raw)]
+	}
+	n, err := raw.Read(p)
+	// A block that gzip has stored uncompressed may hold anything. Its header's second and third bits are 0.
+	if kept := z.restarts.doubted; kept != nil && kept.resumedAt == z.at.Raw && z.member != nil && !z.ended && (kept.hasBit(z.block+1) || kept.hasBit(z.block+2)) {
+		return 0, errNewText
+	}
+	return n, err
+}
+
+// hasBit reports whether a bit of the stream is known to be set. Each byte's lowest comes first.
+func (s *spool) hasBit(place int64) bool {
+	starts, _ := s.parts() // a failure leaves it unknown
+	for _, start := range slices.Backward(starts) {
+		if start <= place/8 {
+			var b [1]byte
+			_, _ = (&partReader{path: s.partPath(start), at: place/8 - start}).Read(b[:])
+			return b[0]>>(place%8)&1 == 1
+		}
+	}
+	return false
+}
+
+// looksNew reports whether bytes start as a writer's text does, and as the middle of a wide or coded one does not.
 func looksNew(start []byte) bool {
 	if hasMagic(start, "\x1f") { // Two bytes of magic could be a character, so gzip's method and flags must follow.
 		return hasMagic(start, "\x1f\x8b\x08") && len(start) > 3 && start[3] < 0x20

@@ -3,11 +3,15 @@ package ship
 import (
 	"archive/tar"
 	"bytes"
+	"compress/flate"
 	"compress/gzip"
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -58,15 +62,7 @@ func TestANewWritersTextIsReadAfterAStoppedRunsPackedStream(t *testing.T) {
 			reader.Close()
 			running.Wait()
 			r.must(err)
-			if name != "text after unfinished gzip" {
-				r.check()
-			}
-			stored := r.store.Messages() // That text passes for compressed data at first, which adds garbled lines.
-			for _, message := range r.written {
-				if !slices.Contains(stored, message) {
-					t.Fatalf("%s is lost", message)
-				}
-			}
+			r.check()
 		})
 	}
 }
@@ -133,11 +129,87 @@ func TestAResumedWideStreamGoesOnInAnyScript(t *testing.T) {
 }
 
 func TestTextAfterAnUnfinishedStreamAddsNoLines(t *testing.T) {
+	r := newRig(t)
+	start := unfinished(r.randomLines(20_000))
+	r.written = append(r.written, "new")
+	_ = r.resume(start, []byte(`{"message":"new"}`+"\n"))
+	r.checkInAnyOrder()
+}
+
+// A writer that is killed leaves its gzip at any byte. What that much unpacks to is stored, and then the new text.
+func TestANewWriterMayFollowGzipThatIsCutAnywhere(t *testing.T) {
+	for name, pack := range map[string]func([]byte) []byte{"text": bytes.Clone, "gzip": gzipped, "xz": compressors[".xz"]} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for _, lines := range []int{100, 5000, 100_000} {
+				var text []byte
+				for n := range lines {
+					text = fmt.Appendf(text, "old line %d\n", n*n)
+				}
+				packed := gzipped(text)
+				packed = packed[:len(packed)*9/10]
+				r := newRig(t)
+				old, err := gzip.NewReader(bytes.NewReader(packed))
+				r.must(err)
+				unpacked, _ := io.ReadAll(old) // it is cut short
+				r.must(r.resume(packed, pack(r.randomLines(2000))))
+				var stored []byte
+				var added []string
+				for _, message := range r.store.Messages() {
+					if slices.Contains(r.written, message) {
+						added = append(added, message)
+					} else {
+						stored = append(append(stored, message...), '\n')
+					}
+				}
+				const slack = 300 // Decoders differ in how near to the cut they come.
+				if !slices.Equal(added, r.written) || !bytes.HasPrefix(text, bytes.TrimSpace(stored)) || len(stored) < len(unpacked)-slack {
+					t.Errorf("%d of %d new lines are stored, and %d of %d old bytes, ending %q", len(added), len(r.written), len(stored), len(unpacked), tail(stored, 100))
+				}
+			}
+		})
+	}
+}
+
+// Between coded blocks, a stored one may look like a new text wherever it is resumed.
+func TestGzipMayBeResumedAtAnyByteOfAStoredBlock(t *testing.T) {
+	var packed, text bytes.Buffer
+	packed.Write(gzipped(nil)[:10])
+	for n, level := range []int{flate.BestCompression, flate.NoCompression, flate.BestCompression, flate.NoCompression} {
+		lines := bytes.Repeat(fmt.Appendf(nil, "a line of block %d\n", n), 3)
+		w, _ := flate.NewWriter(&packed, level) // The level is sound, and a buffer does not fail.
+		_, _ = io.MultiWriter(w, &text).Write(lines)
+		_ = w.Flush()
+	}
+	const firstRead = 2 * minPlainBytes
+	for cut := 10; cut < packed.Len()-firstRead; cut++ {
+		r := newRig(t)
+		r.written = strings.Split(strings.TrimSpace(text.String()), "\n")
+		rest := packed.Bytes()[cut:]
+		_ = r.resumeInPieces(packed.Bytes()[:cut], rest[:firstRead], rest[firstRead:]) // it reports the missing end
+		r.checkInAnyOrder()
+	}
+}
+
+func TestANewWriterMayStartWithTheLinesOfAFinishedStream(t *testing.T) {
+	for suffix, pack := range compressors {
+		t.Run(suffix, func(t *testing.T) {
+			r := newRig(t)
+			text := r.randomLines(300)
+			r.written = append(r.written, r.written...)
+			r.must(r.resume(pack(text), text))
+			r.checkInAnyOrder()
+		})
+	}
+}
+
+// The rest of the archive's file would look the same.
+func TestTextAfterAnUnfinishedArchiveAddsNoLines(t *testing.T) {
 	known.Bug(t, "bug-ship-garbles-text-after-unfinished-stream.md", func(t *testing.T) {
 		r := newRig(t)
-		start := unfinished(r.randomLines(20_000))
-		r.written = append(r.written, "new")
-		_ = r.resume(start, []byte(`{"message":"new"}`+"\n"))
+		text := r.randomLines(2000)
+		start := tarred(string(text) + strings.Repeat("never written\n", 20))[:512+len(text)]
+		_ = r.resume(start, r.randomLines(2000))
 		r.checkInAnyOrder()
 	})
 }
@@ -167,7 +239,7 @@ func (r *rig) resumeInPieces(start []byte, pieces ...[]byte) error {
 	reader, writer, err := os.Pipe()
 	r.must(err)
 	defer reader.Close()
-	r.config.Inputs, r.config.Stdin = []string{"-"}, reader
+	r.config.Inputs, r.config.Stdin, r.config.Join = []string{"-"}, reader, false
 	r.leaveSpool(r.config.StateDir, reader, bootID(), string(start))
 	ctx, ended := context.WithCancel(r.t.Context())
 	var writing sync.WaitGroup

@@ -110,6 +110,39 @@ func TestCover(t *testing.T) {
 	expect("", "Shard 1: in none", of(0, 1, backup.ShardFile{Shard: 0}))
 	expect("", "no full backup", of(1, 2))
 	expect("", "overlap by only", of(0, 1), of(1, 2))
+
+	first, second := backup.ShardFile{Shard: 0}, backup.ShardFile{Shard: 1}
+	expect("", "", of(0, 24), of(23, 48, first), of(23, 50, second))
+	expect("", "", of(0, 24, first), of(0, 26, second), of(23, 50, first), of(25, 48, second))
+	expect("", "", of(0, 24, first), of(0, 26, second), of(0, 26, second))
+	expect("", "Shard 1: in none of the latest", of(0, 24), of(23, 48, first))
+	expect("", "Shard 1: in none of the latest", of(0, 24, first), of(0, 26, second), of(23, 48, first))
+	beforeGrowth := of(0, 24, first)
+	beforeGrowth.Shards = 1
+	expect("", "", beforeGrowth, of(23, 48))
+	expect("", "Shard 1: in none of the latest", beforeGrowth, of(23, 48, first))
+
+	expired := func(hours time.Duration, m *backup.Manifest) *backup.Manifest {
+		m.Horizon = epoch.Add(hours * time.Hour).UnixNano()
+		return m
+	}
+	expect("", "", expired(10, of(0, 24)), expired(24, of(23, 48)))
+	expect("", "", of(0, 24), expired(30, of(22, 48)), of(23, 31)) // the third has those lines
+	expect("", "had passed the retention", of(0, 24), expired(30, of(23, 48)))
+	expect("", "had passed the retention", expired(10, of(0, 24)), expired(30, of(0, 48)))
+}
+
+func TestACheckNamesLinesThatExpiredBetweenTwoBackups(t *testing.T) {
+	t.Parallel()
+	full, next := t.TempDir(), t.TempDir()
+	c := clustertest.Start(t, clustertest.Options{Shards: 1})
+	run(t, c, 0, "Backed up", "backup", full)
+	send(t, c, "between")
+	run(t, c, 0, "kept", "admin", "retention", "1s", "--yes")
+	awaitLines(t, c, 0)
+	run(t, c, 0, "kept", "admin", "retention", "14d")
+	run(t, c, 0, "Backed up 0 lines", "backup", next, "--since", "25h")
+	run(t, c, 0, "had passed the retention", "restore", "--check", full, next)
 }
 
 // interruptBackup leaves a backup that has only the second of two shards.

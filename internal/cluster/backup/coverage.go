@@ -62,8 +62,10 @@ func (c *Coverage) add(backups []*Manifest) {
 	}
 	var omissions []omission
 	shardsOf := map[omission][]string{}
+	lastRound := lastRoundOf(chains)
 	for shard := range total {
-		for _, o := range omissionsOf(chains[line.ShardID(shard)]) {
+		chain := chains[line.ShardID(shard)]
+		for _, o := range slices.Concat(omissionsOf(chain), expiredIn(chain), endsBefore(chain, lastRound)) {
 			if shardsOf[o] == nil {
 				omissions = append(omissions, o)
 			}
@@ -113,6 +115,59 @@ func omissionsOf(chain []*Manifest) (omissions []omission) {
 		reach = m
 	}
 	return omissions
+}
+
+// expiredIn returns the times between a shard's backups whose lines the retention may have taken before any backup did.
+func expiredIn(chain []*Manifest) (omissions []omission) {
+	from := func(m *Manifest) time.Time { return laterOf(m.Since, time.Unix(0, m.Horizon)) }
+	var reach *Manifest
+	for _, m := range slices.SortedStableFunc(slices.Values(chain), func(a, b *Manifest) int { return from(a).Compare(from(b)) }) {
+		if reach != nil && from(m).After(laterOf(reach.Started, m.Since)) {
+			omissions = append(omissions, omission{text: fmt.Sprintf("lines that arrived from %s to %s had passed the retention when %s was taken, so they may be in none of these backups",
+				stamp(laterOf(reach.Started, m.Since)), stamp(from(m)), m.dir)})
+		}
+		if reach == nil || m.Started.After(reach.Started) {
+			reach = m
+		}
+	}
+	return omissions
+}
+
+// lastRoundOf returns a time after which every shard should have a backup. The parts of one round begin
+// at different moments, so that is half way between some shard's last two.
+func lastRoundOf(chains map[line.ShardID][]*Manifest) (after time.Time) {
+	for _, chain := range chains {
+		starts := slices.CompactFunc(startsOf(chain), time.Time.Equal)
+		if n := len(starts); n >= 2 {
+			after = laterOf(after, starts[n-2].Add(starts[n-1].Sub(starts[n-2])/2))
+		}
+	}
+	return after
+}
+
+// endsBefore says so if a shard has backups, and none in the last round.
+func endsBefore(chain []*Manifest, lastRound time.Time) []omission {
+	starts := startsOf(chain)
+	if len(starts) == 0 || !starts[len(starts)-1].Before(lastRound) {
+		return nil
+	}
+	return []omission{{text: "in none of the latest backups, so a part may be missing, and lines that arrived after " + stamp(starts[len(starts)-1]) + " are left out"}}
+}
+
+// startsOf returns the backups' starts, in order.
+func startsOf(chain []*Manifest) (starts []time.Time) {
+	for _, m := range chain {
+		starts = append(starts, m.Started)
+	}
+	slices.SortFunc(starts, time.Time.Compare)
+	return starts
+}
+
+func laterOf(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
 }
 
 func stamp(t time.Time) string { return t.UTC().Format(time.RFC3339) }

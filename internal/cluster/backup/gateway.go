@@ -85,6 +85,8 @@ type transfer struct {
 	Next *snapshotPosition `json:"next,omitempty"`
 	// Deletions come with a read. They are those that the page's replica hides.
 	Deletions []deletion.ID `json:"deletions,omitempty"`
+	// Horizon comes with a read. It is the map's.
+	Horizon int64 `json:"horizon,omitempty"`
 	// Origin comes with a write.
 	Origin Origin `json:"origin,omitzero"`
 	// From and Purged come with a write. Batches that arrived before the one, or are in the other, are left out.
@@ -275,7 +277,7 @@ func (g Gateway) read(ctx context.Context, at snapshotPosition) (any, error) {
 	if at.GrowthStep == 0 && (len(exported.Deletions) > 0 || len(m.Growths) > 0 || refilled) {
 		return nil, invalid{errOldCommand}
 	}
-	out := transfer{Deletions: exported.Deletions}
+	out := transfer{Deletions: exported.Deletions, Horizon: g.Maps.Current().Horizon}
 	if len(exported.Batches) > 0 {
 		read := &page{at.Shard, exported.Batches, exported.Blanks}
 		out.Page, entry.Lines = read.encode(), read.lines()

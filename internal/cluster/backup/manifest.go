@@ -39,6 +39,8 @@ type Manifest struct {
 	Deletions []deletion.ID `json:"deletions,omitempty"`
 	// DeletedBefore is as in shardmap.Map. It is for older backups that are restored with this one.
 	DeletedBefore int64 `json:"deleted_before,omitempty"`
+	// Horizon is the map's, as the last page was read. Lines that arrived before it may have expired.
+	Horizon int64 `json:"horizon,omitempty"`
 	// Lineage is the cluster's. It is for the backups of those whose lines it had.
 	Lineage shardmap.Lineage `json:"lineage,omitzero"`
 	// Repeated is how many of the files' lines are further copies, of batches that were diverted.

@@ -95,6 +95,13 @@ func (p *progress) noteDeletes(info clusterInfo) {
 	}
 }
 
+// noteHorizon is safe for concurrent use.
+func (p *progress) noteHorizon(horizon int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.Horizon = max(p.Horizon, horizon)
+}
+
 // isEmpty overlooks what a crash during the first write of progressFile leaves.
 func isEmpty(dir string) bool {
 	entries, _ := os.ReadDir(dir) // locking the directory has shown any trouble

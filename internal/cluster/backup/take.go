@@ -100,6 +100,7 @@ func (p *progress) takeShard(ctx context.Context, c *shardCaller) (f ShardFile, 
 			if err := p.keepDeletions(ctx, c, got.Deletions); err != nil {
 				return err
 			}
+			p.noteHorizon(got.Horizon)
 			at = got.Next
 			if len(got.Page) == 0 {
 				continue

@@ -300,9 +300,43 @@ func TestLinesThatWereLiveAtADeleteComeFromAPredecessorsBackup(t *testing.T) {
 }
 
 func TestLinesThatWereLiveAtADeleteComeFromTheClustersOwnBackup(t *testing.T) {
+	t.Parallel()
+	c, _, own := liveAtADelete(t)
+	run(t, c, 0, "Restored 100 lines", "restore", "--yes", own)
+	run(t, c, 0, "Acknowledged", "admin", "acknowledge", "--yes")
+	deleteSoon(t, c, "7")
+	mark(t, c)()
+	run(t, c, 0, "Restored 99 lines", "restore", "--yes", own)
+	expectCount(t, c, "kept", 99)
+	run(t, c, 0, "Acknowledged", "admin", "acknowledge", "--yes")
+	mark(t, c)()
+	deleteSoon(t, c, "other") // which removes the expired lines
+	run(t, c, 0, "Restored all but 99 lines", "restore", "--yes", own)
+	expectCount(t, c, "kept", 0)
+}
+
+func TestLinesThatADeleteMissedStayOutAfterTheyHaveBeenForcedIn(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	c := clustertest.Start(t, clustertest.Options{Shards: 1})
+	send(t, c, "secret")
+	run(t, c, 0, "Backed up 100 lines", "backup", dir)
+	mark(t, c)()
+	deleteSoon(t, c, "other") // which removes the expired lines
+	run(t, c, 0, "Restored 100 lines", "restore", "--yes", "--with-expired", dir)
+	run(t, c, 0, "Restored all but 100 lines", "restore", "--yes", dir)
+}
+
+func TestLinesThatWereSentAgainBeforeADeleteComeFromTheClustersOwnBackup(t *testing.T) {
 	known.Bug(t, "bug-renewed-lines-are-left-out.md", func(t *testing.T) {
-		c, _, own := liveAtADelete(t)
-		run(t, c, 0, "Restored 100 lines", "restore", "--yes", own)
+		dir := t.TempDir()
+		c := clustertest.Start(t, clustertest.Options{Shards: 1})
+		send(t, c, "kept")
+		run(t, c, 0, "Backed up 100 lines", "backup", dir)
+		mark(t, c)()
+		send(t, c, "kept")
+		deleteSoon(t, c, "other")
+		run(t, c, 0, "Restored 100 lines", "restore", "--yes", dir)
 	})
 }
 

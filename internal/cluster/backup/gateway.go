@@ -108,6 +108,8 @@ type written struct {
 	LeftOut int64 `json:"left_out"`
 	// Renewals are those of the batches that had expired.
 	Renewals renewals `json:"renewals,omitempty"`
+	// Revived has the new arrival of each of those, by its index in the page.
+	Revived map[int]int64 `json:"revived,omitempty"`
 }
 
 // Gateway is a gateway's side of backup and restore.
@@ -314,8 +316,9 @@ func (g Gateway) write(ctx context.Context, in transfer) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	var out written
+	out := written{Revived: map[int]int64{}}
 	var writes []*msg.Write
+	var indexes []int
 	var arrivals, counts []int64
 	for i, b := range p.batches {
 		if slices.Contains(in.Superseded, i) {
@@ -331,6 +334,7 @@ func (g Gateway) write(ctx context.Context, in transfer) (any, error) {
 			return nil, err
 		}
 		writes, arrivals, counts = append(writes, write), append(arrivals, b.Arrival), append(counts, lines)
+		indexes = append(indexes, i)
 	}
 	if len(writes) == 0 {
 		return out, nil
@@ -351,7 +355,8 @@ func (g Gateway) write(ctx context.Context, in transfer) (any, error) {
 		if write.Batch.Arrival == arrivals[i] {
 			continue
 		}
-		renewed = append(renewed, renewal{arrivals[i], cmp.Or(kept[i], write.Batch.Arrival)})
+		at := cmp.Or(kept[i], write.Batch.Arrival)
+		renewed, out.Revived[indexes[i]] = append(renewed, renewal{arrivals[i], at}), at
 		if kept[i] == 0 {
 			out.Renewed += counts[i]
 		} else {

@@ -55,19 +55,24 @@ func (t *transfer) leaveOut(purged []shardmap.Arrivals) {
 	}
 }
 
+// spanOf returns the span of some of the backup's batches.
+func (m *Manifest) spanOf(contents shardmap.Contents) shardmap.Arrivals {
+	span := shardmap.Arrivals{Cluster: m.Cluster, From: contents.First, Until: contents.Last + 1, Contents: contents}
+	if len(m.Files) < m.Shards {
+		for _, f := range m.Files {
+			span.Shards = append(span.Shards, f.Shard)
+		}
+	}
+	return span
+}
+
 // imports returns what the restore of a backup has brought into that cluster.
 func (m *Manifest) imports(t *tally, into string) (imports []shardmap.Import, err error) {
 	if len(t.contents.Sums) == 0 {
 		return nil, nil
 	}
-	own := shardmap.Arrivals{Cluster: m.Cluster, From: t.contents.First, Until: t.contents.Last + 1, Contents: t.contents}
-	if len(m.Files) < m.Shards {
-		for _, f := range m.Files {
-			own.Shards = append(own.Shards, f.Shard)
-		}
-	}
 	earlier, err := m.passedOn()
-	for _, s := range append(earlier, own) {
+	for _, s := range append(earlier, m.spanOf(t.contents)) {
 		imports = append(imports, t.renewals.divide(s)...)
 	}
 	return slices.DeleteFunc(imports, func(i shardmap.Import) bool { return i.Cluster == into || i.From >= i.Until }), err

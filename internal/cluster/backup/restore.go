@@ -76,6 +76,8 @@ type restore struct {
 	deleted deletion.Set
 	purged  map[*Manifest][]shardmap.Arrivals
 	resent  map[*Manifest]resent
+	// unsearched is as in tally. It is 0 if such batches are left out.
+	unsearched int64
 }
 
 // begin pools what the cluster and the backups know of deletes, and of batches that were sent again.
@@ -92,20 +94,29 @@ func (r *restore) begin(ctx context.Context, backups []*Manifest, options Restor
 		return err
 	}
 	purged := purgedBy(backups, r.info.Cluster)
-	if !options.WithExpired {
-		if err := r.findPurged(backups, purged); err != nil {
-			return err
-		}
+	if options.WithExpired {
+		r.unsearched = purgedBefore(r.info.Cluster, r.withKnown(purged))
+	} else if err := r.findPurged(backups, r.withKnown(purged)); err != nil {
+		return err
 	}
 	return r.inherit(ctx, shardmap.Lineage{Purged: purged})
 }
 
-// findPurged decides what to leave out of each backup. purged is what the backups know.
-func (r *restore) findPurged(backups []*Manifest, purged []shardmap.Arrivals) error {
+// withKnown adds what the cluster knows to be purged to what the backups know.
+func (r *restore) withKnown(purged []shardmap.Arrivals) []shardmap.Arrivals {
 	purged = append(slices.Clone(purged), shardmap.Arrivals{Cluster: r.info.Cluster, Until: r.info.DeletedBefore})
-	spared := map[string]bool{}
 	if r.info.Lineage != nil {
 		purged = append(purged, r.info.Lineage.Purged...)
+	}
+	return purged
+}
+
+// findPurged decides what to leave out of each backup.
+func (r *restore) findPurged(backups []*Manifest, purged []shardmap.Arrivals) error {
+	spared := map[string]bool{}
+	var revived []shardmap.Revival
+	if r.info.Lineage != nil {
+		revived = r.info.Lineage.Revived
 		for _, i := range r.info.Lineage.Imports {
 			spared[i.Cluster] = spared[i.Cluster] || i.Spared(r.info.DeletedBefore)
 		}
@@ -114,6 +125,9 @@ func (r *restore) findPurged(backups []*Manifest, purged []shardmap.Arrivals) er
 	for cluster, own := range byCluster(backups) {
 		spans, doubt, err := recognize(own, purged)
 		if err != nil {
+			return err
+		}
+		if err := exemptRevived(own, spans, revived, purgedBefore(cluster, purged)); err != nil {
 			return err
 		}
 		if doubt || spared[cluster] {
@@ -125,7 +139,7 @@ func (r *restore) findPurged(backups []*Manifest, purged []shardmap.Arrivals) er
 }
 
 func (r *restore) inherit(ctx context.Context, more shardmap.Lineage) error {
-	if r.info.Lineage == nil || len(more.Purged)+len(more.Imports)+len(more.Rumoured) == 0 {
+	if r.info.Lineage == nil || len(more.Purged)+len(more.Imports)+len(more.Revived)+len(more.Rumoured) == 0 {
 		return nil
 	}
 	return r.retry(ctx, func() error { return r.call(ctx, "inherit", more, nil) })
@@ -136,7 +150,7 @@ func (r *restore) write(ctx context.Context, m *Manifest) (Restored, error) {
 	if err != nil {
 		return Restored{}, err
 	}
-	t := &tally{own: own, all: r.deleted, counted: map[line.BatchID]bool{}}
+	t := &tally{own: own, all: r.deleted, unsearched: r.unsearched, counted: map[line.BatchID]bool{}}
 	common := transfer{Origin: Origin{Cluster: m.Cluster, Shards: m.Shards, Started: m.Started}}
 	common.leaveOut(r.purged[m])
 	group, writing := errgroup.WithContext(ctx)
@@ -160,5 +174,5 @@ func (r *restore) write(ctx context.Context, m *Manifest) (Restored, error) {
 	if err != nil {
 		return Restored{}, err
 	}
-	return t.Restored, r.inherit(ctx, shardmap.Lineage{Imports: imports, Rumoured: m.rumoured(t)})
+	return t.Restored, r.inherit(ctx, shardmap.Lineage{Imports: imports, Revived: m.revived(t, r.info.Cluster), Rumoured: m.rumoured(t)})
 }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"sync"
 
 	"github.com/shardlight/shardlight/internal/model/deletion"
@@ -24,11 +25,14 @@ type Restored struct {
 type tally struct {
 	// own are the backup's deletes, whose lines its total leaves out. all has the cluster's too.
 	own, all deletion.Set
+	// unsearched is the arrival before which a batch that comes back may have a line that a delete missed.
+	unsearched int64
 
 	mu sync.Mutex
 	Restored
 	contents shardmap.Contents
 	renewals renewals
+	revival  shardmap.Revival
 	// counted has the batches with lines in Deleted, since a diverted one may come again.
 	counted map[line.BatchID]bool
 }
@@ -53,6 +57,10 @@ func (t *tally) add(p *page, deleted map[int]int64, reply written) {
 	t.renewals = t.renewals.with(reply.Renewals...)
 	for i, b := range p.batches {
 		t.contents.Add(b.ID, b.Arrival)
+		if at := reply.Revived[i]; at != 0 && b.Arrival >= t.unsearched {
+			t.revival.Contents.Add(b.ID, b.Arrival)
+			t.revival.At = min(cmp.Or(t.revival.At, at), at)
+		}
 		switch {
 		case deleted[i] == 0:
 		case t.counted[b.ID]:

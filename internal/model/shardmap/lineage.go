@@ -11,7 +11,7 @@ import (
 // them out by their arrivals. Batches go from one cluster to another in backups, and a horizon says
 // nothing about those that were never here. The lineage says which ones were.
 
-// maxLineage bounds each of a Lineage's lists. Forgetting the oldest entry only lets a restore keep more.
+// maxLineage bounds each of a Lineage's lists. Without its oldest entry a restore keeps more, or for a revival needs --with-expired.
 const maxLineage = 500
 
 // Arrivals is the batches of one cluster's backups that have From <= arrival < Until.
@@ -66,6 +66,16 @@ func (i *Import) Walk(c *pb.Codec) {
 	})
 }
 
+// Revival is expired batches of the cluster's own backups that a restore has brought back.
+type Revival struct {
+	Arrivals
+	// At is the earliest of their new arrivals. A delete whose horizon is no later has searched them all.
+	At int64 `json:"at"`
+}
+
+// Walk implements pb.Walker.
+func (r *Revival) Walk(c *pb.Codec) { r.walkAround(c, func() { pb.Int(c, 6, &r.At) }) }
+
 // mayShare reports whether two spans can have a batch in common.
 func (s Arrivals) mayShare(other Arrivals) bool {
 	sameFile := len(s.Shards) == 0 || len(other.Shards) == 0 ||
@@ -92,6 +102,8 @@ type Lineage struct {
 	// Purged are batches that had expired at a delete.
 	Purged  []Arrivals `json:"purged,omitempty"`
 	Imports []Import   `json:"imports,omitempty"`
+	// Revived stays out of backups.
+	Revived []Revival `json:"revived,omitempty"`
 	// Rumoured is only for Inherit. A restore may have brought these batches, so earlier imports of them may be live again.
 	Rumoured []Import `json:"rumoured,omitempty"`
 }
@@ -100,6 +112,7 @@ type Lineage struct {
 func (l *Lineage) Walk(c *pb.Codec) {
 	pb.Structs(c, 1, &l.Purged)
 	pb.Structs(c, 2, &l.Imports)
+	pb.Structs(c, 3, &l.Revived)
 }
 
 // withPurged adds a span to a list, which it may change.
@@ -120,6 +133,7 @@ func (m *Map) LineageNow() Lineage {
 			l.Imports = append(l.Imports, i)
 		}
 	}
+	l.Revived = slices.DeleteFunc(slices.Clone(m.Lineage.Revived), func(r Revival) bool { return r.At < horizon })
 	return l
 }
 
@@ -179,6 +193,11 @@ func (m *Map) Inherit(more Lineage, now int64) {
 		l.renew(i)
 		l.Imports = append(slices.DeleteFunc(l.Imports, func(earlier Import) bool { return i.covers(earlier.Arrivals) }), i)
 	}
-	m.Lineage = Lineage{Purged: l.Purged[max(0, len(l.Purged)-maxLineage):], Imports: l.Imports[max(0, len(l.Imports)-maxLineage):]}
+	for _, r := range more.Revived {
+		l.Revived = append(slices.DeleteFunc(l.Revived, func(earlier Revival) bool { return r.covers(earlier.Arrivals) && earlier.At <= r.At }), r)
+	}
+	m.Lineage = Lineage{Purged: latestOf(l.Purged), Imports: latestOf(l.Imports), Revived: latestOf(l.Revived)}
 	m.LineageSet = max(now, m.LineageSet+1)
 }
+
+func latestOf[T any](list []T) []T { return list[max(0, len(list)-maxLineage):] }

@@ -38,7 +38,7 @@ The first 1,500 seeds with deletes (909ad8a) found two bugs.
 
 - A file that a failing disk would not remove was forgotten, so `status` said "erased" with the text still there. The store now
   remembers such files and tries again.
-- Deletes in quick succession starved repair, because each new epoch restarted it. While a shard is unhealthy, control now takes one delete in 5 s.
+- Deletes in quick succession starved repair, because each new epoch restarted it. While a shard is unhealthy, control now takes one delete in 5 s. The wait for a dead node needed [a fix of its own](bug-deletes-hold-back-repair.md).
 
 The next 17,000 seeds gave no wrong answer. One of them, 7007311 at 837edba, failed writes for 5 s. A swap committed as a zone was
 cut off with the controller, and left a gateway's map stale. The deletes played no part, and [it is mended](stale-gateway-map.md).

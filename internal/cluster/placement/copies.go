@@ -203,7 +203,7 @@ func (c *copier) repair() {
 			// A shard that takes no writes waits for nobody.
 			expected := func(n nodeID) bool { return !c.draining(n) && (c.Outage() || !c.avoided(n)) }
 			awaited := members == 2 && s.Writable(c.Reports[i]) && slices.ContainsFunc(s.Retired, expected)
-			if awaited && c.now-w.outSince < grace {
+			if awaited && c.now-w.graceStart() < grace {
 				continue
 			}
 			if to := c.target(s.Members, repairsPerNode); to != 0 {

@@ -94,9 +94,22 @@ type watch struct {
 	viable    time.Duration // when the shard was last not stranded
 	useful    time.Duration // when no source was last useless
 
+	// members and deletions are how many the epoch has.
+	members, deletions int
+	// graceFrom is, in an epoch that only brought a delete, the start of the grace period that was under way.
+	graceFrom *time.Duration
+
 	// These two outlast an epoch.
 	displaced bool          // a learner has made way for a retired node, since the shard was last healthy
 	retryAt   time.Duration // a read-only shard's shrink was undone, and may be tried again then
+}
+
+// graceStart returns since when a short shard has waited for the member that it dropped.
+func (w *watch) graceStart() time.Duration {
+	if w.graceFrom != nil {
+		return *w.graceFrom
+	}
+	return w.outSince
 }
 
 // NewPlanner returns a planner that has seen nothing yet.
@@ -158,7 +171,12 @@ func (r *round) observe(shard int) {
 		}
 	}
 	if w.epoch != s.Epoch {
+		var graceFrom *time.Duration
+		if s.Deletions > w.deletions && len(s.Members) == w.members {
+			graceFrom = new(w.graceStart())
+		}
 		*w = watch{epoch: s.Epoch, epochSince: r.now, outSince: r.now, goneSince: r.now, learnerOK: r.now, viable: r.now, useful: r.now, displaced: w.displaced, retryAt: w.retryAt}
+		w.members, w.deletions, w.graceFrom = len(s.Members), s.Deletions, graceFrom
 	}
 	w.displaced = w.displaced && !s.Healthy(reports)
 	if !slices.Equal(out, w.out) {

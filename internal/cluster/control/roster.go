@@ -173,7 +173,7 @@ func (r *roster) advance(elapsed time.Duration) {
 			r.lastUp[id] = r.calm
 			up++
 			expected++
-		} else if !r.current.Node(id).Down {
+		} else if !r.current.Node(id).Down && !r.isDrained(id) {
 			expected++
 		}
 	}
@@ -187,6 +187,11 @@ func (r *roster) advance(elapsed time.Duration) {
 	if r.now >= r.doubtUntil {
 		r.calm += elapsed
 	}
+}
+
+// isDrained reports whether a node may well have been switched off, since an operator has emptied it.
+func (r *roster) isDrained(id shardmap.NodeID) bool {
+	return r.current.Node(id).State == shardmap.Draining && !slices.ContainsFunc(r.current.Shards, func(s shardmap.Shard) bool { return s.Holds(id) })
 }
 
 // regrouped reports whether nobody is left to wait for: each member of a shard has

@@ -25,7 +25,7 @@ type clock struct {
 	known  chan struct{} // closed once offset is set
 	offset atomic.Int64
 	bounds atomic.Pointer[bounds]
-	// alone says that only one of the machines is heard, and agrees with the gateway. It counts until offset is set.
+	// alone says that only one of the machines is heard, and agrees with the gateway. It is set only while offset is unset or outdated.
 	alone atomic.Bool
 	// Until offset is set, guess dates lines while the machines that are up differ by a little.
 	guessed chan struct{} // closed once offset or guess is set
@@ -152,19 +152,24 @@ const (
 // gateway's, unless that is behind the nodes', or far ahead. A gateway that has yet to learn
 // theirs, or whose own has jumped since, waits for that, but not beyond until.
 func (c *Cluster) WallClock(until scatter.Time) (unixNano int64, trust Trust) {
-	if !closesBy(c.clock.known, Now()+(until-Now())/2) && c.clock.alone.Load() {
+	switch {
+	case c.clock.settlesBy(Now() + (until-Now())/2):
+	case c.clock.alone.Load():
 		return time.Now().UnixNano(), Alone
+	case !c.clock.settlesBy(until):
+		return c.clock.read(cmp.Or(c.clock.offset.Load(), ownOffset())).now(), Unchecked
 	}
-	if !closesBy(c.clock.known, until) {
-		return time.Now().UnixNano(), Unchecked
-	}
-	trust = Agreed
-	for read := c.clock.outdated(); read != nil && trust == Agreed; read = c.clock.outdated() {
-		if !closesBy(read, until) {
-			trust = Unchecked
+	return c.clock.read(c.clock.offset.Load()).now(), Agreed
+}
+
+// settlesBy waits for offset to be set and not outdated, and reports whether it is by until.
+func (c *clock) settlesBy(until scatter.Time) bool {
+	for wait := (<-chan struct{})(c.known); wait != nil; wait = c.outdated() {
+		if !closesBy(wait, until) {
+			return false
 		}
 	}
-	return c.clock.read(c.clock.offset.Load()).now(), trust
+	return true
 }
 
 // closesBy waits for a channel to close, and reports whether it has by until.

@@ -24,7 +24,7 @@ const (
 	clockSample  = 7 // machines
 	majorityWait = time.Second
 	// jumpPatience is how long after a jump of its own clock, and from the first answer, a gateway waits for a majority.
-	// It then goes on with the time that it had.
+	// It then goes on with the time that it had if some node still has that, and otherwise does as at a start.
 	jumpPatience = 10 * time.Second
 	// maxDispute is how far apart clocks may be, for lines to be dated by them while they have no majority.
 	maxDispute = time.Minute
@@ -49,26 +49,32 @@ func (c *Cluster) watchClock(ctx context.Context) {
 		c.log.Warn("the clocks of the machines that are up disagree, so relative time ranges are refused as busy until most agree," +
 			" and so are new lines if the clocks are over a minute apart")
 	})
-	var firstHeard, jumpedUntil scatter.Time
+	var firstHeard scatter.Time
 	random := rand.New(rand.NewPCG(1, 1)) // The seed is fixed so that a simulation replays.
 	for warned := false; ; {
 		own, pause := ownOffset(), clockRetry
 		p := c.pollClocks(ctx, random)
 		offset, ok := agreed(p.offsets, p.majority)
-		if !ok && len(p.offsets) > 0 && c.clock.offset.Load() == 0 {
+		had, jumped := c.clock.offset.Load(), c.clock.round.Load().precedesJump(own)
+		// unsettled says that the time which the gateway had, if any, cannot be used.
+		unsettled, patience := had == 0 || jumped, majorityWait
+		if had != 0 {
+			patience = jumpPatience
+		}
+		if !ok && unsettled && len(p.offsets) > 0 {
 			firstHeard = cmp.Or(firstHeard, Now())
-			if Now()-firstHeard > majorityWait { // Most machines may be down.
+			switch {
+			case Now()-firstHeard <= patience:
+			case had != 0 && p.countNear(had, maxSkew) > 0:
+				unsettled = false
+			default: // Most machines may be down.
 				pause *= time.Duration(1 + len(p.offsets)/(clockSample+1))
 				if guess, near := p.guess(); near {
 					c.clock.guess.Store(guess)
 					announceGuess()
 				}
-				// Nine in ten of those that are up, and the gateway, must agree.
 				alone := len(p.offsets) == 1 && p.machines > 1
-				p.offsets = append(p.offsets, ownOffset())
-				p.majority = len(p.offsets) - len(p.offsets)/10
-				offset, ok = agreed(p.offsets, p.majority)
-				if !ok {
+				if offset, ok = p.agreedWith(ownOffset()); !ok {
 					warnOfDispute()
 				}
 				// The gateway may be on that one machine, so the two are no better than one clock.
@@ -87,15 +93,10 @@ func (c *Cluster) watchClock(ctx context.Context) {
 			}
 			warned = skewed
 		}
-		switch {
-		case c.clock.offset.Load() == 0:
-		case !ok && c.clock.round.Load().precedesJump(own) && (len(p.offsets) == 0 || Now() < cmp.Or(jumpedUntil, math.MaxInt64)):
-			if len(p.offsets) > 0 {
-				jumpedUntil = cmp.Or(jumpedUntil, Now()+jumpPatience)
-			}
-		default:
-			pause, jumpedUntil = clockEvery, 0
+		if ok || !unsettled {
+			pause, firstHeard = clockEvery, 0
 			c.clock.endRound(own)
+			c.clock.alone.Store(false)
 		}
 		stepped := c.clock.stepped
 		if pause != clockEvery {
@@ -115,13 +116,23 @@ func (c *Cluster) watchClock(ctx context.Context) {
 func (p *poll) guess() (offset int64, near bool) {
 	slices.Sort(p.offsets)
 	offset = p.offsets[(len(p.offsets)-1)/2]
-	witnesses := 0
+	return offset, p.countNear(offset, maxDispute) > max(1, len(p.offsets)/2)
+}
+
+func (p *poll) countNear(offset int64, within time.Duration) (n int) {
 	for _, other := range p.offsets {
-		if time.Duration(other-offset).Abs() <= maxDispute {
-			witnesses++
+		if time.Duration(other-offset).Abs() <= within {
+			n++
 		}
 	}
-	return offset, witnesses > max(1, len(p.offsets)/2)
+	return n
+}
+
+// agreedWith adds the gateway's own offset, and settles for nine in ten of them all.
+func (p *poll) agreedWith(own int64) (offset int64, ok bool) {
+	p.offsets = append(p.offsets, own)
+	p.majority = len(p.offsets) - len(p.offsets)/10
+	return agreed(p.offsets, p.majority)
 }
 
 // pollClocks asks a few machines. By chance most of those may have wrong clocks, so they can

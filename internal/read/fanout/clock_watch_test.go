@@ -89,17 +89,10 @@ func TestTheNodesClocksAreReadAgainWhenTheGatewaysHasJumped(t *testing.T) {
 				nodes[i].ahead.Store(-slept)
 			}
 			c := gatewayOf(t, nodes)
+			c.jumpUnheard(nodes, slept)
 			for i := range nodes {
-				nodes[i].mute.Store(true)
 				nodes[i].ahead.Store(0)
 			}
-			for range 2 { // No answer from before is still on its way.
-				for c.clock.round.Load() == nil {
-					time.Sleep(time.Millisecond)
-				}
-				<-c.clock.round.Load().replaced
-			}
-			c.clock.endRound(ownOffset() - slept)
 			defer time.AfterFunc(3*clockTimeout, func() {
 				for i := range nodes {
 					nodes[i].mute.Store(false)
@@ -110,4 +103,47 @@ func TestTheNodesClocksAreReadAgainWhenTheGatewaysHasJumped(t *testing.T) {
 			}
 		})
 	}
+}
+
+// After a jump only the first node answers, for longer than a gateway waits for a majority.
+func TestOneNodeAfterAJumpConfirmsOnlyTheOldTime(t *testing.T) {
+	t.Parallel()
+	const slept = int64(48 * time.Hour)
+	for name, test := range map[string]struct {
+		ahead int64
+		want  Trust
+	}{"it has jumped too": {0, Alone}, "it has not": {-slept, Agreed}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			nodes := make([]timeTeller, 3)
+			for i := range nodes {
+				nodes[i].ahead.Store(-slept)
+			}
+			c := gatewayOf(t, nodes)
+			c.jumpUnheard(nodes, slept)
+			nodes[0].ahead.Store(test.ahead)
+			nodes[0].mute.Store(false)
+			at, trust := int64(0), Unchecked
+			for trust == Unchecked {
+				at, trust = c.WallClock(Now() + 100*time.Millisecond)
+			}
+			if off := time.Until(time.Unix(0, at-test.ahead)); trust != test.want || off.Abs() > time.Hour {
+				t.Errorf("the time is %v off, with the trust %d", off, trust)
+			}
+		})
+	}
+}
+
+// jumpUnheard mutes the nodes, and then has the gateway's wall clock gain on its monotonic one.
+func (c *Cluster) jumpUnheard(nodes []timeTeller, by int64) {
+	for i := range nodes {
+		nodes[i].mute.Store(true)
+	}
+	for range 2 { // No answer from before is still on its way.
+		for c.clock.round.Load() == nil {
+			time.Sleep(time.Millisecond)
+		}
+		<-c.clock.round.Load().replaced
+	}
+	c.clock.endRound(ownOffset() - by)
 }

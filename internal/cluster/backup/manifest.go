@@ -104,15 +104,18 @@ func Open(dir string) (*Manifest, error) {
 }
 
 // remoteLocation matches how other tools name a place that is not on this machine:
-// s3://bucket/x, user@host:x or remote:x.
-var remoteLocation = regexp.MustCompile(`^([A-Za-z][A-Za-z0-9+.-]*:/|[^/:]+@[^/:]+:|[A-Za-z][A-Za-z0-9_.-]*:([^0-9]|$))`)
+// s3://bucket/x, user@host:x, remote:x, 10.0.0.5:x or [fd00::5]:x. It is local if the colon is in a time of day, as in logs-10:00.
+var (
+	remoteLocation = regexp.MustCompile(`^([A-Za-z][A-Za-z0-9+.-]*:/|[^/:]+@[^/:]+:|[A-Za-z][\w.-]*:|\d+(\.\d+){3}:|\[[^/\]]+\]:)`)
+	namesATime     = regexp.MustCompile(`^[A-Za-z][\w.-]*\d:\d\d(\D|$)`)
+)
 
 // checkIsPath refuses such a name, which would otherwise pass for a relative path.
 func checkIsPath(dir string) error {
 	if dir == "" {
 		return errors.New("the backup's directory has no name")
 	}
-	if remoteLocation.MatchString(dir) {
+	if remoteLocation.MatchString(dir) && !namesATime.MatchString(dir) {
 		return fmt.Errorf("%s looks like a URL or a remote place, and a backup is a local directory; "+
 			"mount the storage, or copy the directory with another tool (for a directory of that name, write ./%[1]s)", dir)
 	}

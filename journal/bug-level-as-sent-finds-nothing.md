@@ -14,6 +14,6 @@ State: fixed
 **Rejected by reasoning.** A new meaning in the parser would give mixed answers during an upgrade. Editing the typed text would change how `and` and `not` beside the filter are read.
 
 **Cost.** These queries change their meaning, in a delete and an alert too. Until every gateway is upgraded, the older ones give the narrow answer and the hint.
-`level:critical` still misses a line that was sent as `severity`, which the hint finds. A tail tests only the stored word, with the hint.
+`level:critical` still misses a line that was sent as `severity`, which the hint finds.
 
-**Test.** `TestALevelIsFoundAsItWasSent` in `internal/model/query` and in `internal/read/search`.
+**Test.** `TestALevelIsFoundAsItWasSent` in `internal/model/query` and in `internal/read/search`, and `TestATailFindsALevelAsItWasSent` there.

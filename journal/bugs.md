@@ -6,13 +6,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 ## Open
 
 - [A busy tail leaves out late lines around an outage or a loss, with a gap](bug-busy-tail-skips-late-lines.md)
-- [A capped rsyslog with a large backlog has RELP messages stored twice](bug-capped-rsyslog-blocked-in-a-write.md)
 - [After a zone dies, shards stay on two copies for 15 minutes](bug-dead-zone-waits.md)
 - [Another backup of an earlier cluster brings back an expired secret that was deleted](bug-differing-backup-brings-back-a-secret.md)
 - [A lost disk that is put back later undoes a delete](bug-disk-put-back-after-a-loss.md)
 - [A lost disk that is put back after shards were added doubles a count, until control hears of it](bug-disk-put-back-doubles-a-count.md)
-- [Of equal unkeyed requests that are retried at two gateways at once, one can be stored twice](bug-equal-retries-race.md)
 - [A stolen `gateway.pem` stays valid after `credentials revoke`](bug-gateway-certificate-outlives-revoke.md)
+- [Hundreds of HTTP/2 connections with held uploads take a gateway past 1 GiB](bug-http2-windows-add-up.md)
+- [A keyed request with several indented objects and a `sent_at` is stored line by line](bug-keyed-indented-objects-are-fragments.md)
 - [A killed `ship` cannot go on with a zstd, xz, bzip2 or tar stream that its disk had no room for](bug-killed-ship-loses-stream-larger-than-disk.md)
 - [A page of over 16 MiB lists every shard as missing if lines leave it](bug-large-page-misses-every-shard.md)
 - [Late evidence of old disks strands a shard that has every line](bug-late-evidence-strands.md)
@@ -21,22 +21,20 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A retry of a request that an earlier release misread, or gave no key, can bring back a deleted line](bug-misread-request-undoes-delete.md)
 - [After a change of controller, `accept-loss` doubts a survivor that holds everything](bug-new-controller-doubts-a-whole-survivor.md)
 - [A node can take over 1 GiB in a flood of writes](bug-node-passes-a-gibibyte.md)
-- [On one shard, a retry after the retention waits for a lagging horizon, or its lines go early](bug-outlived-copy-has-nowhere-to-go.md)
 - [In overload, some searches are partial where they should be refused as busy](bug-overload-answers-partial.md)
-- [Some of other tools' habits are searched for as text, with no hint](bug-plain-looking-habits-get-no-hint.md)
 - [A retry is stored twice if the gateway that knows of its first try is out of reach](bug-refusal-is-out-of-reach.md)
 - [A restore leaves out lines that had expired, had come back, and were live at a delete](bug-renewed-lines-are-left-out.md)
 - [Repair can give a node more replicas than its disk will hold](bug-repair-fills-a-disk.md)
 - [A diverted request with old or future times goes early, if it is resent both before and after the retention](bug-resend-after-diversion-goes-early.md)
-- [On two shards, a third send of old lines waits for a lagging horizon, or goes early](bug-resends-use-up-a-small-cluster.md)
+- [On one or two shards, a resend waits for a lagging horizon](bug-resends-use-up-a-small-cluster.md)
 - [A restart just after another node has died leaves their shards missing](bug-restart-beside-dead-peer.md)
 - [Lines that are restored while senders write stay for up to twice the retention](bug-restored-lines-outlive-retention.md)
 - [Two recoveries of control from one old map can give two nodes one ID](bug-second-recovery-reuses-an-id.md)
+- [On one shard, a second restore leaves a resent request its first arrival, so its lines go early](bug-second-restore-keeps-first-arrival.md)
 - [A new writer's text after an unfinished packed stream adds garbled lines](bug-ship-garbles-text-after-unfinished-stream.md)
 - [`ship` loses a crash loop's lines under `copytruncate`](bug-ship-loses-refilled-crash-loop.md)
 - [`ship` loses lines if a log is rotated and its directory renamed before it looks](bug-ship-loses-rotation-in-renamed-directory.md)
 - [A gateway that is short of processors or network passes its deadline](bug-starved-gateway-is-late.md)
-- [A stop tears a pipe's line if its writer pauses inside it](bug-stopped-ship-tears-paused-line.md)
 - [Beside a sender whose clock is ahead, a tail leaves out lines that are on time, with a gap](bug-tail-skips-beside-wrong-clock.md)
 - [A line that only a stopped node has outlives a delete](bug-unconfirmed-line-outlives-a-delete.md)
 - [A node that reaches control but not its peers is never replaced](bug-unreachable-node-is-kept.md)
@@ -59,6 +57,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A named pipe that is kept open can change its writer while `ship` is down](bug-ship-joins-writers-of-kept-pipe.md)
 - [`ship` skips a new numbered log that repeats its neighbour](bug-ship-skips-new-numbered-twin.md)
 - [With uneven zones, losing one can take two replicas of a shard](bug-small-zone-is-left-out.md)
+- [A stop tears a pipe's line if its writer pauses inside it](bug-stopped-ship-tears-paused-line.md)
 - [With one node dead and another's clock wrong, a new gateway refuses relative ranges](bug-two-clocks-that-differ.md)
 - [Two disks lose a line, only one is noticed, and the answer is complete](bug-two-rollbacks-look-like-one.md)
 
@@ -72,16 +71,20 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Adding a filter to a query with stages can change what the query means](bug-added-filter-changes-stages.md)
 - [An address with a port or a full stop, after a syslog clock, is read as the year 2001](bug-address-with-a-port-is-a-year.md)
 - [An admin request's text after its first JSON object is ignored, and audited](bug-admin-ignores-a-second-request.md)
+- [A delete that names two queries removes the lines of the second](bug-admin-takes-the-last-of-two.md)
 - [A delete that a restore brings removes the cluster's expired lines, and keeps them out of later restores](bug-adopted-delete-takes-a-horizon.md)
 - [If every clock jumps ahead, retention deletes lines early](bug-all-clocks-jump-ahead.md)
 - [Backups with a hole between them pass `--check`](bug-backup-chain-with-hole.md)
 - [Two parts of a backup in one directory both succeed, and half the lines are gone](bug-backup-parts-share-a-directory.md)
 - [Six parts of a backup starve each other, and all fail](bug-backup-parts-starve.md)
 - [`backup s3://bucket/x` succeeds, and writes to a local folder](bug-backup-to-a-url.md)
+- [A backup to `10.0.0.5:/backups` goes to a local folder of that name](bug-backup-to-an-address.md)
+- [A backup's total has a stray's lines twice](bug-backup-total-counts-strays-twice.md)
 - [A `_bulk` retry is stored twice if the sender batches it differently](bug-bulk-retry-rebatched.md)
 - [A `_bulk` retry with IDs is stored twice if a document mentions another date](bug-bulk-with-ids-stored-twice.md)
 - [A tail that is refused as busy exits 1, and not 4](bug-busy-tail-exits-1.md)
 - [A RELP sender that waits over 90 s for its rate has messages stored twice](bug-capped-relp-is-saved-late.md)
+- [A capped rsyslog with a large backlog has RELP messages stored twice](bug-capped-rsyslog-blocked-in-a-write.md)
 - [Syslog senders that are over their rate hold the memory that other senders need](bug-capped-syslog-holds-memory.md)
 - [A replica that catches up on large batches kills both of its peers](bug-catch-up-kills-peers.md)
 - [One host a year ahead makes searches partial and rebuilds slow](bug-clock-a-year-ahead.md)
@@ -119,6 +122,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The Elasticsearch API confirms deletions and redactions that it does not do](bug-elasticsearch-stubs-confirm.md)
 - [An election while most nodes are down hides a lone replica's lines](bug-election-hides-a-lone-replica.md)
 - [Two empty replicas prove each other, and answer complete with no lines](bug-empty-partner-vouches-for-empty-disk.md)
+- [Of equal unkeyed requests that are retried at two gateways at once, one can be stored twice](bug-equal-retries-race.md)
 - [A quoted query with `\"~0` in it is refused](bug-escaped-quote-ends-a-phrase.md)
 - [Without credentials, etcd's port answers other web sites](bug-etcd-port-serves-any-site.md)
 - [The test of expiring tokens fails by chance if the tail is slow to start](bug-expiry-test-races-its-token.md)
@@ -136,12 +140,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [OTLP over gRPC is refused if it is compressed with `snappy`](bug-grpc-snappy-is-refused.md)
 - [Beside a dead machine, a gateway dates lines by its own wrong clock, and a retention deletes them](bug-guessed-time-deletes-new-lines.md)
 - [Hedges triple the load on a slow group of replicas, for good](bug-hedges-bury-slow-group.md)
+- [A flood of held HTTP/2 uploads takes a gateway past 1 GiB](bug-held-http2-flood-memory.md)
 - [Lines from a host named `pm-web1` are stored 12 hours ahead](bug-host-named-pm.md)
 - [Clients with no credentials can fill a gateway with half-sent HTTP/2 headers](bug-http2-headers-are-undercounted.md)
 - [An HTTP/2 sender with a backlog stops for 8 s at a time, and so do searches on its connection](bug-http2-sender-deadlocks.md)
 - [A gateway whose disk hangs takes no new map, and honours revoked tokens](bug-hung-disk-stops-a-gateways-maps.md)
 - [`status` calls a cluster healthy whose disks are full, until a write is tried](bug-idle-full-disks-look-healthy.md)
 - [One node's death strands a shard, if a gateway that has been idle searches just then](bug-idle-gateway-strands-a-shard.md)
+- [Several indented objects in one request are stored line by line](bug-indented-objects-are-fragments.md)
 - [A restore that stopped among its deletes is refused when it is run again](bug-interrupted-restore-is-refused.md)
 - [Invalid UTF-8 in a long message comes back changed](bug-invalid-utf8-comes-back-changed.md)
 - [Invalid UTF-8 in a field's name comes back changed](bug-invalid-utf8-in-a-name.md)
@@ -153,9 +159,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`kill -9` of `ship` can lose one read from a socket](bug-killed-ship-loses-socket-read.md)
 - [`kill -9` of `ship` tears the text of a named pipe whose writer stays](bug-killed-ship-tears-named-pipe.md)
 - [klog lines that `ship` sends have no level](bug-klog-has-no-level.md)
+- [After the clocks jump, "now" is the old time again if most nodes are heard late](bug-late-wakers-leave-stale-now.md)
 - [The check for leaked goroutines fails by chance on the runtime's own](bug-leak-check-blames-the-runtime.md)
 - [A rebuilt replica is taken for an old copy, and one more hurt disk strands the shard](bug-learner-refutes-a-repair.md)
+- [`level:warning` finds no line that was sent with that level](bug-level-as-sent-finds-nothing.md)
 - [`overview` and `fields` give too low a count for a level](bug-level-count-too-low.md)
+- [`[Error 1234] TRACE /x`, and `severity=critical` in a sentence, give a wrong level](bug-level-from-a-message-word.md)
+- [Lines whose times cannot be read keep a banner's time, with no notice](bug-lines-keep-a-banners-time.md)
 - [Listing field names held a worker, and could not be cancelled](bug-listing-names-cannot-stop.md)
 - [`| logfmt` runs a value on past a newline](bug-logfmt-stage-runs-past-newline.md)
 - [A restart of a shard's only member strands it, though it holds every line](bug-lone-survivor-restarts.md)
@@ -192,6 +202,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Ordinary layouts get a wrong level, lose their pairs, or get no status](bug-ordinary-layouts-are-misread.md)
 - [Another cluster's lines come back as a complete answer](bug-other-clusters-node-answers.md)
 - [Without `--state`, another `ship` can end a killed one's text](bug-other-ship-ends-a-spool.md)
+- [If every shard has an outlived copy, a retry gets 200 and its lines go early](bug-outlived-copy-has-nowhere-to-go.md)
 - [After signing out, Back shows the lines again](bug-page-after-sign-out.md)
 - [The page and the terminal show totals and states that are not true](bug-page-and-terminal-mislead.md)
 - [The page's filters fail on a field named `_exists_` or `_missing_`](bug-page-cannot-filter-foreign-names.md)
@@ -206,6 +217,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A pasted option or negative number misses its line after some punctuation](bug-pasted-minus-after-punctuation.md)
 - [Pasted `localhost:8080`, `/api/` and `-5` are read as syntax](bug-pasted-text-is-syntax.md)
 - [A pattern's query gets HTTP 400 if its text closes a slash or quote of the search](bug-patterns-query-is-refused.md)
+- [Some of other tools' habits are searched for as text, with no hint](bug-plain-looking-habits-get-no-hint.md)
 - [The test of queries fails by chance on a network with two stars](bug-plain-matcher-knows-one-star.md)
 - [The check that the fault tool catches a skipped barrier fails by chance](bug-planted-bug-is-missed-by-chance.md)
 - [The backup of an earlier cluster brings back an expired secret that was deleted](bug-predecessors-backup-brings-back-a-secret.md)
@@ -292,6 +304,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` loses generations with unusual names in a directory that was replaced by its copy](bug-ship-loses-generation-in-copied-directory.md)
 - [`ship` reads only the first of several joined tar archives](bug-ship-loses-joined-tars.md)
 - [After a stop inside a compressed pipe, `ship` loses the next writer's text](bug-ship-loses-next-writer-after-packed-stream.md)
+- [After UTF-16 on a kept pipe, `ship` loses a compressing writer whose first read gives no text](bug-ship-loses-packed-writer-after-utf16.md)
 - [`ship --follow` skips a crash loop's generation under logrotate's `renamecopy`](bug-ship-loses-renamecopy-generation.md)
 - [`ship` loses what a program writes to its log in a renamed directory](bug-ship-loses-renamed-directory.md)
 - [`ship` loses lines of a log that is written compressed, when it rotates](bug-ship-loses-rotated-live-archive.md)
@@ -339,6 +352,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` skips a numbered log that is rewritten with its neighbour's text](bug-ship-takes-numbered-twin-for-copy.md)
 - [`ship` tears the last line off its event if a file has no last newline](bug-ship-tears-last-line-off-its-event.md)
 - [`kill -9` of `ship` tears a line of a large named pipe that has a backlog](bug-ship-tears-line-of-full-named-pipe.md)
+- [`ship` misses the records in the first MiB of a long indented list](bug-ship-tears-long-indented-list.md)
 - [`ship` repeats a generation that rotation passes through a `.tmp` name](bug-ship-temporary-names.md)
 - [Two of `ship`'s tests can fail by chance](bug-ship-tests-fail-by-chance.md)
 - [`ship` repeats a generation if a quiet log is truncated just as it starts](bug-ship-trusts-a-stale-look.md)
@@ -359,6 +373,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A cut that spreads link by link makes control drop healthy replicas](bug-spreading-cut-drops-healthy.md)
 - [While the controller's zone is cut off link by link, one gateway can refuse writes](bug-spreading-cut-stops-a-gateways-writes.md)
 - [After the clocks jump, "now" is the old time for up to 2 s](bug-stale-now-after-a-jump.md)
+- [While its output is blocked, `search` or `tail` ignores Ctrl-C and SIGTERM](bug-stalled-reader-blocks-signals.md)
 - [`status --wait` passes while a refilled node still refuses searches](bug-status-passes-before-delete-records.md)
 - [Stuck relays make searches partial, though every replica can be reached](bug-stuck-relays-look-like-overload.md)
 - [After `accept-loss`, a reboot of the survivor loses most of its lines](bug-survivor-dropped-while-forming.md)
@@ -392,6 +407,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A complete table may lack its highest rows](bug-truncated-rows-not-highest.md)
 - [A replica stops catching up, and refuses writes, during a shrink or a swap](bug-turn-stays-with-leaving-member.md)
 - [Two old disks give a complete answer without the later lines](bug-two-old-disks.md)
+- [Two restores that run at once store a batch on two shards](bug-two-restores-at-once.md)
 - [`level:warning`, `a=b&&c=d` and other typed queries are complete and wrong, with no hint](bug-typed-queries-get-no-hint.md)
 - [A members' certificate that 0.1.0 replaced cannot be revoked](bug-unnoted-certificate-outlives-revoke.md)
 - [One caller's unread pages made everybody's searches busy](bug-unread-pages-shut-out-others.md)

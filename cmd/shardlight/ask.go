@@ -106,9 +106,29 @@ func (f *askFlags) run(ask func(context.Context, *asker) error) func(*cobra.Comm
 		}
 		defer a.client.Close()
 		signal.Ignore(syscall.SIGPIPE) // a closed pipe is then an error from a write
-		err = ask(cmd.Context(), a)
-		a.notices.ClearProgress()
-		return explain(err, a.query)
+		return unlessStuck(cmd.Context(), func() error {
+			err := ask(cmd.Context(), a)
+			a.notices.ClearProgress()
+			return explain(err, a.query)
+		})
+	}
+}
+
+// unlessStuck returns what work does, but gives it up soon after ctx has ended, since nothing can interrupt a write to a full pipe.
+func unlessStuck(ctx context.Context, work func() error) error {
+	const patience = 3 * time.Second
+	done := make(chan error, 1)
+	go func() { done <- work() }()
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-done:
+		return err
+	case <-time.After(patience):
+		return exitError{code: 1} // with no message, as standard error may be the same pipe
 	}
 }
 
@@ -133,7 +153,8 @@ func (f *askFlags) newAsker(cmd *cobra.Command, source string) (*asker, error) {
 	}
 	// The gateway judges the query. Here it is parsed only for its highlights and hints.
 	if q, err := query.Parse(source); err == nil {
-		options.Highlight, a.hints = highlight.New(q), append(q.Hints(), q.LevelHints(text.UsualLevel)...)
+		_, levelHints := q.WithStoredLevels(text.UsualLevel)
+		options.Highlight, a.hints = highlight.New(q), append(q.Hints(), levelHints...)
 		a.hasStages, a.hasStats = q.HasStages(), q.Stats != nil
 	}
 	a.printer = term.NewPrinter(a.screen, options)

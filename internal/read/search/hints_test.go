@@ -1,6 +1,8 @@
 package search_test
 
 import (
+	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
@@ -12,6 +14,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/client"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
 )
 
@@ -67,6 +70,33 @@ func TestALevelIsFoundAsItWasSent(t *testing.T) {
 	if got := c.Run("search", "--timeout", "1m", "-o", "csv", "level:warning | stats count() by message"); !strings.Contains(got.Stdout, "slow") || strings.Contains(got.Stdout, "down") {
 		t.Errorf("%+v", got)
 	}
+}
+
+func TestATailFindsALevelAsItWasSent(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Shards: 1})
+	request, shown := client.TailRequest{Query: "level:warning"}, 0
+	followUntil := func(enough func(client.Round) bool) {
+		clustertest.Eventually(t, "the tail", func() error {
+			done := errors.New("done")
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			defer cancel()
+			err := c.Client().Tail(ctx, request, func(r client.Round) error {
+				shown += len(r.Lines)
+				if request.Cursor = cmp.Or(r.Cursor, request.Cursor); enough(r) {
+					return done
+				}
+				return nil
+			})
+			if errors.Is(err, done) {
+				return nil
+			}
+			return err
+		})
+	}
+	followUntil(func(r client.Round) bool { return r.Interrupted == nil && len(r.Missing) == 0 })
+	c.Save(clustertest.Record{"time": time.Now(), "message": "slow", "level": "WARNING"})
+	followUntil(func(client.Round) bool { return shown == 1 })
 }
 
 func TestAPlainLookingHabitGetsAHintOnlyIfItsReadingFindsWhatWasMissed(t *testing.T) {

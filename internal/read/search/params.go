@@ -33,9 +33,6 @@ func (c *Call) anyQuery() (string, error) {
 		return "", err
 	}
 	sent, levelHints := parsed.WithStoredLevels(c.service.config.UsualLevel)
-	if c.name == "tail" { // Its cursor is bound to this text, and must serve at gateways of earlier releases too.
-		sent, levelHints = q, parsed.LevelHints(c.service.config.UsualLevel)
-	}
 	c.parsed, c.Hints = parsed, append(parsed.Hints(), levelHints...)
 	return sent, nil
 }

@@ -15,4 +15,8 @@ from control would close the case, and stop every search whenever control is dow
 **What failed or was guessed wrong.** [What either side saves is now kept](bug-given-up-nodes-delete-lines.md), and the operator's side answers
 partial until the loss is acknowledged.
 
+**The same with no cut.** If control later loses its state, and hears only given-up nodes that can serve by themselves, it takes their side for the cluster. It cannot be told from one whose other nodes are dead and hold nothing newer.
+When the others return, their later epoch wins. If the given-up side's is higher, through a loss of its own on a later clock, control does not ask for their maps and raises no new doubt.
+Their replicas still report their lines, and are copied. On real processes all lines were back 0.7 s after those nodes started, and until then answers had only the hint of an acknowledged loss.
+
 **Test.** `TestNodesThatWereGivenUpBeyondACutGiveNoWrongAnswer` in `internal/replication/replica`.

@@ -10,6 +10,10 @@ State: open
 
 **Why the fix stays.** A controller whose disks went back sees the same: a pair, and one of it absent. There the absent one had gone on and saved more, and trusting the survivor deleted saved lines.
 
-**Left to try.** After a plain election the other control members have run throughout, and could pass on whom they had heard. It was not built.
+**If most of control has restarted, no fix is possible.** That is the test's case. Nothing is then left of control but its disks, and those are the same in both histories. So are the survivor and every other node that is up.
+
+**Left to try.** After a plain election the other members have run throughout, and could pass on whom they had heard, as they [now do for deletes](bug-election-hides-a-lone-replica.md).
+That alone is not safe here. A follower can store a map without hearing it committed, and lose it to a leader that an old disk helped to elect. If that map accepted a loss, the survivor would be trusted wrongly, and saved lines deleted.
+So such a map would have to be committed twice before anybody is given it, by every build that may lead. That was not built, since all that it saves is one `acknowledge`.
 
 **Test.** `TestOneOfAPairIsKnownToHoldEverythingAfterControlRestarts` in `internal/server/node`.

@@ -13,6 +13,9 @@ The shard is missing, with two good disks, until the dead one returns or the los
 A's machine then came back on a copy of its disk from just before. A's disk, B and control are the same in both. So any rule that answers in the first gives
 a wrong complete answer in the second, after one old disk and one dead node, with the line safe on C's disk. A right answer comes first.
 
+**What failed.** A replica that is not lost was let prove itself from one peer, once three pulls from the other had failed. That passed this bug's test. In the second history, the restarted replica then answered without the saved batch.
+The simulation missed that in 300 seeds, so `TestARestartOnAnOldDiskBesideADeadPeerGivesNoWrongAnswer` now has that history.
+
 **Left to try.** After a graceful stop or a crash of the process, something besides the disk could tell the two histories apart. The last two of these seem sound, and none was built:
 
 | sign that the disk has not gone back | verdict |

@@ -199,3 +199,26 @@ func TestRestartDoesNotWaitForAPeersRebuild(t *testing.T) {
 	w.expectRead(b, 0)
 	w.save(b, c)
 }
+
+// To a and b, this is a plain restart beside a dead peer. But only c has the batch.
+func TestARestartOnAnOldDiskBesideADeadPeerGivesNoWrongAnswer(t *testing.T) {
+	w := newWorld(t, 1)
+	w.save(a, b, c)
+	w.run(5 * time.Second)
+	old := w.nodes[a].disk.Clone()
+	w.nodes[b].cut = true
+	w.save(a, c)
+	w.crash(c)
+	w.restart(a, old)
+	w.nodes[b].cut = false
+	w.run(time.Minute)
+	for _, id := range []shardmap.NodeID{a, b} {
+		if v, _ := w.read(id); v.Refusal == 0 {
+			t.Errorf("node %d answers", id)
+		}
+	}
+	w.start(c)
+	w.awaitHealthy()
+	w.expectRead(a, 0)
+	w.expectRead(b, 0)
+}

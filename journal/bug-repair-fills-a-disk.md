@@ -1,20 +1,23 @@
 # Repair can give a node more replicas than its disk will hold
 
-State: open
+State: fixed
 
 **Found by** a review of the guarantees.
 
-**How it showed.** A node dies while replicas are small, and one node of its zone takes them all. That disk fills first as they grow, and then refuses
-writes until they move.
+**How it showed.** A node dies while replicas are small, and one node of its zone takes them all. That disk fills first as they grow.
+With six nodes in three zones it did so while the others were half empty, and was then dropped from all six shards at once.
 
-**Cause.** A copy needs room for the replica's present size, and placement counts replicas and not bytes.
+**Cause.** A copy needs room for the replica's present size, and nothing looked again as replicas grew.
 
-**Why no choice at the repair is right.** Take six nodes in three zones, with disks for four replicas of 100 GB, and let one die while replicas hold 10 GB.
-In one history the senders then slow down, and the replicas stay that size. The promised spread over zones needs all six of that zone's replicas on its other node, where they fit.
-In another the replicas grow to 100 GB, and that node may have only four. Control sees the same in both when it must choose.
+**Fix.** A node that has used half of its margin, and has more than the mean number of replicas, gives one up to a node with room, even if that shard then spans fewer zones. That is a planned move, so the shard keeps three members.
+It goes on, one at a time, until it has room or is down to the mean. In the same run on real processes the disk peaked at 91%, and no shard was ever short of a member.
 
-**Wrong guess.** That was taken to show that no fix is possible. An independent tester pointed out that a later move needs no foresight.
+**Wrong guess.** That no fix is possible, since no choice at the repair is right: the spread over zones needs all six replicas on that node if they stay small, and only four fit if they grow.
+An independent tester pointed out that a later move needs no foresight. The test had asked for the foresight, and now lets the replicas grow.
 
-**Left to try.** Move replicas off a disk as it nears full, even if their shards then give up a zone. It was not built.
+**What failed.** The first build moved a second replica before the disk showed the first gone, so it now waits 14 s. And where replicas differ in size, balancing moved a large one back for ever.
+So a node that has given one up gets no more than the mean until it has room for as many again. A new controller forgets that, which can cost one more move each way.
 
-**Test.** `TestRepairLeavesRoomForReplicasToGrow` in `internal/cluster/placement`.
+**Cost.** A shard may give up a zone though its replicas would have stopped growing within the last half of the margin.
+
+**Test.** `TestRepairLeavesRoomForReplicasToGrow` and the others in `internal/cluster/placement/crowded_test.go`.

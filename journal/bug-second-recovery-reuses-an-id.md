@@ -11,6 +11,11 @@ The same happens if more nodes were forgotten than were reserved, or if control'
 
 **What narrows it.** The reserve has a random part, of up to 1,023 more IDs. Two newcomers now clash about once in 1,000 such pairs of recoveries, and more often in proportion as more join. The map grows by that many empty entries.
 
+**The same name twice.** If both newcomers have one name, a merge keeps the higher ID, which is the earlier node's about half of the time. The other exits. It was told to start again with an empty directory, though it might be a member with saved lines.
+It is now told to keep its directory while any shard needs it. Its shards go on as after its death, so no answer is wrong.
+Preferring the node that the shards use was only reasoned about: every member merges maps, at different times, and a removal is for good, so both nodes could end up removed.
+
 **Left to try.** Let a returning node take a new ID. Its replicas' records and its peers' marks name the old one, so it would have to come back as a given-up disk. It was not built.
 
 **Test.** `TestTwoRecoveriesFromOneMapGiveOutNoIDTwice` in `internal/model/shardmap` shows the first form, and `TestTwoRecoveriesFromOneMapSeldomGiveOutAnIDTwice` what narrows it.
+`TestAMemberWhoseNameAMergeGaveAwayIsToldToKeepItsDirectory` in `internal/cluster/control` has the advice.

@@ -25,6 +25,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
 )
 
@@ -65,8 +66,8 @@ type Config struct {
 	Followed func() uint64
 	// SlowShards, which a gateway may set, lists the shards that hold up its searches.
 	SlowShards func() []line.ShardID
-	// Stored returns the size of those replicas, and their lines in an earlier format. It may wait for a disk.
-	Stored func() (bytes, unconvertedLines uint64)
+	// Stored returns the sizes of those replicas, and their lines in an earlier format. It may wait for a disk.
+	Stored func() (sizes []msg.ReplicaSize, unconvertedLines uint64)
 }
 
 // Agent speaks for one member. It is a shardmap.Source.

@@ -116,7 +116,7 @@ func (a *Agent) heartbeat(first bool) *msg.Heartbeat {
 	beat := &msg.Heartbeat{
 		Gateway: a.isGateway(), Name: c.Name, Address: c.Address, Zone: c.Zone, Machine: c.Machine, Run: thisRun, Accepted: a.accepted.Load(),
 		Cluster: id.Cluster, Node: id.Node, Version: versionOf(m), Release: c.Release, Notices: c.OnNotice != nil,
-		Clock: time.Now().UnixNano(), DiskUsed: disk.used, DiskTotal: disk.total, Stored: disk.stored, Unconverted: disk.unconverted,
+		Clock: time.Now().UnixNano(), DiskUsed: disk.used, DiskTotal: disk.total, Stored: disk.stored, Sizes: disk.sizes, Unconverted: disk.unconverted,
 	}
 	if m != nil {
 		beat.Extent, beat.Counted = m.Extent(), a.counted()

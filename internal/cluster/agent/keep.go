@@ -12,6 +12,7 @@ import (
 	"github.com/shardlight/shardlight/internal/cluster/identity"
 	"github.com/shardlight/shardlight/internal/model/pb"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/storage/vfs"
 )
 
@@ -25,7 +26,10 @@ const (
 	lazySaveInterval = time.Minute
 )
 
-type diskSpace struct{ used, total, stored, unconverted uint64 }
+type diskSpace struct {
+	used, total, stored, unconverted uint64
+	sizes                            []msg.ReplicaSize
+}
 
 // load reads the member's identity and map from its directory.
 func (a *Agent) load() error {
@@ -210,7 +214,10 @@ func (a *Agent) measureDisk() {
 		used := (stat.Blocks - stat.Bfree) * uint64(stat.Bsize)
 		disk := &diskSpace{used: used, total: used + stat.Bavail*uint64(stat.Bsize)}
 		if a.config.Stored != nil {
-			disk.stored, disk.unconverted = a.config.Stored()
+			disk.sizes, disk.unconverted = a.config.Stored()
+		}
+		for _, size := range disk.sizes {
+			disk.stored += size.Bytes
 		}
 		a.disk.Store(disk)
 	}

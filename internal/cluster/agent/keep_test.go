@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/pb"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
 func TestAGatewayWhoseDiskHangsTakesNewMaps(t *testing.T) {
@@ -17,7 +18,7 @@ func TestAGatewayWhoseDiskHangsTakesNewMaps(t *testing.T) {
 		m := &shardmap.Map{Cluster: "test", Version: 1, Shards: []shardmap.Shard{{Epoch: 1, Members: []shardmap.NodeID{1}}}, Nodes: []shardmap.Node{{ID: 1, Name: "n1"}}}
 		a := idleAgent(ctx, m, 0, Config{
 			Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler),
-			Stored: func() (uint64, uint64) { <-disk; return 0, 0 },
+			Stored: func() ([]msg.ReplicaSize, uint64) { <-disk; return nil, 0 },
 		})
 		a.arrived = make(chan struct{}, 1)
 		a.wg.Go(a.keep)

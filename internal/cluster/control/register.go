@@ -79,7 +79,7 @@ func (c *controller) refusal(conn *wire.Conn, beat *msg.Heartbeat) (why string, 
 	if n := c.current.Node(beat.Node); n != nil && n.Reserved() && c.roster.ids[beat.Name] == 0 {
 		return "", false // control had forgotten it, and asks for its map
 	}
-	if n := c.current.Node(beat.Node); n != nil && n.Reserved() {
+	if n := c.current.Node(beat.Node); n != nil && (n.Reserved() || n.Name == beat.Name && c.displaced(n)) {
 		return fmt.Sprintf("control lost its state, and gave the name %s to another node; keep this directory, since it may hold saved lines that others lack", beat.Name), true
 	}
 	if n := c.current.Node(beat.Node); n != nil && n.Name != beat.Name {
@@ -98,6 +98,13 @@ func (c *controller) refusal(conn *wire.Conn, beat *msg.Heartbeat) (why string, 
 		return fmt.Sprintf("the name %s belongs to the node at %s; give this one its own --name", beat.Name, n.Address), false
 	}
 	return "", false
+}
+
+// displaced reports whether a merge has removed a node that a shard still needs, which an operator cannot do.
+func (c *controller) displaced(n *shardmap.Node) bool {
+	return n.State == shardmap.Removed && slices.ContainsFunc(c.current.Shards, func(s shardmap.Shard) bool {
+		return slices.Contains(s.Sources(), n.ID) || slices.Contains(s.GivenUp, n.ID)
+	})
 }
 
 func (c *controller) clusterID() string {

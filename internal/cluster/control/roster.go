@@ -214,10 +214,18 @@ func (r *roster) regrouped() bool {
 // view returns what the planner needs to know.
 func (r *roster) view() placement.View {
 	v := placement.View{Map: r.current, Nodes: make([]placement.Condition, len(r.current.Nodes)+1), Reports: r.reports}
+	v.ShardBytes = make([]uint64, len(r.current.Shards))
 	var stored, replicas uint64
 	for _, s := range r.nodes {
-		if s.up {
-			stored, replicas = stored+s.beat.Stored, replicas+uint64(len(s.beat.Reports))
+		if !s.up {
+			continue
+		}
+		stored, replicas = stored+s.beat.Stored, replicas+uint64(len(s.beat.Reports))
+		for _, size := range s.beat.Sizes {
+			// A former member's files may be from before lines expired.
+			if int(size.Shard) < len(v.ShardBytes) && r.current.Shards[size.Shard].IsMember(s.node) {
+				v.ShardBytes[size.Shard] = max(v.ShardBytes[size.Shard], size.Bytes)
+			}
 		}
 	}
 	v.ReplicaBytes = stored / max(1, replicas)
@@ -228,7 +236,9 @@ func (r *roster) view() placement.View {
 			full := free < min(minFreeBytes, s.beat.DiskTotal*minFreePercent/100)
 			// A copy that filled the disk would stop the node's other replicas too.
 			margin := min(s.beat.DiskTotal*marginPercent/100, max(minFreeBytes, v.ReplicaBytes))
-			v.Nodes[s.node] = placement.Condition{Up: true, Unfit: failing || full, Slow: s.beat.SlowDisk, Fetching: s.beat.Fetching, SpareBytes: free - min(free, margin)}
+			v.Nodes[s.node] = placement.Condition{
+				Up: true, Unfit: failing || full, Crowded: free < margin/2, Slow: s.beat.SlowDisk, Fetching: s.beat.Fetching, SpareBytes: free - min(free, margin),
+			}
 		}
 	}
 	return v

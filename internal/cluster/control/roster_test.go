@@ -2,6 +2,8 @@ package control
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -152,5 +154,44 @@ func TestACloneGainsNothingByAnElection(t *testing.T) {
 	c.roster.record(new(wire.Conn), original)
 	if why, _ := c.refusal(new(wire.Conn), &clone); why == "" {
 		t.Error("the clone takes the name back")
+	}
+}
+
+func TestAMemberWhoseNameAMergeGaveAwayIsToldToKeepItsDirectory(t *testing.T) {
+	withX := func(reserved int) *shardmap.Map {
+		m := formedMap(t, 3)
+		for range reserved {
+			m.Nodes = append(m.Nodes, shardmap.Node{ID: shardmap.NodeID(len(m.Nodes) + 1), State: shardmap.Removed})
+		}
+		m.Nodes = append(m.Nodes, shardmap.Node{ID: shardmap.NodeID(len(m.Nodes) + 1), Name: "x"})
+		return m
+	}
+	earlier, later := withX(900), withX(300)
+	x := later.NodeNamed("x").ID
+	expect := func(advice string) {
+		t.Helper()
+		c := &controller{current: shardmap.Merge(earlier, later), roster: newRoster()}
+		c.roster.adopt(c.current)
+		if why, _ := c.refusal(new(wire.Conn), &msg.Heartbeat{Name: "x", Node: x}); !strings.Contains(why, advice) {
+			t.Errorf("got %q", why)
+		}
+	}
+	expect("start it with an empty directory")
+	later.Shards[0], _ = later.Shards[0].Accept([]shardmap.NodeID{1, x}, shardmap.Doubt{Until: 1})
+	expect("keep this directory")
+}
+
+func TestAShardIsAsLargeAsItsLargestMember(t *testing.T) {
+	m, r := formedMap(t, 6), newRoster()
+	r.adopt(m)
+	for _, beat := range heartbeats(m, "") {
+		beat.Sizes = []msg.ReplicaSize{{Shard: 0, Bytes: 1000}, {Shard: 99, Bytes: 1}}
+		if at := slices.Index(m.Shards[0].Members, beat.Node); at >= 0 {
+			beat.Sizes[0].Bytes = uint64(100 + at)
+		}
+		r.record(new(wire.Conn), beat)
+	}
+	if got := r.view().ShardBytes; !slices.Equal(got, []uint64{102, 0, 0, 0, 0, 0}) {
+		t.Errorf("got %v", got)
 	}
 }

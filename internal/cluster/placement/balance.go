@@ -13,13 +13,13 @@ type move struct {
 }
 
 // bestMove returns the move that most improves the layout, among the movable
-// shards and the nodes that are not busy. A move either spreads a shard over
-// more zones, or leaves the spread alone and evens out two loads, so a run of
-// them ends.
-func (l *layout) bestMove(movable func(shard int) bool, busy func(nodeID) bool) (chosen move, found bool) {
+// shards and the nodes that are neither shunned nor too busy for the shard; both may be nil.
+// A move either spreads a shard over more zones, or leaves the spread alone and
+// evens out two loads, so a run of them ends.
+func (l *layout) bestMove(movable func(shard int) bool, shunned func(nodeID) bool, busy func(shard int, n nodeID) bool) (chosen move, found bool) {
 	targets := l.byLoad()
-	if busy != nil {
-		targets = slices.DeleteFunc(targets, busy)
+	if shunned != nil {
+		targets = slices.DeleteFunc(targets, shunned)
 	}
 	var top rank
 	for shard, set := range l.sets {
@@ -34,6 +34,9 @@ func (l *layout) bestMove(movable func(shard int) bool, busy func(nodeID) bool) 
 				gap := l.load(from) - l.load(to)
 				if !mayImprove && gap < 2 || found && !mayImprove && (top[0] < 0 || -gap > top[1]) {
 					break // the targets only get more loaded
+				}
+				if busy != nil && busy(shard, to) {
+					continue
 				}
 				if stay == nil {
 					stay = without(set, from)

@@ -34,7 +34,7 @@ func (r *round) intended() *layout {
 	if r.layout != nil {
 		return r.layout
 	}
-	l := newLayout(r.Map.Nodes, len(r.Map.Shards), func(n nodeID) bool { return r.View.usable(n) && r.fits(n, 1) })
+	l := newLayout(r.Map.Nodes, len(r.Map.Shards), func(n nodeID) bool { return r.View.usable(n) && r.fits(n, r.ReplicaBytes) })
 	r.layout = l
 	for _, n := range l.usable {
 		l.nodes[n].avoided = r.avoided(n)
@@ -65,18 +65,18 @@ func (r *round) surplusOf(s shardmap.Shard) nodeID {
 // copier starts copies, within the limits.
 type copier struct {
 	*round
-	copies  []int // under way, by node ID
-	inbound []int // by the learner's machine, whose nodes may share a disk
-	moves   int   // those of them that are planned moves
-	nodes   int   // that have not been removed
+	copies  []int    // under way, by node ID
+	inbound []uint64 // the bytes of those, by the learner's machine, whose nodes may share a disk
+	moves   int      // those of them that are planned moves
+	nodes   int      // that have not been removed
 }
 
 // startCopies gives learners to the shards that need them: first those that are
-// short of members or of disks with room, then those on draining nodes, then the unbalanced.
+// short of members or of disks with room, then those on draining or overfilled nodes, then the unbalanced.
 func (r *round) startCopies() {
 	r.outage.observe(r.View, r.now, r.policy.ReplaceAfter)
 	r.wantsRoom = false
-	c := copier{round: r, copies: make([]int, len(r.Nodes)), inbound: make([]int, len(r.Nodes)), nodes: r.Map.NodesInUse()}
+	c := copier{round: r, copies: make([]int, len(r.Nodes)), inbound: make([]uint64, len(r.Nodes)), nodes: r.Map.NodesInUse()}
 	for i := range r.Map.Shards {
 		s := &r.Map.Shards[i]
 		if s.Learner != 0 {
@@ -89,12 +89,13 @@ func (r *round) startCopies() {
 		if r.now-seen > diskLag {
 			delete(r.copied, replica)
 		} else if r.Map.Shards[replica.shard].Learner != replica.node {
-			c.inbound[c.intended().nodes[replica.node].machine]++
+			c.inbound[c.intended().nodes[replica.node].machine] += r.sizeOf(replica.shard)
 		}
 	}
 	c.repair()
 	c.relieve()
 	c.evacuate()
+	c.shed()
 	if r.calm() && r.disputes == 0 {
 		c.balance()
 	}
@@ -125,7 +126,7 @@ func (r *round) finishingMove(s *shardmap.Shard) bool {
 func (c *copier) note(s *shardmap.Shard) {
 	c.copied[placed{int(s.ID), s.Learner}] = c.now
 	c.copies[s.Learner]++
-	c.inbound[c.intended().nodes[s.Learner].machine]++
+	c.inbound[c.intended().nodes[s.Learner].machine] += c.sizeOf(int(s.ID))
 	for _, n := range s.Members {
 		c.copies[n]++
 	}
@@ -159,27 +160,32 @@ func (c *copier) start(shard int, from, to nodeID) {
 	c.intended().add(shard, to)
 }
 
-// target returns the node that should join set, or 0. When the best is busy the
-// shard waits for it, as a worse one would have to be moved from again.
-func (c *copier) target(set []nodeID, limit int) nodeID {
-	l := c.intended()
+// target returns the node that should join the shard, in place of the member from, if not 0. It returns 0 for none.
+// When the best is busy the shard waits for it, as a worse one would have to be moved from again.
+func (c *copier) target(shard int, from nodeID, limit int) nodeID {
+	l, set := c.intended(), without(c.Map.Shards[shard].Members, from)
 	n := l.best(set, func(n nodeID) ties {
-		return ties{count(c.busy(n, limit)), l.newPairs(n, set), l.machineLoad(n), c.copies[n]}
-	})
+		return ties{count(c.busy(n, shard, limit)), l.newPairs(n, set), l.machineLoad(n), c.copies[n]}
+	}, c.tooSmallFor(shard)...)
 	if n == 0 && !c.wantsRoom {
 		c.wantsRoom = slices.ContainsFunc(c.Map.Nodes, func(n shardmap.Node) bool {
-			return c.Nodes[n.ID].Up && !c.draining(n.ID) && !slices.Contains(set, n.ID) && !c.sharesMachine(n.ID, set) && !c.fits(n.ID, 1)
+			return c.Nodes[n.ID].Up && !c.draining(n.ID) && !slices.Contains(set, n.ID) && !c.sharesMachine(n.ID, set) && !c.fits(n.ID, c.sizeOf(shard))
 		})
 	}
-	if n == 0 || c.busy(n, limit) {
+	if n == 0 || c.busy(n, shard, limit) {
 		return 0
 	}
 	return n
 }
 
-// busy reports whether the node must wait for other copies before it takes one.
-func (c *copier) busy(n nodeID, limit int) bool {
-	return c.copies[n] >= limit || !c.fits(n, 1+c.inbound[c.intended().nodes[n].machine])
+// tooSmallFor lists the nodes that have room for a replica of the mean size, and not for one of the shard.
+func (r *round) tooSmallFor(shard int) []nodeID {
+	return slices.DeleteFunc(slices.Clone(r.intended().usable), func(n nodeID) bool { return r.fits(n, r.sizeOf(shard)) })
+}
+
+// busy reports whether the node must wait for other copies before it takes one of the shard.
+func (c *copier) busy(n nodeID, shard, limit int) bool {
+	return c.copies[n] >= limit || !c.fits(n, c.sizeOf(shard)+c.inbound[c.intended().nodes[n].machine])
 }
 
 // WantsRoom reports whether a repair or a drain is waiting for disk space.
@@ -206,7 +212,7 @@ func (c *copier) repair() {
 			if awaited && c.now-w.graceStart() < grace {
 				continue
 			}
-			if to := c.target(s.Members, repairsPerNode); to != 0 {
+			if to := c.target(i, 0, repairsPerNode); to != 0 {
 				c.start(i, 0, to)
 			}
 		}
@@ -227,19 +233,20 @@ func (c *copier) evacuate() {
 			continue
 		}
 		from := members[at]
-		if !forced && !c.hasSpare(without(members, from)) {
+		if !forced && !c.hasSpare(c.Map.Shards[i], from) {
 			continue
 		}
-		if to := c.target(without(members, from), movesPerNode); to != 0 && to != from {
+		if to := c.target(i, from, movesPerNode); to != 0 && to != from {
 			c.start(i, from, to)
 		}
 	}
 }
 
 func (c *copier) balance() {
-	busy := func(n nodeID) bool { return c.avoided(n) || c.busy(n, movesPerNode) }
+	busy := func(shard int, n nodeID) bool { return c.busy(n, shard, movesPerNode) }
+	shunned := func(n nodeID) bool { return c.avoided(n) || c.copies[n] >= movesPerNode || c.wouldRefill(n) }
 	for {
-		m, ok := c.intended().bestMove(c.movable, busy)
+		m, ok := c.intended().bestMove(c.movable, shunned, busy)
 		if !ok {
 			return
 		}

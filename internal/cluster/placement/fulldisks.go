@@ -15,16 +15,18 @@ func (r *round) readOnly(s shardmap.Shard) bool {
 		r.now-w.outSince >= r.policy.ShrinkAfter && r.allProven(s)
 }
 
-// deadBesideFull returns the silent member of a shard whose other members are one
-// that is well and one whose disk takes no writes, or 0. The two can still be
+// deadBesideFull returns the member that is silent, or too full to store the epoch, of a shard whose other
+// members are one that is well and one whose disk takes no writes, or 0. The two can still be
 // copied from, so the shard takes writes again once a spare node has joined them.
 func (r *round) deadBesideFull(s shardmap.Shard) nodeID {
 	out := r.shards[s.ID].out
 	unproven := slices.DeleteFunc(slices.Clone(out), func(n nodeID) bool { return s.Proven(n, r.Reports[s.ID]) })
-	if len(out) != 2 || len(unproven) != 1 || r.Nodes[unproven[0]].Up {
+	if len(out) != 2 || len(unproven) != 1 {
 		return 0
 	}
-	if !r.hasSpare(without(s.Members, unproven[0])) {
+	report := r.Reports[s.ID][unproven[0]]
+	stuck := report.Failing && report.Epoch < s.Epoch
+	if r.Nodes[unproven[0]].Up && !stuck || !r.hasSpare(s, unproven[0]) {
 		return 0
 	}
 	return unproven[0]
@@ -41,7 +43,7 @@ func (c *copier) relieve() {
 			continue
 		}
 		from := c.shards[i].out[0]
-		to := c.target(without(s.Members, from), repairsPerNode)
+		to := c.target(i, from, repairsPerNode)
 		if to != 0 && to != from {
 			c.start(i, from, to)
 		}

@@ -33,7 +33,7 @@ func (l *layout) placeFrom(first int) []shardmap.Shard {
 	}
 	// Whatever the planner would move later is free to move now.
 	isNew := func(shard int) bool { return shard >= first }
-	for m, ok := l.bestMove(isNew, nil); ok; m, ok = l.bestMove(isNew, nil) {
+	for m, ok := l.bestMove(isNew, nil, nil); ok; m, ok = l.bestMove(isNew, nil, nil) {
 		l.remove(m.shard, m.from)
 		l.add(m.shard, m.to)
 	}

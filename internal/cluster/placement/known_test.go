@@ -21,23 +21,6 @@ func TestANodeThatNoPeerReachesIsReplaced(t *testing.T) {
 	})
 }
 
-// The disks have a third to spare for full-grown replicas, and a node dies while the replicas are small.
-func TestRepairLeavesRoomForReplicasToGrow(t *testing.T) {
-	known.Bug(t, "bug-repair-fills-a-disk.md", func(t *testing.T) {
-		const young, grown, disk = 10, 100, 4 * 100
-		w := worldOf(6, 3)
-		w.ReplicaBytes = young
-		for _, n := range w.Map.Nodes {
-			w.Nodes[n.ID].SpareBytes = disk - 3*young
-		}
-		w.setUp(false, only(1))
-		w.run(time.Hour)
-		if most := w.survey().maxLoad; most*grown > disk {
-			t.Errorf("one node has %d replicas, and room for %d", most, disk/grown)
-		}
-	})
-}
-
 func TestEveryShardSurvivesTheLossOfOneOfThreeUnevenZones(t *testing.T) {
 	known.Bug(t, "bug-small-zone-is-left-out.md", func(t *testing.T) {
 		nodes := fleet(21, 1, 2)

@@ -63,7 +63,7 @@ func (p *Planner) AcceptLoss(v View, doubt shardmap.Doubt, unheard ...shardmap.N
 				continue
 			}
 		}
-		members := r.intended().fill(i, r.firstApart(v.survivors(s), absent), absent...)
+		members := r.intended().fill(i, r.firstApart(v.survivors(s), absent), slices.Concat(absent, r.tooSmallFor(i))...)
 		if next, ok := s.Outrank(doubt.Until).Accept(members, doubt); ok {
 			changes = append(changes, next)
 		}

@@ -34,6 +34,8 @@ type Condition struct {
 	Up bool
 	// Unfit nodes have a disk that is failing or nearly full, and get no more.
 	Unfit bool
+	// Crowded nodes have used up half of the margin that a copy must leave free.
+	Crowded bool
 	// Slow nodes have a disk that works, but takes long over each fsync.
 	Slow bool
 	// Fetching nodes lack the record of a delete, and refuse searches until they have it.
@@ -48,14 +50,22 @@ type View struct {
 	Nodes   []Condition        // by node ID; 0 is unused
 	Reports []shardmap.Reports // by shard, from the nodes that are up
 	// ReplicaBytes is the mean size of a replica. Any line may land on any shard,
-	// so they differ little.
+	// so they differ little, except that added shards start empty.
 	ReplicaBytes uint64
+	// ShardBytes is the size of each shard's largest member, or 0 if none has told it.
+	ShardBytes []uint64
 }
 
-// fits reports whether the node's disk has room for so many more replicas.
-func (v View) fits(n nodeID, replicas int) bool {
-	return v.ReplicaBytes*uint64(replicas) <= v.Nodes[n].SpareBytes
+// sizeOf returns the room that a copy of the shard needs. A small one is growing towards the mean.
+func (v View) sizeOf(shard int) uint64 {
+	if shard >= len(v.ShardBytes) {
+		return v.ReplicaBytes
+	}
+	return max(v.ReplicaBytes, v.ShardBytes[shard])
 }
+
+// fits reports whether the node's disk has room for so many more bytes.
+func (v View) fits(n nodeID, bytes uint64) bool { return bytes <= v.Nodes[n].SpareBytes }
 
 func (v View) usable(n nodeID) bool {
 	return v.Nodes[n].Up && !v.Nodes[n].Unfit && v.Map.Node(n).State == shardmap.Active
@@ -159,6 +169,7 @@ type round struct {
 	now      time.Duration
 	changed  map[int]shardmap.Shard
 	layout   *layout // made on demand
+	excess   []int   // by node ID, the memberships above its share; made on demand
 	disputes int     // the nodes that control does not hear, and that a peer does
 }
 
@@ -294,7 +305,7 @@ func (r *round) grow(s shardmap.Shard) (shardmap.Shard, bool) {
 	if next, ok := s.Add(reports); ok {
 		return next, true
 	}
-	if s.Learner != 0 && r.passedOver(s.Learner, s.Members) {
+	if s.Learner != 0 && r.passedOver(s.Learner, s) {
 		return s.Learn(0)
 	}
 	// A node that still has its files catches up sooner than a new one can copy.
@@ -303,7 +314,7 @@ func (r *round) grow(s shardmap.Shard) (shardmap.Shard, bool) {
 		return s, false
 	}
 	for _, n := range slices.Backward(s.Retired) {
-		if !r.View.usable(n) || r.sharesMachine(n, s.Members) || r.passedOver(n, s.Members) || s.Learner != 0 && !r.mayDisplace(s, n) {
+		if !r.View.usable(n) || r.sharesMachine(n, s.Members) || r.passedOver(n, s) || s.Learner != 0 && !r.mayDisplace(s, n) {
 			continue
 		}
 		w.displaced = w.displaced || s.Learner != 0

@@ -169,3 +169,24 @@ func TestFullDisksStayMembersIfThereIsNowhereToGo(t *testing.T) {
 		t.Fatalf("got %+v", w.shard())
 	}
 }
+
+func TestEmptyNodesTakeOverFromAFullOneThatStoresNoEpoch(t *testing.T) {
+	for _, stuck := range []nodeID{2, 3} {
+		w := newTroubled(6)
+		w.fill(2, 3)
+		stored := w.shard().Epoch
+		w.bend = func(n nodeID, report *shardmap.Report) {
+			report.Failing = w.Nodes[n].Unfit
+			if n == stuck {
+				report.Epoch = stored
+			}
+			// A learner has caught up only once every member has stored the epoch.
+			if s := w.seen[0]; n == s.Learner && s.IsMember(stuck) && s.Epoch > stored {
+				report.Synced = false
+			}
+		}
+		if !w.until(time.Minute, wholeWithout(2, 3)) {
+			t.Errorf("with %d stuck, got %+v", stuck, w.shard())
+		}
+	}
+}

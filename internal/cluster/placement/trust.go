@@ -23,6 +23,8 @@ type conduct struct {
 	failures []time.Duration // the latest, oldest first
 	blamed   bool            // the latest of them is its present silence
 	quickAt  time.Duration   // when it was last not slow
+	hasShed  bool            // a replica has been moved off it for want of room
+	shedFrom time.Duration   // when another may be
 }
 
 // observeNodes keeps each node's conduct. While many are silent, that is the fault of none
@@ -76,22 +78,25 @@ func (r *round) slowForLong(n nodeID) bool {
 }
 
 // unwanted reports whether a member should be the first to make way for a learner.
-func (r *round) unwanted(n nodeID) bool { return r.draining(n) || r.Nodes[n].Unfit || r.Nodes[n].Slow }
+func (r *round) unwanted(n nodeID) bool {
+	return r.draining(n) || r.Nodes[n].Unfit || r.Nodes[n].Slow || r.overfilled(n)
+}
 
-// hasSpare reports whether a node that is not avoided could join the set.
-func (r *round) hasSpare(set []nodeID) bool {
+// hasSpare reports whether a node that is not avoided could join the shard, in place of the member from, if not 0.
+func (r *round) hasSpare(s shardmap.Shard, from nodeID) bool {
+	set, size := without(s.Members, from), r.sizeOf(int(s.ID))
 	return slices.ContainsFunc(r.Map.Nodes, func(n shardmap.Node) bool {
-		return r.View.usable(n.ID) && r.fits(n.ID, 1) && !r.avoided(n.ID) && !slices.Contains(set, n.ID) && !r.sharesMachine(n.ID, set)
+		return r.View.usable(n.ID) && r.fits(n.ID, size) && !r.avoided(n.ID) && !slices.Contains(set, n.ID) && !r.sharesMachine(n.ID, set)
 	})
 }
 
-// passedOver reports whether another node should join the set in n's place.
-func (r *round) passedOver(n nodeID, set []nodeID) bool { return r.avoided(n) && r.hasSpare(set) }
+// passedOver reports whether another node should join the shard in n's place.
+func (r *round) passedOver(n nodeID, s shardmap.Shard) bool { return r.avoided(n) && r.hasSpare(s, 0) }
 
 // patience is how long one member may be out while the others are well.
 func (r *round) patience(s shardmap.Shard, out nodeID) time.Duration {
 	report, reported := r.Reports[s.ID][out]
-	if r.Nodes[out].Slow && reported && !report.Failing && !r.hasSpare(without(s.Members, out)) {
+	if r.Nodes[out].Slow && reported && !report.Failing && !r.hasSpare(s, out) {
 		return slowPatience
 	}
 	return r.policy.ShrinkAfter

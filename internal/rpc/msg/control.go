@@ -46,6 +46,8 @@ type Heartbeat struct {
 	DiskTotal uint64
 	Stored    uint64 // bytes in the files of the replicas reported
 	Reports   []shardmap.Report
+	// Sizes divides Stored among the replicas.
+	Sizes []ReplicaSize
 	// Unconverted is how many lines of those replicas are in segments of an earlier format.
 	Unconverted uint64
 	// Unreachable are the peers to which the node cannot connect.
@@ -99,7 +101,20 @@ func (m *Heartbeat) Walk(c *pb.Codec) {
 	pb.Uint(c, 71, &m.Followed)
 	pb.List(c, 72, &m.Lacking, walkDeletionID)
 	pb.Bool(c, 73, &m.Fetching)
+	pb.Structs(c, 80, &m.Sizes)
 	pb.Bool(c, 90, &m.Notices)
+}
+
+// ReplicaSize is the bytes in one replica's files.
+type ReplicaSize struct {
+	Shard line.ShardID
+	Bytes uint64
+}
+
+// Walk implements pb.Walker.
+func (s *ReplicaSize) Walk(c *pb.Codec) {
+	pb.Uint(c, 1, &s.Shard)
+	pb.Uint(c, 2, &s.Bytes)
 }
 
 // HeartbeatReply answers a Heartbeat.

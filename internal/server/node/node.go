@@ -161,13 +161,13 @@ func (n *Node) Read(shard line.ShardID, searches []*msg.Ask, budget time.Duratio
 	})
 }
 
-func (n *Node) stored() (bytes, unconvertedLines uint64) {
+func (n *Node) stored() (sizes []msg.ReplicaSize, unconvertedLines uint64) {
 	for _, s := range n.replicas.All() {
 		stats := s.Store.Stats()
-		bytes += uint64(stats.DiskBytes)
+		sizes = append(sizes, msg.ReplicaSize{Shard: s.Shard, Bytes: uint64(stats.DiskBytes)})
 		unconvertedLines += uint64(stats.OldLines)
 	}
-	return bytes, unconvertedLines
+	return sizes, unconvertedLines
 }
 
 func (n *Node) records() (fetching bool, lacking []deletion.ID) {

@@ -99,7 +99,7 @@ var mutants = []mutant{
 	plant("a count drops a diverted batch whose home falls silent", "read/search/count_diverted.go",
 		"n.shards[b.home].reply = nil\n", "n.shards[b.home].reply = nil\nfor i := range n.shards { n.shards[i].diverted = nil }\n"),
 	plant("a new gateway trusts its own clock", "read/search/params.go",
-		"case !checked:", "case !checked && false:"),
+		"case trust == fanout.Unchecked:", "case trust == fanout.Unchecked && false:"),
 	plant("one node's clock is enough", "read/fanout/clock_watch.go",
 		"min(len(machines), most)/2+1", "1"),
 	plant("a slow reader is not cut off", "read/search/output.go",

@@ -123,10 +123,17 @@ func recordRestore(c *controller, d *draft, request api.AdminRequest) (string, e
 	return "Recorded the restore.", nil
 }
 
-// newDoubt takes the later clock, since any may have stamped the lost lines.
+// newDoubt takes the latest of the controller's clock, the nodes' upper median and the time that the map
+// knows to have passed. Any may have stamped the lost lines, and the horizon would end an earlier doubt too soon.
 func (c *controller) newDoubt(reason string) shardmap.Doubt {
-	median, _ := c.roster.medianClock()
-	return shardmap.Doubt{Until: max(time.Now().UnixNano(), median), Reason: reason}
+	until := time.Now().UnixNano()
+	if clocks := c.roster.sorted(c.roster.clockOf); len(clocks) > 0 {
+		until = max(until, clocks[len(clocks)/2])
+	}
+	if m := c.current; m != nil && until < max(m.Present, m.Tally.Counted) {
+		until = max(m.Present, m.Tally.Counted) + max(0, until)%int64(time.Second) // The fraction sets two losses apart.
+	}
+	return shardmap.Doubt{Until: until, Reason: reason}
 }
 
 func unconfirmed(format string, args ...any) error {

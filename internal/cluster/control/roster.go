@@ -298,20 +298,27 @@ func (r *roster) agreedTime() (nanos int64, ok bool) {
 }
 
 func (r *roster) medianClock() (nanos int64, ok bool) {
-	return r.median(func(s *session) int64 { return s.beat.Clock + int64(r.now-s.heard) })
+	return r.median(r.clockOf)
 }
+
+func (r *roster) clockOf(s *session) int64 { return s.beat.Clock + int64(r.now-s.heard) }
 
 // median returns the lower median of a value among the nodes that are up, if there are at least two.
 func (r *roster) median(of func(*session) int64) (median int64, ok bool) {
-	var values []int64
+	values := r.sorted(of)
+	if len(values) < 2 {
+		return 0, false
+	}
+	return values[(len(values)-1)/2], true
+}
+
+// sorted returns a value of each node that is up, in ascending order.
+func (r *roster) sorted(of func(*session) int64) (values []int64) {
 	for _, s := range r.nodes {
 		if s.up {
 			values = append(values, of(s))
 		}
 	}
-	if len(values) < 2 {
-		return 0, false
-	}
 	slices.Sort(values)
-	return values[(len(values)-1)/2], true
+	return values
 }

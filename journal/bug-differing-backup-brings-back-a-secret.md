@@ -17,6 +17,10 @@ The command says to repeat the delete, as it does whenever the cluster's own lin
 
 **What failed.** Renewing only the imports that a backup is seen to have, or names, [left out live lines](bug-restore-leaves-out-lines-never-imported.md).
 
-**Left to try.** Keep each import's batch IDs outside the map, as a delete's record is kept. Or keep a sketch from which a small difference can be decoded.
+**No sound fix is left to try.** Three ways were weighed, and not built.
+
+- Keeping each import's batch IDs, and each one's renewal, would be exact. At 1.2 million lines a second that is at least 600 MB for each day of a backup, kept for good and carried by every later backup. All the records of deletes may take 64 MiB.
+- A sketch decodes only a small difference, and says nothing of renewals. So it leaves out the unrelated restore and the cluster between.
+- Refusing a restore that is in doubt would refuse ordinary ones, since two backups that were taken under load differ. The operator could then only go ahead, and repeat the delete, as the notice asks today.
 
 **Test.** `TestAnImportedBatchBesideANewOneIsLeftOut`, `TestAnUnrelatedRestoreBringsBackNoSecret` and `TestABatchThatWasRenewedFirstIsPurgedFirst` in `internal/cluster/backup`. `TestARestoreThatMayBringBackASecretSaysSo` checks the notice.

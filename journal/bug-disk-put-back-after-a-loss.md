@@ -19,9 +19,11 @@ and a complete search has the lines that the delete would have removed. [A count
 In both the delete finds no line, and leaves every member in the same state. Nor can it be refused: nothing tells a disk on a shelf from one that was destroyed, so no delete could ever follow a loss.
 The lines are kept, and running the delete again removes them.
 
-**Left to try.** An independent tester showed that this argument does not rule out a fix. Neither idea has been built.
+**What failed.** Withholding the returning lines was built. Every delete after a loss was listed in the map, and a replica that had missed both the loss and a delete served no search and no pull.
+On real processes the secret stayed away. But so did the disk's 100 other saved lines, even when the delete had been of something else. The shard also had only two replicas that could answer, so it went missing with the next node.
+Putting a disk back is done to get its lines, so that is worse, and it was dropped. A command to release them would bring the secret back with them, as today.
 
-- Seal the query to a public key whose private half is only on the lost disk. Only that disk could then run the delete when it returns.
-- Withhold the returning lines until an operator confirms them. Their loss has been accepted already, so that breaks no promise.
+**What is left.** An independent tester showed that the argument above does not rule out one design, which was not built. Each disk would have a private key, the query would be sealed to the keys of lost disks, and a returning node would run
+the delete before it served. That needs new stored formats, helps no disk of today, and keeps every such query for good, readable by whoever finds that disk. No smaller fix is left to try.
 
 **Test.** `TestADiskThatIsPutBackBringsNoDeletedLine` in `internal/server/node`.

@@ -14,6 +14,9 @@ and counts [work out each batch's true home](bug-missed-growth-counts-retries-tw
 
 **Cost.** That of strays, and only once such a disk is back.
 
-**Left to try.** Mark the shard at every growth that follows a loss. That closes the gap, but slows every count of each such cluster, though hardly any gets a disk back. It was not built.
+**What failed.** Marking the shard at every growth that follows a loss was built, and the test of the rest passed. But hardly any such cluster gets a disk back, and each would pay until the retention had passed the loss, or for good if it has none.
+A count of 4 million lines in 40,000 batches took 11 to 13 ms of the nodes' processors, against 1.5 to 1.9 ms, and 9 to 10 ms against 3 in all. Those are three runs of 100 counts each, on a shared machine. So it was dropped.
+
+**What is left.** Nodes could remember which of their segments have no stray, which might make that mark cheap. It was not built.
 
 **Test.** `TestADiskThatIsPutBackDoublesNoCount` in `internal/server/node` has the fixed part, and `TestADiskThatIsPutBackDoublesNoCountBeforeControlHearsOfIt` the rest.

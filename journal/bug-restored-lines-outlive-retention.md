@@ -12,8 +12,10 @@ State: open
 live batches between two restored ones becomes a file of its own. A restore of about 3 s left a replica with 92 files, against 10. At that rate one of an hour would leave 100,000
 open files for each replica, for most of a retention. That is worse than keeping lines too long, so it was dropped.
 
-**What a fix needs.** Segments that can lack some of their positions, which changes their format, and every reader that takes a batch's number for its place.
-Blanking the expired batches in place, as a delete does, would keep their positions. But only a delete's record hides blanked lines, so searches would return them empty.
-That was not built.
+Emptying the overdue batches in place was built next. A batch of no lines keeps its position, today's format can hold one, and all 50 of the test's batches lost their lines.
+But every reader takes such a batch for the real one. A store claimed to show all 50, so a count would drop their live diverted copies. One that was read back and given a new arrival, as a backup and a restore do,
+made another store take the real batch for a repeat, and keep none of its lines. Nodes of earlier releases would do both with a segment that they had copied. That trades a late deletion for a loss, so it was dropped too.
+
+**What a fix needs.** A new version of the segment format, whose segments can lack some of their positions, and which no node writes until all can read it. No fix within today's format is left to try.
 
 **Test.** `TestLinesRestoredBesideLiveOnesExpireInTime` in `internal/storage/store`.

@@ -1,6 +1,6 @@
 # After an upgrade, lines outlive a retention that was raised under 0.1.0
 
-State: open
+State: cannot be fixed
 
 **Found by** an independent tester of backups. It came with the [tally](bug-clocks-jump-unseen.md).
 
@@ -8,7 +8,7 @@ State: open
 
 **Cause.** That release moves the map's present only with the horizon. The tally starts there, and takes the rest for time that nobody saw pass, which waits for a whole retention.
 
-**Why no fix is possible for an idle cluster.** Take a retention that is raised from 1 day to 14, and a line that arrives just then, in a cluster that is otherwise idle.
+**Why no fix is possible.** Take a retention that is raised from 1 day to 14, and a line that arrives just then, in a cluster that is otherwise idle.
 
 | history | the line must |
 | --- | --- |
@@ -18,7 +18,14 @@ State: open
 Release 0.1.0 stores no time in between, and its members cannot run beside later ones. So the new members start with the same disks and the same clocks in both, and keep the line, which loses nothing.
 Setting a slightly shorter retention with `--yes` starts the tally anew.
 
-**Left to try.** An independent tester confirmed the idle case: 0.1.0 changed no file in 140 idle seconds. But the argument does not cover a busy cluster.
-Its stored arrivals run on without a break, which speaks against a jump of the clocks. The tally could start from the end of that unbroken run. This has not been built.
+An independent tester confirmed that 0.1.0 changed no file in 140 idle seconds, and pointed out that a busy cluster stores more: its arrivals run on without a break. But those are readings of the same clocks.
+Take any rule that trusts a run of arrivals with no gap over a minute.
+
+| history | the first line must |
+| --- | --- |
+| A request arrives each minute for ten days, and the cluster is upgraded | go within 7.5 days |
+| The same requests arrive within an hour, and the clocks jump a minute before each | stay for 14 days |
+
+Both store the same arrivals. A shorter gap only needs smaller jumps, and clocks that run fast give a run with none. So such a rule would trade lines that stay too long, once, for lines that go early. It was not built.
 
 **Test.** `TestLinesGoOnTimeAfterAnUpgradeThatFollowsARaisedRetention` in `internal/cluster/control`.

@@ -21,6 +21,9 @@ With three zones the two goals exclude each other. A third copy within a minute 
 until a planned move has undone it. Control cannot tell a zone that is gone for good from one that returns just before the next goes, as in maintenance zone by zone.
 Complete searches come first, so the wait stays.
 
-**What a fix needs.** With four zones or more, a copy can keep the spread, and could start at once if it yielded to searches. That has not been tried.
+With four zones a copy can keep the spread. The short wait was tried there on the planner alone, with 120 nodes. All shards were healthy within a minute and kept three zones, but every surviving node took part in a copy at once,
+while already carrying a third more searches. [Such outages already leave answers partial](bug-zone-outage-under-load.md), and most zones return, so it was not kept. With five equal zones or more there is no wait, since no more than a fifth of the nodes are down.
+
+**What a fix needs.** For three zones there is none. For four, copies that yield to searches.
 
 **Test.** `TestShardsAreHealthyAMinuteAfterAZoneDies` in `internal/cluster/placement`. `TestZonesThatFailInTurnLeaveEveryShardAvailable` there shows what the wait protects.

@@ -17,6 +17,7 @@ An independent tester pointed out that a later move needs no foresight. The test
 
 **What failed.** The first build moved a second replica before the disk showed the first gone, so it now waits 14 s. And where replicas differ in size, balancing moved a large one back for ever.
 So a node that has given one up gets no more than the mean until it has room for as many again. A new controller forgets that, which can cost one more move each way.
+A replica whose size no member has told, as just after a start, is not moved.
 
 **Cost.** A shard may give up a zone though its replicas would have stopped growing within the last half of the margin.
 

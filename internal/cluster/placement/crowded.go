@@ -38,7 +38,7 @@ func (r *round) overfilled(n nodeID) bool {
 	return r.excess[n] > 0
 }
 
-// shed moves replicas off overfilled nodes, one at a time from each.
+// shed moves replicas off overfilled nodes, one at a time from each. One of unknown size stays, since it could fill the next disk.
 func (c *copier) shed() {
 	for n, copies := range c.copies {
 		if copies > 0 && c.conduct[n].hasShed {
@@ -46,10 +46,10 @@ func (c *copier) shed() {
 		}
 	}
 	ready := func(n nodeID) bool { return c.overfilled(n) && c.copies[n] == 0 && c.now >= c.conduct[n].shedFrom }
-	for i := range c.Map.Shards {
+	for i, size := range c.ShardBytes {
 		members := c.Map.Shards[i].Members
 		at := slices.IndexFunc(members, ready)
-		if at < 0 || !c.movable(i) || !c.hasSpare(c.Map.Shards[i], members[at]) {
+		if at < 0 || size == 0 || !c.movable(i) || !c.hasSpare(c.Map.Shards[i], members[at]) {
 			continue
 		}
 		from := members[at]

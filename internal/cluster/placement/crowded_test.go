@@ -155,3 +155,15 @@ func TestBalancingMovesNoReplicaToADiskThatIsTooSmall(t *testing.T) {
 		t.Error("it got no small replica either")
 	}
 }
+
+// A node first measures its disk before it has opened its replicas, and one of an earlier build tells no sizes.
+func TestAReplicaOfUnknownSizeIsNotShed(t *testing.T) {
+	w := repairedWhileSmall(t)
+	w.changes = 0
+	clear(w.ShardBytes)
+	w.Nodes[4].Crowded, w.Nodes[4].SpareBytes = true, 0
+	w.run(time.Minute)
+	if w.changes > 0 {
+		t.Errorf("%d changes", w.changes)
+	}
+}

@@ -23,8 +23,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A node can take over 1 GiB in a flood of writes](bug-node-passes-a-gibibyte.md)
 - [In overload, some searches are partial where they should be refused as busy](bug-overload-answers-partial.md)
 - [A retry is stored twice if the gateway that knows of its first try is out of reach](bug-refusal-is-out-of-reach.md)
-- [A restore leaves out lines that had expired, had come back, and were live at a delete](bug-renewed-lines-are-left-out.md)
-- [Repair can give a node more replicas than its disk will hold](bug-repair-fills-a-disk.md)
+- [A restore leaves out lines that had expired, had been sent again, and were live at a delete](bug-renewed-lines-are-left-out.md)
 - [A diverted request with old or future times goes early, if it is resent both before and after the retention](bug-resend-after-diversion-goes-early.md)
 - [On one or two shards, a resend waits for a lagging horizon](bug-resends-use-up-a-small-cluster.md)
 - [A restart just after another node has died leaves their shards missing](bug-restart-beside-dead-peer.md)
@@ -38,7 +37,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Beside a sender whose clock is ahead, a tail leaves out lines that are on time, with a gap](bug-tail-skips-beside-wrong-clock.md)
 - [A line that only a stopped node has outlives a delete](bug-unconfirmed-line-outlives-a-delete.md)
 - [A node that reaches control but not its peers is never replaced](bug-unreachable-node-is-kept.md)
-- [After an upgrade, lines outlive a retention that was raised under 0.1.0](bug-upgrade-after-a-raised-retention.md)
 - [With a zone down, a busy cluster gives partial answers](bug-zone-outage-under-load.md)
 
 ## Cannot be fixed
@@ -60,6 +58,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A stop tears a pipe's line if its writer pauses inside it](bug-stopped-ship-tears-paused-line.md)
 - [With one node dead and another's clock wrong, a new gateway refuses relative ranges](bug-two-clocks-that-differ.md)
 - [Two disks lose a line, only one is noticed, and the answer is complete](bug-two-rollbacks-look-like-one.md)
+- [After an upgrade, lines outlive a retention that was raised under 0.1.0](bug-upgrade-after-a-raised-retention.md)
 
 ## Not reproduced
 
@@ -87,6 +86,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A capped rsyslog with a large backlog has RELP messages stored twice](bug-capped-rsyslog-blocked-in-a-write.md)
 - [Syslog senders that are over their rate hold the memory that other senders need](bug-capped-syslog-holds-memory.md)
 - [A replica that catches up on large batches kills both of its peers](bug-catch-up-kills-peers.md)
+- [`restore --check` says nothing of a missing part, or of lines that expired between two backups](bug-check-misses-two-holes.md)
 - [One host a year ahead makes searches partial and rebuilds slow](bug-clock-a-year-ahead.md)
 - [If every clock jumps ahead while control is down, retention deletes lines early](bug-clocks-jump-unseen.md)
 - [A cloned node keeps outdating the real one, and `status --wait` passes](bug-clone-takes-a-running-nodes-place.md)
@@ -99,6 +99,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A control member that started with no free inodes discards its data once it has room](bug-control-drops-data-after-a-failed-start.md)
 - [After control loses its data, intact nodes exit as "removed"](bug-control-reuses-node-ids.md)
 - [Three tests of control fail on a slow disk](bug-control-tests-need-a-quick-disk.md)
+- [After shards are added, one node's death makes repair fill every other disk](bug-copy-after-growth-fills-disks.md)
 - [After an outage, one slow shard makes a count lose the healthy ones](bug-count-beside-slow-shard.md)
 - [After an outage, a count by a field with many values stayed partial on a healthy cluster](bug-count-fails-after-outage.md)
 - [A count of 172,800 steps was refused as having over 200,000](bug-count-refused-under-limit.md)
@@ -113,11 +114,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A delete or a growth does not wait for nodes that 0.1.0 gave up](bug-delete-misses-nodes-given-up-before-an-upgrade.md)
 - [A given-up node brings back lines that a delete should have removed](bug-delete-undone-by-given-up-node.md)
 - [A node whose folder is deleted confirms lines into the deleted log, and is never refilled](bug-deleted-folder.md)
+- [A run of deletes keeps a dead node from being replaced](bug-deletes-hold-back-repair.md)
 - [Two nodes that start once before their disks are mounted strand the shard](bug-disks-mounted-late.md)
 - [Lines whose field names seldom repeat run every replica out of memory](bug-distinct-names-kill-nodes.md)
 - [After a loss, answers about later times are complete without the lost lines](bug-doubt-misses-lines-dated-ahead.md)
 - [Searches stay partial after the retention has passed a restore](bug-doubt-outlives-retention.md)
 - [A drain moves a shard to nodes that still refuse searches](bug-drain-outruns-delete-records.md)
+- [Switching off drained nodes stops the retention](bug-drained-nodes-stop-retention.md)
 - [A duration named `timeSeconds` is rewritten](bug-duration-taken-for-split-time.md)
 - [The Elasticsearch API confirms deletions and redactions that it does not do](bug-elasticsearch-stubs-confirm.md)
 - [An election while most nodes are down hides a lone replica's lines](bug-election-hides-a-lone-replica.md)
@@ -133,6 +136,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A misplaced shard folder spreads foreign lines to all three copies](bug-foreign-replica-spreads.md)
 - [After control loses its data, a node that stays away can lose its ID](bug-forgotten-node-loses-its-id.md)
 - [An HTTP/2 reader that stops reading is never cut off](bug-frozen-http2-reader-keeps-memory.md)
+- [Two full disks leave a shard unwritable for good, beside empty nodes](bug-full-disk-stores-no-epoch.md)
 - [Writes do not resume after two disks fill, though there is room again](bug-full-disks-block-writes.md)
 - [A gateway that is a second behind leaves just-saved lines out of "the last 30 minutes"](bug-gateway-a-second-behind.md)
 - [A given-up node is released with sound lines in a file that it had set aside](bug-given-up-node-retired-too-soon.md)
@@ -159,6 +163,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`kill -9` of `ship` can lose one read from a socket](bug-killed-ship-loses-socket-read.md)
 - [`kill -9` of `ship` tears the text of a named pipe whose writer stays](bug-killed-ship-tears-named-pipe.md)
 - [klog lines that `ship` sends have no level](bug-klog-has-no-level.md)
+- [One large machine's wrong clock makes a new retention delete new lines](bug-large-machine-sets-the-horizon.md)
 - [After the clocks jump, "now" is the old time again if most nodes are heard late](bug-late-wakers-leave-stale-now.md)
 - [The check for leaked goroutines fails by chance on the runtime's own](bug-leak-check-blames-the-runtime.md)
 - [A rebuilt replica is taken for an old copy, and one more hurt disk strands the shard](bug-learner-refutes-a-repair.md)
@@ -232,6 +237,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Another sender's equal request is taken for a retry, and a tail misses it](bug-refusal-taken-by-another-sender.md)
 - [A node that returns after a loss deletes the last copy of the lost lines](bug-released-replica-deletes-last-copy.md)
 - [`status --wait` waits for a control member that was removed](bug-removed-control-blocks-status-wait.md)
+- [Repair can give a node more replicas than its disk will hold](bug-repair-fills-a-disk.md)
 - [A repair counts though a gateway knows of a saved batch that no replica has](bug-repair-lacks-a-saved-batch.md)
 - [A wrapped record with its `body` or `line` twice loses the second](bug-repeated-body-is-dropped.md)
 - [Lines that a replaced node gives back are counted twice, if shards were added meanwhile](bug-replaced-node-doubles-a-count.md)
@@ -252,6 +258,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A backup cannot be restored into its own cluster, if that has gone back to fewer shards](bug-restore-into-own-smaller-cluster.md)
 - [A restore gives a request that was sent again its first arrival, so its lines go early](bug-restore-keeps-first-arrival.md)
 - [A restore leaves out lines that were never in the cluster, and that no delete touched](bug-restore-leaves-out-lines-never-imported.md)
+- [A restore leaves out lines that an earlier restore had brought back before a delete](bug-restore-leaves-out-revived-lines.md)
 - [`restore` says that it restored lines, and restores none](bug-restore-skips.md)
 - [Setting a retention deletes restored lines without asking](bug-restore-then-retention.md)
 - [A resumed backup keeps lines that were deleted meanwhile](bug-resumed-backup-keeps-deleted-lines.md)
@@ -417,4 +424,5 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - ["Whole trace" drops the query's stage if the clicked line also stores the field](bug-whole-trace-drops-a-stage.md)
 - [A few wide lines made all three replicas run out of memory, again at every start](bug-wide-lines-swell-a-segment.md)
 - [A record's message is not read when the record itself comes as text](bug-wrapped-message-is-not-read.md)
+- [One wrong clock at `accept-loss` ends the doubt with no acknowledgement](bug-wrong-clock-ends-a-doubt.md)
 - [Words after escapes, Hangul, accents, numbers and arrays match wrongly](bug-wrong-matches.md)

@@ -199,6 +199,22 @@ func TestOneClockCannotAdvanceTheTime(t *testing.T) {
 	}
 }
 
+func TestAMachineWithMostOfTheNodesHasOneClock(t *testing.T) {
+	r, right := newRoster(), time.Now().Add(-time.Hour).UnixNano()
+	for _, name := range []string{"a1", "a2", "a3"} {
+		r.nodes[name] = &session{up: true, beat: &msg.Heartbeat{Machine: "a", Clock: right + int64(30*day)}}
+	}
+	if _, ok := r.agreedTime(); ok {
+		t.Error("one machine agrees on the time")
+	}
+	for _, name := range []string{"b", "c"} {
+		r.nodes[name] = &session{up: true, beat: &msg.Heartbeat{Machine: name, Clock: right}}
+		if got, ok := r.agreedTime(); !ok || got != right {
+			t.Errorf("with %s up, the time is %v off", name, time.Duration(got-right))
+		}
+	}
+}
+
 func TestParseRetention(t *testing.T) {
 	for text, want := range map[string]time.Duration{"off": 0, "14d": 14 * day, "2w": 14 * day, "1.5d": 36 * time.Hour, "90m": 90 * time.Minute} {
 		if got, err := ParseRetention(text); err != nil || got != want {

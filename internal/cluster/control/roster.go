@@ -303,7 +303,7 @@ func (r *roster) medianClock() (nanos int64, ok bool) {
 
 func (r *roster) clockOf(s *session) int64 { return s.beat.Clock + int64(r.now-s.heard) }
 
-// median returns the lower median of a value among the nodes that are up, if there are at least two.
+// median returns the lower median of a value among the machines that are up, if there are at least two.
 func (r *roster) median(of func(*session) int64) (median int64, ok bool) {
 	values := r.sorted(of)
 	if len(values) < 2 {
@@ -312,13 +312,17 @@ func (r *roster) median(of func(*session) int64) (median int64, ok bool) {
 	return values[(len(values)-1)/2], true
 }
 
-// sorted returns a value of each node that is up, in ascending order.
-func (r *roster) sorted(of func(*session) int64) (values []int64) {
-	for _, s := range r.nodes {
-		if s.up {
-			values = append(values, of(s))
+// sorted returns the highest value among the nodes that are up on each machine, in ascending order. Those share a clock.
+func (r *roster) sorted(of func(*session) int64) []int64 {
+	highest := map[string]int64{}
+	for name, s := range r.nodes {
+		if !s.up {
+			continue
+		}
+		machine, value := cmp.Or(s.beat.Machine, name), of(s)
+		if other, seen := highest[machine]; !seen || value > other {
+			highest[machine] = value
 		}
 	}
-	slices.Sort(values)
-	return values
+	return slices.Sorted(maps.Values(highest))
 }

@@ -74,7 +74,8 @@ func (c *Cluster) watchClock(ctx context.Context) {
 					announceGuess()
 				}
 				alone := len(p.offsets) == 1 && p.machines > 1
-				if offset, ok = p.agreedWith(ownOffset()); !ok {
+				offset, ok = p.agreedWith(ownOffset())
+				if !ok {
 					warnOfDispute()
 				}
 				// The gateway may be on that one machine, so the two are no better than one clock.

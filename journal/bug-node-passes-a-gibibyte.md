@@ -1,12 +1,15 @@
 # A node can take over 1 GiB in a flood of writes
 
-State: open
+State: fixed
 
-**Found by** the fault tool. An independent tester of the core found that it remains for wide lines.
+**Found by** the fault tool. An independent tester of the core found that it remained for wide lines.
 
-**How it shows.** Three nodes, with three replicas each and 4 threads, took 30 s of `load backfill --shape wide`, which has 200 fields a line. All six of two runs peaked at 1,102 to 1,226 MiB, against 2,704 before the fix below. None died.
+**How it showed for wide lines.** Three nodes, with three replicas each and 4 threads, took 30 s of `load backfill --shape wide`, which has 200 fields a line. All six of two runs peaked at 1,102 to 1,226 MiB, against 2,704 before the fix below. None died.
 
-**Left to try.** Profile it. The peak comes 20 to 30 s in, which suggests a merge beside queued tables. The collector's limit follows live data upwards, so it bounds nothing.
+**Cause for wide lines.** A merge keeps the lines' rare fields in a list outside the heap, with room for the inputs' text. Moving fields between columns adds up to 96 MiB to it.
+That overflowed the list, which was then copied to the heap at twice its size: 444 MB in a profile, beside the original.
+
+**Fix for wide lines.** The list has room for what may be moved, which takes memory only as it fills. Three nodes then peaked at 783 to 805 MiB in 60 s of that load, against 1,000 to 1,287 in 55 s before.
 
 **How it showed at first.** Nodes peaked at 1,120 and 1,189 MiB in two overload scenes, and at 1.2 to 1.9 GB in bulk loads. None died.
 
@@ -48,4 +51,4 @@ Each commit ran `GOMAXPROCS=8 go run ./tools/bench --targets protocols --shape p
 
 An independent tester ran `overload-ingest-gateways` in three pairs on a busy machine. It served 35, 103 and 113% of capacity before the piles went, and 34, 85 and 103% after.
 
-**Test.** `TestAFloodOfWideLinesKeepsANodeUnderAGibibyte` in `internal/storage/store` shows it. `TestAFloodOfWritesKeepsFewTablesInMemory` and the `overload-*` scenes guard the fix.
+**Test.** `TestMovingFieldsDoesNotCopyTheRareColumnToTheHeap` in `internal/storage/segment`, `TestAFloodOfWritesKeepsFewTablesInMemory` in `internal/storage/store`, and the `overload-*` scenes.

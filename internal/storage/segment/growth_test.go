@@ -215,3 +215,28 @@ func TestLinesOfManySmallFieldsKeepTheirColumns(t *testing.T) {
 		t.Errorf("the merge allocated %d MB: %v", took>>20, err)
 	}
 }
+
+// A third of the lines move a field, and so get a second value in the column Rare, beside one that is most of their text.
+func TestMovingFieldsDoesNotCopyTheRareColumnToTheHeap(t *testing.T) {
+	race.Skip(t, race.MeasuresMemory)
+	if runtime.GOOS != "linux" {
+		t.Skip("all lists are on the heap here")
+	}
+	const lines, valueBytes = 3000, 4000
+	columns := numberedFields("f", table.MaxFields-1)
+	var sources []Source
+	for i := range 6 {
+		fields := append(slices.Clip(columns), line.Field{Name: fmt.Sprint("g", i/4), Value: "0"})
+		sources = append(sources, segmentOf(t, tableAt(t, line.Pos(1+10*i), 10, lines/10, func(n int) line.Record {
+			rare := line.Field{Name: fmt.Sprint("rare", n%100), Value: fmt.Sprint(i, n, strings.Repeat("-", valueBytes))}
+			return line.Record{Fields: append(slices.Clip(fields), rare)}
+		})))
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	err := Write(io.Discard, nil, sources...)
+	runtime.ReadMemStats(&after)
+	if took := after.TotalAlloc - before.TotalAlloc; err != nil || took > uint64(len(sources)*lines*valueBytes) {
+		t.Errorf("the merge allocated %d MB: %v", took>>20, err)
+	}
+}

@@ -85,15 +85,15 @@ func (f *field) add(values []string, numbers []uint32) {
 	}
 }
 
-// newField returns a field with room for any column's values. Only as much of that takes memory as they fill.
-func (b *builder) newField() *field {
+// newField returns a field with room for any column's values, and as much again up to spare bytes. Only as much of that takes memory as they fill.
+func (b *builder) newField(spare int64) *field {
 	f := &field{values: intern.Table{Meter: b.meter, Arena: b.arena}, codes: b.newList()}
 	var size int64
 	for _, in := range b.inputs {
 		size += in.info.TextBytes - in.info.MessageBytes
 	}
 	if len(b.inputs) > 1 {
-		f.values.List = intern.List{Text: intern.Reserve[byte](b.arena, int(size)), Ends: intern.Reserve[uint32](b.arena, b.lines)}
+		f.values.List = intern.List{Text: intern.Reserve[byte](b.arena, int(size+min(size, spare))), Ends: intern.Reserve[uint32](b.arena, b.lines)}
 	}
 	return f
 }

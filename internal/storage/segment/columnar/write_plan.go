@@ -47,7 +47,8 @@ func (b *builder) planFields() *fieldPlan {
 }
 
 func (b *builder) readRare() *field {
-	rare := b.newField()
+	// Moved fields are added to it. To outgrow its room would copy it all to the heap, at twice the size. The last line may pass the limit.
+	rare := b.newField(maxMovedBytes + maxMovedBytes/8)
 	rare.distinct = len(b.inputs) == 1
 	for i := range b.inputs {
 		b.readInto(rare, &b.inputs[i], table.Rare)
@@ -91,7 +92,7 @@ func (b *builder) planColumns(names []string, rare *field, limit int) *fieldPlan
 		}
 		demoted = demoted[gains:]
 	}
-	plan.current = b.newField()
+	plan.current = b.newField(0)
 	return plan
 }
 

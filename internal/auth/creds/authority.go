@@ -12,6 +12,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -94,24 +95,26 @@ func HasAuthority(dir string) bool {
 // own gateway certificate is left alone.
 func (a *Authority) Renew(gatewayHosts []string) error {
 	dir := filepath.Join(a.dir, MemberDir)
-	if err := a.renewGateway(filepath.Join(dir, GatewayCertFile), gatewayHosts); err != nil {
-		return err
-	}
 	// A certificate that is absent or damaged can still be replaced. It was noted when it was made, if at all.
 	if _, err := load(filepath.Join(dir, MemberCertFile), parsePair); err == nil {
 		if _, err := a.noteMemberCertificate(); err != nil {
 			return err
 		}
 	}
-	member := leafTemplate(MemberName, a.nextMemberNames(), x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth)
+	names := a.nextMemberNames()
+	generation := len(names) - 1
+	if err := a.renewGateway(filepath.Join(dir, GatewayCertFile), gatewayHosts, generation); err != nil {
+		return err
+	}
+	member := leafTemplate(MemberName, names, x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth)
 	if err := writeLeaf(filepath.Join(dir, MemberCertFile), member, a.member); err != nil {
 		return err
 	}
 	_, err := a.noteMemberCertificate()
-	return errors.Join(err, writeLeaf(filepath.Join(dir, localhostCertFile), gatewayTemplate([]string{"localhost"}), a.public))
+	return errors.Join(err, writeLeaf(filepath.Join(dir, localhostCertFile), gatewayTemplate([]string{"localhost"}, generation), a.public))
 }
 
-func (a *Authority) renewGateway(path string, hosts []string) error {
+func (a *Authority) renewGateway(path string, hosts []string, generation int) error {
 	old, err := load(path, parsePair)
 	switch {
 	case errors.Is(err, fs.ErrNotExist) && len(hosts) > 0:
@@ -122,12 +125,12 @@ func (a *Authority) renewGateway(path string, hosts []string) error {
 	case a.HasOwnGatewayCertificate():
 		return nil
 	case len(hosts) == 0:
-		hosts = old.Leaf.DNSNames
+		hosts = slices.DeleteFunc(old.Leaf.DNSNames, isGatewayGenerationName)
 		for _, ip := range old.Leaf.IPAddresses {
 			hosts = append(hosts, ip.String())
 		}
 	}
-	return writeLeaf(path, gatewayTemplate(hosts), a.public)
+	return writeLeaf(path, gatewayTemplate(hosts, generation), a.public)
 }
 
 // HasOwnGatewayCertificate reports whether the operator has put in a gateway certificate from another authority.

@@ -42,8 +42,9 @@ func leafTemplate(name string, hosts []string, uses ...x509.ExtKeyUsage) *x509.C
 }
 
 // gatewayTemplate is for a certificate that browsers and senders see.
-func gatewayTemplate(hosts []string) *x509.Certificate {
+func gatewayTemplate(hosts []string, generation int) *x509.Certificate {
 	t := leafTemplate("Shardlight gateway", hosts, x509.ExtKeyUsageServerAuth)
+	t.DNSNames = append(t.DNSNames, gatewayGenerationName(generation))
 	t.NotBefore = t.NotAfter.Add(24*time.Hour - maxServerSpan)
 	return t
 }

@@ -34,6 +34,7 @@ func (a *Authority) noteMemberCertificate() (serial *big.Int, _ error) {
 }
 
 // RevokeReplaced writes RevokedMembersFile, with every members' certificate that Renew has replaced, and returns their number.
+// It also rewrites PublicCAFile, to shut out the gateway certificates that were replaced with them.
 func (a *Authority) RevokeReplaced() (int, error) {
 	present, err := a.noteMemberCertificate()
 	if err != nil {
@@ -65,7 +66,7 @@ func (a *Authority) RevokeReplaced() (int, error) {
 		return 0, err
 	}
 	err = writePrivate(filepath.Join(a.dir, MemberDir, RevokedMembersFile), data)
-	return len(list.RevokedCertificateEntries), errors.Join(err, a.demandGeneration())
+	return len(list.RevokedCertificateEntries), errors.Join(err, a.demandGeneration(), a.excludeReplacedGateways())
 }
 
 // loadRevoked reads the list of revoked certificates, which a directory need not have.

@@ -53,33 +53,31 @@ func TestMembersThatMissedARevocationRefuseTheToken(t *testing.T) {
 }
 
 func TestAReplacedGatewayCertificateCanBeShutOut(t *testing.T) {
-	known.Bug(t, "bug-gateway-certificate-outlives-revoke.md", func(t *testing.T) {
-		dir, _ := newCredentials(t)
-		var reached atomic.Bool
-		server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-			reached.Store(true)
-			w.WriteHeader(http.StatusBadRequest)
-		}))
-		run := func(args ...string) clustertest.Result {
-			return clustertest.Run(t, []string{
-				"SHARDLIGHT_CA=" + filepath.Join(dir, creds.PublicCAFile), "SHARDLIGHT_TOKEN_FILE=" + filepath.Join(dir, creds.AdminTokenFile),
-			}, args...)
+	dir, _ := newCredentials(t)
+	var reached atomic.Bool
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		reached.Store(true)
+		w.WriteHeader(http.StatusBadRequest)
+	}))
+	run := func(args ...string) clustertest.Result {
+		return clustertest.Run(t, []string{
+			"SHARDLIGHT_CA=" + filepath.Join(dir, creds.PublicCAFile), "SHARDLIGHT_TOKEN_FILE=" + filepath.Join(dir, creds.AdminTokenFile),
+		}, args...)
+	}
+	mustRun := func(args ...string) {
+		if r := run(args...); r.Code != 0 {
+			t.Fatalf("%+v", r)
 		}
-		mustRun := func(args ...string) {
-			if r := run(args...); r.Code != 0 {
-				t.Fatalf("%+v", r)
-			}
-		}
-		mustRun("credentials", "renew", dir, "--hosts", "127.0.0.1")
-		server.TLS = &tls.Config{Certificates: []tls.Certificate{*loadCertificate(t, filepath.Join(dir, creds.MemberDir, creds.GatewayCertFile))}}
-		server.StartTLS()
-		defer server.Close()
-		mustRun("credentials", "renew", dir)
-		mustRun("credentials", "revoke", dir)
-		if run("count", "--url", server.URL, "*"); reached.Load() {
-			t.Error("a client sent its request to a server with the replaced certificate")
-		}
-	})
+	}
+	mustRun("credentials", "renew", dir, "--hosts", "127.0.0.1")
+	server.TLS = &tls.Config{Certificates: []tls.Certificate{*loadCertificate(t, filepath.Join(dir, creds.MemberDir, creds.GatewayCertFile))}}
+	server.StartTLS()
+	defer server.Close()
+	mustRun("credentials", "renew", dir)
+	mustRun("credentials", "revoke", dir)
+	if run("count", "--url", server.URL, "*"); reached.Load() {
+		t.Error("a client sent its request to a server with the replaced certificate")
+	}
 }
 
 func TestACertificateThatTheFirstReleaseReplacedCanBeShutOut(t *testing.T) {

@@ -18,6 +18,17 @@ State: open
 **Why a copy will not do.** A gateway must redeem its own refusals while it is cut off from control and from the others. Take one that refuses a request and dies, and one that refuses it, is cut off, acknowledges an equal
 request with the same batches, and dies. Control and the other gateways have heard the same from both. The next equal request must be stored anew only in the second case.
 
+**What failed.** A gateway also kept each refusal in a file, which it removed before it used the refusal, and read back after a restart within the same boot. On real processes:
+
+| case | meant | stored without the files | with them |
+| --- | --- | --- | --- |
+| The gateway is killed, and is back before the retry | 1 | 2 | 1 |
+| The retry goes to another while it is down | 1 | 2 | 2 |
+| It is killed 26 s into a stall of the nodes, with 100 senders that retry | 100 | 200 | 161 |
+| Its directory is put back from a copy made between a refusal and its retry, and an equal request follows | 2 | 2 | 1 |
+
+Most refusals are in use by a retry at the moment of a kill, so the files saved a minority. And the last row is a lost line, from a directory that until now could be copied freely. It was not kept.
+
 **Left to try.** The replicas see every redemption, so they could arbitrate, with a durable claim for each refused batch. Documents need [an index by `_id`](bug-bulk-retry-rebatched.md). Both change the stored format, and neither was built.
 
 **Test.** `TestARefusalOutlivesItsGateway` in `internal/write/intake`.

@@ -14,6 +14,16 @@ The same case then stored each line once, and 235 lines in its first 200 s, agai
 
 **What failed.** A reply within 45 s, which is the earlier fix, helps only a sender that is waiting for one.
 
-**Cost.** A gateway may use up to 1 GiB in its directory, 128 MiB for one connection, and a file descriptor for each. Past those limits, or on a full disk, the socket is left as it is, and the repeat can return.
+The first version also saved all of the file when the gateway was stopped, as it did what lay in the socket. An idle rsyslog reads few of its replies once the connection has closed, and sent some 6,000 lines again.
+A stopping gateway now leaves the file's messages to their sender. These are the repeats with eight capped connections, and SIGTERM after 32 s:
 
-**Test.** `TestARELPSenderThatIsBlockedInAWriteIsStoredOnce`, `TestARELPBacklogKeepsItsOrderAndRateWithOrWithoutADisk` and `TestASpoolIsAQueueWithinItsShare` in `internal/write/intake`.
+| each connection's backlog | before the fix | after |
+| --- | --- | --- |
+| 900 lines of 7 KB | 5,188 | 0 |
+| 5,000 lines of 300 bytes | 4,894 | 0 |
+| 900 lines of 300 bytes | 6,763 | 571, whose [replies rsyslog had not read](bug-retry-after-a-lost-reply.md) |
+
+**Cost.** A gateway may use up to 1 GiB in its directory, 128 MiB for one connection, and a file descriptor for each. Past those limits, or on a full disk, the socket is left as it is, and the repeat can return.
+An idle rsyslog resends what a stopped gateway left only when it has another line to send.
+
+**Test.** `TestARELPSenderThatIsBlockedInAWriteIsStoredOnce`, `TestAStoppingGatewayLeavesASpooledBacklogToItsSender`, `TestARELPBacklogKeepsItsOrderAndRateWithOrWithoutADisk` and `TestASpoolIsAQueueWithinItsShare` in `internal/write/intake`.

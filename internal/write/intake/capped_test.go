@@ -186,3 +186,22 @@ func TestARELPBacklogKeepsItsOrderAndRateWithOrWithoutADisk(t *testing.T) {
 		})
 	}
 }
+
+func TestAStoppingGatewayLeavesASpooledBacklogToItsSender(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newCappedGateway(t, 1000)
+		sender, stop := g.connect(g.service.ServeRELP, intake.Port{}, nil)
+		defer sender.Close()
+		go func() { _, _ = io.Copy(io.Discard, sender) }()
+		if _, err := sender.Write(relpBacklog(100, 7000)); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		before := len(g.store.Records())
+		stop()
+		if stored := len(g.store.Records()); stored > before+1 {
+			t.Errorf("%d messages are stored as the gateway stops", stored-before)
+		}
+	})
+}

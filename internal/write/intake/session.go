@@ -234,6 +234,10 @@ func (c *session) gather(data []byte) (_ []byte, ended bool) {
 func (c *session) read(data []byte) ([]byte, error) {
 	from := io.Reader(c.conn)
 	if !c.spool.isEmpty() {
+		// The sender will send these again. To save them now would leave it a window of replies, of which rsyslog reads few once the connection has closed.
+		if c.stopping.Err() != nil {
+			return data, c.stopping.Err()
+		}
 		from = &c.spool
 	}
 	n, err := from.Read(data[len(data):cap(data)])

@@ -10,7 +10,7 @@ With six nodes in three zones it did so while the others were half empty, and wa
 **Cause.** A copy needs room for the replica's present size, and nothing looked again as replicas grew.
 
 **Fix.** A node that has used half of its margin, and has more than the mean number of replicas, gives one up to a node with room, even if that shard then spans fewer zones. That is a planned move, so the shard keeps three members.
-It goes on, one at a time, until it has room or is down to the mean. In the same run on real processes the disk peaked at 91%, and no shard was ever short of a member.
+It goes on, one at a time, until it has room or is down to the mean. In the same run on real processes the disk peaked at 92%, and no shard was ever short of a member.
 
 **Wrong guess.** That no fix is possible, since no choice at the repair is right: the spread over zones needs all six replicas on that node if they stay small, and only four fit if they grow.
 An independent tester pointed out that a later move needs no foresight. The test had asked for the foresight, and now lets the replicas grow.

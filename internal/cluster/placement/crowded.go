@@ -54,7 +54,7 @@ func (c *copier) shed() {
 		}
 		from := members[at]
 		if to := c.target(i, from, movesPerNode); to != 0 && to != from {
-			c.conduct[from].hasShed = true
+			c.conduct[from].hasShed, c.conduct[from].shedFrom = true, c.now+shedPause
 			c.start(i, from, to)
 		}
 	}

@@ -167,3 +167,19 @@ func TestAReplicaOfUnknownSizeIsNotShed(t *testing.T) {
 		t.Errorf("%d changes", w.changes)
 	}
 }
+
+func TestAQuickMoveIsWaitedForToo(t *testing.T) {
+	w := repairedWhileSmall(t)
+	w.Nodes[4].Crowded, w.Nodes[4].SpareBytes = true, 0
+	for range diskLag / round100ms {
+		w.run(round100ms)
+		for shard, s := range w.Map.Shards {
+			if s.Learner != 0 {
+				w.readyAt[shard][s.Learner] = 0
+			}
+		}
+	}
+	if got := w.survey(); got.maxLoad != 5 {
+		t.Errorf("got %+v", got)
+	}
+}

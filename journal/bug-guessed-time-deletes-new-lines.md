@@ -12,6 +12,6 @@ State: fixed
 
 **What failed or was guessed wrong.** The finder proposed the latest of the clocks, which deletes nothing early. It was not built: a line with no time would still be dated wrongly whenever the wrong clock is the one ahead, and every line would outlive the retention by the error.
 
-**Cost.** Availability: a gateway that starts beside [one dead machine and one whose clock is over a minute off](bug-two-clocks-that-differ.md) takes no lines until either is mended. Gateways that were running go on.
+**Cost.** Availability: a gateway that starts beside [one dead machine and one whose clock is over a minute off](bug-two-clocks-that-differ.md) takes no lines until either is mended. Gateways that were running go on, unless [their own clocks jump](bug-late-wakers-leave-stale-now.md).
 
 **Test.** `TestTheFirstMachineUpDoesNotSetTheTime` and `TestTwoClocksThatDifferALittleDateLinesByTheEarlier` in `internal/read/search`. The finder's script needs that gateway to take lines. A copy whose sender moves to another gateway at a 503 holds.

@@ -10,6 +10,8 @@ State: fixed
 
 **Fix.** It goes on with the old time only if some node still has that. Otherwise it does as at a start: two machines that agree with it set the time, and [one gives partial answers](bug-first-machine-up-sets-the-time.md).
 
-**Cost.** After a jump, with no majority and no node on the old time, ranges are partial or busy until more machines answer.
+**What failed.** The first version made a guess after a jump, but went on waiting for the round to end. Beside a dead machine, two clocks that had stepped by 20 and 25 s made it refuse every line. An independent tester found that. A guess now ends the round, and drops the old time.
 
-**Test.** `TestOneNodeAfterAJumpConfirmsOnlyTheOldTime` in `internal/read/fanout`. The finder's script holds.
+**Cost.** After a jump, with no majority and no node on the old time, ranges are partial or [busy](bug-two-clocks-that-differ.md) until more machines answer. Lines are refused too, if the clocks are over a minute apart.
+
+**Test.** `TestOneNodeAfterAJumpConfirmsOnlyTheOldTime` and `TestClocksThatDifferALittleAfterAJumpDateLines` in `internal/read/fanout`. The finder's script holds.

@@ -22,12 +22,12 @@ const (
 // It is kept as an offset from
 // the monotonic clock, so a step in the gateway's wall clock shows at once.
 type clock struct {
-	known  chan struct{} // closed once offset is set
+	known  chan struct{} // closed once offset has been set
 	offset atomic.Int64
 	bounds atomic.Pointer[bounds]
 	// alone says that only one of the machines is heard, and agrees with the gateway. It is set only while offset is unset or outdated.
 	alone atomic.Bool
-	// Until offset is set, guess dates lines while the machines that are up differ by a little.
+	// While offset is unset, guess dates lines while the machines that are up differ by a little.
 	guessed chan struct{} // closed once offset or guess is set
 	guess   atomic.Int64
 	// round is the last reading of the nodes' clocks, and stepped asks for the next.
@@ -50,6 +50,14 @@ func (c *clock) endRound(own int64) {
 	if last := c.round.Swap(&round{own, make(chan struct{})}); last != nil {
 		close(last.replaced)
 	}
+}
+
+// goByGuess ends a round with no agreed time.
+func (c *clock) goByGuess(guess, own int64) {
+	c.guess.Store(guess)
+	c.offset.Store(0)
+	c.bounds.Store(nil)
+	c.endRound(own)
 }
 
 // precedesJump reports whether the gateway's wall clock, whose offset is now own, has jumped since a round, if there was one.
@@ -152,24 +160,32 @@ const (
 // gateway's, unless that is behind the nodes', or far ahead. A gateway that has yet to learn
 // theirs, or whose own has jumped since, waits for that, but not beyond until.
 func (c *Cluster) WallClock(until scatter.Time) (unixNano int64, trust Trust) {
-	switch {
-	case c.clock.settlesBy(Now() + (until-Now())/2):
-	case c.clock.alone.Load():
+	offset := c.clock.awaitOffset(Now() + (until-Now())/2)
+	if offset == 0 && c.clock.alone.Load() {
 		return time.Now().UnixNano(), Alone
-	case !c.clock.settlesBy(until):
+	}
+	if offset == 0 {
+		offset = c.clock.awaitOffset(until)
+	}
+	if offset == 0 {
 		return c.clock.read(cmp.Or(c.clock.offset.Load(), ownOffset())).now(), Unchecked
 	}
-	return c.clock.read(c.clock.offset.Load()).now(), Agreed
+	return c.clock.read(offset).now(), Agreed
 }
 
-// settlesBy waits for offset to be set and not outdated, and reports whether it is by until.
-func (c *clock) settlesBy(until scatter.Time) bool {
-	for wait := (<-chan struct{})(c.known); wait != nil; wait = c.outdated() {
-		if !closesBy(wait, until) {
-			return false
+// awaitOffset returns offset once it is set and not outdated, or 0 if it is not by until.
+func (c *clock) awaitOffset(until scatter.Time) int64 {
+	for next := (<-chan struct{})(c.known); closesBy(next, until); {
+		last := c.round.Load()
+		next = c.outdated()
+		if offset := c.offset.Load(); next == nil && offset != 0 {
+			return offset
+		}
+		if next == nil {
+			next = cmp.Or(last, c.round.Load()).replaced
 		}
 	}
-	return true
+	return 0
 }
 
 // closesBy waits for a channel to close, and reports whether it has by until.

@@ -69,10 +69,7 @@ func (c *Cluster) watchClock(ctx context.Context) {
 				unsettled = false
 			default: // Most machines may be down.
 				pause *= time.Duration(1 + len(p.offsets)/(clockSample+1))
-				if guess, near := p.guess(); near {
-					c.clock.guess.Store(guess)
-					announceGuess()
-				}
+				guess, near := p.guess()
 				alone := len(p.offsets) == 1 && p.machines > 1
 				offset, ok = p.agreedWith(ownOffset())
 				if !ok {
@@ -81,6 +78,10 @@ func (c *Cluster) watchClock(ctx context.Context) {
 				// The gateway may be on that one machine, so the two are no better than one clock.
 				c.clock.alone.Store(ok && alone)
 				ok = ok && !alone
+				if !ok && near {
+					c.clock.goByGuess(guess, own)
+					announceGuess()
+				}
 			}
 		}
 		if ok {

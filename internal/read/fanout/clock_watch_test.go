@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -131,6 +132,39 @@ func TestOneNodeAfterAJumpConfirmsOnlyTheOldTime(t *testing.T) {
 				t.Errorf("the time is %v off, with the trust %d", off, trust)
 			}
 		})
+	}
+}
+
+// One node is dead. After a jump the other two are 20 and 25 s ahead of the old time.
+func TestClocksThatDifferALittleAfterAJumpDateLines(t *testing.T) {
+	t.Parallel()
+	const slept = int64(20 * time.Second)
+	nodes := make([]timeTeller, 3)
+	for i := range nodes {
+		nodes[i].ahead.Store(-slept)
+	}
+	c := gatewayOf(t, nodes)
+	c.jumpUnheard(nodes, slept)
+	for i := range 2 {
+		nodes[i].ahead.Store(int64(i) * int64(5*time.Second))
+		nodes[i].mute.Store(false)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	if _, err := c.ArrivalTime(ctx); err != nil {
+		t.Fatal(err)
+	}
+	before := time.Now()
+	if at, _ := c.ArrivalTime(ctx); before.Sub(time.Unix(0, at)) > 10*time.Second {
+		t.Error("a line is dated by the old time")
+	}
+	if _, trust := c.WallClock(Now()); trust == Agreed {
+		t.Error("a range is taken from a guess")
+	}
+	nodes[2].ahead.Store(0)
+	nodes[2].mute.Store(false)
+	if _, trust := c.WallClock(Now() + 6*time.Minute); trust != Agreed {
+		t.Errorf("with all nodes back, the trust is %d", trust)
 	}
 }
 

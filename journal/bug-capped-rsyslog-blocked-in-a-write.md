@@ -23,7 +23,9 @@ A stopping gateway now leaves the file's messages to their sender. These are the
 | 5,000 lines of 300 bytes | 4,894 | 0 |
 | 900 lines of 300 bytes | 6,763 | 571, whose [replies rsyslog had not read](bug-retry-after-a-lost-reply.md) |
 
-**Cost.** A gateway may use up to 1 GiB in its directory, 128 MiB for one connection, and a file descriptor for each. Past those limits, or on a full disk, the socket is left as it is, and the repeat can return.
+It also wrote until the disk was full. Nodes on the same disk then refused every sender, as an independent tester showed. The file now leaves twice the nodes' reserve free.
+
+**Cost.** A gateway may use up to 1 GiB in its directory, 128 MiB for one connection, and a file descriptor for each. Past those limits, or on a disk that is nearly full, the socket is left as it is, and the repeat can return.
 An idle rsyslog resends what a stopped gateway left only when it has another line to send.
 
-**Test.** `TestARELPSenderThatIsBlockedInAWriteIsStoredOnce`, `TestAStoppingGatewayLeavesASpooledBacklogToItsSender`, `TestARELPBacklogKeepsItsOrderAndRateWithOrWithoutADisk` and `TestASpoolIsAQueueWithinItsShare` in `internal/write/intake`.
+**Test.** `TestARELPSenderThatIsBlockedInAWriteIsStoredOnce`, `TestAStoppingGatewayLeavesASpooledBacklogToItsSender`, `TestARELPBacklogKeepsItsOrderAndRateWithOrWithoutADisk`, `TestASpoolIsAQueueWithinItsShare` and `TestASpoolLeavesRoomForNodesOnItsDisk` in `internal/write/intake`.

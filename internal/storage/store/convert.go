@@ -14,8 +14,6 @@ import (
 const (
 	// A converted segment is expected to take up to this many times the room.
 	conversionGrowth = 3
-	// Conversion leaves this many times the disk's reserve, so that it never stops senders.
-	conversionReserves = 2
 	// awaitRoomFor is how often a conversion that lacks room looks again.
 	awaitRoomFor = 10 * time.Second
 )
@@ -78,7 +76,7 @@ func (s *Store) convert(snap *Snapshot) (worked bool, err error) {
 
 func (s *Store) hasRoomToConvert(bytes int64) bool {
 	space := s.shared.space(s.dir)
-	return space.TotalBytes == 0 || space.FreeBytes-bytes >= conversionReserves*reserveBytes(space)
+	return CanSpare(space, bytes)
 }
 
 // awaitRoom starts the merge job again after a while, since nothing else may happen in this store.

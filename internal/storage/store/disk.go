@@ -25,6 +25,11 @@ func isFull(d vfs.Space) bool {
 
 func reserveBytes(d vfs.Space) int64 { return min(d.TotalBytes/100*reservePercent, maxReserveBytes) }
 
+// CanSpare reports whether a disk has room for work that can wait. That leaves twice the reserve, so that it never stops senders.
+func CanSpare(d vfs.Space, bytes int64) bool {
+	return d.TotalBytes == 0 || d.FreeBytes-bytes >= 2*reserveBytes(d)
+}
+
 // LogPath returns where the store in dir keeps its log, which exists from its first Sync on.
 func LogPath(dir string) string { return filepath.Join(dir, logName) }
 

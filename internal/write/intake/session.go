@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/base/connlimit"
 	"github.com/shardlight/shardlight/internal/base/scan"
+	"github.com/shardlight/shardlight/internal/storage/vfs"
 	"github.com/shardlight/shardlight/internal/write/ingest"
 	"github.com/shardlight/shardlight/internal/write/intake/normal"
 	"github.com/shardlight/shardlight/internal/write/intake/stamp"
@@ -92,7 +93,8 @@ func (c *session) run(handle frameHandler) error {
 	if err != nil {
 		return err
 	}
-	c.spool, c.spooled = spool{dir: c.service.config.Dir, all: &c.service.spooled, token: c.service.config.Token(sender)}, time.Now()
+	c.spool = spool{dir: c.service.config.Dir, space: vfs.OS.Space, all: &c.service.spooled, token: c.service.config.Token(sender)}
+	c.spooled = time.Now()
 	defer c.spool.close()
 	defer connlimit.MarkAdmitted(c.conn)()
 	saving, stop := c.port.watch(c.saving, c.peer)

@@ -1,10 +1,14 @@
 package intake
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"os"
 	"time"
+
+	"github.com/shardlight/shardlight/internal/storage/store"
+	"github.com/shardlight/shardlight/internal/storage/vfs"
 )
 
 // rsyslog heeds no reply while its socket is full, and after 90 s of that it sends its messages again. A low rate would take longer
@@ -22,6 +26,7 @@ const (
 // spool is a queue of the bytes that have been read ahead from one connection.
 type spool struct {
 	dir   string
+	space func(dir string) (vfs.Space, error)
 	all   *tally
 	token string
 
@@ -59,7 +64,7 @@ func (s *spool) flush() bool {
 		s.unwritten = nil
 		return true
 	}
-	if s.end+int64(size) > spoolBytes || !s.all.take(s.token, size, allSpoolBytes/4*3, allSpoolBytes) {
+	if s.end+int64(size) > spoolBytes || !s.diskCanSpare(size) || !s.all.take(s.token, size, allSpoolBytes/4*3, allSpoolBytes) {
 		return false
 	}
 	if s.write() != nil {
@@ -71,6 +76,12 @@ func (s *spool) flush() bool {
 	}
 	s.end, s.unwritten = s.end+int64(size), nil
 	return true
+}
+
+// diskCanSpare allows for nodes that share the disk.
+func (s *spool) diskCanSpare(size int) bool {
+	space, err := s.space(cmp.Or(s.dir, os.TempDir()))
+	return err == nil && store.CanSpare(space, int64(size))
 }
 
 func (s *spool) write() error {

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/shardlight/shardlight/internal/storage/vfs"
 )
 
 func TestASpoolIsAQueueWithinItsShare(t *testing.T) {
@@ -15,7 +17,7 @@ func TestASpoolIsAQueueWithinItsShare(t *testing.T) {
 		const share = allSpoolBytes / 4 * 3
 		all, taken := new(tally), share-rapid.IntRange(0, 200_000).Draw(t, "room")
 		all.take("token", taken, share, 0)
-		s := spool{dir: dir, all: all, token: "token"}
+		s := spool{dir: dir, space: vfs.OS.Space, all: all, token: "token"}
 		var conn, want bytes.Buffer
 		sent := 0
 		for _, step := range rapid.SliceOf(rapid.IntRange(-60_000, 60_000)).Draw(t, "steps") {
@@ -44,4 +46,14 @@ func TestASpoolIsAQueueWithinItsShare(t *testing.T) {
 			t.Fatal("its room is not given back")
 		}
 	})
+}
+
+func TestASpoolLeavesRoomForNodesOnItsDisk(t *testing.T) {
+	const total, free = 100 << 20, 12 << 20
+	s := spool{dir: t.TempDir(), all: new(tally), token: "token"}
+	defer s.close()
+	s.space = func(string) (vfs.Space, error) { return vfs.Space{TotalBytes: total, FreeBytes: free - s.end}, nil }
+	if err := s.fill(bytes.NewReader(make([]byte, free)).Read); err != nil || s.end != free-total/10 {
+		t.Errorf("it took %d bytes of %d: %v", s.end, free, err)
+	}
 }

@@ -16,7 +16,12 @@ State: cannot be fixed
 | [an unpacked generation](bug-ship-repeats-freshly-unpacked.md), after another rotation | `job > app.log; mv app.log app.log.1` | `zcat app.log.1.gz > app.log.1` |
 | [equal generations](bug-ship-repeats-chain-of-copies.md) | `job > app.log.2` | `cp app.log.1 app.log.2` |
 | [a compressed copy](bug-ship-loses-compressed-crash-loop.md) of a log with an equal generation | that generation's archive | `gzip -c app.log > app.log.1.gz` |
+| a directory whose log is rotated before `ship` sees it, which replaces the times that `cp -a` kept | `mv logs old; mkdir logs; job > logs/app.log`, more lines, logrotate | `cp -a logs new; mv logs old; mv new logs`, more lines, logrotate |
+| [a copy of a log that `ship` has not seen yet](bug-ship-loses-renamecopy-generation.md) | logrotate's `renamecopy`, and the job says the same again in the new log | logrotate's `copy` |
 
-Lines that carry their own times are taken for a copy in the second, and in the third if those times lie in the old file's life.
+An independent tester's random runs of logrotate met the last two: 16 of 734 lines and 9 of 14 were repeated, where 5369d50 was exact. In the second, the lines' times were whole seconds, all in the second of the log's birth, which shows nothing.
+On real processes, 5369d50 loses the new lines of both rows (16 and 9), and they are now stored. So the repeats are the price of those fixes.
+
+Lines that carry their own times are taken for a copy in the second row, and in the third if those times lie in the old file's life.
 
 **Test.** `TestACopyOfLinesWithNoTimesIsNotSent` in `internal/write/ship` shows the first three, and `TestACopyOfLinesFromBeforeTheirFileIsNotSent` the third with older times.

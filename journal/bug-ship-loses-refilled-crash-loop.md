@@ -1,6 +1,6 @@
 # `ship` loses a crash loop's lines under `copytruncate`
 
-State: open
+State: cannot be fixed
 
 **Found by** random runs of logrotate, while [`renamecopy`](bug-ship-loses-renamecopy-generation.md) was being fixed.
 
@@ -21,8 +21,12 @@ Of 200 short runs, all crash loops under `copytruncate`, they took the runs that
 | new lines | a repeat |
 | --- | --- |
 | `echo a > app.log`, logrotate with `copytruncate`, `printf 'a\nb\n' >> app.log` | `echo a > app.log`, logrotate with `copy`, `echo b >> app.log` |
+| the same, and later a second `copytruncate` that `ship` sees | `cp app.log app.log.1`, `echo b >> app.log`, and later the log's first `copytruncate` |
+| `app.log` holds `a` and `b`. `copytruncate`, `a`, `copytruncate`, `a`, `b` and `c` | `cp app.log app.log.2`, a second copy that is cut short after `a`, and `c` |
 
-**Left to try.** An empty generation could show a truncation too, though a copy onto a full disk leaves the same.
-Also, the archive of a log's first generation may keep a time from before the log was asked for. It is then left out, although the log was seen to be rewritten. Neither was built.
+A stopped `ship` has only the files, and a file keeps no record of a truncation. Either answer could be chosen, but to send such copies repeats the whole log at each run of logrotate's `copy`, which is plain use.
+
+**No fix is left to try.** Every other sign has a harmless twin too. An empty generation is also left by a copy onto a full disk. An archive with a time from before the log was asked for is also an older generation, which must not be sent.
+To act on either would be the undone rules again, with the same repeats.
 
 **Tests.** `TestALogThatIsKnownToBeTruncatedMayBeRefilledWithMore` and `TestACopyThatIsUnfinishedShowsNoTruncation` in `internal/write/ship`. `TestALogMayBeRefilledWithMoreAtItsFirstTruncation`, `TestARefilledGenerationIsSentOnceTheLogIsSeenToBeTruncated` and `TestACopyThatIsShorterThanTheLogWasShowsATruncation` show the rest.

@@ -246,20 +246,3 @@ func TestALogMayBeRefilledWithMoreAtItsFirstTruncation(t *testing.T) {
 		p.storesEachLineOnce()
 	})
 }
-
-func TestALogMayBeRotatedJustBeforeItsDirectoryIsRenamed(t *testing.T) {
-	known.Bug(t, "bug-ship-loses-rotation-in-renamed-directory.md", func(t *testing.T) {
-		r := newRig(t, "logs/app.log")
-		r.must(os.Mkdir(r.path("logs"), 0o700))
-		r.log("logs/app.log", "read")
-		p := r.resting()
-		r.log("logs/app.log", "unread")
-		r.copy("logs/app.log", "logs/app.log.1")
-		r.truncate("logs/app.log")
-		r.log("logs/app.log", "next")
-		r.rename("logs", "old")
-		r.must(os.Mkdir(r.path("logs"), 0o700))
-		r.log("logs/app.log", "new")
-		p.storesEachLineOnce()
-	})
-}

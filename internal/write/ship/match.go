@@ -335,6 +335,10 @@ func (t *tracker) byContent(a *arrival) verdict {
 	})
 }
 
+// byShorterCopy gives a cursor to a copy that was made before the last lines were written.
+// Those were read from the original, and all of the copy with them.
+func (t *tracker) byShorterCopy(a *arrival) verdict { return t.inherit(a, shorter, nil) }
+
 // byElimination deals with files that hold no cursor's place.
 func (t *tracker) byElimination(a *arrival) verdict {
 	if len(a.head) == 0 && !a.original() { // it may yet become a copy of anything
@@ -348,9 +352,7 @@ func (t *tracker) byElimination(a *arrival) verdict {
 	if a.file.packed && slices.ContainsFunc(t.idle, a.wasSentBy) {
 		return dismiss
 	}
-	// This copy was made before the last lines were written. Those were read
-	// from the original, and all of the copy with them.
-	if v := t.inherit(a, shorter, nil); v != pass {
+	if v := t.byShorterCopy(a); v != pass {
 		return v
 	}
 	switch {

@@ -26,6 +26,7 @@ const (
 // A log that is still moving at the end is not read until the next scan.
 func (t *tracker) scan() error {
 	moved := false
+	t.noteHomes()
 	for look := 0; look == 0 || len(t.moving) > 0 && look < maxLooks; look++ {
 		moved = moved || len(t.moving) > 0
 		clear(t.moving)
@@ -42,6 +43,9 @@ func (t *tracker) scan() error {
 			}
 		}
 		t.match(candidates)
+		if !t.outdated && (len(t.moving) == 0 || look == maxLooks-1) {
+			t.adoptStrays()
+		}
 	}
 	if moved {
 		for _, f := range t.files {

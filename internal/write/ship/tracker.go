@@ -52,6 +52,8 @@ type tracker struct {
 	// dismissed holds files that need no second look until they change, or
 	// until a cursor falls idle.
 	dismissed map[identity]fs.FileInfo
+	// homes are the logs' directories as a scan began.
+	homes map[place]*departure
 	// abandoned holds replaced files' last bytes, in case no copy has them.
 	abandoned []*file
 	outdated  bool // a name has been learnt since the last listing
@@ -67,7 +69,7 @@ type tracker struct {
 func (t *tracker) restore(s *state) {
 	t.idle = slices.Clone(s.Cursors)
 	t.watches, t.descriptors = newWatchlist(s, t.patterns), newDescriptors()
-	t.dismissed, t.moving = map[identity]fs.FileInfo{}, map[filename]bool{}
+	t.dismissed, t.moving, t.homes = map[identity]fs.FileInfo{}, map[filename]bool{}, map[place]*departure{}
 }
 
 // cursors returns the idle cursors, and then those of the open files.

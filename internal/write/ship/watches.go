@@ -126,6 +126,21 @@ func (l *watchlist) askedSince(path filename) (first time.Time, ok bool) {
 	return first, ok
 }
 
+// nameOf returns the name by which this run asks for a real path, if it does.
+func (l *watchlist) nameOf(real string) filename {
+	dir, base := filepath.Split(real)
+	if name := filename(filepath.Join(cmp.Or(l.aliases[filepath.Clean(dir)], dir), base)); l.patterns.match(name) {
+		return name
+	}
+	if l.byLog == nil {
+		l.index()
+	}
+	if w := l.byLog[filename(real)]; w != nil && l.patterns.match(w.Path) {
+		return w.Path
+	}
+	return ""
+}
+
 // isBeingSynced reports whether a path is a log's next version, which will get the log's name.
 func (l *watchlist) isBeingSynced(path string) bool {
 	if !strings.HasPrefix(filepath.Base(path), ".") {

@@ -1,0 +1,246 @@
+package ship
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+)
+
+// A log may be rotated just before its directory is renamed. The files that this makes have no cursor to lead
+// to them, and no pattern names them any more. These strays are looked for once, when another directory has taken
+// the name, and after its files have their cursors: it may be a copy, and then has the strays' text as well.
+
+// place is a directory's path, and the directoryKey that it had.
+type place struct {
+	dir string
+	key uint64
+}
+
+// homeOf returns the log's directory in which a cursor's file was last seen, or nothing if the file was elsewhere.
+func homeOf(c *cursor) place {
+	dir := filepath.Dir(string(c.At))
+	if len(c.Directories) == 0 || dir != filepath.Dir(string(c.Log)) {
+		return place{}
+	}
+	return place{dir, c.Directories[len(c.Directories)-1]}
+}
+
+// departure is what is known about the renaming of a log's directory.
+type departure struct {
+	// way leads to the directory. A cursor forgets that once it has followed its file.
+	way               cursor
+	noticed, searched bool
+}
+
+// noteHomes lists the directories that a scan is to check.
+func (t *tracker) noteHomes() {
+	homes := maps.Clone(t.homes)
+	maps.DeleteFunc(t.homes, func(_ place, d *departure) bool { return !d.noticed || d.searched })
+	for i, c := range t.cursors() {
+		if home := homeOf(c); home.key != 0 && t.homes[home] == nil && (i >= len(t.idle) || t.isSearchedFor(c)) {
+			t.homes[home] = cmp.Or(homes[home], &departure{way: cursor{Family: c.Family, At: c.At, Directories: c.Directories}})
+		}
+	}
+}
+
+// adoptStrays searches the logs' directories that have been renamed and replaced.
+func (t *tracker) adoptStrays() {
+	listed := subdirectories{}
+	for home, d := range t.homes {
+		switch key := directoryKey(home.dir); {
+		case key == 0, key == home.key:
+			d.noticed, d.searched = false, false
+		case !d.noticed: // perhaps in the middle of this look, so a whole one comes first
+			d.noticed, t.moving[d.way.Family] = true, true
+		case !d.searched:
+			d.searched = true
+			if dir := listed.follow(&d.way); directoryKey(dir) == home.key {
+				t.relocateMoved()
+				d.searched = t.adoptFrom(dir, home)
+			}
+		}
+	}
+}
+
+// stray is an arrival with the path and lineage that it had before the renaming.
+type stray struct {
+	*arrival
+	real string
+}
+
+// adoptFrom gives cursors to the strays in the directory that a home has become, unless another look must come first.
+func (t *tracker) adoptFrom(dir string, home place) (done bool) {
+	var logs []filename
+	for _, c := range t.cursors() {
+		if filepath.Dir(string(c.Log)) == home.dir && t.patterns.match(c.Path) && !slices.Contains(logs, c.Log) {
+			logs = append(logs, c.Log)
+		}
+	}
+	// Those that go on from a cursor come first, since they may show what names the others have.
+	heirs := t.straysIn(dir, home.dir, func(c candidate) bool {
+		return c.named != "" || c.owner != "" || slices.ContainsFunc(logs, func(log filename) bool { return isNumbered(c.path, log) })
+	})
+	slices.SortStableFunc(heirs, func(a, b stray) int {
+		return cmp.Or(cmp.Compare(a.claim(), b.claim()), a.info.ModTime().Compare(b.info.ModTime()), olderName(a.path, b.path, a.log))
+	})
+	present := map[uint64]bool{}
+	for _, s := range heirs {
+		present[s.id().Inode], s.named = true, ""
+	}
+	for _, rule := range []func(*arrival) verdict{t.byInode, t.byOpenFile, t.byTime, t.byContent, t.byRecord, t.byShorterCopy} {
+		heirs = slices.DeleteFunc(heirs, func(s stray) bool { return t.place(s, rule(s.arrival)) })
+	}
+	unclaimed := map[identity]bool{}
+	for _, s := range heirs {
+		unclaimed[s.id().identity] = true
+		s.file.handle.Close()
+	}
+	for _, f := range t.files {
+		if filepath.Dir(string(f.At)) == dir {
+			t.learnStrayName(filepath.Join(home.dir, filepath.Base(string(f.At))), f)
+		}
+	}
+	if t.outdated { // The new directory's files of that name go first too.
+		return false
+	}
+	// A file is taken before whatever may be a copy of it.
+	rest := t.straysIn(dir, home.dir, func(c candidate) bool { return c.wanted() && unclaimed[identityOf(c.info)] })
+	slices.SortStableFunc(rest, func(a, b stray) int {
+		return cmp.Or(cmp.Compare(a.distance(), b.distance()), cmp.Compare(b.info.Size(), a.info.Size()), cmp.Compare(len(a.path), len(b.path)))
+	})
+	var waiting []*arrival // the new directory's files that may yet get a cursor
+	for _, s := range t.straysIn(home.dir, home.dir, func(c candidate) bool { return c.wanted() && len(rest) > 0 }) {
+		defer s.file.handle.Close()
+		waiting = append(waiting, s.arrival)
+	}
+	for _, s := range rest {
+		t.place(s, t.byNovelty(s, home.dir, waiting))
+	}
+	for _, c := range t.cursors() { // No later run is to search again.
+		if homeOf(c) == home && t.patterns.match(c.Path) && (c.Replaced || !present[c.Inode]) {
+			c.Directories, t.batch.dirty = nil, true
+		}
+	}
+	return true
+}
+
+// straysIn opens some of a directory's files that are not being read, as if it had another path.
+func (t *tracker) straysIn(dir, as string, only func(candidate) bool) (found []stray) {
+	open := map[identity]bool{}
+	for _, f := range t.files {
+		open[f.identity] = true
+	}
+	entries, _ := os.ReadDir(dir) // it may have gone since
+	for _, entry := range entries {
+		was, real := filepath.Join(as, entry.Name()), filepath.Join(dir, entry.Name())
+		info, err := entry.Info()
+		if err != nil || !info.Mode().IsRegular() || open[identityOf(info)] || t.watches.isBeingSynced(was) {
+			continue
+		}
+		if dir != as && (t.watches.nameOf(real) != "" || t.watches.lineageOf(real).owner != "") { // it is no stray
+			continue
+		}
+		c := candidate{path: was, named: t.watches.nameOf(was), info: info, lineage: t.watches.lineageOf(was)}
+		if !only(c) {
+			continue
+		}
+		c.path = real
+		if a := t.openCandidate(c); a != nil {
+			found, a.path, open[identityOf(info)] = append(found, stray{a, real}), was, true
+		}
+	}
+	return found
+}
+
+// place acts on a verdict, and reports whether there was one.
+func (t *tracker) place(s stray, v verdict) bool {
+	switch v {
+	case taken:
+		s.path, s.named = s.real, ""
+		t.take(s.arrival)
+		s.file.away = false
+	case dismiss, revisit:
+		s.file.handle.Close()
+	}
+	return v != pass
+}
+
+// byOpenFile leaves a generation without a cursor if an open file has its text: its deleted source, or its copy in the new directory.
+func (t *tracker) byOpenFile(a *arrival) verdict {
+	for _, f := range t.files {
+		isGone := deleted(f.info)
+		if f.remnant || len(a.head) == 0 || !headsAgree(a.head, f.Head) || !isGone && string(f.At) != a.path || a.path == string(f.Log) {
+			continue
+		}
+		if isStart, _ := a.file.isStartOf(f.content, math.MaxInt64); isStart && (!isGone || f.Family == a.family || isNumbered(a.path, f.Log)) {
+			if isGone {
+				t.learnStrayName(a.path, f)
+			}
+			return dismiss
+		}
+	}
+	return pass
+}
+
+// learnStrayName notes the name that a file's log was rotated to before the renaming.
+func (t *tracker) learnStrayName(was string, f *file) {
+	if t.watches.learn(was, f.Log) {
+		t.moving[f.Family], t.outdated = true, true
+		clear(t.dismissed)
+	}
+}
+
+// byNovelty gives a stray a new cursor, past the text that another file accounts for.
+func (t *tracker) byNovelty(s stray, home string, waiting []*arrival) verdict {
+	a, f := s.arrival, s.file
+	if len(a.head) == 0 && !a.original() || slices.ContainsFunc(t.idle, a.wasSentBy) {
+		return dismiss
+	}
+	f.cursor = &cursor{Path: cmp.Or(a.named, a.owner), Log: a.log, Family: a.family, fileID: a.id(), At: filename(s.real), Seen: time.Now().UnixNano()}
+	firstLine, _, _ := bytes.Cut(a.head, []byte("\n"))
+	isAlike := func(family filename, head []byte) bool {
+		return bytes.HasPrefix(head, firstLine) && (family == a.family || isNumbered(a.path, family) || isNumbered(string(family), a.log))
+	}
+	// A log's cursor passes only text that has another cursor already. A file that waits could fork from it, and skip the same.
+	others := slices.DeleteFunc(slices.Clone(waiting), func(other *arrival) bool { return a.original() || !isAlike(other.family, other.head) })
+	for _, open := range t.files {
+		if !open.remnant && isAlike(open.Family, open.Head) {
+			others = append(others, &arrival{candidate: candidate{path: string(open.At), info: open.info, lineage: lineage{log: open.Log}}, file: open, head: open.Head, born: open.Born})
+		}
+	}
+	var copied, equal int64
+	for _, other := range others {
+		isBeside := filepath.Dir(other.path) != home || deleted(other.info)
+		isLog := a.original() && !isNumbered(a.path, other.log)
+		// What follows a rotation is new, however like the old. And no generation is copied to its log's name.
+		if isBeside && isLog || !isBeside && !isLog && other.path == string(other.log) {
+			continue
+		}
+		shared := f.sharedWith(other.file.content)
+		equal = max(equal, shared)
+		isStart, _ := f.isStartOf(other.file.content, math.MaxInt64)
+		switch {
+		case isStart && !isLog:
+			t.report.notice("skipping %s, which is a copy of %s", s.real, other.path)
+			return dismiss
+		case isStart && shared > copied:
+			t.report.notice("skipping the %d bytes of %s that %s has too", shared, s.real, other.path)
+			copied = shared
+		case !isBeside:
+			copied = max(copied, t.copiedLength(other, f, shared))
+		}
+	}
+	text, err := f.open()
+	if w := (walk{from: text}); copied > 0 && err == nil && w.to(copied) == nil {
+		a.resume(f.cursor, proof{like: same, sent: marks{w.at}, before: w.last})
+	}
+	if equal > f.Offset {
+		t.report.notice("%s starts with %d bytes that were seen before, but nothing shows that they are the same lines: sending it from byte %d", s.real, equal, f.Offset)
+	}
+	return taken
+}

@@ -12,6 +12,9 @@ Text that runs past the end of an unfinished file of a tar is partly stored twic
 **Fixed for gzip of text.** The old stream ends where a run's first read is plain lines, or begins a compressed format, unless gzip has stored the present block uncompressed. The block's header says which.
 Coded data looks like that about once in 100 million restarts. The tester's case is now exact. With gzip cut at any byte and seven kinds of next writer, 1 to 92 extra lines became 1: the torn last line.
 
+**Cost.** The decoder reads a few bits ahead, so it leaves out the last symbol or two of a stream that was cut inside a block, as it always has at a pipe's end. The new writer's bytes used to supply those bits.
+In the case above, one more line of the dead writer's unflushed block is therefore stored torn.
+
 **Tried first.** The same rule without the block's header. It broke a sound stream that was resumed inside a stored block.
 
 **What cannot be fixed.** A tar's file, and a block that is stored uncompressed, hold any bytes as they are. So the pipe has the same bytes in these two histories, up to the end of that file or block:

@@ -30,8 +30,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Two recoveries of control from one old map can give two nodes one ID](bug-second-recovery-reuses-an-id.md)
 - [On one shard, a second restore leaves a resent request its first arrival, so its lines go early](bug-second-restore-keeps-first-arrival.md)
 - [A new writer's text after an unfinished packed stream adds garbled lines](bug-ship-garbles-text-after-unfinished-stream.md)
-- [`ship` loses a crash loop's lines under `copytruncate`](bug-ship-loses-refilled-crash-loop.md)
-- [`ship` loses lines if a log is rotated and its directory renamed before it looks](bug-ship-loses-rotation-in-renamed-directory.md)
 - [A gateway that is short of processors or network passes its deadline](bug-starved-gateway-is-late.md)
 - [Beside a sender whose clock is ahead, a tail leaves out lines that are on time, with a gap](bug-tail-skips-beside-wrong-clock.md)
 - [A line that only a stopped node has outlives a delete](bug-unconfirmed-line-outlives-a-delete.md)
@@ -53,6 +51,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Two disks that go back unseen give a complete answer without saved lines](bug-rollback-without-witness.md)
 - [`ship` repeats a copy that leaves the same files as new lines would](bug-ship-cannot-tell-some-copies.md)
 - [A named pipe that is kept open can change its writer while `ship` is down](bug-ship-joins-writers-of-kept-pipe.md)
+- [`ship` loses a crash loop's lines under `copytruncate`](bug-ship-loses-refilled-crash-loop.md)
+- [`ship` loses some files that it never saw, if their directory is renamed](bug-ship-loses-unseen-directory.md)
 - [`ship` skips a new numbered log that repeats its neighbour](bug-ship-skips-new-numbered-twin.md)
 - [With uneven zones, losing one can take two replicas of a shard](bug-small-zone-is-left-out.md)
 - [A stop tears a pipe's line if its writer pauses inside it](bug-stopped-ship-tears-paused-line.md)
@@ -87,6 +87,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Syslog senders that are over their rate hold the memory that other senders need](bug-capped-syslog-holds-memory.md)
 - [A replica that catches up on large batches kills both of its peers](bug-catch-up-kills-peers.md)
 - [`restore --check` says nothing of a missing part, or of lines that expired between two backups](bug-check-misses-two-holes.md)
+- [Beside frozen gateways, a read passes its timeout by many seconds](bug-client-outwaits-its-timeout.md)
 - [One host a year ahead makes searches partial and rebuilds slow](bug-clock-a-year-ahead.md)
 - [If every clock jumps ahead while control is down, retention deletes lines early](bug-clocks-jump-unseen.md)
 - [A cloned node keeps outdating the real one, and `status --wait` passes](bug-clone-takes-a-running-nodes-place.md)
@@ -317,6 +318,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship --follow` skips a crash loop's generation under logrotate's `renamecopy`](bug-ship-loses-renamecopy-generation.md)
 - [`ship` loses what a program writes to its log in a renamed directory](bug-ship-loses-renamed-directory.md)
 - [`ship` loses lines of a log that is written compressed, when it rotates](bug-ship-loses-rotated-live-archive.md)
+- [`ship` loses lines if a log is rotated and its directory renamed before it looks](bug-ship-loses-rotation-in-renamed-directory.md)
 - [`ship` sends `app.log.9` before `app.log.10`](bug-ship-misorders-generations.md)
 - [`ship` stores a bzip2 file of a level below 9 as if it were text](bug-ship-misreads-bzip2.md)
 - [Without `--state`, a restarted `ship` may miss its own spool](bug-ship-misses-own-spool.md)

@@ -214,7 +214,7 @@ func (r *roster) regrouped() bool {
 // view returns what the planner needs to know.
 func (r *roster) view() placement.View {
 	v := placement.View{Map: r.current, Nodes: make([]placement.Condition, len(r.current.Nodes)+1), Reports: r.reports}
-	v.ShardBytes = make([]uint64, len(r.current.Shards))
+	v.ShardBytes, v.LeftBytes = make([]uint64, len(r.current.Shards)), make([]map[int]uint64, len(v.Nodes))
 	var stored, replicas uint64
 	for _, s := range r.nodes {
 		if !s.up {
@@ -222,9 +222,14 @@ func (r *roster) view() placement.View {
 		}
 		stored, replicas = stored+s.beat.Stored, replicas+uint64(len(s.beat.Reports))
 		for _, size := range s.beat.Sizes {
-			// A former member's files may be from before lines expired.
-			if int(size.Shard) < len(v.ShardBytes) && r.current.Shards[size.Shard].IsMember(s.node) {
+			switch {
+			case int(size.Shard) >= len(v.ShardBytes):
+			case r.current.Shards[size.Shard].IsMember(s.node):
 				v.ShardBytes[size.Shard] = max(v.ShardBytes[size.Shard], size.Bytes)
+			case v.LeftBytes[s.node] == nil:
+				v.LeftBytes[s.node] = map[int]uint64{int(size.Shard): size.Bytes}
+			default:
+				v.LeftBytes[s.node][int(size.Shard)] = size.Bytes
 			}
 		}
 	}
@@ -237,7 +242,7 @@ func (r *roster) view() placement.View {
 			// A copy that filled the disk would stop the node's other replicas too.
 			margin := min(s.beat.DiskTotal*marginPercent/100, max(minFreeBytes, v.ReplicaBytes))
 			v.Nodes[s.node] = placement.Condition{
-				Up: true, Unfit: failing || full, Crowded: free < margin/2, Slow: s.beat.SlowDisk, Fetching: s.beat.Fetching, SpareBytes: free - min(free, margin),
+				Up: true, Unfit: failing || full, Slow: s.beat.SlowDisk, Fetching: s.beat.Fetching, SpareBytes: free - min(free, margin),
 			}
 		}
 	}

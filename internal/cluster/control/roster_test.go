@@ -194,4 +194,9 @@ func TestAShardIsAsLargeAsItsLargestMember(t *testing.T) {
 	if got := r.view().ShardBytes; !slices.Equal(got, []uint64{102, 0, 0, 0, 0, 0}) {
 		t.Errorf("got %v", got)
 	}
+	for _, n := range m.Nodes {
+		if left := r.view().LeftBytes[n.ID][0]; (left == 1000) == m.Shards[0].IsMember(n.ID) {
+			t.Errorf("%s has %d bytes left over", n.Name, left)
+		}
+	}
 }

@@ -72,7 +72,7 @@ type copier struct {
 }
 
 // startCopies gives learners to the shards that need them: first those that are
-// short of members or of disks with room, then those on draining or overfilled nodes, then the unbalanced.
+// short of members or of disks with room, then those on draining nodes, then the unbalanced.
 func (r *round) startCopies() {
 	r.outage.observe(r.View, r.now, r.policy.ReplaceAfter)
 	r.wantsRoom = false
@@ -95,7 +95,6 @@ func (r *round) startCopies() {
 	c.repair()
 	c.relieve()
 	c.evacuate()
-	c.shed()
 	if r.calm() && r.disputes == 0 {
 		c.balance()
 	}
@@ -169,7 +168,7 @@ func (c *copier) target(shard int, from nodeID, limit int) nodeID {
 	}, c.tooSmallFor(shard)...)
 	if n == 0 && !c.wantsRoom {
 		c.wantsRoom = slices.ContainsFunc(c.Map.Nodes, func(n shardmap.Node) bool {
-			return c.Nodes[n.ID].Up && !c.draining(n.ID) && !slices.Contains(set, n.ID) && !c.sharesMachine(n.ID, set) && !c.fits(n.ID, c.sizeOf(shard))
+			return c.Nodes[n.ID].Up && !c.draining(n.ID) && !slices.Contains(set, n.ID) && !c.sharesMachine(n.ID, set) && !c.fits(n.ID, c.need(n.ID, shard))
 		})
 	}
 	if n == 0 || c.busy(n, shard, limit) {
@@ -180,12 +179,12 @@ func (c *copier) target(shard int, from nodeID, limit int) nodeID {
 
 // tooSmallFor lists the nodes that have room for a replica of the mean size, and not for one of the shard.
 func (r *round) tooSmallFor(shard int) []nodeID {
-	return slices.DeleteFunc(slices.Clone(r.intended().usable), func(n nodeID) bool { return r.fits(n, r.sizeOf(shard)) })
+	return slices.DeleteFunc(slices.Clone(r.intended().usable), func(n nodeID) bool { return r.fits(n, r.need(n, shard)) })
 }
 
 // busy reports whether the node must wait for other copies before it takes one of the shard.
 func (c *copier) busy(n nodeID, shard, limit int) bool {
-	return c.copies[n] >= limit || !c.fits(n, c.sizeOf(shard)+c.inbound[c.intended().nodes[n].machine])
+	return c.copies[n] >= limit || !c.fits(n, c.need(n, shard)+c.inbound[c.intended().nodes[n].machine])
 }
 
 // WantsRoom reports whether a repair or a drain is waiting for disk space.
@@ -244,7 +243,7 @@ func (c *copier) evacuate() {
 
 func (c *copier) balance() {
 	busy := func(shard int, n nodeID) bool { return c.busy(n, shard, movesPerNode) }
-	shunned := func(n nodeID) bool { return c.avoided(n) || c.copies[n] >= movesPerNode || c.wouldRefill(n) }
+	shunned := func(n nodeID) bool { return c.avoided(n) || c.copies[n] >= movesPerNode }
 	for {
 		m, ok := c.intended().bestMove(c.movable, shunned, busy)
 		if !ok {

@@ -34,8 +34,6 @@ type Condition struct {
 	Up bool
 	// Unfit nodes have a disk that is failing or nearly full, and get no more.
 	Unfit bool
-	// Crowded nodes have used up half of the margin that a copy must leave free.
-	Crowded bool
 	// Slow nodes have a disk that works, but takes long over each fsync.
 	Slow bool
 	// Fetching nodes lack the record of a delete, and refuse searches until they have it.
@@ -54,6 +52,8 @@ type View struct {
 	ReplicaBytes uint64
 	// ShardBytes is the size of each shard's largest member, or 0 if none has told it.
 	ShardBytes []uint64
+	// LeftBytes is what each node, by ID, has of shards of which it is no member, as after an interrupted copy.
+	LeftBytes []map[int]uint64
 }
 
 // sizeOf returns the room that a copy of the shard needs. A small one is growing towards the mean.
@@ -62,6 +62,15 @@ func (v View) sizeOf(shard int) uint64 {
 		return v.ReplicaBytes
 	}
 	return max(v.ReplicaBytes, v.ShardBytes[shard])
+}
+
+// need returns the room that the node needs for a copy of the shard, which goes on from any files that it has.
+func (v View) need(n nodeID, shard int) uint64 {
+	size := v.sizeOf(shard)
+	if int(n) >= len(v.LeftBytes) {
+		return size
+	}
+	return size - min(size, v.LeftBytes[n][shard])
 }
 
 // fits reports whether the node's disk has room for so many more bytes.
@@ -169,7 +178,6 @@ type round struct {
 	now      time.Duration
 	changed  map[int]shardmap.Shard
 	layout   *layout // made on demand
-	excess   []int   // by node ID, the memberships above its share; made on demand
 	disputes int     // the nodes that control does not hear, and that a peer does
 }
 

@@ -23,8 +23,6 @@ type conduct struct {
 	failures []time.Duration // the latest, oldest first
 	blamed   bool            // the latest of them is its present silence
 	quickAt  time.Duration   // when it was last not slow
-	hasShed  bool            // a replica has been moved off it for want of room
-	shedFrom time.Duration   // when another may be
 }
 
 // observeNodes keeps each node's conduct. While many are silent, that is the fault of none
@@ -78,15 +76,13 @@ func (r *round) slowForLong(n nodeID) bool {
 }
 
 // unwanted reports whether a member should be the first to make way for a learner.
-func (r *round) unwanted(n nodeID) bool {
-	return r.draining(n) || r.Nodes[n].Unfit || r.Nodes[n].Slow || r.overfilled(n)
-}
+func (r *round) unwanted(n nodeID) bool { return r.draining(n) || r.Nodes[n].Unfit || r.Nodes[n].Slow }
 
 // hasSpare reports whether a node that is not avoided could join the shard, in place of the member from, if not 0.
 func (r *round) hasSpare(s shardmap.Shard, from nodeID) bool {
-	set, size := without(s.Members, from), r.sizeOf(int(s.ID))
+	set := without(s.Members, from)
 	return slices.ContainsFunc(r.Map.Nodes, func(n shardmap.Node) bool {
-		return r.View.usable(n.ID) && r.fits(n.ID, size) && !r.avoided(n.ID) && !slices.Contains(set, n.ID) && !r.sharesMachine(n.ID, set)
+		return r.View.usable(n.ID) && r.fits(n.ID, r.need(n.ID, int(s.ID))) && !r.avoided(n.ID) && !slices.Contains(set, n.ID) && !r.sharesMachine(n.ID, set)
 	})
 }
 

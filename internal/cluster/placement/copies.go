@@ -34,7 +34,7 @@ func (r *round) intended() *layout {
 	if r.layout != nil {
 		return r.layout
 	}
-	l := newLayout(r.Map.Nodes, len(r.Map.Shards), func(n nodeID) bool { return r.View.usable(n) && r.fits(n, r.ReplicaBytes) })
+	l := newLayout(r.Map.Nodes, len(r.Map.Shards), func(n nodeID) bool { return r.View.usable(n) && r.hasRoom(n) })
 	r.layout = l
 	for _, n := range l.usable {
 		l.nodes[n].avoided = r.avoided(n)
@@ -177,7 +177,7 @@ func (c *copier) target(shard int, from nodeID, limit int) nodeID {
 	return n
 }
 
-// tooSmallFor lists the nodes that have room for a replica of the mean size, and not for one of the shard.
+// tooSmallFor lists the nodes that have room for some copy, and not for one of the shard.
 func (r *round) tooSmallFor(shard int) []nodeID {
 	return slices.DeleteFunc(slices.Clone(r.intended().usable), func(n nodeID) bool { return r.fits(n, r.need(n, shard)) })
 }

@@ -23,7 +23,7 @@ func (r *round) reform(s shardmap.Shard) (shardmap.Shard, bool) {
 	if _, ok := s.Reform(stay, reports); !ok {
 		return s, false
 	}
-	members := r.intended().fill(int(s.ID), stay, w.out...)
+	members := r.intended().fill(int(s.ID), stay, slices.Concat(w.out, r.tooSmallFor(int(s.ID)))...)
 	if len(members) < 2 {
 		return s, false // a lone member would serve nothing
 	}

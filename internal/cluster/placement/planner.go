@@ -73,6 +73,17 @@ func (v View) need(n nodeID, shard int) uint64 {
 	return size - min(size, v.LeftBytes[n][shard])
 }
 
+// hasRoom reports whether the node has room for a replica of the mean size, or for the rest of one that it has files of.
+func (v View) hasRoom(n nodeID) bool {
+	room := v.fits(n, v.ReplicaBytes)
+	if int(n) < len(v.LeftBytes) {
+		for shard := range v.LeftBytes[n] {
+			room = room || v.fits(n, v.need(n, shard))
+		}
+	}
+	return room
+}
+
 // fits reports whether the node's disk has room for so many more bytes.
 func (v View) fits(n nodeID, bytes uint64) bool { return bytes <= v.Nodes[n].SpareBytes }
 

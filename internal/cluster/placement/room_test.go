@@ -96,7 +96,7 @@ func TestRepairLeavesRoomForReplicasToGrow(t *testing.T) {
 
 func TestAnInterruptedCopyNeedsRoomOnlyForTheRest(t *testing.T) {
 	w := newTroubled(4)
-	w.ReplicaBytes, w.ShardBytes, w.Nodes[4].SpareBytes = 500, []uint64{2000}, 1000
+	w.ReplicaBytes, w.ShardBytes, w.Nodes[4].SpareBytes = 1800, []uint64{2000}, 1000
 	w.setUp(false, only(1))
 	if w.until(time.Minute, wholeWithout(1)) {
 		t.Fatal("a copy was made with no room")

@@ -60,6 +60,7 @@ func (t *tracker) match(candidates []candidate) {
 	// A backup takes the cursor only if rotation left no copy, and the longest backup first.
 	arrivals = t.apply(arrivals, func(a *arrival) int { return -int(a.info.Size()) }, t.byRecord)
 	arrivals = t.applyAmong(arrivals, t.byCutEnd)
+	arrivals = t.apply(arrivals, (*arrival).claim, t.beingShredded)
 	t.learnNamesFromCopies(arrivals)
 	// A file is taken before whatever may be a copy of it.
 	t.apply(arrivals, (*arrival).distance, t.byElimination)

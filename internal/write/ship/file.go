@@ -234,12 +234,41 @@ func (f *file) intactPacked() bool {
 // deliver passes the batch the lines that are ready in work, which is the
 // window followed by whatever was just read, and keeps the rest.
 func (f *file) deliver(b *batch, work []byte, flush parse.Flush) error {
+	if err := f.deliverInOrder(b, work, flush); err != nil || !f.setOpenCutsAside(b) {
+		return err
+	}
+	return f.deliverInOrder(b, f.window, flush)
+}
+
+// setOpenCutsAside lets a container's finished lines overtake one of its other stream that is
+// unfinished. The cursor passes both, and carries them in the new order. It reports whether it did.
+func (f *file) setOpenCutsAside(b *batch) bool {
+	held := tail(f.window, f.held)
+	held = held[:bytes.LastIndexByte(held, '\n')+1]
+	if !b.parser.AwaitsCut || len(held) == 0 || unitOf(encodingOf(f.encoding, f.Head, f.marked)) > 1 {
+		return false
+	}
+	records, moved := b.parser.OpenCutsLast(string(f.Cuts) + string(held))
+	if moved {
+		f.Cuts, b.dirty = records, true
+		f.pass(held, true)
+		f.keep(f.window, len(f.window)-f.held+len(held))
+	}
+	return moved
+}
+
+// deliverInOrder is deliver, as far as the first line that has to wait.
+func (f *file) deliverInOrder(b *batch, work []byte, flush parse.Flush) error {
 	at := len(f.window) - f.held
 	unread, from := work[at:], encodingOf(f.encoding, f.Head, f.marked)
-	if len(f.Cuts) > 0 {
-		unread = slices.Concat(f.Cuts, unread)
-	}
 	byLine := unitOf(from) == 1
+	if len(f.Cuts) > 0 {
+		if zeros := len(unread) - len(bytes.TrimLeft(unread, "\x00")); zeros > 0 && byLine { // A writer has kept its place in a truncated file.
+			f.pass(unread[:zeros], true)
+			at, b.dirty = at+zeros, true
+		}
+		unread = slices.Concat(f.Cuts, work[at:])
+	}
 	err := b.add(text{unread, flush, f.fields, f.info.ModTime(), &f.Carry, string(f.Path), from}, func(used int) {
 		carried := min(used, len(f.Cuts))
 		f.Cuts, used = f.Cuts[carried:], used-carried

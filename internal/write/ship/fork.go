@@ -57,7 +57,7 @@ func (t *tracker) fork(a *arrival) {
 		fresh.Carry, fresh.Unended = source.Carry, source.Unended
 	}
 	// What both have, and is yet to be read, is read from the copy. Both cursors change in one commit.
-	if length > source.Offset && source.skipTo(length) {
+	if length > source.Offset && source.skipTo(length) || length == source.Offset && len(source.Cuts) > 0 {
 		fresh.Cuts, source.Cuts, source.Unended, source.Piece = source.Cuts, nil, false, 0
 	}
 	if equal > length {

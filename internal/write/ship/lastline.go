@@ -49,7 +49,7 @@ func (t *tracker) endText(f *file) (soon bool, _ error) {
 	}
 	// A deleted file, which the next run cannot open, waits only for as long as this one keeps it.
 	last := deleted(f.info) && (!t.follow || time.Since(f.lastData) > deletedGrace)
-	if !last && !f.Packed && f.mayBeWritten() {
+	if !last && (!f.Packed && f.mayBeWritten() || t.awaitsSuccessor(f)) {
 		f.waiting = cmp.Or(f.waiting, time.Now())
 		if !t.follow && time.Since(f.waiting) < 2*quietAfter && time.Since(f.info.ModTime()) < 2*quietAfter {
 			t.undecided = true
@@ -60,6 +60,9 @@ func (t *tracker) endText(f *file) (soon bool, _ error) {
 			t.report.notice("the last line of %s is still being written, and waits for the next run", f.path)
 		}
 		return false, nil
+	}
+	if f.endsInsideLine() && t.mayBeTorn(f) && t.generationAfter(f) != nil {
+		t.report.notice("%s ends inside a line, and nothing shows that the log goes on with the rest: sending that part by itself", f.path)
 	}
 	return false, f.deliver(t.batch, f.window, parse.End)
 }
@@ -80,23 +83,65 @@ func (f *file) mayBeWritten() bool {
 	return has && age < writerPatience
 }
 
-// passCutsOn moves the cuts of a container's line that a rotation interrupted to
-// the start of the next generation. Both cursors change in one commit.
+// passCutsOn moves the start of a line that a rotation interrupted to the start
+// of the next generation. Both cursors change in one commit.
 func (t *tracker) passCutsOn(f *file) bool {
+	next := t.unreadSuccessor(f)
+	if next == nil || !t.areInOrder(f.Log) || f.endsInsideLine() && !t.goesOnIn(f, next) {
+		return false
+	}
 	held := tail(f.window, f.held)
-	if f.original && !f.rotated && !f.Packed || f.held > 0 && !bytes.HasSuffix(held, []byte("\n")) {
-		return false
-	}
-	later := t.files[slices.Index(t.files, f)+1:]
-	i := slices.IndexFunc(later, func(next *file) bool { return next.Log == f.Log && len(next.Head) > 0 })
-	if i < 0 || later[i].position() > 0 || later[i].remnant {
-		return false
-	}
-	later[i].Cuts, f.Cuts = slices.Concat(f.Cuts, held, later[i].Cuts), nil
+	next.Cuts, f.Cuts = slices.Concat(f.Cuts, held, next.Cuts), nil
 	f.pass(held, true)
 	f.keep(f.window, len(f.window))
 	t.batch.dirty = true
 	return true
+}
+
+// endsInsideLine reports whether a file holds back text that has no newline.
+func (f *file) endsInsideLine() bool { return f.held > 0 && !bytes.HasSuffix(f.window, []byte("\n")) }
+
+// generationAfter returns the first generation after a file that has text, or nil.
+func (t *tracker) generationAfter(f *file) *file {
+	if f.isLive() && !f.Packed {
+		return nil
+	}
+	for _, next := range t.files[slices.Index(t.files, f)+1:] {
+		if next.Log == f.Log && len(next.Head) > 0 {
+			return next
+		}
+	}
+	return nil
+}
+
+// unreadSuccessor is generationAfter, if something can still be put before its text.
+func (t *tracker) unreadSuccessor(f *file) *file {
+	if next := t.generationAfter(f); next != nil && next.position() == 0 && !next.remnant {
+		return next
+	}
+	return nil
+}
+
+// areInOrder reports whether a log's generations are surely read as they were written. That is
+// in doubt if a compressor has given one of them a new time, and their names show another order.
+func (t *tracker) areInOrder(log filename) bool {
+	rotated := slices.DeleteFunc(slices.Clone(t.files), func(f *file) bool { return f.Log != log || f.isLive() || deleted(f.info) })
+	return !slices.ContainsFunc(rotated, (*file).isRestamped) ||
+		slices.IsSortedFunc(rotated, func(a, b *file) int { return olderName(a.path, b.path, log) })
+}
+
+// liveFileOf returns the file under the name of the log that f was rotated from, or nil.
+func (t *tracker) liveFileOf(f *file) *file {
+	if i := slices.IndexFunc(t.files, func(live *file) bool { return live != f && live.Log == f.Log && live.isLive() }); i >= 0 {
+		return t.files[i]
+	}
+	return nil
+}
+
+// awaitsSuccessor reports whether the rest of a rotated file's last line may yet be the first text of its emptied log.
+func (t *tracker) awaitsSuccessor(f *file) bool {
+	live := t.liveFileOf(f)
+	return live != nil && len(live.Head) == 0 && t.generationAfter(f) == nil && (!f.endsInsideLine() || t.mayBeTorn(f)) && live.mayBeWritten()
 }
 
 // reopenLine goes back to the start of a last line that was sent with no newline

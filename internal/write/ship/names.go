@@ -19,6 +19,8 @@ var (
 	rotationSuffix = regexp.MustCompile(`^([._-](\d[\d._T-]*|old|bak|prev|previous))+$`)
 	rotationInfix  = regexp.MustCompile(`^[._-]\d{4}-?\d\d-?\d\d[\d._T-]*(\.[A-Za-z]+)$`)
 	digits         = regexp.MustCompile(`\d+`)
+	// nameDate is a date with the year first, and perhaps a time of day.
+	nameDate = regexp.MustCompile(`^[._-]20\d\d-?[01]\d-?[0-3]\d([T_-]?[0-2]\d-?[0-5]\d-?[0-5]\d\b)?`)
 	// generationSuffix is a name that passes from each generation to the next.
 	generationSuffix = regexp.MustCompile(`\.\d{1,3}$`)
 	// rsyncName is the name under which rsync builds the next version of a file.
@@ -136,9 +138,50 @@ func expand(pattern string) []string {
 	return paths
 }
 
+// sortOldestFirst puts files in the order in which they are read. A time of modification that a
+// compressor gave says nothing of the text's age, so such a log's generations go by the dates in their names.
+func sortOldestFirst(files []*file) {
+	slices.SortStableFunc(files, olderFirst)
+	places, restamped := map[filename][]int{}, map[filename]bool{}
+	for i, f := range files {
+		if f.dateInName() != "" {
+			places[f.Log] = append(places[f.Log], i)
+			restamped[f.Log] = restamped[f.Log] || f.isRestamped()
+		}
+	}
+	for log, places := range places {
+		if !restamped[log] {
+			continue
+		}
+		dated := make([]*file, len(places))
+		for i, place := range places {
+			dated[i] = files[place]
+		}
+		slices.SortStableFunc(dated, func(a, b *file) int { return strings.Compare(a.dateInName(), b.dateInName()) })
+		for i, place := range places {
+			files[place] = dated[i]
+		}
+	}
+}
+
+// dateInName returns the digits of the date, and any time of day, that rotation has added to a file's name.
+func (f *file) dateInName() string {
+	added, ok := strings.CutPrefix(f.lastName(), stemOf(f.Log))
+	if !ok || f.isLive() {
+		return ""
+	}
+	return strings.Join(digits.FindAllString(nameDate.FindString(strings.TrimPrefix(added, filepath.Ext(string(f.Log)))), -1), "")
+}
+
+// isLive reports whether a file is the one under its log's own name.
+func (f *file) isLive() bool { return f.original && !f.rotated }
+
+// isRestamped reports whether a file may have the time at which it was compressed, and not that of its text.
+func (f *file) isRestamped() bool { return f.Packed && f.info.ModTime().UnixNano() >= f.Born }
+
 // olderFirst puts rotated files before those being written, the oldest first.
 func olderFirst(a, b *file) int {
-	switch aLive, bLive := a.original && !a.rotated, b.original && !b.rotated; {
+	switch aLive, bLive := a.isLive(), b.isLive(); {
 	case aLive && bLive:
 		return 0
 	case aLive:

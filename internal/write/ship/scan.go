@@ -51,7 +51,7 @@ func (t *tracker) scan() error {
 		for _, f := range t.files {
 			_ = f.stat() // the next scan deals with a failure
 		}
-		slices.SortStableFunc(t.files, olderFirst)
+		sortOldestFirst(t.files)
 	}
 	t.tryAppended()
 	err := t.settle()

@@ -181,7 +181,7 @@ func (t *tracker) readOnce(f *file) (more bool, _ error) {
 		f.noteEnd(f.position() + int64(len(work)-len(f.window)))
 	}
 	flush := parse.More
-	if err != nil && (!ended || f.broken || !t.follow || f.rotated || time.Since(f.lastData) > quietAfter) {
+	if err != nil && (!ended || f.broken || !t.follow || f.rotated || time.Since(f.lastData) > quietAfter || t.unreadSuccessor(f) != nil) {
 		flush = parse.Quiet
 	}
 	if ended && flush == parse.Quiet && !f.broken {

@@ -35,6 +35,7 @@ func (p *Parser) unwrap(e *entry, start, end int) (int, bool) {
 		return end, true
 	}
 	if !p.regroup(start) {
+		p.AwaitsCut = true
 		return start, false
 	}
 	whole := []byte(e.text)

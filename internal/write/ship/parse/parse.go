@@ -96,6 +96,8 @@ type Parser struct {
 	Unzoned int
 	// Unread counts those that took another line's time, in a run of lines that show times which could not be read.
 	Unread int
+	// AwaitsCut says that the last call met a container's line whose rest is still to come.
+	AwaitsCut bool
 
 	in          Input
 	clock       stamp.Context
@@ -172,7 +174,7 @@ func (p *Parser) Append(out []byte, limit int, in Input) (_ []byte, used, lines 
 func (p *Parser) begin(out []byte, in Input) {
 	p.in, p.out, p.lines, p.Untimed, p.Unzoned, p.Unread = in, out, 0, 0, 0, 0
 	in.Carry.TimeRead = cmp.Or(in.Carry.TimeRead, in.Now.UnixNano())
-	p.looked, p.lookedForOrder = false, false
+	p.looked, p.lookedForOrder, p.AwaitsCut = false, false, false
 	p.lastNewline = strings.LastIndexByte(in.Data, '\n')
 	p.columns, p.reader.Layout = in.Carry.Columns, p.TimeLayout
 	p.reader.SkipLateLevel = p.TimeLayout == nil && !hasField(in.Fields, "level")
@@ -252,8 +254,13 @@ func (p *Parser) physical(at int) (text string, end int, ok bool) {
 	} else if text == "" || p.in.Flush != End && strings.TrimLeft(text, "\x00") != "" {
 		return "", at, false
 	}
+	return withoutPadding(text), end, true
+}
+
+// withoutPadding returns what a line says, given what stands before its newline.
+func withoutPadding(text string) string {
 	for text != "" && text[0] == 0 {
 		text = text[1:]
 	}
-	return normal.TrimLine(strings.TrimSuffix(text, "\r")), end, true
+	return normal.TrimLine(strings.TrimSuffix(text, "\r"))
 }

@@ -3,13 +3,18 @@ package parse
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/shardlight/shardlight/internal/base/scan"
 )
 
-// maxRegroupedLines bounds how far apart the cuts of one line may lie. At 16 KB
-// each, it is twice the cuts of the longest line.
-const maxRegroupedLines = 1024
+const (
+	// maxRegroupedLines bounds how far apart the cuts of one line may lie in one call's input.
+	// It is more than one read of a file holds, and OpenCutsLast closes the gap between reads.
+	maxRegroupedLines = 16 << 10
+	// maxOpenBytes bounds the unfinished lines that others may overtake, since the caller has to save them.
+	maxOpenBytes = 1 << 20
+)
 
 // regrouping is what one call knows about the stretches of its input in which
 // the cuts of a container's two streams alternate. It reads a copy in which
@@ -99,4 +104,25 @@ func (p *Parser) rewrite(cuts []cut) {
 	copy(p.copied[start:], sorted)
 	p.in.Data = scan.String(p.copied)
 	p.stretches = append(p.stretches, stretch{start, end})
+}
+
+// OpenCutsLast returns a container's whole records with the cuts of its unfinished lines moved behind
+// the others, which then need not wait for them. It reports whether that has changed their order.
+func (p *Parser) OpenCutsLast(records string) (_ []byte, moved bool) {
+	lines := slices.Collect(strings.Lines(records))
+	isOpen, ended := make([]bool, len(lines)), map[string]bool{}
+	for i, line := range slices.Backward(lines) {
+		_, wrapping := p.open(withoutPadding(strings.TrimSuffix(line, "\n")))
+		ended[wrapping.stream] = ended[wrapping.stream] || !wrapping.partial
+		isOpen[i] = !ended[wrapping.stream]
+	}
+	var ready, open []byte
+	for i, line := range lines {
+		if isOpen[i] {
+			open = append(open, line...)
+		} else {
+			ready, moved = append(ready, line...), moved || len(open) > 0
+		}
+	}
+	return append(ready, open...), moved && len(open) <= maxOpenBytes
 }

@@ -78,6 +78,7 @@ func TestALevelOutranksABracketsFirstWord(t *testing.T) {
 		at + " [Warn 77] DEBUG mode is on":         "level=Warn",
 		at + " [alert:12] INFO sent":               "level=INFO",
 		at + " [Trace 1234] ERROR boom":            "level=ERROR",
+		at + " [Debug 3] ERROR boom":               "level=ERROR",
 		at + " [trace:1234] ERROR boom":            "level=ERROR",
 		at + " [Error 404 Handler] INFO ok":        "level=INFO",
 		at + " [error] INFO frame":                 "level=error",

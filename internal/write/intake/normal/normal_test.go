@@ -200,11 +200,21 @@ func FuzzJSONLines(f *testing.F) {
 			want++
 		}
 		least, most := want, want
-		for at := 0; at < len(body); at++ { // An indented value is one record.
+		for rest := body; rest != ""; { // An indented value is one record, if it starts a line and no plain text comes before it.
+			rest = strings.TrimLeft(rest, normal.ByteOrderMark+" \t\r\n")
 			var value json.RawMessage
-			if (body[at] == '{' || body[at] == '[') && json.NewDecoder(strings.NewReader(body[at:])).Decode(&value) == nil && bytes.Contains(value, []byte("\n")) {
-				least, at = max(1, least-bytes.Count(value, []byte("\n"))), at+len(value)-1
+			if strings.IndexAny(rest, "{[") == 0 && json.NewDecoder(strings.NewReader(rest)).Decode(&value) == nil && bytes.Contains(value, []byte("\n")) {
+				least, rest = max(1, least-bytes.Count(value, []byte("\n"))), rest[len(value):]
+				continue
 			}
+			next, after, _ := normal.NextLine(rest)
+			if value == nil && !strings.HasSuffix(next, "}") {
+				break
+			}
+			rest = after
+		}
+		if json.Valid([]byte(strings.TrimSpace(strings.TrimPrefix(body, normal.ByteOrderMark)))) {
+			least = min(want, 1)
 		}
 		if strings.Contains(body, "[") { // Each object of an array is a record.
 			most += strings.Count(body, "{")

@@ -2,6 +2,7 @@ package text
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 )
 
@@ -133,10 +134,11 @@ func findLevel(text string, words int, afterTime bool) (string, int) {
 	return "", 0
 }
 
-// namesThread reports whether only a number stands between a level and its closing bracket. After "trace", that is an ID.
+// namesThread reports whether only a number stands between a level and its closing bracket.
+// After a level below a warning, the number may be an ID or a verbosity.
 func namesThread(level, after string) bool {
 	number, _, closed := strings.Cut(after, "]")
-	return closed && isNumber(strings.TrimSpace(number)) && UsualLevel(level) != "trace"
+	return closed && isNumber(strings.TrimSpace(number)) && !slices.Contains([]string{"trace", "debug", "info"}, UsualLevel(level))
 }
 
 // levelAfterBrackets finds a level, in capitals or in brackets, straight after the brackets that are open at from and any that follow them.

@@ -23,6 +23,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [In overload, some searches are partial where they should be refused as busy](bug-overload-answers-partial.md)
 - [A retry is stored twice if the gateway that knows of its first try is out of reach](bug-refusal-is-out-of-reach.md)
 - [A restore leaves out lines that had expired, had been sent again, and were live at a delete](bug-renewed-lines-are-left-out.md)
+- [Repair can give a node more replicas than its disk will hold](bug-repair-fills-a-disk.md)
 - [A diverted request with old or future times goes early, if it is resent both before and after the retention](bug-resend-after-diversion-goes-early.md)
 - [On one or two shards, a resend waits for a lagging horizon](bug-resends-use-up-a-small-cluster.md)
 - [A restart just after another node has died leaves their shards missing](bug-restart-beside-dead-peer.md)
@@ -50,6 +51,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A request with no key is stored twice if its reply is lost](bug-retry-after-a-lost-reply.md)
 - [Two disks that go back unseen give a complete answer without saved lines](bug-rollback-without-witness.md)
 - [`ship` repeats a copy that leaves the same files as new lines would](bug-ship-cannot-tell-some-copies.md)
+- [`ship` stores some lines that `copytruncate` tears as two](bug-ship-cannot-tell-some-torn-lines.md)
 - [A named pipe that is kept open can change its writer while `ship` is down](bug-ship-joins-writers-of-kept-pipe.md)
 - [`ship` loses a crash loop's lines under `copytruncate`](bug-ship-loses-refilled-crash-loop.md)
 - [`ship` loses some files that it never saw, if their directory is renamed](bug-ship-loses-unseen-directory.md)
@@ -240,7 +242,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Another sender's equal request is taken for a retry, and a tail misses it](bug-refusal-taken-by-another-sender.md)
 - [A node that returns after a loss deletes the last copy of the lost lines](bug-released-replica-deletes-last-copy.md)
 - [`status --wait` waits for a control member that was removed](bug-removed-control-blocks-status-wait.md)
-- [Repair can give a node more replicas than its disk will hold](bug-repair-fills-a-disk.md)
 - [A repair counts though a gateway knows of a saved batch that no replica has](bug-repair-lacks-a-saved-batch.md)
 - [A wrapped record with its `body` or `line` twice loses the second](bug-repeated-body-is-dropped.md)
 - [Lines that a replaced node gives back are counted twice, if shards were added meanwhile](bug-replaced-node-doubles-a-count.md)
@@ -304,6 +305,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` garbles one line in each read of ISO-2022-JP](bug-ship-garbles-shifting-encodings.md)
 - [`ship` reads a zone such as CST as the machine's own, and says nothing](bug-ship-guesses-zone-in-silence.md)
 - [A dead mount beside a log's directory hangs `ship`](bug-ship-hangs-beside-dead-mount.md)
+- [A container's unfinished stdout line keeps `ship` from sending its stderr lines](bug-ship-holds-stderr-behind-unfinished-stdout.md)
 - [`ship` reads the files of a tar archive as one text](bug-ship-joins-archived-files.md)
 - [After `kill -9`, `ship` joins a named pipe's new writer to the old one's text](bug-ship-joins-new-writer-to-spool.md)
 - [`ship` repeats a log that is copied and truncated after it has had another name](bug-ship-log-with-a-second-name.md)
@@ -352,16 +354,19 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` never sends a file that it had seen but not read, once that file rotates](bug-ship-skips-unread-rotated.md)
 - [`ship` sends nothing for many seconds when it first meets thousands of files](bug-ship-slow-first-scan.md)
 - [One run of `ship` never ends if its glob covers a directory that it cannot enter](bug-ship-spins-on-unreachable-file.md)
+- [`ship` joins the start of a container's line to another line, after two of the kubelet's rotations](bug-ship-splices-lines-after-late-compression.md)
 - [`ship` splits indented JSON at a line that is a whole object](bug-ship-splits-indented-json.md)
 - [`ship` stores a container's long line as two if the other stream writes between its pieces](bug-ship-splits-interleaved-container-lines.md)
 - [A pipe's spool fills the disk, and then stops every `ship` with that state](bug-ship-spool-jams-full-disk.md)
 - [`ship` stalls after the logs of many directories are deleted](bug-ship-stalls-after-deleted-logs.md)
 - [On SIGTERM, `ship` drops lines that it has read from a pipe](bug-ship-stop-drops-piped-lines.md)
+- [`ship` stores the random bytes of logrotate's `shred` as lines](bug-ship-stores-shredded-bytes.md)
 - [Lines that a second piped `ship` left in its outbox are never sent](bug-ship-strands-piped-lines.md)
 - [`ship` can swap two generations that were last written in one tick of the clock](bug-ship-swaps-tied-generations.md)
 - [`ship` stores a record in the future if it mentions a later date](bug-ship-takes-later-date.md)
 - [`ship` skips a numbered log that is rewritten with its neighbour's text](bug-ship-takes-numbered-twin-for-copy.md)
 - [`ship` tears the last line off its event if a file has no last newline](bug-ship-tears-last-line-off-its-event.md)
+- [`ship` stores a line as two at every `copytruncate` of a buffered log](bug-ship-tears-line-at-truncation.md)
 - [`kill -9` of `ship` tears a line of a large named pipe that has a backlog](bug-ship-tears-line-of-full-named-pipe.md)
 - [`ship` misses the records in the first MiB of a long indented list](bug-ship-tears-long-indented-list.md)
 - [`ship` repeats a generation that rotation passes through a `.tmp` name](bug-ship-temporary-names.md)

@@ -24,7 +24,7 @@ func TestARemotePlaceIsRefused(t *testing.T) {
 	for place, refused := range map[string]bool{
 		"s3://bucket/x": true, "gs://bucket": true, "file:///x": true, "ops@vault:x": true, "vault:/x": true, "vault:x": true,
 		"10.0.0.5:/backups": true, "[fd00::5]:/backups": true, "nas:2027-01-07": true, "nas2:2027-01-07": true,
-		"./s3://bucket/x": false, "2027-01-06T10:00:00": false, "logs-10:00": false,
+		"./s3://bucket/x": false, "2027-01-06T10:00:00": false, "logs-10:00": false, "2027.01.07.17:14": false,
 	} {
 		cmd := exec.CommandContext(t.Context(), clustertest.Binary(t), "backup", place, "--url", c.URL())
 		cmd.Dir = t.TempDir()

@@ -106,7 +106,7 @@ func Open(dir string) (*Manifest, error) {
 // remoteLocation matches how other tools name a place that is not on this machine:
 // s3://bucket/x, user@host:x, remote:x, 10.0.0.5:x or [fd00::5]:x. It is local if the colon is in a time of day, as in logs-10:00.
 var (
-	remoteLocation = regexp.MustCompile(`^([A-Za-z][A-Za-z0-9+.-]*:/|[^/:]+@[^/:]+:|[A-Za-z][\w.-]*:|\d+(\.\d+){3}:|\[[^/\]]+\]:)`)
+	remoteLocation = regexp.MustCompile(`^([A-Za-z][A-Za-z0-9+.-]*:/|[^/:]+@[^/:]+:|[A-Za-z][\w.-]*:|\d{1,3}(\.\d{1,3}){3}:|\[[^/\]]+\]:)`)
 	namesATime     = regexp.MustCompile(`^[A-Za-z][\w.-]*\d:\d\d(\D|$)`)
 )
 

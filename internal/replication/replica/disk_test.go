@@ -32,6 +32,34 @@ func TestFailedSyncConfirmsNothingAndStillAnswers(t *testing.T) {
 	w.save(a, b)
 }
 
+// A gateway waits for a replica that is busy, and goes round one whose disk fails.
+func TestALaggardWhoseDiskFailsDoesNotSayBusy(t *testing.T) {
+	w := newWorld(t, 1)
+	w.nodes[c].disk.SetHook(func(op vfs.Op, _ string) error {
+		if op == vfs.OpSync {
+			return errDisk
+		}
+		return nil
+	})
+	w.write(a, b, c)
+	for range 2 * maxLag {
+		w.write(a, b)
+	}
+	w.run(10 * time.Second)
+	if lag := w.nodes[c].replica.Stats().Lag; lag <= maxLag {
+		t.Fatalf("the test needs a lag, and has %d", lag)
+	}
+	wr := w.write(c)
+	w.run(time.Second)
+	if refuse, _ := wr.replies[c].(*msg.Refuse); refuse == nil || refuse.Reason != msg.ReasonDisk {
+		t.Fatalf("c replied %+v", wr.replies[c])
+	}
+	w.nodes[c].disk.SetHook(nil)
+	w.awaitHealthy()
+	w.await("the end of the lag", func() bool { return w.nodes[c].replica.Stats().Lag == 0 })
+	w.save(a, c)
+}
+
 func TestFullQueueRefusesAsBusy(t *testing.T) {
 	w := newWorld(t, 1)
 	w.nodes[a].syncTime = time.Second

@@ -31,9 +31,10 @@ func (r *Replica) Write(b *line.Batch, reply func(msg.Message)) {
 	defer r.advance()
 	w := write{id: b.ID, bytes: len(b.Payload) + writeOverhead, reply: reply}
 	refusal := r.refusal()
-	if refusal == 0 && r.lag() > r.recent.allowance.maxLag() {
+	if refusal == 0 && r.lag() > r.recent.allowance.maxLag() && !r.failing() {
 		// Under overload each replica would miss a different third, until none
 		// could pass a barrier. This way senders wait once two are behind.
+		// One whose disk fails may never catch up, so senders must not wait for it.
 		refusal = msg.ReasonBusy
 	}
 	if refusal == msg.ReasonBusy || refusal == msg.ReasonUnproven && r.stored() && !r.lost {

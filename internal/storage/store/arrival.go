@@ -1,6 +1,9 @@
 package store
 
-import "github.com/shardlight/shardlight/internal/model/line"
+import (
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/storage/segment"
+)
 
 // SkipOlder returns the position after which to go on listing, for a reader that
 // has listed up to pos and wants only the batches that arrived from since on.
@@ -12,33 +15,51 @@ func (n *Snapshot) SkipOlder(pos line.Pos, since int64) line.Pos {
 	return pos
 }
 
-// LinesBefore counts the lines that arrived before a time. Segments that lie
-// wholly before it cost no I/O. In the others it looks at a bounded number of
+// LinesBefore counts the lines that arrived before a time, and have not been deleted. Segments that lie
+// wholly before it, with nothing deleted, cost no I/O. In the others it looks at a bounded number of
 // batches, oldest first, so all reports whether the count is more than a lower bound.
+// Looking for deleted lines has a bound of its own, past which they are counted.
 func (n *Snapshot) LinesBefore(arrival int64) (lines int64, all bool, err error) {
-	budget := 1 << 16
+	budget, deletedBudget := 1<<16, 1<<16
 	all = true
 	for i := range n.parts() {
 		p := n.part(i)
 		info := p.Info()
-		if info.MaxArrival < arrival {
-			lines += info.Lines
-			continue
-		}
-		batches := int(info.Last + 1 - info.First)
-		all = all && batches <= budget
-		for next := info.First; next <= info.Last && budget > 0; {
-			entries, err := p.Entries(nil, next, min(budget, 4096))
-			if err != nil {
-				return 0, false, n.store.readFailed(p.file, err)
-			}
-			for _, e := range entries {
+		set := n.Deleted().During(info.MinTime, info.MaxTime)
+		deleted := func(e *segment.Entry) int64 { return int64(len(set.Of(&e.Batch))) }
+		if info.MaxArrival >= arrival {
+			all = all && int(info.Last+1-info.First) <= budget
+			err = n.visitEntries(i, &budget, func(e *segment.Entry) {
 				if e.Arrival < arrival {
-					lines += int64(e.Lines)
+					lines += int64(e.Lines) - deleted(e)
 				}
+			})
+		} else {
+			lines += info.Lines
+			if len(set) > 0 {
+				err = n.visitEntries(i, &deletedBudget, func(e *segment.Entry) { lines -= deleted(e) })
 			}
-			next, budget = next+line.Pos(len(entries)), budget-len(entries)
+		}
+		if err != nil {
+			return 0, false, err
 		}
 	}
 	return lines, all, nil
+}
+
+// visitEntries visits the batches of part i, and takes each from the budget while that lasts.
+func (n *Snapshot) visitEntries(i int, budget *int, visit func(*segment.Entry)) error {
+	p := n.part(i)
+	info := p.Info()
+	for next := info.First; next <= info.Last && *budget > 0; {
+		entries, err := p.Entries(nil, next, min(*budget, 4096))
+		if err != nil {
+			return n.store.readFailed(p.file, err)
+		}
+		for j := range entries {
+			visit(&entries[j])
+		}
+		next, *budget = next+line.Pos(len(entries)), *budget-len(entries)
+	}
+	return nil
 }

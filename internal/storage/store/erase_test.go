@@ -147,6 +147,30 @@ func TestADeletedLineThatArrivesAgainNeverReachesTheDisk(t *testing.T) {
 	}
 }
 
+func TestDeletedLinesAreNotCountedByArrival(t *testing.T) {
+	const batches = 300
+	s := openManual(t, vfs.NewMem())
+	fill(t, s, 0, batches)
+	settle(t, s)
+	record := recordOf(t, batches/2, doomed)
+	s.Delete(deletion.Set{record})
+	for range 2 { // hidden, and then erased
+		n, err := s.Snapshot()
+		must(t, err)
+		var want int64
+		for i := range batches + 1 {
+			b := testBatch(i)
+			if lines, all, err := n.LinesBefore(b.Arrival); lines != want || !all || err != nil {
+				t.Errorf("before batch %d: %d lines, not %d (all %t, %v)", i, lines, want, all, err)
+				break
+			}
+			want += int64(int(b.Lines) - record.LinesIn(b.ID))
+		}
+		n.Release()
+		settle(t, s)
+	}
+}
+
 func TestACopiedSegmentIsErasedToo(t *testing.T) {
 	peer, fs := openManual(t, vfs.NewMem()), vfs.NewMem()
 	fill(t, peer, 0, 60)

@@ -1,6 +1,7 @@
 package parse
 
 import (
+	"net/netip"
 	"strings"
 	"time"
 
@@ -113,6 +114,9 @@ func (e *event) takes(next *entry, blanks int) bool {
 // startsAnother reports whether a line starts an event. A time in a later
 // column does so only if that is where the head has its own, or with a level.
 func (e *event) startsAnother(next *entry) bool {
+	if next.start != text.Marked && isOtherHead(next) {
+		return true
+	}
 	if next.start != text.Dated {
 		return next.start == text.Marked
 	}
@@ -120,6 +124,22 @@ func (e *event) startsAnother(next *entry) bool {
 		return next.level != ""
 	}
 	return e.head.start != text.Marked || next.level != ""
+}
+
+// isOtherHead recognises two layouts that start with neither a time nor a level: log4j's default,
+// "12 [main] ERROR", and php-fpm's access log, "10.0.0.1 - user 05/Jan/2027:10:00:00".
+func isOtherHead(e *entry) bool {
+	if !e.timed && e.level == "" {
+		return false
+	}
+	first, rest, _ := strings.Cut(e.text, " ")
+	if e.timed && strings.HasPrefix(rest, "- ") {
+		_, err := netip.ParseAddr(first)
+		return err == nil
+	}
+	thread, rest, _ := strings.Cut(strings.TrimLeft(rest, " "), "] ")
+	isNumber := first != "" && strings.Trim(first, "0123456789") == ""
+	return isNumber && strings.HasPrefix(thread, "[") && e.level != "" && strings.HasPrefix(rest, e.level)
 }
 
 func isIndented(line string) bool { return line != "" && (line[0] == ' ' || line[0] == '\t') }

@@ -34,6 +34,15 @@ func TestALineThatStartsNoEventContinuesOne(t *testing.T) {
 	expectEvents(t, "banner", "no marks", "here")
 }
 
+func TestAnotherLoggersLineStartsAnEvent(t *testing.T) {
+	expectEvents(t, "[05-Jan-2027 09:00:00] NOTICE: ready to handle connections",
+		`172.18.0.3 -  05/Jan/2027:09:30:00 +0000 "GET /index.php" 500`, at+" WARNING slow",
+		`::1 - ann 05/Jan/2027:09:31:00 +0000 "GET /index.php" 200`)
+	expectEvents(t, "[main] INFO a.B - one", "0    [main] ERROR a.B  - two",
+		at+" INFO three", "123456 [pool-1 thread 2] WARN a.B  - four")
+	expectEvents(t, at+" ERROR no\n3 [rows] failed\n10.0.0.1 - down\nlast seen - 05/Jan/2027:09:30:00 +0000\n  0 [main] ERROR quoted")
+}
+
 func TestABannerDoesNotSwallowAFile(t *testing.T) {
 	if got := convert(t, at+" started\n"+strings.Repeat("tick\n", 1000), 1<<20); len(got) != 801 {
 		t.Errorf("there are %d lines", len(got))

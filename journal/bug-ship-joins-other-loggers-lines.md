@@ -1,0 +1,17 @@
+# `ship` joins php-fpm's access lines, and log4j's default layout, to the event before them
+
+State: fixed
+
+**Found by** an independent tester of the clients.
+
+**How it showed.** After php-fpm's `NOTICE: ready to handle connections`, its access lines became part of that event, with its time and level.
+So did `0    [main] ERROR a.B - two` after a line of another layout.
+
+**Cause.** Neither starts with a time or a level, so both continued an event that does.
+
+**Fix.** Both layouts start an event. The rule only divides: a file that is all in one of them is read as before. Old and new were compared on 120 sample files
+with 10,718 events, and differ only on the two that showed the bug.
+
+**Cost.** None known.
+
+**Test.** `TestAnotherLoggersLineStartsAnEvent` in `internal/write/ship/parse`.

@@ -259,8 +259,22 @@ func (m *Member) followMap(ctx context.Context, e *etcd) error {
 	return nil
 }
 
+// warnIfMoved explains why a member that resumed at a new address may never vote: etcd's members still call the old one.
+func (m *Member) warnIfMoved(e *etcd) {
+	m.mu.Lock()
+	own := m.standing.PeerURL
+	m.mu.Unlock()
+	cluster := e.Server.Cluster()
+	self := cluster.Member(e.Server.MemberID())
+	if self != nil && self.PeerURLs[0] != own && len(cluster.Members()) > 1 {
+		m.env.Log.Warn("this member's address has changed, and the others know only the old one", "was", addressOf(self),
+			"action", "if there is a controller, restart this member; if not, go back to the old addresses, or start all control members with empty directories")
+	}
+}
+
 // watchOthers returns when the member should leave this etcd.
 func (m *Member) watchOthers(ctx context.Context, e *etcd) error {
+	m.warnIfMoved(e)
 	var leaderless time.Duration // counted in probes, so that a pause adds nothing
 	for ; ctx.Err() == nil; sleep.For(ctx, probeInterval) {
 		d, err := m.look(ctx)

@@ -30,7 +30,7 @@ groups:
         for: 10m
         labels: {severity: page}
         annotations:
-          summary: "Senders are being told to retry, and some shippers give up. Disks may be full or slow. Run: shardlight status"
+          summary: "Senders are being told to retry, and some shippers give up. Disks may be full or slow, or a token over its rate. Run: shardlight status"
           runbook_url: https://github.com/shardlight/shardlight/blob/main/docs/runbook.md#shardlightingestpushingback
       - alert: ShardlightSendersRefused
         expr: >

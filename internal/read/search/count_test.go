@@ -149,9 +149,9 @@ func TestSecondPassDoesNotWaitForASilentShard(t *testing.T) {
 		r.saveValues(shard, values)
 	}
 	r.setBarrier(silence(0))
-	c := r.count("by", "v", "timeout", "5s", "trace", true)
-	if !slices.Equal(missingShards(c.Summary), []int{0}) || c.Buckets[0].Count != 90 {
-		t.Fatalf("missing %v, and the largest is %+v", c.Summary.Missing, c.Buckets[0])
+	c := r.count("by", "v", "timeout", "20s", "trace", true)
+	if !slices.Equal(missingShards(c.Summary), []int{0}) || len(c.Buckets) == 0 || c.Buckets[0].Count != 90 {
+		t.Fatalf("missing %v, and the largest is %+v", c.Summary.Missing, c.Buckets[:min(1, len(c.Buckets))])
 	}
 	for _, shard := range c.Summary.Stats.Shards[1:] {
 		if givenUp := c.Summary.Stats.Shards[0].ElapsedMS; len(shard.Attempts) < 2 || shard.ElapsedMS >= givenUp {

@@ -6,6 +6,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 ## Open
 
 - [A busy tail leaves out late lines around an outage or a loss, with a gap](bug-busy-tail-skips-late-lines.md)
+- [A shard with one dead node and one disk that stores nothing is not moved to empty nodes](bug-dead-beside-a-disk-that-stores-nothing.md)
 - [After a zone dies, shards stay on two copies for 15 minutes](bug-dead-zone-waits.md)
 - [Another backup of an earlier cluster brings back an expired secret that was deleted](bug-differing-backup-brings-back-a-secret.md)
 - [A lost disk that is put back later undoes a delete](bug-disk-put-back-after-a-loss.md)
@@ -134,6 +135,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The test of expiring tokens fails by chance if the tail is slow to start](bug-expiry-test-races-its-token.md)
 - [An export that stops early says that nothing can follow](bug-export-has-no-next.md)
 - [Moving a wide line to another cluster drops all its fields](bug-export-import-drops-fields.md)
+- [A replica whose disk has failed says that it is busy, and writes are not diverted](bug-failing-laggard-says-busy.md)
 - [A keyed retry with a far time in a message brings back a deleted line after an upgrade](bug-far-time-retry-undoes-delete.md)
 - [The first machine to boot sets the time, though its clock is wrong](bug-first-machine-up-sets-the-time.md)
 - [A misplaced shard folder spreads foreign lines to all three copies](bug-foreign-replica-spreads.md)
@@ -196,6 +198,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Part way through an upgrade, complete counts are too high or too low once a shard is marked as strayed](bug-mixed-builds-miscount-strays.md)
 - [A disk that is mounted under a running node has its log overwritten](bug-mount-over-a-running-node.md)
 - [A failure during a move leaves two replicas on one machine, which acknowledges alone](bug-move-shares-a-machine.md)
+- [Control members that all get new addresses elect no controller, and do not say why](bug-moved-control-says-nothing.md)
 - [Times with a named zone or "p.m." are stored hours off](bug-named-zones-are-ignored.md)
 - [A node can take over 1 GiB in a flood of writes](bug-node-passes-a-gibibyte.md)
 - [A message that is a list of numbers is stored as letters](bug-number-list-becomes-letters.md)
@@ -267,6 +270,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Setting a retention deletes restored lines without asking](bug-restore-then-retention.md)
 - [A resumed backup keeps lines that were deleted meanwhile](bug-resumed-backup-keeps-deleted-lines.md)
 - [A retention that was turned off comes back and deletes lines](bug-retention-comes-back.md)
+- [The dry run of a retention counts lines that were deleted](bug-retention-counts-deleted-lines.md)
 - [A keyed retry that crosses an upgrade can bring back a deleted line](bug-retry-across-upgrade-undoes-delete.md)
 - [A refused request with no key is stored twice if its retry goes to another gateway](bug-retry-at-another-gateway.md)
 - [A retry after the retention is acknowledged, and goes with its first copy, while the horizon lags](bug-retry-beside-lagging-horizon.md)
@@ -280,6 +284,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Legal searches made nodes and gateways run out of memory](bug-searches-fill-memory.md)
 - [A lost disk that is put back doubles a count for good, if the shard has had another loss since the growth](bug-second-loss-hides-strays.md)
 - [An accepted loss is undone by an earlier one that control has missed, if its clock has gone back](bug-second-loss-on-an-earlier-clock.md)
+- [A test of a count's second pass fails on a crowded machine](bug-second-pass-test-needs-a-quick-machine.md)
 - [A second restore says that lines' age counts from it, though they go at the first one's time](bug-second-restore-claims-a-new-age.md)
 - [A second restore into a new cluster brings back an expired secret that was deleted](bug-second-restore-forgets-a-delete.md)
 - [Only the first part of a body is stored, under a success reply](bug-second-stream-dropped.md)
@@ -308,6 +313,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A container's unfinished stdout line keeps `ship` from sending its stderr lines](bug-ship-holds-stderr-behind-unfinished-stdout.md)
 - [`ship` reads the files of a tar archive as one text](bug-ship-joins-archived-files.md)
 - [After `kill -9`, `ship` joins a named pipe's new writer to the old one's text](bug-ship-joins-new-writer-to-spool.md)
+- [`ship` joins php-fpm's access lines, and log4j's default layout, to the event before them](bug-ship-joins-other-loggers-lines.md)
 - [`ship` repeats a log that is copied and truncated after it has had another name](bug-ship-log-with-a-second-name.md)
 - [`ship` loses generations of a compressed log that rotates during the upgrade from 0.1.0](bug-ship-loses-archive-generations-at-upgrade.md)
 - [`ship` can lose a generation of a crash loop that is compressed twice in quick succession](bug-ship-loses-compressed-crash-loop.md)

@@ -46,6 +46,11 @@ func (g Growth) Fenced() bool { return g.Step > 0 && g.Step%2 == 0 }
 // Open reports whether the growth has ended.
 func (g Growth) Open() bool { return g.Step == openStep }
 
+// keeps reports whether keyed batches with that earliest timestamp stay on the old shards.
+func (g Growth) keeps(minTime int64) bool {
+	return minTime < g.From || slices.ContainsFunc(g.Kept, func(s Span) bool { return s.Has(minTime) })
+}
+
 // LastGrowth returns the latest growth. For a cluster that has had none, it returns an open one that adds nothing.
 func (m *Map) LastGrowth() Growth {
 	if len(m.Growths) == 0 {
@@ -85,7 +90,7 @@ func (m *Map) Written() int {
 func (m *Map) HomesFor(minTime int64) (shards int, decided bool) {
 	shards = len(m.Shards)
 	for _, g := range slices.Backward(m.Growths) {
-		kept := minTime < g.From || slices.ContainsFunc(g.Kept, func(s Span) bool { return s.Has(minTime) })
+		kept := g.keeps(minTime)
 		if g.Fenced() && !kept {
 			return 0, false
 		}

@@ -38,15 +38,7 @@ func (m *Map) FenceLate(s Shard, now int64) Shard {
 
 // NoteUnsurveyed marks a shard as strayed if a disk has come back with lost lines that a growth's survey could not see.
 func (m *Map) NoteUnsurveyed(s Shard, reports Reports) (Shard, bool) {
-	if !m.mayHaveLostBeforeFence(s) {
-		return s, false
-	}
-	// Such lines arrived before both the loss and the fence. A later time would make unkeyed batches pass for strays.
-	var fenced int64
-	for _, g := range m.Growths {
-		fenced = max(fenced, g.From)
-	}
-	until := min(s.LastDoubt().Until, fenced)
+	until := m.unsurveyedUntil(&s)
 	for _, report := range reports {
 		if report.Unpooled && s.Strayed < until {
 			s.Strayed = until
@@ -54,6 +46,19 @@ func (m *Map) NoteUnsurveyed(s Shard, reports Reports) (Shard, bool) {
 		}
 	}
 	return s, false
+}
+
+// unsurveyedUntil returns the latest arrival of a batch that the shard may have lost before a growth's survey, or 0.
+func (m *Map) unsurveyedUntil(s *Shard) int64 {
+	if len(s.Doubts) == 0 || !m.mayHaveLostBeforeFence(*s) {
+		return 0
+	}
+	// Such lines arrived before both the loss and the fence. A later time would make unkeyed batches pass for strays.
+	var fenced int64
+	for _, g := range m.Growths {
+		fenced = max(fenced, g.From)
+	}
+	return min(s.LastDoubt().Until, fenced)
 }
 
 // mayHaveLostBeforeFence cannot go by the doubts alone, since an acknowledgement keeps only the last. But a loss
@@ -78,7 +83,13 @@ type Strays struct {
 	Until int64
 	// Growths are those that have opened.
 	Growths []Growth
+	// Unsurveyed, unless 0, adds the batches that arrived by then, and before the From of a growth that has not kept their times.
+	// They were lost at its survey, and have come back.
+	Unsurveyed int64 `json:"-"`
 }
+
+// Any reports whether the rule may apply to some batch.
+func (s *Strays) Any() bool { return s.Until != 0 || s.Unsurveyed != 0 }
 
 // Strays returns the rule for every shard, with Shard yet to be set. All must apply it, so that the copies of a batch agree on its home.
 func (m *Map) Strays() Strays {
@@ -86,6 +97,21 @@ func (m *Map) Strays() Strays {
 		return s
 	}
 	return Strays{}
+}
+
+// StraysToCount is Strays, and allows for a lost disk that is back before control has heard of it.
+func (m *Map) StraysToCount() Strays {
+	s := m.Strays()
+	if len(m.Growths) == 0 || len(m.openGrowths()) == 0 {
+		return s
+	}
+	for i := range m.Shards {
+		s.Unsurveyed = max(s.Unsurveyed, m.unsurveyedUntil(&m.Shards[i]))
+	}
+	if s.Unsurveyed != 0 {
+		s.Growths = m.openGrowths()
+	}
+	return s
 }
 
 // StraysEver is Strays, and goes on once they have all expired.
@@ -109,13 +135,17 @@ func (m *Map) StraysEver() Strays {
 // Rehome corrects a stray's Home and Diverted. An unkeyed batch may pass for one, which only makes a count ask a shard that lacks it.
 func (s *Strays) Rehome(b *line.Batch) {
 	// Copies differ in their arrivals, so the timestamp settles all that it can.
-	if min(b.MinTime, b.Arrival) > s.Until {
+	if min(b.MinTime, b.Arrival) > s.Until && !s.mayBeUnsurveyed(b) {
 		return
 	}
 	if homes := s.Homes(b.BatchRef); slices.Contains(homes, b.Home) && b.Home != homes[0] {
 		b.Home = homes[0]
 		b.Diverted = b.Home != s.Shard
 	}
+}
+
+func (s *Strays) mayBeUnsurveyed(b *line.Batch) bool {
+	return b.Arrival <= s.Unsurveyed && slices.ContainsFunc(s.Growths, func(g Growth) bool { return b.Arrival <= g.From && !g.keeps(b.MinTime) })
 }
 
 // Homes returns a keyed batch's true home, and then the others that a map without some growth would give it.
@@ -141,4 +171,5 @@ func (s *Strays) Walk(c *pb.Codec) {
 	pb.Uint(c, 1, &s.Shard)
 	pb.Int(c, 2, &s.Until)
 	pb.Structs(c, 3, &s.Growths)
+	pb.Int(c, 4, &s.Unsurveyed)
 }

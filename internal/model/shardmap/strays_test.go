@@ -57,3 +57,61 @@ func TestTheCopiesOfAStrayAgreeOnItsHome(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyALossBeforeAGrowthMakesCountsLookForUnsurveyedBatches(t *testing.T) {
+	grow := func(m *Map) {
+		m.BeginGrowth([]Shard{NewShard(line.ShardID(len(m.Shards)), []NodeID{1, 2, 3})})
+		m.SearchNewShards()
+		m.FenceOldShards(100)
+		m.OpenNewShards(nil)
+	}
+	lose := func(m *Map) { m.Shards[0], _ = m.Shards[0].Outrank(2e18).Accept([]NodeID{1}, Doubt{Until: 50}) }
+	restore := func(m *Map) { m.Shards[0] = m.Shards[0].Question(Doubt{Until: 50, Reason: RestoreReason}) }
+	expire := func(m *Map) {
+		m.Shards[0], _ = m.Shards[0].Acknowledge(50)
+		m.Shards[0].GivenUp = nil
+		m.Shards[0], _ = m.Shards[0].Expire(60)
+	}
+	for name, c := range map[string]struct {
+		steps []func(*Map)
+		looks bool
+	}{
+		"growths":                      {steps: []func(*Map){grow, grow}},
+		"a loss":                       {steps: []func(*Map){lose}},
+		"a growth and a loss":          {steps: []func(*Map){grow, lose}},
+		"a restore and a growth":       {steps: []func(*Map){restore, grow}},
+		"an expired loss and a growth": {steps: []func(*Map){lose, grow, expire}},
+		"a loss and a growth":          {steps: []func(*Map){lose, grow}, looks: true},
+		"a loss between growths":       {steps: []func(*Map){grow, lose, grow}, looks: true},
+	} {
+		m := growthStages()[0]
+		for _, step := range c.steps {
+			step(m)
+		}
+		if rule := m.StraysToCount(); rule.Any() != c.looks || rule.Until != 0 {
+			t.Errorf("after %s the rule is %+v", name, rule)
+		}
+	}
+}
+
+// Unkeyed batches lie anywhere, so those between two growths would pass for strays under a wider rule.
+func TestOnlyABatchThatIsDatedAcrossAGrowthPassesForUnsurveyed(t *testing.T) {
+	rule := Strays{Unsurveyed: 500, Growths: []Growth{
+		{Before: 1, After: 2, Step: openStep, From: 100},
+		{Before: 2, After: 4, Step: openStep, From: 600, Kept: []Span{{800, 900}}},
+	}}
+	for _, c := range []struct {
+		arrival, minTime int64
+		moves            bool
+	}{{50, 50, false}, {300, 300, false}, {300, 850, false}, {550, 700, false}, {700, 700, false}, {50, 300, true}, {50, 700, true}, {300, 700, true}} {
+		var moves bool
+		for n := range byte(20) {
+			b := line.Batch{BatchRef: line.BatchRef{ID: line.BatchID{n}, MinTime: c.minTime}, Arrival: c.arrival}
+			rule.Rehome(&b)
+			moves = moves || b.Diverted
+		}
+		if moves != c.moves {
+			t.Errorf("%+v: moves is %t", c, moves)
+		}
+	}
+}

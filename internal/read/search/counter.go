@@ -84,8 +84,8 @@ func (g *Group) Count(request msg.Count, limits CountLimits) func() (*Counted, e
 }
 
 func (g *Group) newCounter(request msg.Count, limits CountLimits) *counter {
-	request.Strays = g.call.service.cluster.Map().Strays()
-	g.call.service.diversions.followStrays(request.Strays.Until)
+	request.Strays = g.call.service.cluster.Map().StraysToCount()
+	g.call.service.diversions.followStrays(&request.Strays)
 	n := &counter{
 		call: g.call, group: g, request: request, limits: limits,
 		shards: make([]countShard, g.call.Shards), diverted: map[line.BatchID]*divertedBatch{},
@@ -140,6 +140,7 @@ func (n *counter) Reply(shard line.ShardID, reply msg.Reply) error {
 		n.askIfOwed(shard)
 		return nil
 	}
+	// Unsurveyed alone is no reason to refuse a node. It changes next to no batch until a lost disk is back, and control then sets Until.
 	if n.request.Strays.Until != 0 && !m.Rehomed { // It would disagree with the others on the homes of diverted batches.
 		return errors.New("the replica's node must be upgraded before it can count this shard")
 	}

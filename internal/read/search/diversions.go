@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/pb"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/read/scatter"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
@@ -37,8 +38,8 @@ type diversions struct {
 	published   *knownDiversions
 	publishedAt scatter.Time
 	sweptAt     scatter.Time
-	// strays is the Until of the shardmap.Strays by which the batches have their homes.
-	strays int64
+	// strays is the Until and Unsurveyed of the shardmap.Strays by which the batches have their homes.
+	strays [2]int64
 }
 
 type diversion struct {
@@ -103,11 +104,11 @@ func (d *diversions) markCopied(id line.BatchID) {
 }
 
 // followStrays forgets every batch when homes may have changed.
-func (d *diversions) followStrays(until int64) {
+func (d *diversions) followStrays(s *shardmap.Strays) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if until != d.strays {
-		d.strays, d.batches, d.published = until, nil, publish(nil)
+	if times := [2]int64{s.Until, s.Unsurveyed}; times != d.strays {
+		d.strays, d.batches, d.published = times, nil, publish(nil)
 	}
 }
 

@@ -7,7 +7,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/shardlight/shardlight/internal/model/agg"
+	"github.com/shardlight/shardlight/internal/model/pb"
 	"github.com/shardlight/shardlight/internal/replication/replica"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
@@ -182,8 +185,8 @@ func (r *request) jobFor(message msg.Request) (Job, error) {
 			r.session.park = true
 			return ready{&msg.Counts{LacksLists: true}}, nil
 		}
-		if m.Strays.Until != 0 {
-			plan = plan.Rehoming(m.Strays.Rehome)
+		if m.Strays.Any() {
+			plan = plan.Rehoming(m.Strays.Rehome, xxh3.Hash(pb.Append(nil, &m.Strays)), &r.server.strayless)
 		}
 		return newCountJob(m, plan.Pausing(r.pause), stats, known, r.session, &r.server.largeCounts), nil
 	}

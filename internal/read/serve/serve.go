@@ -28,6 +28,7 @@ import (
 	"github.com/shardlight/shardlight/internal/replication/replica"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
+	"github.com/shardlight/shardlight/internal/storage/segment"
 	"github.com/shardlight/shardlight/internal/storage/store"
 )
 
@@ -77,6 +78,7 @@ type Server struct {
 	largeCounts, maySuspend semaphore
 	// scanBytes is the memory of the lines that open scans hold.
 	scanBytes atomic.Int64
+	strayless segment.Strayless
 }
 
 // maxPending bounds the unanswered requests. A node that is this far behind

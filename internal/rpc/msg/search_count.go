@@ -81,7 +81,7 @@ func (m *Count) Walk(c *pb.Codec) {
 	pb.Uint(c, 32, &m.Samples)
 	pb.Bool(c, 33, &m.Thorough)
 	pb.Refs(c, 34, &m.Omit)
-	if c.Decoding() || m.Strays.Until != 0 {
+	if c.Decoding() || m.Strays.Any() {
 		pb.Struct(c, 41, &m.Strays)
 	}
 	if c.Decoding() || m.Slice.To != 0 {

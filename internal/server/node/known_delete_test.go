@@ -93,15 +93,13 @@ func TestADiskThatIsPutBackAfterASecondLossDoublesNoCount(t *testing.T) {
 }
 
 func TestADiskThatIsPutBackDoublesNoCountBeforeControlHearsOfIt(t *testing.T) {
-	known.Bug(t, "bug-disk-put-back-doubles-a-count.md", func(t *testing.T) {
-		s := startShard(t)
-		putBack, checkCount := s.resendAcrossALossAndAGrowth()
-		s.control((*clustertest.Member).Pause)
-		putBack()
-		if err := checkCount(); err != nil {
-			t.Error(err)
-		}
-	})
+	s := startShard(t)
+	putBack, checkCount := s.resendAcrossALossAndAGrowth()
+	s.control((*clustertest.Member).Pause)
+	putBack()
+	if err := checkCount(); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestADiskThatIsPutBackBringsNoDeletedLine(t *testing.T) {

@@ -82,7 +82,7 @@ func (n *counter) tally(c table.Cursor, sets *rowset.Arena) {
 		return
 	}
 	asked := tallyKey{n.counts.Step, n.counts.By}
-	if stored, ok := n.plan.storedTally(n.table, n.span, found.Count(), asked); ok && n.counts.Stats == nil && n.counts.Sieve == nil && !n.plan.mayDivert(n.table) {
+	if stored, ok := n.plan.storedTally(n.table, n.span, found.Count(), asked); ok && n.counts.Stats == nil && n.counts.Sieve == nil && !n.plan.mayDivert(n.table, c) {
 		n.column, n.cells = stored.column, stored.cells
 		return
 	}
@@ -98,7 +98,7 @@ func (n *counter) tally(c table.Cursor, sets *rowset.Arena) {
 		rows.AndNot(aside)
 		return aside.AppendTo(nil)
 	}
-	if n.plan.mayDivert(n.table) {
+	if n.plan.mayDivert(n.table, c) {
 		kept, apart := n.plan.divide(n.table, c, sets, rows, n.counts.Folded, n.counts.Omitted)
 		rows = kept
 		n.diverted = setAside(apart)

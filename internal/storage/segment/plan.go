@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
 	"github.com/shardlight/shardlight/internal/storage/segment/table"
@@ -33,8 +32,8 @@ type Plan struct {
 	memo  *memo
 	// hidden is nil unless lines have been deleted.
 	hidden *Hidden
-	// rehome is nil unless some batches are stored with the wrong home.
-	rehome func(*line.Batch)
+	// rehoming is nil unless some batches may be stored with the wrong home.
+	rehoming *rehoming
 }
 
 // node is a node of the query, with its children in the order to try them.

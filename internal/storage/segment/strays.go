@@ -1,34 +1,98 @@
 package segment
 
 import (
+	"sync"
+
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
 	"github.com/shardlight/shardlight/internal/storage/segment/table"
 )
 
+// Strayless remembers the tables in which a rule for strays changes no batch, so that they are counted as if there were no rule.
+// It is safe for concurrent use, and its zero value is empty.
+type Strayless struct {
+	mu sync.Mutex
+	// first is how many of a table's first batches are known to be unchanged. A memory table gains more.
+	first map[ruledTable]int
+}
+
+type ruledTable struct {
+	rule  uint64
+	table table.ID
+}
+
+// maxStrayless is a number of tables, at about 50 bytes each.
+const maxStrayless = 1 << 17
+
+func (s *Strayless) get(t ruledTable) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.first[t]
+}
+
+func (s *Strayless) raise(t ruledTable, first int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.first == nil || len(s.first) >= maxStrayless {
+		s.first = map[ruledTable]int{}
+	}
+	s.first[t] = max(s.first[t], first)
+}
+
+type rehoming struct {
+	rehome    func(*line.Batch)
+	rule      uint64
+	strayless *Strayless
+}
+
 // Rehoming returns a Plan whose counts let rehome correct each batch's Home and Diverted. It shares p's memory of matches.
-func (p *Plan) Rehoming(rehome func(*line.Batch)) *Plan {
+// rule tells rehome from any other function that is used with strayless.
+func (p *Plan) Rehoming(rehome func(*line.Batch), rule uint64, strayless *Strayless) *Plan {
 	own := *p
-	own.rehome = rehome
+	own.rehoming = &rehoming{rehome, rule, strayless}
 	return &own
 }
 
+// hasStrays reports whether a count sees any of a table's batches otherwise than it is stored.
+func (p *Plan) hasStrays(t table.Table, c table.Cursor) bool {
+	if p.rehoming == nil {
+		return false
+	}
+	key, batches := ruledTable{p.rehoming.rule, t.ID()}, t.Info().Batches()
+	known := p.rehoming.strayless.get(key)
+	first := known
+	for ; first < batches; first++ {
+		b := c.Batch(uint32(first))
+		home, diverted := b.Home, b.Diverted
+		p.rehoming.rehome(&b)
+		if b.Home != home || b.Diverted != diverted {
+			break
+		}
+	}
+	if first > known {
+		p.rehoming.strayless.raise(key, first)
+	}
+	return first < batches
+}
+
 // mayDivert reports whether a count may find diverted batches in a table.
-func (p *Plan) mayDivert(t table.Table) bool { return t.Info().Diverted > 0 || p.rehome != nil }
+func (p *Plan) mayDivert(t table.Table, c table.Cursor) bool {
+	return t.Info().Diverted > 0 || p.hasStrays(t, c)
+}
 
 // batch returns a batch as a count sees it.
 func (p *Plan) batch(c table.Cursor, number uint32) line.Batch {
-	if p.rehome == nil {
+	if p.rehoming == nil {
 		return c.Batch(number)
 	}
 	b := c.Batch(number)
-	p.rehome(&b)
+	p.rehoming.rehome(&b)
 	return b
 }
 
 // divide returns rows less those that are omitted, and a function that adds to out the rows of live that are to be counted apart.
 func (p *Plan) divide(t table.Table, c table.Cursor, sets *rowset.Arena, rows rowset.Set, folded, omitted *Folded) (rowset.Set, func(live, out rowset.Set)) {
-	if p.rehome == nil {
+	if !p.hasStrays(t, c) {
 		return omitted.without(rows, t, c, sets), folded.apart(t, c, sets)
 	}
 	info := t.Info()

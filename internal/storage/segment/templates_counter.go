@@ -76,7 +76,7 @@ func (n *templateCounter) match(c table.Cursor, sets *rowset.Arena) {
 	lines := int(n.table.Info().Lines)
 	n.rows = slices.Clone(found.Thaw(sets, lines))
 	n.own = n.rows
-	if n.plan.mayDivert(n.table) {
+	if n.plan.mayDivert(n.table, c) {
 		kept, apart := n.plan.divide(n.table, c, sets, n.rows, n.folded, n.omitted)
 		n.rows = slices.Clone(kept)
 		n.diverted, n.own = rowset.New(lines), slices.Clone(n.rows)

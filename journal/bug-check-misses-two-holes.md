@@ -9,7 +9,7 @@ So did two backups that overlapped, though a mistaken retention had taken every 
 
 **Cause.** The check looked at each shard's backups alone, and only at the times that `--since` had asked for.
 
-**Fix.** A shard is named if its last backup began before the middle of another shard's last two. A manifest has the horizon, and a time that only the horizon left uncovered is named too.
+**Fix.** A shard is named if [another has had a round of backups more](bug-staggered-parts-look-missing.md). A manifest has the horizon, and a time that only the horizon left uncovered is named too.
 
 **What was weighed.** Neither is refused, as a gap is. Parts may be restored one at a time, and no further backup could supply lines that have expired.
 

@@ -118,6 +118,10 @@ func TestCover(t *testing.T) {
 	expect("", "", of(0, 24, first), of(0, 26, second), of(0, 26, second))
 	expect("", "Shard 1: in none of the latest", of(0, 24), of(23, 48, first))
 	expect("", "Shard 1: in none of the latest", of(0, 24, first), of(0, 26, second), of(23, 48, first))
+	expect("", "", of(0, 24, first), of(0, 40, second), of(23, 48, first), of(39, 64, second))
+	expect("", "", of(0, 24), of(23, 25, first), of(23, 28, second))
+	expect("", "Shard 0: in none of the latest", of(0, 24, first), of(0, 40, second), of(39, 64, second))
+	expect("", "Shard 1: in none of the latest", of(0, 24), of(23, 48, first), of(23, 50, second), of(47, 72, first))
 	beforeGrowth := of(0, 24, first)
 	beforeGrowth.Shards = 1
 	expect("", "", beforeGrowth, of(23, 48))

@@ -62,10 +62,13 @@ func (c *Coverage) add(backups []*Manifest) {
 	}
 	var omissions []omission
 	shardsOf := map[omission][]string{}
-	lastRound := lastRoundOf(chains)
+	schedules := make([]schedule, total)
+	for shard := range schedules {
+		schedules[shard] = scheduleOf(chains[line.ShardID(shard)], total)
+	}
 	for shard := range total {
 		chain := chains[line.ShardID(shard)]
-		for _, o := range slices.Concat(omissionsOf(chain), expiredIn(chain), endsBefore(chain, lastRound)) {
+		for _, o := range slices.Concat(omissionsOf(chain), expiredIn(chain), schedules[shard].endsBefore(schedules)) {
 			if shardsOf[o] == nil {
 				omissions = append(omissions, o)
 			}
@@ -133,34 +136,42 @@ func expiredIn(chain []*Manifest) (omissions []omission) {
 	return omissions
 }
 
-// lastRoundOf returns a time after which every shard should have a backup. The parts of one round begin
-// at different moments, so that is half way between some shard's last two.
-func lastRoundOf(chains map[line.ShardID][]*Manifest) (after time.Time) {
-	for _, chain := range chains {
-		starts := slices.CompactFunc(startsOf(chain), time.Time.Equal)
-		if n := len(starts); n >= 2 {
-			after = laterOf(after, starts[n-2].Add(starts[n-1].Sub(starts[n-2])/2))
+// schedule is when one shard's backups began.
+type schedule struct {
+	last, previous time.Time
+	// rounds counts them since the last growth, before which a new shard has every part.
+	rounds int
+}
+
+func scheduleOf(chain []*Manifest, shards int) (s schedule) {
+	for _, m := range slices.SortedFunc(slices.Values(chain), func(a, b *Manifest) int { return a.Started.Compare(b.Started) }) {
+		if m.Started.Equal(s.last) {
+			continue
+		}
+		s.previous, s.last = s.last, m.Started
+		if m.Shards == shards {
+			s.rounds++
 		}
 	}
-	return after
+	return s
+}
+
+// isBehind reports whether the other shard has had a round more. The parts of one round may begin many hours
+// apart, so times alone show that only if the other has had two backups since this one's last began.
+func (s schedule) isBehind(other schedule) bool {
+	if s.last.IsZero() || other.previous.IsZero() {
+		return false
+	}
+	midway := other.previous.Add(other.last.Sub(other.previous) / 2)
+	return !s.last.After(other.previous) || s.rounds < other.rounds && s.last.Before(midway)
 }
 
 // endsBefore says so if a shard has backups, and none in the last round.
-func endsBefore(chain []*Manifest, lastRound time.Time) []omission {
-	starts := startsOf(chain)
-	if len(starts) == 0 || !starts[len(starts)-1].Before(lastRound) {
+func (s schedule) endsBefore(all []schedule) []omission {
+	if !slices.ContainsFunc(all, s.isBehind) {
 		return nil
 	}
-	return []omission{{text: "in none of the latest backups, so a part may be missing, and lines that arrived after " + stamp(starts[len(starts)-1]) + " are left out"}}
-}
-
-// startsOf returns the backups' starts, in order.
-func startsOf(chain []*Manifest) (starts []time.Time) {
-	for _, m := range chain {
-		starts = append(starts, m.Started)
-	}
-	slices.SortFunc(starts, time.Time.Compare)
-	return starts
+	return []omission{{text: "in none of the latest backups, so a part may be missing, and lines that arrived after " + stamp(s.last) + " are left out"}}
 }
 
 func laterOf(a, b time.Time) time.Time {

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/shardlight/shardlight/client"
 	"github.com/shardlight/shardlight/internal/cluster/agent"
 	"github.com/shardlight/shardlight/internal/cluster/backup"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
@@ -216,6 +217,30 @@ func TestADeleteKeepsOutNoLineThatABackupLacked(t *testing.T) {
 	deleteSoon(t, c, "other") // which removes the expired lines
 	run(t, c, 0, "repeat the delete", "restore", "--yes", tuesday)
 	expectCount(t, c, "between", 100)
+}
+
+// The first cluster gets other lines from the very time of its secrets, after its first backup.
+func TestAnImportedBackupKeepsItsSecretsOutOfAnotherInTheSameCommand(t *testing.T) {
+	t.Parallel()
+	side, monday, tuesday := t.TempDir(), t.TempDir(), t.TempDir()
+	first, other := clustertest.Start(t, clustertest.Options{Shards: 1}), clustertest.Start(t, clustertest.Options{Shards: 1})
+	const each = 100 // more than a fingerprint has slices
+	for i := range each {
+		first.Ingest(client.IngestRequest{Body: []byte(`{"time":"2027-01-01T00:00:01Z","message":"secret"}`), Key: fmt.Sprint("secret", i)})
+		other.Ingest(client.IngestRequest{Body: []byte(`{"time":"2027-01-01T00:00:01Z","message":"between"}`), Key: fmt.Sprint("between", i)})
+	}
+	run(t, other, 0, "Backed up", "backup", side)
+	other.Stop()
+	run(t, first, 0, "Backed up", "backup", monday)
+	run(t, first, 0, "Restored", "restore", "--yes", side)
+	run(t, first, 0, "Backed up 200 lines", "backup", tuesday)
+	first.Stop()
+	c := rebuilt(t, monday)
+	mark(t, c)()
+	deleteSoon(t, c, "other") // which removes the expired lines
+	run(t, c, 0, "Restored all but 200 lines", "restore", "--yes", monday, tuesday)
+	expectCount(t, c, "secret", 0)
+	expectCount(t, c, "between", each)
 }
 
 func TestARestoreThatIsRunAgainBringsBackNoSecret(t *testing.T) {

@@ -53,12 +53,16 @@ func expectLeftOut(t *testing.T, here *shardmap.Map, backups []*Manifest, want .
 	t.Helper()
 	here.Horizon = 10_000
 	here.AddDeletion(nil, 0)
-	spans, _, err := recognize(backups, here.LineageNow().Purged)
+	found, err := recognize(backups, here.LineageNow().Purged)
+	if err != nil {
+		t.Fatal(err)
+	}
+	copies, err := found.copies()
 	var got []int64
 	for _, m := range backups {
 		for _, f := range m.Files {
 			_ = m.eachBatch(func(shard line.ShardID) bool { return shard == f.Shard }, func(b *line.Batch) { // recognize has read it
-				if slices.ContainsFunc(spans[m], func(s shardmap.Arrivals) bool { return s.Has(f.Shard, b.Arrival) }) {
+				if copies[arrived{b.ID, b.Arrival}] || slices.ContainsFunc(found.spans[m], func(s shardmap.Arrivals) bool { return s.Has(f.Shard, b.Arrival) }) {
 					got = append(got, b.Arrival)
 				}
 			})
@@ -84,6 +88,16 @@ func TestAnImportIsRecognizedInParts(t *testing.T) {
 	two, _ := backupOf(t, "a", nil, []int64{1001})
 	expectLeftOut(t, after(t, whole, restored), []*Manifest{one, two}, 1000, 1001, 5000)
 	expectLeftOut(t, after(t, one, restoredOne), []*Manifest{whole}, 1000, 5000)
+}
+
+func TestTheImportedBackupVouchesForTheBatchesOfAnother(t *testing.T) {
+	monday, restored := backupOf(t, "a", []int64{1000, 1002, 5000})
+	tuesday, _ := backupOf(t, "a", []int64{1002, 1003, 3000, 5000, 6000})
+	expectLeftOut(t, after(t, monday, restored), []*Manifest{monday, tuesday}, 1000, 1002, 1002, 5000, 5000)
+
+	// Neither is the one that was imported, so neither vouches for the batch that they share.
+	wednesday, _ := backupOf(t, "a", []int64{1000, 1002, 1003})
+	expectLeftOut(t, after(t, monday, restored), []*Manifest{tuesday, wednesday}, 5000)
 }
 
 func TestAClusterBetweenPassesOnNoBatchThatItLost(t *testing.T) {

@@ -75,6 +75,7 @@ type restore struct {
 	info    clusterInfo
 	deleted deletion.Set
 	purged  map[*Manifest][]shardmap.Arrivals
+	copies  map[string]purgedCopies // by cluster
 	resent  map[*Manifest]resent
 	// unsearched is as in tally. It is 0 if such batches are left out.
 	unsearched int64
@@ -121,19 +122,25 @@ func (r *restore) findPurged(backups []*Manifest, purged []shardmap.Arrivals) er
 			spared[i.Cluster] = spared[i.Cluster] || i.Spared(r.info.DeletedBefore)
 		}
 	}
-	r.purged = map[*Manifest][]shardmap.Arrivals{}
+	r.purged, r.copies = map[*Manifest][]shardmap.Arrivals{}, map[string]purgedCopies{}
 	for cluster, own := range byCluster(backups) {
-		spans, doubt, err := recognize(own, purged)
+		found, err := recognize(own, purged)
 		if err != nil {
 			return err
 		}
-		if err := exemptRevived(own, spans, revived, purgedBefore(cluster, purged)); err != nil {
+		if err := exemptRevived(own, found.spans, revived, purgedBefore(cluster, purged)); err != nil {
 			return err
 		}
-		if doubt || spared[cluster] {
+		if r.info.Lineage != nil { // An earlier gateway cannot skip single batches.
+			r.copies[cluster], err = found.copies()
+			if err != nil {
+				return err
+			}
+		}
+		if found.doubt || spared[cluster] {
 			r.notices.Printf("some lines of cluster %s may have expired before a delete; they are restored, so repeat the delete", cluster)
 		}
-		maps.Copy(r.purged, spans)
+		maps.Copy(r.purged, found.spans)
 	}
 	return nil
 }
@@ -161,7 +168,9 @@ func (r *restore) write(ctx context.Context, m *Manifest) (Restored, error) {
 			return m.eachPage(f, func(p *page, data []byte) error {
 				var reply written
 				request.Page, request.Deleted, request.Superseded = data, t.deletedIn(p), r.resent[m].superseded(p)
+				skipped := r.copies[m.Cluster].leaveOut(p, &request)
 				err := shard.retry(writing, func() error { return shard.call(writing, "write", request, &reply) })
+				reply.LeftOut += skipped
 				t.add(p, request.Deleted, reply)
 				return err
 			})

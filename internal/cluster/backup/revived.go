@@ -36,8 +36,8 @@ func exemptRevived(backups []*Manifest, purged map[*Manifest][]shardmap.Arrivals
 			searched = append(searched, r.Arrivals)
 		}
 	}
-	exempt, _, err := recognize(backups, searched)
-	for m, spans := range exempt {
+	exempt, err := recognize(backups, searched)
+	for m, spans := range exempt.spans {
 		rest := []shardmap.Arrivals{{Cluster: m.Cluster, Until: horizon}}
 		for _, s := range spans {
 			if !slices.ContainsFunc(m.Files, func(f ShardFile) bool { return !s.Has(f.Shard, s.From) }) {

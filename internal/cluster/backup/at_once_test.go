@@ -1,16 +1,22 @@
 package backup_test
 
 import (
+	"cmp"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/shardlight/shardlight/client"
+	"github.com/shardlight/shardlight/internal/cluster/backup"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
 )
 
@@ -22,6 +28,7 @@ func TestTwoRestoresAtOnceStoreNoLineTwice(t *testing.T) {
 	for range 30 {
 		c.Ingest(client.IngestRequest{Body: []byte(`{"time":"2027-01-01T00:00:01Z","message":"unkeyed"}`)})
 	}
+	saved, _ := everything(t, c) // more than were sent, if a request was retried
 	run(t, c, 0, "Backed up", "backup", backups[0])
 	successor := rebuilt(t, backups[0])
 	run(t, successor, 0, "Backed up", "backup", backups[1])
@@ -57,10 +64,38 @@ func TestTwoRestoresAtOnceStoreNoLineTwice(t *testing.T) {
 	}
 	restoring.Wait()
 	c.WaitHealthy()
-	run(t, c, 0, "Acknowledged", "admin", "acknowledge", "--yes")
+	acknowledgeSoon(t, c)
 	lines, _ := everything(t, c)
-	if len(lines) < 30 {
-		t.Errorf("%d lines are back", len(lines))
+	if len(saved) < 30 || len(lines) != len(saved) {
+		t.Errorf("%d of %d lines are back", len(lines), len(saved))
 	}
 	expectCount(t, c, "unkeyed", len(lines))
+}
+
+// For all that it knows, the others have elected another.
+func TestAControllerWithoutAMajorityGrantsNoClaim(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	c := clustertest.Start(t, clustertest.Options{Shards: 2})
+	send(t, c, "kept")
+	run(t, c, 0, "Backed up 100 lines", "backup", dir)
+	m, err := backup.Open(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	file := slices.MaxFunc(m.Files, func(a, b backup.ShardFile) int { return cmp.Compare(a.Lines, b.Lines) })
+	page, err := os.ReadFile(filepath.Join(dir, fmt.Sprintf("shard-%04d.batches", file.Shard)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	write := func() error {
+		request := map[string]any{"page": page, "origin": backup.Origin{Cluster: m.Cluster, Shards: m.Shards}}
+		return c.Client().Call(t.Context(), http.MethodPost, backup.Prefix+"write", request, nil)
+	}
+	clustertest.Eventually(t, "a write", write)
+	controller := c.WaitHealthy().Controller
+	clustertest.KillAll(slices.DeleteFunc(slices.Clone(c.Controls), func(member *clustertest.Member) bool { return member.Name == controller }))
+	if write() == nil {
+		t.Error("the page was written")
+	}
 }

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/cluster/deletes"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/pb"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
@@ -18,6 +20,12 @@ import (
 // Two backups may send one batch to different shards. If they were restored at once, neither would find the other's
 // copy, and counts would have both. So a gateway claims a page's batches from the controller before it looks for them,
 // and until it has saved them. A backup never waits for itself, so a restore that is run again goes on at once.
+//
+// A claim ends with its controller, or runs out while its gateway stands still. So the gateway has it confirmed as it goes,
+// and begins the page again if it has gone. Nothing stops the writes that are on their way by then.
+
+// confirmEvery is how long a gateway goes on writing by the controller's last word.
+const confirmEvery = 500 * time.Millisecond
 
 // claim is the Request of msg.ClaimOperation.
 type claim struct {
@@ -25,18 +33,26 @@ type claim struct {
 	// batches are the IDs, one after another.
 	batches []byte
 	release bool
+	// page is a random name for the claim.
+	page uint64
+	// confirm refuses the claim, unless this controller has had it all along.
+	confirm bool
 }
 
 func (c *claim) Walk(codec *pb.Codec) {
 	pb.String(codec, 1, &c.backup)
 	pb.Bytes(codec, 2, &c.batches)
 	pb.Bool(codec, 3, &c.release)
+	pb.Uint(codec, 4, &c.page)
+	pb.Bool(codec, 5, &c.confirm)
 }
 
 // Claims is the controller's side. The zero value is ready, and is safe for concurrent use.
 type Claims struct {
 	mu      sync.Mutex
 	holders map[line.BatchID]holder
+	// pages has the end of each claim.
+	pages map[uint64]time.Time
 }
 
 type holder struct {
@@ -54,6 +70,12 @@ func (c *Claims) Answer(request []byte, now time.Time) *msg.AdminReply {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	maps.DeleteFunc(c.holders, func(_ line.BatchID, h holder) bool { return now.After(h.until) })
+	maps.DeleteFunc(c.pages, func(page uint64, until time.Time) bool {
+		return now.After(until) || asked.release && page == asked.page
+	})
+	if _, known := c.pages[asked.page]; asked.confirm && !known && !asked.release {
+		return &msg.AdminReply{Status: http.StatusTooManyRequests}
+	}
 	wanted := map[line.BatchID]holder{}
 	for chunk := range slices.Chunk(asked.batches, idBytes) {
 		id := line.BatchID(chunk)
@@ -67,34 +89,87 @@ func (c *Claims) Answer(request []byte, now time.Time) *msg.AdminReply {
 		}
 	}
 	if c.holders == nil {
-		c.holders = map[line.BatchID]holder{}
+		c.holders, c.pages = map[line.BatchID]holder{}, map[uint64]time.Time{}
+	}
+	if !asked.release {
+		c.pages[asked.page] = now.Add(requestTimeout)
 	}
 	maps.Copy(c.holders, wanted)
 	return &msg.AdminReply{Status: http.StatusOK}
 }
 
-// claim returns errBusy if another backup is writing one of the batches. Otherwise the caller must call release.
-// The controller of an earlier release refuses the operation, and the write goes ahead.
-func (g Gateway) claim(ctx context.Context, from Origin, writes []*msg.Write) (release func(), err error) {
-	const releaseTimeout = 2 * time.Second
-	request := claim{backup: fmt.Sprint(from.Cluster, " ", from.Started.UnixNano())}
+// lease is a gateway's side of one claim. A nil lease always holds. It is safe for concurrent use.
+type lease struct {
+	control deletes.Control
+
+	mu        sync.Mutex
+	request   claim
+	confirmed time.Time
+	lost      error
+}
+
+// claim returns errBusy if another backup is writing one of the batches. Otherwise the caller must release the lease.
+func (g Gateway) claim(ctx context.Context, from Origin, writes []*msg.Write) (*lease, error) {
+	l := &lease{control: g.Deletes.Control, request: claim{backup: fmt.Sprint(from.Cluster, " ", from.Started.UnixNano()), page: rand.Uint64()}}
 	for _, write := range writes {
-		request.batches = append(request.batches, write.Batch.ID[:]...)
+		l.request.batches = append(l.request.batches, write.Batch.ID[:]...)
 	}
-	ask := func(ctx context.Context) (*msg.AdminReply, error) {
-		return g.Deletes.Control.AskController(ctx, &msg.Admin{Operation: msg.ClaimOperation, Request: pb.Append(nil, &request)})
+	l.confirmed = time.Now()
+	if err := l.ask(ctx); err != nil {
+		return nil, err
 	}
-	reply, err := ask(ctx)
+	l.request.confirm = true
+	return l, nil
+}
+
+// ask returns nil from the controller of an earlier release, which refuses the operation. So the write goes ahead.
+func (l *lease) ask(ctx context.Context) error {
+	reply, err := l.control.AskController(ctx, &msg.Admin{Operation: msg.ClaimOperation, Request: pb.Append(nil, &l.request)})
 	switch {
 	case err != nil || reply.Status == http.StatusServiceUnavailable:
-		return nil, errors.New("control does not answer")
+		return errors.New("control does not answer")
 	case reply.Status == http.StatusTooManyRequests:
-		return nil, errBusy
+		return errBusy
 	}
-	return func() {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
-		defer cancel()
-		request.release = true
-		_, _ = ask(ctx) // The claim runs out by itself.
-	}, nil
+	return nil
+}
+
+// holds reports whether a write may be sent now. Once it has said no, it always does.
+func (l *lease) holds(ctx context.Context) bool {
+	if l == nil {
+		return true
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.lost != nil || time.Since(l.confirmed) < confirmEvery {
+		return l.lost == nil
+	}
+	l.confirmed = time.Now()
+	l.lost = l.ask(ctx)
+	// The answer may have lain unread through a pause. If the next is late too, control is merely slow.
+	if l.lost == nil && time.Since(l.confirmed) >= confirmEvery {
+		l.lost = l.ask(ctx)
+		l.confirmed = time.Now()
+	}
+	return l.lost == nil
+}
+
+// loss returns why holds has said no, or nil. It is errBusy if the claim has gone.
+func (l *lease) loss() error {
+	if l == nil {
+		return nil
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.lost
+}
+
+func (l *lease) release(ctx context.Context) {
+	const releaseTimeout = 2 * time.Second
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
+	defer cancel()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.request.release = true
+	_ = l.ask(ctx) // The claim runs out by itself.
 }

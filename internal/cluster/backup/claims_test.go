@@ -37,3 +37,26 @@ func TestABatchIsClaimedForOneBackupAtATime(t *testing.T) {
 		}
 	}
 }
+
+func TestAClaimIsConfirmedOnlyIfItHasLasted(t *testing.T) {
+	var claims Claims
+	for i, step := range []struct {
+		at      time.Duration
+		request claim
+		refused bool
+	}{
+		{request: claim{page: 1, confirm: true}, refused: true}, // as by a new controller
+		{request: claim{page: 1}},
+		{request: claim{page: 2}},
+		{request: claim{page: 2, confirm: true, release: true}},
+		{request: claim{page: 2, confirm: true}, refused: true},
+		{at: requestTimeout, request: claim{page: 1, confirm: true}},
+		{at: 2 * requestTimeout, request: claim{page: 1, confirm: true}},
+		{at: 3*requestTimeout + 1, request: claim{page: 1, confirm: true}, refused: true},
+	} {
+		step.request.batches = make([]byte, len(line.BatchID{}))
+		if status := claims.Answer(pb.Append(nil, &step.request), time.Unix(1, 0).Add(step.at)).Status; (status != http.StatusOK) != step.refused {
+			t.Fatalf("step %d got %d", i, status)
+		}
+	}
+}

@@ -60,7 +60,7 @@ func TestRestoredLinesAreInTheNextBackup(t *testing.T) {
 	c := clustertest.Start(t, clustertest.Options{Shards: 1})
 	run(t, c, 0, "Restored 2 lines", "restore", "--yes", "testdata/v1")
 	run(t, c, 0, "Backed up 2 lines", "backup", dir+"/in-doubt", "--since", "1h")
-	run(t, c, 0, "Acknowledged", "admin", "acknowledge", "--yes")
+	acknowledgeSoon(t, c)
 	run(t, c, 0, "Backed up 2 lines", "backup", dir+"/after", "--since", "1h")
 	clustertest.Eventually(t, "a later backup to leave them out", func() error {
 		if result := c.Run("backup", t.TempDir(), "--since", "1ns"); !strings.Contains(result.Stdout, "Backed up 0 lines") {

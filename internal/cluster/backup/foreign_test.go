@@ -28,12 +28,44 @@ func deleteSoon(t *testing.T, c *clustertest.Cluster, query string) {
 	})
 }
 
+// acknowledgeSoon waits out the refusal of a shard that is forming.
+func acknowledgeSoon(t *testing.T, c *clustertest.Cluster) {
+	t.Helper()
+	clustertest.Eventually(t, "the acknowledgement", func() error {
+		r := c.Run("admin", "acknowledge", "--yes")
+		if strings.Contains(r.Stderr, "out of service or changing") {
+			return fmt.Errorf("%+v", r)
+		}
+		if r.Code != 0 || !strings.Contains(r.Stdout+r.Stderr, "Acknowledged") {
+			t.Fatalf("got %+v", r)
+		}
+		return nil
+	})
+}
+
+// loseEveryDisk accepts the loss of all the cluster's lines.
+func loseEveryDisk(t *testing.T, c *clustertest.Cluster) {
+	t.Helper()
+	clustertest.KillAll(c.Nodes)
+	for _, n := range c.Nodes {
+		n.Wipe()
+		n.Start()
+	}
+	clustertest.Eventually(t, "the loss", func() error {
+		if r := c.Run("admin", "accept-loss", "--yes"); !strings.Contains(r.Stdout, "start over") {
+			return fmt.Errorf("%+v", r)
+		}
+		return nil
+	})
+	c.WaitHealthy()
+}
+
 // rebuilt returns a new cluster that has a backup's lines.
 func rebuilt(t *testing.T, backup string) *clustertest.Cluster {
 	t.Helper()
 	c := clustertest.Start(t, clustertest.Options{Shards: 1})
 	run(t, c, 0, "Restored", "restore", "--yes", backup)
-	run(t, c, 0, "Acknowledged", "admin", "acknowledge", "--yes")
+	acknowledgeSoon(t, c)
 	return c
 }
 
@@ -49,18 +81,7 @@ func TestARestoreDeletesNoLostLineUnasked(t *testing.T) {
 	run(t, scratch, 0, "Backed up 100 lines", "backup", scrubbed)
 	scratch.Stop()
 
-	clustertest.KillAll(c.Nodes)
-	for _, n := range c.Nodes {
-		n.Wipe()
-		n.Start()
-	}
-	clustertest.Eventually(t, "the loss", func() error {
-		if r := c.Run("admin", "accept-loss", "--yes"); !strings.Contains(r.Stdout, "start over") {
-			return fmt.Errorf("%+v", r)
-		}
-		return nil
-	})
-	c.WaitHealthy()
+	loseEveryDisk(t, c)
 	run(t, c, 1, "--apply-deletes", "restore", "--yes", scrubbed)
 	run(t, c, 0, "Restored 200 lines", "restore", "--yes", whole)
 	expectCount(t, c, "orders", 100)
@@ -127,7 +148,7 @@ func TestADeleteKeepsNoOtherClustersLinesOut(t *testing.T) {
 	mark(t, c)()
 	deleteSoon(t, c, "other")
 	run(t, c, 0, "100 lines had passed the retention", "restore", "--yes", early)
-	run(t, c, 0, "Acknowledged", "admin", "acknowledge", "--yes")
+	acknowledgeSoon(t, c)
 	send(t, c, "another")
 	deleteSoon(t, c, "another")
 	run(t, c, 0, "Restored 200 lines", "restore", "--yes", late)
@@ -255,7 +276,7 @@ func TestARestoreThatIsRunAgainBringsBackNoSecret(t *testing.T) {
 	run(t, c, 0, "100 lines had passed the retention", "restore", "--yes", dir)
 	expireUpTo := mark(t, c)
 	run(t, c, 0, "Restored 100 lines", "restore", "--yes", dir)
-	run(t, c, 0, "Acknowledged", "admin", "acknowledge", "--yes")
+	acknowledgeSoon(t, c)
 	expireUpTo()
 	deleteSoon(t, c, "other") // which removes the expired lines
 	run(t, c, 0, "Restored all but 100 lines", "restore", "--yes", dir)
@@ -312,7 +333,7 @@ func liveAtADelete(t *testing.T) (c *clustertest.Cluster, foreign, own string) {
 	run(t, c, 0, "Backed up 100 lines", "backup", own)
 	mark(t, c)()
 	run(t, c, 0, "100 lines had passed the retention", "restore", "--yes", own)
-	run(t, c, 0, "Acknowledged", "admin", "acknowledge", "--yes")
+	acknowledgeSoon(t, c)
 	deleteSoon(t, c, "other")
 	expectCount(t, c, "kept", 100)
 	return c, foreign, own
@@ -328,12 +349,12 @@ func TestLinesThatWereLiveAtADeleteComeFromTheClustersOwnBackup(t *testing.T) {
 	t.Parallel()
 	c, _, own := liveAtADelete(t)
 	run(t, c, 0, "Restored 100 lines", "restore", "--yes", own)
-	run(t, c, 0, "Acknowledged", "admin", "acknowledge", "--yes")
+	acknowledgeSoon(t, c)
 	deleteSoon(t, c, "7")
 	mark(t, c)()
 	run(t, c, 0, "Restored 99 lines", "restore", "--yes", own)
 	expectCount(t, c, "kept", 99)
-	run(t, c, 0, "Acknowledged", "admin", "acknowledge", "--yes")
+	acknowledgeSoon(t, c)
 	mark(t, c)()
 	deleteSoon(t, c, "other") // which removes the expired lines
 	run(t, c, 0, "Restored all but 99 lines", "restore", "--yes", own)
@@ -350,6 +371,23 @@ func TestLinesThatADeleteMissedStayOutAfterTheyHaveBeenForcedIn(t *testing.T) {
 	deleteSoon(t, c, "other") // which removes the expired lines
 	run(t, c, 0, "Restored 100 lines", "restore", "--yes", "--with-expired", dir)
 	run(t, c, 0, "Restored all but 100 lines", "restore", "--yes", dir)
+}
+
+func TestALineThatWasLostAtADeleteStaysDeleted(t *testing.T) {
+	known.Bug(t, "bug-lost-line-escapes-a-delete.md", func(t *testing.T) {
+		dir := t.TempDir()
+		c := clustertest.Start(t, clustertest.Options{Nodes: 3, Shards: 1})
+		send(t, c, "secret")
+		run(t, c, 0, "Backed up 100 lines", "backup", dir)
+		mark(t, c)()
+		run(t, c, 0, "100 lines had passed the retention", "restore", "--yes", dir)
+		acknowledgeSoon(t, c)
+		loseEveryDisk(t, c)
+		acknowledgeSoon(t, c)
+		deleteSoon(t, c, "secret")
+		run(t, c, 0, "Restored", "restore", "--yes", dir)
+		expectCount(t, c, "secret", 0)
+	})
 }
 
 func TestLinesThatWereSentAgainBeforeADeleteComeFromTheClustersOwnBackup(t *testing.T) {
@@ -379,7 +417,7 @@ func TestLinesThatWereLiveAtADeleteComeFromASuccessorsBackup(t *testing.T) {
 	c := rebuilt(t, later)
 	mark(t, c)()
 	run(t, c, 0, "Their age now counts from this restore", "restore", "--yes", older)
-	run(t, c, 0, "Acknowledged", "admin", "acknowledge", "--yes")
+	acknowledgeSoon(t, c)
 	deleteSoon(t, c, "other")
 	expectCount(t, c, "kept", 100)
 	run(t, c, 0, "Restored 100 lines", "restore", "--yes", later)
@@ -414,7 +452,7 @@ func deletedAfterAnUnrelatedRestore(t *testing.T) (c *clustertest.Cluster, forei
 	run(t, c, 0, "Backed up", "backup", own)
 	mark(t, c)()
 	run(t, c, 0, "had passed the retention", "restore", "--yes", own)
-	run(t, c, 0, "Acknowledged", "admin", "acknowledge", "--yes")
+	acknowledgeSoon(t, c)
 	deleteSoon(t, c, "other") // which removes the expired lines
 	return c, foreign
 }

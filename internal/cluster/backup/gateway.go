@@ -94,7 +94,7 @@ type transfer struct {
 	Purged []shardmap.Arrivals `json:"purged,omitempty"`
 	// Deleted comes with a write. It says, by index, how many of a batch's lines the reply must not count.
 	Deleted map[int]int64 `json:"deleted,omitempty"`
-	// Superseded comes with a write. It has the indexes of the batches to skip, since the restore has later copies.
+	// Superseded comes with a write. It has the indexes of the batches to skip, since the restore has later copies, or knows them to be purged.
 	Superseded []int `json:"superseded,omitempty"`
 }
 
@@ -339,12 +339,13 @@ func (g Gateway) write(ctx context.Context, in transfer) (any, error) {
 	if len(writes) == 0 {
 		return out, nil
 	}
+	var claimed *lease
 	if m.Written() > 1 {
-		release, err := g.claim(ctx, in.Origin, writes)
+		claimed, err = g.claim(ctx, in.Origin, writes)
 		if err != nil {
 			return nil, err
 		}
-		defer release()
+		defer claimed.release(ctx)
 	}
 	kept, err := g.sendToHolders(ctx, m, writes, arrivals)
 	if err != nil {
@@ -369,9 +370,15 @@ func (g Gateway) write(ctx context.Context, in transfer) (any, error) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(writesInFlight)
 	for _, write := range writes {
-		group.Go(func() error { return save(ctx, pool, m, write) })
+		group.Go(func() error {
+			if !claimed.holds(ctx) {
+				return nil // An error would cut short the writes under way, which the next claimant has to find.
+			}
+			return save(ctx, pool, m, write)
+		})
 	}
-	return out, group.Wait()
+	err = group.Wait()
+	return out, cmp.Or(err, claimed.loss())
 }
 
 // save is one attempt at a quorum write. Unlike a sender's, it never goes around a shard that is down.

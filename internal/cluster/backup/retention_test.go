@@ -280,7 +280,7 @@ func TestARestoreDeletesNoLineUnasked(t *testing.T) {
 
 	scratch := clustertest.Start(t, clustertest.Options{Shards: 1})
 	run(t, scratch, 0, "Restored 200 lines", "restore", "--yes", whole)
-	run(t, scratch, 0, "Acknowledged", "admin", "acknowledge", "--yes")
+	acknowledgeSoon(t, scratch)
 	clustertest.Eventually(t, "the delete", func() error {
 		if r := scratch.Run(append([]string{"admin", "delete", "orders"}, anyTime...)...); r.Code != 0 {
 			return fmt.Errorf("%+v", r)
@@ -347,7 +347,7 @@ func resentChain(t *testing.T, c *clustertest.Cluster) (full, later string, expi
 // expectLaterArrival needs c's horizon to be between the arrivals of a resentChain.
 func expectLaterArrival(t *testing.T, c *clustertest.Cluster) {
 	t.Helper()
-	run(t, c, 0, "Acknowledged", "admin", "acknowledge", "--yes")
+	acknowledgeSoon(t, c)
 	deleteSoon(t, c, "other") // which removes the expired lines at once
 	expectCount(t, c, "second", 0)
 	expectCount(t, c, "first", 100)

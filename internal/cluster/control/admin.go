@@ -71,6 +71,10 @@ func (c *controller) administer(m *msg.Admin) *msg.AdminReply {
 		return c.inherit(m.Request)
 	}
 	if m.Operation == msg.ClaimOperation {
+		// A controller that wakes from a pause may have been replaced, and its claims given to others.
+		if c.etcd.confirmQuorum(context.Background()) != nil || !c.etcd.leading() {
+			return &msg.AdminReply{Status: http.StatusServiceUnavailable}
+		}
 		return c.claims.Answer(m.Request, time.Now())
 	}
 	if m.Operation == msg.AwaitDeletesOperation {

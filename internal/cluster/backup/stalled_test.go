@@ -1,0 +1,144 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/cluster/deletes"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/rpc/wire"
+	"github.com/shardlight/shardlight/internal/testing/known"
+)
+
+// oneBatchCluster is control and the nodes of a cluster with two shards, which is only ever given one batch.
+type oneBatchCluster struct {
+	shardmap.Fixed
+	claims atomic.Pointer[Claims]
+	// stall is the kind of request that waits for resume. A search for the batch is made before that wait, and a write after it.
+	stall   atomic.Uint32
+	stalled chan struct{}
+	resume  chan struct{}
+
+	mu      sync.Mutex
+	holders []line.ShardID
+}
+
+func (c *oneBatchCluster) AskController(_ context.Context, request *msg.Admin) (*msg.AdminReply, error) {
+	return c.claims.Load().Answer(request.Request, time.Now()), nil
+}
+
+type oneBatchNode struct {
+	*oneBatchCluster
+	slot uint32
+}
+
+func (oneBatchNode) Closed(*wire.Conn) {}
+
+func (n oneBatchNode) Handle(c *wire.Conn, id uint64, m msg.Message) {
+	wait := func() {
+		if n.stall.Load() == uint32(m.Kind()) {
+			n.stalled <- struct{}{}
+			<-n.resume
+		}
+	}
+	go func() {
+		switch m := m.(type) {
+		case *msg.Export:
+			reply := new(msg.Exported)
+			if slices.Contains(n.shardsWithTheBatch(), m.Shard) {
+				reply.Found = []uint32{0}
+			}
+			wait()
+			_ = c.Send(id, reply) // The gateway needs only one.
+		case *msg.Write:
+			wait()
+			n.mu.Lock()
+			n.holders = append(n.holders, m.Shard)
+			n.mu.Unlock()
+			_ = c.Send(id, &msg.Confirm{Slot: n.slot, Known: make([]msg.Incarnation, 2)}) // The gateway reports a failure.
+		}
+	}()
+}
+
+func (c *oneBatchCluster) shardsWithTheBatch() []line.ShardID {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Compact(slices.Sorted(slices.Values(c.holders)))
+}
+
+func startOneBatchCluster(t *testing.T) *oneBatchCluster {
+	t.Helper()
+	members := []shardmap.NodeID{1, 2}
+	c := &oneBatchCluster{stalled: make(chan struct{}, 16), resume: make(chan struct{})}
+	c.Map = &shardmap.Map{Cluster: "here", Shards: []shardmap.Shard{{ID: 0, Members: members}, {ID: 1, Members: members}}}
+	c.claims.Store(new(Claims))
+	var serving sync.WaitGroup
+	t.Cleanup(serving.Wait)
+	for slot, id := range members {
+		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.Map.Nodes = append(c.Map.Nodes, shardmap.Node{ID: id, Address: listener.Addr().String()})
+		node, self := oneBatchNode{c, uint32(slot)}, wire.NodeTarget(c.Map, id).Identity
+		server := &wire.Server{Lanes: map[wire.Lane]wire.Handler{wire.Control: node, wire.Ingest: node}, Self: func() wire.Identity { return self }}
+		serving.Go(func() { _ = server.Serve(t.Context(), listener) }) // The gateway reports a failure.
+	}
+	return c
+}
+
+// expectOneCopy stalls a restore at its first requests of one kind. Meanwhile the controller changes, and another backup of the batch is restored.
+func expectOneCopy(t *testing.T, stall msg.Kind, requests int) {
+	t.Helper()
+	c := startOneBatchCluster(t)
+	g := Gateway{Maps: c, Deletes: deletes.Committer{Control: c}, Now: func(context.Context) (int64, error) { return 2, nil }}
+	batch := &line.Batch{BatchRef: line.BatchRef{ID: line.BatchID{1}}, Lines: 1, Arrival: 1}
+	batch.Home = 1 - shardmap.Home(batch.ID, 2)
+	data := (&page{shard: batch.Home, batches: []*line.Batch{batch}}).encode()
+	restore := func(cluster string) error {
+		_, err := g.write(t.Context(), transfer{Page: data, Origin: Origin{Cluster: cluster, Shards: 2}})
+		return err
+	}
+
+	c.stall.Store(uint32(stall))
+	first := make(chan error, 1)
+	go func() { first <- restore("here") }()
+	for range requests {
+		select {
+		case <-c.stalled:
+		case err := <-first:
+			t.Fatalf("the restore did not stall: %v", err)
+		}
+	}
+	c.stall.Store(0)
+	c.claims.Store(new(Claims))
+	second := restore("successor")
+	time.Sleep(confirmEvery)
+	close(c.resume)
+	err := <-first
+	if errors.Is(err, errBusy) {
+		err = restore("here")
+	}
+	if holders := c.shardsWithTheBatch(); err != nil || second != nil || len(holders) != 1 {
+		t.Errorf("the batch is on shards %v; %v; %v", holders, err, second)
+	}
+}
+
+func TestAGatewayThatHasLostItsClaimLooksAgain(t *testing.T) {
+	t.Parallel()
+	expectOneCopy(t, new(msg.Export).Kind(), 4)
+}
+
+func TestAWriteThatOutlivesItsClaimIsNotStored(t *testing.T) {
+	known.Bug(t, "bug-two-restores-at-once.md", func(t *testing.T) {
+		expectOneCopy(t, new(msg.Write).Kind(), 2)
+	})
+}

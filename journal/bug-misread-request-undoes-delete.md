@@ -23,9 +23,9 @@ So if a delete names one of its batches, the retry is read that way again (`bulk
 
 **Cost.** A batch of such a request that the first try had not saved is misfiled as the others were.
 
-**No sound fix is left to try for the rest.** Two ways were weighed, and not built. Both need the request's old IDs, and so each earlier release's faulty reader, kept for good and run on such requests after any delete.
+**Left to try for the rest.** Two ways were weighed, and not built. Both need the request's old IDs, and so each earlier release's faulty reader, kept for good and run on such requests after any delete.
 
-- Mapping each line of the old reading to the new one, and leaving out the deleted lines, does not reach the lines that 0.1.0 skipped. No delete saw those, so a secret in them would still arrive.
+- Mapping each line of the old reading to the new one, and leaving out the deleted lines, would be sound. The lines that 0.1.0 skipped would still arrive, as new lines, which no delete covers.
 - Refusing the retry would lose those skipped lines, and any batch that the first try had not saved.
 
 **Test.** `TestADeleteCoversARetryOfABulkThatTheFirstReleaseMisfiled` in `internal/write/intake`, and for what is open `TestADeleteCoversARetryOfWhatAnEarlierReleaseMisread`.

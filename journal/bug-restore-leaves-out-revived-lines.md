@@ -16,6 +16,6 @@ A batch that `--with-expired` forced past a delete is not noted. [Other ways of 
 **What was weighed.** Imports go by the latest of their new arrivals. Here that would let a secret back that the old rule kept out.
 
 **Cost.** One more list in the map, with an entry of up to 350 bytes for each such backup. Members of earlier releases drop it, and the lines are then left out as before. Such a restore needs control at its end,
-and a later one reads its backups once more. If the lines were lost with their disks at the time of a delete, they now come back with any match, as other lost lines do.
+and a later one reads its backups once more. If the lines were lost with their disks at the time of a delete, they now [come back with any match](bug-lost-line-escapes-a-delete.md), as other lost lines do.
 
 **Test.** `TestLinesThatWereLiveAtADeleteComeFromTheClustersOwnBackup`, `TestOnlyBatchesThatOutlivedTheDeleteAreExempt` and `TestLinesThatADeleteMissedStayOutAfterTheyHaveBeenForcedIn` in `internal/cluster/backup`.

@@ -22,9 +22,9 @@ That is worse, and it was dropped.
 So dropping the batches that the peers lack would let a delete remove saved lines that it does not match. No rule keeps the text out for certain, either: its sender was told to retry, and a retry after the delete is a new line.
 Running the delete again once `status` is healthy removes it.
 
-**No fix is left to try.** Two more ways were weighed, and not built.
+**Left to try.** Two more ways were weighed, and not built. Neither is a whole fix.
 
 - The delete could go ahead, and then fail until every node was back. It would remove no more lines, and scripts could not tell that from a delete that had left saved lines readable. Nor would its success be certain: the request may be in a paused gateway.
-- A gateway could keep the query in memory, and run it again when the node returns. The lines would show until then, a restart would forget it, and it would remove lines that came after the delete, which are promised to stay.
+- A gateway could keep the query in memory, and run it again when the node returns. Held to lines that arrived before the delete, that would be sound. But the lines would show until then, and a restart would forget it.
 
 **Test.** `TestAnUnconfirmedLineOnANodeThatIsDownIsDeletedToo` in `internal/server/node`.

@@ -12,14 +12,19 @@ import (
 	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
-// expectNoLine searches for some seconds, and fails if any answer has a line.
+// expectNoLine searches for some seconds, and until there has been an answer. It fails if any has a line.
 func (s *shard) expectNoLine(c *client.Client, query string) {
-	for end := time.Now().Add(10 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
-		lines, summary, _ := c.SearchAll(s.t.Context(), client.SearchRequest{Query: query, From: "1h", To: client.Time(time.Now())})
+	search := func() error {
+		lines, summary, err := c.SearchAll(s.t.Context(), client.SearchRequest{Query: query, From: client.Time(time.Now().Add(-time.Hour)), To: client.Time(time.Now())})
 		if len(lines) > 0 {
 			s.t.Fatalf("%d lines are back, in the answer %+v", len(lines), summary)
 		}
+		return err
 	}
+	for end := time.Now().Add(10 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		_ = search()
+	}
+	clustertest.Eventually(s.t, "an answer", search)
 }
 
 // loseEveryDisk accepts and acknowledges the loss. It returns what starts c on its old disk.

@@ -19,7 +19,10 @@ A note in etcd would go back with the disks.
 **What is left.** If most control members restart together, the lines stay hidden until most nodes are heard. That looks just like old disks.
 A witness also misses a delete that it stored without hearing it committed. To matter, that takes cuts of both followers within one round trip, and the leader's return on an old disk before they meet.
 
+**A test that failed by chance.** With two of control's disks put back and the third member running, the two exit in about 1 run of 6, when their etcd finds that the logs differ. They are built to start afresh then, but the test started nobody again.
+It was first changed to put back all three, which a tester judged weaker, since no witness was left. Both scenes are now kept, and the first restarts a member as a supervisor does.
+
 **Cost.** Three more fields in a control member's answer to a probe, and one more reading of the map each second. The lines are hidden for a few seconds after an election. Members of earlier builds are no witnesses.
 
-**Test.** `TestALoneReplicasLinesStillShowAfterAnElection` and `TestAControlOnOldDisksLetsNoDeletedLineShow` in `internal/server/node`.
+**Test.** `TestALoneReplicasLinesStillShowAfterAnElection`, `TestOneWitnessLetsNoDeletedLineShow` and `TestAControlOnOldDisksLetsNoDeletedLineShow` in `internal/server/node`.
 `TestOnlyAMajorityThatKnowsOfNoOtherDeleteVouches` and `TestControlIsUnsureWhileItGathersMaps` in `internal/cluster/control`.

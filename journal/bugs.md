@@ -10,7 +10,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a zone dies, shards stay on two copies for 15 minutes](bug-dead-zone-waits.md)
 - [Another backup of an earlier cluster brings back an expired secret that was deleted](bug-differing-backup-brings-back-a-secret.md)
 - [A lost disk that is put back later undoes a delete](bug-disk-put-back-after-a-loss.md)
-- [A lost disk that is put back after shards were added doubles a count, until control hears of it](bug-disk-put-back-doubles-a-count.md)
 - [A stolen `gateway.pem` stays valid after `credentials revoke`, if an earlier release made it or the client is Java](bug-earlier-gateway-certificate-outlives-revoke.md)
 - [Hundreds of HTTP/2 connections with held uploads take a gateway past 1 GiB](bug-http2-windows-add-up.md)
 - [A keyed request with several indented objects and a `sent_at` is stored line by line](bug-keyed-indented-objects-are-fragments.md)
@@ -19,6 +18,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Late evidence of old disks strands a shard that has every line](bug-late-evidence-strands.md)
 - [A retry that comes over half a retention late can strand a shard needlessly](bug-late-retry-strands.md)
 - [Costly searches over many hours do not finish in 2 s](bug-long-searches-run-out-of-time.md)
+- [A line that was lost at the time of a delete comes back from a backup](bug-lost-line-escapes-a-delete.md)
 - [A retry of a request that an earlier release misread, or gave no key, can bring back a deleted line](bug-misread-request-undoes-delete.md)
 - [After a change of controller, `accept-loss` doubts a survivor that holds everything](bug-new-controller-doubts-a-whole-survivor.md)
 - [In overload, some searches are partial where they should be refused as busy](bug-overload-answers-partial.md)
@@ -34,6 +34,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A new writer's text after an unfinished packed stream adds garbled lines](bug-ship-garbles-text-after-unfinished-stream.md)
 - [A gateway that is short of processors or network passes its deadline](bug-starved-gateway-is-late.md)
 - [Beside a sender whose clock is ahead, a tail leaves out lines that are on time, with a gap](bug-tail-skips-beside-wrong-clock.md)
+- [Two restores that run at once store a batch on two shards](bug-two-restores-at-once.md)
 - [A line that only a stopped node has outlives a delete](bug-unconfirmed-line-outlives-a-delete.md)
 - [A node that reaches control but not its peers is never replaced](bug-unreachable-node-is-kept.md)
 - [With a zone down, a busy cluster gives partial answers](bug-zone-outage-under-load.md)
@@ -119,6 +120,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A given-up node brings back lines that a delete should have removed](bug-delete-undone-by-given-up-node.md)
 - [A node whose folder is deleted confirms lines into the deleted log, and is never refilled](bug-deleted-folder.md)
 - [A run of deletes keeps a dead node from being replaced](bug-deletes-hold-back-repair.md)
+- [A lost disk that is put back after shards were added doubles a count](bug-disk-put-back-doubles-a-count.md)
 - [Two nodes that start once before their disks are mounted strand the shard](bug-disks-mounted-late.md)
 - [Lines whose field names seldom repeat run every replica out of memory](bug-distinct-names-kill-nodes.md)
 - [After a loss, answers about later times are complete without the lost lines](bug-doubt-misses-lines-dated-ahead.md)
@@ -199,6 +201,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A disk that is mounted under a running node has its log overwritten](bug-mount-over-a-running-node.md)
 - [A failure during a move leaves two replicas on one machine, which acknowledges alone](bug-move-shares-a-machine.md)
 - [Control members that all get new addresses elect no controller, and do not say why](bug-moved-control-says-nothing.md)
+- [A secret that a restore leaves out of one backup comes back from the next in the same command](bug-named-backup-keeps-no-secret-out.md)
 - [Times with a named zone or "p.m." are stored hours off](bug-named-zones-are-ignored.md)
 - [A node can take over 1 GiB in a flood of writes](bug-node-passes-a-gibibyte.md)
 - [A message that is a list of numbers is stored as letters](bug-number-list-becomes-letters.md)
@@ -394,6 +397,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Files with right checksums were taken for damage, or changed before they were refused](bug-sound-bytes-called-damage.md)
 - [A cut that spreads link by link makes control drop healthy replicas](bug-spreading-cut-drops-healthy.md)
 - [While the controller's zone is cut off link by link, one gateway can refuse writes](bug-spreading-cut-stops-a-gateways-writes.md)
+- [A check says that a part may be missing when the parts are spread over the day](bug-staggered-parts-look-missing.md)
 - [After the clocks jump, "now" is the old time for up to 2 s](bug-stale-now-after-a-jump.md)
 - [While its output is blocked, `search` or `tail` ignores Ctrl-C and SIGTERM](bug-stalled-reader-blocks-signals.md)
 - [`status --wait` passes while a refilled node still refuses searches](bug-status-passes-before-delete-records.md)
@@ -429,7 +433,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A complete table may lack its highest rows](bug-truncated-rows-not-highest.md)
 - [A replica stops catching up, and refuses writes, during a shrink or a swap](bug-turn-stays-with-leaving-member.md)
 - [Two old disks give a complete answer without the later lines](bug-two-old-disks.md)
-- [Two restores that run at once store a batch on two shards](bug-two-restores-at-once.md)
 - [`level:warning`, `a=b&&c=d` and other typed queries are complete and wrong, with no hint](bug-typed-queries-get-no-hint.md)
 - [A members' certificate that 0.1.0 replaced cannot be revoked](bug-unnoted-certificate-outlives-revoke.md)
 - [One caller's unread pages made everybody's searches busy](bug-unread-pages-shut-out-others.md)

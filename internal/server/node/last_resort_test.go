@@ -50,13 +50,15 @@ func TestAControlThatRecoversFromThoseMembersLetsNoDeletedLineShow(t *testing.T)
 
 func awaitControl(t *testing.T, gateway *clustertest.Member) {
 	t.Helper()
-	clustertest.Eventually(t, "the gateway to reach control", func() error {
-		status, err := gateway.Client().Cluster(t.Context())
-		if err == nil && (status.Controller == "" || len(status.Nodes) == 0) {
-			return fmt.Errorf("got %+v", status)
-		}
-		return err
-	})
+	clustertest.Eventually(t, "the gateway to reach control", func() error { return reachesControl(t, gateway) })
+}
+
+func reachesControl(t *testing.T, gateway *clustertest.Member) error {
+	status, err := gateway.Client().Cluster(t.Context())
+	if err == nil && (status.Controller == "" || len(status.Nodes) == 0) {
+		return fmt.Errorf("got %+v", status)
+	}
+	return err
 }
 
 func TestAControlOnOldDisksLetsNoDeletedLineShow(t *testing.T) {

@@ -40,8 +40,6 @@ type request struct {
 	patience time.Duration
 	// admission is how much longer the reply may take to begin.
 	admission time.Duration
-	// limit is set for a read that was given a timeout.
-	limit *limit
 }
 
 // do sends the request to one gateway after another until accept takes a
@@ -69,11 +67,8 @@ func (c *Client) do(ctx context.Context, req request, accept func(body io.ReadCl
 			errs = append(errs, err)
 		}
 		c.moveOnFrom(i)
-		if sent && !req.repeatable || req.limit.spent() {
+		if sent && !req.repeatable {
 			break
-		}
-		if req.limit != nil {
-			req.body = req.limit.nextBody()
 		}
 	}
 	return errors.Join(errs...)
@@ -127,15 +122,9 @@ func (c *Client) attempt(ctx context.Context, i int, req request, spare bool, ac
 	}
 
 	body := &watchedBody{cancel: cancel, patience: req.patience}
-	body.waits.Store(1)
-	if req.limit != nil {
-		overdue := time.AfterFunc(time.Until(req.limit.deadline), func() { c.endIfSilent(ctx, c.gateways[i], body) })
-		context.AfterFunc(ctx, func() { overdue.Stop() })
-	}
 	body.timer = time.AfterFunc(req.admission+req.patience, func() { cancel(fmt.Errorf("no reply for %v", req.patience)) })
 	resp, err := c.http.Do(httpReq)
 	body.timer.Stop()
-	body.waits.Add(1)
 	if err != nil {
 		cancel(nil)
 		if urlErr, ok := errors.AsType[*url.Error](err); ok {
@@ -206,13 +195,9 @@ type watchedBody struct {
 	cancel   context.CancelCauseFunc
 	timer    *time.Timer
 	patience time.Duration
-	// waits rises as each wait for the gateway begins and ends, so it is odd during one.
-	waits atomic.Uint64
 }
 
 func (b *watchedBody) Read(p []byte) (int, error) {
-	b.waits.Add(1)
-	defer b.waits.Add(1)
 	b.timer.Reset(b.patience)
 	defer b.timer.Stop()
 	return b.body.Read(p)

@@ -16,7 +16,7 @@ import (
 const (
 	// defaultTimeout is the deadline that a gateway gives a read without one.
 	defaultTimeout = 2 * time.Second
-	// grace is how long past a read's deadline the client waits for its reply, unless a limit ends it sooner.
+	// grace is how long past a read's deadline the client waits for its reply.
 	grace = 5 * time.Second
 )
 
@@ -69,22 +69,14 @@ func queryForm(query, from, to string) form {
 // post makes the form a request. Reads are posted because a cursor can be too
 // long for a URL, and so that queries stay out of proxies' logs.
 func (f form) post(path string, timeout time.Duration) request {
-	req := request{
+	return request{
 		method:     http.MethodPost,
 		path:       path,
 		header:     http.Header{"Content-Type": {"application/x-www-form-urlencoded"}},
-		body:       f.encode(timeout),
+		body:       []byte(url.Values(f.duration("timeout", timeout)).Encode()),
 		repeatable: true,
 		patience:   cmp.Or(max(timeout, 0), defaultTimeout) + grace,
 	}
-	if timeout > 0 {
-		req.limit = &limit{form: f, timeout: timeout, deadline: time.Now().Add(timeout)}
-	}
-	return req
-}
-
-func (f form) encode(timeout time.Duration) []byte {
-	return []byte(url.Values(f.duration("timeout", timeout)).Encode())
 }
 
 // readObject makes a read whose reply is one object, out, which holds summary.

@@ -86,7 +86,7 @@ type tail struct {
 // those of a broken round are handed out only when they come again.
 func (t *tail) follow(ctx context.Context) error {
 	req := queryForm(t.query, "", "").text("cursor", t.cursor).post("/api/v1/tail", tailTimeout)
-	req.patience, req.admission, req.limit = tailPatience, tailAdmission, nil
+	req.patience, req.admission = tailPatience, tailAdmission
 	stream, err := t.client.openStream(ctx, req)
 	if err != nil {
 		return err

@@ -1,20 +1,16 @@
 # Beside frozen gateways, a read passes its timeout by many seconds
 
-State: fixed
+State: open
 
 **Found by** an independent tester of the clients.
 
-**How it showed.** With its gateways paused, `search --timeout 500ms` took 5.6 s with one URL, and 8.1 s with three. So did the Go client.
+**How it shows.** With its gateways paused, `search --timeout 500ms` takes 5.6 s with one URL, and 8.1 s with three. So does the Go client, unless its context has a deadline.
 
-**Cause.** Each gateway's turn started the timeout again, and the last had 5 s more.
+**Cause.** Each gateway's turn starts the timeout again, and the last has 5 s more.
 
-**Fix.** A read that is given a timeout has one deadline. The next gateway gets what is left, and none is tried from 1.25 s after it.
-Past it, a gateway that sends nothing during a failed probe of a second is given up. Those runs now take 1.6 and 2.3 s, with TLS or without.
+**What failed.** A fix gave the read one deadline. Past it, no further gateway was tried, and one that failed a probe of a second was given up. Those runs then took 1.6 and 2.3 s.
+An independent tester put healthy gateways 450 ms away, over TLS. A probe takes three round trips, so five ordinary commands failed with no output, where they had answered. That is worse than a late error, and the fix was undone.
 
-**What was not done.** An exact limit would fail every search of under 1.25 s whose first gateway is frozen, and cut answers that a slow link or reader is still taking.
-A Go program has one in its context. A read with no timeout of its own waits as before.
+**Left to try.** Count a finished TLS handshake as a sign of life. By reasoning, that only moves the limit to a round trip of 500 ms.
 
-**Cost.** With the first two of three gateways frozen, a search of 500 ms fails after 2.3 s, where it answered after 2.6 s. One of 2 s gets past two, but not three.
-
-**Test.** `TestAReadKeepsItsTimeoutBesideFrozenGateways` and `TestTheNextGatewayGetsWhatIsLeftOfTheTimeout` in `client`.
-`TestAReadPastItsTimeoutIsNotCutWhileItCanGoOn` holds what must not change.
+**Test.** `TestAReadKeepsItsTimeoutBesideFrozenGateways` in `client`. `TestAReadPastItsTimeoutIsNotCutWhileItCanGoOn` holds what a fix must not change.

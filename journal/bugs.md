@@ -6,6 +6,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 ## Open
 
 - [A busy tail leaves out late lines around an outage or a loss, with a gap](bug-busy-tail-skips-late-lines.md)
+- [Beside frozen gateways, a read passes its timeout by many seconds](bug-client-outwaits-its-timeout.md)
 - [A shard with one dead node and one disk that stores nothing is not moved to empty nodes](bug-dead-beside-a-disk-that-stores-nothing.md)
 - [After a zone dies, shards stay on two copies for 15 minutes](bug-dead-zone-waits.md)
 - [Another backup of an earlier cluster brings back an expired secret that was deleted](bug-differing-backup-brings-back-a-secret.md)
@@ -91,7 +92,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Syslog senders that are over their rate hold the memory that other senders need](bug-capped-syslog-holds-memory.md)
 - [A replica that catches up on large batches kills both of its peers](bug-catch-up-kills-peers.md)
 - [`restore --check` says nothing of a missing part, or of lines that expired between two backups](bug-check-misses-two-holes.md)
-- [Beside frozen gateways, a read passes its timeout by many seconds](bug-client-outwaits-its-timeout.md)
 - [One host a year ahead makes searches partial and rebuilds slow](bug-clock-a-year-ahead.md)
 - [If every clock jumps ahead while control is down, retention deletes lines early](bug-clocks-jump-unseen.md)
 - [A cloned node keeps outdating the real one, and `status --wait` passes](bug-clone-takes-a-running-nodes-place.md)

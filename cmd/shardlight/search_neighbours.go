@@ -62,9 +62,6 @@ func (a *asker) fetchNeighbours(ctx context.Context, matches []api.Line, around 
 			}
 			return append(neighbours, make([][]api.Line, len(left))...), nil
 		}
-		if deadline.IsZero() {
-			timeout = 0 // the same to a gateway, but the client bears with a late one
-		}
 		lines, verdicts, err := a.askContexts(ctx, left[:min(atOnce, len(left))], around, timeout)
 		if err != nil {
 			return nil, err

@@ -12,6 +12,8 @@ So did `0    [main] ERROR a.B - two` after a line of another layout.
 **Fix.** Both layouts start an event. The rule only divides: a file that is all in one of them is read as before. Old and new were compared on 120 sample files
 with 10,718 events, and differ only on the two that showed the bug.
 
+**What failed.** The first fix started an event at a log4j line, and let nothing continue it, so an error lost its exception. An independent tester found that.
+
 **Cost.** None known.
 
 **Test.** `TestAnotherLoggersLineStartsAnEvent` in `internal/write/ship/parse`.

@@ -191,6 +191,10 @@ func TestRefusals(t *testing.T) {
 	}
 }
 
+func TestLinesBesideIndentedObjectsAreKept(t *testing.T) {
+	intaketest.Expect(t, jsonLines, "{\n\"message\": \"a\"\n}\n{\"message\":\"b\"}\n{\n\"message\": \"c\"\n}\nplain\n", arrival+"|a", arrival+"|b", arrival+"|c", arrival+"|plain")
+}
+
 func FuzzJSONLines(f *testing.F) {
 	f.Add(timed + `"message":"m","a":{"b":[1],"c":{}},"level":"err","level_original":1,"ts":"x"}` + "\r\nplain\n{\"time\":1,\"time\":2}")
 	f.Add("{\n\"a\": 1\n}\n[\n{}\n]{\n}\n{\n")

@@ -26,7 +26,7 @@ func newTrace(head *entry) trace {
 	if opens && strings.TrimSpace(indent) == "[" {
 		indent = ""
 	}
-	return trace{timed: head.timed, python: python, golang: golang, frames: python || golang, document: opens && normal.Blank(indent), indent: indent}
+	return trace{timed: head.timed || isOtherHead(head), python: python, golang: golang, frames: python || golang, document: opens && normal.Blank(indent), indent: indent}
 }
 
 const pythonHeader = "Traceback (most recent call last):"

@@ -13,6 +13,8 @@ State: fixed
 **Fix.** The stored lines decide. If a complete search or count has no line, the gateway tries the other reading, and offers it only if that finds a line.
 So pasted text that is found never gets this hint, nor does text whose first word is no field.
 
+The first fix gave no such hint before a `stats` stage, as an independent tester noticed.
+
 **Cost.** An empty answer to such a query takes one probe more, within the eighth of `timeout` that probes have. Like the other hints from stored lines, it is skipped while searches queue, and a tail gets none.
 Nor does an answer that has lines, as that of `NOT service in (cart)`.
 

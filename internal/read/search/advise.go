@@ -60,7 +60,10 @@ func (a *advisor) tryOtherReading(given []api.Hint) {
 	hint := a.query.OtherReading()
 	other, err := query.Parse(hint.Query)
 	isGiven := slices.ContainsFunc(given, func(h api.Hint) bool { return h.Message == hint.Message })
-	if hint.Query == "" || isGiven || err != nil || other.Stats != nil {
+	if err == nil && other.Stats != nil { // A probe reads lines.
+		other, err = query.Parse(other.Source[:other.Stats.Offset])
+	}
+	if hint.Query == "" || isGiven || err != nil {
 		return
 	}
 	probe, _ := other.WithStoredLevels(a.call.service.config.UsualLevel)

@@ -114,6 +114,9 @@ func TestAPlainLookingHabitGetsAHintOnlyIfItsReadingFindsWhatWasMissed(t *testin
 			t.Errorf("%s: %+v", typed, got)
 		}
 	}
+	if got := c.Run("search", "--timeout", "10m", "service in (cart) | stats count()"); !strings.Contains(got.Stderr, "service:(cart) | stats count()") {
+		t.Errorf("with statistics: %+v", got)
+	}
 	for _, typed := range []string{"file contains errors", "error in (main)", "service is down", "disk is not full", "grep failed"} {
 		if got := c.Run("count", "--timeout", "1m", typed); got.Stderr != "" {
 			t.Errorf("%s: %+v", typed, got)

@@ -8,8 +8,11 @@ State: fixed
 
 **Cause.** The cursor could not pass the first piece of a line until the last had come.
 
-**Fix.** The cursor passes those pieces and keeps them in its `cuts`, behind the finished lines. They also wait for a rotated log's first text, while it has a writer.
+**Fix.** The cursor passes those pieces and keeps them in its `cuts`, behind the finished lines.
 
-**Cost.** The state holds up to 1 MiB of unfinished lines for each log. A longer line, or one from a pipe, still holds back the other stream, for up to 16,384 records.
+**What failed.** The first version also let the pieces wait for an hour for a rotated log's first text. That wait [could lose them](bug-ship-loses-waiting-last-line.md), and is gone.
+It also [made pipes wait longer](bug-ship-holds-more-of-a-pipe.md).
+
+**Cost.** The state holds up to 1 MiB of unfinished lines for each log. A longer line still holds back the other stream for up to 16,384 records, and one from a pipe for 1,024.
 
 **Test.** `TestAnUnfinishedLineDoesNotHoldBackTheOtherStream` in `internal/write/ship`.

@@ -1,22 +1,26 @@
 # `ship` stores a line as two at every `copytruncate` of a buffered log
 
-State: fixed
+State: open
 
 **Found by** an independent tester of the clients.
 
-**How it showed.** A program flushed its log in full buffers, so each copy ended inside a line. The two parts were stored as lines, and a search by the line's fields found nothing.
+**How it shows.** A program flushes its log in full buffers, so each copy ends inside a line. The two parts are stored as lines, now with a notice, and a search by the line's fields finds nothing.
 
-**Cause.** Only a container's records were carried from one generation to the next.
+**Cause.** Only a container's records are carried from one generation to the next.
 
-**Fix.** The end of a copy waits while the emptied log has a writer, and moves to the next generation's cursor if no byte can be missing between them. Either the writer
-has kept its place, and its zeros are as long as the copy, or the next line's own time is before the copy's: that line was then in the buffer throughout, so the writer
-neither died nor flushed. Without such evidence the parts [stay apart](bug-ship-cannot-tell-some-torn-lines.md), now with a notice.
+**What failed.** 2b77f0e let the end of a copy wait up to an hour for the emptied log's first text. It joined the parts if the next line's own time was before the copy's,
+or if a writer that does not append had left zeros as long as the copy. A tester showed that this [stored lines that nobody wrote](bug-ship-joins-parts-of-two-lines.md),
+and that the wait [lost lines](bug-ship-loses-waiting-last-line.md). Both are worse than two fragments, so the join and the wait were removed.
 
-**What failed.** The first version joined almost nothing under `compress` without `delaycompress`: logrotate gives that archive the time of the log's last write.
-The copy's time now comes from gzip's header, in whole seconds.
+The evidence by zeros was not shown to be wrong. It went too: it covers only writers that do not append, and without the wait only those that flush again before `ship` looks.
+It could be tried again by itself.
 
-**What was rejected.** Joining whenever the log was truncated, or whenever the result is valid JSON. A buffer that is lost between the copy and the truncation then gives a line that nobody wrote.
+**Why no whole fix is possible.** For a writer that appends, these leave the same files, and need different answers:
 
-**Cost.** A copy's last line with no newline may wait for an hour. The evidence misleads if a buffer is lost and the lines' times also lag behind their writing.
+| one line | parts of two |
+| --- | --- |
+| `1 paid by ` is flushed. The log is copied and truncated. `bob\n` is flushed | `1 paid by ` is flushed. The log is copied. `ann\n2 paid by ` is flushed. The log is truncated. `bob\n` is flushed |
 
-**Tests.** `TestALineThatTruncationTearsIsStoredWhole`, `TestTheEndOfACopyIsNotJoinedToAnotherLine` and `TestTheEndOfACopyIsSentOnceItsLogHasNoWriter` in `internal/write/ship`.
+The second is the likelier the busier the log is, since logrotate syncs the copy between its two steps. Times do not tell them apart, since any number of buffers may lie between a line's making and the file.
+
+**Test.** `TestALineThatTruncationTearsIsStoredWhole` in `internal/write/ship`.

@@ -57,6 +57,7 @@ type text struct {
 	carry    *parse.Carry
 	name     string
 	encoding encoding.Encoding
+	piped    bool
 }
 
 // add takes the lines that are ready from t. It tells advance about each
@@ -69,7 +70,7 @@ func (b *batch) add(t text, advance func(used int)) error {
 	for len(unread.text) > 0 {
 		var used, lines int
 		b.text, used, lines = b.parser.Append(b.text, requestBytes, parse.Input{
-			Data: scan.String(unread.text), Flush: t.flush, Fields: t.fields, Modified: t.modified, Now: time.Now(), Carry: t.carry,
+			Data: scan.String(unread.text), Flush: t.flush, Fields: t.fields, Modified: t.modified, Now: time.Now(), Carry: t.carry, Piped: t.piped,
 		})
 		if used == 0 {
 			break

@@ -43,6 +43,13 @@ func (c content) open() (unpacked, error) {
 	return text, err
 }
 
+// isTar reports whether the text is that of a tar archive's files.
+func (c content) isTar() bool {
+	text, _ := c.open() // a failure leaves no archive
+	_, isArchive := text.Reader.(*tarText)
+	return isArchive
+}
+
 func (c content) plainFrom(offset int64) unpacked {
 	return unpacked{Reader: bufio.NewReader(io.NewSectionReader(c.handle, offset, math.MaxInt64-offset))}
 }

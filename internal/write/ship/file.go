@@ -261,15 +261,11 @@ func (f *file) setOpenCutsAside(b *batch) bool {
 func (f *file) deliverInOrder(b *batch, work []byte, flush parse.Flush) error {
 	at := len(f.window) - f.held
 	unread, from := work[at:], encodingOf(f.encoding, f.Head, f.marked)
-	byLine := unitOf(from) == 1
 	if len(f.Cuts) > 0 {
-		if zeros := len(unread) - len(bytes.TrimLeft(unread, "\x00")); zeros > 0 && byLine { // A writer has kept its place in a truncated file.
-			f.pass(unread[:zeros], true)
-			at, b.dirty = at+zeros, true
-		}
-		unread = slices.Concat(f.Cuts, work[at:])
+		unread = slices.Concat(f.Cuts, unread)
 	}
-	err := b.add(text{unread, flush, f.fields, f.info.ModTime(), &f.Carry, string(f.Path), from}, func(used int) {
+	byLine := unitOf(from) == 1
+	err := b.add(text{unread, flush, f.fields, f.info.ModTime(), &f.Carry, string(f.Path), from, false}, func(used int) {
 		carried := min(used, len(f.Cuts))
 		f.Cuts, used = f.Cuts[carried:], used-carried
 		f.pass(work[at:at+used], byLine)

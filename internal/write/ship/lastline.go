@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -49,7 +50,7 @@ func (t *tracker) endText(f *file) (soon bool, _ error) {
 	}
 	// A deleted file, which the next run cannot open, waits only for as long as this one keeps it.
 	last := deleted(f.info) && (!t.follow || time.Since(f.lastData) > deletedGrace)
-	if !last && (!f.Packed && f.mayBeWritten() || t.awaitsSuccessor(f)) {
+	if !last && !f.Packed && f.mayBeWritten() {
 		f.waiting = cmp.Or(f.waiting, time.Now())
 		if !t.follow && time.Since(f.waiting) < 2*quietAfter && time.Since(f.info.ModTime()) < 2*quietAfter {
 			t.undecided = true
@@ -61,8 +62,8 @@ func (t *tracker) endText(f *file) (soon bool, _ error) {
 		}
 		return false, nil
 	}
-	if f.endsInsideLine() && t.mayBeTorn(f) && t.generationAfter(f) != nil {
-		t.report.notice("%s ends inside a line, and nothing shows that the log goes on with the rest: sending that part by itself", f.path)
+	if f.endsInsideLine() && t.mayBeTorn(f) {
+		t.report.notice("%s ends inside a line, whose rest may start the truncated log: sending that part by itself", f.path)
 	}
 	return false, f.deliver(t.batch, f.window, parse.End)
 }
@@ -83,11 +84,11 @@ func (f *file) mayBeWritten() bool {
 	return has && age < writerPatience
 }
 
-// passCutsOn moves the start of a line that a rotation interrupted to the start
-// of the next generation. Both cursors change in one commit.
+// passCutsOn moves the cuts of a container's line that a rotation interrupted to
+// the start of the next generation. Both cursors change in one commit.
 func (t *tracker) passCutsOn(f *file) bool {
 	next := t.unreadSuccessor(f)
-	if next == nil || !t.areInOrder(f.Log) || f.endsInsideLine() && !t.goesOnIn(f, next) {
+	if next == nil || f.endsInsideLine() || !t.areInOrder(f.Log) {
 		return false
 	}
 	held := tail(f.window, f.held)
@@ -101,25 +102,28 @@ func (t *tracker) passCutsOn(f *file) bool {
 // endsInsideLine reports whether a file holds back text that has no newline.
 func (f *file) endsInsideLine() bool { return f.held > 0 && !bytes.HasSuffix(f.window, []byte("\n")) }
 
-// generationAfter returns the first generation after a file that has text, or nil.
-func (t *tracker) generationAfter(f *file) *file {
+// unreadSuccessor returns the first generation after a file that has text, if something can still be put before that.
+// Where a copied directory has left that text in two files, it is the one that is read from its start.
+func (t *tracker) unreadSuccessor(f *file) *file {
 	if f.isLive() && !f.Packed {
 		return nil
 	}
+	var first *file
 	for _, next := range t.files[slices.Index(t.files, f)+1:] {
-		if next.Log == f.Log && len(next.Head) > 0 {
+		if next.Log != f.Log || len(next.Head) == 0 || next.position() > 0 && next.mirrors(f) {
+			continue
+		}
+		first = cmp.Or(first, next)
+		if (next == first || next.mirrors(first)) && next.position() == 0 && !next.remnant {
 			return next
 		}
 	}
 	return nil
 }
 
-// unreadSuccessor is generationAfter, if something can still be put before its text.
-func (t *tracker) unreadSuccessor(f *file) *file {
-	if next := t.generationAfter(f); next != nil && next.position() == 0 && !next.remnant {
-		return next
-	}
-	return nil
+// mirrors reports whether two files start alike, and are in different directories.
+func (f *file) mirrors(other *file) bool {
+	return filepath.Dir(string(f.At)) != filepath.Dir(string(other.At)) && headsAgree(f.Head, other.Head)
 }
 
 // areInOrder reports whether a log's generations are surely read as they were written. That is
@@ -130,18 +134,19 @@ func (t *tracker) areInOrder(log filename) bool {
 		slices.IsSortedFunc(rotated, func(a, b *file) int { return olderName(a.path, b.path, log) })
 }
 
-// liveFileOf returns the file under the name of the log that f was rotated from, or nil.
-func (t *tracker) liveFileOf(f *file) *file {
-	if i := slices.IndexFunc(t.files, func(live *file) bool { return live != f && live.Log == f.Log && live.isLive() }); i >= 0 {
-		return t.files[i]
+// mayBeTorn reports whether a file was made from its log by copying, so that the log may go on with its last line.
+// The parts are never joined: a buffer that is flushed between the copy and the truncation is lost without a trace.
+func (t *tracker) mayBeTorn(f *file) bool {
+	i := slices.IndexFunc(t.files, func(live *file) bool { return live != f && live.Log == f.Log && live.isLive() })
+	if i < 0 || unitOf(encodingOf(f.encoding, f.Head, f.marked)) > 1 {
+		return false
 	}
-	return nil
-}
-
-// awaitsSuccessor reports whether the rest of a rotated file's last line may yet be the first text of its emptied log.
-func (t *tracker) awaitsSuccessor(f *file) bool {
-	live := t.liveFileOf(f)
-	return live != nil && len(live.Head) == 0 && t.generationAfter(f) == nil && (!f.endsInsideLine() || t.mayBeTorn(f)) && live.mayBeWritten()
+	live := t.files[i]
+	if live.Born == 0 {
+		w := t.watches.byPath[live.Path]
+		return w != nil && w.Truncated
+	}
+	return min(f.Born, f.info.ModTime().UnixNano()) > live.Born
 }
 
 // reopenLine goes back to the start of a last line that was sent with no newline

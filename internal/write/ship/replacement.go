@@ -66,11 +66,6 @@ func (t *tracker) lineTimes(a *arrival, offset int64) (times []timedLine, all in
 	if offset > timesBytes {
 		_, text, _ = bytes.Cut(text, []byte("\n"))
 	}
-	return t.timesIn(text, offset, a.info.ModTime())
-}
-
-// timesIn is lineTimes for decoded text that ends at an offset, in a file that was last written at some time.
-func (t *tracker) timesIn(text []byte, offset int64, modified time.Time) (times []timedLine, all int) {
 	like := &t.batch.parser
 	parser := parse.Parser{Zone: like.Zone, TimeField: like.TimeField, TimeLayout: like.TimeLayout}
 	end := offset - int64(len(text))
@@ -78,7 +73,7 @@ func (t *tracker) timesIn(text []byte, offset int64, modified time.Time) (times 
 		end += int64(len(line))
 		var carry parse.Carry
 		_, _, made := parser.Append(nil, math.MaxInt, parse.Input{
-			Data: line, Flush: parse.End, Modified: modified, Now: time.Now(), Carry: &carry,
+			Data: line, Flush: parse.End, Modified: a.info.ModTime(), Now: time.Now(), Carry: &carry,
 		})
 		for range made - parser.Untimed {
 			times = append(times, timedLine{carry.Time, end})

@@ -68,8 +68,8 @@ type cursor struct {
 	Proven int64 `json:"proven,omitempty"`
 	// Unended says that the last line was sent although it had no newline.
 	Unended bool `json:"unended,omitempty"`
-	// Cuts are text that has been passed and not sent: the start of a line from the end of the generation before,
-	// or a container's records that were put in another order. They are read as if they stood at Offset.
+	// Cuts are text that has been passed and not sent: the start of a container's line from the end of the generation before,
+	// or its records that were put in another order. They are read as if they stood at Offset.
 	Cuts []byte `json:"cuts,omitempty"`
 	parse.Carry
 	// End is where the text ended when it was last read to its end, and Paused the file's time of modification then.

@@ -201,6 +201,13 @@ func (t *tracker) byNovelty(s stray, home string, waiting []*arrival) verdict {
 	if len(a.head) == 0 && !a.original() || slices.ContainsFunc(t.idle, a.wasSentBy) {
 		return dismiss
 	}
+	// A file that is younger than the new directory may have been made after the renaming, out of other files.
+	// Its name then says nothing of what it holds.
+	isLate := a.born > t.descriptors.birthAt(home) || a.born == 0 && f.packed
+	if isLate && f.isTar() { // Rotation makes none, and its members may repeat any files, in any order.
+		t.report.notice("skipping %s, which is an archive that was made after %s", s.real, home)
+		return dismiss
+	}
 	f.cursor = &cursor{Path: cmp.Or(a.named, a.owner), Log: a.log, Family: a.family, fileID: a.id(), At: filename(s.real), Seen: time.Now().UnixNano()}
 	firstLine, _, _ := bytes.Cut(a.head, []byte("\n"))
 	isAlike := func(family filename, head []byte) bool {
@@ -218,7 +225,7 @@ func (t *tracker) byNovelty(s stray, home string, waiting []*arrival) verdict {
 		isBeside := filepath.Dir(other.path) != home || deleted(other.info)
 		isLog := a.original() && !isNumbered(a.path, other.log)
 		// What follows a rotation is new, however like the old. And no generation is copied to its log's name.
-		if isBeside && isLog || !isBeside && !isLog && other.path == string(other.log) {
+		if isBeside && isLog || !isLate && !isBeside && !isLog && other.path == string(other.log) {
 			continue
 		}
 		shared := f.sharedWith(other.file.content)

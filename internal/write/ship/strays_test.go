@@ -76,6 +76,41 @@ func TestARenamedDirectorysUnseenGenerationsAreSentOnce(t *testing.T) {
 	}
 }
 
+func TestARenamedDirectoryMayBeCompressed(t *testing.T) {
+	for _, pattern := range []string{"logs/app.log", "logs/*"} {
+		for n := range 4 {
+			isCopied, isTarred := n&1 != 0, n&2 != 0
+			t.Run(fmt.Sprintf("%s %02b", pattern[len("logs/"):], n), func(t *testing.T) {
+				t.Parallel()
+				r := newRig(t, pattern)
+				r.must(os.Mkdir(r.path("logs"), 0o700))
+				r.logNow("logs/app.log", "read")
+				r.resting().s.tracker.close()
+				r.rename("logs/app.log", "logs/app.log.1")
+				tick()
+				r.logNow("logs/app.log", "unseen")
+				if tick(); isCopied {
+					r.copyLogs("next", true)
+					r.keepTime("logs/app.log.1", "next/app.log.1")
+				} else {
+					r.must(os.Mkdir(r.path("next"), 0o700))
+				}
+				r.rename("logs", "old")
+				r.rename("next", "logs")
+				tick()
+				r.logNow("logs/app.log", "new")
+				if isTarred {
+					r.appendText("old/app.log.tar.gz", string(gzipped(tarred(string(r.read("old/app.log"))+string(r.read("old/app.log.1"))))))
+				} else {
+					r.gzip("old/app.log")
+					r.gzip("old/app.log.1")
+				}
+				r.start().storesEachLineOnce()
+			})
+		}
+	}
+}
+
 func TestARenamedDirectoryGivesOnlyWhatWasAskedFor(t *testing.T) {
 	r := newRig(t, "logs/*.log")
 	r.must(os.Mkdir(r.path("logs"), 0o700))

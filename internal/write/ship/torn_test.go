@@ -1,11 +1,11 @@
 package ship
 
 import (
-	"bytes"
-	"compress/gzip"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -37,58 +37,43 @@ func (p *stepper) restart() *stepper {
 	return p.start()
 }
 
-func TestALineThatTruncationTearsIsStoredWhole(t *testing.T) {
-	for _, pattern := range []string{"app.log", "app.log*"} {
-		for i := range 16 {
-			appends, packed, pauses, restarts := i&1 > 0, i&2 > 0, i&4 > 0, i&8 > 0
-			t.Run(fmt.Sprintf("%s/appends=%t,packed=%t,pauses=%t,restarts=%t", pattern, appends, packed, pauses, restarts), func(t *testing.T) {
-				t.Parallel()
-				r := newRig(t, pattern)
-				write := r.writer("app.log", map[bool]int{true: os.O_APPEND}[appends])
-				write(stamped("first"))
-				p := r.resting()
-				torn, buffered := stamped("torn"), stamped("buffered")
-				write(torn[:45])
-				r.copy("app.log", "app.log.1")
-				r.truncate("app.log")
-				if tick(); packed {
-					r.gzip("app.log.1")
-				}
-				if pauses {
-					p.rest()
-				}
-				if restarts {
-					p = p.restart()
-				}
-				write(torn[45:] + buffered)
-				r.written = []string{"first", "torn", "buffered"}
-				p.storesEachLineOnce()
-			})
-		}
-	}
-}
-
-// Logrotate gives an archive the time of the log's last write, which is before that of any buffered line.
-func TestAnArchivesHeaderShowsWhenTheCopyWasMade(t *testing.T) {
+// The program stamps its lines, and a filter behind it has a buffer too. So the next line is older than the copy, although text was lost.
+func TestTheEndOfACopyIsNotJoinedThoughTheNextLineIsOlder(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, "app.log")
 	write := r.writer("app.log", os.O_APPEND)
+	write(stamped("first") + "order 1 paid by ")
 	p := r.resting()
-	torn := stamped("torn")
-	write(stamped("first") + torn[:45])
-	flushed := time.Now()
-	buffered := stamped("buffered")
-	var archive bytes.Buffer
-	w := gzip.NewWriter(&archive)
-	w.ModTime = time.Now().Add(2 * time.Second)
-	_, _ = w.Write(r.read("app.log"))
-	w.Close()
+	next := stamped("next")
+	r.copy("app.log", "app.log.1")
+	write("ann\norder 2 paid by ")
 	r.truncate("app.log")
-	r.appendText("app.log.1.gz", archive.String())
-	r.must(os.Chtimes(r.path("app.log.1.gz"), flushed, flushed))
-	write(torn[45:] + buffered)
-	r.written = []string{"first", "torn", "buffered"}
+	write("bob\n" + next)
+	r.written = []string{"first", "order 1 paid by ", "bob", "next"}
 	p.storesEachLineOnce()
+}
+
+func TestTheEndOfABackupIsNotJoinedToTheStartOfItsTwin(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, "app.log")
+	write := r.writer("app.log", os.O_APPEND)
+	write(stamped("first") + "order 1 paid by ")
+	r.resting().s.tracker.close()
+	rotate := func(to string) { tick(); r.copy("app.log", to); r.truncate("app.log"); tick() }
+	rotate("app.log.2")
+	write("ann\n" + stamped("second") + "order 2 paid by ")
+	r.copy("app.log", "app.log.bak")
+	rotate("app.log.1")
+	write("bob\n" + stamped("last"))
+	p := r.start()
+	r.eventually("the last line is stored", func() bool {
+		p.rest()
+		r.sendOutbox()
+		return slices.Contains(r.store.Messages(), "last")
+	})
+	if got := r.store.Messages(); slices.Contains(got, "order 2 paid by ann") {
+		t.Errorf("stored %q", got)
+	}
 }
 
 func TestTheEndOfACopyIsNotJoinedToAnotherLine(t *testing.T) {
@@ -129,33 +114,37 @@ func TestTheEndOfACopyIsNotJoinedToAnotherLine(t *testing.T) {
 	}
 }
 
-func TestTheEndOfACopyIsSentOnceItsLogHasNoWriter(t *testing.T) {
-	r := newRig(t, "app.log")
-	r.appendText("app.log", "first\nlast words")
-	p := r.resting()
-	r.copy("app.log", "app.log.1")
-	r.truncate("app.log")
-	r.age("app.log", 2*writerPatience)
-	r.age("app.log.1", 0)
-	r.written = []string{"first", "last words"}
-	r.eventually("the last words are stored", func() bool {
-		p.rest()
-		r.sendOutbox()
-		return len(r.store.Messages()) >= len(r.written)
-	})
-	r.checkInAnyOrder()
+// Later rotations would delete a copy whose end waited for the silent writer.
+func TestTheEndOfACopyIsSentThoughItsLogHasAWriter(t *testing.T) {
+	for name, text := range map[string]string{"plain": "first\nlast words", "container": cri("stdout F first", "stdout P last words")} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, "app.log")
+			r.writer("app.log", os.O_APPEND)(text)
+			r.resting().s.tracker.close()
+			tick()
+			r.copy("app.log", "app.log.1")
+			r.truncate("app.log")
+			r.ship()
+			r.written = []string{"first", "last words"}
+			r.check()
+			if name == "plain" && !r.noticed("ends inside a line") {
+				t.Errorf("notices: %q", r.notices)
+			}
+		})
+	}
 }
 
 // A buffer that was lost between the copy and the truncation leaves the same files.
-func TestATornLineIsStoredWholeThoughNoLineHasATime(t *testing.T) {
-	known.Bug(t, "bug-ship-cannot-tell-some-torn-lines.md", func(t *testing.T) {
+func TestALineThatTruncationTearsIsStoredWhole(t *testing.T) {
+	known.Bug(t, "bug-ship-tears-line-at-truncation.md", func(t *testing.T) {
 		r := newRig(t, "app.log")
 		write := r.writer("app.log", os.O_APPEND)
-		write("first\norder 1 paid by ")
-		p := r.resting()
+		write(stamped("first") + "order 1 paid by ")
+		p, next := r.resting(), stamped("next")
 		r.copy("app.log", "app.log.1")
 		r.truncate("app.log")
-		write("ann\nnext\n")
+		write("ann\n" + next)
 		r.written = []string{"first", "order 1 paid by ann", "next"}
 		p.storesEachLineOnce()
 	})
@@ -195,6 +184,51 @@ func TestAnUnfinishedLineDoesNotHoldBackTheOtherStream(t *testing.T) {
 			p.storesEachLineOnce()
 		})
 	}
+}
+
+func TestAPipesUnfinishedLineHoldsBackOnlyAThousandOthers(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	reader, writer, err := os.Pipe()
+	r.must(err)
+	defer reader.Close()
+	r.config.Inputs, r.config.Stdin = []string{"-"}, reader
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer writer.Close()
+	running.Go(func() {
+		if _, err := Run(t.Context(), r.config); err != nil {
+			t.Error(err)
+		}
+	})
+	records := []string{"stdout P loading"}
+	for n := range 1100 {
+		records = append(records, fmt.Sprint("stderr F error ", n))
+	}
+	_, err = writer.WriteString(cri(records...))
+	r.must(err)
+	r.eventually("the errors are stored", func() bool { return len(r.store.Messages()) >= len(records) })
+}
+
+func TestACutLineGoesOnThoughItsDirectoryWasReplacedByACopy(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, "logs/app.log")
+	r.must(os.Mkdir(r.path("logs"), 0o700))
+	r.appendText("logs/app.log", cri("stdout F first"))
+	r.resting().s.tracker.close()
+	r.appendText("logs/app.log", cri("stdout P paid by "))
+	r.rename("logs/app.log", "logs/app.log.1")
+	tick()
+	r.appendText("logs/app.log", cri("stderr F error"))
+	tick()
+	r.copyLogs("next", true)
+	r.keepTime("logs/app.log.1", "next/app.log.1")
+	r.rename("logs", "old")
+	r.rename("next", "logs")
+	tick()
+	r.appendText("logs/app.log", cri("stdout F bob"))
+	r.written = []string{"first", "error", "paid by bob"}
+	r.start().storesEachLineOnce()
 }
 
 func TestACutLineGoesOnInTheNextGenerationThoughItsOwnWasCompressedLater(t *testing.T) {

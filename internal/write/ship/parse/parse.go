@@ -77,6 +77,8 @@ type Input struct {
 	// Modified is when the text was last written to, and Now the present.
 	Modified, Now time.Time
 	Carry         *Carry
+	// Piped says that the caller does not use OpenCutsLast, so an unfinished line holds back all that follows it.
+	Piped bool
 }
 
 // Parser holds settings and scratch space.

@@ -12,6 +12,8 @@ const (
 	// maxRegroupedLines bounds how far apart the cuts of one line may lie in one call's input.
 	// It is more than one read of a file holds, and OpenCutsLast closes the gap between reads.
 	maxRegroupedLines = 16 << 10
+	// maxPipedLines is that bound where the lines in between have to wait. At 16 KB each, it is twice the cuts of the longest line.
+	maxPipedLines = 1024
 	// maxOpenBytes bounds the unfinished lines that others may overtake, since the caller has to save them.
 	maxOpenBytes = 1 << 20
 )
@@ -52,9 +54,13 @@ func (p *Parser) regroup(start int) bool {
 	if len(p.stretches) > 0 && start < p.stretches[len(p.stretches)-1].end {
 		return true
 	}
+	limit := maxRegroupedLines
+	if p.in.Piped {
+		limit = maxPipedLines
+	}
 	var cuts []cut
 	open := map[string]int{} // the group that each stream has left unfinished
-	for at := start; len(cuts) == 0 || len(open) > 0 && len(cuts) < maxRegroupedLines; {
+	for at := start; len(cuts) == 0 || len(open) > 0 && len(cuts) < limit; {
 		raw, end, ok := p.physical(at)
 		if !ok && p.mayWait(start) {
 			return false

@@ -33,6 +33,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Two recoveries of control from one old map can give two nodes one ID](bug-second-recovery-reuses-an-id.md)
 - [On one shard, a second restore leaves a resent request its first arrival, so its lines go early](bug-second-restore-keeps-first-arrival.md)
 - [A new writer's text after an unfinished packed stream adds garbled lines](bug-ship-garbles-text-after-unfinished-stream.md)
+- [`ship` stores a line as two at every `copytruncate` of a buffered log](bug-ship-tears-line-at-truncation.md)
 - [A gateway that is short of processors or network passes its deadline](bug-starved-gateway-is-late.md)
 - [Beside a sender whose clock is ahead, a tail leaves out lines that are on time, with a gap](bug-tail-skips-beside-wrong-clock.md)
 - [Two restores that run at once store a batch on two shards](bug-two-restores-at-once.md)
@@ -54,7 +55,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A request with no key is stored twice if its reply is lost](bug-retry-after-a-lost-reply.md)
 - [Two disks that go back unseen give a complete answer without saved lines](bug-rollback-without-witness.md)
 - [`ship` repeats a copy that leaves the same files as new lines would](bug-ship-cannot-tell-some-copies.md)
-- [`ship` stores some lines that `copytruncate` tears as two](bug-ship-cannot-tell-some-torn-lines.md)
 - [A named pipe that is kept open can change its writer while `ship` is down](bug-ship-joins-writers-of-kept-pipe.md)
 - [`ship` loses a crash loop's lines under `copytruncate`](bug-ship-loses-refilled-crash-loop.md)
 - [`ship` loses some files that it never saw, if their directory is renamed](bug-ship-loses-unseen-directory.md)
@@ -303,6 +303,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship --follow` repeats a UTF-16 log that is copied and truncated](bug-ship-copied-utf16-log.md)
 - [`ship` cuts the datagrams of a socket on standard input](bug-ship-cuts-datagrams.md)
 - [`ship` stores a line that is still being written as two](bug-ship-cuts-line-being-written.md)
+- [`ship` stores a container's cut line as two if its directory is replaced by a copy](bug-ship-cuts-line-in-copied-directory.md)
 - [`ship` loses or repeats rotated lines if the log's name has a date or a number, or is a link](bug-ship-dated-or-numbered-names.md)
 - [After a restart, `ship` dates a line that has no time by the last line, however old](bug-ship-dates-lines-before-restart.md)
 - [After `kill -9`, a piped line with no time takes the dead run's last time](bug-ship-dates-piped-line-before-kill.md)
@@ -313,10 +314,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` garbles one line in each read of ISO-2022-JP](bug-ship-garbles-shifting-encodings.md)
 - [`ship` reads a zone such as CST as the machine's own, and says nothing](bug-ship-guesses-zone-in-silence.md)
 - [A dead mount beside a log's directory hangs `ship`](bug-ship-hangs-beside-dead-mount.md)
+- [A piped container's unfinished line holds back 16,384 records](bug-ship-holds-more-of-a-pipe.md)
 - [A container's unfinished stdout line keeps `ship` from sending its stderr lines](bug-ship-holds-stderr-behind-unfinished-stdout.md)
 - [`ship` reads the files of a tar archive as one text](bug-ship-joins-archived-files.md)
 - [After `kill -9`, `ship` joins a named pipe's new writer to the old one's text](bug-ship-joins-new-writer-to-spool.md)
 - [`ship` joins php-fpm's access lines, and log4j's default layout, to the event before them](bug-ship-joins-other-loggers-lines.md)
+- [`ship` joins parts of two lines after `copytruncate`](bug-ship-joins-parts-of-two-lines.md)
 - [`ship` repeats a log that is copied and truncated after it has had another name](bug-ship-log-with-a-second-name.md)
 - [`ship` loses generations of a compressed log that rotates during the upgrade from 0.1.0](bug-ship-loses-archive-generations-at-upgrade.md)
 - [`ship` can lose a generation of a crash loop that is compressed twice in quick succession](bug-ship-loses-compressed-crash-loop.md)
@@ -330,6 +333,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` loses what a program writes to its log in a renamed directory](bug-ship-loses-renamed-directory.md)
 - [`ship` loses lines of a log that is written compressed, when it rotates](bug-ship-loses-rotated-live-archive.md)
 - [`ship` loses lines if a log is rotated and its directory renamed before it looks](bug-ship-loses-rotation-in-renamed-directory.md)
+- [`ship` loses a copy's last line, which waits until rotation deletes it](bug-ship-loses-waiting-last-line.md)
 - [`ship` sends `app.log.9` before `app.log.10`](bug-ship-misorders-generations.md)
 - [`ship` stores a bzip2 file of a level below 9 as if it were text](bug-ship-misreads-bzip2.md)
 - [Without `--state`, a restarted `ship` may miss its own spool](bug-ship-misses-own-spool.md)
@@ -343,6 +347,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` never reads what is written into a preallocated log](bug-ship-passes-zeros-ahead-of-writer.md)
 - [`ship` repeats a log that rotation appends to one archive](bug-ship-repeats-appended-archive.md)
 - [`ship` repeats generations that rotation shifts by copying](bug-ship-repeats-chain-of-copies.md)
+- [`ship` repeats a log whose renamed directory is compressed](bug-ship-repeats-compressed-old-directory.md)
 - [`ship` repeats the archives of a directory that is replaced by `cp -r`](bug-ship-repeats-copied-archives.md)
 - [`ship` repeats three kinds of copy that it used to skip](bug-ship-repeats-copies-after-twin-fixes.md)
 - [`ship` repeats a log whose directory is copied and replaced within one tick of the clock](bug-ship-repeats-directory-swapped-at-once.md)
@@ -375,7 +380,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` stores a record in the future if it mentions a later date](bug-ship-takes-later-date.md)
 - [`ship` skips a numbered log that is rewritten with its neighbour's text](bug-ship-takes-numbered-twin-for-copy.md)
 - [`ship` tears the last line off its event if a file has no last newline](bug-ship-tears-last-line-off-its-event.md)
-- [`ship` stores a line as two at every `copytruncate` of a buffered log](bug-ship-tears-line-at-truncation.md)
 - [`kill -9` of `ship` tears a line of a large named pipe that has a backlog](bug-ship-tears-line-of-full-named-pipe.md)
 - [`ship` misses the records in the first MiB of a long indented list](bug-ship-tears-long-indented-list.md)
 - [`ship` repeats a generation that rotation passes through a `.tmp` name](bug-ship-temporary-names.md)

@@ -180,6 +180,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`[Error 1234] TRACE /x`, and `severity=critical` in a sentence, give a wrong level](bug-level-from-a-message-word.md)
 - [Lines whose times cannot be read keep a banner's time, with no notice](bug-lines-keep-a-banners-time.md)
 - [Listing field names held a worker, and could not be cancelled](bug-listing-names-cannot-stop.md)
+- [Under "Live", the chart and the fields go by one machine's clock](bug-live-chart-goes-by-the-date-header.md)
 - [`| logfmt` runs a value on past a newline](bug-logfmt-stage-runs-past-newline.md)
 - [A restart of a shard's only member strands it, though it holds every line](bug-lone-survivor-restarts.md)
 - [A step of over 146 years puts lines in the wrong bucket](bug-long-step-wrong-bucket.md)
@@ -223,6 +224,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The page and the terminal show totals and states that are not true](bug-page-and-terminal-mislead.md)
 - [The page's filters fail on a field named `_exists_` or `_missing_`](bug-page-cannot-filter-foreign-names.md)
 - [A clicked filter gives "Complete, 0 lines"](bug-page-filter-changes-query.md)
+- [The page says "Complete" over other minutes, after the gateway refused the range](bug-page-fixes-a-range-by-its-own-clock.md)
 - [An export, or a long line, hangs the page](bug-page-hangs.md)
 - [The page finds no lines for a field that a stage made](bug-page-ignores-stage-fields.md)
 - [The page keeps "Complete" over the last query's lines under a new `stats` query](bug-page-keeps-verdict-for-stats.md)
@@ -448,3 +450,4 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A record's message is not read when the record itself comes as text](bug-wrapped-message-is-not-read.md)
 - [One wrong clock at `accept-loss` ends the doubt with no acknowledgement](bug-wrong-clock-ends-a-doubt.md)
 - [Words after escapes, Hangul, accents, numbers and arrays match wrongly](bug-wrong-matches.md)
+- [After a click on the time zone, statistics keep the other zone's times](bug-zone-button-leaves-old-times.md)

@@ -94,9 +94,9 @@ export function spellBound(bound) {
 /**
  * The range in milliseconds, by the gateway's clock as near as it is known.
  * @param {Range} range
+ * @param {number} [now]
  */
-export function resolve({ from, to }) {
-  const now = gatewayNow();
+export function resolve({ from, to }, now = gatewayNow()) {
   const [start, end] = [from, to || '0s'].map((bound) => (parseDuration(bound) >= 0 ? now - parseDuration(bound) : Date.parse(bound)));
   return { start, end };
 }

@@ -27,6 +27,8 @@ export class PatternsView {
   status = { verdict: badge('', 'Searching') };
   #values = new StandingOut();
   #request = new Latest();
+  /** Draws again what has times in it. */
+  redraw = () => {};
 
   /** @param {() => void} onChange */
   constructor(onChange) {
@@ -35,6 +37,7 @@ export class PatternsView {
 
   reset() {
     this.#request.cancel();
+    this.redraw = () => {};
     this.status = { verdict: badge('', 'Searching') };
     fill(this.element);
   }
@@ -57,12 +60,10 @@ export class PatternsView {
       const reply = await ask('patterns', { q, ...range, compare: `${length}ms`, step: `${niceStep(length / trendSteps)}ms`, limit: maxPatterns, timeout }, signal);
       this.status = statusOf(reply, retry);
       if (reply.summary.status === 'busy') return;
-      if (state.show === 'changes') {
-        fill(this.element, changesIn(reply, earlier), this.#values.element);
-        this.#values.load({ q, timeout }, range, earlier, fieldNames(), signal);
-      } else {
-        fill(this.element, allOf(reply, earlier));
-      }
+      const changes = state.show === 'changes';
+      this.redraw = () => fill(this.element, changes ? [changesIn(reply, earlier), this.#values.element] : allOf(reply, earlier));
+      this.redraw();
+      if (changes) this.#values.load({ q, timeout }, range, earlier, fieldNames(), signal);
     } catch (error) {
       if (!signal.aborted) this.status = { verdict: badge('bad', 'Failed'), banner: banner('bad', [messageOf(error)], retry) };
     } finally {

@@ -31,3 +31,10 @@ export function withoutLinesInFlight({ from, to }, newest) {
   if (Number.isNaN(settled)) return { from, to };
   return { from, to: newest && Date.parse(newest) >= settled ? justAfter(newest) : between(start, settled).to };
 }
+
+/**
+ * The range that an answer has fixed, if the cluster's time stands behind it. With no shard answering, it may be one machine's.
+ * @param {import('../lib/types.js').Summary | null | undefined} summary
+ * @returns {import('../lib/time.js').Range | undefined}
+ */
+export const fixedRange = (summary) => (summary?.from && summary.to && summary.answered.length > 0 ? { from: summary.from, to: summary.to } : undefined);

@@ -45,6 +45,8 @@ function stepMS() {
 export class StatsTable {
   element = h('div', 'stats');
   #request = new Latest();
+  /** Draws the answer again, if there is one. */
+  redraw = () => {};
   #views = segments('Show', [['', 'Totals'], ['auto', 'Over time']], (step) => go({ step }));
 
   /** @param {(message: string, position: number) => void} onMistake */
@@ -54,16 +56,20 @@ export class StatsTable {
 
   stop() {
     this.#request.cancel();
+    this.redraw = () => {};
     fill(this.element);
   }
 
   async load() {
+    this.stop();
     const signal = this.#request.next();
     const q = state.q.trim(), step = stepMS();
     this.#views.mark(step ? 'auto' : '');
     fill(this.element, h('div', 'stats-status', this.#views.element, badge('', 'Searching')));
     try {
-      this.#show(await ask('stats', { q, ...rangeParams(state), step: step ? `${step}ms` : '', timeout: countTimeout(false) }, signal), step);
+      const statistics = await ask('stats', { q, ...rangeParams(state), step: step ? `${step}ms` : '', timeout: countTimeout(false) }, signal);
+      this.redraw = () => this.#show(statistics, step);
+      this.redraw();
       addToHistory(q);
     } catch (error) {
       if (signal.aborted) return;

@@ -6,6 +6,7 @@ import { h } from '../lib/dom.js';
 import { counted, grouped } from '../lib/format.js';
 import { between, rangeParams, resolve, stamp } from '../lib/time.js';
 import { button } from '../lib/widgets.js';
+import { fixedRange } from './range.js';
 import { badge, banner, missingList } from './verdict.js';
 
 /** @import {LineList} from '../lines/list.js' */
@@ -49,6 +50,8 @@ export class Tail {
   #seeded = false;
   /** @type {Summary | null} */
   #backlogSummary = null;
+  /** How far the cluster's time is ahead of this browser's, by the backlog's range. It is NaN while that is not known. */
+  #ahead = NaN;
   #onSeeded = () => {};
   /** The backlog's IDs, which the tail may bring again. */
   #backlog = new Set();
@@ -90,6 +93,7 @@ export class Tail {
 
   /** @returns {Promise<void>} resolves once the backlog is shown, or cannot be */
   start() {
+    this.#ahead = NaN;
     this.#advance();
     this.#backlogSummary = null;
     this.#q = state.q.trim() || '*';
@@ -106,8 +110,8 @@ export class Tail {
   }
 
   #advance() {
-    const { start, end } = resolve({ from: state.from, to: '' });
-    this.range = Number.isNaN(start) ? { from: state.from, to: '' } : between(start, end);
+    const { start, end } = resolve({ from: state.from, to: '' }, Date.now() + this.#ahead);
+    this.range = Number.isNaN(start + end) ? { from: state.from, to: '' } : between(start, end);
   }
 
   stop() {
@@ -153,11 +157,13 @@ export class Tail {
 
   /** @param {AbortSignal} signal */
   async #seed(signal) {
+    const asked = Date.now();
     const { lines, summary } = await collect('search', { q: this.#q, ...rangeParams(state), newest: backlogLines, order: 'desc' }, signal);
     if (summary.status === 'busy') throw new Error('The cluster is busy.');
     const shown = new Set(this.list.lines.map((line) => line.id));
     const backlog = lines.filter((line) => !shown.has(line.id));
     this.#backlogSummary = summary;
+    this.#ahead = state.to === '' ? Date.parse(fixedRange(summary)?.to ?? '') - asked : NaN;
     this.#backlog = new Set(backlog.map((line) => line.id));
     this.list.append(backlog);
     this.#unsettled = this.list.lines.length;

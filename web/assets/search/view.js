@@ -16,7 +16,7 @@ import { FieldsPanel } from './fields.js';
 import { Histogram } from './histogram.js';
 import { PatternsView } from './patterns.js';
 import { QueryBox } from './querybox.js';
-import { withoutLinesInFlight } from './range.js';
+import { fixedRange, withoutLinesInFlight } from './range.js';
 import { Results } from './results.js';
 import { hasStats, StatsTable } from './stats.js';
 import { Tail } from './tail.js';
@@ -69,7 +69,7 @@ export class SearchView {
   #awaitsParser = false;
   /** Whether the search has fixed its range and listed the fields, which the patterns wait for. */
   #settled = false;
-  /** The range when the search began, until its summary gives the gateway's own. */
+  /** The range when the search began, until its summary gives the gateway's own. If none does, it is the relative one. */
   #begun = { from: state.from, to: state.to };
 
   element = h('div', 'search',
@@ -106,6 +106,8 @@ export class SearchView {
     this.fields.redraw();
     this.#detail.redraw();
     this.#histogram.chart.redraw();
+    this.#table.redraw();
+    this.#patterns.redraw();
   }
 
   /**
@@ -114,7 +116,7 @@ export class SearchView {
    */
   searchedRange() {
     const { first } = this.results;
-    const range = state.live ? this.tail.range : first?.from && first.to ? { from: first.from, to: first.to } : this.#begun;
+    const range = state.live ? this.tail.range : fixedRange(first) ?? this.#begun;
     // An end that the reader chose stays, and so does one near which the list may lack lines.
     const lines = this.list.element.matches('.stale') ? [] : this.list.lines;
     const knowsNewest = state.live ? !this.tail.incomplete : first ? first.status === 'complete' && (state.first !== 'oldest' || !first.next) : state.first !== 'oldest' && lines.length > 0;
@@ -227,6 +229,7 @@ export class SearchView {
     const sound = this.#parse(signal);
     await (state.live ? Promise.race([answered, pause(liveChartMS, signal)]) : answered);
     if (signal.aborted) return;
+    this.#begun = { from: state.from, to: state.to }; // No complete answer may rest on the page's own idea of the time.
     const shardsMissing = state.live ? this.tail.shardsMissing : lacksShards(this.results.first);
     const range = this.searchedRange();
     const got = await this.#takeOverview(step, range, shardsMissing);

@@ -13,6 +13,7 @@ So did `0    [main] ERROR a.B - two` after a line of another layout.
 with 10,718 events, and differ only on the two that showed the bug.
 
 **What failed.** The first fix started an event at a log4j line, and let nothing continue it, so an error lost its exception. An independent tester found that.
+The second let any plain line continue it, and another tester showed that it swallowed log4j lines whose thread has a bracket in its name. Now only a stack trace does.
 
 **Cost.** None known.
 

@@ -33,7 +33,7 @@ func init() {
 		plant("a fence lets a stale gateway write", "replication/replica/fence.go",
 			"keyed && m.GrowthStep < r.config.Fence.Step", "false"),
 		plant("a growth moves the homes of old timestamps", "model/shardmap/growth.go",
-			"kept := minTime < g.From || ", "kept := "),
+			"return minTime < g.From || ", "return "),
 		plant("a growth moves the homes of batches dated ahead", "model/shardmap/growth.go",
 			"g.Step, g.Kept = openStep, kept", "g.Step = openStep"),
 		plant("gateways write past a fence", "model/shardmap/growth.go",

@@ -108,7 +108,7 @@ func (e *event) takes(next *entry, blanks int) bool {
 		return true
 	}
 	e.loose++
-	return !starts && (head.start != text.Unmarked || isOtherHead(head)) && e.loose <= maxLooseLines && !startsGoTrace(next.written)
+	return !starts && head.start != text.Unmarked && e.loose <= maxLooseLines && !startsGoTrace(next.written)
 }
 
 // startsAnother reports whether a line starts an event. A time in a later

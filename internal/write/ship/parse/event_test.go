@@ -40,7 +40,8 @@ func TestAnotherLoggersLineStartsAnEvent(t *testing.T) {
 		`::1 - ann 05/Jan/2027:09:31:00 +0000 "GET /index.php" 200`)
 	expectEvents(t, "[main] INFO a.B - one", "0    [main] ERROR a.B  - two",
 		at+" INFO three", "123456 [pool-1 thread 2] WARN a.B  - four")
-	expectEvents(t, at+" INFO one", "12 [main] ERROR a.B - two\njava.io.IOException: no\n\tat a.B.c(B.java:1)", "13 [main] WARN a.B - three\nDetail: none")
+	expectEvents(t, at+" INFO one", "12 [main] ERROR a.B - two\njava.io.IOException: no\n\tat a.B.c(B.java:1)", "13 [main] WARN a.B - three",
+		"14 [[ACTIVE] Thread: '0'] ERROR a.B - four")
 	expectEvents(t, at+" ERROR no\n3 [rows] failed\n10.0.0.1 - down\nlast seen - 05/Jan/2027:09:30:00 +0000\n  0 [main] ERROR quoted")
 }
 

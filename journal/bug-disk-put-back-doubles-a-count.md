@@ -22,9 +22,12 @@ A replica that has missed a loss also tells control so, which marks the shard as
 
 **Cost.** None unless a loss was accepted and shards were added afterwards, and none once the retention has passed that loss. Until then, the first count to meet a segment reads its batches' headers, and a node takes up to 7 MB to remember the outcome.
 On 4 million lines in 40,000 batches, the first count after a restart took 25, 71 and 26 ms, against 10, 14 and 17 ms. Over 300 counts, each took 1.0, 1.6 and 2.1 ms of the nodes' processors, against 2.1, 1.2 and 1.6 ms.
-Those are three alternate runs on a shared machine. Once such a disk is back, the cost is that of strays.
+Those are three alternate runs on a shared machine. On a quiet one, with half as many, a count took 1.00, 0.80 and 0.76 ms against 0.94, 1.03 and 0.81, and the first about 8 ms against 4 to 5.
+Once such a disk is back, the cost is that of strays.
 
 A count has one more field. A node of an earlier build skips it, and counts as before until control has set the mark. It is not refused, since that would make counts partial during an upgrade with no disk back.
+
+**Left.** [Unkeyed lines that were also restored](bug-restore-and-disk-double-a-count.md) are still counted twice.
 
 **Test.** `TestADiskThatIsPutBackDoublesNoCount` and `TestADiskThatIsPutBackDoublesNoCountBeforeControlHearsOfIt` in `internal/server/node`, on real processes. `TestLostBatchesThatComeBackBetweenCountsAreCountedOnce` in `internal/read/search`.
 `TestOnlyALossBeforeAGrowthMakesCountsLookForUnsurveyedBatches` and `TestOnlyABatchThatIsDatedAcrossAGrowthPassesForUnsurveyed` in `internal/model/shardmap` show what the rule leaves alone.

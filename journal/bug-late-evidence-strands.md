@@ -13,6 +13,9 @@ been out of reach shows its marks. The shard is missing until `accept-loss`.
 **What narrows it.** Any four restarts used to push out the proof that mattered. A replica now drops first the proofs that a later one stands for, so
 plain restarts push out none. It takes four or more rebuilds of a peer, each followed by a restart, or the loss of the disk that has the record.
 
+**What failed.** Keeping every proof was built, and the test passed. But each rebuild of a peer that a restart follows then adds to the record for good.
+After 101 of them, two replicas' records had 14.5 and 27.3 kB, against 1.7 and 2.0 kB, so it was dropped. A higher bound was not tried.
+
 **What a fix needs.** Keeping every proof's record, and handing it on, which [grows without bound](remembered-proofs.md#left). Finding the batch that a
 gateway's mark names is not enough, since an earlier one may be gone.
 

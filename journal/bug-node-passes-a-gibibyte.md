@@ -51,4 +51,6 @@ Each commit ran `GOMAXPROCS=8 go run ./tools/bench --targets protocols --shape p
 
 An independent tester ran `overload-ingest-gateways` in three pairs on a busy machine. It served 35, 103 and 113% of capacity before the piles went, and 34, 85 and 103% after.
 
+In three alternating runs of ingest by every protocol on a 32-core AMD EPYC, with the other fixes up to 4fb3eae, the machine used 84.3, 81.4 and 91.0 CPU-seconds, against 87.6, 81.2 and 84.2 at 1df2c7c. Those lines were not wide.
+
 **Test.** `TestMovingFieldsDoesNotCopyTheRareColumnToTheHeap` in `internal/storage/segment`, `TestAFloodOfWritesKeepsFewTablesInMemory` in `internal/storage/store`, and the `overload-*` scenes.

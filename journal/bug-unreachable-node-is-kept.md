@@ -16,6 +16,9 @@ A second fix dropped a node that both fellows had missed for `--replace-after`, 
 - When two replicas could not open connections, control dropped the healthy third. Searches were then partial, where all 173 had been complete without the fix.
 - A cut of 40 s emptied a zone of two nodes for a day. Losing another zone then left half of the shards missing.
 
+A third fix waited 15 minutes, and asked that the two who stay hear each other, and that the node's own zone have a spare which a peer hears. In the planner's tests it replaced the node, and neither of those faults showed.
+But a new controller moved three healthy replicas back onto the unreachable node, so it was dropped. It was not run on real processes.
+
 **What a fix needs.** The two that stay must be shown to hear each other, and the spread over zones must come before avoiding the node.
 The mark must also outlive a controller. A node with no replica has no peer to miss it, so a new controller would move replicas back to it, and those copies would hang.
 

@@ -29,6 +29,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A diverted request with old or future times goes early, if it is resent both before and after the retention](bug-resend-after-diversion-goes-early.md)
 - [On one or two shards, a resend waits for a lagging horizon](bug-resends-use-up-a-small-cluster.md)
 - [A restart just after another node has died leaves their shards missing](bug-restart-beside-dead-peer.md)
+- [A lost disk that is put back after added shards and a restore doubles unkeyed lines in counts](bug-restore-and-disk-double-a-count.md)
 - [Lines that are restored while senders write stay for up to twice the retention](bug-restored-lines-outlive-retention.md)
 - [Two recoveries of control from one old map can give two nodes one ID](bug-second-recovery-reuses-an-id.md)
 - [On one shard, a second restore leaves a resent request its first arrival, so its lines go early](bug-second-restore-keeps-first-arrival.md)

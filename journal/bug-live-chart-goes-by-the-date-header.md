@@ -10,6 +10,8 @@ State: fixed
 
 **Fix.** A live range follows the time at which its backlog's range ended, which the cluster has checked. Until that is known it stays relative.
 
+**What failed.** The first fix kept that time as an offset from the browser's clock, so a step of that clock moved the range for good. An independent tester found that. After a step the range is relative again.
+
 **Cost.** None known. A time that is typed, such as `10:00`, still takes its day from that header.
 
-**Test.** `TestALiveRangeFollowsTheClustersTime` in `web`.
+**Test.** `TestALiveRangeFollowsTheClustersTime` and `TestALiveRangeOutlastsAStepOfTheBrowsersClock` in `web`.

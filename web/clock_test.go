@@ -64,6 +64,21 @@ func TestALiveRangeFollowsTheClustersTime(t *testing.T) {
 	}
 }
 
+func TestALiveRangeOutlastsAStepOfTheBrowsersClock(t *testing.T) {
+	s := newScript(t)
+	s.reply("tail", `{"checkpoint":{"cursor":"c"}}`, summary(complete))
+	s.reply("search", lineAt(1, "a"), summary(complete+`,"from":"2020-07-05T10:00:00Z","to":"2020-07-05T10:30:00Z"`))
+	b := openBrowser(t, s.url+"/?live=1")
+	b.expect(".rows .row", "line 1")
+	evaluate[bool](b, `((now) => { Date.now = () => now() + 86_400_000; return true; })(Date.now)`)
+	for range 5 { // The first few may be from before the step.
+		if from, _ := s.rangeOf(t, "count")(); from == "30m" {
+			return
+		}
+	}
+	t.Error("the chart still goes by the browser's clock")
+}
+
 func TestTheZoneButtonRedrawsStatistics(t *testing.T) {
 	s := newScript(t)
 	s.reply("parse", `{"stats":true,"terms":[]}`)

@@ -22,6 +22,10 @@ const briefLagMS = 1000;
 /** A hidden tab that shares connections reads for so long, and then rests. */
 const turnMS = 1000, restMS = 9000;
 
+/** It changes when the browser's clock steps, and a step of over maxStepMS outdates what is known of the cluster's time. */
+const clockOffset = () => Date.now() - performance.now();
+const maxStepMS = 2000;
+
 /** Over plain HTTP a browser has six connections to the gateway for all its tabs, so a hidden tab must not keep one. */
 const sharesConnections = () => document.hidden && location.protocol === 'http:';
 
@@ -52,6 +56,8 @@ export class Tail {
   #backlogSummary = null;
   /** How far the cluster's time is ahead of this browser's, by the backlog's range. It is NaN while that is not known. */
   #ahead = NaN;
+  /** The browser's clockOffset then. */
+  #offset = 0;
   #onSeeded = () => {};
   /** The backlog's IDs, which the tail may bring again. */
   #backlog = new Set();
@@ -110,6 +116,7 @@ export class Tail {
   }
 
   #advance() {
+    if (Math.abs(clockOffset() - this.#offset) > maxStepMS) this.#ahead = NaN;
     const { start, end } = resolve({ from: state.from, to: '' }, Date.now() + this.#ahead);
     this.range = Number.isNaN(start + end) ? { from: state.from, to: '' } : between(start, end);
   }
@@ -158,6 +165,7 @@ export class Tail {
   /** @param {AbortSignal} signal */
   async #seed(signal) {
     const asked = Date.now();
+    this.#offset = clockOffset();
     const { lines, summary } = await collect('search', { q: this.#q, ...rangeParams(state), newest: backlogLines, order: 'desc' }, signal);
     if (summary.status === 'busy') throw new Error('The cluster is busy.');
     const shown = new Set(this.list.lines.map((line) => line.id));

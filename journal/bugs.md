@@ -451,4 +451,5 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A record's message is not read when the record itself comes as text](bug-wrapped-message-is-not-read.md)
 - [One wrong clock at `accept-loss` ends the doubt with no acknowledgement](bug-wrong-clock-ends-a-doubt.md)
 - [Words after escapes, Hangul, accents, numbers and arrays match wrongly](bug-wrong-matches.md)
+- [The test of a yield fails when one thread loses its processor](bug-yield-test-counts-one-stall.md)
 - [After a click on the time zone, statistics keep the other zone's times](bug-zone-button-leaves-old-times.md)

@@ -3,6 +3,7 @@ package gosched
 import (
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -26,17 +27,19 @@ func TestYieldLetsAReaderOfTheNetworkRun(t *testing.T) {
 		}
 	}()
 	const writes = 200
-	yields := 0
+	yields := make([]int, writes)
 	for written := int32(1); written <= writes; written++ {
 		if _, err := out.Write([]byte{0}); err != nil {
 			t.Fatal(err)
 		}
-		for ; read.Load() < written; yields++ {
+		for ; read.Load() < written; yields[written-1]++ {
 			Yield()
 		}
 	}
-	if yields > 5*writes { // Without a poll, each write would take thousands.
-		t.Errorf("%d writes took %d yields to be read", writes, yields)
+	// Another thread of the runtime may take a write's event, and then lose its processor for any number of yields.
+	slices.Sort(yields)
+	if usual := yields[writes-writes/20-1]; usual > 5 { // Without a poll, each write would take thousands.
+		t.Errorf("the slowest writes took %v yields to be read", yields[writes-writes/10:])
 	}
 }
 

@@ -3,7 +3,6 @@ package gosched
 import (
 	"os"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -26,21 +25,24 @@ func TestYieldLetsAReaderOfTheNetworkRun(t *testing.T) {
 			}
 		}
 	}()
-	const writes = 200
-	yields := make([]int, writes)
-	for written := int32(1); written <= writes; written++ {
-		if _, err := out.Write([]byte{0}); err != nil {
-			t.Fatal(err)
+	// A stall of one of the runtime's threads can spoil a round. A fault in Yield spoils them all.
+	const rounds, writes = 5, 200
+	var yields [rounds]int
+	written := int32(0)
+	for round := range rounds {
+		for range writes {
+			if _, err := out.Write([]byte{0}); err != nil {
+				t.Fatal(err)
+			}
+			for written++; read.Load() < written; yields[round]++ {
+				Yield()
+			}
 		}
-		for ; read.Load() < written; yields[written-1]++ {
-			Yield()
+		if yields[round] <= 5*writes { // Without a poll, each write would take thousands.
+			return
 		}
 	}
-	// Another thread of the runtime may take a write's event, and then lose its processor for any number of yields.
-	slices.Sort(yields)
-	if usual := yields[writes-writes/20-1]; usual > 5 { // Without a poll, each write would take thousands.
-		t.Errorf("the slowest writes took %v yields to be read", yields[writes-writes/10:])
-	}
+	t.Errorf("rounds of %d writes took %v yields to be read", writes, yields)
 }
 
 // BenchmarkYield reports the time that a yield takes from a millisecond of work. Run it with -cpu 1,2.

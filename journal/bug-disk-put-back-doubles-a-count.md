@@ -27,7 +27,7 @@ Once such a disk is back, the cost is that of strays.
 
 A count has one more field. A node of an earlier build skips it, and counts as before until control has set the mark. It is not refused, since that would make counts partial during an upgrade with no disk back.
 
-**Left.** [Unkeyed lines that were also restored](bug-restore-and-disk-double-a-count.md) are still counted twice.
+[Unkeyed lines that were also restored](bug-restore-and-disk-double-a-count.md) needed a fix of their own.
 
 **Test.** `TestADiskThatIsPutBackDoublesNoCount` and `TestADiskThatIsPutBackDoublesNoCountBeforeControlHearsOfIt` in `internal/server/node`, on real processes. `TestLostBatchesThatComeBackBetweenCountsAreCountedOnce` in `internal/read/search`.
 `TestOnlyALossBeforeAGrowthMakesCountsLookForUnsurveyedBatches` and `TestOnlyABatchThatIsDatedAcrossAGrowthPassesForUnsurveyed` in `internal/model/shardmap` show what the rule leaves alone.

@@ -1,13 +1,18 @@
 # A lost disk that is put back after added shards and a restore doubles unkeyed lines in counts
 
-State: open
+State: fixed
 
 **Found by** an independent tester of [the fix for keyed lines](bug-disk-put-back-doubles-a-count.md). Commit 1df2c7c has it too.
 
 **How it showed.** Unkeyed lines are dated an hour ahead, and backed up. A loss is accepted, shards are added, the backup is restored, and the lost disk is put back. A search has 600 lines, and a complete count 850, for good.
 
-**Cause.** A restore sends a batch of those times to the home that its ID gives. A count corrects the returning copy only if its stored home is one that the ID could give, and an unkeyed batch may lie on any old shard.
+**Cause.** A restore sent a batch of those times to the home that its ID gives. A count corrects the returning copy only if its stored home is one that the ID could give, and an unkeyed batch may lie on any old shard.
 
-**Left to try.** Give every batch that the survey cannot have seen the home of its ID, whatever its stored one. A diverted batch's two copies must then still agree, though their arrivals differ. No fix has been built.
+**Fix.** The restore asks what the count asks. A batch whose home its ID could not give has no key, so no retry will look for it, and it goes back to the shard where it was. The returning copy is then the same one.
 
-**Test.** `TestADiskThatIsPutBackAfterARestoreDoublesNoCount` in `internal/server/node`.
+**What was weighed.** Counts could give every batch that the survey cannot have seen the home of its ID. But the two copies of a diverted batch may differ in their arrivals, or lie on nodes of two releases.
+They would then disagree on their home, and a count could drop both.
+
+**Cost.** None. Batches that an earlier release's restore has moved stay where they are, so their lost disk still doubles them. [Another cluster's backup](bug-successor-and-disk-double-a-count.md) does not say where a batch was.
+
+**Test.** `TestADiskThatIsPutBackAfterARestoreDoublesNoCount` in `internal/server/node`, on real processes, and `TestARestoredBatchAndItsLostCopyAgreeOnTheirHomeAfterGrowths` in `internal/cluster/backup`.

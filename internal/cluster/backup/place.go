@@ -36,8 +36,8 @@ var errGrowing = errors.New("the cluster is adding shards")
 //
 // In its own cluster, a batch goes back to where it was, since it may still be there. In any
 // other it goes where a keyed retry would, whichever backup and shard it comes from. So it
-// does in its own, if a later growth found it gone, and gave its times to the new shards, or
-// if the cluster has gone back to before a growth.
+// does in its own, if it may be keyed, and a later growth found it gone, and gave its times
+// to the new shards, or if the cluster has gone back to before a growth.
 func WriteFor(m *shardmap.Map, origin Origin, shard line.ShardID, b *line.Batch, now int64) (*msg.Write, error) {
 	homes, decided := m.HomesFor(b.MinTime)
 	if !decided {
@@ -45,7 +45,7 @@ func WriteFor(m *shardmap.Map, origin Origin, shard line.ShardID, b *line.Batch,
 	}
 	write := &msg.Write{Shard: shard, Batch: *b, Horizon: m.Horizon, GrowthStep: m.GrowthStep()}
 	write.Batch.Arrival = m.Unexpired(b.Arrival, now)
-	if origin.Cluster != m.Cluster || homes > origin.Shards || origin.hasLostGrowth(m) {
+	if origin.Cluster != m.Cluster || homes > origin.Shards && m.MayBeKeyed(b) || origin.hasLostGrowth(m) {
 		write.Shard = shardmap.Home(b.ID, homes)
 		write.Batch.Home, write.Batch.Diverted = write.Shard, false
 	}

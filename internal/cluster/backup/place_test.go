@@ -34,3 +34,30 @@ func TestABackupFitsItsOwnClusterThatHasMadeAGrowthAgain(t *testing.T) {
 		}
 	}
 }
+
+// A lost disk may bring back the batch as it was.
+func TestARestoredBatchAndItsLostCopyAgreeOnTheirHomeAfterGrowths(t *testing.T) {
+	m := &shardmap.Map{Cluster: "ours", Shards: make([]shardmap.Shard, 3)}
+	for range 2 {
+		m.BeginGrowth(make([]shardmap.Shard, 2))
+		m.SearchNewShards()
+		m.FenceOldShards(100)
+		m.OpenNewShards(nil)
+	}
+	for n := range 360 {
+		shard, home := line.ShardID(n%3), line.ShardID(n/3%3)
+		lost := line.Batch{BatchRef: line.BatchRef{ID: line.BatchID{byte(n / 9)}, MinTime: 200}, Arrival: 10, Home: home, Diverted: home != shard}
+		write, err := WriteFor(m, Origin{Cluster: "ours", Shards: 3}, shard, &lost, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if home == shardmap.Home(lost.ID, 3) && write.Shard != shardmap.Home(lost.ID, 7) {
+			t.Errorf("%+v goes to shard %d, where no keyed retry would", lost, write.Shard)
+		}
+		(&shardmap.Strays{Shard: shard, Unsurveyed: 50, Growths: m.Growths}).Rehome(&lost)
+		(&shardmap.Strays{Shard: write.Shard, Unsurveyed: 50, Growths: m.Growths}).Rehome(&write.Batch)
+		if lost.Home != write.Batch.Home {
+			t.Errorf("%+v is restored as %+v", lost, write.Batch)
+		}
+	}
+}

@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"fmt"
 	"path/filepath"
 	"testing"
 	"time"
@@ -12,25 +11,29 @@ import (
 	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
-func TestADiskThatIsPutBackAfterARestoreDoublesNoCount(t *testing.T) {
-	known.Bug(t, "bug-restore-and-disk-double-a-count.md", func(t *testing.T) {
+func TestADiskThatIsPutBackAfterASuccessorsBackupDoublesNoCount(t *testing.T) {
+	known.Bug(t, "bug-successor-and-disk-double-a-count.md", func(t *testing.T) {
 		c := clustertest.Start(t, clustertest.Options{Nodes: 3, Shards: 2})
 		s := &shard{Cluster: c, t: t, a: c.Nodes[0], b: c.Nodes[1], c: c.Nodes[2], start: time.Now().Add(-20 * time.Minute)}
 		const requests = 40
-		ahead, backup := time.Now().Add(time.Hour), filepath.Join(t.TempDir(), "backup")
+		own, later := filepath.Join(t.TempDir(), "own"), filepath.Join(t.TempDir(), "later")
 		for range requests {
-			s.Ingest(client.IngestRequest{Body: fmt.Appendf(nil, `{"time":%q,"message":"ahead"}`, client.Time(ahead))})
+			s.Ingest(client.IngestRequest{Body: []byte(`{"message":"unkeyed"}`)})
 		}
-		s.succeed("backup", backup)
+		s.succeed("backup", own)
+		successor := &shard{Cluster: clustertest.Start(t, clustertest.Options{Shards: 1}), t: t}
+		successor.succeed("restore", "--yes", own)
+		successor.succeed("admin", "acknowledge", "--yes")
+		successor.succeed("backup", later)
+		successor.Stop()
 		s.save(10)
 		putBack := s.loseEveryDisk()
-		s.succeed("admin", "shards", "5", "--yes")
-		s.succeed("restore", "--yes", backup)
+		s.succeed("restore", "--yes", later)
 		s.succeed("admin", "acknowledge", "--yes")
 		putBack()
 		s.awaitLines(client.SearchRequest{Query: "line"}, s.saved, api.Complete)
 		s.WaitHealthy()
-		count, err := s.Client().Count(t.Context(), client.CountRequest{Query: "ahead", To: client.Time(ahead.Add(time.Hour)), Timeout: time.Minute})
+		count, err := s.Client().Count(t.Context(), client.CountRequest{Query: "unkeyed", From: client.Time(s.start), Timeout: time.Minute})
 		if err != nil || count.Total != requests {
 			t.Errorf("%d lines are counted as %+v: %v", requests, count, err)
 		}

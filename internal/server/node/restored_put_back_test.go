@@ -1,0 +1,35 @@
+package node_test
+
+import (
+	"fmt"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/client"
+	"github.com/shardlight/shardlight/internal/testing/clustertest"
+)
+
+func TestADiskThatIsPutBackAfterARestoreDoublesNoCount(t *testing.T) {
+	c := clustertest.Start(t, clustertest.Options{Nodes: 3, Shards: 2})
+	s := &shard{Cluster: c, t: t, a: c.Nodes[0], b: c.Nodes[1], c: c.Nodes[2], start: time.Now().Add(-20 * time.Minute)}
+	const requests = 40
+	ahead, backup := time.Now().Add(time.Hour), filepath.Join(t.TempDir(), "backup")
+	for range requests {
+		s.Ingest(client.IngestRequest{Body: fmt.Appendf(nil, `{"time":%q,"message":"ahead"}`, client.Time(ahead))})
+	}
+	s.succeed("backup", backup)
+	s.save(10)
+	putBack := s.loseEveryDisk()
+	s.succeed("admin", "shards", "5", "--yes")
+	s.succeed("restore", "--yes", backup)
+	s.succeed("admin", "acknowledge", "--yes")
+	putBack()
+	s.awaitLines(client.SearchRequest{Query: "line"}, s.saved, api.Complete)
+	s.WaitHealthy()
+	count, err := s.Client().Count(t.Context(), client.CountRequest{Query: "ahead", To: client.Time(ahead.Add(time.Hour)), Timeout: time.Minute})
+	if err != nil || count.Total != requests {
+		t.Errorf("%d lines are counted as %+v: %v", requests, count, err)
+	}
+}

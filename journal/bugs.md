@@ -433,6 +433,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A tail with a costly expression never gets past one batch](bug-tail-stuck-on-one-batch.md)
 - [A tail with `extract` never gets past a batch that its fields swell](bug-tail-stuck-on-swollen-batch.md)
 - [Beside many small senders, tails deliver a sixth of their lines](bug-tails-beside-small-senders.md)
+- [Five tests had been made easier, with no reason given](bug-tests-were-made-easier.md)
 - [Over TLS, an export waits an hour on a frozen gateway](bug-tls-export-hangs.md)
 - [Syslog over TLS loses a sender's last lines when it closes the connection](bug-tls-syslog-close-loses-lines.md)
 - [`top` lacks the highest rows, well within the limit on groups](bug-top-misses-spread-groups.md)

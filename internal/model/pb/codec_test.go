@@ -63,7 +63,7 @@ func (v *older) Walk(c *pb.Codec) {
 func TestValuesSurviveAndUnknownFieldsAreSkipped(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		want := rapid.Make[everything]().Draw(t, "value")
-		want.Batch.Payload = bytes.Repeat([]byte{7}, rapid.IntRange(0, 17000).Draw(t, "payload"))
+		want.Batch.Payload = bytes.Repeat([]byte{7}, rapid.IntRange(0, 40000).Draw(t, "payload"))
 		data := pb.Append(nil, &want)
 
 		var got everything

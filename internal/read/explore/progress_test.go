@@ -282,7 +282,7 @@ func (w *world) drain(shard line.ShardID, r *fakeReplica) {
 // there is still no repeat, and no loss without a gap.
 func TestTailAcrossReplicas(t *testing.T) {
 	gaps := 0
-	for seed := range uint64(16) {
+	for seed := range uint64(40) {
 		rng, w, healthy := rand.New(rand.NewPCG(seed, 0)), newWorld(t), seed%2 == 0
 		want := map[line.BatchID]bool{}
 		var sent []*line.Batch

@@ -41,6 +41,8 @@ var scenarios = []scenario{
 	{name: "stalls3", nodes: 3, searches: 20000, load: 0.1, stalls: 0.01},
 	{name: "busy", nodes: 120, searches: 10000, load: 0.7, stalls: 0.01},
 	{name: "overload", nodes: 120, searches: 20000, load: 3, stalls: 0.01},
+	{name: "busy600", nodes: 600, searches: 2000, load: 0.7, stalls: 0.01},
+	{name: "overload600", nodes: 600, searches: 4000, load: 3, stalls: 0.01},
 	{name: "zone", nodes: 600, searches: 1000, load: 0.1, cutZone: true},
 	{name: "deep", nodes: 600, searches: 1500, load: 0.15, stalls: 0.01, deep: true},
 	{name: "deep60", nodes: 60, searches: 10000, load: 0.15, stalls: 0.01, deep: true},
@@ -331,9 +333,9 @@ func TestHedgingInTheModel(t *testing.T) {
 			ok := r.hedges <= 0.05 && (c.load > 0.5 || len(r.slow) == 0)
 			switch {
 			case c.load > 1:
-				ok = ok && r.useful > 0.8
+				ok = ok && r.useful > 0.9
 			case c.load > 0.5:
-				ok = ok && r.complete > 0.99 && r.p99 < 400*ms
+				ok = ok && r.complete == 1 && r.p99 < 400*ms
 			case c.slowNodes > 0:
 				ok = ok && r.complete == 1 && r.p99 < 450*ms
 			case c.deep:

@@ -59,7 +59,7 @@ func heal(t *testing.T, s *Store, fs *vfs.Mem) {
 func TestFlippedBit(t *testing.T) {
 	clean, rng := filledDisk(t), rand.New(rand.NewPCG(1, 2))
 	found := map[string]int{}
-	for range 300 {
+	for range 600 {
 		fs := clean.Clone()
 		paths := fs.Paths()
 		path := paths[rng.IntN(len(paths))]

@@ -95,7 +95,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	serving.Store(searches)
 	writer := ingest.NewWriter(ingest.Config{
 		Maps: maps, Security: env.Security, Metrics: env.Metrics, Log: env.Log, MemoryBytes: config.IngestMemoryBytes,
-		Now: searches.ArrivalTime, Saved: saved,
+		Now: searches.ArrivalTime, Latest: searches.LatestTime, Saved: saved,
 	})
 	defer writer.Close()
 	deleted := deletes.NewMarks(deletes.Sources{Security: env.Security, Control: env.Control}.Fetch, ingest.MarkOf)

@@ -59,6 +59,7 @@ func (w *world) startGateway(g *gateway) {
 	g.run, r.router = r, ingest.NewRouter(r, nil)
 	r.router.Saved = new(replica.SavedMarks)
 	r.router.OnDivert = func() { w.took("a batch is diverted") }
+	r.router.Latest = func() int64 { return r.service.LatestTime() }
 	for _, n := range w.nodes {
 		r.links = append(r.links, r.dial(&n.site, wire.Ingest, func(e *end) {
 			e.onClose = func() { r.router.Disconnected(n.id) }

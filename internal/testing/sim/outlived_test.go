@@ -24,7 +24,7 @@ func (r *gatewayRun) beginRetry(q *request) retry {
 	if !known {
 		return retry{}
 	}
-	return retry{r, q, r.layout, max(now, r.layout.Present) - int64(r.layout.Retention)}
+	return retry{r, q, r.layout, max(now, r.service.LatestTime(), r.layout.Present) - int64(r.layout.Retention)}
 }
 
 // mustWait reports whether no acknowledgement would be true: one shard may still have such a copy,

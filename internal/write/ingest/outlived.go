@@ -24,6 +24,8 @@ var errOutlived = fmt.Errorf("%w: each shard that is up has an old copy of this 
 
 // outlived is what a flight has learnt of copies that cannot serve it.
 type outlived struct {
+	// latest is the latest that the time can have been when the flight started, or 0.
+	latest int64
 	shards []line.ShardID
 	// due is the end of the latest retention that is over. Only a copy that has arrived since then may serve.
 	due int64
@@ -34,6 +36,12 @@ type outlived struct {
 	waits bool
 }
 
+// overBefore returns the time before which a retention must have begun to be over for f. One in doubt is over,
+// since a needless copy loses nothing.
+func (r *Router) overBefore(f *flight) int64 {
+	return max(f.write.Batch.Arrival, f.outlived.latest) - int64(r.layout.Retention)
+}
+
 // hasOutlived reports whether a confirmation is for a copy from a retention that is over.
 func (r *Router) hasOutlived(f *flight, m *msg.Confirm) bool {
 	retention := int64(r.layout.Retention)
@@ -41,13 +49,13 @@ func (r *Router) hasOutlived(f *flight, m *msg.Confirm) bool {
 		return false
 	}
 	for _, start := range []int64{m.Earlier, f.write.Batch.MinTime} {
-		if start < f.write.Batch.Arrival-retention {
+		if start < r.overBefore(f) {
 			f.outlived.due = max(f.outlived.due, start+retention)
 		}
 	}
 	// Only the home could tell when lines this old first arrived.
 	b := &f.write.Batch
-	if b.Diverted && !slices.Contains(f.outlived.shards, b.Home) && b.MinTime < b.Arrival-retention && m.Earlier < b.Arrival-retention/retryShare {
+	if b.Diverted && !slices.Contains(f.outlived.shards, b.Home) && b.MinTime < r.overBefore(f) && m.Earlier < b.Arrival-retention/retryShare {
 		return true
 	}
 	return m.Earlier < f.outlived.due
@@ -56,7 +64,7 @@ func (r *Router) hasOutlived(f *flight, m *msg.Confirm) bool {
 // passOver diverts f, or else has it wait for the horizon or for another shard. It reports false if the old copy must
 // serve: every shard has one that is within the retention, and so the first is among them.
 func (r *Router) passOver(now time.Duration, f *flight, a *attempt, m *msg.Confirm) bool {
-	o, retention := &f.outlived, int64(r.layout.Retention)
+	o := &f.outlived
 	if len(o.shards) == 0 || m.Earlier < o.oldest || o.oldestOn == f.write.Shard {
 		o.oldest, o.oldestOn = m.Earlier, f.write.Shard
 	}
@@ -69,7 +77,7 @@ func (r *Router) passOver(now time.Duration, f *flight, a *attempt, m *msg.Confi
 		return true
 	}
 	if len(o.shards) >= r.layout.Written() {
-		if o.oldest >= f.write.Batch.Arrival-retention {
+		if o.oldest >= r.overBefore(f) {
 			return false
 		}
 		if o.oldestOn != f.write.Shard { // That copy is the next to make way.

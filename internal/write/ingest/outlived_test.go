@@ -42,6 +42,27 @@ func TestACopyWithinTheRetentionServesARetry(t *testing.T) {
 	s.expect(nil)
 }
 
+// The gateway dates the retry 1.5 s early, and so half a second past the retention looks like a second within it.
+func TestARetryThroughASlowClockArrivesAnew(t *testing.T) {
+	const behind, first = int64(1500 * time.Millisecond), outlivedAt - int64(500*time.Millisecond)
+	for shards := 1; shards <= 2; shards++ {
+		s := resend(t, shards, time.Minute)
+		s.router = NewRouter(s, s.router.layout)
+		s.router.Latest = func() int64 { return resentAt }
+		b := &line.Batch{Lines: 1, Arrival: resentAt - behind}
+		b.MinTime, b.MaxTime = first, first
+		s.router.Start(0, 10*time.Second, b, true, func(err error) { s.outcome = err })
+		s.confirmAll(first, 1, 2, 3)
+		s.expect(errPending)
+		s.wait(time.Second) // On one shard, the horizon passes the first copy.
+		if shards == 1 {
+			s.confirmAll(0, 1, 2)
+		}
+		s.confirmAll(0, 4, 5)
+		s.expect(nil)
+	}
+}
+
 func TestARetryOfAnOutlivedCopyArrivesOnAnotherShard(t *testing.T) {
 	for _, lag := range []time.Duration{time.Minute, 10 * time.Hour} {
 		s := resend(t, 2, lag)

@@ -53,6 +53,8 @@ type Router struct {
 	OnDivert func()
 	// Saved, if set, keeps the marks of each shard's latest saved batch.
 	Saved *replica.SavedMarks
+	// Latest, if set, returns the latest that the cluster's time can be. A batch's arrival may be earlier.
+	Latest func() int64
 
 	net       Network
 	layout    *shardmap.Map
@@ -135,6 +137,9 @@ func (r *Router) start(now, deadline time.Duration, b *line.Batch, keyed bool, d
 	f := &flight{keyed: keyed, write: msg.Write{Shard: b.Home, Batch: *b}, deadline: deadline, beginBy: deadline - min(replyTime, (deadline-now)/8*7), done: done}
 	// Clocks that have all stepped back must not make new lines look older.
 	f.write.Batch.Arrival = max(b.Arrival, r.layout.Present)
+	if r.Latest != nil {
+		f.outlived.latest = r.Latest()
+	}
 	r.launch(f)
 	r.advance(now, f)
 }

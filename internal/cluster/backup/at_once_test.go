@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -95,7 +96,16 @@ func TestAControllerWithoutAMajorityGrantsNoClaim(t *testing.T) {
 	clustertest.Eventually(t, "a write", write)
 	controller := c.WaitHealthy().Controller
 	clustertest.KillAll(slices.DeleteFunc(slices.Clone(c.Controls), func(member *clustertest.Member) bool { return member.Name == controller }))
-	if write() == nil {
-		t.Error("the page was written")
-	}
+	// A busy gateway may refuse for another reason, before it asks for the claim.
+	clustertest.Eventually(t, "the claim's refusal", func() error {
+		err := write()
+		if err == nil {
+			t.Fatal("the page was written")
+		}
+		refusal, ok := errors.AsType[*client.Error](err)
+		if ok && refusal.StatusCode == http.StatusServiceUnavailable && refusal.Message == "control does not answer" {
+			return nil
+		}
+		return err
+	})
 }

@@ -13,4 +13,4 @@ The senders also uploaded 14 times as often, and 3,912 requests failed with no r
 
 **Left to try.** An HTTP/2 server that starts each stream with a small window, and widens it on admission. `net/http` has no way to do so.
 
-**Test.** `TestHeldHTTP2RequestsOfManyConnectionsAreBounded` in `internal/write/intake`.
+**Test.** `TestHeldHTTP2RequestsOfManyConnectionsAreBounded` in `internal/write/intake`. It opens no socket and measures no memory: it counts a full window for each request that is held.

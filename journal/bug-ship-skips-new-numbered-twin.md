@@ -4,8 +4,8 @@ State: cannot be fixed
 
 **Found by** the author of the fix for [rewritten twins](bug-ship-takes-numbered-twin-for-copy.md).
 
-**How it shows.** A glob names `worker` and a new `worker-1`, whose program writes the same lines, with the same times. Or it names `worker.log` and a new `worker.log.1`, with the same lines and no times.
-The second file's lines are not sent while it only repeats the first, and there is no notice.
+**How it showed.** A glob names `worker` and a new `worker-1`, whose program writes the same lines, with the same times. Or it names `worker.log` and a new `worker.log.1`, with the same lines and no times.
+The second file's lines were not sent while it only repeated the first, and there was no notice.
 
 **Cause.** `cp worker worker-1` leaves the same files, and `mayBeTwinOf` assumed that it had happened.
 

@@ -20,7 +20,7 @@ That is worse, and it was dropped.
 | It does not match, and was saved. The node stopped, and the other two disks went back to before it | stay, as it does today. It is the last copy |
 
 So dropping the batches that the peers lack would let a delete remove saved lines that it does not match. No rule keeps the text out for certain, either: its sender was told to retry, and a retry after the delete is a new line.
-Running the delete again once `status` is healthy removes it.
+Running the delete again removes it, once the peers have pulled it. `status` is healthy a little earlier: on real processes, a delete at that very moment missed the line in 4 of 7 runs, and one 2 s later in none of 12.
 
 **Left to try.** Two more ways were weighed, and not built. Neither is a whole fix.
 

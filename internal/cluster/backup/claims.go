@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -22,10 +23,12 @@ import (
 // and until it has saved them. A backup never waits for itself, so a restore that is run again goes on at once.
 //
 // A claim ends with its controller, or runs out while its gateway stands still. So the gateway has it confirmed as it goes,
-// and begins the page again if it has gone. Nothing stops the writes that are on their way by then.
+// and begins the page again if it has gone. For the writes that are on their way by then, see intents.go.
 
 // confirmEvery is how long a gateway goes on writing by the controller's last word.
 const confirmEvery = 500 * time.Millisecond
+
+const releaseTimeout = 2 * time.Second
 
 // claim is the Request of msg.ClaimOperation.
 type claim struct {
@@ -61,6 +64,7 @@ type holder struct {
 }
 
 // Answer serves msg.ClaimOperation. A claim that is not released lasts as long as its gateway may be writing.
+// The body of a grant is its time.
 func (c *Claims) Answer(request []byte, now time.Time) *msg.AdminReply {
 	const idBytes = len(line.BatchID{})
 	var asked claim
@@ -95,12 +99,15 @@ func (c *Claims) Answer(request []byte, now time.Time) *msg.AdminReply {
 		c.pages[asked.page] = now.Add(requestTimeout)
 	}
 	maps.Copy(c.holders, wanted)
-	return &msg.AdminReply{Status: http.StatusOK}
+	return &msg.AdminReply{Status: http.StatusOK, Body: strconv.AppendInt(nil, now.UnixNano(), 10)}
 }
 
 // lease is a gateway's side of one claim. A nil lease always holds. It is safe for concurrent use.
 type lease struct {
 	control deletes.Control
+	// granted is by the controller's clock, or by the gateway's if an earlier release does not say.
+	granted int64
+	intents map[line.ShardID]*msg.Export
 
 	mu        sync.Mutex
 	request   claim
@@ -110,11 +117,11 @@ type lease struct {
 
 // claim returns errBusy if another backup is writing one of the batches. Otherwise the caller must release the lease.
 func (g Gateway) claim(ctx context.Context, from Origin, writes []*msg.Write) (*lease, error) {
-	l := &lease{control: g.Deletes.Control, request: claim{backup: fmt.Sprint(from.Cluster, " ", from.Started.UnixNano()), page: rand.Uint64()}}
+	l := &lease{control: g.Deletes.Control, request: claim{backup: fmt.Sprint(from.Cluster, " ", from.Started.UnixNano()), page: rand.Uint64() | 1}}
 	for _, write := range writes {
 		l.request.batches = append(l.request.batches, write.Batch.ID[:]...)
 	}
-	l.confirmed = time.Now()
+	l.granted = time.Now().UnixNano()
 	if err := l.ask(ctx); err != nil {
 		return nil, err
 	}
@@ -131,7 +138,18 @@ func (l *lease) ask(ctx context.Context) error {
 	case reply.Status == http.StatusTooManyRequests:
 		return errBusy
 	}
+	if at, err := strconv.ParseInt(string(reply.Body), 10, 64); err == nil && !l.request.confirm {
+		l.granted = at
+	}
 	return nil
+}
+
+// confirm returns nil if the claim has lasted until now.
+func (l *lease) confirm(ctx context.Context) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.confirmed = time.Now()
+	return l.ask(ctx)
 }
 
 // holds reports whether a write may be sent now. Once it has said no, it always does.
@@ -165,7 +183,6 @@ func (l *lease) loss() error {
 }
 
 func (l *lease) release(ctx context.Context) {
-	const releaseTimeout = 2 * time.Second
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
 	defer cancel()
 	l.mu.Lock()

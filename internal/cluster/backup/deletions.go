@@ -12,6 +12,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/rpc/wire"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 )
 
@@ -68,9 +69,11 @@ func (g Gateway) weighDeletion(ctx context.Context, in recordTransfer) (any, err
 		return out, nil
 	}
 	out.Unsure = in.Cluster != m.Cluster && m.MayHaveHadMore()
+	pool := g.pool(wire.Control)
+	defer pool.Close()
 	for refs := range slices.Chunk(r.Refs(), refsAtOnce) {
 		held := map[int]bool{}
-		if err := g.find(ctx, m, refs, func(i int, _ line.ShardID, _ int64) { held[i] = true }); err != nil {
+		if _, err := find(ctx, pool, m, refs, func(i int, _ line.ShardID, _ int64) { held[i] = true }); err != nil {
 			return nil, err
 		}
 		for i := range held {

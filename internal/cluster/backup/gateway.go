@@ -347,8 +347,13 @@ func (g Gateway) write(ctx context.Context, in transfer) (any, error) {
 		}
 		defer claimed.release(ctx)
 	}
-	kept, err := g.sendToHolders(ctx, m, writes, arrivals)
+	asking := g.pool(wire.Control)
+	defer asking.Close()
+	kept, err := sendToHolders(ctx, asking, m, writes, arrivals)
 	if err != nil {
+		return nil, err
+	}
+	if err := claimed.announce(ctx, asking, m, writes); err != nil {
 		return nil, err
 	}
 	var renewed []renewal
@@ -377,8 +382,11 @@ func (g Gateway) write(ctx context.Context, in transfer) (any, error) {
 			return save(ctx, pool, m, write)
 		})
 	}
-	err = group.Wait()
-	return out, cmp.Or(err, claimed.loss())
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	claimed.endIntents(ctx, asking, m)
+	return out, claimed.loss()
 }
 
 // save is one attempt at a quorum write. Unlike a sender's, it never goes around a shard that is down.

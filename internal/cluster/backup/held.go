@@ -19,7 +19,7 @@ import (
 // sendToHolders redirects each write whose batch another shard holds already. Nothing in the ID of a batch that was sent without a
 // key says where it lies, and a backup may have it under another shard, if it has been through another cluster. So every shard is asked.
 // arrivals are the batches' in the backup. kept has, for each write, the arrival of the unexpired copy that its shard has, or 0.
-func (g Gateway) sendToHolders(ctx context.Context, m *shardmap.Map, writes []*msg.Write, arrivals []int64) (kept []int64, err error) {
+func sendToHolders(ctx context.Context, pool *wire.Pool, m *shardmap.Map, writes []*msg.Write, arrivals []int64) (kept []int64, err error) {
 	refs := make([]line.BatchRef, len(writes))
 	for i, write := range writes {
 		refs[i] = write.Batch.BatchRef
@@ -30,21 +30,27 @@ func (g Gateway) sendToHolders(ctx context.Context, m *shardmap.Map, writes []*m
 		shard line.ShardID
 	}
 	unexpired := map[place]int64{}
-	err = g.find(ctx, m, refs, func(i int, shard line.ShardID, arrival int64) {
-		if arrival >= m.Horizon {
-			unexpired[place{i, shard}] = arrival
-		}
+	note := func(i int, shard line.ShardID, arrival int64) {
 		if isEarlierRequest(m, arrival, arrivals[i]) {
 			earlier[i] = append(earlier[i], shard)
 		} else {
 			holders[i] = append(holders[i], shard)
 		}
+	}
+	intended, err := find(ctx, pool, m, refs, func(i int, shard line.ShardID, arrival int64) {
+		if arrival >= m.Horizon {
+			unexpired[place{i, shard}] = arrival
+		}
+		note(i, shard, arrival)
 	})
 	if err != nil {
 		return nil, err
 	}
 	// The write is still made, since the holder's copy may have expired, or be on one replica only.
 	for i, write := range writes {
+		if coming, ok := intended[i]; ok && len(holders[i])+len(earlier[i]) == 0 {
+			note(i, coming.shard, coming.Arrival)
+		}
 		shards := holders[i]
 		if len(shards) == 0 {
 			shards = besideEarlier(m, write, earlier[i])
@@ -57,40 +63,61 @@ func (g Gateway) sendToHolders(ctx context.Context, m *shardmap.Map, writes []*m
 	return kept, nil
 }
 
+// intendedCopy is a shard to which a restore may yet write a batch.
+type intendedCopy struct {
+	msg.Intended
+	shard line.ShardID
+}
+
 // find asks every shard which of the batches it holds, and calls found with each one's index, one call at a time.
-// arrival is that of the shard's copy, or 0 if its node does not say.
-func (g Gateway) find(ctx context.Context, m *shardmap.Map, refs []line.BatchRef, found func(i int, shard line.ShardID, arrival int64)) error {
-	pool := g.pool(wire.Control)
-	defer pool.Close()
+// arrival is that of the shard's copy, or 0 if its node does not say. It returns the prevailing intent for each batch that has one.
+func find(ctx context.Context, pool *wire.Pool, m *shardmap.Map, refs []line.BatchRef, found func(i int, shard line.ShardID, arrival int64)) (map[int]intendedCopy, error) {
+	intended := map[int]intendedCopy{}
 	var mu sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(censusShardsAtOnce)
 	for _, shard := range m.Shards[:m.Written()] {
 		group.Go(func() error {
-			request := &msg.Export{Shard: shard.ID, Find: refs}
-			replies, err := firstToAnswer(ctx, 1, shard.Members, func(ctx context.Context, member shardmap.NodeID) (*msg.Exported, error) {
-				reply, _, err := askMembers(ctx, pool, m, []shardmap.NodeID{member}, request)
-				return reply, err
-			})
+			replies, err := askMost(ctx, pool, m, &msg.Export{Shard: shard.ID, Find: refs})
 			if err != nil {
 				return fmt.Errorf("shard %d cannot say which lines it has: %w", shard.ID, err)
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			for at, i := range replies[0].Found {
-				if int(i) >= len(refs) {
-					return errors.New("a node found a batch that it was not asked for")
+			seen := map[uint32]bool{}
+			for _, reply := range replies {
+				for at, i := range reply.Found {
+					if int(i) >= len(refs) {
+						return errors.New("a node found a batch that it was not asked for")
+					}
+					var arrival int64
+					if at < len(reply.Arrivals) {
+						arrival = reply.Arrivals[at]
+					}
+					if !seen[i] {
+						seen[i] = true
+						found(int(i), shard.ID, arrival)
+					}
 				}
-				var arrival int64
-				if at < len(replies[0].Arrivals) {
-					arrival = replies[0].Arrivals[at]
+				for _, each := range reply.Intended {
+					if known, ok := intended[int(each.Index)]; !ok || known.Claimed < each.Claimed {
+						intended[int(each.Index)] = intendedCopy{each, shard.ID}
+					}
 				}
-				found(int(i), shard.ID, arrival)
 			}
 			return nil
 		})
 	}
-	return group.Wait()
+	return intended, group.Wait()
+}
+
+// askMost returns the replies of a majority of the request's shard.
+func askMost(ctx context.Context, pool *wire.Pool, m *shardmap.Map, request *msg.Export) ([]*msg.Exported, error) {
+	members := m.Shards[request.Shard].Members
+	return firstToAnswer(ctx, len(members)/2+1, members, func(ctx context.Context, member shardmap.NodeID) (*msg.Exported, error) {
+		reply, _, err := askMembers(ctx, pool, m, []shardmap.NodeID{member}, request)
+		return reply, err
+	})
 }
 
 // firstToAnswer asks all of a shard's members at once, and returns so many replies. Every page needs every shard, so it must never wait for one that is silent.

@@ -33,6 +33,7 @@ type Source struct {
 	wire.Handler
 	replicas Replicas
 	contacts *Contacts
+	intents  intents
 	tasks    sync.WaitGroup
 	// reading lets one page be read at a time, so a backup takes at most one
 	// core from searches.
@@ -85,6 +86,9 @@ func (s *Source) export(request *msg.Export) (*msg.Exported, error) {
 	if request.SinceAgo != 0 {
 		return &msg.Exported{Further: s.contacts.further(request.Shard, request.SinceAgo, time.Now().UnixNano())}, nil
 	}
+	if len(request.Find) > 0 {
+		return s.intents.answer(request, s.find)
+	}
 	snapshot, err := s.snapshot(request)
 	if err != nil {
 		return nil, err
@@ -93,10 +97,6 @@ func (s *Source) export(request *msg.Export) (*msg.Exported, error) {
 		defer snapshot.Release()
 		lines, all, err := snapshot.LinesBefore(request.CountBefore)
 		return &msg.Exported{Lines: lines, Done: all}, err
-	}
-	if len(request.Find) > 0 {
-		defer snapshot.Release()
-		return findIn(snapshot, request.Find)
 	}
 	s.reading.Lock()
 	reply, err := ReadPage(snapshot, request.After, request.Since)
@@ -107,6 +107,15 @@ func (s *Source) export(request *msg.Export) (*msg.Exported, error) {
 	}
 	reply.Session = s.park(snapshot)
 	return reply, nil
+}
+
+func (s *Source) find(request *msg.Export) (*msg.Exported, error) {
+	snapshot, err := s.snapshot(request)
+	if err != nil {
+		return nil, err
+	}
+	defer snapshot.Release()
+	return findIn(snapshot, request.Find)
 }
 
 func (s *Source) snapshot(request *msg.Export) (snapshot *store.Snapshot, err error) {

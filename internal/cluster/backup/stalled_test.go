@@ -15,14 +15,20 @@ import (
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
-	"github.com/shardlight/shardlight/internal/testing/known"
+)
+
+// The steps of a page.
+const (
+	searching = iota + 1
+	announcing
+	writing
 )
 
 // oneBatchCluster is control and the nodes of a cluster with two shards, which is only ever given one batch.
 type oneBatchCluster struct {
 	shardmap.Fixed
 	claims atomic.Pointer[Claims]
-	// stall is the kind of request that waits for resume. A search for the batch is made before that wait, and a write after it.
+	// stall is the step that waits for resume. A search for the batch is made before that wait, and any other step after it.
 	stall   atomic.Uint32
 	stalled chan struct{}
 	resume  chan struct{}
@@ -37,14 +43,15 @@ func (c *oneBatchCluster) AskController(_ context.Context, request *msg.Admin) (
 
 type oneBatchNode struct {
 	*oneBatchCluster
-	slot uint32
+	slot    uint32
+	intents *intents
 }
 
 func (oneBatchNode) Closed(*wire.Conn) {}
 
 func (n oneBatchNode) Handle(c *wire.Conn, id uint64, m msg.Message) {
-	wait := func() {
-		if n.stall.Load() == uint32(m.Kind()) {
+	wait := func(step uint32) {
+		if n.stall.Load() == step {
 			n.stalled <- struct{}{}
 			<-n.resume
 		}
@@ -52,14 +59,20 @@ func (n oneBatchNode) Handle(c *wire.Conn, id uint64, m msg.Message) {
 	go func() {
 		switch m := m.(type) {
 		case *msg.Export:
-			reply := new(msg.Exported)
-			if slices.Contains(n.shardsWithTheBatch(), m.Shard) {
-				reply.Found = []uint32{0}
+			if m.Intent.Page != 0 && !m.Intent.Ended {
+				wait(announcing)
 			}
-			wait()
-			_ = c.Send(id, reply) // The gateway needs only one.
+			reply, _ := n.intents.answer(m, func(*msg.Export) (*msg.Exported, error) {
+				reply := new(msg.Exported)
+				if slices.Contains(n.shardsWithTheBatch(), m.Shard) {
+					reply.Found = []uint32{0}
+				}
+				wait(searching)
+				return reply, nil
+			})
+			_ = c.Send(id, reply) // The gateway reports a failure.
 		case *msg.Write:
-			wait()
+			wait(writing)
 			n.mu.Lock()
 			n.holders = append(n.holders, m.Shard)
 			n.mu.Unlock()
@@ -88,15 +101,15 @@ func startOneBatchCluster(t *testing.T) *oneBatchCluster {
 			t.Fatal(err)
 		}
 		c.Map.Nodes = append(c.Map.Nodes, shardmap.Node{ID: id, Address: listener.Addr().String()})
-		node, self := oneBatchNode{c, uint32(slot)}, wire.NodeTarget(c.Map, id).Identity
+		node, self := oneBatchNode{c, uint32(slot), new(intents)}, wire.NodeTarget(c.Map, id).Identity
 		server := &wire.Server{Lanes: map[wire.Lane]wire.Handler{wire.Control: node, wire.Ingest: node}, Self: func() wire.Identity { return self }}
 		serving.Go(func() { _ = server.Serve(t.Context(), listener) }) // The gateway reports a failure.
 	}
 	return c
 }
 
-// expectOneCopy stalls a restore at its first requests of one kind. Meanwhile the controller changes, and another backup of the batch is restored.
-func expectOneCopy(t *testing.T, stall msg.Kind, requests int) {
+// expectOneCopy stalls a restore at its first requests of one step. Meanwhile the controller changes, and another backup of the batch is restored.
+func expectOneCopy(t *testing.T, stall uint32, requests int) {
 	t.Helper()
 	c := startOneBatchCluster(t)
 	g := Gateway{Maps: c, Deletes: deletes.Committer{Control: c}, Now: func(context.Context) (int64, error) { return 2, nil }}
@@ -108,7 +121,7 @@ func expectOneCopy(t *testing.T, stall msg.Kind, requests int) {
 		return err
 	}
 
-	c.stall.Store(uint32(stall))
+	c.stall.Store(stall)
 	first := make(chan error, 1)
 	go func() { first <- restore("here") }()
 	for range requests {
@@ -121,7 +134,6 @@ func expectOneCopy(t *testing.T, stall msg.Kind, requests int) {
 	c.stall.Store(0)
 	c.claims.Store(new(Claims))
 	second := restore("successor")
-	time.Sleep(confirmEvery)
 	close(c.resume)
 	err := <-first
 	if errors.Is(err, errBusy) {
@@ -134,11 +146,15 @@ func expectOneCopy(t *testing.T, stall msg.Kind, requests int) {
 
 func TestAGatewayThatHasLostItsClaimLooksAgain(t *testing.T) {
 	t.Parallel()
-	expectOneCopy(t, new(msg.Export).Kind(), 4)
+	expectOneCopy(t, searching, 4)
 }
 
-func TestAWriteThatOutlivesItsClaimIsNotStored(t *testing.T) {
-	known.Bug(t, "bug-two-restores-at-once.md", func(t *testing.T) {
-		expectOneCopy(t, new(msg.Write).Kind(), 2)
-	})
+func TestAnIntentThatOutlivesItsClaimIsNotActedOn(t *testing.T) {
+	t.Parallel()
+	expectOneCopy(t, announcing, 2)
+}
+
+func TestAWriteThatOutlivesItsClaimMakesNoSecondCopy(t *testing.T) {
+	t.Parallel()
+	expectOneCopy(t, writing, 2)
 }

@@ -33,9 +33,13 @@ func TestADiskThatIsPutBackAfterASuccessorsBackupDoublesNoCount(t *testing.T) {
 		putBack()
 		s.awaitLines(client.SearchRequest{Query: "line"}, s.saved, api.Complete)
 		s.WaitHealthy()
+		lines, _, err := s.Client().SearchAll(t.Context(), client.SearchRequest{Query: "unkeyed", From: client.Time(s.start), Timeout: time.Minute})
+		if err != nil || len(lines) < requests { // more, if a request was retried
+			t.Fatalf("%d of %d lines are found: %v", len(lines), requests, err)
+		}
 		count, err := s.Client().Count(t.Context(), client.CountRequest{Query: "unkeyed", From: client.Time(s.start), Timeout: time.Minute})
-		if err != nil || count.Total != requests {
-			t.Errorf("%d lines are counted as %+v: %v", requests, count, err)
+		if err != nil || count.Total != int64(len(lines)) {
+			t.Errorf("%d lines are counted as %+v: %v", len(lines), count, err)
 		}
 	})
 }

@@ -25,5 +25,6 @@ type Row struct {
 	// Quoted spells for a query each of those values that is not UTF-8.
 	Quoted map[string]string `json:"quoted,omitempty"`
 	// Values has nil for a function with no result, such as the mean of no numbers.
+	// A result beyond the range of a float64 is nil too, and makes the answer partial.
 	Values map[string]*float64 `json:"values"`
 }

@@ -477,7 +477,7 @@ components:
         time: {type: string, format: date-time, description: The start of the step.}
         by: {type: object, additionalProperties: {type: string}, description: "A field that the row's lines lack is left out."}
         quoted: {type: object, additionalProperties: {type: string}, description: "Each value that is not UTF-8, as a query spells it."}
-        values: {type: object, additionalProperties: {type: number, nullable: true}, description: "Null for a function with no result, such as the mean of no numbers."}
+        values: {type: object, additionalProperties: {type: number, nullable: true}, description: "Null for a function with no result, such as the mean of no numbers. A result beyond the range of a 64-bit float is null too, and makes the answer partial."}
     Patterns:
       type: object
       required: [patterns, total, summary]

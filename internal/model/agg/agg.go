@@ -36,6 +36,7 @@ type State interface {
 
 // Result is a function's value for one cell.
 type Result struct {
+	// Number is infinite if the result lies beyond that type's range. It is also +Inf for a sum that is not known, which so ranks first.
 	Number float64
 	// Valid is false if there is no result, as for the mean of no numbers.
 	Valid bool

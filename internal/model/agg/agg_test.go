@@ -80,7 +80,8 @@ func TestSumsDoNotRound(t *testing.T) {
 		"0.1 0.2":              0.3,
 		"1e30 1 -1e30":         1,
 		"+5 -.5 2. 0x10 1_0 ∞": 6.5,
-		"Inf NaN 1e999 12ms":   0,
+		"Inf NaN 12ms":         0,
+		"1e999 7 -1e999":       7,
 		"9223372036854775807 9223372036854775807 0.000000001 -18446744073709551614": 1e-9,
 	} {
 		if got := compute(t, "sum(v)", strings.Fields(values))[0]; got != (Result{Number: want, Valid: true}) {
@@ -93,6 +94,39 @@ func TestBadFunctions(t *testing.T) {
 	for functions, want := range map[string]string{"mean(v)": "no function mean", "p101(v)": "no function p101", "count(v)": "v:*", "sum()": "needs a field"} {
 		if _, err := NewPlan(query.MustParse("| stats " + functions)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: %v", functions, err)
+		}
+	}
+}
+
+func TestNoNumberIsLeftOut(t *testing.T) {
+	inf, half := math.Inf(1), "0.5"+strings.Repeat("0", 500)
+	for _, c := range []struct {
+		function, values string
+		want             float64
+	}{
+		{"max", "1 1e999", inf},
+		{"min", "1 1e999", 1},
+		{"min", "1 -1e999", -inf},
+		{"sum", "1 1e999", inf},
+		{"sum", "-1e308 -1e308", -inf},
+		{"avg", "2e308 0", 1e308},
+		{"avg", "1e999 6 -1e999", 2},
+		{"p50", "1 2 3 1e999 1e999", 3},
+		{"p50", "-1e999 -1e999 1 2 3", 1},
+		{"p50", "1 1e999 1e999", inf},
+		{"p50", "-1e999 -1e999 1", -inf},
+		{"p50", "1 1.6e308 1e999", 1.6e308},
+		{"p50", "1 1.7976e308 1e999", 1.7976e308},
+		{"p50", "-1e999 -1.6e308 1", -1.6e308},
+		{"p50", "-1 0 1", 0},
+		{"sum", "1 " + half, 1.5},
+		{"min", "1 " + half + strings.Repeat("0", maxAddedBytes), 0.5},
+		{"sum", "1 " + half + strings.Repeat("0", maxAddedBytes), inf},
+	} {
+		got := compute(t, c.function+"(v)", strings.Fields(c.values))[0]
+		near := !math.IsInf(c.want, 0) && math.Abs(got.Number-c.want) <= got.Error*math.Abs(c.want)
+		if !got.Valid || got.Number != c.want && !near {
+			t.Errorf("%s of %.40s: got %+v, want %v", c.function, c.values, got, c.want)
 		}
 	}
 }

@@ -18,6 +18,8 @@ const percentileError, sketchError = 0.01, 0.009
 var (
 	percentileName = regexp.MustCompile(`^p\d+(\.\d+)?$`)
 	binOf, _       = mapping.NewLogarithmicMapping(sketchError) // The accuracy is valid.
+	safeBin        = binOf.Index(1e308)
+	infiniteBin    = binOf.Index(math.MaxFloat64) + 1
 )
 
 func init() {
@@ -51,8 +53,31 @@ func (h *histogram) Add(v *Value, lines uint32) {
 	}
 	h.extremes.include(number)
 	h.added += int(lines)
-	limit := binOf.MaxIndexableValue()
-	_ = h.sketch.AddWithCount(max(-limit, min(number, limit)), float64(lines)) // It refuses only numbers past the limit.
+	if h.sketch.AddWithCount(number, float64(lines)) == nil {
+		return
+	}
+	// The sketch refuses numbers past about 1.3e308, though its stores have bins for them.
+	side := h.sketch.GetPositiveValueStore()
+	if number < 0 {
+		side = h.sketch.GetNegativeValueStore()
+	}
+	index := infiniteBin
+	if !math.IsInf(number, 0) {
+		index = binOf.Index(math.Abs(number))
+	}
+	side.AddWithCount(index, float64(lines))
+}
+
+// middleOf returns the number that stands for a bin.
+func middleOf(index int) float64 {
+	if index >= infiniteBin {
+		return math.Inf(1)
+	}
+	// The mapping's own arithmetic overflows before a float64 does.
+	if beyond := index - safeBin; beyond > 0 {
+		return min(binOf.Value(safeBin)*(binOf.Value(beyond)/binOf.Value(0)), math.MaxFloat64)
+	}
+	return binOf.Value(index)
 }
 
 func (h *histogram) Append(dst []byte) []byte {
@@ -80,11 +105,13 @@ func (h *histogram) Bytes() int { return 400 + 8*min(h.added, 1200) }
 // percentile returns the least of the numbers that at least this percentage of them do not exceed.
 func (h *histogram) percentile(percent float64) Result {
 	type bin struct{ number, count float64 }
-	var bins []bin
-	h.sketch.ForEach(func(number, count float64) (stop bool) {
-		bins = append(bins, bin{number, count})
-		return false
-	})
+	bins := []bin{{0, h.sketch.GetZeroCount()}}
+	for sign, side := range map[float64]store.Store{1: h.sketch.GetPositiveValueStore(), -1: h.sketch.GetNegativeValueStore()} {
+		side.ForEach(func(index int, count float64) (stop bool) {
+			bins = append(bins, bin{sign * middleOf(index), count})
+			return false
+		})
+	}
 	slices.SortFunc(bins, func(a, b bin) int { return cmp.Compare(a.number, b.number) })
 	const roundingRoom = 1 - 1e-14 // keeps 99.9% of 1,000 from coming to just over 999
 	total := h.sketch.GetCount()
@@ -104,6 +131,9 @@ func (h *histogram) percentile(percent float64) Result {
 
 // roundToFourDigits drops digits that a bin's middle has and the data may not. It moves a number by at most 0.05%.
 func roundToFourDigits(number float64) float64 {
-	rounded, _ := strconv.ParseFloat(strconv.FormatFloat(number, 'e', 3, 64), 64)
+	rounded, err := strconv.ParseFloat(strconv.FormatFloat(number, 'e', 3, 64), 64)
+	if err != nil { // It was rounded up, out of range.
+		return number
+	}
 	return rounded
 }

@@ -17,14 +17,21 @@ func init() {
 
 // sum adds decimal numbers without rounding, so that 0.1 and 0.2 make 0.3 whichever replicas answer.
 //
-//	| numbers | decimals | units | rest, as the text of a fraction, if there is one |
+//	| numbers | decimals | units | rest, as the text of a fraction, if there is one, or unknownRest |
 type sum struct {
 	numbers uint64
 	// The sum is units / 10^decimals, plus rest if that is not nil. rest takes whatever units has no room for.
 	units    int64
 	decimals uint8
 	rest     *big.Rat
+	// unknown says that a number was too long to add.
+	unknown bool
 }
+
+// maxAddedBytes bounds the work of adding one number exactly, which grows with the square of its length.
+const maxAddedBytes = 2000
+
+const unknownRest = "?"
 
 // Two numbers below maxUnits can be added.
 const maxUnits = 1 << 61
@@ -40,6 +47,8 @@ func (s *sum) Add(v *Value, lines uint32) {
 	s.numbers += uint64(lines)
 	if v.short && math.Abs(float64(v.units))*float64(lines) < maxUnits {
 		s.addShort(v.units*int64(lines), v.decimals)
+	} else if len(v.Text) > maxAddedBytes {
+		s.unknown = true
 	} else if exact, ok := new(big.Rat).SetString(v.Text); ok {
 		s.addRest(exact.Mul(exact, big.NewRat(int64(lines), 1)))
 	}
@@ -72,6 +81,9 @@ func (s *sum) addRest(r *big.Rat) {
 func (s *sum) Append(dst []byte) []byte {
 	dst = append(binary.AppendUvarint(dst, s.numbers), s.decimals)
 	dst = binary.AppendVarint(dst, s.units)
+	if s.unknown {
+		return append(dst, unknownRest...)
+	}
 	if s.rest != nil {
 		dst = append(dst, s.rest.String()...)
 	}
@@ -91,6 +103,10 @@ func (s *sum) Merge(encoded []byte) error {
 	s.numbers += numbers
 	s.addShort(units, decimals)
 	if n == len(encoded) {
+		return nil
+	}
+	if string(encoded[n:]) == unknownRest {
+		s.unknown = true
 		return nil
 	}
 	rest, ok := new(big.Rat).SetString(string(encoded[n:]))
@@ -113,6 +129,9 @@ func (s *sum) dividedBy(divisor uint64) Result {
 	if divisor == 0 {
 		return Result{}
 	}
+	if s.unknown {
+		return Result{Number: math.Inf(1), Valid: true}
+	}
 	const exactInFloat = 1 << 52
 	units, below := float64(s.units), float64(powersOfTen[s.decimals])*float64(divisor)
 	if s.rest == nil && math.Abs(units) < exactInFloat && below < exactInFloat {
@@ -123,5 +142,5 @@ func (s *sum) dividedBy(divisor uint64) Result {
 		total.Add(total, s.rest)
 	}
 	number, _ := total.Quo(total, new(big.Rat).SetUint64(divisor)).Float64()
-	return Result{Number: number, Valid: !math.IsInf(number, 0)}
+	return Result{Number: number, Valid: true}
 }

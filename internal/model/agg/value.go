@@ -23,14 +23,10 @@ type Value struct {
 	hash     uint64
 }
 
-const (
-	// maxShortDecimals is the most that an int64 has room for.
-	maxShortDecimals = 18
-	// maxNumberBytes bounds the work of adding one number exactly.
-	maxNumberBytes = 400
-)
+// maxShortDecimals is the most that an int64 has room for.
+const maxShortDecimals = 18
 
-// Number returns the nearest float64, if the text is what a query takes for a number and lies in that type's range.
+// Number returns the nearest float64, which may be infinite, if the text is what a query takes for a number.
 func (v *Value) Number() (number float64, ok bool) {
 	if !v.parsed {
 		v.parse()
@@ -40,11 +36,11 @@ func (v *Value) Number() (number float64, ok bool) {
 
 func (v *Value) parse() {
 	v.parsed = true
-	if len(v.Text) > maxNumberBytes || !query.IsNumber(v.Text) {
+	if !query.IsNumber(v.Text) {
 		return
 	}
-	number, err := strconv.ParseFloat(v.Text, 64)
-	v.number, v.isNumber = number, err == nil
+	v.number, _ = strconv.ParseFloat(v.Text, 64) // It fails only with an infinity.
+	v.isNumber = true
 	whole, fraction, _ := strings.Cut(v.Text, ".")
 	if len(fraction) <= maxShortDecimals {
 		units, err := strconv.ParseInt(whole+fraction, 10, 64)

@@ -50,7 +50,12 @@ func refusalIn(reply *msg.Counts) error {
 
 // unranked makes every shard missing, for an answer whose groups may not be the highest. Any shard may have lines of a higher one.
 func unranked(missing func(line.ShardID) string) func(line.ShardID) string {
-	return func(shard line.ShardID) string { return cmp.Or(missing(shard), reasonUnranked) }
+	return allMissing(missing, reasonUnranked)
+}
+
+// allMissing gives a reason to the shards that have none.
+func allMissing(missing func(line.ShardID) string, reason string) func(line.ShardID) string {
+	return func(shard line.ShardID) string { return cmp.Or(missing(shard), reason) }
 }
 
 // count serves /api/v1/count.

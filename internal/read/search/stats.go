@@ -77,6 +77,9 @@ func (c *Call) statistics() (*api.Statistics, func(line.ShardID) string, error) 
 	if t.mayLackHigherRows() {
 		return reply, unranked(t.missing), err
 	}
+	if t.lacksResult() {
+		return reply, allMissing(t.missing, reasonOutOfRange), err
+	}
 	return reply, t.missing, err
 }
 

@@ -2,10 +2,12 @@ package search
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strings"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/model/agg"
 	"github.com/shardlight/shardlight/internal/read/serve"
 )
 
@@ -59,6 +61,15 @@ func (t *statsTable) mayLackHigherRows() bool {
 	return t.unlisted > 0 && !surelyHighest
 }
 
+const reasonOutOfRange = "a result is null, since it lies beyond ±1.79e308, or a number is too long to add: filter out the lines with such values"
+
+func isOutOfRange(r agg.Result) bool { return math.IsInf(r.Number, 0) }
+
+// lacksResult reports whether one of the trimmed rows has a result that a reply cannot give.
+func (t *statsTable) lacksResult() bool {
+	return slices.ContainsFunc(t.rows, func(row statsRow) bool { return slices.ContainsFunc(row.results, isOutOfRange) })
+}
+
 func (t *statsTable) reply() (*api.Statistics, error) {
 	reply := &api.Statistics{Rows: make([]api.Row, len(t.rows)), By: t.plan.By, Error: map[string]float64{}, Truncated: t.truncated()}
 	for _, f := range t.plan.Functions {
@@ -77,7 +88,7 @@ func (t *statsTable) reply() (*api.Statistics, error) {
 		for k, label := range reply.Functions {
 			result := &row.results[k]
 			out.Values[label] = nil
-			if result.Valid {
+			if result.Valid && !isOutOfRange(*result) {
 				out.Values[label] = &result.Number
 			}
 			if result.Error > 0 {

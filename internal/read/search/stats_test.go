@@ -275,3 +275,25 @@ func TestStagesGetHintsOnlyForStoredNames(t *testing.T) {
 		}
 	}
 }
+
+func TestAResultBeyondAFloatMakesTheAnswerPartial(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, rigConfig{shards: 2})
+	r.saveValues(0, []string{"1", "2", "1e999"})
+	r.saveValues(1, []string{"3", "2e999"})
+	if s := r.stats("q", "* | stats min(v), p50(v)"); s.Summary.Status != api.Complete || *s.Rows[0].Values["min(v)"] != 1 || math.Abs(*s.Rows[0].Values["p50(v)"]-3) > 0.03 {
+		t.Errorf("results that fit: %+v", s)
+	}
+	for _, function := range []string{"max(v)", "sum(v)", "avg(v)", "p70(v)"} {
+		s := r.stats("q", "* | stats "+function+", count()")
+		if s.Summary.Status != api.Partial || s.Summary.Missing[0].Reason != reasonOutOfRange || s.Rows[0].Values[function] != nil || *s.Rows[0].Values["count()"] != 5 {
+			t.Errorf("%s: %+v", function, s)
+		}
+	}
+	if s := r.stats("q", "* | stats max(v) by v | top 1"); s.Summary.Status != api.Partial || !strings.HasSuffix(s.Rows[0].By["v"], "e999") {
+		t.Errorf("the highest row: %+v", s)
+	}
+	if status, body := r.get("probe", "q", "* | stats max(v)"); status != http.StatusServiceUnavailable {
+		t.Errorf("a scrape: %d %s", status, body)
+	}
+}

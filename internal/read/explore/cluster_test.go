@@ -178,6 +178,8 @@ func TestContextAndFields(t *testing.T) {
 	}
 	l := all[61]
 	around(client.ContextRequest{ID: l.ID, Time: l.Time, Before: 99, After: 99, Window: 1500 * time.Millisecond}, all[56:68])
+	around(client.ContextRequest{ID: l.ID, Time: l.Time, Before: 99, After: 99, Window: time.Second}, all[56:68])
+	around(client.ContextRequest{ID: l.ID, Time: l.Time, Before: 99, After: 99, Window: time.Second - time.Nanosecond}, all[60:64])
 	around(client.ContextRequest{ID: l.ID, Time: l.Time, Before: 1, After: 1, Query: "NOT " + `"` + l.Message + `"`}, []api.Line{all[60], all[62]})
 
 	fields := func(r client.FieldsRequest, want api.Fields) {

@@ -25,7 +25,7 @@ func serveContext(c *search.Call) error {
 		return err
 	}
 	c.From = max(key.Time, math.MinInt64+int64(window)) - int64(window)
-	c.To = min(key.Time, math.MaxInt64-int64(window)) + int64(window)
+	c.To = min(key.Time, math.MaxInt64-1-int64(window)) + int64(window) + 1 // A range leaves its end out, and a window does not.
 	pages := []search.Page{
 		{Query: q, Limit: int64(before), Start: key, End: line.FirstKey(c.From), Order: merge.Descending, Reverse: true},
 		{Query: q, Limit: 1, Start: merge.Ascending.Previous(key), End: merge.Descending.Previous(key)},

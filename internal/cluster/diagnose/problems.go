@@ -208,6 +208,23 @@ func (d *description) zoneProblems() {
 	}
 	const effect = " too few nodes for a replica of every shard, so losing another zone can make searches partial."
 	d.report(Warning, "zone", small, "has"+effect, "have"+effect, "Add nodes there, or correct the nodes' --zone.")
+
+	working := map[string]bool{}
+	for _, n := range d.out.Nodes {
+		if n.Up && n.State == shardmap.Active.String() {
+			working[n.Zone] = true
+		}
+	}
+	narrow := d.shards(func(s api.ShardStatus) bool {
+		members, spanned := d.Map.Shards[s.Shard].Members, map[string]bool{}
+		for _, n := range members {
+			spanned[d.Map.Node(n).Zone] = true
+		}
+		return len(spanned) < min(len(members), len(working))
+	})
+	const risk = " in fewer zones than are up, so losing one zone can make searches partial."
+	d.report(Warning, "shard", narrow, "has its replicas"+risk, "have their replicas"+risk,
+		"Replicas move by themselves where there is room. If this lasts, start or add nodes in the zone that has the fewest.")
 }
 
 // answering names the silent nodes that a peer still gets answers from.

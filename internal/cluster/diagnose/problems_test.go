@@ -92,3 +92,29 @@ func TestStatusSaysWhatIsWrong(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusNamesAShardThatLeavesOutAZone(t *testing.T) {
+	for _, c := range []struct {
+		zones      string // of the shard's three nodes, and of a fourth
+		up, warned bool
+	}{
+		{"aabc", true, true},
+		{"aaab", true, true},
+		{"aabc", false, false},
+		{"aabb", true, false},
+		{"abcd", true, false},
+		{"aaaa", true, false},
+	} {
+		f := healthy()
+		f.Map.Nodes = append(f.Map.Nodes, shardmap.Node{ID: 4, Name: "n4", Machine: "n4"})
+		if c.up {
+			f.Heard = append(f.Heard, &msg.Heartbeat{Name: "n4"})
+		}
+		for i := range f.Map.Nodes {
+			f.Map.Nodes[i].Zone = c.zones[i : i+1]
+		}
+		if problems := fmt.Sprint(Describe(f).Problems); strings.Contains(problems, "Shard 0 has its replicas in fewer zones") != c.warned {
+			t.Errorf("%+v: %s", c, problems)
+		}
+	}
+}

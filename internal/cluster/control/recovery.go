@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -66,9 +67,25 @@ func (c *controller) timeForDeleting() (told nodesTime, ok bool) {
 	if c.roster.mostlySilent || c.isBehind() {
 		return told, false
 	}
-	told.counted, _ = c.roster.median(func(s *session) int64 { return s.beat.Counted })
-	told.agreed, ok = c.roster.agreedTime()
+	median := c.roster.median
+	if namesOneMachine(c.current) { // No second machine can be waited for. The tally keeps a jump of one clock from deleting early.
+		median = c.roster.nodeMedian
+	}
+	told.counted, _ = median(func(s *session) int64 { return s.beat.Counted })
+	clock, ok := median(c.roster.clockOf)
+	told.agreed = min(time.Now().UnixNano(), clock)
 	return told, ok
+}
+
+// namesOneMachine reports whether all of a cluster's nodes, up or down, have the same --machine.
+func namesOneMachine(m *shardmap.Map) bool {
+	machines := map[string]bool{}
+	for _, n := range m.Nodes {
+		if n.State != shardmap.Removed {
+			machines[cmp.Or(n.Machine, n.Name)] = true
+		}
+	}
+	return len(machines) == 1
 }
 
 // isBehind reports whether a member that is up knows more than control does.

@@ -310,7 +310,22 @@ func (r *roster) clockOf(s *session) int64 { return s.beat.Clock + int64(r.now-s
 
 // median returns the lower median of a value among the machines that are up, if there are at least two.
 func (r *roster) median(of func(*session) int64) (median int64, ok bool) {
-	values := r.sorted(of)
+	return lowerMedian(r.sorted(of))
+}
+
+// nodeMedian is median among the nodes that are up, whichever machines they name.
+func (r *roster) nodeMedian(of func(*session) int64) (median int64, ok bool) {
+	var values []int64
+	for _, s := range r.nodes {
+		if s.up {
+			values = append(values, of(s))
+		}
+	}
+	slices.Sort(values)
+	return lowerMedian(values)
+}
+
+func lowerMedian(values []int64) (median int64, ok bool) {
 	if len(values) < 2 {
 		return 0, false
 	}

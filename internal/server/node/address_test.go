@@ -195,3 +195,24 @@ func TestOneMachineNeverAcknowledgesAlone(t *testing.T) {
 	s.save(100)
 	s.expectComplete()
 }
+
+func TestRetentionGoesOnWhenAllNodesNameOneMachine(t *testing.T) {
+	s := startShard(t)
+	s.WaitHealthy()
+	clustertest.Eventually(t, "the retention to be set", func() error {
+		if r := s.Run("admin", "retention", "10s", "--yes"); r.Code != 0 {
+			return fmt.Errorf("%+v", r)
+		}
+		return nil
+	})
+	for _, n := range []*clustertest.Member{s.b, s.c} {
+		n.Stop()
+		setFlag(n, "--machine", s.a.Flag("--machine"))
+		s.restart(n)
+	}
+	s.WaitFor("one machine", func(c *api.Cluster) bool {
+		return c.Nodes[1].Machine == c.Nodes[0].Machine && c.Nodes[2].Machine == c.Nodes[0].Machine
+	})
+	since := s.Status().Horizon
+	s.WaitFor("the horizon to advance", func(c *api.Cluster) bool { return c.Horizon.Sub(since) > 3*time.Second })
+}

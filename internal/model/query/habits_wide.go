@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"regexp"
 	"slices"
 	"strings"
@@ -52,7 +53,7 @@ var wideHabits = []habit{
 		}
 		return m[1] + ourOperators[m[2]] + m[3]
 	}, operatorAdvice),
-	newHabit(`level\s*([<>]=?)\s*["']?(\pL+)["']?`, false, func(m []string) string { return levelsBy(m[1], m[2]) },
+	newHabit(`level\s*([<>]=?)\s*["']?(\pL+)["']?`, false, func(m []string) string { return cmp.Or(levelsBy(m[1], m[2]), m[0]) },
 		"A comparison of levels was searched for as text. Name each level that is wanted."),
 	newHabit(`(`+habitName+`)\s*([<>]=?)\s*("[^"]*"|'[^']*'|[^\s)=]+)`, false, respellComparison, comparisonAdvice),
 	newHabit(`(`+habitName+`)\s+((?i:not)\s+)?(?i:between)\s+(\d\S*)\s+(?i:and)\s+(\d[^\s)]*)`, false, func(m []string) string {

@@ -1,6 +1,9 @@
 package query
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 // want is "" for a habit that we have no spelling for.
 func TestOtherToolsHabitsGetAHint(t *testing.T) {
@@ -21,7 +24,9 @@ func TestOtherToolsHabitsGetAHint(t *testing.T) {
 		{`service!=/pay.*/`, `-service:/pay.*/`},
 		{`level>=warn`, `level:(warn OR error OR fatal)`},
 		{`level < INFO`, `level:(trace OR debug)`},
-		{`level>warning`, ``},
+		{`level>warning`, `level:(error OR fatal)`},
+		{`level>=ERR`, `level:(error OR fatal)`},
+		{`level>=notice`, ``},
 		{`day>=2026-03-01`, ``},
 		{`day > "2026-03-01"`, ``},
 		{`size>10MB`, ``},
@@ -85,6 +90,14 @@ func TestPlainQueriesGetNoHint(t *testing.T) {
 	} {
 		if hints := MustParse(source).Hints(); hints != nil {
 			t.Errorf("%s has the hints %q", source, hints)
+		}
+	}
+}
+
+func TestAComparisonOfLevelsGetsTheHintForLevels(t *testing.T) {
+	for _, source := range []string{`level>=warning`, `NOT level >= "WARNING"`, `level>=critical`, `level>fatal`, `* | where level<err`} {
+		if hints := MustParse(source).Hints(); len(hints) != 1 || !strings.Contains(hints[0].Message, "comparison of levels") {
+			t.Errorf("%s: %+v", source, hints)
 		}
 	}
 }

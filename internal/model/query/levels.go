@@ -81,9 +81,10 @@ func usualOf(word string, usualLevel func(string) string) string {
 	return usualLevel(word)
 }
 
-// levelsBy returns the filter for the levels that stand in a relation to one of the usual words, or "".
+// levelsBy returns the filter for the levels that stand in a relation to a longer or shorter form of a usual word, or "".
 func levelsBy(relation, bound string) string {
-	at := slices.Index(usualLevels, strings.ToLower(bound))
+	bound = strings.ToLower(bound)
+	at := slices.IndexFunc(usualLevels, func(level string) bool { return strings.HasPrefix(bound, level) || strings.HasPrefix(level, bound) })
 	if at < 0 {
 		return ""
 	}

@@ -12,5 +12,6 @@ State: open
 An independent tester put healthy gateways 450 ms away, over TLS. A probe takes three round trips, so five ordinary commands failed with no output, where they had answered. That is worse than a late error, and the fix was undone.
 
 **Left to try.** Count a finished TLS handshake as a sign of life. By reasoning, that only moves the limit to a round trip of 500 ms.
+Until its first byte arrives, a gateway behind a proxy looks the same whether it is distant or frozen. So any rule that ends a read within a second of its timeout also fails some healthy gateway that answers today.
 
 **Test.** `TestAReadKeepsItsTimeoutBesideFrozenGateways` in `client`. `TestAReadPastItsTimeoutIsNotCutWhileItCanGoOn` holds what a fix must not change.

@@ -8,6 +8,20 @@ State: cannot be fixed
 The docs said that `ca.pem` always serves. Prometheus needs the operator's authority as its `ca_file`.
 
 **Why no fix is possible.** One client asks for `localhost` and trusts `ca.pem`. Another asks for `localhost` and trusts only the operator's authority, as on a gateway's own machine.
-Their hellos are the same, and they need different certificates. The second works today, and preferring `localhost.pem` would break it.
+Both follow the docs of a release. Their hellos are the same, so they get the same chain, and a handshake proves the key of only its first certificate. That has one signer:
+
+- If it is the operator's authority, the chain must lead from that to `ca.pem`. But `ca.pem` has a path length of 0, so it vouches for no other authority.
+- If it is `ca.pem`, the chain must lead from that to the operator's authority. That takes the authority's key, which the cluster does not have.
+
+**What failed.** Each was tried with a real gateway and curl.
+
+| the gateway shows | trusting `ca.pem` | trusting the operator's authority |
+| --- | --- | --- |
+| the operator's certificate, as today | refused | works |
+| `localhost.pem`, in a build that prefers it | works | refused |
+| the operator's, with `localhost.pem` after it | refused | works |
+| the operator's, with its authority signed by `ca.pem` | refused: path length constraint exceeded | works |
+
+The second row would cut off working clients at an upgrade, which is worse than a refusal when Prometheus is first set up.
 
 **Test.** `TestCAPEMServesForLocalhostWhateverTheOwnCertificateLists` in `internal/auth/creds`.

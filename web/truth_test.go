@@ -309,3 +309,13 @@ func TestTheLastVerdictGoesWhileAStatsQueryIsParsed(t *testing.T) {
 		b.expectNo(".rows", "line 1")
 	}
 }
+
+func TestTheRangeMovesFromThatOfTheTable(t *testing.T) {
+	s := newScript(t)
+	s.reply("parse", `{"stats":true}`)
+	s.reply("stats", `{"rows":[],"summary":{`+complete+`,"from":"2020-07-05T00:00:00Z","to":"2020-07-06T00:00:00Z","stats":{"elapsed_ms":1}}}`)
+	b := openBrowser(t, s.url+"/?q="+url.QueryEscape("* | stats count()"))
+	b.expect(".stats-status", "Complete")
+	b.press("[")
+	b.until("half a day earlier", `new URLSearchParams(location.search).get('from')?.startsWith('2020-07-04T12:00') ?? false`)
+}

@@ -47,6 +47,8 @@ export class StatsTable {
   #request = new Latest();
   /** Draws the answer again, if there is one. */
   redraw = () => {};
+  /** That of the answer on show. @type {Summary | null} */
+  summary = null;
   #views = segments('Show', [['', 'Totals'], ['auto', 'Over time']], (step) => go({ step }));
 
   /** @param {(message: string, position: number) => void} onMistake */
@@ -57,6 +59,7 @@ export class StatsTable {
   stop() {
     this.#request.cancel();
     this.redraw = () => {};
+    this.summary = null;
     fill(this.element);
   }
 
@@ -68,6 +71,7 @@ export class StatsTable {
     fill(this.element, h('div', 'stats-status', this.#views.element, badge('', 'Searching')));
     try {
       const statistics = await ask('stats', { q, ...rangeParams(state), step: step ? `${step}ms` : '', timeout: countTimeout(false) }, signal);
+      this.summary = statistics.summary;
       this.redraw = () => this.#show(statistics, step);
       this.redraw();
       addToHistory(q);

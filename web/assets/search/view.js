@@ -115,6 +115,7 @@ export class SearchView {
    * @returns {Range}
    */
   searchedRange() {
+    if (this.#awaitsParser || this.element.matches('.tabular')) return fixedRange(this.#table.summary) ?? { from: state.from, to: state.to };
     const { first } = this.results;
     const range = state.live ? this.tail.range : fixedRange(first) ?? this.#begun;
     // An end that the reader chose stays, and so does one near which the list may lack lines.

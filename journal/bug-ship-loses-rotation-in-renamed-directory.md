@@ -17,6 +17,6 @@ Of 700 random runs of logrotate with renamed and copied directories, 185 lost li
 **Tried first.** The first version knew only the usual names of generations. It took `app.1.log` for a log of its own and repeated it, in 3 of 400 runs. It now learns names in the old directory too.
 The second let the old log skip text that a file of the new directory had, before that had a cursor. That file then skipped it too, as copied, and one run of 400 lost a line. Now only an open file counts, and a newly learnt name brings another look first.
 
-**Cost.** One more `statx` of each log's directory at every scan. [Two cases remain](bug-ship-loses-unseen-directory.md).
+**Cost.** One more `statx` of each log's directory at every scan. [One case remains](bug-ship-loses-unseen-directory.md).
 
 **Tests.** `TestALogMayBeRotatedJustBeforeItsDirectoryIsRenamed`, `TestARenamedDirectorysUnseenGenerationsAreSentOnce` and the others of `strays_test.go` in `internal/write/ship`.

@@ -23,6 +23,8 @@ type arrival struct {
 	repeats int64
 	// inTransit says that it has a temporary name, or may be the copy of a generation that has. That is newer than any archive.
 	inTransit bool
+	// isStray says that it has left with its directory, and that its path is the one that it had.
+	isStray bool
 }
 
 func (a *arrival) id() fileID { return fileID{identityOf(a.info), a.born} }
@@ -399,7 +401,7 @@ func (t *tracker) inherit(a *arrival, want likeness, only func(*cursor) bool) ve
 		case p.like == undecided:
 			return t.postpone(a, p.err)
 		case want == same && p.like == same && t.descends(a, c), want == shorter && p.isShorterCopy():
-			if !t.mayEcho(a, c) {
+			if !t.mayEcho(a, c) && !t.isStranger(a, c, p.sent.last().offset) {
 				best, bestProof = c, p
 			}
 		}

@@ -109,7 +109,7 @@ func (t *tracker) byReplacement(a *arrival, rivals []*arrival) verdict {
 		}
 		isStart, end := old.isStartOf(a.file.content, math.MaxInt64)
 		rotated := old.heir != nil || a.inPlaceOf(c) && slices.ContainsFunc(rivals, func(b *arrival) bool { return t.mayBeRotated(b, old) })
-		if !isStart || end.offset == 0 || rotated || t.mayEcho(a, c) {
+		if !isStart || end.offset == 0 || rotated || t.mayEcho(a, c) || t.isStranger(a, c, end.offset) {
 			continue
 		}
 		// Losing its last name was the old file's last change, unless it is still being written.
@@ -187,8 +187,8 @@ func (t *tracker) mayBeRotated(a *arrival, old *file) bool {
 	if a.inPlaceOf(c) || a.file.cursor != nil || isBackup(a.path) || len(a.head) == 0 || t.kinship(a, c) == unrelated || !t.couldBeMadeFrom(a, c) {
 		return false
 	}
-	isStart, _ := a.file.isStartOf(old.content, math.MaxInt64)
-	return isStart
+	isStart, end := a.file.isStartOf(old.content, math.MaxInt64)
+	return isStart && !t.isStranger(a, c, end.offset)
 }
 
 // leave keeps a deleted file open after its cursor has gone to another, in case

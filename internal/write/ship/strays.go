@@ -92,7 +92,9 @@ func (t *tracker) adoptFrom(dir string, home place) (done bool) {
 	for _, s := range heirs {
 		present[s.id().Inode], s.named = true, ""
 	}
-	for _, rule := range []func(*arrival) verdict{t.byInode, t.byOpenFile, t.byTime, t.byContent, t.byRecord, t.byShorterCopy} {
+	byKeptTime := func(a *arrival) verdict { return t.byDeletedFile(a, true) }
+	byBirth := func(a *arrival) verdict { return t.byDeletedFile(a, false) }
+	for _, rule := range []func(*arrival) verdict{t.byInode, byKeptTime, byBirth, t.byOpenFile, t.byTime, t.byContent, t.byRecord, t.byShorterCopy} {
 		heirs = slices.DeleteFunc(heirs, func(s stray) bool { return t.place(s, rule(s.arrival)) })
 	}
 	unclaimed := map[identity]bool{}
@@ -151,6 +153,7 @@ func (t *tracker) straysIn(dir, as string, only func(candidate) bool) (found []s
 		}
 		c.path = real
 		if a := t.openCandidate(c); a != nil {
+			a.isStray = dir != as
 			found, a.path, open[identityOf(info)] = append(found, stray{a, real}), was, true
 		}
 	}
@@ -170,14 +173,31 @@ func (t *tracker) place(s stray, v verdict) bool {
 	return v != pass
 }
 
-// byOpenFile leaves a generation without a cursor if an open file has its text: its deleted source, or its copy in the new directory.
-func (t *tracker) byOpenFile(a *arrival) verdict {
+// byDeletedFile gives a generation the cursor of a deleted file that is still open, if it has the very same text,
+// and either that file's time or a birth from before the deletion. Rotation leaves one such, and a second is new.
+func (t *tracker) byDeletedFile(a *arrival, byTime bool) verdict {
 	for _, f := range t.files {
-		isGone := deleted(f.info)
-		if f.remnant || len(a.head) == 0 || !headsAgree(a.head, f.Head) || !isGone && string(f.At) != a.path || a.path == string(f.Log) {
+		if !a.mayBeLeftOf(f) || modifiedBefore(a.info, f.info.ModTime()) || byTime && !hasKeptTime(a.info, math.MaxInt64, f.info) || !byTime && a.born > changeOf(f.info).UnixNano() {
 			continue
 		}
-		if isStart, _ := a.file.isStartOf(f.content, math.MaxInt64); isStart && (!isGone || f.Family == a.family || isNumbered(a.path, f.Log)) {
+		if isStart, length := a.isStartOf(f); isStart && f.isAllIn(a.file) {
+			if p := a.file.prove(f.cursor); p.like == same {
+				clear(t.dismissed)
+				return t.succeed(a, f, p, length)
+			}
+		}
+	}
+	return pass
+}
+
+// byOpenFile leaves a generation without a cursor if an open file is shown to have its lines: its deleted source, or its copy in the new directory.
+func (t *tracker) byOpenFile(a *arrival) verdict {
+	for _, f := range t.files {
+		isGone := a.mayBeLeftOf(f)
+		if !isGone && (f.remnant || string(f.At) != a.path || a.path == string(f.Log)) {
+			continue
+		}
+		if isStart, length := a.isStartOf(f); isStart && t.hasSameLines(a, f.asArrival(), length) {
 			if isGone {
 				t.learnStrayName(a.path, f)
 			}
@@ -185,6 +205,78 @@ func (t *tracker) byOpenFile(a *arrival) verdict {
 		}
 	}
 	return pass
+}
+
+// mayBeLeftOf reports whether an open file is deleted, and a has a name that rotation could have given its text.
+func (a *arrival) mayBeLeftOf(f *file) bool {
+	return !f.remnant && deleted(f.info) && a.path != string(f.Log) && (f.Family == a.family || isNumbered(a.path, f.Log))
+}
+
+// isStartOf reports whether a has some text, and another file starts with all of it.
+func (a *arrival) isStartOf(f *file) (_ bool, length int64) {
+	if len(a.head) == 0 || !headsAgree(a.head, f.Head) {
+		return false, 0
+	}
+	isStart, end := a.file.isStartOf(f.content, math.MaxInt64)
+	return isStart, end.offset
+}
+
+func (f *file) isAllIn(other *file) bool {
+	isStart, _ := f.isStartOf(other.content, math.MaxInt64)
+	return isStart
+}
+
+func (f *file) asArrival() *arrival {
+	return &arrival{candidate: candidate{path: string(f.At), info: f.info, lineage: lineage{log: f.Log}}, file: f, head: f.Head, born: f.Born}
+}
+
+// hasSameLines reports whether times show that a stray, whose whole text of some length starts another file, has that file's lines.
+// The text alone does not: it may be a banner, from a run that said no more.
+func (t *tracker) hasSameLines(a, other *arrival, length int64) bool {
+	if hasKeptTime(a.info, cmp.Or(a.born, math.MaxInt64), other.info) || hasKeptTime(other.info, other.born, a.info) {
+		return true
+	}
+	return t.hasFreshTimes(a, length)
+}
+
+// hasFreshTimes reports whether a's lines before an offset have times that no banner has: many, or one since its log was asked for.
+func (t *tracker) hasFreshTimes(a *arrival, offset int64) bool {
+	lines, _ := t.lineTimes(a, offset)
+	since, asked := t.watches.askedSince(cmp.Or(a.named, a.owner))
+	return len(lines) >= manyLines || asked && slices.ContainsFunc(lines, func(l timedLine) bool { return !l.isBefore(since.UnixNano()) })
+}
+
+// isStranger reports whether a is in the directory that has replaced a cursor's, which is still there to be searched,
+// and has nothing but some length of text to tie it to that cursor. The cursor is then kept for the strays.
+func (t *tracker) isStranger(a *arrival, c *cursor, length int64) bool {
+	home := homeOf(c)
+	if a.isStray || home.key == 0 || filepath.Dir(a.path) != home.dir || a.keptTimeOf(c) || a.isRecordedIn(c) {
+		return false
+	}
+	if directoryKey(home.dir) == home.key || directoryKey(subdirectories{}.follow(c)) != home.key {
+		return false
+	}
+	// A file that is older than its directory was copied there with its time.
+	if modifiedBefore(a.info, time.Unix(0, t.descriptors.birthAt(home.dir))) || t.timedLines(a, length) > 0 {
+		return false
+	}
+	a.repeats = max(a.repeats, length)
+	return true
+}
+
+// isMadeFrom reports whether names show that a stray was made from a file of its own directory, as a backup, an archive or logrotate's "copy".
+func (t *tracker) isMadeFrom(a *arrival, f *file, length int64) bool {
+	name, source := filepath.Base(a.path), filepath.Base(string(f.At))
+	switch {
+	case isBackup(name):
+		return true
+	case deleted(f.info): // its last name is not known
+		return false
+	case withoutCompression(name) == withoutCompression(source):
+		return true
+	}
+	// The log has had its name since before the copy's text was written, so that is no earlier generation's.
+	return source == filepath.Base(string(f.Log)) && min(a.born, a.info.ModTime().UnixNano()) > f.Seen && !t.mayBeRefilled(a, f, length)
 }
 
 // learnStrayName notes the name that a file's log was rotated to before the renaming.
@@ -217,7 +309,7 @@ func (t *tracker) byNovelty(s stray, home string, waiting []*arrival) verdict {
 	others := slices.DeleteFunc(slices.Clone(waiting), func(other *arrival) bool { return a.original() || !isAlike(other.family, other.head) })
 	for _, open := range t.files {
 		if !open.remnant && isAlike(open.Family, open.Head) {
-			others = append(others, &arrival{candidate: candidate{path: string(open.At), info: open.info, lineage: lineage{log: open.Log}}, file: open, head: open.Head, born: open.Born})
+			others = append(others, open.asArrival())
 		}
 	}
 	var copied, equal int64
@@ -230,12 +322,13 @@ func (t *tracker) byNovelty(s stray, home string, waiting []*arrival) verdict {
 		}
 		shared := f.sharedWith(other.file.content)
 		equal = max(equal, shared)
-		isStart, _ := f.isStartOf(other.file.content, math.MaxInt64)
+		isStart, end := f.isStartOf(other.file.content, math.MaxInt64)
+		isCopy := isStart && (t.hasSameLines(a, other, end.offset) || isBeside && t.isMadeFrom(a, other.file, end.offset))
 		switch {
-		case isStart && !isLog:
+		case isCopy && !isLog:
 			t.report.notice("skipping %s, which is a copy of %s", s.real, other.path)
 			return dismiss
-		case isStart && shared > copied:
+		case isCopy && shared > copied:
 			t.report.notice("skipping the %d bytes of %s that %s has too", shared, s.real, other.path)
 			copied = shared
 		case !isBeside:

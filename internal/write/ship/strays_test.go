@@ -166,20 +166,21 @@ func TestARenamedDirectorysCopyMayBeRotatedToANameThatIsNotKnownYet(t *testing.T
 	p.storesEachLineOnce()
 }
 
-// A copy of the directory leaves the same files, and must repeat nothing.
+// A copy of the directory leaves the same files, so the line is sent with a notice.
 func TestAnUnseenLogMaySayTheSameAsItsSuccessorInANewDirectory(t *testing.T) {
-	known.Bug(t, "bug-ship-loses-unseen-directory.md", func(t *testing.T) {
-		r := newRig(t, "logs/app.log")
-		r.must(os.Mkdir(r.path("logs"), 0o700))
-		r.logUntimed("logs/app.log", "healthy")
-		p := r.resting()
-		r.rename("logs/app.log", "logs/app.log.1")
-		r.logUntimed("logs/app.log", "crash")
-		r.rename("logs", "old")
-		r.must(os.Mkdir(r.path("logs"), 0o700))
-		r.logUntimed("logs/app.log", "crash")
-		p.storesEachLineOnce()
-	})
+	r := newRig(t, "logs/app.log")
+	r.must(os.Mkdir(r.path("logs"), 0o700))
+	r.logUntimed("logs/app.log", "healthy")
+	p := r.resting()
+	r.rename("logs/app.log", "logs/app.log.1")
+	r.logUntimed("logs/app.log", "crash")
+	r.rename("logs", "old")
+	r.must(os.Mkdir(r.path("logs"), 0o700))
+	r.logUntimed("logs/app.log", "crash")
+	p.storesEachLineOnce()
+	if !r.noticed("nothing shows that they are the same lines") {
+		t.Errorf("notices: %q", r.notices)
+	}
 }
 
 func TestARenamedDirectorysGenerationMaySayTheSameAsTheNewLog(t *testing.T) {

@@ -50,7 +50,7 @@ func (b *Builder) readBody(leveled bool) (unsure bool) {
 	body := b.reader.Read(b.message, b.clock, &b.Arena)
 	leveled = leveled || b.addLevel(body.Level)
 	b.passedFarTime = b.passedFarTime || body.Stamp.Rare
-	when, timed := body.Stamp, body.Timed && (body.Start == text.Marked || len(body.Fields) > 0)
+	when, timed := body.Stamp, body.Timed && (body.Start == text.Marked || len(body.Fields) > 0 || body.Payload && !b.keepsTimes())
 	if timed && !b.farTimes && b.clock.Near != 0 && when.Nanos-int64(maxAhead) > max(b.clock.Near, b.observed) {
 		timed, b.passedFarTime = false, true
 	}
@@ -72,6 +72,10 @@ func (b *Builder) readBody(leveled bool) (unsure bool) {
 	}
 	return unsure
 }
+
+// keepsTimes reports whether another release may have saved the request. A batch's ID depends
+// on its lines' times, so a message must then give the time that it gave there, though that be wrong.
+func (b *Builder) keepsTimes() bool { return b.keyed != nil && b.keyed() }
 
 // addLevel gives the open record the level that a text has, and reports whether it has one.
 func (b *Builder) addLevel(written string) bool {
@@ -154,6 +158,10 @@ func (b *Builder) addInnerRecord(body *text.Line, leveled bool) innerRecord {
 		s.at[timeKind], s.at[messageKind] = 0, 0
 	} else if b.reshape(&s) {
 		b.survey(&s)
+	}
+	mayServe := !outer.hasTime || outer.timeObserved
+	if s.HasTime() && body.Mentions(s.Stamp, s.HasMessage() || s.at[levelKind] > 0) && (!mayServe || !b.keepsTimes()) {
+		s.at[timeKind] = 0
 	}
 	raw, innerLeveled := b.isRaw(&s), s.at[levelKind] > 0
 	unsure = b.settle(&s) || unsure

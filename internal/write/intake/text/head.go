@@ -9,9 +9,10 @@ import (
 // readHead finds the time and the level in a body's first line.
 func (r *Reader) readHead(first string) {
 	l := &r.line
-	r.rest = first
+	r.rest, r.message = first, ""
 	head := first[:min(len(first), headBytes)]
 	if r.readKlog(head) {
+		r.message = first
 		return
 	}
 	start, end := r.findTime(head)
@@ -23,6 +24,9 @@ func (r *Reader) readHead(first string) {
 		l.Level, at = findLevel(head, 3, false)
 		if l.Level != "" && levelLeads(head[:at]) || startsWithClock(head) {
 			l.Start = Marked
+		}
+		if startsWithClock(head) {
+			_, r.message, _ = strings.Cut(first, " ")
 		}
 		return
 	}
@@ -44,6 +48,9 @@ func (r *Reader) readHead(first string) {
 	isPlaced := l.Timed && l.Start == Marked
 	if l.Level == "" && (!isPlaced || !r.SkipLateLevel) {
 		l.Level = r.levelAfterTime(before, after[:min(len(after), headBytes)], tagged)
+	}
+	if isPlaced || l.Timed && l.Level != "" {
+		r.message = after
 	}
 }
 

@@ -39,6 +39,8 @@ type Line struct {
 	Fields []line.Field
 	// Object is the text of a JSON object, which may turn out not to be sound.
 	Object string
+	// Payload says that the Object follows the line's own time or clock, and a level or some words. See Mentions.
+	Payload bool
 	// Whole says that Body is only the Object, or only logfmt pairs.
 	Whole bool
 	// Aside is text beside the record, for ReadAside: what follows leading pairs, or a request before an Object.
@@ -81,6 +83,8 @@ type Reader struct {
 	arena *scan.Arena
 	// rest is the first line of the body, after its time.
 	rest string
+	// message is what follows the time or clock that starts an event, in that line, or "".
+	message string
 	// lastTime is the text of lastStamp, and the bracket after it.
 	lastTime  []byte
 	lastStamp stamp.Stamp
@@ -223,7 +227,7 @@ func (r *Reader) readObject(text string) bool {
 		rest, sound := j.Rest()
 		isValue := at > 0 && (text[at-1] == '=' || text[at-1] == '[') // of a pair, or in an array
 		if len(object) > len("{}") && !isValue && (rest == "" || rest[0] == ' ' || rest[0] == '\t') {
-			r.line.Object = object
+			r.line.Object, r.line.Payload = object, r.isPayload(text[at:])
 			if before := whole[:len(whole)-len(text)+at]; strings.Contains(before, " HTTP/") {
 				r.line.Aside = before
 			}

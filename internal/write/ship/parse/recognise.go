@@ -142,6 +142,7 @@ func (p *Parser) surveyInner(e *entry, l *text.Line) {
 	hasMessage := p.survey(&inner)
 	// Pairs after prose are its details, unless they have a message or a level of their own.
 	details := l.Object == "" && (l.Timed || l.Level != "" || l.Start != text.Marked) && !hasMessage && !inner.leveled
+	details = details || l.Mentions(inner.stamp, hasMessage || inner.leveled)
 	for i, f := range p.in.Fields {
 		if f.Name != "host" { // In prose, host=db-1 is more often the other end.
 			e.has |= inner.has & (1 << i)

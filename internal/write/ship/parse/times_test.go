@@ -100,3 +100,10 @@ func TestARecordTakesTheTimeInItsMessageAsAtTheGateway(t *testing.T) {
 	expectTimes(t, new(parse.Parser), `{"msg":"2030-01-01 00:00:00 certificate expires"}`+"\n"+`{"msg":"disk full"}`, now, now)
 	expectTimes(t, new(parse.Parser), at+` stdout F {"msg":"2026-10-01T00:00:00Z partition dropped"}`, at)
 }
+
+func TestAPayloadsTimeIsAField(t *testing.T) {
+	const payload, fields = ` ERROR failed {"date":"2027-01-02T08:00:00Z"}`, "|date=2027-01-02T08:00:00Z|level=ERROR"
+	expect(t, "2027-01-05 11:00:00"+payload, at+"|$"+fields)
+	expect(t, "shop prod 2027-01-05 11:00:00"+payload, at+"|$"+fields)
+	expect(t, at+" stdout F 11:00:00.000 [main]"+payload, at+"|11:00:00.000 [main]"+payload+fields+"|stream=stdout")
+}

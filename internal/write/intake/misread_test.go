@@ -1,0 +1,59 @@
+package intake_test
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/testing/known"
+)
+
+// misread has lines that were written at 10:00 on 5 January, and the times that earlier releases gave them.
+var misread = map[string]string{
+	`2027-01-05 10:00:00 ERROR booking failed {"timestamp":"2027-01-02T08:00:00Z"}`:        "2027-01-02T08:00:00Z",
+	`2027/01/05 10:00:00 booking failed {"date":"2027-02-07T10:00:00Z","message":"m"}`:     "2027-02-07T10:00:00Z",
+	`shop prod 2027-01-05 10:00:00 ERROR failed {"time":"2027-01-05T08:10:00Z","msg":"m"}`: "2027-01-05T08:10:00Z",
+}
+
+// expectTime sends a line, and checks the time under which it is stored.
+func expectTime(t *testing.T, text, want string, headers ...string) {
+	t.Helper()
+	g := newGateway(t)
+	g.expect(g.post(sentAt, text, headers...), http.StatusOK, "", 1)
+	if got := time.Unix(0, g.store.Records()[0].Time).UTC().Format(time.RFC3339); got != want {
+		t.Errorf("%s is stored at %s, not %s", text, got, want)
+	}
+}
+
+func TestWhatFollowsALinesTimeDoesNotMoveIt(t *testing.T) {
+	for text := range misread {
+		expectTime(t, text, "2027-01-05T10:00:00Z")
+	}
+}
+
+func TestAWrappedRecordStillGivesItsTime(t *testing.T) {
+	for _, text := range []string{
+		`2027-01-05 11:00:00 INFO {"timestamp":"2027-01-05T10:00:00Z","event":"e","level":"info"}`,
+		`11:00:01.123 [main] INFO {"timestamp":"2027-01-05T10:00:00Z","message":"m"}`,
+		`2027-01-05 11:07:00 {"time":"2027-01-05T10:00:00Z"}`,
+		`Jan  5 11:07:00 web-1 app[7]: {"time":"2027-01-05T10:00:00Z"}`,
+		`INFO stdout {"time":"2027-01-05T10:00:00Z"}`,
+	} {
+		expectTime(t, text, "2027-01-05T10:00:00Z")
+	}
+}
+
+// Other times would be other batches, so a retry across the upgrade would be stored twice.
+func TestAKeyedRequestKeepsTheTimesThatEarlierReleasesGaveIt(t *testing.T) {
+	for text, earlier := range misread {
+		expectTime(t, text, earlier, "Idempotency-Key", "k")
+	}
+}
+
+func TestWhatFollowsAKeyedLinesTimeDoesNotMoveIt(t *testing.T) {
+	known.Bug(t, "bug-keyed-text-keeps-misread-times.md", func(t *testing.T) {
+		for text := range misread {
+			expectTime(t, text, "2027-01-05T10:00:00Z", "Idempotency-Key", "k")
+		}
+	})
+}

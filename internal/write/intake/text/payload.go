@@ -1,0 +1,40 @@
+package text
+
+import (
+	"strings"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/write/intake/stamp"
+)
+
+// An object behind a line's head may be the line's own record, which a wrapper has put a time before.
+// Or it is what the line is about, and its times are those of an order or a booking.
+
+const (
+	// zoneStep divides every zone's offset, and maxOffset is more than any two zones are apart.
+	zoneStep, maxOffset = 15 * time.Minute, 27 * time.Hour
+	// maxWrapperLag is how much later a wrapper may stamp a record.
+	maxWrapperLag = 2 * time.Second
+)
+
+// isPayload reports whether the end of the first line, which starts with an object, is behind the line's own time and more.
+func (r *Reader) isPayload(end string) bool {
+	between := len(r.message) - len(end)
+	return between >= 0 && (r.line.Level != "" || strings.Trim(r.message[:between], " \t-:|]") != "")
+}
+
+// Mentions reports whether a time in the Object is only something that the line is about. In a Payload it is,
+// unless that has a message or a level, and the time is the line's own in some zone.
+func (l *Line) Mentions(t stamp.Stamp, isRecord bool) bool {
+	if !l.Payload || !isRecord {
+		return l.Payload
+	}
+	own := l.Stamp.Nanos
+	if !l.Timed && startsWithClock(l.Body) {
+		clock := strings.TrimPrefix(l.Body, "[")
+		number := func(at int) time.Duration { return time.Duration(10*(clock[at]-'0') + clock[at+1] - '0') }
+		own = int64(number(3)*time.Minute + number(6)*time.Second)
+	}
+	apart := time.Unix(0, own).Sub(time.Unix(0, t.Nanos)).Abs()
+	return l.Timed && !l.Stamp.NoYear && apart > maxOffset || (apart+maxWrapperLag)%zoneStep > 2*maxWrapperLag
+}

@@ -13,6 +13,12 @@ var misread = map[string]string{
 	`2027-01-05 10:00:00 ERROR booking failed {"timestamp":"2027-01-02T08:00:00Z"}`:        "2027-01-02T08:00:00Z",
 	`2027/01/05 10:00:00 booking failed {"date":"2027-02-07T10:00:00Z","message":"m"}`:     "2027-02-07T10:00:00Z",
 	`shop prod 2027-01-05 10:00:00 ERROR failed {"time":"2027-01-05T08:10:00Z","msg":"m"}`: "2027-01-05T08:10:00Z",
+
+	"2027-01-05 10:00:00 -12.5 C in reefer":   "2027-01-05T22:00:00Z",
+	"2027-01-05 10:00:00 +10% load":           "2027-01-05T00:00:00Z",
+	"2027-01-05 10:00:00 +12 ms late":         "2027-01-04T22:00:00Z",
+	"2027-01-05 10:00:00-1234-ERROR-boom":     "2027-01-05T22:34:00Z",
+	"2027-01-05 10:00:00-10.0.0.1-ERROR-boom": "2027-01-05T20:00:00Z",
 }
 
 // expectTime sends a line, and checks the time under which it is stored.
@@ -40,6 +46,12 @@ func TestAWrappedRecordStillGivesItsTime(t *testing.T) {
 		`INFO stdout {"time":"2027-01-05T10:00:00Z"}`,
 	} {
 		expectTime(t, text, "2027-01-05T10:00:00Z")
+	}
+}
+
+func TestAnOffsetMayHaveAnyColumnAfterIt(t *testing.T) {
+	for _, rest := range []string{"13:00:00 +03 postgres LOG: up", "13:00:00+03,12,up", "13:00:00+0300-INFO-up", "07:00:00-0300-INFO-up", "15:45:00+0545 up", "07:00:00 -03 [7] up"} {
+		expectTime(t, "2027-01-05 "+rest, "2027-01-05T10:00:00Z")
 	}
 }
 

@@ -47,7 +47,9 @@ func mayEndInFields(message string) bool {
 // fields win, and the message stays as it is. readBody reports whether a name
 // may then be repeated or reserved.
 func (b *Builder) readBody(leveled bool) (unsure bool) {
-	body := b.reader.Read(b.message, b.clock, &b.Arena)
+	clock := b.clock
+	clock.AnyOffset = b.keepsTimes()
+	body := b.reader.Read(b.message, clock, &b.Arena)
 	leveled = leveled || b.addLevel(body.Level)
 	b.passedFarTime = b.passedFarTime || body.Stamp.Rare
 	when, timed := body.Stamp, body.Timed && (body.Start == text.Marked || len(body.Fields) > 0 || body.Payload && !b.keepsTimes())

@@ -1,6 +1,9 @@
 package stamp
 
-import "strings"
+import (
+	"slices"
+	"strings"
+)
 
 // zone reads Z, an offset or an abbreviation, if there is one.
 func (r *reader) zone() {
@@ -53,9 +56,32 @@ func (r *reader) zone() {
 	}
 	// In a line, these are left in the text, where they may be a host's name.
 	r.unreadZone = r.unreadZone || r.hasYear && (name == "CST" || name == "IST" || name == "AST")
-	if !r.numericOffset(spaced && !r.whole) {
+	if !r.whole && !r.anyOffset && !known && startsMessage(r.s[r.i:], spaced) || !r.numericOffset(spaced && !r.whole) {
 		r.i = end
 	}
+}
+
+// units are the words that show the signed number before them to be a quantity.
+var units = []string{"ns", "us", "ms", "s", "sec", "secs", "seconds", "min", "minutes", "bytes", "KB", "MB", "GB", "dB", "dBm", "C", "F", "%", "°C", "°F"}
+
+// startsMessage reports whether text, which follows a line's clock, starts with a signed number that is no offset:
+// a quantity such as -12.5 or +10%, or a column between dashes, as in 10:00:00,123-4711-ERROR.
+func startsMessage(text string, spaced bool) bool {
+	if text == "" || text[0] != '+' && text[0] != '-' {
+		return false
+	}
+	n := countDigits(text[1:])
+	number, rest := text[1:1+n], text[1+n:]
+	word, _, _ := strings.Cut(strings.TrimPrefix(rest, " "), " ")
+	switch {
+	case rest == "" || rest[0] == ']' || n != 2 && n != 4:
+		return false
+	case rest[0] == '%', strings.HasPrefix(rest, "°"), len(rest) > 1 && rest[0] == '.' && isDigit(rest[1]):
+		return true
+	case n == 2:
+		return text[0] == '-' && rest[0] == '-' || spaced && slices.Contains(units, word)
+	}
+	return number[:2] > "14" || !slices.Contains([]string{"00", "30", "45"}, number[2:]) && !spaced
 }
 
 // shortOffset reads the +2 or +5:30 that may follow UTC or GMT.

@@ -8,8 +8,8 @@ type reader struct {
 	i int
 	// whole says that nothing but the timestamp is expected, so that what
 	// follows the clock can be trusted to be a zone or a year.
-	whole    bool
-	skipRare bool
+	whole               bool
+	skipRare, anyOffset bool
 	civil
 }
 

@@ -107,3 +107,7 @@ func TestAPayloadsTimeIsAField(t *testing.T) {
 	expect(t, "shop prod 2027-01-05 11:00:00"+payload, at+"|$"+fields)
 	expect(t, at+" stdout F 11:00:00.000 [main]"+payload, at+"|11:00:00.000 [main]"+payload+fields+"|stream=stdout")
 }
+
+func TestAQuantityAfterATimeIsNoOffset(t *testing.T) {
+	expect(t, "2027-01-05 11:00:00 -12.50 EUR refunded", at+"|$")
+}

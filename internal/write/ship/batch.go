@@ -54,6 +54,7 @@ type text struct {
 	flush    parse.Flush
 	fields   []line.Field
 	modified time.Time
+	since    int64
 	carry    *parse.Carry
 	name     string
 	encoding encoding.Encoding
@@ -70,7 +71,7 @@ func (b *batch) add(t text, advance func(used int)) error {
 	for len(unread.text) > 0 {
 		var used, lines int
 		b.text, used, lines = b.parser.Append(b.text, requestBytes, parse.Input{
-			Data: scan.String(unread.text), Flush: t.flush, Fields: t.fields, Modified: t.modified, Now: time.Now(), Carry: t.carry, Piped: t.piped,
+			Data: scan.String(unread.text), Flush: t.flush, Fields: t.fields, Modified: t.modified, Now: time.Now(), Since: t.since, Carry: t.carry, Piped: t.piped,
 		})
 		if used == 0 {
 			break

@@ -56,6 +56,8 @@ type file struct {
 	info     os.FileInfo // as of the last scan
 	lastData time.Time
 	caughtUp bool // the last read reached the end
+	// since, if not 0, is a moment at which the unread text had yet to be written, in Unix nanoseconds.
+	since    int64
 	auditing audit
 	zeros    zeroSearch
 	tried    int64 // the End after which the text is no appended generation, until the next end is reached
@@ -265,7 +267,7 @@ func (f *file) deliverInOrder(b *batch, work []byte, flush parse.Flush) error {
 		unread = slices.Concat(f.Cuts, unread)
 	}
 	byLine := unitOf(from) == 1
-	err := b.add(text{unread, flush, f.fields, f.info.ModTime(), &f.Carry, string(f.Path), from, false}, func(used int) {
+	err := b.add(text{unread, flush, f.fields, f.info.ModTime(), f.since, &f.Carry, string(f.Path), from, false}, func(used int) {
 		carried := min(used, len(f.Cuts))
 		f.Cuts, used = f.Cuts[carried:], used-carried
 		f.pass(work[at:at+used], byLine)

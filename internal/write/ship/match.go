@@ -367,6 +367,9 @@ func (t *tracker) byElimination(a *arrival) verdict {
 	}
 	// If it is not named, it was rotated before it was ever seen.
 	a.file.cursor = &cursor{Path: cmp.Or(a.named, a.owner), Log: a.log, Family: a.family, Seen: time.Now().UnixNano()}
+	if a.original() && !a.file.packed {
+		a.file.since = max(a.born, t.lastScan)
+	}
 	t.fork(a)
 	if a.repeats > 0 {
 		t.report.notice("%s starts with %d bytes that were seen before, but nothing shows that they are the same lines: sending all of it", a.path, a.repeats)

@@ -55,6 +55,7 @@ func (t *tracker) scan() error {
 	}
 	t.tryAppended()
 	err := t.settle()
+	t.lastScan = t.looked.UnixNano()
 	t.scanned, t.batch.dirty, t.watches.changed = true, t.batch.dirty || t.watches.changed, false
 	return err
 }

@@ -59,6 +59,7 @@ type tracker struct {
 	outdated  bool // a name has been learnt since the last listing
 	scanned   bool
 	looked    time.Time         // when the last look began
+	lastScan  int64             // when the scan before this one last looked, or 0
 	moving    map[filename]bool // the families that the last look found changing
 	undecided bool              // the last look left a file that may or may not be a copy
 	// pipes are the named pipes that have appeared in place of files that were awaited.
@@ -190,6 +191,9 @@ func (t *tracker) readOnce(f *file) (more bool, _ error) {
 		}
 	} else if err := f.deliver(t.batch, work, flush); err != nil {
 		return false, err
+	}
+	if ended && f.held == 0 && f.isLive() && !f.packed {
+		f.since = t.looked.UnixNano()
 	}
 	if f.packed && ended && f.held == 0 && f.Finished == 0 && !f.broken {
 		f.Finished, t.batch.dirty = f.opened.Size(), true

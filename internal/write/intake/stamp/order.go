@@ -60,7 +60,7 @@ const disorderSeconds = 120
 
 // fromWallClock turns the seconds that a clock in the zone shows into an
 // instant. A time that the clock shows twice is the first of the two, unless
-// the line before is already past that.
+// the line before is already past that, or only the second fits when the text was written.
 func (c Context) fromWallClock(wall int64) int64 {
 	before, after := c.offsetAt(wall-86400), c.offsetAt(wall+86400)
 	first, second := wall-before, wall-after
@@ -74,7 +74,8 @@ func (c Context) fromWallClock(wall int64) int64 {
 	}
 	previous := c.Previous / 1e9
 	wentBack := previous > first+disorderSeconds || previous > first && c.offsetAt(previous) == after
-	if wentBack && previous < second+3600 {
+	earliest, latest := c.Since/1e9-disorderSeconds, c.Written/1e9+disorderSeconds
+	if wentBack && previous < second+3600 || c.Since != 0 && first < earliest && earliest <= second && second <= latest {
 		return second
 	}
 	return first

@@ -26,6 +26,8 @@ type Context struct {
 	// Written is when the text was last written to, or 0. Without an Order,
 	// such a date is read only if one reading falls in the days around this.
 	Written int64
+	// Since, if not 0, is a moment at which the text had yet to be written. With Written, it settles the repeated hour too.
+	Since int64
 	// SkipRare leaves the spellings in rare.go unread, as the release after 0.1.0 did.
 	SkipRare bool
 	// AnyOffset reads any signed number after a line's time as its offset, as earlier releases did.

@@ -76,7 +76,9 @@ type Input struct {
 	Fields []line.Field
 	// Modified is when the text was last written to, and Now the present.
 	Modified, Now time.Time
-	Carry         *Carry
+	// Since, if not 0, is a moment at which the text had yet to be written, in Unix nanoseconds.
+	Since int64
+	Carry *Carry
 	// Piped says that the caller does not use OpenCutsLast, so an unfinished line holds back all that follows it.
 	Piped bool
 }
@@ -181,7 +183,7 @@ func (p *Parser) begin(out []byte, in Input) {
 	p.columns, p.reader.Layout = in.Carry.Columns, p.TimeLayout
 	p.reader.SkipLateLevel = p.TimeLayout == nil && !hasField(in.Fields, "level")
 	p.clock = stamp.Context{
-		Zone: p.Zone, Previous: in.Carry.Time, Order: in.Carry.Order, Written: in.Modified.UnixNano(),
+		Zone: p.Zone, Previous: in.Carry.Time, Order: in.Carry.Order, Written: in.Modified.UnixNano(), Since: in.Since,
 		// A time with no year is in the year before the file was last written.
 		Near: in.Modified.Add(-180 * 24 * time.Hour).UnixNano(),
 	}

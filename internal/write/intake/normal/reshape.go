@@ -124,10 +124,19 @@ func (b *Builder) takeQuoted(prefix string) map[string]string {
 // unwrapLogcli reads {"labels":{…},"line":…,"timestamp":…}, as Loki's logcli writes it.
 func (b *Builder) unwrapLogcli() bool {
 	text, ok := b.value("line")
-	if !ok || !b.hasAny("timestamp") || !b.hasAny("labels") && !b.hasUnder("labels.") && isNumber(text) {
+	if !ok || !b.hasAny("timestamp") {
+		return false
+	}
+	labelled := b.hasAny("labels") || b.hasUnder("labels.")
+	if !labelled && isNumber(text) {
 		return false
 	}
 	b.preferTime("time", "timestamp")
+	// A record with a time of its own gets the same either way, as a keyed retry needs.
+	written, _ := b.value(b.timeName)
+	if _, timed := b.clock.Parse(written); timed && (!labelled || isNumber(text)) && slices.ContainsFunc(b.fields[b.open:], isOwnMember) {
+		return true
+	}
 	b.take("line")
 	if labels, _ := b.value("labels"); labels == "{}" {
 		b.remove("labels")
@@ -135,6 +144,11 @@ func (b *Builder) unwrapLogcli() bool {
 	b.lift("labels.")
 	b.SetMessage(text)
 	return true
+}
+
+// isOwnMember reports whether neither logcli writes a field, nor ship adds it unasked.
+func isOwnMember(f line.Field) bool {
+	return !slices.Contains([]string{"labels", "line", "timestamp", "time", "host", "log_file"}, f.Name) && !strings.HasPrefix(f.Name, "labels.")
 }
 
 // unwrapHit reads one hit of an Elasticsearch search, as elasticdump writes it.

@@ -139,3 +139,11 @@ func TestAnIDAloneDoesNotMakeAnExport(t *testing.T) {
 	f(head+`,"shard":3}`, at+"|m|id="+id+"|shard=3")
 	f(head+`,"fields":{"a":"b"}}`, at+"|m|fields.a=b|id="+id)
 }
+
+func TestARecordMayHaveALineOfItsOwn(t *testing.T) {
+	const stamped = `{"timestamp":"` + at + `",`
+	intaketest.Expect(t, jsonLines, stamped+`"event":"e","line":"Maersk"}`, at+"||event=e|line=Maersk")
+	intaketest.Expect(t, jsonLines, stamped+`"event":"e","line":42,"labels":{"app":"x"}}`, at+"||event=e|labels.app=x|line=42")
+	intaketest.Expect(t, jsonLines, stamped+`"host":"h","line":"m"}`, at+"|m|host=h")
+	intaketest.Expect(t, jsonLines, stamped+`"env":"e","line":"m","labels":{"app":"x"}}`, at+"|m|app=x|env=e")
+}

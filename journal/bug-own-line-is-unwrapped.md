@@ -1,0 +1,15 @@
+# A record's own `line` is taken for logcli's wrapping
+
+State: fixed
+
+**Found by** an independent tester of the clients.
+
+**How it showed.** `{"timestamp":…,"event":"booking failed","line":"Maersk"}` was stored with the message `Maersk` and no field `line`. So was one with `"line":42` and `labels`.
+
+**Cause.** The record's other members were not looked at.
+
+**Fix.** A record with other members, beside those that `ship` adds unasked, is unwrapped only if it has `labels` and its `line` is no number. Its time is chosen as before, so keyed requests keep their batch IDs.
+
+**Cost.** What `logcli --no-labels` writes keeps its text in the field `line`, if it is shipped with a `--field`.
+
+**Test.** `TestARecordMayHaveALineOfItsOwn` in `internal/write/intake/normal`.

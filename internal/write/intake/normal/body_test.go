@@ -135,3 +135,16 @@ func TestPythonsLevelNumbers(t *testing.T) {
 	f(timed+`"level":40,"lineno":3,"msg":"m"}`, at+"|m|level=warn|level_original=40|lineno=3")
 	f(timed+`"level":40,"lineno":3,"msg":"m","v":0}`, at+"|m|level=warn|level_original=40|lineno=3|v=0")
 }
+
+func TestAMessagesFirstWordIsNoHost(t *testing.T) {
+	const syslog = "2027-01-05T10:00:00.123456+00:00"
+	expectFields(t, map[string]string{
+		at + " Connection refused: db-1:5432":    "",
+		at + " payment failed: order 88-4123":    "",
+		syslog + " Unhandled rejection: timeout": "",
+		syslog + " alpha backup: done":           "app=backup|host=alpha",
+		syslog + " Tower kernel: up":             "app=kernel|host=Tower",
+		at + " alpha sshd[7]: up":                "app=sshd|host=alpha",
+		at + " web-17 backup: done":              "app=backup|host=web-17",
+	})
+}

@@ -1,6 +1,7 @@
 package text
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/shardlight/shardlight/internal/base/scan"
@@ -48,13 +49,25 @@ func (r *Reader) cutSyslogTag(written, after string) (string, bool) {
 		return after, false
 	}
 	h, tagged := CutTag(after)
-	if !tagged || !isHost(h.Host) || IsLevel(h.App) {
+	if !tagged || !isHost(h.Host) || IsLevel(h.App) || rfc3339 && beginsMessage(written, h) {
 		return after, false
 	}
 	r.add("host", h.Host)
 	r.add("app", h.App)
 	l.SourceFields += 2
 	return h.Text, true
+}
+
+// withoutProcess are the usual programs whose tags have no process ID.
+var withoutProcess = []string{"kernel", "sudo", "su", "root", "logger", "rsyslogd", "systemd", "dhclient", "cron"}
+
+// beginsMessage reports whether a header after an RFC 3339 time is rather a message's first words, as in "Connection refused: db-1".
+// Syslog daemons spell UTC as +00:00, and few hosts are a word with a capital.
+func beginsMessage(written string, h Header) bool {
+	if h.Process != "" || !isPlainWord(h.Host) || slices.Contains(withoutProcess, h.App) {
+		return false
+	}
+	return strings.HasSuffix(written, "Z") || h.Host[0] < 'a' && h.Host[1:] == strings.ToLower(h.Host[1:])
 }
 
 func isHost(word string) bool {

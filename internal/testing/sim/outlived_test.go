@@ -24,7 +24,9 @@ func (r *gatewayRun) beginRetry(q *request) retry {
 	if !known {
 		return retry{}
 	}
-	return retry{r, q, r.layout, max(now, r.service.LatestTime(), r.layout.Present) - int64(r.layout.Retention)}
+	// While the clocks differ by more than the retention, only the write's own copy is not too old.
+	now = max(now, r.layout.Present)
+	return retry{r, q, r.layout, min(now, max(now, r.service.LatestTime())-int64(r.layout.Retention))}
 }
 
 // mustWait reports whether no acknowledgement would be true: one shard may still have such a copy,

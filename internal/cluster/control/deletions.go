@@ -90,9 +90,6 @@ func (c *controller) listDeletion(operation string, data []byte) (status int, er
 
 func addDeletion(c *controller, d *draft, r *deletion.Record, add func(*shardmap.Map, *deletion.Record, int64)) (string, error) {
 	m := d.read()
-	if r != nil && m.HasDeletion(r.ID()) && !m.InForce(r.ID()) {
-		d.edit().SetLost(false, r.ID())
-	}
 	if !m.NeedsDeletion(r) {
 		return "", nil
 	}
@@ -103,7 +100,7 @@ func addDeletion(c *controller, d *draft, r *deletion.Record, add func(*shardmap
 	if r != nil {
 		size = len(r.Bytes())
 	}
-	if err := m.RoomForDeletion(size); err != nil {
+	if err := m.RoomForDeletion(size); err != nil && (r == nil || !m.HasDeletion(r.ID())) {
 		return "", err
 	}
 	now := time.Now().UnixNano()

@@ -73,3 +73,18 @@ func TestALostRecordCanBeGivenUpAndFoundAgain(t *testing.T) {
 	expectRestored(t, c, before, "2")
 	expectRestored(t, c, after, "1")
 }
+
+func TestADeleteThatIsRepeatedAfterItsRecordWasGivenUpAwaitsEveryNode(t *testing.T) {
+	c, before, _ := loseEveryRecord(t)
+	awaitOutput(t, c, 0, "can come back", "admin", "accept-loss", "--yes")
+	expectRestored(t, c, before, "2")
+	c.WaitFor("the erasure", func(s *api.Cluster) bool { return s.Deletions != nil && s.Deletions.Erased })
+	down := c.Nodes[2]
+	down.Kill()
+	awaitOutput(t, c, 0, "Deleted", "admin", "delete", "hunter2", "--from", "1h", "--yes")
+	if d := c.Status().Deletions; d.Erased || !slices.Contains(d.Erasing, down.Name) || d.Lines != 1 {
+		t.Errorf("%s is down with the line, and the status is %+v", down.Name, d)
+	}
+	down.Start()
+	c.WaitFor("the erasure", func(s *api.Cluster) bool { return s.Deletions != nil && s.Deletions.Erased })
+}

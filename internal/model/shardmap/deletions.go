@@ -117,7 +117,7 @@ func (m *Map) DeletionMustWait(now int64, reports []Reports) bool {
 // NeedsDeletion reports whether a delete would change anything. r is nil if it listed no line.
 func (m *Map) NeedsDeletion(r *deletion.Record) bool {
 	if r != nil {
-		return !m.HasDeletion(r.ID())
+		return !m.InForce(r.ID())
 	}
 	return m.Horizon > m.DeletedBefore()
 }
@@ -133,10 +133,16 @@ func (m *Map) addDeletion(r *deletion.Record, horizon, now int64) {
 		return
 	}
 	d := Deletion{At: now, Horizon: horizon}
-	if r != nil {
-		d.ID, d.Lines, d.Bytes = r.ID(), r.Lines(), len(r.Bytes())
-	} else {
+	switch {
+	case r == nil:
 		binary.BigEndian.PutUint64(d.ID[:], uint64(horizon))
+	case m.HasDeletion(r.ID()):
+		// Its record had been given up. Fences and erasures go by the number of deletes, so that has to rise.
+		m.SetLost(false, r.ID())
+		binary.BigEndian.PutUint64(d.ID[:], uint64(horizon))
+		binary.BigEndian.PutUint64(d.ID[8:], uint64(now))
+	default:
+		d.ID, d.Lines, d.Bytes = r.ID(), r.Lines(), len(r.Bytes())
 	}
 	m.Deletions = append(slices.Clip(m.Deletions), d)
 }

@@ -3,7 +3,7 @@
 import { fill, h, styled, svg } from '../lib/dom.js';
 import { compact, grouped } from '../lib/format.js';
 import { levelKind, levelKinds } from '../lib/levels.js';
-import { between, day, hour, minute, second, stamp, zoneOffset } from '../lib/time.js';
+import { between, day, hour, minute, momentsAt, second, stamp, zoneOffset } from '../lib/time.js';
 
 /** @import {Range} from '../lib/time.js' */
 /** @import {Count} from '../lib/types.js' */
@@ -36,8 +36,11 @@ export function timeTicks(start, end, left, width, y) {
   const every = niceStep(span / (width / tickSpacing));
   const offset = zoneOffset(start);
   const [from, to] = every >= day ? [span > 300 * day ? 0 : 5, 10] : [span > day ? 5 : 11, every >= minute ? 16 : every >= second ? 19 : 23];
+  // A date stands where its day begins, by the offset of that day. Some zones skip a midnight.
+  const momentOf = (/** @type {number} */ clock) => (every < day ? clock - offset : momentsAt(clock)[0] ?? clock - zoneOffset(clock - day));
   const ticks = [];
-  for (let time = Math.ceil((start + offset) / every) * every - offset; time < end; time += every) {
+  for (let clock = Math.ceil((start + offset) / every) * every; momentOf(clock) < end; clock += every) {
+    const time = momentOf(clock);
     const x = left + ((time - start) / span) * width;
     if (x < left + width - 24) ticks.push(svg('text', { x, y, 'text-anchor': 'middle' }, stamp(time).slice(from, to)));
   }

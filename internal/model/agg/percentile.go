@@ -53,19 +53,28 @@ func (h *histogram) Add(v *Value, lines uint32) {
 	}
 	h.extremes.include(number)
 	h.added += int(lines)
-	if h.sketch.AddWithCount(number, float64(lines)) == nil {
+	if number == 0 {
+		_ = h.sketch.AddWithCount(0, float64(lines)) // It refuses only vast numbers.
 		return
 	}
-	// The sketch refuses numbers past about 1.3e308, though its stores have bins for them.
+	// The sketch would refuse numbers past about 1.3e308, and take those under 2.3e-308 for 0. Its stores have bins for both.
 	side := h.sketch.GetPositiveValueStore()
 	if number < 0 {
 		side = h.sketch.GetNegativeValueStore()
 	}
-	index := infiniteBin
-	if !math.IsInf(number, 0) {
-		index = binOf.Index(math.Abs(number))
+	side.AddWithCount(indexOf(math.Abs(number)), float64(lines))
+}
+
+// indexOf returns the bin of a number above 0.
+func indexOf(number float64) int {
+	switch {
+	case math.IsInf(number, 0):
+		return infiniteBin
+	case number < binOf.MinIndexableValue(): // Some processors' math.Log is wrong there.
+		const shift = 10_000
+		return binOf.Index(number*(binOf.Value(shift)/binOf.Value(0))) - shift
 	}
-	side.AddWithCount(index, float64(lines))
+	return binOf.Index(number)
 }
 
 // middleOf returns the number that stands for a bin.

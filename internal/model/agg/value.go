@@ -36,11 +36,10 @@ func (v *Value) Number() (number float64, ok bool) {
 
 func (v *Value) parse() {
 	v.parsed = true
-	if !query.IsNumber(v.Text) {
+	v.number, v.isNumber = query.Float(v.Text)
+	if !v.isNumber {
 		return
 	}
-	v.number, _ = strconv.ParseFloat(v.Text, 64) // It fails only with an infinity.
-	v.isNumber = true
 	whole, fraction, _ := strings.Cut(v.Text, ".")
 	if len(fraction) <= maxShortDecimals {
 		units, err := strconv.ParseInt(whole+fraction, 10, 64)

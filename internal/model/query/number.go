@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"strconv"
 	"strings"
 )
 
@@ -97,8 +98,19 @@ func (n *number) compare(other *number) int {
 	return n.sign * cmp.Compare(n.digits(), other.digits())
 }
 
-// IsNumber reports whether a value is a decimal number, with nothing before or after it.
-func IsNumber(s string) bool {
-	_, ok := parseNumber(s)
-	return ok
+// maxWholeDigits is how many digits strconv reads rightly before a decimal point.
+const maxWholeDigits = 800
+
+// Float returns the nearest float64, which may be infinite, if a value is a decimal number with nothing before or after it.
+func Float(s string) (nearest float64, ok bool) {
+	n, ok := parseNumber(s)
+	if !ok {
+		return 0, false
+	}
+	sign := 1
+	if len(s) > maxWholeDigits {
+		sign, s = n.sign, "0."+n.head+n.tail+"e"+strconv.FormatInt(n.exponent, 10)
+	}
+	nearest, _ = strconv.ParseFloat(s, 64) // It fails only with an infinity.
+	return float64(sign) * nearest, true
 }

@@ -13,6 +13,12 @@ State: fixed
 **What was weighed.** Counts could give every batch that the survey cannot have seen the home of its ID. But the two copies of a diverted batch may differ in their arrivals, or lie on nodes of two releases.
 They would then disagree on their home, and a count could drop both.
 
-**Cost.** None. Batches that an earlier release's restore has moved stay where they are, so their lost disk still doubles them. [Another cluster's backup](bug-successor-and-disk-double-a-count.md) does not say where a batch was.
+**What failed.** An independent tester of the fix ran one restore through gateways of two releases at once, and a count of 1,500 lines had about 2,000. They chose different shards, and a backup never waited for its own [claims](bug-two-restores-at-once.md).
+Such a backup now claims under another name than an earlier release's, so the two take turns.
 
-**Test.** `TestADiskThatIsPutBackAfterARestoreDoublesNoCount` in `internal/server/node`, on real processes, and `TestARestoredBatchAndItsLostCopyAgreeOnTheirHomeAfterGrowths` in `internal/cluster/backup`.
+**Cost.** The two releases still choose differently, so counts can have such a batch twice if an earlier one's copy is out of sight during a restore: in a stalled gateway's write, or on a disk that was lost in a second loss and is put back.
+The tester showed both, and neither happens with one release alone. Upgrade every gateway before a restore. Batches that an earlier release's restore has moved stay where they are, so their first lost disk still doubles them.
+[Another cluster's backup](bug-successor-and-disk-double-a-count.md) does not say where a batch was.
+
+**Test.** `TestADiskThatIsPutBackAfterARestoreDoublesNoCount` in `internal/server/node`, on real processes, and `TestARestoredBatchAndItsLostCopyAgreeOnTheirHomeAfterGrowths`
+and `TestABackupFromBeforeAGrowthWaitsForAnEarlierReleasesRestoreOfIt` in `internal/cluster/backup`.

@@ -15,6 +15,7 @@ import (
 	"github.com/shardlight/shardlight/internal/cluster/deletes"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/pb"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
@@ -115,9 +116,18 @@ type lease struct {
 	lost      error
 }
 
+// claimant names the restores that choose the same shards for a backup's batches.
+func (o Origin) claimant(m *shardmap.Map) string {
+	name := fmt.Sprint(o.Cluster, " ", o.Started.UnixNano())
+	if o.Cluster == m.Cluster && o.Shards < m.Written() {
+		name += " in place" // An earlier release moves unkeyed batches to the new shards.
+	}
+	return name
+}
+
 // claim returns errBusy if another backup is writing one of the batches. Otherwise the caller must release the lease.
-func (g Gateway) claim(ctx context.Context, from Origin, writes []*msg.Write) (*lease, error) {
-	l := &lease{control: g.Deletes.Control, request: claim{backup: fmt.Sprint(from.Cluster, " ", from.Started.UnixNano()), page: rand.Uint64() | 1}}
+func (g Gateway) claim(ctx context.Context, m *shardmap.Map, from Origin, writes []*msg.Write) (*lease, error) {
+	l := &lease{control: g.Deletes.Control, request: claim{backup: from.claimant(m), page: rand.Uint64() | 1}}
 	for _, write := range writes {
 		l.request.batches = append(l.request.batches, write.Batch.ID[:]...)
 	}

@@ -341,7 +341,7 @@ func (g Gateway) write(ctx context.Context, in transfer) (any, error) {
 	}
 	var claimed *lease
 	if m.Written() > 1 {
-		claimed, err = g.claim(ctx, in.Origin, writes)
+		claimed, err = g.claim(ctx, m, in.Origin, writes)
 		if err != nil {
 			return nil, err
 		}

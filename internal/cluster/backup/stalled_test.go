@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/cluster/deletes"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/pb"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
@@ -157,4 +158,16 @@ func TestAnIntentThatOutlivesItsClaimIsNotActedOn(t *testing.T) {
 func TestAWriteThatOutlivesItsClaimMakesNoSecondCopy(t *testing.T) {
 	t.Parallel()
 	expectOneCopy(t, writing, 2)
+}
+
+func TestABackupFromBeforeAGrowthWaitsForAnEarlierReleasesRestoreOfIt(t *testing.T) {
+	t.Parallel()
+	for shards, want := range map[int]error{1: errBusy, 2: nil} {
+		c := startOneBatchCluster(t)
+		g, origin, write := Gateway{Deletes: deletes.Committer{Control: c}}, Origin{Cluster: "here", Shards: shards, Started: time.Unix(0, 7)}, new(msg.Write)
+		c.claims.Load().Answer(pb.Append(nil, &claim{backup: "here 7", batches: write.Batch.ID[:]}), time.Now().Add(time.Hour))
+		if _, err := g.claim(t.Context(), c.Map, origin, []*msg.Write{write}); !errors.Is(err, want) {
+			t.Errorf("a backup of %d shards: %v", shards, err)
+		}
+	}
 }

@@ -2,7 +2,7 @@
 
 State: open
 
-**Found by** the author of the fixes for [payloads](bug-payload-gives-the-time.md) and [signed numbers](bug-number-is-an-offset.md).
+**Found by** the author of the fixes for [payloads](bug-payload-gives-the-time.md), [signed numbers](bug-number-is-an-offset.md) and [labelled dates](bug-mentioned-date-moves-a-file.md).
 
 **How it shows.** A request has an `Idempotency-Key`, or is a `_bulk` with `_id`s, and gives a line no time beside its text. The text is of a kind that was misread. The line is stored under the wrong time, as before.
 `ship` gives every line a time, so it is not affected.

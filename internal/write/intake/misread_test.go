@@ -49,6 +49,12 @@ func TestAWrappedRecordStillGivesItsTime(t *testing.T) {
 	}
 }
 
+func TestALabelledTimeIsNotTheLines(t *testing.T) {
+	const text = "INFO: Last backup: 2026-12-15T03:00:00Z"
+	expectTime(t, text, "2027-01-05T11:00:00Z")
+	expectTime(t, text, "2026-12-15T03:00:00Z", "Idempotency-Key", "k") // as earlier releases saved it
+}
+
 func TestAnOffsetMayHaveAnyColumnAfterIt(t *testing.T) {
 	for _, rest := range []string{"13:00:00 +03 postgres LOG: up", "13:00:00+03,12,up", "13:00:00+0300-INFO-up", "07:00:00-0300-INFO-up", "15:45:00+0545 up", "07:00:00 -03 [7] up"} {
 		expectTime(t, "2027-01-05 "+rest, "2027-01-05T10:00:00Z")

@@ -48,7 +48,7 @@ func mayEndInFields(message string) bool {
 // may then be repeated or reserved.
 func (b *Builder) readBody(leveled bool) (unsure bool) {
 	clock := b.clock
-	clock.AnyOffset = b.keepsTimes()
+	clock.EarlierRules = b.keepsTimes()
 	body := b.reader.Read(b.message, clock, &b.Arena)
 	leveled = leveled || b.addLevel(body.Level)
 	b.passedFarTime = b.passedFarTime || body.Stamp.Rare

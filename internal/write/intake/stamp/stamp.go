@@ -30,8 +30,8 @@ type Context struct {
 	Since int64
 	// SkipRare leaves the spellings in rare.go unread, as the release after 0.1.0 did.
 	SkipRare bool
-	// AnyOffset reads any signed number after a line's time as its offset, as earlier releases did.
-	AnyOffset bool
+	// EarlierRules gives a line the time that earlier releases did: any signed number after it is its offset, and one after a label counts.
+	EarlierRules bool
 }
 
 // Stamp is a timestamp that was read.
@@ -77,7 +77,7 @@ func (c Context) Parse(s string) (Stamp, bool) {
 // Prefix reads a date and time at the start of s, and returns its length. Text
 // that is shaped like a time but is ambiguous or impossible has a length too.
 func (c Context) Prefix(s string) (Stamp, int, bool) {
-	r := reader{s: s, skipRare: c.SkipRare, anyOffset: c.AnyOffset}
+	r := reader{s: s, skipRare: c.SkipRare, anyOffset: c.EarlierRules}
 	if !r.dateTime() || isDigit(r.peek()) {
 		return Stamp{}, 0, false
 	}
@@ -88,7 +88,7 @@ func (c Context) Prefix(s string) (Stamp, int, bool) {
 // Klog reads the "0105 10:00:00.123456" that follows the level's letter in
 // the logs of Kubernetes and of other programs that use glog's layout.
 func (c Context) Klog(s string) (Stamp, bool) {
-	r := reader{s: s, skipRare: c.SkipRare, anyOffset: c.AnyOffset}
+	r := reader{s: s, skipRare: c.SkipRare, anyOffset: c.EarlierRules}
 	if !r.digits(2, &r.month) || !r.digits(2, &r.day) || !r.take(' ') || !r.clock() {
 		return Stamp{}, false
 	}

@@ -1,6 +1,7 @@
 package text
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/shardlight/shardlight/internal/write/intake/stamp"
@@ -16,7 +17,7 @@ func (r *Reader) readHead(first string) {
 		return
 	}
 	start, end := r.findTime(head)
-	if start > 0 && r.Layout == nil && inMessage(head[:start]) {
+	if start > 0 && r.Layout == nil && (inMessage(head[:start]) || !r.clock.EarlierRules && endsInLabel(head[:start])) {
 		l.Stamp, l.Timed, end = stamp.Stamp{}, false, 0
 	}
 	if end == 0 {
@@ -69,6 +70,29 @@ func inMessage(before string) bool {
 	}
 	return countWords(before) > 8
 }
+
+// endsInLabel reports whether text is a level and then prose that names the time after it, as in "INFO:root:Next run: " or "INFO order Order(id=7, eta=".
+func endsInLabel(before string) bool {
+	text, isLabel := strings.CutSuffix(before, ": ")
+	if !isLabel {
+		text, isLabel = strings.CutSuffix(before, "=")
+	}
+	rest, label := cutLastWord(text)
+	if !isLabel || !isPlainWord(label) || label[0] < 'a' || slices.Contains(ownTimeLabels, strings.ToLower(label)) {
+		return false
+	}
+	rest = strings.TrimRight(rest, " ")
+	level, at := findLevel(rest, 3, false)
+	if level == "" || !levelLeads(rest[:at]) {
+		return false
+	}
+	// The word before it is prose too, and no level, bracket or column.
+	_, previous := cutLastWord(strings.TrimPrefix(rest[at:], level))
+	return strings.HasSuffix(previous, ",") || isPlainWord(previous[strings.LastIndexByte(previous, ':')+1:])
+}
+
+// ownTimeLabels name a line's own time.
+var ownTimeLabels = []string{"time", "timestamp", "ts", "t", "datetime", "asctime", "date"}
 
 func countWords(text string) (n int) {
 	for range strings.FieldsSeq(text) {

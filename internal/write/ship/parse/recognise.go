@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/base/scan"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/write/intake/stamp"
 	"github.com/shardlight/shardlight/internal/write/intake/text"
 )
 
@@ -114,6 +115,10 @@ func (p *Parser) recognisePlain(e *entry, l *text.Line) {
 	}
 	if !l.Timed || l.Start != text.Marked || p.TimeField != "" || len(p.in.Fields) > usualFields {
 		p.surveyInner(e, l)
+	}
+	// A file's time may be far too early, so a line's must lie ahead of the present too.
+	if e.timed && p.TimeLayout == nil && !e.overruled && e.stamp.Nanos >= p.in.Now.UnixNano()+int64(maxAhead) && p.isDeadline(e.stamp.Nanos) {
+		e.stamp, e.timed = stamp.Stamp{}, false
 	}
 	for i, f := range p.in.Fields {
 		if f.Name == "level" && l.Level != "" || hasField(l.Fields[:l.SourceFields], f.Name) {

@@ -120,9 +120,12 @@ func (p *Parser) chooseTime(e *entry, fields []line.Field) {
 	}
 }
 
+// maxAhead covers any mistake about a time's zone.
+const maxAhead = 24 * time.Hour
+
 // isDeadline reports whether a time in a line's text is later than the file, and so not when the line was written.
 func (p *Parser) isDeadline(nanos int64) bool {
-	return nanos >= p.in.Modified.Add(24*time.Hour).UnixNano()
+	return nanos >= p.in.Modified.Add(maxAhead).UnixNano()
 }
 
 // findTime gives pairs that name no time the first time among them.

@@ -111,3 +111,26 @@ func TestAPayloadsTimeIsAField(t *testing.T) {
 func TestAQuantityAfterATimeIsNoOffset(t *testing.T) {
 	expect(t, "2027-01-05 11:00:00 -12.50 EUR refunded", at+"|$")
 }
+
+func TestADateThatALineMentionsIsLentToNoOther(t *testing.T) {
+	for _, mention := range []string{
+		"INFO:root:Next run: 2027-02-01 03:00:00", "INFO: Last backup: 2026-12-15T03:00:00Z", "INFO:root:order Order(id=7, eta=2026-12-15 03:00:00)",
+		"2030-01-01 00:00:00 certificate expires", `INFO:root:booked {"date":"2030-01-01T00:00:00Z"}`,
+	} {
+		text := "ERROR:root:before\n" + mention + "\nERROR:root:after\n"
+		for _, r := range convert(t, text, len(text)) {
+			if got := time.Unix(0, r.Time).UTC().Format(time.RFC3339); got != now {
+				t.Errorf("beside %q, %q is stored at %s", mention, r.Message, got)
+			}
+		}
+	}
+}
+
+func TestALinesTimeMayFollowItsLevelAndItsLoggersName(t *testing.T) {
+	for _, head := range []string{"INFO worker: ", "INFO:root:", "INFO [main] worker: ", "INFO web time=", "my app: ", "INFO - worker: ", "[INFO] worker: ", "INFO: worker: "} {
+		text := head + "2027-01-05 11:00:00 up"
+		if got := time.Unix(0, convert(t, text, len(text))[0].Time).UTC().Format(time.RFC3339); got != at {
+			t.Errorf("%q is stored at %s", text, got)
+		}
+	}
+}

@@ -105,3 +105,9 @@ func roleOf(name string) role {
 	at, _, _ := findSlot(name)
 	return roleSlots[at].role
 }
+
+// TimeRank reports whether a name is one for a record's time, and its place among those. The lowest serves.
+func TimeRank(name string) (rank int, ok bool) {
+	r := roleOf(name)
+	return int(r.rank), r.kind == timeKind
+}

@@ -29,18 +29,30 @@ func (r *Reader) FindTime(text string, clock stamp.Context) (stamp.Stamp, bool) 
 // time, or 0 twice. If it is ambiguous, the line has no time: one further on is
 // what the line is about, not when it was written.
 func (r *Reader) findTime(head string) (start, end int) {
-	l := &r.line
-	if r.Layout != nil {
-		for i := range len(head) {
-			if i > 0 && (isLetter(head[i-1]) || isDigit(head[i-1])) {
-				continue
-			}
-			if found, n, ok := r.Layout.Prefix(r.clock, head[i:]); ok {
-				l.Stamp, l.Timed = found, true
-				return i, i + n
+	for i := 0; r.Layout != nil && i < len(head); i++ {
+		if i > 0 && (isLetter(head[i-1]) || isDigit(head[i-1])) {
+			continue
+		}
+		found, n, ok := r.Layout.Prefix(r.clock, head[i:])
+		if !ok {
+			continue
+		}
+		// After a time of the usual kind, a level and some words, it is part of the message.
+		start, end = r.findUsualTime(head[:i])
+		if end > 0 && r.line.Timed && countWords(head[end:i]) > 2 {
+			if level, _ := findLevel(head[:start]+head[end:i], 3, false); level != "" {
+				return start, end
 			}
 		}
+		r.line.Stamp, r.line.Timed = found, true
+		return i, i + n
 	}
+	return r.findUsualTime(head)
+}
+
+// findUsualTime is findTime without the Layout.
+func (r *Reader) findUsualTime(head string) (start, end int) {
+	l := &r.line
 	first := 0
 	for first < len(head) && openers[head[first]] {
 		first++

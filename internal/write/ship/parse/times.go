@@ -2,10 +2,12 @@ package parse
 
 import (
 	"cmp"
+	"math"
 	"strings"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/write/intake/normal"
 	"github.com/shardlight/shardlight/internal/write/intake/text"
 )
 
@@ -99,9 +101,13 @@ func (p *Parser) learnOrder(from int) bool {
 // chooseTime applies the user's time field and layout to a record's fields. It
 // also notes an ambiguous date in a record that has no time.
 func (p *Parser) chooseTime(e *entry, fields []line.Field) {
+	wanted := p.TimeField
+	if wanted == "" && p.TimeLayout != nil {
+		wanted = p.bestTimeName(fields)
+	}
 	for _, f := range fields {
 		named := f.Name == p.TimeField
-		if p.TimeLayout != nil && (named || p.TimeField == "") {
+		if p.TimeLayout != nil && (f.Name == wanted || wanted == "") {
 			found, n, ok := p.TimeLayout.Prefix(p.clock, f.Value)
 			if ok && n == len(f.Value) {
 				e.stamp, e.timed, e.overruled, e.start = found, true, true, text.Marked
@@ -118,6 +124,20 @@ func (p *Parser) chooseTime(e *entry, fields []line.Field) {
 		}
 		e.stamp.Ambiguous = e.stamp.Ambiguous || found.Ambiguous
 	}
+}
+
+// bestTimeName returns the best of the usual names under which a record has a time, in the user's layout or another, or "".
+func (p *Parser) bestTimeName(fields []line.Field) (name string) {
+	best := math.MaxInt
+	for _, f := range fields {
+		if rank, ok := normal.TimeRank(f.Name); ok && rank < best {
+			_, n, fits := p.TimeLayout.Prefix(p.clock, f.Value)
+			if _, usual := p.clock.Parse(f.Value); usual || fits && n == len(f.Value) {
+				name, best = f.Name, rank
+			}
+		}
+	}
+	return name
 }
 
 // maxAhead covers any mistake about a time's zone.

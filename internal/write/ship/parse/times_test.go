@@ -134,3 +134,20 @@ func TestALinesTimeMayFollowItsLevelAndItsLoggersName(t *testing.T) {
 		}
 	}
 }
+
+func TestALayoutTakesNoOtherDateForALinesTime(t *testing.T) {
+	layout, err := stamp.NewLayout("%d/%m/%Y %H:%M:%S")
+	if err != nil {
+		t.Fatal(err)
+	}
+	const own, due = "05/01/2027 10:00:00", "17/01/2027 09:00:00"
+	for _, text := range []string{
+		`{"due":"` + due + `","time":"` + own + `"}`, `{"date":"` + due + `","time":"` + own + `"}`, `{"time":"` + at + `","due":"` + due + `"}`,
+		`{"logged":"` + own + `","time":0.25}`, at + " INFO the pickup has been moved to " + due, "1799000000123 a b c " + own + " up",
+	} {
+		records := convertWith(t, &parse.Parser{Zone: time.UTC, TimeLayout: layout}, text, len(text))
+		if got := time.Unix(0, records[0].Time).UTC().Format(time.RFC3339); got != at {
+			t.Errorf("%s is stored at %s", text, got)
+		}
+	}
+}

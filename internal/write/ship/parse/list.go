@@ -10,9 +10,9 @@ import (
 
 var (
 	// opensList matches a line that opens an array and its first record together, as in `"Records" : [ {`.
-	opensList = regexp.MustCompile(`^\s*(?:"[^"]*"\s*:\s*)?\[\s*\{$`)
+	opensList = regexp.MustCompile(`^\s*(?:"(?:[^"\\]|\\.)*"\s*:\s*)?\[\s*\{$`)
 	// onlyWrapper matches the text before a first record, if that has no other member.
-	onlyWrapper = regexp.MustCompile(`^\s*\{\s*(?:"[^"]*"\s*:\s*\[)?$`)
+	onlyWrapper = regexp.MustCompile(`^\s*\{\s*(?:"(?:[^"\\]|\\.)*"\s*:\s*\[)?$`)
 )
 
 // partsRecords recognises the line that ends one record and begins the next.

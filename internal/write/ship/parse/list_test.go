@@ -21,6 +21,7 @@ func TestALongIndentedListIsItsRecords(t *testing.T) {
 		"jq":           {"{\n  \"Records\": [\n    {", "      ", "\n    },\n    {", "\n    }\n  ]\n}", nil},
 		"tabs":         {"{\n\t\"Records\": [\n\t\t{", "\t\t\t", "\n\t\t},\n\t\t{", "\n\t\t}\n\t]\n}", nil},
 		"Jackson":      {"{\n  \"Records\" : [ {", "    ", "\n  }, {", "\n  } ]\n}", nil},
+		"odd name":     {"{\n  \"a \\\"b\\\"\" : [ {", "    ", "\n  }, {", "\n  } ]\n}", nil},
 		"bare Jackson": {"[ {", "  ", "\n}, {", "\n} ]", nil},
 		"bare":         {"[{", "  ", "\n},{", "\n}]", nil},
 		"other members": {"{\n  \"a\": [\n    {}\n  ],\n  \"events\": [\n    {", "      ", "\n    },\n    {", "\n    }\n  ],\n  \"next\": 7\n}",

@@ -61,7 +61,9 @@ func (t *tracker) skipAppended(f *file) {
 		// A program may go on writing to a plain generation, and say what it said in the next.
 		end := f.Offset + p.sent.last().offset
 		fits := p.like == same || p.isShorterCopy()
-		if fits && !f.Packed && t.timedLines(&arrival{candidate: candidate{info: f.info}, file: f, head: f.Head}, end) == 0 {
+		// So may a later generation, if the file has changed since this one was seen to end.
+		isLate := c.Ended != 0 && c.Ended < f.Modified
+		if fits && (!f.Packed || isLate) && t.timedLines(&arrival{candidate: candidate{info: f.info}, file: f, head: f.Head}, end) == 0 {
 			t.reportGrowth(f, c)
 		} else if fits && f.skipTo(end) {
 			f.Carry, f.Unended, f.End, f.Paused = c.Carry, c.Unended && p.like == same, f.Offset, 0
@@ -91,7 +93,7 @@ func (t *tracker) reportGrowth(f *file, like *cursor) {
 
 // mayBeAppended reports whether an idle cursor's file may have ended by being appended to f.
 func (t *tracker) mayBeAppended(c *cursor, f *file) bool {
-	return c.Log == f.Log && (!c.Rotated || c.isTemporary()) && c.Offset > 0 && (c.Ended == 0 || c.Ended >= f.Modified) && (c.Replaced || c.Deleted || !t.stillExists(c))
+	return c.Log == f.Log && (!c.Rotated || c.isTemporary()) && c.Offset > 0 && (c.Replaced || c.Deleted || !t.stillExists(c))
 }
 
 // findAppended looks in a file's unread text for the start of a known generation, which

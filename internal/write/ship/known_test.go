@@ -246,3 +246,21 @@ func TestALogMayBeRefilledWithMoreAtItsFirstTruncation(t *testing.T) {
 		p.storesEachLineOnce()
 	})
 }
+
+// The second generation's cursor is given up before the archive is whole, and the archive has grown again by then.
+func TestASmallArchiveMayBeHalfWrittenAtEveryLook(t *testing.T) {
+	r := newRig(t, "app.log")
+	r.appendText("app.log", "")
+	p := r.resting()
+	for _, message := range numbers(3) {
+		r.log("app.log", message)
+		packed := string(gzipped(r.read("app.log")))
+		r.appendText("app.log.old.gz", packed[:len(packed)/2])
+		tick()
+		p.poll()
+		tick()
+		r.appendText("app.log.old.gz", packed[len(packed)/2:])
+		r.truncate("app.log")
+	}
+	p.storesEachLineOnce()
+}

@@ -49,7 +49,9 @@ func byCluster(backups []*Manifest) map[string][]*Manifest {
 
 // add covers the backups of one cluster. Shards that lack the same lines share a sentence.
 func (c *Coverage) add(backups []*Manifest) {
-	slices.SortFunc(backups, func(a, b *Manifest) int { return cmp.Or(a.Since.Compare(b.Since), a.Started.Compare(b.Started)) })
+	slices.SortFunc(backups, func(a, b *Manifest) int {
+		return cmp.Or(a.from().Compare(b.from()), a.Since.Compare(b.Since), a.Started.Compare(b.Started))
+	})
 	chains := map[line.ShardID][]*Manifest{}
 	total := slices.MaxFunc(backups, func(a, b *Manifest) int { return a.Shards - b.Shards }).Shards
 	for _, m := range backups {
@@ -93,15 +95,18 @@ type omission struct {
 	text string
 }
 
-// omissionsOf takes the backups that hold one shard, in order of Since.
+// from returns the arrival from which the backup surely has its lines.
+func (m *Manifest) from() time.Time { return laterOf(m.Since, time.Unix(0, m.Horizon)) }
+
+// omissionsOf takes the backups that hold one shard, in order of from.
 func omissionsOf(chain []*Manifest) (omissions []omission) {
 	if len(chain) == 0 {
 		return []omission{{text: "in none of these backups"}}
 	}
-	reach := chain[0] // the backup that started last, so far
-	if !reach.Since.IsZero() {
-		omissions = append(omissions, omission{text: "no full backup is among these, so lines that arrived before " + stamp(reach.Since) + " are left out"})
+	if since := slices.MinFunc(chain, func(a, b *Manifest) int { return a.Since.Compare(b.Since) }).Since; !since.IsZero() {
+		omissions = append(omissions, omission{text: "no full backup is among these, so lines that arrived before " + stamp(since) + " are left out"})
 	}
+	reach := chain[0] // the backup that started last, so far
 	for _, m := range chain {
 		if !m.Started.After(reach.Started) {
 			continue
@@ -122,12 +127,11 @@ func omissionsOf(chain []*Manifest) (omissions []omission) {
 
 // expiredIn returns the times between a shard's backups whose lines the retention may have taken before any backup did.
 func expiredIn(chain []*Manifest) (omissions []omission) {
-	from := func(m *Manifest) time.Time { return laterOf(m.Since, time.Unix(0, m.Horizon)) }
 	var reach *Manifest
-	for _, m := range slices.SortedStableFunc(slices.Values(chain), func(a, b *Manifest) int { return from(a).Compare(from(b)) }) {
-		if reach != nil && from(m).After(laterOf(reach.Started, m.Since)) {
+	for _, m := range chain {
+		if reach != nil && m.from().After(laterOf(reach.Started, m.Since)) {
 			omissions = append(omissions, omission{text: fmt.Sprintf("lines that arrived from %s to %s had passed the retention when %s was taken, so they may be in none of these backups",
-				stamp(laterOf(reach.Started, m.Since)), stamp(from(m)), m.dir)})
+				stamp(laterOf(reach.Started, m.Since)), stamp(m.from()), m.dir)})
 		}
 		if reach == nil || m.Started.After(reach.Started) {
 			reach = m

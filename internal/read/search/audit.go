@@ -2,6 +2,7 @@ package search
 
 import (
 	"bytes"
+	"iter"
 	"maps"
 	"time"
 
@@ -34,10 +35,25 @@ func (c *Call) auditSent(part []byte) {
 	}
 }
 
+// auditSamples yields the patterns, and counts the log line in each that has been written.
+func (c *Call) auditSamples(patterns []api.Pattern) iter.Seq[api.Pattern] {
+	return func(yield func(api.Pattern) bool) {
+		for _, p := range patterns {
+			if !yield(p) {
+				return
+			}
+			if p.Sample != nil {
+				c.samples++
+				audit.EntryOf(c.r.Context()).Lines++
+			}
+		}
+	}
+}
+
 // auditAnswer notes the verdict of a call that reached its summary.
 func (c *Call) auditAnswer(summary *api.Summary) {
 	entry := audit.EntryOf(c.r.Context())
-	entry.Verdict, entry.Lines = string(summary.Status), summary.Lines
+	entry.Verdict, entry.Lines = string(summary.Status), summary.Lines+c.samples
 }
 
 // auditAbandoned notes that the reply broke off, unless the call had reached its summary.

@@ -68,6 +68,8 @@ type Call struct {
 	// wantsAdvice asks for the hints that depend on stored lines. matched then counts the answer's lines.
 	wantsAdvice bool
 	matched     int64
+	// samples counts the log lines that were sent inside patterns, which the summary does not.
+	samples int64
 }
 
 // Endpoint makes a handler of serve, which parses the parameters, calls Admit,

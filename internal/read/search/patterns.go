@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"strings"
 
 	"github.com/shardlight/shardlight/api"
@@ -63,7 +62,7 @@ func patterns(c *Call) error {
 			return fmt.Errorf("the query is too long to be narrowed to a pattern: both may have %d bytes", query.MaxLength)
 		}
 	}
-	return finishListSince(c, since, reply, &reply.Summary, slices.Values(items), t.missing)
+	return finishListSince(c, since, reply, &reply.Summary, c.auditSamples(items), t.missing)
 }
 
 // spellBeforeFilter returns what stands before a pattern's terms in a query for those lines of q.

@@ -126,6 +126,8 @@ func checkReadsAreAudited(s *secured) {
 	s.awaitAudit(fields{"who": "ana", "action": "count", "verdict": "complete", "lines": "0"})
 	s.mustRun("overview", ana, "https")
 	s.awaitAudit(fields{"who": "ana", "action": "overview", "verdict": "complete", "lines": "3"})
+	s.status(httpPort, "GET /api/v1/patterns?timeout=1m&q=https", token)
+	s.awaitAudit(fields{"who": "ana", "action": "patterns", "verdict": "complete", "lines": "1"})
 	for _, action := range []string{"stats", "probe"} {
 		s.status(httpPort, "GET /api/v1/"+action+"?timeout=1m&q=https+%7C+stats+count()", token)
 		s.awaitAudit(fields{"who": "ana", "action": action, "q": "https | stats count()", "verdict": "complete"})

@@ -102,6 +102,14 @@ func (m *Map) HomesFor(minTime int64) (shards int, decided bool) {
 	return shards, true
 }
 
+// StraysToTail is StraysEver, and has the growths even if there are no strays. A survey
+// cannot see a batch that has expired, so a tail may meet that again under another home.
+func (m *Map) StraysToTail() Strays {
+	s := m.StraysEver()
+	s.Growths = m.openGrowths()
+	return s
+}
+
 // BeginGrowth adds shards, which are forming. The last growth must be open.
 func (m *Map) BeginGrowth(added []Shard) {
 	before := m.Written()

@@ -33,7 +33,7 @@ func (p *progress) mayHaveExpired(shard line.ShardID, b *msg.TailedBatch, horizo
 	if p.began >= horizon {
 		return false
 	}
-	for _, f := range p.spansOf(shard, b) {
+	for _, f := range p.spansOf(shard, b, true) {
 		if earliestArrival(f, b) < horizon {
 			return true
 		}

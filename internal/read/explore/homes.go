@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
@@ -33,16 +34,23 @@ func (p *progress) lists(listed listedTags, met line.ShardID, b *msg.TailedBatch
 }
 
 // spansOf yields the spans in which the tail may have forgotten that it showed a batch, each with its shard.
-func (p *progress) spansOf(met line.ShardID, b *msg.TailedBatch) iter.Seq2[line.ShardID, msg.Forgotten] {
+// If expired is set, the copy that it showed may be one that had expired by the time of a growth, whose survey so missed it.
+func (p *progress) spansOf(met line.ShardID, b *msg.TailedBatch, expired bool) iter.Seq2[line.ShardID, msg.Forgotten] {
 	return func(yield func(line.ShardID, msg.Forgotten) bool) {
 		own := p.homeOf(met, b)
 		for _, home := range append([]line.ShardID{own}, p.otherHomes(met, b)...) {
 			for _, f := range p.shards[home].forgotten {
-				oneMayBeAStray := min(b.Arrival, earliestArrival(f, b)) <= p.strays.Until/millisecond
-				if wasShown(f) && f.Covers(b) && (home == own || oneMayBeAStray) && !yield(home, f) {
+				oneMayBeAStray := p.strays.Until != 0 && min(b.Arrival, earliestArrival(f, b)) <= p.strays.Until/millisecond
+				mayBeThere := home == own || oneMayBeAStray || expired && p.precedesGrowth(earliestArrival(f, b))
+				if wasShown(f) && f.Covers(b) && mayBeThere && !yield(home, f) {
 					return
 				}
 			}
 		}
 	}
+}
+
+// precedesGrowth reports whether a batch with that arrival may have been given its home before some growth.
+func (p *progress) precedesGrowth(arrival int64) bool {
+	return slices.ContainsFunc(p.strays.Growths, func(g shardmap.Growth) bool { return arrival <= g.From/millisecond })
 }

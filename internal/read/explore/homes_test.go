@@ -78,3 +78,35 @@ func TestStraysPutNoLaterBatchInDoubt(t *testing.T) {
 	w.save(*w.movedBatch(0), 1, false)
 	w.expect(2)
 }
+
+func TestABatchThatExpiredBeforeAGrowthIsNotRepeated(t *testing.T) {
+	for _, forgotten := range []bool{false, true} {
+		w := newWorld(t)
+		w.drain(0, w.shards[0][0])
+		w.drain(1, w.shards[1][0])
+		b := w.movedBatch(-2 * time.Hour)
+		w.save(*b, 0, false)
+		var gaps []string
+		if forgotten {
+			w.forgetAll()
+			gaps = []string{gapResent}
+		}
+		for range 3 {
+			w.now = w.now.Add(10 * time.Second)
+			w.drain(0, w.shards[0][0])
+			w.drain(1, w.shards[1][0])
+		}
+		w.shards[1][0].Expire(w.now.Add(-25 * time.Second).UnixNano())
+		m := &shardmap.Map{Shards: []shardmap.Shard{shardmap.NewShard(0, nil)}}
+		m.BeginGrowth([]shardmap.Shard{shardmap.NewShard(1, nil)})
+		m.SearchNewShards()
+		m.FenceOldShards(w.now.UnixNano())
+		m.OpenNewShards(nil)
+		w.strays = m.StraysToTail()
+
+		w.save(*w.movedBatch(0), 1, false)
+		w.expect(2)
+		w.save(*b, 1, false)
+		w.expect(2, gaps...)
+	}
+}

@@ -33,7 +33,7 @@ func (p *progress) needsInquiry(reply shardReply) bool {
 // The replica has already ruled out its own shard, unless one of the two copies was diverted or had another home.
 func (p *progress) placesOf(reply shardReply, b *msg.TailedBatch) (places []place) {
 	onStandIns := false
-	for home, f := range p.spansOf(reply.shard, b) {
+	for home, f := range p.spansOf(reply.shard, b, false) {
 		switch {
 		case f.Diverted:
 			onStandIns = true

@@ -175,8 +175,8 @@ func (c *Call) Renew(budget scatter.Budget) {
 	c.Fanout = c.service.cluster.Start(c.r.Context(), c.Shards, budget, false)
 }
 
-// Strays is the present map's StraysEver.
-func (c *Call) Strays() shardmap.Strays { return c.service.cluster.Map().StraysEver() }
+// Strays is the present map's StraysToTail.
+func (c *Call) Strays() shardmap.Strays { return c.service.cluster.Map().StraysToTail() }
 
 // Wait is Fanout.Wait, and meanwhile sends lines that have waited too long.
 func (c *Call) Wait(until scatter.Time) error {

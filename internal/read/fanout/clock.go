@@ -135,8 +135,9 @@ func (r reading) arrival() int64 {
 	return r.own
 }
 
+// now allows its own clock less doubt than arrival does. A distant gateway's write takes as long as its doubt, but a search has no such wait before it.
 func (r reading) now() int64 {
-	if r.own < r.latest-r.slack || r.own > r.latest+int64(maxSkew) {
+	if r.own < r.latest+r.slack-2*min(r.slack, int64(2*drift)) || r.own > r.latest+int64(maxSkew) {
 		return r.latest + r.slack
 	}
 	return r.own
@@ -146,11 +147,6 @@ func (r reading) now() int64 {
 type bounds struct {
 	below, above int64
 	slack        time.Duration // for the time that the readings took
-}
-
-// boundsOf takes sorted offsets, of which majority agree on offset.
-func boundsOf(offsets []int64, majority int, offset int64, slack time.Duration) *bounds {
-	return &bounds{offset - offsets[len(offsets)-majority], offsets[majority-1] - offset, slack}
 }
 
 // Trust says how well a time has been checked.

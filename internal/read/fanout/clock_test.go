@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -58,7 +59,7 @@ func TestOneMachineThatIsALittleOffHidesNoLine(t *testing.T) {
 		for _, own := range []int64{0, off} {
 			for _, heard := range [][]int64{{0, 0, off}, {0, 0}, {0, off}} {
 				offset, _ := agreed(heard, 2)
-				b := boundsOf(heard, 2, offset, 0)
+				b := pollOf(2, 0, heard...).bounds(offset)
 				readings = append(readings, reading{own: own, earliest: offset - b.below, latest: offset + b.above})
 			}
 		}
@@ -72,5 +73,69 @@ func TestOneMachineThatIsALittleOffHidesNoLine(t *testing.T) {
 		if r := readings[0]; r.arrival() != 0 || r.now() != 0 {
 			t.Errorf("one machine moved the time of a gateway that heard all: %+v", r)
 		}
+	}
+}
+
+// pollOf returns a poll whose readings were all within slack.
+func pollOf(majority int, slack time.Duration, offsets ...int64) *poll {
+	p := &poll{majority: majority, slack: slack}
+	for _, offset := range offsets {
+		p.add(offset, slack)
+	}
+	return p
+}
+
+func (c *clock) take(p *poll) {
+	offset, _ := agreed(p.offsets, p.majority)
+	c.follow(offset, p.bounds(offset), c.offset.Load() == 0)
+}
+
+const ms = int64(time.Millisecond)
+
+// Of eight clocks the middle lies from the fourth to the fifth. Seven of them give one or the other.
+func TestASampleDoesNotNarrowTheMiddleOfTheClocks(t *testing.T) {
+	for _, apart := range []int64{0, 14 * ms, 100 * ms} {
+		var all []int64
+		for i := range int64(8) {
+			all = append(all, 1+i*apart)
+		}
+		var c clock
+		c.take(pollOf(5, 0, all...))
+		for i := range all {
+			if got := c.isConfirmedBy(*pollOf(4, 0, slices.Delete(slices.Clone(all), i, i+1)...)); got != (apart == 0) {
+				t.Errorf("with clocks %d ns apart, a sample without clock %d confirms: %v", apart, i, got)
+			}
+		}
+	}
+}
+
+// The clocks read -400, 0 and 400 ms. The middle node answers 400 ms late, which moves its reading by half of that.
+func TestALateReadingDoesNotMoveTheMiddleOfTheClocks(t *testing.T) {
+	for _, movedBy := range []int64{-200 * ms, 200 * ms} {
+		p := pollOf(2, 0, -400*ms, 400*ms)
+		p.add(movedBy, 200*time.Millisecond)
+		offset, _ := agreed(p.offsets, p.majority)
+		if b := p.bounds(offset); offset-b.below > 0 || offset+b.above < 0 {
+			t.Errorf("the middle is put from %d to %d", offset-b.below, offset+b.above)
+		}
+	}
+}
+
+func TestASlowPollKeepsAMoreExactReadingUnlessTheClocksHaveMoved(t *testing.T) {
+	var c clock
+	c.take(pollOf(2, 0, 1, 1, 1))
+	c.take(pollOf(2, 200*time.Millisecond, 1, 200*ms, 200*ms))
+	if offset, b := c.offset.Load(), *c.bounds.Load(); offset != 1 || b != (bounds{slack: drift}) {
+		t.Errorf("two paused nodes moved the time to %d, %+v", offset, b)
+	}
+	c.take(pollOf(2, 200*time.Millisecond, 900*ms, 900*ms, 900*ms))
+	if offset := c.offset.Load(); offset != 900*ms {
+		t.Errorf("the clocks have moved, and the time is %d", offset)
+	}
+}
+
+func TestADistantGatewayThatIsALittleBehindEndsNoRangeEarly(t *testing.T) {
+	if r := (reading{own: -40 * ms, slack: 50 * ms}); r.now() < 0 {
+		t.Errorf("its range ends at %d", r.now())
 	}
 }

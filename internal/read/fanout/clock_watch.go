@@ -33,6 +33,8 @@ const (
 // poll is what some machines' clocks read, as offsets from the gateway's monotonic clock.
 type poll struct {
 	offsets []int64
+	// lows and highs are the least and the most that those can stand for. They differ for a reading that took longer than slack allows.
+	lows, highs []int64
 	// majority is how many must agree. The first so many that did are right to within slack.
 	majority int
 	slack    time.Duration
@@ -85,8 +87,7 @@ func (c *Cluster) watchClock(ctx context.Context) {
 			}
 		}
 		if ok {
-			c.clock.bounds.Store(boundsOf(p.offsets, p.majority, offset, p.slack))
-			c.clock.offset.Store(offset)
+			c.clock.follow(offset, p.bounds(offset), unsettled)
 			announce()
 			announceGuess()
 			skewed := c.Skew().Abs() > maxSkew
@@ -113,6 +114,19 @@ func (c *Cluster) watchClock(ctx context.Context) {
 	}
 }
 
+// add takes a reading that is right to within so much.
+func (p *poll) add(offset int64, within time.Duration) {
+	beyond := int64(max(0, within-p.slack))
+	p.offsets, p.lows, p.highs = append(p.offsets, offset), append(p.lows, offset-beyond), append(p.highs, offset+beyond)
+}
+
+// bounds takes the offset on which a majority agree.
+func (p *poll) bounds(offset int64) *bounds {
+	slices.Sort(p.lows)
+	slices.Sort(p.highs)
+	return &bounds{offset - p.lows[len(p.lows)-p.majority], p.highs[p.majority-1] - offset, p.slack}
+}
+
 // guess returns the earlier middle one of the offsets. It reports whether most of them, and at least two, lie within maxDispute of that.
 // The gateway's own clock has no say, since it may be one of them.
 func (p *poll) guess() (offset int64, near bool) {
@@ -132,7 +146,7 @@ func (p *poll) countNear(offset int64, within time.Duration) (n int) {
 
 // agreedWith adds the gateway's own offset, and settles for nine in ten of them all.
 func (p *poll) agreedWith(own int64) (offset int64, ok bool) {
-	p.offsets = append(p.offsets, own)
+	p.add(own, 0)
 	p.majority = len(p.offsets) - len(p.offsets)/10
 	return agreed(p.offsets, p.majority)
 }
@@ -150,12 +164,24 @@ func (c *Cluster) pollClocks(ctx context.Context, random *rand.Rand) poll {
 
 func (c *clock) isConfirmedBy(p poll) bool {
 	offset, ok := agreed(p.offsets, p.majority)
-	if !ok {
-		return false
+	return ok && c.matches(offset, p.bounds(offset))
+}
+
+// matches reports whether a poll puts both bounds where the gateway has them, to within the error of the two readings.
+func (c *clock) matches(offset int64, now *bounds) bool {
+	was := c.bounds.Load()
+	moved, room := offset-c.offset.Load(), now.slack+was.slack+drift
+	return time.Duration(moved-now.below+was.below).Abs() <= room && time.Duration(moved+now.above-was.above).Abs() <= room
+}
+
+// follow takes the result of a poll. One that was slow, and shows no change, only ages the more exact reading before it.
+func (c *clock) follow(offset int64, now *bounds, unsettled bool) {
+	if was := c.bounds.Load(); !unsettled && was.slack+drift < now.slack && c.matches(offset, now) {
+		c.bounds.Store(&bounds{was.below, was.above, was.slack + drift})
+		return
 	}
-	now, was := boundsOf(p.offsets, p.majority, offset, p.slack), c.bounds.Load()
-	moved, room := offset-c.offset.Load(), int64(now.slack+was.slack+drift)
-	return moved-now.below <= was.above+room && moved+now.above >= -was.below-room
+	c.bounds.Store(now)
+	c.offset.Store(offset)
 }
 
 // agreed sorts offsets, and returns the middle of n that lie close together, if there are so many.
@@ -181,7 +207,11 @@ func (c *Cluster) readClocks(ctx context.Context, random *rand.Rand, most int) (
 	}
 	ctx, cancel := context.WithTimeout(ctx, clockTimeout)
 	defer cancel()
-	readings, began := make(chan int64, len(v.nodes)), Now() // 0 from a node that fails
+	type answer struct {
+		offset int64 // 0 from a node that fails
+		took   time.Duration
+	}
+	answers, began := make(chan answer, len(v.nodes)), Now()
 	elsewhere := func(n shardmap.Node) bool { return cmp.Or(n.Machine, n.Name) != v.machines[0] }
 	oneName := len(v.machines) == 0 || !slices.ContainsFunc(v.Nodes, elsewhere)
 	machines, asked := map[string]bool{}, 0
@@ -199,12 +229,13 @@ func (c *Cluster) readClocks(ctx context.Context, random *rand.Rand, most int) (
 		}
 		asked++
 		c.wg.Go(func() {
-			sent, offset := Now(), int64(0)
+			sent := Now()
 			reply, _ := l.Call(ctx, &msg.Clock{})
-			if clock, ok := reply.(*msg.Clock); ok && Now()-sent < clockTimeout {
-				offset = clock.UnixNano - int64(sent+Now())/2
+			a := answer{took: Now() - sent}
+			if clock, ok := reply.(*msg.Clock); ok && a.took < clockTimeout {
+				a.offset = clock.UnixNano - int64(sent+a.took/2)
 			}
-			readings <- offset
+			answers <- a
 		})
 	}
 	p.majority, p.whole = min(len(machines), most)/2+1, len(machines) <= most
@@ -215,13 +246,15 @@ func (c *Cluster) readClocks(ctx context.Context, random *rand.Rand, most int) (
 	}
 	ok := false
 	for range asked {
-		offset := <-readings
-		if offset == 0 {
+		a := <-answers
+		if a.offset == 0 {
 			continue
 		}
-		p.offsets = append(p.offsets, offset)
 		if !ok {
 			p.slack = (Now() - began) / 2
+		}
+		p.add(a.offset, a.took/2)
+		if !ok {
 			_, ok = agreed(p.offsets, p.majority)
 		}
 		if ok && c.clock.offset.Load() == 0 {

@@ -17,7 +17,8 @@ They would then disagree on their home, and a count could drop both.
 Such a backup now claims under another name than an earlier release's, so the two take turns.
 
 **Cost.** The two releases still choose differently, so counts can have such a batch twice if an earlier one's copy is out of sight during a restore: in a stalled gateway's write, or on a disk that was lost in a second loss and is put back.
-The tester showed both, and neither happens with one release alone. Upgrade every gateway before a restore. Batches that an earlier release's restore has moved stay where they are, so their first lost disk still doubles them.
+The tester showed both. Upgrade every gateway before a restore.
+The same follows a second loss if a successor's backup mended the first, which the earlier release got right. The fix stays, since the bug that it ends takes only one loss. Batches that an earlier release's restore has moved stay where they are, so their first lost disk still doubles them.
 [Another cluster's backup](bug-successor-and-disk-double-a-count.md) does not say where a batch was.
 
 **Test.** `TestADiskThatIsPutBackAfterARestoreDoublesNoCount` in `internal/server/node`, on real processes, and `TestARestoredBatchAndItsLostCopyAgreeOnTheirHomeAfterGrowths`

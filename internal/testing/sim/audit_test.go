@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -65,19 +66,26 @@ func (w *world) audit(shard line.ShardID, want int) (_ *request, copies int) {
 // survivors returns the batches of a shard that a disk would still have if the
 // power failed now. It asks a fresh store, and nothing that is running.
 func survivors(files *vfs.Mem, shard line.ShardID) map[line.BatchID]bool {
+	return survivorsSince(files, shard, math.MinInt64)
+}
+
+// survivorsSince leaves out the copies that arrived before a horizon.
+func survivorsSince(files *vfs.Mem, shard line.ShardID, horizon int64) map[line.BatchID]bool {
 	s, err := store.NewShared(store.SharedConfig{FS: files.Crash(nil), Manual: true}).Open(shardDir(shard), nil)
 	if err != nil {
 		return nil
 	}
-	held, _ := batchesIn(s) // a damaged store counts as empty
+	held, _ := batchesIn(s, horizon) // a damaged store counts as empty
 	return held
 }
 
-func batchesIn(s *store.Store) (map[line.BatchID]bool, error) {
+func batchesIn(s *store.Store, horizon int64) (map[line.BatchID]bool, error) {
 	entries, _, err := s.Refs(0, 1<<20)
 	held := make(map[line.BatchID]bool, len(entries))
 	for _, e := range entries {
-		held[e.ID] = true
+		if e.Arrival >= horizon {
+			held[e.ID] = true
+		}
 	}
 	return held, err
 }
@@ -96,7 +104,7 @@ func (w *world) probe(n *node, shard line.ShardID) {
 			if v.Refusal != 0 || v.Loss.Reason != "" {
 				return
 			}
-			held, err := batchesIn(s.Store)
+			held, err := batchesIn(s.Store, math.MinInt64)
 			for _, a := range owed {
 				if w.atRisk(a) || w.beyondTheCut(a, s.Core.Shard().Epoch) {
 					continue

@@ -90,7 +90,8 @@ func (w *world) acknowledgeLosses() {
 		if !s.InDoubt() {
 			continue
 		}
-		held := survivors(w.nodes[s.Members[0]-1].files, s.ID)
+		// An expired copy does not stand for a later one that was lost.
+		held := survivorsSince(w.nodes[s.Members[0]-1].files, s.ID, c.layout.Horizon)
 		for _, a := range w.acks {
 			if a.shard == s.ID && !held[a.batch.ID] && (w.mayHaveLost(s.ID) || w.atRisk(a)) {
 				a.writtenOff = true

@@ -153,7 +153,7 @@ func (w *world) resendExpired() {
 	q := pick(w, late[max(0, len(late)-4):])
 	for _, n := range w.nodes {
 		if s := n.run.replicas.Get(q.savedOn[0]); s != nil && n.running() {
-			held, _ := batchesIn(s.Store) // a damaged store holds nothing
+			held, _ := batchesIn(s.Store, math.MinInt64) // a damaged store holds nothing
 			w.tookIf(held[q.batch.ID], "an expired copy is still stored beside a retry")
 		}
 	}

@@ -63,7 +63,7 @@ func (s *Scatter) nudge(sh *shard, delay time.Duration, now Time) (next Time) {
 		sh.lastResort = true
 		s.startOver(sh)
 		node := s.choose(sh, true, now)
-		if node != nil && !sh.wouldQueueAgain(node, now) && s.stuck(sh, patience/4, now) && s.records[sh.id].allows(lastResortLosses, now) && s.lastTry() {
+		if node != nil && !sh.wouldQueueAgain(node, now) && s.stuck(sh, patience/4, now) && s.debtAllows(sh, node, lastResortLosses, patience/4, now) && s.lastTry() {
 			s.launch(sh, node, now)
 		} else if sh.inFlight() == 0 {
 			s.failOver(sh, now)
@@ -100,13 +100,17 @@ func (s *Scatter) askUntried(sh *shard, silence time.Duration, now Time) {
 		if node == nil {
 			return
 		}
-		// The shard's debt says that its replicas were all slow. It no longer holds if one is now silent and another is not.
-		differs := sh.silent(silence, now) && !node.Silent(now)
-		if !differs && !s.records[sh.id].allows(lastChanceLosses, now) || !s.lastTry() {
+		if !s.debtAllows(sh, node, lastChanceLosses, silence, now) || !s.lastTry() {
 			return
 		}
 		s.launch(sh, node, now)
 	}
+}
+
+// debtAllows reports whether a stuck shard may try a node. Its debt says that its replicas
+// were all slow. That no longer holds if those that it waits for are silent, and this one is not.
+func (s *Scatter) debtAllows(sh *shard, node *Node, losses int64, silence time.Duration, now Time) bool {
+	return sh.silent(silence, now) && !node.Silent(now) || s.records[sh.id].allows(losses, now)
 }
 
 // promising reports whether a hedge to a node is likely to be quicker than waiting.

@@ -54,3 +54,12 @@ func TestALateRoundGetsAsLongAsEveryReplyTakes(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatFallsSilentLateIsRacedWhateverTheShardsDebt(t *testing.T) {
+	s := newScript(t, 4, indebted(4, lastResortLosses+1))
+	s.expect(2 * ms)
+	s.replyFrom(1)
+	s.expect(500 * ms)
+	s.nodes[0][0].Heard(s.now, false) // Its last word comes too late for the last chance.
+	s.expect(1500*ms, "1.28s send 0b!")
+}

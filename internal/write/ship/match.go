@@ -328,7 +328,7 @@ func (t *tracker) byTime(a *arrival) verdict { return t.inherit(a, same, a.keptT
 func (t *tracker) byContent(a *arrival) verdict {
 	var recorded int64 // A cursor that has read less than a's known source is an earlier generation's.
 	for _, c := range t.idle {
-		if a.isRecordedIn(c) {
+		if a.isRecordedIn(c) && headsAgree(a.head, c.Head) { // or it has been overwritten since
 			recorded = max(recorded, min(c.Offset, a.info.Size()))
 		}
 	}

@@ -177,7 +177,7 @@ func (c *controller) plan(calls []*adminCall) *shardmap.Map {
 		c.noteUnsurveyed(draft)
 		c.advanceGrowth(draft)
 		c.horizon.advance(draft, c.roster.now, c.timeForDeleting)
-		c.member.metrics.observe(view, c.planner)
+		c.member.metrics.observe(view, c.roster.heard(nil), c.planner)
 	}
 	for _, call := range calls {
 		call.apply(c, draft)

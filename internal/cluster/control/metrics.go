@@ -4,8 +4,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/shardlight/shardlight/internal/cluster/diagnose"
 	"github.com/shardlight/shardlight/internal/cluster/placement"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
 type metrics struct {
@@ -40,11 +42,11 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 	}
 }
 
-func (m *metrics) observe(v placement.View, planner *placement.Planner) {
+func (m *metrics) observe(v placement.View, heard []*msg.Heartbeat, planner *placement.Planner) {
 	shards := map[string]float64{"healthy": 0, "degraded": 0, "unavailable": 0, "stranded": 0}
-	copies := 0.0
+	copies, reports := 0.0, diagnose.Reports(v.Map, heard)
 	for i, s := range v.Map.Shards {
-		health := v.Map.Health(s, v.Reports[i])
+		health := v.Map.Health(s, reports[i])
 		switch {
 		case health == shardmap.Healthy:
 			shards["healthy"]++

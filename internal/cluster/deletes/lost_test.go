@@ -66,6 +66,24 @@ func TestARestoreSuppliesARecordThatEveryMemberHasLost(t *testing.T) {
 	c.WaitHealthy()
 }
 
+func TestTheMetricsCallAShardThatLacksARecordUnavailable(t *testing.T) {
+	c, _, _ := loseEveryRecord(t)
+	clustertest.Eventually(t, "the metrics to agree with status", func() error {
+		// Until its replicas are proven, the shard is unavailable in any case.
+		for range 20 {
+			var unavailable float64
+			for _, m := range c.Controls {
+				unavailable += m.Metrics()[`shardlight_control_shards{state="unavailable"}`]
+			}
+			if unavailable != 1 {
+				return fmt.Errorf("%v shards are unavailable", unavailable)
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		return nil
+	})
+}
+
 func TestALostRecordCanBeGivenUpAndFoundAgain(t *testing.T) {
 	c, before, after := loseEveryRecord(t)
 	awaitOutput(t, c, 1, "can come back", "admin", "accept-loss")

@@ -81,6 +81,13 @@ func timeOf(nanos int64) time.Time {
 	return time.Unix(0, nanos).UTC()
 }
 
+// Reports returns each shard's reports as its health is judged by them, for the nodes that are heard.
+func Reports(m *shardmap.Map, heard []*msg.Heartbeat) []shardmap.Reports {
+	d := description{Facts: Facts{Map: m, Heard: heard}}
+	d.index()
+	return d.reports
+}
+
 func (d *description) index() {
 	ids := map[string]shardmap.NodeID{}
 	for _, n := range d.Map.Nodes {

@@ -97,8 +97,8 @@ func forgetDrift(t *testing.T, dir string) {
 	}
 }
 
+// It runs alone, since it needs quick readings of the clock.
 func TestRecordsMustShareAClock(t *testing.T) {
-	t.Parallel()
 	gateway, dir := new(fakeGateway), t.TempDir()
 	for part := range 2 {
 		if out, err := load(t, "backfill --url %s --out %s --seed 3 --epoch 1800000000 --history 2s --rate 10 --senders 2 --part %d/2", serve(t, gateway), dir, part); err != nil {

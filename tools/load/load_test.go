@@ -138,8 +138,8 @@ func TestSecondRunNeedsTheFirstRunsRecords(t *testing.T) {
 
 // TestParts runs as separate machines would: with TLS and a token, and with a
 // gateway that loses every third reply to a sender.
+// It runs alone: each part waits for a quick reading of the clock, and the other tests can delay that past its start.
 func TestParts(t *testing.T) {
-	t.Parallel()
 	var gateway fakeGateway
 	var requests atomic.Int64
 	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

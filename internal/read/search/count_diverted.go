@@ -87,7 +87,7 @@ func (n *counter) noteDiverted(standIn line.ShardID, batches []msg.DivertedCount
 		}
 		b := &divertedBatch{home: d.Home, index: alreadyAsked, reported: now}
 		n.diverted[d.Ref.ID] = b
-		if _, known := n.known.batches[d.Ref.ID]; !known && int(d.Home) < len(n.shards) {
+		if was, known := n.known.batches[d.Ref.ID]; (!known || was.home != d.Home) && int(d.Home) < len(n.shards) {
 			home := &n.shards[d.Home]
 			b.index = len(home.holds)
 			home.holds = append(home.holds, d.Ref)
@@ -241,8 +241,8 @@ func (n *counter) eachDiverted(visit func(*msg.DivertedCounts) error) error {
 	}
 	for i := range n.shards {
 		if s := &n.shards[i]; s.reply != nil {
-			n.markCounted(s.holds, s.reply.Held)
-			n.markCounted(n.known.of(line.ShardID(i)).Away, s.reply.HeldAway)
+			n.markCounted(s, s.holds, s.reply.Held)
+			n.markCounted(s, n.known.of(line.ShardID(i)).Away, s.reply.HeldAway)
 		}
 	}
 	for i := range n.shards {
@@ -260,9 +260,17 @@ func (n *counter) eachDiverted(visit func(*msg.DivertedCounts) error) error {
 	return nil
 }
 
-func (n *counter) markCounted(refs []line.BatchRef, indexes []int) {
+// markCounted marks the batches that a shard holds, but for those that it counted apart: it may be a former home.
+func (n *counter) markCounted(s *countShard, refs []line.BatchRef, indexes []int) {
+	if len(indexes) == 0 {
+		return
+	}
+	apart := make(map[line.BatchID]bool, len(s.diverted))
+	for _, d := range s.diverted {
+		apart[d.Ref.ID] = true
+	}
 	for _, i := range indexes {
-		if b := n.diverted[refs[i].ID]; b != nil {
+		if b := n.diverted[refs[i].ID]; b != nil && !apart[refs[i].ID] {
 			b.counted = true
 		}
 	}

@@ -73,6 +73,9 @@ func (d *diversions) noteStoodIn(standIn line.ShardID, batches []msg.DivertedCou
 	for _, b := range batches {
 		known, isKnown := d.batches[b.Ref.ID]
 		switch {
+		case isKnown && known.home != b.Home:
+			d.batches[b.Ref.ID] = diversion{ref: b.Ref, home: b.Home, standIn: standIn, copied: true, learnt: now}
+			d.changed = true
 		case isKnown && known.standIn != standIn:
 			d.markCopied(b.Ref.ID)
 		case !isKnown && len(d.batches) < maxDiversions:

@@ -14,6 +14,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/read/fanout"
 	"github.com/shardlight/shardlight/internal/read/serve"
 	"github.com/shardlight/shardlight/internal/replication/replica"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
@@ -127,5 +128,29 @@ func TestACountOfMoreDivertedValuesThanFitAReply(t *testing.T) {
 		if c.Summary.Status != api.Complete || c.Total != 3200 || c.Buckets[0].Count != 51 {
 			t.Errorf("with %d copies: %d lines, %+v", copies, c.Total, c.Summary)
 		}
+	}
+}
+
+// A batch can expire, and be restored with another home.
+func TestACountIsExactWhenABatchHasChangedItsHome(t *testing.T) {
+	t.Parallel()
+	const home, standIn = 1, 0
+	for name, c := range map[string]struct {
+		formerHome line.ShardID
+		atHome     bool
+	}{"its stand-in was its home": {standIn, false}, "its new home holds it": {2, true}} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, rigConfig{shards: 3})
+			r.learn()
+			b := r.divert(2, home, standIn)
+			if c.atHome {
+				r.store(b, home)
+			}
+			r.service.diversions.noteStoodIn(home, []msg.DivertedCounts{{Ref: b.BatchRef, Home: c.formerHome}}, fanout.Now())
+			r.service.diversions.latest(fanout.Now())
+			for range 3 {
+				r.learn()
+			}
+		})
 	}
 }

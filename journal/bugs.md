@@ -14,6 +14,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A stolen `gateway.pem` stays valid after `credentials revoke`, if an earlier release made it or the client is Java](bug-earlier-gateway-certificate-outlives-revoke.md)
 - [Hundreds of HTTP/2 connections with held uploads take a gateway past 1 GiB](bug-http2-windows-add-up.md)
 - [A keyed request with several indented objects and a `sent_at` is stored line by line](bug-keyed-indented-objects-are-fragments.md)
+- [A keyed request's plain line may take a time from its message](bug-keyed-text-keeps-misread-times.md)
 - [A killed `ship` cannot go on with a zstd, xz, bzip2 or tar stream that its disk had no room for](bug-killed-ship-loses-stream-larger-than-disk.md)
 - [A page of over 16 MiB lists every shard as missing if lines leave it](bug-large-page-misses-every-shard.md)
 - [Late evidence of old disks strands a shard that has every line](bug-late-evidence-strands.md)
@@ -29,15 +30,15 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A diverted request with old or future times goes early, if it is resent both before and after the retention](bug-resend-after-diversion-goes-early.md)
 - [On one or two shards, a resend waits for a lagging horizon](bug-resends-use-up-a-small-cluster.md)
 - [A restart just after another node has died leaves their shards missing](bug-restart-beside-dead-peer.md)
-- [A lost disk that is put back after added shards and a restore doubles unkeyed lines in counts](bug-restore-and-disk-double-a-count.md)
 - [Lines that are restored while senders write stay for up to twice the retention](bug-restored-lines-outlive-retention.md)
 - [Two recoveries of control from one old map can give two nodes one ID](bug-second-recovery-reuses-an-id.md)
 - [On one shard, a second restore leaves a resent request its first arrival, so its lines go early](bug-second-restore-keeps-first-arrival.md)
 - [A new writer's text after an unfinished packed stream adds garbled lines](bug-ship-garbles-text-after-unfinished-stream.md)
 - [`ship` stores a line as two at every `copytruncate` of a buffered log](bug-ship-tears-line-at-truncation.md)
 - [A gateway that is short of processors or network passes its deadline](bug-starved-gateway-is-late.md)
+- [A lost disk that is put back after a successor's backup was restored doubles unkeyed lines in counts](bug-successor-and-disk-double-a-count.md)
+- [A tail repeats its first lines, if they were dated before it began and are resent as they expire](bug-tail-repeats-its-first-lines.md)
 - [Beside a sender whose clock is ahead, a tail leaves out lines that are on time, with a gap](bug-tail-skips-beside-wrong-clock.md)
-- [Two restores that run at once store a batch on two shards](bug-two-restores-at-once.md)
 - [A line that only a stopped node has outlives a delete](bug-unconfirmed-line-outlives-a-delete.md)
 - [A node that reaches control but not its peers is never replaced](bug-unreachable-node-is-kept.md)
 - [With a zone down, a busy cluster gives partial answers](bug-zone-outage-under-load.md)
@@ -58,7 +59,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` repeats a copy that leaves the same files as new lines would](bug-ship-cannot-tell-some-copies.md)
 - [A named pipe that is kept open can change its writer while `ship` is down](bug-ship-joins-writers-of-kept-pipe.md)
 - [`ship` loses a crash loop's lines under `copytruncate`](bug-ship-loses-refilled-crash-loop.md)
-- [`ship` loses some files that it never saw, if their directory is renamed](bug-ship-loses-unseen-directory.md)
+- [`ship` does not read a directory that came and went before it looked](bug-ship-loses-unseen-directory.md)
 - [`ship` skips a new numbered log that repeats its neighbour](bug-ship-skips-new-numbered-twin.md)
 - [With uneven zones, losing one can take two replicas of a shard](bug-small-zone-is-left-out.md)
 - [A stop tears a pipe's line if its writer pauses inside it](bug-stopped-ship-tears-paused-line.md)
@@ -79,6 +80,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A delete that names two queries removes the lines of the second](bug-admin-takes-the-last-of-two.md)
 - [A delete that a restore brings removes the cluster's expired lines, and keeps them out of later restores](bug-adopted-delete-takes-a-horizon.md)
 - [If every clock jumps ahead, retention deletes lines early](bug-all-clocks-jump-ahead.md)
+- [The audit says that a patterns reply had no log lines](bug-audit-omits-pattern-samples.md)
+- [After the clocks go back, a chart labels each day with the day before](bug-axis-dates-are-a-day-early.md)
 - [Backups with a hole between them pass `--check`](bug-backup-chain-with-hole.md)
 - [Two parts of a backup in one directory both succeed, and half the lines are gone](bug-backup-parts-share-a-directory.md)
 - [Six parts of a backup starve each other, and all fail](bug-backup-parts-starve.md)
@@ -100,6 +103,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` stores a container's lines hours or decades from the runtime's time](bug-container-lines-get-wrong-times.md)
 - [`search -C` takes 42 s against a timeout of 2 s](bug-context-ignores-deadline.md)
 - [`search -C` with a stage finds no neighbours](bug-context-ignores-stages.md)
+- [Context leaves out a line that is exactly one window later](bug-context-misses-the-window-end.md)
 - [`search -C` finds no neighbours, or fails, for an odd host](bug-context-of-odd-values.md)
 - [On a full disk a control member discards its data, and restarts in a loop](bug-control-discards-its-data-on-a-full-disk.md)
 - [A control member that started with no free inodes discards its data once it has room](bug-control-drops-data-after-a-failed-start.md)
@@ -109,6 +113,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After an outage, one slow shard makes a count lose the healthy ones](bug-count-beside-slow-shard.md)
 - [After an outage, a count by a field with many values stayed partial on a healthy cluster](bug-count-fails-after-outage.md)
 - [A count of 172,800 steps was refused as having over 200,000](bug-count-refused-under-limit.md)
+- [A count is too low once a diverted batch has changed its home](bug-count-remembers-a-former-home.md)
 - [After a crash loop of a whole shard, a busy tail goes on leaving out late lines](bug-crash-loop-blinds-a-tail.md)
 - [A peer's cursor skips lines after a restored virtual machine has restarted](bug-cursor-outlives-reverted-memory.md)
 - [JSON that is cut inside a number gives a field with the wrong number](bug-cut-json-gives-cut-number.md)
@@ -141,6 +146,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A replica whose disk has failed says that it is busy, and writes are not diverted](bug-failing-laggard-says-busy.md)
 - [A keyed retry with a far time in a message brings back a deleted line after an upgrade](bug-far-time-retry-undoes-delete.md)
 - [The first machine to boot sets the time, though its clock is wrong](bug-first-machine-up-sets-the-time.md)
+- [A message's first word becomes the line's host](bug-first-word-is-the-host.md)
 - [A misplaced shard folder spreads foreign lines to all three copies](bug-foreign-replica-spreads.md)
 - [After control loses its data, a node that stays away can lose its ID](bug-forgotten-node-loses-its-id.md)
 - [An HTTP/2 reader that stops reading is never cut off](bug-frozen-http2-reader-keeps-memory.md)
@@ -173,10 +179,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`kill -9` of `ship` tears the text of a named pipe whose writer stays](bug-killed-ship-tears-named-pipe.md)
 - [klog lines that `ship` sends have no level](bug-klog-has-no-level.md)
 - [One large machine's wrong clock makes a new retention delete new lines](bug-large-machine-sets-the-horizon.md)
+- [A node that pauses briefly moves "now", and a search lacks a line that was just saved](bug-late-reading-moves-now.md)
+- [A shard is missing beside two good replicas, if its hedges have just lost and its node then falls silent](bug-late-silence-is-not-raced.md)
 - [After the clocks jump, "now" is the old time again if most nodes are heard late](bug-late-wakers-leave-stale-now.md)
+- [A later full backup hides a gap whose lines had expired](bug-later-full-backup-hides-a-gap.md)
 - [The check for leaked goroutines fails by chance on the runtime's own](bug-leak-check-blames-the-runtime.md)
 - [A rebuilt replica is taken for an old copy, and one more hurt disk strands the shard](bug-learner-refutes-a-repair.md)
 - [`level:warning` finds no line that was sent with that level](bug-level-as-sent-finds-nothing.md)
+- [`level>=warning` gets a hint about times](bug-level-comparison-hints-at-times.md)
 - [`overview` and `fields` give too low a count for a level](bug-level-count-too-low.md)
 - [`[Error 1234] TRACE /x`, and `severity=critical` in a sentence, give a wrong level](bug-level-from-a-message-word.md)
 - [Lines whose times cannot be read keep a banner's time, with no notice](bug-lines-keep-a-banners-time.md)
@@ -193,9 +203,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A restored virtual machine goes unnoticed once the batch in the marked position has expired](bug-mark-on-an-expired-position.md)
 - [A member's certificate cannot be revoked](bug-member-cannot-be-revoked.md)
 - [A node that is put back with its memory answers without saved lines](bug-memory-snapshot.md)
+- [One line that mentions a date makes `ship` store a whole file under it](bug-mentioned-date-moves-a-file.md)
 - [A `_bulk` request that includes refused documents is stored again if it is retried elsewhere](bug-merged-bulk-loses-its-key.md)
 - [Lines outlive a new or shorter retention by more than a quarter](bug-merged-lines-outlive-retention.md)
 - [Over HTTP, a message that starts with a far-off date gives that date to its neighbours](bug-message-dates-its-neighbours.md)
+- [The metrics call shards healthy that `status` calls out of service](bug-metrics-call-unsearchable-shards-healthy.md)
 - [Times, levels and wrapped records are misread, and differently by each route](bug-misread-inputs.md)
 - [A loss accepted on a map that missed a growth makes counts too high](bug-missed-growth-counts-retries-twice.md)
 - [A delete with a mistyped path writes its secret to the audit](bug-mistyped-delete-is-audited.md)
@@ -206,6 +218,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A secret that a restore leaves out of one backup comes back from the next in the same command](bug-named-backup-keeps-no-secret-out.md)
 - [Times with a named zone or "p.m." are stored hours off](bug-named-zones-are-ignored.md)
 - [A node can take over 1 GiB in a flood of writes](bug-node-passes-a-gibibyte.md)
+- [A signed number after a time with no zone is read as its offset](bug-number-is-an-offset.md)
 - [A message that is a list of numbers is stored as letters](bug-number-list-becomes-letters.md)
 - [Odd requests are confirmed, though their lines were dropped or changed](bug-odd-requests-confirmed-changed.md)
 - [After a delete, the backup command of 0.1.0 makes backups that nothing can restore](bug-old-backup-command-ignores-deletes.md)
@@ -215,12 +228,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A backup that has both arrivals of a request is restored with the first, so its lines go early](bug-one-backup-with-both-arrivals.md)
 - [One node's wrong clock moves "now" when all nodes claim one machine](bug-one-clock-on-cloned-machines.md)
 - [One machine acknowledges a line alone](bug-one-machine-acknowledges.md)
+- [Retention stops when all nodes name one machine](bug-one-machine-stops-retention.md)
 - [One paused node makes a shard missing, in a planned move or on a small cluster](bug-one-pause-loses-a-shard.md)
 - [One replica's odd read error fails a write that two others would save](bug-one-replica-fails-a-write.md)
 - [Ordinary layouts get a wrong level, lose their pairs, or get no status](bug-ordinary-layouts-are-misread.md)
 - [Another cluster's lines come back as a complete answer](bug-other-clusters-node-answers.md)
 - [Without `--state`, another `ship` can end a killed one's text](bug-other-ship-ends-a-spool.md)
 - [If every shard has an outlived copy, a retry gets 200 and its lines go early](bug-outlived-copy-has-nowhere-to-go.md)
+- [A record's own `line` is taken for logcli's wrapping](bug-own-line-is-unwrapped.md)
 - [After signing out, Back shows the lines again](bug-page-after-sign-out.md)
 - [The page and the terminal show totals and states that are not true](bug-page-and-terminal-mislead.md)
 - [The page's filters fail on a field named `_exists_` or `_missing_`](bug-page-cannot-filter-foreign-names.md)
@@ -236,6 +251,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A pasted option or negative number misses its line after some punctuation](bug-pasted-minus-after-punctuation.md)
 - [Pasted `localhost:8080`, `/api/` and `-5` are read as syntax](bug-pasted-text-is-syntax.md)
 - [A pattern's query gets HTTP 400 if its text closes a slash or quote of the search](bug-patterns-query-is-refused.md)
+- [An object in a line's message replaces the line's time](bug-payload-gives-the-time.md)
 - [Some of other tools' habits are searched for as text, with no hint](bug-plain-looking-habits-get-no-hint.md)
 - [The test of queries fails by chance on a network with two stars](bug-plain-matcher-knows-one-star.md)
 - [The check that the fault tool catches a skipped barrier fails by chance](bug-planted-bug-is-missed-by-chance.md)
@@ -253,6 +269,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`status --wait` waits for a control member that was removed](bug-removed-control-blocks-status-wait.md)
 - [A repair counts though a gateway knows of a saved batch that no replica has](bug-repair-lacks-a-saved-batch.md)
 - [A wrapped record with its `body` or `line` twice loses the second](bug-repeated-body-is-dropped.md)
+- [A delete that is repeated after its record was given up awaits no node](bug-repeated-delete-is-not-fenced.md)
 - [Lines that a replaced node gives back are counted twice, if shards were added meanwhile](bug-replaced-node-doubles-a-count.md)
 - [A node that was replaced before a loss brings back lines that a later delete would have removed](bug-replaced-node-undoes-a-delete.md)
 - [A replaced node with a damaged log deletes the last copy of lost lines](bug-replaced-node-without-its-record.md)
@@ -261,6 +278,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After all of a shard's replicas restart, a tail leaves out late lines that it had not read](bug-restart-makes-tail-drop-late-lines.md)
 - [A node that restarts on a full disk cannot answer](bug-restart-on-full-disk.md)
 - [A restore into a cluster that went back and grew again makes counts too high](bug-restore-after-growing-again.md)
+- [A lost disk that is put back after added shards and a restore doubles unkeyed lines in counts](bug-restore-and-disk-double-a-count.md)
 - [Lines that are restored back from another cluster are counted twice](bug-restore-back-counts-twice.md)
 - [A restore just after a network cut loses lines that are acknowledged later](bug-restore-beside-a-cut.md)
 - [A restore while a node is down makes a grown cluster's counts slow, and partial](bug-restore-beside-a-down-node-slows-counts.md)
@@ -285,6 +303,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A revoked token works again after control loses its data](bug-revocation-is-forgotten.md)
 - [`token revoke` says "Revoked", and the token still works](bug-revoke-confirms-nothing.md)
 - [A revoked sender goes on storing lines](bug-revoked-sender-goes-on.md)
+- [With eight machines whose clocks differ a little, a search up to now lacks a line that was just saved](bug-sample-narrows-the-clocks.md)
 - [A minority of wrong clocks moves "now"](bug-sample-of-clocks-moves-now.md)
 - [A test of patterns fails by chance, with a count that is too low](bug-search-tests-share-a-port.md)
 - [Legal searches made nodes and gateways run out of memory](bug-searches-fill-memory.md)
@@ -339,6 +358,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` loses a copy's last line, which waits until rotation deletes it](bug-ship-loses-waiting-last-line.md)
 - [`ship` sends `app.log.9` before `app.log.10`](bug-ship-misorders-generations.md)
 - [`ship` stores a bzip2 file of a level below 9 as if it were text](bug-ship-misreads-bzip2.md)
+- [`ship` misses the records of a long indented list whose name has a quote in it](bug-ship-misses-list-with-quoted-name.md)
 - [Without `--state`, a restarted `ship` may miss its own spool](bug-ship-misses-own-spool.md)
 - [`ship` misses a file that it last saw empty, and that was then written and renamed](bug-ship-misses-renamed-empty-file.md)
 - [`ship` sends nothing if a glob names more files than it may have open](bug-ship-more-files-than-descriptors.md)
@@ -349,6 +369,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` jams on a request of its own that is too large](bug-ship-oversized-request.md)
 - [`ship` never reads what is written into a preallocated log](bug-ship-passes-zeros-ahead-of-writer.md)
 - [`ship` repeats a log that rotation appends to one archive](bug-ship-repeats-appended-archive.md)
+- [`ship` repeats generations of an archive that is half written at several looks](bug-ship-repeats-archive-seen-half-written.md)
 - [`ship` repeats generations that rotation shifts by copying](bug-ship-repeats-chain-of-copies.md)
 - [`ship` repeats a log whose renamed directory is compressed](bug-ship-repeats-compressed-old-directory.md)
 - [`ship` repeats the archives of a directory that is replaced by `cp -r`](bug-ship-repeats-copied-archives.md)
@@ -367,6 +388,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship --follow` sends a whole log again each time that rsync updates it](bug-ship-resends-rsynced-file.md)
 - [`ship` sends copies that it had rightly skipped](bug-ship-resends-skipped-copies.md)
 - [`ship` skips a small file that is added to a tar archive](bug-ship-skips-appended-tar-member.md)
+- [`ship` skips generations in a renamed directory that say no more than another's start](bug-ship-skips-banners-in-renamed-directory.md)
 - [`ship` skips a file because it begins or ends like one that it has sent](bug-ship-skips-files-that-begin-alike.md)
 - [`ship` never sends a file that it had seen but not read, once that file rotates](bug-ship-skips-unread-rotated.md)
 - [`ship` sends nothing for many seconds when it first meets thousands of files](bug-ship-slow-first-scan.md)
@@ -377,6 +399,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A pipe's spool fills the disk, and then stops every `ship` with that state](bug-ship-spool-jams-full-disk.md)
 - [`ship` stalls after the logs of many directories are deleted](bug-ship-stalls-after-deleted-logs.md)
 - [On SIGTERM, `ship` drops lines that it has read from a pipe](bug-ship-stop-drops-piped-lines.md)
+- [After the clocks go back, `ship` stores new lines an hour early](bug-ship-stores-second-pass-early.md)
 - [`ship` stores the random bytes of logrotate's `shred` as lines](bug-ship-stores-shredded-bytes.md)
 - [Lines that a second piped `ship` left in its outbox are never sent](bug-ship-strands-piped-lines.md)
 - [`ship` can swap two generations that were last written in one tick of the clock](bug-ship-swaps-tied-generations.md)
@@ -388,15 +411,18 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` repeats a generation that rotation passes through a `.tmp` name](bug-ship-temporary-names.md)
 - [Two of `ship`'s tests can fail by chance](bug-ship-tests-fail-by-chance.md)
 - [`ship` repeats a generation if a quiet log is truncated just as it starts](bug-ship-trusts-a-stale-look.md)
+- [`ship` repeats lines of a generation whose file was once another's copy](bug-ship-trusts-overwritten-copys-record.md)
 - [`ship` skips in silence a rotated file that it cannot read](bug-ship-unreadable-generation.md)
 - [Without `--state`, a piped `ship` can wait for as long as another runs](bug-ship-waits-for-a-kept-directory.md)
 - [`ship` loses the unread lines of a log that bzip2 compresses](bug-ship-whole-second-compressor.md)
 - [Common shippers lose or repeat lines, some with our own configurations](bug-shippers-lose-lines.md)
 - [A log that is cut short gives a complete answer with half the lines](bug-short-log.md)
 - [A tail with short connections stalls on a healthy shard while another is silent](bug-short-tail-stalls.md)
+- [The simulation demands a lost batch because a survivor has an expired copy](bug-simulation-owes-a-lost-renewal.md)
 - [Restored lines are in no later `--since` backup](bug-since-misses-restored-lines.md)
 - [Lines that are saved after a cut are in neither a backup nor the next](bug-since-misses-retried-lines.md)
 - [Six odd inputs are confirmed, and stored changed](bug-six-small-misreads.md)
+- [A gateway whose clock is a little behind takes a resend just past the retention as within it](bug-slow-clock-keeps-a-resend-early.md)
 - [Retention deletes new lines that came through a gateway with a slow clock](bug-slow-clock-retention.md)
 - [One slow disk holds up every acknowledgement](bug-slow-disk-holds-senders.md)
 - [A slow or crash-looping node is never replaced](bug-slow-node-is-never-replaced.md)
@@ -407,6 +433,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A check says that a part may be missing when the parts are spread over the day](bug-staggered-parts-look-missing.md)
 - [After the clocks jump, "now" is the old time for up to 2 s](bug-stale-now-after-a-jump.md)
 - [While its output is blocked, `search` or `tail` ignores Ctrl-C and SIGTERM](bug-stalled-reader-blocks-signals.md)
+- [`stats` leaves out very large and very long numbers, in a complete answer](bug-stats-leaves-out-vast-numbers.md)
+- [`status` does not tell of a shard that has left a zone out](bug-status-misses-a-narrow-shard.md)
 - [`status --wait` passes while a refilled node still refuses searches](bug-status-passes-before-delete-records.md)
 - [Stuck relays make searches partial, though every replica can be reached](bug-stuck-relays-look-like-overload.md)
 - [After `accept-loss`, a reboot of the survivor loses most of its lines](bug-survivor-dropped-while-forming.md)
@@ -415,6 +443,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`[order=88-4123]` vanishes from the start of a syslog message](bug-syslog-bracket-text-vanishes.md)
 - [A large syslog message is cut, and its connection closed, when memory is short](bug-syslog-cut-while-memory-is-short.md)
 - [Half of a syslog message is stored as if it were all of it](bug-syslog-half-message.md)
+- [Under a `stats` query, the page moves from the range of an earlier search](bug-table-moves-from-a-stale-range.md)
 - [After a node's death and a later flood, a tail leaves out late lines for good](bug-tail-blind-after-a-death.md)
 - [A tail's checkpoints come 1.4 s apart](bug-tail-checkpoints-late.md)
 - [`tail --timeout` exits 0 while it is far behind](bug-tail-exits-0-while-behind.md)
@@ -422,6 +451,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A tail that is one million lines behind skips them all](bug-tail-gap-under-two-million.md)
 - [A resumed tail skips expired lines with no gap](bug-tail-misses-expired.md)
 - [A tail shows a line again, when a growth that a loss had missed comes back](bug-tail-repeats-a-stray.md)
+- [A tail repeats expired lines that are sent again after shards were added](bug-tail-repeats-after-growth.md)
 - [A busy tail repeats a line when the only node that had it returns](bug-tail-repeats-after-node-returns.md)
 - [A tail shows a line twice if it is saved again after it was deleted](bug-tail-repeats-resaved.md)
 - [A tail repeats a line that was dated ahead, expired, and was sent again](bug-tail-repeats-resent-ahead.md)
@@ -434,6 +464,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A tail with `extract` never gets past a batch that its fields swell](bug-tail-stuck-on-swollen-batch.md)
 - [Beside many small senders, tails deliver a sixth of their lines](bug-tails-beside-small-senders.md)
 - [Five tests had been made easier, with no reason given](bug-tests-were-made-easier.md)
+- [With `--time-format`, `ship` takes any date that fits over the line's own](bug-time-format-takes-any-date.md)
 - [Over TLS, an export waits an hour on a frozen gateway](bug-tls-export-hangs.md)
 - [Syslog over TLS loses a sender's last lines when it closes the connection](bug-tls-syslog-close-loses-lines.md)
 - [`top` lacks the highest rows, well within the limit on groups](bug-top-misses-spread-groups.md)
@@ -441,6 +472,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A complete table may lack its highest rows](bug-truncated-rows-not-highest.md)
 - [A replica stops catching up, and refuses writes, during a shrink or a swap](bug-turn-stays-with-leaving-member.md)
 - [Two old disks give a complete answer without the later lines](bug-two-old-disks.md)
+- [Two restores that run at once store a batch on two shards](bug-two-restores-at-once.md)
 - [`level:warning`, `a=b&&c=d` and other typed queries are complete and wrong, with no hint](bug-typed-queries-get-no-hint.md)
 - [A members' certificate that 0.1.0 replaced cannot be revoked](bug-unnoted-certificate-outlives-revoke.md)
 - [One caller's unread pages made everybody's searches busy](bug-unread-pages-shut-out-others.md)

@@ -93,7 +93,7 @@ var mutants = []mutant{
 	plant("a line that does not fit is skipped", "read/serve/scan.go",
 		"scan.order.Previous(key)", "key"),
 	plant("a count ignores the home shard's verdict", "read/search/count_diverted.go",
-		"ID]; b != nil {", "ID]; b != nil && false {"),
+		"b != nil && !apart[refs[i].ID] {", "b != nil && !apart[refs[i].ID] && false {"),
 	plant("a later page forgets a gap", "read/search/search.go",
 		"&& at.hasGap(shard) {", "&& false {"),
 	plant("a count drops a diverted batch whose home falls silent", "read/search/count_diverted.go",

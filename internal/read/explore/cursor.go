@@ -17,7 +17,7 @@ import (
 //	    caught up* | loss epoch* | marks | position...
 //	    | forgotten | (position, first, last, kind*, at*, lead*)...
 //	    | shown | (tag, time, flags*, position)...
-//	| for each batch that was shown in part: tag*, next*
+//	| for each batch that was shown in part: tag*, next* | unless early is 0: earlyTag + early*, 0*
 //
 // A position is an incarnation and an offset in its log. Incarnations are XORed with the
 // one before, and positions and times are signed distances from the one before.
@@ -26,6 +26,8 @@ import (
 const (
 	cursorVersion = 2
 	maxLead       = 62
+	// earlyTag is above every batch's tag. Earlier builds take it for one, and so pass it on.
+	earlyTag = 1 << 50
 
 	// With sameLog, the position's incarnation is that of the one before, and is left out.
 	isSettled, sameLog, isDiverted, flagBits = 1, 2, 2, 2
@@ -90,7 +92,11 @@ func (p *progress) cursor(query string) string {
 			}
 		}
 	}
-	for _, begun := range p.begun {
+	parts := p.begun
+	if p.early > 0 {
+		parts = withBegun(parts, msg.BegunBatch{Tag: earlyTag + uint64(p.early)})
+	}
+	for _, begun := range parts {
 		put(begun.Tag, uint64(begun.Next))
 	}
 	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b)))
@@ -180,7 +186,11 @@ func parseCursor(text, query string) (*progress, error) {
 		ok = ok && len(s.marks) <= maxMarks && len(s.shown) <= rememberedBatches
 	}
 	for ok && len(b) > 0 {
-		p.begun = append(p.begun, msg.BegunBatch{Tag: get(), Next: uint32(get())})
+		if begun := (msg.BegunBatch{Tag: get(), Next: uint32(get())}); begun.Tag < earlyTag {
+			p.begun = append(p.begun, begun)
+		} else {
+			p.early = int64(begun.Tag % earlyTag)
+		}
 	}
 	if !ok || len(p.begun) > maxBegun {
 		return nil, errCursor

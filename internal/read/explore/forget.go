@@ -30,7 +30,7 @@ func wasShown(f msg.Forgotten) bool { return f.Kind == msg.ShownPast || f.Kind =
 
 // mayHaveExpired reports whether a batch could be one that was shown and forgotten, and that had arrived before the horizon.
 func (p *progress) mayHaveExpired(shard line.ShardID, b *msg.TailedBatch, horizon int64) bool {
-	if p.began >= horizon {
+	if p.began-p.early >= horizon {
 		return false
 	}
 	for _, f := range p.spansOf(shard, b, true) {

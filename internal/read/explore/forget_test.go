@@ -288,28 +288,26 @@ func TestABatchDatedAheadThatIsSavedAgainIsNotRepeated(t *testing.T) {
 
 // The batch is dated by a gateway that is behind, so it expires before the horizon has reached the tail's start.
 func TestABatchThatArrivedBeforeItsTailBeganIsNotRepeated(t *testing.T) {
-	known.Bug(t, "bug-tail-repeats-its-first-lines.md", func(t *testing.T) {
-		const behind = 1800 * time.Millisecond
-		w := newWorld(t)
-		a := w.shards[0][0]
+	const behind = 1800 * time.Millisecond
+	w := newWorld(t)
+	a := w.shards[0][0]
+	w.drain(0, a)
+	first := w.batch("error", behind)
+	first.Arrival -= int64(behind)
+	w.write(first, a)
+	for range 3 {
+		w.now = w.now.Add(10 * time.Second)
+		a.passMilestone()
 		w.drain(0, a)
-		first := w.batch("error", behind)
-		first.Arrival -= int64(behind)
-		w.write(first, a)
-		for range 3 {
-			w.now = w.now.Add(10 * time.Second)
-			a.passMilestone()
-			w.drain(0, a)
-		}
-		w.forgetSettled()
-		w.check(a.Flush())
-		a.Expire(first.Arrival + int64(time.Second))
-		_, err := a.Step()
-		w.check(err)
-		w.retry(first, a)
-		w.drain(0, a)
-		w.expect(1, gapResent)
-	})
+	}
+	w.forgetSettled()
+	w.check(a.Flush())
+	a.Expire(first.Arrival + int64(time.Second))
+	_, err := a.Step()
+	w.check(err)
+	w.retry(first, a)
+	w.drain(0, a)
+	w.expect(1, gapResent)
 }
 
 func TestACursorOfTheFirstVersionIsRead(t *testing.T) {

@@ -49,8 +49,12 @@ func (p *progress) takePart(b *msg.TailedBatch) bool {
 	tag := tagOf(b.ID)
 	p.begun = slices.DeleteFunc(p.begun, func(b msg.BegunBatch) bool { return b.Tag == tag })
 	if b.Rest != 0 {
-		// The oldest was left behind by a jump or an expiry.
-		p.begun = append(p.begun[max(0, len(p.begun)+1-maxBegun):], msg.BegunBatch{Tag: tag, Next: b.Rest})
+		p.begun = withBegun(p.begun, msg.BegunBatch{Tag: tag, Next: b.Rest})
 	}
 	return true
+}
+
+// withBegun returns a longer copy of a list. A full one loses its oldest, which was left behind by a jump or an expiry.
+func withBegun(begun []msg.BegunBatch, b msg.BegunBatch) []msg.BegunBatch {
+	return append(slices.Clip(begun[max(0, len(begun)+1-maxBegun):]), b)
 }

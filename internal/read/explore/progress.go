@@ -40,6 +40,8 @@ type progress struct {
 	shards []shardProgress
 	// began is when a shard first answered.
 	began int64
+	// early is how long before began any batch that was shown had arrived, by a slow clock or a slow write.
+	early int64
 	// begun lists the batches of which only the first parts have been passed. They are in no shard's shown.
 	begun []msg.BegunBatch
 	// seen and strays are not part of the cursor.
@@ -151,6 +153,7 @@ func (p *progress) advance(shard line.ShardID, m *msg.Tailed, now int64, q *inqu
 			if isNew {
 				show = append(show, b)
 			}
+			p.early = max(p.early, p.began-b.Arrival/millisecond)
 		}
 		in := msg.Cursor{Incarnation: m.Marks[0].Incarnation, Pos: b.Pos}
 		if b.Diverted {

@@ -125,7 +125,7 @@ func (c *clock) read(offset int64) reading {
 	before := Now()
 	own := time.Now().UnixNano()
 	theirs := offset + int64(before)
-	return reading{own, theirs - known.below, theirs + known.above, int64(known.slack + drift + Now() - before)}
+	return reading{own, theirs - known.below, theirs + known.above + known.unseen, int64(known.slack + drift + Now() - before)}
 }
 
 func (r reading) arrival() int64 {
@@ -147,6 +147,8 @@ func (r reading) now() int64 {
 type bounds struct {
 	below, above int64
 	slack        time.Duration // for the time that the readings took
+	// unseen is how far past above it may have stepped since, for all that a slower reading shows.
+	unseen int64
 }
 
 // Trust says how well a time has been checked.

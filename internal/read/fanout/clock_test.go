@@ -125,13 +125,28 @@ func TestASlowPollKeepsAMoreExactReadingUnlessTheClocksHaveMoved(t *testing.T) {
 	var c clock
 	c.take(pollOf(2, 0, 1, 1, 1))
 	c.take(pollOf(2, 200*time.Millisecond, 1, 200*ms, 200*ms))
-	if offset, b := c.offset.Load(), *c.bounds.Load(); offset != 1 || b != (bounds{slack: drift}) {
+	if offset, b := c.offset.Load(), *c.bounds.Load(); offset != 1 || b != (bounds{slack: drift, unseen: 400*ms - 1 - int64(drift)}) {
 		t.Errorf("two paused nodes moved the time to %d, %+v", offset, b)
 	}
 	c.take(pollOf(2, 200*time.Millisecond, 900*ms, 900*ms, 900*ms))
 	if offset := c.offset.Load(); offset != 900*ms {
 		t.Errorf("the clocks have moved, and the time is %d", offset)
 	}
+}
+
+// The gateway's clock is 200 ms behind the middle one, which then steps 150 ms further ahead.
+func TestAStepThatASlowPollCannotTellEndsNoRangeEarly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var c clock
+		own := ownOffset()
+		c.take(pollOf(2, 0, own, own+200*ms, own+400*ms))
+		for range 3 {
+			c.take(pollOf(2, 175*time.Millisecond, own, own+350*ms, own+400*ms))
+			if r := c.read(c.offset.Load()); r.now() < r.own+350*ms {
+				t.Errorf("a range ends %d ns before the middle clock", r.own+350*ms-r.now())
+			}
+		}
+	})
 }
 
 func TestADistantGatewayThatIsALittleBehindEndsNoRangeEarly(t *testing.T) {

@@ -124,7 +124,7 @@ func (p *poll) add(offset int64, within time.Duration) {
 func (p *poll) bounds(offset int64) *bounds {
 	slices.Sort(p.lows)
 	slices.Sort(p.highs)
-	return &bounds{offset - p.lows[len(p.lows)-p.majority], p.highs[p.majority-1] - offset, p.slack}
+	return &bounds{below: offset - p.lows[len(p.lows)-p.majority], above: p.highs[p.majority-1] - offset, slack: p.slack}
 }
 
 // guess returns the earlier middle one of the offsets. It reports whether most of them, and at least two, lie within maxDispute of that.
@@ -175,9 +175,12 @@ func (c *clock) matches(offset int64, now *bounds) bool {
 }
 
 // follow takes the result of a poll. One that was slow, and shows no change, only ages the more exact reading before it.
+// It may hide a step of up to its own error, so ranges end as late as it allows.
 func (c *clock) follow(offset int64, now *bounds, unsettled bool) {
 	if was := c.bounds.Load(); !unsettled && was.slack+drift < now.slack && c.matches(offset, now) {
-		c.bounds.Store(&bounds{was.below, was.above, was.slack + drift})
+		aged := bounds{below: was.below, above: was.above, slack: was.slack + drift}
+		aged.unseen = max(0, offset-c.offset.Load()+now.above-aged.above+int64(now.slack-aged.slack))
+		c.bounds.Store(&aged)
 		return
 	}
 	c.bounds.Store(now)

@@ -109,6 +109,18 @@ func TestASampleDoesNotNarrowTheMiddleOfTheClocks(t *testing.T) {
 	}
 }
 
+// The sample's middle is the clock before the true one, and within the error of either reading.
+func TestASampleConfirmsNothingWithinAWideError(t *testing.T) {
+	const wide = 50 * time.Millisecond
+	for _, slacks := range [][2]time.Duration{{wide, wide}, {0, wide}, {wide, 0}} {
+		var c clock
+		c.take(pollOf(3, slacks[0], 40*ms, 80*ms, 120*ms, 160*ms, 200*ms))
+		if c.isConfirmedBy(*pollOf(2, slacks[1], 40*ms, 80*ms, 120*ms)) {
+			t.Errorf("with errors of %v, it confirms", slacks)
+		}
+	}
+}
+
 // The clocks read -400, 0 and 400 ms. The middle node answers 400 ms late, which moves its reading by half of that.
 func TestALateReadingDoesNotMoveTheMiddleOfTheClocks(t *testing.T) {
 	for _, movedBy := range []int64{-200 * ms, 200 * ms} {

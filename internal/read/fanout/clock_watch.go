@@ -162,9 +162,10 @@ func (c *Cluster) pollClocks(ctx context.Context, random *rand.Rand) poll {
 	return c.readClocks(ctx, random, math.MaxInt)
 }
 
+// isConfirmedBy needs two exact readings. Within a wide error a sample may match by another machine's clock, and the next by yet another.
 func (c *clock) isConfirmedBy(p poll) bool {
 	offset, ok := agreed(p.offsets, p.majority)
-	return ok && c.matches(offset, p.bounds(offset))
+	return ok && max(p.slack, c.bounds.Load().slack) <= drift && c.matches(offset, p.bounds(offset))
 }
 
 // matches reports whether a poll puts both bounds where the gateway has them, to within the error of the two readings.

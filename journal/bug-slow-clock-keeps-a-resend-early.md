@@ -14,5 +14,6 @@ With a clock 1 s behind, a retention of 15 s and resends 0.3 s past it, 7 of 10 
 **What was weighed.** A flat allowance of 2 s was not built. It would make a second copy of every resend in those 2 s, on right clocks too, and it is too little while two clocks differ by more.
 
 **Cost.** One reading of the clock for each batch. A resend within the doubt before the retention's end gets a second copy. That is some milliseconds while the nodes' clocks agree.
+With a node dead, another 10 to 50 s fast and a gateway that has restarted since, the doubt is that long. On one shard, a resend within it gets 503.
 
-**Test.** `TestARetryThroughASlowClockArrivesAnew` in `internal/write/ingest`, and `TestTheLatestTimeIsTheNodesWhateverTheGatewaysClock` in `internal/read/fanout`.
+**Test.** `TestARetryThroughASlowClockArrivesAnew` and `TestAWriterGivesItsRouterTheLatestTime` in `internal/write/ingest`, and `TestTheLatestTimeIsTheNodesWhateverTheGatewaysClock` and `TestClocksThatDifferALittleAfterAJumpDateLines` in `internal/read/fanout`.

@@ -9,8 +9,8 @@ That took a line whose own time has no zone or no date, or stands in a later col
 
 **Cause.** Only pairs after prose counted as details. Any object counted as the line's own record, behind a wrapper's prefix.
 
-**Fix** (`text/payload.go`). An object that follows the line's own time, and a level or some words, is a payload, and its time is a field. It still serves if the object has a message or a level, and the two times agree but for a zone.
+**Fix** (`text/payload.go`). An object that follows the line's own time, and a level or some words, is a payload, and its time is a field. It still serves if the two times agree but for a zone, and the object [is likely to be the line's own](bug-clock-head-loses-its-date.md).
 
-**Cost.** A record with neither, or one that a wrapper with a level or words of its own stamps over 2 seconds late, takes the wrapper's time. [Keyed requests](bug-keyed-text-keeps-misread-times.md) keep the old rule.
+**Cost.** A record that a wrapper with a level or words of its own stamps over 2 seconds late, takes the wrapper's time. [Keyed requests](bug-keyed-text-keeps-misread-times.md) keep the old rule.
 
 **Tests.** `TestWhatFollowsALinesTimeDoesNotMoveIt` and `TestAWrappedRecordStillGivesItsTime` in `internal/write/intake`, and `TestAPayloadsTimeIsAField` in `internal/write/ship/parse`.

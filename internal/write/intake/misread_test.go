@@ -11,6 +11,7 @@ import (
 // misread has lines that were written at 10:00 on 5 January, and the times that earlier releases gave them.
 var misread = map[string]string{
 	`2027-01-05 10:00:00 ERROR booking failed {"timestamp":"2027-01-02T08:00:00Z"}`:        "2027-01-02T08:00:00Z",
+	`2027-01-05 10:00:00 INFO offer ends at {"timestamp":"2027-01-05T11:00:00Z"}`:          "2027-01-05T11:00:00Z",
 	`2027/01/05 10:00:00 booking failed {"date":"2027-02-07T10:00:00Z","message":"m"}`:     "2027-02-07T10:00:00Z",
 	`shop prod 2027-01-05 10:00:00 ERROR failed {"time":"2027-01-05T08:10:00Z","msg":"m"}`: "2027-01-05T08:10:00Z",
 
@@ -41,6 +42,9 @@ func TestAWrappedRecordStillGivesItsTime(t *testing.T) {
 	for _, text := range []string{
 		`2027-01-05 11:00:00 INFO {"timestamp":"2027-01-05T10:00:00Z","event":"e","level":"info"}`,
 		`11:00:01.123 [main] INFO {"timestamp":"2027-01-05T10:00:00Z","message":"m"}`,
+		`11:00:00.123 [main] INFO  c.a.Access - {"timestamp":"2027-01-05T10:00:00.123Z","status":200}`,
+		`[10:00:00 INF] {"timestamp":"2027-01-05T10:00:00Z","status":200}`,
+		`2027-01-05 19:00:00,123 INFO access {"timestamp":"2027-01-05T19:00:00.123+09:00","status":200}`,
 		`2027-01-05 11:07:00 {"time":"2027-01-05T10:00:00Z"}`,
 		`Jan  5 11:07:00 web-1 app[7]: {"time":"2027-01-05T10:00:00Z"}`,
 		`INFO stdout {"time":"2027-01-05T10:00:00Z"}`,

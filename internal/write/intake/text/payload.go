@@ -24,9 +24,10 @@ func (r *Reader) isPayload(end string) bool {
 }
 
 // Mentions reports whether a time in the Object is only something that the line is about. In a Payload it is,
-// unless that has a message or a level, and the time is the line's own in some zone.
+// unless the time is the line's own in some zone. If the line has a date, the object must also repeat
+// that and its clock, or have a message or a level: an offer may well end just an hour after it is made.
 func (l *Line) Mentions(t stamp.Stamp, isRecord bool) bool {
-	if !l.Payload || !isRecord {
+	if !l.Payload || l.Timed && !isRecord && !strings.Contains(l.Object, time.Unix(0, l.Stamp.Nanos).UTC().Format("2006-01-02T15:04:05")) {
 		return l.Payload
 	}
 	own := l.Stamp.Nanos

@@ -105,7 +105,7 @@ func TestAPayloadsTimeIsAField(t *testing.T) {
 	const payload, fields = ` ERROR failed {"date":"2027-01-02T08:00:00Z"}`, "|date=2027-01-02T08:00:00Z|level=ERROR"
 	expect(t, "2027-01-05 11:00:00"+payload, at+"|$"+fields)
 	expect(t, "shop prod 2027-01-05 11:00:00"+payload, at+"|$"+fields)
-	expect(t, at+" stdout F 11:00:00.000 [main]"+payload, at+"|11:00:00.000 [main]"+payload+fields+"|stream=stdout")
+	expect(t, at+" stdout F 11:00:07.000 [main]"+payload, at+"|11:00:07.000 [main]"+payload+fields+"|stream=stdout")
 }
 
 func TestAQuantityAfterATimeIsNoOffset(t *testing.T) {

@@ -2,6 +2,8 @@ package ship
 
 import (
 	"encoding/binary"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 )
@@ -46,5 +48,24 @@ func TestALineThatIsWrittenAfterTheClocksWentBackIsInTheSecondPass(t *testing.T)
 				}
 			}
 		})
+	}
+}
+
+func TestALogThatIsCopiedAfterTheClocksWentBackGoesByItsOrder(t *testing.T) {
+	r, now := newRig(t, "app.log"), time.Now()
+	r.config.Zone = wentBackAt(t, now.Add(-20*time.Minute))
+	for at := now.Add(-2 * time.Hour); at.Before(now); at = at.Add(time.Minute) {
+		// The lines are long, so that they take several reads.
+		r.logUntimed("app.log", fmt.Sprint(at.In(r.config.Zone).Format(time.DateTime), " INFO ", strings.Repeat("x", readBytes/16), " ", at.Unix()))
+	}
+	r.ship()
+	records := r.store.Records()
+	if len(records) != len(r.written) {
+		t.Fatalf("stored %d of %d lines", len(records), len(r.written))
+	}
+	for i, record := range records {
+		if !strings.HasSuffix(record.Message, fmt.Sprint(" ", record.Time/1e9)) {
+			t.Fatalf("line %d of %d has another time than that of its writing", i, len(records))
+		}
 	}
 }

@@ -54,7 +54,7 @@ type text struct {
 	flush    parse.Flush
 	fields   []line.Field
 	modified time.Time
-	since    int64
+	since    *int64
 	carry    *parse.Carry
 	name     string
 	encoding encoding.Encoding

@@ -332,7 +332,7 @@ func (p *pipe) deliver(b *batch, flush parse.Flush) error {
 		return nil
 	}
 	st, taken := p.stream, 0
-	err := b.add(text{p.held, flush, p.config.Fields, time.Now(), 0, &p.carry, p.name, st.encoding, true}, func(used int) {
+	err := b.add(text{p.held, flush, p.config.Fields, time.Now(), nil, &p.carry, p.name, st.encoding, true}, func(used int) {
 		taken, p.offset = taken+used, p.offset+int64(used)
 		for len(p.ahead) > 0 && p.ahead[0].Text <= p.offset {
 			p.restart, p.ahead = p.ahead[0], p.ahead[1:]

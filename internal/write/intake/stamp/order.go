@@ -58,6 +58,11 @@ func (c Context) resolveOrder(t *civil) (Stamp, bool) {
 // showing that the clocks went back.
 const disorderSeconds = 120
 
+// Predates reports whether a time is too early for text that was written after Since.
+func (c Context) Predates(nanos int64) bool {
+	return c.Since != 0 && nanos/1e9 < c.Since/1e9-disorderSeconds
+}
+
 // fromWallClock turns the seconds that a clock in the zone shows into an
 // instant. A time that the clock shows twice is the first of the two, unless
 // the line before is already past that, or only the second fits when the text was written.
@@ -74,8 +79,8 @@ func (c Context) fromWallClock(wall int64) int64 {
 	}
 	previous := c.Previous / 1e9
 	wentBack := previous > first+disorderSeconds || previous > first && c.offsetAt(previous) == after
-	earliest, latest := c.Since/1e9-disorderSeconds, c.Written/1e9+disorderSeconds
-	if wentBack && previous < second+3600 || c.Since != 0 && first < earliest && earliest <= second && second <= latest {
+	onlySecondFits := c.Predates(first*1e9) && !c.Predates(second*1e9) && second <= c.Written/1e9+disorderSeconds
+	if wentBack && previous < second+3600 || onlySecondFits {
 		return second
 	}
 	return first

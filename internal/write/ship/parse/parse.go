@@ -76,8 +76,8 @@ type Input struct {
 	Fields []line.Field
 	// Modified is when the text was last written to, and Now the present.
 	Modified, Now time.Time
-	// Since, if not 0, is a moment at which the text had yet to be written, in Unix nanoseconds.
-	Since int64
+	// Since, if set and not 0, is when the text was not yet in its file, in Unix nanoseconds. A line that is older shows it to be a copy, and makes this 0.
+	Since *int64
 	Carry *Carry
 	// Piped says that the caller does not use OpenCutsLast, so an unfinished line holds back all that follows it.
 	Piped bool
@@ -183,9 +183,12 @@ func (p *Parser) begin(out []byte, in Input) {
 	p.columns, p.reader.Layout = in.Carry.Columns, p.TimeLayout
 	p.reader.SkipLateLevel = p.TimeLayout == nil && !hasField(in.Fields, "level")
 	p.clock = stamp.Context{
-		Zone: p.Zone, Previous: in.Carry.Time, Order: in.Carry.Order, Written: in.Modified.UnixNano(), Since: in.Since,
+		Zone: p.Zone, Previous: in.Carry.Time, Order: in.Carry.Order, Written: in.Modified.UnixNano(),
 		// A time with no year is in the year before the file was last written.
 		Near: in.Modified.Add(-180 * 24 * time.Hour).UnixNano(),
+	}
+	if in.Since != nil {
+		p.clock.Since = *in.Since
 	}
 	p.builder.Arena.Reset()
 	p.added = p.added[:0]

@@ -19,7 +19,7 @@ func (p *Parser) timeOf(e *entry, end int) (nanos int64, own bool) {
 		p.recognise(&inner)
 		if inner.timed && inner.start == text.Marked && !p.isDeadline(inner.stamp.Nanos) {
 			e.stamp, e.timed, e.overruled = inner.stamp, true, true
-			p.clock.Previous = inner.stamp.Nanos
+			p.noteTime(inner.stamp.Nanos)
 		}
 	}
 	complete := e.timed && !e.stamp.NoZone && !e.stamp.NoYear
@@ -75,11 +75,19 @@ func showsClock(text string) bool {
 // learnFrom keeps what an event's first line shows about the lines after it.
 func (p *Parser) learnFrom(head *entry) {
 	if head.timed {
-		p.clock.Previous = head.stamp.Nanos
+		p.noteTime(head.stamp.Nanos)
 		p.clock.Order = cmp.Or(head.stamp.Order, p.clock.Order)
 	}
 	if columns, ok := strings.CutPrefix(head.text, columnsDirective); ok {
 		p.columns = strings.Clone(strings.TrimSpace(columns))
+	}
+}
+
+// noteTime keeps a line's own time, by which those after it are placed in the hour that clocks repeat.
+func (p *Parser) noteTime(nanos int64) {
+	p.clock.Previous = nanos
+	if p.clock.Predates(nanos) {
+		p.clock.Since, *p.in.Since = 0, 0
 	}
 }
 

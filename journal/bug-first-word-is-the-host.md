@@ -8,8 +8,8 @@ State: fixed
 
 **Cause.** Any two words after an RFC 3339 time, the second ending in a colon, were taken for a syslog file's host and tag.
 
-**Fix.** They are prose if the first has only letters, there is no process ID or usual program, and either the time ends in `Z` or the word starts with its only capital. No time changes.
+**Fix.** They are prose if the first has only letters, there is no process ID or usual program, and either the time ends in `Z` or the word starts with its only capital and the time is not [spelt as syslog daemons do](bug-capitalised-host-is-lost.md). No time changes.
 
-**Limits.** One line cannot always show it. `+00:00 connection refused:` still names a host, and `+00:00 Tower backup:` no longer does.
+**Limits.** [One line cannot always show it](bug-host-and-first-word-look-alike.md).
 
 **Test.** `TestAMessagesFirstWordIsNoHost` in `internal/write/intake/normal`.

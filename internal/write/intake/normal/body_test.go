@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/testing/known"
 	"github.com/shardlight/shardlight/internal/write/intake/intaketest"
 	"github.com/shardlight/shardlight/internal/write/intake/normal"
 )
@@ -139,12 +140,23 @@ func TestPythonsLevelNumbers(t *testing.T) {
 func TestAMessagesFirstWordIsNoHost(t *testing.T) {
 	const syslog = "2027-01-05T10:00:00.123456+00:00"
 	expectFields(t, map[string]string{
-		at + " Connection refused: db-1:5432":    "",
-		at + " payment failed: order 88-4123":    "",
-		syslog + " Unhandled rejection: timeout": "",
-		syslog + " alpha backup: done":           "app=backup|host=alpha",
-		syslog + " Tower kernel: up":             "app=kernel|host=Tower",
-		at + " alpha sshd[7]: up":                "app=sshd|host=alpha",
-		at + " web-17 backup: done":              "app=backup|host=web-17",
+		at + " Connection refused: db-1:5432":                        "",
+		at + " payment failed: order 88-4123":                        "",
+		"2027-01-05T10:00:00.123+01:00 Unhandled rejection: timeout": "",
+		"2027-01-05T10:00:00+01:00 Mail nginx: up":                   "app=nginx|host=Mail",
+		syslog + " Mail dovecot: up":                                 "app=dovecot|host=Mail",
+		syslog + " alpha backup: done":                               "app=backup|host=alpha",
+		syslog + " Tower kernel: up":                                 "app=kernel|host=Tower",
+		at + " alpha sshd[7]: up":                                    "app=sshd|host=alpha",
+		at + " web-17 backup: done":                                  "app=backup|host=web-17",
+	})
+}
+
+func TestTwoPlainWordsAfterATimeAreReadAsTheyWereMeant(t *testing.T) {
+	known.Bug(t, "bug-host-and-first-word-look-alike.md", func(t *testing.T) {
+		expectFields(t, map[string]string{
+			"2027-01-05T10:00:00.123456+00:00 Unhandled rejection: timeout": "",
+			at + " gateway nginx: up": "app=nginx|host=gateway",
+		})
 	})
 }

@@ -62,12 +62,13 @@ func (r *Reader) cutSyslogTag(written, after string) (string, bool) {
 var withoutProcess = []string{"kernel", "sudo", "su", "root", "logger", "rsyslogd", "systemd", "dhclient", "cron"}
 
 // beginsMessage reports whether a header after an RFC 3339 time is rather a message's first words, as in "Connection refused: db-1".
-// Syslog daemons spell UTC as +00:00, and few hosts are a word with a capital.
+// Syslog daemons spell UTC as +00:00, with whole seconds or microseconds, and few hosts are a word with a capital.
 func beginsMessage(written string, h Header) bool {
 	if h.Process != "" || !isPlainWord(h.Host) || slices.Contains(withoutProcess, h.App) {
 		return false
 	}
-	return strings.HasSuffix(written, "Z") || h.Host[0] < 'a' && h.Host[1:] == strings.ToLower(h.Host[1:])
+	usual := len(written) == len("2027-01-05T10:00:00+00:00") || len(written) == len("2027-01-05T10:00:00.123456+00:00")
+	return strings.HasSuffix(written, "Z") || !usual && h.Host[0] < 'a' && h.Host[1:] == strings.ToLower(h.Host[1:])
 }
 
 func isHost(word string) bool {

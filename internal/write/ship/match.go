@@ -25,6 +25,8 @@ type arrival struct {
 	inTransit bool
 	// isStray says that it has left with its directory, and that its path is the one that it had.
 	isStray bool
+	// logBorn is when the file that has the log's name in a stray's directory was born, or 0.
+	logBorn int64
 }
 
 func (a *arrival) id() fileID { return fileID{identityOf(a.info), a.born} }

@@ -153,7 +153,7 @@ func (t *tracker) straysIn(dir, as string, only func(candidate) bool) (found []s
 		}
 		c.path = real
 		if a := t.openCandidate(c); a != nil {
-			a.isStray = dir != as
+			a.isStray, a.logBorn = dir != as, t.descriptors.birthAt(filepath.Join(dir, filepath.Base(string(a.log))))
 			found, a.path, open[identityOf(info)] = append(found, stray{a, real}), was, true
 		}
 	}
@@ -239,11 +239,13 @@ func (t *tracker) hasSameLines(a, other *arrival, length int64) bool {
 	return t.hasFreshTimes(a, length)
 }
 
-// hasFreshTimes reports whether a's lines before an offset have times that no banner has: many, or one since its log was asked for.
+// hasFreshTimes reports whether a's lines before an offset have times that no banner has: many, or one since its log was asked for or was born.
 func (t *tracker) hasFreshTimes(a *arrival, offset int64) bool {
 	lines, _ := t.lineTimes(a, offset)
 	since, asked := t.watches.askedSince(cmp.Or(a.named, a.owner))
-	return len(lines) >= manyLines || asked && slices.ContainsFunc(lines, func(l timedLine) bool { return !l.isBefore(since.UnixNano()) })
+	return len(lines) >= manyLines || slices.ContainsFunc(lines, func(l timedLine) bool {
+		return asked && !l.isBefore(since.UnixNano()) || a.logBorn != 0 && !l.isBefore(a.logBorn)
+	})
 }
 
 // isStranger reports whether a is in the directory that has replaced a cursor's, which is still there to be searched,

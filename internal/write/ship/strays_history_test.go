@@ -126,3 +126,27 @@ func TestRandomHistoriesOfBannersInRenamedDirectories(t *testing.T) {
 		})
 	}
 }
+
+func TestAFewTimedLinesFromBeforeTheFirstRunAreNotRepeatedByACopiedDirectory(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, "logs/app.log")
+	r.must(os.Mkdir(r.path("logs"), 0o700))
+	r.logNow("logs/app.log", "a", "b")
+	if newDescriptors().birthAt(r.path("logs/app.log")) == 0 {
+		t.Skip("the file system keeps no times of birth")
+	}
+	tick()
+	r.ship()
+	tick()
+	r.copy("logs/app.log", "logs/app.log.1")
+	r.truncate("logs/app.log")
+	r.logNow("logs/app.log", "c", "d")
+	tick()
+	r.copyLogs("next", false)
+	r.rename("logs", "old")
+	r.rename("next", "logs")
+	r.ship()
+	if lost, extra := r.lostAndExtra(); len(lost)+len(extra) > 0 {
+		t.Errorf("lost %q, repeated %q: %q", lost, extra, r.notices)
+	}
+}

@@ -79,6 +79,12 @@ func (b *Builder) readBody(leveled bool) (unsure bool) {
 // on its lines' times, so a message must then give the time that it gave there, though that be wrong.
 func (b *Builder) keepsTimes() bool { return b.keyed != nil && b.keyed() }
 
+// keepsSize reports whether the open record may end up cut into parts, in a request that another release may have saved.
+// A batch's ID then depends on the parts' sizes, so the record must get the fields that it got there.
+func (b *Builder) keepsSize() bool {
+	return b.keepsTimes() && len(b.message)+sizeOf(b.fields[b.open:]) > line.MaxLineBytes/2
+}
+
 // addLevel gives the open record the level that a text has, and reports whether it has one.
 func (b *Builder) addLevel(written string) bool {
 	if written == "" {
@@ -172,6 +178,9 @@ func (b *Builder) addInnerRecord(body *text.Line, leveled bool) innerRecord {
 	}
 	b.fields = slices.Delete(b.fields, start, b.open)
 	b.open, b.draft = open, outer
+	if at := indexOf(b.fields[start:], "status"); at >= 0 && body.Status != "" && !b.keepsSize() {
+		b.fields, unsure = slices.Insert(b.fields, start+at, line.Field{Name: "status", Value: body.Status}), true
+	}
 
 	sent := b.fields[open:start]
 	inner := slices.DeleteFunc(b.fields[start:], func(f line.Field) bool {

@@ -160,3 +160,12 @@ func TestTwoPlainWordsAfterATimeAreReadAsTheyWereMeant(t *testing.T) {
 		})
 	})
 }
+
+func TestAnObjectAfterARequestDoesNotReplaceItsStatus(t *testing.T) {
+	const request, fields = `[05/Jan/2027:10:00:00 +0000] "POST /pay HTTP/1.1" 500 `, "method=POST|path=/pay|protocol=HTTP/1.1|status="
+	expectFields(t, map[string]string{
+		request + `{"status":"paid"}`: fields + `["500","paid"]`,
+		request + `{"status":500}`:    fields + "500",
+		request + `{"id":7}`:          "id=7|" + fields + "500",
+	})
+}

@@ -3,6 +3,8 @@ package text
 import (
 	"slices"
 	"strings"
+
+	"github.com/shardlight/shardlight/internal/base/scan"
 )
 
 // readRequest reads the line of an access log, whose mark is a quoted request:
@@ -50,6 +52,18 @@ func (r *Reader) readRequest(text string) bool {
 	}
 	r.readLastPairs(rest)
 	return true
+}
+
+// statusIn returns the status of an access log's line, or "".
+func statusIn(text string) string {
+	r := Reader{arena: new(scan.Arena)}
+	r.readRequest(text)
+	for _, f := range r.line.Fields {
+		if f.Name == "status" && isStatus(f.Value) {
+			return f.Value
+		}
+	}
+	return ""
 }
 
 // readBareRequest reads a request with no quotes, as application servers write

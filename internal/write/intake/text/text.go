@@ -45,6 +45,8 @@ type Line struct {
 	Whole bool
 	// Aside is text beside the record, for ReadAside: what follows leading pairs, or a request before an Object.
 	Aside string
+	// Status is that of a request before an Object, or "".
+	Status string
 	// InProse are those of an Aside's Fields that stand alone in a sentence, as in "opened with severity=critical today".
 	InProse []line.Field
 
@@ -229,7 +231,7 @@ func (r *Reader) readObject(text string) bool {
 		if len(object) > len("{}") && !isValue && (rest == "" || rest[0] == ' ' || rest[0] == '\t') {
 			r.line.Object, r.line.Payload = object, r.isPayload(text[at:])
 			if before := whole[:len(whole)-len(text)+at]; strings.Contains(before, " HTTP/") {
-				r.line.Aside = before
+				r.line.Aside, r.line.Status = before, statusIn(before)
 			}
 			return true
 		}

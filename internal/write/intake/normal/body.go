@@ -49,6 +49,7 @@ func mayEndInFields(message string) bool {
 func (b *Builder) readBody(leveled bool) (unsure bool) {
 	clock := b.clock
 	clock.EarlierRules = b.keepsTimes()
+	b.reader.FirstLevel = b.keepsSize()
 	body := b.reader.Read(b.message, clock, &b.Arena)
 	leveled = leveled || b.addLevel(body.Level)
 	b.passedFarTime = b.passedFarTime || body.Stamp.Rare

@@ -169,3 +169,35 @@ func TestAnObjectAfterARequestDoesNotReplaceItsStatus(t *testing.T) {
 		request + `{"id":7}`:          "id=7|" + fields + "500",
 	})
 }
+
+func TestALoggerThatIsNamedLikeALevelIsNotTheLevel(t *testing.T) {
+	const when = "2027-01-05 10:00:00,123"
+	expectFields(t, map[string]string{
+		when + " - alert - INFO - sent":  "level=INFO",
+		when + " - trace - ERROR - lost": "level=ERROR",
+		when + " - ERROR - INFO - lost":  "level=ERROR",
+		when + " - error - TRACE - lost": "level=error",
+		when + " - info - ERROR is gone": "level=info",
+	})
+}
+
+// The sizes of a long line's parts go into its batch's ID.
+func TestALongKeyedLineKeepsTheLevelThatEarlierReleasesGaveIt(t *testing.T) {
+	body := timed + `"message":"2027-01-05 10:00:00 - alert - INFO - ` + strings.Repeat("x", line.MaxLineBytes) + `"}`
+	options := normal.Options{InputBytes: len(body), Keyed: func() bool { return true }}
+	lines, err := normal.Run(options, func(b *normal.Builder) error { return jsonLines(b, body) }, func(c normal.Chunk) error {
+		if fields := c.Records[0].Fields; !slices.Contains(fields, line.Field{Name: "level", Value: "fatal"}) {
+			t.Errorf("the first part has %v", fields)
+		}
+		return nil
+	})
+	if err != nil || lines != 1 {
+		t.Error(lines, err)
+	}
+}
+
+func TestALoggerInCapitalsOrBracketsIsNotTheLevel(t *testing.T) {
+	known.Bug(t, "bug-logger-and-level-look-alike.md", func(t *testing.T) {
+		expectFields(t, map[string]string{at + " - TRACE - ERROR - lost": "level=ERROR", at + " [alert] INFO sent": "level=INFO"})
+	})
+}

@@ -67,9 +67,25 @@ func (r *Reader) levelAfterTime(before, after string, tagged bool) string {
 	if strings.HasPrefix(after, `] "`) {
 		return "" // An access log's request follows, which is the client's text.
 	}
-	level, _ := findLevel(after, 6, !tagged)
+	level, at := findLevel(after, 6, !tagged)
+	if at == len(" - ") && !r.FirstLevel {
+		return cmp.Or(levelAfterLogger(after), level)
+	}
 	return level
 }
+
+// levelAfterLogger returns the level in " - alert - INFO - ", where Python's usual layout has a logger's name first. Its levels are in capitals.
+func levelAfterLogger(text string) string {
+	text, opened := strings.CutPrefix(text, " - ")
+	logger, text, _ := strings.Cut(text, " - ")
+	level, _, closed := strings.Cut(text, " - ")
+	if opened && closed && IsLevel(logger) && logger == strings.ToLower(logger) && slices.Contains(pythonLevels, level) {
+		return level
+	}
+	return ""
+}
+
+var pythonLevels = []string{"DEBUG", "INFO", "WARNING", "ERROR", "CRITICAL"}
 
 // findLevel looks through the first few words for a level that is marked as
 // one: in capitals, in brackets, in a column of its own, after "level=", or

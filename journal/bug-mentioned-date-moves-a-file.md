@@ -13,6 +13,6 @@ State: fixed
 
 **Cost.** A plain log whose clock is days ahead takes the time of shipping, with a notice, unless `--time-format` is given. [Keyed requests](bug-keyed-text-keeps-misread-times.md) keep the old rule for labels.
 
-**Limits.** A past date after a single word, as in `INFO backup: …`, has the shape of a logger's name and its time, and still counts.
+**Limits.** A past date after a single word, as in `INFO backup: …`, has the shape of a logger's name and its time, and [still counts](bug-prose-looks-like-a-header.md).
 
 **Tests.** `TestADateThatALineMentionsIsLentToNoOther` and `TestALinesTimeMayFollowItsLevelAndItsLoggersName` in `internal/write/ship/parse`, and `TestALabelledTimeIsNotTheLines` in `internal/write/intake`.

@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** In a line, it is none if a fraction, `%`, `°` or a usual unit follows, if it is two digits between dashes, or if it is four that no zone has.
 
-**Limits.** `+12 apples` has the shape of PostgreSQL's `+12 postgres`, and `-1200-ERROR` that of a real offset. Both are still offsets. [Keyed requests](bug-keyed-text-keeps-misread-times.md) keep the old rule.
+**Limits.** `+12 apples` has the shape of PostgreSQL's `+12 postgres`, and `-1200-ERROR` that of a real offset. Both are [still offsets](bug-prose-looks-like-a-header.md). [Keyed requests](bug-keyed-text-keeps-misread-times.md) keep the old rule.
 
 **Tests.** `TestWhatFollowsALinesTimeDoesNotMoveIt` and `TestAnOffsetMayHaveAnyColumnAfterIt` in `internal/write/intake`, and `TestAQuantityAfterATimeIsNoOffset` in `internal/write/ship/parse`.

@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** A generation's end does not wait for another file.
 
-**Cost.** A container's line that rotation cuts is stored as two if the next generation is still empty when `ship` has finished with the old one, as in 1df2c7c.
+**Cost.** A container's line that rotation cuts [is stored as two](bug-ship-tears-container-line-at-rotation.md) if the next generation is still empty when `ship` has finished with the old one, as in 1df2c7c.
 
 **Test.** `TestTheEndOfACopyIsSentThoughItsLogHasAWriter` in `internal/write/ship`.

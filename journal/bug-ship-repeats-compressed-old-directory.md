@@ -11,7 +11,7 @@ State: fixed
 **Fix.** A file that is younger than the new directory may have been made after the renaming, so it is compared with the new log whatever its name.
 If it is a tar archive it is skipped, with a notice. Where the file system keeps no times of birth, every compressed file counts as younger.
 
-**Cost.** Unseen lines that are left only in such a tar archive are skipped, with a notice. 1df2c7c did not read them either. So was an unseen generation whose whole text starts the new log, [until later](bug-ship-skips-banners-in-renamed-directory.md).
+**Cost.** Unseen lines that are left only in such a tar archive [are skipped](bug-ship-skips-tar-in-renamed-directory.md), and not always with a notice. 1df2c7c did not read them either. So was an unseen generation whose whole text starts the new log, [until later](bug-ship-skips-banners-in-renamed-directory.md).
 
 One of 420 random runs still repeats more than 1df2c7c. Its lines have no times, so both programs [send the copy again](bug-ship-cannot-tell-some-copies.md), with a notice.
 The old log's unread lines are now read from its archive as well.

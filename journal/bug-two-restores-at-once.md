@@ -19,7 +19,7 @@ With a gateway paused across an election, a count of 3,000 lines was then right 
 **What failed.** Confirming claims alone left the count at 4,289 to 4,926. The controller had been paused with the gateway, and confirmed its claims as it woke. It now first has a majority vouch that it leads.
 That still left the writes under way, up to 64 for each page.
 
-**Not covered.** Intents are in the nodes' memory. A late write can still make a second copy if, during the stall, the members that had its intent restart or are replaced. Control and nodes of earlier releases keep no claims or no intents.
+**Not covered.** Intents are in the nodes' memory. A late write [can still make a second copy](bug-restart-forgets-a-restores-intent.md) if, during the stall, the members that had its intent restart or are replaced. Control and nodes of earlier releases keep no claims or no intents.
 
 **What was weighed.** Replicas could refuse a write whose token a later search had replaced. But one that the search had not reached would take it, and the others would copy it from there.
 A lock in the gateway would miss restores through two gateways. One lock for a whole restore would make the parts of a backup take turns.

@@ -29,6 +29,8 @@ const (
 type oneBatchCluster struct {
 	shardmap.Fixed
 	claims atomic.Pointer[Claims]
+	// memories has each node's intents.
+	memories []*intents
 	// stall is the step that waits for resume. A search for the batch is made before that wait, and any other step after it.
 	stall   atomic.Uint32
 	stalled chan struct{}
@@ -103,6 +105,7 @@ func startOneBatchCluster(t *testing.T) *oneBatchCluster {
 		}
 		c.Map.Nodes = append(c.Map.Nodes, shardmap.Node{ID: id, Address: listener.Addr().String()})
 		node, self := oneBatchNode{c, uint32(slot), new(intents)}, wire.NodeTarget(c.Map, id).Identity
+		c.memories = append(c.memories, node.intents)
 		server := &wire.Server{Lanes: map[wire.Lane]wire.Handler{wire.Control: node, wire.Ingest: node}, Self: func() wire.Identity { return self }}
 		serving.Go(func() { _ = server.Serve(t.Context(), listener) }) // The gateway reports a failure.
 	}
@@ -110,7 +113,7 @@ func startOneBatchCluster(t *testing.T) *oneBatchCluster {
 }
 
 // expectOneCopy stalls a restore at its first requests of one step. Meanwhile the controller changes, and another backup of the batch is restored.
-func expectOneCopy(t *testing.T, stall uint32, requests int) {
+func expectOneCopy(t *testing.T, stall uint32, requests int, meanwhile ...func(*oneBatchCluster)) {
 	t.Helper()
 	c := startOneBatchCluster(t)
 	g := Gateway{Maps: c, Deletes: deletes.Committer{Control: c}, Now: func(context.Context) (int64, error) { return 2, nil }}
@@ -134,6 +137,9 @@ func expectOneCopy(t *testing.T, stall uint32, requests int) {
 	}
 	c.stall.Store(0)
 	c.claims.Store(new(Claims))
+	for _, fault := range meanwhile {
+		fault(c)
+	}
 	second := restore("successor")
 	close(c.resume)
 	err := <-first

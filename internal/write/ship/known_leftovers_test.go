@@ -1,0 +1,43 @@
+package ship
+
+import (
+	"os"
+	"testing"
+
+	"github.com/shardlight/shardlight/internal/testing/known"
+)
+
+func TestARenamedDirectorysUnseenLinesMayBeLeftOnlyInATarArchive(t *testing.T) {
+	known.Bug(t, "bug-ship-skips-tar-in-renamed-directory.md", func(t *testing.T) {
+		r := newRig(t, "logs/app.log")
+		r.must(os.Mkdir(r.path("logs"), 0o700))
+		r.logNow("logs/app.log", "read")
+		r.resting().s.tracker.close()
+		r.rename("logs/app.log", "logs/app.log.1")
+		tick()
+		r.logNow("logs/app.log", "unseen")
+		tick()
+		r.rename("logs", "old")
+		r.must(os.Mkdir(r.path("logs"), 0o700))
+		tick()
+		r.logNow("logs/app.log", "new")
+		r.appendText("old/app.log.tar.gz", string(gzipped(tarred(string(r.read("old/app.log"))))))
+		r.reserveInode("old/app.log")
+		r.remove("old/app.log")
+		r.start().storesEachLineOnce()
+	})
+}
+
+func TestAContainersCutLineWaitsForAGenerationThatIsStillEmpty(t *testing.T) {
+	known.Bug(t, "bug-ship-tears-container-line-at-rotation.md", func(t *testing.T) {
+		r := newRig(t, "0.log")
+		r.appendText("0.log", cri("stdout F first", "stdout P paid by "))
+		p := r.resting()
+		r.rename("0.log", "0.log.20270105-100000")
+		write := r.writer("0.log", os.O_APPEND)
+		p.rest()
+		write(cri("stdout F bob"))
+		r.written = []string{"first", "paid by bob"}
+		p.storesEachLineOnce()
+	})
+}

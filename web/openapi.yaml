@@ -148,7 +148,7 @@ paths:
           description: The gauge shardlight_query_value, with a series for each function of each row.
           content: {text/plain: {schema: {type: string}}}
         "503":
-          description: The answer is partial or has too many series, or the gateway is busy.
+          description: The answer is partial or has too many series, or the gateway is busy or not ready. Only the last two have Retry-After.
           content: {text/plain: {schema: {type: string}}, application/json: {schema: {type: object}}}
         default: {$ref: "#/components/responses/Refused"}
     post: {operationId: probeByForm, summary: "The same, as a form", requestBody: *form, responses: *probe}

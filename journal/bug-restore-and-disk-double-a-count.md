@@ -16,10 +16,8 @@ They would then disagree on their home, and a count could drop both.
 **What failed.** An independent tester of the fix ran one restore through gateways of two releases at once, and a count of 1,500 lines had about 2,000. They chose different shards, and a backup never waited for its own [claims](bug-two-restores-at-once.md).
 Such a backup now claims under another name than an earlier release's, so the two take turns.
 
-**Cost.** The two releases still choose differently, so counts can have such a batch twice if an earlier one's copy is out of sight during a restore: in a stalled gateway's write, or on a disk that was lost in a second loss and is put back.
-The tester showed both. Upgrade every gateway before a restore.
-The same follows a second loss if a successor's backup mended the first, which the earlier release got right. The fix stays, since the bug that it ends takes only one loss. Batches that an earlier release's restore has moved stay where they are, so their first lost disk still doubles them.
-[Another cluster's backup](bug-successor-and-disk-double-a-count.md) does not say where a batch was.
+**Cost.** The two releases still choose differently, which is [an open bug](bug-unmarked-copy-doubles-a-count.md). The fix stays, since the bug that it ends takes only one loss and one release.
+It also widened [the bug with another cluster's backup](bug-successor-and-disk-double-a-count.md), which has since been fixed.
 
 **Test.** `TestADiskThatIsPutBackAfterARestoreDoublesNoCount` in `internal/server/node`, on real processes, and `TestARestoredBatchAndItsLostCopyAgreeOnTheirHomeAfterGrowths`
 and `TestABackupFromBeforeAGrowthWaitsForAnEarlierReleasesRestoreOfIt` in `internal/cluster/backup`.

@@ -38,8 +38,8 @@ type diversions struct {
 	published   *knownDiversions
 	publishedAt scatter.Time
 	sweptAt     scatter.Time
-	// strays is the Until and Unsurveyed of the shardmap.Strays by which the batches have their homes.
-	strays [2]int64
+	// strays is the Until, Unsurveyed and Scattered of the shardmap.Strays by which the batches have their homes.
+	strays [3]int64
 }
 
 type diversion struct {
@@ -110,7 +110,7 @@ func (d *diversions) markCopied(id line.BatchID) {
 func (d *diversions) followStrays(s *shardmap.Strays) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if times := [2]int64{s.Until, s.Unsurveyed}; times != d.strays {
+	if times := [3]int64{s.Until, s.Unsurveyed, s.Scattered}; times != d.strays {
 		d.strays, d.batches, d.published = times, nil, publish(nil)
 	}
 }

@@ -325,7 +325,8 @@ func (t *tracker) byNovelty(s stray, home string, waiting []*arrival) verdict {
 		shared := f.sharedWith(other.file.content)
 		equal = max(equal, shared)
 		isStart, end := f.isStartOf(other.file.content, math.MaxInt64)
-		isCopy := isStart && (t.hasSameLines(a, other, end.offset) || isBeside && t.isMadeFrom(a, other.file, end.offset))
+		isNeighbour := filepath.Dir(other.path) == filepath.Dir(s.real) || deleted(other.info) // and not in a directory that left earlier
+		isCopy := isStart && (t.hasSameLines(a, other, end.offset) || isNeighbour && t.isMadeFrom(a, other.file, end.offset))
 		switch {
 		case isCopy && !isLog:
 			t.report.notice("skipping %s, which is a copy of %s", s.real, other.path)

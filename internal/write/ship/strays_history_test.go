@@ -150,3 +150,26 @@ func TestAFewTimedLinesFromBeforeTheFirstRunAreNotRepeatedByACopiedDirectory(t *
 		t.Errorf("lost %q, repeated %q: %q", lost, extra, r.notices)
 	}
 }
+
+func TestAGenerationIsNoCopyOfALogInADirectoryThatLeftEarlier(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, "logs/app.log*")
+	begin := func() { tick(); r.must(os.Mkdir(r.path("logs"), 0o700)); r.appendText("logs/app.log", "") }
+	job := func() { tick(); r.logUntimed("logs/app.log", "no config"); tick() }
+	begin()
+	job()
+	r.ship()
+	r.rename("logs", "old1")
+	begin()
+	r.ship()
+	job()
+	r.rename("logs/app.log", "logs/app.log.1")
+	r.appendText("logs/app.log", "")
+	r.gzip("logs/app.log.1")
+	r.rename("logs", "old2")
+	begin()
+	r.ship()
+	if lost, extra := r.lostAndExtra(); len(lost)+len(extra) > 0 {
+		t.Errorf("lost %q, repeated %q: %q", lost, extra, r.notices)
+	}
+}

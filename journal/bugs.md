@@ -12,6 +12,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Another backup of an earlier cluster brings back an expired secret that was deleted](bug-differing-backup-brings-back-a-secret.md)
 - [A lost disk that is put back later undoes a delete](bug-disk-put-back-after-a-loss.md)
 - [A stolen `gateway.pem` stays valid after `credentials revoke`, if an earlier release made it or the client is Java](bug-earlier-gateway-certificate-outlives-revoke.md)
+- [A syslog file's host and a message's first word can look alike](bug-host-and-first-word-look-alike.md)
 - [Hundreds of HTTP/2 connections with held uploads take a gateway past 1 GiB](bug-http2-windows-add-up.md)
 - [A keyed request with several indented objects and a `sent_at` is stored line by line](bug-keyed-indented-objects-are-fragments.md)
 - [A keyed request's plain line may take a time from its message](bug-keyed-text-keeps-misread-times.md)
@@ -30,16 +31,18 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A diverted request with old or future times goes early, if it is resent both before and after the retention](bug-resend-after-diversion-goes-early.md)
 - [On one or two shards, a resend waits for a lagging horizon](bug-resends-use-up-a-small-cluster.md)
 - [A restart just after another node has died leaves their shards missing](bug-restart-beside-dead-peer.md)
+- [Two restores at once can store a batch twice if nodes restart while a gateway is stalled](bug-restart-forgets-a-restores-intent.md)
 - [Lines that are restored while senders write stay for up to twice the retention](bug-restored-lines-outlive-retention.md)
 - [Two recoveries of control from one old map can give two nodes one ID](bug-second-recovery-reuses-an-id.md)
 - [On one shard, a second restore leaves a resent request its first arrival, so its lines go early](bug-second-restore-keeps-first-arrival.md)
 - [A new writer's text after an unfinished packed stream adds garbled lines](bug-ship-garbles-text-after-unfinished-stream.md)
+- [`ship` loses unseen lines that are left only in a tar archive of a renamed directory](bug-ship-skips-tar-in-renamed-directory.md)
+- [`ship` stores a container's line as two if its rest comes late after a rotation](bug-ship-tears-container-line-at-rotation.md)
 - [`ship` stores a line as two at every `copytruncate` of a buffered log](bug-ship-tears-line-at-truncation.md)
 - [A gateway that is short of processors or network passes its deadline](bug-starved-gateway-is-late.md)
-- [A lost disk that is put back after a successor's backup was restored doubles unkeyed lines in counts](bug-successor-and-disk-double-a-count.md)
-- [A tail repeats its first lines, if they were dated before it began and are resent as they expire](bug-tail-repeats-its-first-lines.md)
 - [Beside a sender whose clock is ahead, a tail leaves out lines that are on time, with a gap](bug-tail-skips-beside-wrong-clock.md)
 - [A line that only a stopped node has outlives a delete](bug-unconfirmed-line-outlives-a-delete.md)
+- [A restored copy that counts do not look for doubles unkeyed lines](bug-unmarked-copy-doubles-a-count.md)
 - [A node that reaches control but not its peers is never replaced](bug-unreachable-node-is-kept.md)
 - [With a zone down, a busy cluster gives partial answers](bug-zone-outage-under-load.md)
 
@@ -50,10 +53,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Members that are cut off from control go on honouring a revoked token](bug-cut-off-member-honours-revoked-token.md)
 - [A damaged copy counts as good for up to a day](bug-damage-found-late.md)
 - [After `accept-loss`, a gateway beyond a cut answers without the newer lines](bug-gateway-beyond-a-cut.md)
+- [A logger that is named like a level, and stands before the level, is taken for it](bug-logger-and-level-look-alike.md)
 - [If most nodes' clocks are wrong, "the last 30 minutes" are other minutes](bug-most-clocks-wrong.md)
 - [Two old disks revive an ended epoch, whose answers are complete without newer lines](bug-old-disks-revive-an-epoch.md)
 - [An operator's own certificate that lists `localhost` fails the documented Prometheus configuration](bug-own-certificate-hides-localhost.md)
 - [A shard that has shrunk to two is missing while either is away](bug-pair-needs-both.md)
+- [Prose that has the shape of a header gives a plain line a wrong time](bug-prose-looks-like-a-header.md)
 - [A request with no key is stored twice if its reply is lost](bug-retry-after-a-lost-reply.md)
 - [Two disks that go back unseen give a complete answer without saved lines](bug-rollback-without-witness.md)
 - [`ship` repeats a copy that leaves the same files as new lines would](bug-ship-cannot-tell-some-copies.md)
@@ -91,12 +96,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A `_bulk` retry is stored twice if the sender batches it differently](bug-bulk-retry-rebatched.md)
 - [A `_bulk` retry with IDs is stored twice if a document mentions another date](bug-bulk-with-ids-stored-twice.md)
 - [A tail that is refused as busy exits 1, and not 4](bug-busy-tail-exits-1.md)
+- [A syslog file's lines lose a host whose name has a capital](bug-capitalised-host-is-lost.md)
 - [A RELP sender that waits over 90 s for its rate has messages stored twice](bug-capped-relp-is-saved-late.md)
 - [A capped rsyslog with a large backlog has RELP messages stored twice](bug-capped-rsyslog-blocked-in-a-write.md)
 - [Syslog senders that are over their rate hold the memory that other senders need](bug-capped-syslog-holds-memory.md)
 - [A replica that catches up on large batches kills both of its peers](bug-catch-up-kills-peers.md)
 - [`restore --check` says nothing of a missing part, or of lines that expired between two backups](bug-check-misses-two-holes.md)
 - [One host a year ahead makes searches partial and rebuilds slow](bug-clock-a-year-ahead.md)
+- [A line loses its only date, if the object that has it has no message or level](bug-clock-head-loses-its-date.md)
 - [If every clock jumps ahead while control is down, retention deletes lines early](bug-clocks-jump-unseen.md)
 - [A cloned node keeps outdating the real one, and `status --wait` passes](bug-clone-takes-a-running-nodes-place.md)
 - [With the documented configuration, the Collector drops a backlog of long lines](bug-collector-drops-a-backlog.md)
@@ -128,6 +135,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A run of deletes keeps a dead node from being replaced](bug-deletes-hold-back-repair.md)
 - [A lost disk that is put back after shards were added doubles a count](bug-disk-put-back-doubles-a-count.md)
 - [Two nodes that start once before their disks are mounted strand the shard](bug-disks-mounted-late.md)
+- [A distant gateway's samples of the clocks wander, and a search lacks a line that was just saved](bug-distant-samples-wander.md)
 - [Lines whose field names seldom repeat run every replica out of memory](bug-distinct-names-kill-nodes.md)
 - [After a loss, answers about later times are complete without the lost lines](bug-doubt-misses-lines-dated-ahead.md)
 - [Searches stay partial after the retention has passed a restore](bug-doubt-outlives-retention.md)
@@ -193,6 +201,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Listing field names held a worker, and could not be cancelled](bug-listing-names-cannot-stop.md)
 - [Under "Live", the chart and the fields go by one machine's clock](bug-live-chart-goes-by-the-date-header.md)
 - [`| logfmt` runs a value on past a newline](bug-logfmt-stage-runs-past-newline.md)
+- [A Python logger named `alert` makes every line fatal](bug-logger-is-the-level.md)
 - [A restart of a shard's only member strands it, though it holds every line](bug-lone-survivor-restarts.md)
 - [A step of over 146 years puts lines in the wrong bucket](bug-long-step-wrong-bucket.md)
 - [Returning nodes undo a loss that was accepted on an old map, and the lines saved since are deleted](bug-loss-on-a-recovered-map.md)
@@ -220,6 +229,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A node can take over 1 GiB in a flood of writes](bug-node-passes-a-gibibyte.md)
 - [A signed number after a time with no zone is read as its offset](bug-number-is-an-offset.md)
 - [A message that is a list of numbers is stored as letters](bug-number-list-becomes-letters.md)
+- [An object after an access log's request replaces its status](bug-object-replaces-status.md)
 - [Odd requests are confirmed, though their lines were dropped or changed](bug-odd-requests-confirmed-changed.md)
 - [After a delete, the backup command of 0.1.0 makes backups that nothing can restore](bug-old-backup-command-ignores-deletes.md)
 - [After an upgrade, every node ran out of memory while it opened its logs](bug-old-log-fills-memory.md)
@@ -362,6 +372,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Without `--state`, a restarted `ship` may miss its own spool](bug-ship-misses-own-spool.md)
 - [`ship` misses a file that it last saw empty, and that was then written and renamed](bug-ship-misses-renamed-empty-file.md)
 - [`ship` sends nothing if a glob names more files than it may have open](bug-ship-more-files-than-descriptors.md)
+- [`ship` stores lines an hour late, if their log is copied just after the clocks went back](bug-ship-moves-a-copy-to-the-second-pass.md)
 - [On a full disk, `ship` fails at every start and never sends its outbox](bug-ship-never-sends-on-full-disk.md)
 - [`ship` skips a new file's first lines if a deleted file had the same](bug-ship-new-file-takes-dead-cursor.md)
 - [`ship` skips compressed generations after an upgrade, or when a name is widened to a glob](bug-ship-new-glob-hides-generations.md)
@@ -382,6 +393,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` repeats a log that is copied onto an older file](bug-ship-repeats-overwritten-copy.md)
 - [`ship` repeats a generation that is unpacked under another name before its archive is read](bug-ship-repeats-renamed-unpacked-copy.md)
 - [`ship` repeats a resumed gzip or tar stream that ends badly](bug-ship-repeats-resumed-stream.md)
+- [`ship` repeats a short generation when its directory is replaced by a copy](bug-ship-repeats-short-copied-generation.md)
 - [`ship` repeats a generation of a small archive that is half written when it starts](bug-ship-repeats-small-half-written-archive.md)
 - [`ship` repeats a backup that was made while it was stopped](bug-ship-repeats-unseen-backup.md)
 - [`ship` sends a whole log again after the log lost its unsynced end](bug-ship-resends-after-power-loss.md)
@@ -390,6 +402,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` skips a small file that is added to a tar archive](bug-ship-skips-appended-tar-member.md)
 - [`ship` skips generations in a renamed directory that say no more than another's start](bug-ship-skips-banners-in-renamed-directory.md)
 - [`ship` skips a file because it begins or ends like one that it has sent](bug-ship-skips-files-that-begin-alike.md)
+- [`ship` skips a generation as the copy of a log in a directory that was renamed earlier](bug-ship-skips-twin-of-earlier-directory.md)
 - [`ship` never sends a file that it had seen but not read, once that file rotates](bug-ship-skips-unread-rotated.md)
 - [`ship` sends nothing for many seconds when it first meets thousands of files](bug-ship-slow-first-scan.md)
 - [One run of `ship` never ends if its glob covers a directory that it cannot enter](bug-ship-spins-on-unreachable-file.md)
@@ -427,6 +440,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One slow disk holds up every acknowledgement](bug-slow-disk-holds-senders.md)
 - [A slow or crash-looping node is never replaced](bug-slow-node-is-never-replaced.md)
 - [Parsing a legal query took seconds or minutes, past its deadline](bug-slow-parsing.md)
+- [A gateway whose link has turned slow misses a step of the middle clock, and hides lines that were just saved](bug-slow-poll-hides-a-step.md)
 - [Files with right checksums were taken for damage, or changed before they were refused](bug-sound-bytes-called-damage.md)
 - [A cut that spreads link by link makes control drop healthy replicas](bug-spreading-cut-drops-healthy.md)
 - [While the controller's zone is cut off link by link, one gateway can refuse writes](bug-spreading-cut-stops-a-gateways-writes.md)
@@ -437,6 +451,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`status` does not tell of a shard that has left a zone out](bug-status-misses-a-narrow-shard.md)
 - [`status --wait` passes while a refilled node still refuses searches](bug-status-passes-before-delete-records.md)
 - [Stuck relays make searches partial, though every replica can be reached](bug-stuck-relays-look-like-overload.md)
+- [A lost disk that is put back after a successor's backup was restored doubles unkeyed lines in counts](bug-successor-and-disk-double-a-count.md)
 - [After `accept-loss`, a reboot of the survivor loses most of its lines](bug-survivor-dropped-while-forming.md)
 - [Searches stay partial after nodes restart on each other's addresses](bug-swapped-addresses.md)
 - [32 statistics by an ID at once kill a gateway](bug-sweeps-kill-a-gateway.md)
@@ -453,6 +468,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A tail shows a line again, when a growth that a loss had missed comes back](bug-tail-repeats-a-stray.md)
 - [A tail repeats expired lines that are sent again after shards were added](bug-tail-repeats-after-growth.md)
 - [A busy tail repeats a line when the only node that had it returns](bug-tail-repeats-after-node-returns.md)
+- [A tail repeats its first lines, if they were dated before it began and are resent as they expire](bug-tail-repeats-its-first-lines.md)
 - [A tail shows a line twice if it is saved again after it was deleted](bug-tail-repeats-resaved.md)
 - [A tail repeats a line that was dated ahead, expired, and was sent again](bug-tail-repeats-resent-ahead.md)
 - [A tail skips a line with no gap on its shard](bug-tail-skipped-once.md)

@@ -2,7 +2,7 @@
 
 State: fixed
 
-**Found by** an independent tester of [the fix for two restores at once](bug-two-restores-at-once.md), which brought it in. No release had it.
+**Found by** an independent tester of [the fix for two restores at once](bug-two-restores-at-once.md), which brought it in. No release had the low count.
 
 **How it showed.** One backup's restore was cut short, another cluster's backup of the same lines was restored, and a gateway counted. The lines expired, and the same was done with the backups swapped.
 That gateway's complete counts then had 2,549 of 3,000 lines, until it restarted. Searches were right.
@@ -12,8 +12,9 @@ It did, as the stand-in, and so the only copy was taken for a second one. Nor wa
 
 **Fix.** A batch that is reported with another home than the remembered one is asked about anew, and the memory is replaced. A shard's word that it holds a batch does not cancel its own count of it.
 
-**Not covered.** A batch that returns to the same stand-in with a third home is still folded in there, unseen. That was only reasoned about.
+**What failed.** A batch that returned to the same stand-in with a third home was still folded in there, unseen. Another tester showed it, on commit a6ec326 too: keyed lines that were dated ahead expired, shards were added, and 4 of 4 were counted twice once they were resent in an outage.
+A gateway now forgets the diverted batches that it knows at each growth and each restore.
 
-**Cost.** One more round in the first count that meets such a batch.
+**Cost.** One more round in the first count that meets such a batch, or any diverted batch after a growth or a restore.
 
-**Test.** `TestACountIsExactWhenABatchHasChangedItsHome` in `internal/read/search`.
+**Test.** `TestACountIsExactWhenABatchHasChangedItsHome` and `TestACountIsExactWhenABatchReturnsToItsStandInWithAnotherHome` in `internal/read/search`.

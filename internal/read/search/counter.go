@@ -84,8 +84,9 @@ func (g *Group) Count(request msg.Count, limits CountLimits) func() (*Counted, e
 }
 
 func (g *Group) newCounter(request msg.Count, limits CountLimits) *counter {
-	request.Strays = g.call.service.cluster.Map().StraysToCount()
-	g.call.service.diversions.followStrays(&request.Strays)
+	m := g.call.service.cluster.Map()
+	request.Strays = m.StraysToCount()
+	g.call.service.diversions.followHomes(m, &request.Strays)
 	n := &counter{
 		call: g.call, group: g, request: request, limits: limits,
 		shards: make([]countShard, g.call.Shards), diverted: map[line.BatchID]*divertedBatch{},

@@ -29,7 +29,7 @@ const (
 )
 
 // diversions is the diverted batches that a gateway's counts have met.
-// It only saves work: no answer depends on its being true. It is safe for concurrent use.
+// It only saves work: no answer depends on its being up to date, within a homeEra. It is safe for concurrent use.
 type diversions struct {
 	mu      sync.Mutex
 	batches map[line.BatchID]diversion
@@ -38,8 +38,15 @@ type diversions struct {
 	published   *knownDiversions
 	publishedAt scatter.Time
 	sweptAt     scatter.Time
-	// strays is the Until, Unsurveyed and Scattered of the shardmap.Strays by which the batches have their homes.
-	strays [3]int64
+	era         homeEra
+}
+
+// homeEra changes whenever a batch may get another home: by a rule for strays, or if it has gone, and comes back after a growth or in a restore.
+type homeEra struct {
+	until, unsurveyed, scattered int64
+	shards                       int
+	// doubted is the first shard's, since a restore puts every shard in doubt.
+	doubted shardmap.Epoch
 }
 
 type diversion struct {
@@ -106,12 +113,16 @@ func (d *diversions) markCopied(id line.BatchID) {
 	}
 }
 
-// followStrays forgets every batch when homes may have changed.
-func (d *diversions) followStrays(s *shardmap.Strays) {
+// followHomes forgets every batch when homes may have changed. s is the map's StraysToCount.
+func (d *diversions) followHomes(m *shardmap.Map, s *shardmap.Strays) {
+	era := homeEra{until: s.Until, unsurveyed: s.Unsurveyed, scattered: s.Scattered, shards: m.Written()}
+	if len(m.Shards) > 0 {
+		era.doubted = m.Shards[0].Doubted
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if times := [3]int64{s.Until, s.Unsurveyed, s.Scattered}; times != d.strays {
-		d.strays, d.batches, d.published = times, nil, publish(nil)
+	if era != d.era {
+		d.era, d.batches, d.published = era, nil, publish(nil)
 	}
 }
 

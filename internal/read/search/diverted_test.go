@@ -14,6 +14,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/read/fanout"
 	"github.com/shardlight/shardlight/internal/read/serve"
 	"github.com/shardlight/shardlight/internal/replication/replica"
@@ -151,6 +152,27 @@ func TestACountIsExactWhenABatchHasChangedItsHome(t *testing.T) {
 			for range 3 {
 				r.learn()
 			}
+		})
+	}
+}
+
+// Under an earlier map the batch had the same stand-in, which would fold it in unseen, and a third shard for its home.
+func TestACountIsExactWhenABatchReturnsToItsStandInWithAnotherHome(t *testing.T) {
+	t.Parallel()
+	const standIn, home, formerHome = 0, 1, 2
+	for name, undo := range map[string]func(*shardmap.Map){
+		"after a growth":  func(m *shardmap.Map) { m.Shards = m.Shards[:3] },
+		"after a restore": func(m *shardmap.Map) { m.Shards[0].Doubted-- },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, rigConfig{shards: 4, editMap: func(m *shardmap.Map) { m.Shards[0].Doubted = 1 }})
+			b := r.divert(2, home, standIn)
+			r.store(b, home)
+			earlier := &shardmap.Map{Shards: slices.Clone(r.service.cluster.Map().Shards)}
+			undo(earlier)
+			r.service.diversions.followHomes(earlier, new(shardmap.Strays))
+			r.service.diversions.noteStoodIn(standIn, []msg.DivertedCounts{{Ref: b.BatchRef, Home: formerHome}}, fanout.Now())
+			r.learn()
 		})
 	}
 }

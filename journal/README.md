@@ -25,6 +25,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [Every replica builds its own segments](who-builds.md)
 - [Rebuilding a replica from whole segments](rebuild.md)
 - [An expired copy makes way for a new one](expired-copies.md)
+- [A copy that has not expired is not renewed](renewals.md)
 - [When members collect garbage](collector.md)
 - [A long match pauses where it is](cancelling.md)
 

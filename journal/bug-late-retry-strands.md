@@ -13,7 +13,8 @@ Between the two times, the replica takes the expired batch for a lost one.
 **What narrows it.** A replica that misses the batch now asks each fellow for it by name, and takes the later copy. Searches wait for that, which takes a round trip or two.
 The first build refused them meanwhile, and failed the test. The shard is now stranded only if both holders of the retry were also rebuilt or replaced from the older copy, before that expired.
 
-**Left to try.** A replica that meets a later arrival of a batch that it holds could store that copy too, so that all three expire together. Listings have no arrivals, and a log holds a batch only once, so it was not built.
+**What failed.** Listings were given arrivals, and a replica whose copy would expire before the mark's time [renewed it](renewals.md). The test passed, once it no longer waited for the holders to have the first arrival.
+Renewals caused wrong answers and a hang, so that was dropped with them.
 Shortening the mark's time instead would let real losses pass unnoticed sooner.
 
 **Test.** `TestALateRetryWhoseHoldersWereBothRebuiltIsNotOwed` in `internal/replication/replica`. `TestALateRetrysExpiredBatchIsNotOwed` and `TestALateRetryWhoseHolderWasRebuiltIsNotOwed` have the part that is mended.

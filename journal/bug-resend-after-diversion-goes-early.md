@@ -22,7 +22,11 @@ Once the first copy has gone, the lines' time is all that is left of its arrival
 They are always kept for a whole retention from the resend in between.
 
 No rule can be exact there. The cluster is the same whether the request was first saved with that copy, and must keep that arrival, or was diverted earlier, and must arrive anew.
-Renewing every resend would keep the lines in both cases. But it stores another copy on another shard each time, so a rerun import would double the disks' load, and it fails once every shard has one. It was not built.
+Renewing every resend would keep the lines in both cases. With another copy on another shard each time, a rerun import would double the disks' load, and that fails once every shard has one.
+
+**What failed next.** A gateway was built that asks for a [renewal in place](renewals.md) whenever a copy is over a sixteenth of a retention old, and its lines are dated as far from its arrival.
+On two shards with a retention of 80 s, an import was sent again after 55 s, and counted once its first arrival had expired. Of 100 requests it kept 100, but of 12,000 only 8,205, since a shard kept 4,096 renewals.
+It also gave a later arrival to resends that must keep their first, which failed two tests. It was dropped, and so were renewals.
 
 **Cost.** A resend that comes over a retention after its lines' time, but within one of their arrival, is kept for another retention, on a second shard. It waits if every other shard is down.
 So does a late resend of old lines whose home is down.

@@ -15,6 +15,8 @@ On two shards, the second send comes over a retention after its lines' time, so 
 **What failed.** A fix left the lines' time out of account on two shards. The third send then got 200, and kept 100 of 100. But the earlier bug was back: a complete search had 40 of 120 lines.
 At the second send, the cluster is the same whether the lines were imported late, or were diverted when new and that copy has expired. The second case needs the other shard, and the first needs it left free.
 
-**Left to try.** Let the replicas replace a copy with a later one, which needs a new record in their logs.
+**What failed next.** [Renewing the copy in place](renewals.md) was built. On one shard with control down, a resend then got 200 in 10 ms, for up to 4,096 batches.
+But a tail skipped those lines, and thousands of them made backups hang, which is worse than the 503. It was dropped.
 
 **Test.** `TestAThirdSendOfAnImportArrivesOnTwoShardsWhileTheHorizonLags` in `internal/write/ingest`. The simulation allows the 503, in `retry.mustWait`, and a fix should remove that.
+One of 40,000 fresh seeds (27010839074, at commit 772ebe17) met this 503 in fair weather, while added shards had yet to open. The allowance does not cover that, so the seed fails.

@@ -12,6 +12,6 @@ The lines then go a retention after the first arrival.
 **What failed.** Storing the later copy under the batch's next ID [was built for senders](bug-outlived-copy-has-nowhere-to-go.md), and gave each line twice.
 A sender is now made to wait until the first copy has expired. A restore cannot wait so, since with no retention it never does.
 
-**Left to try.** Let the three replicas replace the copy with the later one, which needs a new record in their logs.
+**What failed next.** [Renewing the copy in place](renewals.md) was built, and both tests passed with it. It made tails skip lines and backups hang, and stopped restores that work without it, so it was dropped.
 
 **Test.** `TestASecondRestoreGivesAResentRequestItsLaterArrivalOnOneShard` and `TestTheLaterOfTwoClustersArrivalsIsKeptOnOneShard` in `internal/cluster/backup`.

@@ -25,7 +25,7 @@ const (
 	writing
 )
 
-// oneBatchCluster is control and the nodes of a cluster with two shards, which is only ever given one batch.
+// oneBatchCluster is control and the nodes of a cluster with two shards, whose searches do not tell one batch from another.
 type oneBatchCluster struct {
 	shardmap.Fixed
 	claims atomic.Pointer[Claims]
@@ -164,6 +164,56 @@ func TestAnIntentThatOutlivesItsClaimIsNotActedOn(t *testing.T) {
 func TestAWriteThatOutlivesItsClaimMakesNoSecondCopy(t *testing.T) {
 	t.Parallel()
 	expectOneCopy(t, writing, 2)
+}
+
+func TestAPageStopsOnceItsClaimHasGone(t *testing.T) {
+	t.Parallel()
+	c := startOneBatchCluster(t)
+	g := Gateway{Maps: c, Deletes: deletes.Committer{Control: c}, Now: func(context.Context) (int64, error) { return 2, nil }}
+	var p page
+	for i := range writesInFlight + 1 {
+		p.batches = append(p.batches, &line.Batch{BatchRef: line.BatchRef{ID: line.BatchID{1, byte(i)}}, Lines: 1, Arrival: 1})
+	}
+	c.stall.Store(writing)
+	done := make(chan error, 1)
+	go func() {
+		_, err := g.write(t.Context(), transfer{Page: p.encode(), Origin: Origin{Cluster: "here", Shards: 2}})
+		done <- err
+	}()
+	sent := writesInFlight * len(c.Map.Nodes)
+	for range sent {
+		select {
+		case <-c.stalled:
+		case err := <-done:
+			t.Fatalf("the restore did not stall: %v", err)
+		}
+	}
+	c.stall.Store(0)
+	c.claims.Store(new(Claims))
+	time.Sleep(confirmEvery)
+	close(c.resume)
+	err := <-done
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !errors.Is(err, errBusy) || len(c.holders) != sent {
+		t.Errorf("%d writes came, of which %d were on their way as the claim went; %v", len(c.holders), sent, err)
+	}
+}
+
+func TestAnIntentPermitsNoWriteIfItsClaimHasGone(t *testing.T) {
+	t.Parallel()
+	c := startOneBatchCluster(t)
+	g, writes := Gateway{Maps: c, Deletes: deletes.Committer{Control: c}}, []*msg.Write{{}}
+	claimed, err := g.claim(t.Context(), c.Map, Origin{Cluster: "here", Shards: 2}, writes)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.claims.Store(new(Claims))
+	pool := g.pool(wire.Control)
+	defer pool.Close()
+	if err := claimed.announce(t.Context(), pool, c.Map, writes); !errors.Is(err, errBusy) {
+		t.Errorf("got %v, want %v", err, errBusy)
+	}
 }
 
 func TestABackupFromBeforeAGrowthWaitsForAnEarlierReleasesRestoreOfIt(t *testing.T) {

@@ -13,6 +13,7 @@ A restore that supplied the record did the same. Nor did the repeated delete rem
 
 **Fix.** Control also lists a delete with no lines, which is fenced and erased as any other is.
 
-**Cost.** `status` counts one more delete. Supplying the record again waits, as a new delete does, while control has yet to hear from some node.
+**Cost.** `status` counts one more delete. Supplying the record again is refused, as a new delete is, while control has yet to hear from some node.
+So while a node is gone for good, a restore of a backup that has the given-up record exits with 1, where the release before restored it. `admin end-recovery --yes`, which `status` suggests, lets it through. An independent tester of restores found that.
 
 **Test.** `TestADeleteThatIsRepeatedAfterItsRecordWasGivenUpAwaitsEveryNode` in `internal/cluster/deletes`, on real processes, and `TestARecordThatIsSuppliedAgainNeedsANewFence` in `internal/model/shardmap`.

@@ -17,10 +17,16 @@ The command says to repeat the delete, as it does whenever the cluster's own lin
 
 **What failed.** Renewing only the imports that a backup is seen to have, or names, [left out live lines](bug-restore-leaves-out-lines-never-imported.md).
 
+A bounded list was built too. The lineage kept a mark for each batch of the latest imports, up to 4,096 in all, and where a backup differed from such an import, just the marked batches were left out.
+On real processes, with an import of 600 batches, no secret came back, where 8 had. It took up to 40 kB in every change to the map, and did nothing for larger imports, for renewals or for a cluster between.
+
+An independent tester found that it brought secrets back in silence. A mark was of a batch's ID and its arrival, and replicas keep different arrivals for a keyed request that reached two gateways at once.
+So the same batch from another replica passed for a new one, and the notice was dropped because there was a list. In two runs 38 and 41 of 200 secrets came back with no notice. Without the list 151 do, and the command says to repeat the delete.
+So it was not released. Keeping the notice beside the list should mend that, and there was no time to test it.
+
 **What was weighed.** None of these was built.
 
 - Keeping each import's batch IDs, and each one's renewal, would be exact. At 1.2 million lines a second that is at least 600 MB for each day of a backup, kept for good and carried by every later backup. All the records of deletes may take 64 MiB.
-  Keeping them up to a fixed size would be sound, and would cover small clusters. It needs a new stored record, and is left to try.
 - A sketch decodes only a small difference, and says nothing of renewals. So it leaves out the unrelated restore and the cluster between.
 - Refusing a restore that is in doubt would refuse ordinary ones, since two backups that were taken under load differ. The operator could then only go ahead, and repeat the delete, as the notice asks today.
 

@@ -9,7 +9,7 @@ A search was then complete, with none of the 100 lost lines and no hint.
 
 **Cause.** A doubt was dated by the controller or by the nodes' lower median, and both were that clock. The horizon was already past that date, and so ended the doubt.
 
-**Fix.** A doubt takes the upper median, even of one node, and is never before the time that the map knows to have passed. If every remaining clock is behind, it can still end early by as long as the map's time had stood still.
+**Fix.** A doubt takes the upper median, even of one node, and is never before the time that the map knows to have passed. If every remaining clock is behind, it [can still end early](bug-slow-clocks-end-a-doubt.md) by as long as the map's time had stood still.
 
 **Cost.** If the only node that is up, or one of two, has its clock ahead, the doubt's hint lasts longer by that much, and so does the time for which `--since` reads the shard whole.
 

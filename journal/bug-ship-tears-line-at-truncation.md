@@ -1,6 +1,6 @@
 # `ship` stores a line as two at every `copytruncate` of a buffered log
 
-State: open
+State: cannot be fixed
 
 **Found by** an independent tester of the clients.
 
@@ -12,10 +12,11 @@ State: open
 or if a writer that does not append had left zeros as long as the copy. A tester showed that this [stored lines that nobody wrote](bug-ship-joins-parts-of-two-lines.md),
 and that the wait [lost lines](bug-ship-loses-waiting-last-line.md). Both are worse than two fragments, so the join and the wait were removed.
 
-The evidence by zeros was not shown to be wrong. It went too: it covers only writers that do not append, and without the wait only those that flush again before `ship` looks.
-It could be tried again by itself.
+The evidence by zeros was then built by itself, with no wait. On real processes it joined a torn line, and it too stored a line that nobody wrote.
+The program was restarted after the copy, flushed a buffer that ended in `order 2 paid by `, and had its log emptied with no copy. Its next flush began with `bob`, and `order 1 paid by bob` was stored.
+Every run flushes at the same offsets, so zeros do not say whose place was kept, and the files are those of one run that went on. It was not kept.
 
-**Why no whole fix is possible.** For a writer that appends, these leave the same files, and need different answers:
+**Why no fix is possible.** That history rules it out for a writer that does not append. For one that does, these leave the same files, and need different answers:
 
 | one line | parts of two |
 | --- | --- |
@@ -23,4 +24,4 @@ It could be tried again by itself.
 
 The second is the likelier the busier the log is, since logrotate syncs the copy between its two steps. Times do not tell them apart, since any number of buffers may lie between a line's making and the file.
 
-**Test.** `TestALineThatTruncationTearsIsStoredWhole` in `internal/write/ship`.
+**Test.** `TestALineThatTruncationTearsIsStoredWhole` in `internal/write/ship`. `TestTheEndOfACopyIsNotJoinedThoughZerosAreAsLongAsIt` fails with the join by zeros.

@@ -53,6 +53,27 @@ func TestTheEndOfACopyIsNotJoinedThoughTheNextLineIsOlder(t *testing.T) {
 	p.storesEachLineOnce()
 }
 
+// Every run of the program flushes at the same offsets, so the zeros match although they are the second run's.
+func TestTheEndOfACopyIsNotJoinedThoughZerosAreAsLongAsIt(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, "app.log")
+	r.writer("app.log", 0)(tied("first") + "order 1 paid by ")
+	p := r.resting()
+	tick()
+	r.copy("app.log", "app.log.1")
+	r.truncate("app.log")
+	write := r.writer("app.log", os.O_TRUNC)
+	write(tied("again") + "order 2 paid by ")
+	r.truncate("app.log")
+	write("bob\n" + tied("next"))
+	r.written = []string{"first", "order 1 paid by ", "bob", "next"}
+	p.rest()
+	r.sendOutbox()
+	if lost, extra := r.lostAndExtra(); len(lost)+len(extra) > 0 {
+		t.Errorf("lost %q, and stored %q", lost, extra)
+	}
+}
+
 func TestTheEndOfABackupIsNotJoinedToTheStartOfItsTwin(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, "app.log")

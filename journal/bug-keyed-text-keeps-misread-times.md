@@ -9,6 +9,9 @@ State: open
 
 **Cause.** A batch's ID depends on its lines' times, and a gateway cannot tell a new request from the retry of one that an earlier release saved. With the right time, that retry would be stored twice, and would bring back deleted lines.
 
-**Left to try.** What is left for [indented objects](bug-keyed-indented-objects-are-fragments.md), which have the same cause. It was not built.
+**What failed.** A gateway was built that reads a request twice, and gives the lines of the new reading the batch IDs of the old. a6ec326 saved a line under a time three days early, and the cluster was upgraded.
+The retry was stored too: a search returned one line ID under both times, and a count said 2. A replica looks for a batch only in the segments whose times hold the batch's first, so the ID alone does not find it. It was not kept.
+
+**Left to try.** What is left for [indented objects](bug-keyed-indented-objects-are-fragments.md), which have the same cause.
 
 **Test.** `TestWhatFollowsAKeyedLinesTimeDoesNotMoveIt` in `internal/write/intake`. `TestAKeyedRequestKeepsTheTimesThatEarlierReleasesGaveIt` holds the old reading in place.

@@ -21,10 +21,13 @@ import (
 type timeTeller struct {
 	ahead atomic.Int64
 	mute  atomic.Bool
+	// pause is how long it waits before it reads its clock.
+	pause atomic.Int64
 }
 
 func (n *timeTeller) Handle(c *wire.Conn, id uint64, m msg.Message) {
 	if _, ok := m.(*msg.Clock); ok && !n.mute.Load() {
+		time.Sleep(time.Duration(n.pause.Load()))
 		_ = c.Send(id, &msg.Clock{UnixNano: time.Now().UnixNano() + n.ahead.Load()})
 	}
 }
@@ -73,6 +76,27 @@ func TestOneZonesWrongClocksNeverMoveTheTime(t *testing.T) {
 				t.Fatalf("poll %d follows the clocks that are %v off", polls, wrongBy)
 			}
 		}
+	}
+}
+
+// However long each answer takes, the middle clock must lie within the bounds of the poll.
+func TestAPollBoundsTheMiddleClockThoughItsNodePauses(t *testing.T) {
+	nodes := make([]timeTeller, 3)
+	nodes[0].ahead.Store(-400 * ms)
+	nodes[2].ahead.Store(400 * ms)
+	c := gatewayOf(t, nodes)
+	nodes[1].pause.Store(200 * ms)
+	for {
+		p := c.pollClocks(t.Context(), rand.New(rand.NewPCG(1, 2)))
+		offset, ok := agreed(p.offsets, p.majority)
+		if !ok { // On a busy machine, nodes may answer too late.
+			continue
+		}
+		b := p.bounds(offset)
+		if ahead := time.Duration(offset - b.below - ownOffset()); ahead > b.slack+drift {
+			t.Errorf("the middle clock is said to be at least %v ahead, to within %v", ahead, b.slack)
+		}
+		return
 	}
 }
 

@@ -19,6 +19,11 @@ func TestADiskThatIsPutBackAfterARestoreDoublesNoCount(t *testing.T) {
 	for range requests {
 		s.Ingest(client.IngestRequest{Body: fmt.Appendf(nil, `{"time":%q,"message":"ahead"}`, client.Time(ahead))})
 	}
+	search := client.SearchRequest{Query: "ahead", To: client.Time(ahead.Add(time.Hour)), Timeout: time.Minute}
+	saved, _, err := s.Client().SearchAll(t.Context(), search)
+	if err != nil || len(saved) < requests { // more, if a request was retried
+		t.Fatalf("%d of %d lines were saved: %v", len(saved), requests, err)
+	}
 	s.succeed("backup", backup)
 	s.save(10)
 	putBack := s.loseEveryDisk()
@@ -28,9 +33,9 @@ func TestADiskThatIsPutBackAfterARestoreDoublesNoCount(t *testing.T) {
 	putBack()
 	s.awaitLines(client.SearchRequest{Query: "line"}, s.saved, api.Complete)
 	s.WaitHealthy()
-	lines, _, err := s.Client().SearchAll(t.Context(), client.SearchRequest{Query: "ahead", To: client.Time(ahead.Add(time.Hour)), Timeout: time.Minute})
-	if err != nil || len(lines) < requests { // more, if a request was retried
-		t.Fatalf("%d of %d lines are found: %v", len(lines), requests, err)
+	lines, _, err := s.Client().SearchAll(t.Context(), search)
+	if err != nil || len(lines) != len(saved) {
+		t.Fatalf("%d of %d lines are found: %v", len(lines), len(saved), err)
 	}
 	count, err := s.Client().Count(t.Context(), client.CountRequest{Query: "ahead", To: client.Time(ahead.Add(time.Hour)), Timeout: time.Minute})
 	if err != nil || count.Total != int64(len(lines)) {

@@ -18,6 +18,11 @@ func TestADiskThatIsPutBackAfterASuccessorsBackupDoublesNoCount(t *testing.T) {
 	for range requests {
 		s.Ingest(client.IngestRequest{Body: []byte(`{"message":"unkeyed"}`)})
 	}
+	search := client.SearchRequest{Query: "unkeyed", From: client.Time(s.start), Timeout: time.Minute}
+	saved, _, err := s.Client().SearchAll(t.Context(), search)
+	if err != nil || len(saved) < requests { // more, if a request was retried
+		t.Fatalf("%d of %d lines were saved: %v", len(saved), requests, err)
+	}
 	s.succeed("backup", own)
 	successor := &shard{Cluster: clustertest.Start(t, clustertest.Options{Shards: 1}), t: t}
 	successor.succeed("restore", "--yes", own)
@@ -31,9 +36,9 @@ func TestADiskThatIsPutBackAfterASuccessorsBackupDoublesNoCount(t *testing.T) {
 	putBack()
 	s.awaitLines(client.SearchRequest{Query: "line"}, s.saved, api.Complete)
 	s.WaitHealthy()
-	lines, _, err := s.Client().SearchAll(t.Context(), client.SearchRequest{Query: "unkeyed", From: client.Time(s.start), Timeout: time.Minute})
-	if err != nil || len(lines) < requests { // more, if a request was retried
-		t.Fatalf("%d of %d lines are found: %v", len(lines), requests, err)
+	lines, _, err := s.Client().SearchAll(t.Context(), search)
+	if err != nil || len(lines) != len(saved) {
+		t.Fatalf("%d of %d lines are found: %v", len(lines), len(saved), err)
 	}
 	count, err := s.Client().Count(t.Context(), client.CountRequest{Query: "unkeyed", From: client.Time(s.start), Timeout: time.Minute})
 	if err != nil || count.Total != int64(len(lines)) {

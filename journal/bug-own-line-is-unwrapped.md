@@ -10,6 +10,8 @@ State: fixed
 
 **Fix.** A record with other members, beside those that `ship` adds unasked, is unwrapped only if it has `labels` and its `line` is no number. Its time is chosen as before, so keyed requests keep their batch IDs.
 
+**What failed.** An independent tester showed that the first fix cut a `line` of over 1 MiB into other parts, so a keyed request that was retried across the upgrade was stored twice. A keyed record of over half that size is therefore unwrapped as before.
+
 **Cost.** What `logcli --no-labels` writes keeps its text in the field `line`, if it is shipped with a `--field`.
 
-**Test.** `TestARecordMayHaveALineOfItsOwn` in `internal/write/intake/normal`.
+**Tests.** `TestARecordMayHaveALineOfItsOwn` and `TestALongKeyedRecordIsUnwrappedAsEarlierReleasesDid` in `internal/write/intake/normal`.

@@ -201,3 +201,19 @@ func TestALoggerInCapitalsOrBracketsIsNotTheLevel(t *testing.T) {
 		expectFields(t, map[string]string{at + " - TRACE - ERROR - lost": "level=ERROR", at + " [alert] INFO sent": "level=INFO"})
 	})
 }
+
+func TestALongKeyedRecordIsUnwrappedAsEarlierReleasesDid(t *testing.T) {
+	body := `{"timestamp":"` + at + `","job":"x","line":"` + strings.Repeat("y", line.MaxLineBytes+1) + `"}`
+	options := normal.Options{InputBytes: len(body), Keyed: func() bool { return true }}
+	lines, err := normal.Run(options, func(b *normal.Builder) error { return jsonLines(b, body) }, func(c normal.Chunk) error {
+		for _, r := range c.Records {
+			if slices.ContainsFunc(r.Fields, func(f line.Field) bool { return f.Name == "line" }) {
+				t.Error("a part has the field line")
+			}
+		}
+		return nil
+	})
+	if err != nil || lines != 1 {
+		t.Error(lines, err)
+	}
+}

@@ -14,7 +14,8 @@ so a new banner took the place of an old one.
 Otherwise it is sent, with a notice. While the old directory is there to be searched, a file of the new one needs times to take a cursor. A deleted file's cursor goes to one generation, with its whole text.
 
 **What failed.** With the first rule alone, 44 of the 400 still lost lines. Keeping every cursor from the new directory then repeated copies that `cp -a` had made, so a file that is older than its directory counts as copied.
+An independent tester showed that comparing those times by whole seconds repeated what `tar` had copied in the second of a rotation, so they are compared exactly.
 
 **Cost.** If a directory is copied without its times, and its lines have none, its unseen files are stored twice, with a notice. That was [already so](bug-ship-cannot-tell-some-copies.md) for the files that `ship` had seen.
 
-**Tests.** `TestAnUnseenLogMaySayTheSameAsItsSuccessorInANewDirectory` and `TestRandomHistoriesOfBannersInRenamedDirectories` in `internal/write/ship`.
+**Tests.** `TestAnUnseenLogMaySayTheSameAsItsSuccessorInANewDirectory`, `TestTarMayCopyADirectoryInTheSecondOfARotation` and `TestRandomHistoriesOfBannersInRenamedDirectories` in `internal/write/ship`.

@@ -258,8 +258,8 @@ func (t *tracker) isStranger(a *arrival, c *cursor, length int64) bool {
 	if directoryKey(home.dir) == home.key || directoryKey(subdirectories{}.follow(c)) != home.key {
 		return false
 	}
-	// A file that is older than its directory was copied there with its time.
-	if modifiedBefore(a.info, time.Unix(0, t.descriptors.birthAt(home.dir))) || t.timedLines(a, length) > 0 {
+	// A file that is older than its directory was copied there with its time, which tar cuts to whole seconds.
+	if a.info.ModTime().Before(time.Unix(0, t.descriptors.birthAt(home.dir))) || t.timedLines(a, length) > 0 {
 		return false
 	}
 	a.repeats = max(a.repeats, length)

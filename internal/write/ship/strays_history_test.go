@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/shardlight/shardlight/internal/testing/known"
 )
@@ -206,4 +207,23 @@ func TestAGlobRepeatsNoGenerationOfADirectoryThatIsCopiedTwice(t *testing.T) {
 			t.Errorf("lost %q, repeated %q: %q", lost, extra, r.notices)
 		}
 	})
+}
+
+func TestTarMayCopyADirectoryInTheSecondOfARotation(t *testing.T) {
+	r := newRig(t, "logs/app.log")
+	r.must(os.Mkdir(r.path("logs"), 0o700))
+	r.logUntimed("logs/app.log", "read")
+	r.resting().s.tracker.close()
+	time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second)))
+	tick()
+	r.copy("logs/app.log", "logs/app.log.1")
+	r.truncate("logs/app.log")
+	second := fileClock().Truncate(time.Second)
+	tick()
+	r.copyLogs("next", false)
+	r.must(os.Chtimes(r.path("next/app.log.1"), second, second))
+	r.rename("logs", "old")
+	r.rename("next", "logs")
+	r.logUntimed("logs/app.log", "new")
+	r.start().storesEachLineOnce()
 }

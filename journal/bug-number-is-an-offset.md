@@ -8,7 +8,9 @@ State: fixed
 
 **Cause.** Only a digit or a letter after the number showed that it was no offset.
 
-**Fix.** In a line, it is none if a fraction, `%`, `°` or a usual unit follows, if it is two digits between dashes, or if it is four that no zone has.
+**Fix.** In a line, it is none if a fraction, `%`, `°` or a usual unit follows, or if it is four that no zone has.
+
+**What failed.** Two digits between dashes were taken for no offset too. An independent tester showed that this moved PostgreSQL's `16:51:25 -03-1234 LOG:` by three hours, so that rule was undone.
 
 **Limits.** `+12 apples` has the shape of PostgreSQL's `+12 postgres`, and `-1200-ERROR` that of a real offset. Both are [still offsets](bug-prose-looks-like-a-header.md). [Keyed requests](bug-keyed-text-keeps-misread-times.md) keep the old rule.
 

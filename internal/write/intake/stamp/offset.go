@@ -79,7 +79,7 @@ func startsMessage(text string, spaced bool) bool {
 	case rest[0] == '%', strings.HasPrefix(rest, "°"), len(rest) > 1 && rest[0] == '.' && isDigit(rest[1]):
 		return true
 	case n == 2:
-		return text[0] == '-' && rest[0] == '-' || spaced && slices.Contains(units, word)
+		return spaced && slices.Contains(units, word)
 	}
 	return number[:2] > "14" || !slices.Contains([]string{"00", "30", "45"}, number[2:]) && !spaced
 }

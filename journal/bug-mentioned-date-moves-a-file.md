@@ -9,7 +9,9 @@ State: fixed
 
 **Cause.** `ship` passed over a time from after the file's last change [only in records](bug-ship-takes-later-date.md). And any time within three words of a leading level counted as the line's, which the lines around it then borrowed.
 
-**Fix.** A plain line's time that lies over a day after both the file's last change and the present is no time, as at the gateway. Nor, by any route, is one after a level, prose and a label such as `run: ` or `eta=`.
+**Fix.** A plain line's time that lies over a day after both the file's last change and the present is no time, as at the gateway. Nor, by any route, is one after a level, prose and a label such as `eta=`, or such as `run: ` if the time ends the line.
+
+**What failed.** At first `run: ` counted wherever it stood. An independent tester showed that every line of the layout `INFO root main: TIME message` then lost its time.
 
 **Cost.** A plain log whose clock is days ahead takes the time of shipping, with a notice, unless `--time-format` is given. [Keyed requests](bug-keyed-text-keeps-misread-times.md) keep the old rule for labels.
 

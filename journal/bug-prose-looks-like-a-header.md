@@ -12,5 +12,7 @@ State: cannot be fixed
 | --- | --- | --- |
 | [`2027-01-05 10:00:00 +12 apples`](bug-number-is-an-offset.md) | PostgreSQL's offset, and a user's name | a quantity |
 | [`INFO backup: 2026-12-15T03:00:00Z`](bug-mentioned-date-moves-a-file.md) | a logger's name, and the line's time | a date that the line mentions |
+| [`2027-01-05 10:00:00-12-ERROR-boom`](bug-number-is-an-offset.md) | an offset | a process's number |
+| [`INFO Last backup: 2026-12-15T03:00:00Z was whole`](bug-mentioned-date-moves-a-file.md) | a logger's and a function's names, the line's time and its message | a date that the line mentions |
 
 **Test.** `TestProseThatLooksLikeAHeaderDoesNotMoveALine` in `internal/write/intake`.

@@ -17,7 +17,7 @@ func (r *Reader) readHead(first string) {
 		return
 	}
 	start, end := r.findTime(head)
-	if start > 0 && r.Layout == nil && (inMessage(head[:start]) || !r.clock.EarlierRules && endsInLabel(head[:start])) {
+	if start > 0 && r.Layout == nil && (inMessage(head[:start]) || !r.clock.EarlierRules && endsInLabel(head[:start], first[max(start, end):])) {
 		l.Stamp, l.Timed, end = stamp.Stamp{}, false, 0
 	}
 	if end == 0 {
@@ -72,8 +72,11 @@ func inMessage(before string) bool {
 }
 
 // endsInLabel reports whether text is a level and then prose that names the time after it, as in "INFO:root:Next run: " or "INFO order Order(id=7, eta=".
-func endsInLabel(before string) bool {
+func endsInLabel(before, after string) bool {
 	text, isLabel := strings.CutSuffix(before, ": ")
+	if isLabel && strings.TrimRight(after, " .\r") != "" {
+		return false // A message follows, so the words may be a logger's and a function's names.
+	}
 	if !isLabel {
 		text, isLabel = strings.CutSuffix(before, "=")
 	}

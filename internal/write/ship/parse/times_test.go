@@ -127,7 +127,7 @@ func TestADateThatALineMentionsIsLentToNoOther(t *testing.T) {
 }
 
 func TestALinesTimeMayFollowItsLevelAndItsLoggersName(t *testing.T) {
-	for _, head := range []string{"INFO worker: ", "INFO:root:", "INFO [main] worker: ", "INFO web time=", "my app: ", "INFO - worker: ", "[INFO] worker: ", "INFO: worker: "} {
+	for _, head := range []string{"INFO worker: ", "INFO:root:", "INFO [main] worker: ", "INFO web time=", "my app: ", "INFO - worker: ", "[INFO] worker: ", "INFO: worker: ", "INFO root main: ", "WARNING django request: "} {
 		text := head + "2027-01-05 11:00:00 up"
 		if got := time.Unix(0, convert(t, text, len(text))[0].Time).UTC().Format(time.RFC3339); got != at {
 			t.Errorf("%q is stored at %s", text, got)

@@ -11,6 +11,6 @@ Behind a date and a local clock, the object's zone was passed over too.
 
 **Fix.** After a clock with no date, any object serves whose time agrees with it but for a zone. After a date, one that repeats the date and the clock serves too.
 
-**Cost.** After a clock with no date, a payload's time still serves if it lies within 2 seconds of a whole number of quarter hours from that clock. Nothing tells it from the line's own.
+**Cost.** After a clock with no date, a payload's time [still serves](bug-round-payload-date-moves-a-line.md) if it lies within 2 seconds of a whole number of quarter hours from that clock. Nothing tells it from the line's own.
 
 **Test.** `TestAWrappedRecordStillGivesItsTime` in `internal/write/intake`.

@@ -1,0 +1,16 @@
+# `ship` loses or repeats lines under logrotate's `olddir`
+
+State: open
+
+**Found by** an independent tester of `ship`, beside the real logrotate.
+
+**How it shows.** Rotation moves or copies a log into another directory. Lines that `ship` had not read by then are not sent. Under rapid rotation the tester lost up to a third, mostly with no notice under `create`.
+With four rotations between runs of `ship`, 400 of 900 lines were lost, under `create` and `copytruncate` alike.
+
+Naming `old/*` too lost nothing in the same histories, with or without `--follow`. With `create` and no compression it stored each line once. With `compress` or `copytruncate` it repeated up to 800 of the 900.
+
+**Cause.** Generations are looked for in the log's own directory. A file that a glob names elsewhere is known by its inode, but a copy or an archive there is not tied to the log.
+
+**What was tried.** Only naming the old directory, as above.
+
+**Test.** `TestALogMayBeRotatedIntoAnotherDirectory` in `internal/write/ship`.

@@ -11,6 +11,9 @@ Naming `old/*` too lost nothing in the same histories, with or without `--follow
 
 **Cause.** Generations are looked for in the log's own directory. A file that a glob names elsewhere is known by its inode, but a copy or an archive there is not tied to the log.
 
-**What was tried.** Only naming the old directory, as above.
+**What failed.** `kinship` was made to take a named file of another directory for the log's generation, if it has such a name. With `old/*` named, all ten histories then stored each line once.
+But it skipped `worker/app.log.1`, another program's generation that said the same as `app.log`. A loss is worse than a repeat, so it was not kept.
 
-**Test.** `TestALogMayBeRotatedIntoAnotherDirectory` in `internal/write/ship`.
+**Left to try.** Keep that rule for files whose times, or whose lines' times, show the copy. Look for generations in a directory to which one was seen to move. Neither was built.
+
+**Tests.** `TestALogMayBeRotatedIntoAnotherDirectory` in `internal/write/ship`. `TestAGenerationInASubdirectoryMayBeAnotherLogs` passes, and fails with the attempt.

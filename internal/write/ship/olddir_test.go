@@ -26,3 +26,14 @@ func TestALogMayBeRotatedIntoAnotherDirectory(t *testing.T) {
 		}
 	})
 }
+
+func TestAGenerationInASubdirectoryMayBeAnotherLogs(t *testing.T) {
+	r := newRig(t, "app.log*", "worker/app.log*")
+	r.must(os.Mkdir(r.path("worker"), 0o700))
+	r.logUntimed("app.log", "starting")
+	p := r.resting()
+	r.logUntimed("worker/app.log", "starting")
+	r.rename("worker/app.log", "worker/app.log.1")
+	tick()
+	p.storesEachLineOnce()
+}

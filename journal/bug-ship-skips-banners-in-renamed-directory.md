@@ -17,5 +17,6 @@ Otherwise it is sent, with a notice. While the old directory is there to be sear
 An independent tester showed that comparing those times by whole seconds repeated what `tar` had copied in the second of a rotation, so they are compared exactly.
 
 **Cost.** If a directory is copied without its times, and its lines have none, its unseen files are stored twice, with a notice. That was [already so](bug-ship-cannot-tell-some-copies.md) for the files that `ship` had seen.
+A copy that kept its times is repeated too, if it is [made between two unseen rotations](bug-ship-repeats-copy-between-rotations.md).
 
 **Tests.** `TestAnUnseenLogMaySayTheSameAsItsSuccessorInANewDirectory`, `TestTarMayCopyADirectoryInTheSecondOfARotation` and `TestRandomHistoriesOfBannersInRenamedDirectories` in `internal/write/ship`.

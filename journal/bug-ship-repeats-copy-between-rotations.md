@@ -1,0 +1,16 @@
+# `ship` repeats a generation if its directory is copied between two unseen rotations
+
+State: open
+
+**Found by** an independent tester of `ship`. It is the cost of [an earlier fix](bug-ship-skips-banners-in-renamed-directory.md). Commit a6ec326 stored each of these lines once.
+
+**How it shows.** Between two looks, a log whose lines have no times is rotated, its directory is replaced by a copy that `cp -a` made, and the log is written to and rotated again. 4,000 lines were stored for 3,000, with a notice.
+With timed lines, or without the second rotation, each is stored once.
+
+The tester also saw timed lines repeated with no notice, under `--follow 'app.log*'`, with rotation that appends to one `.gz` and two copies of the directory: 97 and 54 lines in two random histories, where a6ec326 repeated 58 and 24. That has no test, and its cause was not traced.
+
+**Cause.** The copy loses its kept time once it is written to. `hasSameLines` in `strays.go` then has only the text to go by, as in [the cases that cannot be told apart](bug-ship-cannot-tell-some-copies.md).
+
+**What failed.** Going by the text alone, as a6ec326 did, lost generations that held only a banner. A loss is worse than a repeat, so that fix was kept. Nothing else was built.
+
+**Test.** `TestADirectoryMayBeCopiedBetweenTwoUnseenRotations` in `internal/write/ship`.

@@ -7,7 +7,7 @@ State: open
 **How it shows.** Between two looks, a log whose lines have no times is rotated, its directory is replaced by a copy that `cp -a` made, and the log is written to and rotated again. 4,000 lines were stored for 3,000, with a notice.
 With timed lines, or without the second rotation, each is stored once.
 
-The tester also saw timed lines repeated with no notice, under `--follow 'app.log*'`, with rotation that appends to one `.gz` and two copies of the directory: 97 and 54 lines in two random histories, where a6ec326 repeated 58 and 24. That has no test, and its cause was not traced.
+The tester also saw timed lines repeated with no notice, under `--follow 'app.log*'`, with rotation that appends to one `.gz` and two copies of the directory: 97 and 54 lines in two random histories, where a6ec326 repeated 58 and 24. And with logrotate's `copy`, untimed lines, `--follow` and two renamings of the directory, a copy was repeated, with a notice. These two have no test, and their causes were not traced.
 
 **Cause.** The copy loses its kept time once it is written to. `hasSameLines` in `strays.go` then has only the text to go by, as in [the cases that cannot be told apart](bug-ship-cannot-tell-some-copies.md).
 

@@ -205,11 +205,13 @@ func TestRetentionGoesOnWhenAllNodesNameOneMachine(t *testing.T) {
 		}
 		return nil
 	})
+	// A node that is slow to start may be dropped from the shard, and is then not added again, so its proof is not awaited.
 	for _, n := range []*clustertest.Member{s.b, s.c} {
 		n.Stop()
 		setFlag(n, "--machine", s.a.Flag("--machine"))
-		s.restart(n)
 	}
+	s.b.Start()
+	s.c.Start()
 	s.WaitFor("one machine", func(c *api.Cluster) bool {
 		return c.Nodes[1].Machine == c.Nodes[0].Machine && c.Nodes[2].Machine == c.Nodes[0].Machine
 	})

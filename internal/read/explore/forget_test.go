@@ -310,6 +310,23 @@ func TestABatchThatArrivedBeforeItsTailBeganIsNotRepeated(t *testing.T) {
 	w.expect(1, gapResent)
 }
 
+func TestATailThatIsYoungerThanTheRetentionShowsOldLines(t *testing.T) {
+	w := newWorld(t)
+	a := w.shards[0][0]
+	a.Expire(w.now.Add(-24 * time.Hour).UnixNano())
+	w.drain(0, a)
+	first := w.write(w.batch("error", 48*time.Hour), a)
+	for range 3 {
+		w.now = w.now.Add(10 * time.Second)
+		a.passMilestone()
+		w.drain(0, a)
+	}
+	w.forgetSettled()
+	w.write(w.batch("error", time.Duration(w.now.UnixNano()-first.MinTime)), a)
+	w.drain(0, a)
+	w.expect(2)
+}
+
 func TestACursorOfTheFirstVersionIsRead(t *testing.T) {
 	p, err := parseCursor("AdvM5E0DA9vv1aoWAruon-sPAOn7yVIAAAHE0-fRrq50nu_X5N1o0tPWuQ8AA6ruy4wbAtrXl8kFALDojrAMAAABuJzJ8aH0Vgjqv5n5CQAD_K_5jBgCwajodQC4853HCgAAAYPf976vnDkG-dv1sgoAWsbuQw", "*")
 	if err != nil || len(p.shards) != 3 || len(p.shards[0].marks) == 0 {

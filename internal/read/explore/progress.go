@@ -153,7 +153,9 @@ func (p *progress) advance(shard line.ShardID, m *msg.Tailed, now int64, q *inqu
 			if isNew {
 				show = append(show, b)
 			}
-			p.early = max(p.early, p.began-b.Arrival/millisecond)
+			if b.Arrival != 0 {
+				p.early = max(p.early, p.began-b.Arrival)
+			}
 		}
 		in := msg.Cursor{Incarnation: m.Marks[0].Incarnation, Pos: b.Pos}
 		if b.Diverted {

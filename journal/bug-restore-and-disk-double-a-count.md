@@ -17,7 +17,7 @@ They would then disagree on their home, and a count could drop both.
 Such a backup now claims under another name than an earlier release's, so the two take turns.
 
 **Cost.** The two releases still choose differently, which is [an open bug](bug-unmarked-copy-doubles-a-count.md). The fix stays, since the bug that it ends takes only one loss and one release.
-It also widened [the bug with another cluster's backup](bug-successor-and-disk-double-a-count.md), which has since been fixed.
+It also widened [the bug with another cluster's backup](bug-successor-and-disk-double-a-count.md), which is open.
 
 **Test.** `TestADiskThatIsPutBackAfterARestoreDoublesNoCount` in `internal/server/node`, on real processes, and `TestARestoredBatchAndItsLostCopyAgreeOnTheirHomeAfterGrowths`
 and `TestABackupFromBeforeAGrowthWaitsForAnEarlierReleasesRestoreOfIt` in `internal/cluster/backup`.

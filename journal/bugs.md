@@ -34,16 +34,22 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A restart just after another node has died leaves their shards missing](bug-restart-beside-dead-peer.md)
 - [Two restores at once can store a batch twice if nodes restart while a gateway is stalled](bug-restart-forgets-a-restores-intent.md)
 - [Lines that are restored while senders write stay for up to twice the retention](bug-restored-lines-outlive-retention.md)
+- [A round date in a logged object moves a line that has only a clock](bug-round-payload-date-moves-a-line.md)
 - [Two recoveries of control from one old map can give two nodes one ID](bug-second-recovery-reuses-an-id.md)
 - [On one shard, a second restore leaves a resent request its first arrival, so its lines go early](bug-second-restore-keeps-first-arrival.md)
+- [`ship` loses or repeats lines under logrotate's `olddir`](bug-ship-and-olddir.md)
 - [A new writer's text after an unfinished packed stream adds garbled lines](bug-ship-garbles-text-after-unfinished-stream.md)
+- [`ship` skips a crash loop's lines after its directory is copied twice](bug-ship-loses-crash-loop-after-two-copies.md)
+- [`ship` repeats a generation if its directory is copied between two unseen rotations](bug-ship-repeats-copy-between-rotations.md)
 - [`ship` repeats a generation when a log's directory is replaced by its copy a second time](bug-ship-repeats-twice-copied-generation.md)
 - [`ship` loses unseen lines that are left only in a tar archive of a renamed directory](bug-ship-skips-tar-in-renamed-directory.md)
 - [`ship` stores a container's line as two if its rest comes late after a rotation](bug-ship-tears-container-line-at-rotation.md)
 - [If every clock is behind at `accept-loss`, the doubt ends early](bug-slow-clocks-end-a-doubt.md)
 - [A gateway that is short of processors or network passes its deadline](bug-starved-gateway-is-late.md)
+- [A lost disk that is put back after a successor's backup was restored doubles unkeyed lines in counts](bug-successor-and-disk-double-a-count.md)
 - [Beside a sender whose clock is ahead, a tail leaves out lines that are on time, with a gap](bug-tail-skips-beside-wrong-clock.md)
 - [A replica that got a batch from a retry lets its resend go early](bug-third-replica-keeps-middle-copy.md)
+- [With `--time-format` alone, a member with a usual name overrules the one that fits](bug-time-format-yields-to-a-usual-name.md)
 - [Two control members that go back to old copies crash](bug-two-old-control-disks-crash.md)
 - [A line that only a stopped node has outlives a delete](bug-unconfirmed-line-outlives-a-delete.md)
 - [A restored copy that counts do not look for doubles unkeyed lines](bug-unmarked-copy-doubles-a-count.md)
@@ -456,7 +462,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`status` does not tell of a shard that has left a zone out](bug-status-misses-a-narrow-shard.md)
 - [`status --wait` passes while a refilled node still refuses searches](bug-status-passes-before-delete-records.md)
 - [Stuck relays make searches partial, though every replica can be reached](bug-stuck-relays-look-like-overload.md)
-- [A lost disk that is put back after a successor's backup was restored doubles unkeyed lines in counts](bug-successor-and-disk-double-a-count.md)
 - [After `accept-loss`, a reboot of the survivor loses most of its lines](bug-survivor-dropped-while-forming.md)
 - [Searches stay partial after nodes restart on each other's addresses](bug-swapped-addresses.md)
 - [32 statistics by an ID at once kill a gateway](bug-sweeps-kill-a-gateway.md)

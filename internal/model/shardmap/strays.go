@@ -36,10 +36,9 @@ func (m *Map) FenceLate(s Shard, now int64) Shard {
 	return s
 }
 
-// NoteUnsurveyed marks a shard as strayed if a disk has come back with lost lines that a growth's survey could not see,
-// or that a restore may have put on other shards.
+// NoteUnsurveyed marks a shard as strayed if a disk has come back with lost lines that a growth's survey could not see.
 func (m *Map) NoteUnsurveyed(s Shard, reports Reports) (Shard, bool) {
-	until := max(m.unsurveyedUntil(&s), m.scatteredUntil(&s))
+	until := m.unsurveyedUntil(&s)
 	for _, report := range reports {
 		if report.Unpooled && s.Strayed < until {
 			s.Strayed = until
@@ -87,13 +86,10 @@ type Strays struct {
 	// Unsurveyed, unless 0, adds the batches that arrived by then, and before the From of a growth that has not kept their times.
 	// They were lost at its survey, and have come back.
 	Unsurveyed int64 `json:"-"`
-	// Scattered, unless 0, gives every batch from before it the home of its ID, with or without a key. Shards is how many take writes.
-	Scattered int64 `json:"-"`
-	Shards    int   `json:"-"`
 }
 
 // Any reports whether the rule may apply to some batch.
-func (s *Strays) Any() bool { return s.Until != 0 || s.Unsurveyed != 0 || s.Scattered != 0 }
+func (s *Strays) Any() bool { return s.Until != 0 || s.Unsurveyed != 0 }
 
 // Strays returns the rule for every shard, with Shard yet to be set. All must apply it, so that the copies of a batch agree on its home.
 func (m *Map) Strays() Strays {
@@ -106,9 +102,6 @@ func (m *Map) Strays() Strays {
 // StraysToCount is Strays, and allows for a lost disk that is back before control has heard of it.
 func (m *Map) StraysToCount() Strays {
 	s := m.Strays()
-	if until := m.scattered(); until != 0 {
-		s.Scattered, s.Shards, s.Growths = until, m.Written(), m.openGrowths()
-	}
 	if len(m.Growths) == 0 || len(m.openGrowths()) == 0 {
 		return s
 	}
@@ -142,10 +135,6 @@ func (m *Map) StraysEver() Strays {
 // Rehome corrects a stray's Home and Diverted. An unkeyed batch may pass for one, which only makes a count ask a shard that lacks it.
 func (s *Strays) Rehome(b *line.Batch) {
 	// Copies differ in their arrivals, so the timestamp settles all that it can.
-	if s.Scattered != 0 && min(b.MinTime, b.Arrival) <= s.Scattered {
-		s.gather(b)
-		return
-	}
 	if min(b.MinTime, b.Arrival) > s.Until && !s.mayBeUnsurveyed(b) {
 		return
 	}
@@ -189,6 +178,4 @@ func (s *Strays) Walk(c *pb.Codec) {
 	pb.Int(c, 2, &s.Until)
 	pb.Structs(c, 3, &s.Growths)
 	pb.Int(c, 4, &s.Unsurveyed)
-	pb.Int(c, 5, &s.Scattered)
-	pb.Uint(c, 6, &s.Shards)
 }

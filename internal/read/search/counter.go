@@ -142,7 +142,7 @@ func (n *counter) Reply(shard line.ShardID, reply msg.Reply) error {
 		return nil
 	}
 	// Unsurveyed alone is no reason to refuse a node. It changes next to no batch until a lost disk is back, and control then sets Until.
-	if n.request.Strays.Until != 0 && !m.Rehomed || n.request.Strays.Scattered != 0 && !m.Gathered { // It would disagree with the others on the homes of diverted batches.
+	if n.request.Strays.Until != 0 && !m.Rehomed { // It would disagree with the others on the homes of diverted batches.
 		return errors.New("the replica's node must be upgraded before it can count this shard")
 	}
 	if m.ManyDiverted {

@@ -43,8 +43,8 @@ type diversions struct {
 
 // homeEra changes whenever a batch may get another home: by a rule for strays, or if it has gone, and comes back after a growth or in a restore.
 type homeEra struct {
-	until, unsurveyed, scattered int64
-	shards                       int
+	until, unsurveyed int64
+	shards            int
 	// doubted is the first shard's, since a restore puts every shard in doubt.
 	doubted shardmap.Epoch
 }
@@ -115,7 +115,7 @@ func (d *diversions) markCopied(id line.BatchID) {
 
 // followHomes forgets every batch when homes may have changed. s is the map's StraysToCount.
 func (d *diversions) followHomes(m *shardmap.Map, s *shardmap.Strays) {
-	era := homeEra{until: s.Until, unsurveyed: s.Unsurveyed, scattered: s.Scattered, shards: m.Written()}
+	era := homeEra{until: s.Until, unsurveyed: s.Unsurveyed, shards: m.Written()}
 	if len(m.Shards) > 0 {
 		era.doubted = m.Shards[0].Doubted
 	}

@@ -97,39 +97,3 @@ func TestALossBeforeAGrowthLeavesCountsCompleteDuringAnUpgrade(t *testing.T) {
 		t.Errorf("%d lines of %d: %+v", c.Total, batches, c.Summary)
 	}
 }
-
-// Each batch lies on two shards as their own. The last third also has a diverted copy.
-func TestScatteredBatchesAreCountedOnceOrTheCountIsPartial(t *testing.T) {
-	const shards, batches = 3, 60
-	for name, earlier := range map[string][]int{"no node is old": nil, "one is": {1}} {
-		t.Run(name, func(t *testing.T) {
-			r := newRig(t, rigConfig{
-				shards: shards,
-				editMap: func(m *shardmap.Map) {
-					m.Lineage.Imports, m.Shards[0].Strayed = make([]shardmap.Import, 1), at(1000)
-				},
-				wrap: filtering(func(_ *wire.Conn, _ uint64, m msg.Message) bool {
-					if count, ok := m.(*msg.Count); ok && slices.Contains(earlier, int(count.Shard)) {
-						count.Strays.Scattered = 0
-					}
-					return true
-				}),
-			})
-			for i := range batches {
-				b := r.save([]line.Record{{Time: at(1), Message: "a"}}, i%shards, i%shards)
-				b.Home = line.ShardID((i + 1) % shards)
-				r.store(b, int(b.Home))
-				if i >= batches/3*2 {
-					r.store(b, (i+2)%shards)
-				}
-			}
-			for range 3 { // Later counts know the batches.
-				c := r.count("timeout", "1m")
-				missing := missingShards(c.Summary)
-				if c.Total > batches || len(missing) == 0 && c.Total != batches || !slices.Equal(missing, earlier) {
-					t.Errorf("%d lines of %d: %+v", c.Total, batches, c.Summary)
-				}
-			}
-		})
-	}
-}

@@ -26,11 +26,10 @@ type countOrList struct {
 	counts  segment.Counts
 	counter segment.Counter // nil until the count has failed
 	rehomes bool
-	gathers bool
 }
 
 func newCountOrList(job largeJob, m *msg.Count, plan *segment.Plan, s *session) *countOrList {
-	return &countOrList{largeJob: job, rehomes: m.Strays.Until != 0, gathers: m.Strays.Scattered != 0, list: func(c *segment.Counts) segment.Counter {
+	return &countOrList{largeJob: job, rehomes: m.Strays.Until != 0, list: func(c *segment.Counts) segment.Counter {
 		return s.snapshot.Count(plan, m.From-m.Compare, m.To, c)
 	}}
 }
@@ -38,7 +37,7 @@ func newCountOrList(job largeJob, m *msg.Count, plan *segment.Plan, s *session) 
 func (j *countOrList) Step() (msg.Reply, error) {
 	reply, err := j.step()
 	if counts, ok := reply.(*msg.Counts); ok && err == nil {
-		counts.Rehomed, counts.Gathered = j.rehomes, j.gathers
+		counts.Rehomed = j.rehomes
 	}
 	return reply, err
 }

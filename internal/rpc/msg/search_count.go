@@ -120,8 +120,6 @@ type Counts struct {
 	ManyDiverted bool
 	// Rehomed means that the request's Strays were heeded. Earlier builds skip them.
 	Rehomed bool
-	// Gathered means the same of their Scattered, which came later.
-	Gathered bool
 	// Sliced means that the request had a Slice, and that the node knows of those.
 	Sliced bool
 }
@@ -145,7 +143,6 @@ func (m *Counts) Walk(c *pb.Codec) {
 	pb.Bool(c, 32, &m.ManyDiverted)
 	pb.Bool(c, 33, &m.Sliced)
 	pb.Bool(c, 41, &m.Rehomed)
-	pb.Bool(c, 42, &m.Gathered)
 }
 
 // Size is about how many bytes the reply's counts take.

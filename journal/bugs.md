@@ -39,7 +39,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [On one shard, a second restore leaves a resent request its first arrival, so its lines go early](bug-second-restore-keeps-first-arrival.md)
 - [`ship` loses or repeats lines under logrotate's `olddir`](bug-ship-and-olddir.md)
 - [A new writer's text after an unfinished packed stream adds garbled lines](bug-ship-garbles-text-after-unfinished-stream.md)
-- [`ship` skips a crash loop's lines after its directory is copied twice](bug-ship-loses-crash-loop-after-two-copies.md)
 - [`ship` repeats a generation if its directory is copied between two unseen rotations](bug-ship-repeats-copy-between-rotations.md)
 - [`ship` repeats a generation when a log's directory is replaced by its copy a second time](bug-ship-repeats-twice-copied-generation.md)
 - [`ship` loses unseen lines that are left only in a tar archive of a renamed directory](bug-ship-skips-tar-in-renamed-directory.md)
@@ -366,6 +365,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` repeats a log that is copied and truncated after it has had another name](bug-ship-log-with-a-second-name.md)
 - [`ship` loses generations of a compressed log that rotates during the upgrade from 0.1.0](bug-ship-loses-archive-generations-at-upgrade.md)
 - [`ship` can lose a generation of a crash loop that is compressed twice in quick succession](bug-ship-loses-compressed-crash-loop.md)
+- [`ship` skips a crash loop's lines after its directory is copied twice](bug-ship-loses-crash-loop-after-two-copies.md)
 - [`ship --follow` loses a crash loop's generation under logrotate's `extension`](bug-ship-loses-crash-loop-with-extension.md)
 - [`ship` takes a crash loop's generation for a copy of an archive with the same text](bug-ship-loses-generation-equal-to-archive.md)
 - [`ship` loses generations with unusual names in a directory that was replaced by its copy](bug-ship-loses-generation-in-copied-directory.md)

@@ -142,7 +142,7 @@ func (t *tracker) copiedLength(a *arrival, old *file, shared int64) int64 {
 	hasAll := old.Offset > 0 && shared >= old.Offset
 	if !stamped && hasAll {
 		timed := t.timedLines(a, shared)
-		stamped = timed >= manyLines || timed > 0 && filepath.Base(string(old.At)) != filepath.Base(string(old.Log))
+		stamped = timed >= manyLines || timed > 0 && a.path != string(old.Log) && filepath.Base(string(old.At)) != filepath.Base(string(old.Log))
 	}
 	untouched := a.info.ModTime().UnixNano() < a.born
 	// A file that came with its directory may have been emptied since, and have its banner again.

@@ -2,11 +2,9 @@ package replica
 
 import (
 	"errors"
-	"maps"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/model/pb"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/storage/store"
@@ -96,7 +94,8 @@ func (r *Replica) sync(save bool) {
 	var record []byte
 	var whole map[shardmap.NodeID]msg.Cursor
 	if save {
-		record, whole, r.cursorsAt = pb.Append(nil, &r.state), maps.Clone(r.whole), time.Time{}
+		record, whole = r.record()
+		r.cursorsAt = time.Time{}
 	}
 	edits, epoch, run, discard := r.edits, r.config.Epoch, r.chain.last(), r.damaged
 	var durable, hole line.Pos

@@ -6,12 +6,12 @@ import (
 )
 
 // lacking returns those of refs that the log does not hold, or holds only
-// from before the horizon. Jobs call it.
+// from before the horizon. It shows found the arrival of each copy that it reads. Jobs call it.
 //
 // Finding one batch reads the headers of its whole block, and peers have their
 // batches in much the same order. So each find also notes the batches that
 // follow, and a long list costs one pass over the log, not a block for each batch.
-func lacking(log Log, refs []line.BatchRef, horizon int64) (missing []line.BatchRef, err error) {
+func lacking(log Log, refs []line.BatchRef, horizon int64, found func(line.BatchRef, int64)) (missing []line.BatchRef, err error) {
 	const leastAhead, mostAhead = 8, 1024
 	held := map[line.BatchRef]bool{}
 	budget := 2 * len(refs) // in case the orders are unrelated
@@ -37,6 +37,7 @@ func lacking(log Log, refs []line.BatchRef, horizon int64) (missing []line.Batch
 			}
 			for _, e := range entries {
 				held[e.BatchRef] = e.Arrival >= horizon
+				found(e.BatchRef, e.Arrival)
 			}
 			budget -= ahead
 		}

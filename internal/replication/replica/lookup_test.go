@@ -47,7 +47,7 @@ func TestLackingIsExactAndReadsLittle(t *testing.T) {
 		for run := range slices.Chunk(log.refs, disorder) {
 			random.Shuffle(len(run), func(i, j int) { run[i], run[j] = run[j], run[i] })
 		}
-		missing, err := lacking(&log, refs, 0)
+		missing, err := lacking(&log, refs, 0, func(line.BatchRef, int64) {})
 		if err != nil || !slices.Equal(missing, want) {
 			t.Errorf("disorder %d: %d missing, want %d; %v", disorder, len(missing), len(want), err)
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
 // recent remembers the end of the log, so that both sides of a barrier can
@@ -53,6 +54,20 @@ func (r *recent) between(after, through line.Pos) ([]line.BatchRef, bool) {
 		return nil, false
 	}
 	return r.refs[after-r.after : through-r.after], true
+}
+
+// fill puts refs in a listing, unless that needs arrivals and one is no longer known.
+func (r *recent) fill(m *msg.Listing, refs []line.BatchRef) bool {
+	var times []int64
+	for i := 0; i < len(refs) && m.Horizon > 0; i++ {
+		arrival, ok := r.ids[refs[i].ID]
+		if !ok {
+			return false
+		}
+		times = append(times, arrival)
+	}
+	m.Refs, m.Arrivals = refs, times
+	return true
 }
 
 // tagged returns a copy of a batch that is about to be appended, with a hash of its ID and of the time.

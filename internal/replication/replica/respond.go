@@ -186,8 +186,7 @@ func (r *Replica) list(q peerRequest, cursor msg.Cursor, rebuilding bool) {
 		for _, n := range r.config.Sources() {
 			m.Cursors = append(m.Cursors, r.storedWhole[n])
 		}
-	} else if refs, ok := r.recent.between(after, end); ok {
-		m.Refs = refs
+	} else if refs, ok := r.recent.between(after, end); ok && r.recent.fill(m, refs) {
 		q.reply(m)
 		return
 	}
@@ -204,6 +203,9 @@ func (r *Replica) list(q peerRequest, cursor msg.Cursor, rebuilding bool) {
 				break
 			}
 			m.Refs = append(m.Refs, e.BatchRef)
+			if m.Horizon > 0 {
+				m.Arrivals = append(m.Arrivals, e.Arrival)
+			}
 			if rebuilding && r.segmentFollows(e.Pos) {
 				upTo = e.Pos // so that the next listing can offer it
 				break

@@ -38,7 +38,8 @@ type transfer struct {
 	waited  bool
 	fetched bool
 	// segment is set while the segment that the listing names is being copied whole.
-	segment *segmentCopy
+	segment    *segmentCopy
+	comparison comparison
 }
 
 type stage uint8
@@ -152,8 +153,9 @@ func (r *Replica) onListing(t *transfer, m *msg.Listing) {
 		r.skipListing(t, m)
 		return
 	}
-	t.listing = m
-	t.missing = r.withMissed(t, r.recent.notRecent(m.Refs, r.log.Horizon()))
+	horizon := r.log.Horizon()
+	t.listing, t.comparison = m, compareRecent(m, &r.recent, horizon)
+	t.missing = r.withMissed(t, r.recent.notRecent(m.Refs, horizon))
 	t.stage, t.at = toLookUp, r.now
 	if len(t.missing) == 0 {
 		r.finish(t)
@@ -192,7 +194,7 @@ func (r *Replica) lookUp(t *transfer) {
 	var missing []line.BatchRef
 	var err error
 	t.stage = working
-	r.run(queue, func() { missing, err = lacking(r.log, refs, r.log.Horizon()) }, func() {
+	r.run(queue, func() { missing, err = lacking(r.log, refs, r.log.Horizon(), t.comparison.compare) }, func() {
 		t.missing, t.lacked, t.stage = missing, len(missing), toFetch
 		switch {
 		case !t.live():
@@ -252,6 +254,9 @@ func (r *Replica) onBodies(t *transfer, m *msg.Bodies) {
 	batches := slices.DeleteFunc(slices.Clone(m.Batches), func(b *line.Batch) bool { return b.Arrival < horizon })
 	r.appendAll(batches, func(_ line.Pos, _ bool, err error) {
 		t.stage = toFetch
+		for _, held := range batches { // A copy may have come since the lookup.
+			t.comparison.compare(held.BatchRef, held.Arrival)
+		}
 		switch {
 		case !t.live():
 		case err != nil:
@@ -270,6 +275,10 @@ func (r *Replica) pace(bytes int) {
 
 // finish ends a transfer, all of whose listing is now in the log.
 func (r *Replica) finish(t *transfer) {
+	if due := r.deferMiddleCopies(t); len(due) > 0 {
+		t.missing, t.stage, t.at = due, toLookUp, r.now
+		return
+	}
 	r.drop(t)
 	p, through := t.peer, t.listing.Through
 	p.timeouts = 0

@@ -156,6 +156,8 @@ type Listing struct {
 	// Earlier are prefixes of the sender's log in its last incarnations, whose batches still have those positions.
 	// So the asker holds them too, as far as Through. Only tails go by them, and most barriers get none.
 	Earlier []Cursor
+	// Arrivals has that of each of Refs, if there is a horizon. An earlier release sends none.
+	Arrivals []int64
 }
 
 // Kind implements Message.
@@ -180,6 +182,7 @@ func (m *Listing) Walk(c *pb.Codec) {
 	pb.Structs(c, 25, &m.Proofs)
 	pb.Int(c, 30, &m.Horizon)
 	pb.Structs(c, 31, &m.Earlier)
+	pb.Uints(c, 32, &m.Arrivals)
 }
 
 // Fetch asks for listed batches, from the incarnation that listed them.

@@ -11,7 +11,7 @@ Restored ahead of an older backup, it let a deleted secret come back.
 
 **Fix.** If the map has a lineage, control sends a delta on each new connection, even to a member that has the version. A member takes a later lineage from a map of any version.
 
-**Not covered.** The gateway lacks the lineage until it has reached control once. So does any gateway that was cut off during the restore. That is [an open bug](bug-cut-off-gateway-lacks-the-lineage.md).
+**Not covered.** The gateway lacks the lineage until it has reached control once. So does any gateway that was cut off during the restore. That was [another bug](bug-cut-off-gateway-lacks-the-lineage.md).
 
 **Cost.** One delta for each connection, with no nodes or shards in it. The release before ignores it.
 

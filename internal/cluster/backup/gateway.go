@@ -203,7 +203,7 @@ func (g Gateway) info(ctx context.Context, _ struct{}) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := g.Maps.Current()
+	m := g.mapWithLineage(ctx)
 	// A backup lies wholly before the next fence, so that a restore can tell which of its batches a survey saw.
 	step := m.GrowthStep()
 	if m.LastGrowth().Fenced() {

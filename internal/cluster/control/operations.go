@@ -130,10 +130,16 @@ func (c *controller) newDoubt(reason string) shardmap.Doubt {
 	if clocks := c.roster.sorted(c.roster.clockOf); len(clocks) > 0 {
 		until = max(until, clocks[len(clocks)/2])
 	}
+	doubt := shardmap.Doubt{Until: until, Reason: reason}
 	if m := c.current; m != nil && until < max(m.Present, m.Tally.Counted) {
-		until = max(m.Present, m.Tally.Counted) + max(0, until)%int64(time.Second) // The fraction sets two losses apart.
+		passed := max(m.Present, m.Tally.Counted)
+		doubt.Until = passed + max(0, until)%int64(time.Second) // The fraction sets two losses apart.
+		// The map's time stands still while control is down, and these clocks cannot say for how long it did.
+		if until < passed-int64(time.Minute) && reason != shardmap.RestoreReason {
+			return doubt.Undated()
+		}
 	}
-	return shardmap.Doubt{Until: until, Reason: reason}
+	return doubt
 }
 
 func unconfirmed(format string, args ...any) error {

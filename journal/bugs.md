@@ -7,7 +7,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 - [A busy tail leaves out late lines around an outage or a loss, with a gap](bug-busy-tail-skips-late-lines.md)
 - [Beside frozen gateways, a read passes its timeout by many seconds](bug-client-outwaits-its-timeout.md)
-- [A backup through a gateway that missed a restore lets a deleted secret come back](bug-cut-off-gateway-lacks-the-lineage.md)
 - [A shard with one dead node and one disk that stores nothing is not moved to empty nodes](bug-dead-beside-a-disk-that-stores-nothing.md)
 - [After a zone dies, shards stay on two copies for 15 minutes](bug-dead-zone-waits.md)
 - [Another backup of an earlier cluster brings back an expired secret that was deleted](bug-differing-backup-brings-back-a-secret.md)
@@ -47,7 +46,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A gateway that is short of processors or network passes its deadline](bug-starved-gateway-is-late.md)
 - [A lost disk that is put back after a successor's backup was restored doubles unkeyed lines in counts](bug-successor-and-disk-double-a-count.md)
 - [Beside a sender whose clock is ahead, a tail leaves out lines that are on time, with a gap](bug-tail-skips-beside-wrong-clock.md)
-- [A replica that got a batch from a retry lets its resend go early](bug-third-replica-keeps-middle-copy.md)
+- [A replica that got a batch only from a late retry lets its resend go early](bug-third-replica-keeps-middle-copy.md)
 - [With `--time-format` alone, a member with a usual name overrules the one that fits](bug-time-format-yields-to-a-usual-name.md)
 - [Two control members that go back to old copies crash](bug-two-old-control-disks-crash.md)
 - [A line that only a stopped node has outlives a delete](bug-unconfirmed-line-outlives-a-delete.md)
@@ -136,6 +135,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [JSON that is cut inside a number gives a field with the wrong number](bug-cut-json-gives-cut-number.md)
 - [A cut list of field names has a hole](bug-cut-names-have-a-hole.md)
 - [A gateway that is cut off from the nodes makes the others refuse its `_bulk` retries](bug-cut-off-gateway-blocks-bulk.md)
+- [A backup through a gateway that missed a restore lets a deleted secret come back](bug-cut-off-gateway-lacks-the-lineage.md)
 - [A gateway and a replica that both missed a delete show its lines](bug-cut-off-gateway-shows-deleted-lines.md)
 - [Damage that a node finds as it starts can raise no alert](bug-damage-at-start-raises-no-alert.md)
 - [A delete misses lines that have just passed the retention](bug-delete-misses-expired-lines.md)

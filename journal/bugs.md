@@ -489,6 +489,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A tail with a costly expression never gets past one batch](bug-tail-stuck-on-one-batch.md)
 - [A tail with `extract` never gets past a batch that its fields swell](bug-tail-stuck-on-swollen-batch.md)
 - [Beside many small senders, tails deliver a sixth of their lines](bug-tails-beside-small-senders.md)
+- [Tests of relays and of shared machines fail under the race detector on a crowded machine](bug-tests-need-a-quiet-machine.md)
 - [Five tests had been made easier, with no reason given](bug-tests-were-made-easier.md)
 - [With `--time-format`, `ship` takes any date that fits over the line's own](bug-time-format-takes-any-date.md)
 - [Over TLS, an export waits an hour on a frozen gateway](bug-tls-export-hangs.md)

@@ -73,6 +73,7 @@ func (r *relayRig) ask() api.Summary {
 }
 
 // settle waits until every shard is asked through a relay, and one node of each sector is one.
+// That takes a search with no hedge, so these tests are not parallel: beside costly ones, some node is always late.
 func (r *relayRig) settle(t *testing.T) {
 	eventually(t, "a relay for each sector carries a whole search", func() bool {
 		r.conns.Clear()
@@ -87,7 +88,6 @@ func (r *relayRig) settle(t *testing.T) {
 }
 
 func TestRelaysCarrySearchesThatStall(t *testing.T) {
-	t.Parallel()
 	r := newRelayRig(t, rigConfig{stall: serve.Stall{Probability: 0.02, For: 300 * time.Millisecond}})
 	r.settle(t)
 	for range 10 {
@@ -96,7 +96,6 @@ func TestRelaysCarrySearchesThatStall(t *testing.T) {
 }
 
 func TestASilentRelayIsHedged(t *testing.T) {
-	t.Parallel()
 	r := newRelayRig(t, rigConfig{})
 	r.settle(t)
 	r.intercept.Store(new(func(node int) bool { return node%3 == 0 }))
@@ -126,7 +125,6 @@ func (r *relayRig) askDirectly(t *testing.T) {
 
 // With most shards unheard the cluster looks overloaded, though each node would answer at once.
 func TestASearchGoesRoundRelaysThatAreAllStuck(t *testing.T) {
-	t.Parallel()
 	r := newRelayRig(t, rigConfig{})
 	r.settle(t)
 	r.intercept.Store(new(func(int) bool { return true }))
@@ -146,7 +144,6 @@ func TestASearchGoesRoundRelaysThatAreAllStuck(t *testing.T) {
 }
 
 func TestRelaysThatDieMidSearchAreReplaced(t *testing.T) {
-	t.Parallel()
 	r := newRelayRig(t, rigConfig{})
 	r.settle(t)
 	var once sync.Once
@@ -163,7 +160,6 @@ func TestRelaysThatDieMidSearchAreReplaced(t *testing.T) {
 }
 
 func TestNodesThatNoRelayReachesAreAskedDirectly(t *testing.T) {
-	t.Parallel()
 	r := newRelayRig(t, rigConfig{})
 	r.settle(t)
 	for _, relay := range r.relays {
@@ -174,7 +170,6 @@ func TestNodesThatNoRelayReachesAreAskedDirectly(t *testing.T) {
 
 // The other shards set the pace by which a search hedges those of a stuck relay.
 func TestNoRelayCarriesHalfOfASearch(t *testing.T) {
-	t.Parallel()
 	r := newRelayRig(t, rigConfig{})
 	r.settle(t)
 	for node, kill := range r.kill {

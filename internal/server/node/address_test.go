@@ -167,9 +167,18 @@ func TestANodeIsNotReadyUntilItsPeersReachIt(t *testing.T) {
 
 func TestOneMachineNeverAcknowledgesAlone(t *testing.T) {
 	s := startShard(t)
+	s.WaitHealthy()
+	// Control would drop a node that is slow to restart, and rightly never add it again on that machine.
+	for _, m := range s.Controls {
+		m.Pause()
+	}
 	s.b.Stop()
 	setFlag(s.b, "--machine", s.a.Flag("--machine"))
-	s.restart(s.b)
+	s.b.Start()
+	s.awaitLog(s.b, `"started"`, 2)
+	for _, m := range s.Controls {
+		m.Resume()
+	}
 	status := s.WaitFor("the new machine", func(c *api.Cluster) bool {
 		return c.Nodes[1].Machine == c.Nodes[0].Machine && len(c.Shards[0].Replicas) == 3 && !strings.Contains(c.Shards[0].Detail, s.b.Name)
 	})

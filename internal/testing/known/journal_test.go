@@ -17,7 +17,7 @@ var update = flag.Bool("update", false, "rewrite journal/bugs.md from the bugs' 
 const root = "../../.."
 
 // states are those that a bug can have, in the order of the index.
-var states = []string{"open", "cannot be fixed", "not reproduced", "fixed"}
+var states = []string{"open", "cannot be fixed", "not reproduced", "undecidable", "fixed"}
 
 var (
 	headPattern = regexp.MustCompile(`\A# (.+)\n\s*State: (` + strings.Join(states, "|") + `)\b`)

@@ -10,8 +10,9 @@ import (
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
-// Version is the protocol's version. Both ends must have the same.
-const Version = 2
+// Version is the protocol's version. Both ends must have the same, so raising it means stopping
+// every member at once. A new message or field should wait for a cluster version instead: see shardmap.ClusterVersion.
+const Version = 3
 
 const (
 	magic = "SHLT"

@@ -13,12 +13,11 @@ import (
 	"github.com/shardlight/shardlight/internal/rpc/wire"
 )
 
-// These are all that a member of protocol version 1 sends: to open the search
-// lane, and to refuse a greeting.
-const (
-	version1Hello   = "SHLT\x01\x01"
-	version1Refusal = "SHLT\x01\x00"
-)
+// earlierProtocols has all that a member of each earlier version sends: to open the search lane, and to refuse a greeting.
+var earlierProtocols = []struct{ hello, refusal, complaint string }{
+	{"SHLT\x01\x01", "SHLT\x01\x00", "protocol version 1, and this one 3"},
+	{"SHLT\x02\x01\x00\x00", "SHLT\x02\x00\x00\x00", "protocol version 2, and this one 3"},
+}
 
 func listen(t *testing.T) net.Listener {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -74,39 +73,43 @@ func TestOnlyTheNamedMemberIsTalkedTo(t *testing.T) {
 	}
 }
 
-func TestAVersion1DiallerIsRefused(t *testing.T) {
-	var log bytes.Buffer
-	addr, stop := serveAs(t, wire.Identity{Cluster: "ours", Node: 7}, slog.New(slog.NewTextHandler(&log, nil)))
-	conn, err := net.Dial("tcp", addr)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer conn.Close()
-	if _, err := io.WriteString(conn, version1Hello); err != nil {
-		t.Fatal(err)
-	}
-	answer, _ := io.ReadAll(conn)
-	stop()
-	// Version 1 reads these six bytes, and reports the version in them.
-	if !strings.HasPrefix(string(answer), "SHLT\x02\x00") {
-		t.Errorf("the answer is %q", answer)
-	}
-	if !strings.Contains(log.String(), "protocol version 1, and this one 2") {
-		t.Errorf("the log says %q", &log)
+func TestAnEarlierDiallerIsRefused(t *testing.T) {
+	for _, earlier := range earlierProtocols {
+		var log bytes.Buffer
+		addr, stop := serveAs(t, wire.Identity{Cluster: "ours", Node: 7}, slog.New(slog.NewTextHandler(&log, nil)))
+		conn, err := net.Dial("tcp", addr)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := io.WriteString(conn, earlier.hello); err != nil {
+			t.Fatal(err)
+		}
+		answer, _ := io.ReadAll(conn)
+		conn.Close()
+		stop()
+		// Every version reads these six bytes, and reports the version in them.
+		if !strings.HasPrefix(string(answer), "SHLT\x03\x00") {
+			t.Errorf("the answer is %q", answer)
+		}
+		if !strings.Contains(log.String(), earlier.complaint) {
+			t.Errorf("the log says %q", &log)
+		}
 	}
 }
 
-func TestAVersion1ServerIsNamedAsSuch(t *testing.T) {
-	listener := listen(t)
-	go func() {
-		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
-			_, _ = io.ReadFull(conn, make([]byte, len(version1Hello))) // the dialler reports any failure
-			_, _ = io.WriteString(conn, version1Refusal)
-			conn.Close()
+func TestAnEarlierServerIsNamedAsSuch(t *testing.T) {
+	for _, earlier := range earlierProtocols {
+		listener := listen(t)
+		go func() {
+			for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+				_, _ = io.ReadFull(conn, make([]byte, len(earlier.hello))) // the dialler reports any failure
+				_, _ = io.WriteString(conn, earlier.refusal)
+				conn.Close()
+			}
+		}()
+		err := callTarget(t, wire.Control, wire.Target{Address: listener.Addr().String()})
+		if err == nil || !strings.Contains(err.Error(), earlier.complaint) || !strings.Contains(err.Error(), "upgrade them all") {
+			t.Errorf("Call returned %v", err)
 		}
-	}()
-	err := callTarget(t, wire.Control, wire.Target{Address: listener.Addr().String()})
-	if err == nil || !strings.Contains(err.Error(), "protocol version 1, and this one 2") || !strings.Contains(err.Error(), "upgrade them all") {
-		t.Errorf("Call returned %v", err)
 	}
 }

@@ -17,6 +17,7 @@ const (
 // a quarter faster than the controller's own monotonic clock, to make up for an outage of control.
 type horizonClock struct {
 	movedAt time.Duration
+	doubts  doubtTimer
 }
 
 // nodesTime is what the nodes say of the time, in Unix nanoseconds.
@@ -48,15 +49,13 @@ func (h *horizonClock) advance(d *draft, now time.Duration, ask func() (nodesTim
 		d.edit().Tally = tally
 		movePresent(d, min(tally.Counted, m.Present+int64(elapsed+elapsed/4)))
 	}
+	h.doubts.endExpired(d, now)
 }
 
 // movePresent takes the horizon along. Neither goes back.
 func movePresent(d *draft, present int64) {
 	m := d.edit()
 	m.Present, m.Horizon = max(m.Present, present), max(m.Horizon, present-int64(m.Retention))
-	for i, s := range m.Shards {
-		m.Shards[i], _ = s.Expire(m.Horizon)
-	}
 }
 
 // ParseRetention reads "off", or a duration such as "14d".

@@ -124,7 +124,7 @@ func recordRestore(c *controller, d *draft, request api.AdminRequest) (string, e
 }
 
 // newDoubt takes the latest of the controller's clock, the nodes' upper median and the time that the map
-// knows to have passed. Any may have stamped the lost lines, and the horizon would end an earlier doubt too soon.
+// knows to have passed. Any of them may have stamped the lost lines.
 func (c *controller) newDoubt(reason string) shardmap.Doubt {
 	until := time.Now().UnixNano()
 	if clocks := c.roster.sorted(c.roster.clockOf); len(clocks) > 0 {
@@ -134,10 +134,6 @@ func (c *controller) newDoubt(reason string) shardmap.Doubt {
 	if m := c.current; m != nil && until < max(m.Present, m.Tally.Counted) {
 		passed := max(m.Present, m.Tally.Counted)
 		doubt.Until = passed + max(0, until)%int64(time.Second) // The fraction sets two losses apart.
-		// The map's time stands still while control is down, and these clocks cannot say for how long it did.
-		if until < passed-int64(time.Minute) && reason != shardmap.RestoreReason {
-			return doubt.Undated()
-		}
 	}
 	return doubt
 }

@@ -3,7 +3,6 @@ package shardmap
 import (
 	"cmp"
 	"slices"
-	"strings"
 	"time"
 )
 
@@ -20,17 +19,6 @@ type Doubt struct {
 
 // RestoreReason is the Reason of a restore's doubt.
 const RestoreReason = "restored from a backup, which may lack later lines"
-
-// undatedReason ends the Reason of an undated doubt. Members of an earlier release would drop a new field.
-const undatedReason = ", while the clocks were behind, so later lines may be lost too"
-
-// Undated returns the doubt, marked to say that lines from any time after Until may be gone as well.
-func (d Doubt) Undated() Doubt {
-	d.Reason += undatedReason
-	return d
-}
-
-func (d Doubt) isUndated() bool { return strings.HasSuffix(d.Reason, undatedReason) }
 
 // MayHaveHadMore reports whether the cluster may have saved lines that its shards no longer hold, through a loss or the retention.
 func (m *Map) MayHaveHadMore() bool {
@@ -103,8 +91,7 @@ func (s Shard) Acknowledge(now int64) (Shard, bool) {
 // Expire drops the doubts about lines that retention would have deleted by now.
 func (s Shard) Expire(horizon int64) (Shard, bool) {
 	expired := func(d Doubt) bool { return d.Until < horizon }
-	mayLackLater := s.MayBeSplit() || slices.ContainsFunc(s.Doubts, Doubt.isUndated)
-	if s.InDoubt() && mayLackLater || !slices.ContainsFunc(s.Doubts, expired) {
+	if s.InDoubt() && s.MayBeSplit() || !slices.ContainsFunc(s.Doubts, expired) {
 		return s, false
 	}
 	s.Doubts = slices.DeleteFunc(slices.Clone(s.Doubts), expired)

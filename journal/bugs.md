@@ -42,7 +42,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` repeats a generation when a log's directory is replaced by its copy a second time](bug-ship-repeats-twice-copied-generation.md)
 - [`ship` loses unseen lines that are left only in a tar archive of a renamed directory](bug-ship-skips-tar-in-renamed-directory.md)
 - [`ship` stores a container's line as two if its rest comes late after a rotation](bug-ship-tears-container-line-at-rotation.md)
-- [If every clock is behind at `accept-loss`, the doubt ends early](bug-slow-clocks-end-a-doubt.md)
 - [A gateway that is short of processors or network passes its deadline](bug-starved-gateway-is-late.md)
 - [A lost disk that is put back after a successor's backup was restored doubles unkeyed lines in counts](bug-successor-and-disk-double-a-count.md)
 - [Beside a sender whose clock is ahead, a tail leaves out lines that are on time, with a gap](bug-tail-skips-beside-wrong-clock.md)
@@ -448,6 +447,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Six odd inputs are confirmed, and stored changed](bug-six-small-misreads.md)
 - [A gateway whose clock is a little behind takes a resend just past the retention as within it](bug-slow-clock-keeps-a-resend-early.md)
 - [Retention deletes new lines that came through a gateway with a slow clock](bug-slow-clock-retention.md)
+- [If every clock is behind at `accept-loss`, the doubt ends early](bug-slow-clocks-end-a-doubt.md)
 - [One slow disk holds up every acknowledgement](bug-slow-disk-holds-senders.md)
 - [A slow or crash-looping node is never replaced](bug-slow-node-is-never-replaced.md)
 - [Parsing a legal query took seconds or minutes, past its deadline](bug-slow-parsing.md)

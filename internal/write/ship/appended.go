@@ -53,7 +53,7 @@ func (t *tracker) skipAppended(f *file) {
 		if !t.mayBeAppended(c, f) || c.Modified < f.Paused {
 			continue
 		}
-		p := added.prove(c)
+		p := added.matchPrefix(c)
 		if p.like == undecided && fresh {
 			t.undecided = true
 			return
@@ -63,7 +63,7 @@ func (t *tracker) skipAppended(f *file) {
 		fits := p.like == same || p.isShorterCopy()
 		// So may a later generation, if the file has changed since this one was seen to end.
 		isLate := c.Ended != 0 && c.Ended < f.Modified
-		if fits && (!f.Packed || isLate) && t.timedLines(&arrival{candidate: candidate{info: f.info}, file: f, head: f.Head}, end) == 0 {
+		if fits && (!f.Packed || isLate) && t.timedLines(&openedFile{candidate: candidate{info: f.info}, file: f, head: f.Head}, end) == 0 {
 			t.reportGrowth(f, c)
 		} else if fits && f.skipTo(end) {
 			f.Carry, f.Unended, f.End, f.Paused = c.Carry, c.Unended && p.like == same, f.Offset, 0

@@ -57,9 +57,9 @@ func (l *watchlist) traceArchive(path string, from *lineage) {
 }
 
 // isNamedAfter reports whether a is named as a generation of the archive that a cursor was last in.
-func (a *arrival) isNamedAfter(c *cursor) bool { return a.archive != nil && a.archive.Log == c.At }
+func (a *openedFile) isNamedAfter(c *cursor) bool { return a.archive != nil && a.archive.Log == c.At }
 
 // mayCopyArchive reports whether rotation may have copied a from a cursor's archive, which it then truncates.
-func (a *arrival) mayCopyArchive(c *cursor) bool {
+func (a *openedFile) mayCopyArchive(c *cursor) bool {
 	return a.isNamedAfter(c) && a.archive.Written && !missing(c.At)
 }

@@ -39,7 +39,7 @@ const (
 
 // kinship compares names. Dated files such as app-20270105.log share a family,
 // and often a first line, but rotation never makes one from another.
-func (t *tracker) kinship(a *arrival, c *cursor) kinship {
+func (t *tracker) kinship(a *openedFile, c *cursor) kinship {
 	plain := withoutCompression(a.path)
 	dir, _ := filepath.Split(string(c.Log))
 	switch {
@@ -66,7 +66,7 @@ func (t *tracker) kinship(a *arrival, c *cursor) kinship {
 }
 
 // couldBeMadeFrom reports whether rotation has a step that leads from a cursor's file to a.
-func (t *tracker) couldBeMadeFrom(a *arrival, c *cursor) bool {
+func (t *tracker) couldBeMadeFrom(a *openedFile, c *cursor) bool {
 	if c.Replaced && a.mayBeShiftedFrom(c) {
 		return true
 	}
@@ -80,7 +80,7 @@ func (t *tracker) couldBeMadeFrom(a *arrival, c *cursor) bool {
 }
 
 // mayBeShiftedFrom reports whether a could be a rotated file's copy under a higher number, made so that the file can be overwritten.
-func (a *arrival) mayBeShiftedFrom(c *cursor) bool {
+func (a *openedFile) mayBeShiftedFrom(c *cursor) bool {
 	from, to := shortNumber.FindStringSubmatch(withoutCompression(string(c.At))), shortNumber.FindStringSubmatch(withoutCompression(a.path))
 	return c.Rotated && from != nil && to != nil && from[1] == string(c.Log) && to[1] == from[1] && a.log == c.Log &&
 		olderName(a.path, string(c.At), c.Log) < 0 && a.info.ModTime().UnixNano() >= c.Modified
@@ -90,7 +90,7 @@ func (a *arrival) mayBeShiftedFrom(c *cursor) bool {
 func (c *cursor) isTemporary() bool { return strings.HasSuffix(string(c.At), temporarySuffix) }
 
 // wasSentBy reports whether a is a known copy of a cursor's file, and ends before the cursor.
-func (a *arrival) wasSentBy(c *cursor) bool {
+func (a *openedFile) wasSentBy(c *cursor) bool {
 	if !a.isRecordedIn(c) {
 		return false
 	}
@@ -99,28 +99,28 @@ func (a *arrival) wasSentBy(c *cursor) bool {
 }
 
 // inPlaceOf reports whether a has the name under which a cursor's file was written.
-func (a *arrival) inPlaceOf(c *cursor) bool { return a.path == string(c.Log) || a.named == c.Path }
+func (a *openedFile) inPlaceOf(c *cursor) bool { return a.path == string(c.Log) || a.named == c.Path }
 
 // compresses reports whether a has the name that compressing a cursor's file would give.
-func (a *arrival) compresses(c *cursor) bool {
+func (a *openedFile) compresses(c *cursor) bool {
 	return a.file.packed && a.path != string(c.At) && withoutCompression(a.path) == string(c.At)
 }
 
 // isRecordedIn reports whether a was once found to be a copy of a cursor's file.
-func (a *arrival) isRecordedIn(c *cursor) bool {
+func (a *openedFile) isRecordedIn(c *cursor) bool {
 	return slices.ContainsFunc(c.Copies, func(known copied) bool { return known.fileID == a.id() })
 }
 
 // keptTimeOf reports whether a has the time of modification of a cursor's
 // file, which gzip, logrotate, rsync and "cp -p" all carry over.
-func (a *arrival) keptTimeOf(c *cursor) bool {
+func (a *openedFile) keptTimeOf(c *cursor) bool {
 	is, was := a.info.ModTime(), time.Unix(0, c.Modified)
 	restored := a.path == string(c.At) && is.Equal(was.Truncate(time.Second)) // tar keeps only whole seconds
 	return a.id() != c.fileID && (is.Equal(was) || restored)
 }
 
 // mayInherit reports whether a may take an idle cursor, provided that its text fits.
-func (t *tracker) mayInherit(a *arrival, c *cursor, want likeness) bool {
+func (t *tracker) mayInherit(a *openedFile, c *cursor, want likeness) bool {
 	kin := t.kinship(a, c)
 	switch {
 	case len(a.head) == 0, len(c.Head) == 0, kin == unrelated, !t.asksFor(a, c):
@@ -150,7 +150,7 @@ func (t *tracker) mayInherit(a *arrival, c *cursor, want likeness) bool {
 }
 
 // descends reports whether a file that may inherit a cursor, and has its text, holds the same lines.
-func (t *tracker) descends(a *arrival, c *cursor) bool {
+func (t *tracker) descends(a *openedFile, c *cursor) bool {
 	switch {
 	case a.isRecordedIn(c), a.keptTimeOf(c):
 		return true
@@ -184,7 +184,7 @@ func (t *tracker) knownGone(c *cursor) bool {
 
 // beingCompressed holds back a file while the plain file that it is made from
 // still stands beside it. Until then, it could pass for any generation.
-func (t *tracker) beingCompressed(a *arrival) verdict {
+func (t *tracker) beingCompressed(a *openedFile) verdict {
 	path := withoutCompression(strings.TrimSuffix(a.path, temporarySuffix))
 	if path == a.path || !a.file.packed {
 		return pass
@@ -221,13 +221,13 @@ func (t *tracker) beingCompressed(a *arrival) verdict {
 const largeBytes = 4 << 20
 
 // stillGrowing reports whether a large file that starts like another should rest before they are compared in full.
-func (t *tracker) stillGrowing(a *arrival) bool {
+func (t *tracker) stillGrowing(a *openedFile) bool {
 	return t.follow && a.info.Size() > largeBytes && time.Since(changeOf(a.info)).Abs() < quietAfter
 }
 
 // copiesOpenFile sets aside what may be a copy of an open file. Once the source
 // is truncated or deleted, the copy takes over its cursor.
-func (t *tracker) copiesOpenFile(a *arrival) verdict {
+func (t *tracker) copiesOpenFile(a *openedFile) verdict {
 	result := pass
 	for _, source := range t.files {
 		if source.Family != a.family && !headsAgree(a.head, source.Head) {
@@ -281,7 +281,7 @@ func (t *tracker) copiesOpenFile(a *arrival) verdict {
 }
 
 // isNoLongerThan reports whether a file ends with the text of a, which is its start and has some length.
-func (f *file) isNoLongerThan(a *arrival, length int64) bool {
+func (f *file) isNoLongerThan(a *openedFile, length int64) bool {
 	if f.packed && a.isNamedAfter(f.cursor) {
 		return a.info.Size() == f.info.Size()
 	}
@@ -290,7 +290,7 @@ func (f *file) isNoLongerThan(a *arrival, length int64) bool {
 
 // mayPrecede reports whether a plain file that starts the open log, and has some length, may be the generation before it.
 // Logrotate's renamecopy makes the new log first, and then copies the old one, under a temporary name, to its place.
-func (t *tracker) mayPrecede(a *arrival, source *file, length int64) bool {
+func (t *tracker) mayPrecede(a *openedFile, source *file, length int64) bool {
 	switch {
 	case a.file.packed, isBackup(a.path):
 		return false
@@ -312,20 +312,20 @@ func (c *cursor) wasBornBy(l timedLine) bool { return c.Born != 0 && c.Born <= l
 
 // fitsAnotherGeneration reports whether a's text is also that of a generation before
 // source. Compression may come at any time after rotation, so a may be either's.
-func (t *tracker) fitsAnotherGeneration(a *arrival, source *file) bool {
+func (t *tracker) fitsAnotherGeneration(a *openedFile, source *file) bool {
 	return slices.ContainsFunc(t.cursors(), func(c *cursor) bool {
 		return c != source.cursor && c.Log == source.Log && len(c.Head) > 0 && a.file.compare(a.head, c).like != different
 	})
 }
 
-func (t *tracker) reportCopy(a *arrival, source *file) {
+func (t *tracker) reportCopy(a *openedFile, source *file) {
 	if !t.follow && a.named != "" {
 		t.report.notice("skipping %s, which is a copy of %s", a.named, source.Path)
 	}
 }
 
 // setAside remembers that a is a copy of source, for as long as both exist.
-func (t *tracker) setAside(a *arrival, source *file, end mark) verdict {
+func (t *tracker) setAside(a *openedFile, source *file, end mark) verdict {
 	t.reportCopy(a, source)
 	// Truncating a file that was empty when last seen would go unnoticed.
 	if len(source.Head) == 0 {

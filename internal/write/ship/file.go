@@ -46,7 +46,7 @@ type file struct {
 	// remnant says that the file is deleted, and its cursor is not worth saving.
 	remnant bool
 	// heir, if the file is deleted, is a compressed file that waits for its cursor. It is not open.
-	heir *arrival
+	heir *openedFile
 
 	// window is up to tailBytes before the cursor, and then the held bytes:
 	// those that have been read, and wait for the rest of their line or trace.
@@ -143,7 +143,7 @@ func (f *file) readPacked(work []byte) ([]byte, error) {
 		}
 		f.moveTo(p)
 		pauseBetweenFiles(p.rest.Reader)
-		f.marked, f.Proven = p.rest.marked, version
+		f.marked, f.Checked = p.rest.marked, version
 		f.text, f.window, f.held, work = p.rest, p.before, 0, append(work[:0], p.before...)
 	}
 	work = slices.Grow(work, readBytes)
@@ -193,7 +193,7 @@ func (f *file) stat() error {
 func (f *file) refresh(was os.FileInfo) bool {
 	var head []byte
 	// Looking beyond zeros takes long, so a file that ends in them is looked at when it changes.
-	roomy := f.info.Size() > readBytes && unchanged(was, f.info) && f.provenFor(f.info)
+	roomy := f.info.Size() > readBytes && unchanged(was, f.info) && f.isCheckedAt(f.info)
 	if len(f.Head) < headBytes && (len(f.Head) == 0 || !f.packed) && f.info.Size() > int64(len(f.Head)) && !roomy {
 		if len(f.Head) == 0 {
 			f.content = newContent(f.handle)

@@ -16,7 +16,7 @@ import (
 // A copy and its source are two logs from then on, and each has a cursor.
 
 // fork puts a file's new cursor past the text that it was copied with, if its source is open in a directory that was replaced.
-func (t *tracker) fork(a *arrival) {
+func (t *tracker) fork(a *openedFile) {
 	var source *file
 	var length, equal int64
 	for _, old := range t.files {
@@ -41,7 +41,7 @@ func (t *tracker) fork(a *arrival) {
 	a.repeats = max(a.repeats, equal)
 	text, err := a.file.open()
 	w := walk{from: text}
-	if err != nil || w.to(min(length, source.Offset)) != nil || source.prove(source.cursor).like != same {
+	if err != nil || w.to(min(length, source.Offset)) != nil || source.matchPrefix(source.cursor).like != same {
 		return
 	}
 	if length >= source.Offset && w.at != source.Marks.last() { // it has changed since they were compared
@@ -50,7 +50,7 @@ func (t *tracker) fork(a *arrival) {
 	fresh := a.file.cursor
 	a.repeats = 0
 	if w.at.offset > 0 {
-		a.resume(fresh, proof{like: same, sent: marks{w.at}, before: w.last})
+		a.resume(fresh, prefixMatch{like: same, sent: marks{w.at}, before: w.last})
 	}
 	fresh.Order, fresh.Columns = source.Order, source.Columns
 	if length >= source.Offset {
@@ -95,8 +95,8 @@ func (t *tracker) replacingDirectories(listed []candidate) (dirs []string) {
 
 // learnNamesFromCopies learns the names that logs were rotated to in a copy of their directory, before ship saw them there.
 // The old files keep their cursors, so none follows the text to such a name.
-func (t *tracker) learnNamesFromCopies(arrivals []*arrival) {
-	if len(arrivals) == 0 || t.outdated {
+func (t *tracker) learnNamesFromCopies(opened []*openedFile) {
+	if len(opened) == 0 || t.outdated {
 		return
 	}
 	for _, old := range t.files {
@@ -108,7 +108,7 @@ func (t *tracker) learnNamesFromCopies(arrivals []*arrival) {
 		seenThere := func(c *cursor) bool {
 			return c.Log == log && c.Seen > old.Seen && len(c.Head) > 0 && filepath.Dir(string(c.At)) == dir
 		}
-		for _, a := range arrivals {
+		for _, a := range opened {
 			if len(a.head) == 0 || !headsAgree(a.head, old.Head) || filepath.Dir(a.path) != dir || !a.mayBeRotatedCopyOf(old, log) || slices.ContainsFunc(t.cursors(), seenThere) {
 				continue
 			}
@@ -121,7 +121,7 @@ func (t *tracker) learnNamesFromCopies(arrivals []*arrival) {
 }
 
 // mayBeRotatedCopyOf goes by a's name. One that the old directory has too may be another log's.
-func (a *arrival) mayBeRotatedCopyOf(old *file, log filename) bool {
+func (a *openedFile) mayBeRotatedCopyOf(old *file, log filename) bool {
 	namesake := filename(filepath.Join(filepath.Dir(string(old.At)), filepath.Base(a.path)))
 	isNew := namesake == old.At || missing(namesake)
 	if a.named != "" {
@@ -131,7 +131,7 @@ func (a *arrival) mayBeRotatedCopyOf(old *file, log filename) bool {
 }
 
 // copiedLength returns how many of the bytes that a shares with an old file are shown to have been copied from it.
-func (t *tracker) copiedLength(a *arrival, old *file, shared int64) int64 {
+func (t *tracker) copiedLength(a *openedFile, old *file, shared int64) int64 {
 	if shared == 0 || a.born == 0 || a.born < old.Born || unitOf(encodingOf(t.encoding, a.head, a.file.marked)) > 1 || old.stat() != nil {
 		return 0
 	}
@@ -167,7 +167,7 @@ func (t *tracker) copiedLength(a *arrival, old *file, shared int64) int64 {
 }
 
 // cameWithDirectory reports whether a's directory is a copy of an old file's, in which no file has been made since.
-func cameWithDirectory(a *arrival, old *file) bool {
+func cameWithDirectory(a *openedFile, old *file) bool {
 	dir, name := filepath.Split(a.path)
 	oldDir, oldName := filepath.Split(string(old.At))
 	is, err := os.Stat(dir)

@@ -165,7 +165,7 @@ func (t *tracker) reopenLine(f *file, unread []byte) bool {
 		return false
 	}
 	t.report.notice("the last line of %s was sent before it was finished: sending it again, whole", f.path)
-	f.moveTo(proof{like: shorter, sent: earlier})
+	f.moveTo(prefixMatch{like: shorter, sent: earlier})
 	f.window, f.held, f.auditing, f.text, f.opened = before, 0, audit{}, nil, nil
 	t.batch.dirty = true
 	return true

@@ -13,8 +13,8 @@ import (
 	"time"
 )
 
-// arrival is a candidate that has been opened, and has no cursor yet.
-type arrival struct {
+// openedFile is a candidate that has been opened, and has no cursor yet.
+type openedFile struct {
 	candidate
 	file *file
 	head []byte
@@ -29,9 +29,9 @@ type arrival struct {
 	logBorn int64
 }
 
-func (a *arrival) id() fileID { return fileID{identityOf(a.info), a.born} }
+func (a *openedFile) id() fileID { return fileID{identityOf(a.info), a.born} }
 
-// verdict is what a rule makes of an arrival.
+// verdict is what a rule makes of an opened file.
 type verdict int
 
 const (
@@ -47,36 +47,36 @@ const (
 // the weakest. Otherwise a half-written copy, whose few bytes look like the
 // start of anything, could take a cursor that another file matches exactly.
 func (t *tracker) match(candidates []candidate) {
-	var arrivals []*arrival
+	var opened []*openedFile
 	seen := map[identity]bool{}
 	for _, c := range candidates {
 		if id := identityOf(c.info); !seen[id] {
 			if a := t.openCandidate(c); a != nil {
-				arrivals, seen[id] = append(arrivals, a), true
+				opened, seen[id] = append(opened, a), true
 			}
 		}
 	}
 	// A cursor goes to a rotated file, if one fits, before the log's new file or a backup.
-	arrivals = t.apply(arrivals, (*arrival).claim, t.byInode)
-	arrivals = t.applyAmong(arrivals, t.beingUnpacked)
-	arrivals = t.apply(arrivals, (*arrival).claim, t.beingCompressed, t.byTime, t.compressesDeletedFile, t.copiesDeletedFile, t.byContent)
-	arrivals = t.applyAmong(arrivals, t.byReplacement)
+	opened = t.apply(opened, (*openedFile).claim, t.byInode)
+	opened = t.applyAmong(opened, t.beingUnpacked)
+	opened = t.apply(opened, (*openedFile).claim, t.beingCompressed, t.byTime, t.compressesDeletedFile, t.copiesDeletedFile, t.byContent)
+	opened = t.applyAmong(opened, t.byReplacement)
 	// A backup takes the cursor only if rotation left no copy, and the longest backup first.
-	arrivals = t.apply(arrivals, func(a *arrival) int { return -int(a.info.Size()) }, t.byRecord)
-	arrivals = t.applyAmong(arrivals, t.byCutEnd)
-	arrivals = t.apply(arrivals, (*arrival).claim, t.beingShredded)
-	t.learnNamesFromCopies(arrivals)
+	opened = t.apply(opened, func(a *openedFile) int { return -int(a.info.Size()) }, t.byRecord)
+	opened = t.applyAmong(opened, t.byCutEnd)
+	opened = t.apply(opened, (*openedFile).claim, t.beingShredded)
+	t.learnNamesFromCopies(opened)
 	// A file is taken before whatever may be a copy of it.
-	t.apply(arrivals, (*arrival).distance, t.byElimination)
+	t.apply(opened, (*openedFile).distance, t.byElimination)
 }
 
-// apply runs rules over arrivals, by rank and then the oldest first, and returns those that all rules passed.
-func (t *tracker) apply(arrivals []*arrival, rank func(*arrival) int, rules ...func(*arrival) verdict) []*arrival {
-	slices.SortStableFunc(arrivals, func(a, b *arrival) int {
+// apply runs rules over opened files, by rank and then the oldest first, and returns those that all rules passed.
+func (t *tracker) apply(opened []*openedFile, rank func(*openedFile) int, rules ...func(*openedFile) verdict) []*openedFile {
+	slices.SortStableFunc(opened, func(a, b *openedFile) int {
 		return cmp.Or(cmp.Compare(rank(a), rank(b)), a.info.ModTime().Compare(b.info.ModTime()), olderName(a.path, b.path, a.log))
 	})
 	for _, rule := range rules {
-		arrivals = slices.DeleteFunc(arrivals, func(a *arrival) bool {
+		opened = slices.DeleteFunc(opened, func(a *openedFile) bool {
 			v := revisit // a new name has been learnt, so the families in this listing are out of date
 			if !t.outdated {
 				v = rule(a)
@@ -93,17 +93,17 @@ func (t *tracker) apply(arrivals []*arrival, rank func(*arrival) int, rules ...f
 			return v != pass
 		})
 	}
-	return arrivals
+	return opened
 }
 
-// applyAmong is apply for a rule that has to know the other arrivals.
-func (t *tracker) applyAmong(arrivals []*arrival, rule func(a *arrival, rivals []*arrival) verdict) []*arrival {
-	rivals := slices.Clone(arrivals)
-	return t.apply(arrivals, (*arrival).claim, func(a *arrival) verdict { return rule(a, rivals) })
+// applyAmong is apply for a rule that has to know the other opened files.
+func (t *tracker) applyAmong(opened []*openedFile, rule func(a *openedFile, rivals []*openedFile) verdict) []*openedFile {
+	rivals := slices.Clone(opened)
+	return t.apply(opened, (*openedFile).claim, func(a *openedFile) verdict { return rule(a, rivals) })
 }
 
 // distance counts the steps of rotation between a file and the original.
-func (a *arrival) distance() int {
+func (a *openedFile) distance() int {
 	switch {
 	case isBackup(a.path):
 		return 4
@@ -118,7 +118,7 @@ func (a *arrival) distance() int {
 }
 
 // claim ranks the files that fit one cursor.
-func (a *arrival) claim() int {
+func (a *openedFile) claim() int {
 	if a.inTransit && a.distance() == 1 {
 		return 2
 	}
@@ -128,7 +128,7 @@ func (a *arrival) claim() int {
 // minCompressedBytes is the longest magic number of a compressed format.
 const minCompressedBytes = 10
 
-func (t *tracker) openCandidate(c candidate) *arrival {
+func (t *tracker) openCandidate(c candidate) *openedFile {
 	complain := func(err error) {
 		// A file that ends too soon is still being compressed, unless one run was to read it by name.
 		unfinished := errors.Is(err, io.ErrUnexpectedEOF) && (t.follow || c.named == "")
@@ -158,7 +158,7 @@ func (t *tracker) openCandidate(c candidate) *arrival {
 		return nil
 	}
 	c.info = info
-	a := &arrival{candidate: c, born: handle.id.Born, file: &file{content: newContent(handle), info: info, lastData: time.Now()}}
+	a := &openedFile{candidate: c, born: handle.id.Born, file: &file{content: newContent(handle), info: info, lastData: time.Now()}}
 	a.inTransit = temporary || !a.original() && c.derived && t.watches.lineageOf(string(c.log)+temporarySuffix).shaped && !missing(c.log+temporarySuffix)
 	a.head, a.file.marked, err = a.file.head(info.Size())
 	// An archive that is being appended to has finished parts, which may be shorter than a head.
@@ -184,7 +184,7 @@ func (t *tracker) openCandidate(c candidate) *arrival {
 }
 
 // take starts reading a file that has its cursor.
-func (t *tracker) take(a *arrival) {
+func (t *tracker) take(a *openedFile) {
 	f := a.file
 	t.idle = slices.DeleteFunc(t.idle, func(c *cursor) bool { return c == f.cursor })
 	if w := t.watches.byPath[f.Path]; w != nil && f.inherited && f.Replaced && !f.Rotated {
@@ -192,7 +192,7 @@ func (t *tracker) take(a *arrival) {
 	}
 	f.fileID, f.Replaced, f.Deleted, f.Lost = a.id(), false, false, time.Time{}
 	f.away = !t.scanned && a.named == "" && f.At == f.Log && filepath.Dir(a.path) != filepath.Dir(string(f.At))
-	f.At, f.Ended, f.heirBorn, f.Proven = filename(a.path), 0, 0, versionOf(a.info, t.looked)
+	f.At, f.Ended, f.heirBorn, f.Checked = filename(a.path), 0, 0, versionOf(a.info, t.looked)
 	f.noteDirectories()
 	f.Copies = slices.DeleteFunc(f.Copies, func(known copied) bool { return known.fileID == a.id() })
 	if f.inherited && !f.mayCollect() { // what follows the cursor is the rest of its own generation
@@ -217,15 +217,15 @@ func (t *tracker) take(a *arrival) {
 	t.report.resolved(a.path)
 }
 
-// resume gives a file a cursor, at the place up to which its text is proved to be sent.
-func (a *arrival) resume(c *cursor, p proof) {
+// resume gives a file a cursor, at the place up to which its text is known to be sent.
+func (a *openedFile) resume(c *cursor, p prefixMatch) {
 	c.moveTo(p)
 	a.file.cursor, a.file.window = c, p.before
 }
 
 // hasInodeOf reports whether a is the file that a cursor was last in. Device
 // numbers may change when a machine restarts, and the time of birth then stands in.
-func (a *arrival) hasInodeOf(c *cursor) bool {
+func (a *openedFile) hasInodeOf(c *cursor) bool {
 	id := a.id()
 	if c.Born != 0 && id.Born != 0 {
 		return c.Inode == id.Inode && c.Born == id.Born
@@ -234,12 +234,12 @@ func (a *arrival) hasInodeOf(c *cursor) bool {
 }
 
 // asksFor reports whether this run is to read a file, if it has a cursor's text.
-func (t *tracker) asksFor(a *arrival, c *cursor) bool {
+func (t *tracker) asksFor(a *openedFile, c *cursor) bool {
 	return a.named != "" || a.owner != "" || t.patterns.match(c.Path)
 }
 
 // ownCursor returns the idle cursor that was last in a's inode.
-func (t *tracker) ownCursor(a *arrival) *cursor {
+func (t *tracker) ownCursor(a *openedFile) *cursor {
 	for _, c := range slices.Backward(t.idle) {
 		if a.hasInodeOf(c) && !c.Replaced && !c.Deleted {
 			return c
@@ -249,7 +249,7 @@ func (t *tracker) ownCursor(a *arrival) *cursor {
 }
 
 // byInode gives a file the cursor that was in it, if its content still fits.
-func (t *tracker) byInode(a *arrival) verdict {
+func (t *tracker) byInode(a *openedFile) verdict {
 	f, own := a.file, t.ownCursor(a)
 	if own == nil {
 		return pass
@@ -261,7 +261,7 @@ func (t *tracker) byInode(a *arrival) verdict {
 		return dismiss
 	case oldArchive:
 		f.cursor, own.Finished, a.head = own, a.info.Size(), own.Head
-	case own.provenFor(a.info) && f.packed:
+	case own.isCheckedAt(a.info) && f.packed:
 		f.cursor = own
 	default:
 		p := f.recognise(a, own)
@@ -290,22 +290,22 @@ func (t *tracker) byInode(a *arrival) verdict {
 }
 
 // recognise compares a file with its own cursor. It need not read a file that has not changed.
-func (c content) recognise(a *arrival, own *cursor) proof {
-	if !own.provenFor(a.info) {
+func (c content) recognise(a *openedFile, own *cursor) prefixMatch {
+	if !own.isCheckedAt(a.info) {
 		return c.compare(a.head, own)
 	}
 	before, _, err := c.span(own.Offset, tailBytes)
-	if now, statErr := c.handle.Stat(); statErr != nil || !own.provenFor(now) { // It was rotated while it was being read.
+	if now, statErr := c.handle.Stat(); statErr != nil || !own.isCheckedAt(now) { // It was rotated while it was being read.
 		return c.compare(a.head, own)
 	}
 	if err != nil {
-		return proof{like: undecided, err: err}
+		return prefixMatch{like: undecided, err: err}
 	}
-	return proof{like: same, sent: own.Marks, before: before}
+	return prefixMatch{like: same, sent: own.Marks, before: before}
 }
 
 // postpone deals with a file that could not be read as far as its size promised.
-func (t *tracker) postpone(a *arrival, why error) verdict {
+func (t *tracker) postpone(a *openedFile, why error) verdict {
 	// A compressed file that ends too soon is still being written, unless it has rested.
 	unfinished := errors.Is(why, io.ErrUnexpectedEOF) && (t.follow || time.Since(a.info.ModTime()).Abs() < t.patience)
 	if a.wanted() && !unfinished && !errors.Is(why, errMoved) && !errors.Is(why, io.EOF) {
@@ -319,15 +319,15 @@ func (t *tracker) postpone(a *arrival, why error) verdict {
 }
 
 // byRecord gives a file the cursor that it was seen to be a copy of.
-func (t *tracker) byRecord(a *arrival) verdict {
+func (t *tracker) byRecord(a *openedFile) verdict {
 	return t.inherit(a, same, a.isRecordedIn)
 }
 
 // byTime gives a copy the cursor of the file whose text and time of modification it has.
-func (t *tracker) byTime(a *arrival) verdict { return t.inherit(a, same, a.keptTimeOf) }
+func (t *tracker) byTime(a *openedFile) verdict { return t.inherit(a, same, a.keptTimeOf) }
 
 // byContent gives a copy the cursor of the file that it was made from.
-func (t *tracker) byContent(a *arrival) verdict {
+func (t *tracker) byContent(a *openedFile) verdict {
 	var recorded int64 // A cursor that has read less than a's known source is an earlier generation's.
 	for _, c := range t.idle {
 		if a.isRecordedIn(c) && headsAgree(a.head, c.Head) { // or it has been overwritten since
@@ -342,10 +342,10 @@ func (t *tracker) byContent(a *arrival) verdict {
 
 // byShorterCopy gives a cursor to a copy that was made before the last lines were written.
 // Those were read from the original, and all of the copy with them.
-func (t *tracker) byShorterCopy(a *arrival) verdict { return t.inherit(a, shorter, nil) }
+func (t *tracker) byShorterCopy(a *openedFile) verdict { return t.inherit(a, shorter, nil) }
 
 // byElimination deals with files that hold no cursor's place.
-func (t *tracker) byElimination(a *arrival) verdict {
+func (t *tracker) byElimination(a *openedFile) verdict {
 	if len(a.head) == 0 && !a.original() { // it may yet become a copy of anything
 		return dismiss
 	}
@@ -381,7 +381,7 @@ func (t *tracker) byElimination(a *arrival) verdict {
 
 // prefers chooses between cursors that have read the same text. Files choose the
 // oldest first, so one that has neither's name leaves the newer to those after it.
-func (a *arrival) prefers(c, other *cursor) bool {
+func (a *openedFile) prefers(c, other *cursor) bool {
 	if a.compresses(c) != a.compresses(other) {
 		return a.compresses(c)
 	}
@@ -393,9 +393,9 @@ func (a *arrival) prefers(c, other *cursor) bool {
 
 // inherit gives a file an idle cursor to whose content it has the wanted
 // likeness: the one that has read most, and of those the one that it prefers.
-func (t *tracker) inherit(a *arrival, want likeness, only func(*cursor) bool) verdict {
+func (t *tracker) inherit(a *openedFile, want likeness, only func(*cursor) bool) verdict {
 	var best *cursor
-	var bestProof proof
+	var bestMatch prefixMatch
 	for _, c := range slices.Backward(t.idle) {
 		better := best == nil || c.Offset > best.Offset || c.Offset == best.Offset && a.prefers(c, best)
 		if !better || only != nil && !only(c) || !headsAgree(a.head, c.Head) || !t.mayInherit(a, c, want) {
@@ -407,17 +407,17 @@ func (t *tracker) inherit(a *arrival, want likeness, only func(*cursor) bool) ve
 			return t.postpone(a, p.err)
 		case want == same && p.like == same && t.descends(a, c), want == shorter && p.isShorterCopy():
 			if !t.mayEcho(a, c) && !t.isStranger(a, c, p.sent.last().offset) {
-				best, bestProof = c, p
+				best, bestMatch = c, p
 			}
 		}
 	}
 	if best == nil {
 		return pass
 	}
-	if bestProof.doubtful {
-		t.report.notice("%s is a copy of %s as far as byte %d. The rest cannot be checked, so it is sent, and may repeat lines", a.path, best.Path, bestProof.sent.last().offset)
+	if bestMatch.doubtful {
+		t.report.notice("%s is a copy of %s as far as byte %d. The rest cannot be checked, so it is sent, and may repeat lines", a.path, best.Path, bestMatch.sent.last().offset)
 	}
-	a.resume(best, bestProof)
+	a.resume(best, bestMatch)
 	a.file.inherited, best.Finished = true, 0
 	return taken
 }

@@ -5,7 +5,7 @@ package ship
 
 // mayBeRefilled reports whether a log that rotation truncates may have lost a's text unseen, and been given the same again.
 // Its cursor has then passed those lines once for two generations, so sending a makes up for it.
-func (t *tracker) mayBeRefilled(a *arrival, source *file, length int64) bool {
+func (t *tracker) mayBeRefilled(a *openedFile, source *file, length int64) bool {
 	w := t.watches.byPath[source.Path]
 	return w != nil && w.Truncated && !isBackup(a.path) && length < longBytes && t.timedLines(a, length) == 0
 }

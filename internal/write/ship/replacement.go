@@ -27,7 +27,7 @@ const (
 
 // timedLines counts the last lines before an offset that carry their own times.
 // A lone one among others counts for nothing: it may be a banner's date of build.
-func (t *tracker) timedLines(a *arrival, offset int64) int {
+func (t *tracker) timedLines(a *openedFile, offset int64) int {
 	times, all := t.lineTimes(a, offset)
 	if len(times) == 1 && all > 1 {
 		return 0
@@ -47,13 +47,13 @@ func (l timedLine) isBefore(moment int64) bool {
 }
 
 // linesBefore returns those of the last lines before an offset whose own times are from before a moment.
-func (t *tracker) linesBefore(a *arrival, offset, moment int64) []timedLine {
+func (t *tracker) linesBefore(a *openedFile, offset, moment int64) []timedLine {
 	lines, _ := t.lineTimes(a, offset)
 	return slices.DeleteFunc(lines, func(l timedLine) bool { return !l.isBefore(moment) })
 }
 
 // lineTimes returns those of the last lines before an offset that carry their own times, and how many lines it looked at.
-func (t *tracker) lineTimes(a *arrival, offset int64) (times []timedLine, all int) {
+func (t *tracker) lineTimes(a *openedFile, offset int64) (times []timedLine, all int) {
 	raw, _, err := a.file.span(offset, timesBytes)
 	if err != nil {
 		return nil, 0
@@ -85,7 +85,7 @@ func (t *tracker) lineTimes(a *arrival, offset int64) (times []timedLine, all in
 
 // continues reports whether a file that starts with all that a cursor has passed
 // is that cursor's log still. If not, the user is told when the file is sent.
-func (t *tracker) continues(a *arrival, c *cursor) bool {
+func (t *tracker) continues(a *openedFile, c *cursor) bool {
 	grown := !a.file.packed && a.info.Size() > c.Offset
 	if c.Offset == 0 || a.keptTimeOf(c) || c.Offset >= longBytes && grown || t.timedLines(a, c.Offset) > 0 {
 		return true
@@ -97,7 +97,7 @@ func (t *tracker) continues(a *arrival, c *cursor) bool {
 // byReplacement gives a file the cursor of an open file that has been deleted, if
 // it starts with all of that file's text. Rsync and editors rename such a file
 // over the old, and it may have been rotated since.
-func (t *tracker) byReplacement(a *arrival, rivals []*arrival) verdict {
+func (t *tracker) byReplacement(a *openedFile, rivals []*openedFile) verdict {
 	for _, old := range t.files {
 		c := old.cursor
 		if old.remnant || old.Family != a.family && c.Path != a.named || !t.asksFor(a, c) || t.kinship(a, c) != likely || old.stat() != nil || !deleted(old.info) {
@@ -108,7 +108,7 @@ func (t *tracker) byReplacement(a *arrival, rivals []*arrival) verdict {
 			continue
 		}
 		isStart, end := old.isStartOf(a.file.content, math.MaxInt64)
-		rotated := old.heir != nil || a.inPlaceOf(c) && slices.ContainsFunc(rivals, func(b *arrival) bool { return t.mayBeRotated(b, old) })
+		rotated := old.heir != nil || a.inPlaceOf(c) && slices.ContainsFunc(rivals, func(b *openedFile) bool { return t.mayBeRotated(b, old) })
 		if !isStart || end.offset == 0 || rotated || t.mayEcho(a, c) || t.isStranger(a, c, end.offset) {
 			continue
 		}
@@ -122,7 +122,7 @@ func (t *tracker) byReplacement(a *arrival, rivals []*arrival) verdict {
 		if c.Rotated && c.At != c.Log && !a.keptTimeOf(c) && (!bornBeside || !t.continues(a, c)) {
 			continue
 		}
-		p := a.file.prove(c)
+		p := a.file.matchPrefix(c)
 		if p.like != same || !bornBeside && !t.continues(a, c) {
 			continue
 		}
@@ -133,7 +133,7 @@ func (t *tracker) byReplacement(a *arrival, rivals []*arrival) verdict {
 
 // copiesDeletedFile gives a generation the cursor of a deleted file that is still open, if it was born
 // while that had a name, and has the very same text. One that only starts with that text may be the next.
-func (t *tracker) copiesDeletedFile(a *arrival) verdict {
+func (t *tracker) copiesDeletedFile(a *openedFile) verdict {
 	if a.file.packed || a.original() || a.born == 0 {
 		return pass
 	}
@@ -145,7 +145,7 @@ func (t *tracker) copiesDeletedFile(a *arrival) verdict {
 			continue
 		}
 		isStart, end := old.isStartOf(a.file.content, math.MaxInt64)
-		if p := a.file.prove(old.cursor); isStart && p.like == same {
+		if p := a.file.matchPrefix(old.cursor); isStart && p.like == same {
 			return t.succeed(a, old, p, end.offset)
 		}
 	}
@@ -153,7 +153,7 @@ func (t *tracker) copiesDeletedFile(a *arrival) verdict {
 }
 
 // succeed gives a the cursor of a deleted file, whose text up to end it has.
-func (t *tracker) succeed(a *arrival, old *file, p proof, end int64) verdict {
+func (t *tracker) succeed(a *openedFile, old *file, p prefixMatch, end int64) verdict {
 	a.file.inherited, old.Finished = true, 0
 	a.resume(old.cursor, p)
 	t.leave(old, max(end, old.Offset))
@@ -162,7 +162,7 @@ func (t *tracker) succeed(a *arrival, old *file, p proof, end int64) verdict {
 
 // compressesDeletedFile holds back what may have become of a deleted file that is
 // still open. It is to get that file's cursor, and no other that happens to fit.
-func (t *tracker) compressesDeletedFile(a *arrival) verdict {
+func (t *tracker) compressesDeletedFile(a *openedFile) verdict {
 	result := pass
 	for _, f := range t.files {
 		if a.file.packed && !f.remnant && deleted(f.info) && t.mayBeRotated(a, f) {
@@ -182,7 +182,7 @@ func (f *file) hasSureHeir() bool {
 }
 
 // mayBeRotated reports whether a file could be what rotation made of an open one.
-func (t *tracker) mayBeRotated(a *arrival, old *file) bool {
+func (t *tracker) mayBeRotated(a *openedFile, old *file) bool {
 	c := old.cursor
 	if a.inPlaceOf(c) || a.file.cursor != nil || isBackup(a.path) || len(a.head) == 0 || t.kinship(a, c) == unrelated || !t.couldBeMadeFrom(a, c) {
 		return false
@@ -204,17 +204,17 @@ func (t *tracker) leave(f *file, end int64) {
 
 // byCutEnd gives a file back its own cursor, at the last line that it still
 // has, if it has lost only its end.
-func (t *tracker) byCutEnd(a *arrival, rivals []*arrival) verdict {
+func (t *tracker) byCutEnd(a *openedFile, rivals []*openedFile) verdict {
 	for _, c := range slices.Backward(t.idle) {
 		if !c.Replaced || !c.Lost.IsZero() || !a.hasInodeOf(c) {
 			continue
 		}
-		p := a.file.prove(c)
+		p := a.file.matchPrefix(c)
 		kept := p.sent.last().offset
 		if p.like == undecided || kept == 0 {
 			return pass
 		}
-		copied := slices.ContainsFunc(rivals, func(b *arrival) bool {
+		copied := slices.ContainsFunc(rivals, func(b *openedFile) bool {
 			return b != a && !isBackup(b.path) && t.mayInherit(b, c, shorter) && b.file.compare(b.head, c).isShorterCopy()
 		})
 		if copied {

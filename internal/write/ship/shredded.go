@@ -16,7 +16,7 @@ const (
 
 // beingShredded puts off a generation that is being overwritten, as by logrotate's "shred" before it deletes it.
 // Nothing is skipped for its looks alone: a file that is still there once it has rested is read like any other.
-func (t *tracker) beingShredded(a *arrival) verdict {
+func (t *tracker) beingShredded(a *openedFile) verdict {
 	wasRotated := func(c *cursor) bool { return c.Replaced && c.Rotated && a.hasInodeOf(c) }
 	if a.original() || a.file.packed || unitOf(t.encoding) > 1 || time.Since(a.info.ModTime()).Abs() > shredPatience ||
 		!isShredded(a.head) || a.owner == "" && !slices.ContainsFunc(t.idle, wasRotated) {

@@ -60,12 +60,12 @@ type cursor struct {
 	Offset int64 `json:"offset"`
 	// Head is the first bytes that were seen, read or not.
 	Head []byte `json:"head"`
-	// Marks prove that a text is the one that was read. The last is at Offset.
+	// Marks show that a text is the one that was read. The last is at Offset.
 	Marks marks `json:"marks,omitempty"`
 	// Tail stands in for them in a cursor from version 1. It is a hash of the bytes just before Offset.
 	Tail uint64 `json:"tail,string,omitempty"`
-	// Proven is the file's time of change when it was last found to fit the marks.
-	Proven int64 `json:"proven,omitempty"`
+	// Checked is the file's time of change when it was last found to fit the marks.
+	Checked int64 `json:"proven,omitempty"`
 	// Unended says that the last line was sent although it had no newline.
 	Unended bool `json:"unended,omitempty"`
 	// Cuts are text that has been passed and not sent: the start of a container's line from the end of the generation before,

@@ -67,9 +67,9 @@ func (t *tracker) adoptStrays() {
 	}
 }
 
-// stray is an arrival with the path and lineage that it had before the renaming.
+// stray is an opened file with the path and lineage that it had before the renaming.
 type stray struct {
-	*arrival
+	*openedFile
 	real string
 }
 
@@ -92,10 +92,10 @@ func (t *tracker) adoptFrom(dir string, home place) (done bool) {
 	for _, s := range heirs {
 		present[s.id().Inode], s.named = true, ""
 	}
-	byKeptTime := func(a *arrival) verdict { return t.byDeletedFile(a, true) }
-	byBirth := func(a *arrival) verdict { return t.byDeletedFile(a, false) }
-	for _, rule := range []func(*arrival) verdict{t.byInode, byKeptTime, byBirth, t.byOpenFile, t.byTime, t.byContent, t.byRecord, t.byShorterCopy} {
-		heirs = slices.DeleteFunc(heirs, func(s stray) bool { return t.place(s, rule(s.arrival)) })
+	byKeptTime := func(a *openedFile) verdict { return t.byDeletedFile(a, true) }
+	byBirth := func(a *openedFile) verdict { return t.byDeletedFile(a, false) }
+	for _, rule := range []func(*openedFile) verdict{t.byInode, byKeptTime, byBirth, t.byOpenFile, t.byTime, t.byContent, t.byRecord, t.byShorterCopy} {
+		heirs = slices.DeleteFunc(heirs, func(s stray) bool { return t.place(s, rule(s.openedFile)) })
 	}
 	unclaimed := map[identity]bool{}
 	for _, s := range heirs {
@@ -115,10 +115,10 @@ func (t *tracker) adoptFrom(dir string, home place) (done bool) {
 	slices.SortStableFunc(rest, func(a, b stray) int {
 		return cmp.Or(cmp.Compare(a.distance(), b.distance()), cmp.Compare(b.info.Size(), a.info.Size()), cmp.Compare(len(a.path), len(b.path)))
 	})
-	var waiting []*arrival // the new directory's files that may yet get a cursor
+	var waiting []*openedFile // the new directory's files that may yet get a cursor
 	for _, s := range t.straysIn(home.dir, home.dir, func(c candidate) bool { return c.wanted() && len(rest) > 0 }) {
 		defer s.file.handle.Close()
-		waiting = append(waiting, s.arrival)
+		waiting = append(waiting, s.openedFile)
 	}
 	for _, s := range rest {
 		t.place(s, t.byNovelty(s, home.dir, waiting))
@@ -165,7 +165,7 @@ func (t *tracker) place(s stray, v verdict) bool {
 	switch v {
 	case taken:
 		s.path, s.named = s.real, ""
-		t.take(s.arrival)
+		t.take(s.openedFile)
 		s.file.away = false
 	case dismiss, revisit:
 		s.file.handle.Close()
@@ -175,13 +175,13 @@ func (t *tracker) place(s stray, v verdict) bool {
 
 // byDeletedFile gives a generation the cursor of a deleted file that is still open, if it has the very same text,
 // and either that file's time or a birth from before the deletion. Rotation leaves one such, and a second is new.
-func (t *tracker) byDeletedFile(a *arrival, byTime bool) verdict {
+func (t *tracker) byDeletedFile(a *openedFile, byTime bool) verdict {
 	for _, f := range t.files {
 		if !a.mayBeLeftOf(f) || modifiedBefore(a.info, f.info.ModTime()) || byTime && !hasKeptTime(a.info, math.MaxInt64, f.info) || !byTime && a.born > changeOf(f.info).UnixNano() {
 			continue
 		}
 		if isStart, length := a.isStartOf(f); isStart && f.isAllIn(a.file) {
-			if p := a.file.prove(f.cursor); p.like == same {
+			if p := a.file.matchPrefix(f.cursor); p.like == same {
 				clear(t.dismissed)
 				return t.succeed(a, f, p, length)
 			}
@@ -191,13 +191,13 @@ func (t *tracker) byDeletedFile(a *arrival, byTime bool) verdict {
 }
 
 // byOpenFile leaves a generation without a cursor if an open file is shown to have its lines: its deleted source, or its copy in the new directory.
-func (t *tracker) byOpenFile(a *arrival) verdict {
+func (t *tracker) byOpenFile(a *openedFile) verdict {
 	for _, f := range t.files {
 		isGone := a.mayBeLeftOf(f)
 		if !isGone && (f.remnant || string(f.At) != a.path || a.path == string(f.Log)) {
 			continue
 		}
-		if isStart, length := a.isStartOf(f); isStart && t.hasSameLines(a, f.asArrival(), length) {
+		if isStart, length := a.isStartOf(f); isStart && t.hasSameLines(a, f.asOpenedFile(), length) {
 			if isGone {
 				t.learnStrayName(a.path, f)
 			}
@@ -208,12 +208,12 @@ func (t *tracker) byOpenFile(a *arrival) verdict {
 }
 
 // mayBeLeftOf reports whether an open file is deleted, and a has a name that rotation could have given its text.
-func (a *arrival) mayBeLeftOf(f *file) bool {
+func (a *openedFile) mayBeLeftOf(f *file) bool {
 	return !f.remnant && deleted(f.info) && a.path != string(f.Log) && (f.Family == a.family || isNumbered(a.path, f.Log))
 }
 
 // isStartOf reports whether a has some text, and another file starts with all of it.
-func (a *arrival) isStartOf(f *file) (_ bool, length int64) {
+func (a *openedFile) isStartOf(f *file) (_ bool, length int64) {
 	if len(a.head) == 0 || !headsAgree(a.head, f.Head) {
 		return false, 0
 	}
@@ -226,13 +226,13 @@ func (f *file) isAllIn(other *file) bool {
 	return isStart
 }
 
-func (f *file) asArrival() *arrival {
-	return &arrival{candidate: candidate{path: string(f.At), info: f.info, lineage: lineage{log: f.Log}}, file: f, head: f.Head, born: f.Born}
+func (f *file) asOpenedFile() *openedFile {
+	return &openedFile{candidate: candidate{path: string(f.At), info: f.info, lineage: lineage{log: f.Log}}, file: f, head: f.Head, born: f.Born}
 }
 
 // hasSameLines reports whether times show that a stray, whose whole text of some length starts another file, has that file's lines.
 // The text alone does not: it may be a banner, from a run that said no more.
-func (t *tracker) hasSameLines(a, other *arrival, length int64) bool {
+func (t *tracker) hasSameLines(a, other *openedFile, length int64) bool {
 	if hasKeptTime(a.info, cmp.Or(a.born, math.MaxInt64), other.info) || hasKeptTime(other.info, other.born, a.info) {
 		return true
 	}
@@ -240,7 +240,7 @@ func (t *tracker) hasSameLines(a, other *arrival, length int64) bool {
 }
 
 // hasFreshTimes reports whether a's lines before an offset have times that no banner has: many, or one since its log was asked for or was born.
-func (t *tracker) hasFreshTimes(a *arrival, offset int64) bool {
+func (t *tracker) hasFreshTimes(a *openedFile, offset int64) bool {
 	lines, _ := t.lineTimes(a, offset)
 	since, asked := t.watches.askedSince(cmp.Or(a.named, a.owner))
 	return len(lines) >= manyLines || slices.ContainsFunc(lines, func(l timedLine) bool {
@@ -250,7 +250,7 @@ func (t *tracker) hasFreshTimes(a *arrival, offset int64) bool {
 
 // isStranger reports whether a is in the directory that has replaced a cursor's, which is still there to be searched,
 // and has nothing but some length of text to tie it to that cursor. The cursor is then kept for the strays.
-func (t *tracker) isStranger(a *arrival, c *cursor, length int64) bool {
+func (t *tracker) isStranger(a *openedFile, c *cursor, length int64) bool {
 	home := homeOf(c)
 	if a.isStray || home.key == 0 || filepath.Dir(a.path) != home.dir || a.keptTimeOf(c) || a.isRecordedIn(c) {
 		return false
@@ -267,7 +267,7 @@ func (t *tracker) isStranger(a *arrival, c *cursor, length int64) bool {
 }
 
 // isMadeFrom reports whether names show that a stray was made from a file of its own directory, as a backup, an archive or logrotate's "copy".
-func (t *tracker) isMadeFrom(a *arrival, f *file, length int64) bool {
+func (t *tracker) isMadeFrom(a *openedFile, f *file, length int64) bool {
 	name, source := filepath.Base(a.path), filepath.Base(string(f.At))
 	switch {
 	case isBackup(name):
@@ -290,8 +290,8 @@ func (t *tracker) learnStrayName(was string, f *file) {
 }
 
 // byNovelty gives a stray a new cursor, past the text that another file accounts for.
-func (t *tracker) byNovelty(s stray, home string, waiting []*arrival) verdict {
-	a, f := s.arrival, s.file
+func (t *tracker) byNovelty(s stray, home string, waiting []*openedFile) verdict {
+	a, f := s.openedFile, s.file
 	if len(a.head) == 0 && !a.original() || slices.ContainsFunc(t.idle, a.wasSentBy) {
 		return dismiss
 	}
@@ -308,10 +308,10 @@ func (t *tracker) byNovelty(s stray, home string, waiting []*arrival) verdict {
 		return bytes.HasPrefix(head, firstLine) && (family == a.family || isNumbered(a.path, family) || isNumbered(string(family), a.log))
 	}
 	// A log's cursor passes only text that has another cursor already. A file that waits could fork from it, and skip the same.
-	others := slices.DeleteFunc(slices.Clone(waiting), func(other *arrival) bool { return a.original() || !isAlike(other.family, other.head) })
+	others := slices.DeleteFunc(slices.Clone(waiting), func(other *openedFile) bool { return a.original() || !isAlike(other.family, other.head) })
 	for _, open := range t.files {
 		if !open.remnant && isAlike(open.Family, open.Head) {
-			others = append(others, open.asArrival())
+			others = append(others, open.asOpenedFile())
 		}
 	}
 	var copied, equal int64
@@ -340,7 +340,7 @@ func (t *tracker) byNovelty(s stray, home string, waiting []*arrival) verdict {
 	}
 	text, err := f.open()
 	if w := (walk{from: text}); copied > 0 && err == nil && w.to(copied) == nil {
-		a.resume(f.cursor, proof{like: same, sent: marks{w.at}, before: w.last})
+		a.resume(f.cursor, prefixMatch{like: same, sent: marks{w.at}, before: w.last})
 	}
 	if equal > f.Offset {
 		t.report.notice("%s starts with %d bytes that were seen before, but nothing shows that they are the same lines: sending it from byte %d", s.real, equal, f.Offset)

@@ -33,7 +33,7 @@ const (
 // file reads them.
 //
 // A file is read from its start, unless two things hold for the bytes that are
-// skipped. They are the very bytes that a cursor has passed (proof.go), and the
+// skipped. They are the very bytes that a cursor has passed (prefix.go), and the
 // file is that cursor's, or was made from it (copies.go and replacement.go).
 type tracker struct {
 	patterns patterns

@@ -19,24 +19,24 @@ var (
 )
 
 // isNumberedBeside reports whether a is asked for by a numbered name, other than a cursor's.
-func (a *arrival) isNumberedBeside(c *cursor) bool {
+func (a *openedFile) isNumberedBeside(c *cursor) bool {
 	return a.named != "" && !a.inPlaceOf(c) && a.path != string(c.At) &&
 		(!isArchive(filename(a.path)) || a.isNamedAfter(c)) && instanceSuffix.MatchString(withoutCompression(a.path))
 }
 
 // isNumberedLog reports whether a is asked for by a name that a program might write to, such as worker-1.
-func (a *arrival) isNumberedLog() bool {
+func (a *openedFile) isNumberedLog() bool {
 	return a.named != "" && !a.shaped && instanceSuffix.MatchString(a.path) && !extensionAndNumber.MatchString(a.path)
 }
 
 // wasLog reports whether text has been sent under a's name, and never moved on from there, not even into an archive.
-func (t *tracker) wasLog(a *arrival) bool {
+func (t *tracker) wasLog(a *openedFile) bool {
 	return slices.ContainsFunc(t.cursors(), func(c *cursor) bool { return c.Path == a.named && string(c.At) == a.path && c.heirBorn == 0 })
 }
 
 // mayBeTwinOf reports whether a file that repeats the start of an open one may be a log of its own.
 // A copy that rotation is making loses nothing by that, since its source is soon truncated.
-func (t *tracker) mayBeTwinOf(a *arrival, source *file, length int64) bool {
+func (t *tracker) mayBeTwinOf(a *openedFile, source *file, length int64) bool {
 	if a.named != "" && a.isNamedAfter(source.cursor) && !isBackup(a.path) {
 		return true
 	}
@@ -57,19 +57,19 @@ func (t *tracker) mayBeTwinOf(a *arrival, source *file, length int64) bool {
 const slowestCopy = 256 << 10
 
 // grewSlowly reports whether a was written to for longer than making a copy takes.
-func (a *arrival) grewSlowly() bool {
+func (a *openedFile) grewSlowly() bool {
 	copying := copyPatience + time.Duration(a.info.Size()/slowestCopy)*time.Second
 	return a.born != 0 && a.info.ModTime().Sub(time.Unix(0, a.born)) > copying
 }
 
 // hasOutgrownRecord reports whether a file that passed for a copy of an open one has since behaved as a log does.
-func (t *tracker) hasOutgrownRecord(a *arrival, source *file) bool {
+func (t *tracker) hasOutgrownRecord(a *openedFile, source *file) bool {
 	return a.isNumberedBeside(source.cursor) && !a.file.packed && a.grewSlowly() && t.timedLines(a, a.info.Size()) == 0
 }
 
 // mayEcho reports whether a file with the text that a cursor's file has lost may be
 // a log of its own, which now says what its neighbour said before.
-func (t *tracker) mayEcho(a *arrival, c *cursor) bool {
+func (t *tracker) mayEcho(a *openedFile, c *cursor) bool {
 	if !a.isNumberedBeside(c) || extensionAndNumber.MatchString(withoutCompression(a.path)) || a.isRecordedIn(c) || !t.wasLog(a) {
 		return false
 	}

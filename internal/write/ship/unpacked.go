@@ -10,7 +10,7 @@ import (
 // that followed it. Without one of those signs, the file is sent.
 
 // isUnpackedFrom reports whether a is what decompressing an open file has made.
-func (t *tracker) isUnpackedFrom(a *arrival, source *file) bool {
+func (t *tracker) isUnpackedFrom(a *openedFile, source *file) bool {
 	beside, keptTime := a.path == withoutCompression(string(source.At)), a.keptTimeOf(source.cursor)
 	switch {
 	case !source.Packed, a.file.packed:
@@ -34,7 +34,7 @@ func (t *tracker) isUnpackedFrom(a *arrival, source *file) bool {
 
 // isNoTruncatedText reports whether a has a generation's name, and its log cannot have been copied to it and truncated:
 // the log has other text from before a's birth, or was begun anew after the archive's last line, as renaming leaves it.
-func (t *tracker) isNoTruncatedText(a *arrival, archive *file) bool {
+func (t *tracker) isNoTruncatedText(a *openedFile, archive *file) bool {
 	return a.derived && !a.inTransit && !a.isNumberedLog() && slices.ContainsFunc(t.files, func(f *file) bool {
 		if f.rotated || f.At != a.log || f.Born >= a.born || len(f.Head) > 0 && headsAgree(a.head, f.Head) {
 			return false
@@ -45,15 +45,15 @@ func (t *tracker) isNoTruncatedText(a *arrival, archive *file) bool {
 }
 
 // isNoRenamedLog reports whether a was born too late to have been written under its log's name.
-func (t *tracker) isNoRenamedLog(a *arrival, rivals []*arrival) bool {
+func (t *tracker) isNoRenamedLog(a *openedFile, rivals []*openedFile) bool {
 	return a.born > a.info.ModTime().UnixNano() ||
-		slices.ContainsFunc(rivals, func(b *arrival) bool { return b.path == string(a.log) && b.born < a.born }) ||
+		slices.ContainsFunc(rivals, func(b *openedFile) bool { return b.path == string(a.log) && b.born < a.born }) ||
 		slices.ContainsFunc(t.files, func(f *file) bool { return !f.rotated && f.At == a.log && f.Born < a.born })
 }
 
 // beingUnpacked holds back a file that was unpacked beside its archive, or has its time, until the archive has its cursor.
-func (t *tracker) beingUnpacked(a *arrival, rivals []*arrival) verdict {
-	isSource := func(b *arrival) bool {
+func (t *tracker) beingUnpacked(a *openedFile, rivals []*openedFile) verdict {
+	isSource := func(b *openedFile) bool {
 		if b == nil || !b.file.packed || b.born >= a.born || !headsAgree(a.head, b.head) {
 			return false
 		}

@@ -24,8 +24,8 @@ const (
 	same
 )
 
-// proof is what reading a text from its start has shown about a cursor.
-type proof struct {
+// prefixMatch is what reading a text from its start has shown about a cursor.
+type prefixMatch struct {
 	like likeness
 	// sent are the marks up to which the text is, byte for byte, what the cursor has passed.
 	sent marks
@@ -38,39 +38,39 @@ type proof struct {
 
 func headsAgree(a, b []byte) bool { return bytes.HasPrefix(a, b) || bytes.HasPrefix(b, a) }
 
-// compare is prove for a text that starts with head, which also has to fit what the cursor has seen and not read.
-func (c content) compare(head []byte, cur *cursor) proof {
+// compare is matchPrefix for a text that starts with head, which also has to fit what the cursor has seen and not read.
+func (c content) compare(head []byte, cur *cursor) prefixMatch {
 	seen := cur.Head
 	if cur.Tail != 0 {
 		seen = trimZeros(seen)
 	}
 	if !headsAgree(head, seen) {
-		return proof{like: different}
+		return prefixMatch{like: different}
 	}
-	p := c.prove(cur)
+	p := c.matchPrefix(cur)
 	if p.like == same && len(head) < len(seen) {
 		p.like = shorter
 	}
 	return p
 }
 
-// isShorterCopy reports whether a text that ends early is proved far enough to count as a copy.
-func (p proof) isShorterCopy() bool {
-	proven := p.sent.last().offset
-	return p.like == shorter && proven > 0 && (!p.doubtful || proven >= longBytes)
+// isShorterCopy reports whether a text that ends early matches far enough to count as a copy.
+func (p prefixMatch) isShorterCopy() bool {
+	matched := p.sent.last().offset
+	return p.like == shorter && matched > 0 && (!p.doubtful || matched >= longBytes)
 }
 
-// prove reads c's text for as long as it is what a cursor has passed.
-func (c content) prove(cur *cursor) proof {
+// matchPrefix reads c's text for as long as it is what a cursor has passed.
+func (c content) matchPrefix(cur *cursor) prefixMatch {
 	text, err := c.open()
 	if err != nil {
-		return proof{like: undecided, err: err}
+		return prefixMatch{like: undecided, err: err}
 	}
 	w := &walk{from: text}
 	if cur.Tail != 0 {
-		return c.proveByTail(w, cur)
+		return c.matchByTail(w, cur)
 	}
-	p := proof{like: same, rest: text}
+	p := prefixMatch{like: same, rest: text}
 	var copyEnd mark // the last that the text has reached
 	var beforeCopyEnd []byte
 	copyEnds := cur.copyEnds()
@@ -94,8 +94,8 @@ func (c content) prove(cur *cursor) proof {
 		return p
 	}
 	// Zeros that nothing follows are room for text, and no difference.
-	proven := max(p.sent.last().offset, copyEnd.offset)
-	for err == nil && w.textEnd <= proven {
+	matched := max(p.sent.last().offset, copyEnd.offset)
+	for err == nil && w.textEnd <= matched {
 		err = w.to(w.at.offset + compareBytes)
 	}
 	if errors.Is(err, io.EOF) {
@@ -118,23 +118,23 @@ func (c *cursor) copyEnds() (ends []mark) {
 	return ends
 }
 
-// proveByTail is for a cursor from version 1 of the state, which knows only the
+// matchByTail is for a cursor from version 1 of the state, which knows only the
 // bytes at the two ends of what it passed. It gets its first mark here.
-func (c content) proveByTail(w *walk, cur *cursor) proof {
+func (c content) matchByTail(w *walk, cur *cursor) prefixMatch {
 	switch err := w.to(cur.Offset); {
 	case err != nil && !errors.Is(err, io.EOF):
-		return proof{like: undecided, err: err}
+		return prefixMatch{like: undecided, err: err}
 	case w.at.offset < cur.Offset || xxh3.Hash(w.last) != cur.Tail:
-		return proof{like: different}
+		return prefixMatch{like: different}
 	case !c.packed && w.textEnd < cur.Offset: // version 1 passed zeros that the writer had yet to fill
 		end := w.textEnd
 		text, _ := c.open() // a plain file's cannot fail
 		w = &walk{from: text}
 		if err := w.to(end); err != nil {
-			return proof{like: undecided, err: err}
+			return prefixMatch{like: undecided, err: err}
 		}
 	}
-	p := proof{like: same, before: w.last, rest: w.from}
+	p := prefixMatch{like: same, before: w.last, rest: w.from}
 	if w.at.offset > 0 {
 		p.sent = marks{w.at}
 	}
@@ -172,8 +172,8 @@ func (w *walk) to(offset int64) error {
 	return nil
 }
 
-// moveTo puts a cursor at the end of what a proof has shown to be sent.
-func (c *cursor) moveTo(p proof) {
+// moveTo puts a cursor at the end of what a prefix match has shown to be sent.
+func (c *cursor) moveTo(p prefixMatch) {
 	if p.like != same {
 		c.Finished, c.Piece, c.Unended = 0, 0, false
 	}
@@ -192,9 +192,9 @@ func versionOf(info fs.FileInfo, taken time.Time) int64 {
 	return 0
 }
 
-// provenFor reports whether a cursor's file has not changed since it was last proved.
-func (c *cursor) provenFor(info fs.FileInfo) bool {
-	return c.Proven != 0 && c.Proven == changeOf(info).UnixNano()
+// isCheckedAt reports whether a cursor's file has not changed since it was last compared with the marks.
+func (c *cursor) isCheckedAt(info fs.FileInfo) bool {
+	return c.Checked != 0 && c.Checked == changeOf(info).UnixNano()
 }
 
 // audit reads an open file again, a part at each scan, for as long as the file
@@ -206,7 +206,7 @@ type audit struct {
 
 // audit reads up to budget bytes, and reports false if the file is not what was sent.
 func (f *file) audit(budget int64, looked time.Time) bool {
-	if f.packed || f.remnant || f.provenFor(f.info) {
+	if f.packed || f.remnant || f.isCheckedAt(f.info) {
 		return true
 	}
 	a := &f.auditing
@@ -221,7 +221,7 @@ func (f *file) audit(budget int64, looked time.Time) bool {
 	}
 	a.at = mark{}
 	if w.at == a.goal {
-		f.Proven = a.version
+		f.Checked = a.version
 	}
 	return w.at == a.goal
 }

@@ -15,4 +15,4 @@ The second chunk was saved in a form that it had never had: 63,659 lines for 59,
 
 **Cost.** In a cluster with deletes, such a request is decoded up to four times.
 
-**Test.** `TestADeleteCoversARetryOfARequestWithAFarTime` in `internal/write/intake`, with the ID that 5369d50 gave, and `TestADeleteInAChunkThatBothFormsShareChangesNoBatch`.
+**Since.** This fix and its tests were [removed with the old readers](one-reading.md). Such a retry is now [stored anew](bug-misread-request-undoes-delete.md).

@@ -9,8 +9,7 @@ State: fixed
 **Cause.** An indented document was recognised only if it was the whole body.
 
 **Fix.** Each is read whole, also among JSON lines, until the body has a line that is not JSON. So a text log that prints an object is read as before.
-[Some keyed requests](bug-keyed-indented-objects-are-fragments.md) keep the old reading.
 
 **Cost.** JSON lines pay a test of their last byte.
 
-**Test.** `TestSeveralIndentedObjectsAreTheirRecords` and `TestKeyedIndentedObjectsThatEarlierReleasesRefusedAreRecords` in `internal/write/intake`.
+**Test.** `TestSeveralIndentedObjectsAreTheirRecords` and `TestKeyedIndentedObjectsAreRecords` in `internal/write/intake`.

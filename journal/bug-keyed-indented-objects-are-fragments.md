@@ -1,18 +1,15 @@
 # A keyed request with several indented objects and a `sent_at` is stored line by line
 
-State: open
+State: fixed
 
 **Found by** the author of [the fix for other such requests](bug-indented-objects-are-fragments.md).
 
-**How it shows.** The body has several indented objects. The request has an `Idempotency-Key`, and either a `sent_at` or some line that has a time when it is read alone. Each line of text is stored as a line, without its object's time and fields.
+**How it showed.** The body had several indented objects. The request had an `Idempotency-Key`, and either a `sent_at` or some line that has a time when it is read alone. Each line of text was stored as a line, without its object's time and fields.
 
-**Cause.** Earlier releases saved such a request that way. A gateway cannot tell a new request from the retry of one of those, and the records would have other batch IDs than the lines.
-So the retry would be stored in both forms. A keyed request that every earlier release refused, for having no time, is read as records.
+**Cause.** Earlier releases saved such a request that way, and the old reading was kept so that their retries would have the same batch IDs.
 
-**What was tried.** With the new reading for every request, the retry of one that 1df2c7c had saved was stored again, as records.
-The records were then given [the batch IDs of the old reading](bug-keyed-text-keeps-misread-times.md). The retry of a request that a6ec326 had saved was still stored in both forms, now as two batches of one ID, with 8 lines and with 2. Neither was kept.
+**What failed.** The records were given [the batch IDs of the old reading](bug-keyed-text-keeps-misread-times.md). The retry of a request that a6ec326 had saved was still stored in both forms, as two batches of one ID, with 8 lines and with 2.
 
-**Left to try.** Ask the shard whether it holds the batch of the old reading. Replicas have no such request, and the answer would not hold while an old gateway still runs.
-Or have the cluster record when its last old gateway left, and read anew only the requests whose `sent_at` is later. Neither was built.
+**Fix.** [A key never changes how a body is read](one-reading.md). Such a retry that crosses an upgrade is stored in both forms.
 
-**Test.** `TestKeyedIndentedObjectsWithSentAtAreRecords` in `internal/write/intake`. `TestKeyedIndentedObjectsThatEarlierReleasesSavedKeepTheirLines` holds the old reading in place.
+**Test.** `TestKeyedIndentedObjectsAreRecords` and `TestAKeyNeverChangesTheReading` in `internal/write/intake`.

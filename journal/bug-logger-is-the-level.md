@@ -12,4 +12,4 @@ State: fixed
 
 **Limits.** [Other layouts](bug-logger-and-level-look-alike.md) are read as before. So is a keyed line of over half the longest size, since the sizes of its parts go into its batch's ID.
 
-**Tests.** `TestALoggerThatIsNamedLikeALevelIsNotTheLevel` and `TestALongKeyedLineKeepsTheLevelThatEarlierReleasesGaveIt` in `internal/write/intake/normal`.
+**Tests.** `TestALoggerThatIsNamedLikeALevelIsNotTheLevel` in `internal/write/intake/normal`.

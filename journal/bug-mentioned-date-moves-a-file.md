@@ -13,7 +13,7 @@ State: fixed
 
 **What failed.** At first `run: ` counted wherever it stood. An independent tester showed that every line of the layout `INFO root main: TIME message` then lost its time.
 
-**Cost.** A plain log whose clock is days ahead takes the time of shipping, with a notice, unless `--time-format` is given. [Keyed requests](bug-keyed-text-keeps-misread-times.md) keep the old rule for labels.
+**Cost.** A plain log whose clock is days ahead takes the time of shipping, with a notice, unless `--time-format` is given.
 
 **Limits.** A past date after a single word, as in `INFO backup: …`, has the shape of a logger's name and its time, and [still counts](bug-prose-looks-like-a-header.md).
 

@@ -12,6 +12,6 @@ State: fixed
 
 **What failed.** Two digits between dashes were taken for no offset too. An independent tester showed that this moved PostgreSQL's `16:51:25 -03-1234 LOG:` by three hours, so that rule was undone.
 
-**Limits.** `+12 apples` has the shape of PostgreSQL's `+12 postgres`, and `-1200-ERROR` that of a real offset. Both are [still offsets](bug-prose-looks-like-a-header.md). [Keyed requests](bug-keyed-text-keeps-misread-times.md) keep the old rule.
+**Limits.** `+12 apples` has the shape of PostgreSQL's `+12 postgres`, and `-1200-ERROR` that of a real offset. Both are [still offsets](bug-prose-looks-like-a-header.md).
 
 **Tests.** `TestWhatFollowsALinesTimeDoesNotMoveIt` and `TestAnOffsetMayHaveAnyColumnAfterIt` in `internal/write/intake`, and `TestAQuantityAfterATimeIsNoOffset` in `internal/write/ship/parse`.

@@ -14,4 +14,4 @@ State: fixed
 
 **Cost.** What `logcli --no-labels` writes keeps its text in the field `line`, if it is shipped with a `--field`.
 
-**Tests.** `TestARecordMayHaveALineOfItsOwn` and `TestALongKeyedRecordIsUnwrappedAsEarlierReleasesDid` in `internal/write/intake/normal`.
+**Tests.** `TestARecordMayHaveALineOfItsOwn` in `internal/write/intake/normal`.

@@ -11,6 +11,6 @@ That took a line whose own time has no zone or no date, or stands in a later col
 
 **Fix** (`text/payload.go`). An object that follows the line's own time, and a level or some words, is a payload, and its time is a field. It still serves if the two times agree but for a zone, and the object [is likely to be the line's own](bug-clock-head-loses-its-date.md).
 
-**Cost.** A record that a wrapper with a level or words of its own stamps over 2 seconds late, takes the wrapper's time. [Keyed requests](bug-keyed-text-keeps-misread-times.md) keep the old rule.
+**Cost.** A record that a wrapper with a level or words of its own stamps over 2 seconds late, takes the wrapper's time.
 
 **Tests.** `TestWhatFollowsALinesTimeDoesNotMoveIt` and `TestAWrappedRecordStillGivesItsTime` in `internal/write/intake`, and `TestAPayloadsTimeIsAField` in `internal/write/ship/parse`.

@@ -19,4 +19,4 @@ A sender that drops a refused request would also lose those of its lines that th
 
 **Cost.** A gateway fetches the records of deletes when it first gets a keyed request that departs, and keeps 8 bytes for each batch in them. Such a request gets 503 while no member gives a record.
 
-**Test.** `TestADeleteCoversAKeyedRetryAcrossReleases` in `internal/write/intake` compares the batches with those that 0.1.0 made of the same requests.
+**Since.** This fix and its tests were [removed with the old readers](one-reading.md). Such a retry is now [stored anew](bug-misread-request-undoes-delete.md).

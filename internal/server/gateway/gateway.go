@@ -15,7 +15,6 @@ import (
 	"github.com/shardlight/shardlight/internal/auth/guard"
 	"github.com/shardlight/shardlight/internal/base/gosched"
 	"github.com/shardlight/shardlight/internal/cluster/agent"
-	"github.com/shardlight/shardlight/internal/cluster/deletes"
 	"github.com/shardlight/shardlight/internal/cluster/member"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/read/search"
@@ -98,7 +97,6 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 		Now: searches.ArrivalTime, Latest: searches.LatestTime, Saved: saved,
 	})
 	defer writer.Close()
-	deleted := deletes.NewMarks(deletes.Sources{Security: env.Security, Control: env.Control}.Fetch, ingest.MarkOf)
 	senders = intake.New(intake.Config{
 		Writer: writer, Pacer: senderPacer, Caller: guard.Caller, Metrics: env.Metrics, Log: env.Log, Dir: env.Dir,
 		Now: searches.ArrivalTime, SyslogZone: config.SyslogZone, ElasticVersion: config.ElasticVersion,
@@ -108,12 +106,6 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 				return m.RateOf(token)
 			}
 			return 0
-		},
-		Deleted: func(ctx context.Context) ([]uint64, error) {
-			if _, err := searches.ArrivalTime(ctx); err != nil || maps.Current() == nil { // It waits for the first map.
-				return nil, ingest.ErrUnavailable
-			}
-			return deleted.Of(ctx, maps.Current())
 		},
 		ClusterID: func() string {
 			if m := maps.Current(); m != nil {

@@ -37,9 +37,6 @@ func Batches(req Request, fresh line.BatchID) iter.Seq[*line.Batch] {
 	}
 }
 
-// MarkOf returns the part of an ID that all batches of a keyed request take from its Digest, whatever its Stream.
-func MarkOf(id line.BatchID) uint64 { return binary.BigEndian.Uint64(id[16:]) }
-
 // batchEnd returns the end of the batch that starts at the given record.
 func (r *Request) batchEnd(start int) int {
 	end, size := start, 0

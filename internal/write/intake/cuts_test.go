@@ -1,7 +1,6 @@
 package intake_test
 
 import (
-	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"flag"
@@ -134,11 +133,11 @@ func keyedRequests(f func(name, path, body string)) {
 
 // cutsOf returns a hash of the times of a request's lines, and then a word for
 // each batch: its ID, which lines it holds, and a hash of their times.
-func cutsOf(t *testing.T, path, body string, deleted ...uint64) []string {
+func cutsOf(t *testing.T, path, body string) []string {
 	var batches []string
 	all, lines := sha256.New(), 0
 	g := newGateway(t)
-	g.service = intake.New(intake.Config{Deleted: marks(deleted...), Writer: writerFunc(func(r ingest.Request) {
+	g.service = intake.New(intake.Config{Writer: writerFunc(func(r ingest.Request) {
 		rest := r.Records
 		for b := range ingest.Batches(r, line.BatchID{}) {
 			var times []byte
@@ -156,10 +155,6 @@ func cutsOf(t *testing.T, path, body string, deleted ...uint64) []string {
 		t.Fatalf("%s: %d %s", path, w.Code, w.Body)
 	}
 	return append([]string{fmt.Sprintf("%x", all.Sum(nil)[:4])}, batches...)
-}
-
-func marks(deleted ...uint64) func(context.Context) ([]uint64, error) {
-	return func(context.Context) ([]uint64, error) { return slices.Sorted(slices.Values(deleted)), nil }
 }
 
 // releasedCuts reads cutsFile, by the name of each request.
@@ -212,4 +207,21 @@ func TestKeyedRetriesAcrossReleases(t *testing.T) {
 	if t.Logf("%d requests keep their times, and %d do not", same, changed); same < 100 || changed < 10 {
 		t.Error("the requests no longer try both outcomes")
 	}
+}
+
+// A delete of the earlier form does not cover the new one, which is kept like any line that is sent anew.
+func TestARequestThatIsReadAnewIsStoredWholeUnderNewIDs(t *testing.T) {
+	earlier := strings.Join(releasedCuts(t)["array-first"], " ")
+	keyedRequests(func(name, path, body string) {
+		if name != "array-first" {
+			return
+		}
+		for _, batch := range cutsOf(t, path, body)[1:] {
+			if id, _, _ := strings.Cut(batch, "="); strings.Contains(earlier, id+"=") {
+				t.Errorf("batch %s would pass for one of the earlier form, and its lines be lost", batch)
+			}
+		}
+		g := newGateway(t)
+		g.expect(g.post(path, body, "Idempotency-Key", "k"), 200, "", 1602)
+	})
 }

@@ -84,9 +84,7 @@ func (s *Service) serveDocument(w http.ResponseWriter, r *http.Request, index, i
 		if err != nil {
 			return err
 		}
-		if b.BaseRules() {
-			text = body
-		} else if text != body {
+		if text != body {
 			b.Regroup() // the base rules read UTF-16 as bytes here
 		}
 		bulk.AddDocument(b, strings.TrimSpace(text), index, id)

@@ -5,9 +5,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"github.com/shardlight/shardlight/internal/testing/known"
-	"github.com/shardlight/shardlight/internal/write/intake/intaketest"
 )
 
 const (
@@ -36,26 +33,11 @@ func TestSeveralIndentedObjectsAreTheirRecords(t *testing.T) {
 	}
 }
 
-func TestKeyedIndentedObjectsThatEarlierReleasesRefusedAreRecords(t *testing.T) {
-	g := newGateway(t)
-	for range 2 {
-		g.expect(g.post(ingestPath, indented+"\n"+indented, "Idempotency-Key", "k"), http.StatusOK, `"accepted":2`, 2)
-	}
-}
-
-func TestKeyedIndentedObjectsThatEarlierReleasesSavedKeepTheirLines(t *testing.T) {
-	for target, body := range map[string]string{sentAt: indented + "\n" + indented, ingestPath: timed + indented} {
+func TestKeyedIndentedObjectsAreRecords(t *testing.T) {
+	for _, target := range []string{ingestPath, sentAt} {
 		g := newGateway(t)
-		g.expect(g.post(target, body, "Idempotency-Key", "k"), http.StatusOK, "", strings.Count(body, "\n")+1)
-	}
-}
-
-func TestKeyedIndentedObjectsWithSentAtAreRecords(t *testing.T) {
-	known.Bug(t, "bug-keyed-indented-objects-are-fragments.md", func(t *testing.T) {
-		g := newGateway(t)
-		g.post(sentAt, indented+"\n"+indented, "Idempotency-Key", "k")
-		if records := g.store.Records(); len(records) != 2 {
-			t.Error(intaketest.Format(records...))
+		for range 2 {
+			g.expect(g.post(target, indented+"\n"+indented, "Idempotency-Key", "k"), http.StatusOK, `"accepted":2`, 2)
 		}
-	})
+	}
 }

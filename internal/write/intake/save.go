@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -113,7 +114,6 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 	}
 	identified := func() bool { return j.key == "" && j.identified != nil && j.identified() }
 	docs := documents{service: s, token: s.config.Token(j.sender)}
-	checked, checkedFar := j.local, j.local // No other release has seen the gateway's own key.
 	digestOf := func(chunk normal.Chunk) *[32]byte {
 		if j.key == "" && !chunk.OwnTimes { // The gateway's clock may give a retry other times, and then it needs other IDs.
 			return chunkDigest(digest(), chunk.Number, chunk.Hash())
@@ -139,18 +139,6 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 		// A request that was slow to admit or to upload still gets a fair try.
 		ctx, cancel := context.WithTimeout(ctx, max(j.hold-time.Since(arrival), j.hold/5))
 		defer cancel()
-		if request.Digest != nil && chunk.PassedFarTime && !checkedFar {
-			checkedFar = true
-			if err := s.checkFarTime(ctx, chunk.Number); err != nil {
-				return err
-			}
-		}
-		if request.Digest != nil && chunk.Variant != nil && !checked {
-			checked = true
-			if err := s.checkBaseForm(ctx, digest(), chunk.Number); err != nil {
-				return err
-			}
-		}
 		write := s.config.Writer.Write
 		if identified() {
 			write = docs.write
@@ -165,17 +153,6 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 		return nil
 	}
 	lines, err := normal.Run(options, decode, sink)
-	for { // Each of these comes once at most, and the chunks so far are the same in both forms.
-		if far, ok := errors.AsType[farTimeAndDeletes](err); ok {
-			options.FarTimes = far.nameFarForm(options, decode, digestOf)
-		} else if errors.Is(err, errDeletedInBaseForm) {
-			options.BaseRules = hasBaseForm(options, decode)
-		} else {
-			break
-		}
-		docs = documents{service: s, token: docs.token}
-		lines, err = normal.Run(options, decode, sink)
-	}
 	if err == nil {
 		s.metrics.saved(j.protocol, s.config.Token(j.sender), lines, len(body))
 		return lines, nil
@@ -193,6 +170,11 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 		s.tell(ctx, min(tellWait, j.hold/8), notice{hints: hints})
 	}
 	return lines, err
+}
+
+// chunkDigest names one chunk of a keyed request. variant is nil for the chunk that the base rules give.
+func chunkDigest(whole [32]byte, number int, variant []byte) *[32]byte {
+	return new(sha256.Sum256(slices.Concat(whole[:], []byte{byte(number)}, variant)))
 }
 
 func isUnsent(err error) bool {

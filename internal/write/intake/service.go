@@ -51,8 +51,6 @@ type Config struct {
 	Now func(ctx context.Context) (int64, error)
 	// Map returns the shard map. It is nil until the first has come.
 	Map func() *shardmap.Map
-	// Deleted returns ingest.MarkOf each batch that has deleted lines, in ascending order.
-	Deleted func(ctx context.Context) ([]uint64, error)
 	// CutOff reports whether this gateway is out of reach of the nodes.
 	CutOff func() bool
 	// Peers reaches the other gateways, whose notices must be given to Hear.
@@ -101,9 +99,6 @@ func New(config Config) *Service {
 	}
 	if config.Map == nil {
 		config.Map = func() *shardmap.Map { return new(shardmap.Map) }
-	}
-	if config.Deleted == nil {
-		config.Deleted = func(context.Context) ([]uint64, error) { return nil, nil }
 	}
 	if config.CutOff == nil {
 		config.CutOff = func() bool { return false }

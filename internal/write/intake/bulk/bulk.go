@@ -46,9 +46,6 @@ type action struct {
 
 // Decode adds each document as a record.
 func (r *Request) Decode(b *normal.Builder, body string) error {
-	if b.BaseRules() {
-		return r.decodeAsBase(b, body)
-	}
 	const usualItemBytes = 256
 	r.items, r.replies, r.replyIndexes = make([]int32, 0, len(body)/usualItemBytes), r.replies[:0], map[target]int32{}
 	var current action

@@ -21,7 +21,7 @@ type measure struct {
 	size, fields int
 	time         int64
 	timed        bool
-	// long is the whole record, if it has to be cut into parts or is to be stored.
+	// long is the whole record, if it has to be cut into parts.
 	long *line.Record
 }
 
@@ -81,7 +81,7 @@ func (b *Builder) measure(s *Survey, m *measure) {
 	}
 
 	// Nearly every record can be measured without being built.
-	if unique && !b.baseRules {
+	if unique {
 		m.size, m.fields = len(message)+s.bytes, len(fields)+len(adds)
 		for _, f := range adds {
 			m.size += fieldSize(f)
@@ -107,27 +107,8 @@ func (b *Builder) measure(s *Survey, m *measure) {
 	b.scratch = append(b.scratch, adds...)
 	record := line.Record{Message: message, Fields: b.numberRepeats(b.scratch)}
 	m.size, m.fields = record.Size(), len(record.Fields)
-	if m.size > line.MaxLineBytes || b.baseRules {
-		m.long = new(record)
-	}
-}
-
-// endByBaseRules closes the open record as the base rules give it.
-func (b *Builder) endByBaseRules(s *Survey) {
-	var m measure
-	b.measure(s, &m)
-	if at, _ := b.baseTime(); at >= 0 && !b.hasTime {
-		t, _ := BaseTime(b.clock, b.fields[b.open+at].Value)
-		b.borrowed = b.borrowed || t.NoYear
-	}
-	b.borrowed = b.borrowed || !m.timed
-	record := line.Record{Time: m.time, Message: m.long.Message, Fields: slices.Clone(m.long.Fields)}
-	b.Discard()
-	b.lines++
 	if m.size > line.MaxLineBytes {
-		b.pushParts(record, m.timed)
-	} else {
-		b.push(&record, m.size, m.fields, m.timed)
+		m.long = new(record)
 	}
 }
 

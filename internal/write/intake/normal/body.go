@@ -47,15 +47,11 @@ func mayEndInFields(message string) bool {
 // fields win, and the message stays as it is. readBody reports whether a name
 // may then be repeated or reserved.
 func (b *Builder) readBody(leveled bool) (unsure bool) {
-	clock := b.clock
-	clock.EarlierRules = b.keepsTimes()
-	b.reader.FirstLevel = b.keepsSize()
-	body := b.reader.Read(b.message, clock, &b.Arena)
+	body := b.reader.Read(b.message, b.clock, &b.Arena)
 	leveled = leveled || b.addLevel(body.Level)
-	b.passedFarTime = b.passedFarTime || body.Stamp.Rare
-	when, timed := body.Stamp, body.Timed && (body.Start == text.Marked || len(body.Fields) > 0 || body.Payload && !b.keepsTimes())
-	if timed && !b.farTimes && b.clock.Near != 0 && when.Nanos-int64(maxAhead) > max(b.clock.Near, b.observed) {
-		timed, b.passedFarTime = false, true
+	when, timed := body.Stamp, body.Timed && (body.Start == text.Marked || len(body.Fields) > 0 || body.Payload)
+	if timed && b.clock.Near != 0 && when.Nanos-int64(maxAhead) > max(b.clock.Near, b.observed) {
+		timed = false
 	}
 	unsteady := false // a retry might find another time
 	if len(body.Fields) > 0 || body.Object != "" {
@@ -76,16 +72,6 @@ func (b *Builder) readBody(leveled bool) (unsure bool) {
 	return unsure
 }
 
-// keepsTimes reports whether another release may have saved the request. A batch's ID depends
-// on its lines' times, so a message must then give the time that it gave there, though that be wrong.
-func (b *Builder) keepsTimes() bool { return b.keyed != nil && b.keyed() }
-
-// keepsSize reports whether the open record may end up cut into parts, in a request that another release may have saved.
-// A batch's ID then depends on the parts' sizes, so the record must get the fields that it got there.
-func (b *Builder) keepsSize() bool {
-	return b.keepsTimes() && len(b.message)+sizeOf(b.fields[b.open:]) > line.MaxLineBytes/2
-}
-
 // addLevel gives the open record the level that a text has, and reports whether it has one.
 func (b *Builder) addLevel(written string) bool {
 	if written == "" {
@@ -100,7 +86,7 @@ func (b *Builder) addLevel(written string) bool {
 }
 
 // readFurther adds the level and the fields of the text beside an inner record, then those of its message, and so on inwards.
-// What is further out wins. No time is taken from there, so a keyed request keeps the batch IDs that earlier releases gave it.
+// What is further out wins. No time is taken from there.
 func (b *Builder) readFurther(inner innerRecord, aside string) (unsure bool) {
 	for depth := 0; ; depth++ {
 		unsure = unsure || inner.unsure
@@ -168,8 +154,7 @@ func (b *Builder) addInnerRecord(body *text.Line, leveled bool) innerRecord {
 	} else if b.reshape(&s) {
 		b.survey(&s)
 	}
-	mayServe := !outer.hasTime || outer.timeObserved
-	if s.HasTime() && body.Mentions(s.Stamp, s.HasMessage() || s.at[levelKind] > 0) && (!mayServe || !b.keepsTimes()) {
+	if s.HasTime() && body.Mentions(s.Stamp, s.HasMessage() || s.at[levelKind] > 0) {
 		s.at[timeKind] = 0
 	}
 	raw, innerLeveled := b.isRaw(&s), s.at[levelKind] > 0
@@ -179,7 +164,7 @@ func (b *Builder) addInnerRecord(body *text.Line, leveled bool) innerRecord {
 	}
 	b.fields = slices.Delete(b.fields, start, b.open)
 	b.open, b.draft = open, outer
-	if at := indexOf(b.fields[start:], "status"); at >= 0 && body.Status != "" && !b.keepsSize() {
+	if at := indexOf(b.fields[start:], "status"); at >= 0 && body.Status != "" {
 		b.fields, unsure = slices.Insert(b.fields, start+at, line.Field{Name: "status", Value: body.Status}), true
 	}
 

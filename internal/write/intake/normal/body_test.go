@@ -181,39 +181,8 @@ func TestALoggerThatIsNamedLikeALevelIsNotTheLevel(t *testing.T) {
 	})
 }
 
-// The sizes of a long line's parts go into its batch's ID.
-func TestALongKeyedLineKeepsTheLevelThatEarlierReleasesGaveIt(t *testing.T) {
-	body := timed + `"message":"2027-01-05 10:00:00 - alert - INFO - ` + strings.Repeat("x", line.MaxLineBytes) + `"}`
-	options := normal.Options{InputBytes: len(body), Keyed: func() bool { return true }}
-	lines, err := normal.Run(options, func(b *normal.Builder) error { return jsonLines(b, body) }, func(c normal.Chunk) error {
-		if fields := c.Records[0].Fields; !slices.Contains(fields, line.Field{Name: "level", Value: "fatal"}) {
-			t.Errorf("the first part has %v", fields)
-		}
-		return nil
-	})
-	if err != nil || lines != 1 {
-		t.Error(lines, err)
-	}
-}
-
 func TestALoggerInCapitalsOrBracketsIsNotTheLevel(t *testing.T) {
 	known.Bug(t, "bug-logger-and-level-look-alike.md", func(t *testing.T) {
 		expectFields(t, map[string]string{at + " - TRACE - ERROR - lost": "level=ERROR", at + " [alert] INFO sent": "level=INFO"})
 	})
-}
-
-func TestALongKeyedRecordIsUnwrappedAsEarlierReleasesDid(t *testing.T) {
-	body := `{"timestamp":"` + at + `","job":"x","line":"` + strings.Repeat("y", line.MaxLineBytes+1) + `"}`
-	options := normal.Options{InputBytes: len(body), Keyed: func() bool { return true }}
-	lines, err := normal.Run(options, func(b *normal.Builder) error { return jsonLines(b, body) }, func(c normal.Chunk) error {
-		for _, r := range c.Records {
-			if slices.ContainsFunc(r.Fields, func(f line.Field) bool { return f.Name == "line" }) {
-				t.Error("a part has the field line")
-			}
-		}
-		return nil
-	})
-	if err != nil || lines != 1 {
-		t.Error(lines, err)
-	}
 }

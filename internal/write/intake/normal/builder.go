@@ -59,13 +59,9 @@ type Options struct {
 	// InputBytes is the size of the input, which sets the size of a chunk.
 	InputBytes int
 	// Keyed, if set, reports whether another release may get a retry of the
-	// input. Once it has returned false, it must go on doing so.
+	// input. Once it has returned false, it must go on doing so. It decides
+	// where chunks and batches are cut, and never how a line is read.
 	Keyed func() bool
-	// BaseRules asks for the records that the base rules give. A chunk still has a Variant where those would skip a line or a label.
-	BaseRules bool
-	// FarTimes lets a time in a message serve though it lies beyond maxAhead, and leaves rare spellings
-	// of a time unread. Those are the times that the release after 0.1.0 gave.
-	FarTimes bool
 	// DecodeOTLP, if set, reads a JSON line that is a whole OTLP export request.
 	DecodeOTLP func(b *Builder, text string) error
 }
@@ -82,8 +78,6 @@ type Builder struct {
 	draft
 	amendments
 
-	baseRules  bool
-	farTimes   bool
 	clock      stamp.Context
 	decodeOTLP func(*Builder, string) error
 	lastSecond lastSecond
@@ -173,7 +167,7 @@ func (b *Builder) Take(s *Shared) {
 
 // SettleMessage gives the open record its message from the fields so far, so that no later one can serve.
 func (b *Builder) SettleMessage() {
-	if b.hasMessage || b.baseRules {
+	if b.hasMessage {
 		return
 	}
 	b.Regroup() // the base rules let a later field serve
@@ -257,10 +251,6 @@ func (b *Builder) End() {
 	b.closeExtra()
 	var s Survey
 	b.survey(&s)
-	if b.baseRules {
-		b.endByBaseRules(&s)
-		return
-	}
 	keyed := b.keyed != nil && b.keyed()
 	var base measure
 	if keyed {

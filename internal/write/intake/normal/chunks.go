@@ -23,10 +23,8 @@ type Chunk struct {
 	// base rules give. From then on it is a hash of them, to go into the batches'
 	// IDs, so that a batch which other rules have stored never passes for this one.
 	Variant []byte
-	// PassedFarTime says that Options.FarTimes may give this chunk, and those after it, other times.
-	PassedFarTime bool
-	Number        int  // from 0
-	Only          bool // the input has no other chunk
+	Number  int  // from 0
+	Only    bool // the input has no other chunk
 	// OwnTimes says that every line so far had a complete time of its own.
 	OwnTimes bool
 }
@@ -60,7 +58,6 @@ type chunks struct {
 	anyTime  bool
 	// dismissedTime says that some line has a time only under the base rules.
 	dismissedTime bool
-	passedFarTime bool // as in Chunk
 	// A chunk that closes before any time is seen cannot be finished. Run then
 	// reads on just to find the first time, and starts again.
 	searching bool
@@ -71,8 +68,7 @@ type chunks struct {
 func Run(options Options, decode func(*Builder) error, sink func(Chunk) error) (int, error) {
 	b := builders.Get().(*Builder)
 	defer b.release()
-	b.clock, b.decodeOTLP, b.baseRules, b.farTimes = options.Clock, options.DecodeOTLP, options.BaseRules, options.FarTimes
-	b.clock.SkipRare = options.FarTimes
+	b.clock, b.decodeOTLP = options.Clock, options.DecodeOTLP
 	b.chunks = chunks{sink: sink, inputBytes: options.InputBytes, keyed: options.Keyed, records: b.records, sizes: b.sizes}
 
 	err := decode(b)
@@ -142,7 +138,6 @@ func (b *Builder) flush(last bool) {
 		}
 		b.err = b.sink(Chunk{
 			Records: b.records, Sizes: b.sizes, Variant: b.variant, Number: b.number, Only: last && b.number == 0, OwnTimes: !b.borrowed,
-			PassedFarTime: b.passedFarTime,
 		})
 	}
 	b.number++
@@ -167,9 +162,6 @@ func (c Chunk) Hash() []byte {
 // Regroup says that the decoder is about to find other lines in its input than
 // the base rules do, such as the elements of an array.
 func (b *Builder) Regroup() { b.departed = true }
-
-// BaseRules reports whether the decoder should find the lines that the base rules do, if those keep all of the input.
-func (b *Builder) BaseRules() bool { return b.baseRules }
 
 func (b *Builder) dropChunk() {
 	b.sizes = b.sizes[:0]

@@ -90,7 +90,7 @@ func (b *Builder) AddBody(text string) {
 		}
 	}
 	isBase := best.kind == messageKind && best.isBase()
-	if isBase && (!isLabel || b.baseRules) {
+	if isBase && !isLabel {
 		return
 	}
 	if isBase {

@@ -24,7 +24,6 @@ func (b *Builder) normalise(s *Survey) {
 // draft, and adds the plain names that it lacks. It reports whether a name may
 // then be repeated or reserved.
 func (b *Builder) settle(s *Survey) (unsure bool) {
-	b.passedFarTime = b.passedFarTime || s.Stamp.Rare
 	unsure = s.repeats || s.badTime || s.times > 1
 	if s.at[levelKind] > 0 {
 		unsure = b.settleLevel(s) || unsure

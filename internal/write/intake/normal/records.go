@@ -1,7 +1,6 @@
 package normal
 
 import (
-	"errors"
 	"iter"
 	"strings"
 
@@ -13,17 +12,17 @@ import (
 // those objects, and an array or an object may be indented over several lines.
 func (b *Builder) JSONLines(body string) {
 	whole := strings.TrimSpace(strings.TrimPrefix(body, ByteOrderMark))
-	if !b.baseRules && b.isIndented(whole) {
+	if b.isIndented(whole) {
 		b.Regroup()
 		b.addRecords(whole)
 		return
 	}
-	b.addLines(body, !b.baseRules)
+	b.addLines(body)
 }
 
-// addLines adds the lines of a body. With join, it reads each indented document whole, until a line is not JSON.
-func (b *Builder) addLines(body string, join bool) {
-	joined := false
+// addLines adds the lines of a body. It reads each indented document whole, until a line is not JSON.
+func (b *Builder) addLines(body string) {
+	join := true
 	for rest := body; !b.Stopped(); {
 		next, after, _ := NextLine(rest)
 		if next == "" {
@@ -33,12 +32,8 @@ func (b *Builder) addLines(body string, join bool) {
 			document, beyond := b.cutDocument(rest)
 			join = document != ""
 			if strings.Contains(document, "\n") {
-				joined = joined || b.mayJoin(body)
-				join = joined
-				if joined {
-					b.Regroup()
-					next, after = document, beyond
-				}
+				b.Regroup()
+				next, after = document, beyond
 			}
 		}
 		b.addRecords(next)
@@ -60,24 +55,6 @@ func (b *Builder) cutDocument(body string) (document, rest string) {
 	}
 	return document, rest
 }
-
-// mayJoin reports whether the indented documents of a body may be read whole. Earlier releases saved their lines one
-// by one, so a keyed retry would be stored in both forms, unless all of those refused it for having no time.
-func (b *Builder) mayJoin(body string) bool {
-	if b.keyed == nil || !b.keyed() {
-		return true
-	}
-	for _, options := range []Options{{}, {FarTimes: true}, {BaseRules: true}} {
-		options.Clock, options.InputBytes, options.Keyed, options.DecodeOTLP = b.clock, b.inputBytes, b.keyed, b.decodeOTLP
-		_, err := Run(options, func(other *Builder) error { other.addLines(body, false); return nil }, func(Chunk) error { return errTimed })
-		if !errors.Is(err, ErrNoTime) {
-			return false
-		}
-	}
-	return true
-}
-
-var errTimed = errors.New("the lines have times")
 
 // isIndented reports whether body is one object, or one array of objects, on
 // several lines. For JSON lines it reads no further than the first.
@@ -101,7 +78,6 @@ func (b *Builder) addRecords(document string) {
 	b.AddDocument(document)
 	var records iter.Seq[string]
 	switch fields := b.fields[b.open:]; {
-	case b.baseRules:
 	case b.hasMessage:
 		records = text.RecordsOf(document, &b.Arena)
 	case len(fields) != 1:

@@ -132,9 +132,8 @@ func (b *Builder) unwrapLogcli() bool {
 		return false
 	}
 	b.preferTime("time", "timestamp")
-	// A record with a time of its own gets the same either way, as a keyed retry needs.
 	written, _ := b.value(b.timeName)
-	if _, timed := b.clock.Parse(written); timed && !b.keepsSize() && (!labelled || isNumber(text)) && slices.ContainsFunc(b.fields[b.open:], isOwnMember) {
+	if _, timed := b.clock.Parse(written); timed && (!labelled || isNumber(text)) && slices.ContainsFunc(b.fields[b.open:], isOwnMember) {
 		return true
 	}
 	b.take("line")

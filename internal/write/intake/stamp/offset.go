@@ -21,14 +21,14 @@ func (r *reader) zone() {
 	if name != "" {
 		minutes, known = zoneMinutes[name]
 	}
-	if !known && spaced && isLetter(r.peek()) && !r.skipRare {
+	if !known && spaced && isLetter(r.peek()) {
 		r.place = r.placeName()
 		if r.place != nil {
-			r.hasOffset, r.rare = true, true
+			r.hasOffset = true
 			return
 		}
 		if word, offset, ok := r.rareZone(); ok {
-			name, minutes, known, r.rare = word, offset, true, true
+			name, minutes, known = word, offset, true
 		}
 	}
 	// A number after UTC or GMT is an offset.
@@ -56,7 +56,7 @@ func (r *reader) zone() {
 	}
 	// In a line, these are left in the text, where they may be a host's name.
 	r.unreadZone = r.unreadZone || r.hasYear && (name == "CST" || name == "IST" || name == "AST")
-	if !r.whole && !r.anyOffset && !known && startsMessage(r.s[r.i:], spaced) || !r.numericOffset(spaced && !r.whole) {
+	if !r.whole && !known && startsMessage(r.s[r.i:], spaced) || !r.numericOffset(spaced && !r.whole) {
 		r.i = end
 	}
 }

@@ -16,7 +16,7 @@ func (r *reader) dottedHalf(text string) int {
 	for _, space := range [...]string{" ", noBreakSpace, "\u202f"} {
 		rest = strings.TrimPrefix(rest, space)
 	}
-	if r.skipRare || !dotted || len(rest) < len("m.") || rest[0]|0x20 != 'm' || rest[1] != '.' {
+	if !dotted || len(rest) < len("m.") || rest[0]|0x20 != 'm' || rest[1] != '.' {
 		return 0
 	}
 	return len(text) - len(rest) + len("m.")

@@ -38,10 +38,6 @@ func TestRareSpellings(t *testing.T) {
 		if !ok || format(got.Nanos)[11:16] != want {
 			t.Errorf("%q: got %s (%t), want %s", text, format(got.Nanos), ok, want)
 		}
-		clock.SkipRare = true
-		if earlier, _, _ := clock.Prefix(text); earlier.Rare || got.Rare != (earlier.Nanos != got.Nanos) {
-			t.Errorf("%q: %+v, and without rare spellings %+v", text, got, earlier)
-		}
 	}
 }
 

@@ -8,8 +8,7 @@ type reader struct {
 	i int
 	// whole says that nothing but the timestamp is expected, so that what
 	// follows the clock can be trusted to be a zone or a year.
-	whole               bool
-	skipRare, anyOffset bool
+	whole bool
 	civil
 }
 
@@ -94,7 +93,7 @@ func (r *reader) halfOfDay() bool {
 	if rest[0]|0x20 == 'p' {
 		r.hour += 12
 	}
-	r.i, r.rare = len(r.s)-len(rest)+n, n > len("pm")
+	r.i = len(r.s) - len(rest) + n
 	return true
 }
 

@@ -28,10 +28,6 @@ type Context struct {
 	Written int64
 	// Since, if not 0, is a moment at which the text had yet to be written. With Written, it settles the repeated hour too.
 	Since int64
-	// SkipRare leaves the spellings in rare.go unread, as the release after 0.1.0 did.
-	SkipRare bool
-	// EarlierRules gives a line the time that earlier releases did: any signed number after it is its offset, and one after a label counts.
-	EarlierRules bool
 }
 
 // Stamp is a timestamp that was read.
@@ -47,8 +43,6 @@ type Stamp struct {
 	Order Order
 	// Ambiguous marks one that could be read in several, so that the Context had to choose.
 	Ambiguous bool
-	// Rare marks a spelling that Context.SkipRare leaves unread.
-	Rare bool
 }
 
 // NeedsNear reports whether another Context.Near might give another time.
@@ -57,7 +51,7 @@ func (s Stamp) NeedsNear() bool { return s.NoYear || s.SecondPass }
 // Parse reads a value that is a timestamp and nothing else: a date and time,
 // or a number of seconds, milliseconds, microseconds or nanoseconds.
 func (c Context) Parse(s string) (Stamp, bool) {
-	r := reader{s: s, whole: true, skipRare: c.SkipRare}
+	r := reader{s: s, whole: true}
 	if r.rfc3339() {
 		return c.resolve(&r.civil)
 	}
@@ -77,7 +71,7 @@ func (c Context) Parse(s string) (Stamp, bool) {
 // Prefix reads a date and time at the start of s, and returns its length. Text
 // that is shaped like a time but is ambiguous or impossible has a length too.
 func (c Context) Prefix(s string) (Stamp, int, bool) {
-	r := reader{s: s, skipRare: c.SkipRare, anyOffset: c.EarlierRules}
+	r := reader{s: s}
 	if !r.dateTime() || isDigit(r.peek()) {
 		return Stamp{}, 0, false
 	}
@@ -88,7 +82,7 @@ func (c Context) Prefix(s string) (Stamp, int, bool) {
 // Klog reads the "0105 10:00:00.123456" that follows the level's letter in
 // the logs of Kubernetes and of other programs that use glog's layout.
 func (c Context) Klog(s string) (Stamp, bool) {
-	r := reader{s: s, skipRare: c.SkipRare, anyOffset: c.EarlierRules}
+	r := reader{s: s}
 	if !r.digits(2, &r.month) || !r.digits(2, &r.day) || !r.take(' ') || !r.clock() {
 		return Stamp{}, false
 	}
@@ -102,7 +96,7 @@ type civil struct {
 	nanos                int
 	offset               int // seconds east of UTC
 	hasYear, hasOffset   bool
-	unreadZone, rare     bool
+	unreadZone           bool
 	place                *time.Location // stands in for the offset, if the time names one such as Europe/Paris
 	// eitherOrder says that the day and month may be the other way round, and
 	// shortYear that the year has two digits, and so may be the first number.
@@ -123,7 +117,7 @@ func (c Context) resolve(t *civil) (Stamp, bool) {
 	if ok && stamp.NoZone && c.Zone != nil {
 		c.settlePass(&stamp)
 	}
-	stamp.NoZone, stamp.Rare = stamp.NoZone && t.place == nil, t.rare
+	stamp.NoZone = stamp.NoZone && t.place == nil
 	return stamp, ok
 }
 

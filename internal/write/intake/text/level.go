@@ -68,7 +68,7 @@ func (r *Reader) levelAfterTime(before, after string, tagged bool) string {
 		return "" // An access log's request follows, which is the client's text.
 	}
 	level, at := findLevel(after, 6, !tagged)
-	if at == len(" - ") && !r.FirstLevel {
+	if at == len(" - ") {
 		return cmp.Or(levelAfterLogger(after), level)
 	}
 	return level

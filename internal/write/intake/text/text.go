@@ -79,8 +79,6 @@ type Reader struct {
 	// SkipLateLevel leaves out a level that follows the time of a Marked line. It
 	// is for a caller that needs levels only to tell where events start.
 	SkipLateLevel bool
-	// FirstLevel takes a logger whose name is a level's for the level, as earlier releases did.
-	FirstLevel bool
 
 	line  Line
 	clock stamp.Context

@@ -36,8 +36,7 @@ func (p *Parser) timeOf(e *entry, end int) (nanos int64, own bool) {
 			p.Unzoned++
 		}
 		carry.Time = e.stamp.Nanos
-		// A gateway that is not upgraded yet cannot read a rare spelling.
-		return carry.Time, complete && !e.overruled && !e.disputed && !e.stamp.Ambiguous && !e.stamp.Rare
+		return carry.Time, complete && !e.overruled && !e.disputed && !e.stamp.Ambiguous
 	case carry.Time == 0 && !p.looked:
 		p.looked = true
 		var next entry

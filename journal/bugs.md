@@ -14,15 +14,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A stolen `gateway.pem` stays valid after `credentials revoke`, if an earlier release made it or the client is Java](bug-earlier-gateway-certificate-outlives-revoke.md)
 - [A syslog file's host and a message's first word can look alike](bug-host-and-first-word-look-alike.md)
 - [Hundreds of HTTP/2 connections with held uploads take a gateway past 1 GiB](bug-http2-windows-add-up.md)
-- [A keyed request with several indented objects and a `sent_at` is stored line by line](bug-keyed-indented-objects-are-fragments.md)
-- [A keyed request's plain line may take a time from its message](bug-keyed-text-keeps-misread-times.md)
 - [A killed `ship` cannot go on with a zstd, xz, bzip2 or tar stream that its disk had no room for](bug-killed-ship-loses-stream-larger-than-disk.md)
 - [A page of over 16 MiB lists every shard as missing if lines leave it](bug-large-page-misses-every-shard.md)
 - [Late evidence of old disks strands a shard that has every line](bug-late-evidence-strands.md)
 - [A retry that comes over half a retention late can strand a shard needlessly](bug-late-retry-strands.md)
 - [Costly searches over many hours do not finish in 2 s](bug-long-searches-run-out-of-time.md)
 - [A line that was lost at the time of a delete comes back from a backup](bug-lost-line-escapes-a-delete.md)
-- [A retry of a request that an earlier release misread, or gave no key, can bring back a deleted line](bug-misread-request-undoes-delete.md)
 - [After a change of controller, `accept-loss` doubts a survivor that holds everything](bug-new-controller-doubts-a-whole-survivor.md)
 - [In overload, some searches are partial where they should be refused as busy](bug-overload-answers-partial.md)
 - [A retry is stored twice if the gateway that knows of its first try is out of reach](bug-refusal-is-out-of-reach.md)
@@ -83,6 +80,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 ## Not reproduced
 
 - [Two long stalls on a crowded machine were never explained](bug-unexplained-stalls.md)
+
+## Undecidable
+
+- [A retry of a request that an earlier release misread, or gave no key, can bring back a deleted line](bug-misread-request-undoes-delete.md)
 
 ## Fixed
 
@@ -190,6 +191,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Syslog from the host `2001:db8::17` is stored in the year 2001](bug-ipv6-host-is-a-year.md)
 - [After an overload, a gateway on a slow link cannot connect to control](bug-kept-notices-lock-gateway-out.md)
 - [A change to parsing makes a keyed retry lose or repeat lines](bug-keyed-cut-moves.md)
+- [A keyed request with several indented objects and a `sent_at` is stored line by line](bug-keyed-indented-objects-are-fragments.md)
+- [A keyed request's plain line may take a time from its message](bug-keyed-text-keeps-misread-times.md)
 - [`kill -9` of `ship` loses lines of a long compressed or UTF-16 pipe](bug-killed-ship-loses-long-packed-pipe.md)
 - [`kill -9` of `ship` loses lines that it has read from a pipe](bug-killed-ship-loses-piped-lines.md)
 - [`kill -9` of `ship` can lose one read from a socket](bug-killed-ship-loses-socket-read.md)

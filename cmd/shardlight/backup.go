@@ -109,7 +109,6 @@ func newRestoreCommand() *cobra.Command {
 	connection.register(cmd)
 	cmd.Flags().BoolVar(&check, "check", false, "only read the backups through, and check them; needs no cluster")
 	cmd.Flags().BoolVar(&allowGaps, "allow-gaps", false, "accept backups that leave out some time between them")
-	cmd.Flags().BoolVar(&options.WithExpired, "with-expired", false, "also restore lines that had expired before a delete, and that may match it")
 	cmd.Flags().BoolVar(&options.ApplyDeletes, "apply-deletes", false, "let deletes that the backups carry remove lines that the cluster has, for good")
 	cmd.Flags().BoolVar(&options.Confirm, "yes", false, "go ahead; without it, only say what would happen")
 	return cmd
@@ -118,22 +117,13 @@ func newRestoreCommand() *cobra.Command {
 func printRestored(w io.Writer, backups []*backup.Manifest, counts []backup.Restored) {
 	var total backup.Restored
 	for _, each := range counts {
-		total.Renewed, total.LeftOut, total.Deleted = total.Renewed+each.Renewed, total.LeftOut+each.LeftOut, total.Deleted+each.Deleted
-		total.Held += each.Held
-	}
-	verb := "Restored"
-	if total.LeftOut > 0 {
-		verb = "Read"
+		total.Renewed, total.Held, total.Deleted = total.Renewed+each.Renewed, total.Held+each.Held, total.Deleted+each.Deleted
 	}
 	for i, m := range backups {
-		fmt.Fprintln(w, verb, describeBackup(m, counts[i].Deleted))
+		fmt.Fprintln(w, "Restored", describeBackup(m, counts[i].Deleted))
 	}
 	if total.Deleted > 0 {
 		fmt.Fprintf(w, "Another %d lines were deleted after their backup was taken, and stay deleted.\n", total.Deleted)
-	}
-	if total.LeftOut > 0 {
-		fmt.Fprintf(w, "Restored all but %d lines. Those had expired before a delete, so they may have what it was meant to remove.\n"+
-			"To have them back, restore again with --with-expired, and then repeat the delete.\n", total.LeftOut)
 	}
 	if total.Renewed > 0 {
 		fmt.Fprintf(w, "%d lines had passed the retention. Their age now counts from this restore.\n", total.Renewed)

@@ -96,10 +96,6 @@ func (a *Agent) receive(encoded []byte, fromControl bool) error {
 	defer a.receiving.Unlock()
 	old := a.received.Load()
 	if delta.Changed.Version <= versionOf(old) {
-		if m := old.WithLineageOf(&delta.Changed); m != old {
-			a.received.Store(m)
-			signal(a.arrived)
-		}
 		return nil
 	}
 	m, err := delta.Apply(old)

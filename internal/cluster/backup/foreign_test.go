@@ -1,19 +1,10 @@
 package backup_test
 
 import (
-	"errors"
 	"fmt"
-	"io"
-	"log"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
-	"github.com/shardlight/shardlight/client"
-	"github.com/shardlight/shardlight/internal/cluster/agent"
-	"github.com/shardlight/shardlight/internal/cluster/backup"
-	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
 	"github.com/shardlight/shardlight/internal/testing/known"
 )
@@ -87,20 +78,6 @@ func TestARestoreDeletesNoLostLineUnasked(t *testing.T) {
 	expectCount(t, c, "orders", 100)
 }
 
-func TestAPredecessorsBackupBringsBackNoExpiredSecret(t *testing.T) {
-	t.Parallel()
-	dir := t.TempDir()
-	first := clustertest.Start(t, clustertest.Options{Shards: 1})
-	send(t, first, "secret")
-	run(t, first, 0, "Backed up 100 lines", "backup", dir)
-	first.Stop()
-	c := rebuilt(t, dir)
-	mark(t, c)()
-	deleteSoon(t, c, "other") // which removes the expired lines
-	run(t, c, 0, "Restored all but 100 lines", "restore", "--yes", dir)
-	expectCount(t, c, "secret", 0)
-}
-
 func TestARestoreThatIsRunAgainLeavesOutNoLine(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
@@ -116,22 +93,6 @@ func TestARestoreThatIsRunAgainLeavesOutNoLine(t *testing.T) {
 	for range 2 {
 		run(t, c, 0, "Restored 100 lines", "restore", "--yes", "--apply-deletes", dir)
 	}
-}
-
-func TestASecondRestoreBringsBackNoExpiredSecret(t *testing.T) {
-	t.Parallel()
-	older, later := t.TempDir(), t.TempDir()
-	c := clustertest.Start(t, clustertest.Options{Shards: 1})
-	send(t, c, "secret")
-	run(t, c, 0, "Backed up 100 lines", "backup", older)
-	mark(t, c)()
-	deleteSoon(t, c, "other") // which removes the expired lines
-	send(t, c, "kept")
-	run(t, c, 0, "Backed up 100 lines", "backup", later)
-	c.Stop()
-	another := rebuilt(t, later)
-	run(t, another, 0, "", "restore", "--yes", older)
-	expectCount(t, another, "secret", 0)
 }
 
 // Its lines were not in the cluster when it deleted, or had arrived anew.
@@ -171,30 +132,6 @@ func TestABackupsDeleteKeepsNoExpiredLineOut(t *testing.T) {
 	run(t, c, 0, "Restored 0 lines", "restore", "--yes", "--apply-deletes", foreign)
 	run(t, c, 0, "Restored 100 lines", "restore", "--yes", own)
 	expectCount(t, c, "own", 100)
-}
-
-func TestADeleteInACopyHoldsForItsHeirsAndNotForTheOriginal(t *testing.T) {
-	t.Parallel()
-	whole, copied, scrubbed := t.TempDir(), t.TempDir(), t.TempDir()
-	c := clustertest.Start(t, clustertest.Options{Shards: 1})
-	send(t, c, "secret")
-	run(t, c, 0, "Backed up 100 lines", "backup", whole)
-	second := rebuilt(t, whole)
-	run(t, second, 0, "Backed up 100 lines", "backup", copied)
-	second.Stop()
-	third := rebuilt(t, copied)
-	mark(t, third)()
-	deleteSoon(t, third, "other") // which removes the expired lines
-	run(t, third, 0, "Backed up 0 lines", "backup", scrubbed)
-	third.Stop()
-
-	heir := rebuilt(t, scrubbed)
-	run(t, heir, 0, "Restored all but 200 lines", "restore", "--yes", whole, copied)
-	expectCount(t, heir, "secret", 0)
-	run(t, heir, 0, "Restored 100 lines", "restore", "--yes", "--with-expired", whole)
-	expectCount(t, heir, "secret", 100)
-	run(t, c, 0, "Restored 100 lines", "restore", "--yes", scrubbed, whole)
-	run(t, c, 0, "Restored 100 lines", "restore", "--yes", whole)
 }
 
 func TestARestoreCountsNoDeletedLine(t *testing.T) {
@@ -240,84 +177,6 @@ func TestADeleteKeepsOutNoLineThatABackupLacked(t *testing.T) {
 	expectCount(t, c, "between", 100)
 }
 
-// The first cluster gets other lines from the very time of its secrets, after its first backup.
-func TestAnImportedBackupKeepsItsSecretsOutOfAnotherInTheSameCommand(t *testing.T) {
-	t.Parallel()
-	side, monday, tuesday := t.TempDir(), t.TempDir(), t.TempDir()
-	first, other := clustertest.Start(t, clustertest.Options{Shards: 1}), clustertest.Start(t, clustertest.Options{Shards: 1})
-	const each = 100 // more than a fingerprint has slices
-	for i := range each {
-		first.Ingest(client.IngestRequest{Body: []byte(`{"time":"2027-01-01T00:00:01Z","message":"secret"}`), Key: fmt.Sprint("secret", i)})
-		other.Ingest(client.IngestRequest{Body: []byte(`{"time":"2027-01-01T00:00:01Z","message":"between"}`), Key: fmt.Sprint("between", i)})
-	}
-	run(t, other, 0, "Backed up", "backup", side)
-	other.Stop()
-	run(t, first, 0, "Backed up", "backup", monday)
-	run(t, first, 0, "Restored", "restore", "--yes", side)
-	run(t, first, 0, "Backed up 200 lines", "backup", tuesday)
-	first.Stop()
-	c := rebuilt(t, monday)
-	mark(t, c)()
-	deleteSoon(t, c, "other") // which removes the expired lines
-	run(t, c, 0, "Restored all but 200 lines", "restore", "--yes", monday, tuesday)
-	expectCount(t, c, "secret", 0)
-	expectCount(t, c, "between", each)
-}
-
-func TestARestoreThatIsRunAgainBringsBackNoSecret(t *testing.T) {
-	t.Parallel()
-	dir := t.TempDir()
-	first := clustertest.Start(t, clustertest.Options{Shards: 1})
-	send(t, first, "secret")
-	run(t, first, 0, "Backed up 100 lines", "backup", dir)
-	first.Stop()
-	c := clustertest.Start(t, clustertest.Options{Shards: 1})
-	mark(t, c)()
-	run(t, c, 0, "100 lines had passed the retention", "restore", "--yes", dir)
-	expireUpTo := mark(t, c)
-	run(t, c, 0, "Restored 100 lines", "restore", "--yes", dir)
-	acknowledgeSoon(t, c)
-	expireUpTo()
-	deleteSoon(t, c, "other") // which removes the expired lines
-	run(t, c, 0, "Restored all but 100 lines", "restore", "--yes", dir)
-	expectCount(t, c, "secret", 0)
-}
-
-// The release before saves its map without the lineage.
-func TestAnUpgradedGatewayBacksUpTheLineage(t *testing.T) {
-	t.Parallel()
-	dir := t.TempDir()
-	first := clustertest.Start(t, clustertest.Options{Shards: 1})
-	send(t, first, "kept")
-	run(t, first, 0, "Backed up 100 lines", "backup", dir)
-	first.Stop()
-	c := rebuilt(t, dir)
-	c.WaitHealthy()
-	gateway := c.Gateways[0]
-	path := filepath.Join(gateway.Flag("--dir"), agent.MapFile)
-	gateway.Stop()
-	data, err := os.ReadFile(path)
-	if err != nil {
-		t.Fatal(err)
-	}
-	m, err := shardmap.Decode(data)
-	if err != nil {
-		t.Fatal(err)
-	}
-	m.LineageSet = 0
-	if err := os.WriteFile(path, m.Encode(), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	gateway.Start()
-	clustertest.Eventually(t, "a backup with the lineage", func() error {
-		taken, err := backup.Take(t.Context(), c.Client(), t.TempDir(), backup.Options{}, log.New(io.Discard, "", 0))
-		if err == nil && len(taken.Lineage.Imports) == 0 {
-			return errors.New("it has none")
-		}
-		return err
-	})
-}
-
 // liveAtADelete returns a cluster whose lines have expired, come back from its own backup, and outlived a delete.
 // They first came from the foreign backup, and arrived anew then.
 func liveAtADelete(t *testing.T) (c *clustertest.Cluster, foreign, own string) {
@@ -354,23 +213,6 @@ func TestLinesThatWereLiveAtADeleteComeFromTheClustersOwnBackup(t *testing.T) {
 	mark(t, c)()
 	run(t, c, 0, "Restored 99 lines", "restore", "--yes", own)
 	expectCount(t, c, "kept", 99)
-	acknowledgeSoon(t, c)
-	mark(t, c)()
-	deleteSoon(t, c, "other") // which removes the expired lines
-	run(t, c, 0, "Restored all but 99 lines", "restore", "--yes", own)
-	expectCount(t, c, "kept", 0)
-}
-
-func TestLinesThatADeleteMissedStayOutAfterTheyHaveBeenForcedIn(t *testing.T) {
-	t.Parallel()
-	dir := t.TempDir()
-	c := clustertest.Start(t, clustertest.Options{Shards: 1})
-	send(t, c, "secret")
-	run(t, c, 0, "Backed up 100 lines", "backup", dir)
-	mark(t, c)()
-	deleteSoon(t, c, "other") // which removes the expired lines
-	run(t, c, 0, "Restored 100 lines", "restore", "--yes", "--with-expired", dir)
-	run(t, c, 0, "Restored all but 100 lines", "restore", "--yes", dir)
 }
 
 func TestALineThatWasLostAtADeleteStaysDeleted(t *testing.T) {

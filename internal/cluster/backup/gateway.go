@@ -61,8 +61,6 @@ type clusterInfo struct {
 	DeletedBefore int64 `json:"deleted_before,omitempty"`
 	// Records are the deletes' that are in force.
 	Records []deletion.ID `json:"records,omitempty"`
-	// Lineage is nil from a gateway that has no "inherit".
-	Lineage *shardmap.Lineage `json:"lineage"`
 	// Refilled is as in shardmap.Shard, for the shards that have been. For one that still may be, it is now.
 	Refilled map[line.ShardID]int64 `json:"refilled,omitempty"`
 	// Strays is the map's.
@@ -89,12 +87,9 @@ type transfer struct {
 	Horizon int64 `json:"horizon,omitempty"`
 	// Origin comes with a write.
 	Origin Origin `json:"origin,omitzero"`
-	// From and Purged come with a write. Batches that arrived before the one, or are in the other, are left out.
-	From   int64               `json:"from,omitempty"`
-	Purged []shardmap.Arrivals `json:"purged,omitempty"`
 	// Deleted comes with a write. It says, by index, how many of a batch's lines the reply must not count.
 	Deleted map[int]int64 `json:"deleted,omitempty"`
-	// Superseded comes with a write. It has the indexes of the batches to skip, since the restore has later copies, or knows them to be purged.
+	// Superseded comes with a write. It has the indexes of the batches to skip, since the restore has later copies.
 	Superseded []int `json:"superseded,omitempty"`
 }
 
@@ -104,12 +99,6 @@ type written struct {
 	Renewed int64 `json:"renewed"`
 	// Held counts the lines that had expired, but of which the cluster has later copies. Those keep their arrivals.
 	Held int64 `json:"held,omitempty"`
-	// LeftOut counts the lines of the batches that were left out.
-	LeftOut int64 `json:"left_out"`
-	// Renewals are those of the batches that had expired.
-	Renewals renewals `json:"renewals,omitempty"`
-	// Revived has the new arrival of each of those, by its index in the page.
-	Revived map[int]int64 `json:"revived,omitempty"`
 }
 
 // Gateway is a gateway's side of backup and restore.
@@ -134,7 +123,6 @@ func (g Gateway) Handler() http.Handler {
 	mux.Handle("POST "+Prefix+"read-deletion", endpoint(g, slots, g.readDeletion))
 	mux.Handle("POST "+Prefix+"weigh-deletion", endpoint(g, slots, g.weighDeletion))
 	mux.Handle("POST "+Prefix+"write-deletion", endpoint(g, slots, g.writeDeletion))
-	mux.Handle("POST "+Prefix+"inherit", endpoint(g, slots, g.inherit))
 	return http.MaxBytesHandler(mux, 2*maxPageBytes) // a page, in base64
 }
 
@@ -203,7 +191,7 @@ func (g Gateway) info(ctx context.Context, _ struct{}) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := g.mapWithLineage(ctx)
+	m := g.Maps.Current()
 	// A backup lies wholly before the next fence, so that a restore can tell which of its batches a survey saw.
 	step := m.GrowthStep()
 	if m.LastGrowth().Fenced() {
@@ -211,7 +199,7 @@ func (g Gateway) info(ctx context.Context, _ struct{}) (any, error) {
 	}
 	info := clusterInfo{Cluster: m.Cluster, Shards: m.Written(), GrowthStep: step, Revoked: m.Revoked, Deletes: len(m.Deletions), Now: time.Unix(0, now).UTC()}
 	info.Refilled, info.DeletedBefore = map[line.ShardID]int64{}, m.DeletedBefore()
-	info.Lineage, info.Strays = new(m.LineageNow()), m.Strays()
+	info.Strays = m.Strays()
 	for _, d := range m.Deletions {
 		if d.NeedsRecord() {
 			info.Records = append(info.Records, d.ID)
@@ -316,25 +304,19 @@ func (g Gateway) write(ctx context.Context, in transfer) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	out := written{Revived: map[int]int64{}}
+	var out written
 	var writes []*msg.Write
-	var indexes []int
 	var arrivals, counts []int64
 	for i, b := range p.batches {
 		if slices.Contains(in.Superseded, i) {
 			continue
 		}
 		lines := int64(b.Lines) - in.Deleted[i]
-		if in.From != 0 && b.Arrival < in.From || slices.ContainsFunc(in.Purged, func(s shardmap.Arrivals) bool { return s.Has(p.shard, b.Arrival) }) {
-			out.LeftOut = min(out.LeftOut+lines, p.lines()) // An earlier release's command sends no Deleted.
-			continue
-		}
 		write, err := WriteFor(m, in.Origin, p.shard, b, now)
 		if err != nil {
 			return nil, err
 		}
 		writes, arrivals, counts = append(writes, write), append(arrivals, b.Arrival), append(counts, lines)
-		indexes = append(indexes, i)
 	}
 	if len(writes) == 0 {
 		return out, nil
@@ -356,20 +338,16 @@ func (g Gateway) write(ctx context.Context, in transfer) (any, error) {
 	if err := claimed.announce(ctx, asking, m, writes); err != nil {
 		return nil, err
 	}
-	var renewed []renewal
 	for i, write := range writes {
 		if write.Batch.Arrival == arrivals[i] {
 			continue
 		}
-		at := cmp.Or(kept[i], write.Batch.Arrival)
-		renewed, out.Revived[indexes[i]] = append(renewed, renewal{arrivals[i], at}), at
 		if kept[i] == 0 {
 			out.Renewed += counts[i]
 		} else {
 			out.Held += counts[i]
 		}
 	}
-	out.Renewals = out.Renewals.with(renewed...)
 	pool := g.pool(wire.Ingest)
 	defer pool.Close()
 	group, ctx := errgroup.WithContext(ctx)

@@ -13,7 +13,6 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/storage/vfs"
 )
 
@@ -41,8 +40,6 @@ type Manifest struct {
 	DeletedBefore int64 `json:"deleted_before,omitempty"`
 	// Horizon is the map's, as the last page was read. Lines that arrived before it may have expired.
 	Horizon int64 `json:"horizon,omitempty"`
-	// Lineage is the cluster's. It is for the backups of those whose lines it had.
-	Lineage shardmap.Lineage `json:"lineage,omitzero"`
 	// Repeated is how many of the files' lines are further copies, of batches that were diverted.
 	Repeated int64 `json:"repeated_lines,omitempty"`
 

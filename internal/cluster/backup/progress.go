@@ -72,27 +72,17 @@ func begin(ctx context.Context, c *client.Client, dir string, options Options, n
 			notices.Print("lines have been deleted since this backup began, so every shard is read again")
 			p.Files = p.Files[:0]
 		}
-		p.noteDeletes(info)
+		p.Deletes, p.DeletedBefore = info.Deletes, info.DeletedBefore
 		return p, nil
 	}
 
 	p.Manifest = Manifest{Version: formatVersion, Cluster: info.Cluster, Shards: info.Shards, Started: info.Now, Revoked: info.Revoked, Files: []ShardFile{}, dir: dir}
 	p.Options = options
-	p.noteDeletes(info)
+	p.Deletes, p.DeletedBefore = info.Deletes, info.DeletedBefore
 	if options.Since > 0 {
 		p.Since = info.Now.Add(-options.Since)
 	}
 	return p, writeJSON(filepath.Join(dir, progressFile), p)
-}
-
-func (p *progress) noteDeletes(info clusterInfo) {
-	p.Deletes, p.DeletedBefore = info.Deletes, info.DeletedBefore
-	if info.Lineage != nil {
-		p.Lineage.Purged = info.Lineage.Purged
-	}
-	if info.Lineage != nil && len(p.Files) == 0 { // A shard that has been read lacks what was imported later.
-		p.Lineage.Imports = info.Lineage.Imports
-	}
 }
 
 // noteHorizon is safe for concurrent use.

@@ -1,12 +1,10 @@
 package backup
 
 import (
-	"cmp"
 	"sync"
 
 	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
 // Restored counts the lines of one backup that did not come back as they were. No line is in two of the counts.
@@ -15,8 +13,6 @@ type Restored struct {
 	Renewed int64
 	// Held lines had expired, but the cluster has later copies of them, which keep their arrivals.
 	Held int64
-	// LeftOut lines had expired before a delete, which therefore could not tell whether they matched.
-	LeftOut int64
 	// Deleted lines are listed by a delete that was made after the backup.
 	Deleted int64
 }
@@ -25,14 +21,9 @@ type Restored struct {
 type tally struct {
 	// own are the backup's deletes, whose lines its total leaves out. all has the cluster's too.
 	own, all deletion.Set
-	// unsearched is the arrival before which a batch that comes back may have a line that a delete missed.
-	unsearched int64
 
 	mu sync.Mutex
 	Restored
-	contents shardmap.Contents
-	renewals renewals
-	revival  shardmap.Revival
 	// counted has the batches with lines in Deleted, since a diverted one may come again.
 	counted map[line.BatchID]bool
 }
@@ -52,15 +43,8 @@ func (t *tally) deletedIn(p *page) map[int]int64 {
 func (t *tally) add(p *page, deleted map[int]int64, reply written) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.Renewed, t.LeftOut, t.Deleted = t.Renewed+reply.Renewed, t.LeftOut+reply.LeftOut, t.Deleted-p.blanks
-	t.Held += reply.Held
-	t.renewals = t.renewals.with(reply.Renewals...)
+	t.Renewed, t.Held, t.Deleted = t.Renewed+reply.Renewed, t.Held+reply.Held, t.Deleted-p.blanks
 	for i, b := range p.batches {
-		t.contents.Add(b.ID, b.Arrival)
-		if at := reply.Revived[i]; at != 0 && b.Arrival >= t.unsearched {
-			t.revival.Contents.Add(b.ID, b.Arrival)
-			t.revival.At = min(cmp.Or(t.revival.At, at), at)
-		}
 		switch {
 		case deleted[i] == 0:
 		case t.counted[b.ID]:

@@ -67,9 +67,6 @@ func (c *controller) administer(m *msg.Admin) *msg.AdminReply {
 	if m.Operation == msg.DeleteOperation || m.Operation == msg.AdoptDeleteOperation {
 		return c.administerDelete(m)
 	}
-	if m.Operation == msg.InheritOperation {
-		return c.inherit(m.Request)
-	}
 	if m.Operation == msg.ClaimOperation {
 		// A controller that wakes from a pause may have been replaced, and its claims given to others.
 		if c.etcd.confirmQuorum(context.Background()) != nil || !c.etcd.leading() {

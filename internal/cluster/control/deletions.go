@@ -2,7 +2,6 @@ package control
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -25,26 +24,6 @@ func (c *controller) administerDelete(m *msg.Admin) *msg.AdminReply {
 		return jsonReply(status, api.Error{Error: err.Error()})
 	}
 	return c.awaitDeletes()
-}
-
-// inherit answers msg.InheritOperation.
-func (c *controller) inherit(data []byte) *msg.AdminReply {
-	var more shardmap.Lineage
-	if err := json.Unmarshal(data, &more); err != nil {
-		return jsonReply(http.StatusBadRequest, api.Error{Error: err.Error()})
-	}
-	add := func(_ *controller, d *draft, _ api.AdminRequest) (string, error) {
-		d.edit().Inherit(more, time.Now().UnixNano())
-		return "", nil
-	}
-	call := &adminCall{name: msg.InheritOperation, run: add, committed: make(chan struct{})}
-	if !c.submit(call) {
-		return jsonReply(http.StatusServiceUnavailable, api.Error{Error: "the controller changed"})
-	}
-	if call.err != nil {
-		return jsonReply(http.StatusServiceUnavailable, api.Error{Error: call.err.Error()})
-	}
-	return jsonReply(http.StatusOK, api.AdminReply{})
 }
 
 // awaitDeletes answers msg.AwaitDeletesOperation.

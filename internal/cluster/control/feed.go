@@ -100,8 +100,7 @@ func (c *controller) update(s *session) {
 	if m == nil || !s.up || s.beat.Version > m.Version {
 		return
 	}
-	// A member that has just been upgraded may have this version without its lineage, which every delta carries.
-	if s.version == m.Version && (s.updated || m.LineageSet == 0) {
+	if s.version == m.Version {
 		return
 	}
 	// A node cannot use a map until it is in it, at its present address.
@@ -111,7 +110,7 @@ func (c *controller) update(s *session) {
 	if s.concerned || c.roster.now-s.updatedAt >= lazyUpdateInterval {
 		delta := c.feed.delta(s.version)
 		_ = s.conn.Send(0, &msg.MapUpdate{Delta: delta}) // a new connection starts over
-		s.version, s.updated, s.updatedAt, s.concerned = m.Version, true, c.roster.now, false
+		s.version, s.updatedAt, s.concerned = m.Version, c.roster.now, false
 		c.member.metrics.mapBytes.Add(float64(len(delta)))
 	}
 }

@@ -40,7 +40,6 @@ type session struct {
 
 	// The member's map.
 	version   uint64 // the last one sent, or 0 if it needs a whole map
-	updated   bool   // whether any has been sent
 	updatedAt time.Duration
 	// concerned is set if the map has changed since version in a way that this member must hear of at once.
 	concerned bool

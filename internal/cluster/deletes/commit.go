@@ -47,22 +47,6 @@ func (c Committer) Adopt(ctx context.Context, r *deletion.Record) error {
 	return c.commit(ctx, msg.AdoptDeleteOperation, r)
 }
 
-// Inherit adds to the map's lineage. Repeating it is safe.
-func (c Committer) Inherit(ctx context.Context, more shardmap.Lineage) error {
-	data, err := json.Marshal(more)
-	if err != nil {
-		return err
-	}
-	reply, err := c.Control.AskController(ctx, &msg.Admin{Operation: msg.InheritOperation, Request: data})
-	switch {
-	case err != nil || reply.Status == http.StatusOK:
-		return err
-	case reply.Status == http.StatusServiceUnavailable:
-		return errorIn(reply)
-	}
-	return refusalIn(reply)
-}
-
 func (c Committer) commit(ctx context.Context, operation string, r *deletion.Record) error {
 	m, request := c.Control.Current(), &msg.Admin{Operation: operation}
 	if r != nil && !m.HasDeletion(r.ID()) {
@@ -91,18 +75,10 @@ func (c Committer) commit(ctx context.Context, operation string, r *deletion.Rec
 		case reply.Status == http.StatusServiceUnavailable:
 			obstacle = errorIn(reply)
 		default:
-			return refusalIn(reply)
+			return Refusal{errorIn(reply)}
 		}
 	}
 	return fmt.Errorf("the delete may not be in force everywhere, since %w; it is safe to run again", obstacle)
-}
-
-// refusalIn allows for a controller that does not know the operation, and so cannot read its request.
-func refusalIn(reply *msg.AdminReply) error {
-	if reply.Status == http.StatusBadRequest || reply.Status == http.StatusNotFound {
-		return Refusal{fmt.Errorf("control runs an earlier release than this gateway, so upgrade it first (%w)", errorIn(reply))}
-	}
-	return Refusal{errorIn(reply)}
 }
 
 func errorIn(reply *msg.AdminReply) error {

@@ -75,9 +75,6 @@ type Map struct {
 	Revoked []string
 	// Deletions are the deletes that operators have made, oldest first. The list only grows.
 	Deletions []Deletion
-	// LineageSet orders the changes of Lineage, as RetentionSet does.
-	Lineage    Lineage
-	LineageSet int64
 	// Retention is how far the horizon trails the present; 0 keeps everything.
 	Retention time.Duration
 	// RetentionSet orders the settings of Retention, even across a loss of
@@ -160,12 +157,12 @@ func (s Shard) hasQuorum(counts func(NodeID) bool) bool {
 	return s.Serving() && total >= 2
 }
 
-// SameSettings reports whether the retention, the growths, the rates, the deletes, the lineage and the revoked tokens are as in m.
+// SameSettings reports whether the retention, the growths, the rates, the deletes and the revoked tokens are as in m.
 // Every node saves a change to them at once, so that it outlives control's disks.
 func (m *Map) SameSettings(later *Map) bool {
 	equallyLost := func(a, b Deletion) bool { return a.Lost == b.Lost }
 	return m.Retention == later.Retention && m.RetentionSet == later.RetentionSet && len(m.Revoked) == len(later.Revoked) &&
-		m.GrowthStep() == later.GrowthStep() && m.RatesSet == later.RatesSet && m.LineageSet == later.LineageSet &&
+		m.GrowthStep() == later.GrowthStep() && m.RatesSet == later.RatesSet &&
 		slices.EqualFunc(m.Deletions, later.Deletions, equallyLost)
 }
 

@@ -62,19 +62,11 @@ func (m *Map) Walk(c *pb.Codec) {
 	if c.Decoding() || m.Tally != (Tally{}) {
 		pb.Struct(c, 41, &m.Tally)
 	}
-	if c.Decoding() || m.LineageSet != 0 {
-		pb.Struct(c, 50, &m.Lineage)
-		pb.Int(c, 51, &m.LineageSet)
-	}
+	// Fields 50 and 51 are retired. Stored maps may still have them.
 }
 
-// Sum tells apart two maps with the same version, which can only arise after
-// control has lost its state. It leaves out the lineage, which members of an earlier release drop.
-func (m *Map) Sum() uint32 {
-	shared := *m
-	shared.LineageSet = 0
-	return crc32.Checksum(pb.Append(nil, &shared), castagnoli)
-}
+// Sum tells apart two maps with the same version, which can only arise after control has lost its state.
+func (m *Map) Sum() uint32 { return crc32.Checksum(pb.Append(nil, m), castagnoli) }
 
 // Encode returns the map's stored form.
 func (m *Map) Encode() []byte {

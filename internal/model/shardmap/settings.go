@@ -27,9 +27,6 @@ func (m *Map) keepSettings(other *Map) {
 	if other.GrowthStep() > m.GrowthStep() {
 		m.Growths = other.Growths
 	}
-	if other.LineageSet > m.LineageSet {
-		m.Lineage, m.LineageSet = other.Lineage, other.LineageSet
-	}
 	m.keepDeletions(other)
 	m.Horizon = max(m.Horizon, other.Horizon)
 	if other.Present > m.Present {

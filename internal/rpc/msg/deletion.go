@@ -41,8 +41,7 @@ func (*AskDeletion) Kind() Kind         { return 132 }
 func (m *AskDeletion) Walk(c *pb.Codec) { pb.Array(c, 1, m.ID[:]) }
 
 // AdoptDeleteOperation is DeleteOperation for a backup's record, which leaves expired lines alone.
-// InheritOperation adds to the map's lineage. Its Request is a shardmap.Lineage, in JSON.
-const AdoptDeleteOperation, InheritOperation = "adopt-delete", "inherit"
+const AdoptDeleteOperation = "adopt-delete"
 
 // ClaimOperation keeps two restores from writing one batch at once. Package backup has its Request and replies.
 const ClaimOperation = "claim-batches"

@@ -1,0 +1,23 @@
+package shardmap
+
+import (
+	"testing"
+
+	"github.com/shardlight/shardlight/internal/model/pb"
+)
+
+// withRetiredFields is a map as a cluster that had restored a backup used to store it.
+type withRetiredFields struct{ *Map }
+
+func (m withRetiredFields) Walk(c *pb.Codec) {
+	m.Map.Walk(c)
+	pb.Bytes(c, 50, new([]byte("\x0a\x06\x0a\x01a\x18\xc8\x01")))
+	pb.Int(c, 51, new(int64(300)))
+}
+
+func TestAMapWithRetiredFieldsOpens(t *testing.T) {
+	want, got := &Map{Cluster: "b", Version: 7, Horizon: 150, Shards: []Shard{{}}}, new(Map)
+	if err := pb.Decode(pb.Append(nil, withRetiredFields{want}), got); err != nil || got.Sum() != want.Sum() {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}

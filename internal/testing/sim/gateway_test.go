@@ -108,7 +108,7 @@ func (r *gatewayRun) follow(m *shardmap.Map) {
 }
 
 // write calls done as ingest.Writer would return, unless the gateway dies first.
-func (r *gatewayRun) write(b line.Batch, keyed bool, timeout time.Duration, done func(line.ShardID, error)) {
+func (r *gatewayRun) write(b line.Batch, timeout time.Duration, done func(line.ShardID, error)) {
 	if r.layout == nil {
 		done(0, ingest.ErrUnavailable)
 		return
@@ -119,11 +119,11 @@ func (r *gatewayRun) write(b line.Batch, keyed bool, timeout time.Duration, done
 		return
 	}
 	if !known {
-		r.after(ingest.TickEvery, func() { r.write(b, keyed, timeout-ingest.TickEvery, done) })
+		r.after(ingest.TickEvery, func() { r.write(b, timeout-ingest.TickEvery, done) })
 		return
 	}
 	b.Arrival = arrival
-	r.router.Start(r.w.now, r.w.now+timeout, &b, keyed, func(err error) {
+	r.router.Start(r.w.now, r.w.now+timeout, &b, func(err error) {
 		if err == nil {
 			r.checkMachines()
 		}

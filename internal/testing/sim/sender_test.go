@@ -97,7 +97,7 @@ func (w *world) send(q *request, g *gateway) {
 		horizon = r.layout.Horizon
 	}
 	retry := r.beginRetry(q)
-	r.write(b, q.keyed, timeout, func(shard line.ShardID, err error) {
+	r.write(b, timeout, func(shard line.ShardID, err error) {
 		ended = true
 		w.tracef("%s: request %s on shard %d: %v", g.name, q.name, shard, err)
 		switch {

@@ -2,11 +2,11 @@ package ingest
 
 import "github.com/shardlight/shardlight/internal/model/shardmap"
 
-// findHome points a keyed flight at its home by the present map. It reports false while a cluster
+// findHome points a flight at its home by the present map. It reports false while a cluster
 // that is growing decides on that. The home changes only if no replica took the batch at the one before.
 func (r *Router) findHome(f *flight) bool {
 	step := r.layout.GrowthStep()
-	if !f.keyed || f.write.GrowthStep == step {
+	if f.write.GrowthStep == step {
 		return true
 	}
 	shards, decided := r.layout.HomesFor(f.write.Batch.MinTime)

@@ -32,7 +32,7 @@ func TestAThirdSendOfAnImportArrivesOnTwoShardsWhileTheHorizonLags(t *testing.T)
 			s.router = NewRouter(s, m)
 			b := &line.Batch{Lines: 1, Arrival: arrival}
 			b.MinTime, b.MaxTime = dated, dated
-			s.router.Start(0, 10*time.Second, b, true, func(err error) { s.outcome = err })
+			s.router.Start(0, 10*time.Second, b, func(err error) { s.outcome = err })
 			for s.router.InFlight() > 0 {
 				for shard, nodes := range [][]shardmap.NodeID{{1, 2, 3}, {4, 5, 6}} {
 					if _, sent := s.inbox[nodes[0]]; sent {

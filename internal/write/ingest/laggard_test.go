@@ -23,7 +23,7 @@ func (f *flood) steadyWaits(third func()) (waits []time.Duration) {
 		started++
 		began := f.now
 		b := &line.Batch{Lines: 1, Payload: make([]byte, windowBytes/perWindow)}
-		f.router.Start(began, began+20*time.Second, b, false, func(error) { waits = append(waits, f.now-began) })
+		f.router.Start(began, began+20*time.Second, b, func(error) { waits = append(waits, f.now-began) })
 	})
 	slices.Sort(waits)
 	return waits
@@ -84,7 +84,7 @@ func TestTheOneGoodDiskIsSparedWhatCannotBeSaved(t *testing.T) {
 	}
 	full := func() { refuse(2); refuse(3) }
 	f.overload(time.Second, [4]int{1: 1000}, full)
-	f.router.Start(f.now, f.now+20*time.Second, &line.Batch{Lines: 1}, false, func(error) { f.saved++ })
+	f.router.Start(f.now, f.now+20*time.Second, &line.Batch{Lines: 1}, func(error) { f.saved++ })
 	f.overload(time.Second, [4]int{1: 1000}, full)
 	if f.sent[1] != 1 {
 		t.Fatalf("the good disk was sent %d batches", f.sent[1])

@@ -23,7 +23,7 @@ func resend(t *testing.T, shards int, lag time.Duration) *scene {
 	m.Shards, m.Retention, m.Present = m.Shards[:shards], time.Duration(retention), resentAt-int64(lag)
 	m.Horizon = m.Present - retention
 	s.router = NewRouter(s, m)
-	s.router.Start(0, 10*time.Second, &line.Batch{Lines: 1, Arrival: resentAt}, true, func(err error) { s.outcome = err })
+	s.router.Start(0, 10*time.Second, &line.Batch{Lines: 1, Arrival: resentAt}, func(err error) { s.outcome = err })
 	return s
 }
 
@@ -51,7 +51,7 @@ func TestARetryThroughASlowClockArrivesAnew(t *testing.T) {
 		s.router.Latest = func() int64 { return resentAt }
 		b := &line.Batch{Lines: 1, Arrival: resentAt - behind}
 		b.MinTime, b.MaxTime = first, first
-		s.router.Start(0, 10*time.Second, b, true, func(err error) { s.outcome = err })
+		s.router.Start(0, 10*time.Second, b, func(err error) { s.outcome = err })
 		s.confirmAll(first, 1, 2, 3)
 		s.expect(errPending)
 		s.wait(time.Second) // On one shard, the horizon passes the first copy.
@@ -101,7 +101,7 @@ func resendDated(t *testing.T, shards int, lag time.Duration, dated int64) *scen
 	s.router = NewRouter(s, s.router.layout)
 	b := &line.Batch{Lines: 1, Arrival: resentAt}
 	b.MinTime, b.MaxTime = dated, dated
-	s.router.Start(0, 10*time.Second, b, true, func(err error) { s.outcome = err })
+	s.router.Start(0, 10*time.Second, b, func(err error) { s.outcome = err })
 	return s
 }
 
@@ -209,7 +209,7 @@ func TestARetryLeavesNoCopyWhereAnOutageWouldFindIt(t *testing.T) {
 		s.router, s.dead[1], s.dead[2] = NewRouter(s, m), homeIsDown, homeIsDown
 		b := &line.Batch{Lines: 1, Arrival: resentAt}
 		b.ID[len(b.ID)-1] = id
-		s.router.Start(0, 10*time.Second, b, true, func(err error) { s.outcome = err })
+		s.router.Start(0, 10*time.Second, b, func(err error) { s.outcome = err })
 		if !homeIsDown {
 			s.confirmAll(outlivedAt, 1, 2, 3)
 		}

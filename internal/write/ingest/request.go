@@ -44,14 +44,12 @@ type Request struct {
 	Attempt *Attempt
 }
 
-// Attempt is the IDs and home shards that a request's batches were given.
+// Attempt is the ID from which a request's batches took theirs.
 type Attempt struct {
-	ID    line.BatchID // zero until the first Write
-	homes []line.ShardID
+	ID line.BatchID // zero until the first Write
 }
 
 // Walk implements pb.Walker, so that another gateway can resume the attempt.
 func (a *Attempt) Walk(c *pb.Codec) {
 	pb.Array(c, 1, a.ID[:])
-	pb.Uints(c, 2, &a.homes)
 }

@@ -45,7 +45,7 @@ type Network interface {
 // Router carries batches to a quorum of replicas. It is a state machine with no
 // clock or goroutine of its own; now is any monotonic time.
 //
-// A batch stays with its home shard for as long as that shard is only busy.
+// A batch's home follows from its ID. It stays with that shard for as long as the shard is only busy.
 // When the shard is down, the batch moves on to another shard that is up,
 // marked as diverted, since its home or an earlier stand-in may hold it too.
 type Router struct {
@@ -64,7 +64,6 @@ type Router struct {
 	badDisks  map[replicaID]bool
 	windows   []*window // by NodeID
 	lastID    uint64
-	next      line.ShardID // where the search for an unkeyed batch's home starts
 }
 
 type outage struct{ since, last time.Duration }
@@ -72,7 +71,6 @@ type outage struct{ since, last time.Duration }
 // flight is one batch on its way to one shard.
 type flight struct {
 	id       uint64
-	keyed    bool
 	write    msg.Write
 	deadline time.Duration
 	done     func(error)
@@ -116,25 +114,8 @@ func (r *Router) InFlight() int { return len(r.flights) }
 
 // Start sends a batch. done is called once, from a method of r: with nil when
 // the batch is saved, or with an error at the first Tick past the deadline.
-func (r *Router) Start(now, deadline time.Duration, b *line.Batch, keyed bool, done func(error)) {
-	if !keyed {
-		b.Home, _ = r.nextUp(now, r.next)
-		r.next = b.Home + 1
-	}
-	r.start(now, deadline, b, keyed, done)
-}
-
-// Resume is Start for an unkeyed batch that keeps the Home that an earlier Start gave it.
-func (r *Router) Resume(now, deadline time.Duration, b *line.Batch, done func(error)) {
-	if int(b.Home) >= r.layout.Written() { // Another gateway began it, by a later map.
-		done(Unsent{ErrUnavailable})
-		return
-	}
-	r.start(now, deadline, b, false, done)
-}
-
-func (r *Router) start(now, deadline time.Duration, b *line.Batch, keyed bool, done func(error)) {
-	f := &flight{keyed: keyed, write: msg.Write{Shard: b.Home, Batch: *b}, deadline: deadline, beginBy: deadline - min(replyTime, (deadline-now)/8*7), done: done}
+func (r *Router) Start(now, deadline time.Duration, b *line.Batch, done func(error)) {
+	f := &flight{write: msg.Write{Shard: b.Home, Batch: *b}, deadline: deadline, beginBy: deadline - min(replyTime, (deadline-now)/8*7), done: done}
 	// Clocks that have all stepped back must not make new lines look older.
 	f.write.Batch.Arrival = max(b.Arrival, r.layout.Present)
 	if r.Latest != nil {

@@ -34,7 +34,7 @@ func newScene(t *testing.T) *scene {
 		{ID: 0, Epoch: 1, Members: []shardmap.NodeID{1, 2, 3}},
 		{ID: 1, Epoch: 1, Members: []shardmap.NodeID{4, 5, 6}},
 	}})
-	s.router.Start(0, 10*time.Second, &line.Batch{Lines: 1}, false, func(err error) { s.outcome = err })
+	s.router.Start(0, 10*time.Second, &line.Batch{Lines: 1}, func(err error) { s.outcome = err })
 	return s
 }
 
@@ -183,7 +183,7 @@ func TestBusyReplicasAreProbedNotFlooded(t *testing.T) {
 	c.router = NewRouter(c, &shardmap.Map{Shards: []shardmap.Shard{{Members: []shardmap.NodeID{1, 2, 3}}}})
 	saved := 0
 	for range batches {
-		c.router.Start(0, time.Minute, &line.Batch{Lines: 1}, false, func(err error) {
+		c.router.Start(0, time.Minute, &line.Batch{Lines: 1}, func(err error) {
 			if err == nil {
 				saved++
 			}
@@ -232,7 +232,7 @@ func TestAFailureSaysWhetherAnyNodeWasSentTheBatch(t *testing.T) {
 		s.dead[node] = true
 	}
 	var second error
-	s.router.Start(0, time.Second, &line.Batch{Lines: 1}, false, func(err error) { second = err })
+	s.router.Start(0, time.Second, &line.Batch{Lines: 1}, func(err error) { second = err })
 	s.wait(11 * time.Second)
 	if unsent := (Unsent{ErrUnavailable}); errors.Is(s.outcome, unsent) || !errors.Is(second, unsent) {
 		t.Errorf("the batch that was sent gives %#v, and the other %#v", s.outcome, second)

@@ -27,7 +27,7 @@ func newFlood(t *testing.T, batches int) *flood {
 	f := &flood{T: t}
 	f.router = NewRouter(f, &shardmap.Map{Shards: []shardmap.Shard{{Members: []shardmap.NodeID{1, 2, 3}}}})
 	for range batches {
-		f.router.Start(0, 20*time.Second, &line.Batch{Lines: 1, Payload: make([]byte, windowBytes/perWindow)}, false, func(err error) {
+		f.router.Start(0, 20*time.Second, &line.Batch{Lines: 1, Payload: make([]byte, windowBytes/perWindow)}, func(err error) {
 			if err == nil {
 				f.saved++
 			} else if errors.Is(err, ErrBusy) {
@@ -154,7 +154,7 @@ func TestABoundedAmountOfSmallBatchesPassAFullWindow(t *testing.T) {
 	f := newFlood(t, 10*perWindow)
 	before := f.sent[1]
 	for range 2 * reserveBytes / 1024 {
-		f.router.Start(0, 20*time.Second, &line.Batch{Lines: 1, Payload: make([]byte, payloadBytes)}, false, func(error) {})
+		f.router.Start(0, 20*time.Second, &line.Batch{Lines: 1, Payload: make([]byte, payloadBytes)}, func(error) {})
 	}
 	if got := f.sent[1] - before; got != reserveBytes/1024 {
 		t.Errorf("%d small batches were sent, want %d", got, reserveBytes/1024)

@@ -156,13 +156,7 @@ func (w *Writer) write(ctx context.Context, req Request, start time.Time) error 
 		b.Arrival = arrival
 		w.mu.Lock()
 		pending++
-		if part < len(attempt.homes) && req.Digest == nil {
-			b.Home = attempt.homes[part]
-			w.router.Resume(time.Since(w.began), deadline.Sub(w.began), b, done)
-		} else {
-			w.router.Start(time.Since(w.began), deadline.Sub(w.began), b, req.Digest != nil, done)
-			attempt.homes = append(attempt.homes, b.Home)
-		}
+		w.router.Start(time.Since(w.began), deadline.Sub(w.began), b, done)
 		part++
 		w.mu.Unlock()
 	}

@@ -1,0 +1,100 @@
+package ingest
+
+import (
+	"math/bits"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+)
+
+// enoughBits is the evidence that CannotRecur asks for. One time gives 18 bits at most.
+const enoughBits = 48
+
+var timeBuffers = sync.Pool{New: func() any { return new([]int64) }}
+
+// CannotRecur reports whether the records' times are too precise and irregular for another request to have them by chance.
+//
+// Digits alone prove nothing: senders pad a coarse time with zeros, add a counter to it, or pass it through a float.
+// So a time counts only for the bits by which it misses every prediction that such a sender would meet (see surprise).
+// Whole seconds count for nothing, since jobs on many hosts start in the same one. So do nanoseconds, where a float's error lies.
+//
+// In doubt the answer is false, which can only store a retry twice. journal/own-keys.md has the measures that were tried.
+func CannotRecur(records []line.Record) bool {
+	buffer := timeBuffers.Get().(*[]int64)
+	defer timeBuffers.Put(buffer)
+	times := (*buffer)[:0]
+	for i := range records {
+		times = append(times, records[i].Time)
+	}
+	*buffer = times
+	slices.Sort(times)
+	times = slices.Compact(times)
+	evidence := surprise(times, int64(time.Millisecond), int64(time.Microsecond))
+	if evidence >= enoughBits {
+		return true
+	}
+	// A float can fall just short of its millisecond.
+	for i := range times {
+		times[i] = (times[i] + int64(time.Microsecond)) / int64(time.Millisecond)
+	}
+	return evidence+surprise(slices.Compact(times), 1000, 1) >= enoughBits
+}
+
+// surprise counts the bits, up to enoughBits, in where some rising times lie within a period of 1,000 units.
+//
+// Each is predicted to lie at the period's start, where an earlier time lay, or a regular step from its
+// neighbour. A miss by one unit may be rounding. With milliseconds in a second:
+//
+//	.000 .001 .002 .003    a counter: no bits
+//	.000 .250 .500 .750    an even spread: no bits
+//	.137 .140 .402 .871    misses by 137, 3, 207 and 129: 8 + 2 + 8 + 8 bits
+func surprise(times []int64, period, unit int64) int {
+	place := func(at int64) int64 { return (at%period + period) % period }
+	distance := func(gap int64) int64 { return min(place(gap), period-place(gap)) }
+	// irregularity is how far the step from times[i] to the next is from a whole period, and from the steps beside it.
+	irregularity := func(i int) int64 {
+		if i < 0 || i+1 >= len(times) {
+			return period
+		}
+		step := times[i+1] - times[i]
+		least := distance(step)
+		if i > 0 {
+			least = min(least, distance(step-(times[i]-times[i-1])))
+		}
+		if i+2 < len(times) {
+			least = min(least, distance(step-(times[i+2]-times[i+1])))
+		}
+		return least
+	}
+	// A clock that ticks in hundredths has fewer places to be than one that ticks in thousandths.
+	tick := period
+	for i := 0; i < len(times) && tick > unit; i++ {
+		tick = gcd(tick, place(times[i]))
+	}
+	tick = max(tick, unit)
+	bitsIn := func(miss int64) int {
+		if miss/tick <= 1 {
+			return 0
+		}
+		return bits.Len64(uint64(miss / tick))
+	}
+	var seen [1000]bool
+	var forwards, backwards int // A counter may rise or fall.
+	for i := 0; i < len(times) && min(forwards, backwards) < enoughBits; i++ {
+		if at := place(times[i]) / unit; !seen[at] {
+			seen[at] = true
+			forwards += bitsIn(min(distance(times[i]), irregularity(i-1)))
+			backwards += bitsIn(min(distance(times[i]), irregularity(i)))
+		}
+	}
+	return min(forwards, backwards)
+}
+
+func gcd(a, b int64) int64 {
+	for b != 0 {
+		a, b = b, a%b
+	}
+	return a
+}

@@ -1,0 +1,107 @@
+package ingest
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+)
+
+const someSecond = 1799143200 * int64(time.Second)
+
+func dated(times []int64) (records []line.Record) {
+	for _, at := range times {
+		records = append(records, line.Record{Time: at})
+	}
+	return records
+}
+
+// tieBreakers give what a sender adds to a coarse time. The line is number i of n with that time, and number all of the request.
+var tieBreakers = map[string]func(tick, step, i, n, all int64) int64{
+	"none":                         func(_, _, _, _, _ int64) int64 { return 0 },
+	"a constant":                   func(tick, step, _, _, _ int64) int64 { return step * 7919 % tick },
+	"a counter for each tick":      func(_, step, i, _, _ int64) int64 { return i * step },
+	"a counter from 1":             func(_, step, i, _, _ int64) int64 { return (i + 1) * step },
+	"a falling counter":            func(tick, step, i, _, _ int64) int64 { return tick - (i+1)*step },
+	"a counter for the request":    func(_, step, _, _, all int64) int64 { return all * step },
+	"a counter that began earlier": func(tick, step, _, _, all int64) int64 { return (4711 + all) * step % tick },
+	"an offset in a file":          func(_, _, _, _, all int64) int64 { return all*200 + all*all%151 },
+	"an even spread":               func(tick, _, i, n, _ int64) int64 { return i * tick / n },
+}
+
+// conversions are what may happen to a time on its way into a request.
+var conversions = []func(int64) int64{
+	func(at int64) int64 { return at },
+	func(at int64) int64 { return int64(float64(at)) },
+	func(at int64) int64 { return int64(float64(at) / 1e9 * 1e9) },
+	func(at int64) int64 { return at - at%1e3 },
+	func(at int64) int64 { return at - at%1e6 },
+}
+
+// Two senders with such clocks can well make equal requests: any number of whole seconds, a few tenths, or two milliseconds.
+func TestCoarseTimesCanRecurHoweverTheyAreDressed(t *testing.T) {
+	for name, tieBreaker := range tieBreakers {
+		t.Run(name, rapid.MakeCheck(func(t *rapid.T) {
+			clock := rapid.SampledFrom([]struct{ tick, ticks int64 }{{1e9, 200}, {1e8, 3}, {1e6, 2}}).Draw(t, "clock")
+			step := rapid.SampledFrom([]int64{1, 7, 100, 1e3, 1e4, 1e6}).Filter(func(step int64) bool { return step < clock.tick }).Draw(t, "step")
+			convert := conversions[rapid.IntRange(0, len(conversions)-1).Draw(t, "conversion")]
+			var times []int64
+			at := someSecond
+			for range rapid.Int64Range(1, clock.ticks).Draw(t, "ticks") {
+				at += clock.tick * rapid.Int64Range(1, 999).Draw(t, "gap")
+				n := rapid.Int64Range(1, min(300, clock.tick/step)).Draw(t, "lines")
+				for i := range n {
+					times = append(times, convert(at+tieBreaker(clock.tick, step, i, n, int64(len(times)))))
+				}
+			}
+			rand.New(rand.NewPCG(1, 1)).Shuffle(len(times), func(i, j int) { times[i], times[j] = times[j], times[i] })
+			if CannotRecur(dated(times)) {
+				t.Fatalf("%d times pass for precise ones", len(times))
+			}
+		}))
+	}
+}
+
+func TestOneOrTwoTimesCanRecur(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		a, b := rapid.Int64().Draw(t, "a"), rapid.Int64().Draw(t, "b")
+		if CannotRecur(dated([]int64{a, b, a, a, b})) {
+			t.Fatal("two times were enough")
+		}
+	})
+}
+
+func TestTheTimesOfARealClockCannotRecur(t *testing.T) {
+	for _, c := range []struct {
+		lines           int
+		gap, resolution time.Duration
+	}{
+		{6, 100 * time.Millisecond, time.Nanosecond},
+		{6, time.Minute, time.Microsecond},
+		{100, 5 * time.Microsecond, time.Nanosecond}, // a shipper that dates lines as it reads them
+		{100, 20 * time.Microsecond, time.Microsecond},
+		{5000, 100 * time.Microsecond, time.Microsecond},
+		{15, time.Second, time.Millisecond},
+		{50, 20 * time.Millisecond, time.Millisecond},
+		{300, 3 * time.Millisecond, time.Millisecond},
+	} {
+		random, passed := rand.New(rand.NewPCG(1, 2)), 0
+		for range 200 {
+			times, at := make([]int64, c.lines), someSecond+random.Int64N(1e9)
+			for i := range times {
+				at += int64(random.ExpFloat64() * float64(c.gap))
+				times[i] = at - at%int64(c.resolution)
+			}
+			if CannotRecur(dated(times)) {
+				passed++
+			}
+		}
+		t.Logf("%+v: %d of 200", c, passed)
+		if passed < 190 {
+			t.Errorf("%+v: only %d of 200 requests are their own keys", c, passed)
+		}
+	}
+}

@@ -18,7 +18,8 @@ var timeBuffers = sync.Pool{New: func() any { return new([]int64) }}
 //
 // Digits alone prove nothing: senders pad a coarse time with zeros, add a counter to it, or pass it through a float.
 // So a time counts only for the bits by which it misses every prediction that such a sender would meet (see surprise).
-// Whole seconds count for nothing, since jobs on many hosts start in the same one. So do nanoseconds, where a float's error lies.
+// Whole seconds count for nothing, since jobs on many hosts start in the same one. Nanoseconds, where
+// counters and a float's error lie, count only as the jitter of a clock that was read for line after line.
 //
 // In doubt the answer is false, which can only store a retry twice. journal/own-keys.md has the measures that were tried.
 func CannotRecur(records []line.Record) bool {
@@ -31,7 +32,7 @@ func CannotRecur(records []line.Record) bool {
 	*buffer = times
 	slices.Sort(times)
 	times = slices.Compact(times)
-	evidence := surprise(times, int64(time.Millisecond), int64(time.Microsecond))
+	evidence := surprise(times, int64(time.Millisecond), int64(time.Microsecond)) + jitter(times)
 	if evidence >= enoughBits {
 		return true
 	}
@@ -90,6 +91,29 @@ func surprise(times []int64, period, unit int64) int {
 		}
 	}
 	return min(forwards, backwards)
+}
+
+// jitter counts the bits in the short gaps between some rising times, as when a shipper dates lines while it reads them.
+// A counter has one such gap, and a float's rounding adds a few. A line's offset in its file would give many, so
+// there are no bits if the times start just after a whole second or millisecond.
+func jitter(times []int64) int {
+	const (
+		shortest, longest = 32, 8192 // in nanoseconds
+		freeGaps          = 6
+		bitsPerGap        = 3
+	)
+	if len(times) == 0 || times[0]%int64(time.Second) < int64(10*time.Millisecond) || times[0]%int64(time.Millisecond) < int64(50*time.Microsecond) {
+		return 0
+	}
+	var seen [longest / 64]uint64
+	gaps := -freeGaps
+	for i := 1; i < len(times) && gaps*bitsPerGap < enoughBits; i++ {
+		if gap := times[i] - times[i-1]; gap >= shortest && gap < longest && seen[gap/64]>>(gap%64)&1 == 0 {
+			seen[gap/64] |= 1 << (gap % 64)
+			gaps++
+		}
+	}
+	return max(gaps, 0) * bitsPerGap
 }
 
 func gcd(a, b int64) int64 {

@@ -74,6 +74,7 @@ func TestOneOrTwoTimesCanRecur(t *testing.T) {
 	})
 }
 
+// About one burst in 16 starts so near a whole millisecond or second that it is taken for a coarse time with offsets.
 func TestTheTimesOfARealClockCannotRecur(t *testing.T) {
 	for _, c := range []struct {
 		lines           int
@@ -81,7 +82,8 @@ func TestTheTimesOfARealClockCannotRecur(t *testing.T) {
 	}{
 		{6, 100 * time.Millisecond, time.Nanosecond},
 		{6, time.Minute, time.Microsecond},
-		{100, 5 * time.Microsecond, time.Nanosecond}, // a shipper that dates lines as it reads them
+		{100, 5 * time.Microsecond, time.Nanosecond},
+		{30, 500 * time.Nanosecond, time.Nanosecond}, // a shipper that dates lines as it reads them
 		{100, 20 * time.Microsecond, time.Microsecond},
 		{5000, 100 * time.Microsecond, time.Microsecond},
 		{15, time.Second, time.Millisecond},
@@ -99,8 +101,7 @@ func TestTheTimesOfARealClockCannotRecur(t *testing.T) {
 				passed++
 			}
 		}
-		t.Logf("%+v: %d of 200", c, passed)
-		if passed < 190 {
+		if passed < 180 {
 			t.Errorf("%+v: only %d of 200 requests are their own keys", c, passed)
 		}
 	}

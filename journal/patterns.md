@@ -15,7 +15,7 @@ Only the chosen ones were built.
 
 | option | why not |
 | --- | --- |
-| the engine's stored patterns as they are | Only frequent, plain messages have one, and which do depends on the segment. `88-4123` is two slots, and a list has a pattern for each length. A template is coarser, and is defined so that a stored pattern with `0` in each slot gives the same one as its lines. The price is the engine's rule that `added` and `dead` are IDs. |
+| the engine's stored patterns as they are | Only frequent, plain messages have one, and which do depends on the segment. `88-4123` is two slots, and a list has a pattern for each length. A template is coarser, and is defined so that a stored pattern with `0` in each slot gives the same one as its lines. The engine takes `added` and `dead` for IDs, so [their lines are read](bug-patterns-hide-what-happened.md). |
 | clustering on each node, as Drain does | The result depends on the order of the lines, so hedges would change the answer, and the shards' clusters would not add up. |
 | a pattern's query as wildcards or an expression | `*` matches across words, so most patterns would overlap, and no spelling says "a number or an ID" as the template does. A term on templates is exact by construction, and settles a stored pattern without reading a line. |
 | one marker in queries | Then `retry <_>` would also take `retry scheduled`. With `<#>` apart, unfolded templates never overlap, and only folded patterns need exceptions. |

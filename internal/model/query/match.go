@@ -41,6 +41,9 @@ func (n *Node) match(r *line.Record, meter *Meter) bool {
 		return false
 	case Not:
 		return !n.Children[0].match(r, meter)
+	case OfPattern:
+		meter.Spend(1 + len(r.Message))
+		return n.matchOfPattern(r)
 	}
 	if n.Field == MessageField {
 		return n.MatchMetered(r.Message, meter)
@@ -134,7 +137,7 @@ func (n *Node) matchOne(v string, meter *Meter) bool {
 	case Regexp:
 		return n.expression.match(v, meter)
 	case OfPattern:
-		return n.matchOfPattern(v)
+		return n.matchOfPattern(&line.Record{Message: v})
 	case Present:
 		return true
 	}

@@ -36,6 +36,9 @@ func (q *Query) Where(filter string) (string, error) {
 		return "", err
 	}
 	want, stats := slices.Concat(q.lineSteps(), added.lineSteps()), q.statsText()
+	if added.Root.isOfPatterns() { // That becomes a part of Root.
+		want = slices.Insert(q.lineSteps(), len(conjuncts(q.Root)), added.lineSteps()...)
+	}
 	meansBoth := func(both *Query) bool { return slices.Equal(both.lineSteps(), want) && both.statsText() == stats }
 	after := func(start string) string {
 		return strings.TrimSpace(strings.TrimSpace(start) + " | where " + filter + " " + stats)

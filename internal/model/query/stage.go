@@ -159,7 +159,7 @@ func (p *parser) parseWhere(q *Query) error {
 	}
 	stored := slices.DeleteFunc(p.mentions[known:], func(m mention) bool { return q.MayMake(m.Name) })
 	p.mentions = p.mentions[:known+len(stored)]
-	if len(q.Stages) == 0 { // The line is still as it was stored, so the index can serve.
+	if len(q.Stages) == 0 || filter.isOfPatterns() { // It tests the line as it was stored, so the index can serve.
 		q.Root = combine(And, []*Node{q.Root, filter})
 	} else {
 		q.Stages = append(q.Stages, Stage{Op: Where, Filter: filter})

@@ -33,6 +33,7 @@ func Fold(counts []Count, stop Stop) *Set {
 		return strings.Compare(a.Template, b.Template)
 	})
 	var drafts []*draft
+	all := counts
 	counts = counts[:min(len(counts), maxFolded)]
 	for bytes := 0; len(counts) > 0 && bytes < maxVariantBytes && !stop(len(counts[0].Template)); counts = counts[1:] {
 		c := counts[0]
@@ -50,7 +51,11 @@ func Fold(counts []Count, stop Stop) *Set {
 	if stop(0) {
 		return new(Set)
 	}
-	return setOf(merge(drafts))
+	set := separateFailures(setOf(merge(drafts)), all, stop)
+	if stop(0) {
+		return new(Set)
+	}
+	return set
 }
 
 // draft is a template on its way to a pattern.
@@ -89,7 +94,7 @@ func merge(drafts []*draft) []*draft {
 
 // setOf lists the folded drafts. One that a more general one stands for is left to that, unless it should be seen apart.
 func setOf(drafts []*draft) *Set {
-	drafts = slices.DeleteFunc(slices.Clone(drafts), func(d *draft) bool { return !d.folded && !d.common && !hasAlarm(d.text) })
+	drafts = slices.DeleteFunc(slices.Clone(drafts), func(d *draft) bool { return !d.folded && !d.common && !tellsOfFailure(d.text) })
 	generality := make(map[*draft]int, len(drafts))
 	for _, d := range drafts {
 		generality[d] = d.generality()
@@ -103,7 +108,7 @@ func setOf(drafts []*draft) *Set {
 		switch {
 		case general < 0 && d.folded:
 			all.Add(d.text)
-		case general >= 0 && apart[general] < MaxExceptions*3/4 && (d.common || hasAlarm(d.text) && !hasAlarm(all.Patterns[general])):
+		case general >= 0 && apart[general] < MaxExceptions*3/4 && (d.common || showFailure(all.Patterns[general], d.text) != ""):
 			apart[general]++
 			all.Add(d.text)
 		}

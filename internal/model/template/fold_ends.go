@@ -46,10 +46,10 @@ func foldFreeText(drafts []*draft, start string) bool {
 	if countWords(tokensOf(start)) < 2 || lines[len(lines)-1-MaxExceptions/2] > common {
 		return false
 	}
-	alarming := hasAlarm(start)
+	failed := tellsOfFailure(start)
 	for _, d := range drafts {
 		d.common = d.lines > common && d.text != start+AnyWord
-		if !d.common && d.text != start && (alarming || !hasAlarm(d.text)) {
+		if !d.common && d.text != start && (failed || !tellsOfFailure(d.text)) {
 			d.text, d.folded = start+Rest, true
 		}
 	}

@@ -42,22 +42,19 @@ func foldVariants(drafts []*draft, stop Stop) (left []*draft) {
 }
 
 // outline is the draft without the tokens that variants may differ by. They may not differ by a word
-// that says what happened: the only word of alarm, or one among the first that looks like a verb.
+// that says what happened, up to the first of failure, nor by one among the first that looks like a verb.
 func (d *draft) outline() string {
 	const verbWithin = 3
-	alarms, words := 0, 0
-	for _, token := range d.tokens {
-		if startsAlarm(token) {
-			alarms++
-		}
-	}
+	failed, words := false, 0
 	outline := make([]byte, 0, len(d.text))
 	for _, token := range d.tokens {
 		isVerb := words < verbWithin && (strings.HasSuffix(token, "ed") || strings.HasSuffix(token, "ing"))
 		if isWord(token) {
 			words++
 		}
-		if fitsAnyWord(token) && !isVerb && (alarms != 1 || !startsAlarm(token)) {
+		isOutcome := !failed && saysWhatHappened(token)
+		failed = failed || isOutcome && tellsOfFailure(token)
+		if fitsAnyWord(token) && !isVerb && !isOutcome {
 			token = "\xff" // which no template has
 		}
 		outline = append(outline, token...)

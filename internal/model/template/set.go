@@ -55,7 +55,7 @@ func NewSet(patterns []string) *Set {
 
 // Add puts a pattern last in Patterns.
 func (s *Set) Add(pattern string) {
-	s.general = s.general || strings.Contains(pattern, AnyWord) || strings.HasSuffix(pattern, Rest) && len(pattern) < cutBytes+len(Rest)
+	s.general = s.general || strings.Contains(pattern, AnyWord) || strings.Contains(pattern, "<!") || strings.HasSuffix(pattern, Rest) && len(pattern) < cutBytes+len(Rest)
 	n := &s.root
 	for _, token := range tokensOf(pattern) {
 		child := n.child(token)
@@ -96,8 +96,16 @@ func (n *node) find(template string) (number int) {
 	}
 	token, rest := cutToken(template)
 	number = n.child(token).find(rest)
-	if number == 0 && token != AnyWord && fitsAnyWord(token) {
-		number = n.child(AnyWord).find(rest)
+	for _, marker := range [...]string{FailureWord, AnyWord} {
+		if number != 0 {
+			return number
+		}
+		if next := n.child(marker); next != nil && token != marker && fitsMarker(marker, token) {
+			number = next.find(rest)
+		}
+	}
+	if next := n.child(FailureRest); number == 0 && next != nil && tellsOfFailure(template) {
+		number = next.number
 	}
 	if number == 0 {
 		number = n.child(Rest).find("")
@@ -112,15 +120,15 @@ func (s *Set) Exceptions(pattern string) []string {
 	found := func(number int) { exceptions = append(exceptions, s.Patterns[number-1]) }
 	tokens := tokensOf(pattern)
 	for n := &s.root; n != nil && len(tokens) > 0; n, tokens = n.child(tokens[0]), tokens[1:] {
-		if tokens[0] != AnyWord && tokens[0] != Rest {
+		if tokens[0] != AnyWord && tokens[0] != FailureWord && !isRest(tokens[0]) {
 			continue
 		}
 		for _, next := range n.children {
 			switch {
-			case next.token == tokens[0]:
-			case tokens[0] == Rest:
+			case next.token == tokens[0] || next.token == Rest:
+			case isRest(tokens[0]):
 				next.each(found)
-			case fitsAnyWord(next.token):
+			case fitsMarker(tokens[0], next.token):
 				next.overlapping(tokens[1:], found)
 			}
 		}
@@ -129,7 +137,7 @@ func (s *Set) Exceptions(pattern string) []string {
 	return exceptions
 }
 
-// overlapping visits the patterns that go on from n, and share a template with these tokens.
+// overlapping visits the patterns that go on from n, and may share a template with these tokens.
 func (n *node) overlapping(tokens []string, visit func(number int)) {
 	switch {
 	case n == nil:
@@ -137,22 +145,26 @@ func (n *node) overlapping(tokens []string, visit func(number int)) {
 		if n.number > 0 {
 			visit(n.number)
 		}
-	case tokens[0] == Rest:
+	case isRest(tokens[0]):
 		for _, next := range n.children {
 			next.each(visit)
 		}
-	case tokens[0] == AnyWord:
+	case tokens[0] == AnyWord || tokens[0] == FailureWord:
 		for _, next := range n.children {
-			if fitsAnyWord(next.token) {
+			if next.token == AnyWord || fitsMarker(tokens[0], next.token) {
 				next.overlapping(tokens[1:], visit)
 			}
 		}
+		n.child(FailureRest).each(visit)
 		n.child(Rest).each(visit)
 	default:
 		n.child(tokens[0]).overlapping(tokens[1:], visit)
-		if fitsAnyWord(tokens[0]) {
-			n.child(AnyWord).overlapping(tokens[1:], visit)
+		for _, marker := range [...]string{FailureWord, AnyWord} {
+			if next := n.child(marker); next != nil && fitsMarker(marker, tokens[0]) {
+				next.overlapping(tokens[1:], visit)
+			}
 		}
+		n.child(FailureRest).each(visit)
 		n.child(Rest).each(visit)
 	}
 }

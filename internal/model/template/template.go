@@ -9,8 +9,8 @@
 //	template   order <#> left Rotterdam after <#>
 //	pattern    order <#> left <_> after <#>
 //
-// A template does not change if a word that the storage engine keeps in a slot is replaced by "0".
-// So the engine can work it out once for all the lines of a stored pattern.
+// A template does not change if a word that the storage engine keeps in a slot is replaced by "0", unless
+// that is one of HexWords. So the engine can work it out once for nearly all the lines of a stored pattern.
 package template
 
 import (
@@ -28,6 +28,8 @@ const (
 	AnyWord = "<_>"
 	// Rest stands for all further text, of which there must be some.
 	Rest = "<...>"
+	// FailureWord and FailureRest are as AnyWord and Rest, but stand only for what tells of a failure.
+	FailureWord, FailureRest = "<!>", "<!...>"
 )
 
 const (
@@ -86,7 +88,7 @@ func (w *writer) addUnchanged(s string) (size int) {
 			class |= classes[s[end]]
 		}
 		goesOn := end < len(s) && (classes[s[end]] == joiner || s[end] >= utf8.RuneSelf)
-		if goesOn || isIDPart(class, end-size) || isVariable(s[size:end]) {
+		if goesOn || isIDPart(class, s[size:end]) || isVariable(s[size:end]) {
 			break
 		}
 		size = end
@@ -118,7 +120,9 @@ func (w *writer) add(s string) (size int) {
 	switch {
 	case size == 0:
 		return w.addSign(s)
-	case isID || isVariable(s[:size]):
+	case isID:
+		w.addID(s[:size])
+	case isVariable(s[:size]):
 		w.addVariable()
 	default:
 		w.text = append(w.text, s[:size]...)
@@ -178,7 +182,7 @@ func isInDates(word string) bool {
 	return false
 }
 
-// Show returns a pattern as users read it, with AnyWord for every marker.
+// Show returns a pattern as users read it, with FailureWord for the markers of failure and AnyWord for the others.
 func Show(pattern string) string { return shower.Replace(pattern) }
 
-var shower = strings.NewReplacer(Variable, AnyWord, Rest, AnyWord)
+var shower = strings.NewReplacer(Variable, AnyWord, Rest, AnyWord, FailureRest, FailureWord)

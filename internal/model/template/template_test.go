@@ -35,7 +35,7 @@ func TestTemplates(t *testing.T) {
 
 var messages = rapid.Custom(func(t *rapid.T) string {
 	parts := []string{
-		" ", " ", " ", " ", "-", "_", ".", ":", ", ", "/", "\n", "<", ">", "#", "...", "é", "荷", "\xff", "7", "042", "face", "abc", "Dec",
+		" ", " ", " ", " ", "-", "_", ".", ":", ", ", "/", "\n", "<", ">", "#", "...", "é", "荷", "\xff", "7", "042", "face", "dead", "@", "abc", "Dec",
 		"job", "x", "failed", "sent", "to", strings.Repeat("long ", 45), strings.Repeat("z", 60),
 	}
 	return strings.Join(rapid.SliceOfN(rapid.SampledFrom(parts), 0, 14).Draw(t, "parts"), "")
@@ -48,7 +48,7 @@ func TestATemplateDoesNotDependOnSlots(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		message := messages.Draw(t, "message")
 		example := asciiWord.ReplaceAllStringFunc(message, func(word string) string {
-			if slotWord.MatchString(word) {
+			if slotWord.MatchString(word) && !isHexWord(word) {
 				return "0"
 			}
 			return word
@@ -100,8 +100,9 @@ func TestFolding(t *testing.T) {
 		{each("request %s is slow", "a1", "xyz"), map[string]int{"request <_> is slow": 2}},
 		{each("the port is %s", "open", "shut"), map[string]int{"the port is open": 1, "the port is shut": 1}},
 		{each("job 7 %s", "queued", "started", "ended"), map[string]int{"job <#> queued": 1, "job <#> started": 1, "job <#> ended": 1}},
-		{each("the nightly job is %s", "new", "old", "done", "failing"), map[string]int{"the nightly job is <_>": 3, "the nightly job is failing": 1}},
-		{each("payment failed for order 1: %s", "declined", "expired", "timeout"), map[string]int{"payment failed for order <#>: <_>": 3}},
+		{each("the nightly job is %s", "new", "old", "slow", "failing"), map[string]int{"the nightly job is <_>": 3, "the nightly job is failing": 1}},
+		{each("payment failed for order 1: %s", "fraud", "limit", "funds"), map[string]int{"payment failed for order <#>: <_>": 3}},
+		{each("payment failed for order 1: %s", "declined", "expired", "timeout"), map[string]int{"payment failed for order <#>: <!>": 3}},
 		{each("sent the parcel %s by road", "ann to Oslo", "bob to Rome", "joy to Lima"), map[string]int{"sent the parcel <_> to <_> by road": 3}},
 		{each("%s", "alpha", "beta", "gamma", "7"), map[string]int{"alpha": 1, "beta": 1, "gamma": 1, "<#>": 1}},
 		{each("customer wrote: %s", remarks...), map[string]int{"customer wrote: <...>": 40}},
@@ -118,11 +119,11 @@ func TestExceptionsDivideAsTheSetDoes(t *testing.T) {
 		return rapid.Map(rapid.SliceOfN(rapid.SampledFrom(choices), 0, 3), func(w []string) string { return strings.Join(w, " ") })
 	}
 	patterns := rapid.Custom(func(t *rapid.T) string {
-		return words("x", "y", "=", Variable, AnyWord).Draw(t, "words") + rapid.SampledFrom([]string{"", "", Rest, " " + Rest}).Draw(t, "end")
+		return words("x", "lost", "=", Variable, AnyWord, FailureWord).Draw(t, "words") + rapid.SampledFrom([]string{"", "", Rest, " " + Rest, FailureRest, " " + FailureRest}).Draw(t, "end")
 	})
 	rapid.Check(t, func(t *rapid.T) {
 		set := NewSet(rapid.SliceOfDistinct(patterns, rapid.ID).Draw(t, "patterns"))
-		for _, text := range rapid.SliceOfN(words("x", "y", "z", "=", Variable), 20, 20).Draw(t, "templates") {
+		for _, text := range rapid.SliceOfN(words("x", "lost", "down", "z", "=", Variable), 20, 20).Draw(t, "templates") {
 			matches := func(pattern string) bool { return Match(pattern, text) }
 			for at, pattern := range set.Patterns {
 				byQuery := matches(pattern) && !slices.ContainsFunc(set.Exceptions(pattern), matches)

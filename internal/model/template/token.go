@@ -64,7 +64,7 @@ func wordLen(s string) (size int, isID bool) {
 		for ; at < len(s) && classes[s[at]]&inWord != 0; at++ {
 			class |= classes[s[at]]
 		}
-		isID = isID || isIDPart(class, at-start)
+		isID = isID || isIDPart(class, s[start:at])
 		letter, apart := letterLen(s[at:])
 		if !apart {
 			at += letter
@@ -79,12 +79,12 @@ func wordLen(s string) (size int, isID bool) {
 }
 
 // isIDPart reports whether a run of ASCII letters and digits, of these kinds, makes its word an ID.
-func isIDPart(class uint8, size int) bool {
-	return class&digit != 0 || class == hexLetter && size >= minHexLetters
+func isIDPart(class uint8, part string) bool {
+	return class&digit != 0 || class == hexLetter && len(part) >= minHexLetters && !isHexWord(part)
 }
 
 func markerLen(s string) int {
-	for _, marker := range [...]string{Variable, AnyWord, Rest} {
+	for _, marker := range [...]string{Variable, AnyWord, Rest, FailureWord, FailureRest} {
 		if strings.HasPrefix(s, marker) {
 			return len(marker)
 		}
@@ -138,18 +138,27 @@ func isWord(token string) bool {
 }
 
 // fitsAnyWord reports whether AnyWord can stand for a token.
-func fitsAnyWord(token string) bool { return token == Variable || token == AnyWord || isWord(token) }
+func fitsAnyWord(token string) bool {
+	return token == Variable || token == AnyWord || token == FailureWord || isWord(token)
+}
+
+// fitsMarker reports whether a marker for one word can stand for a token.
+func fitsMarker(marker, token string) bool {
+	return (marker == AnyWord || marker == FailureWord && tellsOfFailure(token)) && fitsAnyWord(token)
+}
+
+func isRest(token string) bool { return token == Rest || token == FailureRest }
 
 // Match reports whether a pattern stands for a template.
 func Match(pattern, template string) bool {
 	for pattern != "" && template != "" {
 		var want, got string
 		want, pattern = cutToken(pattern)
-		got, template = cutToken(template)
-		if want == Rest {
-			return pattern == ""
+		if isRest(want) {
+			return pattern == "" && (want == Rest || tellsOfFailure(template))
 		}
-		if want != got && (want != AnyWord || !fitsAnyWord(got)) {
+		got, template = cutToken(template)
+		if want != got && !fitsMarker(want, got) {
 			return false
 		}
 	}

@@ -48,7 +48,7 @@ func variedMessage(k int) string {
 	case 6:
 		return []string{"", "7", `["a", 1]`, "pool 3 is empty"}[k%4]
 	}
-	return fmt.Sprintf("order 88-%d shipped", k)
+	return fmt.Sprintf("order 88-%d %s", k, []string{"shipped", "added", "DEAD", "7", "cafe"}[k/9%5])
 }
 
 // checkPatterns holds each pattern's numbers against the lines that its query matches, and sees that no line is in two.
@@ -96,6 +96,10 @@ func TestPatternsAgainstAPlainComputation(t *testing.T) {
 			for i := range records {
 				k := seed + i*(1+seed%3)
 				records[i] = line.Record{Time: at(k * 37 % 5000), Message: variedMessage(k), Fields: fieldsOf("level", []string{"info", "warn"}[k/7%2])}
+				if k%13 < 3 {
+					records[i].Message = ""
+					records[i].Fields = append(records[i].Fields, fieldsOf([]string{"event", "what"}[k%2], variedMessage(k))...)
+				}
 			}
 			home := rapid.IntRange(0, len(r.stores)-1).Draw(t, "home")
 			holders := rapid.SliceOfNDistinct(rapid.IntRange(0, len(r.stores)-1), 1, 3, rapid.ID).Draw(t, "holders")
@@ -142,6 +146,34 @@ func TestAPatternsQueryIsNotClosedByItsOwnText(t *testing.T) {
 		if counted := r.count("q", got.Patterns[0].Query); counted.Total != 1 {
 			t.Errorf("%s counts %d lines", got.Patterns[0].Query, counted.Total)
 		}
+	}
+}
+
+func TestPatternsShowWhatHappened(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, rigConfig{shards: 1})
+	var records []line.Record
+	for i := range 400 {
+		for _, format := range []string{"member 10.0.0.%d added", "member 10.0.0.%d dead", "member 10.0.0.%d cafe"} {
+			records = append(records, line.Record{Time: at(i), Message: fmt.Sprintf(format, i)})
+		}
+		records = append(records,
+			line.Record{Time: at(i), Fields: fieldsOf("event", fmt.Sprintf("user %d logged in", i), "level", "info")},
+			line.Record{Time: at(i), Fields: fieldsOf("result", "ok", "http.status", "200", "job", fmt.Sprint(i), "host", "web")})
+	}
+	r.save(records, 0, 0)
+	reply := r.patterns()
+	var got []string
+	for _, p := range reply.Patterns {
+		if counted := r.count("q", p.Query); p.Count != 400 || counted.Total != 400 {
+			t.Errorf("%s has %d lines, and counts %d", p.Query, p.Count, counted.Total)
+		}
+		got = append(got, p.Pattern)
+	}
+	slices.Sort(got)
+	want := []string{"job=<_> result=ok http.status=<_>", "member <_> <_>", "member <_> added", "member <_> dead", "user <_> logged in"}
+	if !slices.Equal(got, want) {
+		t.Errorf("got %q", got)
 	}
 }
 

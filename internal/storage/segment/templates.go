@@ -2,7 +2,9 @@ package segment
 
 import (
 	"slices"
+	"sync"
 
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/model/template"
 	"github.com/shardlight/shardlight/internal/storage/segment/intern"
@@ -11,7 +13,7 @@ import (
 )
 
 // A table's templates are worked out a piece at a time. One piece is all the rows whose messages are
-// stored by pattern, which takes a look at each pattern. Each other piece is some rows whose messages must be read.
+// stored by pattern, which mostly takes a look at each pattern. Each other piece is some rows whose messages must be read.
 
 // piece is the rows with from <= row < to, or those of them that are in groups.
 type piece struct {
@@ -38,35 +40,111 @@ func piecesOf(c table.Cursor, lines int) (pieces []piece) {
 
 // eachTemplate calls visit, in order, with ranges of rows that have one template. They cover at
 // least the live rows of a piece, or all its rows if live is nil. The text is valid only during the call.
-func eachTemplate(c table.Cursor, p piece, live rowset.Set, visit func(from, to int, text string)) {
-	var text []byte
-	add := func(from, to int, message string) {
-		text = query.AppendTemplate(text[:0], message)
-		visit(from, to, intern.String(text))
-	}
+func eachTemplate(c table.Cursor, sets *rowset.Arena, p piece, live rowset.Set, visit func(from, to int, text string)) {
+	r := templateReader{cursor: c, live: live, visit: visit}
 	if !p.groups {
-		eachMessage(c, p, live, func(row int, message string) { add(row, row+1, message) })
+		r.read(p.from, p.to)
 		return
 	}
+	defer sets.Release(sets.Mark())
+	unlike := rowsWithHexWords(c, sets, live)
 	wanted := func(from, to int) bool { return live == nil || live.AnyIn(from, to) }
-	c.(table.Grouped).MessageGroups(wanted, func(from, to int, example []byte) { add(from, to, intern.String(example)) })
+	// No message can be read while the groups are being visited.
+	var groups []piece
+	var examples intern.List
+	c.(table.Grouped).MessageGroups(wanted, func(from, to int, example []byte) {
+		groups = append(groups, piece{from: from, to: to})
+		examples.Append(intern.String(example))
+	})
+	for i, g := range groups {
+		r.readGroup(g.from, g.to, examples.At(i), unlike)
+	}
 }
 
-func eachMessage(c table.Cursor, p piece, live rowset.Set, visit func(row int, message string)) {
-	var codes []uint32
-	for row := p.from; row < p.to; row++ {
-		if live == nil || live.Has(row) {
-			codes = append(codes, uint32(row+1))
+// hexWordLeaves find the rows whose templates a group's pattern does not settle.
+var hexWordLeaves = sync.OnceValue(func() (leaves []*table.Leaf) {
+	for _, word := range template.HexWords {
+		leaves = append(leaves, table.NewLeaf(query.MustParse(query.MessageField+":"+word).Root))
+	}
+	return leaves
+})
+
+// rowsWithHexWords returns those of the live rows, or of all if live is nil, whose messages have one of template.HexWords.
+func rowsWithHexWords(c table.Cursor, sets *rowset.Arena, live rowset.Set) rowset.Set {
+	lines := c.Columns()[table.Message].Entries
+	found, among := sets.New(lines), sets.New(lines)
+	if live == nil {
+		among.AddRange(0, lines)
+	} else {
+		copy(among, live)
+	}
+	for _, leaf := range hexWordLeaves() {
+		if c.MayMatch(leaf) {
+			c.Match(leaf, among, found)
 		}
 	}
+	return found
+}
+
+// templateReader gives eachTemplate's visitor the templates of rows.
+type templateReader struct {
+	cursor table.Cursor
+	live   rowset.Set
+	visit  func(from, to int, text string)
+
+	template, messages []byte
+	rows               []uint32
+	whole              table.Records
+}
+
+func (r *templateReader) add(from, to int, record *line.Record) {
+	r.template = query.AppendTemplate(r.template[:0], record)
+	r.visit(from, to, intern.String(r.template))
+}
+
+// readGroup gives a group's rows the template of its example, but reads those that are unlike it or have no message.
+func (r *templateReader) readGroup(from, to int, example string, unlike rowset.Set) {
+	if example == "" {
+		r.read(from, to)
+		return
+	}
+	for from < to {
+		next := unlike.Next(from, to)
+		if next > from {
+			r.add(from, next, &line.Record{Message: example})
+		}
+		from = unlike.NextAbsent(next, to)
+		r.read(next, from)
+	}
+}
+
+// read works out the template of each live row with from <= row < to.
+func (r *templateReader) read(from, to int) {
 	// A message may have a megabyte, so only a few are held at once.
-	var messages [16]string
-	var text []byte
-	for some := range slices.Chunk(codes, len(messages)) {
-		text = text[:0]
-		c.Values(table.Message, some, messages[:len(some)], &text)
-		for i, code := range some {
-			visit(int(code-1), messages[i])
+	const atOnce = 16
+	var codes [atOnce]uint32
+	var messages [atOnce]string
+	var record line.Record
+	for from < to {
+		for r.rows = r.rows[:0]; from < to && len(r.rows) < atOnce; from++ {
+			if r.live == nil || r.live.Has(from) {
+				codes[len(r.rows)] = uint32(from + 1)
+				r.rows = append(r.rows, uint32(from))
+			}
+		}
+		n := len(r.rows)
+		r.messages = r.messages[:0]
+		r.cursor.Values(table.Message, codes[:n], messages[:n], &r.messages)
+		needsFields := slices.Contains(messages[:n], "")
+		if needsFields {
+			r.whole.Read(r.cursor, r.rows)
+		}
+		for i, row := range r.rows {
+			record.Message, record.Fields = messages[i], record.Fields[:0]
+			if needsFields {
+				r.whole.Get(i, &record)
+			}
+			r.add(int(row), int(row)+1, &record)
 		}
 	}
 }
@@ -78,7 +156,7 @@ func keepOfPattern(c table.Cursor, sets *rowset.Arena, pattern string, live rows
 		if !live.AnyIn(p.from, p.to) {
 			continue
 		}
-		eachTemplate(c, p, live, func(from, to int, text string) {
+		eachTemplate(c, sets, p, live, func(from, to int, text string) {
 			if template.Match(pattern, text) {
 				kept.OrRange(live, from, to)
 			}
@@ -87,13 +165,14 @@ func keepOfPattern(c table.Cursor, sets *rowset.Arena, pattern string, live rows
 	copy(live, kept)
 }
 
-// newPatternNode returns the node for the lines of a pattern. It first looks for one of its words, which the index knows.
+// newPatternNode returns the node for the lines of a pattern. It first looks for one of its words, which the index knows,
+// and for the lines that have no message.
 func newPatternNode(q *query.Node) *node {
 	own := &node{op: query.OfPattern, pattern: q.Value, cost: costPiece}
 	word := template.LongestWord(q.Value)
 	if word == "" {
 		return own
 	}
-	first := newNode(query.MustParse(query.MessageField + ":" + query.Quote(word)).Root)
+	first := newNode(query.MustParse(query.MessageField + ":" + query.Quote(word) + " OR " + query.MessageField + `:=""`).Root)
 	return &node{op: query.And, children: []*node{first, own}, cost: costPhrase}
 }

@@ -51,7 +51,7 @@ const stretchBytes, entryBytes = 16, 80
 
 // stretchesOf returns, in order, stretches that cover at least the live rows of a piece. The caller must not change them.
 // If a good part of the piece is live and there is room, it reads all of it and keeps the result. It also returns how many messages it read.
-func (k *templateCache) stretchesOf(id table.ID, c table.Cursor, p piece, live rowset.Set) (stretches []stretch, read int) {
+func (k *templateCache) stretchesOf(id table.ID, c table.Cursor, sets *rowset.Arena, p piece, live rowset.Set) (stretches []stretch, read int) {
 	stretches, room := k.get(pieceID{id, p})
 	if stretches != nil {
 		return stretches, 0
@@ -61,7 +61,7 @@ func (k *templateCache) stretchesOf(id table.ID, c table.Cursor, p piece, live r
 		live = nil
 	}
 	var texts intern.List
-	eachTemplate(c, p, live, func(from, to int, text string) {
+	eachTemplate(c, sets, p, live, func(from, to int, text string) {
 		read++
 		last := len(stretches) - 1
 		if last >= 0 && int(stretches[last].to) == from && texts.At(last) == text {

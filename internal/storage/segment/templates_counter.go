@@ -51,7 +51,7 @@ func (n *templateCounter) Next() (done bool, err error) {
 		for work := 0; len(n.pieces) > 0 && work < maxStepStretches; {
 			p := n.pieces[len(n.pieces)-1]
 			n.pieces = n.pieces[:len(n.pieces)-1]
-			stretches, read := recentTemplates.stretchesOf(n.table.ID(), c, p, n.rows)
+			stretches, read := recentTemplates.stretchesOf(n.table.ID(), c, sets, p, n.rows)
 			n.counts.Read += read
 			work += len(stretches)/4 + read + pieceRows/64
 			if n.counts.Sampler != nil {

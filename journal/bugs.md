@@ -272,6 +272,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`accept-loss` takes one of a pair to hold everything on an old map, and the lines saved since are deleted](bug-pair-on-a-recovered-map.md)
 - [A pasted option or negative number misses its line after some punctuation](bug-pasted-minus-after-punctuation.md)
 - [Pasted `localhost:8080`, `/api/` and `-5` are read as syntax](bug-pasted-text-is-syntax.md)
+- [Opposite outcomes are one pattern, and lines with no message are all one](bug-patterns-hide-what-happened.md)
 - [A pattern's query gets HTTP 400 if its text closes a slash or quote of the search](bug-patterns-query-is-refused.md)
 - [An object in a line's message replaces the line's time](bug-payload-gives-the-time.md)
 - [Some of other tools' habits are searched for as text, with no hint](bug-plain-looking-habits-get-no-hint.md)

@@ -32,26 +32,64 @@ func KeyLength(text string) int {
 	return n
 }
 
-// CutPair reads the key=value pair that text starts with, if it does. A value with escapes is rewritten into arena.
-func CutPair(text string, arena *Arena) (key, value, rest string, ok bool) {
-	n := KeyLength(text)
-	if n == 0 || n == len(text) || text[n] != '=' {
-		return "", "", "", false
-	}
-	value, rest, ok = cutValue(text[n+1:], arena)
-	return text[:n], value, rest, ok
+// Pair is a key=value pair, and the text after it.
+type Pair struct {
+	Key, Value, Rest string
+	// Quoted says that the value was in quotes. Rest may then start with a comma.
+	Quoted bool
 }
 
-func endsValue(c byte) bool { return c <= ' ' && (c == ' ' || c == '\t' || c == '\n' || c == '\r') }
-
-func cutValue(text string, arena *Arena) (value, rest string, ok bool) {
-	if !strings.HasPrefix(text, `"`) {
-		end := 0
-		for end < len(text) && !endsValue(text[end]) {
-			end++
-		}
-		return text[:end], text[end:], true
+// CutPair reads the pair that text starts with, if it does. A value with escapes is rewritten into arena.
+func CutPair(text string, arena *Arena) (p Pair, ok bool) {
+	n := KeyLength(text)
+	if n == 0 || n == len(text) || text[n] != '=' {
+		return p, false
 	}
+	p.Key, text = text[:n], text[n+1:]
+	switch {
+	case strings.HasPrefix(text, `"`):
+		p.Value, p.Rest, p.Quoted = cutDoubleQuoted(text, arena)
+		return p, p.Quoted
+	case strings.HasPrefix(text, "'"):
+		if p.Value, p.Rest, p.Quoted = cutSingleQuoted(text); p.Quoted {
+			return p, true
+		}
+	}
+	end := 0
+	for end < len(text) && !IsBlank(text[end]) {
+		end++
+	}
+	p.Value, p.Rest = text[:end], text[end:]
+	return p, true
+}
+
+// IsBlank reports whether a byte divides logfmt pairs.
+func IsBlank(c byte) bool { return c <= ' ' && (c == ' ' || c == '\t' || c == '\n' || c == '\r') }
+
+// endsQuoted reports whether a value's closing quote may come just before rest.
+func endsQuoted(rest string) bool {
+	rest = strings.TrimPrefix(rest, ",")
+	return rest == "" || IsBlank(rest[0])
+}
+
+// cutSingleQuoted reads a value that has no escapes, and lies in one line. A quote inside a word is an apostrophe.
+// It stops at the next value's opening quote, so one that is never closed swallows no such pair, and the work stays linear.
+func cutSingleQuoted(text string) (value, rest string, ok bool) {
+	for end := 1; end < len(text) && text[end] != '\n'; end++ {
+		if text[end] != '\'' {
+			continue
+		}
+		if endsQuoted(text[end+1:]) {
+			return text[1:end], text[end+1:], true
+		}
+		if text[end-1] == '=' {
+			break
+		}
+	}
+	return "", "", false
+}
+
+func cutDoubleQuoted(text string, arena *Arena) (value, rest string, ok bool) {
 	end := plainUntil(text, 1)
 	if end < len(text) && text[end] == '"' {
 		value, rest, ok = text[1:end], text[end+1:], true
@@ -63,7 +101,7 @@ func cutValue(text string, arena *Arena) (value, rest string, ok bool) {
 	if !ok {
 		value, rest, ok = cutGoString(text)
 	}
-	return value, rest, ok && (rest == "" || endsValue(rest[0]))
+	return value, rest, ok && endsQuoted(rest)
 }
 
 // cutGoString reads what JSON has no place for, such as \x1b or a bare tab.

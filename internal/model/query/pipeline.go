@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/base/scan"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/unpack"
 )
 
 // A json or logfmt stage takes up to maxStageFields keys from one line, whose dotted names have up to maxStageNameBytes.
@@ -184,11 +185,11 @@ func (p *Pipeline) readObject(j *scan.JSON, prefix string) {
 // readLogfmt takes each key=value pair, and passes over any other words.
 func (p *Pipeline) readLogfmt(text string) {
 	for text != "" && len(p.found) < maxStageFields {
-		key, value, rest, ok := scan.CutPair(text, &p.arena)
-		if ok {
-			p.add(key, value)
-			text = rest
+		pairs, run := unpack.AppendPairs(nil, text, maxStageFields, &p.arena)
+		for _, f := range pairs {
+			p.add(f.Name, f.Value)
 		}
+		text = run.Rest
 		space := strings.IndexAny(text, " \t\n\r")
 		if space < 0 {
 			return

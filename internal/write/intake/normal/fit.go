@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/base/scan"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/unpack"
 )
 
 const (
@@ -36,42 +37,12 @@ func (b *Builder) rereadObject(text string, listed [2]int) {
 // whether text was one. A member that is too deep is kept as its text.
 func (b *Builder) addLooseJSON(text string) bool {
 	j := scan.NewJSON(text, &b.Arena)
-	j.NonFinite = true
-	start, room := len(b.fields), 2*growthLimit(text)
-	b.flattenLoosely(&j, "", 1, &room)
-	if !j.Done() {
-		b.fields = b.fields[:start]
+	object := unpack.Object{Fields: b.fields, Arena: &b.Arena, NameBytes: 2 * growthLimit(text), SawArray: func(array string) { b.NoteArray(array) }}
+	object.Read(&j)
+	if j.Done() {
+		b.fields = object.Fields
 	}
 	return j.Done()
-}
-
-// flattenLoosely reads one object. room is how many more bytes its names may
-// take, past which the reader fails.
-func (b *Builder) flattenLoosely(j *scan.JSON, prefix string, depth int, room *int) {
-	ok := j.Enter('{')
-	if !ok && depth > 1 {
-		b.put(prefix, "{}")
-	}
-	for ; ok; ok = j.More('}') {
-		name := j.Key()
-		if depth > 1 {
-			name = b.Arena.Dotted(prefix, name)
-		}
-		*room -= len(name)
-		if *room < 0 {
-			j.Fail()
-		}
-		switch c := j.Peek(); {
-		case c == 'n':
-			j.Raw()
-		case c == '{' && depth < MaxDepth && len(name) < MaxNameBytes:
-			b.flattenLoosely(j, name, depth+1, room)
-		case c == '[':
-			b.put(name, b.NoteArray(j.Raw()))
-		default:
-			b.put(name, j.Text())
-		}
-	}
 }
 
 // fit brings the open record within the limits on fields. The member that has

@@ -5,19 +5,19 @@ import (
 	"unicode"
 
 	"github.com/shardlight/shardlight/internal/base/scan"
+	"github.com/shardlight/shardlight/internal/model/unpack"
 )
 
 // readPairs adds the key=value pairs that text starts with, and returns what follows them.
 func (r *Reader) readPairs(text string) (rest string, pairs int) {
-	for ; text != "" && pairs < maxPairs; pairs++ {
-		key, value, after, ok := scan.CutPair(text, r.arena)
-		if !ok {
-			break
-		}
-		r.add(key, value)
-		text = skipBlank(after)
-	}
-	return text, pairs
+	run, pairs := r.readRun(text)
+	return run.Rest, pairs
+}
+
+func (r *Reader) readRun(text string) (run unpack.Run, pairs int) {
+	known := len(r.line.Fields)
+	r.line.Fields, run = unpack.AppendPairs(r.line.Fields, text, maxPairs, r.arena)
+	return run, len(r.line.Fields) - known
 }
 
 // readLoosePairs adds the pairs in text, and passes over the words between them.
@@ -57,13 +57,13 @@ func (r *Reader) readLastPairs(text string) {
 			start--
 		}
 		if start == 0 || text[start-1] == ' ' || text[start-1] == '\t' {
-			rest, pairs := r.readPairs(text[start:])
-			if pairs >= 2 && rest == "" && !r.listsPairs(known) {
+			run, pairs := r.readRun(text[start:])
+			if pairs >= 2 && run.Rest == "" && (!run.Listed || !r.endsInBracket()) {
 				return
 			}
 			r.line.Fields = r.line.Fields[:known]
 			if pairs > 0 {
-				text = rest
+				text = run.Rest
 				continue
 			}
 		}
@@ -72,17 +72,8 @@ func (r *Reader) readLastPairs(text string) {
 	}
 }
 
-// listsPairs recognises "a=1, b=2", in which the comma is not part of the value.
-// It removes the commas, and reports whether the pairs are a part of some larger
-// text, such as "User(id=1, name=ann, age=7)".
-func (r *Reader) listsPairs(from int) (enclosed bool) {
-	pairs := r.line.Fields[from:]
-	if !strings.HasSuffix(pairs[0].Value, ",") {
-		return false
-	}
-	for i := range pairs {
-		pairs[i].Value = strings.TrimSuffix(pairs[i].Value, ",")
-	}
-	last := pairs[len(pairs)-1].Value
+// endsInBracket reports whether listed pairs are a part of some larger text, such as "User(id=1, name=ann, age=7)".
+func (r *Reader) endsInBracket() bool {
+	last := r.line.Fields[len(r.line.Fields)-1].Value
 	return last != "" && strings.IndexByte(")]}", last[len(last)-1]) >= 0
 }

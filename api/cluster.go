@@ -72,6 +72,9 @@ type NodeStatus struct {
 	DiskTotalBytes uint64 `json:"disk_total_bytes"`
 	// UnconvertedLines are in an earlier release's format, and slow to search until the node has converted them.
 	UnconvertedLines uint64 `json:"unconverted_lines,omitempty"`
+	// ScrubbedAt is a time since which the node has written or checked every file. Later damage may not be known yet.
+	// It is zero until the first scrub after a start has ended.
+	ScrubbedAt time.Time `json:"scrubbed_at,omitzero"`
 	// Release is the version of the member's program, if that is known.
 	Release string `json:"release,omitempty"`
 }

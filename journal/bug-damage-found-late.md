@@ -1,6 +1,6 @@
 # A damaged copy counts as good for up to a day
 
-State: cannot be fixed
+State: undecidable
 
 **Found by** a review of the guarantees.
 
@@ -9,7 +9,7 @@ are lost meanwhile, so are the lines. Damaged bytes are never served.
 
 **Cause.** Damage shows only when the bytes are read, and the scrub reads everything about once a day.
 
-**Why no fix is possible.** A disk that has changed a bit tells nobody. Until that byte is read, the node's every input is the same as with a sound disk.
+**The two histories.** A disk that has changed a bit tells nobody. Until that byte is read, the node's every input is the same as with a sound disk.
 So the window is at least the time that it takes to read the whole disk. For three replicas of 80 GB that is 20 minutes at 200 MB/s, with nothing left for
 searches. Counting unread copies as bad would make every shard unhealthy for good.
 
@@ -19,4 +19,6 @@ needed `accept-loss` although the third returned with every line. Without the ch
 
 A rest in proportion to the data was only reasoned about. It would pass the test, whose store is tiny, and change nothing on a full node.
 
-**Test.** `TestDamageThatNobodyReadsIsFoundWithinTheHour` in `internal/storage/store`.
+**Safe behaviour.** Damaged bytes are never served. `status` and `shardlight_store_last_scrub_timestamp_seconds` give the time since which every file has been checked.
+
+**Test.** `TestNoScrubIsReportedAfterDamageThatItMissed` in `internal/storage/store`.

@@ -646,6 +646,7 @@ components:
         disk_used_bytes: {type: integer, format: int64}
         disk_total_bytes: {type: integer, format: int64}
         unconverted_lines: {type: integer, format: int64, description: Lines that the node has yet to convert from an earlier release's format.}
+        scrubbed_at: {type: string, format: date-time, description: A time since which the node has written or checked every file. Absent until its first scrub after a start has ended.}
         release: {type: string, description: The version of the member's program.}
     ShardStatus:
       type: object

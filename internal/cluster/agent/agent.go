@@ -68,6 +68,8 @@ type Config struct {
 	SlowShards func() []line.ShardID
 	// Stored returns the sizes of those replicas, and their lines in an earlier format. It may wait for a disk.
 	Stored func() (sizes []msg.ReplicaSize, unconvertedLines uint64)
+	// ScrubbedAt, which a node may set, is as in api.NodeStatus.
+	ScrubbedAt func() time.Time
 }
 
 // Agent speaks for one member. It is a shardmap.Source.

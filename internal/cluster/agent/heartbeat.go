@@ -131,6 +131,9 @@ func (a *Agent) heartbeat(first bool) *msg.Heartbeat {
 		beat.Reports, beat.Unreachable = c.Reports(), c.Unreachable()
 		beat.SlowDisk = c.SlowDisk != nil && c.SlowDisk()
 	}
+	if c.ScrubbedAt != nil {
+		beat.ScrubbedAt = max(0, c.ScrubbedAt().Unix())
+	}
 	if c.Erased != nil {
 		beat.Erased = c.Erased()
 	}

@@ -129,6 +129,7 @@ func (d *description) describeNodes() {
 		if beat := d.heard[n.ID]; beat != nil {
 			status.Up, status.DiskUsedBytes, status.DiskTotalBytes = true, beat.DiskUsed, beat.DiskTotal
 			status.UnconvertedLines, status.Release = beat.Unconverted, beat.Release
+			status.ScrubbedAt = timeOf(beat.ScrubbedAt * int64(time.Second))
 		}
 		d.out.Nodes = append(d.out.Nodes, status)
 	}

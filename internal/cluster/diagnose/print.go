@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/display/term"
@@ -114,8 +115,32 @@ func printSummary(w io.Writer, c *api.Cluster) {
 		fmt.Fprintln(w, "Retention:", spellRetention(c.Retention))
 	}
 	printDeletions(w, c)
+	printScrub(w, c)
 	if c.OneMachine {
 		fmt.Fprintln(w, "All replicas are on one machine.")
+	}
+}
+
+// printScrub says how old the knowledge is that the replicas are sound.
+func printScrub(w io.Writer, c *api.Cluster) {
+	var scrubbed []time.Time
+	pending := 0
+	for _, n := range c.Nodes {
+		if n.Up && n.ScrubbedAt.IsZero() {
+			pending++
+		} else if n.Up {
+			scrubbed = append(scrubbed, n.ScrubbedAt)
+		}
+	}
+	var parts []string
+	if len(scrubbed) > 0 {
+		parts = append(parts, "every file checked since "+slices.MinFunc(scrubbed, time.Time.Compare).UTC().Format(time.RFC3339))
+	}
+	if pending > 0 {
+		parts = append(parts, fmt.Sprintf("not finished since the last start on %d of %d nodes", pending, len(c.Nodes)))
+	}
+	if len(parts) > 0 {
+		fmt.Fprintln(w, "Scrub:    ", strings.Join(parts, ", but "))
 	}
 }
 

@@ -50,6 +50,8 @@ type Heartbeat struct {
 	Sizes []ReplicaSize
 	// Unconverted is how many lines of those replicas are in segments of an earlier format.
 	Unconverted uint64
+	// ScrubbedAt is when the node's last whole scrub began, in Unix seconds, or 0.
+	ScrubbedAt int64
 	// Unreachable are the peers to which the node cannot connect.
 	Unreachable []shardmap.NodeID
 	// SlowDisk means that the node's fsyncs have been taking long.
@@ -102,6 +104,7 @@ func (m *Heartbeat) Walk(c *pb.Codec) {
 	pb.List(c, 72, &m.Lacking, walkDeletionID)
 	pb.Bool(c, 73, &m.Fetching)
 	pb.Structs(c, 80, &m.Sizes)
+	pb.Int(c, 81, &m.ScrubbedAt)
 	pb.Bool(c, 90, &m.Notices)
 }
 

@@ -102,6 +102,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 		Security: env.Security, Log: env.Log, Metrics: env.Metrics,
 		Zone: config.Zone, Machine: config.Machine, Reports: n.fullReports, Stored: n.stored, Unreachable: n.unreachable,
 		SlowDisk: disk.pace.Slow, Erased: func() int { return int(n.erased.Load()) }, Followed: n.followed.Load, Records: n.records,
+		ScrubbedAt: n.stores.ScrubbedAt,
 	})
 	if err != nil {
 		return err

@@ -37,6 +37,8 @@ func (h *Shared) registerMetrics(r prometheus.Registerer) {
 		opts := prometheus.GaugeOpts{Name: metricPrefix + "cache_bytes", Help: "Bytes in the cache of segments' pages."}
 		r.MustRegister(prometheus.NewGaugeFunc(opts, func() float64 { return float64(h.cache.Bytes()) }))
 	}
+	scrubbed := prometheus.GaugeOpts{Name: metricPrefix + "last_scrub_timestamp_seconds", Help: "When the last whole scrub began, or 0 until one has ended."}
+	r.MustRegister(prometheus.NewGaugeFunc(scrubbed, func() float64 { return float64(max(0, h.ScrubbedAt().Unix())) }))
 	// gauge folds one figure of each open store into a total.
 	gauge := func(name, help string, fold func(total int64, s Stats) int64) {
 		r.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, func() float64 {

@@ -61,6 +61,7 @@ type Shared struct {
 	scrubber              sync.WaitGroup
 	searched, behind      event
 	sealed                atomic.Pointer[time.Time] // the last moment of work on a table
+	scrubbed              atomic.Pointer[time.Time] // the start of the last scrub that read every file
 
 	mu     sync.Mutex
 	stores map[*Store]struct{}
@@ -190,14 +191,28 @@ func (h *Shared) scrubForever() {
 	}
 	earlier := map[*Store][]string{} // quarantined files, as of the scrub before
 	for rest := firstScrubAfter; h.sleep(rest/2+rand.N(rest/2)) == nil; rest = scrubRest {
+		began, whole := time.Now(), true
 		found := map[*Store][]string{}
 		for _, s := range h.openStores() {
 			s.removeNeedless(earlier[s])
 			found[s] = s.quarantined()
 			if err := s.scrub(pace); err != nil && !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrClosed) {
 				s.log.Warn("the scrub did not finish", "error", err)
+				whole = false
 			}
 		}
 		earlier = found
+		if whole {
+			h.scrubbed.Store(&began)
+		}
 	}
+}
+
+// ScrubbedAt returns a time since which every file has been written or checked, so that any damage which is not
+// known is more recent. It is zero until the first scrub after a start has ended.
+func (h *Shared) ScrubbedAt() time.Time {
+	if at := h.scrubbed.Load(); at != nil {
+		return *at
+	}
+	return time.Time{}
 }

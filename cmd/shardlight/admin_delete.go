@@ -66,6 +66,7 @@ func newDeleteCommand() *cobra.Command {
 
 func (a *asker) showDelete(out io.Writer, reply *api.DeleteReply) error {
 	defer a.notices.Hints(reply.Hints)
+	defer a.notices.CheckClock(a.clock, reply.From, reply.To)
 	if a.printer.Format == term.JSON {
 		return errors.Join(a.printer.Value(reply), a.printer.Flush())
 	}

@@ -95,6 +95,7 @@ type asker struct {
 	hasStages bool
 	hasStats  bool       // The query ends with a stats stage.
 	hints     []api.Hint // of the query's text, for a command that gets no summary
+	clock     term.ClockCheck
 }
 
 // run adapts ask to cobra. The command's arguments, joined, are the query.
@@ -151,6 +152,7 @@ func (f *askFlags) newAsker(cmd *cobra.Command, source string) (*asker, error) {
 	if err := respellRange(cmd, time.Now().In(options.Zone)); err != nil {
 		return nil, err
 	}
+	a.clock = clockCheckOf(cmd)
 	// The gateway judges the query. Here it is parsed only for its highlights and hints.
 	if q, err := query.Parse(source); err == nil {
 		_, levelHints := q.WithStoredLevels(text.UsualLevel)
@@ -175,6 +177,7 @@ func (a *asker) concludeWith(summary *api.Summary, things int64, noun string) er
 	}
 	a.notices.VerdictOn(summary, things, noun)
 	a.notices.Hints(summary.Hints)
+	a.notices.CheckClock(a.clock, summary.From, summary.To)
 	switch summary.Status {
 	case api.Complete:
 		return nil

@@ -33,3 +33,12 @@ func respellRange(cmd *cobra.Command, now time.Time) error {
 	}
 	return nil
 }
+
+// clockCheckOf notes a command's respelled range as it is about to be asked. A cursor has its own, from an earlier moment.
+func clockCheckOf(cmd *cobra.Command) term.ClockCheck {
+	flags := cmd.Flags()
+	if flags.Lookup("to") == nil || flags.Changed("cursor") {
+		return term.ClockCheck{}
+	}
+	return term.ClockCheck{From: flags.Lookup("from").Value.String(), To: flags.Lookup("to").Value.String(), Asked: time.Now()}
+}

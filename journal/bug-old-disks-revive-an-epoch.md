@@ -1,6 +1,6 @@
 # Two old disks revive an ended epoch, whose answers are complete without newer lines
 
-State: cannot be fixed
+State: undecidable
 
 **Found by** the simulation: seed 77500001185 with `-rollbacks`, at commit 133299d. It has not been tried on real processes.
 
@@ -26,7 +26,7 @@ n2 in epoch 7 at 7.34 s, and n3's barrier at 7.47 s, with n3 still in epoch 2.
 the shard is still in epoch 3 at the rollback. It still fails after 6cdd98c, which undid a change to placement.
 Any change to placement or to messages may alter the seed's history, so the tests are scripts.
 
-**Why no fix is possible.** Take two histories of a shard on A, B and C, with a gateway. In the first, control and the other nodes are down, and B and C restart. Its searches must be complete, since nodes may restart while control is down.
+**The two histories.** Take two histories of a shard on A, B and C, with a gateway. In the first, control and the other nodes are down, and B and C restart. Its searches must be complete, since nodes may restart while control is down.
 In the second, A and the gateway are cut off, and the shard moves to D, E and F. B and C then start on A's side, on copies of their disks from before the move, and D, E and F save a line.
 
 A, B, C and the gateway have the same state and get the same messages in both, so they answer in full in the second too. Nor can D, E and F hold back: to them the second history is one in which three nodes died in turn and were replaced,
@@ -35,4 +35,6 @@ after which writes must be taken. Only a lease from control would tell the histo
 **What failed or was guessed wrong.** In the seed, one old disk is still a member, and notices. It could refuse to serve until it has told the members of the ended epoch. That was not built: it leaves the case above,
 and strands a shard whose former members are dead. Without a cut they hear of the later epoch at their next pull.
 
-**Test.** `TestAnEndedEpochPassesNoBarrier` and `TestAGatewayInAnEndedEpochGivesNoWrongAnswer` in `internal/testing/sim`. `TestARevivedEpochLooksLikeTwoRestarts` runs the two histories, and compares the three replicas' configurations, reports and logs' ends.
+**Safe behaviour.** The gateway reaches neither control nor every node, and [says so](bug-gateway-beyond-a-cut.md) in each answer. Once the cut ends, answers have every line.
+
+**Test.** `TestARevivedEpochPassesNoBarrierOnceItsCutEnds` and `TestAGatewayLeavesARevivedEpochOnceItsCutEnds` in `internal/testing/sim`. `TestARevivedEpochLooksLikeTwoRestarts` runs the two histories, and compares the three replicas' configurations, reports and logs' ends.

@@ -1,6 +1,6 @@
 # Two disks lose a line, only one is noticed, and the answer is complete
 
-State: cannot be fixed
+State: undecidable
 
 **Found by** the simulation.
 
@@ -10,9 +10,9 @@ complete without the line.
 **Cause.** The evidence is that of one old disk, which the cluster promises to repair with no operator.
 
 **What was fixed.** If the mark is a gateway's, [it now names a saved batch](bug-repair-lacks-a-saved-batch.md), and the lack of that batch strands the shard.
-That leaves marks from a peer or from control, and a gateway whose named batches all survive.
+Gateways [store those marks](stored-marks.md), so they outlast a restart. That leaves a gateway that has lost its marks or is out of reach, and one whose named batches all survive.
 
-**Why no fix is possible for those.** Take a history in which the lost batch reached only the first disk and was never saved, that disk alone went back,
+**The two histories.** Take a history in which the lost batch reached only the first disk and was never saved, that disk alone went back,
 and the second node merely restarted. Every disk, every memory and the one mark are the same as here. That history must end in complete answers with no
 operator, so this one does too. Only a record of every saved batch outside the two disks would tell them apart, and that is a third copy before each acknowledgement.
 
@@ -22,4 +22,6 @@ from disks that were emptied in turn takes the record of every repair, which [gr
 **What failed or was guessed wrong.** Demanding the batch at the marked position was the first plan. It may never have been saved, so one old disk
 would strand the shard. `TestOneOldDiskThatLostAnUnsavedBatchIsRepaired` has that case.
 
-**Test.** `TestTwoOldDisksWithOneMarkGiveNoWrongAnswer` in `internal/replication/replica`.
+**Safe behaviour.** The one old disk is repaired. If a gateway's marks come later, the shard is stranded then.
+
+**Test.** `TestTwoOldDisksLookLikeOneUntilTheGatewaysMarksCome` in `internal/replication/replica`.

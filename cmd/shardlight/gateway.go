@@ -49,6 +49,7 @@ func newGatewayCommand() *cobra.Command {
 	set.StringVar(&zone, "syslog-zone", "UTC", "time zone of syslog times that name none, such as Europe/Berlin")
 	set.StringVar(&config.ElasticVersion, "elastic-version", intake.DefaultElasticVersion, "version that Elasticsearch clients are told")
 	set.StringVar(&config.UserHeader, "user-header", guard.DefaultUserHeader, "header in which a single-sign-on proxy, with a proxy token, names the user")
+	set.BoolVar(&config.PartialWhenCutOff, "partial-when-cut-off", false, "answer partial, and not only with a hint, while neither control nor every node is in reach")
 	set.Uint16Var(&ingestMiB, "ingest-memory-mib", ingest.DefaultMemoryBytes>>20, "memory for requests that are being saved")
 	set.Uint16Var(&searchMiB, "search-memory-mib", search.DefaultMemoryBytes>>20, "memory for lines that searches are merging")
 	return cmd

@@ -41,6 +41,8 @@ type Cluster struct {
 	spare    sync.Pool // of *Fanout
 	tree     Tree
 
+	failWhenCutOff bool
+
 	nodesMu sync.Mutex
 	nodes   map[wire.Target]*scatter.Node
 

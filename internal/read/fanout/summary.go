@@ -17,9 +17,9 @@ const ReasonOneClock = "only one machine told the time, so the range may be wron
 // DoubtRange makes every shard missing, as the range comes from a time that is Alone.
 func (f *Fanout) DoubtRange() { f.rangeInDoubt = true }
 
-// Unproven reports whether a shard has answered as a last resort, or for a range that is in doubt.
+// Unproven reports whether a shard has answered as a last resort, for a range that is in doubt, or to a gateway that fails when cut off.
 func (f *Fanout) Unproven(shard line.ShardID) bool {
-	return f.rangeInDoubt || f.scatter.Report(shard).Unproven
+	return f.rangeInDoubt || f.scatter.Report(shard).Unproven || f.cluster.failWhenCutOff && f.cluster.isCutOff()
 }
 
 // Excluded reports whether the search has given up on a shard.
@@ -54,6 +54,7 @@ func (f *Fanout) Verdict(from int64, missing func(line.ShardID) string) api.Summ
 		Stats: api.Stats{ShardRequests: stats.Requests, Hedges: stats.Hedges, Failovers: stats.Failovers, BytesFromShards: f.bytes},
 	}
 	var acknowledged acknowledgedLosses
+	cutOff := f.cluster.isCutOff()
 	for i := range f.shards {
 		shard := line.ShardID(i)
 		report := f.scatter.Report(shard)
@@ -63,6 +64,9 @@ func (f *Fanout) Verdict(from int64, missing func(line.ShardID) string) api.Summ
 		}
 		if reason == "" && f.rangeInDoubt {
 			reason = ReasonOneClock
+		}
+		if reason == "" && cutOff && f.cluster.failWhenCutOff {
+			reason = cutOffNotice
 		}
 		loss := f.loss(shard)
 		acknowledged.add(loss, from)
@@ -87,6 +91,9 @@ func (f *Fanout) Verdict(from int64, missing func(line.ShardID) string) api.Summ
 		s.Status, s.Missing = api.Partial, append(s.Missing, unknown...)
 	}
 	s.Hints = append(s.Hints, acknowledged.hints()...)
+	if cutOff && s.Status == api.Complete {
+		s.Hints = append(s.Hints, api.Hint{Message: cutOffNotice})
+	}
 	s.Stats.ElapsedMS = f.milliseconds(Now())
 	return s
 }

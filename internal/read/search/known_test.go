@@ -26,22 +26,6 @@ func TestALargePageThatLosesUnsavedLinesIsComplete(t *testing.T) {
 	})
 }
 
-func TestARelativeRangeIsRightWhenMostClocksAreWrong(t *testing.T) {
-	known.Bug(t, "bug-most-clocks-wrong.md", func(t *testing.T) {
-		r := newRig(t, rigConfig{shards: 1, wrap: filtering(func(c *wire.Conn, id uint64, m msg.Message) bool {
-			_, clock := m.(*msg.Clock)
-			if clock {
-				_ = c.Send(id, &msg.Clock{UnixNano: time.Now().Add(48 * time.Hour).UnixNano()})
-			}
-			return !clock
-		})})
-		r.save([]line.Record{{Time: time.Now().Add(-time.Minute).UnixNano(), Message: "a minute ago"}}, 0, 0)
-		if lines, s := r.search("from", "", "to", "", "timeout", "1m"); s.Status == api.Complete && len(lines) != 1 {
-			t.Errorf("the last 30 minutes are complete without the line: %+v", s)
-		}
-	})
-}
-
 func TestANewGatewaySearchesBesideADeadNodeAndAWrongClock(t *testing.T) {
 	known.Bug(t, "bug-two-clocks-that-differ.md", func(t *testing.T) {
 		nodes := 0

@@ -31,6 +31,8 @@ type Config struct {
 	Maps shardmap.Source
 	// Informed, which may be nil, is as in fanout.Cluster.SetInformed.
 	Informed func() bool
+	// PartialWhenCutOff is as in fanout.Cluster.FailWhenCutOff.
+	PartialWhenCutOff bool
 	// Saved, which may be nil, is shared with the gateway's ingest.
 	Saved    *replica.SavedMarks
 	Security wire.Security
@@ -95,6 +97,7 @@ func New(config Config) *Service {
 		probers: make(chan struct{}, maxProbers),
 	}
 	s.cluster.SetInformed(config.Informed)
+	s.cluster.FailWhenCutOff(config.PartialWhenCutOff)
 	s.cluster.ShowMarks(config.Saved)
 	s.metrics = newMetrics(config.Metrics, s)
 	return s

@@ -1,5 +1,5 @@
 // Package gateway is the process that clients talk to. It wires ingest, search
-// and the web page to its ports, and keeps no state but a copy of the map.
+// and the web page to its ports, and keeps no state but a copy of the map and its latest confirmations.
 package gateway
 
 import (
@@ -18,7 +18,6 @@ import (
 	"github.com/shardlight/shardlight/internal/cluster/member"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/read/search"
-	"github.com/shardlight/shardlight/internal/replication/replica"
 	"github.com/shardlight/shardlight/internal/write/ingest"
 	"github.com/shardlight/shardlight/internal/write/intake"
 	"github.com/shardlight/shardlight/internal/write/intake/normal"
@@ -39,6 +38,10 @@ type Config struct {
 	RELPListen     string
 	SyslogZone     *time.Location
 	ElasticVersion string
+	// PartialWhenCutOff rules out a wrong complete answer beyond a cut, after an accepted loss on the other side.
+	// It is off because it fails every search while control and any one node are down. Turn it on where
+	// accept-loss may be run for nodes that are still running. See journal/stored-marks.md.
+	PartialWhenCutOff bool
 
 	// Zero means the default.
 	UserHeader        string
@@ -84,11 +87,16 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 		return err
 	}
 
-	saved := new(replica.SavedMarks)
+	saved, stopMarks, err := keepMarks(env, maps)
+	if err != nil {
+		return err
+	}
+	defer stopMarks()
 	searches := search.New(search.Config{
 		Maps: maps, Security: env.Security, Metrics: env.Metrics, Log: env.Log, Caller: guard.Caller, Informed: maps.Informed,
 		PlainName: normal.PlainName, UsualLevel: text.UsualLevel,
 		MemoryBytes: config.SearchMemoryBytes, Pacer: searchPacer, Delays: member.Delays, Saved: saved,
+		PartialWhenCutOff: config.PartialWhenCutOff,
 	})
 	defer searches.Close()
 	serving.Store(searches)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -23,10 +24,20 @@ func (s *shard) saveWithoutC(lines int) {
 	s.forgetWrites()
 }
 
-// forgetWrites restarts the gateway, which is otherwise a witness of what it saved.
+// forgetWrites restarts the gateway without its stored marks, as it is otherwise a witness of what it saved.
 func (s *shard) forgetWrites() {
 	s.t.Helper()
 	s.Gateways[0].Kill()
+	if err := os.RemoveAll(s.marksPath()); err != nil {
+		s.t.Fatal(err)
+	}
+	s.startGateway()
+}
+
+func (s *shard) marksPath() string { return filepath.Join(s.Gateways[0].Dir, "marks") }
+
+func (s *shard) startGateway() {
+	s.t.Helper()
 	s.Gateways[0].Start()
 	clustertest.Eventually(s.t, "the gateway is back", func() error {
 		_, err := s.Client().Count(s.t.Context(), client.CountRequest{From: "2020-01-01T00:00:00Z", To: "2020-01-02T00:00:00Z"})
@@ -133,6 +144,28 @@ func TestTwoOldDisksAreNoticed(t *testing.T) {
 		s.control((*clustertest.Member).Resume)
 		s.awaitStranded()
 	})
+	for name, end := range map[string]func(*shard){
+		"by a gateway that was stopped": func(s *shard) { s.Gateways[0].Stop() },
+		"by a gateway that was killed": func(s *shard) {
+			clustertest.Eventually(s.t, "the marks are stored", func() error { _, err := os.Stat(s.marksPath()); return err })
+			s.Gateways[0].Kill()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startShard(t)
+			s.forgetWrites()
+			s.control((*clustertest.Member).Pause)
+			rollBack := copyDisks(s)
+			s.c.Kill()
+			s.save(1000)
+			end(s)
+			rollBack()
+			s.startGateway()
+			s.expectMissing()
+			s.control((*clustertest.Member).Resume)
+			s.awaitStranded()
+		})
+	}
 }
 
 // giveUpAAndB accepts the loss of 1,000 more lines, which are on a and b alone. Those two are paused.

@@ -71,6 +71,8 @@ var mutants = []mutant{
 		" || slices.Contains(s.GivenUp, node)", ""),
 	plant("a log that lost synced bytes is a torn tail", "storage/store/wal/wal.go",
 		" || uint64(at) < h.synced", ""),
+	plant("a gateway loads no marks", "replication/replica/marks_file.go",
+		"f.Marks.byShard.Store(s.id, &s.confirmed)", "_ = s"),
 	plant("a gateway keeps no marks", "replication/replica/rollback.go",
 		"\tr.witnessSaved(saved)\n", ""),
 	plant("control keeps no marks", "model/shardmap/shard_marks.go",

@@ -330,7 +330,7 @@ func (w *world) crashGateway(*node) func() {
 		g.run.close()
 	}
 	if w.oneIn(4) {
-		g.savedMap = nil
+		g.savedMap, g.disk = nil, nil
 	}
 	return func() { w.startGateway(g) }
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/shardlight/shardlight/internal/read/explore"
 	"github.com/shardlight/shardlight/internal/read/fanout"
 	"github.com/shardlight/shardlight/internal/read/search"
-	"github.com/shardlight/shardlight/internal/replication/replica"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
 	"github.com/shardlight/shardlight/internal/write/ingest"
@@ -24,7 +23,8 @@ const silentAfter = 1500 * time.Millisecond
 type gateway struct {
 	site
 	savedMap *shardmap.Map
-	run      *gatewayRun // the latest
+	disk     *gatewayDisk // nil if it is empty
+	run      *gatewayRun  // the latest
 	// deafUntil holds up the maps that the gateway is sent.
 	deafUntil time.Duration
 }
@@ -57,7 +57,7 @@ func (w *world) startGateway(g *gateway) {
 	}
 	r := &gatewayRun{process: g.launch(w), gateway: g, links: []*link{nil}, shardOf: map[uint64]line.ShardID{}, mux: http.NewServeMux()}
 	g.run, r.router = r, ingest.NewRouter(r, nil)
-	r.router.Saved = new(replica.SavedMarks)
+	r.router.Saved = r.keepMarks()
 	r.router.OnDivert = func() { w.took("a batch is diverted") }
 	r.router.Latest = func() int64 { return r.service.LatestTime() }
 	for _, n := range w.nodes {

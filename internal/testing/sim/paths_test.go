@@ -49,6 +49,7 @@ var rarePaths = []string{
 	"a loss is accepted across a cut", "a given-up node's log is recovered", "a loss is acknowledged",
 	"two disks are rolled back", "a node is put back with its memory", "a log is halved beside an empty disk",
 	"a gateway has evidence of a rollback",
+	"a gateway has stored evidence of a rollback",
 }
 
 // watcher notes the paths that a history takes, mostly from its messages.

@@ -27,8 +27,10 @@ type relapse struct {
 	witnesses map[witness]bool
 }
 
+// witness is a run of a gateway, or else the disk that its later runs load.
 type witness struct {
 	gateway *gatewayRun
+	disk    *gatewayDisk
 	shard   line.ShardID
 }
 
@@ -38,7 +40,8 @@ func (w *world) atRisk(a ack) bool {
 
 // lostUnseen reports whether a rollback may have taken a batch, with no evidence at the gateway.
 func (w *world) lostUnseen(g *gatewayRun, a ack) bool {
-	return w.atRisk(a) && !w.relapsed.witnesses[witness{g, a.shard}]
+	return w.atRisk(a) && !w.relapsed.witnesses[witness{gateway: g, shard: a.shard}] &&
+		!w.relapsed.witnesses[witness{disk: g.gateway.disk, shard: a.shard}]
 }
 
 // snapshot is a node's disk at one moment, and the state of each replica that was proven then.
@@ -126,6 +129,7 @@ func (w *world) rollBackTwo(first, second snapshot) {
 		known.ID = shard
 		return both(g.router.Saved.Of(shard)) || both(g.router.Saved.WithEnded(&known)) || both(known.Seen) || pairedSince(known, first, second)
 	})
+	w.noteStoredEvidence(first, second)
 	for _, s := range []snapshot{first, second} {
 		w.cutPower(s.node)
 		s.putBack()
@@ -148,6 +152,7 @@ func (w *world) revertMemory(s snapshot, other *node) {
 	w.noteRelapse([]*node{s.node}, func(g *gatewayRun, shard line.ShardID) bool {
 		return s.shownBy(g.router.Saved.Of(shard), shard) || s.shownBy(shardIn(g.layout, shard).Seen, shard)
 	})
+	w.noteStoredEvidence(s)
 	if resume := other.pause(); resume != nil {
 		w.endAfter(w.upTo(4*time.Second), resume)
 	}
@@ -206,7 +211,7 @@ func (w *world) halveLog(files *vfs.Mem, path string, data []byte) {
 	}
 }
 
-// restartGateways makes them forget what they have saved. They keep their maps.
+// restartGateways makes them forget the marks that they have not stored.
 func (w *world) restartGateways() {
 	for _, g := range w.gateways {
 		if g.running() {
@@ -228,7 +233,7 @@ func (w *world) noteRelapse(rolledBack []*node, holdsEvidence func(*gatewayRun, 
 		for _, s := range w.control.layout.Shards {
 			if g.running() && g.run.layout != nil && holdsEvidence(g.run, s.ID) {
 				w.took("a gateway has evidence of a rollback")
-				w.relapsed.witnesses[witness{g.run, s.ID}] = true
+				w.relapsed.witnesses[witness{gateway: g.run, shard: s.ID}] = true
 			}
 		}
 	}

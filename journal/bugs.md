@@ -53,18 +53,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 ## Cannot be fixed
 
 - [Times in `CST` or `IST` are stored hours off](bug-ambiguous-zone-is-utc.md)
-- [A search that comes before the evidence of a rollback is complete without saved lines](bug-answer-before-evidence.md)
 - [Members that are cut off from control go on honouring a revoked token](bug-cut-off-member-honours-revoked-token.md)
-- [A damaged copy counts as good for up to a day](bug-damage-found-late.md)
-- [After `accept-loss`, a gateway beyond a cut answers without the newer lines](bug-gateway-beyond-a-cut.md)
 - [A logger that is named like a level, and stands before the level, is taken for it](bug-logger-and-level-look-alike.md)
-- [If most nodes' clocks are wrong, "the last 30 minutes" are other minutes](bug-most-clocks-wrong.md)
-- [Two old disks revive an ended epoch, whose answers are complete without newer lines](bug-old-disks-revive-an-epoch.md)
 - [An operator's own certificate that lists `localhost` fails the documented Prometheus configuration](bug-own-certificate-hides-localhost.md)
 - [A shard that has shrunk to two is missing while either is away](bug-pair-needs-both.md)
 - [Prose that has the shape of a header gives a plain line a wrong time](bug-prose-looks-like-a-header.md)
 - [A request with no key is stored twice if its reply is lost](bug-retry-after-a-lost-reply.md)
-- [Two disks that go back unseen give a complete answer without saved lines](bug-rollback-without-witness.md)
 - [`ship` repeats a copy that leaves the same files as new lines would](bug-ship-cannot-tell-some-copies.md)
 - [A named pipe that is kept open can change its writer while `ship` is down](bug-ship-joins-writers-of-kept-pipe.md)
 - [`ship` loses a crash loop's lines under `copytruncate`](bug-ship-loses-refilled-crash-loop.md)
@@ -74,7 +68,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [With uneven zones, losing one can take two replicas of a shard](bug-small-zone-is-left-out.md)
 - [A stop tears a pipe's line if its writer pauses inside it](bug-stopped-ship-tears-paused-line.md)
 - [With one node dead and another's clock wrong, a new gateway refuses relative ranges](bug-two-clocks-that-differ.md)
-- [Two disks lose a line, only one is noticed, and the answer is complete](bug-two-rollbacks-look-like-one.md)
 - [After an upgrade, lines outlive a retention that was raised under 0.1.0](bug-upgrade-after-a-raised-retention.md)
 
 ## Not reproduced
@@ -83,7 +76,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Undecidable
 
+- [A search that comes before the evidence of a rollback is complete without saved lines](bug-answer-before-evidence.md)
+- [A damaged copy counts as good for up to a day](bug-damage-found-late.md)
+- [After `accept-loss`, a gateway beyond a cut answers without the newer lines](bug-gateway-beyond-a-cut.md)
 - [A retry of a request that an earlier release misread, or gave no key, can bring back a deleted line](bug-misread-request-undoes-delete.md)
+- [If most nodes' clocks are wrong, "the last 30 minutes" are other minutes](bug-most-clocks-wrong.md)
+- [Two old disks revive an ended epoch, whose answers are complete without newer lines](bug-old-disks-revive-an-epoch.md)
+- [Two disks that go back unseen give a complete answer without saved lines](bug-rollback-without-witness.md)
+- [Two disks lose a line, only one is noticed, and the answer is complete](bug-two-rollbacks-look-like-one.md)
 
 ## Fixed
 

@@ -34,7 +34,7 @@ func (w *world) knowledge() (text string) {
 	for _, id := range w.shard.Members {
 		report := w.reports()[id]
 		report.Incarnation >>= 32
-		text += fmt.Sprintf("%d: %+v, up to %d\n", id, report, w.nodes[id].process.store.End())
+		text += fmt.Sprintf("%d: %+v, up to %d\n", id, report, w.nodes[id].store.End())
 	}
 	return text
 }

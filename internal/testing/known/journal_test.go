@@ -22,7 +22,7 @@ var states = []string{"open", "cannot be fixed", "not reproduced", "undecidable"
 var (
 	headPattern = regexp.MustCompile(`\A# (.+)\n\s*State: (` + strings.Join(states, "|") + `)\b`)
 	callPattern = regexp.MustCompile(`(?m)^\s*(?:[^/\s].*)?known\.Bug\(\s*\w+,\s*"([^"]+)"`)
-	linkPattern = regexp.MustCompile(`\(journal/(bug-[^)#]+)`)
+	linkPattern = regexp.MustCompile(`\(\.\./journal/(bug-[^)#]+)`)
 )
 
 // A bug is what the top of its journal file says.
@@ -129,7 +129,5 @@ func TestEveryOpenBugHasATest(t *testing.T) {
 }
 
 func TestEveryOpenBugIsAKnownIssue(t *testing.T) {
-	_, section, _ := strings.Cut(read(t, root+"/README.md"), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
-	checkNames(t, "the README's \"Known issues\"", linkPattern, section, "open", "cannot be fixed", "not reproduced")
+	checkNames(t, "docs/known-issues.md", linkPattern, read(t, root+"/docs/known-issues.md"), "open", "cannot be fixed", "not reproduced")
 }

@@ -15,7 +15,7 @@ import (
 )
 
 // requests returns a function that posts the fleet's lines, and how many lines that is.
-func requests(t testing.TB, p intaketest.Protocol, rate float64, shape gen.Shape) (post func(), lines int) {
+func requests(t testing.TB, p intaketest.Protocol, rate float64, shape gen.Shape, key string) (post func(), lines int) {
 	const senders = 16
 	generator := gen.New(gen.Config{Seed: 1, Rate: senders * rate, Senders: senders, Shape: shape})
 	service := intake.New(intake.Config{Writer: writerFunc(func(ingest.Request) {})})
@@ -26,7 +26,7 @@ func requests(t testing.TB, p intaketest.Protocol, rate float64, shape gen.Shape
 		bodies, lines = append(bodies, p.Encode(batch.Records)), lines+len(batch.Records)
 	}
 	r := httptest.NewRequest(http.MethodPost, p.Path, nil)
-	r.Header = http.Header{"Content-Type": {p.ContentType}, "Idempotency-Key": {"k"}}
+	r.Header = http.Header{"Content-Type": {p.ContentType}, "Idempotency-Key": {key}}
 	return func() {
 		for _, body := range bodies {
 			w := httptest.NewRecorder()
@@ -39,11 +39,16 @@ func requests(t testing.TB, p intaketest.Protocol, rate float64, shape gen.Shape
 }
 
 // BenchmarkRequest times everything between the socket and the Writer.
-func BenchmarkRequest(b *testing.B) {
+func BenchmarkRequest(b *testing.B) { benchmarkRequests(b, "k") }
+
+// BenchmarkUnkeyedRequest is the same for requests that are their own keys.
+func BenchmarkUnkeyedRequest(b *testing.B) { benchmarkRequests(b, "") }
+
+func benchmarkRequests(b *testing.B, key string) {
 	for _, p := range intaketest.Protocols {
 		for _, shape := range []gen.Shape{gen.Fleet, gen.Long} {
 			b.Run(p.Name+"/"+string(shape), func(b *testing.B) {
-				post, lines := requests(b, p, 300, shape)
+				post, lines := requests(b, p, 300, shape, key)
 				for b.Loop() {
 					post()
 				}
@@ -56,7 +61,7 @@ func BenchmarkRequest(b *testing.B) {
 func TestLinesAllocateNothing(t *testing.T) {
 	race.Skip(t, race.MeasuresMemory)
 	for _, p := range intaketest.Protocols {
-		post, lines := requests(t, p, 2000, gen.Fleet)
+		post, lines := requests(t, p, 2000, gen.Fleet, "k")
 		if perLine := testing.AllocsPerRun(3, post) / float64(lines); perLine > 0.1 {
 			t.Errorf("%s: %.2f allocations a line", p.Name, perLine)
 		}

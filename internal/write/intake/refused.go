@@ -16,7 +16,7 @@ const (
 	refusedGenerationTime = 5 * time.Minute
 )
 
-// refusedWrites spares senders that have no key most of their repeated lines.
+// refusedWrites spares senders that have no key, and coarse times, most of their repeated lines.
 //
 // A write that timed out is often stored all the same, and its sender then
 // sends the same bytes again. So each refusal leaves one retryRecord, with which the

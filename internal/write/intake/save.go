@@ -71,6 +71,8 @@ type job struct {
 	// variant is whatever else changes how the body is read.
 	variant string
 	params
+	// scope is as scopeOf gives it.
+	scope []string
 	// hold is how long the sender is willing to wait.
 	hold   time.Duration
 	decode func(b *normal.Builder, body string) error
@@ -120,6 +122,7 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 		}
 		return chunkDigest(digest(), chunk.Number, chunk.Variant)
 	}
+	var own *[32]byte // is set from the first chunk on whose times show the request to be its own key
 	sink := func(chunk normal.Chunk) error {
 		if errors.Is(ctx.Err(), context.Canceled) {
 			return retry(errEnded)
@@ -129,10 +132,22 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 			whole := digest()
 			request.Stream = string(whole[:]) // keeps the chunks in order
 		}
+		keyed := j.key != "" || identified()
+		if !keyed && own == nil && ingest.CannotRecur(chunk.Records) {
+			var err error
+			own, err = s.ownKey(ctx, j, digest())
+			if err != nil {
+				return retry(err)
+			}
+		}
 		var attempt *chunkAttempt
-		if j.key != "" || identified() {
+		switch {
+		case keyed:
 			request.Digest = digestOf(chunk)
-		} else if chunk.OwnTimes { // or else a retry's records would differ
+		case own != nil:
+			own = nextOwnDigest(own, chunk)
+			request.Digest = own
+		case chunk.OwnTimes: // or else a retry's records would differ
 			attempt = attempts.attemptAt(chunk.Number, string(chunk.Hash()))
 			request.Attempt = &attempt.Attempt
 		}
@@ -198,16 +213,20 @@ func (s *Service) clusterTime(ctx context.Context, at time.Time, hold time.Durat
 // upgrade would be stored twice.
 //
 // The content goes through a hash that is fast, and not cryptographic: a
-// collision would need the same key too, so it could only hurt its own maker.
+// collision would need the same key or token too, so it could only hurt its own maker.
 func (j *job) digest(body string) [32]byte {
 	zone := cmp.Or(j.clock.Zone, time.UTC).String()
-	var b []byte
-	for _, text := range []string{j.protocol, j.variant, j.key, zone, j.stream} {
-		b = append(binary.BigEndian.AppendUint64(b, uint64(len(text))), text...)
-	}
+	b := appendTexts(nil, j.protocol, j.variant, j.key, zone, j.stream)
 	content := xxh3.HashString128(body)
 	for _, n := range []uint64{uint64(j.clock.Near), j.sequence, uint64(len(body)), content.Hi, content.Lo} {
 		b = binary.BigEndian.AppendUint64(b, n)
 	}
 	return sha256.Sum256(b)
+}
+
+func appendTexts(b []byte, texts ...string) []byte {
+	for _, text := range texts {
+		b = append(binary.BigEndian.AppendUint64(b, uint64(len(text))), text...)
+	}
+	return b
 }

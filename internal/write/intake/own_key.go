@@ -1,0 +1,54 @@
+package intake
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/write/ingest"
+	"github.com/shardlight/shardlight/internal/write/intake/normal"
+)
+
+// A request whose times cannot recur by chance (ingest.CannotRecur) is its own key: an equal one can only be its retry.
+// So its batches take their IDs from its bytes, and every gateway gives a retry the same ones, with nothing to remember.
+
+// scopeOf returns what tells a request from another with the same body: its credentials, tenant and parameters.
+func scopeOf(r *http.Request) []string {
+	return []string{r.Header.Get("Authorization"), r.Header.Get("X-Scope-OrgID"), r.URL.RawQuery}
+}
+
+// ownKey returns the key of a request that has none from its sender. whole is its digest.
+//
+// The key covers the cluster's deletes. Otherwise lines that are sent again after their delete would be acknowledged
+// as the deleted ones, and stay hidden. The price is that a retry which crosses any delete is stored twice.
+func (s *Service) ownKey(ctx context.Context, j *job, whole [32]byte) (*[32]byte, error) {
+	if s.config.Map() == nil {
+		_, _ = s.clusterTime(ctx, time.Now(), j.hold) // It waits for the first map.
+	}
+	layout := s.config.Map()
+	if layout == nil {
+		return nil, ingest.ErrUnavailable
+	}
+	b := appendTexts(appendTexts(whole[:], s.config.Token(j.sender)), j.scope...)
+	for _, d := range layout.Deletions {
+		b = append(b, d.ID[:]...)
+	}
+	return new(sha256.Sum256(b)), nil
+}
+
+// nextOwnDigest names a chunk, given the request's own key or else the digest of the chunk before.
+// It covers the lines' times and sizes, so a retry that a gateway dates or cuts otherwise is stored anew.
+//
+// Lines with equal times sort by ID. So the digest starts with the chunk's earliest time, which
+// keeps the last lines of one request ahead of the first lines of the next.
+func nextOwnDigest(previous *[32]byte, chunk normal.Chunk) *[32]byte {
+	digest := chunkDigest(*previous, chunk.Number, chunk.Hash())
+	earliest := slices.MinFunc(chunk.Records, func(a, b line.Record) int { return cmp.Compare(a.Time, b.Time) })
+	binary.BigEndian.PutUint64(digest[:], uint64(earliest.Time))
+	return digest
+}

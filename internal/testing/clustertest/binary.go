@@ -19,8 +19,12 @@ var built = sync.OnceValues(build)
 
 // Binary returns the path of a shardlight program built from this checkout, or
 // that in SHARDLIGHT_TEST_BINARY. It is built with the race detector if the test was.
+// Under -short it skips the test.
 func Binary(t testing.TB) string {
 	t.Helper()
+	if testing.Short() {
+		t.Skip("-short starts no real processes")
+	}
 	if path := os.Getenv("SHARDLIGHT_TEST_BINARY"); path != "" {
 		return path
 	}

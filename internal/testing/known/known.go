@@ -11,7 +11,7 @@
 // bug that shows only under some timing must not fail a run by showing or by hiding.
 // With SHARDLIGHT_STRICT=1 the body runs as an ordinary test, and its failure counts.
 //
-// The package's own tests keep the journal, its index of bugs, these tests and the README in step.
+// The package's own tests keep the journal, its index of bugs, these tests and the manual in step.
 package known
 
 //go:generate go test -run TestTheIndexListsEveryBug -update
@@ -38,6 +38,9 @@ var patience = 2 * time.Minute
 // its test or subtest does, and whatever comes before it runs twice.
 func Bug(t *testing.T, journalFile string, body func(t *testing.T)) {
 	t.Helper()
+	if testing.Short() {
+		t.Skip("-short runs no test that is expected to fail")
+	}
 	if os.Getenv(strictVariable) != "" {
 		t.Logf("known bug: journal/%s", journalFile)
 		body(t)

@@ -14,11 +14,14 @@ const (
 	LongModel Reason = "the race detector would take minutes, with none of the product's goroutines to watch"
 )
 
-// Skip ends a test as skipped if the race detector is on.
+// Skip ends a test as skipped if the race detector is on. A LongModel is skipped under -short too.
 func Skip(t testing.TB, why Reason) {
 	t.Helper()
 	if Enabled {
 		t.Skip(why)
+	}
+	if why == LongModel && testing.Short() {
+		t.Skip("-short runs no long model")
 	}
 }
 

@@ -43,8 +43,10 @@ func (s *Service) serveHandshake(w http.ResponseWriter, r *http.Request, parts [
 		writeJSON(w, http.StatusOK, object{"cluster_name": "shardlight", "status": "green"})
 	case first == "_license":
 		writeJSON(w, http.StatusOK, object{"license": object{"uid": "shardlight", "type": "basic", "mode": "basic", "status": "active"}})
-	case first == "_nodes":
+	case first == "_nodes" && parts[len(parts)-1] == "ingest": // A Beat would want its modules' processors on each node listed.
 		writeJSON(w, http.StatusOK, object{"cluster_name": "shardlight", "nodes": object{}})
+	case first == "_nodes":
+		s.serveNodes(w, r)
 	case first == "_xpack":
 		writeJSON(w, http.StatusOK, object{"features": object{"ilm": object{"available": true, "enabled": true}}})
 	case isIndex, slices.Contains(settings, first):

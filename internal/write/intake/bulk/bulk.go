@@ -30,7 +30,8 @@ type Request struct {
 	// Index is the index that the path names, if any.
 	Index string
 
-	items        []int32 // each item's index in replies
+	items        []item
+	ids          []byte // the items' IDs, quoted, one after another
 	replies      []string
 	replyIndexes map[target]int32
 	anonymous    bool // some item has no _id
@@ -47,7 +48,7 @@ type action struct {
 // Decode adds each document as a record.
 func (r *Request) Decode(b *normal.Builder, body string) error {
 	const usualItemBytes = 256
-	r.items, r.replies, r.replyIndexes = make([]int32, 0, len(body)/usualItemBytes), r.replies[:0], map[target]int32{}
+	r.items, r.ids, r.replies, r.replyIndexes = make([]item, 0, len(body)/usualItemBytes), r.ids[:0], r.replies[:0], map[target]int32{}
 	var current action
 	var currentText string
 	var reply int32
@@ -101,7 +102,7 @@ func (r *Request) Decode(b *normal.Builder, body string) error {
 			}
 			current, currentText = next, text
 		}
-		r.items = append(r.items, reply)
+		r.addItem(reply, current.id)
 		wantDocument = current.verb != remove
 		r.failed = r.failed || current.verb == remove
 	}

@@ -3,6 +3,7 @@ package bulk_test
 import (
 	"bufio"
 	"encoding/json"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -32,8 +33,10 @@ func reply(r *bulk.Request) string {
 func TestEveryDocumentIsSavedAndAnswered(t *testing.T) {
 	r := bulk.Request{Index: "logs"}
 	intaketest.Expect(t, r.Decode, sample, at+"|first|_id=7|_index=own", at+"|not JSON|_index=logs", at+"||_index=logs|index.is=a document")
-	want := `{"took":1,"errors":false,"items":[{"index":{"_index":"own","status":201}},{"create":{"_index":"logs","status":201}},{"create":{"_index":"logs","status":201}}]}` + "\n"
-	if got := reply(&r); got != want || r.Identified() {
+	const created = `"status":201,"result":"created","_id":`
+	want := regexp.MustCompile(`^{"took":1,"errors":false,"items":\[{"index":{"_index":"own",` + created + `"7"}},` +
+		`{"create":{"_index":"logs",` + created + `"\w{10}1"}},{"create":{"_index":"logs",` + created + `"\w{10}2"}}]}\n$`)
+	if got := reply(&r); !want.MatchString(got) || r.Identified() {
 		t.Errorf("identified %t, reply %s", r.Identified(), got)
 	}
 }
@@ -41,7 +44,7 @@ func TestEveryDocumentIsSavedAndAnswered(t *testing.T) {
 func TestADeleteFailsAlone(t *testing.T) {
 	var r bulk.Request
 	intaketest.Expect(t, r.Decode, `{"delete":{"_id":"1"}}`+"\n"+`{"create":{"_id":"2"}}`+"\n"+`{"time":"`+at+`"}`, at+"||_id=2")
-	if got := reply(&r); !strings.Contains(got, `"errors":true`) || !strings.Contains(got, `{"create":{"_index":"","status":201}}`) {
+	if got := reply(&r); !strings.Contains(got, `"errors":true`) || !strings.Contains(got, `"_id":"1"}},{"create":{"_index":"","status":201,"result":"created","_id":"2"}}`) {
 		t.Error(got)
 	}
 }
@@ -67,6 +70,7 @@ func TestPlainJSONLinesAreRefused(t *testing.T) {
 
 func FuzzDecode(f *testing.F) {
 	f.Add(sample)
+	f.Add("{\"update\":{\"_id\":\"\\\"\xff" + strings.Repeat("é", 300) + "\"}}\n{}")
 	f.Fuzz(func(t *testing.T, body string) {
 		var r bulk.Request
 		records, err := intaketest.Decode(t, r.Decode, body)

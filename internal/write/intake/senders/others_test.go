@@ -174,6 +174,13 @@ func TestThroughNginx(t *testing.T) {
 		}
 	})
 
+	t.Run("sniffing", func(t *testing.T) {
+		s, to := sender{"node", "sniffing", false}, plainTarget(c)
+		to.URL = front
+		s.start(t, to)
+		s.await(t, to)
+	})
+
 	t.Run("tail", func(t *testing.T) {
 		reader, err := client.New(client.Config{URLs: []string{front}})
 		must(t, err)

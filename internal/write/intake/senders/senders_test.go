@@ -35,6 +35,7 @@ var senders = []sender{
 	{"rsyslogd", "relp", true},
 	{"rsyslogd", "elasticsearch", false},
 	{"node", "elasticsearch", true},
+	{"node", "sniffing", false},
 	{"node", "winston-elasticsearch", false},
 	{"node", "pino", false},
 	{"node", "winston", false},

@@ -90,6 +90,14 @@ groups:
         annotations:
           summary: "The slowest 1% of searches take over a second"
           runbook_url: https://github.com/shardlight/shardlight/blob/main/docs/runbook.md#shardlightsearchesslow
+      - alert: ShardlightQueryInDoubt
+        # A busy gateway may withhold a hint, so one scrape without it does not end the alert.
+        expr: max_over_time(shardlight_query_hints[5m]) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The query of the probe {{ $labels.job }} gets a hint, so it may not count what was meant"
+          runbook_url: https://github.com/shardlight/shardlight/blob/main/docs/runbook.md#shardlightqueryindoubt
       - alert: ShardlightCertificateExpiring
         expr: min(shardlight_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         labels: {severity: ticket}

@@ -142,10 +142,11 @@ paths:
     get:
       operationId: probe
       summary: Give the statistics of a query to Prometheus
+      description: A query that would get a hint about its syntax is refused with 400.
       parameters: *statsParameters
       responses: &probe
         "200":
-          description: The gauge shardlight_query_value, with a series for each function of each row.
+          description: The gauge shardlight_query_value, with a series for each function of each row, and shardlight_query_hints, the number of hints that depend on the stored lines.
           content: {text/plain: {schema: {type: string}}}
         "503":
           description: The answer is partial or has too many series, or the gateway is busy or not ready. Only the last two have Retry-After.
@@ -251,6 +252,8 @@ paths:
                   terms: {type: array, items: {$ref: "#/components/schemas/Term"}}
                   query: {type: string, description: "With and: a query for the lines that match both."}
                   stats: {type: boolean, description: The query has a stats stage.}
+                  lines: {type: string, description: "With a stats stage: the query without it."}
+                  hints: {type: array, items: {$ref: "#/components/schemas/Hint"}, description: "The hints about the query's syntax. A probe refuses a query that has one."}
                   making: {type: string, description: "With making, if a stage may make that field: a query for every line, with the stages that make fields."}
         default: {$ref: "#/components/responses/Refused"}
     post: {operationId: parseByForm, summary: "The same, as a form", requestBody: *form, responses: *parse}

@@ -1,9 +1,11 @@
 package web
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"net/http"
+	"strings"
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/display/highlight"
@@ -34,7 +36,10 @@ func serveParse(w http.ResponseWriter, r *http.Request) {
 		_ = json.NewEncoder(w).Encode(refusal) // fails only if the client has gone
 		return
 	}
-	var making string
+	var making, lines string
+	if q.Stats != nil {
+		lines = cmp.Or(strings.TrimSpace(q.Source[:q.Stats.Offset]), "*")
+	}
 	if r.Form.Has("making") {
 		making = q.Making(r.Form.Get("making"))
 	}
@@ -42,6 +47,8 @@ func serveParse(w http.ResponseWriter, r *http.Request) {
 		Terms  []highlight.Term `json:"terms"`
 		Query  string           `json:"query,omitempty"`
 		Stats  bool             `json:"stats,omitempty"`
+		Lines  string           `json:"lines,omitempty"`
 		Making string           `json:"making,omitempty"`
-	}{highlight.Terms(q), narrowed, q.Stats != nil, making})
+		Hints  []api.Hint       `json:"hints,omitempty"`
+	}{highlight.Terms(q), narrowed, q.Stats != nil, lines, making, q.Hints()})
 }

@@ -21,6 +21,15 @@ tests:
       - expr: 'count by (alertname) (ALERTS{severity="ticket",alertstate="firing"})'
         eval_time: 7m
         exp_samples: [{labels: '{alertname="ShardlightSenderCertificateExpiring"}', value: 1}]
+  - name: a probe's query gets a hint at most scrapes
+    interval: 1m
+    input_series:
+      - {series: 'shardlight_query_hints{job="slip"}', values: "1 1 0 1 1 0 0 1 1 1 0 1 1"}
+      - {series: 'shardlight_query_hints{job="once"}', values: "1 0x12"}
+    promql_expr_test:
+      - expr: 'count by (alertname, job) (ALERTS{severity="ticket",alertstate="firing"})'
+        eval_time: 11m
+        exp_samples: [{labels: '{alertname="ShardlightQueryInDoubt",job="slip"}', value: 1}]
   - name: a node finds damage as it starts
     interval: 1m
     input_series:

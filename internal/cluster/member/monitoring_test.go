@@ -43,8 +43,9 @@ func TestDocumentedMetricsAreExported(t *testing.T) {
 		}
 	}
 	for _, name := range matchesIn(t, "../../../packaging/alerts.yml", `shardlight_\w+`) {
-		needsTLS := strings.Contains(name[0], "certificate") // see TestCertificatesRenewWithoutARestart
-		if !needsTLS && !has("gateway", name[0]) && !has("node", name[0]) && !has("the controller", name[0]) {
+		needsTLS := strings.Contains(name[0], "certificate")        // see TestCertificatesRenewWithoutARestart
+		ofProbes := strings.HasPrefix(name[0], "shardlight_query_") // see TestASlipCannotSilenceAProbe
+		if !needsTLS && !ofProbes && !has("gateway", name[0]) && !has("node", name[0]) && !has("the controller", name[0]) {
 			t.Errorf("an alert uses %s, which no member has", name[0])
 		}
 	}

@@ -21,11 +21,16 @@ const (
 	maxSeries, maxScrapeBytes = 10_000, 8 << 20
 
 	scrapeHead = "# HELP shardlight_query_value The value of a function over the lines that match a query.\n# TYPE shardlight_query_value gauge\n"
+	hintsHead  = "# HELP shardlight_query_hints How many hints say that the query may not ask what was meant.\n# TYPE shardlight_query_hints gauge\n"
 	tooMany    = "the answer has too many series: narrow the query, or end it with a stage such as | top 100\n"
 )
 
-// scrape serves /api/v1/probe. Any answer that is not complete and whole fails the scrape, so that it cannot silence an alert.
+// scrape serves /api/v1/probe. Nobody reads a scrape, so nothing in it may silence an alert. A query that may be a slip
+// fails the scrape, as does any answer that is not complete and whole. Hints that depend on the lines are a series.
 func scrape(c *Call) error {
+	if err := refuseSlip(c.Form.Get("q")); err != nil {
+		return err
+	}
 	reply, missing, err := c.statistics()
 	if err != nil {
 		return err
@@ -35,10 +40,12 @@ func scrape(c *Call) error {
 	}
 	summary := c.Fanout.Summary(c.From, missing)
 	c.release(&summary)
-	c.date(&summary)
+	c.wantsAdvice, summary.Hints = true, nil // Those so far are about the cluster, and not the query.
+	c.complete(&summary)
 	defer c.record(&summary)
 
 	text, whole := exposition(reply)
+	text = appendHints(text, summary.Hints)
 	c.w.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
 	switch {
 	case !whole:
@@ -53,6 +60,34 @@ func scrape(c *Call) error {
 		return err
 	}
 	return c.Flush()
+}
+
+// refuseSlip returns an error for a query that does not parse, or gets a hint about its syntax.
+func refuseSlip(q string) error {
+	parsed, err := query.Parse(q)
+	if err != nil {
+		return err
+	}
+	if hints := parsed.Hints(); len(hints) > 0 {
+		return fmt.Errorf("a probe refuses a query that may not mean what it seems to; to search for text as it is, put it in quotes. %s", spellHint(hints[0]))
+	}
+	return nil
+}
+
+func spellHint(hint api.Hint) string {
+	if hint.Query == "" {
+		return hint.Message
+	}
+	return hint.Message + " Try: " + hint.Query
+}
+
+// appendHints adds the number of hints. Their text may have values from the logs, so it goes in comments, which Prometheus does not store.
+func appendHints(text []byte, hints []api.Hint) []byte {
+	text = fmt.Appendf(text, "%sshardlight_query_hints %d\n", hintsHead, len(hints))
+	for _, hint := range hints {
+		text = fmt.Appendf(text, "# hint: %q\n", spellHint(hint))
+	}
+	return text
 }
 
 // exposition writes statistics in Prometheus' text format, and reports whether that has them all.

@@ -42,10 +42,10 @@ func start(t *testing.T, program string, files map[string]string, args ...string
 	m.Start()
 }
 
-// pager is Alertmanager's webhook. It notes the name and service of each alert that fires.
+// pager is Alertmanager's webhook. It notes the name, job and service of each alert that fires.
 type pager struct {
 	mu    sync.Mutex
-	fired [][2]string
+	fired [][3]string
 }
 
 func (p *pager) ServeHTTP(_ http.ResponseWriter, r *http.Request) {
@@ -56,20 +56,20 @@ func (p *pager) ServeHTTP(_ http.ResponseWriter, r *http.Request) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, alert := range notice.Alerts {
-		p.fired = append(p.fired, [2]string{alert.Labels["alertname"], alert.Labels["service"]})
+		p.fired = append(p.fired, [3]string{alert.Labels["alertname"], alert.Labels["job"], alert.Labels["service"]})
 	}
 }
 
-func (p *pager) has(name, service string) error {
+func (p *pager) has(name, job, service string) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if !slices.Contains(p.fired, [2]string{name, service}) {
+	if !slices.Contains(p.fired, [3]string{name, job, service}) {
 		return fmt.Errorf("only %q fired", p.fired)
 	}
 	return nil
 }
 
-func TestAnErrorStormAndAMissingShardBothPage(t *testing.T) {
+func TestAnErrorStormASlipAndAMissingShardAllPage(t *testing.T) {
 	c := startSecured(t)
 	const service = "pay\"} 1\nments\\ é"
 	c.saveErrors(service, 101)
@@ -82,27 +82,36 @@ func TestAnErrorStormAndAMissingShardBothPage(t *testing.T) {
 	must(t, err)
 	ca, err := os.ReadFile(c.caFile)
 	must(t, err)
-	quick := strings.NewReplacer("gateway:7480", c.gateway, "30s", "2s", "10s", "2s", "8s", "1500ms", "for: 2m", "for: 2s")
+	quick := strings.NewReplacer("gateway:7480", c.gateway, "30s", "2s", "10s", "2s", "8s", "1500ms", "for: 2m", "for: 2s", "for: 10m", "for: 2s")
 	blocks := regexp.MustCompile("(?s)```yaml\n(.*?)```").FindAllStringSubmatch(quick.Replace(string(doc)), -1)
+	// Two more jobs have a slip in their query, each with the same rules.
+	jobs, rules := blocks[0][1], blocks[1][1]
+	for name, slip := range map[string]string{"bar": "level:error|stats", "field": "levl:error | stats"} {
+		mistype := strings.NewReplacer("scrape_configs:", "", "groups:", "", "job_name: errors", "job_name: "+name, `job="errors"`, `job="`+name+`"`,
+			"name: logs", "name: "+name, "level:error | stats", slip)
+		jobs, rules = jobs+mistype.Replace(blocks[0][1]), rules+mistype.Replace(blocks[1][1])
+	}
 	port := clustertest.Ports(t, 2)
 	alertmanager, prometheus := clustertest.Address(port), clustertest.Address(port+1)
 	start(t, "prometheus-alertmanager", map[string]string{"config.yml": fmt.Sprintf(`
 route: {receiver: pager, group_by: ["..."], group_wait: 0s}
 receivers: [{name: pager, webhook_configs: [{url: %q}]}]
 `, hook.URL)}, "--config.file=DIR/config.yml", "--storage.path=DIR/data", "--cluster.listen-address=", "--web.listen-address="+alertmanager)
-	start(t, "prometheus", map[string]string{"ca.pem": string(ca), "search.token": c.token("search"), "rules.yml": blocks[1][1], "config.yml": blocks[0][1] + fmt.Sprintf(`
+	start(t, "prometheus", map[string]string{"ca.pem": string(ca), "search.token": c.token("search"), "rules.yml": rules, "config.yml": jobs + fmt.Sprintf(`
 global: {evaluation_interval: 1s}
 rule_files: [rules.yml]
 alerting: {alertmanagers: [{static_configs: [{targets: [%q]}]}]}
 `, alertmanager)}, "--config.file=DIR/config.yml", "--storage.tsdb.path=DIR/data", "--rules.alert.resend-delay=1s", "--web.listen-address="+prometheus)
 
-	clustertest.Eventually(t, "the storm to page", func() error { return p.has("ErrorStorm", service) })
+	clustertest.Eventually(t, "the storm to page", func() error { return p.has("ErrorStorm", "errors", service) })
+	clustertest.Eventually(t, "the mistyped stage to page", func() error { return p.has("LogQueryFails", "bar", "") })
+	clustertest.Eventually(t, "the mistyped field to warn", func() error { return p.has("LogQueryInDoubt", "field", "") })
 	for _, node := range c.nodes {
 		node.Pause()
 		defer node.Resume()
 	}
-	clustertest.Eventually(t, "the missing shard to page", func() error { return p.has("LogQueryFails", "") })
-	if p.has("ErrorStorm", "web") == nil {
-		t.Error("one error paged")
+	clustertest.Eventually(t, "the missing shard to page", func() error { return p.has("LogQueryFails", "errors", "") })
+	if p.has("ErrorStorm", "errors", "web") == nil || p.has("LogQueryInDoubt", "errors", "") == nil {
+		t.Error("one error paged, or a sound query warned")
 	}
 }

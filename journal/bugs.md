@@ -449,6 +449,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Restored lines are in no later `--since` backup](bug-since-misses-restored-lines.md)
 - [Lines that are saved after a cut are in neither a backup nor the next](bug-since-misses-retried-lines.md)
 - [Six odd inputs are confirmed, and stored changed](bug-six-small-misreads.md)
+- [A slip in a probe's query silences its alert](bug-slip-silences-an-alert.md)
 - [A gateway whose clock is a little behind takes a resend just past the retention as within it](bug-slow-clock-keeps-a-resend-early.md)
 - [Retention deletes new lines that came through a gateway with a slow clock](bug-slow-clock-retention.md)
 - [If every clock is behind at `accept-loss`, the doubt ends early](bug-slow-clocks-end-a-doubt.md)

@@ -14,8 +14,10 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/unpack"
 )
 
 // ErrMalformed reports bytes that no State or key was encoded as.
@@ -52,6 +54,9 @@ type function struct {
 	// result gets a nil State if the function takes no field.
 	result func(s State, lines uint64) Result
 }
+
+// numeric reports whether the function reads its field's values as numbers.
+func (f function) numeric() bool { return f.state != "" && f.state != distinctState }
 
 var (
 	functions = map[string]function{}
@@ -130,6 +135,17 @@ func (p *Plan) slotFor(f function, field string) int {
 	p.slots = append(p.slots, slot{f, field})
 	p.Inputs = append(p.Inputs, slices.Index(p.Fields, field))
 	return len(p.slots) - 1
+}
+
+// IsNumeric reports whether one of a cell's States reads its values as numbers, so that they belong in a Census.
+func (p *Plan) IsNumeric(state int) bool { return p.slots[state].numeric() }
+
+// Text returns a value of one of Fields as the statistics take it. Levels that differ only in letter case are one.
+func (p *Plan) Text(field int, value string) string {
+	if p.Fields[field] == unpack.LevelField && utf8.ValidString(value) {
+		return strings.ToLower(value)
+	}
+	return value
 }
 
 // NewStates returns the states of a cell with no lines.

@@ -80,8 +80,10 @@ func TestSumsDoNotRound(t *testing.T) {
 		"0.1 0.2":              0.3,
 		"1e30 1 -1e30":         1,
 		"+5 -.5 2. 0x10 1_0 ∞": 6.5,
-		"Inf NaN 12ms":         0,
-		"1e999 7 -1e999":       7,
+		"Inf NaN 12kB":         0,
+		"100ms 0.2s 1m":        60.3,
+		"2562047h 2562047h1ns -2562047h -2562047h": 1e-9,
+		"1e999 7 -1e999": 7,
 		"9223372036854775807 9223372036854775807 0.000000001 -18446744073709551614": 1e-9,
 	} {
 		if got := compute(t, "sum(v)", strings.Fields(values))[0]; got != (Result{Number: want, Valid: true}) {

@@ -9,6 +9,7 @@ import (
 )
 
 const (
+	distinctState = "distinct"
 	// A sketch has 2^distinctPrecision registers. Its standard error is then 0.41%, a fifth of distinctError.
 	distinctPrecision, distinctError = 16, 0.02
 	// maxListed is the most values that are counted exactly.
@@ -28,7 +29,7 @@ var (
 )
 
 func init() {
-	functions["distinct"] = function{"distinct", func() State { return new(distinct) }, func(s State, _ uint64) Result {
+	functions["distinct"] = function{distinctState, func() State { return new(distinct) }, func(s State, _ uint64) Result {
 		d := s.(*distinct)
 		if d.sketch == nil {
 			return Result{Number: float64(len(d.listed)), Valid: true}

@@ -47,6 +47,9 @@ func (s *sum) Add(v *Value, lines uint32) {
 	s.numbers += uint64(lines)
 	if v.short && math.Abs(float64(v.units))*float64(lines) < maxUnits {
 		s.addShort(v.units*int64(lines), v.decimals)
+	} else if v.short {
+		exact := big.NewRat(v.units, powersOfTen[v.decimals])
+		s.addRest(exact.Mul(exact, big.NewRat(int64(lines), 1)))
 	} else if len(v.Text) > maxAddedBytes {
 		s.unknown = true
 	} else if exact, ok := new(big.Rat).SetString(v.Text); ok {

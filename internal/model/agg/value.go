@@ -14,7 +14,9 @@ import (
 type Value struct {
 	Text string
 
-	parsed, isNumber, hashed bool
+	parsed, hashed bool
+	// kind is Number, Duration, or else Untyped.
+	kind query.Kind
 	// If short is set, the number is exactly units / 10^decimals.
 	short    bool
 	decimals uint8
@@ -26,24 +28,29 @@ type Value struct {
 // maxShortDecimals is the most that an int64 has room for.
 const maxShortDecimals = 18
 
-// Number returns the nearest float64, which may be infinite, if the text is what a query takes for a number.
+// Number returns the nearest float64, which may be infinite, if the text is what a query takes for a number or a duration.
+// A duration counts as its seconds.
 func (v *Value) Number() (number float64, ok bool) {
 	if !v.parsed {
 		v.parse()
 	}
-	return v.number, v.isNumber
+	return v.number, v.kind != query.Untyped
 }
 
 func (v *Value) parse() {
 	v.parsed = true
-	v.number, v.isNumber = query.Float(v.Text)
-	if !v.isNumber {
-		return
-	}
-	whole, fraction, _ := strings.Cut(v.Text, ".")
-	if len(fraction) <= maxShortDecimals {
-		units, err := strconv.ParseInt(whole+fraction, 10, 64)
-		v.short, v.units, v.decimals = err == nil, units, uint8(len(fraction))
+	if number, ok := query.Float(v.Text); ok {
+		v.number, v.kind = number, query.Number
+		if whole, fraction, _ := strings.Cut(v.Text, "."); len(fraction) <= maxShortDecimals {
+			units, err := strconv.ParseInt(whole+fraction, 10, 64)
+			v.short, v.units, v.decimals = err == nil, units, uint8(len(fraction))
+		}
+	} else if d, ok := query.ParseDuration(v.Text); ok {
+		v.kind, v.short, v.units, v.decimals = query.Duration, true, d.Nanoseconds(), 9
+		for v.decimals > 0 && v.units%10 == 0 {
+			v.units, v.decimals = v.units/10, v.decimals-1
+		}
+		v.number = float64(v.units) / float64(powersOfTen[v.decimals])
 	}
 }
 

@@ -52,7 +52,7 @@ func (p *parser) keepRefusal(h head, err error) error {
 func (p *parser) startsOtherTerm(s string) bool {
 	word := firstWord(s)
 	isNegation := strings.HasPrefix(s, "-") && KindOf(strings.TrimRight(word, ")")) == Untyped
-	return isNegation || strings.HasSuffix(word, ":") || !strings.HasPrefix(s, "(") && p.shapeOf(s) == filterShape
+	return isNegation || word == "|" || strings.HasSuffix(word, ":") || !strings.HasPrefix(s, "(") && p.shapeOf(s) == filterShape
 }
 
 // parseTail reads what follows a filter's head, which started at an offset.
@@ -75,6 +75,7 @@ func (p *parser) parseTail(h head, start int) (*Node, error) {
 		return n, err
 	}
 	p.doubtWholeValue(h, start)
+	valueStart := p.at
 	pieces, err := p.takePieces(h.name)
 	if err != nil {
 		return nil, err
@@ -82,7 +83,7 @@ func (p *parser) parseTail(h head, start int) (*Node, error) {
 	if len(pieces) == 1 && pieces[0].wildcard == '*' {
 		return textLeaf(h.name, pieces), nil
 	}
-	return newPattern(h.name, pieces, true), nil
+	return p.noteSpelling(newPattern(h.name, pieces, true), valueStart), nil
 }
 
 // asText returns the filter that was just read, from before, as text.

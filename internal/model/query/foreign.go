@@ -2,7 +2,6 @@ package query
 
 import (
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 )
@@ -21,9 +20,7 @@ var (
 	logQLFilter   = regexp.MustCompile(`^[\s,}]*(\|=|\|~|!=|!~)\s*` + foreignString)
 	lineFilter    = regexp.MustCompile(`^(\|=|\|~)\s*` + foreignString)
 	quotedOperand = regexp.MustCompile(`^` + foreignString)
-	pipeCommand   = regexp.MustCompile(`^\|\s*(count|count_over_time|dedup|e?grep|eval|extract|fields|filter|head|json|limit|line_format|` +
-		`logfmt|parse|pattern|regexp?|rex|search|sort|stats|summarize|table|tail|timechart|top|uniq|wc|where)(\s|$)`)
-	proximity = regexp.MustCompile(`^("(?:[^"\\]|\\.)*")[~^]\d`)
+	proximity     = regexp.MustCompile(`^("(?:[^"\\]|\\.)*")[~^]\d`)
 )
 
 // refuseLogQL refuses a query that starts with a stream selector, and translates it.
@@ -86,11 +83,8 @@ func (p *parser) refuseForeignTerm() error {
 	if parts := lineFilter.FindStringSubmatch(rest); parts != nil {
 		return p.refuse(parts[1], spellLineFilter(parts[1], unquoteForeign(parts[2])))
 	}
-	if parts := pipeCommand.FindStringSubmatch(rest); parts != nil {
-		if slices.Contains(stageWords, parts[1]) {
-			return p.errorAt(p.at, `a stage needs a space on each side of its "|"; to search for the text, put it in quotes`)
-		}
-		return p.refuse("| "+parts[1], "terms side by side to narrow a search, and use count or | stats count() to total its lines")
+	if err := p.judgeArithmetic(); err != nil {
+		return err
 	}
 	if parts := proximity.FindStringSubmatch(rest); parts != nil {
 		return p.refuse("a number after a phrase", parts[1]+" for the phrase, or its words without quotes")

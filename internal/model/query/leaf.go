@@ -39,7 +39,7 @@ func (p *parser) parseLeaf(field string) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	return textLeaf(field, pieces), nil
+	return p.noteSpelling(textLeaf(field, pieces), start), nil
 }
 
 // parseExact reads what follows ":=". With stars, that is an expression for the whole value.
@@ -88,6 +88,9 @@ func (p *parser) takePieces(field string) ([]piece, error) {
 	}
 	first := strings.TrimLeft(p.rest(), wildcards)
 	if _, _, isSingleQuoted := p.cutSingleQuoted(first); !isSingleQuoted && !startsQuote(first) {
+		if err := p.judgeBars(); err != nil {
+			return nil, err
+		}
 		word := p.takeWord()
 		isURL := strings.Contains(word, "=") || strings.Contains(word, "://")
 		return splitWildcards(word, isFilterField(field) && !isURL), nil

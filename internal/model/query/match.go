@@ -122,9 +122,8 @@ func (n *Node) matchOne(v string, meter *Meter) bool {
 		return n.compare(v)
 	}
 	if n.Kind != Untyped {
-		order, ordered, sameKind := n.operand.order(v)
-		if sameKind {
-			return ordered && order == 0
+		if equal, sameKind := n.equals(v); sameKind {
+			return equal
 		}
 	}
 	switch n.Op {

@@ -75,7 +75,8 @@ func TestWholeValuesCompareByTheirKind(t *testing.T) {
 	f(`f:>1s OR f:>1`, false, "2 s", "2d", "999ms")
 	f(`f:10.0.0.0/8 f:10.* f:10.1.*.* f=10.1.* f:>10.0.0.9`, true, "10.1.2.3", "::ffff:10.1.2.3")
 	f(`f:10.0.0.0/8 OR f:10.* OR f:10.*.*.* OR f=10.* OR f:<10.0.0.9`, false, "110.1.2.3", "172.10.1.2", "fe80::1")
-	f(`f:"fe80::1"`, true, "FE80:0::1%eth0")
+	f(`"f":fe80::1`, true, "FE80:0::1%eth0")
+	f(`f:"fe80::1"`, false, "FE80:0::1%eth0")
 	f(`f:=prod f:="[\"prod\",\"eu\"]" -f:/prod.*eu/`, true, `["prod","eu"]`)
 	f(`f.a.b:=é f.a.b:* -f.a:* -f.c:é`, true, `[{"a":{"b":"e\u0301"}}]`, `[{"c":1},{"a.b":["é"]}]`)
 }

@@ -28,7 +28,7 @@ func TestAFilterAfterStagesChangesNothingBeforeIt(t *testing.T) {
 		"a -b | json | where x -jar":              `a -b | json | where x -jar | where ` + filter,
 		"/api | json":                             `"/api" | json | where ` + filter,
 		"a | logfmt | where /api | stats count()": `"a" | logfmt | where "/api" | where ` + filter + ` | stats count()`,
-		"a | json | where error: ":                `"a" | json | where "error:" | where ` + filter,
+		"a | json | where error: ":                `a | json | where error: | where ` + filter,
 	} {
 		if got, err := MustParse(source).Narrow(filter); got != want || err != nil {
 			t.Errorf("%q became %q, %v", source, got, err)

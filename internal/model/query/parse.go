@@ -77,6 +77,7 @@ func (p *parser) parse() (*Query, error) {
 	if p.rest() != "" {
 		return nil, p.errorAt(p.at, `this ")" closes nothing; to search for it, put the text in quotes`)
 	}
+	q.amounts = p.amounts
 	const leafBytes, textBytes, stepBytes, classBytes = 1024, 32, 1024, 16
 	q.mentions, q.bytes = p.mentions, (p.leaves+p.addedLeaves)*leafBytes+len(source)*textBytes+(p.cost+p.addedCost)*stepBytes+p.parseCost*classBytes
 	return q, nil
@@ -98,6 +99,8 @@ type parser struct {
 	plainHabits bool
 	// sawOption says that a negation looks like a command's option.
 	sawOption bool
+	// inWhere says that a where stage has begun.
+	inWhere bool
 	progress
 
 	depth int
@@ -115,8 +118,12 @@ type progress struct {
 	// textParens counts the parentheses that are text and still open, having
 	// been opened inside a word, as in "connect(fd, addr)".
 	textParens int
-	mentions   []mention
-	doubts     []doubt
+	// textBars counts the bars that are text.
+	textBars int
+	// amounts are the unquoted numbers, durations and addresses that filters look for.
+	amounts  []amount
+	mentions []mention
+	doubts   []doubt
 }
 
 func (p *parser) errorAt(offset int, format string, args ...any) error {

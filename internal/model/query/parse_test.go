@@ -18,7 +18,11 @@ func TestParse(t *testing.T) {
 		}
 	}
 	fieldOrText := func(name, value string) string {
-		return fmt.Sprintf(`(%q:%q OR (NOT %[1]q:* AND "%[1]s:%[2]s"))`, name, value)
+		operand := value
+		if KindOf(value) == Untyped {
+			operand = Quote(value)
+		}
+		return fmt.Sprintf(`(%q:%s OR (NOT %[1]q:* AND "%[1]s:%[3]s"))`, name, operand, value)
 	}
 	f(``, `*`)
 	f(" \t\n", `*`)

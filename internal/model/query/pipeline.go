@@ -36,13 +36,22 @@ func (q *Query) StagesRead(name string) bool {
 		if s.Op == Where {
 			return s.Filter.reads(name)
 		}
-		return s.Op == Size || s.From == name
+		return s.Op == Size || DependsOn(s.From, name)
 	})
+}
+
+// besideSuffix ends the name of a value that a json or logfmt stage found, if the line has another under the plain name.
+const besideSuffix = "_extracted"
+
+// DependsOn reports whether a stored field may decide what the named field is, once the stages have run.
+func DependsOn(name, stored string) bool {
+	rest, ok := strings.CutPrefix(name, stored)
+	return ok && (rest == "" || rest[0] == '.' || strings.HasPrefix(rest, besideSuffix))
 }
 
 func (n *Node) reads(stored string) bool {
 	if n.IsLeaf() {
-		return n.Reaches(stored)
+		return n.Field == "" || DependsOn(n.Field, stored)
 	}
 	return slices.ContainsFunc(n.Children, func(child *Node) bool { return child.reads(stored) })
 }
@@ -59,6 +68,7 @@ type Pipeline struct {
 	finders []*groupFinder
 	// found has the fields that the current stage has read.
 	found []line.Field
+	names unpack.Names
 	// room is how many more bytes of fields the current line may get.
 	room int
 	// size is that of the current line, before any stage.
@@ -106,19 +116,18 @@ func (p *Pipeline) addFields(stage int, r *line.Record) {
 	case Extract:
 		p.readGroups(stage, text)
 	case JSON:
-		p.readJSON(text)
+		p.readJSON(shown(text))
 	case Logfmt:
 		p.readLogfmt(shown(text))
 	case Size:
 		p.add(SizeField, strconv.Itoa(p.size))
 	}
+	if s.Op == JSON || s.Op == Logfmt {
+		p.addUnpacked(r)
+		return
+	}
 	for _, f := range p.found {
-		if isReserved(f.Name) {
-			f.Name += "_extracted"
-		}
-		p.meter.Spend(len(r.Fields))
-		at := slices.IndexFunc(r.Fields, func(old line.Field) bool { return old.Name == f.Name })
-		if at >= 0 {
+		if at := p.find(r, f.Name); at >= 0 {
 			r.Fields[at] = f
 		} else {
 			r.Fields = append(r.Fields, f)
@@ -126,9 +135,42 @@ func (p *Pipeline) addFields(stage int, r *line.Record) {
 	}
 }
 
+func (p *Pipeline) find(r *line.Record, name string) int {
+	p.meter.Spend(len(r.Fields))
+	return slices.IndexFunc(r.Fields, func(f line.Field) bool { return f.Name == name })
+}
+
+// addUnpacked gives a line the fields that were found, as ingest would store them. The line keeps each field that it has.
+func (p *Pipeline) addUnpacked(r *line.Record) {
+	for _, f := range p.names.MergeRepeats(p.found[:min(len(p.found), maxStageFields)], &p.arena) {
+		if f.Name == unpack.LevelField {
+			f.Value = unpack.StoredLevel(f.Value)
+		}
+		at := p.find(r, f.Name)
+		if at >= 0 && (r.Fields[at].Value == f.Value || f.Name == unpack.LevelField && strings.EqualFold(r.Fields[at].Value, f.Value)) {
+			continue
+		}
+		if at >= 0 || isReserved(f.Name) {
+			f.Name += besideSuffix
+			at = p.find(r, f.Name)
+		}
+		if at < 0 && p.fits(f.Name, f.Value) {
+			r.Fields = append(r.Fields, f)
+		}
+	}
+}
+
+// fits takes room for a field, if there is any.
+func (p *Pipeline) fits(name, value string) bool {
+	if name == "" || len(name) > maxStageNameBytes || len(name)+len(value) > p.room {
+		return false
+	}
+	p.room -= len(name) + len(value)
+	return true
+}
+
 func (p *Pipeline) add(name, value string) {
-	if name != "" && len(name) <= maxStageNameBytes && len(p.found) < maxStageFields && len(name)+len(value) <= p.room {
-		p.room -= len(name) + len(value)
+	if p.fits(name, value) {
 		p.found = append(p.found, line.Field{Name: name, Value: value})
 	}
 }
@@ -154,41 +196,18 @@ func (p *Pipeline) readJSON(text string) {
 		return
 	}
 	j := scan.NewJSON(text[start:], &p.arena)
-	j.NonFinite = true
-	p.readObject(&j, "")
-	if _, sound := j.Rest(); !sound {
-		p.found = p.found[:0]
-	}
-}
-
-func (p *Pipeline) readObject(j *scan.JSON, prefix string) {
-	for more := j.Enter('{'); more; more = j.More('}') {
-		name := j.Key()
-		if len(p.found) == maxStageFields || len(prefix)+len(name) > maxStageNameBytes {
-			j.Raw()
-			continue
-		}
-		if prefix != "" {
-			name = p.arena.Dotted(prefix, name)
-		}
-		switch j.Peek() {
-		case '{':
-			p.readObject(j, name)
-		case 'n': // A null makes no field.
-			j.Text()
-		default:
-			p.add(name, j.Text())
-		}
+	object := unpack.Object{Fields: p.found, Arena: &p.arena, NameBytes: maxAddedBytes}
+	object.Read(&j)
+	if _, sound := j.Rest(); sound {
+		p.found = object.Fields
 	}
 }
 
 // readLogfmt takes each key=value pair, and passes over any other words.
 func (p *Pipeline) readLogfmt(text string) {
 	for text != "" && len(p.found) < maxStageFields {
-		pairs, run := unpack.AppendPairs(nil, text, maxStageFields, &p.arena)
-		for _, f := range pairs {
-			p.add(f.Name, f.Value)
-		}
+		var run unpack.Run
+		p.found, run = unpack.AppendPairs(p.found, text, maxStageFields, &p.arena)
 		text = run.Rest
 		space := strings.IndexAny(text, " \t\n\r")
 		if space < 0 {

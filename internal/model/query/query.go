@@ -46,6 +46,7 @@ type Query struct {
 	// staged says that the text has a stage, even one that became a part of Root.
 	staged   bool
 	mentions []mention
+	amounts  []amount
 	bytes    int
 }
 
@@ -82,6 +83,7 @@ type Node struct {
 	Choices [][]Term
 
 	asTyped    bool       // the node is a term's second reading, as pasted text
+	spelled    bool       // a value of the leaf's Kind must also be spelled as Value is, letter case aside
 	ascii      bool       // Folded, or an Exact leaf's Value, is ASCII
 	probe      find.Probe // of Folded
 	operand    operand

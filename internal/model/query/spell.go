@@ -25,7 +25,7 @@ func (n *Node) String() string {
 	case Not:
 		return "NOT " + parts[0]
 	case Text:
-		return field + Quote(n.Value)
+		return field + n.spellText(n.Value)
 	case Prefix:
 		return field + Quote(n.Value) + "*"
 	case Suffix:
@@ -38,7 +38,7 @@ func (n *Node) String() string {
 		if n.pattern.whole {
 			field = Quote(n.Field) + "=="
 		}
-		return field + joinPieces(n.pattern.pieces, Quote)
+		return field + joinPieces(n.pattern.pieces, n.spellText)
 	case OfPattern:
 		return SpellPattern(n.Value)
 	case Regexp:
@@ -47,4 +47,12 @@ func (n *Node) String() string {
 		return field + n.relation + n.Value
 	}
 	return "op" + strconv.Itoa(int(n.Op))
+}
+
+// spellText leaves an amount unquoted if any spelling of it matches.
+func (n *Node) spellText(text string) string {
+	if n.Kind != Untyped && !n.spelled && text == n.Value && KindOf(text) == n.Kind {
+		return text
+	}
+	return Quote(text)
 }

@@ -53,7 +53,7 @@ func (p *parser) nextStage() string {
 	}
 	for _, known := range stageWords {
 		after, ok := strings.CutPrefix(word, known)
-		if ok && (after == "" || trimSpace(after) != after) {
+		if ok && (after == "" || trimSpace(after) != after) && !p.isPastedColumn(word) {
 			return known
 		}
 	}
@@ -78,7 +78,7 @@ func (p *parser) parseStages(q *Query) error {
 		case q.Stats != nil && (word != "top" || q.Stats.Top > 0):
 			return p.errorAt(start, "only one top may follow stats")
 		}
-		q.staged = true
+		q.staged, p.textBars = true, 0
 		p.take("|")
 		p.skipSpace()
 		p.take(word)
@@ -90,6 +90,9 @@ func (p *parser) parseStages(q *Query) error {
 			q.Stages[last].typed = strings.TrimSpace(p.src[start:p.at])
 		}
 		if !p.atStageEnd() && word != "where" {
+			if parts := barWord.FindStringSubmatch(p.rest()); parts != nil {
+				return p.errorAt(p.at, "%s", explainStage(parts[1]))
+			}
 			return p.errorAt(p.at, `expected the end of the query, or " | " and one of %s`, strings.Join(stageWords, ", "))
 		}
 	}
@@ -119,7 +122,7 @@ func (p *parser) parseStage(q *Query, word string, start int) error {
 func (p *parser) parseSource(q *Query, s Stage) (err error) {
 	s.From = MessageField
 	saidFrom := p.takeKeyword("from")
-	if saidFrom || !p.atStageEnd() {
+	if saidFrom || !p.atStageEnd() && p.rest()[0] != '|' {
 		s.From, err = p.parseStageField(q)
 	}
 	q.Stages = append(q.Stages, s)
@@ -152,7 +155,7 @@ func (p *parser) parseExtract(q *Query) error {
 
 func (p *parser) parseWhere(q *Query) error {
 	known := len(p.mentions)
-	p.textParens, p.previous = 0, noShape
+	p.textParens, p.textBars, p.previous, p.inWhere = 0, 0, noShape, true
 	filter, err := p.parseOr("")
 	if err != nil {
 		return err

@@ -36,7 +36,7 @@ func parseOperand(s string) operand {
 	if n, ok := parseNumber(s); ok {
 		return operand{kind: Number, number: n}
 	}
-	if d, ok := parseDuration(s); ok {
+	if d, ok := ParseDuration(s); ok {
 		return operand{kind: Duration, duration: d}
 	}
 	if a, ok := parseAddress(s); ok {
@@ -67,8 +67,8 @@ func parseOctets(s string) operand {
 	return operand{kind: Address, network: netip.PrefixFrom(first, 8*octets)}
 }
 
-// parseDuration and parseAddress first rule out most text, as an error allocates.
-func parseDuration(s string) (time.Duration, bool) {
+// ParseDuration reads a duration with its unit. Like parseAddress, it first rules out most text, as an error allocates.
+func ParseDuration(s string) (time.Duration, bool) {
 	if s == "" || !allIn(s[len(s)-1:], "smh") || !allIn(s[:1], "0123456789+-.") {
 		return 0, false
 	}
@@ -93,7 +93,7 @@ func (o *operand) order(v string) (order int, ordered, sameKind bool) {
 		n, ok := parseNumber(v)
 		return n.compare(&o.number), ok, ok
 	case Duration:
-		d, ok := parseDuration(v)
+		d, ok := ParseDuration(v)
 		return cmp.Compare(d, o.duration), ok, ok
 	case Address:
 		a, ok := parseAddress(v)
@@ -103,6 +103,12 @@ func (o *operand) order(v string) (order int, ordered, sameKind bool) {
 		return a.Compare(o.network.Addr()), ok && a.BitLen() == o.network.Addr().BitLen(), ok
 	}
 	return 0, false, false
+}
+
+// equals tests v if it is of the leaf's Kind.
+func (n *Node) equals(v string) (equal, sameKind bool) {
+	order, ordered, sameKind := n.operand.order(v)
+	return ordered && order == 0 && (!n.spelled || strings.EqualFold(v, n.Value)), sameKind
 }
 
 func (n *Node) compare(v string) bool {

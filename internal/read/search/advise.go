@@ -27,8 +27,9 @@ type advisor struct {
 	hints []api.Hint
 }
 
-// advise adds hints to the summary of a complete search or count.
+// advise adds to a summary the hints that depend on the stored lines. Most need a complete answer.
 func (c *Call) advise(summary *api.Summary) {
+	summary.Hints = append(summary.Hints, c.valueHints...)
 	if !c.wantsAdvice || summary.Status != api.Complete {
 		return
 	}
@@ -39,6 +40,9 @@ func (c *Call) advise(summary *api.Summary) {
 		if len(field.Name) <= maxNameLength {
 			a.judge(field)
 		}
+	}
+	for _, amount := range a.query.Amounts(maxAdvisedFields) {
+		a.checkSpellings(amount)
 	}
 	if a.empty {
 		a.hints = append(a.hints, a.query.HintsIfEmpty()...)
@@ -171,25 +175,31 @@ func (a *advisor) explainName(field query.Field) {
 // checkValues looks for values with digits that a comparison cannot read, such as lists
 // and amounts with units. Words and placeholders such as "-" are plainly no amounts.
 func (a *advisor) checkValues(comparison *query.Node) {
-	about, from, to := subject{comparison.Field, comparison.Kind, true}, a.call.From, a.call.To
+	probe := query.Quote(comparison.Field) + `:/\d/ -` + comparison.Readable()
+	isUnreadable := func(value string) bool { return !comparison.Reads(value) }
+	if example := a.example(subject{comparison.Field, comparison.Kind, unreadableValues}, probe, isUnreadable); example != "" {
+		a.explainValue(comparison, example)
+	}
+}
+
+// example returns a value that a probe finds in the range, or "". It asks the shards only if nobody has lately.
+func (a *advisor) example(about subject, probe string, accept func(value string) bool) string {
+	from, to := a.call.From, a.call.To
 	known, ok := a.seen.recall(about, from, to)
-	if known.example != "" && len(a.call.service.cluster.Map().Deletions) > 0 {
-		ok = false // The example's line may have been deleted since.
+	if ok && (known.example == "" || len(a.call.service.cluster.Map().Deletions) == 0) { // An example's line may have been deleted since.
+		return known.example
 	}
-	if !ok && a.start() {
-		// The range is noted first, so that others do not probe it too, even if this probe runs out of time.
-		known = sighting{first: from, last: to - 1}
+	if !a.start() {
+		return ""
+	}
+	// The range is noted first, so that others do not probe it too, even if this probe runs out of time.
+	known = sighting{first: from, last: to - 1}
+	a.seen.note(about, known)
+	if found, _ := a.newest(probe); found != nil && accept(found.Fields[about.field]) {
+		known = sighting{first: found.Time.UnixNano(), last: found.Time.UnixNano(), example: exampleIn(found, about.field)}
 		a.seen.note(about, known)
-		found, _ := a.newest(query.Quote(comparison.Field) + `:/\d/ -` + comparison.Readable())
-		if found != nil && !comparison.Reads(found.Fields[comparison.Field]) {
-			known = sighting{first: found.Time.UnixNano(), last: found.Time.UnixNano(), example: exampleIn(found, comparison.Field)}
-			a.seen.note(about, known)
-		}
-		ok = true
 	}
-	if ok && known.example != "" {
-		a.explainValue(comparison, known.example)
-	}
+	return known.example
 }
 
 // exampleIn returns the start of a field's value, or "" if the field lies inside an array.

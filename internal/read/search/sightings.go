@@ -30,15 +30,23 @@ type sightings struct {
 type subject struct {
 	field string
 	// kind is that of the values sought, or Untyped for any value.
-	kind query.Kind
-	// unreadable seeks instead the values that have digits, and are not of that kind.
-	unreadable bool
+	kind  query.Kind
+	seeks sought
 }
+
+// sought says which of a field's values a subject is about.
+type sought uint8
+
+const (
+	valuesOfKind     sought = iota
+	unreadableValues        // those that have digits, and are not of the kind
+	unusualValues           // those of the kind that are spelled like 007 or 7.0
+)
 
 // sighting covers the timestamps from first to last, both included.
 type sighting struct {
 	first, last int64
-	// example is an unreadable value, of a line whose timestamp is first and last.
+	// example is an unreadable or unusual value, of a line whose timestamp is first and last.
 	example string
 	noted   scatter.Time
 }

@@ -72,7 +72,7 @@ func (c *Call) statistics() (*api.Statistics, func(line.ShardID) string, error) 
 	if t.mayLackHigherRows() {
 		t.rankAll()
 	}
-	c.matched = int64(t.lines)
+	c.matched, c.valueHints = int64(t.lines), plan.Hints(t.census)
 	reply, err := t.reply()
 	if t.mayLackHigherRows() {
 		return reply, unranked(t.missing), err

@@ -20,6 +20,7 @@ type statsTable struct {
 	shares []share
 	rows   []statsRow
 	lines  uint64
+	census []agg.Census
 	// dropped says that trim has left out a row.
 	dropped bool
 }
@@ -73,6 +74,7 @@ func (t *statsTable) fill() error {
 		if reply == nil {
 			continue
 		}
+		t.census = agg.MergeCensuses(t.census, reply.Census)
 		if err := cmp.Or(refusalIn(reply), t.addShares(reply.Table, reply.States)); err != nil {
 			return err
 		}

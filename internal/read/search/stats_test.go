@@ -46,6 +46,9 @@ func plainStats(lines []map[string]string) map[string]float64 {
 		if ok {
 			texts[text] = true
 		}
+		if d, err := time.ParseDuration(text); err == nil {
+			text = fmt.Sprint(d.Seconds())
+		}
 		if number, err := strconv.ParseFloat(text, 64); err == nil && text != "NaN" {
 			exact, _ := new(big.Rat).SetString(text)
 			numbers, sum = append(numbers, number), sum.Add(sum, exact)

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/model/agg"
 	"github.com/shardlight/shardlight/internal/read/fanout"
 	"github.com/shardlight/shardlight/internal/read/scatter"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
@@ -210,6 +211,7 @@ func (t *statsTable) rankAll() {
 			return err
 		}
 		own.trim()
+		t.census = agg.MergeCensuses(t.census, own.census)
 		kept.rows, kept.lines, kept.dropped = own.rows, kept.lines+own.lines, kept.dropped || own.dropped
 		bytes := 0
 		for i := range kept.rows {

@@ -342,7 +342,7 @@ func (j *countJob) prune() bool {
 
 func (j *countJob) finish() (msg.Reply, error) {
 	reply, rows := &j.reply, j.rows(j.counts.Buckets, j.counts.States)
-	reply.Sliced = j.sliced()
+	reply.Sliced, reply.Census = j.sliced(), j.counts.Census
 	if !reply.Sliced {
 		reply.Total += j.counts.Sifted
 	}

@@ -3,6 +3,7 @@ package msg
 import (
 	"encoding/binary"
 
+	"github.com/shardlight/shardlight/internal/model/agg"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/pb"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
@@ -108,6 +109,8 @@ type Counts struct {
 	Held []int
 	// States has the encoded states of each of Table's cells in turn, if Stats were asked for.
 	States []byte
+	// Census comes with States. It has an element for each field that they read, or none.
+	Census []agg.Census
 	// TooLarge means that the reply would pass MaxBytes, and that nothing else is filled in.
 	TooLarge bool
 	// HeldAway is like Held, for the request's Known.Away.
@@ -138,6 +141,7 @@ func (m *Counts) Walk(c *pb.Codec) {
 	pb.Bool(c, 16, &m.TooLarge)
 	pb.Uints(c, 17, &m.HeldAway)
 	pb.Bool(c, 18, &m.LacksLists)
+	pb.Structs(c, 19, &m.Census)
 	pb.Structs(c, 30, &m.Samples)
 	pb.Bool(c, 31, &m.WholeRows)
 	pb.Bool(c, 32, &m.ManyDiverted)

@@ -223,7 +223,7 @@ func (n *counter) addGroups(c table.Cursor, groups []rowGroup) {
 		for i, code := range codes {
 			var value *agg.Value
 			if code != 0 {
-				value = &agg.Value{Text: texts[i]}
+				value = &agg.Value{Text: counts.Stats.Text(k, texts[i])}
 			}
 			keys[i] = agg.AppendKey(keys[i], value)
 		}
@@ -264,11 +264,12 @@ func (n *counter) addField(c table.Cursor, f *codedField, cells []cell) {
 			}
 		}
 		if i == 0 || cell.code != cells[i-1].code {
-			value = agg.Value{Text: texts[i]}
+			value = agg.Value{Text: counts.Stats.Text(f.field, texts[i])}
 		}
 		for slot, state := range states {
 			if counts.Stats.Inputs[slot] == f.field {
 				state.Add(&value, cell.lines)
+				counts.censusOf(slot).Note(&value)
 			}
 		}
 	}

@@ -12,6 +12,8 @@ const maxKnownValues, maxKnownBytes = 32 << 10, 2 << 20
 
 // codedColumn reads one field of a table by its codes, so that each distinct value is spelled and parsed once.
 type codedColumn struct {
+	stats  *agg.Plan
+	field  int
 	column int // or noColumn
 	// values has those that have been read, after a nil. Their numbers are in small for the first codes, and in large for the rest.
 	values []*agg.Value
@@ -22,9 +24,9 @@ type codedColumn struct {
 	numbers []uint32
 }
 
-func newCodedColumn(c table.Cursor, name string) codedColumn {
-	k := codedColumn{column: noColumn, values: []*agg.Value{nil}, large: map[uint32]uint32{}}
-	if column, ok := table.ColumnOf(c, name); ok {
+func newCodedColumn(c table.Cursor, stats *agg.Plan, field int) codedColumn {
+	k := codedColumn{stats: stats, field: field, column: noColumn, values: []*agg.Value{nil}, large: map[uint32]uint32{}}
+	if column, ok := table.ColumnOf(c, stats.Fields[field]); ok {
 		k.column = column
 		k.small = make([]uint32, 1+min(c.Columns()[column].Entries, maxKnownValues))
 	}
@@ -76,7 +78,7 @@ func (k *codedColumn) spell(c table.Cursor, codes []uint32) {
 		} else {
 			k.large[code] = uint32(len(k.values))
 		}
-		values[i].Text = texts[i]
+		values[i].Text = k.stats.Text(k.field, texts[i])
 		k.values = append(k.values, &values[i])
 		k.bytes += len(texts[i])
 	}

@@ -33,8 +33,8 @@ func (n *counter) addStats(c table.Cursor) {
 // valuesByCode reads rows that have each field in its own column, if at all.
 func (n *counter) valuesByCode(c table.Cursor, rows []uint32) []fieldValues {
 	if n.columns == nil {
-		for _, name := range n.counts.Stats.Fields {
-			n.columns = append(n.columns, newCodedColumn(c, name))
+		for field := range n.counts.Stats.Fields {
+			n.columns = append(n.columns, newCodedColumn(c, n.counts.Stats, field))
 		}
 	}
 	fields := make([]fieldValues, len(n.columns))
@@ -52,6 +52,9 @@ func (n *counter) valuesByText(c table.Cursor, rows []uint32) []fieldValues {
 		fields[i].numbers = make([]uint32, len(rows))
 	}
 	n.plan.readFields(c, names, rows, func(i, field int, text string) {
+		if stats := n.counts.Stats; stats != nil {
+			text = stats.Text(field, text)
+		}
 		number, _ := texts[field].Add(text)
 		fields[field].numbers[i] = uint32(number + 1)
 	})
@@ -148,10 +151,11 @@ func (n *counter) addValues(c table.Cursor, rows []uint32, fields []fieldValues,
 // addToStates gives each row's values to the states of its group, if it has any.
 func (n *counter) addToStates(groupOf []uint32, states []agg.States, fields []fieldValues) {
 	for slot, input := range n.counts.Stats.Inputs {
-		f := fields[input]
+		f, census := fields[input], n.counts.censusOf(slot)
 		for i, number := range f.numbers {
 			if number != 0 && states[groupOf[i]] != nil {
 				states[groupOf[i]][slot].Add(f.values[number], 1)
+				census.Note(f.values[number])
 			}
 		}
 	}

@@ -36,6 +36,8 @@ type Counts struct {
 	// Buckets leaves out the batches in Diverted. It is nil until there is a match.
 	Buckets map[Bucket]uint64
 	States  map[Bucket]agg.States
+	// Census has an element for each of the Fields of Stats, once a state has had a value.
+	Census []agg.Census
 	// StateBytes is about the memory of States, and DivertedBytes that of the buckets and states in Diverted.
 	StateBytes, DivertedBytes int
 	// Diverted lists the other diverted batches that have matches.
@@ -106,6 +108,17 @@ func (c *Counts) expect(buckets int) {
 		maps.Copy(grown, c.Buckets)
 		c.Buckets = grown
 	}
+}
+
+// censusOf returns the Census of the values that one of a cell's states takes, or nil if it reads no numbers.
+func (c *Counts) censusOf(state int) *agg.Census {
+	if !c.Stats.IsNumeric(state) {
+		return nil
+	}
+	if c.Census == nil {
+		c.Census = make([]agg.Census, len(c.Stats.Fields))
+	}
+	return &c.Census[c.Stats.Inputs[state]]
 }
 
 // statesOf returns a bucket's states, which it adds to the map if they are new.

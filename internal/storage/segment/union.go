@@ -56,6 +56,7 @@ func (c *Counts) merge(other *Counts) {
 			c.mergeStates(b, other.States[b])
 		}
 	}
+	c.Census = agg.MergeCensuses(c.Census, other.Census)
 	c.Sifted += other.Sifted
 	c.Diverted = append(c.Diverted, other.Diverted...)
 	c.DivertedBytes += other.DivertedBytes

@@ -78,9 +78,24 @@ func Text(field string, whole bool, pieces ...string) Query {
 	}
 	return term(field, spelling, strings.Join(pieces, ""), func(v string) bool {
 		if equal, typed := typedEqual(pieces, v); typed && isFilter(field) {
-			return equal
+			_, isAmount := typedOrder(pieces[0], pieces[0])
+			return equal && (!isAmount || len(pieces) > 1 || strings.EqualFold(v, pieces[0]))
 		}
 		return matchText(pieces, v, whole)
+	})
+}
+
+// Amount is Text for an unquoted number, duration or address, any spelling of which matches.
+func Amount(field string, whole bool, amount string) Query {
+	spelling := ":"
+	if whole {
+		spelling = "=="
+	}
+	return term(field, spelling+amount, amount, func(v string) bool {
+		if equal, typed := typedEqual([]string{amount}, v); typed && isFilter(field) {
+			return equal
+		}
+		return matchText([]string{amount}, v, whole)
 	})
 }
 

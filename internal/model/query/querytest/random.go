@@ -187,7 +187,7 @@ func (r Random) Term(values []string) Query {
 	}
 	whole = r.pick(whole, r.Vary(whole))
 	text := r.part(whole)
-	switch r.IntN(23) {
+	switch r.IntN(26) {
 	case 0:
 		return Text(field, false, text, "*")
 	case 1:
@@ -219,6 +219,11 @@ func (r Random) Term(values []string) Query {
 		return Regexp(field, r.pick("", "", "(?i)", "^")+r.shape(text)+r.pick("", "", `\D`, "$"))
 	case 17:
 		return Regexp(field, "(?:"+r.shape(text)+"|"+r.shape(r.part(r.pick(values...)))+")"+r.pick("", "", `\d`, " "))
+	case 19, 20, 21:
+		if _, isAmount := typedOrder(whole, whole); !isAmount || r.IntN(2) == 0 {
+			whole = r.pick(typedValues...)
+		}
+		return Amount(named, r.IntN(3) == 0, whole)
 	case 18:
 		digits := r.pick(r.Letters("0123456789", 1+r.IntN(3)), r.Letters("001", 1+r.IntN(4)))
 		return Text(field, false, [][]string{{"*", digits}, {digits, "*"}, {"*", digits, "*"}}[r.IntN(3)]...)

@@ -51,7 +51,8 @@ func CutPair(text string, arena *Arena) (p Pair, ok bool) {
 		p.Value, p.Rest, p.Quoted = cutDoubleQuoted(text, arena)
 		return p, p.Quoted
 	case strings.HasPrefix(text, "'"):
-		if p.Value, p.Rest, p.Quoted = cutSingleQuoted(text); p.Quoted {
+		p.Value, p.Rest, p.Quoted = cutSingleQuoted(text)
+		if p.Quoted {
 			return p, true
 		}
 	}

@@ -31,6 +31,9 @@ func (w *world) live() {
 	if w.plan.deletes {
 		w.after(w.upTo(2*time.Second), w.keepDeleting)
 	}
+	if w.plan.ships {
+		w.keepShipping()
+	}
 	if w.plan.grows {
 		w.after(w.upTo(2*time.Second), w.keepGrowing)
 	}

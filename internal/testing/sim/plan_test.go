@@ -36,6 +36,7 @@ type plan struct {
 	nodes, shards, gateways int
 	grows                   bool // the operator adds shards
 	deletes                 bool // the operator deletes lines
+	ships                   bool // a sender with no keys retries
 	policy                  placement.Policy
 	retention               time.Duration // 0 is off
 	sealLines               int64

@@ -62,6 +62,7 @@ func newWorld(seed uint64, adjust func(*plan)) *world {
 		w.plan.length += 4 * time.Second
 	}
 	w.plan.deletes = adjust == nil && (*alwaysDelete || seed >= firstDeletingSeed && seed%7 == 3)
+	w.plan.ships = adjust == nil && !w.plan.deletes && (*alwaysShip || seed%3 == 2)
 	w.tracef("plan %+v, faults %v", w.plan, w.plan.faults)
 	layout := &shardmap.Map{Cluster: ourCluster, Version: 1, Retention: w.plan.retention}
 	w.control = &control{site: site{name: "control"}, layout: layout}

@@ -31,7 +31,7 @@ type Request struct {
 	// Sizes, if set, is each record's size for the purpose of cutting batches.
 	// Unlike the records' own sizes, these are the same in every release.
 	Sizes []int
-	// Digest is set if the request is keyed. It is a hash of the key, the
+	// Digest is set if the request has a key, or is its own. It is a hash of the key, the
 	// content and the parameters that affect parsing, and alone decides the
 	// batches' IDs and home shards. The records' number, times and Sizes must
 	// then be a pure function of what it covers.

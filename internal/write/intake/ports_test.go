@@ -82,6 +82,17 @@ func TestGRPC(t *testing.T) {
 	}
 }
 
+func TestAPreciseGRPCCallIsItsOwnKey(t *testing.T) {
+	g := newGateway(t)
+	client := dialGRPC(t, g.listen(g.service.ServeGRPC, intake.Port{}), insecure.NewCredentials())
+	for i, tenant := range []string{"a", "a", "b", "b"} {
+		_, err := client.Export(metadata.AppendToOutgoingContext(t.Context(), "x-scope-orgid", tenant), intaketest.OTLP(preciseLines(1, 20)))
+		if got, want := len(g.store.Records()), 40*(i/2+1); err != nil || got != want {
+			t.Errorf("call %d: %d lines are stored, want %d: %v", i, got, want, err)
+		}
+	}
+}
+
 func TestGRPCChecksEachCallsToken(t *testing.T) {
 	g := newGateway(t)
 	serverTLS, clientTLS := testTLS(t)

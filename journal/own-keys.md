@@ -1,0 +1,69 @@
+# A request with precise times is its own key
+
+## The problem
+
+Ordinary shippers send no `Idempotency-Key`. A lost reply, or a gateway killed after a 503, stored 100 lines as 200. That had been judged beyond repair, since a retry and a
+repeated event are the same bytes. It is so only if the bytes *can* recur. Two requests with the same hundred irregular nanosecond times are one request.
+
+So the question is how to measure that. A wrong yes drops lines, and a wrong no only repeats them.
+
+## Options
+
+Each was given 1,000 requests of 3 to 102 lines, dated to one second and dressed by each of seven tie-breakers that vary. It was also given 43 real batches, which the
+OpenTelemetry Collector 0.165 had dated as it read a file. Options 2 and 3 were tried by the property test.
+
+| measure | coarse requests taken for precise | real clocks |
+| --- | --- | --- |
+| 1. 18 fractional digits among the distinct times | 96 to 100% | |
+| 2. The bits by which each time misses a prediction from the one before | a falling counter passes | |
+| 3. The same, from whichever neighbour predicts better | none | 35% of 100-line requests with gaps of 5 µs |
+| 4. The lesser of a forward and a backward sum | none | all of those, but **0 of the Collector's 43** |
+| 5. That, and the number of different short gaps | none | 26 of its 28 batches of 50 lines or more, 2 of 5 with 20, and none of 10 with fewer |
+
+Option 5 is `ingest.CannotRecur`. It wants 48 bits, and credits a random time to the microsecond with about 14 of its 20.
+
+| clock | mean gap | lines at which 95% of requests pass, of the sizes tried |
+| --- | --- | --- |
+| microseconds | 100 ms | 5 |
+| milliseconds | 100 ms, 10 ms, 3 ms, 1 ms | 15, 30, 100, 1,000 |
+| milliseconds | 0.2 ms | never: every millisecond has a line, as with a counter |
+
+**The wrong guess** was that nanoseconds could be ignored, because counters and the error of a float live there. The synthetic tests agreed. But the Collector dates lines 200 to 500 ns
+apart, so the commonest sender had nothing else to show. Its gaps look just like byte offsets added to a coarse time. Only the start differs, so gaps count only if the first time
+is not just after a whole second or millisecond. That costs about one burst in 16.
+
+**What no measure can see.** A fraction that is a hash of the line, or a large offset in a file, looks like a clock. Two senders would also need the same token, second, text and labels.
+
+## The key
+
+It covers the body, the protocol, the token's name, `Authorization`, `X-Scope-OrgID`, the query string, and each line's time and size as read. The last lets a request have some lines with no time,
+such as a stack trace: if another gateway dates them otherwise, they are stored twice.
+
+An ID starts with its batch's earliest time. A plain hash would have shuffled lines that tie across two consecutive requests, which a gateway's counter used to keep in order.
+
+A request that is sent again after a delete must be stored anew, as a corrected import is.
+
+| option | why not |
+| --- | --- |
+| Hash again while a delete lists the batch | Ingest would stop whenever a delete's record could not be fetched. And a list lacks the batches that only its query covers |
+| **Hash the IDs of all deletes into the key** | Chosen. A retry that crosses an unrelated delete is stored twice. A gateway that has yet to hear of a delete takes the request for a retry |
+
+## Homes
+
+A batch with a random ID used to go to the next shard of a round robin, and nothing but its place recorded that. A restore then had to guess, which caused three doubled counts.
+Now every home follows from the ID. That has three costs. A dead shard's share of all writes waits a second and is diverted. A backfill stays on the old shards after a growth.
+And all live writes wait at a growth's fence, for about 0.1 s, or until control returns if all of it stops just then.
+
+## Cost
+
+These are shares of a CPU profile of `BenchmarkUnkeyedRequest`, since wall times on a shared machine varied by more than the change.
+
+| request | the measure | the hashes | of |
+| --- | --- | --- | --- |
+| 300 JSON lines | 2.9% | about 2% | 455 ns a line |
+| 300 OTLP records | 4.1% | about 2% | 428 ns a line |
+| long JSON lines | under 0.5% | 0.6% | 14.8 µs a line |
+
+That is about 25 ns a line, of some 12 µs that a cluster spends on it. The body goes through xxh3, and SHA-256 sees only a few hundred bytes.
+
+`tools/load`, the bench's main runs and the demo send keys. The bench's protocol runs send each body once. The fault tool's unkeyed batches differ, and the backlog benchmark's repeated bodies have no times.

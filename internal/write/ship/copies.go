@@ -11,9 +11,9 @@ import (
 	"time"
 )
 
-// Equal text never shows that two files are one: a program that crashes at its
-// start writes the same lines in every generation of its log. So a file counts
-// as a copy only if its text fits, and rotation could have made it:
+// Undated text never shows that two files are one: a program that crashes at its start
+// writes the same lines in every generation of its log. So such a file counts as a copy only
+// if its text fits, its source has gone or been truncated, and rotation could have made it:
 //
 //   - A copy is made after its source is born, and while its source exists.
 //   - Rotation copies only the file that is being written. After that, it only
@@ -225,8 +225,8 @@ func (t *tracker) stillGrowing(a *openedFile) bool {
 	return t.follow && a.info.Size() > largeBytes && time.Since(changeOf(a.info)).Abs() < quietAfter
 }
 
-// copiesOpenFile sets aside what may be a copy of an open file. Once the source
-// is truncated or deleted, the copy takes over its cursor.
+// copiesOpenFile holds back what may be a copy of an open file. If the source is truncated
+// or deleted within copyPatience, the copy takes over its cursor. Otherwise it is sent.
 func (t *tracker) copiesOpenFile(a *openedFile) verdict {
 	result := pass
 	for _, source := range t.files {
@@ -234,12 +234,14 @@ func (t *tracker) copiesOpenFile(a *openedFile) verdict {
 			continue
 		}
 		kin := t.kinship(a, source.cursor)
-		// A backup may have been made before its source was rotated.
-		known := a.isRecordedIn(source.cursor) && !t.hasOutgrownRecord(a, source) || t.isUnpackedFrom(a, source) || kin == likely && isBackup(a.path) && source.Rotated && (source.inherited || t.madeAt(a, source.cursor) > source.Born)
+		known := a.isRecordedIn(source.cursor)
 		mayBeInTheMaking := a.isNamedAfter(source.cursor) || a.mayBeShiftedFrom(source.cursor) || a.keptTimeOf(source.cursor) ||
 			withoutCompression(a.path) == withoutCompression(string(source.At)) && a.file.packed != source.packed
 		// A file with the log's own name is no copy, but one that is being unpacked has yet to get its archive's time.
 		isLog := a.path == string(source.Log) && (!source.Packed || !t.stillGrowing(a))
+		if kin == unrelated && a.mayBeInOldDirectoryOf(source) {
+			kin = possible
+		}
 		if source.remnant || !known && (source.heir != nil && !isBackup(a.path) || kin == unrelated || isLog || !t.couldBeMadeFrom(a, source.cursor) && !mayBeInTheMaking) {
 			continue
 		}
@@ -259,17 +261,12 @@ func (t *tracker) copiesOpenFile(a *openedFile) verdict {
 		}
 		// A source that changed after the copy, and is no longer, was emptied and written again.
 		rewritten := source.info.ModTime().After(a.info.ModTime()) && source.isNoLongerThan(a, end.offset)
-		// A compressed file may be an older generation, unless it was made after the source was first seen.
-		older := a.file.packed && cmp.Or(t.madeAt(a, source.cursor), a.info.ModTime().UnixNano()) <= source.Seen
-		older = (older || a.file.packed && t.fitsAnotherGeneration(a, source)) && !t.spansLifeOf(a, source.cursor, end.offset)
-		older = older || t.mayPrecede(a, source, end.offset) || t.mayBeRefilled(a, source, end.offset)
-		beside := slices.Contains(a.ancestors, source.At) && !a.compresses(source.cursor)
-		byNames := kin == likely && (source.original && !source.Rotated || beside) && !older
-		bornTogether := a.born != 0 && a.born == source.Born
+		// Version 1 of the state skipped the copies of a live log, and kept no record of them.
+		skipped := slices.Contains(source.Copies, copied{a.id(), end.offset, end.sum}) || kin == likely && source.isLive() && changeOf(a.info).Before(t.batch.state.upgraded)
 		switch {
 		case deleted(source.info) && !rewritten:
 			return dismiss
-		case !rewritten && (known || byNames && !bornTogether && !t.mayBeTwinOf(a, source, end.offset)):
+		case skipped && !rewritten:
 			return t.setAside(a, source, end)
 		case time.Since(changeOf(a.info)).Abs() < t.patience:
 			result, t.undecided = revisit, true
@@ -288,35 +285,7 @@ func (f *file) isNoLongerThan(a *openedFile, length int64) bool {
 	return length == f.info.Size()
 }
 
-// mayPrecede reports whether a plain file that starts the open log, and has some length, may be the generation before it.
-// Logrotate's renamecopy makes the new log first, and then copies the old one, under a temporary name, to its place.
-func (t *tracker) mayPrecede(a *openedFile, source *file, length int64) bool {
-	switch {
-	case a.file.packed, isBackup(a.path):
-		return false
-	case a.inTransit:
-		return true
-	case a.born == 0, t.madeAt(a, source.cursor) > source.Seen:
-		return false
-	}
-	// No earlier generation has a line from the log's own life, or many of its lines from several moments.
-	lines := t.linesBefore(a, length, a.born)
-	if slices.ContainsFunc(lines, source.wasBornBy) || len(lines) >= manyLines && lines[0].time != lines[len(lines)-1].time {
-		return false
-	}
-	// A log that is older than ship's interest in it may never have been renamed, and only copied.
-	return source.Born > t.watches.sinceOf(source.cursor).UnixNano() || length < longBytes && t.timedLines(a, length) == 0
-}
-
 func (c *cursor) wasBornBy(l timedLine) bool { return c.Born != 0 && c.Born <= l.time }
-
-// fitsAnotherGeneration reports whether a's text is also that of a generation before
-// source. Compression may come at any time after rotation, so a may be either's.
-func (t *tracker) fitsAnotherGeneration(a *openedFile, source *file) bool {
-	return slices.ContainsFunc(t.cursors(), func(c *cursor) bool {
-		return c != source.cursor && c.Log == source.Log && len(c.Head) > 0 && a.file.compare(a.head, c).like != different
-	})
-}
 
 func (t *tracker) reportCopy(a *openedFile, source *file) {
 	if !t.follow && a.named != "" {

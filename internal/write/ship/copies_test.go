@@ -66,31 +66,31 @@ func TestRotationThroughATemporaryName(t *testing.T) {
 func TestCompressedCopiesOfALiveLogAreNotSent(t *testing.T) {
 	for _, pattern := range []string{"app.log", "app.log*"} {
 		runningOrStopped(t, pattern, func(r *rig, poll func()) {
-			r.log("app.log", "first")
+			r.logNow("app.log", "first")
 			poll()
 			for n, name := range []string{"app.log.2", "app.log.1", "app.log.bak"} {
-				r.log("app.log", fmt.Sprint(n))
+				r.logNow("app.log", fmt.Sprint(n))
 				r.copy("app.log", name)
 				r.gzip(name)
-				r.log("app.log", "after "+name)
+				r.logNow("app.log", "after "+name)
 				poll()
 			}
 			r.truncate("app.log")
-			r.log("app.log", "new")
+			r.logNow("app.log", "new")
 		})
 	}
 }
 
 func TestAGenerationThatIsUnpackedBesideItselfIsNotSent(t *testing.T) {
 	r := newRig(t, "app.log")
-	r.log("app.log", "first")
+	r.logNow("app.log", "first")
 	r.ship()
 	tick()
-	r.log("app.log", "second")
+	r.logNow("app.log", "second")
 	text := r.read("app.log")
 	r.rename("app.log", "app.log.1")
 	r.gzip("app.log.1")
-	r.log("app.log", "new")
+	r.logNow("app.log", "new")
 	r.ship()
 	tick()
 	r.appendText("app.log.1", string(text))

@@ -15,12 +15,23 @@ import (
 // release that starts with the same banner. Equal text cannot tell which, and only some times can.
 // A copy and its source are two logs from then on, and each has a cursor.
 
-// fork puts a file's new cursor past the text that it was copied with, if its source is open in a directory that was replaced.
+// fork puts a file's new cursor past the text that it was copied with, if an open file has that text:
+// its source in a directory that was replaced, or an earlier copy that is dated.
 func (t *tracker) fork(a *openedFile) {
 	var source *file
 	var length, equal int64
 	for _, old := range t.files {
-		if !old.rotated || old.remnant || deleted(old.info) || old.Path != a.named && old.Path != a.owner && (!a.shaped || a.log != t.successorOf(old.cursor)) {
+		if old.remnant || deleted(old.info) {
+			continue
+		}
+		if t.mayCopy(a, old.cursor) && old.isAllIn(a.file) { // It is a later copy of the same file.
+			if shared := a.file.sharedWith(old.content); !t.isDated(a, old.cursor, shared) {
+				a.repeats = max(a.repeats, shared)
+			} else if shared > length {
+				source, length, equal = old, shared, shared
+			}
+		}
+		if !old.rotated || t.watches.isInOldDirectory(old.At) || old.Path != a.named && old.Path != a.owner && (!a.shaped || a.log != t.successorOf(old.cursor)) {
 			continue
 		}
 		namesake := filepath.Base(string(old.At)) == filepath.Base(a.path)

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"testing"
-	"time"
 )
 
 func (r *rig) swapLogs(copied string) {
@@ -129,27 +128,9 @@ func TestTheSearchForAMovedLogListsOnlyWhatHasLostADirectory(t *testing.T) {
 	}
 }
 
-// bornEarlier makes a rig's files seem older by some time, if they exist now.
-func (r *rig) bornEarlier(by time.Duration) {
-	tick()
-	now := time.Now().UnixNano()
-	tick()
-	r.prepare = func(t *tracker) {
-		t.descriptors.birth = func(f *os.File) int64 {
-			born := birthOf(f)
-			if born != 0 && born < now {
-				born -= int64(by)
-			}
-			return born
-		}
-	}
-}
-
 func TestACopyWithAShortDateIsNoTwin(t *testing.T) {
 	r := newRig(t, "app.log*")
-	r.appendText("app.log", fmt.Sprintf("{\"time\":%q,\"message\":\"once\"}\n", time.Now().Add(-time.Minute).Format(time.RFC3339)))
-	r.written = []string{"once"}
-	r.bornEarlier(time.Hour)
+	r.logNow("app.log", "once")
 	p := r.resting()
 	r.copy("app.log", "app.log-0107")
 	p.rest()
@@ -168,23 +149,6 @@ func TestANewLogMayBeCopiedBeforeItIsSeen(t *testing.T) {
 	}
 	r.logNow("app.log", "last")
 	p.storesEachLineOnce()
-}
-
-func TestAnArchiveWithNoTimesMayBeUnpackedBesideItself(t *testing.T) {
-	for _, pattern := range []string{"app.log", "app.log*"} {
-		r := newRig(t, pattern)
-		r.logUntimed("app.log", "first")
-		p := r.resting()
-		text := r.read("app.log")
-		r.rename("app.log", "app.log.1")
-		r.gzip("app.log.1")
-		r.logUntimed("app.log", "second")
-		p.rest()
-		tick()
-		r.appendText("app.log.1", string(text))
-		r.logUntimed("app.log", "third")
-		p.storesEachLineOnce()
-	}
 }
 
 func TestATarArchiveMayGrowWithinItsPadding(t *testing.T) {

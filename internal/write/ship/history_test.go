@@ -47,6 +47,7 @@ type history struct {
 	// shifts says that the newest generation is always number 1, as with logrotate.
 	shifts       bool
 	copyTruncate bool
+	lasting      bool // half of the copies are followed by no truncation, as with logrotate's "copy"
 	crashLoop    bool // generations start with the same lines
 	suffix       string
 	delay        bool // the newest generation stays uncompressed
@@ -149,8 +150,10 @@ func (h *history) rotate() {
 	h.rotated = append(h.rotated, to)
 	if h.copyTruncate {
 		h.copyInSteps(h.name, to, h.read(h.name))
-		h.note("truncate")
-		h.truncate(h.name)
+		if !h.lasting || h.random.IntN(2) == 0 {
+			h.note("truncate")
+			h.truncate(h.name)
+		}
 	} else {
 		h.note("rename to %s", to)
 		h.rename(h.name, to)
@@ -178,16 +181,35 @@ func (h *history) expire() {
 	h.p.poll()
 }
 
+// dating is what the lines of a history say about when they were written.
+type dating int
+
+const (
+	oneTime  dating = iota // all have the same whole second
+	ownTimes               // each has its own
+	noTimes
+)
+
 // A seed picks a way of rotating, what is logged, and where the shipper looks,
 // stalls and dies. Every line must be stored once.
 func TestRandomHistories(t *testing.T) {
+	randomHistories(t, oneTime, 7000135, 9000963, 11000009, 11000708, 15000235, 15002262) // these once failed
+}
+
+// Rotation may also use another directory, or leave lasting copies. Dated lines must still be stored once.
+func TestRandomHistoriesOfDatedLines(t *testing.T) { randomHistories(t, ownTimes) }
+
+// Lines with no times may then repeat, with a notice. None may be lost, even if a truncated log gets the same text again.
+func TestRandomHistoriesOfUndatedLines(t *testing.T) { randomHistories(t, noTimes) }
+
+func randomHistories(t *testing.T, times dating, kept ...uint64) {
 	names := []func(int) string{
 		func(n int) string { return fmt.Sprint("app.log.", n) },
 		func(n int) string { return fmt.Sprint("app.log-", 20270100+n) },
 		func(n int) string { return fmt.Sprintf("app_%d.log", n) },
 		func(n int) string { return fmt.Sprintf("app-03-17-2026-%d.log", n) },
 	}
-	for _, seed := range slices.AppendSeq([]uint64{7000135, 9000963, 11000009, 11000708, 15000235, 15002262}, seeds(*histories)) { // the first few once failed
+	for _, seed := range slices.AppendSeq(kept, seeds(*histories)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 1))
@@ -198,11 +220,17 @@ func TestRandomHistories(t *testing.T) {
 				copyTruncate: random.IntN(3) == 0, delay: either(), keepsTimes: either(),
 				suffix: []string{"", ".gz", ".zst", ".xz"}[random.IntN(4)],
 			}
-			h.name, h.add, h.renew = "app.log", func(message string) { h.log("app.log", message) }, func() {}
-			// A file that is emptied and refilled unseen with the same text is beyond any shipper.
-			h.crashLoop = !h.copyTruncate && either()
+			log := []func(string, ...string){oneTime: h.log, ownTimes: h.logNow, noTimes: h.say}[times]
+			h.name, h.add, h.renew = "app.log", func(message string) { log("app.log", message) }, func() {}
+			h.crashLoop = (!h.copyTruncate || times != oneTime) && either()
+			if times != oneTime {
+				h.config.Join, h.lasting = false, h.copyTruncate && random.IntN(3) == 0
+				if naming < 2 && either() {
+					h.useOldDirectory(either())
+				}
+			}
 			h.appendText("other.txt", "")
-			h.log("app.log", "first")
+			h.add("first")
 			h.p = h.start()
 			h.p.scan()
 			h.must(h.p.s.batch.commit())
@@ -217,15 +245,25 @@ func TestRandomHistories(t *testing.T) {
 			h.expire()
 			h.sendOutbox()
 			h.ship()
-			got, want := h.store.Messages(), h.written
+			lost, extra := h.lostAndExtra()
+			mayRepeat := times == noTimes && (h.copyTruncate || len(h.config.Inputs) > 1) && (h.noticed("sending all of it") || h.noticed("may repeat"))
 			// Equal timestamps keep their order where names and times of modification show it.
-			if h.crashLoop || naming > 1 || h.delay && !h.keepsTimes {
-				slices.Sort(got)
-				slices.Sort(want)
-			}
-			if !slices.Equal(got, want) {
-				t.Fatalf("pattern %s, keeping times %t\n%s\nstored %.8q\n  want %.8q", pattern, h.keepsTimes, strings.Join(h.steps, "; "), got, want)
+			ordered := times == oneTime && !h.crashLoop && naming < 2 && (!h.delay || h.keepsTimes)
+			if len(lost) > 0 || len(extra) > 0 && !mayRepeat || ordered && !slices.Equal(h.store.Messages(), h.written) {
+				t.Fatalf("lost %.8q, repeated %.8q: pattern %s and %d more, keeping times %t\n%s\nnotices: %q",
+					lost, extra, pattern, len(h.config.Inputs)-1, h.keepsTimes, strings.Join(h.steps, "; "), h.notices)
 			}
 		})
+	}
+}
+
+// useOldDirectory makes rotation put its files into a subdirectory, as logrotate's olddir does.
+func (h *history) useOldDirectory(named bool) {
+	h.must(os.Mkdir(h.path("old"), 0o700))
+	h.appendText("old/other.txt", "")
+	beside := h.nameOf
+	h.nameOf = func(n int) string { return "old/" + beside(n) }
+	if named {
+		h.config.Inputs = append(h.config.Inputs, h.path("old/*"))
 	}
 }

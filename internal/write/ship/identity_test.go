@@ -287,15 +287,15 @@ func TestZerosAheadOfTheWriterAreNotPassed(t *testing.T) {
 
 func TestABackupMadeUnseenDoesNotTakeTheCursor(t *testing.T) {
 	runningOrStopped(t, "app.log", func(r *rig, poll func()) {
-		r.log("app.log", "first")
+		r.logNow("app.log", "first")
 		poll()
-		r.log("app.log", "in the backup")
+		r.logNow("app.log", "in the backup")
 		r.copy("app.log", "app.log.bak")
 		tick()
-		r.log("app.log", "unread")
+		r.logNow("app.log", "unread")
 		r.rename("app.log", "app.log.1")
 		r.gzip("app.log.1")
-		r.log("app.log", "new")
+		r.logNow("app.log", "new")
 	})
 }
 

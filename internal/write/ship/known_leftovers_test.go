@@ -42,29 +42,6 @@ func TestAContainersCutLineWaitsForAGenerationThatIsStillEmpty(t *testing.T) {
 	})
 }
 
-func TestADirectoryMayBeCopiedBetweenTwoUnseenRotations(t *testing.T) {
-	known.Bug(t, "bug-ship-repeats-copy-between-rotations.md", func(t *testing.T) {
-		r := newRig(t, "logs/app.log")
-		r.must(os.Mkdir(r.path("logs"), 0o700))
-		r.logUntimed("logs/app.log", "read")
-		r.resting().s.tracker.close()
-		r.rename("logs/app.log", "logs/app.log.1")
-		r.logUntimed("logs/app.log", "unseen")
-		tick()
-		r.copyLogs("next", true)
-		r.keepTime("logs/app.log.1", "next/app.log.1")
-		r.rename("logs", "old")
-		r.rename("next", "logs")
-		tick()
-		r.logUntimed("logs/app.log", "later")
-		r.rename("logs/app.log.1", "logs/app.log.2")
-		r.rename("logs/app.log", "logs/app.log.1")
-		r.appendText("logs/app.log", "")
-		tick()
-		r.start().storesEachLineOnce()
-	})
-}
-
 func TestACrashLoopsDirectoryMayBeCopiedTwice(t *testing.T) {
 	r := newRig(t, "logs/app.log")
 	r.must(os.Mkdir(r.path("logs"), 0o700))

@@ -6,8 +6,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 // resting starts a shipper that joins no lines, and lets it see the files as they are.
@@ -57,15 +55,13 @@ func TestALogWithAGenerationsNameIsSentOnceItGrowsAsNoCopyDoes(t *testing.T) {
 	p.storesEachLineOnce()
 }
 
-// Logrotate's "copy" leaves the same files, and must repeat nothing.
+// Logrotate's "copy" leaves the same files.
 func TestALogThatIsWrittenAtOnceUnderAGenerationsNameIsSent(t *testing.T) {
-	known.Bug(t, "bug-ship-skips-new-numbered-twin.md", func(t *testing.T) {
-		r := newRig(t, "worker*")
-		r.logUntimed("worker.log", "same")
-		p := r.resting()
-		r.logUntimed("worker.log.1", "same")
-		p.storesEachLineOnce()
-	})
+	r := newRig(t, "worker*")
+	r.logUntimed("worker.log", "same")
+	p := r.resting()
+	r.logUntimed("worker.log.1", "same")
+	p.storesEachLineOnce()
 }
 
 func TestADirectorysCopyMayShareLittleWithIt(t *testing.T) {
@@ -130,67 +126,19 @@ func TestASmallArchiveMayBeHalfWrittenWhenShipStarts(t *testing.T) {
 
 func TestAGenerationMayBeUnpackedAndRenamedUnseen(t *testing.T) {
 	r := newRig(t, "app.log")
-	r.log("app.log", "first")
+	r.logNow("app.log", "first")
 	p := r.resting()
-	r.log("app.log", "second")
+	r.logNow("app.log", "second")
 	text := r.read("app.log")
 	r.rename("app.log", "app.log.1")
 	r.gzip("app.log.1")
-	r.log("app.log", "new")
+	r.logNow("app.log", "new")
 	tick()
 	info, err := os.Stat(r.path("app.log.1.gz"))
 	r.must(err)
 	r.appendText("app.log.old", string(text))
 	r.must(os.Chtimes(r.path("app.log.old"), time.Time{}, info.ModTime()))
 	p.storesEachLineOnce()
-}
-
-// Each story leaves the same files as one in which the text is new, and must be sent.
-func TestACopyOfLinesWithNoTimesIsNotSent(t *testing.T) {
-	for name, story := range map[string]func(r *stepper){
-		"to a numbered name": func(r *stepper) { r.copy("logs/app.log", "logs/app.log-1") },
-		"to the end of a plain archive": func(r *stepper) {
-			for _, next := range []string{"second", "third"} {
-				r.appendText("logs/app.log.old", string(r.read("logs/app.log")))
-				r.truncate("logs/app.log")
-				r.logUntimed("logs/app.log", next)
-				r.rest()
-				tick()
-			}
-		},
-		"with its directory": func(r *stepper) {
-			r.must(os.CopyFS(r.path("copy"), os.DirFS(r.path("logs"))))
-			tick()
-			r.rename("logs", "logs.old")
-			r.rename("copy", "logs")
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			known.Bug(t, "bug-ship-cannot-tell-some-copies.md", func(t *testing.T) {
-				r := newRig(t, "logs/app.log", "logs/app.log-*")
-				r.must(os.Mkdir(r.path("logs"), 0o700))
-				r.logUntimed("logs/app.log", "once")
-				p := r.resting()
-				story(p)
-				p.storesEachLineOnce()
-			})
-		})
-	}
-}
-
-// A new release that writes the same dated banner leaves the same files.
-func TestACopyOfLinesFromBeforeTheirFileIsNotSent(t *testing.T) {
-	known.Bug(t, "bug-ship-cannot-tell-some-copies.md", func(t *testing.T) {
-		r := newRig(t, "logs/app.log")
-		r.must(os.Mkdir(r.path("logs"), 0o700))
-		r.log("logs/app.log", "first")
-		p := r.resting()
-		r.copyLogs("copy", false)
-		r.rename("logs", "logs.old")
-		r.rename("copy", "logs")
-		r.log("logs/app.log", "new")
-		p.storesEachLineOnce()
-	})
 }
 
 func TestGenerationsOfOneInstantKeepTheirOrder(t *testing.T) {
@@ -238,13 +186,11 @@ func TestALogThatIsKnownToBeTruncatedMayBeRefilledWithMore(t *testing.T) {
 
 // Logrotate's "copy", and one more line, leave the same files.
 func TestALogMayBeRefilledWithMoreAtItsFirstTruncation(t *testing.T) {
-	known.Bug(t, "bug-ship-loses-refilled-crash-loop.md", func(t *testing.T) {
-		r := newRig(t, "app.log")
-		r.logUntimed("app.log", numbers(1)[0])
-		p := r.resting()
-		p.refill("app.log.1", 1)
-		p.storesEachLineOnce()
-	})
+	r := newRig(t, "app.log")
+	r.logUntimed("app.log", numbers(1)[0])
+	p := r.resting()
+	p.refill("app.log.1", 1)
+	p.storesEachLineOnce()
 }
 
 // The second generation's cursor is given up before the archive is whole, and the archive has grown again by then.

@@ -142,10 +142,6 @@ func (t *tracker) mayBeTorn(f *file) bool {
 		return false
 	}
 	live := t.files[i]
-	if live.Born == 0 {
-		w := t.watches.byPath[live.Path]
-		return w != nil && w.Truncated
-	}
 	return min(f.Born, f.info.ModTime().UnixNano()) > live.Born
 }
 

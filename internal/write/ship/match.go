@@ -25,8 +25,6 @@ type openedFile struct {
 	inTransit bool
 	// isStray says that it has left with its directory, and that its path is the one that it had.
 	isStray bool
-	// logBorn is when the file that has the log's name in a stray's directory was born, or 0.
-	logBorn int64
 }
 
 func (a *openedFile) id() fileID { return fileID{identityOf(a.info), a.born} }
@@ -58,14 +56,15 @@ func (t *tracker) match(candidates []candidate) {
 	}
 	// A cursor goes to a rotated file, if one fits, before the log's new file or a backup.
 	opened = t.apply(opened, (*openedFile).claim, t.byInode)
-	opened = t.applyAmong(opened, t.beingUnpacked)
 	opened = t.apply(opened, (*openedFile).claim, t.beingCompressed, t.byTime, t.compressesDeletedFile, t.copiesDeletedFile, t.byContent)
 	opened = t.applyAmong(opened, t.byReplacement)
 	// A backup takes the cursor only if rotation left no copy, and the longest backup first.
 	opened = t.apply(opened, func(a *openedFile) int { return -int(a.info.Size()) }, t.byRecord)
 	opened = t.applyAmong(opened, t.byCutEnd)
-	opened = t.apply(opened, (*openedFile).claim, t.beingShredded)
 	t.learnNamesFromCopies(opened)
+	// The last copy of a file is the longest.
+	opened = t.apply(opened, func(a *openedFile) int { return -int(a.info.ModTime().UnixNano()) }, t.byDates)
+	opened = t.apply(opened, (*openedFile).claim, t.beingShredded)
 	// A file is taken before whatever may be a copy of it.
 	t.apply(opened, (*openedFile).distance, t.byElimination)
 }
@@ -187,9 +186,6 @@ func (t *tracker) openCandidate(c candidate) *openedFile {
 func (t *tracker) take(a *openedFile) {
 	f := a.file
 	t.idle = slices.DeleteFunc(t.idle, func(c *cursor) bool { return c == f.cursor })
-	if w := t.watches.byPath[f.Path]; w != nil && f.inherited && f.Replaced && !f.Rotated {
-		w.Truncated = true
-	}
 	f.fileID, f.Replaced, f.Deleted, f.Lost = a.id(), false, false, time.Time{}
 	f.away = !t.scanned && a.named == "" && f.At == f.Log && filepath.Dir(a.path) != filepath.Dir(string(f.At))
 	f.At, f.Ended, f.heirBorn, f.Checked = filename(a.path), 0, 0, versionOf(a.info, t.looked)
@@ -346,10 +342,13 @@ func (t *tracker) byShorterCopy(a *openedFile) verdict { return t.inherit(a, sho
 
 // byElimination deals with files that hold no cursor's place.
 func (t *tracker) byElimination(a *openedFile) verdict {
-	if len(a.head) == 0 && !a.original() { // it may yet become a copy of anything
+	if len(a.head) == 0 && (!a.original() || slices.ContainsFunc(t.files, a.mayBeInOldDirectoryOf)) { // it may yet become a copy of anything
 		return dismiss
 	}
 	if len(a.head) > 0 && (a.named != "" || a.owner != "") {
+		if v := t.copiesDatedFile(a); v != pass {
+			return v
+		}
 		if v := t.copiesOpenFile(a); v != pass {
 			return v
 		}
@@ -414,10 +413,15 @@ func (t *tracker) inherit(a *openedFile, want likeness, only func(*cursor) bool)
 	if best == nil {
 		return pass
 	}
-	if bestMatch.doubtful {
-		t.report.notice("%s is a copy of %s as far as byte %d. The rest cannot be checked, so it is sent, and may repeat lines", a.path, best.Path, bestMatch.sent.last().offset)
+	return t.handOver(a, best, bestMatch)
+}
+
+// handOver gives a copy the idle cursor of its source.
+func (t *tracker) handOver(a *openedFile, c *cursor, p prefixMatch) verdict {
+	if p.doubtful {
+		t.report.notice("%s is a copy of %s as far as byte %d. The rest cannot be checked, so it is sent, and may repeat lines", a.path, c.Path, p.sent.last().offset)
 	}
-	a.resume(best, bestMatch)
-	a.file.inherited, best.Finished = true, 0
+	a.resume(c, p)
+	a.file.inherited, c.Finished = true, 0
 	return taken
 }

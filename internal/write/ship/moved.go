@@ -62,8 +62,8 @@ func (s subdirectories) follow(c *cursor) string {
 func findMoved(sought []*cursor) map[*cursor]string {
 	listed, byDir := subdirectories{}, map[string]map[uint64]*cursor{}
 	for _, c := range sought {
-		was := filepath.Dir(string(c.At))
-		if len(c.Directories) == 0 || was == filepath.Dir(string(c.Log)) && missing(filename(was)) {
+		was, home := filepath.Dir(string(c.At)), filepath.Dir(string(c.Log))
+		if len(c.Directories) == 0 || isWithin(was, home) && missing(filename(home)) {
 			continue
 		}
 		if dir := listed.follow(c); dir != was {

@@ -195,6 +195,8 @@ func TestRandomHistoriesOfCopies(t *testing.T) {
 					if h.crashLoop && untimed {
 						h.appendText("logs/app.log", message+"\n")
 						h.written = append(h.written, message)
+					} else if kind == "unpack" && !h.crashLoop {
+						h.logNow("logs/app.log", message)
 					} else {
 						h.log("logs/app.log", message)
 					}
@@ -295,7 +297,7 @@ func TestRandomHistoriesOfCopies(t *testing.T) {
 				}
 				return i >= 0
 			})
-			mayRepeat := h.crashLoop || (kind == "directory" || kind == "link" || kind == "unpack") && !h.keepsTimes && h.noticed("sending all of it")
+			mayRepeat := h.crashLoop || (kind == "directory" || kind == "link") && !h.keepsTimes && h.noticed("sending all of it")
 			if len(lost) > 0 || len(extra) > 0 && !mayRepeat {
 				t.Fatalf("stored %d lines of %d: kind is %s, crash loop %t, keeping times %t: %s\nnotices: %q", len(got), len(h.written), kind, h.crashLoop, h.keepsTimes, strings.Join(h.steps, "; "), h.notices)
 			}

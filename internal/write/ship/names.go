@@ -231,3 +231,6 @@ func modifiedBefore(info fs.FileInfo, t time.Time) bool {
 func unchanged(was, is fs.FileInfo) bool {
 	return was.Size() == is.Size() && was.ModTime().Equal(is.ModTime())
 }
+
+// isWithin reports whether a path is a directory's, or lies below it.
+func isWithin(path, dir string) bool { return strings.HasPrefix(path+"/", dir+"/") }

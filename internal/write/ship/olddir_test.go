@@ -3,28 +3,24 @@ package ship
 import (
 	"os"
 	"testing"
-
-	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 func TestALogMayBeRotatedIntoAnotherDirectory(t *testing.T) {
-	known.Bug(t, "bug-ship-and-olddir.md", func(t *testing.T) {
-		for name, inputs := range map[string][]string{"unnamed": {"*.log"}, "named": {"*.log", "old/*"}} {
-			t.Run(name, func(t *testing.T) {
-				r := newRig(t, inputs...)
-				r.must(os.Mkdir(r.path("old"), 0o700))
-				r.logNow("app.log", "read")
-				r.resting().s.tracker.close()
-				r.logNow("app.log", "unread")
-				tick()
-				r.copy("app.log", "old/app.log.1")
-				r.truncate("app.log")
-				tick()
-				r.logNow("app.log", "new")
-				r.start().storesEachLineOnce()
-			})
-		}
-	})
+	for name, inputs := range map[string][]string{"unnamed": {"*.log"}, "named": {"*.log", "old/*"}} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, inputs...)
+			r.must(os.Mkdir(r.path("old"), 0o700))
+			r.logNow("app.log", "read")
+			r.resting().s.tracker.close()
+			r.logNow("app.log", "unread")
+			tick()
+			r.copy("app.log", "old/app.log.1")
+			r.truncate("app.log")
+			tick()
+			r.logNow("app.log", "new")
+			r.start().storesEachLineOnce()
+		})
+	}
 }
 
 func TestAGenerationInASubdirectoryMayBeAnotherLogs(t *testing.T) {

@@ -25,13 +25,17 @@ func TestACopyMayOverwriteAFileThatIsOlderThanTheLog(t *testing.T) {
 	} {
 		t.Run(how, func(t *testing.T) {
 			runningOrStopped(t, "app.log", func(r *rig, poll func()) {
-				r.log("app.log", "first")
+				log := r.log
+				if how == "backed up" { // Only dated text shows that a lasting copy is one.
+					log = r.logNow
+				}
+				log("app.log", "first")
 				poll()
 				r.rename("app.log", "app.log.1")
 				for n := range 3 {
-					r.log("app.log", fmt.Sprint("read ", n))
+					log("app.log", fmt.Sprint("read ", n))
 					poll()
-					r.log("app.log", fmt.Sprint("unread ", n))
+					log("app.log", fmt.Sprint("unread ", n))
 					rotate(r, poll, n)
 					tick()
 				}

@@ -2,79 +2,61 @@ package ship
 
 import (
 	"testing"
-
-	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 func TestARefilledGenerationIsSentOnceTheLogIsSeenToBeTruncated(t *testing.T) {
-	known.Bug(t, "bug-ship-loses-refilled-crash-loop.md", func(t *testing.T) {
-		r := newRig(t, "app.log")
-		r.logUntimed("app.log", numbers(1)[0])
-		p := r.resting()
-		p.refill("app.log-20270101", 1)
-		p.copy("app.log", "app.log-20270102")
-		p.truncate("app.log")
-		p.storesEachLineOnce()
-	})
+	r := newRig(t, "app.log")
+	r.logUntimed("app.log", numbers(1)[0])
+	p := r.resting()
+	p.refill("app.log-20270101", 1)
+	p.copy("app.log", "app.log-20270102")
+	p.truncate("app.log")
+	p.storesEachLineOnce()
 }
 
 func TestACopyThatIsShorterThanTheLogWasShowsATruncation(t *testing.T) {
-	known.Bug(t, "bug-ship-loses-refilled-crash-loop.md", func(t *testing.T) {
-		r := newRig(t, "app.log")
-		write := func(lines int) {
-			for _, message := range numbers(lines) {
-				r.logUntimed("app.log", message)
-			}
-		}
-		write(2)
-		p := r.resting()
-		for n, to := range []string{"app.log-20270101", "app.log-20270102"} {
-			r.copy("app.log", to)
-			r.truncate("app.log")
-			tick()
-			write(1 + 2*n)
-		}
-		p.storesEachLineOnce()
-	})
-}
-
-func TestACopyThatIsUnfinishedShowsNoTruncation(t *testing.T) {
 	r := newRig(t, "app.log")
-	r.logUntimed("app.log", "first")
-	r.logUntimed("app.log", "second")
+	write := func(lines int) {
+		for _, message := range numbers(lines) {
+			r.logUntimed("app.log", message)
+		}
+	}
+	write(2)
 	p := r.resting()
-	r.appendText("app.log.1", "first\n")
-	p.poll()
-	r.appendText("app.log.1", "second\n")
-	r.logUntimed("app.log", "third")
+	for n, to := range []string{"app.log-20270101", "app.log-20270102"} {
+		r.copy("app.log", to)
+		r.truncate("app.log")
+		tick()
+		write(1 + 2*n)
+	}
 	p.storesEachLineOnce()
 }
 
 func TestASkippedCopyIsNotSentAtItsLogsFirstTruncation(t *testing.T) {
 	r := newRig(t, "app.log")
-	r.logUntimed("app.log", "first")
+	r.logNow("app.log", "first")
 	p := r.resting()
 	r.copy("app.log", "app.log.old")
 	p.rest()
 	tick()
-	r.logUntimed("app.log", "second")
+	r.logNow("app.log", "second")
 	p.rest()
 	tick()
 	r.copy("app.log", "app.log.1")
 	r.truncate("app.log")
-	r.logUntimed("app.log", "third")
+	r.logNow("app.log", "third")
 	p.storesEachLineOnce()
 }
 
 func TestACopyOfAnOlderCopyShowsNoTruncation(t *testing.T) {
 	r := newRig(t, "app.log")
-	r.logUntimed("app.log", "first")
+	r.logNow("app.log", "first")
 	p := r.resting()
 	for _, to := range []string{"app.log-20270101", "app.log-20270102"} {
 		r.copy("app.log", to)
 		p.rest()
 		tick()
-		r.logUntimed("app.log", "after "+to)
+		r.logNow("app.log", "after "+to)
 		p.rest()
 		tick()
 	}

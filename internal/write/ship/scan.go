@@ -42,9 +42,11 @@ func (t *tracker) scan() error {
 				t.learnName(f)
 			}
 		}
+		t.learnOldDirectories()
 		t.match(candidates)
 		if !t.outdated && (len(t.moving) == 0 || look == maxLooks-1) {
 			t.adoptStrays()
+			t.seekOldDirectories()
 		}
 	}
 	if moved {

@@ -120,8 +120,8 @@ type watch struct {
 	Shapes []filename `json:"shapes,omitempty"`
 	// Targets are the shapes of the paths that Path, a link, has moved between.
 	Targets []targets `json:"targets,omitempty"`
-	// Truncated says that the log has been seen to be copied and truncated.
-	Truncated bool `json:"truncated,omitempty"`
+	// OldDirs are the other directories that the log has been rotated into.
+	OldDirs []filename `json:"old_dirs,omitempty"`
 	// If Log is a compressed name, Modified is its time of modification when first
 	// seen, in Unix nanoseconds, and Written says that it has changed or been rotated since.
 	Modified int64 `json:"modified,omitempty"`

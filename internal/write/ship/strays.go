@@ -153,7 +153,7 @@ func (t *tracker) straysIn(dir, as string, only func(candidate) bool) (found []s
 		}
 		c.path = real
 		if a := t.openCandidate(c); a != nil {
-			a.isStray, a.logBorn = dir != as, t.descriptors.birthAt(filepath.Join(dir, filepath.Base(string(a.log))))
+			a.isStray = dir != as
 			found, a.path, open[identityOf(info)] = append(found, stray{a, real}), was, true
 		}
 	}
@@ -236,16 +236,7 @@ func (t *tracker) hasSameLines(a, other *openedFile, length int64) bool {
 	if hasKeptTime(a.info, cmp.Or(a.born, math.MaxInt64), other.info) || hasKeptTime(other.info, other.born, a.info) {
 		return true
 	}
-	return t.hasFreshTimes(a, length)
-}
-
-// hasFreshTimes reports whether a's lines before an offset have times that no banner has: many, or one since its log was asked for or was born.
-func (t *tracker) hasFreshTimes(a *openedFile, offset int64) bool {
-	lines, _ := t.lineTimes(a, offset)
-	since, asked := t.watches.askedSince(cmp.Or(a.named, a.owner))
-	return len(lines) >= manyLines || slices.ContainsFunc(lines, func(l timedLine) bool {
-		return asked && !l.isBefore(since.UnixNano()) || a.logBorn != 0 && !l.isBefore(a.logBorn)
-	})
+	return t.isDated(a, &cursor{fileID: other.id()}, length)
 }
 
 // isStranger reports whether a is in the directory that has replaced a cursor's, which is still there to be searched,
@@ -264,21 +255,6 @@ func (t *tracker) isStranger(a *openedFile, c *cursor, length int64) bool {
 	}
 	a.repeats = max(a.repeats, length)
 	return true
-}
-
-// isMadeFrom reports whether names show that a stray was made from a file of its own directory, as a backup, an archive or logrotate's "copy".
-func (t *tracker) isMadeFrom(a *openedFile, f *file, length int64) bool {
-	name, source := filepath.Base(a.path), filepath.Base(string(f.At))
-	switch {
-	case isBackup(name):
-		return true
-	case deleted(f.info): // its last name is not known
-		return false
-	case withoutCompression(name) == withoutCompression(source):
-		return true
-	}
-	// The log has had its name since before the copy's text was written, so that is no earlier generation's.
-	return source == filepath.Base(string(f.Log)) && min(a.born, a.info.ModTime().UnixNano()) > f.Seen && !t.mayBeRefilled(a, f, length)
 }
 
 // learnStrayName notes the name that a file's log was rotated to before the renaming.
@@ -325,8 +301,7 @@ func (t *tracker) byNovelty(s stray, home string, waiting []*openedFile) verdict
 		shared := f.sharedWith(other.file.content)
 		equal = max(equal, shared)
 		isStart, end := f.isStartOf(other.file.content, math.MaxInt64)
-		isNeighbour := filepath.Dir(other.path) == filepath.Dir(s.real) || deleted(other.info) // and not in a directory that left earlier
-		isCopy := isStart && (t.hasSameLines(a, other, end.offset) || isNeighbour && t.isMadeFrom(a, other.file, end.offset))
+		isCopy := isStart && t.hasSameLines(a, other, end.offset)
 		switch {
 		case isCopy && !isLog:
 			t.report.notice("skipping %s, which is a copy of %s", s.real, other.path)

@@ -8,8 +8,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 // lostAndExtra compares what is stored with what was written, in any order.
@@ -178,35 +176,33 @@ func TestAGenerationIsNoCopyOfALogInADirectoryThatLeftEarlier(t *testing.T) {
 }
 
 func TestAGlobRepeatsNoGenerationOfADirectoryThatIsCopiedTwice(t *testing.T) {
-	known.Bug(t, "bug-ship-repeats-twice-copied-generation.md", func(t *testing.T) {
-		r := newRig(t, "logs/app.log*")
-		r.must(os.Mkdir(r.path("logs"), 0o700))
-		write := func() {
-			for range 20 {
-				r.logNow("logs/app.log", fmt.Sprint(len(r.written)))
-			}
-			tick()
+	r := newRig(t, "logs/app.log*")
+	r.must(os.Mkdir(r.path("logs"), 0o700))
+	write := func() {
+		for range 20 {
+			r.logNow("logs/app.log", fmt.Sprint(len(r.written)))
 		}
-		rotate := func() { r.rename("logs/app.log", "logs/app.log.1"); r.appendText("logs/app.log", ""); tick() }
-		write()
-		r.ship()
-		r.copyLogs("next", true)
-		r.rename("logs", "old1")
-		r.rename("next", "logs")
-		write()
-		rotate()
-		r.ship()
-		r.copyLogs("next", true)
-		r.keepTime("logs/app.log.1", "next/app.log.1")
-		r.rename("logs", "old2")
-		r.rename("next", "logs")
-		r.rename("logs/app.log.1", "logs/app.log.2")
-		rotate()
-		r.ship()
-		if lost, extra := r.lostAndExtra(); len(lost)+len(extra) > 0 {
-			t.Errorf("lost %q, repeated %q: %q", lost, extra, r.notices)
-		}
-	})
+		tick()
+	}
+	rotate := func() { r.rename("logs/app.log", "logs/app.log.1"); r.appendText("logs/app.log", ""); tick() }
+	write()
+	r.ship()
+	r.copyLogs("next", true)
+	r.rename("logs", "old1")
+	r.rename("next", "logs")
+	write()
+	rotate()
+	r.ship()
+	r.copyLogs("next", true)
+	r.keepTime("logs/app.log.1", "next/app.log.1")
+	r.rename("logs", "old2")
+	r.rename("next", "logs")
+	r.rename("logs/app.log.1", "logs/app.log.2")
+	rotate()
+	r.ship()
+	if lost, extra := r.lostAndExtra(); len(lost)+len(extra) > 0 {
+		t.Errorf("lost %q, repeated %q: %q", lost, extra, r.notices)
+	}
 }
 
 func TestTarMayCopyADirectoryInTheSecondOfARotation(t *testing.T) {

@@ -22,16 +22,23 @@ func birthOf(f *os.File) int64 {
 }
 
 // directoryKey returns a number that a directory keeps when it is renamed, or 0 if there is none at a path.
-// It takes what the kernel remembers, so a mount whose server is dead cannot hold it up.
 func directoryKey(path string) uint64 {
-	var stat unix.Statx_t
-	if unix.Statx(unix.AT_FDCWD, path, unix.AT_SYMLINK_NOFOLLOW|unix.AT_NO_AUTOMOUNT|unix.AT_STATX_DONT_SYNC, unix.STATX_INO|unix.STATX_BTIME, &stat) != nil {
-		return 0
-	}
+	stat := cachedStat(path)
 	if stat.Mask&unix.STATX_BTIME == 0 {
 		return stat.Ino
 	}
 	return stat.Ino<<32 ^ uint64(stat.Btime.Sec*1e9+int64(stat.Btime.Nsec))
+}
+
+func deviceOf(path string) uint64 {
+	stat := cachedStat(path)
+	return unix.Mkdev(stat.Dev_major, stat.Dev_minor)
+}
+
+// cachedStat takes what the kernel remembers, so a mount whose server is dead cannot hold it up. A failure gives zeros.
+func cachedStat(path string) (stat unix.Statx_t) {
+	_ = unix.Statx(unix.AT_FDCWD, path, unix.AT_SYMLINK_NOFOLLOW|unix.AT_NO_AUTOMOUNT|unix.AT_STATX_DONT_SYNC, unix.STATX_INO|unix.STATX_BTIME, &stat)
+	return stat
 }
 
 // changeOf returns when a file was last written or renamed. No program can set that time.

@@ -27,10 +27,14 @@ func peek(*os.File, int) ([]byte, error) { return nil, errors.ErrUnsupported }
 
 func allocate(*os.File, int64) error { return errors.ErrUnsupported }
 
-func directoryKey(path string) uint64 {
+func directoryKey(path string) uint64 { return identityAt(path).Inode }
+
+func deviceOf(path string) uint64 { return identityAt(path).Device }
+
+func identityAt(path string) identity {
 	info, err := os.Lstat(path)
 	if err != nil {
-		return 0
+		return identity{}
 	}
-	return identityOf(info).Inode
+	return identityOf(info)
 }

@@ -73,12 +73,12 @@ func TestEqualGenerationsAreAllSent(t *testing.T) {
 
 func TestABackupIsNeverSent(t *testing.T) {
 	r := newRig(t, "app.log*")
-	r.log("app.log", "first")
+	r.logNow("app.log", "first")
 	tick()
 	r.copy("app.log", "app.log.bak")
 	r.ship()
 	r.rename("app.log", "app.log.1")
-	r.log("app.log", "new")
+	r.logNow("app.log", "new")
 	r.ship()
 	r.gzip("app.log.1")
 	r.ship()

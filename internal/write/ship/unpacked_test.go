@@ -10,14 +10,14 @@ func TestAGenerationMayBeUnpackedAsSoonAsItIsCompressed(t *testing.T) {
 	for name, between := range map[string]bool{"seen compressed": true, "unseen": false} {
 		t.Run(name, func(t *testing.T) {
 			runningOrStopped(t, "app.log", func(r *rig, poll func()) {
-				r.log("app.log", "read")
+				r.logNow("app.log", "read")
 				poll()
-				r.log("app.log", "unread")
+				r.logNow("app.log", "unread")
 				text := r.read("app.log")
 				r.reserveInode("app.log")
 				r.rename("app.log", "app.log.1")
 				r.gzip("app.log.1")
-				r.log("app.log", "new")
+				r.logNow("app.log", "new")
 				tick()
 				if between {
 					poll()
@@ -48,14 +48,14 @@ func TestAGenerationThatIsRenamedBesideAnEqualArchiveIsSent(t *testing.T) {
 
 func TestAnUnpackedGenerationMayBeRenamed(t *testing.T) {
 	r := newRig(t, "app.log")
-	r.log("app.log", "first")
+	r.logNow("app.log", "first")
 	r.ship()
 	tick()
-	r.log("app.log", "second")
+	r.logNow("app.log", "second")
 	text := r.read("app.log")
 	r.rename("app.log", "app.log.1")
 	r.gzip("app.log.1")
-	r.log("app.log", "new")
+	r.logNow("app.log", "new")
 	r.ship()
 	tick()
 	info, err := os.Stat(r.path("app.log.1.gz"))

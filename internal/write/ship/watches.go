@@ -29,6 +29,7 @@ type watchlist struct {
 	byLog    map[filename]*watch
 	archives map[filename]*watch // those with a compressed name, which byLog lacks
 	shaped   []*watch
+	homes    map[string][]string // for each old directory, the directories of the logs that are rotated into it
 	lineages map[string]lineage
 	previous map[string]lineage // those of the listing before
 }
@@ -132,10 +133,7 @@ func (l *watchlist) nameOf(real string) filename {
 	if name := filename(filepath.Join(cmp.Or(l.aliases[filepath.Clean(dir)], dir), base)); l.patterns.match(name) {
 		return name
 	}
-	if l.byLog == nil {
-		l.index()
-	}
-	if w := l.byLog[filename(real)]; w != nil && l.patterns.match(w.Path) {
+	if w := l.ofLog(filename(real)); w != nil && l.patterns.match(w.Path) {
 		return w.Path
 	}
 	return ""
@@ -199,8 +197,11 @@ func targetsOf(dir, path filename) targets {
 // learn notes that a log was rotated to a path, and reports whether that is a
 // new kind of name. Generations that ship never saw can then be known by theirs.
 func (l *watchlist) learn(path string, log filename) bool {
+	w := l.ofLog(log)
+	if w != nil && slices.Contains(w.OldDirs, filename(filepath.Dir(path))) {
+		path = string(inDirectory(filepath.Dir(string(log)), filename(path)))
+	}
 	from := l.lineageOf(path)
-	w := l.byLog[log]
 	if w == nil || path == string(log) || path == string(w.Path) || filepath.Dir(path) != filepath.Dir(string(log)) ||
 		from.shaped || from.log == log || from.log != filename(withoutCompression(path)) || slices.Contains(from.ancestors, log) {
 		return false
@@ -216,8 +217,23 @@ func (l *watchlist) forget(needed map[filename]bool) {
 	l.invalidate()
 }
 
+// ofLog returns the watch of the log with a real path, or nil.
+func (l *watchlist) ofLog(log filename) *watch {
+	l.index()
+	return l.byLog[log]
+}
+
+func (l *watchlist) isInOldDirectory(path filename) bool {
+	l.index()
+	return len(l.homes[filepath.Dir(string(path))]) > 0
+}
+
 func (l *watchlist) index() {
+	if l.byLog != nil {
+		return
+	}
 	l.byLog, l.archives = make(map[filename]*watch, len(l.byPath)), map[filename]*watch{}
+	l.homes = map[string][]string{}
 	for _, path := range slices.Sorted(maps.Keys(l.byPath)) {
 		w, index := l.byPath[path], l.byLog
 		if isArchive(w.Log) {
@@ -226,6 +242,11 @@ func (l *watchlist) index() {
 		if other := index[w.Log]; other == nil || !l.patterns.match(other.Path) {
 			index[w.Log] = w
 		}
+		for _, dir := range w.OldDirs {
+			if home := filepath.Dir(string(w.Log)); !slices.Contains(l.homes[string(dir)], home) {
+				l.homes[string(dir)] = append(l.homes[string(dir)], home)
+			}
+		}
 		if len(w.Shapes)+len(w.Targets) > 0 {
 			l.shaped = append(l.shaped, w)
 		}
@@ -233,9 +254,7 @@ func (l *watchlist) index() {
 }
 
 func (l *watchlist) lineageOf(path string) lineage {
-	if l.byLog == nil {
-		l.index()
-	}
+	l.index()
 	if l.lineages == nil {
 		l.lineages = make(map[string]lineage, len(l.previous))
 	}
@@ -244,15 +263,18 @@ func (l *watchlist) lineageOf(path string) lineage {
 		from, ok = l.previous[path]
 	}
 	if !ok {
-		from = l.trace(path)
+		from, ok = l.traceOldDirectory(path)
+	}
+	if !ok {
+		from = l.traceName(path)
 	}
 	l.lineages[path] = from
 	return from
 }
 
-// trace takes the farthest ancestor that is watched for the log, and the nearest that is asked
+// traceName takes the farthest ancestor that is watched for the log, and the nearest that is asked
 // for as the owner. The file is wanted from when the first of them was asked for.
-func (l *watchlist) trace(path string) lineage {
+func (l *watchlist) traceName(path string) lineage {
 	from := lineage{family: familyOf(path), ancestors: ancestorsOf(path), log: filename(withoutCompression(path))}
 	own := func(name filename) {
 		since, asked := l.askedSince(name)
@@ -296,6 +318,9 @@ func (l *watchlist) directories() (dirs []string) {
 			continue
 		}
 		dirs = append(dirs, filepath.Dir(string(w.Log)))
+		for _, dir := range w.OldDirs {
+			dirs = append(dirs, string(dir))
+		}
 		for _, like := range w.Targets {
 			below := strings.ReplaceAll(filepath.Dir(filepath.Join(".", string(like.Shape))), "#", "[0-9]*")
 			found, _ := fs.Glob(os.DirFS(string(like.Under)), below) // a malformed pattern names nothing

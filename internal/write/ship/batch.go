@@ -59,6 +59,7 @@ type text struct {
 	name     string
 	encoding encoding.Encoding
 	piped    bool
+	torn     bool
 }
 
 // add takes the lines that are ready from t. It tells advance about each
@@ -71,7 +72,7 @@ func (b *batch) add(t text, advance func(used int)) error {
 	for len(unread.text) > 0 {
 		var used, lines int
 		b.text, used, lines = b.parser.Append(b.text, requestBytes, parse.Input{
-			Data: scan.String(unread.text), Flush: t.flush, Fields: t.fields, Modified: t.modified, Now: time.Now(), Since: t.since, Carry: t.carry, Piped: t.piped,
+			Data: scan.String(unread.text), Flush: t.flush, Fields: t.fields, Modified: t.modified, Now: time.Now(), Since: t.since, Carry: t.carry, Piped: t.piped, Torn: t.torn,
 		})
 		if used == 0 {
 			break

@@ -267,7 +267,8 @@ func (f *file) deliverInOrder(b *batch, work []byte, flush parse.Flush) error {
 		unread = slices.Concat(f.Cuts, unread)
 	}
 	byLine := unitOf(from) == 1
-	err := b.add(text{unread, flush, f.fields, f.info.ModTime(), &f.since, &f.Carry, string(f.Path), from, false}, func(used int) {
+	next := text{data: unread, flush: flush, fields: f.fields, modified: f.info.ModTime(), since: &f.since, carry: &f.Carry, name: string(f.Path), encoding: from, torn: flush == parse.End}
+	err := b.add(next, func(used int) {
 		carried := min(used, len(f.Cuts))
 		f.Cuts, used = f.Cuts[carried:], used-carried
 		f.pass(work[at:at+used], byLine)

@@ -29,17 +29,15 @@ func TestARenamedDirectorysUnseenLinesMayBeLeftOnlyInATarArchive(t *testing.T) {
 }
 
 func TestAContainersCutLineWaitsForAGenerationThatIsStillEmpty(t *testing.T) {
-	known.Bug(t, "bug-ship-tears-container-line-at-rotation.md", func(t *testing.T) {
-		r := newRig(t, "0.log")
-		r.appendText("0.log", cri("stdout F first", "stdout P paid by "))
-		p := r.resting()
-		r.rename("0.log", "0.log.20270105-100000")
-		write := r.writer("0.log", os.O_APPEND)
-		p.rest()
-		write(cri("stdout F bob"))
-		r.written = []string{"first", "paid by bob"}
-		p.storesEachLineOnce()
-	})
+	r := newRig(t, "0.log")
+	r.appendText("0.log", cri("stdout F first", "stdout P paid by "))
+	p := r.resting()
+	r.rename("0.log", "0.log.20270105-100000")
+	write := r.writer("0.log", os.O_APPEND)
+	p.rest()
+	write(cri("stdout F bob"))
+	r.written = []string{"first", "paid by bob"}
+	p.storesEachLineOnce()
 }
 
 func TestACrashLoopsDirectoryMayBeCopiedTwice(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 
 // A run is killed after each step of a read from a socket. The text ends in a zero, as UTF-16 does.
 func TestEachByteOfASocketIsInItOrInTheSpool(t *testing.T) {
-	text := wide([]byte("first\nsecond\n"))
+	text := wide([]byte("first\nsecond\n"))[2:]
 	for name, steps := range map[string]func(s *spool, from *os.File, p []byte) error{
 		"before the read": func(s *spool, from *os.File, p []byte) error {
 			filler, _ := fillerFor(from, p)
@@ -47,6 +47,7 @@ func TestEachByteOfASocketIsInItOrInTheSpool(t *testing.T) {
 			r.must(steps(left, reader, make([]byte, 100)))
 			left.close()
 			r.config.Inputs, r.config.Stdin, r.config.Join = []string{"-"}, reader, false
+			r.must(r.config.Spell(Spelling{Encoding: "utf-16le"}))
 			r.written = []string{"first", "second"}
 			r.ship()
 			r.checkInAnyOrder()

@@ -42,6 +42,10 @@ func (t *tracker) endText(f *file) (soon bool, _ error) {
 	if t.passCutsOn(f) {
 		return false, nil
 	}
+	torn := f.endsInsideLine() && t.mayBeTorn(f)
+	if torn {
+		t.noteTorn(f)
+	}
 	if t.follow && !f.rotated && !f.Packed {
 		return false, nil
 	}
@@ -62,8 +66,11 @@ func (t *tracker) endText(f *file) (soon bool, _ error) {
 		}
 		return false, nil
 	}
-	if f.endsInsideLine() && t.mayBeTorn(f) {
-		t.report.notice("%s ends inside a line, whose rest may start the truncated log: sending that part by itself", f.path)
+	if t.keepCuts(f) {
+		return false, nil
+	}
+	if torn {
+		t.report.notice("%s ends inside a line, whose rest may start the truncated log: sending each part by itself, with %s=true", f.path, parse.CutField)
 	}
 	return false, f.deliver(t.batch, f.window, parse.End)
 }
@@ -91,11 +98,7 @@ func (t *tracker) passCutsOn(f *file) bool {
 	if next == nil || f.endsInsideLine() || !t.areInOrder(f.Log) {
 		return false
 	}
-	held := tail(f.window, f.held)
-	next.Cuts, f.Cuts = slices.Concat(f.Cuts, held, next.Cuts), nil
-	f.pass(held, true)
-	f.keep(f.window, len(f.window))
-	t.batch.dirty = true
+	next.Cuts, t.batch.dirty = slices.Concat(f.takeCuts(), next.Cuts), true
 	return true
 }
 

@@ -1,7 +1,7 @@
 package ship
 
 import (
-	"cmp"
+	"bytes"
 	"errors"
 	"io"
 	"io/fs"
@@ -33,6 +33,7 @@ type pipe struct {
 	stream *stream // that held comes from
 	offset int64   // of held in it
 	held   []byte
+	torn   bool // held has been cut off
 	// restart is the last at or before offset, and ahead are those after it.
 	restart  *restart
 	ahead    []*restart
@@ -46,20 +47,31 @@ type stream struct {
 	spool          *spool // nil if the input needs none
 	encoding       encoding.Encoding
 	packed, marked bool
+	// resumedAt, if not 0, is where the text that an earlier run took ends.
+	resumedAt int64
 }
 
-// chunk is one read's text. The last of a stream has ended set.
+// chunk is one read's text.
 type chunk struct {
 	data   []byte
 	stream *stream
-	ended  bool
+	ending ending
 	// restarts are those that were found since the last chunk.
 	restarts []*restart
-	// endsFile says that it ends one of an archive's files.
-	endsFile bool
 	// afterSilence says that it comes long after the last bytes that a killed run took.
 	afterSilence bool
 }
+
+// ending says what ends with a chunk.
+type ending int
+
+const (
+	goesOn      ending = iota
+	nextFile           // one of an archive's files
+	complete           // the stream, which its writer has finished
+	broken             // the stream, perhaps inside a line
+	interrupted        // this run's reading, perhaps inside a line. The spool stays, to tell the next run so.
+)
 
 const pipeChunkBytes = 64 << 10
 
@@ -127,20 +139,45 @@ func (p *pipe) pumpAll() error {
 
 // pumpWriter gives one writer's text a spool, and passes it on.
 func (p *pipe) pumpWriter(from *source) error {
-	f, isFile := from.from.(*os.File)
-	if !isFile {
-		return p.pump(from, nil)
+	kept := p.resumed
+	p.resumed, from.resumed = nil, kept != nil
+	if kept != nil && kept.isPacked() {
+		if err := p.leavePacked(from, kept); err != nil {
+			return err
+		}
+		kept = nil
 	}
-	if old := p.resumed; old != nil {
-		p.resumed, from.midLine, from.resumed = nil, true, true // in the middle of a line, for all that is known
-		return p.pump(from, old)
+	from.midLine = kept != nil // for all that is known
+	if f, isFile := from.from.(*os.File); isFile && kept == nil {
+		if o, isPipe := originOf(f); isPipe {
+			o.Name, o.Settings = filename(p.name), p.config.settings()
+			kept = newSpool(p.dir, o)
+		}
 	}
-	o, isPipe := originOf(f)
-	if !isPipe {
-		return p.pump(from, nil)
+	st, err := p.pump(from, kept)
+	switch {
+	case kept != nil && (!kept.made || isStorageError(err) && !kept.dropped): // The spool keeps what is unread for the next run.
+	case kept != nil && from.cut && (st.packed || from.midLine):
+		p.send(chunk{stream: st, ending: interrupted})
+	case errors.Is(err, io.EOF):
+		p.end(from, st, complete)
+	default:
+		p.end(from, st, broken)
 	}
-	o.Name, o.Settings = filename(p.name), p.config.settings()
-	return p.pump(from, newSpool(p.dir, o))
+	return err
+}
+
+// end ends a stream, and with it its spool.
+func (p *pipe) end(from *source, st *stream, how ending) {
+	if f, isFile := from.from.(*os.File); isFile && st.spool != nil {
+		st.spool.unmark(f)
+	}
+	p.send(chunk{stream: st, ending: how})
+}
+
+func (p *pipe) send(next chunk) {
+	p.chunks <- next
+	signal(p.wake)
 }
 
 // isStorageError tells a failure of the system from the end of a text, or a fault in it.
@@ -150,21 +187,18 @@ func isStorageError(err error) bool {
 }
 
 // pump passes on what a spool holds and then what a source gives, and returns what ended the text. Either may be nil.
-func (p *pipe) pump(from *source, kept *spool) error {
+func (p *pipe) pump(from *source, kept *spool) (*stream, error) {
 	st := &stream{spool: kept}
 	var passed restarts
-	var given []byte // the first text since this run began to read
-	isSuccessor := from != nil && from.used
 	text, err := st.open(from, &passed)
-	resumed := from != nil && kept != nil && !kept.written.IsZero() && !isSuccessor
-	resuming := resumed
+	resuming := from != nil && kept != nil && !kept.written.IsZero()
 	buffer := make([]byte, pipeChunkBytes)
 	for first := true; err == nil; first = false {
 		var n int
 		n, err = text.Read(buffer)
-		endsFile := errors.Is(err, errNextFile)
-		if endsFile {
-			err = nil
+		how := goesOn
+		if errors.Is(err, errNextFile) {
+			how, err = nextFile, nil
 		}
 		if first {
 			atStart := kept == nil || kept.start.Offset == 0
@@ -177,45 +211,18 @@ func (p *pipe) pump(from *source, kept *spool) error {
 		if st.packed && kept != nil && from != nil && from.used && !kept.dropped && err == nil {
 			err = p.limit(kept, &passed)
 		}
-		if resumed && st.packed && from.used && len(given) < givenBytes {
-			given = append(given, buffer[:n]...)
-		}
-		if n > 0 || endsFile {
-			next := chunk{data: slices.Clone(buffer[:n]), stream: st, endsFile: endsFile, restarts: passed.take()}
+		if n > 0 || how == nextFile {
+			next := chunk{data: slices.Clone(buffer[:n]), stream: st, ending: how, restarts: passed.take()}
 			if resuming && from.used {
 				resuming, next.afterSilence = false, time.Since(kept.written) > staleAfter
 			}
-			p.chunks <- next
-			signal(p.wake)
+			p.send(next)
 		}
 	}
 	if kept != nil {
 		kept.close()
 	}
-	if resumed && st.packed && !from.cut && isFaultInText(err) {
-		_, isArchive := text.Reader.(*tarText)
-		next, failure := kept.successor(err, given, isArchive)
-		if next != nil {
-			from.rest = nil // the spool has all of a datagram
-			p.chunks <- chunk{stream: st, ended: true}
-			signal(p.wake)
-			return p.pump(from, next)
-		}
-		err = cmp.Or(failure, err)
-	}
-	// After a failure, the spool keeps what is unread for the next run. So it does after a stop,
-	// if the rest of the pipe would be of no use without it, or if this run is not the pipe's reader.
-	goesOn := isStorageError(err) || from != nil && from.cut && (st.packed || from.from == nil)
-	if kept == nil || kept.made && (!goesOn || kept.dropped) {
-		if kept != nil && from != nil {
-			if f, isFile := from.from.(*os.File); isFile {
-				kept.unmark(f)
-			}
-		}
-		p.chunks <- chunk{stream: st, ended: true}
-		signal(p.wake)
-	}
-	return err
+	return st, err
 }
 
 // limit gives up a packed stream's spool before it fills the disk. It must keep all since the last restart.
@@ -224,7 +231,7 @@ func (p *pipe) limit(kept *spool, passed *restarts) error {
 	if passed.possible && size <= partBytes || !kept.isTooLarge(size) && !p.config.short {
 		return nil
 	}
-	p.config.Notice("the disk has no room to keep a piped stream that is packed, so no later run can go on with it if this one is stopped")
+	p.config.Notice("the disk has no room to keep a piped stream that is packed, so its last lines are lost if this run is killed")
 	return kept.drop()
 }
 
@@ -244,10 +251,10 @@ func (st *stream) open(from *source, passed *restarts) (unpacked, error) {
 		if err != nil {
 			return unpacked{}, err
 		}
-		raw = append(raw, left)
+		raw, st.resumedAt = append(raw, left), kept.end
 	}
 	if from != nil {
-		raw, from.spool = append(raw, unlessNewText(from, passed)), st.spool
+		raw, from.spool = append(raw, from), st.spool
 	}
 	st.packed, st.marked = start.Packed, start.Marked
 	if start.Offset > 0 && !start.Packed {
@@ -305,8 +312,8 @@ func (p *pipe) accept(b *batch, next chunk) error {
 	}
 	kept := next.stream.spool
 	if next.stream != p.stream {
-		p.stream, p.offset, p.restart, p.ahead = next.stream, 0, nil, nil
-		if kept != nil && kept.start.Offset > 0 {
+		p.stream, p.offset, p.restart, p.ahead, p.carry.Cut = next.stream, 0, nil, nil, 0
+		if kept != nil && (kept.start.Offset > 0 || kept.start.Cut > 0) {
 			p.offset, p.carry, p.restart = kept.start.Offset, kept.start.Carry, kept.start.Restart
 		}
 	}
@@ -315,32 +322,61 @@ func (p *pipe) accept(b *batch, next chunk) error {
 	}
 	p.ahead = append(p.ahead, next.restarts...)
 	p.held, p.lastData = append(p.held, next.data...), time.Now()
-	if !next.ended && !next.endsFile {
+	// The pipe may have changed its writer while no ship ran.
+	if at := p.stream.resumedAt - p.offset; !p.stream.packed && at < int64(len(p.held)) && at >= int64(len(p.held)-len(next.data)) {
+		if before := p.unended(p.held[:at]); before > 0 {
+			p.carry.Cut = before
+			p.note(b)
+		}
+	}
+	if next.ending == goesOn {
 		return p.deliver(b, parse.More)
 	}
+	insideLine := p.unended(p.held) > 0
+	p.torn = next.ending != complete
 	err := p.deliver(b, parse.End)
-	if next.endsFile {
+	switch {
+	case next.ending == nextFile:
 		p.carry = parse.Carry{}
-	} else if err == nil && kept != nil {
+	case err != nil, kept == nil:
+	case next.ending != interrupted:
 		b.note(kept, spooled{Ended: true})
+	case insideLine:
+		p.carry.Cut = 1
+		p.note(b)
 	}
 	return err
+}
+
+// unended returns the decoded length of some text that ends inside a line, or else 0.
+func (p *pipe) unended(raw []byte) int {
+	decoded, _ := decode(raw, p.stream.encoding, true) // A failure shows again when it is delivered.
+	if bytes.HasSuffix(decoded.text, []byte("\n")) {
+		return 0
+	}
+	return len(decoded.text)
 }
 
 func (p *pipe) deliver(b *batch, flush parse.Flush) error {
 	if len(p.held) == 0 {
 		return nil
 	}
-	st, taken := p.stream, 0
-	err := b.add(text{p.held, flush, p.config.Fields, time.Now(), nil, &p.carry, p.name, st.encoding, true}, func(used int) {
+	taken := 0
+	next := text{data: p.held, flush: flush, fields: p.config.Fields, modified: time.Now(), carry: &p.carry, name: p.name, encoding: p.stream.encoding, piped: true, torn: p.torn}
+	err := b.add(next, func(used int) {
 		taken, p.offset = taken+used, p.offset+int64(used)
 		for len(p.ahead) > 0 && p.ahead[0].Text <= p.offset {
 			p.restart, p.ahead = p.ahead[0], p.ahead[1:]
 		}
-		if st.spool != nil {
-			b.note(st.spool, spooled{Offset: p.offset, Packed: st.packed, Marked: st.marked, Restart: p.restart, Carry: p.carry})
-		}
+		p.note(b)
 	})
-	p.held = p.held[:copy(p.held, p.held[taken:])]
+	p.held, p.torn = p.held[:copy(p.held, p.held[taken:])], false
 	return err
+}
+
+// note tells the batch how far the spool has been read.
+func (p *pipe) note(b *batch) {
+	if st := p.stream; st.spool != nil {
+		b.note(st.spool, spooled{Offset: p.offset, Packed: st.packed, Marked: st.marked, Restart: p.restart, Carry: p.carry})
+	}
 }

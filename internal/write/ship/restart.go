@@ -37,11 +37,8 @@ type restart struct {
 // restarts gathers those that a reader passes.
 type restarts struct {
 	possible bool
-	isWide   bool  // the stream is UTF-16 or UTF-32
 	last     int64 // the Raw of the latest
 	found    []*restart
-	// doubted is the stream's spool, if this run's first bytes look like another text.
-	doubted *spool
 }
 
 func (r *restarts) isDue(raw int64) bool { return raw-r.last >= restartEvery }
@@ -103,7 +100,7 @@ func (r *restarts) wide(raw io.Reader, at restart) unpacked {
 	if isUTF32(at.Mark) {
 		from = utf32.UTF32(utf32.LittleEndian, utf32.ExpectBOM)
 	}
-	r.possible, r.isWide = true, true
+	r.possible = true
 	return unpacked{Reader: transform.NewReader(raw, &wideDecoder{from.NewDecoder(), at, r}), marked: true}
 }
 
@@ -123,7 +120,6 @@ type gzipText struct {
 	header   gzip.Reader
 	member   io.Reader // nil before a header
 	ended    bool      // the member's trailer is next
-	block    int64     // where the member's present block starts in the stream, in bits
 	err      error
 	// at counts what from has read, and what has been given out.
 	at restart
@@ -139,7 +135,7 @@ func (r *restarts) gzip(raw io.Reader, at restart) *gzipText {
 	r.possible = true
 	z := &gzipText{restarts: r, at: at}
 	z.from = bufio.NewReaderSize(readerFunc(func(p []byte) (int, error) {
-		n, err := z.readOld(raw, p)
+		n, err := raw.Read(p)
 		z.at.Raw += int64(n)
 		return n, err
 	}), 32<<10)
@@ -149,9 +145,7 @@ func (r *restarts) gzip(raw io.Reader, at restart) *gzipText {
 // inflate starts on a member's blocks.
 func (z *gzipText) inflate(from flate.InflateCheckpoint) {
 	raw, text := z.at.Raw-int64(z.from.Buffered()), z.at.Text
-	z.block = 8*raw + int64(from.BitOffset)
 	z.member = flate.NewReaderOpts(z.from, flate.WithResumeFrom(from), flate.WithEobCallback(func(end flate.InflateCheckpoint) {
-		z.block = 8*(raw+end.CompressedOffset) + int64(end.BitOffset)
 		if z.next == nil && z.restarts.isDue(raw+end.CompressedOffset) {
 			z.next = &restart{
 				Raw: raw + end.CompressedOffset, Text: text + end.UncompressedOffset,

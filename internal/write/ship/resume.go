@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-// A run that has the pipe of an earlier one goes on where that stopped, as if it had only paused.
+// A run that has the pipe of an earlier one goes on where that stopped, as if it had only paused, unless the text is packed.
 // An unnamed pipe is known by its inode. A named pipe's inode outlives it: once nobody has it open, the kernel
 // drops the pipe, and makes a new one for the next writer. So a run marks a named pipe by changing its capacity, which goes with it.
 
@@ -105,7 +105,7 @@ func (o origin) isHeld() bool {
 }
 
 // settlePipes decides, for each of this run's pipes, whether a spool in its directory goes on in it.
-func (s *shipper) settlePipes(dir string, goesOn map[identity]bool) {
+func (s *shipper) settlePipes(dir string, resumes map[identity]bool) {
 	spools, _ := findSpools(dir, nil) // a failure shows again when they are read
 	for _, p := range s.pipes {
 		id, ok := p.identity()
@@ -118,10 +118,10 @@ func (s *shipper) settlePipes(dir string, goesOn map[identity]bool) {
 				last = found
 			}
 		}
-		goesOn[id] = false
+		resumes[id] = false
 		if last != nil {
 			f, err := p.file()
-			goesOn[id] = err == nil && last.goesOnIn(f)
+			resumes[id] = err == nil && last.goesOnIn(f)
 		}
 	}
 }

@@ -1,18 +1,14 @@
 package ship
 
 import (
-	"context"
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
 
 	"golang.org/x/text/encoding/unicode"
-
-	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 func (r *rig) spare(name string) string {
@@ -67,8 +63,12 @@ func TestAnotherRunSendsTheWholeLinesOfASpoolWhosePipeGoesOn(t *testing.T) {
 					t.Errorf("the other run sent %d of %d lines", got, len(r.written))
 				}
 				r.config.Stdin = own
-				r.ship()
-				r.check()
+				if name == "plain" {
+					r.ship()
+					r.check()
+				} else if _, err := Run(t.Context(), r.config); err == nil || !r.noticed("cannot be resumed") {
+					t.Errorf("%v, with notices %q", err, r.notices)
+				}
 			})
 		}
 	}
@@ -152,50 +152,6 @@ func TestAResumedNamedPipeEndsWithItsWriter(t *testing.T) {
 	}
 }
 
-// stopInside stops a run once it has taken the first half of a stream, and lets another read the rest.
-func (r *rig) stopInside(data []byte) {
-	reader, writer, err := os.Pipe()
-	r.must(err)
-	defer reader.Close()
-	r.config.Inputs, r.config.Stdin = []string{"-"}, reader
-	ctx, stop := context.WithCancel(r.t.Context())
-	var running sync.WaitGroup
-	running.Go(func() { _, _ = Run(ctx, r.config) }) // it reports the stop
-	_, err = writer.Write(data[:len(data)/2])
-	stop()
-	running.Wait()
-	r.must(err)
-	running.Go(func() {
-		_, _ = writer.Write(data[len(data)/2:]) // a failure shows as missing lines
-		writer.Close()
-	})
-	r.ship()
-	running.Wait()
-}
-
-func TestAStoppedRunsPackedStreamGoesOnInTheNext(t *testing.T) {
-	for name, pack := range map[string]func([]byte) []byte{
-		"gzip": gzipped, "UTF-16": wide, "tar in gzip": func(text []byte) []byte { return gzipped(tarred(string(text))) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			r := newRig(t)
-			r.config.OutboxBytes = partBytes / 4
-			r.stopInside(pack(r.randomLines(3 * partBytes / 2)))
-			r.check()
-		})
-	}
-}
-
-func TestAStreamThatTheDiskCannotKeepGoesOnInTheNextRun(t *testing.T) {
-	known.Bug(t, "bug-killed-ship-loses-stream-larger-than-disk.md", func(t *testing.T) {
-		r := newRig(t)
-		r.config.short = true
-		r.stopInside(gzipped(tarred(string(r.randomLines(partBytes)))))
-		r.check()
-	})
-}
-
 func TestAStreamThatTheDiskCannotKeepIsStillSent(t *testing.T) {
 	r := newRig(t)
 	r.config.short = true
@@ -205,20 +161,4 @@ func TestAStreamThatTheDiskCannotKeepIsStillSent(t *testing.T) {
 	if !r.noticed("no room") || strings.Contains(strings.Join(r.notices, ""), "cannot read") {
 		t.Errorf("notices: %q", r.notices)
 	}
-}
-
-// The kernel shows the same as if the old writer had stayed, and written "new".
-func TestANamedPipeThatIsKeptOpenMayChangeItsWriterUnseen(t *testing.T) {
-	known.Bug(t, "bug-ship-joins-writers-of-kept-pipe.md", func(t *testing.T) {
-		r := newRig(t, "fifo")
-		r.must(syscall.Mkfifo(r.path("fifo"), 0o600))
-		kept, err := openPipe(r.path("fifo"))
-		r.must(err)
-		defer kept.Close()
-		r.leaveSpool(r.config.StateDir, kept, bootID(), "cut sho")
-		r.must(os.WriteFile(r.path("fifo"), []byte("new\n"), 0o600))
-		r.written = []string{"cut sho", "new"}
-		r.ship()
-		r.checkInAnyOrder()
-	})
 }

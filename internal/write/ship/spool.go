@@ -45,7 +45,6 @@ type spool struct {
 	marked         bool      // its named pipe has been given the mark
 	witnessed      int64     // where its witness ends
 	probeAt        int64     // where isTooLarge next looks for a quota
-	resumedAt      int64     // where this run's bytes begin
 	written        time.Time // when an earlier run last added to it
 }
 
@@ -107,7 +106,6 @@ func (s *spool) replay(from int64) (io.Reader, error) {
 		return nil, err
 	}
 	last, err := s.rescue()
-	s.resumedAt = s.end
 	return io.MultiReader(stored, last), err
 }
 
@@ -231,14 +229,19 @@ func (s *spool) close() {
 	}
 }
 
-// drop stops keeping the stream. The first part goes first, so that a crash leaves nothing to replay.
+// drop stops keeping the stream, but for the bytes that show it to be packed. They are cut first, so that a crash leaves no more to replay.
 func (s *spool) drop() error {
 	s.close()
 	s.dropped = true
-	if err := os.Remove(s.partPath(0)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+	starts, err := s.parts()
+	for _, start := range starts {
+		if start == 0 {
+			err = errors.Join(err, os.Truncate(s.partPath(0), min(s.end, magicBytes)))
+		} else if failure := os.Remove(s.partPath(start)); !errors.Is(failure, fs.ErrNotExist) {
+			err = errors.Join(err, failure)
+		}
 	}
-	return os.RemoveAll(s.dir)
+	return err
 }
 
 // trim deletes the files that end before a place. A failure only leaves them for later.

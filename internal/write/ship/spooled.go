@@ -102,12 +102,18 @@ func (b *batch) drain(s *spool) error {
 	b.parser = config.parser()
 	defer func() { b.parser = own }()
 	p := newPipe(string(s.origin.Name), config, b.dir, nil)
-	var from *source
-	if s.awaited && s.mayGoOn() {
-		p.stop()
-		from = &source{stopped: &p.stopped}
-	}
-	p.start(func() error { return p.pump(from, s) })
+	mayGoOn, isPacked := s.awaited && s.mayGoOn(), s.isPacked()
+	p.start(func() error {
+		st, err := p.pump(nil, s)
+		switch {
+		case isStorageError(err), mayGoOn && !isPacked:
+		case mayGoOn:
+			p.send(chunk{stream: st, ending: interrupted})
+		default:
+			p.send(chunk{stream: st, ending: broken})
+		}
+		return err
+	})
 	defer p.abandon()
 	for next := range p.chunks {
 		if err := p.accept(b, next); err != nil {

@@ -122,6 +122,7 @@ type watch struct {
 	Targets []targets `json:"targets,omitempty"`
 	// OldDirs are the other directories that the log has been rotated into.
 	OldDirs []filename `json:"old_dirs,omitempty"`
+	unfinishedLine
 	// If Log is a compressed name, Modified is its time of modification when first
 	// seen, in Unix nanoseconds, and Written says that it has changed or been rotated since.
 	Modified int64 `json:"modified,omitempty"`

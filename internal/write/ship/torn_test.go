@@ -8,8 +8,6 @@ import (
 	"sync"
 	"testing"
 	"time"
-
-	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 // stamped returns a record that is made now, between two ticks of the files' clock.
@@ -137,38 +135,18 @@ func TestTheEndOfACopyIsNotJoinedToAnotherLine(t *testing.T) {
 
 // Later rotations would delete a copy whose end waited for the silent writer.
 func TestTheEndOfACopyIsSentThoughItsLogHasAWriter(t *testing.T) {
-	for name, text := range map[string]string{"plain": "first\nlast words", "container": cri("stdout F first", "stdout P last words")} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			r := newRig(t, "app.log")
-			r.writer("app.log", os.O_APPEND)(text)
-			r.resting().s.tracker.close()
-			tick()
-			r.copy("app.log", "app.log.1")
-			r.truncate("app.log")
-			r.ship()
-			r.written = []string{"first", "last words"}
-			r.check()
-			if name == "plain" && !r.noticed("ends inside a line") {
-				t.Errorf("notices: %q", r.notices)
-			}
-		})
+	r := newRig(t, "app.log")
+	r.writer("app.log", os.O_APPEND)("first\nlast words")
+	r.resting().s.tracker.close()
+	tick()
+	r.copy("app.log", "app.log.1")
+	r.truncate("app.log")
+	r.ship()
+	r.written = []string{"first", "last words"}
+	r.check()
+	if !r.noticed("ends inside a line") {
+		t.Errorf("notices: %q", r.notices)
 	}
-}
-
-// A buffer that was lost between the copy and the truncation leaves the same files.
-func TestALineThatTruncationTearsIsStoredWhole(t *testing.T) {
-	known.Bug(t, "bug-ship-tears-line-at-truncation.md", func(t *testing.T) {
-		r := newRig(t, "app.log")
-		write := r.writer("app.log", os.O_APPEND)
-		write(stamped("first") + "order 1 paid by ")
-		p, next := r.resting(), stamped("next")
-		r.copy("app.log", "app.log.1")
-		r.truncate("app.log")
-		write("ann\n" + next)
-		r.written = []string{"first", "order 1 paid by ann", "next"}
-		p.storesEachLineOnce()
-	})
 }
 
 // cri returns a container's records, such as "stdout F text".

@@ -142,6 +142,9 @@ func (t *tracker) readOnce(f *file) (more bool, _ error) {
 		t.undecided = true
 		return false, nil
 	}
+	if f.position() == 0 && len(f.Head) > 0 {
+		t.takeUnfinished(f)
+	}
 	work, err := f.read(append(t.work[:0], f.window...))
 	if errors.Is(err, errReplaced) {
 		return false, t.replaced(f)
@@ -233,6 +236,9 @@ func (t *tracker) retire(f *file) {
 func (t *tracker) settle() error {
 	for _, f := range t.abandoned {
 		if f.remnant || slices.Contains(t.idle, f.cursor) {
+			if f.endsInsideLine() && !f.Rotated {
+				t.noteTorn(f)
+			}
 			if err := f.deliver(t.batch, f.window, parse.End); err != nil {
 				return err
 			}
@@ -256,6 +262,9 @@ func (t *tracker) settle() error {
 		}
 		if c.Ended == 0 && t.patterns.match(c.Path) && !t.moving[c.Family] && t.knownGone(c) {
 			c.Ended, t.batch.dirty = now.UnixNano(), true
+			if err := t.sendCuts(c); err != nil {
+				return err
+			}
 		}
 		lost++
 		keep := keepMissing
@@ -269,7 +278,7 @@ func (t *tracker) settle() error {
 	if len(t.idle) < known {
 		t.unwatch()
 	}
-	return nil
+	return t.sendStaleCuts()
 }
 
 func (t *tracker) reportLost(c *cursor) {

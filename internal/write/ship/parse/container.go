@@ -39,7 +39,7 @@ func (p *Parser) unwrap(e *entry, start, end int) (int, bool) {
 		return start, false
 	}
 	whole := []byte(e.text)
-	for partial := true; partial; {
+	for e.cut = true; e.cut; {
 		raw, after, ok := p.physical(end)
 		if !ok && p.mayWait(start) && !p.insideRegrouped(start+1) {
 			return start, false
@@ -48,7 +48,7 @@ func (p *Parser) unwrap(e *entry, start, end int) (int, bool) {
 		if next.stream != e.container.stream || after-start > MaxLineBytes {
 			break
 		}
-		whole, partial, end = append(whole, text...), next.partial, after
+		whole, e.cut, end = append(whole, text...), next.partial, after
 	}
 	e.text = scan.String(whole)
 	return end, true

@@ -53,6 +53,9 @@ func (p *Parser) emitLine(e *entry, end int) {
 	if e.piece > 0 {
 		p.member("line_piece", strconv.Itoa(e.piece))
 	}
+	if e.cut {
+		p.member(CutField, "true")
+	}
 	for _, f := range e.fields {
 		p.member(f.Name, f.Value)
 	}

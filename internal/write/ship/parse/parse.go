@@ -48,6 +48,8 @@ type Carry struct {
 	TimeRead int64 `json:"-"`
 	// Piece counts the pieces sent of a line beyond MaxLineBytes.
 	Piece int `json:"piece,omitempty"`
+	// Cut, if not 0, counts the unread bytes up to and including one whose line may not be as it was written.
+	Cut int `json:"cut,omitempty"`
 	// Order is the order of day, month and year that the file's dates have shown.
 	Order stamp.Order `json:"date_order,omitempty"`
 	// Columns is the file's last "#Fields:" directive, without that word.
@@ -81,6 +83,8 @@ type Input struct {
 	Carry *Carry
 	// Piped says that the caller does not use OpenCutsLast, so an unfinished line holds back all that follows it.
 	Piped bool
+	// Torn says that the text may have been cut off, so that a last line with no end is perhaps only a part.
+	Torn bool
 }
 
 // Parser holds settings and scratch space.
@@ -137,6 +141,7 @@ type entry struct {
 	disputed  bool // the gateway, which does not know when the file was written, would pick another of the record's times
 	leveled   bool // it is a record with a level
 	piece     int
+	cut       bool // it may be a part of a line, or hold parts of two
 	start     text.Start
 	level     string // of a plain line
 	source    string // the container's name before the line
@@ -164,6 +169,7 @@ func (p *Parser) Append(out []byte, limit int, in Input) (_ []byte, used, lines 
 		if after < 0 {
 			break
 		}
+		head.cut = head.cut || p.isCut(head, start, end)
 		p.emit(head, end)
 		if !p.insideRegrouped(end) {
 			done = p.mark(end)
@@ -171,6 +177,7 @@ func (p *Parser) Append(out []byte, limit int, in Input) (_ []byte, used, lines 
 		start, end, head, next = end, after, next, head
 	}
 	out, *in.Carry, p.Untimed, p.Unzoned, p.Unread = p.out[:done.bytes], done.carry, done.untimed, done.unzoned, done.unread
+	in.Carry.passCut(in.Data[:min(done.used, len(in.Data))])
 	p.in, p.out, p.regrouping = Input{}, nil, regrouping{}
 	return out, min(done.used, len(in.Data)), done.lines
 }

@@ -1,23 +1,16 @@
 package ship
 
 import (
-	"archive/tar"
 	"bytes"
-	"compress/flate"
 	"compress/gzip"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os"
 	"slices"
-	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 func unfinished(text []byte) []byte {
@@ -67,14 +60,6 @@ func TestANewWritersTextIsReadAfterAStoppedRunsPackedStream(t *testing.T) {
 	}
 }
 
-// A writer's first read may be only gzip's header, or part of a block.
-func TestPackedBytesThatGiveNoTextYetAreANewStream(t *testing.T) {
-	const headerBytes = 10
-	if wasUnpacked(gzipped([]byte("new\n"))[:headerBytes], []byte("old\n"), false) {
-		t.Error("a header alone was taken for text that has been sent")
-	}
-}
-
 // resume runs on a pipe that holds the rest of a stream, after a run that died with its start.
 func (r *rig) resume(start, rest []byte) error {
 	r.leaveSpool(r.config.StateDir, r.pipeIn(string(rest)), bootID(), string(start))
@@ -83,18 +68,6 @@ func (r *rig) resume(start, rest []byte) error {
 }
 
 func TestAResumedStreamThatEndsBadlyIsNotRepeated(t *testing.T) {
-	archive := func(r *rig) (cutShort []byte, firstFileEnd int) {
-		var packed bytes.Buffer
-		w := tar.NewWriter(&packed)
-		for _, missing := range []int64{0, 5000} {
-			firstFileEnd = packed.Len()
-			text := r.randomLines(5000)
-			r.must(w.WriteHeader(&tar.Header{Name: "log", Size: int64(len(text)) + missing}))
-			_, err := w.Write(text)
-			r.must(err)
-		}
-		return packed.Bytes(), firstFileEnd
-	}
 	for name, stream := range map[string]func(r *rig) (start, rest []byte){
 		"gzip, cut short": func(r *rig) (_, _ []byte) {
 			return gzipped(r.randomLines(5000)), unfinished(r.randomLines(5000))
@@ -102,29 +75,12 @@ func TestAResumedStreamThatEndsBadlyIsNotRepeated(t *testing.T) {
 		"gzip, with zeros after it": func(r *rig) (_, _ []byte) {
 			return gzipped(r.randomLines(5000)), append(gzipped(r.randomLines(5000)), make([]byte, 100)...)
 		},
-		"tar, resumed in its last file": func(r *rig) (_, _ []byte) {
-			all, _ := archive(r)
-			return all[:len(all)-2000], all[len(all)-2000:]
-		},
-		"tar, resumed between its files": func(r *rig) (_, _ []byte) {
-			all, at := archive(r)
-			return all[:at], all[at:]
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
 			_ = r.resume(stream(r)) // it reports the bad end
 			r.check()
 		})
-	}
-}
-
-func TestAResumedWideStreamGoesOnInAnyScript(t *testing.T) {
-	for _, text := range []string{"上上上上上上上上上上上上", "ЊЊЊЊЊЊЊЊЊЊЊЊ", "诟诟诟诟诟诟诟诟", "謟媚\n", "鴟鴞\n", "a line of plain letters\n"} {
-		from := &source{from: bytes.NewReader(wide([]byte(text))[2:]), resumed: true, stopped: new(atomic.Pointer[time.Time])}
-		if _, err := unlessNewText(from, &restarts{isWide: true}).Read(make([]byte, 100)); err != nil {
-			t.Errorf("%s: %v", text, err)
-		}
 	}
 }
 
@@ -171,26 +127,6 @@ func TestANewWriterMayFollowGzipThatIsCutAnywhere(t *testing.T) {
 	}
 }
 
-// Between coded blocks, a stored one may look like a new text wherever it is resumed.
-func TestGzipMayBeResumedAtAnyByteOfAStoredBlock(t *testing.T) {
-	var packed, text bytes.Buffer
-	packed.Write(gzipped(nil)[:10])
-	for n, level := range []int{flate.BestCompression, flate.NoCompression, flate.BestCompression, flate.NoCompression} {
-		lines := bytes.Repeat(fmt.Appendf(nil, "a line of block %d\n", n), 3)
-		w, _ := flate.NewWriter(&packed, level) // The level is sound, and a buffer does not fail.
-		_, _ = io.MultiWriter(w, &text).Write(lines)
-		_ = w.Flush()
-	}
-	const firstRead = 2 * minPlainBytes
-	for cut := 10; cut < packed.Len()-firstRead; cut++ {
-		r := newRig(t)
-		r.written = strings.Split(strings.TrimSpace(text.String()), "\n")
-		rest := packed.Bytes()[cut:]
-		_ = r.resumeInPieces(packed.Bytes()[:cut], rest[:firstRead], rest[firstRead:]) // it reports the missing end
-		r.checkInAnyOrder()
-	}
-}
-
 func TestANewWriterMayStartWithTheLinesOfAFinishedStream(t *testing.T) {
 	for suffix, pack := range compressors {
 		t.Run(suffix, func(t *testing.T) {
@@ -201,37 +137,6 @@ func TestANewWriterMayStartWithTheLinesOfAFinishedStream(t *testing.T) {
 			r.checkInAnyOrder()
 		})
 	}
-}
-
-// The rest of the archive's file would look the same.
-func TestTextAfterAnUnfinishedArchiveAddsNoLines(t *testing.T) {
-	known.Bug(t, "bug-ship-garbles-text-after-unfinished-stream.md", func(t *testing.T) {
-		r := newRig(t)
-		text := r.randomLines(2000)
-		start := tarred(string(text) + strings.Repeat("never written\n", 20))[:512+len(text)]
-		_ = r.resume(start, r.randomLines(2000))
-		r.checkInAnyOrder()
-	})
-}
-
-func TestAStopDoesNotTearALineWhoseWriterHasPaused(t *testing.T) {
-	known.Bug(t, "bug-stopped-ship-tears-paused-line.md", func(t *testing.T) {
-		r := newRig(t)
-		reader, writer, err := os.Pipe()
-		r.must(err)
-		defer reader.Close()
-		r.config.Inputs, r.config.Stdin, r.config.Join = []string{"-"}, reader, false
-		r.written = []string{"whole", "cut short"}
-		_, err = writer.WriteString("whole\ncut sho")
-		r.must(err)
-		stop := r.follow()
-		r.eventually("the first line arrives", func() bool { return len(r.store.Messages()) > 0 })
-		stop()
-		_, err = writer.WriteString("rt\n")
-		r.must(errors.Join(err, writer.Close()))
-		r.ship()
-		r.checkInAnyOrder()
-	})
 }
 
 // resumeInPieces is resume for a writer whose pieces each arrive in a read of their own.

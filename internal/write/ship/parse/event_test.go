@@ -55,7 +55,7 @@ func TestCutLinesAreJoinedForEachStream(t *testing.T) {
 	cri := func(cuts ...string) string { return at + " " + strings.Join(cuts, "\n"+at+" ") }
 	expect(t, cri("stdout P a", "stderr P x", "stdout P b", "stderr F y", "stderr F z", "stdout F c"),
 		at+"|abc|stream=stdout", at+"|xy|stream=stderr", at+"|z|stream=stderr")
-	expect(t, cri("stdout P never ended", "stderr F x"), at+"|never ended|stream=stdout", at+"|x|stream=stderr")
+	expect(t, cri("stdout P never ended", "stderr F x"), at+"|never ended|line_cut=true|stream=stdout", at+"|x|stream=stderr")
 
 	expect(t, strings.ReplaceAll(cri("stdout P a", "stderr F x", "stdout F b", "stdout F c"), "\n", "\r"),
 		at+"|ab|stream=stdout", at+"|x|stream=stderr", at+"|c|stream=stdout")

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
@@ -89,8 +88,6 @@ type transfer struct {
 	Origin Origin `json:"origin,omitzero"`
 	// Deleted comes with a write. It says, by index, how many of a batch's lines the reply must not count.
 	Deleted map[int]int64 `json:"deleted,omitempty"`
-	// Superseded comes with a write. It has the indexes of the batches to skip, since the restore has later copies.
-	Superseded []int `json:"superseded,omitempty"`
 }
 
 // written is the reply of "write".
@@ -308,9 +305,6 @@ func (g Gateway) write(ctx context.Context, in transfer) (any, error) {
 	var writes []*msg.Write
 	var arrivals, counts []int64
 	for i, b := range p.batches {
-		if slices.Contains(in.Superseded, i) {
-			continue
-		}
 		lines := int64(b.Lines) - in.Deleted[i]
 		write, err := WriteFor(m, in.Origin, p.shard, b, now)
 		if err != nil {
@@ -331,7 +325,7 @@ func (g Gateway) write(ctx context.Context, in transfer) (any, error) {
 	}
 	asking := g.pool(wire.Control)
 	defer asking.Close()
-	kept, err := sendToHolders(ctx, asking, m, writes, arrivals)
+	kept, err := sendToHolders(ctx, asking, m, writes)
 	if err != nil {
 		return nil, err
 	}

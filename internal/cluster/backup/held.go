@@ -18,42 +18,32 @@ import (
 
 // sendToHolders redirects each write whose batch another shard holds already. Nothing in the ID of a batch that was sent without a
 // key says where it lies, and a backup may have it under another shard, if it has been through another cluster. So every shard is asked.
-// arrivals are the batches' in the backup. kept has, for each write, the arrival of the unexpired copy that its shard has, or 0.
-func sendToHolders(ctx context.Context, pool *wire.Pool, m *shardmap.Map, writes []*msg.Write, arrivals []int64) (kept []int64, err error) {
+// kept has, for each write, the arrival of the unexpired copy that its shard has, or 0.
+func sendToHolders(ctx context.Context, pool *wire.Pool, m *shardmap.Map, writes []*msg.Write) (kept []int64, err error) {
 	refs := make([]line.BatchRef, len(writes))
 	for i, write := range writes {
 		refs[i] = write.Batch.BatchRef
 	}
-	holders, earlier := map[int][]line.ShardID{}, map[int][]line.ShardID{}
+	holders := map[int][]line.ShardID{}
 	type place struct {
 		write int
 		shard line.ShardID
 	}
 	unexpired := map[place]int64{}
-	note := func(i int, shard line.ShardID, arrival int64) {
-		if isEarlierRequest(m, arrival, arrivals[i]) {
-			earlier[i] = append(earlier[i], shard)
-		} else {
-			holders[i] = append(holders[i], shard)
-		}
-	}
 	intended, err := find(ctx, pool, m, refs, func(i int, shard line.ShardID, arrival int64) {
 		if arrival >= m.Horizon {
 			unexpired[place{i, shard}] = arrival
 		}
-		note(i, shard, arrival)
+		holders[i] = append(holders[i], shard)
 	})
 	if err != nil {
 		return nil, err
 	}
-	// The write is still made, since the holder's copy may have expired, or be on one replica only.
+	// The write is still made, since the holder's copy may have arrived earlier, or be on one replica only.
 	for i, write := range writes {
-		if coming, ok := intended[i]; ok && len(holders[i])+len(earlier[i]) == 0 {
-			note(i, coming.shard, coming.Arrival)
-		}
 		shards := holders[i]
-		if len(shards) == 0 {
-			shards = besideEarlier(m, write, earlier[i])
+		if coming, ok := intended[i]; ok && len(shards) == 0 {
+			shards = []line.ShardID{coming.shard}
 		}
 		if len(shards) > 0 && !slices.Contains(shards, write.Shard) {
 			write.Shard, write.Batch.Diverted = shards[0], shards[0] != write.Batch.Home
@@ -156,18 +146,13 @@ func firstToAnswer(ctx context.Context, wanted int, members []shardmap.NodeID, a
 func findIn(snapshot *store.Snapshot, refs []line.BatchRef) (*msg.Exported, error) {
 	reply := new(msg.Exported)
 	for i, ref := range refs {
-		pos, err := snapshot.Find(ref)
+		held, err := snapshot.Lookup(ref)
 		if err != nil {
 			return nil, err
 		}
-		if pos == 0 {
-			continue
+		if held.Pos != 0 {
+			reply.Found, reply.Arrivals = append(reply.Found, uint32(i)), append(reply.Arrivals, held.Arrival)
 		}
-		held, _, err := snapshot.Refs(pos-1, 1)
-		if err != nil {
-			return nil, err
-		}
-		reply.Found, reply.Arrivals = append(reply.Found, uint32(i)), append(reply.Arrivals, held[0].Arrival)
 	}
 	return reply, nil
 }

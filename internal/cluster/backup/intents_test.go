@@ -45,7 +45,7 @@ func TestTheIntentOfTheLatestClaimPrevails(t *testing.T) {
 		if err := tellShards(t.Context(), pool, c.Map, map[line.ShardID]*msg.Export{latest: intentFor(latest, 2, ref), 1 - latest: intentFor(1-latest, 1, ref)}); err != nil {
 			t.Fatal(err)
 		}
-		kept, err := sendToHolders(t.Context(), pool, c.Map, []*msg.Write{write}, []int64{0})
+		kept, err := sendToHolders(t.Context(), pool, c.Map, []*msg.Write{write})
 		if err != nil || kept[0] != 0 || write.Shard != latest || !write.Batch.Diverted {
 			t.Errorf("the batch is intended for shard %d, and is written as %+v: %v", latest, write, err)
 		}

@@ -190,7 +190,7 @@ func ReadPage(snapshot *store.Snapshot, after line.Pos, since int64) (*msg.Expor
 	var refs []line.BatchRef
 	var positions []line.Pos
 	for _, e := range entries {
-		if e.Arrival >= since {
+		if e.Arrival >= since && !e.Masked {
 			refs, positions = append(refs, e.BatchRef), append(positions, e.Pos)
 		}
 	}

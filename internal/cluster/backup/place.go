@@ -33,6 +33,7 @@ var errGrowing = errors.New("the cluster is adding shards")
 
 // WriteFor returns the write that restores a batch, which the backup has under that shard.
 // A batch that has expired arrives anew, at now, since the operator has asked to have it back.
+// A copy that the cluster has keeps its age, unless that has expired or is earlier than the backup's.
 //
 // In its own cluster, a batch goes back to where it was, since it may still be there. In any
 // other it goes where a keyed retry would, whichever backup and shard it comes from. So it
@@ -43,7 +44,7 @@ func WriteFor(m *shardmap.Map, origin Origin, shard line.ShardID, b *line.Batch,
 	if !decided {
 		return nil, errGrowing
 	}
-	write := &msg.Write{Shard: shard, Batch: *b, Horizon: m.Horizon, GrowthStep: m.GrowthStep()}
+	write := &msg.Write{Shard: shard, Batch: *b, Since: max(b.Arrival, m.Horizon), GrowthStep: m.GrowthStep()}
 	write.Batch.Arrival = m.Unexpired(b.Arrival, now)
 	if origin.Cluster != m.Cluster || homes > origin.Shards && m.MayBeKeyed(b) || origin.hasLostGrowth(m) {
 		write.Shard = shardmap.Home(b.ID, homes)

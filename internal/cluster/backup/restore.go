@@ -70,10 +70,9 @@ type restore struct {
 	*shardCaller
 	info    clusterInfo
 	deleted deletion.Set
-	resent  map[*Manifest]resent
 }
 
-// begin pools what the cluster and the backups know of deletes, and of batches that were sent again.
+// begin pools what the cluster and the backups know of deletes.
 func (r *restore) begin(ctx context.Context, backups []*Manifest) (err error) {
 	if err := r.retry(ctx, func() error { return r.call(ctx, "info", struct{}{}, &r.info) }); err != nil {
 		return err
@@ -89,8 +88,7 @@ func (r *restore) begin(ctx context.Context, backups []*Manifest) (err error) {
 	if slices.ContainsFunc(backups, func(m *Manifest) bool { return m.DeletedBefore < horizon }) {
 		r.notices.Print("some lines may have expired before a delete, which could not search them; they are restored, so repeat the delete")
 	}
-	r.resent, err = resentIn(backups, r.info.Shards)
-	return err
+	return nil
 }
 
 func (r *restore) write(ctx context.Context, m *Manifest) (Restored, error) {
@@ -107,7 +105,7 @@ func (r *restore) write(ctx context.Context, m *Manifest) (Restored, error) {
 			shard, request := newShardCaller(r.client, f.Shard, r.notices), common
 			return m.eachPage(f, func(p *page, data []byte) error {
 				var reply written
-				request.Page, request.Deleted, request.Superseded = data, t.deletedIn(p), r.resent[m].superseded(p)
+				request.Page, request.Deleted = data, t.deletedIn(p)
 				err := shard.retry(writing, func() error { return shard.call(writing, "write", request, &reply) })
 				t.add(p, request.Deleted, reply)
 				return err

@@ -17,7 +17,6 @@ import (
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/client"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
-	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 // send saves 100 lines under a key. The same name makes the same request.
@@ -60,7 +59,8 @@ func mark(t *testing.T, c *clustertest.Cluster) (expireUpTo func()) {
 	time.Sleep(5 * time.Second)
 	return func() {
 		t.Helper()
-		for _, retention := range []string{time.Since(horizon).String(), "off"} {
+		// The horizon trails by a retention and a sixteenth.
+		for _, retention := range []string{(time.Since(horizon) * 16 / 17).String(), "off"} {
 			request := api.AdminRequest{Retention: retention, Confirm: true}
 			if err := c.Client().Call(t.Context(), http.MethodPost, "/api/v1/admin/retention", request, nil); err != nil {
 				t.Fatal(err)
@@ -217,7 +217,7 @@ func TestRetentionAsksBeforeDeletingRestoredLines(t *testing.T) {
 	c := clustertest.Start(t, clustertest.Options{Shards: 1})
 	run(t, c, 0, "Restored 100 lines", "restore", "--yes", dir)
 	send(t, c, "second")
-	run(t, c, 1, "(100 now)", "admin", "retention", time.Since(taken).String())
+	run(t, c, 1, "(100 now)", "admin", "retention", (time.Since(taken) * 16 / 17).String())
 	expectCount(t, c, "first", 100)
 }
 
@@ -289,10 +289,10 @@ func TestARestoreDeletesNoLineUnasked(t *testing.T) {
 	expectCount(t, c, "audit", 100)
 }
 
-func TestARetryAfterTheRetentionIsKeptThoughTheHorizonLags(t *testing.T) {
+func TestResendsAreTakenOnOneShardThoughTheHorizonLags(t *testing.T) {
 	t.Parallel()
-	const retention = 5 * time.Second
-	c := clustertest.Start(t, clustertest.Options{Shards: 2})
+	const retention = 2 * time.Second
+	c := clustertest.Start(t, clustertest.Options{Shards: 1})
 	request := api.AdminRequest{Retention: retention.String(), Confirm: true}
 	if err := c.Client().Call(t.Context(), http.MethodPost, "/api/v1/admin/retention", request, nil); err != nil {
 		t.Fatal(err)
@@ -301,19 +301,13 @@ func TestARetryAfterTheRetentionIsKeptThoughTheHorizonLags(t *testing.T) {
 		m.Kill() // the horizon stands still
 	}
 	send(t, c, "first")
-	time.Sleep(retention + time.Second)
-	send(t, c, "first")
-	clustertest.Eventually(t, "both shards to have a copy", func() error {
-		var stored float64
-		for _, n := range c.Nodes {
-			stored += n.Metrics()["shardlight_store_lines"]
-		}
-		if stored != 2*3*100 {
-			return fmt.Errorf("the nodes hold %v lines", stored)
-		}
-		return nil
-	})
-	expectCount(t, c, "first", 100)
+	for range 2 {
+		time.Sleep(retention + time.Second)
+		send(t, c, "first")
+		expectCount(t, c, "first", 100)
+	}
+	awaitLines(t, c, 100)
+	run(t, c, 0, "Backed up 100 lines", "backup", t.TempDir())
 }
 
 // resentChain returns two backups. The request "first" expired after the one, and was sent again before the other.
@@ -375,9 +369,27 @@ func restoreResentChainInTurn(t *testing.T, shards int) {
 		run(t, c, 0, "Restored 100 lines", "restore", "--yes", later)
 	}
 	expectCount(t, c, "first", 100)
-	if shards > 1 {
-		awaitLines(t, c, 300)
+	awaitLines(t, c, 200)
+	expireUpTo()
+	expectLaterArrival(t, c)
+}
+
+func TestTheLaterOfTwoClustersArrivalsIsKeptOnOneShard(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Shards: 1})
+	backupOf := func(requests ...string) string {
+		dir, source := t.TempDir(), clustertest.Start(t, clustertest.Options{Shards: 1})
+		defer source.Stop()
+		for _, request := range requests {
+			send(t, source, request)
+		}
+		run(t, source, 0, "Backed up", "backup", dir)
+		return dir
 	}
+	earlier := backupOf("first", "second")
+	expireUpTo := mark(t, c)
+	run(t, c, 0, "Restored", "restore", "--yes", earlier, backupOf("first"))
+	expectCount(t, c, "first", 100)
 	expireUpTo()
 	expectLaterArrival(t, c)
 }
@@ -387,7 +399,7 @@ func TestASecondRestoreGivesAResentRequestItsLaterArrival(t *testing.T) {
 }
 
 func TestASecondRestoreGivesAResentRequestItsLaterArrivalOnOneShard(t *testing.T) {
-	known.Bug(t, "bug-second-restore-keeps-first-arrival.md", func(t *testing.T) { restoreResentChainInTurn(t, 1) })
+	restoreResentChainInTurn(t, 1)
 }
 
 func TestARestoreThatStopsAmongItsDeletesCanBeRunAgain(t *testing.T) {

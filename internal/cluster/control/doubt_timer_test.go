@@ -51,7 +51,7 @@ func TestADoubtOutlastsItsLinesWhateverTheClocksSay(t *testing.T) {
 func TestTheRetentionEndsADoubtOnTimeIfTheClocksAreRight(t *testing.T) {
 	a := newAgingShard(t, day)
 	a.acceptLoss()
-	a.run(day+2*time.Minute, true)
+	a.run(day+time.Hour+2*time.Minute, true) // The horizon trails by a resend's grace too.
 	if left := a.m.Shards[0].Doubts; len(left) > 0 {
 		t.Errorf("the retention has left %v", left)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
 const (
@@ -55,7 +56,7 @@ func (h *horizonClock) advance(d *draft, now time.Duration, ask func() (nodesTim
 // movePresent takes the horizon along. Neither goes back.
 func movePresent(d *draft, present int64) {
 	m := d.edit()
-	m.Present, m.Horizon = max(m.Present, present), max(m.Horizon, present-int64(m.Retention))
+	m.Present, m.Horizon = max(m.Present, present), max(m.Horizon, shardmap.HorizonAt(present, m.Retention))
 }
 
 // ParseRetention reads "off", or a duration such as "14d".

@@ -31,7 +31,7 @@ type agingLine struct {
 }
 
 func newAging(t *testing.T, retention time.Duration) *aging {
-	a := &aging{t: t, m: &shardmap.Map{Retention: retention, Horizon: int64(clocksStart - retention), Present: int64(clocksStart)}, counted: int64(clocksStart)}
+	a := &aging{t: t, m: &shardmap.Map{Retention: retention, Horizon: shardmap.HorizonAt(int64(clocksStart), retention), Present: int64(clocksStart)}, counted: int64(clocksStart)}
 	a.run(retention, true)
 	return a
 }
@@ -138,7 +138,7 @@ func TestClocksThatAllJumpAheadDeleteNothingEarly(t *testing.T) {
 }
 
 func TestLinesFromBeforeAJumpGoOnTime(t *testing.T) {
-	const retention = 14 * day
+	const retention, grace = 14 * day, time.Hour
 	for _, jump := range []time.Duration{time.Minute, day, 365 * day} {
 		a := newAging(t, retention)
 		a.ahead = jump
@@ -147,7 +147,7 @@ func TestLinesFromBeforeAJumpGoOnTime(t *testing.T) {
 				a.h = horizonClock{movedAt: a.now} // another controller takes over
 			}
 			a.run(time.Minute, true)
-			if kept := clocksStart + a.now - time.Duration(a.m.Horizon); kept < retention || max(kept, a.longest) > retention+2*time.Minute {
+			if kept := clocksStart + a.now - time.Duration(a.m.Horizon); kept < retention+grace || max(kept, a.longest) > retention+grace+2*time.Minute {
 				t.Fatalf("%v after a jump of %v, lines are kept for %v, and one was for %v", since, jump, kept, a.longest)
 			}
 		}

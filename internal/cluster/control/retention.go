@@ -21,7 +21,7 @@ func setRetention(c *controller, d *draft, request api.AdminRequest) (string, er
 	old := d.read().Retention
 	shorter := retention != 0 && (old == 0 || retention < old)
 	present, agreed := c.roster.agreedTime()
-	horizon := present - int64(retention)
+	horizon := shardmap.HorizonAt(present, retention)
 	if shorter && !agreed {
 		return "", errors.New("too few nodes are up to agree on the time; try again when more are")
 	}

@@ -50,4 +50,5 @@ func WalkBatch(c *Codec, b *line.Batch) {
 	Uint(c, 7, &b.Home)
 	Bytes(c, 8, &b.Payload)
 	Uint(c, 9, &b.Tag)
+	Uint(c, 10, &b.Dataset)
 }

@@ -36,7 +36,8 @@ func (t RoughTime) Nanos() int64 { return int64(t) << 32 }
 // SavedBatch is a batch that two replicas have confirmed.
 type SavedBatch struct {
 	line.BatchRef
-	// Until is a retention horizon that leaves every copy of the batch in place.
+	// Until is the earlier of the two copies' arrivals. A copy that arrived before it does not count,
+	// and none is owed once the horizon has passed it.
 	Until int64
 }
 

@@ -46,12 +46,12 @@ func (j *findPassedJob) Step() (msg.Reply, error) {
 // isAbsent reports whether a batch is surely not in a prefix. Only the prefix's own log knows exactly
 // where it ends, so another that cannot rule the batch out refuses while that one might answer.
 func (j *findPassedJob) isAbsent(batch line.BatchRef, prefix msg.Cursor) (bool, error) {
-	pos, err := j.log.Find(batch)
+	copies, err := j.log.Copies(batch)
 	if err != nil {
 		return false, err
 	}
 	by, known := holding(j.log, j.logs, prefix)
-	absent := known && (pos == 0 || pos > by)
+	absent := known && (len(copies) == 0 || copies[0] > by)
 	if !absent && prefix.Incarnation != j.logs.Incarnation() && !j.request.LastResort {
 		return false, errStale
 	}

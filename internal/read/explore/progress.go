@@ -97,7 +97,7 @@ func (p *progress) lastCaughtUp() (seconds int64) {
 func (p *progress) request(shard line.ShardID, m *msg.Tail) {
 	s := &p.shards[shard]
 	m.Marks, m.Forgotten, m.Begun, m.Shown = s.marks, m.Forgotten[:0], p.begun, m.Shown[:0]
-	m.Began = p.began
+	m.Began, m.Early = p.began, p.early
 	for _, f := range s.forgotten {
 		if !f.Diverted && f.Kind != msg.ReadDiverted { // The others are for an inquiry.
 			m.Forgotten = append(m.Forgotten, f)

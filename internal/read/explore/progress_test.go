@@ -158,7 +158,7 @@ func (w *world) write(b *line.Batch, replicas ...*fakeReplica) *line.Batch {
 	return b
 }
 
-// retry sends a batch again. As in a real replica, a log that has it keeps the one.
+// retry sends a batch again. It comes too late for any copy that the log has to stand.
 func (w *world) retry(b *line.Batch, r *fakeReplica) {
 	again := *b
 	again.Arrival, again.Diverted = w.now.UnixNano(), false
@@ -169,7 +169,7 @@ func (w *world) pull(to, from *fakeReplica) {
 	entries, upTo, err := from.Refs(to.cursors[from.incarnation], 1<<20)
 	w.check(err)
 	for _, e := range entries {
-		if pos, _ := to.Find(e.BatchRef); pos == 0 {
+		if held, _ := to.Lookup(e.BatchRef); held.Pos == 0 || held.Arrival < e.Arrival {
 			batches, err := from.Read([]line.BatchRef{e.BatchRef}, 1)
 			w.check(err)
 			w.write(batches[0], to)

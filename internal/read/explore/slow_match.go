@@ -71,16 +71,16 @@ func (m *slowMatch) run(shard line.ShardID, plan *segment.Plan) error {
 		return err
 	}
 	defer log.Release()
-	pos, err := log.Find(m.key.batch)
+	copies, err := log.Copies(m.key.batch)
 	if err != nil {
 		return err
 	}
-	if pos == 0 {
+	if len(copies) == 0 {
 		return errors.New("a batch was removed while it was being read")
 	}
 	var renderer serve.Renderer
 	m.found.ID = m.key.batch.ID
-	return log.MatchBatches(plan, []line.Pos{pos}, func(_ line.Pos, index uint32, r *line.Record) bool {
+	return log.MatchBatches(plan, copies[len(copies)-1:], func(_ line.Pos, index uint32, r *line.Record) bool {
 		return index < m.key.from || appendMatch(&m.found, &renderer, shard, index, r)
 	})
 }

@@ -203,7 +203,7 @@ func (j *tailJob) read() error {
 		e := &entries[i]
 		j.skipTo(e.Pos - 1)
 		if len(matched) > 0 && matched[0].Pos == e.Pos {
-			if err := j.add(matched[0]); err != nil || j.cut || j.reply.NextBytes > 0 {
+			if err := j.add(e, matched[0]); err != nil || j.cut || j.reply.NextBytes > 0 {
 				return err
 			}
 			matched = matched[1:]
@@ -356,11 +356,19 @@ func (j *tailJob) skipTo(pos line.Pos) {
 }
 
 // add puts a batch's matches in the reply, or sets NextBytes if they do not fit.
-func (j *tailJob) add(out msg.TailedBatch) error {
-	unsure, placed := j.mayBeForgotten(&out)
-	switch {
-	case j.reply.Jumped:
+func (j *tailJob) add(e *segment.Entry, out msg.TailedBatch) error {
+	if j.reply.Jumped {
 		j.reply.Batches = append(j.reply.Batches, out)
+		return nil
+	}
+	first, err := j.firstCopy(e)
+	if err != nil {
+		return err
+	}
+	unsure, placed := j.mayBeForgotten(&out, first.Pos)
+	switch {
+	case first.Pos < e.Pos && first.Arrival/millisecond >= j.request.Began:
+		// The tail took the batch at that position.
 	case unsure:
 		if placed && !j.request.LastResort {
 			return errStale
@@ -375,11 +383,24 @@ func (j *tailJob) add(out msg.TailedBatch) error {
 	return nil
 }
 
+// firstCopy returns the first copy of an entry's batch that the tail may have shown, or else the entry. A tail reads masked
+// copies too, so it shows a batch where it first meets it. Whether it showed one that has expired is for the gateway to decide.
+func (j *tailJob) firstCopy(e *segment.Entry) (segment.Entry, error) {
+	earlier, err := j.log.Replaced(e)
+	since := max((j.request.Began-j.request.Early)*millisecond, j.log.Store().Horizon())
+	for _, each := range earlier {
+		if each.Arrival >= since {
+			return each, err
+		}
+	}
+	return *e, err
+}
+
 // mayBeForgotten reports whether a batch could be one that the tail has passed
-// and no longer lists. It is not, if this log had all of those before it came.
+// and no longer lists. It is not, if this log had all of those before its first copy came.
 // Another replica may be able to tell, if they are placed in some log.
 // Whether it was shown from another shard is for the gateway to decide.
-func (j *tailJob) mayBeForgotten(b *msg.TailedBatch) (unsure, placed bool) {
+func (j *tailJob) mayBeForgotten(b *msg.TailedBatch, first line.Pos) (unsure, placed bool) {
 	for _, f := range j.request.Forgotten {
 		if !f.Covers(b) || b.Diverted && f.Kind != msg.JumpedOver {
 			continue
@@ -388,7 +409,7 @@ func (j *tailJob) mayBeForgotten(b *msg.TailedBatch) (unsure, placed bool) {
 			return true, false
 		}
 		by, known := holding(j.log, j.logs, f.In)
-		unsure = unsure || !known || b.Pos <= by
+		unsure = unsure || !known || b.Pos <= by || first <= by && f.Kind != msg.JumpedOver
 	}
 	return unsure, true
 }

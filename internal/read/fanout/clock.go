@@ -30,8 +30,6 @@ type clock struct {
 	// While offset is unset, guess dates lines while the machines that are up differ by a little.
 	guessed chan struct{} // closed once offset or guess is set
 	guess   atomic.Int64
-	// highGuess is the offset of the latest of those machines.
-	highGuess atomic.Int64
 	// round is the last reading of the nodes' clocks, and stepped asks for the next.
 	round   atomic.Pointer[round]
 	stepped chan struct{}
@@ -55,8 +53,7 @@ func (c *clock) endRound(own int64) {
 }
 
 // goByGuess ends a round with no agreed time.
-func (c *clock) goByGuess(guess, highGuess, own int64) {
-	c.highGuess.Store(highGuess)
+func (c *clock) goByGuess(guess, own int64) {
 	c.guess.Store(guess)
 	c.offset.Store(0)
 	c.bounds.Store(nil)
@@ -102,12 +99,6 @@ func (c *Cluster) ArrivalTime(ctx context.Context) (int64, error) {
 		}
 	}
 	return c.clock.read(cmp.Or(c.clock.offset.Load(), c.clock.guess.Load())).arrival(), nil
-}
-
-// LatestTime returns the latest that the nodes' time can be, in Unix nanoseconds, once ArrivalTime has answered.
-func (c *Cluster) LatestTime() int64 {
-	r := c.clock.read(cmp.Or(c.clock.offset.Load(), c.clock.highGuess.Load()))
-	return r.latest + r.slack
 }
 
 // reading is the gateway's clock, and the nodes' at that moment, in Unix nanoseconds. The middle one

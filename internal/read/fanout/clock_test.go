@@ -35,22 +35,6 @@ func TestASearchUpToNowReachesALineSavedThroughAnyGateway(t *testing.T) {
 	})
 }
 
-func TestTheLatestTimeIsTheNodesWhateverTheGatewaysClock(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		for _, ahead := range []time.Duration{-time.Hour, -1500 * time.Millisecond, 0, 1500 * time.Millisecond, time.Hour} {
-			c, theirs := gatewayAheadBy(ahead), time.Now().Add(-ahead).UnixNano()
-			if late := time.Duration(c.LatestTime() - theirs); late != drift {
-				t.Errorf("a gateway %v ahead is %v past the nodes", ahead, late)
-			}
-			offset := c.clock.offset.Load()
-			c.clock.goByGuess(offset-int64(time.Minute), offset, ownOffset())
-			if late := time.Duration(c.LatestTime() - theirs); late != drift {
-				t.Errorf("a gateway %v ahead is %v past the later of two clocks that differ", ahead, late)
-			}
-		}
-	})
-}
-
 func TestOneMachineThatIsALittleOffHidesNoLine(t *testing.T) {
 	const second = int64(time.Second)
 	for _, off := range []int64{-second, second} {

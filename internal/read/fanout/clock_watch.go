@@ -81,7 +81,7 @@ func (c *Cluster) watchClock(ctx context.Context) {
 				c.clock.alone.Store(ok && alone)
 				ok = ok && !alone
 				if !ok && near {
-					c.clock.goByGuess(guess, min(slices.Max(p.offsets), guess+int64(maxDispute)), own)
+					c.clock.goByGuess(guess, own)
 					announceGuess()
 				}
 			}

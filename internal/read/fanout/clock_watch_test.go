@@ -182,9 +182,6 @@ func TestClocksThatDifferALittleAfterAJumpDateLines(t *testing.T) {
 	if at, _ := c.ArrivalTime(ctx); before.Sub(time.Unix(0, at)) > 10*time.Second {
 		t.Error("a line is dated by the old time")
 	}
-	if theirs := time.Now().Add(5 * time.Second).UnixNano(); c.LatestTime() < theirs-int64(clockTimeout) {
-		t.Error("the latest time is not the later clock's")
-	}
 	if _, trust := c.WallClock(Now()); trust == Agreed {
 		t.Error("a range is taken from a guess")
 	}

@@ -117,8 +117,5 @@ func (s *Service) Routes(mux *http.ServeMux) {
 // ArrivalTime is fanout.Cluster.ArrivalTime, since the service holds the connections that read the nodes' clocks.
 func (s *Service) ArrivalTime(ctx context.Context) (int64, error) { return s.cluster.ArrivalTime(ctx) }
 
-// LatestTime is fanout.Cluster.LatestTime.
-func (s *Service) LatestTime() int64 { return s.cluster.LatestTime() }
-
 // Close ends the connections to the nodes.
 func (s *Service) Close() { s.cluster.Close() }

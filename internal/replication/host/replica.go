@@ -78,11 +78,10 @@ func Peers(shard shardmap.Shard) []shardmap.NodeID {
 	return slices.Concat(shard.Sources(), shard.GivenUp)
 }
 
-// Write hands the replica a gateway's write, after the marks and the horizon that came with it.
+// Write hands the replica a gateway's write, after the marks that came with it.
 func (r *Replica) Write(w *msg.Write, reply func(msg.Message)) {
 	r.driver.Event(func() {
 		r.Core.Witness(w.Marks)
-		r.Core.Expire(w.Horizon)
 		r.Core.Take(w, reply)
 	})
 }

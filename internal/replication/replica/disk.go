@@ -2,9 +2,12 @@ package replica
 
 import (
 	"errors"
+	"maps"
+	"math"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/pb"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/storage/store"
@@ -94,7 +97,7 @@ func (r *Replica) sync(save bool) {
 	var record []byte
 	var whole map[shardmap.NodeID]msg.Cursor
 	if save {
-		record, whole = r.record()
+		record, whole = pb.Append(nil, &r.state), maps.Clone(r.whole)
 		r.cursorsAt = time.Time{}
 	}
 	edits, epoch, run, discard := r.edits, r.config.Epoch, r.chain.last(), r.damaged
@@ -148,36 +151,37 @@ func (r *Replica) wakeWaiters() {
 	}
 }
 
-// appendAll adds batches to the log, and keeps the slice. It passes then the last position that they
-// have, and whether the replica is still the incarnation that asked. Once there is a horizon, it
-// gives each of the slice the arrival of the log's copy.
-func (r *Replica) appendAll(batches []*line.Batch, then func(last line.Pos, same bool, err error)) {
+// ownArrival, as the since of appendAll, lets no earlier copy stand for a batch.
+const ownArrival = math.MaxInt64
+
+// appendAll adds batches to the log, except those of which it has a copy that arrived from since on, or no earlier
+// than theirs. It keeps the slice. It passes then the last copy that they have, and whether the replica is still the incarnation that asked.
+func (r *Replica) appendAll(batches []*line.Batch, since int64, then func(last store.Held, same bool, err error)) {
 	incarnation := r.chain.last()
 	fresh := make([]line.Pos, len(batches))
 	for i, b := range batches {
 		batches[i] = tagged(b, r.now)
 	}
-	var last line.Pos
+	var last store.Held
 	var err error
 	r.run(Appends, func() {
 		for i, b := range batches {
-			var pos line.Pos
+			var held store.Held
 			var isFresh bool
-			pos, isFresh, err = r.log.Append(b)
-			if err == nil && !isFresh && r.log.Horizon() > 0 {
-				b.Arrival, err = arrivalAt(r.log, pos)
-			}
+			held, isFresh, err = r.log.AppendUnlessHeld(b, since)
 			if err != nil {
 				return
 			}
-			last = max(last, pos)
+			if held.Pos > last.Pos {
+				last = held
+			}
 			if isFresh {
-				fresh[i] = pos
+				fresh[i] = held.Pos
 			}
 		}
 	}, func() {
 		same := incarnation == r.chain.last()
-		r.end = max(r.end, last)
+		r.end = max(r.end, last.Pos)
 		for i, pos := range fresh {
 			if pos != 0 && same {
 				r.recent.add(pos, batches[i])

@@ -65,7 +65,7 @@ func TestFullQueueRefusesAsBusy(t *testing.T) {
 	w.nodes[a].syncTime = time.Second
 	busy, n := 0, maxWriteBytes/writeOverhead
 	for range n {
-		w.nodes[a].replica.Write(w.newBatch(), func(m msg.Message) {
+		w.nodes[a].replica.Write(w.newBatch(), 0, func(m msg.Message) {
 			if m.(*msg.Refuse).Reason == msg.ReasonBusy {
 				busy++
 			}

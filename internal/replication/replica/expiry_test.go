@@ -14,13 +14,9 @@ func (w *world) resend(batch *line.Batch, to ...shardmap.NodeID) *line.Batch {
 	w.t.Helper()
 	again := *batch
 	again.Arrival = w.now.UnixNano()
-	wr := &writing{w: w, batch: &again, replies: map[shardmap.NodeID]msg.Message{}}
-	for range 10 { // a replica is busy while it gets rid of the expired copy
-		if !wr.saved {
-			wr.send(to...)
-			w.run(100 * time.Millisecond)
-		}
-	}
+	wr := &writing{w: w, batch: &again, since: again.Arrival, replies: map[shardmap.NodeID]msg.Message{}}
+	wr.send(to...)
+	w.run(100 * time.Millisecond)
 	if !wr.saved {
 		w.t.Fatalf("not saved again: %+v", wr.replies)
 	}

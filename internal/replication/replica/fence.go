@@ -31,7 +31,7 @@ func (r *Replica) Take(m *msg.Write, reply func(msg.Message)) {
 	case keyed && r.refusal() == msg.ReasonUnproven && !slices.ContainsFunc(r.peers, func(p *peer) bool { return p.told }):
 		reply(&msg.Refuse{Reason: msg.ReasonUnproven}) // Its disk may be from before a fence.
 	default:
-		r.Write(&m.Batch, reply)
+		r.Write(&m.Batch, m.Since, reply)
 	}
 }
 

@@ -41,13 +41,13 @@ const (
 // Log is the replica's disk. *store.Store implements it, and documents it. Only
 // End, State, Damage, Writable, Expire, Horizon, HasSetAside and Whole are called outside a job.
 type Log interface {
-	Append(b *line.Batch) (pos line.Pos, fresh bool, err error)
+	AppendUnlessHeld(b *line.Batch, since int64) (held store.Held, fresh bool, err error)
 	Writable() error
 	Expire(horizon int64)
 	Horizon() int64
 	Sync() (line.Pos, error)
 	End() line.Pos
-	Find(ref line.BatchRef) (line.Pos, error)
+	Lookup(ref line.BatchRef) (segment.Entry, error)
 	Refs(after line.Pos, limit int) (entries []segment.Entry, upTo line.Pos, err error)
 	Read(refs []line.BatchRef, maxBytes int) ([]*line.Batch, error)
 	BatchTimes(past line.Pos, from int64, visit func(minTime int64)) (end line.Pos, err error)

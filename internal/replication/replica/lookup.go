@@ -2,16 +2,26 @@ package replica
 
 import (
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/storage/store"
 )
 
-// lacking returns those of refs that the log does not hold, or holds only
-// from before the horizon. It shows found the arrival of each copy that it reads. Jobs call it.
+// wanted has the earliest arrival that a replica's copy of each of some batches may have. A peer's
+// copy that arrived later replaces the replica's own, so all of them come to keep a batch for equally long.
+type wanted map[line.BatchRef]int64
+
+// want makes a transfer look for a copy of a batch that arrived from since on.
+func (t *transfer) want(ref line.BatchRef, since int64) {
+	if t.wanted == nil {
+		t.wanted = wanted{}
+	}
+	t.missing, t.wanted[ref] = append(t.missing, ref), max(t.wanted[ref], since)
+}
+
+// lacking returns those of refs of which the log has no copy that is late enough. Jobs call it.
 //
 // Finding one batch reads the headers of its whole block, and peers have their
 // batches in much the same order. So each find also notes the batches that
 // follow, and a long list costs one pass over the log, not a block for each batch.
-func lacking(log Log, refs []line.BatchRef, horizon int64, found func(line.BatchRef, int64)) (missing []line.BatchRef, err error) {
+func lacking(log Log, refs []line.BatchRef, since wanted) (missing []line.BatchRef, err error) {
 	const leastAhead, mostAhead = 8, 1024
 	held := map[line.BatchRef]bool{}
 	budget := 2 * len(refs) // in case the orders are unrelated
@@ -19,43 +29,26 @@ func lacking(log Log, refs []line.BatchRef, horizon int64, found func(line.Batch
 		if held[ref] {
 			continue
 		}
-		pos, err := log.Find(ref)
+		found, err := log.Lookup(ref)
 		if err != nil {
 			return nil, err
 		}
-		ahead := min(len(refs)-i-1, mostAhead, budget)
-		if ahead < leastAhead {
-			ahead = 0
-		}
-		if pos != 0 && ahead == 0 && horizon == 0 {
+		if found.Pos == 0 || found.Arrival < since[ref] {
+			missing = append(missing, ref)
 			continue
 		}
-		if pos != 0 {
-			entries, _, err := log.Refs(pos-1, 1+ahead)
-			if err != nil {
-				return nil, err
-			}
-			for _, e := range entries {
-				held[e.BatchRef] = e.Arrival >= horizon
-				found(e.BatchRef, e.Arrival)
-			}
-			budget -= ahead
+		ahead := min(len(refs)-i-1, mostAhead, budget)
+		if ahead < leastAhead {
+			continue
 		}
-		if !held[ref] {
-			missing = append(missing, ref)
+		entries, _, err := log.Refs(found.Pos, ahead)
+		if err != nil {
+			return nil, err
 		}
+		for _, e := range entries {
+			held[e.BatchRef] = !e.Masked && e.Arrival >= since[e.BatchRef]
+		}
+		budget -= ahead
 	}
 	return missing, nil
-}
-
-// arrivalAt returns the arrival of the batch at a position, or ErrBusy if it has just been deleted. Jobs call it.
-func arrivalAt(log Log, pos line.Pos) (int64, error) {
-	entries, _, err := log.Refs(pos-1, 1)
-	if err != nil {
-		return 0, err
-	}
-	if len(entries) == 0 || entries[0].Pos != pos {
-		return 0, store.ErrBusy
-	}
-	return entries[0].Arrival, nil
 }

@@ -16,9 +16,9 @@ type listLog struct {
 	finds, listed int
 }
 
-func (l *listLog) Find(ref line.BatchRef) (line.Pos, error) {
+func (l *listLog) Lookup(ref line.BatchRef) (segment.Entry, error) {
 	l.finds++
-	return line.Pos(slices.Index(l.refs, ref) + 1), nil
+	return segment.Entry{Pos: line.Pos(slices.Index(l.refs, ref) + 1)}, nil
 }
 
 func (l *listLog) Refs(after line.Pos, limit int) (entries []segment.Entry, upTo line.Pos, err error) {
@@ -47,7 +47,7 @@ func TestLackingIsExactAndReadsLittle(t *testing.T) {
 		for run := range slices.Chunk(log.refs, disorder) {
 			random.Shuffle(len(run), func(i, j int) { run[i], run[j] = run[j], run[i] })
 		}
-		missing, err := lacking(&log, refs, 0, func(line.BatchRef, int64) {})
+		missing, err := lacking(&log, refs, nil)
 		if err != nil || !slices.Equal(missing, want) {
 			t.Errorf("disorder %d: %d missing, want %d; %v", disorder, len(missing), len(want), err)
 		}

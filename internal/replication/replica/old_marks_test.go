@@ -289,7 +289,7 @@ func (w *world) revertBehindALateBatch() (gateways, peers shardmap.Marks) {
 	first := w.nodes[a].replica.end + 1
 	lost := w.write()
 	for _, batch := range []*line.Batch{lost.batch, late[0].batch} {
-		w.nodes[a].replica.Write(batch, func(msg.Message) {})
+		w.nodes[a].replica.Write(batch, 0, func(msg.Message) {})
 	}
 	w.await("a sync", func() bool { return w.nodes[a].replica.vouched() == first+1 })
 	lost.send(a, b)

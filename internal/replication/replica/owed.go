@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/storage/segment"
 )
 
 // A replica that lacks a mark repairs itself from its peers, and so trusts that they did not go back too.
@@ -13,8 +13,8 @@ import (
 // hold such a batch between them, whatever has been repaired, and however often.
 //
 // So once a mark's run has ended, its batch is owed. The replica looks for it after it has next copied a
-// fellow's log. If it is not there, the replica vouches for nothing, and asks each fellow for it by name: it may have
-// passed over their copies for an earlier attempt's, which has expired. If no fellow has it, the shard is stranded.
+// fellow's log. If it is not there, the replica vouches for nothing, and asks each fellow for it by name,
+// in case its cursors have passed their copies. If no fellow has it, the shard is stranded.
 
 const (
 	maxOwed = maxGateways * shardmap.Copies
@@ -26,7 +26,7 @@ const (
 type debts struct {
 	owed     []*debt
 	lastDebt uint64
-	found    map[line.BatchID]bool
+	found    map[shardmap.SavedBatch]bool
 
 	seeking bool
 	seekAt  time.Time
@@ -48,7 +48,7 @@ func (r *Replica) owe(m shardmap.Mark) {
 	if m.Node == r.self {
 		run = r.chain.last()
 	}
-	if m.Saved == (shardmap.SavedBatch{}) || m.Incarnation == uint64(run) || r.found[m.Saved.ID] || r.recent.has(m.Saved.ID, 0) {
+	if m.Saved == (shardmap.SavedBatch{}) || m.Incarnation == uint64(run) || r.found[m.Saved] || r.recent.has(m.Saved.ID, m.Saved.Until) {
 		return
 	}
 	if len(r.owed) < maxOwed && !slices.ContainsFunc(r.owed, func(d *debt) bool { return d.SavedBatch == m.Saved }) {
@@ -70,14 +70,13 @@ func (r *Replica) noteCopied(t *transfer) {
 	}
 }
 
-// withMissed returns refs, and the batches that a transfer must ask for though they are not listed.
-func (r *Replica) withMissed(t *transfer, refs []line.BatchRef) []line.BatchRef {
+// wantMissed adds the batches that a transfer must ask for though they are not listed.
+func (r *Replica) wantMissed(t *transfer) {
 	for _, d := range r.owed {
-		if d.absent && d.number <= t.lastDebt && t.listing.Left == 0 && r.proven && !slices.Contains(refs, d.BatchRef) {
-			refs = append(refs, d.BatchRef)
+		if d.absent && d.number <= t.lastDebt && t.listing.Left == 0 && r.proven {
+			t.want(d.BatchRef, d.Until)
 		}
 	}
-	return refs
 }
 
 // inDebt reports whether a batch that should be in the log by now has yet to be looked for.
@@ -114,7 +113,7 @@ type search struct {
 	copies int
 	// last means that every fellow's log has been copied.
 	last bool
-	pos  line.Pos
+	held segment.Entry
 }
 
 func (r *Replica) seekOwed() {
@@ -130,7 +129,7 @@ func (r *Replica) seekOwed() {
 	r.seeking = true
 	r.run(Urgent, func() {
 		for i := 0; i < len(searches) && err == nil; i++ {
-			searches[i].pos, err = r.log.Find(searches[i].BatchRef)
+			searches[i].held, err = r.log.Lookup(searches[i].BatchRef)
 		}
 	}, func() {
 		r.seeking = false
@@ -147,13 +146,14 @@ func (r *Replica) seekOwed() {
 }
 
 func (r *Replica) settleDebt(s search) {
-	s.sought, s.missing = s.copies, s.absent && s.pos == 0
+	found := s.held.Pos != 0 && s.held.Arrival >= s.Until
+	s.sought, s.missing = s.copies, s.absent && !found
 	switch {
-	case s.pos != 0:
+	case found:
 		if r.found == nil || len(r.found) >= maxFound {
-			r.found = map[line.BatchID]bool{}
+			r.found = map[shardmap.SavedBatch]bool{}
 		}
-		r.found[s.ID] = true
+		r.found[s.SavedBatch] = true
 		r.owed = slices.DeleteFunc(r.owed, func(d *debt) bool { return d == s.debt })
 	case !s.absent: // Only the transfers that begin from now on ask for it.
 		r.lastDebt++

@@ -4,11 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/storage/vfs"
-	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 // empty has nodes rebuilt, one after another.
@@ -117,11 +115,11 @@ func TestALateRetryWhoseHolderWasRebuiltIsNotOwed(t *testing.T) {
 }
 
 func TestALateRetryWhoseHoldersWereBothRebuiltIsNotOwed(t *testing.T) {
-	known.Bug(t, "bug-late-retry-strands.md", func(t *testing.T) { expectNoExpiredBatchOwed(t, 40*time.Minute, a, b) })
+	expectNoExpiredBatchOwed(t, 40*time.Minute, a, b)
 }
 
 // expectNoExpiredBatchOwed saves a batch under a retention of an hour, perhaps some time after an attempt that only c got, and lets the first copy expire.
-// Before that, some of the holders may be rebuilt from c.
+// Before that, some of the holders are rebuilt.
 func expectNoExpiredBatchOwed(t *testing.T, retryAfter time.Duration, rebuilt ...shardmap.NodeID) {
 	const retention = time.Hour
 	w := newWorld(t, 1)
@@ -153,13 +151,16 @@ func expectNoExpiredBatchOwed(t *testing.T, retryAfter time.Duration, rebuilt ..
 	w.nodes[c].cut = false
 	w.run(time.Minute)
 	for _, id := range rebuilt {
-		for w.empty(id); w.arrivalOn(id, wr.batch) != first; {
-			w.empty(id) // until it happens to copy c first
-		}
+		w.empty(id)
 	}
 
 	expire(first + 1)
-	w.await("the batch to expire", func() bool { return !w.nodes[c].holds(wr.batch) })
+	w.run(time.Second)
+	for _, id := range w.shard.Members {
+		if held := w.nodes[id].holds(wr.batch); held != (retryAfter > 0) {
+			t.Fatalf("once the first attempt has expired, node %d holds the batch: %v", id, held)
+		}
+	}
 	w.saved = nil
 	w.reboot(c)
 	w.reboot(a)
@@ -206,10 +207,3 @@ func TestARepairFromMemoryThatWasRevertedLaterStands(t *testing.T) {
 	w.expectExcused(early)
 }
 
-func (w *world) arrivalOn(id shardmap.NodeID, batch *line.Batch) int64 {
-	held, err := w.nodes[id].store.Read([]line.BatchRef{batch.BatchRef}, 1)
-	if err != nil || held[0] == nil {
-		w.t.Fatalf("node %d lacks the batch: %v", id, err)
-	}
-	return held[0].Arrival
-}

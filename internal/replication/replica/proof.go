@@ -70,7 +70,6 @@ func (r *Replica) adopt(s shardmap.Shard) {
 	gone := func(n shardmap.NodeID, _ msg.Cursor) bool { return !s.Holds(n) }
 	maps.DeleteFunc(r.cursors, gone)
 	maps.DeleteFunc(r.whole, gone)
-	maps.DeleteFunc(r.deferred, func(n shardmap.NodeID, d *deferral) bool { return gone(n, d.cursor) })
 	r.logger.Debug("new epoch", "epoch", s.Epoch, "members", s.Members, "leaving", s.Leaving)
 	r.changed()
 	r.startOver()
@@ -96,7 +95,6 @@ func (r *Replica) lose(why string) {
 	clear(r.found)
 	clear(r.cursors)
 	clear(r.whole)
-	clear(r.deferred)
 	r.storedWhole, r.provenFrom, r.proofs = nil, nil, nil
 }
 

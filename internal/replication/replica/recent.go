@@ -14,9 +14,10 @@ import (
 type recent struct {
 	after line.Pos // refs[0] is at after+1
 	refs  []line.BatchRef
-	// stamps has one for each of refs.
-	stamps []stamp
-	// ids gives the time of arrival of each batch, by its ID.
+	// arrivals and stamps have one for each of refs.
+	arrivals []int64
+	stamps   []stamp
+	// ids gives the arrival of each batch's last copy, by its ID.
 	ids map[line.BatchID]int64
 
 	allowance allowance
@@ -35,38 +36,28 @@ func (r *recent) add(pos line.Pos, b *line.Batch) {
 	}
 	r.allowance.note(b)
 	if len(r.refs) == recentBatches {
-		delete(r.ids, r.refs[0].ID)
-		r.refs, r.stamps = r.refs[1:], r.stamps[1:]
+		if id := r.refs[0].ID; r.ids[id] == r.arrivals[0] {
+			delete(r.ids, id)
+		}
+		r.refs, r.arrivals, r.stamps = r.refs[1:], r.arrivals[1:], r.stamps[1:]
 		r.after++
 	}
-	r.refs = append(r.refs, b.BatchRef)
+	r.refs, r.arrivals = append(r.refs, b.BatchRef), append(r.arrivals, b.Arrival)
 	r.stamps = append(r.stamps, stamp{b.Tag, shardmap.Roughly(b.Arrival)})
 	r.ids[b.ID] = b.Arrival
 }
 
-// between returns the batches in (after, through], if it has them all. The
-// elements of the result never change.
-func (r *recent) between(after, through line.Pos) ([]line.BatchRef, bool) {
+// list puts the batches in (after, through] in a listing, and reports whether it has them all. The
+// elements that it gives the listing never change.
+func (r *recent) list(m *msg.Listing, after, through line.Pos) bool {
 	if after >= through {
-		return nil, true
+		return true
 	}
 	if after < r.after || through > r.after+line.Pos(len(r.refs)) {
-		return nil, false
+		return false
 	}
-	return r.refs[after-r.after : through-r.after], true
-}
-
-// fill puts refs in a listing, unless that needs arrivals and one is no longer known.
-func (r *recent) fill(m *msg.Listing, refs []line.BatchRef) bool {
-	var times []int64
-	for i := 0; i < len(refs) && m.Horizon > 0; i++ {
-		arrival, ok := r.ids[refs[i].ID]
-		if !ok {
-			return false
-		}
-		times = append(times, arrival)
-	}
-	m.Refs, m.Arrivals = refs, times
+	from, to := after-r.after, through-r.after
+	m.Refs, m.Arrivals = r.refs[from:to], r.arrivals[from:to]
 	return true
 }
 
@@ -94,18 +85,8 @@ func (r *recent) lastToOutlive(pos, end line.Pos) line.Pos {
 	return end
 }
 
-// has reports whether the batch is recent, and has not expired.
-func (r *recent) has(id line.BatchID, horizon int64) bool {
+// has reports whether the batch is recent, with a copy that arrived from since on.
+func (r *recent) has(id line.BatchID, since int64) bool {
 	arrival, ok := r.ids[id]
-	return ok && arrival >= horizon
-}
-
-// notRecent returns those of refs that are not recent, or have expired.
-func (r *recent) notRecent(refs []line.BatchRef, horizon int64) (rest []line.BatchRef) {
-	for _, ref := range refs {
-		if !r.has(ref.ID, horizon) {
-			rest = append(rest, ref)
-		}
-	}
-	return rest
+	return ok && arrival >= since
 }

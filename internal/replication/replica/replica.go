@@ -48,8 +48,6 @@ type Replica struct {
 	givenUp []*peer
 	// displaced has marks of the peers, by node.
 	displaced map[shardmap.NodeID]displaced
-	// deferred has entries of the peers' logs that are yet to be fetched, by node.
-	deferred map[shardmap.NodeID]*deferral
 
 	recent  recent
 	survey  survey

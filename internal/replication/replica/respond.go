@@ -186,7 +186,7 @@ func (r *Replica) list(q peerRequest, cursor msg.Cursor, rebuilding bool) {
 		for _, n := range r.config.Sources() {
 			m.Cursors = append(m.Cursors, r.storedWhole[n])
 		}
-	} else if refs, ok := r.recent.between(after, end); ok && r.recent.fill(m, refs) {
+	} else if r.recent.list(m, after, end) {
 		q.reply(m)
 		return
 	}
@@ -202,10 +202,8 @@ func (r *Replica) list(q peerRequest, cursor msg.Cursor, rebuilding bool) {
 			if e.Pos > end {
 				break
 			}
-			m.Refs = append(m.Refs, e.BatchRef)
-			if m.Horizon > 0 {
-				m.Arrivals = append(m.Arrivals, e.Arrival)
-			}
+			// A masked copy is listed too, since the one that replaced it may lie past the end.
+			m.Refs, m.Arrivals = append(m.Refs, e.BatchRef), append(m.Arrivals, e.Arrival)
 			if rebuilding && r.segmentFollows(e.Pos) {
 				upTo = e.Pos // so that the next listing can offer it
 				break

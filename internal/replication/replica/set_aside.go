@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/storage/store"
 )
 
 // takingBack is the state of the return of batches from sound files that the store had set aside as damaged.
@@ -30,7 +31,7 @@ func (r *Replica) advanceTakingBack() {
 	var err error
 	r.run(Bulk, func() { batches, err = r.log.ReadSetAside(partBytes) }, func() {
 		if len(batches) > 0 && !r.stopped {
-			r.appendAll(batches, func(_ line.Pos, _ bool, err error) { end(err) })
+			r.appendAll(batches, ownArrival, func(_ store.Held, _ bool, err error) { end(err) })
 			return
 		}
 		end(err)

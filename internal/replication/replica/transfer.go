@@ -33,13 +33,13 @@ type transfer struct {
 	at      time.Time // while asked, the timeout; otherwise when to go on
 	listing *msg.Listing
 	missing []line.BatchRef
+	wanted  wanted
 	lacked  int // how many of the listing's batches the last lookup missed
 	// waited is set once the transfer has paused for gateways' copies that may be in flight.
 	waited  bool
 	fetched bool
 	// segment is set while the segment that the listing names is being copied whole.
-	segment    *segmentCopy
-	comparison comparison
+	segment *segmentCopy
 }
 
 type stage uint8
@@ -83,7 +83,7 @@ func (r *Replica) Receive(reply msg.Peer) {
 	}
 	switch m := reply.(type) {
 	case *msg.Listing:
-		if t.listing == nil {
+		if t.listing == nil && len(m.Arrivals) == len(m.Refs) {
 			r.onListing(t, m)
 		}
 	case *msg.Bodies:
@@ -148,14 +148,18 @@ func (r *Replica) onListing(t *transfer, m *msg.Listing) {
 			return
 		}
 	}
-	r.Expire(m.Horizon) // the peer may list a batch again that this log holds from before then
+	r.Expire(m.Horizon) // so that no batch counts as lost which the peer has let expire
 	if r.provingWithoutRoom() {
 		r.skipListing(t, m)
 		return
 	}
-	horizon := r.log.Horizon()
-	t.listing, t.comparison = m, compareRecent(m, &r.recent, horizon)
-	t.missing = r.withMissed(t, r.recent.notRecent(m.Refs, horizon))
+	t.listing = m
+	for i, ref := range m.Refs {
+		if !r.recent.has(ref.ID, m.Arrivals[i]) {
+			t.want(ref, m.Arrivals[i])
+		}
+	}
+	r.wantMissed(t)
 	t.stage, t.at = toLookUp, r.now
 	if len(t.missing) == 0 {
 		r.finish(t)
@@ -194,7 +198,7 @@ func (r *Replica) lookUp(t *transfer) {
 	var missing []line.BatchRef
 	var err error
 	t.stage = working
-	r.run(queue, func() { missing, err = lacking(r.log, refs, r.log.Horizon(), t.comparison.compare) }, func() {
+	r.run(queue, func() { missing, err = lacking(r.log, refs, t.wanted) }, func() {
 		t.missing, t.lacked, t.stage = missing, len(missing), toFetch
 		switch {
 		case !t.live():
@@ -252,11 +256,8 @@ func (r *Replica) onBodies(t *transfer, m *msg.Bodies) {
 	r.Expire(m.Horizon)
 	horizon := r.log.Horizon()
 	batches := slices.DeleteFunc(slices.Clone(m.Batches), func(b *line.Batch) bool { return b.Arrival < horizon })
-	r.appendAll(batches, func(_ line.Pos, _ bool, err error) {
+	r.appendAll(batches, ownArrival, func(_ store.Held, _ bool, err error) {
 		t.stage = toFetch
-		for _, held := range batches { // A copy may have come since the lookup.
-			t.comparison.compare(held.BatchRef, held.Arrival)
-		}
 		switch {
 		case !t.live():
 		case err != nil:
@@ -275,10 +276,6 @@ func (r *Replica) pace(bytes int) {
 
 // finish ends a transfer, all of whose listing is now in the log.
 func (r *Replica) finish(t *transfer) {
-	if due := r.deferMiddleCopies(t); len(due) > 0 {
-		t.missing, t.stage, t.at = due, toLookUp, r.now
-		return
-	}
 	r.drop(t)
 	p, through := t.peer, t.listing.Through
 	p.timeouts = 0

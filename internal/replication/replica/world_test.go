@@ -211,6 +211,7 @@ func (w *world) newBatch() *line.Batch {
 
 // writing is a gateway's attempt to save one batch.
 type writing struct {
+	since   int64 // as in msg.Write
 	w       *world
 	batch   *line.Batch
 	quorum  Quorum
@@ -232,7 +233,7 @@ func (wr *writing) send(to ...shardmap.NodeID) {
 			continue
 		}
 		p.after(w.delay(), func() {
-			p.replica.Write(wr.batch, func(m msg.Message) {
+			p.replica.Write(wr.batch, wr.since, func(m msg.Message) {
 				w.at(w.now.Add(w.delay()), func() {
 					wr.replies[id] = m
 					if confirm, ok := m.(*msg.Confirm); ok && !wr.saved && wr.quorum.Add(id, confirm) {

@@ -16,20 +16,17 @@ type writes struct {
 }
 
 type write struct {
-	id    line.BatchID
-	pos   line.Pos
+	held  store.Held
 	bytes int
 	reply func(msg.Message)
-	// earlier is as in msg.Confirm.
-	earlier int64
 }
 
-// Write saves a batch, which the replica keeps. It calls reply once, with a
-// *msg.Confirm or a *msg.Refuse.
-func (r *Replica) Write(b *line.Batch, reply func(msg.Message)) {
+// Write saves a batch, which the replica keeps. since is as in msg.Write. It calls
+// reply once, with a *msg.Confirm or a *msg.Refuse.
+func (r *Replica) Write(b *line.Batch, since int64, reply func(msg.Message)) {
 	r.begin()
 	defer r.advance()
-	w := write{id: b.ID, bytes: len(b.Payload) + writeOverhead, reply: reply}
+	w := write{bytes: len(b.Payload) + writeOverhead, reply: reply}
 	refusal := r.refusal()
 	if refusal == 0 && r.lag() > r.recent.allowance.maxLag() && !r.failing() {
 		// Under overload each replica would miss a different third, until none
@@ -47,19 +44,15 @@ func (r *Replica) Write(b *line.Batch, reply func(msg.Message)) {
 		refusal = msg.ReasonBusy // until the gateway learns of the horizon, and dates the batch after it
 	}
 	if refusal == 0 {
-		refusal = r.room(w.bytes, r.recent.has(b.ID, r.log.Horizon()))
+		refusal = r.room(w.bytes, r.recent.has(b.ID, max(since, r.log.Horizon())))
 	}
 	if refusal != 0 {
 		w.reply(&msg.Refuse{Reason: refusal})
 		return
 	}
 	r.writeBytes += w.bytes
-	held := []*line.Batch{b}
-	r.appendAll(held, func(pos line.Pos, same bool, err error) {
-		w.pos = pos
-		if held[0].Arrival < b.Arrival {
-			w.earlier = held[0].Arrival
-		}
+	r.appendAll([]*line.Batch{b}, since, func(held store.Held, same bool, err error) {
+		w.held = held
 		switch {
 		case !same:
 			r.answer(w, &msg.Refuse{Reason: msg.ReasonUnproven})
@@ -111,29 +104,19 @@ func (r *Replica) confirmDurable() {
 		switch {
 		case refusal != 0:
 			r.answer(w, &msg.Refuse{Reason: refusal})
-		case w.pos <= r.vouched() && r.stored() && !r.checking():
+		case w.held.Pos <= r.vouched() && r.stored() && !r.checking():
 			slot := slices.Index(r.config.Members, r.self)
-			end := r.recent.lastToOutlive(w.pos, r.vouched())
+			end := r.recent.lastToOutlive(w.held.Pos, r.vouched())
 			last := r.recent.stamp(end)
 			r.answer(w, &msg.Confirm{
 				Epoch: r.config.Epoch, Slot: uint32(slot), Known: r.incarnations(), End: end, Tag: last.tag, Arrived: last.arrived,
-				Until: r.keptUntil(w.id), Earlier: w.earlier,
+				Until: w.held.Arrival,
 			})
 		default:
 			return false
 		}
 		return true
 	})
-}
-
-// keptUntil is as in msg.Confirm's Until. A copy from an earlier attempt may lie unseen on the third replica,
-// and expires sooner than this one. So it is only half way from the horizon to this copy's arrival.
-func (r *Replica) keptUntil(id line.BatchID) int64 {
-	horizon := r.log.Horizon()
-	if !r.recent.has(id, horizon) {
-		return 0
-	}
-	return horizon + (r.recent.ids[id]-horizon)/2
 }
 
 func (r *Replica) answer(w write, m msg.Message) {

@@ -90,8 +90,8 @@ type Tail struct {
 	Bytes int
 	// Begun lists the batches that it has in part, on any shard.
 	Begun []BegunBatch
-	// Began is when the tail did, in Unix milliseconds.
-	Began int64
+	// Began is when the tail did, in Unix milliseconds. No copy that it has shown arrived more than Early before that.
+	Began, Early int64
 }
 
 // BegunBatch is a batch that a tail has passed up to the line with the index Next.
@@ -116,6 +116,7 @@ func (m *Tail) Walk(c *pb.Codec) {
 	pb.Uint(c, 12, &m.Bytes)
 	pb.Structs(c, 13, &m.Begun)
 	pb.Int(c, 14, &m.Began)
+	pb.Int(c, 15, &m.Early)
 }
 
 // Tailed answers a Tail.

@@ -25,9 +25,8 @@ type Write struct {
 	Batch line.Batch
 	// Marks are as in Witness.
 	Marks shardmap.Marks
-	// Horizon is the gateway's, which can be later than the node's. A copy from
-	// before it cannot stand for Batch.
-	Horizon int64
+	// Since is the earliest arrival of a copy that may stand for Batch. A replica replaces an earlier one.
+	Since int64
 	// GrowthStep is that of the map by which a keyed batch was given its home. It is 0 for any other batch.
 	GrowthStep uint64
 }
@@ -40,7 +39,7 @@ func (m *Write) Walk(c *pb.Codec) {
 	pb.Uint(c, 1, &m.Shard)
 	pb.Batch(c, 2, &m.Batch)
 	m.Marks.Field(c, 8)
-	pb.Int(c, 15, &m.Horizon)
+	pb.Int(c, 15, &m.Since)
 	pb.Uint(c, 16, &m.GrowthStep)
 }
 
@@ -79,10 +78,8 @@ type Confirm struct {
 	End     line.Pos
 	Tag     uint32
 	Arrived shardmap.RoughTime
-	// Until is as in shardmap.SavedBatch, as far as the sender can tell.
+	// Until is the arrival of the sender's copy, which it keeps until the horizon passes that.
 	Until int64
-	// Earlier is the arrival of the sender's copy, if it is before the write's and there is a horizon. Otherwise it is 0.
-	Earlier int64
 	// Machine is where the sender runs. The node fills it in.
 	Machine Machine
 }
@@ -98,7 +95,6 @@ func (m *Confirm) Walk(c *pb.Codec) {
 	pb.Uint(c, 8, &m.End)
 	pb.Uint(c, 9, &m.Tag)
 	pb.Int(c, 10, &m.Until)
-	pb.Int(c, 11, &m.Earlier)
 	pb.Uint(c, 12, &m.Arrived)
 	pb.Uint(c, 15, &m.Machine)
 }

@@ -138,7 +138,7 @@ type Listing struct {
 	// Cursors are the sender's own, into each source, as far as they are durable
 	// and passed over no loss.
 	Cursors []Cursor
-	// Horizon is the sender's. A copy from before it cannot stand for one in Refs.
+	// Horizon is the sender's, which accounts for any batch that it no longer lists.
 	Horizon int64
 	// Unstored means that the sender is proven, and knows the pull's epoch and incarnations only in memory.
 	// From a given-up node, it means that the listing is not its last word.
@@ -156,7 +156,7 @@ type Listing struct {
 	// Earlier are prefixes of the sender's log in its last incarnations, whose batches still have those positions.
 	// So the asker holds them too, as far as Through. Only tails go by them, and most barriers get none.
 	Earlier []Cursor
-	// Arrivals has that of each of Refs, if there is a horizon. An earlier release sends none.
+	// Arrivals has that of each of Refs. A copy that arrived earlier cannot stand for it.
 	Arrivals []int64
 }
 

@@ -102,7 +102,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	serving.Store(searches)
 	writer := ingest.NewWriter(ingest.Config{
 		Maps: maps, Security: env.Security, Metrics: env.Metrics, Log: env.Log, MemoryBytes: config.IngestMemoryBytes,
-		Now: searches.ArrivalTime, Latest: searches.LatestTime, Saved: saved,
+		Now: searches.ArrivalTime, Saved: saved,
 	})
 	defer writer.Close()
 	senders = intake.New(intake.Config{

@@ -12,19 +12,20 @@ import (
 	"github.com/shardlight/shardlight/internal/storage/segment/table"
 )
 
-func (s source) Find(ref line.BatchRef) (line.Pos, error) {
-	number, found, err := s.table.Find(ref.ID)
+func (s source) Find(ref line.BatchRef, through line.Pos) (line.Pos, error) {
+	info := s.Info()
+	number, found, err := s.table.Find(ref.ID, int(min(through, info.Last))+1-int(info.First))
 	if !found {
 		return 0, err
 	}
-	return s.Info().First + line.Pos(number), nil
+	return info.First + line.Pos(number), nil
 }
 
 func (s source) Entries(dst []Entry, first line.Pos, limit int) ([]Entry, error) {
 	info := s.Info()
 	err := table.Use(s.table, nil, func(c table.Cursor, _ *rowset.Arena) {
 		for pos := max(first, info.First); pos <= info.Last && limit > 0; pos, limit = pos+1, limit-1 {
-			dst = append(dst, Entry{pos, c.Batch(uint32(pos - info.First))})
+			dst = append(dst, Entry{Pos: pos, Batch: c.Batch(uint32(pos - info.First))})
 		}
 	})
 	return dst, err

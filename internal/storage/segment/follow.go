@@ -17,7 +17,7 @@ type MatchVisitor func(pos line.Pos, index uint32, r *line.Record) bool
 // MatchBatches visits the matches among the batches at some ascending positions, in
 // the order of the log. It searches the source in place, and only those batches'
 // rows, so any number of tails can follow a log without decoding or indexing a line again.
-// It reports whether visit took every match.
+// It takes the positions as given, masked or not, and reports whether visit took every match.
 func MatchBatches(s Source, p *Plan, positions []line.Pos, visit MatchVisitor) (all bool, err error) {
 	if old, ok := s.(*oldSegment); ok {
 		return old.matchBatches(p, positions, visit)

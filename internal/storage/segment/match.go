@@ -8,10 +8,11 @@ import (
 // match returns the rows of a table that match and whose times lie in the span.
 // Unless exact is set, it may return matches at other times too.
 func (p *Plan) match(t table.Table, c table.Cursor, sets *rowset.Arena, span table.Span, exact bool) rowset.Frozen {
-	return p.hidden.without(p.matchStored(t, c, sets, span, exact), t, c, sets)
+	found := p.matchStored(t, c, sets, span, exact)
+	return p.mask.without(p.hidden.without(found, t, c, sets), t, c, sets)
 }
 
-// matchStored is match, with the hidden rows left in.
+// matchStored is match, with the hidden and masked rows left in.
 func (p *Plan) matchStored(t table.Table, c table.Cursor, sets *rowset.Arena, span table.Span, exact bool) rowset.Frozen {
 	lines := int(t.Info().Lines)
 	// A range that ends now moves with each search, but its part in a sealed table mostly stays the same.

@@ -37,7 +37,13 @@ func (s *oldSegment) Info() *Info { return s.file.Info() }
 
 func (s *oldSegment) Verify() error { return s.file.Verify() }
 
-func (s *oldSegment) Find(ref line.BatchRef) (line.Pos, error) { return s.file.Find(ref) }
+func (s *oldSegment) Find(ref line.BatchRef, through line.Pos) (line.Pos, error) {
+	pos, err := s.file.Find(ref) // This format holds no batch twice.
+	if pos > through {
+		return 0, err
+	}
+	return pos, err
+}
 
 func (s *oldSegment) Tables() (tables []table.Table, err error) {
 	for _, b := range s.Sources {
@@ -59,7 +65,7 @@ func (s *oldSegment) Entries(dst []Entry, first line.Pos, limit int) ([]Entry, e
 		}
 		headers = headers[pos-b.Info().First:]
 		for _, h := range headers[:min(limit, len(headers))] {
-			dst = append(dst, Entry{pos, h})
+			dst = append(dst, Entry{Pos: pos, Batch: h})
 			pos++
 			limit--
 		}
@@ -127,8 +133,8 @@ func (b oldBlock) Count(p *Plan, from, to int64, c *Counts) Counter {
 	return &oldCounter{block: b, from: from, to: to, pause: p.pause, begin: func(u Union) Counter { return u.Count(p, from, to, c) }}
 }
 
-func (b oldBlock) Fields(from, to int64, hidden *Hidden, pause query.Pause, names *nameset.Set) Counter {
-	return &oldCounter{block: b, from: from, to: to, pause: pause, begin: func(u Union) Counter { return u.Fields(from, to, hidden, pause, names) }}
+func (b oldBlock) Fields(from, to int64, skip Skip, pause query.Pause, names *nameset.Set) Counter {
+	return &oldCounter{block: b, from: from, to: to, pause: pause, begin: func(u Union) Counter { return u.Fields(from, to, skip, pause, names) }}
 }
 
 func (b oldBlock) Scan(p *Plan, r Range, descending bool) Scanner {

@@ -32,6 +32,8 @@ type Plan struct {
 	memo  *memo
 	// hidden is nil unless lines have been deleted.
 	hidden *Hidden
+	// mask is nil unless whole batches are to be skipped.
+	mask *Mask
 	// rehoming is nil unless some batches may be stored with the wrong home.
 	rehoming *rehoming
 }

@@ -282,7 +282,7 @@ func checkBatches(t *testing.T, name string, s Source, m *model, w *world) {
 	for i, b := range m.batches {
 		header := *b
 		header.Payload = nil
-		pos, err := s.Find(b.BatchRef)
+		pos, err := s.Find(b.BatchRef, s.Info().Last)
 		if fmt.Sprint(entries[i].Batch) != fmt.Sprint(header) || pos != entries[i].Pos || err != nil || !info.Spans.Overlaps(b.MinTime, b.MinTime) {
 			t.Fatalf("%s: batch %d is %+v at %d, want %+v: %v", name, i, entries[i], pos, header, err)
 		}
@@ -290,7 +290,7 @@ func checkBatches(t *testing.T, name string, s Source, m *model, w *world) {
 			positions = slices.Insert(positions, w.IntN(len(positions)+1), pos)
 		}
 	}
-	if pos, err := s.Find(newBatch(1<<40, nil).BatchRef); pos != 0 || err != nil {
+	if pos, err := s.Find(newBatch(1<<40, nil).BatchRef, s.Info().Last); pos != 0 || err != nil {
 		t.Fatalf("%s: found an absent batch at %d: %v", name, pos, err)
 	}
 	batches, err := s.Batches(positions)
@@ -319,7 +319,7 @@ func checkBatches(t *testing.T, name string, s Source, m *model, w *world) {
 		}
 	}
 	names := nameset.New(math.MaxInt, "")
-	err = finish(s.Fields(keys.After.Time, keys.Before.Time, nil, nil, names))
+	err = finish(s.Fields(keys.After.Time, keys.Before.Time, Skip{}, nil, names))
 	listed, _ := names.List()
 	for _, name := range listed {
 		if want[name] || !allowed[name] {

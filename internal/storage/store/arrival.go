@@ -15,7 +15,7 @@ func (n *Snapshot) SkipOlder(pos line.Pos, since int64) line.Pos {
 	return pos
 }
 
-// LinesBefore counts the lines that arrived before a time, and have not been deleted. Segments that lie
+// LinesBefore counts the lines that arrived before a time, and are neither deleted nor masked. Segments that lie
 // wholly before it, with nothing deleted, cost no I/O. In the others it looks at a bounded number of
 // batches, oldest first, so all reports whether the count is more than a lower bound.
 // Looking for deleted lines has a bound of its own, past which they are counted.
@@ -36,6 +36,9 @@ func (n *Snapshot) LinesBefore(arrival int64) (lines int64, all bool, err error)
 			})
 		} else {
 			lines += info.Lines
+			for b := range n.mask.Between(info.First, info.Last) {
+				lines -= int64(b.Lines)
+			}
 			if len(set) > 0 {
 				err = n.visitEntries(i, &deletedBudget, func(e *segment.Entry) { lines -= deleted(e) })
 			}
@@ -47,7 +50,7 @@ func (n *Snapshot) LinesBefore(arrival int64) (lines int64, all bool, err error)
 	return lines, all, nil
 }
 
-// visitEntries visits the batches of part i, and takes each from the budget while that lasts.
+// visitEntries visits the unmasked batches of part i, and takes each batch from the budget while that lasts.
 func (n *Snapshot) visitEntries(i int, budget *int, visit func(*segment.Entry)) error {
 	p := n.part(i)
 	info := p.Info()
@@ -57,7 +60,9 @@ func (n *Snapshot) visitEntries(i int, budget *int, visit func(*segment.Entry)) 
 			return n.store.readFailed(p.file, err)
 		}
 		for j := range entries {
-			visit(&entries[j])
+			if !n.mask.Has(entries[j].Pos) {
+				visit(&entries[j])
+			}
 		}
 		next, *budget = next+line.Pos(len(entries)), *budget-len(entries)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/pb"
+	"github.com/shardlight/shardlight/internal/storage/segment"
 	"github.com/shardlight/shardlight/internal/storage/store/wal"
 )
 
@@ -23,6 +24,9 @@ type change struct {
 
 	First   line.Pos // the position of Batches[0]
 	Batches []*line.Batch
+
+	// Masked are added to the mask.
+	Masked []segment.MaskedBatch
 
 	Horizon int64
 }
@@ -44,6 +48,7 @@ func (ch *change) Walk(c *pb.Codec) {
 	pb.Bytes(c, 5, &ch.State)
 	pb.Uint(c, 6, &ch.First)
 	pb.Batches(c, 7, &ch.Batches)
+	pb.List(c, 8, &ch.Masked, walkMasked)
 	pb.Int(c, 15, &ch.Horizon)
 }
 
@@ -51,7 +56,7 @@ func (ch *change) Walk(c *pb.Codec) {
 const batchBytes, segmentBytes = 80, 24
 
 func (ch *change) appendTo(dst []byte) []byte {
-	size := len(ch.State) + len(ch.Segments)*segmentBytes
+	size := len(ch.State) + len(ch.Segments)*segmentBytes + len(ch.Masked)*maskedBytes
 	for _, b := range ch.Batches {
 		size += batchBytes + len(b.Payload)
 	}
@@ -61,8 +66,10 @@ func (ch *change) appendTo(dst []byte) []byte {
 // changeSince returns what the log lacks, or everything. The caller holds mu.
 func (s *Store) changeSince(everything bool) *change {
 	ch := &change{First: s.sealed() + 1, Horizon: max(s.horizon, 0)}
-	if !everything {
-		ch.First = max(ch.First, s.durable+1)
+	if everything {
+		ch.Masked = slices.Collect(s.mask.Between(0, s.active.last()))
+	} else {
+		ch.First, ch.Masked = max(ch.First, s.durable+1), s.unloggedMask
 	}
 	for _, t := range s.tables() {
 		if last := t.last(); last >= ch.First {
@@ -101,7 +108,8 @@ func (s *Store) Sync() (line.Pos, error) {
 // states. Rewriting it then costs at most a quarter more writing, unless the log
 // is very long. The caller holds syncMu and mu.
 func (s *Store) logIsWasteful() bool {
-	live := int64(len(s.state) + len(s.view.files)*segmentBytes)
+	masked, _ := s.mask.Size()
+	live := int64(len(s.state) + len(s.view.files)*segmentBytes + masked*maskedBytes)
 	for _, t := range s.tables() {
 		live += t.payloadBytes + int64(len(t.batches)*batchBytes)
 	}
@@ -123,7 +131,7 @@ func (s *Store) commit() error {
 	}
 	rewrite := s.wal == nil || s.logIsWasteful()
 	ch, obsolete := s.changeSince(rewrite), s.obsolete
-	s.stateDirty, s.manifestDirty, s.obsolete = false, false, nil
+	s.stateDirty, s.manifestDirty, s.obsolete, s.unloggedMask = false, false, nil, nil
 	s.mu.Unlock()
 
 	start := time.Now()

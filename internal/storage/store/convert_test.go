@@ -173,19 +173,13 @@ func TestASegmentExpiresWhileItIsConverted(t *testing.T) {
 	checkHolds(t, s, upTo(sampleBatches)[kept:])
 }
 
-func TestAnOldSegmentIsTrimmedWhileItIsConverted(t *testing.T) {
+func TestABatchOfAnOldSegmentIsReplacedWhileThatIsConverted(t *testing.T) {
 	fs := oldDisk(t)
 	s := halfConverted(t, fs)
-	s.Expire(testBatch(3).Arrival)
-	again := testBatch(1)
-	again.Arrival = 2000
-	if _, _, err := s.Append(again); !errors.Is(err, ErrBusy) {
-		t.Fatalf("beside its expired copy, a batch got %v", err)
-	}
-	checkConverted(t, "after the trim", s, fs)
-	_, _, err := s.Append(again)
-	must(t, err)
-	checkHolds(t, s, append(upTo(sampleBatches)[3:], 1))
+	resend(t, s, 1, 2000)
+	checkHolds(t, s, upTo(sampleBatches))
+	checkConverted(t, "after the resend", s, fs)
+	checkHolds(t, s, upTo(sampleBatches))
 }
 
 func TestConversionWaitsForRoom(t *testing.T) {

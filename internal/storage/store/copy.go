@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/storage/segment"
 )
 
 // A replica that is far behind can copy a peer's segments as they are, which
@@ -98,20 +99,22 @@ func (im *Import) Abandon() {
 func (im *Import) Commit() error {
 	s := im.store
 	defer im.end()
+	var replaced []segment.MaskedBatch
 	locked := false
 	defer func() {
 		if locked {
 			s.appendMu.Unlock()
 		}
 	}()
-	f, err := im.finish(func(f *file) error {
+	f, err := im.finish(func(f *file) (err error) {
 		im.info.Number = f.number
 		if err := errors.Join(f.matches(im.info), f.source.Verify()); err != nil {
 			return fmt.Errorf("the copied segment is unusable: %w", err)
 		}
 		s.appendMu.Lock()
 		locked = true
-		if err := s.checkFits(f); err != nil {
+		replaced, err = s.replacedBy(f)
+		if err != nil {
 			return err
 		}
 		return s.flush() // segments come before tables
@@ -123,6 +126,7 @@ func (im *Import) Commit() error {
 	defer s.mu.Unlock()
 	s.setView(append(slices.Clip(s.view.files), f), nil)
 	s.startTable(f.info.Last + 1)
+	s.maskBatches(replaced)
 	s.manifestDirty = true
 	s.startMerging()
 	s.eraseAgain()
@@ -130,30 +134,39 @@ func (im *Import) Commit() error {
 	return nil
 }
 
-// checkFits returns ErrOverlap unless all of f is new. The caller holds appendMu.
-func (s *Store) checkFits(f *file) error {
+// replacedBy returns the copies to mask if f is added, which may be in f too.
+// It returns ErrOverlap unless each of f's batches is new, or a later copy. The caller holds appendMu.
+func (s *Store) replacedBy(f *file) (replaced []segment.MaskedBatch, err error) {
 	n, err := s.Snapshot()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer n.Release()
 	if f.info.First <= n.End() {
-		return ErrOverlap
+		return nil, ErrOverlap
 	}
-	const entriesAtOnce = 4096
-	for next := f.info.First; next <= f.info.Last; {
-		entries, err := f.source.Entries(nil, next, entriesAtOnce)
-		if err != nil {
-			return err
-		}
-		for _, e := range entries {
-			if pos, err := n.Find(e.BatchRef); err != nil {
-				return err
-			} else if pos != 0 {
-				return ErrOverlap
+	entries, err := f.source.Entries(nil, f.info.First, f.info.Batches())
+	if err != nil {
+		return nil, err
+	}
+	last := make(map[line.BatchID]*segment.Entry, len(entries))
+	for i := range entries {
+		e := &entries[i]
+		held := last[e.ID]
+		if held == nil {
+			found, err := n.Lookup(e.BatchRef)
+			if err != nil {
+				return nil, err
 			}
+			held = &found
 		}
-		next += line.Pos(len(entries))
+		if held.Pos != 0 {
+			if held.Arrival >= e.Arrival {
+				return nil, ErrOverlap
+			}
+			replaced = append(replaced, maskOf(held))
+		}
+		last[e.ID] = e
 	}
-	return nil
+	return replaced, nil
 }

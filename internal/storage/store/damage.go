@@ -95,13 +95,7 @@ func (s *Store) Discard(state []byte) error {
 			s.mu.Unlock()
 			return ErrClosed
 		}
-		sound := slices.DeleteFunc(slices.Clone(s.view.files), func(f *file) bool {
-			if f.damaged {
-				s.unreadable = append(s.unreadable, f.name())
-			}
-			return f.damaged
-		})
-		s.setView(sound, s.view.frozen)
+		s.dropDamaged()
 		s.state, s.stateDirty, s.manifestDirty = slices.Clone(state), true, true
 		unreadable := s.unreadable
 		s.mu.Unlock()
@@ -129,6 +123,20 @@ func (s *Store) Discard(state []byte) error {
 			return nil
 		}
 	}
+}
+
+// dropDamaged takes the damaged files out of the view, for Discard to set aside. It reports whether there were any. The caller holds mu.
+func (s *Store) dropDamaged() bool {
+	before := len(s.view.files)
+	sound := slices.DeleteFunc(slices.Clone(s.view.files), func(f *file) bool {
+		if f.damaged {
+			s.unreadable = append(s.unreadable, f.name())
+		}
+		return f.damaged
+	})
+	s.setView(sound, s.view.frozen)
+	s.pruneMask()
+	return len(sound) < before
 }
 
 // quarantine renames damaged files rather than removing them, in case the fault

@@ -107,5 +107,7 @@ func (s *Store) Stats() Stats {
 		stats.Lines += info.Lines
 		stats.MemoryBytes += info.Bytes
 	}
+	_, maskedLines := s.mask.Size()
+	stats.Lines -= maskedLines
 	return stats
 }

@@ -77,6 +77,7 @@ func (s *Store) expire() (worked bool, err error) {
 	})
 	if len(gone) > 0 {
 		s.setView(kept, s.view.frozen)
+		s.pruneMask()
 		s.obsolete, s.manifestDirty = append(s.obsolete, gone...), true
 	}
 	old := s.activeIsOld()

@@ -58,7 +58,7 @@ func worthMerging(files []*file, maxSpan int64) (run []*file, lines int64) {
 // startMerging starts the merge job if it has work. The caller holds mu.
 func (s *Store) startMerging() {
 	files := s.view.files
-	if s.trimAt != 0 || s.mayBeOverdue(files) || newestOld(files) != nil || pickMerge(files, s.maxArrivalSpan()) != nil || s.nextToCompress(files) != nil {
+	if s.mayBeOverdue(files) || newestOld(files) != nil || pickMerge(files, s.maxArrivalSpan()) != nil || s.nextToCompress(files) != nil {
 		s.start(&s.merging)
 	}
 }
@@ -155,6 +155,7 @@ func (s *Store) replace(run []*file, rewritten ...*file) bool {
 		return false
 	}
 	s.setView(slices.Replace(slices.Clone(files), at, at+len(run), rewritten...), s.view.frozen)
+	s.pruneMask()
 	for _, f := range run {
 		s.obsolete = append(s.obsolete, f.name())
 	}

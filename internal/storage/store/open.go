@@ -107,9 +107,10 @@ func (s *Store) recover() error {
 	}
 	saved.Segments = s.withoutExpired(saved.Segments, names)
 	files, err := s.openListed(saved.Segments)
-	if err == nil && s.damage != nil {
+	salvaging, logIsSound := err == nil && s.damage != nil, s.lostThrough != unknownExtent
+	if salvaging {
 		closeFiles(files)
-		files, err = s.salvageCurrent(numbers, &saved)
+		files, err = s.salvage(numbers)
 	}
 	s.setView(files, nil)
 	if err != nil {
@@ -120,7 +121,9 @@ func (s *Store) recover() error {
 	for _, f := range files {
 		sealed, kept[f.number] = max(sealed, f.info.Last), f
 	}
+	accounted := map[SegmentInfo]bool{}
 	for _, listed := range saved.Segments {
+		accounted[listed] = logIsSound
 		if f := kept[listed.Number]; f == nil || f.entry() != listed {
 			s.lostThrough = max(s.lostThrough, listed.Last)
 		}
@@ -142,6 +145,13 @@ func (s *Store) recover() error {
 	if err := s.noteIfDamage(logName, err); err != nil {
 		return err
 	}
+	s.mask = s.mask.With(saved.Masked...)
+	if salvaging {
+		if err := s.maskSalvaged(accounted); err != nil {
+			return err
+		}
+	}
+	s.pruneMask()
 	s.remove(temporary...)
 	return nil
 }
@@ -176,6 +186,7 @@ func (ch *change) apply(next *change) bool {
 		return false
 	}
 	ch.Batches = append(ch.Batches, next.Batches...)
+	ch.Masked = append(ch.Masked, next.Masked...)
 	ch.Horizon = max(ch.Horizon, next.Horizon)
 	if next.HasState {
 		ch.State = next.State

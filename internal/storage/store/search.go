@@ -14,12 +14,12 @@ func (n *Snapshot) SetScheduler(s segment.Scheduler) { n.scheduler = s }
 
 // Scan visits the matches in key order, or in reverse.
 func (n *Snapshot) Scan(p *segment.Plan, r segment.Range, descending bool) segment.Scanner {
-	return n.union(r.After.Time, r.Before.Time).Scan(p.Hiding(n.hidden), r, descending)
+	return n.union(r.After.Time, r.Before.Time).Scan(p.Hiding(n.hidden).Masking(n.mask), r, descending)
 }
 
 // Count adds to c the matches with from <= time < to.
 func (n *Snapshot) Count(p *segment.Plan, from, to int64, c *segment.Counts) segment.Counter {
-	return n.union(from, to).Count(p.Hiding(n.hidden), from, to, c)
+	return n.union(from, to).Count(p.Hiding(n.hidden).Masking(n.mask), from, to, c)
 }
 
 // Shows reports whether the snapshot has a batch, and no delete has removed that copy whole.
@@ -28,13 +28,13 @@ func (n *Snapshot) Shows(ref line.BatchRef) (bool, error) {
 	if pos == 0 || n.Deleted().Horizon() == 0 {
 		return pos != 0, err
 	}
-	held, _, err := n.Refs(pos-1, 1)
-	return err == nil && held[0].Arrival >= n.Deleted().Horizon(), err
+	held, err := n.At(pos)
+	return err == nil && held.Arrival >= n.Deleted().Horizon(), err
 }
 
 // Fields is segment.Source's Fields, for all of the snapshot.
 func (n *Snapshot) Fields(from, to int64, pause query.Pause, names *nameset.Set) segment.Counter {
-	return n.store.names.Fields(n.union(from, to), from, to, n.hidden, pause, names)
+	return n.store.names.Fields(n.union(from, to), from, to, segment.Skip{Hidden: n.hidden, Mask: n.mask}, pause, names)
 }
 
 // union returns the parts that may have lines with first <= time <= last. Damage to one stops the store.

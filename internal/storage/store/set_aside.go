@@ -117,7 +117,7 @@ func (s *Store) readLacking(f *file, next line.Pos, maxBytes int) (batches []*li
 	return batches, nil
 }
 
-// lackingIn lists up to limit of f's batches, from a position on, that have not expired and that the store lacks.
+// lackingIn lists up to limit of f's batches, from a position on, that have not expired and that the store lacks or has from earlier.
 // It does not wrap an error in the store's own files, which must not pass for one in f.
 func (s *Store) lackingIn(f *file, from line.Pos, limit int) (lacking []segment.Entry, err error) {
 	const entriesAtOnce = 1024
@@ -130,11 +130,11 @@ func (s *Store) lackingIn(f *file, from line.Pos, limit int) (lacking []segment.
 			if horizon := s.Horizon(); horizon > 0 && e.Arrival < horizon {
 				continue
 			}
-			pos, err := s.Find(e.BatchRef)
+			held, err := s.Lookup(e.BatchRef)
 			if err != nil {
 				return nil, errors.New("cannot tell which batches are held: " + err.Error())
 			}
-			if pos == 0 {
+			if held.Pos == 0 || held.Arrival < e.Arrival {
 				lacking = append(lacking, e)
 			}
 			if len(lacking) == limit {

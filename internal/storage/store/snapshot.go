@@ -1,8 +1,6 @@
 package store
 
 import (
-	"sort"
-
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 )
@@ -10,9 +8,7 @@ import (
 // Snapshot is a store's contents at one moment. It is safe for concurrent use,
 // and stays whole whatever happens to the store.
 type Snapshot struct {
-	store  *Store
-	view   *view
-	active table
+	Index
 	hidden *segment.Hidden
 	// scheduler may be nil.
 	scheduler segment.Scheduler
@@ -32,7 +28,7 @@ func (s *Store) snapshot() (*Snapshot, error) {
 		return nil, err
 	}
 	s.view.refs.Add(1)
-	return &Snapshot{store: s, view: s.view, active: s.active, hidden: s.hidden}, nil
+	return &Snapshot{Index: *s.index(), hidden: s.hidden}, nil
 }
 
 // Release must be called exactly once, after closing scanners and counters.
@@ -41,28 +37,11 @@ func (n *Snapshot) Release() {
 	n.view = nil
 }
 
-// End is the last position in the snapshot.
-func (n *Snapshot) End() line.Pos { return n.active.last() }
-
 // part is one of a snapshot's sources.
 type part struct {
 	segment.Source
 	file  *file  // nil for a memory table
 	table *table // nil for a file
-}
-
-func (n *Snapshot) parts() int { return len(n.view.files) + len(n.view.frozen) + 1 }
-
-// part numbers the sources in order of position.
-func (n *Snapshot) part(i int) part {
-	files, frozen := n.view.files, n.view.frozen
-	switch {
-	case i < len(files):
-		return part{Source: files[i].source, file: files[i]}
-	case i < len(files)+len(frozen):
-		return part{Source: frozen[i-len(files)].source, table: &frozen[i-len(files)]}
-	}
-	return part{Source: n.active.source, table: &n.active}
 }
 
 // batches is Source.Batches, but spares a table from encoding its payloads again.
@@ -82,58 +61,6 @@ func (p part) batches(positions []line.Pos) ([]*line.Batch, error) {
 func (p part) overlaps(first, last int64) bool {
 	info := p.Info()
 	return info.Lines > 0 && info.MinTime <= last && first <= info.MaxTime && info.Spans.Overlaps(first, last)
-}
-
-// partAfter returns the number of the first part that reaches past pos.
-func (n *Snapshot) partAfter(pos line.Pos) int {
-	return sort.Search(n.parts(), func(i int) bool { return n.part(i).Info().Last > pos })
-}
-
-// Unbroken reports whether every batch up to a position is still where it was appended. It does no I/O.
-func (n *Snapshot) Unbroken(through line.Pos) bool {
-	var covered line.Pos
-	for i := 0; i < n.parts() && covered < through; i++ {
-		info := n.part(i).Info()
-		if info.First != covered+1 {
-			return false
-		}
-		covered = info.Last
-	}
-	return covered >= through
-}
-
-// Find returns a batch's position, or 0.
-func (n *Snapshot) Find(ref line.BatchRef) (line.Pos, error) {
-	for p := range n.overlapping(ref.MinTime, ref.MinTime) {
-		pos, err := p.Find(ref)
-		if err != nil {
-			return 0, n.store.readFailed(p.file, err)
-		}
-		if pos != 0 {
-			return pos, nil
-		}
-	}
-	return 0, nil
-}
-
-// Refs lists up to limit batches past after, in log order, without payloads.
-// They are all that the snapshot holds in (after, upTo], and upTo is End if
-// nothing is left. Retention and damage leave holes among positions.
-func (n *Snapshot) Refs(after line.Pos, limit int) (entries []segment.Entry, upTo line.Pos, err error) {
-	upTo = after
-	for i := n.partAfter(after); i < n.parts(); i++ {
-		p := n.part(i)
-		for info := p.Info(); max(upTo+1, info.First) <= info.Last; upTo = entries[len(entries)-1].Pos {
-			if len(entries) >= limit {
-				return entries, upTo, nil
-			}
-			entries, err = p.Entries(entries, max(upTo+1, info.First), limit-len(entries))
-			if err != nil {
-				return nil, 0, n.store.readFailed(p.file, err)
-			}
-		}
-	}
-	return entries, n.End(), nil
 }
 
 // Read returns the batches for a prefix of refs, at least one, stopping once
@@ -198,17 +125,7 @@ func (n *Snapshot) Batches(positions []line.Pos) ([]*line.Batch, error) {
 	return batches, nil
 }
 
-// LinesAfter estimates how many lines lie past pos, without I/O.
-func (n *Snapshot) LinesAfter(pos line.Pos) (lines int64) {
-	for i := n.partAfter(pos); i < n.parts(); i++ {
-		if info := n.part(i).Info(); info.Lines > 0 {
-			lines += info.Lines * int64(info.Last-max(pos, info.First-1)) / int64(info.Last-info.First+1)
-		}
-	}
-	return lines
-}
-
-// Find is Snapshot.Find on the store as it is now.
+// Find is Index.Find on the store as it is now.
 func (s *Store) Find(ref line.BatchRef) (line.Pos, error) {
 	n, err := s.Snapshot()
 	if err != nil {
@@ -218,7 +135,17 @@ func (s *Store) Find(ref line.BatchRef) (line.Pos, error) {
 	return n.Find(ref)
 }
 
-// Refs is Snapshot.Refs on the store as it is now.
+// Lookup is Index.Lookup on the store as it is now.
+func (s *Store) Lookup(ref line.BatchRef) (segment.Entry, error) {
+	n, err := s.Snapshot()
+	if err != nil {
+		return segment.Entry{}, err
+	}
+	defer n.Release()
+	return n.Lookup(ref)
+}
+
+// Refs is Index.Refs on the store as it is now.
 func (s *Store) Refs(after line.Pos, limit int) (entries []segment.Entry, upTo line.Pos, err error) {
 	n, err := s.Snapshot()
 	if err != nil {

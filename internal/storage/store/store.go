@@ -8,8 +8,8 @@
 //	                                        '--- also in the file "log" ---'
 //
 // The file "log" is the only thing that is ever committed to. It records the
-// unsealed batches, the list of segments and the replica's state, in the order
-// they changed, so whatever a crash leaves is a state that the store once had.
+// unsealed batches, the list of segments, the masked batches and the replica's state,
+// in the order they changed, so whatever a crash leaves is a state that the store once had.
 // In particular the replica's cursors never outlive the batches they cover.
 //
 // Memory is the truth while the store is open. After a failed write or sync the
@@ -84,7 +84,7 @@ type Store struct {
 	active   table
 	state    []byte
 	horizon  int64
-	trimAt   line.Pos // an expired copy that holds up a new one, or 0
+	mask     *segment.Mask // the copies that later ones have replaced, or nil
 	nextFile uint64
 	closing  bool
 
@@ -92,8 +92,9 @@ type Store struct {
 	logBytes      int64
 	stateDirty    bool
 	manifestDirty bool
-	obsolete      []string // files to remove after the next commit
-	diskErr       error    // why the last commit failed
+	unloggedMask  []segment.MaskedBatch // what the mask has gained since the last commit
+	obsolete      []string              // files to remove after the next commit
+	diskErr       error                 // why the last commit failed
 	damage        error
 	lostThrough   line.Pos // the last position in anything found damaged, or unknownExtent
 	unreadable    []string // segments that would not open, for Discard to quarantine
@@ -131,34 +132,46 @@ func (s *Store) usable() error {
 	return s.damage
 }
 
-// Append adds a batch to the log in memory, unless it is there already, and
-// returns its position. The batch is visible at once, and durable once Sync
-// returns that position or a later one. The store keeps b.Payload.
-// While an expired copy of the batch is being removed, the error is ErrBusy.
+// Append adds a batch to the log in memory, unless a copy that arrived no earlier is there
+// already, and returns its position. It masks any earlier copy. The batch is visible at once,
+// and durable once Sync returns that position or a later one. The store keeps b.Payload.
 func (s *Store) Append(b *line.Batch) (pos line.Pos, fresh bool, err error) {
+	held, fresh, err := s.AppendUnlessHeld(b, b.Arrival)
+	return held.Pos, fresh, err
+}
+
+// Held says where a store has a batch, and when that copy arrived.
+type Held struct {
+	Pos     line.Pos
+	Arrival int64
+}
+
+// AppendUnlessHeld is Append, but also makes do with an earlier copy if that arrived from since on, and has not expired.
+func (s *Store) AppendUnlessHeld(b *line.Batch, since int64) (_ Held, fresh bool, err error) {
 	s.appendMu.Lock()
 	defer s.appendMu.Unlock()
 	snap, err := s.Snapshot()
 	if err != nil {
-		return 0, false, err
+		return Held{}, false, err
 	}
 	defer snap.Release()
-	pos, err = snap.Find(b.BatchRef)
-	if pos != 0 || err != nil {
-		if err == nil {
-			err = s.makeWayFor(snap, b, pos)
-		}
-		return pos, false, err
+	held, err := snap.Lookup(b.BatchRef)
+	if err != nil || held.Pos != 0 && s.standsFor(&held, b, since) {
+		return Held{held.Pos, held.Arrival}, false, err
+	}
+	var replaced []segment.MaskedBatch
+	if held.Pos != 0 {
+		replaced = append(replaced, maskOf(&held))
 	}
 	if len(snap.view.frozen) >= maxTables {
-		return 0, false, ErrBusy
+		return Held{}, false, ErrBusy
 	}
 	b, err = segment.Blanked(b, snap.Deleted())
 	if err == nil {
-		err = s.add(b)
+		err = s.add(b, replaced...)
 	}
 	if err != nil {
-		return 0, false, fmt.Errorf("%w: %w", ErrBadBatch, err)
+		return Held{}, false, fmt.Errorf("%w: %w", ErrBadBatch, err)
 	}
 	if snap.Deleted().Removes(b) { // It was on its way when the delete came.
 		s.mu.Lock()
@@ -166,11 +179,11 @@ func (s *Store) Append(b *line.Batch) (pos line.Pos, fresh bool, err error) {
 		s.mu.Unlock()
 	}
 	s.shared.metrics.appendedLines.Add(float64(b.Lines))
-	return snap.End() + 1, true, nil
+	return Held{snap.End() + 1, b.Arrival}, true, nil
 }
 
-// add puts a batch at the end of the active table. The caller holds appendMu.
-func (s *Store) add(batch *line.Batch) error {
+// add puts a batch at the end of the active table, and masks others in the same step. The caller holds appendMu.
+func (s *Store) add(batch *line.Batch, replaced ...segment.MaskedBatch) error {
 	b := *batch
 	if err := s.memtable.Add(s.End()+1, &b); err != nil {
 		return err
@@ -178,6 +191,7 @@ func (s *Store) add(batch *line.Batch) error {
 	source := s.memtable.Snapshot()
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.maskBatches(replaced)
 	active := &s.active
 	active.source, active.batches = source, append(active.batches, &b)
 	active.payloadBytes += int64(len(b.Payload))

@@ -56,14 +56,14 @@ func (v *view) summarizeGroups(before *view) {
 }
 
 // overlapping yields, from the last, the parts that may have lines with first <= time <= last.
-func (n *Snapshot) overlapping(first, last int64) iter.Seq[part] {
+func (x *Index) overlapping(first, last int64) iter.Seq[part] {
 	return func(yield func(part) bool) {
-		for i := n.parts() - 1; i >= 0; i-- {
-			if i < len(n.view.files) && !n.view.summaries[i/groupFiles].Spans.Overlaps(first, last) {
+		for i := x.parts() - 1; i >= 0; i-- {
+			if i < len(x.view.files) && !x.view.summaries[i/groupFiles].Spans.Overlaps(first, last) {
 				i -= i % groupFiles
 				continue
 			}
-			p := n.part(i)
+			p := x.part(i)
 			if p.overlaps(first, last) && !yield(p) {
 				return
 			}

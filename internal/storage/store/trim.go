@@ -1,74 +1,5 @@
 package store
 
-import (
-	"github.com/shardlight/shardlight/internal/model/line"
-)
-
-// An expired batch stays until its whole segment has expired. If the batch is
-// saved again meanwhile, by a late retry or a restore, that old copy cannot stand
-// for the new one, and a log never holds a batch twice. So the store trims the
-// segment: it rewrites the segment without its expired batches. The new copy is
-// then appended at a new position, where peers see it as any other write.
-
-// makeWayFor returns ErrBusy, and starts a trim, if b is within the retention
-// and its copy at pos is not.
-func (s *Store) makeWayFor(snap *Snapshot, b *line.Batch, pos line.Pos) error {
-	horizon := s.Horizon()
-	if horizon == 0 || b.Arrival < horizon {
-		return nil
-	}
-	held, _, err := snap.Refs(pos-1, 1)
-	if err != nil || held[0].Arrival >= horizon {
-		return err
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.trimAt = pos
-	s.start(&s.sealing) // the copy may still be in a memory table
-	s.start(&s.merging)
-	return ErrBusy
-}
-
-// fileToTrim takes the request for a trim, unless its batch has yet to be sealed.
-// The result is nil if that batch is not in one of snap's segments.
-func (s *Store) fileToTrim(snap *Snapshot) *file {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	pos := s.trimAt
-	if pos == 0 || pos > snap.End() {
-		return nil
-	}
-	f := snap.part(snap.partAfter(pos - 1)).file
-	if f == nil {
-		return nil
-	}
-	s.trimAt = 0
-	if pos < f.info.First {
-		return nil
-	}
-	return f
-}
-
-// trim rewrites the segment that a waiting batch needs trimmed, if there is one.
-// If that fails, the batch's next attempt asks again. The caller holds mergeMu.
-func (s *Store) trim() (worked bool, err error) {
-	snap, err := s.Snapshot()
-	if err != nil {
-		return false, err
-	}
-	defer snap.Release()
-	old := s.fileToTrim(snap)
-	if old == nil {
-		return s.trimOverdue(snap)
-	}
-	r := &rewrite{store: s, old: old, next: old.info.First}
-	if err := r.writeUnexpired(s.Horizon()); err != nil {
-		r.abandon()
-		return true, err
-	}
-	return true, r.commit()
-}
-
 // mayBeOverdue reports whether the first of the files has not expired, but may start with a
 // batch that has outlived the retention by a fifth. A segment that was merged under no
 // retention, or a longer one, gets that far. The caller holds mu.
@@ -79,8 +10,13 @@ func (s *Store) mayBeOverdue(files []*file) bool {
 	return files[0].firstArrival.Load() < s.horizon-(s.newestArrival()-s.horizon)/5
 }
 
-// trimOverdue drops the expired batches at the start of the log, if they are overdue and the disk has room.
-func (s *Store) trimOverdue(snap *Snapshot) (worked bool, err error) {
+// trim drops the expired batches at the start of the log, if they are overdue and the disk has room. The caller holds mergeMu.
+func (s *Store) trim() (worked bool, err error) {
+	snap, err := s.Snapshot()
+	if err != nil {
+		return false, err
+	}
+	defer snap.Release()
 	overdue := func() bool {
 		s.mu.Lock()
 		defer s.mu.Unlock()

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -17,7 +16,8 @@ import (
 // auditAck requires two of the shard's replicas to hold a batch that has just
 // been acknowledged, or one while a disk is hurt. Now and then it asks the same
 // of every earlier batch, and of what a power cut would leave.
-func (w *world) auditAck(q *request, shard line.ShardID) {
+func (w *world) auditAck(a ack) {
+	shard := a.shard
 	s := w.control.layout.Shards[shard]
 	if w.twoLacked || s.InDoubt() || len(s.Members) < 2 {
 		return
@@ -25,7 +25,8 @@ func (w *world) auditAck(q *request, shard line.ShardID) {
 	seen := 0
 	for _, id := range s.Sources() {
 		if n := w.nodes[id-1]; n.running() && n.run.replicas.Get(shard) != nil {
-			if pos, err := n.run.replicas.Get(shard).Store.Find(q.batch.BatchRef); err == nil && pos != 0 && pos <= n.run.replicas.Get(shard).Store.Durable() {
+			log := n.run.replicas.Get(shard).Store
+			if held, _ := log.Lookup(a.batch.BatchRef); held.Pos != 0 && held.Pos <= log.Durable() && held.Arrival >= a.floor {
 				seen++
 			}
 		}
@@ -47,44 +48,52 @@ func (w *world) auditAck(q *request, shard line.ShardID) {
 // audit returns a request saved on the shard that a power cut would leave with
 // fewer copies than wanted, if there is one.
 func (w *world) audit(shard line.ShardID, want int) (_ *request, copies int) {
-	counts := map[line.BatchID]int{}
+	var disks []holdings
 	for _, id := range w.control.layout.Shards[shard].Sources() {
 		if n := w.nodes[id-1]; !n.destroyed {
-			for batch := range survivors(n.files, shard) {
-				counts[batch]++
-			}
+			disks = append(disks, survivors(n.files, shard))
 		}
 	}
 	for _, a := range w.acks {
-		if a.shard == shard && counts[a.batch.ID] < want && !w.expired(a) && !a.writtenOff && !w.atRisk(a) {
-			return a.request, counts[a.batch.ID]
+		copies = 0
+		for _, held := range disks {
+			if held.has(a) {
+				copies++
+			}
+		}
+		if a.shard == shard && copies < want && !w.expired(a) && !a.writtenOff && !w.atRisk(a) {
+			return a.request, copies
 		}
 	}
 	return nil, 0
 }
 
-// survivors returns the batches of a shard that a disk would still have if the
-// power failed now. It asks a fresh store, and nothing that is running.
-func survivors(files *vfs.Mem, shard line.ShardID) map[line.BatchID]bool {
-	return survivorsSince(files, shard, math.MinInt64)
+// holdings has the arrival of the copy that searches see, for each batch of a replica or a backup.
+type holdings map[line.BatchID]int64
+
+// has reports whether there is a copy that will last as long as was promised.
+func (h holdings) has(a ack) bool {
+	arrival, held := h[a.batch.ID]
+	return held && arrival >= a.floor
 }
 
-// survivorsSince leaves out the copies that arrived before a horizon.
-func survivorsSince(files *vfs.Mem, shard line.ShardID, horizon int64) map[line.BatchID]bool {
+// survivors returns the batches of a shard that a disk would still have if the
+// power failed now. It asks a fresh store, and nothing that is running.
+func survivors(files *vfs.Mem, shard line.ShardID) holdings {
 	s, err := store.NewShared(store.SharedConfig{FS: files.Crash(nil), Manual: true}).Open(shardDir(shard), nil)
 	if err != nil {
 		return nil
 	}
-	held, _ := batchesIn(s, horizon) // a damaged store counts as empty
+	held, _ := batchesIn(s) // a damaged store counts as empty
 	return held
 }
 
-func batchesIn(s *store.Store, horizon int64) (map[line.BatchID]bool, error) {
+func batchesIn(s *store.Store) (holdings, error) {
 	entries, _, err := s.Refs(0, 1<<20)
-	held := make(map[line.BatchID]bool, len(entries))
+	held := make(holdings, len(entries))
 	for _, e := range entries {
-		if e.Arrival >= horizon {
-			held[e.ID] = true
+		if !e.Masked {
+			held[e.ID] = e.Arrival
 		}
 	}
 	return held, err
@@ -104,12 +113,12 @@ func (w *world) probe(n *node, shard line.ShardID) {
 			if v.Refusal != 0 || v.Loss.Reason != "" {
 				return
 			}
-			held, err := batchesIn(s.Store, math.MinInt64)
+			held, err := batchesIn(s.Store)
 			for _, a := range owed {
 				if w.atRisk(a) || w.beyondTheCut(a, s.Core.Shard().Epoch) {
 					continue
 				}
-				if err == nil && a.shard == shard && !held[a.batch.ID] && !w.expired(a) {
+				if err == nil && a.shard == shard && !held.has(a) && !w.expired(a) {
 					w.failf("promise 1: %s passed a barrier on shard %d without request %s", n.name, shard, a.name)
 				}
 			}

@@ -72,15 +72,15 @@ func export(s *store.Store, since int64) (batches []*line.Batch, err error) {
 
 // checkBackup requires every batch that was saved before it began, and arrived from since on.
 func (w *world) checkBackup(s *driver, batches []*line.Batch, owed []ack, since int64) {
-	held := map[line.BatchID]bool{}
+	held := holdings{}
 	for _, b := range batches {
-		if held[b.ID] {
+		if held[b.ID] != 0 {
 			w.failf("backup: shard %d has request %s twice", s.Shard, w.requestOf(b).name)
 		}
-		held[b.ID] = true
+		held[b.ID] = b.Arrival
 	}
 	for _, a := range owed {
-		if a.shard != s.Shard || held[a.batch.ID] || w.expired(a) || w.atRisk(a) || w.beyondTheCut(a, s.Core.Shard().Epoch) {
+		if a.shard != s.Shard || held.has(a) || w.expired(a) || w.atRisk(a) || w.beyondTheCut(a, s.Core.Shard().Epoch) {
 			continue
 		}
 		if a.arrival() >= since {
@@ -155,8 +155,8 @@ func (r *restorer) save(file shardBackup, b *line.Batch, tries int, saved func()
 	if err != nil {
 		return
 	}
-	shard, horizon := write.Shard, r.layout.Horizon
-	w.noteCopy(&write.Batch, horizon)
+	shard, floor := write.Shard, max(b.Arrival, r.layout.Horizon)
+	w.noteCopy(&write.Batch)
 	var quorum replica.Quorum
 	id := uint64(len(r.waiting)) + 1
 	r.waiting[id] = func(from shardmap.NodeID, confirm *msg.Confirm) {
@@ -167,7 +167,7 @@ func (r *restorer) save(file shardBackup, b *line.Batch, tries int, saved func()
 		w.took("a backup is restored")
 		w.tookIf(write.Batch.Arrival != b.Arrival, "a restore renews a batch")
 		w.tracef("%s: restored request %s on shard %d", r.site.name, w.requestOf(b).name, shard)
-		w.acknowledged(w.requestOf(b), shard, confirm.Epoch, horizon)
+		w.acknowledged(w.requestOf(b), shard, confirm.Epoch, floor)
 		saved()
 	}
 	for _, member := range r.layout.Shards[shard].Members {

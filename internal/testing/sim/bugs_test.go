@@ -5,7 +5,7 @@ var mutants = []mutant{
 	plant("one confirmation acknowledges", "replication/replica/quorum.go",
 		"q.votes = append(q.votes, v)\n\treturn saved", "q.votes = append(q.votes, v)\n\treturn true"),
 	plant("a confirmation does not wait for the fsync", "replication/replica/write.go",
-		"w.pos <= r.vouched() && r.stored()", "r.stored()"),
+		"w.held.Pos <= r.vouched() && r.stored()", "r.stored()"),
 	plant("the log is not synced", "storage/vfs/mem.go",
 		"n.durable = writeAt(n.durable, n.data[d.from:d.to], d.from)", "if d.from == 0 { n.durable = writeAt(n.durable, n.data[:d.to], 0) }"),
 	plant("a failed fsync counts", "storage/store/commit.go",
@@ -19,7 +19,7 @@ var mutants = []mutant{
 	plant("a diverted batch is not marked", "write/ingest/router.go",
 		"standIn != f.write.Batch.Home", "false"),
 	plant("a retry is stored again", "storage/store/store.go",
-		"snap.Find(b.BatchRef)\n\tif pos != 0 || err != nil", "snap.Find(b.BatchRef)\n\tif err != nil"),
+		"held, err := snap.Lookup(b.BatchRef)", "held := segment.Entry{}"),
 
 	plant("no barrier", "replication/replica/barrier.go",
 		"\tr.sendBarriers()\n", "\tif r.settle(r.lastRead, 0); true { return }\n"),

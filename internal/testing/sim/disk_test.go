@@ -2,7 +2,6 @@ package sim
 
 import (
 	"errors"
-	"maps"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -122,13 +121,15 @@ func (w *world) holdsLastCopy(n *node, s shardmap.Shard) bool {
 	if !slices.Equal(s.Sources(), []shardmap.NodeID{n.id}) {
 		return false
 	}
-	elsewhere := map[line.BatchID]bool{}
+	var elsewhere []holdings
 	for _, other := range w.nodes {
 		if other != n {
-			maps.Copy(elsewhere, survivors(other.files, s.ID))
+			elsewhere = append(elsewhere, survivors(other.files, s.ID))
 		}
 	}
-	return slices.ContainsFunc(w.acks, func(a ack) bool { return a.shard == s.ID && !elsewhere[a.batch.ID] })
+	return slices.ContainsFunc(w.acks, func(a ack) bool {
+		return a.shard == s.ID && !slices.ContainsFunc(elsewhere, func(held holdings) bool { return held.has(a) })
+	})
 }
 
 // mayHaveLost reports whether the faults could have taken a saved batch from the shard.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"testing/synctest"
@@ -41,6 +42,7 @@ type gatewayRun struct {
 	ticking bool
 	links   []*link                 // for writes, by node ID
 	shardOf map[uint64]line.ShardID // by the router's ID for a flight
+	floorOf map[uint64]int64        // likewise
 	heard   uint64                  // the flight of the latest reply
 
 	ctx        context.Context
@@ -55,11 +57,10 @@ func (w *world) startGateway(g *gateway) {
 	if g.running() {
 		return
 	}
-	r := &gatewayRun{process: g.launch(w), gateway: g, links: []*link{nil}, shardOf: map[uint64]line.ShardID{}, mux: http.NewServeMux()}
+	r := &gatewayRun{process: g.launch(w), gateway: g, links: []*link{nil}, shardOf: map[uint64]line.ShardID{}, floorOf: map[uint64]int64{}, mux: http.NewServeMux()}
 	g.run, r.router = r, ingest.NewRouter(r, nil)
 	r.router.Saved = r.keepMarks()
 	r.router.OnDivert = func() { w.took("a batch is diverted") }
-	r.router.Latest = func() int64 { return r.service.LatestTime() }
 	for _, n := range w.nodes {
 		r.links = append(r.links, r.dial(&n.site, wire.Ingest, func(e *end) {
 			e.onClose = func() { r.router.Disconnected(n.id) }
@@ -157,7 +158,9 @@ func (r *gatewayRun) Send(node shardmap.NodeID, id uint64, m *msg.Write) bool {
 		return false
 	}
 	r.shardOf[id] = m.Shard
-	r.w.noteCopy(&m.Batch, r.layout.Horizon)
+	r.w.noteCopy(&m.Batch)
+	floor := floorOf(r.layout, m.Batch.Arrival)
+	r.floorOf[id] = min(floor, cmp.Or(r.floorOf[id], floor))
 	e.send(id, m)
 	return true
 }

@@ -32,7 +32,7 @@ type request struct {
 	lines    []*sent
 	batch    line.Batch
 	attempts int
-	copies   []copyOf
+	arrivals []int64        // of the copies that gateways have sent
 	savedOn  []line.ShardID // more than one if it was diverted
 	// writtenOff is set if the operator has acknowledged its loss.
 	writtenOff bool
@@ -61,19 +61,19 @@ func (l *ledger) enter(q *request) {
 	}
 }
 
-// acknowledged records a write that began when its gateway knew of that horizon.
-func (w *world) acknowledged(q *request, shard line.ShardID, epoch shardmap.Epoch, horizon int64) {
-	a := ack{q, shard, epoch, q.floor(horizon)}
+// acknowledged records a write for which no copy from before floor may stand.
+func (w *world) acknowledged(q *request, shard line.ShardID, epoch shardmap.Epoch, floor int64) {
+	a := ack{q, shard, epoch, floor}
 	if !slices.Contains(q.savedOn, shard) {
 		if q.saved() {
 			w.took("a batch is saved on two shards")
 		}
 		q.savedOn, w.acks = append(q.savedOn, shard), append(w.acks, a)
 	} else if w.renews(a) {
-		w.took("an expired request is saved again")
+		w.noteRenewal(a)
 		w.acks = append(w.acks, a)
 	}
-	w.auditAck(q, shard)
+	w.auditAck(a)
 	if w.plan.probes && !w.healing && w.oneIn(2) && w.probed < 200 {
 		w.probe(pick(w, w.nodes), shard)
 	}

@@ -16,6 +16,7 @@ var alwaysExpire = flag.Bool("retention", false, "give every history a retention
 // retentionPaths are rarePaths that only a history with a retention takes.
 var retentionPaths = []string{
 	"the retention is turned off", "an expired request is saved again", "an expired copy is still stored beside a retry",
+	"a resend lengthens a request's life",
 	"control forgets a retention", "control learns a later retention from a node",
 	"a backup is taken", "a backup leaves out older batches", "a backup is restored", "a restore renews a batch",
 }
@@ -30,41 +31,31 @@ type keeping struct {
 	restoreLinks map[*gatewayRun]*restorer
 }
 
-// copyOf is a batch as a gateway sent it to some replica.
-type copyOf struct {
-	arrival int64
-	horizon int64 // the gateway's
-}
-
 func (w *world) requestOf(b *line.Batch) *request {
 	return w.lines[line.ID{Batch: b.ID}.String()].request
 }
 
-func (w *world) noteCopy(b *line.Batch, horizon int64) {
-	q, c := w.requestOf(b), copyOf{b.Arrival, horizon}
-	if !slices.Contains(q.copies, c) {
-		q.copies = append(q.copies, c)
+func (w *world) noteCopy(b *line.Batch) {
+	if q := w.requestOf(b); !slices.Contains(q.arrivals, b.Arrival) {
+		q.arrivals = append(q.arrivals, b.Arrival)
 	}
 }
 
-// floor returns the time before which no copy may stand for a write that began
-// at the given horizon. A copy that is still live may, and so may whatever was
-// live when that copy was sent.
-func (q *request) floor(horizon int64) int64 {
-	for _, c := range q.copies {
-		if c.arrival >= horizon && c.horizon < horizon {
-			return q.floor(c.horizon)
-		}
+// floorOf returns the time before which no copy may stand for a sender's write. Such
+// a copy would expire, by the gateway's map, before a retention has passed since the write.
+func floorOf(m *shardmap.Map, arrival int64) int64 {
+	if m.Retention == 0 {
+		return max(m.Horizon, 1)
 	}
-	return horizon
+	return max(m.Horizon, shardmap.HorizonAt(arrival+int64(m.Retention), m.Retention))
 }
 
 // arrival returns the earliest that a copy standing for the acknowledged batch can carry.
 func (a ack) arrival() int64 {
 	earliest := int64(math.MaxInt64)
-	for _, c := range a.copies {
-		if c.arrival >= a.floor {
-			earliest = min(earliest, c.arrival)
+	for _, arrival := range a.arrivals {
+		if arrival >= a.floor {
+			earliest = min(earliest, arrival)
 		}
 	}
 	return earliest
@@ -75,8 +66,14 @@ func (w *world) expired(a ack) bool { return a.arrival() < w.control.layout.Hori
 
 // renews reports whether an acknowledgement promises more than the earlier ones on its shard.
 func (w *world) renews(a ack) bool {
-	promised := slices.ContainsFunc(w.acks, func(o ack) bool { return o.request == a.request && o.shard == a.shard && !w.expired(o) })
+	promised := slices.ContainsFunc(w.acks, func(o ack) bool { return o.request == a.request && o.shard == a.shard && o.arrival() >= a.arrival() })
 	return !promised && !w.expired(a)
+}
+
+func (w *world) noteRenewal(a ack) {
+	live := slices.ContainsFunc(w.acks, func(o ack) bool { return o.request == a.request && o.shard == a.shard && !w.expired(o) })
+	w.tookIf(live, "a resend lengthens a request's life")
+	w.tookIf(!live, "an expired request is saved again")
 }
 
 // arrivalTime is what ingest.Writer is told, if the gateway knows the time yet.
@@ -108,7 +105,7 @@ func (w *world) expire() {
 
 func (c *control) trail(m *shardmap.Map) {
 	m.Present = c.w.wall(&c.site)
-	m.Horizon = max(m.Horizon, m.Present-int64(m.Retention))
+	m.Horizon = max(m.Horizon, shardmap.HorizonAt(m.Present, m.Retention))
 }
 
 // keepOperating does what an operator and late senders do, until the healing begins.
@@ -119,7 +116,7 @@ func (w *world) keepOperating() {
 	if c := w.control; c.running() && !c.paused && w.oneIn(4) {
 		pick(w, []func(){w.setRetention, w.setRetention, w.forgetRetention})()
 	}
-	pick(w, []func(){w.resendExpired, w.resendExpired, w.resendExpired, w.takeBackup, w.restoreBackup})()
+	pick(w, []func(){w.resendExpired, w.resendExpired, w.resendLive, w.resendLive, w.takeBackup, w.restoreBackup})()
 	w.after(w.between(0, 400*time.Millisecond), w.keepOperating)
 }
 
@@ -141,23 +138,34 @@ func (w *world) setRetention() {
 
 // resendExpired retries one of the keyed requests that expired last.
 func (w *world) resendExpired() {
-	var late []*request
-	for _, a := range w.acks {
-		if a.keyed && w.expired(a) {
-			late = append(late, a.request)
-		}
-	}
+	late := w.keyedWhere(w.expired)
 	if len(late) == 0 {
 		return
 	}
 	q := pick(w, late[max(0, len(late)-4):])
 	for _, n := range w.nodes {
 		if s := n.run.replicas.Get(q.savedOn[0]); s != nil && n.running() {
-			held, _ := batchesIn(s.Store, math.MinInt64) // a damaged store holds nothing
-			w.tookIf(held[q.batch.ID], "an expired copy is still stored beside a retry")
+			held, _ := batchesIn(s.Store) // a damaged store holds nothing
+			w.tookIf(held[q.batch.ID] != 0, "an expired copy is still stored beside a retry")
 		}
 	}
 	w.send(q, pick(w, w.gateways))
+}
+
+// resendLive retries a keyed request that has yet to expire.
+func (w *world) resendLive() {
+	if live := w.keyedWhere(func(a ack) bool { return !w.expired(a) }); len(live) > 0 {
+		w.send(pick(w, live), pick(w, w.gateways))
+	}
+}
+
+func (w *world) keyedWhere(chosen func(ack) bool) (requests []*request) {
+	for _, a := range w.acks {
+		if a.keyed && chosen(a) {
+			requests = append(requests, a.request)
+		}
+	}
+	return requests
 }
 
 // forgetRetention puts control's retention back to the first, as a recovery from

@@ -92,20 +92,13 @@ func (w *world) send(q *request, g *gateway) {
 		return
 	}
 	r, b := g.run, q.batch
-	var horizon int64
-	if r.layout != nil {
-		horizon = r.layout.Horizon
-	}
-	retry := r.beginRetry(q)
 	r.write(b, timeout, func(shard line.ShardID, err error) {
 		ended = true
 		w.tracef("%s: request %s on shard %d: %v", g.name, q.name, shard, err)
 		switch {
 		case err == nil:
 			w.tookIf(q.keyed && int(shard) >= w.plan.shards, "a keyed request is saved on a new shard")
-			w.acknowledged(q, shard, latestEpoch(r.router.Saved.Of(shard)), horizon)
-			retry.checkKept(shard, began)
-		case errors.Is(err, ingest.ErrBusy) && retry.mustWait():
+			w.acknowledged(q, shard, latestEpoch(r.router.Saved.Of(shard)), r.floorOf[r.heard])
 		case w.mustServe(began):
 			w.failf("availability: request %s failed on %s: %v", q.name, g.name, err)
 		case errors.Is(err, ingest.ErrBusy):

@@ -53,8 +53,6 @@ type Router struct {
 	OnDivert func()
 	// Saved, if set, keeps the marks of each shard's latest saved batch.
 	Saved *replica.SavedMarks
-	// Latest, if set, returns the latest that the cluster's time can be. A batch's arrival may be earlier.
-	Latest func() int64
 
 	net       Network
 	layout    *shardmap.Map
@@ -85,7 +83,6 @@ type flight struct {
 	attempts []attempt
 	sent     bool // to any node of any shard
 	down     bool // the shard lacked a quorum at the last look
-	outlived outlived
 }
 
 // attempt is a flight's standing with one node.
@@ -118,9 +115,6 @@ func (r *Router) Start(now, deadline time.Duration, b *line.Batch, done func(err
 	f := &flight{write: msg.Write{Shard: b.Home, Batch: *b}, deadline: deadline, beginBy: deadline - min(replyTime, (deadline-now)/8*7), done: done}
 	// Clocks that have all stepped back must not make new lines look older.
 	f.write.Batch.Arrival = max(b.Arrival, r.layout.Present)
-	if r.Latest != nil {
-		f.outlived.latest = r.Latest()
-	}
 	r.launch(f)
 	r.advance(now, f)
 }
@@ -144,9 +138,6 @@ func (r *Router) Reply(now time.Duration, from shardmap.NodeID, id uint64, m msg
 		a.confirmed, a.refusing = true, false
 		if g != nil {
 			g.confirmed()
-		}
-		if r.hasOutlived(f, m) && r.passOver(now, f, a, m) {
-			break
 		}
 		if f.quorum.Add(from, m) {
 			r.Saved.Record(f.write.Shard, f.write.Batch.BatchRef, &f.quorum)
@@ -203,8 +194,6 @@ func (r *Router) Tick(now time.Duration) {
 			r.advance(now, f)
 		case f.down:
 			r.finish(f, ErrUnavailable)
-		case f.outlived.waits:
-			r.finish(f, errOutlived)
 		default:
 			r.finish(f, ErrBusy)
 		}
@@ -272,11 +261,11 @@ func (r *Router) advance(now time.Duration, f *flight) {
 	if !r.findHome(f) || !r.begin(now, f) {
 		return
 	}
-	f.write.Horizon = r.layout.Horizon
 	f.write.Batch.Arrival = r.layout.Unexpired(f.write.Batch.Arrival, r.layout.Present)
+	f.write.Since = r.layout.StandsSince(f.write.Batch.Arrival)
 	f.down = !r.viable(f)
 	if f.down && r.noteOutage(now, f.write.Shard) >= divertAfter {
-		if standIn, ok := r.nextUp(now, firstStandIn(f, r.layout.Written()), f.outlived.shards...); ok && standIn != f.write.Shard {
+		if standIn, ok := r.nextUp(now, firstStandIn(f, r.layout.Written())); ok && standIn != f.write.Shard {
 			r.divert(f, standIn)
 		}
 	}
@@ -344,12 +333,12 @@ func (r *Router) noteOutage(now time.Duration, shard line.ShardID) time.Duration
 }
 
 // nextUp returns the first shard, counting round from start, that looks able to
-// take a write, and is not among except.
-func (r *Router) nextUp(now time.Duration, start line.ShardID, except ...line.ShardID) (_ line.ShardID, found bool) {
+// take a write.
+func (r *Router) nextUp(now time.Duration, start line.ShardID) (_ line.ShardID, found bool) {
 	shards := r.layout.Shards[:r.layout.Written()]
 	for i := range shards {
 		id := line.ShardID((int(start) + i) % len(shards))
-		alive := r.layout.TwoMachines(shards[id].Members, r.net.Alive) && !slices.Contains(except, id)
+		alive := r.layout.TwoMachines(shards[id].Members, r.net.Alive)
 		if o, known := r.outages[id]; alive && shards[id].Serving() && (!known || now-o.last > divertAfter) {
 			return id, true
 		}

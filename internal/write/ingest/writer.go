@@ -50,8 +50,6 @@ type Config struct {
 	// Now returns the cluster's time in Unix nanoseconds, or an error if ctx ends
 	// before that is known. Nil means this machine's.
 	Now func(ctx context.Context) (int64, error)
-	// Latest, which may be nil, is as in Router.
-	Latest func() int64
 	// MemoryBytes bounds what Admit hands out. 0 means DefaultMemoryBytes.
 	MemoryBytes int
 }
@@ -87,7 +85,7 @@ func NewWriter(config Config) *Writer {
 	rand.Read(w.stream[:])
 	w.metrics = newMetrics(config.Metrics, w.room)
 	w.router = NewRouter(&w.links, nil)
-	w.router.Saved, w.router.Latest = config.Saved, config.Latest
+	w.router.Saved = config.Saved
 	w.router.OnDivert = w.metrics.diverted.Inc
 	w.pool = wire.NewPool(wire.PoolConfig{Security: config.Security, Lane: wire.Ingest, Handler: replies{w}, Heartbeat: heartbeat, Log: config.Log})
 	ctx, stop := context.WithCancel(context.Background())

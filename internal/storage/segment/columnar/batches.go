@@ -11,7 +11,7 @@ import (
 type batchCursor struct {
 	batchOf, indexOf                        packed.Cursor
 	lines, minTime, duration, arrival, home packed.Cursor
-	tags                                    packed.Cursor
+	tags, datasets                          packed.Cursor
 }
 
 func (c *cursor) batchCursor() *batchCursor {
@@ -20,7 +20,7 @@ func (c *cursor) batchCursor() *batchCursor {
 		c.batches = &batchCursor{
 			batchOf: s.batchOf.Open(f), indexOf: s.indexOf.Open(f),
 			lines: b.lines.Open(f), minTime: b.minTime.Open(f), duration: b.duration.Open(f), arrival: b.arrival.Open(f), home: b.home.Open(f),
-			tags: b.tags.Open(f),
+			tags: b.tags.Open(f), datasets: b.datasets.Open(f),
 		}
 	}
 	return c.batches
@@ -30,7 +30,7 @@ func (b *batchCursor) close() {
 	if b == nil {
 		return
 	}
-	for _, array := range [...]*packed.Cursor{&b.batchOf, &b.indexOf, &b.lines, &b.minTime, &b.duration, &b.arrival, &b.home, &b.tags} {
+	for _, array := range [...]*packed.Cursor{&b.batchOf, &b.indexOf, &b.lines, &b.minTime, &b.duration, &b.arrival, &b.home, &b.tags, &b.datasets} {
 		array.Close()
 	}
 }
@@ -65,15 +65,18 @@ func (c *cursor) BatchID(number uint32) line.BatchID {
 func (c *cursor) Batch(number uint32) line.Batch {
 	b, i := c.batchCursor(), int(number)
 	minTime, home := signed(b.minTime.Get(i)), b.home.Get(i)
-	var tag uint32
-	if b.tags.Len() > 0 {
-		tag = uint32(b.tags.Get(i))
+	optional := func(array *packed.Cursor) uint32 {
+		if array.Len() == 0 {
+			return 0
+		}
+		return uint32(array.Get(i))
 	}
 	return line.Batch{
 		BatchRef: line.BatchRef{ID: c.BatchID(number), MinTime: minTime},
 		MaxTime:  minTime + int64(b.duration.Get(i)),
 		Lines:    uint32(b.lines.Get(i)),
-		Tag:      tag,
+		Tag:      optional(&b.tags),
+		Dataset:  line.Dataset(optional(&b.datasets)),
 		Arrival:  signed(b.arrival.Get(i)),
 		Diverted: home&1 != 0,
 		Home:     line.ShardID(home >> 1),

@@ -96,8 +96,8 @@ type batchTable struct {
 	lines, minTime, duration, arrival, home packed.Array
 	// index is sorted. It has the high half of each ID's hash, above the batch's number.
 	index packed.Array
-	// tags is empty if no batch has one.
-	tags packed.Array
+	// tags and datasets are each empty if all are 0.
+	tags, datasets packed.Array
 }
 
 func (d *directory) Walk(c *pb.Codec) {
@@ -178,6 +178,9 @@ func (b *batchTable) Walk(c *pb.Codec) {
 	pb.Struct(c, 7, &b.index)
 	if c.Decoding() || b.tags.Len > 0 {
 		pb.Struct(c, 8, &b.tags)
+	}
+	if c.Decoding() || b.datasets.Len > 0 {
+		pb.Struct(c, 9, &b.datasets)
 	}
 }
 

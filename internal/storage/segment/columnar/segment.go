@@ -119,7 +119,7 @@ func (b *batchTable) id(ids *page.Window, number uint32) line.BatchID {
 }
 
 // Find returns the number of a batch.
-func (s *Segment) Find(id line.BatchID) (number int, found bool, err error) {
+func (s *Segment) Find(id line.BatchID, among int) (number int, found bool, err error) {
 	defer page.Catch(&err)
 	index, ids := s.batches.index.Open(&s.file), s.file.Window()
 	defer index.Close()
@@ -127,12 +127,12 @@ func (s *Segment) Find(id line.BatchID) (number int, found bool, err error) {
 	first := indexEntry(&id, 0)
 	for i := index.Search(first); i < index.Len(); i++ {
 		entry := index.Get(i)
-		if entry>>32 != first>>32 {
+		if entry>>32 != first>>32 || int(uint32(entry)) >= among {
 			break
 		}
 		if s.batches.id(&ids, uint32(entry)) == id {
-			return int(uint32(entry)), true, nil
+			number, found = int(uint32(entry)), true
 		}
 	}
-	return 0, false, nil
+	return number, found, nil
 }

@@ -223,6 +223,9 @@ func (b *builder) writeBatches(batches []line.Batch) {
 	if slices.ContainsFunc(batches, func(b line.Batch) bool { return b.Tag != 0 }) {
 		b.batches.tags = write(func(b *line.Batch) uint64 { return uint64(b.Tag) })
 	}
+	if slices.ContainsFunc(batches, func(b line.Batch) bool { return b.Dataset != 0 }) {
+		b.batches.datasets = write(func(b *line.Batch) uint64 { return uint64(b.Dataset) })
+	}
 	for i := range batches {
 		values[i] = indexEntry(&batches[i].ID, i)
 	}

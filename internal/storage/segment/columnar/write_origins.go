@@ -77,6 +77,16 @@ func (b *builder) sortByKey(batches []line.Batch, origins []table.Origin) (order
 			order[starts[o.Batch]+o.Index], rough[from+i] = uint32(from+i), clock.of(o.Time)
 		}
 	}
+	for from, to := 0, 0; from < len(byID); from = to {
+		first, lines := byID[from], uint32(0)
+		for ; to < len(byID) && batches[byID[to]].ID == batches[first].ID; to++ {
+			lines += batches[byID[to]].Lines
+		}
+		if to-from > 1 { // The copies of one batch have the same line IDs, so their lines must alternate.
+			b.meter.Spend(int(lines))
+			slices.SortStableFunc(order[starts[first]:][:lines], func(x, y uint32) int { return cmp.Compare(origins[x].Index, origins[y].Index) })
+		}
+	}
 	b.sorter.Sort(order, rough)
 	intern.Free(b.arena, rough)
 	sorted = packed.PickInto(intern.Make[table.Origin](b.arena, b.lines), origins, order, b.meter)

@@ -69,6 +69,9 @@ func (t *Table) Add(pos line.Pos, header *line.Batch, b *payload.Batch) error {
 	}
 
 	t.mu.Lock()
+	if before, held := t.numbers[header.ID]; held {
+		t.earlier[len(t.rows.batches)] = before
+	}
 	t.numbers[header.ID] = len(t.rows.batches)
 	t.rows.batches = append(t.rows.batches, stored)
 	t.addTimes(b.Times)

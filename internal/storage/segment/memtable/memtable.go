@@ -26,7 +26,9 @@ type Table struct {
 	mu      sync.Mutex
 	rows    rows
 	columns []*columnWriter
+	// numbers has the last copy of each batch, and earlier leads from a copy to the one before it.
 	numbers map[line.BatchID]int
+	earlier map[int]int
 
 	// Only Add uses the rest.
 	byName    map[string]int
@@ -51,7 +53,7 @@ type batch struct {
 
 // New returns an empty table, whose first batch will be at first.
 func New(first line.Pos) *Table {
-	t := &Table{id: table.NewID(), numbers: map[line.BatchID]int{}, byName: map[string]int{}}
+	t := &Table{id: table.NewID(), numbers: map[line.BatchID]int{}, earlier: map[int]int{}, byName: map[string]int{}}
 	t.columns = []*columnWriter{table.Message: {}, table.Rare: {}}
 	t.current.Store(&Snapshot{table: t, info: table.Info{First: first, Last: first - 1}})
 	return t

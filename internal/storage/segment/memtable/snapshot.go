@@ -27,11 +27,14 @@ func (s *Snapshot) Info() *table.Info { return &s.info }
 func (s *Snapshot) ID() table.ID { return s.table.id }
 
 // Find returns the number of a batch.
-func (s *Snapshot) Find(id line.BatchID) (number int, found bool, err error) {
+func (s *Snapshot) Find(id line.BatchID, among int) (number int, found bool, err error) {
 	s.table.mu.Lock()
 	defer s.table.mu.Unlock()
 	number, found = s.table.numbers[id]
-	return number, found && number < s.info.Batches(), nil
+	for found && number >= min(among, s.info.Batches()) {
+		number, found = s.table.earlier[number]
+	}
+	return number, found, nil
 }
 
 // cursor holds copies of the table's slices, so it needs no lock. They may

@@ -111,7 +111,7 @@ func (d *digester) sumOfBatches() (sum uint64) {
 		if b.Diverted {
 			home |= 1
 		}
-		sum += hashNumbers(uint64(d.info.First)+uint64(number), xxh3.Hash(b.ID[:]), uint64(b.MinTime), uint64(b.MaxTime), uint64(b.Lines), uint64(b.Arrival), home, uint64(b.Tag))
+		sum += hashNumbers(uint64(d.info.First)+uint64(number), xxh3.Hash(b.ID[:]), uint64(b.MinTime), uint64(b.MaxTime), uint64(b.Lines), uint64(b.Arrival), home, uint64(b.Dataset)<<32|uint64(b.Tag))
 		d.meter.Spend(16)
 	}
 	return sum

@@ -32,8 +32,8 @@ type Table interface {
 	Info() *Info
 	// ID is the same for two tables of one process only if one's rows are the first rows of the other.
 	ID() ID
-	// Find returns the number of a batch.
-	Find(id line.BatchID) (number int, found bool, err error)
+	// Find returns the number of a batch's last copy among so many of the first batches.
+	Find(id line.BatchID, among int) (number int, found bool, err error)
 	// Open starts a piece of work, which takes its sets from the arena and reports to the meter.
 	Open(sets *rowset.Arena, meter *query.Meter) Cursor
 }

@@ -67,13 +67,13 @@ func (p *Part) Info() *table.Info { return &p.info }
 // ID names the part within this process. It always decodes to the same rows.
 func (p *Part) ID() table.ID { return p.id }
 
-// Find returns the number of a batch.
-func (p *Part) Find(id line.BatchID) (number int, found bool, err error) {
+// Find returns the number of a batch, if it is among so many of the first.
+func (p *Part) Find(id line.BatchID, among int) (number int, found bool, err error) {
 	headers, err := p.block.Headers()
 	if err != nil {
 		return 0, false, err
 	}
-	own := headers[p.info.First-p.block.Info().First:][:p.info.Batches()]
+	own := headers[p.info.First-p.block.Info().First:][:max(0, min(among, p.info.Batches()))]
 	number = slices.IndexFunc(own, func(h line.Batch) bool { return h.ID == id })
 	return number, number >= 0, nil
 }

@@ -7,7 +7,7 @@ import (
 
 const (
 	magic   = "SLOG"
-	version = 2
+	version = 3
 	// The fixed part of the header is all that version 1 has.
 	fixedBytes  = 16
 	markBytes   = 16
@@ -44,7 +44,7 @@ func decodeHeader(data []byte) (header, error) {
 	switch found {
 	case 1:
 		return header{size: fixedBytes}, nil
-	case version:
+	case 2, version: // They differ only in what a record may say.
 		h := header{size: headerBytes}
 		// A crash may tear the mark, which then says nothing.
 		if len(data) >= headerBytes && endsInChecksum(data[fixedBytes:headerBytes]) {

@@ -1,0 +1,68 @@
+package segment
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/storage/segment/nameset"
+)
+
+func TestAMaskIsAnImmutableSet(t *testing.T) {
+	position := rapid.Map(rapid.IntRange(0, 4*maskBlockSize), func(i int) line.Pos { return line.Pos(i) })
+	rapid.Check(t, func(t *rapid.T) {
+		masks, sets := []*Mask{nil}, []map[line.Pos]bool{{}}
+		for range 20 {
+			from := rapid.IntRange(0, len(masks)-1).Draw(t, "from")
+			set, first, last := maps.Clone(sets[from]), position.Draw(t, "first"), position.Draw(t, "last")
+			var added []MaskedBatch
+			maps.DeleteFunc(set, func(pos line.Pos, _ bool) bool { return first <= pos && pos <= last })
+			for _, pos := range rapid.SliceOf(position).Draw(t, "added") {
+				added, set[pos] = append(added, MaskedBatch{pos, 3}), true
+			}
+			masks, sets = append(masks, masks[from].Without(first, last).With(added...)), append(sets, set)
+		}
+		for i, m := range masks {
+			first, last := position.Draw(t, "first"), position.Draw(t, "last")
+			want := slices.DeleteFunc(slices.Sorted(maps.Keys(sets[i])), func(pos line.Pos) bool { return pos < first || pos > last })
+			var got []line.Pos
+			for b := range m.Between(first, last) {
+				got = append(got, b.Pos)
+			}
+			batches, lines := m.Size()
+			if !slices.Equal(got, want) || m.Has(first) != sets[i][first] || batches != len(sets[i]) || lines != int64(3*batches) {
+				t.Fatalf("mask %d has %v of %d batches and %d lines, want %v of %d", i, got, batches, lines, want, len(sets[i]))
+			}
+		}
+	})
+}
+
+func TestAMaskedBatchAddsNoFieldName(t *testing.T) {
+	var batches []*line.Batch
+	for i, name := range []string{"a", "b", "c"} {
+		batches = append(batches, newBatch(uint64(i), []line.Record{{Time: 1, Fields: []line.Field{{Name: name, Value: "x"}}}}))
+	}
+	inMemory := memtableOf(t, 1, batches).Snapshot()
+	first := (*Mask)(nil).With(MaskedBatch{1, 1})
+	for _, source := range []Source{inMemory, segmentOf(t, inMemory)} {
+		var cache NameCache
+		for _, c := range []struct {
+			mask *Mask
+			want []string
+		}{
+			{nil, []string{"a", "b", "c"}},
+			{first.With(MaskedBatch{2, 1}), []string{"c"}},
+			{first.With(MaskedBatch{3, 1}), []string{"b"}},
+			{first, []string{"b", "c"}},
+		} {
+			names := nameset.New(10, "")
+			err := finish(cache.Fields(Union{Sources: []Source{source}}, 0, 2, Skip{Mask: c.mask}, nil, names))
+			if got, _ := names.List(); !slices.Equal(got, c.want) || err != nil {
+				t.Errorf("%T has the names %q, want %q: %v", source, got, c.want, err)
+			}
+		}
+	}
+}

@@ -60,10 +60,10 @@ These are shares of a CPU profile of `BenchmarkUnkeyedRequest`, since wall times
 
 | request | the measure | the hashes | of |
 | --- | --- | --- | --- |
-| 300 JSON lines | 2.9% | about 2% | 455 ns a line |
-| 300 OTLP records | 4.1% | about 2% | 428 ns a line |
+| 300 JSON lines | 4.0% | 4.0% | 385 ns a line |
+| 300 OTLP records | 2.8% | 1.8% | 475 ns a line |
 | long JSON lines | under 0.5% | 0.6% | 14.8 µs a line |
 
-That is about 25 ns a line, of some 12 µs that a cluster spends on it. The body goes through xxh3, and SHA-256 sees only a few hundred bytes.
+That is 20 to 30 ns a line, of some 12 µs that a cluster spends on it. The body goes through xxh3, and SHA-256 sees only a few hundred bytes.
 
 `tools/load`, the bench's main runs and the demo send keys. The bench's protocol runs send each body once. The fault tool's unkeyed batches differ, and the backlog benchmark's repeated bodies have no times.

@@ -119,25 +119,6 @@ func isNumbered(path string, log filename) bool {
 	return ok && added != "" && added[0] != '#' && strings.Trim(added, "#._-T") == ""
 }
 
-// patterns are the files that the user asked for, as absolute paths or globs.
-type patterns []string
-
-func (p patterns) match(path filename) bool {
-	return slices.Contains(p, string(path)) || slices.ContainsFunc(p, func(pattern string) bool {
-		matched, _ := filepath.Match(pattern, string(path)) // a malformed pattern is a plain name
-		return matched
-	})
-}
-
-// expand returns the paths that a pattern names now.
-func expand(pattern string) []string {
-	if _, err := os.Lstat(pattern); err == nil {
-		return []string{pattern} // even if it has brackets in it
-	}
-	paths, _ := filepath.Glob(pattern) // a malformed pattern names nothing
-	return paths
-}
-
 // sortOldestFirst puts files in the order in which they are read. A time of modification that a
 // compressor gave says nothing of the text's age, so such a log's generations go by the dates in their names.
 func sortOldestFirst(files []*file) {
@@ -234,3 +215,8 @@ func unchanged(was, is fs.FileInfo) bool {
 
 // isWithin reports whether a path is a directory's, or lies below it.
 func isWithin(path, dir string) bool { return strings.HasPrefix(path+"/", dir+"/") }
+
+func isLink(path string) bool {
+	_, err := os.Readlink(path)
+	return err == nil
+}

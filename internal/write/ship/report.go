@@ -10,7 +10,7 @@ import (
 type reporter struct {
 	tell     func(string)
 	problems map[string]string
-	foreign  map[string]bool // the inputs that were found not to be UTF-8
+	told     map[string]bool // the notices that are given only once
 }
 
 func (r *reporter) notice(format string, args ...any) { r.tell(fmt.Sprintf(format, args...)) }
@@ -30,10 +30,14 @@ func (r *reporter) notUTF8(name string) {
 	if name == "-" {
 		name = "standard input"
 	}
-	if !r.foreign[name] {
-		r.foreign[name] = true
-		r.notice("%s is not UTF-8, so its bytes are stored as they are, and some words cannot be found. "+
-			"Name its encoding, as in --encoding windows-1252, or say --encoding utf-8 if these are stray bytes", name)
+	r.once("%s is not UTF-8, so its bytes are stored as they are, and some words cannot be found. "+
+		"Name its encoding, as in --encoding windows-1252, or say --encoding utf-8 if these are stray bytes", name)
+}
+
+func (r *reporter) once(format string, args ...any) {
+	if text := fmt.Sprintf(format, args...); !r.told[text] {
+		r.told[text] = true
+		r.tell(text)
 	}
 }
 

@@ -148,7 +148,8 @@ func (t *tracker) list() []candidate {
 	open := make(map[identity]*file, len(t.files))
 	families := map[filename]bool{}
 	unlinked := map[string][]filename{} // by directory, the logs of the open files that are deleted
-	dirs := t.watches.begin(t.looked)
+	globs := newListing(t.report.problem)
+	dirs := t.watches.begin(t.looked, globs)
 	for _, f := range t.files {
 		open[f.identity], families[f.Family], f.rotated = f, true, true
 		dir := filepath.Dir(string(f.Log))
@@ -166,6 +167,8 @@ func (t *tracker) list() []candidate {
 		switch {
 		case err == nil:
 		case !errors.Is(err, fs.ErrNotExist) && (named || t.watches.lineageOf(path).owner != ""):
+			t.report.problem(path, err)
+		case named && isLink(path):
 			t.report.problem(path, err)
 		case errors.Is(err, fs.ErrNotExist) && !named && families[t.watches.lineageOf(path).family]:
 			t.moving[t.watches.lineageOf(path).family] = true
@@ -202,10 +205,16 @@ func (t *tracker) list() []candidate {
 		return info
 	}
 	for _, pattern := range t.patterns {
-		for _, path := range expand(pattern) {
-			if path != pattern && t.watches.isBeingSynced(path) {
+		for _, path := range globs.expand(pattern) {
+			if path != pattern && (t.watches.isBeingSynced(path) || isStateFile(path, t.stateDir)) {
 				listed[path] = true
-			} else if info := add(path, true); path == pattern && info != nil && info.Mode()&fs.ModeNamedPipe != 0 && !slices.Contains(t.pipes, path) {
+				continue
+			}
+			switch info := add(path, true); {
+			case info == nil, info.IsDir(), info.Mode().IsRegular():
+			case path != pattern:
+				t.report.once("skipping %s, which is no file: a pipe is read only if it is named by itself", path)
+			case info.Mode()&fs.ModeNamedPipe != 0 && !slices.Contains(t.pipes, path):
 				t.pipes = append(t.pipes, path)
 			}
 		}

@@ -106,7 +106,7 @@ type shipper struct {
 
 func newShipper(config Config) *shipper {
 	config.OutboxBytes = cmp.Or(config.OutboxBytes, DefaultOutboxBytes)
-	report := &reporter{tell: config.Notice, problems: map[string]string{}, foreign: map[string]bool{}}
+	report := &reporter{tell: config.Notice, problems: map[string]string{}, told: map[string]bool{}}
 	link := &link{reconnect: config.Reconnect, follow: config.Follow, notice: report.notice}
 	link.client.Store(config.Client)
 	return &shipper{Config: config, report: report, link: link, wake: make(chan struct{}, 1)}
@@ -195,15 +195,21 @@ func (s *shipper) sortInputs() (files patterns, pipes []string, _ error) {
 			continue
 		case err == nil && info.IsDir():
 			return nil, nil, fmt.Errorf("%s is a directory: name its files, as in '%s'", input, filepath.Join(input, "*.log"))
-		case len(expand(input)) > 0:
+		}
+		path, failure := filepath.Abs(input)
+		if failure != nil {
+			return nil, nil, failure
+		}
+		if filepath.Base(path) == anyDepth {
+			path = filepath.Join(path, "*")
+		}
+		unreadable := false // The first scan reports it.
+		switch {
+		case len(newListing(func(string, error) { unreadable = true }).expand(path)) > 0, unreadable:
 		case s.Follow:
 			s.report.notice("waiting for %s to appear", input)
 		default:
 			return nil, nil, cmp.Or(err, os.ErrNotExist)
-		}
-		path, err := filepath.Abs(input)
-		if err != nil {
-			return nil, nil, err
 		}
 		files = append(files, path)
 	}
@@ -216,6 +222,7 @@ func (s *shipper) open(dir string, files patterns) error {
 		return err
 	}
 	s.batch, s.tracker = b, &tracker{patterns: files, follow: s.Follow, fields: s.Fields, encoding: s.Encoding, patience: copyPatience, batch: b, report: s.report}
+	s.tracker.stateDir, _ = filepath.Abs(s.StateDir) // It has just been read.
 	s.tracker.restore(b.state)
 	b.describe = s.tracker.describe
 	// Also when nothing is new: what was just read may never have been synced.
@@ -337,7 +344,8 @@ func (s *shipper) read(ctx context.Context) error {
 				}
 			}
 			// With thousands of files, scan less often rather than burn a core.
-			nextScan = now.Add(min(max(50*time.Since(now), pollEvery), 2*time.Second))
+			took := time.Since(now)
+			nextScan = now.Add(max(min(50*took, 2*time.Second), 5*took, pollEvery))
 			if !s.Follow {
 				nextScan = now.Add(24 * time.Hour)
 			}

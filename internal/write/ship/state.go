@@ -11,6 +11,8 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strings"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/write/ship/parse"
@@ -71,6 +73,8 @@ type cursor struct {
 	// Cuts are text that has been passed and not sent: the start of a container's line from the end of the generation before,
 	// or its records that were put in another order. They are read as if they stood at Offset.
 	Cuts []byte `json:"cuts,omitempty"`
+	// Skips are the ranges of an archive's text that lie ahead, and are not to be sent.
+	Skips [][2]int64 `json:"skips,omitempty"`
 	parse.Carry
 	// End is where the text ended when it was last read to its end, and Paused the file's time of modification then.
 	End    int64 `json:"end,omitempty"`
@@ -149,6 +153,14 @@ func (n *filename) UnmarshalText(text []byte) error {
 }
 
 const stateFile = "state"
+
+var stateName = regexp.MustCompile(`^(/cluster-[^/]+)?(/pipe-\d+)?/(lock|state(\.new)?|\d{16}\.request[^/]*|spool-\d+-\d+/[^/]+)$`)
+
+// isStateFile reports whether a path is that of one of ship's own files, in or below a state directory.
+func isStateFile(path, dir string) bool {
+	rest, ok := strings.CutPrefix(path, dir)
+	return ok && stateName.MatchString(rest)
+}
 
 // headerFor returns the first line of a file. The kind includes the format's version.
 func headerFor(kind string, body []byte) []byte {

@@ -57,6 +57,7 @@ func (t *tracker) adoptStrays() {
 			d.noticed, d.searched = false, false
 		case !d.noticed: // perhaps in the middle of this look, so a whole one comes first
 			d.noticed, t.moving[d.way.Family] = true, true
+			t.report.notice("%s has been replaced by another directory. If a third had its name in between, that is not read", home.dir)
 		case !d.searched:
 			d.searched = true
 			if dir := listed.follow(&d.way); directoryKey(dir) == home.key {
@@ -111,7 +112,9 @@ func (t *tracker) adoptFrom(dir string, home place) (done bool) {
 		return false
 	}
 	// A file is taken before whatever may be a copy of it.
-	rest := t.straysIn(dir, home.dir, func(c candidate) bool { return c.wanted() && unclaimed[identityOf(c.info)] })
+	rest := t.straysIn(dir, home.dir, func(c candidate) bool {
+		return c.wanted() && unclaimed[identityOf(c.info)] || tarName.MatchString(c.path)
+	})
 	slices.SortStableFunc(rest, func(a, b stray) int {
 		return cmp.Or(cmp.Compare(a.distance(), b.distance()), cmp.Compare(b.info.Size(), a.info.Size()), cmp.Compare(len(a.path), len(b.path)))
 	})
@@ -275,7 +278,8 @@ func (t *tracker) byNovelty(s stray, home string, waiting []*openedFile) verdict
 	// Its name then says nothing of what it holds.
 	isLate := a.born > t.descriptors.birthAt(home) || a.born == 0 && f.packed
 	if isLate && f.isTar() { // Rotation makes none, and its members may repeat any files, in any order.
-		t.report.notice("skipping %s, which is an archive that was made after %s", s.real, home)
+		return t.byMembers(s, home)
+	} else if !a.wanted() {
 		return dismiss
 	}
 	f.cursor = &cursor{Path: cmp.Or(a.named, a.owner), Log: a.log, Family: a.family, fileID: a.id(), At: filename(s.real), Seen: time.Now().UnixNano()}

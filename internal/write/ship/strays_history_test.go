@@ -223,3 +223,42 @@ func TestTarMayCopyADirectoryInTheSecondOfARotation(t *testing.T) {
 	r.logUntimed("logs/app.log", "new")
 	r.start().storesEachLineOnce()
 }
+
+func TestACrashLoopsDirectoryMayBeCopiedTwice(t *testing.T) {
+	r := newRig(t, "logs/app.log")
+	r.must(os.Mkdir(r.path("logs"), 0o700))
+	job := func() {
+		r.logUntimed("logs/app.log", "2026-12-01 10:00:00 build 1.2")
+		r.logUntimed("logs/app.log", "fatal: no config")
+		tick()
+	}
+	rotate := func() {
+		r.rename("logs/app.log", "logs/app.log.1")
+		r.appendText("logs/app.log", "")
+		r.gzip("logs/app.log.1")
+		tick()
+	}
+	swap := func(old string, archives ...string) {
+		r.copyLogs("next", true)
+		for _, name := range archives {
+			r.keepTime("logs/"+name, "next/"+name)
+		}
+		r.rename("logs", old)
+		r.rename("next", "logs")
+		tick()
+	}
+	job()
+	job()
+	p := r.resting()
+	rotate()
+	p.rest()
+	swap("old", "app.log.1.gz")
+	p.rest()
+	job()
+	r.rename("logs/app.log.1.gz", "logs/app.log.2.gz")
+	rotate()
+	swap("older", "app.log.1.gz", "app.log.2.gz")
+	job()
+	job()
+	p.storesEachLineOnce()
+}

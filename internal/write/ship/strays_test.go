@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"os"
 	"testing"
-
-	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 func TestALogMayBeRotatedJustBeforeItsDirectoryIsRenamed(t *testing.T) {
@@ -100,7 +98,7 @@ func TestARenamedDirectoryMayBeCompressed(t *testing.T) {
 				tick()
 				r.logNow("logs/app.log", "new")
 				if isTarred {
-					r.appendText("old/app.log.tar.gz", string(gzipped(tarred(string(r.read("old/app.log"))+string(r.read("old/app.log.1"))))))
+					r.appendText("old/app.log.tar.gz", string(gzipped(r.tar("old", "app.log", "app.log.1"))))
 				} else {
 					r.gzip("old/app.log")
 					r.gzip("old/app.log.1")
@@ -197,19 +195,21 @@ func TestARenamedDirectorysGenerationMaySayTheSameAsTheNewLog(t *testing.T) {
 }
 
 // Another program's directory beside the log's leaves the same files.
-func TestADirectoryMayComeAndGoUnseen(t *testing.T) {
-	known.Bug(t, "bug-ship-loses-unseen-directory.md", func(t *testing.T) {
-		r := newRig(t, "logs/app.log")
+func TestADirectoryThatMayHaveComeAndGoneUnseenIsReported(t *testing.T) {
+	r := newRig(t, "logs/app.log")
+	r.must(os.Mkdir(r.path("logs"), 0o700))
+	r.log("logs/app.log", "read")
+	p := r.resting()
+	for _, to := range []string{"a", "b"} {
+		r.rename("logs", to)
 		r.must(os.Mkdir(r.path("logs"), 0o700))
-		r.log("logs/app.log", "read")
-		p := r.resting()
-		for _, to := range []string{"a", "b"} {
-			r.rename("logs", to)
-			r.must(os.Mkdir(r.path("logs"), 0o700))
-			r.log("logs/app.log", "after "+to)
-		}
-		p.storesEachLineOnce()
-	})
+		r.log("logs/app.log", "after "+to)
+	}
+	r.written = []string{"read", "after b"}
+	p.storesEachLineOnce()
+	if !r.noticed("logs has been replaced") {
+		t.Errorf("notices: %q", r.notices)
+	}
 }
 
 // The job's second run is new, although its lines are in the old directory. A copy of that directory leaves the same files.

@@ -37,6 +37,7 @@ const (
 // file is that cursor's, or was made from it (copies.go and replacement.go).
 type tracker struct {
 	patterns patterns
+	stateDir string // absolute
 	follow   bool
 	fields   []line.Field
 	encoding encoding.Encoding
@@ -142,7 +143,7 @@ func (t *tracker) readOnce(f *file) (more bool, _ error) {
 		t.undecided = true
 		return false, nil
 	}
-	if f.position() == 0 && len(f.Head) > 0 {
+	if f.skipMembers(); f.position() == 0 && len(f.Head) > 0 {
 		t.takeUnfinished(f)
 	}
 	work, err := f.read(append(t.work[:0], f.window...))

@@ -155,6 +155,7 @@ type tarText struct {
 	// from is what archive reads, and packed what that is decompressed from, if it is.
 	from, packed *bufio.Reader
 	layers       int
+	header       *tar.Header // of member
 	member       io.Reader
 	midLine      bool
 	// pauses makes Read return errNextFile after each file, and inFile says that it is still to.
@@ -216,6 +217,7 @@ func (t *tarText) next() error {
 	if !header.FileInfo().Mode().IsRegular() || header.Typeflag == tar.TypeXGlobalHeader || strings.HasPrefix(path.Base(header.Name), "._") {
 		return nil
 	}
+	t.header = header
 	return t.open(t.archive)
 }
 

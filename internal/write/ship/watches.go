@@ -87,7 +87,7 @@ func (l *watchlist) invalidate() {
 }
 
 // begin starts a listing, and returns the real directories that the patterns name.
-func (l *watchlist) begin(now time.Time) []string {
+func (l *watchlist) begin(now time.Time, globs listing) []string {
 	aliases, seen := map[string]string{}, map[string]bool{}
 	for _, pattern := range l.patterns {
 		if _, known := l.since[filename(pattern)]; !known && l.byPath[filename(pattern)] == nil {
@@ -96,7 +96,7 @@ func (l *watchlist) begin(now time.Time) []string {
 		}
 		if parent := filepath.Dir(pattern); !seen[parent] {
 			seen[parent] = true
-			for _, dir := range expand(parent) {
+			for _, dir := range globs.expand(parent) {
 				if real, err := filepath.EvalSymlinks(dir); err == nil {
 					aliases[real] = dir
 				}

@@ -16,31 +16,36 @@ func (t *statsTable) maxRows() int {
 	case t.plan.Top > 0:
 		return t.plan.Top
 	case t.request.Step > 0:
-		return max(maxStatsValues/len(t.plan.Functions), MaxValues)
+		return t.maxStepRows()
 	}
 	return MaxValues
 }
 
-// trim sorts the rows by their first function, and keeps the highest.
+func (t *statsTable) maxStepRows() int { return max(maxStatsValues/len(t.plan.Functions), MaxValues) }
+
+// highestFirst orders rows by their first function.
+func highestFirst(a, b statsRow) int {
+	x, y := a.results[0], b.results[0]
+	switch {
+	case x.Valid && !y.Valid:
+		return -1
+	case !x.Valid && y.Valid:
+		return 1
+	case x.Number != y.Number:
+		return cmp.Compare(y.Number, x.Number)
+	case a.step != b.step:
+		return cmp.Compare(a.step, b.step)
+	case a.hasKey && !b.hasKey:
+		return -1
+	case !a.hasKey && b.hasKey:
+		return 1
+	}
+	return strings.Compare(a.key, b.key)
+}
+
+// trim keeps the highest rows.
 func (t *statsTable) trim() {
-	slices.SortFunc(t.rows, func(a, b statsRow) int {
-		x, y := a.results[0], b.results[0]
-		switch {
-		case x.Valid && !y.Valid:
-			return -1
-		case !x.Valid && y.Valid:
-			return 1
-		case x.Number != y.Number:
-			return cmp.Compare(y.Number, x.Number)
-		case a.step != b.step:
-			return cmp.Compare(a.step, b.step)
-		case a.hasKey && !b.hasKey:
-			return -1
-		case !a.hasKey && b.hasKey:
-			return 1
-		}
-		return strings.Compare(a.key, b.key)
-	})
+	slices.SortFunc(t.rows, highestFirst)
 	if len(t.rows) > t.maxRows() {
 		t.rows, t.dropped = t.rows[:t.maxRows()], true
 	}
@@ -51,7 +56,7 @@ func (t *statsTable) truncated() bool {
 	if t.plan.Top == 0 {
 		return t.dropped || t.unlisted > 0
 	}
-	return t.mayLackHigherRows()
+	return t.mayLackHigherRows() || t.lacksSteps()
 }
 
 // mayLackHigherRows reports whether a group that the shards left out may belong among the trimmed rows.
@@ -67,19 +72,22 @@ func isOutOfRange(r agg.Result) bool { return math.IsInf(r.Number, 0) }
 
 // lacksResult reports whether one of the trimmed rows has a result that a reply cannot give.
 func (t *statsTable) lacksResult() bool {
-	return slices.ContainsFunc(t.rows, func(row statsRow) bool { return slices.ContainsFunc(row.results, isOutOfRange) })
+	return slices.ContainsFunc(t.rows, statsRow.lacksResult)
+}
+
+func (row statsRow) lacksResult() bool {
+	return slices.ContainsFunc(row.results, isOutOfRange) || slices.ContainsFunc(row.steps, statsRow.lacksResult)
 }
 
 func (t *statsTable) reply() (*api.Statistics, error) {
-	reply := &api.Statistics{Rows: make([]api.Row, len(t.rows)), By: t.plan.By, Error: map[string]float64{}, Truncated: t.truncated()}
+	rows := t.replyRows()
+	reply := &api.Statistics{Rows: make([]api.Row, len(rows)), By: t.plan.By, Error: map[string]float64{}, Truncated: t.truncated()}
 	for _, f := range t.plan.Functions {
 		reply.Functions = append(reply.Functions, f.Label)
 	}
-	if t.plan.Top == 0 {
-		slices.SortStableFunc(t.rows, func(a, b statsRow) int { return cmp.Compare(a.step, b.step) })
-	}
-	t.call.permit.Force(len(t.rows) * len(reply.Functions) * resultBytes)
-	for i, row := range t.rows {
+	slices.SortStableFunc(rows, func(a, b statsRow) int { return cmp.Compare(a.step, b.step) })
+	t.call.permit.Force(len(rows) * len(reply.Functions) * resultBytes)
+	for i, row := range rows {
 		out := &reply.Rows[i]
 		if err := t.describe(row, out); err != nil {
 			return nil, err

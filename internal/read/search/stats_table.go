@@ -47,6 +47,8 @@ type share struct {
 type statsRow struct {
 	rowID
 	results []agg.Result
+	// steps has the rows of a group's steps, if top ranks groups over the whole range. The row itself is then not in the reply.
+	steps []statsRow
 }
 
 const (
@@ -85,6 +87,9 @@ func (t *statsTable) fill() error {
 	}
 	if len(t.groups) == 0 && len(t.plan.By) == 0 && t.request.Step == 0 {
 		t.groups[rowID{}] = rowLines{} // so that no lines read as a count of 0
+	}
+	if t.ranksGroups() {
+		return t.addHighestGroups()
 	}
 	for id, group := range t.groups {
 		if err := t.addRow(id, group); err != nil {
@@ -129,23 +134,36 @@ func (t *statsTable) addShare(id rowID, lines uint64, states []byte) error {
 	return nil
 }
 
-func (t *statsTable) addRow(id rowID, group rowLines) error {
-	states := t.plan.NewStates()
-	for at := group.last; at > 0; at = t.shares[at-1].previous {
-		encoded := t.shares[at-1].states
-		if err := states.Merge(encoded); err != nil {
-			return err
-		}
-		if t.call.overdue(1 + len(encoded)/4) {
-			return errOverdue
-		}
+// addRow adds a row for the lines of some parts.
+func (t *statsTable) addRow(id rowID, parts ...rowLines) error {
+	row, err := t.merged(id, parts...)
+	if err != nil {
+		return err
 	}
-	t.rows = append(t.rows, statsRow{id, t.plan.Results(states, group.lines)})
+	t.rows = append(t.rows, row)
 	if len(t.rows) > 2*t.maxRows()+1024 {
 		t.trim()
 	}
-	if t.call.overdue(2 * valueWork) {
-		return errOverdue
-	}
 	return nil
+}
+
+// merged returns the row for the lines of some parts.
+func (t *statsTable) merged(id rowID, parts ...rowLines) (statsRow, error) {
+	states, lines := t.plan.NewStates(), uint64(0)
+	for _, part := range parts {
+		lines += part.lines
+		for at := part.last; at > 0; at = t.shares[at-1].previous {
+			encoded := t.shares[at-1].states
+			if err := states.Merge(encoded); err != nil {
+				return statsRow{}, err
+			}
+			if t.call.overdue(1 + len(encoded)/4) {
+				return statsRow{}, errOverdue
+			}
+		}
+	}
+	if t.call.overdue(2 * valueWork) {
+		return statsRow{}, errOverdue
+	}
+	return statsRow{rowID: id, results: t.plan.Results(states, lines)}, nil
 }

@@ -207,6 +207,12 @@ func (b *browser) export(format, pattern string) string {
 	b.t.Helper()
 	b.click("button", "Export")
 	b.click(".menu-item", format)
+	return b.download(pattern)
+}
+
+// download waits for a file whose name fits a pattern, and returns it.
+func (b *browser) download(pattern string) string {
+	b.t.Helper()
 	var data []byte
 	clustertest.Eventually(b.t, "the download", func() (err error) {
 		names, _ := filepath.Glob(filepath.Join(b.downloads, pattern))

@@ -253,6 +253,10 @@ paths:
                   query: {type: string, description: "With and: a query for the lines that match both."}
                   stats: {type: boolean, description: The query has a stats stage.}
                   lines: {type: string, description: "With a stats stage: the query without it."}
+                  groups:
+                    type: array
+                    description: The fields of a stats stage's by, each with its label in a probe's series.
+                    items: {type: object, required: [field, label], properties: {field: {type: string}, label: {type: string}}}
                   hints: {type: array, items: {$ref: "#/components/schemas/Hint"}, description: "The hints about the query's syntax. A probe refuses a query that has one."}
                   making: {type: string, description: "With making, if a stage may make that field: a query for every line, with the stages that make fields."}
         default: {$ref: "#/components/responses/Refused"}

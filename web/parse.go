@@ -10,7 +10,14 @@ import (
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/display/highlight"
 	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/read/search"
 )
+
+// group is a field that statistics are grouped by, and its label in the series of a probe.
+type group struct {
+	Field string `json:"field"`
+	Label string `json:"label"`
+}
 
 // serveParse checks a query without running it and lists what to highlight,
 // so that the page needs no parser of its own. It also adds the term in "and",
@@ -37,7 +44,11 @@ func serveParse(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	var making, lines string
+	var groups []group
 	if q.Stats != nil {
+		for i, label := range search.LabelNames(q.Stats.By) {
+			groups = append(groups, group{q.Stats.By[i], label})
+		}
 		lines = cmp.Or(strings.TrimSpace(q.Source[:q.Stats.Offset]), "*")
 	}
 	if r.Form.Has("making") {
@@ -48,7 +59,8 @@ func serveParse(w http.ResponseWriter, r *http.Request) {
 		Query  string           `json:"query,omitempty"`
 		Stats  bool             `json:"stats,omitempty"`
 		Lines  string           `json:"lines,omitempty"`
+		Groups []group          `json:"groups,omitempty"`
 		Making string           `json:"making,omitempty"`
 		Hints  []api.Hint       `json:"hints,omitempty"`
-	}{highlight.Terms(q), narrowed, q.Stats != nil, lines, making, q.Hints()})
+	}{highlight.Terms(q), narrowed, q.Stats != nil, lines, groups, making, q.Hints()})
 }

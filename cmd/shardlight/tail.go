@@ -65,6 +65,7 @@ type follower struct {
 }
 
 func (f *follower) follow(ctx context.Context) error {
+	asked := time.Now()
 	err := f.client.Tail(ctx, client.TailRequest{Query: f.query}, func(round client.Round) error {
 		came := time.Now()
 		if came.Sub(f.printed) >= f.printing/4 {
@@ -79,6 +80,9 @@ func (f *follower) follow(ctx context.Context) error {
 			}
 			if f.backlog.Newest == 0 { // or else the backlog's summary had them
 				f.notices.Hints(f.hints)
+			}
+			if waited := came.Sub(asked); waited > tailSilence {
+				f.notices.Warn("GAP: the tail took %v to begin, and skipped what arrived meanwhile, which a search still finds", waited.Round(time.Second))
 			}
 			f.notices.Tell("Following new lines. Press Ctrl-C to stop.")
 		}

@@ -96,7 +96,7 @@ func exposition(reply *api.Statistics) (text []byte, whole bool) {
 		return nil, false
 	}
 	text = []byte(scrapeHead)
-	names := labelNames(reply.By)
+	names := LabelNames(reply.By)
 	for _, row := range reply.Rows {
 		labels := rowLabels(row, reply.By, names)
 		for _, function := range reply.Functions {
@@ -146,8 +146,8 @@ func appendLabel(dst []byte, name, value string) []byte {
 
 var notInLabelName = regexp.MustCompile(`[^a-zA-Z0-9_]`)
 
-// labelNames returns a different valid label name for each field.
-func labelNames(fields []string) []string {
+// LabelNames returns a different valid label name for each field.
+func LabelNames(fields []string) []string {
 	names := []string{"function", "quoted", "time"}
 	own := len(names)
 	for _, field := range fields {

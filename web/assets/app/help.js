@@ -17,13 +17,13 @@ const syntax = [
   ['-a   NOT a', 'Lines without it.'],
   ['pattern("order <#> left <_>")', 'The lines of a pattern. <#> is a number or an ID, <_> any word, and <...> the rest.'],
   ['a | extract /order (?P<order>\\S+)/', 'Makes a field of each named group. Also | json and | logfmt. Test the new fields with | where.'],
-  ['a | stats count(), p99(took_ms) by service', 'A table. Also sum, avg, min, max and distinct. Add | top 10 for the highest rows.'],
+  ['a | stats count(), p99(took_ms) by service', 'A table. Also sum, avg, min, max and distinct. Add | top 10 for the highest groups.'],
   ['* | size | stats sum(line_bytes) by service', 'Who sends the most bytes.'],
 ];
 
 const keys = [
   ['/', 'Edit the query'], ['Tab', 'Complete a field, value or stage'], ['r', 'Search again'], ['t', 'Choose the time range'],
-  ['[ ]', 'Earlier, later'], ['z', 'Zoom out'], ['j k', 'Next, previous line'], ['c', 'Lines around the open line'],
+  ['[ ]', 'Earlier, later'], ['z', 'Zoom out'], ['j k', 'Next, previous line'], ['c', 'Lines around the open line'], ['w', 'Its whole trace'],
   ['g', 'Group the lines by pattern'], ['d', 'What is different in this range'],
   ['l', 'Start or stop live tail'], ['p', 'Pause or resume it'], ['f', 'Show the fan-out'], ['Esc', 'Close'],
 ];

@@ -36,6 +36,9 @@ addEventListener('keydown', (event) => {
 // A hidden page asks nothing, so its token may have been revoked, and the cluster may have changed.
 document.addEventListener('visibilitychange', () => document.hidden || cluster.watch());
 
-signInOnDemand(show);
+signInOnDemand(() => {
+  search.forget();
+  show();
+});
 onChange(show);
 show();

@@ -51,7 +51,7 @@ export const onShow = {
 /** The place at which the reader left this entry of the browser's history. @returns {string} */
 export const placeLeft = () => history.state?.place ?? '';
 
-/** On a narrow screen an open line covers the list, so Back should close it. */
+/** On a narrow screen an open line covers the list, and its neighbours cover the line, so Back should close one at a time. */
 const lineCoversList = matchMedia('(max-width: 700px)');
 
 /** @type {((changed: Set<keyof State>) => void)[]} */
@@ -84,7 +84,8 @@ function apply(changes) {
  * @param {Set<keyof State>} changed
  */
 function record(changed) {
-  const opensOverList = lineCoversList.matches && changed.has('line') && fromURL().line === '';
+  const opens = (/** @type {'line' | 'around'} */ name) => changed.has(name) && fromURL()[name] === '';
+  const opensOverList = lineCoversList.matches && (opens('line') || opens('around'));
   if ([...changed].some((name) => !minor.has(name))) {
     history.replaceState({ ...history.state, place: onShow.place() }, '');
     history.pushState(null, '', link());

@@ -10,6 +10,8 @@ import { badge, banner } from '../search/verdict.js';
 
 /** How often to ask: while the view shows, and while only the header's dot does. */
 const shownMS = 2000, hiddenMS = 20_000;
+/** A state is no longer shown as the present one once the next has been awaited for so long. */
+const overdueMS = 3000;
 const maxTroubledShards = 50;
 
 /** @param {ShardStatus} shard */
@@ -40,13 +42,23 @@ export class ClusterView {
 
   /** @param {AbortSignal} signal */
   async #refresh(signal) {
+    const overdue = setTimeout(() => {
+      this.#error = 'The gateway is slow to answer.';
+      this.#show();
+    }, overdueMS);
     try {
       this.#cluster = await ask('cluster', null, signal);
       this.#error = '';
     } catch (error) {
       if (signal.aborted) return;
       this.#error = messageOf(error);
+    } finally {
+      clearTimeout(overdue);
     }
+    this.#show();
+  }
+
+  #show() {
     this.onStatus(this.#error ? null : this.#cluster);
     if (!this.element.hidden) this.#draw();
   }
@@ -65,7 +77,7 @@ export class ClusterView {
     keepingFocus(this.element, () => refill(this.element,
       this.#error && banner('bad', [this.#error, cluster && ' What follows is the last state seen.']),
       cluster && [
-        overview(cluster),
+        overview(cluster, this.#error !== ''),
         ...cluster.problems.map(({ severity, message, action }) =>
           h('div', `banner ${severity === 'critical' ? 'bad' : severity === 'warning' ? 'caution' : ''}`, h('div', {}, h('strong', {}, message), action && h('p', {}, action)))),
         this.#shards(cluster.shards),
@@ -144,11 +156,14 @@ export function troubleOf({ shards, controller, problems }) {
   return ['good', 'Every shard is healthy'];
 }
 
-/** @param {Cluster} cluster */
-function overview(cluster) {
+/**
+ * @param {Cluster} cluster
+ * @param {boolean} outdated
+ */
+function overview(cluster, outdated) {
   const { shards, nodes, gateways, controls, controller, retention } = cluster;
   const healthy = shards.filter((shard) => shard.healthy).length;
-  const verdict = badge(...troubleOf(cluster));
+  const verdict = outdated ? badge('caution', 'The present state is not known') : badge(...troubleOf(cluster));
   return h('section', 'stack', h('div', {}, verdict), h('div', 'tiles', [
     ['Healthy shards', `${grouped(healthy)} of ${grouped(shards.length)}`], ['Nodes up', upOf(nodes)], ['Gateways up', upOf(gateways)],
     ['Control up', controller ? upOf(controls) : 'no quorum'], ['Lines are kept', retention?.replace(/(?<=h)0m0s$|(?<=m)0s$/, '') ?? 'forever'],

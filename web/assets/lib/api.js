@@ -52,6 +52,25 @@ async function send(endpoint, params, signal) {
   throw new Refusal(response.status, body);
 }
 
+/** @type {WeakMap<Summary, number>} */
+const clockDifferences = new WeakMap();
+
+/**
+ * How far the cluster's time was ahead of this browser's, at the least, when it fixed the relative end of a summary's range. It is 0 for any other range.
+ * @param {Summary} summary
+ */
+export const clockDifference = (summary) => clockDifferences.get(summary) ?? 0;
+
+/**
+ * @param {Summary | undefined} summary that has just come
+ * @param {Params | null} params
+ * @param {number} asked when the request was sent
+ */
+function noteClockDifference(summary, params, asked) {
+  const clusterNow = Date.parse(summary?.to ?? '') + parseDuration(String(params?.to || '0s'));
+  if (summary && !params?.cursor && !Number.isNaN(clusterNow)) clockDifferences.set(summary, clusterNow - Math.min(Math.max(clusterNow, asked), Date.now()));
+}
+
 /**
  * Makes a request whose reply is one object.
  * @param {string} endpoint
@@ -60,7 +79,10 @@ async function send(endpoint, params, signal) {
  * @returns {Promise<any>}
  */
 export async function ask(endpoint, params, signal) {
-  return (await send(endpoint, params, signal)).json();
+  const asked = Date.now();
+  const reply = await (await send(endpoint, params, signal)).json();
+  noteClockDifference(reply.summary, params, asked);
+  return reply;
 }
 
 /**
@@ -72,6 +94,7 @@ export async function ask(endpoint, params, signal) {
  * @returns {AsyncGenerator<Trailer, void>}
  */
 export async function* trailers(endpoint, params, signal, onLines) {
+  const asked = Date.now();
   const response = await send(endpoint, params, signal);
   const reader = /** @type {ReadableStream} */ (response.body).pipeThrough(new TextDecoderStream()).getReader();
   for (let rest = ''; ;) {
@@ -92,6 +115,7 @@ export async function* trailers(endpoint, params, signal, onLines) {
         continue;
       }
       if (record.summary || record.checkpoint) onLines(lines.splice(0));
+      noteClockDifference(record.summary, params, asked);
       yield record;
       signal.throwIfAborted();
     }

@@ -6,6 +6,9 @@ import { recall, remember } from './stored.js';
 
 export const second = 1000, minute = 60 * second, hour = 60 * minute, day = 24 * hour;
 
+/** Every time that a line can have. */
+export const allTime = { from: '1678-01-01T00:00:00Z', to: '2262-01-01T00:00:00Z' };
+
 let utc = recall('utc', false);
 
 export const isUTC = () => utc;

@@ -18,7 +18,7 @@
 /** @typedef {{total: number, buckets: Bucket[], truncated?: boolean, summary: Summary}} Count */
 /** @typedef {{field?: string, unlisted_at_most?: number, names?: string[], values?: {value: string, quoted?: string, count: number}[], total?: number, truncated?: boolean, summary: Summary}} Fields */
 /** @typedef {{pattern: string, count: number, before?: number, change?: 'new' | 'surging', filter: string, trend?: number[], sample?: Line}} Pattern */
-/** @typedef {{patterns: Pattern[], total: number, truncated?: boolean, unlisted?: number, summary: Summary}} Patterns */
+/** @typedef {{patterns: Pattern[], total: number, trend_from?: string, truncated?: boolean, unlisted?: number, summary: Summary}} Patterns */
 /** @typedef {{summary?: Summary, checkpoint?: Checkpoint, histogram?: Count, fields?: Fields}} Trailer */
 /** @typedef {{field?: string, pattern: string, expression?: boolean, ignore_case?: boolean, word_start?: boolean, word_end?: boolean}} Term */
 

@@ -53,17 +53,18 @@ export class ContextDialog {
       this.#request.cancel();
       go({ around: '' });
     });
-    this.#list.addEventListener('keydown', (event) => event.target === this.#list && this.#handleKey(event) && event.preventDefault());
+    this.element.addEventListener('keydown', (event) => this.#handleKey(event) && event.preventDefault());
     this.#list.focus();
   }
 
   /** @param {KeyboardEvent} event */
-  #handleKey({ key, ctrlKey, metaKey, altKey }) {
-    if (this.#shown.length === 0 || ctrlKey || metaKey || altKey) return false;
+  #handleKey({ key, target, ctrlKey, metaKey, altKey }) {
+    if (this.#shown.length === 0 || ctrlKey || metaKey || altKey || key === 'Enter' && target !== this.#list) return false;
     if (key === 'Enter') this.onSelect(this.#shown[this.#active].line);
     else if (key === 'ArrowDown' || key === 'j') this.#activate(this.#active + 1)?.scrollIntoView({ block: 'nearest' });
     else if (key === 'ArrowUp' || key === 'k') this.#activate(this.#active - 1)?.scrollIntoView({ block: 'nearest' });
     else return false;
+    this.#list.focus({ preventScroll: true });
     return true;
   }
 

@@ -58,15 +58,24 @@ export class Detail {
   line = null;
   #request = new Latest();
 
-  /** @param {() => Range} searchedRange */
-  constructor(searchedRange) {
+  /**
+   * @param {() => Range} searchedRange
+   * @param {() => void} retry fetches a link's line again
+   */
+  constructor(searchedRange, retry) {
+    this.retry = retry;
     this.searchedRange = searchedRange;
   }
 
   /** @param {Line} line */
   open(line) {
     this.line = line;
-    go({ line: lineRef(line) });
+    go({ line: lineRef(line), around: '' });
+  }
+
+  showTrace() {
+    const { line } = this, [trace] = line ? traceFields(line) : [];
+    if (line && trace) follow(line, trace, traceRange(line));
   }
 
   lookAround() {
@@ -82,21 +91,24 @@ export class Detail {
     this.line = null;
     if (state.line === '') return;
     this.#showMessage('Fetching the line…');
+    const retry = button('Retry', this.retry);
     try {
       const { lines, summary } = await collect('context', { ...parseLineRef(state.line), before: 0, after: 0 }, signal);
       this.line = lines[0] ?? null;
       if (this.line) return this.redraw();
-      this.#showMessage(summary.status === 'complete'
-        ? 'This line is not stored here. It may have passed the retention period.'
-        : `The line was not found, but the answer is ${summary.status}, so it may exist. Reload to try again.`);
+      if (summary.status === 'complete') this.#showMessage('This line is not stored here. It may have passed the retention period.');
+      else this.#showMessage(`The line was not found, but the answer is ${summary.status}, so it may exist.`, retry);
     } catch (error) {
-      if (!signal.aborted) this.#showMessage(messageOf(error));
+      if (!signal.aborted) this.#showMessage(messageOf(error), retry);
     }
   }
 
-  /** @param {string} text */
-  #showMessage(text) {
-    fill(this.element, h('header', {}, h('span', 'time', 'Line'), closeButton()), h('p', 'muted detail-body', text));
+  /**
+   * @param {string} text
+   * @param {HTMLElement} [action]
+   */
+  #showMessage(text, action) {
+    fill(this.element, h('header', {}, h('span', 'time', 'Line'), closeButton()), h('div', 'detail-body', h('p', 'muted', text), action && h('div', {}, action)));
   }
 
   redraw() {
@@ -111,7 +123,7 @@ export class Detail {
       h('div', 'detail-body',
         h('div', 'inline wrap',
           button('Lines around', () => this.lookAround(), { icon: 'around', title: 'Lines around this one (c)' }),
-          trace && button('Whole trace', () => follow(line, trace, traceRange(line)), { icon: 'search', title: 'Its lines from 15 minutes either side' }),
+          trace && button('Whole trace', () => this.showTrace(), { icon: 'search', title: 'Its lines from 15 minutes either side (w)' }),
           iconButton('link', 'Copy a link to this line', () => copy(link({ ...this.searchedRange(), live: '' }), 'a link to this line')),
           iconButton('copy', 'Copy the line as JSON', () => copy(safeJSON(line), 'the line'))),
         this.#text('message', line.message, 'full-message'),

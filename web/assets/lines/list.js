@@ -41,6 +41,9 @@ export class LineList {
   #sought = '';
   #layout = '';
   #frame = 0;
+  /** A hidden element cannot scroll, so the list keeps its place here until it shows again. */
+  #lastTop = 0;
+  #wasHidden = false;
 
   /** @param {{onSelect: (line: Line) => void, onNearEnd: () => void, onTopChange: () => void}} handlers */
   constructor(handlers) {
@@ -53,11 +56,25 @@ export class LineList {
     return parseFloat(getComputedStyle(this.element).getPropertyValue('--row-height')) || 24;
   }
 
+  /** How far the list is scrolled, in pixels. */
+  get #top() {
+    const hidden = this.element.clientHeight === 0;
+    if (!hidden && this.#wasHidden) this.element.scrollTop = this.#lastTop;
+    if (!hidden) this.#lastTop = this.element.scrollTop;
+    this.#wasHidden = hidden;
+    return this.#lastTop;
+  }
+
+  set #top(pixels) {
+    this.#wasHidden = this.element.clientHeight === 0;
+    this.element.scrollTop = this.#lastTop = pixels;
+  }
+
   clear() {
     this.lines = [];
     this.unseen = 0;
     this.#heldAt = null;
-    this.element.scrollTop = 0;
+    this.#top = 0;
     this.drawSoon();
   }
 
@@ -75,15 +92,15 @@ export class LineList {
    * @param {number} among how many of the top lines they are sorted in with, newest first
    */
   prepend(lines, limit, among) {
-    const top = this.element.scrollTop;
+    const top = this.#top;
     const anchored = this.lines.length > 0 && (top > 0 || this.#selected !== '');
     const sorted = lines.concat(this.lines.slice(0, among)).sort(newestFirst);
     this.lines = sorted.concat(this.lines.slice(among)).slice(0, limit);
     if (anchored) {
       this.#resize();
-      this.element.scrollTop = top + lines.length * this.#rowHeight;
-      this.#heldAt = top === 0 || top === this.#heldAt ? this.element.scrollTop : null;
-      if (this.element.scrollTop > 0) this.unseen += lines.length;
+      this.#top = top + lines.length * this.#rowHeight;
+      this.#heldAt = top === 0 || top === this.#heldAt ? this.#top : null;
+      if (this.#top > 0) this.unseen += lines.length;
     }
     this.drawSoon();
   }
@@ -91,13 +108,13 @@ export class LineList {
   /** @param {string} id empty for none */
   select(id) {
     this.#selected = id;
-    if (id === '' && this.element.scrollTop === this.#heldAt) this.showTop();
+    if (id === '' && this.#top === this.#heldAt) this.showTop();
     this.drawSoon();
   }
 
   /** The first line in sight, as time_id, or '' at the top. */
   get place() {
-    const line = this.element.scrollTop > 0 && this.lines[Math.round(this.element.scrollTop / this.#rowHeight)];
+    const line = this.#top > 0 && this.lines[Math.round(this.#top / this.#rowHeight)];
     return line ? lineRef(line) : '';
   }
 
@@ -115,15 +132,15 @@ export class LineList {
     const index = this.lines.findIndex((line) => line.id === id);
     const [first, last] = [this.lines[0].time, this.lines[this.lines.length - 1].time];
     const furtherOn = first < last ? time >= last : time <= last;
-    const readerMoved = this.element.scrollTop > 0;
+    const readerMoved = this.#top > 0;
     if (index < 0 && furtherOn && !readerMoved && this.lines.length < maxSeekLines) return this.handlers.onNearEnd();
-    if (index >= 0 && !readerMoved) this.element.scrollTop = index * this.#rowHeight;
+    if (index >= 0 && !readerMoved) this.#top = index * this.#rowHeight;
     this.#sought = '';
   }
 
   showTop() {
     this.#heldAt = null;
-    this.element.scrollTop = 0;
+    this.#top = 0;
   }
 
   /**
@@ -134,10 +151,10 @@ export class LineList {
     const { element } = this;
     const height = this.#rowHeight;
     const current = this.lines.findIndex((line) => line.id === this.#selected);
-    const index = current < 0 ? Math.ceil(element.scrollTop / height) : current + rows;
+    const index = current < 0 ? Math.ceil(this.#top / height) : current + rows;
     if (!this.lines[index]) return;
     const room = element.clientHeight - this.#head.offsetHeight - height;
-    element.scrollTop = Math.min(Math.max(element.scrollTop, index * height - room), index * height);
+    this.#top = Math.min(Math.max(this.#top, index * height - room), index * height);
     this.handlers.onSelect(this.lines[index]);
   }
 
@@ -178,7 +195,7 @@ export class LineList {
     this.#resize();
     this.#approachSought();
     const height = this.#rowHeight;
-    const { scrollTop, clientHeight } = this.element;
+    const scrollTop = this.#top, { clientHeight } = this.element;
     if (scrollTop === 0 && this.unseen > 0) {
       this.unseen = 0;
       this.handlers.onTopChange();

@@ -1,22 +1,28 @@
 // Spells the Prometheus scrape job and rules that alert on the present query.
 
 import { link, state } from '../app/state.js';
+import { ask, messageOf, Refusal } from '../lib/api.js';
 import { h } from '../lib/dom.js';
+import { spellName } from '../lib/filters.js';
 import { safeJSON } from '../lib/text.js';
 import { parseDuration } from '../lib/time.js';
 import { button, copy, dialog } from '../lib/widgets.js';
+
+/** @import {Hint} from '../lib/types.js' */
+/** @typedef {{field: string, label: string}} Group A field of by, and its label in a probe's series. */
 
 /** A scrape covers this much, unless the page's own range ends now. */
 const usualRange = '5m';
 
 /**
- * Names the job after its query, so that two alerts in one Prometheus stay apart.
+ * Names the job after its query and its range, so that two alerts in one Prometheus stay apart.
  * @param {string} q
+ * @param {string} from
  */
-function jobName(q) {
-  let hash = 0;
-  for (let i = 0; i < q.length; i++) hash = (Math.imul(hash, 31) + q.charCodeAt(i)) >>> 0;
-  return `logs-${hash.toString(36)}`;
+function jobName(q, from) {
+  let hash = 0x811c9dc5; // FNV-1a
+  for (let i = 0; i < q.length; i++) hash = Math.imul(hash ^ q.charCodeAt(i), 0x01000193) >>> 0;
+  return `logs-${hash.toString(36)}-${from}`;
 }
 
 /**
@@ -27,7 +33,7 @@ function jobName(q) {
 function scrapeJob(q, from) {
   const secure = location.protocol === 'https:';
   return `scrape_configs:
-  - job_name: ${jobName(q)}
+  - job_name: ${jobName(q, from)}
     scrape_interval: 30s
     scrape_timeout: 10s
     metrics_path: ${safeJSON(new URL('api/v1/probe', location.href).pathname)}
@@ -44,27 +50,50 @@ ${secure ? `    scheme: https
 }
 
 /**
- * Prometheus reads annotations as templates. The query reaches them only inside the link, where its braces are escaped.
- * @param {string} q
- * @param {string} from
+ * The link to the lines of an alert's group, as a template. Prometheus reads annotations as
+ * templates. The query reaches them only inside this link, where its braces are escaped.
  * @param {string} lines the query less its stats stage
+ * @param {string} from
+ * @param {Group[]} groups
  */
-function rules(q, from, lines) {
-  const job = jobName(q);
-  const back = link({ view: 'search', q: lines, from, to: '', live: '', show: '', step: '', line: '', around: '' });
+async function linkToLines(lines, from, groups) {
+  // Only the parser knows what must stand before further terms. One that ends like this closes any quote or slash that could be open.
+  const place = `p${Math.random().toString(36).slice(2)}`, term = `${place}:="/ ]/ ' ’ \` ” "`;
+  const q = groups.length === 0 ? lines : (await ask('parse', { q: lines, and: term })).query.slice(0, -term.length) + place;
+  const encode = (/** @type {string} */ text) => String(new URLSearchParams({ text })).slice('text='.length);
+  // A value that the probe had to quote is not the stored one, so its alert links to all the lines.
+  const terms = groups.map(({ field, label }) => `{{ if $labels.quoted }}*{{ else if $labels.${label} }}${encode(`${spellName(field)}${field === 'level' ? '=' : ':='}$`)}` +
+    `{{ $labels.${label} | printf "%q" | urlquery }}{{ else }}${encode(`-${spellName(field)}:*`)}{{ end }}`);
+  return link({ view: 'search', q, from, to: '', live: '', show: '', step: '', line: '', around: '' }).replace(place, () => terms.join('+'));
+}
+
+/**
+ * @param {string} job
+ * @param {string} from
+ * @param {Group[]} groups
+ * @param {string} back the link to the lines
+ */
+function rules(job, from, groups, back) {
+  const whose = groups.map(({ label }) => ` ${label}={{ $labels.${label} }}`).join('');
   return `groups:
   - name: ${job}
     rules:
       - alert: LogsMatch
         expr: shardlight_query_value{job="${job}"} > 0 # Set your threshold here.
         annotations:
-          summary: "{{ $labels.function }} is {{ $value }} over the last ${from}"
+          summary: "{{ $labels.function }} is {{ $value }} over the last ${from}${whose && ` for${whose}`}"
           lines: ${safeJSON(back)}
       - alert: LogQueryFails
         expr: up{job="${job}"} == 0
         for: 2m
         annotations:
           summary: "The query {{ $labels.job }} has no complete answer, so its alerts cannot fire"
+      - alert: LogQueryInDoubt
+        expr: max_over_time(shardlight_query_hints{job="${job}"}[5m]) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The query {{ $labels.job }} gets a hint, so it may not count what was meant"
 `;
 }
 
@@ -77,16 +106,31 @@ const block = (title, what, text) => h('section', {},
   h('div', 'inline', h('h3', {}, title), button(`Copy ${what}`, () => copy(text, what), { icon: 'copy', class: 'small' })),
   h('pre', { tabindex: 0 }, text));
 
-/** @param {boolean} hasStats whether the query ends with a stats stage */
-function showAlert(hasStats) {
-  const q = state.q.trim() || '*';
-  const from = state.to === '' && parseDuration(state.from) > 0 ? state.from : usualRange;
-  const lines = hasStats ? /^(.*)(?:^|\s)\|\s+stats\s/s.exec(q)?.[1].trim() ?? q : q;
-  dialog('Alert on this query', 'stack-body alert-recipe',
-    h('p', {}, 'Prometheus runs the query at each scrape. An answer that is not complete fails the scrape, so the second rule pages for missing shards.'),
+/** Prometheus puts this before a series' label that has the name of one of its own. */
+const scrapedName = (/** @type {string} */ label) => (label === 'job' || label === 'instance' ? `exported_${label}` : label);
+
+/**
+ * @param {string} q
+ * @param {string} from
+ */
+async function recipe(q, from) {
+  /** @type {{lines?: string, groups?: Group[], hints?: Hint[]}} */
+  const { lines = q, groups: named = [], hints = [] } = await ask('parse', { q });
+  if (hints.length > 0) throw new Refusal(400, { error: `${hints[0].message} To alert on the text as it is, put it in quotes.` });
+  const groups = named.map(({ field, label }) => ({ field, label: scrapedName(label) }));
+  return [
+    h('p', {}, 'Prometheus runs the query at each scrape. An answer that is not complete fails the scrape, so the second rule pages for missing shards. ',
+      'The third warns if the query gets a hint, as of a field that no line has.'),
     block('For prometheus.yml', 'the scrape job', scrapeJob(q, from)),
-    block('For a rule file', 'the rules', rules(q, from, lines)));
+    block('For a rule file', 'the rules', rules(jobName(q, from), from, groups, await linkToLines(lines, from, groups)))];
 }
 
-/** @param {boolean} hasStats */
-export const alertButton = (hasStats) => button('Alert', () => showAlert(hasStats), { icon: 'bell', class: 'quiet collapses', title: 'Alert on this query, with Prometheus' });
+async function showAlert() {
+  const asked = state.q, from = state.to === '' && parseDuration(state.from) > 0 ? state.from : usualRange;
+  const content = await recipe(asked.trim() || '*', from).catch((error) => [
+    h('p', {}, h('strong', {}, error instanceof Refusal && error.status === 400 ? 'Correct the query first. A probe would refuse it.' : 'The query could not be checked.')),
+    h('p', {}, messageOf(error))]);
+  if (state.q === asked && !document.querySelector('dialog.alert-recipe')) dialog('Alert on this query', 'stack-body alert-recipe', ...content);
+}
+
+export const alertButton = () => button('Alert', showAlert, { icon: 'bell', class: 'quiet collapses', title: 'Alert on this query, with Prometheus' });

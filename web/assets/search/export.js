@@ -39,7 +39,7 @@ function csvCell(text) {
 }
 
 /** @param {string[]} cells */
-const csvRow = (cells) => `${cells.map(csvCell).join(',')}\r\n`;
+export const csvRow = (cells) => `${cells.map(csvCell).join(',')}\r\n`;
 
 /**
  * @param {'jsonl' | 'csv'} format
@@ -47,7 +47,7 @@ const csvRow = (cells) => `${cells.map(csvCell).join(',')}\r\n`;
  * @param {string[]} columns fields that get a CSV column, besides the last one, which has them all
  */
 export async function exportLines(format, params, columns) {
-  for (const earlier of document.querySelectorAll('.toast.failed-export')) earlier.remove();
+  for (const earlier of document.querySelectorAll('.toast.ended-export')) earlier.remove();
   const controller = new AbortController();
   const progress = h('span', {}, 'Exporting…');
   const box = toast(h('span', 'spinner'), progress, button('Cancel', () => controller.abort(), { class: 'small' }));
@@ -71,7 +71,7 @@ export async function exportLines(format, params, columns) {
     if (summary.status === 'busy') throw new Error('The cluster is busy.');
     const whole = summary.status === 'complete';
     if (format === 'jsonl') parts.push(new Blob([`${safeJSON({ summary })}\n`]));
-    save(new Blob(parts), `shardlight-${summary.to?.slice(0, 19).replaceAll(':', '')}${whole ? '' : '-PARTIAL'}.${format}`);
+    save(new Blob(parts), fileName(summary, whole, format));
     if (whole) {
       fill(box, icon('check'), `Exported all ${counted(count, 'line')}`);
       setTimeout(() => box.remove(), 4000);
@@ -80,17 +80,25 @@ export async function exportLines(format, params, columns) {
     }
   } catch (error) {
     if (error instanceof DOMException && error.name === 'AbortError') box.remove();
-    else fill(box, icon('alert'), `Nothing was exported. ${messageOf(error)}`, dismiss).classList.add('failed-export');
+    else fill(box, icon('alert'), `Nothing was exported. ${messageOf(error)}`, dismiss);
   } finally {
+    box.classList.add('ended-export');
     controller.abort();
   }
 }
 
 /**
+ * @param {import('../lib/types.js').Summary} summary
+ * @param {boolean} whole
+ * @param {string} format
+ */
+export const fileName = ({ to }, whole, format) => `shardlight-${to?.slice(0, 19).replaceAll(':', '')}${whole ? '' : '-PARTIAL'}.${format}`;
+
+/**
  * @param {Blob} blob
  * @param {string} name
  */
-function save(blob, name) {
+export function save(blob, name) {
   const href = URL.createObjectURL(blob);
   h('a', { href, download: name }).click();
   setTimeout(() => URL.revokeObjectURL(href), 60_000);

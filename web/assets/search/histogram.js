@@ -10,6 +10,7 @@ import { resolve } from '../lib/time.js';
 import { button } from '../lib/widgets.js';
 import { filterBy } from '../lines/actions.js';
 import { Chart, niceStep } from './chart.js';
+import { searchedLabel } from './clock.js';
 import { pageTimeout } from './results.js';
 import { caveat } from './verdict.js';
 
@@ -122,6 +123,7 @@ export class Histogram {
           type: 'button', class: `level-${levelKind(level)}`, disabled: level === undefined, title: level && `Only level ${brief(level, 20)}`,
           onclick: () => level !== undefined && filterBy('level', level, buckets.find(({ value }) => value === level)?.quoted),
         }, h('span', 'swatch'), brief(level ?? 'no level', 20), h('span', 'muted', grouped(n)))),
+      searchedLabel(summary),
       warning ? [h('span', 'caveat', warning), this.#retry()] : total > 0 && this.#offer());
   }
 

@@ -7,16 +7,18 @@ import { counted, grouped } from '../lib/format.js';
 import { levelKind } from '../lib/levels.js';
 import { isRise } from '../lib/rise.js';
 import { brief, visible } from '../lib/text.js';
-import { between, describeRange, resolve } from '../lib/time.js';
+import { describeRange, resolve, stamp } from '../lib/time.js';
 import { button, iconButton } from '../lib/widgets.js';
 import { narrow } from '../lines/actions.js';
 import { niceStep } from './chart.js';
 import { countTimeout } from './histogram.js';
+import { historyOf, markedByRates, rangeBefore } from './history.js';
 import { StandingOut } from './standout.js';
 import { badge, banner, missingList, verdictOf } from './verdict.js';
 
 /** @import {Range} from '../lib/time.js' */
 /** @import {Pattern, Patterns} from '../lib/types.js' */
+/** @import {History} from './history.js' */
 /** @import {Status} from './view.js' */
 
 const maxPatterns = 200, fewChanges = 6, trendSteps = 36;
@@ -52,18 +54,23 @@ export class PatternsView {
     this.onChange();
     const signal = this.#request.next();
     const { start, end } = resolve(range);
-    const length = Math.max(Math.round(end - start), 1), earlier = between(start - length || 0, start || 0);
+    const length = Math.max(Math.round(end - start), 1), step = niceStep(length / trendSteps);
     const [q, timeout] = [state.q.trim() || '*', countTimeout(shardsMissing)];
     const retry = button('Retry', () => this.load(range, fieldNames, false));
     try {
-      /** @type {Patterns} */
-      const reply = await ask('patterns', { q, ...range, compare: `${length}ms`, step: `${niceStep(length / trendSteps)}ms`, limit: maxPatterns, timeout }, signal);
+      /** @type {[Patterns, History]} */
+      const [reply, history] = await Promise.all([
+        ask('patterns', { q, ...range, compare: rangeBefore(range) && `${length}ms`, step: `${step}ms`, limit: maxPatterns, timeout }, signal),
+        historyOf(range, timeout, signal)]);
+      signal.throwIfAborted();
       this.status = statusOf(reply, retry);
       if (reply.summary.status === 'busy') return;
-      const changes = state.show === 'changes';
-      this.redraw = () => fill(this.element, changes ? [changesIn(reply, earlier), this.#values.element] : allOf(reply, earlier));
+      const firstStep = Math.max(Math.floor((history.begin - Date.parse(reply.trend_from ?? '')) / step) || 0, 0);
+      const patterns = history.covered === 1 ? reply.patterns : markedByRates(reply.patterns, history.covered, firstStep);
+      const changes = state.show === 'changes', { earlier, covered } = history;
+      this.redraw = () => fill(this.element, changes ? [changesIn(patterns, history), earlier && this.#values.element] : allOf(patterns, history));
       this.redraw();
-      if (changes) this.#values.load({ q, timeout }, range, earlier, fieldNames(), signal);
+      if (changes && earlier) this.#values.load({ q, timeout }, range, { earlier, covered }, fieldNames(), signal);
     } catch (error) {
       if (!signal.aborted) this.status = { verdict: badge('bad', 'Failed'), banner: banner('bad', [messageOf(error)], retry) };
     } finally {
@@ -85,56 +92,37 @@ function statusOf({ patterns, total, truncated, unlisted = 0, summary }, retry) 
   return { verdict, extent, banner: lacking, hints: summary.hints };
 }
 
-/** @param {number[]} counts */
-const sum = (counts) => counts.reduce((a, b) => a + b, 0);
+/**
+ * Says how the marks were made, unless that was by the whole of the earlier range.
+ * @param {History} history
+ */
+function historyNote({ covered, begin }) {
+  if (covered === 1) return undefined;
+  const since = Number.isNaN(begin) ? 'The range begins before any line' : `The logs begin at ${stamp(begin).slice(0, 19)}`;
+  return h('p', 'muted note', covered > 0
+    ? `${since}, so “Before” covers only ${Math.ceil(100 * covered)}% of the earlier range. The marks go by rates and trends.`
+    : `${since}, so there is nothing earlier to compare with. The marks go by the trends.`);
+}
 
 /**
- * Whether the earlier range tells patterns apart. Where the logs hardly reach back into it, every pattern seems new or surging.
  * @param {Pattern[]} patterns
+ * @param {History} history
  */
-function hasHistory(patterns) {
-  const common = patterns.filter(({ count }) => count >= 30);
-  return patterns.some(({ before }) => before) && (common.length < 5 || common.some(({ change }) => !change));
-}
+const allOf = (patterns, history) => (patterns.length === 0 ? h('p', 'muted note', 'No line matches.') : [historyNote(history), table(patterns, history.earlier)]);
 
 /**
- * Marks the patterns that began or grew within the range, and puts those first.
  * @param {Pattern[]} patterns
- * @returns {Pattern[]}
+ * @param {History} history
  */
-function byTrend(patterns) {
-  const firstStep = (/** @type {Pattern} */ { trend = [] }) => trend.findIndex((count) => count > 0);
-  const start = Math.min(...patterns.map(firstStep));
-  const marked = patterns.map((pattern) => {
-    const trend = pattern.trend?.slice(start) ?? [], silent = firstStep(pattern) - start, half = Math.floor(trend.length / 2);
-    // At its later rate, the pattern would have had so many lines in its silence that chance cannot explain that.
-    const began = silent >= 2 && (pattern.count * silent) / (trend.length - silent) >= 9;
-    const grew = half > 1 && isRise(sum(trend.slice(-half)), sum(trend.slice(0, half)));
-    return /** @type {Pattern} */ ({ ...pattern, before: undefined, change: began ? 'new' : grew ? 'surging' : undefined });
-  });
-  return ['new', 'surging', undefined].flatMap((kind) => marked.filter(({ change }) => change === kind).sort((a, b) => b.count - a.count));
-}
-
-/**
- * @param {Patterns} reply
- * @param {Range} earlier
- */
-function allOf({ patterns }, earlier) {
-  if (patterns.length === 0) return h('p', 'muted note', 'No line matches.');
-  return hasHistory(patterns) ? table(patterns, earlier) : table(byTrend(patterns));
-}
-
-/**
- * @param {Patterns} reply
- * @param {Range} earlier
- */
-function changesIn({ patterns }, earlier) {
+function changesIn(patterns, history) {
+  const { earlier, covered } = history;
   // Any range has new patterns of a line or two, which matter only if nothing else has changed.
-  const rises = patterns.filter(({ count, before = 0 }) => isRise(count, before));
-  const changed = rises.length > 0 ? rises : patterns.filter(({ change }) => change);
+  const marked = patterns.filter(({ change }) => change), rises = marked.filter(({ count, before = 0 }) => covered < 1 || isRise(count, before));
+  const changed = rises.length > 0 ? rises : marked;
   const all = button('All patterns', () => go({ show: 'patterns' }), { class: 'small' });
   return h('section', {},
-    h('h2', {}, 'What is different here? ', h('span', 'muted', `Against ${describeRange(earlier)}`)),
+    h('h2', {}, 'What is different here? ', earlier && h('span', 'muted', `Against ${describeRange(earlier)}`)),
+    historyNote(history),
     changed.length === 0 ? h('p', 'muted note', 'No pattern is new or surging.') : table(changed.slice(0, fewChanges), earlier),
     h('p', 'inline note muted', changed.length > fewChanges && `And ${grouped(changed.length - fewChanges)} more.`, all));
 }
@@ -156,7 +144,7 @@ function table(patterns, earlier) {
 function row({ pattern, count, before, change, filter, trend = [], sample }) {
   const only = () => narrow(filter, { show: '' });
   const name = brief(pattern, 60);
-  const text = visible(pattern).split('<_>').flatMap((part, i) => (i === 0 ? part : [h('var', {}, '<_>'), part]));
+  const text = visible(pattern).split(/(<[_!]>)/).map((part, i) => (i % 2 ? h('var', { title: part === '<!>' && 'A word of failure' }, part) : part));
   const service = sample && Object.hasOwn(sample.fields, 'service') && h('span', 'service', brief(sample.fields.service, 40));
   return h('tr', `level-${levelKind(sample?.fields.level)}`,
     h('td', 'number', grouped(count)),
@@ -165,7 +153,7 @@ function row({ pattern, count, before, change, filter, trend = [], sample }) {
     h('td', 'pattern',
       h('button', { type: 'button', title: 'Show these lines', onclick: only },
         change && h('span', `tag ${change === 'new' ? 'bad' : 'caution'}`, change), pattern === '' ? h('em', {}, '(no message)') : text),
-      sample && h('div', { class: 'sample', title: 'One of its lines' }, service, brief(sample.message, 300))),
+      sample && h('div', { class: 'sample', title: 'One of its lines' }, service, brief(sample.message || Object.entries(sample.fields).map((field) => field.join('=')).join(' '), 300))),
     h('td', {}, h('span', 'tools',
       iconButton('plus', `Only ${name}`, only),
       iconButton('minus', `Exclude ${name}`, () => narrow(/"\) -pattern\(/.test(filter) ? `-(${filter})` : `-${filter}`)))));

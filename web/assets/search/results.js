@@ -4,7 +4,7 @@ import { go, state } from '../app/state.js';
 import { collect, Latest, messageOf, trailers, untilSummary } from '../lib/api.js';
 import { h } from '../lib/dom.js';
 import { counted, grouped } from '../lib/format.js';
-import { between, rangeParams, resolve, second } from '../lib/time.js';
+import { allTime, between, rangeParams, resolve, second } from '../lib/time.js';
 import { button } from '../lib/widgets.js';
 import { badge, banner, lacksShards, missingList, verdictOf } from './verdict.js';
 
@@ -17,7 +17,6 @@ const maxLines = 250_000;
 const maxOverviewLines = 10_000;
 const longTimeout = 30;
 const widerRanges = [['24h', '24 hours'], ['7d', '7 days'], ['30d', '30 days']];
-const allTime = { from: '1678-01-01T00:00:00Z', to: '2262-01-01T00:00:00Z' };
 
 export const pageSize = () => Math.min(Math.max(Math.floor(Number(state.size)) || 500, 1), maxLines);
 

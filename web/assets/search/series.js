@@ -5,7 +5,7 @@ import { statistic } from '../lib/format.js';
 import { stamp } from '../lib/time.js';
 import { timeTicks } from './chart.js';
 
-/** @typedef {{name: string, values: Map<number, number>}} Series Its values are by the start of their step. */
+/** @typedef {{name: string, colour: number, values: Map<number, number>}} Series Its values are by the start of their step. */
 /** @typedef {{start: number, end: number, step: number}} Axis In milliseconds. */
 
 /** As many as there are colours. */
@@ -65,7 +65,7 @@ export class SeriesChart {
         svg('line', { x1: margin.left, x2: margin.left + this.#width, y1: y(n) + 0.5, y2: y(n) + 0.5 }),
         svg('text', { x: margin.left - 6, y: y(n) + 4, 'text-anchor': 'end' }, short.format(n)),
       ]),
-      this.series.map(({ values }, i) => svg('path', { class: `series-${i}`, d: path(values) })).reverse(),
+      this.series.map(({ colour, values }) => svg('path', { class: `series-${colour}`, d: path(values) })).reverse(),
       timeTicks(start, end, margin.left, this.#width, floor + 15));
   }
 
@@ -74,8 +74,8 @@ export class SeriesChart {
     const { start, end, step } = this.axis;
     const time = Math.floor((start + Math.min(Math.max((x - margin.left) / this.#width, 0), 0.9999) * (end - start)) / step) * step;
     fill(this.#tip, h('strong', {}, stamp(time).slice(5, step < 1000 ? 23 : 19)),
-      this.series.map(({ name, values }, i) =>
-        values.has(time) && h('div', `series-${i}`, h('span', 'swatch'), name, h('span', {}, statistic(values.get(time))))));
+      this.series.map(({ name, colour, values }) =>
+        values.has(time) && h('div', `series-${colour}`, h('span', 'swatch'), name, h('span', {}, statistic(values.get(time))))));
     styled(this.#rule, { left: `${this.#x(time)}px`, width: `${this.#x(time + step) - this.#x(time)}px` });
     styled(this.#tip, { left: `${x}px`, translate: x > this.#width / 2 ? 'calc(-100% - 16px)' : '16px' });
     this.#rule.hidden = this.#tip.hidden = false;

@@ -23,11 +23,11 @@ export class StandingOut {
    * Each field is a count over every shard, so they go one at a time.
    * @param {{q: string, timeout: string}} params
    * @param {Range} range
-   * @param {Range} earlier
+   * @param {{earlier: Range, covered: number}} history
    * @param {string[]} names
    * @param {AbortSignal} signal
    */
-  async load(params, range, earlier, names, signal) {
+  async load(params, range, { earlier, covered }, names, signal) {
     /** @type {Finding[]} */
     const findings = [];
     /** @type {Set<string>} */
@@ -43,7 +43,7 @@ export class StandingOut {
       this.#show(findings, warnings, `Comparing ${brief(field, 40)}…`);
       try {
         const now = await count(field, range, candidates);
-        if ((now.values?.[0]?.count ?? 0) > leastShare * (now.total ?? 0)) findings.push(...compare(field, now, await count(field, earlier, earlierValues)));
+        if ((now.values?.[0]?.count ?? 0) > leastShare * (now.total ?? 0)) findings.push(...compare(field, now, await count(field, earlier, earlierValues), covered));
       } catch (error) {
         warnings.add(messageOf(error));
       }
@@ -75,9 +75,10 @@ const byRise = (a, b) => b.count - b.before - (a.count - a.before);
  * @param {string} field
  * @param {Fields} now
  * @param {Fields} earlier
+ * @param {number} covered the share of the earlier range in which there are logs
  * @returns {Finding[]}
  */
-function compare(field, { values = [], total = 0 }, earlier) {
+function compare(field, { values = [], total = 0 }, earlier, covered) {
   if (earlier.summary.status === 'busy') return [];
   const counts = new Map(earlier.values?.map(({ value, quoted, count }) => [quoted ?? value, count]));
   return values
@@ -85,7 +86,7 @@ function compare(field, { values = [], total = 0 }, earlier) {
       const known = counts.get(quoted ?? value), before = known ?? earlier.unlisted_at_most ?? 0;
       return { field, value, quoted, count, before, atMost: known === undefined && before > 0, share: count / total };
     })
-    .filter(({ count, before, share }) => isRise(count, before) && share >= leastShare && share >= (leastGrowth * before) / (earlier.total || 1))
+    .filter(({ count, before, share }) => isRise(count, before, covered) && share >= leastShare && share >= (leastGrowth * before) / (earlier.total || 1))
     .sort(byRise).slice(0, maxEach);
 }
 

@@ -1,21 +1,26 @@
 // Shows the table of a query with a stats stage, and with a step a chart of each function.
 
-import { go, state } from '../app/state.js';
+import { go, link, state } from '../app/state.js';
 import { ask, Latest, messageOf, Refusal } from '../lib/api.js';
 import { fill, h } from '../lib/dom.js';
+import { spellName } from '../lib/filters.js';
 import { counted, groupBy, grouped, statistic } from '../lib/format.js';
 import { brief } from '../lib/text.js';
-import { parseDuration, rangeParams, resolve, stamp } from '../lib/time.js';
-import { button, segments } from '../lib/widgets.js';
+import { between, parseDuration, rangeParams, resolve, spellBound } from '../lib/time.js';
+import { button, copy, iconButton, segments } from '../lib/widgets.js';
+import { mention, termFor } from '../lines/actions.js';
 import { alertButton } from './alert.js';
 import { niceStep } from './chart.js';
+import { clockWarning, searchedLabel } from './clock.js';
 import { addToHistory } from './completion.js';
+import { csvRow, fileName, save } from './export.js';
 import { countTimeout } from './histogram.js';
+import { fixedRange } from './range.js';
 import { maxSeries, SeriesChart } from './series.js';
 import { badge, banner, hintList, missingList, verdictOf } from './verdict.js';
 
 /** @import {Summary} from '../lib/types.js' */
-/** @typedef {{time?: string, by: Record<string, string>, values: Record<string, number | null>}} Row */
+/** @typedef {{time?: string, by: Record<string, string>, quoted?: Record<string, string>, values: Record<string, number | null>}} Row */
 /** @typedef {{rows: Row[], by?: string[], functions?: string[], error?: Record<string, number>, truncated?: boolean, summary: Summary}} Statistics */
 
 const maxShownRows = 1000, autoSteps = 90;
@@ -96,10 +101,15 @@ export class StatsTable {
    */
   #show(statistics, step) {
     const { rows, truncated, summary } = statistics;
-    const extent = rows.length > maxShownRows ? `First ${grouped(maxShownRows)} of ${counted(rows.length, 'row')}` : counted(rows.length, 'row');
+    const extent = rows.length > maxShownRows ? `${step ? 'Newest' : 'First'} ${grouped(maxShownRows)} of ${counted(rows.length, 'row')}` : counted(rows.length, 'row');
     const busy = summary.status === 'busy';
     fill(this.element,
-      h('div', 'stats-status', this.#views.element, verdictOf(summary), !busy && h('span', {}, extent), h('div', 'tools-end', alertButton(true))),
+      h('div', 'stats-status', this.#views.element, verdictOf(summary), !busy && h('span', {}, extent), searchedLabel(summary),
+        h('div', 'inline tools-end',
+          !busy && button('Export', () => exportRows(statistics, step), { icon: 'download', class: 'quiet collapses', title: 'Export every row, as CSV' }),
+          alertButton(),
+          button('Copy link', () => copy(link(fixedRange(summary)), 'a link to this view'), { icon: 'link', class: 'quiet collapses', title: 'Copy a link, with the time range fixed' }))),
+      clockWarning(summary),
       busy && banner('bad', ['The cluster had no room for this query, so nothing was searched.'], this.#retry()),
       summary.status === 'partial' && banner('caution', [h('strong', {}, 'These numbers may lack some lines.'), missingList(summary.missing)], this.#retry()),
       truncated && banner('caution', ['There are too many groups, so some rows are left out.']),
@@ -110,33 +120,76 @@ export class StatsTable {
 }
 
 /**
- * Draws each function, for the groups whose first function is the highest over the range.
+ * Draws each function for the groups in which it peaks highest, so that a short spike is not left out.
  * @param {Statistics} statistics
  * @param {number} step
  */
 function charts({ rows, by = [], functions = [], summary }, step) {
-  const weight = (/** @type {Row[]} */ group) => group.reduce((sum, row) => sum + Math.abs(row.values[functions[0]] ?? 0), 0);
-  const groups = [...groupBy(rows, (row) => JSON.stringify(by.map((name) => own(row.by, name)))).values()]
-    .map((group) => ({ group, weight: weight(group), name: by.map((name) => brief(own(group[0].by, name) ?? '(none)', 40) || '""').join(', ') }))
-    .sort((a, b) => b.weight - a.weight);
-  const shown = groups.slice(0, maxSeries), axis = { start: Date.parse(summary.from ?? ''), end: Date.parse(summary.to ?? ''), step };
+  const groups = [...groupBy(rows, (row) => JSON.stringify(by.map((name) => own(row.by, name)))).values()];
+  const axis = { start: Date.parse(summary.from ?? ''), end: Date.parse(summary.to ?? ''), step };
+  /** The group that each colour had in the chart above. @type {Row[][]} */
+  let coloured = [];
   return functions.map((label) => {
-    const series = shown.map(({ group, name }) => ({
-      name, values: new Map(group.flatMap(({ time = '', values: { [label]: value } }) => (value === null ? [] : [[Date.parse(time), value]]))),
+    const peakOf = (/** @type {Row[]} */ group) => group.reduce((most, { values: { [label]: value } }) => (value === null ? most : Math.max(most, Math.abs(value))), -1);
+    const ranked = groups.map((group) => ({ group, peak: peakOf(group) })).filter(({ peak }) => peak >= 0).sort((a, b) => b.peak - a.peak);
+    const shown = ranked.slice(0, maxSeries).map(({ group }) => group);
+    const fresh = shown.filter((group) => !coloured.includes(group));
+    coloured = Array.from({ length: maxSeries }, (_, colour) => (shown.includes(coloured[colour]) ? coloured[colour] : fresh.shift() ?? coloured[colour]));
+    const series = shown.map((group) => ({
+      name: by.map((name) => brief(own(group[0].by, name) ?? '(none)', 40) || '""').join(', '),
+      colour: coloured.indexOf(group),
+      values: new Map(group.flatMap(({ time = '', values: { [label]: value } }) => (value === null ? [] : [[Date.parse(time), value]]))),
     }));
     return h('figure', {},
       h('figcaption', {}, h('strong', {}, label),
-        by.length > 0 && series.map(({ name, values }, i) => values.size > 0 && h('span', `inline series-${i}`, h('span', 'swatch'), name)),
-        groups.length > maxSeries && h('span', 'muted', `and ${grouped(groups.length - maxSeries)} more, not drawn`)),
+        by.length > 0 && series.map(({ name, colour }) => h('span', `inline series-${colour}`, h('span', 'swatch'), name)),
+        ranked.length > maxSeries && h('span', 'muted', `and ${grouped(ranked.length - maxSeries)} more with lower peaks, not drawn`)),
       new SeriesChart(series, axis).element);
   });
+}
+
+/**
+ * Saves every row, however few the table shows.
+ * @param {Statistics} statistics
+ * @param {number} step
+ */
+function exportRows({ rows, by = [], functions = [], truncated, summary }, step) {
+  const cells = (/** @type {Row} */ row) => [...by.map((name) => own(row.by, name) ?? ''), ...functions.map((name) => String(row.values[name] ?? ''))];
+  const text = [[...(step ? ['time'] : []), ...by, ...functions], ...rows.map((row) => [...(row.time ? [row.time] : []), ...cells(row)])].map(csvRow);
+  save(new Blob(['\ufeff', ...text]), fileName(summary, summary.status === 'complete' && !truncated, 'csv'));
+}
+
+/**
+ * Searches for the lines of a row.
+ * @param {Row} row
+ * @param {Statistics} statistics
+ * @param {number} step
+ */
+async function showLines(row, { by = [], summary }, step) {
+  const asked = state.q, searched = fixedRange(summary) ?? rangeParams(state);
+  const start = Date.parse(row.time ?? ''), { start: first, end: last } = resolve(searched);
+  const range = row.time ? { from: start > first ? row.time : searched.from, to: start + step < last ? between(start, start + step).to : searched.to } : searched;
+  const terms = by.map((name) => {
+    const value = own(row.by, name);
+    if (value === undefined) return `-${spellName(name)}:*`;
+    // A level's group has every letter case.
+    return name === 'level' && /^\w+$/.test(value) ? `level=${value}` : termFor(name, value, own(row.quoted ?? {}, name));
+  });
+  try {
+    const { lines } = await ask('parse', { q: asked });
+    const q = terms.length === 0 ? lines : (await ask('parse', { q: lines, and: terms.join(' ') })).query;
+    if (state.q === asked) go({ q, ...range, step: '', show: '', live: '' });
+  } catch (error) {
+    mention(messageOf(error));
+  }
 }
 
 /**
  * @param {Statistics} statistics
  * @param {number} step
  */
-function table({ rows, by = [], functions = [], error = {} }, step) {
+function table(statistics, step) {
+  const { rows, by = [], functions = [], error = {} } = statistics;
   /** @param {string} name */
   const heading = (name) => {
     const share = own(error, name);
@@ -145,8 +198,9 @@ function table({ rows, by = [], functions = [], error = {} }, step) {
   /** @param {string | undefined} value */
   const group = (value) => h('th', { scope: 'row' }, value === undefined ? h('em', {}, '(none)') : brief(value, 300) || '""');
   return h('table', {},
-    h('thead', {}, h('tr', {}, step > 0 && h('th', { scope: 'col' }, 'time'), by.map((name) => h('th', { scope: 'col' }, name)), functions.map(heading))),
-    h('tbody', {}, rows.slice(0, maxShownRows).map((row) =>
-      h('tr', {}, row.time && h('th', { scope: 'row' }, stamp(Date.parse(row.time)).slice(0, step % 1000 ? 23 : 19)),
-        by.map((name) => group(own(row.by, name))), functions.map((name) => h('td', 'number', statistic(row.values[name])))))));
+    h('thead', {}, h('tr', {}, step > 0 && h('th', { scope: 'col' }, 'time'), by.map((name) => h('th', { scope: 'col' }, name)), functions.map(heading), h('td'))),
+    h('tbody', {}, (step > 0 ? rows.slice(-maxShownRows) : rows.slice(0, maxShownRows)).map((row) =>
+      h('tr', {}, row.time && h('th', { scope: 'row' }, spellBound(row.time)),
+        by.map((name) => group(own(row.by, name))), functions.map((name) => h('td', 'number', statistic(row.values[name]))),
+        h('td', 'to-lines', iconButton('search', 'Show the lines of this row', () => showLines(row, statistics, step)))))));
 }

@@ -13,9 +13,11 @@ import { badge, banner, missingList } from './verdict.js';
 /** @import {Checkpoint, Line, Missing, Summary} from '../lib/types.js' */
 /** @import {Status} from './view.js' */
 
-const maxLines = 100_000, backlogLines = 100;
-/** Checkpoints come every second, so this much silence means a dead connection. */
-const patienceMS = 6000;
+const maxLines = 100_000;
+/** The backlog has backlogLines, or up to maxBacklogLines if that many have come since the tail was asked for. */
+const backlogLines = 100, maxBacklogLines = 10_000;
+/** Checkpoints come every second. After overdueMS without one the tail is not live, and patienceMS of silence means a dead connection. */
+const overdueMS = 2500, patienceMS = 6000;
 const retryMS = 1000;
 /** A busy tail is often behind for a moment, which is not worth saying. */
 const briefLagMS = 1000;
@@ -48,12 +50,13 @@ export class Tail {
   /** The range that the tail had reached when it last heard from the gateway. */
   range = { from: state.from, to: '' };
 
+  /** That of the search for the lines from before it began. @type {Summary | null} */
+  backlogSummary = null;
+
   #following = new Latest();
   #q = '';
   #cursor = '';
   #seeded = false;
-  /** @type {Summary | null} */
-  #backlogSummary = null;
   /** How far the cluster's time is ahead of this browser's, by the backlog's range. It is NaN while that is not known. */
   #ahead = NaN;
   /** The browser's clockOffset then. */
@@ -71,7 +74,11 @@ export class Tail {
   #received = 0;
   /** Whether a checkpoint has come since the tail was started or resumed. */
   #heard = false;
-  /** Whether it was paused or cut off before its first checkpoint, when it had no place to resume from. */
+  /** Whether the next checkpoint is overdue. */
+  #overdue = false;
+  /** When the tail was asked for, by performance.now. */
+  #askedAt = 0;
+  /** Whether it was paused, cut off or kept waiting before its first checkpoint, when it had no place to resume from. */
   #beganLate = false;
   #beganAt = 0;
   /** Since when some shard has had more lines waiting, or 0. */
@@ -94,14 +101,15 @@ export class Tail {
 
   /** Whether the list may lack some of the range's newest lines. */
   get incomplete() {
-    return !this.#seeded || this.shardsMissing || this.#gaps.size > 0 || this.#backlogSummary?.status !== 'complete';
+    return !this.#seeded || this.shardsMissing || this.#gaps.size > 0 || this.backlogSummary?.status !== 'complete';
   }
 
   /** @returns {Promise<void>} resolves once the backlog is shown, or cannot be */
   start() {
+    this.#askedAt = performance.now();
     this.#ahead = NaN;
     this.#advance();
-    this.#backlogSummary = null;
+    this.backlogSummary = null;
     this.#q = state.q.trim() || '*';
     this.#cursor = '';
     this.#seeded = false;
@@ -136,7 +144,7 @@ export class Tail {
 
   async #follow() {
     const signal = this.#following.next();
-    this.paused = this.#heard = false;
+    this.paused = this.#heard = this.#overdue = false;
     this.#behindSince = 0;
     this.error = null;
     this.#trouble = '';
@@ -166,11 +174,10 @@ export class Tail {
   async #seed(signal) {
     const asked = Date.now();
     this.#offset = clockOffset();
-    const { lines, summary } = await collect('search', { q: this.#q, ...rangeParams(state), newest: backlogLines, order: 'desc' }, signal);
-    if (summary.status === 'busy') throw new Error('The cluster is busy.');
+    const { lines, summary } = await this.#searchBacklog(signal);
     const shown = new Set(this.list.lines.map((line) => line.id));
     const backlog = lines.filter((line) => !shown.has(line.id));
-    this.#backlogSummary = summary;
+    this.backlogSummary = summary;
     this.#ahead = state.to === '' ? Date.parse(fixedRange(summary)?.to ?? '') - asked : NaN;
     this.#backlog = new Set(backlog.map((line) => line.id));
     this.list.append(backlog);
@@ -182,6 +189,27 @@ export class Tail {
   }
 
   /**
+   * Finds the newest lines, and all that are dated since the tail was asked for.
+   * @param {AbortSignal} signal
+   */
+  async #searchBacklog(signal) {
+    const params = { q: this.#q, ...rangeParams(state), order: 'desc' };
+    const { lines, summary } = await collect('search', { ...params, newest: backlogLines }, signal);
+    const askedAt = Date.parse(summary.to ?? '') - (performance.now() - this.#askedAt);
+    for (let last = summary; ;) {
+      if (last.status === 'busy') throw new Error('The cluster is busy.');
+      const lacksSome = last.next && Date.parse(lines.at(-1)?.time ?? '') >= askedAt;
+      if (!lacksSome || lines.length >= maxBacklogLines) {
+        this.#beganLate ||= Boolean(lacksSome);
+        return { lines, summary: Object.assign(summary, { status: last.status, missing: last.missing }) };
+      }
+      const page = await collect('search', { ...params, newest: Math.min(4 * lines.length, maxBacklogLines - lines.length), cursor: last.next }, signal);
+      lines.push(...page.lines);
+      last = page.summary;
+    }
+  }
+
+  /**
    * Reads one connection. Lines wait for their checkpoint, so those of a broken round show only when they come again.
    * @param {AbortSignal} signal
    */
@@ -189,6 +217,11 @@ export class Tail {
     const connection = new AbortController();
     const giveUp = () => connection.abort(new Error('The gateway is silent.'));
     let watchdog = setTimeout(giveUp, patienceMS);
+    const doubt = () => {
+      this.#overdue = true;
+      this.onChange();
+    };
+    let due = setTimeout(doubt, overdueMS);
     const opened = Date.now();
     let yielded = false;
     /** @type {Line[][]} */
@@ -199,6 +232,8 @@ export class Tail {
       round.push(lines);
     };
     const onCheckpoint = (/** @type {Checkpoint} */ checkpoint) => {
+      clearTimeout(due);
+      due = setTimeout(doubt, overdueMS);
       this.#commit(round.splice(0).flat(), checkpoint);
       yielded = sharesConnections() && Date.now() - opened >= turnMS;
       if (!this.#seeded || yielded) connection.abort();
@@ -211,6 +246,7 @@ export class Tail {
       if (!yielded && (this.#seeded || !this.#cursor)) throw error;
     } finally {
       clearTimeout(watchdog);
+      clearTimeout(due);
     }
   }
 
@@ -219,8 +255,13 @@ export class Tail {
    * @param {Checkpoint} checkpoint
    */
   #commit(lines, { cursor, missing = [], gaps = [], behind = false }) {
-    if (!this.#cursor) this.#beganAt = Date.now();
+    if (!this.#cursor) {
+      this.#beganAt = Date.now();
+      // The backlog goes by timestamps, so it may lack lines that arrived during the wait.
+      this.#beganLate ||= performance.now() - this.#askedAt >= overdueMS;
+    }
     this.#heard = true;
+    this.#overdue = false;
     this.#behindSince = behind ? this.#behindSince || Date.now() : 0;
     this.#cursor = cursor || this.#cursor;
     this.#advance();
@@ -246,7 +287,7 @@ export class Tail {
       verdict: this.#verdict(),
       extent: `${counted(this.#received, 'new line')}${shown === maxLines ? `, showing the last ${grouped(maxLines)}` : ''}`,
       banner: this.#banner(again),
-      hints: this.#backlogSummary?.hints,
+      hints: this.backlogSummary?.hints,
       footer: shown === 0 ? 'Waiting for a matching line…' : undefined,
     };
   }
@@ -256,26 +297,27 @@ export class Tail {
     if (this.paused) return badge('caution', 'Paused', outlook);
     if (this.#trouble) return badge('caution', 'Reconnecting', outlook);
     if (!this.#heard || !this.#seeded) return badge('', 'Connecting');
+    if (this.#overdue) return badge('caution', 'Waiting', 'the gateway is silent');
     if (this.#missing.length > 0) return badge('caution', 'Live', `waiting for ${counted(this.#missing.length, 'shard')}`);
     if (this.#behindSince && Date.now() - this.#behindSince >= briefLagMS) return badge('caution', 'Catching up');
     if (this.list.unseen > 0) return badge('caution', 'Held', `${counted(this.list.unseen, 'newer line')} above`);
-    if (this.#gaps.size > 0 || this.#beganLate || this.#backlogSummary?.status === 'partial') return badge('caution', 'Live', 'with gaps');
+    if (this.#gaps.size > 0 || this.#beganLate || this.backlogSummary?.status === 'partial') return badge('caution', 'Live', 'with gaps');
     return badge('live', 'Live', 'following every shard');
   }
 
   /** @param {() => void} again */
   #banner(again) {
-    const holes = this.#backlogSummary?.missing ?? [];
+    const holes = this.backlogSummary?.missing ?? [];
     const dismiss = () => {
       this.#gaps.clear();
       this.#beganLate = false;
       this.onChange();
     };
-    const beganLate = this.#beganLate && this.#cursor !== '';
+    const beganLate = this.#beganLate && this.#seeded;
     const content = [
       this.#trouble && h('p', {}, this.#trouble),
       beganLate && h('div', {}, h('strong', {}, `The tail began late, at ${stamp(this.#beganAt).slice(11, 19)}, and may have skipped lines. `),
-        `Of those from before then, it has only the newest ${backlogLines}. A search finds the rest.`),
+        `Of those from before then, it has only the newest ${grouped(this.#backlog.size)}. A search finds the rest.`),
       holes.length > 0 && h('div', {}, h('strong', {}, 'Lines from before the tail began may be missing.'), missingList(holes)),
       this.#missing.length > 0 && h('div', {}, h('strong', {}, 'Some lines are held up.'), missingList(this.#missing)),
       this.#gaps.size > 0 && h('div', {}, h('strong', {}, `The tail skipped lines, last at ${stamp(this.#lastGap).slice(11, 19)}. `),

@@ -7,6 +7,7 @@ import { rangeParams } from '../lib/time.js';
 import { button, copy, menu, segments } from '../lib/widgets.js';
 import { columns } from '../lines/columns.js';
 import { alertButton } from './alert.js';
+import { clockWarning } from './clock.js';
 import { exportLines } from './export.js';
 import { pageSize } from './results.js';
 import { hintList } from './verdict.js';
@@ -18,6 +19,7 @@ const pageSizes = [500, 5000, 100_000];
 export class Toolbar {
   #verdict = h('span', { role: 'status' });
   #extent = h('span', 'extent');
+  #clock = h('div');
   #banner = h('div');
   #hints = h('div');
   #views = segments('Show', [['', 'Lines'], ['patterns', 'Patterns']], (show) => go({ show, line: '' }));
@@ -40,9 +42,9 @@ export class Toolbar {
         this.fanout,
         this.order, menu(this.order, orderMenu),
         this.exporter, menu(this.exporter, (close) => this.#exportMenu(close)),
-        alertButton(false),
+        alertButton(),
         button('Copy link', share, { icon: 'link', class: quiet, title: 'Copy a link, with the time range fixed' }))),
-    this.#banner, this.#hints);
+    this.#clock, this.#banner, this.#hints);
   }
 
   /** @param {Status} status */
@@ -50,6 +52,7 @@ export class Toolbar {
     const { results, tail, list } = this.view;
     const live = state.live !== '';
     replaceIfChanged(this.#verdict, verdict);
+    replaceIfChanged(this.#clock, clockWarning(live ? tail.backlogSummary : results.first));
     replaceIfChanged(this.#banner, banner);
     replaceIfChanged(this.#hints, hintList(hints));
     replaceIfChanged(list.footer, footer);

@@ -55,7 +55,7 @@ export class SearchView {
   #histogram = new Histogram(() => this.#showStatus());
   #patterns = new PatternsView(() => this.#showStatus());
   #table = new StatsTable((message, position) => this.#box.showMistake(message, position));
-  #detail = new Detail(() => this.searchedRange());
+  #detail = new Detail(() => this.searchedRange(), () => this.#showLine());
   #box = new QueryBox(() => this.fields.names, () => this.#submit());
   #picker = new TimePicker(() => this.searchedRange(), (range) => this.#submit({ ...range, live: range.to ? '' : state.live }));
   #live = button('Live', () => this.#toggleLive(), { icon: 'play', class: 'collapses live-toggle', title: 'Live tail (l)' });
@@ -141,7 +141,7 @@ export class SearchView {
     /** @type {Record<string, (() => unknown) | false>} */
     const actions = {
       '/': () => this.#box.input.focus(),
-      r: () => this.#search(),
+      r: () => this.#again(),
       t: () => this.#picker.opener.click(),
       '[': () => this.#picker.move(-0.5, -0.5),
       ']': () => this.#picker.move(0.5, 0.5),
@@ -153,6 +153,7 @@ export class SearchView {
       ArrowDown: inList && (() => this.list.step(1)),
       ArrowUp: inList && (() => this.list.step(-1)),
       c: () => this.#detail.lookAround(),
+      w: () => this.#detail.showTrace(),
       l: () => this.#toggleLive(),
       p: () => state.live && this.tail.togglePause(),
       f: () => this.showFanout(),
@@ -174,6 +175,17 @@ export class SearchView {
     // A new question, as against a narrower one, starts from the newest lines again.
     go({ q, line: '', ...(q.includes(state.q) ? {} : { first: 'newest', timeout: '2' }), ...changes });
     if (question() === before) this.#search();
+  }
+
+  /** Asks again for the answer, and for a link's line if that has not come. */
+  #again() {
+    this.#search();
+    if (!this.#detail.line) this.#showLine();
+  }
+
+  /** Makes the next update ask for everything again. */
+  forget() {
+    this.#asked = '';
   }
 
   #typed() {
@@ -312,7 +324,7 @@ export class SearchView {
   }
 
   #showStatus() {
-    const again = () => this.#search();
+    const again = () => this.#again();
     if (this.element.matches('.mistaken')) this.#toolbar.show({ verdict: badge('bad', 'Not searched', 'the query has a mistake') });
     else if (this.#awaitsParser) this.#toolbar.show({ verdict: badge('', 'Searching') });
     else if (this.byPattern) this.#toolbar.show(this.#patterns.status);
@@ -328,10 +340,7 @@ export class SearchView {
       this.#context = null;
     }
     if (state.around === '' || !line) return;
-    this.#context ??= new ContextDialog(line, this.list.highlighter, (chosen) => {
-      go({ around: '' });
-      this.#detail.open(chosen);
-    });
+    this.#context ??= new ContextDialog(line, this.list.highlighter, (chosen) => this.#detail.open(chosen));
     this.#context.update();
   }
 }

@@ -497,6 +497,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Beside many small senders, tails deliver a sixth of their lines](bug-tails-beside-small-senders.md)
 - [Tests of relays and of shared machines fail under the race detector on a crowded machine](bug-tests-need-a-quiet-machine.md)
 - [Five tests had been made easier, with no reason given](bug-tests-were-made-easier.md)
+- [The page misleads in seven ways](bug-the-page-misleads.md)
 - [With `--time-format`, `ship` takes any date that fits over the line's own](bug-time-format-takes-any-date.md)
 - [Over TLS, an export waits an hour on a frozen gateway](bug-tls-export-hangs.md)
 - [Syslog over TLS loses a sender's last lines when it closes the connection](bug-tls-syslog-close-loses-lines.md)

@@ -1,15 +1,25 @@
 # A syslog file's host and a message's first word can look alike
 
-State: open
+State: undecidable
 
 **Found by** independent testers of the clients and of the parser.
 
-**How it shows.** `2027-01-05T10:00:00.123456+00:00 Unhandled rejection: timeout` is stored with `host=Unhandled`. And `2027-01-05T10:00:00Z gateway nginx: up` is not stored with `host=gateway`, which a6ec326 gave it.
+**How it showed.** `2027-01-05T10:00:00.123456+00:00 Unhandled rejection: timeout` was stored with `host=Unhandled`, among 40 lines that had no host. And `2027-01-05T10:00:00Z gateway nginx: up` never got `host=gateway`.
 
-**Cause.** Both are a time, a plain word, and a word with a colon. [The time's spelling decides](bug-first-word-is-the-host.md), and programs and syslog daemons share some spellings.
+**Cause.** Both are a time, a plain word, and a word with a colon. [The time's spelling decided](bug-first-word-is-the-host.md), and programs and syslog daemons share some spellings.
 
-**What failed.** Taking every capitalised word for prose [lost real hosts](bug-capitalised-host-is-lost.md). No rule for one line can be right, since `Mail delivery: failed` is either.
+**What failed.** Taking every capitalised word for prose [lost real hosts](bug-capitalised-host-is-lost.md).
 
-**Left to try.** `ship` could trust the hosts that a file's other lines have shown. That was not built, and would not help the protocols.
+**What is fixed.** [The other lines of that layout decide](doubtful-readings.md).
 
-**Test.** `TestTwoPlainWordsAfterATimeAreReadAsTheyWereMeant` in `internal/write/intake/normal`.
+**The two histories.** The only line of its layout in a request is `2027-01-05T10:00:00+00:00 Mail delivery: failed`.
+
+1. The program `delivery`, on the host `Mail`, logged "failed".
+2. A program logged "Mail delivery: failed".
+
+The same holds if every line is of that kind, with no process ID.
+
+**Safe behaviour.** The line's text is stored as it came, so a search for its words finds it. The guess is counted in `shardlight_intake_guesses_total`.
+The time's spelling decides, as before.
+
+**Tests.** `TestNeighboursShowAHostAndALevel` in `internal/write/intake/normal`. `TestALoneOldLineWithTwoReadingsKeepsItsTextAndIsCounted` in `internal/write/intake` shows what remains.

@@ -1,12 +1,21 @@
 # A logger that is named like a level, and stands before the level, is taken for it
 
-State: cannot be fixed
+State: undecidable
 
 **Found by** an independent tester, as a lead.
 
-**How it shows.** `TIME - TRACE - ERROR - lost` is stored with `level=TRACE`, and `TIME [alert] INFO sent` with `level=fatal`. [Python's usual layout](bug-logger-is-the-level.md) is read rightly if the name is in lower case.
+**How it showed.** `TIME - TRACE - ERROR - lost` was stored with `level=TRACE`, and `TIME [alert] INFO sent` with `level=fatal`, whatever the lines around them showed.
 
-**Why no fix is possible.** Layouts put the level before the logger as well as after it. The first line is also a trace from a logger named `ERROR`, and the second an alert whose message starts with `INFO`. Each needs another answer for the same bytes.
-A sender that gives the level as a field is not affected.
+**Cause.** Layouts put the level before the logger as well as after it, and each line was read by itself.
 
-**Test.** `TestALoggerInCapitalsOrBracketsIsNotTheLevel` in `internal/write/intake/normal`.
+**What is fixed.** [The place where the layout's other lines have their level decides](doubtful-readings.md).
+
+**The two histories.** The only line of its layout in a request is `TIME - TRACE - ERROR - lost`.
+
+1. A logger named `TRACE` reported an error.
+2. A logger named `ERROR` wrote a trace.
+
+**Safe behaviour.** The line's text is stored as it came, so a search for its words finds it. The guess is counted in `shardlight_intake_guesses_total`.
+A first level in capitals stands. A sender that gives the level as a field is not affected.
+
+**Tests.** `TestNeighboursShowAHostAndALevel` in `internal/write/intake/normal`. `TestALoneOldLineWithTwoReadingsKeepsItsTextAndIsCounted` in `internal/write/intake` shows what remains.

@@ -1,18 +1,26 @@
 # Prose that has the shape of a header gives a plain line a wrong time
 
-State: cannot be fixed
+State: undecidable
 
 **Found by** the author of the fixes that the table links to.
 
-**How it shows.** A line has no time beside its text, and its first words read as a header. It is stored under the time that they give, so a complete search for the true one misses it. Its text is kept.
+**How it showed.** A line had no time beside its text, and its first words read as a header. It was stored under the time that they gave, so a complete search for the true one missed it.
 
-**Why no fix is possible.** Each line is recognised by itself, and two programs write the same bytes with different meanings. Only the sender can settle it, by giving a `time`.
+**Cause.** Each line was recognised by itself.
 
-| text | is read as | may also be |
+**What is fixed.** [The other lines of its layout decide](doubtful-readings.md). For an offset, the time of sending does too.
+
+**The two histories.** A line is the only one of its layout in a request, and is not live. Two programs write the same bytes:
+
+| text | one means | the other means |
 | --- | --- | --- |
-| [`2027-01-05 10:00:00 +12 apples`](bug-number-is-an-offset.md) | PostgreSQL's offset, and a user's name | a quantity |
-| [`INFO backup: 2026-12-15T03:00:00Z`](bug-mentioned-date-moves-a-file.md) | a logger's name, and the line's time | a date that the line mentions |
-| [`2027-01-05 10:00:00-12-ERROR-boom`](bug-number-is-an-offset.md) | an offset | a process's number |
-| [`INFO Last backup: 2026-12-15T03:00:00Z was whole`](bug-mentioned-date-moves-a-file.md) | a logger's and a function's names, the line's time and its message | a date that the line mentions |
+| [`2027-01-05 10:00:00 +12 apples`](bug-number-is-an-offset.md) | a quantity, which is the guess | an offset, and a user's name |
+| [`2027-01-05 10:00:00-12-ERROR-boom`](bug-number-is-an-offset.md) | an offset, which is the guess | a process's number |
+| [`INFO Last backup: 2026-12-15T03:00:00Z was whole`](bug-mentioned-date-moves-a-file.md) | a logger's and a function's names, the line's time and its message, which is the guess | a date that the line mentions |
 
-**Test.** `TestProseThatLooksLikeAHeaderDoesNotMoveALine` in `internal/write/intake`.
+**Safe behaviour.** The line's text is stored as it came, so a search for its words finds it. The guess is counted in `shardlight_intake_guesses_total`, or by a notice of `ship`.
+
+**A limit.** If most lines of a layout start alike, as with a steady `-12 C`, that is taken for part of the layout, and is not counted. The same bytes come from a server at that offset. A sender's own `time`, or `--time-format`, settles it.
+
+**Tests.** `TestNoMessageChangesWhatItsLayoutSays` in `internal/write/ship/parse`, and `TestNeighboursSettleAnOldLine` and `TestTheSendingSettlesALoneLiveLine` in `internal/write/intake`.
+`TestALoneOldLineWithTwoReadingsKeepsItsTextAndIsCounted` in `internal/write/intake` shows what remains.

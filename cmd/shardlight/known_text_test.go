@@ -6,7 +6,6 @@ import (
 
 	"github.com/shardlight/shardlight/client"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
-	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 // searchAfter saves a body in a new cluster, and returns a query's lines as JSON.
@@ -18,15 +17,6 @@ func searchAfter(t *testing.T, body, query string) string {
 		t.Fatalf("%+v", r)
 	}
 	return r.Stdout
-}
-
-func TestATimeInAnAmbiguousZoneIsNotTakenForUTC(t *testing.T) {
-	known.Bug(t, "bug-ambiguous-zone-is-utc.md", func(t *testing.T) {
-		got := searchAfter(t, `{"time":"2026-01-06 10:00:00 CST","message":"paid"}`, "paid")
-		if strings.Contains(got, "T10:00:00") {
-			t.Errorf("the line has the wrong time: %s", got)
-		}
-	})
 }
 
 func expectInvalidBytesToComeBack(t *testing.T, before string) {

@@ -1,17 +1,110 @@
 package intake_test
 
 import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
-	"github.com/shardlight/shardlight/internal/testing/known"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/shardlight/shardlight/internal/write/intake"
 )
 
-// Each text has the shape of another that must be read the other way.
-func TestProseThatLooksLikeAHeaderDoesNotMoveALine(t *testing.T) {
-	known.Bug(t, "bug-prose-looks-like-a-header.md", func(t *testing.T) {
-		expectTime(t, "2027-01-05 10:00:00 +12 apples", "2027-01-05T10:00:00Z")
-		expectTime(t, "2027-01-05 10:00:00-12-ERROR-boom", "2027-01-05T10:00:00Z")
-		expectTime(t, "INFO Last backup: 2026-12-15T03:00:00Z was whole", "2027-01-05T11:00:00Z")
-		expectTime(t, "INFO backup: 2026-12-15T03:00:00Z", "2027-01-05T11:00:00Z")
-	})
+const tenOClock = "2027-01-05T10:00:00Z"
+
+// readAt sends lines at a given time, and returns the time and text that each is stored with, and how many guesses were counted.
+func readAt(t *testing.T, sent string, lines ...string) (times, texts []string, guesses int) {
+	t.Helper()
+	g, registry := newGateway(t), prometheus.NewRegistry()
+	g.service = intake.New(intake.Config{Writer: g.store, Metrics: registry})
+	g.expect(g.post(ingestPath+"?sent_at="+sent, strings.Join(lines, "\n")), http.StatusOK, "", len(lines))
+	for _, r := range g.store.Records() {
+		times = append(times, time.Unix(0, r.Time).UTC().Format(time.RFC3339))
+	}
+	families, err := registry.Gather()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, family := range families {
+		if family.GetName() == "shardlight_intake_guesses_total" {
+			guesses = int(family.GetMetric()[0].GetCounter().GetValue())
+		}
+	}
+	return times, g.store.Messages(), guesses
+}
+
+// expectAtTen checks that lines are all stored at ten o'clock, with no guess.
+func expectAtTen(t *testing.T, sent string, lines ...string) {
+	t.Helper()
+	times, _, guesses := readAt(t, sent, lines...)
+	if slices.ContainsFunc(times, func(s string) bool { return s != tenOClock }) || guesses != 0 {
+		t.Errorf("%q are stored at %s, with %d guesses", lines, times, guesses)
+	}
+}
+
+func TestTheSendingSettlesALoneLiveLine(t *testing.T) {
+	for _, text := range []string{
+		"2027-01-05 10:00:00 +12 apples", "2027-01-05 13:00:00 +03 apples", "2027-01-05 10:00:00-12-ERROR-boom", "2027-01-05 10:00:00 +1000 points",
+		"2027-01-05 10:00:00 EST arrival at noon", "2027-01-05 10:00:00 PM approved it", "Jan  5 10:00:00 2019 pallets",
+		"2027-01-05 04:00:00 CST [7] LOG:  up", "2027-01-05 18:00:00 CST [7] LOG:  up", "2027-01-05 15:30:00 IST up", "2027-01-05 12:00:00 IST up",
+		`{"time":"2027-01-05 18:00:00 CST"}`, `{"ts":"Tue Jan  5 15:30:00 IST 2027"}`, "Tue Jan  5 04:00:00 CST 2027 up", `time="2027-01-05 13:00:00 AST" msg=up`,
+	} {
+		expectAtTen(t, "2027-01-05T10:05:00Z", text)
+	}
+}
+
+func TestNeighboursSettleAnOldLine(t *testing.T) {
+	const later, plain = "2027-01-09T00:00:00Z", "2027-01-05 10:00:00 truck arrived"
+	expectAtTen(t, later, "2027-01-05 13:00:00 +03 apples", "2027-01-05 13:00:00 +03 pears")
+	expectAtTen(t, later, "2027-01-05 10:00:00-12-ERROR-boom", "2027-01-05 10:00:00-4711-INFO-up", "2027-01-05 10:00:00-4711-INFO-up")
+	expectAtTen(t, later, plain, plain, "2027-01-05 11:00:00 +0100 another program", plain)
+	expectAtTen(t, later, plain, "2027-01-05 10:00:00 -12 degrees", "2027-01-05 10:00:00 -03 degrees", "2027-01-05 10:00:00 +10 degrees")
+	expectAtTen(t, tenOClock, "INFO Last backup: 2026-12-15T03:00:00Z was whole", "INFO up", "INFO down")
+	// The lines are three hours old, so they would be live without their offset.
+	expectAtTen(t, "2027-01-05T13:00:00Z", "2027-01-05 13:00:00 +03 apples", "2027-01-05 13:00:00 +03 pears")
+}
+
+func TestALiveLineShowsWhatTheZoneOfOlderOnesMeans(t *testing.T) {
+	times, _, guesses := readAt(t, tenOClock, "2027-01-05 16:00:00 CST old", "2027-01-05 18:00:00 CST new")
+	if want := []string{"2027-01-05T08:00:00Z", tenOClock}; !slices.Equal(times, want) || guesses != 0 {
+		t.Errorf("got %s, with %d guesses", times, guesses)
+	}
+}
+
+func TestALoneOldLineWithTwoReadingsKeepsItsTextAndIsCounted(t *testing.T) {
+	for _, text := range []string{
+		"2027-01-05 10:00:00 CST [7] LOG:  up",
+		"2027-01-05 10:00:00 +12 apples", "2027-01-05 10:00:00-12-ERROR-boom", "INFO Last backup: 2026-12-15T03:00:00Z was whole",
+		`11:00:00.000 [main] ERROR failed {"date":"2027-01-02T08:00:00Z"}`,
+		"2027-01-05T10:00:00.123456+00:00 Unhandled rejection: timeout", "2027-01-05T10:00:00Z gateway nginx: up",
+		"2027-01-05 10:00:00 - TRACE - ERROR - lost", "2027-01-05 10:00:00 [alert] INFO sent",
+	} {
+		if _, texts, guesses := readAt(t, "2027-01-09T00:00:00Z", text); texts[0] != text || guesses != 1 {
+			t.Errorf("%q is stored as %q, with %d guesses", text, texts, guesses)
+		}
+	}
+}
+
+// The first chunks are saved before the doubtful line is met, and the request is then read again.
+func TestASecondReadingRepeatsAndSkipsNoLine(t *testing.T) {
+	const count = 30_000
+	for _, odd := range []int{0, count / 2, count - 3} {
+		lines := make([]string, count)
+		for i := range lines {
+			lines[i] = fmt.Sprint(i)
+		}
+		copy(lines[odd:], []string{"2027-01-05 10:00:00 +1000 points", "2027-01-05 10:00:00 up", "2027-01-05 10:00:00 down"})
+		if odd > 0 {
+			lines[0] = "[" + tenOClock + "] first"
+		}
+		times, texts, _ := readAt(t, "2027-01-09T00:00:00Z", lines...)
+		slices.Sort(lines)
+		slices.Sort(texts)
+		if times = slices.Compact(times); !slices.Equal(texts, lines) || len(times) != 1 || times[0] != tenOClock {
+			t.Errorf("with the doubt at line %d, %d lines are stored, at %s", odd, len(texts), times)
+		}
+	}
 }

@@ -18,7 +18,7 @@ const logEvery = 10 * time.Second
 type metrics struct {
 	log                                 *slog.Logger
 	logged                              atomic.Int64 // when a refusal was last logged
-	requests, lines, bytes              *prometheus.CounterVec
+	requests, lines, bytes, guesses     *prometheus.CounterVec
 	tokenLines, tokenBytes, tokenSlowed *prometheus.CounterVec
 }
 
@@ -31,6 +31,7 @@ func newMetrics(registerer prometheus.Registerer, log *slog.Logger) *metrics {
 		requests: counter("requests_total", "Senders' requests, by outcome: saved, retry, invalid, denied or anonymous.", "protocol", "outcome"),
 		lines:    counter("lines_total", "Lines saved.", "protocol"),
 		bytes:    counter("bytes_total", "Size of the saved requests, decompressed.", "protocol"),
+		guesses:  counter("guesses_total", "Times, levels and hosts of saved lines that had two readings, and nothing to decide between them.", "protocol"),
 
 		tokenLines:  counter("token_lines_total", "Lines saved, by the name of the sender's token or certificate.", "token"),
 		tokenBytes:  counter("token_bytes_total", "Size of the saved requests, decompressed, by that name.", "token"),

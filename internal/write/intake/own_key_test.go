@@ -61,7 +61,9 @@ func TestOnlyAPreciseRequestFromTheSameSenderIsARetry(t *testing.T) {
 		saved, want := map[request]bool{}, 0
 		r := request{protocol: rapid.IntRange(0, len(protocols)-1).Draw(rt, "protocol")}
 		for range 12 {
-			either := func(text string) string { return rapid.SampledFrom([]string{"", text + "a", text + "b"}).Draw(rt, text) }
+			either := func(text string) string {
+				return rapid.SampledFrom([]string{"", text + "a", text + "b"}).Draw(rt, text)
+			}
 			switch rapid.IntRange(0, 7).Draw(rt, "change") {
 			case 1:
 				r.body = rapid.IntRange(0, len(bodies)-1).Draw(rt, "body")

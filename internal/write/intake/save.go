@@ -92,7 +92,8 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 	if err := s.config.Pacer.Wait(ctx, flowOf(j.sender, len(body)), arrival, requestCost+time.Duration(len(body))*decodeCost); err != nil {
 		return 0, retry(err)
 	}
-	options := normal.Options{Clock: j.clock, InputBytes: len(body), DecodeOTLP: otlp.DecodeJSON}
+	var guesses int
+	options := normal.Options{Clock: j.clock, InputBytes: len(body), Guesses: &guesses, DecodeOTLP: otlp.DecodeJSON}
 	if j.key == "" {
 		options.Keyed = j.identified
 	} else if !j.local {
@@ -170,6 +171,7 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 	lines, err := normal.Run(options, decode, sink)
 	if err == nil {
 		s.metrics.saved(j.protocol, s.config.Token(j.sender), lines, len(body))
+		s.metrics.guesses.WithLabelValues(j.protocol).Add(float64(guesses))
 		return lines, nil
 	}
 	var hints []uint64

@@ -10,6 +10,8 @@ const (
 		"Use --time-format to say how times are spelled, or --time-field to name their field"
 	unreadNotice = "at least %d %s of %s showed a time that could not be read, and took that of another line. " +
 		"Use --time-format to say how times are spelled, or --time-field to name their field"
+	guessedNotice = "%d %s of %s had a time that could be read in two ways, and no other line showed which is meant. " +
+		"Use --time-format to say how times are spelled"
 	unzonedNotice = "%d %s of %s named a zone that several places use, such as CST or IST, and took this machine's zone instead. " +
 		"Use --time-zone to say which is meant"
 )

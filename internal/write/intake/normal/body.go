@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/write/intake/stamp"
 	"github.com/shardlight/shardlight/internal/write/intake/text"
 )
 
@@ -47,12 +48,14 @@ func mayEndInFields(message string) bool {
 // fields win, and the message stays as it is. readBody reports whether a name
 // may then be repeated or reserved.
 func (b *Builder) readBody(leveled bool) (unsure bool) {
+	b.gatherEvidence(&b.reader.Evidence)
 	body := b.reader.Read(b.message, b.clock, &b.Arena)
 	leveled = leveled || b.addLevel(body.Level)
 	when, timed := body.Stamp, body.Timed && (body.Start == text.Marked || len(body.Fields) > 0 || body.Payload)
 	if timed && b.clock.Near != 0 && when.Nanos-int64(maxAhead) > max(b.clock.Near, b.observed) {
 		timed = false
 	}
+	timed = timed && b.isPlausible(when, body.Counted)
 	unsteady := false // a retry might find another time
 	if len(body.Fields) > 0 || body.Object != "" {
 		borrowed := b.borrowed
@@ -67,7 +70,8 @@ func (b *Builder) readBody(leveled bool) (unsure bool) {
 	guessed := when.NoYear || when.NoZone && b.clock.Zone == nil
 	if timed && (!b.hasTime || b.timeObserved && !guessed) {
 		b.time, b.hasTime = when.Nanos, true
-		b.borrowed = b.borrowed || when.NeedsNear() || unsteady
+		b.borrowed = b.borrowed || unsteady
+		b.noteStamp(when)
 	}
 	return unsure
 }
@@ -88,6 +92,7 @@ func (b *Builder) addLevel(written string) bool {
 // readFurther adds the level and the fields of the text beside an inner record, then those of its message, and so on inwards.
 // What is further out wins. No time is taken from there.
 func (b *Builder) readFurther(inner innerRecord, aside string) (unsure bool) {
+	b.reader.Evidence = text.Evidence{TimeKnown: true}
 	for depth := 0; ; depth++ {
 		unsure = unsure || inner.unsure
 		if aside != "" {
@@ -154,8 +159,8 @@ func (b *Builder) addInnerRecord(body *text.Line, leveled bool) innerRecord {
 	} else if b.reshape(&s) {
 		b.survey(&s)
 	}
-	if s.HasTime() && body.Mentions(s.Stamp, s.HasMessage() || s.at[levelKind] > 0) {
-		s.at[timeKind] = 0
+	if s.HasTime() && !b.isLinesTime(body, &s, &outer) {
+		s.at[timeKind], unsure = 0, true
 	}
 	raw, innerLeveled := b.isRaw(&s), s.at[levelKind] > 0
 	unsure = b.settle(&s) || unsure
@@ -182,6 +187,17 @@ func (b *Builder) addInnerRecord(body *text.Line, leveled bool) innerRecord {
 		unsure = true
 	}
 	return innerRecord{s, unsure, unread}
+}
+
+// isLinesTime reports whether the time of the record in a body is that of the line, whose draft is outer. Any other stays a field.
+func (b *Builder) isLinesTime(body *text.Line, s *Survey, outer *draft) bool {
+	switch {
+	case outer.timeObserved && !stamp.Unset(outer.observed) && !CouldPrecede(s.Stamp, b.IsCounted(s), outer.observed):
+		return false
+	case outer.hasTime && !outer.timeObserved && body.Payload && outer.time != s.Stamp.Nanos:
+		return false
+	}
+	return b.reader.HasRecordTime(s.Stamp, s.HasMessage() || s.at[levelKind] > 0)
 }
 
 func sizeOf(fields []line.Field) (size int) {

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/testing/known"
 	"github.com/shardlight/shardlight/internal/write/intake/intaketest"
 	"github.com/shardlight/shardlight/internal/write/intake/normal"
 )
@@ -76,7 +75,6 @@ func TestALevelOutranksABracketsFirstWord(t *testing.T) {
 		at + " [warn main] info: none":             "level=warn",
 		at + " [error 1234] TRACE /x":              "level=error",
 		at + " [Error 1234] TRACE /x not allowed":  "level=Error",
-		at + " [Warn 77] DEBUG mode is on":         "level=Warn",
 		at + " [alert:12] INFO sent":               "level=INFO",
 		at + " [Trace 1234] ERROR boom":            "level=ERROR",
 		at + " [Debug 3] ERROR boom":               "level=ERROR",
@@ -152,15 +150,6 @@ func TestAMessagesFirstWordIsNoHost(t *testing.T) {
 	})
 }
 
-func TestTwoPlainWordsAfterATimeAreReadAsTheyWereMeant(t *testing.T) {
-	known.Bug(t, "bug-host-and-first-word-look-alike.md", func(t *testing.T) {
-		expectFields(t, map[string]string{
-			"2027-01-05T10:00:00.123456+00:00 Unhandled rejection: timeout": "",
-			at + " gateway nginx: up": "app=nginx|host=gateway",
-		})
-	})
-}
-
 func TestAnObjectAfterARequestDoesNotReplaceItsStatus(t *testing.T) {
 	const request, fields = `[05/Jan/2027:10:00:00 +0000] "POST /pay HTTP/1.1" 500 `, "method=POST|path=/pay|protocol=HTTP/1.1|status="
 	expectFields(t, map[string]string{
@@ -181,8 +170,20 @@ func TestALoggerThatIsNamedLikeALevelIsNotTheLevel(t *testing.T) {
 	})
 }
 
-func TestALoggerInCapitalsOrBracketsIsNotTheLevel(t *testing.T) {
-	known.Bug(t, "bug-logger-and-level-look-alike.md", func(t *testing.T) {
-		expectFields(t, map[string]string{at + " - TRACE - ERROR - lost": "level=ERROR", at + " [alert] INFO sent": "level=INFO"})
-	})
+func TestNeighboursShowAHostAndALevel(t *testing.T) {
+	for want, lines := range map[string][]string{
+		"host=":        {"2027-01-05T10:00:00.123456+00:00 Unhandled rejection: timeout", "2027-01-05T10:00:00.123457+00:00 truck arrived"},
+		"host=gateway": {at + " gateway nginx: up", at + " gateway sshd[7]: up"},
+		"level=ERROR":  {at + " - TRACE - ERROR - lost", at + " - shop - INFO - up"},
+		"level=TRACE":  {at + " - TRACE - ERROR - lost", at + " - INFO - shop - up"},
+		"level=INFO":   {at + " [error] INFO sent", at + " [shop] INFO sent"},
+		"level=fatal":  {at + " [alert] INFO sent", at + " [info] sent"},
+		"level=Warn":   {at + " [Warn 77] DEBUG mode is on", at + " [Info 77] up"},
+	} {
+		records, err := intaketest.Decode(t, jsonLines, lines[0]+strings.Repeat("\n"+lines[1], 2))
+		name, _, _ := strings.Cut(want, "=")
+		if got, _ := records[0].Field(name); err != nil || name+"="+got != want {
+			t.Errorf("%q has %s=%s (error: %v)", lines, name, got, err)
+		}
+	}
 }

@@ -62,6 +62,8 @@ type Options struct {
 	// input. Once it has returned false, it must go on doing so. It decides
 	// where chunks and batches are cut, and never how a line is read.
 	Keyed func() bool
+	// Guesses, if set, receives the number of readings of a time, level or host that had a rival and no support.
+	Guesses *int
 	// DecodeOTLP, if set, reads a JSON line that is a whole OTLP export request.
 	DecodeOTLP func(b *Builder, text string) error
 }
@@ -86,6 +88,7 @@ type Builder struct {
 	names      map[string]int // scratch for finding repeated names
 	scratch    []line.Field   // the open record as the base rules give it
 	err        error
+	neighbours
 	chunks
 }
 

@@ -25,7 +25,8 @@ type Chunk struct {
 	Variant []byte
 	Number  int  // from 0
 	Only    bool // the input has no other chunk
-	// OwnTimes says that every line so far had a complete time of its own.
+	// OwnTimes says that every line so far had a complete time of its own. The arrival may still have
+	// chosen among a time's readings, so an ID needs the Hash, or the Variant of a keyed input.
 	OwnTimes bool
 }
 
@@ -47,24 +48,35 @@ type chunks struct {
 	records    []line.Record
 	sizes      []int
 	weight     int
-	number     int
 	lines      int
-	borrowed   bool // some line's time was not wholly its own
-	departed   bool // the lines or their times are not those of the base rules
-	variant    []byte
+	untimed    int // how many records at the end still lack a time
+	progress
+	// sent is the progress at the end of the last chunk that the sink took. A second reading skips that many records.
+	sent progress
+	skip int
 
-	untimed  int   // how many records at the end still lack a time
+	// A chunk that closes before any time is seen cannot be finished. Run then
+	// reads on just to find the first time, and starts again.
+	searching bool
+	// Nor can one with a doubtful line, until all its neighbours have been read.
+	postponed bool
+}
+
+// progress is what the records so far leave for those that follow.
+type progress struct {
+	number   int // of the open chunk
+	pushed   int
+	borrowed bool // some line's time was not wholly its own
+	departed bool // the lines or their times are not those of the base rules
+	variant  []byte
 	previous int64 // the last time seen
 	anyTime  bool
 	// dismissedTime says that some line has a time only under the base rules.
 	dismissedTime bool
-	// A chunk that closes before any time is seen cannot be finished. Run then
-	// reads on just to find the first time, and starts again.
-	searching bool
 }
 
 // Run calls decode, which feeds the builder, and passes the records to sink.
-// It returns the number of lines. decode may be called twice.
+// It returns the number of lines. decode may be called up to three times.
 func Run(options Options, decode func(*Builder) error, sink func(Chunk) error) (int, error) {
 	b := builders.Get().(*Builder)
 	defer b.release()
@@ -72,6 +84,16 @@ func Run(options Options, decode func(*Builder) error, sink func(Chunk) error) (
 	b.chunks = chunks{sink: sink, inputBytes: options.InputBytes, keyed: options.Keyed, records: b.records, sizes: b.sizes}
 
 	err := decode(b)
+	b.layouts.Closed = true
+	if err == nil && b.err == nil && (b.postponed || b.overruled()) {
+		b.dropChunk()
+		b.progress, b.skip, b.lines, b.searching, b.postponed = b.sent, b.sent.pushed, 0, false, false
+		b.clock.Meaning, b.unsettled = b.meaning, 0
+		err = decode(b)
+	}
+	if options.Guesses != nil {
+		*options.Guesses = b.layouts.Guesses() + b.unsettled
+	}
 	if err == nil && b.err == nil && !b.anyTime && b.lines > 0 {
 		// Lines dated to the start of 1970 stay there, rather than be refused.
 		if options.Clock.Near == 0 && !b.dismissedTime {
@@ -97,6 +119,12 @@ func Run(options Options, decode func(*Builder) error, sink func(Chunk) error) (
 // of fields. Lines with no time wait for the next that has one, and then each
 // takes the time of the nearer neighbour.
 func (b *Builder) push(record *line.Record, size, fields int, timed bool) {
+	if b.skip > 0 {
+		b.skip--
+		b.dropChunk()
+		return
+	}
+	b.pushed++
 	switch {
 	case !timed:
 		b.untimed++
@@ -127,11 +155,12 @@ func (b *Builder) lendTimes(next int64) {
 
 func (b *Builder) flush(last bool) {
 	b.searching = b.searching || !b.anyTime
+	b.postponed = !b.layouts.Closed && b.doubted()
 	switch {
 	case b.err != nil:
 	case b.number == MaxChunks:
 		b.err = ErrExpands
-	case !b.searching:
+	case !b.searching && !b.postponed:
 		b.lendTimes(b.previous)
 		if b.departed {
 			b.variant = Chunk{Records: b.records, Sizes: b.sizes, Variant: b.variant}.Hash()
@@ -141,6 +170,9 @@ func (b *Builder) flush(last bool) {
 		})
 	}
 	b.number++
+	if !b.searching && !b.postponed {
+		b.sent = b.progress
+	}
 	b.dropChunk()
 }
 
@@ -176,6 +208,8 @@ func (b *Builder) release() {
 	b.Discard()
 	clear(b.fields[:min(cap(b.fields), 64)])
 	b.Arena.Reset()
+	b.layouts.Reset()
+	b.meaning, b.unsettled = 0, 0
 	clear(b.scratch[:cap(b.scratch)])
 	b.sink, b.keyed, b.err = nil, nil, nil
 	builders.Put(b)

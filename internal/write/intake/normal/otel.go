@@ -71,6 +71,12 @@ func (b *Builder) unwrapOTel() bool {
 		return false
 	}
 	b.preferTime("time", "@timestamp", "timestamp", "Timestamp")
+	for _, name := range [...]string{"observed_timestamp", "ObservedTimestamp", "observedTimeUnixNano", "observed_time_unix_nano"} {
+		written, _ := b.value(name)
+		if t, ok := b.clock.Parse(written); ok {
+			b.observed = t.Nanos
+		}
+	}
 	for _, name := range otelBodies {
 		if body, ok := b.take(name); ok {
 			b.SetMessage(body)

@@ -33,6 +33,7 @@ func TestWhichTimeServes(t *testing.T) {
 	f(`{"timeSeconds":12.3456789}`, arrival+"||timeSeconds=12.3456789")
 	f(`{"time":"2027-01-05 10:00:00 CST"}`, at+"||time_original=2027-01-05 10:00:00 CST")
 	f(`{"ts":"Tue Jan  5 10:00:00 IST 2027"}`, at+"||ts=Tue Jan  5 10:00:00 IST 2027")
+	f(`{"observed_timestamp":"`+at+`","body":"m","attributes":{"time":1200000000}}`, at+"|m|observed_timestamp="+at+"|time_original=1200000000")
 	f(`{"lease":{"seconds":1799143200}}`, arrival+"||lease.seconds=1799143200")
 	f(`{"date":"2027-01-05","time":"11:00:00","tz":"+0100"}`, at+"||date=2027-01-05|time_original=11:00:00|tz=+0100")
 }

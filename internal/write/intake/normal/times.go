@@ -22,6 +22,12 @@ func (b *Builder) settleTime(s *Survey) (usedAt int, left bool) {
 		b.hasTime, left = false, true
 	}
 	b.chooseTime(s, b.clock.Near)
+	if s.HasTime() && !b.hasTime {
+		// A member named "date" is as often a birthday or a due date, so it is trusted no more than a number.
+		if f := b.serving(s, timeKind); b.observed != 0 && !b.isPlausible(s.Stamp, isNumber(f.Value) || f.Name == "date") {
+			s.at[timeKind] = 0
+		}
+	}
 	switch {
 	case !s.HasTime() && !b.hasTime && b.observed != 0 && !stamp.Unset(b.observed):
 		b.time, b.hasTime, b.timeObserved = b.observed, true, true
@@ -30,13 +36,13 @@ func (b *Builder) settleTime(s *Survey) (usedAt int, left bool) {
 		return 0, left
 	}
 	if !b.hasTime {
-		b.borrowed = b.borrowed || s.Stamp.NeedsNear()
+		b.noteStamp(s.Stamp)
 		b.time, b.hasTime = s.Stamp.Nanos, true
 	}
 	if b.time != s.Stamp.Nanos || !s.hasBase(timeKind) { // a name such as eventTime says more than "time"
 		return 0, left
 	}
-	if s.Stamp.UnreadZone && b.clock.Zone == nil { // UTC is a guess, so what was written stays
+	if s.Stamp.UnreadZone && (b.clock.Zone == nil || s.Stamp.Meaning != 0) { // The zone is inferred, so what was written stays
 		return 0, left
 	}
 	return s.at[timeKind], s.times > 1

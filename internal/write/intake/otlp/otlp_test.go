@@ -62,6 +62,19 @@ func TestBothEncodingsAgree(t *testing.T) {
 	f(timed+`"body":{"bytesValue":"ZGVjbGluZWQ="},"attributes":[{"key":"service.name","value":{"bytesValue":"Y2FydA=="}}]}`,
 		at+"|declined|"+host+"scope.name=lib|service=cart|service.name=cart")
 
+	// An attribute that cannot be when the line was written stays a field.
+	attribute := func(name, value string) string {
+		return `{"observedTimeUnixNano":"1799143200000000001","attributes":[{"key":"` + name + `","value":{"stringValue":"` + value + `"}}]}`
+	}
+	for _, value := range []string{"1200000000", "1790000000", "250000000", "2500000000", "1200000000000", "2030-01-01T00:00:00Z"} {
+		f(attribute("time", value), at+"||"+host+"scope.name=lib|time_original="+value)
+	}
+	f(attribute("date", "1985-03-01T00:00:00Z"), at+"||date=1985-03-01T00:00:00Z|"+host+"scope.name=lib")
+	f(attribute("time", "1799143100"), "2027-01-05T09:58:20Z||"+host+"scope.name=lib")
+	f(attribute("time", "2019-01-01T00:00:00Z"), "2019-01-01T00:00:00Z||"+host+"scope.name=lib")
+	f(`{"observedTimeUnixNano":"1799143200000000001","body":{"stringValue":"{\"time\":1200000000}"}}`, at+`|{"time":1200000000}|`+host+"scope.name=lib|time_original=1200000000")
+	f(`{"observedTimeUnixNano":"1799143200000000001","body":{"stringValue":"1500000000 bytes copied"}}`, at+"|1500000000 bytes copied|"+host+"scope.name=lib")
+
 	// A body's own time beats the collector's, unless its zone is a guess.
 	const observed = `{"observedTimeUnixNano":"1799143200000000001","body":{"stringValue":"`
 	f(observed+`2027-01-05T09:00:00Z ERROR x"}}`, "2027-01-05T09:00:00Z|2027-01-05T09:00:00Z ERROR x|"+host+"level=ERROR|scope.name=lib")

@@ -9,6 +9,12 @@ import "strings"
 //	[Tue, ]05 Jan[ 2027] 10:00:00 +0100
 //	[Tue ]Jan  5[, 2027] 10:00:00[ CET][ 2027]
 func (r *reader) dateTime() bool {
+	if r.usualSecond() {
+		r.fraction()
+		r.afterClock()
+		r.lastZone()
+		return true
+	}
 	weekday := isLetter(r.peek()) && r.name(weekdays) > 0
 	if weekday {
 		r.take(',')
@@ -141,9 +147,9 @@ func (r *reader) monthFirst(weekday bool) bool {
 	// In syslog's layout the next word is the host, which may look like a zone.
 	end = r.i
 	r.zone()
-	zoned := r.i
+	zoned, name := r.i, ""
 	if !r.hasOffset && r.spaces() { // A zone such as CST, which several places use, may come before the year.
-		name := r.capitals(r.i)
+		name = r.capitals(r.i)
 		r.i = zoned
 		if len(name) >= 3 && len(name) <= 5 {
 			r.spaces()
@@ -151,7 +157,13 @@ func (r *reader) monthFirst(weekday bool) bool {
 		}
 	}
 	if named := r.i > zoned; r.lastYear() {
-		r.unreadZone = r.unreadZone || named
+		r.bare = 0
+		if named {
+			r.unreadZone, r.firstMeaning = true, firstMeaning(name)
+		}
+		if !weekday && r.i-end < maxSuffixBytes {
+			r.bare = end
+		}
 		return true
 	}
 	r.i = zoned
@@ -160,6 +172,9 @@ func (r *reader) monthFirst(weekday bool) bool {
 	}
 	return true
 }
+
+// maxSuffixBytes is more than any zone and year need.
+const maxSuffixBytes = 64
 
 // ordinal skips the letters of "1st" or "17th".
 func (r *reader) ordinal() {
@@ -210,8 +225,17 @@ func (r *reader) timeOfDay() bool {
 	if !r.gap() || !r.clock() {
 		return false
 	}
-	r.zone()
+	r.lastZone()
 	return true
+}
+
+// lastZone reads a zone that ends the time.
+func (r *reader) lastZone() {
+	end := r.i
+	r.zone()
+	if r.i > end {
+		r.bare = end
+	}
 }
 
 // gap skips what stands between a date and its clock, which may be two columns.

@@ -1,6 +1,7 @@
 package stamp
 
 import (
+	"maps"
 	"slices"
 	"strings"
 )
@@ -12,6 +13,9 @@ func (r *reader) zone() {
 		return
 	}
 	end := r.i
+	if rest := r.s[end:]; !r.whole && len(rest) > 2 && rest[0] == ' ' && rest[1] != '+' && rest[1] != '-' && rest[1] != 'Z' && !startsZone[rest[1]%32][rest[2]%32] {
+		return
+	}
 	spaced := r.take(' ')
 	if !spaced && strings.HasPrefix(r.s[r.i:], noBreakSpace) {
 		r.i, spaced = r.i+len(noBreakSpace), true
@@ -51,37 +55,17 @@ func (r *reader) zone() {
 			r.i, spaced = r.i+1, true
 		}
 	} else if r.whole && len(name) >= 3 && len(name) <= 5 {
-		r.i, r.unreadZone = r.i+len(name), true // CST or IST, which several zones use
+		r.i, r.unreadZone, r.firstMeaning = r.i+len(name), true, firstMeaning(name) // CST or IST, which several zones use
 		return
 	}
 	// In a line, these are left in the text, where they may be a host's name.
-	r.unreadZone = r.unreadZone || r.hasYear && (name == "CST" || name == "IST" || name == "AST")
-	if !r.whole && !known && startsMessage(r.s[r.i:], spaced) || !r.numericOffset(spaced && !r.whole) {
+	if name != "" && r.hasYear && firstMeaning(name) != 0 {
+		r.unreadZone, r.firstMeaning = true, firstMeaning(name)
+	}
+	colon := r.i+len("+01") < len(r.s) && r.s[r.i+len("+01")] == ':'
+	if !r.numericOffset(!r.whole && (spaced || !known && !colon)) {
 		r.i = end
 	}
-}
-
-// units are the words that show the signed number before them to be a quantity.
-var units = []string{"ns", "us", "ms", "s", "sec", "secs", "seconds", "min", "minutes", "bytes", "KB", "MB", "GB", "dB", "dBm", "C", "F", "%", "°C", "°F"}
-
-// startsMessage reports whether text, which follows a line's clock, starts with a signed number that is no offset:
-// a quantity such as -12.5 or +10%, or a column between dashes, as in 10:00:00,123-4711-ERROR.
-func startsMessage(text string, spaced bool) bool {
-	if text == "" || text[0] != '+' && text[0] != '-' {
-		return false
-	}
-	n := countDigits(text[1:])
-	number, rest := text[1:1+n], text[1+n:]
-	word, _, _ := strings.Cut(strings.TrimPrefix(rest, " "), " ")
-	switch {
-	case rest == "" || rest[0] == ']' || n != 2 && n != 4:
-		return false
-	case rest[0] == '%', strings.HasPrefix(rest, "°"), len(rest) > 1 && rest[0] == '.' && isDigit(rest[1]):
-		return true
-	case n == 2:
-		return spaced && slices.Contains(units, word)
-	}
-	return number[:2] > "14" || !slices.Contains([]string{"00", "30", "45"}, number[2:]) && !spaced
 }
 
 // shortOffset reads the +2 or +5:30 that may follow UTC or GMT.
@@ -106,6 +90,7 @@ func (r *reader) shortOffset() bool {
 // number at the start of the message, so it has to be an offset in real use.
 func (r *reader) numericOffset(doubtful bool) bool {
 	sign, hours, minutes := 1, 0, 0
+	attached := r.i > 0 && isDigit(r.s[r.i-1])
 	if r.take('-') {
 		sign = -1
 	} else if !r.take('+') {
@@ -117,11 +102,16 @@ func (r *reader) numericOffset(doubtful bool) bool {
 	if colon := r.take(':'); !r.digits(2, &minutes) && colon {
 		r.i--
 	}
-	if hours > 23 || minutes > 59 || isDigit(r.peek()) || doubtful && (hours > 14 || minutes%15 != 0 || isLetter(r.peek())) {
+	if hours > 23 || minutes > 59 || isDigit(r.peek()) || doubtful && (hours > 14 || minutes%15 != 0 || !attached && isLetter(r.peek()) || continuesNumber(r.s[r.i:])) {
 		return false
 	}
 	r.offset, r.hasOffset = sign*(hours*3600+minutes*60), true
 	return true
+}
+
+// continuesNumber reports whether text goes on with the number before it, as in 12.5 or 12%.
+func continuesNumber(text string) bool {
+	return text != "" && (text[0] == '%' || strings.HasPrefix(text, "°") || startsDottedNumber(text))
 }
 
 // trailer skips what Go ("UTC m=+0.01"), Java ("[Europe/Paris]") and
@@ -141,3 +131,17 @@ var zoneMinutes = map[string]int{
 	"EST": -300, "EDT": -240, "CDT": -300, "MST": -420, "MDT": -360, "PST": -480, "PDT": -420,
 	"AKST": -540, "AKDT": -480, "HST": -600,
 }
+
+// startsZone marks the first two letters, in either case, of every name that may be a zone's. It spares most words the search.
+var startsZone = func() (set [32][32]bool) {
+	names := slices.Concat(areas, slices.Collect(maps.Keys(zoneMinutes)), slices.Collect(maps.Keys(wordZones)))
+	for _, m := range meanings {
+		names = append(names, m.name)
+	}
+	for _, name := range names {
+		if len(name) >= 2 {
+			set[name[0]%32][name[1]%32] = true
+		}
+	}
+	return set
+}()

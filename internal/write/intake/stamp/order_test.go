@@ -67,7 +67,7 @@ func TestAnOffsetMayStandApartFromUTC(t *testing.T) {
 	for text, want := range map[string]string{"UTC +05:30": "03:30", "GMT +01:00": "08:00", "UTC -08:00": "17:00"} {
 		whole, _ := Context{}.Parse("2027-01-05 09:00:00 " + text)
 		first, _, _ := Context{}.Prefix("2027-01-05 09:00:00 " + text + " up")
-		if want = "2027-01-05T" + want + ":00Z"; format(whole.Nanos) != want || whole != first {
+		if want = "2027-01-05T" + want + ":00Z"; format(whole.Nanos) != want || whole.Nanos != first.Nanos || first.NoZone {
 			t.Errorf("%s gives %s, and %s before text", text, format(whole.Nanos), format(first.Nanos))
 		}
 	}

@@ -9,6 +9,8 @@ type reader struct {
 	// whole says that nothing but the timestamp is expected, so that what
 	// follows the clock can be trusted to be a zone or a year.
 	whole bool
+	// bare is where the time would end without the zone, AM or PM, or year that follows its clock, or 0.
+	bare int
 	civil
 }
 
@@ -16,7 +18,22 @@ type reader struct {
 // does not move unless that is all there is.
 func (r *reader) rfc3339() bool {
 	s := r.s
-	if len(s) < 20 || s[len(s)-1] != 'Z' || s[4] != '-' || s[7] != '-' || s[10] != 'T' || s[13] != ':' || s[16] != ':' {
+	if len(s) < 20 || s[len(s)-1] != 'Z' || s[10] != 'T' || !r.usualSecond() {
+		return false
+	}
+	r.fraction()
+	if r.i != len(s)-1 {
+		r.i, r.civil = 0, civil{}
+		return false
+	}
+	r.hasOffset = true
+	return true
+}
+
+// usualSecond is a short cut for the 2027-01-05T10:00:00 that most times start with, with a T or a space. It does not move if it fails.
+func (r *reader) usualSecond() bool {
+	s := r.s[r.i:]
+	if len(s) < 19 || s[4] != '-' || s[7] != '-' || s[10] != 'T' && s[10] != ' ' || s[13] != ':' || s[16] != ':' {
 		return false
 	}
 	var beyond byte // has its high bits set by anything but a digit
@@ -25,15 +42,12 @@ func (r *reader) rfc3339() bool {
 		beyond |= a | (a + 6) | b | (b + 6)
 		return int(a)*10 + int(b)
 	}
-	r.year, r.month, r.day = two(0)*100+two(2), two(5), two(8)
-	r.hour, r.minute, r.second = two(11), two(14), two(17)
-	r.i = 19
-	r.fraction()
-	if beyond > 15 || r.i != len(s)-1 {
-		r.i, r.civil = 0, civil{}
+	year, month, day, hour, minute, second := two(0)*100+two(2), two(5), two(8), two(11), two(14), two(17)
+	if beyond > 15 {
 		return false
 	}
-	r.hasYear, r.hasOffset = true, true
+	r.year, r.month, r.day, r.hour, r.minute, r.second = year, month, day, hour, minute, second
+	r.i, r.hasYear = r.i+19, true
 	return true
 }
 
@@ -59,10 +73,18 @@ func (r *reader) clock() bool {
 	default:
 		r.i = end
 	}
-	if hour, end := r.hour, r.i; hour >= 1 && hour <= 12 && r.halfOfDay() && continuesName(r.s[r.i:]) {
-		r.hour, r.i = hour, end
-	}
+	r.afterClock()
 	return true
+}
+
+// afterClock reads an AM or PM, unless it starts a name.
+func (r *reader) afterClock() {
+	if hour, end := r.hour, r.i; hour >= 1 && hour <= 12 && r.halfOfDay() {
+		r.bare = end
+		if continuesName(r.s[r.i:]) {
+			r.hour, r.i, r.bare = hour, end, 0
+		}
+	}
 }
 
 // continuesName reports whether text goes on with a host's or a logger's name, so that the

@@ -28,6 +28,8 @@ type Context struct {
 	Written int64
 	// Since, if not 0, is a moment at which the text had yet to be written. With Written, it settles the repeated hour too.
 	Since int64
+	// Meaning is what a zone such as CST has meant in other lines. It serves where Written or Near shows none.
+	Meaning Meaning
 }
 
 // Stamp is a timestamp that was read.
@@ -37,6 +39,10 @@ type Stamp struct {
 	NoZone, NoYear bool
 	// UnreadZone says that the time names a zone such as CST, which several places use.
 	UnreadZone bool
+	// Meaning is the one that such a zone was given, if the Context showed it.
+	Meaning Meaning
+	// Suffix is how many of a Prefix's last bytes, such as " +03" or " PM", might instead start a message.
+	Suffix uint8
 	// SecondPass says that the clocks showed the time twice, and that Context.Near chose the second.
 	SecondPass bool
 	// Order is set by a date of numbers that can be read in only one order.
@@ -76,6 +82,9 @@ func (c Context) Prefix(s string) (Stamp, int, bool) {
 		return Stamp{}, 0, false
 	}
 	stamp, ok := c.resolve(&r.civil)
+	if next := r.peek(); r.bare > 0 && next != ']' && next != '"' && (s[r.bare] == ' ' || next == '-') {
+		stamp.Suffix = uint8(r.i - r.bare)
+	}
 	return stamp, r.i, ok
 }
 
@@ -97,6 +106,7 @@ type civil struct {
 	offset               int // seconds east of UTC
 	hasYear, hasOffset   bool
 	unreadZone           bool
+	firstMeaning         Meaning        // of the unread zone
 	place                *time.Location // stands in for the offset, if the time names one such as Europe/Paris
 	// eitherOrder says that the day and month may be the other way round, and
 	// shortYear that the year has two digits, and so may be the first number.
@@ -116,6 +126,9 @@ func (c Context) resolve(t *civil) (Stamp, bool) {
 	stamp, ok := c.resolveDate(t)
 	if ok && stamp.NoZone && c.Zone != nil {
 		c.settlePass(&stamp)
+	}
+	if ok && t.firstMeaning != 0 && stamp.NoZone {
+		c.settleZone(t, &stamp)
 	}
 	stamp.NoZone = stamp.NoZone && t.place == nil
 	return stamp, ok
@@ -137,7 +150,10 @@ func (c Context) resolveDate(t *civil) (Stamp, bool) {
 	}
 	near := time.Unix(0, c.Near).UTC().Year()
 	best, bestYear := uint64(math.MaxUint64), 0
-	for year := near - 1; year <= near+1; year++ {
+	for _, year := range [...]int{near, near - 1, near + 1} {
+		if best < uint64(182*nanosPerDay) { // No other year can be nearer.
+			break
+		}
 		nanos, ok := Context{}.instant(t, year) // The zone moves a time too little to matter here.
 		if distance := uint64(max(nanos, c.Near) - min(nanos, c.Near)); ok && distance < best {
 			best, bestYear = distance, year

@@ -17,13 +17,29 @@ func (r *Reader) readHead(first string) {
 		return
 	}
 	start, end := r.findTime(head)
-	if start > 0 && r.Layout == nil && (inMessage(head[:start]) || endsInLabel(head[:start], first[max(start, end):])) {
+	if start > 0 && r.Layout == nil && (inMessage(head[:start]) || isLabelled(head[:start], first[max(start, end):])) {
 		l.Stamp, l.Timed, end = stamp.Stamp{}, false, 0
 	}
+	before := head
+	if end > 0 {
+		before = head[:start]
+	}
+	level, at := findLevel(before, 3, false)
+	switch {
+	case level != "":
+		r.enterByLevel(head, at)
+		if l.Timed && r.Layout == nil && !r.isOwnTime(timeAfterLevel, l.Stamp.Nanos) {
+			l.Stamp, l.Timed, end = stamp.Stamp{}, false, 0
+		}
+		l.Level = r.settleLevel(before, level, at)
+	case end > 0:
+		r.enterByTime(head, start, end-int(l.Stamp.Suffix))
+	case startsWithClock(head):
+		r.enterByLevel(head, 0)
+	}
+	leads := level != "" && levelLeads(before[:at])
 	if end == 0 {
-		var at int
-		l.Level, at = findLevel(head, 3, false)
-		if l.Level != "" && levelLeads(head[:at]) || startsWithClock(head) {
+		if leads || startsWithClock(head) {
 			l.Start = Marked
 		}
 		if startsWithClock(head) {
@@ -31,16 +47,18 @@ func (r *Reader) readHead(first string) {
 		}
 		return
 	}
+	if l.Timed && l.Stamp.Suffix > 0 {
+		end = r.settleSuffix(head, start, end)
+	}
 
-	before, after := head[:start], first[end:]
-	var at int
-	l.Level, at = findLevel(before, 3, false)
+	after := first[end:]
 	switch {
-	case l.Level != "" && levelLeads(before[:at]), timeLeads(before):
+	case leads, timeLeads(before):
 		l.Start = Marked
 	case !strings.HasSuffix(before, "'"): // A time in single quotes is a value in SQL or in code.
 		l.Start = Dated
 	}
+	l.Lead, l.Message = before, strings.TrimPrefix(after, " ")
 	tagged := false
 	if before == "" {
 		after, tagged = r.cutSyslogTag(head[:end], after)
@@ -71,27 +89,20 @@ func inMessage(before string) bool {
 	return countWords(before) > 8
 }
 
-// endsInLabel reports whether text is a level and then prose that names the time after it, as in "INFO:root:Next run: " or "INFO order Order(id=7, eta=".
-func endsInLabel(before, after string) bool {
-	text, isLabel := strings.CutSuffix(before, ": ")
-	if isLabel && strings.TrimRight(after, " .\r") != "" {
-		return false // A message follows, so the words may be a logger's and a function's names.
+// isLabelled reports whether a time is a value that the prose after a level names, as in "INFO:root:Next run: TIME" or "INFO late, eta=TIME, sorry".
+// If a message follows a colon and the time, the words before may be a logger's name.
+func isLabelled(before, after string) bool {
+	text, isValue := strings.CutSuffix(before, "=")
+	if !isValue {
+		text, isValue = strings.CutSuffix(before, ": ")
+		isValue = isValue && strings.TrimRight(after, " .\r") == ""
 	}
-	if !isLabel {
-		text, isLabel = strings.CutSuffix(before, "=")
+	if !isValue {
+		return false
 	}
 	rest, label := cutLastWord(text)
-	if !isLabel || !isPlainWord(label) || label[0] < 'a' || slices.Contains(ownTimeLabels, strings.ToLower(label)) {
-		return false
-	}
-	rest = strings.TrimRight(rest, " ")
-	level, at := findLevel(rest, 3, false)
-	if level == "" || !levelLeads(rest[:at]) {
-		return false
-	}
-	// The word before it is prose too, and no level, bracket or column.
-	_, previous := cutLastWord(strings.TrimPrefix(rest[at:], level))
-	return strings.HasSuffix(previous, ",") || isPlainWord(previous[strings.LastIndexByte(previous, ':')+1:])
+	level, _ := findLevel(rest, 3, false)
+	return level != "" && isPlainWord(label) && !slices.Contains(ownTimeLabels, strings.ToLower(label))
 }
 
 // ownTimeLabels name a line's own time.

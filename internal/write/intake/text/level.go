@@ -1,8 +1,6 @@
 package text
 
 import (
-	"cmp"
-	"slices"
 	"strings"
 )
 
@@ -68,24 +66,8 @@ func (r *Reader) levelAfterTime(before, after string, tagged bool) string {
 		return "" // An access log's request follows, which is the client's text.
 	}
 	level, at := findLevel(after, 6, !tagged)
-	if at == len(" - ") {
-		return cmp.Or(levelAfterLogger(after), level)
-	}
-	return level
+	return r.settleLevel(after, level, at)
 }
-
-// levelAfterLogger returns the level in " - alert - INFO - ", where Python's usual layout has a logger's name first. Its levels are in capitals.
-func levelAfterLogger(text string) string {
-	text, opened := strings.CutPrefix(text, " - ")
-	logger, text, _ := strings.Cut(text, " - ")
-	level, _, closed := strings.Cut(text, " - ")
-	if opened && closed && IsLevel(logger) && logger == strings.ToLower(logger) && slices.Contains(pythonLevels, level) {
-		return level
-	}
-	return ""
-}
-
-var pythonLevels = []string{"DEBUG", "INFO", "WARNING", "ERROR", "CRITICAL"}
 
 // findLevel looks through the first few words for a level that is marked as
 // one: in capitals, in brackets, in a column of its own, after "level=", or
@@ -139,45 +121,11 @@ func findLevel(text string, words int, afterTime bool) (string, int) {
 			return word, start
 		case first && (after == ':' || after == '\t') && before != '/',
 			leading && (after == ' ' || after == ',') && isPlainLevel(word):
-			// [trace:abc] and [Error Handler] are tags, if a level follows. [error db] and [Error 1234] are a level and a thread.
-			if inBrackets && (after == ':' || word != strings.ToLower(word)) && !namesThread(word, text[i:]) {
-				word = cmp.Or(levelAfterBrackets(text, i), word)
-			}
 			return word, start
 		}
 		first = false
 	}
 	return "", 0
-}
-
-// namesThread reports whether only a number stands between a level and its closing bracket.
-// After a level below a warning, the number may be an ID or a verbosity.
-func namesThread(level, after string) bool {
-	number, _, closed := strings.Cut(after, "]")
-	return closed && isNumber(strings.TrimSpace(number)) && !slices.Contains([]string{"trace", "debug", "info"}, UsualLevel(level))
-}
-
-// levelAfterBrackets finds a level, in capitals or in brackets, straight after the brackets that are open at from and any that follow them.
-func levelAfterBrackets(text string, from int) string {
-	for {
-		closed := strings.IndexByte(text[from:], ']')
-		if closed < 0 {
-			return ""
-		}
-		from += closed + 1
-		rest := strings.TrimLeft(text[from:], " \t-[")
-		at, n := len(text)-len(rest), 0
-		for n < len(rest) && isLetter(rest[n]) {
-			n++
-		}
-		word, after := rest[:n], rest[n:]
-		if IsLevel(word) && (isBracketed(text[:at], after) || word == strings.ToUpper(word) && (after == "" || afterCapitals[after[0]])) {
-			return word
-		}
-		if text[at-1] != '[' {
-			return ""
-		}
-	}
 }
 
 // nearMark reports whether a word between two spaces might be padded inside a

@@ -23,10 +23,22 @@ func (r *Reader) isPayload(end string) bool {
 	return between >= 0 && (r.line.Level != "" || strings.Trim(r.message[:between], " \t-:|]") != "")
 }
 
-// Mentions reports whether a time in the Object is only something that the line is about. In a Payload it is,
+// HasRecordTime reports whether a time in the Object of the line just read is that line's own. isRecord says that the object has a message or a level.
+func (r *Reader) HasRecordTime(t stamp.Stamp, isRecord bool) bool {
+	l := &r.line
+	if l.mentions(t, isRecord) || l.Payload && r.Observed && !stamp.Close(t.Nanos, r.Sent) {
+		return false
+	}
+	if l.Object == "" || r.layout == nil || l.Timed && (!l.Stamp.NoZone || time.Duration(l.Stamp.Nanos-t.Nanos).Abs() <= maxWrapperLag) {
+		return true // Nothing is in doubt, or the head's time serves or is the same.
+	}
+	return r.isOwnTime(recordTime, t.Nanos)
+}
+
+// mentions reports whether a time in the Object is only something that the line is about. In a Payload it is,
 // unless the time is the line's own in some zone. If the line has a date, the object must also repeat
 // that and its clock, or have a message or a level: an offer may well end just an hour after it is made.
-func (l *Line) Mentions(t stamp.Stamp, isRecord bool) bool {
+func (l *Line) mentions(t stamp.Stamp, isRecord bool) bool {
 	if !l.Payload || l.Timed && !isRecord && !strings.Contains(l.Object, time.Unix(0, l.Stamp.Nanos).UTC().Format("2006-01-02T15:04:05")) {
 		return l.Payload
 	}

@@ -49,9 +49,13 @@ func (r *Reader) cutSyslogTag(written, after string) (string, bool) {
 		return after, false
 	}
 	h, tagged := CutTag(after)
-	if !tagged || !isHost(h.Host) || IsLevel(h.App) || rfc3339 && beginsMessage(written, h) {
+	if tagged && h.Process != "" {
+		l.Tag, l.Message = after[:len(after)-len(h.Text)], h.Text
+	}
+	if !tagged || !isHost(h.Host) || IsLevel(h.App) || !r.hasHost(written, rfc3339, h) {
 		return after, false
 	}
+	l.Tag, l.Message = after[:len(after)-len(h.Text)], h.Text
 	r.add("host", h.Host)
 	r.add("app", h.App)
 	l.SourceFields += 2
@@ -61,14 +65,18 @@ func (r *Reader) cutSyslogTag(written, after string) (string, bool) {
 // withoutProcess are the usual programs whose tags have no process ID.
 var withoutProcess = []string{"kernel", "sudo", "su", "root", "logger", "rsyslogd", "systemd", "dhclient", "cron"}
 
-// beginsMessage reports whether a header after an RFC 3339 time is rather a message's first words, as in "Connection refused: db-1".
-// Syslog daemons spell UTC as +00:00, with whole seconds or microseconds, and few hosts are a word with a capital.
-func beginsMessage(written string, h Header) bool {
-	if h.Process != "" || !isPlainWord(h.Host) || slices.Contains(withoutProcess, h.App) {
-		return false
+// hasHost decides whether a header is one, or a message's first words, as in "Connection refused: db-1".
+func (r *Reader) hasHost(written string, rfc3339 bool, h Header) bool {
+	if h.Process != "" || slices.Contains(withoutProcess, h.App) {
+		r.vote(hostAndTag, true)
+		return true
 	}
-	usual := len(written) == len("2027-01-05T10:00:00+00:00") || len(written) == len("2027-01-05T10:00:00.123456+00:00")
-	return strings.HasSuffix(written, "Z") || !usual && h.Host[0] < 'a' && h.Host[1:] == strings.ToLower(h.Host[1:])
+	// Syslog daemons spell UTC as +00:00, with whole seconds or microseconds.
+	bySyslog := !rfc3339 || len(written) == len("2027-01-05T10:00:00+00:00") && !strings.HasSuffix(written, "Z") || len(written) == len("2027-01-05T10:00:00.123456+00:00")
+	alone := bySyslog || !isPlainWord(h.Host)
+	r.vote(hostAndTag, alone)
+	r.line.DoubtedHost = true
+	return r.byMajority(hostAndTag, alone)
 }
 
 func isHost(word string) bool {

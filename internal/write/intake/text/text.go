@@ -39,7 +39,7 @@ type Line struct {
 	Fields []line.Field
 	// Object is the text of a JSON object, which may turn out not to be sound.
 	Object string
-	// Payload says that the Object follows the line's own time or clock, and a level or some words. See Mentions.
+	// Payload says that the Object follows the line's own time or clock, and a level or some words. See HasRecordTime.
 	Payload bool
 	// Whole says that Body is only the Object, or only logfmt pairs.
 	Whole bool
@@ -58,6 +58,17 @@ type Line struct {
 	Body string
 	// Start says how plainly the line begins an event.
 	Start Start
+	// Message is what follows the time that the head starts with, one space, and any program's tag. Lead and Tag are what stands before and after that time.
+	Lead, Tag, Message string
+
+	// Counted says that Stamp was written as a count since 1970.
+	Counted bool
+	// GuessedTime says that the time has another reading, and nothing decides between them.
+	GuessedTime bool
+	// WantsVotes says that the line is doubtful, and that few lines of its layout have been read.
+	WantsVotes bool
+	// DoubtedHost says that a reader with other Evidence might not find the same host.
+	DoubtedHost bool
 }
 
 // Start grades the signs that a line begins an event.
@@ -79,10 +90,12 @@ type Reader struct {
 	// SkipLateLevel leaves out a level that follows the time of a Marked line. It
 	// is for a caller that needs levels only to tell where events start.
 	SkipLateLevel bool
+	Evidence
 
-	line  Line
-	clock stamp.Context
-	arena *scan.Arena
+	line   Line
+	clock  stamp.Context
+	arena  *scan.Arena
+	layout *layout // of the line, or nil
 	// rest is the first line of the body, after its time.
 	rest string
 	// message is what follows the time or clock that starts an event, in that line, or "".
@@ -129,7 +142,7 @@ func (r *Reader) Read(body string, clock stamp.Context, arena *scan.Arena) *Line
 
 // ReadHead is Read without the search for a record behind the head.
 func (r *Reader) ReadHead(body string, clock stamp.Context, arena *scan.Arena) *Line {
-	r.clock, r.arena, r.rest = clock, arena, ""
+	r.clock, r.arena, r.rest, r.layout = clock, arena, "", nil
 	l := &r.line
 	*l = Line{Fields: l.Fields[:0]}
 	l.Body = r.withoutEscapes(body)

@@ -139,7 +139,7 @@ func (r *Reader) findCount(head string, first int) (start, end int) {
 		}
 		found, n, ok := r.clock.EpochPrefix(head[i:])
 		if ok && (leads || head[i+1] >= '5' && (i+n == len(head) || head[i+n] == head[i-1])) {
-			r.line.Stamp, r.line.Timed = found, true
+			r.line.Stamp, r.line.Timed, r.line.Counted = found, true, true
 			return i, i + n
 		}
 	}

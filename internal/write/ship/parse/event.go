@@ -37,13 +37,13 @@ func (p *Parser) gather(head *entry, start, end int, next *entry) (_, after int,
 	if listed {
 		head.text = indentOf(head.text) + "{"
 	}
-	event, blanks, grown := event{head: head, trace: newTrace(head), last: head.container.time}, 0, false
+	event, blanks, grown := event{head: head, trace: newTrace(head), last: head.container.time, lastStamp: head.stamp.Nanos}, 0, false
 	for ; ok && end-start < maxJoinedBytes; after, ok = p.read(after, next) {
 		if normal.Blank(next.text) && after-end < maxJoinedBytes {
 			blanks++
 			continue
 		}
-		if !event.takes(next, blanks) {
+		if !event.sharesSource(next) || !p.takesBehindPrefix(&event, next) && !event.takes(next, blanks) {
 			break
 		}
 		added := next.written
@@ -87,14 +87,20 @@ type event struct {
 	trace trace
 	loose int
 	last  int64 // when a container runtime saw its latest line
+
+	// behind is the event that the lines make behind a tool's prefix, once that has been looked at.
+	behind       *event
+	blanksBehind int
+	lastStamp    int64 // the time in the latest line's prefix
+}
+
+func (e *event) sharesSource(next *entry) bool {
+	otherSource := (e.head.prefixed || next.prefixed) && next.source != e.head.source
+	return !otherSource && !next.row && next.container.stream == e.head.container.stream
 }
 
 func (e *event) takes(next *entry, blanks int) bool {
 	head := e.head
-	otherSource := (head.prefixed || next.prefixed) && next.source != head.source
-	if otherSource || next.row || next.container.stream != head.container.stream {
-		return false
-	}
 	if e.trace.document {
 		return e.trace.takes(next.written, blanks)
 	}

@@ -80,3 +80,35 @@ func TestAnEscapedBackslashMayEndAQuotedColumn(t *testing.T) {
 		t.Errorf("got %v", got)
 	}
 }
+
+func TestATraceIsOneEventBehindAToolsPrefix(t *testing.T) {
+	const tool = "2027-01-05T10:00:00.123456789Z "
+	events := []string{
+		"2027-01-05 11:00:00,123 ERROR [main] no\njava.io.IOException: closed\n\tat a.B.c(B.java:1)\nCaused by: x.Y\n\t... 3 more",
+		"2027-01-05 11:00:00,124  INFO [main] next", " WARN padded", "listening", "on port 80",
+		"ERROR:root:no\nTraceback (most recent call last):\n  File \"a.py\", line 1\n    f()\nKeyError: 1\n\n" +
+			"During handling of the above exception, another exception occurred:\n\nTraceback (most recent call last):\n  File \"a.py\", line 2\nOSError: no",
+		"served", "panic: boom\n\ngoroutine 1 [running]:\nmain.main()\n\t/a.go:5 +0x1d\nexit status 2",
+		"TypeError: no\n    at f (/a.js:1:2)", "up", "Error: no\n    at g (/a.js:1:2)",
+		"Exception in thread \"main\" java.lang.Error\n\tat a.B.c(B.java:1)", "done",
+	}
+	for _, prefix := range []string{
+		tool, "2027-01-05T11:00:00.123456789+01:00 ", "[pod/web-7/app] " + tool, "web-1  | " + tool, "web-7 app " + tool,
+		"Jan 05 11:00:00 ", "Jan 05 11:00:00 web-1 java[7]: ", at + " app[web.1]: ",
+	} {
+		var prefixed []string
+		for _, event := range events {
+			prefixed = append(prefixed, prefix+strings.ReplaceAll(event, "\n", "\n"+prefix))
+		}
+		expectEvents(t, prefixed...)
+	}
+	expectEvents(t, tool+"2027-01-05 11:00:00 ERROR no\n"+tool+"### SQL: insert", tool+"2027-01-05 11:00:00 INFO next")
+	expectEvents(t, "web-1 | Traceback (most recent call last):\nweb-1 |   File \"a.py\"\nweb-1 | KeyError: 1", "web-1 | up")
+}
+
+func TestLinesWithTheirOwnTimesStayApart(t *testing.T) {
+	expectEvents(t, at+" ERROR no", "2027-01-05T10:00:03Z \tat a.B.c(B.java:1)")
+	expectEvents(t, at+" ERROR no", at+"  INFO 7 --- [main] up", at+"  [main] WARN slow", at+" plain")
+	expectEvents(t, at+" queue", at+"     17 waiting", at+"      3 waiting")
+	expectEvents(t, "Jan 05 11:00:00 web-1 java[7]: ERROR no", "Jan 05 11:00:00 web-1 java[8]: \tat a.B.c(B.java:1)")
+}

@@ -2,8 +2,8 @@
 //
 // It does what needs the whole file: it finds where each event ends, takes off
 // a container runtime's wrapping, and gives every line a complete time, so the
-// gateway's clock and zone never matter. Each line is recognised by itself, by
-// package text, since real files mix formats. The gateway reads the level and
+// gateway's clock and zone never matter. Each line is recognised by package
+// text, with the lines of the same shape, since real files mix formats. The gateway reads the level and
 // the fields inside a message, as it does for every sender.
 package parse
 
@@ -60,6 +60,11 @@ type Carry struct {
 	InList bool `json:"in_list,omitempty"`
 	// afterUnread says that the last line showed a time that could not be read.
 	afterUnread bool
+	// layouts holds the votes of the file's lines, among them those in the first voted bytes of the unread text.
+	layouts *text.Layouts
+	voted   int
+	// meaning is what a zone such as CST has meant in the file.
+	meaning stamp.Meaning
 }
 
 // TimeAge is how long no line has had a time of its own.
@@ -87,6 +92,18 @@ type Input struct {
 	Torn bool
 }
 
+// Counts are the lines of the last call whose time may be wrong.
+type Counts struct {
+	// Untimed counts those that took Input.Now.
+	Untimed int
+	// Unzoned counts those whose time names a zone that several places use, and so was read in Zone.
+	Unzoned int
+	// Guessed counts those whose time has two readings, with nothing to decide between them.
+	Guessed int
+	// Unread counts those that took another line's time, in a run of lines that show times which could not be read.
+	Unread int
+}
+
 // Parser holds settings and scratch space.
 type Parser struct {
 	// Zone is the zone of times that name none.
@@ -98,12 +115,7 @@ type Parser struct {
 	TimeField  string
 	TimeLayout *stamp.Layout
 
-	// Untimed counts the lines of the last call that took Input.Now.
-	Untimed int
-	// Unzoned counts those whose time names a zone that several places use, and so was read in Zone.
-	Unzoned int
-	// Unread counts those that took another line's time, in a run of lines that show times which could not be read.
-	Unread int
+	Counts
 	// AwaitsCut says that the last call met a container's line whose rest is still to come.
 	AwaitsCut bool
 
@@ -119,32 +131,42 @@ type Parser struct {
 	// addsMessage says that the gateway would take one of them for a missing message.
 	addsMessage bool
 	joined      []byte
+	// innerEvent is the event behind a prefix, and innerHead and innerNext its lines.
+	innerEvent           event
+	innerHead, innerNext entry
 	// looked is set once this call has searched for a first timestamp.
-	looked         bool
-	lookedForOrder bool
-	second         int64 // the last that was written, as secondText
-	secondText     []byte
-	out            []byte
-	lines          int
+	looked           bool
+	lookedForOrder   bool
+	lookedForMeaning bool
+	// voted is the end of the last line that has voted, and peeking says that lines are being read ahead.
+	voted      int
+	peeking    bool
+	second     int64 // the last that was written, as secondText
+	secondText []byte
+	out        []byte
+	lines      int
 }
 
 // entry is one line, unwrapped and recognised.
 type entry struct {
-	text      string // a JSON object, or else the message
-	written   string // the line as it stands, inside any envelope
-	message   string // that of an object, if the object has no time
-	json      bool
-	bare      bool // it is an object with no message
-	stamp     stamp.Stamp
-	timed     bool
-	overruled bool // the time is not the one that the gateway would pick
-	disputed  bool // the gateway, which does not know when the file was written, would pick another of the record's times
-	leveled   bool // it is a record with a level
-	piece     int
-	cut       bool // it may be a part of a line, or hold parts of two
-	start     text.Start
-	level     string // of a plain line
-	source    string // the container's name before the line
+	text       string // a JSON object, or else the message
+	written    string // the line as it stands, inside any envelope
+	message    string // that of an object, if the object has no time
+	json       bool
+	bare       bool // it is an object with no message
+	stamp      stamp.Stamp
+	timed      bool
+	overruled  bool // the time is not the one that the gateway would pick
+	disputed   bool // the gateway, which does not know when the file was written, would pick another of the record's times
+	leveled    bool // it is a record with a level
+	guessed    bool // the time has another reading
+	wantsVotes bool // as in text.Line
+	piece      int
+	cut        bool // it may be a part of a line, or hold parts of two
+	start      text.Start
+	level      string // of a plain line
+	source     string // the container's name before the line
+	prefix
 	// prefixed is set if source is surely a container's name.
 	prefixed  bool
 	row       bool         // a row or a directive of a W3C log, which is always one line
@@ -176,21 +198,27 @@ func (p *Parser) Append(out []byte, limit int, in Input) (_ []byte, used, lines 
 		}
 		start, end, head, next = end, after, next, head
 	}
-	out, *in.Carry, p.Untimed, p.Unzoned, p.Unread = p.out[:done.bytes], done.carry, done.untimed, done.unzoned, done.unread
+	out, *in.Carry, p.Counts = p.out[:done.bytes], done.carry, done.Counts
+	in.Carry.voted, in.Carry.meaning = max(0, p.voted-done.used), p.clock.Meaning
 	in.Carry.passCut(in.Data[:min(done.used, len(in.Data))])
 	p.in, p.out, p.regrouping = Input{}, nil, regrouping{}
 	return out, min(done.used, len(in.Data)), done.lines
 }
 
 func (p *Parser) begin(out []byte, in Input) {
-	p.in, p.out, p.lines, p.Untimed, p.Unzoned, p.Unread = in, out, 0, 0, 0, 0
+	p.in, p.out, p.lines, p.Counts = in, out, 0, Counts{}
+	if in.Carry.layouts == nil {
+		in.Carry.layouts = new(text.Layouts)
+	}
+	in.Carry.layouts.Fade(2 * lookAhead)
+	p.voted, p.lookedForMeaning = min(in.Carry.voted, len(in.Data)), false
 	in.Carry.TimeRead = cmp.Or(in.Carry.TimeRead, in.Now.UnixNano())
 	p.looked, p.lookedForOrder, p.AwaitsCut = false, false, false
 	p.lastNewline = strings.LastIndexByte(in.Data, '\n')
 	p.columns, p.reader.Layout = in.Carry.Columns, p.TimeLayout
 	p.reader.SkipLateLevel = p.TimeLayout == nil && !hasField(in.Fields, "level")
 	p.clock = stamp.Context{
-		Zone: p.Zone, Previous: in.Carry.Time, Order: in.Carry.Order, Written: in.Modified.UnixNano(),
+		Zone: p.Zone, Previous: in.Carry.Time, Order: in.Carry.Order, Written: in.Modified.UnixNano(), Meaning: in.Carry.meaning,
 		// A time with no year is in the year before the file was last written.
 		Near: in.Modified.Add(-180 * 24 * time.Hour).UnixNano(),
 	}
@@ -210,12 +238,13 @@ func (p *Parser) begin(out []byte, in Input) {
 
 // progress is a point at which a call can stop.
 type progress struct {
-	used, bytes, lines, untimed, unzoned, unread int
-	carry                                        Carry
+	used, bytes, lines int
+	Counts
+	carry Carry
 }
 
 func (p *Parser) mark(used int) progress {
-	return progress{used, len(p.out), p.lines, p.Untimed, p.Unzoned, p.Unread, *p.in.Carry}
+	return progress{used, len(p.out), p.lines, p.Counts, *p.in.Carry}
 }
 
 // read recognises the line at an offset, and returns its end. It returns false
@@ -241,8 +270,8 @@ func (p *Parser) read(at int, e *entry) (end int, ok bool) {
 	if !ok {
 		return at, false
 	}
-	p.recognise(e)
-	if e.stamp.Ambiguous && p.learnOrder(end) {
+	p.recogniseInFile(e, at, end)
+	if e.stamp.Ambiguous && p.learnOrder(end) || e.wantsVotes && p.gatherVotes(end) || e.stamp.UnreadZone && e.stamp.Meaning == 0 && p.learnMeaning(end) {
 		return p.read(at, e)
 	}
 	return end, true

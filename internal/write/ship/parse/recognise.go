@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/base/scan"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/write/intake/normal"
 	"github.com/shardlight/shardlight/internal/write/intake/stamp"
 	"github.com/shardlight/shardlight/internal/write/intake/text"
 )
@@ -109,12 +110,21 @@ func (p *Parser) recogniseLogfmt(e *entry, l *text.Line) {
 // recognisePlain reads a line that is sent whole, as the message.
 func (p *Parser) recognisePlain(e *entry, l *text.Line) {
 	e.stamp, e.timed, e.start, e.level = l.Stamp, l.Timed, l.Start, l.Level
+	e.prefix.set(l)
+	if l.DoubtedHost && hasField(l.Fields[:l.SourceFields], "host") {
+		// The gateway sees fewer of the file's lines.
+		e.fields = append(e.fields, l.Fields[l.SourceFields-2:l.SourceFields]...)
+	}
 	if p.TimeLayout != nil && l.Level != "" {
 		// The gateway does not know the layout, so it might not find where the level stands.
 		e.fields = append(e.fields, line.Field{Name: "level", Value: l.Level})
 	}
 	if !l.Timed || l.Start != text.Marked || p.TimeField != "" || len(p.in.Fields) > usualFields {
 		p.surveyInner(e, l)
+	}
+	e.guessed, e.wantsVotes = l.GuessedTime, l.WantsVotes
+	if l.Counted && e.container.time != 0 && !normal.CouldPrecede(e.stamp, true, e.container.time) {
+		e.stamp, e.timed = stamp.Stamp{}, false
 	}
 	// A file's time may be far too early, so a line's must lie ahead of the present too.
 	if e.timed && p.TimeLayout == nil && !e.overruled && e.stamp.Nanos >= p.in.Now.UnixNano()+int64(maxAhead) && p.isDeadline(e.stamp.Nanos) {
@@ -147,14 +157,13 @@ func (p *Parser) surveyInner(e *entry, l *text.Line) {
 	hasMessage := p.survey(&inner)
 	// Pairs after prose are its details, unless they have a message or a level of their own.
 	details := l.Object == "" && (l.Timed || l.Level != "" || l.Start != text.Marked) && !hasMessage && !inner.leveled
-	details = details || l.Mentions(inner.stamp, hasMessage || inner.leveled)
 	for i, f := range p.in.Fields {
 		if f.Name != "host" { // In prose, host=db-1 is more often the other end.
 			e.has |= inner.has & (1 << i)
 		}
 	}
 	switch {
-	case inner.timed && (inner.overruled || !details && (!l.Timed || l.Start != text.Marked)):
+	case inner.timed && (inner.overruled || !details && (!l.Timed || l.Start != text.Marked) && p.reader.HasRecordTime(inner.stamp, hasMessage || inner.leveled)):
 		e.stamp, e.timed = inner.stamp, true
 		e.start = max(e.start, text.Dated)
 	case l.Object == "" && !l.Timed && l.Start == text.Marked && l.Level == "":
@@ -166,6 +175,9 @@ func (p *Parser) surveyInner(e *entry, l *text.Line) {
 func (p *Parser) survey(e *entry) (hasMessage bool) {
 	survey := p.builder.Survey(p.clock)
 	e.stamp, e.timed, e.disputed = survey.Stamp, survey.HasTime(), survey.Disputed
+	if e.timed && e.container.time != 0 && !normal.CouldPrecede(e.stamp, p.builder.IsCounted(&survey), e.container.time) {
+		e.stamp = stamp.Stamp{Nanos: e.container.time, NoZone: true}
+	}
 	for i, f := range p.in.Fields {
 		if p.builder.Has(&survey, f.Name) {
 			e.has |= 1 << i

@@ -24,7 +24,7 @@ func (p *Parser) emitArray(e *entry, end int) bool {
 		}
 		p.emitLine(&record, end)
 		if len(p.out)-before.bytes > maxRecordsBytes {
-			p.out, p.lines, p.Untimed, p.Unzoned, p.Unread = p.out[:before.bytes], before.lines, before.untimed, before.unzoned, before.unread
+			p.out, p.lines, p.Counts = p.out[:before.bytes], before.lines, before.Counts
 			return false
 		}
 	}

@@ -32,8 +32,11 @@ func (p *Parser) timeOf(e *entry, end int) (nanos int64, own bool) {
 	case e.container.time != 0 && (!complete || !e.container.couldBeFrom(e.stamp.Nanos) && p.TimeField == "" && p.TimeLayout == nil):
 		carry.Time = e.container.time
 	case e.timed:
-		if e.stamp.UnreadZone {
+		if e.stamp.UnreadZone && e.stamp.Meaning == 0 {
 			p.Unzoned++
+		}
+		if e.guessed {
+			p.Guessed++
 		}
 		carry.Time = e.stamp.Nanos
 		return carry.Time, complete && !e.overruled && !e.disputed && !e.stamp.Ambiguous
@@ -75,7 +78,7 @@ func showsClock(text string) bool {
 func (p *Parser) learnFrom(head *entry) {
 	if head.timed {
 		p.noteTime(head.stamp.Nanos)
-		p.clock.Order = cmp.Or(head.stamp.Order, p.clock.Order)
+		p.clock.Order, p.clock.Meaning = cmp.Or(head.stamp.Order, p.clock.Order), cmp.Or(head.stamp.Meaning, p.clock.Meaning)
 	}
 	if columns, ok := strings.CutPrefix(head.text, columnsDirective); ok {
 		p.columns = strings.Clone(strings.TrimSpace(columns))
@@ -133,13 +136,17 @@ func (p *Parser) chooseTime(e *entry, fields []line.Field) {
 	}
 }
 
-// bestTimeName returns the best of the usual names under which a record has a time, in the user's layout or another, or "".
+// bestTimeName returns the best of the usual names under which a record has a time in the user's layout, or "".
+// Only the two surest names count with a time in another spelling, and a number under them must be about as old as the file.
 func (p *Parser) bestTimeName(fields []line.Field) (name string) {
 	best := math.MaxInt
 	for _, f := range fields {
 		if rank, ok := normal.TimeRank(f.Name); ok && rank < best {
 			_, n, fits := p.TimeLayout.Prefix(p.clock, f.Value)
-			if _, usual := p.clock.Parse(f.Value); usual || fits && n == len(f.Value) {
+			t, usual := p.clock.Parse(f.Value)
+			counted := strings.Trim(f.Value, "0123456789.") == ""
+			isSure := (f.Name == "time" || f.Name == "@timestamp") && usual && (!counted || normal.CouldPrecede(t, counted, p.clock.Written))
+			if isSure || fits && n == len(f.Value) {
 				name, best = f.Name, rank
 			}
 		}

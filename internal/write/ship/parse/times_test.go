@@ -75,7 +75,7 @@ func TestATimeAmongTheDetailsOfProseIsNotTheLines(t *testing.T) {
 }
 
 func TestTheRuntimesTimeBeatsOneThatIsFarOff(t *testing.T) {
-	for _, text := range []string{`{"msg":"query done","time":250000000}`, `{"msg":"query done","time":2500000000}`, "1500000000 bytes copied"} {
+	for _, text := range []string{`{"msg":"query done","time":250000000}`, `{"msg":"query done","time":2500000000}`, `{"msg":"query done","time":1790000000}`, "1500000000 bytes copied"} {
 		expectTimes(t, new(parse.Parser), at+" stdout F "+text, at)
 	}
 	expectTimes(t, new(parse.Parser), at+" stdout F 2026-12-01T00:00:00Z replayed", "2026-12-01T00:00:00Z")
@@ -149,5 +149,43 @@ func TestALayoutTakesNoOtherDateForALinesTime(t *testing.T) {
 		if got := time.Unix(0, records[0].Time).UTC().Format(time.RFC3339); got != at {
 			t.Errorf("%s is stored at %s", text, got)
 		}
+	}
+}
+
+func TestARoundDateInAPayloadYieldsToTheRuntimesTime(t *testing.T) {
+	const payload, fields = ` ERROR failed {"date":"2027-01-02T08:00:00Z"}`, "|date=2027-01-02T08:00:00Z|level=ERROR"
+	expect(t, at+" stdout F 11:00:00.000 [main]"+payload, at+"|11:00:00.000 [main]"+payload+fields+"|stream=stdout")
+	expectTimes(t, new(parse.Parser), "11:00:00.000 [main]"+payload+"\n11:00:01.000 [main] INFO a\n11:00:02.000 [main] INFO b", now, now, now)
+}
+
+func TestALayoutFindsALinesTimeBesideAnotherUnderAUsualName(t *testing.T) {
+	layout, err := stamp.NewLayout("%d/%m/%Y %H:%M:%S")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, other := range []string{`"t":1700000000`, `"time":1200000000`, `"date":"2026-01-01T00:00:00Z"`} {
+		expectTimes(t, &parse.Parser{Zone: time.UTC, TimeLayout: layout}, `{"logged":"05/01/2027 10:00:00",`+other+"}", at)
+	}
+}
+
+func TestAFilesLastLineShowsWhatItsZoneMeans(t *testing.T) {
+	const text = "2027-01-05 18:00:00 CST old\n2027-01-06 08:00:00 CST new"
+	parser := &parse.Parser{Zone: time.UTC}
+	expectTimes(t, parser, "2027-01-05 20:00:00 CST old\n2027-01-06 08:00:00 CST new", "2027-01-05T12:00:00Z", now)
+	if parser.Unzoned != 0 {
+		t.Errorf("%d lines were counted as guesses", parser.Unzoned)
+	}
+	// The first line would be live in Chicago, but the machine's zone is one of the meanings.
+	expectTimes(t, &parse.Parser{Zone: time.FixedZone("", 8*3600)}, text, at, now)
+}
+
+func TestAFollowedFilesEarlierLinesSettleALaterOne(t *testing.T) {
+	const text = "2027-01-01 10:00:00 a\n2027-01-02 10:00:00 b\n2027-01-05 10:00:00 +1000 points\n"
+	if r := convertWith(t, new(parse.Parser), text, 1); time.Unix(0, r[2].Time).UTC().Format(time.RFC3339) != at {
+		t.Errorf("got %v", r[2])
+	}
+	lone := new(parse.Parser)
+	if convertWith(t, lone, "2027-01-05 10:00:00 +1000 points\n", 1); lone.Guessed != 1 {
+		t.Errorf("%d guesses were counted", lone.Guessed)
 	}
 }

@@ -32,7 +32,7 @@ func newTrace(head *entry) trace {
 const pythonHeader = "Traceback (most recent call last):"
 
 func startsGoTrace(text string) bool {
-	return hasAnyPrefix(text, "panic: ", "fatal error: ") || strings.HasPrefix(text, "goroutine ") && strings.HasSuffix(text, "]:")
+	return strings.HasPrefix(text, "panic: ") || strings.HasPrefix(text, "fatal error: ") || strings.HasPrefix(text, "goroutine ") && strings.HasSuffix(text, "]:")
 }
 
 // takes reports whether text, which follows some blank lines, belongs to the trace.
@@ -77,9 +77,15 @@ func isGoCall(text string) bool {
 
 // isException recognises "java.io.IOException: closed" and "TypeError: no".
 func isException(text string) bool {
-	name, _, _ := strings.Cut(text, ":")
-	return !strings.Contains(name, " ") &&
-		(strings.HasSuffix(name, "Exception") || strings.HasSuffix(name, "Error") || strings.HasSuffix(name, "Throwable"))
+	end := 0
+	for end < len(text) && text[end] != ':' {
+		if text[end] == ' ' {
+			return false
+		}
+		end++
+	}
+	name := text[:end]
+	return strings.HasSuffix(name, "Exception") || strings.HasSuffix(name, "Error") || strings.HasSuffix(name, "Throwable")
 }
 
 func hasAnyPrefix(text string, prefixes ...string) bool {

@@ -1,0 +1,72 @@
+package normal
+
+import (
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/shardlight/shardlight/internal/write/intake/stamp"
+	"github.com/shardlight/shardlight/internal/write/intake/text"
+)
+
+// neighbours is what the lines of one input show about each other. Each line is read by what those before it have
+// shown. If those after it show otherwise, which is rare, Run reads the input again.
+type neighbours struct {
+	layouts text.Layouts
+	// meaning is that of a zone such as CST in the last line that showed it, and unsettled counts the lines in such a zone that showed none.
+	meaning   stamp.Meaning
+	unsettled int
+}
+
+func (n *neighbours) doubted() bool { return n.layouts.Doubted || n.unsettled > 0 }
+
+func (n *neighbours) overruled() bool {
+	return n.layouts.Overruled() || n.unsettled > 0 && n.meaning != 0
+}
+
+// gatherEvidence fills in what is known of the open record from outside its message.
+func (b *Builder) gatherEvidence(e *text.Evidence) {
+	e.Layouts, e.Source, e.Sent, e.Previous = &b.layouts, 0, b.clock.Near, b.previous
+	e.Observed, e.TimeKnown = b.timeObserved, b.hasTime && !b.timeObserved
+	if b.observed != 0 {
+		e.Sent = b.observed
+	}
+	for i := b.open; i < len(b.fields); i++ {
+		switch b.fields[i].Name {
+		case "log_file", "filename", "log.file.path", "container", "service", "app":
+			e.Source = 31*e.Source + xxh3.HashString(b.fields[i].Value)
+		}
+	}
+}
+
+// noteStamp records what the open record's time rests on.
+func (b *Builder) noteStamp(t stamp.Stamp) {
+	b.borrowed = b.borrowed || t.NeedsNear()
+	switch {
+	case t.Meaning != 0:
+		b.meaning = t.Meaning
+	case t.UnreadZone && b.clock.Zone == nil:
+		b.unsettled++
+	}
+}
+
+// isPlausible reports whether a time in the open record could be its own, given when a collector saw it.
+func (b *Builder) isPlausible(t stamp.Stamp, counted bool) bool {
+	return b.observed == 0 || stamp.Unset(b.observed) || CouldPrecede(t, counted, b.observed)
+}
+
+// CouldPrecede reports whether a line that was seen at one time could have been written at another. A date may be
+// of any age, since old files are replayed. But a count since 1970 may be a duration or a size: 1.2 s in nanoseconds
+// reads as a second in 2008. So it must be recent, and all the more if it has no fraction.
+func CouldPrecede(t stamp.Stamp, counted bool, seen int64) bool {
+	const day = int64(24 * time.Hour)
+	switch {
+	case t.Nanos-day > seen:
+		return false
+	case !counted:
+		return true
+	case t.Nanos%1e9 == 0:
+		return t.Nanos > seen-7*day
+	}
+	return t.Nanos > seen-365*day
+}

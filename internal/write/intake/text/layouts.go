@@ -1,0 +1,144 @@
+package text
+
+// Some words read as well as part of a line's head as of its message: the "+12" in
+//
+//	2027-01-05 10:00:00 +12 pallets at dock 20
+//
+// is a quantity among lines that have no offset, and an offset among lines that do. So each line votes in
+// the tally of its layout, which is the lines of one source whose heads have one shape, and the majority
+// decides. Where there is no majority, the line is read as it would be alone, and that is counted as a guess.
+
+// A trait is something that a layout may have, and that a message may mimic.
+type trait uint8
+
+const (
+	timeSuffix     trait = iota // a zone or a year after the clock
+	halfOfDay                   // AM or PM
+	timeAfterLevel              // the time follows the level
+	recordTime                  // an object behind the head has the line's time
+	hostAndTag                  // a syslog host and program follow the time
+	lateLevel                   // another word stands before the level
+	traits
+)
+
+// A verdict is what some evidence says of a trait.
+type verdict uint8
+
+const (
+	undecided verdict = iota
+	present
+	absent
+)
+
+func verdictOf(has bool) verdict {
+	if has {
+		return present
+	}
+	return absent
+}
+
+// tally is the votes on one trait. A line that neither has it nor abstains votes against.
+type tally struct {
+	have, abstain int32
+	// guesses counts the lines that are a guess if the vote is undecided.
+	guesses int32
+	// overruledBy marks the verdicts under which some line would have been read otherwise than it was.
+	overruledBy [absent + 1]bool
+}
+
+type layout struct {
+	lines   int32
+	tallies [traits]tally
+	// lowest and highest bound the offsets of two digits. A zone's are at most an hour apart, unlike temperatures.
+	lowest, highest int8
+}
+
+func (l *layout) verdict(t trait) verdict {
+	votes := &l.tallies[t]
+	voters := l.lines - votes.abstain
+	if voters < 2 || 2*votes.have == voters || t == timeSuffix && l.highest-l.lowest > 1 && 2*votes.have > voters {
+		return undecided
+	}
+	return verdictOf(2*votes.have > voters)
+}
+
+type layoutKey struct{ source, shape uint64 }
+
+// maxLayouts bounds the memory of Layouts. Lines of further layouts are read alone.
+const maxLayouts = 4096
+
+// Layouts holds the votes of a request's or a file's lines. The zero value is ready to use.
+type Layouts struct {
+	// Closed says that the lines now being read have voted already.
+	Closed bool
+	// Doubted says that some line's reading rested on the votes.
+	Doubted bool
+
+	all     []layout
+	indexes map[layoutKey]int
+	lastKey layoutKey
+	last    *layout
+}
+
+// enter returns a line's layout, or nil, and counts the line in it.
+func (s *Layouts) enter(key layoutKey) *layout {
+	if key != s.lastKey || s.last == nil {
+		at, known := s.indexes[key]
+		if !known && (s.Closed || len(s.all) == maxLayouts) {
+			return nil
+		}
+		if !known {
+			if s.indexes == nil {
+				s.indexes = map[layoutKey]int{}
+			}
+			at, s.indexes[key] = len(s.all), len(s.all)
+			s.all = append(s.all, layout{lowest: 24, highest: -24})
+		}
+		s.lastKey, s.last = key, &s.all[at]
+	}
+	if !s.Closed {
+		s.last.lines++
+	}
+	return s.last
+}
+
+// Overruled reports whether the votes of later lines have changed how an earlier one should be read.
+func (s *Layouts) Overruled() bool {
+	for i := range s.all {
+		for t := range traits {
+			if s.all[i].tallies[t].overruledBy[s.all[i].verdict(t)] {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// Guesses returns how many readings nothing supports.
+func (s *Layouts) Guesses() (n int) {
+	for i := range s.all {
+		for t := range traits {
+			if s.all[i].verdict(t) == undecided {
+				n += int(s.all[i].tallies[t].guesses)
+			}
+		}
+	}
+	return n
+}
+
+// Fade halves the votes of each layout that has more than some lines, so that a file's newer lines can outvote its older ones.
+func (s *Layouts) Fade(lines int32) {
+	for i := range s.all {
+		for l := &s.all[i]; l.lines > lines; l.lines /= 2 {
+			for t := range l.tallies {
+				l.tallies[t] = tally{have: l.tallies[t].have / 2, abstain: l.tallies[t].abstain / 2}
+			}
+		}
+	}
+}
+
+// Reset forgets every line.
+func (s *Layouts) Reset() {
+	clear(s.indexes)
+	*s = Layouts{all: s.all[:0], indexes: s.indexes}
+}

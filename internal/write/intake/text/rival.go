@@ -1,0 +1,67 @@
+package text
+
+import "strings"
+
+// settleLevel returns a head's level, given the first that findLevel found in text. If that is the first word, and another level follows it,
+// either may be a name, as in "[alert] INFO" or " - ERROR - trace - ". Where the layout's other lines have their level decides.
+func (r *Reader) settleLevel(text, level string, at int) string {
+	if level == "" {
+		r.vote(lateLevel, false)
+		return ""
+	}
+	for _, c := range []byte(text[:at]) {
+		if isLetter(c) {
+			r.vote(lateLevel, true)
+			return level
+		}
+	}
+	closing := ""
+	switch before := text[:at]; {
+	case strings.HasSuffix(before, "["):
+		closing = "]"
+	case strings.HasSuffix(before, "- "):
+		closing = " -"
+	case strings.HasSuffix(before, "| "):
+		closing = "|"
+	default:
+		return level
+	}
+	inside, rest, _ := strings.Cut(text[at:], closing)
+	rival, after := nextLevel(rest)
+	if rival == "" {
+		return level
+	}
+	// Alone, a level in capitals stands. Another gives way if it is a usual name, or only part of a tag, or if both are columns.
+	isName := !isPlainLevel(level) || strings.EqualFold(level, "trace")
+	isWeaker := len(strings.TrimSpace(inside)) > len(level) || closing != "]" && strings.HasPrefix(after, closing)
+	alone := level != strings.ToUpper(level) && (isName || isWeaker && rival != "TRACE") // TRACE is a method of HTTP too.
+	r.vote(lateLevel, alone)
+	if r.byMajority(lateLevel, alone) {
+		return rival
+	}
+	return level
+}
+
+// nextLevel returns the level, in capitals, brackets or a column, that text starts with, past any separators and other brackets.
+func nextLevel(text string) (level, after string) {
+	for {
+		at := 0
+		for at < len(text) && betweenColumns[text[at]] {
+			at++
+		}
+		end := at
+		for end < len(text) && isLetter(text[end]) {
+			end++
+		}
+		level, after = text[at:end], text[end:]
+		if IsLevel(level) && (isBracketed(text[:at], after) || strings.HasPrefix(after, " - ") || level == strings.ToUpper(level) && (after == "" || afterCapitals[after[0]])) {
+			return level, after
+		}
+		if at == 0 || text[at-1] != '[' {
+			return "", ""
+		}
+		_, text, _ = strings.Cut(after, "]")
+	}
+}
+
+var betweenColumns = byteSet(" \t-|[")

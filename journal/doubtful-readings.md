@@ -1,0 +1,47 @@
+# A doubtful reading needs support from outside its line
+
+**The problem.** `2027-01-05 10:00:00 +12 pallets` has an offset or a quantity, and `Unhandled rejection:` after a time is a host and a program or a message. No rule for one line can be right.
+Each fix had added a guess, such as a list of units or a rule on capitals, and moved the error to another line.
+
+**How we knew.** A property test puts random words that look like a head into one line of nine, in 20 layouts, and asks that no line's time, level or host change. It failed on its third case. It now passes 60,000.
+
+**Decision.** Each line votes in the tally of its layout: the lines of one request or file, from one source, whose heads have one shape (`intake/text/layouts.go`). The evidence ranks so:
+
+1. Most lines of the layout have the trait.
+2. For a zone, AM or PM, or year: only one reading is within 15 minutes of the sending, or else of the line before.
+3. Most lines lack the trait.
+4. How the line reads alone. That is counted as a guess.
+
+`CST`, `IST` and `AST` take the meaning that is within 15 minutes of the sending, and pass it on to the older lines beside them.
+
+## Options
+
+| option | outcome |
+| --- | --- |
+| read every request twice, first to count | Only reasoned about: twice the cost for every plain line |
+| read twice once a line is doubtful | Only reasoned about: every line of PostgreSQL's, or of a syslog file, is doubtful |
+| let only earlier lines vote | Only reasoned about: the first line of each request would be a guess |
+| **read by the votes so far, and again only if later ones overrule a line** | Chosen. A chunk with a doubt waits for the end of the request, and a second reading skips the records that were saved. `ship` reads up to 200 lines ahead instead, while a layout has under 20 |
+
+## Wrong guesses
+
+- **The sending as the best evidence.** A backlog at `+03` that is three hours old looks live without its offset. So a majority for the trait comes first.
+- **The sending against a majority.** The property test found `21:00:00 -03`, a message in a backlog of three hours. Against a majority, a zone now needs the line before to agree, or more of a head to follow it.
+- **One vote for every suffix.** In a 12-hour layout all lines have one, so `AM +1000` passed. AM and PM have their own tally.
+- **The time's exact shape as the layout.** `Jan  1` and `Dec 31` became two layouts.
+
+## Where the majority would do harm
+
+These were found by reasoning, and kept the design from replacing every old rule.
+
+- Most lines of a log may mention an order's date in an object. So such a time must still agree with the head's clock before it gets a vote.
+- Most lines in an outage may start `payment failed:`. So a plain word that alone would be no host abstains, and needs lines with a process ID or a usual program beside it.
+- Temperatures all have a sign. So offsets of two digits count as a majority only while they are within an hour of each other.
+- A layout with no level still takes `ERROR` from a message. Users expect that.
+
+The list of units, the rule on a host's capitals, and the separate rules for Python's loggers and for brackets are gone.
+
+## Retries
+
+Votes depend only on the request's bytes. The sending is `sent_at`, or else the arrival of an unkeyed request, so a retry that comes over 15 minutes later may be read otherwise.
+It then has other times, and so other batch IDs: it may be stored twice, and never passes for the first try.

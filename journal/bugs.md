@@ -12,7 +12,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Another backup of an earlier cluster brings back an expired secret that was deleted](bug-differing-backup-brings-back-a-secret.md)
 - [A lost disk that is put back later undoes a delete](bug-disk-put-back-after-a-loss.md)
 - [A stolen `gateway.pem` stays valid after `credentials revoke`, if an earlier release made it or the client is Java](bug-earlier-gateway-certificate-outlives-revoke.md)
-- [A syslog file's host and a message's first word can look alike](bug-host-and-first-word-look-alike.md)
 - [Hundreds of HTTP/2 connections with held uploads take a gateway past 1 GiB](bug-http2-windows-add-up.md)
 - [A killed `ship` cannot go on with a zstd, xz, bzip2 or tar stream that its disk had no room for](bug-killed-ship-loses-stream-larger-than-disk.md)
 - [A page of over 16 MiB lists every shard as missing if lines leave it](bug-large-page-misses-every-shard.md)
@@ -29,7 +28,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A restart just after another node has died leaves their shards missing](bug-restart-beside-dead-peer.md)
 - [Two restores at once can store a batch twice if nodes restart while a gateway is stalled](bug-restart-forgets-a-restores-intent.md)
 - [Lines that are restored while senders write stay for up to twice the retention](bug-restored-lines-outlive-retention.md)
-- [A round date in a logged object moves a line that has only a clock](bug-round-payload-date-moves-a-line.md)
 - [Two recoveries of control from one old map can give two nodes one ID](bug-second-recovery-reuses-an-id.md)
 - [On one shard, a second restore leaves a resent request its first arrival, so its lines go early](bug-second-restore-keeps-first-arrival.md)
 - [`ship` loses or repeats lines under logrotate's `olddir`](bug-ship-and-olddir.md)
@@ -42,7 +40,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A lost disk that is put back after a successor's backup was restored doubles unkeyed lines in counts](bug-successor-and-disk-double-a-count.md)
 - [Beside a sender whose clock is ahead, a tail leaves out lines that are on time, with a gap](bug-tail-skips-beside-wrong-clock.md)
 - [A replica that got a batch only from a late retry lets its resend go early](bug-third-replica-keeps-middle-copy.md)
-- [With `--time-format` alone, a member with a usual name overrules the one that fits](bug-time-format-yields-to-a-usual-name.md)
 - [Two control members that go back to old copies crash](bug-two-old-control-disks-crash.md)
 - [A line that only a stopped node has outlives a delete](bug-unconfirmed-line-outlives-a-delete.md)
 - [A restored copy that counts do not look for doubles unkeyed lines](bug-unmarked-copy-doubles-a-count.md)
@@ -51,12 +48,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Cannot be fixed
 
-- [Times in `CST` or `IST` are stored hours off](bug-ambiguous-zone-is-utc.md)
 - [Members that are cut off from control go on honouring a revoked token](bug-cut-off-member-honours-revoked-token.md)
-- [A logger that is named like a level, and stands before the level, is taken for it](bug-logger-and-level-look-alike.md)
 - [An operator's own certificate that lists `localhost` fails the documented Prometheus configuration](bug-own-certificate-hides-localhost.md)
 - [A shard that has shrunk to two is missing while either is away](bug-pair-needs-both.md)
-- [Prose that has the shape of a header gives a plain line a wrong time](bug-prose-looks-like-a-header.md)
 - [`ship` repeats a copy that leaves the same files as new lines would](bug-ship-cannot-tell-some-copies.md)
 - [A named pipe that is kept open can change its writer while `ship` is down](bug-ship-joins-writers-of-kept-pipe.md)
 - [`ship` loses a crash loop's lines under `copytruncate`](bug-ship-loses-refilled-crash-loop.md)
@@ -74,15 +68,20 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Undecidable
 
+- [Times in `CST` or `IST` are stored hours off](bug-ambiguous-zone-is-utc.md)
 - [A search that comes before the evidence of a rollback is complete without saved lines](bug-answer-before-evidence.md)
 - [A damaged copy counts as good for up to a day](bug-damage-found-late.md)
 - [After `accept-loss`, a gateway beyond a cut answers without the newer lines](bug-gateway-beyond-a-cut.md)
+- [A syslog file's host and a message's first word can look alike](bug-host-and-first-word-look-alike.md)
+- [A logger that is named like a level, and stands before the level, is taken for it](bug-logger-and-level-look-alike.md)
 - [A retry of a request that an earlier release misread, or gave no key, can bring back a deleted line](bug-misread-request-undoes-delete.md)
 - [If most nodes' clocks are wrong, "the last 30 minutes" are other minutes](bug-most-clocks-wrong.md)
 - [Two old disks revive an ended epoch, whose answers are complete without newer lines](bug-old-disks-revive-an-epoch.md)
+- [Prose that has the shape of a header gives a plain line a wrong time](bug-prose-looks-like-a-header.md)
 - [A retry is stored twice if the gateway that knows of its first try is out of reach](bug-refusal-is-out-of-reach.md)
 - [A request with no key is stored twice if its reply is lost](bug-retry-after-a-lost-reply.md)
 - [Two disks that go back unseen give a complete answer without saved lines](bug-rollback-without-witness.md)
+- [A round date in a logged object moves a line that has only a clock](bug-round-payload-date-moves-a-line.md)
 - [Two disks lose a line, only one is noticed, and the answer is complete](bug-two-rollbacks-look-like-one.md)
 
 ## Fixed
@@ -151,6 +150,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Searches stay partial after the retention has passed a restore](bug-doubt-outlives-retention.md)
 - [A drain moves a shard to nodes that still refuse searches](bug-drain-outruns-delete-records.md)
 - [Switching off drained nodes stops the retention](bug-drained-nodes-stop-retention.md)
+- [An attribute that holds a duration dates a record decades ago](bug-duration-beats-observed-time.md)
 - [A duration named `timeSeconds` is rewritten](bug-duration-taken-for-split-time.md)
 - [The Elasticsearch API confirms deletions and redactions that it does not do](bug-elasticsearch-stubs-confirm.md)
 - [An election while most nodes are down hides a lone replica's lines](bug-election-hides-a-lone-replica.md)
@@ -499,8 +499,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Five tests had been made easier, with no reason given](bug-tests-were-made-easier.md)
 - [The page misleads in seven ways](bug-the-page-misleads.md)
 - [With `--time-format`, `ship` takes any date that fits over the line's own](bug-time-format-takes-any-date.md)
+- [With `--time-format` alone, a member with a usual name overrules the one that fits](bug-time-format-yields-to-a-usual-name.md)
 - [Over TLS, an export waits an hour on a frozen gateway](bug-tls-export-hangs.md)
 - [Syslog over TLS loses a sender's last lines when it closes the connection](bug-tls-syslog-close-loses-lines.md)
+- [A stack trace is split where a tool has put its time before each line](bug-tools-time-splits-a-trace.md)
 - [`top` lacks the highest rows, well within the limit on groups](bug-top-misses-spread-groups.md)
 - [After one `token create` on a full disk, tokens cannot be listed or revoked by name](bug-torn-token-list.md)
 - [A complete table may lack its highest rows](bug-truncated-rows-not-highest.md)

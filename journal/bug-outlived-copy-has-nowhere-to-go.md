@@ -18,4 +18,6 @@ On one shard it took only two sends.
 **Cost.** [The wait](bug-resends-use-up-a-small-cluster.md) can now last a whole retention, and not half of one. That was first judged worse than the bug.
 It is longest where the old rule did least harm: just after a long shutdown, the old copy would have lasted nearly a retention. Adding a shard ended it within 2 s.
 
-**Test.** `TestARetryWaitsIfEveryShardsCopyHasOutlivedTheRetention` and `TestAThirdSendOfAnImportWaitsOnTwoShardsAfterALongOutage` in `internal/write/ingest`, and the simulation's `retry.checkKept`.
+**Since then** [a later copy replaces an earlier one](batch-index.md), which has taken the place of this fix.
+
+**Test.** `TestResendsAreTakenOnOneShardThoughTheHorizonLags` in `internal/cluster/backup`.

@@ -21,4 +21,6 @@ Restoring the newest backup first is simpler, but it puts old lines behind new o
 
 **Cost.** Such a batch is stored twice until its first copy expires. One more field in a node's reply, which the release before neither sends nor reads. A restore reads a backup of several shards once more before it writes, and twice if a batch was diverted. That was not timed.
 
-**Test.** `TestTheLastOfMoreArrivalsThanShardsIsKept`, `TestTheEarlierOfTwoCopiesInOneBackupIsSuperseded`, `TestARestoreGivesAResentRequestItsLaterArrival`, `TestASecondRestoreGivesAResentRequestItsLaterArrival` and `TestEveryEarlierCopyOfABatchIsSuperseded` in `internal/cluster/backup`.
+**Since then** [a later copy replaces an earlier one](batch-index.md), which has taken the place of this fix.
+
+**Test.** `TestARestoreGivesAResentRequestItsLaterArrival` and `TestASecondRestoreGivesAResentRequestItsLaterArrival` in `internal/cluster/backup`.

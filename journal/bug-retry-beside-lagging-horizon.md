@@ -23,4 +23,6 @@ A cluster of one shard answers such a retry with 503 until then.
 **What failed.** The simulation demanded that every write succeed in fair weather, and 2 of 1,500 seeds met that 503. It now allows it where a 200 would be wrong,
 and checks that no acknowledgement rests on such a copy.
 
-**Test.** `TestARetryAfterTheRetentionIsKeptThoughTheHorizonLags` in `internal/cluster/backup`, and `internal/write/ingest/outlived_test.go`.
+**Since then** [a later copy replaces an earlier one](batch-index.md), which has taken the place of this fix.
+
+**Test.** `TestResendsAreTakenOnOneShardThoughTheHorizonLags` in `internal/cluster/backup`, and `internal/write/ingest/resend_test.go`.

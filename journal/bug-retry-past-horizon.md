@@ -15,4 +15,4 @@ State: fixed
 
 **Cost.** The sender waits for that rewrite. Writes, listings and the log carry the horizon.
 
-**Test.** `TestARetryOfAnExpiredRequestIsKept` in `internal/cluster/backup`; `TestAnExpiredCopyMakesWay` in `internal/storage/store`.
+**Test.** `TestARetryOfAnExpiredRequestIsKept` in `internal/cluster/backup`; `TestAnExpiredCopyIsReplacedAtOnce` in `internal/storage/store`.

@@ -1,6 +1,6 @@
 # A replica that got a batch only from a late retry lets its resend go early
 
-State: open
+State: fixed
 
 **Found by** an independent tester of the core.
 
@@ -13,14 +13,11 @@ The gateway would divert the batch if it heard of that copy, but it has stopped 
 
 **What failed.** [Renewing the copy in place](renewals.md) kept 100 of 100, but caused worse bugs.
 
-**What is fixed.** Listings have arrivals. If a replica's copy has under a quarter of the listed one's time left, it defers that entry, and fetches the batch once the horizon has passed its own copy.
-Nothing waits meanwhile. Its stored cursor stays before the entry, so a restart lists it again. The tester's case then keeps 100 of 100, in 3 of 3 runs.
+**A first, partial fix.** A replica whose copy had under a quarter of the listed one's time left deferred that entry, and fetched the batch once its own had expired.
+A retry that came over a quarter of a retention late still showed the bug. A larger share would have made resends of old lines go early on all three.
 
-**What is open.** A node that lacks the batch for over a quarter of a retention, and then gets a retry, still shows the bug. So does any while it or its peers run an earlier release.
+**Fix.** A replica fetches any listed copy that arrived later than its own, at once, and [masks the earlier](batch-index.md). Nothing is deferred.
 
-**Left to try.** A larger share was not built. A replica cannot tell a copy that arrived anew from a very late retry's, so the holders of the first copy would fetch that retry's when theirs expired.
-A resend after the retention would then find a live copy on all three, and one of old lines would go early everywhere. As it is, that needs a retry in the last quarter of the retention, which reaches only a node that still lacks the batch.
+**Cost.** Each listed batch takes 9 more bytes, with or without a retention.
 
-**Cost.** Under a retention, about 9 more bytes and a comparison for each listed batch. A restart while an entry is deferred lists the peer's log again from there.
-
-**Test.** `TestACopyFromARetryDoesNotStandForOneThatArrivedAnew` in `internal/replication/replica`, and for what is open `TestACopyFromALateRetryDoesNotStandForOneThatArrivedAnew`.
+**Test.** `TestACopyFromARetryDoesNotStandForOneThatArrivedAnew` and `TestReplicasConvergeOnTheLatestArrival` in `internal/replication/replica`.

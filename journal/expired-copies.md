@@ -1,5 +1,7 @@
 # An expired copy makes way for a new one
 
+**Replaced** by [masks](batch-index.md), the option that this entry turned down.
+
 **Decision.** When a batch is saved again and the log holds a copy from before the horizon, the store rewrites
 that copy's segment without its expired batches, and then appends the new copy at a new position. A replica
 treats an expired copy as absent when it compares logs. Writes and listings carry their sender's horizon, and the

@@ -1,5 +1,7 @@
 # A copy that has not expired is not renewed
 
+**Replaced** by [masks](batch-index.md), which give the later arrival a position of its own.
+
 **Decision.** A log keeps a batch's first arrival until the horizon passes it. Renewing the copy in place was built and tested, and was dropped, since it did more harm than the bugs that it fixed.
 
 ## The problem

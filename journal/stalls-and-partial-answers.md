@@ -58,7 +58,7 @@ Of 9,000 more seeds at 5e17dcb, 7730003303 failed: a shard was missing for a "ma
 It had [trimmed](expired-copies.md) a segment, failed to remove it, and saved one of its batches anew. Then it started with damage, and the salvage took every segment on the disk.
 At an unlanded commit, 7200001509 fails in the same way, and 7710040273 and 7710067334 do count lines twice. All four pass with only this mend added (ce00962).
 
-A salvage now leaves out a segment that has a batch which is also at a later position (`store/superseded.go`). It looks only at unlisted segments, unless the log is corrupt.
+The mend was to leave out a segment that has a batch which is also at a later position. A salvage now [masks](batch-index.md) that batch instead. It looks only at unlisted segments, unless the log is corrupt.
 Then it reads every segment's list of batches, which was not timed. The other options were only reasoned about.
 
 | option | why not |

@@ -16,20 +16,16 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A killed `ship` cannot go on with a zstd, xz, bzip2 or tar stream that its disk had no room for](bug-killed-ship-loses-stream-larger-than-disk.md)
 - [A page of over 16 MiB lists every shard as missing if lines leave it](bug-large-page-misses-every-shard.md)
 - [Late evidence of old disks strands a shard that has every line](bug-late-evidence-strands.md)
-- [A retry that comes over half a retention late can strand a shard needlessly](bug-late-retry-strands.md)
 - [Costly searches over many hours do not finish in 2 s](bug-long-searches-run-out-of-time.md)
 - [A line that was lost at the time of a delete comes back from a backup](bug-lost-line-escapes-a-delete.md)
 - [After a change of controller, `accept-loss` doubts a survivor that holds everything](bug-new-controller-doubts-a-whole-survivor.md)
 - [In overload, some searches are partial where they should be refused as busy](bug-overload-answers-partial.md)
 - [A restore leaves out lines that had expired, had been sent again, and were live at a delete](bug-renewed-lines-are-left-out.md)
 - [Repair can give a node more replicas than its disk will hold](bug-repair-fills-a-disk.md)
-- [A diverted request with old or future times goes early, if it is resent both before and after the retention](bug-resend-after-diversion-goes-early.md)
-- [On one or two shards, a resend waits for a lagging horizon](bug-resends-use-up-a-small-cluster.md)
 - [A restart just after another node has died leaves their shards missing](bug-restart-beside-dead-peer.md)
 - [Two restores at once can store a batch twice if nodes restart while a gateway is stalled](bug-restart-forgets-a-restores-intent.md)
 - [Lines that are restored while senders write stay for up to twice the retention](bug-restored-lines-outlive-retention.md)
 - [Two recoveries of control from one old map can give two nodes one ID](bug-second-recovery-reuses-an-id.md)
-- [On one shard, a second restore leaves a resent request its first arrival, so its lines go early](bug-second-restore-keeps-first-arrival.md)
 - [`ship` loses or repeats lines under logrotate's `olddir`](bug-ship-and-olddir.md)
 - [A new writer's text after an unfinished packed stream adds garbled lines](bug-ship-garbles-text-after-unfinished-stream.md)
 - [`ship` repeats a generation if its directory is copied between two unseen rotations](bug-ship-repeats-copy-between-rotations.md)
@@ -39,7 +35,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A gateway that is short of processors or network passes its deadline](bug-starved-gateway-is-late.md)
 - [A lost disk that is put back after a successor's backup was restored doubles unkeyed lines in counts](bug-successor-and-disk-double-a-count.md)
 - [Beside a sender whose clock is ahead, a tail leaves out lines that are on time, with a gap](bug-tail-skips-beside-wrong-clock.md)
-- [A replica that got a batch only from a late retry lets its resend go early](bug-third-replica-keeps-middle-copy.md)
 - [Two control members that go back to old copies crash](bug-two-old-control-disks-crash.md)
 - [A line that only a stopped node has outlives a delete](bug-unconfirmed-line-outlives-a-delete.md)
 - [A restored copy that counts do not look for doubles unkeyed lines](bug-unmarked-copy-doubles-a-count.md)
@@ -200,6 +195,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [klog lines that `ship` sends have no level](bug-klog-has-no-level.md)
 - [One large machine's wrong clock makes a new retention delete new lines](bug-large-machine-sets-the-horizon.md)
 - [A node that pauses briefly moves "now", and a search lacks a line that was just saved](bug-late-reading-moves-now.md)
+- [A retry that comes over half a retention late can strand a shard needlessly](bug-late-retry-strands.md)
 - [A shard is missing beside two good replicas, if its hedges have just lost and its node then falls silent](bug-late-silence-is-not-raced.md)
 - [After the clocks jump, "now" is the old time again if most nodes are heard late](bug-late-wakers-leave-stale-now.md)
 - [A later full backup hides a gap whose lines had expired](bug-later-full-backup-hides-a-gap.md)
@@ -297,6 +293,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A node that was replaced before a loss brings back lines that a later delete would have removed](bug-replaced-node-undoes-a-delete.md)
 - [A replaced node with a damaged log deletes the last copy of lost lines](bug-replaced-node-without-its-record.md)
 - [A restore that was run twice lets an expired, deleted secret come back](bug-rerun-restore-disarms-a-delete.md)
+- [A diverted request with old or future times goes early, if it is resent both before and after the retention](bug-resend-after-diversion-goes-early.md)
+- [On one or two shards, a resend waits for a lagging horizon](bug-resends-use-up-a-small-cluster.md)
 - [Lines that are resent after their retention never reach a replica that missed the write](bug-resent-lines-miss-a-replica.md)
 - [After all of a shard's replicas restart, a tail leaves out late lines that it had not read](bug-restart-makes-tail-drop-late-lines.md)
 - [A node that restarts on a full disk cannot answer](bug-restart-on-full-disk.md)
@@ -335,6 +333,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A test of a count's second pass fails on a crowded machine](bug-second-pass-test-needs-a-quick-machine.md)
 - [A second restore says that lines' age counts from it, though they go at the first one's time](bug-second-restore-claims-a-new-age.md)
 - [A second restore into a new cluster brings back an expired secret that was deleted](bug-second-restore-forgets-a-delete.md)
+- [On one shard, a second restore leaves a resent request its first arrival, so its lines go early](bug-second-restore-keeps-first-arrival.md)
 - [Only the first part of a body is stored, under a success reply](bug-second-stream-dropped.md)
 - [One sender gets two shares by using two ports](bug-sender-has-two-names.md)
 - [Half-sent handshakes can fill a gateway through its gRPC, syslog and RELP ports](bug-sender-ports-have-no-memory-rule.md)
@@ -498,6 +497,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Tests of relays and of shared machines fail under the race detector on a crowded machine](bug-tests-need-a-quiet-machine.md)
 - [Five tests had been made easier, with no reason given](bug-tests-were-made-easier.md)
 - [The page misleads in seven ways](bug-the-page-misleads.md)
+- [A replica that got a batch only from a late retry lets its resend go early](bug-third-replica-keeps-middle-copy.md)
 - [With `--time-format`, `ship` takes any date that fits over the line's own](bug-time-format-takes-any-date.md)
 - [With `--time-format` alone, a member with a usual name overrules the one that fits](bug-time-format-yields-to-a-usual-name.md)
 - [Over TLS, an export waits an hour on a frozen gateway](bug-tls-export-hangs.md)

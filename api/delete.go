@@ -14,6 +14,9 @@ type DeleteRequest struct {
 	Timeout string `json:"timeout,omitempty"`
 	// Confirm deletes the lines. Without it they are only counted.
 	Confirm bool `json:"confirm,omitempty"`
+	// ForgetQuery keeps the query out of the delete's record, where it would be encrypted.
+	// The delete then misses the lines that are only in a backup, or on a disk that is away.
+	ForgetQuery bool `json:"forget_query,omitempty"`
 }
 
 // DeleteReply is the reply of POST /api/v1/admin/delete.

@@ -567,11 +567,12 @@ components:
       type: object
       required: [query, from]
       properties:
-        query: {type: string, description: As q is for a search. The audit does not keep it.}
+        query: {type: string, description: "As q is for a search, but it also matches field names. The cluster keeps it, encrypted, and the audit does not."}
         from: {type: string, description: As for a search.}
         to: {type: string, default: now, description: As for a search.}
         timeout: {type: string, default: 30s, description: "The deadline for counting the lines, and again for listing them."}
         confirm: {type: boolean, description: Delete the lines. Without it they are only counted.}
+        forget_query: {type: boolean, description: "Keep no copy of the query. The delete then misses lines that are only in a backup, or on a disk that is away."}
     DeleteReply:
       type: object
       required: [lines, from, to, deleted]

@@ -14,7 +14,7 @@ import (
 	"github.com/shardlight/shardlight/internal/display/term"
 )
 
-// commitTime is what a delete may take beyond its two passes over the shards.
+// commitTime is what a delete may take beyond its passes over the shards.
 const commitTime = 10 * time.Minute
 
 func newDeleteCommand() *cobra.Command {
@@ -28,7 +28,8 @@ func newDeleteCommand() *cobra.Command {
 		Short: "Delete the lines that match a query, for good",
 		Long: "Without --yes, this counts the lines that match, and shows the newest few. With it, no answer and no new backup has\n" +
 			"them once the command returns. They leave the disks in the background, and `shardlight status` says when they have.\n" +
-			"Lines that arrive later are untouched. One delete takes up to a million lines. Neither the cluster nor its audit keeps the query.",
+			"Lines that arrive later are untouched. One delete takes up to a million lines.\n" +
+			"The cluster keeps the query, encrypted, so that no backup or returning disk brings back a line that matches.",
 		Example: `  shardlight admin delete '"hunter2"' --from 7d --to now
   shardlight admin delete customer:=4711 --from 2027-01-01 --to 2027-01-06 --yes`,
 	}
@@ -40,7 +41,7 @@ func newDeleteCommand() *cobra.Command {
 		if timeout != 0 {
 			request.Timeout = timeout.String()
 		}
-		ctx, cancel := context.WithTimeout(ctx, 2*timeout+commitTime)
+		ctx, cancel := context.WithTimeout(ctx, 3*timeout+commitTime)
 		defer cancel()
 		var reply api.DeleteReply
 		if err := a.client.Call(ctx, http.MethodPost, "/api/v1/admin/delete", request, &reply); err != nil {
@@ -54,6 +55,7 @@ func newDeleteCommand() *cobra.Command {
 	flags.Lookup("from").Usage = "start at this `TIME`, such as 07:40, '2027-01-06 07:40', or 2h before now (required)"
 	flags.Lookup("output").Usage = "write text, or json (the API's reply)"
 	flags.BoolVar(&request.Confirm, "yes", false, "go ahead; without it, only count the lines and show a few")
+	flags.BoolVar(&request.ForgetQuery, "forget-query", false, "keep no copy of the query; the delete then misses lines that are only in a backup or on a disk that is away")
 	durationVar(flags, &timeout, "timeout", "the deadline for counting the lines, and again for listing them (default 30s)")
 	cmd.PreRunE = func(*cobra.Command, []string) error {
 		if shared.output == term.CSV {
@@ -76,6 +78,9 @@ func (a *asker) showDelete(out io.Writer, reply *api.DeleteReply) error {
 	}
 	span := fmt.Sprintf("from %s to %s", reply.From.In(a.printer.Zone).Format(time.RFC3339), reply.To.In(a.printer.Zone).Format(time.RFC3339))
 	switch {
+	case reply.Lines == 0 && reply.Deleted:
+		_, err := fmt.Fprintf(out, "0 lines match, %s. The delete is recorded.\n", span)
+		return err
 	case reply.Lines == 0:
 		_, err := fmt.Fprintf(out, "0 lines match, %s. Nothing was deleted.\n", span)
 		return err

@@ -101,6 +101,9 @@ func (a *Authority) Renew(gatewayHosts []string) error {
 			return err
 		}
 	}
+	if err := a.writeDeleteKeys(); err != nil {
+		return err
+	}
 	names := a.nextMemberNames()
 	generation := len(names) - 1
 	if err := a.renewGateway(filepath.Join(dir, GatewayCertFile), gatewayHosts, generation); err != nil {

@@ -23,6 +23,8 @@ const (
 	GatewayCertFile = "gateway.pem"
 	// RevokedMembersFile lists the members' certificates that are shut out, as an X.509 CRL. It may be absent.
 	RevokedMembersFile = "revoked.crl"
+	// DeleteKeyFile has the keys for the queries of deletes, in hex, one to a line. It may be absent.
+	DeleteKeyFile = "delete.key"
 	// generationFile has the number of the oldest generation of them that is let in. It may be absent.
 	generationFile = "generation"
 	// localhostCertFile is shown to clients that ask for localhost, if an operator's own GatewayCertFile lacks that name.

@@ -24,6 +24,7 @@ type Member struct {
 	localhost          *reloading[*tls.Certificate]     // holds nil while the directory has no such file
 	revoked            *reloading[*x509.RevocationList] // likewise
 	generation         *reloading[int]                  // 0 while it has none
+	deleteKeys         *reloading[[][32]byte]           // holds nil while it has none
 	tokenKey           ed25519.PublicKey
 	verified           sync.Map // token → Grant; no larger than the tokens issued
 }
@@ -44,7 +45,7 @@ func LoadMember(dir string) (*Member, error) {
 	if err := errors.Join(errs[:]...); err != nil {
 		return nil, err
 	}
-	if err := m.loadRevoked(); err != nil {
+	if err := errors.Join(m.loadRevoked(), m.loadDeleteKeys()); err != nil {
 		return nil, err
 	}
 	return m, nil

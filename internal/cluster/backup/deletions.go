@@ -4,13 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/shardlight/shardlight/internal/auth/audit"
 	"github.com/shardlight/shardlight/internal/cluster/deletes"
 	"github.com/shardlight/shardlight/internal/model/deletion"
-	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
 	"github.com/shardlight/shardlight/internal/storage/segment"
@@ -19,34 +21,56 @@ import (
 // A backup has a blank in the place of each deleted line, so that the other lines keep their
 // IDs. It also has the deletes' records, and a restore commits those first. So the blanks are
 // hidden in any cluster, and so are those lines in an older backup that is restored beside it.
+// A gateway erases each batch that it restores, before a new arrival can take that out of a rule's scope.
 
-// recordTransfer is the request and reply of "read-deletion", "weigh-deletion" and "write-deletion".
+// recordTransfer is the request and reply of "read-deletion", "unlock-deletion", "weigh-deletion" and "write-deletion".
 type recordTransfer struct {
 	ID     deletion.ID `json:"id"`
 	Record []byte      `json:"record,omitempty"`
 	// Held is how many of the cluster's lines the record would delete.
-	Held int `json:"held,omitempty"`
+	Held int64 `json:"held,omitempty"`
+	// Locked means that the gateway has no key for its query.
+	Locked bool `json:"locked,omitempty"`
 	// Cluster is the one whose backup has the record.
 	Cluster string `json:"cluster,omitempty"`
-	// Unsure means that the record may also list lines that the cluster has had, and could get back.
+	// Unsure means that the record may also cover lines that the cluster has had, and could get back.
 	Unsure bool `json:"unsure,omitempty"`
 }
 
 // blankDeleted takes the text of a set's lines out of a page, and names the set.
-func blankDeleted(reply *msg.Exported, set deletion.Set) (err error) {
+func blankDeleted(reply *msg.Exported, set deletion.Set) error {
 	for i, b := range reply.Batches {
-		reply.Blanks += int64(len(set.Of(b)))
-		reply.Batches[i], err = segment.Blanked(b, set)
+		erased, err := segment.Erase(b, set)
 		if err != nil {
 			return err
 		}
+		reply.Batches[i], reply.Blanks = erased.Batch, reply.Blanks+int64(erased.Deleted)
 	}
 	for _, r := range set {
-		if r.Lines() > 0 {
+		if len(r.Bytes()) > 0 {
 			reply.Deletions = append(reply.Deletions, r.ID())
 		}
 	}
 	return nil
+}
+
+// erase takes the text of the deletes in force out of a page that is being restored, and returns the counts for each batch.
+func (g Gateway) erase(ctx context.Context, m *shardmap.Map, p *page) ([]segment.Erased, error) {
+	set, err := g.Records.InForce(ctx, m)
+	if errors.Is(err, deletion.ErrNoKey) {
+		return nil, invalid{err}
+	} else if err != nil {
+		return nil, err
+	}
+	erased := make([]segment.Erased, len(p.batches))
+	for i, b := range p.batches {
+		erased[i], err = segment.Erase(b, set)
+		if err != nil {
+			return nil, invalid{err}
+		}
+		p.batches[i] = erased[i].Batch
+	}
+	return erased, nil
 }
 
 func (g Gateway) readDeletion(ctx context.Context, in recordTransfer) (any, error) {
@@ -58,8 +82,15 @@ func (g Gateway) readDeletion(ctx context.Context, in recordTransfer) (any, erro
 	return recordTransfer{ID: r.ID(), Record: r.Bytes()}, nil
 }
 
+func (g Gateway) unlockDeletion(_ context.Context, in recordTransfer) (any, error) {
+	_, err := deletes.Open(in.Record, g.Records.Keys)
+	if err != nil && !errors.Is(err, deletion.ErrNoKey) {
+		return nil, invalid{err}
+	}
+	return recordTransfer{ID: in.ID, Locked: err != nil}, nil
+}
+
 func (g Gateway) weighDeletion(ctx context.Context, in recordTransfer) (any, error) {
-	const refsAtOnce = 8192
 	r, err := deletion.Decode(in.Record)
 	if err != nil {
 		return nil, invalid{err}
@@ -68,19 +99,39 @@ func (g Gateway) weighDeletion(ctx context.Context, in recordTransfer) (any, err
 	if m.HasDeletion(r.ID()) {
 		return out, nil
 	}
-	out.Unsure = in.Cluster != m.Cluster && m.MayHaveHadMore()
 	pool := g.pool(wire.Control)
 	defer pool.Close()
-	for refs := range slices.Chunk(r.Refs(), refsAtOnce) {
-		held := map[int]bool{}
-		if _, err := find(ctx, pool, m, refs, func(i int, _ line.ShardID, _ int64) { held[i] = true }); err != nil {
-			return nil, err
-		}
-		for i := range held {
-			out.Held += r.LinesIn(refs[i].ID)
-		}
+	var held atomic.Int64
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(shardsAtOnce)
+	for _, shard := range m.Shards[:m.Written()] {
+		group.Go(func() error {
+			reply, _, err := askMembers(ctx, pool, m, shard.Members, &msg.Export{Shard: shard.ID, Weigh: in.Record})
+			if err != nil {
+				return fmt.Errorf("shard %d cannot say which of its lines a delete would remove: %w", shard.ID, err)
+			}
+			held.Add(reply.Lines)
+			return nil
+		})
 	}
-	return out, nil
+	err = group.Wait()
+	out.Held, out.Unsure = held.Load(), in.Cluster != m.Cluster && m.MayHaveHadMore()
+	return out, err
+}
+
+// weigh is a node's side of weighDeletion.
+func (s *Source) weigh(request *msg.Export) (*msg.Exported, error) {
+	r, err := deletes.Open(request.Weigh, s.keys)
+	if err != nil {
+		return nil, err
+	}
+	snapshot, err := s.snapshot(request)
+	if err != nil {
+		return nil, err
+	}
+	defer snapshot.Release()
+	lines, err := snapshot.Weigh(r)
+	return &msg.Exported{Lines: lines}, err
 }
 
 func (g Gateway) writeDeletion(ctx context.Context, in recordTransfer) (any, error) {
@@ -144,68 +195,4 @@ func (m *Manifest) deletions() (set deletion.Set, err error) {
 		return nil
 	})
 	return set, err
-}
-
-// knownDeletions returns the backups' records, and those of the cluster's that can be had. They serve only
-// to count lines, so one that no member gives must not stop the restore, which may be the way to mend the cluster.
-func knownDeletions(ctx context.Context, c *shardCaller, backups []*Manifest, inCluster []deletion.ID) (deletion.Set, error) {
-	known := map[deletion.ID]*deletion.Record{}
-	for _, m := range backups {
-		err := m.eachDeletion(func(r *deletion.Record) error {
-			known[r.ID()] = r
-			return nil
-		})
-		if err != nil {
-			return nil, err
-		}
-	}
-	for _, id := range inCluster {
-		if known[id] != nil {
-			continue
-		}
-		r, err := fetchDeletion(ctx, c, id)
-		if err != nil {
-			c.notices.Printf("the counts may include deleted lines: %v", err)
-			break
-		}
-		known[id] = r
-	}
-	return slices.Collect(maps.Values(known)), nil
-}
-
-// sendDeletions gives each of the backups' records to an endpoint, and adds up the replies' Held and Unsure.
-func sendDeletions(ctx context.Context, c *shardCaller, backups []*Manifest, endpoint string) (total recordTransfer, err error) {
-	done := map[deletion.ID]bool{}
-	send := func(cluster string, r *deletion.Record) error {
-		if done[r.ID()] {
-			return nil
-		}
-		done[r.ID()] = true
-		var reply recordTransfer
-		request := recordTransfer{ID: r.ID(), Record: r.Bytes(), Cluster: cluster}
-		err := c.retry(ctx, func() error { return c.call(ctx, endpoint, request, &reply) })
-		total.Held, total.Unsure = total.Held+reply.Held, total.Unsure || reply.Unsure
-		return err
-	}
-	for _, m := range backups {
-		if err := m.eachDeletion(func(r *deletion.Record) error { return send(m.Cluster, r) }); err != nil {
-			return total, unfinished(err)
-		}
-	}
-	return total, nil
-}
-
-// checkDeletions returns an error if the backups' records would delete lines that the cluster has, or may get back. Lines keep
-// their IDs from one cluster to another, so a delete that was made in a copy would reach the original.
-func checkDeletions(ctx context.Context, c *shardCaller, backups []*Manifest) error {
-	const refusal = "nothing was restored: these backups carry deletes that this cluster has not had, which %s for good. " +
-		"If that is meant, add --apply-deletes. Otherwise restore them into another cluster"
-	weight, err := sendDeletions(ctx, c, backups, "weigh-deletion")
-	switch {
-	case weight.Held > 0:
-		return fmt.Errorf(refusal, fmt.Sprintf("would remove %d of its lines", weight.Held))
-	case weight.Unsure:
-		return fmt.Errorf(refusal, "may list lines that it has lost or let expire. No returning node or backup could then bring those back, so they would be gone")
-	}
-	return err
 }

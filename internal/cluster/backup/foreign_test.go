@@ -2,17 +2,17 @@ package backup_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
-	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
-func deleteSoon(t *testing.T, c *clustertest.Cluster, query string) {
+func deleteSoon(t *testing.T, c *clustertest.Cluster, query string, flags ...string) {
 	t.Helper()
 	clustertest.Eventually(t, "the delete", func() error {
-		if r := c.Run(append([]string{"admin", "delete", query}, anyTime...)...); r.Code != 0 {
+		if r := c.Run(slices.Concat([]string{"admin", "delete", query}, anyTime, flags)...); r.Code != 0 {
 			return fmt.Errorf("%+v", r)
 		}
 		return nil
@@ -172,8 +172,9 @@ func TestADeleteKeepsOutNoLineThatABackupLacked(t *testing.T) {
 	first.Stop()
 	c := rebuilt(t, monday)
 	mark(t, c)()
-	deleteSoon(t, c, "other") // which removes the expired lines
-	run(t, c, 0, "repeat the delete", "restore", "--yes", tuesday)
+	deleteSoon(t, c, "early OR late")
+	run(t, c, 0, "Restored 100 lines", "restore", "--yes", tuesday)
+	expectCount(t, c, "*", 100)
 	expectCount(t, c, "between", 100)
 }
 
@@ -216,33 +217,31 @@ func TestLinesThatWereLiveAtADeleteComeFromTheClustersOwnBackup(t *testing.T) {
 }
 
 func TestALineThatWasLostAtADeleteStaysDeleted(t *testing.T) {
-	known.Bug(t, "bug-lost-line-escapes-a-delete.md", func(t *testing.T) {
-		dir := t.TempDir()
-		c := clustertest.Start(t, clustertest.Options{Nodes: 3, Shards: 1})
-		send(t, c, "secret")
-		run(t, c, 0, "Backed up 100 lines", "backup", dir)
-		mark(t, c)()
-		run(t, c, 0, "100 lines had passed the retention", "restore", "--yes", dir)
-		acknowledgeSoon(t, c)
-		loseEveryDisk(t, c)
-		acknowledgeSoon(t, c)
-		deleteSoon(t, c, "secret")
-		run(t, c, 0, "Restored", "restore", "--yes", dir)
-		expectCount(t, c, "secret", 0)
-	})
+	t.Parallel()
+	dir := t.TempDir()
+	c := clustertest.Start(t, clustertest.Options{Nodes: 3, Shards: 1})
+	send(t, c, "secret")
+	run(t, c, 0, "Backed up 100 lines", "backup", dir)
+	mark(t, c)()
+	run(t, c, 0, "100 lines had passed the retention", "restore", "--yes", dir)
+	acknowledgeSoon(t, c)
+	loseEveryDisk(t, c)
+	acknowledgeSoon(t, c)
+	deleteSoon(t, c, "secret")
+	run(t, c, 0, "Restored", "restore", "--yes", dir)
+	expectCount(t, c, "secret", 0)
 }
 
 func TestLinesThatWereSentAgainBeforeADeleteComeFromTheClustersOwnBackup(t *testing.T) {
-	known.Bug(t, "bug-renewed-lines-are-left-out.md", func(t *testing.T) {
-		dir := t.TempDir()
-		c := clustertest.Start(t, clustertest.Options{Shards: 1})
-		send(t, c, "kept")
-		run(t, c, 0, "Backed up 100 lines", "backup", dir)
-		mark(t, c)()
-		send(t, c, "kept")
-		deleteSoon(t, c, "other")
-		run(t, c, 0, "Restored 100 lines", "restore", "--yes", dir)
-	})
+	t.Parallel()
+	dir := t.TempDir()
+	c := clustertest.Start(t, clustertest.Options{Shards: 1})
+	send(t, c, "kept")
+	run(t, c, 0, "Backed up 100 lines", "backup", dir)
+	mark(t, c)()
+	send(t, c, "kept")
+	deleteSoon(t, c, "other")
+	run(t, c, 0, "Restored 100 lines", "restore", "--yes", dir)
 }
 
 // The two backups have the same lines, and the first cluster's says nothing of its successor.
@@ -281,7 +280,7 @@ func TestASecondRestoreClaimsNoNewAge(t *testing.T) {
 }
 
 // deletedAfterAnUnrelatedRestore returns a cluster in which the foreign backup's lines expired, and never came back before a delete.
-func deletedAfterAnUnrelatedRestore(t *testing.T) (c *clustertest.Cluster, foreign string) {
+func deletedAfterAnUnrelatedRestore(t *testing.T, flags ...string) (c *clustertest.Cluster, foreign string) {
 	t.Helper()
 	foreign, own := t.TempDir(), t.TempDir()
 	first := clustertest.Start(t, clustertest.Options{Shards: 1})
@@ -295,19 +294,58 @@ func deletedAfterAnUnrelatedRestore(t *testing.T) (c *clustertest.Cluster, forei
 	mark(t, c)()
 	run(t, c, 0, "had passed the retention", "restore", "--yes", own)
 	acknowledgeSoon(t, c)
-	deleteSoon(t, c, "other") // which removes the expired lines
+	deleteSoon(t, c, "secret", flags...)
 	return c, foreign
 }
 
 func TestARestoreThatMayBringBackASecretSaysSo(t *testing.T) {
 	t.Parallel()
-	c, foreign := deletedAfterAnUnrelatedRestore(t)
+	c, foreign := deletedAfterAnUnrelatedRestore(t, "--forget-query")
 	run(t, c, 0, "repeat the delete", "restore", "--yes", foreign)
 }
 
 func TestAnUnrelatedRestoreBringsBackNoSecret(t *testing.T) {
-	known.Bug(t, "bug-differing-backup-brings-back-a-secret.md", func(t *testing.T) {
-		c, foreign := deletedAfterAnUnrelatedRestore(t)
-		run(t, c, 0, "Restored all but 100 lines", "restore", "--yes", foreign)
-	})
+	t.Parallel()
+	c, foreign := deletedAfterAnUnrelatedRestore(t)
+	run(t, c, 0, "Another 100 lines were deleted", "restore", "--yes", foreign)
+	expectCount(t, c, "secret", 0)
+}
+
+func TestASecondRestoreBringsBackNoExpiredSecret(t *testing.T) {
+	t.Parallel()
+	older, later := t.TempDir(), t.TempDir()
+	c := clustertest.Start(t, clustertest.Options{Shards: 1})
+	send(t, c, "secret")
+	send(t, c, "expired")
+	run(t, c, 0, "Backed up 200 lines", "backup", older)
+	mark(t, c)()
+	awaitLines(t, c, 0)
+	deleteSoon(t, c, "secret")
+	send(t, c, "kept")
+	run(t, c, 0, "Backed up 100 lines", "backup", later)
+	c.Stop()
+	another := rebuilt(t, later)
+	mark(t, another)()
+	for range 2 {
+		run(t, another, 0, "Restored 100 lines", "restore", "--yes", older)
+		expectCount(t, another, "secret", 0)
+		expectCount(t, another, "expired", 100)
+	}
+}
+
+// The copy's delete lists none of the original's lines, but its rule would take them.
+func TestARuleFromAnotherClusterDeletesNoLineUnasked(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	c, other := clustertest.Start(t, clustertest.Options{Shards: 2}), clustertest.Start(t, clustertest.Options{Shards: 1})
+	send(t, c, "orders")
+	deleteSoon(t, other, "orders")
+	send(t, c, "later orders")
+	run(t, other, 0, "Backed up 0 lines", "backup", dir)
+	other.Stop()
+	run(t, c, 1, "remove 100 of its lines", "restore", "--yes", dir)
+	expectCount(t, c, "orders", 200)
+	run(t, c, 0, "Restored 0 lines", "restore", "--yes", "--apply-deletes", dir)
+	expectCount(t, c, "orders", 100)
+	expectCount(t, c, "later", 100)
 }

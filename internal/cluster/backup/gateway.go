@@ -58,8 +58,8 @@ type clusterInfo struct {
 	Deletes int `json:"deletes,omitempty"`
 	// DeletedBefore is the map's.
 	DeletedBefore int64 `json:"deleted_before,omitempty"`
-	// Records are the deletes' that are in force.
-	Records []deletion.ID `json:"records,omitempty"`
+	// WithoutQuery names the records that have not kept their queries.
+	WithoutQuery []deletion.ID `json:"without_query,omitempty"`
 	// Refilled is as in shardmap.Shard, for the shards that have been. For one that still may be, it is now.
 	Refilled map[line.ShardID]int64 `json:"refilled,omitempty"`
 	// Strays is the map's.
@@ -86,8 +86,6 @@ type transfer struct {
 	Horizon int64 `json:"horizon,omitempty"`
 	// Origin comes with a write.
 	Origin Origin `json:"origin,omitzero"`
-	// Deleted comes with a write. It says, by index, how many of a batch's lines the reply must not count.
-	Deleted map[int]int64 `json:"deleted,omitempty"`
 }
 
 // written is the reply of "write".
@@ -96,6 +94,8 @@ type written struct {
 	Renewed int64 `json:"renewed"`
 	// Held counts the lines that had expired, but of which the cluster has later copies. Those keep their arrivals.
 	Held int64 `json:"held,omitempty"`
+	// Deleted counts the lines that had their text in the page, and have been deleted since, by their batch's index.
+	Deleted map[int]int64 `json:"deleted,omitempty"`
 }
 
 // Gateway is a gateway's side of backup and restore.
@@ -103,6 +103,7 @@ type Gateway struct {
 	Maps     shardmap.Source
 	Security wire.Security
 	Deletes  deletes.Committer
+	Records  *deletes.Cache
 	// Now returns the cluster's time in Unix nanoseconds, by which lines arrive.
 	Now func(context.Context) (int64, error)
 }
@@ -118,6 +119,7 @@ func (g Gateway) Handler() http.Handler {
 	mux.Handle("POST "+Prefix+"read", endpoint(g, slots, g.read))
 	mux.Handle("POST "+Prefix+"write", endpoint(g, slots, g.write))
 	mux.Handle("POST "+Prefix+"read-deletion", endpoint(g, slots, g.readDeletion))
+	mux.Handle("POST "+Prefix+"unlock-deletion", endpoint(g, slots, g.unlockDeletion))
 	mux.Handle("POST "+Prefix+"weigh-deletion", endpoint(g, slots, g.weighDeletion))
 	mux.Handle("POST "+Prefix+"write-deletion", endpoint(g, slots, g.writeDeletion))
 	return http.MaxBytesHandler(mux, 2*maxPageBytes) // a page, in base64
@@ -198,8 +200,8 @@ func (g Gateway) info(ctx context.Context, _ struct{}) (any, error) {
 	info.Refilled, info.DeletedBefore = map[line.ShardID]int64{}, m.DeletedBefore()
 	info.Strays = m.Strays()
 	for _, d := range m.Deletions {
-		if d.NeedsRecord() {
-			info.Records = append(info.Records, d.ID)
+		if d.HasRecord() && (d.Before == 0 || d.Lost) {
+			info.WithoutQuery = append(info.WithoutQuery, d.ID)
 		}
 	}
 	for _, s := range m.Shards {
@@ -301,11 +303,18 @@ func (g Gateway) write(ctx context.Context, in transfer) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	var out written
+	erased, err := g.erase(ctx, m, p)
+	if err != nil {
+		return nil, err
+	}
+	out := written{Deleted: map[int]int64{}}
 	var writes []*msg.Write
 	var arrivals, counts []int64
 	for i, b := range p.batches {
-		lines := int64(b.Lines) - in.Deleted[i]
+		lines := int64(b.Lines) - int64(erased[i].Deleted)
+		if changed := erased[i].Changed; changed > 0 {
+			out.Deleted[i] = int64(changed)
+		}
 		write, err := WriteFor(m, in.Origin, p.shard, b, now)
 		if err != nil {
 			return nil, err

@@ -1,11 +1,13 @@
 package backup
 
 import (
+	"bytes"
 	"errors"
 	"math/rand/v2"
 	"sync"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/cluster/deletes"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/replication/replica"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
@@ -33,6 +35,7 @@ type Source struct {
 	wire.Handler
 	replicas Replicas
 	contacts *Contacts
+	keys     deletes.KeySource
 	intents  intents
 	tasks    sync.WaitGroup
 	// reading lets one page be read at a time, so a backup takes at most one
@@ -49,8 +52,8 @@ type session struct {
 }
 
 // NewSource returns a source, which the caller must Close after its last Handle.
-func NewSource(replicas Replicas, contacts *Contacts, next wire.Handler) *Source {
-	return &Source{Handler: next, replicas: replicas, contacts: contacts, sessions: map[uint64]*session{}}
+func NewSource(replicas Replicas, contacts *Contacts, keys deletes.KeySource, next wire.Handler) *Source {
+	return &Source{Handler: next, replicas: replicas, contacts: contacts, keys: keys, sessions: map[uint64]*session{}}
 }
 
 // Handle implements wire.Handler.
@@ -60,6 +63,7 @@ func (s *Source) Handle(c *wire.Conn, id uint64, m msg.Message) {
 		s.Handler.Handle(c, id, m)
 		return
 	}
+	request.Weigh = bytes.Clone(request.Weigh) // It lies in the connection's buffer.
 	s.tasks.Go(func() {
 		reply, err := s.export(request)
 		if err != nil {
@@ -85,6 +89,9 @@ func (s *Source) Close() {
 func (s *Source) export(request *msg.Export) (*msg.Exported, error) {
 	if request.SinceAgo != 0 {
 		return &msg.Exported{Further: s.contacts.further(request.Shard, request.SinceAgo, time.Now().UnixNano())}, nil
+	}
+	if len(request.Weigh) > 0 {
+		return s.weigh(request)
 	}
 	if len(request.Find) > 0 {
 		return s.intents.answer(request, s.find)
@@ -129,7 +136,7 @@ func (s *Source) snapshot(request *msg.Export) (snapshot *store.Snapshot, err er
 	s.mu.Lock()
 	full := len(s.sessions) >= maxSessions
 	s.mu.Unlock()
-	if full && request.CountBefore == 0 && len(request.Find) == 0 {
+	if full && request.CountBefore == 0 && len(request.Find)+len(request.Weigh) == 0 {
 		return nil, errBusy
 	}
 	done := make(chan struct{})
@@ -207,5 +214,5 @@ func ReadPage(snapshot *store.Snapshot, after line.Pos, since int64) (*msg.Expor
 		upTo = positions[len(batches)-1]
 	}
 	reply := &msg.Exported{UpTo: upTo, Done: upTo == snapshot.End(), Batches: batches}
-	return reply, blankDeleted(reply, snapshot.Deleted())
+	return reply, blankDeleted(reply, snapshot.Unerased(upTo))
 }

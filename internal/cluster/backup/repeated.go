@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/storage/segment"
 )
 
 // A diverted batch may also lie on its home shard, and on others. A backup keeps every copy, and
@@ -34,7 +35,8 @@ func (p *progress) countRepeated() (lines int64, err error) {
 	diverted, homes := map[line.BatchID]bool{}, map[line.ShardID]bool{}
 	countIfSeen := func(b *line.Batch) {
 		if diverted[b.ID] {
-			lines += int64(b.Lines) - int64(len(deleted.Of(b)))
+			erased, _ := segment.Erase(b, deleted) // A node has just decoded the batch, if it can have a deleted line.
+			lines += int64(b.Lines) - int64(erased.Deleted)
 		}
 	}
 	err = p.eachRehomed(func(shard line.ShardID) bool { return hasStrays || slices.Contains(p.DivertedTo, shard) }, func(b *line.Batch) {

@@ -11,7 +11,6 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/client"
-	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
 )
 
@@ -20,6 +19,8 @@ type RestoreOptions struct {
 	Confirm bool
 	// ApplyDeletes lets the backups' deletes remove lines that the cluster has.
 	ApplyDeletes bool
+	// ForgetQuery lets the restore go on without the queries of deletes for which the cluster has no key.
+	ForgetQuery bool
 }
 
 // Restore writes backups into a running cluster, and returns the counts of each. The doubt is
@@ -27,16 +28,16 @@ type RestoreOptions struct {
 // for a whole one. It tells notices of each shard that it has to wait for.
 func Restore(ctx context.Context, c *client.Client, backups []*Manifest, options RestoreOptions, notices *log.Logger) ([]Restored, error) {
 	caller := newShardCaller(c, 0, notices)
-	if !options.ApplyDeletes {
-		if err := checkDeletions(ctx, caller, backups); err != nil {
-			return nil, err
-		}
+	deletes, err := carriedDeletes(ctx, caller, backups, options.ForgetQuery)
+	if err == nil && !options.ApplyDeletes {
+		err = checkHarmless(ctx, caller, deletes)
 	}
 	// The records go ahead of the doubt, for which a second run would refuse those that the first had not reached.
-	if options.Confirm {
-		if _, err := sendDeletions(ctx, caller, backups, "write-deletion"); err != nil {
-			return nil, err
-		}
+	for i := 0; i < len(deletes) && options.Confirm && err == nil; i++ {
+		_, err = deletes[i].send(ctx, caller, "write-deletion")
+	}
+	if err != nil {
+		return nil, err
 	}
 	request := api.AdminRequest{Confirm: options.Confirm}
 	for _, m := range backups {
@@ -46,13 +47,17 @@ func Restore(ctx context.Context, c *client.Client, backups []*Manifest, options
 	if err := c.Call(ctx, http.MethodPost, "/api/v1/admin/restore", request, nil); err != nil {
 		return nil, err
 	}
-	r := &restore{shardCaller: caller}
-	if err := r.begin(ctx, backups); err != nil {
+	var info clusterInfo
+	if err := caller.retry(ctx, func() error { return caller.call(ctx, "info", struct{}{}, &info) }); err != nil {
 		return nil, unfinished(err)
+	}
+	if mayUndoADelete(backups, deletes, info) {
+		notices.Print("a delete that was made after a backup has not kept its query, so it covers only the lines that it found. " +
+			"Any that were lost or had expired by then are restored: repeat the delete afterwards")
 	}
 	var counts []Restored
 	for _, m := range backups {
-		restored, err := r.write(ctx, m)
+		restored, err := writeBackup(ctx, caller, m)
 		if err != nil {
 			return nil, unfinished(err)
 		}
@@ -65,53 +70,23 @@ func unfinished(err error) error {
 	return fmt.Errorf("the restore is unfinished, and is safe to run again: %w", err)
 }
 
-// restore is what the backups of one command share.
-type restore struct {
-	*shardCaller
-	info    clusterInfo
-	deleted deletion.Set
-}
-
-// begin pools what the cluster and the backups know of deletes.
-func (r *restore) begin(ctx context.Context, backups []*Manifest) (err error) {
-	if err := r.retry(ctx, func() error { return r.call(ctx, "info", struct{}{}, &r.info) }); err != nil {
-		return err
-	}
-	r.deleted, err = knownDeletions(ctx, r.shardCaller, backups, r.info.Records)
-	if err != nil {
-		return err
-	}
-	horizon := r.info.DeletedBefore
-	for _, m := range backups {
-		horizon = max(horizon, m.DeletedBefore)
-	}
-	if slices.ContainsFunc(backups, func(m *Manifest) bool { return m.DeletedBefore < horizon }) {
-		r.notices.Print("some lines may have expired before a delete, which could not search them; they are restored, so repeat the delete")
-	}
-	return nil
-}
-
-func (r *restore) write(ctx context.Context, m *Manifest) (Restored, error) {
-	own, err := m.deletions()
-	if err != nil {
-		return Restored{}, err
-	}
-	t := &tally{own: own, all: r.deleted, counted: map[line.BatchID]bool{}}
+func writeBackup(ctx context.Context, c *shardCaller, m *Manifest) (Restored, error) {
+	t := &tally{counted: map[line.BatchID]bool{}}
 	common := transfer{Origin: Origin{Cluster: m.Cluster, Shards: m.Shards, Started: m.Started}}
 	group, writing := errgroup.WithContext(ctx)
 	group.SetLimit(shardsAtOnce)
 	for _, f := range m.Files {
 		group.Go(func() error {
-			shard, request := newShardCaller(r.client, f.Shard, r.notices), common
+			shard, request := newShardCaller(c.client, f.Shard, c.notices), common
 			return m.eachPage(f, func(p *page, data []byte) error {
 				var reply written
-				request.Page, request.Deleted = data, t.deletedIn(p)
+				request.Page = data
 				err := shard.retry(writing, func() error { return shard.call(writing, "write", request, &reply) })
-				t.add(p, request.Deleted, reply)
+				t.add(p, reply)
 				return err
 			})
 		})
 	}
-	err = group.Wait()
+	err := group.Wait()
 	return t.Restored, err
 }

@@ -173,7 +173,7 @@ func TestRestoreUndoesAMistakenRetention(t *testing.T) {
 // anyTime is the rest of a delete that is confirmed.
 var anyTime = []string{"--from", "2020-01-01T00:00:00Z", "--to", "2100-01-01T00:00:00Z", "--timeout", "1m", "--yes"}
 
-func TestLinesThatHadExpiredAtADeleteAreNotRestored(t *testing.T) {
+func TestASecretThatHadExpiredAtItsDeleteIsNotRestored(t *testing.T) {
 	t.Parallel()
 	older, later := t.TempDir(), t.TempDir()
 	c := clustertest.Start(t, clustertest.Options{Shards: 1})
@@ -182,13 +182,19 @@ func TestLinesThatHadExpiredAtADeleteAreNotRestored(t *testing.T) {
 	send(t, c, "kept")
 	run(t, c, 0, "Backed up 200 lines", "backup", older)
 	expireUpTo()
-	// This one removes the expired lines, so the next finds none of them.
-	run(t, c, 0, "", append([]string{"admin", "delete", "other"}, anyTime...)...)
-	run(t, c, 0, "", append([]string{"admin", "delete", "secret"}, anyTime...)...)
+	deleteSoon(t, c, "other", "--forget-query") // This one removes the expired lines, so the next finds none of them.
+	deleteSoon(t, c, "secret")
 	run(t, c, 0, "Backed up 100 lines", "backup", later)
 
-	run(t, c, 0, "repeat the delete", "restore", "--yes", older)
+	run(t, c, 0, "Restored 100 lines", "restore", "--yes", older)
+	expectCount(t, c, "secret", 0)
 	expectCount(t, c, "kept", 100)
+	c.Stop()
+
+	another := clustertest.Start(t, clustertest.Options{Shards: 1})
+	run(t, another, 0, "Another 100 lines were deleted", "restore", "--yes", older, later)
+	expectCount(t, another, "secret", 0)
+	expectCount(t, another, "kept", 100)
 }
 
 func TestRestoreReplacesExpiredCopies(t *testing.T) {

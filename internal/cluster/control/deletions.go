@@ -39,19 +39,16 @@ func (c *controller) awaitDeletes() *msg.AdminReply {
 // listDeletion stores a record, so that it outlives the nodes' disks, and then commits a map that lists it.
 // That map's horizon is at least that of any replica whose lines the record lists.
 func (c *controller) listDeletion(operation string, data []byte) (status int, err error) {
-	var r *deletion.Record
 	add := (*shardmap.Map).AddDeletion
 	if operation == msg.AdoptDeleteOperation {
 		add = (*shardmap.Map).AdoptDeletion
 	}
-	if len(data) > 0 || operation == msg.AdoptDeleteOperation {
-		r, err = deletion.Decode(bytes.Clone(data))
-		if err != nil {
-			return http.StatusBadRequest, err
-		}
-		if err := c.member.deletions.Store(r); err != nil {
-			return http.StatusServiceUnavailable, err
-		}
+	r, err := deletion.Decode(bytes.Clone(data))
+	if err != nil {
+		return http.StatusBadRequest, err
+	}
+	if err := c.member.deletions.Store(r); err != nil {
+		return http.StatusServiceUnavailable, err
 	}
 	list := func(c *controller, d *draft, _ api.AdminRequest) (string, error) { return addDeletion(c, d, r, add) }
 	call := &adminCall{name: operation, run: list, committed: make(chan struct{})}
@@ -61,7 +58,7 @@ func (c *controller) listDeletion(operation string, data []byte) (status int, er
 	if errors.Is(call.err, errTooSoon) || errors.Is(call.err, errRecovering) {
 		return http.StatusServiceUnavailable, call.err
 	}
-	if call.err == nil && r != nil {
+	if call.err == nil {
 		c.member.env.Log.Info("operator request", "operation", call.name, "id", r.ID(), "lines", r.Lines())
 	}
 	return http.StatusConflict, call.err
@@ -69,17 +66,13 @@ func (c *controller) listDeletion(operation string, data []byte) (status int, er
 
 func addDeletion(c *controller, d *draft, r *deletion.Record, add func(*shardmap.Map, *deletion.Record, int64)) (string, error) {
 	m := d.read()
-	if !m.NeedsDeletion(r) {
+	if m.InForce(r.ID()) {
 		return "", nil
 	}
 	if len(m.Unheard()) > 0 || c.isBehind() {
 		return "", errors.New("control has yet to hear from nodes that may know of other deletes; `shardlight status` names them")
 	}
-	size := 0
-	if r != nil {
-		size = len(r.Bytes())
-	}
-	if err := m.RoomForDeletion(size); err != nil && (r == nil || !m.HasDeletion(r.ID())) {
+	if err := m.RoomForDeletion(r); err != nil && !m.HasDeletion(r.ID()) {
 		return "", err
 	}
 	now := time.Now().UnixNano()

@@ -162,7 +162,7 @@ func TestABadDeleteIsRefusedAndDeletesNothing(t *testing.T) {
 	if got := succeed(t, c, "admin", "delete", "absent", "--from", "1d", "--yes"); !strings.HasPrefix(got, "0 lines match") {
 		t.Errorf("a delete of nothing printed %q", got)
 	}
-	if count := succeed(t, c, "count", "*", "--from", "1d"); count != "80\n" || c.Status().Deletions != nil {
+	if count := succeed(t, c, "count", "*", "--from", "1d"); count != "80\n" || c.Status().Deletions.Count != 1 || c.Status().Deletions.Lines != 0 {
 		t.Errorf("%s lines are left", count)
 	}
 
@@ -207,9 +207,7 @@ func TestADeleteThatFindsNoLineStillRemovesTheExpiredOnes(t *testing.T) {
 	succeed(t, c, "admin", "retention", "1d", "--yes")
 	succeed(t, c, "admin", "retention", "off") // The horizon stays, and stands still.
 	c.Nodes[0].Stop()
-	for range 2 {
-		succeed(t, c, "admin", "delete", "absent", "--from", "1d", "--yes")
-	}
+	succeed(t, c, "admin", "delete", "absent", "--from", "1d", "--yes", "--forget-query")
 	c.WaitFor("one delete, which the stopped node owes", func(s *api.Cluster) bool {
 		return s.Deletions != nil && s.Deletions.Count == 1 && !s.Deletions.Erased
 	})

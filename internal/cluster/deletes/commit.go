@@ -36,8 +36,8 @@ type Committer struct {
 // Refusal is a failure that changed nothing, and that trying again at once will not mend.
 type Refusal struct{ error }
 
-// Commit returns nil once no replica answers with the record's lines, with lines that have expired
-// by now, or with those of any earlier delete. The record may be nil. Repeating a Commit is safe.
+// Commit returns nil once no replica answers with the record's lines, or with those of any earlier delete.
+// Unless it has a query, that goes for the lines that have expired by now too. Repeating a Commit is safe.
 func (c Committer) Commit(ctx context.Context, r *deletion.Record) error {
 	return c.commit(ctx, msg.DeleteOperation, r)
 }
@@ -48,18 +48,13 @@ func (c Committer) Adopt(ctx context.Context, r *deletion.Record) error {
 }
 
 func (c Committer) commit(ctx context.Context, operation string, r *deletion.Record) error {
-	m, request := c.Control.Current(), &msg.Admin{Operation: operation}
-	if r != nil && !m.HasDeletion(r.ID()) {
-		if err := m.RoomForDeletion(len(r.Bytes())); err != nil {
-			return Refusal{err}
-		}
+	m, request := c.Control.Current(), &msg.Admin{Operation: operation, Request: r.Bytes()}
+	if err := m.RoomForDeletion(r); err != nil && !m.HasDeletion(r.ID()) {
+		return Refusal{err}
 	}
-	if r != nil {
-		// A record that is listed is spread too, since every member may have lost it.
-		if err := c.spread(ctx, m, r); err != nil {
-			return fmt.Errorf("nothing was deleted, since %w", err)
-		}
-		request.Request = r.Bytes()
+	// A record that is listed is spread too, since every member may have lost it.
+	if err := c.spread(ctx, m, r); err != nil {
+		return fmt.Errorf("nothing was deleted, since %w", err)
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()

@@ -35,10 +35,14 @@ const retryAfter = 500 * time.Millisecond
 
 var errAbsent = errors.New("it has no record of that delete")
 
+// KeySource has a member's keys, as its credentials do. They may change while it runs.
+type KeySource interface{ DeleteKeys() [][32]byte }
+
 // Keeper holds a node's or a control member's records, in memory and on its disk.
 type Keeper struct {
 	dir     string
 	sources Sources
+	keys    KeySource
 	log     *slog.Logger
 	wake    chan struct{}
 	// writing makes files one at a time, since two for one record would share a temporary name.
@@ -48,14 +52,14 @@ type Keeper struct {
 	layout  *shardmap.Map
 	records map[deletion.ID]*deletion.Record
 	stored  map[deletion.ID]bool
-	// refused are the records that a fetch has failed to get.
+	// refused are the records that could not be fetched, or unlocked.
 	refused map[deletion.ID]bool
 }
 
 // NewKeeper returns the keeper for a member's directory.
-func NewKeeper(dir string, sources Sources, log *slog.Logger) *Keeper {
+func NewKeeper(dir string, sources Sources, keys KeySource, log *slog.Logger) *Keeper {
 	return &Keeper{
-		dir: dir, sources: sources, log: log, wake: make(chan struct{}, 1),
+		dir: dir, sources: sources, keys: keys, log: log, wake: make(chan struct{}, 1),
 		records: map[deletion.ID]*deletion.Record{}, stored: map[deletion.ID]bool{}, refused: map[deletion.ID]bool{},
 	}
 }
@@ -75,6 +79,15 @@ func ReadFile(dir string, id deletion.ID) (*deletion.Record, error) {
 		return nil, err
 	}
 	return decodeAs(id, data)
+}
+
+// Open decodes a record, and unlocks it.
+func Open(data []byte, keys KeySource) (*deletion.Record, error) {
+	r, err := deletion.Decode(data)
+	if err != nil {
+		return nil, err
+	}
+	return r.Unlock(keys.DeleteKeys())
 }
 
 func decodeAs(id deletion.ID, data []byte) (*deletion.Record, error) {
@@ -99,7 +112,7 @@ func (k *Keeper) Store(r *deletion.Record) error {
 func (k *Keeper) hold(r *deletion.Record, stored bool) *deletion.Record {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.records[r.ID()] == nil {
+	if held := k.records[r.ID()]; held == nil || held.Locked() {
 		k.records[r.ID()] = r
 	}
 	k.stored[r.ID()] = k.stored[r.ID()] || stored
@@ -121,6 +134,18 @@ func (k *Keeper) get(id deletion.ID) (r *deletion.Record, stored bool) {
 	return k.hold(r, true), true
 }
 
+// unlock returns a held record with its rule. If that fails, it returns the record as it is.
+func (k *Keeper) unlock(r *deletion.Record) (*deletion.Record, error) {
+	if r == nil || !r.Locked() {
+		return r, nil
+	}
+	unlocked, err := r.Unlock(k.keys.DeleteKeys())
+	if err != nil {
+		return r, err
+	}
+	return k.hold(unlocked, false), nil
+}
+
 // Follow has Run get the records that a map lists. It never blocks.
 func (k *Keeper) Follow(m *shardmap.Map) {
 	k.mu.Lock()
@@ -132,24 +157,25 @@ func (k *Keeper) Follow(m *shardmap.Map) {
 	}
 }
 
-// Held returns those of a map's deletes whose records are here. It may read the disk.
+// Held returns those of a map's deletes whose records are here, and unlocked. It may read the disk.
 func (k *Keeper) Held(m *shardmap.Map) (held deletion.Set) {
 	for _, d := range m.Deletions {
 		r := new(deletion.Record)
 		if d.HasRecord() {
 			r, _ = k.get(d.ID)
+			r, _ = k.unlock(r) // Run reports it.
 		}
 		if r == nil && d.Lost {
 			r = new(deletion.Record)
 		}
-		if r != nil {
+		if r != nil && (!r.Locked() || d.Lost) {
 			held = append(held, r.WithHorizon(d.Horizon))
 		}
 	}
 	return held
 }
 
-// Lacking lists the records that the member needs, and that no other has given it when asked. It never waits for the disk.
+// Lacking lists the records that the member needs, and that no other has given it when asked, or that it cannot unlock. It never waits for the disk.
 func (k *Keeper) Lacking() (ids []deletion.ID) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -157,7 +183,7 @@ func (k *Keeper) Lacking() (ids []deletion.ID) {
 		return nil
 	}
 	for _, d := range k.layout.Deletions {
-		if d.NeedsRecord() && k.refused[d.ID] && k.records[d.ID] == nil {
+		if r := k.records[d.ID]; d.NeedsRecord() && k.refused[d.ID] && (r == nil || r.Locked()) {
 			ids = append(ids, d.ID)
 		}
 	}
@@ -181,7 +207,7 @@ func (k *Keeper) Run(ctx context.Context, fetched func()) {
 				break
 			}
 			if !warned && ctx.Err() == nil {
-				k.log.Warn("cannot get or store the record of a delete, and will keep trying", "error", err)
+				k.log.Warn("cannot get, store or read the record of a delete, and will keep trying", "error", err)
 			}
 			warned = true
 		}
@@ -201,9 +227,7 @@ func (k *Keeper) catchUp(ctx context.Context, fetched func()) (failures error) {
 			var err error
 			r, err = k.sources.Fetch(ctx, m, d.ID)
 			if err != nil {
-				k.mu.Lock()
-				k.refused[d.ID] = true
-				k.mu.Unlock()
+				k.noteRefused(d.ID)
 				failures = cmp.Or(failures, err)
 				continue
 			}
@@ -213,8 +237,18 @@ func (k *Keeper) catchUp(ctx context.Context, fetched func()) (failures error) {
 		if !stored {
 			failures = errors.Join(failures, k.Store(r))
 		}
+		if _, err := k.unlock(r); err != nil {
+			k.noteRefused(d.ID)
+			failures = cmp.Or(failures, err)
+		}
 	}
 	return failures
+}
+
+func (k *Keeper) noteRefused(id deletion.ID) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.refused[id] = true
 }
 
 // Handler answers DeletionRecord and AskDeletion, and passes on the rest.
@@ -245,7 +279,7 @@ func (h handler) Handle(c *wire.Conn, id uint64, m msg.Message) {
 }
 
 func (h handler) store(data []byte) (msg.Message, error) {
-	r, err := deletion.Decode(data)
+	r, err := Open(data, h.keeper.keys)
 	if err != nil {
 		return nil, err
 	}

@@ -4,10 +4,12 @@ import (
 	"log/slog"
 	"testing"
 
+	"github.com/shardlight/shardlight/internal/auth/creds"
 	"github.com/shardlight/shardlight/internal/cluster/deletes"
 	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/pb"
+	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
@@ -16,7 +18,7 @@ func TestADeleteCarriesTheHorizonOfItsTimeToTheNodes(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	keeper := deletes.NewKeeper(t.TempDir(), deletes.Sources{}, slog.New(slog.DiscardHandler))
+	keeper := deletes.NewKeeper(t.TempDir(), deletes.Sources{}, (*creds.Member)(nil), slog.New(slog.DiscardHandler))
 	if err := keeper.Store(record); err != nil {
 		t.Fatal(err)
 	}
@@ -26,14 +28,16 @@ func TestADeleteCarriesTheHorizonOfItsTimeToTheNodes(t *testing.T) {
 		record           *deletion.Record
 		deletes          int
 	}{
-		{horizon: 0},
 		{horizon: 10, record: record, deletes: 1, removed: 10},
-		{horizon: 10, deletes: 1, removed: 10},
 		{horizon: 20, record: record, deletes: 1, removed: 10},
 		{horizon: 20, deletes: 2, removed: 20},
 	} {
 		m.Horizon = step.horizon
-		m.AddDeletion(step.record, 100)
+		if step.record != nil {
+			m.AddDeletion(step.record, 100)
+		} else { // An earlier release listed a delete that found no line without a record.
+			m.Deletions = append(m.Deletions, shardmap.Deletion{Horizon: step.horizon})
+		}
 		sent := new(shardmap.Map)
 		for _, d := range m.Deletions {
 			var got shardmap.Deletion
@@ -49,12 +53,18 @@ func TestADeleteCarriesTheHorizonOfItsTimeToTheNodes(t *testing.T) {
 }
 
 func TestDeletesThatFindNoLineLeaveRoomForThoseThatDo(t *testing.T) {
-	m := new(shardmap.Map)
-	for range shardmap.MaxDeletions {
-		m.Horizon++
-		m.AddDeletion(nil, m.Horizon)
+	record := func(before int64, lines ...line.Key) *deletion.Record {
+		r, err := deletion.New(deletion.Rule{Scope: deletion.Scope{Before: before}, Filter: deletion.Filter{Query: query.MustParse("a")}}, lines, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return r
 	}
-	if m.RoomForDeletion(0) == nil || m.RoomForDeletion(40) != nil {
-		t.Errorf("room for no line: %v; for one: %v", m.RoomForDeletion(0), m.RoomForDeletion(40))
+	m := new(shardmap.Map)
+	for i := range int64(shardmap.MaxDeletions) {
+		m.AddDeletion(record(i), i)
+	}
+	if none, one := m.RoomForDeletion(record(-1)), m.RoomForDeletion(record(-1, line.Key{})); none == nil || one != nil {
+		t.Errorf("room for no line: %v; for one: %v", none, one)
 	}
 }

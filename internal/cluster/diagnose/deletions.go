@@ -22,7 +22,9 @@ func (d *description) describeDeletions() {
 	status := &api.Deletions{Count: len(deletions), Latest: timeOf(deletions[len(deletions)-1].At), Erasing: []string{}}
 	unfinished := false
 	for _, each := range deletions {
-		status.Lines += int64(each.Lines)
+		if !each.Lost {
+			status.Lines += int64(each.Lines)
+		}
 		unfinished = unfinished || !each.Erased
 	}
 	var away []string
@@ -58,8 +60,9 @@ func LostRecords(heard []*msg.Heartbeat) (lost []deletion.ID) {
 func (d *description) recordProblems() {
 	if len(LostRecords(d.Heard)) > 0 {
 		d.out.Problems = append(d.out.Problems, api.Problem{
-			Severity: Critical, Message: "No member that is up has the record of an earlier delete, so no shard can be searched.",
-			Action: "Start a node that has its disk, or restore a backup that was taken after the last delete. If there is none, run: shardlight admin accept-loss",
+			Severity: Critical, Message: "No member that is up has the record of an earlier delete, or the key to its query, so no shard can be searched.",
+			Action: "If the credentials were replaced, add the old member/delete.key to the new one. Otherwise start a node that has its disk, " +
+				"or restore a backup that was taken after the last delete. Failing that, run: shardlight admin accept-loss",
 		})
 	}
 }

@@ -43,7 +43,7 @@ func (d *description) lossProblems() {
 			unchecked = append(unchecked, name)
 		}
 	}
-	const waits = " not reported since a loss was accepted, and may hold lost lines. Deletes and new shards wait for that."
+	const waits = " not reported since a loss was accepted, and may hold lost lines. New shards wait for that, and so do deletes that forget their query."
 	d.report(Notice, "node", unchecked, "has"+waits, "have"+waits,
 		"If a disk survives, start its node with the disk as it is. Otherwise run: shardlight admin remove "+strings.Join(unchecked, " "))
 }

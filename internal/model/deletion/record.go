@@ -1,11 +1,11 @@
 // Package deletion says which lines an operator has deleted.
 //
-// A delete resolves its query once, into a Record of line IDs. The record holds no
-// text, so it can be kept for good. It applies to every copy of those lines, on
-// any shard and whenever that copy arrives, and to no other line within the retention.
+// A delete's Record says so in two ways. It lists the IDs of the lines that the delete's search found. That covers
+// every copy of them, even one that a retry brings later. And it keeps the query, encrypted, as a Rule. That covers the
+// lines that had arrived but that no search could see: lost, expired, unconfirmed, or only in a backup.
 //
-// Replicas drop expired batches at different times, so no search can list the matches among those.
-// A delete therefore also removes every batch that arrived before the retention horizon of its time.
+// A delete that forgets its query has only the list. Replicas drop expired batches at different times, so no search can list
+// the matches among those. Such a delete therefore also removes every batch that arrived before the retention horizon of its time.
 package deletion
 
 import (
@@ -26,12 +26,14 @@ const (
 	MaxBatches = 100_000
 )
 
-// A record is a header, and then each batch in the order of their IDs:
+// A record is a header, and then each batch in the order of their IDs. Version 2 has a rule between the two:
 //
-//	| "SLDL" | version (1) | batch ID (24) | time (8) | lines (uvarint) | index (2) | index (2) | ... | batch ID ...
+//	| "SLDL" | version (1) | rule | batch ID (24) | time (8) | lines (uvarint) | index (2) | index (2) | ... | batch ID ...
+//
+//	rule: | before (8) | from (8) | to (8) | length (uvarint) | encrypted query |
 //
 // docs/formats/deletion.md has the rest.
-const header = "SLDL\x01"
+const magic = "SLDL"
 
 // ErrDamaged reports bytes that are not a record of this release.
 var ErrDamaged = errors.New("the record of a delete is damaged, or needs a later release")
@@ -62,7 +64,10 @@ type Record struct {
 	// offsets has the place of each batch in data.
 	offsets []uint32
 	// times has the time of one deleted line of each batch, in ascending order.
-	times []int64
+	times     []int64
+	scope     Scope
+	encrypted []byte
+	rule      *Rule
 	// horizon is the map's to say, and is no part of data, which a backup may take to another cluster.
 	horizon int64
 }
@@ -76,11 +81,12 @@ func (r Record) WithHorizon(horizon int64) *Record {
 
 const idBytes, timeBytes, indexBytes = len(line.BatchID{}), 8, 2
 
-// Encode returns the bytes of the record that has these lines. It sorts keys, which may repeat.
-func Encode(keys []line.Key) []byte {
+// Encode returns the bytes of the record that has these lines, and no query. It sorts keys, which may repeat.
+func Encode(keys []line.Key) []byte { return appendLines([]byte(magic+"\x01"), keys) }
+
+func appendLines(data []byte, keys []line.Key) []byte {
 	slices.SortFunc(keys, func(a, b line.Key) int { return a.ID.Compare(b.ID) })
 	keys = slices.CompactFunc(keys, func(a, b line.Key) bool { return a.ID == b.ID })
-	data := []byte(header)
 	for len(keys) > 0 {
 		batch, lines := keys[0].ID.Batch, 1
 		for lines < len(keys) && keys[lines].ID.Batch == batch {
@@ -98,12 +104,18 @@ func Encode(keys []line.Key) []byte {
 
 // Decode checks a record, and keeps data.
 func Decode(data []byte) (*Record, error) {
-	rest, ok := bytes.CutPrefix(data, []byte(header))
-	if !ok || len(rest) == 0 || len(data) > math.MaxInt32 {
-		return nil, ErrDamaged
-	}
 	sum := sha256.Sum256(data)
 	r := &Record{id: ID(sum[:]), data: data}
+	rest, ok := bytes.CutPrefix(data, []byte(magic+"\x02"))
+	if ok {
+		rest, ok = r.decodeRule(rest)
+	} else {
+		rest, ok = bytes.CutPrefix(data, []byte(magic+"\x01"))
+		ok = ok && len(rest) > 0
+	}
+	if !ok || len(data) > math.MaxInt32 {
+		return nil, ErrDamaged
+	}
 	var previous []byte
 	for len(rest) > 0 {
 		if len(rest) < idBytes+timeBytes || bytes.Compare(previous, rest[:idBytes]) >= 0 {
@@ -134,18 +146,6 @@ func (r *Record) Lines() int { return r.lines }
 
 // Batches returns how many batches those lines are in.
 func (r *Record) Batches() int { return len(r.offsets) }
-
-// Refs returns what finds each of those batches. Its time is any line's, which lies in the same table as the earliest.
-func (r *Record) Refs() []line.BatchRef {
-	refs := make([]line.BatchRef, len(r.offsets))
-	for i, offset := range r.offsets {
-		refs[i] = line.BatchRef{ID: line.BatchID(r.data[offset:]), MinTime: int64(binary.LittleEndian.Uint64(r.data[offset:][idBytes:]))}
-	}
-	return refs
-}
-
-// LinesIn returns how many of a batch's lines the record has.
-func (r *Record) LinesIn(batch line.BatchID) int { return len(r.appendIndexes(nil, batch)) }
 
 // touches reports whether one of the record's times has first <= time <= last.
 func (r *Record) touches(first, last int64) bool {

@@ -39,9 +39,11 @@ func TestARecordHasExactlyItsLines(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	data, _ := hex.DecodeString(stored)
-	for end := range len(data) + 1 {
-		f.Add(data[:end])
+	for _, sample := range []string{stored, storedWithRule} {
+		data, _ := hex.DecodeString(sample)
+		for end := range len(data) + 1 {
+			f.Add(data[:end])
+		}
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		r, err := Decode(data)

@@ -11,7 +11,7 @@ type Set []*Record
 
 // Equal reports whether two sets have the same deletes, in the same order.
 func (s Set) Equal(other Set) bool {
-	return slices.EqualFunc(s, other, func(a, b *Record) bool { return a.id == b.id && a.horizon == b.horizon })
+	return slices.EqualFunc(s, other, func(a, b *Record) bool { return a.id == b.id && a.horizon == b.horizon && a.Locked() == b.Locked() })
 }
 
 // Horizon returns the arrival before which the set removes whole batches, or 0 if it removes none.
@@ -38,7 +38,7 @@ func (s Set) During(first, last int64) (touching Set) {
 	return touching
 }
 
-// Indexes returns the deleted lines of a batch, in ascending order.
+// Indexes returns the listed lines of a batch, in ascending order.
 func (s Set) Indexes(batch line.BatchID) (indexes []uint32) {
 	for _, r := range s {
 		indexes = r.appendIndexes(indexes, batch)
@@ -47,19 +47,5 @@ func (s Set) Indexes(batch line.BatchID) (indexes []uint32) {
 	return slices.Compact(indexes)
 }
 
-// Of returns the deleted lines of a batch, as Indexes does. It spares most batches the look-up.
+// Of returns the listed lines of a batch, as Indexes does. It spares most batches the look-up.
 func (s Set) Of(b *line.Batch) []uint32 { return s.During(b.MinTime, b.MaxTime).Indexes(b.ID) }
-
-// Blank erases the deleted lines among a batch's records, and reports whether that changed any.
-// A blank line keeps its place and its time, so the other lines keep their IDs, and the batch its header.
-func (s Set) Blank(b *line.Batch, records []line.Record) (changed bool) {
-	for _, index := range s.Of(b) {
-		if int(index) < len(records) && !IsBlank(&records[index]) {
-			records[index], changed = line.Record{Time: records[index].Time}, true
-		}
-	}
-	return changed
-}
-
-// IsBlank reports whether a line has nothing to erase.
-func IsBlank(r *line.Record) bool { return r.Message == "" && len(r.Fields) == 0 }

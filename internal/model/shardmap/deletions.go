@@ -14,7 +14,7 @@ import (
 )
 
 // Deletes are kept for good. Every change to the map carries their list, and every node holds their records in memory.
-// Those that listed no line have no record, and a MaxDeletions of their own.
+// Those that listed no line have a MaxDeletions of their own.
 const (
 	MaxDeletions     = 1000
 	MaxDeletionBytes = 64 << 20
@@ -25,9 +25,11 @@ type Deletion struct {
 	ID deletion.ID
 	// At is when the delete was made, in Unix nanoseconds.
 	At int64
-	// Lines and Bytes are the record's, or 0 if the delete listed no line.
+	// Lines and Bytes are the record's, or 0 if there is none.
 	Lines, Bytes int
-	// Horizon is the map's at that time, or 0 if a restore brought the record. The delete removes every batch that arrived before it.
+	// Before is that of the record's rule, or 0 if the delete has not kept its query.
+	Before int64
+	// Horizon is the map's at that time, unless the delete keeps its query or a restore brought it. The delete removes every batch that arrived before it.
 	Horizon int64
 	// Erased means that every node has reported its disk to be free of the lines.
 	Erased bool
@@ -44,10 +46,11 @@ func (d *Deletion) Walk(c *pb.Codec) {
 	pb.Bool(c, 5, &d.Erased)
 	pb.Int(c, 6, &d.Horizon)
 	pb.Bool(c, 7, &d.Lost)
+	pb.Int(c, 8, &d.Before)
 }
 
-// HasRecord reports whether the delete listed any line.
-func (d Deletion) HasRecord() bool { return d.Lines > 0 }
+// HasRecord reports whether the delete listed any line, or kept its query.
+func (d Deletion) HasRecord() bool { return d.Bytes > 0 }
 
 // NeedsRecord reports whether a replica may answer only if it has the delete's record.
 func (d Deletion) NeedsRecord() bool { return d.HasRecord() && !d.Lost }
@@ -80,18 +83,26 @@ func (m *Map) DeletedBefore() (horizon int64) {
 	return horizon
 }
 
-// RoomForDeletion returns an error unless the cluster can keep one more record, of that size.
-// A size of 0 is for a delete that listed no line.
-func (m *Map) RoomForDeletion(bytes int) error {
-	hasRecord, alike := bytes > 0, 0
+// AfterDeletes returns the earliest arrival that no delete's rule covers. A gateway gives a new line no earlier
+// one, whatever the clocks say, so that a line which is sent after a delete is kept.
+func (m *Map) AfterDeletes() (arrival int64) {
+	for _, d := range m.Deletions {
+		arrival = max(arrival, d.Before)
+	}
+	return arrival
+}
+
+// RoomForDeletion returns an error unless the cluster can keep one more record.
+func (m *Map) RoomForDeletion(r *deletion.Record) error {
+	hasLines, bytes, alike := r.Lines() > 0, len(r.Bytes()), 0
 	for _, d := range m.Deletions {
 		bytes += d.Bytes
-		if d.HasRecord() == hasRecord {
+		if d.Lines > 0 == hasLines {
 			alike++
 		}
 	}
-	if alike >= MaxDeletions && !hasRecord {
-		return fmt.Errorf("no line within the retention matches, and a cluster removes its expired lines for at most %d such deletes", MaxDeletions)
+	if alike >= MaxDeletions && !hasLines {
+		return fmt.Errorf("no line matches, and a cluster keeps at most %d deletes that found none", MaxDeletions)
 	}
 	if alike >= MaxDeletions {
 		return fmt.Errorf("a cluster keeps the records of at most %d deletes, and has that many", MaxDeletions)
@@ -114,35 +125,27 @@ func (m *Map) DeletionMustWait(now int64, reports []Reports) bool {
 	return slices.ContainsFunc(m.Shards, func(s Shard) bool { return int(s.ID) >= len(reports) || !s.Healthy(reports[s.ID]) })
 }
 
-// NeedsDeletion reports whether a delete would change anything. r is nil if it listed no line.
-func (m *Map) NeedsDeletion(r *deletion.Record) bool {
-	if r != nil {
-		return !m.InForce(r.ID())
-	}
-	return m.Horizon > m.DeletedBefore()
-}
-
-// AddDeletion lists a delete, if it is needed. FenceDeletions must follow.
+// AddDeletion lists a delete, unless it is in force. FenceDeletions must follow.
 func (m *Map) AddDeletion(r *deletion.Record, now int64) { m.addDeletion(r, m.Horizon, now) }
 
 // AdoptDeletion is AddDeletion for a backup's record. Nobody has asked to delete what has expired here, so it removes only its own lines.
 func (m *Map) AdoptDeletion(r *deletion.Record, now int64) { m.addDeletion(r, 0, now) }
 
 func (m *Map) addDeletion(r *deletion.Record, horizon, now int64) {
-	if !m.NeedsDeletion(r) {
+	if m.InForce(r.ID()) {
 		return
 	}
 	d := Deletion{At: now, Horizon: horizon}
-	switch {
-	case r == nil:
-		binary.BigEndian.PutUint64(d.ID[:], uint64(horizon))
-	case m.HasDeletion(r.ID()):
+	if m.HasDeletion(r.ID()) {
 		// Its record had been given up. Fences and erasures go by the number of deletes, so that has to rise.
 		m.SetLost(false, r.ID())
 		binary.BigEndian.PutUint64(d.ID[:], uint64(horizon))
 		binary.BigEndian.PutUint64(d.ID[8:], uint64(now))
-	default:
+	} else {
 		d.ID, d.Lines, d.Bytes = r.ID(), r.Lines(), len(r.Bytes())
+		if r.HasQuery() { // The rule finds the matches among expired lines too.
+			d.Before, d.Horizon = r.Scope().Before, 0
+		}
 	}
 	m.Deletions = append(slices.Clip(m.Deletions), d)
 }

@@ -11,7 +11,9 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/read/merge"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
@@ -31,21 +33,24 @@ type Selection struct {
 	service *Service
 	r       *http.Request
 	request api.DeleteRequest
-	// From, To and Hints are set by Count, which comes first.
+	// searched is the query that finds the Filter's lines.
+	searched string
+	// Filter, From, To and Hints are set by Count, which comes first.
+	Filter   deletion.Filter
 	From, To int64
 	Hints    []api.Hint
 }
 
 // Select returns the selection for a request that r carried.
 func (s *Service) Select(r *http.Request, request api.DeleteRequest) *Selection {
-	return &Selection{service: s, r: r, request: request}
+	return &Selection{service: s, r: r, request: request, searched: request.Query}
 }
 
 // run does one pass, as a call that writes no reply.
 func (s *Selection) run(pass func(c *Call, query string) error) error {
 	r := s.r.Clone(s.r.Context())
 	r.Method, r.Body = http.MethodGet, http.NoBody
-	r.Form = url.Values{"q": {s.request.Query}, "from": {s.request.From}, "to": {s.request.To}, "timeout": {cmp.Or(s.request.Timeout, selectionTimeout)}}
+	r.Form = url.Values{"q": {s.searched}, "from": {s.request.From}, "to": {s.request.To}, "timeout": {cmp.Or(s.request.Timeout, selectionTimeout)}}
 	c := &Call{Budget: s.service.newBudget(r), service: s.service, name: "delete", r: r, From: s.From, To: s.To}
 	defer c.close()
 	defer r.Form.Del("q")
@@ -59,13 +64,25 @@ func (s *Selection) run(pass func(c *Call, query string) error) error {
 	return pass(c, query)
 }
 
-// Count settles the range, and counts the lines.
+// settle decides the range, the filter, and the query to search for.
+func (s *Selection) settle(c *Call, sent string) (err error) {
+	if err := c.Range(); err != nil {
+		return err
+	}
+	s.From, s.To = c.From, c.To
+	s.Filter.Query, err = query.Parse(sent)
+	if err != nil || !s.Filter.HasFreeTerm() {
+		return err
+	}
+	return s.widen(c)
+}
+
+// Count settles the selection, and counts the lines.
 func (s *Selection) Count() (lines int64, err error) {
+	if err := s.run(s.settle); err != nil {
+		return 0, err
+	}
 	err = s.run(func(c *Call, query string) error {
-		if err := c.Range(); err != nil {
-			return err
-		}
-		s.From, s.To = c.From, c.To
 		counted, err := c.Count(msg.Count{Query: query, From: c.From, To: c.To}, 1)
 		if err != nil {
 			return err
@@ -74,7 +91,7 @@ func (s *Selection) Count() (lines int64, err error) {
 		summary := c.Fanout.Summary(c.From, counted.Missing)
 		c.release(&summary)
 		c.complete(&summary)
-		s.Hints = summary.Hints
+		s.Hints = append(s.Hints, summary.Hints...)
 		return requireComplete(&summary)
 	})
 	return lines, err

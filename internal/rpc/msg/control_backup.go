@@ -29,6 +29,8 @@ type Export struct {
 	CountBefore int64
 	// Find, unless empty, asks only which of these batches the shard holds.
 	Find []line.BatchRef
+	// Weigh, unless empty, is the record of a delete. It asks only how many lines that would remove.
+	Weigh []byte
 	// SinceAgo, unless 0, asks only how much further a backup must read, if it is to reach back so long.
 	SinceAgo time.Duration
 	// Intent, unless its Page is 0, asks only that the node remember or forget it. An earlier release answers Find instead.
@@ -69,6 +71,7 @@ func (m *Export) Walk(c *pb.Codec) {
 	pb.Int(c, 5, &m.CountBefore)
 	pb.Refs(c, 6, &m.Find)
 	pb.Int(c, 7, &m.SinceAgo)
+	pb.Bytes(c, 8, &m.Weigh)
 	pb.Uint(c, 12, &m.GrowthStep)
 	pb.Uint(c, 13, &m.Intent.Page)
 	pb.Int(c, 14, &m.Intent.Claimed)
@@ -82,7 +85,7 @@ type Exported struct {
 	UpTo    line.Pos
 	Done    bool
 	Batches []*line.Batch
-	// Lines answers CountBefore. Unless Done, it is only a lower bound.
+	// Lines answers Weigh, or CountBefore. Unless Done, the latter is only a lower bound.
 	Lines int64
 	// Found answers Find, by the batches' indexes in it.
 	Found []uint32

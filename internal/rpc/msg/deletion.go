@@ -14,7 +14,7 @@ func init() {
 }
 
 // DeleteOperation is the Admin operation that lists a delete in the map. Its Request is the
-// record, or empty if the delete found no line. The reply's status is 202 until every listed delete
+// record. The reply's status is 202 until every listed delete
 // is in force, and then 200. AwaitDeletesOperation has the same replies, and lists nothing.
 const DeleteOperation, AwaitDeletesOperation = "delete", "await-deletes"
 

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -29,10 +30,11 @@ var (
 	errTooManyBatches = fmt.Errorf("one delete takes lines from at most %d batches; narrow the query, or divide the range", deletion.MaxBatches)
 )
 
-// deleter serves deletePath. It finds the lines with a search, and commits their IDs.
+// deleter serves deletePath. It finds the lines with a search, and commits their IDs and the query.
 type deleter struct {
 	searches  *search.Service
 	committer deletes.Committer
+	keys      deletes.KeySource
 	// running lets one confirmed delete run at a time, since each may hold 50 MB of keys.
 	running sync.Mutex
 }
@@ -84,9 +86,16 @@ func (d *deleter) serve(r *http.Request) (*api.DeleteReply, error) {
 	if m == nil {
 		return nil, failure{http.StatusServiceUnavailable, errors.New("the cluster is not running yet")}
 	}
-	unseen := unseenLines(m) // before the search, since they may be copied back behind it
+	var unseen error
+	if request.ForgetQuery {
+		unseen = unseenLines(m) // before the search, since they may be copied back behind it
+	}
 	if unseen != nil && request.Confirm {
 		return nil, failure{http.StatusConflict, fmt.Errorf("nothing was deleted: %w", unseen)}
+	}
+	before, err := d.arrivedBefore(r.Context(), m)
+	if err != nil {
+		return nil, err
 	}
 	selection := d.searches.Select(r, request)
 	lines, err := selection.Count()
@@ -113,13 +122,14 @@ func (d *deleter) serve(r *http.Request) (*api.DeleteReply, error) {
 		return nil, failure{http.StatusTooManyRequests, errors.New("nothing was deleted, since this gateway is running another delete")}
 	}
 	defer d.running.Unlock()
-	record, err := resolve(selection)
+	record, err := d.resolve(selection, before, request.ForgetQuery)
 	if err != nil {
 		return nil, err
 	}
-	reply.Lines, reply.Deleted = 0, true
-	if record != nil {
-		reply.Lines, outcome = int64(record.Lines()), fmt.Sprintf("&matched=%d&id=%s", record.Lines(), record.ID())
+	reply.Lines, reply.Deleted = int64(record.Lines()), true
+	outcome = fmt.Sprintf("&matched=%d&id=%s", record.Lines(), record.ID())
+	if record.HasQuery() && len(d.keys.DeleteKeys()) == 0 {
+		reply.Hints = append(reply.Hints, api.Hint{Message: "The cluster keeps the query. It has no credentials to encrypt it with, so whoever has a disk or a later backup can recover it."})
 	}
 	err = d.committer.Commit(r.Context(), record)
 	if _, refused := errors.AsType[deletes.Refusal](err); refused {
@@ -131,7 +141,19 @@ func (d *deleter) serve(r *http.Request) (*api.DeleteReply, error) {
 	return reply, nil
 }
 
-// unseenLines returns an error if a node may hold lines that no search finds, and that its return would bring back.
+// arrivedBefore returns a time before which every line so far has arrived.
+func (d *deleter) arrivedBefore(ctx context.Context, m *shardmap.Map) (int64, error) {
+	const patience = 2 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	now, err := d.searches.ArrivalTime(ctx)
+	if err != nil {
+		return 0, failure{http.StatusServiceUnavailable, errors.New("nothing was deleted, since too few nodes are up to agree on the time")}
+	}
+	return max(now, m.Present, m.AfterDeletes()) + 1, nil
+}
+
+// unseenLines returns an error if a node may hold lines that no search finds. Without a rule, its return would bring them back.
 func unseenLines(m *shardmap.Map) error {
 	for _, s := range m.Shards {
 		if len(s.GivenUp) > 0 {
@@ -161,8 +183,8 @@ func readDeleteRequest(r *http.Request) (request api.DeleteRequest, err error) {
 	return request, nil
 }
 
-// resolve returns the record of a selection's lines, or nil if there are none.
-func resolve(selection *search.Selection) (*deletion.Record, error) {
+// resolve returns the record of a selection's lines.
+func (d *deleter) resolve(selection *search.Selection, before int64, forgetQuery bool) (*deletion.Record, error) {
 	var keys []line.Key
 	batches := map[line.BatchID]bool{}
 	err := selection.Each(func(key line.Key) error {
@@ -175,10 +197,15 @@ func resolve(selection *search.Selection) (*deletion.Record, error) {
 		}
 		return nil
 	})
-	if err != nil || len(keys) == 0 {
+	if err != nil {
 		return nil, err
 	}
-	return deletion.Decode(deletion.Encode(keys))
+	rule := deletion.Rule{Scope: deletion.Scope{Before: before, From: selection.From, To: selection.To}, Filter: selection.Filter}
+	record, err := deletion.New(rule, keys, d.keys.DeleteKeys())
+	if err != nil || !forgetQuery {
+		return record, err
+	}
+	return record.WithoutQuery()
 }
 
 // fingerprint stands for a query in the audit. It ties a dry run to its delete,

@@ -31,8 +31,9 @@ func routes(env *member.Env, maps *agent.Agent, searches *search.Service, sender
 	small := member.LetInWhole(http.MaxBytesHandler(api, maxFormBytes))
 
 	committer := deletes.Committer{Sources: deletes.Sources{Security: env.Security, Control: env.Control}, Control: maps}
-	deleting := member.LetInWhole(http.MaxBytesHandler(&deleter{searches: searches, committer: committer}, maxFormBytes))
-	backups := backup.Gateway{Deletes: committer, Maps: maps, Security: env.Security, Now: searches.ArrivalTime}
+	deleting := member.LetInWhole(http.MaxBytesHandler(&deleter{searches: searches, committer: committer, keys: env.Credentials}, maxFormBytes))
+	records := &deletes.Cache{Sources: committer.Sources, Keys: env.Credentials}
+	backups := backup.Gateway{Deletes: committer, Records: records, Maps: maps, Security: env.Security, Now: searches.ArrivalTime}
 
 	scoped := http.NewServeMux()
 	env.StatusRoutes(scoped)

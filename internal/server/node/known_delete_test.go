@@ -9,7 +9,6 @@ import (
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/client"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
-	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 // expectNoLine searches for some seconds, and until there has been an answer. It fails if any has a line.
@@ -108,21 +107,17 @@ func TestADiskThatIsPutBackDoublesNoCountBeforeControlHearsOfIt(t *testing.T) {
 }
 
 func TestADiskThatIsPutBackBringsNoDeletedLine(t *testing.T) {
-	known.Bug(t, "bug-disk-put-back-after-a-loss.md", func(t *testing.T) {
-		s := startShard(t)
-		putBack := s.loseEveryDisk()
-		s.succeed(deleteEveryLine...)
-		putBack()
-		s.expectNoLine(s.Client(), "line")
-	})
+	s := startShard(t)
+	putBack := s.loseEveryDisk()
+	s.succeed(deleteEveryLine...)
+	putBack()
+	s.expectNoLine(s.Client(), "line")
 }
 
 func TestAnUnconfirmedLineOnANodeThatIsDownIsDeletedToo(t *testing.T) {
-	known.Bug(t, "bug-unconfirmed-line-outlives-a-delete.md", func(t *testing.T) {
-		s := startShard(t)
-		s.strandOnC("secret")
-		s.succeed("admin", "delete", "secret", "--from", "1h", "--yes")
-		s.restart(s.c)
-		s.expectNoLine(s.Client(), "secret")
-	})
+	s := startShard(t)
+	s.strandOnC("secret")
+	s.succeed("admin", "delete", "secret", "--from", "1h", "--yes")
+	s.restart(s.c)
+	s.expectNoLine(s.Client(), "secret")
 }

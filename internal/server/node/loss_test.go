@@ -192,7 +192,7 @@ func TestADeleteIsRefusedWhileAGivenUpNodeMayHoldItsLines(t *testing.T) {
 	}
 	all := client.SearchRequest{Query: "line"}
 	s.awaitLines(all, 1000, api.Complete)
-	deleteAll := []string{"admin", "delete", "line", "--from", "1h", "--yes"}
+	deleteAll := []string{"admin", "delete", "line", "--from", "1h", "--yes", "--forget-query"}
 	if r := s.Run(deleteAll...); r.Code == 0 || !strings.Contains(r.Stderr, "given up") {
 		t.Fatalf("beside given-up nodes: %+v", r)
 	}

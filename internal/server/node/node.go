@@ -95,7 +95,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	if err != nil {
 		return err
 	}
-	n.deletions = deletes.NewKeeper(env.Dir, deletes.Sources{Security: env.Security, Control: env.Control}, env.Log)
+	n.deletions = deletes.NewKeeper(env.Dir, deletes.Sources{Security: env.Security, Control: env.Control}, env.Credentials, env.Log)
 	group, ctx := errgroup.WithContext(ctx)
 	n.agent, err = agent.Start(ctx, agent.Config{
 		Name: env.Name, Dir: env.Dir, Address: env.Advertise, Control: env.Control, Release: member.Version(),
@@ -119,7 +119,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 		Replicas: n, Jobs: explore.Job, Relay: neighbours, Metrics: env.Metrics, Log: env.Log, Stall: config.Stall,
 	})
 	defer searches.Close()
-	backups := backup.NewSource(n, n.contacts, n.deletions.Handler(n.withLineage(n.agent.Handler())))
+	backups := backup.NewSource(n, n.contacts, env.Credentials, n.deletions.Handler(n.withLineage(n.agent.Handler())))
 	defer backups.Close()
 
 	group.Go(n.agent.Wait)

@@ -69,15 +69,24 @@ func (s *shard) refused(args ...string) {
 
 var deleteEveryLine = []string{"admin", "delete", "line", "--from", "1h", "--yes"}
 
-func TestAReplacedNodeBringsBackNoDeletedLine(t *testing.T) {
+func TestADeleteReachesAReplacedNodeThatIsAway(t *testing.T) {
 	s := startShard(t)
 	s.loseAllButAReplacedNode()
-	s.refused(deleteEveryLine...)
-	if out := s.Run("status").Stdout; !strings.Contains(out, "Deletes and new shards wait") {
+	s.succeed(deleteEveryLine...)
+	s.c.Start()
+	s.awaitLog(s.c, "deleted a replica", 1)
+	s.expectNoLine(s.Client(), "line")
+}
+
+func TestAReplacedNodeBringsBackNoDeletedLine(t *testing.T) {
+	s, forgetEveryLine := startShard(t), append(slices.Clip(deleteEveryLine), "--forget-query")
+	s.loseAllButAReplacedNode()
+	s.refused(forgetEveryLine...)
+	if out := s.Run("status").Stdout; !strings.Contains(out, "so do deletes that forget") {
 		t.Errorf("status says %s", out)
 	}
 	s.c.Start()
-	s.succeed(deleteEveryLine...) // at the first moment that it is taken
+	s.succeed(forgetEveryLine...) // at the first moment that it is taken
 	s.awaitLog(s.c, "deleted a replica", 1)
 	if lines, _, err := s.Client().SearchAll(t.Context(), client.SearchRequest{Query: "line", Timeout: time.Minute}); len(lines) > 0 {
 		t.Errorf("%d lines are back: %v", len(lines), err)

@@ -16,7 +16,8 @@ import (
 type Hidden struct {
 	set deletion.Set
 	// horizon is the set's. Every row of a batch that arrived before it is hidden.
-	horizon int64
+	horizon  int64
+	progress deletion.Progress
 
 	mu     sync.Mutex
 	tables map[table.ID]hiddenRows
@@ -32,14 +33,16 @@ type hiddenRows struct {
 	batches int
 	// haveFields is set until the rows have been blanked, unless they never had a field.
 	haveFields bool
+	// unerased is set if a rule takes one of the rows, which is not yet a tombstone.
+	unerased bool
 }
 
-// Hide returns what hides a set's lines.
-func Hide(set deletion.Set) *Hidden {
+// Hide returns what hides a set's lines, in the tables of a log that has made that progress.
+func Hide(set deletion.Set, progress deletion.Progress) *Hidden {
 	if len(set) == 0 {
 		return nil
 	}
-	return &Hidden{set: set, horizon: set.Horizon(), tables: map[table.ID]hiddenRows{}}
+	return &Hidden{set: set, horizon: set.Horizon(), progress: progress, tables: map[table.ID]hiddenRows{}}
 }
 
 // Set returns the lines that are hidden.
@@ -48,6 +51,22 @@ func (h *Hidden) Set() deletion.Set {
 		return nil
 	}
 	return h.set
+}
+
+// With returns what hides one more delete's lines too.
+func (h *Hidden) With(r *deletion.Record) *Hidden {
+	if h == nil {
+		return Hide(deletion.Set{r}, nil)
+	}
+	return Hide(append(slices.Clip(h.set), r), h.progress)
+}
+
+// Remaining returns the set, without the rules that take no line up to a position.
+func (h *Hidden) Remaining(pos line.Pos) deletion.Set {
+	if h == nil {
+		return nil
+	}
+	return h.progress.Remaining(h.set, pos)
 }
 
 // Hiding returns a Plan that matches none of the hidden lines. It shares p's memory of matches.
@@ -87,7 +106,8 @@ func (h *Hidden) examine(t table.Table, c table.Cursor, sets *rowset.Arena) (kno
 	h.mu.Unlock()
 	if known.batches < info.Batches() {
 		// A memory table grows, and only its new batches are examined.
-		more := h.deletedRows(c, sets, info, known.batches)
+		more, unerased := h.withRuledRows(h.deletedRows(c, sets, info, known.batches), c, sets, info, known.batches)
+		known.unerased = known.unerased || unerased
 		known.rows, known.batches = append(slices.Clip(known.rows), more...), info.Batches()
 		fieldsOfRows(c, t.Info(), more, func(string) bool {
 			known.haveFields = true
@@ -175,11 +195,11 @@ func (h *Hidden) HasText(s Source, pause query.Pause) (found bool, err error) {
 			return err == nil, err
 		}
 	}
-	return h.hasListedText(s, pause)
+	return h.hasLineText(s, pause)
 }
 
-func (h *Hidden) hasListedText(s Source, pause query.Pause) (found bool, err error) {
-	if len(h.during(s.Info())) == 0 {
+func (h *Hidden) hasLineText(s Source, pause query.Pause) (found bool, err error) {
+	if len(h.during(s.Info()))+len(h.pendingRules(s.Info())) == 0 {
 		return false, nil
 	}
 	if old, ok := s.(*oldSegment); ok {
@@ -188,7 +208,8 @@ func (h *Hidden) hasListedText(s Source, pause query.Pause) (found bool, err err
 	tables, err := s.Tables()
 	for i := 0; i < len(tables) && err == nil && !found; i++ {
 		err = table.Use(tables[i], pause, func(c table.Cursor, sets *rowset.Arena) {
-			found = !allBlank(c, h.rows(tables[i], c, sets), rowsPerStep(tables[i].Info()))
+			hidden := h.examine(tables[i], c, sets)
+			found = hidden.unerased || !allBlank(c, hidden.rows, rowsPerStep(tables[i].Info()))
 		})
 	}
 	return found, err
@@ -196,7 +217,7 @@ func (h *Hidden) hasListedText(s Source, pause query.Pause) (found bool, err err
 
 func (h *Hidden) anyHasText(sources []Source, pause query.Pause) (found bool, err error) {
 	for i := 0; i < len(sources) && err == nil && !found; i++ {
-		found, err = h.hasListedText(sources[i], pause)
+		found, err = h.hasLineText(sources[i], pause)
 	}
 	return found, err
 }
@@ -214,18 +235,4 @@ func allBlank(c table.Cursor, rows []uint32, atOnce int) bool {
 		}
 	}
 	return true
-}
-
-// Blanked returns a batch with its deleted lines blanked. That is b itself if it has none with text.
-func Blanked(b *line.Batch, set deletion.Set) (*line.Batch, error) {
-	if len(set.Of(b)) == 0 {
-		return b, nil
-	}
-	records, err := DecodeBatch(b.Payload)
-	if err != nil || !set.Blank(b, records) {
-		return b, err
-	}
-	blanked := *b
-	blanked.Payload = EncodeBatch(records)
-	return &blanked, nil
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/pb"
 	"github.com/shardlight/shardlight/internal/storage/segment"
@@ -29,6 +30,8 @@ type change struct {
 	Masked []segment.MaskedBatch
 
 	Horizon int64
+	// Applied comes with the manifest.
+	Applied []deletion.Applied
 }
 
 func (f *file) entry() SegmentInfo {
@@ -50,6 +53,7 @@ func (ch *change) Walk(c *pb.Codec) {
 	pb.Batches(c, 7, &ch.Batches)
 	pb.List(c, 8, &ch.Masked, walkMasked)
 	pb.Int(c, 15, &ch.Horizon)
+	pb.Structs(c, 16, &ch.Applied)
 }
 
 // What the log takes for a batch beside its payload, and for a segment in the manifest, roughly.
@@ -78,7 +82,7 @@ func (s *Store) changeSince(everything bool) *change {
 	}
 	ch.HasManifest, ch.HasState = everything || s.manifestDirty, everything || s.stateDirty
 	if ch.HasManifest {
-		ch.Sealed = s.sealed()
+		ch.Sealed, ch.Applied = s.sealed(), s.progress.List()
 		for _, f := range s.view.files {
 			ch.Segments = append(ch.Segments, f.entry())
 		}

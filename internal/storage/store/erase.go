@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 )
 
@@ -17,7 +18,7 @@ import (
 // Their text then leaves the disk in one pass over the log. The pass seals each memory
 // table that has such text, rewrites each such segment, and ends by writing a new log file.
 // The batches that had expired at the time of a delete are hidden too, and the pass drops them.
-// It keeps no state on disk: after a start it runs again, and finds the lines blank.
+// After a start it runs again, and finds the listed lines blank. The log records how far each rule has been applied.
 
 // erasure is the state of that pass. It is under mu, and is replaced to start over.
 type erasure struct {
@@ -34,7 +35,7 @@ func (s *Store) Delete(set deletion.Set) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !set.Equal(s.hidden.Set()) {
-		s.hidden = segment.Hide(set)
+		s.hidden = segment.Hide(set, s.progress)
 		s.eraseAgain()
 	}
 }
@@ -56,6 +57,39 @@ func (s *Store) Deleted() deletion.Set {
 
 // Deleted returns the set that the snapshot hides.
 func (n *Snapshot) Deleted() deletion.Set { return n.hidden.Set() }
+
+// Unerased returns that set, without the rules that are known to take no line up to a position.
+func (n *Snapshot) Unerased(pos line.Pos) deletion.Set { return n.hidden.Remaining(pos) }
+
+func (s *Store) unerased(pos line.Pos) deletion.Set {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.hidden.Remaining(pos)
+}
+
+// Weigh counts the lines that the snapshot shows, and that one more delete would remove.
+func (n *Snapshot) Weigh(r *deletion.Record) (int64, error) {
+	shown, err := n.countHiding(n.hidden)
+	if err != nil {
+		return 0, err
+	}
+	left, err := n.countHiding(n.hidden.With(r))
+	return shown - left, err
+}
+
+func (n *Snapshot) countHiding(hidden *segment.Hidden) (lines int64, err error) {
+	view, counts := *n, new(segment.Counts)
+	view.hidden = hidden
+	counter := view.Count(segment.NewPlan(query.MustParse("*")), line.MinKey.Time, line.MaxKey.Time, counts)
+	defer counter.Close()
+	for done := false; !done && err == nil; {
+		done, err = counter.Next()
+	}
+	for _, inBucket := range counts.Buckets {
+		lines += int64(inBucket)
+	}
+	return lines, err
+}
 
 // Erased returns the number of deletes whose lines are in none of the store's files, but for those of
 // RemoveLeftovers. That is all of them, or none while a pass is unfinished or a peer's segment is on its way in.
@@ -125,6 +159,7 @@ func (s *Store) eraseStep() (worked bool, err error) {
 	case at.checked < at.end:
 		at.checked, err = s.eraseAfter(at.checked)
 	default:
+		s.noteProgress(pass, at.end)
 		err = s.replaceLog()
 		at.done = err == nil
 	}
@@ -132,6 +167,18 @@ func (s *Store) eraseStep() (worked bool, err error) {
 	defer s.mu.Unlock()
 	*pass = at
 	return true, err
+}
+
+// noteProgress records that a pass has applied its rules up to a position. The log
+// takes that in the same record as the manifest, which then lists no segment with their lines.
+func (s *Store) noteProgress(pass *erasure, end line.Pos) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	set := s.hidden.Set()
+	if later := s.progress.Through(set, end); pass == s.erasure && !maps.Equal(later, s.progress) {
+		s.progress, s.manifestDirty = later, true
+		s.hidden = segment.Hide(set, later) // Earlier snapshots may have such segments, and keep the old one.
+	}
 }
 
 // eraseAfter works on the part that follows a position. It returns that part's last position once it has no deleted text.

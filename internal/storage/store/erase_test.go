@@ -164,7 +164,7 @@ func TestDeletedLinesAreNotCountedByArrival(t *testing.T) {
 				t.Errorf("before batch %d: %d lines, not %d (all %t, %v)", i, lines, want, all, err)
 				break
 			}
-			want += int64(int(b.Lines) - record.LinesIn(b.ID))
+			want += int64(int(b.Lines) - len(deletion.Set{record}.Indexes(b.ID)))
 		}
 		n.Release()
 		settle(t, s)

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/pb"
 	"github.com/shardlight/shardlight/internal/storage/segment"
@@ -152,6 +153,9 @@ func (s *Store) recover() error {
 		}
 	}
 	s.pruneMask()
+	if s.damage == nil { // A salvage may bring back a segment from before an erasure.
+		s.progress = deletion.ProgressOf(saved.Applied)
+	}
 	s.remove(temporary...)
 	return nil
 }
@@ -180,7 +184,7 @@ func (ch *change) apply(next *change) bool {
 		}
 		sealed := min(next.Sealed-ch.Sealed, line.Pos(len(ch.Batches)))
 		ch.Sealed, ch.First, ch.Batches = next.Sealed, next.Sealed+1, ch.Batches[sealed:]
-		ch.HasManifest, ch.Segments = true, next.Segments
+		ch.HasManifest, ch.Segments, ch.Applied = true, next.Segments, next.Applied
 	}
 	if !ch.HasManifest || len(next.Batches) > 0 && next.First != ch.First+line.Pos(len(ch.Batches)) {
 		return false

@@ -38,7 +38,7 @@ func (r *rewrite) writePiece(last line.Pos) error {
 		pause = r.pause
 	}
 	maxLines := r.pieceLines()
-	tables, err := segment.Reload(r.old.source, r.next, last, maxLines, s.Deleted(), s.untilClosed(pause))
+	tables, err := segment.Reload(r.old.source, r.next, last, maxLines, s.unerased(last), s.untilClosed(pause))
 	if err != nil {
 		return s.readFailed(r.old, err)
 	}

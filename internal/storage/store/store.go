@@ -29,6 +29,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 	"github.com/shardlight/shardlight/internal/storage/store/wal"
@@ -100,8 +101,9 @@ type Store struct {
 	unreadable    []string // segments that would not open, for Discard to quarantine
 	aside         setAside
 
-	hidden    *segment.Hidden // the deleted lines, or nil
-	unremoved map[string]bool // files that could not be removed
+	hidden    *segment.Hidden   // the deleted lines, or nil
+	progress  deletion.Progress // how far the rules of deletes have been applied
+	unremoved map[string]bool   // files that could not be removed
 	// erasure is the progress in removing deleted lines from the files. It is nil if there are no deletes.
 	erasure *erasure
 	// imports counts the imports that are under way.

@@ -14,6 +14,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/read/search"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 	"github.com/shardlight/shardlight/internal/storage/vfs"
 	"github.com/shardlight/shardlight/internal/testing/race"
@@ -26,13 +27,17 @@ var alwaysDelete = flag.Bool("delete", false, "delete lines in every history, an
 const firstDeletingSeed = 10_000
 
 // deletePaths and deleteMutants need histories with deletes.
-var deletePaths = []string{"lines are deleted", "a delete is refused", "a node lacks the record of a delete", "an answer leaves out a deleted line", "a disk is erased"}
+var deletePaths = []string{"lines are deleted", "a delete is refused", "a node lacks the record of a delete", "an answer leaves out a deleted line", "a disk is erased",
+	"an answer leaves out a line that only a rule took"}
 
 var deleteMutants = []mutant{
 	plant("delete: a line's neighbour goes too", "model/deletion/set.go",
 		"\tslices.Sort(indexes)\n", "\tif len(indexes) == 1 {\n\t\tindexes = append(indexes, indexes[0]+1)\n\t}\n\tslices.Sort(indexes)\n"),
-	plant("delete: an erasure blanks the wrong line", "model/deletion/set.go",
-		"records[index], changed = line.Record{Time: records[index].Time}, true", "records[index], records[0].Message, changed = line.Record{Time: records[index].Time}, \"\", true"),
+	plant("delete: an erasure blanks the wrong line", "model/deletion/blank.go",
+		"*record = line.Record{Time: record.Time}\n", "*record, records[0].Message = line.Record{Time: record.Time}, \"\"\n"),
+	plant("delete: a rule takes later lines", "model/deletion/rule.go", "b.Arrival < s.Before && ", ""),
+	plant("delete: a rule hides no stored line", "storage/segment/rules.go", "rule != nil && h.progress", "rule != nil && false && h.progress"),
+	plant("delete: a tombstone shows", "storage/segment/rules.go", "tombstones.mayMatch(c)", "false"),
 	plant("delete: a replica answers without the record", "read/serve/barrier.go",
 		"len(snapshot.Deleted()) < max(verdict.Deletions, r.message.Asking().Deletions)", "false"),
 	plant("delete: no epoch demands it", "replication/replica/verdict.go",
@@ -44,7 +49,7 @@ var deleteMutants = []mutant{
 	plant("delete: the log keeps sealed batches", "storage/store/erase.go",
 		"\ts.dropLog()\n", ""),
 	plant("delete: a backup has the text", "cluster/backup/deletions.go",
-		"segment.Blanked(b, set)", "segment.Blanked(b, nil)"),
+		"segment.Erase(b, set)\n\t\tif err != nil {\n\t\t\treturn err", "segment.Erase(b, nil)\n\t\tif err != nil {\n\t\t\treturn err"),
 	plant("delete: a partial answer is enough", "read/search/selection.go",
 		"if summary.Status == api.Complete {", "if true {"),
 }
@@ -60,13 +65,17 @@ func TestSeedsWithDeletes(t *testing.T) {
 // deleting is the operator's deletes.
 type deleting struct {
 	deletes []*deleted
-	// deletedBy has the first delete of each line.
-	deletedBy map[*sent]*deleted
+	// arrivals has the earliest and the latest arrival with which each line's text has been sent to a replica.
+	arrivals map[*sent][2]int64
 }
 
 type deleted struct {
 	record *deletion.Record
 	number int // counting from 1
+	// listed are the lines that its search found. matches is its query and range, and before is its rule's bound, or 0 if it has none.
+	listed  map[*sent]bool
+	matches func(*sent) bool
+	before  int64
 	// inForce is when the command returned, or never.
 	inForce time.Duration
 }
@@ -93,11 +102,18 @@ func (w *world) keepDeleting() {
 	if w.oneIn(2) {
 		request.Query, q.matches = "request:="+target.name, func(s *sent) bool { return s.request == target }
 	}
-	w.selectLines(g.run, request, func(keys []line.Key) { w.commitDelete(g.run, q, keys) })
+	now, known := g.run.arrivalTime()
+	if !known || g.run.layout == nil {
+		return
+	}
+	before := max(now, g.run.layout.Present, g.run.layout.AfterDeletes()) + 1
+	w.selectLines(g.run, request, func(s *search.Selection, keys []line.Key) {
+		w.commitDelete(g.run, q, deletion.Rule{Scope: deletion.Scope{Before: before, From: s.From, To: s.To}, Filter: s.Filter}, keys)
+	})
 }
 
 // selectLines runs the gateway's own code for finding a delete's lines, and passes them on if it succeeds.
-func (w *world) selectLines(r *gatewayRun, request api.DeleteRequest, then func([]line.Key)) {
+func (w *world) selectLines(r *gatewayRun, request api.DeleteRequest, then func(*search.Selection, []line.Key)) {
 	carrier, err := http.NewRequestWithContext(r.ctx, http.MethodPost, "/", http.NoBody)
 	if err != nil {
 		panic(err)
@@ -118,7 +134,7 @@ func (w *world) selectLines(r *gatewayRun, request api.DeleteRequest, then func(
 			w.tracef("%s: delete %q has %d lines: %v", r.site.name, request.Query, len(keys), err)
 			w.tookIf(err != nil, "a delete is refused")
 			if err == nil && !r.dead {
-				then(keys)
+				then(selection, keys)
 			}
 		})
 	}()
@@ -126,7 +142,7 @@ func (w *world) selectLines(r *gatewayRun, request api.DeleteRequest, then func(
 }
 
 // commitDelete requires the keys to be exactly the lines that match, and has control list them.
-func (w *world) commitDelete(r *gatewayRun, q *question, keys []line.Key) {
+func (w *world) commitDelete(r *gatewayRun, q *question, rule deletion.Rule, keys []line.Key) {
 	var lines []*sent
 	for _, key := range keys {
 		s := w.lines[key.ID.String()]
@@ -144,19 +160,23 @@ func (w *world) commitDelete(r *gatewayRun, q *question, keys []line.Key) {
 		}
 	}
 	c := w.control
-	record, err := deletion.Decode(deletion.Encode(keys))
-	if err != nil || !c.running() || w.healing || c.layout.HasDeletion(record.ID()) || c.layout.DeletionMustWait(int64(w.now), c.view().Reports) {
+	if !c.running() || w.healing || c.layout.DeletionMustWait(int64(w.now), c.view().Reports) {
 		return
 	}
-	d := &deleted{record: record, number: len(w.deletes) + 1, inForce: never}
-	if w.deletedBy == nil {
-		w.deletedBy = map[*sent]*deleted{}
-	}
+	d := &deleted{number: len(w.deletes) + 1, inForce: never, listed: map[*sent]bool{}, before: rule.Before}
+	d.matches = func(s *sent) bool { return q.matches(s) && rule.From <= s.Time && s.Time < rule.To }
 	for _, s := range lines {
-		if w.deletedBy[s] == nil {
-			w.deletedBy[s] = d
-		}
+		d.listed[s] = true
 	}
+	record, err := deletion.New(rule, keys, nil)
+	if err == nil && w.oneIn(4) {
+		record, err = record.WithoutQuery()
+		d.before = 0
+	}
+	if err != nil {
+		panic(err)
+	}
+	d.record = record
 	w.deletes = append(w.deletes, d)
 	if w.plan.weather != fair && w.oneIn(3) {
 		pick(w, w.gateways).deafUntil = w.now + w.upTo(4*time.Second)
@@ -165,7 +185,7 @@ func (w *world) commitDelete(r *gatewayRun, q *question, keys []line.Key) {
 		m.AddDeletion(record, int64(w.now))
 		m.FenceDeletions()
 	})
-	for range 3 {
+	for range min(3, len(lines)) {
 		again := pick(w, lines).request
 		w.after(w.upTo(4*time.Second), func() { w.resend(again) })
 	}
@@ -205,16 +225,60 @@ func (r *nodeRun) heldDeletions() (held deletion.Set) {
 	return held
 }
 
-func (w *world) mayBeDeleted(s *sent) bool { return w.deletedBy[s] != nil }
+// noteArrival hears of each copy of a batch that is sent to a replica.
+func (w *world) noteArrival(b *line.Batch) {
+	if !w.plan.deletes {
+		return
+	}
+	if w.arrivals == nil {
+		w.arrivals = map[*sent][2]int64{}
+	}
+	records, _ := segment.DecodeBatch(b.Payload) // It has just been encoded.
+	for i, s := range w.requestOf(b).lines {
+		known, ok := w.arrivals[s]
+		if !ok {
+			known = [2]int64{b.Arrival, b.Arrival}
+		}
+		if !deletion.IsBlank(&records[i]) {
+			w.arrivals[s] = [2]int64{min(known[0], b.Arrival), max(known[1], b.Arrival)}
+		}
+	}
+}
+
+// deleteOf is the plain filter. It returns the first delete that takes a line's copy of that arrival, or nil.
+func (w *world) deleteOf(s *sent, arrival int64) *deleted {
+	for _, d := range w.deletes {
+		if d.listed[s] || arrival < d.before && d.matches(s) {
+			return d
+		}
+	}
+	return nil
+}
+
+func (w *world) mayBeDeleted(s *sent) bool { return w.deleteOf(s, w.arrivals[s][0]) != nil }
+
+// erased returns a batch as a gateway restores it, with the deletes of its map applied.
+func (r *gatewayRun) erased(b *line.Batch) *line.Batch {
+	var set deletion.Set
+	for _, d := range r.w.deletes[:len(r.layout.Deletions)] {
+		set = append(set, d.record)
+	}
+	erased, err := segment.Erase(b, set)
+	if err != nil {
+		panic(err)
+	}
+	return erased.Batch
+}
 
 // mustBeDeleted reports whether an answer may not have a line. A gateway that has not heard of the delete
 // is excused for a last resort, and for nodes that are out of everybody's reach or have been rolled back together.
 func (w *world) mustBeDeleted(s *sent, a *answer, summary *api.Summary) bool {
-	d := w.deletedBy[s]
+	d := w.deleteOf(s, w.arrivals[s][1])
 	if d == nil || a.began <= d.inForce {
 		return false
 	}
 	w.took("an answer leaves out a deleted line")
+	w.tookIf(!d.listed[s], "an answer leaves out a line that only a rule took")
 	return a.knownDeletes >= d.number || summary.Status == api.Complete && w.plan.weather != split && w.plan.weather != rollback
 }
 
@@ -224,7 +288,7 @@ func (w *world) textLeft(batches []*line.Batch, deletes int) *sent {
 		records, _ := segment.DecodeBatch(b.Payload) // Nobody can read what is damaged.
 		for i := range records {
 			s := w.lines[line.ID{Batch: b.ID, Index: uint32(i)}.String()]
-			if d := w.deletedBy[s]; d != nil && d.number <= deletes && !deletion.IsBlank(&records[i]) {
+			if d := w.deleteOf(s, b.Arrival); d != nil && d.number <= deletes && !deletion.IsBlank(&records[i]) {
 				return s
 			}
 		}

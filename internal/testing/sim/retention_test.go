@@ -36,6 +36,7 @@ func (w *world) requestOf(b *line.Batch) *request {
 }
 
 func (w *world) noteCopy(b *line.Batch) {
+	w.noteArrival(b)
 	if q := w.requestOf(b); !slices.Contains(q.arrivals, b.Arrival) {
 		q.arrivals = append(q.arrivals, b.Arrival)
 	}

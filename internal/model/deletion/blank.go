@@ -1,0 +1,58 @@
+package deletion
+
+import (
+	"slices"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+)
+
+// An erased line keeps its place and its time, so the other lines keep their IDs, and the batch its header.
+// One that a record lists is left blank, and the list hides it. One that only a rule has taken would then
+// match nothing, so it becomes a tombstone, which is hidden for what it is.
+
+// TombstoneField is the one field of a tombstone. No other line has a field of this name.
+const TombstoneField = "time"
+
+// IsTombstone reports whether a rule has erased a line.
+func IsTombstone(r *line.Record) bool {
+	return len(r.Fields) == 1 && r.Fields[0].Name == TombstoneField
+}
+
+// IsBlank reports whether a line has nothing to erase.
+func IsBlank(r *line.Record) bool { return r.Message == "" && len(r.Fields) == 0 || IsTombstone(r) }
+
+// MayErase reports whether Blank could change a batch.
+func (s Set) MayErase(b *line.Batch) bool {
+	return slices.ContainsFunc(s, func(r *Record) bool { return r.rule != nil && r.scope.Covers(b) }) || len(s.Of(b)) > 0
+}
+
+// MayHaveErased reports whether a batch can have a deleted line, erased or not. It may have arrived anew since then.
+func (s Set) MayHaveErased(b *line.Batch) bool {
+	return slices.ContainsFunc(s, func(r *Record) bool { return r.scope.Overlaps(b.MinTime, b.MaxTime) }) || len(s.Of(b)) > 0
+}
+
+// Blank erases the deleted lines among a batch's records. It returns how many are deleted, and how many of those it has changed.
+func (s Set) Blank(b *line.Batch, records []line.Record) (deleted, changed int) {
+	var rules []*Rule
+	for _, r := range s {
+		if r.rule != nil && r.scope.Covers(b) {
+			rules = append(rules, r.rule)
+		}
+	}
+	listed := s.Of(b)
+	for index := range records {
+		record := &records[index]
+		_, isListed := slices.BinarySearch(listed, uint32(index))
+		switch {
+		case IsTombstone(record) || isListed && IsBlank(record):
+			deleted++
+		case isListed:
+			*record = line.Record{Time: record.Time}
+			deleted, changed = deleted+1, changed+1
+		case slices.ContainsFunc(rules, func(rule *Rule) bool { return rule.Takes(record) }):
+			*record = line.Record{Time: record.Time, Fields: []line.Field{{Name: TombstoneField}}}
+			deleted, changed = deleted+1, changed+1
+		}
+	}
+	return deleted, changed
+}

@@ -1,0 +1,88 @@
+package deletion
+
+import (
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query"
+)
+
+// Filter is a query as a delete reads it. It matches the lines that a search finds, and also
+// looks for its terms in the names of fields, since a secret that is logged as a key ends up there.
+type Filter struct{ Query *query.Query }
+
+// isFreeTerm reports whether a node is a term that names no field.
+func isFreeTerm(n *query.Node) bool { return n.IsLeaf() && n.Field == "" }
+
+// readsNames reports whether a node is looked for in names. A plain word is not,
+// or a delete of "user" would take every line that has a field user_id.
+func readsNames(n *query.Node) bool {
+	notLetter := func(r rune) bool { return !unicode.IsLetter(r) }
+	return isFreeTerm(n) && (n.Op == query.Substring || n.Op == query.Regexp || strings.ContainsFunc(n.Value, notLetter))
+}
+
+// Match reports whether the filter selects a line.
+func (f Filter) Match(r *line.Record) bool {
+	matches := matchNode(f.Query.Root, r)
+	if !matches || len(f.Query.Stages) == 0 {
+		return matches
+	}
+	own := line.Record{Time: r.Time, Message: r.Message, Fields: slices.Clone(r.Fields)}
+	return f.Query.NewPipeline(nil).Run(&own)
+}
+
+func matchNode(n *query.Node, r *line.Record) bool {
+	switch n.Op {
+	case query.And:
+		return !slices.ContainsFunc(n.Children, func(child *query.Node) bool { return !matchNode(child, r) })
+	case query.Or:
+		return slices.ContainsFunc(n.Children, func(child *query.Node) bool { return matchNode(child, r) })
+	}
+	return n.Match(r) || readsNames(n) && slices.ContainsFunc(r.Fields, func(f line.Field) bool { return n.MatchValue(f.Name) })
+}
+
+// anyTerm reports whether one of the terms that are under no NOT passes a test.
+func anyTerm(n *query.Node, test func(*query.Node) bool) bool {
+	if n.Op == query.And || n.Op == query.Or {
+		return slices.ContainsFunc(n.Children, func(child *query.Node) bool { return anyTerm(child, test) })
+	}
+	return test(n)
+}
+
+// HasFreeTerm reports whether the names of fields can matter to the filter, or to the person who typed it.
+func (f Filter) HasFreeTerm() bool { return anyTerm(f.Query.Root, isFreeTerm) }
+
+// MatchesName reports whether one of the filter's terms matches a field's name.
+func (f Filter) MatchesName(name string) bool {
+	return anyTerm(f.Query.Root, func(n *query.Node) bool { return readsNames(n) && n.MatchValue(name) })
+}
+
+// PassesOverName reports whether a name has one of the filter's plain words, which are not looked for there.
+func (f Filter) PassesOverName(name string) bool {
+	return anyTerm(f.Query.Root, func(n *query.Node) bool { return isFreeTerm(n) && !readsNames(n) && n.MatchValue(name) })
+}
+
+// RootFor returns a root by which a search finds the filter's lines. names must have every stored name that MatchesName.
+func (f Filter) RootFor(names []string) *query.Node { return withNames(f.Query.Root, names) }
+
+func withNames(n *query.Node, names []string) *query.Node {
+	if n.Op == query.And || n.Op == query.Or {
+		wider := &query.Node{Op: n.Op}
+		for _, child := range n.Children {
+			wider.Children = append(wider.Children, withNames(child, names))
+		}
+		return wider
+	}
+	either := &query.Node{Op: query.Or, Children: []*query.Node{n}}
+	for _, name := range names {
+		if readsNames(n) && n.MatchValue(name) {
+			either.Children = append(either.Children, &query.Node{Op: query.Present, Field: name})
+		}
+	}
+	if len(either.Children) == 1 {
+		return n
+	}
+	return either
+}

@@ -1,0 +1,169 @@
+package deletion
+
+import (
+	"bytes"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query"
+)
+
+// Scope is the lines that a delete may take: those with From <= time < To, in a batch with arrival < Before.
+// Without that last bound, a corrected import would be acknowledged and then erased.
+type Scope struct{ Before, From, To int64 }
+
+const scopeBytes = 3 * timeBytes
+
+// Overlaps reports whether some time with first <= time <= last is in the scope.
+func (s Scope) Overlaps(first, last int64) bool {
+	return s.From <= last && first < s.To && s.From < s.To
+}
+
+// Covers reports whether a batch may have lines in the scope. A live batch fails the first comparison.
+func (s Scope) Covers(b *line.Batch) bool {
+	return b.Arrival < s.Before && s.Overlaps(b.MinTime, b.MaxTime)
+}
+
+func (s Scope) header() []byte {
+	data := []byte(magic + "\x02")
+	for _, time := range []int64{s.Before, s.From, s.To} {
+		data = binary.LittleEndian.AppendUint64(data, uint64(time))
+	}
+	return data
+}
+
+// Rule takes the lines in its scope that match its filter, wherever and whenever they turn up.
+type Rule struct {
+	Scope
+	Filter
+}
+
+// Takes reports whether the rule takes a line of a batch that it Covers.
+func (r *Rule) Takes(record *line.Record) bool {
+	return r.From <= record.Time && record.Time < r.To && r.Match(record)
+}
+
+// language is the version of the query language in which rules are written. A stored rule must take the same lines in
+// every later release. So a change that fails TestAStoredRuleKeepsItsMeaning must raise this, and have Unlock translate older rules.
+const language = 1
+
+// paddedBytes is what a query's length is rounded up to, since it would give away a password's.
+const paddedBytes = 256
+
+// Key is an AES-256 key.
+type Key = [32]byte
+
+// Keys are a member's keys for the queries of deletes. The first encrypts, and any may decrypt.
+// A member without credentials has none, and uses publicKey.
+type Keys []Key
+
+// publicKey is no secret. It only keeps a query from lying in files as plain text.
+var publicKey = sha256.Sum256([]byte("Shardlight's key for deletes without credentials"))
+
+// ErrNoKey reports a query that none of the keys decrypts.
+var ErrNoKey = errors.New("the query of a delete is encrypted with a key that is not in member/delete.key")
+
+func (k Keys) all() Keys { return append(k[:len(k):len(k)], publicKey) }
+
+func cipherOf(key Key) cipher.AEAD {
+	block, _ := aes.NewCipher(key[:])              // It fails only for a key of the wrong size.
+	aead, _ := cipher.NewGCMWithRandomNonce(block) // It fails only for another cipher.
+	return aead
+}
+
+// New returns the record of a delete that keeps its query. lines are those that it has found, as for Encode.
+func New(rule Rule, lines []line.Key, keys Keys) (*Record, error) {
+	text := rule.Query.Respell(rule.Query.Root)
+	if _, err := query.Parse(text); err != nil { // Spelled out, a long query may pass a limit.
+		text = rule.Query.Source
+	}
+	plain := append(binary.LittleEndian.AppendUint32([]byte{language}, uint32(len(text))), text...)
+	plain = append(plain, make([]byte, -len(plain)&(paddedBytes-1))...)
+	header := rule.header()
+	encrypted := cipherOf(keys.all()[0]).Seal(nil, nil, plain, header)
+	data := append(binary.AppendUvarint(header, uint64(len(encrypted))), encrypted...)
+	r, err := Decode(appendLines(data, lines))
+	if err != nil {
+		return nil, err
+	}
+	return r.Unlock(keys)
+}
+
+// decodeRule reads what version 2 has before its batches, and returns the rest.
+func (r *Record) decodeRule(data []byte) (rest []byte, ok bool) {
+	if len(data) < scopeBytes {
+		return nil, false
+	}
+	for i, time := range []*int64{&r.scope.Before, &r.scope.From, &r.scope.To} {
+		*time = int64(binary.LittleEndian.Uint64(data[i*timeBytes:]))
+	}
+	rest = data[scopeBytes:]
+	length, size := binary.Uvarint(rest)
+	if size <= 0 || length > uint64(len(rest)-size) {
+		return nil, false
+	}
+	r.encrypted = rest[size:][:length]
+	return rest[size+int(length):], true
+}
+
+// HasQuery reports whether the record keeps its query.
+func (r *Record) HasQuery() bool { return len(r.encrypted) > 0 }
+
+// Scope returns the scope of the record's rule, which needs no key. A record of version 1 has an empty one.
+func (r *Record) Scope() Scope { return r.scope }
+
+// Rule returns nil unless the record has a query, and came from Unlock.
+func (r *Record) Rule() *Rule { return r.rule }
+
+// Locked reports whether the record has a query that has yet to be decrypted. Only its list of lines then applies.
+func (r *Record) Locked() bool { return r.HasQuery() && r.rule == nil }
+
+// Unlock returns the record with its Rule.
+func (r *Record) Unlock(keys Keys) (*Record, error) {
+	if !r.Locked() {
+		return r, nil
+	}
+	for _, key := range keys.all() {
+		plain, err := cipherOf(key).Open(nil, nil, r.encrypted, r.scope.header())
+		if err != nil {
+			continue
+		}
+		q, err := parseStored(plain)
+		if err != nil {
+			return nil, err
+		}
+		unlocked := *r
+		unlocked.rule = &Rule{r.scope, Filter{q}}
+		return &unlocked, nil
+	}
+	return nil, ErrNoKey
+}
+
+func parseStored(plain []byte) (*query.Query, error) {
+	const start = 5 // after the language and the length
+	if len(plain) < start || plain[0] != language || int64(binary.LittleEndian.Uint32(plain[1:])) > int64(len(plain)-start) {
+		return nil, ErrDamaged
+	}
+	q, err := query.Parse(string(plain[start:][:binary.LittleEndian.Uint32(plain[1:])]))
+	if err != nil {
+		return nil, fmt.Errorf("%w: its query does not parse", ErrDamaged) // err may quote the secret.
+	}
+	return q, nil
+}
+
+// WithoutQuery returns a record of the same lines and scope, which has forgotten its query, and so has another ID.
+func (r *Record) WithoutQuery() (*Record, error) {
+	if !r.HasQuery() {
+		return r, nil
+	}
+	var batches []byte
+	if len(r.offsets) > 0 {
+		batches = r.data[r.offsets[0]:]
+	}
+	return Decode(bytes.Join([][]byte{r.scope.header(), {0}, batches}, nil))
+}

@@ -59,6 +59,8 @@ var storedRules = map[string][]int{
 	`"host"=="DB-1"`:                   {4},
 	`"tags":="eu"`:                     {3},
 	`"version":="2.10"`:                {3},
+	`"version":2.10`:                   {3, 4},
+	`"version":"2.10"`:                 {3},
 	`"status":>=500`:                   {2},
 	`"took":>500ms`:                    {2},
 	`* | json | where "card":="4111"`:  {3},

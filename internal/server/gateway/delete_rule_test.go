@@ -17,7 +17,9 @@ import (
 func TestASecretInAFieldsNameIsDeleted(t *testing.T) {
 	t.Parallel()
 	s := startSecured(t)
-	body := fmt.Sprintf(`{"message":"form posted","form":{%q:""}}`+"\n"+`{"message":"signed in","user_id":7}`+"\n"+`{"message":"no such user"}`, leaked)
+	body := fmt.Sprintf(`{"time":%[1]d,"message":"form posted","form":{%[2]q:""}}
+{"time":%[1]d,"message":"signed in","user_id":7}
+{"time":%[1]d,"message":"no such user"}`, time.Now().Unix()-60, leaked)
 	s.save(client.IngestRequest{Body: []byte(body), Key: "form"})
 	s.expect("1 line matches", "admin", "delete", leaked, "--from", "1h")
 	s.patiently("admin", "delete", leaked, "--from", "1h", "--yes")

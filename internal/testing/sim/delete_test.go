@@ -165,11 +165,15 @@ func (w *world) commitDelete(r *gatewayRun, q *question, rule deletion.Rule, key
 	}
 	d := &deleted{number: len(w.deletes) + 1, inForce: never, listed: map[*sent]bool{}, before: rule.Before}
 	d.matches = func(s *sent) bool { return q.matches(s) && rule.From <= s.Time && s.Time < rule.To }
-	for _, s := range lines {
-		d.listed[s] = true
+	forgets := w.oneIn(4)
+	if !forgets && w.oneIn(2) { // A search seldom misses lines, so the rule would have little to do.
+		keys = slices.DeleteFunc(keys, func(line.Key) bool { return w.oneIn(2) })
+	}
+	for _, key := range keys {
+		d.listed[w.lines[key.ID.String()]] = true
 	}
 	record, err := deletion.New(rule, keys, nil)
-	if err == nil && w.oneIn(4) {
+	if err == nil && forgets {
 		record, err = record.WithoutQuery()
 		d.before = 0
 	}

@@ -56,6 +56,7 @@ type Router struct {
 
 	net       Network
 	layout    *shardmap.Map
+	earliest  int64 // the earliest arrival that the layout allows a new batch
 	flights   map[uint64]*flight
 	outages   map[line.ShardID]outage
 	throttles map[replicaID]*throttle // of the replicas that have ever been busy
@@ -100,11 +101,19 @@ type attempt struct {
 
 // NewRouter returns a router for the given map.
 func NewRouter(net Network, layout *shardmap.Map) *Router {
-	return &Router{net: net, layout: layout, flights: map[uint64]*flight{}, outages: map[line.ShardID]outage{}, throttles: map[replicaID]*throttle{}, badDisks: map[replicaID]bool{}}
+	r := &Router{net: net, flights: map[uint64]*flight{}, outages: map[line.ShardID]outage{}, throttles: map[replicaID]*throttle{}, badDisks: map[replicaID]bool{}}
+	r.SetMap(layout)
+	return r
 }
 
 // SetMap replaces the map. Flights follow it from the next Tick.
-func (r *Router) SetMap(layout *shardmap.Map) { r.layout = layout }
+func (r *Router) SetMap(layout *shardmap.Map) {
+	r.layout = layout
+	if layout != nil {
+		// Clocks that have stepped back must not make new lines look older, or older than a delete.
+		r.earliest = max(layout.Present, layout.AfterDeletes())
+	}
+}
 
 // InFlight returns the number of batches that await an outcome.
 func (r *Router) InFlight() int { return len(r.flights) }
@@ -113,8 +122,7 @@ func (r *Router) InFlight() int { return len(r.flights) }
 // the batch is saved, or with an error at the first Tick past the deadline.
 func (r *Router) Start(now, deadline time.Duration, b *line.Batch, done func(error)) {
 	f := &flight{write: msg.Write{Shard: b.Home, Batch: *b}, deadline: deadline, beginBy: deadline - min(replyTime, (deadline-now)/8*7), done: done}
-	// Clocks that have all stepped back must not make new lines look older.
-	f.write.Batch.Arrival = max(b.Arrival, r.layout.Present)
+	f.write.Batch.Arrival = max(b.Arrival, r.earliest)
 	r.launch(f)
 	r.advance(now, f)
 }

@@ -1,0 +1,23 @@
+package ingest
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+)
+
+// The delete's gateway may have had a later clock than this one.
+func TestALineThatIsSentAfterADeleteArrivesAfterIt(t *testing.T) {
+	s := newScene(t)
+	deleted := s.router.layout.Clone()
+	deleted.Deletions = []shardmap.Deletion{{Before: 500}, {Before: 300}}
+	s.router.SetMap(deleted)
+	for clock, want := range map[int64]int64{100: 500, 700: 700} {
+		s.router.Start(0, time.Second, &line.Batch{Lines: 1, Arrival: clock}, func(error) {})
+		if got := s.inbox[1].write.Batch.Arrival; got != want {
+			t.Errorf("with the clock at %d, it arrives at %d, want %d", clock, got, want)
+		}
+	}
+}

@@ -21,3 +21,5 @@ If none answers as the backup begins, the gateway goes by its own map.
 **Cost.** Up to nine whole maps are sent for each backup or restore. A node that hangs delays the start by 2 s, or by 5 s if all do.
 
 **Test.** `TestABackupThroughAGatewayThatMissedARestoreKeepsASecretOut` in `internal/cluster/backup`, on real processes.
+
+**Since then** [a delete keeps its query](delete-rules.md), which has replaced this fix. `TestDeletesLossesExpiryAndRestoresInAnyOrder` in `internal/cluster/backup` has replaced the tests of the lineage.

@@ -1,6 +1,6 @@
 # Another backup of an earlier cluster brings back an expired secret that was deleted
 
-State: open
+State: fixed
 
 **Found by** a developer, while fixing [the opposite mistake](bug-restore-leaves-out-lines-never-imported.md). It is what remains of [an older bug](bug-predecessors-backup-brings-back-a-secret.md).
 
@@ -30,4 +30,6 @@ So it was not released. Keeping the notice beside the list should mend that, and
 - A sketch decodes only a small difference, and says nothing of renewals. So it leaves out the unrelated restore and the cluster between.
 - Refusing a restore that is in doubt would refuse ordinary ones, since two backups that were taken under load differ. The operator could then only go ahead, and repeat the delete, as the notice asks today.
 
-**Test.** `TestAnImportedBatchBesideANewOneIsLeftOut`, `TestAnUnrelatedRestoreBringsBackNoSecret` and `TestABatchThatWasRenewedFirstIsPurgedFirst` in `internal/cluster/backup`. `TestARestoreThatMayBringBackASecretSaysSo` checks the notice.
+**Fix.** [The delete now keeps its query](delete-rules.md), encrypted, so a restore tests each line, and no longer needs to recognize backups. The lineage and its fingerprints are gone.
+
+**Test.** `TestAnUnrelatedRestoreBringsBackNoSecret`, `TestADeleteKeepsOutNoLineThatABackupLacked` and `TestDeletesLossesExpiryAndRestoresInAnyOrder` in `internal/cluster/backup`.

@@ -15,3 +15,5 @@ State: fixed
 **Cost.** In that case only, the command reads the agreeing backup once more, and holds the IDs of those slices in memory.
 
 **Test.** `TestAnImportedBackupKeepsItsSecretsOutOfAnotherInTheSameCommand` and `TestTheImportedBackupVouchesForTheBatchesOfAnother` in `internal/cluster/backup`.
+
+**Since then** [a delete keeps its query](delete-rules.md), which has replaced this fix. `TestDeletesLossesExpiryAndRestoresInAnyOrder` in `internal/cluster/backup` has replaced the tests of the lineage.

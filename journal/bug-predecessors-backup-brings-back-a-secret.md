@@ -23,3 +23,5 @@ An import is noted only at its end for the same reason. So a restore that was ne
 
 **Test.** `TestAPredecessorsBackupBringsBackNoExpiredSecret`, `TestADeleteKeepsNoOtherClustersLinesOut` and `TestADeleteInACopyHoldsForItsHeirsAndNotForTheOriginal` in `internal/cluster/backup`.
 `TestADeletePurgesOnlyTheImportsThatHadExpiredHere` in `internal/model/shardmap`.
+
+**Since then** [a delete keeps its query](delete-rules.md), which has replaced this fix. `TestDeletesLossesExpiryAndRestoresInAnyOrder` in `internal/cluster/backup` has replaced the tests of the lineage.

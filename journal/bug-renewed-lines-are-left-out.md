@@ -1,6 +1,6 @@
 # A restore leaves out lines that had expired, had been sent again, and were live at a delete
 
-State: open
+State: fixed
 
 **Found by** a developer, in the output of an independent tester's script.
 
@@ -23,5 +23,7 @@ With 300,000 old lines a delete took 1.0 to 1.1 s, against 0.4 to 1.0 s, and eve
 
 An independent tester found that the second search overwrote the range in the audit entry of every confirmed delete in a cluster with a retention. As the query is only hashed, the range is the one readable trace of what was deleted.
 So it was not released. That mistake is not inherent in the list, but there was no time to mend it and test it again.
+
+**Fix.** [The delete now keeps its query](delete-rules.md), encrypted, so a restore leaves out only the lines that match. It no longer leaves out a line for having expired, and `--with-expired` is gone.
 
 **Test.** `TestLinesThatWereSentAgainBeforeADeleteComeFromTheClustersOwnBackup` in `internal/cluster/backup`.

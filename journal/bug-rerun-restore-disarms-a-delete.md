@@ -18,3 +18,5 @@ A later run may renew further batches, so an import is noted in up to four parts
 **Cost.** Up to four entries in the lineage for one backup, and one more key in a gateway's reply.
 
 **Test.** `TestARestoreThatIsRunAgainBringsBackNoSecret`, `TestEachRestoreOfABackupKeepsItsOwnRenewal` and `TestNoBatchIsTakenToHaveBeenRenewedEarly` in `internal/cluster/backup`.
+
+**Since then** [a delete keeps its query](delete-rules.md), which has replaced this fix. `TestDeletesLossesExpiryAndRestoresInAnyOrder` in `internal/cluster/backup` has replaced the tests of the lineage.

@@ -17,3 +17,5 @@ A sender's retry of a request that has expired is a new arrival, like any line t
 **Cost.** Undoing a mistaken retention needs `--with-expired` if a delete came in between. The manifest has one more key.
 
 **Test.** `TestLinesThatHadExpiredAtADeleteAreNotRestored` in `internal/cluster/backup`.
+
+**Since then** [a delete keeps its query](delete-rules.md), which has replaced this fix. `TestDeletesLossesExpiryAndRestoresInAnyOrder` in `internal/cluster/backup` has replaced the tests of the lineage.

@@ -24,3 +24,5 @@ So any restore now renews every other cluster's import that had expired, until i
 A backup is read once more if a purged import is of its cluster, and once more if it carries imports. Neither was timed.
 
 **Test.** `TestAnotherClustersBackupMayBringAnExpiredImportBack` in `internal/model/shardmap`. `TestLinesThatWereLiveAtADeleteComeFromASuccessorsBackup`, `TestLinesThatWereLiveAtADeleteComeFromAPredecessorsBackup`, `TestADeleteKeepsOutNoLineThatABackupLacked`, `TestOnlyBatchesThatWereImportedAreLeftOut`, `TestAnImportIsRecognizedInParts` and `TestAClusterBetweenPassesOnNoBatchThatItLost` in `internal/cluster/backup`.
+
+**Since then** [a delete keeps its query](delete-rules.md), which has replaced this fix. `TestDeletesLossesExpiryAndRestoresInAnyOrder` in `internal/cluster/backup` has replaced the tests of the lineage.

@@ -19,3 +19,5 @@ A batch that `--with-expired` forced past a delete is not noted. [Other ways of 
 and a later one reads its backups once more. If the lines were lost with their disks at the time of a delete, they now [come back with any match](bug-lost-line-escapes-a-delete.md), as other lost lines do.
 
 **Test.** `TestLinesThatWereLiveAtADeleteComeFromTheClustersOwnBackup`, `TestOnlyBatchesThatOutlivedTheDeleteAreExempt` and `TestLinesThatADeleteMissedStayOutAfterTheyHaveBeenForcedIn` in `internal/cluster/backup`.
+
+**Since then** [a delete keeps its query](delete-rules.md), which has replaced this fix. `TestDeletesLossesExpiryAndRestoresInAnyOrder` in `internal/cluster/backup` has replaced the tests of the lineage.

@@ -14,3 +14,5 @@ Only restores read it, and backups pass it on. An older backup that is restored 
 **Cost.** That of the lineage.
 
 **Test.** `TestASecondRestoreBringsBackNoExpiredSecret` in `internal/cluster/backup`.
+
+**Since then** [a delete keeps its query](delete-rules.md), which has replaced this fix. `TestDeletesLossesExpiryAndRestoresInAnyOrder` in `internal/cluster/backup` has replaced the tests of the lineage.

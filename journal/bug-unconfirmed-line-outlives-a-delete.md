@@ -1,6 +1,6 @@
 # A line that only a stopped node has outlives a delete
 
-State: open
+State: fixed
 
 **Found by** a review of what the manual said that a delete leaves.
 
@@ -22,9 +22,11 @@ That is worse, and it was dropped.
 So dropping the batches that the peers lack would let a delete remove saved lines that it does not match. No rule keeps the text out for certain, either: its sender was told to retry, and a retry after the delete is a new line.
 Running the delete again removes it, once the peers have pulled it. `status` is healthy a little earlier: on real processes, a delete at that very moment missed the line in 4 of 7 runs, and one 2 s later in none of 12.
 
-**Left to try.** Two more ways were weighed, and not built. Neither is a whole fix.
+Two more ways were weighed, and not built. Neither is a whole fix.
 
 - The delete could go ahead, and then fail until every node was back. It would remove no more lines, and scripts could not tell that from a delete that had left saved lines readable. Nor would its success be certain: the request may be in a paused gateway.
 - A gateway could keep the query in memory, and run it again when the node returns. Held to lines that arrived before the delete, that would be sound. But the lines would show until then, and a restart would forget it.
+
+**Fix.** [The delete now keeps its query](delete-rules.md), encrypted. The unconfirmed batch arrived before it, so the matching lines go and the others stay, on that node and on the peers that pull it.
 
 **Test.** `TestAnUnconfirmedLineOnANodeThatIsDownIsDeletedToo` in `internal/server/node`.

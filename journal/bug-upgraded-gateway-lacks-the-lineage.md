@@ -16,3 +16,5 @@ Restored ahead of an older backup, it let a deleted secret come back.
 **Cost.** One delta for each connection, with no nodes or shards in it. The release before ignores it.
 
 **Test.** `TestAnUpgradedGatewayBacksUpTheLineage` in `internal/cluster/backup`.
+
+**Since then** [a delete keeps its query](delete-rules.md), which has replaced this fix. `TestDeletesLossesExpiryAndRestoresInAnyOrder` in `internal/cluster/backup` has replaced the tests of the lineage.

@@ -3,6 +3,7 @@
 **Decision.** The gateway resolves the query once, from a complete answer, into a record of line IDs. Every node and control keep
 the record, the map lists it, and a new epoch of every shard demands it. Replicas hide the rows at once, and then rewrite them as
 blank lines. It landed in 17f866f and f51ef02. [The manual](../docs/deleting.md) has the promises and the limits.
+The record has since gained [the query as well](delete-rules.md).
 
 ## The problem
 

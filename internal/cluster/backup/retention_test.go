@@ -339,7 +339,7 @@ func resentChain(t *testing.T, c *clustertest.Cluster) (full, later string, expi
 func expectLaterArrival(t *testing.T, c *clustertest.Cluster) {
 	t.Helper()
 	acknowledgeSoon(t, c)
-	deleteSoon(t, c, "other") // which removes the expired lines at once
+	deleteSoon(t, c, "other", "--forget-query") // which removes the expired lines at once
 	expectCount(t, c, "second", 0)
 	expectCount(t, c, "first", 100)
 }

@@ -1,0 +1,54 @@
+# A delete keeps its query
+
+**Decision.** Beside [its list of IDs](deleting.md), a delete's record has a rule: the query, encrypted, with its range and the time of the delete.
+No line shows that matches a rule and arrived before it. [The manual](../docs/deleting.md) has the promises.
+
+## The problem
+
+A list has only what one search saw. Five bugs were open for that one reason: the line was [lost](bug-lost-line-escapes-a-delete.md), [on a shelf](bug-disk-put-back-after-a-loss.md),
+[unconfirmed](bug-unconfirmed-line-outlives-a-delete.md), or [expired](bug-differing-backup-brings-back-a-secret.md), or was [wrongly taken for expired](bug-renewed-lines-are-left-out.md).
+For expired lines, a *lineage* in the map guessed which batches of which cluster's backups a delete had been unable to search, and left those out whole.
+It took about 800 lines and a flag. Each of its fixes moved the error between losing a line and bringing back a secret.
+
+Two histories that differ only in the query need different restores, so the query has to be stored. We had refused that, since a disk would then give the secret away.
+But the secret that came back could be read with any search token. Now it takes a disk and the credentials, and `--forget-query` is there for whom that is too little.
+
+## Options
+
+Only the last of each group was built. The others were reasoned about.
+
+| question | option | why not |
+| --- | --- | --- |
+| what is stored | the rule alone | a keyed retry arrives later than the rule, and every search would run every query |
+| | a rule with no bound on arrival | a corrected import would be acknowledged and erased |
+| | **the list and a bounded rule** | |
+| the key | the members' private key | `renew` replaces it |
+| | a random one in the cluster's state | it would lie on the same disks, and be lost just when a backup is needed |
+| | **derived from the token key, in a file that can hold several** | |
+| no credentials | refuse, or forget the query | the default would be unsafe on the clusters where people try it |
+| | **a fixed key, and a hint that says so** | |
+| an erased line | hide every blank line in the scope | `{}` is a line too, and a restore moves a batch out of the scope |
+| | a magic message | a sender can send any bytes |
+| | **a field named `time`, which ingest never stores** | |
+| field names | tell the operator only | the secret stays |
+| | match every term | a delete of `user` takes each line with a `user_id`, for good |
+| | **match all but plain words, and hint at those** | |
+
+## What was not obvious
+
+- **The rule is not the query as typed.** The gateway rewrites `level:warning` before a search, and the parser guesses at pasted text. The rule stores what the nodes were sent, spelled out in full.
+  `TestAStoredRuleKeepsItsMeaning` fails if a later change gives such a spelling other lines.
+- **Clocks.** A gateway whose clock is behind the delete's would date a new line before it. So the map has each rule's bound, and no gateway gives an earlier arrival.
+- **A restore renews arrivals,** which would take a line out of its rule. So the gateway erases a batch first, and a restore without the key is refused.
+- **A rule from another cluster's backup** can match this cluster's own lines, which a list never could. The nodes now count what a record would remove, by hiding it in a snapshot.
+- **Old rules must not run again at each start.** The log stores, with its manifest, the position up to which each is done. Copied segments and pulled batches get later positions, so nothing has to take that back.
+- **Replicas can disagree** about an unlisted line, if one has the copy from before the delete and another a retry from after it. They converge on the later arrival, and the line is kept.
+
+## Evidence
+
+Three tests compare with a plain filter. `TestNoLineShowsThatArrivedBeforeItsDelete` drives one store through late batches, copied segments, crashes and erasure.
+`TestDeletesLossesExpiryAndRestoresInAnyOrder` shuffles those on real processes, with a rebuilt cluster among them. The simulation's `-delete` leaves lines out of half its lists.
+
+## What remains
+
+A delete that has no query covers only its list, and a restore says to repeat it. A line that a restore renewed in a cluster that did not yet know of the delete is outside the rule, as a line that is sent anew is.

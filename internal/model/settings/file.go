@@ -1,0 +1,164 @@
+package settings
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"reflect"
+	"slices"
+	"strings"
+
+	"go.yaml.in/yaml/v4"
+)
+
+// File is a settings file that has been read. docs/settings.md describes one.
+type File struct {
+	// sections are the kinds that the file states.
+	sections []*kind
+	entries  []Entry
+	lines    []int // of each entry
+}
+
+// notBuilt are the keys that are reserved for features which this release lacks.
+var notBuilt = []string{"archive", "rules", "roles", "alerts", "notify", "hot", "quota", "aliases"}
+
+// ParseFile reads a settings file. An error names its line.
+func ParseFile(text string) (*File, error) {
+	root, err := readDocument(text)
+	if err != nil {
+		return nil, err
+	}
+	var known []string
+	for _, k := range kinds {
+		if k.shape != Unlisted {
+			known = append(known, k.name)
+		}
+	}
+	sections, err := pairsOf(root, "the file")
+	if err != nil {
+		return nil, err
+	}
+	f := new(File)
+	for _, section := range sections {
+		if !slices.Contains(known, section.key.Value) {
+			return nil, unknownKey(section.key, known)
+		}
+		if err := f.addSection(kindNamed(section.key.Value), section); err != nil {
+			return nil, err
+		}
+	}
+	return f, nil
+}
+
+func readDocument(text string) (*yaml.Node, error) {
+	decoder := yaml.NewDecoder(strings.NewReader(text))
+	var document, another yaml.Node
+	if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
+		return nil, errors.New("the file is empty")
+	} else if err != nil {
+		return nil, withLine(err)
+	}
+	if err := decoder.Decode(&another); err == nil {
+		return nil, errorAt(another.Line, "a second document starts here, and a file may have only one")
+	} else if !errors.Is(err, io.EOF) {
+		return nil, withLine(err)
+	}
+	// This refuses repeated keys, and aliases that loop or multiply.
+	return document.Content[0], withLine(document.Decode(new(any)))
+}
+
+func (f *File) addSection(k *kind, section pair) error {
+	f.sections = append(f.sections, k)
+	if k.shape == Whole {
+		return f.addEntry(k, section)
+	}
+	entries, err := pairsOf(section.value, k.name)
+	for _, entry := range entries {
+		if err := f.addEntry(k, entry); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+func (f *File) addEntry(k *kind, p pair) error {
+	if p.key.Value == "" {
+		return errorAt(p.key.Line, "an entry of %s has no name", k.name)
+	}
+	value := reflect.New(k.typ)
+	if err := cmp.Or(checkShape(p.value, k.typ, "this entry"), withLine(p.value.Decode(value.Interface()))); err != nil {
+		return err
+	}
+	f.entries, f.lines = append(f.entries, newEntry(k.name, p.key.Value, value.Elem().Interface())), append(f.lines, p.key.Line)
+	return nil
+}
+
+// Apply returns s with each of the file's sections in place of its own. now is as for Set.With.
+func (f *File) Apply(s Set, now int64) (Set, error) {
+	stated := Of(f.entries...)
+	change := slices.Clone(f.entries)
+	for _, k := range f.sections {
+		for _, name := range k.names(s) {
+			if e := stated.find(k.name, name); e.removed() && !slices.Contains(k.builtin, name) {
+				change = append(change, e)
+			}
+		}
+	}
+	next := s.With(now, change...)
+	for i, e := range f.entries {
+		if err := kindNamed(e.Kind).check(next, e); err != nil {
+			return s, errorAt(f.lines[i], "%v", err)
+		}
+	}
+	return next, checkLimits(s, next)
+}
+
+// Print returns the settings as a file, which changes nothing if it is applied to them.
+func Print(s Set) string {
+	root := &yaml.Node{Kind: yaml.MappingNode}
+	for _, k := range kinds {
+		section := &yaml.Node{Kind: yaml.MappingNode}
+		names := k.names(s)
+		if k.shape == Unlisted || k.shape == Whole && len(names) == 0 {
+			continue
+		}
+		for _, name := range names {
+			value := nodeOf(k.value(s, name))
+			section.Content = append(section.Content, nodeOf(name), value)
+			if k.shape == Whole {
+				section = value
+			}
+		}
+		root.Content = append(root.Content, nodeOf(k.name), section)
+	}
+	return format(root)
+}
+
+// Difference is one entry that two sets differ in. Each value is one line of YAML, or empty if that set has none.
+type Difference struct {
+	Path          string // such as datasets.default
+	Before, After string
+}
+
+// Diff compares the values that a settings file shows.
+func Diff(before, after Set) (differences []Difference) {
+	for _, k := range kinds {
+		if k.shape == Unlisted {
+			continue
+		}
+		for _, name := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(k.names(before), k.names(after))))) {
+			old, next := k.value(before, name), k.value(after, name)
+			if old != nil && next != nil && bytes.Equal(newEntry("", "", old).Value, newEntry("", "", next).Value) {
+				continue
+			}
+			d := Difference{Path: fmt.Sprintf("%s.%s", k.name, name), Before: oneLine(old), After: oneLine(next)}
+			if k.shape == Whole {
+				d.Path = k.name
+			}
+			differences = append(differences, d)
+		}
+	}
+	return differences
+}

@@ -1,0 +1,47 @@
+package settings
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"go.yaml.in/yaml/v4"
+)
+
+// Rates cap what each gateway takes from the senders whose tokens have one name.
+var Rates = register(Kind[Rate]{
+	Name: "rates", Max: 1000,
+	Check: func(_ Set, name string, _ Rate) error { return CheckTokenName(name) },
+})
+
+// Rate is in bytes a second.
+type Rate uint64
+
+// leastRate catches a number without its unit, which would all but stop a sender.
+const leastRate = 1000
+
+// ParseRate reads a rate such as "2.5MB/s".
+func ParseRate(text string) (Rate, error) {
+	// ParseBytes takes a comma for a separator of thousands, and "Mb" for megabytes.
+	size := strings.TrimSuffix(text, "/s")
+	rate, err := humanize.ParseBytes(size)
+	if err != nil || rate < leastRate || strings.Contains(size, ",") || strings.HasSuffix(size, "b") {
+		return 0, fmt.Errorf("a rate is bytes a second from 1kB/s up, such as 2.5MB/s, and %q is not", text)
+	}
+	return Rate(rate), nil
+}
+
+// String is the inverse of ParseRate.
+func (r Rate) String() string {
+	short := strings.ReplaceAll(humanize.SI(float64(r), "B/s"), " ", "")
+	if parsed, _ := ParseRate(short); parsed == r {
+		return short
+	}
+	return fmt.Sprintf("%dB/s", uint64(r))
+}
+
+// MarshalYAML implements yaml.Marshaler.
+func (r Rate) MarshalYAML() (any, error) { return plain(r.String()), nil }
+
+// UnmarshalYAML implements yaml.Unmarshaler.
+func (r *Rate) UnmarshalYAML(node *yaml.Node) error { return parseScalar(node, r, ParseRate) }

@@ -1,0 +1,157 @@
+package settings
+
+import (
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+
+	"go.yaml.in/yaml/v4"
+)
+
+func errorAt(line int, format string, args ...any) error {
+	return fmt.Errorf("line %d: %s", line, fmt.Sprintf(format, args...))
+}
+
+// withLine words the library's error, if any, as errorAt does.
+func withLine(err error) error {
+	if load, ok := errors.AsType[*yaml.LoadError](err); ok && load.Mark.Line > 0 {
+		return errorAt(load.Mark.Line, "%s", load.Message)
+	}
+	return err
+}
+
+func unknownKey(key *yaml.Node, known []string) error {
+	if slices.Contains(notBuilt, key.Value) {
+		return errorAt(key.Line, "this release does not support %q yet; the keys here are: %s", key.Value, strings.Join(known, ", "))
+	}
+	return errorAt(key.Line, "unknown key %q; the keys here are: %s", key.Value, strings.Join(known, ", "))
+}
+
+type pair struct{ key, value *yaml.Node }
+
+func resolve(node *yaml.Node) *yaml.Node {
+	for node.Kind == yaml.AliasNode {
+		node = node.Alias
+	}
+	return node
+}
+
+// pairsOf returns the keys and values of a mapping, with those that it merges in by "<<". what names it in an error.
+func pairsOf(node *yaml.Node, what string) (pairs []pair, err error) {
+	node = resolve(node)
+	if node.Kind != yaml.MappingNode {
+		return nil, errorAt(node.Line, "%s must be keys with values, or {} for none", what)
+	}
+	var merged []*yaml.Node
+	seen := map[string]bool{}
+	for i := 0; i < len(node.Content); i += 2 {
+		key, value := resolve(node.Content[i]), resolve(node.Content[i+1])
+		switch {
+		case key.ShortTag() == "!!merge" && value.Kind == yaml.SequenceNode:
+			merged = append(merged, value.Content...)
+		case key.ShortTag() == "!!merge":
+			merged = append(merged, value)
+		case seen[key.Value]:
+			return nil, errorAt(key.Line, "the key %q is repeated", key.Value)
+		default:
+			pairs, seen[key.Value] = append(pairs, pair{key, value}), true
+		}
+	}
+	for _, other := range merged {
+		more, err := pairsOf(other, what)
+		if err != nil {
+			return nil, err
+		}
+		for _, p := range more {
+			if !seen[p.key.Value] {
+				pairs, seen[p.key.Value] = append(pairs, p), true
+			}
+		}
+	}
+	return pairs, nil
+}
+
+// checkShape refuses what decoding into typ would pass over in silence: an unknown key, or a key with no value.
+func checkShape(node *yaml.Node, typ reflect.Type, what string) error {
+	node = resolve(node)
+	switch {
+	case node.ShortTag() == "!!null":
+		return errorAt(node.Line, "%s has no value", what)
+	case reflect.PointerTo(typ).Implements(reflect.TypeFor[yaml.Unmarshaler]()):
+		return nil
+	case typ.Kind() == reflect.Pointer:
+		return checkShape(node, typ.Elem(), what)
+	case typ.Kind() == reflect.Slice:
+		if node.Kind != yaml.SequenceNode {
+			return errorAt(node.Line, "%s must be a list", what)
+		}
+		for _, item := range node.Content {
+			if err := checkShape(item, typ.Elem(), "an item of "+what); err != nil {
+				return err
+			}
+		}
+	case typ.Kind() == reflect.Struct:
+		return checkFields(node, typ, what)
+	}
+	return nil
+}
+
+func checkFields(node *yaml.Node, typ reflect.Type, what string) error {
+	var known []string
+	for field := range typ.Fields() {
+		name, _, _ := strings.Cut(field.Tag.Get("yaml"), ",")
+		known = append(known, name)
+	}
+	pairs, err := pairsOf(node, what)
+	for _, p := range pairs {
+		i := slices.Index(known, p.key.Value)
+		if i < 0 {
+			return unknownKey(p.key, known)
+		}
+		if err := checkShape(p.value, typ.Field(i).Type, p.key.Value); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+// parseScalar is the UnmarshalYAML of a type that is written as one word.
+func parseScalar[T any](node *yaml.Node, value *T, parse func(string) (T, error)) (err error) {
+	if node.Kind != yaml.ScalarNode {
+		return errors.New("a single value belongs here, and not a list or keys")
+	}
+	*value, err = parse(node.Value)
+	return err
+}
+
+// plain is a word that needs no quotes.
+func plain(word string) *yaml.Node { return &yaml.Node{Kind: yaml.ScalarNode, Value: word} }
+
+func nodeOf(value any) *yaml.Node {
+	node := new(yaml.Node)
+	if err := node.Encode(value); err != nil {
+		panic(err) // A kind's type is plain data.
+	}
+	return node
+}
+
+func format(node *yaml.Node) string {
+	text, err := yaml.Dump(node, yaml.WithIndent(2), yaml.WithLineWidth(-1))
+	if err != nil {
+		panic(err) // nodeOf made it.
+	}
+	return string(text)
+}
+
+func oneLine(value any) string {
+	if value == nil {
+		return ""
+	}
+	node := nodeOf(value)
+	if node.Kind != yaml.ScalarNode {
+		node.Style = yaml.FlowStyle
+	}
+	return strings.TrimSpace(format(node))
+}

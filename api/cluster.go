@@ -6,6 +6,8 @@ import "time"
 type Cluster struct {
 	ID      string `json:"id"`
 	Version uint64 `json:"version"` // of the shard map
+	// ClusterVersion says which formats the members may use. It rises once all of them support a higher one, and never falls.
+	ClusterVersion int `json:"cluster_version,omitempty"`
 	// Healthy means that every shard is.
 	Healthy bool `json:"healthy"`
 	// Growing means that shards are being added, and the new ones take no lines yet.
@@ -46,6 +48,8 @@ type ControlStatus struct {
 	Voting bool `json:"voting"`
 	// Release is the version of the member's program, if that is known.
 	Release string `json:"release,omitempty"`
+	// Supports is the highest cluster version that the program does, if that is known.
+	Supports int `json:"supports,omitempty"`
 }
 
 // GatewayStatus describes a gateway that control has heard from lately.
@@ -55,6 +59,8 @@ type GatewayStatus struct {
 	Up      bool   `json:"up"`
 	// Release is the version of the member's program, if that is known.
 	Release string `json:"release,omitempty"`
+	// Supports is the highest cluster version that the program does, if that is known.
+	Supports int `json:"supports,omitempty"`
 }
 
 // NodeStatus describes one storage node.
@@ -77,6 +83,8 @@ type NodeStatus struct {
 	ScrubbedAt time.Time `json:"scrubbed_at,omitzero"`
 	// Release is the version of the member's program, if that is known.
 	Release string `json:"release,omitempty"`
+	// Supports is the highest cluster version that the program does, if that is known.
+	Supports int `json:"supports,omitempty"`
 }
 
 // ShardStatus describes one shard.
@@ -119,8 +127,11 @@ type AdminRequest struct {
 	Retention string `json:"retention,omitempty"`
 	// Rate is bytes a second, such as "5MB/s", or "off".
 	Rate string `json:"rate,omitempty"`
+	// Settings, for apply, is the text of a settings file.
+	Settings string `json:"settings,omitempty"`
 	// Confirm must be true for accept-loss, acknowledge, restore, shards, end-recovery, and a new or
 	// shorter retention. Without it the reply is 409, and says what would happen.
+	// Without it, apply only says what would change, with 200.
 	Confirm bool `json:"confirm,omitempty"`
 }
 

@@ -15,4 +15,4 @@ with its own.
 
 **Cost.** About 25 bytes a heartbeat, shared with the other settings.
 
-**Test.** `TestARevocationAloneShowsInAHeartbeat`, `TestASettingNeverGoesBack` in `internal/model/shardmap`.
+**Test.** `TestEachCommonPartShowsInTheSum`, `TestASettingNeverGoesBack` in `internal/model/shardmap`.

@@ -5,6 +5,8 @@ member's map reaches in each. After control has rebuilt the map from its members
 has reported, or an operator runs `admin end-recovery`. It gives out no node ID until every node has reported, or
 most have and 30 s have passed. The nodes still awaited are marked in the map, so an election does not forget them.
 
+[Named entries](settings.md) have since replaced the separate orders and `Extent`. The waits remain.
+
 ## The problem
 
 An emptied control takes the first maps that it is offered, after 3 s. Two independent checks at b2e3646 started one

@@ -294,6 +294,31 @@ paths:
           description: The lines were counted. With confirm, no later answer has them.
           content: {application/json: {schema: {$ref: "#/components/schemas/DeleteReply"}}}
         default: {$ref: "#/components/responses/Refused"}
+  /api/v1/admin/settings:
+    get:
+      operationId: settings
+      summary: Get the settings, as a file for apply
+      description: Needs a token with the admin scope. The gateway answers from its own copy, so this works while control is down.
+      responses:
+        "200":
+          description: The settings.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Settings"}}}
+        "503": {$ref: "#/components/responses/Later"}
+        default: {$ref: "#/components/responses/Refused"}
+  /api/v1/admin/apply:
+    post:
+      operationId: apply
+      summary: Say what a settings file would change, or make all of its changes
+      description: Needs a token with the admin scope. The request has settings, and may have confirm. A mistake in the file gets 400, with its line. After a 503 the changes may be in force, and the request is safe to repeat.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/AdminRequest"}}}
+      responses:
+        "200":
+          description: The file is valid. With confirm, most nodes have saved its changes.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ApplyReply"}}}
+        "503": {$ref: "#/components/responses/Later"}
+        default: {$ref: "#/components/responses/Refused"}
   /api/v1/admin/{operation}:
     post:
       operationId: admin
@@ -562,7 +587,28 @@ components:
         revoked: {type: array, items: {type: string}, description: "For restore, the IDs of the backup's revoked tokens."}
         retention: {type: string, description: "A duration such as 14d, or off."}
         rate: {type: string, description: "For rate, with one token's name in names: bytes a second such as 5MB/s, or off. With neither, the reply lists the rates."}
-        confirm: {type: boolean, description: "Needed for accept-loss, acknowledge, restore, shards and end-recovery, and for a new or shorter retention. Without it the reply is 409, and says what would happen."}
+        settings: {type: string, description: "For apply, the text of a settings file."}
+        confirm: {type: boolean, description: "Needed for accept-loss, acknowledge, restore, shards and end-recovery, and for a new or shorter retention. Without it the reply is 409, and says what would happen. Without it, apply only says what would change."}
+    Settings:
+      type: object
+      required: [file]
+      properties:
+        file: {type: string, description: The settings as YAML.}
+        warning: {type: string, description: "Why later settings may exist, if they may."}
+    ApplyReply:
+      type: object
+      required: [changes, applied]
+      properties:
+        changes: {type: array, items: {$ref: "#/components/schemas/SettingChange"}}
+        deletes: {type: array, items: {type: string}, description: "Which lines the changes delete, in words."}
+        applied: {type: boolean, description: "False if the request had no confirm, and so changed nothing."}
+    SettingChange:
+      type: object
+      required: [setting]
+      properties:
+        setting: {type: string, example: datasets.default}
+        before: {type: string, description: One line of YAML; absent for a new setting.}
+        after: {type: string, description: One line of YAML; absent for a setting that is removed.}
     DeleteRequest:
       type: object
       required: [query, from]
@@ -604,6 +650,7 @@ components:
       properties:
         id: {type: string}
         version: {type: integer, format: int64, description: Of the shard map.}
+        cluster_version: {type: integer, description: "Says which formats the members may use. It rises once all of them support a higher one, and never falls."}
         healthy: {type: boolean, description: Every shard is.}
         growing: {type: boolean, description: "Shards are being added, and the new ones take no lines yet."}
         one_machine: {type: boolean, description: It was started by shardlight up.}
@@ -632,6 +679,7 @@ components:
         up: {type: boolean}
         voting: {type: boolean}
         release: {type: string, description: The version of the member's program.}
+        supports: {type: integer, description: The highest cluster version that the program supports.}
     GatewayStatus:
       type: object
       required: [name, address, up]
@@ -640,6 +688,7 @@ components:
         address: {type: string}
         up: {type: boolean}
         release: {type: string, description: The version of the member's program.}
+        supports: {type: integer, description: The highest cluster version that the program supports.}
     NodeStatus:
       type: object
       required: [name, address, zone, machine, state, up, replicas, disk_used_bytes, disk_total_bytes]
@@ -656,6 +705,7 @@ components:
         unconverted_lines: {type: integer, format: int64, description: Lines that the node has yet to convert from an earlier release's format.}
         scrubbed_at: {type: string, format: date-time, description: A time since which the node has written or checked every file. Absent until its first scrub after a start has ended.}
         release: {type: string, description: The version of the member's program.}
+        supports: {type: integer, description: The highest cluster version that the program supports.}
     ShardStatus:
       type: object
       required: [shard, replicas, healthy, available, epoch]

@@ -65,7 +65,7 @@ func TestSchemasMatchTheGoTypes(t *testing.T) {
 	}
 	for _, value := range []any{
 		api.Line{}, api.Trailer{}, api.Count{}, api.Statistics{}, api.Patterns{}, api.Fields{}, api.Error{}, api.Accepted{}, api.IngestInfo{},
-		api.Cluster{}, api.AdminRequest{}, api.AdminReply{}, api.DeleteRequest{}, highlight.Term{},
+		api.Cluster{}, api.AdminRequest{}, api.AdminReply{}, api.Settings{}, api.ApplyReply{}, api.DeleteRequest{}, highlight.Term{},
 	} {
 		typ := reflect.TypeOf(value)
 		compare(typ, doc.Components.Schemas[typ.Name()].Value)
@@ -168,6 +168,9 @@ func TestGatewayFollowsItsDescription(t *testing.T) {
 	c.check(ok, http.MethodGet, "/api/v1/admin/tokens/revoked", "", "")
 	c.check(ok, http.MethodPost, "/api/v1/admin/retention", "application/json", `{"retention":"30d","confirm":true}`)
 	c.check(bad, http.MethodPost, "/api/v1/admin/retention", "application/json", `{"retention":"soon"}`)
+	c.check(ok, http.MethodGet, "/api/v1/admin/settings", "", "")
+	c.check(ok, http.MethodPost, "/api/v1/admin/apply", "application/json", `{"settings":"datasets: {default: {retention: 20d}}"}`)
+	c.check(bad, http.MethodPost, "/api/v1/admin/apply", "application/json", `{"settings":"dataset: {}"}`)
 
 	c.check(ok, http.MethodPost, "/api/v1/admin/delete", "application/json", `{"query":"*","from":"1h"}`)
 	c.check(bad, http.MethodPost, "/api/v1/admin/delete", "application/json", `{"query":"*"}`)

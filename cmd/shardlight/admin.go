@@ -100,7 +100,7 @@ func newAdminCommand() *cobra.Command {
 
 	recovery := add("end-recovery", "end-recovery", "Stop waiting for nodes that have not reported since control lost its state", cobra.NoArgs, nil)
 	recovery.Flags().BoolVar(&recovery.request.Confirm, "yes", false, "go ahead; without it, only say what would happen")
-	admin.AddCommand(newDeleteCommand())
+	admin.AddCommand(newDeleteCommand(), newSettingsCommand(), newApplyCommand())
 	return admin
 }
 

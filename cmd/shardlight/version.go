@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardlight/shardlight/internal/cluster/member"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
 )
 
@@ -18,8 +19,8 @@ func newVersionCommand() *cobra.Command {
 		Short: "Print this build's version",
 		Args:  cobra.NoArgs,
 		Run: func(cmd *cobra.Command, _ []string) {
-			fmt.Fprintf(cmd.OutOrStdout(), "shardlight %s (protocol %d, %s, %s/%s)\n",
-				member.Version(), wire.Version, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+			fmt.Fprintf(cmd.OutOrStdout(), "shardlight %s (protocol %d, cluster version %d, %s, %s/%s)\n",
+				member.Version(), wire.Version, shardmap.SupportedClusterVersion, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 		},
 	}
 }

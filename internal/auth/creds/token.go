@@ -13,6 +13,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/shardlight/shardlight/internal/model/settings"
 )
 
 // Scope is what a token permits.
@@ -65,7 +67,6 @@ const lastingVersion, expiringVersion = "sl1", "sl2"
 const idLength = 12
 
 var (
-	validName     = regexp.MustCompile(`^[A-Za-z0-9_.@-]{1,64}$`)
 	validID       = regexp.MustCompile(`^[A-Za-z2-7]*$`)
 	signatureText = base64.RawURLEncoding.Strict()
 )
@@ -77,7 +78,7 @@ func newGrant(name string, scope Scope, expires time.Time) (Grant, error) {
 	if !slices.Contains([]Scope{Ingest, Search, Metrics, Admin, Proxy}, scope) {
 		return Grant{}, fmt.Errorf("scope %q is not ingest, search, metrics, admin or proxy", scope)
 	}
-	if !validName.MatchString(name) {
+	if settings.CheckTokenName(name) != nil {
 		return Grant{}, fmt.Errorf("name %q must be 1 to 64 letters, digits or characters from _.@-", name)
 	}
 	return Grant{

@@ -24,6 +24,7 @@ import (
 	"github.com/shardlight/shardlight/internal/cluster/identity"
 	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
@@ -90,15 +91,15 @@ type Agent struct {
 	// located is set once this run has met one of its own control members. It is locate's.
 	located bool
 
-	// noticeLink is controller, if that takes notices. caughtUp ends at its first reply, or after noticePatience.
-	noticeLink atomic.Pointer[wire.Link]
-	caughtUp   context.Context
-	catchUp    context.CancelFunc
+	// caughtUp ends at the controller's first reply, or after noticePatience.
+	caughtUp context.Context
+	catchUp  context.CancelFunc
 
 	// received is the newest map, which becomes current once it is saved.
 	receiving sync.Mutex
 	received  atomic.Pointer[shardmap.Map]
 	arrived   chan struct{}
+	savedSum  atomic.Uint64 // as in msg.Heartbeat
 
 	// surveys joins requests that would each connect to every node.
 	surveys singleflight.Group
@@ -122,7 +123,7 @@ func Start(ctx context.Context, config Config) (*Agent, error) {
 		return nil, err
 	}
 	if config.OnRevoked != nil {
-		a.Subscribe(func(m *shardmap.Map) { config.OnRevoked(m.Revoked) })
+		a.Subscribe(func(m *shardmap.Map) { config.OnRevoked(settings.Revoked.Names(m.Settings)) })
 	}
 	a.registerMetrics()
 	a.ctx, a.fail = context.WithCancelCause(ctx)
@@ -208,9 +209,12 @@ func (a *Agent) Subscribe(f func(*shardmap.Map)) {
 func (a *Agent) publish(m *shardmap.Map) {
 	a.publishing.Lock()
 	defer a.publishing.Unlock()
-	a.current.Store(m)
+	old := a.current.Swap(m)
 	for _, f := range a.subscribers {
 		f(m)
+	}
+	if old != nil && !old.Settings.Equal(m.Settings) {
+		a.ReportNow() // An operator is waiting for the change to be confirmed.
 	}
 }
 

@@ -41,7 +41,6 @@ func (a *Agent) followController() {
 		pool.Retain(func(t wire.Target) bool { return t == link.Target() })
 		err := a.beatUntilFailure(link)
 		a.controller.Store(nil)
-		a.noticeLink.Store(nil)
 		a.config.Log.Debug("lost the controller", "addr", link.Target().Address, "error", err)
 		// The controller knows by the connection which map a member has.
 		pool.Retain(func(wire.Target) bool { return false })
@@ -90,9 +89,6 @@ func (a *Agent) beatUntilFailure(link *wire.Link) error {
 				a.answered.Store(&sent)
 			}
 			a.controller.Store(link)
-			if reply.Notices {
-				a.noticeLink.Store(link)
-			}
 			a.catchUp()
 		default:
 			return fmt.Errorf("unexpected reply %T", reply)
@@ -115,11 +111,12 @@ func (a *Agent) heartbeat(first bool) *msg.Heartbeat {
 	c, id, disk, m := &a.config, a.identity.Load(), a.disk.Load(), a.received.Load()
 	beat := &msg.Heartbeat{
 		Gateway: a.isGateway(), Name: c.Name, Address: c.Address, Zone: c.Zone, Machine: c.Machine, Run: thisRun, Accepted: a.accepted.Load(),
-		Cluster: id.Cluster, Node: id.Node, Version: versionOf(m), Release: c.Release, Notices: c.OnNotice != nil,
+		Cluster: id.Cluster, Node: id.Node, Version: versionOf(m), Release: c.Release, Supports: shardmap.SupportedClusterVersion,
 		Clock: time.Now().UnixNano(), DiskUsed: disk.used, DiskTotal: disk.total, Stored: disk.stored, Sizes: disk.sizes, Unconverted: disk.unconverted,
 	}
 	if m != nil {
-		beat.Extent, beat.Counted = m.Extent(), a.counted()
+		beat.ClusterVersion, beat.CommonSum, beat.SavedSum = m.ClusterVersion, m.CommonSum(), a.savedSum.Load()
+		beat.Horizon, beat.Nodes, beat.Deletions, beat.Counted = m.Horizon, len(m.Nodes), len(m.Deletions), a.counted()
 	}
 	if first && m != nil {
 		beat.Sum = m.Sum()

@@ -14,6 +14,7 @@ import (
 	"github.com/shardlight/shardlight/internal/base/sleep"
 	"github.com/shardlight/shardlight/internal/base/strictjson"
 	"github.com/shardlight/shardlight/internal/cluster/diagnose"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
@@ -31,6 +32,7 @@ var errNoController = errors.New("control cannot be reached; `shardlight status`
 // Routes adds /api/v1/cluster and /api/v1/admin/... to a gateway.
 func (a *Agent) Routes(mux *http.ServeMux) {
 	mux.HandleFunc("GET /api/v1/cluster", a.serveCluster)
+	mux.HandleFunc("GET /api/v1/admin/settings", a.serveSettings)
 	mux.HandleFunc("POST /api/v1/admin/{operation...}", a.serveAdmin)
 }
 
@@ -93,6 +95,7 @@ func (a *Agent) askController(ctx context.Context, request *msg.Admin, timeout t
 func (a *Agent) survey(ctx context.Context) diagnose.Facts {
 	m := a.Current()
 	facts := diagnose.Facts{Map: m, Gateways: []api.GatewayStatus{{Name: a.config.Name, Address: a.config.Address, Up: true, Release: a.config.Release}}}
+	facts.Gateways[0].Supports = int(shardmap.SupportedClusterVersion)
 	if m == nil {
 		return facts
 	}

@@ -34,7 +34,7 @@ type diskSpace struct {
 // load reads the member's identity and map from its directory.
 func (a *Agent) load() error {
 	c := &a.config
-	id, err := identity.Load(c.Dir, a.role())
+	id, err := identity.Open(c.Dir, a.role())
 	if err != nil {
 		return err
 	}
@@ -62,6 +62,7 @@ func (a *Agent) load() error {
 	if a.admit(m) {
 		a.received.Store(m)
 		a.current.Store(m)
+		a.savedSum.Store(m.CommonSum())
 	}
 	return nil
 }
@@ -100,6 +101,10 @@ func (a *Agent) receive(encoded []byte, fromControl bool) error {
 	}
 	m, err := delta.Apply(old)
 	if err != nil || !a.admit(m) {
+		return err
+	}
+	if err := m.ClusterVersion.SupportedBy(shardmap.SupportedClusterVersion); err != nil {
+		a.exitf("%v", err)
 		return err
 	}
 	if old != nil && !fromControl && m.MayUndo(old) {
@@ -150,6 +155,7 @@ func (a *Agent) keep() {
 		}
 		if err = errors.Join(err, vfs.ReplaceFile(vfs.OS, filepath.Join(a.config.Dir, MapFile), m.Encode())); err == nil {
 			saved, savedAt = m, time.Now()
+			a.savedSum.Store(m.CommonSum())
 		} else if !failing {
 			a.config.Log.Error("cannot save the shard map", "error", err)
 		}
@@ -180,9 +186,9 @@ func (a *Agent) keep() {
 }
 
 // concerns reports whether the change from old to m touches this node's
-// shards, its peers, or the settings.
+// shards, its peers, or what is common to every member.
 func (a *Agent) concerns(old, m *shardmap.Map) bool {
-	if old == nil || !old.SameSettings(m) || len(old.Shards) != len(m.Shards) {
+	if old == nil || old.CommonSum() != m.CommonSum() || len(old.Shards) != len(m.Shards) {
 		return true
 	}
 	self := a.identity.Load().Node

@@ -18,9 +18,9 @@ const (
 )
 
 // Notify sends other gateways a notice, and returns the answers that come within wait. While control is
-// out of reach, or is of a release that has no notices, there are none.
+// out of reach, there are none.
 func (a *Agent) Notify(ctx context.Context, to msg.Audience, wait time.Duration, body []byte) []string {
-	link := a.noticeLink.Load()
+	link := a.controller.Load()
 	if link == nil {
 		return nil
 	}

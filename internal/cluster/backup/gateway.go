@@ -18,6 +18,7 @@ import (
 	"github.com/shardlight/shardlight/internal/cluster/deletes"
 	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/replication/replica"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
@@ -196,7 +197,7 @@ func (g Gateway) info(ctx context.Context, _ struct{}) (any, error) {
 	if m.LastGrowth().Fenced() {
 		step--
 	}
-	info := clusterInfo{Cluster: m.Cluster, Shards: m.Written(), GrowthStep: step, Revoked: m.Revoked, Deletes: len(m.Deletions), Now: time.Unix(0, now).UTC()}
+	info := clusterInfo{Cluster: m.Cluster, Shards: m.Written(), GrowthStep: step, Revoked: settings.Revoked.Names(m.Settings), Deletes: len(m.Deletions), Now: time.Unix(0, now).UTC()}
 	info.Refilled, info.DeletedBefore = map[line.ShardID]int64{}, m.DeletedBefore()
 	info.Strays = m.Strays()
 	for _, d := range m.Deletions {

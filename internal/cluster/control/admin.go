@@ -14,6 +14,7 @@ import (
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/base/strictjson"
 	"github.com/shardlight/shardlight/internal/cluster/diagnose"
+	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
@@ -39,6 +40,9 @@ var operations = map[string]operation{
 // badRequest is a mistake in a request, as against a state that forbids it.
 type badRequest struct{ error }
 
+// unavailable is the failure of a request that may have taken effect, and is safe to repeat.
+type unavailable struct{ error }
+
 // adminCall is an operation on its way through a tick.
 type adminCall struct {
 	name      string
@@ -47,6 +51,8 @@ type adminCall struct {
 	message   string
 	err       error
 	committed chan struct{}
+	// settingsVersion is that of the map in which the call changed the settings, or 0.
+	settingsVersion uint64
 }
 
 func (call *adminCall) refuse(err error) { call.err = err }
@@ -56,7 +62,14 @@ func (call *adminCall) apply(c *controller, d *draft) {
 		call.refuse(errors.New("the cluster has not been created yet; `shardlight status` says more"))
 		return
 	}
+	var before settings.Set
+	if d.base != nil {
+		before = d.read().Settings
+	}
 	call.message, call.err = call.run(c, d, call.request)
+	if d.base != nil && !d.read().Settings.Equal(before) {
+		call.settingsVersion = d.base.Version + 1
+	}
 }
 
 // administer answers an operator's request, once any change is committed.
@@ -82,29 +95,51 @@ func (c *controller) administer(m *msg.Admin) *msg.AdminReply {
 		return jsonReply(http.StatusBadRequest, api.Error{Error: "the request is not the expected JSON object: " + err.Error()})
 	}
 
+	var err error
 	switch {
 	case m.Operation == "controls/remove":
-		call.message, call.err = c.removeControl(call.request)
+		call.message, err = c.removeControl(call.request)
+	case m.Operation == applyOperation:
+		return c.applyFile(call.request)
 	case operations[m.Operation] == nil:
 		return jsonReply(http.StatusNotFound, api.Error{Error: fmt.Sprintf("there is no operation %q", m.Operation)})
 	default:
-		if !c.submit(call) {
-			return jsonReply(http.StatusServiceUnavailable, api.Error{Error: "the controller changed, and the request may or may not have taken effect; it is safe to repeat"})
-		}
+		err = c.perform(call)
 	}
 
-	if call.err == nil {
+	if err == nil {
 		c.member.env.Log.Info("operator request", "operation", call.name, "outcome", call.message)
 		return jsonReply(http.StatusOK, api.AdminReply{Message: call.message})
 	}
-	if refused, ok := errors.AsType[*expiry](call.err); ok {
+	if refused, ok := errors.AsType[*expiry](err); ok {
 		refused.measure(c.member)
 	}
+	return errorReply(err)
+}
+
+func errorReply(err error) *msg.AdminReply {
 	status := http.StatusConflict
-	if _, ok := errors.AsType[badRequest](call.err); ok {
+	if _, ok := errors.AsType[badRequest](err); ok {
 		status = http.StatusBadRequest
+	} else if _, ok := errors.AsType[unavailable](err); ok {
+		status = http.StatusServiceUnavailable
 	}
-	return jsonReply(status, api.Error{Error: call.err.Error()})
+	return jsonReply(status, api.Error{Error: err.Error()})
+}
+
+// perform returns once a call is committed, and any settings that it changed are confirmed.
+func (c *controller) perform(call *adminCall) error {
+	if !c.submit(call) {
+		return unavailable{errors.New("the controller changed, and the request may or may not have taken effect; it is safe to repeat")}
+	}
+	if call.err != nil || call.settingsVersion == 0 {
+		return call.err
+	}
+	if err := c.awaitConfirmation(call.settingsVersion); err != nil {
+		c.member.env.Log.Warn("a change of settings is not confirmed", "operation", call.name, "error", err)
+		return unavailable{err}
+	}
+	return nil
 }
 
 // submit has the next tick apply a call. It reports false if the controller stopped before that tick had ended.
@@ -147,7 +182,7 @@ func (c *controller) facts() diagnose.Facts {
 		facts.Controls[i].Voting = facts.Controls[i].Voting && c.offered == nil
 	}
 	for _, s := range c.roster.gateways {
-		facts.Gateways = append(facts.Gateways, api.GatewayStatus{Name: s.beat.Name, Address: s.beat.Address, Up: s.up, Release: s.beat.Release})
+		facts.Gateways = append(facts.Gateways, api.GatewayStatus{Name: s.beat.Name, Address: s.beat.Address, Up: s.up, Release: s.beat.Release, Supports: int(s.beat.Supports)})
 		if s.up {
 			facts.SlowShards = append(facts.SlowShards, s.beat.SlowShards...)
 		}

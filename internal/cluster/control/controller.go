@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/cluster/backup"
 	"github.com/shardlight/shardlight/internal/cluster/placement"
+	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
@@ -32,8 +33,10 @@ type controller struct {
 	member *Member
 	etcd   *etcd
 	done   chan struct{}
-	sure   atomic.Bool // as in msg.Standing
-	claims backup.Claims
+	// supports is the highest cluster version that this program does.
+	supports shardmap.ClusterVersion
+	sure     atomic.Bool // as in msg.Standing
+	claims   backup.Claims
 
 	mu       sync.Mutex
 	current  *shardmap.Map // the committed map; nil before creation
@@ -46,19 +49,40 @@ type controller struct {
 	horizon  horizonClock
 	heardAt  time.Duration // the last heartbeat while the controller was not cut off
 	requests []*adminCall  // waiting for the next tick
+	// storedSettings are the last that this controller wrote. Those that it loaded may have been in a map of an earlier format.
+	storedSettings settings.Set
 	// offered is what members know beyond current, since control lost state.
 	offered   *shardmap.Map
 	offeredAt time.Duration
 	// offeredLosses are the offers' entries that have had a doubt, whether or not offered outranks them.
 	offeredLosses []shardmap.Shard
+	// offeredRival is set if an offer has the version of current, and differs. Its member takes only a later version.
+	offeredRival bool
 	// recoveredAt is when current last took in what was offered.
 	recoveredAt time.Duration
+	// recoveredVersion is that of the map which did.
+	recoveredVersion uint64
+	// known has the common sums of the maps that add nothing to current and offered. With
+	// each is the last version in which this controller issued that sum, or 0 if it never did.
+	known map[uint64]uint64
+	// controls has the highest cluster version of each control member that answered last time, of controlsExpected.
+	controls         map[uint64]shardmap.ClusterVersion
+	controlsExpected int
+	// tooOld is set once a member has shown that this program is.
+	tooOld error
 	// heardMost is set once this controller has heard most of the nodes at one time.
 	heardMost bool
 	// vouchedFor is set once most control members have been witnesses that its map lacks no delete.
 	vouchedFor bool
 	// caughtUpWith has the nodes that this controller has heard, at a time when they knew no more than it did.
 	caughtUpWith map[shardmap.NodeID]bool
+}
+
+func newController(m *Member, e *etcd, revision int64) *controller {
+	return &controller{
+		member: m, etcd: e, done: make(chan struct{}), revision: revision, supports: shardmap.SupportedClusterVersion,
+		roster: newRoster(), notices: newNotices(), planner: placement.NewPlanner(m.config.Policy), known: map[uint64]uint64{},
+	}
 }
 
 // lead is the controller's whole life. Any failure to commit ends it, since the
@@ -68,7 +92,7 @@ func (m *Member) lead(ctx context.Context, e *etcd) error {
 	if err != nil {
 		return err
 	}
-	c := &controller{member: m, etcd: e, done: make(chan struct{}), revision: revision, roster: newRoster(), notices: newNotices(), planner: placement.NewPlanner(m.config.Policy)}
+	c := newController(m, e, revision)
 	if stored != nil {
 		if err := m.belongTo(stored.Cluster); err != nil {
 			return err
@@ -128,15 +152,19 @@ func (c *controller) tick(ctx context.Context, elapsed time.Duration) error {
 	c.requests = nil
 	next := c.plan(calls)
 	c.member.metrics.planSeconds.Observe(time.Since(started).Seconds())
+	tooOld := c.tooOld
 	c.mu.Unlock()
 
+	if tooOld != nil {
+		return tooOld
+	}
 	if next != nil {
-		revision, err := c.etcd.store(ctx, next, c.revision)
+		revision, err := c.etcd.store(ctx, next, !next.Settings.Equal(c.storedSettings), c.revision)
 		if err != nil {
 			return err
 		}
 		c.mu.Lock()
-		c.revision = revision
+		c.revision, c.storedSettings = revision, next.Settings
 		c.logChanges(next)
 		c.install(next)
 		c.mu.Unlock()
@@ -176,6 +204,7 @@ func (c *controller) plan(calls []*adminCall) *shardmap.Map {
 		c.fenceLate(draft)
 		c.noteUnsurveyed(draft)
 		c.advanceGrowth(draft)
+		c.raiseClusterVersion(draft)
 		c.horizon.advance(draft, c.roster.now, c.timeForDeleting)
 		c.member.metrics.observe(view, c.roster.heard(nil), c.planner)
 	}
@@ -213,6 +242,7 @@ func (d *draft) edit() *shardmap.Map {
 func (c *controller) install(m *shardmap.Map) {
 	concerned := c.feed.advance(m)
 	c.current = m
+	c.know(m.CommonSum(), m.Version)
 	c.roster.adopt(m)
 	if len(m.Deletions) > 0 {
 		c.member.deletions.Follow(m)
@@ -242,9 +272,8 @@ func (c *controller) handle(conn *wire.Conn, id uint64, m msg.Message) {
 			c.heardAt = c.roster.now
 		}
 		reply := c.hear(conn, m)
-		if m.Notices && c.roster.isUp(conn) {
+		if m.Gateway && c.roster.isUp(conn) {
 			c.notices.subscribe(conn)
-			reply.Notices = true
 		}
 		_ = conn.SendNow(id, reply) // the member beats again
 	case *msg.Notice:
@@ -252,7 +281,7 @@ func (c *controller) handle(conn *wire.Conn, id uint64, m msg.Message) {
 	case *msg.NoticeAnswers:
 		c.notices.answer(c.roster, conn, id, m)
 	case *msg.MapUpdate:
-		c.takeOffer(m)
+		c.takeOffer(c.roster.byConn[conn], m)
 	default:
 		_ = conn.Send(id, &msg.Redirect{})
 	}
@@ -270,6 +299,9 @@ func (c *controller) logChanges(next *shardmap.Map) {
 	if c.current == nil {
 		log.Info("the cluster has a map", "cluster", next.Cluster, "nodes", len(next.Nodes), "shards", len(next.Shards))
 		return
+	}
+	if next.ClusterVersion != c.current.ClusterVersion {
+		log.Info("raised the cluster version", "from", c.current.ClusterVersion, "to", next.ClusterVersion)
 	}
 	for i, n := range next.Nodes {
 		if !n.Reserved() && (i >= len(c.current.Nodes) || n != c.current.Nodes[i]) {

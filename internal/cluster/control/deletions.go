@@ -122,7 +122,7 @@ func (r *roster) awaitedGateway(count int) error {
 		return errors.New("some gateways may have yet to find the new controller")
 	}
 	for _, s := range r.gateways {
-		if r.now-s.heard <= quietAfter && s.beat.Extent.Deletions < count {
+		if r.now-s.heard <= quietAfter && s.beat.Deletions < count {
 			return errors.New("gateway " + s.beat.Name + " has yet to hear of it")
 		}
 	}

@@ -3,7 +3,6 @@ package control
 import (
 	"testing"
 
-	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
 )
@@ -24,6 +23,6 @@ func TestADeleteOutwaitsAGatewayThatMayThinkItselfInformed(t *testing.T) {
 	expect("just after a connection broke", true)
 	r.advance(quietAfter + tickInterval)
 	expect("once that gateway has been silent", false)
-	r.record(conn, &msg.Heartbeat{Gateway: true, Name: "g", Extent: shardmap.Extent{Deletions: 1}})
+	r.record(conn, &msg.Heartbeat{Gateway: true, Name: "g", Deletions: 1})
 	expect("once it has the delete", false)
 }

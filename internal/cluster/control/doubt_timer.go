@@ -32,7 +32,7 @@ func (t *doubtTimer) endExpired(d *draft, now time.Duration) {
 				first = sighting{s.Doubted, now}
 			}
 			seen[s.ID] = first
-			if now-first.at < m.Retention {
+			if now-first.at < m.Retention() {
 				continue
 			}
 		}

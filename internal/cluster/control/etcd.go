@@ -29,12 +29,15 @@ import (
 	"go.uber.org/zap/zapcore"
 
 	"github.com/shardlight/shardlight/internal/auth/creds"
+	"github.com/shardlight/shardlight/internal/model/pb"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
 const (
-	mapKey      = "/shardlight/map"
+	keyPrefix   = "/shardlight/"
+	mapKey      = keyPrefix + "map"
+	settingsKey = keyPrefix + "settings"
 	etcdTimeout = 3 * time.Second
 	// revisionsKept bounds etcd's memory and disk: each revision is a whole map.
 	revisionsKept = 64
@@ -242,15 +245,25 @@ func (e *etcd) confirmQuorum(ctx context.Context) error {
 func (e *etcd) load(ctx context.Context, options ...clientv3.OpOption) (*shardmap.Map, int64, error) {
 	ctx, cancel := context.WithTimeout(ctx, etcdTimeout)
 	defer cancel()
-	reply, err := e.client.Get(ctx, mapKey, options...)
-	if err != nil || len(reply.Kvs) == 0 {
+	reply, err := e.client.Get(ctx, keyPrefix, append(options, clientv3.WithPrefix())...) // one read, so that the two keys agree
+	if err != nil {
 		return nil, 0, err
 	}
-	m, err := shardmap.Decode(reply.Kvs[0].Value)
+	var layout, settings []byte
+	var revision int64
+	for _, entry := range reply.Kvs {
+		switch string(entry.Key) {
+		case mapKey:
+			layout, revision = entry.Value, entry.ModRevision
+		case settingsKey:
+			settings = entry.Value
+		}
+	}
+	m, err := shardmap.DecodeWithSettings(layout, settings)
 	if errors.Is(err, shardmap.ErrDamagedMap) {
 		err = nil
 	}
-	return m, reply.Kvs[0].ModRevision, err
+	return m, revision, err
 }
 
 // peek returns this member's own copy of the map, which may be behind.
@@ -260,12 +273,16 @@ func (e *etcd) peek(ctx context.Context) (*shardmap.Map, error) {
 }
 
 // store commits m if the stored map is still that of the given revision.
-func (e *etcd) store(ctx context.Context, m *shardmap.Map, revision int64) (int64, error) {
+func (e *etcd) store(ctx context.Context, m *shardmap.Map, withSettings bool, revision int64) (int64, error) {
 	ctx, cancel := context.WithTimeout(ctx, etcdTimeout)
 	defer cancel()
+	puts := []clientv3.Op{clientv3.OpPut(mapKey, string(m.EncodeWithoutSettings()))}
+	if withSettings {
+		puts = append(puts, clientv3.OpPut(settingsKey, string(pb.Append(nil, &m.Settings))))
+	}
 	reply, err := e.client.Txn(ctx).
 		If(clientv3.Compare(clientv3.ModRevision(mapKey), "=", revision)).
-		Then(clientv3.OpPut(mapKey, string(m.Encode()))).
+		Then(puts...).
 		Commit()
 	if err != nil {
 		return 0, err

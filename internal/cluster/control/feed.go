@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/pb"
+	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
@@ -23,8 +24,15 @@ type feed struct {
 	current *shardmap.Map
 	// The version at which each node and shard last changed.
 	nodeChanged, shardChanged []uint64
-	sums                      map[uint64]uint32 // of recent versions
+	recent                    map[uint64]issued // by version
 	encoded                   map[uint64][]byte // deltas to current, by base
+}
+
+// issued is what a feed remembers of a map.
+type issued struct {
+	sum            uint32
+	commonSum      uint64
+	latestSettings settings.Revision
 }
 
 // restart forgets the past, when the next map does not descend from it.
@@ -34,12 +42,12 @@ func (f *feed) restart() { *f = feed{} }
 func (f *feed) advance(m *shardmap.Map) (concerned func(shardmap.NodeID) bool) {
 	old := f.current
 	if old == nil {
-		old, f.sums = &shardmap.Map{}, map[uint64]uint32{}
+		old, f.recent = &shardmap.Map{}, map[uint64]issued{}
 	}
-	everyone := f.current == nil || !old.SameSettings(m)
+	everyone := f.current == nil || old.CommonSum() != m.CommonSum()
 	f.current, f.encoded = m, map[uint64][]byte{}
-	f.sums[m.Version] = m.Sum()
-	delete(f.sums, m.Version-sumsKept)
+	f.recent[m.Version] = issued{m.Sum(), m.CommonSum(), m.Settings.Latest()}
+	delete(f.recent, m.Version-sumsKept)
 	f.nodeChanged = append(f.nodeChanged, make([]uint64, len(m.Nodes)-len(f.nodeChanged))...)
 	f.shardChanged = append(f.shardChanged, make([]uint64, len(m.Shards)-len(f.shardChanged))...)
 
@@ -68,17 +76,15 @@ func (f *feed) advance(m *shardmap.Map) (concerned func(shardmap.NodeID) bool) {
 	return func(n shardmap.NodeID) bool { return everyone || touched[n] }
 }
 
-func (f *feed) sumOf(version uint64) (uint32, bool) {
-	sum, ok := f.sums[version]
-	return sum, ok
-}
-
 // delta returns the encoded change from version base, or the whole map for 0.
 func (f *feed) delta(base uint64) []byte {
 	if f.encoded[base] == nil {
 		d := shardmap.Delta{Base: base, Changed: *f.current}
 		d.Changed.Nodes = changedSince(f.current.Nodes, f.nodeChanged, base)
 		d.Changed.Shards = changedSince(f.current.Shards, f.shardChanged, base)
+		if old, ok := f.recent[base]; ok && base != 0 {
+			d.Changed.Settings = f.current.Settings.Since(old.latestSettings)
+		}
 		f.encoded[base] = pb.Append(nil, &d)
 	}
 	return f.encoded[base]
@@ -97,10 +103,7 @@ func changedSince[T any](items []T, changed []uint64, base uint64) []T {
 // update sends the member the current map, if it is due one.
 func (c *controller) update(s *session) {
 	m := c.feed.current
-	if m == nil || !s.up || s.beat.Version > m.Version {
-		return
-	}
-	if s.version == m.Version {
+	if m == nil || !s.up || s.beat.Version > m.Version || s.version == m.Version {
 		return
 	}
 	// A node cannot use a map until it is in it, at its present address.

@@ -1,17 +1,9 @@
 package control
 
 import (
-	"fmt"
 	"time"
 
-	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
-)
-
-const (
-	minRetention = time.Second
-	maxRetention = 50 * 365 * day // keeps the horizon after 1970, and so above 0
-	day          = 24 * time.Hour
 )
 
 // horizonClock moves the retention horizon, as far as the map's Tally allows. It goes at most
@@ -36,7 +28,7 @@ func (h *horizonClock) advance(d *draft, now time.Duration, ask func() (nodesTim
 		h.movedAt = now
 		return
 	}
-	if elapsed < min(max(m.Retention/100, time.Second), time.Minute) {
+	if elapsed < min(max(m.Retention()/100, time.Second), time.Minute) {
 		return
 	}
 	h.movedAt = now
@@ -56,17 +48,5 @@ func (h *horizonClock) advance(d *draft, now time.Duration, ask func() (nodesTim
 // movePresent takes the horizon along. Neither goes back.
 func movePresent(d *draft, present int64) {
 	m := d.edit()
-	m.Present, m.Horizon = max(m.Present, present), max(m.Horizon, shardmap.HorizonAt(present, m.Retention))
-}
-
-// ParseRetention reads "off", or a duration such as "14d".
-func ParseRetention(text string) (time.Duration, error) {
-	if text == "off" {
-		return 0, nil
-	}
-	d, ok := api.ParseDuration(text)
-	if !ok || d < minRetention || d > maxRetention {
-		return 0, fmt.Errorf(`retention %q is not "off", or a time from 1s to 50 years such as 14d or 36h`, text)
-	}
-	return d, nil
+	m.Present, m.Horizon = max(m.Present, present), max(m.Horizon, shardmap.HorizonAt(present, m.Retention()))
 }

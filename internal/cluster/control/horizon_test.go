@@ -9,7 +9,10 @@ import (
 	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
-const clocksStart = 1000 * day
+const (
+	day         = 24 * time.Hour
+	clocksStart = 1000 * day
+)
 
 // aging is a cluster's retention on fake clocks. It notes when each line truly arrived, and fails the test if one goes early.
 type aging struct {
@@ -31,7 +34,8 @@ type agingLine struct {
 }
 
 func newAging(t *testing.T, retention time.Duration) *aging {
-	a := &aging{t: t, m: &shardmap.Map{Retention: retention, Horizon: shardmap.HorizonAt(int64(clocksStart), retention), Present: int64(clocksStart)}, counted: int64(clocksStart)}
+	a := &aging{t: t, m: &shardmap.Map{Horizon: shardmap.HorizonAt(int64(clocksStart), retention), Present: int64(clocksStart)}, counted: int64(clocksStart)}
+	a.m.SetRetention(retention, 1)
 	a.run(retention, true)
 	return a
 }
@@ -53,8 +57,8 @@ func (a *aging) run(span time.Duration, controlUp bool) {
 		a.lines = append(a.lines, agingLine{max(clock, a.m.Present), a.now})
 		for ; a.lines[0].arrival < a.m.Horizon; a.lines = a.lines[1:] {
 			age := a.now - a.lines[0].truly
-			if age < a.m.Retention {
-				a.t.Fatalf("a line has gone after %v of %v", age, a.m.Retention)
+			if age < a.m.Retention() {
+				a.t.Fatalf("a line has gone after %v of %v", age, a.m.Retention())
 			}
 			a.longest = max(a.longest, age)
 		}
@@ -104,10 +108,10 @@ func TestClocksThatAllJumpAheadDeleteNothingEarly(t *testing.T) {
 		"before the retention is raised": func(a *aging, by time.Duration) {
 			a.ahead += by
 			a.run(day, true)
-			a.m.Retention *= 2
+			a.m.SetRetention(2*a.m.Retention(), 1)
 		},
 		"after the retention is raised": func(a *aging, by time.Duration) {
-			a.m.Retention *= 2
+			a.m.SetRetention(2*a.m.Retention(), 1)
 			a.run(day, true)
 			a.ahead += by
 		},
@@ -179,7 +183,8 @@ func TestAnOutageIsMadeUpFor(t *testing.T) {
 func TestLinesGoOnTimeAfterAnUpgradeThatFollowsARaisedRetention(t *testing.T) {
 	known.Bug(t, "bug-upgrade-after-a-raised-retention.md", func(t *testing.T) {
 		// Release 0.1.0 raised the retention from 1 day to 14, and left Present standing for 10 days.
-		m := &shardmap.Map{Retention: 14 * day, Horizon: int64(clocksStart - day), Present: int64(clocksStart)}
+		m := &shardmap.Map{Horizon: int64(clocksStart - day), Present: int64(clocksStart)}
+		m.SetRetention(14*day, 1)
 		a := &aging{t: t, m: m, lines: []agingLine{{arrival: int64(clocksStart)}}}
 		a.restartAll(10 * day)
 		a.run(20*day, true)
@@ -211,19 +216,6 @@ func TestAMachineWithMostOfTheNodesHasOneClock(t *testing.T) {
 		r.nodes[name] = &session{up: true, beat: &msg.Heartbeat{Machine: name, Clock: right}}
 		if got, ok := r.agreedTime(); !ok || got != right {
 			t.Errorf("with %s up, the time is %v off", name, time.Duration(got-right))
-		}
-	}
-}
-
-func TestParseRetention(t *testing.T) {
-	for text, want := range map[string]time.Duration{"off": 0, "14d": 14 * day, "2w": 14 * day, "1.5d": 36 * time.Hour, "90m": 90 * time.Minute} {
-		if got, err := ParseRetention(text); err != nil || got != want {
-			t.Errorf("%s: got %s, %v", text, got, err)
-		}
-	}
-	for _, text := range []string{"", "14", "0", "0d", "-1d", "d", "NaNd", "1e9d", "1ms", "two weeks"} {
-		if got, err := ParseRetention(text); err == nil {
-			t.Errorf("%q: got %s", text, got)
 		}
 	}
 }

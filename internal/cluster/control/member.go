@@ -83,7 +83,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	if config.Shards != 0 && config.Nodes == 0 {
 		return errors.New("--shards needs --nodes; or leave both out, and run `shardlight admin create --shards N`")
 	}
-	id, err := identity.Load(env.Dir, string(member.Control))
+	id, err := identity.Open(env.Dir, string(member.Control))
 	if err != nil {
 		return err
 	}
@@ -97,6 +97,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 		return err
 	}
 	m.standing = msg.Standing{ControlMember: msg.ControlMember{Name: env.Name, Address: env.Advertise, PeerURL: m.peerURL}, Cluster: id.Cluster, Release: member.Version()}
+	m.standing.Supports = shardmap.SupportedClusterVersion
 	if err := m.learnFromCrashes(); err != nil {
 		return err
 	}

@@ -144,7 +144,7 @@ func (m *Member) describeMembers(e *etcd) []api.ControlStatus {
 		}
 		at := slices.IndexFunc(members, func(each *membership.Member) bool { return each.PeerURLs[0] == s.PeerURL })
 		caughtUp := s.Voting && s.Cluster == m.cluster() && at >= 0 && !members[at].IsLearner && uint64(members[at].ID) == s.EtcdID
-		statuses = append(statuses, api.ControlStatus{Name: s.Name, Address: s.Address, Up: true, Voting: caughtUp, Release: s.Release})
+		statuses = append(statuses, api.ControlStatus{Name: s.Name, Address: s.Address, Up: true, Voting: caughtUp, Release: s.Release, Supports: int(s.Supports)})
 		if at >= 0 {
 			members = slices.Delete(members, at, at+1)
 		}

@@ -12,11 +12,9 @@ import (
 	"github.com/shardlight/shardlight/internal/cluster/diagnose"
 	"github.com/shardlight/shardlight/internal/cluster/identity"
 	"github.com/shardlight/shardlight/internal/cluster/placement"
+	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
-
-// maxRevoked bounds a list that every delta carries whole.
-const maxRevoked = 10_000
 
 const maxTokenIDBytes = 40
 
@@ -115,11 +113,10 @@ func recordRestore(c *controller, d *draft, request api.AdminRequest) (string, e
 		}
 		shards[i] = s.Question(doubt)
 	}
-	revoked, err := withRevoked(m.Revoked, request.Revoked...)
-	if err != nil {
+	if err := c.revoke(d, request.Revoked...); err != nil {
 		return "", err
 	}
-	d.edit().Shards, d.edit().Revoked = shards, revoked
+	d.edit().Shards = shards
 	return "Recorded the restore.", nil
 }
 
@@ -142,28 +139,24 @@ func unconfirmed(format string, args ...any) error {
 	return fmt.Errorf(format+`. To go ahead, add --yes (in the API, "confirm": true)`, args...)
 }
 
-func revokeToken(_ *controller, d *draft, request api.AdminRequest) (string, error) {
+func revokeToken(c *controller, d *draft, request api.AdminRequest) (string, error) {
 	if !creds.IsGrantID(request.ID) {
 		return "", errNoTokenID
 	}
 	id := strings.ToLower(request.ID)
-	revoked, err := withRevoked(d.read().Revoked, id)
-	if err != nil {
+	if err := c.revoke(d, id); err != nil {
 		return "", err
 	}
-	d.edit().Revoked = revoked
 	return "Any token with the ID or the name " + id + " is now refused. `shardlight token list` shows whether there is one.", nil
 }
 
-func withRevoked(revoked []string, ids ...string) ([]string, error) {
+func (c *controller) revoke(d *draft, ids ...string) error {
+	var change []settings.Entry
 	for _, id := range ids {
 		if identity.CheckName("", id) != nil || len(id) > maxTokenIDBytes {
-			return nil, errNoTokenID
+			return errNoTokenID
 		}
+		change = append(change, settings.Revoked.Put(id, struct{}{}))
 	}
-	revoked = slices.Compact(slices.Sorted(slices.Values(slices.Concat(revoked, ids))))
-	if len(revoked) > maxRevoked {
-		return nil, fmt.Errorf("at most %d tokens can be revoked", maxRevoked)
-	}
-	return revoked, nil
+	return c.changeSettings(d, false, change...)
 }

@@ -13,6 +13,8 @@ import (
 
 	"github.com/shardlight/shardlight/internal/base/sleep"
 	"github.com/shardlight/shardlight/internal/cluster/identity"
+	"github.com/shardlight/shardlight/internal/model/settings"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
 )
@@ -83,6 +85,8 @@ func (m *Member) look(ctx context.Context) (decision, error) {
 			if s.Leading {
 				return decision{}, fatalError{errors.New(identity.OtherCluster(self.Cluster, s.Cluster))}
 			}
+		case s.ClusterVersion > self.Supports:
+			return decision{}, fatalError{s.ClusterVersion.SupportedBy(self.Supports)}
 		case !slices.ContainsFunc(others, func(o msg.Standing) bool { return o.ControlMember == s.ControlMember }):
 			others = append(others, *s)
 		}
@@ -216,7 +220,9 @@ func (m *Member) attend(ctx context.Context, e *etcd) error {
 	wg.Go(func() {
 		for ; ctx.Err() == nil; sleep.For(ctx, lookInterval) {
 			if e.leading() {
-				if err := m.lead(ctx, e); ctx.Err() == nil {
+				if err := m.lead(ctx, e); errors.Is(err, shardmap.ErrTooOld) {
+					cancel(fatalError{err})
+				} else if ctx.Err() == nil {
 					m.env.Log.Info("no longer the controller", "why", err)
 				}
 			}
@@ -248,11 +254,17 @@ func (m *Member) attend(ctx context.Context, e *etcd) error {
 
 // followMap takes from etcd's map what every control member needs.
 func (m *Member) followMap(ctx context.Context, e *etcd) error {
-	stored, _ := e.peek(ctx) // the next call makes up for a failure
+	stored, err := e.peek(ctx) // the next call makes up for any other failure
+	if errors.Is(err, shardmap.ErrTooOld) {
+		return fatalError{err}
+	}
 	if stored == nil {
 		return nil
 	}
-	m.env.Guard.SetRevoked(stored.Revoked)
+	m.env.Guard.SetRevoked(settings.Revoked.Names(stored.Settings))
+	m.mu.Lock()
+	m.standing.ClusterVersion = stored.ClusterVersion
+	m.mu.Unlock()
 	if err := m.belongTo(stored.Cluster); err != nil {
 		return fatalError{err}
 	}
@@ -280,6 +292,9 @@ func (m *Member) watchOthers(ctx context.Context, e *etcd) error {
 		d, err := m.look(ctx)
 		if _, fatal := errors.AsType[fatalError](err); fatal {
 			return err
+		}
+		if c := m.controller.Load(); c != nil {
+			c.hearControls(d.answers)
 		}
 		// A learner never times out, so it goes on naming a leader that is long gone.
 		if e.leading() || d.entry == rejoin && d.leader.EtcdID == uint64(e.Server.Leader()) {

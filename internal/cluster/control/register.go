@@ -26,6 +26,8 @@ const (
 	gatherTime = 3 * time.Second
 	// wantInterval spaces the requests for one member's map.
 	wantInterval = 2 * time.Second
+	// maxKnownSums is far more than there are members, each of which has one sum.
+	maxKnownSums = 1 << 16
 )
 
 // RemovedNotice is part of the error with which a removed node exits.
@@ -39,18 +41,18 @@ func (c *controller) hear(conn *wire.Conn, beat *msg.Heartbeat) *msg.HeartbeatRe
 		return &msg.HeartbeatReply{Refusal: refusal, Final: final}
 	}
 	s, fresh := c.roster.record(conn, beat)
-	forked := false
+	// A member has forked if its map is not the one that this controller issued under that version.
+	ours, ok := c.feed.recent[beat.Version]
+	forked := ok && (fresh && ours.sum != beat.Sum || c.offered == nil && ours.commonSum != beat.CommonSum)
 	if fresh {
 		s.concerned = true
-		if known, ok := c.feed.sumOf(beat.Version); ok && known == beat.Sum {
+		if ok && !forked {
 			s.version = beat.Version
-		} else {
-			forked = ok
 		}
 	}
 	c.update(s)
 	if (forked || c.knowsMore(beat)) && c.roster.now >= s.nextWant {
-		s.nextWant = c.roster.now + wantInterval
+		s.nextWant, s.ahead = c.roster.now+wantInterval, forked || c.isAhead(beat)
 		return &msg.HeartbeatReply{WantMap: true}
 	}
 	return &msg.HeartbeatReply{Uncreated: beat.Gateway && c.current == nil && c.formerCluster() == "", Unsure: beat.Gateway && c.mayHaveForgotten()}
@@ -60,6 +62,15 @@ func (c *controller) hear(conn *wire.Conn, beat *msg.Heartbeat) *msg.HeartbeatRe
 func (c *controller) refusal(conn *wire.Conn, beat *msg.Heartbeat) (why string, final bool) {
 	if cluster := c.clusterID(); beat.Cluster != "" && cluster != "" && beat.Cluster != cluster {
 		return identity.OtherCluster(beat.Cluster, cluster), true
+	}
+	if err := beat.ClusterVersion.SupportedBy(c.supports); err != nil {
+		c.tooOld = err // Control has lost its state, and was started again with an earlier release.
+		return "the controller runs too old a release", false
+	}
+	if m := cmp.Or(c.offered, c.current); m != nil {
+		if err := m.ClusterVersion.SupportedBy(beat.Supports); err != nil {
+			return err.Error(), true
+		}
 	}
 	if beat.Gateway {
 		return "", false
@@ -114,9 +125,15 @@ func (c *controller) clusterID() string {
 	return c.member.cluster()
 }
 
-// knowsMore reports whether the member has seen changes that etcd has not: most
-// of the control members were rolled back or emptied.
+// knowsMore reports whether the member may have seen changes that etcd has not, as it has if most of the
+// control members were rolled back or emptied. A sum that is new to this controller counts, until the member has offered its map.
 func (c *controller) knowsMore(beat *msg.Heartbeat) bool {
+	_, known := c.known[beat.CommonSum]
+	return beat.Version > 0 && !known || c.isAhead(beat)
+}
+
+// isAhead reports whether a heartbeat alone shows that the member has seen such changes.
+func (c *controller) isAhead(beat *msg.Heartbeat) bool {
 	m := cmp.Or(c.offered, c.current)
 	if m == nil {
 		return beat.Version > 0
@@ -124,23 +141,42 @@ func (c *controller) knowsMore(beat *msg.Heartbeat) bool {
 	if n := m.Node(beat.Node); n != nil && n.Reserved() && beat.Version > 0 {
 		return true
 	}
-	return beat.Version > m.Version || beat.Extent.Exceeds(m.Extent()) ||
+	return beat.Version > m.Version || beat.Horizon > m.Horizon || beat.Nodes > len(m.Nodes) ||
 		slices.ContainsFunc(beat.Reports, func(r shardmap.Report) bool {
 			return int(r.Shard) < len(m.Shards) && r.Epoch > m.Shards[r.Shard].Epoch
 		})
 }
 
-// takeOffer takes the map that a heartbeat's reply asked for.
-func (c *controller) takeOffer(update *msg.MapUpdate) {
+// know adds to c.known. A sum that is forgotten only costs an offer.
+func (c *controller) know(sum, issuedIn uint64) {
+	if len(c.known) >= maxKnownSums {
+		c.known = map[uint64]uint64{}
+		if m := c.current; m != nil {
+			c.known[m.CommonSum()] = m.Version
+		}
+	}
+	c.known[sum] = max(c.known[sum], issuedIn)
+}
+
+// takeOffer takes the map that the reply to a session's last heartbeat asked for.
+func (c *controller) takeOffer(s *session, update *msg.MapUpdate) {
 	var delta shardmap.Delta
-	if pb.Decode(update.Delta, &delta) != nil {
+	if s == nil || pb.Decode(update.Delta, &delta) != nil {
 		return
 	}
 	theirs, err := delta.Apply(nil)
 	if cluster := c.clusterID(); err != nil || cluster != "" && cluster != theirs.Cluster {
 		return
 	}
+	c.know(s.beat.CommonSum, 0) // The member's map has only gained since that heartbeat.
+	c.know(theirs.CommonSum(), 0)
+	if !s.ahead && c.current != nil && shardmap.Merge(c.current, theirs).CommonSum() == c.current.CommonSum() {
+		return // It had only missed a change that an earlier controller made.
+	}
 	c.keepLosses(theirs)
+	if c.current != nil && theirs.Version == c.current.Version && theirs.Sum() != c.current.Sum() {
+		c.offeredRival = true
+	}
 	if c.offered == nil {
 		c.offered, c.offeredAt = theirs, c.roster.now
 	} else {
@@ -156,18 +192,17 @@ func (c *controller) recoverFromMembers() *shardmap.Map {
 		return nil
 	}
 	m := shardmap.Merge(cmp.Or(c.current, c.offered), c.offered)
-	// A member takes no map of the version that it has, so a rival needs a new version too.
-	rival := c.current != nil && c.offered.Version == c.current.Version && c.offered.Sum() != c.current.Sum()
+	rival := c.offeredRival
 	c.rejoinRivals(m)
 	c.fenceLate(&draft{base: c.current, changed: m})
-	c.offered, c.offeredLosses = nil, nil
+	c.offered, c.offeredLosses, c.offeredRival = nil, nil, false
 	if c.current != nil && m.Sum() == c.current.Sum() && !rival {
 		return nil
 	}
 	c.member.env.Log.Warn("control's map was behind the members'; recovered theirs", "version", m.Version)
 	m.BeginRecovery()
-	c.recoveredAt = c.roster.now
 	m.Version++
+	c.recoveredAt, c.recoveredVersion = c.roster.now, m.Version
 	c.feed.restart()
 	for _, s := range c.roster.byConn {
 		s.version = 0
@@ -223,7 +258,7 @@ func (c *controller) create(d *draft, shards int) error {
 	var id [8]byte
 	rand.Read(id[:])
 	d.changed = &shardmap.Map{
-		Cluster: hex.EncodeToString(id[:]), Nodes: nodes, Shards: placed,
+		Cluster: hex.EncodeToString(id[:]), ClusterVersion: c.supportedByAll(), Nodes: nodes, Shards: placed,
 		Created: time.Now().UnixNano(), OneMachine: c.member.config.OneMachine,
 	}
 	return nil

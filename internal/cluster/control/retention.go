@@ -7,46 +7,53 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/cluster/backup"
+	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
-// setRetention is the only way in which the horizon jumps. Control cannot know
-// how early the stored lines arrived, since a restore brings in old ones. So
-// every new or shorter retention must be confirmed.
 func setRetention(c *controller, d *draft, request api.AdminRequest) (string, error) {
-	retention, err := ParseRetention(request.Retention)
+	retention, err := settings.ParseRetention(request.Retention)
 	if err != nil {
 		return "", badRequest{err}
 	}
-	old := d.read().Retention
-	shorter := retention != 0 && (old == 0 || retention < old)
-	present, agreed := c.roster.agreedTime()
-	horizon := shardmap.HorizonAt(present, retention)
-	if shorter && !agreed {
-		return "", errors.New("too few nodes are up to agree on the time; try again when more are")
+	if retention != 0 && len(d.read().Unheard()) > 0 && !request.Confirm {
+		return "", unconfirmed("control has lost its state, and a node that has yet to report may know of a longer retention, which this would shorten")
 	}
-	if shorter && !request.Confirm {
-		return "", &expiry{layout: d.base, horizon: horizon, retention: request.Retention}
-	}
-
-	median, _ := c.roster.medianClock()
-	d.edit().SetRetention(retention, max(time.Now().UnixNano(), median))
-	if shorter {
-		d.edit().Tally = shardmap.Tally{Counted: present}
-		movePresent(d, present)
-		c.horizon.movedAt = c.roster.now
-	}
+	dataset, _ := settings.Datasets.Get(d.read().Settings, settings.DefaultDataset)
+	dataset.Retention = retention
+	err = c.changeSettings(d, request.Confirm, settings.Datasets.Put(settings.DefaultDataset, dataset))
 	if retention == 0 {
-		return "Lines are now kept for good.", nil
+		return "Lines are now kept for good.", err
 	}
-	return fmt.Sprintf("Lines are now kept for %s after they arrive.", request.Retention), nil
+	return fmt.Sprintf("Lines are now kept for %s after they arrive.", request.Retention), err
 }
 
-// expiry is the refusal of a retention that has not been confirmed.
+// expiryBy returns what the next settings would delete, or nil if they keep lines at least as long. Control
+// cannot know how early the stored lines arrived, since a restore brings in old ones. So every new or shorter retention has one.
+func (c *controller) expiryBy(d *draft, next settings.Set) (*expiry, error) {
+	old, retention := d.read().Retention(), (&shardmap.Map{Settings: next}).Retention()
+	if retention == 0 || old != 0 && retention >= old {
+		return nil, nil
+	}
+	present, agreed := c.roster.agreedTime()
+	if !agreed {
+		return nil, errors.New("too few nodes are up to agree on the time; try again when more are")
+	}
+	return &expiry{layout: d.base, present: present, horizon: shardmap.HorizonAt(present, retention), retention: retention}, nil
+}
+
+// expireNow is the only way in which the horizon jumps.
+func (c *controller) expireNow(d *draft, e *expiry) {
+	d.edit().Tally = shardmap.Tally{Counted: e.present}
+	movePresent(d, e.present)
+	c.horizon.movedAt = c.roster.now
+}
+
+// expiry is what a new or shorter retention deletes. As an error, it is the refusal of one that has not been confirmed.
 type expiry struct {
-	layout    *shardmap.Map
-	horizon   int64
-	retention string
+	layout           *shardmap.Map
+	present, horizon int64
+	retention        time.Duration
 	// amount says in words how many lines would be deleted. measure sets it.
 	amount string
 }
@@ -64,7 +71,11 @@ func (d *expiry) measure(m *Member) {
 	}
 }
 
+func (d *expiry) lines() string {
+	return fmt.Sprintf("every line that arrived before %s%s, and then each line %s after it arrived",
+		time.Unix(0, d.horizon).UTC().Format(time.RFC3339), d.amount, api.FormatDuration(d.retention))
+}
+
 func (d *expiry) Error() string {
-	return unconfirmed("that would at once delete every line that arrived before %s%s, and then each line %s after it arrived",
-		time.Unix(0, d.horizon).UTC().Format(time.RFC3339), d.amount, d.retention).Error()
+	return unconfirmed("that would at once delete %s", d.lines()).Error()
 }

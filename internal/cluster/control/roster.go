@@ -44,6 +44,8 @@ type session struct {
 	// concerned is set if the map has changed since version in a way that this member must hear of at once.
 	concerned bool
 	nextWant  time.Duration
+	// ahead is set if its map was last asked for because it surely has something that control lacks.
+	ahead bool
 }
 
 // roster tracks who is up and what they report.

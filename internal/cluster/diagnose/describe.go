@@ -54,10 +54,10 @@ func Describe(f Facts) api.Cluster {
 	}}
 	if m := f.Map; m != nil {
 		d.out.ID, d.out.Version, d.out.OneMachine = m.Cluster, m.Version, m.OneMachine
-		if m.Retention > 0 {
-			d.out.Retention = m.Retention.String()
+		if m.Retention() > 0 {
+			d.out.Retention = m.Retention().String()
 		}
-		d.out.Horizon = timeOf(m.Horizon)
+		d.out.ClusterVersion, d.out.Horizon = int(m.ClusterVersion), timeOf(m.Horizon)
 		d.index()
 		d.describeNodes()
 		d.describeShards()
@@ -66,7 +66,7 @@ func Describe(f Facts) api.Cluster {
 		for _, beat := range f.Heard {
 			d.out.Nodes = append(d.out.Nodes, api.NodeStatus{
 				Name: beat.Name, Address: beat.Address, Zone: beat.Zone, Machine: beat.Machine, State: shardmap.Active.String(),
-				Up: true, DiskUsedBytes: beat.DiskUsed, DiskTotalBytes: beat.DiskTotal, Release: beat.Release,
+				Up: true, DiskUsedBytes: beat.DiskUsed, DiskTotalBytes: beat.DiskTotal, Release: beat.Release, Supports: int(beat.Supports),
 			})
 		}
 	}
@@ -128,7 +128,7 @@ func (d *description) describeNodes() {
 		status := api.NodeStatus{Name: n.Name, Address: n.Address, Zone: n.Zone, Machine: n.Machine, State: n.State.String(), Replicas: replicas[n.ID]}
 		if beat := d.heard[n.ID]; beat != nil {
 			status.Up, status.DiskUsedBytes, status.DiskTotalBytes = true, beat.DiskUsed, beat.DiskTotal
-			status.UnconvertedLines, status.Release = beat.Unconverted, beat.Release
+			status.UnconvertedLines, status.Release, status.Supports = beat.Unconverted, beat.Release, int(beat.Supports)
 			status.ScrubbedAt = timeOf(beat.ScrubbedAt * int64(time.Second))
 		}
 		d.out.Nodes = append(d.out.Nodes, status)

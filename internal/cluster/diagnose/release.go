@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -12,7 +11,7 @@ import (
 	"github.com/shardlight/shardlight/api"
 )
 
-// printReleases says which version the members that are up run, and names them if they differ.
+// printReleases says which version the members that are up run, and names them if they differ. It ends with the cluster version.
 func printReleases(w io.Writer, c *api.Cluster) {
 	running := map[string][]string{}
 	add := func(name, release string, up bool) {
@@ -38,16 +37,11 @@ func printReleases(w io.Writer, c *api.Cluster) {
 	if len(releases) > 0 {
 		fmt.Fprintln(w, "Version:  ", strings.Join(releases, "; "))
 	}
+	fmt.Fprintln(w, "Formats:   cluster version", c.ClusterVersion)
 }
-
-// zeroUnits matches the end of a duration such as 36h0m0s or 1h30m0s.
-var zeroUnits = regexp.MustCompile(`([hm])(0m)?0s$`)
 
 // spellRetention turns the API's 336h0m0s into 14d, as an operator would type it.
 func spellRetention(text string) string {
-	const day = 24 * time.Hour
-	if d, err := time.ParseDuration(text); err == nil && d%day == 0 {
-		return fmt.Sprintf("%dd", d/day)
-	}
-	return zeroUnits.ReplaceAllString(text, "$1")
+	d, _ := time.ParseDuration(text) // Describe wrote it.
+	return api.FormatDuration(d)
 }

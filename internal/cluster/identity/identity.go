@@ -4,7 +4,7 @@
 //
 // The file is one line, with a CRC-32 of what precedes it at the end:
 //
-//	shardlight 1 node 5f0c2b7e9a41d3c8 n7 8 1f839697
+//	shardlight 2 node 5f0c2b7e9a41d3c8 n7 8 1d5d91b0
 //
 // The fields are the format's version, role, cluster, name and node ID.
 package identity
@@ -26,7 +26,8 @@ import (
 // File is the name of the record in a member's directory.
 const File = "identity"
 
-const formatVersion = 1
+// formatVersion 2 differs from 1 only in that programs from before the cluster version refuse the directory.
+const formatVersion = 2
 
 // Identity is a member's place in a cluster.
 type Identity struct {
@@ -50,26 +51,41 @@ func CheckName(flag, name string) error {
 // A missing or damaged record gives the zero value: neither may stop a member
 // from repairing itself.
 func Load(dir, role string) (Identity, error) {
+	id, _, err := load(dir, role)
+	return id, err
+}
+
+// Open is Load, for a member that is about to use the directory. From then on, earlier programs refuse it.
+func Open(dir, role string) (Identity, error) {
+	id, version, err := load(dir, role)
+	if err != nil || version == 0 || version == formatVersion {
+		return id, err
+	}
+	if err := id.Save(dir); err != nil {
+		return id, fmt.Errorf("upgrading %s: %w", dir, err)
+	}
+	return id, nil
+}
+
+func load(dir, role string) (id Identity, version int, err error) {
 	data, err := os.ReadFile(filepath.Join(dir, File))
 	if errors.Is(err, fs.ErrNotExist) || vfs.IsUnreadable(err) {
-		return Identity{}, nil
+		return Identity{}, 0, nil
 	} else if err != nil {
-		return Identity{}, err
+		return Identity{}, 0, err
 	}
 	body, intact := unseal(data)
 	if !intact {
-		return Identity{}, nil
+		return Identity{}, 0, nil
 	}
-	var id Identity
-	var version int
 	_, err = fmt.Sscanf(body, "shardlight %d %s %s %s %d", &version, &id.Role, &id.Cluster, &id.Name, &id.Node)
-	if err != nil || version != formatVersion {
-		return Identity{}, fmt.Errorf("%s was written by a later release", dir)
+	if err != nil || version < 1 || version > formatVersion {
+		return Identity{}, 0, fmt.Errorf("%s was written by a later release", dir)
 	}
 	if id.Role != role {
-		return Identity{}, fmt.Errorf("%s belongs to the %s member %s; give each member its own --dir", dir, id.Role, id.Name)
+		return Identity{}, 0, fmt.Errorf("%s belongs to the %s member %s; give each member its own --dir", dir, id.Role, id.Name)
 	}
-	return id, nil
+	return id, version, nil
 }
 
 // Save durably records the identity.

@@ -24,8 +24,9 @@ type Replica struct {
 }
 
 const (
-	labelStart  = "shardlight %d replica "
-	labelFormat = labelStart + "%s %d %d"
+	labelVersion = 1
+	labelStart   = "shardlight %d replica "
+	labelFormat  = labelStart + "%s %d %d"
 )
 
 var errDamagedLabel = errors.New("the label is damaged")
@@ -46,7 +47,7 @@ func readLabel(files vfs.FS, dir string) (Replica, error) {
 	var r Replica
 	var version int
 	_, err = fmt.Sscanf(body, labelFormat, &version, &r.Cluster, &r.Shard, &r.Node)
-	if err != nil || version != formatVersion {
+	if err != nil || version != labelVersion {
 		return Replica{}, fmt.Errorf("%s is not a replica's label that this release can read", filepath.Join(dir, File))
 	}
 	return r, nil
@@ -57,7 +58,7 @@ func readLabel(files vfs.FS, dir string) (Replica, error) {
 func namesAnotherCluster(files vfs.FS, dir, cluster string) bool {
 	const slightDamage = 2                                   // bytes
 	data, _ := vfs.ReadFile(files, filepath.Join(dir, File)) // with no bytes, it is not legible
-	start := fmt.Sprintf(labelStart, formatVersion)
+	start := fmt.Sprintf(labelStart, labelVersion)
 	if differingBytes(data, start) > slightDamage || len(data) < len(start)+len(cluster) {
 		return false
 	}
@@ -75,7 +76,7 @@ func differingBytes(data []byte, want string) (count int) {
 }
 
 func (r Replica) writeLabel(files vfs.FS, dir string) error {
-	body := fmt.Sprintf(labelFormat, formatVersion, r.Cluster, r.Shard, r.Node)
+	body := fmt.Sprintf(labelFormat, labelVersion, r.Cluster, r.Shard, r.Node)
 	return vfs.ReplaceFile(files, filepath.Join(dir, File), []byte(seal(body)))
 }
 

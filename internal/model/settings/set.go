@@ -71,7 +71,8 @@ func (e *Entry) Walk(c *pb.Codec) {
 	if k := kindNamed(e.Kind); c.Decoding() && k != nil && !e.removed() {
 		var err error
 		e.Value = bytes.Clone(e.Value) // It outlives the message.
-		if e.decoded, err = k.decode(e.Value); err != nil {
+		e.decoded, err = k.decode(e.Value)
+		if err != nil {
 			c.Fail()
 		}
 	}

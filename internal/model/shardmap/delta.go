@@ -11,7 +11,7 @@ import (
 type Delta struct {
 	// Base is 0 when Changed is a whole map.
 	Base uint64
-	// Changed is the newer map, less the nodes and shards that are as they were.
+	// Changed is the newer map, less the nodes, shards and settings that are as they were.
 	Changed Map
 }
 
@@ -33,7 +33,7 @@ func (d *Delta) Apply(old *Map) (*Map, error) {
 		}
 		m.Nodes = patch(old.Nodes, d.Changed.Nodes, func(n *Node) int { return int(n.ID) - 1 })
 		m.Shards = patch(old.Shards, d.Changed.Shards, func(s *Shard) int { return int(s.ID) })
-		m.keepSettings(old)
+		m.mergeCommon(old)
 	}
 	if !m.wellFormed() {
 		return nil, ErrWrongBase
@@ -66,7 +66,7 @@ func (s *Shard) Same(other *Shard) bool {
 }
 
 // Merge returns what two maps of one cluster know between them: each shard's
-// highest epoch, every shard, every node and every removal, and the later settings. The rest,
+// highest epoch, every shard, every node and every removal, and the later of each common part. The rest,
 // and the version, come from the newer of the two.
 func Merge(a, b *Map) *Map {
 	if b.Version > a.Version {
@@ -82,6 +82,6 @@ func Merge(a, b *Map) *Map {
 			m.Shards[i] = b.Shards[i]
 		}
 	}
-	m.keepSettings(b)
+	m.mergeCommon(b)
 	return m
 }

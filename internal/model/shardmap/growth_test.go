@@ -37,7 +37,7 @@ func TestAMergeNeverUndoesAGrowth(t *testing.T) {
 			if err != nil || m.GrowthStep() != later.GrowthStep() || len(m.Shards) != 2 || m.Shards[0].Fence.Step != later.Shards[0].Fence.Step {
 				t.Errorf("stage %d became %+v: %v", i, m, err)
 			}
-			if !later.Extent().Exceeds(earlier.Extent()) {
+			if later.CommonSum() == earlier.CommonSum() {
 				t.Errorf("control would not ask for stage %d", i)
 			}
 		}

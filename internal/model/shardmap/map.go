@@ -7,7 +7,8 @@ package shardmap
 
 import (
 	"slices"
-	"time"
+
+	"github.com/shardlight/shardlight/internal/model/settings"
 )
 
 // NodeID numbers a storage node, from 1. A number is never reused.
@@ -58,6 +59,8 @@ type Node struct {
 type Map struct {
 	Cluster string // random, chosen when the cluster is created
 	Version uint64
+	// ClusterVersion says which formats and messages members may use. It never falls.
+	ClusterVersion ClusterVersion
 	// Nodes holds the node with ID i at index i-1, removed ones included.
 	Nodes []Node
 	// MayLackNodes means that control has lost state since it last reserved IDs.
@@ -71,20 +74,12 @@ type Map struct {
 	// Horizon is in Unix nanoseconds. Batches that arrived before it may be
 	// deleted. It only advances, and is 0 until a retention is first set.
 	Horizon int64
-	// Revoked lists the IDs of revoked tokens, sorted.
-	Revoked []string
+	// Settings are what operators have set.
+	Settings settings.Set
 	// Deletions are the deletes that operators have made, oldest first. The list only grows.
 	Deletions []Deletion
-	// Retention is how far the horizon trails the present; 0 keeps everything.
-	Retention time.Duration
-	// RetentionSet orders the settings of Retention, even across a loss of
-	// control's state. It is the time of the last, raised if need be so that it rises.
-	RetentionSet int64
-	// Rates are sorted by name, and RatesSet orders their settings as RetentionSet does.
-	Rates    []Rate
-	RatesSet int64
 	// Present is the time that Horizon trails, so nothing arrives before it.
-	// Horizon+Retention can be in the future, just after the retention was raised.
+	// The horizon plus the retention can be in the future, just after the retention was raised.
 	Present int64
 	// Tally says how far Present may go.
 	Tally Tally
@@ -155,21 +150,6 @@ func (s Shard) hasQuorum(counts func(NodeID) bool) bool {
 		}
 	}
 	return s.Serving() && total >= 2
-}
-
-// SameSettings reports whether the retention, the growths, the rates, the deletes and the revoked tokens are as in m.
-// Every node saves a change to them at once, so that it outlives control's disks.
-func (m *Map) SameSettings(later *Map) bool {
-	equallyLost := func(a, b Deletion) bool { return a.Lost == b.Lost }
-	return m.Retention == later.Retention && m.RetentionSet == later.RetentionSet && len(m.Revoked) == len(later.Revoked) &&
-		m.GrowthStep() == later.GrowthStep() && m.RatesSet == later.RatesSet &&
-		slices.EqualFunc(m.Deletions, later.Deletions, equallyLost)
-}
-
-// IsRevoked reports whether the token with that ID has been revoked.
-func (m *Map) IsRevoked(tokenID string) bool {
-	_, found := slices.BinarySearch(m.Revoked, tokenID)
-	return found
 }
 
 // Source supplies the newest map that a member knows.

@@ -7,9 +7,10 @@ import (
 	"hash/crc32"
 
 	"github.com/shardlight/shardlight/internal/model/pb"
+	"github.com/shardlight/shardlight/internal/model/settings"
 )
 
-// A stored map is the same in etcd, in a member's directory and in a backup:
+// A stored map is the same in etcd and in a member's directory, except that etcd keeps the settings apart:
 //
 //	0       4         8         12
 //	| SLMP  | version | CRC-32C | protobuf ... |
@@ -17,8 +18,8 @@ import (
 // docs/formats/map.md lists the fields.
 const (
 	mapMagic = "SLMP"
-	// Version 2 only adds fields. It keeps out release 0.1.0, which would write the map back without them.
-	mapFormatVersion = 2
+	// mapFormatVersion need not rise again: a later format waits for a cluster version, which keeps out earlier programs.
+	mapFormatVersion = 3
 	mapHeaderSize    = 12
 )
 
@@ -40,37 +41,56 @@ func (n *Node) Walk(c *pb.Codec) {
 	pb.Uint(c, 9, &n.Unchecked)
 }
 
-// Walk implements pb.Walker.
+// Walk implements pb.Walker. Maps of earlier formats also have the fields in oldSettings, and 50 and 51.
 func (m *Map) Walk(c *pb.Codec) {
 	pb.String(c, 1, &m.Cluster)
 	pb.Uint(c, 2, &m.Version)
 	pb.Structs(c, 3, &m.Nodes)
 	pb.Structs(c, 4, &m.Shards)
 	pb.Int(c, 5, &m.Horizon)
-	pb.Strings(c, 6, &m.Revoked)
-	pb.Int(c, 7, &m.Retention)
 	pb.Int(c, 8, &m.Created)
 	pb.Bool(c, 9, &m.OneMachine)
 	pb.Int(c, 10, &m.Present)
-	pb.Int(c, 11, &m.RetentionSet)
 	pb.Structs(c, 16, &m.Growths)
-	pb.Structs(c, 17, &m.Rates)
-	pb.Int(c, 18, &m.RatesSet)
 	pb.Structs(c, 30, &m.Deletions)
 	pb.Bool(c, 31, &m.MayLackNodes)
 	pb.Bool(c, 32, &m.OldLossNoted)
 	if c.Decoding() || m.Tally != (Tally{}) {
 		pb.Struct(c, 41, &m.Tally)
 	}
-	// Fields 50 and 51 are retired. Stored maps may still have them.
+	pb.Uint(c, 60, &m.ClusterVersion)
+	pb.Struct(c, 61, &m.Settings)
 }
 
 // Sum tells apart two maps with the same version, which can only arise after control has lost its state.
-func (m *Map) Sum() uint32 { return crc32.Checksum(pb.Append(nil, m), castagnoli) }
+func (m *Map) Sum() uint32 { return crc32.Checksum(pb.Append(nil, m.withoutSettings()), castagnoli) }
+
+// bareMap is a map that has only the sum of its settings.
+type bareMap struct {
+	Map
+	settingsSum uint64
+}
+
+func (b *bareMap) Walk(c *pb.Codec) {
+	b.Map.Walk(c)
+	pb.Uint(c, 62, &b.settingsSum)
+}
+
+func (m *Map) withoutSettings() *bareMap {
+	b := &bareMap{Map: *m, settingsSum: m.Settings.Sum()}
+	b.Settings = settings.Set{}
+	return b
+}
 
 // Encode returns the map's stored form.
-func (m *Map) Encode() []byte {
-	data := pb.Append(make([]byte, mapHeaderSize), m)
+func (m *Map) Encode() []byte { return encode(m) }
+
+// EncodeWithoutSettings is Encode, for a store that keeps the settings apart, as pb.Append gives them.
+// They are far larger than a change to the map, and seldom change.
+func (m *Map) EncodeWithoutSettings() []byte { return encode(m.withoutSettings()) }
+
+func encode(body pb.Walker) []byte {
+	data := pb.Append(make([]byte, mapHeaderSize), body)
 	copy(data, mapMagic)
 	binary.LittleEndian.PutUint32(data[4:], mapFormatVersion)
 	binary.LittleEndian.PutUint32(data[8:], checksum(data))
@@ -82,16 +102,33 @@ func checksum(data []byte) uint32 {
 	return crc32.Update(crc32.Checksum(data[:8], castagnoli), castagnoli, data[mapHeaderSize:])
 }
 
-// Decode is the inverse of Encode.
-func Decode(data []byte) (*Map, error) {
+// Decode is the inverse of Encode. It also reads the earlier formats.
+func Decode(data []byte) (*Map, error) { return DecodeWithSettings(data, nil) }
+
+// DecodeWithSettings is the inverse of EncodeWithoutSettings, and takes the encoded settings too.
+func DecodeWithSettings(data, settingsData []byte) (*Map, error) {
 	if len(data) < mapHeaderSize || string(data[:4]) != mapMagic || binary.LittleEndian.Uint32(data[8:]) != checksum(data) {
 		return nil, ErrDamagedMap
 	}
-	if version := binary.LittleEndian.Uint32(data[4:]); version < 1 || version > mapFormatVersion {
-		return nil, fmt.Errorf("the stored shard map has format %d, which needs a later release", version)
+	format, body := binary.LittleEndian.Uint32(data[4:]), data[mapHeaderSize:]
+	if format < 1 || format > mapFormatVersion {
+		return nil, fmt.Errorf("%w: the stored shard map has format %d", ErrTooOld, format)
 	}
-	m := new(Map)
-	if pb.Decode(data[mapHeaderSize:], m) != nil || !m.wellFormed() {
+	var stored bareMap
+	m, err := &stored.Map, pb.Decode(body, &stored)
+	if err := m.ClusterVersion.SupportedBy(SupportedClusterVersion); err != nil {
+		return nil, err
+	}
+	switch {
+	case err != nil:
+	case format < mapFormatVersion:
+		err = m.migrate(body)
+	case stored.settingsSum != 0:
+		if err = pb.Decode(settingsData, &m.Settings); m.Settings.Sum() != stored.settingsSum {
+			return nil, ErrDamagedMap
+		}
+	}
+	if err != nil || !m.wellFormed() {
 		return nil, ErrDamagedMap
 	}
 	return m, nil

@@ -12,17 +12,22 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/shardlight/shardlight/internal/model/pb"
+	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
 var writeMapSample = flag.Bool("write-map-sample", false, "write the stored sample of the present format")
 
-const mapSamplePath = "testdata/map-v2"
+const mapSamplePath = "testdata/map-v3"
 
 func sampleMap() *shardmap.Map {
+	retention := settings.Datasets.Put(settings.DefaultDataset, settings.Dataset{Retention: settings.Retention(336 * time.Hour)})
+	retention.Revision.At = 41
 	return &shardmap.Map{
-		Cluster: "5f0c2b7e9a41d3c8", Version: 41, Horizon: 1_798_000_000e9, Created: 1_790_000_000e9,
-		Present: 1_799_209_600e9, Retention: 336 * time.Hour, Revoked: []string{"a1", "b2"}, OneMachine: true,
+		ClusterVersion: 1,
+		Settings:       settings.Of(retention, settings.Rates.Remove(""), settings.Revoked.Put("a1", struct{}{}), settings.Revoked.Put("b2", struct{}{})),
+		Cluster:        "5f0c2b7e9a41d3c8", Version: 41, Horizon: 1_798_000_000e9, Created: 1_790_000_000e9,
+		Present: 1_799_209_600e9, OneMachine: true,
 		Nodes: []shardmap.Node{
 			{ID: 1, Name: "n0", Address: "n0.example:7481", Zone: "a", Machine: "m0"},
 			{ID: 2, Name: "n1", Address: "n1.example:7481", Zone: "b", Machine: "m1", State: shardmap.Draining},
@@ -46,12 +51,13 @@ func TestStoredMapSampleOpens(t *testing.T) {
 		}
 	}
 	checkMapSample(t, "testdata/map-v1")
+	checkMapSample(t, "testdata/map-v2")
 	checkMapSample(t, mapSamplePath)
 }
 
-// Release 0.1.0 takes a map of version 1, skips the fields that it does not know, and saves it without them.
-func TestTheFirstReleaseCannotReadTheMap(t *testing.T) {
-	if version := binary.LittleEndian.Uint32(sampleMap().Encode()[4:]); version <= 1 {
+// A program with no cluster version takes a map up to format 2, skips the fields that it does not know, and saves it without them.
+func TestEarlierReleasesCannotReadTheMap(t *testing.T) {
+	if version := binary.LittleEndian.Uint32(sampleMap().Encode()[4:]); version <= 2 {
 		t.Errorf("the map has version %d", version)
 	}
 }
@@ -78,12 +84,13 @@ func checkMapSample(t *testing.T, path string) {
 
 func TestMergeKeepsEveryEpoch(t *testing.T) {
 	older, newer := sampleMap(), sampleMap()
-	older.Shards[0].Epoch, older.Horizon, older.Revoked = 9, older.Horizon+1, []string{"a0", "a1"}
+	older.Shards[0].Epoch, older.Horizon = 9, older.Horizon+1
+	older.Settings = settings.Of(settings.Revoked.Put("a0", struct{}{}), settings.Revoked.Put("a1", struct{}{}))
 	older.Nodes = append(older.Nodes, shardmap.Node{ID: 5})
 	newer.Shards[1].Epoch, newer.Version = 8, 50
 	got := shardmap.Merge(older, newer)
 	if got.Version != 50 || got.Shards[0].Epoch != 9 || got.Shards[1].Epoch != 8 || len(got.Nodes) != 5 ||
-		got.Horizon != older.Horizon || !slices.Equal(got.Revoked, []string{"a0", "a1", "b2"}) {
+		got.Horizon != older.Horizon || !slices.Equal(settings.Revoked.Names(got.Settings), []string{"a0", "a1", "b2"}) {
 		t.Errorf("got %+v", got)
 	}
 }

@@ -19,8 +19,8 @@ func HorizonAt(present int64, retention time.Duration) int64 {
 // StandsSince returns the earliest arrival of a copy that may stand for a batch with this arrival.
 // With no retention, that is any copy which has not expired.
 func (m *Map) StandsSince(arrival int64) int64 {
-	if m.Retention == 0 {
+	if m.Retention() == 0 {
 		return m.Horizon
 	}
-	return max(m.Horizon, arrival-grace(m.Retention))
+	return max(m.Horizon, arrival-grace(m.Retention()))
 }

@@ -13,7 +13,8 @@ func TestACopyThatStandsForAResendLastsARetentionFromIt(t *testing.T) {
 		{14 * day, 14 * day, time.Hour},
 		{14 * day, 16 * time.Hour, time.Hour},
 	} {
-		m := &Map{Retention: c.then, Horizon: HorizonAt(resent, c.then)}
+		m := &Map{Horizon: HorizonAt(resent, c.then)}
+		m.SetRetention(c.then, 1)
 		earliest := m.StandsSince(resent)
 		if got := time.Duration(resent - earliest); got != c.grace {
 			t.Errorf("under %v, a retry is free for %v", c.then, got)

@@ -39,7 +39,7 @@ func (m *Map) NextTally(counted, clock int64) Tally {
 	t.Counted = m.BoundCount(counted, clock)
 	lag := time.Duration(max(0, clock-t.Counted))
 	t.Lag = min(t.Lag, lag)
-	if t.Counted-t.LagSince >= int64(m.Retention) {
+	if t.Counted-t.LagSince >= int64(m.Retention()) {
 		t.Counted += int64(t.Lag)
 		t.Lag, t.LagSince = lag-t.Lag, t.Counted
 	} else if lag > 2*t.Lag {

@@ -26,7 +26,7 @@ import (
 const (
 	cursorVersion = 2
 	maxLead       = 62
-	// earlyTag is above every batch's tag. Earlier builds take it for one, and so pass it on.
+	// earlyTag is above every batch's tag. Clients keep cursors across upgrades, so the layout stays.
 	earlyTag = 1 << 50
 
 	// With sameLog, the position's incarnation is that of the one before, and is left out.

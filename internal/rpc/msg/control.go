@@ -39,7 +39,13 @@ type Heartbeat struct {
 	Version uint64
 	Sum     uint32 // of that map; only on a connection's first heartbeat
 	Node    shardmap.NodeID
-	Extent  shardmap.Extent // of that map
+	// These show whether that map has something that control's lacks, whatever their versions say.
+	ClusterVersion   shardmap.ClusterVersion
+	CommonSum        uint64
+	Horizon          int64
+	Nodes, Deletions int
+	// SavedSum is the CommonSum of the map on the member's disk.
+	SavedSum uint64
 
 	Clock     int64 // Unix nanoseconds
 	DiskUsed  uint64
@@ -60,6 +66,8 @@ type Heartbeat struct {
 	SlowShards []line.ShardID
 	// Release is the version of the member's program.
 	Release string
+	// Supports is the highest cluster version that the program does.
+	Supports shardmap.ClusterVersion
 	// Erased is how many deletes have left the node's disk: all that its map lists, or none.
 	Erased int
 	// Fetching means that the node has yet to get the record of some delete, and so answers no search.
@@ -70,8 +78,6 @@ type Heartbeat struct {
 	Followed uint64
 	// Counted is the member's own count of the map's Tally, or 0.
 	Counted int64
-	// Notices means that the gateway takes Notice messages.
-	Notices bool
 }
 
 func (*Heartbeat) Kind() Kind { return 70 }
@@ -94,8 +100,14 @@ func (m *Heartbeat) Walk(c *pb.Codec) {
 	pb.Bool(c, 16, &m.SlowDisk)
 	pb.Uint(c, 25, &m.Unconverted)
 	pb.Uints(c, 26, &m.SlowShards)
-	pb.Struct(c, 30, &m.Extent)
+	pb.Uint(c, 30, &m.ClusterVersion)
+	pb.Uint(c, 31, &m.CommonSum)
+	pb.Int(c, 32, &m.Horizon)
+	pb.Uint(c, 33, &m.Nodes)
+	pb.Uint(c, 34, &m.Deletions)
+	pb.Uint(c, 35, &m.SavedSum)
 	pb.String(c, 40, &m.Release)
+	pb.Uint(c, 41, &m.Supports)
 	pb.Uint(c, 50, &m.Erased)
 	pb.Uint(c, 60, &m.Run)
 	pb.Bool(c, 61, &m.Accepted)
@@ -105,7 +117,6 @@ func (m *Heartbeat) Walk(c *pb.Codec) {
 	pb.Bool(c, 73, &m.Fetching)
 	pb.Structs(c, 80, &m.Sizes)
 	pb.Int(c, 81, &m.ScrubbedAt)
-	pb.Bool(c, 90, &m.Notices)
 }
 
 // ReplicaSize is the bytes in one replica's files.
@@ -129,8 +140,6 @@ type HeartbeatReply struct {
 	WantMap bool
 	// Uncreated means that there is no cluster yet, and so no map to wait for.
 	Uncreated bool
-	// Notices means that the controller takes Notice messages, and has sent those that it had kept.
-	Notices bool
 	// Unsure tells a gateway that control may have lost the record of a delete.
 	Unsure bool
 }
@@ -142,7 +151,6 @@ func (m *HeartbeatReply) Walk(c *pb.Codec) {
 	pb.Bool(c, 3, &m.WantMap)
 	pb.Bool(c, 4, &m.Uncreated)
 	pb.Bool(c, 5, &m.Unsure)
-	pb.Bool(c, 10, &m.Notices)
 }
 
 // MapUpdate carries a shardmap.Delta, encoded once for all who need it.

@@ -1,6 +1,9 @@
 package msg
 
-import "github.com/shardlight/shardlight/internal/model/pb"
+import (
+	"github.com/shardlight/shardlight/internal/model/pb"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+)
 
 func init() {
 	register(
@@ -50,6 +53,8 @@ type Standing struct {
 	EtcdID uint64
 	// Release is the version of the member's program.
 	Release string
+	// ClusterVersion is that of its copy of the map, or 0. Supports is the highest that its program does.
+	ClusterVersion, Supports shardmap.ClusterVersion
 	// Sure means that it is the controller, and has no reason to think that control has forgotten a delete.
 	Sure      bool
 	Testimony Testimony
@@ -77,6 +82,8 @@ func (m *Standing) Walk(c *pb.Codec) {
 	pb.Bool(c, 10, &m.Sure)
 	pb.Uint(c, 11, &m.Testimony.Term)
 	pb.Uint(c, 12, &m.Testimony.Deletions)
+	pb.Uint(c, 13, &m.ClusterVersion)
+	pb.Uint(c, 14, &m.Supports)
 }
 
 // Rejoin asks the leader to forget the member and add it again as a learner.

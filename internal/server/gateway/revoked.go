@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
@@ -13,7 +14,7 @@ func listRevoked(maps shardmap.Source) http.HandlerFunc {
 	return func(w http.ResponseWriter, _ *http.Request) {
 		reply := api.RevokedTokens{IDs: []string{}}
 		if m := maps.Current(); m != nil {
-			reply.IDs = append(reply.IDs, m.Revoked...)
+			reply.IDs = append(reply.IDs, settings.Revoked.Names(m.Settings)...)
 		}
 		w.Header().Set("Content-Type", "application/json")
 		w.Header().Set("Cache-Control", "no-store")

@@ -17,6 +17,9 @@ import (
 // shapeFile remembers how the cluster in a directory was last started.
 const shapeFile = "up.json"
 
+// shapeVersion 2 differs from 1 only in that programs from before the cluster version refuse the directory.
+const shapeVersion = 2
+
 // DefaultBasePort is where clients look by default.
 const DefaultBasePort = 7480
 
@@ -42,7 +45,7 @@ func (c *Config) resolve() (last shape, err error) {
 	c.Gateways = cmp.Or(c.Gateways, 1)
 	c.BasePort = cmp.Or(c.BasePort, DefaultBasePort)
 	switch {
-	case last.Version > 1:
+	case last.Version > shapeVersion:
 		err = fmt.Errorf("%s was written by a later release", path)
 	case c.Nodes < shardmap.Copies || c.Nodes > MaxNodes:
 		err = fmt.Errorf("--nodes must be from %d to %d", shardmap.Copies, MaxNodes)
@@ -72,7 +75,7 @@ func (c *Config) prepare(last shape, members *Manifest) error {
 			return err
 		}
 	}
-	return writeJSON(filepath.Join(c.Dir, shapeFile), shape{Version: 1, Nodes: c.Nodes, Shards: c.Shards, Zones: c.Zones, FirstControl: c.controlAddress(0)})
+	return writeJSON(filepath.Join(c.Dir, shapeFile), shape{Version: shapeVersion, Nodes: c.Nodes, Shards: c.Shards, Zones: c.Zones, FirstControl: c.controlAddress(0)})
 }
 
 // readdress moves a stopped cluster to other ports. No member may dial the old

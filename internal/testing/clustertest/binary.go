@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/testing/race"
 )
 
@@ -35,9 +36,23 @@ func Binary(t testing.TB) string {
 	return path
 }
 
-// build uses one file for each checkout, so that all test processes after the
+// LaterRelease returns a program that differs from Binary only in that it supports the next cluster version.
+func LaterRelease(t testing.TB) string {
+	t.Helper()
+	Binary(t)
+	const variable = "github.com/shardlight/shardlight/internal/model/shardmap.laterClusterVersion"
+	path, err := buildAs("shardlight-later", fmt.Sprintf("-X %s=%d", variable, shardmap.SupportedClusterVersion+1))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func build() (string, error) { return buildAs("shardlight", "") }
+
+// buildAs uses one file for each checkout, so that all test processes after the
 // first find it up to date.
-func build() (string, error) {
+func buildAs(name, linkerFlags string) (string, error) {
 	module, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
 		return "", fmt.Errorf("go env: %w", err)
@@ -63,8 +78,8 @@ func build() (string, error) {
 	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
 		return "", err
 	}
-	path := filepath.Join(dir, "shardlight")
-	cmd := exec.Command("go", "build", "-buildvcs=false", fmt.Sprint("-race=", race.Enabled), "-o", path, "./cmd/shardlight")
+	path := filepath.Join(dir, name)
+	cmd := exec.Command("go", "build", "-buildvcs=false", fmt.Sprint("-race=", race.Enabled), "-ldflags="+linkerFlags, "-o", path, "./cmd/shardlight")
 	cmd.Dir = root
 	if output, err := cmd.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building shardlight: %w\n%s", err, output)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
@@ -45,10 +46,10 @@ func (w *world) noteCopy(b *line.Batch) {
 // floorOf returns the time before which no copy may stand for a sender's write. Such
 // a copy would expire, by the gateway's map, before a retention has passed since the write.
 func floorOf(m *shardmap.Map, arrival int64) int64 {
-	if m.Retention == 0 {
+	if m.Retention() == 0 {
 		return max(m.Horizon, 1)
 	}
-	return max(m.Horizon, shardmap.HorizonAt(arrival+int64(m.Retention), m.Retention))
+	return max(m.Horizon, shardmap.HorizonAt(arrival+int64(m.Retention()), m.Retention()))
 }
 
 // arrival returns the earliest that a copy standing for the acknowledged batch can carry.
@@ -97,8 +98,8 @@ func (w *world) expire() {
 		return
 	}
 	for _, offer := range w.offers {
-		if offer.RetentionSet > c.layout.RetentionSet {
-			w.failf("retention: control deletes by a retention of %v, which the operator has since changed", c.layout.Retention)
+		if !settings.Merge(c.layout.Settings, offer.Settings).Equal(c.layout.Settings) {
+			w.failf("retention: control deletes by a retention of %v, which the operator has since changed", c.layout.Retention())
 		}
 	}
 	c.edit(func(m *shardmap.Map) { c.trail(m) })
@@ -106,7 +107,7 @@ func (w *world) expire() {
 
 func (c *control) trail(m *shardmap.Map) {
 	m.Present = c.w.wall(&c.site)
-	m.Horizon = max(m.Horizon, shardmap.HorizonAt(m.Present, m.Retention))
+	m.Horizon = max(m.Horizon, shardmap.HorizonAt(m.Present, m.Retention()))
 }
 
 // keepOperating does what an operator and late senders do, until the healing begins.
@@ -126,7 +127,7 @@ func (w *world) keepOperating() {
 func (w *world) setRetention() {
 	c := w.control
 	c.edit(func(m *shardmap.Map) {
-		if m.Retention > 0 && !w.oneIn(3) {
+		if m.Retention() > 0 && !w.oneIn(3) {
 			w.took("the retention is turned off")
 			m.SetRetention(0, w.wall(&c.site))
 			return
@@ -134,7 +135,7 @@ func (w *world) setRetention() {
 		m.SetRetention(w.between(500*time.Millisecond, w.plan.retention), w.wall(&c.site))
 		c.trail(m)
 	})
-	w.tracef("retention %v, horizon %d", c.layout.Retention, c.layout.Horizon)
+	w.tracef("retention %v, horizon %d", c.layout.Retention(), c.layout.Horizon)
 }
 
 // resendExpired retries one of the keyed requests that expired last.
@@ -184,7 +185,8 @@ func (w *world) forgetRetention() {
 		}
 	}
 	c.edit(func(m *shardmap.Map) {
-		m.Retention, m.RetentionSet = w.plan.retention, 0
+		m.Settings = settings.Set{}
+		m.SetRetention(w.plan.retention, 1)
 		m.BeginRecovery()
 	})
 }
@@ -197,10 +199,10 @@ func (w *world) hearOffers() {
 			continue
 		}
 		c.edit(func(m *shardmap.Map) {
-			if offer := w.offers[n.ID]; offer != nil && offer.Extent().Exceeds(m.Extent()) {
-				w.took("control learns a later retention from a node")
-				merged := shardmap.Merge(m, offer)
-				m.Retention, m.RetentionSet = merged.Retention, merged.RetentionSet
+			if offer := w.offers[n.ID]; offer != nil && offer.CommonSum() != m.CommonSum() {
+				merged := shardmap.Merge(m, offer).Settings
+				w.tookIf(!merged.Equal(m.Settings), "control learns a later retention from a node")
+				m.Settings = merged
 			}
 			m.Nodes[n.ID-1].Unheard = false
 		})

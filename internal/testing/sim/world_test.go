@@ -64,7 +64,8 @@ func newWorld(seed uint64, adjust func(*plan)) *world {
 	w.plan.deletes = adjust == nil && (*alwaysDelete || seed >= firstDeletingSeed && seed%7 == 3)
 	w.plan.ships = adjust == nil && !w.plan.deletes && (*alwaysShip || seed%3 == 2)
 	w.tracef("plan %+v, faults %v", w.plan, w.plan.faults)
-	layout := &shardmap.Map{Cluster: ourCluster, Version: 1, Retention: w.plan.retention}
+	layout := &shardmap.Map{Cluster: ourCluster, Version: 1}
+	layout.SetRetention(w.plan.retention, 1)
 	w.control = &control{site: site{name: "control"}, layout: layout}
 	for i := 1; i <= w.plan.nodes; i++ {
 		n := &node{site: site{name: fmt.Sprint("n", i), index: i}, id: shardmap.NodeID(i)}

@@ -29,11 +29,16 @@ type contents struct {
 	hash  uint64
 }
 
-func TestOldDataAndBackupsOpenWhole(t *testing.T) {
+func oldBinary(t *testing.T) string {
 	old := os.Getenv("SHARDLIGHT_OLD_BINARY")
 	if old == "" {
 		t.Skip("SHARDLIGHT_OLD_BINARY is not set")
 	}
+	return old
+}
+
+func TestOldDataAndBackupsOpenWhole(t *testing.T) {
+	old := oldBinary(t)
 	current, backup := clustertest.Binary(t), filepath.Join(t.TempDir(), "backup")
 	t.Setenv(binaryVariable, old)
 	c := clustertest.Start(t, clustertest.Options{Shards: 1})

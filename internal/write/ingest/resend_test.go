@@ -27,7 +27,8 @@ func TestOnlyACopyThatWillLastARetentionMayStandForAResend(t *testing.T) {
 		t.Run(c.name, func(t *testing.T) {
 			s := newScene(t)
 			m := s.router.layout
-			m.Shards, m.Retention, m.Present = m.Shards[:c.shards], retention, now-int64(c.lag)
+			m.Shards, m.Present = m.Shards[:c.shards], now-int64(c.lag)
+			m.SetRetention(retention, 1)
 			m.Horizon = shardmap.HorizonAt(m.Present, retention)
 			for _, node := range c.dead {
 				s.dead[node] = true

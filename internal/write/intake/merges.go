@@ -44,7 +44,7 @@ func lossesOf(layout *shardmap.Map) (sum uint64) {
 // holds reports whether the documents can still be taken for saved. They cannot once they may have been lost, or are soon to expire.
 func (m *merge) holds(layout *shardmap.Map, now int64) bool {
 	age := time.Duration(now - m.at)
-	return m.losses == lossesOf(layout) && age < mergeTime && (layout.Retention == 0 || age < layout.Retention/2)
+	return m.losses == lossesOf(layout) && age < mergeTime && (layout.Retention() == 0 || age < layout.Retention()/2)
 }
 
 // merges holds the latest merge of each chunk.

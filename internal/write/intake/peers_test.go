@@ -173,7 +173,7 @@ func TestAnIdenticalRetryOfAMergedBulkIsStoredOnceAtAnotherGateway(t *testing.T)
 func TestAMergeIsNotTrustedOnceItsDocumentsMayBeGone(t *testing.T) {
 	for name, event := range map[string]func(*fleet){
 		"a loss":        func(f *fleet) { f.layout.Shards[0].Doubted++ },
-		"the retention": func(f *fleet) { f.layout.Retention = time.Minute; time.Sleep(time.Minute) },
+		"the retention": func(f *fleet) { f.layout.SetRetention(time.Minute, 1); time.Sleep(time.Minute) },
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newFleet(t)

@@ -1,0 +1,27 @@
+package api
+
+// Settings is the reply of GET /api/v1/admin/settings.
+type Settings struct {
+	// File is the settings as YAML, which admin/apply takes.
+	File string `json:"file"`
+	// Warning says why later settings may exist, if they may.
+	Warning string `json:"warning,omitempty"`
+}
+
+// ApplyReply is the reply of POST /api/v1/admin/apply.
+type ApplyReply struct {
+	Changes []SettingChange `json:"changes"`
+	// Deletes says, in words, which lines the changes delete.
+	Deletes []string `json:"deletes,omitempty"`
+	// Applied is false if the request had no Confirm, and so changed nothing.
+	Applied bool `json:"applied"`
+}
+
+// SettingChange is one setting that a file adds, changes or removes.
+type SettingChange struct {
+	// Setting is a section and a name, such as "datasets.default".
+	Setting string `json:"setting"`
+	// Before and After are each one line of YAML. Before is empty for a new setting, and After for one that is removed.
+	Before string `json:"before,omitempty"`
+	After  string `json:"after,omitempty"`
+}

@@ -1,0 +1,51 @@
+package control
+
+import (
+	"net/http"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/model/settings"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+)
+
+const applyOperation = "apply"
+
+// applyFile says what a settings file would change, and changes that if the request confirms it.
+func (c *controller) applyFile(request api.AdminRequest) *msg.AdminReply {
+	file, err := settings.ParseFile(request.Settings)
+	if err != nil {
+		return errorReply(badRequest{err})
+	}
+	var before, after settings.Set
+	var expiring *expiry
+	run := func(c *controller, d *draft, _ api.AdminRequest) (_ string, err error) {
+		before = d.read().Settings
+		after, err = file.Apply(before, c.changeTime())
+		if err != nil {
+			return "", badRequest{err}
+		}
+		expiring, err = c.expiryBy(d, after)
+		if err != nil || !request.Confirm {
+			return "", err
+		}
+		return "", c.putSettings(d, after, true)
+	}
+	if err := c.perform(&adminCall{name: applyOperation, run: run, committed: make(chan struct{})}); err != nil {
+		return errorReply(err)
+	}
+
+	reply := api.ApplyReply{Changes: []api.SettingChange{}, Applied: request.Confirm}
+	for _, d := range settings.Diff(before, after) {
+		reply.Changes = append(reply.Changes, api.SettingChange{Setting: d.Path, Before: d.Before, After: d.After})
+	}
+	if request.Confirm {
+		c.member.env.Log.Info("operator request", "operation", applyOperation, "changes", reply.Changes)
+	}
+	if expiring != nil {
+		if !request.Confirm {
+			expiring.measure(c.member)
+		}
+		reply.Deletes = append(reply.Deletes, expiring.lines())
+	}
+	return jsonReply(http.StatusOK, reply)
+}

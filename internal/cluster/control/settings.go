@@ -1,0 +1,110 @@
+package control
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/base/sleep"
+	"github.com/shardlight/shardlight/internal/cluster/diagnose"
+	"github.com/shardlight/shardlight/internal/model/settings"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+)
+
+// A change of settings is in force once etcd has it. It is confirmed to the operator only once most of the
+// nodes that hold replicas have saved it, and have shown by their sums that they know of nothing else.
+//
+// So a confirmed change outlives control's disks. And any two such majorities share a node, so a control
+// that has missed one confirmed change cannot confirm another before it has caught up, whatever its clock says.
+
+const (
+	// confirmPatience is well within a gateway's wait for the reply.
+	confirmPatience = 6 * time.Second
+	confirmInterval = 10 * time.Millisecond
+)
+
+var errCaughtUp = errors.New("control was behind the other members, and has caught up; check `shardlight admin settings`, and repeat the request")
+
+// changeSettings sets entries as an operator asks. confirm is as in api.AdminRequest.
+func (c *controller) changeSettings(d *draft, confirm bool, change ...settings.Entry) error {
+	next, err := d.read().Settings.Change(c.changeTime(), change...)
+	if err != nil {
+		return badRequest{err}
+	}
+	return c.putSettings(d, next, confirm)
+}
+
+// changeTime dates a revision. A clock that is behind would let the change lose to an earlier one that was never confirmed.
+func (c *controller) changeTime() int64 {
+	median, _ := c.roster.medianClock()
+	return max(time.Now().UnixNano(), median)
+}
+
+// putSettings is the one way in which settings change, so that every command has the same safeguards.
+func (c *controller) putSettings(d *draft, next settings.Set, confirm bool) error {
+	expiring, err := c.expiryBy(d, next)
+	if err != nil {
+		return err
+	}
+	if expiring != nil && !confirm {
+		return expiring
+	}
+	d.edit().Settings = next
+	if expiring != nil {
+		c.expireNow(d, expiring)
+	}
+	return nil
+}
+
+// awaitConfirmation waits for the members to take the settings of the map of that version.
+func (c *controller) awaitConfirmation(version uint64) error {
+	for deadline := time.Now().Add(confirmPatience); ; {
+		c.mu.Lock()
+		err, heard := c.confirm(version), c.gatewaysHave(version)
+		c.mu.Unlock()
+		// A gateway has no say in what is durable. It is waited for so that the next request finds the change at any gateway.
+		if err == nil && heard || errors.Is(err, errCaughtUp) || time.Now().After(deadline) || !sleep.For(c.member.ctx, confirmInterval) {
+			return err
+		}
+	}
+}
+
+// confirm returns nil if the settings of the map of that version can no longer be lost or outranked.
+func (c *controller) confirm(version uint64) error {
+	if c.recoveredVersion > version {
+		return errCaughtUp
+	}
+	holds := map[shardmap.NodeID]bool{}
+	for _, s := range c.current.Shards {
+		for _, id := range s.Sources() {
+			holds[id] = true
+		}
+	}
+	var lacking []string
+	for id := range holds {
+		name := c.current.Name(id)
+		if s := c.roster.nodes[name]; s == nil || c.known[s.beat.SavedSum] < version {
+			lacking = append(lacking, name)
+		}
+	}
+	if 2*len(lacking) >= len(holds) {
+		slices.Sort(lacking)
+		return fmt.Errorf("the change is in force, but is not confirmed until most nodes have saved it, and a loss of control's disks could undo it. "+
+			"%s: down, or unable to write. It is safe to repeat the request", diagnose.Subject("node", lacking))
+	}
+	if c.offered != nil {
+		return errRecovering
+	}
+	return nil
+}
+
+// gatewaysHave reports whether every gateway that is up goes by the settings of that version, or later ones.
+func (c *controller) gatewaysHave(version uint64) bool {
+	for _, s := range c.roster.gateways {
+		if s.up && c.known[s.beat.CommonSum] < version {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,39 @@
+package shardmap
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+)
+
+// ClusterVersion says which formats and messages the members of a cluster may use. Control raises
+// it once every member supports a higher one, and a program that does not support it stops.
+//
+// To change a format or a message, add a version below, make it the supported one, and
+// use the new form only while Map.ClusterVersion is at least that. The upgrade can then roll.
+type ClusterVersion uint32
+
+// FirstClusterVersion is that of release 0.3.0, and of a map that was stored before it.
+const FirstClusterVersion ClusterVersion = 1
+
+// SupportedClusterVersion is the highest that this program supports. It supports every earlier one too.
+var SupportedClusterVersion = max(FirstClusterVersion, linkedClusterVersion())
+
+// laterClusterVersion lets a test link a stand-in for a later release, with -ldflags -X.
+var laterClusterVersion string
+
+func linkedClusterVersion() ClusterVersion {
+	v, _ := strconv.ParseUint(laterClusterVersion, 10, 32) // It is empty outside that test.
+	return ClusterVersion(v)
+}
+
+// ErrTooOld reports a cluster that has gone on to a later release than this program's.
+var ErrTooOld = errors.New("this program is too old for the cluster")
+
+// SupportedBy returns ErrTooOld, with advice, unless a program that supports up to highest supports v.
+func (v ClusterVersion) SupportedBy(highest ClusterVersion) error {
+	if v <= highest {
+		return nil
+	}
+	return fmt.Errorf("%w: the cluster version is %d, and it supports up to %d; install the release that the other members run", ErrTooOld, v, highest)
+}

@@ -17,6 +17,7 @@ var doubtfulBodies = []string{
 	"2027-01-05 10:00:00 -12.5 C in reefer", "2027-01-05 10:00:00 +03 postgres LOG: up", "2027-01-05 05:00:00 CST [7] ERROR:  x",
 	"INFO: Last backup: 2026-12-15T03:00:00Z", "2030-01-01 00:00:00 certificate expires", "[05-Jan-2027 10:00:00 Europe/Berlin] up",
 	"2027-01-05 10:00:00 - alert - INFO - sent", "2027-01-05T10:00:00+00:00 Mail delivery: failed", "no time",
+	`2027-01-05 10:00:00 up {"msg":"a=1 b=2 2027-01-05 10:00:00 x"}`, `1799143200 a "GET / HTTP/1.1" 200 {"a":1}`,
 	`1.2.3.4 - - [05/Jan/2027:10:00:00 +0000] "GET / HTTP/1.1" 200 5 {"status":"ok"}`,
 	`{"timestamp":"2027-01-05T10:00:00Z","job":"x","line":"y"}`, indented, "[" + indented + "]", strings.TrimSpace(timed),
 }

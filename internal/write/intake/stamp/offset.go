@@ -13,7 +13,7 @@ func (r *reader) zone() {
 		return
 	}
 	end := r.i
-	if rest := r.s[end:]; !r.whole && len(rest) > 2 && rest[0] == ' ' && rest[1] != '+' && rest[1] != '-' && rest[1] != 'Z' && !startsZone[rest[1]%32][rest[2]%32] {
+	if !r.whole && r.startsOtherWord() {
 		return
 	}
 	spaced := r.take(' ')
@@ -66,6 +66,15 @@ func (r *reader) zone() {
 	if !r.numericOffset(!r.whole && (spaced || !known && !colon)) {
 		r.i = end
 	}
+}
+
+// startsOtherWord dismisses most of the words that follow a line's clock. After one with no year, only capitals can be a zone.
+func (r *reader) startsOtherWord() bool {
+	rest := r.s[r.i:]
+	if len(rest) < 3 || rest[0] != ' ' || rest[1] == '+' || rest[1] == '-' || rest[1] == 'Z' {
+		return false
+	}
+	return !startsZone[rest[1]%32][rest[2]%32] || !r.hasYear && rest[1] >= 'a'
 }
 
 // shortOffset reads the +2 or +5:30 that may follow UTC or GMT.

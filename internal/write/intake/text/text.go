@@ -206,6 +206,7 @@ func (r *Reader) ReadRest() {
 func (r *Reader) ReadAside(aside string) *Line {
 	l := &r.line
 	*l = Line{Fields: l.Fields[:0], Body: aside}
+	r.layout = nil
 	r.readHead(aside)
 	if !l.Timed { // A word in capitals may be the rest of a value.
 		l.Level = ""

@@ -54,7 +54,8 @@ func (p *Parser) peek(from int, visit func(*entry)) {
 		if _, wrapping := p.open(raw); !ok || wrapping.partial {
 			break
 		}
-		if from, ok = p.read(from, &next); !ok {
+		from, ok = p.read(from, &next)
+		if !ok {
 			break
 		}
 		visit(&next)

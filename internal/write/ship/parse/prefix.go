@@ -65,8 +65,11 @@ func (p *Parser) takesBehindPrefix(e *event, next *entry) bool {
 
 // mayContinueTrace dismisses most lines quickly.
 func mayContinueTrace(text string) bool {
-	return text == "" || isIndented(text) || isException(text) || strings.HasPrefix(text, pythonHeader) ||
-		strings.HasPrefix(text, "Caused by: ") || strings.HasPrefix(text, "goroutine ") || strings.HasPrefix(text, "[signal ")
+	if text == "" || isIndented(text) {
+		return true
+	}
+	return text[0] >= 'A' && (isException(text) || strings.HasPrefix(text, pythonHeader) ||
+		strings.HasPrefix(text, "Caused by: ") || strings.HasPrefix(text, "goroutine ") || strings.HasPrefix(text, "[signal "))
 }
 
 // eventBehind returns the event that a head starts behind its prefix. Unless it has a time there too, the

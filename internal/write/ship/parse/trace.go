@@ -20,6 +20,9 @@ type trace struct {
 }
 
 func newTrace(head *entry) trace {
+	if head.timed && !strings.HasSuffix(head.text, "{") && head.text != "" && head.text[0] < 'A' {
+		return trace{timed: true} // A short cut: no trace or document starts so.
+	}
 	python := strings.HasPrefix(head.text, pythonHeader)
 	golang := startsGoTrace(head.text)
 	indent, opens := strings.CutSuffix(head.text, "{")

@@ -118,6 +118,9 @@ func Merge(a, b Set) Set {
 	if a.Equal(b) || b.IsEmpty() {
 		return a
 	}
+	if a.IsEmpty() { // as in most deltas of a map
+		return b
+	}
 	return Of(slices.Concat(a.entries, b.entries)...)
 }
 

@@ -73,7 +73,7 @@ type bareMap struct {
 
 func (b *bareMap) Walk(c *pb.Codec) {
 	b.Map.Walk(c)
-	pb.Uint(c, 62, &b.settingsSum)
+	pb.Uint(c, 1000, &b.settingsSum) // above any field that the map may gain
 }
 
 func (m *Map) withoutSettings() *bareMap {

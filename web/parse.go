@@ -1,15 +1,13 @@
 package web
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"net/http"
-	"strings"
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/display/highlight"
-	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/read/search"
 )
 
@@ -24,11 +22,11 @@ type group struct {
 // and gives the stages that may make the field in "making".
 func serveParse(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Type", "application/json")
-	r.Body = http.MaxBytesReader(w, r.Body, 7*query.MaxLength) // a form may spell a byte with three
-	var q *query.Query
+	r.Body = http.MaxBytesReader(w, r.Body, 7*syntax.MaxLength) // a form may spell a byte with three
+	var q *syntax.Query
 	err := r.ParseForm()
 	if err == nil {
-		q, err = query.Parse(r.Form.Get("q"))
+		q, err = syntax.Parse(r.Form.Get("q"))
 	}
 	var narrowed string
 	if err == nil && r.Form.Has("and") {
@@ -36,7 +34,7 @@ func serveParse(w http.ResponseWriter, r *http.Request) {
 	}
 	if err != nil {
 		refusal := api.Error{Error: err.Error()}
-		if mistake, ok := errors.AsType[*query.Error](err); ok {
+		if mistake, ok := errors.AsType[*syntax.Error](err); ok {
 			refusal.Position = &mistake.Offset
 		}
 		w.WriteHeader(http.StatusBadRequest)
@@ -45,11 +43,11 @@ func serveParse(w http.ResponseWriter, r *http.Request) {
 	}
 	var making, lines string
 	var groups []group
-	if q.Stats != nil {
-		for i, label := range search.LabelNames(q.Stats.By) {
-			groups = append(groups, group{q.Stats.By[i], label})
+	if q.Aggregate != nil {
+		for i, label := range search.LabelNames(q.Aggregate.By) {
+			groups = append(groups, group{q.Aggregate.By[i], label})
 		}
-		lines = cmp.Or(strings.TrimSpace(q.Source[:q.Stats.Offset]), "*")
+		lines = q.LinesSource()
 	}
 	if r.Form.Has("making") {
 		making = q.Making(r.Form.Get("making"))
@@ -62,5 +60,5 @@ func serveParse(w http.ResponseWriter, r *http.Request) {
 		Groups []group          `json:"groups,omitempty"`
 		Making string           `json:"making,omitempty"`
 		Hints  []api.Hint       `json:"hints,omitempty"`
-	}{highlight.Terms(q), narrowed, q.Stats != nil, lines, groups, making, q.Hints()})
+	}{highlight.Terms(q.Plan), narrowed, q.Aggregate != nil, lines, groups, making, q.Hints()})
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	"github.com/shardlight/shardlight/internal/auth/creds"
-	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 )
 
 // hang is a reply that never comes.
@@ -105,14 +105,14 @@ func TestAClickedFilterIsNotReadAsPartOfTheQuery(t *testing.T) {
 	b := openBrowser(t, "about:blank")
 	for typed, meant := range map[string]string{
 		`/login`:              `"/login" host:="/"`,
-		`"guest"OR timeout`:   `(` + query.MustParse(`"guest"OR timeout`).Root.String() + `) host:="/"`,
+		`"guest"OR timeout`:   `(` + syntax.MustParse(`"guest"OR timeout`).Filter.String() + `) host:="/"`,
 		`connect(fd OR guest`: `("connect(fd" OR guest) host:="/"`,
 	} {
 		b.do(chromedp.Navigate(s.url + "/?q=" + url.QueryEscape(typed)))
 		b.click(".rows .row", "line 1")
 		b.until("the filter's button", `document.querySelector('.detail [aria-label^="Only host"]').click() ?? true`)
 		b.until("the filter", `document.querySelector('#query').value.endsWith(':=/')`)
-		if got := b.query(); query.MustParse(got).Root.String() != query.MustParse(meant).Root.String() {
+		if got := b.query(); syntax.MustParse(got).Filter.String() != syntax.MustParse(meant).Filter.String() {
 			t.Errorf("%s became %s, and want %s", typed, got, meant)
 		}
 	}

@@ -19,8 +19,7 @@ import (
 	"github.com/shardlight/shardlight/client"
 	"github.com/shardlight/shardlight/internal/display/highlight"
 	"github.com/shardlight/shardlight/internal/display/term"
-	"github.com/shardlight/shardlight/internal/model/query"
-	"github.com/shardlight/shardlight/internal/write/intake/text"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 )
 
 // The exit codes of answers that are not complete. An error is 1.
@@ -154,10 +153,10 @@ func (f *askFlags) newAsker(cmd *cobra.Command, source string) (*asker, error) {
 	}
 	a.clock = clockCheckOf(cmd)
 	// The gateway judges the query. Here it is parsed only for its highlights and hints.
-	if q, err := query.Parse(source); err == nil {
-		_, levelHints := q.WithStoredLevels(text.UsualLevel)
-		options.Highlight, a.hints = highlight.New(q), append(q.Hints(), levelHints...)
-		a.hasStages, a.hasStats = q.HasStages(), q.Stats != nil
+	if q, err := syntax.Parse(source); err == nil {
+		_, levelHints := q.WithStoredLevels()
+		options.Highlight, a.hints = highlight.New(q.Plan), append(q.Hints(), levelHints...)
+		a.hasStages, a.hasStats = q.HasStages(), q.Aggregate != nil
 	}
 	a.printer = term.NewPrinter(a.screen, options)
 	var err error

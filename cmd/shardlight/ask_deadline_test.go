@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/api"
-	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
 )
 
@@ -55,7 +55,7 @@ func TestAnyValueGivesAScope(t *testing.T) {
 		`"host":"` + strings.Repeat("é ", 66) + `é"*`: {Fields: map[string]string{"host": long}},
 	} {
 		got := around.scope(&match)
-		if _, err := query.Parse(got); err != nil || got != want {
+		if _, err := syntax.Parse(got); err != nil || got != want {
 			t.Errorf("got %.300s, %v, and want %s", got, err, want)
 		}
 	}

@@ -15,7 +15,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 )
 
 // fakeGateway is the simplest right store: it filters and sorts one list. Its
@@ -49,7 +49,7 @@ func (f *fakeGateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case "/api/v1/fields":
 		err = f.fields(reply, r)
 	case "/api/v1/parse":
-		_, err = query.Parse(r.FormValue("q"))
+		_, err = syntax.Parse(r.FormValue("q"))
 	}
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
@@ -95,7 +95,7 @@ func (f *fakeGateway) ingest(reply *json.Encoder, r *http.Request) error {
 }
 
 func (f *fakeGateway) matches(r *http.Request) (found []api.Line, err error) {
-	q, err := query.Parse(r.FormValue("q"))
+	q, err := syntax.Parse(r.FormValue("q"))
 	if err != nil {
 		return nil, err
 	}

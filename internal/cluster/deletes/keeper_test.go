@@ -9,7 +9,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/pb"
-	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
@@ -54,7 +54,7 @@ func TestADeleteCarriesTheHorizonOfItsTimeToTheNodes(t *testing.T) {
 
 func TestDeletesThatFindNoLineLeaveRoomForThoseThatDo(t *testing.T) {
 	record := func(before int64, lines ...line.Key) *deletion.Record {
-		r, err := deletion.New(deletion.Rule{Scope: deletion.Scope{Before: before}, Filter: deletion.Filter{Query: query.MustParse("a")}}, lines, nil)
+		r, err := deletion.New(deletion.Rule{Scope: deletion.Scope{Before: before}, Filter: deletion.Filter{Query: syntax.MustParse("a")}}, lines, nil)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 )
 
 func workload(shape Shape) *Generator {
@@ -112,7 +112,7 @@ func TestQueriesParseAndPastedOnesAreNew(t *testing.T) {
 		queries, pasted := workload(shape).Queries(1), 0
 		for range 200 {
 			q := queries.Next(noon, noon.Add(time.Hour))
-			if _, err := query.Parse(q.Filter.String()); err != nil {
+			if _, err := syntax.Parse(q.Filter.String()); err != nil {
 				t.Errorf("%s: %s: %v", shape, q.Filter, err)
 			}
 			if q.Kind == Pasted && q.New {

@@ -25,9 +25,9 @@ type Term struct {
 }
 
 // Terms lists the query's terms that are not negated.
-func Terms(q *query.Query) []Term {
+func Terms(q *query.Plan) []Term {
 	terms := []Term{}
-	for _, n := range appendWanted(nil, q.Root) {
+	for _, n := range appendWanted(nil, q.Filter) {
 		term := Term{Field: n.Field, Pattern: regexp.QuoteMeta(n.Value), IgnoreCase: true, WordStart: n.Starts, WordEnd: n.Ends}
 		switch n.Op {
 		case query.Exact:
@@ -66,7 +66,7 @@ type Span = query.Span
 type Finder struct{ leaves []*query.Node }
 
 // New returns the Finder of a query.
-func New(q *query.Query) *Finder { return &Finder{appendWanted(nil, q.Root)} }
+func New(q *query.Plan) *Finder { return &Finder{appendWanted(nil, q.Filter)} }
 
 // Spans returns the parts of a field's value to mark, in order and apart.
 func (f *Finder) Spans(field, value string) []Span {

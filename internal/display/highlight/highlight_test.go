@@ -4,14 +4,14 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 )
 
 func TestSpans(t *testing.T) {
 	check := func(q, field, value, want string) {
 		t.Helper()
 		got := value
-		for _, s := range slices.Backward(New(query.MustParse(q)).Spans(field, value)) {
+		for _, s := range slices.Backward(New(syntax.MustParse(q).Plan).Spans(field, value)) {
 			got = got[:s.Start] + "[" + got[s.Start:s.End] + "]" + got[s.End:]
 		}
 		if got != want {

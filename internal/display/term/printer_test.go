@@ -13,7 +13,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/display/highlight"
-	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 )
 
 var noon = time.Date(2027, 1, 5, 12, 0, 0, 123456789, time.UTC)
@@ -56,7 +56,7 @@ func TestText(t *testing.T) {
 	expect(t, printed(t, Screen{}, Options{Format: Text, Fields: []string{"_shard", "none", "host"}}, trace), "3\t\tweb-1\n")
 	expect(t, printed(t, Screen{}, Options{Format: CSV, Fields: []string{"shard", "_shard"}}, trace), `"shard","_shard"`+"\n"+`"","3"`+"\n")
 
-	marking := Options{Format: Text, Fields: []string{"message"}, Highlight: highlight.New(query.MustParse("88-4123"))}
+	marking := Options{Format: Text, Fields: []string{"message"}, Highlight: highlight.New(syntax.MustParse("88-4123").Plan)}
 	expect(t, printed(t, Screen{Colour: true}, marking, oneLine("order 88-4123.", nil)), "order \x1b[30;43m88-4123\x1b[0m.\n")
 	expect(t, printed(t, Screen{}, marking, oneLine("order 88-4123.", nil)), "order 88-4123.\n")
 }

@@ -11,6 +11,7 @@ package agg
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -77,6 +78,10 @@ func lookUp(name string) (function, bool) {
 // Plan is a stats stage, prepared. It is immutable.
 type Plan struct {
 	*query.Stats
+	// Query is the plan whose aggregate that is.
+	Query *query.Plan
+	// Top is how many of the highest groups are wanted, or 0 for all. Only the gateway knows it.
+	Top int
 	// Fields lists each field that is read, once. It starts with those of By.
 	Fields []string
 	// Inputs has, for each of a cell's States, the index in Fields of the field whose values it takes.
@@ -98,24 +103,33 @@ type column struct {
 	slot int
 }
 
-// NewPlan prepares a query's stats stage. A query without one means count(). Errors are of type *query.Error.
-func NewPlan(q *query.Query) (*Plan, error) {
-	p := &Plan{Stats: q.Stats}
-	if q.Stats == nil {
+// Check returns an error unless there is such a function, with a field or without.
+func Check(call query.Function) error {
+	f, ok := lookUp(call.Name)
+	switch {
+	case !ok:
+		known := slices.Concat(slices.Sorted(maps.Keys(functions)), slices.Sorted(maps.Keys(families)))
+		return fmt.Errorf("there is no function %s; there are %s", call.Name, strings.Join(known, ", "))
+	case f.state == "" && call.Field != "":
+		return fmt.Errorf("%s takes no field; for the lines that have one, add %s:* to the query", call.Name, call.Field)
+	case f.state != "" && call.Field == "":
+		return fmt.Errorf("%s needs a field, as in %[1]s(took_ms)", call.Name)
+	}
+	return nil
+}
+
+// NewPlan prepares a plan's aggregate. A plan without one means count().
+func NewPlan(q *query.Plan) (*Plan, error) {
+	p := &Plan{Stats: q.Aggregate, Query: q, Top: q.Leading()}
+	if q.Aggregate == nil {
 		p.Stats = &query.Stats{Functions: []query.Function{{Name: countName, Label: countName + "()"}}}
 	}
-	p.Fields = slices.Clone(p.By)
+	p.Fields = p.Reads().Names
 	for _, call := range p.Functions {
-		f, ok := lookUp(call.Name)
-		switch {
-		case !ok:
-			known := slices.Concat(slices.Sorted(maps.Keys(functions)), slices.Sorted(maps.Keys(families)))
-			return nil, q.ErrorAt(call.Offset, "there is no function %s; there are %s", call.Name, strings.Join(known, ", "))
-		case f.state == "" && call.Field != "":
-			return nil, q.ErrorAt(call.Offset, "%s takes no field; for the lines that have one, add %s:* to the query", call.Name, call.Field)
-		case f.state != "" && call.Field == "":
-			return nil, q.ErrorAt(call.Offset, "%s needs a field, as in %[1]s(took_ms)", call.Name)
+		if err := Check(call); err != nil {
+			return nil, err
 		}
+		f, _ := lookUp(call.Name)
 		p.columns = append(p.columns, column{f, p.slotFor(f, call.Field)})
 	}
 	return p, nil
@@ -128,9 +142,6 @@ func (p *Plan) slotFor(f function, field string) int {
 	at := slices.IndexFunc(p.slots, func(s slot) bool { return s.state == f.state && s.field == field })
 	if at >= 0 {
 		return at
-	}
-	if !slices.Contains(p.Fields, field) {
-		p.Fields = append(p.Fields, field)
 	}
 	p.slots = append(p.slots, slot{f, field})
 	p.Inputs = append(p.Inputs, slices.Index(p.Fields, field))

@@ -13,7 +13,12 @@ import (
 )
 
 func planOf(t testing.TB, functions string) *Plan {
-	p, err := NewPlan(query.MustParse("| stats " + functions))
+	stats := new(query.Stats)
+	for call := range strings.SplitSeq(functions, ", ") {
+		name, field, _ := strings.Cut(strings.TrimSuffix(call, ")"), "(")
+		stats.Functions = append(stats.Functions, query.Function{Name: name, Field: field, Label: call})
+	}
+	p, err := NewPlan(&query.Plan{Aggregate: stats})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -94,7 +99,8 @@ func TestSumsDoNotRound(t *testing.T) {
 
 func TestBadFunctions(t *testing.T) {
 	for functions, want := range map[string]string{"mean(v)": "no function mean", "p101(v)": "no function p101", "count(v)": "v:*", "sum()": "needs a field"} {
-		if _, err := NewPlan(query.MustParse("| stats " + functions)); err == nil || !strings.Contains(err.Error(), want) {
+		name, field, _ := strings.Cut(strings.TrimSuffix(functions, ")"), "(")
+		if _, err := NewPlan(&query.Plan{Aggregate: &query.Stats{Functions: []query.Function{{Name: name, Field: field}}}}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: %v", functions, err)
 		}
 	}

@@ -7,11 +7,12 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 )
 
 // Filter is a query as a delete reads it. It matches the lines that a search finds, and also
 // looks for its terms in the names of fields, since a secret that is logged as a key ends up there.
-type Filter struct{ Query *query.Query }
+type Filter struct{ Query *syntax.Query }
 
 // isFreeTerm reports whether a node is a term that names no field.
 func isFreeTerm(n *query.Node) bool { return n.IsLeaf() && n.Field == "" }
@@ -25,7 +26,7 @@ func readsNames(n *query.Node) bool {
 
 // Match reports whether the filter selects a line.
 func (f Filter) Match(r *line.Record) bool {
-	matches := matchNode(f.Query.Root, r)
+	matches := matchNode(f.Query.Filter, r)
 	if !matches || len(f.Query.Stages) == 0 {
 		return matches
 	}
@@ -52,20 +53,20 @@ func anyTerm(n *query.Node, test func(*query.Node) bool) bool {
 }
 
 // HasFreeTerm reports whether the names of fields can matter to the filter, or to the person who typed it.
-func (f Filter) HasFreeTerm() bool { return anyTerm(f.Query.Root, isFreeTerm) }
+func (f Filter) HasFreeTerm() bool { return anyTerm(f.Query.Filter, isFreeTerm) }
 
 // MatchesName reports whether one of the filter's terms matches a field's name.
 func (f Filter) MatchesName(name string) bool {
-	return anyTerm(f.Query.Root, func(n *query.Node) bool { return readsNames(n) && n.MatchValue(name) })
+	return anyTerm(f.Query.Filter, func(n *query.Node) bool { return readsNames(n) && n.MatchValue(name) })
 }
 
 // PassesOverName reports whether a name has one of the filter's plain words, which are not looked for there.
 func (f Filter) PassesOverName(name string) bool {
-	return anyTerm(f.Query.Root, func(n *query.Node) bool { return isFreeTerm(n) && !readsNames(n) && n.MatchValue(name) })
+	return anyTerm(f.Query.Filter, func(n *query.Node) bool { return isFreeTerm(n) && !readsNames(n) && n.MatchValue(name) })
 }
 
 // RootFor returns a root by which a search finds the filter's lines. names must have every stored name that MatchesName.
-func (f Filter) RootFor(names []string) *query.Node { return withNames(f.Query.Root, names) }
+func (f Filter) RootFor(names []string) *query.Node { return withNames(f.Query.Filter, names) }
 
 func withNames(n *query.Node, names []string) *query.Node {
 	if n.Op == query.And || n.Op == query.Or {

@@ -10,7 +10,7 @@ import (
 	"fmt"
 
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 )
 
 // Scope is the lines that a delete may take: those with From <= time < To, in a batch with arrival < Before.
@@ -78,8 +78,8 @@ func cipherOf(key Key) cipher.AEAD {
 
 // New returns the record of a delete that keeps its query. lines are those that it has found, as for Encode.
 func New(rule Rule, lines []line.Key, keys Keys) (*Record, error) {
-	text := rule.Query.Respell(rule.Query.Root)
-	if _, err := query.Parse(text); err != nil { // Spelled out, a long query may pass a limit.
+	text := rule.Query.Lines().String()
+	if _, err := syntax.Parse(text); err != nil { // Spelled out, a long query may pass a limit.
 		text = rule.Query.Source
 	}
 	plain := append(binary.LittleEndian.AppendUint32([]byte{language}, uint32(len(text))), text...)
@@ -144,12 +144,12 @@ func (r *Record) Unlock(keys Keys) (*Record, error) {
 	return nil, ErrNoKey
 }
 
-func parseStored(plain []byte) (*query.Query, error) {
+func parseStored(plain []byte) (*syntax.Query, error) {
 	const start = 5 // after the language and the length
 	if len(plain) < start || plain[0] != language || int64(binary.LittleEndian.Uint32(plain[1:])) > int64(len(plain)-start) {
 		return nil, ErrDamaged
 	}
-	q, err := query.Parse(string(plain[start:][:binary.LittleEndian.Uint32(plain[1:])]))
+	q, err := syntax.Parse(string(plain[start:][:binary.LittleEndian.Uint32(plain[1:])]))
 	if err != nil {
 		return nil, fmt.Errorf("%w: its query does not parse", ErrDamaged) // err may quote the secret.
 	}

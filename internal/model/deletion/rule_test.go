@@ -9,14 +9,14 @@ import (
 	"testing"
 
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 )
 
 var testKeys, testScope = Keys{{1}}, Scope{Before: 100, From: 10, To: 20}
 
 func newRecord(t *testing.T, q string, keys Keys, lines ...line.Key) *Record {
 	t.Helper()
-	r, err := New(Rule{testScope, Filter{query.MustParse(q)}}, lines, keys)
+	r, err := New(Rule{testScope, Filter{syntax.MustParse(q)}}, lines, keys)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -104,8 +104,8 @@ func TestARuleTakesWhatItsSearchFinds(t *testing.T) {
 	for _, a := range terms {
 		for _, b := range terms {
 			for _, form := range []string{"%s %s", "%s OR %s", "%s | logfmt | where %s"} {
-				typed := Filter{query.MustParse(fmt.Sprintf(form, a, b))}
-				search := query.MustParse(typed.Query.Respell(typed.RootFor(names)))
+				typed := Filter{syntax.MustParse(fmt.Sprintf(form, a, b))}
+				search := syntax.MustParse(typed.Query.WithFilter(typed.RootFor(names)).String())
 				got, found := taken(newRecord(t, typed.Query.Source, nil).Rule().Takes), taken(search.Match)
 				if want := taken(typed.Match); !slices.Equal(got, want) || !slices.Equal(found, want) {
 					t.Errorf("%s matches %v. Its stored rule takes %v, and %s finds %v", typed.Query.Source, want, got, search.Source, found)

@@ -1,22 +1,11 @@
 package query
 
 import (
-	"slices"
 	"strings"
 
 	"github.com/shardlight/shardlight/internal/base/find"
 	"github.com/shardlight/shardlight/internal/model/line"
 )
-
-// Match reports whether the query selects r.
-func (q *Query) Match(r *line.Record) bool {
-	matches := q.Root.Match(r)
-	if !matches || len(q.Stages) == 0 {
-		return matches
-	}
-	own := line.Record{Time: r.Time, Message: r.Message, Fields: slices.Clone(r.Fields)}
-	return q.NewPipeline(nil).Run(&own)
-}
 
 // Match reports whether the node selects r.
 func (n *Node) Match(r *line.Record) bool { return n.match(r, nil) }
@@ -57,7 +46,7 @@ func (n *Node) match(r *line.Record, meter *Meter) bool {
 }
 
 // namesField reports whether a leaf tests one field other than the message.
-func (n *Node) namesField() bool { return isFilterField(n.Field) }
+func (n *Node) namesField() bool { return IsFilterField(n.Field) }
 
 // Reaches reports whether a leaf can match a value that is stored under this
 // name. errors.code reaches "errors", whose value may be an array of objects.
@@ -143,8 +132,8 @@ func (n *Node) matchOne(v string, meter *Meter) bool {
 	panic("query: MatchValue on a node that is not a leaf")
 }
 
-// newExact returns the leaf for a field's whole value.
-func newExact(field, value string) *Node {
+// NewExact returns the leaf for a field's whole value.
+func NewExact(field, value string) *Node {
 	n := &Node{Op: Exact, Field: field, Value: value, ascii: IsASCII(value)}
 	// After ESC and "[", a decomposed letter ends an escape where a composed one does not.
 	if !strings.ContainsRune(value, escape) {

@@ -1,13 +1,12 @@
-package query
+package query_test
 
 import (
-	"math/big"
 	"strings"
 	"testing"
 
-	"pgregory.net/rapid"
-
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 )
 
 func TestMatch(t *testing.T) {
@@ -18,7 +17,7 @@ func TestMatch(t *testing.T) {
 				{Name: "level", Value: "Warn"}, {Name: "host", Value: "web-17"}, {Name: "empty"},
 				{Name: "big", Value: "9007199254740993"},
 			}}
-			if MustParse(source).Match(&r) != want {
+			if syntax.MustParse(source).Match(&r) != want {
 				t.Errorf("%s on %q: want %v", source, message, want)
 			}
 		}
@@ -28,7 +27,7 @@ func TestMatch(t *testing.T) {
 	f(`"connection reset"`, true, "read: Connection RESET by peer", "connection re\u017fet")
 	f(`"connection reset"`, false, "connection  reset", "connection resets", "reset connection")
 	f(`error`, true, "\x1b[31mERROR\x1b[0m", "\x1b[01;31m\x1b[Kerror")
-	f(`error`, true, "\x1b["+strings.Repeat("1", maxEscapeParameters)+"mERROR")
+	f(`error`, true, "\x1b["+strings.Repeat("1", query.MaxEscapeParameters)+"mERROR")
 	f(`0`, false, strings.Repeat("0", line.MaxLineBytes))
 	f(`31m`, false, "\x1b[31m ERROR")
 	f(`31`, false, "\x1b[31;1mERROR")
@@ -63,7 +62,7 @@ func TestWholeValuesCompareByTheirKind(t *testing.T) {
 	f := func(source string, want bool, values ...string) {
 		t.Helper()
 		for _, v := range values {
-			if MustParse(source).Match(&line.Record{Fields: []line.Field{{Name: "f", Value: v}}}) != want {
+			if syntax.MustParse(source).Match(&line.Record{Fields: []line.Field{{Name: "f", Value: v}}}) != want {
 				t.Errorf("%s on %q: want %v", source, v, want)
 			}
 		}
@@ -81,26 +80,10 @@ func TestWholeValuesCompareByTheirKind(t *testing.T) {
 	f(`f.a.b:=é f.a.b:* -f.a:* -f.c:é`, true, `[{"a":{"b":"e\u0301"}}]`, `[{"c":1},{"a.b":["é"]}]`)
 }
 
-func TestNumbersCompareExactly(t *testing.T) {
-	numbers := rapid.StringMatching(`[-+]?([019]{1,3}|[019]{0,22}\.[019]{1,3})([eE][-+]?[0-2])?`)
-	rapid.Check(t, func(t *rapid.T) {
-		for range 20 {
-			a, b := numbers.Draw(t, "a"), numbers.Draw(t, "b")
-			x, okX := parseNumber(a)
-			y, okY := parseNumber(b)
-			exactX, _ := new(big.Rat).SetString(a)
-			exactY, _ := new(big.Rat).SetString(b)
-			if !okX || !okY || x.compare(&y) != exactX.Cmp(exactY) {
-				t.Fatalf("%s against %s = %d", a, b, x.compare(&y))
-			}
-		}
-	})
-}
-
 func BenchmarkMatchValue(b *testing.B) {
 	const v = "Payment authorisation for order 71-20456 of customer 1830021 was retried 3 times and then declined by the issuer after 412 ms"
 	for _, source := range []string{`88-4123`, `timeout`, `"connection reset"`, `*ssuing*`, `/5\d\d ms/`, `überfällig`} {
-		n := MustParse(source).Root
+		n := syntax.MustParse(source).Filter
 		b.Run(source, func(b *testing.B) {
 			b.SetBytes(int64(len(v)))
 			for b.Loop() {

@@ -1,11 +1,13 @@
-package query
+package query_test
 
 import (
 	"errors"
 	"strings"
 	"testing"
 
+	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/model/query/querytest"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 )
 
 func TestOneLongValueIsMatchedInPieces(t *testing.T) {
@@ -21,8 +23,8 @@ func TestOneLongValueIsMatchedInPieces(t *testing.T) {
 		{`*é` + long[:200] + `*`, strings.Repeat("é", 20_000)},
 		{strings.Repeat("1", 200), strings.Repeat("1", 20_000)},
 	} {
-		pauses, leaf := 0, MustParse(c.query).Root
-		got := leaf.MatchMetered(c.value, &Meter{Pause: func() error { pauses++; return nil }})
+		pauses, leaf := 0, syntax.MustParse(c.query).Filter
+		got := leaf.MatchMetered(c.value, &query.Meter{Pause: func() error { pauses++; return nil }})
 		if got != leaf.MatchValue(c.value) || pauses < 20 {
 			t.Errorf("%.30s: %v after %d pauses", c.query, got, pauses)
 		}
@@ -36,6 +38,6 @@ func TestCatchLetsOtherPanicsBy(t *testing.T) {
 		}
 	}()
 	var err error
-	defer Catch(&err)
+	defer query.Catch(&err)
 	panic(errors.New("a bug"))
 }

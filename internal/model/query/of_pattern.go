@@ -9,8 +9,6 @@ import (
 	"github.com/shardlight/shardlight/internal/model/template"
 )
 
-const patternCall = "pattern("
-
 // AppendTemplate appends the template of a line. It needs the line's fields only if the message is empty.
 func AppendTemplate(dst []byte, r *line.Record) []byte {
 	if r.Message == "" {
@@ -46,19 +44,8 @@ func inPlaceOfMessage(fields []line.Field) string {
 	return text.String()
 }
 
-// parseOfPattern reads pattern("..."), or returns nil and takes nothing if that does not come next.
-func (p *parser) parseOfPattern(field string) *Node {
-	inside, ok := strings.CutPrefix(p.rest(), patternCall)
-	if !ok || isFilterField(field) || !startsQuote(inside) {
-		return nil
-	}
-	start := p.at
-	p.at += len(patternCall)
-	pattern, err := p.takeQuoted()
-	if err != nil || !p.take(")") || !endsTerm(p.rest()) {
-		p.at = start
-		return nil
-	}
+// NewOfPattern returns the leaf for the lines of a pattern.
+func NewOfPattern(pattern string) *Node {
 	return &Node{Op: OfPattern, Field: MessageField, Value: pattern}
 }
 
@@ -68,7 +55,7 @@ func (n *Node) isOfPatterns() bool {
 }
 
 // SpellPattern returns the term for the lines of a pattern.
-func SpellPattern(pattern string) string { return patternCall + Quote(pattern) + ")" }
+func SpellPattern(pattern string) string { return "pattern(" + Quote(pattern) + ")" }
 
 func (n *Node) matchOfPattern(r *line.Record) bool {
 	var room [512]byte

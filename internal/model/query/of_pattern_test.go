@@ -1,9 +1,10 @@
-package query
+package query_test
 
 import (
 	"testing"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 )
 
 func TestPatternTerms(t *testing.T) {
@@ -25,9 +26,9 @@ func TestPatternTerms(t *testing.T) {
 		{`pattern("x").test`, `bad pattern("x").test`, true},
 		{`"pattern(\"x\")"`, `bad pattern("x")`, true},
 	} {
-		q := MustParse(c.query)
-		if got := q.Match(&line.Record{Message: c.message}); got != c.want || MustParse(q.Root.String()).Root.String() != q.Root.String() {
-			t.Errorf("%s, spelled %s, on %q gives %v", c.query, q.Root, c.message, got)
+		q := syntax.MustParse(c.query)
+		if got := q.Match(&line.Record{Message: c.message}); got != c.want || syntax.MustParse(q.Filter.String()).Filter.String() != q.Filter.String() {
+			t.Errorf("%s, spelled %s, on %q gives %v", c.query, q.Filter, c.message, got)
 		}
 	}
 }

@@ -2,53 +2,56 @@ package query
 
 import "strings"
 
-// A piece of a term is literal text, or one wildcard.
-type piece struct {
-	text     string
-	wildcard byte // '*' for any characters, '?' for one letter or digit, or 0
+// Piece is a part of a term: literal text, or one wildcard.
+type Piece struct {
+	Text     string
+	Wildcard byte // '*' for any characters, '?' for one letter or digit, or 0
 }
 
-func joinPieces(pieces []piece, spell func(string) string) string {
+func joinPieces(pieces []Piece, spell func(string) string) string {
 	var b strings.Builder
 	for _, p := range pieces {
-		if p.wildcard != 0 {
-			b.WriteByte(p.wildcard)
+		if p.Wildcard != 0 {
+			b.WriteByte(p.Wildcard)
 		} else {
-			b.WriteString(spell(p.text))
+			b.WriteString(spell(p.Text))
 		}
 	}
 	return b.String()
 }
 
-func verbatim(s string) string { return s }
+// Unquoted spells pieces with their text as it is.
+func Unquoted(pieces []Piece) string {
+	return joinPieces(pieces, func(text string) string { return text })
+}
 
 // pattern is the operand of a Pattern leaf.
 type pattern struct {
-	pieces []piece // as typed
+	pieces []Piece // as typed
 	// runs are the folded pieces between the stars. Each is a fixed number of characters.
-	runs [][]piece
+	runs [][]Piece
 	// whole says that the pattern must match a whole value, and not just whole words.
 	whole bool
 }
 
-// newPattern returns a Pattern leaf. No two pieces of text may be neighbours.
-func newPattern(field string, pieces []piece, whole bool) *Node {
-	n := &Node{Op: Pattern, Field: field, Value: joinPieces(pieces, verbatim), Starts: true, Ends: true}
-	n.pattern = &pattern{pieces: pieces, runs: [][]piece{nil}, whole: whole}
+// NewPattern returns a Pattern leaf. No two pieces of text may be neighbours.
+func NewPattern(field string, pieces []Piece, whole bool) *Node {
+	n := &Node{Op: Pattern, Field: field, Value: Unquoted(pieces), Starts: true, Ends: true}
+	n.pattern = &pattern{pieces: pieces, runs: [][]Piece{nil}, whole: whole}
 	if len(pieces) == 1 {
-		n.setOperand(parseTerm(pieces[0].text))
-	} else if strings.HasSuffix(n.Value, ".*") && pieces[len(pieces)-1].wildcard != 0 && allIn(n.Value[len(pieces[0].text):], ".*") {
-		n.setOperand(parseOctets(pieces[0].text))
+		n.setOperand(parseTerm(pieces[0].Text))
+	} else if strings.HasSuffix(n.Value, ".*") && pieces[len(pieces)-1].Wildcard != 0 && allIn(n.Value[len(pieces[0].Text):], ".*") {
+		n.setOperand(parseOctets(pieces[0].Text))
 	}
 	for i, p := range pieces {
-		if p.wildcard == '*' {
+		if p.Wildcard == '*' {
 			n.pattern.runs = append(n.pattern.runs, nil)
 			continue
 		}
-		p.text = Fold(p.text)
+		p.Text = Fold(p.Text)
 		run := &n.pattern.runs[len(n.pattern.runs)-1]
 		*run = append(*run, p)
-		n.require(p.text, i == 0, i == len(pieces)-1)
+		n.require(p.Text, i == 0, i == len(pieces)-1)
 	}
 	return n
 }
@@ -86,11 +89,11 @@ func (n *Node) findPattern(s string, from int, meter *Meter) (start, end int, ok
 }
 
 // skipToRun returns the first offset from at where run could start, or one past the end of s.
-func skipToRun(s string, at int, run []piece) int {
+func skipToRun(s string, at int, run []Piece) int {
 	if len(run) == 0 || at > len(s) {
 		return at
 	}
-	skipped := strings.Index(s[at:], run[0].text)
+	skipped := strings.Index(s[at:], run[0].Text)
 	if skipped < 0 {
 		return len(s) + 1
 	}
@@ -98,18 +101,18 @@ func skipToRun(s string, at int, run []piece) int {
 }
 
 // matchRun returns where run ends if it starts at s[at], or -1.
-func matchRun(s string, at int, run []piece, meter *Meter) int {
+func matchRun(s string, at int, run []Piece, meter *Meter) int {
 	meter.Spend(1)
 	if !isCharacterEdge(s, at) {
 		return -1
 	}
 	for _, p := range run {
-		meter.Spend(1 + len(p.text))
-		if p.wildcard == 0 {
-			if !strings.HasPrefix(s[at:], p.text) || !isCharacterEdge(s, at+len(p.text)) {
+		meter.Spend(1 + len(p.Text))
+		if p.Wildcard == 0 {
+			if !strings.HasPrefix(s[at:], p.Text) || !isCharacterEdge(s, at+len(p.Text)) {
 				return -1
 			}
-			at += len(p.text)
+			at += len(p.Text)
 			continue
 		}
 		c, end := nextCharacter(s, at)

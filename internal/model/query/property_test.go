@@ -1,4 +1,4 @@
-package query
+package query_test
 
 import (
 	"encoding/json"
@@ -11,41 +11,43 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/model/query/querytest"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 )
 
 func indexWords(v string) (words []string) {
-	IndexWords(v, new([]byte), func(word []byte) { words = append(words, string(word)) })
+	query.IndexWords(v, new([]byte), func(word []byte) { words = append(words, string(word)) })
 	return words
 }
 
-func (t Term) fits(word string) bool {
+func fits(t query.Term, word string) bool {
 	return strings.Contains(word, t.Word) && (!t.Whole() || word == t.Word) &&
 		(!t.Starts || strings.HasPrefix(word, t.Word) && t.AllowsAfter(word[len(t.Word):])) && (!t.Ends || strings.HasSuffix(word, t.Word))
 }
 
 // checkPromises checks what an index relies on, for a value that a leaf matches.
-func checkPromises(t *rapid.T, n *Node, f line.Field) {
+func checkPromises(t *rapid.T, n *query.Node, f line.Field) {
 	terms := n.TextTerms
-	if n.Kind != Untyped && n.Reads(f.Value) {
+	if n.Kind != query.Untyped && n.Reads(f.Value) {
 		terms = n.Terms
 	}
-	absent := func(term Term) bool {
-		term.NoMoreDigits = term.NoMoreDigits && !HasSelector(f.Value)
-		return !slices.ContainsFunc(indexWords(f.Value), term.fits)
+	absent := func(term query.Term) bool {
+		term.NoMoreDigits = term.NoMoreDigits && !query.HasSelector(f.Value)
+		return !slices.ContainsFunc(indexWords(f.Value), func(word string) bool { return fits(term, word) })
 	}
 	if i := slices.IndexFunc(terms, absent); i >= 0 {
 		t.Fatalf("%s matches %+q without the term %+v", n, f.Value, terms[i])
 	}
-	met := func(choice []Term) bool { return !slices.ContainsFunc(choice, absent) }
+	met := func(choice []query.Term) bool { return !slices.ContainsFunc(choice, absent) }
 	if len(n.Choices) > 0 && !slices.ContainsFunc(n.Choices, met) {
 		t.Fatalf("%s matches %+q without any of the choices %+v", n, f.Value, n.Choices)
 	}
-	if n.Kind == Untyped && !slices.Equal(n.Terms, n.TextTerms) || n.Kind != Untyped && len(n.Terms) > 0 {
+	if n.Kind == query.Untyped && !slices.Equal(n.Terms, n.TextTerms) || n.Kind != query.Untyped && len(n.Terms) > 0 {
 		t.Fatalf("%s has the terms %v", n, n.Terms)
 	}
 	for _, needle := range n.Needles {
-		if Plain(f.Value) && !strings.Contains(strings.ToLower(f.Value), needle) {
+		if query.Plain(f.Value) && !strings.Contains(strings.ToLower(f.Value), needle) {
 			t.Fatalf("%s matches %+q without the needle %q", n, f.Value, needle)
 		}
 	}
@@ -65,11 +67,11 @@ func TestTermsAgreeWithThePlainMatcher(t *testing.T) {
 		for range 200 {
 			values := []string{random.Value()}
 			want, record := random.Term(values), random.Record(values)
-			n := MustParse(want.Source).Root
+			n := syntax.MustParse(want.Source).Filter
 			if got := n.Match(&record); got != want.Match(&record) {
 				t.Fatalf("%s on %+q %+q = %v", want.Source, record.Message, record.Fields, got)
 			}
-			for _, f := range append(record.Fields, line.Field{Name: MessageField, Value: record.Message}) {
+			for _, f := range append(record.Fields, line.Field{Name: query.MessageField, Value: record.Message}) {
 				if n.IsLeaf() && n.MatchField(f.Name, f.Value, nil) {
 					checkPromises(t, n, f)
 				}
@@ -85,10 +87,10 @@ func TestPlainValuesHaveOnlyASCIIWords(t *testing.T) {
 		for range 100 {
 			v := random.Value()
 			array := strings.HasPrefix(v, "[") && strings.HasSuffix(v, "]") && json.Valid([]byte(v))
-			if Plain(v) == (array || unusual.MatchString(v)) {
-				t.Fatalf("Plain(%+q) = %v", v, Plain(v))
+			if query.Plain(v) == (array || unusual.MatchString(v)) {
+				t.Fatalf("Plain(%+q) = %v", v, query.Plain(v))
 			}
-			if Plain(v) && !slices.Equal(indexWords(v), run.FindAllString(strings.ToLower(v), -1)) {
+			if query.Plain(v) && !slices.Equal(indexWords(v), run.FindAllString(strings.ToLower(v), -1)) {
 				t.Fatalf("%q has the words %q", v, indexWords(v))
 			}
 		}
@@ -102,7 +104,7 @@ func TestIndexWords(t *testing.T) {
 	}
 	var scratch []byte
 	for _, v := range []string{"GET /a%2Fb \x1b[31m200", "[INFO] ready [ok]", `["prod",{"n":1}]`} {
-		if allocations := testing.AllocsPerRun(10, func() { IndexWords(v, &scratch, func([]byte) {}) }); allocations > 0 {
+		if allocations := testing.AllocsPerRun(10, func() { query.IndexWords(v, &scratch, func([]byte) {}) }); allocations > 0 {
 			t.Errorf("%q takes %v allocations", v, allocations)
 		}
 	}
@@ -111,7 +113,7 @@ func TestIndexWords(t *testing.T) {
 // An expression that ignores case may match any of a letter's cases, and its Terms must still hold.
 func TestEveryLetterCaseFoldsAlike(t *testing.T) {
 	for r := range rune(unicode.MaxRune) {
-		if other := unicode.SimpleFold(r); other != r && Fold(string(other)) != Fold(string(r)) {
+		if other := unicode.SimpleFold(r); other != r && query.Fold(string(other)) != query.Fold(string(r)) {
 			t.Errorf("%U and %U differ", r, other)
 		}
 	}
@@ -123,7 +125,7 @@ func FuzzArrays(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, v string) {
 		want := strings.HasPrefix(v, "[") && strings.HasSuffix(v, "]") && json.Valid([]byte(v))
-		if len(v) <= 2*maxArrayDepth && isArray(v) != want {
+		if len(v) <= 2*query.MaxArrayDepth && query.IsArray(v) != want {
 			t.Fatalf("%q is an array: %v", v, want)
 		}
 		indexWords(v)
@@ -136,7 +138,7 @@ func TestANetworkMayHaveSeveralStars(t *testing.T) {
 			want := querytest.Text("a", whole, append([]string{"2."}, stars...)...)
 			for value, in := range map[string]bool{"2.1.0.5": true, "::ffff:2.1.0.5": true, "10.2.0.5": false} {
 				record := &line.Record{Fields: []line.Field{{Name: "a", Value: value}}}
-				if got, plain := MustParse(want.Source).Match(record), want.Match(record); got != in || plain != in {
+				if got, plain := syntax.MustParse(want.Source).Match(record), want.Match(record); got != in || plain != in {
 					t.Errorf("%s on %s gives %v, and %v by the plain matcher", want.Source, value, got, plain)
 				}
 			}

@@ -1,11 +1,10 @@
-// Package query is the search language: its parser, its notion of a word, and
-// the matchers that define which lines a query selects.
+// Package query says what a query means: its Plan, its notion of a word, and the matchers that define which
+// lines it selects. It knows no syntax. Package syntax builds plans from our own language, and another
+// language can build them with the same constructors. A gateway sends the nodes a plan, and never text.
 //
-// Query.Match is the definition. An index may skip a line only if Match would
+// Plan.Match is the definition. An index may skip a line only if Match would
 // reject it, and each leaf states what any matching value must contain
-// (Node.Terms, among its IndexWords) so that an index need not know the syntax.
-//
-// A parsed query is immutable and safe for concurrent use.
+// (Node.Terms, among its IndexWords) so that an index need not know the operators.
 package query
 
 import "github.com/shardlight/shardlight/internal/base/find"
@@ -16,7 +15,7 @@ const MessageField = "message"
 // Op is the kind of a Node.
 type Op uint8
 
-// The operators. Those from Text onwards are leaves, which test one value.
+// The operators. Those from Text onwards are leaves, which test one value. Their numbers are part of a plan's encoding.
 const (
 	All Op = iota // *
 	And
@@ -33,25 +32,6 @@ const (
 	Pattern   // host:web-*-prod, and the field's part of host=web-17
 	OfPattern // pattern("order <#> left <_>"): tests the message's template
 )
-
-// Query is a parsed query.
-type Query struct {
-	Source string // as it was typed
-	// Root tests the stored line. Stages then add fields to it and test those, in order.
-	Root   *Node
-	Stages []Stage
-	// Stats is nil unless the query ends with a stats stage.
-	Stats *Stats
-
-	// staged says that the text has a stage, even one that became a part of Root.
-	staged   bool
-	mentions []mention
-	amounts  []amount
-	bytes    int
-}
-
-// Bytes estimates the memory of the query and of a plan for it. It leaves out the automata, which have a bound of their own.
-func (q *Query) Bytes() int { return q.bytes }
 
 // Node is an operator over its Children, or a leaf.
 type Node struct {
@@ -82,7 +62,6 @@ type Node struct {
 	// Choices, if there are any, say more than Terms: all the terms of one of them fit any value that the leaf matches.
 	Choices [][]Term
 
-	asTyped    bool       // the node is a term's second reading, as pasted text
 	spelled    bool       // a value of the leaf's Kind must also be spelled as Value is, letter case aside
 	ascii      bool       // Folded, or an Exact leaf's Value, is ASCII
 	probe      find.Probe // of Folded
@@ -90,6 +69,7 @@ type Node struct {
 	relation   string // <, <=, > or >=
 	pattern    *pattern
 	expression *expression
+	literal    *Literal // of a Regexp that was made from one
 }
 
 // IsLeaf reports whether the node tests a value, with MatchValue.

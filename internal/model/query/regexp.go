@@ -14,6 +14,8 @@ type expression struct {
 	re *regexp.Regexp
 	// cost is the work of matching one byte of text.
 	cost int
+	// parseCost is what parseCostOf says of it.
+	parseCost int
 	// seesEscapes says that the expression names ESC, and so reads values with their colours.
 	seesEscapes bool
 	// seesEnds says that the expression has a ^ or a $ that stands for an end of the whole value.
@@ -27,18 +29,21 @@ type expression struct {
 	alphabet func() *alphabet
 }
 
-// parseRegexp returns the leaf for an expression at an offset of the query, within the query's limits.
-func (p *parser) parseRegexp(field, expr string, offset int) (*Node, error) {
-	p.parseCost += parseCostOf(expr)
-	if p.parseCost > maxParseCost {
-		return nil, p.errorAt(offset, `the expressions are too costly: they have too many classes such as \pL, or ignore the case of very wide ranges`)
+// MaxExpressionCost bounds the steps of all of a plan's expressions.
+const MaxExpressionCost = 2000
+
+// Budget adds up the cost of one plan's expressions. Its zero value has spent nothing.
+type Budget struct{ steps, parseCost int }
+
+// NewRegexp returns the leaf for an RE2 expression, if the budget has room for it.
+func NewRegexp(field, expr string, budget *Budget) (*Node, error) {
+	budget.parseCost += parseCostOf(expr)
+	if budget.parseCost > maxParseCost {
+		return nil, errors.New(`the expressions are too costly: they have too many classes such as \pL, or ignore the case of very wide ranges`)
 	}
-	n, cost, err := newRegexp(field, expr, MaxExpressionCost-p.cost)
-	if err != nil {
-		return nil, p.errorAt(offset, "%v", err)
-	}
-	p.cost += cost
-	return n, nil
+	n, cost, err := newRegexp(field, expr, MaxExpressionCost-budget.steps)
+	budget.steps += cost
+	return n, err
 }
 
 // newRegexp compiles an expression, unless its program has more than budget
@@ -58,7 +63,7 @@ func newRegexp(field, expr string, budget int) (n *Node, cost int, err error) {
 	if err != nil {
 		return nil, 0, err
 	}
-	e := &expression{re: re, cost: cost, seesEscapes: namesEscape(tree), seesEnds: namesEnd(tree)}
+	e := &expression{re: re, cost: cost, parseCost: parseCostOf(expr), seesEscapes: namesEscape(tree), seesEnds: namesEnd(tree)}
 	e.program = sync.OnceValue(func() *syntax.Prog { return compile(tree) })
 	e.alphabet = sync.OnceValue(func() *alphabet { return newAlphabet(e.program()) })
 	n = &Node{Op: Regexp, Field: field, Value: expr, expression: e}
@@ -71,7 +76,7 @@ func newRegexp(field, expr string, budget int) (n *Node, cost int, err error) {
 		longest := slices.MaxFunc(n.Needles, func(a, b string) int { return len(a) - len(b) })
 		// The automaton itself skips to the expression's prefix.
 		if prefix, _ := re.LiteralPrefix(); len(longest) > len(prefix) {
-			e.longest = newText("", longest, false, false)
+			e.longest = NewText("", longest, false, false)
 		}
 	}
 	return n, cost, nil

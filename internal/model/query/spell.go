@@ -1,8 +1,11 @@
 package query
 
 import (
+	"regexp"
 	"strconv"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 )
 
 // String spells the node as a query with the same meaning and no ambiguity.
@@ -51,8 +54,25 @@ func (n *Node) String() string {
 
 // spellText leaves an amount unquoted if any spelling of it matches.
 func (n *Node) spellText(text string) string {
-	if n.Kind != Untyped && !n.spelled && text == n.Value && KindOf(text) == n.Kind {
+	if n.MatchesAnySpelling() {
 		return text
 	}
 	return Quote(text)
+}
+
+var quoteEscaper = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
+
+// Quote spells any bytes as a field name or a value in a query, on one line.
+func Quote(s string) string {
+	if !utf8.ValidString(s) || strings.ContainsFunc(s, unicode.IsControl) {
+		return "$" + strconv.Quote(s)
+	}
+	return `"` + quoteEscaper.Replace(s) + `"`
+}
+
+var slashOrEscape = regexp.MustCompile(`(?s)\\.|/`)
+
+// EscapeSlashes prepares an expression to stand between slashes.
+func EscapeSlashes(expr string) string {
+	return slashOrEscape.ReplaceAllStringFunc(expr, func(s string) string { return `\` + strings.TrimPrefix(s, `\`) })
 }

@@ -4,236 +4,100 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"unicode"
-	"unicode/utf8"
+
+	"github.com/shardlight/shardlight/internal/model/line"
 )
 
-// MaxStages bounds the stages of a query.
+// Each stage is one type, in a file named stage_*.go. The interface that it has says where it runs.
+
+// MaxStages bounds the stages of a plan.
 const MaxStages = 32
 
-// StageOp is the kind of a Stage.
-type StageOp uint8
-
-// The stages that work on one line at a time.
-const (
-	Extract StageOp = iota
-	JSON
-	Logfmt
-	Size
-	Where
-)
-
-// SizeField is the field that a Size stage makes.
-const SizeField = "line_bytes"
-
-// Stage adds fields to a line, or tests it.
-type Stage struct {
-	Op StageOp
-	// From is the field whose text gives the new fields, or MessageField. It is empty in a Size or a Where.
-	From string
-	// Filter is a Where's test.
-	Filter *Node
-
-	expression *expression // of an Extract
-	typed      string      // from its "|" on, unless it is a Where
+// Stage is a step of a Plan after its filter.
+type Stage interface {
+	// Reads and Makes name the fields of lines, or the columns of rows, that the stage looks at and that it may add.
+	Reads() Fields
+	Makes() Fields
+	// String spells the stage in our own language, without its bar.
+	String() string
 }
 
-var stageWords = []string{"extract", "json", "logfmt", "size", "where", "stats", "top"}
+// LineStage runs on the nodes, on one line at a time.
+type LineStage interface {
+	Stage
+	// Condition is nil unless the stage leaves lines out. Such a stage does nothing else.
+	Condition() *Node
 
-// nextStage returns the word of the stage whose "|" comes next, or "" if none does.
-func (p *parser) nextStage() string {
-	rest, ok := strings.CutPrefix(p.rest(), "|")
-	if !ok {
+	// start returns the function that runs the stage for one Pipeline, and reports whether a line is kept.
+	start(p *Pipeline) func(r *line.Record) bool
+	// kind is the stage's name on the wire, under which it is in lineStages. walk lists its operands.
+	kind() string
+	walk(c *codec)
+}
+
+// lineStages returns a blank stage of each kind, for the decoder.
+var lineStages = map[string]func() LineStage{}
+
+func registerLineStage(blank func() LineStage) { lineStages[blank().kind()] = blank }
+
+// keepsLines is embedded in a LineStage that leaves no line out.
+type keepsLines struct{}
+
+// Condition returns nil.
+func (keepsLines) Condition() *Node { return nil }
+
+// TableStage runs on the gateway, on the rows that it has merged. It is never sent.
+type TableStage interface {
+	Stage
+	// Leading is how many of the highest groups are all that the stage needs, or 0 if it needs every one.
+	Leading() int
+	// Apply changes the table.
+	Apply(t *Table)
+}
+
+// Fields is a set of fields' names.
+type Fields struct {
+	All   bool
+	Names []string
+}
+
+func (f *Fields) add(other Fields) {
+	f.All, f.Names = f.All || other.All, append(f.Names, other.Names...)
+}
+
+// Cover reports whether the set has a name, or an array that the name leads into.
+func (f Fields) Cover(name string) bool {
+	return f.All || slices.ContainsFunc(f.Names, func(own string) bool {
+		rest, ok := strings.CutPrefix(name, own)
+		return ok && (rest == "" || rest[0] == '.')
+	})
+}
+
+// DependOn reports whether a stored field may decide what one of the set's fields is, once the stages have run.
+func (f Fields) DependOn(stored string) bool {
+	return f.All || slices.ContainsFunc(f.Names, func(own string) bool {
+		rest, ok := strings.CutPrefix(own, stored)
+		return ok && (rest == "" || rest[0] == '.' || strings.HasPrefix(rest, besideSuffix))
+	})
+}
+
+// IsReserved reports whether no field may have the name.
+func IsReserved(name string) bool { return name == "time" || name == MessageField }
+
+var plainName = regexp.MustCompile(`^[\pL_@][\pL\d_.-]*$`)
+
+// spellName spells a name for a stage.
+func spellName(name string) string {
+	if plainName.MatchString(name) && !strings.EqualFold(name, "from") {
+		return name
+	}
+	return Quote(name)
+}
+
+// spellSource spells the field that a stage reads, unless that is the message.
+func spellSource(from string) string {
+	if from == MessageField {
 		return ""
 	}
-	before, _ := utf8.DecodeLastRuneInString(p.src[:p.at])
-	word := trimSpace(rest)
-	if p.at > 0 && !unicode.IsSpace(before) || len(word) == len(rest) {
-		return ""
-	}
-	for _, known := range stageWords {
-		after, ok := strings.CutPrefix(word, known)
-		if ok && (after == "" || trimSpace(after) != after) && !p.isPastedColumn(word) {
-			return known
-		}
-	}
-	return ""
-}
-
-// atStageEnd skips spaces, and reports whether the query ends there or another stage begins.
-func (p *parser) atStageEnd() bool {
-	p.skipSpace()
-	return p.rest() == "" || p.nextStage() != ""
-}
-
-// parseStages reads stages for as long as one comes next.
-func (p *parser) parseStages(q *Query) error {
-	for stages := 0; p.nextStage() != ""; stages++ {
-		word, start := p.nextStage(), p.at
-		switch {
-		case stages == MaxStages:
-			return p.errorAt(start, "a query may have %d stages", MaxStages)
-		case word == "top" && q.Stats == nil:
-			return p.errorAt(start, "top comes after stats, as in | stats count() by host | top 10")
-		case q.Stats != nil && (word != "top" || q.Stats.Top > 0):
-			return p.errorAt(start, "only one top may follow stats")
-		}
-		q.staged, p.textBars = true, 0
-		p.take("|")
-		p.skipSpace()
-		p.take(word)
-		p.skipSpace()
-		if err := p.parseStage(q, word, start); err != nil {
-			return err
-		}
-		if last := len(q.Stages) - 1; last >= 0 && q.Stages[last].Op != Where && q.Stages[last].typed == "" {
-			q.Stages[last].typed = strings.TrimSpace(p.src[start:p.at])
-		}
-		if !p.atStageEnd() && word != "where" {
-			if parts := barWord.FindStringSubmatch(p.rest()); parts != nil {
-				return p.errorAt(p.at, "%s", explainStage(parts[1]))
-			}
-			return p.errorAt(p.at, `expected the end of the query, or " | " and one of %s`, strings.Join(stageWords, ", "))
-		}
-	}
-	return nil
-}
-
-func (p *parser) parseStage(q *Query, word string, start int) error {
-	switch word {
-	case "extract":
-		return p.parseExtract(q)
-	case "json":
-		return p.parseSource(q, Stage{Op: JSON})
-	case "logfmt":
-		return p.parseSource(q, Stage{Op: Logfmt})
-	case "size":
-		q.Stages = append(q.Stages, Stage{Op: Size})
-		return nil
-	case "where":
-		return p.parseWhere(q)
-	case "stats":
-		return p.parseStats(q, start)
-	}
-	return p.parseTop(q.Stats)
-}
-
-// parseSource adds a stage, which reads the field that is named next, or else the message.
-func (p *parser) parseSource(q *Query, s Stage) (err error) {
-	s.From = MessageField
-	saidFrom := p.takeKeyword("from")
-	if saidFrom || !p.atStageEnd() && p.rest()[0] != '|' {
-		s.From, err = p.parseStageField(q)
-	}
-	q.Stages = append(q.Stages, s)
-	return err
-}
-
-// extractOperand ends at the first slash that only a source or another stage follows, so that paths need no escapes.
-var extractOperand = regexp.MustCompile(`(?s)^/((?:[^\\]|\\.)*?)/(?:\s*$|\s+from\s|\s+\|\s)`)
-
-func (p *parser) parseExtract(q *Query) error {
-	start := p.at
-	parts := extractOperand.FindStringSubmatch(p.rest())
-	if parts == nil {
-		return p.errorAt(start, `expected an expression between slashes, as in extract /order (?P<order>\S+)/`)
-	}
-	p.at += len(parts[1]) + len("//")
-	leaf, err := p.parseRegexp("", parts[1], start)
-	if err != nil {
-		return err
-	}
-	names := leaf.expression.re.SubexpNames()
-	if strings.Join(names, "") == "" {
-		return p.errorAt(start, `the expression has no named group to make a field of, such as (?P<order>\S+)`)
-	}
-	if slices.ContainsFunc(names, isReserved) {
-		return p.errorAt(start, "a group cannot be named time or message")
-	}
-	return p.parseSource(q, Stage{Op: Extract, expression: leaf.expression})
-}
-
-func (p *parser) parseWhere(q *Query) error {
-	known := len(p.mentions)
-	p.textParens, p.textBars, p.previous, p.inWhere = 0, 0, noShape, true
-	filter, err := p.parseOr("")
-	if err != nil {
-		return err
-	}
-	stored := slices.DeleteFunc(p.mentions[known:], func(m mention) bool { return q.MayMake(m.Name) })
-	p.mentions = p.mentions[:known+len(stored)]
-	if len(q.Stages) == 0 || filter.isOfPatterns() { // It tests the line as it was stored, so the index can serve.
-		q.Root = combine(And, []*Node{q.Root, filter})
-	} else {
-		q.Stages = append(q.Stages, Stage{Op: Where, Filter: filter})
-	}
-	return nil
-}
-
-// takeKeyword takes a word, in any letter case, with the spaces around it.
-func (p *parser) takeKeyword(word string) bool {
-	p.skipSpace()
-	rest := p.rest()
-	if len(rest) < len(word) || !strings.EqualFold(rest[:len(word)], word) || !endsTerm(rest[len(word):]) {
-		return false
-	}
-	p.at += len(word)
-	p.skipSpace()
-	return true
-}
-
-// parseName reads quoted text, or a word that has none of a stage's punctuation.
-func (p *parser) parseName() (name string, err error) {
-	p.skipSpace()
-	start := p.at
-	if startsQuote(p.rest()) {
-		name, err = p.takeQuoted()
-	} else {
-		length := strings.IndexFunc(p.rest()+" ", func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(`,()|"*`, r) })
-		name = p.rest()[:length]
-		p.at += length
-	}
-	if err == nil && name == "" {
-		return "", p.errorAt(start, "expected a name")
-	}
-	return name, err
-}
-
-// parseStageField reads the name of a field that a stage uses, and mentions it if it must be a stored one.
-func (p *parser) parseStageField(q *Query) (string, error) {
-	p.skipSpace()
-	start := p.at
-	name, err := p.parseName()
-	switch {
-	case err != nil:
-		return "", err
-	case name == "time":
-		return "", p.errorAt(start, "time is not a field: to divide by time, give a step")
-	case !q.MayMake(name):
-		p.mentions = append(p.mentions, mention{Field: Field{Name: name}, Span: Span{start, p.at}, termEnd: p.at})
-	}
-	return name, nil
-}
-
-// HasStages reports whether the query's text has a stage of any kind.
-func (q *Query) HasStages() bool { return q.staged }
-
-// ErrorAt returns the *Error for a mistake at an offset of the query.
-func (q *Query) ErrorAt(offset int, format string, args ...any) error {
-	p := parser{src: q.Source}
-	return p.errorAt(offset, format, args...)
-}
-
-// Making returns a query for every line, with those of q's stages that make fields. It is "" if none can make the named one.
-func (q *Query) Making(name string) string {
-	if !q.MayMake(name) {
-		return ""
-	}
-	parts := []string{"*"}
-	for _, s := range q.Stages {
-		if s.Op != Where {
-			parts = append(parts, s.typed)
-		}
-	}
-	return strings.Join(parts, " ")
+	return " from " + spellName(from)
 }

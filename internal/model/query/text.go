@@ -6,9 +6,9 @@ import (
 	"github.com/shardlight/shardlight/internal/base/find"
 )
 
-// newText returns the leaf for text with no wildcard inside it. starts and ends
+// NewText returns the leaf for text with no wildcard inside it. starts and ends
 // say whether a match must start, and end, at the edge of a word.
-func newText(field, text string, starts, ends bool) *Node {
+func NewText(field, text string, starts, ends bool) *Node {
 	n := &Node{Field: field, Value: text, Folded: Fold(text), Starts: starts, Ends: ends}
 	switch {
 	case starts && ends:

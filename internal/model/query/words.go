@@ -172,3 +172,6 @@ func writtenEscapeLen(s string) int {
 	}
 	return 0
 }
+
+// IsSeparator reports whether a character that starts with r divides words.
+func IsSeparator(r rune) bool { return classOf(r) == separator }

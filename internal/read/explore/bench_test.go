@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/demo/gen"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 	"github.com/shardlight/shardlight/internal/storage/store"
@@ -36,7 +37,7 @@ func BenchmarkTailJob(b *testing.B) {
 		b.Run(q, func(b *testing.B) {
 			for b.Loop() {
 				for at, snapshot := range snapshots {
-					request := &msg.Tail{Query: q, Bytes: 1 << 30, Marks: []msg.Cursor{{Incarnation: 1, Pos: line.Pos(at)}}}
+					request := &msg.Tail{Plan: syntax.MustEncode(q), Bytes: 1 << 30, Marks: []msg.Cursor{{Incarnation: 1, Pos: line.Pos(at)}}}
 					request.Budget = time.Second
 					job := &tailJob{request: request, log: snapshot, logs: &fakeReplica{incarnation: 1}, pause: neverPause, parked: &parked, now: time.Now}
 					if _, err := run(job); err != nil {

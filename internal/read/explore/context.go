@@ -16,7 +16,7 @@ import (
 
 // serveContext serves /api/v1/context, as up to three pages of a search.
 func serveContext(c *search.Call) error {
-	q, queryErr := c.Query()
+	q, queryErr := c.Plan()
 	key, keyErr := parseKey(c)
 	before, beforeErr := number(c, "before", api.DefaultContextLines, 0, api.MaxContextLines)
 	after, afterErr := number(c, "after", api.DefaultContextLines, 0, api.MaxContextLines)
@@ -27,9 +27,9 @@ func serveContext(c *search.Call) error {
 	c.From = max(key.Time, math.MinInt64+int64(window)) - int64(window)
 	c.To = min(key.Time, math.MaxInt64-1-int64(window)) + int64(window) + 1 // A range leaves its end out, and a window does not.
 	pages := []search.Page{
-		{Query: q, Limit: int64(before), Start: key, End: line.FirstKey(c.From), Order: merge.Descending, Reverse: true},
-		{Query: q, Limit: 1, Start: merge.Ascending.Previous(key), End: merge.Descending.Previous(key)},
-		{Query: q, Limit: int64(after), Start: key, End: line.FirstKey(c.To)},
+		{Plan: q, Limit: int64(before), Start: key, End: line.FirstKey(c.From), Order: merge.Descending, Reverse: true},
+		{Plan: q, Limit: 1, Start: merge.Ascending.Previous(key), End: merge.Descending.Previous(key)},
+		{Plan: q, Limit: int64(after), Start: key, End: line.FirstKey(c.To)},
 	}
 	pages = slices.DeleteFunc(pages, func(p search.Page) bool { return p.Limit == 0 })
 	if err := c.AdmitPages(pages...); err != nil {

@@ -17,7 +17,7 @@ import (
 
 // serveFields serves /api/v1/fields.
 func serveFields(c *search.Call, known *knownNames) error {
-	q, queryErr := c.Query()
+	q, queryErr := c.Plan()
 	limit, limitErr := number(c, "limit", api.DefaultFieldsLimit, 1, api.MaxFieldsLimit)
 	if err := cmp.Or(queryErr, limitErr, c.Range()); err != nil {
 		return err
@@ -28,7 +28,7 @@ func serveFields(c *search.Call, known *knownNames) error {
 	case "time":
 		return errors.New("time is not a field")
 	default:
-		return listValues(c, msg.Count{Query: q, From: c.From, To: c.To, By: field, Prefix: prefix}, limit)
+		return listValues(c, msg.Count{Plan: q, From: c.From, To: c.To, By: field, Prefix: prefix}, limit)
 	}
 }
 

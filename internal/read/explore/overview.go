@@ -86,7 +86,7 @@ func parseOverview(c *search.Call) (*overview, error) {
 
 func (o *overview) askHistogram() record {
 	c := o.call
-	request := msg.Count{Query: o.Query, From: c.From, To: c.To, Step: int64(o.step), By: c.Form.Get("by")}
+	request := msg.Count{Plan: o.Plan, From: c.From, To: c.To, Step: int64(o.step), By: c.Form.Get("by")}
 	await := o.Count(request, search.FullLimits(api.MaxOverviewSeries))
 	return func() (api.Trailer, error) {
 		count, err := await()
@@ -115,7 +115,7 @@ func (o *overview) askNames(known *knownNames) record {
 
 func (o *overview) askValues(field string, limits search.CountLimits) record {
 	c := o.call
-	await := o.Count(msg.Count{Query: o.Query, From: c.From, To: c.To, By: field}, limits)
+	await := o.Count(msg.Count{Plan: o.Plan, From: c.From, To: c.To, By: field}, limits)
 	return func() (api.Trailer, error) {
 		count, err := await()
 		if err != nil {

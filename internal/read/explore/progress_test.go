@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/storage/segment"
@@ -191,7 +192,7 @@ func (w *world) pullAll(replicas ...*fakeReplica) {
 
 // round has one replica answer, to a gateway that knows only the cursor.
 func (w *world) round(shard line.ShardID, r *fakeReplica, credit int, lastResort bool) (more bool, err error) {
-	request := &msg.Tail{Query: w.query, Bytes: credit}
+	request := &msg.Tail{Plan: syntax.MustEncode(w.query), Bytes: credit}
 	request.Shard, request.LastResort, request.Budget = shard, lastResort, roundTimeout
 	w.progress, err = parseCursor(w.progress.cursor(worldQuery), worldQuery)
 	w.check(err)

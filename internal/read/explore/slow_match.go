@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/read/serve"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/storage/segment"
@@ -43,7 +44,7 @@ type slowMatch struct {
 // slowKey is all that the result of a slowMatch depends on.
 type slowKey struct {
 	store     *store.Store
-	query     string
+	plan      query.Encoded
 	batch     line.BatchRef
 	from      uint32 // the index of the first line that is wanted
 	deletions int

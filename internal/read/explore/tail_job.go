@@ -142,7 +142,7 @@ func (j *tailJob) begin() error {
 	if j.logs.Incarnation() == 0 {
 		return errUnproven
 	}
-	q, err := query.Parse(m.Query)
+	q, err := m.Plan.Decode()
 	if err != nil {
 		return err
 	}
@@ -260,7 +260,7 @@ func (j *tailJob) matchSome(wanted []segment.Entry) (matched []msg.TailedBatch, 
 		return matched, true, nil
 	}
 	key := slowKey{
-		store: j.log.Store(), query: j.request.Query, deletions: len(j.log.Deleted()),
+		store: j.log.Store(), plan: j.request.Plan, deletions: len(j.log.Deleted()),
 		batch: wanted[0].BatchRef, from: nextPart(j.request.Begun, wanted[0].ID),
 	}
 	if !j.reply.Jumped {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 )
 
@@ -85,9 +86,9 @@ func TestATailBeginsInOneRoundAfterCostlyLines(t *testing.T) {
 func TestParkedMatchesAreBounded(t *testing.T) {
 	var p parkedMatches
 	var stopped []string
-	key := func(i int) slowKey { return slowKey{query: strings.Repeat("q", i)} }
+	key := func(i int) slowKey { return slowKey{plan: query.Encoded(strings.Repeat("q", i))} }
 	put := func(i int, finished bool) {
-		p.put(&slowMatch{key: key(i), finished: finished, stop: func() { stopped = append(stopped, key(i).query) }})
+		p.put(&slowMatch{key: key(i), finished: finished, stop: func() { stopped = append(stopped, string(key(i).plan)) }})
 	}
 	for i := range maxParkedMatches + 2 {
 		put(i, i == 5)
@@ -97,7 +98,7 @@ func TestParkedMatchesAreBounded(t *testing.T) {
 			t.Errorf("match %d was kept: %v", i, kept)
 		}
 	}
-	if !slices.Equal(stopped, []string{key(maxParkedMatches + 1).query}) {
+	if !slices.Equal(stopped, []string{string(key(maxParkedMatches + 1).plan)}) {
 		t.Errorf("stopped %q", stopped)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
@@ -136,12 +137,12 @@ func TestGatewaysGetTheirOwnRepliesOrWordOfTheLoss(t *testing.T) {
 		pool := wire.NewPool(wire.PoolConfig{Lane: wire.Search, Handler: inboxes[i]})
 		t.Cleanup(pool.Close)
 		links[i] = connected(pool.Link(wire.Target{Address: addr}))
-		_ = links[i].Send(search, &msg.Relayed{Node: 2, Message: &msg.Scan{Query: fmt.Sprint(i)}})
+		_ = links[i].Send(search, &msg.Relayed{Node: 2, Message: &msg.Scan{Plan: query.Encoded(fmt.Sprint(i))}})
 		asked[i] = node.take(t)
 	}
 	for _, i := range []int{1, 0} {
 		// No release knows this kind of reply.
-		_ = asked[i].conn.Send(asked[i].id, &msg.Opaque{Of: 255, Body: []byte(asked[i].m.(*msg.Scan).Query)})
+		_ = asked[i].conn.Send(asked[i].id, &msg.Opaque{Of: 255, Body: []byte(string(asked[i].m.(*msg.Scan).Plan))})
 		got := inboxes[i].take(t)
 		if m := got.m.(*msg.Relayed); got.id != search || m.Node != 2 || string(m.Message.(*msg.Opaque).Body) != fmt.Sprint(i) || m.Message.Kind() != 255 {
 			t.Fatalf("gateway %d got %+v for search %d", i, m.Message, got.id)

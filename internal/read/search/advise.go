@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 )
 
 const (
@@ -21,7 +22,7 @@ const (
 // neither the answer nor the gateway's sightings settle.
 type advisor struct {
 	prober
-	query *query.Query
+	query *syntax.Query
 	seen  *sightings
 	empty bool // the answer has no line
 	hints []api.Hint
@@ -30,7 +31,7 @@ type advisor struct {
 // advise adds to a summary the hints that depend on the stored lines. Most need a complete answer.
 func (c *Call) advise(summary *api.Summary) {
 	summary.Hints = append(summary.Hints, c.valueHints...)
-	if !c.wantsAdvice || summary.Status != api.Complete {
+	if !c.wantsAdvice || c.parsed == nil || summary.Status != api.Complete {
 		return
 	}
 	a := advisor{prober: prober{call: c}, query: c.parsed, seen: &c.service.sightings, empty: c.matched == 0}
@@ -62,25 +63,22 @@ func (c *Call) advise(summary *api.Summary) {
 // tryOtherReading offers the reading of a habit that looks like plain text, if that finds a line.
 func (a *advisor) tryOtherReading(given []api.Hint) {
 	hint := a.query.OtherReading()
-	other, err := query.Parse(hint.Query)
+	other, err := syntax.Parse(hint.Query)
 	isGiven := slices.ContainsFunc(given, func(h api.Hint) bool { return h.Message == hint.Message })
-	if err == nil && other.Stats != nil { // A probe reads lines.
-		other, err = query.Parse(other.Source[:other.Stats.Offset])
-	}
 	if hint.Query == "" || isGiven || err != nil {
 		return
 	}
-	probe, _ := other.WithStoredLevels(a.call.service.config.UsualLevel)
-	if found, _ := a.newest(probe); found != nil {
+	probe, _ := other.WithStoredLevels()
+	if found, _ := a.newestOf(probe); found != nil {
 		a.hints = append(a.hints, hint)
 	}
 }
 
-func (a *advisor) judge(field query.Field) {
+func (a *advisor) judge(field syntax.Field) {
 	use := a.query.Use(field.Name)
 	inDoubt := a.empty || use.Negated || !use.Required && !field.MayBeText
 	if use.Comparison != nil {
-		if inDoubt && a.lacks(subject{field: field.Name, kind: use.Comparison.Kind}, use.Comparison.Readable(), field) {
+		if inDoubt && a.lacks(subject{field: field.Name, kind: use.Comparison.Kind}, syntax.Readable(use.Comparison), field) {
 			a.explainAbsence(field, use.Comparison)
 		} else if !field.MayBeText || a.isListed(field.Name) {
 			a.checkValues(use.Comparison)
@@ -91,7 +89,7 @@ func (a *advisor) judge(field query.Field) {
 }
 
 // lacks reports whether it is certain that no line in the range matches the probe.
-func (a *advisor) lacks(about subject, probe string, field query.Field) bool {
+func (a *advisor) lacks(about subject, probe string, field syntax.Field) bool {
 	if _, ok := a.seen.recall(about, a.call.From, a.call.To); ok {
 		return false
 	}
@@ -131,7 +129,7 @@ func (a *advisor) freshNames() []string {
 }
 
 // explainAbsence tells why a comparison could read no line's value.
-func (a *advisor) explainAbsence(field query.Field, comparison *query.Node) {
+func (a *advisor) explainAbsence(field syntax.Field, comparison *query.Node) {
 	found, absent := a.newest(query.Quote(field.Name) + ":*")
 	if absent {
 		a.explainName(field)
@@ -141,7 +139,7 @@ func (a *advisor) explainAbsence(field query.Field, comparison *query.Node) {
 }
 
 // explainName tells of a field that no line in the range has.
-func (a *advisor) explainName(field query.Field) {
+func (a *advisor) explainName(field syntax.Field) {
 	names := a.freshNames()
 	if len(names) == 0 {
 		if _, isEmpty := a.newest("*"); isEmpty {
@@ -175,7 +173,7 @@ func (a *advisor) explainName(field query.Field) {
 // checkValues looks for values with digits that a comparison cannot read, such as lists
 // and amounts with units. Words and placeholders such as "-" are plainly no amounts.
 func (a *advisor) checkValues(comparison *query.Node) {
-	probe := query.Quote(comparison.Field) + `:/\d/ -` + comparison.Readable()
+	probe := query.Quote(comparison.Field) + `:/\d/ -` + syntax.Readable(comparison)
 	isUnreadable := func(value string) bool { return !comparison.Reads(value) }
 	if example := a.example(subject{comparison.Field, comparison.Kind, unreadableValues}, probe, isUnreadable); example != "" {
 		a.explainValue(comparison, example)

@@ -15,7 +15,7 @@ var lineStart = []byte("\n" + `{"id":`)
 
 // auditQuestion notes what the call asked. It runs as the call closes, however the call ended.
 func (c *Call) auditQuestion() {
-	entry := audit.EntryOf(c.r.Context())
+	entry := audit.EntryOf(c.ctx)
 	others := maps.Clone(c.Form)
 	for _, name := range []string{"q", "from", "to", "cursor"} {
 		delete(others, name)
@@ -28,7 +28,7 @@ func (c *Call) auditQuestion() {
 
 // auditSent counts the log lines in a part of the reply, for an answer that never reaches its summary.
 func (c *Call) auditSent(part []byte) {
-	entry := audit.EntryOf(c.r.Context())
+	entry := audit.EntryOf(c.ctx)
 	entry.Lines += int64(bytes.Count(part, lineStart))
 	if bytes.HasPrefix(part, lineStart[1:]) {
 		entry.Lines++
@@ -44,7 +44,7 @@ func (c *Call) auditSamples(patterns []api.Pattern) iter.Seq[api.Pattern] {
 			}
 			if p.Sample != nil {
 				c.samples++
-				audit.EntryOf(c.r.Context()).Lines++
+				audit.EntryOf(c.ctx).Lines++
 			}
 		}
 	}
@@ -52,13 +52,13 @@ func (c *Call) auditSamples(patterns []api.Pattern) iter.Seq[api.Pattern] {
 
 // auditAnswer notes the verdict of a call that reached its summary.
 func (c *Call) auditAnswer(summary *api.Summary) {
-	entry := audit.EntryOf(c.r.Context())
+	entry := audit.EntryOf(c.ctx)
 	entry.Verdict, entry.Lines = string(summary.Status), summary.Lines+c.samples
 }
 
 // auditAbandoned notes that the reply broke off, unless the call had reached its summary.
 func (c *Call) auditAbandoned() {
-	if entry := audit.EntryOf(c.r.Context()); entry.Verdict == "" {
+	if entry := audit.EntryOf(c.ctx); entry.Verdict == "" {
 		entry.Verdict = "abandoned"
 	}
 }

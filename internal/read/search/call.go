@@ -2,16 +2,14 @@ package search
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
-	"net/http"
 	"net/url"
 	"strconv"
 	"time"
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/base/fair"
-	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/read/admit"
 	"github.com/shardlight/shardlight/internal/read/fanout"
@@ -23,18 +21,34 @@ const (
 	DefaultTimeout = 2 * time.Second
 	MaxTimeout     = time.Hour
 
-	maxFormBytes = 1 << 20
 	// writeGrace is how long after the deadline a slow reader is cut off.
 	writeGrace = 500 * time.Millisecond
 )
 
 var (
-	// ErrBusy makes an endpoint answer 429.
+	// ErrBusy refuses a call that there is no room or time for.
 	ErrBusy  = errors.New("busy")
 	errNoMap = errors.New("the gateway has no shard map yet: the cluster is starting, or has not been created")
 )
 
-// Call is one HTTP request to an endpoint that reads the shards.
+// Request is what a call is asked, by whatever protocol.
+type Request struct {
+	// Name is the kind of call, for the metrics and the log.
+	Name string
+	// Form holds the parameters.
+	Form url.Values
+	// Budget has the request's Arrival and Lag. Its Timeout is a parameter.
+	Budget scatter.Budget
+}
+
+// Refusal is why a call gave no answer.
+type Refusal struct {
+	Err error
+	// Busy, which comes with ErrBusy, is the answer in which every shard is missing.
+	Busy any
+}
+
+// Call is one request that reads the shards.
 type Call struct {
 	// Form holds the request's parameters.
 	Form url.Values
@@ -44,15 +58,14 @@ type Call struct {
 	Shards int
 	// From and To are the times searched, for the summary. Range sets them.
 	From, To int64
-	// Hints lead those in the summary. Query sets them.
+	// Hints lead those in the summary. Plan sets them.
 	Hints []api.Hint
 	// Fanout is set by Admit.
 	Fanout *fanout.Fanout
 
 	service *Service
 	name    string
-	w       http.ResponseWriter
-	r       *http.Request
+	ctx     context.Context
 	trace   bool
 	permit  *permit
 	out     output
@@ -64,7 +77,9 @@ type Call struct {
 	// sweepUntil, during a sweep, is when that must be given up.
 	sweepUntil scatter.Time
 
-	parsed *query.Query
+	// parsed is the q parameter, unless the call has a plan from elsewhere. planBytes is the size of its plan.
+	parsed    *syntax.Query
+	planBytes int
 	// wantsAdvice asks for the hints that depend on stored lines. matched then counts the answer's lines.
 	wantsAdvice bool
 	matched     int64
@@ -74,40 +89,28 @@ type Call struct {
 	samples int64
 }
 
-// Endpoint makes a handler of serve, which parses the parameters, calls Admit,
-// and ends with Finish or FinishList. If it returns an error with nothing
-// sent yet, the client gets that as a 400, or a 429 for ErrBusy.
-func (s *Service) Endpoint(name string, serve func(*Call) error) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		c := &Call{Budget: s.newBudget(r), service: s, name: name, w: w, r: r}
-		defer c.close()
-		err := c.open()
-		if err == nil {
-			err = serve(c)
-		}
-		if err != nil {
-			c.fail(err)
-		}
-	})
+// Run serves one call, whose answer goes to a sink. serve reads the parameters, calls Admit, and ends with
+// Finish or FinishList. If that fails before anything has been sent, Run returns the refusal for its caller to pass on, and otherwise nil.
+func (s *Service) Run(ctx context.Context, request Request, sink Sink, serve func(*Call) error) *Refusal {
+	c := s.newCall(ctx, request)
+	c.out.sink = sink
+	defer c.close()
+	err := c.open()
+	if err == nil {
+		err = serve(c)
+	}
+	if err == nil {
+		return nil
+	}
+	return c.fail(err)
 }
 
+func (s *Service) newCall(ctx context.Context, request Request) *Call {
+	return &Call{Form: request.Form, Budget: request.Budget, service: s, name: request.Name, ctx: ctx}
+}
+
+// open reads the parameters that every call has.
 func (c *Call) open() (err error) {
-	if c.r.ContentLength > maxFormBytes { // A client that awaits "100 Continue" is then spared sending it.
-		return &http.MaxBytesError{Limit: maxFormBytes}
-	}
-	c.r.Body = http.MaxBytesReader(c.w, c.r.Body, maxFormBytes)
-	if err := c.r.ParseForm(); err != nil {
-		return err
-	}
-	if c.r.Method == http.MethodPost {
-		if err := c.r.ParseMultipartForm(maxFormBytes); err != nil && !errors.Is(err, http.ErrNotMultipart) {
-			return err
-		}
-		if n, _ := c.r.Body.Read(make([]byte, 1)); n > 0 && c.r.MultipartForm == nil {
-			return errors.New("a POST takes its parameters as a form, with Content-Type: application/x-www-form-urlencoded")
-		}
-	}
-	c.Form = c.r.Form
 	if err := c.checkLengths(); err != nil {
 		return err
 	}
@@ -132,7 +135,7 @@ func (c *Call) open() (err error) {
 // Admit waits for admission with leastBytes of memory beside that of its requests, and starts the Fanout.
 // A call is bulk if it may run long or move many lines.
 func (c *Call) Admit(leastBytes int, bulk bool) (err error) {
-	ctx := c.r.Context()
+	ctx := c.ctx
 	c.permit, err = c.service.admission.enter(ctx, admit.Request{
 		Flow: fair.Flow{Caller: c.service.config.Caller(ctx), Bulk: bulk}, Shards: c.Shards,
 		LeastBytes: leastBytes + c.questionBytes(), IdleBytes: outputBytes,
@@ -174,7 +177,7 @@ func (c *Call) awaitProcessor(ctx context.Context) error {
 func (c *Call) Renew(budget scatter.Budget) {
 	c.Fanout.Close()
 	c.Shards = c.service.cluster.Map().Searched()
-	c.Fanout = c.service.cluster.Start(c.r.Context(), c.Shards, budget, false)
+	c.Fanout = c.service.cluster.Start(c.ctx, c.Shards, budget, false)
 }
 
 // Strays is the present map's StraysToTail.
@@ -206,37 +209,20 @@ func (c *Call) close() {
 	c.out.release()
 }
 
-func (c *Call) fail(err error) {
-	// A form that came too slowly ends the context too, with the client still there.
-	if c.out.started || c.Form != nil && c.r.Context().Err() != nil {
-		c.service.metrics.count(c.name, "abandoned")
+// fail returns nil if it is too late to refuse the call.
+func (c *Call) fail(err error) *Refusal {
+	refusal, outcome := &Refusal{Err: err}, "invalid"
+	switch {
+	case c.out.started || c.ctx.Err() != nil:
+		refusal, outcome = nil, "abandoned"
 		c.auditAbandoned()
-		return
-	}
-	c.out.buf = c.out.buf[:0]
-	status, body := http.StatusBadRequest, any(api.Error{Error: err.Error()})
-	switch mistake, inQuery := errors.AsType[*query.Error](err); {
-	case inQuery:
-		body = api.Error{Error: err.Error(), Position: &mistake.Offset}
 	case errors.Is(err, errNoMap):
-		status = http.StatusServiceUnavailable
+		outcome = "unavailable"
 	case errors.Is(err, ErrBusy):
-		status, body = http.StatusTooManyRequests, c.busy()
+		refusal.Busy, outcome = c.busy(), string(api.Busy)
 	}
-	if status != http.StatusBadRequest {
-		c.w.Header().Set("Retry-After", "1")
-	}
-	c.service.metrics.count(c.name, refusals[status])
-	if c.name == scrapeName && status == http.StatusTooManyRequests {
-		status = http.StatusServiceUnavailable // as for any other answer that is not complete
-	}
-	c.w.Header().Set("Content-Type", "application/json")
-	c.w.WriteHeader(status)
-	_ = json.NewEncoder(c.w).Encode(body) // the client may be gone
-}
-
-var refusals = map[int]string{
-	http.StatusBadRequest: "invalid", http.StatusServiceUnavailable: "unavailable", http.StatusTooManyRequests: string(api.Busy),
+	c.service.metrics.count(c.name, outcome)
+	return refusal
 }
 
 func (c *Call) busy() any {
@@ -316,7 +302,7 @@ func (c *Call) record(s *api.Summary) {
 	const shown, queryBytes = 5, 200
 	q := c.Form.Get("q")
 	service.config.Log.Warn("slow or partial "+c.name,
-		"caller", service.config.Caller(c.r.Context()), "q", q[:min(len(q), queryBytes)], "from", s.From, "to", s.To,
+		"caller", service.config.Caller(c.ctx), "q", q[:min(len(q), queryBytes)], "from", s.From, "to", s.To,
 		"status", s.Status, "took", took, "lines", s.Lines, "shard_requests", s.Stats.ShardRequests, "hedges", s.Stats.Hedges,
 		"slow", s.Stats.Slow[:min(len(s.Stats.Slow), shown)], "shards_missing", len(s.Missing), "missing", s.Missing[:min(len(s.Missing), shown)])
 }

@@ -60,7 +60,7 @@ func allMissing(missing func(line.ShardID) string, reason string) func(line.Shar
 
 // count serves /api/v1/count.
 func count(c *Call) error {
-	q, err := c.Query()
+	q, err := c.Plan()
 	if err != nil {
 		return err
 	}
@@ -71,7 +71,7 @@ func count(c *Call) error {
 	if err := c.Range(); err != nil {
 		return err
 	}
-	request := msg.Count{Query: q, From: c.From, To: c.To, Step: int64(step), By: c.Form.Get("by")}
+	request := msg.Count{Plan: q, From: c.From, To: c.To, Step: int64(step), By: c.Form.Get("by")}
 	if request.By == "time" {
 		return errors.New("time is not a field: to count by time, give a step")
 	}

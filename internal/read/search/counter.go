@@ -348,8 +348,8 @@ func (n *counter) grow() error {
 	default:
 		select {
 		case permits <- struct{}{}:
-		case <-n.call.r.Context().Done():
-			return n.call.r.Context().Err()
+		case <-n.call.ctx.Done():
+			return n.call.ctx.Err()
 		case <-time.After(cmp.Or(n.call.sweepUntil, n.call.Budget.Stop()) - fanout.Now()):
 			if len(n.group.scanners)+len(n.group.ended) == 0 {
 				return ErrBusy

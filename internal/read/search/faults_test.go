@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/read/merge"
 	"github.com/shardlight/shardlight/internal/read/scatter"
 	"github.com/shardlight/shardlight/internal/replication/replica"
@@ -207,7 +208,7 @@ func TestLargeReversedPage(t *testing.T) {
 func narrowing(word string, order merge.Order) func(wire.Handler) wire.Handler {
 	return filtering(func(_ *wire.Conn, _ uint64, m msg.Message) bool {
 		if scan, ok := m.(*msg.Scan); ok && scan.Descending == bool(order) {
-			scan.Query = word
+			scan.Plan = syntax.MustEncode(word)
 		}
 		return true
 	})

@@ -20,7 +20,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/read/relay"
 	"github.com/shardlight/shardlight/internal/read/serve"
@@ -204,7 +204,7 @@ func at(milliseconds int) int64 {
 
 // matches is the plain filter and sort that every answer is held to.
 func (r *rig) matches(q string, from, to int64) (lines []line.Line) {
-	parsed := query.MustParse(q)
+	parsed := syntax.MustParse(q)
 	for _, l := range r.lines {
 		if l.Time >= from && l.Time < to && parsed.Match(&l.Record) {
 			lines = append(lines, l)

@@ -39,7 +39,7 @@ func FinishList[T any](c *Call, object any, summary *api.Summary, items iter.Seq
 
 // finishListSince is FinishList for an answer that depends on the lines from this time on.
 func finishListSince[T any](c *Call, since int64, object any, summary *api.Summary, items iter.Seq[T], missing func(line.ShardID) string) error {
-	c.w.Header().Set("Content-Type", "application/json")
+	c.out.head.MediaType = "application/json"
 	text, err := c.out.encode(object)
 	if err != nil {
 		return err

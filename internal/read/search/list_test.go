@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
@@ -74,7 +75,7 @@ func TestACountThatIsGivenUpIsEmpty(t *testing.T) {
 	r.saveValues(0, []string{"a", "b"})
 	got := r.givenUp("1m", func(c *Call, reply *api.Count) error {
 		c.gaveUp = true
-		counted, err := c.Count(msg.Count{Query: "*", From: at(0), To: at(1e9), By: "v"}, MaxValues)
+		counted, err := c.Count(msg.Count{Plan: syntax.MustEncode("*"), From: at(0), To: at(1e9), By: "v"}, MaxValues)
 		if err != nil {
 			return err
 		}

@@ -31,6 +31,7 @@ func TestACompleteAnswerDoesNotMislead(t *testing.T) {
 		{`gaps | stats distinct(took)`, "2", ""},
 		{`units | stats count() by level`, "error,2 warn,1", ""},
 		{`units | stats max(took) by level`, "warn,58 error,1.5", ""},
+		{`units | stats max(took) by level | top 2 | top 1`, "warn,58", ""},
 		{`units | stats distinct(level)`, "2", ""},
 		{`version:"2.10" | stats count()`, "1", ""},
 		{`version:2.10 | stats count()`, "2", `version:"2.10" | stats count()`},

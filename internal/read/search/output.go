@@ -2,9 +2,8 @@ package search
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
-	"net/http"
-	"strconv"
 	"sync"
 	"time"
 
@@ -20,13 +19,33 @@ const (
 	lingerTime = 50 * time.Millisecond
 )
 
+// Sink takes a call's answer.
+type Sink interface {
+	// Begin comes once, before the first Send.
+	Begin(h Head)
+	// Send passes on a part at once, and does not keep it. It may block until the Head's Deadline.
+	Send(part []byte, last bool) error
+}
+
+// Head describes an answer.
+type Head struct {
+	MediaType string
+	// Bytes is the answer's size, or -1 if that is not yet known.
+	Bytes int
+	// Deadline is when a slow reader is cut off.
+	Deadline time.Time
+	// Failed marks an answer that has no place for a verdict, and only says why it is not complete.
+	Failed bool
+}
+
 // output gathers a reply into large writes.
 type output struct {
+	sink    Sink
+	head    Head // may be set until the first Flush
 	buf     []byte
 	pooled  *[outputBytes]byte
 	since   scatter.Time // when buf stopped being empty
-	started bool         // the header has been sent
-	status  int          // the HTTP status that is yet to be sent, or 0 for 200
+	started bool         // the head has been sent
 	last    bool         // nothing follows buf
 	// late is set once a write has ended inside the summary's reserve.
 	late bool
@@ -73,33 +92,20 @@ func (c *Call) Write(p []byte) (int, error) {
 // Flush sends what has been written.
 func (c *Call) Flush() error {
 	o, start := &c.out, fanout.Now()
-	control := http.NewResponseController(c.w)
 	if !o.started {
 		o.started = true
-		header := c.w.Header()
-		header.Set("Cache-Control", "no-store")
-		header.Set("X-Accel-Buffering", "no") // or nginx holds a stream back until its buffer is full
-		if header.Get("Content-Type") == "" {
-			header.Set("Content-Type", api.ContentTypeLines)
-		}
+		o.head.MediaType, o.head.Bytes = cmp.Or(o.head.MediaType, api.ContentTypeLines), -1
 		if o.last {
-			header.Set("Content-Length", strconv.Itoa(len(o.buf)))
+			o.head.Bytes = len(o.buf)
 		}
-		deadline := time.Now().Add(max(c.Budget.Deadline()-start, 0) + writeGrace)
-		_ = control.SetWriteDeadline(deadline) // only a test's recorder lacks one
+		o.head.Deadline = time.Now().Add(max(c.Budget.Deadline()-start, 0) + writeGrace)
+		o.sink.Begin(o.head)
 	}
 	c.permit.mayBlock(len(o.buf) > outputBytes/2)
 	if !o.last {
 		c.auditSent(o.buf)
 	}
-	if o.status != 0 {
-		c.w.WriteHeader(o.status)
-		o.status = 0
-	}
-	_, err := c.w.Write(o.buf)
-	if err == nil && !o.last {
-		err = control.Flush()
-	}
+	err := o.sink.Send(o.buf, o.last)
 	if o.pooled != nil {
 		o.buf = o.pooled[:0]
 	}

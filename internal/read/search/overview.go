@@ -6,14 +6,15 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query"
 )
 
 // Overview is a page of lines whose rounds also carry other questions about its range.
 // Its reply is the lines, their summary, and then a record for each other question.
 type Overview struct {
 	*Group
-	// Query is the q parameter.
-	Query string
+	// Plan is that of the q parameter.
+	Plan query.Encoded
 
 	page    Page
 	cursor  cursor
@@ -36,7 +37,7 @@ func (c *Call) ParseOverview() (*Overview, error) {
 		return nil, fmt.Errorf("newest or oldest must be from 1 to %d in an overview: use a search for more", api.MaxOverviewLines)
 	}
 	page.Reverse = false
-	return &Overview{Query: page.Query, page: page, cursor: at}, nil
+	return &Overview{Plan: page.Plan, page: page, cursor: at}, nil
 }
 
 // Admit admits the call, with so many bytes for the other questions, which can then be added.
@@ -52,7 +53,7 @@ func (o *Overview) Admit(c *Call, otherBytes int) error {
 // Run writes the lines and their summary, and then calls rest, which writes the other records.
 func (o *Overview) Run(rest func() error) error {
 	c := o.call
-	s := o.newScanner(o.Query, o.page.merge(c.Shards))
+	s := o.newScanner(o.Plan, o.page.merge(c.Shards))
 	defer o.Close()
 	s.reachLimit = int(o.page.Limit) + 1
 	outcome, err := s.write(o.page)

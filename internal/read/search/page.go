@@ -2,12 +2,13 @@ package search
 
 import (
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/read/merge"
 )
 
 // Page asks for one run of lines.
 type Page struct {
-	Query string
+	Plan query.Encoded
 	// The page is taken in this order, from the keys strictly between Start and End.
 	Order      merge.Order
 	Start, End line.Key
@@ -92,7 +93,7 @@ func (c *Call) Pages(pages ...Page) ([]Outcome, error) {
 	g := c.NewGroup()
 	defer g.Close()
 	for _, p := range pages {
-		g.newScanner(p.Query, p.merge(c.Shards))
+		g.newScanner(p.Plan, p.merge(c.Shards))
 	}
 	outcomes := make([]Outcome, 0, len(pages))
 	for i, p := range pages {

@@ -11,30 +11,40 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/read/fanout"
 )
 
 const defaultFrom = "30m"
 
-// Query returns what the nodes are asked for the q parameter, once that is known to parse and to select lines, and notes its hints.
-func (c *Call) Query() (string, error) {
-	q, err := c.anyQuery()
-	if err == nil && c.parsed.Stats != nil {
-		return "", c.parsed.ErrorAt(c.parsed.Stats.Offset, `a query with stats gives a table, not lines: run it with "shardlight search" or /api/v1/stats`)
-	}
-	return q, err
-}
-
-// anyQuery is Query for an endpoint that takes a stats stage too.
-func (c *Call) anyQuery() (string, error) {
-	q := c.Form.Get("q")
-	parsed, err := query.Parse(q)
+// Plan returns what the nodes are asked for the q parameter, once that is known to parse and to select lines, and notes its hints.
+func (c *Call) Plan() (query.Encoded, error) {
+	plan, err := c.parse()
 	if err != nil {
 		return "", err
 	}
-	sent, levelHints := parsed.WithStoredLevels(c.service.config.UsualLevel)
+	if err := c.parsed.RefuseStats(); err != nil {
+		return "", err
+	}
+	return c.Encode(plan)
+}
+
+// parse returns the plan for the q parameter, and notes its hints.
+func (c *Call) parse() (*query.Plan, error) {
+	parsed, err := syntax.Parse(c.Form.Get("q"))
+	if err != nil {
+		return nil, err
+	}
+	plan, levelHints := parsed.WithStoredLevels()
 	c.parsed, c.Hints = parsed, append(parsed.Hints(), levelHints...)
-	return sent, nil
+	return plan, nil
+}
+
+// Encode returns a plan for the call's requests, and has Admit reserve memory for their copies of it.
+func (c *Call) Encode(plan *query.Plan) (query.Encoded, error) {
+	encoded, err := plan.Encode()
+	c.planBytes = len(encoded)
+	return encoded, err
 }
 
 // Duration reads a parameter that is above zero and at most limit.

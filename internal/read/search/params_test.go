@@ -99,7 +99,7 @@ func FuzzCursor(f *testing.F) {
 }
 
 func TestCopiesOfAQuestionAreReserved(t *testing.T) {
-	c := &Call{name: "overview", Shards: 600, Form: url.Values{"q": {strings.Repeat("x", 10_000)}, "field": {"host", "level"}}}
+	c := &Call{name: "overview", Shards: 600, planBytes: 10_000, Form: url.Values{"field": {"host", "level"}}}
 	if got := c.questionBytes(); got < 4*600*10_000 {
 		t.Errorf("%d bytes are reserved", got)
 	}

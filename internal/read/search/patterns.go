@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/model/template"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
@@ -58,15 +59,15 @@ func patterns(c *Call) error {
 	for i, p := range t.listed {
 		items[i] = t.describe(p)
 		items[i].Query = beforeFilter + items[i].Filter
-		if len(items[i].Query) > query.MaxLength {
-			return fmt.Errorf("the query is too long to be narrowed to a pattern: both may have %d bytes", query.MaxLength)
+		if len(items[i].Query) > syntax.MaxLength {
+			return fmt.Errorf("the query is too long to be narrowed to a pattern: both may have %d bytes", syntax.MaxLength)
 		}
 	}
 	return finishListSince(c, since, reply, &reply.Summary, c.auditSamples(items), t.missing)
 }
 
 // spellBeforeFilter returns what stands before a pattern's terms in a query for those lines of q.
-func spellBeforeFilter(q *query.Query) (string, error) {
+func spellBeforeFilter(q *syntax.Query) (string, error) {
 	// q does not have this term already. It has whatever could close a slash or a quote that q has as text.
 	term := query.SpellPattern(rand.Text() + "/ ]/ ' ’ ` ” ")
 	narrowed, err := q.Narrow(term)
@@ -74,7 +75,7 @@ func spellBeforeFilter(q *query.Query) (string, error) {
 }
 
 func (c *Call) patternsRequest() (request msg.Count, limit int, err error) {
-	q, err := c.Query()
+	q, err := c.Plan()
 	if err != nil {
 		return request, 0, err
 	}
@@ -93,7 +94,7 @@ func (c *Call) patternsRequest() (request msg.Count, limit int, err error) {
 	if err := c.Range(); err != nil {
 		return request, 0, err
 	}
-	request = msg.Count{Query: q, From: c.From, To: c.To, Step: int64(step), By: query.MessageField, Templates: true, Compare: int64(compare)}
+	request = msg.Count{Plan: q, From: c.From, To: c.To, Step: int64(step), By: query.MessageField, Templates: true, Compare: int64(compare)}
 	switch steps, _ := request.TrendSteps(); {
 	case wanted > api.MaxPatterns:
 		return request, 0, fmt.Errorf("limit may be at most %d, and is %d", api.MaxPatterns, wanted)

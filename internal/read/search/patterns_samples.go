@@ -55,7 +55,7 @@ func (t *patternTable) addSamples(rows []*patternRow) {
 	for shard, own := range s.rows {
 		s.requests[shard] = t.sampleRequest(own)
 	}
-	asking := c.service.cluster.Start(c.r.Context(), c.Shards, budget, false)
+	asking := c.service.cluster.Start(c.ctx, c.Shards, budget, false)
 	defer asking.Close()
 	asking.Use(s)
 	asking.Ask(slices.Sorted(maps.Keys(s.requests))...)
@@ -65,7 +65,7 @@ func (t *patternTable) addSamples(rows []*patternRow) {
 }
 
 func (t *patternTable) sampleRequest(rows []*patternRow) *msg.Count {
-	m := &msg.Count{Query: t.request.Query, From: t.request.From, To: t.request.To, Templates: true, Samples: len(rows)}
+	m := &msg.Count{Plan: t.request.Plan, From: t.request.From, To: t.request.To, Templates: true, Samples: len(rows)}
 	listed := map[string]bool{}
 	add := func(pattern string) {
 		if !listed[pattern] {

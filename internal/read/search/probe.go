@@ -9,6 +9,8 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/read/fanout"
 	"github.com/shardlight/shardlight/internal/read/merge"
 	"github.com/shardlight/shardlight/internal/read/scatter"
@@ -54,7 +56,7 @@ func (p *prober) start() bool {
 		return false
 	}
 	p.own, p.began = c.Fanout, now
-	c.Fanout = c.service.cluster.Start(c.r.Context(), c.Shards, budget, false)
+	c.Fanout = c.service.cluster.Start(c.ctx, c.Shards, budget, false)
 	p.until = budget.Stop()
 	return true
 }
@@ -68,15 +70,25 @@ func (p *prober) close() {
 	}
 }
 
-// newest returns the newest line that q matches. If it returns none, absent says
+// newest returns the newest line that a query matches. If it returns none, absent says
 // whether every shard answered that it has none.
-func (p *prober) newest(q string) (found *api.Line, absent bool) {
-	if !p.start() {
+func (p *prober) newest(source string) (found *api.Line, absent bool) {
+	q, err := syntax.Parse(source)
+	if err != nil {
+		return nil, false
+	}
+	return p.newestOf(q.Plan)
+}
+
+// newestOf is newest for the lines of a plan.
+func (p *prober) newestOf(plan *query.Plan) (found *api.Line, absent bool) {
+	q, err := plan.Lines().Encode()
+	if err != nil || !p.start() {
 		return nil, false
 	}
 	c := p.call
-	at := firstCursor(q, merge.Descending, c.From, c.To)
-	page := Page{Query: q, Order: merge.Descending, Start: at.position, End: at.end(), Limit: 1}
+	at := firstCursor("", merge.Descending, c.From, c.To)
+	page := Page{Plan: q, Order: merge.Descending, Start: at.position, End: at.end(), Limit: 1}
 	config := page.merge(c.Shards)
 	config.Limit = 1 // whether more lines follow does not matter
 	s := c.newScanner(q, config)

@@ -3,7 +3,7 @@ package search
 import (
 	"fmt"
 
-	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 )
 
 // maxFieldBytes is the longest name that a stored field has.
@@ -12,12 +12,12 @@ const maxFieldBytes = 1024
 // maxReservedBytes bounds what a call reserves for one purpose, so that it can be admitted beside others.
 const maxReservedBytes = 32 << 20
 
-// checkLengths bounds the parameters that go to every shard as they are. The query's parser bounds that.
+// checkLengths bounds the parameters that go to every shard as they are. A plan has limits of its own.
 func (c *Call) checkLengths() error {
 	for _, p := range []struct {
 		name string
 		most int
-	}{{"by", maxFieldBytes}, {"field", maxFieldBytes}, {"prefix", query.MaxLength}} {
+	}{{"by", maxFieldBytes}, {"field", maxFieldBytes}, {"prefix", syntax.MaxLength}} {
 		for _, value := range c.Form[p.name] {
 			if len(value) > p.most {
 				return fmt.Errorf("%s may be %d bytes long, and is %d", p.name, p.most, len(value))
@@ -28,13 +28,13 @@ func (c *Call) checkLengths() error {
 }
 
 // questionBytes is the memory of the copies of the call's parameters, in one request to each shard.
-// An overview has a copy of the query for its lines, its histogram and each of its fields.
+// An overview has a copy of the plan for its lines, its histogram and each of its fields.
 func (c *Call) questionBytes() int {
 	copies := 1
 	if c.name == "overview" {
 		copies = 2 + len(c.Form["field"])
 	}
-	bytes := copies*len(c.Form.Get("q")) + len(c.Form.Get("prefix")) + len(c.Form.Get("by"))
+	bytes := copies*c.planBytes + len(c.Form.Get("prefix")) + len(c.Form.Get("by"))
 	for _, field := range c.Form["field"] {
 		bytes += len(field)
 	}

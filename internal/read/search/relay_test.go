@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/read/fanout"
 	"github.com/shardlight/shardlight/internal/read/scatter"
@@ -108,7 +109,7 @@ func TestASilentRelayIsHedged(t *testing.T) {
 type broadCount struct{}
 
 func (broadCount) Request(line.ShardID) msg.Request {
-	return &msg.Count{Ask: msg.Ask{Broad: true}, Query: "*", To: 1}
+	return &msg.Count{Ask: msg.Ask{Broad: true}, Plan: syntax.MustEncode("*"), To: 1}
 }
 func (broadCount) Reply(line.ShardID, msg.Reply) error { return nil }
 func (broadCount) Excluded(line.ShardID)               {}

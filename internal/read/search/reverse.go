@@ -137,9 +137,9 @@ func (s *scanner) findPage(p Page, h *held) (Outcome, error) {
 // streamPage delivers the marked lines, last first. It leaves out those that
 // have arrived since, so that the page keeps to its limit.
 func (c *Call) streamPage(p Page, found Outcome, h *held) (Outcome, error) {
-	back := Page{Query: p.Query, Order: !p.Order, End: p.Order.Previous(h.marks.firsts[0])}
+	back := Page{Plan: p.Plan, Order: !p.Order, End: p.Order.Previous(h.marks.firsts[0])}
 	back.Start = back.Order.Previous(found.Position)
-	s := c.newScanner(p.Query, back.merge(c.Shards))
+	s := c.newScanner(p.Plan, back.merge(c.Shards))
 	defer s.close()
 	marked := found.Lines
 	found.Lines = 0

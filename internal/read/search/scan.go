@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/read/fanout"
 	"github.com/shardlight/shardlight/internal/read/merge"
 	"github.com/shardlight/shardlight/internal/read/scatter"
@@ -52,16 +53,16 @@ type scanner struct {
 var scanners = sync.Pool{New: func() any { return new(scanner) }}
 
 // newScanner starts a scan that has the call's rounds to itself.
-func (c *Call) newScanner(query string, config merge.Config) *scanner {
-	return c.NewGroup().newScanner(query, config)
+func (c *Call) newScanner(plan query.Encoded, config merge.Config) *scanner {
+	return c.NewGroup().newScanner(plan, config)
 }
 
 // newScanner adds a scan, which follows the group's other kinds of part. The group must then be closed.
-func (g *Group) newScanner(query string, config merge.Config) *scanner {
+func (g *Group) newScanner(plan query.Encoded, config merge.Config) *scanner {
 	c, s := g.call, scanners.Get().(*scanner)
 	s.call, s.narrow, s.askAt, s.stopping = c, config.Narrow(), 0, false
 	s.reachLimit, s.began = 0, fanout.Now()
-	s.request = msg.Scan{Query: query, Descending: bool(config.Order)}
+	s.request = msg.Scan{Plan: plan, Descending: bool(config.Order)}
 	s.merge.Reset(config, c.permit)
 	s.export, s.writeTime = false, 0
 	s.group, s.part = g, g.add(s)

@@ -2,7 +2,6 @@ package search
 
 import (
 	"fmt"
-	"net/http"
 	"regexp"
 	"slices"
 	"strconv"
@@ -13,6 +12,7 @@ import (
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 )
 
 const (
@@ -46,14 +46,14 @@ func scrape(c *Call) error {
 
 	text, whole := exposition(reply)
 	text = appendHints(text, summary.Hints)
-	c.w.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
+	c.out.head.MediaType = "text/plain; version=0.0.4; charset=utf-8"
 	switch {
 	case !whole:
-		text, c.out.status = []byte(tooMany), http.StatusServiceUnavailable
+		text, c.out.head.Failed = []byte(tooMany), true
 	case summary.Status != api.Complete:
 		first := summary.Missing[0]
 		text = fmt.Appendf(nil, "the answer is partial: %d of %d shards are missing; shard %d: %s\n", len(summary.Missing), len(summary.Answered)+len(summary.Missing), first.Shard, first.Reason)
-		c.out.status = http.StatusServiceUnavailable
+		c.out.head.Failed = true
 	}
 	c.out.last = true
 	if _, err := c.Write(text); err != nil {
@@ -64,7 +64,7 @@ func scrape(c *Call) error {
 
 // refuseSlip returns an error for a query that does not parse, or gets a hint about its syntax.
 func refuseSlip(q string) error {
-	parsed, err := query.Parse(q)
+	parsed, err := syntax.Parse(q)
 	if err != nil {
 		return err
 	}

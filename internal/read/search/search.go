@@ -54,7 +54,7 @@ func (c *Call) pageSummary(page Page, at cursor, outcome Outcome) api.Summary {
 }
 
 func parseSearch(c *Call) (p Page, at cursor, err error) {
-	p.Query, err = c.Query()
+	p.Plan, err = c.Plan()
 	if err != nil {
 		return p, at, err
 	}

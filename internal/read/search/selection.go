@@ -3,10 +3,10 @@ package search
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net/http"
 	"net/url"
 	"time"
 
@@ -14,7 +14,9 @@ import (
 	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/read/merge"
+	"github.com/shardlight/shardlight/internal/read/scatter"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
@@ -31,46 +33,52 @@ var ErrIncomplete = errors.New("the answer is not complete")
 // The query may be a secret, so it reaches neither the log nor the audit.
 type Selection struct {
 	service *Service
-	r       *http.Request
+	ctx     context.Context
+	// begin returns the budget for a pass that starts now.
+	begin   func() scatter.Budget
 	request api.DeleteRequest
-	// searched is the query that finds the Filter's lines.
-	searched string
+	// searched is the plan that finds the Filter's lines.
+	searched query.Encoded
 	// Filter, From, To and Hints are set by Count, which comes first.
 	Filter   deletion.Filter
 	From, To int64
 	Hints    []api.Hint
 }
 
-// Select returns the selection for a request that r carried.
-func (s *Service) Select(r *http.Request, request api.DeleteRequest) *Selection {
-	return &Selection{service: s, r: r, request: request, searched: request.Query}
+func (s *Service) newSelection(ctx context.Context, begin func() scatter.Budget, request api.DeleteRequest) *Selection {
+	return &Selection{service: s, ctx: ctx, begin: begin, request: request}
 }
 
 // run does one pass, as a call that writes no reply.
-func (s *Selection) run(pass func(c *Call, query string) error) error {
-	r := s.r.Clone(s.r.Context())
-	r.Method, r.Body = http.MethodGet, http.NoBody
-	r.Form = url.Values{"q": {s.searched}, "from": {s.request.From}, "to": {s.request.To}, "timeout": {cmp.Or(s.request.Timeout, selectionTimeout)}}
-	c := &Call{Budget: s.service.newBudget(r), service: s.service, name: "delete", r: r, From: s.From, To: s.To}
+func (s *Selection) run(pass func(c *Call) error) error {
+	form := url.Values{"q": {s.request.Query}, "from": {s.request.From}, "to": {s.request.To}, "timeout": {cmp.Or(s.request.Timeout, selectionTimeout)}}
+	c := s.service.newCall(s.ctx, Request{"delete", form, s.begin()})
+	c.From, c.To = s.From, s.To
 	defer c.close()
-	defer r.Form.Del("q")
+	defer form.Del("q")
 	if err := c.open(); err != nil {
 		return err
 	}
-	query, err := c.Query()
-	if err != nil {
+	if _, err := c.Plan(); err != nil { // It also notes the hints.
 		return err
 	}
-	return pass(c, query)
+	c.planBytes = len(s.searched)
+	return pass(c)
 }
 
-// settle decides the range, the filter, and the query to search for.
-func (s *Selection) settle(c *Call, sent string) (err error) {
+// settle decides the range, the filter, and the plan to search by.
+func (s *Selection) settle(c *Call) (err error) {
 	if err := c.Range(); err != nil {
 		return err
 	}
 	s.From, s.To = c.From, c.To
-	s.Filter.Query, err = query.Parse(sent)
+	// A delete is stored as text, so its filter must be what some text means.
+	withLevels, _ := c.parsed.WithStoredLevels()
+	s.Filter.Query, err = syntax.Parse(withLevels.String())
+	if err != nil { // Spelled out, a long query may pass a limit.
+		s.Filter.Query = c.parsed
+	}
+	s.searched, err = s.Filter.Query.Encode()
 	if err != nil || !s.Filter.HasFreeTerm() {
 		return err
 	}
@@ -82,8 +90,8 @@ func (s *Selection) Count() (lines int64, err error) {
 	if err := s.run(s.settle); err != nil {
 		return 0, err
 	}
-	err = s.run(func(c *Call, query string) error {
-		counted, err := c.Count(msg.Count{Query: query, From: c.From, To: c.To}, 1)
+	err = s.run(func(c *Call) error {
+		counted, err := c.Count(msg.Count{Plan: s.searched, From: c.From, To: c.To}, 1)
 		if err != nil {
 			return err
 		}
@@ -112,13 +120,13 @@ func (s *Selection) Each(visit func(line.Key) error) error {
 }
 
 func (s *Selection) scan(limit int64, visit func(key line.Key, body []byte) error) error {
-	return s.run(func(c *Call, query string) error {
-		at := firstCursor(query, merge.Descending, s.From, s.To)
-		page := Page{Query: query, Order: merge.Descending, Start: at.position, End: at.end(), Limit: limit, Export: limit == 0}
+	return s.run(func(c *Call) error {
+		at := firstCursor("", merge.Descending, s.From, s.To)
+		page := Page{Plan: s.searched, Order: merge.Descending, Start: at.position, End: at.end(), Limit: limit, Export: limit == 0}
 		if err := c.AdmitPages(page); err != nil {
 			return err
 		}
-		scan := c.newScanner(query, page.merge(c.Shards))
+		scan := c.newScanner(s.searched, page.merge(c.Shards))
 		defer scan.close()
 		outcome, err := scan.page(page, func(body []byte) error { return visit(scan.merge.Last(), body) })
 		if err != nil {

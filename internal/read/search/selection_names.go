@@ -16,7 +16,10 @@ import (
 // A delete also looks in the names of fields, and a search does not. So a selection first
 // lists the names in its range, and then searches for the lines that have a matching one too.
 
-// widen adds to the selection's query the names that its filter matches.
+// maxWidenedNames bounds the names that are added to a search.
+const maxWidenedNames = 1024
+
+// widen adds to the selection's plan the names that its filter matches.
 func (s *Selection) widen(c *Call) error {
 	if err := c.Admit(4*nameset.MaxBytes, false); err != nil {
 		return err
@@ -32,11 +35,11 @@ func (s *Selection) widen(c *Call) error {
 	if names := lister.passedOver; len(names) > 0 {
 		s.hint("Field names such as %s have a word of the query, and a delete does not look for plain words in names. To delete their lines too, write the word as *word*.", examples(names))
 	}
-	// A query has limits, so it may take only some of the names.
-	names := lister.matching
+	// A plan has limits, so it may take only some of the names.
+	names := lister.matching[:min(len(lister.matching), maxWidenedNames)]
 	for ; len(names) > 0; names = names[:len(names)/2] {
-		wider := s.Filter.Query.Respell(s.Filter.RootFor(names))
-		if _, err := query.Parse(wider); err == nil {
+		wider, err := s.Filter.Query.WithFilter(s.Filter.RootFor(names)).Encode()
+		if err == nil {
 			s.searched = wider
 			s.hint("The query also matches field names, such as %s. Lines that have such a field are included.", examples(names))
 			break
@@ -91,12 +94,12 @@ func (l *nameLister) Reply(_ line.ShardID, reply msg.Reply) error {
 	return nil
 }
 
-// withName adds to a sorted list, which keeps one more name than any query can hold.
+// withName adds to a sorted list, which keeps one more name than a search is widened by.
 func withName(names []string, name string) []string {
 	at, found := slices.BinarySearch(names, name)
 	if found {
 		return names
 	}
 	names = slices.Insert(names, at, strings.Clone(name))
-	return names[:min(len(names), query.MaxLeaves+1)]
+	return names[:min(len(names), maxWidenedNames+1)]
 }

@@ -49,8 +49,6 @@ type Config struct {
 	Pacer *gosched.Pacer
 	// PlainName, for hints, returns the name under which ingest stores a sender's field, or "" if it has no role.
 	PlainName func(string) string
-	// UsualLevel, for hints, returns the word that ingest stores for a level's name, or "" for any other word.
-	UsualLevel func(string) string
 	// SlowAfter is the time from which a search is logged as slow.
 	SlowAfter time.Duration
 }
@@ -85,9 +83,6 @@ func New(config Config) *Service {
 	if config.PlainName == nil {
 		config.PlainName = func(string) string { return "" }
 	}
-	if config.UsualLevel == nil {
-		config.UsualLevel = func(string) string { return "" }
-	}
 	s := &Service{
 		config:       config,
 		cluster:      fanout.NewCluster(config.Maps, config.Security, config.Tree, config.Log),
@@ -101,17 +96,6 @@ func New(config Config) *Service {
 	s.cluster.ShowMarks(config.Saved)
 	s.metrics = newMetrics(config.Metrics, s)
 	return s
-}
-
-// Routes adds the service's endpoints to mux.
-func (s *Service) Routes(mux *http.ServeMux) {
-	for _, method := range []string{"GET", "POST"} {
-		mux.Handle(method+" /api/v1/search", s.Endpoint("search", search))
-		mux.Handle(method+" /api/v1/count", s.Endpoint("count", count))
-		mux.Handle(method+" /api/v1/stats", s.Endpoint("stats", stats))
-		mux.Handle(method+" /api/v1/patterns", s.Endpoint("patterns", patterns))
-		mux.Handle(method+" /api/v1/probe", s.Endpoint(scrapeName, scrape))
-	}
 }
 
 // ArrivalTime is fanout.Cluster.ArrivalTime, since the service holds the connections that read the nodes' clocks.

@@ -53,7 +53,7 @@ func (c *Call) statistics() (*api.Statistics, func(line.ShardID) string, error) 
 		return nil, nil, err
 	}
 	values := MaxValues
-	if plan.Top > 0 && plan.RanksByLines() && request.Step == 0 && !slices.ContainsFunc(plan.By, c.parsed.MayMake) {
+	if plan.Top > 0 && plan.RanksByLines() && request.Step == 0 && !slices.ContainsFunc(plan.By, plan.Query.MayMake) {
 		values = max(plan.Top, leastRanked)
 	}
 	group, fewShards := c.NewGroup(), c.Shards <= maxThoroughShards
@@ -120,11 +120,18 @@ func (n *counter) isComplete() bool {
 }
 
 func (c *Call) statsRequest() (plan *agg.Plan, request msg.Count, err error) {
-	q, err := c.anyQuery()
+	whole, err := c.parse()
 	if err != nil {
 		return nil, request, err
 	}
-	plan, err = agg.NewPlan(c.parsed)
+	plan, err = agg.NewPlan(whole)
+	if err != nil {
+		return nil, request, err
+	}
+	if plan.IsPlainCount() { // Nodes then share what they have found with a search for the same lines.
+		whole = whole.Lines()
+	}
+	q, err := c.Encode(whole)
 	if err != nil {
 		return nil, request, err
 	}
@@ -135,7 +142,7 @@ func (c *Call) statsRequest() (plan *agg.Plan, request msg.Count, err error) {
 	if err := c.Range(); err != nil {
 		return nil, request, err
 	}
-	request = msg.Count{Query: q, From: c.From, To: c.To, Step: int64(step), By: strings.Join(plan.By, ",")}
+	request = msg.Count{Plan: q, From: c.From, To: c.To, Step: int64(step), By: strings.Join(plan.By, ",")}
 	if !plan.IsPlainCount() {
 		request.Stats, request.MaxBytes = true, maxStatsBytes/c.Shards
 	}

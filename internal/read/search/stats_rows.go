@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/agg"
+	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/read/serve"
 )
 
@@ -79,56 +80,74 @@ func (row statsRow) lacksResult() bool {
 	return slices.ContainsFunc(row.results, isOutOfRange) || slices.ContainsFunc(row.steps, statsRow.lacksResult)
 }
 
+// reply runs the plan's table stages on the trimmed rows.
 func (t *statsTable) reply() (*api.Statistics, error) {
-	rows := t.replyRows()
-	reply := &api.Statistics{Rows: make([]api.Row, len(rows)), By: t.plan.By, Error: map[string]float64{}, Truncated: t.truncated()}
-	for _, f := range t.plan.Functions {
-		reply.Functions = append(reply.Functions, f.Label)
+	table, shares, err := t.table()
+	if err != nil {
+		return nil, err
 	}
-	slices.SortStableFunc(rows, func(a, b statsRow) int { return cmp.Compare(a.step, b.step) })
-	t.call.permit.Force(len(rows) * len(reply.Functions) * resultBytes)
-	for i, row := range rows {
-		out := &reply.Rows[i]
-		if err := t.describe(row, out); err != nil {
-			return nil, err
-		}
-		out.Values = make(map[string]*float64, len(row.results))
-		for k, label := range reply.Functions {
-			result := &row.results[k]
-			out.Values[label] = nil
-			if result.Valid && !isOutOfRange(*result) {
-				out.Values[label] = &result.Number
-			}
-			if result.Error > 0 {
-				reply.Error[label] = result.Error
-			}
+	for _, stage := range t.plan.Query.Table {
+		stage.Apply(table)
+	}
+	reply := &api.Statistics{Rows: make([]api.Row, len(table.Rows)), By: table.By, Functions: table.Columns, Error: shares, Truncated: t.truncated()}
+	for i, row := range table.Rows {
+		reply.Rows[i] = api.Row{Time: row.Time, By: row.By, Quoted: quotedOf(row.By), Values: make(map[string]*float64, len(row.Values))}
+		for k, label := range table.Columns {
+			reply.Rows[i].Values[label] = row.Values[k]
 		}
 	}
 	return reply, nil
 }
 
-// describe says which lines a row is of.
-func (t *statsTable) describe(row statsRow, out *api.Row) (err error) {
-	if t.request.Step > 0 {
-		out.Time = stepStart(row.step, t.request.Step)
+// table returns the trimmed rows, and the relative error of each function that is not exact.
+func (t *statsTable) table() (table *query.Table, shares map[string]float64, err error) {
+	rows := t.replyRows()
+	slices.SortStableFunc(rows, func(a, b statsRow) int { return cmp.Compare(a.step, b.step) })
+	table, shares = &query.Table{By: t.plan.By, Columns: t.plan.Makes().Names, Rows: make([]query.Row, len(rows))}, map[string]float64{}
+	t.call.permit.Force(len(rows) * len(table.Columns) * resultBytes)
+	for i, row := range rows {
+		out := &table.Rows[i]
+		out.Rank, out.Values = row.rank, make([]*float64, len(row.results))
+		if t.request.Step > 0 {
+			out.Time = stepStart(row.step, t.request.Step)
+		}
+		out.By, err = t.groupOf(row)
+		if err != nil {
+			return nil, nil, err
+		}
+		for k, label := range table.Columns {
+			result := &row.results[k]
+			if result.Valid && !isOutOfRange(*result) {
+				out.Values[k] = &result.Number
+			}
+			if result.Error > 0 {
+				shares[label] = result.Error
+			}
+		}
 	}
+	return table, shares, nil
+}
+
+// groupOf says which lines a row is of.
+func (t *statsTable) groupOf(row statsRow) (map[string]string, error) {
 	switch {
 	case t.request.Stats:
-		out.By, err = t.plan.SplitKey([]byte(row.key))
+		return t.plan.SplitKey([]byte(row.key))
 	case row.hasKey:
-		out.By = map[string]string{t.request.By: row.key}
-	default:
-		out.By = map[string]string{}
+		return map[string]string{t.request.By: row.key}, nil
 	}
-	for name, value := range out.By {
-		quoted := serve.Quoted(value)
-		if quoted == "" {
-			continue
+	return map[string]string{}, nil
+}
+
+// quotedOf spells the values that JSON cannot carry. It is nil if there are none.
+func quotedOf(values map[string]string) (quoted map[string]string) {
+	for name, value := range values {
+		if spelled := serve.Quoted(value); spelled != "" {
+			if quoted == nil {
+				quoted = map[string]string{}
+			}
+			quoted[name] = spelled
 		}
-		if out.Quoted == nil {
-			out.Quoted = map[string]string{}
-		}
-		out.Quoted[name] = quoted
 	}
-	return err
+	return quoted
 }

@@ -47,6 +47,8 @@ type share struct {
 type statsRow struct {
 	rowID
 	results []agg.Result
+	// rank is as in a query.Row. replyRows sets it.
+	rank int
 	// steps has the rows of a group's steps, if top ranks groups over the whole range. The row itself is then not in the reply.
 	steps []statsRow
 }

@@ -55,13 +55,16 @@ func (t *statsTable) lacksSteps() bool {
 
 // replyRows returns the trimmed rows, or those of their steps, with the highest first.
 func (t *statsTable) replyRows() []statsRow {
+	for i := range t.rows {
+		t.rows[i].rank = i
+	}
 	if !t.ranksGroups() {
 		return t.rows
 	}
 	var rows []statsRow
 	for _, group := range t.rows {
 		for _, row := range group.steps {
-			row.key = group.key
+			row.key, row.rank = group.key, group.rank
 			rows = append(rows, row)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/agnivade/levenshtein"
 
 	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 )
 
 // suggestion is a guess at what was meant by a name that no line has.
@@ -15,7 +16,7 @@ type suggestion struct {
 }
 
 // suggest looks among the stored names, which are sorted. Its advice is "" if it has none.
-func (a *advisor) suggest(field query.Field, names []string) suggestion {
+func (a *advisor) suggest(field syntax.Field, names []string) suggestion {
 	q := a.query
 	name := field.Name
 	isStored := func(name string) bool {

@@ -48,7 +48,7 @@ func (n *counter) sweep(take func(*counter) error) bool {
 	}
 	select {
 	case c.service.sweeps <- struct{}{}:
-	case <-c.r.Context().Done():
+	case <-c.ctx.Done():
 		return false
 	case <-time.After((s.stop - now) / 2):
 		return false

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 )
@@ -16,7 +16,7 @@ func TestCachedPlansAreBoundedInBytes(t *testing.T) {
 	terms := strings.Repeat("88-412* OR /a./ OR ", 500)
 	for i := range 128 {
 		for search := range 1 + i%2 {
-			if _, err := cache.get(fmt.Sprint(terms, i), uint64(2*i+search)); err != nil {
+			if _, err := cache.get(syntax.MustEncode(fmt.Sprint(terms, i)), uint64(2*i+search)); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -35,7 +35,7 @@ func TestScansShedTheirLinesOnceTheNodeHoldsTooMany(t *testing.T) {
 			t.Fatal(err)
 		}
 		server.scanBytes.Store(others)
-		s, plan := &session{server: server, snapshot: snapshot}, segment.NewPlan(query.MustParse("*"))
+		s, plan := &session{server: server, snapshot: snapshot}, segment.NewPlan(syntax.MustParse("*").Plan)
 		m := msg.Scan{Start: line.FirstKey(0), End: line.LastKey(2 * streamLines), Lines: 1001, Bytes: 64 << 20, Keep: true}
 		lines, most := 0, others
 		for done := false; !done; {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/replication/replica"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
@@ -169,7 +170,7 @@ func TestAScanPausesForItsCurrentRound(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s, plan := &session{server: new(Server), snapshot: snapshot}, segment.NewPlan(query.MustParse(`/[a-z ]{900}$|\d$/`))
+	s, plan := &session{server: new(Server), snapshot: snapshot}, segment.NewPlan(syntax.MustParse(`/[a-z ]{900}$|\d$/`).Plan)
 	defer s.close()
 	m := msg.Scan{Start: line.FirstKey(0), End: line.LastKey(2 * streamLines), Lines: 1, Bytes: 64 << 20, Keep: true}
 	for _, stop := range []error{nil, errUnwanted} {

@@ -25,7 +25,7 @@ const (
 // planCache keeps plans for the sake of what they have found.
 type planCache struct {
 	mu    sync.Mutex
-	plans map[string]*cachedPlan
+	plans map[query.Encoded]*cachedPlan
 	// clock counts searches.
 	clock  uint64
 	hashes [rememberedQueries]uint64
@@ -38,23 +38,23 @@ type cachedPlan struct {
 	repeated     bool
 }
 
-// get returns the plan of a query, for the search with this ID.
-func (c *planCache) get(source string, search uint64) (*segment.Plan, error) {
-	known := c.find(source, search)
+// get returns the prepared plan that has these bytes, for the search with this ID.
+func (c *planCache) get(encoded query.Encoded, search uint64) (*segment.Plan, error) {
+	known := c.find(encoded, search)
 	if known != nil {
 		return known, nil
 	}
-	q, err := query.Parse(source)
+	q, err := encoded.Decode()
 	if err != nil {
 		return nil, err
 	}
-	return c.add(source, search, segment.NewPlan(q)), nil
+	return c.add(encoded, search, segment.NewPlan(q)), nil
 }
 
-func (c *planCache) find(source string, search uint64) *segment.Plan {
+func (c *planCache) find(encoded query.Encoded, search uint64) *segment.Plan {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	p := c.plans[source]
+	p := c.plans[encoded]
 	if p == nil {
 		return nil
 	}
@@ -67,19 +67,19 @@ func (c *planCache) find(source string, search uint64) *segment.Plan {
 }
 
 // add returns the plan, or one that another request has added meanwhile.
-func (c *planCache) add(source string, search uint64, plan *segment.Plan) *segment.Plan {
+func (c *planCache) add(encoded query.Encoded, search uint64, plan *segment.Plan) *segment.Plan {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if p := c.plans[source]; p != nil {
+	if p := c.plans[encoded]; p != nil {
 		return p.Plan
 	}
 	if c.plans == nil {
-		c.plans = map[string]*cachedPlan{}
+		c.plans = map[query.Encoded]*cachedPlan{}
 	}
-	hash := xxh3.HashString(source)
+	hash := xxh3.HashString(string(encoded))
 	remembered := &c.hashes[hash%rememberedQueries]
 	c.clock++
-	c.plans[source] = &cachedPlan{Plan: plan, search: search, used: c.clock, repeated: *remembered == hash}
+	c.plans[encoded] = &cachedPlan{Plan: plan, search: search, used: c.clock, repeated: *remembered == hash}
 	*remembered = hash
 	c.trim()
 	return plan
@@ -91,12 +91,12 @@ func (c *planCache) trim() {
 		return
 	}
 	type aged struct {
-		source string
+		encoded query.Encoded
 		*cachedPlan
 	}
 	all := make([]aged, 0, len(c.plans))
-	for source, p := range c.plans {
-		all = append(all, aged{source, p})
+	for encoded, p := range c.plans {
+		all = append(all, aged{encoded, p})
 	}
 	slices.SortFunc(all, func(a, b aged) int { return cmp.Compare(b.used, a.used) })
 	type room struct{ plans, bytes int64 }
@@ -109,7 +109,7 @@ func (c *planCache) trim() {
 		left.plans--
 		left.bytes -= p.Bytes()
 		if left.plans < 0 || left.bytes < 0 {
-			delete(c.plans, p.source)
+			delete(c.plans, p.encoded)
 		}
 	}
 }

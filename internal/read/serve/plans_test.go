@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 )
 
@@ -12,11 +13,11 @@ func TestRepeatedPlansOutlastNewOnes(t *testing.T) {
 	var search uint64
 	ask := func(source string) *segment.Plan {
 		search++
-		plan, err := cache.get(source, search)
+		plan, err := cache.get(syntax.MustEncode(source), search)
 		if err != nil {
 			t.Fatal(err)
 		}
-		if again, _ := cache.get(source, search); again != plan {
+		if again, _ := cache.get(syntax.MustEncode(source), search); again != plan {
 			t.Fatalf("one search got two plans for %s", source)
 		}
 		return plan

@@ -18,6 +18,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/demo/gen"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/replication/replica"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
@@ -136,14 +137,14 @@ func (n *historyNode) job(text string, length, budget time.Duration) bool {
 	}
 	for shard := range n.stores {
 		ask := msg.Ask{Attempt: msg.Attempt{Shard: line.ShardID(shard)}, Budget: budget}
-		scan := &msg.Scan{Ask: ask, Query: text, Start: line.FirstKey(to), End: line.FirstKey(from), Descending: true, Lines: 500, Bytes: 4 << 20}
+		scan := &msg.Scan{Ask: ask, Plan: syntax.MustEncode(text), Start: line.FirstKey(to), End: line.FirstKey(from), Descending: true, Lines: 500, Bytes: 4 << 20}
 		send(scan, func(reply msg.Message) bool {
 			lines := reply.(*msg.Lines)
 			scan.Start = lines.Watermark
 			scan.Lines -= bytes.Count(lines.Data, []byte("}\n"))
 			return lines.Done || scan.Lines <= 0
 		})
-		count := &msg.Count{Ask: ask, Query: text, From: from, To: to, Step: int64(length / 48), By: "level", Bytes: 1 << 20}
+		count := &msg.Count{Ask: ask, Plan: syntax.MustEncode(text), From: from, To: to, Step: int64(length / 48), By: "level", Bytes: 1 << 20}
 		send(count, func(msg.Message) bool { return true })
 	}
 	requests.Wait()

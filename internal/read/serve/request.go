@@ -163,13 +163,13 @@ func (r *request) jobFor(message msg.Request) (Job, error) {
 		job.present = r.session.present
 		return job, nil
 	case *msg.Scan:
-		plan, err := r.server.plans.get(m.Query, r.id.search)
+		plan, err := r.server.plans.get(m.Plan, r.id.search)
 		if err != nil {
 			return nil, err
 		}
 		return newScanJob(m, plan, r.pause, r.session), nil
 	case *msg.Count:
-		plan, err := r.server.plans.get(m.Query, r.id.search)
+		plan, err := r.server.plans.get(m.Plan, r.id.search)
 		if err != nil {
 			return nil, err
 		}

@@ -25,7 +25,7 @@ const (
 // openScan is a scanner and its place, which can outlast a round.
 type openScan struct {
 	segment.Scanner
-	query string
+	plan  query.Encoded
 	order merge.Order
 	// at is the scan's watermark, and end is the key at which it stops.
 	at, end    line.Key
@@ -79,7 +79,7 @@ func newScanJob(m *msg.Scan, plan *segment.Plan, pause query.Pause, s *session) 
 	j.request, j.plan, j.session = m, plan, s
 	j.slice = s.worked() + min(sliceTime+3*s.worked(), maxSliceTime)
 	order := merge.Order(m.Descending)
-	if o := s.scan; o == nil || o.query != m.Query || o.order != order || o.at != m.Start || order.Before(&o.end, &m.End) {
+	if o := s.scan; o == nil || o.plan != m.Plan || o.order != order || o.at != m.Start || order.Before(&o.end, &m.End) {
 		j.open(m.Start)
 	}
 	s.scan.pause = pause
@@ -93,7 +93,7 @@ func (j *scanJob) open(at line.Key) {
 	if m.Descending {
 		keys = segment.Range{After: m.End, Before: at}
 	}
-	o := &openScan{query: m.Query, order: merge.Order(m.Descending), at: at, end: m.End}
+	o := &openScan{plan: m.Plan, order: merge.Order(m.Descending), at: at, end: m.End}
 	o.Scanner = s.snapshot.Scan(j.plan.Pausing(func() error { return o.pause() }), keys, m.Descending)
 	s.scan = o
 }

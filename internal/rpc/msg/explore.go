@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/pb"
+	"github.com/shardlight/shardlight/internal/model/query"
 )
 
 func init() {
@@ -78,7 +79,7 @@ func (f *Forgotten) Walk(c *pb.Codec) {
 // Tail asks for the matches in the batches that a live tail has not passed.
 type Tail struct {
 	Ask
-	Query string
+	Plan query.Encoded
 	// Marks are prefixes of the replicas' logs that the tail has passed. The
 	// first is in the log that it read last. With none, it starts at the end.
 	Marks []Cursor
@@ -109,7 +110,7 @@ func (b *BegunBatch) Walk(c *pb.Codec) {
 func (*Tail) Kind() Kind { return 60 }
 func (m *Tail) Walk(c *pb.Codec) {
 	m.WalkAsk(c)
-	pb.String(c, 8, &m.Query)
+	pb.String(c, 8, &m.Plan)
 	pb.Structs(c, 9, &m.Marks)
 	pb.Uints(c, 10, &m.Shown)
 	pb.Structs(c, 11, &m.Forgotten)

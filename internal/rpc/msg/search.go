@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/pb"
+	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
@@ -118,7 +119,7 @@ type Reply interface {
 // Scan asks for the matches strictly between two keys, as far as the credit goes.
 type Scan struct {
 	Ask
-	Query string
+	Plan query.Encoded
 	// Start is the end to scan from: the higher key, if Descending.
 	Start, End line.Key
 	Descending bool
@@ -138,7 +139,7 @@ type Scan struct {
 func (*Scan) Kind() Kind { return 40 }
 func (m *Scan) Walk(c *pb.Codec) {
 	m.WalkAsk(c)
-	pb.String(c, 8, &m.Query)
+	pb.String(c, 8, &m.Plan)
 	pb.Key(c, 9, &m.Start)
 	pb.Key(c, 10, &m.End)
 	pb.Bool(c, 11, &m.Descending)

@@ -6,6 +6,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/agg"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/pb"
+	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
@@ -22,7 +23,7 @@ const MaxCountSteps = 200_000
 // Count asks how many lines match with From <= time < To.
 type Count struct {
 	Ask
-	Query    string
+	Plan     query.Encoded
 	From, To int64
 	Step     int64 // nanoseconds, or 0
 	By       string
@@ -35,7 +36,7 @@ type Count struct {
 	// Prefix, if set, leaves out the lines whose value does not start with it,
 	// letter case aside.
 	Prefix string
-	// Stats asks for the states of Query's stats stage beside each count. The values are then keys
+	// Stats asks for the states of Plan's aggregate beside each count. The values are then keys
 	// of that stage's fields, and By only says whether it has any.
 	Stats bool
 	// MaxBytes, if set, is the most that Table and States may take, whatever Bytes and Only allow.
@@ -62,7 +63,7 @@ type Count struct {
 func (*Count) Kind() Kind { return 46 }
 func (m *Count) Walk(c *pb.Codec) {
 	m.WalkAsk(c)
-	pb.String(c, 8, &m.Query)
+	pb.String(c, 8, &m.Plan)
 	pb.Int(c, 9, &m.From)
 	pb.Int(c, 10, &m.To)
 	pb.Uint(c, 11, &m.Step)

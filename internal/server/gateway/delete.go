@@ -18,7 +18,7 @@ import (
 	"github.com/shardlight/shardlight/internal/cluster/diagnose"
 	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/read/search"
 )
@@ -55,7 +55,7 @@ func (d *deleter) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	status, body := http.StatusBadRequest, api.Error{Error: err.Error()}
 	failed, hasStatus := errors.AsType[failure](err)
-	mistake, inQuery := errors.AsType[*query.Error](err)
+	mistake, inQuery := errors.AsType[*syntax.Error](err)
 	switch {
 	case hasStatus:
 		status = failed.status

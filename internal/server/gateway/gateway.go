@@ -21,7 +21,6 @@ import (
 	"github.com/shardlight/shardlight/internal/write/ingest"
 	"github.com/shardlight/shardlight/internal/write/intake"
 	"github.com/shardlight/shardlight/internal/write/intake/normal"
-	"github.com/shardlight/shardlight/internal/write/intake/text"
 )
 
 const (
@@ -94,7 +93,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	defer stopMarks()
 	searches := search.New(search.Config{
 		Maps: maps, Security: env.Security, Metrics: env.Metrics, Log: env.Log, Caller: guard.Caller, Informed: maps.Informed,
-		PlainName: normal.PlainName, UsualLevel: text.UsualLevel,
+		PlainName:   normal.PlainName,
 		MemoryBytes: config.SearchMemoryBytes, Pacer: searchPacer, Delays: member.Delays, Saved: saved,
 		PartialWhenCutOff: config.PartialWhenCutOff,
 	})

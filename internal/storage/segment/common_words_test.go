@@ -8,6 +8,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/model/query/querytest"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 )
 
 // Searches list a large memory table's words a little at a time. The later lines here have more words than it lists.
@@ -31,13 +32,13 @@ func TestCommonWordsInALargeMemoryTable(t *testing.T) {
 		from = from[r.IntN(len(from)):]
 		text := query.Quote(strings.Join(from[:min(len(from), 1+r.IntN(3)/2)], " "))
 		source := fmt.Sprintf([]string{"%s", "%s", "note:%s", "note:=%s", "%s*", "in %s", "NOT %s"}[r.IntN(7)], text)
-		q, err := query.Parse(source)
+		q, err := syntax.Parse(source)
 		if err != nil {
 			continue // The text has no word.
 		}
 		var want uint64
 		for i := range records {
-			if q.Root.Match(&records[i]) {
+			if q.Filter.Match(&records[i]) {
 				want++
 			}
 		}

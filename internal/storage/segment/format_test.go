@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 )
 
 var writeSample = flag.Bool("write-sample", false, "write the samples of the present format; never for one that has been released")
@@ -98,11 +99,11 @@ func TestSamplesOpen(t *testing.T) {
 			for _, r := range batches[1][:4] {
 				words := strings.Fields(r.Message)
 				for _, text := range []string{words[0], words[1], words[3], words[len(words)-1], r.Fields[0].Value, r.Fields[2].Value} {
-					q := query.MustParse(query.Quote(text))
+					q := syntax.MustParse(query.Quote(text))
 					matches := slices.DeleteFunc(slices.Clone(m.lines), func(l modelLine) bool { return !q.Match(&l.Record) })
-					checkScan(t, text, s, NewPlan(q), matches, allKeys, w)
-					checkCount(t, text, s, NewPlan(q), matches, allKeys, w)
-					checkMatchBatches(t, text, s, NewPlan(q), m, matches, w)
+					checkScan(t, text, s, NewPlan(q.Plan), matches, allKeys, w)
+					checkCount(t, text, s, NewPlan(q.Plan), matches, allKeys, w)
+					checkMatchBatches(t, text, s, NewPlan(q.Plan), m, matches, w)
 				}
 			}
 		})
@@ -117,7 +118,7 @@ func TestDamageIsNeverAnAnswer(t *testing.T) {
 			if err != nil {
 				return nil, nil, err
 			}
-			lines, err := scanAll(t, s.Scan(NewPlan(query.MustParse("order OR Заказ")), allKeys, false), false)
+			lines, err := scanAll(t, s.Scan(NewPlan(syntax.MustParse("order OR Заказ").Plan), allKeys, false), false)
 			return s, lines, err
 		}
 		_, want, err := scan()
@@ -171,7 +172,7 @@ func TestTheSampleOfTextIsSearchedRightly(t *testing.T) {
 	for i := 0; i < len(records); i += 7 {
 		words := strings.Fields(records[i].Message)
 		for _, text := range []string{words[0] + " " + words[1], words[1], fmt.Sprint(100+i, "-4123 ", words[3]), words[len(words)-1], records[i].Fields[0].Value} {
-			q := query.MustParse(query.Quote(text))
+			q := syntax.MustParse(query.Quote(text))
 			want := len(slices.DeleteFunc(slices.Clone(records), func(r line.Record) bool { return !q.Match(&r) }))
 			if got := countOf(t, s, q.Source); got != uint64(want) || want == 0 {
 				t.Errorf("%s found %d lines, want %d", q.Source, got, want)

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/storage/segment/codec"
 )
 
@@ -37,7 +37,7 @@ func FuzzSegment(f *testing.F) {
 		if err != nil {
 			return
 		}
-		lines, err := scanAll(t, s.Scan(NewPlan(query.MustParse("*")), allKeys, true), true)
+		lines, err := scanAll(t, s.Scan(NewPlan(syntax.MustParse("*").Plan), allKeys, true), true)
 		if s.Verify() == nil && (err != nil || int64(len(lines)) != s.Info().Lines) {
 			t.Fatalf("%d of %d lines: %v", len(lines), s.Info().Lines, err)
 		}
@@ -50,7 +50,7 @@ func FuzzSearch(f *testing.F) {
 	f.Add("/x%2F88-4123", "*8-41*")
 	f.Add("007", "a:>6")
 	f.Fuzz(func(t *testing.T, value, source string) {
-		q, err := query.Parse(source)
+		q, err := syntax.Parse(source)
 		if err != nil {
 			return
 		}
@@ -65,7 +65,7 @@ func FuzzSearch(f *testing.F) {
 		table := memtableOf(t, 1, []*line.Batch{newBatch(0, records)}).Snapshot()
 		for _, s := range []Source{table, segmentOf(t, table)} {
 			var got Counts
-			if err := finish(s.Count(NewPlan(q), 0, 1, &got)); err != nil || got.Buckets[Bucket{}] != want {
+			if err := finish(s.Count(NewPlan(q.Plan), 0, 1, &got)); err != nil || got.Buckets[Bucket{}] != want {
 				t.Fatalf("%v matches, want %d: %v", got.Buckets, want, err)
 			}
 		}

@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/storage/segment/nameset"
 	"github.com/shardlight/shardlight/internal/storage/segment/table"
 	"github.com/shardlight/shardlight/internal/testing/race"
@@ -110,7 +110,7 @@ func TestAnyDifferenceChangesTheDigest(t *testing.T) {
 func mostHeld(t *testing.T, s interface {
 	Scan(*Plan, Range, bool) Scanner
 }, q string, lines int, want func(time int64) string) (most int) {
-	scanner := s.Scan(NewPlan(query.MustParse(q)), allKeys, false)
+	scanner := s.Scan(NewPlan(syntax.MustParse(q).Plan), allKeys, false)
 	defer scanner.Close()
 	var record line.Record
 	for found := int64(0); found < int64(lines); {

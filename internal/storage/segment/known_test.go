@@ -6,7 +6,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/demo/gen"
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
@@ -26,7 +26,7 @@ func TestAnExpressionOverTwelveHoursFitsItsDeadline(t *testing.T) {
 			batches = append(batches, newBatch(uint64(len(batches)), batch.Records))
 		}
 		s, pauses := segmentOf(t, memtableOf(t, 1, batches).Snapshot()), 0
-		plan := NewPlan(query.MustParse(`/[0-9a-f]{8}-[0-9a-f]{4}.*\d{3}/`)).Pausing(func() error { pauses++; return nil })
+		plan := NewPlan(syntax.MustParse(`/[0-9a-f]{8}-[0-9a-f]{4}.*\d{3}/`).Plan).Pausing(func() error { pauses++; return nil })
 		if err := finish(s.Count(plan, 0, from.Add(time.Hour).UnixNano(), new(Counts))); err != nil {
 			t.Fatal(err)
 		}

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/model/query/querytest"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 )
 
 func tableOf(t testing.TB, lines int, record func(i int) line.Record) Source {
@@ -33,7 +33,7 @@ func TestACostlyMatchPausesAndCanBeAbandoned(t *testing.T) {
 	table := tableOf(t, 200, func(i int) line.Record { return line.Record{Message: random.Letters("xy", 120) + fmt.Sprint(i)} })
 	errStop := errors.New("stop")
 	for _, s := range []Source{table, segmentOf(t, table)} {
-		plan, pauses := NewPlan(query.MustParse(`/x[a-z ]{100}\d$/`)), 0
+		plan, pauses := NewPlan(syntax.MustParse(`/x[a-z ]{100}\d$/`).Plan), 0
 		stopping := plan.Pausing(func() error {
 			pauses++
 			if pauses == 3 {
@@ -62,7 +62,7 @@ func TestLongValuesAreCountedInPiecesAndHeldOnce(t *testing.T) {
 	})
 	for _, s := range []Source{table, segmentOf(t, table)} {
 		counts := Counts{Step: 1, By: "message"}
-		counter := s.Count(NewPlan(query.MustParse("*")), 0, 2, &counts)
+		counter := s.Count(NewPlan(syntax.MustParse("*").Plan), 0, 2, &counts)
 		if done, err := counter.Next(); done || err != nil || counts.LongBytes > 2*maxStepBytes {
 			t.Fatalf("the first step took %d bytes: %v", counts.LongBytes, err)
 		}
@@ -112,7 +112,7 @@ func TestSearchesThatCannotMatchReadNextToNothing(t *testing.T) {
 	} {
 		reader.bytes = 0
 		var counts Counts
-		err := finish(s.Count(NewPlan(query.MustParse(c.query)), c.from, c.to, &counts))
+		err := finish(s.Count(NewPlan(syntax.MustParse(c.query).Plan), c.from, c.to, &counts))
 		if err != nil || len(counts.Buckets) > 0 || reader.bytes > c.most {
 			t.Errorf("%s read %d bytes and found %v: %v", c.query, reader.bytes, counts.Buckets, err)
 		}
@@ -120,7 +120,7 @@ func TestSearchesThatCannotMatchReadNextToNothing(t *testing.T) {
 }
 
 func TestSearchesSideBySideWithWrites(t *testing.T) {
-	table, plan := NewMemtable(1), NewPlan(query.MustParse("order level:error"))
+	table, plan := NewMemtable(1), NewPlan(syntax.MustParse("order level:error").Plan)
 	const batches, matchesInEach = 60, 10
 	sealed := segmentOf(t, sampleSource(t))
 	var searches sync.WaitGroup

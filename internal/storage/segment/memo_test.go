@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/model/query/querytest"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
 	"github.com/shardlight/shardlight/internal/storage/segment/table"
 	"github.com/shardlight/shardlight/internal/testing/race"
@@ -35,12 +35,12 @@ func TestRememberedFindingsChangeNoAnswer(t *testing.T) {
 			ranges := []Range{allKeys, w.keys(m), w.keys(m)}
 			for range 6 {
 				q := w.Query(w.drawn, w.IntN(2))
-				parsed, err := query.Parse(q.Source)
+				parsed, err := syntax.Parse(q.Source)
 				if err != nil {
 					continue // It is past a limit.
 				}
 				all := slices.DeleteFunc(slices.Clone(m.lines), func(l modelLine) bool { return !q.Match(&l.Record) })
-				plan := NewPlan(parsed)
+				plan := NewPlan(parsed.Plan)
 				for range 12 {
 					s := []Source{sealed, sources[w.IntN(len(sources))]}[w.IntN(2)]
 					matches := slices.DeleteFunc(slices.Clone(all), func(l modelLine) bool {
@@ -79,7 +79,7 @@ func TestExpressionsOverLargeGroupsAreSieved(t *testing.T) {
 	} {
 		pattern := regexp.MustCompile(expression)
 		matches := slices.DeleteFunc(slices.Clone(m.lines), func(l modelLine) bool { return !pattern.MatchString(l.Message) })
-		checkScan(t, expression, s, NewPlan(query.MustParse("/"+expression+"/")), matches, allKeys, w)
+		checkScan(t, expression, s, NewPlan(syntax.MustParse("/"+expression+"/").Plan), matches, allKeys, w)
 	}
 }
 

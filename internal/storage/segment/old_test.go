@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/testing/race"
 )
 
@@ -86,7 +86,7 @@ func openSample(t *testing.T, name string) (Segment, *countedReader) {
 
 func countAll(t *testing.T, s Source, from, to int64) uint64 {
 	var counts Counts
-	if err := finish(s.Count(NewPlan(query.MustParse("*")), from, to, &counts)); err != nil {
+	if err := finish(s.Count(NewPlan(syntax.MustParse("*").Plan), from, to, &counts)); err != nil {
 		t.Fatal(err)
 	}
 	return counts.Buckets[Bucket{}]
@@ -96,7 +96,7 @@ func TestStrayTimesWidenNoOldBlock(t *testing.T) {
 	s, file := openSample(t, "segment-v1-strays")
 	from, to := sampleStart+int64(24*time.Hour), sampleStart+int64(25*time.Hour)
 	search := func() {
-		lines, err := scanAll(t, s.Scan(NewPlan(query.MustParse("*")), Range{After: line.FirstKey(from), Before: line.FirstKey(to)}, true), true)
+		lines, err := scanAll(t, s.Scan(NewPlan(syntax.MustParse("*").Plan), Range{After: line.FirstKey(from), Before: line.FirstKey(to)}, true), true)
 		if err != nil || len(lines) > 0 || countAll(t, s, from, to) > 0 {
 			t.Fatalf("%d lines: %v", len(lines), err)
 		}
@@ -121,7 +121,7 @@ func TestStrayTimesWidenNoOldBlock(t *testing.T) {
 	m.sort()
 	for _, descending := range []bool{false, true} {
 		fresh, _ := openSample(t, "segment-v1-strays")
-		lines, err := scanAll(t, fresh.Scan(NewPlan(query.MustParse("*")), allKeys, descending), descending)
+		lines, err := scanAll(t, fresh.Scan(NewPlan(syntax.MustParse("*").Plan), allKeys, descending), descending)
 		if descending {
 			slices.Reverse(lines)
 		}
@@ -144,7 +144,7 @@ func TestRepeatedLongLinesTakeBoundedMemory(t *testing.T) {
 	want, before := repeatedRecords()[0], liveHeap()
 
 	// All the parts have the same time, so the scan has them all open.
-	scanner := s.Scan(NewPlan(query.MustParse("panic")), allKeys, false)
+	scanner := s.Scan(NewPlan(syntax.MustParse("panic").Plan), allKeys, false)
 	var record line.Record
 	for lines := 0; lines < 3000; {
 		step, err := scanner.Next()

@@ -10,6 +10,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/model/query/querytest"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/storage/segment/page"
 	"github.com/shardlight/shardlight/internal/testing/race"
 )
@@ -60,7 +61,7 @@ func TestPhrasesInALargeText(t *testing.T) {
 		forms := []string{quoted, quoted, quoted, "*" + quoted + "*", "*" + quoted, quoted + "*", "/" + expression + "/", "/^" + expression + "/", "/" + expression + "$/"}
 		source := []string{"", "", "a:", "message:"}[r.IntN(4)] + forms[r.IntN(len(forms))]
 		var want uint64
-		q := query.MustParse(source)
+		q := syntax.MustParse(source)
 		for i := range records {
 			if q.Match(&records[i]) {
 				want++

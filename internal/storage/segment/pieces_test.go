@@ -9,11 +9,12 @@ import (
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/model/query/querytest"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 )
 
 func countOf(t *testing.T, s Source, source string) uint64 {
 	var counts Counts
-	if err := finish(s.Count(NewPlan(query.MustParse(source)), 0, 1, &counts)); err != nil {
+	if err := finish(s.Count(NewPlan(syntax.MustParse(source).Plan), 0, 1, &counts)); err != nil {
 		t.Fatalf("%s: %v", source, err)
 	}
 	return counts.Buckets[Bucket{}]
@@ -51,7 +52,7 @@ func TestPiecesAndExpressionsInALargeVocabulary(t *testing.T) {
 	}
 	for _, source := range queries {
 		var want uint64
-		leaf := query.MustParse(source).Root
+		leaf := syntax.MustParse(source).Filter
 		for _, message := range messages {
 			if leaf.Match(&line.Record{Message: message}) {
 				want++

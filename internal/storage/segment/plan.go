@@ -26,7 +26,7 @@ import (
 // Before that, mayMatch passes over a table that surely has no match for some leaf of the
 // AND. Package pattern shows how a leaf is matched without spelling out any value.
 type Plan struct {
-	query *query.Query
+	query *query.Plan
 	root  *node
 	pause query.Pause
 	memo  *memo
@@ -49,10 +49,10 @@ type node struct {
 }
 
 // NewPlan prepares q.
-func NewPlan(q *query.Query) *Plan { return &Plan{query: q, root: newNode(q.Root), memo: new(memo)} }
+func NewPlan(q *query.Plan) *Plan { return &Plan{query: q, root: newNode(q.Filter), memo: new(memo)} }
 
 // Query returns the query that was prepared.
-func (p *Plan) Query() *query.Query { return p.query }
+func (p *Plan) Query() *query.Plan { return p.query }
 
 // Pausing returns a Plan for one search, whose long steps call pause. If that
 // returns an error, so does the step, and the Scanner or Counter can only be closed.
@@ -97,11 +97,10 @@ func (n *node) addWordsOfPhrases() {
 	}
 	for _, child := range phrases {
 		for _, t := range child.leaf.Words {
-			word, err := query.Parse(query.Quote(t.Word))
-			if err != nil || !t.Whole() || !query.IsASCII(t.Word) {
+			if !t.Whole() || !query.IsASCII(t.Word) {
 				continue
 			}
-			if added := newNode(word.Root); added.cost == costWord {
+			if added := newNode(query.NewText("", t.Word, true, true)); added.cost == costWord {
 				n.children = append(n.children, added)
 				break
 			}

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/storage/segment/nameset"
 )
 
@@ -98,12 +98,12 @@ func TestHelpersChangeNoAnswer(t *testing.T) {
 		u, scheduler, _ := longUnion(t, m.batches)
 		for range 20 {
 			q := w.Query(w.drawn, w.IntN(3))
-			parsed, err := query.Parse(q.Source)
+			parsed, err := syntax.Parse(q.Source)
 			if err != nil {
 				continue // It is past a limit.
 			}
 			matches := slices.DeleteFunc(slices.Clone(m.lines), func(l modelLine) bool { return !q.Match(&l.Record) })
-			plan := NewPlan(parsed)
+			plan := NewPlan(parsed.Plan)
 			checkScan(t, q.Source, unionSource{union: u}, plan, matches, w.keys(m), w)
 			checkCount(t, q.Source, unionSource{union: u}, plan, matches, w.keys(m), w)
 		}
@@ -140,7 +140,7 @@ func numberedBatches(large int) (batches []*line.Batch) {
 func TestASearchRedoesWhatAHelperGaveUp(t *testing.T) {
 	u, _, _ := longUnion(t, numberedBatches(10))
 	counts := Counts{By: "message"}
-	err := finish(u.Count(NewPlan(query.MustParse("line OR extra")), 0, 1000, &counts))
+	err := finish(u.Count(NewPlan(syntax.MustParse("line OR extra").Plan), 0, 1000, &counts))
 	want := len(u.Sources) + 2*maxPrefetchedCells
 	if err != nil || len(counts.Buckets) != want || slices.Max(slices.Collect(maps.Values(counts.Buckets))) != 1 {
 		t.Errorf("%d buckets, want %d of one line each: %v", len(counts.Buckets), want, err)
@@ -156,7 +156,7 @@ func TestDamageThatAHelperMeetsIsReported(t *testing.T) {
 		blamed = append(blamed, source)
 		return err
 	}
-	plan := NewPlan(query.MustParse("line"))
+	plan := NewPlan(syntax.MustParse("line").Plan)
 	countErr := finish(u.Count(plan, 0, 1000, &Counts{By: "message"}))
 	_, scanErr := scanAll(t, u.Scan(plan, allKeys, true), true)
 	if !errors.Is(countErr, ErrCorrupt) || !errors.Is(scanErr, ErrCorrupt) || !slices.Equal(blamed, []int{damaged, damaged}) {
@@ -180,7 +180,7 @@ func TestAShortCountGetsHelpersOnlyIfItIsCostly(t *testing.T) {
 				u.Sources[5] = slowSource{u.Sources[5]}
 			}
 			var counts Counts
-			err := finish(u.Count(NewPlan(query.MustParse("line")), 0, 1000, &counts))
+			err := finish(u.Count(NewPlan(syntax.MustParse("line").Plan), 0, 1000, &counts))
 			if err != nil || counts.Buckets[Bucket{}] != 6 || (scheduler.offers.Load() > 0) != costly {
 				t.Errorf("costly %v: %v after %d offers: %v", costly, counts.Buckets, scheduler.offers.Load(), err)
 			}
@@ -203,7 +203,7 @@ func TestHelpersReadAnExportsLinesAhead(t *testing.T) {
 	scheduler := new(eagerScheduler)
 	defer scheduler.helpers.Wait()
 	u := Union{Scheduler: scheduler, Sources: []Source{segmentOf(t, memtableOf(t, 1, batches[:7]).Snapshot()), memtableOf(t, 8, batches[7:]).Snapshot()}}
-	scanner := u.Scan(NewPlan(query.MustParse("*")), allKeys, false)
+	scanner := u.Scan(NewPlan(syntax.MustParse("*").Plan), allKeys, false)
 	scanner.Expect(len(m.lines))
 	got, err := scanAll(t, scanner, false)
 	if err != nil || len(got) != len(m.lines) || scheduler.offers.Load() == 0 {

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/model/query/querytest"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/storage/segment/nameset"
 	"github.com/shardlight/shardlight/internal/storage/segment/table"
 	"github.com/shardlight/shardlight/internal/testing/race"
@@ -188,12 +188,12 @@ func TestSourcesAgreeWithThePlainMatcher(t *testing.T) {
 			}
 			for range 40 {
 				q := w.Query(w.drawn, w.IntN(3))
-				parsed, err := query.Parse(q.Source)
+				parsed, err := syntax.Parse(q.Source)
 				if err != nil {
 					continue // It is past a limit.
 				}
 				matches := slices.DeleteFunc(slices.Clone(m.lines), func(l modelLine) bool { return !q.Match(&l.Record) })
-				plan := NewPlan(parsed)
+				plan := NewPlan(parsed.Plan)
 				for _, name := range slices.Sorted(maps.Keys(sources)) {
 					about := fmt.Sprintf("%s, query %s", name, q.Source)
 					checkScan(t, about, sources[name], plan, matches, w.keys(m), w)

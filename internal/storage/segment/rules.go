@@ -70,7 +70,7 @@ func takenRows(rule *deletion.Rule, c table.Cursor, sets *rowset.Arena, info *In
 			return true
 		})
 	}
-	plan := &Plan{query: rule.Query, root: newNode(rule.RootFor(names))}
+	plan := &Plan{query: rule.Query.Plan, root: newNode(rule.RootFor(names))}
 	if !plan.root.mayMatch(c) {
 		return nil
 	}

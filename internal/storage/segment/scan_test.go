@@ -7,12 +7,12 @@ import (
 	"testing"
 
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 )
 
 // Every batch spans the whole range here, so a memory table must cut each window out of far more rows.
 func TestScanOfOverlappingBatches(t *testing.T) {
-	everything, err := query.Parse("*")
+	everything, err := syntax.Parse("*")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -32,7 +32,7 @@ func TestScanOfOverlappingBatches(t *testing.T) {
 			want := m.lines[1001:5000]
 			keys := Range{After: m.lines[1000].Key(), Before: m.lines[5000].Key()}
 			for _, descending := range []bool{false, true} {
-				got, err := scanAll(t, source.Scan(NewPlan(everything), keys, descending), descending)
+				got, err := scanAll(t, source.Scan(NewPlan(everything.Plan), keys, descending), descending)
 				if err != nil {
 					t.Fatal(err)
 				}

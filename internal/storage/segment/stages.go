@@ -24,9 +24,7 @@ func (p *Plan) filterInStages(c table.Cursor, info *Info, live rowset.Set) {
 // runStages visits the rows that the stages keep, by index. The record has
 // at least the named fields, if the line does, and is valid only during the call.
 func (p *Plan) runStages(c table.Cursor, names []string, rows []uint32, visit func(i int, r *line.Record)) {
-	lines := table.Records{Wants: func(name string) bool {
-		return p.query.StagesRead(name) || slices.ContainsFunc(names, func(wanted string) bool { return query.DependsOn(wanted, name) })
-	}}
+	lines := table.Records{Wants: p.query.Needs(names).DependOn}
 	lines.Read(c, rows)
 	pipeline := p.query.NewPipeline(p.pause)
 	var record line.Record

@@ -64,7 +64,7 @@ func eachTemplate(c table.Cursor, sets *rowset.Arena, p piece, live rowset.Set, 
 // hexWordLeaves find the rows whose templates a group's pattern does not settle.
 var hexWordLeaves = sync.OnceValue(func() (leaves []*table.Leaf) {
 	for _, word := range template.HexWords {
-		leaves = append(leaves, table.NewLeaf(query.MustParse(query.MessageField+":"+word).Root))
+		leaves = append(leaves, table.NewLeaf(query.NewText(query.MessageField, word, true, true)))
 	}
 	return leaves
 })
@@ -173,6 +173,6 @@ func newPatternNode(q *query.Node) *node {
 	if word == "" {
 		return own
 	}
-	first := newNode(query.MustParse(query.MessageField + ":" + query.Quote(word) + " OR " + query.MessageField + `:=""`).Root)
+	first := newNode(query.AnyOf(query.NewText(query.MessageField, word, true, true), query.NewExact(query.MessageField, "")))
 	return &node{op: query.And, children: []*node{first, own}, cost: costPhrase}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 )
 
 // A group's pattern does not settle the template of a line with a word in a slot, or with no message.
@@ -28,7 +29,7 @@ func TestTemplatesOfGroupsAreThoseOfTheirLines(t *testing.T) {
 	table := tableOf(t, lines, record)
 	for name, s := range map[string]Source{"memtable": table, "sealed": segmentOf(t, table)} {
 		counts := &TemplateCounts{TemplateQuestion: TemplateQuestion{Width: 1}}
-		if err := finish(s.Count(NewPlan(query.MustParse("*")), 0, 1, &Counts{Templates: counts})); err != nil {
+		if err := finish(s.Count(NewPlan(syntax.MustParse("*").Plan), 0, 1, &Counts{Templates: counts})); err != nil {
 			t.Fatal(err)
 		}
 		got := map[string]uint64{}

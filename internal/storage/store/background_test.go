@@ -12,7 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/storage/vfs"
 )
 
@@ -48,7 +48,7 @@ func TestConcurrentUse(t *testing.T) {
 		n, err := s.Snapshot()
 		must(t, err)
 		end = int(n.End())
-		checkScan(t, n, upTo(end), query.MustParse("failed"), everything, true)
+		checkScan(t, n, upTo(end), syntax.MustParse("failed"), everything, true)
 		n.Release()
 	}
 	writers.Wait()

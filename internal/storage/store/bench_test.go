@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/demo/gen"
-	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 )
 
@@ -60,7 +60,7 @@ func BenchmarkBuildOrCopy(b *testing.B) {
 		for i, name := range []string{"builder-search", "copier-search"} {
 			snap, err := stores[i].Snapshot()
 			must(b, err)
-			plan := segment.NewPlan(query.MustParse("level:error " + gen.FamousOrder))
+			plan := segment.NewPlan(syntax.MustParse("level:error " + gen.FamousOrder).Plan)
 			count := snap.Count(plan, 0, math.MaxInt64, &segment.Counts{Step: int64(30 * time.Second)})
 			timed(name, func() {
 				for done := false; !done; {

@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/storage/vfs"
 )
 
@@ -68,7 +68,7 @@ func TestFlippedBit(t *testing.T) {
 		if s.Damage() == nil {
 			n, err := s.Snapshot()
 			must(t, err)
-			if _, err := scan(n, query.MustParse("*"), everything, false); err == nil {
+			if _, err := scan(n, syntax.MustParse("*"), everything, false); err == nil {
 				checkHolds(t, s, upTo(damageBatches))
 				_ = s.Scrub()
 			} else if !errors.Is(err, ErrDamaged) {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 )
 
@@ -80,7 +80,7 @@ func (n *Snapshot) Weigh(r *deletion.Record) (int64, error) {
 func (n *Snapshot) countHiding(hidden *segment.Hidden) (lines int64, err error) {
 	view, counts := *n, new(segment.Counts)
 	view.hidden = hidden
-	counter := view.Count(segment.NewPlan(query.MustParse("*")), line.MinKey.Time, line.MaxKey.Time, counts)
+	counter := view.Count(segment.NewPlan(syntax.MustParse("*").Plan), line.MinKey.Time, line.MaxKey.Time, counts)
 	defer counter.Close()
 	for done := false; !done && err == nil; {
 		done, err = counter.Next()

@@ -10,7 +10,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 	"github.com/shardlight/shardlight/internal/storage/segment/nameset"
 	"github.com/shardlight/shardlight/internal/storage/vfs"
@@ -23,7 +23,7 @@ const doomed = "88-2"
 // recordOf returns the record of a delete of a query, over the first batches.
 func recordOf(t fataler, batches int, q string) *deletion.Record {
 	var keys []line.Key
-	for _, l := range filterAndSort(upTo(batches), query.MustParse(q), everything, false) {
+	for _, l := range filterAndSort(upTo(batches), syntax.MustParse(q), everything, false) {
 		keys = append(keys, l.Key())
 	}
 	r, err := deletion.Decode(deletion.Encode(keys))
@@ -43,17 +43,17 @@ func checkShown(t *testing.T, s *Store, batches []int, left string) {
 	must(t, err)
 	defer n.Release()
 	for _, q := range []string{"*", "level:error", "-paid", doomed} {
-		want := filterAndSort(batches, query.MustParse("("+q+") ("+left+")"), everything, false)
+		want := filterAndSort(batches, syntax.MustParse("("+q+") ("+left+")"), everything, false)
 		var shown []string
 		for _, l := range want {
 			shown = append(shown, show(l.Key(), &l.Record))
 		}
-		got, err := scan(n, query.MustParse(q), everything, false)
+		got, err := scan(n, syntax.MustParse(q), everything, false)
 		must(t, err)
 		if !slices.Equal(got, shown) {
 			t.Fatalf("%s: a scan has %d lines, want %d:\n%q\n%q", q, len(got), len(shown), got, shown)
 		}
-		plan := segment.NewPlan(query.MustParse(q))
+		plan := segment.NewPlan(syntax.MustParse(q).Plan)
 		for _, by := range []string{"", "level", "", "level"} { // The second time, from whatever remembers counts.
 			counts, counted := &segment.Counts{By: by}, 0
 			runCounter(t, n.Count(plan, line.MinKey.Time, line.MaxKey.Time, counts))

@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 	"github.com/shardlight/shardlight/internal/storage/vfs"
 )
@@ -133,7 +133,7 @@ func show(key line.Key, r *line.Record) string {
 var everything = segment.Range{After: line.MinKey, Before: line.MaxKey}
 
 // filterAndSort is the plain way to answer a search over the given batches.
-func filterAndSort(numbers []int, q *query.Query, r segment.Range, descending bool) (lines []line.Line) {
+func filterAndSort(numbers []int, q *syntax.Query, r segment.Range, descending bool) (lines []line.Line) {
 	for _, n := range numbers {
 		for i, record := range testRecords(n) {
 			l := line.Line{ID: line.ID{Batch: batchID(n), Index: uint32(i)}, Record: record}
@@ -150,8 +150,8 @@ func filterAndSort(numbers []int, q *query.Query, r segment.Range, descending bo
 }
 
 // scan runs a search, and checks that no line comes at or behind a watermark.
-func scan(n *Snapshot, q *query.Query, r segment.Range, descending bool) (lines []string, err error) {
-	s := n.Scan(segment.NewPlan(q), r, descending)
+func scan(n *Snapshot, q *syntax.Query, r segment.Range, descending bool) (lines []string, err error) {
+	s := n.Scan(segment.NewPlan(q.Plan), r, descending)
 	defer s.Close()
 	mark, direction := r.After, 1
 	if descending {
@@ -176,7 +176,7 @@ func scan(n *Snapshot, q *query.Query, r segment.Range, descending bool) (lines 
 	}
 }
 
-func checkScan(t fataler, n *Snapshot, numbers []int, q *query.Query, r segment.Range, descending bool) {
+func checkScan(t fataler, n *Snapshot, numbers []int, q *syntax.Query, r segment.Range, descending bool) {
 	t.Helper()
 	got, err := scan(n, q, r, descending)
 	must(t, err)
@@ -195,5 +195,5 @@ func checkHolds(t fataler, s *Store, numbers []int) {
 	n, err := s.Snapshot()
 	must(t, err)
 	defer n.Release()
-	checkScan(t, n, numbers, query.MustParse("*"), everything, false)
+	checkScan(t, n, numbers, syntax.MustParse("*"), everything, false)
 }

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 	"github.com/shardlight/shardlight/internal/storage/vfs"
 )
@@ -37,7 +37,7 @@ func BenchmarkMaskedCount(b *testing.B) {
 					if !remembered {
 						mask = (*segment.Mask)(nil).With(list...)
 					}
-					c := f.source.Count(segment.NewPlan(query.MustParse("failed")).Masking(mask), 0, 1<<40, &segment.Counts{By: "level"})
+					c := f.source.Count(segment.NewPlan(syntax.MustParse("failed").Plan).Masking(mask), 0, 1<<40, &segment.Counts{By: "level"})
 					for done := false; !done; {
 						done, err = c.Next()
 						must(b, err)

@@ -8,7 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 	"github.com/shardlight/shardlight/internal/storage/vfs"
 )
@@ -27,9 +27,9 @@ func TestStoreAgainstList(t *testing.T) {
 			return n
 		}
 		old, oldLog := snapshot(), log
-		drawQuery := func() *query.Query { return query.MustParse(rapid.SampledFrom(testQueries).Draw(t, "query")) }
+		drawQuery := func() *syntax.Query { return syntax.MustParse(rapid.SampledFrom(testQueries).Draw(t, "query")) }
 		drawKey := func() line.Key {
-			if lines := filterAndSort(log, query.MustParse("*"), everything, false); len(lines) > 0 && rapid.Bool().Draw(t, "at a line") {
+			if lines := filterAndSort(log, syntax.MustParse("*"), everything, false); len(lines) > 0 && rapid.Bool().Draw(t, "at a line") {
 				return lines[rapid.IntRange(0, len(lines)-1).Draw(t, "line")].Key()
 			}
 			return line.FirstKey(rapid.Int64Range(-5, 1000).Draw(t, "time"))
@@ -73,7 +73,7 @@ func TestStoreAgainstList(t *testing.T) {
 				n, q, from, to := snapshot(), drawQuery(), drawKey().Time, drawKey().Time
 				defer n.Release()
 				got, want := segment.Counts{Step: 50, By: "level"}, map[segment.Bucket]uint64{}
-				c := n.Count(segment.NewPlan(q), from, to, &got)
+				c := n.Count(segment.NewPlan(q.Plan), from, to, &got)
 				defer c.Close()
 				for done := false; !done; {
 					var err error

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/demo/gen"
-	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 )
 
@@ -46,7 +46,7 @@ func benchmarkPatterns(b *testing.B, s *Store) {
 	defer snap.Release()
 	timed := func(counts *segment.Counts) float64 {
 		start := cpuTime()
-		finish(b, snap.Count(segment.NewPlan(query.MustParse(*workloadPatterns)), workloadEnd.Add(-*workloadRange).UnixNano(), workloadEnd.UnixNano(), counts))
+		finish(b, snap.Count(segment.NewPlan(syntax.MustParse(*workloadPatterns).Plan), workloadEnd.Add(-*workloadRange).UnixNano(), workloadEnd.UnixNano(), counts))
 		return float64(cpuTime()-start) / float64(time.Millisecond)
 	}
 	var templates int

@@ -10,7 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 	"github.com/shardlight/shardlight/internal/storage/vfs"
 )
@@ -189,7 +189,7 @@ func (m *copyModel) shown(t *rapid.T, n *Snapshot) (batches []int) {
 }
 
 func (m *copyModel) search(t *rapid.T, n *Snapshot, batches []int) {
-	q := query.MustParse(rapid.SampledFrom(testQueries).Draw(t, "query"))
+	q := syntax.MustParse(rapid.SampledFrom(testQueries).Draw(t, "query"))
 	keys := everything
 	if lines := filterAndSort(batches, q, everything, false); len(lines) > 0 {
 		key := rapid.Map(rapid.SampledFrom(lines), func(l line.Line) line.Key { return l.Key() })
@@ -199,7 +199,7 @@ func (m *copyModel) search(t *rapid.T, n *Snapshot, batches []int) {
 	}
 	checkScan(t, n, batches, q, keys, rapid.Bool().Draw(t, "descending"))
 	if m.plans[q.Source] == nil {
-		m.plans[q.Source] = segment.NewPlan(q)
+		m.plans[q.Source] = segment.NewPlan(q.Plan)
 	}
 	got, want := segment.Counts{Step: 50, By: "level"}, map[segment.Bucket]uint64{}
 	c := n.Count(m.plans[q.Source], 0, 1000, &got)
@@ -239,7 +239,7 @@ func TestEachBatchShowsOnceUntilItsLastCopyExpires(t *testing.T) {
 				old.Release()
 				old, oldBatches = n, batches
 
-				lines := int64(len(filterAndSort(batches, query.MustParse("*"), everything, false)))
+				lines := int64(len(filterAndSort(batches, syntax.MustParse("*"), everything, false)))
 				before, _, err := n.LinesBefore(m.now + 1)
 				if stats := m.store.Stats(); stats.Lines != lines || before != lines || err != nil {
 					t.Fatalf("there are %d lines, but Stats has %d and LinesBefore %d: %v", lines, stats.Lines, before, err)

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 	"github.com/shardlight/shardlight/internal/storage/vfs"
 )
@@ -103,7 +103,7 @@ func TestAScanResumesAtAnyLineBesideMaskedCopies(t *testing.T) {
 	for n := range 3 * batches {
 		resend(t, s, n%batches, int64(2000+n))
 	}
-	all := query.MustParse("*")
+	all := syntax.MustParse("*")
 	for range 2 { // in memory, and then sealed
 		n, err := s.Snapshot()
 		must(t, err)

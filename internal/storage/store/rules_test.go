@@ -11,7 +11,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/storage/segment/nameset"
 	"github.com/shardlight/shardlight/internal/storage/vfs"
 	"github.com/shardlight/shardlight/internal/testing/residue"
@@ -101,7 +101,7 @@ func (m *ruledModel) delete(t *rapid.T) {
 			listed = append(listed, l.Key())
 		}
 	}
-	r, err := deletion.New(deletion.Rule{Scope: scope, Filter: deletion.Filter{Query: query.MustParse(q)}}, listed, nil)
+	r, err := deletion.New(deletion.Rule{Scope: scope, Filter: deletion.Filter{Query: syntax.MustParse(q)}}, listed, nil)
 	must(t, err)
 	n, err := m.store.Snapshot()
 	must(t, err)
@@ -148,7 +148,7 @@ func (m *ruledModel) check(t *rapid.T) {
 	n, err := m.store.Snapshot()
 	must(t, err)
 	defer n.Release()
-	got, err := scan(n, query.MustParse("*"), everything, false)
+	got, err := scan(n, syntax.MustParse("*"), everything, false)
 	must(t, err)
 	counted, err := n.countHiding(n.hidden)
 	must(t, err)
@@ -201,7 +201,7 @@ func TestAFinishedRuleIsNotRunAgainAfterAStart(t *testing.T) {
 	fs := vfs.NewMem()
 	s := openManual(t, fs)
 	fill(t, s, 0, 20)
-	r, err := deletion.New(deletion.Rule{Scope: deletion.Scope{Before: 5000, To: 5000}, Filter: deletion.Filter{Query: query.MustParse(doomed)}}, nil, nil)
+	r, err := deletion.New(deletion.Rule{Scope: deletion.Scope{Before: 5000, To: 5000}, Filter: deletion.Filter{Query: syntax.MustParse(doomed)}}, nil, nil)
 	must(t, err)
 	s.Delete(deletion.Set{r})
 	checkErased(t, s, fs)

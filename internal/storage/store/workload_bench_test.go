@@ -14,7 +14,7 @@ import (
 	"github.com/shardlight/shardlight/internal/demo/gen"
 	"github.com/shardlight/shardlight/internal/model/agg"
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 	"github.com/shardlight/shardlight/internal/storage/segment/nameset"
 )
@@ -143,7 +143,7 @@ func benchmarkJobs(b *testing.B, s *Store, g *gen.Generator, kind string) {
 	for b.Loop() {
 		text := cmp.Or(*workloadQuery, queries.OfKind(kind, from, workloadEnd).Filter.String())
 		start := cpuTime()
-		plan := segment.NewPlan(query.MustParse(text))
+		plan := segment.NewPlan(syntax.MustParse(text).Plan)
 		count := func(by string, step time.Duration) {
 			finish(b, snap.Count(plan, from.UnixNano(), workloadEnd.UnixNano(), &segment.Counts{Step: int64(step), By: by}))
 		}
@@ -178,8 +178,8 @@ func benchmarkStats(b *testing.B, s *Store) {
 		b.Fatal(err)
 	}
 	defer snap.Release()
-	q := query.MustParse(*workloadStats)
-	stats, err := agg.NewPlan(q)
+	q := syntax.MustParse(*workloadStats)
+	stats, err := agg.NewPlan(q.Plan)
 	if err != nil {
 		b.Fatal(err)
 	}
@@ -187,7 +187,7 @@ func benchmarkStats(b *testing.B, s *Store) {
 	start := cpuTime()
 	for b.Loop() {
 		counts := segment.Counts{Stats: stats}
-		finish(b, snap.Count(segment.NewPlan(q), workloadEnd.Add(-*workloadRange).UnixNano(), workloadEnd.UnixNano(), &counts))
+		finish(b, snap.Count(segment.NewPlan(q.Plan), workloadEnd.Add(-*workloadRange).UnixNano(), workloadEnd.UnixNano(), &counts))
 		for _, n := range counts.Buckets {
 			lines += n
 		}

@@ -1,0 +1,137 @@
+package query
+
+import (
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+)
+
+// Plan is a query, in the order in which it runs:
+//
+//	Filter ─▶ Stages ─▶ Aggregate ─▶ Table
+//	└───── each node ──────┴─ the gateway ─┘
+//
+// Nodes compute the Aggregate's states, and the gateway merges them. A plan that has been used is immutable, and safe for concurrent use.
+type Plan struct {
+	// Filter tests the stored line, so an index can serve it.
+	Filter *Node
+	// Stages then add fields to the line and test those, in order.
+	Stages []LineStage
+	// Aggregate, unless it is nil, turns the lines into rows.
+	Aggregate *Stats
+	// Table works on those rows, in order.
+	Table []TableStage
+
+	bytes atomic.Int64
+}
+
+// AddFilter keeps only the lines that match, once the stages so far have run.
+func (p *Plan) AddFilter(n *Node) {
+	if len(p.Stages) == 0 || n.isOfPatterns() { // It tests the line as it was stored.
+		p.Filter = AllOf(p.Filter, n)
+	} else {
+		p.Stages = append(p.Stages, &Where{n})
+	}
+}
+
+// Lines returns a new plan for the lines that the Aggregate would take.
+func (p *Plan) Lines() *Plan { return p.WithFilter(p.Filter) }
+
+// WithFilter is Lines with another Filter.
+func (p *Plan) WithFilter(filter *Node) *Plan {
+	return &Plan{Filter: filter, Stages: slices.Clone(p.Stages)}
+}
+
+// Unfiltered returns a new plan for every line, with the stages that make fields.
+func (p *Plan) Unfiltered() *Plan {
+	return &Plan{Filter: Everything(), Stages: slices.DeleteFunc(slices.Clone(p.Stages), isConditional)}
+}
+
+func isConditional(s LineStage) bool { return s.Condition() != nil }
+
+// Conditions lists what a line must match: the Filter, and the conditions of the stages.
+func (p *Plan) Conditions() []*Node {
+	conditions := []*Node{p.Filter}
+	for _, s := range p.Stages {
+		if isConditional(s) {
+			conditions = append(conditions, s.Condition())
+		}
+	}
+	return conditions
+}
+
+// MapLeaves returns a new plan, in whose Conditions each leaf is replaced.
+func (p *Plan) MapLeaves(change func(leaf *Node) *Node) *Plan {
+	mapped := &Plan{Filter: p.Filter.mapLeaves(change), Stages: slices.Clone(p.Stages), Aggregate: p.Aggregate, Table: p.Table}
+	for i, s := range mapped.Stages {
+		if isConditional(s) {
+			mapped.Stages[i] = &Where{s.Condition().mapLeaves(change)}
+		}
+	}
+	return mapped
+}
+
+func (n *Node) mapLeaves(change func(leaf *Node) *Node) *Node {
+	if n.IsLeaf() {
+		return change(n)
+	}
+	mapped := &Node{Op: n.Op}
+	for _, child := range n.Children {
+		mapped.Children = append(mapped.Children, child.mapLeaves(change))
+	}
+	return mapped
+}
+
+// Match reports whether the plan selects r.
+func (p *Plan) Match(r *line.Record) bool {
+	matches := p.Filter.Match(r)
+	if !matches || len(p.Stages) == 0 {
+		return matches
+	}
+	own := line.Record{Time: r.Time, Message: r.Message, Fields: slices.Clone(r.Fields)}
+	return p.NewPipeline(nil).Run(&own)
+}
+
+// FiltersInStages reports whether a line that Filter matches may yet be left out.
+func (p *Plan) FiltersInStages() bool { return slices.ContainsFunc(p.Stages, isConditional) }
+
+// MayMake reports whether a stage can give a line a field of this name, or an array that the name leads into.
+func (p *Plan) MayMake(name string) bool {
+	return !IsReserved(name) && slices.ContainsFunc(p.Stages, func(s LineStage) bool { return s.Makes().Cover(name) })
+}
+
+// Needs returns the stored fields that must be read to run the Stages, and then to know the named fields.
+func (p *Plan) Needs(names []string) Fields {
+	needed := Fields{Names: slices.Clone(names)}
+	for _, s := range p.Stages {
+		needed.add(s.Reads())
+	}
+	return needed
+}
+
+// Bytes estimates the memory of the plan, and of what a node prepares from it. It leaves out the automata, which have a bound of their own.
+func (p *Plan) Bytes() int {
+	if p.bytes.Load() == 0 {
+		const leafBytes, encodedBytes, stepBytes, classBytes = 1024, 32, 1024, 16
+		encoded, size := p.encode()
+		p.bytes.Store(int64(size.leaves*leafBytes + len(encoded)*encodedBytes + size.steps*stepBytes + size.parseCost*classBytes))
+	}
+	return int(p.bytes.Load())
+}
+
+// String spells the plan in our own language, with no ambiguity.
+func (p *Plan) String() string {
+	parts := []string{p.Filter.String()}
+	for _, s := range p.Stages {
+		parts = append(parts, s.String())
+	}
+	if p.Aggregate != nil {
+		parts = append(parts, p.Aggregate.String())
+	}
+	for _, s := range p.Table {
+		parts = append(parts, s.String())
+	}
+	return strings.Join(parts, " | ")
+}

@@ -1,0 +1,185 @@
+package syntax
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/agnivade/levenshtein"
+)
+
+// A bar that starts none of our stages is either pasted text, as in "10:00:01 | INFO | lookup failed", or a stage
+// that we lack or that is mistyped. Searching for such a stage would find nothing, in an answer marked complete.
+// So a bar is refused where the words around it show a stage. Otherwise it is text, and gets a hint.
+
+// foreignStages has the stages of other languages, with what to write in their place.
+var foreignStages = func() map[string]string {
+	stages := map[string]string{}
+	for words, advice := range map[string]string{
+		"grep egrep search filter regex":                           "write terms side by side, or | where QUERY",
+		"count wc count_over_time rate summarize chart aggregate":  "write | stats count(), or | stats count() by FIELD",
+		"timechart bin bucket histogram timeslice":                 "write | stats count(), and give a step",
+		"uniq dedup distinct rare facets field_values count_by":    "write | stats count() by FIELD",
+		"sort order sort_by reverse":                               "lines come in order of time; to rank groups, write | stats max(FIELD) by FIELD | top 10",
+		"head tail limit take first last offset sample":            "give newest or oldest for fewer lines, or write | top 10 after stats",
+		"fields table project keep drop delete select display cut": "lines come with all their fields; --fields chooses those that the terminal shows",
+		"line_format label_format format decolorize":               "lines come as they are stored; --fields chooses what the terminal shows",
+		"rename copy mv":                         "name a function with as, or copy a field with | extract /(?P<NEW>.*)/ from OLD",
+		"math eval extend calc convert fillnull": "there is no arithmetic; compare a field with a constant, as in | where took_ms:>5000",
+		"parse rex regexp pattern grok dissect extract_regexp replace sed awk":     "write | extract /order (?P<order>\\S+)/",
+		"unpack unpack_json spath jq parse_json":                                   "write | json",
+		"unpack_logfmt kv keyvalue":                                                "write | logfmt",
+		"unwrap eventstats streamstats":                                            "write a function of the field, as in | stats avg(FIELD)",
+		"mvexpand mv_expand unroll makemv":                                         "a filter already tests each element of an array",
+		"join lookup inputlookup enrich append appendcols union transaction xargs": "a query reads one set of lines; run the other first, and write its values as FIELD:(a OR b)",
+	} {
+		for _, word := range strings.Fields(words) {
+			stages[word] = advice
+		}
+	}
+	return stages
+}()
+
+var (
+	// barWord is a bar, the word after it, and what follows up to the next bar.
+	barWord = regexp.MustCompile(`^\|\s*([A-Za-z][A-Za-z_]*)(?:$|([\s(][^|]*))`)
+	// stageArguments are seldom in a sentence: a number alone, an option, a list, a group, an expression, or a name such as user_id.
+	stageArguments = regexp.MustCompile(`(?i)^\s*(?:$|[-+]?\d+\s*$|[-+("'/` + "`" + `]|(?:by|on)\s+\S+\s*$|[\w.]+\s*[,=(\[]|[\w.]+\s+[-+*/]\s|\S+\s+as\s+\w+\s*$|` +
+		`(?:[\w.]+\s+){1,4}(?:(?:as|by|on|output)\s+[\w.]+\s*(?:$|,|\()|(?:asc|desc)\s*$|[(\[])|(?:[\w.]+\s+){0,2}\w+(?:_\w+|\.csv)(?:\s+\w+)?\s*$)`)
+	functionCall = regexp.MustCompile(`(?i)^\s+(?:by\s*\([^()]*\)\s*)?(?:count|sum|avg|min|max|distinct|dc|rate|p\d[\d.]*)\([\w.*]*\)`)
+	// logQLRange is a selector inside a function, as in rate({level="error"}[5m]).
+	logQLRange = regexp.MustCompile(`^[\w(),]*\(\{\s*` + habitName + `\s*(?:=~|!~|!=|=).*`)
+)
+
+// judgeBars judges each bar in the unquoted word that comes next.
+func (p *parser) judgeBars() error {
+	word := firstWord(p.rest())
+	for i := range len(word) {
+		if word[i] != '|' || strings.HasPrefix(word[i:], "||") || strings.HasSuffix(word[:i], "|") {
+			continue
+		}
+		if err := p.judgeBar(p.at+i, i > 0); err != nil {
+			return err
+		}
+		p.textBars++
+	}
+	if p.doubting {
+		p.doubtLogQL()
+	}
+	return nil
+}
+
+// judgeBar judges the bar at an offset, which may be glued to the word before it.
+func (p *parser) judgeBar(at int, glued bool) error {
+	parts := barWord.FindStringSubmatch(p.src[at:min(len(p.src), at+maxLookAhead)])
+	if parts == nil {
+		return nil
+	}
+	typed, arguments := parts[1], parts[2]
+	word, hasArguments := strings.ToLower(typed), strings.TrimSpace(arguments) != ""
+	isKnown := foreignStages[word] != "" || isStageWord(word)
+	// A level or a heading in capitals is no stage, unless arguments say so.
+	looksLikeStage := isKnown && stageArguments.MatchString(arguments) && (hasArguments || !glued && word == typed)
+	var isStage bool
+	switch {
+	case functionCall.MatchString(arguments):
+		isStage = true
+	case p.textBars > 0: // The query is pasted columns.
+	case glued:
+		isStage = looksLikeStage
+	default:
+		isStage = looksLikeStage || p.followsSyntax(at) && (isKnown || word == typed) || word == typed && slices.Contains(shellCommands, word)
+	}
+	if isStage {
+		return p.errorAt(at, "%s; to search for the text, put it in quotes", explainStage(typed))
+	}
+	if isKnown && p.doubting && (!glued || hasArguments || strings.HasPrefix(p.src[at:], "| ")) {
+		if !glued { // The bar was just taken for an OR.
+			p.doubts = slices.DeleteFunc(p.doubts, func(d doubt) bool { return d.Start == at })
+		}
+		text := p.src[p.at : at+len(parts[0])-len(arguments)]
+		p.doubt(len(text), text, "A | and the words after it were searched for as text. If a stage was meant, "+explainStage(typed)+".")
+	}
+	return nil
+}
+
+// shellCommands start no sentence.
+var shellCommands = []string{"grep", "egrep", "wc", "uniq", "jq", "awk", "sed", "xargs", "rex", "dedup", "timechart", "line_format"}
+
+// followsSyntax reports whether what comes before the bar at an offset cannot have been pasted from a line.
+func (p *parser) followsSyntax(at int) bool {
+	before := strings.TrimLeft(lastWord(p.src[:at]), "-(")
+	h, isFilter := cutHead(before)
+	return p.inWhere || before == "" || before == "*" || isFilter && h.operator == ":" && (h.isOnlyField() || strings.IndexAny(before[h.length:], "=<>*(") == 0)
+}
+
+// explainStage says why a word after a bar starts no stage, and what to write.
+func explainStage(typed string) string {
+	word := strings.ToLower(typed)
+	if isStageWord(word) {
+		return "a stage's name is in lower case, with a space on each side of its \"|\", as in a | " + word
+	}
+	if advice := foreignStages[word]; advice != "" {
+		return "there is no stage " + typed + ": " + advice
+	}
+	for _, ours := range stageWords() {
+		if levenshtein.ComputeDistance(word, ours) <= min(2, len(ours)/2) && word[0] == ours[0] {
+			return "there is no stage " + typed + ": write | " + ours
+		}
+	}
+	return "there is no stage " + typed + ": the stages are " + strings.Join(stageWords(), ", ") + ", and either of two terms is written a OR b"
+}
+
+// sentence is what follows a stage's word in a pasted column, as in "10:00 | WARN | size limit reached".
+var sentence = regexp.MustCompile(`^(?:(?:json|logfmt)\s+\pL+|size|top|stats|extract)\s+\pL+(?:[\s:.,]|$)`)
+
+// isPastedColumn reports whether text, which starts with a stage's word, is one more column of a pasted line.
+func (p *parser) isPastedColumn(text string) bool {
+	text = text[:min(len(text), maxLookAhead)]
+	_, arguments, _ := strings.Cut(text, " ")
+	return p.textBars > 0 && sentence.MatchString(text) && !strings.HasPrefix(trimSpace(arguments), "from ")
+}
+
+// doubtLogQL judges the word that comes next.
+func (p *parser) doubtLogQL() {
+	if found := logQLRange.FindString(p.rest()[:min(len(p.rest()), maxLookAhead)]); found != "" {
+		p.doubt(len(found), found, logQLAdvice)
+	}
+}
+
+const logQLAdvice = "A function of a selector was searched for as text. Write filters without braces, and use count or | stats count() to total their lines."
+
+const (
+	operandPattern = `\(*(?:[\pL_@][\pL\d_.]*|\d[\w.]*)\)*`
+	// A sign with no space beside it may be a part of a name or a value, so that needs an order to be compared.
+	spacedSum = operandPattern + `(?:\s+[-+*/%]\s+` + operandPattern + `)+`
+	gluedSum  = `\(*(?:[\pL_][\pL\d_]*|\d[\d.]*)(?:\s*[+*/%]\s*` + operandPattern + `)+`
+)
+
+// computed is a comparison with a side that would have to be worked out: arithmetic, a function, or another field.
+var computed = regexp.MustCompile(`^(?:` + strings.Join([]string{
+	`(?:` + spacedSum + `|[a-z_]+\([^()]*\))\s*(?:[<>]=?|[!=]?=)\s*[^\s=>]`,
+	gluedSum + `\s*[<>]=?\s*-?\d`,
+	habitName + `(?:\s*|:)(?:[<>]=?|[!=]?=)\s*` + spacedSum + `(?:[\s)]|$)`,
+	habitName + `\s*[<>]=?\s*` + gluedSum + `(?:[\s)]|$)`,
+}, "|") + `)`)
+
+// otherField is a comparison of two names, and call a function that stands alone.
+var otherField, call = regexp.MustCompile(`^` + habitName + `\s+[<>]=?\s+([\pL_][\pL\d_.]*)(?:[\s)]|$)`), regexp.MustCompile(`^(?i:is_?(?:not_?)?(?:null|empty)|like|match|contains|has|exists|(?:starts|ends)_?with|cidrmatch)\(`)
+
+// judgeArithmetic judges the term that comes next. In a where stage it is no pasted text.
+func (p *parser) judgeArithmetic() error {
+	if !p.inWhere && !p.doubting {
+		return nil
+	}
+	rest := p.rest()[:min(len(p.rest()), maxHabitLength)]
+	const advice = "a filter compares one field with a constant, as in took_ms:>5000 or user:*"
+	found := computed.FindString(rest)
+	switch {
+	case p.inWhere && (found != "" || call.MatchString(rest) || otherField.MatchString(rest) && !strings.HasPrefix(rest, "level ")):
+		return p.errorAt(p.at, "where has no arithmetic or functions, and cannot compare two fields: %s; to search for the text, put it in quotes", advice)
+	case strings.ContainsAny(found, "<>") && !strings.Contains(found, "("):
+		p.doubt(len(found), found, "Arithmetic was searched for as text: "+advice+".")
+	}
+	return nil
+}

@@ -1,0 +1,100 @@
+package syntax
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+)
+
+// In each query, ^ marks the place of the mistake.
+func TestAStageThatWeLackIsRefused(t *testing.T) {
+	for marked, advice := range map[string]string{
+		`service:api ^| join trace_id (level:error)`:     "one set of lines",
+		`timeout ^| join trace_id [search level:error]`:  "one set of lines",
+		`timeout ^| join type=left id`:                   "one set of lines",
+		`level:error ^| lookup users`:                    "one set of lines",
+		`timeout ^| lookup users user_id`:                "one set of lines",
+		`timeout ^| lookup users.csv id OUTPUT name`:     "one set of lines",
+		`timeout ^| math a / b as c`:                     "no arithmetic",
+		`timeout ^| math a/b as c`:                       "no arithmetic",
+		`timeout ^| eval s=took/1000`:                    "no arithmetic",
+		`timeout ^| rename a as b`:                       "with as",
+		`timeout ^| sort by took desc`:                   "top 10",
+		`timeout ^| sort by (took desc) limit 2`:         "top 10",
+		`timeout ^| head 5`:                              "newest",
+		`timeout ^| fields host, level`:                  "--fields",
+		`timeout ^| grep reset`:                          "side by side",
+		`timeout ^| unpack_json`:                         "| json",
+		`* ^| LIMIT 10`:                                  "newest",
+		`* ^| frobnicate it`:                             "the stages are",
+		`* | json ^| mvexpand tags`:                      "each element",
+		`* | json | where a:1 ^| lookup users`:           "one set of lines",
+		`* | where timeout ^| frobnicate`:                "the stages are",
+		`* | stats count() ^| math a`:                    "no arithmetic",
+		`level:error ^| stast count()`:                   "write | stats",
+		`timeout ^| stast count() by host`:               "write | stats",
+		`level:error ^| jsno`:                            "write | json",
+		`level:error ^| STATS count()`:                   "lower case",
+		`level:error^|stats count()`:                     "space on each side",
+		`declined^|stats count() by level`:               "space on each side",
+		`status>=500^| stats p99(took)`:                  "space on each side",
+		`a | b ^| stast count()`:                         "write | stats",
+		`* | where ^took_ms / 1000 > 5`:                  "no arithmetic",
+		`* | where ^took_ms/1000>5`:                      "no arithmetic",
+		`* | where a:1 AND ^took_ms > 5 * 1000`:          "no arithmetic",
+		`* | json | where ^(a + b) >= 5 | stats count()`: "no arithmetic",
+		`* | where ^len(user) > 5`:                       "functions",
+		`* | where ^isnotnull(user)`:                     "user:*",
+		`* | where ^sent > received`:                     "two fields",
+	} {
+		_, err := Parse(strings.Replace(marked, "^", "", 1))
+		if bad, ok := errors.AsType[*Error](err); !ok || bad.Offset != strings.Index(marked, "^") || !strings.Contains(bad.Message, advice) {
+			t.Errorf("%s: %v", marked, err)
+		}
+	}
+}
+
+func TestAPastedLineWithBarsIsText(t *testing.T) {
+	for _, text := range []string{
+		`2027-01-05 10:00:00 | INFO | worker | join request from node 3`,
+		`10:00:00 | ERROR | lookup failed for user_id 7`,
+		`10:00:00 | WARN | size limit reached`,
+		`10:00:00 | WARN | json parse failed`,
+		`10:00:00 | INFO | search done | count 5`,
+		`web-1 | rename of the file failed`,
+		`web-1 | lookup failed`,
+		`web-1 | Sort finished in time`,
+		`GET | 200 | 12ms`,
+		`CEF:0|acme|top|1.0|limit|5`,
+		`a || b`,
+	} {
+		if q, err := Parse(text); err != nil || !q.Match(&line.Record{Message: text}) {
+			t.Errorf("%s does not find itself: %v", text, err)
+		}
+	}
+	for _, source := range []string{
+		`10:00 | INFO | worker | stats count() by host`, `"a | join b (c)"`, `/a|stats count()/`, `* | where path:/api/v1 took>5 -a:b`,
+		`* | where k8s.io/name=cart`, `* | where connect(fd, addr)`, `* | where host:web-* a - b`, `* | where day=2027-01-05`,
+	} {
+		if _, err := Parse(source); err != nil {
+			t.Errorf("%s: %v", source, err)
+		}
+	}
+}
+
+func TestWhatMayBeAStageGetsAHint(t *testing.T) {
+	for _, source := range []string{
+		`timeout | lookup users`, `timeout | jsno`, `level:error|json`, `level:error| json`, `timeout|where slow`, `level:error stats count() by host`,
+		`took_ms / 1000 > 5`, `sum(rate({level="error"}[5m]))`, `sum by (service) (count_over_time({level="error"} |= "x" [5m]))`,
+		`topk(5, sum(rate({level=~"e.*"}[5m])) by (host))`, `sum by(host)(rate({level="error"}[1m])) > 5`,
+	} {
+		if q, err := Parse(source); err == nil && len(q.Hints()) == 0 {
+			t.Errorf("%s has no hint", source)
+		}
+	}
+	if hints := MustParse(`timeout | lookup users`).Hints(); len(hints) != 1 || hints[0].Query != "" {
+		t.Errorf("a stage is taken for a word: %v", hints)
+	}
+}

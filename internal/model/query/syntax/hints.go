@@ -1,0 +1,152 @@
+package syntax
+
+import (
+	"regexp"
+	"strings"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/model/query"
+)
+
+// A term that could be pasted text stays text. If it could also be another
+// tool's syntax, the query gets a hint with that reading in our spelling.
+
+// maxHints bounds the work of checking each hint's query.
+const maxHints = 3
+
+// doubt is a part of the query, and what was perhaps meant there.
+type doubt struct {
+	edit
+	message string
+}
+
+// jsonMember is a member of an object, with the comma or brace that no filter has.
+var jsonMember = regexp.MustCompile(`(^|\s)"[^"]+":\s*("[^"]*"|[\w.-]+)[,}]`)
+
+// Hints returns the other readings of the query's text. A hint's query, if it has one, parses.
+// It reads the query again, so that a Parse which needs no hints does not pay for them.
+func (q *Query) Hints() []api.Hint {
+	p := parser{src: q.Source, doubting: true}
+	if _, err := p.parse(); err != nil {
+		return nil
+	}
+	var messages []string
+	edits := map[string][]edit{}
+	for _, d := range p.doubts {
+		if edits[d.message] == nil {
+			messages = append(messages, d.message)
+		}
+		edits[d.message] = append(edits[d.message], d.edit)
+	}
+	var hints []api.Hint
+	if len(q.mentions) > 0 && jsonMember.MatchString(q.Source) {
+		message := `Text that looks like JSON was read as filters. To search for the text, put all of it in quotes.`
+		messages, edits[message] = append(messages, message), []edit{{query.Span{Start: 0, End: len(q.Source)}, q.Verbatim()}}
+	}
+	if p.sawOption && !q.hasFilter() && len(q.Source) <= maxOfferedLength {
+		message := "A - before a term left out the lines that have it. To search for text with a - in front, put it in quotes."
+		messages, edits[message] = append(messages, message), []edit{{query.Span{Start: 0, End: len(q.Source)}, q.Verbatim()}}
+	}
+	for _, message := range messages[:min(len(messages), maxHints)] {
+		hints = append(hints, q.hint(message, edits[message]))
+	}
+	return hints
+}
+
+// hint offers the edited query, if that is another one and parses.
+func (q *Query) hint(message string, edits []edit) api.Hint {
+	meant := applyEdits(q.Source, edits)
+	if _, err := Parse(meant); err != nil || meant == q.Source {
+		meant = ""
+	}
+	return api.Hint{Message: message, Query: meant}
+}
+
+// doubt notes that the next length bytes were perhaps meant as something else.
+func (p *parser) doubt(length int, meant, message string) {
+	if last := len(p.doubts) - 1; last >= 0 && p.at < p.doubts[last].End {
+		return
+	}
+	p.doubts = append(p.doubts, doubt{edit{query.Span{Start: p.at, End: p.at + length}, meant}, message})
+}
+
+var innerQuestionMark = regexp.MustCompile(`^[\pL\d]+(\?+[\pL\d]+)+$`)
+
+// doubtTerm judges the text that comes next, as a value of field.
+func (p *parser) doubtTerm(field string) {
+	if !p.doubting {
+		return
+	}
+	rest := p.rest()
+	word := firstWord(rest)
+	switch operator := strings.ToUpper(word); {
+	case operator == "AND" || operator == "OR" || operator == "NOT":
+		p.doubtOperator(operator)
+		return
+	case !query.IsFilterField(field) && innerQuestionMark.MatchString(word):
+		p.doubt(len(word), "/(?i)"+strings.ReplaceAll(word, "?", ".")+"/", "? was searched for as text. It is a wildcard only in a field's value.")
+		return
+	}
+	p.doubtHabits(habits, field)
+}
+
+// doubtHabits notes the first of the habits that the text that comes next has.
+func (p *parser) doubtHabits(list []habit, field string) {
+	if !p.doubting {
+		return
+	}
+	rest := p.rest()
+	for _, h := range list {
+		if h.inFilter && !query.IsFilterField(field) {
+			continue
+		}
+		parts := h.pattern.FindStringSubmatch(rest[:min(len(rest), maxHabitLength)])
+		if parts == nil || len(parts[1]) >= maxHabitLength {
+			continue
+		}
+		if meant := h.respell(parts[1:]); meant != "" {
+			p.doubt(len(parts[1]), meant, h.message)
+			return
+		}
+	}
+}
+
+// doubtWholeValue judges the value that comes next, after the "=" or "!=" of a filter that started at an offset.
+func (p *parser) doubtWholeValue(h head, start int) {
+	if !p.doubting {
+		return
+	}
+	known := len(p.doubts)
+	if expr, ok := p.cutExpression(p.rest()); ok {
+		p.doubt(len(expr)+len("//"), "/"+expr+"/", "An expression after = was searched for as text. It is written name:/expression/.")
+	} else {
+		p.doubtHabits(habits, h.name)
+	}
+	// Only a colon takes a group or an expression.
+	if len(p.doubts) > known && strings.IndexAny(p.doubts[known].text, "(/") == 0 {
+		d := &p.doubts[known]
+		d.Start, d.text = start, minusFor(h.operator)+spellName(h.name)+":"+d.text
+	}
+}
+
+func (p *parser) doubtOperator(operator string) {
+	hasNext := p.shapeOf(trimSpace(p.rest()[len(operator):])) != noShape
+	isValue := strings.HasSuffix(p.src[:p.at], ":")
+	if hasNext && !isValue && (operator == "NOT" && !p.isEnglishNot() || operator != "NOT" && p.previous != noShape) {
+		p.doubt(len(operator), operator, "The words and, or and not were searched for as text. As operators, they are written in capitals.")
+	}
+}
+
+var grepFlag = regexp.MustCompile(`^-[EFeivw]{1,3}\s+`)
+
+// doubtMinus judges the "-" that comes next, which negates.
+func (p *parser) doubtMinus() {
+	word, _, _ := strings.Cut(firstWord(p.rest()), ")")
+	if flag := grepFlag.FindString(p.rest()); flag != "" {
+		p.doubt(len(flag), strings.Repeat("NOT ", min(1, strings.Count(flag, "v"))), "A - before a term leaves out the lines that have it. grep's flags are not needed.")
+	} else if query.KindOf(word) != query.Untyped {
+		p.doubt(len(word), query.Quote(word), "A - before a number left out the lines that have that number. A negative number goes in quotes.")
+	} else if p.doubting && commandOption.MatchString(p.rest()[1:]) {
+		p.sawOption = true
+	}
+}

@@ -1,0 +1,64 @@
+package syntax
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+)
+
+func TestALevelIsFoundAsItWasSent(t *testing.T) {
+	lines := []struct{ name, message, level, original string }{
+		{"w", "slow", "warn", "warning"}, {"W", "late", "WARN", ""}, {"c", "down", "fatal", "CRITICAL"}, {"f", "down", "fatal", "panic"},
+		{"i", "set level=warning", "info", ""}, {"j", "run -level=warning", "info", ""}, {"e", "warning", "error", ""},
+	}
+	for _, c := range []struct {
+		source, want string
+		hinted       bool
+	}{
+		{`level:warning`, "wW", false},
+		{`level:"WARNING" slow`, "w", false},
+		{`level:W`, "wW", false},
+		{`level=warning`, "wWij", false},
+		{`level!=warning`, "cfe", false},
+		{`not level=warning`, "cfe", false},
+		{`level=warning and "slow"`, "w", false},
+		{`-level:warning`, "cfije", false},
+		{`run -level=warning`, "j", false},
+		{`level:(err or warning)`, "wWe", false},
+		{`* | where level:warning`, "wW", false},
+		{`level:critical`, "c", true},
+		{`NOT level:notice`, "wWcfije", true},
+		{`level:=warning`, "", true},
+		{`level:/warning/`, "", true},
+		{`warning`, "wije", false},
+	} {
+		sent, hints := MustParse(c.source).WithStoredLevels()
+		got := ""
+		for _, l := range lines {
+			if sent.Match(&line.Record{Message: l.message, Fields: []line.Field{{Name: "level", Value: l.level}, {Name: "level_original", Value: l.original}}}) {
+				got += l.name
+			}
+		}
+		if got != c.want || (hints != nil) != c.hinted {
+			t.Errorf("%s is sent as %s, and finds %q with the hints %v", c.source, sent, got, hints)
+		}
+	}
+}
+
+func TestStoredLevelsKeepTheRestOfAQuery(t *testing.T) {
+	const stages = ` | json | extract /a(?P<b>.)/ | where "b":"c" | stats count() by level | top 3`
+	if sent, _ := MustParse("level:W" + stages).WithStoredLevels(); sent.String() != `("level":"W" OR "level"=="warn")`+stages {
+		t.Error(sent)
+	}
+	for _, source := range []string{"level:warn  a", "severity:warning", ""} {
+		if sent, hints := MustParse(source).WithStoredLevels(); sent.String() != MustParse(source).String() || hints != nil {
+			t.Errorf("%s is sent as %s, with the hints %v", source, sent, hints)
+		}
+	}
+	// Widening adds terms, which are under no limit of the text.
+	sent, _ := MustParse("level:warning" + strings.Repeat(" *", MaxLeaves-1)).WithStoredLevels()
+	if !sent.Match(&line.Record{Fields: []line.Field{{Name: "level", Value: "warn"}}}) {
+		t.Errorf("a long query is sent as %s", sent)
+	}
+}

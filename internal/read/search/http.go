@@ -1,0 +1,127 @@
+package search
+
+import (
+	"encoding/json"
+	"errors"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
+	"github.com/shardlight/shardlight/internal/read/fanout"
+	"github.com/shardlight/shardlight/internal/read/scatter"
+)
+
+// This file is all that the package knows of HTTP.
+
+const maxFormBytes = 1 << 20
+
+// Routes adds the service's endpoints to mux.
+func (s *Service) Routes(mux *http.ServeMux) {
+	for _, method := range []string{"GET", "POST"} {
+		mux.Handle(method+" /api/v1/search", s.Endpoint("search", search))
+		mux.Handle(method+" /api/v1/count", s.Endpoint("count", count))
+		mux.Handle(method+" /api/v1/stats", s.Endpoint("stats", stats))
+		mux.Handle(method+" /api/v1/patterns", s.Endpoint("patterns", patterns))
+		mux.Handle(method+" /api/v1/probe", s.Endpoint(scrapeName, scrape))
+	}
+}
+
+// Endpoint makes a handler that Runs serve. A refusal is a 400, or a 429 for ErrBusy.
+func (s *Service) Endpoint(name string, serve func(*Call) error) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		budget := s.newBudget(r)
+		if err := readForm(w, r); err != nil {
+			s.metrics.count(name, "invalid")
+			refuse(w, name, &Refusal{Err: err})
+			return
+		}
+		if refusal := s.Run(r.Context(), Request{name, r.Form, budget}, httpSink{w}, serve); refusal != nil {
+			refuse(w, name, refusal)
+		}
+	})
+}
+
+// Select returns the selection for a request that r carried.
+func (s *Service) Select(r *http.Request, request api.DeleteRequest) *Selection {
+	return s.newSelection(r.Context(), func() scatter.Budget { return s.newBudget(r) }, request)
+}
+
+// usualRoundTrip is left out of a client's round trip, since delayed acknowledgements alone can make it that long.
+const usualRoundTrip = 50 * time.Millisecond
+
+// newBudget starts a request's time from when the machine received it, and allows for the way
+// there and back. On a gateway that is flooded with work or packets, each can be most of a second.
+func (s *Service) newBudget(r *http.Request) scatter.Budget {
+	var unread, roundTrip time.Duration
+	if s.config.Delays != nil {
+		unread, roundTrip = s.config.Delays(r)
+	}
+	// A Budget allows for its Lag twice.
+	return scatter.Budget{Arrival: fanout.Now() - unread, Lag: s.cluster.Lag() + max(roundTrip-usualRoundTrip, 0)/2}
+}
+
+func readForm(w http.ResponseWriter, r *http.Request) error {
+	if r.ContentLength > maxFormBytes { // A client that awaits "100 Continue" is then spared sending it.
+		return &http.MaxBytesError{Limit: maxFormBytes}
+	}
+	r.Body = http.MaxBytesReader(w, r.Body, maxFormBytes)
+	if err := r.ParseForm(); err != nil {
+		return err
+	}
+	if r.Method == http.MethodPost {
+		if err := r.ParseMultipartForm(maxFormBytes); err != nil && !errors.Is(err, http.ErrNotMultipart) {
+			return err
+		}
+		if n, _ := r.Body.Read(make([]byte, 1)); n > 0 && r.MultipartForm == nil {
+			return errors.New("a POST takes its parameters as a form, with Content-Type: application/x-www-form-urlencoded")
+		}
+	}
+	return nil
+}
+
+func refuse(w http.ResponseWriter, name string, refusal *Refusal) {
+	err := refusal.Err
+	status, body := http.StatusBadRequest, any(api.Error{Error: err.Error()})
+	switch mistake, inQuery := errors.AsType[*syntax.Error](err); {
+	case inQuery:
+		body = api.Error{Error: err.Error(), Position: &mistake.Offset}
+	case errors.Is(err, errNoMap):
+		status = http.StatusServiceUnavailable
+	case refusal.Busy != nil && name == scrapeName:
+		status, body = http.StatusServiceUnavailable, refusal.Busy // as for any other answer that is not complete
+	case refusal.Busy != nil:
+		status, body = http.StatusTooManyRequests, refusal.Busy
+	}
+	if status != http.StatusBadRequest {
+		w.Header().Set("Retry-After", "1")
+	}
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(body) // the client may be gone
+}
+
+// httpSink sends an answer as the body of a response.
+type httpSink struct{ w http.ResponseWriter }
+
+func (s httpSink) Begin(h Head) {
+	header := s.w.Header()
+	header.Set("Cache-Control", "no-store")
+	header.Set("X-Accel-Buffering", "no") // or nginx holds a stream back until its buffer is full
+	header.Set("Content-Type", h.MediaType)
+	if h.Bytes >= 0 {
+		header.Set("Content-Length", strconv.Itoa(h.Bytes))
+	}
+	_ = http.NewResponseController(s.w).SetWriteDeadline(h.Deadline) // only a test's recorder lacks one
+	if h.Failed {
+		s.w.WriteHeader(http.StatusServiceUnavailable)
+	}
+}
+
+func (s httpSink) Send(part []byte, last bool) error {
+	if _, err := s.w.Write(part); err != nil || last {
+		return err
+	}
+	return http.NewResponseController(s.w).Flush()
+}

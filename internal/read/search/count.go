@@ -39,10 +39,10 @@ var errTooLarge = errors.New("the statistics take too much memory: use a longer 
 
 // refusalIn returns the error of a reply that has no counts because they would pass a limit.
 func refusalIn(reply *msg.Counts) error {
-	switch {
-	case reply.TooManySteps:
+	switch reply.Outcome {
+	case msg.TooManySteps:
 		return errTooManySteps
-	case reply.TooLarge:
+	case msg.TooLarge:
 		return errTooLarge
 	}
 	return nil

@@ -136,18 +136,17 @@ func (n *counter) Reply(shard line.ShardID, reply msg.Reply) error {
 		return fmt.Errorf("a count was answered with a %T", reply)
 	}
 	s := &n.shards[shard]
-	if m.LacksLists {
+	switch m.Outcome {
+	case msg.Counted, msg.TooManySteps, msg.TooLarge: // refusalIn reports those, if this is still the shard's reply by then.
+	case msg.LacksLists:
 		s.lacksLists = true
 		n.askIfOwed(shard)
 		return nil
-	}
-	// Unsurveyed alone is no reason to refuse a node. It changes next to no batch until a lost disk is back, and control then sets Until.
-	if n.request.Strays.Until != 0 && !m.Rehomed { // It would disagree with the others on the homes of diverted batches.
-		return errors.New("the replica's node must be upgraded before it can count this shard")
-	}
-	if m.ManyDiverted {
+	case msg.ManyDiverted:
 		n.noteOverflow(shard, m.Diverted)
 		return nil
+	default:
+		return fmt.Errorf("a count had the unknown outcome %d", m.Outcome)
 	}
 	size, largest, err := n.check(shard, m)
 	if err != nil {

@@ -125,8 +125,7 @@ func (s *sweep) count(slice msg.Slice, take func(*counter) error) (*counter, err
 		return nil, err
 	}
 	switch {
-	// A node of an earlier release gives every value for any slice.
-	case slices.ContainsFunc(n.shards, func(s countShard) bool { return s.reply == nil || !s.reply.Sliced }):
+	case slices.ContainsFunc(n.shards, func(s countShard) bool { return s.reply == nil }):
 		return nil, errNoSweep
 	case n.undercount > 0:
 		return n, nil

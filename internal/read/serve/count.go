@@ -181,7 +181,10 @@ func (j *countJob) Step() (msg.Reply, error) {
 				j.sieve = segment.NewSieve()
 				j.begin()
 			case (len(j.counts.Buckets) > max(j.maxCells(), j.pruned+maxCells/2) || j.extraBytes() > j.maxExtraBytes()) && !j.prune():
-				return &msg.Counts{TooManySteps: j.stats == nil, TooLarge: j.stats != nil}, nil
+				if j.stats != nil {
+					return &msg.Counts{Outcome: msg.TooLarge}, nil
+				}
+				return &msg.Counts{Outcome: msg.TooManySteps}, nil
 			}
 		case !j.holdings.done():
 			if err := j.holdings.step(&j.reply); err != nil {
@@ -342,15 +345,15 @@ func (j *countJob) prune() bool {
 
 func (j *countJob) finish() (msg.Reply, error) {
 	reply, rows := &j.reply, j.rows(j.counts.Buckets, j.counts.States)
-	reply.Sliced, reply.Census = j.sliced(), j.counts.Census
-	if !reply.Sliced {
+	reply.Census = j.counts.Census
+	if !j.sliced() {
 		reply.Total += j.counts.Sifted
 	}
 	pruned := reply.MaxUndercount > 0
 	for i := range rows {
 		r := &rows[i]
 		if len(r.cells) > msg.MaxCountSteps {
-			return &msg.Counts{TooManySteps: true}, nil
+			return &msg.Counts{Outcome: msg.TooManySteps}, nil
 		}
 		reply.Total += r.total
 		reply.Table, reply.States = r.appendTo(reply.Table, reply.States)
@@ -363,7 +366,7 @@ func (j *countJob) finish() (msg.Reply, error) {
 	}
 	reply.WholeRows = reply.MaxUndercount > 0 && !pruned
 	if j.stats != nil && reply.Size() > j.maxBytes() {
-		return &msg.Counts{TooLarge: true}, nil
+		return &msg.Counts{Outcome: msg.TooLarge}, nil
 	}
 	for _, d := range j.counts.Diverted {
 		share := msg.DivertedCounts{Ref: d.BatchRef, Home: d.Home}

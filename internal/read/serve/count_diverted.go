@@ -25,24 +25,15 @@ type countOrList struct {
 	list    func(*segment.Counts) segment.Counter
 	counts  segment.Counts
 	counter segment.Counter // nil until the count has failed
-	rehomes bool
 }
 
 func newCountOrList(job largeJob, m *msg.Count, plan *segment.Plan, s *session) *countOrList {
-	return &countOrList{largeJob: job, rehomes: m.Strays.Until != 0, list: func(c *segment.Counts) segment.Counter {
+	return &countOrList{largeJob: job, list: func(c *segment.Counts) segment.Counter {
 		return s.snapshot.Count(plan, m.From-m.Compare, m.To, c)
 	}}
 }
 
 func (j *countOrList) Step() (msg.Reply, error) {
-	reply, err := j.step()
-	if counts, ok := reply.(*msg.Counts); ok && err == nil {
-		counts.Rehomed = j.rehomes
-	}
-	return reply, err
-}
-
-func (j *countOrList) step() (msg.Reply, error) {
 	if j.counter == nil {
 		reply, err := j.largeJob.Step()
 		if !errors.Is(err, errManyDiverted) {
@@ -58,7 +49,7 @@ func (j *countOrList) step() (msg.Reply, error) {
 		case len(j.counts.Diverted) > maxCells/2:
 			return nil, errCountTooLarge
 		case done:
-			reply := &msg.Counts{ManyDiverted: true}
+			reply := &msg.Counts{Outcome: msg.ManyDiverted}
 			for _, d := range j.counts.Diverted {
 				reply.Diverted = append(reply.Diverted, msg.DivertedCounts{Ref: d.BatchRef, Home: d.Home})
 			}

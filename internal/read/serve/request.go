@@ -183,7 +183,7 @@ func (r *request) jobFor(message msg.Request) (Job, error) {
 		known := r.server.lists.get(r.session.snapshot.Store(), &m.Known)
 		if known == nil && !m.Known.Empty() {
 			r.session.park = true
-			return ready{&msg.Counts{LacksLists: true}}, nil
+			return ready{&msg.Counts{Outcome: msg.LacksLists}}, nil
 		}
 		if m.Strays.Any() {
 			plan = plan.Rehoming(m.Strays.Rehome, xxh3.Hash(pb.Append(nil, &m.Strays)), &r.server.strayless)

@@ -91,9 +91,26 @@ func (m *Count) Walk(c *pb.Codec) {
 	}
 }
 
+// Outcome says whether a Count was counted. If not, its Counts has nothing else, except as noted.
+type Outcome uint8
+
+// The outcomes.
+const (
+	Counted Outcome = iota
+	// TooManySteps means that a value has over MaxCountSteps.
+	TooManySteps
+	// TooLarge means that the reply would pass MaxBytes, or the states a node's memory for them.
+	TooLarge
+	// LacksLists means that the request must be sent again with the lists of Known.
+	LacksLists
+	// ManyDiverted means that the diverted batches were too much to count apart. Diverted names them.
+	ManyDiverted
+)
+
 // Counts answers a Count, from one snapshot.
 type Counts struct {
 	Answer
+	Outcome Outcome
 	// Total and Table leave out the batches in Diverted.
 	Total uint64
 	Table Table
@@ -103,29 +120,17 @@ type Counts struct {
 	WholeRows bool
 	// NeedBytes is the credit that would leave no MaxUndercount, or 0 if none would.
 	NeedBytes int
-	// TooManySteps means that nothing else is filled in.
-	TooManySteps bool
-	Diverted     []DivertedCounts
+	Diverted  []DivertedCounts
 	// Held lists the indexes in Holds of the batches that the shard has.
 	Held []int
 	// States has the encoded states of each of Table's cells in turn, if Stats were asked for.
 	States []byte
 	// Census comes with States. It has an element for each field that they read, or none.
 	Census []agg.Census
-	// TooLarge means that the reply would pass MaxBytes, and that nothing else is filled in.
-	TooLarge bool
 	// HeldAway is like Held, for the request's Known.Away.
 	HeldAway []int
-	// LacksLists means that the request must be sent again with the lists of Known, and that nothing else is filled in.
-	LacksLists bool
 	// Samples is all that is filled in if the request asked for them.
 	Samples []SampleLine
-	// ManyDiverted means that the diverted batches were too much to count apart. Diverted names them, and nothing is counted.
-	ManyDiverted bool
-	// Rehomed means that the request's Strays were heeded. Earlier builds skip them.
-	Rehomed bool
-	// Sliced means that the request had a Slice, and that the node knows of those.
-	Sliced bool
 }
 
 func (*Counts) Kind() Kind { return 47 }
@@ -135,19 +140,14 @@ func (m *Counts) Walk(c *pb.Codec) {
 	pb.Bytes(c, 9, (*[]byte)(&m.Table))
 	pb.Uint(c, 10, &m.MaxUndercount)
 	pb.Uint(c, 11, &m.NeedBytes)
-	pb.Bool(c, 12, &m.TooManySteps)
+	pb.Uint(c, 12, &m.Outcome)
 	pb.Structs(c, 13, &m.Diverted)
 	pb.Uints(c, 14, &m.Held)
 	pb.Bytes(c, 15, &m.States)
-	pb.Bool(c, 16, &m.TooLarge)
 	pb.Uints(c, 17, &m.HeldAway)
-	pb.Bool(c, 18, &m.LacksLists)
 	pb.Structs(c, 19, &m.Census)
 	pb.Structs(c, 30, &m.Samples)
 	pb.Bool(c, 31, &m.WholeRows)
-	pb.Bool(c, 32, &m.ManyDiverted)
-	pb.Bool(c, 33, &m.Sliced)
-	pb.Bool(c, 41, &m.Rehomed)
 }
 
 // Size is about how many bytes the reply's counts take.

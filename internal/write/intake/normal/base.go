@@ -203,19 +203,20 @@ func renameReserved(fields []line.Field) {
 // of its name exactly, and numbers the other repeats: a, a_2, a_3.
 func (b *Builder) numberRepeats(fields []line.Field) []line.Field {
 	renameReserved(fields)
-	seen := b.newNameIndex(fields)
-	defer seen.release()
+	seen := &b.names
+	seen.Reset(fields)
+	defer seen.Reset(nil)
 	number := 1 // shared by all names, which keeps the work linear
 	for _, f := range fields {
-		first := seen.find(f.Name)
-		if first >= 0 && seen.fields[first].Value == f.Value {
+		first := seen.Find(f.Name)
+		if first >= 0 && seen.Fields[first].Value == f.Value {
 			continue
 		}
-		for name := f.Name; first >= 0; first = seen.find(f.Name) {
+		for name := f.Name; first >= 0; first = seen.Find(f.Name) {
 			number++
 			f.Name = name + "_" + strconv.Itoa(number)
 		}
-		seen.add(f)
+		seen.Add(f)
 	}
-	return seen.fields
+	return seen.Fields
 }

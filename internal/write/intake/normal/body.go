@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/unpack"
 	"github.com/shardlight/shardlight/internal/write/intake/stamp"
 	"github.com/shardlight/shardlight/internal/write/intake/text"
 )
@@ -81,7 +82,7 @@ func (b *Builder) addLevel(written string) bool {
 	if written == "" {
 		return false
 	}
-	level := UsualLevel(written)
+	level := unpack.StoredLevel(written)
 	b.put("level", level)
 	if level != written && !b.hasAny(LevelOriginal) {
 		b.put(LevelOriginal, written)

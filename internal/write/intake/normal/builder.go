@@ -18,6 +18,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/base/scan"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/unpack"
 	"github.com/shardlight/shardlight/internal/write/intake/stamp"
 	"github.com/shardlight/shardlight/internal/write/intake/text"
 )
@@ -25,8 +26,8 @@ import (
 // Limits on one line's structure. What lies beyond them is kept as text.
 const (
 	MaxFields    = 1000
-	MaxDepth     = 32
-	MaxNameBytes = 1024
+	MaxDepth     = unpack.MaxDepth
+	MaxNameBytes = unpack.MaxNameBytes
 
 	// spareFields is room past MaxFields for the time, message, level and host.
 	spareFields = 5
@@ -36,11 +37,11 @@ const (
 
 // The fields that this package adds.
 const (
-	TimeOriginal    = "time_original"    // a "time" that did not become the timestamp
-	MessageOriginal = "message_original" // a "message" that did not become the message
-	LevelOriginal   = "level_original"   // a "level" before it was rewritten
-	LinePart        = "line_part"        // "2/5" on the second of five parts of a long line
-	ExtraFields     = "extra_fields"     // name=value lines, for fields beyond the limits
+	TimeOriginal    = "time_original"      // a "time" that did not become the timestamp
+	MessageOriginal = "message_original"   // a "message" that did not become the message
+	LevelOriginal   = unpack.LevelOriginal // a "level" before it was rewritten
+	LinePart        = "line_part"          // "2/5" on the second of five parts of a long line
+	ExtraFields     = "extra_fields"       // name=value lines, for fields beyond the limits
 )
 
 var (
@@ -84,9 +85,9 @@ type Builder struct {
 	decodeOTLP func(*Builder, string) error
 	lastSecond lastSecond
 	reader     text.Reader
-	marks      scan.Marks     // of the JSON that is being flattened
-	names      map[string]int // scratch for finding repeated names
-	scratch    []line.Field   // the open record as the base rules give it
+	marks      scan.Marks   // of the JSON that is being flattened
+	names      unpack.Names // scratch for finding repeated names
+	scratch    []line.Field // the open record as the base rules give it
 	err        error
 	neighbours
 	chunks

@@ -100,7 +100,7 @@ func oversizedMember(fields []line.Field, surplus int) string {
 	best := ""
 	for _, member := range members {
 		switch n, most := counts[member], counts[best]; {
-		case n < fewFields:
+		case n < unpack.FewFields:
 		case most < enough && n >= most, most >= enough && n >= enough && n <= most:
 			best = member
 		}

@@ -9,17 +9,6 @@ import (
 	"github.com/shardlight/shardlight/internal/write/intake/text"
 )
 
-// UsualLevel rewrites a well-known spelling of a level as trace, debug, info,
-// warn, error or fatal. Those six in any letter case, and levels that it does
-// not know, come back unchanged.
-func UsualLevel(level string) string {
-	usual := text.UsualLevel(level)
-	if usual == "" || len(usual) == len(level) && strings.EqualFold(usual, level) {
-		return level
-	}
-	return usual
-}
-
 // IsLevel reports whether word is a level in any well-known spelling.
 func IsLevel(word string) bool { return text.IsLevel(word) }
 

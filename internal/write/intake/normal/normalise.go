@@ -13,7 +13,8 @@ func (b *Builder) normalise(s *Survey) {
 		unsure = b.readBody(leveled) || unsure
 	}
 	if unsure {
-		b.fields = b.fields[:b.open+len(b.mergeRepeats(b.fields[b.open:]))]
+		renameReserved(b.fields[b.open:])
+		b.fields = b.fields[:b.open+len(b.names.MergeRepeats(b.fields[b.open:], &b.Arena))]
 	}
 	if !b.hasTime {
 		b.borrowed = true

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/shardlight/shardlight/internal/model/unpack"
 )
 
 // SeverityNumber reads OpenTelemetry's severity: a number, or a name such as
@@ -41,7 +43,7 @@ func (b *Builder) Level(s *Survey) string {
 		return sent.Value
 	}
 	if IsLevel(sent.Value) {
-		return UsualLevel(sent.Value)
+		return unpack.StoredLevel(sent.Value)
 	}
 	if b.severity != "" {
 		return b.severity
@@ -55,7 +57,7 @@ func (b *Builder) Level(s *Survey) string {
 		case f.Name == "levelno" && isNumber(sent.Value):
 			byNumber = numberedLevel(f.Name, f.Value, nil)
 		case isNumber(sent.Value) && IsLevel(f.Value):
-			return UsualLevel(f.Value)
+			return unpack.StoredLevel(f.Value)
 		}
 	}
 	if byNumber != "" || isSeverityNumber(sent.Name) {

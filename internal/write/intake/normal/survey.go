@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/unpack"
 	"github.com/shardlight/shardlight/internal/write/intake/stamp"
 )
 
@@ -75,7 +76,7 @@ func (b *Builder) survey(s *Survey) {
 		slot, _, _ := findSlot(f.Name)
 		slot %= uint(len(roleSlots))
 		if f.Name == "" || seen[slot/64]&(1<<(slot%64)) != 0 {
-			s.repeats = s.repeats || f.Name == "" || i > fewFields || indexOf(fields[:i], f.Name) >= 0
+			s.repeats = s.repeats || f.Name == "" || i > unpack.FewFields || indexOf(fields[:i], f.Name) >= 0
 		}
 		seen[slot/64] |= 1 << (slot % 64)
 

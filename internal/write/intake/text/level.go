@@ -2,40 +2,12 @@ package text
 
 import (
 	"strings"
+
+	"github.com/shardlight/shardlight/internal/model/unpack"
 )
 
-// UsualLevel returns trace, debug, info, warn, error or fatal for a well-known
-// name of a level in any letter case, and "" for any other word.
-func UsualLevel(word string) string {
-	var lower [len("informational")]byte
-	if len(word) < 3 || len(word) > len(lower) || !startsLevel[word[0]|0x20] {
-		return ""
-	}
-	for i, c := range []byte(word) {
-		if c-'A' < 26 {
-			c += 'a' - 'A'
-		}
-		lower[i] = c
-	}
-	switch string(lower[:len(word)]) {
-	case "trace", "trc", "trce", "trac", "finer", "finest", "verbose", "vrb", "silly":
-		return "trace"
-	case "debug", "dbg", "dbug", "debu", "fine":
-		return "debug"
-	case "info", "inf", "information", "informational", "notice":
-		return "info"
-	case "warn", "wrn", "warning":
-		return "warn"
-	case "error", "err", "eror", "erro", "severe", "fail":
-		return "error"
-	case "fatal", "ftl", "fata", "crit", "critical", "alert", "emerg", "emergency", "panic", "dpanic":
-		return "fatal"
-	}
-	return ""
-}
-
 // IsLevel reports whether word is a well-known name of a level.
-func IsLevel(word string) bool { return UsualLevel(word) != "" }
+func IsLevel(word string) bool { return unpack.UsualLevel(word) != "" }
 
 // LetterLevel returns the level that one capital letter stands for, or "".
 func LetterLevel(letter byte) string { return letterLevels[letter] }
@@ -44,9 +16,6 @@ var (
 	letterLevels = [256]string{'D': "debug", 'I': "info", 'W': "warn", 'E': "error", 'F': "fatal"}
 	// signLevels holds the signs that follow "pid:role time" in Redis's layout.
 	signLevels = [256]string{'.': "debug", '-': "debug", '*': "info", '#': "warn"}
-
-	// startsLevel holds the first letters of the names in UsualLevel.
-	startsLevel = byteSet("acdefinpstvw")
 
 	// unremarkable holds the commonest bytes that findLevel has no use for.
 	unremarkable = byteSet("0123456789.-:/,")

@@ -89,15 +89,6 @@ func (a *openedFile) mayBeShiftedFrom(c *cursor) bool {
 // isTemporary reports whether a cursor's file was last seen on its way to another name.
 func (c *cursor) isTemporary() bool { return strings.HasSuffix(string(c.At), temporarySuffix) }
 
-// wasSentBy reports whether a is a known copy of a cursor's file, and ends before the cursor.
-func (a *openedFile) wasSentBy(c *cursor) bool {
-	if !a.isRecordedIn(c) {
-		return false
-	}
-	p := a.file.compare(a.head, c)
-	return p.isShorterCopy() && !p.doubtful
-}
-
 // inPlaceOf reports whether a has the name under which a cursor's file was written.
 func (a *openedFile) inPlaceOf(c *cursor) bool { return a.path == string(c.Log) || a.named == c.Path }
 

@@ -53,9 +53,15 @@ func (t *tracker) byDates(a *openedFile) verdict {
 		seen := max(p.sent.last().offset, int64(min(len(a.head), len(c.Head))))
 		if !t.isDated(a, c, seen) {
 			a.repeats = max(a.repeats, seen)
+			if a.born >= c.Born && t.isSearchedFor(c) { // In an old directory, the rules for undated text apply.
+				t.learnOldDirectory(c, a.path)
+			}
 		} else if best == nil || p.sent.last().offset > bestMatch.sent.last().offset {
 			best, bestMatch = c, p
 		}
+	}
+	if t.outdated {
+		return revisit
 	}
 	// A copy of an open file leaves an idle cursor alone, which is that of another copy.
 	if v := t.copiesDatedFile(a); v != pass || best == nil {

@@ -149,15 +149,12 @@ func (t *tracker) copiedLength(a *openedFile, old *file, shared int64) int64 {
 	early := t.linesBefore(a, shared, a.born)
 	// A banner's date is from before the old file. A line with a time in that file's life was written once.
 	stamped := slices.ContainsFunc(early, func(l timedLine) bool { return !l.isBefore(min(old.Born, cmp.Or(old.Seen, old.Born))) })
-	// An archive or a fetched log is younger than its lines. But a finished generation, or many timed lines, are more than a banner.
+	// An archive or a fetched log is younger than its lines.
 	hasAll := old.Offset > 0 && shared >= old.Offset
-	if !stamped && hasAll {
-		timed := t.timedLines(a, shared)
-		stamped = timed >= manyLines || timed > 0 && a.path != string(old.Log) && filepath.Base(string(old.At)) != filepath.Base(string(old.Log))
-	}
+	stamped = stamped || hasAll && t.isDated(a, old.cursor, shared)
 	untouched := a.info.ModTime().UnixNano() < a.born
 	// A file that came with its directory may have been emptied since, and have its banner again.
-	whole := untouched || len(early) >= manyLines || shared == old.info.Size() || hasAll
+	whole := untouched || shared == old.info.Size() || hasAll
 	// What comes back to a name that has stood empty since ship started, or is long, is judged as if the old file were gone.
 	restored := old.away && (t.scanned || old.Offset >= longBytes) && a.inPlaceOf(old.cursor) && hasAll && t.continues(a, old.cursor)
 	if !stamped && !restored && !hasKeptTime(a.info, a.born, old.info) && (!whole || !cameWithDirectory(a, old)) {

@@ -77,7 +77,7 @@ func TestACopiedDirectorysFilesMayBeYoungerThanTheirLines(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, "logs/app.log")
 			r.must(os.Mkdir(r.path("logs"), 0o700))
-			r.log("logs/app.log", "first", "second")
+			r.say("logs/app.log", "2026-03-17 09:00:00 first", "2026-03-17 09:00:01 second")
 			tick()
 			story(r)
 			r.appendText("logs/app.log", "")
@@ -88,7 +88,7 @@ func TestACopiedDirectorysFilesMayBeYoungerThanTheirLines(t *testing.T) {
 			r.swapLogs("copy")
 			r.log("logs/app.log", "new")
 			r.ship()
-			r.check()
+			r.checkInAnyOrder()
 		})
 	}
 }

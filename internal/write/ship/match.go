@@ -353,9 +353,6 @@ func (t *tracker) byElimination(a *openedFile) verdict {
 			return v
 		}
 	}
-	if a.file.packed && slices.ContainsFunc(t.idle, a.wasSentBy) {
-		return dismiss
-	}
 	if v := t.byShorterCopy(a); v != pass {
 		return v
 	}

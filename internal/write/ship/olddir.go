@@ -67,11 +67,7 @@ func (t *tracker) isRotatedTo(c *cursor, path string) bool {
 	}
 	defer a.file.handle.Close()
 	p := a.file.compare(a.head, c)
-	if p.like != same && !p.isShorterCopy() {
-		return false
-	}
-	// A file that was asked for must not lose its lines to a guess.
-	return a.hasInodeOf(c) || a.keptTimeOf(c) || t.watches.nameOf(path) == "" || t.isDated(a, c, max(p.sent.last().offset, int64(min(len(a.head), len(c.Head)))))
+	return p.like == same || p.isShorterCopy()
 }
 
 // mayBeInOldDirectory reports whether a path is named as a log's generation, in a directory that has no log of that name.

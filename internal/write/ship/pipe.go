@@ -30,13 +30,10 @@ type pipe struct {
 	// opened is the input, if it was opened ahead of the reading.
 	opened *os.File
 
-	stream *stream // that held comes from
-	offset int64   // of held in it
-	held   []byte
-	torn   bool // held has been cut off
-	// restart is the last at or before offset, and ahead are those after it.
-	restart  *restart
-	ahead    []*restart
+	stream   *stream // that held comes from
+	offset   int64   // of held in it
+	held     []byte
+	torn     bool // held has been cut off
 	carry    parse.Carry
 	lastData time.Time
 	ended    bool
@@ -56,8 +53,6 @@ type chunk struct {
 	data   []byte
 	stream *stream
 	ending ending
-	// restarts are those that were found since the last chunk.
-	restarts []*restart
 	// afterSilence says that it comes long after the last bytes that a killed run took.
 	afterSilence bool
 }
@@ -189,8 +184,7 @@ func isStorageError(err error) bool {
 // pump passes on what a spool holds and then what a source gives, and returns what ended the text. Either may be nil.
 func (p *pipe) pump(from *source, kept *spool) (*stream, error) {
 	st := &stream{spool: kept}
-	var passed restarts
-	text, err := st.open(from, &passed)
+	text, err := st.open(from)
 	resuming := from != nil && kept != nil && !kept.written.IsZero()
 	buffer := make([]byte, pipeChunkBytes)
 	for first := true; err == nil; first = false {
@@ -209,10 +203,10 @@ func (p *pipe) pump(from *source, kept *spool) (*stream, error) {
 			}
 		}
 		if st.packed && kept != nil && from != nil && from.used && !kept.dropped && err == nil {
-			err = p.limit(kept, &passed)
+			err = p.limit(kept)
 		}
 		if n > 0 || how == nextFile {
-			next := chunk{data: slices.Clone(buffer[:n]), stream: st, ending: how, restarts: passed.take()}
+			next := chunk{data: slices.Clone(buffer[:n]), stream: st, ending: how}
 			if resuming && from.used {
 				resuming, next.afterSilence = false, time.Since(kept.written) > staleAfter
 			}
@@ -225,27 +219,29 @@ func (p *pipe) pump(from *source, kept *spool) (*stream, error) {
 	return st, err
 }
 
-// limit gives up a packed stream's spool before it fills the disk. It must keep all since the last restart.
-func (p *pipe) limit(kept *spool, passed *restarts) error {
-	size := kept.end - passed.last
-	if passed.possible && size <= partBytes || !kept.isTooLarge(size) && !p.config.short {
+// maxPackedBytes bounds the spool of a packed stream, which can only be read from its start, and so is kept whole.
+const maxPackedBytes = 256 << 20
+
+// limit gives up a packed stream's spool before it fills the disk.
+func (p *pipe) limit(kept *spool) error {
+	if kept.isTooLarge() || p.config.short {
+		p.config.Notice("the disk has no room to keep a piped stream that is packed, so its last lines are lost if this run is killed")
+	} else if kept.end < maxPackedBytes {
 		return nil
 	}
-	p.config.Notice("the disk has no room to keep a piped stream that is packed, so its last lines are lost if this run is killed")
 	return kept.drop()
 }
 
 // open returns a stream's text, from where an earlier run has left it.
-func (st *stream) open(from *source, passed *restarts) (unpacked, error) {
+func (st *stream) open(from *source) (text unpacked, err error) {
 	var raw []io.Reader
 	var start spooled
 	var at restart
 	if kept := st.spool; kept != nil && kept.made {
-		start = kept.start
-		if start.Restart != nil {
+		if start = kept.start; start.Restart != nil {
 			at = *start.Restart
 		} else if !start.Packed {
-			at.Raw = start.Offset
+			at = restart{Raw: start.Offset, Text: start.Offset}
 		}
 		left, err := kept.replay(at.Raw)
 		if err != nil {
@@ -256,18 +252,15 @@ func (st *stream) open(from *source, passed *restarts) (unpacked, error) {
 	if from != nil {
 		raw, from.spool = append(raw, from), st.spool
 	}
-	st.packed, st.marked = start.Packed, start.Marked
-	if start.Offset > 0 && !start.Packed {
-		return unpacked{Reader: io.MultiReader(raw...), bare: true}, nil
+	switch all := io.MultiReader(raw...); {
+	case start.Restart != nil:
+		text, err = at.unpack(all)
+	case at.Raw > 0:
+		text = unpacked{Reader: all, bare: true}
+	default:
+		text, err = unpack(all, true, 0)
 	}
-	var text unpacked
-	var err error
-	if start.Restart != nil {
-		text = passed.resume(io.MultiReader(raw...), at)
-	} else {
-		text, err = passed.unpack(io.MultiReader(raw...))
-	}
-	st.packed, st.marked = !text.bare, st.marked || text.marked
+	st.packed, st.marked = !text.bare, start.Marked || text.marked
 	if err == nil {
 		_, err = io.CopyN(io.Discard, text, start.Offset-at.Text)
 		pauseBetweenFiles(text.Reader)
@@ -312,15 +305,14 @@ func (p *pipe) accept(b *batch, next chunk) error {
 	}
 	kept := next.stream.spool
 	if next.stream != p.stream {
-		p.stream, p.offset, p.restart, p.ahead, p.carry.Cut = next.stream, 0, nil, nil, 0
+		p.stream, p.offset, p.carry.Cut = next.stream, 0, 0
 		if kept != nil && (kept.start.Offset > 0 || kept.start.Cut > 0) {
-			p.offset, p.carry, p.restart = kept.start.Offset, kept.start.Carry, kept.start.Restart
+			p.offset, p.carry = kept.start.Offset, kept.start.Carry
 		}
 	}
 	if next.afterSilence {
 		p.carry.Time = 0
 	}
-	p.ahead = append(p.ahead, next.restarts...)
 	p.held, p.lastData = append(p.held, next.data...), time.Now()
 	// The pipe may have changed its writer while no ship ran.
 	if at := p.stream.resumedAt - p.offset; !p.stream.packed && at < int64(len(p.held)) && at >= int64(len(p.held)-len(next.data)) {
@@ -365,9 +357,6 @@ func (p *pipe) deliver(b *batch, flush parse.Flush) error {
 	next := text{data: p.held, flush: flush, fields: p.config.Fields, modified: time.Now(), carry: &p.carry, name: p.name, encoding: p.stream.encoding, piped: true, torn: p.torn}
 	err := b.add(next, func(used int) {
 		taken, p.offset = taken+used, p.offset+int64(used)
-		for len(p.ahead) > 0 && p.ahead[0].Text <= p.offset {
-			p.restart, p.ahead = p.ahead[0], p.ahead[1:]
-		}
 		p.note(b)
 	})
 	p.held, p.torn = p.held[:copy(p.held, p.held[taken:])], false
@@ -377,6 +366,6 @@ func (p *pipe) deliver(b *batch, flush parse.Flush) error {
 // note tells the batch how far the spool has been read.
 func (p *pipe) note(b *batch) {
 	if st := p.stream; st.spool != nil {
-		b.note(st.spool, spooled{Offset: p.offset, Packed: st.packed, Marked: st.marked, Restart: p.restart, Carry: p.carry})
+		b.note(st.spool, spooled{Offset: p.offset, Packed: st.packed, Marked: st.marked, Restart: st.spool.start.Restart, Carry: p.carry})
 	}
 }

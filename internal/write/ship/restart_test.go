@@ -2,69 +2,41 @@ package ship
 
 import (
 	"bytes"
-	"compress/gzip"
 	"io"
-	"math/rand/v2"
+	"os"
 	"slices"
 	"testing"
-	"testing/iotest"
 
-	"golang.org/x/text/encoding"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/encoding/unicode/utf32"
+	"github.com/klauspost/compress/flate"
 )
 
-func TestEveryRestartGivesTheRestOfTheText(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	var text []byte
-	for letters := []rune("abcdefghijklmnopqrstuvwxyz é語😀\n"); len(text) < 8*restartEvery; {
-		text = append(text, string(letters[random.IntN(len(letters))])...)
-		if from := len(text) - random.IntN(30_000); random.IntN(50) == 0 && from >= 0 && from < len(text)-30 {
-			text = append(text, bytes.ToValidUTF8(text[from:from+30], nil)...) // a match that reaches far back
-		}
-	}
-	compress := func(level, flushEvery, memberBytes int) (data []byte) {
-		for member := range slices.Chunk(text, memberBytes) {
-			var b bytes.Buffer
-			w, _ := gzip.NewWriterLevel(&b, level)
-			w.Name = "name"
-			for piece := range slices.Chunk(member, flushEvery) {
-				_, _ = w.Write(piece)
-				w.Flush()
-			}
-			w.Close()
-			data = append(data, b.Bytes()...)
-		}
-		return data
-	}
-	encode := func(to encoding.Encoding) []byte { data, _ := to.NewEncoder().Bytes(text); return data }
-	for name, data := range map[string][]byte{
-		"gzip": gzipped(text), "stored": compress(0, len(text), len(text)), "flushed": compress(1, 999, len(text)), "members": compress(1, len(text), 20_000),
-		"UTF-16LE": wide(text), "UTF-16BE": encode(unicode.UTF16(unicode.BigEndian, unicode.UseBOM)),
-		"UTF-32LE": encode(utf32.UTF32(utf32.LittleEndian, utf32.UseBOM)), "UTF-32BE": encode(utf32.UTF32(utf32.BigEndian, utf32.UseBOM)),
+// An earlier release sent the first lines, trimmed its spool to a restart before their end, and was killed.
+func TestASpoolThatWasTrimmedToARestartGivesTheRestOfItsText(t *testing.T) {
+	for name, pack := range map[string]func(first, second []byte) ([]byte, restart){
+		"UTF-16": func(first, second []byte) ([]byte, restart) {
+			return wide(slices.Concat(first, second)), restart{Raw: 2002, Text: 1000, Mark: []byte("\xff\xfe")}
+		},
+		"gzip": func(first, second []byte) (data []byte, at restart) {
+			const headerBytes = 10
+			data = gzipped(first)
+			_, _ = io.Copy(io.Discard, flate.NewReaderOpts(bytes.NewReader(data[headerBytes:]), flate.WithEobCallback(func(end flate.InflateCheckpoint) {
+				if at.Raw == 0 {
+					at = restart{Raw: headerBytes + end.CompressedOffset, Text: end.UncompressedOffset, Bits: end.BitOffset, Window: slices.Clone(end.Window)}
+				}
+			})))
+			return append(data, gzipped(second)...), at
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			var passed restarts
-			reader, err := passed.unpack(iotest.HalfReader(bytes.NewReader(data)))
-			if err != nil {
-				t.Fatal(err)
-			}
-			// Each round starts at the first restart that the round before has found.
-			at, rounds := restart{}, 0
-			for ; ; rounds++ {
-				got, err := io.ReadAll(reader)
-				if err != nil || !bytes.Equal(got, text[at.Text:]) {
-					t.Fatalf("from byte %d, %d bytes of %d: %v", at.Raw, len(got), len(text[at.Text:]), err)
-				}
-				if len(passed.found) == 0 || rounds == 4 {
-					break
-				}
-				at, passed = *passed.found[0], restarts{}
-				reader = passed.resume(bytes.NewReader(data[at.Raw:]), at)
-			}
-			if rounds == 0 {
-				t.Errorf("%d bytes have no restart", len(data))
-			}
+			r := newRig(t)
+			sent := r.randomLines(200_000)
+			r.written = nil
+			data, at := pack(append(sent, r.randomLines(200_000)...), r.randomLines(1000))
+			left := r.leaveSpool(r.config.StateDir, r.pipeIn(""), bootID(), string(data[at.Raw:]))
+			r.must(os.Rename(left.partPath(0), left.partPath(at.Raw)))
+			r.must((&state{Stream: "s", Spools: map[string]spooled{left.name(): {Offset: int64(len(sent)), Packed: true, Restart: &at}}}).save(r.config.StateDir))
+			r.ship()
+			r.check()
 		})
 	}
 }
@@ -77,11 +49,9 @@ func TestAPipesGzipIsChecked(t *testing.T) {
 		"a wrong sum": damaged, "no trailer": whole[:len(whole)-8], "cut short": whole[:len(whole)-12], "half a header": whole[:5],
 		"text after it": append(slices.Clone(whole), "and some more text\n"...),
 	} {
-		text, err := new(restarts).unpack(bytes.NewReader(data))
-		if err == nil {
-			_, err = io.ReadAll(text)
-		}
-		if err == nil {
+		r := newRig(t)
+		r.pipeIn(string(data))
+		if _, err := Run(t.Context(), r.config); err == nil {
 			t.Errorf("a stream with %s passed", name)
 		}
 	}

@@ -66,9 +66,11 @@ func (s *spool) unmark(pipe *os.File) {
 	}
 }
 
-// goesOnIn reports whether a pipe with the spool's inode is the very one, and has more to give.
+// goesOnIn reports whether a pipe with the spool's inode may be the very one, and has more to give.
+// A large pipe cannot be marked while it is over half full, but a new pipe is seldom as large.
 func (s *spool) goesOnIn(pipe *os.File) bool {
-	return !isNamedLink(linkOf(pipe)) || s.origin.Capacity > 0 && capacityOf(pipe) == markFor(s.origin.Capacity) && !hasEnded(pipe) || s.isWitnessedIn(pipe)
+	was, is := s.origin.Capacity, capacityOf(pipe)
+	return !isNamedLink(linkOf(pipe)) || was > 0 && (is == markFor(was) || is == was && was > markFor(was)) && !hasEnded(pipe)
 }
 
 func (s *spool) isFrom(pipes map[identity]bool) bool {

@@ -49,7 +49,7 @@ func TestAnotherRunSendsTheWholeLinesOfASpoolWhosePipeGoesOn(t *testing.T) {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
 				r := newRig(t)
-				data, dir := string(pack(r.randomLines(3*restartEvery))), r.config.StateDir
+				data, dir := string(pack(r.randomLines(3<<18))), r.config.StateDir
 				if shared {
 					dir = r.spare("0")
 				}

@@ -43,7 +43,6 @@ type spool struct {
 	partStart, end int64
 	made, dropped  bool
 	marked         bool      // its named pipe has been given the mark
-	witnessed      int64     // where its witness ends
 	probeAt        int64     // where isTooLarge next looks for a quota
 	written        time.Time // when an earlier run last added to it
 }
@@ -156,9 +155,6 @@ func (s *spool) take(from *os.File, p []byte) (int, error) {
 	if err := s.makeRoom(); err != nil {
 		return 0, err
 	}
-	if err := s.witness(from, len(p)); err != nil {
-		return 0, err
-	}
 	at := s.end - s.partStart
 	n, err := splice(from, s.part, at, len(p))
 	switch {
@@ -171,9 +167,9 @@ func (s *spool) take(from *os.File, p []byte) (int, error) {
 	return n, err
 }
 
-// isTooLarge reports whether a spool that must keep so many bytes takes room that requests need.
-func (s *spool) isTooLarge(kept int64) bool {
-	if freeBytes(s.dir) < kept+2*requestBytes {
+// isTooLarge reports whether a spool that is kept whole takes room that requests need.
+func (s *spool) isTooLarge() bool {
+	if freeBytes(s.dir) < s.end+2*requestBytes {
 		return true
 	}
 	if s.end < s.probeAt {

@@ -31,34 +31,30 @@ func randomText(words int) (text string) {
 }
 
 func TestASpoolDoesNotGrowWithItsStream(t *testing.T) {
-	for name, pack := range map[string]func([]byte) []byte{"plain": func(text []byte) []byte { return text }, "gzip": gzipped} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			r := newRig(t)
-			var text strings.Builder
-			for text.Len() < 6*partBytes {
-				message := randomText(40)
-				r.written = append(r.written, message)
-				text.WriteString(tied(message))
-			}
-			reader, writer, err := os.Pipe()
-			r.must(err)
-			defer reader.Close()
-			r.config.Inputs, r.config.Stdin, r.config.OutboxBytes = []string{"-"}, reader, partBytes
-			var running sync.WaitGroup
-			running.Go(func() {
-				if _, err := Run(t.Context(), r.config); err != nil {
-					t.Error(err)
-				}
-			})
-			_, err = writer.Write(pack([]byte(text.String())))
-			r.must(err)
-			r.eventually("the spool has shrunk", func() bool { return len(r.store.Messages()) > len(r.written)*9/10 && r.spooledBytes() < 2*partBytes })
-			r.must(writer.Close())
-			running.Wait()
-			r.checkInAnyOrder()
-		})
+	t.Parallel()
+	r := newRig(t)
+	var text strings.Builder
+	for text.Len() < 6*partBytes {
+		message := randomText(40)
+		r.written = append(r.written, message)
+		text.WriteString(tied(message))
 	}
+	reader, writer, err := os.Pipe()
+	r.must(err)
+	defer reader.Close()
+	r.config.Inputs, r.config.Stdin, r.config.OutboxBytes = []string{"-"}, reader, partBytes
+	var running sync.WaitGroup
+	running.Go(func() {
+		if _, err := Run(t.Context(), r.config); err != nil {
+			t.Error(err)
+		}
+	})
+	_, err = writer.WriteString(text.String())
+	r.must(err)
+	r.eventually("the spool has shrunk", func() bool { return len(r.store.Messages()) > len(r.written)*9/10 && r.spooledBytes() < 2*partBytes })
+	r.must(writer.Close())
+	running.Wait()
+	r.checkInAnyOrder()
 }
 
 func TestANewWriterOfANamedPipeDoesNotFinishTheLastOnesLine(t *testing.T) {
@@ -200,7 +196,7 @@ func TestASpoolThatCannotBeReadDoesNotHoldUpARun(t *testing.T) {
 
 func TestAWholeSpoolLeavesRoomForRequests(t *testing.T) {
 	s := spool{dir: t.TempDir()}
-	if s.end = freeBytes(s.dir) / 2 * 3; s.end > 0 && !s.isTooLarge(s.end) {
+	if s.end = freeBytes(s.dir) / 2 * 3; s.end > 0 && !s.isTooLarge() {
 		t.Error("a spool that is larger than its disk's free room is kept")
 	}
 }

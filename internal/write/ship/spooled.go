@@ -16,7 +16,7 @@ type spooled struct {
 	Packed bool  `json:"packed,omitempty"`
 	// Marked says that a byte-order mark has overruled the user's encoding.
 	Marked bool `json:"marked,omitempty"`
-	// Restart is the last at or before Offset. Without one, packed text is read again from its start.
+	// Restart, which only earlier releases set, is at or before Offset. Without one, packed text is read again from its start.
 	Restart *restart `json:"restart,omitempty"`
 	// Ended says that all of the text has been read.
 	Ended bool `json:"ended,omitempty"`
@@ -45,8 +45,6 @@ func (b *batch) releaseSpools() {
 		}
 		if !progress.Packed {
 			s.trim(progress.Offset)
-		} else if progress.Restart != nil {
-			s.trim(progress.Restart.Raw)
 		}
 		return false
 	})

@@ -271,7 +271,7 @@ func (t *tracker) learnStrayName(was string, f *file) {
 // byNovelty gives a stray a new cursor, past the text that another file accounts for.
 func (t *tracker) byNovelty(s stray, home string, waiting []*openedFile) verdict {
 	a, f := s.openedFile, s.file
-	if len(a.head) == 0 && !a.original() || slices.ContainsFunc(t.idle, a.wasSentBy) {
+	if len(a.head) == 0 && !a.original() {
 		return dismiss
 	}
 	// A file that is younger than the new directory may have been made after the renaming, out of other files.

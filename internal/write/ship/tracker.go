@@ -283,12 +283,16 @@ func (t *tracker) settle() error {
 }
 
 func (t *tracker) reportLost(c *cursor) {
+	advice := ". If rotation puts files into another directory, name those too"
+	if c.Rotated {
+		advice = ""
+	}
 	switch {
-	case len(c.Head) == 0:
+	case len(c.Head) == 0 && (c.Rotated || c.Deleted || c.Replaced):
 	case c.Replaced:
-		t.report.notice("%s was truncated or replaced, and no copy was found: anything written after byte %d can no longer be read", c.Path, c.Offset)
+		t.report.notice("%s was truncated or replaced, and no copy was found: anything written after byte %d can no longer be read%s", c.Path, c.Offset, advice)
 	default:
-		t.report.notice("%s is gone, and no copy was found: unless it comes back, anything written after byte %d can no longer be read", c.Path, c.Offset)
+		t.report.notice("%s is gone, and no copy was found: unless it comes back, anything written after byte %d can no longer be read%s", c.Path, c.Offset, advice)
 	}
 }
 

@@ -43,7 +43,7 @@ func hasMagic(start []byte, magics ...string) bool {
 func decompressor(start []byte) func(io.Reader) (io.Reader, error) {
 	switch {
 	case hasMagic(start, "\x1f\x8b"):
-		return func(r io.Reader) (io.Reader, error) { return gzip.NewReader(r) }
+		return func(r io.Reader) (io.Reader, error) { return &gzipMembers{from: bufio.NewReader(r)}, nil }
 	case hasMagic(start, "\x28\xb5\x2f\xfd", "\x50\x2a\x4d\x18"): // pzstd starts with a skippable frame
 		// Without concurrency, the decoder has no goroutines and need not be closed.
 		return func(r io.Reader) (io.Reader, error) { return zstd.NewReader(r, zstd.WithDecoderConcurrency(1)) }
@@ -115,6 +115,34 @@ func unpack(r io.Reader, isPipe bool, layers int) (unpacked, error) {
 		return unpacked{Reader: unicode.UTF16(unicode.LittleEndian, unicode.ExpectBOM).NewDecoder().Reader(buffered), marked: true}, nil
 	}
 	return unpacked{Reader: buffered, bare: layers == 0}, nil
+}
+
+// gzipMembers reads one member after another. A gzip.Reader that does so holds back each one's last text until the next begins.
+type gzipMembers struct {
+	from   *bufio.Reader
+	skip   int // bytes before the first
+	member gzip.Reader
+	inside bool
+}
+
+func (z *gzipMembers) Read(p []byte) (n int, err error) {
+	for n == 0 && err == nil && len(p) > 0 {
+		if !z.inside {
+			if _, err := z.from.Discard(z.skip); err != nil {
+				return 0, io.ErrUnexpectedEOF
+			}
+			if err := z.member.Reset(z.from); err != nil {
+				return 0, err
+			}
+			z.member.Multistream(false)
+			z.skip = 0
+		}
+		n, err = z.member.Read(p)
+		if z.inside = !errors.Is(err, io.EOF); !z.inside {
+			err = nil
+		}
+	}
+	return n, err
 }
 
 var errCutShort = fmt.Errorf("xz: %w", io.ErrUnexpectedEOF)

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func TestALargeNamedPipeThatIsTooFullToMarkIsKnownByItsBacklog(t *testing.T) {
+func TestALargeNamedPipeThatIsTooFullToMarkGoesOn(t *testing.T) {
 	for _, reads := range []int{1, 2, 4, 6} {
 		r := newRig(t, "fifo")
 		r.must(syscall.Mkfifo(r.path("fifo"), 0o600))
@@ -43,17 +43,6 @@ func TestALargeNamedPipeThatIsTooFullToMarkIsKnownByItsBacklog(t *testing.T) {
 		r.await()
 		stop()
 		r.check()
-	}
-}
-
-func TestAnotherBacklogIsAnotherPipe(t *testing.T) {
-	r := newRig(t)
-	left := newSpool(r.config.StateDir, origin{Capacity: 1 << 20})
-	_, err := left.take(r.pipeIn("the old writer's\n"), make([]byte, 3))
-	r.must(err)
-	left.close()
-	if !left.isWitnessedIn(r.pipeIn(" old writer's\nand more\n")) || left.isWitnessedIn(r.pipeIn("a new writer's\n")) {
-		t.Error("the witness does not tell the two pipes apart")
 	}
 }
 

@@ -36,7 +36,7 @@ func (a *Attempt) walk(c *pb.Codec) {
 	pb.Uint(c, 2, &a.Serial)
 }
 
-// Ask begins every Request, and takes the field numbers below 8.
+// Ask is field 1 of every Request.
 type Ask struct {
 	Attempt
 	// Budget is how long the reply is of use, from the request's arrival.
@@ -56,26 +56,17 @@ type Ask struct {
 // Asking returns a itself.
 func (a *Ask) Asking() *Ask { return a }
 
-// WalkAsk lists the fields, for the Walk of a message that embeds a.
+// WalkAsk is for the Walk of a message that embeds a.
 func (a *Ask) WalkAsk(c *pb.Codec) {
-	a.walk(c)
-	pb.Uint(c, 3, &a.Budget)
-	a.walkLastResort(c)
-	pb.Bool(c, 5, &a.Broad)
-	a.Marks.Field(c, 6)
-	a.Seen.Field(c, 7)
-}
-
-// walkLastResort puts LastResort in the lowest bit of one field, and Deletions above it.
-func (a *Ask) walkLastResort(c *pb.Codec) {
-	both := a.Deletions << 1
-	if a.LastResort {
-		both |= 1
-	}
-	pb.Uint(c, 4, &both)
-	if c.Decoding() {
-		a.LastResort, a.Deletions = both&1 != 0, both>>1
-	}
+	pb.Nested(c, 1, func() {
+		a.walk(c)
+		pb.Uint(c, 3, &a.Budget)
+		pb.Bool(c, 4, &a.LastResort)
+		pb.Bool(c, 5, &a.Broad)
+		a.Marks.Field(c, 6)
+		a.Seen.Field(c, 7)
+		pb.Uint(c, 8, &a.Deletions)
+	})
 }
 
 // Request is a question for one replica of one shard.

@@ -324,6 +324,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A revoked token works again after control loses its data](bug-revocation-is-forgotten.md)
 - [`token revoke` says "Revoked", and the token still works](bug-revoke-confirms-nothing.md)
 - [A revoked sender goes on storing lines](bug-revoked-sender-goes-on.md)
+- [After a recovery, a member keeps a map that is not control's](bug-rival-map-keeps-its-version.md)
 - [With eight machines whose clocks differ a little, a search up to now lacks a line that was just saved](bug-sample-narrows-the-clocks.md)
 - [A minority of wrong clocks moves "now"](bug-sample-of-clocks-moves-now.md)
 - [A test of patterns fails by chance, with a count that is too low](bug-search-tests-share-a-port.md)

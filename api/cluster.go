@@ -123,6 +123,10 @@ type AdminRequest struct {
 	Shards int `json:"shards,omitempty"`
 	// Revoked, for restore, lists the backup's revoked tokens.
 	Revoked []string `json:"revoked,omitempty"`
+	// Backups, for restore/lock and restore/unlock, are those that one command restores.
+	Backups []Backup `json:"backups,omitempty"`
+	// Force has restore/lock succeed though another restore is unfinished, or lost disks may have some of the same lines.
+	Force bool `json:"force,omitempty"`
 	// Retention is a duration such as "14d" or "36h", or "off".
 	Retention string `json:"retention,omitempty"`
 	// Rate is bytes a second, such as "5MB/s", or "off".
@@ -133,6 +137,12 @@ type AdminRequest struct {
 	// shorter retention. Without it the reply is 409, and says what would happen.
 	// Without it, apply only says what would change, with 200.
 	Confirm bool `json:"confirm,omitempty"`
+}
+
+// Backup names a backup, as its manifest does.
+type Backup struct {
+	Cluster string    `json:"cluster"`
+	Started time.Time `json:"started"`
 }
 
 // ClockHeader, on a reply from /healthz, gives the member's clock in Unix nanoseconds.

@@ -1,10 +1,10 @@
 # A lost disk that is put back after a successor's backup was restored doubles unkeyed lines in counts
 
-State: open
+State: undecidable
 
 **Found by** a developer, by reading, while fixing [the same for the cluster's own backup](bug-restore-and-disk-double-a-count.md). It was then shown on real processes.
 
-**How it shows.** A cluster's backup is restored into a second cluster. The first loses its disks, accepts the loss, and is mended from a backup of the second. A lost disk is then put back. A complete count of 40 unkeyed lines is 63, for good. Searches are right.
+**How it showed.** A cluster's backup is restored into a second cluster. The first loses its disks, accepts the loss, and is mended from a backup of the second. A lost disk is then put back. A complete count of 40 unkeyed lines is 63, for good. Searches are right.
 An independent tester showed the reverse: the successor's copies are lost in a second loss, the cluster's own backup is restored, and their disk is put back. For lines dated across added shards, that came with the fix named above.
 
 **Cause.** A restore into another cluster gives each batch the home of its ID, so that cluster's backup no longer says where an unkeyed batch first lay. The disk brings the batch back on that shard, and neither copy is marked as diverted.
@@ -16,11 +16,11 @@ Both cases counted right on real processes, and so did about 990 counts of an in
 - A count that came before the gateway had heard of the disk was still too high, and complete: 53 for 40.
 - In 1 of 18 runs the test failed though it waited three minutes for an exact count. That was not traced.
 
-**What else was weighed.**
+**What is fixed.** [Every new batch's home follows from its ID](own-keys.md#homes), so the restore chooses the shard that the disk has it on.
 
-- The restore cannot choose the right shard, since only the lost disk knows it.
-- A gateway could draw an unkeyed batch's ID until that gives its shard. That helps no stored batch, and none after shards are added.
+**The two histories.** What remains is a batch that an earlier release placed. In one history its round robin chose the home of its ID, and in the other a different shard.
+The successor's backup is the same in both, and only the lost disk knows.
 
-Putting the disk back before the restore avoids it.
+**Safe behaviour.** A cluster that an earlier release created, and that has accepted a loss, [refuses](restore-lock.md) a backup that another cluster has taken since that creation. That entry names the one order of events that the refusal cannot see.
 
-**Test.** `TestADiskThatIsPutBackAfterASuccessorsBackupDoublesNoCount` in `internal/server/node`.
+**Test.** `TestADiskThatIsPutBackAfterASuccessorsBackupDoublesNoCount` in `internal/server/node`, and `TestAnOlderClusterRefusesABackupThatMayHaveItsLostLines` in `internal/model/shardmap`.

@@ -328,7 +328,7 @@ paths:
         - name: operation
           in: path
           required: true
-          schema: {type: string, enum: [create, shards, nodes/drain, nodes/undrain, nodes/remove, controls/remove, accept-loss, acknowledge, retention, rate, restore, tokens/revoke, end-recovery]}
+          schema: {type: string, enum: [create, shards, nodes/drain, nodes/undrain, nodes/remove, controls/remove, accept-loss, acknowledge, retention, rate, restore, restore/lock, restore/unlock, tokens/revoke, end-recovery]}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/AdminRequest"}}}
@@ -584,6 +584,11 @@ components:
         names: {type: array, items: {type: string}, description: "The members to drain, undrain or remove."}
         id: {type: string, description: The token to revoke.}
         shards: {type: integer, description: "The shard count, for create. The default is one for each node. For shards, the new count."}
+        backups:
+          type: array
+          description: For restore/lock and restore/unlock, those that one command restores.
+          items: {type: object, properties: {cluster: {type: string}, started: {type: string, format: date-time}}}
+        force: {type: boolean, description: "For restore/lock, go ahead though another restore is unfinished, or lost disks may have some of the same lines."}
         revoked: {type: array, items: {type: string}, description: "For restore, the IDs of the backup's revoked tokens."}
         retention: {type: string, description: "A duration such as 14d, or off."}
         rate: {type: string, description: "For rate, with one token's name in names: bytes a second such as 5MB/s, or off. With neither, the reply lists the rates."}

@@ -111,6 +111,7 @@ func newRestoreCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&allowGaps, "allow-gaps", false, "accept backups that leave out some time between them")
 	cmd.Flags().BoolVar(&options.ApplyDeletes, "apply-deletes", false, "let deletes that the backups carry remove lines that the cluster has, for good")
 	cmd.Flags().BoolVar(&options.ForgetQuery, "forget-query", false, "go on without the queries of deletes whose key is lost; repeat those deletes afterwards")
+	cmd.Flags().BoolVar(&options.Force, "force", false, "give up an unfinished restore, and vouch that no lost disk will be put back")
 	cmd.Flags().BoolVar(&options.Confirm, "yes", false, "go ahead; without it, only say what would happen")
 	return cmd
 }

@@ -1,27 +1,20 @@
 package backup_test
 
 import (
-	"cmp"
-	"errors"
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
-	"os"
-	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/shardlight/shardlight/client"
-	"github.com/shardlight/shardlight/internal/cluster/backup"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
 )
 
-// A cluster's own backup puts a batch with no key where it was, and its successor's puts it where its ID says.
+// A cluster's own backup puts a batch where it was, and its successor's puts it where its ID says.
 func TestTwoRestoresAtOnceStoreNoLineTwice(t *testing.T) {
 	t.Parallel()
 	backups := []string{t.TempDir(), t.TempDir()}
@@ -71,41 +64,4 @@ func TestTwoRestoresAtOnceStoreNoLineTwice(t *testing.T) {
 		t.Errorf("%d of %d lines are back", len(lines), len(saved))
 	}
 	expectCount(t, c, "unkeyed", len(lines))
-}
-
-// For all that it knows, the others have elected another.
-func TestAControllerWithoutAMajorityGrantsNoClaim(t *testing.T) {
-	t.Parallel()
-	dir := t.TempDir()
-	c := clustertest.Start(t, clustertest.Options{Shards: 2})
-	send(t, c, "kept")
-	run(t, c, 0, "Backed up 100 lines", "backup", dir)
-	m, err := backup.Open(dir)
-	if err != nil {
-		t.Fatal(err)
-	}
-	file := slices.MaxFunc(m.Files, func(a, b backup.ShardFile) int { return cmp.Compare(a.Lines, b.Lines) })
-	page, err := os.ReadFile(filepath.Join(dir, fmt.Sprintf("shard-%04d.batches", file.Shard)))
-	if err != nil {
-		t.Fatal(err)
-	}
-	write := func() error {
-		request := map[string]any{"page": page, "origin": backup.Origin{Cluster: m.Cluster, Shards: m.Shards}}
-		return c.Client().Call(t.Context(), http.MethodPost, backup.Prefix+"write", request, nil)
-	}
-	clustertest.Eventually(t, "a write", write)
-	controller := c.WaitHealthy().Controller
-	clustertest.KillAll(slices.DeleteFunc(slices.Clone(c.Controls), func(member *clustertest.Member) bool { return member.Name == controller }))
-	// A busy gateway may refuse for another reason, before it asks for the claim.
-	clustertest.Eventually(t, "the claim's refusal", func() error {
-		err := write()
-		if err == nil {
-			t.Fatal("the page was written")
-		}
-		refusal, ok := errors.AsType[*client.Error](err)
-		if ok && refusal.StatusCode == http.StatusServiceUnavailable && refusal.Message == "control does not answer" {
-			return nil
-		}
-		return err
-	})
 }

@@ -325,21 +325,10 @@ func (g Gateway) write(ctx context.Context, in transfer) (any, error) {
 	if len(writes) == 0 {
 		return out, nil
 	}
-	var claimed *lease
-	if m.Written() > 1 {
-		claimed, err = g.claim(ctx, m, in.Origin, writes)
-		if err != nil {
-			return nil, err
-		}
-		defer claimed.release(ctx)
-	}
 	asking := g.pool(wire.Control)
 	defer asking.Close()
 	kept, err := sendToHolders(ctx, asking, m, writes)
 	if err != nil {
-		return nil, err
-	}
-	if err := claimed.announce(ctx, asking, m, writes); err != nil {
 		return nil, err
 	}
 	for i, write := range writes {
@@ -357,18 +346,9 @@ func (g Gateway) write(ctx context.Context, in transfer) (any, error) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(writesInFlight)
 	for _, write := range writes {
-		group.Go(func() error {
-			if !claimed.holds(ctx) {
-				return nil // An error would cut short the writes under way, which the next claimant has to find.
-			}
-			return save(ctx, pool, m, write)
-		})
+		group.Go(func() error { return save(ctx, pool, m, write) })
 	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	claimed.endIntents(ctx, asking, m)
-	return out, claimed.loss()
+	return out, group.Wait()
 }
 
 // save is one attempt at a quorum write. Unlike a sender's, it never goes around a shard that is down.

@@ -16,8 +16,8 @@ import (
 	"github.com/shardlight/shardlight/internal/storage/store"
 )
 
-// sendToHolders redirects each write whose batch another shard holds already. Nothing in the ID of a batch that was sent without a
-// key says where it lies, and a backup may have it under another shard, if it has been through another cluster. So every shard is asked.
+// sendToHolders redirects each write whose batch another shard holds already. It may have been diverted, or placed by an
+// earlier release without regard to its ID. So every shard is asked.
 // kept has, for each write, the arrival of the unexpired copy that its shard has, or 0.
 func sendToHolders(ctx context.Context, pool *wire.Pool, m *shardmap.Map, writes []*msg.Write) (kept []int64, err error) {
 	refs := make([]line.BatchRef, len(writes))
@@ -30,7 +30,7 @@ func sendToHolders(ctx context.Context, pool *wire.Pool, m *shardmap.Map, writes
 		shard line.ShardID
 	}
 	unexpired := map[place]int64{}
-	intended, err := find(ctx, pool, m, refs, func(i int, shard line.ShardID, arrival int64) {
+	err = find(ctx, pool, m, refs, func(i int, shard line.ShardID, arrival int64) {
 		if arrival >= m.Horizon {
 			unexpired[place{i, shard}] = arrival
 		}
@@ -42,9 +42,6 @@ func sendToHolders(ctx context.Context, pool *wire.Pool, m *shardmap.Map, writes
 	// The write is still made, since the holder's copy may have arrived earlier, or be on one replica only.
 	for i, write := range writes {
 		shards := holders[i]
-		if coming, ok := intended[i]; ok && len(shards) == 0 {
-			shards = []line.ShardID{coming.shard}
-		}
 		if len(shards) > 0 && !slices.Contains(shards, write.Shard) {
 			write.Shard, write.Batch.Diverted = shards[0], shards[0] != write.Batch.Home
 		}
@@ -53,16 +50,9 @@ func sendToHolders(ctx context.Context, pool *wire.Pool, m *shardmap.Map, writes
 	return kept, nil
 }
 
-// intendedCopy is a shard to which a restore may yet write a batch.
-type intendedCopy struct {
-	msg.Intended
-	shard line.ShardID
-}
-
 // find asks every shard which of the batches it holds, and calls found with each one's index, one call at a time.
-// arrival is that of the shard's copy, or 0 if its node does not say. It returns the prevailing intent for each batch that has one.
-func find(ctx context.Context, pool *wire.Pool, m *shardmap.Map, refs []line.BatchRef, found func(i int, shard line.ShardID, arrival int64)) (map[int]intendedCopy, error) {
-	intended := map[int]intendedCopy{}
+// arrival is that of the shard's copy, or 0 if its node does not say.
+func find(ctx context.Context, pool *wire.Pool, m *shardmap.Map, refs []line.BatchRef, found func(i int, shard line.ShardID, arrival int64)) error {
 	var mu sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(censusShardsAtOnce)
@@ -89,16 +79,11 @@ func find(ctx context.Context, pool *wire.Pool, m *shardmap.Map, refs []line.Bat
 						found(int(i), shard.ID, arrival)
 					}
 				}
-				for _, each := range reply.Intended {
-					if known, ok := intended[int(each.Index)]; !ok || known.Claimed < each.Claimed {
-						intended[int(each.Index)] = intendedCopy{each, shard.ID}
-					}
-				}
 			}
 			return nil
 		})
 	}
-	return intended, group.Wait()
+	return group.Wait()
 }
 
 // askMost returns the replies of a majority of the request's shard.

@@ -36,7 +36,6 @@ type Source struct {
 	replicas Replicas
 	contacts *Contacts
 	keys     deletes.KeySource
-	intents  intents
 	tasks    sync.WaitGroup
 	// reading lets one page be read at a time, so a backup takes at most one
 	// core from searches.
@@ -94,7 +93,7 @@ func (s *Source) export(request *msg.Export) (*msg.Exported, error) {
 		return s.weigh(request)
 	}
 	if len(request.Find) > 0 {
-		return s.intents.answer(request, s.find)
+		return s.find(request)
 	}
 	snapshot, err := s.snapshot(request)
 	if err != nil {

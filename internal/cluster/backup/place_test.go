@@ -61,3 +61,28 @@ func TestARestoredBatchAndItsLostCopyAgreeOnTheirHomeAfterGrowths(t *testing.T) 
 		}
 	}
 }
+
+// Counts tell copies apart only by their homes. So every copy must have the same one, whichever backup it came from.
+func TestEveryRestoreAgreesOnTheHomeOfABatch(t *testing.T) {
+	m := &shardmap.Map{Cluster: "ours", Shards: make([]shardmap.Shard, 2)}
+	m.BeginGrowth(make([]shardmap.Shard, 3))
+	m.SearchNewShards()
+	m.FenceOldShards(100)
+	m.OpenNewShards(nil)
+	m.Shards[0].Strayed = 100
+	strays := m.StraysToCount()
+	for n := range 80 {
+		// Half are dated ahead, and were lost when the shards were added.
+		original := line.Batch{BatchRef: line.BatchRef{ID: line.BatchID{byte(n)}, MinTime: int64(50 + n%2*150)}, Arrival: 10}
+		original.Home = shardmap.Home(original.ID, 2)
+		returned := original
+		strays.Shard = original.Home
+		strays.Rehome(&returned)
+		for _, origin := range []Origin{{Cluster: "ours", Shards: 2}, {Cluster: "successor", Shards: 7}} {
+			write, err := WriteFor(m, origin, original.Home, &original, 0)
+			if err != nil || write.Shard != returned.Home || write.Batch.Home != returned.Home {
+				t.Fatalf("a lost disk's copy has its home on shard %d, and %+v gives %+v: %v", returned.Home, origin, write, err)
+			}
+		}
+	}
+}

@@ -21,6 +21,8 @@ type RestoreOptions struct {
 	ApplyDeletes bool
 	// ForgetQuery lets the restore go on without the queries of deletes for which the cluster has no key.
 	ForgetQuery bool
+	// Force is as in api.AdminRequest.
+	Force bool
 }
 
 // Restore writes backups into a running cluster, and returns the counts of each. The doubt is
@@ -31,6 +33,13 @@ func Restore(ctx context.Context, c *client.Client, backups []*Manifest, options
 	deletes, err := carriedDeletes(ctx, caller, backups, options.ForgetQuery)
 	if err == nil && !options.ApplyDeletes {
 		err = checkHarmless(ctx, caller, deletes)
+	}
+	lock := api.AdminRequest{Confirm: options.Confirm, Force: options.Force}
+	for _, m := range backups {
+		lock.Backups = append(lock.Backups, api.Backup{Cluster: m.Cluster, Started: m.Started})
+	}
+	if err == nil {
+		err = c.Call(ctx, http.MethodPost, "/api/v1/admin/restore/lock", lock, nil)
 	}
 	// The records go ahead of the doubt, for which a second run would refuse those that the first had not reached.
 	for i := 0; i < len(deletes) && options.Confirm && err == nil; i++ {
@@ -62,6 +71,9 @@ func Restore(ctx context.Context, c *client.Client, backups []*Manifest, options
 			return nil, unfinished(err)
 		}
 		counts = append(counts, restored)
+	}
+	if err := caller.retry(ctx, func() error { return c.Call(ctx, http.MethodPost, "/api/v1/admin/restore/unlock", lock, nil) }); err != nil {
+		return nil, unfinished(err)
 	}
 	return counts, nil
 }

@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/base/strictjson"
@@ -35,6 +34,9 @@ var operations = map[string]operation{
 	"retention":     setRetention,
 	"tokens/revoke": revokeToken,
 	"end-recovery":  endRecovery,
+
+	"restore/lock":   lockRestores,
+	"restore/unlock": unlockRestores,
 }
 
 // badRequest is a mistake in a request, as against a state that forbids it.
@@ -79,13 +81,6 @@ func (c *controller) administer(m *msg.Admin) *msg.AdminReply {
 	}
 	if m.Operation == msg.DeleteOperation || m.Operation == msg.AdoptDeleteOperation {
 		return c.administerDelete(m)
-	}
-	if m.Operation == msg.ClaimOperation {
-		// A controller that wakes from a pause may have been replaced, and its claims given to others.
-		if c.etcd.confirmQuorum(context.Background()) != nil || !c.etcd.leading() {
-			return &msg.AdminReply{Status: http.StatusServiceUnavailable}
-		}
-		return c.claims.Answer(m.Request, time.Now())
 	}
 	if m.Operation == msg.AwaitDeletesOperation {
 		return c.awaitDeletes()

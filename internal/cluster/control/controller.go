@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/shardlight/shardlight/internal/cluster/backup"
 	"github.com/shardlight/shardlight/internal/cluster/placement"
 	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
@@ -36,7 +35,6 @@ type controller struct {
 	// supports is the highest cluster version that this program does.
 	supports shardmap.ClusterVersion
 	sure     atomic.Bool // as in msg.Standing
-	claims   backup.Claims
 
 	mu       sync.Mutex
 	current  *shardmap.Map // the committed map; nil before creation

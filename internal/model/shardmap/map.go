@@ -87,6 +87,10 @@ type Map struct {
 	Created int64
 	// OneMachine marks a cluster whose nodes only pose as separate machines.
 	OneMachine bool
+	// HomesFromIDs marks a cluster in which every batch's home has always followed from its ID.
+	HomesFromIDs bool
+	// Restoring is the lock on restores: the backups that have been begun and not finished.
+	Restoring []Backup
 }
 
 // Clone returns a copy whose nodes and shards may be replaced.

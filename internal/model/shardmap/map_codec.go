@@ -58,6 +58,8 @@ func (m *Map) Walk(c *pb.Codec) {
 	if c.Decoding() || m.Tally != (Tally{}) {
 		pb.Struct(c, 41, &m.Tally)
 	}
+	pb.Bool(c, 52, &m.HomesFromIDs)
+	pb.Structs(c, 53, &m.Restoring)
 	pb.Uint(c, 60, &m.ClusterVersion)
 	pb.Struct(c, 61, &m.Settings)
 }

@@ -16,6 +16,9 @@ import (
 // strayMargin is how long a fence may take to reach the replicas, and stop further strays.
 const strayMargin = 10 * time.Minute
 
+// leastTimedEpoch is below every epoch that follows a loss. It is in Unix seconds, which earlier builds took.
+const leastTimedEpoch = 1e9
+
 // MissedGrowth reports whether a growth has opened without fencing the shard. before is the map that m follows, or nil.
 func (m *Map) MissedGrowth(s *Shard, before *Map) bool {
 	open := m.openGrowths()
@@ -64,7 +67,6 @@ func (m *Map) unsurveyedUntil(s *Shard) int64 {
 // mayHaveLostBeforeFence cannot go by the doubts alone, since an acknowledgement keeps only the last. But a loss
 // leaves its time in every later epoch, unless release 0.1.0 accepted it or the clock was decades behind.
 func (m *Map) mayHaveLostBeforeFence(s Shard) bool {
-	const leastTimedEpoch = 1e9 // in Unix seconds, which earlier builds took
 	lastWasLoss := s.Fence.Epoch > s.Doubted && s.LastDoubt().Reason != RestoreReason
 	return s.Fence.Epoch >= leastTimedEpoch || lastWasLoss || s.Fence.Epoch != 0 && m.OldLossNoted
 }

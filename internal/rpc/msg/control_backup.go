@@ -33,33 +33,6 @@ type Export struct {
 	Weigh []byte
 	// SinceAgo, unless 0, asks only how much further a backup must read, if it is to reach back so long.
 	SinceAgo time.Duration
-	// Intent, unless its Page is 0, asks only that the node remember or forget it. An earlier release answers Find instead.
-	Intent Intent
-}
-
-// Intent says that a restore is about to write an Export's Find to its shard.
-type Intent struct {
-	// Page is a random name for the intent.
-	Page uint64
-	// Claimed is when the controller granted the batches to that restore, in Unix nanoseconds.
-	Claimed int64
-	// Arrivals has the arrival of each batch.
-	Arrivals []int64
-	// Ended means that each batch is saved, or will never be sent.
-	Ended bool
-}
-
-// Intended is a batch of Find that a restore may yet write to the shard.
-type Intended struct {
-	Index            uint32
-	Claimed, Arrival int64
-}
-
-// Walk implements pb.Walker.
-func (i *Intended) Walk(c *pb.Codec) {
-	pb.Uint(c, 1, &i.Index)
-	pb.Int(c, 2, &i.Claimed)
-	pb.Int(c, 3, &i.Arrival)
 }
 
 func (*Export) Kind() Kind { return 90 }
@@ -73,10 +46,6 @@ func (m *Export) Walk(c *pb.Codec) {
 	pb.Int(c, 7, &m.SinceAgo)
 	pb.Bytes(c, 8, &m.Weigh)
 	pb.Uint(c, 12, &m.GrowthStep)
-	pb.Uint(c, 13, &m.Intent.Page)
-	pb.Int(c, 14, &m.Intent.Claimed)
-	pb.Uints(c, 15, &m.Intent.Arrivals)
-	pb.Bool(c, 16, &m.Intent.Ended)
 }
 
 // Exported answers Export.
@@ -91,8 +60,6 @@ type Exported struct {
 	Found []uint32
 	// Arrivals has the arrival of each of Found. An earlier release sends none.
 	Arrivals []int64
-	// Intended answers Find too. An earlier release sends none.
-	Intended []Intended
 	// Further answers SinceAgo.
 	Further time.Duration
 	// Deletions are those that the replica hides, and Blanks is how many lines of Batches they have.
@@ -112,7 +79,6 @@ func (m *Exported) Walk(c *pb.Codec) {
 	pb.List(c, 30, &m.Deletions, walkDeletionID)
 	pb.Uint(c, 31, &m.Blanks)
 	pb.Uints(c, 32, &m.Arrivals)
-	pb.Structs(c, 33, &m.Intended)
 }
 
 func walkDeletionID(c *pb.Codec, id *deletion.ID) { pb.Array(c, 1, id[:]) }

@@ -42,6 +42,3 @@ func (m *AskDeletion) Walk(c *pb.Codec) { pb.Array(c, 1, m.ID[:]) }
 
 // AdoptDeleteOperation is DeleteOperation for a backup's record, which leaves expired lines alone.
 const AdoptDeleteOperation = "adopt-delete"
-
-// ClaimOperation keeps two restores from writing one batch at once. Package backup has its Request and replies.
-const ClaimOperation = "claim-batches"

@@ -1,0 +1,48 @@
+package node_test
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/client"
+	"github.com/shardlight/shardlight/internal/testing/clustertest"
+)
+
+func TestADiskThatIsPutBackAfterASuccessorsBackupDoublesNoCount(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Nodes: 3, Shards: 2})
+	s := &shard{Cluster: c, t: t, a: c.Nodes[0], b: c.Nodes[1], c: c.Nodes[2], start: time.Now().Add(-20 * time.Minute)}
+	const requests = 40
+	own, later := filepath.Join(t.TempDir(), "own"), filepath.Join(t.TempDir(), "later")
+	for range requests {
+		s.Ingest(client.IngestRequest{Body: []byte(`{"message":"unkeyed"}`)})
+	}
+	search := client.SearchRequest{Query: "unkeyed", From: client.Time(s.start), Timeout: time.Minute}
+	saved, _, err := s.Client().SearchAll(t.Context(), search)
+	if err != nil || len(saved) < requests { // more, if a request was retried
+		t.Fatalf("%d of %d lines were saved: %v", len(saved), requests, err)
+	}
+	s.succeed("backup", own)
+	successor := &shard{Cluster: clustertest.Start(t, clustertest.Options{Shards: 1}), t: t}
+	successor.succeed("restore", "--yes", own)
+	successor.succeed("admin", "acknowledge", "--yes")
+	successor.succeed("backup", later)
+	successor.Stop()
+	s.save(10)
+	putBack := s.loseEveryDisk()
+	s.succeed("restore", "--yes", later)
+	s.succeed("admin", "acknowledge", "--yes")
+	putBack()
+	s.awaitLines(client.SearchRequest{Query: "line"}, s.saved, api.Complete)
+	s.WaitHealthy()
+	lines, _, err := s.Client().SearchAll(t.Context(), search)
+	if err != nil || len(lines) != len(saved) {
+		t.Fatalf("%d of %d lines are found: %v", len(lines), len(saved), err)
+	}
+	count, err := s.Client().Count(t.Context(), client.CountRequest{Query: "unkeyed", From: client.Time(s.start), Timeout: time.Minute})
+	if err != nil || count.Total != int64(len(lines)) {
+		t.Errorf("%d lines are counted as %+v: %v", len(lines), count, err)
+	}
+}

@@ -19,7 +19,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [In overload, some searches are partial where they should be refused as busy](bug-overload-answers-partial.md)
 - [Repair can give a node more replicas than its disk will hold](bug-repair-fills-a-disk.md)
 - [A restart just after another node has died leaves their shards missing](bug-restart-beside-dead-peer.md)
-- [Two restores at once can store a batch twice if nodes restart while a gateway is stalled](bug-restart-forgets-a-restores-intent.md)
 - [Lines that are restored while senders write stay for up to twice the retention](bug-restored-lines-outlive-retention.md)
 - [Two recoveries of control from one old map can give two nodes one ID](bug-second-recovery-reuses-an-id.md)
 - [`ship` loses or repeats lines under logrotate's `olddir`](bug-ship-and-olddir.md)
@@ -29,10 +28,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` loses unseen lines that are left only in a tar archive of a renamed directory](bug-ship-skips-tar-in-renamed-directory.md)
 - [`ship` stores a container's line as two if its rest comes late after a rotation](bug-ship-tears-container-line-at-rotation.md)
 - [A gateway that is short of processors or network passes its deadline](bug-starved-gateway-is-late.md)
-- [A lost disk that is put back after a successor's backup was restored doubles unkeyed lines in counts](bug-successor-and-disk-double-a-count.md)
 - [Beside a sender whose clock is ahead, a tail leaves out lines that are on time, with a gap](bug-tail-skips-beside-wrong-clock.md)
 - [Two control members that go back to old copies crash](bug-two-old-control-disks-crash.md)
-- [A restored copy that counts do not look for doubles unkeyed lines](bug-unmarked-copy-doubles-a-count.md)
 - [A node that reaches control but not its peers is never replaced](bug-unreachable-node-is-kept.md)
 - [With a zone down, a busy cluster gives partial answers](bug-zone-outage-under-load.md)
 
@@ -72,6 +69,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A request with no key is stored twice if its reply is lost](bug-retry-after-a-lost-reply.md)
 - [Two disks that go back unseen give a complete answer without saved lines](bug-rollback-without-witness.md)
 - [A round date in a logged object moves a line that has only a clock](bug-round-payload-date-moves-a-line.md)
+- [A lost disk that is put back after a successor's backup was restored doubles unkeyed lines in counts](bug-successor-and-disk-double-a-count.md)
 - [Two disks lose a line, only one is noticed, and the answer is complete](bug-two-rollbacks-look-like-one.md)
 
 ## Fixed
@@ -296,6 +294,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A diverted request with old or future times goes early, if it is resent both before and after the retention](bug-resend-after-diversion-goes-early.md)
 - [On one or two shards, a resend waits for a lagging horizon](bug-resends-use-up-a-small-cluster.md)
 - [Lines that are resent after their retention never reach a replica that missed the write](bug-resent-lines-miss-a-replica.md)
+- [Two restores at once can store a batch twice if nodes restart while a gateway is stalled](bug-restart-forgets-a-restores-intent.md)
 - [After all of a shard's replicas restart, a tail leaves out late lines that it had not read](bug-restart-makes-tail-drop-late-lines.md)
 - [A node that restarts on a full disk cannot answer](bug-restart-on-full-disk.md)
 - [A restore into a cluster that went back and grew again makes counts too high](bug-restore-after-growing-again.md)
@@ -512,6 +511,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Two restores that run at once store a batch on two shards](bug-two-restores-at-once.md)
 - [`level:warning`, `a=b&&c=d` and other typed queries are complete and wrong, with no hint](bug-typed-queries-get-no-hint.md)
 - [A line that only a stopped node has outlives a delete](bug-unconfirmed-line-outlives-a-delete.md)
+- [A restored copy that counts do not look for doubles unkeyed lines](bug-unmarked-copy-doubles-a-count.md)
 - [A members' certificate that 0.1.0 replaced cannot be revoked](bug-unnoted-certificate-outlives-revoke.md)
 - [One caller's unread pages made everybody's searches busy](bug-unread-pages-shut-out-others.md)
 - [One bad sector under `map` or `identity` keeps a node down](bug-unreadable-map-stops-node.md)

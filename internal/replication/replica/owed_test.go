@@ -206,4 +206,3 @@ func TestARepairFromMemoryThatWasRevertedLaterStands(t *testing.T) {
 	w.expectExcused(marks)
 	w.expectExcused(early)
 }
-

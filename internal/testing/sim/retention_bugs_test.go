@@ -24,7 +24,7 @@ var retentionMutants = []mutant{
 	plant("retention: a salvage masks nothing", "storage/store/replace.go",
 		"s.maskBatches(earlier)", "_ = earlier"),
 	plant("retention: a copied segment masks nothing", "storage/store/copy.go",
-		"s.maskBatches(replaced)", ""),
+		"s.maskBatches(replaced)", "_ = replaced"),
 	plant("retention: counts ignore the mask", "storage/store/search.go",
 		"Count(p.Hiding(n.hidden).Masking(n.mask)", "Count(p.Hiding(n.hidden)"),
 	plant("retention: a backup has masked copies", "cluster/backup/node.go",

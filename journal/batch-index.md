@@ -43,6 +43,9 @@ Only the choices in bold were built.
 **Pages lost lines.** A segment ranks its lines by time, then batch, then index. Two copies of a batch made that 0 1 2 0 1 2 among lines of one time, and a scan that resumed there skipped some.
 The store's model passed, since it scanned only whole ranges and seldom put two copies in one segment. The simulation failed 6 of its first 1,200 seeds. Copies' lines now alternate, and the model finds the bug when it is put back.
 
+**Field names obeyed the mask at first,** by reading them from the unmasked rows. One masked batch then took a segment of 600,000 lines from 0.02 ms to 36 ms.
+A masked copy has the same names and times as its successor, so that was taken out.
+
 **A wrong guess** was that the mask could be a part of `segment.Hidden`. A tail that is behind must read a masked copy, and erasing must not take one for deleted text, so they are two things.
 
 ## Evidence
@@ -64,19 +67,22 @@ On real processes, one shard had a retention of 80 s and 6,000 requests of 2 lin
 | 1 | 63 to 75 | 152 to 155 |
 | 1,000 | 65 to 83 | 1,460 to 1,580 |
 
+The simulation gives each acknowledgement a floor, and requires a copy from then on at every audit, barrier and backup. It allows no 503 for a resend.
+No seed failed of 5,000 from 520,000,000 with `-retention`, 1,000 each with `-rollbacks` and `-delete` too, and 1,500 with no flag.
+All 14 planted bugs of these rules were found: 12 within 8 seeds, a salvage that masks nothing in 97, and a restore that keeps an earlier copy in 864.
+
 ## What is left
 
 - A masked copy keeps its room until its segment expires. A request that is resent every hour is stored as often as one with no key.
-- A segment with a masked batch lists its field names from its rows, which was not timed.
 - If damage takes a batch's last copy, the earlier stays masked, and the replica fetches the batch like any that it has lost.
 - Replicas that took different arrivals under an earlier release keep them, until the batch is listed or written again.
 
 Of the batch index, there is the type and the mask. `store.Index` is the one place where positions, IDs, times, arrivals, tags and datasets are looked up. `segment.Mask` is any set of positions,
-and `Plan.Masking` and `Skip` apply one to scans, counts and field names. A batch has a `Dataset`, which is stored and copied, and always 0. These remain:
+and `Plan.Masking` applies one to scans and counts. A batch has a `Dataset`, which is stored and copied, and always 0. These remain:
 
 1. **A file of its own.** `Index` still reads entries from the segments' batch tables. So a segment is still a run of one replica's positions, and dropping lines leaves a hole among them.
    Adopting a shared segment needs entries that outlive their segment, and a map from positions to a segment's batch numbers, in `Index.part` and `Mask.rowsIn`.
-2. **A second mask.** There is one, and it means "replaced": `Index.Find` takes a masked batch for absent, and `MatchBatches` ignores the mask. A dataset's mask must be joined to it in `Snapshot`'s
-   `Scan`, `Count` and `Fields`, and apply to tails and backups, but not to `Find`.
+2. **A second mask.** There is one, and it means "replaced": `Index.Find` takes a masked batch for absent, and tails and field names ignore the mask. A dataset's mask must be joined to it in `Snapshot.Scan`
+   and `Count`, and also apply to tails, backups and field names, but not to `Find`. For names, a segment should list them by dataset.
 3. **Freeing masked copies early,** which follows from the first.
-4. `BatchTimes`, `LinesBefore` and `SkipOlder` still walk the segments themselves, and `replica.recent` keeps its own copy of the last 4,096 entries.
+4. `BatchTimes` and `LinesBefore` still walk the segments themselves, and `replica.recent` keeps its own copy of the last 4,096 entries.

@@ -7,15 +7,15 @@ import (
 	"github.com/shardlight/shardlight/internal/storage/segment/table"
 )
 
-func (s source) Fields(from, to int64, skip Skip, pause query.Pause, names *nameset.Set) Counter {
+func (s source) Fields(from, to int64, hidden *Hidden, pause query.Pause, names *nameset.Set) Counter {
 	return oneStep(func() error {
 		if from >= to || !s.Info().Spans.Overlaps(from, to-1) {
 			return nil
 		}
 		return table.Use(s.table, pause, func(c table.Cursor, sets *rowset.Arena) {
 			span := table.Span{First: from, Last: to - 1}
-			if skip.Mask.touches(s.Info()) || skip.Hidden.examine(s.table, c, sets).haveFields {
-				skip.visitNames(s.table, c, sets, span, names.Add)
+			if hidden.examine(s.table, c, sets).haveFields {
+				hidden.visitNames(s.table, c, sets, span, names.Add)
 			} else {
 				c.Names(span, names.Add)
 			}

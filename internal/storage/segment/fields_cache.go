@@ -31,12 +31,12 @@ type nameList struct {
 type nameKey struct {
 	segments []table.ID
 	span     table.Span
-	skip     Skip
+	hidden   *Hidden
 	limit    int
 }
 
 func (k *nameKey) equal(other *nameKey) bool {
-	return k.span == other.span && k.skip == other.skip && k.limit == other.limit && slices.Equal(k.segments, other.segments)
+	return k.span == other.span && k.hidden == other.hidden && k.limit == other.limit && slices.Equal(k.segments, other.segments)
 }
 
 func (c *NameCache) get(key *nameKey) *nameList {
@@ -58,23 +58,20 @@ func (c *NameCache) put(l *nameList) {
 }
 
 // Fields is u.Fields, but takes the names of the segments from the cache if it can.
-func (c *NameCache) Fields(u Union, from, to int64, skip Skip, pause query.Pause, names *nameset.Set) Counter {
+func (c *NameCache) Fields(u Union, from, to int64, hidden *Hidden, pause query.Pause, names *nameset.Set) Counter {
 	if from >= to || names.HasPrefix() {
-		return u.Fields(from, to, skip, pause, names)
+		return u.Fields(from, to, hidden, pause, names)
 	}
-	key := nameKey{span: table.NameSpan(table.Span{First: from, Last: to - 1}), skip: Skip{Hidden: skip.Hidden}, limit: names.Limit()}
+	key := nameKey{span: table.NameSpan(table.Span{First: from, Last: to - 1}), hidden: hidden, limit: names.Limit()}
 	var sealed, others []int
 	for i, s := range u.Sources {
 		if file, ok := s.(segment); ok {
 			sealed, key.segments = append(sealed, i), append(key.segments, file.table.ID())
-			if skip.Mask.touches(file.Info()) {
-				key.skip.Mask = skip.Mask
-			}
 		} else {
 			others = append(others, i)
 		}
 	}
-	rest := u.part(others).Fields(from, to, skip, pause, names)
+	rest := u.part(others).Fields(from, to, hidden, pause, names)
 	if len(sealed) == 0 {
 		return rest
 	}
@@ -92,7 +89,7 @@ func (c *NameCache) Fields(u Union, from, to int64, skip Skip, pause query.Pause
 		return nil
 	})
 	// Another range with this key may reach further into the half minutes at its ends.
-	return &inTurn{u.part(sealed).Fields(key.span.First, max(key.span.Last, key.span.Last+1), skip, pause, own), keep, rest}
+	return &inTurn{u.part(sealed).Fields(key.span.First, max(key.span.Last, key.span.Last+1), hidden, pause, own), keep, rest}
 }
 
 // part returns the Union of the sources with these indexes.

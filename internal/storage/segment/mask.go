@@ -8,7 +8,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/line"
 )
 
-// Mask is a set of batches for searches to skip, by their positions in one log. Sealing and merging
+// Mask is a set of batches for scans and counts to skip, by their positions in one log. Sealing and merging
 // keep positions, so they leave a mask as it is. It is immutable, and nil is empty.
 //
 // It takes 16 bytes a batch. A change copies only the blocks that it touches, and the list of blocks.

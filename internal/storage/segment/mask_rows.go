@@ -78,20 +78,14 @@ func (k *maskRows) put(id table.ID, found maskedRows) {
 	k.bytes += found.bytes()
 }
 
-// removeFrom takes a table's masked rows out of live.
-func (m *Mask) removeFrom(live rowset.Set, t table.Table, c table.Cursor, sets *rowset.Arena) {
-	if m.touches(t.Info()) {
-		live.AndNot(m.rowsIn(t, c, sets).Thaw(sets, int(t.Info().Lines)))
-	}
-}
-
 // without returns those of a table's matches that are not masked.
 func (m *Mask) without(found rowset.Frozen, t table.Table, c table.Cursor, sets *rowset.Arena) rowset.Frozen {
 	if found.Count() == 0 || !m.touches(t.Info()) {
 		return found
 	}
 	defer sets.Release(sets.Mark())
-	live := sets.Clone(found.Thaw(sets, int(t.Info().Lines)))
-	m.removeFrom(live, t, c, sets)
+	lines := int(t.Info().Lines)
+	live := sets.Clone(found.Thaw(sets, lines))
+	live.AndNot(m.rowsIn(t, c, sets).Thaw(sets, lines))
 	return rowset.Freeze(live)
 }

@@ -8,7 +8,6 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/storage/segment/nameset"
 )
 
 func TestAMaskIsAnImmutableSet(t *testing.T) {
@@ -38,31 +37,4 @@ func TestAMaskIsAnImmutableSet(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestAMaskedBatchAddsNoFieldName(t *testing.T) {
-	var batches []*line.Batch
-	for i, name := range []string{"a", "b", "c"} {
-		batches = append(batches, newBatch(uint64(i), []line.Record{{Time: 1, Fields: []line.Field{{Name: name, Value: "x"}}}}))
-	}
-	inMemory := memtableOf(t, 1, batches).Snapshot()
-	first := (*Mask)(nil).With(MaskedBatch{1, 1})
-	for _, source := range []Source{inMemory, segmentOf(t, inMemory)} {
-		var cache NameCache
-		for _, c := range []struct {
-			mask *Mask
-			want []string
-		}{
-			{nil, []string{"a", "b", "c"}},
-			{first.With(MaskedBatch{2, 1}), []string{"c"}},
-			{first.With(MaskedBatch{3, 1}), []string{"b"}},
-			{first, []string{"b", "c"}},
-		} {
-			names := nameset.New(10, "")
-			err := finish(cache.Fields(Union{Sources: []Source{source}}, 0, 2, Skip{Mask: c.mask}, nil, names))
-			if got, _ := names.List(); !slices.Equal(got, c.want) || err != nil {
-				t.Errorf("%T has the names %q, want %q: %v", source, got, c.want, err)
-			}
-		}
-	}
 }

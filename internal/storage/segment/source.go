@@ -32,8 +32,8 @@ type Source interface {
 	// Count adds to c the matches with from <= time < to.
 	Count(p *Plan, from, to int64, c *Counts) Counter
 	// Fields adds to names the name of each field of the lines with from <= time < to,
-	// and perhaps of lines up to half a minute outside. pause may be nil.
-	Fields(from, to int64, skip Skip, pause query.Pause, names *nameset.Set) Counter
+	// and perhaps of lines up to half a minute outside. hidden and pause may be nil.
+	Fields(from, to int64, hidden *Hidden, pause query.Pause, names *nameset.Set) Counter
 	// Find returns the position of a batch's last copy up to a position, or 0 if it has none.
 	Find(ref line.BatchRef, through line.Pos) (line.Pos, error)
 	// Entries appends up to limit entries, starting at position first.
@@ -60,12 +60,6 @@ type Entry struct {
 	line.Batch
 	// Masked means that searches skip the batch. A store sets it, since a Source does not know its mask.
 	Masked bool
-}
-
-// Skip is the lines that are stored and that no answer may show. The zero value is none.
-type Skip struct {
-	Hidden *Hidden
-	Mask   *Mask
 }
 
 // Step is the outcome of Scanner.Next.

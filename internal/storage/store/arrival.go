@@ -5,16 +5,6 @@ import (
 	"github.com/shardlight/shardlight/internal/storage/segment"
 )
 
-// SkipOlder returns the position after which to go on listing, for a reader that
-// has listed up to pos and wants only the batches that arrived from since on.
-// It passes over whole segments and tables, without I/O.
-func (n *Snapshot) SkipOlder(pos line.Pos, since int64) line.Pos {
-	for i := n.partAfter(pos); i < n.parts() && n.part(i).Info().MaxArrival < since; i++ {
-		pos = n.part(i).Info().Last
-	}
-	return pos
-}
-
 // LinesBefore counts the lines that arrived before a time, and are neither deleted nor masked. Segments that lie
 // wholly before it, with nothing deleted, cost no I/O. In the others it looks at a bounded number of
 // batches, oldest first, so all reports whether the count is more than a lower bound.

@@ -20,26 +20,3 @@ func (n *Snapshot) MatchBatches(plan *segment.Plan, positions []line.Pos, visit 
 	}
 	return nil
 }
-
-// SurelyHasAfter reports whether more than so many lines lie past pos. It lists a
-// bounded number of batches, so it may miss that there are, but is never wrong otherwise.
-func (n *Snapshot) SurelyHasAfter(pos line.Pos, lines int64) (bool, error) {
-	if n.LinesAfter(pos) <= lines {
-		return false, nil
-	}
-	first := n.part(n.partAfter(pos)).Info()
-	lines -= n.LinesAfter(first.Last)
-	entries, _, err := n.Refs(pos, int(min(first.Last-max(pos, first.First-1), 1<<16)))
-	for _, e := range entries {
-		lines -= int64(e.Lines)
-	}
-	return lines < 0, err
-}
-
-// LatestArrival returns the latest arrival of any batch, or 0.
-func (n *Snapshot) LatestArrival() (arrival int64) {
-	for i := range n.parts() {
-		arrival = max(arrival, n.part(i).Info().MaxArrival)
-	}
-	return arrival
-}

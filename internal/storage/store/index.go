@@ -161,3 +161,36 @@ func (x *Index) LinesAfter(pos line.Pos) (lines int64) {
 	}
 	return lines
 }
+
+// SkipOlder returns the position after which to go on listing, for a reader that
+// has listed up to pos and wants only the batches that arrived from since on.
+// It passes over whole segments and tables, without I/O.
+func (x *Index) SkipOlder(pos line.Pos, since int64) line.Pos {
+	for i := x.partAfter(pos); i < x.parts() && x.part(i).Info().MaxArrival < since; i++ {
+		pos = x.part(i).Info().Last
+	}
+	return pos
+}
+
+// SurelyHasAfter reports whether more than so many lines lie past pos. It lists a
+// bounded number of batches, so it may miss that there are, but is never wrong otherwise.
+func (x *Index) SurelyHasAfter(pos line.Pos, lines int64) (bool, error) {
+	if x.LinesAfter(pos) <= lines {
+		return false, nil
+	}
+	first := x.part(x.partAfter(pos)).Info()
+	lines -= x.LinesAfter(first.Last)
+	entries, _, err := x.Refs(pos, int(min(first.Last-max(pos, first.First-1), 1<<16)))
+	for _, e := range entries {
+		lines -= int64(e.Lines)
+	}
+	return lines < 0, err
+}
+
+// LatestArrival returns the latest arrival of any batch, or 0.
+func (x *Index) LatestArrival() (arrival int64) {
+	for i := range x.parts() {
+		arrival = max(arrival, x.part(i).Info().MaxArrival)
+	}
+	return arrival
+}

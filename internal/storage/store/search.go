@@ -32,9 +32,9 @@ func (n *Snapshot) Shows(ref line.BatchRef) (bool, error) {
 	return err == nil && held.Arrival >= n.Deleted().Horizon(), err
 }
 
-// Fields is segment.Source's Fields, for all of the snapshot.
+// Fields is segment.Source's Fields, for all of the snapshot. It needs no mask, since a masked copy has its successor's names and times.
 func (n *Snapshot) Fields(from, to int64, pause query.Pause, names *nameset.Set) segment.Counter {
-	return n.store.names.Fields(n.union(from, to), from, to, segment.Skip{Hidden: n.hidden, Mask: n.mask}, pause, names)
+	return n.store.names.Fields(n.union(from, to), from, to, n.hidden, pause, names)
 }
 
 // union returns the parts that may have lines with first <= time <= last. Damage to one stops the store.

@@ -47,6 +47,6 @@ var retentionMutants = []mutant{
 		" && len(m.Unheard()) == 0", ""),
 	plant("retention: a restore keeps an expired arrival", "cluster/backup/place.go",
 		"m.Unexpired(b.Arrival, now)", "b.Arrival"),
-	plant("retention: a backup skips a segment that has later batches", "storage/store/arrival.go",
-		"n.part(i).Info().MaxArrival < since; i++", "n.part(i).Info().MaxArrival-1e9 < since && since > 0; i++"),
+	plant("retention: a backup skips a segment that has later batches", "storage/store/index.go",
+		"x.part(i).Info().MaxArrival < since; i++", "x.part(i).Info().MaxArrival-1e9 < since && since > 0; i++"),
 }

@@ -1,6 +1,6 @@
 # A killed `ship` cannot go on with a zstd, xz, bzip2 or tar stream that its disk had no room for
 
-State: open
+State: undecidable
 
 **Found by** the author of the fix for [long packed pipes](bug-killed-ship-loses-long-packed-pipe.md).
 
@@ -15,7 +15,7 @@ the lines that it had read and not yet put in its outbox are lost. After a kill 
 Two streams can differ only in that earlier text and go on with the same bytes. If the disk has no room for the window, the next run sees the same in both, and owes different lines.
 To stop reading when the disk is full is the failure above: the pipe's writer would block for good.
 
-**What would narrow it, and was not built.** With room for the window, a decoder could save its state. Those in use cannot, and `zstd` writes one frame, so restarts between frames would not help its streams.
-Restarts at bzip2's blocks and inside an uncompressed tar are possible. Each is a new kind of restart in the state, for a case that takes a nearly full disk, an ignored notice and a stop.
+**Safe behaviour.** A spool that is given up keeps its first 512 bytes. The next run on that pipe sees that it is packed, says that it cannot be resumed, and exits 1. No packed bytes are stored as lines.
+A stop loses nothing that was read. A kill loses what was not yet in the outbox, and the writer must start again in any case.
 
-**Test.** `TestAStreamThatTheDiskCannotKeepGoesOnInTheNextRun` in `internal/write/ship` shows the stop.
+**Test.** `TestTheRestOfAStoppedRunsPackedPipeIsRefused` in `internal/write/ship`.

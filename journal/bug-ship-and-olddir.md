@@ -1,6 +1,6 @@
 # `ship` loses or repeats lines under logrotate's `olddir`
 
-State: open
+State: fixed
 
 **Found by** an independent tester of `ship`, beside the real logrotate.
 
@@ -14,6 +14,10 @@ Naming `old/*` too lost nothing in the same histories, with or without `--follow
 **What failed.** `kinship` was made to take a named file of another directory for the log's generation, if it has such a name. With `old/*` named, all ten histories then stored each line once.
 But it skipped `worker/app.log.1`, another program's generation that said the same as `app.log`. A loss is worse than a repeat, so it was not kept.
 
-**Left to try.** Keep that rule for files whose times, or whose lines' times, show the copy. Look for generations in a directory to which one was seen to move. Neither was built.
+**Fix.** A log's watch remembers its old directories, whose files count as if they lay beside it. The kernel says where an open file has gone.
+A file that was not open is sought one directory down, or among the named files, by its text. A directory that has a log of the same name is another program's.
+[Dated text](ship-dated-text.md) is a copy in any directory.
 
-**Tests.** `TestALogMayBeRotatedIntoAnotherDirectory` in `internal/write/ship`. `TestAGenerationInASubdirectoryMayBeAnotherLogs` passes, and fails with the attempt.
+**What is left.** A directory elsewhere that nobody named cannot be found by a stopped `ship`, or after a copy. It reports the loss, and says what to name.
+
+**Tests.** `TestRandomHistoriesOfDatedLines`, `TestRandomHistoriesOfUndatedLines`, `TestALogMayBeRotatedIntoAnotherDirectory` and `TestAGenerationInASubdirectoryMayBeAnotherLogs` in `internal/write/ship`.

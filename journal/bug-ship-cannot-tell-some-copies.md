@@ -1,6 +1,6 @@
 # `ship` repeats a copy that leaves the same files as new lines would
 
-State: cannot be fixed
+State: undecidable
 
 **Found by** the author of the fixes that the table links to.
 
@@ -22,6 +22,6 @@ State: cannot be fixed
 An independent tester's random runs of logrotate met the last two: 16 of 734 lines and 9 of 14 were repeated, where 5369d50 was exact. In the second, the lines' times were whole seconds, all in the second of the log's birth, which shows nothing.
 On real processes, 5369d50 loses the new lines of both rows (16 and 9), and they are now stored. So the repeats are the price of those fixes.
 
-Lines that carry their own times are taken for a copy in the second row, and in the third if those times lie in the old file's life.
+**Safe behaviour.** [Dated text](ship-dated-text.md) is skipped. Other text is sent, with a notice. So is any lasting copy of an undated log, since it could be a twin or a crash loop's generation.
 
-**Test.** `TestACopyOfLinesWithNoTimesIsNotSent` in `internal/write/ship` shows the first three, and `TestACopyOfLinesFromBeforeTheirFileIsNotSent` the third with older times.
+**Tests.** `TestACopyIsSkippedIfDatedAndOtherwiseSentWithANotice` and `TestRandomHistoriesOfUndatedLines` in `internal/write/ship`.

@@ -1,6 +1,6 @@
 # A named pipe that is kept open can change its writer while `ship` is down
 
-State: cannot be fixed
+State: undecidable
 
 **Found by** the author of [the mark on a named pipe](bug-killed-ship-tears-named-pipe.md).
 
@@ -12,4 +12,6 @@ So does one whose new writer sets a new pipe's capacity to exactly the mark.
 The pipe, its bytes and the spool are the same in both, and the kernel keeps no record of a writer that has left. The first needs one line, and the second two.
 Before the mark, `ship` took every case for the second, which tore the text under any supervisor.
 
-**Test.** `TestANamedPipeThatIsKeptOpenMayChangeItsWriterUnseen` in `internal/write/ship`.
+**Safe behaviour.** The line that spans the restart gets `line_cut=true`. A packed stream is [never continued](bug-ship-garbles-text-after-unfinished-stream.md).
+
+**Test.** `TestALineThatSpansAKillIsWholeAndMarked` in `internal/write/ship`.

@@ -1,6 +1,6 @@
 # `ship` loses a crash loop's lines under `copytruncate`
 
-State: cannot be fixed
+State: undecidable
 
 **Found by** random runs of logrotate, while [`renamecopy`](bug-ship-loses-renamecopy-generation.md) was being fixed.
 
@@ -8,15 +8,13 @@ State: cannot be fixed
 
 **Cause.** The log looks as if it had only grown, so the generation passes for a lasting copy of it.
 
-**Fixed in part.** The state now records that a log has been seen to be copied and truncated. From then on, a lasting copy of its start is sent, which makes up for the lines that the cursor passed.
-That holds for copies under 64 KiB whose lines have no times. Of 300 random runs of logrotate, two fifths of them crash loops, 15 lost lines before and 9 after. None repeated any.
+**Tried first.** The state recorded that a log had been seen to be copied and truncated. From then on, a lasting copy of its start was sent.
+That held for copies under 64 KiB whose lines have no times. Of 300 random runs of logrotate, two fifths of them crash loops, 15 lost lines before and 9 after. None repeated any.
 
 **Tried and undone.** Two more rules: skipped copies were judged again once their log was known to be truncated, and a copy that was shorter than an older one, or than what `ship` had read, counted as a truncation.
 Of 200 short runs, all crash loops under `copytruncate`, they took the runs that lost lines from 31 to about 26. But they [repeated lines in plain use](bug-ship-resends-skipped-copies.md), which was worse.
 
-**Cost.** `cp app.log app.log.1` of such a log is sent again with a notice, if no truncation follows within 5 seconds.
-
-**What cannot be fixed.** Until a truncation has been seen, these leave the same files, and the second must repeat nothing:
+**Why it cannot be decided.** These leave the same files, and need different answers:
 
 | new lines | a repeat |
 | --- | --- |
@@ -24,9 +22,6 @@ Of 200 short runs, all crash loops under `copytruncate`, they took the runs that
 | the same, and later a second `copytruncate` that `ship` sees | `cp app.log app.log.1`, `echo b >> app.log`, and later the log's first `copytruncate` |
 | `app.log` holds `a` and `b`. `copytruncate`, `a`, `copytruncate`, `a`, `b` and `c` | `cp app.log app.log.2`, a second copy that is cut short after `a`, and `c` |
 
-A stopped `ship` has only the files, and a file keeps no record of a truncation. Either answer could be chosen, but to send such copies repeats the whole log at each run of logrotate's `copy`, which is plain use.
+**Safe behaviour.** Every lasting copy of [undated text](ship-dated-text.md) is sent, with a notice, which makes up for the lines that the cursor passed. Logrotate's `copy` then repeats such a log.
 
-**No fix is left to try.** Every other sign has a harmless twin too. An empty generation is also left by a copy onto a full disk. An archive with a time from before the log was asked for is also an older generation, which must not be sent.
-To act on either would be the undone rules again, with the same repeats.
-
-**Tests.** `TestALogThatIsKnownToBeTruncatedMayBeRefilledWithMore` and `TestACopyThatIsUnfinishedShowsNoTruncation` in `internal/write/ship`. `TestALogMayBeRefilledWithMoreAtItsFirstTruncation`, `TestARefilledGenerationIsSentOnceTheLogIsSeenToBeTruncated` and `TestACopyThatIsShorterThanTheLogWasShowsATruncation` show the rest.
+**Tests.** `TestALogMayBeRefilledWithMoreAtItsFirstTruncation`, `TestARefilledGenerationIsSentOnceTheLogIsSeenToBeTruncated` and `TestRandomHistoriesOfUndatedLines` in `internal/write/ship`.

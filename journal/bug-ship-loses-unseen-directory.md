@@ -1,10 +1,10 @@
 # `ship` does not read a directory that came and went before it looked
 
-State: cannot be fixed
+State: undecidable
 
 **Found by** random runs of logrotate, while [rotation in a renamed directory](bug-ship-loses-rotation-in-renamed-directory.md) was being fixed.
 
-**How it shows.** A log's directory is replaced twice before `ship` looks, and the one in between is not read. There is no notice.
+**How it shows.** A log's directory is replaced twice before `ship` looks, and the one in between is not read. There was no notice.
 
 **Why no fix is possible.** These histories leave the same files, and no pattern names `b`. In the second it is another program's directory, and `ship` must not send files that nobody asked for.
 
@@ -16,4 +16,6 @@ A glob that names the renamed directories too, such as `logs*/app.log`, has all 
 
 An unseen file that says the same as its successor was listed here too. That was a choice, and [is fixed](bug-ship-skips-banners-in-renamed-directory.md).
 
-**Test.** `TestADirectoryMayComeAndGoUnseen` in `internal/write/ship`.
+**Safe behaviour.** `ship` reports each directory that it finds replaced, and that one in between is not read.
+
+**Test.** `TestADirectoryThatMayHaveComeAndGoneUnseenIsReported` in `internal/write/ship`.

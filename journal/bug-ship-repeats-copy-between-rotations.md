@@ -1,6 +1,6 @@
 # `ship` repeats a generation if its directory is copied between two unseen rotations
 
-State: open
+State: undecidable
 
 **Found by** an independent tester of `ship`. It is the cost of [an earlier fix](bug-ship-skips-banners-in-renamed-directory.md). Commit a6ec326 stored each of these lines once.
 
@@ -12,6 +12,14 @@ A later tester replaced the directory twice by `cp -r`, with one rotation betwee
 
 **Cause.** The copy loses its kept time once it is written to. `hasSameLines` in `strays.go` then has only the text to go by, as in [the cases that cannot be told apart](bug-ship-cannot-tell-some-copies.md).
 
-**What failed.** Going by the text alone, as a6ec326 did, lost generations that held only a banner. A loss is worse than a repeat, so that fix was kept. Nothing else was built.
+**What failed.** Going by the text alone, as a6ec326 did, lost generations that held only a banner. A loss is worse than a repeat, so that fix was kept.
 
-**Test.** `TestADirectoryMayBeCopiedBetweenTwoUnseenRotations` in `internal/write/ship`.
+**Why it cannot be decided.** Once the copy has been written to and rotated, these leave the same files:
+
+| new lines | a repeat |
+| --- | --- |
+| the new directory's log is empty, and the job says `a` there again, and then `b` | the log is copied with `a` in it, and the job says `b` |
+
+**Safe behaviour.** [Dated text](ship-dated-text.md) is stored once. Other text is sent, with a notice. The tester's three histories with no test were not run again.
+
+**Test.** `TestACopyIsSkippedIfDatedAndOtherwiseSentWithANotice` in `internal/write/ship`.

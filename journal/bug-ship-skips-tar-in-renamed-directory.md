@@ -1,6 +1,6 @@
 # `ship` loses unseen lines that are left only in a tar archive of a renamed directory
 
-State: open
+State: fixed
 
 **Found by** a review of the journal. It is the cost of [an earlier fix](bug-ship-repeats-compressed-old-directory.md). Commit a6ec326 has it too.
 
@@ -11,6 +11,7 @@ On real processes it gave no notice. With `gzip` in place of `tar`, each line is
 
 **What failed.** Taking such an archive for a generation [stored the whole log again](bug-ship-repeats-compressed-old-directory.md).
 
-**Left to try.** Compare each file of the archive with the logs that were sent. That was not built.
+**Fix.** Each file of an archive in that directory is judged by its name and its text. The archive's cursor skips those that were not asked for, and the text that another cursor accounts for.
+An archive that lies elsewhere is not found, and the log that was seen is reported as lost.
 
-**Test.** `TestARenamedDirectorysUnseenLinesMayBeLeftOnlyInATarArchive` in `internal/write/ship`.
+**Tests.** `TestARenamedDirectorysUnseenLinesMayBeLeftOnlyInATarArchive` and `TestARenamedDirectoryMayBeCompressed` in `internal/write/ship`.

@@ -1,6 +1,6 @@
 # `ship` stores a container's line as two if its rest comes late after a rotation
 
-State: open
+State: fixed
 
 **Found by** a review of the journal. It is the cost of [an earlier fix](bug-ship-loses-waiting-last-line.md). Commit a6ec326 has it too.
 
@@ -11,6 +11,6 @@ On real processes, `--follow` joined the parts after a pause of 3 s, and not aft
 
 **What failed.** Letting it wait [lost the line](bug-ship-loses-waiting-last-line.md) once rotation had deleted that generation.
 
-**Left to try.** Keep the unfinished part in `ship`'s state, where rotation cannot delete it. That was not built.
+**Fix.** The start waits in the log's watch, in the state, and goes before the next generation that has text. If the log is deleted, or an hour passes, it is sent with `line_cut=true`.
 
-**Test.** `TestAContainersCutLineWaitsForAGenerationThatIsStillEmpty` in `internal/write/ship`.
+**Test.** `TestAContainersCutLineWaitsInTheStateForItsRest` in `internal/write/ship`.

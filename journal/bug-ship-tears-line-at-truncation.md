@@ -1,6 +1,6 @@
 # `ship` stores a line as two at every `copytruncate` of a buffered log
 
-State: cannot be fixed
+State: undecidable
 
 **Found by** an independent tester of the clients.
 
@@ -24,4 +24,6 @@ Every run flushes at the same offsets, so zeros do not say whose place was kept,
 
 The second is the likelier the busier the log is, since logrotate syncs the copy between its two steps. Times do not tell them apart, since any number of buffers may lie between a line's making and the file.
 
-**Test.** `TestALineThatTruncationTearsIsStoredWhole` in `internal/write/ship`. `TestTheEndOfACopyIsNotJoinedThoughZerosAreAsLongAsIt` fails with the join by zeros.
+**Safe behaviour.** The parts are never joined, and both get `line_cut=true`. The mark for the second waits in the log's watch.
+
+**Tests.** `TestBothPartsOfALineThatTruncationCutsAreMarked` in `internal/write/ship` cuts at every byte. `TestTheEndOfACopyIsNotJoinedThoughZerosAreAsLongAsIt` fails with the join by zeros.

@@ -1,6 +1,6 @@
 # A stop tears a pipe's line if its writer pauses inside it
 
-State: cannot be fixed
+State: undecidable
 
 **Found by** an independent tester of `ship`, in 6 of 150 random streams.
 
@@ -21,4 +21,6 @@ An ordinary stop may have no next run, so that was worse.
 So `ship` must send the start in the first and not in the second. To wait longer only moves the choice to the supervisor's SIGKILL, which is the first history's loss. A loss is worse than a tear.
 To send the whole line again if it grows would still leave the start as a line of its own. It would also join that start to the first line of a [new writer](bug-ship-joins-writers-of-kept-pipe.md), which is the commoner restart.
 
-**Test.** `TestAStopDoesNotTearALineWhoseWriterHasPaused` in `internal/write/ship`.
+**Safe behaviour.** The start is sent with `line_cut=true`. The spool stays, so the next run on that pipe marks its first line too.
+
+**Test.** `TestBothPartsOfALineThatAStopCutsAreMarked` in `internal/write/ship`.

@@ -3,6 +3,8 @@
 **Decision.** Ship keeps a durable cursor for every file that it has seen, read or not. A file counts as a copy only
 if its text fits *and* rotation could have made it. A missing file's cursor is not dropped to make room.
 
+[Dated text](ship-dated-text.md) has since replaced the guesses about copies whose source is still there.
+
 ## The problem
 
 At b2e3646, ship lost or repeated lines and exited 0 in four ways, each from a shortcut:

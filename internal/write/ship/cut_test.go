@@ -87,6 +87,23 @@ func TestBothPartsOfALineThatTruncationCutsAreMarked(t *testing.T) {
 	}
 }
 
+func TestALastLineThatIsSentBeforeItGrowsIsMarked(t *testing.T) {
+	t.Parallel()
+	atEveryByte(t, len(cutText), func(t *testing.T, at int) {
+		r := newRig(t, "app.log")
+		r.config.Join = false
+		r.appendText("app.log", cutText[:at])
+		r.age("app.log", 2*writerPatience)
+		r.ship()
+		r.appendText("app.log", cutText[at:])
+		r.ship()
+		whole, cut := r.wholeAndCut()
+		if slices.Sort(whole); cutText[at] != '\n' && !slices.Equal(whole, cutLines) || len(cut) > 1 || len(whole)+len(cut) < len(cutLines) {
+			t.Errorf("stored %q, and marked %q", whole, cut)
+		}
+	})
+}
+
 func TestBothPartsOfALineThatAStopCutsAreMarked(t *testing.T) {
 	t.Parallel()
 	atEveryByte(t, len(cutText), func(t *testing.T, at int) {

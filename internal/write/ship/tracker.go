@@ -34,7 +34,7 @@ const (
 //
 // A file is read from its start, unless two things hold for the bytes that are
 // skipped. They are the very bytes that a cursor has passed (prefix.go), and the
-// file is that cursor's, or was made from it (copies.go and replacement.go).
+// file is that cursor's, or was made from it (dated.go, copies.go and replacement.go).
 type tracker struct {
 	patterns patterns
 	stateDir string // absolute

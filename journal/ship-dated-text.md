@@ -1,0 +1,54 @@
+# Skip a lasting copy only if it is dated, and mark what was cut
+
+**Decision.** `ship` takes a file for a copy only if its checksum fits, and either its source has gone or been truncated, or its text is *dated*: it has a time with a fraction, or two different times.
+Any other file is sent, with a notice. Text that cannot be finished is kept, marked with `line_cut=true`, or refused.
+
+## The problem
+
+Fourteen known ways to lose, repeat or tear lines were left, and each fix had added a guess: how slowly a file grew, whether its log had ever been truncated, whether it was born before its neighbour was seen.
+Each guess chose between two histories that leave the same files, so it moved the error from one to the other.
+
+## Options
+
+| option | result |
+| --- | --- |
+| more guesses | several had [caused](bug-ship-repeats-copies-after-twin-fixes.md) [regressions](bug-ship-resends-skipped-copies.md) of their own |
+| a new matcher of 63 lines | exact in 1,000 dated histories, but lost lines in 89 of 1,000 undated ones |
+| one rule on dates, with the rules for sources that have gone left as they are (chosen) | below |
+
+## What it gained
+
+The two random tests came first. They add `olddir`, lasting copies, and crash loops under `copytruncate`.
+
+| step | dated histories that failed | undated ones |
+| --- | --- | --- |
+| before | 59 of 200 | 41 of 200 |
+| the rule on dates, and old directories | 3 of 100 | 2 of 100 |
+| a half-written copy in an old directory waits, and a lost file is sought for a minute | 4 of 400 | 0 of 400 |
+| an old directory that is away with its log's waits for it to come back | 0 of 1,000 | 0 of 1,000 |
+
+The real logrotate then ran five rotations in each of 384 set-ups: four ways to rotate, three to compress, four places for old files, two kinds of name, dated or not, and `ship` following or run now and then.
+All were exact but for two groups. Undated logs under `copy` repeated, with a notice. Lines were lost, with a notice, in 48 set-ups whose `olddir` was neither named, nor below the log, nor seen to receive an open file.
+
+## Where the definition is narrower, or wider
+
+- A single time among other lines may be a banner's date of build. It counts only if it lies in the source's life.
+- Workers that start together write the same seconds. A named `worker-1` needs a fraction.
+- A copied directory is still known by the times of modification that `cp -a` keeps, or by one line from the old file's life.
+- A copy that an earlier release had skipped stays skipped, so an upgrade repeats nothing.
+
+A program that writes two fixed dates at each start, and nothing else, looks dated. Its equal generations count as copies.
+
+## What failed
+
+- Dates were tried in place of all of `fork.go`. Without the names that it learns in a copied directory, generations were lost. Without its rule for a directory that comes back, whole logs repeated. Only its counts of timed lines went.
+- The first rule accepted any archive in the log's directory, and skipped `b.log.1.xz` as a copy of `a.log.1.bz2`. A copy must now be named as a generation of that log.
+- With restarts gone, gzip on a pipe went back to the library's reader, which holds a member's last text until the next member begins. `gzipMembers` reads one at a time.
+
+## Pipes
+
+Continuing another run's packed stream took 173 lines of guesses, and still stored lines that nobody wrote. A run now looks into the pipe, and goes on only if a new text begins there.
+To read and drop the rest was rejected, since one read could hold both the old stream's end and a new writer's first lines. The price is that a supervisor's pipe must be made anew.
+
+Restarts inside gzip, which kept a spool small, were then of use only for the last second of a stream that cannot go on anyway. They went, and a packed spool is bounded at 256 MiB. Old spools are still read from theirs.
+The witness of a large named pipe went too: such a pipe is taken for the same, and the line that spans the restart is marked.

@@ -11,7 +11,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a zone dies, shards stay on two copies for 15 minutes](bug-dead-zone-waits.md)
 - [A stolen `gateway.pem` stays valid after `credentials revoke`, if an earlier release made it or the client is Java](bug-earlier-gateway-certificate-outlives-revoke.md)
 - [Hundreds of HTTP/2 connections with held uploads take a gateway past 1 GiB](bug-http2-windows-add-up.md)
-- [A killed `ship` cannot go on with a zstd, xz, bzip2 or tar stream that its disk had no room for](bug-killed-ship-loses-stream-larger-than-disk.md)
 - [A page of over 16 MiB lists every shard as missing if lines leave it](bug-large-page-misses-every-shard.md)
 - [Late evidence of old disks strands a shard that has every line](bug-late-evidence-strands.md)
 - [Costly searches over many hours do not finish in 2 s](bug-long-searches-run-out-of-time.md)
@@ -21,12 +20,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A restart just after another node has died leaves their shards missing](bug-restart-beside-dead-peer.md)
 - [Lines that are restored while senders write stay for up to twice the retention](bug-restored-lines-outlive-retention.md)
 - [Two recoveries of control from one old map can give two nodes one ID](bug-second-recovery-reuses-an-id.md)
-- [`ship` loses or repeats lines under logrotate's `olddir`](bug-ship-and-olddir.md)
-- [A new writer's text after an unfinished packed stream adds garbled lines](bug-ship-garbles-text-after-unfinished-stream.md)
-- [`ship` repeats a generation if its directory is copied between two unseen rotations](bug-ship-repeats-copy-between-rotations.md)
-- [`ship` repeats a generation when a log's directory is replaced by its copy a second time](bug-ship-repeats-twice-copied-generation.md)
-- [`ship` loses unseen lines that are left only in a tar archive of a renamed directory](bug-ship-skips-tar-in-renamed-directory.md)
-- [`ship` stores a container's line as two if its rest comes late after a rotation](bug-ship-tears-container-line-at-rotation.md)
 - [A gateway that is short of processors or network passes its deadline](bug-starved-gateway-is-late.md)
 - [Beside a sender whose clock is ahead, a tail leaves out lines that are on time, with a gap](bug-tail-skips-beside-wrong-clock.md)
 - [Two control members that go back to old copies crash](bug-two-old-control-disks-crash.md)
@@ -38,14 +31,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Members that are cut off from control go on honouring a revoked token](bug-cut-off-member-honours-revoked-token.md)
 - [An operator's own certificate that lists `localhost` fails the documented Prometheus configuration](bug-own-certificate-hides-localhost.md)
 - [A shard that has shrunk to two is missing while either is away](bug-pair-needs-both.md)
-- [`ship` repeats a copy that leaves the same files as new lines would](bug-ship-cannot-tell-some-copies.md)
-- [A named pipe that is kept open can change its writer while `ship` is down](bug-ship-joins-writers-of-kept-pipe.md)
-- [`ship` loses a crash loop's lines under `copytruncate`](bug-ship-loses-refilled-crash-loop.md)
-- [`ship` does not read a directory that came and went before it looked](bug-ship-loses-unseen-directory.md)
-- [`ship` skips a new numbered log that repeats its neighbour](bug-ship-skips-new-numbered-twin.md)
-- [`ship` stores a line as two at every `copytruncate` of a buffered log](bug-ship-tears-line-at-truncation.md)
 - [With uneven zones, losing one can take two replicas of a shard](bug-small-zone-is-left-out.md)
-- [A stop tears a pipe's line if its writer pauses inside it](bug-stopped-ship-tears-paused-line.md)
 - [With one node dead and another's clock wrong, a new gateway refuses relative ranges](bug-two-clocks-that-differ.md)
 - [After an upgrade, lines outlive a retention that was raised under 0.1.0](bug-upgrade-after-a-raised-retention.md)
 
@@ -60,6 +46,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A damaged copy counts as good for up to a day](bug-damage-found-late.md)
 - [After `accept-loss`, a gateway beyond a cut answers without the newer lines](bug-gateway-beyond-a-cut.md)
 - [A syslog file's host and a message's first word can look alike](bug-host-and-first-word-look-alike.md)
+- [A killed `ship` cannot go on with a zstd, xz, bzip2 or tar stream that its disk had no room for](bug-killed-ship-loses-stream-larger-than-disk.md)
 - [A logger that is named like a level, and stands before the level, is taken for it](bug-logger-and-level-look-alike.md)
 - [A retry of a request that an earlier release misread, or gave no key, can bring back a deleted line](bug-misread-request-undoes-delete.md)
 - [If most nodes' clocks are wrong, "the last 30 minutes" are other minutes](bug-most-clocks-wrong.md)
@@ -69,6 +56,15 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A request with no key is stored twice if its reply is lost](bug-retry-after-a-lost-reply.md)
 - [Two disks that go back unseen give a complete answer without saved lines](bug-rollback-without-witness.md)
 - [A round date in a logged object moves a line that has only a clock](bug-round-payload-date-moves-a-line.md)
+- [`ship` repeats a copy that leaves the same files as new lines would](bug-ship-cannot-tell-some-copies.md)
+- [A new writer's text after an unfinished packed stream adds garbled lines](bug-ship-garbles-text-after-unfinished-stream.md)
+- [A named pipe that is kept open can change its writer while `ship` is down](bug-ship-joins-writers-of-kept-pipe.md)
+- [`ship` loses a crash loop's lines under `copytruncate`](bug-ship-loses-refilled-crash-loop.md)
+- [`ship` does not read a directory that came and went before it looked](bug-ship-loses-unseen-directory.md)
+- [`ship` repeats a generation if its directory is copied between two unseen rotations](bug-ship-repeats-copy-between-rotations.md)
+- [`ship` skips a new numbered log that repeats its neighbour](bug-ship-skips-new-numbered-twin.md)
+- [`ship` stores a line as two at every `copytruncate` of a buffered log](bug-ship-tears-line-at-truncation.md)
+- [A stop tears a pipe's line if its writer pauses inside it](bug-stopped-ship-tears-paused-line.md)
 - [A lost disk that is put back after a successor's backup was restored doubles unkeyed lines in counts](bug-successor-and-disk-double-a-count.md)
 - [Two disks lose a line, only one is noticed, and the answer is complete](bug-two-rollbacks-look-like-one.md)
 
@@ -340,6 +336,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One bad disk or unreachable node keeps a shard "forming" for good](bug-shard-stays-forming.md)
 - [`ship --follow` abandons a named pipe when its writer restarts](bug-ship-abandons-named-pipe.md)
 - [`--field log=access` becomes the message of a JSON line that has none](bug-ship-added-field-becomes-message.md)
+- [`ship` loses or repeats lines under logrotate's `olddir`](bug-ship-and-olddir.md)
 - [A backup made while `ship` is stopped makes it send a rotated file again](bug-ship-backup-takes-cursor.md)
 - [Two hosts with copies of one `ship` state store equal lines once](bug-ship-cloned-state.md)
 - [`ship` sends a compressed copy of a live log, and a generation that is unpacked beside itself](bug-ship-compressed-copies.md)
@@ -352,6 +349,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a restart, `ship` dates a line that has no time by the last line, however old](bug-ship-dates-lines-before-restart.md)
 - [After `kill -9`, a piped line with no time takes the dead run's last time](bug-ship-dates-piped-line-before-kill.md)
 - [`ship --follow` repeats a generation when the logs' directory is replaced by a copy](bug-ship-directory-replaced-by-copy.md)
+- [`ship` takes `**` for `*`](bug-ship-double-star-is-one-level.md)
 - [`ship` stores rotated files with equal text as one](bug-ship-drops-equal-generations.md)
 - [`ship --follow` exits 0 on a pipe that it cannot read](bug-ship-exits-0-on-unreadable-pipe.md)
 - [`ship` sends logs again if their folder is absent when it starts](bug-ship-forgets-absent-files.md)
@@ -408,6 +406,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` repeats a resumed gzip or tar stream that ends badly](bug-ship-repeats-resumed-stream.md)
 - [`ship` repeats a short generation when its directory is replaced by a copy](bug-ship-repeats-short-copied-generation.md)
 - [`ship` repeats a generation of a small archive that is half written when it starts](bug-ship-repeats-small-half-written-archive.md)
+- [`ship` repeats a generation when a log's directory is replaced by its copy a second time](bug-ship-repeats-twice-copied-generation.md)
 - [`ship` repeats a backup that was made while it was stopped](bug-ship-repeats-unseen-backup.md)
 - [`ship` sends a whole log again after the log lost its unsynced end](bug-ship-resends-after-power-loss.md)
 - [`ship --follow` sends a whole log again each time that rsync updates it](bug-ship-resends-rsynced-file.md)
@@ -415,8 +414,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` skips a small file that is added to a tar archive](bug-ship-skips-appended-tar-member.md)
 - [`ship` skips generations in a renamed directory that say no more than another's start](bug-ship-skips-banners-in-renamed-directory.md)
 - [`ship` skips a file because it begins or ends like one that it has sent](bug-ship-skips-files-that-begin-alike.md)
+- [`ship` loses unseen lines that are left only in a tar archive of a renamed directory](bug-ship-skips-tar-in-renamed-directory.md)
 - [`ship` skips a generation as the copy of a log in a directory that was renamed earlier](bug-ship-skips-twin-of-earlier-directory.md)
 - [`ship` never sends a file that it had seen but not read, once that file rotates](bug-ship-skips-unread-rotated.md)
+- [`ship` exits 0 though a glob passes through a directory that it may not read](bug-ship-skips-unreadable-directory.md)
 - [`ship` sends nothing for many seconds when it first meets thousands of files](bug-ship-slow-first-scan.md)
 - [One run of `ship` never ends if its glob covers a directory that it cannot enter](bug-ship-spins-on-unreachable-file.md)
 - [`ship` joins the start of a container's line to another line, after two of the kubelet's rotations](bug-ship-splices-lines-after-late-compression.md)
@@ -431,6 +432,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` can swap two generations that were last written in one tick of the clock](bug-ship-swaps-tied-generations.md)
 - [`ship` stores a record in the future if it mentions a later date](bug-ship-takes-later-date.md)
 - [`ship` skips a numbered log that is rewritten with its neighbour's text](bug-ship-takes-numbered-twin-for-copy.md)
+- [`ship` stores a container's line as two if its rest comes late after a rotation](bug-ship-tears-container-line-at-rotation.md)
 - [`ship` tears the last line off its event if a file has no last newline](bug-ship-tears-last-line-off-its-event.md)
 - [`kill -9` of `ship` tears a line of a large named pipe that has a backlog](bug-ship-tears-line-of-full-named-pipe.md)
 - [`ship` misses the records in the first MiB of a long indented list](bug-ship-tears-long-indented-list.md)

@@ -49,6 +49,16 @@ Only the last of each group was built. The others were reasoned about.
 Three tests compare with a plain filter. `TestNoLineShowsThatArrivedBeforeItsDelete` drives one store through late batches, copied segments, crashes and erasure.
 `TestDeletesLossesExpiryAndRestoresInAnyOrder` shuffles those on real processes, with a rebuilt cluster among them. The simulation's `-delete` leaves lines out of half its lists.
 
+On three nodes with 3 million lines, one run each, on a machine so busy that a factor of two means little. Each cell has the list alone (76fe31c), and then the rule too (da2b4cc). A calm count took 0.04 s.
+
+| query | the command | the first count after it | erased in |
+| --- | --- | --- | --- |
+| `hunter2`, 3,000 lines | 1.0 s, 0.5 s | 0.16 s, 0.11 s | 8 s, 10 s |
+| `*nter3*`, none | 0.15 s, 0.9 s | 0.03 s, 0.18 s | 0.1 s, 0.5 s |
+| `* \| logfmt \| where user:=u77`, 300 | 0.7 s, 1.6 s | 0.12 s, 0.58 s | 8 s, 13 s |
+
+The first search pays for the rule once, and a delete that finds nothing is now committed. After a restart the first count took 0.04 s and 0.14 s, and a backup 0.9 s and 1.2 s.
+
 ## What remains
 
 A delete that has no query covers only its list, and a restore says to repeat it. A line that a restore renewed in a cluster that did not yet know of the delete is outside the rule, as a line that is sent anew is.

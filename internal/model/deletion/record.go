@@ -144,9 +144,6 @@ func (r *Record) Bytes() []byte { return r.data }
 // Lines returns how many lines the record has.
 func (r *Record) Lines() int { return r.lines }
 
-// Batches returns how many batches those lines are in.
-func (r *Record) Batches() int { return len(r.offsets) }
-
 // touches reports whether one of the record's times has first <= time <= last.
 func (r *Record) touches(first, last int64) bool {
 	at, _ := slices.BinarySearch(r.times, first)

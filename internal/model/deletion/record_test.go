@@ -23,7 +23,7 @@ func TestARecordHasExactlyItsLines(t *testing.T) {
 		t.Fatalf("encoded as %x", data)
 	}
 	r, err := Decode(data)
-	if err != nil || r.Lines() != 3 || r.Batches() != 2 {
+	if err != nil || r.Lines() != 3 || len(r.offsets) != 2 {
 		t.Fatalf("decoded as %+v, %v", r, err)
 	}
 	other, _ := Decode(Encode([]line.Key{key(1, 3, 15), key(1, 4095, 10)}))

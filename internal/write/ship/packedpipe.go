@@ -88,7 +88,8 @@ func (s *source) preview(enough func([]byte) bool) ([]byte, error) {
 		if errors.Is(err, unix.ENOTSOCK) {
 			held, err = peek(f, pipeChunkBytes)
 		}
-		switch polls++; {
+		polls++
+		switch {
 		case err == nil && len(held) == 0:
 			return nil, io.EOF
 		case err != nil, enough(held), len(held) >= magicBytes, polls*pollMillis > int(quietAfter.Milliseconds()):

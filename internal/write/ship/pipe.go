@@ -238,7 +238,8 @@ func (st *stream) open(from *source) (text unpacked, err error) {
 	var start spooled
 	var at restart
 	if kept := st.spool; kept != nil && kept.made {
-		if start = kept.start; start.Restart != nil {
+		start = kept.start
+		if start.Restart != nil {
 			at = *start.Restart
 		} else if !start.Packed {
 			at = restart{Raw: start.Offset, Text: start.Offset}

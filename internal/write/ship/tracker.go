@@ -143,7 +143,8 @@ func (t *tracker) readOnce(f *file) (more bool, _ error) {
 		t.undecided = true
 		return false, nil
 	}
-	if f.skipMembers(); f.position() == 0 && len(f.Head) > 0 {
+	f.skipMembers()
+	if f.position() == 0 && len(f.Head) > 0 {
 		t.takeUnfinished(f)
 	}
 	work, err := f.read(append(t.work[:0], f.window...))

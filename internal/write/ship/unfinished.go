@@ -59,7 +59,8 @@ func (f *file) takeCuts() []byte {
 // takeUnfinished gives a generation that is about to be read what the one before has left.
 func (t *tracker) takeUnfinished(f *file) {
 	if w := t.watches.ofLog(f.Log); w != nil && (w.Torn || len(w.Cuts) > 0) {
-		if f.Cuts = slices.Concat(w.Cuts, f.Cuts); w.Torn {
+		f.Cuts = slices.Concat(w.Cuts, f.Cuts)
+		if w.Torn {
 			f.Cut = 1
 		}
 		w.unfinishedLine, t.batch.dirty = unfinishedLine{}, true

@@ -138,7 +138,8 @@ func (z *gzipMembers) Read(p []byte) (n int, err error) {
 			z.skip = 0
 		}
 		n, err = z.member.Read(p)
-		if z.inside = !errors.Is(err, io.EOF); !z.inside {
+		z.inside = !errors.Is(err, io.EOF)
+		if !z.inside {
 			err = nil
 		}
 	}

@@ -578,6 +578,12 @@ components:
       properties:
         error: {type: string}
         position: {type: integer, description: "For a mistake in the query, its offset in UTF-8 bytes."}
+    Backup:
+      type: object
+      required: [cluster, started]
+      properties:
+        cluster: {type: string}
+        started: {type: string, format: date-time}
     AdminRequest:
       type: object
       properties:
@@ -587,7 +593,7 @@ components:
         backups:
           type: array
           description: For restore/lock and restore/unlock, those that one command restores.
-          items: {type: object, properties: {cluster: {type: string}, started: {type: string, format: date-time}}}
+          items: {$ref: "#/components/schemas/Backup"}
         force: {type: boolean, description: "For restore/lock, go ahead though another restore is unfinished, or lost disks may have some of the same lines."}
         revoked: {type: array, items: {type: string}, description: "For restore, the IDs of the backup's revoked tokens."}
         retention: {type: string, description: "A duration such as 14d, or off."}

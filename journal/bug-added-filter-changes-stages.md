@@ -11,4 +11,4 @@ After `where error:`, the added `|` was read as the field's value.
 
 **Fix.** It compares the result's conditions and stages with those of the two parts, as `Narrow` does for a query with no stage. If they differ, it spells the query afresh, or else refuses.
 
-**Test.** `TestAFilterAfterStagesChangesNothingBeforeIt` in `internal/model/query`.
+**Test.** `TestAFilterAfterStagesChangesNothingBeforeIt` in `internal/model/query/syntax`.

@@ -12,4 +12,4 @@ State: fixed
 
 **Cost.** None.
 
-**Test.** `FuzzParse` in `internal/model/query`, with that input.
+**Test.** `FuzzParse` in `internal/model/query/syntax`, with that input.

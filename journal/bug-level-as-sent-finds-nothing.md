@@ -16,4 +16,4 @@ State: fixed
 **Cost.** These queries change their meaning, in a delete and an alert too. Until every gateway is upgraded, the older ones give the narrow answer and the hint.
 `level:critical` still misses a line that was sent as `severity`, which the hint finds.
 
-**Test.** `TestALevelIsFoundAsItWasSent` in `internal/model/query` and in `internal/read/search`, and `TestATailFindsALevelAsItWasSent` there.
+**Test.** `TestALevelIsFoundAsItWasSent` in `internal/model/query/syntax` and in `internal/read/search`, and `TestATailFindsALevelAsItWasSent` there.

@@ -12,4 +12,4 @@ State: fixed
 
 **Cost.** None.
 
-**Test.** `TestAComparisonOfLevelsGetsTheHintForLevels` in `internal/model/query`.
+**Test.** `TestAComparisonOfLevelsGetsTheHintForLevels` in `internal/model/query/syntax`.

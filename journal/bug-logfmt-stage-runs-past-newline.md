@@ -12,4 +12,4 @@ State: fixed
 
 **Cost.** None.
 
-**Test.** `TestLogfmtValuesEndWithTheirLineAndIgnoreColours` in `internal/model/query`.
+**Test.** `TestLogfmtValuesEndWithTheirLineAndIgnoreColours` in `internal/model/query/syntax`.

@@ -15,4 +15,4 @@ understood, or refused with our spelling.
 **Cost.** Some lines are stored differently, and some queries change their meaning. The changelog lists both.
 
 **Test.** `TestOnACluster` in `internal/testing/cases`; `TestEveryProtocolGivesTheSameLine` in `internal/write/intake`;
-`TestQueriesAsEngineersTypeThem` in `internal/model/query`.
+`TestQueriesAsEngineersTypeThem` in `internal/model/query/syntax`.

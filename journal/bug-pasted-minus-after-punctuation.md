@@ -13,4 +13,4 @@ By its code, e68efe6 found these lines, and d5d580f lost them.
 
 **Cost.** `-5` as a negation keeps a few more lines, such as one with `pool[1]-5`. `-"5"` leaves them out.
 
-**Test.** `TestAPastedMinusFindsItsLineAfterAnyPunctuation` in `internal/model/query`. `TestSyntaxGainsOnlyLinesThatSayWhatWasTyped` has the lines that must stay out.
+**Test.** `TestAPastedMinusFindsItsLineAfterAnyPunctuation` in `internal/model/query/syntax`. `TestSyntaxGainsOnlyLinesThatSayWhatWasTyped` has the lines that must stay out.

@@ -34,4 +34,4 @@ These are the CPU-ms of one job on one shard, in three alternating runs of `Benc
 | `level:error status:500 timeout` | 0.66, 0.83, 0.69 | 2.1, 2.1, 2.1 |
 | `error -healthcheck` | 9.1, 10.0, 10.1 | 9.6, 8.9, 11.2 |
 
-**Test.** `TestPastedTextFindsItsLine` in `cmd/shardlight`. `TestPastedTextThatIsAlsoSyntaxFindsItsLine` and `TestSyntaxGainsOnlyLinesThatSayWhatWasTyped` in `internal/model/query`.
+**Test.** `TestPastedTextFindsItsLine` in `cmd/shardlight`. `TestPastedTextThatIsAlsoSyntaxFindsItsLine` and `TestSyntaxGainsOnlyLinesThatSayWhatWasTyped` in `internal/model/query/syntax`.

@@ -18,4 +18,4 @@ The first fix gave no such hint before a `stats` stage, as an independent tester
 **Cost.** An empty answer to such a query takes one probe more, within the eighth of `timeout` that probes have. Like the other hints from stored lines, it is skipped while searches queue, and a tail gets none.
 Nor does an answer that has lines, as that of `NOT service in (cart)`.
 
-**Test.** `TestHabitsThatLookLikePlainTextHaveAnotherReading` in `internal/model/query`, and `TestAPlainLookingHabitGetsAHintOnlyIfItsReadingFindsWhatWasMissed` in `internal/read/search`.
+**Test.** `TestHabitsThatLookLikePlainTextHaveAnotherReading` in `internal/model/query/syntax`, and `TestAPlainLookingHabitGetsAHintOnlyIfItsReadingFindsWhatWasMissed` in `internal/read/search`.

@@ -23,4 +23,4 @@ of over 1 KiB, or a `prefix` of over 32 KiB, gets 400.
 
 **Test.** `internal/read/serve/memory_test.go`; `TestLongLinesAmongShortOnesAreReadFewAtATime` and `TestAScanOfOverlappingSegmentsHoldsLittle` in
 `internal/storage/segment/growth_test.go`; `TestAQueryTakesNoMoreMemoryThanItSays` and `TestKeptAutomataShareOneBound` in
-`internal/model/query/cost_test.go`; `internal/read/search/params_test.go`.
+`internal/model/query/syntax/cost_test.go`; `internal/read/search/params_test.go`.

@@ -17,4 +17,4 @@ the query. Random repeats of syntax found cases of 0.3 s.
 
 **Cost.** A long query with dozens of terms that open a quote or a class and never close it gets 400.
 
-**Test.** `TestExpressionsThatAreSlowToParseAreRefused` and `TestLookingForAnEndIsBounded` in `internal/model/query/cost_test.go`.
+**Test.** `TestExpressionsThatAreSlowToParseAreRefused` and `TestLookingForAnEndIsBounded` in `internal/model/query/syntax/cost_test.go`.

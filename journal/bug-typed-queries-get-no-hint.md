@@ -20,5 +20,5 @@ Nor do these mean only one thing: `a=b&&c=d` may be pasted from a shell command,
 **Cost.** The engineer must follow the hint to get the lines. Pasted text such as `a=1, b=2` still finds its line, but now has a hint beside it.
 Parsing a usual query with its hints took 0.06 ms before and 0.13 ms after, in one short run of `BenchmarkParse` on a busy machine.
 
-**Test.** `TestOtherToolsHabitsGetAHint`, `TestPlainQueriesGetNoHint` and `TestALevelThatIngestRewritesGetsAHint` in `internal/model/query`;
+**Test.** `TestOtherToolsHabitsGetAHint`, `TestPlainQueriesGetNoHint` and `TestALevelThatIngestRewritesGetsAHint` in `internal/model/query/syntax`;
 `TestALevelIsFoundAsItWasSent` in `internal/read/search`.

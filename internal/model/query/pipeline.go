@@ -72,8 +72,11 @@ func (p *Pipeline) reading(from string, read func(r *line.Record, text string)) 
 	}
 }
 
-// set gives a line a field that the query itself names, in place of any that it has.
+// set gives a line a field that the query itself names, in place of any that it has. A level gets its usual word.
 func (p *Pipeline) set(r *line.Record, name, value string) {
+	if name == unpack.LevelField {
+		value = unpack.StoredLevel(value)
+	}
 	if !p.fits(name, value) {
 		return
 	}

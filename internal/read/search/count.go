@@ -111,7 +111,7 @@ func (c *Call) admitCount(request msg.Count) error {
 	if request.Step > 0 {
 		rowBytes = cellBytes * int(min(uint64(request.To-request.From)/uint64(request.Step), msg.MaxCountSteps))
 	}
-	if request.By == "" && !request.Stats {
+	if request.By == "" && request.Aggregate == msg.CountLines {
 		return c.Admit(min(c.Shards*max(histogramBytes, rowBytes), maxReservedBytes), false)
 	}
 	return c.Admit(min(max(firstCountBytes, 2*c.Shards*rowBytes), maxReservedBytes), false)

@@ -232,7 +232,7 @@ func (n *counter) settleDiverted() {
 }
 
 // eachDiverted visits each batch that was counted apart, and that no home has counted, once.
-func (n *counter) eachDiverted(visit func(*msg.DivertedCounts) error) error {
+func (n *counter) eachDiverted(visit func(holder line.ShardID, d *msg.DivertedCounts) error) error {
 	if len(n.diverted) == 0 {
 		return nil
 	}
@@ -252,7 +252,7 @@ func (n *counter) eachDiverted(visit func(*msg.DivertedCounts) error) error {
 				continue
 			}
 			b.counted = true
-			if err := visit(&d); err != nil {
+			if err := visit(line.ShardID(i), &d); err != nil {
 				return err
 			}
 		}

@@ -372,22 +372,12 @@ func (n *counter) shrink() {
 func (n *counter) tally() (*tally, error) {
 	t := newTally(n.only, n.grow, n.call.overdue)
 	t.expectSteps(n.request.From, n.request.To, n.request.Step)
-	for i := range n.shards {
-		reply := n.shards[i].reply
-		if reply == nil {
-			continue
+	err := n.eachPart(func(part countPart) error {
+		lines, err := t.add(part.table)
+		if part.reply != nil { // Its table may have been cut.
+			lines = part.reply.Total
 		}
-		if err := refusalIn(reply); err != nil {
-			return nil, err
-		}
-		t.total += reply.Total
-		if _, err := t.add(reply.Table); err != nil {
-			return nil, err
-		}
-	}
-	err := n.eachDiverted(func(d *msg.DivertedCounts) error {
-		sum, err := t.add(d.Table)
-		t.total += sum
+		t.total += lines
 		return err
 	})
 	if err != nil {

@@ -94,7 +94,7 @@ func (c *Call) patternsRequest() (request msg.Count, limit int, err error) {
 	if err := c.Range(); err != nil {
 		return request, 0, err
 	}
-	request = msg.Count{Plan: q, From: c.From, To: c.To, Step: int64(step), By: query.MessageField, Templates: true, Compare: int64(compare)}
+	request = msg.Count{Plan: q, From: c.From, To: c.To, Step: int64(step), By: query.MessageField, Aggregate: msg.CountTemplates, Compare: int64(compare)}
 	switch steps, _ := request.TrendSteps(); {
 	case wanted > api.MaxPatterns:
 		return request, 0, fmt.Errorf("limit may be at most %d, and is %d", api.MaxPatterns, wanted)

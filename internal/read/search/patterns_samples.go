@@ -27,11 +27,11 @@ type holder struct {
 }
 
 // offerHolder notes a table's row, with so many of the pattern's lines. The shard with the highest draw is asked for the sample.
-func (p *patternRow) offerHolder(from *sourceTable, key string, lines uint64) {
+func (p *patternRow) offerHolder(from *countPart, key string, lines uint64) {
 	const odd = 0x9e3779b1
 	draw := (uint32(from.shard)+1)*odd*uint32(2*(len(p.text)%sampleSpread)+1) | 1
 	if lines > 0 && (draw > p.holder.draw || draw == p.holder.draw && lines > p.holder.lines) {
-		p.holder = holder{from.shard, key, !from.byPlace, lines, draw}
+		p.holder = holder{from.shard, key, !from.narrowed, lines, draw}
 	}
 }
 
@@ -65,7 +65,7 @@ func (t *patternTable) addSamples(rows []*patternRow) {
 }
 
 func (t *patternTable) sampleRequest(rows []*patternRow) *msg.Count {
-	m := &msg.Count{Plan: t.request.Plan, From: t.request.From, To: t.request.To, Templates: true, Samples: len(rows)}
+	m := &msg.Count{Plan: t.request.Plan, From: t.request.From, To: t.request.To, Aggregate: msg.CountSamples, Samples: len(rows)}
 	listed := map[string]bool{}
 	add := func(pattern string) {
 		if !listed[pattern] {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/base/scan"
-	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/template"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
@@ -39,37 +38,20 @@ type patternRow struct {
 	sampleCut     bool
 }
 
-// sourceTable is a shard's or a diverted batch's table. Its rows are templates, unless byPlace says that they are places in only.
-type sourceTable struct {
-	msg.Table
-	shard   line.ShardID
-	byPlace bool
-}
-
-// sources returns the latest replies' tables, with each diverted batch once.
-func (t *patternTable) sources() (tables []sourceTable) {
-	holders := map[line.BatchID]line.ShardID{}
-	for i := range t.shards {
-		s := &t.shards[i]
-		if s.reply != nil {
-			tables = append(tables, sourceTable{s.reply.Table, line.ShardID(i), s.answered.secondPass && t.only != nil})
-		}
-		for _, d := range s.diverted {
-			holders[d.Ref.ID] = line.ShardID(i)
-		}
-	}
-	_ = t.eachDiverted(func(d *msg.DivertedCounts) error { // This visitor never fails.
-		tables = append(tables, sourceTable{Table: d.Table, shard: holders[d.Ref.ID]})
+// sources returns the latest replies' parts. Their rows are templates, or places in only if they are narrowed.
+func (t *patternTable) sources() (parts []countPart, err error) {
+	err = t.eachPart(func(part countPart) error {
+		parts = append(parts, part)
 		return nil
 	})
-	return tables
+	return parts, err
 }
 
 // eachRow calls visit with the rows of the tables, until it fails or the time is up. The key lies in the table.
-func (t *patternTable) eachRow(tables []sourceTable, visit func(from *sourceTable, key string, present bool, cells []msg.Cell) error) error {
+func (t *patternTable) eachRow(tables []countPart, visit func(from *countPart, key string, present bool, cells []msg.Cell) error) error {
 	var failure error
 	for i := 0; i < len(tables) && failure == nil; i++ {
-		err := tables[i].Rows(&t.cells, func(key []byte, present bool, cells []msg.Cell) {
+		err := tables[i].table.Rows(&t.cells, func(key []byte, present bool, cells []msg.Cell) {
 			if failure == nil && t.call.overdue(valueWork+len(key)/4+len(cells)) {
 				failure = errOverdue
 			}
@@ -83,10 +65,10 @@ func (t *patternTable) eachRow(tables []sourceTable, visit func(from *sourceTabl
 }
 
 // fold chooses the patterns from tables of templates.
-func (t *patternTable) fold(tables []sourceTable) error {
+func (t *patternTable) fold(tables []countPart) error {
 	var counts []template.Count
 	places := map[string]int{}
-	err := t.eachRow(tables, func(_ *sourceTable, key string, present bool, cells []msg.Cell) error {
+	err := t.eachRow(tables, func(_ *countPart, key string, present bool, cells []msg.Cell) error {
 		if !present {
 			return nil
 		}
@@ -110,10 +92,10 @@ func (t *patternTable) fold(tables []sourceTable) error {
 }
 
 // sum makes the rows. Trends are left for later, since most rows are never listed.
-func (t *patternTable) sum(tables []sourceTable) (rowOf map[string]*patternRow, err error) {
+func (t *patternTable) sum(tables []countPart) (rowOf map[string]*patternRow, err error) {
 	t.rows, t.byPlace, t.total = map[string]*patternRow{}, make([]*patternRow, len(t.only)), 0
 	rowOf = map[string]*patternRow{}
-	return rowOf, t.eachRow(tables, func(from *sourceTable, key string, present bool, cells []msg.Cell) error {
+	return rowOf, t.eachRow(tables, func(from *countPart, key string, present bool, cells []msg.Cell) error {
 		var lines, before uint64
 		for _, c := range cells {
 			if c.Step == msg.BeforeCell {
@@ -132,11 +114,11 @@ func (t *patternTable) sum(tables []sourceTable) (rowOf map[string]*patternRow, 
 }
 
 // rowFor returns the row for a table's key, or nil if its lines are in no counted pattern. rowOf remembers those of templates.
-func (t *patternTable) rowFor(rowOf map[string]*patternRow, from *sourceTable, key string, present bool) *patternRow {
+func (t *patternTable) rowFor(rowOf map[string]*patternRow, from *countPart, key string, present bool) *patternRow {
 	if !present {
 		return nil
 	}
-	if from.byPlace {
+	if from.narrowed {
 		place, _ := binary.Uvarint([]byte(key))
 		if place >= uint64(len(t.only)) {
 			return nil
@@ -171,7 +153,10 @@ func (t *patternTable) fill() error {
 	if t.err != nil {
 		return t.err
 	}
-	tables := t.sources()
+	tables, err := t.sources()
+	if err != nil {
+		return err
+	}
 	if t.only == nil {
 		if err := t.fold(tables); err != nil {
 			return err
@@ -189,7 +174,7 @@ func (t *patternTable) fill() error {
 	for _, p := range t.listed {
 		p.trend = make([]uint64, steps)
 	}
-	return t.eachRow(tables, func(from *sourceTable, key string, present bool, cells []msg.Cell) error {
+	return t.eachRow(tables, func(from *countPart, key string, present bool, cells []msg.Cell) error {
 		p := t.rowFor(rowOf, from, key, present)
 		for i := 0; p != nil && i < len(cells); i++ {
 			if step := uint64(cells[i].Step - msg.FirstStepCell); step < uint64(len(p.trend)) {
@@ -203,7 +188,10 @@ func (t *patternTable) fill() error {
 // leaders chooses the patterns for a second pass, from first replies of which some were cut. Those understate
 // the counts, so a pattern may only seem to be new. It therefore takes more than will be listed.
 func (t *patternTable) leaders() (only []string, err error) {
-	tables := t.sources()
+	tables, err := t.sources()
+	if err != nil {
+		return nil, err
+	}
 	if err := t.fold(tables); err != nil {
 		return nil, err
 	}

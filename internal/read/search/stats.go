@@ -57,7 +57,7 @@ func (c *Call) statistics() (*api.Statistics, func(line.ShardID) string, error) 
 		values = max(plan.Top, leastRanked)
 	}
 	group, fewShards := c.NewGroup(), c.Shards <= maxThoroughShards
-	request.Thorough = fewShards && request.Stats // Only a plain count has a quicker way.
+	request.Thorough = fewShards && request.Aggregate == msg.CountStates // Only a plain count has a quicker way.
 	t, err := group.statsTable(plan, request, values)
 	if err != nil {
 		return nil, nil, err
@@ -144,7 +144,7 @@ func (c *Call) statsRequest() (plan *agg.Plan, request msg.Count, err error) {
 	}
 	request = msg.Count{Plan: q, From: c.From, To: c.To, Step: int64(step), By: strings.Join(plan.By, ",")}
 	if !plan.IsPlainCount() {
-		request.Stats, request.MaxBytes = true, maxStatsBytes/c.Shards
+		request.Aggregate, request.MaxBytes = msg.CountStates, maxStatsBytes/c.Shards
 	}
 	return plan, request, nil
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/agg"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/read/serve"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
 func (t *statsTable) maxRows() int {
@@ -131,7 +132,7 @@ func (t *statsTable) table() (table *query.Table, shares map[string]float64, err
 // groupOf says which lines a row is of.
 func (t *statsTable) groupOf(row statsRow) (map[string]string, error) {
 	switch {
-	case t.request.Stats:
+	case t.request.Aggregate == msg.CountStates:
 		return t.plan.SplitKey([]byte(row.key))
 	case row.hasKey:
 		return map[string]string{t.request.By: row.key}, nil

@@ -73,17 +73,12 @@ func (t *statsTable) fill() error {
 			t.wanted[key] = true
 		}
 	}
-	for i := range t.shards {
-		reply := t.shards[i].reply
-		if reply == nil {
-			continue
+	err := t.eachPart(func(part countPart) error {
+		if part.reply != nil {
+			t.census = agg.MergeCensuses(t.census, part.reply.Census)
 		}
-		t.census = agg.MergeCensuses(t.census, reply.Census)
-		if err := cmp.Or(refusalIn(reply), t.addShares(reply.Table, reply.States)); err != nil {
-			return err
-		}
-	}
-	err := t.eachDiverted(func(d *msg.DivertedCounts) error { return t.addShares(d.Table, d.States) })
+		return t.addShares(part.table, part.states)
+	})
 	if err != nil {
 		return err
 	}

@@ -66,9 +66,6 @@ type countJob struct {
 }
 
 func newCountJob(m *msg.Count, plan *segment.Plan, stats *agg.Plan, known *diversions, s *session, largeCounts *semaphore) Job {
-	if m.Templates {
-		return newTemplatesJob(m, plan, known, s, largeCounts)
-	}
 	j := &countJob{request: m, session: s, plan: plan, stats: stats, known: known, largeCounts: largeCounts, prefix: query.Fold(m.Prefix)}
 	j.sieve = j.sieveOfWanted()
 	j.begin()

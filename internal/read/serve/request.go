@@ -169,26 +169,7 @@ func (r *request) jobFor(message msg.Request) (Job, error) {
 		}
 		return newScanJob(m, plan, r.pause, r.session), nil
 	case *msg.Count:
-		plan, err := r.server.plans.get(m.Plan, r.id.search)
-		if err != nil {
-			return nil, err
-		}
-		var stats *agg.Plan
-		if m.Stats {
-			stats, err = agg.NewPlan(plan.Query())
-			if err != nil {
-				return nil, err
-			}
-		}
-		known := r.server.lists.get(r.session.snapshot.Store(), &m.Known)
-		if known == nil && !m.Known.Empty() {
-			r.session.park = true
-			return ready{&msg.Counts{Outcome: msg.LacksLists}}, nil
-		}
-		if m.Strays.Any() {
-			plan = plan.Rehoming(m.Strays.Rehome, xxh3.Hash(pb.Append(nil, &m.Strays)), &r.server.strayless)
-		}
-		return newCountJob(m, plan.Pausing(r.pause), stats, known, r.session, &r.server.largeCounts), nil
+		return r.countJobFor(m)
 	}
 	if jobs := r.server.config.Jobs; jobs != nil {
 		job := jobs(message, r.session.snapshot, r.logs, r.pause)
@@ -241,4 +222,35 @@ func (r *request) hold(reply msg.Reply) {
 	answer := reply.Answering()
 	answer.Attempt, answer.Backlog = r.message.Asking().Attempt, r.server.workers.queue.backlog()
 	_ = r.id.conn.Hold(r.id.search, reply) // the gateway sees a closed connection
+}
+
+func (r *request) countJobFor(m *msg.Count) (Job, error) {
+	plan, err := r.server.plans.get(m.Plan, r.id.search)
+	if err != nil {
+		return nil, err
+	}
+	known := r.server.lists.get(r.session.snapshot.Store(), &m.Known)
+	if known == nil && !m.Known.Empty() {
+		r.session.park = true
+		return ready{&msg.Counts{Outcome: msg.LacksLists}}, nil
+	}
+	if m.Strays.Any() {
+		plan = plan.Rehoming(m.Strays.Rehome, xxh3.Hash(pb.Append(nil, &m.Strays)), &r.server.strayless)
+	}
+	plan = plan.Pausing(r.pause)
+	switch m.Aggregate {
+	case msg.CountLines:
+		return newCountJob(m, plan, nil, known, r.session, &r.server.largeCounts), nil
+	case msg.CountStates:
+		stats, err := agg.NewPlan(plan.Query())
+		if err != nil {
+			return nil, err
+		}
+		return newCountJob(m, plan, stats, known, r.session, &r.server.largeCounts), nil
+	case msg.CountTemplates:
+		return newTemplatesJob(m, plan, known, r.session, &r.server.largeCounts), nil
+	case msg.CountSamples:
+		return newSampleJob(m, plan, r.session), nil
+	}
+	return nil, errors.New("the node does not know this kind of count")
 }

@@ -18,7 +18,7 @@ import (
 // A count by template is large from largeTemplateBytes. At maxTemplateBytes it gives up the rows of the rarer half.
 const largeTemplateBytes, maxTemplateBytes = largeCells * cellBytes, 48 << 20
 
-// templatesJob answers a msg.Count that has Templates. It counts the range, and then the earlier one, in one snapshot.
+// templatesJob answers a msg.Count that asks for Templates. It counts the range, and then the earlier one, in one snapshot.
 type templatesJob struct {
 	// The countJob keeps the permit for a large count, and the current counter.
 	countJob
@@ -29,9 +29,6 @@ type templatesJob struct {
 }
 
 func newTemplatesJob(m *msg.Count, plan *segment.Plan, known *diversions, s *session, largeCounts *semaphore) Job {
-	if m.Samples > 0 {
-		return newSampleJob(m, plan, s)
-	}
 	if steps, _ := m.TrendSteps(); steps > msg.MaxTrendSteps {
 		return ready{&msg.ReadRefused{Reason: "the count has too many steps"}}
 	}

@@ -20,13 +20,30 @@ func init() {
 // MaxCountSteps is the most steps with a match that a count may have.
 const MaxCountSteps = 200_000
 
+// Aggregate says what a Count makes of the lines that match.
+type Aggregate uint8
+
+// The aggregates.
+const (
+	// CountLines counts them, by step and by the value of By.
+	CountLines Aggregate = iota
+	// CountStates also gives the states of the Plan's aggregate beside each count. The values
+	// are then keys of that stage's fields, and By only says whether it has any.
+	CountStates
+	// CountTemplates counts them by template, in the table that BeforeCell describes.
+	CountTemplates
+	// CountSamples gives no counts, but a line of each of the first Count.Samples patterns in Only.
+	CountSamples
+)
+
 // Count asks how many lines match with From <= time < To.
 type Count struct {
 	Ask
-	Plan     query.Encoded
-	From, To int64
-	Step     int64 // nanoseconds, or 0
-	By       string
+	Plan      query.Encoded
+	Aggregate Aggregate
+	From, To  int64
+	Step      int64 // nanoseconds, or 0
+	By        string
 	// Bytes is the credit for the values of By. Past it, the largest are given.
 	Bytes int
 	// Only, if set, lists the values to give, whatever the credit.
@@ -36,19 +53,14 @@ type Count struct {
 	// Prefix, if set, leaves out the lines whose value does not start with it,
 	// letter case aside.
 	Prefix string
-	// Stats asks for the states of Plan's aggregate beside each count. The values are then keys
-	// of that stage's fields, and By only says whether it has any.
-	Stats bool
 	// MaxBytes, if set, is the most that Table and States may take, whatever Bytes and Only allow.
 	MaxBytes int
 	// Known asks which of its Away batches the count includes. With Fold, its Sole batches need not be counted apart.
 	Known Diversions
 	Fold  bool
-	// Templates asks for a count by template, whose table BeforeCell describes.
-	// Compare, if set, is how many nanoseconds before the range lies another, which it counts too.
-	Templates bool
-	Compare   int64
-	// Samples, if set, asks for no counts, but for a line of each of the first so many patterns in Only.
+	// Compare, if set, is how many nanoseconds before the range lies another, whose templates are counted too.
+	Compare int64
+	// Samples is how many are wanted.
 	Samples int
 	// Thorough asks a shard to keep as many values as it can, though that is slow, so that a second pass may give them all.
 	Thorough bool
@@ -72,13 +84,12 @@ func (m *Count) Walk(c *pb.Codec) {
 	pb.Strings(c, 14, &m.Only)
 	pb.Refs(c, 15, &m.Holds)
 	pb.String(c, 16, &m.Prefix)
-	pb.Bool(c, 17, &m.Stats)
+	pb.Uint(c, 17, &m.Aggregate)
 	pb.Uint(c, 18, &m.MaxBytes)
 	if c.Decoding() || !m.Known.Empty() {
 		pb.Struct(c, 19, &m.Known)
 		pb.Bool(c, 20, &m.Fold)
 	}
-	pb.Bool(c, 30, &m.Templates)
 	pb.Uint(c, 31, &m.Compare)
 	pb.Uint(c, 32, &m.Samples)
 	pb.Bool(c, 33, &m.Thorough)
@@ -123,7 +134,7 @@ type Counts struct {
 	Diverted  []DivertedCounts
 	// Held lists the indexes in Holds of the batches that the shard has.
 	Held []int
-	// States has the encoded states of each of Table's cells in turn, if Stats were asked for.
+	// States has the encoded states of each of Table's cells in turn, if those were asked for.
 	States []byte
 	// Census comes with States. It has an element for each field that they read, or none.
 	Census []agg.Census

@@ -2,7 +2,7 @@ package msg
 
 import "github.com/shardlight/shardlight/internal/model/pb"
 
-// The table of a Count with Templates has a row for each template. With Only, which then lists patterns, it has
+// The table of a Count of Templates has a row for each template. With Only, which then lists patterns, it has
 // one for each of those, whose value is the pattern's place in Only as a varint. A diverted batch's is always by template.
 // Lines that have no row are in that of no value. A cell's Step is BeforeCell for the earlier range, and counts the range's own steps from FirstStepCell.
 const BeforeCell, FirstStepCell = 0, 1

@@ -24,6 +24,7 @@ func TestStagesMakeAndTestFields(t *testing.T) {
 		{`* | logfmt`, `f=2 level=warning user='ann lee' a=1 a=2`, `[{f k=1} {f_extracted 2} {level warn} {user ann lee} {a ["1","2"]}]`},
 		{`* | logfmt`, `done f="k=1", total=30, n=2`, "[{f k=1} {total 30} {n 2}]"},
 		{`* | json | where f:="k=1"`, `{"f":"other","e":{}}`, "[{f k=1} {f_extracted other} {e {}}]"},
+		{`* | extract /(?P<level>\w+)/`, "WARNING: low", "[{f k=1} {level warn}]"},
 		{`* | size`, "héllo", "[{f k=1} {line_bytes 10}]"},
 		{`* | logfmt f | size | where line_bytes:4`, "", "[{f k=1} {k 1} {line_bytes 4}]"},
 		{`* | size | where line_bytes>4`, "", "no match"},

@@ -1,0 +1,18 @@
+# A stage that we lack is searched for as text
+
+State: fixed
+
+**Found by** trying the questions of an outage.
+
+**How it showed.** `service:api | join trace_id (…)`, `| stast count()` and `where took_ms / 1000 > 5` gave complete answers with no line. The only hint offered `OR` for the bar.
+
+**Cause.** Only some thirty listed words were refused after a bar, and those even in a pasted line such as `INFO | worker | search done`.
+
+**Options.** Refusing every bar would end the pasting of lines whose columns it divides. A longer list alone would refuse `web-1 | lookup failed`, and still miss every typo.
+
+**Fix.** The words around the bar decide (`syntax/bars.go`). It is a stage if a function such as `count()` follows, or a known stage's word with arguments of a stage's shape, or if `*`, a sure filter or a `where` comes
+before it. After a bar that was text, only the function counts. In `where`, arithmetic, functions and a comparison of two fields are refused.
+
+**Limit.** `timeout | lookup users` cannot be told from `web-1 | lookup failed`. Both are text, with a hint, so a probe refuses them. `web-1 | sort by name` is refused, and the error gives its quoted form.
+
+**Tests.** `TestAStageThatWeLackIsRefused`, `TestAPastedLineWithBarsIsText` and `TestWhatMayBeAStageGetsAHint` in `internal/model/query/syntax`.

@@ -11,8 +11,8 @@ State: fixed
 **Options.** Refusing every bar would end the pasting of lines whose columns it divides. A longer list alone would refuse `web-1 | lookup failed`, and still miss every typo.
 
 **Fix.** The words around the bar decide (`syntax/bars.go`). It is a stage if a function such as `count()` follows, or a known stage's word with arguments of a stage's shape, or if `*`, a sure filter or a `where` comes
-before it. After a bar that was text, only the function counts. In `where`, arithmetic, functions and a comparison of two fields are refused.
+before it. A known word is also a stage unless a column such as `web-1` comes before it, or English follows. After a bar that was text, only the function counts. In `where`, arithmetic, functions and a comparison of two fields are refused.
 
-**Limit.** `timeout | lookup users` cannot be told from `web-1 | lookup failed`. Both are text, with a hint, so a probe refuses them. `web-1 | sort by name` is refused, and the error gives its quoted form.
+**Limit.** `88-4123 | lookup users` cannot be told from `web-1 | lookup failed`. Both are text, with a hint, so a probe refuses them. `web-1 | sort by name` is refused, and the error gives its quoted form.
 
 **Tests.** `TestAStageThatWeLackIsRefused`, `TestAPastedLineWithBarsIsText` and `TestWhatMayBeAStageGetsAHint` in `internal/model/query/syntax`.

@@ -4,6 +4,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/agnivade/levenshtein"
 )
@@ -88,7 +89,8 @@ func (p *parser) judgeBar(at int, glued bool) error {
 	case glued:
 		isStage = looksLikeStage
 	default:
-		isStage = looksLikeStage || p.followsSyntax(at) && (isKnown || word == typed) || word == typed && slices.Contains(shellCommands, word)
+		isLikelyStage := isKnown && word == typed && !p.followsColumn(at) && !prose.MatchString(arguments)
+		isStage = looksLikeStage || isLikelyStage || p.followsSyntax(at) && (isKnown || word == typed) || word == typed && slices.Contains(shellCommands, word)
 	}
 	if isStage {
 		return p.errorAt(at, "%s; to search for the text, put it in quotes", explainStage(typed))
@@ -110,7 +112,15 @@ var shellCommands = []string{"grep", "egrep", "wc", "uniq", "jq", "awk", "sed", 
 func (p *parser) followsSyntax(at int) bool {
 	before := strings.TrimLeft(lastWord(p.src[:at]), "-(")
 	h, isFilter := cutHead(before)
-	return p.inWhere || before == "" || before == "*" || isFilter && h.operator == ":" && (h.isOnlyField() || strings.IndexAny(before[h.length:], "=<>*(") == 0)
+	return p.inWhere || before == "*" || isFilter && h.operator == ":" && (h.isOnlyField() || strings.IndexAny(before[h.length:], "=<>*(") == 0)
+}
+
+// prose is what follows a sentence's first word: a participle, or a few more words with an English one among them.
+var prose = regexp.MustCompile(`^(?:\s+\S+)*?\s+(?:\pL{2,}(?:ed|ing)|done|ok|complete|error|failure|timeout|request|the|an?|of|for|from|to|is|was|not)(?:[\s:.,]|$)`)
+
+// followsColumn reports whether the plain word before the bar at an offset is like a log's first column: a time, a level in capitals, or a name such as web-1.
+func (p *parser) followsColumn(at int) bool {
+	return p.previous == wordShape && strings.ContainsFunc(lastWord(p.src[:at]), func(r rune) bool { return unicode.IsDigit(r) || unicode.IsUpper(r) })
 }
 
 // explainStage says why a word after a bar starts no stage, and what to write.
@@ -164,8 +174,12 @@ var computed = regexp.MustCompile(`^(?:` + strings.Join([]string{
 	habitName + `\s*[<>]=?\s*` + gluedSum + `(?:[\s)]|$)`,
 }, "|") + `)`)
 
-// otherField is a comparison of two names, and call a function that stands alone.
-var otherField, call = regexp.MustCompile(`^` + habitName + `\s+[<>]=?\s+([\pL_][\pL\d_.]*)(?:[\s)]|$)`), regexp.MustCompile(`^(?i:is_?(?:not_?)?(?:null|empty)|like|match|contains|has|exists|(?:starts|ends)_?with|cidrmatch)\(`)
+// In a where stage these are mistakes too: a comparison of two names, a sum that is compared with nothing, and a function that stands alone.
+var (
+	otherField = regexp.MustCompile(`^[\pL_][\pL\d_.]*\s*[<>]=?\s*[\pL_][\pL\d_.]*(?:[\s)]|$)`)
+	loneSum    = regexp.MustCompile(`^` + habitName + `\s+[+*/%]\s+\d`)
+	call       = regexp.MustCompile(`^(?i:is_?(?:not_?)?(?:null|empty)|like|match|contains|has|exists|(?:starts|ends)_?with|cidrmatch)\(`)
+)
 
 // judgeArithmetic judges the term that comes next. In a where stage it is no pasted text.
 func (p *parser) judgeArithmetic() error {
@@ -176,7 +190,7 @@ func (p *parser) judgeArithmetic() error {
 	const advice = "a filter compares one field with a constant, as in took_ms:>5000 or user:*"
 	found := computed.FindString(rest)
 	switch {
-	case p.inWhere && (found != "" || call.MatchString(rest) || otherField.MatchString(rest) && !strings.HasPrefix(rest, "level ")):
+	case p.inWhere && (found != "" || call.MatchString(rest) || loneSum.MatchString(rest) || otherField.MatchString(rest) && !strings.HasPrefix(rest, "level")):
 		return p.errorAt(p.at, "where has no arithmetic or functions, and cannot compare two fields: %s; to search for the text, put it in quotes", advice)
 	case strings.ContainsAny(found, "<>") && !strings.Contains(found, "("):
 		p.doubt(len(found), found, "Arithmetic was searched for as text: "+advice+".")

@@ -23,6 +23,13 @@ func TestAStageThatWeLackIsRefused(t *testing.T) {
 		`timeout ^| rename a as b`:                       "with as",
 		`timeout ^| sort by took desc`:                   "top 10",
 		`timeout ^| sort by (took desc) limit 2`:         "top 10",
+		`timeout ^| lookup users`:                        "one set of lines",
+		`timeout ^| sort took`:                           "top 10",
+		`timeout ^| rename host h`:                       "with as",
+		`"card declined" ^| join users`:                  "one set of lines",
+		`status>=500 ^| math took_ms/1000`:               "no arithmetic",
+		`* | where ^took_ms / 1000`:                      "no arithmetic",
+		`* | where ^sent>received`:                       "two fields",
 		`timeout ^| head 5`:                              "newest",
 		`timeout ^| fields host, level`:                  "--fields",
 		`timeout ^| grep reset`:                          "side by side",
@@ -66,6 +73,9 @@ func TestAPastedLineWithBarsIsText(t *testing.T) {
 		`web-1 | rename of the file failed`,
 		`web-1 | lookup failed`,
 		`web-1 | Sort finished in time`,
+		`worker | lookup failed`,
+		`worker | join request from node 3`,
+		`| files are open`,
 		`GET | 200 | 12ms`,
 		`CEF:0|acme|top|1.0|limit|5`,
 		`a || b`,
@@ -86,7 +96,7 @@ func TestAPastedLineWithBarsIsText(t *testing.T) {
 
 func TestWhatMayBeAStageGetsAHint(t *testing.T) {
 	for _, source := range []string{
-		`timeout | lookup users`, `timeout | jsno`, `level:error|json`, `level:error| json`, `timeout|where slow`, `level:error stats count() by host`,
+		`88-4123 | lookup users`, `timeout | jsno`, `level:error|json`, `level:error| json`, `timeout|where slow`, `level:error stats count() by host`,
 		`took_ms / 1000 > 5`, `sum(rate({level="error"}[5m]))`, `sum by (service) (count_over_time({level="error"} |= "x" [5m]))`,
 		`topk(5, sum(rate({level=~"e.*"}[5m])) by (host))`, `sum by(host)(rate({level="error"}[1m])) > 5`,
 	} {
@@ -94,7 +104,7 @@ func TestWhatMayBeAStageGetsAHint(t *testing.T) {
 			t.Errorf("%s has no hint", source)
 		}
 	}
-	if hints := MustParse(`timeout | lookup users`).Hints(); len(hints) != 1 || hints[0].Query != "" {
+	if hints := MustParse(`88-4123 | lookup users`).Hints(); len(hints) != 1 || hints[0].Query != "" {
 		t.Errorf("a stage is taken for a word: %v", hints)
 	}
 }

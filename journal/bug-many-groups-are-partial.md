@@ -24,4 +24,4 @@ The two that passed gave up no shard, and 12 runs, most on a fifth of a core, al
 **Cost.** Such a question now works for up to its whole timeout, where it ended early as partial. It takes up to 16 MiB more of the search memory, and each slice searches the range again.
 Questions that were complete do no more work. `Count` gains a field 42, and `Counts` a field 33.
 
-**Test.** `TestASweepRanksMoreValuesThanFitInMemory`, `TestStatsByManyValues`, `TestACompleteCountListsOnlyTheLargestValues` and `TestASweepIsPartialBesideANodeThatKnowsNoSlices` in `internal/read/search`.
+**Test.** `TestASweepRanksMoreValuesThanFitInMemory`, `TestStatsByManyValues`, `TestACompleteCountListsOnlyTheLargestValues` and `TestASweepWhoseSlicesFailIsPartial` in `internal/read/search`.

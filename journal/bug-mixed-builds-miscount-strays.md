@@ -14,4 +14,6 @@ State: fixed
 
 **Cost.** One more field in a count's reply. While a shard is marked as strayed, an upgraded gateway's counts can be partial until the nodes are upgraded too. Searches are not affected.
 
-**Test.** `TestACountIsNotWrongBesideNodesThatIgnoreStrays` in `internal/read/search`.
+**Since.** Members of version 3 of the protocol refuse earlier ones, so the check is gone.
+
+**Test.** `TestStraysAfterAGrowthAreCountedOnce` in `internal/read/search`.

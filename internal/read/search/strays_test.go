@@ -1,47 +1,28 @@
 package search
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
-	"github.com/shardlight/shardlight/internal/rpc/msg"
-	"github.com/shardlight/shardlight/internal/rpc/wire"
 )
 
-// A node of an earlier build skips the rule, and so gives a diverted batch another home than the others do.
-func TestACountIsNotWrongBesideNodesThatIgnoreStrays(t *testing.T) {
+func TestStraysAfterAGrowthAreCountedOnce(t *testing.T) {
 	const batches = 60
-	for name, earlier := range map[string][]int{"none": nil, "the home": {0}, "the stand-in": {1}} {
-		t.Run(name, func(t *testing.T) {
-			r := newRig(t, rigConfig{
-				shards: 3,
-				editMap: func(m *shardmap.Map) {
-					added := m.Shards[1:]
-					m.Shards = m.Shards[:1]
-					m.BeginGrowth(added)
-					m.SearchNewShards()
-					m.FenceOldShards(at(0))
-					m.OpenNewShards(nil)
-					m.Shards[0].Strayed = at(1000)
-				},
-				wrap: filtering(func(_ *wire.Conn, _ uint64, m msg.Message) bool {
-					if count, ok := m.(*msg.Count); ok && slices.Contains(earlier, int(count.Shard)) {
-						count.Strays = shardmap.Strays{}
-					}
-					return true
-				}),
-			})
-			for range batches {
-				r.save([]line.Record{{Time: at(1), Message: "a"}}, 0, 0, 1)
-			}
-			c := r.count("timeout", "1m")
-			missing := missingShards(c.Summary)
-			if c.Total > batches || len(missing) == 0 && c.Total != batches || !slices.Equal(missing, earlier) {
-				t.Errorf("%d lines of %d: %+v", c.Total, batches, c.Summary)
-			}
-		})
+	r := newRig(t, rigConfig{shards: 3, editMap: func(m *shardmap.Map) {
+		added := m.Shards[1:]
+		m.Shards = m.Shards[:1]
+		m.BeginGrowth(added)
+		m.SearchNewShards()
+		m.FenceOldShards(at(0))
+		m.OpenNewShards(nil)
+		m.Shards[0].Strayed = at(1000)
+	}})
+	for range batches {
+		r.save([]line.Record{{Time: at(1), Message: "a"}}, 0, 0, 1)
+	}
+	if c := r.count("timeout", "1m"); c.Total != batches || len(c.Summary.Missing) > 0 {
+		t.Errorf("%d lines of %d: %+v", c.Total, batches, c.Summary)
 	}
 }
 
@@ -76,16 +57,8 @@ func TestLostBatchesThatComeBackBetweenCountsAreCountedOnce(t *testing.T) {
 	}
 }
 
-func TestALossBeforeAGrowthLeavesCountsCompleteDuringAnUpgrade(t *testing.T) {
-	r := newRig(t, rigConfig{
-		shards: 3, editMap: lostBeforeAGrowth,
-		wrap: filtering(func(_ *wire.Conn, _ uint64, m msg.Message) bool {
-			if count, ok := m.(*msg.Count); ok && count.Shard == 1 {
-				count.Strays = shardmap.Strays{}
-			}
-			return true
-		}),
-	})
+func TestALossBeforeAGrowthLeavesCountsComplete(t *testing.T) {
+	r := newRig(t, rigConfig{shards: 3, editMap: lostBeforeAGrowth})
 	const batches = 30
 	for range batches {
 		b := r.save([]line.Record{{Time: at(30), Message: "a"}}, 0)

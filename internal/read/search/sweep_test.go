@@ -71,11 +71,11 @@ func TestASweepRanksMoreValuesThanFitInMemory(t *testing.T) {
 	}
 }
 
-func TestASweepIsPartialBesideANodeThatKnowsNoSlices(t *testing.T) {
+func TestASweepWhoseSlicesFailIsPartial(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, rigConfig{shards: 2, wrap: filtering(func(_ *wire.Conn, _ uint64, m msg.Message) bool {
-		if count, ok := m.(*msg.Count); ok {
-			count.Slice = msg.Slice{}
+		if count, ok := m.(*msg.Count); ok && count.Slice != (msg.Slice{}) {
+			count.Plan = "not a plan"
 		}
 		return true
 	})})

@@ -220,6 +220,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The metrics call shards healthy that `status` calls out of service](bug-metrics-call-unsearchable-shards-healthy.md)
 - [Times, levels and wrapped records are misread, and differently by each route](bug-misread-inputs.md)
 - [A loss accepted on a map that missed a growth makes counts too high](bug-missed-growth-counts-retries-twice.md)
+- [A stage that we lack is searched for as text](bug-missing-stage-is-text.md)
 - [A delete with a mistyped path writes its secret to the audit](bug-mistyped-delete-is-audited.md)
 - [Part way through an upgrade, complete counts are too high or too low once a shard is marked as strayed](bug-mixed-builds-miscount-strays.md)
 - [A disk that is mounted under a running node has its log overwritten](bug-mount-over-a-running-node.md)
@@ -460,12 +461,15 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A gateway whose link has turned slow misses a step of the middle clock, and hides lines that were just saved](bug-slow-poll-hides-a-step.md)
 - [An Elasticsearch client that discovers nodes stops sending](bug-sniffing-finds-no-node.md)
 - [Files with right checksums were taken for damage, or changed before they were refused](bug-sound-bytes-called-damage.md)
+- [One value's spellings are split, or two values joined](bug-spellings-split-or-joined.md)
 - [A cut that spreads link by link makes control drop healthy replicas](bug-spreading-cut-drops-healthy.md)
 - [While the controller's zone is cut off link by link, one gateway can refuse writes](bug-spreading-cut-stops-a-gateways-writes.md)
+- [A stage reads by other rules than ingest](bug-stage-spoils-stored-fields.md)
 - [A check says that a part may be missing when the parts are spread over the day](bug-staggered-parts-look-missing.md)
 - [After the clocks jump, "now" is the old time for up to 2 s](bug-stale-now-after-a-jump.md)
 - [While its output is blocked, `search` or `tail` ignores Ctrl-C and SIGTERM](bug-stalled-reader-blocks-signals.md)
 - [`stats` leaves out very large and very long numbers, in a complete answer](bug-stats-leaves-out-vast-numbers.md)
+- [Statistics leave values out in silence](bug-stats-skip-values.md)
 - [`status` does not tell of a shard that has left a zone out](bug-status-misses-a-narrow-shard.md)
 - [`status --wait` passes while a refilled node still refuses searches](bug-status-passes-before-delete-records.md)
 - [Stuck relays make searches partial, though every replica can be reached](bug-stuck-relays-look-like-overload.md)

@@ -226,7 +226,7 @@ func setJSONTime(b *normal.Builder, text string) {
 		b.SetTime(nanos)
 		return
 	}
-	if t, ok := normal.BaseTime(stamp.Context{Zone: b.Clock().Zone}, text); ok {
+	if t, ok := (stamp.Context{Zone: b.Clock().Zone}).ParseBase(text); ok {
 		b.SetTime(t.Nanos)
 	} else if text != "" {
 		b.Add(normal.TimeOriginal, text)

@@ -5,8 +5,6 @@ import (
 	"strconv"
 
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/write/intake/stamp"
-	"github.com/shardlight/shardlight/internal/write/intake/stamp/frozen"
 )
 
 // This file is the base rules, which decide where a keyed request is cut into
@@ -112,13 +110,6 @@ func (b *Builder) measure(s *Survey, m *measure) {
 	}
 }
 
-// BaseTime reads a time in the spellings that the base rules know. A decoder
-// uses it, since its listing must not change.
-func BaseTime(clock stamp.Context, text string) (stamp.Stamp, bool) {
-	t, ok := frozen.Context{Zone: clock.Zone, Near: clock.Near}.Parse(text)
-	return stamp.Stamp{Nanos: t.Nanos, NoZone: t.NoZone, NoYear: t.NoYear}, ok
-}
-
 // baseTime returns the index and the value of the open record's time, or -1.
 func (b *Builder) baseTime() (at int, nanos int64) {
 	at, best := -1, uint8(len(baseNames[timeKind]))
@@ -127,7 +118,7 @@ func (b *Builder) baseTime() (at int, nanos int64) {
 		if r.kind != timeKind || r.rank >= best {
 			continue
 		}
-		if t, ok := BaseTime(b.clock, f.Value); ok {
+		if t, ok := b.clock.ParseBase(f.Value); ok {
 			at, nanos, best = i, t.Nanos, r.rank
 		}
 	}

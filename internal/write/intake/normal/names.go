@@ -111,3 +111,13 @@ func TimeRank(name string) (rank int, ok bool) {
 	r := roleOf(name)
 	return int(r.rank), r.kind == timeKind
 }
+
+// PlainName returns the name under which a sender's field serves: message for msg,
+// and level for severity. It returns "" for a name that has no role.
+func PlainName(name string) string {
+	kind := int(roleOf(name).kind)
+	if kind == ordinary || kind == shapeKind {
+		return ""
+	}
+	return plainName(kind)
+}

@@ -158,3 +158,6 @@ func (b *Builder) take(name string) (value string, ok bool) {
 func (b *Builder) put(name, value string) {
 	b.fields = append(b.fields, line.Field{Name: name, Value: value})
 }
+
+// Listed returns the open record's fields, which are valid until it next changes.
+func (b *Builder) Listed() []line.Field { return b.fields[b.open:] }

@@ -165,7 +165,7 @@ func (d *jsonDecoder) nanos() uint64 {
 	if err == nil || text == "" {
 		return nanos
 	}
-	if t, ok := normal.BaseTime(d.b.Clock(), text); ok && !t.NoYear && t.Nanos > 0 { // such as 1.7e18
+	if t, ok := d.b.Clock().ParseBase(text); ok && !t.NoYear && t.Nanos > 0 { // such as 1.7e18
 		return uint64(t.Nanos)
 	}
 	d.b.Add(normal.TimeOriginal, text)

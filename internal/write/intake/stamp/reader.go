@@ -230,6 +230,10 @@ func (r *reader) take(c byte) bool {
 	return false
 }
 
+func (r *reader) takeAny(set string) bool {
+	return strings.IndexByte(set, r.peek()) >= 0 && r.take(r.peek())
+}
+
 func (r *reader) spaces() bool {
 	start := r.i
 	for r.take(' ') {

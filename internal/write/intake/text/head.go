@@ -58,7 +58,7 @@ func (r *Reader) readHead(first string) {
 	case !strings.HasSuffix(before, "'"): // A time in single quotes is a value in SQL or in code.
 		l.Start = Dated
 	}
-	l.Lead, l.Message = before, strings.TrimPrefix(after, " ")
+	l.TimeAt, l.TimeEnd, l.MessageAt = uint16(start), uint16(end), uint16(len(first)-len(strings.TrimPrefix(after, " ")))
 	tagged := false
 	if before == "" {
 		after, tagged = r.cutSyslogTag(head[:end], after)

@@ -6,23 +6,8 @@ import (
 	"github.com/shardlight/shardlight/internal/base/scan"
 )
 
-// Records appends to dst the objects of a JSON array of records. The array may
-// stand alone, or be the only member of an object, as in {"Records":[…]}. For
-// any other text, Records returns dst as it was.
-func Records(dst []string, text string, arena *scan.Arena) []string {
-	records := dst
-	isList := eachRecord(text, arena, func(record string) bool {
-		records = append(records, record)
-		return true
-	})
-	if !isList {
-		return dst
-	}
-	return records
-}
-
-// RecordsOf is Records for a text that may have too many to list at once. It
-// returns nil if there are none.
+// RecordsOf yields the objects of a JSON array of records. The array may stand alone, or be
+// the only member of an object, as in {"Records":[…]}. For any other text it returns nil.
 func RecordsOf(text string, arena *scan.Arena) iter.Seq[string] {
 	if !eachRecord(text, arena, func(string) bool { return true }) {
 		return nil

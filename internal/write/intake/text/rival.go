@@ -15,7 +15,7 @@ func (r *Reader) settleLevel(text, level string, at int) string {
 			return level
 		}
 	}
-	closing := ""
+	var closing string
 	switch before := text[:at]; {
 	case strings.HasSuffix(before, "["):
 		closing = "]"

@@ -49,13 +49,13 @@ func (r *Reader) cutSyslogTag(written, after string) (string, bool) {
 		return after, false
 	}
 	h, tagged := CutTag(after)
-	if tagged && h.Process != "" {
-		l.Tag, l.Message = after[:len(after)-len(h.Text)], h.Text
+	hasHost := tagged && isHost(h.Host) && !IsLevel(h.App) && r.hasHost(written, rfc3339, h)
+	if hasHost || h.Process != "" {
+		l.MessageAt = uint16(min(len(written)+len(after)-len(h.Text), headBytes*2))
 	}
-	if !tagged || !isHost(h.Host) || IsLevel(h.App) || !r.hasHost(written, rfc3339, h) {
+	if !hasHost {
 		return after, false
 	}
-	l.Tag, l.Message = after[:len(after)-len(h.Text)], h.Text
 	r.add("host", h.Host)
 	r.add("app", h.App)
 	l.SourceFields += 2

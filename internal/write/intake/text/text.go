@@ -58,8 +58,8 @@ type Line struct {
 	Body string
 	// Start says how plainly the line begins an event.
 	Start Start
-	// Message is what follows the time that the head starts with, one space, and any program's tag. Lead and Tag are what stands before and after that time.
-	Lead, Tag, Message string
+	// If Timed, Body has the time from TimeAt to TimeEnd, then any program's tag, and from MessageAt the rest.
+	TimeAt, TimeEnd, MessageAt uint16
 
 	// Counted says that Stamp was written as a count since 1970.
 	Counted bool

@@ -137,7 +137,11 @@ func TestArraysOfRecords(t *testing.T) {
 		`[{"a":1}] and some more`: nil,
 		`[main] up`:               nil,
 	} {
-		if got := Records(nil, text, new(scan.Arena)); !slices.Equal(got, want) {
+		var got []string
+		if records := RecordsOf(text, new(scan.Arena)); records != nil {
+			got = slices.Collect(records)
+		}
+		if !slices.Equal(got, want) {
 			t.Errorf("%s gave %q", text, got)
 		}
 	}
@@ -183,7 +187,7 @@ func FuzzRead(f *testing.F) {
 	f.Add("web-1 | Mar 17 09:00:00 h a[1]: \x1b[1m[E] x {\"a\":1}")
 	layout, _ := stamp.NewLayout("%d/%m %I%p %z")
 	f.Fuzz(func(t *testing.T, body string) {
-		Records(nil, body, new(scan.Arena))
+		RecordsOf(body, new(scan.Arena))
 		for _, r := range []Reader{{}, {Layout: layout}} {
 			r.ReadAside(r.Read(body, clock, new(scan.Arena)).Aside)
 			for _, field := range r.Read(body, clock, new(scan.Arena)).Fields {

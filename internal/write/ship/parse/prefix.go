@@ -14,28 +14,31 @@ import (
 //
 // A program's own time looks the same, so nothing is taken off. What follows the prefix only decides where events end.
 
-// prefix is a plain line's time and the words around it.
+// prefix locates a plain line's time and the words around it, as text.Line does.
 type prefix struct {
-	lead, tag string // before and after the time
-	behind    string // the rest of the line
-	// byTool says that the time is spelled as container runtimes do, to 100 ns or finer.
-	byTool bool
+	body                       string
+	timeAt, timeEnd, messageAt uint16
 }
 
-func (p *prefix) set(l *text.Line) {
-	if !l.Timed {
-		p.behind = l.Body
-		return
-	}
-	timeBytes := len(l.Body) - len(l.Lead) - len(l.Tag) - len(l.Message)
-	p.lead, p.tag, p.behind = l.Lead, l.Tag, l.Message
-	p.byTool = timeBytes >= len("2027-01-05T10:00:00.1234567Z") && l.Body[len(l.Lead)+len("2027-01-05")] == 'T'
+func (p *prefix) behind() string { return p.body[p.messageAt:] }
+
+// sameWords reports whether two prefixes differ only in their times.
+func (p *prefix) sameWords(other *prefix) bool {
+	return p.body[:p.timeAt] == other.body[:other.timeAt] && p.body[p.timeEnd:p.messageAt] == other.body[other.timeEnd:other.messageAt]
+}
+
+// byRuntime reports whether the time is spelled as container runtimes do, to 100 ns or finer.
+func (p *prefix) byRuntime() bool {
+	return int(p.timeEnd-p.timeAt) >= len("2027-01-05T10:00:00.1234567Z") && p.body[int(p.timeAt)+len("2027-01-05")] == 'T'
 }
 
 // takesBehindPrefix reports whether a line has the head's prefix, and behind it the rest of the head's event.
 func (p *Parser) takesBehindPrefix(e *event, next *entry) bool {
 	head := e.head
-	if next.json || !next.timed && !next.prefixed || next.timed && (!head.timed || next.lead != head.lead || next.tag != head.tag) {
+	if !next.timed && !next.prefixed || next.json || e.behind == nil && !head.byRuntime() && !mayContinueTrace(next.behind()) {
+		return false
+	}
+	if next.timed && (!head.timed || !next.sameWords(&head.prefix)) {
 		return false
 	}
 	// A time of whole seconds may be a second late.
@@ -43,12 +46,9 @@ func (p *Parser) takesBehindPrefix(e *event, next *entry) bool {
 		return false
 	}
 	if e.behind == nil {
-		if !head.byTool && !mayContinueTrace(next.behind) {
-			return false
-		}
 		e.behind = p.eventBehind(head)
 	}
-	if strings.TrimSpace(next.behind) == "" {
+	if strings.TrimSpace(next.behind()) == "" {
 		e.blanksBehind++
 		return e.behind.trace.frames && e.blanksBehind == 1
 	}
@@ -85,7 +85,7 @@ func (p *Parser) eventBehind(head *entry) *event {
 }
 
 func (p *Parser) recogniseBehind(e, inner *entry) *entry {
-	l := p.reader.ReadHead(e.behind, p.clock, &p.builder.Arena)
-	*inner = entry{text: e.behind, written: e.behind, stamp: l.Stamp, timed: l.Timed, start: l.Start, level: l.Level, json: l.Whole}
+	l := p.reader.ReadHead(e.behind(), p.clock, &p.builder.Arena)
+	*inner = entry{text: e.behind(), written: e.behind(), stamp: l.Stamp, timed: l.Timed, start: l.Start, level: l.Level, json: l.Whole}
 	return inner
 }

@@ -110,7 +110,7 @@ func (p *Parser) recogniseLogfmt(e *entry, l *text.Line) {
 // recognisePlain reads a line that is sent whole, as the message.
 func (p *Parser) recognisePlain(e *entry, l *text.Line) {
 	e.stamp, e.timed, e.start, e.level = l.Stamp, l.Timed, l.Start, l.Level
-	e.prefix.set(l)
+	e.prefix = prefix{l.Body, l.TimeAt, l.TimeEnd, l.MessageAt}
 	if l.DoubtedHost && hasField(l.Fields[:l.SourceFields], "host") {
 		// The gateway sees fewer of the file's lines.
 		e.fields = append(e.fields, l.Fields[l.SourceFields-2:l.SourceFields]...)

@@ -1,6 +1,7 @@
 package parse
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/shardlight/shardlight/internal/model/line"
@@ -12,7 +13,11 @@ import (
 
 // emitArray writes the records of a JSON array. It reports whether the entry was one.
 func (p *Parser) emitArray(e *entry, end int) bool {
-	p.records = text.Records(p.records[:0], e.text, &p.builder.Arena)
+	records := text.RecordsOf(e.text, &p.builder.Arena)
+	if records == nil {
+		return false
+	}
+	p.records = slices.AppendSeq(p.records[:0], records)
 	defer clear(p.records)
 	before := p.mark(end)
 	for i, object := range p.records {

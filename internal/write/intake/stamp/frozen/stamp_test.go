@@ -1,7 +1,7 @@
 // Package frozen reads timestamps exactly as the first release did. Where a
 // keyed request is cut into chunks depends on which of its fields were taken
 // for times, and a retry must be cut as its first attempt was, by any release.
-// So this package never changes, and nothing else uses it.
+// So this reader never changes, and the tests hold stamp.ParseBase to it.
 package frozen
 
 import (

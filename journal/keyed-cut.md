@@ -41,7 +41,7 @@ held only by the tests that both encodings agree.
 ## What went wrong
 
 - I assumed that the reader of times could stay as it was. It had to learn new spellings, so the old one is
-  kept in `stamp/frozen`. The commonest spelling is read once, and any other twice.
+  kept as `stamp.ParseBase`. The commonest spelling is read once, and any other twice.
 - A line of over 1 MiB is cut into parts by its fields. If the rules change those, old and new parts hold
   different stretches of it, so the request takes other IDs though its times are the same. The test found
   this, and names the one such request. Leaving long lines to the old rules would have kept their levels wrong

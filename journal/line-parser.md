@@ -84,4 +84,4 @@ the parser reorders that stretch in a copy, and takes all of it or none.
 
 Where a keyed request is cut depends on which fields the first release took for times. Marking each new spelling
 inside the live reader would have taken about 14 marks, which every later change would have had to keep right.
-`stamp/frozen` is a copy that never changes.
+`stamp/frozen` was a copy that never changed, of 473 lines. Now `stamp.ParseBase` reads that grammar in 160, from the live reader's parts, and the copy is only the tests' oracle: two million mutated times and every zone name of up to four letters must read the same.

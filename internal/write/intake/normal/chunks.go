@@ -85,14 +85,15 @@ func Run(options Options, decode func(*Builder) error, sink func(Chunk) error) (
 
 	err := decode(b)
 	b.layouts.Closed = true
-	if err == nil && b.err == nil && (b.postponed || b.overruled()) {
+	overruled, guesses := b.layouts.Outcome()
+	if err == nil && b.err == nil && (b.postponed || overruled || b.unsettled > 0 && b.meaning != 0) {
 		b.dropChunk()
 		b.progress, b.skip, b.lines, b.searching, b.postponed = b.sent, b.sent.pushed, 0, false, false
 		b.clock.Meaning, b.unsettled = b.meaning, 0
 		err = decode(b)
 	}
 	if options.Guesses != nil {
-		*options.Guesses = b.layouts.Guesses() + b.unsettled
+		*options.Guesses = guesses + b.unsettled
 	}
 	if err == nil && b.err == nil && !b.anyTime && b.lines > 0 {
 		// Lines dated to the start of 1970 stay there, rather than be refused.
@@ -155,7 +156,7 @@ func (b *Builder) lendTimes(next int64) {
 
 func (b *Builder) flush(last bool) {
 	b.searching = b.searching || !b.anyTime
-	b.postponed = !b.layouts.Closed && b.doubted()
+	b.postponed = !b.layouts.Closed && (b.layouts.Doubted || b.unsettled > 0)
 	switch {
 	case b.err != nil:
 	case b.number == MaxChunks:

@@ -18,12 +18,6 @@ type neighbours struct {
 	unsettled int
 }
 
-func (n *neighbours) doubted() bool { return n.layouts.Doubted || n.unsettled > 0 }
-
-func (n *neighbours) overruled() bool {
-	return n.layouts.Overruled() || n.unsettled > 0 && n.meaning != 0
-}
-
 // gatherEvidence fills in what is known of the open record from outside its message.
 func (b *Builder) gatherEvidence(e *text.Evidence) {
 	e.Layouts, e.Source, e.Sent, e.Previous = &b.layouts, 0, b.clock.Near, b.previous

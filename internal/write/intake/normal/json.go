@@ -1,7 +1,6 @@
 package normal
 
 import (
-	"iter"
 	"slices"
 	"strings"
 
@@ -12,18 +11,8 @@ import (
 // ByteOrderMark is what some editors and shells put at the start of a file.
 const ByteOrderMark = "\ufeff"
 
-// Lines yields the lines of text that are not blank, without their line ends.
-// Any of them may start with a byte-order mark, since files get concatenated.
-func Lines(text string) iter.Seq[string] {
-	return func(yield func(string) bool) {
-		next, rest, _ := NextLine(text)
-		for next != "" && yield(next) {
-			next, rest, _ = NextLine(rest)
-		}
-	}
-}
-
-// NextLine returns the first of Lines, or "" if there is none, and says whether a blank line came before it.
+// NextLine returns the first line that is not blank, without its end, or "", and says whether a blank line came before it.
+// Any line may start with a byte-order mark, since files get concatenated.
 func NextLine(text string) (next, rest string, afterBlank bool) {
 	for rest = text; rest != ""; afterBlank = true {
 		next, rest = cutLine(rest)

@@ -9,9 +9,6 @@ import (
 	"github.com/shardlight/shardlight/internal/write/intake/text"
 )
 
-// IsLevel reports whether word is a level in any well-known spelling.
-func IsLevel(word string) bool { return text.IsLevel(word) }
-
 // Each scale lists the levels of its steps, from 0.
 var (
 	syslogScale = []string{"fatal", "fatal", "fatal", "error", "warn", "info", "info", "debug"}

@@ -200,7 +200,7 @@ func FuzzJSONLines(f *testing.F) {
 	f.Add("{\n\"a\": 1\n}\n[\n{}\n]{\n}\n{\n")
 	f.Fuzz(func(t *testing.T, body string) {
 		want := 0
-		for range normal.Lines(body) {
+		for next, rest, _ := normal.NextLine(body); next != ""; next, rest, _ = normal.NextLine(rest) {
 			want++
 		}
 		least, most := want, want

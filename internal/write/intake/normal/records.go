@@ -17,13 +17,8 @@ func (b *Builder) JSONLines(body string) {
 		b.addRecords(whole)
 		return
 	}
-	b.addLines(body)
-}
-
-// addLines adds the lines of a body. It reads each indented document whole, until a line is not JSON.
-func (b *Builder) addLines(body string) {
-	join := true
-	for rest := body; !b.Stopped(); {
+	// Each indented document is read whole, until a line is not JSON.
+	for rest, join := body, true; !b.Stopped(); {
 		next, after, _ := NextLine(rest)
 		if next == "" {
 			return

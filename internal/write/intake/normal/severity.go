@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/shardlight/shardlight/internal/model/unpack"
+	"github.com/shardlight/shardlight/internal/write/intake/text"
 )
 
 // SeverityNumber reads OpenTelemetry's severity: a number, or a name such as
@@ -42,7 +43,7 @@ func (b *Builder) Level(s *Survey) string {
 	if isUsualLevel(sent.Value) {
 		return sent.Value
 	}
-	if IsLevel(sent.Value) {
+	if text.IsLevel(sent.Value) {
 		return unpack.StoredLevel(sent.Value)
 	}
 	if b.severity != "" {
@@ -56,7 +57,7 @@ func (b *Builder) Level(s *Survey) string {
 			byNumber = otelLevel(SeverityNumber(f.Value))
 		case f.Name == "levelno" && isNumber(sent.Value):
 			byNumber = numberedLevel(f.Name, f.Value, nil)
-		case isNumber(sent.Value) && IsLevel(f.Value):
+		case isNumber(sent.Value) && text.IsLevel(f.Value):
 			return unpack.StoredLevel(f.Value)
 		}
 	}

@@ -22,11 +22,9 @@ func (b *Builder) settleTime(s *Survey) (usedAt int, left bool) {
 		b.hasTime, left = false, true
 	}
 	b.chooseTime(s, b.clock.Near)
-	if s.HasTime() && !b.hasTime {
-		// A member named "date" is as often a birthday or a due date, so it is trusted no more than a number.
-		if f := b.serving(s, timeKind); b.observed != 0 && !b.isPlausible(s.Stamp, isNumber(f.Value) || f.Name == "date") {
-			s.at[timeKind] = 0
-		}
+	// A member named "date" is as often a birthday or a due date, so it is trusted no more than a number.
+	if b.observed != 0 && s.HasTime() && !b.hasTime && !b.isPlausible(s.Stamp, b.IsCounted(s) || b.serving(s, timeKind).Name == "date") {
+		s.at[timeKind] = 0
 	}
 	switch {
 	case !s.HasTime() && !b.hasTime && b.observed != 0 && !stamp.Unset(b.observed):

@@ -161,7 +161,7 @@ func (r *reader) monthFirst(weekday bool) bool {
 		if named {
 			r.unreadZone, r.firstMeaning = true, firstMeaning(name)
 		}
-		if !weekday && r.i-end < maxSuffixBytes {
+		if !weekday {
 			r.bare = end
 		}
 		return true
@@ -172,9 +172,6 @@ func (r *reader) monthFirst(weekday bool) bool {
 	}
 	return true
 }
-
-// maxSuffixBytes is more than any zone and year need.
-const maxSuffixBytes = 64
 
 // ordinal skips the letters of "1st" or "17th".
 func (r *reader) ordinal() {

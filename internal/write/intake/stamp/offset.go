@@ -59,8 +59,8 @@ func (r *reader) zone() {
 		return
 	}
 	// In a line, these are left in the text, where they may be a host's name.
-	if name != "" && r.hasYear && firstMeaning(name) != 0 {
-		r.unreadZone, r.firstMeaning = true, firstMeaning(name)
+	if first := firstMeaning(name); first != 0 && r.hasYear {
+		r.unreadZone, r.firstMeaning = true, first
 	}
 	colon := r.i+len("+01") < len(r.s) && r.s[r.i+len("+01")] == ':'
 	if !r.numericOffset(!r.whole && (spaced || !known && !colon)) {

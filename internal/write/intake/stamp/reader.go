@@ -14,22 +14,6 @@ type reader struct {
 	civil
 }
 
-// rfc3339 is a short cut for the commonest value, 2027-01-05T10:00:00.123Z. It
-// does not move unless that is all there is.
-func (r *reader) rfc3339() bool {
-	s := r.s
-	if len(s) < 20 || s[len(s)-1] != 'Z' || s[10] != 'T' || !r.usualSecond() {
-		return false
-	}
-	r.fraction()
-	if r.i != len(s)-1 {
-		r.i, r.civil = 0, civil{}
-		return false
-	}
-	r.hasOffset = true
-	return true
-}
-
 // usualSecond is a short cut for the 2027-01-05T10:00:00 that most times start with, with a T or a space. It does not move if it fails.
 func (r *reader) usualSecond() bool {
 	s := r.s[r.i:]

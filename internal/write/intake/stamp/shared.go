@@ -22,9 +22,6 @@ var meanings = []meaning{
 
 // firstMeaning returns the first of an abbreviation's meanings, if it has several.
 func firstMeaning(name string) Meaning {
-	if len(name) != len("CST") {
-		return 0
-	}
 	return Meaning(max(0, slices.IndexFunc(meanings, func(m meaning) bool { return m.name == name })))
 }
 

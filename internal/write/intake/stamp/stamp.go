@@ -58,9 +58,6 @@ func (s Stamp) NeedsNear() bool { return s.NoYear || s.SecondPass }
 // or a number of seconds, milliseconds, microseconds or nanoseconds.
 func (c Context) Parse(s string) (Stamp, bool) {
 	r := reader{s: s, whole: true}
-	if r.rfc3339() {
-		return c.resolve(&r.civil)
-	}
 	r.spaces()
 	start := r.i
 	if r.dateTime() {
@@ -83,7 +80,7 @@ func (c Context) Prefix(s string) (Stamp, int, bool) {
 	}
 	stamp, ok := c.resolve(&r.civil)
 	if next := r.peek(); r.bare > 0 && next != ']' && next != '"' && (s[r.bare] == ' ' || next == '-') {
-		stamp.Suffix = uint8(r.i - r.bare)
+		stamp.Suffix = uint8(min(r.i-r.bare, math.MaxUint8))
 	}
 	return stamp, r.i, ok
 }

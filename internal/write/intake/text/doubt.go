@@ -25,27 +25,17 @@ type Evidence struct {
 // fewVoters is how many lines a layout needs before further ones are unlikely to change its verdict.
 const fewVoters = 20
 
-// shapeBytes maps each digit to 0 and each letter to a.
-var shapeBytes = func() (shape [256]byte) {
-	for i := range shape {
-		switch c := byte(i); {
-		case isDigit(c):
-			shape[c] = '0'
-		case isLetter(c):
-			shape[c] = 'a'
-		default:
-			shape[c] = c
-		}
-	}
-	return shape
-}()
-
-// addShape appends to a shape the kind of byte that text has at an index.
+// addShape appends to a shape the kind of byte that text has at an index: a digit, a letter, or that very sign.
 func addShape(shape uint64, text string, at int) uint64 {
-	if uint(at) >= uint(len(text)) {
+	switch {
+	case uint(at) >= uint(len(text)):
 		return shape << 7
+	case isDigit(text[at]):
+		return shape<<7 ^ '0'
+	case isLetter(text[at]):
+		return shape<<7 ^ 'a'
 	}
-	return shape<<7 ^ uint64(shapeBytes[text[at]])
+	return shape<<7 ^ uint64(text[at])
 }
 
 // enterByTime finds the layout of a line whose time, without any suffix, lies between start and end.
@@ -126,11 +116,6 @@ func (r *Reader) decide(t trait, has readings, isGuess bool) bool {
 	return has[majority]
 }
 
-// byMajority is decide for a trait of which only the votes can tell. alone is how the line reads without them.
-func (r *Reader) byMajority(t trait, alone bool) bool {
-	return r.decide(t, readings{undecided: alone, present: true}, true)
-}
-
 // settleSuffix decides whether the zone, AM or PM, or year that ends the time between start and end is rather the message's first word.
 // It returns the time's end.
 func (r *Reader) settleSuffix(head string, start, end int) int {
@@ -178,10 +163,13 @@ func (r *Reader) settleSuffix(head string, start, end int) int {
 
 // closer returns present if only the time with its suffix is close to a known time, and absent if only the one without is.
 func closer(with, without stamp.Stamp, known int64) verdict {
-	if stamp.Close(with.Nanos, known) == stamp.Close(without.Nanos, known) {
+	switch fits := stamp.Close(with.Nanos, known); {
+	case fits == stamp.Close(without.Nanos, known):
 		return undecided
+	case fits:
+		return present
 	}
-	return verdictOf(stamp.Close(with.Nanos, known))
+	return absent
 }
 
 // isOwnTime decides whether a time behind the level, or in an object behind the head, is the line's own.

@@ -32,6 +32,7 @@ func (r *Reader) readHead(first string) {
 			l.Stamp, l.Timed, end = stamp.Stamp{}, false, 0
 		}
 		l.Level = r.settleLevel(before, level, at)
+	case end > 0 && r.SkipLateLevel && !l.Stamp.NoZone && strings.HasPrefix(head[end:], "]"): // Nothing can be in doubt.
 	case end > 0:
 		r.enterByTime(head, start, end-int(l.Stamp.Suffix))
 	case startsWithClock(head):

@@ -30,13 +30,6 @@ const (
 	absent
 )
 
-func verdictOf(has bool) verdict {
-	if has {
-		return present
-	}
-	return absent
-}
-
 // tally is the votes on one trait. A line that neither has it nor abstains votes against.
 type tally struct {
 	have, abstain int32
@@ -59,7 +52,10 @@ func (l *layout) verdict(t trait) verdict {
 	if voters < 2 || 2*votes.have == voters || t == timeSuffix && l.highest-l.lowest > 1 && 2*votes.have > voters {
 		return undecided
 	}
-	return verdictOf(2*votes.have > voters)
+	if 2*votes.have > voters {
+		return present
+	}
+	return absent
 }
 
 type layoutKey struct{ source, shape uint64 }
@@ -102,28 +98,18 @@ func (s *Layouts) enter(key layoutKey) *layout {
 	return s.last
 }
 
-// Overruled reports whether the votes of later lines have changed how an earlier one should be read.
-func (s *Layouts) Overruled() bool {
+// Outcome reports whether the votes of later lines have changed how an earlier one should be read, and how many readings nothing supports.
+func (s *Layouts) Outcome() (overruled bool, guesses int) {
 	for i := range s.all {
 		for t := range traits {
-			if s.all[i].tallies[t].overruledBy[s.all[i].verdict(t)] {
-				return true
+			votes, majority := &s.all[i].tallies[t], s.all[i].verdict(t)
+			overruled = overruled || votes.overruledBy[majority]
+			if majority == undecided {
+				guesses += int(votes.guesses)
 			}
 		}
 	}
-	return false
-}
-
-// Guesses returns how many readings nothing supports.
-func (s *Layouts) Guesses() (n int) {
-	for i := range s.all {
-		for t := range traits {
-			if s.all[i].verdict(t) == undecided {
-				n += int(s.all[i].tallies[t].guesses)
-			}
-		}
-	}
-	return n
+	return overruled, guesses
 }
 
 // Fade halves the votes of each layout that has more than some lines, so that a file's newer lines can outvote its older ones.

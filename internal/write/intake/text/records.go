@@ -15,8 +15,7 @@ func RecordsOf(text string, arena *scan.Arena) iter.Seq[string] {
 	return func(yield func(string) bool) { eachRecord(text, arena, yield) }
 }
 
-// eachRecord passes on the objects of an array for as long as yield returns
-// true. It reports whether text turned out to be an array of records.
+// eachRecord passes on the objects of an array while yield returns true, and reports whether text was such an array.
 func eachRecord(text string, arena *scan.Arena, yield func(string) bool) bool {
 	j := scan.NewJSON(text, arena)
 	wrapped := j.Peek() == '{'

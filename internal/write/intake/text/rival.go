@@ -36,7 +36,7 @@ func (r *Reader) settleLevel(text, level string, at int) string {
 	isWeaker := len(strings.TrimSpace(inside)) > len(level) || closing != "]" && strings.HasPrefix(after, closing)
 	alone := level != strings.ToUpper(level) && (isName || isWeaker && rival != "TRACE") // TRACE is a method of HTTP too.
 	r.vote(lateLevel, alone)
-	if r.byMajority(lateLevel, alone) {
+	if r.decide(lateLevel, readings{undecided: alone, present: true}, true) {
 		return rival
 	}
 	return level

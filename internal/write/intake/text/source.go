@@ -76,7 +76,7 @@ func (r *Reader) hasHost(written string, rfc3339 bool, h Header) bool {
 	alone := bySyslog || !isPlainWord(h.Host)
 	r.vote(hostAndTag, alone)
 	r.line.DoubtedHost = true
-	return r.byMajority(hostAndTag, alone)
+	return r.decide(hostAndTag, readings{undecided: alone, present: true}, true)
 }
 
 func isHost(word string) bool {

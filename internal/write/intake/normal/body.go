@@ -72,7 +72,7 @@ func (b *Builder) readBody(leveled bool) (unsure bool) {
 	if timed && (!b.hasTime || b.timeObserved && !guessed) {
 		b.time, b.hasTime = when.Nanos, true
 		b.borrowed = b.borrowed || unsteady
-		b.noteStamp(when)
+		b.noteStamp(&when)
 	}
 	return unsure
 }

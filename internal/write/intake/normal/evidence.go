@@ -34,7 +34,7 @@ func (b *Builder) gatherEvidence(e *text.Evidence) {
 }
 
 // noteStamp records what the open record's time rests on.
-func (b *Builder) noteStamp(t stamp.Stamp) {
+func (b *Builder) noteStamp(t *stamp.Stamp) {
 	b.borrowed = b.borrowed || t.NeedsNear()
 	switch {
 	case t.Meaning != 0:

@@ -34,7 +34,7 @@ func (b *Builder) settleTime(s *Survey) (usedAt int, left bool) {
 		return 0, left
 	}
 	if !b.hasTime {
-		b.noteStamp(s.Stamp)
+		b.noteStamp(&s.Stamp)
 		b.time, b.hasTime = s.Stamp.Nanos, true
 	}
 	if b.time != s.Stamp.Nanos || !s.hasBase(timeKind) { // a name such as eventTime says more than "time"

@@ -52,7 +52,7 @@ type Stamp struct {
 }
 
 // NeedsNear reports whether another Context.Near might give another time.
-func (s Stamp) NeedsNear() bool { return s.NoYear || s.SecondPass }
+func (s *Stamp) NeedsNear() bool { return s.NoYear || s.SecondPass }
 
 // Parse reads a value that is a timestamp and nothing else: a date and time,
 // or a number of seconds, milliseconds, microseconds or nanoseconds.

@@ -45,3 +45,36 @@ The list of units, the rule on a host's capitals, and the separate rules for Pyt
 
 Votes depend only on the request's bytes. The sending is `sent_at`, or else the arrival of an unkeyed request, so a retry that comes over 15 minutes later may be read otherwise.
 It then has other times, and so other batch IDs: it may be stored twice, and never passes for the first try.
+
+## Cost
+
+Nanoseconds a line, from `BenchmarkRequest` and `BenchmarkText` in `internal/write/intake`, and `BenchmarkAppend` in `internal/write/ship/parse`. Each is the least of 150 alternating runs on one core
+of a machine whose load average was 30 to 70. Repeats of the whole comparison differed by up to 8%.
+
+| reader | line | before | after |
+| --- | --- | --- | --- |
+| gateway | the fleet's JSON | 302 | 326 |
+| gateway | Java's layout | 420 | 326 |
+| gateway | a level in brackets | 386 | 363 |
+| gateway | PostgreSQL's, at `+03` | 426 | 396 |
+| gateway | a syslog file's | 746 | 726 |
+| gateway | plain, as `ship` sends it | 818 | 720 |
+| `ship` | JSON | 200 | 209 |
+| `ship` | logfmt | 315 | 325 |
+| `ship` | plain | 420 | 328 |
+| `ship` | plain, with no time | 274 | 268 |
+| `ship` | a syslog file's | 548 | 605 |
+| `ship` | an access log's | 266 | 294 |
+| `ship` | CRI | 504 | 390 |
+
+The votes alone cost the gateway 9 to 16% on plain lines, and with the search for [traces behind a prefix](bug-tools-time-splits-a-trace.md) cost `ship` up to 33%.
+Most was won back in reading the time: a short cut for `2027-01-05 10:00:00`, and a look at two letters before any search for a zone. Those two took Java's layout from 470 to 355. A request that is read again costs twice as much.
+
+## Checks and limits
+
+On about 300 files of sample logs from other software, the times, levels, hosts and events of 76fe31c changed only in three ways: two groups of lines behind `docker compose`'s and `kubectl`'s times were joined, and a date behind `start=` no longer dated a file.
+
+`ship` settles a time and a host by the file's lines. The level is the gateway's to read, so it goes by the lines of that file in one request, and a line that is sent alone may be a guess.
+Such a line may also get an `app` from its message's second word.
+
+A fuzzer found that the text beside an inner record voted in a layout that was closed, and panicked. Its input is in `testdata`.

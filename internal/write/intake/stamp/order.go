@@ -59,7 +59,7 @@ func (c Context) resolveOrder(t *civil) (Stamp, bool) {
 const disorderSeconds = 120
 
 // Predates reports whether a time is too early for text that was written after Since.
-func (c Context) Predates(nanos int64) bool {
+func (c *Context) Predates(nanos int64) bool {
 	return c.Since != 0 && nanos/1e9 < c.Since/1e9-disorderSeconds
 }
 

@@ -23,13 +23,13 @@ type Context struct {
 	Previous int64
 	// Order is the order of a date such as 03/04/2026, if other lines show it.
 	Order Order
+	// Meaning is what a zone such as CST has meant in other lines. It serves where Written or Near shows none.
+	Meaning Meaning
 	// Written is when the text was last written to, or 0. Without an Order,
 	// such a date is read only if one reading falls in the days around this.
 	Written int64
 	// Since, if not 0, is a moment at which the text had yet to be written. With Written, it settles the repeated hour too.
 	Since int64
-	// Meaning is what a zone such as CST has meant in other lines. It serves where Written or Near shows none.
-	Meaning Meaning
 }
 
 // Stamp is a timestamp that was read.

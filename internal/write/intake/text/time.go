@@ -69,7 +69,8 @@ func (r *Reader) findUsualTime(head string) (start, end int) {
 			colon = i + n
 			i = max(i, colon-maxDateBytes)
 		}
-		if !isDigit(head[i]) && !startsName[head[i]] || i > first && !mayPrecedeTime(head[:i]) {
+		// No time starts with three digits and a dot, as most addresses do.
+		if !isDigit(head[i]) && !startsName[head[i]] || i > first && !mayPrecedeTime(head[:i]) || i+3 < len(head) && head[i+3] == '.' && isNumber(head[i:i+3]) {
 			continue
 		}
 		found, n, ok := r.timeAt(head[i:])

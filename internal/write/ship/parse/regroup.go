@@ -30,6 +30,9 @@ type regrouping struct {
 type stretch struct{ start, end int }
 
 func (r *regrouping) insideRegrouped(offset int) bool {
+	if len(r.stretches) == 0 {
+		return false
+	}
 	_, inside := slices.BinarySearchFunc(r.stretches, offset, func(s stretch, offset int) int {
 		if offset >= s.end {
 			return -1

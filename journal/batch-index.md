@@ -68,7 +68,7 @@ On real processes, one shard had a retention of 80 s and 6,000 requests of 2 lin
 | 1,000 | 65 to 83 | 1,460 to 1,580 |
 
 The simulation gives each acknowledgement a floor, and requires a copy from then on at every audit, barrier and backup. It allows no 503 for a resend.
-No seed failed of 5,000 from 520,000,000 with `-retention`, 1,000 each with `-rollbacks` and `-delete` too, and 1,500 with no flag.
+No seed failed of 5,000 each from 520,000,000 and 570,000,000 with `-retention`, 1,000 each with `-rollbacks` and `-delete` too, and 1,500 with no flag.
 All 14 planted bugs of these rules were found: 12 within 8 seeds, a salvage that masks nothing in 97, and a restore that keeps an earlier copy in 864.
 
 ## What is left

@@ -43,4 +43,6 @@ while the wrong answer also takes an operator who gives up nodes that are still 
 ## Wrong guesses
 
 - Tests that had a gateway forget its writes by restarting it would now have passed on its evidence, and not on control's or the log's. They remove the file.
+- The hint first looked only at the nodes of the shards. Control drops a dead node from those within 3 s, so on real processes it never came if the node went before control did.
+  Now any node that has not been removed counts. The gateway has no link to one without replicas, so it takes that one for out of reach.
 - The age of the last scrub was first to be a duration since the node's start if no scrub had ended. That would show a node in a crash loop as freshly checked. It is absent instead.

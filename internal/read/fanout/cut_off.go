@@ -3,7 +3,7 @@ package fanout
 import (
 	"slices"
 
-	"github.com/shardlight/shardlight/internal/read/scatter"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
 // A gateway that hears neither control nor every node cannot tell two histories apart. Either those members are down,
@@ -15,6 +15,12 @@ const cutOffNotice = "this gateway reaches neither control nor every node, so it
 func (c *Cluster) FailWhenCutOff(on bool) { c.failWhenCutOff = on }
 
 func (c *Cluster) isCutOff() bool {
-	unreached := func(n *scatter.Node) bool { return !link(n).Up() }
-	return c.informed != nil && !c.informed() && slices.ContainsFunc(c.topology.Load().nodes, unreached)
+	if c.informed == nil || c.informed() {
+		return false
+	}
+	v := c.topology.Load()
+	return slices.ContainsFunc(v.Nodes, func(n shardmap.Node) bool {
+		// The gateway has no link to a node that is in no shard, as a silent one is within seconds.
+		return n.State != shardmap.Removed && (v.byID[n.ID] == nil || !link(v.byID[n.ID]).Up())
+	})
 }

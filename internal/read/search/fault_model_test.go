@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
@@ -56,6 +57,22 @@ func TestAGatewayThatIsCutOffSaysSo(t *testing.T) {
 			await("without one node and control", true)
 			reachesControl.Store(true)
 			await("with control", false)
+		})
+	}
+}
+
+// Control drops a silent node from its shards within seconds. The gateway then has no link to it, though a loss may be accepted onto it.
+func TestAGatewayIsCutOffFromANodeThatHasNoShard(t *testing.T) {
+	for state, cutOff := range map[shardmap.NodeState]bool{shardmap.Active: true, shardmap.Removed: false} {
+		addNode := func(m *shardmap.Map) {
+			m.Nodes = append(m.Nodes, shardmap.Node{ID: 4, Name: "n3", State: state, Down: true})
+		}
+		r := newRig(t, rigConfig{shards: 1, editMap: addNode, config: Config{Informed: func() bool { return false }}})
+		clustertest.Eventually(t, fmt.Sprint("a node that is ", state), func() error {
+			if _, s := r.search("timeout", "1m"); s.Status != api.Complete || len(s.Hints) > 0 != cutOff {
+				return fmt.Errorf("got %+v", s)
+			}
+			return nil
 		})
 	}
 }

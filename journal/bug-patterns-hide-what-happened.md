@@ -26,6 +26,9 @@ at the start of a token, and among the first 24 exceptions. A template depended 
 The engine's format keeps `dead` in a slot, like any hexadecimal ID. So a count by template first searches the groups for those eight words, and reads just the lines that have one.
 **Measured.** On 10,567 lines of about 40 programs, 10,000 of them from a web server, the first 1,000 patterns left 1,343 lines unlisted, against 1,253 before. The lines without an HTTP request had 71 of those patterns, against 70.
 On a crowded machine, in one run each of `BenchmarkPatterns` over 5 minutes, a first count took 76 CPU-ms against 73 on plain lines, and 1,023 against 1,010 on untidy ones. Those had 2% more templates. Folding was not timed.
-**What stays.** The words are English. `s3UploadFailed` is one slot, which nothing short of reading every line with a slot could see into.
+**Camel case.** `s3UploadFailed` is one slot, and was first left as an ID, on the guess that every line with a slot would have to be read. But the engine runs an expression over a segment's
+slot words, so one more search finds the lines that have one of eight capitalised words there. Over 4 minutes of `level:error`, a first count went from about 5 to 9 CPU-ms on plain lines, and from 137 to 190 on untidy ones.
+For `*` the change was within the noise, of a fifth. Searching the ungrouped messages too, which are read anyway, took 420 ms. An expression for each word was no quicker.
+**What stays.** The words are English. A line with a message or an `event` is grouped by that alone, so an outcome in another field does not divide it.
 **Test.** `TestFailureAndSuccessAreNeverOnePattern` in `internal/model/template/outcome_test.go`, `TestTemplatesOfGroupsAreThoseOfTheirLines` in
 `internal/storage/segment/templates_test.go`, and `TestPatternsShowWhatHappened` in `internal/read/search/patterns_test.go`.

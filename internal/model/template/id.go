@@ -11,6 +11,7 @@ import (
 //	web-17              <#>
 //	s3.upload.reset     <#>.upload.reset
 //	login_failed_2fa    <#>_failed_<#>
+//	s3UploadFailed      <#>Failed
 func (w *writer) addID(word string) {
 	ending := plainEnding(word)
 	masked := false // the last part was
@@ -36,7 +37,20 @@ func (w *writer) addID(word string) {
 			w.variableEnd = len(w.text)
 		}
 		at, masked = end, !kept
+		if masked {
+			masked = !w.endWithFailureIn(part)
+		}
 	}
+}
+
+// endWithFailureIn adds the word of failure in a part that has just been masked, and reports whether it had one.
+func (w *writer) endWithFailureIn(part string) bool {
+	start, end := lastCamelFailure(part)
+	if start == end || !strings.ContainsAny(part, "0123456789") {
+		return false
+	}
+	w.text = append(w.text, part[start:end]...)
+	return true
 }
 
 // plainEnding returns where the plain words that end a word begin, or its length. An address of e-mail has none.

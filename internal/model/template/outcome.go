@@ -24,6 +24,26 @@ func isHexWord(part string) bool {
 	return slices.ContainsFunc(HexWords, func(word string) bool { return len(word) == len(part) && strings.EqualFold(word, part) })
 }
 
+// CamelFailures are the words of failure that are kept even inside an ID, as in s3UploadFailed. The storage engine has
+// such an ID in one slot, and must search for each of these, so they are few.
+var CamelFailures = []string{"Denied", "Error", "Exception", "Failed", "Failure", "Refused", "Rejected", "Timeout"}
+
+// lastCamelFailure returns the place of the last of CamelFailures in a part of a word. It is empty if there is none.
+func lastCamelFailure(part string) (start, end int) {
+	const shortest = len("Error")
+	for at := len(part) - shortest; at >= 0; at-- {
+		if !isUpper(part[at]) || part[at+1] < 'a' {
+			continue
+		}
+		for _, word := range CamelFailures {
+			if strings.HasPrefix(part[at:], word) {
+				return at, at + len(word)
+			}
+		}
+	}
+	return 0, 0
+}
+
 // vocabulary has words in lower case, by their first letter.
 type vocabulary [256][]string
 

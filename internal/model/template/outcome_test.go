@@ -15,6 +15,8 @@ func TestAnIDDoesNotHideItsWords(t *testing.T) {
 		"http2_stream_reset":                   "<#>_stream_reset",
 		"login-success-2fa job-17-ok":          "<#>-success-<#> <#>-ok",
 		"member 7 added, 8 DEAD, 9 face":       "member <#> added, <#> DEAD, <#> <#>",
+		"s3UploadFailed, s3UploadSucceeded":    "<#>Failed, <#>",
+		"in OAuth2ErrorHandler-7 Error404":     "in <#>Error-<#> <#>Error",
 		"node7.dead":                           "<#>.dead",
 		"web-17 payments-7d9f8-xkqzp":          "<#> <#>",
 		"ann7@example.com at 2027-Jan":         "<#> at <#>",
@@ -42,6 +44,9 @@ func TestFailuresStayApart(t *testing.T) {
 		if got[general+AnyWord]+got[general+Rest] != 60 || len(got) > MaxExceptions {
 			t.Errorf("%q and others became %v", messages[0], got)
 		}
+	}
+	if got := foldAll(each("the event is %s", "s3UploadFailed", "s3UploadSucceeded", "queued", "started")); got["the event is <#>Failed"] != 1 {
+		t.Errorf("got %v", got)
 	}
 	got := foldAll(each("the sync of this volume %s", "completed", "skipped", "paused"))
 	if len(got) != 3 {

@@ -10,7 +10,7 @@
 //	pattern    order <#> left <_> after <#>
 //
 // A template does not change if a word that the storage engine keeps in a slot is replaced by "0", unless
-// that is one of HexWords. So the engine can work it out once for nearly all the lines of a stored pattern.
+// that is one of HexWords or has one of CamelFailures. So the engine can work it out once for nearly all the lines of a stored pattern.
 package template
 
 import (

@@ -36,7 +36,7 @@ func TestTemplates(t *testing.T) {
 var messages = rapid.Custom(func(t *rapid.T) string {
 	parts := []string{
 		" ", " ", " ", " ", "-", "_", ".", ":", ", ", "/", "\n", "<", ">", "#", "...", "é", "荷", "\xff", "7", "042", "face", "dead", "@", "abc", "Dec",
-		"job", "x", "failed", "sent", "to", strings.Repeat("long ", 45), strings.Repeat("z", 60),
+		"job", "x", "failed", "Failed", "sent", "to", strings.Repeat("long ", 45), strings.Repeat("z", 60),
 	}
 	return strings.Join(rapid.SliceOfN(rapid.SampledFrom(parts), 0, 14).Draw(t, "parts"), "")
 })
@@ -48,7 +48,7 @@ func TestATemplateDoesNotDependOnSlots(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		message := messages.Draw(t, "message")
 		example := asciiWord.ReplaceAllStringFunc(message, func(word string) string {
-			if slotWord.MatchString(word) && !isHexWord(word) {
+			if slotWord.MatchString(word) && !isHexWord(word) && !strings.Contains(word, "Failed") {
 				return "0"
 			}
 			return word

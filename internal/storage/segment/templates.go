@@ -2,6 +2,7 @@ package segment
 
 import (
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/shardlight/shardlight/internal/model/line"
@@ -47,7 +48,7 @@ func eachTemplate(c table.Cursor, sets *rowset.Arena, p piece, live rowset.Set, 
 		return
 	}
 	defer sets.Release(sets.Mark())
-	unlike := rowsWithHexWords(c, sets, live)
+	unlike := rowsWithWordsInSlots(c, sets, live)
 	wanted := func(from, to int) bool { return live == nil || live.AnyIn(from, to) }
 	// No message can be read while the groups are being visited.
 	var groups []piece
@@ -61,16 +62,21 @@ func eachTemplate(c table.Cursor, sets *rowset.Arena, p piece, live rowset.Set, 
 	}
 }
 
-// hexWordLeaves find the rows whose templates a group's pattern does not settle.
-var hexWordLeaves = sync.OnceValue(func() (leaves []*table.Leaf) {
+// slotWordLeaves find the rows whose templates a group's pattern does not settle.
+var slotWordLeaves = sync.OnceValue(func() (leaves []*table.Leaf) {
 	for _, word := range template.HexWords {
 		leaves = append(leaves, table.NewLeaf(query.NewText(query.MessageField, word, true, true)))
 	}
-	return leaves
+	failure := "(?:" + strings.Join(template.CamelFailures, "|") + ")"
+	inID, err := query.NewRegexp(query.MessageField, "[0-9][A-Za-z]*"+failure+"|"+failure+"[A-Za-z]*[0-9]", new(query.Budget))
+	if err != nil {
+		panic(err)
+	}
+	return append(leaves, table.NewLeaf(inID))
 })
 
-// rowsWithHexWords returns those of the live rows, or of all if live is nil, whose messages have one of template.HexWords.
-func rowsWithHexWords(c table.Cursor, sets *rowset.Arena, live rowset.Set) rowset.Set {
+// rowsWithWordsInSlots returns those of the live rows, or of all if live is nil, that slotWordLeaves find.
+func rowsWithWordsInSlots(c table.Cursor, sets *rowset.Arena, live rowset.Set) rowset.Set {
 	lines := c.Columns()[table.Message].Entries
 	found, among := sets.New(lines), sets.New(lines)
 	if live == nil {
@@ -78,7 +84,10 @@ func rowsWithHexWords(c table.Cursor, sets *rowset.Arena, live rowset.Set) rowse
 	} else {
 		copy(among, live)
 	}
-	for _, leaf := range hexWordLeaves() {
+	ungrouped := sets.New(lines) // Those are read anyway.
+	c.(table.Grouped).UngroupedMessages(ungrouped.AddRange)
+	among.AndNot(ungrouped)
+	for _, leaf := range slotWordLeaves() {
 		if c.MayMatch(leaf) {
 			c.Match(leaf, among, found)
 		}

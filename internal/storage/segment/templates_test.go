@@ -19,7 +19,7 @@ func TestTemplatesOfGroupsAreThoseOfTheirLines(t *testing.T) {
 		case 1:
 			return line.Record{Message: fmt.Sprintf("node%d.%s", i, []string{"dead", "beef", "faded"}[i%3])}
 		}
-		return line.Record{Message: fmt.Sprintf("member %d %s", i, []string{"added", "DEAD", "cafe", "17", "dead"}[i%5])}
+		return line.Record{Message: fmt.Sprintf("member %d %s", i, []string{"added", "DEAD", "cafe", "17", "dead", "s3UploadFailed", "Error404"}[i%7])}
 	}
 	const lines = 6000
 	want := map[string]uint64{}
@@ -36,7 +36,7 @@ func TestTemplatesOfGroupsAreThoseOfTheirLines(t *testing.T) {
 		for text, cells := range counts.Rows {
 			got[text] = cells[0]
 		}
-		if !maps.Equal(got, want) || len(got) != 9 {
+		if !maps.Equal(got, want) || len(got) != 11 {
 			t.Errorf("%s: got %v, want %v", name, got, want)
 		}
 		for text, n := range want {

@@ -138,8 +138,23 @@ func (a *advisor) explainAbsence(field syntax.Field, comparison *query.Node) {
 	}
 }
 
-// explainName tells of a field that no line in the range has.
+// explainName tells of a field that no line in the range has, unless the call allows for its being rare.
 func (a *advisor) explainName(field syntax.Field) {
+	given := len(a.hints)
+	a.addNameHints(field)
+	if a.call.rareWithin == 0 || len(a.hints) == given {
+		return
+	}
+	// This probe is the longest, so it comes last. If it runs out of time, the hints stand.
+	a.lookBack = a.call.rareWithin
+	found, _ := a.newest(query.Quote(field.Name) + ":*")
+	a.lookBack = 0
+	if found != nil {
+		a.hints = a.hints[:given]
+	}
+}
+
+func (a *advisor) addNameHints(field syntax.Field) {
 	names := a.freshNames()
 	if len(names) == 0 {
 		if _, isEmpty := a.newest("*"); isEmpty {

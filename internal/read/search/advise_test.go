@@ -1,6 +1,9 @@
 package search_test
 
 import (
+	"io"
+	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"testing"
@@ -56,5 +59,28 @@ func TestHintsFromStoredLines(t *testing.T) {
 	f(`level:>3`, `"error"`, ``)
 	for _, q := range []string{`level:error 88-4123`, `-level:error`, `order=88-4123`, `status:>=500`, `took:>1s`, `errors.code:E2`, `served -slow`, `uid:7`, `java -jar`} {
 		f(q, "", "")
+	}
+}
+
+func TestAProbeDoesNotDoubtAFieldThatIsOnlyRare(t *testing.T) {
+	t.Parallel()
+	const day = 24 * time.Hour
+	c := clustertest.Start(t, clustertest.Options{})
+	at := time.Now().Add(-time.Minute)
+	c.Save(
+		clustertest.Record{"time": at, "message": "all is well"},
+		clustertest.Record{"time": at.Add(-3 * day), "message": "killed", "signal": 9},
+		clustertest.Record{"time": at.Add(-9 * day), "message": "before a renaming", "code": 7},
+	)
+	for q, want := range map[string]string{"signal:9": "0", "signal:>0": "0", "* | stats max(signal)": "0", "singal:9": "1", "code:7": "1"} {
+		response, err := http.PostForm(c.Gateways[0].URL+"/api/v1/probe", url.Values{"q": {q}, "timeout": {"1m"}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		body, err := io.ReadAll(response.Body)
+		response.Body.Close()
+		if err != nil || !strings.Contains(string(body), "\nshardlight_query_hints "+want+"\n") {
+			t.Errorf("%s: %s %v", q, body, err)
+		}
 	}
 }

@@ -83,6 +83,8 @@ type Call struct {
 	// wantsAdvice asks for the hints that depend on stored lines. matched then counts the answer's lines.
 	wantsAdvice bool
 	matched     int64
+	// rareWithin, if set, withholds the hint on a field that the range lacks, if a line has it up to so long before.
+	rareWithin time.Duration
 	// valueHints tell of values that statistics left out or mixed. They come with the answer, and need no probe.
 	valueHints []api.Hint
 	// samples counts the log lines that were sent inside patterns, which the summary does not.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
@@ -32,6 +33,8 @@ const (
 // is known. A probe that cannot be afforded, or does not end in time, learns nothing.
 type prober struct {
 	call *Call
+	// lookBack makes the search for a line begin so much before the call's range.
+	lookBack time.Duration
 	// until is set by the first probe.
 	until scatter.Time
 	// own is the call's Fanout, which is set aside from began until close.
@@ -87,7 +90,7 @@ func (p *prober) newestOf(plan *query.Plan) (found *api.Line, absent bool) {
 		return nil, false
 	}
 	c := p.call
-	at := firstCursor("", merge.Descending, c.From, c.To)
+	at := firstCursor("", merge.Descending, min(c.From, c.From-int64(p.lookBack)), c.To) // min guards against an overflow
 	page := Page{Plan: q, Order: merge.Descending, Start: at.position, End: at.end(), Limit: 1}
 	config := page.merge(c.Shards)
 	config.Limit = 1 // whether more lines follow does not matter

@@ -19,6 +19,8 @@ const (
 	scrapeName = "probe"
 	// maxSeries and maxScrapeBytes bound what one probe gives Prometheus.
 	maxSeries, maxScrapeBytes = 10_000, 8 << 20
+	// A field that some line has had within rareFieldAge is rare, and not mistyped. One that was renamed gets its hint after that long.
+	rareFieldAge = 7 * 24 * time.Hour
 
 	scrapeHead = "# HELP shardlight_query_value The value of a function over the lines that match a query.\n# TYPE shardlight_query_value gauge\n"
 	hintsHead  = "# HELP shardlight_query_hints How many hints say that the query may not ask what was meant.\n# TYPE shardlight_query_hints gauge\n"
@@ -41,6 +43,7 @@ func scrape(c *Call) error {
 	summary := c.Fanout.Summary(c.From, missing)
 	c.release(&summary)
 	c.wantsAdvice, summary.Hints = true, nil // Those so far are about the cluster, and not the query.
+	c.rareWithin = rareFieldAge
 	c.complete(&summary)
 	defer c.record(&summary)
 

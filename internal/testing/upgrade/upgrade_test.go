@@ -1,10 +1,12 @@
 package upgrade
 
 import (
+	"bytes"
 	"crypto/rand"
 	"encoding/json"
 	"flag"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -16,6 +18,7 @@ import (
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/client"
 	"github.com/shardlight/shardlight/internal/demo/gen"
+	"github.com/shardlight/shardlight/internal/storage/segment"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
 )
 
@@ -60,10 +63,13 @@ func TestOldDataAndBackupsOpenWhole(t *testing.T) {
 		}
 		t.Logf("%s: %d lines in %v, while the lines to convert went from %d to %d", when, want.lines, time.Since(start), before, unconverted(c.Status()))
 	}
+	converts := hasOldSegments(t, c.Dir)
 	c.Reopen()
-	c.WaitFor("the conversion to show", func(s *api.Cluster) bool { return unconverted(s) > 0 })
-	if status := c.Run("status").Stdout; !strings.Contains(status, "lines to convert") {
-		t.Errorf("status says nothing of the conversion:\n%s", status)
+	if converts {
+		c.WaitFor("the conversion to show", func(s *api.Cluster) bool { return unconverted(s) > 0 })
+		if status := c.Run("status").Stdout; !strings.Contains(status, "lines to convert") {
+			t.Errorf("status says nothing of the conversion:\n%s", status)
+		}
 	}
 
 	// One node crashes in the middle, and another loses its disk and copies what its peers have then.
@@ -97,6 +103,23 @@ func run(t *testing.T, c *clustertest.Cluster, args ...string) {
 	if result := c.Run(args...); result.Code != 0 {
 		t.Fatalf("%q: %+v", args, result)
 	}
+}
+
+// hasOldSegments reports whether a cluster's segments are of an earlier format. It fails if there are none at all.
+func hasOldSegments(t *testing.T, dir string) bool {
+	t.Helper()
+	var file []byte
+	err := filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
+		if err == nil && file == nil && filepath.Ext(path) == ".seg" {
+			file, err = os.ReadFile(path)
+		}
+		return err
+	})
+	first, openErr := segment.Open(bytes.NewReader(file), int64(len(file)))
+	if err != nil || openErr != nil {
+		t.Fatalf("the old release left no readable segment: %v, %v", err, openErr)
+	}
+	return first.Old()
 }
 
 func unconverted(c *api.Cluster) (lines uint64) {

@@ -42,6 +42,8 @@ A program that writes two fixed dates at each start, and nothing else, looks dat
 ## What failed
 
 - Dates were tried in place of all of `fork.go`. Without the names that it learns in a copied directory, generations were lost. Without its rule for a directory that comes back, whole logs repeated. Only its counts of timed lines went.
+- The package did not shrink: it went from 8,529 lines to 8,700, without `parse`. Old directories, globs, archives' members and marks took more than the guesses had.
+  Fifteen other rules were then switched off, one at a time, and nine failed a test. Two of the rest, `byDeletedFile` and `byOpenFile`, were deleted together, and 13 of 600 histories of renamed directories failed, those inspected by losing lines. All were kept.
 - The first rule accepted any archive in the log's directory, and skipped `b.log.1.xz` as a copy of `a.log.1.bz2`. A copy must now be named as a generation of that log.
 - With restarts gone, gzip on a pipe went back to the library's reader, which holds a member's last text until the next member begins. `gzipMembers` reads one at a time.
 

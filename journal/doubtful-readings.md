@@ -72,7 +72,7 @@ Most was won back in reading the time: a short cut for `2027-01-05 10:00:00`, an
 
 ## Checks and limits
 
-On about 300 files of sample logs from other software, the times, levels, hosts and events of 76fe31c changed only in three ways: two groups of lines behind `docker compose`'s and `kubectl`'s times were joined, and a date behind `start=` no longer dated a file.
+On about 300 sample files, most of them from the tests of lnav, the times, levels, hosts and events of 76fe31c changed only in three ways: two groups of lines behind `docker compose`'s and `kubectl`'s times were joined, and a date behind `start=` no longer dated a file.
 
 `ship` settles a time and a host by the file's lines. The level is the gateway's to read, so it goes by the lines of that file in one request, and a line that is sent alone may be a guess.
 Such a line may also get an `app` from its message's second word.

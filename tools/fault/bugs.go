@@ -32,7 +32,7 @@ $0`}},
 	// A restore skips the batches that retention has passed, and counts them as restored.
 	"expired-restore": {{File: "internal/cluster/backup/gateway.go", Old: "for _, write := range writes {", New: "for i, write := range writes { if write.Batch.Arrival != p.batches[i].Arrival { continue }"}},
 	// A delete also takes the line after each one that matches.
-	"greedy-delete": {{File: "internal/server/gateway/delete.go", Old: "return deletion.Decode(deletion.Encode(keys))", New: "for _, key := range keys { key.ID.Index++; keys = append(keys, key) }\n$0"}},
+	"greedy-delete": {{File: "internal/server/gateway/delete.go", Old: "record, err := deletion.New(rule, keys, d.keys.DeleteKeys())", New: "for _, key := range keys { key.ID.Index++; keys = append(keys, key) }\n$0"}},
 	// An accepted loss leaves no doubt.
 	"no-doubt": {{File: "internal/model/shardmap/shard_loss.go", Old: "s.Doubts = append(slices.Clone(s.Doubts), doubt)", New: "if false { $0 }"}},
 	// Nobody copies what a given-up node holds when it returns.

@@ -104,6 +104,9 @@ func TestLongRun(t *testing.T) {
 		return // many paths need another weather
 	}
 	required := slices.Clone(rarePaths)
+	if *alwaysDelete { // A history with deletes has no sender without keys.
+		required = slices.DeleteFunc(required, func(path string) bool { return path == replyDropped || path == gatewayKilled })
+	}
 	for _, f := range faults {
 		required = append(required, "fault: "+f.name)
 	}

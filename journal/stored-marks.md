@@ -36,6 +36,7 @@ The histories differ, since any new timer changes them, so the rows compare only
 
 A gateway that hears neither control nor every node cannot know whether the others have [accepted a loss](bug-gateway-beyond-a-cut.md) and gone on. A lease would settle it, and stop every search while control is down.
 So its complete answers carry a hint. With control down and every node in reach there is none, since the nodes would tell of a later epoch.
+A node that falls silent counts as out of reach once its connection is given up, which took from 7 to over 10 s with paused processes.
 
 `--partial-when-cut-off` makes those answers partial. It is off, because control and one node can easily be down together in a zone's outage, when searches matter most,
 while the wrong answer also takes an operator who gives up nodes that are still running.

@@ -24,10 +24,9 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [One log file is the store's only commit point](store.md)
 - [Every replica builds its own segments](who-builds.md)
 - [Rebuilding a replica from whole segments](rebuild.md)
-- [An expired copy makes way for a new one](expired-copies.md)
-- [A copy that has not expired is not renewed](renewals.md)
 - [When members collect garbage](collector.md)
 - [A long match pauses where it is](cancelling.md)
+- [A later copy of a batch replaces an earlier one](batch-index.md)
 
 ## Searching
 
@@ -54,6 +53,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [Statistics ride on the count](statistics.md)
 - [Statistics work once for many lines](statistics-speed.md)
 - [A line's template is its own, and the gateway folds templates into patterns](patterns.md)
+- [A plan on the wire](query-plan.md)
 
 ## Taking lines in
 
@@ -68,6 +68,10 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [Exactly once from a file](ship.md)
 - [Record every file, and never merge two on their text alone](ship-files-and-copies.md)
 - [A rate for each token](token-rates.md)
+- [A request with precise times is its own key](own-keys.md)
+- [A key never changes how a body is read](one-reading.md)
+- [A doubtful reading needs support from outside its line](doubtful-readings.md)
+- [Skip a lasting copy only if it is dated, and mark what was cut](ship-dated-text.md)
 
 ## Replication and control
 
@@ -92,6 +96,10 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [Adding shards without moving a line](adding-shards.md)
 - [Growing from 3 nodes to 30, its model, and a line's size](growing-to-thirty.md)
 - [Growths that stood still, and answers that were needlessly partial](stalls-and-partial-answers.md)
+- [A gateway stores its marks, and says when it is cut off](stored-marks.md)
+- [A delete keeps its query](delete-rules.md)
+- [One lock on restores](restore-lock.md)
+- [One kind of setting, and one cluster version](settings.md)
 
 ## The page and the audit
 
@@ -122,3 +130,5 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [Counts come from what blocks remember, not from stored summaries](counts.md)
 - [Deadlines and useful work in overload](overload.md)
 - [Figures that were taken only with the first storage engine](first-engine-figures.md)
+- [An expired copy makes way for a new one](expired-copies.md)
+- [A copy that has not expired is not renewed](renewals.md)

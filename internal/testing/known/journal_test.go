@@ -131,3 +131,9 @@ func TestEveryOpenBugHasATest(t *testing.T) {
 func TestEveryOpenBugIsAKnownIssue(t *testing.T) {
 	checkNames(t, "docs/known-issues.md", linkPattern, read(t, root+"/docs/known-issues.md"), "open", "cannot be fixed", "not reproduced")
 }
+
+func TestEveryUndecidableBugIsInTheFaultModel(t *testing.T) {
+	_, section, _ := strings.Cut(read(t, root+"/docs/guarantees.md"), "\n## The fault model\n")
+	section, _, _ = strings.Cut(section, "\n## ")
+	checkNames(t, "the fault model in docs/guarantees.md", linkPattern, section, "undecidable")
+}

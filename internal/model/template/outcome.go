@@ -13,7 +13,9 @@ var (
 	failureStems = byFirstLetter("abort", "cannot", "corrupt", "crash", "declin", "denied", "disconnect", "error", "exception", "exhaust", "fail", "fatal",
 		"forbidden", "invalid", "killed", "panic", "refused", "reject", "timed", "timeout", "unable", "unauthori", "unavailable", "unhealthy", "unreachable", "unsuccessful", "warning")
 	failureWords = byFirstLetter("bad", "broken", "dead", "died", "down", "dropped", "err", "errno", "exceeded", "expired", "lost", "missing", "not", "offline", "warn")
-	successWords = byFirstLetter("alive", "complete", "done", "good", "healthy", "ok", "online", "pass", "ready", "sent", "success", "successful", "up", "valid")
+	// Which of true and false is the success depends on the name before it, so both only keep their lines apart.
+	successWords = byFirstLetter("true", "false",
+		"alive", "complete", "done", "good", "healthy", "ok", "online", "pass", "ready", "sent", "success", "successful", "up", "valid")
 )
 
 // HexWords are the words that say what happened with only the letters a to f. Other such runs of letters are IDs.

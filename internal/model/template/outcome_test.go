@@ -48,6 +48,9 @@ func TestFailuresStayApart(t *testing.T) {
 	if got := foldAll(each("the event is %s", "s3UploadFailed", "s3UploadSucceeded", "queued", "started")); got["the event is <#>Failed"] != 1 {
 		t.Errorf("got %v", got)
 	}
+	if got := foldAll(each("the sync has ended with success=%s", "true", "false", "null")); len(got) != 3 {
+		t.Errorf("got %v", got)
+	}
 	got := foldAll(each("the sync of this volume %s", "completed", "skipped", "paused"))
 	if len(got) != 3 {
 		t.Errorf("got %v", maps.Keys(got))

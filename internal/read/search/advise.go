@@ -48,6 +48,10 @@ func (c *Call) advise(summary *api.Summary) {
 	if a.empty {
 		a.hints = append(a.hints, a.query.HintsIfEmpty()...)
 		a.tryOtherReading(summary.Hints)
+		if hint := a.query.LevelSlip(nearestName); hint.Query != "" {
+			a.hints = append(a.hints, hint)
+		}
+		a.checkMadeFields()
 	}
 	for _, hint := range a.hints {
 		isKnown := func(other api.Hint) bool { return hint.Query != "" && other.Query == hint.Query }
@@ -72,6 +76,33 @@ func (a *advisor) tryOtherReading(given []api.Hint) {
 	if found, _ := a.newestOf(probe); found != nil {
 		a.hints = append(a.hints, hint)
 	}
+}
+
+// checkMadeFields tells of a name that a where stage tests, if lines reach that stage and none of them has it.
+func (a *advisor) checkMadeFields() {
+	fields := a.query.MadeFields()
+	for _, field := range fields[:min(len(fields), maxAdvisedFields)] {
+		probe := field.Before + " | where " + query.Quote(field.Name) + ":*"
+		if _, absent := a.newest(probe); !absent {
+			continue
+		}
+		if reached, _ := a.newest(field.Before); reached != nil && !a.wasSeenLately(probe) {
+			a.hints = append(a.hints, api.Hint{Message: "No line that reaches where has the field " + query.Quote(field.Name) + "."})
+			return
+		}
+	}
+}
+
+// wasSeenLately reports whether the call allows for rare fields, and a probe finds a line a while before its range.
+// That is the longest kind of probe, so it comes last. If it runs out of time, it finds none.
+func (a *advisor) wasSeenLately(probe string) bool {
+	if a.call.rareWithin == 0 {
+		return false
+	}
+	a.lookBack = a.call.rareWithin
+	found, _ := a.newest(probe)
+	a.lookBack = 0
+	return found != nil
 }
 
 func (a *advisor) judge(field syntax.Field) {
@@ -142,14 +173,7 @@ func (a *advisor) explainAbsence(field syntax.Field, comparison *query.Node) {
 func (a *advisor) explainName(field syntax.Field) {
 	given := len(a.hints)
 	a.addNameHints(field)
-	if a.call.rareWithin == 0 || len(a.hints) == given {
-		return
-	}
-	// This probe is the longest, so it comes last. If it runs out of time, the hints stand.
-	a.lookBack = a.call.rareWithin
-	found, _ := a.newest(query.Quote(field.Name) + ":*")
-	a.lookBack = 0
-	if found != nil {
+	if len(a.hints) > given && a.wasSeenLately(query.Quote(field.Name)+":*") {
 		a.hints = a.hints[:given]
 	}
 }

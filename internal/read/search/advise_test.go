@@ -57,6 +57,12 @@ func TestHintsFromStoredLines(t *testing.T) {
 	f(`took > 500`, `"750ms"`, `took > 500ms`)
 	f(`upstream:>=500`, `"502, 200"`, ``)
 	f(`level:>3`, `"error"`, ``)
+	f(`level:errors`, `usual levels`, `level:error`)
+	f(`served level=erorr`, `usual levels`, `served level=error`)
+	f(`served | json | where stauts:200`, `field "stauts"`, ``)
+	for _, q := range []string{`level:audit`, `level:fatal`, `level:fat*`, `served | json | where status:404`, `unheard | json | where stauts:200`} {
+		f(q, "", "")
+	}
 	for _, q := range []string{`level:error 88-4123`, `-level:error`, `order=88-4123`, `status:>=500`, `took:>1s`, `errors.code:E2`, `served -slow`, `uid:7`, `java -jar`} {
 		f(q, "", "")
 	}

@@ -36,6 +36,16 @@ func (q *Query) Fields() []Field {
 	return fields
 }
 
+// MadeField is a field that a where stage tests, and that an earlier stage may make.
+type MadeField struct {
+	Name string
+	// Before is the query as it was typed, up to that where.
+	Before string
+}
+
+// MadeFields lists those that Fields leaves out, since no stored line need have them.
+func (q *Query) MadeFields() []MadeField { return q.made }
+
 // Rename returns the query as it was typed, with one field's name replaced.
 func (q *Query) Rename(from, to string) string {
 	var edits []edit

@@ -38,6 +38,8 @@ var wideHabits = []habit{
 		}
 		return spaceOut(m[0], separatorOrQuoted)
 	}, "What stands between the filters was searched for as text. Filters are joined by a space, AND or OR."),
+	newHabit(`((?:level|host|service)(?:!?=|:)`+habitValue+`)\s+&`, false, func(m []string) string { return m[1] + " AND" },
+		"& was searched for as text. Terms are joined by a space, AND or OR."),
 	newHabit(`(`+habitName+`)(:|!?=)(?:\(([^()]+)\)|[\[{]([^\[\]{}:=]+,[^\[\]{}:=]+)[\]}])`, false, respellList,
 		"The values in a list were not read as alternatives. A field with one of several values is written name:(a OR b)."),
 	newHabit(`((?:level|host|service)(?:!?=|:)`+habitValue+`)[,;]`, false, func(m []string) string { return m[1] },
@@ -50,7 +52,10 @@ var wideHabits = []habit{
 	newHabit(`(`+habitName+`)\s+:([\pL\d"][^\s)]*)`, false, func(m []string) string { return m[1] + ":" + m[2] },
 		"A name with a space before its colon was searched for as text."),
 	newHabit(`(`+habitName+`)\s*(<>|!==|===|=!|=>|=<)\s*(`+habitValue+`)`, false, func(m []string) string {
-		if startsComparison(ourOperators[m[2]]) && query.KindOf(m[3]) == query.Untyped {
+		if relation := ourOperators[m[2]]; startsComparison(relation) && query.KindOf(m[3]) == query.Untyped {
+			if m[1] == "level" {
+				return levelsBy(relation, strings.Trim(m[3], `"'`))
+			}
 			return ""
 		}
 		return m[1] + ourOperators[m[2]] + m[3]

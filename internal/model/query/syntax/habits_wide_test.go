@@ -10,6 +10,8 @@ func TestOtherToolsHabitsGetAHint(t *testing.T) {
 	for _, c := range [][2]string{
 		{`level=error&&service=payments`, `level=error AND service=payments`},
 		{`(level=warn||level=info) disk`, `(level=warn OR level=info) disk`},
+		{`level:error & timeout`, `level:error AND timeout`},
+		{`level=>error`, `level:(error OR fatal)`},
 		{`level:"a&&b"&&status>=500`, `level:"a&&b" AND status>=500`},
 		{`level:error&& disk`, `level:error AND disk`},
 		{`level:error &&disk`, `level:error  AND disk`},

@@ -45,6 +45,25 @@ func (q *Query) levelHints(served map[string]bool) []api.Hint {
 	return hints
 }
 
+// LevelSlip returns a hint if a filter on the level has a word that is no level, and nearest finds one of the usual
+// levels that is close to it. It has no Query otherwise. A sender may use any word, so the hint is for an answer with no line.
+func (q *Query) LevelSlip(nearest func(typed string, among []string) string) api.Hint {
+	for _, m := range q.mentions {
+		if m.Name != unpack.LevelField {
+			continue
+		}
+		tail := q.Source[m.End:m.termEnd]
+		for _, at := range levelWord.FindAllStringIndex(tail, -1) {
+			word := strings.ToLower(tail[at[0]:at[1]])
+			if meant := nearest(word, usualLevels); usualOf(word) == "" && slices.Contains(usualLevels, meant) && !strings.ContainsAny(tail, "*?/") {
+				place := query.Span{Start: m.End + at[0], End: m.End + at[1]}
+				return q.hint(query.Quote(word)+" is not one of the usual levels. The nearest is "+meant+".", []edit{{place, meant}})
+			}
+		}
+	}
+	return api.Hint{}
+}
+
 var isLevelNumber = regexp.MustCompile(`^[\s:=!("']+\d\d?(?:$|[\s)"'])`)
 
 // respellLevels returns the edits that put the usual words into what follows a filter's name, at an offset.

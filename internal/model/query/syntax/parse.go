@@ -44,6 +44,7 @@ type Query struct {
 	// statsAt is where the "|" of the stats stage is.
 	statsAt  int
 	mentions []mention
+	made     []MadeField
 	amounts  []amount
 	// asTyped has the nodes that are a term's second reading, as pasted text.
 	asTyped []*query.Node

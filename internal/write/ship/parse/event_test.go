@@ -112,3 +112,17 @@ func TestLinesWithTheirOwnTimesStayApart(t *testing.T) {
 	expectEvents(t, at+" queue", at+"     17 waiting", at+"      3 waiting")
 	expectEvents(t, "Jan 05 11:00:00 web-1 java[7]: ERROR no", "Jan 05 11:00:00 web-1 java[8]: \tat a.B.c(B.java:1)")
 }
+
+func TestColumnsAfterATimeAreNoIndent(t *testing.T) {
+	expectEvents(t, "[INFO]\t"+at+"\tabc\tup", "[INFO]\t"+at+"\tabc\tdown", "[INFO]\t"+at+"\t\tidle")
+	expectEvents(t, at+"\tERROR\tno", at+"\t-\tplain", at+"\tat home")
+	expectEvents(t, "INFO "+at+"  up", "INFO "+at+"  down")
+	expectEvents(t, at+"  ERROR no", at+"  plain")
+}
+
+func TestADateInAMessageDoesNotMakeItsTimeAToolsPrefix(t *testing.T) {
+	for _, own := range []string{"2027-01-05T11:00:00.123+01:00 ", "2027-01-05T10:00:00.123456+00:00 ", "2027-01-05T10:00:00.1234567Z "} {
+		expectEvents(t, own+`sent {"date":"2026-12-01T08:00:00Z"}`, own+"up", own+"down")
+	}
+	expectEvents(t, "2027-01-05T11:00:00.123+01:00 2026-12-01T08:00:00Z is due", "2027-01-05T11:00:00.123+01:00 up")
+}

@@ -29,7 +29,9 @@ func (p *prefix) sameWords(other *prefix) bool {
 
 // byRuntime reports whether the time is spelled as container runtimes do, to 100 ns or finer.
 func (p *prefix) byRuntime() bool {
-	return int(p.timeEnd-p.timeAt) >= len("2027-01-05T10:00:00.1234567Z") && p.body[int(p.timeAt)+len("2027-01-05")] == 'T'
+	const fraction, end = len("2027-01-05T10:00:00."), len("2027-01-05T10:00:00.1234567")
+	written := p.body[p.timeAt:p.timeEnd]
+	return len(written) > end && written[len("2027-01-05")] == 'T' && strings.Trim(written[fraction:end], "0123456789") == ""
 }
 
 // takesBehindPrefix reports whether a line has the head's prefix, and behind it the rest of the head's event.
@@ -38,7 +40,8 @@ func (p *Parser) takesBehindPrefix(e *event, next *entry) bool {
 	if !next.timed && !next.prefixed || next.json || e.behind == nil && !head.byRuntime() && !mayContinueTrace(next.behind()) {
 		return false
 	}
-	if next.timed && (!head.timed || !next.sameWords(&head.prefix)) {
+	// Tools put a space after their prefix. A tab there parts columns.
+	if next.timed && (!head.timed || !next.sameWords(&head.prefix) || next.messageAt == next.timeEnd && next.behind() != "") {
 		return false
 	}
 	// A time of whole seconds may be a second late.
@@ -53,7 +56,8 @@ func (p *Parser) takesBehindPrefix(e *event, next *entry) bool {
 		return e.behind.trace.frames && e.blanksBehind == 1
 	}
 	inner := p.recogniseBehind(next, &p.innerNext)
-	if inner.level != "" && !e.behind.trace.frames && !isException(inner.written) || !e.behind.takes(inner, e.blanksBehind) {
+	isPeer := inner.level != "" && !isException(inner.written) || isIndented(inner.written) && indentOf(inner.written) == indentOf(head.behind())
+	if isPeer && !e.behind.trace.frames || !e.behind.takes(inner, e.blanksBehind) {
 		return false
 	}
 	e.blanksBehind = 0
@@ -72,12 +76,12 @@ func mayContinueTrace(text string) bool {
 		strings.HasPrefix(text, "Caused by: ") || strings.HasPrefix(text, "goroutine ") || strings.HasPrefix(text, "[signal "))
 }
 
-// eventBehind returns the event that a head starts behind its prefix. Unless it has a time there too, the
+// eventBehind returns the event that a head starts behind its prefix. Unless a time starts that too, the
 // prefix may be the program's own, so only a stack trace continues it.
 func (p *Parser) eventBehind(head *entry) *event {
 	inner := p.recogniseBehind(head, &p.innerHead)
 	p.innerEvent = event{head: inner, trace: newTrace(inner)}
-	if !inner.timed {
+	if !inner.timed || inner.start != text.Marked {
 		inner.start, p.innerEvent.trace.timed = text.Unmarked, inner.level != "" || head.level != ""
 	}
 	p.innerEvent.trace.closed = inner.json

@@ -108,3 +108,30 @@ func TestASecondReadingRepeatsAndSkipsNoLine(t *testing.T) {
 		}
 	}
 }
+
+func TestASteadyQuantityIsNoOffset(t *testing.T) {
+	for _, text := range []string{"2027-01-05 10:00:00 -12 C", "2027-01-05 10:00:00 +10 ms late", "Tue Jan  5 10:00:00 2027 -12 C"} {
+		expectAtTen(t, tenOClock, text, text, text)
+		expectAtTen(t, "2027-01-09T00:00:00Z", text, text, text)
+	}
+	const frost = "2027-01-05 10:00:00 -12 outside"
+	if times, _, _ := readAt(t, tenOClock, frost, frost, frost); slices.Compact(times)[0] != tenOClock {
+		t.Errorf("live lines are stored in the future, at %s", times)
+	}
+}
+
+func TestALoneLineAsOldAsItsOffsetKeepsIt(t *testing.T) {
+	for _, rest := range []string{"+03 [7] LOG:  up", `+03,"ann",up`, "+0300 up", "+03:00 up", "MSK INFO up"} {
+		if times, _, _ := readAt(t, "2027-01-05T13:00:00Z", "2027-01-05 13:00:00 "+rest); times[0] != tenOClock {
+			t.Errorf("%q is stored at %s", rest, times)
+		}
+	}
+}
+
+func TestOneProgramsRecordsKeepTheirTimesInASyslogFile(t *testing.T) {
+	const plain = "Jan  5 11:00:07 alpha cron[7]: up"
+	times, _, _ := readAt(t, tenOClock, plain, plain, `Jan  5 11:00:07 alpha shop[8]: {"time":"2027-01-05T10:00:07Z","msg":"up"}`)
+	if !slices.Contains(times, "2027-01-05T10:00:07Z") {
+		t.Errorf("got %s", times)
+	}
+}

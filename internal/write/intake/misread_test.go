@@ -59,7 +59,7 @@ func TestALabelledTimeIsNotTheLines(t *testing.T) {
 }
 
 func TestAnOffsetMayHaveAnyColumnAfterIt(t *testing.T) {
-	for _, rest := range []string{"13:00:00 +03 postgres LOG:  up", "13:00:00+03,12,up", "13:00:00+0300-INFO-up", "07:00:00-0300-INFO-up", "15:45:00+0545 up", "07:00:00 -03 [7] up", "07:00:00 -03-1234 LOG: up", "07:00:00-03-INFO-up"} {
+	for _, rest := range []string{"13:00:00 +03 postgres LOG: up", "07:00:00 -03 ann@shop DETAIL:  none", "13:00:00+03,12,up", "13:00:00+0300-INFO-up", "07:00:00-0300-INFO-up", "15:45:00+0545 up", "07:00:00 -03 [7] up", "07:00:00 -03-1234 LOG: up", "07:00:00-03-INFO-up"} {
 		expectTime(t, "2027-01-05 "+rest, "2027-01-05T10:00:00Z")
 	}
 }

@@ -75,6 +75,7 @@ func TestALevelOutranksABracketsFirstWord(t *testing.T) {
 		at + " [warn main] info: none":             "level=warn",
 		at + " [error 1234] TRACE /x":              "level=error",
 		at + " [Error 1234] TRACE /x not allowed":  "level=Error",
+		at + " [Warn 77] DEBUG mode is on":         "level=Warn",
 		at + " [alert:12] INFO sent":               "level=INFO",
 		at + " [Trace 1234] ERROR boom":            "level=ERROR",
 		at + " [Debug 3] ERROR boom":               "level=ERROR",
@@ -186,4 +187,25 @@ func TestNeighboursShowAHostAndALevel(t *testing.T) {
 			t.Errorf("%q has %s=%s (error: %v)", lines, name, got, err)
 		}
 	}
+}
+
+func TestALoneSyslogLineHasItsHost(t *testing.T) {
+	expectFields(t, map[string]string{
+		"2027-01-05T11:00:00+0100 alpha backup: up":      "app=backup|host=alpha",
+		"2027-01-05T11:00:00.000+01:00 alpha backup: up": "app=backup|host=alpha",
+	})
+}
+
+func TestLinesWithNoTagDoNotOutvoteTheHostThatTheyName(t *testing.T) {
+	const head = "Dec 31 10:00:00 alpha "
+	records, err := intaketest.Decode(t, jsonLines, head+"backup: up\n"+strings.Repeat(head+"-- MARK --\n", 5)+head+"backup: down")
+	for _, r := range []line.Record{records[0], records[6]} {
+		if host, _ := r.Field("host"); err != nil || host != "alpha" {
+			t.Errorf("%q has the host %q (error: %v)", r.Message, host, err)
+		}
+	}
+}
+
+func TestANoBreakSpaceSetsALevelApart(t *testing.T) {
+	expectFields(t, map[string]string{at + "\u00a0ERROR\u00a0lost": "level=ERROR", at + " main\u00a0WARN\u00a0slow": "level=WARN", at + " voilàERROR x": ""})
 }

@@ -50,8 +50,8 @@ func (b *Builder) isPlausible(t stamp.Stamp, counted bool) bool {
 }
 
 // CouldPrecede reports whether a line that was seen at one time could have been written at another. A date may be
-// of any age, since old files are replayed. But a count since 1970 may be a duration or a size: 1.2 s in nanoseconds
-// reads as a second in 2008. So it must be recent, and all the more if it has no fraction.
+// of any age, since old files are replayed. But a short count since 1970 may be a duration or a size: 1.2 s in nanoseconds
+// reads as a second in 2008. So it must be recent, and all the more if it counts whole seconds.
 func CouldPrecede(t stamp.Stamp, counted bool, seen int64) bool {
 	const day = int64(24 * time.Hour)
 	switch {

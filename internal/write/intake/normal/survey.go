@@ -7,6 +7,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/unpack"
 	"github.com/shardlight/shardlight/internal/write/intake/stamp"
+	"github.com/shardlight/shardlight/internal/write/intake/text"
 )
 
 // Survey is what a record's fields offer.
@@ -40,8 +41,8 @@ func (b *Builder) serving(s *Survey, kind int) *line.Field { return &b.fields[b.
 // Message returns the message of the open record, in which s has found one.
 func (b *Builder) Message(s *Survey) string { return b.serving(s, messageKind).Value }
 
-// IsCounted reports whether the open record's time, which s has found, is a count since 1970.
-func (b *Builder) IsCounted(s *Survey) bool { return isNumber(b.serving(s, timeKind).Value) }
+// IsCounted reports whether the open record's time, which s has found, is a count that may be a duration.
+func (b *Builder) IsCounted(s *Survey) bool { return text.MayBeQuantity(b.serving(s, timeKind).Value) }
 
 // Survey says what the open record will offer once it is unwrapped, reading
 // times in the given context. It changes the listing, so it is for callers that

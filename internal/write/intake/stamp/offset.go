@@ -108,19 +108,25 @@ func (r *reader) numericOffset(doubtful bool) bool {
 	if !r.digits(2, &hours) {
 		return false
 	}
-	if colon := r.take(':'); !r.digits(2, &minutes) && colon {
+	colon, short := r.take(':'), !r.digits(2, &minutes)
+	if colon && short {
 		r.i--
 	}
-	if hours > 23 || minutes > 59 || isDigit(r.peek()) || doubtful && (hours > 14 || minutes%15 != 0 || !attached && isLetter(r.peek()) || continuesNumber(r.s[r.i:])) {
+	if hours > 23 || minutes > 59 || isDigit(r.peek()) || doubtful && (hours > 14 || minutes%15 != 0 || !attached && isLetter(r.peek()) || isQuantity(r.s[r.i:], short && !attached)) {
 		return false
 	}
 	r.offset, r.hasOffset = sign*(hours*3600+minutes*60), true
 	return true
 }
 
-// continuesNumber reports whether text goes on with the number before it, as in 12.5 or 12%.
-func continuesNumber(text string) bool {
-	return text != "" && (text[0] == '%' || strings.HasPrefix(text, "°") || startsDottedNumber(text))
+// units show the number before them to be a quantity. A vote cannot, since every line of a log may start with the same one.
+var units = []string{"ns", "us", "ms", "s", "sec", "secs", "seconds", "min", "minutes", "bytes", "KB", "MB", "GB", "dB", "dBm", "C", "F", "%", "°C", "°F"}
+
+// isQuantity reports whether a number is one, given the text after it, as in 12.5, 12% or 12 ms.
+// Only a short number that stands apart can have a unit: in "+0100 F", that letter is a level.
+func isQuantity(after string, mayHaveUnit bool) bool {
+	word, _, _ := strings.Cut(strings.TrimPrefix(after, " "), " ")
+	return strings.HasPrefix(after, "%") || strings.HasPrefix(after, "°") || startsDottedNumber(after) || mayHaveUnit && slices.Contains(units, word)
 }
 
 // trailer skips what Go ("UTC m=+0.01"), Java ("[Europe/Paris]") and

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/shardlight/shardlight/internal/write/intake/intaketest"
 	"github.com/shardlight/shardlight/internal/write/intake/normal"
@@ -164,4 +165,27 @@ func FuzzStream(f *testing.F) {
 			}
 		}
 	})
+}
+
+// A message with no time in its header has its arrival, as a collector's record has its observed time.
+func TestOnlyATimeInTheTextOutranksTheArrival(t *testing.T) {
+	const old = "2025-01-05T10:00:00Z"
+	arrival := intaketest.Arrival.UTC().Format(time.RFC3339)
+	for text, want := range map[string]string{
+		`{"msg":"done","time":1200000000}`:                             arrival,
+		`{"msg":"done","time":1200000000123}`:                          arrival,
+		"msg=done time=1500000000":                                     arrival,
+		"1500000000 bytes copied":                                      arrival,
+		`{"msg":"done","time":"` + old + `"}`:                          old,
+		`{"msg":"done","ts":1736071200.25}`:                            old,
+		`{"msg":"done","time":1736071200000000}`:                       old,
+		"1736071200.250 10.0.0.1 TCP_MISS/200":                         old,
+		"[INFO]\t" + old + "\tabc\tup":                                 old,
+		`10:00:00.2 INFO {"msg":"up","time":"2025-01-05T10:00:00.2Z"}`: old,
+	} {
+		records, err := intaketest.Decode(t, func(b *normal.Builder, message string) error { syslog.Add(b, message, "peer"); return nil }, "<14>1 - web-1 shop - - - "+text)
+		if got := time.Unix(0, records[0].Time).UTC().Format(time.RFC3339); err != nil || got != want {
+			t.Errorf("%q is stored at %s, not %s (error: %v)", text, got, want, err)
+		}
+	}
 }

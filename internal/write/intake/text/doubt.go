@@ -135,7 +135,8 @@ func (r *Reader) settleSuffix(head string, start, end int) int {
 		}
 		r.layout.lowest, r.layout.highest = min(r.layout.lowest, hours), max(r.layout.highest, hours)
 	}
-	if r.isSupported(t) {
+	isAhead := r.Sent != 0 && l.Stamp.Nanos > r.Sent && !stamp.Close(l.Stamp.Nanos, r.Sent)
+	if (!short || !isAhead) && r.isSupported(t) {
 		return end
 	}
 	without, _, ok := r.clock.Prefix(head[start:bare])
@@ -146,11 +147,16 @@ func (r *Reader) settleSuffix(head string, start, end int) int {
 	level, _ := findLevel(after, 3, false)
 	headFollows := level != "" || strings.HasPrefix(after, " [") || len(after) > 1 && columnEdges[after[0]] && after[1] != ' '
 	byPrevious, bySending := closer(l.Stamp, without, r.Previous), closer(l.Stamp, without, r.Sent)
+	padded := len(suffix) >= len("+03") && !isDigit(suffix[0]) && suffix[1] == '0' // as few quantities are
+	if bySending == absent && !isAhead && (headFollows || padded && !short) {
+		bySending = undecided // A backlog as old as its offset would be live without it.
+	}
 	evidence := cmp.Or(bySending, byPrevious)
-	has := readings{present: true}
-	has[undecided] = evidence == present || evidence == undecided && (!short || headFollows || head[bare] != ' ')
+	// Not even a majority puts a live line in the future.
+	has := readings{present: !short || !isAhead || bySending != absent}
+	has[undecided] = evidence == present || evidence == undecided && (!short || padded || headFollows || head[bare] != ' ')
 	// A minority may be another program's lines.
-	has[absent] = byPrevious == present || headFollows && (evidence == present || evidence == undecided && !short)
+	has[absent] = byPrevious == present || headFollows && (evidence == present || evidence == undecided && (!short || padded))
 	if r.decide(t, has, evidence == undecided && !r.TimeKnown && (short || !headFollows)) {
 		return end
 	}
@@ -173,8 +179,9 @@ func closer(with, without stamp.Stamp, known int64) verdict {
 }
 
 // isOwnTime decides whether a time behind the level, or in an object behind the head, is the line's own.
-func (r *Reader) isOwnTime(t trait, nanos int64) bool {
+// inHead says that it stands where loggers put theirs, and so outranks a collector's.
+func (r *Reader) isOwnTime(t trait, nanos int64, inHead bool) bool {
 	r.vote(t, true)
 	isPresent := stamp.Close(nanos, r.Sent) // Then it is right enough, whether or not it is the line's own.
-	return r.TimeKnown || r.isSupported(t) || r.decide(t, readings{undecided: isPresent || !r.Observed, present: true}, !isPresent && !r.Observed)
+	return r.TimeKnown || r.isSupported(t) || r.decide(t, readings{undecided: isPresent || inHead || !r.Observed, present: true}, !isPresent && !r.Observed)
 }

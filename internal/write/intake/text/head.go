@@ -28,7 +28,7 @@ func (r *Reader) readHead(first string) {
 	switch {
 	case level != "":
 		r.enterByLevel(head, at)
-		if l.Timed && r.Layout == nil && !r.isOwnTime(timeAfterLevel, l.Stamp.Nanos) {
+		if l.Timed && r.Layout == nil && !r.isOwnTime(timeAfterLevel, l.Stamp.Nanos, timeLeads(before)) {
 			l.Stamp, l.Timed, end = stamp.Stamp{}, false, 0
 		}
 		l.Level = r.settleLevel(before, level, at)

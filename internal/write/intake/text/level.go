@@ -25,6 +25,8 @@ var (
 	columnEdges    = byteSet("\t|,;\"")
 )
 
+const noBreakSpace = "\u00a0"
+
 // levelAfterTime finds the level in the text that follows a time.
 func (r *Reader) levelAfterTime(before, after string, tagged bool) string {
 	role := len(before) > 3 && isDigit(before[0]) && before[len(before)-3] == ':'
@@ -69,6 +71,12 @@ func findLevel(text string, words int, afterTime bool) (string, int) {
 		}
 		if i < len(text) {
 			after = text[i]
+		}
+		if before == noBreakSpace[1] && strings.HasSuffix(text[:start], noBreakSpace) {
+			before = ' '
+		}
+		if after == noBreakSpace[0] && strings.HasPrefix(text[i:], noBreakSpace) {
+			after = ' '
 		}
 		leading := first && afterTime && before != '/' && before != '_' && !isDigit(before)
 		switch {

@@ -26,13 +26,18 @@ func (r *Reader) isPayload(end string) bool {
 // HasRecordTime reports whether a time in the Object of the line just read is that line's own. isRecord says that the object has a message or a level.
 func (r *Reader) HasRecordTime(t stamp.Stamp, isRecord bool) bool {
 	l := &r.line
-	if l.mentions(t, isRecord) || l.Payload && r.Observed && !stamp.Close(t.Nanos, r.Sent) {
+	switch {
+	case l.mentions(t, isRecord):
+		return false
+	case isRecord && t.Nanos%int64(zoneStep) != 0 && l.agreesWith(t):
+		return true // Only a round time often agrees by chance.
+	case l.Payload && r.Observed && !stamp.Close(t.Nanos, r.Sent):
 		return false
 	}
 	if l.Object == "" || r.layout == nil || l.Timed && (!l.Stamp.NoZone || time.Duration(l.Stamp.Nanos-t.Nanos).Abs() <= maxWrapperLag) {
 		return true // Nothing is in doubt, or the head's time serves or is the same.
 	}
-	return r.isOwnTime(recordTime, t.Nanos)
+	return r.isOwnTime(recordTime, t.Nanos, false)
 }
 
 // mentions reports whether a time in the Object is only something that the line is about. In a Payload it is,
@@ -42,12 +47,20 @@ func (l *Line) mentions(t stamp.Stamp, isRecord bool) bool {
 	if !l.Payload || l.Timed && !isRecord && !strings.Contains(l.Object, time.Unix(0, l.Stamp.Nanos).UTC().Format("2006-01-02T15:04:05")) {
 		return l.Payload
 	}
+	return !l.agreesWith(t)
+}
+
+// agreesWith reports whether the head has a time or a clock that is t in some zone.
+func (l *Line) agreesWith(t stamp.Stamp) bool {
 	own := l.Stamp.Nanos
-	if !l.Timed && startsWithClock(l.Body) {
+	if !l.Timed {
+		if !startsWithClock(l.Body) {
+			return false
+		}
 		clock := strings.TrimPrefix(l.Body, "[")
 		number := func(at int) time.Duration { return time.Duration(10*(clock[at]-'0') + clock[at+1] - '0') }
 		own = int64(number(3)*time.Minute + number(6)*time.Second)
 	}
 	apart := time.Unix(0, own).Sub(time.Unix(0, t.Nanos)).Abs()
-	return l.Timed && !l.Stamp.NoYear && apart > maxOffset || (apart+maxWrapperLag)%zoneStep > 2*maxWrapperLag
+	return (!l.Timed || l.Stamp.NoYear || apart <= maxOffset) && (apart+maxWrapperLag)%zoneStep <= 2*maxWrapperLag
 }

@@ -1,6 +1,10 @@
 package text
 
-import "strings"
+import (
+	"strings"
+
+	"github.com/shardlight/shardlight/internal/model/unpack"
+)
 
 // settleLevel returns a head's level, given the first that findLevel found in text. If that is the first word, and another level follows it,
 // either may be a name, as in "[alert] INFO" or " - ERROR - trace - ". Where the layout's other lines have their level decides.
@@ -33,13 +37,19 @@ func (r *Reader) settleLevel(text, level string, at int) string {
 	}
 	// Alone, a level in capitals stands. Another gives way if it is a usual name, or only part of a tag, or if both are columns.
 	isName := !isPlainLevel(level) || strings.EqualFold(level, "trace")
-	isWeaker := len(strings.TrimSpace(inside)) > len(level) || closing != "]" && strings.HasPrefix(after, closing)
+	isWeaker := len(strings.TrimSpace(inside)) > len(level) && !namesThread(level, inside) || closing != "]" && strings.HasPrefix(after, closing)
 	alone := level != strings.ToUpper(level) && (isName || isWeaker && rival != "TRACE") // TRACE is a method of HTTP too.
 	r.vote(lateLevel, alone)
 	if r.decide(lateLevel, readings{undecided: alone, present: true}, true) {
 		return rival
 	}
 	return level
+}
+
+// namesThread recognises the inside of [Error 1234]. After a level below a warning, the number may be an ID or a verbosity.
+func namesThread(level, inside string) bool {
+	usual := unpack.UsualLevel(level)
+	return isNumber(strings.TrimSpace(strings.TrimPrefix(inside, level))) && usual != "debug" && usual != "info"
 }
 
 // nextLevel returns the level, in capitals, brackets or a column, that text starts with, past any separators and other brackets.

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/shardlight/shardlight/internal/base/scan"
 )
 
@@ -49,7 +51,8 @@ func (r *Reader) cutSyslogTag(written, after string) (string, bool) {
 		return after, false
 	}
 	h, tagged := CutTag(after)
-	hasHost := tagged && isHost(h.Host) && !IsLevel(h.App) && r.hasHost(written, rfc3339, h)
+	repeated := r.repeatsFirstWord(h.Host)
+	hasHost := tagged && isHost(h.Host) && !IsLevel(h.App) && r.hasHost(written, rfc3339, repeated, h)
 	if hasHost || h.Process != "" {
 		l.MessageAt = uint16(min(len(written)+len(after)-len(h.Text), headBytes*2))
 	}
@@ -65,18 +68,31 @@ func (r *Reader) cutSyslogTag(written, after string) (string, bool) {
 // withoutProcess are the usual programs whose tags have no process ID.
 var withoutProcess = []string{"kernel", "sudo", "su", "root", "logger", "rsyslogd", "systemd", "dhclient", "cron"}
 
+// repeatsFirstWord reports whether the word after the time is that of the layout's line before.
+func (r *Reader) repeatsFirstWord(word string) bool {
+	if r.layout == nil {
+		return false
+	}
+	previous := r.layout.firstWord
+	r.layout.firstWord = xxh3.HashString(word)
+	return previous == r.layout.firstWord
+}
+
 // hasHost decides whether a header is one, or a message's first words, as in "Connection refused: db-1".
-func (r *Reader) hasHost(written string, rfc3339 bool, h Header) bool {
+// Many lines of a syslog file may have no tag, so they do not outvote a host that they repeat.
+func (r *Reader) hasHost(written string, rfc3339, repeated bool, h Header) bool {
 	if h.Process != "" || slices.Contains(withoutProcess, h.App) {
 		r.vote(hostAndTag, true)
 		return true
 	}
 	// Syslog daemons spell UTC as +00:00, with whole seconds or microseconds.
 	bySyslog := !rfc3339 || len(written) == len("2027-01-05T10:00:00+00:00") && !strings.HasSuffix(written, "Z") || len(written) == len("2027-01-05T10:00:00.123456+00:00")
-	alone := bySyslog || !isPlainWord(h.Host)
-	r.vote(hostAndTag, alone)
+	likely := bySyslog || !isPlainWord(h.Host)
+	r.vote(hostAndTag, likely)
+	// journalctl and others spell an offset otherwise. Their hosts are seldom a word with a capital.
+	alone := likely || !strings.HasSuffix(written, "Z") && (h.Host[0] >= 'a' || h.Host[1:] != strings.ToLower(h.Host[1:]))
 	r.line.DoubtedHost = true
-	return r.decide(hostAndTag, readings{undecided: alone, present: true}, true)
+	return r.decide(hostAndTag, readings{undecided: alone, present: true, absent: bySyslog && repeated}, true)
 }
 
 func isHost(word string) bool {

@@ -61,7 +61,7 @@ type Line struct {
 	// If Timed, Body has the time from TimeAt to TimeEnd, then any program's tag, and from MessageAt the rest.
 	TimeAt, TimeEnd, MessageAt uint16
 
-	// Counted says that Stamp was written as a count since 1970.
+	// Counted says that Stamp was written as a count that MayBeQuantity.
 	Counted bool
 	// GuessedTime says that the time has another reading, and nothing decides between them.
 	GuessedTime bool

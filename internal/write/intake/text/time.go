@@ -140,10 +140,15 @@ func (r *Reader) findCount(head string, first int) (start, end int) {
 		}
 		found, n, ok := r.clock.EpochPrefix(head[i:])
 		if ok && (leads || head[i+1] >= '5' && (i+n == len(head) || head[i+n] == head[i-1])) {
-			r.line.Stamp, r.line.Timed, r.line.Counted = found, true, true
+			r.line.Stamp, r.line.Timed, r.line.Counted = found, true, MayBeQuantity(head[i:i+n])
 			return i, i + n
 		}
 	}
+}
+
+// MayBeQuantity reports whether a time is written as a duration or a size could be: as a whole number of seconds or milliseconds.
+func MayBeQuantity(written string) bool {
+	return len(written) <= len("1799143200000") && isNumber(written)
 }
 
 // inSentence reports whether a time is part of the prose, as in "order due

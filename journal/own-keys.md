@@ -32,7 +32,21 @@ Option 5 is `ingest.CannotRecur`. It wants 48 bits, and credits a random time to
 apart, so the commonest sender had nothing else to show. Its gaps look just like byte offsets added to a coarse time. Only the start differs, so gaps count only if the first time
 is not just after a whole second or millisecond. That costs about one burst in 16.
 
-**What no measure can see.** A fraction that is a hash of the line, or a large offset in a file, looks like a clock. Two senders would also need the same token, second, text and labels.
+**Irregular tie-breakers** passed at first, since only regular ones had been tried. So a time from 1 ms before a whole second to 10 ms after it now counts for nothing. That costs 1% of bursts.
+
+| added to a whole second | requests of 100 lines taken for precise, before | now |
+| --- | --- | --- |
+| a hash of the line, below 1 ms | 100% | 0 |
+| the offsets of lines of up to 30 KB | 100% | 0 |
+| a counter of microseconds that several streams share | 99% | 0 |
+| the error of a Julian day in a float | 100% | 0 |
+
+**Small requests.** Nanoseconds also count, for up to three fifths of what the microseconds gave. So a float's error adds nothing to a clock of milliseconds. With a mean gap of 200 ms, 82% of three-line requests
+pass, where 5% did. With 1 ms, 94% of five-line ones do, where 11% did. One time can never do: a clock that the kernel updates every 4 ms gives two equal events the same nine digits. Two would do for
+real clocks, but would leave no margin for a sender that invents its digits.
+
+**What no measure of the times can see.** A hash or a large offset that fills the fraction, or the part below a millisecond, looks like a clock. So does a shared counter of milliseconds, from about 50 lines on.
+Two senders would also need the same token, coarse times, text and labels. Asking that times rise within a request would catch long runs of hashes, but a push of many quiet streams does not rise either.
 
 ## The key
 

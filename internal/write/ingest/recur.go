@@ -9,8 +9,10 @@ import (
 	"github.com/shardlight/shardlight/internal/model/line"
 )
 
-// enoughBits is the evidence that CannotRecur asks for. One time gives 18 bits at most.
+// enoughBits is the evidence that CannotRecur asks for. Two times give 46 bits at most.
 const enoughBits = 48
+
+const microsecond, millisecond, second = int64(time.Microsecond), int64(time.Millisecond), int64(time.Second)
 
 var timeBuffers = sync.Pool{New: func() any { return new([]int64) }}
 
@@ -18,8 +20,8 @@ var timeBuffers = sync.Pool{New: func() any { return new([]int64) }}
 //
 // Digits alone prove nothing: senders pad a coarse time with zeros, add a counter to it, or pass it through a float.
 // So a time counts only for the bits by which it misses every prediction that such a sender would meet (see surprise).
-// Whole seconds count for nothing, since jobs on many hosts start in the same one. Nanoseconds, where
-// counters and a float's error lie, count only as the jitter of a clock that was read for line after line.
+// Whole seconds count for nothing, since jobs on many hosts start in the same one. Nanoseconds, where counters and
+// a float's error lie, count only beside irregular microseconds, or as the jitter of a clock that was read for line after line.
 //
 // In doubt the answer is false, which can only store a retry twice. journal/own-keys.md has the measures that were tried.
 func CannotRecur(records []line.Record) bool {
@@ -32,16 +34,24 @@ func CannotRecur(records []line.Record) bool {
 	*buffer = times
 	slices.Sort(times)
 	times = slices.Compact(times)
-	evidence := surprise(times, int64(time.Millisecond), int64(time.Microsecond)) + jitter(times)
+	evidence := surprise(times, microsecond)
+	if evidence > 0 && evidence < enoughBits {
+		evidence += min(surprise(times, 1), evidence*3/5)
+	}
+	evidence += jitter(times)
 	if evidence >= enoughBits {
 		return true
 	}
 	// A float can fall just short of its millisecond.
 	for i := range times {
-		times[i] = (times[i] + int64(time.Microsecond)) / int64(time.Millisecond)
+		times[i] = (times[i] + microsecond) / millisecond * millisecond
 	}
-	return evidence+surprise(slices.Compact(times), 1000, 1) >= enoughBits
+	return evidence+surprise(slices.Compact(times), millisecond) >= enoughBits
 }
+
+// nearWholeSecond reports whether a time may be a whole second with an irregular addition: a hash of
+// the line, its offset in a file, or a float's error. Those are the same wherever the same line is logged.
+func nearWholeSecond(at int64) bool { return (at+millisecond)%second < 11*millisecond }
 
 // surprise counts the bits, up to enoughBits, in where some rising times lie within a period of 1,000 units.
 //
@@ -51,7 +61,8 @@ func CannotRecur(records []line.Record) bool {
 //	.000 .001 .002 .003    a counter: no bits
 //	.000 .250 .500 .750    an even spread: no bits
 //	.137 .140 .402 .871    misses by 137, 3, 207 and 129: 8 + 2 + 8 + 8 bits
-func surprise(times []int64, period, unit int64) int {
+func surprise(times []int64, unit int64) int {
+	period := 1000 * unit
 	place := func(at int64) int64 { return (at%period + period) % period }
 	distance := func(gap int64) int64 { return min(place(gap), period-place(gap)) }
 	// irregularity is how far the step from times[i] to the next is from a whole period, and from the steps beside it.
@@ -84,7 +95,7 @@ func surprise(times []int64, period, unit int64) int {
 	var seen [1000]bool
 	var forwards, backwards int // A counter may rise or fall.
 	for i := 0; i < len(times) && min(forwards, backwards) < enoughBits; i++ {
-		if at := place(times[i]) / unit; !seen[at] {
+		if at := place(times[i]) / unit; !seen[at] && !nearWholeSecond(times[i]) {
 			seen[at] = true
 			forwards += bitsIn(min(distance(times[i]), irregularity(i-1)))
 			backwards += bitsIn(min(distance(times[i]), irregularity(i)))
@@ -102,7 +113,7 @@ func jitter(times []int64) int {
 		freeGaps          = 6
 		bitsPerGap        = 3
 	)
-	if len(times) == 0 || times[0]%int64(time.Second) < int64(10*time.Millisecond) || times[0]%int64(time.Millisecond) < int64(50*time.Microsecond) {
+	if len(times) == 0 || nearWholeSecond(times[0]) || times[0]%millisecond < 50*microsecond {
 		return 0
 	}
 	var seen [longest / 64]uint64

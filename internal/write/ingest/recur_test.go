@@ -65,6 +65,30 @@ func TestCoarseTimesCanRecurHoweverTheyAreDressed(t *testing.T) {
 	}
 }
 
+// A tie-breaker that follows from the line is as irregular as a clock, and yet the same on every host.
+func TestAWholeSecondWithAnIrregularTieBreakerCanRecur(t *testing.T) {
+	for name, next := range map[string]func(random *rand.Rand, previous int64) int64{
+		"a hash below the millisecond":  func(r *rand.Rand, _ int64) int64 { return r.Int64N(1e6) },
+		"the offsets of long lines":     func(r *rand.Rand, previous int64) int64 { return previous + r.Int64N(30_000) },
+		"a counter that streams share":  func(r *rand.Rand, previous int64) int64 { return previous + (1+r.Int64N(8))*1000 },
+		"the error of a float, in days": func(r *rand.Rand, _ int64) int64 { return r.Int64N(40_000) - 20_000 },
+	} {
+		random := rand.New(rand.NewPCG(1, 3))
+		for lines := range 300 {
+			times, at, fraction := make([]int64, lines), someSecond, int64(0)
+			for i := range times {
+				at += random.Int64N(4) / 3 * int64(time.Second)
+				fraction = next(random, fraction)
+				times[i] = at + fraction
+			}
+			if CannotRecur(dated(times)) {
+				t.Errorf("%s: %d times pass for precise ones", name, lines)
+				break
+			}
+		}
+	}
+}
+
 func TestOneOrTwoTimesCanRecur(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		a, b := rapid.Int64().Draw(t, "a"), rapid.Int64().Draw(t, "b")
@@ -80,6 +104,8 @@ func TestTheTimesOfARealClockCannotRecur(t *testing.T) {
 		lines           int
 		gap, resolution time.Duration
 	}{
+		{4, 100 * time.Millisecond, time.Nanosecond},
+		{5, time.Millisecond, time.Nanosecond},
 		{6, 100 * time.Millisecond, time.Nanosecond},
 		{6, time.Minute, time.Microsecond},
 		{100, 5 * time.Microsecond, time.Nanosecond},

@@ -66,7 +66,25 @@ A request that is sent again after a delete must be stored anew, as a corrected 
 
 A batch with a random ID used to go to the next shard of a round robin, and nothing but its place recorded that. A restore then had to guess, which caused three doubled counts.
 Now every home follows from the ID. That has three costs. A dead shard's share of all writes waits a second and is diverted. A backfill stays on the old shards after a growth.
-And all live writes wait at a growth's fence, for about 0.1 s, or until control returns if all of it stops just then.
+And precise requests wait at a growth's fence as keyed ones do, if all of control stops just then.
+
+At first every request waited there. Sending a random ID past the fence to any old shard would have broken the rule on homes. So at a fence, the gateway draws IDs until one has the same home with
+and without the growth. A precise request could be given such an ID too, but then its retry would be stored twice, so it waits.
+
+Twelve senders with coarse times wrote to nine nodes on one machine, for 12 s of each fault. Every count equalled the lines acknowledged, and no request was refused.
+
+| fault | requests, by round robin | by ID | longest wait, by round robin | by ID |
+| --- | --- | --- | --- | --- |
+| none | 3,768 | 3,753 | 81 ms | 96 ms |
+| a node killed | 3,125 | 3,230 | 187 ms | 105 ms |
+| two nodes of a shard killed | 3,426 | 3,152 | 79 ms | 1,115 ms |
+| two nodes of a shard frozen | 2,715 | 2,567 | 2,517 ms | 2,510 ms |
+| one node of every shard frozen | 3,655 | 3,641 | 105 ms | 106 ms |
+| two nodes of a shard run a tenth of the time | 1,347 | 1,247 | 353 ms | 341 ms |
+| six shards grow to nine | 4,209 | 4,221 | 53 ms | 49 ms |
+| all of control killed at the fence | 3,660 | 3,709 | 77 ms | 130 ms |
+
+Without a fault, each shard got 533 to 611 of 5,017 batches, which is a fair draw.
 
 ## Cost
 

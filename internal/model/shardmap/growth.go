@@ -7,7 +7,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/pb"
 )
 
-// Growth is one raising of the number of shards. No line moves, so a keyed batch
+// Growth is one raising of the number of shards. No line moves, so a batch
 // must keep the home that it had. Its earliest timestamp therefore decides which
 // number applies to it. A growth passes through these stages:
 //
@@ -22,7 +22,7 @@ type Growth struct {
 	Before, After int
 	// Step is 0 while forming, odd while searched, even while fenced, and at last openStep.
 	Step uint32
-	// From is the earliest timestamp of a keyed batch that may have its home on a new shard.
+	// From is the earliest timestamp of a batch that may have its home on a new shard.
 	From int64
 	// Kept are the times after From for which the old shards already held batches.
 	Kept []Span
@@ -46,7 +46,7 @@ func (g Growth) Fenced() bool { return g.Step > 0 && g.Step%2 == 0 }
 // Open reports whether the growth has ended.
 func (g Growth) Open() bool { return g.Step == openStep }
 
-// keeps reports whether keyed batches with that earliest timestamp stay on the old shards.
+// keeps reports whether batches with that earliest timestamp stay on the old shards.
 func (g Growth) keeps(minTime int64) bool {
 	return minTime < g.From || slices.ContainsFunc(g.Kept, func(s Span) bool { return s.Has(minTime) })
 }
@@ -85,7 +85,7 @@ func (m *Map) Written() int {
 	return g.Before
 }
 
-// HomesFor returns the number of shards over which keyed batches with that earliest
+// HomesFor returns the number of shards over which batches with that earliest
 // timestamp are spread. No later map gives another. It reports false while that is being decided.
 func (m *Map) HomesFor(minTime int64) (shards int, decided bool) {
 	shards = len(m.Shards)
@@ -126,7 +126,7 @@ func (m *Map) SearchNewShards() {
 	m.endSurveys()
 }
 
-// FenceOldShards gives each old shard a new epoch with a Fence. Keyed batches
+// FenceOldShards gives each old shard a new epoch with a Fence. Batches
 // dated from `from` on then wait, until the growth opens or the fence is lifted.
 func (m *Map) FenceOldShards(from int64) {
 	g := m.LastGrowth()
@@ -216,7 +216,7 @@ func (g *Growth) Walk(c *pb.Codec) {
 type Fence struct {
 	// Shards is the number that a complete answer needs, or 0 if the cluster has not grown since the shard was made.
 	Shards int
-	// Step is the least GrowthStep by which a keyed batch may have been sent here.
+	// Step is the least GrowthStep by which a batch may have been sent here.
 	Step uint64
 	// Epoch is the one in which the fence was set.
 	Epoch Epoch

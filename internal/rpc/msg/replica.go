@@ -27,7 +27,7 @@ type Write struct {
 	Marks shardmap.Marks
 	// Since is the earliest arrival of a copy that may stand for Batch. A replica replaces an earlier one.
 	Since int64
-	// GrowthStep is that of the map by which a keyed batch was given its home. It is 0 for any other batch.
+	// GrowthStep is that of the map by which the batch was given its home.
 	GrowthStep uint64
 }
 

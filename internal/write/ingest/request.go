@@ -6,7 +6,6 @@ import (
 	"errors"
 
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/model/pb"
 )
 
 // Both errors mean "send it again later". Part of the request may be stored.
@@ -42,14 +41,4 @@ type Request struct {
 	// Attempt, if set, records what Write does with a request that has no
 	// Digest. Writing the same records with it again stores no second copy.
 	Attempt *Attempt
-}
-
-// Attempt is the ID from which a request's batches took theirs.
-type Attempt struct {
-	ID line.BatchID // zero until the first Write
-}
-
-// Walk implements pb.Walker, so that another gateway can resume the attempt.
-func (a *Attempt) Walk(c *pb.Codec) {
-	pb.Array(c, 1, a.ID[:])
 }

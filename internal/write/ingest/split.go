@@ -29,6 +29,9 @@ func Batches(req Request, fresh line.BatchID) iter.Seq[*line.Batch] {
 		for part, start := uint16(0), 0; start < len(req.Records); part++ {
 			end := req.batchEnd(start)
 			binary.BigEndian.PutUint16(id[14:], part)
+			if req.Digest == nil && req.Attempt != nil {
+				id = req.Attempt.pastFence(id)
+			}
 			if !yield(newBatch(id, req.Records[start:end])) {
 				return
 			}

@@ -61,6 +61,7 @@ type Writer struct {
 	pool    *wire.Pool
 	metrics *metrics
 	began   time.Time
+	layout  atomic.Pointer[shardmap.Map]
 	mapped  chan struct{} // closed at the first map
 	stop    context.CancelFunc
 	ticking sync.WaitGroup
@@ -148,9 +149,10 @@ func (w *Writer) write(ctx context.Context, req Request, start time.Time) error 
 			}
 		}
 	}
-	attempt, part := cmp.Or(req.Attempt, new(Attempt)), 0
-	attempt.ID = cmp.Or(attempt.ID, w.freshID())
-	for b := range Batches(req, attempt.ID) {
+	req.Attempt = cmp.Or(req.Attempt, new(Attempt))
+	req.Attempt.begin(w.freshID(), w.layout.Load())
+	part := 0
+	for b := range Batches(req, req.Attempt.ID) {
 		b.Arrival = arrival
 		w.mu.Lock()
 		pending++
@@ -201,6 +203,7 @@ func (w *Writer) setMap(m *shardmap.Map) {
 	}
 	w.links = links
 	w.router.SetMap(m)
+	w.layout.Store(m)
 	select {
 	case <-w.mapped:
 	default:

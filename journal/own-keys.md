@@ -66,10 +66,11 @@ A request that is sent again after a delete must be stored anew, as a corrected 
 
 A batch with a random ID used to go to the next shard of a round robin, and nothing but its place recorded that. A restore then had to guess, which caused three doubled counts.
 Now every home follows from the ID. That has three costs. A dead shard's share of all writes waits a second and is diverted. A backfill stays on the old shards after a growth.
-And precise requests wait at a growth's fence as keyed ones do, if all of control stops just then.
+And a home may be undecided at a growth's fence, for as long as control is stopped.
 
-At first every request waited there. Sending a random ID past the fence to any old shard would have broken the rule on homes. So at a fence, the gateway draws IDs until one has the same home with
-and without the growth. A precise request could be given such an ID too, but then its retry would be stored twice, so it waits.
+At first every request waited there: with control killed, none was saved. Sending a random ID past the fence to any old shard would have broken the rule on homes. So at a fence, the gateway draws IDs until one has the same home with
+and without the growth. A precise request that the fence would hold gives up its key, and takes such an ID too. Its retry may then be stored twice, but otherwise most shippers would stop with control.
+A fence names a time 2 s ahead and lasts about 0.1 s, so in an ordinary growth that happens only to a sender whose clock is fast.
 
 Twelve senders with coarse times wrote to nine nodes on one machine, for 12 s of each fault. Every count equalled the lines acknowledged, and no request was refused.
 

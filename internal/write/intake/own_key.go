@@ -41,6 +41,19 @@ func (s *Service) ownKey(ctx context.Context, j *job, whole [32]byte) (*[32]byte
 	return new(sha256.Sum256(b)), nil
 }
 
+// heldByFence reports whether a key would make the chunk wait for a growth's outcome, and so for control.
+// It then goes without one, like a chunk with coarse times, and a retry may be stored twice.
+func (s *Service) heldByFence(chunk normal.Chunk) bool {
+	layout := s.config.Map()
+	if layout == nil || !layout.LastGrowth().Fenced() {
+		return false
+	}
+	_, decided := layout.HomesFor(slices.MaxFunc(chunk.Records, byTime).Time)
+	return !decided
+}
+
+func byTime(a, b line.Record) int { return cmp.Compare(a.Time, b.Time) }
+
 // nextOwnDigest names a chunk, given the request's own key or else the digest of the chunk before.
 // It covers the lines' times and sizes, so a retry that a gateway dates or cuts otherwise is stored anew.
 //
@@ -48,7 +61,7 @@ func (s *Service) ownKey(ctx context.Context, j *job, whole [32]byte) (*[32]byte
 // keeps the last lines of one request ahead of the first lines of the next.
 func nextOwnDigest(previous *[32]byte, chunk normal.Chunk) *[32]byte {
 	digest := chunkDigest(*previous, chunk.Number, chunk.Hash())
-	earliest := slices.MinFunc(chunk.Records, func(a, b line.Record) int { return cmp.Compare(a.Time, b.Time) })
+	earliest := slices.MinFunc(chunk.Records, byTime)
 	binary.BigEndian.PutUint64(digest[:], uint64(earliest.Time))
 	return digest
 }

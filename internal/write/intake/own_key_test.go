@@ -135,6 +135,24 @@ func TestAPreciseRequestWaitsForTheListOfDeletes(t *testing.T) {
 	g.expect(g.post(ingestPath, string(textLines.Encode(preciseLines(1, 20)))), http.StatusServiceUnavailable, "", 0)
 }
 
+// Control may stop at a fence, and a sender that gave no key never had to wait for control.
+func TestAPreciseRequestGivesUpItsKeyOnlyWhereAFenceWouldHoldIt(t *testing.T) {
+	g, layout := newGateway(t), &shardmap.Map{Shards: make([]shardmap.Shard, 2)}
+	g.service = intake.New(intake.Config{Writer: g.store, Map: func() *shardmap.Map { return layout }})
+	layout.BeginGrowth(make([]shardmap.Shard, 1))
+	layout.SearchNewShards()
+	records := preciseLines(1, 40)
+	layout.FenceOldShards(records[40].Time)
+	earlier, later := string(textLines.Encode(records[:40])), string(textLines.Encode(records[40:]))
+	g.expect(g.post(ingestPath, earlier), http.StatusOK, "", 40)
+	g.expect(g.post(ingestPath, earlier), http.StatusOK, "", 40)
+	g.expect(g.post(ingestPath, later), http.StatusOK, "", 80)
+	g.expect(g.post(ingestPath, later), http.StatusOK, "", 120)
+	layout.OpenNewShards(nil)
+	g.expect(g.post(ingestPath, later), http.StatusOK, "", 160)
+	g.expect(g.post(ingestPath, later), http.StatusOK, "", 160)
+}
+
 // With coarse times, a retry and a second event are the same bytes at the same moments.
 func TestACoarseRetryThatNoGatewayKnowsOfIsStoredTwice(t *testing.T) {
 	f := newFleet(t)

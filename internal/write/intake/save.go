@@ -134,7 +134,7 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 			request.Stream = string(whole[:]) // keeps the chunks in order
 		}
 		keyed := j.key != "" || identified()
-		if !keyed && own == nil && ingest.CannotRecur(chunk.Records) {
+		if !keyed && own == nil && ingest.CannotRecur(chunk.Records) && !s.heldByFence(chunk) {
 			var err error
 			own, err = s.ownKey(ctx, j, digest())
 			if err != nil {

@@ -26,6 +26,14 @@ var notBuilt = []string{"archive", "rules", "roles", "alerts", "notify", "hot", 
 
 // ParseFile reads a settings file. An error names its line.
 func ParseFile(text string) (*File, error) {
+	f, err := parseFile(text)
+	if err != nil {
+		return nil, withFalseSpace(err, text)
+	}
+	return f, nil
+}
+
+func parseFile(text string) (*File, error) {
 	root, err := readDocument(text)
 	if err != nil {
 		return nil, err

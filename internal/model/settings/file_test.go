@@ -2,6 +2,7 @@ package settings
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -55,7 +56,9 @@ func TestAMistakeIsRefusedWithItsLine(t *testing.T) {
 		"rates:\n  # a: 1MB/s":    "line 1: rates must be keys with values, or {} for none",
 		"rates: {}\nrates: {}":    "line 2: ",
 		"rates: {}\n---\n{}":      "line 2: a second document",
-		"rates:\n\ta: 1MB/s":      "line 2: ",
+		"rates:\n\ta: 1MB/s":      "line 2: found character that cannot start any token; line 2 has a tab",
+		"rates:\n  a:\u00a01MB/s": "line 2: rates must be keys with values, or {} for none; line 2 has a no-break space",
+		"rates:\n\u00a0a: 1MB/s":  "line 1: rates must be keys with values, or {} for none; line 2 has a no-break space",
 		"rates: &a {<<: *a}":      "line 1: ",
 		"rates:\n  a: 5":          "line 2: a rate is bytes a second",
 		"rates:\n  a:":            "line 2: this entry has no value",
@@ -136,4 +139,15 @@ func FuzzFile(f *testing.F) {
 			t.Fatalf("%s gives %v, %v", Print(s), Diff(s, again), err)
 		}
 	})
+}
+
+func TestARateIsPrintedAsItWasWritten(t *testing.T) {
+	for tenths := 10; tenths < 10_000; tenths++ {
+		for _, unit := range []string{"kB/s", "MB/s", "GB/s"} {
+			text := strconv.FormatFloat(float64(tenths)/10, 'f', -1, 64) + unit
+			if rate, err := ParseRate(text); err != nil || rate.String() != text {
+				t.Fatalf("%s is read as %v, %v", text, rate, err)
+			}
+		}
+	}
 }

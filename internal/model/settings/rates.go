@@ -22,13 +22,13 @@ const leastRate = 1000
 
 // ParseRate reads a rate such as "2.5MB/s".
 func ParseRate(text string) (Rate, error) {
-	// ParseBytes takes a comma for a separator of thousands, and "Mb" for megabytes.
+	// ParseBigBytes is exact, where ParseBytes takes a byte off 4.1MB. It takes a comma for a separator of thousands, and "Mb" for megabytes.
 	size := strings.TrimSuffix(text, "/s")
-	rate, err := humanize.ParseBytes(size)
-	if err != nil || rate < leastRate || strings.Contains(size, ",") || strings.HasSuffix(size, "b") {
+	rate, err := humanize.ParseBigBytes(size)
+	if err != nil || !rate.IsUint64() || rate.Uint64() < leastRate || strings.Contains(size, ",") || strings.HasSuffix(size, "b") {
 		return 0, fmt.Errorf("a rate is bytes a second from 1kB/s up, such as 2.5MB/s, and %q is not", text)
 	}
-	return Rate(rate), nil
+	return Rate(rate.Uint64()), nil
 }
 
 // String is the inverse of ParseRate.

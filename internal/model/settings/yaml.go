@@ -22,6 +22,21 @@ func withLine(err error) error {
 	return err
 }
 
+// withFalseSpace adds to err the first character that looks like a space in an editor, and is none to YAML.
+func withFalseSpace(err error, text string) error {
+	for i, line := range strings.Split(text, "\n") {
+		line, _, _ = strings.Cut(line, "#")
+		switch {
+		case strings.TrimSpace(line) == "":
+		case strings.HasPrefix(strings.TrimLeft(line, " "), "\t"):
+			return fmt.Errorf("%w; line %d has a tab, and YAML is indented with spaces", err, i+1)
+		case strings.Contains(line, "\u00a0"):
+			return fmt.Errorf("%w; line %d has a no-break space, which YAML takes for text", err, i+1)
+		}
+	}
+	return err
+}
+
 func unknownKey(key *yaml.Node, known []string) error {
 	if slices.Contains(notBuilt, key.Value) {
 		return errorAt(key.Line, "this release does not support %q yet; the keys here are: %s", key.Value, strings.Join(known, ", "))

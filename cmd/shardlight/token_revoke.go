@@ -38,8 +38,9 @@ func newTokenRevokeCommand() *cobra.Command {
 				dir = args[0]
 			}
 			lookUp := len(args) == 2 || flags.tokenFile != "" && creds.HasAuthority(dir)
+			var repeated bool
 			if lookUp {
-				id, err = issuedID(cmd.Context(), c, dir, id)
+				id, repeated, err = issuedID(cmd.Context(), c, dir, id)
 				if err != nil {
 					return err
 				}
@@ -48,7 +49,9 @@ func newTokenRevokeCommand() *cobra.Command {
 			if err := c.Call(cmd.Context(), http.MethodPost, "/api/v1/admin/tokens/revoke", api.AdminRequest{ID: id}, &reply); err != nil {
 				return err
 			}
-			if lookUp {
+			if repeated {
+				reply.Message = fmt.Sprintf("%s was revoked already, and no other working token issued from %s has that name", id, dir)
+			} else if lookUp {
 				reply.Message = "Revoked " + id
 			}
 			_, err = fmt.Fprintln(cmd.OutOrStdout(), reply.Message)
@@ -59,32 +62,39 @@ func newTokenRevokeCommand() *cobra.Command {
 	return cmd
 }
 
-// issuedID returns the ID of the token that has that ID, or of the one working token that has that name.
-func issuedID(ctx context.Context, c *client.Client, dir, name string) (string, error) {
+// issuedID returns the ID of the token that has that ID, or of the one working token that has that name. If none works,
+// it returns the last revoked one with repeated set, since repeating the command is how a revocation gets confirmed after an outage.
+func issuedID(ctx context.Context, c *client.Client, dir, name string) (id string, repeated bool, err error) {
 	grants, err := issuedFrom(dir)
 	if err != nil {
-		return "", err
+		return "", false, err
 	}
 	revoked, err := revokedIDs(ctx, c)
 	if err != nil {
-		return "", err
+		return "", false, err
 	}
 	var working []string
+	var lastRevoked string
 	for _, g := range grants {
-		if strings.EqualFold(g.ID, name) {
-			return g.ID, nil
-		}
-		if g.Name == name && !g.Expired(time.Now()) && !g.RevokedBy(revoked) {
+		switch {
+		case strings.EqualFold(g.ID, name):
+			return g.ID, false, nil
+		case g.Name != name:
+		case g.RevokedBy(revoked):
+			lastRevoked = g.ID
+		case !g.Expired(time.Now()):
 			working = append(working, g.ID)
 		}
 	}
-	switch len(working) {
-	case 0:
-		return "", fmt.Errorf("no working token issued from %s has the name or ID %q; `shardlight token list` shows them", dir, name)
-	case 1:
-		return working[0], nil
+	switch {
+	case len(working) == 1:
+		return working[0], false, nil
+	case len(working) > 1:
+		return "", false, fmt.Errorf("%d tokens are named %q; revoke each by its ID, oldest first: %s", len(working), name, strings.Join(working, " "))
+	case lastRevoked != "":
+		return lastRevoked, true, nil
 	}
-	return "", fmt.Errorf("%d tokens are named %q; revoke each by its ID, oldest first: %s", len(working), name, strings.Join(working, " "))
+	return "", false, fmt.Errorf("no working token issued from %s has the name or ID %q; `shardlight token list` shows them", dir, name)
 }
 
 func issuedFrom(dir string) ([]creds.Grant, error) {

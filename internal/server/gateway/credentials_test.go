@@ -37,7 +37,11 @@ func checkRevokingByName(s *secured) {
 	listed(`leaver .* unknown\n.*leaver .* unknown`, second)
 	s.mustRun("token", "revoke", s.dir, "leaver")
 	refused("revoked", "count", second)
-	refused("no working token", "token", "revoke", s.dir, "leaver")
+	// The way to confirm a revocation that too few nodes saved is to repeat the command.
+	if said := s.mustRun("token", "revoke", s.dir, "leaver"); !strings.Contains(said, "was revoked already") {
+		s.t.Errorf("a repeat says %q", said)
+	}
+	refused("no working token", "token", "revoke", s.dir, "stayer")
 
 	// What has the form of an ID is either revoked or refused.
 	refused("no working token", "token", "revoke", "mistyped2345")

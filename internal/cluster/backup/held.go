@@ -66,17 +66,16 @@ func find(ctx context.Context, pool *wire.Pool, m *shardmap.Map, refs []line.Bat
 			defer mu.Unlock()
 			seen := map[uint32]bool{}
 			for _, reply := range replies {
+				if len(reply.Arrivals) != len(reply.Found) {
+					return errors.New("a node did not give the arrival of each batch that it found")
+				}
 				for at, i := range reply.Found {
 					if int(i) >= len(refs) {
 						return errors.New("a node found a batch that it was not asked for")
 					}
-					var arrival int64
-					if at < len(reply.Arrivals) {
-						arrival = reply.Arrivals[at]
-					}
 					if !seen[i] {
 						seen[i] = true
-						found(int(i), shard.ID, arrival)
+						found(int(i), shard.ID, reply.Arrivals[at])
 					}
 				}
 			}

@@ -58,7 +58,7 @@ type Exported struct {
 	Lines int64
 	// Found answers Find, by the batches' indexes in it.
 	Found []uint32
-	// Arrivals has the arrival of each of Found. An earlier release sends none.
+	// Arrivals has the arrival of each of Found.
 	Arrivals []int64
 	// Further answers SinceAgo.
 	Further time.Duration

@@ -134,3 +134,30 @@ func TestScatteredResendsSplitNoSegment(t *testing.T) {
 		t.Errorf("%d segments", got)
 	}
 }
+
+// The file with a batch's last copy is set aside, though it is sound, and a peer that missed the resend supplies the first.
+func TestTheLaterCopyInASetAsideFileIsTakenBack(t *testing.T) {
+	const resent = 2000
+	fs := vfs.NewMem()
+	s := openManual(t, fs)
+	fill(t, s, 0, 3)
+	must(t, s.Flush())
+	resend(t, s, 1, resent)
+	must(t, s.Flush())
+	later := s.path(s.view.files[1].name())
+	must(t, s.Close())
+	must(t, fs.Rename(later, later+quarantineSuffix))
+
+	s = openManual(t, fs)
+	must(t, s.Discard([]byte("reset")))
+	checkHolds(t, s, []int{0, 2})
+	resend(t, s, 1, testBatch(1).Arrival)
+	checkHolds(t, s, upTo(3))
+
+	s = openManual(t, fs.Crash(nil))
+	takeBack(t, s)
+	checkHolds(t, s, upTo(3))
+	if held, err := s.Lookup(testBatch(1).BatchRef); held.Arrival != resent || err != nil {
+		t.Errorf("the batch arrived at %d: %v", held.Arrival, err)
+	}
+}

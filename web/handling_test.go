@@ -127,7 +127,7 @@ func TestQueriesAreNotLost(t *testing.T) {
 	b.expect(".legend", "error")
 	b.typeOver("#query", "typed ")
 	b.click(".legend button", "error")
-	b.until("both terms", `new URLSearchParams(location.search).get('q') === 'typed level:=error'`)
+	b.until("both terms", `new URLSearchParams(location.search).get('q') === 'typed level=error'`)
 
 	s.reply("search", long, summary(complete))
 	b.typeOver("#query", "needle"+kb.Enter)

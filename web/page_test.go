@@ -81,7 +81,7 @@ func TestPage(t *testing.T) {
 		b.expect(".extent", "All 3 lines")
 		b.click(".top-value button", "payments")
 		b.expect(".extent", "All 2 lines")
-		if q := b.query(); q != "app:shop level:=error service:=payments" {
+		if q := b.query(); q != "app:shop level=error service:=payments" {
 			t.Errorf("the query is %q", q)
 		}
 		b.click(".rows .row", "order 88-4123")

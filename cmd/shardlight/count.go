@@ -9,7 +9,6 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/client"
-	"github.com/shardlight/shardlight/internal/display/term"
 )
 
 func init() { commands = append(commands, newCountCommand) }
@@ -44,9 +43,6 @@ func (a *asker) count(ctx context.Context, request client.CountRequest) error {
 	count, err := a.client.Count(ctx, request)
 	if err != nil {
 		return err
-	}
-	if a.sumsLevels(request.By) && !count.Truncated {
-		count.Buckets = term.FoldCase(count.Buckets)
 	}
 	if count.Summary.Status == api.Busy {
 		err = a.printer.Value(api.Trailer{Summary: &count.Summary}) // no number, which would read as zero

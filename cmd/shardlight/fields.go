@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -47,10 +46,6 @@ func newFieldsCommand() *cobra.Command {
 }
 
 func (a *asker) fields(ctx context.Context, request client.FieldsRequest) error {
-	limit := request.Limit
-	if a.sumsLevels(request.Field) {
-		request.Limit = max(limit, api.MaxFieldsLimit)
-	}
 	fields, err := a.client.Fields(ctx, request)
 	if err != nil {
 		return err
@@ -61,32 +56,23 @@ func (a *asker) fields(ctx context.Context, request client.FieldsRequest) error 
 	case request.Field == "":
 		err = a.printer.Names(fields.Names)
 	default:
-		err = a.printer.Count(valueCount(fields, request.Field, "", limit), 0, request.Field)
+		err = a.printer.Count(valueCount(fields, ""), 0, request.Field)
 	}
 	if err != nil {
 		return err
 	}
 	err = a.conclude(&fields.Summary, fields.Total)
-	if fields.Truncated || len(valueCount(fields, request.Field, "", request.Limit).Buckets) > limit {
+	if fields.Truncated {
 		a.notices.Warn("there are more than these; --prefix narrows the list")
 	}
 	return err
 }
 
-// sumsLevels reports whether one of the fields is shown with its letter cases summed, which takes all of its values.
-func (a *asker) sumsLevels(fields ...string) bool {
-	return a.printer.Format != term.JSON && slices.Contains(fields, "level")
-}
-
-// valueCount returns up to limit of a field's values as buckets, each with a label before it.
-func valueCount(fields *api.Fields, field, label string, limit int) *api.Count {
+// valueCount returns a field's values as buckets, each with a label before it.
+func valueCount(fields *api.Fields, label string) *api.Count {
 	count := &api.Count{Total: fields.Total}
 	for _, v := range fields.Values {
 		count.Buckets = append(count.Buckets, api.Bucket{Value: new(label + v.Value), Count: v.Count})
 	}
-	if field == "level" && !fields.Truncated {
-		count.Buckets = term.FoldCase(count.Buckets)
-	}
-	count.Buckets = count.Buckets[:min(len(count.Buckets), limit)]
 	return count
 }

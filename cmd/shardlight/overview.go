@@ -51,10 +51,6 @@ func newOverviewCommand() *cobra.Command {
 }
 
 func (a *asker) overview(ctx context.Context, request client.OverviewRequest) error {
-	limit := request.Values
-	if a.sumsLevels(request.Fields...) {
-		request.Values = max(limit, api.MaxOverviewValues)
-	}
 	o, err := a.client.Overview(ctx, request)
 	if err != nil {
 		return err
@@ -86,7 +82,7 @@ func (a *asker) overview(ctx context.Context, request client.OverviewRequest) er
 	}
 	for _, fields := range o.Values {
 		judge(&fields.Summary)
-		if err := a.printPart(api.Trailer{Fields: fields}, valueCount(fields, fields.Field, fields.Field+"=", limit), 0, fields.Field); err != nil {
+		if err := a.printPart(api.Trailer{Fields: fields}, valueCount(fields, fields.Field+"="), 0, fields.Field); err != nil {
 			return err
 		}
 	}

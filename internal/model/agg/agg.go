@@ -15,10 +15,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"unicode/utf8"
 
 	"github.com/shardlight/shardlight/internal/model/query"
-	"github.com/shardlight/shardlight/internal/model/unpack"
 )
 
 // ErrMalformed reports bytes that no State or key was encoded as.
@@ -151,13 +149,8 @@ func (p *Plan) slotFor(f function, field string) int {
 // IsNumeric reports whether one of a cell's States reads its values as numbers, so that they belong in a Census.
 func (p *Plan) IsNumeric(state int) bool { return p.slots[state].numeric() }
 
-// Text returns a value of one of Fields as the statistics take it. Levels that differ only in letter case are one.
-func (p *Plan) Text(field int, value string) string {
-	if p.Fields[field] == unpack.LevelField && utf8.ValidString(value) {
-		return strings.ToLower(value)
-	}
-	return value
-}
+// Text returns a value of one of Fields as the statistics take it.
+func (p *Plan) Text(field int, value string) string { return GroupOf(p.Fields[field], value) }
 
 // NewStates returns the states of a cell with no lines.
 func (p *Plan) NewStates() States {

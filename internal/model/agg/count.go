@@ -1,7 +1,8 @@
 package agg
 
 import (
-	"slices"
+	"strings"
+	"unicode/utf8"
 
 	"github.com/shardlight/shardlight/internal/model/unpack"
 )
@@ -18,7 +19,16 @@ func init() {
 // RanksByLines reports whether the first function is the number of lines.
 func (p *Plan) RanksByLines() bool { return p.Functions[0].Name == countName }
 
-// IsPlainCount reports whether a count by at most one field says all that the stage asks. A count keeps a level's letter cases apart.
-func (p *Plan) IsPlainCount() bool {
-	return len(p.slots) == 0 && len(p.By) <= 1 && !slices.Contains(p.By, unpack.LevelField)
+// IsPlainCount reports whether a count by at most one field says all that the stage asks.
+func (p *Plan) IsPlainCount() bool { return len(p.slots) == 0 && len(p.By) <= 1 }
+
+// FoldsCase reports whether counts and statistics take a field's values in lower case, so that ERROR and error are one.
+func FoldsCase(field string) bool { return field == unpack.LevelField }
+
+// GroupOf returns a field's value as counts and statistics take it.
+func GroupOf(field, value string) string {
+	if FoldsCase(field) && utf8.ValidString(value) {
+		return strings.ToLower(value)
+	}
+	return value
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/shardlight/shardlight/internal/model/agg"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
 	"github.com/shardlight/shardlight/internal/storage/segment/table"
@@ -157,7 +158,7 @@ func (n *counter) addCells(c table.Cursor) {
 		for i, code := range distinct {
 			b := Bucket{Absent: code == 0 && n.counts.By != ""}
 			if code != 0 {
-				b.Value = n.counts.own(values[i])
+				b.Value = n.counts.own(agg.GroupOf(n.counts.By, values[i]))
 			}
 			for ; len(n.cells) > 0 && n.cells[0].code == code; n.cells = n.cells[1:] {
 				b.Time = n.cells[0].time
@@ -172,7 +173,7 @@ func (n *counter) addCells(c table.Cursor) {
 // addCellsByDictionary is addCells for a count with no steps, if the column's values are at hand. It reports whether that is so.
 func (n *counter) addCellsByDictionary(c table.Cursor) bool {
 	dictionaries, ok := c.(table.Dictionaries)
-	if !ok || n.column == noColumn || n.counts.Step != 0 {
+	if !ok || n.column == noColumn || n.counts.Step != 0 || agg.FoldsCase(n.counts.By) {
 		return false
 	}
 	values := dictionaries.Dictionary(n.column)
@@ -212,7 +213,9 @@ func (n *counter) addDiverted(c table.Cursor) {
 		buckets[i] = Bucket{Time: table.StepStart(o.Time, n.counts.Step), Absent: n.counts.By != ""}
 	}
 	if n.counts.By != "" {
-		n.plan.readFields(c, []string{n.counts.By}, rows, func(i, _ int, value string) { buckets[i].Value, buckets[i].Absent = strings.Clone(value), false })
+		n.plan.readFields(c, []string{n.counts.By}, rows, func(i, _ int, value string) {
+			buckets[i].Value, buckets[i].Absent = strings.Clone(agg.GroupOf(n.counts.By, value)), false
+		})
 	}
 	for i, o := range origins {
 		n.counts.addDiverted(n.divertedCounts(c, o.Batch), buckets[i], 1)

@@ -52,10 +52,7 @@ func (n *counter) valuesByText(c table.Cursor, rows []uint32) []fieldValues {
 		fields[i].numbers = make([]uint32, len(rows))
 	}
 	n.plan.readFields(c, names, rows, func(i, field int, text string) {
-		if stats := n.counts.Stats; stats != nil {
-			text = stats.Text(field, text)
-		}
-		number, _ := texts[field].Add(text)
+		number, _ := texts[field].Add(agg.GroupOf(names[field], text))
 		fields[field].numbers[i] = uint32(number + 1)
 	})
 	for i := range fields {

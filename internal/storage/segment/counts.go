@@ -12,7 +12,7 @@ import (
 type Bucket struct {
 	// Time is the start of the step, or 0 if the count has no step.
 	Time int64
-	// Value is the value of the By field.
+	// Value is the value of the By field, after agg.GroupOf.
 	Value string
 	// Absent marks the lines that lack the By field.
 	Absent bool
@@ -27,6 +27,7 @@ type Counts struct {
 	// Templates, if set, takes the place of all but Step, Folded and Omitted.
 	Templates *TemplateCounts
 	// Sieve, if set, keeps some values of By out of Buckets. Sifted counts their lines. With Stats it may let any key in.
+	// It goes by the hashes of stored values, so it does not suit a By for which agg.FoldsCase.
 	Sieve  *Sieve
 	Sifted uint64
 	// Folded has the diverted batches that may be counted as ordinary ones.

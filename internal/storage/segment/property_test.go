@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 	"time"
+	"unicode/utf8"
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query/querytest"
@@ -249,6 +250,9 @@ func checkCount(t *testing.T, about string, s Source, p *Plan, matches []modelLi
 			b.Value = l.Message
 		} else if got.By != "" {
 			value, present := l.Field(got.By)
+			if got.By == "level" && utf8.ValidString(value) {
+				value = strings.ToLower(value)
+			}
 			b.Value, b.Absent = value, !present
 		}
 		var id line.BatchID

@@ -36,6 +36,7 @@ export const spellName = (name) => (/^[A-Za-z_@][\w.-]*$/.test(name) && !foreign
 
 /**
  * The term for lines whose field is exactly value, or has its start if it is too long for a query.
+ * A level matches in any letter case, since counts group it so.
  * @param {string} name
  * @param {string} value
  * @param {string} [quoted] the gateway's spelling of a value that is not UTF-8
@@ -49,7 +50,8 @@ export function equals(name, value, quoted, quotedName) {
     const [start] = value.slice(0, startLength).split(/[\ufffd\p{Surrogate}]/u);
     return start === '' ? `${field}:*` : `${field}:${quote(start)}*`;
   }
-  return `${field}:=${quoted ?? (/^[\w./@-]+$/.test(value) && !value.includes('..') && !scheme ? value : quote(value))}`;
+  const operator = name === 'level' && quoted === undefined ? '=' : ':=';
+  return `${field}${operator}${quoted ?? (/^[\w./@-]+$/.test(value) && !value.includes('..') && !scheme ? value : quote(value))}`;
 }
 
 /**

@@ -172,8 +172,7 @@ async function showLines(row, { by = [], summary }, step) {
   const terms = by.map((name) => {
     const value = own(row.by, name);
     if (value === undefined) return `-${spellName(name)}:*`;
-    // A level's group has every letter case.
-    return name === 'level' && /^\w+$/.test(value) ? `level=${value}` : termFor(name, value, own(row.quoted ?? {}, name));
+    return termFor(name, value, own(row.quoted ?? {}, name));
   });
   try {
     const { lines } = await ask('parse', { q: asked });

@@ -29,6 +29,9 @@ const (
 // ErrIncomplete means that some shard did not answer in full, so that nobody knows which lines match.
 var ErrIncomplete = errors.New("the answer is not complete")
 
+// errLevelsTooLong refuses a query that, taken as typed, would select other lines than a search does.
+var errLevelsTooLong = errors.New("the query is too large for a delete once its levels are spelled out: write each level as its usual word, such as warn for warning, or split the query")
+
 // Selection is the lines that a delete asks for. Each of its methods needs a complete answer.
 // The query may be a secret, so it reaches neither the log nor the audit.
 type Selection struct {
@@ -76,6 +79,9 @@ func (s *Selection) settle(c *Call) (err error) {
 	withLevels, _ := c.parsed.WithStoredLevels()
 	s.Filter.Query, err = syntax.Parse(withLevels.String())
 	if err != nil { // Spelled out, a long query may pass a limit.
+		if withLevels.String() != c.parsed.Plan.String() {
+			return errLevelsTooLong
+		}
 		s.Filter.Query = c.parsed
 	}
 	s.searched, err = s.Filter.Query.Encode()

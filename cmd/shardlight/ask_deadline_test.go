@@ -38,6 +38,7 @@ func TestContextKeepsTheDeadlineBesideAStalledShard(t *testing.T) {
 			}
 			fmt.Fprintln(w, partialSummary)
 		}))
+		t.Cleanup(gateway.Close) // Run may skip the test.
 		got := clustertest.Run(t, nil, append([]string{"search", "--url", gateway.URL, "--newest", "100", "-C", "3"}, flags...)...)
 		gateway.Close()
 		if waited := time.Duration(granted.Load()) / waitingContextRequests; got.Code != exitPartial || strings.Count(got.Stdout, "match") != 100 || waited > 2*time.Second {

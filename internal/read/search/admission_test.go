@@ -14,30 +14,32 @@ import (
 // A reader who takes nothing holds bounded memory, and none of the window. Others are
 // refused only for want of memory, and the deadline frees it.
 func TestSlowReaderIsBoundedAndCutOff(t *testing.T) {
-	r := newRig(t, rigConfig{shards: 2, config: Config{MemoryBytes: 3 << 20}})
-	r.fill(4000, strings.Repeat("a long line ", 500))
-	a := r.service.admission
-	stuck := r.open("search", "timeout", "6s")
-	defer stuck.Body.Close()
+	t.Parallel()
+	onFakeClock(t, rigConfig{shards: 2, config: Config{MemoryBytes: 3 << 20}}, func(t *testing.T, r *rig) {
+		r.fill(4000, strings.Repeat("a long line ", 500))
+		a := r.service.admission
+		stuck := r.open("search", "timeout", "6s")
+		defer stuck.Body.Close()
 
-	if lines, s := r.search("newest", 5); len(lines) != 5 || s.Status != api.Complete {
-		t.Errorf("beside a slow reader: %+v", s)
-	}
-	response := r.open("search", "timeout", "200ms")
-	defer response.Body.Close()
-	body, _ := io.ReadAll(response.Body)
-	if lines, s := r.parse(body); response.StatusCode != http.StatusTooManyRequests || response.Header.Get("Retry-After") == "" || s.Status != api.Busy || len(lines) > 0 {
-		t.Errorf("a second flood: %s %+v", response.Status, s)
-	}
-	eventually(t, "the slow reader's memory was freed", func() bool {
-		if a.stats().MemoryBytes > a.stats().MemoryLimit {
-			t.Fatalf("%d bytes are in use", a.stats().MemoryBytes)
+		if lines, s := r.search("newest", 5); len(lines) != 5 || s.Status != api.Complete {
+			t.Errorf("beside a slow reader: %+v", s)
 		}
-		return a.stats().MemoryBytes == 0
+		response := r.open("search", "timeout", "200ms")
+		defer response.Body.Close()
+		body, _ := io.ReadAll(response.Body)
+		if lines, s := r.parse(body); response.StatusCode != http.StatusTooManyRequests || response.Header.Get("Retry-After") == "" || s.Status != api.Busy || len(lines) > 0 {
+			t.Errorf("a second flood: %s %+v", response.Status, s)
+		}
+		eventually(t, "the slow reader's memory was freed", func() bool {
+			if a.stats().MemoryBytes > a.stats().MemoryLimit {
+				t.Fatalf("%d bytes are in use", a.stats().MemoryBytes)
+			}
+			return a.stats().MemoryBytes == 0
+		})
+		if _, err := io.Copy(io.Discard, stuck.Body); err == nil {
+			t.Error("a stream with no summary ended cleanly")
+		}
 	})
-	if _, err := io.Copy(io.Discard, stuck.Body); err == nil {
-		t.Error("a stream with no summary ended cleanly")
-	}
 }
 
 // The client of a request that lay unread past its deadline has stopped waiting.

@@ -114,50 +114,56 @@ func TestCountByLongValues(t *testing.T) {
 }
 
 func TestDivertedBatchCountsWhileItsHomeIsMissing(t *testing.T) {
-	r := newRig(t, rigConfig{shards: 3})
-	r.save([]line.Record{{Time: at(1), Message: "a"}, {Time: at(2), Message: "b"}}, 0, 0, 1, 2)
-	r.setBarrier(silence(0))
-	if c := r.count("timeout", "5s"); c.Total != 2 || !slices.Equal(missingShards(c.Summary), []int{0}) {
-		t.Errorf("%+v", c)
-	}
+	t.Parallel()
+	onFakeClock(t, rigConfig{shards: 3}, func(t *testing.T, r *rig) {
+		r.save([]line.Record{{Time: at(1), Message: "a"}, {Time: at(2), Message: "b"}}, 0, 0, 1, 2)
+		r.setBarrier(silence(0))
+		if c := r.count("timeout", "5s"); c.Total != 2 || !slices.Equal(missingShards(c.Summary), []int{0}) {
+			t.Errorf("%+v", c)
+		}
+	})
 }
 
 func TestDivertedBatchCountsWhenItsHomeFallsSilentBetweenPasses(t *testing.T) {
+	t.Parallel()
 	for _, holders := range [][]int{{1}, {0, 1}} {
-		r := newRig(t, rigConfig{shards: 2})
-		r.save([]line.Record{{Time: at(1), Message: "a"}, {Time: at(2), Message: "b"}}, 0, holders...)
-		var asked atomic.Int32
-		r.setBarrier(func(_ int, shard line.ShardID, pass func(replica.Verdict)) {
-			if shard != 0 || asked.Add(1) == 1 {
-				pass(replica.Verdict{})
+		onFakeClock(t, rigConfig{shards: 2}, func(t *testing.T, r *rig) {
+			r.save([]line.Record{{Time: at(1), Message: "a"}, {Time: at(2), Message: "b"}}, 0, holders...)
+			var asked atomic.Int32
+			r.setBarrier(func(_ int, shard line.ShardID, pass func(replica.Verdict)) {
+				if shard != 0 || asked.Add(1) == 1 {
+					pass(replica.Verdict{})
+				}
+			})
+			if c := r.count("timeout", "5s"); c.Total != 2 || !slices.Equal(missingShards(c.Summary), []int{0}) {
+				t.Errorf("on shards %v: %+v", holders, c)
 			}
 		})
-		if c := r.count("timeout", "5s"); c.Total != 2 || !slices.Equal(missingShards(c.Summary), []int{0}) {
-			t.Errorf("on shards %v: %+v", holders, c)
-		}
 	}
 }
 
 // The second pass over many values begins while one shard has yet to answer the first.
 func TestSecondPassDoesNotWaitForASilentShard(t *testing.T) {
-	r := newRig(t, rigConfig{shards: 4, config: Config{MemoryBytes: firstCountBytes}})
-	for shard := 1; shard < 4; shard++ {
-		values := slices.Repeat([]string{"common"}, 30)
-		for i := range 6000 {
-			values = append(values, fmt.Sprint(shard, i, strings.Repeat("x", 250)))
+	t.Parallel()
+	onFakeClock(t, rigConfig{shards: 4, config: Config{MemoryBytes: firstCountBytes}}, func(t *testing.T, r *rig) {
+		for shard := 1; shard < 4; shard++ {
+			values := slices.Repeat([]string{"common"}, 30)
+			for i := range 6000 {
+				values = append(values, fmt.Sprint(shard, i, strings.Repeat("x", 250)))
+			}
+			r.saveValues(shard, values)
 		}
-		r.saveValues(shard, values)
-	}
-	r.setBarrier(silence(0))
-	c := r.count("by", "v", "timeout", "20s", "trace", true)
-	if !slices.Equal(missingShards(c.Summary), []int{0}) || len(c.Buckets) == 0 || c.Buckets[0].Count != 90 {
-		t.Fatalf("missing %v, and the largest is %+v", c.Summary.Missing, c.Buckets[:min(1, len(c.Buckets))])
-	}
-	for _, shard := range c.Summary.Stats.Shards[1:] {
-		if givenUp := c.Summary.Stats.Shards[0].ElapsedMS; len(shard.Attempts) < 2 || shard.ElapsedMS >= givenUp {
-			t.Errorf("shard 0 was given up at %v ms, and another had %+v", givenUp, shard)
+		r.setBarrier(silence(0))
+		c := r.count("by", "v", "timeout", "20s", "trace", true)
+		if !slices.Equal(missingShards(c.Summary), []int{0}) || len(c.Buckets) == 0 || c.Buckets[0].Count != 90 {
+			t.Fatalf("missing %v, and the largest is %+v", c.Summary.Missing, c.Buckets[:min(1, len(c.Buckets))])
 		}
-	}
+		for _, shard := range c.Summary.Stats.Shards[1:] {
+			if givenUp := c.Summary.Stats.Shards[0].ElapsedMS; len(shard.Attempts) < 2 || shard.ElapsedMS >= givenUp {
+				t.Errorf("shard 0 was given up at %v ms, and another had %+v", givenUp, shard)
+			}
+		}
+	})
 }
 
 // The lines with no value and those of each value have over half the limit of steps each.

@@ -96,19 +96,21 @@ func TestAPastOutageCostsLaterCountsNothing(t *testing.T) {
 }
 
 func TestAStandInThatCannotUnfoldIsMissing(t *testing.T) {
-	r := newRig(t, rigConfig{shards: 2})
-	b := r.divert(2, 0, 1)
-	r.learn()
-	r.store(b, 0)
-	var asked atomic.Int32
-	r.setBarrier(func(_ int, shard line.ShardID, pass func(replica.Verdict)) {
-		if shard != 1 || asked.Add(1) == 1 {
-			pass(replica.Verdict{})
+	t.Parallel()
+	onFakeClock(t, rigConfig{shards: 2}, func(t *testing.T, r *rig) {
+		b := r.divert(2, 0, 1)
+		r.learn()
+		r.store(b, 0)
+		var asked atomic.Int32
+		r.setBarrier(func(_ int, shard line.ShardID, pass func(replica.Verdict)) {
+			if shard != 1 || asked.Add(1) == 1 {
+				pass(replica.Verdict{})
+			}
+		})
+		if c := r.count("timeout", "5s"); c.Total != 2 || !slices.Equal(missingShards(c.Summary), []int{1}) {
+			t.Errorf("%+v", c)
 		}
 	})
-	if c := r.count("timeout", "5s"); c.Total != 2 || !slices.Equal(missingShards(c.Summary), []int{1}) {
-		t.Errorf("%+v", c)
-	}
 }
 
 func TestACountOfMoreDivertedValuesThanFitAReply(t *testing.T) {

@@ -98,36 +98,40 @@ func TestDeadNodesAndRefusalsFailOver(t *testing.T) {
 }
 
 func TestSilentShardIsExcludedAndStaysMissingOnLaterPages(t *testing.T) {
-	r := newRig(t, rigConfig{shards: 3})
-	r.fill(100, "a line")
-	r.setBarrier(silence(1))
-	lines, first := r.search("newest", 20, "timeout", "5s")
-	if len(lines) != 20 || !slices.Equal(missingShards(first), []int{1}) || first.Missing[0].Reason != scatter.ReasonSilent {
-		t.Fatalf("%d lines: %+v", len(lines), first)
-	}
-	if c := r.count("timeout", "5s"); c.Total != 200 || !slices.Equal(missingShards(c.Summary), []int{1}) {
-		t.Errorf("count: %+v", c)
-	}
-	r.barrier.Store(nil)
-	for cursor := first.Next; cursor != ""; {
-		lines, page := r.search("newest", 100, "cursor", cursor)
-		if len(lines) == 0 || !slices.Equal(missingShards(page), []int{1}) || page.Missing[0].Reason != reasonEarlierPage {
-			t.Fatalf("%d lines: %+v", len(lines), page)
+	t.Parallel()
+	onFakeClock(t, rigConfig{shards: 3}, func(t *testing.T, r *rig) {
+		r.fill(100, "a line")
+		r.setBarrier(silence(1))
+		lines, first := r.search("newest", 20, "timeout", "5s")
+		if len(lines) != 20 || !slices.Equal(missingShards(first), []int{1}) || first.Missing[0].Reason != scatter.ReasonSilent {
+			t.Fatalf("%d lines: %+v", len(lines), first)
 		}
-		cursor = page.Next
-	}
+		if c := r.count("timeout", "5s"); c.Total != 200 || !slices.Equal(missingShards(c.Summary), []int{1}) {
+			t.Errorf("count: %+v", c)
+		}
+		r.barrier.Store(nil)
+		for cursor := first.Next; cursor != ""; {
+			lines, page := r.search("newest", 100, "cursor", cursor)
+			if len(lines) == 0 || !slices.Equal(missingShards(page), []int{1}) || page.Missing[0].Reason != reasonEarlierPage {
+				t.Fatalf("%d lines: %+v", len(lines), page)
+			}
+			cursor = page.Next
+		}
+	})
 }
 
 func TestLastResortGivesLinesButNeverAnAnswer(t *testing.T) {
-	r := newRig(t, rigConfig{shards: 3})
-	r.fill(50, "a line")
-	r.setBarrier(func(_ int, shard line.ShardID, pass func(replica.Verdict)) {
-		pass(replica.Verdict{Refusal: map[line.ShardID]msg.Reason{0: msg.ReasonAlone}[shard]})
+	t.Parallel()
+	onFakeClock(t, rigConfig{shards: 3}, func(t *testing.T, r *rig) {
+		r.fill(50, "a line")
+		r.setBarrier(func(_ int, shard line.ShardID, pass func(replica.Verdict)) {
+			pass(replica.Verdict{Refusal: map[line.ShardID]msg.Reason{0: msg.ReasonAlone}[shard]})
+		})
+		lines, summary := r.search("timeout", "4s")
+		if !slices.Equal(gotIDs(lines), r.allIDs()) || !slices.Equal(missingShards(summary), []int{0}) || summary.Missing[0].Reason != scatter.ReasonUnproven {
+			t.Fatalf("%d lines: %+v", len(lines), summary)
+		}
 	})
-	lines, summary := r.search("timeout", "4s")
-	if !slices.Equal(gotIDs(lines), r.allIDs()) || !slices.Equal(missingShards(summary), []int{0}) || summary.Missing[0].Reason != scatter.ReasonUnproven {
-		t.Fatalf("%d lines: %+v", len(lines), summary)
-	}
 }
 
 func TestRecordedDoubtMakesEveryRangePartial(t *testing.T) {
@@ -152,25 +156,28 @@ func TestRecordedDoubtMakesEveryRangePartial(t *testing.T) {
 // A shard that is quiet for a tenth of the timeout counts as silent, not as slow.
 // So the timeout is long.
 func TestCutStreamResumes(t *testing.T) {
+	t.Parallel()
 	var slow atomic.Bool
-	r := newRig(t, rigConfig{shards: 3, wrap: filtering(func(_ *wire.Conn, _ uint64, m msg.Message) bool {
+	config := rigConfig{shards: 3, wrap: filtering(func(_ *wire.Conn, _ uint64, m msg.Message) bool {
 		if scan, ok := m.(*msg.Scan); ok && slow.Load() {
 			scan.Lines = 3
 			time.Sleep(20 * time.Millisecond)
 		}
 		return true
-	})})
-	r.fill(3000, "a line")
-	slow.Store(true)
-	lines, summary := r.search("timeout", "12s")
-	if summary.Status != api.Partial || len(summary.Missing) != 3 || summary.Next == "" {
-		t.Fatalf("%d lines: %+v", len(lines), summary)
-	}
-	slow.Store(false)
-	rest, summary := r.search("cursor", summary.Next)
-	if summary.Status != api.Complete || summary.Next != "" || !slices.Equal(gotIDs(append(lines, rest...)), r.allIDs()) {
-		t.Fatalf("%d and %d lines: %+v", len(lines), len(rest), summary)
-	}
+	})}
+	onFakeClock(t, config, func(t *testing.T, r *rig) {
+		r.fill(3000, "a line")
+		slow.Store(true)
+		lines, summary := r.search("timeout", "12s")
+		if summary.Status != api.Partial || len(summary.Missing) != 3 || summary.Next == "" {
+			t.Fatalf("%d lines: %+v", len(lines), summary)
+		}
+		slow.Store(false)
+		rest, summary := r.search("cursor", summary.Next)
+		if summary.Status != api.Complete || summary.Next != "" || !slices.Equal(gotIDs(append(lines, rest...)), r.allIDs()) {
+			t.Fatalf("%d and %d lines: %+v", len(lines), len(rest), summary)
+		}
+	})
 }
 
 // A page too large to hold is found by its keys, and then streamed. Lines that
@@ -232,15 +239,17 @@ func TestLargeReversedPageThatLosesLinesIsNotComplete(t *testing.T) {
 }
 
 func TestShortPageBesideAMissingShard(t *testing.T) {
-	r := newRig(t, rigConfig{shards: 2, wrap: narrowing("large", merge.Ascending)})
-	for i := range 1200 {
-		r.save([]line.Record{{Time: at(i), Message: strings.Repeat("large ", 5000)}}, 0, 0)
-	}
-	r.save([]line.Record{{Time: at(1000), Message: "unsaved"}, {Time: at(1100), Message: "unsaved"}}, 0, 0)
-	r.setBarrier(silence(1))
-	if lines, summary := r.search("newest", 1000, "timeout", "8s"); len(summary.Answered) != 0 || summary.Next == "" {
-		t.Fatalf("%d lines: %+v", len(lines), summary)
-	}
+	t.Parallel()
+	onFakeClock(t, rigConfig{shards: 2, wrap: narrowing("large", merge.Ascending)}, func(t *testing.T, r *rig) {
+		for i := range 1200 {
+			r.save([]line.Record{{Time: at(i), Message: strings.Repeat("large ", 5000)}}, 0, 0)
+		}
+		r.save([]line.Record{{Time: at(1000), Message: "unsaved"}, {Time: at(1100), Message: "unsaved"}}, 0, 0)
+		r.setBarrier(silence(1))
+		if lines, summary := r.search("newest", 1000, "timeout", "8s"); len(summary.Answered) != 0 || summary.Next == "" {
+			t.Fatalf("%d lines: %+v", len(lines), summary)
+		}
+	})
 }
 
 // The second scan meets 40,000 new lines, among 200,000 of the same timestamp.

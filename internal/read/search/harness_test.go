@@ -51,16 +51,19 @@ type barrier func(node int, shard line.ShardID, pass func(replica.Verdict))
 // rig is a gateway and three machines of nodes in one process, over real sockets. The
 // nodes share one store a shard, and the test plays their barriers.
 //
-// A test that waits out a deadline is not parallel: beside the others, its
-// healthy shards can be starved for long enough to be given up too.
+// A test that waits out a deadline runs onFakeClock. On the real one, a busy
+// machine can starve its healthy shards for long enough to be given up too.
 type rig struct {
 	t       fatal
 	service *Service
 	url     string
+	client  *http.Client
 	stores  []*store.Store
 	barrier atomic.Pointer[barrier]
 	kill    []func()
 	relays  []*relay.Relay
+	// onStores runs whatever opens or writes the stores.
+	onStores func(func())
 
 	batches uint64
 	lines   []line.Line // each saved line once
@@ -88,16 +91,24 @@ type rigConfig struct {
 	config     Config
 	wrap       func(wire.Handler) wire.Handler
 	editMap    func(*shardmap.Map)
+	network    *fakeNetwork // if set, it takes the place of sockets
 }
 
 func newRig(t fatal, c rigConfig) *rig {
 	per := max(1, c.perMachine)
-	r := &rig{t: t, kill: make([]func(), 3*per)}
-	host := store.NewShared(store.SharedConfig{FS: vfs.NewMem(), Manual: true, SealLines: 2000})
+	r := &rig{t: t, kill: make([]func(), 3*per), onStores: func(f func()) { f() }}
+	var security wire.Security
+	if c.network != nil {
+		security.Fake, r.onStores = c.network, c.network.outside
+	}
+	var host *store.Shared
+	r.onStores(func() { host = store.NewShared(store.SharedConfig{FS: vfs.NewMem(), Manual: true, SealLines: 2000}) })
 	t.Cleanup(host.Close)
 	m := &shardmap.Map{Version: 1}
 	for i := range c.shards {
-		st, err := host.Open(fmt.Sprint("/shard", i), nil)
+		var st *store.Store
+		var err error
+		r.onStores(func() { st, err = host.Open(fmt.Sprint("/shard", i), nil) })
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -108,15 +119,12 @@ func newRig(t fatal, c rigConfig) *rig {
 	}
 	firstPort := clustertest.Ports(t, len(r.kill)) // A killed node is still dialled, so no other test may get its port.
 	for i := range r.kill {
-		listener, err := net.Listen("tcp", clustertest.Address(firstPort+i))
-		if err != nil {
-			t.Fatal(err)
-		}
+		address := clustertest.Address(firstPort + i)
 		m.Nodes = append(m.Nodes, shardmap.Node{
-			ID: shardmap.NodeID(i + 1), Name: fmt.Sprint("n", i), Machine: cmp.Or(c.machine, fmt.Sprint("m", i%3)), Address: listener.Addr().String(),
+			ID: shardmap.NodeID(i + 1), Name: fmt.Sprint("n", i), Machine: cmp.Or(c.machine, fmt.Sprint("m", i%3)), Address: address,
 		})
 		config := serve.Config{Replicas: rigNode{r, i}, Stall: c.stall}
-		r.relays = append(r.relays, relay.New(wire.Security{}, nil))
+		r.relays = append(r.relays, relay.New(security, nil))
 		r.relays[i].SectorSize = c.config.Tree.SectorSize
 		config.Relay = r.relays[i]
 		t.Cleanup(r.relays[i].Close)
@@ -125,12 +133,13 @@ func newRig(t fatal, c rigConfig) *rig {
 		if c.wrap != nil {
 			handler = c.wrap(handler)
 		}
-		ctx, cancel := context.WithCancel(context.Background())
-		var served sync.WaitGroup
-		served.Go(func() {
-			_ = wire.Serve(ctx, listener, wire.Security{}, map[wire.Lane]wire.Handler{wire.Search: handler})
-		})
-		r.kill[i] = sync.OnceFunc(func() { cancel(); served.Wait(); server.Close() })
+		var stop func()
+		if c.network != nil {
+			stop = c.network.serveNode(address, handler)
+		} else {
+			stop = serveNode(t, address, handler)
+		}
+		r.kill[i] = sync.OnceFunc(func() { stop(); server.Close() })
 		t.Cleanup(r.kill[i])
 	}
 	if c.editMap != nil {
@@ -141,14 +150,32 @@ func newRig(t fatal, c rigConfig) *rig {
 	}
 	c.config.PlainName = normal.PlainName
 	c.config.Maps = shardmap.Fixed{Map: m}
+	c.config.Security = security
 	r.service = New(c.config)
 	t.Cleanup(r.service.Close)
 	mux := http.NewServeMux()
 	r.service.Routes(mux)
+	if c.network != nil {
+		r.url, r.client = "http://gateway", serveOverPipes(t, mux)
+		return r
+	}
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
-	r.url = server.URL
+	r.url, r.client = server.URL, http.DefaultClient
 	return r
+}
+
+func serveNode(t fatal, address string, handler wire.Handler) (stop func()) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var served sync.WaitGroup
+	served.Go(func() {
+		_ = wire.Serve(ctx, listener, wire.Security{}, map[wire.Lane]wire.Handler{wire.Search: handler})
+	})
+	return func() { cancel(); served.Wait() }
 }
 
 func (r *rig) setBarrier(b barrier) { r.barrier.Store(&b) }
@@ -173,13 +200,16 @@ func (r *rig) save(records []line.Record, home int, shards ...int) line.Batch {
 func (r *rig) store(b line.Batch, shard int) {
 	st := r.stores[shard]
 	b.Diverted = line.ShardID(shard) != b.Home
-	_, _, err := st.Append(&b)
-	if err == nil {
-		_, err = st.Sync()
-	}
-	for worked := true; worked && err == nil; {
-		worked, err = st.Step()
-	}
+	var err error
+	r.onStores(func() {
+		_, _, err = st.Append(&b)
+		if err == nil {
+			_, err = st.Sync()
+		}
+		for worked := true; worked && err == nil; {
+			worked, err = st.Step()
+		}
+	})
 	if err != nil {
 		r.t.Fatal(err)
 	}
@@ -240,7 +270,7 @@ func (r *rig) open(endpoint string, params ...any) *http.Response {
 	for i := 0; i < len(params); i += 2 {
 		form.Set(params[i].(string), fmt.Sprint(params[i+1]))
 	}
-	response, err := http.Get(r.url + "/api/v1/" + endpoint + "?" + form.Encode())
+	response, err := r.client.Get(r.url + "/api/v1/" + endpoint + "?" + form.Encode())
 	if err != nil {
 		r.t.Fatal(err)
 	}

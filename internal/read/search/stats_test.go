@@ -179,30 +179,31 @@ func TestStatsAgainstAPlainComputation(t *testing.T) {
 func TestStatsByManyValues(t *testing.T) {
 	t.Parallel()
 	for _, memory := range []int{DefaultMemoryBytes, firstCountBytes} {
-		r := newRig(t, rigConfig{shards: 4, config: Config{MemoryBytes: memory}})
-		for shard := range r.stores {
-			values := append(slices.Repeat([]string{"5"}, 1+shard/3*50), slices.Repeat([]string{"7"}, 30)...)
-			for i := range 6000 {
-				values = append(values, fmt.Sprintf("%d.%0250d", 1000+4*i+shard, 0))
+		onFakeClock(t, rigConfig{shards: 4, config: Config{MemoryBytes: memory}}, func(t *testing.T, r *rig) {
+			for shard := range r.stores {
+				values := append(slices.Repeat([]string{"5"}, 1+shard/3*50), slices.Repeat([]string{"7"}, 30)...)
+				for i := range 6000 {
+					values = append(values, fmt.Sprintf("%d.%0250d", 1000+4*i+shard, 0))
+				}
+				r.saveValues(shard, values)
 			}
-			r.saveValues(shard, values)
-		}
-		r.save([]line.Record{{Time: at(1), Fields: fieldsOf("v", "7")}}, 0, 0, 1)
+			r.save([]line.Record{{Time: at(1), Fields: fieldsOf("v", "7")}}, 0, 0, 1)
 
-		common := r.stats("q", "* | stats count(), sum(v) by v | top 2")
-		if len(common.Rows) != 2 || common.Truncated || *common.Rows[0].Values["sum(v)"] != 7*121 || *common.Rows[1].Values["sum(v)"] != 5*54 {
-			t.Errorf("memory %d: %+v", memory, common)
-		}
-		highest := r.stats("q", "* | stats max(v) by v | top 1")
-		if highest.Summary.Status != api.Complete || highest.Truncated || *highest.Rows[0].Values["max(v)"] != 24_999 {
-			t.Errorf("memory %d: %+v", memory, highest)
-		}
-		if all := r.stats("q", "* | stats max(v) by v"); !all.Truncated || len(all.Rows) != MaxValues || all.Summary.Status != api.Complete {
-			t.Errorf("memory %d: %d rows, truncated %v", memory, len(all.Rows), all.Truncated)
-		}
-		if status, body := r.get("probe", "q", "* | stats count() by v"); status != http.StatusServiceUnavailable || string(body) != tooMany {
-			t.Errorf("a probe of too many series: %d %.200s", status, body)
-		}
+			common := r.stats("q", "* | stats count(), sum(v) by v | top 2")
+			if len(common.Rows) != 2 || common.Truncated || *common.Rows[0].Values["sum(v)"] != 7*121 || *common.Rows[1].Values["sum(v)"] != 5*54 {
+				t.Errorf("memory %d: %+v", memory, common)
+			}
+			highest := r.stats("q", "* | stats max(v) by v | top 1")
+			if highest.Summary.Status != api.Complete || highest.Truncated || *highest.Rows[0].Values["max(v)"] != 24_999 {
+				t.Errorf("memory %d: %+v", memory, highest)
+			}
+			if all := r.stats("q", "* | stats max(v) by v"); !all.Truncated || len(all.Rows) != MaxValues || all.Summary.Status != api.Complete {
+				t.Errorf("memory %d: %d rows, truncated %v", memory, len(all.Rows), all.Truncated)
+			}
+			if status, body := r.get("probe", "q", "* | stats count() by v"); status != http.StatusServiceUnavailable || string(body) != tooMany {
+				t.Errorf("a probe of too many series: %d %.200s", status, body)
+			}
+		})
 	}
 }
 
@@ -250,16 +251,18 @@ shardlight_query_value{function="n",k8s_pod="a\"} 1\nb\\"} 1
 }
 
 func TestAMissingShardFailsTheProbeAndMarksTheStats(t *testing.T) {
-	r := newRig(t, rigConfig{shards: 2})
-	r.save([]line.Record{{Time: at(1), Fields: fieldsOf("n", "4")}}, 0, 0, 1)
-	r.setBarrier(silence(0))
-	if status, body := r.get("probe", "timeout", "1s"); status != http.StatusServiceUnavailable || strings.Contains(string(body), "shardlight_query_value") {
-		t.Errorf("%d %s", status, body)
-	}
-	s := r.stats("q", "| stats sum(n)", "timeout", "5s")
-	if !slices.Equal(missingShards(s.Summary), []int{0}) || *s.Rows[0].Values["sum(n)"] != 4 {
-		t.Errorf("%+v", s)
-	}
+	t.Parallel()
+	onFakeClock(t, rigConfig{shards: 2}, func(t *testing.T, r *rig) {
+		r.save([]line.Record{{Time: at(1), Fields: fieldsOf("n", "4")}}, 0, 0, 1)
+		r.setBarrier(silence(0))
+		if status, body := r.get("probe", "timeout", "1s"); status != http.StatusServiceUnavailable || strings.Contains(string(body), "shardlight_query_value") {
+			t.Errorf("%d %s", status, body)
+		}
+		s := r.stats("q", "| stats sum(n)", "timeout", "5s")
+		if !slices.Equal(missingShards(s.Summary), []int{0}) || *s.Rows[0].Values["sum(n)"] != 4 {
+			t.Errorf("%+v", s)
+		}
+	})
 }
 
 func TestStagesGetHintsOnlyForStoredNames(t *testing.T) {

@@ -41,69 +41,75 @@ func saveLongValues(r *rig) (lines int) {
 	return lines
 }
 
-// It runs alone. Each node queues 13 large counts, and whatever the timeout, a shard that waits 15 s for its turn is given up.
+// Each node queues 13 large counts. On a real clock, whatever the timeout, a shard that waits 15 s for its turn would be given up.
 func TestASweepRanksMoreValuesThanFitInMemory(t *testing.T) {
-	r := newRig(t, rigConfig{shards: 40})
-	lines := saveLongValues(r)
-	for _, step := range []string{"", "1s"} {
-		c, got := r.count("by", "id", "step", step, "timeout", "30m"), map[string]int64{}
-		if c.Summary.Status != api.Complete || int(c.Total) != lines || c.UnlistedAtMost != 1 {
-			t.Fatalf("a total of %d, want %d, with at most %d unlisted: %+v", c.Total, lines, c.UnlistedAtMost, c.Summary)
-		}
-		for _, b := range c.Buckets {
-			if b.Value == nil {
-				b.Value = new("")
+	t.Parallel()
+	onFakeClock(t, rigConfig{shards: 40}, func(t *testing.T, r *rig) {
+		lines := saveLongValues(r)
+		for _, step := range []string{"", "1s"} {
+			c, got := r.count("by", "id", "step", step, "timeout", "30m"), map[string]int64{}
+			if c.Summary.Status != api.Complete || int(c.Total) != lines || c.UnlistedAtMost != 1 {
+				t.Fatalf("a total of %d, want %d, with at most %d unlisted: %+v", c.Total, lines, c.UnlistedAtMost, c.Summary)
 			}
-			got[strings.TrimRight(*b.Value, "x")] += b.Count
-		}
-		for i := range 10 {
-			if value := fmt.Sprint("spread-", i); got[value] != 3 || got[""] != 40 || len(got) != MaxValues+1 {
-				t.Fatalf("of %d values, %s has %d lines, and %d lines have none", len(got), value, got[value], got[""])
+			for _, b := range c.Buckets {
+				if b.Value == nil {
+					b.Value = new("")
+				}
+				got[strings.TrimRight(*b.Value, "x")] += b.Count
+			}
+			for i := range 10 {
+				if value := fmt.Sprint("spread-", i); got[value] != 3 || got[""] != 40 || len(got) != MaxValues+1 {
+					t.Fatalf("of %d values, %s has %d lines, and %d lines have none", len(got), value, got[value], got[""])
+				}
 			}
 		}
-	}
-	for function, stages := range map[string]string{"count()": "count() by id | top 10", "sum(n)": "sum(n) by id, n | top 10"} {
-		s := r.stats("q", "id:* | stats "+stages, "timeout", "30m")
-		isSpread := func(row api.Row) bool { return strings.HasPrefix(row.By["id"], "spread") && *row.Values[function] == 3 }
-		if s.Summary.Status != api.Complete || s.Truncated || len(s.Rows) != 10 || len(slices.DeleteFunc(s.Rows, isSpread)) != 0 {
-			t.Errorf("%s has other rows than the highest, or is not whole: %+v", stages, s.Summary)
+		for function, stages := range map[string]string{"count()": "count() by id | top 10", "sum(n)": "sum(n) by id, n | top 10"} {
+			s := r.stats("q", "id:* | stats "+stages, "timeout", "30m")
+			isSpread := func(row api.Row) bool { return strings.HasPrefix(row.By["id"], "spread") && *row.Values[function] == 3 }
+			if s.Summary.Status != api.Complete || s.Truncated || len(s.Rows) != 10 || len(slices.DeleteFunc(s.Rows, isSpread)) != 0 {
+				t.Errorf("%s has other rows than the highest, or is not whole: %+v", stages, s.Summary)
+			}
 		}
-	}
+	})
 }
 
 func TestASweepWhoseSlicesFailIsPartial(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, rigConfig{shards: 2, wrap: filtering(func(_ *wire.Conn, _ uint64, m msg.Message) bool {
+	config := rigConfig{shards: 2, wrap: filtering(func(_ *wire.Conn, _ uint64, m msg.Message) bool {
 		if count, ok := m.(*msg.Count); ok && count.Slice != (msg.Slice{}) {
 			count.Plan = "not a plan"
 		}
 		return true
-	})})
-	saveSpreadValues(r)
-	c := r.count("by", "id", "timeout", "30m")
-	if missing := c.Summary.Missing; len(missing) != 2 || missing[0].Reason != reasonUnranked || len(c.Buckets) == 0 || c.Total != 480_030 {
-		t.Errorf("with no value that is surely the largest, %d of %d lines are listed and %+v are missing", len(c.Buckets), c.Total, missing)
-	}
+	})}
+	onFakeClock(t, config, func(t *testing.T, r *rig) {
+		saveSpreadValues(r)
+		c := r.count("by", "id", "timeout", "30m")
+		if missing := c.Summary.Missing; len(missing) != 2 || missing[0].Reason != reasonUnranked || len(c.Buckets) == 0 || c.Total != 480_030 {
+			t.Errorf("with no value that is surely the largest, %d of %d lines are listed and %+v are missing", len(c.Buckets), c.Total, missing)
+		}
+	})
 }
 
 func TestASweepWaitsForItsTurn(t *testing.T) {
 	t.Parallel()
 	var sliced atomic.Bool
-	r := newRig(t, rigConfig{shards: 2, wrap: filtering(func(_ *wire.Conn, _ uint64, m msg.Message) bool {
+	config := rigConfig{shards: 2, wrap: filtering(func(_ *wire.Conn, _ uint64, m msg.Message) bool {
 		if count, ok := m.(*msg.Count); ok && count.Slice != (msg.Slice{}) {
 			sliced.Store(true)
 		}
 		return true
-	})})
-	saveSpreadValues(r)
-	for range maxSweeps {
-		r.service.sweeps <- struct{}{}
-	}
-	if c := r.count("by", "id", "timeout", "20s"); sliced.Load() || c.Summary.Status == api.Complete {
-		t.Errorf("a sweep ran beside %d others: %+v", maxSweeps, c.Summary)
-	}
-	<-r.service.sweeps
-	if c := r.count("by", "id", "timeout", "30m"); c.Summary.Status != api.Complete || len(r.service.sweeps) != maxSweeps-1 {
-		t.Errorf("%d sweeps are under way after %+v", len(r.service.sweeps), c.Summary)
-	}
+	})}
+	onFakeClock(t, config, func(t *testing.T, r *rig) {
+		saveSpreadValues(r)
+		for range maxSweeps {
+			r.service.sweeps <- struct{}{}
+		}
+		if c := r.count("by", "id", "timeout", "20s"); sliced.Load() || c.Summary.Status == api.Complete {
+			t.Errorf("a sweep ran beside %d others: %+v", maxSweeps, c.Summary)
+		}
+		<-r.service.sweeps
+		if c := r.count("by", "id", "timeout", "30m"); c.Summary.Status != api.Complete || len(r.service.sweeps) != maxSweeps-1 {
+			t.Errorf("%d sweeps are under way after %+v", len(r.service.sweeps), c.Summary)
+		}
+	})
 }

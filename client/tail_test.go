@@ -3,9 +3,11 @@ package client_test
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/shardlight/shardlight/client"
@@ -63,13 +65,19 @@ func TestTailEndsWhenRefused(t *testing.T) {
 
 // A gateway lets a tail wait for 5 s, which is also the longest pause that the client allows between checkpoints.
 func TestATailThatIsRefusedAfterItsWaitIsBusy(t *testing.T) {
-	t.Parallel()
-	g := newGateway(t, func(w http.ResponseWriter, r *http.Request) {
-		time.Sleep(5200 * time.Millisecond)
-		reply(http.StatusTooManyRequests, `{"summary":{"status":"busy"}}`+"\n")(w, r)
+	synctest.Test(t, func(t *testing.T) {
+		c := scripted(t, func(w io.Writer, r *http.Request) {
+			if r.Method == http.MethodHead {
+				fmt.Fprint(w, replyHead)
+				return
+			}
+			time.Sleep(5200 * time.Millisecond)
+			fmt.Fprint(w, "HTTP/1.1 429 Too Many Requests\r\nConnection: close\r\n\r\n"+`{"summary":{"status":"busy"}}`+"\n")
+			w.(io.Closer).Close()
+		})
+		err := c.Tail(t.Context(), client.TailRequest{}, func(client.Round) error { return nil })
+		if !errors.Is(err, client.ErrBusy) {
+			t.Errorf("got %v", err)
+		}
 	})
-	err := newClient(t, g.url).Tail(t.Context(), client.TailRequest{}, func(client.Round) error { return nil })
-	if !errors.Is(err, client.ErrBusy) {
-		t.Errorf("got %v", err)
-	}
 }

@@ -13,7 +13,9 @@ In the other two, control's log shows that the node took over 3 s to restart and
 
 **Fix.** The tests of relays run alone. One of the other two pauses control while the node restarts, and one no longer waits for a proof that it does not need. The assertions are unchanged.
 
-**Not changed.** In the more crowded run, `TestShortPageBesideAMissingShard` had its reply cut off and `TestStatsByManyValues` got a partial answer, with the package taking 1,091 s in place of 480. Both would fail again on such a machine.
+**Two more.** In the more crowded run, `TestShortPageBesideAMissingShard` had its reply cut off and `TestStatsByManyValues` got a partial answer, with the package taking 1,091 s in place of 480.
+They and 15 others that wait out a deadline now run on a fake clock, over a network in memory, with the same timeouts and assertions. Under `-short` the package went from 123 s to 21 s on a crowded machine, since most had run one after another.
+Longer timeouts could not have served: a shard is given up after 15 s without progress, whatever the timeout. Sealing stays outside the fake clock's bubble, since pooled zstd encoders hold channels that a bubble may not share.
 
 **Cost.** None. The product is unchanged.
 

@@ -21,6 +21,9 @@ import (
 // 700 ms more for the searcher's first readings, so that the searcher sets out
 // that far from the feeder, as if its clock had since drifted.
 func TestSkewedClocks(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each run takes 7 s of the real clock")
+	}
 	for _, skew := range []time.Duration{700 * time.Millisecond, -700 * time.Millisecond} {
 		for _, lossy := range []bool{false, true} {
 			t.Run(fmt.Sprint(skew, " lossy ", lossy), func(t *testing.T) {

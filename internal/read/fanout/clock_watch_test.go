@@ -5,16 +5,16 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"net"
-	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
+	"github.com/shardlight/shardlight/internal/testing/fakewire"
 )
 
 // timeTeller is a node that answers only for its clock, which is so many nanoseconds ahead.
@@ -34,24 +34,17 @@ func (n *timeTeller) Handle(c *wire.Conn, id uint64, m msg.Message) {
 
 func (*timeTeller) Closed(*wire.Conn) {}
 
-// gatewayOf returns a gateway that has learnt the time of the nodes, each of which has its own machine.
+// gatewayOf returns a gateway that has learnt the time of the nodes, each of which has its own machine. It needs a synctest bubble.
 func gatewayOf(t *testing.T, nodes []timeTeller) *Cluster {
-	var serving sync.WaitGroup
-	t.Cleanup(serving.Wait)
-	m := &shardmap.Map{Version: 1}
+	time.Sleep(time.Second - Now()) // A bubble begins long before the fan-outs' clock does.
+	network, m := fakewire.New(t), &shardmap.Map{Version: 1}
 	for i := range nodes {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		id := shardmap.NodeID(i + 1)
-		m.Nodes = append(m.Nodes, shardmap.Node{ID: id, Name: fmt.Sprint("n", i), Address: listener.Addr().String()})
+		id, name := shardmap.NodeID(i+1), fmt.Sprint("n", i)
+		m.Nodes = append(m.Nodes, shardmap.Node{ID: id, Name: name, Address: name})
 		m.Shards = append(m.Shards, shardmap.Shard{ID: line.ShardID(i), Epoch: 1, Members: []shardmap.NodeID{id}})
-		serving.Go(func() {
-			_ = wire.Serve(t.Context(), listener, wire.Security{}, map[wire.Lane]wire.Handler{wire.Search: &nodes[i]})
-		})
+		network.Serve(name, &nodes[i])
 	}
-	c := NewCluster(shardmap.Fixed{Map: m}, wire.Security{}, Tree{}, slog.New(slog.DiscardHandler))
+	c := NewCluster(shardmap.Fixed{Map: m}, wire.Security{Fake: network}, Tree{}, slog.New(slog.DiscardHandler))
 	t.Cleanup(c.Close)
 	<-c.clock.known
 	return c
@@ -60,136 +53,142 @@ func gatewayOf(t *testing.T, nodes []timeTeller) *Cluster {
 // A tenth of all samples of seven have four or more of the five wrong clocks.
 func TestOneZonesWrongClocksNeverMoveTheTime(t *testing.T) {
 	for _, wrongBy := range []time.Duration{-48 * time.Hour, 48 * time.Hour} {
-		nodes := make([]timeTeller, 15)
-		c := gatewayOf(t, nodes)
-		for i := range 5 {
-			nodes[i].ahead.Store(int64(wrongBy))
-		}
-		random := rand.New(rand.NewPCG(1, 2))
-		for polls := 0; polls < 200; {
-			p := c.pollClocks(t.Context(), random)
-			offset, ok := agreed(p.offsets, p.majority)
-			if !ok { // On a busy machine, nodes may answer too late.
-				continue
+		synctest.Test(t, func(t *testing.T) {
+			nodes := make([]timeTeller, 15)
+			c := gatewayOf(t, nodes)
+			for i := range 5 {
+				nodes[i].ahead.Store(int64(wrongBy))
 			}
-			if polls++; time.Duration(offset-ownOffset()).Abs() > time.Hour {
-				t.Fatalf("poll %d follows the clocks that are %v off", polls, wrongBy)
+			random := rand.New(rand.NewPCG(1, 2))
+			for polls := 0; polls < 200; {
+				p := c.pollClocks(t.Context(), random)
+				offset, ok := agreed(p.offsets, p.majority)
+				if !ok {
+					continue
+				}
+				if polls++; time.Duration(offset-ownOffset()).Abs() > time.Hour {
+					t.Fatalf("poll %d follows the clocks that are %v off", polls, wrongBy)
+				}
 			}
-		}
+		})
 	}
 }
 
 // However long each answer takes, the middle clock must lie within the bounds of the poll.
 func TestAPollBoundsTheMiddleClockThoughItsNodePauses(t *testing.T) {
-	nodes := make([]timeTeller, 3)
-	nodes[0].ahead.Store(-400 * ms)
-	nodes[2].ahead.Store(400 * ms)
-	c := gatewayOf(t, nodes)
-	nodes[1].pause.Store(200 * ms)
-	for {
-		p := c.pollClocks(t.Context(), rand.New(rand.NewPCG(1, 2)))
-		offset, ok := agreed(p.offsets, p.majority)
-		if !ok { // On a busy machine, nodes may answer too late.
-			continue
+	synctest.Test(t, func(t *testing.T) {
+		nodes := make([]timeTeller, 3)
+		nodes[0].ahead.Store(-400 * ms)
+		nodes[2].ahead.Store(400 * ms)
+		c := gatewayOf(t, nodes)
+		nodes[1].pause.Store(200 * ms)
+		for {
+			p := c.pollClocks(t.Context(), rand.New(rand.NewPCG(1, 2)))
+			offset, ok := agreed(p.offsets, p.majority)
+			if !ok {
+				continue
+			}
+			b := p.bounds(offset)
+			if ahead := time.Duration(offset - b.below - ownOffset()); ahead > b.slack+drift {
+				t.Errorf("the middle clock is said to be at least %v ahead, to within %v", ahead, b.slack)
+			}
+			return
 		}
-		b := p.bounds(offset)
-		if ahead := time.Duration(offset - b.below - ownOffset()); ahead > b.slack+drift {
-			t.Errorf("the middle clock is said to be at least %v ahead, to within %v", ahead, b.slack)
-		}
-		return
-	}
+	})
 }
 
 // When machines wake, every wall clock has gained on the gateway's monotonic one. The nodes may be heard again only later.
 func TestTheNodesClocksAreReadAgainWhenTheGatewaysHasJumped(t *testing.T) {
 	const slept = int64(48 * time.Hour)
-	for name, now := range map[string]func(*Cluster) int64{
-		"a range": func(c *Cluster) int64 { at, _ := c.WallClock(Now() + time.Hour); return at },
-		"a line":  func(c *Cluster) int64 { at, _ := c.ArrivalTime(t.Context()); return at },
+	for name, now := range map[string]func(context.Context, *Cluster) int64{
+		"a range": func(_ context.Context, c *Cluster) int64 { at, _ := c.WallClock(Now() + time.Hour); return at },
+		"a line":  func(ctx context.Context, c *Cluster) int64 { at, _ := c.ArrivalTime(ctx); return at },
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			nodes := make([]timeTeller, 3)
-			for i := range nodes {
-				nodes[i].ahead.Store(-slept)
-			}
-			c := gatewayOf(t, nodes)
-			c.jumpUnheard(nodes, slept)
-			for i := range nodes {
-				nodes[i].ahead.Store(0)
-			}
-			defer time.AfterFunc(3*clockTimeout, func() {
+			synctest.Test(t, func(t *testing.T) {
+				nodes := make([]timeTeller, 3)
 				for i := range nodes {
-					nodes[i].mute.Store(false)
+					nodes[i].ahead.Store(-slept)
 				}
-			}).Stop()
-			if got := time.Unix(0, now(c)); time.Since(got).Abs() > time.Hour {
-				t.Errorf("the time is %v", got)
-			}
+				c := gatewayOf(t, nodes)
+				c.jumpUnheard(nodes, slept)
+				for i := range nodes {
+					nodes[i].ahead.Store(0)
+				}
+				defer time.AfterFunc(3*clockTimeout, func() {
+					for i := range nodes {
+						nodes[i].mute.Store(false)
+					}
+				}).Stop()
+				if got := time.Unix(0, now(t.Context(), c)); time.Since(got).Abs() > time.Hour {
+					t.Errorf("the time is %v", got)
+				}
+			})
 		})
 	}
 }
 
 // After a jump only the first node answers, for longer than a gateway waits for a majority.
 func TestOneNodeAfterAJumpConfirmsOnlyTheOldTime(t *testing.T) {
-	t.Parallel()
 	const slept = int64(48 * time.Hour)
 	for name, test := range map[string]struct {
 		ahead int64
 		want  Trust
 	}{"it has jumped too": {0, Alone}, "it has not": {-slept, Agreed}} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			nodes := make([]timeTeller, 3)
-			for i := range nodes {
-				nodes[i].ahead.Store(-slept)
-			}
-			c := gatewayOf(t, nodes)
-			c.jumpUnheard(nodes, slept)
-			nodes[0].ahead.Store(test.ahead)
-			nodes[0].mute.Store(false)
-			at, trust := int64(0), Unchecked
-			for trust == Unchecked {
-				at, trust = c.WallClock(Now() + 100*time.Millisecond)
-			}
-			if off := time.Until(time.Unix(0, at-test.ahead)); trust != test.want || off.Abs() > time.Hour {
-				t.Errorf("the time is %v off, with the trust %d", off, trust)
-			}
+			synctest.Test(t, func(t *testing.T) {
+				nodes := make([]timeTeller, 3)
+				for i := range nodes {
+					nodes[i].ahead.Store(-slept)
+				}
+				c := gatewayOf(t, nodes)
+				c.jumpUnheard(nodes, slept)
+				nodes[0].ahead.Store(test.ahead)
+				nodes[0].mute.Store(false)
+				at, trust := int64(0), Unchecked
+				for trust == Unchecked {
+					at, trust = c.WallClock(Now() + 100*time.Millisecond)
+				}
+				if off := time.Until(time.Unix(0, at-test.ahead)); trust != test.want || off.Abs() > time.Hour {
+					t.Errorf("the time is %v off, with the trust %d", off, trust)
+				}
+			})
 		})
 	}
 }
 
 // One node is dead. After a jump the other two are 20 and 25 s ahead of the old time.
 func TestClocksThatDifferALittleAfterAJumpDateLines(t *testing.T) {
-	t.Parallel()
 	const slept = int64(20 * time.Second)
-	nodes := make([]timeTeller, 3)
-	for i := range nodes {
-		nodes[i].ahead.Store(-slept)
-	}
-	c := gatewayOf(t, nodes)
-	c.jumpUnheard(nodes, slept)
-	for i := range 2 {
-		nodes[i].ahead.Store(int64(i) * int64(5*time.Second))
-		nodes[i].mute.Store(false)
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
-	defer cancel()
-	if _, err := c.ArrivalTime(ctx); err != nil {
-		t.Fatal(err)
-	}
-	before := time.Now()
-	if at, _ := c.ArrivalTime(ctx); before.Sub(time.Unix(0, at)) > 10*time.Second {
-		t.Error("a line is dated by the old time")
-	}
-	if _, trust := c.WallClock(Now()); trust == Agreed {
-		t.Error("a range is taken from a guess")
-	}
-	nodes[2].ahead.Store(0)
-	nodes[2].mute.Store(false)
-	if _, trust := c.WallClock(Now() + 6*time.Minute); trust != Agreed {
-		t.Errorf("with all nodes back, the trust is %d", trust)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		nodes := make([]timeTeller, 3)
+		for i := range nodes {
+			nodes[i].ahead.Store(-slept)
+		}
+		c := gatewayOf(t, nodes)
+		c.jumpUnheard(nodes, slept)
+		for i := range 2 {
+			nodes[i].ahead.Store(int64(i) * int64(5*time.Second))
+			nodes[i].mute.Store(false)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+		defer cancel()
+		if _, err := c.ArrivalTime(ctx); err != nil {
+			t.Fatal(err)
+		}
+		before := time.Now()
+		if at, _ := c.ArrivalTime(ctx); before.Sub(time.Unix(0, at)) > 10*time.Second {
+			t.Error("a line is dated by the old time")
+		}
+		if _, trust := c.WallClock(Now()); trust == Agreed {
+			t.Error("a range is taken from a guess")
+		}
+		nodes[2].ahead.Store(0)
+		nodes[2].mute.Store(false)
+		if _, trust := c.WallClock(Now() + 6*time.Minute); trust != Agreed {
+			t.Errorf("with all nodes back, the trust is %d", trust)
+		}
+	})
 }
 
 // jumpUnheard mutes the nodes, and then has the gateway's wall clock gain on its monotonic one.

@@ -4,15 +4,12 @@ import (
 	"context"
 	"net"
 	"net/http"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/shardlight/shardlight/internal/model/pb"
 	"github.com/shardlight/shardlight/internal/read/fanout"
-	"github.com/shardlight/shardlight/internal/rpc/msg"
-	"github.com/shardlight/shardlight/internal/rpc/wire"
+	"github.com/shardlight/shardlight/internal/testing/fakewire"
 )
 
 // onFakeClock runs a test on a rig whose time passes only while all its goroutines wait.
@@ -31,71 +28,19 @@ func onFakeClock(t *testing.T, c rigConfig, test func(t *testing.T, r *rig)) {
 	outside := func(f func()) { work <- f; <-done }
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Second - fanout.Now()) // A bubble begins long before the fan-outs' clock does.
-		c.network = &fakeNetwork{t: t, nodes: map[string]*fakeNode{}, outside: outside}
+		c.bubble = &bubble{fakewire.New(t), outside}
 		r := newRig(t, c)
 		synctest.Wait() // The gateway connects.
 		test(t, r)
 	})
 }
 
-// fakeNetwork joins links to nodes in memory. A link connects once, to a node that is already served.
-type fakeNetwork struct {
-	t     *testing.T
-	nodes map[string]*fakeNode
+// bubble is what a rig needs on a fake clock.
+type bubble struct {
+	network *fakewire.Network
 	// outside runs a function outside the bubble. Sealing must run there: its compressors
 	// are pooled for all tests, and each has a channel, which no bubble may share.
 	outside func(func())
-}
-
-type fakeNode struct {
-	handler wire.Handler
-	alive   context.Context
-	conns   sync.WaitGroup
-}
-
-func (n *fakeNetwork) serveNode(address string, handler wire.Handler) (stop func()) {
-	alive, kill := context.WithCancel(n.t.Context())
-	node := &fakeNode{handler: handler, alive: alive}
-	n.nodes[address] = node
-	return func() { kill(); node.conns.Wait() }
-}
-
-// Watch implements wire.Fake.
-func (n *fakeNetwork) Watch(l *wire.Link) {
-	node := n.nodes[l.Target().Address]
-	requests, replies := newFakeStream(), newFakeStream()
-	node.conns.Go(func() { n.deliver(node.alive, requests, wire.AcceptFake(node.handler, replies.send)) })
-	node.conns.Go(func() { n.deliver(node.alive, replies, l.ConnectFake(requests.send)) })
-}
-
-// fakeStream is one direction of a connection. It has room for more frames than any test has under way.
-type fakeStream chan fakeFrame
-
-type fakeFrame struct {
-	id   uint64
-	kind msg.Kind
-	data []byte
-}
-
-func newFakeStream() fakeStream { return make(fakeStream, 4096) }
-
-func (s fakeStream) send(id uint64, m msg.Message) { s <- fakeFrame{id, m.Kind(), pb.Append(nil, m)} }
-
-func (n *fakeNetwork) deliver(ctx context.Context, from fakeStream, to wire.FakeConn) {
-	defer to.Break()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case frame := <-from:
-			m, err := msg.Decode(frame.kind, frame.data)
-			if err != nil {
-				n.t.Error(err)
-				return
-			}
-			to.Deliver(frame.id, m)
-		}
-	}
 }
 
 // serveOverPipes returns a client whose every request goes to the handler, through a real server.

@@ -91,15 +91,15 @@ type rigConfig struct {
 	config     Config
 	wrap       func(wire.Handler) wire.Handler
 	editMap    func(*shardmap.Map)
-	network    *fakeNetwork // if set, it takes the place of sockets
+	bubble     *bubble // set by onFakeClock
 }
 
 func newRig(t fatal, c rigConfig) *rig {
 	per := max(1, c.perMachine)
 	r := &rig{t: t, kill: make([]func(), 3*per), onStores: func(f func()) { f() }}
 	var security wire.Security
-	if c.network != nil {
-		security.Fake, r.onStores = c.network, c.network.outside
+	if c.bubble != nil {
+		security.Fake, r.onStores = c.bubble.network, c.bubble.outside
 	}
 	var host *store.Shared
 	r.onStores(func() { host = store.NewShared(store.SharedConfig{FS: vfs.NewMem(), Manual: true, SealLines: 2000}) })
@@ -134,8 +134,8 @@ func newRig(t fatal, c rigConfig) *rig {
 			handler = c.wrap(handler)
 		}
 		var stop func()
-		if c.network != nil {
-			stop = c.network.serveNode(address, handler)
+		if c.bubble != nil {
+			stop = c.bubble.network.Serve(address, handler)
 		} else {
 			stop = serveNode(t, address, handler)
 		}
@@ -155,7 +155,7 @@ func newRig(t fatal, c rigConfig) *rig {
 	t.Cleanup(r.service.Close)
 	mux := http.NewServeMux()
 	r.service.Routes(mux)
-	if c.network != nil {
+	if c.bubble != nil {
 		r.url, r.client = "http://gateway", serveOverPipes(t, mux)
 		return r
 	}

@@ -229,14 +229,13 @@ func TestTheNewAndTheSurgingComeFirst(t *testing.T) {
 	}
 }
 
+// It runs alone on the real clock: all tests share the cache of templates, whose timer no bubble may touch.
 func TestAMissingShardMarksThePatterns(t *testing.T) {
-	t.Parallel()
-	onFakeClock(t, rigConfig{shards: 2}, func(t *testing.T, r *rig) {
-		r.fill(3, "order 7 shipped")
-		r.setBarrier(silence(0))
-		got := r.patterns("timeout", "5s")
-		if !slices.Equal(missingShards(got.Summary), []int{0}) || got.Total != 3 {
-			t.Errorf("%+v", got)
-		}
-	})
+	r := newRig(t, rigConfig{shards: 2})
+	r.fill(3, "order 7 shipped")
+	r.setBarrier(silence(0))
+	got := r.patterns("timeout", "5s")
+	if !slices.Equal(missingShards(got.Summary), []int{0}) || got.Total != 3 {
+		t.Errorf("%+v", got)
+	}
 }

@@ -84,6 +84,7 @@ func TestARELPSenderGetsRepliesWhateverItsTokenOwes(t *testing.T) {
 }
 
 func TestRELPSendersThatShareARateAllGetReplies(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const senders, count, size = 100, 40, 2000
 		g := newCappedGateway(t, 1000)
@@ -100,6 +101,7 @@ func TestRELPSendersThatShareARateAllGetReplies(t *testing.T) {
 }
 
 func TestRELPBacklogsLeaveTurnsForOthersOfTheirName(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		g := newCappedGateway(t, 2000)
 		var all sync.WaitGroup

@@ -95,6 +95,7 @@ func (g *gateway) serveCrowd(serve func(context.Context, intake.Port) error, sec
 }
 
 func TestHalfSentHandshakesOnASendersPortShareABoundedMemory(t *testing.T) {
+	t.Parallel()
 	const records, recordBytes = 3, 16 << 10
 	// The start of a ClientHello of 65,535 bytes.
 	hello := slices.Repeat(append([]byte{22, 3, 1, recordBytes >> 8, 0}, make([]byte, recordBytes)...), records)
@@ -158,6 +159,7 @@ func http2Frame(kind, flags byte, stream uint32, payload string) string {
 }
 
 func TestHalfSentHTTP2HeadersAreCountedAsDecoded(t *testing.T) {
+	t.Parallel()
 	// Each byte stands for "accept-encoding: gzip, deflate", which HTTP/2 counts as 60.
 	const fields, fieldBytes = 1000, 60
 	const connections = connlimit.SharedBytes * 3 / 2 / (fields * fieldBytes)

@@ -174,6 +174,7 @@ func releasedCuts(t *testing.T) map[string][]string {
 // A retry may reach a cluster that holds any of the batches that an earlier
 // release made of the request.
 func TestKeyedRetriesAcrossReleases(t *testing.T) {
+	t.Parallel()
 	if *writeCuts {
 		var text []byte
 		keyedRequests(func(name, path, body string) {
@@ -211,6 +212,7 @@ func TestKeyedRetriesAcrossReleases(t *testing.T) {
 
 // A delete of the earlier form does not cover the new one, which is kept like any line that is sent anew.
 func TestARequestThatIsReadAnewIsStoredWholeUnderNewIDs(t *testing.T) {
+	t.Parallel()
 	earlier := strings.Join(releasedCuts(t)["array-first"], " ")
 	keyedRequests(func(name, path, body string) {
 		if name != "array-first" {

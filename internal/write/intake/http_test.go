@@ -141,6 +141,7 @@ func TestEncodings(t *testing.T) {
 }
 
 func TestSizeLimits(t *testing.T) {
+	t.Parallel()
 	g := newGateway(t)
 	full := strings.Repeat(" ", intake.MaxRequestBytes-len(timed)) + timed
 	g.expect(g.post(ingestPath, full), 200, `"accepted":1`, 1)
@@ -261,6 +262,7 @@ func TestBulkIsKeyedByItsIDs(t *testing.T) {
 }
 
 func TestEachRefusalSparesOneRepeat(t *testing.T) {
+	t.Parallel()
 	for _, lines := range []int{1, 400_000} { // the second takes several chunks
 		g, body := newGateway(t), strings.Repeat(timed, lines)
 		g.store.SetFault(func() (bool, error) { return true, ingest.ErrBusy })

@@ -124,29 +124,31 @@ func TestEqualRetriesAtOnceEachFindARefusal(t *testing.T) {
 // Several senders have the same bytes to send, and each tries any gateway until it is acknowledged.
 func TestEqualRequestsAreEachStoredOnceWhereverTheyAreRetried(t *testing.T) {
 	rapid.Check(t, func(r *rapid.T) {
-		const senders = 5
-		f, lossy := newFleet(t), rapid.Bool().Draw(r, "lossy")
-		gateways := []*gateway{f.start(), f.start(), f.start()}
-		f.lose = func() bool { return lossy && rapid.Bool().Draw(r, "lost") }
-		refused := 0 // senders that are yet to retry
-		for try, acknowledged := 0, 0; acknowledged < senders || refused > 0; try++ {
-			f.store.SetFault(drawFault(r, try))
-			if refused > 0 && (acknowledged+refused == senders || rapid.Bool().Draw(r, "retry")) {
-				refused--
+		rapid.SyncTest(r, func(r *rapid.T) {
+			const senders = 5
+			f, lossy := newFleet(t), rapid.Bool().Draw(r, "lossy")
+			gateways := []*gateway{f.start(), f.start(), f.start()}
+			f.lose = func() bool { return lossy && rapid.Bool().Draw(r, "lost") }
+			refused := 0 // senders that are yet to retry
+			for try, acknowledged := 0, 0; acknowledged < senders || refused > 0; try++ {
+				f.store.SetFault(drawFault(r, try))
+				if refused > 0 && (acknowledged+refused == senders || rapid.Bool().Draw(r, "retry")) {
+					refused--
+				}
+				g := gateways[rapid.IntRange(0, 2).Draw(r, "gateway")]
+				if g.post(ingestPath, timed).Code == http.StatusOK {
+					acknowledged++
+				} else {
+					refused++
+				}
+				if rapid.IntRange(0, 9).Draw(r, "stop") == 0 {
+					g.service.HandOver(r.Context())
+				}
+				if stored := len(f.store.Records()); stored < acknowledged || !lossy && stored > senders {
+					r.Fatalf("%d are acknowledged, and %d stored", acknowledged, stored)
+				}
 			}
-			g := gateways[rapid.IntRange(0, 2).Draw(r, "gateway")]
-			if g.post(ingestPath, timed).Code == http.StatusOK {
-				acknowledged++
-			} else {
-				refused++
-			}
-			if rapid.IntRange(0, 9).Draw(r, "stop") == 0 {
-				g.service.HandOver(t.Context())
-			}
-			if stored := len(f.store.Records()); stored < acknowledged || !lossy && stored > senders {
-				r.Fatalf("%d are acknowledged, and %d stored", acknowledged, stored)
-			}
-		}
+		})
 	})
 }
 

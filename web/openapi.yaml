@@ -612,6 +612,7 @@ components:
       properties:
         changes: {type: array, items: {$ref: "#/components/schemas/SettingChange"}}
         deletes: {type: array, items: {type: string}, description: "Which lines the changes delete, in words."}
+        warning: {type: string, description: "In a preview, why the changes may delete more, if they may."}
         applied: {type: boolean, description: "False if the request had no confirm, and so changed nothing."}
     SettingChange:
       type: object

@@ -31,9 +31,7 @@ func newSettingsCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if settings.Warning != "" {
-				fmt.Fprintln(cmd.ErrOrStderr(), "warning:", term.SafeLines(settings.Warning))
-			}
+			warnOfSettings(cmd, settings.Warning)
 			_, err = io.WriteString(cmd.OutOrStdout(), settings.File) // YAML escapes whatever a terminal would act on.
 			return err
 		},
@@ -64,6 +62,7 @@ func newApplyCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			warnOfSettings(cmd, reply.Warning)
 			_, err = io.WriteString(cmd.OutOrStdout(), term.SafeLines(describeChanges(reply)))
 			return err
 		},
@@ -71,6 +70,12 @@ func newApplyCommand() *cobra.Command {
 	flags.register(cmd)
 	cmd.Flags().BoolVar(&confirm, "yes", false, "go ahead; without it, only say what would change, and what that would delete")
 	return cmd
+}
+
+func warnOfSettings(cmd *cobra.Command, warning string) {
+	if warning != "" {
+		fmt.Fprintln(cmd.ErrOrStderr(), "warning:", term.SafeLines(warning))
+	}
 }
 
 func readSettingsFile(path string, in io.Reader) ([]byte, error) {

@@ -18,11 +18,16 @@ func (c *controller) applyFile(request api.AdminRequest) *msg.AdminReply {
 	}
 	var before, after settings.Set
 	var expiring *expiry
+	var warning string
 	run := func(c *controller, d *draft, _ api.AdminRequest) (_ string, err error) {
 		before = d.read().Settings
 		after, err = file.Apply(before, c.changeTime())
 		if err != nil {
 			return "", badRequest{err}
+		}
+		stated, _ := settings.Datasets.Get(after.Since(before.Latest()), settings.DefaultDataset)
+		if mayShortenUnseen(d.read(), stated.Retention) && !request.Confirm {
+			warning = unseenRetention
 		}
 		expiring, err = c.expiryBy(d, after)
 		if err != nil || !request.Confirm {
@@ -34,7 +39,7 @@ func (c *controller) applyFile(request api.AdminRequest) *msg.AdminReply {
 		return errorReply(err)
 	}
 
-	reply := api.ApplyReply{Changes: []api.SettingChange{}, Applied: request.Confirm}
+	reply := api.ApplyReply{Changes: []api.SettingChange{}, Warning: warning, Applied: request.Confirm}
 	for _, d := range settings.Diff(before, after) {
 		reply.Changes = append(reply.Changes, api.SettingChange{Setting: d.Path, Before: d.Before, After: d.After})
 	}

@@ -112,4 +112,10 @@ func TestAConfirmedFileOutlivesControlAtOnce(t *testing.T) {
 		}
 		return nil
 	})
+
+	// n1 has yet to report, so a preview has the same warning, unless its file states no retention.
+	mustSay(t, mustRun(t, c, 0, "admin", "apply", settingsFile(t, "datasets: {default: {retention: 40d}}")), "may know of a longer retention")
+	if said := mustRun(t, c, 0, "admin", "apply", settingsFile(t, "rates: {}")); strings.Contains(said, "retention") {
+		t.Errorf("a file of rates gets %q", said)
+	}
 }

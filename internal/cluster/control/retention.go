@@ -16,8 +16,8 @@ func setRetention(c *controller, d *draft, request api.AdminRequest) (string, er
 	if err != nil {
 		return "", badRequest{err}
 	}
-	if retention != 0 && len(d.read().Unheard()) > 0 && !request.Confirm {
-		return "", unconfirmed("control has lost its state, and a node that has yet to report may know of a longer retention, which this would shorten")
+	if mayShortenUnseen(d.read(), retention) && !request.Confirm {
+		return "", unconfirmed(unseenRetention)
 	}
 	dataset, _ := settings.Datasets.Get(d.read().Settings, settings.DefaultDataset)
 	dataset.Retention = retention
@@ -26,6 +26,13 @@ func setRetention(c *controller, d *draft, request api.AdminRequest) (string, er
 		return "Lines are now kept for good.", err
 	}
 	return fmt.Sprintf("Lines are now kept for %s after they arrive.", request.Retention), err
+}
+
+const unseenRetention = "control has lost its state, and a node that has yet to report may know of a longer retention, which this would shorten"
+
+// mayShortenUnseen reports whether setting a retention could delete lines by outranking one that m lacks.
+func mayShortenUnseen(m *shardmap.Map, retention settings.Retention) bool {
+	return retention != 0 && len(m.Unheard()) > 0
 }
 
 // expiryBy returns what the next settings would delete, or nil if they keep lines at least as long. Control

@@ -60,7 +60,7 @@ A request that is sent again after a delete must be stored anew, as a corrected 
 | option | why not |
 | --- | --- |
 | Hash again while a delete lists the batch | Ingest would stop whenever a delete's record could not be fetched. And a list lacks the batches that only its query covers |
-| **Hash the IDs of all deletes into the key** | Chosen. A retry that crosses an unrelated delete is stored twice. A gateway that has yet to hear of a delete takes the request for a retry |
+| **Hash the IDs of all deletes into the key** | Chosen. A retry that crosses an unrelated delete is stored twice. Replicas refuse it from [a gateway that has missed one](bug-missed-delete-swallows-resend.md) |
 
 ## Homes
 

@@ -22,10 +22,12 @@ type survey struct {
 	end         line.Pos
 }
 
-// Take saves a gateway's batch as Write does, unless a map that is out of date may have chosen its home.
+// Take saves a gateway's batch as Write does, unless a map that is out of date may have chosen its home or its ID.
 func (r *Replica) Take(m *msg.Write, reply func(msg.Message)) {
 	keyed := m.GrowthStep != 0
 	switch {
+	case m.UnlessDeletes != 0 && r.config.Deletions >= m.UnlessDeletes:
+		reply(&msg.Refuse{Reason: msg.ReasonDeletes})
 	case keyed && m.GrowthStep < r.config.Fence.Step:
 		reply(&msg.Refuse{Reason: msg.ReasonBusy}) // until the gateway has the new map
 	case keyed && r.refusal() == msg.ReasonUnproven && !slices.ContainsFunc(r.peers, func(p *peer) bool { return p.told }):

@@ -29,6 +29,8 @@ type Write struct {
 	Since int64
 	// GrowthStep is that of the map by which the batch was given its home.
 	GrowthStep uint64
+	// UnlessDeletes, unless 0, has a replica refuse the batch if its epoch demands that many deletes, or more.
+	UnlessDeletes int
 }
 
 // Kind implements Message.
@@ -41,6 +43,7 @@ func (m *Write) Walk(c *pb.Codec) {
 	m.Marks.Field(c, 8)
 	pb.Int(c, 15, &m.Since)
 	pb.Uint(c, 16, &m.GrowthStep)
+	pb.Uint(c, 17, &m.UnlessDeletes)
 }
 
 // Witness shows a replica the marks of those that confirmed the gateway's latest
@@ -137,6 +140,8 @@ const (
 	ReasonStopping
 	// ReasonInvalid means that the batch is malformed. A retry cannot help.
 	ReasonInvalid
+	// ReasonDeletes means that the batch was named without knowledge of a delete, which may list that name.
+	ReasonDeletes
 )
 
 var reasonText = [...]string{
@@ -152,6 +157,7 @@ var reasonText = [...]string{
 	ReasonSuperseded: "superseded by a later start",
 	ReasonStopping:   "shutting down",
 	ReasonInvalid:    "malformed batch",
+	ReasonDeletes:    "the gateway has missed a delete",
 }
 
 func (r Reason) String() string {

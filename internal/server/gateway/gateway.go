@@ -107,7 +107,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	senders = intake.New(intake.Config{
 		Writer: writer, Pacer: senderPacer, Caller: guard.Caller, Metrics: env.Metrics, Log: env.Log, Dir: env.Dir,
 		Now: searches.ArrivalTime, SyslogZone: config.SyslogZone, ElasticVersion: config.ElasticVersion,
-		Token: guard.GrantName, Peers: maps, Map: maps.Current, CutOff: writer.CutOff,
+		Token: guard.GrantName, Peers: maps, Map: maps.Current, Informed: maps.Informed, CutOff: writer.CutOff,
 		Rate: func(token string) uint64 {
 			if m := maps.Current(); m != nil {
 				return m.RateOf(token)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
 // The delete's gateway may have had a later clock than this one.
@@ -20,4 +21,16 @@ func TestALineThatIsSentAfterADeleteArrivesAfterIt(t *testing.T) {
 			t.Errorf("with the clock at %d, it arrives at %d, want %d", clock, got, want)
 		}
 	}
+}
+
+// Another replica's confirmation could be for the deleted lines.
+func TestAWriteFailsAtOnceIfItsGatewayMissedADelete(t *testing.T) {
+	s := newScene(t)
+	s.router.StartUnless(3, 0, time.Second, &line.Batch{Lines: 1}, func(err error) { s.outcome = err })
+	if got := s.inbox[2].write.UnlessDeletes; got != 3 {
+		t.Errorf("the write holds unless there are %d deletes, want 3", got)
+	}
+	s.confirm(1, 1, 1, 1)
+	s.reply(2, &msg.Refuse{Reason: msg.ReasonDeletes})
+	s.expect(ErrMissedDelete)
 }

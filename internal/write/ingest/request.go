@@ -8,10 +8,11 @@ import (
 	"github.com/shardlight/shardlight/internal/model/line"
 )
 
-// Both errors mean "send it again later". Part of the request may be stored.
+// These errors mean "send it again later". Part of the request may be stored.
 var (
-	ErrBusy        = errors.New("the cluster is busy")
-	ErrUnavailable = errors.New("too few replicas are reachable and able to write")
+	ErrBusy         = errors.New("the cluster is busy")
+	ErrUnavailable  = errors.New("too few replicas are reachable and able to write")
+	ErrMissedDelete = errors.New("this gateway has yet to hear of a delete")
 )
 
 // Unsent is the failure of a write that no node was sent any part of.
@@ -41,4 +42,6 @@ type Request struct {
 	// Attempt, if set, records what Write does with a request that has no
 	// Digest. Writing the same records with it again stores no second copy.
 	Attempt *Attempt
+	// UnlessDeletes, unless 0, fails the write with ErrMissedDelete once the cluster has had that many deletes.
+	UnlessDeletes int
 }

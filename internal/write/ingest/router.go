@@ -121,7 +121,13 @@ func (r *Router) InFlight() int { return len(r.flights) }
 // Start sends a batch. done is called once, from a method of r: with nil when
 // the batch is saved, or with an error at the first Tick past the deadline.
 func (r *Router) Start(now, deadline time.Duration, b *line.Batch, done func(error)) {
-	f := &flight{write: msg.Write{Shard: b.Home, Batch: *b}, deadline: deadline, beginBy: deadline - min(replyTime, (deadline-now)/8*7), done: done}
+	r.StartUnless(0, now, deadline, b, done)
+}
+
+// StartUnless is Start with a Request's UnlessDeletes.
+func (r *Router) StartUnless(deletes int, now, deadline time.Duration, b *line.Batch, done func(error)) {
+	write := msg.Write{Shard: b.Home, Batch: *b, UnlessDeletes: deletes}
+	f := &flight{write: write, deadline: deadline, beginBy: deadline - min(replyTime, (deadline-now)/8*7), done: done}
 	f.write.Batch.Arrival = max(b.Arrival, r.earliest)
 	r.launch(f)
 	r.advance(now, f)
@@ -158,6 +164,10 @@ func (r *Router) Reply(now time.Duration, from shardmap.NodeID, id uint64, m msg
 			f.attempt(node).backOff(now)
 		}
 	case *msg.Refuse:
+		if m.Reason == msg.ReasonDeletes {
+			r.finish(f, ErrMissedDelete)
+			return
+		}
 		a.invalid = m.Reason == msg.ReasonInvalid
 		if a.invalid && slices.ContainsFunc(f.attempts, func(o attempt) bool { return o.invalid && o.node != from }) {
 			r.finish(f, errInvalidBatch)

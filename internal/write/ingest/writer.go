@@ -156,7 +156,7 @@ func (w *Writer) write(ctx context.Context, req Request, start time.Time) error 
 		b.Arrival = arrival
 		w.mu.Lock()
 		pending++
-		w.router.Start(time.Since(w.began), deadline.Sub(w.began), b, done)
+		w.router.StartUnless(req.UnlessDeletes, time.Since(w.began), deadline.Sub(w.began), b, done)
 		part++
 		w.mu.Unlock()
 	}

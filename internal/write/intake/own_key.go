@@ -26,19 +26,24 @@ func scopeOf(r *http.Request) []string {
 //
 // The key covers the cluster's deletes. Otherwise lines that are sent again after their delete would be acknowledged
 // as the deleted ones, and stay hidden. The price is that a retry which crosses any delete is stored twice.
-func (s *Service) ownKey(ctx context.Context, j *job, whole [32]byte) (*[32]byte, error) {
+// A gateway that may have missed a delete has the replicas check: unlessDeletes is as in ingest.Request.
+func (s *Service) ownKey(ctx context.Context, j *job, whole [32]byte) (key *[32]byte, unlessDeletes int, err error) {
 	if s.config.Map() == nil {
 		_, _ = s.clusterTime(ctx, time.Now(), j.hold) // It waits for the first map.
 	}
+	informed := s.config.Informed == nil || s.config.Informed()
 	layout := s.config.Map()
 	if layout == nil {
-		return nil, ingest.ErrUnavailable
+		return nil, 0, ingest.ErrUnavailable
+	}
+	if !informed {
+		unlessDeletes = len(layout.Deletions) + 1
 	}
 	b := appendTexts(appendTexts(whole[:], s.config.Token(j.sender)), j.scope...)
 	for _, d := range layout.Deletions {
 		b = append(b, d.ID[:]...)
 	}
-	return new(sha256.Sum256(b)), nil
+	return new(sha256.Sum256(b)), unlessDeletes, nil
 }
 
 // heldByFence reports whether a key would make the chunk wait for a growth's outcome, and so for control.

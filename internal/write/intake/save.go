@@ -124,6 +124,7 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 		return chunkDigest(digest(), chunk.Number, chunk.Variant)
 	}
 	var own *[32]byte // is set from the first chunk on whose times show the request to be its own key
+	var unlessDeletes int
 	sink := func(chunk normal.Chunk) error {
 		if errors.Is(ctx.Err(), context.Canceled) {
 			return retry(errEnded)
@@ -136,7 +137,7 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 		keyed := j.key != "" || identified()
 		if !keyed && own == nil && ingest.CannotRecur(chunk.Records) && !s.heldByFence(chunk) {
 			var err error
-			own, err = s.ownKey(ctx, j, digest())
+			own, unlessDeletes, err = s.ownKey(ctx, j, digest())
 			if err != nil {
 				return retry(err)
 			}
@@ -147,7 +148,7 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 			request.Digest = digestOf(chunk)
 		case own != nil:
 			own = nextOwnDigest(own, chunk)
-			request.Digest = own
+			request.Digest, request.UnlessDeletes = own, unlessDeletes
 		case chunk.OwnTimes: // or else a retry's records would differ
 			attempt = attempts.attemptAt(chunk.Number, string(chunk.Hash()))
 			request.Attempt = &attempt.Attempt

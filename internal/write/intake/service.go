@@ -51,6 +51,8 @@ type Config struct {
 	Now func(ctx context.Context) (int64, error)
 	// Map returns the shard map. It is nil until the first has come.
 	Map func() *shardmap.Map
+	// Informed, which may be nil, reports whether Map lists every delete that has returned.
+	Informed func() bool
 	// CutOff reports whether this gateway is out of reach of the nodes.
 	CutOff func() bool
 	// Peers reaches the other gateways, whose notices must be given to Hear.

@@ -79,7 +79,7 @@ func (s *Selection) settle(c *Call) (err error) {
 	withLevels, _ := c.parsed.WithStoredLevels()
 	s.Filter.Query, err = syntax.Parse(withLevels.String())
 	if err != nil { // Spelled out, a long query may pass a limit.
-		if withLevels.String() != c.parsed.Plan.String() {
+		if withLevels.String() != c.parsed.String() {
 			return errLevelsTooLong
 		}
 		s.Filter.Query = c.parsed

@@ -42,6 +42,8 @@ Only the last of each group was built. The others were reasoned about.
 - **A restore renews arrivals,** which would take a line out of its rule. So the gateway erases a batch first, and a restore without the key is refused.
 - **A rule from another cluster's backup** can match this cluster's own lines, which a list never could. The nodes now count what a record would remove, by hiding it in a snapshot.
 - **Old rules must not run again at each start.** The log stores, with its manifest, the position up to which each is done. Copied segments and pulled batches get later positions, so nothing has to take that back.
+- **The nodes look in the names.** At first the gateway listed the range's names, and searched for those that matched. A shard lists 10,000, so among 24,000 names a dry run said 0 lines where
+  the rule took 3,000, and `--forget-query` deleted none. The plan now has an operator for it, `OrInName`, which the count, the list and the rule share. The listing serves only the hints.
 - **Replicas can disagree** about an unlisted line, if one has the copy from before the delete and another a retry from after it. They converge on the later arrival, and the line is kept.
 
 ## Evidence
@@ -62,3 +64,6 @@ The first search pays for the rule once, and a delete that finds nothing is now 
 ## What remains
 
 A delete that has no query covers only its list, and a restore says to repeat it. A line that a restore renewed in a cluster that did not yet know of the delete is outside the rule, as a line that is sent anew is.
+The restore that brings the delete then says to repeat it.
+
+A rule also takes the lines of another cluster's backup that arrived there before it. A predecessor's secret and a stranger's line leave the same evidence, and the backup still has the line.

@@ -5,7 +5,6 @@ import (
 	"strings"
 	"unicode"
 
-	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/model/query/syntax"
 )
@@ -24,24 +23,21 @@ func readsNames(n *query.Node) bool {
 	return isFreeTerm(n) && (n.Op == query.Substring || n.Op == query.Regexp || strings.ContainsFunc(n.Value, notLetter))
 }
 
-// Match reports whether the filter selects a line.
-func (f Filter) Match(r *line.Record) bool {
-	matches := matchNode(f.Query.Filter, r)
-	if !matches || len(f.Query.Stages) == 0 {
-		return matches
-	}
-	own := line.Record{Time: r.Time, Message: r.Message, Fields: slices.Clone(r.Fields)}
-	return f.Query.NewPipeline(nil).Run(&own)
-}
+// Plan returns the plan that selects the filter's lines.
+func (f Filter) Plan() *query.Plan { return f.Query.WithFilter(withNames(f.Query.Filter)) }
 
-func matchNode(n *query.Node, r *line.Record) bool {
-	switch n.Op {
-	case query.And:
-		return !slices.ContainsFunc(n.Children, func(child *query.Node) bool { return !matchNode(child, r) })
-	case query.Or:
-		return slices.ContainsFunc(n.Children, func(child *query.Node) bool { return matchNode(child, r) })
+func withNames(n *query.Node) *query.Node {
+	if readsNames(n) {
+		return query.NewOrInName(n)
 	}
-	return n.Match(r) || readsNames(n) && slices.ContainsFunc(r.Fields, func(f line.Field) bool { return n.MatchValue(f.Name) })
+	if n.Op != query.And && n.Op != query.Or {
+		return n
+	}
+	wider := &query.Node{Op: n.Op}
+	for _, child := range n.Children {
+		wider.Children = append(wider.Children, withNames(child))
+	}
+	return wider
 }
 
 // anyTerm reports whether one of the terms that are under no NOT passes a test.
@@ -63,27 +59,4 @@ func (f Filter) MatchesName(name string) bool {
 // PassesOverName reports whether a name has one of the filter's plain words, which are not looked for there.
 func (f Filter) PassesOverName(name string) bool {
 	return anyTerm(f.Query.Filter, func(n *query.Node) bool { return isFreeTerm(n) && !readsNames(n) && n.MatchValue(name) })
-}
-
-// RootFor returns a root by which a search finds the filter's lines. names must have every stored name that MatchesName.
-func (f Filter) RootFor(names []string) *query.Node { return withNames(f.Query.Filter, names) }
-
-func withNames(n *query.Node, names []string) *query.Node {
-	if n.Op == query.And || n.Op == query.Or {
-		wider := &query.Node{Op: n.Op}
-		for _, child := range n.Children {
-			wider.Children = append(wider.Children, withNames(child, names))
-		}
-		return wider
-	}
-	either := &query.Node{Op: query.Or, Children: []*query.Node{n}}
-	for _, name := range names {
-		if readsNames(n) && n.MatchValue(name) {
-			either.Children = append(either.Children, &query.Node{Op: query.Present, Field: name})
-		}
-	}
-	if len(either.Children) == 1 {
-		return n
-	}
-	return either
 }

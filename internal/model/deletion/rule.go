@@ -10,6 +10,7 @@ import (
 	"fmt"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/model/query/syntax"
 )
 
@@ -41,11 +42,13 @@ func (s Scope) header() []byte {
 type Rule struct {
 	Scope
 	Filter
+	// Search is the Filter's Plan. Unlock sets it.
+	Search *query.Plan
 }
 
 // Takes reports whether the rule takes a line of a batch that it Covers.
 func (r *Rule) Takes(record *line.Record) bool {
-	return r.From <= record.Time && record.Time < r.To && r.Match(record)
+	return r.From <= record.Time && record.Time < r.To && r.Search.Match(record)
 }
 
 // language is the version of the query language in which rules are written. A stored rule must take the same lines in
@@ -138,7 +141,7 @@ func (r *Record) Unlock(keys Keys) (*Record, error) {
 			return nil, err
 		}
 		unlocked := *r
-		unlocked.rule = &Rule{r.scope, Filter{q}}
+		unlocked.rule = &Rule{r.scope, Filter{q}, Filter{q}.Plan()}
 		return &unlocked, nil
 	}
 	return nil, ErrNoKey

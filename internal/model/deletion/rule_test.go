@@ -16,7 +16,7 @@ var testKeys, testScope = Keys{{1}}, Scope{Before: 100, From: 10, To: 20}
 
 func newRecord(t *testing.T, q string, keys Keys, lines ...line.Key) *Record {
 	t.Helper()
-	r, err := New(Rule{testScope, Filter{syntax.MustParse(q)}}, lines, keys)
+	r, err := New(Rule{Scope: testScope, Filter: Filter{syntax.MustParse(q)}}, lines, keys)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -84,19 +84,13 @@ func TestAStoredRuleKeepsItsMeaning(t *testing.T) {
 		q, err := parseStored(append([]byte{1, byte(len(text)), 0, 0, 0}, text...))
 		if err != nil {
 			t.Errorf("%s: %v", text, err)
-		} else if got := taken(Filter{q}.Match); !slices.Equal(got, want) {
+		} else if got := taken(Filter{q}.Plan().Match); !slices.Equal(got, want) {
 			t.Errorf("%s takes %v, want %v", text, got, want)
 		}
 	}
 }
 
 func TestARuleTakesWhatItsSearchFinds(t *testing.T) {
-	var names []string
-	for _, r := range samples {
-		for _, f := range r.Fields {
-			names = append(names, f.Name)
-		}
-	}
 	terms := []string{
 		"hunter2", "*hunter*", "user", "-hunter2", "host=web-17", "host:web-*", "version:2.10", `version:"2.10"`, "version=2.1", "took>500ms", "status:500..599",
 		"ip:10.0.0.0/8", "user=ann", "level:error", `/form\.h/`, "tags:prod", "NOT (user_id OR posted)", "*",
@@ -105,10 +99,14 @@ func TestARuleTakesWhatItsSearchFinds(t *testing.T) {
 		for _, b := range terms {
 			for _, form := range []string{"%s %s", "%s OR %s", "%s | logfmt | where %s"} {
 				typed := Filter{syntax.MustParse(fmt.Sprintf(form, a, b))}
-				search := syntax.MustParse(typed.Query.WithFilter(typed.RootFor(names)).String())
+				encoded, _ := typed.Plan().Encode()
+				search, err := encoded.Decode()
+				if err != nil {
+					t.Fatal(err)
+				}
 				got, found := taken(newRecord(t, typed.Query.Source, nil).Rule().Takes), taken(search.Match)
-				if want := taken(typed.Match); !slices.Equal(got, want) || !slices.Equal(found, want) {
-					t.Errorf("%s matches %v. Its stored rule takes %v, and %s finds %v", typed.Query.Source, want, got, search.Source, found)
+				if want := taken(typed.Plan().Match); !slices.Equal(got, want) || !slices.Equal(found, want) {
+					t.Errorf("%s matches %v. Its stored rule takes %v, and the nodes find %v", typed.Query.Source, want, got, found)
 				}
 			}
 		}

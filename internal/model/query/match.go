@@ -1,6 +1,7 @@
 package query
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/shardlight/shardlight/internal/base/find"
@@ -30,6 +31,9 @@ func (n *Node) match(r *line.Record, meter *Meter) bool {
 		return false
 	case Not:
 		return !n.Children[0].match(r, meter)
+	case OrInName:
+		leaf := n.Children[0]
+		return leaf.match(r, meter) || slices.ContainsFunc(r.Fields, func(f line.Field) bool { return leaf.MatchMetered(f.Name, meter) })
 	case OfPattern:
 		meter.Spend(1 + len(r.Message))
 		return n.matchOfPattern(r)

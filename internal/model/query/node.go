@@ -41,6 +41,10 @@ func Negate(n *Node) *Node {
 	return &Node{Op: Not, Children: []*Node{n}}
 }
 
+// NewOrInName returns the node for the lines that a leaf with no field matches, or that have a field whose name it matches.
+// Only a delete asks for that, and no query spells it.
+func NewOrInName(leaf *Node) *Node { return &Node{Op: OrInName, Children: []*Node{leaf}} }
+
 // IsFilterField reports whether field names one field other than the message.
 func IsFilterField(field string) bool { return field != "" && field != MessageField }
 

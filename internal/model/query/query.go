@@ -15,7 +15,7 @@ const MessageField = "message"
 // Op is the kind of a Node.
 type Op uint8
 
-// The operators. Those from Text onwards are leaves, which test one value. Their numbers are part of a plan's encoding.
+// The operators. Those from Text to OfPattern are leaves, which test one value. Their numbers are part of a plan's encoding.
 const (
 	All Op = iota // *
 	And
@@ -31,6 +31,7 @@ const (
 	Present   // trace_id:*
 	Pattern   // host:web-*-prod, and the field's part of host=web-17
 	OfPattern // pattern("order <#> left <_>"): tests the message's template
+	OrInName  // has one child, a leaf with no field, which it also looks for in the names of fields
 )
 
 // Node is an operator over its Children, or a leaf.
@@ -73,4 +74,4 @@ type Node struct {
 }
 
 // IsLeaf reports whether the node tests a value, with MatchValue.
-func (n *Node) IsLeaf() bool { return n.Op >= Text }
+func (n *Node) IsLeaf() bool { return Text <= n.Op && n.Op <= OfPattern }

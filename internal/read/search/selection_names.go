@@ -13,14 +13,15 @@ import (
 	"github.com/shardlight/shardlight/internal/storage/segment/nameset"
 )
 
-// A delete also looks in the names of fields, and a search does not. So a selection first
-// lists the names in its range, and then searches for the lines that have a matching one too.
+// maxExampleNames is how many names a hint gives.
+const maxExampleNames = 3
 
-// maxWidenedNames bounds the names that are added to a search.
-const maxWidenedNames = 1024
-
-// widen adds to the selection's plan the names that its filter matches.
-func (s *Selection) widen(c *Call) error {
+// widen has the selection's plan look in the names of fields too. It lists the names in the range only for its hints.
+func (s *Selection) widen(c *Call) (err error) {
+	s.searched, err = s.Filter.Plan().Encode()
+	if err != nil {
+		return err
+	}
 	if err := c.Admit(4*nameset.MaxBytes, false); err != nil {
 		return err
 	}
@@ -35,18 +36,8 @@ func (s *Selection) widen(c *Call) error {
 	if names := lister.passedOver; len(names) > 0 {
 		s.hint("Field names such as %s have a word of the query, and a delete does not look for plain words in names. To delete their lines too, write the word as *word*.", examples(names))
 	}
-	// A plan has limits, so it may take only some of the names.
-	names := lister.matching[:min(len(lister.matching), maxWidenedNames)]
-	for ; len(names) > 0; names = names[:len(names)/2] {
-		wider, err := s.Filter.Query.WithFilter(s.Filter.RootFor(names)).Encode()
-		if err == nil {
-			s.searched = wider
-			s.hint("The query also matches field names, such as %s. Lines that have such a field are included.", examples(names))
-			break
-		}
-	}
-	if lister.truncated || len(names) < len(lister.matching) {
-		s.hint("The range has too many field names to list, so lines that match only by a name may be uncounted. They are deleted too, unless the query is forgotten.")
+	if names := lister.matching; len(names) > 0 {
+		s.hint("The query also matches field names, such as %s. Lines that have such a field are included.", examples(names))
 	}
 	return nil
 }
@@ -57,7 +48,7 @@ func (s *Selection) hint(format string, args ...any) {
 
 func examples(names []string) string {
 	var quoted []string
-	for _, name := range names[:min(len(names), 3)] {
+	for _, name := range names {
 		quoted = append(quoted, query.Quote(name))
 	}
 	return strings.Join(quoted, ", ")
@@ -70,7 +61,6 @@ type nameLister struct {
 
 	matching, passedOver []string
 	lacking              int // shards
-	truncated            bool
 }
 
 func (l *nameLister) Request(line.ShardID) msg.Request { return &l.request }
@@ -82,7 +72,7 @@ func (l *nameLister) Reply(_ line.ShardID, reply msg.Reply) error {
 	if !ok {
 		return fmt.Errorf("a request for field names was answered with a %T", reply)
 	}
-	l.lacking, l.truncated = l.lacking-1, l.truncated || m.Truncated
+	l.lacking--
 	for _, name := range m.Names {
 		switch {
 		case l.filter.MatchesName(name):
@@ -94,12 +84,12 @@ func (l *nameLister) Reply(_ line.ShardID, reply msg.Reply) error {
 	return nil
 }
 
-// withName adds to a sorted list, which keeps one more name than a search is widened by.
+// withName adds to a sorted list, which keeps the first few names.
 func withName(names []string, name string) []string {
 	at, found := slices.BinarySearch(names, name)
 	if found {
 		return names
 	}
 	names = slices.Insert(names, at, strings.Clone(name))
-	return names[:min(len(names), maxWidenedNames+1)]
+	return names[:min(len(names), maxExampleNames)]
 }

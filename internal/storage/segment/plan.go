@@ -46,6 +46,8 @@ type node struct {
 	cost     cost
 	// pattern is that of an OfPattern, which has no leaf.
 	pattern string
+	// name is the leaf that an OrInName looks for in the names of fields.
+	name *query.Node
 }
 
 // NewPlan prepares q.
@@ -65,6 +67,9 @@ func (p *Plan) Pausing(pause query.Pause) *Plan {
 func newNode(q *query.Node) *node {
 	if q.Op == query.OfPattern {
 		return newPatternNode(q)
+	}
+	if q.Op == query.OrInName {
+		return newOrInNameNode(q)
 	}
 	n := &node{op: q.Op}
 	if q.IsLeaf() {
@@ -164,6 +169,8 @@ func (n *node) mayMatch(c table.Cursor) bool {
 		return !slices.ContainsFunc(n.children, func(child *node) bool { return !child.mayMatch(c) })
 	case n.op == query.Or:
 		return slices.ContainsFunc(n.children, func(child *node) bool { return child.mayMatch(c) })
+	case n.op == query.OrInName:
+		return len(matchingNames(c, n.name)) > 0
 	}
 	return true
 }
@@ -195,6 +202,8 @@ func (n *node) filter(c table.Cursor, sets *rowset.Arena, live rowset.Set) {
 		}
 	case query.OfPattern:
 		keepOfPattern(c, sets, n.pattern, live)
+	case query.OrInName:
+		keepWithNames(c, sets, matchingNames(c, n.name), live)
 	default:
 		matched := sets.New(64 * len(live))
 		c.Match(n.leaf, live, matched)

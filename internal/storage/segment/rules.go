@@ -61,16 +61,7 @@ func takenRows(rule *deletion.Rule, c table.Cursor, sets *rowset.Arena, info *In
 	}
 	defer sets.Release(sets.Mark())
 	span := table.Span{First: rule.From, Last: rule.To - 1}
-	var names []string
-	if rule.HasFreeTerm() {
-		c.Names(span, func(name string) bool {
-			if rule.MatchesName(name) {
-				names = append(names, name)
-			}
-			return true
-		})
-	}
-	plan := &Plan{query: rule.Query.Plan, root: newNode(rule.RootFor(names))}
+	plan := NewPlan(rule.Search)
 	if !plan.root.mayMatch(c) {
 		return nil
 	}
@@ -89,7 +80,7 @@ func takenRows(rule *deletion.Rule, c table.Cursor, sets *rowset.Arena, info *In
 		for i, row := range chunk {
 			record.Fields = record.Fields[:0]
 			lines.Get(i, &record)
-			if rule.Match(&record) {
+			if rule.Search.Match(&record) {
 				taken = append(taken, row)
 			}
 		}

@@ -27,19 +27,24 @@ func (d *description) describeDeletions() {
 		}
 		unfinished = unfinished || !each.Erased
 	}
-	var away []string
+	var away, lacking, working []string
 	for _, n := range d.Map.Nodes {
 		switch beat := d.heard[n.ID]; {
 		case n.State == shardmap.Removed:
 		case beat == nil && unfinished:
 			status.Erasing, away = append(status.Erasing, n.Name), append(away, n.Name)
+		case beat != nil && len(beat.Lacking) > 0:
+			status.Erasing, lacking = append(status.Erasing, n.Name), append(lacking, n.Name)
 		case beat != nil && beat.Erased < len(deletions):
-			status.Erasing = append(status.Erasing, n.Name)
+			status.Erasing, working = append(status.Erasing, n.Name), append(working, n.Name)
 		}
 	}
 	status.Erased = len(status.Erasing) == 0
 	d.out.Deletions = status
-	working := slices.DeleteFunc(slices.Clone(status.Erasing), func(name string) bool { return slices.Contains(away, name) })
+	if len(LostRecords(d.Heard)) == 0 { // Otherwise recordProblems speaks of them all.
+		d.report(Warning, "node", lacking, "cannot get or read the record of a delete, and so answers no search.", "cannot get or read the record of a delete, and so answer no search.",
+			"Give every member the same member/delete.key, which needs no restart. If they have it, see the node's log.")
+	}
 	d.report(Notice, "node", working, "is erasing deleted lines from its disk.", "are erasing deleted lines from their disks.",
 		"That ends by itself, unless the disk is full, or shards/ there has a .misplaced folder, which only you may remove.")
 	d.report(Warning, "node", away, "is down, and its disk may still hold deleted lines.", "are down, and their disks may still hold deleted lines.",

@@ -82,7 +82,7 @@ func (a *asker) showDelete(out io.Writer, reply *api.DeleteReply) error {
 		_, err := fmt.Fprintf(out, "0 lines match, %s. The delete is recorded.\n", span)
 		return err
 	case reply.Lines == 0:
-		_, err := fmt.Fprintf(out, "0 lines match, %s. Nothing was deleted.\n", span)
+		_, err := fmt.Fprintf(out, "0 lines match, %s. Nothing was deleted. To keep such lines from coming back from a backup, add --yes.\n", span)
 		return err
 	case reply.Deleted:
 		_, err := fmt.Fprintf(out, "Deleted %s, %s. `shardlight status` says when no disk has them any more.\n", lines, span)

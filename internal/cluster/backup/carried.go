@@ -15,6 +15,8 @@ type carried struct {
 	record  *deletion.Record
 	id      deletion.ID
 	cluster string
+	// late is as in recordTransfer.
+	late bool
 }
 
 var errNoKey = errors.New("nothing was restored: these backups carry a delete whose query is encrypted with other credentials, and without it deleted lines could come back. " +
@@ -26,7 +28,7 @@ func carriedDeletes(ctx context.Context, c *shardCaller, backups []*Manifest, ma
 	for _, m := range backups {
 		err := m.eachDeletion(func(r *deletion.Record) error {
 			if !slices.ContainsFunc(all, func(known carried) bool { return known.id == r.ID() }) {
-				all = append(all, carried{r, r.ID(), m.Cluster})
+				all = append(all, carried{record: r, id: r.ID(), cluster: m.Cluster})
 			}
 			return nil
 		})
@@ -36,6 +38,7 @@ func carriedDeletes(ctx context.Context, c *shardCaller, backups []*Manifest, ma
 	}
 	for i, each := range all {
 		reply, err := each.send(ctx, c, "unlock-deletion")
+		all[i].late = reply.Late
 		switch {
 		case err != nil:
 		case reply.Locked && mayForget:

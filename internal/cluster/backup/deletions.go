@@ -31,6 +31,8 @@ type recordTransfer struct {
 	Held int64 `json:"held,omitempty"`
 	// Locked means that the gateway has no key for its query.
 	Locked bool `json:"locked,omitempty"`
+	// Late means that the cluster has not had the delete, and may have restored lines that it will not cover.
+	Late bool `json:"late,omitempty"`
 	// Cluster is the one whose backup has the record.
 	Cluster string `json:"cluster,omitempty"`
 	// Unsure means that the record may also cover lines that the cluster has had, and could get back.
@@ -83,11 +85,16 @@ func (g Gateway) readDeletion(ctx context.Context, in recordTransfer) (any, erro
 }
 
 func (g Gateway) unlockDeletion(_ context.Context, in recordTransfer) (any, error) {
-	_, err := deletes.Open(in.Record, g.Records.Keys)
-	if err != nil && !errors.Is(err, deletion.ErrNoKey) {
+	r, err := deletes.Open(in.Record, g.Records.Keys)
+	locked := errors.Is(err, deletion.ErrNoKey)
+	if err != nil && !locked {
 		return nil, invalid{err}
 	}
-	return recordTransfer{ID: in.ID, Locked: err != nil}, nil
+	m := g.Maps.Current()
+	restored := slices.ContainsFunc(m.Shards, func(s shardmap.Shard) bool { return s.InDoubt() || s.Refilled != 0 })
+	// A rule misses only the lines that a restore has renewed, which takes a retention.
+	mayMiss := locked || !r.HasQuery() || m.Horizon != 0
+	return recordTransfer{ID: in.ID, Locked: locked, Late: restored && mayMiss && !m.HasDeletion(in.ID)}, nil
 }
 
 func (g Gateway) weighDeletion(ctx context.Context, in recordTransfer) (any, error) {

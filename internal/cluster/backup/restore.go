@@ -41,6 +41,10 @@ func Restore(ctx context.Context, c *client.Client, backups []*Manifest, options
 	if err == nil {
 		err = c.Call(ctx, http.MethodPost, "/api/v1/admin/restore/lock", lock, nil)
 	}
+	if err == nil && options.Confirm && slices.ContainsFunc(deletes, func(d carried) bool { return d.late }) {
+		notices.Print("these backups carry deletes that are new to this cluster. " +
+			"They may miss lines that had expired or been lost, and that an earlier restore brought back: repeat those deletes afterwards")
+	}
 	// The records go ahead of the doubt, for which a second run would refuse those that the first had not reached.
 	for i := 0; i < len(deletes) && options.Confirm && err == nil; i++ {
 		_, err = deletes[i].send(ctx, caller, "write-deletion")

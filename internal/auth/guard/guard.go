@@ -62,7 +62,7 @@ func (g *Guard) SetRevoked(ids []string) {
 // Watch returns a context that ends when the grant is revoked or expires, for a request
 // or a connection that it has been accepted for. The caller must call stop.
 func (g *Guard) Watch(ctx context.Context, grant creds.Grant) (_ context.Context, stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(g.withAccess(ctx, grant))
 	if grant.ID == "" {
 		return ctx, cancel
 	}

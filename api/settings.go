@@ -13,6 +13,8 @@ type ApplyReply struct {
 	Changes []SettingChange `json:"changes"`
 	// Deletes says, in words, which lines the changes delete.
 	Deletes []string `json:"deletes,omitempty"`
+	// Hides says, in words, which tokens, groups and roles stop seeing which lines.
+	Hides []string `json:"hides,omitempty"`
 	// Warning, in a preview, says why the changes may delete more than Deletes says.
 	Warning string `json:"warning,omitempty"`
 	// Applied is false if the request had no Confirm, and so changed nothing.

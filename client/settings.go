@@ -24,13 +24,14 @@ func (c *Client) Settings(ctx context.Context) (*api.Settings, error) {
 
 // Apply says what a settings file would change, and which lines it would delete. With confirm it
 // makes all of those changes, or none. The file is UTF-8, or UTF-16 with a byte order mark.
-func (c *Client) Apply(ctx context.Context, file []byte, confirm bool) (*api.ApplyReply, error) {
+// The reply names those of tokens that would stop seeing lines, and those that the gateway has been shown.
+func (c *Client) Apply(ctx context.Context, file []byte, confirm bool, tokens ...api.Token) (*api.ApplyReply, error) {
 	text, err := asUTF8(file)
 	if err != nil {
 		return nil, err
 	}
 	var reply api.ApplyReply
-	if err := c.Call(ctx, http.MethodPost, "/api/v1/admin/apply", api.AdminRequest{Settings: string(text), Confirm: confirm}, &reply); err != nil {
+	if err := c.Call(ctx, http.MethodPost, "/api/v1/admin/apply", api.AdminRequest{Settings: string(text), Tokens: tokens, Confirm: confirm}, &reply); err != nil {
 		return nil, err
 	}
 	return &reply, nil

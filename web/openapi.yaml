@@ -599,6 +599,13 @@ components:
         retention: {type: string, description: "A duration such as 14d, or off."}
         rate: {type: string, description: "For rate, with one token's name in names: bytes a second such as 5MB/s, or off. With neither, the reply lists the rates."}
         settings: {type: string, description: "For apply, the text of a settings file."}
+        tokens:
+          type: array
+          description: For apply, the tokens to name if they would stop seeing lines. The gateway adds those that it has been shown.
+          items:
+            type: object
+            required: [id, name, roles]
+            properties: {id: {type: string}, name: {type: string}, roles: {type: array, items: {type: string}, description: With the token's scope.}}
         confirm: {type: boolean, description: "Needed for accept-loss, acknowledge, restore, shards and end-recovery, and for a new or shorter retention. Without it the reply is 409, and says what would happen. Without it, apply only says what would change."}
     Settings:
       type: object
@@ -612,6 +619,7 @@ components:
       properties:
         changes: {type: array, items: {$ref: "#/components/schemas/SettingChange"}}
         deletes: {type: array, items: {type: string}, description: "Which lines the changes delete, in words."}
+        hides: {type: array, items: {type: string}, description: "Which tokens, groups and roles stop seeing which lines, in words."}
         warning: {type: string, description: "In a preview, why the changes may delete more, if they may."}
         applied: {type: boolean, description: "False if the request had no confirm, and so changed nothing."}
     SettingChange:

@@ -14,6 +14,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/auth/creds"
 	"github.com/shardlight/shardlight/internal/auth/guard"
+	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/web"
 )
 
@@ -65,7 +66,7 @@ func guardedGateway(t *testing.T) (url string, authority *creds.Authority, token
 		t.Fatal(err)
 	}
 	tokens = guard.New(member)
-	tokens.SetRevoked(nil)
+	tokens.SetSettings(settings.Set{})
 	gateway := httptest.NewServer(web.Public(tokens.Wrap(creds.Search, scriptedAPI())))
 	t.Cleanup(gateway.Close)
 	return gateway.URL, authority, tokens
@@ -90,7 +91,7 @@ func TestSignIn(t *testing.T) {
 	b.expect(".rows", "one line")
 
 	b.click(".rows .row", "one line")
-	tokens.SetRevoked([]string{grant.ID})
+	tokens.SetSettings(settings.Of(settings.Revoked.Put(grant.ID, struct{}{})))
 	b.press("r")
 	b.expect(".sign-in", "no longer accepts")
 	b.press(kb.Escape)

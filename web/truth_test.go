@@ -16,6 +16,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/auth/creds"
 	"github.com/shardlight/shardlight/internal/model/query/syntax"
+	"github.com/shardlight/shardlight/internal/model/settings"
 )
 
 // hang is a reply that never comes.
@@ -288,7 +289,7 @@ func TestAHiddenPageChecksItsTokenWhenItIsShown(t *testing.T) {
 	evaluate[bool](b, `{ const real = setTimeout; window.setTimeout = (f, ms) => (ms < 10_000 ? real(f, ms) : 0); true }`)
 	b.typeOver("[name=token]", reader+kb.Enter)
 	b.expect(".rows", "one line")
-	tokens.SetRevoked([]string{grant.ID})
+	tokens.SetSettings(settings.Of(settings.Revoked.Put(grant.ID, struct{}{})))
 	evaluate[bool](b, `document.dispatchEvent(new Event('visibilitychange'))`)
 	b.expect(".sign-in", "no longer accepts")
 	b.expectNo("body", "one line")

@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/auth/creds"
 	"github.com/shardlight/shardlight/internal/display/term"
 )
 
@@ -56,9 +58,16 @@ func newApplyCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			var issued []creds.Grant
+			if dir := filepath.Dir(flags.tokenFile); flags.tokenFile != "" && creds.HasAuthority(dir) {
+				issued, err = issuedFrom(dir)
+				if err != nil {
+					warnOfSettings(cmd, "cannot name every token that would stop seeing lines: "+err.Error())
+				}
+			}
 			ctx, cancel := context.WithTimeout(cmd.Context(), adminTimeout)
 			defer cancel()
-			reply, err := c.Apply(ctx, file, confirm)
+			reply, err := c.Apply(ctx, file, confirm, creds.Readers(issued)...)
 			if err != nil {
 				return err
 			}
@@ -109,9 +118,12 @@ func describeChanges(reply *api.ApplyReply) string {
 			fmt.Fprintf(&text, "change  %s: %s -> %s\n", c.Setting, c.Before, c.After)
 		}
 	}
-	deletes, outcome := "That would at once delete", "Nothing was changed. To go ahead, add --yes."
+	hides, deletes, outcome := "That would hide", "That would at once delete", "Nothing was changed. To go ahead, add --yes."
 	if reply.Applied {
-		deletes, outcome = "That deletes", "Applied."
+		hides, deletes, outcome = "That hides", "That deletes", "Applied."
+	}
+	for _, lines := range reply.Hides {
+		fmt.Fprintf(&text, "%s %s.\n", hides, lines)
 	}
 	for _, lines := range reply.Deletes {
 		fmt.Fprintf(&text, "%s %s.\n", deletes, lines)

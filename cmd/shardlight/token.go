@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -23,10 +24,11 @@ func newTokenCommand() *cobra.Command {
 func newTokenCreateCommand() *cobra.Command {
 	var (
 		scope string
+		roles []string
 		life  time.Duration
 	)
 	cmd := &cobra.Command{
-		Use:   "create DIR NAME --scope SCOPE",
+		Use:   "create DIR NAME {--scope SCOPE | --role ROLE}",
 		Short: "Print a new token, signed with the credentials in DIR",
 		Args:  cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -41,7 +43,7 @@ func newTokenCreateCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			token, _, err := authority.NewTokenUntil(args[1], creds.Scope(scope), expires)
+			token, _, err := authority.NewTokenUntil(args[1], creds.Scope(scope), expires, roles...)
 			if err != nil {
 				return err
 			}
@@ -50,6 +52,7 @@ func newTokenCreateCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().StringVar(&scope, "scope", "", "ingest, search, metrics, admin or proxy")
+	cmd.Flags().StringSliceVar(&roles, "role", nil, "a `ROLE` of the settings, which says what the token may read and write; give several with commas")
 	durationVar(cmd.Flags(), &life, "expires", "make the token expire after this long, as in 12h or 90d (default: never)")
 	return cmd
 }
@@ -84,7 +87,7 @@ func newTokenListCommand() *cobra.Command {
 				} else if g.Expired(time.Now()) {
 					state = "expired"
 				}
-				fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", g.ID, g.Scope, g.Name, g.Issued.Format(time.RFC3339), expires, state)
+				fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", g.ID, strings.Join(g.AllRoles(), ","), g.Name, g.Issued.Format(time.RFC3339), expires, state)
 			}
 			return table.Flush()
 		},

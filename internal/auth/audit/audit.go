@@ -11,6 +11,7 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"strings"
 	"time"
 )
 
@@ -20,9 +21,12 @@ const MaxTextBytes = 3 << 10
 
 // Entry is the record of one request. Only the request's goroutine may change it.
 type Entry struct {
-	// Who is the engineer whom a proxy named, or else the token's name.
+	// Who is the engineer who signed in or whom a proxy named, or else the token's name.
 	Who     string
 	TokenID string
+	Roles   []string
+	// Datasets are those that a read covered.
+	Datasets []string
 	// Proxy is the name of a proxy's token, and ForwardedFor the address that the proxy gave.
 	Proxy, ForwardedFor string
 
@@ -66,7 +70,7 @@ func verdictOf(status int) string {
 func (e *Entry) addTo(record *slog.Record) {
 	for _, part := range [...]struct{ name, text string }{
 		{"who", e.Who}, {"token", e.TokenID}, {"proxy", e.Proxy}, {"forwarded_for", e.ForwardedFor},
-		{"q", e.Query}, {"request", e.Request},
+		{"roles", strings.Join(e.Roles, ",")}, {"datasets", strings.Join(e.Datasets, ",")}, {"q", e.Query}, {"request", e.Request},
 	} {
 		if part.text != "" {
 			record.AddAttrs(slog.String(part.name, clip(part.text, MaxTextBytes)))

@@ -147,9 +147,9 @@ func (a *Authority) NewToken(name string, scope Scope) (string, Grant, error) {
 	return a.NewTokenUntil(name, scope, time.Time{})
 }
 
-// NewTokenUntil is NewToken for a token that expires, unless the time is zero.
-func (a *Authority) NewTokenUntil(name string, scope Scope, expires time.Time) (string, Grant, error) {
-	grant, err := a.newGrant(name, scope, expires)
+// NewTokenUntil is NewToken for a token that expires, unless the time is zero. One that has roles needs no scope.
+func (a *Authority) NewTokenUntil(name string, scope Scope, expires time.Time, roles ...string) (string, Grant, error) {
+	grant, err := a.newGrant(name, scope, expires, roles...)
 	if err != nil {
 		return "", Grant{}, err
 	}
@@ -192,8 +192,8 @@ func (a *Authority) Issued() ([]Grant, error) {
 	})
 }
 
-func (a *Authority) newGrant(name string, scope Scope, expires time.Time) (Grant, error) {
-	grant, err := newGrant(name, scope, expires)
+func (a *Authority) newGrant(name string, scope Scope, expires time.Time, roles ...string) (Grant, error) {
+	grant, err := newGrant(name, scope, expires, roles)
 	if err != nil {
 		return Grant{}, err
 	}

@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"os"
 	"path/filepath"
+	"reflect"
 	"testing"
 	"time"
 )
@@ -58,7 +59,7 @@ func FuzzOnlySignedTokensVerify(f *testing.F) {
 	f.Add("sl1.admin...")
 	f.Fuzz(func(t *testing.T, token string) {
 		grant, err := verifyToken(public, token)
-		if (err == nil) != (token == signed) || err == nil && grant != (Grant{ID: "abcdefgh2345", Name: "on.call", Scope: Search}) {
+		if (err == nil) != (token == signed) || err == nil && !reflect.DeepEqual(grant, Grant{ID: "abcdefgh2345", Name: "on.call", Scope: Search}) {
 			t.Fatalf("%q gave %+v, %v", token, grant, err)
 		}
 	})

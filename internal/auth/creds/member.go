@@ -116,6 +116,16 @@ func (m *Member) Verify(token string) (Grant, error) {
 	return grant, err
 }
 
+// Verified lists the tokens that the member has been shown since it started. A nil Member has none.
+func (m *Member) Verified() (grants []Grant) {
+	if m != nil {
+		for _, grant := range m.verified.Range {
+			grants = append(grants, grant.(Grant))
+		}
+	}
+	return grants
+}
+
 // Expiry returns when the first of the member's certificates runs out.
 func (m *Member) Expiry() time.Time {
 	member, gateway := m.member.get().Leaf.NotAfter, m.gateway.get().Leaf.NotAfter

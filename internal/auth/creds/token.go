@@ -17,31 +17,56 @@ import (
 	"github.com/shardlight/shardlight/internal/model/settings"
 )
 
-// Scope is what a token permits.
+// Scope is what a request needs, and the built-in role that permits it.
 type Scope string
 
 // The scopes. Admin permits everything. Proxy permits searches, in the name of an engineer.
 const (
-	Ingest  Scope = "ingest"
-	Search  Scope = "search"
-	Metrics Scope = "metrics"
-	Admin   Scope = "admin"
-	Proxy   Scope = "proxy"
+	Ingest  Scope = settings.IngestRole
+	Search  Scope = settings.SearchRole
+	Metrics Scope = settings.MetricsRole
+	Admin   Scope = settings.AdminRole
+	Proxy   Scope = settings.ProxyRole
 )
 
-// Grant is what a token or a sender's certificate states. It is no secret.
+// Grant is what a token, a sender's certificate or a sign-in states. It is no secret.
 type Grant struct {
-	ID     string    `json:"id"`
-	Name   string    `json:"name"`
-	Scope  Scope     `json:"scope"`
-	Issued time.Time `json:"issued"` // known to the authority only
+	ID   string `json:"id"`
+	Name string `json:"name"`
+	// Scope is a token's built-in role, if it has one. Roles are its others, which the settings define.
+	Scope Scope    `json:"scope"`
+	Roles []string `json:"roles,omitempty"`
+	// Groups are those of an engineer who signed in.
+	Groups []string  `json:"groups,omitempty"`
+	Issued time.Time `json:"issued"` // not part of a token
 	// Expires is zero for a token that lasts until it is revoked.
 	Expires time.Time `json:"expires,omitzero"`
 }
 
-// Allows reports whether the grant covers scope.
-func (g Grant) Allows(scope Scope) bool {
-	return g.Scope == scope || g.Scope == Admin || g.Scope == Proxy && scope == Search
+// AllRoles returns a new list of the grant's scope and roles.
+func (g Grant) AllRoles() []string {
+	if g.Scope == "" {
+		return slices.Clone(g.Roles)
+	}
+	return append([]string{string(g.Scope)}, g.Roles...)
+}
+
+// addRoles puts each role in Scope or in Roles.
+func (g *Grant) addRoles(roles []string) error {
+	for _, role := range roles {
+		switch {
+		case settings.CheckRoleName(role) != nil:
+			return settings.CheckRoleName(role)
+		case slices.Contains(g.AllRoles(), role):
+		case !settings.IsBuiltinRole(role):
+			g.Roles = append(g.Roles, role)
+		case g.Scope != "":
+			return fmt.Errorf("a token can have only one scope, and not both %s and %s", g.Scope, role)
+		default:
+			g.Scope = Scope(role)
+		}
+	}
+	return nil
 }
 
 // Expired reports whether the grant has run out by now.
@@ -59,10 +84,13 @@ func (g Grant) RevokedBy(ids []string) bool {
 // ErrBadToken reports a token that this cluster did not sign.
 var ErrBadToken = errors.New("the token is not one of this cluster's")
 
-// A token is "sl1.SCOPE.ID.NAME.SIGNATURE". One that expires is
-// "sl2.SCOPE.ID.EXPIRES.NAME.SIGNATURE", with the time in Unix seconds. The
+// A token is "sl1.ROLES.ID.NAME.SIGNATURE". One that expires is
+// "sl2.ROLES.ID.EXPIRES.NAME.SIGNATURE", with the time in Unix seconds. The
 // Ed25519 signature, in URL-safe base64, covers all before its dot.
 const lastingVersion, expiringVersion = "sl1", "sl2"
+
+// roleSeparator needs no escape in a URL, where shippers put their tokens.
+const roleSeparator = "~"
 
 const idLength = 12
 
@@ -74,23 +102,31 @@ var (
 // IsGrantID reports whether s has the form of a Grant's ID, in either letter case.
 func IsGrantID(s string) bool { return len(s) == idLength && validID.MatchString(s) }
 
-func newGrant(name string, scope Scope, expires time.Time) (Grant, error) {
-	if !slices.Contains([]Scope{Ingest, Search, Metrics, Admin, Proxy}, scope) {
+func newGrant(name string, scope Scope, expires time.Time, roles []string) (Grant, error) {
+	if scope == "" && len(roles) == 0 {
+		return Grant{}, errors.New("a token needs a role, or a scope: ingest, search, metrics, admin or proxy")
+	}
+	if scope != "" && !settings.IsBuiltinRole(string(scope)) {
 		return Grant{}, fmt.Errorf("scope %q is not ingest, search, metrics, admin or proxy", scope)
 	}
 	if settings.CheckTokenName(name) != nil {
 		return Grant{}, fmt.Errorf("name %q must be 1 to 64 letters, digits or characters from _.@-", name)
 	}
-	return Grant{
-		ID: strings.ToLower(rand.Text()[:idLength]), Name: name, Scope: scope,
+	grant := Grant{
+		ID: newID(), Name: name, Scope: scope,
 		Issued: time.Now().UTC().Truncate(time.Second), Expires: expires.UTC().Truncate(time.Second),
-	}, nil
+	}
+	err := grant.addRoles(roles)
+	return grant, err
 }
 
+func newID() string { return strings.ToLower(rand.Text()[:idLength]) }
+
 func signToken(key ed25519.PrivateKey, g Grant) string {
-	parts := []string{lastingVersion, string(g.Scope), g.ID, g.Name}
+	roles := strings.Join(g.AllRoles(), roleSeparator)
+	parts := []string{lastingVersion, roles, g.ID, g.Name}
 	if !g.Expires.IsZero() {
-		parts = []string{expiringVersion, string(g.Scope), g.ID, strconv.FormatInt(g.Expires.Unix(), 10), g.Name}
+		parts = []string{expiringVersion, roles, g.ID, strconv.FormatInt(g.Expires.Unix(), 10), g.Name}
 	}
 	claim := strings.Join(parts, ".")
 	return claim + "." + signatureText.EncodeToString(ed25519.Sign(key, []byte(claim)))
@@ -106,7 +142,10 @@ func verifyToken(key ed25519.PublicKey, token string) (Grant, error) {
 	if err != nil || strings.ContainsAny(token, "\r\n") || len(parts) != 4 || !ed25519.Verify(key, []byte(token[:dot]), signature) {
 		return Grant{}, ErrBadToken
 	}
-	grant := Grant{Scope: Scope(parts[1]), ID: parts[2], Name: parts[3]}
+	grant := Grant{ID: parts[2], Name: parts[3]}
+	if grant.addRoles(strings.Split(parts[1], roleSeparator)) != nil {
+		return Grant{}, ErrBadToken
+	}
 	if parts[0] == lastingVersion {
 		return grant, nil
 	}

@@ -1,7 +1,8 @@
 // Package guard decides which clients may do what, on every public port.
 //
-// With credentials, a client needs TLS and a token of the right scope. Without
-// them a member listens on loopback only, where the danger is another web site
+// With credentials, a client needs TLS and a token. The token names roles, and the
+// settings say which datasets each role reaches: together, a Principal. Without
+// credentials a member listens on loopback only, where the danger is another web site
 // in the user's browser: the Host header stops DNS rebinding, and the browser's
 // origin headers stop cross-site requests.
 package guard
@@ -10,7 +11,6 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/base64"
-	"fmt"
 	"net/http"
 	"strings"
 	"sync"
@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/auth/creds"
+	"github.com/shardlight/shardlight/internal/model/settings"
 )
 
 // Guard checks clients against one member's credentials.
@@ -25,13 +26,13 @@ type Guard struct {
 	// UserHeader is where a proxy names the engineer. It may be changed only before the first request.
 	UserHeader string
 
-	credentials *creds.Member // nil on loopback
-	revoked     atomic.Pointer[[]string]
-	running     sync.Map // *running → nil: what Watch has been given
+	credentials *creds.Member          // nil on loopback
+	policy      atomic.Pointer[policy] // nil until the settings are known
+	running     sync.Map               // *running → nil: what Watch has been given
 }
 
 type running struct {
-	grant  creds.Grant
+	who    Principal
 	cancel func()
 }
 
@@ -43,37 +44,46 @@ type Refusal struct {
 
 func (r *Refusal) Error() string { return r.Text }
 
-// New returns a guard. With credentials, it admits nobody until SetRevoked.
+// New returns a guard. With credentials, it admits nobody until SetSettings.
 func New(credentials *creds.Member) *Guard {
-	return &Guard{UserHeader: DefaultUserHeader, credentials: credentials}
+	g := &Guard{UserHeader: DefaultUserHeader, credentials: credentials}
+	if credentials == nil {
+		g.SetSettings(settings.Set{})
+	}
+	return g
 }
 
-// SetRevoked replaces the list of revoked token IDs, and ends their requests,
-// since a live tail would otherwise go on for ever.
-func (g *Guard) SetRevoked(ids []string) {
-	g.revoked.Store(&ids)
+// SetSettings takes the revoked tokens and the roles. It ends the requests that they no
+// longer permit, since a live tail would otherwise go on for ever. Calls must not overlap.
+func (g *Guard) SetSettings(s settings.Set) {
+	if old := g.policy.Load(); old != nil && old.settings.Equal(s) {
+		return
+	}
+	g.policy.Store(newPolicy(s))
 	for key := range g.running.Range {
-		if r := key.(*running); r.grant.RevokedBy(ids) {
-			r.cancel()
-		}
+		g.recheck(key.(*running))
 	}
 }
 
-// Watch returns a context that ends when the grant is revoked or expires, for a request
-// or a connection that it has been accepted for. The caller must call stop.
-func (g *Guard) Watch(ctx context.Context, grant creds.Grant) (_ context.Context, stop func()) {
-	ctx, cancel := context.WithCancel(g.withAccess(ctx, grant))
-	if grant.ID == "" {
+func (g *Guard) recheck(r *running) {
+	if policy := g.policy.Load(); policy == nil || !policy.stillAdmits(r.who) {
+		r.cancel()
+	}
+}
+
+// Watch returns the context of a request or a connection that who has been admitted for. It ends when
+// the grant is revoked or expires, or loses a dataset. The caller must call stop.
+func (g *Guard) Watch(ctx context.Context, who Principal) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancel(context.WithValue(ctx, principalKey{}, who))
+	if who.grant.ID == "" {
 		return ctx, cancel
 	}
-	r := &running{grant, cancel}
+	r := &running{who, cancel}
 	g.running.Store(r, nil)
-	if revoked := g.revoked.Load(); revoked != nil && grant.RevokedBy(*revoked) { // since it was accepted
-		cancel()
-	}
+	g.recheck(r) // The settings may have changed since it was admitted.
 	var expiry *time.Timer
-	if !grant.Expires.IsZero() {
-		expiry = time.AfterFunc(time.Until(grant.Expires), cancel)
+	if !who.grant.Expires.IsZero() {
+		expiry = time.AfterFunc(time.Until(who.grant.Expires), cancel)
 	}
 	return ctx, func() {
 		if expiry != nil {
@@ -84,45 +94,41 @@ func (g *Guard) Watch(ctx context.Context, grant creds.Grant) (_ context.Context
 	}
 }
 
-// Authorize checks the value of an Authorization header, bearer, basic or API key, and
-// returns what the token states. The error is a *Refusal.
-func (g *Guard) Authorize(header string, scope creds.Scope) (creds.Grant, error) {
+// Authorize checks the value of an Authorization header: bearer, basic or API key.
+// The error is a *Refusal. The principal is named even then, if the token is this cluster's.
+func (g *Guard) Authorize(header string, scope creds.Scope) (Principal, error) {
+	return g.authorizeToken(tokenIn(header), scope)
+}
+
+func (g *Guard) authorizeToken(token string, scope creds.Scope) (Principal, error) {
 	if g.credentials == nil {
-		return creds.Grant{}, nil
+		return g.authorize(creds.Grant{Scope: creds.Admin}, scope)
 	}
-	token := tokenIn(header)
 	if token == "" {
-		return creds.Grant{}, &Refusal{http.StatusUnauthorized, "a token is needed, as a bearer token or as the password of basic credentials"}
+		return Principal{}, &Refusal{http.StatusUnauthorized, "a token is needed, as a bearer token or as the password of basic credentials"}
 	}
 	grant, err := g.credentials.Verify(token)
 	if err != nil {
-		return creds.Grant{}, &Refusal{http.StatusUnauthorized, err.Error()}
+		return Principal{}, &Refusal{http.StatusUnauthorized, err.Error()}
 	}
-	return grant, g.check(grant, scope)
+	return g.authorize(grant, scope)
 }
 
 // AuthorizeSender checks a connection made under creds.Member.SenderTLS.
-func (g *Guard) AuthorizeSender(state tls.ConnectionState) (creds.Grant, error) {
+func (g *Guard) AuthorizeSender(state tls.ConnectionState) (Principal, error) {
 	if len(state.VerifiedChains) == 0 {
-		return creds.Grant{}, &Refusal{http.StatusUnauthorized, "a sender's certificate is needed"}
+		return Principal{}, &Refusal{http.StatusUnauthorized, "a sender's certificate is needed"}
 	}
-	grant := creds.SenderGrant(state.VerifiedChains[0][0])
-	return grant, g.check(grant, creds.Ingest)
+	return g.authorize(creds.SenderGrant(state.VerifiedChains[0][0]), creds.Ingest)
 }
 
-func (g *Guard) check(grant creds.Grant, scope creds.Scope) error {
-	revoked := g.revoked.Load()
-	switch {
-	case revoked == nil:
-		return &Refusal{http.StatusServiceUnavailable, "this member has not yet heard which tokens are revoked"}
-	case grant.RevokedBy(*revoked):
-		return &Refusal{http.StatusUnauthorized, "the token has been revoked, by its ID or by its name"}
-	case grant.Expired(time.Now()):
-		return &Refusal{http.StatusUnauthorized, "the token expired at " + grant.Expires.Format(time.RFC3339)}
-	case !grant.Allows(scope):
-		return &Refusal{http.StatusForbidden, fmt.Sprintf("this needs the %s scope, and the token has %s", scope, grant.Scope)}
+func (g *Guard) authorize(grant creds.Grant, scope creds.Scope) (Principal, error) {
+	policy := g.policy.Load()
+	if policy == nil {
+		return Principal{Name: grant.Name, grant: grant}, &Refusal{http.StatusServiceUnavailable, "this member has not yet heard which tokens are revoked"}
 	}
-	return nil
+	who := policy.principal(grant, scope)
+	return who, policy.check(who)
 }
 
 func tokenIn(header string) string {

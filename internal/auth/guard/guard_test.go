@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/auth/creds"
 	"github.com/shardlight/shardlight/internal/auth/guard"
+	"github.com/shardlight/shardlight/internal/model/settings"
 )
 
 func status(g *guard.Guard, scope creds.Scope, host string, headers ...string) int {
@@ -83,7 +84,7 @@ func TestTokens(t *testing.T) {
 	if got := status(g, creds.Search, "logs", "Authorization", "Bearer "+search); got != 503 {
 		t.Errorf("before revocations are known: got %d", got)
 	}
-	g.SetRevoked([]string{revokedID})
+	g.SetSettings(settings.Of(settings.Revoked.Put(revokedID, struct{}{})))
 	for header, want := range map[string]int{
 		"Bearer " + search: 200,
 		"bearer " + admin:  200,
@@ -105,12 +106,12 @@ func TestTokens(t *testing.T) {
 func TestRevokingEndsARunningRequest(t *testing.T) {
 	g, issue := newCluster(t)
 	token, id := issue(creds.Search)
-	g.SetRevoked(nil)
+	g.SetSettings(settings.Set{})
 	r := httptest.NewRequest(http.MethodGet, "/", nil)
 	r.Header.Set("Authorization", "Bearer "+token)
 	var ended error
 	g.Wrap(creds.Search, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-		g.SetRevoked([]string{id})
+		g.SetSettings(settings.Of(settings.Revoked.Put(id, struct{}{})))
 		ended = r.Context().Err()
 	})).ServeHTTP(httptest.NewRecorder(), r)
 	if ended == nil {
@@ -120,7 +121,7 @@ func TestRevokingEndsARunningRequest(t *testing.T) {
 
 func TestOnlyAProxyGivesItsUsersTheirOwnShares(t *testing.T) {
 	g, issue := newCluster(t)
-	g.SetRevoked(nil)
+	g.SetSettings(settings.Set{})
 	g.UserHeader = "X-Forwarded-Email"
 	for scope, want := range map[creds.Scope]string{creds.Proxy: "ana via on.call", creds.Search: "on.call@192.0.2.1", creds.Admin: "on.call@192.0.2.1"} {
 		token, _ := issue(scope)

@@ -32,7 +32,7 @@ func CallerName(grant creds.Grant, remoteAddr string) string {
 
 // client is whoever made an HTTP request, as far as that has been proved.
 type client struct {
-	creds.Grant
+	Principal
 	// user is the engineer whom a proxy named.
 	user string
 }
@@ -40,17 +40,17 @@ type client struct {
 // caller names the client for fair sharing. An engineer has one share, through any copy of the proxy.
 func (c client) caller(r *http.Request) string {
 	if c.user != "" {
-		return c.user + " via " + c.Name
+		return c.user + " via " + c.grant.Name
 	}
-	return CallerName(c.Grant, r.RemoteAddr)
+	return CallerName(c.grant, r.RemoteAddr)
 }
 
 // audit names the client in the request's audit entry.
 func (c client) audit(r *http.Request) {
 	entry := audit.EntryOf(r.Context())
-	entry.Who, entry.TokenID = c.Name, c.ID
+	entry.Who, entry.TokenID, entry.Roles = c.Name, c.grant.ID, c.Roles
 	if c.user != "" {
-		entry.Who, entry.Proxy, entry.ForwardedFor = c.user, c.Name, forwardedFor(r)
+		entry.Proxy, entry.ForwardedFor = c.grant.Name, forwardedFor(r)
 	}
 }
 
@@ -70,7 +70,7 @@ func (g *Guard) WrapAndReport(scope creds.Scope, next http.Handler, report func(
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		who, err := g.admit(r, scope)
-		if who.ID != "" {
+		if who.grant.ID != "" {
 			who.audit(r)
 		}
 		if refusal, ok := errors.AsType[*Refusal](err); ok {
@@ -78,7 +78,7 @@ func (g *Guard) WrapAndReport(scope creds.Scope, next http.Handler, report func(
 			Refuse(w, r, refusal)
 			return
 		}
-		ctx, stop := g.Watch(context.WithValue(r.Context(), callerKey{}, who.caller(r)), who.Grant)
+		ctx, stop := g.Watch(context.WithValue(r.Context(), callerKey{}, who.caller(r)), who.Principal)
 		defer stop()
 		next.ServeHTTP(w, r.WithContext(ctx))
 	})
@@ -91,14 +91,14 @@ func (g *Guard) admit(r *http.Request, scope creds.Scope) (client, error) {
 	if scope == Anyone {
 		return client{}, nil
 	}
-	grant, err := g.Authorize(r.Header.Get("Authorization"), scope)
-	who := client{Grant: grant}
-	if grant.Scope == creds.Proxy {
+	principal, err := g.Authorize(r.Header.Get("Authorization"), scope)
+	who := client{Principal: principal}
+	if who.grant.Scope == creds.Proxy {
 		var userErr error
 		who.user, userErr = g.userIn(r)
-		err = cmp.Or(err, userErr)
+		who.Name, err = cmp.Or(who.user, who.Name), cmp.Or(err, userErr)
 	}
-	if fromAnotherSite(r, grant) {
+	if fromAnotherSite(r, who.grant) {
 		return who, &Refusal{http.StatusForbidden, "requests from other web sites are refused"}
 	}
 	return who, err

@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/cluster/identity"
 	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
@@ -42,9 +43,11 @@ type Config struct {
 	Security wire.Security
 	Log      *slog.Logger
 	Metrics  prometheus.Registerer
-	// OnRevoked, if set, is given the revoked tokens of each map, and none while
+	// OnSettings, if set, is given the settings of each map, and none while
 	// control says that the cluster is yet to be created.
-	OnRevoked func(tokenIDs []string)
+	OnSettings func(settings.Set)
+	// Readers, if set, lists the tokens that have read through this gateway.
+	Readers func() []api.Token
 	// OnNotice, which a gateway may set, is given the notices of other gateways. It must not block, and calls answer once.
 	OnNotice func(body []byte, answer func([]byte))
 
@@ -122,8 +125,8 @@ func Start(ctx context.Context, config Config) (*Agent, error) {
 	if err := a.load(); err != nil {
 		return nil, err
 	}
-	if config.OnRevoked != nil {
-		a.Subscribe(func(m *shardmap.Map) { config.OnRevoked(settings.Revoked.Names(m.Settings)) })
+	if config.OnSettings != nil {
+		a.Subscribe(func(m *shardmap.Map) { config.OnSettings(m.Settings) })
 	}
 	a.registerMetrics()
 	a.ctx, a.fail = context.WithCancelCause(ctx)
@@ -222,8 +225,8 @@ func (a *Agent) publish(m *shardmap.Map) {
 func (a *Agent) noteUncreated() {
 	a.publishing.Lock()
 	defer a.publishing.Unlock()
-	if a.config.OnRevoked != nil && a.Current() == nil {
-		a.config.OnRevoked(nil)
+	if a.config.OnSettings != nil && a.Current() == nil {
+		a.config.OnSettings(settings.Set{})
 	}
 }
 

@@ -53,8 +53,13 @@ func (a *Agent) serveAdmin(w http.ResponseWriter, r *http.Request) {
 		writeJSON(w, http.StatusBadRequest, api.Error{Error: "reading the request: " + err.Error()})
 		return
 	}
-	if strictjson.Decode(bytes.NewReader(body), new(api.AdminRequest)) == nil { // Any other may be a delete with a mistyped path, and hold a secret.
+	var request api.AdminRequest
+	if strictjson.Decode(bytes.NewReader(body), &request) == nil { // Any other may be a delete with a mistyped path, and hold a secret.
 		audit.EntryOf(r.Context()).Request = string(body)
+		if r.PathValue("operation") == "apply" && a.config.Readers != nil {
+			request.Tokens = append(request.Tokens, a.config.Readers()...)
+			body, _ = json.Marshal(request) // It is plain data.
+		}
 	}
 	for deadline := time.Now().Add(replyTimeout); a.controller.Load() == nil && time.Now().Before(deadline); {
 		sleep.For(a.ctx, retryDelays.Min) // an election may be about to end

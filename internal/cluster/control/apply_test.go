@@ -48,8 +48,8 @@ func TestApplyShowsItsChangesAndThenMakesAllOrNone(t *testing.T) {
 		}
 	}
 	mustRun(t, c, 0, "admin", "rate", "old", "1MB/s")
-	const before = "datasets:\n  default:\n    retention: off\nrates:\n  old: 1MB/s\n"
-	const after = "datasets:\n  default:\n    retention: 14d\nrates:\n  fleet: 2.5MB/s\n"
+	const before = "datasets:\n  default:\n    retention: off\nrates:\n  old: 1MB/s\nroles: {}\n"
+	const after = "datasets:\n  default:\n    retention: 14d\nrates:\n  fleet: 2.5MB/s\nroles: {}\n"
 	file := settingsFile(t, "\ufeffdatasets:\r\n  default: {retention: 2w}\r\nrates: {fleet: 2500kB/s}\r\n")
 	mustSay(t, mustRun(t, c, 0, "admin", "apply", file),
 		"change  datasets.default: {retention: off} -> {retention: 14d}\nadd     rates.fleet: 2.5MB/s\nremove  rates.old: 1MB/s\n",
@@ -88,7 +88,7 @@ func TestApplyShowsItsChangesAndThenMakesAllOrNone(t *testing.T) {
 
 func TestAConfirmedFileOutlivesControlAtOnce(t *testing.T) {
 	c, _ := start(t, clustertest.Options{})
-	const text = "datasets:\n  default:\n    retention: 30d\nrates:\n  fleet: 5MB/s\n"
+	const text = "datasets:\n  default:\n    retention: 30d\nrates:\n  fleet: 5MB/s\nroles: {}\n"
 	mustRun(t, c, 0, "admin", "rate", "old", "1MB/s")
 	c.Nodes[2].Kill()
 	mustRun(t, c, 0, "admin", "apply", "--yes", settingsFile(t, text))

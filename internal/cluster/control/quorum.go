@@ -13,7 +13,6 @@ import (
 
 	"github.com/shardlight/shardlight/internal/base/sleep"
 	"github.com/shardlight/shardlight/internal/cluster/identity"
-	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
@@ -261,7 +260,7 @@ func (m *Member) followMap(ctx context.Context, e *etcd) error {
 	if stored == nil {
 		return nil
 	}
-	m.env.Guard.SetRevoked(settings.Revoked.Names(stored.Settings))
+	m.env.Guard.SetSettings(stored.Settings)
 	m.mu.Lock()
 	m.standing.ClusterVersion = stored.ClusterVersion
 	m.mu.Unlock()

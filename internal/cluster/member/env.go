@@ -31,7 +31,7 @@ type Env struct {
 
 	Credentials *creds.Member // nil on loopback
 	Security    wire.Security
-	// Guard must be given the revoked tokens of each new shard map.
+	// Guard must be given the settings of each new shard map.
 	Guard *guard.Guard
 
 	accepts, handshakes *gosched.Pacer

@@ -22,7 +22,7 @@ type File struct {
 }
 
 // notBuilt are the keys that are reserved for features which this release lacks.
-var notBuilt = []string{"archive", "rules", "roles", "alerts", "notify", "hot", "quota", "aliases"}
+var notBuilt = []string{"archive", "rules", "alerts", "notify", "hot", "quota", "aliases"}
 
 // ParseFile reads a settings file. An error names its line.
 func ParseFile(text string) (*File, error) {
@@ -120,7 +120,19 @@ func (f *File) Apply(s Set, now int64) (Set, error) {
 			return s, errorAt(f.lines[i], "%v", err)
 		}
 	}
-	return next, checkLimits(s, next)
+	return next, cmp.Or(checkRemaining(s, next), checkLimits(s, next))
+}
+
+// checkRemaining refuses a change that spoils an entry which it leaves alone, as by removing the dataset that a role names.
+func checkRemaining(old, next Set) error {
+	for _, e := range next.entries {
+		if k := kindNamed(e.Kind); k != nil {
+			if err := k.check(next, e); err != nil && k.check(old, e) == nil {
+				return fmt.Errorf("%w, so the file must change %s too", err, k.name)
+			}
+		}
+	}
+	return nil
 }
 
 // Print returns the settings as a file, which changes nothing if it is applied to them.

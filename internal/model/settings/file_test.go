@@ -65,7 +65,7 @@ func TestAMistakeIsRefusedWithItsLine(t *testing.T) {
 		"rates:\n  a: [1MB/s]":    "line 2: a single value",
 		"rates:\n  '': 1MB/s":     "line 2: an entry of rates has no name",
 		"rates:\n  a b: 1MB/s":    "line 2: a token's name",
-		"rates: {}\n\nroles: {}":  `line 3: this release does not support "roles"`,
+		"rates: {}\n\nalerts: {}": `line 3: this release does not support "alerts"`,
 		"datasets: {default: 1d}": "line 1: this entry must be keys",
 
 		"rates:\n  a: 1MB/s\n  'a': 2MB/s":                        "line 3: ",
@@ -83,7 +83,7 @@ func TestAMistakeIsRefusedWithItsLine(t *testing.T) {
 }
 
 func TestWhatIsPrintedAppliesWithNoChange(t *testing.T) {
-	if got, want := Print(Set{}), "datasets:\n  default:\n    retention: off\nrates: {}\n"; got != want {
+	if got, want := Print(Set{}), "datasets:\n  default:\n    retention: off\nrates: {}\nroles: {}\n"; got != want {
 		t.Errorf("a new cluster has:\n%s", got)
 	}
 	names := rapid.OneOf(rapid.StringMatching(tokenName.String()), rapid.SampledFrom([]string{"null", "off", "true", "007", "1e3", "-", "---", "@a", "2027-01-08", ".inf"}))

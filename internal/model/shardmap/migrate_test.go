@@ -43,12 +43,12 @@ func TestAMemberThatMissedChangesBeforeTheUpgradeUndoesNone(t *testing.T) {
 		missed, kept oldMap
 		want         string
 	}{
-		{1, oldMap{5, oldSettings{retention: hour}}, oldMap{6, oldSettings{}}, "datasets:\n  default:\n    retention: off\nrates: {}\n"},
+		{1, oldMap{5, oldSettings{retention: hour}}, oldMap{6, oldSettings{}}, "datasets:\n  default:\n    retention: off\nrates: {}\nroles: {}\n"},
 		{
 			2, // After a recovery, the higher version can be the one that missed them.
 			oldMap{90, oldSettings{retention: hour, retentionSet: 1e18, rates: []oldRate{{"a", 1000}, {"b", 9000}}, ratesSet: 1e18}},
 			oldMap{6, oldSettings{retention: 2 * hour, retentionSet: 1e18 + 1, rates: []oldRate{{"b", 2000}}, ratesSet: 1e18 + 1}},
-			"datasets:\n  default:\n    retention: 2h\nrates:\n  b: 2kB/s\n",
+			"datasets:\n  default:\n    retention: 2h\nrates:\n  b: 2kB/s\nroles: {}\n",
 		},
 	} {
 		c.missed.revoked, c.kept.revoked = []string{"a1"}, []string{"a1", "b2"}

@@ -11,7 +11,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/auth/audit"
+	"github.com/shardlight/shardlight/internal/auth/creds"
 	"github.com/shardlight/shardlight/internal/auth/guard"
 	"github.com/shardlight/shardlight/internal/base/gosched"
 	"github.com/shardlight/shardlight/internal/cluster/agent"
@@ -75,7 +77,8 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	sendersMade := make(chan struct{})
 	maps, err := agent.Start(agentCtx, agent.Config{
 		Name: env.Name, Dir: env.Dir, Address: publicURL(env), Control: env.Control, Release: member.Version(),
-		Security: env.Security, Log: env.Log, Metrics: env.Metrics, OnRevoked: env.Guard.SetRevoked,
+		Security: env.Security, Log: env.Log, Metrics: env.Metrics, OnSettings: env.Guard.SetSettings,
+		Readers:    func() []api.Token { return creds.Readers(env.Credentials.Verified()) },
 		SlowShards: func() []line.ShardID { return serving.Load().SlowShards() },
 		OnNotice: func(body []byte, answer func([]byte)) {
 			<-sendersMade

@@ -16,14 +16,16 @@ import (
 // returns a function to serve each. gRPC carries a token. Syslog and RELP
 // cannot, so their senders show a certificate.
 func openSenderPorts(env *member.Env, config Config, senders *intake.Service) (servers []func(context.Context) error, err error) {
-	byToken := func(p intake.Peer) (creds.Grant, error) { return env.Guard.Authorize(p.Authorization, creds.Ingest) }
+	byToken := func(p intake.Peer) (guard.Principal, error) {
+		return env.Guard.Authorize(p.Authorization, creds.Ingest)
+	}
 	expiry := newExpiryWatch(env.Log, env.Metrics)
-	byCertificate := func(p intake.Peer) (creds.Grant, error) {
-		grant, err := env.Guard.AuthorizeSender(*p.TLS)
+	byCertificate := func(p intake.Peer) (guard.Principal, error) {
+		who, err := env.Guard.AuthorizeSender(*p.TLS)
 		if err == nil {
 			expiry.used(p.TLS.PeerCertificates[0], p.Addr)
 		}
-		return grant, err
+		return who, err
 	}
 
 	var opened []net.Listener
@@ -31,7 +33,7 @@ func openSenderPorts(env *member.Env, config Config, senders *intake.Service) (s
 		addr      string
 		serve     func(context.Context, intake.Port) error
 		tls       func(*creds.Member) *tls.Config
-		authorize func(intake.Peer) (creds.Grant, error)
+		authorize func(intake.Peer) (guard.Principal, error)
 	}{
 		{config.OTLPListen, senders.ServeGRPC, (*creds.Member).PublicTLS, byToken},
 		{config.SyslogListen, senders.ServeSyslog, (*creds.Member).SenderTLS, byCertificate},
@@ -54,12 +56,12 @@ func openSenderPorts(env *member.Env, config Config, senders *intake.Service) (s
 			port.TLS = env.PaceHandshakes(protocol.tls(env.Credentials))
 			port.HandshakeFailed = func(addr net.Addr, err error) { expiry.refused(err, addr, port.TLS.ClientCAs) }
 			port.Authorize = func(p intake.Peer) (string, error) {
-				grant, err := protocol.authorize(p)
-				return guard.CallerName(grant, p.Addr.String()), err
+				who, err := protocol.authorize(p)
+				return guard.CallerName(who.Grant(), p.Addr.String()), err
 			}
 			port.Watch = func(ctx context.Context, p intake.Peer) (context.Context, func()) {
-				grant, _ := protocol.authorize(p) // Watch ends at once for a grant that has just been revoked
-				return env.Guard.Watch(ctx, grant)
+				who, _ := protocol.authorize(p) // Watch ends at once for a grant that has just been revoked
+				return env.Guard.Watch(ctx, who)
 			}
 		}
 		servers = append(servers, func(ctx context.Context) error { return protocol.serve(ctx, port) })

@@ -15,7 +15,6 @@ import (
 
 	"github.com/shardlight/shardlight/internal/base/sleep"
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/replication/host"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
@@ -97,7 +96,7 @@ func (r *reconciler) follow(ctx context.Context, m *shardmap.Map) {
 	}
 	a := &host.Assignment{Map: m, Self: self.ID, ClusterSum: crc32.ChecksumIEEE([]byte(m.Cluster)), Deleted: r.deletions.Held(m)}
 	r.replicas.Assign(a)
-	r.env.Guard.SetRevoked(settings.Revoked.Names(m.Settings))
+	r.env.Guard.SetSettings(m.Settings)
 
 	peers := map[wire.Target]bool{}
 	for _, shard := range m.Shards {

@@ -26,7 +26,7 @@ func TestOldSettingsAreKeptAndTheOldProgramIsShutOut(t *testing.T) {
 	if err := admin("tokens/revoke", map[string]any{"id": revoked}); err != nil {
 		t.Fatal(err)
 	}
-	want := "datasets:\n  default:\n    retention: 30d\nrates: {}\n"
+	want := "datasets:\n  default:\n    retention: 30d\nrates: {}\nroles: {}\n"
 	if admin("rate", map[string]any{"names": []string{"fleet"}, "rate": "5MB/s"}) == nil { // The first release has no rates.
 		want = strings.Replace(want, " {}", "\n  fleet: 5MB/s", 1)
 	}

@@ -1,0 +1,104 @@
+package guard
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/auth/creds"
+	"github.com/shardlight/shardlight/internal/model/settings"
+)
+
+// Principal is a client that has been admitted, and what it may reach. Callers must not change its lists.
+type Principal struct {
+	// Name is that of the engineer, or else of the token. It is empty on a member with no credentials.
+	Name string
+	// Roles are sorted. On a member with no credentials, everybody is an admin.
+	Roles []string
+	settings.Access
+
+	grant creds.Grant
+	// scope is what the client was admitted for.
+	scope creds.Scope
+}
+
+// Grant returns what the client's token, certificate or sign-in states.
+func (p Principal) Grant() creds.Grant { return p.grant }
+
+type principalKey struct{}
+
+// PrincipalOf returns the client of a guarded request or a watched connection. For any other context, it reaches no dataset.
+func PrincipalOf(ctx context.Context) Principal {
+	p, _ := ctx.Value(principalKey{}).(Principal)
+	return p
+}
+
+// policy is the settings, arranged for judging requests.
+type policy struct {
+	settings     settings.Set
+	revoked      []string
+	rolesByGroup map[string][]string
+}
+
+func newPolicy(s settings.Set) *policy {
+	return &policy{settings: s, revoked: settings.Revoked.Names(s), rolesByGroup: settings.RolesByGroup(s)}
+}
+
+// principal maps a grant's groups to roles, and its roles to datasets.
+func (p *policy) principal(grant creds.Grant, scope creds.Scope) Principal {
+	roles := grant.AllRoles()
+	for _, group := range grant.Groups {
+		roles = append(roles, p.rolesByGroup[group]...)
+	}
+	slices.Sort(roles)
+	roles = slices.Compact(roles)
+	return Principal{Name: grant.Name, Roles: roles, Access: settings.AccessOf(p.settings, roles...), grant: grant, scope: scope}
+}
+
+// check returns a *Refusal unless the principal may do what it asks.
+func (p *policy) check(who Principal) error {
+	switch grant := who.grant; {
+	case grant.RevokedBy(p.revoked):
+		return &Refusal{http.StatusUnauthorized, "the token has been revoked, by its ID or by its name"}
+	case grant.Expired(time.Now()):
+		return &Refusal{http.StatusUnauthorized, "the token expired at " + grant.Expires.Format(time.RFC3339)}
+	}
+	return who.checkScope()
+}
+
+func (p Principal) checkScope() error {
+	switch {
+	case p.All, slices.Contains(p.Roles, string(p.scope)),
+		p.scope == creds.Search && len(p.Read) > 0, p.scope == creds.Ingest && len(p.Write) > 0:
+		return nil
+	}
+	roles := strings.Join(p.Roles, ", ")
+	mayChange := slices.ContainsFunc(p.Roles, func(role string) bool { return !settings.IsBuiltinRole(role) })
+	switch {
+	case p.scope == creds.Ingest && mayChange: // Shippers discard their lines on a 4xx, and the settings may yet be put right.
+		return &Refusal{http.StatusServiceUnavailable, fmt.Sprintf("the settings let %s, with the roles [%s], write no dataset", p.Name, roles)}
+	case p.scope == creds.Search && mayChange:
+		return &Refusal{http.StatusForbidden, fmt.Sprintf("the settings let %s, with the roles [%s], read no dataset", p.Name, roles)}
+	}
+	return &Refusal{http.StatusForbidden, fmt.Sprintf("this needs the %s scope, and the token has %s", p.scope, roles)}
+}
+
+// stillAdmits reports whether a request that is under way may go on. It may not once its client has lost
+// a dataset, since the request has chosen its datasets already.
+func (p *policy) stillAdmits(admitted Principal) bool {
+	now := p.principal(admitted.grant, admitted.scope)
+	switch {
+	case p.check(now) != nil:
+		return false
+	case admitted.All:
+		return now.All
+	case admitted.scope == creds.Search:
+		return len(settings.Without(admitted.Read, now.MayRead)) == 0
+	case admitted.scope == creds.Ingest:
+		return len(settings.Without(admitted.Write, now.MayWrite)) == 0
+	}
+	return true
+}

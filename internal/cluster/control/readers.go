@@ -1,0 +1,67 @@
+package control
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/auth/creds"
+	"github.com/shardlight/shardlight/internal/model/settings"
+)
+
+// reader is whoever has some roles before a change of the settings, and some after it.
+type reader struct {
+	name          string
+	before, after []string
+}
+
+// readersOf returns the given tokens that work, every group, and every role. A cluster has no list of
+// its tokens, so a role stands for those that the request does not know of.
+func readersOf(before, after settings.Set, tokens []api.Token) (readers []reader) {
+	revoked := settings.Revoked.Names(before)
+	for _, token := range tokens {
+		if !(creds.Grant{ID: token.ID, Name: token.Name}).RevokedBy(revoked) {
+			readers = append(readers, reader{fmt.Sprintf("token %s (%s)", token.Name, token.ID), token.Roles, token.Roles})
+		}
+	}
+	rolesAfter := settings.RolesByGroup(after)
+	for group, roles := range settings.RolesByGroup(before) {
+		readers = append(readers, reader{"group " + group, roles, rolesAfter[group]})
+	}
+	for _, role := range append(settings.Roles.Names(before), settings.SearchRole, settings.ProxyRole) {
+		readers = append(readers, reader{"role " + role, []string{role}, []string{role}})
+	}
+	return readers
+}
+
+// hiddenBy says, in words, who would stop seeing which lines.
+func hiddenBy(before, after settings.Set, tokens []api.Token) (sentences []string) {
+	var kept, added []string
+	for _, name := range settings.Datasets.Names(after) {
+		if _, existed := settings.Datasets.Get(before, name); existed {
+			kept = append(kept, name)
+		} else {
+			added = append(added, name)
+		}
+	}
+	losers := map[string][]string{} // by the lines that they lose
+	for _, r := range readersOf(before, after, tokens) {
+		old, next := settings.AccessOf(before, r.before...), settings.AccessOf(after, r.after...)
+		if lost := settings.Without(kept, func(name string) bool { return !old.MayRead(name) || next.MayRead(name) }); len(lost) > 0 {
+			lines := "the lines of " + strings.Join(lost, ", ")
+			losers[lines] = append(losers[lines], r.name)
+		}
+		// A new dataset's senders may be writing to the default one today.
+		if unread := settings.Without(added, next.MayRead); len(unread) > 0 && old.MayRead(settings.DefaultDataset) {
+			lines := fmt.Sprintf("lines that go to %s in place of %s", strings.Join(unread, ", "), settings.DefaultDataset)
+			losers[lines] = append(losers[lines], r.name)
+		}
+	}
+	for _, lines := range slices.Sorted(maps.Keys(losers)) {
+		names := slices.Compact(slices.Sorted(slices.Values(losers[lines])))
+		sentences = append(sentences, lines+" from: "+strings.Join(names, ", "))
+	}
+	return sentences
+}

@@ -20,6 +20,7 @@ servers:
   - url: /
 security:
   - token: []
+  - signIn: []
   - {}
 
 paths:
@@ -272,6 +273,61 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
         default: {$ref: "#/components/responses/Refused"}
 
+  /api/v1/me:
+    get:
+      operationId: me
+      summary: Say who the caller is, and which datasets it reaches
+      responses:
+        "200":
+          description: The caller, even if it has no role.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Me"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /api/v1/signin/offer:
+    get:
+      operationId: signInOffer
+      summary: Say whether one can sign in at this gateway
+      security: []
+      responses:
+        "200":
+          description: The provider's host, if there is one.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SignInOffer"}}}
+  /api/v1/signin:
+    get:
+      operationId: signIn
+      summary: Start a sign-in, in a browser
+      description: The provider sends the browser back to /api/v1/signin/callback. That sets the cookie and goes on to the page, or for a terminal goes on to http://127.0.0.1:PORT/?code=CODE.
+      security: []
+      parameters:
+        - {name: port, in: query, schema: {type: integer, minimum: 1024, maximum: 65535}, description: "For a terminal, its port on loopback."}
+        - {name: challenge, in: query, schema: {type: string}, description: "With port, the hash of a secret, as in PKCE's S256."}
+      responses:
+        "302": {description: On to the provider.}
+        default: {$ref: "#/components/responses/Refused"}
+  /api/v1/signin/token:
+    post:
+      operationId: signInToken
+      summary: Exchange a terminal's code for its sign-in, within 5 minutes
+      security: []
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SignInProof"}}}
+      responses:
+        "200":
+          description: The sign-in, as a bearer token.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SignInToken"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /api/v1/signout:
+    post:
+      operationId: signOut
+      summary: End the caller's sign-in
+      description: A 503 also removes the cookie, but a copy of the sign-in may work until it expires.
+      responses:
+        "200":
+          description: Every gateway refuses the sign-in.
+          content: {application/json: {schema: {$ref: "#/components/schemas/AdminReply"}}}
+        "503": {$ref: "#/components/responses/Later"}
+        default: {$ref: "#/components/responses/Refused"}
+
   /api/v1/admin/tokens/revoked:
     get:
       operationId: revokedTokens
@@ -328,7 +384,7 @@ paths:
         - name: operation
           in: path
           required: true
-          schema: {type: string, enum: [create, shards, nodes/drain, nodes/undrain, nodes/remove, controls/remove, accept-loss, acknowledge, retention, rate, restore, restore/lock, restore/unlock, tokens/revoke, end-recovery]}
+          schema: {type: string, enum: [create, shards, nodes/drain, nodes/undrain, nodes/remove, controls/remove, accept-loss, acknowledge, retention, rate, restore, restore/lock, restore/unlock, tokens/revoke, sign-out, end-recovery]}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/AdminRequest"}}}
@@ -341,7 +397,8 @@ paths:
 
 components:
   securitySchemes:
-    token: {type: http, scheme: bearer, description: Needed when the cluster has credentials. A missing or revoked token gets 401; one of the wrong scope gets 403.}
+    token: {type: http, scheme: bearer, description: Needed when the cluster has credentials. A missing or revoked token gets 401; one without the role gets 403. A sign-in is also such a token.}
+    signIn: {type: apiKey, in: cookie, name: __Host-shardlight, description: "A browser's sign-in, which counts if there is no token. Requests from other sites get 403."}
 
   parameters:
     q: {name: q, in: query, schema: {type: string, default: "*", example: "level:error 88-4123"}, description: The query.}
@@ -584,11 +641,33 @@ components:
       properties:
         cluster: {type: string}
         started: {type: string, format: date-time}
+    Me:
+      type: object
+      required: [roles, read, write, signed_in]
+      properties:
+        name: {type: string, description: Absent on a cluster with no credentials.}
+        roles: {type: array, items: {type: string}}
+        read: {type: array, items: {type: string}, description: The datasets that it may read.}
+        write: {type: array, items: {type: string}}
+        signed_in: {type: boolean, description: False for a token.}
+        groups: {type: array, items: {type: string}}
+        expires: {type: string, format: date-time}
+    SignInOffer:
+      type: object
+      properties: {provider: {type: string}}
+    SignInProof:
+      type: object
+      required: [code, verifier]
+      properties: {code: {type: string}, verifier: {type: string, description: The secret whose hash was the challenge.}}
+    SignInToken:
+      type: object
+      required: [token]
+      properties: {token: {type: string}}
     AdminRequest:
       type: object
       properties:
-        names: {type: array, items: {type: string}, description: "The members to drain, undrain or remove."}
-        id: {type: string, description: The token to revoke.}
+        names: {type: array, items: {type: string}, description: "The members to drain, undrain or remove. For sign-out, one engineer."}
+        id: {type: string, description: "The token to revoke, or the one sign-in to end."}
         shards: {type: integer, description: "The shard count, for create. The default is one for each node. For shards, the new count."}
         backups:
           type: array

@@ -66,6 +66,7 @@ func TestSchemasMatchTheGoTypes(t *testing.T) {
 	for _, value := range []any{
 		api.Line{}, api.Trailer{}, api.Count{}, api.Statistics{}, api.Patterns{}, api.Fields{}, api.Error{}, api.Accepted{}, api.IngestInfo{},
 		api.Cluster{}, api.AdminRequest{}, api.AdminReply{}, api.Settings{}, api.ApplyReply{}, api.DeleteRequest{}, highlight.Term{},
+		api.Me{}, api.SignInOffer{}, api.SignInProof{}, api.SignInToken{},
 	} {
 		typ := reflect.TypeOf(value)
 		compare(typ, doc.Components.Schemas[typ.Name()].Value)
@@ -165,6 +166,11 @@ func TestGatewayFollowsItsDescription(t *testing.T) {
 	c.check(bad, http.MethodPost, "/api/v1/ingest?sequence=1", api.ContentTypeLines, "{}")
 	c.check(ok, http.MethodGet, "/api/v1/ingest", "", "")
 	c.check(ok, http.MethodGet, "/api/v1/cluster", "", "")
+	c.check(ok, http.MethodGet, "/api/v1/me", "", "")
+	c.check(ok, http.MethodGet, "/api/v1/signin/offer", "", "")
+	c.check(http.StatusNotFound, http.MethodGet, "/api/v1/signin?port=1024&challenge=a", "", "")
+	c.check(http.StatusNotFound, http.MethodPost, "/api/v1/signin/token", "application/json", "{}")
+	c.check(bad, http.MethodPost, "/api/v1/signout", "", "")
 	c.check(ok, http.MethodGet, "/api/v1/admin/tokens/revoked", "", "")
 	c.check(ok, http.MethodPost, "/api/v1/admin/retention", "application/json", `{"retention":"30d","confirm":true}`)
 	c.check(bad, http.MethodPost, "/api/v1/admin/retention", "application/json", `{"retention":"soon"}`)

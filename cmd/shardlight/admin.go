@@ -98,6 +98,8 @@ func newAdminCommand() *cobra.Command {
 		return nil
 	})
 
+	add("sign-out", "sign-out NAME", "End every sign-in of an engineer, named as in the audit", cobra.ExactArgs(1), names)
+
 	recovery := add("end-recovery", "end-recovery", "Stop waiting for nodes that have not reported since control lost its state", cobra.NoArgs, nil)
 	recovery.Flags().BoolVar(&recovery.request.Confirm, "yes", false, "go ahead; without it, only say what would happen")
 	admin.AddCommand(newDeleteCommand(), newSettingsCommand(), newApplyCommand())

@@ -25,7 +25,7 @@ func (f *clientFlags) register(cmd *cobra.Command) {
 }
 
 // client returns a client of the gateways. A token is never a flag's value,
-// which any user of the machine could read from the process list.
+// which any user of the machine could read from the process list. With none, it uses the sign-in that login saved.
 func (f *clientFlags) client() (*client.Client, error) {
 	token := os.Getenv("SHARDLIGHT_TOKEN")
 	if f.tokenFile != "" {
@@ -38,5 +38,12 @@ func (f *clientFlags) client() (*client.Client, error) {
 			return nil, fmt.Errorf("%s holds no token", f.tokenFile)
 		}
 	}
-	return client.New(client.Config{URLs: f.urls, Token: strings.TrimSpace(token), CAFile: f.caFile})
+	if token == "" {
+		token = savedSignIn(f.urls)
+	}
+	return f.clientWith(strings.TrimSpace(token))
+}
+
+func (f *clientFlags) clientWith(token string) (*client.Client, error) {
+	return client.New(client.Config{URLs: f.urls, Token: token, CAFile: f.caFile})
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardlight/shardlight/internal/auth/guard"
+	"github.com/shardlight/shardlight/internal/auth/signin"
 	"github.com/shardlight/shardlight/internal/cluster/member"
 	"github.com/shardlight/shardlight/internal/read/search"
 	"github.com/shardlight/shardlight/internal/server/gateway"
@@ -49,6 +50,11 @@ func newGatewayCommand() *cobra.Command {
 	set.StringVar(&zone, "syslog-zone", "UTC", "time zone of syslog times that name none, such as Europe/Berlin")
 	set.StringVar(&config.ElasticVersion, "elastic-version", intake.DefaultElasticVersion, "version that Elasticsearch clients are told")
 	set.StringVar(&config.UserHeader, "user-header", guard.DefaultUserHeader, "header in which a single-sign-on proxy, with a proxy token, names the user")
+	set.StringVar(&config.SignIn.Issuer, "oidc-issuer", "", "let engineers sign in at the OpenID Connect provider with this `URL` (default: off)")
+	set.StringVar(&config.SignIn.ClientID, "oidc-client-id", "", "the `ID` under which the cluster is registered at that provider")
+	set.StringVar(&config.SignIn.ClientSecretFile, "oidc-client-secret-file", "", "read that client's secret from `FILE`")
+	set.StringVar(&config.SignIn.GroupsClaim, "oidc-groups-claim", "groups", "the claim that lists an engineer's groups")
+	set.StringVar(&config.SignIn.RedirectURL, "oidc-redirect-url", "", "the `URL` of "+signin.CallbackPath+", behind a proxy (default: at the host that the browser asked for)")
 	set.BoolVar(&config.PartialWhenCutOff, "partial-when-cut-off", false, "answer partial, and not only with a hint, while neither control nor every node is in reach")
 	set.Uint16Var(&ingestMiB, "ingest-memory-mib", ingest.DefaultMemoryBytes>>20, "memory for requests that are being saved")
 	set.Uint16Var(&searchMiB, "search-memory-mib", search.DefaultMemoryBytes>>20, "memory for lines that searches are merging")

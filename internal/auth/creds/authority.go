@@ -101,7 +101,7 @@ func (a *Authority) Renew(gatewayHosts []string) error {
 			return err
 		}
 	}
-	if err := a.writeDeleteKeys(); err != nil {
+	if err := errors.Join(a.writeDeleteKeys(), a.keepSignInKey()); err != nil {
 		return err
 	}
 	names := a.nextMemberNames()

@@ -25,6 +25,8 @@ const (
 	RevokedMembersFile = "revoked.crl"
 	// DeleteKeyFile has the keys for the queries of deletes, in hex, one to a line. It may be absent.
 	DeleteKeyFile = "delete.key"
+	// SignInKeyFile has the key that seals sign-ins, in hex. It may be absent.
+	SignInKeyFile = "signin.key"
 	// generationFile has the number of the oldest generation of them that is let in. It may be absent.
 	generationFile = "generation"
 	// localhostCertFile is shown to clients that ask for localhost, if an operator's own GatewayCertFile lacks that name.

@@ -2,6 +2,7 @@ package creds
 
 import (
 	"cmp"
+	"crypto/cipher"
 	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
@@ -9,6 +10,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 )
@@ -25,6 +27,7 @@ type Member struct {
 	revoked            *reloading[*x509.RevocationList] // likewise
 	generation         *reloading[int]                  // 0 while it has none
 	deleteKeys         *reloading[[][32]byte]           // holds nil while it has none
+	signInKey          *reloading[cipher.AEAD]          // likewise
 	tokenKey           ed25519.PublicKey
 	verified           sync.Map // token → Grant; no larger than the tokens issued
 }
@@ -45,7 +48,7 @@ func LoadMember(dir string) (*Member, error) {
 	if err := errors.Join(errs[:]...); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(m.loadRevoked(), m.loadDeleteKeys()); err != nil {
+	if err := errors.Join(m.loadRevoked(), m.loadDeleteKeys(), m.loadSignInKey()); err != nil {
 		return nil, err
 	}
 	return m, nil
@@ -104,8 +107,11 @@ func SenderGrant(cert *x509.Certificate) Grant {
 	return Grant{ID: cert.Subject.SerialNumber, Name: cert.Subject.CommonName, Scope: Ingest, Expires: cert.NotAfter}
 }
 
-// Verify checks a token's signature. Revocation is the caller's to check.
+// Verify checks a token's signature, or opens a sign-in. Revocation is the caller's to check.
 func (m *Member) Verify(token string) (Grant, error) {
+	if sealed, ok := strings.CutPrefix(token, signInPrefix); ok {
+		return m.verifySignIn(sealed)
+	}
 	if grant, ok := m.verified.Load(token); ok {
 		return grant.(Grant), nil
 	}

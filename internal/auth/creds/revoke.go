@@ -34,7 +34,8 @@ func (a *Authority) noteMemberCertificate() (serial *big.Int, _ error) {
 }
 
 // RevokeReplaced writes RevokedMembersFile, with every members' certificate that Renew has replaced, and returns their number.
-// It also rewrites PublicCAFile, to shut out the gateway certificates that were replaced with them.
+// It also rewrites PublicCAFile, to shut out the gateway certificates that were replaced with them,
+// and replaces SignInKeyFile, with which a thief could sign in as anybody.
 func (a *Authority) RevokeReplaced() (int, error) {
 	present, err := a.noteMemberCertificate()
 	if err != nil {
@@ -66,7 +67,7 @@ func (a *Authority) RevokeReplaced() (int, error) {
 		return 0, err
 	}
 	err = writePrivate(filepath.Join(a.dir, MemberDir, RevokedMembersFile), data)
-	return len(list.RevokedCertificateEntries), errors.Join(err, a.demandGeneration(), a.excludeReplacedGateways())
+	return len(list.RevokedCertificateEntries), errors.Join(err, a.demandGeneration(), a.excludeReplacedGateways(), a.replaceSignInKey())
 }
 
 // loadRevoked reads the list of revoked certificates, which a directory need not have.

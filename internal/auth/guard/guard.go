@@ -105,7 +105,7 @@ func (g *Guard) authorizeToken(token string, scope creds.Scope) (Principal, erro
 		return g.authorize(creds.Grant{Scope: creds.Admin}, scope)
 	}
 	if token == "" {
-		return Principal{}, &Refusal{http.StatusUnauthorized, "a token is needed, as a bearer token or as the password of basic credentials"}
+		return Principal{}, &Refusal{http.StatusUnauthorized, "a token is needed, as a bearer token or as the password of basic credentials; or sign in, with `shardlight login`"}
 	}
 	grant, err := g.credentials.Verify(token)
 	if err != nil {
@@ -129,6 +129,12 @@ func (g *Guard) authorize(grant creds.Grant, scope creds.Scope) (Principal, erro
 	}
 	who := policy.principal(grant, scope)
 	return who, policy.check(who)
+}
+
+// GroupsWithRoles returns those of the groups that the settings give a role to.
+func (g *Guard) GroupsWithRoles(groups []string) []string {
+	policy := g.policy.Load()
+	return settings.Without(groups, func(group string) bool { return policy != nil && policy.rolesByGroup[group] == nil })
 }
 
 func tokenIn(header string) string {

@@ -18,6 +18,12 @@ import (
 // Anyone is the scope of pages that hold no data, such as health checks.
 const Anyone creds.Scope = ""
 
+// Known is the scope of any client with a token or a sign-in that works, whatever its roles.
+const Known creds.Scope = "known"
+
+// CookieName names the cookie that holds a browser's sign-in. Its prefix keeps other hosts from setting it.
+const CookieName = "__Host-shardlight"
+
 type callerKey struct{}
 
 // CallerName names a client, for fair sharing: by its token and its address,
@@ -91,7 +97,11 @@ func (g *Guard) admit(r *http.Request, scope creds.Scope) (client, error) {
 	if scope == Anyone {
 		return client{}, nil
 	}
-	principal, err := g.Authorize(r.Header.Get("Authorization"), scope)
+	token := tokenIn(r.Header.Get("Authorization"))
+	if cookie, err := r.Cookie(CookieName); err == nil && token == "" {
+		token = cookie.Value
+	}
+	principal, err := g.authorizeToken(token, scope)
 	who := client{Principal: principal}
 	if who.grant.Scope == creds.Proxy {
 		var userErr error

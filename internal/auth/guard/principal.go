@@ -61,6 +61,8 @@ func (p *policy) principal(grant creds.Grant, scope creds.Scope) Principal {
 // check returns a *Refusal unless the principal may do what it asks.
 func (p *policy) check(who Principal) error {
 	switch grant := who.grant; {
+	case grant.IsSignIn() && (grant.Expired(time.Now()) || settings.IsSignedOut(p.settings, grant.ID, grant.Name, grant.Issued)):
+		return &Refusal{http.StatusUnauthorized, "the sign-in has ended; sign in again, in the page or with `shardlight login`"}
 	case grant.RevokedBy(p.revoked):
 		return &Refusal{http.StatusUnauthorized, "the token has been revoked, by its ID or by its name"}
 	case grant.Expired(time.Now()):
@@ -71,17 +73,19 @@ func (p *policy) check(who Principal) error {
 
 func (p Principal) checkScope() error {
 	switch {
-	case p.All, slices.Contains(p.Roles, string(p.scope)),
+	case p.All, p.scope == Known, slices.Contains(p.Roles, string(p.scope)),
 		p.scope == creds.Search && len(p.Read) > 0, p.scope == creds.Ingest && len(p.Write) > 0:
 		return nil
 	}
 	roles := strings.Join(p.Roles, ", ")
-	mayChange := slices.ContainsFunc(p.Roles, func(role string) bool { return !settings.IsBuiltinRole(role) })
+	mayChange := p.grant.IsSignIn() || slices.ContainsFunc(p.Roles, func(role string) bool { return !settings.IsBuiltinRole(role) })
 	switch {
 	case p.scope == creds.Ingest && mayChange: // Shippers discard their lines on a 4xx, and the settings may yet be put right.
 		return &Refusal{http.StatusServiceUnavailable, fmt.Sprintf("the settings let %s, with the roles [%s], write no dataset", p.Name, roles)}
 	case p.scope == creds.Search && mayChange:
 		return &Refusal{http.StatusForbidden, fmt.Sprintf("the settings let %s, with the roles [%s], read no dataset", p.Name, roles)}
+	case p.grant.IsSignIn():
+		return &Refusal{http.StatusForbidden, fmt.Sprintf("this needs the role %s, and %s has [%s]", p.scope, p.Name, roles)}
 	}
 	return &Refusal{http.StatusForbidden, fmt.Sprintf("this needs the %s scope, and the token has %s", p.scope, roles)}
 }

@@ -4,15 +4,12 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
-	"unicode"
-	"unicode/utf8"
+
+	"github.com/shardlight/shardlight/internal/auth/creds"
 )
 
 // DefaultUserHeader is where oauth2-proxy, and most others, put the engineer's name.
 const DefaultUserHeader = "X-Forwarded-User"
-
-// maxUserBytes is the length of the longest e-mail address.
-const maxUserBytes = 254
 
 // userIn returns the engineer whom a proxy names. It is only for a request that
 // showed a proxy's token. A request with no name is refused, or else a mistake
@@ -24,8 +21,8 @@ func (g *Guard) userIn(r *http.Request) (string, error) {
 		return "", &Refusal{http.StatusForbidden, fmt.Sprintf("a proxy's token needs the user's name, in one %s header", g.UserHeader)}
 	}
 	name := names[0]
-	if len(name) > maxUserBytes || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl) {
-		return "", &Refusal{http.StatusForbidden, fmt.Sprintf("%s must be at most %d bytes of UTF-8 text", g.UserHeader, maxUserBytes)}
+	if !creds.IsEngineerName(name) {
+		return "", &Refusal{http.StatusForbidden, fmt.Sprintf("%s must be at most %d bytes of UTF-8 text", g.UserHeader, creds.MaxEngineerNameBytes)}
 	}
 	return name, nil
 }

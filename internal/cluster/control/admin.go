@@ -33,6 +33,7 @@ var operations = map[string]operation{
 	"rate":          setRate,
 	"retention":     setRetention,
 	"tokens/revoke": revokeToken,
+	"sign-out":      signOut,
 	"end-recovery":  endRecovery,
 
 	"restore/lock":   lockRestores,

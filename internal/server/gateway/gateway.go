@@ -15,6 +15,7 @@ import (
 	"github.com/shardlight/shardlight/internal/auth/audit"
 	"github.com/shardlight/shardlight/internal/auth/creds"
 	"github.com/shardlight/shardlight/internal/auth/guard"
+	"github.com/shardlight/shardlight/internal/auth/signin"
 	"github.com/shardlight/shardlight/internal/base/gosched"
 	"github.com/shardlight/shardlight/internal/cluster/agent"
 	"github.com/shardlight/shardlight/internal/cluster/member"
@@ -39,6 +40,7 @@ type Config struct {
 	RELPListen     string
 	SyslogZone     *time.Location
 	ElasticVersion string
+	SignIn         signin.Config
 	// PartialWhenCutOff rules out a wrong complete answer beyond a cut, after an accepted loss on the other side.
 	// It is off because it fails every search while control and any one node are down. Turn it on where
 	// accept-loss may be run for nodes that are still running. See journal/stored-marks.md.
@@ -60,6 +62,10 @@ func (c Config) budgetBytes() int64 {
 // Run serves until ctx ends, lets running requests finish, and returns.
 func Run(ctx context.Context, env *member.Env, config Config) error {
 	env.Guard.UserHeader = cmp.Or(config.UserHeader, guard.DefaultUserHeader)
+	signIns, err := signin.New(config.SignIn, env.Credentials, env.Guard, env.Log)
+	if err != nil {
+		return err
+	}
 	senderPacer, err := env.StartPacer()
 	if err != nil {
 		return err
@@ -143,7 +149,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 
 	trail := audit.NewLog(env.Log.Handler())
 	defer trail.Close()
-	server, stopped := env.ServeHTTP(env.Listener, maxConnections, routes(env, maps, searches, senders, trail))
+	server, stopped := env.ServeHTTP(env.Listener, maxConnections, routes(env, maps, searches, senders, signIns, trail))
 	group.Go(maps.Wait)
 	group.Go(func() error {
 		gosched.KeepWithin(ctx, config.budgetBytes())

@@ -6,6 +6,7 @@ import (
 	"github.com/shardlight/shardlight/internal/auth/audit"
 	"github.com/shardlight/shardlight/internal/auth/creds"
 	"github.com/shardlight/shardlight/internal/auth/guard"
+	"github.com/shardlight/shardlight/internal/auth/signin"
 	"github.com/shardlight/shardlight/internal/cluster/agent"
 	"github.com/shardlight/shardlight/internal/cluster/backup"
 	"github.com/shardlight/shardlight/internal/cluster/deletes"
@@ -21,13 +22,13 @@ const maxFormBytes = 1 << 20
 
 // routes is the one place that says which scope each path needs, and which paths are audited.
 // A new path under /api/ needs the search scope, and is audited.
-func routes(env *member.Env, maps *agent.Agent, searches *search.Service, senders *intake.Service, trail *audit.Log) http.Handler {
+func routes(env *member.Env, maps *agent.Agent, searches *search.Service, senders *intake.Service, signIns *signin.Service, trail *audit.Log) http.Handler {
 	api := http.NewServeMux()
 	searches.Routes(api)
 	explore.Routes(api, searches)
 	maps.Routes(api)
 	web.Routes(api)
-	api.Handle("GET /api/v1/admin/tokens/revoked", listRevoked(maps))
+	api.Handle("GET /api/v1/admin/tokens/revoked", listRevoked(settingsOf(maps)))
 	small := member.LetInWhole(http.MaxBytesHandler(api, maxFormBytes))
 
 	committer := deletes.Committer{Sources: deletes.Sources{Security: env.Security, Control: env.Control}, Control: maps}
@@ -37,6 +38,9 @@ func routes(env *member.Env, maps *agent.Agent, searches *search.Service, sender
 
 	scoped := http.NewServeMux()
 	env.StatusRoutes(scoped)
+	signIns.Routes(scoped, trail)
+	scoped.Handle("GET /api/v1/me", env.Guard.Wrap(guard.Known, signin.Me(settingsOf(maps))))
+	scoped.Handle("POST /api/v1/signout", trail.Wrap(env.Guard.Wrap(guard.Known, signin.SignOut(endSignIn(maps)))))
 	scoped.Handle(backup.Prefix, trail.Wrap(env.Guard.Wrap(creds.Admin, member.LetIn(backups.Handler()))))
 	scoped.Handle("/api/v1/admin/", trail.Wrap(env.Guard.Wrap(creds.Admin, small)))
 	scoped.Handle("POST "+deletePath, trail.Wrap(env.Guard.Wrap(creds.Admin, deleting)))

@@ -2,11 +2,12 @@
 
 import { troubleOf } from '../cluster/view.js';
 import { fill, h } from '../lib/dom.js';
-import { hasToken, signOut } from '../lib/session.js';
+import { currentEngineer, isSignedIn } from '../lib/session.js';
 import { recall, remember } from '../lib/stored.js';
 import { isUTC, setUTC, zoneName } from '../lib/time.js';
 import { button, iconButton } from '../lib/widgets.js';
 import { showHelp } from './help.js';
+import { leave } from './signin.js';
 import { follower, link, state } from './state.js';
 
 /** @import {Cluster} from '../lib/types.js' */
@@ -25,7 +26,7 @@ export class Header {
   #health = h('span', 'dot');
   #tabs = [this.#tab('search', 'Search'), this.#tab('cluster', 'Cluster')];
   #zone = h('button', { type: 'button', class: 'button quiet zone' });
-  #signOut = button('Sign out', signOut, { icon: 'leave', class: 'quiet collapses' });
+  #signOut = button('Sign out', leave, { icon: 'leave', class: 'quiet collapses' });
 
   /** @param {() => void} onZoneChange */
   constructor(onZoneChange) {
@@ -57,7 +58,8 @@ export class Header {
     }
     fill(this.#zone, !isUTC() && h('span', 'label', 'Local time,'), zoneName());
     this.#zone.title = `Show times in ${isUTC() ? 'local time' : 'UTC'}`;
-    this.#signOut.hidden = !hasToken();
+    this.#signOut.hidden = !isSignedIn();
+    this.#signOut.title = currentEngineer() && `Signed in as ${currentEngineer()}`;
   }
 
   /** @param {Cluster | null} cluster null if it cannot be read */

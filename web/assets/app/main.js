@@ -5,7 +5,7 @@ import { fill, h } from '../lib/dom.js';
 import { SearchView } from '../search/view.js';
 import { Header } from './header.js';
 import { showHelp } from './help.js';
-import { signInOnDemand } from './signin.js';
+import { learnWhoIsSignedIn, signInOnDemand } from './signin.js';
 import { onChange, state } from './state.js';
 
 const search = new SearchView(() => cluster.watch());
@@ -40,5 +40,6 @@ signInOnDemand(() => {
   search.forget();
   show();
 });
+learnWhoIsSignedIn().then(() => header.update());
 onChange(show);
 show();

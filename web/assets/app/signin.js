@@ -1,15 +1,41 @@
-// Asks for a token when the gateway wants one.
+// Signing in, through the provider or with a token, and signing out.
 
 import { ask, messageOf, Refusal, session } from '../lib/api.js';
 import { fill, h } from '../lib/dom.js';
-import { dropRefusedToken, hasToken, setToken, tokenWasRefused } from '../lib/session.js';
-import { dialog } from '../lib/widgets.js';
+import { currentEngineer, currentToken, dropRefusedToken, isSignedIn, setEngineer, setToken, signOut, whyRefused } from '../lib/session.js';
+import { dialog, toast } from '../lib/widgets.js';
+import { keepForReturn } from './state.js';
+
+export async function learnWhoIsSignedIn() {
+  if (currentToken()) return;
+  const me = await ask('me', null).catch((error) => error);
+  if (me.signed_in) setEngineer(me.name);
+  // Without the name there is no way to sign out, so a gateway that is away or starting is asked again.
+  if (me instanceof Error && !(me instanceof Refusal && me.status < 500)) {
+    await new Promise((resolve) => setTimeout(resolve, 5000));
+    await learnWhoIsSignedIn();
+  }
+}
+
+/** Only the gateway can remove the cookie. Any reply of its own does so, even one that says control is down. */
+export async function leave() {
+  if (currentEngineer()) {
+    await ask('signout', {}).catch(() => {});
+    const me = await fetch('api/v1/me', { headers: { 'X-Requested-With': 'shardlight' } }).catch(() => null);
+    if (me?.status !== 401) {
+      const notice = toast('You are still signed in: the gateway cannot be reached.');
+      setTimeout(() => notice.remove(), 8000);
+      return;
+    }
+  }
+  signOut();
+}
 
 /** @param {() => void} onSignedIn */
 export function signInOnDemand(onSignedIn) {
   session.addEventListener('unauthorized', () => {
     if (document.querySelector('dialog.sign-in')) return;
-    if (hasToken()) dropRefusedToken();
+    if (isSignedIn()) dropRefusedToken();
     else showSignIn(onSignedIn);
   });
 }
@@ -18,7 +44,7 @@ export function signInOnDemand(onSignedIn) {
 function showSignIn(onSignedIn) {
   const token = h('input', { type: 'password', name: 'token', autocomplete: 'current-password', required: true, spellcheck: 'false' });
   const keep = h('input', { type: 'checkbox' });
-  const problem = h('p', { class: 'problem-text', role: 'alert' }, tokenWasRefused && 'The gateway no longer accepts your token.');
+  const problem = h('p', { class: 'problem-text', role: 'alert' }, whyRefused);
 
   const onsubmit = async (/** @type {Event} */ event) => {
     event.preventDefault();
@@ -34,11 +60,23 @@ function showSignIn(onSignedIn) {
       token.select();
     }
   };
+  const intro = h('p', 'muted', 'This cluster needs a token that may search. Its operator makes one with ', h('code', {}, 'shardlight token'), '.');
+  const submit = h('button', 'button primary', 'Sign in');
   const box = dialog('Sign in', 'narrow sign-in', h('form', { class: 'stack', onsubmit },
-    h('p', 'muted', 'This cluster needs a token that may search. Its operator makes one with ', h('code', {}, 'shardlight token'), '.'),
+    intro,
     h('label', 'stack tight', 'Token', token),
     h('label', 'inline', keep, 'Remember it on this device'),
     problem,
-    h('button', 'button primary', 'Sign in')));
+    submit));
   token.focus();
+
+  fetch('api/v1/signin/offer').then((reply) => reply.json()).then(({ provider }) => {
+    if (!provider) return;
+    const go = h('a', { class: 'button primary', href: 'api/v1/signin', onclick: keepForReturn }, `Sign in with ${provider}`);
+    intro.before(go);
+    fill(intro, 'Or use a token, which works while the provider is down.');
+    submit.classList.remove('primary');
+    fill(submit, 'Use the token');
+    if (!token.value) go.focus();
+  }, () => {}); // A token can still be given.
 }

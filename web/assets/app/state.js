@@ -1,5 +1,7 @@
 // The view's state, which lives in the URL so that a link reproduces it.
 
+import { recall, remember } from '../lib/stored.js';
+
 /**
  * @typedef {object} State
  * @property {string} view "search" or "cluster"
@@ -36,6 +38,13 @@ function fromURL() {
   if (read.to === 'now') read.to = '';
   return read;
 }
+
+/** Keeps the view while this tab is away at the provider, which sends it back to the bare page. */
+export const keepForReturn = () => remember('return-to', location.search + location.hash, 'tab');
+
+const returnTo = recall('return-to', '');
+remember('return-to', null);
+if (returnTo && !location.search && !location.hash) history.replaceState(null, '', returnTo);
 
 /** Read it freely; change it with go. */
 export const state = fromURL();

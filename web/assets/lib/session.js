@@ -1,4 +1,4 @@
-// The token, and making sure that no lines stay in sight once it has gone.
+// The token or the sign-in, and making sure that no lines stay in sight once it has gone.
 
 import { recall, remember } from './stored.js';
 
@@ -11,7 +11,17 @@ let token = stored();
 
 export const currentToken = () => token;
 
-export const hasToken = () => token !== '';
+/** Who is signed in through the provider. The cookie that says so is out of the page's sight. */
+let engineer = '';
+
+export const currentEngineer = () => engineer;
+
+/** @param {string} name */
+export function setEngineer(name) {
+  engineer = name;
+}
+
+export const isSignedIn = () => token !== '' || engineer !== '';
 
 /**
  * @param {string} value empty for none
@@ -28,7 +38,7 @@ export function setToken(value, scope) {
  * @param {boolean} keepAddress
  */
 function restart(keepAddress) {
-  token = '';
+  token = engineer = '';
   document.body.replaceChildren();
   if (keepAddress) location.reload();
   else location.replace(location.pathname);
@@ -41,16 +51,16 @@ export function signOut() {
   restart(false);
 }
 
-/** Starts again with no lines, after the gateway has refused a token that it once took. */
+/** Starts again with no lines, after the gateway has refused a token or a sign-in that it once took. */
 export function dropRefusedToken() {
   if (stored() === token) setToken('', 'tab'); // another tab may have stored a better one
-  remember('token-refused', true, 'tab');
+  remember('token-refused', engineer ? 'Your sign-in has ended.' : 'The gateway no longer accepts your token.', 'tab');
   restart(true);
 }
 
-/** Whether this page was started by dropRefusedToken. */
-export const tokenWasRefused = recall('token-refused', false);
+/** Why dropRefusedToken started this page, if it did. */
+export const whyRefused = recall('token-refused', '');
 remember('token-refused', null);
 
-addEventListener('storage', (event) => event.key?.endsWith('signed-out') && hasToken() && restart(false));
-addEventListener('pageshow', (event) => event.persisted && (stored() !== token || !document.body.firstChild) && restart(true));
+addEventListener('storage', (event) => event.key?.endsWith('signed-out') && isSignedIn() && restart(false));
+addEventListener('pageshow', (event) => event.persisted && (engineer || stored() !== token || !document.body.firstChild) && restart(true));

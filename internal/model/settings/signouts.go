@@ -1,0 +1,39 @@
+package settings
+
+import (
+	"strings"
+	"time"
+)
+
+// SignInLife is how long a sign-in lasts. Gateways do not ask the provider meanwhile.
+const SignInLife = 12 * time.Hour
+
+// SignOuts end sign-ins early. An entry is named by a sign-in's ID, or by EverySignInOf. It ends those that began by its time.
+var SignOuts = register(Kind[time.Time]{Name: "signouts", Shape: Unlisted, Max: 10_000})
+
+// EverySignInOf names the entry of SignOuts that covers one engineer.
+func EverySignInOf(engineer string) string { return "@" + strings.ToLower(engineer) }
+
+// IsSignedOut reports whether a sign-in has been ended.
+func IsSignedOut(s Set, id, engineer string, began time.Time) bool {
+	_, ended := SignOuts.Get(s, id)
+	until, all := SignOuts.Get(s, EverySignInOf(engineer))
+	return ended || all && !began.After(until)
+}
+
+// ForgetOldSignOuts returns a change that drops the entries whose sign-ins have all run out, once there
+// are enough to be worth it. It clears the kind and puts the others back, since a tombstone for each would stay for good.
+func ForgetOldSignOuts(s Set, now time.Time) []Entry {
+	const worthwhile = 100
+	names := SignOuts.Names(s)
+	change := []Entry{SignOuts.Remove("")}
+	for _, name := range names {
+		if at, _ := SignOuts.Get(s, name); now.Sub(at) < 2*SignInLife { // Twice, for a gateway whose clock is wrong.
+			change = append(change, SignOuts.Put(name, at))
+		}
+	}
+	if len(names)-(len(change)-1) < worthwhile {
+		return nil
+	}
+	return change
+}

@@ -12,6 +12,8 @@ type DeleteRequest struct {
 	From    string `json:"from"`
 	To      string `json:"to,omitempty"`
 	Timeout string `json:"timeout,omitempty"`
+	// Dataset, as for a search, confines the delete to some datasets. The default is all.
+	Dataset string `json:"dataset,omitempty"`
 	// Confirm deletes the lines. Without it they are only counted.
 	Confirm bool `json:"confirm,omitempty"`
 	// ForgetQuery keeps the query out of the delete's record, where it would be encrypted.
@@ -25,6 +27,8 @@ type DeleteReply struct {
 	Lines int64     `json:"lines"`
 	From  time.Time `json:"from"`
 	To    time.Time `json:"to"`
+	// Datasets are those that were searched.
+	Datasets []string `json:"datasets,omitempty"`
 	// Deleted means that the request was confirmed, and that no answer has those lines any more.
 	Deleted bool `json:"deleted"`
 	// Sample has the newest few of them, each a Line, unless they were deleted.

@@ -14,6 +14,7 @@ type Line struct {
 	// breaks ties between equal timestamps.
 	ID      string            `json:"id"`
 	Shard   int               `json:"shard"`
+	Dataset string            `json:"dataset"`
 	Time    time.Time         `json:"time"`
 	Message string            `json:"message"`
 	Fields  map[string]string `json:"fields"`

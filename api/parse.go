@@ -29,6 +29,8 @@ func ParseLine(raw []byte) (Line, error) {
 			line.ID = j.String()
 		case "shard":
 			line.Shard, shardErr = strconv.Atoi(j.Raw())
+		case "dataset":
+			line.Dataset = j.String()
 		case "time":
 			line.Time, timeErr = time.Parse(time.RFC3339, j.String())
 		case "message":

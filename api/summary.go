@@ -24,6 +24,8 @@ type Summary struct {
 	// From and To are the range that was searched; To is not part of it.
 	From time.Time `json:"from,omitzero"`
 	To   time.Time `json:"to,omitzero"`
+	// Datasets are those that were searched.
+	Datasets []string `json:"datasets,omitempty"`
 	// Next is the cursor of what follows. It is empty when nothing can.
 	Next  string `json:"next,omitempty"`
 	Hints []Hint `json:"hints,omitempty"`

@@ -33,12 +33,16 @@ type Config struct {
 	Token string
 	// CAFile names a PEM file of the authorities to trust in place of the system's.
 	CAFile string
+	// Dataset names the dataset that Ingest writes, and those that reads cover, with commas between.
+	// Without it, reads cover all that the token may read.
+	Dataset string
 }
 
 // Client talks to a cluster's gateways. It is safe for concurrent use.
 type Client struct {
 	gateways []string // base URLs, with no trailing slash
 	token    string
+	dataset  string
 	http     *http.Client
 	current  atomic.Int32 // the index of the gateway to try first
 
@@ -47,7 +51,7 @@ type Client struct {
 
 // New checks the configuration. It makes no connection.
 func New(config Config) (*Client, error) {
-	c := &Client{token: config.Token, lastProbeTimeout: defaultLastProbeTimeout}
+	c := &Client{token: config.Token, dataset: config.Dataset, lastProbeTimeout: defaultLastProbeTimeout}
 	if len(config.URLs) == 0 {
 		config.URLs = []string{DefaultURL}
 	}

@@ -22,7 +22,7 @@ type CountRequest struct {
 func (c *Client) Count(ctx context.Context, r CountRequest) (*api.Count, error) {
 	f := queryForm(r.Query, r.From, r.To).duration("step", r.Step).text("by", r.By).flag("trace", r.Trace)
 	var count api.Count
-	if err := c.readObject(ctx, f.post("/api/v1/count", r.Timeout), &count, &count.Summary); err != nil {
+	if err := c.readObject(ctx, c.post(f, "/api/v1/count", r.Timeout), &count, &count.Summary); err != nil {
 		return nil, err
 	}
 	return &count, nil
@@ -43,7 +43,7 @@ type FieldsRequest struct {
 func (c *Client) Fields(ctx context.Context, r FieldsRequest) (*api.Fields, error) {
 	f := queryForm(r.Query, r.From, r.To).text("field", r.Field).text("prefix", r.Prefix).number("limit", r.Limit)
 	var fields api.Fields
-	if err := c.readObject(ctx, f.post("/api/v1/fields", r.Timeout), &fields, &fields.Summary); err != nil {
+	if err := c.readObject(ctx, c.post(f, "/api/v1/fields", r.Timeout), &fields, &fields.Summary); err != nil {
 		return nil, err
 	}
 	return &fields, nil

@@ -68,12 +68,12 @@ func queryForm(query, from, to string) form {
 
 // post makes the form a request. Reads are posted because a cursor can be too
 // long for a URL, and so that queries stay out of proxies' logs.
-func (f form) post(path string, timeout time.Duration) request {
+func (c *Client) post(f form, path string, timeout time.Duration) request {
 	return request{
 		method:     http.MethodPost,
 		path:       path,
 		header:     http.Header{"Content-Type": {"application/x-www-form-urlencoded"}},
-		body:       []byte(url.Values(f.duration("timeout", timeout)).Encode()),
+		body:       []byte(url.Values(f.text("dataset", c.dataset).duration("timeout", timeout)).Encode()),
 		repeatable: true,
 		patience:   cmp.Or(max(timeout, 0), defaultTimeout) + grace,
 	}

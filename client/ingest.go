@@ -33,6 +33,7 @@ type IngestRequest struct {
 // again; an *Error says whether that can help, and when.
 func (c *Client) Ingest(ctx context.Context, r IngestRequest) (accepted int, err error) {
 	params := url.Values{}
+	form(params).text("dataset", c.dataset)
 	maps.Copy(params, r.Params)
 	if r.Stream != "" {
 		params.Set("stream", r.Stream)

@@ -45,7 +45,7 @@ func (c *Client) Overview(ctx context.Context, r OverviewRequest) (*Overview, er
 	f := queryForm(r.Query, r.From, r.To).number("newest", r.Newest).number("oldest", r.Oldest).duration("step", r.Step).
 		text("by", r.By).number("names", r.Names).texts("field", r.Fields).number("values", r.Values).flag("trace", r.Trace)
 	var overview *Overview
-	err := c.do(ctx, f.post("/api/v1/overview", r.Timeout), func(body io.ReadCloser) (err error) {
+	err := c.do(ctx, c.post(f, "/api/v1/overview", r.Timeout), func(body io.ReadCloser) (err error) {
 		defer body.Close()
 		overview, err = readOverview(body)
 		if err == nil && !overview.answers(&r) {

@@ -24,7 +24,7 @@ type PatternsRequest struct {
 func (c *Client) Patterns(ctx context.Context, r PatternsRequest) (*api.Patterns, error) {
 	f := queryForm(r.Query, r.From, r.To).duration("compare", r.Compare).duration("step", r.Step).number("limit", r.Limit).flag("trace", r.Trace)
 	var patterns api.Patterns
-	if err := c.readObject(ctx, f.post("/api/v1/patterns", r.Timeout), &patterns, &patterns.Summary); err != nil {
+	if err := c.readObject(ctx, c.post(f, "/api/v1/patterns", r.Timeout), &patterns, &patterns.Summary); err != nil {
 		return nil, err
 	}
 	return &patterns, nil

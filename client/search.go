@@ -28,7 +28,7 @@ type SearchRequest struct {
 func (c *Client) Search(ctx context.Context, r SearchRequest) (*Stream, error) {
 	f := queryForm(r.Query, r.From, r.To).number("newest", r.Newest).number("oldest", r.Oldest).
 		text("order", r.Order).text("cursor", r.Cursor).flag("trace", r.Trace)
-	return c.openStream(ctx, f.post("/api/v1/search", r.Timeout))
+	return c.openStream(ctx, c.post(f, "/api/v1/search", r.Timeout))
 }
 
 // SearchAll is Search for an answer that fits in memory.
@@ -58,5 +58,5 @@ type ContextRequest struct {
 func (c *Client) Context(ctx context.Context, r ContextRequest) (*Stream, error) {
 	f := queryForm(r.Query, "", "").text("id", r.ID).text("time", Time(r.Time)).duration("window", r.Window).
 		text("before", strconv.Itoa(r.Before)).text("after", strconv.Itoa(r.After))
-	return c.openStream(ctx, f.post("/api/v1/context", r.Timeout))
+	return c.openStream(ctx, c.post(f, "/api/v1/context", r.Timeout))
 }

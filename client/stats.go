@@ -20,7 +20,7 @@ type StatsRequest struct {
 func (c *Client) Stats(ctx context.Context, r StatsRequest) (*api.Statistics, error) {
 	f := queryForm(r.Query, r.From, r.To).duration("step", r.Step).flag("trace", r.Trace)
 	var stats api.Statistics
-	if err := c.readObject(ctx, f.post("/api/v1/stats", r.Timeout), &stats, &stats.Summary); err != nil {
+	if err := c.readObject(ctx, c.post(f, "/api/v1/stats", r.Timeout), &stats, &stats.Summary); err != nil {
 		return nil, err
 	}
 	return &stats, nil

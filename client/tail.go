@@ -85,7 +85,7 @@ type tail struct {
 // follow reads one connection. It holds lines back until their checkpoint, so
 // those of a broken round are handed out only when they come again.
 func (t *tail) follow(ctx context.Context) error {
-	req := queryForm(t.query, "", "").text("cursor", t.cursor).post("/api/v1/tail", tailTimeout)
+	req := t.client.post(queryForm(t.query, "", "").text("cursor", t.cursor), "/api/v1/tail", tailTimeout)
 	req.patience, req.admission = tailPatience, tailAdmission
 	stream, err := t.client.openStream(ctx, req)
 	if err != nil {

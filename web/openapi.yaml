@@ -32,6 +32,8 @@ paths:
       parameters:
         - {name: Idempotency-Key, in: header, schema: {type: string}, description: "The same key and content, sent again to any gateway, is stored once."}
         - {name: Content-Encoding, in: header, schema: {type: string, enum: [gzip, zstd, deflate, snappy, identity]}}
+        - {name: dataset, in: query, schema: {type: string}, description: "The dataset that takes the lines. One that is unknown, or that the token may not write, gets 503."}
+        - {name: X-Scope-OrgID, in: header, schema: {type: string}, description: "Names the dataset, if the parameter does not. While there is only the default one, it becomes the field tenant."}
         - {name: sent_at, in: query, schema: {type: string}, description: The time of lines that have none and no neighbour with one.}
         - {name: zone, in: query, schema: {type: string}, description: The zone of times that name none. The default is UTC.}
         - {name: stream, in: query, schema: {type: string}, description: "With sequence, keeps equal timestamps in the order sent across one sender's requests."}
@@ -72,6 +74,7 @@ paths:
         - {name: cursor, in: query, schema: {type: string}, description: "The next of an earlier summary for the same search: the following page, or the rest of a stream that the deadline cut."}
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/trace"
+        - $ref: "#/components/parameters/dataset"
       responses: &stream
         "200": {$ref: "#/components/responses/Stream"}
         "429": {$ref: "#/components/responses/Busy"}
@@ -90,6 +93,7 @@ paths:
         - {name: by, in: query, schema: {type: string}, description: Count each value of this field apart.}
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/trace"
+        - $ref: "#/components/parameters/dataset"
       responses: &count
         "200":
           description: The counts, which are whole only if the summary says complete.
@@ -110,6 +114,7 @@ paths:
         - {name: step, in: query, schema: {type: string, example: 1m}, description: "Give rows for each interval of this length, aligned to the Unix epoch."}
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/trace"
+        - $ref: "#/components/parameters/dataset"
       responses: &stats
         "200":
           description: The rows, which cover every line only if the summary says complete.
@@ -131,6 +136,7 @@ paths:
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}, description: The most patterns to list.}
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/trace"
+        - $ref: "#/components/parameters/dataset"
       responses: &patterns
         "200":
           description: The patterns, whose counts cover every line only if the summary says complete.
@@ -175,6 +181,7 @@ paths:
         - {name: values, in: query, schema: {type: integer, minimum: 1, maximum: 200, default: 50}, description: The most values of each field.}
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/trace"
+        - $ref: "#/components/parameters/dataset"
       responses: &overview
         "200": {$ref: "#/components/responses/Stream"}
         "429": {$ref: "#/components/responses/Busy"}
@@ -194,6 +201,7 @@ paths:
         - $ref: "#/components/parameters/q"
         - {name: cursor, in: query, schema: {type: string}, description: "Resume after this checkpoint. Without one, the tail starts now."}
         - {name: timeout, in: query, schema: {type: string, default: 1m}, description: "How long the stream lasts, at most 1h. The summary's next resumes it."}
+        - $ref: "#/components/parameters/dataset"
       responses: *stream
     post: {operationId: tailByForm, summary: "The same, as a form", requestBody: *form, responses: *stream}
 
@@ -210,6 +218,7 @@ paths:
         - {name: window, in: query, schema: {type: string, default: 1h}, description: How far to look on each side.}
         - $ref: "#/components/parameters/q"
         - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/dataset"
       responses: *stream
     post: {operationId: contextByForm, summary: "The same, as a form", requestBody: *form, responses: *stream}
 
@@ -225,6 +234,7 @@ paths:
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
         - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/dataset"
       responses: &fields
         "200":
           description: Names or values.
@@ -405,6 +415,7 @@ components:
     from: {name: from, in: query, schema: {type: string, default: 30m}, description: "The range's start, which is part of it: RFC 3339, or a duration before now."}
     to: {name: to, in: query, schema: {type: string, default: now}, description: "The range's end, which is not part of it."}
     timeout: {name: timeout, in: query, schema: {type: string, default: 2s}, description: "The deadline, counted from the request's arrival; at most 1h."}
+    dataset: {name: dataset, in: query, schema: {type: string}, description: "The datasets to read, with commas between. The default is all that the caller may read, and naming another gets 403."}
     trace: {name: trace, in: query, schema: {type: boolean, default: false}, description: Add each shard's attempts to the summary's stats.}
 
   requestBodies:
@@ -441,10 +452,11 @@ components:
         - $ref: "#/components/schemas/Trailer"
     Line:
       type: object
-      required: [id, shard, time, message, fields]
+      required: [id, shard, dataset, time, message, fields]
       properties:
         id: {type: string, description: "Unique and unchanging. IDs compare bytewise in the order that breaks ties."}
         shard: {type: integer}
+        dataset: {type: string}
         time: {type: string, format: date-time}
         message: {type: string}
         fields: {type: object, additionalProperties: {type: string}}
@@ -470,6 +482,7 @@ components:
         missing: {type: array, items: {$ref: "#/components/schemas/Missing"}}
         from: {type: string, format: date-time}
         to: {type: string, format: date-time}
+        datasets: {type: array, items: {type: string}, description: Those that were searched.}
         next: {type: string, description: The cursor of what follows; absent when nothing can.}
         hints: {type: array, items: {$ref: "#/components/schemas/Hint"}}
         stats: {$ref: "#/components/schemas/Stats"}
@@ -716,6 +729,7 @@ components:
         from: {type: string, description: As for a search.}
         to: {type: string, default: now, description: As for a search.}
         timeout: {type: string, default: 30s, description: "The deadline for counting the lines, and again for listing them."}
+        dataset: {type: string, description: "Confines the delete to some datasets, with commas between. The default is all."}
         confirm: {type: boolean, description: Delete the lines. Without it they are only counted.}
         forget_query: {type: boolean, description: "Keep no copy of the query. The delete then misses lines that are only in a backup, or on a disk that is away."}
     DeleteReply:
@@ -725,6 +739,7 @@ components:
         lines: {type: integer, format: int64, description: How many lines match.}
         from: {type: string, format: date-time}
         to: {type: string, format: date-time}
+        datasets: {type: array, items: {type: string}, description: Those that were searched.}
         deleted: {type: boolean, description: The request was confirmed.}
         sample: {type: array, items: {$ref: "#/components/schemas/Line"}, description: "The newest few lines, unless they were deleted."}
         obstacle: {type: string, description: "Why these lines cannot be deleted now, if they cannot."}

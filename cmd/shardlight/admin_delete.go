@@ -6,12 +6,15 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/display/term"
+	"github.com/shardlight/shardlight/internal/model/line"
 )
 
 // commitTime is what a delete may take beyond its passes over the shards.
@@ -37,7 +40,7 @@ func newDeleteCommand() *cobra.Command {
 		if a.query == "" || request.From == "" {
 			return errors.New("give a query, and the start of the range with --from; a delete has no default for either")
 		}
-		request.Query = a.query
+		request.Query, request.Dataset = a.query, shared.dataset
 		if timeout != 0 {
 			request.Timeout = timeout.String()
 		}
@@ -77,6 +80,9 @@ func (a *asker) showDelete(out io.Writer, reply *api.DeleteReply) error {
 		lines, match = "1 line", "matches"
 	}
 	span := fmt.Sprintf("from %s to %s", reply.From.In(a.printer.Zone).Format(time.RFC3339), reply.To.In(a.printer.Zone).Format(time.RFC3339))
+	if len(reply.Datasets) > 0 && !slices.Equal(reply.Datasets, []string{line.DefaultDataset}) {
+		span += ", in " + term.Safe(strings.Join(reply.Datasets, ", "))
+	}
 	switch {
 	case reply.Lines == 0 && reply.Deleted:
 		_, err := fmt.Fprintf(out, "0 lines match, %s. The delete is recorded.\n", span)

@@ -57,10 +57,25 @@ type askFlags struct {
 
 func (f *askFlags) register(cmd *cobra.Command) {
 	f.clientFlags.register(cmd)
+	cmd.Flags().Var((*commaList)(&f.dataset), "dataset", "cover only the datasets with these `NAMES` (default: all that you may read)")
 	f.output = term.Text
 	cmd.Flags().VarP(&f.output, "output", "o", "write text, json (the API's own lines) or csv")
 	cmd.Flags().StringVar(&f.colour, "color", "auto", "`WHEN` to colour: auto (on a terminal), always or never")
 	cmd.Flags().BoolVar(&f.utc, "utc", false, "read and show times in UTC, not local time")
+}
+
+// commaList is a flag whose values add up, with commas between.
+type commaList string
+
+func (l *commaList) String() string { return string(*l) }
+func (l *commaList) Type() string   { return "strings" }
+
+func (l *commaList) Set(value string) error {
+	if strings.Trim(value, ", ") == "" { // An unset variable must not widen a delete to every dataset.
+		return errors.New("give a name")
+	}
+	*l = commaList(strings.TrimPrefix(string(*l)+","+value, ","))
+	return nil
 }
 
 func (f *askFlags) registerFields(cmd *cobra.Command) {

@@ -15,6 +15,8 @@ type clientFlags struct {
 	urls      []string
 	tokenFile string
 	caFile    string
+	// dataset is a flag of the commands that read or send lines.
+	dataset string
 }
 
 func (f *clientFlags) register(cmd *cobra.Command) {
@@ -45,5 +47,5 @@ func (f *clientFlags) client() (*client.Client, error) {
 }
 
 func (f *clientFlags) clientWith(token string) (*client.Client, error) {
-	return client.New(client.Config{URLs: f.urls, Token: token, CAFile: f.caFile})
+	return client.New(client.Config{URLs: f.urls, Token: token, CAFile: f.caFile, Dataset: f.dataset})
 }

@@ -43,6 +43,7 @@ func newShipCommand() *cobra.Command {
 	}
 	f.register(cmd)
 	flags := cmd.Flags()
+	flags.StringVar(&f.dataset, "dataset", "", "send the lines to the dataset of this `NAME` (default: default, or the only one that the token may write)")
 	flags.BoolVarP(&f.config.Follow, "follow", "f", false, "keep sending as files grow, rotate and appear")
 	flags.StringVar(&f.config.StateDir, "state", "", "keep progress in `DIR` (default: under ~/.local/state/shardlight)")
 	flags.StringArrayVar(&f.fields, "field", nil, "add `NAME=VALUE` to lines that lack it; NAME= leaves out host or log_file")

@@ -47,10 +47,11 @@ var errOldCommand = errors.New("this shardlight is too old to back up a cluster 
 
 // clusterInfo is the reply of "info".
 type clusterInfo struct {
-	Cluster string    `json:"cluster"`
-	Shards  int       `json:"shards"`
-	Revoked []string  `json:"revoked"`
-	Now     time.Time `json:"now"`
+	Cluster  string    `json:"cluster"`
+	Shards   int       `json:"shards"`
+	Revoked  []string  `json:"revoked"`
+	Now      time.Time `json:"now"`
+	Datasets []string  `json:"datasets"`
 	// GrowthStep is as in msg.Export.
 	GrowthStep uint64 `json:"growth_step"`
 	// InDoubt names the shards that may lack saved lines.
@@ -85,6 +86,8 @@ type transfer struct {
 	Deletions []deletion.ID `json:"deletions,omitempty"`
 	// Horizon comes with a read. It is the map's.
 	Horizon int64 `json:"horizon,omitempty"`
+	// Datasets come with a read. They are as in Manifest.
+	Datasets []string `json:"datasets,omitempty"`
 	// Origin comes with a write.
 	Origin Origin `json:"origin,omitzero"`
 }
@@ -199,7 +202,7 @@ func (g Gateway) info(ctx context.Context, _ struct{}) (any, error) {
 	}
 	info := clusterInfo{Cluster: m.Cluster, Shards: m.Written(), GrowthStep: step, Revoked: settings.Revoked.Names(m.Settings), Deletes: len(m.Deletions), Now: time.Unix(0, now).UTC()}
 	info.Refilled, info.DeletedBefore = map[line.ShardID]int64{}, m.DeletedBefore()
-	info.Strays = m.Strays()
+	info.Strays, info.Datasets = m.Strays(), settings.Datasets.Names(m.Settings)
 	for _, d := range m.Deletions {
 		if d.HasRecord() && (d.Before == 0 || d.Lost) {
 			info.WithoutQuery = append(info.WithoutQuery, d.ID)
@@ -270,6 +273,10 @@ func (g Gateway) read(ctx context.Context, at snapshotPosition) (any, error) {
 	out := transfer{Deletions: exported.Deletions, Horizon: g.Maps.Current().Horizon}
 	if len(exported.Batches) > 0 {
 		read := &page{at.Shard, exported.Batches, exported.Blanks}
+		out.Datasets, err = datasetsOf(g.Maps.Current().Settings, read.batches)
+		if err != nil {
+			return nil, err
+		}
 		out.Page, entry.Lines = read.encode(), read.lines()
 	}
 	if !exported.Done {
@@ -312,6 +319,9 @@ func (g Gateway) write(ctx context.Context, in transfer) (any, error) {
 	var writes []*msg.Write
 	var arrivals, counts []int64
 	for i, b := range p.batches {
+		if _, exists := m.Settings.NumberedDataset(b.Dataset); !exists {
+			return nil, errors.New("the cluster lacks a dataset that has lines in the backup")
+		}
 		lines := int64(b.Lines) - int64(erased[i].Deleted)
 		if changed := erased[i].Changed; changed > 0 {
 			out.Deleted[i] = int64(changed)

@@ -34,6 +34,8 @@ type Manifest struct {
 	Started time.Time   `json:"started"`
 	Revoked []string    `json:"revoked,omitempty"`
 	Files   []ShardFile `json:"files"`
+	// Datasets names those that have lines in the files, but for the default one.
+	Datasets []string `json:"datasets,omitempty"`
 	// Deletions names the records in the folder deletes.Dir.
 	Deletions []deletion.ID `json:"deletions,omitempty"`
 	// DeletedBefore is as in shardmap.Map. It is for older backups that are restored with this one.

@@ -30,6 +30,9 @@ type RestoreOptions struct {
 // for a whole one. It tells notices of each shard that it has to wait for.
 func Restore(ctx context.Context, c *client.Client, backups []*Manifest, options RestoreOptions, notices *log.Logger) ([]Restored, error) {
 	caller := newShardCaller(c, 0, notices)
+	if err := checkDatasets(ctx, caller, backups); err != nil {
+		return nil, err
+	}
 	deletes, err := carriedDeletes(ctx, caller, backups, options.ForgetQuery)
 	if err == nil && !options.ApplyDeletes {
 		err = checkHarmless(ctx, caller, deletes)

@@ -101,6 +101,7 @@ func (p *progress) takeShard(ctx context.Context, c *shardCaller) (f ShardFile, 
 				return err
 			}
 			p.noteHorizon(got.Horizon)
+			p.noteDatasets(got.Datasets)
 			at = got.Next
 			if len(got.Page) == 0 {
 				continue

@@ -38,6 +38,11 @@ func mayShortenUnseen(m *shardmap.Map, retention settings.Retention) bool {
 // expiryBy returns what the next settings would delete, or nil if they keep lines at least as long. Control
 // cannot know how early the stored lines arrived, since a restore brings in old ones. So every new or shorter retention has one.
 func (c *controller) expiryBy(d *draft, next settings.Set) (*expiry, error) {
+	for _, name := range settings.Datasets.Names(d.read().Settings) {
+		if _, kept := settings.Datasets.Get(next, name); !kept {
+			return nil, badRequest{fmt.Errorf("this release does not support removing a dataset yet, and the file leaves out %q", name)}
+		}
+	}
 	old, retention := d.read().Retention(), (&shardmap.Map{Settings: next}).Retention()
 	if retention == 0 || old != 0 && retention >= old {
 		return nil, nil

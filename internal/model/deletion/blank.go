@@ -23,7 +23,7 @@ func IsBlank(r *line.Record) bool { return r.Message == "" && len(r.Fields) == 0
 
 // MayErase reports whether Blank could change a batch.
 func (s Set) MayErase(b *line.Batch) bool {
-	return slices.ContainsFunc(s, func(r *Record) bool { return r.rule != nil && r.scope.Covers(b) }) || len(s.Of(b)) > 0
+	return slices.ContainsFunc(s, func(r *Record) bool { return r.rule != nil && r.rule.Reaches(b) }) || len(s.Of(b)) > 0
 }
 
 // MayHaveErased reports whether a batch can have a deleted line, erased or not. It may have arrived anew since then.
@@ -35,7 +35,7 @@ func (s Set) MayHaveErased(b *line.Batch) bool {
 func (s Set) Blank(b *line.Batch, records []line.Record) (deleted, changed int) {
 	var rules []*Rule
 	for _, r := range s {
-		if r.rule != nil && r.scope.Covers(b) {
+		if r.rule != nil && r.rule.Reaches(b) {
 			rules = append(rules, r.rule)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
@@ -42,11 +43,18 @@ func (s Scope) header() []byte {
 type Rule struct {
 	Scope
 	Filter
+	// Datasets, unless it is empty, are the only ones that it takes lines from.
+	Datasets []line.Dataset
 	// Search is the Filter's Plan. Unlock sets it.
 	Search *query.Plan
 }
 
-// Takes reports whether the rule takes a line of a batch that it Covers.
+// Reaches reports whether the rule may take lines of a batch.
+func (r *Rule) Reaches(b *line.Batch) bool {
+	return r.Covers(b) && (len(r.Datasets) == 0 || slices.Contains(r.Datasets, b.Dataset))
+}
+
+// Takes reports whether the rule takes a line of a batch that it Reaches.
 func (r *Rule) Takes(record *line.Record) bool {
 	return r.From <= record.Time && record.Time < r.To && r.Search.Match(record)
 }
@@ -86,6 +94,9 @@ func New(rule Rule, lines []line.Key, keys Keys) (*Record, error) {
 		text = rule.Query.Source
 	}
 	plain := append(binary.LittleEndian.AppendUint32([]byte{language}, uint32(len(text))), text...)
+	for _, d := range rule.Datasets {
+		plain = binary.LittleEndian.AppendUint32(append(plain, datasetFollows), uint32(d))
+	}
 	plain = append(plain, make([]byte, -len(plain)&(paddedBytes-1))...)
 	header := rule.header()
 	encrypted := cipherOf(keys.all()[0]).Seal(nil, nil, plain, header)
@@ -136,27 +147,38 @@ func (r *Record) Unlock(keys Keys) (*Record, error) {
 		if err != nil {
 			continue
 		}
-		q, err := parseStored(plain)
+		q, rest, err := parseStored(plain)
 		if err != nil {
 			return nil, err
 		}
 		unlocked := *r
-		unlocked.rule = &Rule{r.scope, Filter{q}, Filter{q}.Plan()}
+		unlocked.rule = &Rule{r.scope, Filter{q}, storedDatasets(rest), Filter{q}.Plan()}
 		return &unlocked, nil
 	}
 	return nil, ErrNoKey
 }
 
-func parseStored(plain []byte) (*syntax.Query, error) {
+// datasetFollows comes before each of a rule's datasets, which lie between its query and the padding.
+const datasetFollows, storedDatasetBytes = 1, 5
+
+func storedDatasets(rest []byte) (datasets []line.Dataset) {
+	for ; len(rest) >= storedDatasetBytes && rest[0] == datasetFollows; rest = rest[storedDatasetBytes:] {
+		datasets = append(datasets, line.Dataset(binary.LittleEndian.Uint32(rest[1:])))
+	}
+	return datasets
+}
+
+func parseStored(plain []byte) (_ *syntax.Query, rest []byte, _ error) {
 	const start = 5 // after the language and the length
 	if len(plain) < start || plain[0] != language || int64(binary.LittleEndian.Uint32(plain[1:])) > int64(len(plain)-start) {
-		return nil, ErrDamaged
+		return nil, nil, ErrDamaged
 	}
-	q, err := syntax.Parse(string(plain[start:][:binary.LittleEndian.Uint32(plain[1:])]))
+	end := start + int(binary.LittleEndian.Uint32(plain[1:]))
+	q, err := syntax.Parse(string(plain[start:end]))
 	if err != nil {
-		return nil, fmt.Errorf("%w: its query does not parse", ErrDamaged) // err may quote the secret.
+		return nil, nil, fmt.Errorf("%w: its query does not parse", ErrDamaged) // err may quote the secret.
 	}
-	return q, nil
+	return q, plain[end:], nil
 }
 
 // WithoutQuery returns a record of the same lines and scope, which has forgotten its query, and so has another ID.

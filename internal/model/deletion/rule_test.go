@@ -81,7 +81,7 @@ func taken(match func(*line.Record) bool) (indexes []int) {
 // A failure here means that deletes which are already stored would take other lines. See language.
 func TestAStoredRuleKeepsItsMeaning(t *testing.T) {
 	for text, want := range storedRules {
-		q, err := parseStored(append([]byte{1, byte(len(text)), 0, 0, 0}, text...))
+		q, _, err := parseStored(append([]byte{1, byte(len(text)), 0, 0, 0}, text...))
 		if err != nil {
 			t.Errorf("%s: %v", text, err)
 		} else if got := taken(Filter{q}.Plan().Match); !slices.Equal(got, want) {
@@ -163,7 +163,7 @@ func TestOnlyTheKeyGivesAQueryAway(t *testing.T) {
 }
 
 func TestARuleInALaterLanguageIsRefused(t *testing.T) {
-	if _, err := parseStored([]byte{language + 1, 1, 0, 0, 0, '*'}); !errors.Is(err, ErrDamaged) {
+	if _, _, err := parseStored([]byte{language + 1, 1, 0, 0, 0, '*'}); !errors.Is(err, ErrDamaged) {
 		t.Errorf("got %v", err)
 	}
 }

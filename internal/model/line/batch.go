@@ -19,9 +19,6 @@ type BatchRef struct {
 	MinTime int64
 }
 
-// Dataset numbers a group of batches that are kept and read by the same rules.
-type Dataset uint32
-
 // Batch is the unit of replication: immutable, and stored whole or not at all.
 // The record at index i of its payload is the line ID{Batch: ID, Index: i}.
 type Batch struct {
@@ -38,7 +35,7 @@ type Batch struct {
 	// down. Other shards may hold it too.
 	Diverted bool
 	Home     ShardID
-	// Dataset is stored and copied with the batch. Gateways leave it 0, the default dataset.
+	// Dataset is stored and copied with the batch. Two copies of a batch are in the same one.
 	Dataset Dataset
 	// Payload is the records, as segment.EncodeBatch wrote them.
 	Payload []byte

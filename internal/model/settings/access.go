@@ -1,6 +1,9 @@
 package settings
 
-import "slices"
+import (
+	"context"
+	"slices"
+)
 
 // Access is the datasets that one caller may read and write. The zero value allows nothing.
 type Access struct {
@@ -15,3 +18,6 @@ func (a Access) MayRead(dataset string) bool { return a.All || slices.Contains(a
 
 // MayWrite reports whether the caller may send lines to a dataset.
 func (a Access) MayWrite(dataset string) bool { return a.All || slices.Contains(a.Write, dataset) }
+
+// FullAccess gives every caller every dataset.
+func FullAccess(context.Context) Access { return Access{All: true} }

@@ -1,31 +1,107 @@
 package settings
 
 import (
+	"errors"
 	"fmt"
+	"regexp"
+	"slices"
 	"time"
 
 	"go.yaml.in/yaml/v4"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/model/line"
 )
 
-// DefaultDataset holds every line.
-const DefaultDataset = "default"
+// DefaultDataset takes the lines for which no other is named.
+const DefaultDataset = line.DefaultDataset
+
+// Every request to a node lists the datasets that it reads, which these limits keep to 16 KiB.
+const maxDatasets, maxAliases = 256, 256
+
+const datasetsKind = "datasets"
 
 // Datasets are by the dataset's name.
-var Datasets = register(Kind[Dataset]{
-	Name: "datasets", Max: 1, Builtin: []string{DefaultDataset},
-	Check: func(_ Set, name string, _ Dataset) error {
-		if name != DefaultDataset {
-			return fmt.Errorf("this release has only the dataset %q", DefaultDataset)
-		}
-		return nil
-	},
-})
+var Datasets = register(Kind[Dataset]{Name: datasetsKind, Max: maxDatasets, Builtin: []string{DefaultDataset}, Check: checkDataset})
 
-// Dataset is how a dataset's lines are kept.
+// Dataset is how a dataset's lines are taken and kept.
 type Dataset struct {
 	Retention Retention `json:"retention,omitempty" yaml:"retention"`
+	// Aliases are other names by which senders and readers may call it.
+	Aliases []string `json:"aliases,omitempty" yaml:"aliases,omitempty,flow"`
+}
+
+var (
+	datasetName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}$`)
+	// An alias can be any of Loki's tenants.
+	aliasName = regexp.MustCompile(`^[A-Za-z0-9!_.*'()-]{1,150}$`)
+)
+
+func checkDataset(all Set, name string, d Dataset) error {
+	if !datasetName.MatchString(name) {
+		return fmt.Errorf("a dataset's name is 1 to 63 letters, digits or characters from _.- and starts with a letter or digit, which %q does not", name)
+	}
+	if len(d.Aliases) > maxAliases {
+		return fmt.Errorf("a dataset can have at most %d aliases", maxAliases)
+	}
+	for i, alias := range d.Aliases {
+		switch {
+		case !aliasName.MatchString(alias):
+			return fmt.Errorf("an alias is 1 to 150 letters, digits or characters from !_.*'()- and %q is not", alias)
+		case alias == DefaultDataset || all.find(datasetsKind, alias).decoded != nil:
+			return fmt.Errorf("the alias %q is the name of a dataset", alias)
+		case slices.Contains(d.Aliases[:i], alias):
+			return fmt.Errorf("the alias %q is repeated", alias)
+		}
+	}
+	for _, e := range all.ofKind(datasetsKind) {
+		other, _ := e.decoded.(Dataset)
+		shared := slices.IndexFunc(other.Aliases, func(alias string) bool { return alias == name || slices.Contains(d.Aliases, alias) })
+		switch {
+		case e.Name == name:
+		case line.DatasetNamed(e.Name) == line.DatasetNamed(name): // A removed one counts, since backups may have its lines.
+			return fmt.Errorf("the names %q and %q have the same hash, by which lines are stored: choose another", name, e.Name)
+		case shared >= 0:
+			return fmt.Errorf("%q is already an alias of the dataset %q", other.Aliases[shared], e.Name)
+		case !e.removed() && d.Retention != 0 || other.Retention != 0:
+			return errors.New("this release does not support a retention yet where there are several datasets")
+		}
+	}
+	if name != DefaultDataset && d.Retention != 0 {
+		return errors.New("this release does not support a retention yet where there are several datasets")
+	}
+	return nil
+}
+
+// FindDataset returns the dataset that has a name or an alias.
+func (s Set) FindDataset(nameOrAlias string) (name string, ok bool) {
+	if _, ok := Datasets.Get(s, nameOrAlias); ok {
+		return nameOrAlias, true
+	}
+	for _, e := range s.ofKind(datasetsKind) {
+		if d, _ := e.decoded.(Dataset); slices.Contains(d.Aliases, nameOrAlias) {
+			return e.Name, true
+		}
+	}
+	return "", false
+}
+
+// HasOtherDatasets reports whether there is any but the default one.
+func (s Set) HasOtherDatasets() bool {
+	return slices.ContainsFunc(s.ofKind(datasetsKind), func(e Entry) bool { return e.Name != DefaultDataset && !e.removed() })
+}
+
+// NumberedDataset returns the name of the dataset with a number, or "" if there has never been one. It may have been removed since.
+func (s Set) NumberedDataset(number line.Dataset) (name string, exists bool) {
+	if number == 0 {
+		return DefaultDataset, true
+	}
+	for _, e := range s.ofKind(datasetsKind) {
+		if line.DatasetNamed(e.Name) == number {
+			return e.Name, !e.removed()
+		}
+	}
+	return "", false
 }
 
 // Retention is how long lines are kept after they arrive. 0 is for good.

@@ -1,30 +1,46 @@
 package settings
 
 import (
+	"fmt"
+	"strings"
 	"testing"
-	"time"
+
+	"github.com/shardlight/shardlight/internal/model/line"
 )
 
-func FuzzRetention(f *testing.F) {
-	for _, seed := range []string{"off", "14d", "0.5d", "36h", "NaNd", "1e30d"} {
-		f.Add(seed)
+func TestADatasetsNumberNeverChanges(t *testing.T) {
+	if got := line.DatasetNamed("payments"); got != 3413619773 || line.DatasetNamed(DefaultDataset) != 0 {
+		t.Errorf("payments has the number %d", got)
 	}
-	f.Fuzz(func(t *testing.T, text string) {
-		if d, err := ParseRetention(text); err == nil && text != "off" && (d < Retention(minRetention) || d > Retention(maxRetention)) {
-			t.Fatalf("%q is read as %v", text, d)
-		}
-	})
 }
 
-func TestParseRetention(t *testing.T) {
-	for text, want := range map[string]Retention{"off": 0, "14d": 14 * day, "2w": 14 * day, "1.5d": Retention(36 * time.Hour), "90m": Retention(90 * time.Minute)} {
-		if got, err := ParseRetention(text); err != nil || got != want {
-			t.Errorf("%s: got %s, %v", text, got, err)
-		}
+func TestNamesAndAliasesLeadToOneDataset(t *testing.T) {
+	seen := map[line.Dataset]string{}
+	var first, second string
+	for i := 0; first == ""; i++ {
+		second = fmt.Sprint("team", i)
+		first, seen[line.DatasetNamed(second)] = seen[line.DatasetNamed(second)], second
 	}
-	for _, text := range []string{"", "14", "0", "0d", "-1d", "d", "NaNd", "1e9d", "1ms", "two weeks"} {
-		if got, err := ParseRetention(text); err == nil {
-			t.Errorf("%q: got %s", text, got)
+	for text, want := range map[string]string{
+		"{a: {aliases: [x, y]}, b: {}}":                "",
+		"{'a,b': {}}":                                  "a dataset's name is",
+		"{a: {aliases: [x y]}}":                        "an alias is",
+		"{a: {aliases: [x, x]}}":                       "is repeated",
+		"{a: {aliases: [default]}}":                    "is the name of a dataset",
+		"{a: {aliases: [b]}, b: {}}":                   "is the name of a dataset",
+		"{a: {aliases: [x]}, b: {aliases: [x]}}":       "already an alias",
+		fmt.Sprintf("{%s: {}, %s: {}}", first, second): "the same hash",
+	} {
+		file, err := ParseFile("datasets: " + text)
+		if err != nil {
+			t.Fatal(err)
+		}
+		next, err := file.Apply(Set{}, 1)
+		if (err == nil) != (want == "") || !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("%s gives %v, and not %q", text, err, want)
+		}
+		if name, _ := next.FindDataset("y"); err == nil && name != "a" {
+			t.Errorf("the alias leads to %q", name)
 		}
 	}
 }

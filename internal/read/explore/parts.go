@@ -18,13 +18,13 @@ const (
 )
 
 // appendMatch adds a line to a batch's matches, or else cuts them before it and reports false.
-func appendMatch(b *msg.TailedBatch, renderer *serve.Renderer, shard line.ShardID, index uint32, r *line.Record) bool {
+func appendMatch(b *msg.TailedBatch, renderer *serve.Renderer, shard line.ShardID, dataset string, index uint32, r *line.Record) bool {
 	if len(b.Lines) >= partBytes {
 		b.Rest = index
 		return false
 	}
 	b.Times = append(b.Times, r.Time)
-	b.Lines = renderer.Append(b.Lines, shard, line.ID{Batch: b.ID, Index: index}, r)
+	b.Lines = renderer.Append(b.Lines, shard, dataset, line.ID{Batch: b.ID, Index: index}, r)
 	return true
 }
 

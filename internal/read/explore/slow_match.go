@@ -41,7 +41,7 @@ type slowMatch struct {
 	err      error
 }
 
-// slowKey is all that the result of a slowMatch depends on.
+// slowKey is all that the result of a slowMatch depends on. Only a tail that may read the batch asks for it.
 type slowKey struct {
 	store     *store.Store
 	plan      query.Encoded
@@ -50,10 +50,10 @@ type slowKey struct {
 	deletions int
 }
 
-func newSlowMatch(key slowKey, plan *segment.Plan, shard line.ShardID) *slowMatch {
+func newSlowMatch(key slowKey, plan *segment.Plan, shard line.ShardID, dataset string) *slowMatch {
 	m := &slowMatch{key: key}
 	m.resume, m.stop = iter.Pull(func(yield func(struct{}) bool) {
-		m.err = m.run(shard, plan.Pausing(func() error {
+		m.err = m.run(shard, dataset, plan.Pausing(func() error {
 			m.pauses++
 			if !yield(struct{}{}) {
 				return errMatchDropped
@@ -66,7 +66,7 @@ func newSlowMatch(key slowKey, plan *segment.Plan, shard line.ShardID) *slowMatc
 }
 
 // run takes a snapshot of its own, since it outlives the request's.
-func (m *slowMatch) run(shard line.ShardID, plan *segment.Plan) error {
+func (m *slowMatch) run(shard line.ShardID, dataset string, plan *segment.Plan) error {
 	log, err := m.key.store.Snapshot()
 	if err != nil {
 		return err
@@ -82,7 +82,7 @@ func (m *slowMatch) run(shard line.ShardID, plan *segment.Plan) error {
 	var renderer serve.Renderer
 	m.found.ID = m.key.batch.ID
 	return log.MatchBatches(plan, copies[len(copies)-1:], func(_ line.Pos, index uint32, r *line.Record) bool {
-		return index < m.key.from || appendMatch(&m.found, &renderer, shard, index, r)
+		return index < m.key.from || appendMatch(&m.found, &renderer, shard, dataset, index, r)
 	})
 }
 

@@ -91,7 +91,7 @@ func serveTail(c *search.Call, open *atomic.Int64) (err error) {
 		return err
 	}
 	if text := c.Form.Get("cursor"); text != "" {
-		t.progress, err = parseCursor(text, c.Form.Get("q"))
+		t.progress, err = parseCursor(text, c.CursorSubject(c.Form.Get("q")))
 		if err != nil {
 			return err
 		}
@@ -370,7 +370,7 @@ func (t *tail) writeLines() error {
 
 func (t *tail) writeCheckpoint() error {
 	checkpoint := api.Checkpoint{Gaps: t.gaps, Behind: t.shardsBehind() > 0}
-	if cursor := t.progress.cursor(t.call.Form.Get("q")); cursor != t.lastCursor {
+	if cursor := t.progress.cursor(t.call.CursorSubject(t.call.Form.Get("q"))); cursor != t.lastCursor {
 		checkpoint.Cursor, t.lastCursor = cursor, cursor
 	}
 	for i := range t.shards {

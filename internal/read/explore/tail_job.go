@@ -146,7 +146,7 @@ func (j *tailJob) begin() error {
 	if err != nil {
 		return err
 	}
-	j.plan = segment.NewPlan(q).Pausing(j.pauseStep)
+	j.plan = segment.NewPlan(q).Within(j.log.Datasets()).Pausing(j.pauseStep)
 	j.replyAt, j.stepBatches = j.now().Add(min(replyAfter, m.Budget/4)), stepLines
 	if len(m.Marks) == 0 {
 		return j.jump()
@@ -227,7 +227,7 @@ func (j *tailJob) list() (entries, wanted []segment.Entry, upTo line.Pos, err er
 	most := min(max(listedAtOnce, stepLines*batchesLeft/(1+linesLeft)), int64(j.stepBatches))
 	entries, upTo, err = j.log.Refs(j.at, int(most))
 	for i, lines := 0, 0; i < len(entries); i++ {
-		if !j.isListed(&entries[i]) {
+		if j.log.Datasets().Has(entries[i].Dataset) && !j.isListed(&entries[i]) {
 			wanted, lines = append(wanted, entries[i]), lines+int(entries[i].Lines)
 		}
 		if lines >= stepLines {
@@ -280,7 +280,7 @@ func (j *tailJob) matchSome(wanted []segment.Entry) (matched []msg.TailedBatch, 
 	case j.reply.Jumped:
 		j.namesAll, j.stepBatches = true, stepLines
 	case len(wanted) == 1 && (!j.worked || !j.overdue()):
-		j.slow, j.stepBatches = newSlowMatch(key, j.plan, j.request.Shard), 1
+		j.slow, j.stepBatches = newSlowMatch(key, j.plan, j.request.Shard, j.log.Datasets().Name(wanted[0].Dataset)), 1
 	default:
 		j.stepBatches = 1
 	}
@@ -336,7 +336,7 @@ func (j *tailJob) match(entries []segment.Entry) (matched []msg.TailedBatch, err
 		// After a jump the lines are not shown, and only their batches are named.
 		if b := &matched[len(matched)-1]; !j.reply.Jumped && index >= b.From {
 			bytes -= len(b.Lines)
-			if !appendMatch(b, &j.renderer, j.request.Shard, index, r) {
+			if !appendMatch(b, &j.renderer, j.request.Shard, j.log.Datasets().Name(entries[0].Dataset), index, r) {
 				j.matchedThrough = pos
 				return false
 			}

@@ -29,16 +29,17 @@ type Asker interface {
 
 // Fanout is one search's traffic with the shards. It is for one goroutine.
 type Fanout struct {
-	cluster *Cluster
-	id      uint64
-	ctx     context.Context
-	budget  scatter.Budget
-	asker   Asker
-	scatter scatter.Scatter
-	inbox   inbox
-	timer   *time.Timer
-	events  []event
-	actions []scatter.Action
+	cluster  *Cluster
+	id       uint64
+	ctx      context.Context
+	budget   scatter.Budget
+	datasets line.DatasetList
+	asker    Asker
+	scatter  scatter.Scatter
+	inbox    inbox
+	timer    *time.Timer
+	events   []event
+	actions  []scatter.Action
 	// held lists the connections that have requests waiting to be flushed.
 	held   []*wire.Conn
 	shards []shardState
@@ -75,10 +76,11 @@ func newFanout(c *Cluster) *Fanout {
 	return f
 }
 
-// Start begins a search of that many shards, which the Map has. The caller must Close it.
-func (c *Cluster) Start(ctx context.Context, shards int, budget scatter.Budget, trace bool) *Fanout {
+// Start begins a search of some datasets in that many shards, which the Map has. The caller must Close it.
+func (c *Cluster) Start(ctx context.Context, datasets line.DatasetList, shards int, budget scatter.Budget, trace bool) *Fanout {
 	f := c.spare.Get().(*Fanout)
 	f.ctx, f.budget, f.trace, f.bytes = ctx, budget, trace, 0
+	f.datasets = datasets
 	f.heard, f.told, f.detourAt, f.rangeInDoubt = 0, 0, 0, false
 	f.shards = append(f.shards[:0], make([]shardState, shards)...)
 	f.scatter.Reset(scatter.Config{Fleet: &c.fleet, Shards: shards, Replicas: c.replicas, Budget: budget, Trace: trace})

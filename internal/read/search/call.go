@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/base/fair"
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/read/admit"
@@ -54,6 +55,8 @@ type Call struct {
 	Form url.Values
 	// Budget counts from the request's arrival. Admit reads it.
 	Budget scatter.Budget
+	// Datasets are the only ones that the call reads. Its Fanout lists them in every request.
+	Datasets line.DatasetList
 	// Shards is the number of shards.
 	Shards int
 	// From and To are the times searched, for the summary. Range sets them.
@@ -69,6 +72,8 @@ type Call struct {
 	trace   bool
 	permit  *permit
 	out     output
+	// namesDatasets says that Datasets came from the parameter.
+	namesDatasets bool
 	// work is how much has been done since overdue last looked at the clock.
 	work   int
 	gaveUp bool
@@ -131,7 +136,7 @@ func (c *Call) open() (err error) {
 		return errNoMap
 	}
 	c.Shards = m.Searched()
-	return nil
+	return c.chooseDatasets(m.Settings)
 }
 
 // Admit waits for admission with leastBytes of memory beside that of its requests, and starts the Fanout.
@@ -152,7 +157,7 @@ func (c *Call) Admit(leastBytes int, bulk bool) (err error) {
 	if !bulk {
 		c.service.yielding.sawNarrow(fanout.Now())
 	}
-	c.Fanout = c.service.cluster.Start(ctx, c.Shards, c.Budget, c.trace)
+	c.Fanout = c.service.cluster.Start(ctx, c.Datasets, c.Shards, c.Budget, c.trace)
 	if c.rangeInDoubt {
 		c.Fanout.DoubtRange()
 	}
@@ -179,7 +184,7 @@ func (c *Call) awaitProcessor(ctx context.Context) error {
 func (c *Call) Renew(budget scatter.Budget) {
 	c.Fanout.Close()
 	c.Shards = c.service.cluster.Map().Searched()
-	c.Fanout = c.service.cluster.Start(c.ctx, c.Shards, budget, false)
+	c.Fanout = c.service.cluster.Start(c.ctx, c.Datasets, c.Shards, budget, false)
 }
 
 // Strays is the present map's StraysToTail.
@@ -218,6 +223,8 @@ func (c *Call) fail(err error) *Refusal {
 	case c.out.started || c.ctx.Err() != nil:
 		refusal, outcome = nil, "abandoned"
 		c.auditAbandoned()
+	case errors.Is(err, ErrForbidden):
+		outcome = "denied"
 	case errors.Is(err, errNoMap):
 		outcome = "unavailable"
 	case errors.Is(err, ErrBusy):
@@ -232,7 +239,7 @@ func (c *Call) busy() any {
 	for i := range s.Missing {
 		s.Missing[i] = api.Missing{Shard: i, Reason: "the gateway is busy"}
 	}
-	c.date(&s)
+	c.describe(&s)
 	s.Stats.ElapsedMS = c.elapsedMS()
 	if c.name == "count" {
 		return api.Count{Buckets: []api.Bucket{}, Summary: s}
@@ -247,7 +254,9 @@ func (c *Call) elapsedMS() float64 {
 	return float64((fanout.Now() - c.Budget.Arrival).Microseconds()) / 1000
 }
 
-func (c *Call) date(s *api.Summary) {
+// describe says in a summary what was searched.
+func (c *Call) describe(s *api.Summary) {
+	s.Datasets = c.Datasets.Names()
 	if c.From != 0 || c.To != 0 {
 		s.From, s.To = time.Unix(0, c.From).UTC(), time.Unix(0, c.To).UTC()
 	}
@@ -265,9 +274,9 @@ func (c *Call) finish(record any, sent int, summary *api.Summary) error {
 	return c.send(record, sent, summary)
 }
 
-// complete adds the range and the hints to a summary.
+// complete adds the range, the datasets and the hints to a summary.
 func (c *Call) complete(summary *api.Summary) {
-	c.date(summary)
+	c.describe(summary)
 	summary.Hints = append(c.Hints, summary.Hints...)
 	c.hintAtRetention(summary)
 	c.advise(summary)

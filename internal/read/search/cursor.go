@@ -32,7 +32,7 @@ const cursorVersion = 1
 
 var (
 	errCursor      = errors.New("cursor is not the next of an earlier summary: it may have been cut short")
-	errCursorOther = errors.New("cursor belongs to another search: send it with the same q, and from the same end")
+	errCursorOther = errors.New("cursor belongs to another search: send it with the same q and dataset, and from the same end")
 )
 
 func (c *cursor) Walk(codec *pb.Codec) {

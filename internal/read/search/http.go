@@ -87,6 +87,8 @@ func refuse(w http.ResponseWriter, name string, refusal *Refusal) {
 	switch mistake, inQuery := errors.AsType[*syntax.Error](err); {
 	case inQuery:
 		body = api.Error{Error: err.Error(), Position: &mistake.Offset}
+	case errors.Is(err, ErrForbidden):
+		status = http.StatusForbidden
 	case errors.Is(err, errNoMap):
 		status = http.StatusServiceUnavailable
 	case refusal.Busy != nil && name == scrapeName:
@@ -94,7 +96,7 @@ func refuse(w http.ResponseWriter, name string, refusal *Refusal) {
 	case refusal.Busy != nil:
 		status, body = http.StatusTooManyRequests, refusal.Busy
 	}
-	if status != http.StatusBadRequest {
+	if status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests {
 		w.Header().Set("Retry-After", "1")
 	}
 	w.Header().Set("Content-Type", "application/json")

@@ -92,6 +92,6 @@ func (o *Overview) Summary(missing func(line.ShardID) string) api.Summary {
 	}
 	summary := c.Fanout.Verdict(c.From, missing)
 	summary.Hints = nil
-	c.date(&summary)
+	c.describe(&summary)
 	return summary
 }

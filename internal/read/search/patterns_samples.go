@@ -55,7 +55,7 @@ func (t *patternTable) addSamples(rows []*patternRow) {
 	for shard, own := range s.rows {
 		s.requests[shard] = t.sampleRequest(own)
 	}
-	asking := c.service.cluster.Start(c.ctx, c.Shards, budget, false)
+	asking := c.service.cluster.Start(c.ctx, c.Datasets, c.Shards, budget, false)
 	defer asking.Close()
 	asking.Use(s)
 	asking.Ask(slices.Sorted(maps.Keys(s.requests))...)

@@ -59,7 +59,7 @@ func (p *prober) start() bool {
 		return false
 	}
 	p.own, p.began = c.Fanout, now
-	c.Fanout = c.service.cluster.Start(c.ctx, c.Shards, budget, false)
+	c.Fanout = c.service.cluster.Start(c.ctx, c.Datasets, c.Shards, budget, false)
 	p.until = budget.Stop()
 	return true
 }

@@ -19,7 +19,7 @@ func TestOnlyAFieldInDoubtIsProbed(t *testing.T) {
 		if summary.Status != api.Complete || summary.Hints != nil {
 			t.Fatalf("%s: %+v", q, summary)
 		}
-		seen, _ := r.service.sightings.recall(subject{field: "level"}, at(0), at(9))
+		seen, _ := r.service.sightings.of(line.DefaultDataset).recall(subject{field: "level"}, at(0), at(9))
 		return int64(seen.noted)
 	}
 	if f("level:error failed") != 0 {

@@ -34,7 +34,7 @@ func (c *Call) questionBytes() int {
 	if c.name == "overview" {
 		copies = 2 + len(c.Form["field"])
 	}
-	bytes := copies*c.planBytes + len(c.Form.Get("prefix")) + len(c.Form.Get("by"))
+	bytes := copies*c.planBytes + len(c.Datasets) + len(c.Form.Get("prefix")) + len(c.Form.Get("by"))
 	for _, field := range c.Form["field"] {
 		bytes += len(field)
 	}

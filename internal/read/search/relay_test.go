@@ -117,7 +117,7 @@ func (broadCount) Excluded(line.ShardID)               {}
 // askDirectly keeps the nodes from falling silent, as other searches would.
 func (r *relayRig) askDirectly(t *testing.T) {
 	budget := scatter.Budget{Arrival: fanout.Now(), Timeout: time.Second}
-	f := r.service.cluster.Start(t.Context(), relayShards, budget, false)
+	f := r.service.cluster.Start(t.Context(), line.DefaultDataset, relayShards, budget, false)
 	defer f.Close()
 	f.Use(broadCount{})
 	for f.AskAll(); f.Open() > 0 && f.Wait(budget.Stop()) == nil; {

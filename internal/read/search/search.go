@@ -83,11 +83,11 @@ func parseSearch(c *Call) (p Page, at cursor, err error) {
 	p.Reverse, p.Export = p.Order != delivery, p.Limit == 0
 
 	if text := c.Form.Get("cursor"); text != "" {
-		at, err = parseCursor(text, c.parsed.Source, p.Order)
+		at, err = parseCursor(text, c.CursorSubject(c.parsed.Source), p.Order)
 		c.From, c.To, p.Resumed = at.from, at.to, true
 	} else {
 		err = c.Range()
-		at = firstCursor(c.parsed.Source, p.Order, c.From, c.To)
+		at = firstCursor(c.CursorSubject(c.parsed.Source), p.Order, c.From, c.To)
 	}
 	p.Start, p.End = at.position, at.end()
 	return p, at, err

@@ -42,9 +42,10 @@ type Selection struct {
 	request api.DeleteRequest
 	// searched is the plan that finds the Filter's lines.
 	searched query.Encoded
-	// Filter, From, To and Hints are set by Count, which comes first.
+	// Filter, From, To, Datasets and Hints are set by Count, which comes first.
 	Filter   deletion.Filter
 	From, To int64
+	Datasets line.DatasetList
 	Hints    []api.Hint
 }
 
@@ -55,6 +56,7 @@ func (s *Service) newSelection(ctx context.Context, begin func() scatter.Budget,
 // run does one pass, as a call that writes no reply.
 func (s *Selection) run(pass func(c *Call) error) error {
 	form := url.Values{"q": {s.request.Query}, "from": {s.request.From}, "to": {s.request.To}, "timeout": {cmp.Or(s.request.Timeout, selectionTimeout)}}
+	form.Set("dataset", cmp.Or(string(s.Datasets), s.request.Dataset))
 	c := s.service.newCall(s.ctx, Request{"delete", form, s.begin()})
 	c.From, c.To = s.From, s.To
 	defer c.close()
@@ -74,7 +76,7 @@ func (s *Selection) settle(c *Call) (err error) {
 	if err := c.Range(); err != nil {
 		return err
 	}
-	s.From, s.To = c.From, c.To
+	s.From, s.To, s.Datasets = c.From, c.To, c.Datasets
 	// A delete is stored as text, so its filter must be what some text means.
 	withLevels, _ := c.parsed.WithStoredLevels()
 	s.Filter.Query, err = syntax.Parse(withLevels.String())

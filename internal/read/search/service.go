@@ -14,6 +14,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/base/gosched"
 	"github.com/shardlight/shardlight/internal/base/throttle"
+	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/read/fanout"
 	"github.com/shardlight/shardlight/internal/replication/replica"
@@ -43,6 +44,8 @@ type Config struct {
 	MemoryBytes int
 	// Caller names a request's client, for fair sharing.
 	Caller func(context.Context) string
+	// Access returns the datasets that a request's client may read. Nil allows all.
+	Access func(context.Context) settings.Access
 	// Delays, which may be nil, tells how long a request lay unread, and the round trip to its client.
 	Delays func(*http.Request) (unread, roundTrip time.Duration)
 	// Pacer paces the start of searches. It may be nil.
@@ -68,7 +71,7 @@ type Service struct {
 	sweeps chan struct{}
 	// probers is a semaphore, with an element for each answer that is probing the shards for hints.
 	probers    chan struct{}
-	sightings  sightings
+	sightings  sightingsByList
 	diversions diversions
 }
 
@@ -79,6 +82,9 @@ func New(config Config) *Service {
 	config.SlowAfter = cmp.Or(config.SlowAfter, DefaultSlowAfter)
 	if config.Caller == nil {
 		config.Caller = func(context.Context) string { return "" }
+	}
+	if config.Access == nil {
+		config.Access = settings.FullAccess
 	}
 	if config.PlainName == nil {
 		config.PlainName = func(string) string { return "" }

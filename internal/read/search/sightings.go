@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/read/fanout"
 	"github.com/shardlight/shardlight/internal/read/scatter"
@@ -24,6 +25,27 @@ type sightings struct {
 	entries map[subject]sighting
 	names   []string
 	listed  scatter.Time // when the names were last asked for
+}
+
+// maxSightedLists bounds the lists of datasets that have sightings. At that many, all are forgotten.
+const maxSightedLists = 32
+
+// sightingsByList keeps apart what was found in different datasets, since a hint may quote it.
+type sightingsByList struct {
+	mu    sync.Mutex
+	lists map[line.DatasetList]*sightings
+}
+
+func (s *sightingsByList) of(datasets line.DatasetList) *sightings {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.lists[datasets] == nil {
+		if s.lists == nil || len(s.lists) >= maxSightedLists {
+			s.lists = map[line.DatasetList]*sightings{}
+		}
+		s.lists[datasets] = new(sightings)
+	}
+	return s.lists[datasets]
 }
 
 // subject is something to know about a field.

@@ -23,6 +23,10 @@ func (s *Server) begin(arrived []*request) {
 			return true
 		}
 		r.session = s.parking.take(r.id.sessionID)
+		if r.session != nil && r.session.snapshot.Datasets().List() != r.message.Asking().Datasets {
+			r.session.close()
+			r.session = nil
+		}
 		if r.session != nil {
 			s.workers.add(r)
 			return true
@@ -79,6 +83,7 @@ func (r *request) open(st *store.Store, verdict replica.Verdict) bool {
 	}
 	r.session = &session{server: r.server, snapshot: snapshot, unproven: verdict.Refusal != 0, loss: verdict.Loss, shards: verdict.Fence.Shards}
 	snapshot.SetScheduler(r.session)
+	snapshot.Restrict(r.server.datasets.get(r.message.Asking().Datasets))
 	switch r.message.(type) {
 	case *msg.Tail:
 		r.logs = verdict.LogMapping()

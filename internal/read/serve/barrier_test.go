@@ -34,7 +34,7 @@ func (r refusing) Read(shard line.ShardID, _ []*msg.Ask, _ time.Duration, done f
 
 func TestRequestsThatArriveTogetherShareABarrier(t *testing.T) {
 	ask := func(shard line.ShardID) msg.Ask {
-		return msg.Ask{Attempt: msg.Attempt{Shard: shard}, Budget: time.Hour}
+		return msg.Ask{Attempt: msg.Attempt{Shard: shard}, Budget: time.Hour, Datasets: line.DefaultDataset}
 	}
 	barriers, replies := refusing{}, map[uint64]int{}
 	s := New(Config{Replicas: barriers})

@@ -16,7 +16,7 @@ func TestCachedPlansAreBoundedInBytes(t *testing.T) {
 	terms := strings.Repeat("88-412* OR /a./ OR ", 500)
 	for i := range 128 {
 		for search := range 1 + i%2 {
-			if _, err := cache.get(syntax.MustEncode(fmt.Sprint(terms, i)), uint64(2*i+search)); err != nil {
+			if _, err := cache.get(syntax.MustEncode(fmt.Sprint(terms, i)), segment.Only(line.DefaultDataset), uint64(2*i+search)); err != nil {
 				t.Fatal(err)
 			}
 		}

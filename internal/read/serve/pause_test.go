@@ -86,7 +86,7 @@ func (r *pauseRig) Read(_ line.ShardID, _ []*msg.Ask, _ time.Duration, done func
 }
 
 func (r *pauseRig) ask(search uint64, work int, budget time.Duration) {
-	r.conn.Deliver(search, &msg.ListFields{Ask: msg.Ask{Budget: budget}, Limit: work})
+	r.conn.Deliver(search, &msg.ListFields{Ask: msg.Ask{Budget: budget, Datasets: line.DefaultDataset}, Limit: work})
 }
 
 const longSteps = 8

@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 )
@@ -25,10 +26,16 @@ const (
 // planCache keeps plans for the sake of what they have found.
 type planCache struct {
 	mu    sync.Mutex
-	plans map[query.Encoded]*cachedPlan
+	plans map[planKey]*cachedPlan
 	// clock counts searches.
 	clock  uint64
 	hashes [rememberedQueries]uint64
+}
+
+// planKey has the datasets, since what a plan has found is of those alone.
+type planKey struct {
+	plan     query.Encoded
+	datasets line.DatasetList
 }
 
 type cachedPlan struct {
@@ -39,8 +46,9 @@ type cachedPlan struct {
 }
 
 // get returns the prepared plan that has these bytes, for the search with this ID.
-func (c *planCache) get(encoded query.Encoded, search uint64) (*segment.Plan, error) {
-	known := c.find(encoded, search)
+func (c *planCache) get(encoded query.Encoded, datasets *segment.Datasets, search uint64) (*segment.Plan, error) {
+	key := planKey{encoded, datasets.List()}
+	known := c.find(key, search)
 	if known != nil {
 		return known, nil
 	}
@@ -48,13 +56,13 @@ func (c *planCache) get(encoded query.Encoded, search uint64) (*segment.Plan, er
 	if err != nil {
 		return nil, err
 	}
-	return c.add(encoded, search, segment.NewPlan(q)), nil
+	return c.add(key, search, segment.NewPlan(q).Within(datasets)), nil
 }
 
-func (c *planCache) find(encoded query.Encoded, search uint64) *segment.Plan {
+func (c *planCache) find(key planKey, search uint64) *segment.Plan {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	p := c.plans[encoded]
+	p := c.plans[key]
 	if p == nil {
 		return nil
 	}
@@ -67,19 +75,19 @@ func (c *planCache) find(encoded query.Encoded, search uint64) *segment.Plan {
 }
 
 // add returns the plan, or one that another request has added meanwhile.
-func (c *planCache) add(encoded query.Encoded, search uint64, plan *segment.Plan) *segment.Plan {
+func (c *planCache) add(key planKey, search uint64, plan *segment.Plan) *segment.Plan {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if p := c.plans[encoded]; p != nil {
+	if p := c.plans[key]; p != nil {
 		return p.Plan
 	}
 	if c.plans == nil {
-		c.plans = map[query.Encoded]*cachedPlan{}
+		c.plans = map[planKey]*cachedPlan{}
 	}
-	hash := xxh3.HashString(string(encoded))
+	hash := xxh3.HashString(string(key.plan))
 	remembered := &c.hashes[hash%rememberedQueries]
 	c.clock++
-	c.plans[encoded] = &cachedPlan{Plan: plan, search: search, used: c.clock, repeated: *remembered == hash}
+	c.plans[key] = &cachedPlan{Plan: plan, search: search, used: c.clock, repeated: *remembered == hash}
 	*remembered = hash
 	c.trim()
 	return plan
@@ -91,12 +99,12 @@ func (c *planCache) trim() {
 		return
 	}
 	type aged struct {
-		encoded query.Encoded
+		key planKey
 		*cachedPlan
 	}
 	all := make([]aged, 0, len(c.plans))
-	for encoded, p := range c.plans {
-		all = append(all, aged{encoded, p})
+	for key, p := range c.plans {
+		all = append(all, aged{key, p})
 	}
 	slices.SortFunc(all, func(a, b aged) int { return cmp.Compare(b.used, a.used) })
 	type room struct{ plans, bytes int64 }
@@ -109,7 +117,7 @@ func (c *planCache) trim() {
 		left.plans--
 		left.bytes -= p.Bytes()
 		if left.plans < 0 || left.bytes < 0 {
-			delete(c.plans, p.encoded)
+			delete(c.plans, p.key)
 		}
 	}
 }

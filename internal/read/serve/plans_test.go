@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 )
@@ -13,11 +14,11 @@ func TestRepeatedPlansOutlastNewOnes(t *testing.T) {
 	var search uint64
 	ask := func(source string) *segment.Plan {
 		search++
-		plan, err := cache.get(syntax.MustEncode(source), search)
+		plan, err := cache.get(syntax.MustEncode(source), segment.Only(line.DefaultDataset), search)
 		if err != nil {
 			t.Fatal(err)
 		}
-		if again, _ := cache.get(syntax.MustEncode(source), search); again != plan {
+		if again, _ := cache.get(syntax.MustEncode(source), segment.Only(line.DefaultDataset), search); again != plan {
 			t.Fatalf("one search got two plans for %s", source)
 		}
 		return plan

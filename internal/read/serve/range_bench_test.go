@@ -136,7 +136,7 @@ func (n *historyNode) job(text string, length, budget time.Duration) bool {
 		requests.Go(func() { missed.CompareAndSwap(false, !n.rounds(request, last)) })
 	}
 	for shard := range n.stores {
-		ask := msg.Ask{Attempt: msg.Attempt{Shard: line.ShardID(shard)}, Budget: budget}
+		ask := msg.Ask{Attempt: msg.Attempt{Shard: line.ShardID(shard)}, Budget: budget, Datasets: line.DefaultDataset}
 		scan := &msg.Scan{Ask: ask, Plan: syntax.MustEncode(text), Start: line.FirstKey(to), End: line.FirstKey(from), Descending: true, Lines: 500, Bytes: 4 << 20}
 		send(scan, func(reply msg.Message) bool {
 			lines := reply.(*msg.Lines)

@@ -20,11 +20,12 @@ type Renderer struct {
 }
 
 // Append appends an api.Line and a newline. Invalid UTF-8 becomes U+FFFD.
-func (r *Renderer) Append(dst []byte, shard line.ShardID, id line.ID, record *line.Record) []byte {
+func (r *Renderer) Append(dst []byte, shard line.ShardID, dataset string, id line.ID, record *line.Record) []byte {
 	start := len(dst)
 	dst = id.AppendString(append(dst, `{"id":"`...))
 	dst = strconv.AppendUint(append(dst, `","shard":`...), uint64(shard), 10)
-	dst = r.appendTime(append(dst, `,"time":"`...), record.Time)
+	dst = append(append(dst, `,"dataset":"`...), dataset...) // A name needs no escapes.
+	dst = r.appendTime(append(dst, `","time":"`...), record.Time)
 	dst, messageValid := appendEscaped(append(dst, `","message":"`...), record.Message)
 	dst = append(dst, `","fields":`...)
 	fieldsAt, keyed := len(dst), record.Fields

@@ -22,7 +22,7 @@ func FuzzRenderedLineReadsBack(f *testing.F) {
 	var r Renderer
 	f.Fuzz(func(t *testing.T, time int64, text string) {
 		id := line.ID{Batch: line.BatchID{1}, Index: 7}
-		out := r.Append(nil, 3, id, &line.Record{Time: time, Message: text, Fields: []line.Field{{Name: "a" + text, Value: text}, {Name: "b"}}})
+		out := r.Append(nil, 3, "default", id, &line.Record{Time: time, Message: text, Fields: []line.Field{{Name: "a" + text, Value: text}, {Name: "b"}}})
 		var got api.Line
 		if err := json.Unmarshal(out, &got); err != nil || !utf8.Valid(out) || strings.IndexByte(string(out), '\n') != len(out)-1 {
 			t.Fatalf("%q: %v", out, err)
@@ -39,7 +39,7 @@ func FuzzRenderedLineReadsBack(f *testing.F) {
 
 func TestTheLargestLinesHaveExactBytesAndFitInAFrame(t *testing.T) {
 	text := "\xff" + strings.Repeat("\x01", line.MaxLineBytes-1)
-	out := new(Renderer).Append(nil, 0, line.ID{}, &line.Record{Message: text, Fields: []line.Field{{Name: "a", Value: text}, {Name: "b", Value: text}}})
+	out := new(Renderer).Append(nil, 0, "default", line.ID{}, &line.Record{Message: text, Fields: []line.Field{{Name: "a", Value: text}, {Name: "b", Value: text}}})
 	var got api.Line
 	if err := json.Unmarshal(out, &got); err != nil || got.Quoted["message"] != "$"+strconv.Quote(text) || len(out) > wire.MaxFrameBytes-line.MaxLineBytes {
 		t.Errorf("%d bytes spell the message in %d: %v", len(out), len(got.Quoted["message"]), err)
@@ -54,6 +54,6 @@ func BenchmarkRender(b *testing.B) {
 	var r Renderer
 	var out []byte
 	for b.Loop() {
-		out = r.Append(out[:0], 3, line.ID{}, &record)
+		out = r.Append(out[:0], 3, "default", line.ID{}, &record)
 	}
 }

@@ -163,7 +163,7 @@ func (r *request) jobFor(message msg.Request) (Job, error) {
 		job.present = r.session.present
 		return job, nil
 	case *msg.Scan:
-		plan, err := r.server.plans.get(m.Plan, r.id.search)
+		plan, err := r.server.plans.get(m.Plan, r.session.snapshot.Datasets(), r.id.search)
 		if err != nil {
 			return nil, err
 		}
@@ -225,7 +225,7 @@ func (r *request) hold(reply msg.Reply) {
 }
 
 func (r *request) countJobFor(m *msg.Count) (Job, error) {
-	plan, err := r.server.plans.get(m.Plan, r.id.search)
+	plan, err := r.server.plans.get(m.Plan, r.session.snapshot.Datasets(), r.id.search)
 	if err != nil {
 		return nil, err
 	}

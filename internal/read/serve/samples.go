@@ -19,6 +19,7 @@ const maxReadForSamples = 400_000
 // sampleJob answers a msg.Count that asks for Samples, from the newest sources that it can.
 type sampleJob struct {
 	request   *msg.Count
+	datasets  *segment.Datasets
 	patterns  *template.Set
 	sampler   segment.Sampler
 	templates segment.TemplateCounts
@@ -28,7 +29,7 @@ type sampleJob struct {
 }
 
 func newSampleJob(m *msg.Count, plan *segment.Plan, s *session) Job {
-	j := &sampleJob{request: m, patterns: template.NewSet(m.Only)}
+	j := &sampleJob{request: m, datasets: s.snapshot.Datasets(), patterns: template.NewSet(m.Only)}
 	j.sampler = segment.Sampler{Wanted: map[string]bool{}, Take: j.take}
 	for _, pattern := range m.Only[:min(m.Samples, len(m.Only))] {
 		j.sampler.Wanted[pattern] = true
@@ -51,7 +52,7 @@ func (j *sampleJob) Step() (msg.Reply, error) {
 	return nil, nil
 }
 
-func (j *sampleJob) take(pattern string, id line.ID, r *line.Record) {
+func (j *sampleJob) take(pattern string, dataset line.Dataset, id line.ID, r *line.Record) {
 	short, room := line.Record{Time: r.Time, Message: r.Message}, maxSampleBytes
 	if len(r.Message) > maxSampleBytes {
 		short.Message = strings.ToValidUTF8(r.Message[:maxSampleBytes], "")
@@ -62,7 +63,7 @@ func (j *sampleJob) take(pattern string, id line.ID, r *line.Record) {
 		}
 	}
 	j.reply.Samples = append(j.reply.Samples, msg.SampleLine{
-		Pattern: j.patterns.Place(pattern), JSON: j.renderer.Append(nil, j.request.Shard, id, &short),
+		Pattern: j.patterns.Place(pattern), JSON: j.renderer.Append(nil, j.request.Shard, j.datasets.Name(dataset), id, &short),
 		Cut: len(short.Message) < len(r.Message) || len(short.Fields) < len(r.Fields),
 	})
 }

@@ -183,7 +183,11 @@ func (j *scanJob) add(key line.Key) (full bool, err error) {
 		if err := scan.Record(&j.record); err != nil {
 			return false, err
 		}
-		data = j.renderer.Append(data, m.Shard, key.ID, &j.record)
+		dataset, err := scan.Dataset()
+		if err != nil {
+			return false, err
+		}
+		data = j.renderer.Append(data, m.Shard, j.session.snapshot.Datasets().Name(dataset), key.ID, &j.record)
 	}
 	if len(data) > m.Bytes && (start > 0 || !m.Overdraw) {
 		j.reply.Data, j.reply.NextBytes = data[:start], len(data)-start

@@ -65,12 +65,13 @@ type Config struct {
 
 // Server is the wire.Handler of a node's search lane.
 type Server struct {
-	config  Config
-	metrics *metrics
-	plans   planCache
-	lists   diversionCache
-	parking parking
-	workers workers
+	config   Config
+	metrics  *metrics
+	plans    planCache
+	lists    diversionCache
+	datasets datasetCache
+	parking  parking
+	workers  workers
 
 	mu      sync.Mutex
 	pending map[requestID]*request
@@ -147,6 +148,8 @@ func (s *Server) accept(c *wire.Conn, id uint64, m msg.Request) {
 	switch {
 	case full:
 		r.refuse(refused, "too many searches are waiting")
+	case ask.Datasets == "":
+		r.refuse(refused, "the request names no dataset")
 	case s.config.Stall.strikes():
 		time.AfterFunc(s.config.Stall.For, func() { s.begin([]*request{r}) })
 	default:

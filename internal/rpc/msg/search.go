@@ -45,6 +45,8 @@ type Ask struct {
 	LastResort bool
 	// Deletions is how many deletes the gateway knows of. A replica that is cut off, or was rolled back, may not.
 	Deletions int
+	// Datasets are the only ones whose lines may be read. A node refuses an empty list.
+	Datasets line.DatasetList
 	// Broad work yields to narrow work.
 	Broad bool
 	// Marks are as in Witness.
@@ -66,6 +68,7 @@ func (a *Ask) WalkAsk(c *pb.Codec) {
 		a.Marks.Field(c, 6)
 		a.Seen.Field(c, 7)
 		pb.Uint(c, 8, &a.Deletions)
+		pb.String(c, 9, &a.Datasets)
 	})
 }
 

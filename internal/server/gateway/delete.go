@@ -103,6 +103,7 @@ func (d *deleter) serve(r *http.Request) (*api.DeleteReply, error) {
 		return nil, err
 	}
 	reply := &api.DeleteReply{Lines: lines, From: time.Unix(0, selection.From).UTC(), To: time.Unix(0, selection.To).UTC(), Hints: selection.Hints}
+	reply.Datasets = selection.Datasets.Names()
 	outcome = fmt.Sprintf("&matched=%d", lines)
 	if !request.Confirm {
 		if lines > deletion.MaxLines {
@@ -122,7 +123,7 @@ func (d *deleter) serve(r *http.Request) (*api.DeleteReply, error) {
 		return nil, failure{http.StatusTooManyRequests, errors.New("nothing was deleted, since this gateway is running another delete")}
 	}
 	defer d.running.Unlock()
-	record, err := d.resolve(selection, before, request.ForgetQuery)
+	record, err := d.resolve(selection, before, request)
 	if err != nil {
 		return nil, err
 	}
@@ -177,6 +178,9 @@ func readDeleteRequest(r *http.Request) (request api.DeleteRequest, err error) {
 	if strings.TrimSpace(request.Query) == "" {
 		return request, errors.New("a delete needs a query; * is every line")
 	}
+	if request.Dataset != "" && strings.Trim(request.Dataset, ", ") == "" {
+		return request, errors.New("dataset has no name in it; leave it out to delete from every dataset")
+	}
 	if request.From == "" {
 		return request, errors.New("a delete needs a from, since a default range could miss some of the lines")
 	}
@@ -184,7 +188,7 @@ func readDeleteRequest(r *http.Request) (request api.DeleteRequest, err error) {
 }
 
 // resolve returns the record of a selection's lines.
-func (d *deleter) resolve(selection *search.Selection, before int64, forgetQuery bool) (*deletion.Record, error) {
+func (d *deleter) resolve(selection *search.Selection, before int64, request api.DeleteRequest) (*deletion.Record, error) {
 	var keys []line.Key
 	batches := map[line.BatchID]bool{}
 	err := selection.Each(func(key line.Key) error {
@@ -201,8 +205,11 @@ func (d *deleter) resolve(selection *search.Selection, before int64, forgetQuery
 		return nil, err
 	}
 	rule := deletion.Rule{Scope: deletion.Scope{Before: before, From: selection.From, To: selection.To}, Filter: selection.Filter}
+	if request.Dataset != "" { // Otherwise it also covers those that only a backup still has.
+		rule.Datasets = selection.Datasets.Numbers()
+	}
 	record, err := deletion.New(rule, keys, d.keys.DeleteKeys())
-	if err != nil || !forgetQuery {
+	if err != nil || !request.ForgetQuery {
 		return record, err
 	}
 	return record.WithoutQuery()

@@ -102,7 +102,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	defer stopMarks()
 	searches := search.New(search.Config{
 		Maps: maps, Security: env.Security, Metrics: env.Metrics, Log: env.Log, Caller: guard.Caller, Informed: maps.Informed,
-		PlainName:   normal.PlainName,
+		PlainName: normal.PlainName, Access: guard.Access,
 		MemoryBytes: config.SearchMemoryBytes, Pacer: searchPacer, Delays: member.Delays, Saved: saved,
 		PartialWhenCutOff: config.PartialWhenCutOff,
 	})
@@ -116,7 +116,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	senders = intake.New(intake.Config{
 		Writer: writer, Pacer: senderPacer, Caller: guard.Caller, Metrics: env.Metrics, Log: env.Log, Dir: env.Dir,
 		Now: searches.ArrivalTime, SyslogZone: config.SyslogZone, ElasticVersion: config.ElasticVersion,
-		Token: guard.GrantName, Peers: maps, Map: maps.Current, Informed: maps.Informed, CutOff: writer.CutOff,
+		Token: guard.GrantName, Access: guard.Access, Peers: maps, Map: maps.Current, Informed: maps.Informed, CutOff: writer.CutOff,
 		Rate: func(token string) uint64 {
 			if m := maps.Current(); m != nil {
 				return m.RateOf(token)

@@ -52,6 +52,9 @@ func openSenderPorts(env *member.Env, config Config, senders *intake.Service) (s
 		}
 		port.Listener = connlimit.Bound(env.PaceAccepts(port.Listener), maxConnections)
 		opened = append(opened, port.Listener)
+		port.Watch = func(ctx context.Context, _ intake.Peer) (context.Context, func()) {
+			return env.Guard.Watch(ctx, guard.Principal{})
+		}
 		if env.Credentials != nil {
 			port.TLS = env.PaceHandshakes(protocol.tls(env.Credentials))
 			port.HandshakeFailed = func(addr net.Addr, err error) { expiry.refused(err, addr, port.TLS.ClientCAs) }

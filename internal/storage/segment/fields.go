@@ -7,15 +7,25 @@ import (
 	"github.com/shardlight/shardlight/internal/storage/segment/table"
 )
 
-func (s source) Fields(from, to int64, hidden *Hidden, pause query.Pause, names *nameset.Set) Counter {
+// Visible says which lines a listing of field names may take them from. The zero value is all.
+type Visible struct {
+	Hidden   *Hidden
+	Datasets *Datasets
+}
+
+func (v Visible) equal(other Visible) bool {
+	return v.Hidden == other.Hidden && v.Datasets.equal(other.Datasets)
+}
+
+func (s source) Fields(from, to int64, visible Visible, pause query.Pause, names *nameset.Set) Counter {
 	return oneStep(func() error {
 		if from >= to || !s.Info().Spans.Overlaps(from, to-1) {
 			return nil
 		}
 		return table.Use(s.table, pause, func(c table.Cursor, sets *rowset.Arena) {
 			span := table.Span{First: from, Last: to - 1}
-			if hidden.examine(s.table, c, sets).haveFields {
-				hidden.visitNames(s.table, c, sets, span, names.Add)
+			if visible.Datasets.Cover(s.Info()) != CoversAll || visible.Hidden.examine(s.table, c, sets).haveFields {
+				visible.visitNames(s.table, c, sets, span, names.Add)
 			} else {
 				c.Names(span, names.Add)
 			}

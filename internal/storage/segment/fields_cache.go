@@ -31,12 +31,12 @@ type nameList struct {
 type nameKey struct {
 	segments []table.ID
 	span     table.Span
-	hidden   *Hidden
+	visible  Visible
 	limit    int
 }
 
 func (k *nameKey) equal(other *nameKey) bool {
-	return k.span == other.span && k.hidden == other.hidden && k.limit == other.limit && slices.Equal(k.segments, other.segments)
+	return k.span == other.span && k.visible.equal(other.visible) && k.limit == other.limit && slices.Equal(k.segments, other.segments)
 }
 
 func (c *NameCache) get(key *nameKey) *nameList {
@@ -58,11 +58,11 @@ func (c *NameCache) put(l *nameList) {
 }
 
 // Fields is u.Fields, but takes the names of the segments from the cache if it can.
-func (c *NameCache) Fields(u Union, from, to int64, hidden *Hidden, pause query.Pause, names *nameset.Set) Counter {
+func (c *NameCache) Fields(u Union, from, to int64, visible Visible, pause query.Pause, names *nameset.Set) Counter {
 	if from >= to || names.HasPrefix() {
-		return u.Fields(from, to, hidden, pause, names)
+		return u.Fields(from, to, visible, pause, names)
 	}
-	key := nameKey{span: table.NameSpan(table.Span{First: from, Last: to - 1}), hidden: hidden, limit: names.Limit()}
+	key := nameKey{span: table.NameSpan(table.Span{First: from, Last: to - 1}), visible: visible, limit: names.Limit()}
 	var sealed, others []int
 	for i, s := range u.Sources {
 		if file, ok := s.(segment); ok {
@@ -71,7 +71,7 @@ func (c *NameCache) Fields(u Union, from, to int64, hidden *Hidden, pause query.
 			others = append(others, i)
 		}
 	}
-	rest := u.part(others).Fields(from, to, hidden, pause, names)
+	rest := u.part(others).Fields(from, to, visible, pause, names)
 	if len(sealed) == 0 {
 		return rest
 	}
@@ -89,7 +89,7 @@ func (c *NameCache) Fields(u Union, from, to int64, hidden *Hidden, pause query.
 		return nil
 	})
 	// Another range with this key may reach further into the half minutes at its ends.
-	return &inTurn{u.part(sealed).Fields(key.span.First, max(key.span.Last, key.span.Last+1), hidden, pause, own), keep, rest}
+	return &inTurn{u.part(sealed).Fields(key.span.First, max(key.span.Last, key.span.Last+1), visible, pause, own), keep, rest}
 }
 
 // part returns the Union of the sources with these indexes.

@@ -49,7 +49,7 @@ func TestCachedNamesAreThoseOfTheRange(t *testing.T) {
 	var cache NameCache
 	list := func(span table.Span) []string {
 		names := nameset.New(1000, "")
-		if err := finish(cache.Fields(u, span.First, span.Last+1, nil, nil, names)); err != nil {
+		if err := finish(cache.Fields(u, span.First, span.Last+1, Visible{}, nil, names)); err != nil {
 			t.Fatal(err)
 		}
 		listed, _ := names.List()

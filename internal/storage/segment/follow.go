@@ -66,6 +66,9 @@ func (p *Plan) visitMatches(t table.Table, c table.Cursor, sets *rowset.Arena, p
 		return true
 	}
 	info := t.Info()
+	if p.datasets.Cover(info) != CoversAll {
+		positions = slices.DeleteFunc(slices.Clone(positions), func(pos line.Pos) bool { return !p.datasets.Has(c.Batch(uint32(pos - info.First)).Dataset) })
+	}
 	live := rowsOf(c, sets, info, positions)
 	p.hidden.removeFrom(live, t, c, sets)
 	p.root.filter(c, sets, live)

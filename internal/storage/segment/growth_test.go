@@ -161,7 +161,7 @@ func TestListingManyNamesCanBeStopped(t *testing.T) {
 	memory := tableAt(t, 1, 10, 4000, func(n int) line.Record { return line.Record{Fields: numberedFields(fmt.Sprint("n", n, "_"), 5)} })
 	errStopped := errors.New("stopped")
 	for _, s := range []Source{memory, segmentOf(t, memory)} {
-		if err := finish(s.Fields(0, 1, nil, func() error { return errStopped }, nameset.New(1000, "absent"))); !errors.Is(err, errStopped) {
+		if err := finish(s.Fields(0, 1, Visible{}, func() error { return errStopped }, nameset.New(1000, "absent"))); !errors.Is(err, errStopped) {
 			t.Errorf("listing a %T gave %v", s, err)
 		}
 	}

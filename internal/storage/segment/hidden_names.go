@@ -7,14 +7,15 @@ import (
 	"github.com/shardlight/shardlight/internal/storage/segment/table"
 )
 
-// A table's own list of names covers its hidden rows too. Until those are blank, the names are read from the other rows.
+// A table's own list of names covers all of its datasets, and its hidden rows until those are blank. Where that is too much, the names are read from the other rows.
 
-// visitNames calls visit with the name of each field of the lines in the span that are not hidden.
-func (h *Hidden) visitNames(t table.Table, c table.Cursor, sets *rowset.Arena, span table.Span, visit func(name string) bool) {
+// visitNames calls visit with the name of each field of the lines in the span that are visible.
+func (v Visible) visitNames(t table.Table, c table.Cursor, sets *rowset.Arena, span table.Span, visit func(name string) bool) {
 	lines := int(t.Info().Lines)
 	live := sets.New(lines)
 	c.During(span, sets.Full(lines), live)
-	h.removeFrom(live, t, c, sets)
+	v.Datasets.keep(live, t, c, sets)
+	v.Hidden.removeFrom(live, t, c, sets)
 	fieldsOfRows(c, t.Info(), listRows(live), func(name string) bool {
 		visit(name)
 		return true // The names come in no order, so a later one may be wanted.

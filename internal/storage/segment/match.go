@@ -64,7 +64,7 @@ func (p *Plan) search(t table.Table, c table.Cursor, sets *rowset.Arena, span ta
 		if !c.FewDuring(span, rows) {
 			rows.AddRange(0, lines)
 		}
-		p.root.filter(c, sets, rows)
+		p.filter(t, c, sets, rows)
 		during := sets.New(lines)
 		c.During(span, rows, during)
 		p.filterInStages(c, t.Info(), during)
@@ -74,15 +74,15 @@ func (p *Plan) search(t table.Table, c table.Cursor, sets *rowset.Arena, span ta
 		shared := min(earlier.lines, lines)
 		rows.AddRange(shared, lines)
 		if shared < lines {
-			p.root.filter(c, sets, rows)
+			p.filter(t, c, sets, rows)
 		}
 		rows.OrRange(earlier.all(sets), 0, shared)
 		return rows, allTime
 	case c.FewDuring(span, rows):
-		p.root.filter(c, sets, rows)
+		p.filter(t, c, sets, rows)
 		return rows, span
 	}
 	rows.AddRange(0, lines)
-	p.root.filter(c, sets, rows)
+	p.filter(t, c, sets, rows)
 	return rows, allTime
 }

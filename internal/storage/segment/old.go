@@ -133,8 +133,8 @@ func (b oldBlock) Count(p *Plan, from, to int64, c *Counts) Counter {
 	return &oldCounter{block: b, from: from, to: to, pause: p.pause, begin: func(u Union) Counter { return u.Count(p, from, to, c) }}
 }
 
-func (b oldBlock) Fields(from, to int64, hidden *Hidden, pause query.Pause, names *nameset.Set) Counter {
-	return &oldCounter{block: b, from: from, to: to, pause: pause, begin: func(u Union) Counter { return u.Fields(from, to, hidden, pause, names) }}
+func (b oldBlock) Fields(from, to int64, visible Visible, pause query.Pause, names *nameset.Set) Counter {
+	return &oldCounter{block: b, from: from, to: to, pause: pause, begin: func(u Union) Counter { return u.Fields(from, to, visible, pause, names) }}
 }
 
 func (b oldBlock) Scan(p *Plan, r Range, descending bool) Scanner {
@@ -250,6 +250,8 @@ func (s *oldScanner) Key() line.Key {
 }
 
 func (s *oldScanner) Record(r *line.Record) error { return s.parts.Record(r) }
+
+func (s *oldScanner) Dataset() (line.Dataset, error) { return s.parts.Dataset() }
 
 func (s *oldScanner) Held() int {
 	if s.parts == nil {

@@ -30,6 +30,8 @@ type Plan struct {
 	root  *node
 	pause query.Pause
 	memo  *memo
+	// datasets are the only ones that match. The memo is of those.
+	datasets *Datasets
 	// hidden is nil unless lines have been deleted.
 	hidden *Hidden
 	// mask is nil unless whole batches are to be skipped.

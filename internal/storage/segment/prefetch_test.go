@@ -118,7 +118,7 @@ func TestHelpersChangeNoAnswer(t *testing.T) {
 
 func namesOf(t *testing.T, u Union) []string {
 	names := nameset.New(1000, "")
-	if err := finish(u.Fields(line.MinKey.Time, line.MaxKey.Time, nil, nil, names)); err != nil {
+	if err := finish(u.Fields(line.MinKey.Time, line.MaxKey.Time, Visible{}, nil, names)); err != nil {
 		t.Fatal(err)
 	}
 	listed, _ := names.List()

@@ -323,7 +323,7 @@ func checkBatches(t *testing.T, name string, s Source, m *model, w *world) {
 		}
 	}
 	names := nameset.New(math.MaxInt, "")
-	err = finish(s.Fields(keys.After.Time, keys.Before.Time, nil, nil, names))
+	err = finish(s.Fields(keys.After.Time, keys.Before.Time, Visible{}, nil, names))
 	listed, _ := names.List()
 	for _, name := range listed {
 		if want[name] || !allowed[name] {

@@ -44,7 +44,7 @@ func (h *Hidden) withRuledRows(listed []uint32, c table.Cursor, sets *rowset.Are
 	}
 	for _, r := range pending {
 		covered := slices.DeleteFunc(slices.Clone(positions), func(pos line.Pos) bool {
-			return pos <= h.progress[r.ID()] || c.Batch(uint32(pos-info.First)).Arrival >= r.Scope().Before
+			return pos <= h.progress[r.ID()] || !r.Rule().Reaches(new(c.Batch(uint32(pos-info.First))))
 		})
 		for _, row := range takenRows(r.Rule(), c, sets, info, covered, hidden) {
 			hidden.Add(int(row))

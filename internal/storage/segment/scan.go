@@ -41,7 +41,8 @@ type scanner struct {
 	windowRows     int
 	chunk          []uint32
 	chunkKeys      []line.Key
-	at             int // the line that Next found, in the chunk
+	chunkDatasets  []line.Dataset // nil until one is asked for
+	at             int            // the line that Next found, in the chunk
 	read, expected int
 	// records has the chunk's lines from firstRecord up to endRecord, once one is asked for.
 	records                *table.Records
@@ -277,7 +278,7 @@ func (s *scanner) dropRecords() {
 
 func (s *scanner) dropChunk() {
 	s.dropRecords()
-	s.chunk = nil
+	s.chunk, s.chunkDatasets = nil, nil
 }
 
 func (s *scanner) Close() {

@@ -32,8 +32,8 @@ type Source interface {
 	// Count adds to c the matches with from <= time < to.
 	Count(p *Plan, from, to int64, c *Counts) Counter
 	// Fields adds to names the name of each field of the lines with from <= time < to,
-	// and perhaps of lines up to half a minute outside. hidden and pause may be nil.
-	Fields(from, to int64, hidden *Hidden, pause query.Pause, names *nameset.Set) Counter
+	// and perhaps of lines up to half a minute outside. pause may be nil.
+	Fields(from, to int64, visible Visible, pause query.Pause, names *nameset.Set) Counter
 	// Find returns the position of a batch's last copy up to a position, or 0 if it has none.
 	Find(ref line.BatchRef, through line.Pos) (line.Pos, error)
 	// Entries appends up to limit entries, starting at position first.
@@ -86,6 +86,8 @@ type Scanner interface {
 	// Record reads the line that Next just found into r, reusing r.Fields. The
 	// strings are valid only until the next call on the Scanner.
 	Record(r *line.Record) error
+	// Dataset returns that of the line that Next just found.
+	Dataset() (line.Dataset, error)
 	// Held returns the memory of the lines that the Scanner has read ahead.
 	Held() int
 	// Shed lets go of those lines, and of the strings of the last Record, and makes the Scanner read fewer at a time.

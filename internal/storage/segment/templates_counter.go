@@ -199,6 +199,8 @@ func (n *templateCounter) sample(c table.Cursor, stretches []stretch) {
 		record := line.Record{Time: origin[0].Time}
 		records.Get(0, &record)
 		n.plan.query.NewPipeline(n.plan.pause).Run(&record)
-		sampler.Take(key, line.ID{Batch: c.BatchID(origin[0].Batch), Index: origin[0].Index}, &record)
+		var dataset [1]line.Dataset
+		c.DatasetsOf(rows, dataset[:])
+		sampler.Take(key, dataset[0], line.ID{Batch: c.BatchID(origin[0].Batch), Index: origin[0].Index}, &record)
 	}
 }

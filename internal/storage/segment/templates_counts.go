@@ -56,7 +56,7 @@ type Sampler struct {
 	// Wanted has the patterns that have no line yet.
 	Wanted map[string]bool
 	// Take gets a record that is valid only during the call.
-	Take func(pattern string, id line.ID, r *line.Record)
+	Take func(pattern string, dataset line.Dataset, id line.ID, r *line.Record)
 }
 
 // keyOf returns the row of a template.

@@ -72,11 +72,11 @@ func (c *Counts) mergeStates(b Bucket, other agg.States) {
 }
 
 // Fields lists the names of one source after another.
-func (u Union) Fields(from, to int64, hidden *Hidden, pause query.Pause, names *nameset.Set) Counter {
-	begin := func(s Source) Counter { return s.Fields(from, to, hidden, pause, names) }
+func (u Union) Fields(from, to int64, visible Visible, pause query.Pause, names *nameset.Set) Counter {
+	begin := func(s Source) Counter { return s.Fields(from, to, visible, pause, names) }
 	return u.each(begin, func(s Source, w Worker) (func(), bool) {
 		own := names.Blank()
-		return func() { names.AddList(own.List()) }, runToEnd(s.Fields(from, to, hidden, w.Pause, own), func() bool { return true })
+		return func() { names.AddList(own.List()) }, runToEnd(s.Fields(from, to, visible, w.Pause, own), func() bool { return true })
 	})
 }
 

@@ -219,6 +219,12 @@ func (s *unionScanner) Record(r *line.Record) error {
 	return s.failed(in.source, err)
 }
 
+func (s *unionScanner) Dataset() (line.Dataset, error) {
+	in := s.heap[0]
+	dataset, err := in.scanner.Dataset()
+	return dataset, s.failed(in.source, err)
+}
+
 func (s *unionScanner) Close() {
 	for _, in := range s.heap {
 		if in.scanner != nil {

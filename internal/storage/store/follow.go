@@ -11,7 +11,7 @@ import (
 func (n *Snapshot) MatchBatches(plan *segment.Plan, positions []line.Pos, visit segment.MatchVisitor) error {
 	for len(positions) > 0 && positions[0] <= n.End() {
 		p := n.part(n.partAfter(positions[0] - 1))
-		all, err := segment.MatchBatches(p.Source, plan.Hiding(n.hidden), positions, visit)
+		all, err := segment.MatchBatches(p.Source, n.visible(plan), positions, visit)
 		if !all {
 			return n.store.readFailed(p.file, err)
 		}

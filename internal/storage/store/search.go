@@ -12,14 +12,25 @@ import (
 // SetScheduler gives the snapshot to one search, before that has begun.
 func (n *Snapshot) SetScheduler(s segment.Scheduler) { n.scheduler = s }
 
+// Restrict keeps the lines of all other datasets out of Scan, Count, Fields and MatchBatches. It must come before any of those.
+func (n *Snapshot) Restrict(datasets *segment.Datasets) { n.datasets = datasets }
+
+// Datasets returns what Restrict was given.
+func (n *Snapshot) Datasets() *segment.Datasets { return n.datasets }
+
+// visible returns a plan that matches only the lines which the snapshot shows, in any of their copies.
+func (n *Snapshot) visible(p *segment.Plan) *segment.Plan {
+	return p.Within(n.datasets).Hiding(n.hidden)
+}
+
 // Scan visits the matches in key order, or in reverse.
 func (n *Snapshot) Scan(p *segment.Plan, r segment.Range, descending bool) segment.Scanner {
-	return n.union(r.After.Time, r.Before.Time).Scan(p.Hiding(n.hidden).Masking(n.mask), r, descending)
+	return n.union(r.After.Time, r.Before.Time).Scan(n.visible(p).Masking(n.mask), r, descending)
 }
 
 // Count adds to c the matches with from <= time < to.
 func (n *Snapshot) Count(p *segment.Plan, from, to int64, c *segment.Counts) segment.Counter {
-	return n.union(from, to).Count(p.Hiding(n.hidden).Masking(n.mask), from, to, c)
+	return n.union(from, to).Count(n.visible(p).Masking(n.mask), from, to, c)
 }
 
 // Shows reports whether the snapshot has a batch, and no delete has removed that copy whole.
@@ -34,7 +45,7 @@ func (n *Snapshot) Shows(ref line.BatchRef) (bool, error) {
 
 // Fields is segment.Source's Fields, for all of the snapshot. It needs no mask, since a masked copy has its successor's names and times.
 func (n *Snapshot) Fields(from, to int64, pause query.Pause, names *nameset.Set) segment.Counter {
-	return n.store.names.Fields(n.union(from, to), from, to, n.hidden, pause, names)
+	return n.store.names.Fields(n.union(from, to), from, to, segment.Visible{Hidden: n.hidden, Datasets: n.datasets}, pause, names)
 }
 
 // union returns the parts that may have lines with first <= time <= last. Damage to one stops the store.
@@ -43,7 +54,9 @@ func (n *Snapshot) union(first, last int64) segment.Union {
 	u := segment.Union{Scheduler: n.scheduler}
 	var files []*file
 	for p := range n.overlapping(first, last) {
-		u.Sources, files = append(u.Sources, p.Source), append(files, p.file)
+		if n.datasets.Cover(p.Info()) != segment.CoversNone {
+			u.Sources, files = append(u.Sources, p.Source), append(files, p.file)
+		}
 	}
 	slices.Reverse(u.Sources)
 	slices.Reverse(files)

@@ -10,6 +10,8 @@ import (
 type Snapshot struct {
 	Index
 	hidden *segment.Hidden
+	// datasets are the only ones whose lines a search sees.
+	datasets *segment.Datasets
 	// scheduler may be nil.
 	scheduler segment.Scheduler
 }

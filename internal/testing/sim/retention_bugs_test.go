@@ -26,7 +26,7 @@ var retentionMutants = []mutant{
 	plant("retention: a copied segment masks nothing", "storage/store/copy.go",
 		"s.maskBatches(replaced)", "_ = replaced"),
 	plant("retention: counts ignore the mask", "storage/store/search.go",
-		"Count(p.Hiding(n.hidden).Masking(n.mask)", "Count(p.Hiding(n.hidden)"),
+		"Count(n.visible(p).Masking(n.mask)", "Count(n.visible(p)"),
 	plant("retention: a backup has masked copies", "cluster/backup/node.go",
 		" && !e.Masked", ""),
 	plant("retention: a trim drops live batches", "storage/store/rewrite.go",

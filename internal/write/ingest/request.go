@@ -36,6 +36,8 @@ type Request struct {
 	// batches' IDs and home shards. The records' number, times and Sizes must
 	// then be a pure function of what it covers.
 	Digest *[32]byte
+	// Dataset takes the records. Unless it is the default one, the Digest must cover it.
+	Dataset line.Dataset
 	// Stream, if set, makes equal timestamps sort by Sequence across requests.
 	Stream   string
 	Sequence uint64

@@ -32,7 +32,9 @@ func Batches(req Request, fresh line.BatchID) iter.Seq[*line.Batch] {
 			if req.Digest == nil && req.Attempt != nil {
 				id = req.Attempt.pastFence(id)
 			}
-			if !yield(newBatch(id, req.Records[start:end])) {
+			b := newBatch(id, req.Records[start:end])
+			b.Dataset = req.Dataset
+			if !yield(b) {
 				return
 			}
 			start = end

@@ -17,7 +17,8 @@ import (
 // documents writes the chunks of one request whose lines all have their sender's IDs.
 type documents struct {
 	service *Service
-	token   string
+	// token is the name of the sender's, within its dataset.
+	token string
 	// seen counts the documents so far.
 	seen map[documentHash]int
 	// sent has each chunk that may be stored, by number.
@@ -181,13 +182,13 @@ func (s *Service) awaitNodes(ctx context.Context) bool {
 var errEnough = errors.New("no further chunk was sent")
 
 // refused keeps the writes that may be stored, and returns their hints. Their records are gone, so it has the request decoded again.
-func (d *documents) refused(decode func(sink func(normal.Chunk) error)) (hints []uint64) {
+func (d *documents) refused(to destination, decode func(sink func(normal.Chunk) error)) (hints []uint64) {
 	if len(d.sent) == 0 {
 		return nil
 	}
 	decode(func(chunk normal.Chunk) error {
 		sent := d.sent[chunk.Number]
-		sent.request.Records, sent.request.Sizes = chunk.Records, chunk.Sizes
+		sent.request.Records, sent.request.Sizes = to.addTenant(chunk.Records), chunk.Sizes
 		if len(sent.without) < len(chunk.Records) {
 			request := without(sent.request, sent.without)
 			hashes := hashDocuments(request.Records)

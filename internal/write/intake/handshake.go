@@ -15,9 +15,9 @@ import (
 // maxSettingsBytes bounds a template, policy or pipeline. Filebeat's template is about 1 MB.
 const maxSettingsBytes = 4 << 20
 
-// settings are the first parts of the paths at which senders store templates,
+// settingsPaths are the first parts of the paths at which senders store templates,
 // policies and pipelines before they send.
-var settings = []string{"_index_template", "_template", "_component_template", "_ilm", "_data_stream", "_ingest", "_alias"}
+var settingsPaths = []string{"_index_template", "_template", "_component_template", "_ilm", "_data_stream", "_ingest", "_alias"}
 
 // serveHandshake answers what senders ask before they send. Settings mean
 // nothing here, so each is reported as present or as stored, unless that would
@@ -30,7 +30,7 @@ func (s *Service) serveHandshake(w http.ResponseWriter, r *http.Request, parts [
 		writeElasticRefusal(w, &refusal{http.StatusMethodNotAllowed, "nothing is deleted through Elasticsearch's API"})
 	case first == "" && !reads:
 		writeElasticRefusal(w, &refusal{http.StatusMethodNotAllowed, "send logs to " + linesPath + " or /_bulk"})
-	case !reads && (isIndex || slices.Contains(settings, first) && !strings.HasPrefix(parts[len(parts)-1], "_")):
+	case !reads && (isIndex || slices.Contains(settingsPaths, first) && !strings.HasPrefix(parts[len(parts)-1], "_")):
 		s.serveSettings(w, r, parts)
 	case !reads:
 		writeElasticRefusal(w, errNotServed)
@@ -49,7 +49,7 @@ func (s *Service) serveHandshake(w http.ResponseWriter, r *http.Request, parts [
 		s.serveNodes(w, r)
 	case first == "_xpack":
 		writeJSON(w, http.StatusOK, object{"features": object{"ilm": object{"available": true, "enabled": true}}})
-	case isIndex, slices.Contains(settings, first):
+	case isIndex, slices.Contains(settingsPaths, first):
 		writeJSON(w, http.StatusOK, object{})
 	default:
 		writeElasticRefusal(w, errNotServed)

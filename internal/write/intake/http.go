@@ -52,6 +52,9 @@ func (s *Service) take(w http.ResponseWriter, r *http.Request, u upload, j *job)
 	u.body, j.sender, j.scope = inTurns(u.body), u.sender, scopeOf(r)
 	j.params, err = paramsOf(r)
 	if err == nil {
+		err = s.direct(r.Context(), j)
+	}
+	if err == nil {
 		body := s.unread.hold(r, u, s.config.Token(u.sender))
 		defer body.close()
 		lines, err = s.receive(r.Context(), u, body, j, arrival)
@@ -144,10 +147,12 @@ func (s *Service) receive(ctx context.Context, u upload, held *heldBody, j *job,
 
 func paramsOf(r *http.Request) (p params, err error) {
 	p.key = r.Header.Get("Idempotency-Key")
+	p.named.header = r.Header.Get("X-Scope-OrgID")
 	if r.URL.RawQuery == "" {
 		return p, nil
 	}
 	query := r.URL.Query()
+	p.named.parameter = query.Get("dataset")
 	if zone := query.Get("zone"); zone != "" {
 		p.clock.Zone, err = stamp.LoadZone(zone)
 		if err != nil {

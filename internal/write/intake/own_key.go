@@ -7,7 +7,6 @@ import (
 	"encoding/binary"
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/write/ingest"
@@ -28,9 +27,6 @@ func scopeOf(r *http.Request) []string {
 // as the deleted ones, and stay hidden. The price is that a retry which crosses any delete is stored twice.
 // A gateway that may have missed a delete has the replicas check: unlessDeletes is as in ingest.Request.
 func (s *Service) ownKey(ctx context.Context, j *job, whole [32]byte) (key *[32]byte, unlessDeletes int, err error) {
-	if s.config.Map() == nil {
-		_, _ = s.clusterTime(ctx, time.Now(), j.hold) // It waits for the first map.
-	}
 	informed := s.config.Informed == nil || s.config.Informed()
 	layout := s.config.Map()
 	if layout == nil {

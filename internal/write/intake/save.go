@@ -13,6 +13,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/write/ingest"
 	"github.com/shardlight/shardlight/internal/write/intake/normal"
 	"github.com/shardlight/shardlight/internal/write/intake/otlp"
@@ -62,6 +63,7 @@ type params struct {
 	clock    stamp.Context // Near is sent_at, or 0
 	stream   string
 	sequence uint64
+	named    naming
 }
 
 // job is one request on its way to being saved.
@@ -71,6 +73,7 @@ type job struct {
 	// variant is whatever else changes how the body is read.
 	variant string
 	params
+	destination
 	// scope is as scopeOf gives it.
 	scope []string
 	// hold is how long the sender is willing to wait.
@@ -116,7 +119,7 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 		attempts = s.redeem(ctx, refusedAs)
 	}
 	identified := func() bool { return j.key == "" && j.identified != nil && j.identified() }
-	docs := documents{service: s, token: s.config.Token(j.sender)}
+	docs := documents{service: s, token: j.scoped(s.config.Token(j.sender))}
 	digestOf := func(chunk normal.Chunk) *[32]byte {
 		if j.key == "" && !chunk.OwnTimes { // The gateway's clock may give a retry other times, and then it needs other IDs.
 			return chunkDigest(digest(), chunk.Number, chunk.Hash())
@@ -130,6 +133,7 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 			return retry(errEnded)
 		}
 		request := ingest.Request{Records: chunk.Records, Sizes: chunk.Sizes, Stream: j.stream, Sequence: j.sequence*normal.MaxChunks + uint64(chunk.Number)}
+		request.Records, request.Dataset = j.addTenant(chunk.Records), line.DatasetNamed(j.dataset)
 		if request.Stream == "" && !chunk.Only {
 			whole := digest()
 			request.Stream = string(whole[:]) // keeps the chunks in order
@@ -181,7 +185,7 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 		hints = append(hints, refusedAs().hint())
 	}
 	if identified() { // or else a second reading would not be cut as the first was
-		hints = append(hints, docs.refused(func(sink func(normal.Chunk) error) { _, _ = normal.Run(options, decode, sink) })...) // it ends as the sink says
+		hints = append(hints, docs.refused(j.destination, func(sink func(normal.Chunk) error) { _, _ = normal.Run(options, decode, sink) })...) // it ends as the sink says
 	}
 	if len(hints) > 0 {
 		s.hints.add(hints) // The refusal may move to another gateway, and its retry come back here.
@@ -223,6 +227,9 @@ func (j *job) digest(body string) [32]byte {
 	content := xxh3.HashString128(body)
 	for _, n := range []uint64{uint64(j.clock.Near), j.sequence, uint64(len(body)), content.Hi, content.Lo} {
 		b = binary.BigEndian.AppendUint64(b, n)
+	}
+	if j.dataset != line.DefaultDataset {
+		b = appendTexts(b, j.dataset)
 	}
 	return sha256.Sum256(b)
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/base/fair"
 	"github.com/shardlight/shardlight/internal/base/gosched"
+	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/write/ingest"
 )
@@ -42,6 +43,8 @@ type Config struct {
 	Caller func(context.Context) string
 	// Token returns the name of the token behind a sender, or "".
 	Token func(sender string) string
+	// Access returns the datasets that the sender behind a context may write. Nil allows all.
+	Access func(context.Context) settings.Access
 	// Rate returns the bytes a second that tokens of that name may send, or 0 for any amount.
 	Rate func(token string) uint64
 	// ClusterID returns "" until the cluster's ID is known.
@@ -89,6 +92,9 @@ func New(config Config) *Service {
 	}
 	if config.Token == nil {
 		config.Token = func(string) string { return "" }
+	}
+	if config.Access == nil {
+		config.Access = settings.FullAccess
 	}
 	if config.Rate == nil {
 		config.Rate = func(string) uint64 { return 0 }

@@ -284,12 +284,18 @@ func (c *session) save(ctx context.Context, data string, decode func(*normal.Bui
 		return retry(ingest.ErrUnavailable)
 	}
 	clock := stamp.Context{Zone: c.service.config.SyslogZone, Near: now}
-	j := &job{protocol: c.protocol, sender: c.sender, params: params{c.stream, clock, c.stream, c.round}, local: true, hold: longHold, decode: decode}
+	j := &job{protocol: c.protocol, sender: c.sender, params: params{key: c.stream, clock: clock, stream: c.stream, sequence: c.round}, local: true, hold: longHold, decode: decode}
 	if c.forced {
 		j.charged = len(data)
 	}
 	for {
-		_, err := c.service.save(ctx, j, time.Now(), data)
+		var err error
+		if j.dataset == "" { // A round that may be stored in part stays in its dataset.
+			err = c.service.direct(ctx, j)
+		}
+		if err == nil {
+			_, err = c.service.save(ctx, j, time.Now(), data)
+		}
 		if err == nil {
 			return nil
 		}

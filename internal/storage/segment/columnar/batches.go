@@ -1,6 +1,8 @@
 package columnar
 
 import (
+	"slices"
+
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/storage/segment/packed"
 	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
@@ -76,7 +78,7 @@ func (c *cursor) Batch(number uint32) line.Batch {
 		MaxTime:  minTime + int64(b.duration.Get(i)),
 		Lines:    uint32(b.lines.Get(i)),
 		Tag:      optional(&b.tags),
-		Dataset:  line.Dataset(optional(&b.datasets)),
+		Dataset:  b.dataset(i),
 		Arrival:  signed(b.arrival.Get(i)),
 		Diverted: home&1 != 0,
 		Home:     line.ShardID(home >> 1),
@@ -88,6 +90,33 @@ func (c *cursor) InBatches(batches, out rowset.Set) {
 	all, ranks := c.sets.Full(c.lines), c.sets.New(c.lines)
 	c.batchCursor().batchOf.In(batches, all, ranks)
 	c.ranks.In(ranks, all, out)
+}
+
+func (c *cursor) InDatasets(datasets []line.Dataset, out rowset.Set) {
+	defer c.sets.Release(c.sets.Mark())
+	b := c.batchCursor()
+	batches := c.sets.New(b.lines.Len())
+	for i := range b.lines.Len() {
+		if _, listed := slices.BinarySearch(datasets, b.dataset(i)); listed {
+			batches.Add(i)
+		}
+	}
+	c.InBatches(batches, out)
+}
+
+func (b *batchCursor) dataset(i int) line.Dataset {
+	if b.datasets.Len() == 0 {
+		return 0
+	}
+	return line.Dataset(b.datasets.Get(i))
+}
+
+func (c *cursor) DatasetsOf(rows []uint32, out []line.Dataset) {
+	origins := make([]table.Origin, len(rows))
+	c.Origins(rows, origins)
+	for i, o := range origins {
+		out[i] = c.batches.dataset(int(o.Batch))
+	}
 }
 
 func (c *cursor) Diverted(live, out rowset.Set) {

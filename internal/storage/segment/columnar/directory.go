@@ -142,6 +142,13 @@ func (d *directory) walkInfo(c *pb.Codec) {
 	})
 	pb.Uint(c, 8, &info.MessageBytes)
 	pb.Uint(c, 9, &info.SafeRows)
+	pb.List(c, 10, (*[]table.Share)(&info.Datasets), func(c *pb.Codec, s *table.Share) {
+		pb.Uint(c, 1, &s.Dataset)
+		pb.Uint(c, 2, &s.Lines)
+		pb.Uint(c, 3, &s.TextBytes)
+		pb.Int(c, 4, &s.MinArrival)
+		pb.Int(c, 5, &s.MaxArrival)
+	})
 	for _, s := range spans {
 		info.Cover(s)
 	}

@@ -152,6 +152,7 @@ func (b *builder) addInput(c table.Cursor, info *table.Info) error {
 func (b *builder) writeLines() {
 	batches, origins := b.readOrigins()
 	b.writeBatches(batches)
+	b.sumUpDatasets(batches)
 	byRank, ranked := b.sortByKey(batches, origins)
 	var diverted []uint32
 	if b.info.Diverted > 0 {
@@ -184,6 +185,19 @@ func (b *builder) writeLines() {
 	b.writeFields(fields)
 	b.info.SafeRows = b.lengths.safeRows()
 	b.writeNames()
+}
+
+func (b *builder) sumUpDatasets(batches []line.Batch) {
+	var shares table.Shares
+	for _, in := range b.inputs {
+		for share := range in.info.Shares {
+			shares = shares.Add(share)
+		}
+	}
+	for i := range batches { // An input may not know its earliest arrival.
+		shares = shares.Add(table.Share{Dataset: batches[i].Dataset, MinArrival: batches[i].Arrival, MaxArrival: batches[i].Arrival})
+	}
+	b.info.Datasets = shares.ForInfo()
 }
 
 // divertedLines returns 1 for each line of a diverted batch, by input number.

@@ -35,6 +35,7 @@ type Table struct {
 	rareNames intern.Table
 	rareLines []uint32 // by the name's number
 	expected  expectation
+	shares    table.Shares
 }
 
 // rows is everything but the columns.
@@ -119,12 +120,17 @@ func (t *Table) sumUp(info *table.Info, b *line.Batch, times []int64) {
 	info.Cover(span)
 
 	const rowBytes, batchBytes = 12, 160
+	textBefore := info.TextBytes
 	info.TextBytes, info.MessageBytes = 0, int64(len(t.columns[table.Message].values.Text))
 	info.Bytes = info.Lines*rowBytes + int64(info.Batches()*batchBytes+t.rareNames.Bytes())
 	for _, c := range t.columns {
 		info.TextBytes += int64(len(c.values.Text))
 		info.Bytes += int64(c.bytes())
 	}
+	t.shares = t.shares.Add(table.Share{
+		Dataset: b.Dataset, Lines: int64(len(times)), TextBytes: info.TextBytes - textBefore, MinArrival: b.Arrival, MaxArrival: b.Arrival,
+	})
+	info.Datasets = t.shares.ForInfo()
 }
 
 func spanOf(times []int64) table.Span {

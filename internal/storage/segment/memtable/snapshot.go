@@ -2,6 +2,7 @@ package memtable
 
 import (
 	"math/bits"
+	"slices"
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
@@ -145,6 +146,20 @@ func (b *batch) addRows(out rowset.Set) { out.AddRange(int(b.firstRow), int(b.fi
 func (c *cursor) InBatches(batches, out rowset.Set) {
 	for number := range batches.All {
 		c.batches[number].addRows(out)
+	}
+}
+
+func (c *cursor) InDatasets(datasets []line.Dataset, out rowset.Set) {
+	for i := range c.batches {
+		if _, listed := slices.BinarySearch(datasets, c.batches[i].Dataset); listed {
+			c.batches[i].addRows(out)
+		}
+	}
+}
+
+func (c *cursor) DatasetsOf(rows []uint32, out []line.Dataset) {
+	for i, row := range rows {
+		out[i] = c.batches[c.batchOf[row]].Dataset
 	}
 }
 

@@ -18,6 +18,8 @@ type Info struct {
 	Lines      int64
 	// Diverted is the number of diverted batches.
 	Diverted int
+	// Datasets is nil if every batch is in the default dataset. Append leaves it as it is.
+	Datasets Shares
 	// Bytes is a segment's size on disk, or a memory table's in memory.
 	Bytes int64
 	// TextBytes is the size of the messages and of each field's distinct values, which a merge holds in memory.

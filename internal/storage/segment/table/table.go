@@ -137,6 +137,10 @@ type Cursor interface {
 	BatchID(number uint32) line.BatchID
 	// Batch returns a batch without its payload.
 	Batch(number uint32) line.Batch
+	// InDatasets adds to out the rows of the given datasets, which are in ascending order.
+	InDatasets(datasets []line.Dataset, out rowset.Set)
+	// DatasetsOf sets out[i] to the dataset of rows[i].
+	DatasetsOf(rows []uint32, out []line.Dataset)
 	// InBatches adds to out the rows of the given batches.
 	InBatches(batches, out rowset.Set)
 	// Diverted adds to out the rows of live that are in diverted batches.

@@ -66,7 +66,7 @@ func (b *Builder) lift(prefix string) {
 	}
 }
 
-// unwrapExport reads a line of our own search results. Its ID and shard said
+// unwrapExport reads a line of our own search results. Its ID, shard and dataset said
 // where it was stored, and are not part of it.
 func (b *Builder) unwrapExport() bool {
 	id, _ := b.value("id")
@@ -76,6 +76,7 @@ func (b *Builder) unwrapExport() bool {
 	}
 	b.take("id")
 	b.take("shard")
+	b.take("dataset")
 	if fields, _ := b.value("fields"); fields == "{}" {
 		b.remove("fields")
 	}

@@ -1,0 +1,52 @@
+package search
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/settings"
+)
+
+// ErrForbidden refuses a call for a dataset that its caller may not read.
+var ErrForbidden = errors.New("access is denied")
+
+// chooseDatasets reads the dataset parameter, whose default is all that the caller may read. Somebody who may not
+// read them all gets the same refusal for a name that is forbidden and one that is unknown, and so cannot list them.
+func (c *Call) chooseDatasets(known settings.Set) error {
+	access := c.service.config.Access(c.ctx)
+	var names []string
+	for _, list := range c.Form["dataset"] {
+		for asked := range strings.FieldsFuncSeq(list, func(r rune) bool { return r == ',' || r == ' ' }) {
+			name, exists := known.FindDataset(asked)
+			switch {
+			case exists && access.MayRead(name):
+				names = append(names, name)
+			case access.All:
+				return fmt.Errorf("there is no dataset %.80q; the datasets are: %s", asked, strings.Join(settings.Datasets.Names(known), ", "))
+			default:
+				return fmt.Errorf("%w: you may read no dataset named %.80q", ErrForbidden, asked)
+			}
+		}
+	}
+	c.namesDatasets = names != nil
+	if !c.namesDatasets {
+		names = slices.DeleteFunc(settings.Datasets.Names(known), func(name string) bool { return !access.MayRead(name) })
+	}
+	if len(names) == 0 {
+		return fmt.Errorf("%w: you may read no dataset", ErrForbidden)
+	}
+	c.Datasets = line.ListDatasets(names...)
+	return nil
+}
+
+// CursorSubject returns what a cursor must be sent again with: the query, and the datasets if the caller named any.
+// A cursor is only a place, so it gives no access to the datasets of the call that made it.
+func (c *Call) CursorSubject(query string) string {
+	if c.namesDatasets {
+		return query + "\x00" + string(c.Datasets)
+	}
+	return query
+}

@@ -1,0 +1,164 @@
+package gateway_test
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/client"
+	"github.com/shardlight/shardlight/internal/testing/clustertest"
+)
+
+func applySettings(t *testing.T, c *clustertest.Cluster, text string, flags ...string) string {
+	t.Helper()
+	file := filepath.Join(t.TempDir(), "settings.yaml")
+	if err := os.WriteFile(file, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return mustSucceed(t, c, append([]string{"admin", "apply", file}, flags...)...)
+}
+
+func mustSucceed(t *testing.T, c *clustertest.Cluster, args ...string) string {
+	t.Helper()
+	r := c.Run(args...)
+	if r.Code != 0 {
+		t.Fatalf("%q: %+v", args, r)
+	}
+	return r.Stdout
+}
+
+// sendTo saves ten lines that have the dataset's name in their message, in a field's name and in its value.
+func sendTo(c *clustertest.Cluster, dataset, key string) {
+	var body []byte
+	for i := range 10 {
+		body = fmt.Appendf(body, `{"time":%q,"message":"%[2]sword%[4]s %[3]d","%[2]sname":"x","shared":"%[2]svalue","took":"%[3]d%[2]sunit"}`+"\n",
+			time.Now().Add(-time.Second).Format(time.RFC3339Nano), dataset, i, strings.Repeat(" paid", len(dataset)))
+	}
+	c.Ingest(client.IngestRequest{Body: body, Key: key, Params: url.Values{"dataset": {dataset}}})
+}
+
+func read(t *testing.T, c *clustertest.Cluster, path string) (status int, body string) {
+	t.Helper()
+	clustertest.Eventually(t, path, func() error {
+		r, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, c.URL()+"/api/v1/"+path, nil)
+		r.Close = true
+		response, err := http.DefaultClient.Do(r)
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		text, err := io.ReadAll(response.Body)
+		status, body = response.StatusCode, string(text)
+		if status >= http.StatusTooManyRequests || strings.Contains(body, `"status":"partial"`) {
+			return errors.New(body)
+		}
+		return err
+	})
+	return status, body
+}
+
+func countsByDataset(t *testing.T, c *clustertest.Cluster) map[string]int {
+	t.Helper()
+	_, body := read(t, c, "search?q=*")
+	counts := map[string]int{}
+	for text := range strings.Lines(body) {
+		var l api.Line
+		if json.Unmarshal([]byte(text), &l) == nil && l.ID != "" {
+			counts[l.Dataset]++
+			if l.Fields["shared"] != l.Dataset+"value" {
+				t.Errorf("a line is in the wrong dataset: %s", text)
+			}
+		}
+	}
+	return counts
+}
+
+func expectCounts(t *testing.T, c *clustertest.Cluster, want map[string]int) {
+	t.Helper()
+	if got := countsByDataset(t, c); !maps.Equal(got, want) {
+		t.Errorf("the lines are %v, want %v", got, want)
+	}
+}
+
+func TestAReadShowsNothingOfOtherDatasets(t *testing.T) {
+	c := clustertest.Start(t, clustertest.Options{Shards: 1})
+	applySettings(t, c, "datasets: {payments: {aliases: [pay]}, secret: {}}", "--yes")
+	const some = "&dataset=default,pay"
+	cursors := map[string]string{}
+	for _, datasets := range []string{"", some} {
+		_, body := read(t, c, "tail?q=*&timeout=1s"+datasets)
+		cursors[datasets] = regexp.MustCompile(`"next":"([^"]+)"`).FindStringSubmatch(body)[1]
+	}
+	for _, dataset := range []string{"default", "secret", "payments"} {
+		sendTo(c, dataset, "one key")
+	}
+	expectCounts(t, c, map[string]int{"default": 10, "payments": 10, "secret": 10})
+	var hidden api.Line
+	_, body := read(t, c, "search?q=*&newest=1&dataset=secret")
+	if err := json.NewDecoder(strings.NewReader(body)).Decode(&hidden); err != nil {
+		t.Fatal(err)
+	}
+
+	// Each is asked of all the datasets first, so that whatever can be remembered is.
+	for _, path := range []string{
+		"search?q=*", "search?q=paid&newest=15", "count?q=*&by=shared", "stats?q=" + url.QueryEscape("* | stats count() by shared"),
+		"probe?q=" + url.QueryEscape("* | stats count() by shared"), "patterns?q=*", "fields?", "fields?q=*&field=shared",
+		"overview?q=*&newest=30&step=1m&field=shared&names=100", "search?q=" + url.QueryEscape("ecretname:x"), "tail?q=*&timeout=1s",
+		"context?q=*&" + url.Values{"id": {hidden.ID}, "time": {hidden.Time.Format(time.RFC3339Nano)}}.Encode(),
+	} {
+		for _, datasets := range []string{"", some} {
+			whole := path + datasets
+			if strings.HasPrefix(path, "tail") {
+				whole += "&cursor=" + cursors[datasets]
+			}
+			status, body := read(t, c, whole)
+			listed := strings.HasPrefix(path, "probe") || datasets == "" || strings.Contains(body, `"datasets":["default","payments"]`)
+			shown := regexp.MustCompile(`secret(word|name|value|unit)`).MatchString(body)
+			if status != http.StatusOK || !listed || shown != (datasets == "") {
+				t.Errorf("%s gives %d: %s", whole, status, body)
+			}
+		}
+	}
+	if status, body := read(t, c, "search?q=*&dataset=paymnts"); status != http.StatusBadRequest || !strings.Contains(body, "default, payments, secret") {
+		t.Errorf("an unknown dataset gives %d: %s", status, body)
+	}
+	if status, body := read(t, c, "tail?q=*&timeout=1s&cursor="+cursors[some]); status != http.StatusBadRequest {
+		t.Errorf("a cursor without its datasets gives %d: %s", status, body)
+	}
+}
+
+func TestBackupsAndDeletesKeepToTheirDatasets(t *testing.T) {
+	c := clustertest.Start(t, clustertest.Options{Shards: 2})
+	const file = "datasets: {payments: {}, audit: {}}"
+	applySettings(t, c, file, "--yes")
+	for _, dataset := range []string{"default", "audit", "payments"} {
+		sendTo(c, dataset, "one key")
+	}
+	backup := filepath.Join(t.TempDir(), "backup")
+	mustSucceed(t, c, "backup", backup)
+	mustSucceed(t, c, "admin", "delete", "paid", "--from", "1h", "--dataset", "payments", "--yes")
+	expectCounts(t, c, map[string]int{"default": 10, "audit": 10})
+	later := filepath.Join(t.TempDir(), "later")
+	mustSucceed(t, c, "backup", later)
+	c.Stop()
+
+	other := clustertest.Start(t, clustertest.Options{Shards: 1})
+	if r := other.Run("restore", backup, "--yes"); r.Code == 0 || !strings.Contains(r.Stderr, "audit, payments") {
+		t.Fatalf("a restore without the datasets gives %+v", r)
+	}
+	applySettings(t, other, file, "--yes")
+	mustSucceed(t, other, "restore", backup, later, "--yes")
+	mustSucceed(t, other, "admin", "acknowledge", "--yes")
+	expectCounts(t, other, map[string]int{"default": 10, "audit": 10})
+}

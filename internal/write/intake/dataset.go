@@ -1,0 +1,108 @@
+package intake
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/settings"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/write/ingest"
+)
+
+// tenantField keeps a header that is not a dataset's own name, so that the tenants which share a dataset can be told apart.
+const tenantField = "tenant"
+
+// naming is what a sender says about its dataset. Either part may be empty.
+type naming struct{ parameter, header string }
+
+// destination is where a request's lines go.
+type destination struct {
+	// dataset is the dataset's own name. It is empty until it has been chosen.
+	dataset string
+	// tenant, unless it is empty, is the value of each line's tenantField.
+	tenant string
+}
+
+// maxTenantBytes is the longest of Loki's tenants.
+const maxTenantBytes = 150
+
+// chooseDataset returns where a sender's lines go, or why they can go nowhere.
+func chooseDataset(known settings.Set, access settings.Access, named naming) (to destination, err error) {
+	asked := cmp.Or(named.parameter, named.header)
+	name, exists := known.FindDataset(cmp.Or(asked, line.DefaultDataset))
+	switch {
+	case asked == "" && !access.MayWrite(name) && len(access.Write) == 1: // Syslog has no way to name one.
+		asked = access.Write[0]
+		name, exists = known.FindDataset(asked)
+	case named.parameter == "" && !known.HasOtherDatasets():
+		name, exists, to.tenant = line.DefaultDataset, true, named.header
+	case named.parameter == "" && asked != name:
+		to.tenant = named.header
+	}
+	switch {
+	case !exists:
+		return to, fmt.Errorf("there is no dataset %.80q", asked)
+	case !access.MayWrite(name):
+		return to, fmt.Errorf("this sender may not write to the dataset %q", cmp.Or(asked, name))
+	}
+	to.dataset, to.tenant = name, to.tenant[:min(len(to.tenant), maxTenantBytes)]
+	return to, nil
+}
+
+// direct chooses a job's dataset. A refusal is one to retry, since shippers discard their lines on any other,
+// and an operator can mend it meanwhile.
+func (s *Service) direct(ctx context.Context, j *job) (err error) {
+	layout, err := s.awaitMap(ctx, j.hold)
+	if err == nil {
+		j.destination, err = chooseDataset(layout.Settings, s.config.Access(ctx), j.named)
+	}
+	if err != nil {
+		return retry(err)
+	}
+	return nil
+}
+
+// awaitMap waits up to hold for the gateway's first map.
+func (s *Service) awaitMap(ctx context.Context, hold time.Duration) (*shardmap.Map, error) {
+	if s.config.Map() == nil {
+		_, _ = s.clusterTime(ctx, time.Now(), hold) // It waits for the first map.
+	}
+	layout := s.config.Map()
+	if layout == nil {
+		return nil, ingest.ErrUnavailable
+	}
+	return layout, nil
+}
+
+// scoped returns a name that no other dataset's sender shares. That of the default dataset is the name itself.
+func (d destination) scoped(name string) string {
+	if d.dataset == line.DefaultDataset {
+		return name
+	}
+	return name + "/" + d.dataset
+}
+
+// addTenant returns the records with the tenant's field, but for those that have one already, or have no room.
+func (d destination) addTenant(records []line.Record) []line.Record {
+	if d.tenant == "" {
+		return records
+	}
+	count := len(records)
+	for i := range records {
+		count += len(records[i].Fields)
+	}
+	marked, fields := slices.Clone(records), make([]line.Field, 0, count)
+	for i := range marked {
+		r, start := &marked[i], len(fields)
+		if _, has := r.Field(tenantField); has || r.Size()+len(tenantField)+len(d.tenant) > line.MaxLineBytes {
+			continue
+		}
+		fields = append(append(fields, r.Fields...), line.Field{Name: tenantField, Value: d.tenant})
+		r.Fields = slices.Clip(fields[start:])
+	}
+	return marked
+}

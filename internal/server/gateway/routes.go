@@ -20,15 +20,34 @@ import (
 // maxFormBytes bounds the body of any request that carries no logs.
 const maxFormBytes = 1 << 20
 
-// routes is the one place that says which scope each path needs, and which paths are audited.
-// A new path under /api/ needs the search scope, and is audited.
+// routes serves a gateway's HTTP port.
 func routes(env *member.Env, maps *agent.Agent, searches *search.Service, senders *intake.Service, signIns *signin.Service, trail *audit.Log) http.Handler {
+	scoped := scopedRoutes(env, apiRoutes(maps, searches), maps, searches, signIns, trail)
+	ingesting := env.Guard.WrapAndReport(creds.Ingest, member.LetIn(senders), senders.Denied)
+
+	return env.Guard.Wrap(guard.Anyone, web.Public(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if intake.Handles(r) {
+			ingesting.ServeHTTP(w, r)
+		} else {
+			scoped.ServeHTTP(w, r)
+		}
+	})))
+}
+
+// apiRoutes are not yet guarded.
+func apiRoutes(maps *agent.Agent, searches *search.Service) *http.ServeMux {
 	api := http.NewServeMux()
 	searches.Routes(api)
 	explore.Routes(api, searches)
 	maps.Routes(api)
 	web.Routes(api)
 	api.Handle("GET /api/v1/admin/tokens/revoked", listRevoked(settingsOf(maps)))
+	return api
+}
+
+// scopedRoutes is the one place that says which scope each path needs, and which paths are audited.
+// A new path under /api/ needs the search scope, and is audited. It must keep to the datasets of guard.Access.
+func scopedRoutes(env *member.Env, api http.Handler, maps *agent.Agent, searches *search.Service, signIns *signin.Service, trail *audit.Log) *http.ServeMux {
 	small := member.LetInWhole(http.MaxBytesHandler(api, maxFormBytes))
 
 	committer := deletes.Committer{Sources: deletes.Sources{Security: env.Security, Control: env.Control}, Control: maps}
@@ -50,13 +69,5 @@ func routes(env *member.Env, maps *agent.Agent, searches *search.Service, sender
 	scoped.Handle("/api/v1/parse", searching)
 	scoped.Handle("/api/v1/cluster", searching)
 	scoped.Handle("/", searching)
-	ingesting := env.Guard.WrapAndReport(creds.Ingest, member.LetIn(senders), senders.Denied)
-
-	return env.Guard.Wrap(guard.Anyone, web.Public(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if intake.Handles(r) {
-			ingesting.ServeHTTP(w, r)
-		} else {
-			scoped.ServeHTTP(w, r)
-		}
-	})))
+	return scoped
 }

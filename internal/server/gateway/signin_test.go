@@ -38,6 +38,11 @@ func (v *visitor) open(method, address, body string) *http.Response {
 	if method == http.MethodPost {
 		r.Header.Set("Content-Type", "application/x-ndjson")
 	}
+	return v.do(r)
+}
+
+func (v *visitor) do(r *http.Request) *http.Response {
+	v.t.Helper()
 	if v.token != "" {
 		r.Header.Set("Authorization", "Bearer "+v.token)
 	}

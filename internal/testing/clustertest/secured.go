@@ -57,6 +57,7 @@ func StartSecured(t testing.TB, gatewayArgs ...string) *Secured {
 	for i := range 2 {
 		s.URLs = append(s.URLs, fmt.Sprint("https://localhost:", next))
 		s.Gateways = append(s.Gateways, start("gateway", fmt.Sprint("g", i), gatewayArgs...))
+		s.Gateways[i].URL = s.URLs[i]
 	}
 	for _, url := range s.URLs {
 		Eventually(t, "a healthy cluster", func() error {

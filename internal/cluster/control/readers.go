@@ -36,27 +36,40 @@ func readersOf(before, after settings.Set, tokens []api.Token) (readers []reader
 	return readers
 }
 
-// hiddenBy says, in words, who would stop seeing which lines.
-func hiddenBy(before, after settings.Set, tokens []api.Token) (sentences []string) {
-	var kept, added []string
+// reroutes returns, for each dataset, the others that may get lines which it gets today.
+func reroutes(before, after settings.Set) map[string][]string {
+	to := map[string][]string{}
 	for _, name := range settings.Datasets.Names(after) {
-		if _, existed := settings.Datasets.Get(before, name); existed {
-			kept = append(kept, name)
-		} else {
-			added = append(added, name)
+		dataset, _ := settings.Datasets.Get(after, name)
+		for _, called := range append([]string{name}, dataset.Aliases...) {
+			from, known := before.FindDataset(called)
+			if !known && called == name { // A new dataset's senders may be writing to the default one.
+				from, known = settings.DefaultDataset, true
+			}
+			if known && from != name && !slices.Contains(to[from], name) {
+				to[from] = append(to[from], name)
+			}
 		}
 	}
+	return to
+}
+
+// hiddenBy says, in words, who would stop seeing which lines.
+func hiddenBy(before, after settings.Set, tokens []api.Token) (sentences []string) {
+	rerouted := reroutes(before, after)
 	losers := map[string][]string{} // by the lines that they lose
 	for _, r := range readersOf(before, after, tokens) {
 		old, next := settings.AccessOf(before, r.before...), settings.AccessOf(after, r.after...)
-		if lost := settings.Without(kept, func(name string) bool { return !old.MayRead(name) || next.MayRead(name) }); len(lost) > 0 {
+		read := settings.Without(settings.Datasets.Names(before), func(name string) bool { return !old.MayRead(name) })
+		if lost := settings.Without(read, next.MayRead); len(lost) > 0 {
 			lines := "the lines of " + strings.Join(lost, ", ")
 			losers[lines] = append(losers[lines], r.name)
 		}
-		// A new dataset's senders may be writing to the default one today.
-		if unread := settings.Without(added, next.MayRead); len(unread) > 0 && old.MayRead(settings.DefaultDataset) {
-			lines := fmt.Sprintf("lines that go to %s in place of %s", strings.Join(unread, ", "), settings.DefaultDataset)
-			losers[lines] = append(losers[lines], r.name)
+		for _, from := range read {
+			if unread := settings.Without(rerouted[from], next.MayRead); len(unread) > 0 {
+				lines := fmt.Sprintf("lines that go to %s in place of %s", strings.Join(unread, ", "), from)
+				losers[lines] = append(losers[lines], r.name)
+			}
 		}
 	}
 	for _, lines := range slices.Sorted(maps.Keys(losers)) {

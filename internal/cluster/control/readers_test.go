@@ -13,7 +13,7 @@ func TestApplyNamesWhoStopsSeeingLines(t *testing.T) {
 	role := func(name, group string, read ...string) settings.Entry {
 		return settings.Roles.Put(name, settings.Role{Read: read, Groups: []string{group}})
 	}
-	before := settings.Of(settings.Datasets.Put("pay", settings.Dataset{}), settings.Revoked.Put("id4", struct{}{}),
+	before := settings.Of(settings.Datasets.Put("pay", settings.Dataset{Aliases: []string{"till"}}), settings.Revoked.Put("id4", struct{}{}),
 		role("pay", "payers", "pay"), role("audit", "auditors", "default", "pay"))
 	tokens := []api.Token{
 		{ID: "id1", Name: "grafana", Roles: []string{"search"}},
@@ -29,6 +29,10 @@ func TestApplyNamesWhoStopsSeeingLines(t *testing.T) {
 		"a wider role":    {[]settings.Entry{role("pay", "payers", "pay", "default")}, nil},
 		"a removed role":  {[]settings.Entry{settings.Roles.Remove("pay")}, []string{"the lines of pay from: group payers, role pay, token till (id2)"}},
 		"a changed group": {[]settings.Entry{role("audit", "others", "default", "pay")}, []string{"the lines of default, pay from: group auditors"}},
+		"a moved alias": {
+			[]settings.Entry{settings.Datasets.Put("pay", settings.Dataset{}), settings.Datasets.Put("default", settings.Dataset{Aliases: []string{"till"}})},
+			[]string{"lines that go to default in place of pay from: group payers, role pay, token till (id2)"},
+		},
 		"a new dataset": {
 			[]settings.Entry{settings.Datasets.Put("hr", settings.Dataset{}), role("audit", "auditors", "default", "pay", "hr")},
 			[]string{"lines that go to hr in place of default from: role proxy, role search, token grafana (id1)"},

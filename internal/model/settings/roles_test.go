@@ -52,3 +52,16 @@ func TestRolesInAFile(t *testing.T) {
 		}
 	}
 }
+
+func TestADatasetThatARoleNamesCannotBeRemoved(t *testing.T) {
+	s, err := applied(Set{}, "roles: {pay: {write: [pay]}}\ndatasets: {pay: {}}")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := applied(s, "datasets: {}"); err == nil || !strings.Contains(err.Error(), "must change roles too") {
+		t.Errorf("got %v", err)
+	}
+	if _, err := applied(s, "datasets: {}\nroles: {}"); err != nil {
+		t.Error(err)
+	}
+}

@@ -1,0 +1,210 @@
+package explore_test
+
+import (
+	"flag"
+	"math"
+	"os"
+	"runtime"
+	"runtime/pprof"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/demo/gen"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
+	"github.com/shardlight/shardlight/internal/read/explore"
+	"github.com/shardlight/shardlight/internal/read/search"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+)
+
+var (
+	shardSeed    = flag.Uint64("shard-seed", 1, "draws the queries")
+	shardKind    = flag.String("shard-kind", "", "ask only this kind of query, in place of the mix")
+	shardWarm    = flag.Int("shard-warm", 600, "how many other jobs fill the node's caches first")
+	shardSlow    = flag.Duration("shard-slow", time.Hour, "log each job that takes more CPU than this")
+	shardProfile = flag.String("shard-profile", "", "write a CPU profile of the timed jobs alone to this name, with the shape and .prof added")
+	shardValue   = flag.Bool("shard-values", true, "count the values of service and host; the difference is what those cost")
+)
+
+// The main job, and the fleet that it is asked of.
+const (
+	fleetShards, jobLines, jobSteps, jobValues = 600, 500, 60, 50
+	jobRange                                   = 30 * time.Minute
+)
+
+var jobFields = []string{"service", "host"}
+
+// BenchmarkShard measures all that one shard of 600 does for the main job, from its requests to its encoded
+// replies, in both rounds. The queries are the workload's mix. Each range ends 2 ms after the last, as at
+// 500 jobs a second. There is no barrier, socket or ingest, so the memory table does not grow.
+//
+// It reports the process's CPU time, which includes the collector's. The first run for a -shard-dir builds
+// the store, and counts the answers of some jobs plainly. That takes minutes, and later runs take seconds.
+//
+//	GOMAXPROCS=2 go test ./internal/read/explore -run '^$' -bench Shard/container -benchtime 2000x -shard-dir /tmp/shard
+func BenchmarkShard(b *testing.B) {
+	for _, shape := range gen.WorkloadShapes {
+		b.Run(string(shape), func(b *testing.B) { benchmarkShard(b, shape) })
+	}
+}
+
+func benchmarkShard(b *testing.B, shape gen.Shape) {
+	s := openShard(b, shape)
+	for _, job := range s.drawJobs(^*shardSeed, *shardWarm) {
+		s.run(b, job)
+	}
+	s.checkPlainly(b)
+	jobs := s.drawJobs(*shardSeed, maxJobs)
+	runtime.GC()
+	defer profile(b, shape)()
+	var spent []time.Duration
+	var secondRounds int
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	s.sentBytes = 0
+	for last := cpuTime(); b.Loop(); {
+		job := jobs[len(spent)%len(jobs)]
+		if s.run(b, job) {
+			secondRounds++
+		}
+		now := cpuTime()
+		if now-last > *shardSlow {
+			b.Logf("%v: %.200s", now-last, job.text)
+		}
+		spent, last = append(spent, now-last), now
+	}
+	runtime.ReadMemStats(&after)
+	var total time.Duration
+	for _, d := range spent {
+		total += d
+	}
+	slices.Sort(spent)
+	n := float64(len(spent))
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(total.Seconds()*1000/n, "CPU-ms")
+	b.ReportMetric(spent[len(spent)/2].Seconds()*1000, "p50-CPU-ms")
+	b.ReportMetric(spent[len(spent)*99/100].Seconds()*1000, "p99-CPU-ms")
+	b.ReportMetric(float64(after.TotalAlloc-before.TotalAlloc)/1000/n, "garbage-KB")
+	b.ReportMetric(float64(after.Mallocs-before.Mallocs)/n, "allocs")
+	b.ReportMetric(float64(s.sentBytes)/1000/n, "sent-KB")
+	b.ReportMetric(100*float64(secondRounds)/n, "%-second-round")
+}
+
+// maxJobs are drawn, and a longer run asks them again.
+const maxJobs = 3000
+
+type shardJob struct {
+	text     string
+	plan     query.Encoded
+	from, to int64
+}
+
+func newShardJob(text string, end time.Time) shardJob {
+	return shardJob{text, syntax.MustEncode(text), end.Add(-jobRange).UnixNano(), end.UnixNano()}
+}
+
+func (s *benchShard) drawJobs(seed uint64, n int) (jobs []shardJob) {
+	const apart = 2 * time.Millisecond
+	queries, kinds := s.lines.Queries(seed), slices.DeleteFunc([]string{*shardKind}, func(kind string) bool { return kind == "" })
+	for i := range n {
+		text := queries.Next(shardEnd.Add(-jobRange), shardEnd, kinds...).Filter.String()
+		jobs = append(jobs, newShardJob(text, shardEnd.Add(-time.Duration(n-i)*apart)))
+	}
+	return jobs
+}
+
+// firstRound returns what a gateway asks each of 600 shards: the histogram, the names, the values and the lines.
+func (s *benchShard) firstRound(job shardJob) []msg.Request {
+	const firstLines, reachBytes = 5, 64 << 20
+	parts := []msg.Request{
+		&msg.Count{Plan: job.plan, From: job.from, To: job.to, Step: int64(jobRange / jobSteps), By: "level", Bytes: search.FullLimits(0).FirstBytes / fleetShards},
+		&msg.ListFields{From: job.from, To: job.to, Limit: api.DefaultFieldsLimit, Known: s.knownNames},
+	}
+	for _, field := range jobFields {
+		if *shardValue {
+			parts = append(parts, &msg.Count{Plan: job.plan, From: job.from, To: job.to, By: field, Bytes: search.BriefLimits(jobValues).FirstBytes / fleetShards})
+		}
+	}
+	return append(parts, &msg.Scan{
+		Plan: job.plan, Start: line.FirstKey(job.to), End: line.FirstKey(job.from), Descending: true,
+		Lines: firstLines, Bytes: reachBytes / fleetShards, Limit: jobLines + 1, Shards: fleetShards,
+	})
+}
+
+// askAgain returns the second request for a count that was cut short, as if every shard had replied alike.
+func askAgain(b *testing.B, first *msg.Count, reply *msg.Counts) *msg.Count {
+	again, limits := *first, search.BriefLimits(jobValues)
+	again.Bytes = math.MaxInt32
+	if reply.NeedBytes > 0 && reply.NeedBytes*fleetShards <= limits.SecondBytes {
+		return &again
+	}
+	var cells []msg.Cell
+	again.Only = make([]string, 0, limits.Candidates)
+	must(b, reply.Table.Rows(&cells, func(value []byte, present bool, _ []msg.Cell) { // The largest come first.
+		if present && len(again.Only) < limits.Candidates {
+			again.Only = append(again.Only, string(value))
+		}
+	}))
+	return &again
+}
+
+// run does a job, and reports whether it took a second round.
+func (s *benchShard) run(b *testing.B, job shardJob) (secondRound bool) {
+	return s.runAndShow(b, job, func(msg.Request, msg.Reply) {})
+}
+
+// runAndShow is run, and shows each part with its reply.
+func (s *benchShard) runAndShow(b *testing.B, job shardJob, show func(msg.Request, msg.Reply)) (secondRound bool) {
+	s.lastID++
+	parts, matches := s.firstRound(job), uint64(0)
+	for round := 0; len(parts) > 0; round++ {
+		var next []msg.Request
+		for i, reply := range s.round(b, s.lastID, parts...) {
+			show(parts[i], reply)
+			switch reply := reply.(type) {
+			case *msg.Counts:
+				if round+i == 0 {
+					matches = reply.Total
+				}
+				if reply.Total != matches {
+					b.Fatalf("%s: one count has %d lines, and another %d", job.text, matches, reply.Total)
+				}
+				if round == 0 && reply.MaxUndercount > 0 {
+					next, secondRound = append(next, askAgain(b, parts[i].(*msg.Count), reply)), true
+				}
+			case *msg.FieldNames:
+				if reply.Same == 0 {
+					s.knownNames = []uint64{explore.DigestOfNames(reply.Names, reply.Truncated)}
+				}
+			case *msg.ReadRefused: // It was put off for the sake of the lines.
+				next = append(next, parts[i])
+			}
+		}
+		parts = next
+	}
+	return secondRound
+}
+
+// profile starts a CPU profile, if one is wanted.
+func profile(b *testing.B, shape gen.Shape) (stop func()) {
+	if *shardProfile == "" {
+		return func() {}
+	}
+	file, err := os.Create(*shardProfile + string(shape) + ".prof")
+	must(b, err)
+	must(b, pprof.StartCPUProfile(file))
+	return func() {
+		pprof.StopCPUProfile()
+		must(b, file.Close())
+	}
+}
+
+func cpuTime() time.Duration {
+	var u syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &u) // It fails only for bad arguments.
+	return time.Duration(u.Utime.Nano() + u.Stime.Nano())
+}

@@ -1,0 +1,117 @@
+package explore_test
+
+import (
+	"cmp"
+	"encoding/binary"
+	"flag"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/demo/gen"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/pb"
+	"github.com/shardlight/shardlight/internal/read/explore"
+	"github.com/shardlight/shardlight/internal/read/serve"
+	"github.com/shardlight/shardlight/internal/replication/replica"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/rpc/wire"
+	"github.com/shardlight/shardlight/internal/storage/segment"
+	"github.com/shardlight/shardlight/internal/storage/store"
+)
+
+var shardDir = flag.String("shard-dir", "", "keep the shard's stores and plain counts here, and reuse them; by default they are temporary")
+
+// The shard holds shardHistory of the workload, up to shardEnd.
+const shardHistory = 35 * time.Minute
+
+var shardEnd = time.Date(2027, 1, 6, 12, 0, 7, 0, time.UTC)
+
+// benchShard is a node with one replica on the real disk, and a gateway's connection to it.
+type benchShard struct {
+	dir     string
+	lines   *gen.Generator
+	store   *store.Store
+	conn    wire.FakeConn
+	replies chan msg.Reply
+	// encoded has the last reply as it would be sent, and sentBytes is the size of them all.
+	encoded   []byte
+	sentBytes int
+	lastID    uint64
+	// knownNames has the digests of the lists of names that the gateway has.
+	knownNames []uint64
+}
+
+func openShard(b *testing.B, shape gen.Shape) *benchShard {
+	const cacheBytes = 256 << 20 // as on a node of 4 GB
+	lines, err := gen.Shard(shape)
+	if err != nil {
+		b.Skip(err)
+	}
+	s := &benchShard{dir: filepath.Join(cmp.Or(*shardDir, b.TempDir()), string(shape)), lines: lines, replies: make(chan msg.Reply, 1)}
+	shared := store.NewShared(store.SharedConfig{Manual: true, CacheBytes: cacheBytes})
+	s.store, err = shared.Open(filepath.Join(s.dir, "store"), nil)
+	must(b, err)
+	if s.store.End() == 0 {
+		s.fill(b)
+	}
+	server := serve.New(serve.Config{Replicas: s, Jobs: explore.Job})
+	s.conn = wire.AcceptFake(server, s.receive)
+	b.Cleanup(func() {
+		server.Close()
+		must(b, s.store.Close())
+		shared.Close()
+	})
+	return s
+}
+
+// fill appends the history, and seals and merges whenever a node would.
+func (s *benchShard) fill(b *testing.B) {
+	byTime := func(a, b line.Record) int { return cmp.Compare(a.Time, b.Time) }
+	for generated := range s.lines.Batches(shardEnd.Add(-shardHistory), shardEnd) {
+		records := generated.Records
+		if len(records) == 0 {
+			continue
+		}
+		batch := line.Batch{Lines: uint32(len(records)), Arrival: shardEnd.UnixNano(), Payload: segment.EncodeBatch(records)}
+		batch.MinTime, batch.MaxTime = slices.MinFunc(records, byTime).Time, slices.MaxFunc(records, byTime).Time
+		binary.BigEndian.PutUint64(batch.ID[:], uint64(s.store.End()+1)*0x9e3779b97f4a7c15)
+		_, _, err := s.store.Append(&batch)
+		for worked := true; worked && err == nil; {
+			worked, err = s.store.Step()
+		}
+		must(b, err)
+	}
+	_, err := s.store.Sync()
+	must(b, err)
+}
+
+func (s *benchShard) Read(_ line.ShardID, _ []*msg.Ask, _ time.Duration, done func(*store.Store, replica.Verdict)) {
+	verdict := replica.Verdict{}
+	verdict.Fence.Shards = fleetShards
+	done(s.store, verdict)
+}
+
+// receive copies a reply, whose memory is the node's, as the wire does.
+func (s *benchShard) receive(_ uint64, m msg.Message) {
+	switch m := m.(type) {
+	case *msg.SeveralReplies:
+		s.encoded = pb.Append(s.encoded[:0], m)
+		s.sentBytes += len(s.encoded)
+		s.replies <- nil
+	case *msg.ReadRefused:
+		s.replies <- m
+	}
+}
+
+// round asks the parts of one search together. The replies are valid until the next round.
+func (s *benchShard) round(b *testing.B, id uint64, parts ...msg.Request) []msg.Reply {
+	s.conn.Deliver(id, &msg.Several{Ask: msg.Ask{Budget: time.Minute, Datasets: line.DefaultDataset}, Parts: parts})
+	if refusal := <-s.replies; refusal != nil {
+		b.Fatal(refusal)
+	}
+	var replies msg.SeveralReplies
+	must(b, pb.Decode(s.encoded, &replies))
+	return replies.Parts
+}

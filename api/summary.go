@@ -27,7 +27,9 @@ type Summary struct {
 	// Datasets are those that were searched.
 	Datasets []string `json:"datasets,omitempty"`
 	// Next is the cursor of what follows. It is empty when nothing can.
-	Next  string `json:"next,omitempty"`
+	Next string `json:"next,omitempty"`
+	// More says that lines follow those of a query with sort or limit, which has no cursor.
+	More  bool   `json:"more,omitempty"`
 	Hints []Hint `json:"hints,omitempty"`
 	Stats Stats  `json:"stats"`
 }

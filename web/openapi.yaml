@@ -107,11 +107,13 @@ paths:
       operationId: stats
       summary: Compute the table of a query's stats stage
       description: A query with no stats stage means count().
-      parameters: &statsParameters
+      parameters:
         - $ref: "#/components/parameters/q"
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
         - {name: step, in: query, schema: {type: string, example: 1m}, description: "Give rows for each interval of this length, aligned to the Unix epoch."}
+        - {name: zone, in: query, schema: {type: string, example: America/New_York}, description: "Align the steps to this place's days instead."}
+        - {name: compare, in: query, schema: {type: string, example: 1d}, description: "Give each row a before, from the range that lies this much earlier."}
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/trace"
         - $ref: "#/components/parameters/dataset"
@@ -150,7 +152,13 @@ paths:
       operationId: probe
       summary: Give the statistics of a query to Prometheus
       description: A query that would get a hint about its syntax is refused with 400.
-      parameters: *statsParameters
+      parameters:
+        - $ref: "#/components/parameters/q"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - {name: step, in: query, schema: {type: string, example: 1m}, description: "Give series for each interval of this length, aligned to the Unix epoch."}
+        - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/trace"
       responses: &probe
         "200":
           description: The gauge shardlight_query_value, with a series for each function of each row, and shardlight_query_hints, the number of hints that depend on the stored lines.
@@ -263,7 +271,9 @@ paths:
                   terms: {type: array, items: {$ref: "#/components/schemas/Term"}}
                   query: {type: string, description: "With and: a query for the lines that match both."}
                   stats: {type: boolean, description: The query has a stats stage.}
-                  lines: {type: string, description: "With a stats stage: the query without it."}
+                  lines: {type: string, description: "With a stats stage: the query without it. With a sort or a limit on lines: the query without those."}
+                  ordered: {type: boolean, description: "The query sorts or limits its lines, so only a search takes it."}
+                  reshaped: {type: boolean, description: "The rows' groups are not the values of fields of those lines, as after bin, rename or a second stats."}
                   groups:
                     type: array
                     description: The fields of a stats stage's by, each with its label in a probe's series.
@@ -484,6 +494,7 @@ components:
         to: {type: string, format: date-time}
         datasets: {type: array, items: {type: string}, description: Those that were searched.}
         next: {type: string, description: The cursor of what follows; absent when nothing can.}
+        more: {type: boolean, description: "Lines follow those of a query with sort or limit, which has no cursor."}
         hints: {type: array, items: {$ref: "#/components/schemas/Hint"}}
         stats: {$ref: "#/components/schemas/Stats"}
     Hint:
@@ -566,9 +577,9 @@ components:
       type: object
       required: [rows, summary]
       properties:
-        rows: {type: array, items: {$ref: "#/components/schemas/Row"}, description: "By time, then by falling first function. After a top stage, by that function alone."}
-        by: {type: array, items: {type: string}, description: "The stage's fields, in order."}
-        functions: {type: array, items: {type: string}, description: "The names of the stage's functions, in order."}
+        rows: {type: array, items: {$ref: "#/components/schemas/Row"}, description: "By time, then by falling first function, unless the query sorts them."}
+        by: {type: array, items: {type: string}, description: "The fields that the rows go by, in order."}
+        functions: {type: array, items: {type: string}, description: "The names of the rows' values, in order: functions, and what math makes."}
         error: {type: object, additionalProperties: {type: number}, description: The relative error of each function that is not exact.}
         truncated: {type: boolean, description: "There were too many groups, so rows are left out. Those that are given cover all their lines."}
         summary: {$ref: "#/components/schemas/Summary"}
@@ -579,7 +590,16 @@ components:
         time: {type: string, format: date-time, description: The start of the step.}
         by: {type: object, additionalProperties: {type: string}, description: "A field that the row's lines lack is left out."}
         quoted: {type: object, additionalProperties: {type: string}, description: "Each value that is not UTF-8, as a query spells it."}
-        values: {type: object, additionalProperties: {type: number, nullable: true}, description: "Null for a function with no result, such as the mean of no numbers. A result beyond the range of a 64-bit float is null too, and makes the answer partial."}
+        values: {$ref: "#/components/schemas/Results"}
+        more: {type: array, items: {type: string}, description: The lists in values that were cut at 100.}
+        before: {$ref: "#/components/schemas/Results"}
+        more_before: {type: array, items: {type: string}, description: The lists in before that were cut.}
+    Results:
+      type: object
+      description: >-
+        Each function's result: a number, the text of first or last, an RFC 3339 time, or the list of values. It is null if there is none, as for
+        the mean of no numbers. A result beyond the range of a 64-bit float is null too, and makes the answer partial.
+      additionalProperties: {nullable: true, oneOf: [{type: number}, {type: string}, {type: array, items: {type: string}}]}
     Patterns:
       type: object
       required: [patterns, total, summary]

@@ -45,6 +45,8 @@ func TestSchemasMatchTheGoTypes(t *testing.T) {
 	var compare func(reflect.Type, *openapi3.Schema)
 	compare = func(typ reflect.Type, schema *openapi3.Schema) {
 		switch {
+		case typ == reflect.TypeFor[api.Row]():
+			compare(reflect.TypeFor[api.RowJSON](), schema)
 		case typ.Kind() == reflect.Pointer:
 			compare(typ.Elem(), schema)
 		case typ.Kind() == reflect.Slice:
@@ -190,6 +192,8 @@ func TestGatewayFollowsItsDescription(t *testing.T) {
 		c.read(ok, endpoint, "q="+url.QueryEscape("* | stats count(), p50(n) by host")+"&from=1h&to=now&step=1m&timeout=1m&trace=true")
 		c.read(bad, endpoint, "q="+url.QueryEscape("* | stats mean(n)"))
 	}
+	c.read(ok, "stats", "q="+url.QueryEscape("* | stats values(host), max(time), avg(none)")+"&step=1d&zone=Asia/Tokyo&compare=1d")
+	c.read(ok, "search", "q="+url.QueryEscape("* | sort by n | limit 1"))
 	c.read(ok, "patterns", "q=*&from=1h&to=now&compare=1h&step=1m&limit=1&timeout=1m&trace=true")
 	c.read(bad, "patterns", "limit=1001")
 	c.read(ok, "parse", "q="+url.QueryEscape("* | stats count()"))

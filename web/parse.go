@@ -44,21 +44,27 @@ func serveParse(w http.ResponseWriter, r *http.Request) {
 	var making, lines string
 	var groups []group
 	if q.Aggregate != nil {
-		for i, label := range search.LabelNames(q.Aggregate.By) {
-			groups = append(groups, group{q.Aggregate.By[i], label})
+		by := q.Columns().By
+		for i, label := range search.LabelNames(by) {
+			groups = append(groups, group{by[i], label})
 		}
+	}
+	ordered := q.RefuseOrder() != nil
+	if q.Aggregate != nil || ordered {
 		lines = q.LinesSource()
 	}
 	if r.Form.Has("making") {
 		making = q.Making(r.Form.Get("making"))
 	}
 	_ = json.NewEncoder(w).Encode(struct {
-		Terms  []highlight.Term `json:"terms"`
-		Query  string           `json:"query,omitempty"`
-		Stats  bool             `json:"stats,omitempty"`
-		Lines  string           `json:"lines,omitempty"`
-		Groups []group          `json:"groups,omitempty"`
-		Making string           `json:"making,omitempty"`
-		Hints  []api.Hint       `json:"hints,omitempty"`
-	}{highlight.Terms(q.Plan), narrowed, q.Aggregate != nil, lines, groups, making, q.Hints()})
+		Terms    []highlight.Term `json:"terms"`
+		Query    string           `json:"query,omitempty"`
+		Stats    bool             `json:"stats,omitempty"`
+		Ordered  bool             `json:"ordered,omitempty"`
+		Reshaped bool             `json:"reshaped,omitempty"`
+		Lines    string           `json:"lines,omitempty"`
+		Groups   []group          `json:"groups,omitempty"`
+		Making   string           `json:"making,omitempty"`
+		Hints    []api.Hint       `json:"hints,omitempty"`
+	}{highlight.Terms(q.Plan), narrowed, q.Aggregate != nil, ordered, q.Aggregate != nil && !q.GoesByFields(), lines, groups, making, q.Hints()})
 }

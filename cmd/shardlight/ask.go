@@ -28,7 +28,7 @@ const (
 	exitBusy    = 4
 )
 
-const queryHelp = `
+var queryHelp = `
 Queries:
   timeout  88-4123  "connection reset"   text between word boundaries, in any case
   level:error  host:=web-17              text in one field; its whole value, exactly
@@ -37,14 +37,21 @@ Queries:
   /5\d\d ms/  trace_id:*                 an RE2 expression; a field that is present
   status>=500  took>1s  ip:10.0.0.0/8    numbers, durations and addresses
   a b   a OR b   NOT a   ( )             as usual; -level:debug excludes, and so does -- -word
-
-Stages, each after " | ":
-  extract /order (?P<order>\S+)/         each named group becomes a field
-  json   logfmt   where QUERY            the message's keys become fields; test the new fields
-  size                                   makes the field line_bytes
-  stats count(), p99(f) by g | top 10    a table, from search: also sum, avg, min, max, distinct
-
+` + stagesHelp() + `
 Exit codes: 0 complete, 3 partial, 4 busy, 1 error.`
+
+func stagesHelp() string {
+	var b strings.Builder
+	list := func(heading string, entries []syntax.Help) {
+		b.WriteString("\n" + heading + "\n")
+		for _, h := range entries {
+			fmt.Fprintf(&b, "  %-38s %s\n", h.Form, h.Note)
+		}
+	}
+	list(`Stages, each after " | ". Only search takes stats, sort and limit:`, slices.Concat(syntax.Stages, syntax.Clauses))
+	list("Functions of stats:", syntax.Functions)
+	return b.String()
+}
 
 // askFlags are the flags that search, count and tail share.
 type askFlags struct {
@@ -108,6 +115,7 @@ type asker struct {
 	notices   *term.Notices
 	hasStages bool
 	hasStats  bool       // The query ends with a stats stage.
+	limited   bool       // The query sorts or limits its lines.
 	hints     []api.Hint // of the query's text, for a command that gets no summary
 	clock     term.ClockCheck
 }
@@ -167,11 +175,15 @@ func (f *askFlags) newAsker(cmd *cobra.Command, source string) (*asker, error) {
 		return nil, err
 	}
 	a.clock = clockCheckOf(cmd)
-	// The gateway judges the query. Here it is parsed only for its highlights and hints.
+	// The gateway judges the query. Here it is parsed only to know how to show the answer.
 	if q, err := syntax.Parse(source); err == nil {
 		_, levelHints := q.WithStoredLevels()
 		options.Highlight, a.hints = highlight.New(q.Plan), append(q.Hints(), levelHints...)
 		a.hasStages, a.hasStats = q.HasStages(), q.Aggregate != nil
+		a.limited = q.RefuseOrder() != nil
+		if len(options.Fields) == 0 && !a.hasStats {
+			options.Fields = q.KeptFields()
+		}
 	}
 	a.printer = term.NewPrinter(a.screen, options)
 	var err error

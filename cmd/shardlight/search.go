@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/client"
+	"github.com/shardlight/shardlight/internal/model/query"
 )
 
 func init() { commands = append(commands, newSearchCommand) }
@@ -28,7 +29,7 @@ func newSearchCommand() *cobra.Command {
 		shared  askFlags
 		request client.SearchRequest
 		around  contextFlags
-		step    time.Duration
+		table   client.StatsRequest
 	)
 	cmd := &cobra.Command{
 		Use:   "search QUERY",
@@ -37,6 +38,8 @@ func newSearchCommand() *cobra.Command {
 		Example: `  shardlight search --newest 500 level:error 88-4123
   shardlight search --newest 5 -C 10 '"connection reset"'
   shardlight search 'level:error | stats count(), p99(took_ms) by service | top 10'
+  shardlight search 'service:api | sort by took desc | limit 5'
+  shardlight search --compare 1d 'level:error | stats count() by service'
   shardlight search --from 24h -o csv --fields time,host,message status:500 > day.csv`,
 	}
 	cmd.RunE = shared.run(func(ctx context.Context, a *asker) error {
@@ -47,10 +50,15 @@ func newSearchCommand() *cobra.Command {
 			}
 		}
 		if a.hasStats {
-			return a.stats(ctx, cmd, request, step)
+			return a.stats(ctx, cmd, request, table)
 		}
-		if step != 0 {
-			return errors.New("--step needs a query with stats, as in: level:error | stats count()")
+		for _, name := range []string{"step", "compare", "zone"} {
+			if cmd.Flags().Changed(name) {
+				return errors.New("--" + name + " needs a query with stats, as in: level:error | stats count()")
+			}
+		}
+		if around.lines != 0 && a.limited {
+			return errors.New("--context needs lines in order of time: in place of sort and limit, give --newest or --oldest")
 		}
 		if around.lines != 0 {
 			return a.searchWithContext(ctx, request, around)
@@ -66,14 +74,16 @@ func newSearchCommand() *cobra.Command {
 	flags.IntVar(&request.Oldest, "oldest", 0, "keep only the oldest `N` matches")
 	flags.StringVar(&request.Order, "order", "", "`ORDER` of the output: asc (the default) or desc")
 	durationVar(flags, &request.Timeout, "timeout", "the deadline (default 2s, or 1h for every match of a healthy cluster)")
-	durationVar(flags, &step, "step", "with stats, give rows for each interval of this length, as in 1m")
+	durationVar(flags, &table.Step, "step", "with stats, give rows for each interval of this length, as in 1m")
+	durationVar(flags, &table.Compare, "compare", "with stats, also give the values of the range this much earlier, as in 1d")
+	flags.StringVar(&table.Zone, "zone", "", "with stats, align steps to the days of a `PLACE`, such as America/New_York")
 	flags.StringVar(&request.Cursor, "cursor", "", "continue from the `NEXT` of an earlier summary")
 	flags.BoolVar(&request.Trace, "trace", false, "add each shard's attempts and timings to the json summary")
 	return cmd
 }
 
 func (a *asker) search(ctx context.Context, request client.SearchRequest) error {
-	limited := request.Newest > 0 || request.Oldest > 0
+	limited := request.Newest > 0 || request.Oldest > 0 || a.limited
 	if !limited && request.Timeout == 0 && a.allShardsAnswer(ctx) {
 		request.Timeout = exportTimeout
 	}
@@ -112,6 +122,8 @@ func (a *asker) search(ctx context.Context, request client.SearchRequest) error 
 	switch {
 	case lines.Load() == 0 && request.From == "" && request.Cursor == "" && err == nil:
 		a.notices.Tell("That was the last 30 minutes. For older lines add --from, as in --from 7d.")
+	case summary.More:
+		a.notices.Tell("More lines match. To see more, end the query with a larger limit, up to: | limit %d", query.MaxLimit)
 	case summary.Next == "":
 	case limited:
 		a.notices.Tell("More lines may match. For the next page add: --cursor %s", summary.Next)

@@ -13,22 +13,24 @@ import (
 )
 
 // stats prints the table of a search whose query has a stats stage.
-func (a *asker) stats(ctx context.Context, cmd *cobra.Command, search client.SearchRequest, step time.Duration) error {
+func (a *asker) stats(ctx context.Context, cmd *cobra.Command, search client.SearchRequest, table client.StatsRequest) error {
 	for _, name := range []string{"newest", "oldest", "order", "cursor", "context", "fields"} {
 		if cmd.Flags().Changed(name) {
 			return fmt.Errorf("--%s is for lines, and a query with stats gives a table; for fewer rows, end it with | top 10", name)
 		}
 	}
-	stats, err := a.client.Stats(ctx, client.StatsRequest{
-		Query: search.Query, From: search.From, To: search.To, Step: step, Timeout: search.Timeout, Trace: search.Trace,
-	})
+	table.Query, table.From, table.To, table.Timeout, table.Trace = search.Query, search.From, search.To, search.Timeout, search.Trace
+	if zone, err := time.LoadLocation(table.Zone); err == nil && table.Zone != "" && !cmd.Flags().Changed("utc") {
+		a.printer.Zone = zone // The gateway judges the name.
+	}
+	stats, err := a.client.Stats(ctx, table)
 	if err != nil {
 		return err
 	}
 	if stats.Summary.Status == api.Busy {
 		err = a.printer.Value(api.Trailer{Summary: &stats.Summary})
 	} else {
-		err = a.printer.Statistics(stats, step)
+		err = a.printer.Statistics(stats, table.Step)
 	}
 	if err != nil {
 		return err

@@ -26,6 +26,9 @@ func TestStagesOnARunningCluster(t *testing.T) {
 		{[]string{"search", "--fields", "order,took", orders + " | where order:=88-1"}, "88-1\t0.1\n"},
 		{[]string{"search", "* | size | stats sum(line_bytes) as bytes by service | top 1"}, "service\tbytes\npay\t112\n"},
 		{[]string{"search", "--fields", "line_bytes,took", "* | size | where line_bytes<37"}, "36\t-\n"},
+		{[]string{"search", "* | sort by took desc | math took * 2 as twice | limit 2 | fields took, twice"}, "9\t18\n0.2\t0.4\n"},
+		{[]string{"search", "service:in(took:0.1 | fields service) | stats values(took) as all, last(service) as s"}, "all\ts\n-, 0.1, 0.2\tpay\n"},
+		{[]string{"search", "--compare", "1d", "--zone", "UTC", "* | stats count() if (took>1) as n | math n / 4 as part | fields part"}, "part\tpart before\n0.25\t0\n"},
 		{[]string{"count", "--by", "order", orders + " | where -order:=88-1"}, "88-2\t2\n88-3\t1\n"},
 	} {
 		if got := c.Run(append(run.args, "--timeout", "1m")...); got.Stdout != run.want || got.Code != 0 {
@@ -34,6 +37,12 @@ func TestStagesOnARunningCluster(t *testing.T) {
 	}
 	if got := c.Run("search", "-n", "5", "* | stats count()"); got.Code != 1 || !strings.Contains(got.Stderr, "top 10") {
 		t.Errorf("%+v", got)
+	}
+
+	for _, args := range [][]string{{"tail", "* | limit 5"}, {"tail", "a:in(* | fields a)"}, {"admin", "delete", "--from", "1h", "--to", "now", "--yes", "failed | fields took"}} {
+		if got := c.Run(args...); got.Code != 1 || !strings.Contains(got.Stderr, "bad query at column") {
+			t.Errorf("%q: %+v", args, got)
+		}
 	}
 
 	// A tail starts at the end of the log, so lines are saved until it has shown some.

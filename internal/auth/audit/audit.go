@@ -50,6 +50,11 @@ func EntryOf(ctx context.Context) *Entry {
 	return new(Entry)
 }
 
+// Unrecorded returns a context for work on a request's behalf, whose entry is not the request's.
+func Unrecorded(ctx context.Context) context.Context {
+	return context.WithValue(ctx, entryKey{}, new(Entry))
+}
+
 var verdicts = map[int]string{
 	http.StatusOK:                 "done",
 	http.StatusUnauthorized:       "denied",

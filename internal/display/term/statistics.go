@@ -16,15 +16,25 @@ func (p *Printer) Statistics(stats *api.Statistics, step time.Duration) error {
 	if p.Format == JSON {
 		return p.Value(stats)
 	}
-	header := slices.Concat(stats.By, stats.Functions)
+	header := slices.Clone(stats.By)
+	for _, function := range stats.Functions {
+		header = append(header, function)
+		if len(stats.Rows) > 0 && stats.Rows[0].Before != nil {
+			header = append(header, function+" before")
+		}
+	}
+	values := len(header) - len(stats.By)
 	if step > 0 {
 		header = slices.Insert(header, 0, "time")
+	}
+	if len(header) == 0 {
+		return nil
 	}
 	rows := [][]string{header}
 	for _, row := range stats.Rows {
 		rows = append(rows, p.statisticsRow(stats, row, step))
 	}
-	return p.table(rows, func(column int) bool { return column >= len(header)-len(stats.Functions) })
+	return p.table(rows, func(column int) bool { return column >= len(header)-values })
 }
 
 // table writes rows, of which the first is the header. On a terminal its columns are aligned, and elsewhere tabs part them.
@@ -69,9 +79,27 @@ func (p *Printer) statisticsRow(stats *api.Statistics, row api.Row, step time.Du
 		cells = append(cells, value)
 	}
 	for _, function := range stats.Functions {
-		cells = append(cells, p.statistic(row.Values[function]))
+		cells = append(cells, p.result(&row.Results, function))
+		if row.Before != nil {
+			cells = append(cells, p.result(row.Before, function))
+		}
 	}
 	return cells
+}
+
+// result spells a function's result, of any kind.
+func (p *Printer) result(results *api.Results, function string) string {
+	if text, ok := results.Texts[function]; ok {
+		return text
+	}
+	list, ok := results.Lists[function]
+	if !ok {
+		return p.statistic(results.Values[function])
+	}
+	if slices.Contains(results.More, function) {
+		list = append(slices.Clip(list), "…")
+	}
+	return strings.Join(list, ", ")
 }
 
 // statistic spells a function's value. A terminal gets at most three decimals of a number above 1.

@@ -15,6 +15,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/shardlight/shardlight/internal/model/query"
 )
@@ -25,7 +26,7 @@ var ErrMalformed = errors.New("malformed statistics")
 // State sums up the values of one field in one cell. Its results
 // do not depend on the order of the values, or on how they were divided among merged states.
 type State interface {
-	// Add takes the value of some lines.
+	// Add takes the value of some lines, which is nil if the state has no field.
 	Add(v *Value, lines uint32)
 	// Append encodes the state.
 	Append(dst []byte) []byte
@@ -36,34 +37,49 @@ type State interface {
 }
 
 // Result is a function's value for one cell.
-type Result struct {
-	// Number is infinite if the result lies beyond that type's range. It is also +Inf for a sum that is not known, which so ranks first.
-	Number float64
-	// Valid is false if there is no result, as for the mean of no numbers.
-	Valid bool
-	// Error is the most by which Number is wrong, as a share of the truth.
-	Error float64
-}
+type Result = query.Result
 
 // function describes the functions of one name.
 type function struct {
-	// state names the kind of State, so that functions of one field can share it. It is empty if the function takes no field.
+	// state names the kind of State, so that functions of one field can share it. It is empty if the function takes nothing.
 	state    string
 	newState func() State
-	// result gets a nil State if the function takes no field.
-	result func(s State, lines uint64) Result
+	takes    argument
+	result   func(cell) Result
 }
 
-// numeric reports whether the function reads its field's values as numbers.
-func (f function) numeric() bool { return f.state != "" && f.state != distinctState }
+// argument is what a function takes.
+type argument uint8
+
+const (
+	numbers argument = iota // a field's values, as numbers
+	anyText                 // a field's values, as they are
+	theTime                 // the lines' times
+	nothing
+)
+
+// cell is what a function's result comes from.
+type cell struct {
+	// state is nil if the function has none.
+	state State
+	// lines counts those that meet the function's condition, and span is the time that they lie in.
+	lines uint64
+	span  time.Duration
+}
 
 var (
 	functions = map[string]function{}
+	// ofTime has the functions that can take the lines' times.
+	ofTime = map[string]function{}
 	// families has the functions whose names hold a parameter, under the words that describe them in an error.
 	families = map[string]func(name string) (function, bool){}
 )
 
-func lookUp(name string) (function, bool) {
+func lookUp(call query.Function) (function, bool) {
+	name := call.Name
+	if f, ok := ofTime[name]; ok && call.Field == query.TimeField {
+		return f, true
+	}
 	for _, family := range families {
 		if f, ok := family(name); ok {
 			return f, true
@@ -80,22 +96,28 @@ type Plan struct {
 	Query *query.Plan
 	// Top is how many of the highest groups are wanted, or 0 for all. Only the gateway knows it.
 	Top int
-	// Fields lists each field that is read, once. It starts with those of By.
+	// Fields lists the fields that are read, other than by the Conditions. It starts with those of By.
 	Fields []string
-	// Inputs has, for each of a cell's States, the index in Fields of the field whose values it takes.
-	Inputs []int
+	// Conditions are those of the functions.
+	Conditions []*query.Node
+	// Inputs says what each of a cell's States takes.
+	Inputs []Input
+	// NeedsKeys says that a state is an End.
+	NeedsKeys bool
 
-	slots   []slot
+	slots   []function
 	columns []column
+	// bins has an element for each of By, which may be nil.
+	bins []*bins
 }
 
-// slot is one of each cell's States.
-type slot struct {
-	function
-	field string
-}
+// Input is what one State takes: the values of one of a Plan's Fields, in the lines that meet one of its Conditions. Either index may be None.
+type Input struct{ Field, Condition int }
 
-// column is one of the stage's functions, with the index of its slot, or -1.
+// None stands for no index.
+const None = -1
+
+// column is one of the stage's functions, with the index of its slot, or None.
 type column struct {
 	function
 	slot int
@@ -103,51 +125,80 @@ type column struct {
 
 // Check returns an error unless there is such a function, with a field or without.
 func Check(call query.Function) error {
-	f, ok := lookUp(call.Name)
+	f, ok := lookUp(call)
 	switch {
 	case !ok:
 		known := slices.Concat(slices.Sorted(maps.Keys(functions)), slices.Sorted(maps.Keys(families)))
 		return fmt.Errorf("there is no function %s; there are %s", call.Name, strings.Join(known, ", "))
-	case f.state == "" && call.Field != "":
-		return fmt.Errorf("%s takes no field; for the lines that have one, add %s:* to the query", call.Name, call.Field)
-	case f.state != "" && call.Field == "":
+	case f.takes != theTime && call.Field == query.TimeField:
+		return errors.New("time is not a field: only min(time) and max(time) take it")
+	case f.takes == nothing && call.Field != "":
+		return fmt.Errorf("%s takes no field; for the lines that have one, write %[1]s() if (%s:*)", call.Name, call.Field)
+	case f.takes != nothing && call.Field == "":
 		return fmt.Errorf("%s needs a field, as in %[1]s(took_ms)", call.Name)
 	}
 	return nil
 }
 
-// NewPlan prepares a plan's aggregate. A plan without one means count().
+// NewPlan prepares a plan's aggregate. A plan without one means count(). With a Ranking, each cell also has a Ranked as its only state.
 func NewPlan(q *query.Plan) (*Plan, error) {
-	p := &Plan{Stats: q.Aggregate, Query: q, Top: q.Leading()}
-	if q.Aggregate == nil {
-		p.Stats = &query.Stats{Functions: []query.Function{{Name: countName, Label: countName + "()"}}}
+	p := &Plan{Stats: q.Aggregate, Query: q}
+	p.Top, _ = q.Leading()
+	if q.Aggregate == nil || q.Ranking != nil {
+		p.Stats = CountBy()
 	}
-	p.Fields = p.Reads().Names
+	p.Fields, p.bins = p.Reads().Names, make([]*bins, len(p.By))
+	for i, g := range p.By {
+		if g.Width != "" {
+			var err error
+			if p.bins[i], err = newBins(g.Width); err != nil {
+				return nil, err
+			}
+		}
+	}
 	for _, call := range p.Functions {
 		if err := Check(call); err != nil {
 			return nil, err
 		}
-		f, _ := lookUp(call.Name)
-		p.columns = append(p.columns, column{f, p.slotFor(f, call.Field)})
+		f, _ := lookUp(call)
+		p.columns = append(p.columns, column{f, p.slotFor(f, call)})
+	}
+	if q.Ranking != nil {
+		p.slots, p.Inputs = []function{{takes: nothing, newState: func() State { return NewRanked(*q.Ranking) }}}, []Input{{None, None}}
 	}
 	return p, nil
 }
 
-func (p *Plan) slotFor(f function, field string) int {
-	if f.state == "" {
-		return -1
+func (p *Plan) slotFor(f function, call query.Function) int {
+	in := Input{Field: None, Condition: p.conditionFor(call.If)}
+	switch {
+	case f.takes == nothing && call.If == nil:
+		return None
+	case f.takes == nothing:
+		f.newState = func() State { return new(tally) }
+	case f.takes != theTime:
+		in.Field = slices.Index(p.Fields, call.Field)
 	}
-	at := slices.IndexFunc(p.slots, func(s slot) bool { return s.state == f.state && s.field == field })
-	if at >= 0 {
-		return at
+	for slot := range p.slots {
+		if p.slots[slot].state == f.state && p.Inputs[slot] == in {
+			return slot
+		}
 	}
-	p.slots = append(p.slots, slot{f, field})
-	p.Inputs = append(p.Inputs, slices.Index(p.Fields, field))
+	_, isEnd := f.newState().(*End)
+	p.slots, p.Inputs, p.NeedsKeys = append(p.slots, f), append(p.Inputs, in), p.NeedsKeys || isEnd
 	return len(p.slots) - 1
 }
 
+func (p *Plan) conditionFor(filter *query.Node) int {
+	if filter == nil {
+		return None
+	}
+	p.Conditions = append(p.Conditions, filter)
+	return len(p.Conditions) - 1
+}
+
 // IsNumeric reports whether one of a cell's States reads its values as numbers, so that they belong in a Census.
-func (p *Plan) IsNumeric(state int) bool { return p.slots[state].numeric() }
+func (p *Plan) IsNumeric(state int) bool { return p.slots[state].takes == numbers }
 
 // Text returns a value of one of Fields as the statistics take it.
 func (p *Plan) Text(field int, value string) string { return GroupOf(p.Fields[field], value) }
@@ -161,15 +212,34 @@ func (p *Plan) NewStates() States {
 	return states
 }
 
-// Results returns the result of each of the stage's functions for a cell.
-func (p *Plan) Results(states States, lines uint64) []Result {
+// Results returns the result of each of the stage's functions for a cell, whose lines lie in a span of time.
+func (p *Plan) Results(states States, lines uint64, span time.Duration) []Result {
 	results := make([]Result, len(p.columns))
 	for i, c := range p.columns {
-		var s State
-		if c.slot >= 0 {
-			s = states[c.slot]
+		own := cell{lines: lines, span: span}
+		if c.slot != None {
+			own.state = states[c.slot]
 		}
-		results[i] = c.result(s, lines)
+		if met, ok := own.state.(*tally); ok {
+			own.lines = uint64(*met)
+		}
+		results[i] = c.result(own)
 	}
 	return results
+}
+
+// NewRow returns a cell's row, in its first place among the others. key settles ties.
+func (p *Plan) NewRow(start time.Time, span time.Duration, by map[string]string, key string, results []Result) *query.Row {
+	row := &query.Row{Time: start, Span: span, By: by, Values: p.Label(results)}
+	row.Place(results[0], key)
+	return row
+}
+
+// Label returns each function's result under its label.
+func (p *Plan) Label(results []Result) map[string]Result {
+	values := make(map[string]Result, len(results))
+	for i, f := range p.Functions {
+		values[f.Label] = results[i]
+	}
+	return values
 }

@@ -38,7 +38,7 @@ func compute(t *testing.T, functions string, values []string) []Result {
 		}
 		merged.Absorb(states)
 	}
-	return p.Results(merged, uint64(len(values)))
+	return p.Results(merged, uint64(len(values)), 0)
 }
 
 func TestPercentilesAreWithinTheirError(t *testing.T) {

@@ -74,14 +74,26 @@ func AppendKey(key []byte, v *Value) []byte {
 	if v == nil {
 		return append(key, 0)
 	}
-	key = binary.AppendUvarint(append(key, 1), uint64(len(v.Text)))
-	return append(key, v.Text...)
+	return appendSized(append(key, 1), v.Text)
+}
+
+// KeyOf is the reverse of SplitKey.
+func (p *Plan) KeyOf(values map[string]string) string {
+	var key []byte
+	for _, g := range p.By {
+		if text, ok := values[g.Name]; ok {
+			key = AppendKey(key, &Value{Text: text})
+		} else {
+			key = AppendKey(key, nil)
+		}
+	}
+	return string(key)
 }
 
 // SplitKey returns the value of each of the By fields that the lines of a group have.
 func (p *Plan) SplitKey(key []byte) (map[string]string, error) {
 	values := make(map[string]string, len(p.By))
-	for _, name := range p.By {
+	for _, g := range p.By {
 		if len(key) == 0 {
 			return nil, ErrMalformed
 		}
@@ -93,7 +105,7 @@ func (p *Plan) SplitKey(key []byte) (map[string]string, error) {
 		if err != nil {
 			return nil, err
 		}
-		values[name], key = string(value), rest
+		values[g.Name], key = string(value), rest
 	}
 	return values, nil
 }

@@ -68,7 +68,7 @@ func (p *Plan) Hints(fields []Census) (hints []api.Hint) {
 	for i, c := range fields[:min(len(fields), len(p.Fields))] {
 		var labels []string
 		for k, column := range p.columns {
-			if column.slot >= 0 && p.Inputs[column.slot] == i && column.numeric() {
+			if column.takes == numbers && p.Inputs[column.slot].Field == i {
 				labels = append(labels, p.Functions[k].Label)
 			}
 		}

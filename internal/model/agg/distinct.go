@@ -9,7 +9,6 @@ import (
 )
 
 const (
-	distinctState = "distinct"
 	// A sketch has 2^distinctPrecision registers. Its standard error is then 0.41%, a fifth of distinctError.
 	distinctPrecision, distinctError = 16, 0.02
 	// maxListed is the most values that are counted exactly.
@@ -29,8 +28,8 @@ var (
 )
 
 func init() {
-	functions["distinct"] = function{distinctState, func() State { return new(distinct) }, func(s State, _ uint64) Result {
-		d := s.(*distinct)
+	functions["distinct"] = function{state: "distinct", newState: func() State { return new(distinct) }, takes: anyText, result: func(c cell) Result {
+		d := c.state.(*distinct)
 		if d.sketch == nil {
 			return Result{Number: float64(len(d.listed)), Valid: true}
 		}

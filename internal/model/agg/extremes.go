@@ -7,12 +7,12 @@ import (
 
 func init() {
 	newState := func() State { return new(extremes) }
-	functions["min"] = function{"extremes", newState, func(s State, _ uint64) Result {
-		e := s.(*extremes)
+	functions["min"] = function{"extremes", newState, numbers, func(c cell) Result {
+		e := c.state.(*extremes)
 		return Result{Number: e.least, Valid: e.valid}
 	}}
-	functions["max"] = function{"extremes", newState, func(s State, _ uint64) Result {
-		e := s.(*extremes)
+	functions["max"] = function{"extremes", newState, numbers, func(c cell) Result {
+		e := c.state.(*extremes)
 		return Result{Number: e.most, Valid: e.valid}
 	}}
 }

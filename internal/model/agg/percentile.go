@@ -28,8 +28,8 @@ func init() {
 			return function{}, false
 		}
 		percent, err := strconv.ParseFloat(name[1:], 64)
-		result := func(s State, _ uint64) Result { return s.(*histogram).percentile(percent) }
-		return function{"histogram", newHistogram, result}, err == nil && percent <= 100
+		result := func(c cell) Result { return c.state.(*histogram).percentile(percent) }
+		return function{"histogram", newHistogram, numbers, result}, err == nil && percent <= 100
 	}
 }
 

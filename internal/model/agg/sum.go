@@ -8,9 +8,9 @@ import (
 
 func init() {
 	newState := func() State { return new(sum) }
-	functions["sum"] = function{"sum", newState, func(s State, _ uint64) Result { return s.(*sum).dividedBy(1) }}
-	functions["avg"] = function{"sum", newState, func(s State, _ uint64) Result {
-		total := s.(*sum)
+	functions["sum"] = function{"sum", newState, numbers, func(c cell) Result { return c.state.(*sum).dividedBy(1) }}
+	functions["avg"] = function{"sum", newState, numbers, func(c cell) Result {
+		total := c.state.(*sum)
 		return total.dividedBy(total.numbers)
 	}}
 }
@@ -47,13 +47,10 @@ func (s *sum) Add(v *Value, lines uint32) {
 	s.numbers += uint64(lines)
 	if v.short && math.Abs(float64(v.units))*float64(lines) < maxUnits {
 		s.addShort(v.units*int64(lines), v.decimals)
-	} else if v.short {
-		exact := big.NewRat(v.units, powersOfTen[v.decimals])
+	} else if exact := v.exactly(); exact != nil {
 		s.addRest(exact.Mul(exact, big.NewRat(int64(lines), 1)))
-	} else if len(v.Text) > maxAddedBytes {
+	} else {
 		s.unknown = true
-	} else if exact, ok := new(big.Rat).SetString(v.Text); ok {
-		s.addRest(exact.Mul(exact, big.NewRat(int64(lines), 1)))
 	}
 }
 

@@ -90,7 +90,7 @@ func cipherOf(key Key) cipher.AEAD {
 // New returns the record of a delete that keeps its query. lines are those that it has found, as for Encode.
 func New(rule Rule, lines []line.Key, keys Keys) (*Record, error) {
 	text := rule.Query.Lines().String()
-	if _, err := syntax.Parse(text); err != nil { // Spelled out, a long query may pass a limit.
+	if _, err := syntax.ParseRule(text); err != nil { // Spelled out, a long query may pass a limit.
 		text = rule.Query.Source
 	}
 	plain := append(binary.LittleEndian.AppendUint32([]byte{language}, uint32(len(text))), text...)
@@ -174,7 +174,7 @@ func parseStored(plain []byte) (_ *syntax.Query, rest []byte, _ error) {
 		return nil, nil, ErrDamaged
 	}
 	end := start + int(binary.LittleEndian.Uint32(plain[1:]))
-	q, err := syntax.Parse(string(plain[start:end]))
+	q, err := syntax.ParseRule(string(plain[start:end]))
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w: its query does not parse", ErrDamaged) // err may quote the secret.
 	}

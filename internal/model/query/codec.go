@@ -7,10 +7,10 @@ import (
 	"github.com/shardlight/shardlight/internal/model/pb"
 )
 
-// Encoded is the part of a Plan that nodes run: all but its Table. A plan has only one encoding, so
+// Encoded is the part of a Plan that nodes run: all but its Table and its Limit. A plan has only one encoding, so
 // that serves as its key in a cache. It is a byte for the version, and then protobuf:
 //
-//	plan   1 filter: node   2 stages: stage …   3 aggregate
+//	plan   1 filter: node   2 stages: stage …   3 aggregate   5 ranking
 //	stage  1 kind, as text; from 2 on, what the stage's walk lists
 //	node   1 op   2 children: node …   3 field   4 value   5 flags   6 relation   7 pieces: {1 text, 2 wildcard} …
 //
@@ -75,7 +75,7 @@ type codec struct {
 	plan *Plan
 	err  error
 
-	depth, nodes, leaves int
+	depth, nodes, leaves, sortKeys int
 	// budget is charged for the expressions that are decoded. steps and parseCost add up those that are encoded, literals too.
 	budget           Budget
 	steps, parseCost int
@@ -108,6 +108,14 @@ func (c *codec) Walk(inner *pb.Codec) {
 				p.Aggregate = new(Stats)
 			}
 			p.Aggregate.walk(c)
+		})
+	}
+	if c.Decoding() || p.Ranking != nil {
+		pb.Nested(inner, 5, func() {
+			if c.Decoding() {
+				p.Ranking = new(Ranking)
+			}
+			p.Ranking.walk(c)
 		})
 	}
 }
@@ -172,6 +180,9 @@ func (c *codec) nodeFields(n **Node) {
 func (c *codec) measure(n *Node) {
 	if n.IsLeaf() {
 		c.leaves++
+	}
+	if n.Subquery != nil {
+		c.refuse("a subquery must run before its plan is sent")
 	}
 	if n.Op == Regexp {
 		c.steps, c.parseCost = c.steps+n.expression.cost, c.parseCost+n.expression.parseCost

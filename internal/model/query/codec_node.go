@@ -37,6 +37,8 @@ func wireNodeOf(n *Node) wireNode {
 	switch {
 	case n.Op == Pattern:
 		w.value, w.pieces, w.flags = "", n.pattern.pieces, w.flags|flagIf(n.pattern.whole, flagWhole)
+	case n.Op == In:
+		w.value = n.members
 	case n.literal != nil:
 		l := n.literal
 		w.value, w.flags = l.Text, flagLiteral|flagIf(l.AnyCase, flagAnyCase)|flagIf(l.StartsToken, flagStartsToken)|flagIf(l.EndsWord, flagEndsWord)
@@ -77,6 +79,8 @@ func (w *wireNode) build(budget *Budget) (*Node, error) {
 		return NewCompare(w.field, w.relation, w.value), nil
 	case op == Present && IsFilterField(w.field):
 		return NewPresent(w.field), nil
+	case op == In && w.field != "" && len(w.value)%memberBytes == 0:
+		return &Node{Op: In, Field: w.field, members: w.value}, nil
 	case op == OfPattern:
 		return NewOfPattern(w.value), nil
 	}

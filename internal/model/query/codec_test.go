@@ -137,7 +137,7 @@ func TestWhatANodeCannotRunIsRefused(t *testing.T) {
 	sized := string(syntax.MustEncode("a | size"))
 	for name, bytes := range map[string]string{
 		"a later version":        "\x02" + sized[1:],
-		"an unknown stage":       strings.Replace(sized, "size", "sort", 1),
+		"an unknown stage":       strings.Replace(sized, "size", "join", 1),
 		"an unknown field":       sized + nested(0x22, "payments"),
 		"no filter":              "\x01",
 		"an unknown operator":    "\x01" + nested(0x0a, "\x08\x63"),

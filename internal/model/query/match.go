@@ -79,6 +79,9 @@ func (n *Node) MatchValue(v string) bool { return n.MatchMetered(v, nil) }
 // MatchMetered is MatchValue with its work counted, so that it can be paused.
 func (n *Node) MatchMetered(v string, meter *Meter) bool {
 	meter.Spend(1 + len(v))
+	if n.Op == In {
+		return n.hasMember(v) || isArray(v) && n.matchElements(v, "", meter)
+	}
 	if n.lacksNeedleAsArray(v) {
 		return false
 	}
@@ -130,6 +133,8 @@ func (n *Node) matchOne(v string, meter *Meter) bool {
 		return n.expression.match(v, meter)
 	case OfPattern:
 		return n.matchOfPattern(&line.Record{Message: v})
+	case In:
+		return n.hasMember(v)
 	case Present:
 		return true
 	}

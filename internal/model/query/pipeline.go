@@ -30,6 +30,8 @@ type Pipeline struct {
 	room int
 	// size is that of the current line, before any stage.
 	size int
+	// order is the current line's place, as the sort stages have given it.
+	order []byte
 }
 
 // NewPipeline returns a Pipeline whose long work calls pause. Unless that is nil, its user must defer Catch.
@@ -44,7 +46,7 @@ func (p *Plan) NewPipeline(pause Pause) *Pipeline {
 // Run adds the stages' fields to r, and reports whether every stage keeps the line. The new strings are valid until the next Run.
 func (p *Pipeline) Run(r *line.Record) bool {
 	p.arena.Reset()
-	p.room, p.size = maxAddedBytes, r.Size()
+	p.room, p.size, p.order = maxAddedBytes, r.Size(), p.order[:0]
 	for _, run := range p.stages {
 		if !run(r) {
 			return false
@@ -86,6 +88,20 @@ func (p *Pipeline) set(r *line.Record, name, value string) {
 		r.Fields = append(r.Fields, line.Field{Name: name, Value: value})
 	}
 }
+
+// unset takes a field from a line, if it has that.
+func (p *Pipeline) unset(r *line.Record, name string) (value string, had bool) {
+	at := p.find(r, name)
+	if at < 0 {
+		return "", false
+	}
+	value = r.Fields[at].Value
+	r.Fields = slices.Delete(r.Fields, at, at+1)
+	return value, true
+}
+
+// Match reports whether a filter selects a line, and counts the work as the pipeline's.
+func (p *Pipeline) Match(n *Node, r *line.Record) bool { return n.match(r, &p.meter) }
 
 func (p *Pipeline) find(r *line.Record, name string) int {
 	p.meter.Spend(len(r.Fields))

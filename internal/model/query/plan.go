@@ -19,6 +19,10 @@ type Plan struct {
 	Filter *Node
 	// Stages then add fields to the line and test those, in order.
 	Stages []LineStage
+	// Limit, unless it is 0, is how many lines are kept after the Stages.
+	Limit int
+	// Ranking, unless it is nil, takes the place of an Aggregate. The gateway sets it to get sorted lines.
+	Ranking *Ranking
 	// Aggregate, unless it is nil, turns the lines into rows.
 	Aggregate *Stats
 	// Table works on those rows, in order.
@@ -46,8 +50,10 @@ func (p *Plan) WithFilter(filter *Node) *Plan {
 
 // Unfiltered returns a new plan for every line, with the stages that make fields.
 func (p *Plan) Unfiltered() *Plan {
-	return &Plan{Filter: Everything(), Stages: slices.DeleteFunc(slices.Clone(p.Stages), isConditional)}
+	return &Plan{Filter: Everything(), Stages: slices.DeleteFunc(slices.Clone(p.Stages), makesNothing)}
 }
+
+func makesNothing(s LineStage) bool { return !s.Makes().All && len(s.Makes().Names) == 0 }
 
 func isConditional(s LineStage) bool { return s.Condition() != nil }
 
@@ -62,12 +68,22 @@ func (p *Plan) Conditions() []*Node {
 	return conditions
 }
 
-// MapLeaves returns a new plan, in whose Conditions each leaf is replaced.
+// MapLeaves returns a new plan, in each of whose filters each leaf is replaced. It does not enter subqueries.
 func (p *Plan) MapLeaves(change func(leaf *Node) *Node) *Plan {
-	mapped := &Plan{Filter: p.Filter.mapLeaves(change), Stages: slices.Clone(p.Stages), Aggregate: p.Aggregate, Table: p.Table}
+	mapped := &Plan{Filter: p.Filter.mapLeaves(change), Stages: slices.Clone(p.Stages), Limit: p.Limit, Table: slices.Clone(p.Table)}
 	for i, s := range mapped.Stages {
 		if isConditional(s) {
 			mapped.Stages[i] = &Where{s.Condition().mapLeaves(change)}
+		}
+	}
+	if p.Aggregate != nil {
+		mapped.Aggregate = p.Aggregate.MapLeaves(change)
+	}
+	for i, s := range mapped.Table {
+		if filtering, ok := s.(interface {
+			WithLeaves(func(*Node) *Node) TableStage
+		}); ok {
+			mapped.Table[i] = filtering.WithLeaves(change)
 		}
 	}
 	return mapped
@@ -97,14 +113,20 @@ func (p *Plan) Match(r *line.Record) bool {
 // FiltersInStages reports whether a line that Filter matches may yet be left out.
 func (p *Plan) FiltersInStages() bool { return slices.ContainsFunc(p.Stages, isConditional) }
 
-// MayMake reports whether a stage can give a line a field of this name, or an array that the name leads into.
+// MayChange reports whether the stages can change what a filter makes of a line.
+func (p *Plan) MayChange(filter *Node) bool {
+	read := filter.Fields()
+	return slices.ContainsFunc(read.Names, p.MayMake) || read.All && slices.ContainsFunc(p.Stages, func(s LineStage) bool { return !makesNothing(s) })
+}
+
+// MayMake reports whether a stage can give a line a field of this name, or an array that the name leads into, or take that away.
 func (p *Plan) MayMake(name string) bool {
 	return !IsReserved(name) && slices.ContainsFunc(p.Stages, func(s LineStage) bool { return s.Makes().Cover(name) })
 }
 
-// Needs returns the stored fields that must be read to run the Stages, and then to know the named fields.
-func (p *Plan) Needs(names []string) Fields {
-	needed := Fields{Names: slices.Clone(names)}
+// Needs returns the stored fields that must be read to run the Stages, and then to know the wanted ones.
+func (p *Plan) Needs(wanted Fields) Fields {
+	needed := Fields{All: wanted.All, Names: slices.Clone(wanted.Names)}
 	for _, s := range p.Stages {
 		needed.add(s.Reads())
 	}
@@ -126,6 +148,9 @@ func (p *Plan) String() string {
 	parts := []string{p.Filter.String()}
 	for _, s := range p.Stages {
 		parts = append(parts, s.String())
+	}
+	if p.Limit > 0 { // It goes before a last fields stage, which ends a subquery.
+		parts = slices.Insert(parts, len(parts)-min(len(p.KeptFields()), 1), (&Limit{p.Limit}).String())
 	}
 	if p.Aggregate != nil {
 		parts = append(parts, p.Aggregate.String())

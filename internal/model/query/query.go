@@ -32,6 +32,7 @@ const (
 	Pattern   // host:web-*-prod, and the field's part of host=web-17
 	OfPattern // pattern("order <#> left <_>"): tests the message's template
 	OrInName  // has one child, a leaf with no field, which it also looks for in the names of fields
+	In        // trace_id:in(level:error | fields trace_id)
 )
 
 // Node is an operator over its Children, or a leaf.
@@ -63,6 +64,10 @@ type Node struct {
 	// Choices, if there are any, say more than Terms: all the terms of one of them fit any value that the leaf matches.
 	Choices [][]Term
 
+	// Subquery is that of an In leaf whose values are not yet known.
+	Subquery *Plan
+
+	members    string     // of an In leaf: the hashes of its values, in order
 	spelled    bool       // a value of the leaf's Kind must also be spelled as Value is, letter case aside
 	ascii      bool       // Folded, or an Exact leaf's Value, is ASCII
 	probe      find.Probe // of Folded
@@ -74,4 +79,4 @@ type Node struct {
 }
 
 // IsLeaf reports whether the node tests a value, with MatchValue.
-func (n *Node) IsLeaf() bool { return Text <= n.Op && n.Op <= OfPattern }
+func (n *Node) IsLeaf() bool { return Text <= n.Op && n.Op <= OfPattern || n.Op == In }

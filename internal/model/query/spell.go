@@ -48,6 +48,11 @@ func (n *Node) String() string {
 		return field + "/" + n.Value + "/"
 	case Compare:
 		return field + n.relation + n.Value
+	case In:
+		if n.Subquery == nil { // Hashes have no spelling.
+			return field + "in(…)"
+		}
+		return field + "in(" + n.Subquery.String() + ")"
 	}
 	return "op" + strconv.Itoa(int(n.Op))
 }

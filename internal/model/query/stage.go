@@ -8,14 +8,14 @@ import (
 	"github.com/shardlight/shardlight/internal/model/line"
 )
 
-// Each stage is one type, in a file named stage_*.go. The interface that it has says where it runs.
+// Each stage is one type, in a file named stage_*.go. The interfaces that it has say where it runs: LineStage, TableStage or both.
 
 // MaxStages bounds the stages of a plan.
 const MaxStages = 32
 
 // Stage is a step of a Plan after its filter.
 type Stage interface {
-	// Reads and Makes name the fields of lines, or the columns of rows, that the stage looks at and that it may add.
+	// Reads and Makes name the fields of lines that the stage looks at, and that it may add, change or drop.
 	Reads() Fields
 	Makes() Fields
 	// String spells the stage in our own language, without its bar.
@@ -46,19 +46,12 @@ type keepsLines struct{}
 // Condition returns nil.
 func (keepsLines) Condition() *Node { return nil }
 
-// TableStage runs on the gateway, on the rows that it has merged. It is never sent.
-type TableStage interface {
-	Stage
-	// Leading is how many of the highest groups are all that the stage needs, or 0 if it needs every one.
-	Leading() int
-	// Apply changes the table.
-	Apply(t *Table)
-}
-
 // Fields is a set of fields' names.
 type Fields struct {
 	All   bool
 	Names []string
+	// Except lists those that All leaves out. Only Cover heeds it.
+	Except []string
 }
 
 func (f *Fields) add(other Fields) {
@@ -67,7 +60,7 @@ func (f *Fields) add(other Fields) {
 
 // Cover reports whether the set has a name, or an array that the name leads into.
 func (f Fields) Cover(name string) bool {
-	return f.All || slices.ContainsFunc(f.Names, func(own string) bool {
+	return f.All && !slices.Contains(f.Except, name) || slices.ContainsFunc(f.Names, func(own string) bool {
 		rest, ok := strings.CutPrefix(name, own)
 		return ok && (rest == "" || rest[0] == '.')
 	})
@@ -82,7 +75,7 @@ func (f Fields) DependOn(stored string) bool {
 }
 
 // IsReserved reports whether no field may have the name.
-func IsReserved(name string) bool { return name == "time" || name == MessageField }
+func IsReserved(name string) bool { return name == TimeField || name == MessageField }
 
 var plainName = regexp.MustCompile(`^[\pL_@][\pL\d_.-]*$`)
 

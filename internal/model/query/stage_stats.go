@@ -14,16 +14,27 @@ const (
 )
 
 // Stats is a plan's aggregate: a row for each group of lines. Each node sums up its lines in the
-// states of package agg, which knows the functions, and the gateway merges those into a Table.
+// states of package agg, which knows the functions, and the gateway merges those into rows.
 type Stats struct {
 	Functions []Function
-	By        []string
+	By        []Group
+}
+
+// Group is one of the things that a stats stage goes by.
+type Group struct {
+	Field string
+	// Width, unless it is empty, is a number or a duration. The group is then the lower edge of the field's bin.
+	Width string
+	// Name names the column. It is Field unless there is a Width.
+	Name string
 }
 
 // Function is one column of a stats stage, such as p99(took_ms).
 type Function struct {
 	// Name is in lower case. Field is empty if it takes none.
 	Name, Field string
+	// If, unless it is nil, selects the lines that the function takes.
+	If *Node
 	// Label names the results.
 	Label string
 }
@@ -33,30 +44,72 @@ func (s *Stats) walk(c *codec) {
 		pb.String(c.Codec, 1, &f.Name)
 		pb.String(c.Codec, 2, &f.Field)
 		pb.String(c.Codec, 3, &f.Label)
+		if c.Decoding() || f.If != nil {
+			pb.Nested(c.Codec, 4, func() { c.nodeFields(&f.If) })
+		}
 	})
-	pb.Strings(c.Codec, 2, &s.By)
+	s.walkGroups(c)
 	if len(s.Functions) == 0 || len(s.Functions) > MaxFunctions || len(s.By) > MaxByFields {
 		c.refuse("stats takes 1 to %d functions, and at most %d fields to go by", MaxFunctions, MaxByFields)
 	}
 }
 
-// Reads lists each field once, and starts with those of By.
-func (s *Stats) Reads() Fields {
-	names := slices.Clone(s.By)
-	for _, f := range s.Functions {
-		if f.Field != "" && !slices.Contains(names, f.Field) {
-			names = append(names, f.Field)
+// walkGroups lists the groups' fields, and then those groups that have bins.
+func (s *Stats) walkGroups(c *codec) {
+	var fields []string
+	var binned []int
+	for i, g := range s.By {
+		if fields = append(fields, g.Field); g.Width != "" {
+			binned = append(binned, i)
 		}
 	}
-	return Fields{Names: names}
+	pb.Strings(c.Codec, 2, &fields)
+	for _, field := range fields[len(s.By):] {
+		s.By = append(s.By, Group{Field: field, Name: field})
+	}
+	pb.List(c.Codec, 3, &binned, func(_ *pb.Codec, at *int) {
+		if pb.Uint(c.Codec, 1, at); *at < 0 || *at >= len(s.By) {
+			c.Fail()
+			return
+		}
+		pb.String(c.Codec, 2, &s.By[*at].Width)
+		pb.String(c.Codec, 3, &s.By[*at].Name)
+	})
 }
 
-// Makes lists the functions' labels.
-func (s *Stats) Makes() (columns Fields) {
-	for _, f := range s.Functions {
-		columns.Names = append(columns.Names, f.Label)
+// Reads starts with the field of each Group, and then lists once each other field that a function takes. It leaves out those of the conditions.
+func (s *Stats) Reads() (fields Fields) {
+	for _, g := range s.By {
+		fields.Names = append(fields.Names, g.Field)
 	}
-	return columns
+	for _, f := range s.Functions {
+		if f.Field != "" && f.Field != TimeField && !slices.Contains(fields.Names, f.Field) {
+			fields.Names = append(fields.Names, f.Field)
+		}
+	}
+	return fields
+}
+
+// Columns returns those of the stage's rows.
+func (s *Stats) Columns() (c Columns) {
+	for _, g := range s.By {
+		c.By = append(c.By, g.Name)
+	}
+	for _, f := range s.Functions {
+		c.Values = append(c.Values, f.Label)
+	}
+	return c
+}
+
+// MapLeaves returns a new stage, in whose conditions each leaf is replaced.
+func (s *Stats) MapLeaves(change func(leaf *Node) *Node) *Stats {
+	mapped := &Stats{Functions: slices.Clone(s.Functions), By: s.By}
+	for i, f := range s.Functions {
+		if f.If != nil {
+			mapped.Functions[i].If = f.If.mapLeaves(change)
+		}
+	}
+	return mapped
 }
 
 func (s *Stats) String() string {
@@ -66,13 +119,20 @@ func (s *Stats) String() string {
 		if f.Field != "" {
 			call = f.Name + "(" + spellName(f.Field) + ")"
 		}
+		if f.If != nil {
+			call += " if (" + f.If.String() + ")"
+		}
 		if f.Label != call {
 			call += " as " + spellName(f.Label)
 		}
 		calls = append(calls, call)
 	}
-	for _, name := range s.By {
-		by = append(by, spellName(name))
+	for _, g := range s.By {
+		if g.Width == "" {
+			by = append(by, spellName(g.Field))
+		} else {
+			by = append(by, "bin("+spellName(g.Field)+", "+g.Width+") as "+spellName(g.Name))
+		}
 	}
 	if by == nil {
 		return "stats " + strings.Join(calls, ", ")

@@ -1,21 +1,22 @@
 package query
 
-import (
-	"slices"
-	"strconv"
-)
+import "strconv"
 
 // MaxTop is the most groups that a Top keeps.
 const MaxTop = 10_000
 
-// Top keeps the rows of the N groups whose first function is highest.
-type Top struct{ N int }
+// Top keeps the N groups whose first function is highest. With steps that is over the whole range,
+// which only the gateway's merge can tell: see Plan.Leading.
+type Top struct {
+	N int
+	// Column is the first of the values that the rows have at this stage.
+	Column string
+}
 
-func (*Top) Reads() Fields    { return Fields{} }
-func (*Top) Makes() Fields    { return Fields{} }
-func (s *Top) String() string { return "top " + strconv.Itoa(s.N) }
-func (s *Top) Leading() int   { return s.N }
+func (s *Top) String() string          { return "top " + strconv.Itoa(s.N) }
+func (*Top) Columns(c Columns) Columns { return c }
 
-func (s *Top) Apply(t *Table) {
-	t.Rows = slices.DeleteFunc(t.Rows, func(r Row) bool { return r.Rank >= s.N })
+// Feed is for rows with no steps.
+func (s *Top) Feed(next RowSink) RowSink {
+	return Feed([]TableStage{&Sort{Keys: []SortKey{{s.Column, true}}}, &Limit{s.N}}, next)
 }

@@ -2,7 +2,7 @@ package query
 
 import "github.com/shardlight/shardlight/internal/model/line"
 
-// Where keeps the lines that match a filter, which may test the fields that earlier stages made.
+// Where keeps the lines or rows that match a filter, which may test the fields that earlier stages made.
 type Where struct{ Filter *Node }
 
 func init() { registerLineStage(func() LineStage { return new(Where) }) }
@@ -10,7 +10,7 @@ func init() { registerLineStage(func() LineStage { return new(Where) }) }
 func (*Where) kind() string    { return "where" }
 func (s *Where) walk(c *codec) { c.node(2, &s.Filter) }
 
-func (s *Where) Reads() Fields    { return s.Filter.reads() }
+func (s *Where) Reads() Fields    { return s.Filter.Fields() }
 func (*Where) Makes() Fields      { return Fields{} }
 func (s *Where) Condition() *Node { return s.Filter }
 func (s *Where) String() string   { return "where " + s.Filter.String() }
@@ -19,12 +19,42 @@ func (s *Where) start(p *Pipeline) func(*line.Record) bool {
 	return func(r *line.Record) bool { return s.Filter.match(r, &p.meter) }
 }
 
-func (n *Node) reads() (fields Fields) {
+func (*Where) Columns(c Columns) Columns { return c }
+
+// WithLeaves returns the stage with each leaf replaced.
+func (s *Where) WithLeaves(change func(*Node) *Node) TableStage {
+	return &Where{s.Filter.mapLeaves(change)}
+}
+
+func (s *Where) Feed(next RowSink) RowSink {
+	var record line.Record
+	return EachRow(next, func(r *Row) bool {
+		r.AsLine(&record)
+		return s.Filter.Match(&record)
+	})
+}
+
+// AsLine sets a record to one with the row's columns as its fields, for a filter to test.
+func (r *Row) AsLine(record *line.Record) {
+	record.Message, _ = r.Text(MessageField)
+	record.Fields = record.Fields[:0]
+	for name, text := range r.By {
+		record.Fields = append(record.Fields, line.Field{Name: name, Value: text})
+	}
+	for name, result := range r.Values {
+		if text, ok := result.Text(); ok {
+			record.Fields = append(record.Fields, line.Field{Name: name, Value: text})
+		}
+	}
+}
+
+// Fields returns those that a filter looks at.
+func (n *Node) Fields() (fields Fields) {
 	if n.IsLeaf() { // The pattern of a line with no message is made from its fields.
 		return Fields{All: n.Field == "" || n.Op == OfPattern, Names: []string{n.Field}}
 	}
 	for _, child := range n.Children {
-		fields.add(child.reads())
+		fields.add(child.Fields())
 	}
 	return fields
 }

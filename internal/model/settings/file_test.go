@@ -68,13 +68,13 @@ func TestAMistakeIsRefusedWithItsLine(t *testing.T) {
 		"rates: {}\n\nalerts: {}": `line 3: this release does not support "alerts"`,
 		"datasets: {default: 1d}": "line 1: this entry must be keys",
 
-		"rates:\n  a: 1MB/s\n  'a': 2MB/s":                         "line 3: ",
-		"datasets:\r\n  default:\r\n    retension: 1d\r\n":         `line 3: unknown key "retension"; the keys here are: retention`,
-		"datasets:\n  default:\n    retention:":                    "line 3: retention has no value",
-		"datasets:\n  default:\n    retention: 14":                 `line 3: retention "14" is not`,
-		"datasets:\n  default:\n    retention: 0":                  `line 3: retention "0" is not`,
-		"datasets:\n  default: {<<: {quota: 1GB/d}}":               `line 2: this release does not support "quota"`,
-		"datasets:\n  default: {}\n  pay ments: {}": `line 3: a dataset's name is`,
+		"rates:\n  a: 1MB/s\n  'a': 2MB/s":                 "line 3: ",
+		"datasets:\r\n  default:\r\n    retension: 1d\r\n": `line 3: unknown key "retension"; the keys here are: retention`,
+		"datasets:\n  default:\n    retention:":            "line 3: retention has no value",
+		"datasets:\n  default:\n    retention: 14":         `line 3: retention "14" is not`,
+		"datasets:\n  default:\n    retention: 0":          `line 3: retention "0" is not`,
+		"datasets:\n  default: {<<: {quota: 1GB/d}}":       `line 2: this release does not support "quota"`,
+		"datasets:\n  default: {}\n  pay ments: {}":        `line 3: a dataset's name is`,
 	} {
 		if next, err := applied(inForce, text); err == nil || !strings.HasPrefix(err.Error(), want) || !next.Equal(inForce) {
 			t.Errorf("%q gives %v, and not %q", text, err, want)

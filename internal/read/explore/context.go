@@ -16,7 +16,7 @@ import (
 
 // serveContext serves /api/v1/context, as up to three pages of a search.
 func serveContext(c *search.Call) error {
-	q, queryErr := c.Plan()
+	q, queryErr := c.PlanWithNoRange("a line's context")
 	key, keyErr := parseKey(c)
 	before, beforeErr := number(c, "before", api.DefaultContextLines, 0, api.MaxContextLines)
 	after, afterErr := number(c, "after", api.DefaultContextLines, 0, api.MaxContextLines)

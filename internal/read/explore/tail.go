@@ -86,7 +86,7 @@ type tailShard struct {
 // serveTail serves /api/v1/tail.
 func serveTail(c *search.Call, open *atomic.Int64) (err error) {
 	t := &tail{call: c, open: open, shards: make([]tailShard, c.Shards), progress: &progress{shards: make([]shardProgress, c.Shards)}}
-	t.request.Plan, err = c.Plan()
+	t.request.Plan, err = c.PlanWithNoRange("a tail")
 	if err != nil {
 		return err
 	}

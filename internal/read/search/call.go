@@ -79,6 +79,10 @@ type Call struct {
 	gaveUp bool
 	// rangeInDoubt says that From or To rests on one machine's clock.
 	rangeInDoubt bool
+	// ranged says that From and To are settled.
+	ranged bool
+	// spent is the time that subqueries took, by which the Budget starts later than the request.
+	spent time.Duration
 	// sweepUntil, during a sweep, is when that must be given up.
 	sweepUntil scatter.Time
 
@@ -105,6 +109,9 @@ func (s *Service) Run(ctx context.Context, request Request, sink Sink, serve fun
 	err := c.open()
 	if err == nil {
 		err = serve(c)
+	}
+	if empty, ok := errors.AsType[*emptyAnswerError](err); ok {
+		err = c.sendEmpty(empty)
 	}
 	if err == nil {
 		return nil
@@ -241,17 +248,22 @@ func (c *Call) busy() any {
 	}
 	c.describe(&s)
 	s.Stats.ElapsedMS = c.elapsedMS()
-	if c.name == "count" {
+	return c.emptyReply(s)
+}
+
+// emptyReply returns the call's kind of reply, with nothing but a summary.
+func (c *Call) emptyReply(s api.Summary) any {
+	switch c.name {
+	case "count":
 		return api.Count{Buckets: []api.Bucket{}, Summary: s}
-	}
-	if c.name == "stats" {
+	case "stats":
 		return api.Statistics{Rows: []api.Row{}, Summary: s}
 	}
 	return api.Trailer{Summary: &s}
 }
 
 func (c *Call) elapsedMS() float64 {
-	return float64((fanout.Now() - c.Budget.Arrival).Microseconds()) / 1000
+	return float64((fanout.Now() - c.Budget.Arrival + c.spent).Microseconds()) / 1000
 }
 
 // describe says in a summary what was searched.
@@ -277,6 +289,7 @@ func (c *Call) finish(record any, sent int, summary *api.Summary) error {
 // complete adds the range, the datasets and the hints to a summary.
 func (c *Call) complete(summary *api.Summary) {
 	c.describe(summary)
+	summary.Stats.ElapsedMS += float64(c.spent.Microseconds()) / 1000
 	summary.Hints = append(c.Hints, summary.Hints...)
 	c.hintAtRetention(summary)
 	c.advise(summary)
@@ -305,7 +318,7 @@ func (c *Call) send(record any, sent int, summary *api.Summary) error {
 // record feeds the audit, the metrics and the log of slow searches.
 func (c *Call) record(s *api.Summary) {
 	c.auditAnswer(s)
-	took, service := fanout.Now()-c.Budget.Arrival, c.service
+	took, service := fanout.Now()-c.Budget.Arrival+c.spent, c.service
 	service.metrics.observe(c.name, s, took)
 	if slow := took >= service.config.SlowAfter && c.name != "tail"; !slow && s.Status == api.Complete || !service.slowLog.Allow() {
 		return

@@ -101,7 +101,9 @@ func (c *Call) Flush() error {
 		o.head.Deadline = time.Now().Add(max(c.Budget.Deadline()-start, 0) + writeGrace)
 		o.sink.Begin(o.head)
 	}
-	c.permit.mayBlock(len(o.buf) > outputBytes/2)
+	if c.permit != nil { // An empty answer was never admitted.
+		c.permit.mayBlock(len(o.buf) > outputBytes/2)
+	}
 	if !o.last {
 		c.auditSent(o.buf)
 	}
@@ -111,7 +113,7 @@ func (c *Call) Flush() error {
 	}
 	end := fanout.Now()
 	o.late = end >= c.Budget.Stop()
-	if end-start > time.Millisecond {
+	if end-start > time.Millisecond && c.Fanout != nil {
 		c.Fanout.Suspended(end - start)
 	}
 	return err

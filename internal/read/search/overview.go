@@ -1,6 +1,7 @@
 package search
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -29,7 +30,14 @@ func (c *Call) ParseOverview() (*Overview, error) {
 	if !c.Form.Has("newest") && !c.Form.Has("oldest") {
 		c.Form.Set("newest", fmt.Sprint(api.DefaultOverviewLines))
 	}
-	page, at, err := parseSearch(c)
+	plan, err := c.parse()
+	if err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(c.parsed.RefuseStats(), c.parsed.RefuseOrder()); err != nil {
+		return nil, err
+	}
+	page, at, err := parseSearch(c, plan)
 	if err != nil {
 		return nil, err
 	}

@@ -17,13 +17,30 @@ import (
 
 const defaultFrom = "30m"
 
-// Plan returns what the nodes are asked for the q parameter, once that is known to parse and to select lines, and notes its hints.
-func (c *Call) Plan() (query.Encoded, error) {
+// Plan returns what the nodes are asked for the q parameter, once that is known to parse and to select
+// lines in no order of its own. It notes the query's hints, and runs its subqueries over the Range.
+func (c *Call) Plan() (query.Encoded, error) { return c.planFor("") }
+
+// PlanWithNoRange is Plan for a question, such as "a tail", that has no one range, and so takes no subquery.
+func (c *Call) PlanWithNoRange(question string) (query.Encoded, error) { return c.planFor(question) }
+
+func (c *Call) planFor(rangeless string) (query.Encoded, error) {
 	plan, err := c.parse()
 	if err != nil {
 		return "", err
 	}
-	if err := c.parsed.RefuseStats(); err != nil {
+	if err := cmp.Or(c.parsed.RefuseStats(), c.parsed.RefuseOrder()); err != nil {
+		return "", err
+	}
+	if err := c.parsed.RefuseSubqueries(rangeless); err != nil && rangeless != "" {
+		return "", err
+	}
+	return c.encodeResolved(plan)
+}
+
+func (c *Call) encodeResolved(plan *query.Plan) (query.Encoded, error) {
+	plan, err := c.resolve(plan)
+	if err != nil {
 		return "", err
 	}
 	return c.Encode(plan)
@@ -76,8 +93,11 @@ func (c *Call) number(name string) (int64, error) {
 	return min(n, math.MaxInt64-1), nil
 }
 
-// Range reads the from and to parameters into From and To.
+// Range reads the from and to parameters into From and To, unless those are settled.
 func (c *Call) Range() (err error) {
+	if c.ranged {
+		return nil
+	}
 	now, trust := int64(0), fanout.Agreed
 	clock := func() int64 {
 		if now == 0 {
@@ -99,6 +119,7 @@ func (c *Call) Range() (err error) {
 		c.From, c.To = 0, 0
 		return ErrBusy
 	case c.From <= c.To:
+		c.ranged = true
 		return nil
 	case c.Form.Get("from") == "":
 		return errors.New("to is before the default from, which is " + defaultFrom + " ago: give a from as well")

@@ -75,7 +75,11 @@ func spellBeforeFilter(q *syntax.Query) (string, error) {
 }
 
 func (c *Call) patternsRequest() (request msg.Count, limit int, err error) {
-	q, err := c.Plan()
+	var rangeless string
+	if c.Form.Get("compare") != "" {
+		rangeless = "a comparison of patterns"
+	}
+	q, err := c.planFor(rangeless)
 	if err != nil {
 		return request, 0, err
 	}

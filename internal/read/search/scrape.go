@@ -1,6 +1,7 @@
 package search
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -33,8 +34,14 @@ func scrape(c *Call) error {
 	if err := refuseSlip(c.Form.Get("q")); err != nil {
 		return err
 	}
+	if c.Form.Get("compare") != "" {
+		return errors.New("a probe takes no compare: Prometheus has the earlier values, by offset")
+	}
 	reply, missing, err := c.statistics()
 	if err != nil {
+		return err
+	}
+	if err := refuseAsSeries(reply); err != nil {
 		return err
 	}
 	if c.gaveUp {
@@ -45,24 +52,46 @@ func scrape(c *Call) error {
 	c.wantsAdvice, summary.Hints = true, nil // Those so far are about the cluster, and not the query.
 	c.rareWithin = rareFieldAge
 	c.complete(&summary)
-	defer c.record(&summary)
 
 	text, whole := exposition(reply)
-	text = appendHints(text, summary.Hints)
-	c.out.head.MediaType = "text/plain; version=0.0.4; charset=utf-8"
 	switch {
 	case !whole:
-		text, c.out.head.Failed = []byte(tooMany), true
+		return c.sendScrape([]byte(tooMany), true, &summary)
 	case summary.Status != api.Complete:
 		first := summary.Missing[0]
 		text = fmt.Appendf(nil, "the answer is partial: %d of %d shards are missing; shard %d: %s\n", len(summary.Missing), len(summary.Answered)+len(summary.Missing), first.Shard, first.Reason)
-		c.out.head.Failed = true
+		return c.sendScrape(text, true, &summary)
 	}
-	c.out.last = true
+	return c.sendScrape(appendHints(text, summary.Hints), false, &summary)
+}
+
+func (c *Call) sendScrape(text []byte, failed bool, summary *api.Summary) error {
+	defer c.record(summary)
+	c.out.head.MediaType, c.out.head.Failed, c.out.last = "text/plain; version=0.0.4; charset=utf-8", failed, true
 	if _, err := c.Write(text); err != nil {
 		return err
 	}
 	return c.Flush()
+}
+
+// refuseAsSeries returns an error for rows that series cannot stand for. It turns each time into its seconds since 1970.
+func refuseAsSeries(reply *api.Statistics) error {
+	seen, names := map[string]bool{}, LabelNames(reply.By)
+	for _, row := range reply.Rows {
+		labels := string(rowLabels(row, reply.By, names))
+		if seen[labels] || len(reply.Functions) == 0 {
+			return errors.New("a probe needs a function, and every field that its rows go by: name them in fields")
+		}
+		seen[labels] = true
+		for _, label := range reply.Functions {
+			if t, isTime := query.ParseTime(row.Texts[label]); isTime {
+				row.Values[label] = new(float64(t.UnixMicro()) / 1e6)
+			} else if _, isNumber := row.Values[label]; !isNumber {
+				return fmt.Errorf("a probe gives only numbers and times, and %s is text: leave it out, or make a number of it with math", label)
+			}
+		}
+	}
+	return nil
 }
 
 // refuseSlip returns an error for a query that does not parse, or gets a hint about its syntax.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/read/merge"
 )
 
@@ -14,7 +15,17 @@ const reasonEarlierPage = "an earlier page of this search missed the shard"
 
 // search serves /api/v1/search.
 func search(c *Call) error {
-	page, at, err := parseSearch(c)
+	plan, err := c.parse()
+	if err != nil {
+		return err
+	}
+	if err := c.parsed.RefuseStats(); err != nil {
+		return err
+	}
+	if plan.SortsLines() {
+		return searchSorted(c, plan)
+	}
+	page, at, err := parseSearch(c, plan)
 	if err != nil {
 		return err
 	}
@@ -26,6 +37,9 @@ func search(c *Call) error {
 		return err
 	}
 	summary := c.pageSummary(page, at, outcomes[0])
+	if plan.Limit > 0 {
+		summary.More, summary.Next = outcomes[0].More, ""
+	}
 	return c.Finish(&summary)
 }
 
@@ -53,11 +67,8 @@ func (c *Call) pageSummary(page Page, at cursor, outcome Outcome) api.Summary {
 	return summary
 }
 
-func parseSearch(c *Call) (p Page, at cursor, err error) {
-	p.Plan, err = c.Plan()
-	if err != nil {
-		return p, at, err
-	}
+// parseSearch reads the parameters of a page of a plan's lines, and runs the plan's subqueries.
+func parseSearch(c *Call, plan *query.Plan) (p Page, at cursor, err error) {
 	var delivery merge.Order
 	switch order := c.Form.Get("order"); order {
 	case "", "asc":
@@ -80,15 +91,24 @@ func parseSearch(c *Call) (p Page, at cursor, err error) {
 	default:
 		p.Order = delivery
 	}
+	if limit := int64(plan.Limit); limit > 0 {
+		if c.Form.Get("cursor") != "" {
+			return p, at, errors.New("a query with limit takes no cursor: for pages, give newest or oldest in its place")
+		}
+		p.Limit = min(cmp.Or(p.Limit, limit), limit)
+	}
 	p.Reverse, p.Export = p.Order != delivery, p.Limit == 0
 
 	if text := c.Form.Get("cursor"); text != "" {
 		at, err = parseCursor(text, c.CursorSubject(c.parsed.Source), p.Order)
-		c.From, c.To, p.Resumed = at.from, at.to, true
+		c.From, c.To, c.ranged, p.Resumed = at.from, at.to, true, true
 	} else {
 		err = c.Range()
 		at = firstCursor(c.CursorSubject(c.parsed.Source), p.Order, c.From, c.To)
 	}
 	p.Start, p.End = at.position, at.end()
+	if err == nil {
+		p.Plan, err = c.encodeResolved(plan)
+	}
 	return p, at, err
 }

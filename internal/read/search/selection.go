@@ -64,7 +64,10 @@ func (s *Selection) run(pass func(c *Call) error) error {
 	if err := c.open(); err != nil {
 		return err
 	}
-	if _, err := c.Plan(); err != nil { // It also notes the hints.
+	if _, err := c.parse(); err != nil { // It also notes the hints.
+		return err
+	}
+	if err := c.parsed.RefuseForDelete(); err != nil {
 		return err
 	}
 	c.planBytes = len(s.searched)

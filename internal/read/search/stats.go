@@ -2,14 +2,13 @@ package search
 
 import (
 	"errors"
-	"math"
 	"slices"
 	"strings"
 	"time"
 
-	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/agg"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/read/fanout"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
@@ -31,63 +30,51 @@ const groupByteTime, allGroupsTime = 300 * time.Nanosecond, 8 * time.Second
 // maxThoroughShards is how many shards could send all their groups, if each had enough to be sieved.
 const maxThoroughShards = 32
 
-// stats serves /api/v1/stats.
-func stats(c *Call) error {
-	reply, missing, err := c.statistics()
-	if err != nil {
-		return err
-	}
-	c.wantsAdvice = true
-	rows := reply.Rows
-	reply.Rows = []api.Row{}
-	return FinishList(c, reply, &reply.Summary, slices.Values(rows), missing)
-}
+// errManyGroups ends a question with fewGroups.
+var errManyGroups = errors.New("there are more groups than the question takes")
 
-// statistics admits the call, and runs the stats stage of its query. The reply has no summary yet.
-func (c *Call) statistics() (*api.Statistics, func(line.ShardID) string, error) {
-	plan, request, err := c.statsRequest()
+// table admits the call, sums its groups, and runs the plan's table stages on them.
+func (c *Call) table(q tableQuestion) (*tableAnswer, error) {
+	job, request, err := c.statsRequest(q)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	if err := c.admitCount(request); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	values := MaxValues
-	if plan.Top > 0 && plan.RanksByLines() && request.Step == 0 && !slices.ContainsFunc(plan.By, plan.Query.MayMake) {
+	plan, values := job.plan, MaxValues
+	if plan.Top > 0 && plan.RanksByLines() && request.Step == 0 && !slices.ContainsFunc(plan.Fields[:len(plan.By)], plan.Query.MayMake) {
 		values = max(plan.Top, leastRanked)
 	}
 	group, fewShards := c.NewGroup(), c.Shards <= maxThoroughShards
 	request.Thorough = fewShards && request.Aggregate == msg.CountStates // Only a plain count has a quicker way.
-	t, err := group.statsTable(plan, request, values)
+	t, err := group.statsTable(job, request, values)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
+	}
+	if q.fewGroups && (t.run.Cut || t.unlisted > 0 && len(t.only) >= query.MaxMembers) {
+		return nil, errManyGroups
 	}
 	if t.mayLackHigherRows() && (request.Thorough != fewShards || values < MaxValues) && t.hasTimeForAllGroups() {
 		request.Thorough = fewShards
-		all, err := group.statsTable(plan, request, MaxValues)
+		all, err := group.statsTable(job, request, MaxValues)
 		if err == nil && all.isComplete() && all.unlisted <= t.unlisted { // Otherwise the first table stands.
 			t = all
 		}
 	}
 	if t.mayLackHigherRows() {
-		t.rankAll()
+		if err := t.rankAll(); err != nil {
+			return nil, err
+		}
 	}
-	c.matched, c.valueHints = int64(t.lines), plan.Hints(t.census)
-	reply, err := t.reply()
-	if t.mayLackHigherRows() {
-		return reply, unranked(t.missing), err
-	}
-	if t.lacksResult() {
-		return reply, allMissing(t.missing, reasonOutOfRange), err
-	}
-	return reply, t.missing, err
+	return t.answer()
 }
 
 // statsTable runs a count that seeks so many values, and returns its trimmed rows.
-func (g *Group) statsTable(plan *agg.Plan, request msg.Count, values int) (*statsTable, error) {
+func (g *Group) statsTable(job *statsJob, request msg.Count, values int) (*statsTable, error) {
 	limits := FullLimits(values)
 	limits.Groups = maxGroups / 2
-	t := &statsTable{counter: g.newCounter(request, limits), plan: plan}
+	t := &statsTable{counter: g.newCounter(request, limits), statsJob: job, run: job.newRun()}
 	if err := t.await(); err != nil {
 		return nil, err
 	}
@@ -119,34 +106,38 @@ func (n *counter) isComplete() bool {
 	return true
 }
 
-func (c *Call) statsRequest() (plan *agg.Plan, request msg.Count, err error) {
-	whole, err := c.parse()
+// statsJob is what all the tries at one question share.
+type statsJob struct {
+	plan    *agg.Plan
+	stepper *stepper
+	// streams says that the table stages take every group as it is summed. Otherwise they take the highest, at the end.
+	streams bool
+	newRun  func() *tableRun
+}
+
+func (c *Call) statsRequest(q tableQuestion) (job *statsJob, request msg.Count, err error) {
+	plan, err := agg.NewPlan(q.plan)
 	if err != nil {
 		return nil, request, err
 	}
-	plan, err = agg.NewPlan(whole)
-	if err != nil {
-		return nil, request, err
+	_, stages := q.plan.Leading()
+	if plan.Top == 0 && q.steps.length == 0 {
+		plan.Top = q.plan.LeadingRows()
 	}
+	job = &statsJob{
+		plan: plan, stepper: q.steps.stepper(), streams: plan.Top == 0 && (len(stages) > 0 || q.everyGroup),
+		newRun: func() *tableRun { return newTableRun(stages, q.steps, q.rows) },
+	}
+	sent := q.plan
 	if plan.IsPlainCount() { // Nodes then share what they have found with a search for the same lines.
-		whole = whole.Lines()
+		sent = sent.Lines()
 	}
-	q, err := c.Encode(whole)
-	if err != nil {
-		return nil, request, err
-	}
-	step, err := c.Duration("step", 0, math.MaxInt64)
-	if err != nil {
-		return nil, request, err
-	}
-	if err := c.Range(); err != nil {
-		return nil, request, err
-	}
-	request = msg.Count{Plan: q, From: c.From, To: c.To, Step: int64(step), By: strings.Join(plan.By, ",")}
+	request = msg.Count{From: c.From, To: c.To, Step: int64(job.stepper.part), By: strings.Join(plan.Fields[:len(plan.By)], ",")}
 	if !plan.IsPlainCount() {
 		request.Aggregate, request.MaxBytes = msg.CountStates, maxStatsBytes/c.Shards
 	}
-	return plan, request, nil
+	request.Plan, err = c.Encode(sent)
+	return job, request, err
 }
 
 // expectedGroups estimates how many rows a table would have if the shards sent need bytes. Their first replies had so many values.

@@ -2,39 +2,24 @@ package search
 
 import (
 	"cmp"
-	"math"
+	"errors"
 	"slices"
 	"strings"
+	"time"
 
-	"github.com/shardlight/shardlight/api"
-	"github.com/shardlight/shardlight/internal/model/agg"
 	"github.com/shardlight/shardlight/internal/model/query"
-	"github.com/shardlight/shardlight/internal/read/serve"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
-func (t *statsTable) maxRows() int {
-	switch {
-	case t.plan.Top > 0:
-		return t.plan.Top
-	case t.request.Step > 0:
-		return t.maxStepRows()
-	}
-	return MaxValues
-}
+func (t *statsTable) maxRows() int { return cmp.Or(t.plan.Top, t.maxStepRows()) }
 
-func (t *statsTable) maxStepRows() int { return max(maxStatsValues/len(t.plan.Functions), MaxValues) }
+func (t *statsTable) maxStepRows() int { return t.stepper.maxRows(len(t.plan.Functions)) }
 
 // highestFirst orders rows by their first function.
 func highestFirst(a, b statsRow) int {
-	x, y := a.results[0], b.results[0]
-	switch {
-	case x.Valid && !y.Valid:
-		return -1
-	case !x.Valid && y.Valid:
-		return 1
-	case x.Number != y.Number:
-		return cmp.Compare(y.Number, x.Number)
+	switch order := query.HighestFirst(a.results[0], b.results[0]); {
+	case order != 0:
+		return order
 	case a.step != b.step:
 		return cmp.Compare(a.step, b.step)
 	case a.hasKey && !b.hasKey:
@@ -68,87 +53,50 @@ func (t *statsTable) mayLackHigherRows() bool {
 	return t.unlisted > 0 && !surelyHighest
 }
 
-const reasonOutOfRange = "a result is null, since it lies beyond ±1.79e308, or a number is too long to add: filter out the lines with such values"
-
-func isOutOfRange(r agg.Result) bool { return math.IsInf(r.Number, 0) }
-
-// lacksResult reports whether one of the trimmed rows has a result that a reply cannot give.
-func (t *statsTable) lacksResult() bool {
-	return slices.ContainsFunc(t.rows, statsRow.lacksResult)
-}
-
-func (row statsRow) lacksResult() bool {
-	return slices.ContainsFunc(row.results, isOutOfRange) || slices.ContainsFunc(row.steps, statsRow.lacksResult)
-}
-
-// reply runs the plan's table stages on the trimmed rows.
-func (t *statsTable) reply() (*api.Statistics, error) {
-	table, shares, err := t.table()
-	if err != nil {
+// answer gives the table stages the trimmed rows, if they have not taken every row already.
+func (t *statsTable) answer() (*tableAnswer, error) {
+	for _, row := range t.replyRows() {
+		if err := t.pass(row); err != nil {
+			return nil, err
+		}
+	}
+	if err := t.run.finish(); err != nil {
 		return nil, err
 	}
-	for _, stage := range t.plan.Query.Table {
-		stage.Apply(table)
-	}
-	reply := &api.Statistics{Rows: make([]api.Row, len(table.Rows)), By: table.By, Functions: table.Columns, Error: shares, Truncated: t.truncated()}
-	for i, row := range table.Rows {
-		reply.Rows[i] = api.Row{Time: row.Time, By: row.By, Quoted: quotedOf(row.By), Values: make(map[string]*float64, len(row.Values))}
-		for k, label := range table.Columns {
-			reply.Rows[i].Values[label] = row.Values[k]
-		}
-	}
-	return reply, nil
-}
-
-// table returns the trimmed rows, and the relative error of each function that is not exact.
-func (t *statsTable) table() (table *query.Table, shares map[string]float64, err error) {
-	rows := t.replyRows()
-	slices.SortStableFunc(rows, func(a, b statsRow) int { return cmp.Compare(a.step, b.step) })
-	table, shares = &query.Table{By: t.plan.By, Columns: t.plan.Makes().Names, Rows: make([]query.Row, len(rows))}, map[string]float64{}
-	t.call.permit.Force(len(rows) * len(table.Columns) * resultBytes)
-	for i, row := range rows {
-		out := &table.Rows[i]
-		out.Rank, out.Values = row.rank, make([]*float64, len(row.results))
-		if t.request.Step > 0 {
-			out.Time = stepStart(row.step, t.request.Step)
-		}
-		out.By, err = t.groupOf(row)
-		if err != nil {
-			return nil, nil, err
-		}
-		for k, label := range table.Columns {
-			result := &row.results[k]
-			if result.Valid && !isOutOfRange(*result) {
-				out.Values[k] = &result.Number
-			}
-			if result.Error > 0 {
-				shares[label] = result.Error
-			}
-		}
-	}
-	return table, shares, nil
-}
-
-// groupOf says which lines a row is of.
-func (t *statsTable) groupOf(row statsRow) (map[string]string, error) {
+	c := t.call
+	c.matched, c.valueHints = int64(t.lines), slices.Concat(c.valueHints, t.plan.Hints(t.census), t.run.hints())
+	answer := &tableAnswer{rows: t.run.Rows, truncated: t.truncated() || t.run.Cut, cut: t.run.Cut, missing: t.missing}
+	_, afterTop := t.plan.Query.Leading()
 	switch {
-	case t.request.Aggregate == msg.CountStates:
-		return t.plan.SplitKey([]byte(row.key))
-	case row.hasKey:
-		return map[string]string{t.request.By: row.key}, nil
+	case t.mayLackHigherRows():
+		answer.missing = unranked(t.missing)
+	case t.lacksSteps() && len(afterTop) > 0:
+		return nil, errTooManyTopSteps
+	case t.run.outOfRange:
+		answer.missing = allMissing(t.missing, reasonOutOfRange)
 	}
-	return map[string]string{}, nil
+	return answer, nil
 }
 
-// quotedOf spells the values that JSON cannot carry. It is nil if there are none.
-func quotedOf(values map[string]string) (quoted map[string]string) {
-	for name, value := range values {
-		if spelled := serve.Quoted(value); spelled != "" {
-			if quoted == nil {
-				quoted = map[string]string{}
-			}
-			quoted[name] = spelled
-		}
+var errTooManyTopSteps = errors.New("the groups that top keeps have too many steps for the stages after it: use a longer step, or a smaller top")
+
+// pass gives a finished row to the table stages.
+func (t *statsTable) pass(row statsRow) (err error) {
+	by, tie := map[string]string{}, "\x01"
+	if row.hasKey {
+		tie = "\x00" + row.key
 	}
-	return quoted
+	if t.request.Aggregate == msg.CountStates {
+		by, err = t.plan.SplitKey([]byte(row.key))
+	} else if row.hasKey {
+		by[t.request.By] = tie[1:] // The key points into a reply.
+	}
+	if err != nil {
+		return err
+	}
+	return t.run.add(t.plan.NewRow(t.stepper.timeOf(row.step), t.spanOf(row.rowID), by, tie, row.results))
+}
+
+func (t *statsTable) spanOf(id rowID) time.Duration {
+	return t.stepper.spanOf(t.stepper.timeOf(id.step))
 }

@@ -2,6 +2,7 @@ package search
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/shardlight/shardlight/internal/base/scan"
 	"github.com/shardlight/shardlight/internal/model/agg"
@@ -12,7 +13,9 @@ import (
 // those of one row at a time. So it holds the replies, one row's states, and a bounded number of results.
 type statsTable struct {
 	*counter
-	plan *agg.Plan
+	*statsJob
+	// run takes the finished rows.
+	run *tableRun
 	// wanted, if set, has the only groups for which every shard has given all its lines.
 	wanted map[string]bool
 	// groups has the lines of each row, and shares their encoded states, which point into the replies.
@@ -47,8 +50,6 @@ type share struct {
 type statsRow struct {
 	rowID
 	results []agg.Result
-	// rank is as in a query.Row. replyRows sets it.
-	rank int
 	// steps has the rows of a group's steps, if top ranks groups over the whole range. The row itself is then not in the reply.
 	steps []statsRow
 }
@@ -89,7 +90,7 @@ func (t *statsTable) fill() error {
 		return t.addHighestGroups()
 	}
 	for id, group := range t.groups {
-		if err := t.addRow(id, group); err != nil {
+		if err := t.addRow(id, t.spanOf(id), group); err != nil {
 			return err
 		}
 	}
@@ -105,7 +106,7 @@ func (t *statsTable) addShares(table msg.Table, states []byte) error {
 			own, states, failure = t.plan.CutStates(states)
 			t.lines += cells[i].Count
 			if wanted && failure == nil {
-				failure = t.addShare(rowID{cells[i].Step, scan.String(key), present}, cells[i].Count, own)
+				failure = t.addShare(rowID{t.stepper.stepOf(cells[i].Step), scan.String(key), present}, cells[i].Count, own)
 			}
 		}
 	})
@@ -131,11 +132,15 @@ func (t *statsTable) addShare(id rowID, lines uint64, states []byte) error {
 	return nil
 }
 
-// addRow adds a row for the lines of some parts.
-func (t *statsTable) addRow(id rowID, parts ...rowLines) error {
-	row, err := t.merged(id, parts...)
+// addRow adds a row for the lines of some parts, which lie in a span of time.
+func (t *statsTable) addRow(id rowID, span time.Duration, parts ...rowLines) error {
+	row, err := t.merged(id, span, parts...)
 	if err != nil {
 		return err
+	}
+	if t.streams {
+		t.call.overdue(4 * valueWork) // The next row heeds that.
+		return t.pass(row)
 	}
 	t.rows = append(t.rows, row)
 	if len(t.rows) > 2*t.maxRows()+1024 {
@@ -145,7 +150,7 @@ func (t *statsTable) addRow(id rowID, parts ...rowLines) error {
 }
 
 // merged returns the row for the lines of some parts.
-func (t *statsTable) merged(id rowID, parts ...rowLines) (statsRow, error) {
+func (t *statsTable) merged(id rowID, span time.Duration, parts ...rowLines) (statsRow, error) {
 	states, lines := t.plan.NewStates(), uint64(0)
 	for _, part := range parts {
 		lines += part.lines
@@ -162,5 +167,5 @@ func (t *statsTable) merged(id rowID, parts ...rowLines) (statsRow, error) {
 	if t.call.overdue(2 * valueWork) {
 		return statsRow{}, errOverdue
 	}
-	return statsRow{rowID: id, results: t.plan.Results(states, lines)}, nil
+	return statsRow{rowID: id, results: t.plan.Results(states, lines, span)}, nil
 }

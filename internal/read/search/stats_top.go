@@ -20,7 +20,7 @@ func (t *statsTable) addHighestGroups() error {
 		for _, step := range steps {
 			parts = append(parts, t.groups[rowID{step, group.key, group.hasKey}])
 		}
-		if err := t.addRow(group, parts...); err != nil {
+		if err := t.addRow(group, t.stepper.to.Sub(t.stepper.from), parts...); err != nil {
 			return err
 		}
 	}
@@ -37,7 +37,7 @@ func (t *statsTable) addHighestGroups() error {
 		}
 		for _, step := range steps {
 			id := rowID{step, group.key, group.hasKey}
-			row, err := t.merged(id, t.groups[id])
+			row, err := t.merged(id, t.spanOf(id), t.groups[id])
 			if err != nil {
 				return err
 			}
@@ -53,21 +53,17 @@ func (t *statsTable) lacksSteps() bool {
 	return t.ranksGroups() && slices.ContainsFunc(t.rows, func(group statsRow) bool { return group.steps == nil })
 }
 
-// replyRows returns the trimmed rows, or those of their steps, with the highest first.
+// replyRows returns the trimmed rows, or those of their steps.
 func (t *statsTable) replyRows() []statsRow {
-	for i := range t.rows {
-		t.rows[i].rank = i
-	}
 	if !t.ranksGroups() {
 		return t.rows
 	}
 	var rows []statsRow
 	for _, group := range t.rows {
 		for _, row := range group.steps {
-			row.key, row.rank = group.key, group.rank
+			row.key = group.key
 			rows = append(rows, row)
 		}
 	}
-	slices.SortFunc(rows, highestFirst)
 	return rows
 }

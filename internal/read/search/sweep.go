@@ -201,11 +201,11 @@ func (n *counter) countAll() *Counted {
 	return result
 }
 
-// rankAll sweeps for the highest rows, which replace the table's if it can.
-func (t *statsTable) rankAll() {
-	kept := &statsTable{counter: t.counter, plan: t.plan}
+// rankAll sweeps for the highest rows, which replace the table's if it can. It returns only an error of the table stages.
+func (t *statsTable) rankAll() error {
+	kept := &statsTable{counter: t.counter, statsJob: t.statsJob, run: t.newRun()}
 	swept := t.sweep(func(slice *counter) error {
-		own := &statsTable{counter: slice, plan: t.plan, rows: kept.rows}
+		own := &statsTable{counter: slice, statsJob: t.statsJob, run: kept.run, rows: kept.rows}
 		if err := own.fill(); err != nil {
 			return err
 		}
@@ -223,6 +223,7 @@ func (t *statsTable) rankAll() {
 		return nil
 	})
 	if swept {
-		t.rows, t.lines, t.dropped, t.unlisted = kept.rows, kept.lines, kept.dropped, 0
+		t.run, t.rows, t.lines, t.dropped, t.unlisted = kept.run, kept.rows, kept.lines, kept.dropped, 0
 	}
+	return kept.run.err
 }

@@ -31,11 +31,13 @@ import (
 var questions = map[string][]string{
 	"/api/v1/search": {
 		"q=*", "q=*&newest=3", "q=*&oldest=3", "q=MARK", "q=-MARK&newest=3", "q=/MARK-\\d/", "q=only_MARK:*", "q=* | logfmt | where pair_MARK:*",
+		"q=* | sort by n desc | limit 20", "q=level:in(MARK | fields level)&newest=3", "q=level:in(MARK | sort by n | limit 1 | fields level) | limit 3",
 		// These draw hints: of a misspelt name, of values that are no numbers, and of a name that is text.
 		"q=only_MARKK:x", "q=onlyMARK:x", "q=amount:>5", "q=amount:>500000", "q=step:MARK", "q=code:=7",
 	},
-	"/api/v1/count":    {"q=*", "q=*&step=10s", "q=*&by=host", "q=*&by=only_MARK", "q=MARK", "q=level:error", "q=amount:>5"},
-	"/api/v1/stats":    {"q=* | stats count(), distinct(host), max(n), p50(n) by level", "q=* | stats count() by host | top 2&step=20s", "q=* | stats sum(amount)"},
+	"/api/v1/count": {"q=*", "q=*&step=10s", "q=*&by=host", "q=*&by=only_MARK", "q=MARK", "q=level:error", "q=amount:>5"},
+	"/api/v1/stats": {"q=* | stats count(), distinct(host), max(n), p50(n) by level", "q=* | stats count() by host | top 2&step=20s", "q=* | stats sum(amount)",
+		"q=* | stats count() if (MARK), values(host), last(message)&compare=30s"},
 	"/api/v1/probe":    {"q=*", "q=* | stats count() by host", "q=only_MARKK:x"},
 	"/api/v1/patterns": {"q=*", "q=*&compare=30s&step=10s", "q=MARK"},
 	"/api/v1/fields":   {"", "prefix=only", "limit=3", "field=host", "field=only_MARK", "field=host&prefix=MARK"},

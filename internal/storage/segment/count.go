@@ -32,6 +32,8 @@ type counter struct {
 	columns []codedColumn
 	// rare are the matches that have a field among their rare ones or from a stage, and diverted those in diverted batches.
 	rare, diverted []uint32
+	// met has, for each condition of the Stats, the matches that meet it.
+	met []rowset.Set
 	// listed has the place in counts.Diverted of each diverted batch.
 	listed map[uint32]int
 }
@@ -89,6 +91,9 @@ func (n *counter) tally(c table.Cursor, sets *rowset.Arena) {
 	}
 	lines := int(n.table.Info().Lines)
 	rows := found.Thaw(sets, lines)
+	if n.counts.Stats != nil {
+		n.meetConditions(c, sets, rows)
+	}
 	setAside := func(find func(live, out rowset.Set)) []uint32 {
 		aside := sets.New(lines)
 		find(rows, aside)
@@ -106,7 +111,7 @@ func (n *counter) tally(c table.Cursor, sets *rowset.Arena) {
 	}
 	n.column = noColumn
 	fields := n.counts.fields()
-	if slices.ContainsFunc(fields, n.plan.query.MayMake) {
+	if slices.ContainsFunc(fields, n.plan.query.MayMake) || n.counts.Stats != nil && slices.Contains(n.plan.conditions, nil) {
 		n.rare = listRows(rows)
 		return
 	}

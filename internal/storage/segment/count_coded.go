@@ -148,10 +148,11 @@ type codedStats struct {
 	fields  []codedField
 }
 
-// codedField has the cells of a field that states take. A cell's time is its group.
+// codedField has the cells of an input that states take. A cell's time is its group. An input with no field has noColumn.
 type codedField struct {
-	field, column int
-	cells         []cell
+	input  agg.Input
+	column int
+	cells  []cell
 }
 
 func columnOrNone(c table.Cursor, name string) int {
@@ -161,30 +162,39 @@ func columnOrNone(c table.Cursor, name string) int {
 	return noColumn
 }
 
-// tallyStats tallies rows that have each field in its own column, if at all. It returns nil if they make too many groups.
+// tallyStats tallies rows that have each field in its own column, if at all. It returns nil if they make too many groups, or each must be looked at.
 func (n *counter) tallyStats(c table.Cursor, sets *rowset.Arena, rows rowset.Set) *codedStats {
 	stats, s := n.counts.Stats, new(codedStats)
 	var g rowGroups
-	if !g.divideBySteps(rows, c.Steps(n.span, n.counts.Step)) {
+	if stats.NeedsKeys || stats.Query.Ranking != nil || !g.divideBySteps(rows, c.Steps(n.span, n.counts.Step)) {
 		return nil
 	}
-	for _, name := range stats.By {
-		s.by = append(s.by, columnOrNone(c, name))
-		if !g.divideByColumn(c, rows, s.by[len(s.by)-1]) {
+	for k, by := range stats.By {
+		s.by = append(s.by, columnOrNone(c, by.Field))
+		if stats.IsBinned(k) || !g.divideByColumn(c, rows, s.by[k]) {
 			return nil
 		}
 	}
 	s.groups = g.groups
-	for field, name := range stats.Fields {
-		column := columnOrNone(c, name)
-		if column == noColumn || !slices.Contains(stats.Inputs, field) {
+	for slot, in := range stats.Inputs {
+		column, taken := noColumn, rows
+		if in.Field != agg.None {
+			column = columnOrNone(c, stats.Fields[in.Field])
+		}
+		if in.Field != agg.None && column == noColumn || slices.Index(stats.Inputs, in) < slot {
 			continue
 		}
-		cells := tally(c, sets, rows, rows.Count(), &g, column)
-		for len(cells) > 0 && cells[0].code == 0 {
+		if in.Condition != agg.None {
+			taken = sets.Clone(rows)
+			for i := range taken {
+				taken[i] &= n.met[in.Condition][i]
+			}
+		}
+		cells := tally(c, sets, taken, taken.Count(), &g, column)
+		for column != noColumn && len(cells) > 0 && cells[0].code == 0 {
 			cells = cells[1:]
 		}
-		s.fields = append(s.fields, codedField{field, column, cells})
+		s.fields = append(s.fields, codedField{in, column, cells})
 	}
 	return s
 }
@@ -248,7 +258,9 @@ func (n *counter) addField(c table.Cursor, f *codedField, cells []cell) {
 		codes[i] = cells[i].code
 	}
 	var text []byte
-	c.Values(f.column, codes, texts, &text)
+	if f.column != noColumn {
+		c.Values(f.column, codes, texts, &text)
+	}
 	// The count's owner may have dropped a bucket since its lines were added. Its states are then nil.
 	touched := map[int64]agg.States{}
 	var value agg.Value
@@ -263,11 +275,11 @@ func (n *counter) addField(c table.Cursor, f *codedField, cells []cell) {
 				counts.StateBytes -= states.Bytes()
 			}
 		}
-		if i == 0 || cell.code != cells[i-1].code {
-			value = agg.Value{Text: counts.Stats.Text(f.field, texts[i])}
+		if f.column != noColumn && (i == 0 || cell.code != cells[i-1].code) {
+			value = agg.Value{Text: counts.Stats.Text(f.input.Field, texts[i])}
 		}
 		for slot, state := range states {
-			if counts.Stats.Inputs[slot] == f.field {
+			if counts.Stats.Inputs[slot] == f.input {
 				state.Add(&value, cell.lines)
 				counts.censusOf(slot).Note(&value)
 			}

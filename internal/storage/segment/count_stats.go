@@ -1,6 +1,8 @@
 package segment
 
 import (
+	"slices"
+
 	"github.com/shardlight/shardlight/internal/base/scan"
 	"github.com/shardlight/shardlight/internal/model/agg"
 	"github.com/shardlight/shardlight/internal/storage/segment/intern"
@@ -94,13 +96,17 @@ func (n *counter) addRare(c table.Cursor) {
 func (n *counter) addValues(c table.Cursor, rows []uint32, fields []fieldValues, diverted bool) {
 	counts, stats := n.counts, n.counts.Stats
 	groups := newGroups(len(rows))
-	for _, f := range fields[:len(stats.By)] {
-		groups.divide(f.numbers, len(f.values))
+	by := make([]fieldValues, len(stats.By))
+	for k := range by {
+		by[k] = fields[k].grouped(stats, k)
+		groups.divide(by[k].numbers, len(by[k].values))
 	}
 	var origins []table.Origin
-	if counts.Step != 0 || diverted {
+	if counts.Step != 0 || diverted || stats.NeedsKeys || stats.Query.Ranking != nil {
 		origins = make([]table.Origin, len(rows))
 		c.Origins(rows, origins)
+	}
+	if counts.Step != 0 {
 		groups.divideBy(func(i int) int64 { return table.StepStart(origins[i].Time, counts.Step) })
 	}
 	bytes := &counts.StateBytes
@@ -114,7 +120,7 @@ func (n *counter) addValues(c table.Cursor, rows []uint32, fields []fieldValues,
 	for group, lines := range groups.sizes() {
 		first := groups.first[group]
 		key = key[:0]
-		for _, f := range fields[:len(stats.By)] {
+		for _, f := range by {
 			key = agg.AppendKey(key, f.values[f.numbers[first]])
 		}
 		if !diverted && counts.sifts(scan.String(key), uint32(lines)) {
@@ -139,20 +145,74 @@ func (n *counter) addValues(c table.Cursor, rows []uint32, fields []fieldValues,
 			*bytes -= states[group].Bytes()
 		}
 	}
-	n.addToStates(groups.of, states, fields)
+	n.addToStates(c, &statsRows{rows, origins, fields, groups.of, states})
 	for _, s := range states {
 		*bytes += s.Bytes()
 	}
 }
 
+// grouped returns the values by which the rows go, given those of one of the By fields.
+func (f fieldValues) grouped(stats *agg.Plan, by int) fieldValues {
+	if !stats.IsBinned(by) {
+		return f
+	}
+	binned := fieldValues{make([]uint32, len(f.numbers)), []*agg.Value{nil}}
+	renumbered, edges := map[uint32]uint32{}, map[string]uint32{}
+	for i, number := range f.numbers {
+		own, known := renumbered[number]
+		if !known {
+			if edge := stats.GroupOf(by, f.values[number]); edge != nil {
+				if edges[edge.Text] == 0 {
+					edges[edge.Text], binned.values = uint32(len(binned.values)), append(binned.values, edge)
+				}
+				own = edges[edge.Text]
+			}
+			renumbered[number] = own
+		}
+		binned.numbers[i] = own
+	}
+	return binned
+}
+
+// statsRows are some rows on their way to the states of their groups.
+type statsRows struct {
+	rows []uint32
+	// origins is nil unless a state needs them.
+	origins []table.Origin
+	fields  []fieldValues
+	// groupOf has each row's group, and states each group's states, or nil if the count leaves the group out.
+	groupOf []uint32
+	states  []agg.States
+}
+
+// inputOf returns the value that the row at an index has for an input, and reports whether a state takes that.
+func (n *counter) inputOf(some *statsRows, in agg.Input, i int) (value *agg.Value, taken bool) {
+	if in.Field != agg.None {
+		value = some.fields[in.Field].values[some.fields[in.Field].numbers[i]]
+	}
+	return value, (value != nil || in.Field == agg.None) && some.states[some.groupOf[i]] != nil && n.meets(in, some.rows[i])
+}
+
 // addToStates gives each row's values to the states of its group, if it has any.
-func (n *counter) addToStates(groupOf []uint32, states []agg.States, fields []fieldValues) {
-	for slot, input := range n.counts.Stats.Inputs {
-		f, census := fields[input], n.counts.censusOf(slot)
-		for i, number := range f.numbers {
-			if number != 0 && states[groupOf[i]] != nil {
-				states[groupOf[i]][slot].Add(f.values[number], 1)
-				census.Note(f.values[number])
+func (n *counter) addToStates(c table.Cursor, some *statsRows) {
+	sample := slices.IndexFunc(some.states, func(s agg.States) bool { return s != nil })
+	if sample < 0 {
+		return
+	}
+	n.meetStagedConditions(c, some.rows)
+	for slot, in := range n.counts.Stats.Inputs {
+		switch some.states[sample][slot].(type) {
+		case *agg.End:
+			n.addToEnds(c, some, slot)
+		case *agg.Ranked:
+			n.addToRanked(c, some)
+		default:
+			census := n.counts.censusOf(slot)
+			for i, group := range some.groupOf {
+				if value, taken := n.inputOf(some, in, i); taken {
+					some.states[group][slot].Add(value, 1)
+					census.Note(value)
+				}
 			}
 		}
 	}

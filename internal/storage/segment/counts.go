@@ -119,7 +119,7 @@ func (c *Counts) censusOf(state int) *agg.Census {
 	if c.Census == nil {
 		c.Census = make([]agg.Census, len(c.Stats.Fields))
 	}
-	return &c.Census[c.Stats.Inputs[state]]
+	return &c.Census[c.Stats.Inputs[state].Field]
 }
 
 // statesOf returns a bucket's states, which it adds to the map if they are new.

@@ -28,8 +28,10 @@ import (
 type Plan struct {
 	query *query.Plan
 	root  *node
-	pause query.Pause
-	memo  *memo
+	// conditions are those of the aggregate's functions.
+	conditions []*node
+	pause      query.Pause
+	memo       *memo
 	// datasets are the only ones that match. The memo is of those.
 	datasets *Datasets
 	// hidden is nil unless lines have been deleted.
@@ -53,7 +55,9 @@ type node struct {
 }
 
 // NewPlan prepares q.
-func NewPlan(q *query.Plan) *Plan { return &Plan{query: q, root: newNode(q.Filter), memo: new(memo)} }
+func NewPlan(q *query.Plan) *Plan {
+	return &Plan{query: q, root: newNode(q.Filter), conditions: conditionsOf(q), memo: new(memo)}
+}
 
 // Query returns the query that was prepared.
 func (p *Plan) Query() *query.Plan { return p.query }
@@ -148,7 +152,7 @@ func costOf(leaf *table.Leaf) cost {
 	switch {
 	case leaf.Field == "level":
 		return costLevel
-	case leaf.Op == query.Regexp:
+	case leaf.Op == query.Regexp || leaf.Op == query.In:
 		return costExpression
 	case named || len(leaf.IDs) > 0:
 		return costCompare

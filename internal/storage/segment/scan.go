@@ -208,8 +208,7 @@ func keysOf(c table.Cursor, rows []uint32, keys []line.Key) []line.Key {
 	order := packed.Sequence(len(origins))
 	packed.SortBy(order, batches)
 	for _, i := range order {
-		o := origins[i]
-		keys[i] = line.Key{Time: o.Time, ID: line.ID{Batch: c.BatchID(o.Batch), Index: o.Index}}
+		keys[i] = keyOf(c, origins[i])
 	}
 	return keys
 }

@@ -17,22 +17,32 @@ func (p *Plan) filterInStages(c table.Cursor, info *Info, live rowset.Set) {
 	rows := listRows(live)
 	clear(live)
 	for chunk := range slices.Chunk(rows, rowsPerStep(info)) {
-		p.runStages(c, nil, chunk, func(i int, _ *line.Record) { live.Add(int(chunk[i])) })
+		p.runStages(c, query.Fields{}, chunk, func(i int, _ *line.Record, _ *query.Pipeline) { live.Add(int(chunk[i])) })
 	}
 }
 
-// runStages visits the rows that the stages keep, by index. The record has
-// at least the named fields, if the line does, and is valid only during the call.
-func (p *Plan) runStages(c table.Cursor, names []string, rows []uint32, visit func(i int, r *line.Record)) {
-	lines := table.Records{Wants: p.query.Needs(names).DependOn}
+// stagedVisitor takes a row that the stages have kept, by its index. The record is valid only during the call.
+type stagedVisitor func(i int, r *line.Record, ran *query.Pipeline)
+
+// runStages visits the rows that the stages keep. The record has at least the wanted fields, if the line does, but no time.
+func (p *Plan) runStages(c table.Cursor, wanted query.Fields, rows []uint32, visit stagedVisitor) {
+	p.runStagesAt(c, wanted, rows, nil, visit)
+}
+
+// runStagesAt is runStages for records with their times, unless origins is nil.
+func (p *Plan) runStagesAt(c table.Cursor, wanted query.Fields, rows []uint32, origins []table.Origin, visit stagedVisitor) {
+	lines := table.Records{Wants: p.query.Needs(wanted).DependOn}
 	lines.Read(c, rows)
 	pipeline := p.query.NewPipeline(p.pause)
 	var record line.Record
 	for i := range rows {
 		record.Fields = record.Fields[:0]
 		lines.Get(i, &record)
+		if origins != nil {
+			record.Time = origins[i].Time
+		}
 		if pipeline.Run(&record) {
-			visit(i, &record)
+			visit(i, &record, pipeline)
 		}
 	}
 }
@@ -46,7 +56,7 @@ func (p *Plan) readFields(c table.Cursor, names []string, rows []uint32, visit f
 		}
 		return
 	}
-	p.runStages(c, names, rows, func(i int, r *line.Record) {
+	p.runStages(c, query.Fields{Names: names}, rows, func(i int, r *line.Record, _ *query.Pipeline) {
 		for field, name := range names {
 			if value, ok := query.ValueOf(r, name); ok {
 				visit(i, field, value)

@@ -17,22 +17,22 @@ import (
 var foreignStages = func() map[string]string {
 	stages := map[string]string{}
 	for words, advice := range map[string]string{
-		"grep egrep search filter regex":                           "write terms side by side, or | where QUERY",
-		"count wc count_over_time rate summarize chart aggregate":  "write | stats count(), or | stats count() by FIELD",
-		"timechart bin bucket histogram timeslice":                 "write | stats count(), and give a step",
-		"uniq dedup distinct rare facets field_values count_by":    "write | stats count() by FIELD",
-		"sort order sort_by reverse":                               "lines come in order of time; to rank groups, write | stats max(FIELD) by FIELD | top 10",
-		"head tail limit take first last offset sample":            "give newest or oldest for fewer lines, or write | top 10 after stats",
-		"fields table project keep drop delete select display cut": "lines come with all their fields; --fields chooses those that the terminal shows",
-		"line_format label_format format decolorize":               "lines come as they are stored; --fields chooses what the terminal shows",
-		"rename copy mv":                         "name a function with as, or copy a field with | extract /(?P<NEW>.*)/ from OLD",
-		"math eval extend calc convert fillnull": "there is no arithmetic; compare a field with a constant, as in | where took_ms:>5000",
+		"grep egrep search filter regex":                          "write terms side by side, or | where QUERY",
+		"count wc count_over_time rate summarize chart aggregate": "write | stats count(), or | stats rate() by FIELD",
+		"timechart bin bucket histogram timeslice":                "write | stats count() and give a step, or | stats count() by bin(FIELD, 100)",
+		"uniq dedup distinct rare facets field_values count_by":   "write | stats count() by FIELD",
+		"order sort_by reverse":                                   "write | sort by FIELD desc",
+		"head tail take first last offset sample":                 "write | limit 10, or give newest or oldest",
+		"table project keep drop delete select display cut":       "name the fields to keep, as in | fields host, level",
+		"line_format label_format format decolorize":              "a message comes as it is stored; | fields host, level chooses the fields",
+		"copy mv":                           "write | rename OLD as NEW, or copy a field with | extract /(?P<NEW>.*)/ from OLD",
+		"eval extend calc convert fillnull": "write | math took_ms / 1000 as seconds",
 		"parse rex regexp pattern grok dissect extract_regexp replace sed awk":     "write | extract /order (?P<order>\\S+)/",
 		"unpack unpack_json spath jq parse_json":                                   "write | json",
 		"unpack_logfmt kv keyvalue":                                                "write | logfmt",
 		"unwrap eventstats streamstats":                                            "write a function of the field, as in | stats avg(FIELD)",
 		"mvexpand mv_expand unroll makemv":                                         "a filter already tests each element of an array",
-		"join lookup inputlookup enrich append appendcols union transaction xargs": "a query reads one set of lines; run the other first, and write its values as FIELD:(a OR b)",
+		"join lookup inputlookup enrich append appendcols union transaction xargs": "filter by another query's values, as in trace_id:in(level:error | fields trace_id)",
 	} {
 		for _, word := range strings.Fields(words) {
 			stages[word] = advice
@@ -73,7 +73,7 @@ func (p *parser) judgeBars() error {
 // judgeBar judges the bar at an offset, which may be glued to the word before it.
 func (p *parser) judgeBar(at int, glued bool) error {
 	parts := barWord.FindStringSubmatch(p.src[at:min(len(p.src), at+maxLookAhead)])
-	if parts == nil {
+	if parts == nil || p.forRule {
 		return nil
 	}
 	typed, arguments := parts[1], parts[2]
@@ -127,7 +127,7 @@ func (p *parser) followsColumn(at int) bool {
 func explainStage(typed string) string {
 	word := strings.ToLower(typed)
 	if isStageWord(word) {
-		return "a stage's name is in lower case, with a space on each side of its \"|\", as in a | " + word
+		return "write this stage as in a | " + helpOf(word).Form + " (in lower case, with a space on each side of its \"|\")"
 	}
 	if advice := foreignStages[word]; advice != "" {
 		return "there is no stage " + typed + ": " + advice
@@ -149,6 +149,25 @@ func (p *parser) isPastedColumn(text string) bool {
 	_, arguments, _ := strings.Cut(text, " ")
 	return p.textBars > 0 && sentence.MatchString(text) && !strings.HasPrefix(trimSpace(arguments), "from ")
 }
+
+// hasShape reports whether text, which starts with a stage's word, is that stage and no pasted column such as "limit reached".
+func (p *parser) hasShape(word, text string) bool {
+	shape := stages[word].shape
+	if shape == nil || p.forRule {
+		return shape == nil
+	}
+	if p.inStages && p.textBars == 0 {
+		return true
+	}
+	text = text[:min(len(text), maxLookAhead)]
+	arguments, _, _ := strings.Cut(text[len(word):], "|")
+	inSubquery := p.start > 0
+	mayBeColumn := word == "fields" && !inSubquery && !strings.Contains(arguments, ",") && prose.MatchString(arguments) && logColumn.MatchString(lastWord(p.src[:p.at]))
+	return shape.MatchString(text) && (p.textBars == 0 || inSubquery) && !mayBeColumn
+}
+
+// logColumn is like a log's first column, and like no filter: a time, a level in capitals, or a name such as web-1.
+var logColumn = regexp.MustCompile(`^(?:\d[\d:.,TZ+-]*:[\d.,Z]+|[A-Z]+|\pL[\pL-]*-\d+)$`)
 
 // doubtLogQL judges the word that comes next.
 func (p *parser) doubtLogQL() {
@@ -187,7 +206,12 @@ func (p *parser) judgeArithmetic() error {
 		return nil
 	}
 	rest := p.rest()[:min(len(p.rest()), maxHabitLength)]
-	const advice = "a filter compares one field with a constant, as in took_ms:>5000 or user:*"
+	for _, name := range p.columns { // A label such as count() is a name, and no function.
+		if after, ok := strings.CutPrefix(rest, name); ok && strings.HasSuffix(name, ")") {
+			rest = "column" + after
+		}
+	}
+	const advice = "a filter compares one field with a constant, as in took_ms:>5000 or user:*; compute that field first, as in | math a - b as more"
 	found := computed.FindString(rest)
 	switch {
 	case p.inWhere && (found != "" || call.MatchString(rest) || loneSum.MatchString(rest) || otherField.MatchString(rest) && !strings.HasPrefix(rest, "level")):

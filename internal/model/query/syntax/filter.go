@@ -19,11 +19,14 @@ func (p *parser) parseFilter(outer string) (*query.Node, error) {
 	if err := p.refuseForeignFilter(h); err != nil {
 		return nil, err
 	}
-	before := p.progress
+	before, subqueries := p.progress, p.subqueries
 	p.mentions = append(p.mentions, mention{Field: Field{h.name, h.mayBeText()}, Span: query.Span{Start: p.at, End: p.at + h.nameLength}})
 	p.at += h.length
 	n, err := p.parseTail(h, before.at)
 	p.mentions[len(before.mentions)].termEnd = p.at
+	if p.subqueries > subqueries { // That is no pasted text, whatever the field's name.
+		return n, err
+	}
 	if !h.mayBeText() {
 		if err == nil && outer == "" {
 			n = p.orWithoutField(n, h, before.at)
@@ -65,6 +68,11 @@ func (p *parser) parseTail(h head, start int) (*query.Node, error) {
 	case endsTerm(p.rest()):
 		return nil, p.errorAt(p.at, "expected a value for the field %q", h.name)
 	case h.operator == ":":
+		if !h.spaced && strings.HasPrefix(p.rest(), "in(") {
+			if n, err := p.parseSubquery(h.name); n != nil || err != nil {
+				return n, err
+			}
+		}
 		return p.parseOperand(h.name)
 	case strings.HasSuffix(h.operator, "~") || strings.HasPrefix(p.rest(), "(") || h.operator == "==" && strings.HasPrefix(p.rest(), "="):
 		return nil, p.errorAt(p.at, "expected a value; for a group, write %s:(a OR b)", spellName(h.name))

@@ -37,8 +37,16 @@ func (q *Query) Where(filter string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if len(added.Stages) > 0 || added.Aggregate != nil {
+	if len(added.Stages) > 0 || added.Aggregate != nil || added.Limit > 0 {
 		return "", errors.New("a filter cannot have stages")
+	}
+	if first, ok := q.firstOnLines("limit"); ok { // No filter can follow that.
+		before, err := Parse(q.Source[:first.at])
+		if err != nil {
+			return "", err
+		}
+		narrowed, err := before.Where(filter)
+		return narrowed + " " + q.Source[first.at:], err
 	}
 	narrowed := q.Lines()
 	narrowed.AddFilter(added.Filter)

@@ -5,6 +5,7 @@ package syntax
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -41,8 +42,11 @@ type Query struct {
 
 	// staged says that the text has a stage, even one that became a part of the Filter.
 	staged bool
-	// statsAt is where the "|" of the stats stage is.
-	statsAt  int
+	typed  []typedStage
+	// These say where the "|" of the first stats is, and that of the first top that follows another
+	// stage on rows, and where a subquery starts. The last two are 0 if there is none.
+	statsAt, lateTopAt, subqueryAt int
+
 	mentions []mention
 	made     []MadeField
 	amounts  []amount
@@ -79,22 +83,28 @@ func (p *parser) parse() (*Query, error) {
 	if err := p.refuseLogQL(); err != nil {
 		return nil, err
 	}
-	q := &Query{Plan: &query.Plan{Filter: query.Everything()}, Source: source}
-	var err error
-	if !p.atStageEnd() {
-		q.Filter, err = p.parseOr("")
-	}
-	if err == nil {
-		err = p.parseStages(q)
-	}
+	q, err := p.parseQuery()
 	if err != nil {
 		return nil, err
 	}
 	if p.rest() != "" {
 		return nil, p.errorAt(p.at, `this ")" closes nothing; to search for it, put the text in quotes`)
 	}
-	q.mentions, q.amounts, q.asTyped = p.mentions, p.amounts, p.asTyped
+	q.mentions, q.amounts, q.asTyped, q.subqueryAt = append(p.mentions, p.inner...), p.amounts, p.asTyped, p.subqueryAt
+	slices.SortStableFunc(q.mentions, func(a, b mention) int { return a.Start - b.Start })
 	return q, nil
+}
+
+// parseQuery reads a filter and its stages.
+func (p *parser) parseQuery() (q *Query, err error) {
+	q = &Query{Plan: &query.Plan{Filter: query.Everything()}, Source: p.src}
+	if !p.atStageEnd() {
+		q.Filter, err = p.parseOr("")
+	}
+	if err == nil {
+		err = p.parseStages(q)
+	}
+	return q, err
 }
 
 // MustParse is Parse for queries that are known to be right.
@@ -122,15 +132,30 @@ type parser struct {
 	plainHabits bool
 	// sawOption says that a negation looks like a command's option.
 	sawOption bool
-	// inWhere says that a where stage has begun.
-	inWhere bool
+	// forRule is as in ParseRule.
+	forRule bool
+	scope
 	progress
+	// inner has the mentions inside subqueries.
+	inner                  []mention
+	subqueries, subqueryAt int
 
 	depth int
 	// These count work, even that of a reading which was given up.
 	steps, scanned int
 	budget         query.Budget
 	asTyped        []*query.Node
+}
+
+// scope is the part of a parser that a subquery has for itself.
+type scope struct {
+	// start is where the query or the subquery starts.
+	start int
+	// inStages says that some stage has begun, and inWhere that a where stage or a function's condition has.
+	inStages, inWhere bool
+	// columns are those of the rows so far. It is nil before stats.
+	columns  []string
+	sortKeys int
 }
 
 // progress is the part of a parser that is put back when a reading is given up.

@@ -3,6 +3,7 @@ package syntax
 import (
 	"cmp"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -11,15 +12,21 @@ import (
 	"github.com/shardlight/shardlight/internal/model/query"
 )
 
-// stageSyntax is how a stage is typed. Each stage's file adds one to stages, under its word.
+// stageSyntax is how a stage is typed. Each stage's file adds one to stages, under its word, which is also in the list Stages.
 type stageSyntax struct {
-	// onRows says that the stage comes after stats. Any other comes before that, or is it.
-	onRows bool
 	// parse reads what follows the word, and adds the stage to the query. start is where its "|" is.
 	parse func(p *parser, q *Query, start int) error
+	// shape, if set, is what the stage must look like to be a query's first, since its word also starts sentences in logs.
+	shape *regexp.Regexp
 }
 
 var stages = map[string]stageSyntax{}
+
+// typedStage is a stage's word, and where its "|" is.
+type typedStage struct {
+	word string
+	at   int
+}
 
 // stageWords lists the words of the stages, in order.
 func stageWords() []string { return slices.Sorted(maps.Keys(stages)) }
@@ -37,7 +44,11 @@ func (p *parser) nextStage() string {
 	if p.at > 0 && !unicode.IsSpace(before) || len(word) == len(rest) {
 		return ""
 	}
-	if known := firstWord(word); isStageWord(known) && !p.isPastedColumn(word) {
+	known := firstWord(word)
+	if (p.inWhere || p.start > 0) && !p.forRule { // The stage may end a condition or a subquery.
+		known, _, _ = strings.Cut(known, ")")
+	}
+	if isStageWord(known) && !p.isPastedColumn(word) && p.hasShape(known, word) {
 		return known
 	}
 	return ""
@@ -56,18 +67,27 @@ func (p *parser) parseStages(q *Query) error {
 		switch {
 		case count == query.MaxStages:
 			return p.errorAt(start, "a query may have %d stages", query.MaxStages)
-		case stages[word].onRows && q.Aggregate == nil:
+		case !helpOf(word).OnLines && q.Aggregate == nil:
 			return p.errorAt(start, "%s comes after stats, as in | stats count() by host | top 10", word)
-		case !stages[word].onRows && q.Aggregate != nil:
+		case !helpOf(word).OnRows && q.Aggregate != nil:
 			return p.errorAt(start, "%s works on lines, so it cannot follow stats", word)
+		case word != "top" && unclearColumn(p.columns) != "":
+			return p.errorAt(start, `%s could mean two things after this stats; give that function another name with "as"`, unclearColumn(p.columns))
+		case q.Limit > 0 && (word == "where" || word == "sort"):
+			return p.errorAt(start, "%s cannot follow a limit on lines: put it before the limit", word)
+		case word == "stats" && (q.Limit > 0 || q.SortsLines()):
+			return p.errorAt(start, "stats takes every line that matches, so sort and limit go after it")
 		}
-		q.staged, p.textBars = true, 0
+		q.staged, q.typed, p.inStages, p.textBars = true, append(q.typed, typedStage{word, start}), true, 0
 		p.take("|")
 		p.skipSpace()
 		p.take(word)
 		p.skipSpace()
 		if err := stages[word].parse(p, q, start); err != nil {
 			return err
+		}
+		if q.Aggregate != nil {
+			p.columns = append([]string{}, q.Columns().Names()...)
 		}
 		if !p.atStageEnd() && p.rest()[0] != ')' {
 			if parts := barWord.FindStringSubmatch(p.rest()); parts != nil {
@@ -92,7 +112,7 @@ func (p *parser) parseSource(q *Query) (from string, err error) {
 func (p *parser) takeKeyword(word string) bool {
 	p.skipSpace()
 	rest := p.rest()
-	if len(rest) < len(word) || !strings.EqualFold(rest[:len(word)], word) || !endsTerm(rest[len(word):]) {
+	if len(rest) < len(word) || !strings.EqualFold(rest[:len(word)], word) || !endsTerm(rest[len(word):]) && !strings.ContainsAny(rest[len(word):][:1], ",(") {
 		return false
 	}
 	p.at += len(word)
@@ -117,37 +137,31 @@ func (p *parser) parseName() (name string, err error) {
 	return name, err
 }
 
-// parseStageField reads the name of a field that a stage uses, and mentions it if it must be a stored one.
-func (p *parser) parseStageField(q *Query) (string, error) {
-	p.skipSpace()
-	start := p.at
-	name, err := p.parseName()
-	switch {
-	case err != nil:
-		return "", err
-	case name == "time":
-		return "", p.errorAt(start, "time is not a field: to divide by time, give a step")
-	case !q.MayMake(name):
-		p.mentions = append(p.mentions, mention{Field: Field{Name: name}, Span: query.Span{Start: start, End: p.at}, termEnd: p.at})
-	}
-	return name, nil
-}
-
 // HasStages reports whether the query's text has a stage of any kind.
 func (q *Query) HasStages() bool { return q.staged }
 
-// RefuseStats returns an *Error if the query gives a table, for a caller that needs lines.
-func (q *Query) RefuseStats() error {
-	if q.Aggregate == nil {
-		return nil
+// LinesSource returns the query as it was typed, up to its stats stage, and with no sort or limit.
+func (q *Query) LinesSource() string {
+	var left []edit
+	for i, s := range q.typed {
+		end := len(q.Source)
+		if i+1 < len(q.typed) {
+			end = q.typed[i+1].at
+		}
+		if s.word == "sort" || s.word == "limit" || q.Aggregate != nil && s.at >= q.statsAt {
+			left = append(left, edit{Span: query.Span{Start: s.at, End: end}})
+		}
 	}
-	p := parser{src: q.Source}
-	return p.errorAt(q.statsAt, `a query with stats gives a table, not lines: run it with "shardlight search" or /api/v1/stats`)
+	return cmp.Or(strings.TrimSpace(applyEdits(q.Source, left)), "*")
 }
 
-// LinesSource returns the query as it was typed, up to its stats stage.
-func (q *Query) LinesSource() string {
-	return cmp.Or(strings.TrimSpace(strings.TrimSuffix(strings.TrimSpace(q.Source), q.statsText())), "*")
+// GoesByFields reports whether the By of each row of the answer has just the values that its lines have in the fields of those names.
+func (q *Query) GoesByFields() bool {
+	isBinned := func(g query.Group) bool { return g.Width != "" }
+	regroups := func(s typedStage) bool {
+		return s.at > q.statsAt && (s.word == "stats" || s.word == "rename" && len(q.Aggregate.By) > 0)
+	}
+	return !slices.ContainsFunc(q.Aggregate.By, isBinned) && !slices.ContainsFunc(q.typed, regroups) && len(q.Columns().By) == len(q.Aggregate.By)
 }
 
 // Making returns a query for every line, with those of q's stages that make fields. It is "" if none can make the named one.

@@ -12,40 +12,73 @@ func init() { stages["stats"] = stageSyntax{parse: (*parser).parseStats} }
 
 // parseStats reads what follows the word stats.
 //
-//	function { "," function } [ "by" field { "," field } ]
+//	function { "," function } [ "by" group { "," group } ]
+//	function = name "(" [ field ] ")" [ "if" "(" or ")" ] [ "as" name ]
+//	group    = field | "bin(" field "," width ")" [ "as" name ]
 func (p *parser) parseStats(q *Query, start int) error {
 	stats := new(query.Stats)
 	for more := true; more; more = p.takeComma() {
 		offset := p.at
-		f, err := p.parseFunction(q)
+		f, err := p.parseFunction(q, start)
 		switch {
 		case err != nil:
 			return err
 		case len(stats.Functions) == query.MaxFunctions:
 			return p.errorAt(offset, "stats may have %d functions", query.MaxFunctions)
-		case slices.ContainsFunc(stats.Functions, func(other query.Function) bool { return other.Label == f.Label }):
+		case slices.Contains(stats.Columns().Values, f.Label):
 			return p.errorAt(offset, `two functions are called %s; rename one with "as"`, f.Label)
 		}
 		stats.Functions = append(stats.Functions, f)
 	}
 	for more := p.takeKeyword("by"); more; more = p.takeComma() {
 		offset := p.at
-		name, err := p.parseStageField(q)
+		g, err := p.parseStatsGroup(q)
 		switch {
 		case err != nil:
 			return err
 		case len(stats.By) == query.MaxByFields:
 			return p.errorAt(offset, "stats may go by %d fields", query.MaxByFields)
-		case slices.Contains(stats.By, name):
+		case slices.Contains(stats.Columns().By, g.Name):
 			return p.errorAt(offset, "this field is named twice")
 		}
-		stats.By = append(stats.By, name)
+		stats.By = append(stats.By, g)
 	}
-	q.Aggregate, q.statsAt = stats, start
-	if !p.atStageEnd() && !strings.HasPrefix(p.rest(), "|") {
-		return p.errorAt(p.at, "expected a comma or the end of the stage, as in stats count(), max(took_ms) by service, host")
+	if !p.atStageEnd() && !strings.HasPrefix(p.rest(), "|") && (p.start == 0 || p.rest()[0] != ')') {
+		return p.errorAt(p.at, "expected a comma or the end of the stage, as in stats count() if (level:error) as bad, max(took_ms) by service, host")
 	}
+	if q.Aggregate == nil {
+		q.Aggregate, q.statsAt = stats, start
+		return nil
+	}
+	regroup, err := agg.NewRegroup(stats)
+	if err != nil {
+		return p.errorAt(start, "%v", err)
+	}
+	q.Table = append(q.Table, regroup)
 	return nil
+}
+
+func (p *parser) parseStatsGroup(q *Query) (g query.Group, err error) {
+	binned := p.take("bin(")
+	offset := p.at
+	g.Field, err = p.parseStageField(q)
+	g.Name = g.Field
+	if err != nil || !binned {
+		return g, err
+	}
+	if p.takeComma() {
+		offset = p.at
+		g.Width, _ = p.parseName() // No name is no width.
+	}
+	p.skipSpace()
+	if agg.CheckWidth(g.Width) != nil || !p.take(")") {
+		return g, p.errorAt(offset, "%v", agg.ErrWidth)
+	}
+	if before := p.at; p.takeKeyword("as") {
+		p.at = before
+		g.Name, _, err = p.parseNewName("")
+	}
+	return g, err
 }
 
 func (p *parser) takeComma() bool {
@@ -55,7 +88,7 @@ func (p *parser) takeComma() bool {
 	return taken
 }
 
-func (p *parser) parseFunction(q *Query) (query.Function, error) {
+func (p *parser) parseFunction(q *Query, stageStart int) (query.Function, error) {
 	f, offset := query.Function{}, p.at
 	name, err := p.parseName()
 	if err != nil || !p.take("(") {
@@ -65,7 +98,7 @@ func (p *parser) parseFunction(q *Query) (query.Function, error) {
 	p.skipSpace()
 	start := p.at
 	if !strings.HasPrefix(p.rest(), ")") && !p.take("*") {
-		f.Field, err = p.parseStageField(q)
+		f.Field, err = p.parseOperandName(q, p.parseName, true)
 		if err != nil {
 			return f, err
 		}
@@ -78,8 +111,28 @@ func (p *parser) parseFunction(q *Query) (query.Function, error) {
 	if err := agg.Check(f); err != nil {
 		return f, p.errorAt(offset, "%v", err)
 	}
+	if p.takeKeyword("if") {
+		open := p.at
+		if f.If, err = p.parseIf(q, stageStart); err != nil {
+			return f, err
+		}
+		f.Label += " if " + p.src[open:p.at]
+	}
 	if p.takeKeyword("as") {
 		f.Label, err = p.parseName()
 	}
 	return f, err
+}
+
+// parseIf reads what follows a function's "if".
+func (p *parser) parseIf(q *Query, stageStart int) (*query.Node, error) {
+	open := p.at
+	if !p.take("(") {
+		return nil, p.errorAt(open, "expected a query in parentheses, as in count() if (level:error)")
+	}
+	filter, err := p.parseCondition(q, stageStart)
+	if err == nil && !p.take(")") {
+		err = p.errorAt(open, `this "(" is never closed: if takes a filter, with no stages`)
+	}
+	return filter, err
 }

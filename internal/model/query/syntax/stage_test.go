@@ -28,6 +28,10 @@ func TestStagesMakeAndTestFields(t *testing.T) {
 		{`* | size`, "héllo", "[{f k=1} {line_bytes 10}]"},
 		{`* | logfmt f | size | where line_bytes:4`, "", "[{f k=1} {k 1} {line_bytes 4}]"},
 		{`* | size | where line_bytes>4`, "", "no match"},
+		{`* | logfmt | math a + b * 2 as c, round(-c / 4) as d, a / 0 as f`, "a=1 b=2.5", "[{a 1} {b 2.5} {c 6} {d -2}]"},
+		{`* | logfmt | math took * 1000 - 1m30s as ms, "x-y" + 1e3 as z | fields ms, z, time`, "took=1.5s x-y=1", "[{ms 1410} {z 1001}]"},
+		{`* | logfmt | math b - a as took | fields took`, "a=2027-01-05T10:00:00.001Z b=2027-01-05T11:00:00.004+01:00", "[{took 0.003}]"},
+		{`* | logfmt | rename a as f, none as b, sev as level`, "a=1 b=2 sev=WARNING", "[{f 1} {b 2} {level warn}]"},
 		{`"a | json" /x | json y|a/`, "a | json", "[{f k=1}]"},
 		{`a | jsonl`, "a | jsonl", "[{f k=1}]"},
 	} {
@@ -49,7 +53,8 @@ func TestStagesMakeAndTestFields(t *testing.T) {
 func TestStatsStage(t *testing.T) {
 	q := MustParse(`level:error | stats count(), P99.9(took_ms) as slow,distinct("user name") by service, k8s.pod | top 10`)
 	want := `stats count(), p99.9(took_ms) as slow, distinct("user name") by service, k8s.pod 10`
-	if got := fmt.Sprint(q.Aggregate, q.Leading()); got != want {
+	leading, _ := q.Leading()
+	if got := fmt.Sprint(q.Aggregate, leading); got != want {
 		t.Errorf("got %s", got)
 	}
 	narrowed, err := MustParse("a | json | stats count()").Where("b:1")
@@ -66,8 +71,8 @@ func TestBadStages(t *testing.T) {
 		"a | stats count() by a b":          "expected a comma",
 		"a | stats count() by time":         "give a step",
 		"a | stats count(), count()":        "rename one",
-		"a | stats count() | where b":       "cannot follow stats",
-		"a | stats count() | sort":          "no stage sort",
+		"a | stats count() | json":          "cannot follow stats",
+		"a | stats count() | sort":          `expected "by"`,
 		"a | stats count() | top 0":         "from 1 to",
 		"a | stats median(x)":               "no function median",
 		"a | stats count(x)":                "takes no field",

@@ -1,23 +1,47 @@
 package syntax
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/shardlight/shardlight/internal/model/query"
+)
 
 func init() { stages["where"] = stageSyntax{parse: (*parser).parseWhere} }
 
 func (p *parser) parseWhere(q *Query, start int) error {
-	known := len(p.mentions)
+	filter, err := p.parseCondition(q, start)
+	switch {
+	case err != nil:
+	case q.Aggregate == nil:
+		q.AddFilter(filter)
+	default:
+		q.Table = append(q.Table, &query.Where{Filter: filter})
+	}
+	return err
+}
+
+// parseCondition reads a filter on the lines or rows that reach the stage which starts at an offset.
+func (p *parser) parseCondition(q *Query, start int) (*query.Node, error) {
+	known, amounts := len(p.mentions), len(p.amounts)
 	p.textParens, p.textBars, p.previous, p.inWhere = 0, 0, noShape, true
 	filter, err := p.parseOr("")
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for _, m := range p.mentions[known:] {
-		if q.MayMake(m.Name) && !m.MayBeText {
-			q.made = append(q.made, MadeField{Name: m.Name, Before: p.src[:start]})
+		switch {
+		case q.Aggregate != nil:
+			if err := p.checkColumn(m.Name, m.Start); err != nil {
+				return nil, err
+			}
+		case q.MayMake(m.Name) && !m.MayBeText:
+			q.made = append(q.made, MadeField{Name: m.Name, Before: p.src[p.start:start]})
 		}
 	}
-	stored := slices.DeleteFunc(p.mentions[known:], func(m mention) bool { return q.MayMake(m.Name) })
+	stored := slices.DeleteFunc(p.mentions[known:], func(m mention) bool { return q.Aggregate != nil || q.MayMake(m.Name) })
 	p.mentions = p.mentions[:known+len(stored)]
-	q.AddFilter(filter)
-	return nil
+	if q.Aggregate != nil {
+		p.amounts = p.amounts[:amounts]
+	}
+	return filter, nil
 }

@@ -13,7 +13,11 @@ import (
 func (q *Query) WithStoredLevels() (*query.Plan, []api.Hint) {
 	// served has each word that was widened, in lower case, and says whether it then finds all lines that were sent with it.
 	served := map[string]bool{}
-	plan := q.MapLeaves(func(leaf *query.Node) *query.Node {
+	var widen func(leaf *query.Node) *query.Node
+	widen = func(leaf *query.Node) *query.Node {
+		if leaf.Subquery != nil {
+			return query.NewSubquery(leaf.Field, leaf.Subquery.MapLeaves(widen))
+		}
 		if leaf.Field != unpack.LevelField {
 			return leaf
 		}
@@ -29,6 +33,7 @@ func (q *Query) WithStoredLevels() (*query.Plan, []api.Hint) {
 			field, value = unpack.LevelField, usual
 		}
 		return query.AnyOf(leaf, query.NewPattern(field, []query.Piece{{Text: value}}, true))
-	})
+	}
+	plan := q.MapLeaves(widen)
 	return plan, q.levelHints(served)
 }

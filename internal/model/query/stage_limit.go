@@ -1,0 +1,30 @@
+package query
+
+import "strconv"
+
+// MaxLimit is the most lines or rows that a limit keeps. DefaultLimit is how many sorted lines are given without one.
+const MaxLimit, DefaultLimit = 10_000, 500
+
+// Limit keeps the first N rows. A limit on lines is the plan's own.
+type Limit struct{ N int }
+
+func (s *Limit) String() string            { return "limit " + strconv.Itoa(s.N) }
+func (*Limit) Columns(c Columns) Columns   { return c }
+func (s *Limit) Feed(next RowSink) RowSink { return &limiter{FirstRows{N: s.N}, next} }
+
+type limiter struct {
+	FirstRows
+	next RowSink
+}
+
+func (l *limiter) Close() error {
+	if err := l.FirstRows.Close(); err != nil {
+		return err
+	}
+	for _, r := range l.Rows {
+		if err := l.next.Add(r); err != nil {
+			return err
+		}
+	}
+	return l.next.Close()
+}

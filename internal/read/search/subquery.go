@@ -1,0 +1,166 @@
+package search
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"time"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/auth/audit"
+	"github.com/shardlight/shardlight/internal/model/agg"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/read/fanout"
+)
+
+// innerCall asks one question on behalf of another call, by the same deadline. It is admitted by itself, and writes no reply.
+type innerCall struct {
+	*Call
+	cancel context.CancelFunc
+}
+
+// inner returns a call for a range, and the function that ends it.
+func (c *Call) inner(from, to int64) (_ innerCall, end func()) {
+	ctx, cancel := context.WithCancel(audit.Unrecorded(c.ctx))
+	own := c.service.newCall(ctx, Request{c.name, url.Values{}, c.Budget})
+	own.Datasets, own.Shards = c.Datasets, c.Shards
+	own.From, own.To, own.ranged, own.rangeInDoubt = from, to, true, c.rangeInDoubt
+	return innerCall{own, cancel}, func() { own.close(); cancel() }
+}
+
+// conclude gives the verdict.
+func (c innerCall) conclude(missing func(line.ShardID) string) api.Summary {
+	if c.gaveUp {
+		missing = func(line.ShardID) string { return reasonOverdue }
+	}
+	summary := c.Fanout.Summary(c.From, missing)
+	summary.Hints = nil // They are about the cluster, so the outer call has them too.
+	c.release(&summary)
+	c.complete(&summary)
+	return summary
+}
+
+// emptyAnswerError ends a call whose subquery was partial. Its values may be too few, or the wrong ones, so no line can be trusted.
+type emptyAnswerError struct{ summary api.Summary }
+
+func (e *emptyAnswerError) Error() string {
+	return "the answer is partial, and so empty: " + e.summary.Missing[0].Reason
+}
+
+func newEmptyAnswer(summary api.Summary) error {
+	for i := range summary.Missing {
+		summary.Missing[i].Reason = "the subquery is partial: " + summary.Missing[i].Reason
+	}
+	summary.Hints = nil
+	return &emptyAnswerError{summary}
+}
+
+// sendEmpty sends an answer that has only its summary.
+func (c *Call) sendEmpty(e *emptyAnswerError) error {
+	c.describe(&e.summary)
+	e.summary.Stats.ElapsedMS = c.elapsedMS()
+	switch c.name {
+	case "search", "overview":
+	case scrapeName:
+		return c.sendScrape([]byte(e.Error()+"\n"), true, &e.summary)
+	default:
+		c.out.head.MediaType = "application/json"
+	}
+	return c.send(c.emptyReply(e.summary), 0, &e.summary)
+}
+
+var errTooManyMembers = fmt.Errorf("a subquery may give %d values, and this one has more: narrow it, or shorten the range", query.MaxMembers)
+
+// resolve runs a plan's subqueries over the call's range, and returns the plan with their values. It comes before Admit.
+func (c *Call) resolve(plan *query.Plan) (*query.Plan, error) {
+	leaves := plan.Subqueries()
+	if len(leaves) == 0 {
+		return plan, nil
+	}
+	if err := c.Range(); err != nil {
+		return nil, err
+	}
+	resolved := map[*query.Node]*query.Node{}
+	for _, leaf := range leaves {
+		values, err := c.valuesOf(leaf.Subquery)
+		if err != nil {
+			return nil, err
+		}
+		resolved[leaf] = query.NewIn(leaf.Field, values)
+	}
+	return plan.MapLeaves(func(leaf *query.Node) *query.Node {
+		if leaf.Subquery != nil {
+			return resolved[leaf]
+		}
+		return leaf
+	}), nil
+}
+
+// valuesOf runs a subquery, and takes its time from the call's budget.
+func (c *Call) valuesOf(sub *query.Plan) (values []string, err error) {
+	inner, end := c.inner(c.From, c.To)
+	defer end()
+	if sub, err = inner.resolve(sub); err != nil {
+		return nil, err
+	}
+	var missing func(line.ShardID) string
+	if sub.Limit > 0 {
+		values, missing, err = inner.valuesOfLines(sub)
+	} else {
+		values, missing, err = inner.valuesOfRows(sub)
+	}
+	if err != nil {
+		return nil, err
+	}
+	now := fanout.Now()
+	if c.Budget.Stop()-now < c.Budget.Timeout/20 {
+		missing = allMissing(missing, fanout.ReasonDeadline)
+	}
+	summary := inner.conclude(missing)
+	if summary.Status != api.Complete {
+		return nil, newEmptyAnswer(summary)
+	}
+	c.spent += now - c.Budget.Arrival
+	c.Budget.Arrival, c.Budget.Timeout = now, c.Budget.Deadline()-now
+	c.valueHints = append(c.valueHints, inner.valueHints...)
+	return values, nil
+}
+
+func (c innerCall) valuesOfLines(sub *query.Plan) (values []string, missing func(line.ShardID) string, err error) {
+	_, missing, err = c.sorted(sub, func(_ *agg.RankedLine, l *line.Line) error {
+		if value, ok := query.ValueOf(&l.Record, sub.OnlyField()); ok {
+			values = append(values, value)
+		}
+		return nil
+	})
+	return values, missing, err
+}
+
+// valuesOfRows counts the subquery's lines or rows by its field.
+func (c innerCall) valuesOfRows(sub *query.Plan) (values []string, missing func(line.ShardID) string, err error) {
+	field, plan := sub.OnlyField(), sub.Lines()
+	if sub.Aggregate == nil {
+		plan.Stages, plan.Aggregate = plan.Stages[:len(plan.Stages)-1], agg.CountBy(field)
+	} else {
+		byField, _ := agg.NewRegroup(agg.CountBy(field)) // A count takes any rows.
+		plan.Aggregate, plan.Table = sub.Aggregate, append(sub.Table[:len(sub.Table):len(sub.Table)], byField)
+	}
+	// One row may be of those that lack the field.
+	answer, err := c.table(tableQuestion{plan: plan, steps: steps{from: time.Unix(0, c.From), to: time.Unix(0, c.To)}, rows: query.MaxMembers + 1, everyGroup: true, fewGroups: sub.Aggregate == nil})
+	if errors.Is(err, errManyGroups) || err == nil && answer.cut {
+		return nil, nil, errTooManyMembers
+	} else if err != nil {
+		return nil, nil, err
+	}
+	for _, row := range answer.rows {
+		if value, ok := row.By[field]; ok {
+			values = append(values, value)
+		}
+	}
+	if len(values) > query.MaxMembers {
+		return nil, nil, errTooManyMembers
+	}
+	return values, answer.missing, nil
+}

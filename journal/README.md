@@ -54,6 +54,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [Statistics work once for many lines](statistics-speed.md)
 - [A line's template is its own, and the gateway folds templates into patterns](patterns.md)
 - [A plan on the wire](query-plan.md)
+- [Stages that finish a question](stages.md)
 
 ## Taking lines in
 

@@ -20,7 +20,7 @@ parser and the hints, and uses only what `query` exports. So those constructors 
 | --- | --- | --- |
 | `extract`, `json`, `logfmt`, `size`, `where` | nodes | `LineStage`: the fields that it reads and makes, its condition, its code for one line, and its encoding |
 | `stats` | both: states on nodes, merged by the gateway | `Stats`, with package `agg` |
-| `top` | the gateway | `TableStage`: `Apply`, and `Leading`, which says how many of the highest groups it needs |
+| `top` | the gateway | `TableStage`, as [Stages that finish a question](stages.md) has it |
 
 `Reads` and `Makes` decide which columns a node loads, and whether an index can serve a field. A stage's name on the wire is its word, so two new stages cannot take one number.
 
@@ -54,8 +54,6 @@ does not charge, and a query may have a thousand of those. They became `Literal`
 
 - Counts, statistics and patterns share a request with one `Aggregate` and one `Outcome`, the counter's rounds, and `eachPart`, which gives each line once. They still sum the parts in three tables.
   A count's has dense arrays for histograms, and the patterns' folds templates. They should become one when states are merged as they arrive, since that rewrites all three. Samples are still a kind of count.
-- A table stage whose `Leading` is 0 needs every group. The gateway still trims to its row limit first, so such a stage must also make a truncated table an error, or use the sweep. `top` is the only table stage so far.
-- `sort` on lines needs a second kind of aggregate, and a subquery a leaf for a set of values.
 - A list of datasets belongs in the plan, as its field 4. It is then part of each cache's key, and a node that does not know of datasets refuses the plan.
 - Hints from the data need the parsed text. A call whose plan comes from another language gets only those about left-out values.
 

@@ -151,7 +151,8 @@ func NewPlan(q *query.Plan) (*Plan, error) {
 	for i, g := range p.By {
 		if g.Width != "" {
 			var err error
-			if p.bins[i], err = newBins(g.Width); err != nil {
+			p.bins[i], err = newBins(g.Width)
+			if err != nil {
 				return nil, err
 			}
 		}

@@ -59,7 +59,8 @@ func (s *Stats) walkGroups(c *codec) {
 	var fields []string
 	var binned []int
 	for i, g := range s.By {
-		if fields = append(fields, g.Field); g.Width != "" {
+		fields = append(fields, g.Field)
+		if g.Width != "" {
 			binned = append(binned, i)
 		}
 	}
@@ -68,7 +69,8 @@ func (s *Stats) walkGroups(c *codec) {
 		s.By = append(s.By, Group{Field: field, Name: field})
 	}
 	pb.List(c.Codec, 3, &binned, func(_ *pb.Codec, at *int) {
-		if pb.Uint(c.Codec, 1, at); *at < 0 || *at >= len(s.By) {
+		pb.Uint(c.Codec, 1, at)
+		if *at < 0 || *at >= len(s.By) {
 			c.Fail()
 			return
 		}

@@ -45,7 +45,8 @@ func (c *Call) compared(whole tableQuestion, shift time.Duration) (*tableAnswer,
 	inner, stop := c.inner(c.From-int64(shift), c.To-int64(shift))
 	running.Go(func() {
 		defer stop()
-		if before, earlierErr = inner.resolvedTable(earlier); earlierErr == nil {
+		before, earlierErr = inner.resolvedTable(earlier)
+		if earlierErr == nil {
 			verdict = inner.conclude(before.missing)
 		}
 	})

@@ -24,7 +24,8 @@ type steps struct {
 
 // readSteps reads the parameters step and zone.
 func (c *Call) readSteps() (s steps, err error) {
-	if s.length, err = c.Duration("step", 0, math.MaxInt64); err != nil {
+	s.length, err = c.Duration("step", 0, math.MaxInt64)
+	if err != nil {
 		return s, err
 	}
 	name := c.Form.Get("zone")

@@ -102,7 +102,8 @@ func (c *Call) resolve(plan *query.Plan) (*query.Plan, error) {
 func (c *Call) valuesOf(sub *query.Plan) (values []string, err error) {
 	inner, end := c.inner(c.From, c.To)
 	defer end()
-	if sub, err = inner.resolve(sub); err != nil {
+	sub, err = inner.resolve(sub)
+	if err != nil {
 		return nil, err
 	}
 	var missing func(line.ShardID) string

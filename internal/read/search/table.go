@@ -67,7 +67,8 @@ func (c *Call) statistics() (*api.Statistics, func(line.ShardID) string, error) 
 
 // tableQuestion reads the call's parameters. The plan may still have subqueries.
 func (c *Call) tableQuestion() (q tableQuestion, compare time.Duration, err error) {
-	if q.plan, err = c.parse(); err != nil {
+	q.plan, err = c.parse()
+	if err != nil {
 		return q, 0, err
 	}
 	if err := c.parsed.RefuseOrder(); err != nil {
@@ -76,13 +77,15 @@ func (c *Call) tableQuestion() (q tableQuestion, compare time.Duration, err erro
 	if q.plan.Aggregate == nil {
 		q.plan.Aggregate = agg.CountBy()
 	}
-	if q.steps, err = c.readSteps(); err != nil {
+	q.steps, err = c.readSteps()
+	if err != nil {
 		return q, 0, err
 	}
 	if err := c.parsed.RefuseSteps(); err != nil && q.steps.length > 0 {
 		return q, 0, err
 	}
-	if compare, err = c.Duration("compare", 0, math.MaxInt64); err != nil {
+	compare, err = c.Duration("compare", 0, math.MaxInt64)
+	if err != nil {
 		return q, 0, err
 	}
 	err = c.Range()
@@ -93,7 +96,8 @@ func (c *Call) tableQuestion() (q tableQuestion, compare time.Duration, err erro
 
 // resolvedTable runs a question's subqueries, and then the question.
 func (c *Call) resolvedTable(q tableQuestion) (answer *tableAnswer, err error) {
-	if q.plan, err = c.resolve(q.plan); err != nil {
+	q.plan, err = c.resolve(q.plan)
+	if err != nil {
 		return nil, err
 	}
 	return c.table(q)

@@ -2,6 +2,9 @@
 
 import { h } from '../lib/dom.js';
 import { dialog } from '../lib/widgets.js';
+import { clauses, functions, stages } from '../search/stage-list.js';
+
+const sentence = (/** @type {string} */ note) => `${note[0].toUpperCase()}${note.slice(1)}.`;
 
 const syntax = [
   ['88-4123', 'That text between word boundaries, in the message or any field. Paste IDs and URLs as they are.'],
@@ -16,9 +19,9 @@ const syntax = [
   ['a b   a OR b', 'Both; either. Group with ( ).'],
   ['-a   NOT a', 'Lines without it.'],
   ['pattern("order <#> left <_>")', 'The lines of a pattern. <#> is a number or an ID, <_> any word, and <...> the rest.'],
-  ['a | extract /order (?P<order>\\S+)/', 'Makes a field of each named group. Also | json and | logfmt. Test the new fields with | where.'],
-  ['a | stats count(), p99(took_ms) by service', 'A table. Also sum, avg, min, max and distinct. Add | top 10 for the highest groups.'],
-  ['* | size | stats sum(line_bytes) by service', 'Who sends the most bytes.'],
+  ...stages.map(({ form, note }) => [`a | ${form}`, sentence(note)]),
+  ...clauses.map(({ form, note }) => [form, sentence(note)]),
+  [functions.map(({ form }) => form).join('  '), 'The functions of stats.'],
 ];
 
 const keys = [

@@ -11,7 +11,7 @@
  */
 /**
  * @typedef {{status: 'complete' | 'partial' | 'busy', lines: number, answered: number[], missing: Missing[],
- *   from?: string, to?: string, next?: string, hints?: Hint[], stats: Stats}} Summary
+ *   from?: string, to?: string, next?: string, more?: boolean, hints?: Hint[], stats: Stats}} Summary
  */
 /** @typedef {{cursor?: string, missing?: Missing[], gaps?: Missing[], behind?: boolean}} Checkpoint */
 /** @typedef {{time?: string, value?: string, quoted?: string, count: number}} Bucket */

@@ -1,24 +1,24 @@
 // Suggests the stages of a query, and the functions and fields inside them.
 
 import { spellName } from '../lib/filters.js';
+import { clauses, functions, stages } from './stage-list.js';
 
 /** @import {Suggestion} from './completion.js' */
 
-/** Each is what is shown, what it does, and what is typed before and after the caret. */
-const stages = [
-  ['stats', 'a table of counts, sums or percentiles', 'stats '],
-  ['extract', 'make a field with an expression', 'extract /(?P<value>', '\\S+)/'],
-  ['json', 'make fields of a JSON object', 'json '],
-  ['logfmt', 'make fields of key=value', 'logfmt '],
-  ['where', 'keep the lines that match', 'where '],
-];
-const top = ['top', 'keep the highest rows', 'top 10'];
-const functions = [
-  ['count()', 'how many lines', 'count()'],
-  ...[['distinct', 'how many different values'], ['sum', 'the sum'], ['avg', 'the mean'], ['min', 'the least'], ['max', 'the greatest'],
-    ['p50', 'the median'], ['p90', 'a percentile'], ['p99', 'a percentile']].map(([name, note]) => [`${name}(…)`, note, `${name}(`]),
-];
-const afterFunction = [['by', 'a row for each value of a field', 'by '], ['as', 'rename the function', 'as ']];
+/**
+ * Returns what is shown, what it does, and what is typed before and after the caret.
+ * @param {import('./stage-list.js').Help} help
+ */
+const choiceOf = ({ name, note, typed, closing = '' }) => [typed.endsWith('(') ? `${name}(…)` : typed.endsWith('()') ? typed : name, note, typed, closing];
+const clause = (/** @type {string} */ wanted) => clauses.filter(({ name }) => name === wanted).map(choiceOf);
+const afterFunction = [['by', 'a row for each value of a field', 'by '], ['as', 'rename the function', 'as '], ...clause('if')];
+
+/**
+ * The names that some stages give with "as", and those that their stats go by.
+ * @param {string} text
+ */
+const givenNames = (text) => [...new Set([...text.matchAll(/\b(?:as\s+([\p{L}\w.]+)|by\s+([\p{L}\w.]+(?:\s*,\s*[\p{L}\w.]+)*))/gu)]
+  .flatMap(([, name, list]) => name ?? list.split(/\s*,\s*/)))].filter((name) => name !== 'bin');
 
 /**
  * The names of the fields that a query's expressions make.
@@ -38,15 +38,21 @@ export function suggestStages(before, after, names) {
   const word = /[\p{L}\p{N}_@.-]*$/u.exec(before)?.[0] ?? '';
   const last = parts[parts.length - 1], stage = last.slice(0, last.length - word.length), start = before.slice(0, before.length - word.length);
   /** @type {(choices: string[][]) => Suggestion[]} */
-  const offer = (choices) => (/^[^\s),]/.test(after) ? [] : choices).filter(([label]) => label.toLowerCase().startsWith(word.toLowerCase())).slice(0, 10)
+  const offer = (choices) => (/^[^\s),]/.test(after) ? [] : choices).filter(([label]) => label.toLowerCase().startsWith(word.toLowerCase())).slice(0, 13)
     .map(([label, note, typed, rest = '']) => ({ kind: 'stage', label, note, before: start + typed, after: rest + after }));
-  const fields = (/** @type {string} */ end) => offer(names.map((name) => [name, 'field', spellName(name) + end]));
+  const earlier = parts.slice(1, -1), onRows = earlier.some((part) => /^stats\s/.test(part));
+  const known = [...new Set([...givenNames(earlier.join(' | ')), ...(onRows ? [] : names)])];
+  const fieldChoices = (/** @type {string} */ end) => known.map((name) => [name, onRows ? 'column' : 'field', spellName(name) + end]);
+  const fields = (/** @type {string} */ end) => offer(fieldChoices(end));
+  const fitting = (/** @type {typeof stages} */ list) => list.filter((help) => (onRows ? help.on_rows : help.on_lines)).map(choiceOf);
 
-  if (stage === '') return offer(parts.slice(1).some((part) => /^stats\s/.test(part)) ? [top] : stages);
-  if (/^(?:json|logfmt)\s+$|^extract\s.*\sfrom\s+$/.test(stage)) return fields('');
-  if (!/^stats\s/.test(stage)) return /^(?:extract|json|logfmt|top)\s/.test(stage) ? [] : undefined;
-  if (/\sby\s+(?:.*,\s*)?$/i.test(stage)) return fields('');
-  if (/\(\s*$/.test(stage)) return fields(after.startsWith(')') ? '' : ')');
-  if (/(?:^stats|,)\s*$/.test(stage)) return offer(functions);
+  if (stage === '') return offer(fitting(stages));
+  if (/^(?:json|logfmt)\s+$|^extract\s.*\sfrom\s+$|^(?:sort\s+by|fields|rename)\s+(?:.*,\s*)?$|^math\s(?:.*[-+*/(,])?\s*$/.test(stage)) return fields('');
+  if (/^where\s/.test(stage)) return onRows ? (/[\s(]$/.test(stage) ? fields(':') : []) : undefined;
+  if (!/^stats\s/.test(stage)) return stages.some(({ name }) => stage.startsWith(`${name} `)) ? [] : undefined;
+  if (/\sif\s*\([^)]*$/i.test(stage)) return onRows ? [] : undefined;
+  if (/\sby\s+(?:.*,\s*)?$/i.test(stage)) return /\([^)]*$/.test(stage) ? [] : offer([...fieldChoices(''), ...clause('bin')]);
+  if (/\(\s*$/.test(stage)) return fields(stage.endsWith('bin(') ? ', ' : after.startsWith(')') ? '' : ')');
+  if (/(?:^stats|,)\s*$/.test(stage)) return offer(fitting(functions));
   return /\)\s+$/.test(stage) ? offer(afterFunction) : [];
 }

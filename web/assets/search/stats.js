@@ -1,7 +1,7 @@
-// Shows the table of a query with a stats stage, and with a step a chart of each function.
+// Shows the table of a query with a stats stage, and with a step a chart of each function. Sorted or limited lines are a table too.
 
 import { go, link, state } from '../app/state.js';
-import { ask, Latest, messageOf, Refusal } from '../lib/api.js';
+import { ask, collect, Latest, messageOf, Refusal } from '../lib/api.js';
 import { fill, h } from '../lib/dom.js';
 import { spellName } from '../lib/filters.js';
 import { counted, groupBy, grouped, statistic } from '../lib/format.js';
@@ -20,18 +20,48 @@ import { maxSeries, SeriesChart } from './series.js';
 import { badge, banner, hintList, missingList, verdictOf } from './verdict.js';
 
 /** @import {Summary} from '../lib/types.js' */
-/** @typedef {{time?: string, by: Record<string, string>, quoted?: Record<string, string>, values: Record<string, number | null>}} Row */
+/** @typedef {{time?: string, by: Record<string, string>, quoted?: Record<string, string>, values: Record<string, number | string | string[] | null>, more?: string[]}} Row */
+/** @typedef {{stats?: boolean, ordered?: boolean, reshaped?: boolean}} Shape What the parser says of a query's answer. */
 /** @typedef {{rows: Row[], by?: string[], functions?: string[], error?: Record<string, number>, truncated?: boolean, summary: Summary}} Statistics */
 
 const maxShownRows = 1000, autoSteps = 90;
 
 /**
- * Asks whether a query has a stats stage. A mistake is left for the search to point out.
+ * Asks whether a query's answer is a table. A mistake is left for the search to point out.
  * @param {string} q
  * @param {AbortSignal} signal
- * @returns {Promise<boolean>}
+ * @returns {Promise<Shape | null>}
  */
-export const hasStats = (q, signal) => ask('parse', { q }, signal).then((reply) => reply.stats === true, () => false);
+export const tableShape = (q, signal) => ask('parse', { q }, signal).then((reply) => (reply.stats || reply.ordered ? reply : null), () => null);
+
+/**
+ * Searches for sorted or limited lines, and gives each as a row.
+ * @param {import('../lib/api.js').Params} params
+ * @param {AbortSignal} signal
+ * @returns {Promise<Statistics>}
+ */
+async function linesAsRows(params, signal) {
+  const { lines, summary } = await collect('search', params, signal);
+  const names = [...new Set(lines.flatMap((line) => Object.keys(line.fields)))].sort();
+  return { rows: lines.map(({ time, message, fields }) => ({ by: { ...fields, time, message }, values: {} })), by: ['time', ...names, 'message'], summary };
+}
+
+/**
+ * Spells a result that is text or a list, or returns undefined for any other.
+ * @param {Row} row
+ * @param {string} name
+ */
+function textOf({ values, more = [] }, name) {
+  const value = values[name];
+  if (Array.isArray(value)) return [...value, ...(more.includes(name) ? ['…'] : [])].join(', ');
+  return typeof value === 'string' ? value : undefined;
+}
+
+/** @type {(row: Row, name: string) => number | null} */
+const numberOf = (row, name) => {
+  const value = row.values[name];
+  return typeof value === 'number' ? value : null;
+};
 
 /**
  * Reads a member whose name may be one that every object inherits, such as "constructor".
@@ -50,6 +80,8 @@ function stepMS() {
 export class StatsTable {
   element = h('div', 'stats');
   #request = new Latest();
+  /** @type {Shape} */
+  #shape = {};
   /** Draws the answer again, if there is one. */
   redraw = () => {};
   /** That of the answer on show. @type {Summary | null} */
@@ -68,14 +100,18 @@ export class StatsTable {
     fill(this.element);
   }
 
-  async load() {
+  /** @param {Shape} shape */
+  async load(shape) {
     this.stop();
+    this.#shape = shape;
+    this.#views.element.hidden = !shape.stats;
     const signal = this.#request.next();
-    const q = state.q.trim(), step = stepMS();
+    const q = state.q.trim(), step = shape.stats ? stepMS() : 0;
     this.#views.mark(step ? 'auto' : '');
     fill(this.element, h('div', 'stats-status', this.#views.element, badge('', 'Searching')));
     try {
-      const statistics = await ask('stats', { q, ...rangeParams(state), step: step ? `${step}ms` : '', timeout: countTimeout(false) }, signal);
+      const params = { q, ...rangeParams(state), timeout: countTimeout(false) };
+      const statistics = await (shape.stats ? ask('stats', { ...params, step: step ? `${step}ms` : '' }, signal) : linesAsRows(params, signal));
       this.summary = statistics.summary;
       this.redraw = () => this.#show(statistics, step);
       this.redraw();
@@ -92,7 +128,7 @@ export class StatsTable {
   }
 
   #retry() {
-    return button('Retry', () => this.load());
+    return button('Retry', () => this.load(this.#shape));
   }
 
   /**
@@ -104,18 +140,18 @@ export class StatsTable {
     const extent = rows.length > maxShownRows ? `${step ? 'Newest' : 'First'} ${grouped(maxShownRows)} of ${counted(rows.length, 'row')}` : counted(rows.length, 'row');
     const busy = summary.status === 'busy';
     fill(this.element,
-      h('div', 'stats-status', this.#views.element, verdictOf(summary), !busy && h('span', {}, extent), searchedLabel(summary),
+      h('div', 'stats-status', this.#views.element, verdictOf(summary), !busy && h('span', {}, extent, summary.more && ', and more lines match'), searchedLabel(summary),
         h('div', 'inline tools-end',
           !busy && button('Export', () => exportRows(statistics, step), { icon: 'download', class: 'quiet collapses', title: 'Export every row, as CSV' }),
-          alertButton(),
+          this.#shape.stats && alertButton(),
           button('Copy link', () => copy(link(fixedRange(summary)), 'a link to this view'), { icon: 'link', class: 'quiet collapses', title: 'Copy a link, with the time range fixed' }))),
       clockWarning(summary),
       busy && banner('bad', ['The cluster had no room for this query, so nothing was searched.'], this.#retry()),
-      summary.status === 'partial' && banner('caution', [h('strong', {}, 'These numbers may lack some lines.'), missingList(summary.missing)], this.#retry()),
+      summary.status === 'partial' && banner('caution', [h('strong', {}, this.#shape.stats ? 'These numbers may lack some lines.' : 'Some lines may be missing.'), missingList(summary.missing)], this.#retry()),
       truncated && banner('caution', ['There are too many groups, so some rows are left out.']),
       hintList(summary.hints ?? []),
       !busy && step > 0 && rows.length > 0 && charts(statistics, step),
-      !busy && table(statistics, step));
+      !busy && table(statistics, step, this.#shape.stats === true && !this.#shape.reshaped));
   }
 }
 
@@ -129,8 +165,8 @@ function charts({ rows, by = [], functions = [], summary }, step) {
   const axis = { start: Date.parse(summary.from ?? ''), end: Date.parse(summary.to ?? ''), step };
   /** The group that each colour had in the chart above. @type {Row[][]} */
   let coloured = [];
-  return functions.map((label) => {
-    const peakOf = (/** @type {Row[]} */ group) => group.reduce((most, { values: { [label]: value } }) => (value === null ? most : Math.max(most, Math.abs(value))), -1);
+  return functions.filter((label) => rows.every((row) => textOf(row, label) === undefined)).map((label) => {
+    const peakOf = (/** @type {Row[]} */ group) => group.map((row) => numberOf(row, label)).reduce((/** @type {number} */ most, value) => (value === null ? most : Math.max(most, Math.abs(value))), -1);
     const ranked = groups.map((group) => ({ group, peak: peakOf(group) })).filter(({ peak }) => peak >= 0).sort((a, b) => b.peak - a.peak);
     const shown = ranked.slice(0, maxSeries).map(({ group }) => group);
     const fresh = shown.filter((group) => !coloured.includes(group));
@@ -138,7 +174,7 @@ function charts({ rows, by = [], functions = [], summary }, step) {
     const series = shown.map((group) => ({
       name: by.map((name) => brief(own(group[0].by, name) ?? '(none)', 40) || '""').join(', '),
       colour: coloured.indexOf(group),
-      values: new Map(group.flatMap(({ time = '', values: { [label]: value } }) => (value === null ? [] : [[Date.parse(time), value]]))),
+      values: new Map(group.flatMap(({ time = '', values: { [label]: value } }) => (typeof value !== 'number' ? [] : [[Date.parse(time), value]]))),
     }));
     return h('figure', {},
       h('figcaption', {}, h('strong', {}, label),
@@ -154,7 +190,7 @@ function charts({ rows, by = [], functions = [], summary }, step) {
  * @param {number} step
  */
 function exportRows({ rows, by = [], functions = [], truncated, summary }, step) {
-  const cells = (/** @type {Row} */ row) => [...by.map((name) => own(row.by, name) ?? ''), ...functions.map((name) => String(row.values[name] ?? ''))];
+  const cells = (/** @type {Row} */ row) => [...by.map((name) => own(row.by, name) ?? ''), ...functions.map((name) => textOf(row, name) ?? String(row.values[name] ?? ''))];
   const text = [[...(step ? ['time'] : []), ...by, ...functions], ...rows.map((row) => [...(row.time ? [row.time] : []), ...cells(row)])].map(csvRow);
   save(new Blob(['\ufeff', ...text]), fileName(summary, summary.status === 'complete' && !truncated, 'csv'));
 }
@@ -186,8 +222,9 @@ async function showLines(row, { by = [], summary }, step) {
 /**
  * @param {Statistics} statistics
  * @param {number} step
+ * @param {boolean} leadsToLines whether a row's groups are all that it takes to search for its lines
  */
-function table(statistics, step) {
+function table(statistics, step, leadsToLines) {
   const { rows, by = [], functions = [], error = {} } = statistics;
   /** @param {string} name */
   const heading = (name) => {
@@ -200,6 +237,6 @@ function table(statistics, step) {
     h('thead', {}, h('tr', {}, step > 0 && h('th', { scope: 'col' }, 'time'), by.map((name) => h('th', { scope: 'col' }, name)), functions.map(heading), h('td'))),
     h('tbody', {}, (step > 0 ? rows.slice(-maxShownRows) : rows.slice(0, maxShownRows)).map((row) =>
       h('tr', {}, row.time && h('th', { scope: 'row' }, spellBound(row.time)),
-        by.map((name) => group(own(row.by, name))), functions.map((name) => h('td', 'number', statistic(row.values[name]))),
-        h('td', 'to-lines', iconButton('search', 'Show the lines of this row', () => showLines(row, statistics, step)))))));
+        by.map((name) => group(own(row.by, name))), functions.map((name) => h('td', 'number', brief(textOf(row, name) ?? statistic(numberOf(row, name)), 300))),
+        h('td', 'to-lines', leadsToLines && iconButton('search', 'Show the lines of this row', () => showLines(row, statistics, step)))))));
 }

@@ -18,7 +18,7 @@ import { PatternsView } from './patterns.js';
 import { QueryBox } from './querybox.js';
 import { fixedRange, withoutLinesInFlight } from './range.js';
 import { Results } from './results.js';
-import { hasStats, StatsTable } from './stats.js';
+import { StatsTable, tableShape } from './stats.js';
 import { Tail } from './tail.js';
 import { TimePicker } from './timepicker.js';
 import { Toolbar } from './toolbar.js';
@@ -217,19 +217,19 @@ export class SearchView {
     this.#table.stop();
     this.#settled = false;
     this.#showPatterns();
-    // Only a query that may have a stats stage waits for the parser's word.
-    this.#awaitsParser = /\|\s+stats\s/.test(state.q);
+    // Only a query that may give a table waits for the parser's word.
+    this.#awaitsParser = /\|\s+(?:stats|sort|limit)\s/.test(state.q);
     if (this.#awaitsParser) {
       this.list.clear();
       this.#showStatus();
     }
-    const tabular = this.#awaitsParser && await hasStats(state.q, signal);
+    const tabular = this.#awaitsParser ? await tableShape(state.q, signal) : null;
     if (signal.aborted) return;
     this.#awaitsParser = false;
-    this.element.classList.toggle('tabular', tabular);
+    this.element.classList.toggle('tabular', tabular !== null);
     if (tabular) {
       // The box completes the names of fields, which no search has listed.
-      await Promise.all([this.#table.load(), this.fields.load(rangeParams(state))]);
+      await Promise.all([this.#table.load(tabular), this.fields.load(rangeParams(state))]);
       return;
     }
     const { start, end } = resolve(state);

@@ -113,7 +113,8 @@ func (p *parser) parseFunction(q *Query, stageStart int) (query.Function, error)
 	}
 	if p.takeKeyword("if") {
 		open := p.at
-		if f.If, err = p.parseIf(q, stageStart); err != nil {
+		f.If, err = p.parseIf(q, stageStart)
+		if err != nil {
 			return f, err
 		}
 		f.Label += " if " + p.src[open:p.at]

@@ -1,0 +1,1 @@
+# Stages that finish a question

@@ -61,6 +61,7 @@ func TestSignInThroughAProvider(t *testing.T) {
 	b.expect(".rows", "the parcel is late")
 	b.until("the name", `!!document.querySelector('[title^="Signed in as"]')`)
 	c.MustRun("admin", "sign-out", "ana@example.com")
+	b.click("button.primary", "Search")
 	b.expect(".sign-in", "Your sign-in has ended")
 	b.expectNo("body", "the parcel is late")
 	signIn("ana", "devs")

@@ -50,12 +50,14 @@ type site struct {
 	member    *creds.Member
 }
 
-func newSite(t *testing.T) *site {
+func newSite(t *testing.T) *site { return newSiteBehind(t, "") }
+
+func newSiteBehind(t *testing.T, redirectURL string) *site {
 	s := &site{t: t, provider: testprovider.Start(t)}
 	s.authority, s.member = newMember(t)
 	g, roles := guard.New(s.member), settings.Of(settings.Roles.Put("search", settings.Role{Groups: []string{"team"}}))
 	g.SetSettings(roles)
-	service, err := New(Config{Issuer: s.provider.Issuer(), ClientID: s.provider.ClientID, ClientSecretFile: s.provider.SecretFile}, s.member, g, quiet)
+	service, err := New(Config{Issuer: s.provider.Issuer(), ClientID: s.provider.ClientID, ClientSecretFile: s.provider.SecretFile, RedirectURL: redirectURL}, s.member, g, quiet)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -149,6 +151,22 @@ func TestAnAnswerToAnotherRequestIsRefused(t *testing.T) {
 	s.provider.FastForward(-24 * time.Hour) // Its ID tokens have then run out.
 	s.visit(b, s.toCallback(b, "", nil), 503)
 	s.visit(b, s.URL, 401)
+}
+
+func TestASignInMovesToTheHostThatItWillEndAt(t *testing.T) {
+	const proxy = "https://logs.example/shardlight"
+	s := newSiteBehind(t, proxy+CallbackPath)
+	b := s.browser()
+	moved, ok := strings.CutPrefix(s.visit(b, s.URL+"/api/v1/signin", 302), proxy)
+	if !ok {
+		t.Fatal("the browser was sent to", moved)
+	}
+	// The test plays the proxy, which gives the gateway its own Host.
+	callback, ok := strings.CutPrefix(s.visit(b, s.visit(b, s.URL+moved, 302), 302), proxy)
+	if !ok {
+		t.Fatal("the provider sent the browser to", callback)
+	}
+	s.visit(b, s.visit(b, s.URL+callback, 302), 200)
 }
 
 func TestGroups(t *testing.T) {

@@ -31,13 +31,15 @@ import (
 var questions = map[string][]string{
 	"/api/v1/search": {
 		"q=*", "q=*&newest=3", "q=*&oldest=3", "q=MARK", "q=-MARK&newest=3", "q=/MARK-\\d/", "q=only_MARK:*", "q=* | logfmt | where pair_MARK:*",
-		"q=* | sort by n desc | limit 20", "q=level:in(MARK | fields level)&newest=3", "q=level:in(MARK | sort by n | limit 1 | fields level) | limit 3",
+		"q=* | sort by n desc | limit 20", "q=n:in(only_MARK:* | fields n)", "q=level:in(MARK | sort by n | limit 1 | fields level) | limit 3", "q=level:in(MARK | fields level)&newest=3",
 		// These draw hints: of a misspelt name, of values that are no numbers, and of a name that is text.
 		"q=only_MARKK:x", "q=onlyMARK:x", "q=amount:>5", "q=amount:>500000", "q=step:MARK", "q=code:=7",
 	},
-	"/api/v1/count": {"q=*", "q=*&step=10s", "q=*&by=host", "q=*&by=only_MARK", "q=MARK", "q=level:error", "q=amount:>5"},
-	"/api/v1/stats": {"q=* | stats count(), distinct(host), max(n), p50(n) by level", "q=* | stats count() by host | top 2&step=20s", "q=* | stats sum(amount)",
-		"q=* | stats count() if (MARK), values(host), last(message)&compare=30s"},
+	"/api/v1/count": {"q=*", "q=*&step=10s", "q=*&by=host", "q=*&by=only_MARK", "q=MARK", "q=level:error", "q=amount:>5", "q=level:in(MARK | fields level)"},
+	"/api/v1/stats": {
+		"q=* | stats count(), distinct(host), max(n), p50(n) by level", "q=* | stats count() by host | top 2&step=20s", "q=* | stats sum(amount)",
+		"q=* | stats count() if (MARK) as some, values(host), last(host), max(time)&compare=30s", "q=level:in(MARK | fields level) | stats count()",
+	},
 	"/api/v1/probe":    {"q=*", "q=* | stats count() by host", "q=only_MARKK:x"},
 	"/api/v1/patterns": {"q=*", "q=*&compare=30s&step=10s", "q=MARK"},
 	"/api/v1/fields":   {"", "prefix=only", "limit=3", "field=host", "field=only_MARK", "field=host&prefix=MARK"},
@@ -192,6 +194,9 @@ func (f *forbidding) answers(r reader, start time.Time, anchors map[string]strin
 				for _, method := range []string{http.MethodGet, http.MethodPost} {
 					answer := r.read(method, f.URLs[0]+path, params)
 					r.checkNoMark(name, answer)
+					if !strings.HasPrefix(answer, "200 ") && !strings.Contains(name, "probe?q=only_") { // A probe refuses a query that draws a hint.
+						f.t.Fatalf("%s: %s", name, answer)
+					}
 					answers[method+" "+name] = steady(answer)
 				}
 			}
@@ -394,7 +399,7 @@ func (f *forbidding) checkRefusals(r reader) {
 func (f *forbidding) checkTails(r reader) {
 	const path = "/api/v1/tail"
 	follow := func(v *visitor, method string, params url.Values) (*bufio.Scanner, io.Closer) {
-		reply, _ := v.ask(method, f.URLs[0]+path, params) //nolint:bodyclose // the caller does
+		reply, _ := v.ask(method, f.URLs[0]+path, params)
 		records := bufio.NewScanner(reply.Body)
 		if !records.Scan() || reply.StatusCode != http.StatusOK {
 			f.t.Fatal(path, reply.Status, records.Text())

@@ -116,7 +116,7 @@ func (a *Agent) heartbeat(first bool) *msg.Heartbeat {
 	}
 	if m != nil {
 		beat.ClusterVersion, beat.CommonSum, beat.SavedSum = m.ClusterVersion, m.CommonSum(), a.savedSum.Load()
-		beat.Horizon, beat.Nodes, beat.Deletions, beat.Counted = m.Horizon, len(m.Nodes), len(m.Deletions), a.counted()
+		beat.Horizon, beat.Nodes, beat.Deletions, beat.Counted = m.LatestHorizon(), len(m.Nodes), len(m.Deletions), a.counted()
 	}
 	if first && m != nil {
 		beat.Sum = m.Sum()

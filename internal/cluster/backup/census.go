@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
@@ -14,15 +15,12 @@ import (
 
 const (
 	// An operator is waiting, so a census gives up early, and says that it did.
-	censusTimeout, censusNodeTimeout = 6 * time.Second, 2 * time.Second
-	censusShardsAtOnce               = 64
+	censusNodeTimeout  = 2 * time.Second
+	censusShardsAtOnce = 64
 )
 
-// LinesBefore counts a cluster's lines that arrived before a time, in Unix
-// nanoseconds. Unless all is set, the count is only a lower bound.
-func LinesBefore(ctx context.Context, security wire.Security, m *shardmap.Map, arrival int64) (lines int64, all bool) {
-	ctx, cancel := context.WithTimeout(ctx, censusTimeout)
-	defer cancel()
+// LinesBefore counts a dataset's lines that arrived before a horizon. Unless all is set, the count is only a lower bound.
+func LinesBefore(ctx context.Context, security wire.Security, m *shardmap.Map, horizon line.Horizon) (lines int64, all bool) {
 	pool := wire.NewPool(wire.PoolConfig{Security: security, Lane: wire.Control})
 	defer pool.Close()
 
@@ -32,7 +30,7 @@ func LinesBefore(ctx context.Context, security wire.Security, m *shardmap.Map, a
 	all = true
 	for _, shard := range m.Shards {
 		group.Go(func() error {
-			counted := countShard(ctx, pool, m, shard, arrival)
+			counted := countShard(ctx, pool, m, shard, horizon)
 			mu.Lock()
 			defer mu.Unlock()
 			lines, all = lines+counted.Lines, all && counted.Done
@@ -43,10 +41,10 @@ func LinesBefore(ctx context.Context, security wire.Security, m *shardmap.Map, a
 	return lines, all
 }
 
-func countShard(ctx context.Context, pool *wire.Pool, m *shardmap.Map, shard shardmap.Shard, arrival int64) *msg.Exported {
+func countShard(ctx context.Context, pool *wire.Pool, m *shardmap.Map, shard shardmap.Shard, horizon line.Horizon) *msg.Exported {
 	for _, id := range shard.Members {
 		callCtx, cancel := context.WithTimeout(ctx, censusNodeTimeout)
-		reply, _ := pool.Link(wire.NodeTarget(m, id)).Call(callCtx, &msg.Export{Shard: shard.ID, CountBefore: arrival}) // the next member may answer
+		reply, _ := pool.Link(wire.NodeTarget(m, id)).Call(callCtx, &msg.Export{Shard: shard.ID, CountBefore: horizon.Arrival, Dataset: horizon.Dataset}) // the next member may answer
 		cancel()
 		if counted, ok := reply.(*msg.Exported); ok {
 			return counted

@@ -93,7 +93,7 @@ func (g Gateway) unlockDeletion(_ context.Context, in recordTransfer) (any, erro
 	m := g.Maps.Current()
 	restored := slices.ContainsFunc(m.Shards, func(s shardmap.Shard) bool { return s.InDoubt() || s.Refilled != 0 })
 	// A rule misses only the lines that a restore has renewed, which takes a retention.
-	mayMiss := locked || !r.HasQuery() || m.Horizon != 0
+	mayMiss := locked || !r.HasQuery() || m.LatestHorizon() != 0
 	return recordTransfer{ID: in.ID, Locked: locked, Late: restored && mayMiss && !m.HasDeletion(in.ID)}, nil
 }
 

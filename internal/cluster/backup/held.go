@@ -31,7 +31,7 @@ func sendToHolders(ctx context.Context, pool *wire.Pool, m *shardmap.Map, writes
 	}
 	unexpired := map[place]int64{}
 	err = find(ctx, pool, m, refs, func(i int, shard line.ShardID, arrival int64) {
-		if arrival >= m.Horizon {
+		if arrival >= m.HorizonOf(writes[i].Batch.Dataset) {
 			unexpired[place{i, shard}] = arrival
 		}
 		holders[i] = append(holders[i], shard)

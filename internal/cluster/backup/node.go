@@ -101,7 +101,7 @@ func (s *Source) export(request *msg.Export) (*msg.Exported, error) {
 	}
 	if request.CountBefore != 0 {
 		defer snapshot.Release()
-		lines, all, err := snapshot.LinesBefore(request.CountBefore)
+		lines, all, err := snapshot.LinesBefore(request.Dataset, request.CountBefore)
 		return &msg.Exported{Lines: lines, Done: all}, err
 	}
 	s.reading.Lock()
@@ -186,8 +186,11 @@ func (s *Source) take(id uint64) *store.Snapshot {
 
 // ReadPage returns the next batches past after that arrived from since on.
 func ReadPage(snapshot *store.Snapshot, after line.Pos, since int64) (*msg.Exported, error) {
-	if horizon := snapshot.Deleted().Horizon(); horizon > 0 {
-		since = max(since, horizon) // A delete has removed the earlier ones.
+	// A delete has removed the default dataset's expired batches. Another dataset may itself have been removed.
+	horizons := snapshot.Store().Horizons()
+	gone := func(b *line.Batch) bool {
+		horizon := horizons.Of(b.Dataset)
+		return snapshot.Deleted().Removes(b) || horizon > 0 && b.Arrival < horizon
 	}
 	entries, upTo, err := snapshot.Refs(snapshot.SkipOlder(after, since), refsPerPage)
 	if err != nil {
@@ -196,7 +199,7 @@ func ReadPage(snapshot *store.Snapshot, after line.Pos, since int64) (*msg.Expor
 	var refs []line.BatchRef
 	var positions []line.Pos
 	for _, e := range entries {
-		if e.Arrival >= since && !e.Masked {
+		if e.Arrival >= since && !gone(&e.Batch) && !e.Masked {
 			refs, positions = append(refs, e.BatchRef), append(positions, e.Pos)
 		}
 	}

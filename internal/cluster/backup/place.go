@@ -44,8 +44,8 @@ func WriteFor(m *shardmap.Map, origin Origin, shard line.ShardID, b *line.Batch,
 	if !decided {
 		return nil, errGrowing
 	}
-	write := &msg.Write{Shard: shard, Batch: *b, Since: max(b.Arrival, m.Horizon), GrowthStep: m.GrowthStep()}
-	write.Batch.Arrival = m.Unexpired(b.Arrival, now)
+	write := &msg.Write{Shard: shard, Batch: *b, Since: max(b.Arrival, m.HorizonOf(b.Dataset)), GrowthStep: m.GrowthStep()}
+	write.Batch.Arrival = m.Unexpired(b, now)
 	if origin.Cluster != m.Cluster || homes > origin.Shards && m.MayBeKeyed(b) || origin.hasLostGrowth(m) {
 		write.Shard = shardmap.Home(b.ID, homes)
 		write.Batch.Home, write.Batch.Diverted = write.Shard, false

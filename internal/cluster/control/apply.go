@@ -25,9 +25,10 @@ func (c *controller) applyFile(request api.AdminRequest) *msg.AdminReply {
 		if err != nil {
 			return "", badRequest{err}
 		}
-		stated, _ := settings.Datasets.Get(after.Since(before.Latest()), settings.DefaultDataset)
-		if mayShortenUnseen(d.read(), stated.Retention) && !request.Confirm {
-			warning = unseenRetention
+		for _, stated := range after.Since(before.Latest()).EachDataset {
+			if mayShortenUnseen(d.read(), stated.Retention) && !request.Confirm {
+				warning = unseenRetention
+			}
 		}
 		expiring, err = c.expiryBy(d, after)
 		if err != nil || !request.Confirm {
@@ -51,7 +52,7 @@ func (c *controller) applyFile(request api.AdminRequest) *msg.AdminReply {
 		if !request.Confirm {
 			expiring.measure(c.member)
 		}
-		reply.Deletes = append(reply.Deletes, expiring.lines())
+		reply.Deletes = append(reply.Deletes, expiring.lines()...)
 	}
 	return jsonReply(http.StatusOK, reply)
 }

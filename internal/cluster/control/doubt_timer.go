@@ -11,7 +11,7 @@ import (
 //
 // A doubt's date comes from clocks, which may all have been behind when the loss was accepted. So the horizon
 // alone cannot show that the lost lines have had their time. A doubt that keeps answers partial must also have
-// lasted a whole retention on this controller's monotonic clock. A new controller starts that wait again.
+// lasted the longest retention on this controller's monotonic clock. A new controller starts that wait again.
 type doubtTimer struct {
 	firstSeen map[line.ShardID]sighting
 }
@@ -24,6 +24,10 @@ type sighting struct {
 
 func (t *doubtTimer) endExpired(d *draft, now time.Duration) {
 	m := d.read()
+	retentions, horizon := m.Retentions(), m.EarliestHorizon()
+	if retentions.AnyOff {
+		return
+	}
 	seen := map[line.ShardID]sighting{}
 	for i, s := range m.Shards {
 		if s.InDoubt() {
@@ -32,11 +36,11 @@ func (t *doubtTimer) endExpired(d *draft, now time.Duration) {
 				first = sighting{s.Doubted, now}
 			}
 			seen[s.ID] = first
-			if now-first.at < m.Retention() {
+			if now-first.at < retentions.Longest {
 				continue
 			}
 		}
-		if next, changed := s.Expire(m.Horizon); changed {
+		if next, changed := s.Expire(horizon); changed {
 			d.edit().Shards[i] = next
 		}
 	}

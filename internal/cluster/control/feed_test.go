@@ -40,7 +40,7 @@ func TestDeltasReachTheSameMapFromAnyVersion(t *testing.T) {
 			case 3:
 				m.Shards[shard], _ = m.Shards[shard].Accept([]shardmap.NodeID{m.Nodes[node].ID}, shardmap.Doubt{Until: int64(m.Version)})
 			case 4:
-				movePresent(&draft{base: f.current, changed: m}, int64(m.Version))
+				m.MovePresent(int64(m.Version))
 			}
 			f.advance(m)
 			history = append(history, m)

@@ -1,12 +1,8 @@
 package control
 
-import (
-	"time"
+import "time"
 
-	"github.com/shardlight/shardlight/internal/model/shardmap"
-)
-
-// horizonClock moves the retention horizon, as far as the map's Tally allows. It goes at most
+// horizonClock moves the retention horizons, as far as the map's Tally allows. It goes at most
 // a quarter faster than the controller's own monotonic clock, to make up for an outage of control.
 type horizonClock struct {
 	movedAt time.Duration
@@ -20,7 +16,7 @@ type nodesTime struct {
 	counted int64
 }
 
-// advance moves the horizon about a hundred times in each retention period, and
+// advance moves the horizons about a hundred times in the shortest retention, and
 // at least once a minute.
 func (h *horizonClock) advance(d *draft, now time.Duration, ask func() (nodesTime, bool)) {
 	m, elapsed := d.read(), now-h.movedAt
@@ -28,7 +24,7 @@ func (h *horizonClock) advance(d *draft, now time.Duration, ask func() (nodesTim
 		h.movedAt = now
 		return
 	}
-	if elapsed < min(max(m.Retention()/100, time.Second), time.Minute) {
+	if elapsed < min(max(m.Retentions().Shortest/100, time.Second), time.Minute) {
 		return
 	}
 	h.movedAt = now
@@ -40,13 +36,7 @@ func (h *horizonClock) advance(d *draft, now time.Duration, ask func() (nodesTim
 	tally := m.NextTally(max(counted, told.counted), told.agreed)
 	if tally != m.Tally {
 		d.edit().Tally = tally
-		movePresent(d, min(tally.Counted, m.Present+int64(elapsed+elapsed/4)))
+		d.edit().MovePresent(min(tally.Counted, m.Present+int64(elapsed+elapsed/4)))
 	}
 	h.doubts.endExpired(d, now)
-}
-
-// movePresent takes the horizon along. Neither goes back.
-func movePresent(d *draft, present int64) {
-	m := d.edit()
-	m.Present, m.Horizon = max(m.Present, present), max(m.Horizon, shardmap.HorizonAt(present, m.Retention()))
 }

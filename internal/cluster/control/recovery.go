@@ -111,8 +111,10 @@ func endRecovery(_ *controller, d *draft, request api.AdminRequest) (string, err
 		return "Control is not waiting for any node. Nothing was changed.", nil
 	}
 	retention := "Nothing is deleted, since the retention is off."
-	if m.Retention() > 0 {
-		retention = fmt.Sprintf("Lines are deleted %s after they arrive.", m.Retention())
+	if shortest := m.Retentions().Shortest; shortest > 0 && m.Settings.HasOtherDatasets() {
+		retention = fmt.Sprintf("Lines are deleted by their datasets' retentions, of which the shortest is %s.", shortest)
+	} else if shortest > 0 {
+		retention = fmt.Sprintf("Lines are deleted %s after they arrive.", shortest)
 	}
 	if !request.Confirm {
 		return "", unconfirmed("%s may know of a later retention, or of nodes that this map lacks. Check both in `shardlight status`. "+

@@ -141,7 +141,7 @@ func (c *controller) isAhead(beat *msg.Heartbeat) bool {
 	if n := m.Node(beat.Node); n != nil && n.Reserved() && beat.Version > 0 {
 		return true
 	}
-	return beat.Version > m.Version || beat.Horizon > m.Horizon || beat.Nodes > len(m.Nodes) ||
+	return beat.Version > m.Version || beat.Horizon > m.LatestHorizon() || beat.Nodes > len(m.Nodes) ||
 		slices.ContainsFunc(beat.Reports, func(r shardmap.Report) bool {
 			return int(r.Shard) < len(m.Shards) && r.Epoch > m.Shards[r.Shard].Epoch
 		})

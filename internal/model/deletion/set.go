@@ -14,7 +14,7 @@ func (s Set) Equal(other Set) bool {
 	return slices.EqualFunc(s, other, func(a, b *Record) bool { return a.id == b.id && a.horizon == b.horizon && a.Locked() == b.Locked() })
 }
 
-// Horizon returns the arrival before which the set removes whole batches, or 0 if it removes none.
+// Horizon returns the arrival before which the set removes whole batches of the default dataset, or 0 if it removes none.
 func (s Set) Horizon() (horizon int64) {
 	for _, r := range s {
 		horizon = max(horizon, r.horizon)
@@ -25,7 +25,7 @@ func (s Set) Horizon() (horizon int64) {
 // Removes reports whether the set removes a batch whole.
 func (s Set) Removes(b *line.Batch) bool {
 	horizon := s.Horizon()
-	return horizon > 0 && b.Arrival < horizon
+	return horizon > 0 && b.Dataset == 0 && b.Arrival < horizon
 }
 
 // During returns the records that may have lines in a batch, all of whose lines have first <= time <= last.

@@ -20,6 +20,14 @@ func Ref(c *Codec, num Number, r *line.BatchRef) {
 // Refs is a list of references to batches.
 func Refs(c *Codec, num Number, refs *[]line.BatchRef) { List(c, num, refs, walkRef) }
 
+// Horizons is a list of datasets' horizons.
+func Horizons(c *Codec, num Number, horizons *line.Horizons) {
+	List(c, num, (*[]line.Horizon)(horizons), func(c *Codec, h *line.Horizon) {
+		Uint(c, 1, &h.Dataset)
+		Int(c, 2, &h.Arrival)
+	})
+}
+
 // Batch is a whole batch. Decoded, its payload aliases the input.
 func Batch(c *Codec, num Number, b *line.Batch) {
 	Nested(c, num, func() { WalkBatch(c, b) })

@@ -1,7 +1,6 @@
 package settings
 
 import (
-	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -63,12 +62,7 @@ func checkDataset(all Set, name string, d Dataset) error {
 			return fmt.Errorf("the names %q and %q have the same hash, by which lines are stored: choose another", name, e.Name)
 		case shared >= 0:
 			return fmt.Errorf("%q is already an alias of the dataset %q", other.Aliases[shared], e.Name)
-		case !e.removed() && d.Retention != 0 || other.Retention != 0:
-			return errors.New("this release does not support a retention yet where there are several datasets")
 		}
-	}
-	if name != DefaultDataset && d.Retention != 0 {
-		return errors.New("this release does not support a retention yet where there are several datasets")
 	}
 	return nil
 }
@@ -84,6 +78,18 @@ func (s Set) FindDataset(nameOrAlias string) (name string, ok bool) {
 		}
 	}
 	return "", false
+}
+
+// EachDataset yields every dataset and its name, the default one first.
+func (s Set) EachDataset(yield func(name string, d Dataset) bool) {
+	if d, _ := Datasets.Get(s, DefaultDataset); !yield(DefaultDataset, d) {
+		return
+	}
+	for _, e := range s.ofKind(datasetsKind) {
+		if d, exists := e.decoded.(Dataset); exists && e.Name != DefaultDataset && !yield(e.Name, d) {
+			return
+		}
+	}
 }
 
 // HasOtherDatasets reports whether there is any but the default one.

@@ -29,7 +29,7 @@ type Deletion struct {
 	Lines, Bytes int
 	// Before is that of the record's rule, or 0 if the delete has not kept its query.
 	Before int64
-	// Horizon is the map's at that time, unless the delete keeps its query or a restore brought it. The delete removes every batch that arrived before it.
+	// Horizon is the map's at that time, unless the delete keeps its query or a restore brought it. The delete removes every batch of the default dataset that arrived before it.
 	Horizon int64
 	// Erased means that every node has reported its disk to be free of the lines.
 	Erased bool

@@ -8,6 +8,7 @@ package shardmap
 import (
 	"slices"
 
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/settings"
 )
 
@@ -71,14 +72,16 @@ type Map struct {
 	Shards []Shard
 	// Growths are the times that shards were added, oldest first. Only the last can be unfinished.
 	Growths []Growth
-	// Horizon is in Unix nanoseconds. Batches that arrived before it may be
+	// Horizon is the default dataset's, in Unix nanoseconds. Its batches that arrived before it may be
 	// deleted. It only advances, and is 0 until a retention is first set.
 	Horizon int64
+	// Horizons are the same for the other datasets, with those that have been removed.
+	Horizons line.Horizons
 	// Settings are what operators have set.
 	Settings settings.Set
 	// Deletions are the deletes that operators have made, oldest first. The list only grows.
 	Deletions []Deletion
-	// Present is the time that Horizon trails, so nothing arrives before it.
+	// Present is the time that the horizons trail, so nothing arrives before it.
 	// The horizon plus the retention can be in the future, just after the retention was raised.
 	Present int64
 	// Tally says how far Present may go.

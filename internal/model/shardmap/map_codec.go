@@ -62,6 +62,7 @@ func (m *Map) Walk(c *pb.Codec) {
 	pb.Structs(c, 53, &m.Restoring)
 	pb.Uint(c, 60, &m.ClusterVersion)
 	pb.Struct(c, 61, &m.Settings)
+	pb.Horizons(c, 62, &m.Horizons)
 }
 
 // Sum tells apart two maps with the same version, which can only arise after control has lost its state.

@@ -20,6 +20,7 @@ func (m *Map) mergeCommon(other *Map) {
 	}
 	m.keepDeletions(other)
 	m.Horizon = max(m.Horizon, other.Horizon)
+	m.Horizons, _ = m.Horizons.Raise(other.Horizons...)
 	if other.Present > m.Present {
 		m.Present, m.Tally = other.Present, other.Tally
 	}

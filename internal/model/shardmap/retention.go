@@ -1,6 +1,12 @@
 package shardmap
 
-import "time"
+import (
+	"cmp"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/settings"
+)
 
 // Every acknowledgement keeps its lines for a retention, even if a replica had them already. A copy that
 // arrived within the grace stands for a retry, which then costs nothing. The horizon trails by as much
@@ -16,11 +22,91 @@ func HorizonAt(present int64, retention time.Duration) int64 {
 	return present - int64(retention) - grace(retention)
 }
 
-// StandsSince returns the earliest arrival of a copy that may stand for a batch with this arrival.
-// With no retention, that is any copy which has not expired.
-func (m *Map) StandsSince(arrival int64) int64 {
-	if m.Retention() == 0 {
+// HorizonOf returns a dataset's horizon, or 0.
+func (m *Map) HorizonOf(d line.Dataset) int64 {
+	if d == 0 {
 		return m.Horizon
 	}
-	return max(m.Horizon, arrival-grace(m.Retention()))
+	return m.Horizons.Of(d)
+}
+
+// RaiseHorizon moves a dataset's horizon, unless that would take it back.
+func (m *Map) RaiseHorizon(d line.Dataset, horizon int64) {
+	if d == 0 {
+		m.Horizon = max(m.Horizon, horizon)
+	} else {
+		m.Horizons, _ = m.Horizons.Raise(line.Horizon{Dataset: d, Arrival: horizon})
+	}
+}
+
+// MovePresent takes along the horizon of each dataset that has a retention. None goes back.
+func (m *Map) MovePresent(present int64) {
+	m.Present = max(m.Present, present)
+	for name, d := range m.Settings.EachDataset {
+		if d.Retention > 0 {
+			m.RaiseHorizon(line.DatasetNamed(name), HorizonAt(present, time.Duration(d.Retention)))
+		}
+	}
+}
+
+// LatestHorizon returns the arrival from which no batch has expired, or 0.
+func (m *Map) LatestHorizon() int64 { return max(m.Horizon, m.Horizons.Latest()) }
+
+// EarliestHorizon returns the arrival before which every batch has expired, or 0.
+func (m *Map) EarliestHorizon() int64 {
+	earliest := m.Horizon
+	for name := range m.Settings.EachDataset {
+		earliest = min(earliest, m.HorizonOf(line.DatasetNamed(name)))
+	}
+	return earliest
+}
+
+// Retentions sums up those of all the datasets.
+type Retentions struct {
+	// Shortest and Longest are among those that are not off. They are 0 if all are.
+	Shortest, Longest time.Duration
+	// AnyOff means that some lines are kept for good.
+	AnyOff bool
+}
+
+// Retentions returns those of the map's settings.
+func (m *Map) Retentions() (all Retentions) {
+	for _, d := range m.Settings.EachDataset {
+		if retention := time.Duration(d.Retention); retention == 0 {
+			all.AnyOff = true
+		} else {
+			all.Shortest, all.Longest = min(retention, cmp.Or(all.Shortest, retention)), max(all.Longest, retention)
+		}
+	}
+	return all
+}
+
+// RetentionOf returns a dataset's retention, which is 0 if its lines are kept for good.
+func (m *Map) RetentionOf(d line.Dataset) time.Duration {
+	name, _ := m.Settings.NumberedDataset(d)
+	dataset, _ := settings.Datasets.Get(m.Settings, name)
+	return time.Duration(dataset.Retention)
+}
+
+// Unexpired returns a batch's arrival, unless that is before its horizon. Then it returns the arrival of a line that comes now.
+// A batch of a dataset that has been removed stays expired, so that replicas refuse it.
+func (m *Map) Unexpired(b *line.Batch, now int64) int64 {
+	horizon := m.HorizonOf(b.Dataset)
+	if b.Arrival >= horizon {
+		return b.Arrival
+	}
+	if _, exists := m.Settings.NumberedDataset(b.Dataset); !exists {
+		return b.Arrival
+	}
+	return max(now, m.Present, horizon)
+}
+
+// StandsSince returns the earliest arrival of a copy that may stand for a batch.
+// With no retention, that is any copy which has not expired.
+func (m *Map) StandsSince(b *line.Batch) int64 {
+	horizon, retention := m.HorizonOf(b.Dataset), m.RetentionOf(b.Dataset)
+	if retention == 0 {
+		return horizon
+	}
+	return max(horizon, b.Arrival-grace(retention))
 }

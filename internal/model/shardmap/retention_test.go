@@ -3,6 +3,8 @@ package shardmap
 import (
 	"testing"
 	"time"
+
+	"github.com/shardlight/shardlight/internal/model/line"
 )
 
 func TestACopyThatStandsForAResendLastsARetentionFromIt(t *testing.T) {
@@ -15,7 +17,7 @@ func TestACopyThatStandsForAResendLastsARetentionFromIt(t *testing.T) {
 	} {
 		m := &Map{Horizon: HorizonAt(resent, c.then)}
 		m.SetRetention(c.then, 1)
-		earliest := m.StandsSince(resent)
+		earliest := m.StandsSince(&line.Batch{Arrival: resent})
 		if got := time.Duration(resent - earliest); got != c.grace {
 			t.Errorf("under %v, a retry is free for %v", c.then, got)
 		}
@@ -23,7 +25,7 @@ func TestACopyThatStandsForAResendLastsARetentionFromIt(t *testing.T) {
 			t.Errorf("under %v and then %v, a copy goes %v early", c.then, c.later, time.Duration(early))
 		}
 	}
-	if got := (&Map{Horizon: 7}).StandsSince(resent); got != 7 {
+	if got := (&Map{Horizon: 7}).StandsSince(&line.Batch{Arrival: resent}); got != 7 {
 		t.Errorf("with no retention, a copy stands from %d on", got)
 	}
 }

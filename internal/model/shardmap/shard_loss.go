@@ -23,8 +23,8 @@ const RestoreReason = "restored from a backup, which may lack later lines"
 // MayHaveHadMore reports whether the cluster may have saved lines that its shards no longer hold, through a loss or the retention.
 func (m *Map) MayHaveHadMore() bool {
 	// An acknowledgement keeps only the last doubt, and restored lines may be older than the cluster.
-	return m.Horizon > m.Created || slices.ContainsFunc(m.Shards, func(s Shard) bool {
-		return slices.ContainsFunc(s.Doubts, func(d Doubt) bool { return d.Reason != RestoreReason || s.Acknowledged != 0 || m.Horizon != 0 })
+	return m.LatestHorizon() > m.Created || slices.ContainsFunc(m.Shards, func(s Shard) bool {
+		return slices.ContainsFunc(s.Doubts, func(d Doubt) bool { return d.Reason != RestoreReason || s.Acknowledged != 0 || m.LatestHorizon() != 0 })
 	})
 }
 

@@ -10,7 +10,7 @@ import (
 // was switched off, so it takes no clock's word that time has passed. It gains in two ways:
 //
 //   - By the time that a running member sees pass on its monotonic clock.
-//   - By its lag behind the clocks, once that has lasted for a whole retention. The lines from before
+//   - By its lag behind the clocks, once that has lasted for the longest retention. The lines from before
 //     have had their time by then, and all later ones are dated by clocks that were so far ahead.
 //
 // So if the clocks gain a day that nobody saw, lines from before are still kept for their whole retention.
@@ -39,7 +39,7 @@ func (m *Map) NextTally(counted, clock int64) Tally {
 	t.Counted = m.BoundCount(counted, clock)
 	lag := time.Duration(max(0, clock-t.Counted))
 	t.Lag = min(t.Lag, lag)
-	if t.Counted-t.LagSince >= int64(m.Retention()) {
+	if t.Counted-t.LagSince >= int64(m.Retentions().Longest) {
 		t.Counted += int64(t.Lag)
 		t.Lag, t.LagSince = lag-t.Lag, t.Counted
 	} else if lag > 2*t.Lag {

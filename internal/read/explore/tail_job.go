@@ -117,7 +117,7 @@ func (j *tailJob) Step() (msg.Reply, error) {
 	}
 	j.reply.Matching = j.slow != nil && !j.slow.finished && j.lines == 0
 	j.park() // before the reply, which the next round follows closely
-	j.reply.Marks, j.reply.Horizon = j.marks(), j.log.Store().Horizon()/millisecond
+	j.reply.Marks, j.reply.Horizon = j.marks(), j.log.Horizon()/millisecond
 	j.reply.Held = append(j.logs.Held(0), j.reply.Marks[0])
 	// While the tail is behind, its other marks stand still, so all is worth remembering.
 	if !j.reply.More {
@@ -241,7 +241,7 @@ func (j *tailJob) list() (entries, wanted []segment.Entry, upTo line.Pos, err er
 // arrived after the tail began is wanted even so, since the one that was jumped over may have expired.
 func (j *tailJob) isListed(e *segment.Entry) bool {
 	tag := tagOf(e.ID)
-	return j.shown[tag] || j.shown[jumpedTag(tag)] && (e.Arrival/millisecond <= j.request.Began || j.log.Store().Horizon() <= 0)
+	return j.shown[tag] || j.shown[jumpedTag(tag)] && (e.Arrival/millisecond <= j.request.Began || j.log.Store().HorizonOf(e.Dataset) <= 0)
 }
 
 // matchSome is match, unless that would be a long step. It then prepares for
@@ -347,9 +347,10 @@ func (j *tailJob) match(entries []segment.Entry) (matched []msg.TailedBatch, err
 	return matched, err
 }
 
-// skipTo crosses a hole in the log, if there is one.
+// skipTo crosses a hole in the log, if there is one. Where other datasets expire sooner than the tail's,
+// they leave holes too. The gateway then tells from the reply's Horizon whether the tail has missed a line.
 func (j *tailJob) skipTo(pos line.Pos) {
-	if j.at < pos && !j.reply.Jumped {
+	if j.at < pos && !j.reply.Jumped && j.log.Horizon() >= j.log.Store().LatestHorizon() {
 		j.reply.Gap = gapRemoved
 	}
 	j.at = pos
@@ -387,7 +388,7 @@ func (j *tailJob) add(e *segment.Entry, out msg.TailedBatch) error {
 // copies too, so it shows a batch where it first meets it. Whether it showed one that has expired is for the gateway to decide.
 func (j *tailJob) firstCopy(e *segment.Entry) (segment.Entry, error) {
 	earlier, err := j.log.Replaced(e)
-	since := max((j.request.Began-j.request.Early)*millisecond, j.log.Store().Horizon())
+	since := max((j.request.Began-j.request.Early)*millisecond, j.log.Store().HorizonOf(e.Dataset))
 	for _, each := range earlier {
 		if each.Arrival >= since {
 			return each, err

@@ -52,7 +52,7 @@ func patterns(c *Call) error {
 	t.addSamples(t.listed)
 	c.wantsAdvice, c.matched = true, reply.Total
 	since := request.From - request.Compare
-	if horizon := c.service.cluster.Map().Horizon; horizon != 0 && since < horizon && horizon <= request.From {
+	if _, horizon := c.latestHorizon(); horizon != 0 && since < horizon && horizon <= request.From {
 		c.Hints = append(c.Hints, api.Hint{Message: "The earlier range reaches past the retention, so patterns may only seem to be new or surging."})
 	}
 	items := make([]api.Pattern, len(t.listed))

@@ -5,16 +5,32 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/model/line"
 )
 
 // hintAtRetention says so if the range reaches back to times whose lines may
 // have been deleted. A request with no range, such as a tail, gets no hint.
 func (c *Call) hintAtRetention(summary *api.Summary) {
-	horizon := c.service.cluster.Map().Horizon
+	dataset, horizon := c.latestHorizon()
 	if horizon == 0 || c.From >= horizon || summary.From.IsZero() {
 		return
 	}
+	of := ""
+	if c.Datasets != line.DefaultDataset {
+		of = " of the dataset " + dataset
+	}
 	summary.Hints = append(summary.Hints, api.Hint{Message: fmt.Sprintf(
-		"The range reaches past the retention: lines that arrived before %s may have been deleted.",
-		time.Unix(0, horizon).UTC().Format(time.RFC3339))})
+		"The range reaches past the retention%s: lines that arrived before %s may have been deleted.",
+		of, time.Unix(0, horizon).UTC().Format(time.RFC3339))})
+}
+
+// latestHorizon returns the latest horizon among the call's datasets, or 0, and whose it is.
+func (c *Call) latestHorizon() (dataset string, horizon int64) {
+	m := c.service.cluster.Map()
+	for name := range c.Datasets.All {
+		if own := m.HorizonOf(line.DatasetNamed(name)); own > horizon {
+			dataset, horizon = name, own
+		}
+	}
+	return dataset, horizon
 }

@@ -39,12 +39,15 @@ const (
 )
 
 // Log is the replica's disk. *store.Store implements it, and documents it. Only
-// End, State, Damage, Writable, Expire, Horizon, HasSetAside and Whole are called outside a job.
+// End, State, Damage, Writable, Expire, the horizons, HasSetAside and Whole are called outside a job.
 type Log interface {
 	AppendUnlessHeld(b *line.Batch, since int64) (held store.Held, fresh bool, err error)
 	Writable() error
-	Expire(horizon int64)
+	Expire(horizon int64, others ...line.Horizon)
 	Horizon() int64
+	Horizons() line.Horizons
+	HorizonOf(d line.Dataset) int64
+	LatestHorizon() int64
 	Sync() (line.Pos, error)
 	End() line.Pos
 	Lookup(ref line.BatchRef) (segment.Entry, error)

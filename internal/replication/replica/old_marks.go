@@ -77,7 +77,7 @@ func (r *Replica) tagAt(pos line.Pos) (at oldTag, known bool) {
 func (r *Replica) diverged(m shardmap.Mark) bool {
 	at, _ := r.tagAt(m.Pos)
 	if at.gone { // Only damage takes a batch before its time.
-		return m.Arrived != 0 && r.log.Horizon() <= m.Arrived.Nanos() && msg.Incarnation(m.Incarnation) > r.damagedIn
+		return m.Arrived != 0 && r.log.LatestHorizon() <= m.Arrived.Nanos() && msg.Incarnation(m.Incarnation) > r.damagedIn
 	}
 	return at.tag != 0 && m.Tag != 0 && at.tag != m.Tag
 }

@@ -164,7 +164,7 @@ func (r *Replica) Configure(s shardmap.Shard) {
 // Expire lets the log delete batches that arrived before horizon (Unix
 // nanoseconds). From then on the replica neither copies such a batch, nor lets
 // one stand for a later copy.
-func (r *Replica) Expire(horizon int64) { r.log.Expire(horizon) }
+func (r *Replica) Expire(horizon int64, others ...line.Horizon) { r.log.Expire(horizon, others...) }
 
 // Tick lets time pass. Call it at Deadline, and when the store reports damage.
 func (r *Replica) Tick() {

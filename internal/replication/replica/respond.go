@@ -171,7 +171,7 @@ func (r *Replica) list(q peerRequest, cursor msg.Cursor, rebuilding bool) {
 	after := min(r.chain.resume(cursor), end)
 	r.notePeerHolds(q.route.Asker, after)
 	m := &msg.Listing{
-		Route: q.route, Known: r.incarnations(), Marks: r.marks(), Proven: r.proven, Lost: r.lost, Horizon: r.log.Horizon(),
+		Route: q.route, Known: r.incarnations(), Marks: r.marks(), Proven: r.proven, Lost: r.lost, Horizon: r.log.Horizon(), Horizons: r.log.Horizons(),
 		Through: msg.Cursor{Incarnation: r.chain.last(), Pos: end}, Unstored: q.unstored, Charges: r.chargesAgainst(q.route.Asker),
 	}
 	m.Marks = r.withUnlisted(q.route.Asker, m.Marks)
@@ -209,7 +209,7 @@ func (r *Replica) list(q peerRequest, cursor msg.Cursor, rebuilding bool) {
 				break
 			}
 		}
-		m.Through.Pos, m.Horizon = min(upTo, end), r.log.Horizon()
+		m.Through.Pos, m.Horizon, m.Horizons = min(upTo, end), r.log.Horizon(), r.log.Horizons()
 		m.Left = uint64(end - m.Through.Pos)
 		return m, err
 	})
@@ -222,7 +222,7 @@ func (r *Replica) serveFetch(q peerRequest, m *msg.Fetch) {
 	}
 	q.withoutLaterDeletions(m.Deletions).read(func() (msg.Message, error) {
 		batches, err := r.log.Read(m.Refs, fetchBytes)
-		bodies := &msg.Bodies{Route: q.route, Taken: len(batches), Horizon: r.log.Horizon()}
+		bodies := &msg.Bodies{Route: q.route, Taken: len(batches), Horizon: r.log.Horizon(), Horizons: r.log.Horizons()}
 		bodies.Batches = slices.DeleteFunc(batches, func(b *line.Batch) bool { return b == nil })
 		return bodies, err
 	})

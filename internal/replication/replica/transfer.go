@@ -148,7 +148,7 @@ func (r *Replica) onListing(t *transfer, m *msg.Listing) {
 			return
 		}
 	}
-	r.Expire(m.Horizon) // so that no batch counts as lost which the peer has let expire
+	r.Expire(m.Horizon, m.Horizons...) // so that no batch counts as lost which the peer has let expire
 	if r.provingWithoutRoom() {
 		r.skipListing(t, m)
 		return
@@ -253,9 +253,8 @@ func (r *Replica) onBodies(t *transfer, m *msg.Bodies) {
 		r.stats.RepairedBatches += uint64(len(m.Batches))
 		r.pace(bytes)
 	}
-	r.Expire(m.Horizon)
-	horizon := r.log.Horizon()
-	batches := slices.DeleteFunc(slices.Clone(m.Batches), func(b *line.Batch) bool { return b.Arrival < horizon })
+	r.Expire(m.Horizon, m.Horizons...)
+	batches := slices.DeleteFunc(slices.Clone(m.Batches), func(b *line.Batch) bool { return b.Arrival < r.log.HorizonOf(b.Dataset) })
 	r.appendAll(batches, ownArrival, func(_ store.Held, _ bool, err error) {
 		t.stage = toFetch
 		switch {

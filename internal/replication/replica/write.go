@@ -40,11 +40,12 @@ func (r *Replica) Write(b *line.Batch, since int64, reply func(msg.Message)) {
 		reply(&msg.Refuse{Reason: refusal})
 		refusal, w.reply = 0, func(msg.Message) {}
 	}
-	if refusal == 0 && b.Arrival < r.log.Horizon() {
+	horizon := r.log.HorizonOf(b.Dataset)
+	if refusal == 0 && b.Arrival < horizon {
 		refusal = msg.ReasonBusy // until the gateway learns of the horizon, and dates the batch after it
 	}
 	if refusal == 0 {
-		refusal = r.room(w.bytes, r.recent.has(b.ID, max(since, r.log.Horizon())))
+		refusal = r.room(w.bytes, r.recent.has(b.ID, max(since, horizon)))
 	}
 	if refusal != 0 {
 		w.reply(&msg.Refuse{Reason: refusal})

@@ -42,7 +42,7 @@ type Heartbeat struct {
 	// These show whether that map has something that control's lacks, whatever their versions say.
 	ClusterVersion   shardmap.ClusterVersion
 	CommonSum        uint64
-	Horizon          int64
+	Horizon          int64 // the latest of any dataset
 	Nodes, Deletions int
 	// SavedSum is the CommonSum of the map on the member's disk.
 	SavedSum uint64

@@ -25,8 +25,9 @@ type Export struct {
 	Since int64
 	// GrowthStep, unless 0, is that of the map with which the backup began. A replica with a later fence refuses.
 	GrowthStep uint64
-	// CountBefore, unless 0, asks only how many lines arrived before it.
+	// CountBefore, unless 0, asks only how many lines of the Dataset arrived before it.
 	CountBefore int64
+	Dataset     line.Dataset
 	// Find, unless empty, asks only which of these batches the shard holds.
 	Find []line.BatchRef
 	// Weigh, unless empty, is the record of a delete. It asks only how many lines that would remove.
@@ -46,6 +47,7 @@ func (m *Export) Walk(c *pb.Codec) {
 	pb.Int(c, 7, &m.SinceAgo)
 	pb.Bytes(c, 8, &m.Weigh)
 	pb.Uint(c, 12, &m.GrowthStep)
+	pb.Uint(c, 13, &m.Dataset)
 }
 
 // Exported answers Export.

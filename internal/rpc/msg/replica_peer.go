@@ -138,8 +138,9 @@ type Listing struct {
 	// Cursors are the sender's own, into each source, as far as they are durable
 	// and passed over no loss.
 	Cursors []Cursor
-	// Horizon is the sender's, which accounts for any batch that it no longer lists.
-	Horizon int64
+	// Horizon and Horizons are the sender's, which account for any batch that it no longer lists.
+	Horizon  int64
+	Horizons line.Horizons
 	// Unstored means that the sender is proven, and knows the pull's epoch and incarnations only in memory.
 	// From a given-up node, it means that the listing is not its last word.
 	Unstored bool
@@ -183,6 +184,7 @@ func (m *Listing) Walk(c *pb.Codec) {
 	pb.Int(c, 30, &m.Horizon)
 	pb.Structs(c, 31, &m.Earlier)
 	pb.Uints(c, 32, &m.Arrivals)
+	pb.Horizons(c, 33, &m.Horizons)
 }
 
 // Fetch asks for listed batches, from the incarnation that listed them.
@@ -211,8 +213,9 @@ type Bodies struct {
 	Route
 	Taken   int
 	Batches []*line.Batch
-	// Horizon is the sender's, which accounts for any batch that has expired since it was listed.
-	Horizon int64
+	// Horizon and Horizons are the sender's, which account for any batch that has expired since it was listed.
+	Horizon  int64
+	Horizons line.Horizons
 }
 
 // Kind implements Message.
@@ -224,6 +227,7 @@ func (m *Bodies) Walk(c *pb.Codec) {
 	pb.Uint(c, 6, &m.Taken)
 	pb.Batches(c, 7, &m.Batches)
 	pb.Int(c, 15, &m.Horizon)
+	pb.Horizons(c, 16, &m.Horizons)
 }
 
 // PeerRefusal refuses a peer's request.

@@ -162,3 +162,41 @@ func TestBackupsAndDeletesKeepToTheirDatasets(t *testing.T) {
 	mustSucceed(t, other, "admin", "acknowledge", "--yes")
 	expectCounts(t, other, map[string]int{"default": 10, "audit": 10})
 }
+
+func TestEachDatasetHasItsOwnRetention(t *testing.T) {
+	c := clustertest.Start(t, clustertest.Options{Shards: 1})
+	applySettings(t, c, "datasets: {payments: {retention: 400d}, debug: {}, unwanted: {}}", "--yes")
+	for _, dataset := range []string{"default", "debug", "payments", "unwanted"} {
+		sendTo(c, dataset, "one key")
+	}
+	const next = "datasets: {default: {retention: 2s}, payments: {retention: 400d}, debug: {retention: 1s}, audit: {retention: 1d}}"
+	preview := applySettings(t, c, next)
+	for _, want := range []string{"every line of the dataset default that", "every line of the dataset debug that", "every line of the dataset unwanted (10 now)"} {
+		if !strings.Contains(preview, want) || strings.Contains(preview, "dataset payments") || strings.Contains(preview, "dataset audit") {
+			t.Errorf("the preview lacks %q, or has too much: %s", want, preview)
+		}
+	}
+	expectCounts(t, c, map[string]int{"default": 10, "debug": 10, "payments": 10, "unwanted": 10})
+
+	applySettings(t, c, next, "--yes")
+	clustertest.Eventually(t, "the other datasets to leave every node", func() error {
+		backup := filepath.Join(t.TempDir(), "backup")
+		if got := countsByDataset(t, c); !maps.Equal(got, map[string]int{"payments": 10}) {
+			return fmt.Errorf("the lines are %v", got)
+		}
+		if out := mustSucceed(t, c, "backup", backup); !strings.Contains(out, "10 lines") {
+			return errors.New(out)
+		}
+		return nil
+	})
+	c.Stop()
+	c.Reopen()
+	applySettings(t, c, "datasets: {payments: {}, unwanted: {}}", "--yes")
+	sendTo(c, "unwanted", "another key")
+	clustertest.Eventually(t, "only the new lines of a dataset that is added again", func() error {
+		if got := countsByDataset(t, c); !maps.Equal(got, map[string]int{"payments": 10, "unwanted": 10}) {
+			return fmt.Errorf("the lines are %v", got)
+		}
+		return nil
+	})
+}

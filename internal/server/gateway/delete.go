@@ -105,6 +105,12 @@ func (d *deleter) serve(r *http.Request) (*api.DeleteReply, error) {
 	reply := &api.DeleteReply{Lines: lines, From: time.Unix(0, selection.From).UTC(), To: time.Unix(0, selection.To).UTC(), Hints: selection.Hints}
 	reply.Datasets = selection.Datasets.Names()
 	outcome = fmt.Sprintf("&matched=%d", lines)
+	for name := range selection.Datasets.All {
+		// Only the default dataset's expired lines go with such a delete. Others' could stay on a replica, with no query to find them.
+		if request.ForgetQuery && m.Horizons.Of(line.DatasetNamed(name)) != 0 {
+			return nil, failure{http.StatusConflict, fmt.Errorf("nothing was deleted: the dataset %s has had a retention, so a delete there must keep its query", name)}
+		}
+	}
 	if !request.Confirm {
 		if lines > deletion.MaxLines {
 			reply.Obstacle = errTooManyLines.Error()

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -14,6 +15,9 @@ import (
 
 func (s source) Find(ref line.BatchRef, through line.Pos) (line.Pos, error) {
 	info := s.Info()
+	if info.Gaps > 0 {
+		return s.findAmongGaps(ref, through)
+	}
 	number, found, err := s.table.Find(ref.ID, int(min(through, info.Last))+1-int(info.First))
 	if !found {
 		return 0, err
@@ -21,11 +25,23 @@ func (s source) Find(ref line.BatchRef, through line.Pos) (line.Pos, error) {
 	return info.First + line.Pos(number), nil
 }
 
+func (s source) findAmongGaps(ref line.BatchRef, through line.Pos) (pos line.Pos, err error) {
+	readErr := table.Use(s.table, nil, func(c table.Cursor, _ *rowset.Arena) {
+		var number int
+		var found bool
+		number, found, err = s.table.Find(ref.ID, c.Before(min(through, s.Info().Last)+1))
+		if found {
+			pos = c.Position(uint32(number))
+		}
+	})
+	return pos, cmp.Or(readErr, err)
+}
+
 func (s source) Entries(dst []Entry, first line.Pos, limit int) ([]Entry, error) {
 	info := s.Info()
 	err := table.Use(s.table, nil, func(c table.Cursor, _ *rowset.Arena) {
-		for pos := max(first, info.First); pos <= info.Last && limit > 0; pos, limit = pos+1, limit-1 {
-			dst = append(dst, Entry{Pos: pos, Batch: c.Batch(uint32(pos - info.First))})
+		for number := c.Before(first); number < info.Batches() && limit > 0; number, limit = number+1, limit-1 {
+			dst = append(dst, Entry{Pos: c.Position(uint32(number)), Batch: c.Batch(uint32(number))})
 		}
 	})
 	return dst, err
@@ -55,7 +71,10 @@ const (
 	chunkBatches    = 64
 )
 
-var errTooLarge = errors.New("the batches are too large to rebuild together")
+var (
+	errTooLarge = errors.New("the batches are too large to rebuild together")
+	errGap      = errors.New("a batch was asked for at a position that has none")
+)
 
 func encodeBatches(s batchReader, positions []line.Pos) ([]*line.Batch, error) {
 	batches, bytes := make([]*line.Batch, 0, len(positions)), 0
@@ -83,11 +102,22 @@ func checkPositions(info *Info, positions []line.Pos) error {
 	return nil
 }
 
-// rowsOf returns the rows of the batches at the positions.
+// numberAt returns the number of the batch at one of a table's positions, unless that is a gap.
+func numberAt(c table.Cursor, info *Info, pos line.Pos) (number uint32, found bool) {
+	if info.Gaps == 0 {
+		return uint32(pos - info.First), true
+	}
+	number = uint32(c.Before(pos))
+	return number, c.Position(number) == pos
+}
+
+// rowsOf returns the rows of the batches at the positions. A gap has none.
 func rowsOf(c table.Cursor, sets *rowset.Arena, info *Info, positions []line.Pos) rowset.Set {
 	numbers, rows := sets.New(info.Batches()), sets.New(int(info.Lines))
 	for _, pos := range positions {
-		numbers.Add(int(pos - info.First))
+		if number, found := numberAt(c, info, pos); found {
+			numbers.Add(int(number))
+		}
 	}
 	c.InBatches(numbers, rows)
 	return rows
@@ -111,7 +141,7 @@ func (s source) readBatches(positions []line.Pos, pause query.Pause, visit batch
 			run = max(run/8, chunkBatches)
 			continue
 		}
-		if err := d.each(s.Info(), positions[:run], visit); err != nil {
+		if err := d.each(positions[:run], visit); err != nil {
 			return err
 		}
 		positions, run = positions[run:], 2*run
@@ -121,7 +151,9 @@ func (s source) readBatches(positions []line.Pos, pause query.Pause, visit batch
 
 // decoded is the lines of some batches, in the order of their rows.
 type decoded struct {
+	// headers and numbers have one for each batch.
 	headers []line.Batch
+	numbers []uint32
 	origins []table.Origin
 	// chunks has the lines, and starts the place in origins of each chunk's first.
 	chunks []table.Records
@@ -154,7 +186,9 @@ func (s source) decode(positions []line.Pos, pause query.Pause) (d decoded, fits
 			d.chunks, d.starts, start = append(d.chunks, chunk), append(d.starts, start), end
 		}
 		for _, pos := range positions {
-			d.headers = append(d.headers, c.Batch(uint32(pos-info.First)))
+			if number, found := numberAt(c, info, pos); found {
+				d.headers, d.numbers = append(d.headers, c.Batch(number)), append(d.numbers, number)
+			}
 		}
 		fits = true
 	})
@@ -174,11 +208,14 @@ func chunkLength(origins []table.Origin) int {
 }
 
 // each visits the batches, which are those at the positions.
-func (d *decoded) each(info *Info, positions []line.Pos, visit batchVisitor) error {
+func (d *decoded) each(positions []line.Pos, visit batchVisitor) error {
+	if len(d.numbers) < len(positions) {
+		return errGap
+	}
 	// byIndex has, for each batch, the place in origins of each of its lines.
 	byIndex := map[uint32][]int{}
-	for i, pos := range positions {
-		byIndex[uint32(pos-info.First)] = make([]int, d.headers[i].Lines)
+	for i, number := range d.numbers {
+		byIndex[number] = make([]int, d.headers[i].Lines)
 	}
 	for place, o := range d.origins {
 		byIndex[o.Batch][o.Index] = place
@@ -187,7 +224,7 @@ func (d *decoded) each(info *Info, positions []line.Pos, visit batchVisitor) err
 	var fields []line.Field
 	for i, pos := range positions {
 		records, fields = records[:0], fields[:0]
-		for _, place := range byIndex[uint32(pos-info.First)] {
+		for _, place := range byIndex[d.numbers[i]] {
 			start := len(fields)
 			record := line.Record{Time: d.origins[place].Time, Fields: fields}
 			next, _ := slices.BinarySearch(d.starts, place+1)

@@ -65,6 +65,12 @@ func (d *Datasets) equal(other *Datasets) bool {
 	return d == other || d != nil && other != nil && d.list == other.list
 }
 
+// Numbers returns theirs, which the caller must not change.
+func (d *Datasets) Numbers() []line.Dataset { return d.numbers }
+
+// Share is one dataset's part of a source.
+type Share = table.Share
+
 // Coverage is how much of a table some datasets have.
 type Coverage uint8
 

@@ -67,7 +67,10 @@ func (p *Plan) visitMatches(t table.Table, c table.Cursor, sets *rowset.Arena, p
 	}
 	info := t.Info()
 	if p.datasets.Cover(info) != CoversAll {
-		positions = slices.DeleteFunc(slices.Clone(positions), func(pos line.Pos) bool { return !p.datasets.Has(c.Batch(uint32(pos - info.First)).Dataset) })
+		positions = slices.DeleteFunc(slices.Clone(positions), func(pos line.Pos) bool {
+			number, _ := numberAt(c, info, pos)
+			return !p.datasets.Has(c.Batch(number).Dataset)
+		})
 	}
 	live := rowsOf(c, sets, info, positions)
 	p.hidden.removeFrom(live, t, c, sets)
@@ -91,7 +94,7 @@ func (p *Plan) visitMatches(t table.Table, c table.Cursor, sets *rowset.Arena, p
 			o := origins[place]
 			record.Time, record.Fields = o.Time, record.Fields[:0]
 			lines.Get(i, &record)
-			if pipeline.Run(&record) && !visit(info.First+line.Pos(o.Batch), o.Index, &record) {
+			if pipeline.Run(&record) && !visit(c.Position(o.Batch), o.Index, &record) {
 				return false
 			}
 		}

@@ -15,7 +15,7 @@ import (
 // they still hold their text or have been blanked. It is safe for concurrent use, and nil hides nothing.
 type Hidden struct {
 	set deletion.Set
-	// horizon is the set's. Every row of a batch that arrived before it is hidden.
+	// horizon is the set's. Every row of a batch that the set Removes is hidden.
 	horizon  int64
 	progress deletion.Progress
 
@@ -143,13 +143,13 @@ func (h *Hidden) deletedRows(c table.Cursor, sets *rowset.Arena, info *Info, fir
 	indexes, whole := map[uint32][]uint32{}, map[uint32]bool{} // by the batch's number
 	var positions []line.Pos
 	for number := uint32(first); (len(set) > 0 || h.horizon > 0) && int(number) < info.Batches(); number++ {
-		if h.horizon > 0 && c.Batch(number).Arrival < h.horizon {
-			whole[number], positions = true, append(positions, info.First+line.Pos(number))
+		if h.horizon > 0 && h.set.Removes(new(c.Batch(number))) {
+			whole[number], positions = true, append(positions, c.Position(number))
 			continue
 		}
 		own := set.Indexes(c.BatchID(number))
 		if len(own) > 0 {
-			indexes[number], positions = own, append(positions, info.First+line.Pos(number))
+			indexes[number], positions = own, append(positions, c.Position(number))
 		}
 	}
 	if len(positions) == 0 {
@@ -191,7 +191,7 @@ func (h *Hidden) without(found rowset.Frozen, t table.Table, c table.Cursor, set
 func (h *Hidden) HasText(s Source, pause query.Pause) (found bool, err error) {
 	if info := s.Info(); h.Set().Horizon() > 0 && info.Lines > 0 {
 		entries, err := s.Entries(nil, info.First, info.Batches())
-		if err != nil || slices.ContainsFunc(entries, func(e Entry) bool { return e.Arrival < h.horizon }) {
+		if err != nil || slices.ContainsFunc(entries, func(e Entry) bool { return h.set.Removes(&e.Batch) }) {
 			return err == nil, err
 		}
 	}

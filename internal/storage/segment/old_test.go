@@ -163,7 +163,7 @@ func TestRepeatedLongLinesTakeBoundedMemory(t *testing.T) {
 
 	var lines int64
 	for next := s.Info().First; next <= s.Info().Last; {
-		tables, err := Reload(s, next, s.Info().Last, MaxLines, nil, func() error { return nil })
+		tables, err := Reload(s, (&Info{First: next, Last: s.Info().Last}).Positions(), MaxLines, nil, func() error { return nil })
 		if err != nil {
 			t.Fatal(err)
 		}

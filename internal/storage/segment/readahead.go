@@ -24,9 +24,10 @@ const (
 // readAhead is the batches that a segment rebuilt last.
 type readAhead struct {
 	mu sync.Mutex
-	// The last read was of first <= position < end. batches has all of those, or is nil.
+	// The last read was of first <= position < end. batches has all of those, at the positions, or is nil.
 	first, end line.Pos
 	batches    []*line.Batch
+	positions  []line.Pos
 	expiry     *time.Timer
 }
 
@@ -53,39 +54,53 @@ func (s segment) Batches(positions []line.Pos) ([]*line.Batch, error) {
 		return append(batches, more...), err
 	}
 	const growth = 4
-	run := Info{First: first, Last: min(max(last, first+min(growth*length, most)-1), s.Info().Last)}
-	rebuilt, err := s.source.Batches(run.Positions())
+	last = max(last, first+min(growth*length, most)-1)
+	entries, err := s.Entries(nil, first, int(last-first+1))
 	if err != nil {
 		return nil, err
 	}
-	a.keep(first, rebuilt)
+	if entries[0].Pos != first {
+		return nil, errGap
+	}
+	var run []line.Pos
+	for i := 0; i < len(entries) && entries[i].Pos <= last; i++ {
+		run = append(run, entries[i].Pos)
+	}
+	rebuilt, err := s.source.Batches(run)
+	if err != nil {
+		return nil, err
+	}
+	a.keep(run[:len(rebuilt)], rebuilt)
 	batches, _ = a.take(batches, rest)
 	return batches, nil
 }
 
-// batchesOf returns how many of a source's batches have, on average, up to that many lines and bytes of text. It is at least 1.
+// batchesOf returns how many of a source's positions have, on average, up to that many lines and bytes of text. It is at least 1.
 func batchesOf(info *Info, lines, bytes int64) line.Pos {
 	lines = min(lines, bytes*info.Lines/(1+info.TextBytes))
-	return line.Pos(1 + lines*int64(info.Batches())/(1+info.Lines))
+	return line.Pos(1 + lines*int64(info.Batches()+info.Gaps)/(1+info.Lines))
 }
 
 // take appends copies of the batches at the first few positions, for as long as they are kept.
 func (a *readAhead) take(dst []*line.Batch, positions []line.Pos) (batches []*line.Batch, rest []line.Pos) {
-	for len(positions) > 0 && a.batches != nil && a.first <= positions[0] && positions[0] < a.end {
-		dst = append(dst, new(*a.batches[positions[0]-a.first]))
-		positions = positions[1:]
+	for len(positions) > 0 && a.batches != nil {
+		at, kept := slices.BinarySearch(a.positions, positions[0])
+		if !kept {
+			break
+		}
+		dst, positions = append(dst, new(*a.batches[at])), positions[1:]
 	}
 	return dst, positions
 }
 
-func (a *readAhead) keep(first line.Pos, batches []*line.Batch) {
-	a.first, a.end, a.batches = first, first+line.Pos(len(batches)), batches
+func (a *readAhead) keep(positions []line.Pos, batches []*line.Batch) {
+	a.first, a.end, a.positions, a.batches = positions[0], positions[len(positions)-1]+1, positions, batches
 	if a.expiry != nil {
 		a.expiry.Stop()
 	}
 	a.expiry = time.AfterFunc(readAheadFor, func() {
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		a.batches = nil
+		a.positions, a.batches = nil, nil
 	})
 }

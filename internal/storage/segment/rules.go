@@ -34,7 +34,7 @@ func (h *Hidden) withRuledRows(listed []uint32, c table.Cursor, sets *rowset.Are
 		return listed, false
 	}
 	defer sets.Release(sets.Mark())
-	positions, hidden := info.Positions()[first:], sets.New(int(info.Lines))
+	positions, hidden := table.PositionsOf(c, info)[first:], sets.New(int(info.Lines))
 	if hasTombstones {
 		hidden = rowsOf(c, sets, info, positions)
 		tombstones.filter(c, sets, hidden)
@@ -44,7 +44,7 @@ func (h *Hidden) withRuledRows(listed []uint32, c table.Cursor, sets *rowset.Are
 	}
 	for _, r := range pending {
 		covered := slices.DeleteFunc(slices.Clone(positions), func(pos line.Pos) bool {
-			return pos <= h.progress[r.ID()] || !r.Rule().Reaches(new(c.Batch(uint32(pos-info.First))))
+			return pos <= h.progress[r.ID()] || !r.Rule().Reaches(new(c.Batch(uint32(c.Before(pos)))))
 		})
 		for _, row := range takenRows(r.Rule(), c, sets, info, covered, hidden) {
 			hidden.Add(int(row))

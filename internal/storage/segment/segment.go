@@ -107,7 +107,7 @@ func Digest(pause query.Pause, sources ...Source) (sum uint64, err error) {
 	return sum, nil
 }
 
-// Write writes sources, which are in log order with no gap between them, as one segment. w should be buffered.
+// Write writes sources, which are in log order, as one segment. w should be buffered.
 // pause, which may be nil, is called about every millisecond, and stops the work by returning an error.
 func Write(w io.Writer, pause query.Pause, sources ...Source) error {
 	tables, err := tablesOf(sources)

@@ -22,7 +22,7 @@ var (
 	ErrUnreadable = codec.ErrUnreadable
 )
 
-// Source is an immutable run of consecutive batches of one replica's log. It
+// Source is an immutable run of batches of one replica's log. It
 // is safe for concurrent use.
 type Source interface {
 	// Info sums up the source. The caller must not change it.
@@ -36,7 +36,7 @@ type Source interface {
 	Fields(from, to int64, visible Visible, pause query.Pause, names *nameset.Set) Counter
 	// Find returns the position of a batch's last copy up to a position, or 0 if it has none.
 	Find(ref line.BatchRef, through line.Pos) (line.Pos, error)
-	// Entries appends up to limit entries, starting at position first.
+	// Entries appends up to limit entries, from position first on.
 	Entries(dst []Entry, first line.Pos, limit int) ([]Entry, error)
 	// Batches returns the batches at the given positions, in the order asked. It
 	// stops early, after at least one, once their payloads have passed 16 MiB.

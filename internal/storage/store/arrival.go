@@ -5,11 +5,11 @@ import (
 	"github.com/shardlight/shardlight/internal/storage/segment"
 )
 
-// LinesBefore counts the lines that arrived before a time, and are neither deleted nor masked. Segments that lie
+// LinesBefore counts a dataset's lines that arrived before a time, and are neither deleted nor masked. Segments that lie
 // wholly before it, with nothing deleted, cost no I/O. In the others it looks at a bounded number of
 // batches, oldest first, so all reports whether the count is more than a lower bound.
 // Looking for deleted lines has a bound of its own, past which they are counted.
-func (n *Snapshot) LinesBefore(arrival int64) (lines int64, all bool, err error) {
+func (n *Snapshot) LinesBefore(dataset line.Dataset, arrival int64) (lines int64, all bool, err error) {
 	budget, deletedBudget := 1<<16, 1<<16
 	all = true
 	for i := range n.parts() {
@@ -17,14 +17,19 @@ func (n *Snapshot) LinesBefore(arrival int64) (lines int64, all bool, err error)
 		info := p.Info()
 		set := n.Deleted().During(info.MinTime, info.MaxTime)
 		deleted := func(e *segment.Entry) int64 { return int64(len(set.Of(&e.Batch))) }
-		if info.MaxArrival >= arrival {
-			all = all && int(info.Last+1-info.First) <= budget
+		own, found := shareOf(info, dataset)
+		switch {
+		case !found || info.Datasets != nil && own.MinArrival >= arrival:
+		case own.MaxArrival < arrival && len(set) == 0 && !n.mask.Any(info.First, info.Last):
+			lines += own.Lines
+		case own.MaxArrival >= arrival || own.Lines < info.Lines || info.Gaps > 0:
+			all = all && info.Batches() <= budget
 			err = n.visitEntries(i, &budget, func(e *segment.Entry) {
-				if e.Arrival < arrival {
+				if e.Dataset == dataset && e.Arrival < arrival {
 					lines += int64(e.Lines) - deleted(e)
 				}
 			})
-		} else {
+		default:
 			lines += info.Lines
 			for b := range n.mask.Between(info.First, info.Last) {
 				lines -= int64(b.Lines)
@@ -38,6 +43,15 @@ func (n *Snapshot) LinesBefore(arrival int64) (lines int64, all bool, err error)
 		}
 	}
 	return lines, all, nil
+}
+
+func shareOf(info *segment.Info, dataset line.Dataset) (_ segment.Share, found bool) {
+	for share := range info.Shares {
+		if share.Dataset == dataset {
+			return share, true
+		}
+	}
+	return segment.Share{}, false
 }
 
 // visitEntries visits the unmasked batches of part i, and takes each batch from the budget while that lasts.
@@ -54,7 +68,7 @@ func (n *Snapshot) visitEntries(i int, budget *int, visit func(*segment.Entry)) 
 				visit(&entries[j])
 			}
 		}
-		next, *budget = next+line.Pos(len(entries)), *budget-len(entries)
+		next, *budget = entries[len(entries)-1].Pos+1, *budget-len(entries)
 	}
 	return nil
 }

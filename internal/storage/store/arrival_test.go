@@ -17,7 +17,7 @@ func TestReadingByArrival(t *testing.T) {
 	var want int64
 	for i := range 301 {
 		arrival := testBatch(i).Arrival
-		if lines, all, err := n.LinesBefore(arrival); lines != want || !all || err != nil {
+		if lines, all, err := n.LinesBefore(0, arrival); lines != want || !all || err != nil {
 			t.Fatalf("before batch %d: %d lines, not %d (all %t, %v)", i, lines, want, all, err)
 		}
 		want += int64(testBatch(i).Lines)

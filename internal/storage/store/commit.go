@@ -30,6 +30,8 @@ type change struct {
 	Masked []segment.MaskedBatch
 
 	Horizon int64
+	// Horizons are left out while they are as the log has them.
+	Horizons line.Horizons
 	// Applied comes with the manifest.
 	Applied []deletion.Applied
 }
@@ -54,6 +56,7 @@ func (ch *change) Walk(c *pb.Codec) {
 	pb.List(c, 8, &ch.Masked, walkMasked)
 	pb.Int(c, 15, &ch.Horizon)
 	pb.Structs(c, 16, &ch.Applied)
+	pb.Horizons(c, 17, &ch.Horizons)
 }
 
 // What the log takes for a batch beside its payload, and for a segment in the manifest, roughly.
@@ -74,6 +77,9 @@ func (s *Store) changeSince(everything bool) *change {
 		ch.Masked = slices.Collect(s.mask.Between(0, s.active.last()))
 	} else {
 		ch.First, ch.Masked = max(ch.First, s.durable+1), s.unloggedMask
+	}
+	if everything || !slices.Equal(s.horizons, s.loggedHorizons) {
+		ch.Horizons, s.loggedHorizons = s.horizons, s.horizons // If this commit fails, the next has everything.
 	}
 	for _, t := range s.tables() {
 		if last := t.last(); last >= ch.First {

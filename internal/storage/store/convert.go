@@ -53,11 +53,16 @@ func (s *Store) convert(snap *Snapshot) (worked bool, err error) {
 			return false, nil
 		}
 		c.stopWaiting()
-		c.current = &rewrite{store: s, old: old, next: old.info.First}
+		r := &rewrite{store: s, old: old}
+		if _, err := r.list(nil); err != nil {
+			old.unwritable.Store(wouldRecur(err))
+			return true, err
+		}
+		c.current = r
 	}
 	r := c.current
-	err = r.writePiece(r.old.info.Last)
-	finished := r.next > r.old.info.Last
+	err = r.writePiece()
+	finished := len(r.left) == 0
 	switch {
 	case errors.Is(err, syscall.ENOSPC) || err == nil && !finished && !s.hasRoomToConvert(0):
 		c.needBytes = 2 * max(c.needBytes, r.bytes, conversionGrowth*r.old.bytes)

@@ -19,18 +19,28 @@ const (
 
 // nextToCompress returns the oldest segment that should become dense, or nil. The caller holds mu.
 func (s *Store) nextToCompress(files []*file) *file {
-	newest, maxSpan := s.newestArrival(), s.maxArrivalSpan()
+	newest := s.newestArrival()
 	for _, f := range files {
 		age := newest - f.info.MaxArrival
-		if f.source.Dense() || f.source.Old() || f.unwritable.Load() || age < int64(denseAfter) || f.info.MaxArrival-int64(minDenseLife) < s.horizon {
+		if f.source.Dense() || f.source.Old() || f.unwritable.Load() || age < int64(denseAfter) || s.expiresWithin(f, minDenseLife) {
 			continue
 		}
 		// A dense segment is never merged, so it must be too large for that, or too old to be joined by new ones.
-		if fullGain*f.info.Lines > segment.MaxLines || fullGain*f.info.TextBytes > segment.MaxTextBytes || age > maxSpan {
+		if fullGain*f.info.Lines > segment.MaxLines || fullGain*f.info.TextBytes > segment.MaxTextBytes || age > s.maxArrivalSpan(f.info) {
 			return f
 		}
 	}
 	return nil
+}
+
+// expiresWithin reports whether all of a file's lines of some dataset do. The caller holds mu.
+func (s *Store) expiresWithin(f *file, life time.Duration) bool {
+	for share := range f.info.Shares {
+		if share.MaxArrival-int64(life) < s.horizonOf(share.Dataset) {
+			return true
+		}
+	}
+	return false
 }
 
 // compress replaces one segment with its dense form, if one is due and the disk has room. The caller holds mergeMu.

@@ -1,10 +1,8 @@
 package store
 
 import (
-	"cmp"
 	"errors"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -228,9 +226,11 @@ func (s *Store) rewriteBlanked(old *file) error {
 	if c := &s.conversion; c.current != nil && c.current.old == old {
 		c.abandon()
 	}
-	r := &rewrite{store: s, old: old, next: old.info.First, pause: s.shared.newErasePause()}
-	if err := r.writeUnexpired(cmp.Or(s.Deleted().Horizon(), math.MinInt64)); err != nil {
-		r.abandon()
+	r := &rewrite{store: s, old: old, pause: s.shared.newErasePause()}
+	if _, err := r.list(s.Deleted().Removes); err != nil {
+		return err
+	}
+	if err := r.writeRest(); err != nil {
 		return err
 	}
 	err := r.commit()

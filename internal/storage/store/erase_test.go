@@ -160,7 +160,7 @@ func TestDeletedLinesAreNotCountedByArrival(t *testing.T) {
 		var want int64
 		for i := range batches + 1 {
 			b := testBatch(i)
-			if lines, all, err := n.LinesBefore(b.Arrival); lines != want || !all || err != nil {
+			if lines, all, err := n.LinesBefore(0, b.Arrival); lines != want || !all || err != nil {
 				t.Errorf("before batch %d: %d lines, not %d (all %t, %v)", i, lines, want, all, err)
 				break
 			}

@@ -1,50 +1,127 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
 	"strings"
 	"syscall"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/storage/segment"
 )
 
-// Expire lets the store delete batches that arrived before horizon, in Unix
-// nanoseconds. They go a whole segment at a time, in the background. A horizon
-// of 0, or one lower than an earlier one, changes nothing.
-func (s *Store) Expire(horizon int64) {
+// Expire lets the store delete the default dataset's batches that arrived before horizon, in Unix nanoseconds,
+// and likewise those of the other datasets. They go in the background: with their whole segment, or else as trim.go says.
+// A horizon of 0, or one lower than an earlier one, changes nothing.
+func (s *Store) Expire(horizon int64, others ...line.Horizon) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if horizon <= max(s.horizon, 0) || s.view == nil {
+	horizons, othersRose := s.horizons.Raise(others...)
+	rose := horizon > max(s.horizon, 0)
+	if !rose && !othersRose || s.view == nil {
 		return
 	}
-	s.horizon = horizon
-	hasExpired := func(sum *summary) bool { return sum.firstToExpire < horizon }
-	if s.activeIsOld() || slices.ContainsFunc(s.view.summaries, hasExpired) {
+	if rose {
+		s.horizon = horizon
+	}
+	s.horizons = horizons
+	latest := s.latestHorizon()
+	mayHaveExpired := func(sum *summary) bool { return sum.firstToExpire < latest }
+	if s.activeIsOld() || slices.ContainsFunc(s.view.summaries, mayHaveExpired) {
 		s.start(&s.sealing)
 	}
-	if s.mayBeOverdue(s.view.files) {
+	if s.nextToTrim(s.view) != nil {
 		s.start(&s.merging)
 	}
 }
 
-// Horizon returns the latest horizon given to Expire, or 0. One that was given
-// before an Append is as durable as that batch.
-func (s *Store) Horizon() int64 {
+// Horizon returns the default dataset's latest horizon, or 0. One that was given
+// to Expire before an Append is as durable as that batch.
+func (s *Store) Horizon() int64 { return s.HorizonOf(0) }
+
+// HorizonOf is Horizon for any dataset.
+func (s *Store) HorizonOf(d line.Dataset) int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return max(s.horizon, 0)
+	return max(s.horizonOf(d), 0)
 }
 
-// expired and the two functions below need mu held.
-func (s *Store) expired(f *file) bool { return f.info.MaxArrival < s.horizon }
+// Horizons returns those of the datasets other than the default one.
+func (s *Store) Horizons() line.Horizons {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.horizons
+}
 
-// maxArrivalSpan keeps the arrivals in one segment within about an eighth of
-// the time that lines are kept, so that its oldest do not long outlive that.
-func (s *Store) maxArrivalSpan() int64 {
-	if s.horizon == math.MinInt64 {
+// LatestHorizon returns the arrival from which no batch has expired, or 0.
+func (s *Store) LatestHorizon() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.latestHorizon()
+}
+
+// Horizon returns the latest horizon among the snapshot's datasets, or 0.
+func (n *Snapshot) Horizon() (latest int64) {
+	if n.datasets == nil {
+		return n.store.LatestHorizon()
+	}
+	for _, d := range n.datasets.Numbers() {
+		latest = max(latest, n.store.HorizonOf(d))
+	}
+	return latest
+}
+
+// hasExpired reports whether a batch arrived before its horizon.
+func (s *Store) hasExpired(b *line.Batch) bool {
+	horizon := s.HorizonOf(b.Dataset)
+	return horizon > 0 && b.Arrival < horizon
+}
+
+// noHorizon is before every arrival.
+const noHorizon = math.MinInt64
+
+// horizonOf and the functions below it, up to expire, need mu held.
+func (s *Store) horizonOf(d line.Dataset) int64 {
+	if d == 0 {
+		return s.horizon
+	}
+	return cmp.Or(s.horizons.Of(d), noHorizon)
+}
+
+func (s *Store) latestHorizon() int64 { return max(s.horizon, s.horizons.Latest()) }
+
+// expired reports whether all of a file's batches have.
+func (s *Store) expired(f *file) bool {
+	for share := range f.info.Shares {
+		if share.MaxArrival >= s.horizonOf(share.Dataset) {
+			return false
+		}
+	}
+	return true
+}
+
+// keptFor returns about how long a dataset's lines are kept.
+func (s *Store) keptFor(d line.Dataset) int64 {
+	horizon := s.horizonOf(d)
+	if horizon == noHorizon {
 		return math.MaxInt64
 	}
-	return (s.newestArrival() - s.horizon) / 8
+	return max(s.newestArrival(), horizon) - horizon
+}
+
+// maxArrivalSpan keeps the arrivals in one segment within about an eighth of
+// the time that any of its lines are kept, so that its oldest do not long outlive that.
+func (s *Store) maxArrivalSpan(info *segment.Info) int64 {
+	shortest := int64(math.MaxInt64)
+	for share := range info.Shares {
+		shortest = min(shortest, s.keptFor(share.Dataset))
+	}
+	if shortest == math.MaxInt64 {
+		return shortest
+	}
+	return shortest / 8
 }
 
 func (s *Store) newestArrival() int64 {
@@ -56,9 +133,16 @@ func (s *Store) newestArrival() int64 {
 }
 
 func (s *Store) activeIsOld() bool {
-	oldest := s.active.minArrival
-	return len(s.active.batches) > 0 &&
-		(oldest < s.horizon || s.active.source.Info().MaxArrival-oldest > s.maxArrivalSpan())
+	info, oldest := s.active.source.Info(), s.active.minArrival
+	for share := range info.Shares {
+		if info.Datasets == nil {
+			share.MinArrival = oldest
+		}
+		if share.MinArrival < s.horizonOf(share.Dataset) {
+			return true
+		}
+	}
+	return len(s.active.batches) > 0 && info.MaxArrival-oldest > s.maxArrivalSpan(info)
 }
 
 // expire removes expired segments, and freezes a table that has grown old.

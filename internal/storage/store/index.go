@@ -120,7 +120,7 @@ func (x *Index) Unbroken(through line.Pos) bool {
 	var covered line.Pos
 	for i := 0; i < x.parts() && covered < through; i++ {
 		info := x.part(i).Info()
-		if info.First != covered+1 {
+		if info.First != covered+1 || info.Gaps > 0 {
 			return false
 		}
 		covered = info.Last

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/shardlight/shardlight/internal/storage/segment"
@@ -17,12 +18,26 @@ const (
 	maxInputs = 2 * mergeGain
 )
 
+// mergeLimits say which neighbours may be merged.
+type mergeLimits struct {
+	// maxSpan returns the most that the arrivals of a file may differ from those that it is merged with.
+	maxSpan func(*segment.Info) int64
+	// acrossHoles is set where datasets expire at different times, so that what is left of them has holes between.
+	acrossHoles bool
+}
+
+// mergeLimits and the use of its result need mu held.
+func (s *Store) mergeLimits() mergeLimits {
+	mixed := func(sum *summary) bool { return sum.firstMixed != math.MaxInt64 }
+	return mergeLimits{s.maxArrivalSpan, len(s.horizons) > 0 || s.horizon > 0 && slices.ContainsFunc(s.view.summaries, mixed)}
+}
+
 // pickMerge returns the run of neighbours that is most worth merging, or nil.
-func pickMerge(files []*file, maxSpan int64) []*file {
+func pickMerge(files []*file, limits mergeLimits) []*file {
 	var best []*file
 	var bestLines int64
 	for i := range files {
-		run, lines := worthMerging(files[i:], maxSpan)
+		run, lines := worthMerging(files[i:], limits)
 		// Prefer the run that removes a file for the fewest lines rewritten.
 		if run != nil && (best == nil || lines*int64(len(best)-1) < bestLines*int64(len(run)-1)) {
 			best, bestLines = run, lines
@@ -32,17 +47,17 @@ func pickMerge(files []*file, maxSpan int64) []*file {
 }
 
 // worthMerging returns the longest run that starts with the first of the files, if that is worth merging.
-// No run spans a hole, an old, dense or unmergeable segment, or more than maxSpan of arrival times.
-func worthMerging(files []*file, maxSpan int64) (run []*file, lines int64) {
+// No run has an old, dense or unmergeable segment, or passes the limits.
+func worthMerging(files []*file, limits mergeLimits) (run []*file, lines int64) {
 	var textBytes, largest int64
 	earliest, latest := files[0].info.MaxArrival, files[0].info.MaxArrival
-	gain := int64(mergeGain)
+	gain, maxSpan := int64(mergeGain), int64(math.MaxInt64)
 	for i, f := range files[:min(len(files), maxInputs)] {
 		earliest, latest = min(earliest, f.info.MaxArrival), max(latest, f.info.MaxArrival)
-		if f.source.Old() || f.source.Dense() || f.unmergeable.Load() || i > 0 && f.info.First != files[i-1].info.Last+1 {
+		if f.source.Old() || f.source.Dense() || f.unmergeable.Load() || i > 0 && !limits.acrossHoles && f.info.First != files[i-1].info.Last+1 {
 			break
 		}
-		textBytes += f.info.TextBytes
+		textBytes, maxSpan = textBytes+f.info.TextBytes, min(maxSpan, limits.maxSpan(f.info))
 		if lines+f.info.Lines > segment.MaxLines || textBytes > segment.MaxTextBytes || latest-earliest > maxSpan {
 			gain = fullGain
 			break
@@ -58,7 +73,7 @@ func worthMerging(files []*file, maxSpan int64) (run []*file, lines int64) {
 // startMerging starts the merge job if it has work. The caller holds mu.
 func (s *Store) startMerging() {
 	files := s.view.files
-	if s.mayBeOverdue(files) || newestOld(files) != nil || pickMerge(files, s.maxArrivalSpan()) != nil || s.nextToCompress(files) != nil {
+	if s.nextToTrim(s.view) != nil || newestOld(files) != nil || pickMerge(files, s.mergeLimits()) != nil || s.nextToCompress(files) != nil {
 		s.start(&s.merging)
 	}
 }
@@ -78,7 +93,7 @@ func (s *Store) mergeStep() (worked bool, err error) {
 		return false, err
 	}
 	defer snap.Release()
-	run := pickMerge(snap.view.files, s.maxArrivalSpan())
+	run := pickMerge(snap.view.files, s.mergeLimits())
 	s.mu.Unlock()
 
 	if run != nil {

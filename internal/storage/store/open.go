@@ -52,7 +52,7 @@ func (h *Shared) Open(dir string, onDamage func()) (*Store, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.sealing.paused, s.merging.paused = false, false
-	if len(s.view.frozen) > 0 || s.diskErr != nil || s.horizon > 0 {
+	if len(s.view.frozen) > 0 || s.diskErr != nil || s.latestHorizon() > 0 {
 		s.start(&s.sealing)
 	}
 	s.startMerging()
@@ -106,6 +106,7 @@ func (s *Store) recover() error {
 	if saved.Horizon > 0 {
 		s.horizon = saved.Horizon
 	}
+	s.horizons = saved.Horizons
 	saved.Segments = s.withoutExpired(saved.Segments, names)
 	files, err := s.openListed(saved.Segments)
 	salvaging, logIsSound := err == nil && s.damage != nil, s.lostThrough != unknownExtent
@@ -147,6 +148,7 @@ func (s *Store) recover() error {
 		return err
 	}
 	s.mask = s.mask.With(saved.Masked...)
+	s.pruneMaskInGaps(files)
 	if salvaging {
 		if err := s.maskSalvaged(accounted); err != nil {
 			return err
@@ -192,6 +194,7 @@ func (ch *change) apply(next *change) bool {
 	ch.Batches = append(ch.Batches, next.Batches...)
 	ch.Masked = append(ch.Masked, next.Masked...)
 	ch.Horizon = max(ch.Horizon, next.Horizon)
+	ch.Horizons, _ = ch.Horizons.Raise(next.Horizons...)
 	if next.HasState {
 		ch.State = next.State
 	}

@@ -20,7 +20,7 @@ import (
 
 // standsFor reports whether the held copy of a batch makes b needless. since is as in AppendUnlessHeld.
 func (s *Store) standsFor(held *segment.Entry, b *line.Batch, since int64) bool {
-	horizon := s.Horizon()
+	horizon := s.HorizonOf(b.Dataset)
 	if held.Arrival >= b.Arrival || horizon > 0 && b.Arrival < horizon {
 		return true
 	}
@@ -91,4 +91,33 @@ func (x *Index) earlierCopies(except map[SegmentInfo]bool) (earlier []segment.Ma
 		}
 	}
 	return earlier, nil
+}
+
+// maskedInGaps returns the masked positions at which a file has no batch any more. It may read the file.
+func maskedInGaps(mask *segment.Mask, f *file) (gone []line.Pos) {
+	if f.info.Gaps == 0 {
+		return nil
+	}
+	for b := range mask.Between(f.info.First, f.info.Last) {
+		// A position that cannot be read stays masked, which only makes the store's count of lines too low.
+		if entries, err := f.source.Entries(nil, b.Pos, 1); err == nil && entries[0].Pos != b.Pos {
+			gone = append(gone, b.Pos)
+		}
+	}
+	return gone
+}
+
+// pruneMaskInGaps is pruneMask for the positions inside some files. The caller holds a reference to those, and not mu.
+func (s *Store) pruneMaskInGaps(files []*file) {
+	for _, f := range files {
+		s.mu.Lock()
+		mask := s.mask
+		s.mu.Unlock()
+		gone := maskedInGaps(mask, f)
+		s.mu.Lock()
+		for _, pos := range gone {
+			s.mask = s.mask.Without(pos, pos)
+		}
+		s.mu.Unlock()
+	}
 }

@@ -89,7 +89,7 @@ func (m *copyModel) sync(t *rapid.T) {
 
 func (m *copyModel) expire(t *rapid.T) {
 	m.horizon = max(m.horizon, m.now-rapid.Int64Range(0, 100).Draw(t, "retention"))
-	m.store.Expire(m.horizon)
+	m.store.Expire(m.horizon, line.Horizon{Dataset: 1, Arrival: m.horizon}, line.Horizon{Dataset: 2, Arrival: m.horizon})
 }
 
 // crash cuts the power at some operation of a commit and the background work after it.
@@ -128,7 +128,7 @@ func (m *copyModel) loseLog(t *rapid.T) {
 func (m *copyModel) reopen(t *rapid.T, fs *vfs.Mem) {
 	fs.SetHook(nil)
 	m.fs, m.store = fs, m.open(t, fs)
-	m.store.Expire(m.horizon)
+	m.store.Expire(m.horizon, line.Horizon{Dataset: 1, Arrival: m.horizon}, line.Horizon{Dataset: 2, Arrival: m.horizon})
 	end := int(m.store.End())
 	if end < m.synced {
 		t.Fatalf("%d batches were synced, and %d are left", m.synced, end)
@@ -240,7 +240,12 @@ func TestEachBatchShowsOnceUntilItsLastCopyExpires(t *testing.T) {
 				old, oldBatches = n, batches
 
 				lines := int64(len(filterAndSort(batches, syntax.MustParse("*"), everything, false)))
-				before, _, err := n.LinesBefore(m.now + 1)
+				var before int64
+				for dataset := range line.Dataset(3) {
+					own, _, err := n.LinesBefore(dataset, m.now+1)
+					must(t, err)
+					before += own
+				}
 				if stats := m.store.Stats(); stats.Lines != lines || before != lines || err != nil {
 					t.Fatalf("there are %d lines, but Stats has %d and LinesBefore %d: %v", lines, stats.Lines, before, err)
 				}

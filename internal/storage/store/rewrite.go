@@ -3,19 +3,22 @@ package store
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 )
 
-// rewrite replaces one segment with pieces that hold its batches at the same
+// rewrite replaces one segment with pieces that hold its batches, or some of them, at the same
 // positions. The pieces keep their temporary names until all are written, and take
 // the segment's place in one commit. So a crash leaves either it or all of them.
 type rewrite struct {
-	store  *Store
-	old    *file
-	next   line.Pos // the first batch that is in no piece
-	pieces []*newSegment
+	store *Store
+	old   *file
+	// left has the positions of the batches that are to be kept, and are in no piece yet. keptLines are in all of those to be kept.
+	left      []line.Pos
+	keptLines int64
+	pieces    []*newSegment
 	// bytes and lines are of the pieces.
 	bytes, lines int64
 	// fitLines is how many lines filled the memory for a piece, if any have.
@@ -24,21 +27,46 @@ type rewrite struct {
 	pause func()
 }
 
+// list comes first, and chooses the batches to keep. drop may be nil. It returns the entries of all of them, kept or not.
+func (r *rewrite) list(drop func(*line.Batch) bool) ([]segment.Entry, error) {
+	entries, err := r.old.source.Entries(nil, r.old.info.First, r.old.info.Batches())
+	if err != nil {
+		return nil, r.store.readFailed(r.old, err)
+	}
+	for i := range entries {
+		if e := &entries[i]; drop == nil || !drop(&e.Batch) {
+			r.left, r.keptLines = append(r.left, e.Pos), r.keptLines+int64(e.Lines)
+		}
+	}
+	return entries, nil
+}
+
+// writeRest writes every batch that is left, or else abandons the rewrite.
+func (r *rewrite) writeRest() error {
+	for len(r.left) > 0 {
+		if err := r.writePiece(); err != nil {
+			r.abandon()
+			return err
+		}
+	}
+	return nil
+}
+
 // pieceLines divides the remaining lines evenly. A small last piece would be merged, and so rewritten again.
 func (r *rewrite) pieceLines() int64 {
-	left, most := r.old.info.Lines-r.lines, cmp.Or(r.fitLines, r.store.shared.sealLines, segment.MaxLines-line.MaxBatchLines)
+	left, most := r.keptLines-r.lines, cmp.Or(r.fitLines, r.store.shared.sealLines, segment.MaxLines-line.MaxBatchLines)
 	return left/(1+left/most) + 1
 }
 
-// writePiece writes the batches from next to last, or as many as fit in a
+// writePiece writes the batches that are left, or as many as fit in a
 // segment. The caller holds a snapshot that has the old segment.
-func (r *rewrite) writePiece(last line.Pos) error {
+func (r *rewrite) writePiece() error {
 	s, pause := r.store, r.store.shared.newPause(false)
 	if r.pause != nil {
 		pause = r.pause
 	}
-	maxLines := r.pieceLines()
-	tables, err := segment.Reload(r.old.source, r.next, last, maxLines, s.unerased(last), s.untilClosed(pause))
+	maxLines, last := r.pieceLines(), r.left[len(r.left)-1]
+	tables, err := segment.Reload(r.old.source, r.left, maxLines, s.unerased(last), s.untilClosed(pause))
 	if err != nil {
 		return s.readFailed(r.old, err)
 	}
@@ -57,7 +85,8 @@ func (r *rewrite) writePiece(last line.Pos) error {
 	if read.Last < last && read.Lines < maxLines {
 		r.fitLines = read.Lines
 	}
-	r.pieces, r.next = append(r.pieces, piece), read.Last+1
+	next, _ := slices.BinarySearch(r.left, read.Last+1)
+	r.pieces, r.left = append(r.pieces, piece), r.left[next:]
 	r.lines += read.Lines
 	bytes, err := piece.handle.Size()
 	r.bytes += bytes
@@ -90,6 +119,10 @@ func (r *rewrite) commit() (err error) {
 			s.remove(f.name())
 		}
 		return err
+	}
+	if snap, err := s.Snapshot(); err == nil {
+		s.pruneMaskInGaps(slices.DeleteFunc(files, func(f *file) bool { return !slices.Contains(snap.view.files, f) }))
+		snap.Release()
 	}
 	s.shared.metrics.mergedBytes.Add(float64(r.bytes))
 	_, err = s.Sync()

@@ -40,7 +40,7 @@ func (n *Snapshot) Shows(ref line.BatchRef) (bool, error) {
 		return pos != 0, err
 	}
 	held, err := n.At(pos)
-	return err == nil && held.Arrival >= n.Deleted().Horizon(), err
+	return err == nil && !n.Deleted().Removes(&held.Batch), err
 }
 
 // Fields is segment.Source's Fields, for all of the snapshot. It needs no mask, since a masked copy has its successor's names and times.

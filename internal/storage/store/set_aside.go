@@ -72,7 +72,9 @@ func (s *Store) ReadSetAside(maxBytes int) ([]*line.Batch, error) {
 			}
 		}
 		s.log.Info("a file that was set aside is sound, and its lines are all held again", "file", name)
-		at.takenBack = append(at.takenBack, f.entry())
+		if f.info.Gaps == 0 {
+			at.takenBack = append(at.takenBack, f.entry())
+		}
 	case !isDamage(err) && !errors.Is(err, segment.ErrUnreadable):
 		return nil, err
 	}
@@ -121,13 +123,14 @@ func (s *Store) readLacking(f *file, next line.Pos, maxBytes int) (batches []*li
 // It does not wrap an error in the store's own files, which must not pass for one in f.
 func (s *Store) lackingIn(f *file, from line.Pos, limit int) (lacking []segment.Entry, err error) {
 	const entriesAtOnce = 1024
-	for from = max(from, f.info.First); from <= f.info.Last; from += entriesAtOnce {
+	for from = max(from, f.info.First); from <= f.info.Last; {
 		entries, err := f.source.Entries(nil, from, entriesAtOnce)
 		if err != nil {
 			return nil, err
 		}
+		from = entries[len(entries)-1].Pos + 1
 		for _, e := range entries {
-			if horizon := s.Horizon(); horizon > 0 && e.Arrival < horizon {
+			if s.hasExpired(&e.Batch) {
 				continue
 			}
 			held, err := s.Lookup(e.BatchRef)
@@ -156,7 +159,9 @@ func (s *Store) Whole(through line.Pos) bool {
 	}
 	ranges := append(slices.Clone(s.aside.takenBack), SegmentInfo{First: s.sealed() + 1, Last: s.active.last()})
 	for _, f := range s.view.files {
-		ranges = append(ranges, f.entry())
+		if f.info.Gaps == 0 {
+			ranges = append(ranges, f.entry())
+		}
 	}
 	slices.SortFunc(ranges, func(a, b SegmentInfo) int { return cmp.Compare(a.First, b.First) })
 	var covered line.Pos

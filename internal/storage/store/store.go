@@ -81,25 +81,28 @@ type Store struct {
 	freezeAt float64           // the fullness at which to freeze it; under appendMu
 	wal      *wal.Writer       // nil if the log must be rewritten; under syncMu
 
-	view     *view // nil once closed
-	active   table
-	state    []byte
+	view   *view // nil once closed
+	active table
+	state  []byte
+	// horizon is the default dataset's, and horizons are the others'.
 	horizon  int64
+	horizons line.Horizons
 	mask     *segment.Mask // the copies that later ones have replaced, or nil
 	nextFile uint64
 	closing  bool
 
-	durable       line.Pos
-	logBytes      int64
-	stateDirty    bool
-	manifestDirty bool
-	unloggedMask  []segment.MaskedBatch // what the mask has gained since the last commit
-	obsolete      []string              // files to remove after the next commit
-	diskErr       error                 // why the last commit failed
-	damage        error
-	lostThrough   line.Pos // the last position in anything found damaged, or unknownExtent
-	unreadable    []string // segments that would not open, for Discard to quarantine
-	aside         setAside
+	durable        line.Pos
+	logBytes       int64
+	stateDirty     bool
+	manifestDirty  bool
+	loggedHorizons line.Horizons         // as of the last commit
+	unloggedMask   []segment.MaskedBatch // what the mask has gained since the last commit
+	obsolete       []string              // files to remove after the next commit
+	diskErr        error                 // why the last commit failed
+	damage         error
+	lostThrough    line.Pos // the last position in anything found damaged, or unknownExtent
+	unreadable     []string // segments that would not open, for Discard to quarantine
+	aside          setAside
 
 	hidden    *segment.Hidden   // the deleted lines, or nil
 	progress  deletion.Progress // how far the rules of deletes have been applied

@@ -16,15 +16,18 @@ const groupFiles = 64
 // summary sums up neighbouring files. Like a file's, its times are a few
 // separate spans, so a host that is a year ahead does not make it cover that year.
 type summary struct {
+	// Its Datasets has the default one too, and their TextBytes are their parts of the files' sizes.
 	segment.Info
 	// firstToExpire is the least MaxArrival of any of the files.
 	firstToExpire int64
+	// firstMixed is the earliest arrival in the files that have other datasets than the default one.
+	firstMixed int64
 	// oldLines are in files of an earlier format.
 	oldLines int64
 }
 
 func summarize(files []*file) *summary {
-	sum := &summary{firstToExpire: math.MaxInt64}
+	sum := &summary{firstToExpire: math.MaxInt64, firstMixed: math.MaxInt64}
 	for _, f := range files {
 		sum.Lines += f.info.Lines
 		sum.Bytes += f.bytes
@@ -32,6 +35,13 @@ func summarize(files []*file) *summary {
 			sum.oldLines += f.info.Lines
 		}
 		sum.firstToExpire = min(sum.firstToExpire, f.info.MaxArrival)
+		for share := range f.info.Shares {
+			share.TextBytes = int64(float64(f.bytes) * weightOf(share, f.info))
+			sum.Datasets = sum.Datasets.Add(share)
+		}
+		for _, share := range f.info.Datasets {
+			sum.firstMixed = min(sum.firstMixed, share.MinArrival)
+		}
 		for _, span := range f.info.Spans.All() {
 			sum.Cover(span)
 		}

@@ -1,76 +1,101 @@
 package store
 
-// mayBeOverdue reports whether the first of the files has not expired, but may start with a
-// batch that has outlived the retention by a fifth. A segment that was merged under no
-// retention, or a longer one, gets that far. The caller holds mu.
-func (s *Store) mayBeOverdue(files []*file) bool {
-	if s.horizon <= 0 || len(files) == 0 || s.expired(files[0]) || files[0].unwritable.Load() {
-		return false
+import (
+	"slices"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/storage/segment"
+)
+
+// A segment goes as a whole once all its batches have expired. Until then it may have to be trimmed:
+// rewritten without those that have, which leaves gaps among its positions.
+//
+//	positions   7       8          9       10      11
+//	before      debug   payments   debug   debug   payments
+//	after               payments                   payments      and then merged with its like
+//
+// So a small dataset that is kept long keeps none of a large one's bytes. A line is rewritten about once
+// for each shorter retention beside it, and retentions within a fifth of each other count as one.
+
+// overdueBefore returns the arrival before which a batch has outlived its retention by a fifth. The caller holds mu.
+func (s *Store) overdueBefore(d line.Dataset) int64 {
+	horizon := s.horizonOf(d)
+	if horizon == noHorizon {
+		return noHorizon
 	}
-	return files[0].firstArrival.Load() < s.horizon-(s.newestArrival()-s.horizon)/5
+	return horizon - s.keptFor(d)/5
 }
 
-// trim drops the expired batches at the start of the log, if they are overdue and the disk has room. The caller holds mergeMu.
+// nextToTrim returns the first file that has not expired, but may have a batch that is overdue, or nil. The caller holds mu.
+//
+// A file of only the default dataset gets that far if it was merged under no retention, or a longer one. It
+// does not record its first arrival, so only the earliest of those files is looked at.
+func (s *Store) nextToTrim(v *view) *file {
+	latest, sawDefault := s.latestHorizon(), false
+	for i := 0; i < len(v.summaries) && latest > 0; i++ {
+		if sawDefault && v.summaries[i].firstMixed >= latest {
+			continue
+		}
+		for _, f := range v.group(i) {
+			overdue := s.isOverdue(f.info)
+			if f.info.Datasets == nil {
+				overdue, sawDefault = !sawDefault && f.firstArrival.Load() < s.overdueBefore(0), true
+			}
+			if overdue && !s.expired(f) && !f.unwritable.Load() {
+				return f
+			}
+		}
+	}
+	return nil
+}
+
+// isOverdue reports whether a file with other datasets than the default one has a batch that is overdue. The caller holds mu.
+func (s *Store) isOverdue(info *segment.Info) bool {
+	return slices.ContainsFunc(info.Datasets, func(share segment.Share) bool { return share.MinArrival < s.overdueBefore(share.Dataset) })
+}
+
+// trim drops the expired batches of one segment, if some are overdue and the disk has room. The caller holds mergeMu.
 func (s *Store) trim() (worked bool, err error) {
 	snap, err := s.Snapshot()
 	if err != nil {
 		return false, err
 	}
 	defer snap.Release()
-	overdue := func() bool {
+	next := func() *file {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		return s.usable() == nil && s.mayBeOverdue(snap.view.files)
+		if s.usable() != nil {
+			return nil
+		}
+		return s.nextToTrim(snap.view)
 	}
-	if !overdue() {
-		return false, nil
-	}
-	old := snap.view.files[0]
-	space := s.shared.space(s.dir)
-	space.FreeBytes -= old.bytes
-	if isFull(space) {
+	old := next()
+	if old == nil || !s.hasRoomToTrim(old) {
 		return false, nil // the next horizon asks again
 	}
-	entries, err := old.source.Entries(nil, old.info.First, old.info.Batches())
+	r := &rewrite{store: s, old: old}
+	entries, err := r.list(s.hasExpired)
 	if err != nil {
 		old.unwritable.Store(wouldRecur(err))
-		return true, s.readFailed(old, err)
+		return true, err
 	}
 	old.firstArrival.Store(entries[0].Arrival)
-	if !overdue() {
-		return false, nil
+	if other := next(); other != old {
+		return other != nil, nil
 	}
-	r, horizon := &rewrite{store: s, old: old, next: old.info.First}, s.Horizon()
-	for ; len(entries) > 0 && entries[0].Arrival < horizon; entries = entries[1:] {
-		r.next++
-	}
-	for r.next <= old.info.Last {
-		if err := r.writePiece(old.info.Last); err != nil {
-			r.abandon()
-			old.unwritable.Store(wouldRecur(err))
-			return true, err
-		}
+	if err := r.writeRest(); err != nil {
+		old.unwritable.Store(wouldRecur(err))
+		return true, err
 	}
 	return true, r.commit()
 }
 
-// writeUnexpired writes each run of unexpired batches as one or more pieces.
-func (r *rewrite) writeUnexpired(horizon int64) error {
-	entries, err := r.old.source.Entries(nil, r.old.info.First, r.old.info.Batches())
-	if err != nil {
-		return r.store.readFailed(r.old, err)
+// hasRoomToTrim lets a segment of several datasets use the reserve. On a full disk, nothing else may free its bytes.
+func (s *Store) hasRoomToTrim(f *file) bool {
+	if f.info.Datasets != nil {
+		return s.hasRoomFor(f.bytes)
 	}
-	for i, e := range entries {
-		if e.Arrival < horizon {
-			r.next = e.Pos + 1
-			continue
-		}
-		endsRun := i+1 == len(entries) || entries[i+1].Arrival < horizon
-		for endsRun && r.next <= e.Pos {
-			if err := r.writePiece(e.Pos); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
+	space := s.shared.space(s.dir)
+	space.FreeBytes -= f.bytes
+	return !isFull(space)
 }

@@ -155,7 +155,7 @@ func (r *restorer) save(file shardBackup, b *line.Batch, tries int, saved func()
 	if err != nil {
 		return
 	}
-	shard, floor := write.Shard, max(b.Arrival, r.layout.Horizon)
+	shard, floor := write.Shard, max(b.Arrival, r.layout.HorizonOf(b.Dataset))
 	w.noteCopy(&write.Batch)
 	var quorum replica.Quorum
 	id := uint64(len(r.waiting)) + 1

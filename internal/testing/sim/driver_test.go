@@ -170,7 +170,7 @@ func (d *driver) Go(q replica.Queue, work, then func()) {
 	r.after(begin+took, func() {
 		d.jobs--
 		d.Event(then)
-		if q == replica.Syncs || q == replica.Appends && d.Store.Horizon() > 0 {
+		if q == replica.Syncs || q == replica.Appends && d.Store.LatestHorizon() > 0 {
 			d.maintain()
 		}
 	})

@@ -159,7 +159,7 @@ func (r *gatewayRun) Send(node shardmap.NodeID, id uint64, m *msg.Write) bool {
 	}
 	r.shardOf[id] = m.Shard
 	r.w.noteCopy(&m.Batch)
-	floor := floorOf(r.layout, m.Batch.Arrival)
+	floor := floorOf(r.layout, &m.Batch)
 	r.floorOf[id] = min(floor, cmp.Or(r.floorOf[id], floor))
 	e.send(id, m)
 	return true

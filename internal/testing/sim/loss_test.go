@@ -93,7 +93,7 @@ func (w *world) acknowledgeLosses() {
 		// An expired copy does not stand for a later one that was lost.
 		held := survivors(w.nodes[s.Members[0]-1].files, s.ID)
 		for _, a := range w.acks {
-			if a.shard == s.ID && (!held.has(a) || held[a.batch.ID] < c.layout.Horizon) && (w.mayHaveLost(s.ID) || w.atRisk(a)) {
+			if a.shard == s.ID && (!held.has(a) || held[a.batch.ID] < c.layout.HorizonOf(a.batch.Dataset)) && (w.mayHaveLost(s.ID) || w.atRisk(a)) {
 				a.writtenOff = true
 			}
 		}

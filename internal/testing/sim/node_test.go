@@ -88,7 +88,7 @@ func (r *nodeRun) follow(m *shardmap.Map) {
 			}
 		case d.Core != nil && !d.closing:
 			held, _ := d.Follow(assignment)
-			if m.Horizon > 0 || len(m.Deletions) > 0 {
+			if m.LatestHorizon() > 0 || len(m.Deletions) > 0 {
 				d.maintain()
 			}
 			if !held {

@@ -59,6 +59,7 @@ type plan struct {
 
 	faults                    []fault
 	faultGap, faultTime       time.Duration
+	datasets                  bool // each with a retention of its own
 	stalls                    bool // of single search requests
 	strikeWrites, strikeMoves bool
 	early                     bool // the faults start while the shards are forming

@@ -103,6 +103,7 @@ func (w *world) newQuestion() *question {
 		q.form.Set("q", "request:="+latest.name)
 		q.matches = func(s *sent) bool { return s.request == latest }
 	}
+	w.chooseDatasets(q)
 	switch now := w.wall(&w.control.site); {
 	case w.oneIn(4):
 		q.form.Set("from", "5s")

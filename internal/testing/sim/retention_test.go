@@ -45,11 +45,12 @@ func (w *world) noteCopy(b *line.Batch) {
 
 // floorOf returns the time before which no copy may stand for a sender's write. Such
 // a copy would expire, by the gateway's map, before a retention has passed since the write.
-func floorOf(m *shardmap.Map, arrival int64) int64 {
-	if m.Retention() == 0 {
-		return max(m.Horizon, 1)
+func floorOf(m *shardmap.Map, b *line.Batch) int64 {
+	horizon, retention := m.HorizonOf(b.Dataset), m.RetentionOf(b.Dataset)
+	if retention == 0 {
+		return max(horizon, 1)
 	}
-	return max(m.Horizon, shardmap.HorizonAt(arrival+int64(m.Retention()), m.Retention()))
+	return max(horizon, shardmap.HorizonAt(b.Arrival+int64(retention), retention))
 }
 
 // arrival returns the earliest that a copy standing for the acknowledged batch can carry.
@@ -64,7 +65,7 @@ func (a ack) arrival() int64 {
 }
 
 // expired reports whether retention may have deleted the acknowledged batch by now.
-func (w *world) expired(a ack) bool { return a.arrival() < w.control.layout.Horizon }
+func (w *world) expired(a ack) bool { return a.arrival() < w.control.layout.HorizonOf(a.batch.Dataset) }
 
 // renews reports whether an acknowledgement promises more than the earlier ones on its shard.
 func (w *world) renews(a ack) bool {
@@ -107,7 +108,7 @@ func (w *world) expire() {
 
 func (c *control) trail(m *shardmap.Map) {
 	m.Present = c.w.wall(&c.site)
-	m.Horizon = max(m.Horizon, shardmap.HorizonAt(m.Present, m.Retention()))
+	m.MovePresent(m.Present)
 }
 
 // keepOperating does what an operator and late senders do, until the healing begins.
@@ -126,6 +127,10 @@ func (w *world) keepOperating() {
 // segments that span the horizon keep their expired batches.
 func (w *world) setRetention() {
 	c := w.control
+	if w.plan.datasets && w.oneIn(2) {
+		w.setOtherRetention()
+		return
+	}
 	c.edit(func(m *shardmap.Map) {
 		if m.Retention() > 0 && !w.oneIn(3) {
 			w.took("the retention is turned off")
@@ -186,7 +191,7 @@ func (w *world) forgetRetention() {
 	}
 	c.edit(func(m *shardmap.Map) {
 		m.Settings = settings.Set{}
-		m.SetRetention(w.plan.retention, 1)
+		w.firstSettings(m)
 		m.BeginRecovery()
 	})
 }

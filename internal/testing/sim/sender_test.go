@@ -44,6 +44,9 @@ func (w *world) requestAt(lines int, keyed bool, at int64) *request {
 	if q.keyed {
 		in.Digest = new(sha256.Sum256(binary.BigEndian.AppendUint64(nil, w.rand.Uint64())))
 	}
+	if w.plan.datasets {
+		in.Dataset = line.DatasetNamed(pick(w, datasetNames))
+	}
 	binary.BigEndian.PutUint64(fresh[:], w.rand.Uint64())
 	q.batch = *slices.Collect(ingest.Batches(in, fresh))[0]
 	w.enter(q)

@@ -63,9 +63,13 @@ func newWorld(seed uint64, adjust func(*plan)) *world {
 	}
 	w.plan.deletes = adjust == nil && (*alwaysDelete || seed >= firstDeletingSeed && seed%7 == 3)
 	w.plan.ships = adjust == nil && !w.plan.deletes && (*alwaysShip || seed%3 == 2)
+	w.plan.datasets = adjust == nil && (*alwaysDatasets || seed >= firstDatasetSeed && seed < firstDatasetSeed+datasetSeeds)
+	if w.plan.datasets && w.plan.retention == 0 {
+		w.plan.retention = w.between(2*time.Second, 6*time.Second)
+	}
 	w.tracef("plan %+v, faults %v", w.plan, w.plan.faults)
 	layout := &shardmap.Map{Cluster: ourCluster, Version: 1}
-	layout.SetRetention(w.plan.retention, 1)
+	w.firstSettings(layout)
 	w.control = &control{site: site{name: "control"}, layout: layout}
 	for i := 1; i <= w.plan.nodes; i++ {
 		n := &node{site: site{name: fmt.Sprint("n", i), index: i}, id: shardmap.NodeID(i)}

@@ -279,8 +279,8 @@ func (r *Router) advance(now time.Duration, f *flight) {
 	if !r.findHome(f) || !r.begin(now, f) {
 		return
 	}
-	f.write.Batch.Arrival = r.layout.Unexpired(f.write.Batch.Arrival, r.layout.Present)
-	f.write.Since = r.layout.StandsSince(f.write.Batch.Arrival)
+	f.write.Batch.Arrival = r.layout.Unexpired(&f.write.Batch, r.layout.Present)
+	f.write.Since = r.layout.StandsSince(&f.write.Batch)
 	f.down = !r.viable(f)
 	if f.down && r.noteOutage(now, f.write.Shard) >= divertAfter {
 		if standIn, ok := r.nextUp(now, firstStandIn(f, r.layout.Written())); ok && standIn != f.write.Shard {

@@ -59,7 +59,7 @@ func (d *documents) saveEarlier(ctx context.Context, request ingest.Request) (he
 	if err != nil || layout == nil {
 		return nil, ingest.ErrUnavailable
 	}
-	if merged && earlier.holds(layout, now) {
+	if merged && earlier.holds(layout, request.Dataset, now) {
 		held = earlier.without
 	}
 	rest := omit(d.list(request.Records), held)

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/pb"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
@@ -42,9 +43,9 @@ func lossesOf(layout *shardmap.Map) (sum uint64) {
 }
 
 // holds reports whether the documents can still be taken for saved. They cannot once they may have been lost, or are soon to expire.
-func (m *merge) holds(layout *shardmap.Map, now int64) bool {
-	age := time.Duration(now - m.at)
-	return m.losses == lossesOf(layout) && age < mergeTime && (layout.Retention() == 0 || age < layout.Retention()/2)
+func (m *merge) holds(layout *shardmap.Map, dataset line.Dataset, now int64) bool {
+	age, retention := time.Duration(now-m.at), layout.RetentionOf(dataset)
+	return m.losses == lossesOf(layout) && age < mergeTime && (retention == 0 || age < retention/2)
 }
 
 // merges holds the latest merge of each chunk.

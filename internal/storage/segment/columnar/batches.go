@@ -13,7 +13,7 @@ import (
 type batchCursor struct {
 	batchOf, indexOf                        packed.Cursor
 	lines, minTime, duration, arrival, home packed.Cursor
-	tags, datasets                          packed.Cursor
+	tags, datasets, offsets                 packed.Cursor
 }
 
 func (c *cursor) batchCursor() *batchCursor {
@@ -22,7 +22,7 @@ func (c *cursor) batchCursor() *batchCursor {
 		c.batches = &batchCursor{
 			batchOf: s.batchOf.Open(f), indexOf: s.indexOf.Open(f),
 			lines: b.lines.Open(f), minTime: b.minTime.Open(f), duration: b.duration.Open(f), arrival: b.arrival.Open(f), home: b.home.Open(f),
-			tags: b.tags.Open(f), datasets: b.datasets.Open(f),
+			tags: b.tags.Open(f), datasets: b.datasets.Open(f), offsets: b.offsets.Open(f),
 		}
 	}
 	return c.batches
@@ -32,7 +32,7 @@ func (b *batchCursor) close() {
 	if b == nil {
 		return
 	}
-	for _, array := range [...]*packed.Cursor{&b.batchOf, &b.indexOf, &b.lines, &b.minTime, &b.duration, &b.arrival, &b.home, &b.tags, &b.datasets} {
+	for _, array := range [...]*packed.Cursor{&b.batchOf, &b.indexOf, &b.lines, &b.minTime, &b.duration, &b.arrival, &b.home, &b.tags, &b.datasets, &b.offsets} {
 		array.Close()
 	}
 }
@@ -58,6 +58,23 @@ func (c *cursor) Origins(rows []uint32, out []table.Origin) {
 	for k, i := range order {
 		out[i] = table.Origin{Time: c.segment.timeOf(times[k]), Batch: batches[k], Index: indexes[k]}
 	}
+}
+
+func (c *cursor) Position(number uint32) line.Pos {
+	info := &c.segment.info
+	if info.Gaps == 0 {
+		return info.First + line.Pos(number)
+	}
+	return info.First + line.Pos(c.batchCursor().offsets.Get(int(number)))
+}
+
+func (c *cursor) Before(pos line.Pos) int {
+	info := &c.segment.info
+	offset := min(max(pos, info.First), info.Last+1) - info.First
+	if info.Gaps == 0 {
+		return int(offset)
+	}
+	return c.batchCursor().offsets.Search(uint64(offset))
 }
 
 func (c *cursor) BatchID(number uint32) line.BatchID {

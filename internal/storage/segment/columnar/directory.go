@@ -98,6 +98,8 @@ type batchTable struct {
 	index packed.Array
 	// tags and datasets are each empty if all are 0.
 	tags, datasets packed.Array
+	// offsets has each position less the first. It is empty if there are no gaps.
+	offsets packed.Array
 }
 
 func (d *directory) Walk(c *pb.Codec) {
@@ -149,6 +151,7 @@ func (d *directory) walkInfo(c *pb.Codec) {
 		pb.Int(c, 4, &s.MinArrival)
 		pb.Int(c, 5, &s.MaxArrival)
 	})
+	pb.Uint(c, 11, &info.Gaps)
 	for _, s := range spans {
 		info.Cover(s)
 	}
@@ -188,6 +191,9 @@ func (b *batchTable) Walk(c *pb.Codec) {
 	}
 	if c.Decoding() || b.datasets.Len > 0 {
 		pb.Struct(c, 9, &b.datasets)
+	}
+	if c.Decoding() || b.offsets.Len > 0 {
+		pb.Struct(c, 10, &b.offsets)
 	}
 }
 

@@ -88,7 +88,7 @@ func (d *directory) isSound() bool {
 	lines := int(d.info.Lines)
 	return d.info.First > 0 && d.info.Batches() == d.batches.lines.Len && len(d.columns) >= table.FirstField &&
 		d.ranks.Len == lines && d.times.Len == lines && d.timeUnit > 0 && d.ids.Buckets > 0 &&
-		(d.batches.datasets.Len == 0) == (d.info.Datasets == nil)
+		(d.batches.datasets.Len == 0) == (d.info.Datasets == nil) && (d.info.Gaps == 0 || d.batches.offsets.Len == d.info.Batches())
 }
 
 // UseCache gives the segment's cursors a cache, which may be nil. It must come before any of them.

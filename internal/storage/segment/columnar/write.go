@@ -82,7 +82,7 @@ type input struct {
 	rows  []uint32
 }
 
-// Write writes tables, which are in log order with no gap between them, as one file. w should be buffered.
+// Write writes tables, which are in log order, as one file. w should be buffered.
 // pause, which may be nil, is called about every millisecond, and stops the work by returning an error.
 // The error may be ErrTooLarge if there are several tables.
 func Write(w io.Writer, pause query.Pause, tables ...table.Table) (err error) {
@@ -137,15 +137,17 @@ func (d *directory) finish(out *page.Writer, w io.Writer) error {
 }
 
 func (b *builder) addInput(c table.Cursor, info *table.Info) error {
-	if info.First != b.info.Last+1 {
-		return fmt.Errorf("a source starts at position %d, and not at %d", info.First, b.info.Last+1)
+	if info.First < b.info.Last+1 {
+		return fmt.Errorf("a source starts at position %d, and not after %d", info.First, b.info.Last)
 	}
 	for len(b.sequence) < int(info.Lines) {
 		b.sequence = append(intern.Grow(b.sequence, int(info.Lines)-len(b.sequence)), uint32(len(b.sequence)))
 	}
 	b.inputs = append(b.inputs, input{Cursor: c, info: info, first: b.lines, rows: b.sequence[:info.Lines]})
 	b.lines += int(info.Lines)
+	gaps := int(info.First-b.info.Last-1) + info.Gaps
 	b.info.Append(info)
+	b.info.Gaps += gaps
 	return nil
 }
 
@@ -239,6 +241,15 @@ func (b *builder) writeBatches(batches []line.Batch) {
 	}
 	if slices.ContainsFunc(batches, func(b line.Batch) bool { return b.Dataset != 0 }) {
 		b.batches.datasets = write(func(b *line.Batch) uint64 { return uint64(b.Dataset) })
+	}
+	if b.info.Gaps > 0 {
+		values = values[:0]
+		for _, in := range b.inputs {
+			for _, pos := range table.PositionsOf(in.Cursor, in.info) {
+				values = append(values, uint64(pos-b.info.First))
+			}
+		}
+		b.batches.offsets = packed.Write(b.out, values)
 	}
 	for i := range batches {
 		values[i] = indexEntry(&batches[i].ID, i)

@@ -54,13 +54,13 @@ func (t *Table) AddRecords(pos line.Pos, header *line.Batch, records []line.Reco
 // It keeps nothing of its arguments.
 func (t *Table) Add(pos line.Pos, header *line.Batch, b *payload.Batch) error {
 	info := t.current.Load().info
-	if pos != info.Last+1 {
+	if skips := t.mayHaveGaps && info.Batches() > 0 && pos > info.Last; pos != info.Last+1 && !skips {
 		return fmt.Errorf("batch at %d does not follow %d", pos, info.Last)
 	}
 	if b.Len() != int(header.Lines) {
 		return fmt.Errorf("a batch of %d lines has a payload of %d", header.Lines, b.Len())
 	}
-	stored := batch{*header, uint32(info.Lines)}
+	stored := batch{*header, uint32(info.Lines), pos}
 	stored.Payload = nil
 	a := appenders.Get().(*appender)
 	defer appenders.Put(a)
@@ -81,7 +81,7 @@ func (t *Table) Add(pos line.Pos, header *line.Batch, b *payload.Batch) error {
 	t.addCodes(a, b, int(info.Lines))
 	t.mu.Unlock()
 
-	t.sumUp(&info, header, b.Times)
+	t.sumUp(&info, pos, header, b.Times)
 	t.current.Store(&Snapshot{table: t, info: info})
 	return nil
 }

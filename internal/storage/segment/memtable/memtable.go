@@ -31,11 +31,12 @@ type Table struct {
 	earlier map[int]int
 
 	// Only Add uses the rest.
-	byName    map[string]int
-	rareNames intern.Table
-	rareLines []uint32 // by the name's number
-	expected  expectation
-	shares    table.Shares
+	byName      map[string]int
+	rareNames   intern.Table
+	rareLines   []uint32 // by the name's number
+	expected    expectation
+	shares      table.Shares
+	mayHaveGaps bool
 }
 
 // rows is everything but the columns.
@@ -50,6 +51,7 @@ type rows struct {
 type batch struct {
 	line.Batch
 	firstRow uint32
+	pos      line.Pos
 }
 
 // New returns an empty table, whose first batch will be at first.
@@ -57,6 +59,13 @@ func New(first line.Pos) *Table {
 	t := &Table{id: table.NewID(), numbers: map[line.BatchID]int{}, earlier: map[int]int{}, byName: map[string]int{}}
 	t.columns = []*columnWriter{table.Message: {}, table.Rare: {}}
 	t.current.Store(&Snapshot{table: t, info: table.Info{First: first, Last: first - 1}})
+	return t
+}
+
+// NewWithGaps is New for a table whose later batches may skip positions.
+func NewWithGaps(first line.Pos) *Table {
+	t := New(first)
+	t.mayHaveGaps = true
 	return t
 }
 
@@ -97,11 +106,11 @@ func (t *Table) makeRoom() {
 	t.rows.times, t.rows.batchOf, t.columns[table.Message].values.List = times, batchOf, messages
 }
 
-func (t *Table) sumUp(info *table.Info, b *line.Batch, times []int64) {
+func (t *Table) sumUp(info *table.Info, pos line.Pos, b *line.Batch, times []int64) {
 	if info.Batches() == 0 {
 		info.MaxArrival = b.Arrival
 	}
-	info.Last++
+	info.Gaps, info.Last = info.Gaps+int(pos-info.Last-1), pos
 	info.Lines += int64(len(times))
 	info.MaxArrival = max(info.MaxArrival, b.Arrival)
 	if b.Diverted {

@@ -3,6 +3,7 @@ package memtable
 import (
 	"math/bits"
 	"slices"
+	"sort"
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
@@ -135,6 +136,12 @@ func (c *cursor) Origins(rows []uint32, out []table.Origin) {
 		number := c.batchOf[row]
 		out[i] = table.Origin{Time: c.times[row], Batch: number, Index: row - c.batches[number].firstRow}
 	}
+}
+
+func (c *cursor) Position(number uint32) line.Pos { return c.batches[number].pos }
+
+func (c *cursor) Before(pos line.Pos) int {
+	return sort.Search(len(c.batches), func(i int) bool { return c.batches[i].pos >= pos })
 }
 
 func (c *cursor) BatchID(number uint32) line.BatchID { return c.batches[number].ID }

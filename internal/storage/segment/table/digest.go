@@ -18,6 +18,7 @@ func Digest(t Table, pause query.Pause) (sum uint64, err error) {
 	err = Use(t, pause, func(c Cursor, _ *rowset.Arena) {
 		d := digester{Cursor: c, info: t.Info(), meter: query.Meter{Pause: pause}}
 		d.rows, d.lines = packed.Sequence(int(d.info.Lines)), make([]uint64, d.info.Lines)
+		d.positions = PositionsOf(c, d.info)
 		for column := range c.Columns() {
 			d.addColumn(column)
 		}
@@ -31,6 +32,8 @@ type digester struct {
 	info  *Info
 	meter query.Meter
 	rows  []uint32
+	// positions is by the batch's number.
+	positions []line.Pos
 	// lines has, by row, the sum of the hashes of the line's message and fields. values has those of a column, by code.
 	lines, values []uint64
 }
@@ -97,7 +100,7 @@ func (d *digester) sumOfLines() (sum uint64) {
 	for rows := range slices.Chunk(d.rows, rowsAtOnce) {
 		d.Origins(rows, origins[:len(rows)])
 		for i, o := range origins[:len(rows)] {
-			sum += hashNumbers(d.lines[rows[i]], uint64(o.Time), uint64(d.info.First+line.Pos(o.Batch)), uint64(o.Index))
+			sum += hashNumbers(d.lines[rows[i]], uint64(o.Time), uint64(d.positions[o.Batch]), uint64(o.Index))
 		}
 		d.meter.Spend(4 * len(rows))
 	}
@@ -111,7 +114,7 @@ func (d *digester) sumOfBatches() (sum uint64) {
 		if b.Diverted {
 			home |= 1
 		}
-		sum += hashNumbers(uint64(d.info.First)+uint64(number), xxh3.Hash(b.ID[:]), uint64(b.MinTime), uint64(b.MaxTime), uint64(b.Lines), uint64(b.Arrival), home, uint64(b.Dataset)<<32|uint64(b.Tag))
+		sum += hashNumbers(uint64(d.positions[number]), xxh3.Hash(b.ID[:]), uint64(b.MinTime), uint64(b.MaxTime), uint64(b.Lines), uint64(b.Arrival), home, uint64(b.Dataset)<<32|uint64(b.Tag))
 		d.meter.Spend(16)
 	}
 	return sum

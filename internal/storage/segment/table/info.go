@@ -10,7 +10,9 @@ import (
 
 // Info sums up a table. An empty one has Last == First-1.
 type Info struct {
-	First, Last      line.Pos
+	First, Last line.Pos
+	// Gaps counts the positions between those that have no batch, since it has expired before its neighbours.
+	Gaps             int
 	MinTime, MaxTime int64 // both included
 	// Spans cover the time of every line.
 	Spans      Spans
@@ -18,7 +20,7 @@ type Info struct {
 	Lines      int64
 	// Diverted is the number of diverted batches.
 	Diverted int
-	// Datasets is nil if every batch is in the default dataset. Append leaves it as it is.
+	// Datasets is nil if every batch is in the default dataset.
 	Datasets Shares
 	// Bytes is a segment's size on disk, or a memory table's in memory.
 	Bytes int64
@@ -43,9 +45,9 @@ func (i *Info) RowsIn(most int, bytes int64) int {
 }
 
 // Batches returns the number of batches.
-func (i *Info) Batches() int { return int(i.Last + 1 - i.First) }
+func (i *Info) Batches() int { return int(i.Last+1-i.First) - i.Gaps }
 
-// Positions lists the positions of the batches.
+// Positions lists the positions of the batches, in a table that has no Gaps.
 func (i *Info) Positions() []line.Pos {
 	positions := make([]line.Pos, i.Batches())
 	for number := range positions {
@@ -54,7 +56,7 @@ func (i *Info) Positions() []line.Pos {
 	return positions
 }
 
-// Append makes the Info sum up the batches of next too, which follow its own.
+// Append makes the Info sum up the batches of next too, which follow its own. It leaves Gaps and Datasets as they are.
 func (i *Info) Append(next *Info) {
 	if i.Batches() == 0 {
 		i.MaxArrival = next.MaxArrival
@@ -154,4 +156,13 @@ func gap(a, b Span) uint64 {
 		return 0
 	}
 	return uint64(b.First - a.Last)
+}
+
+// PositionsOf lists the positions of any table's batches.
+func PositionsOf(c Cursor, info *Info) []line.Pos {
+	positions := make([]line.Pos, info.Batches())
+	for number := range positions {
+		positions[number] = c.Position(uint32(number))
+	}
+	return positions
 }

@@ -26,7 +26,7 @@ import (
 	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
 )
 
-// Table is an immutable run of consecutive batches. It is safe for concurrent use.
+// Table is an immutable run of batches. It is safe for concurrent use.
 // Its batches are numbered from 0, in the order of their positions.
 type Table interface {
 	Info() *Info
@@ -133,6 +133,10 @@ type Cursor interface {
 	// Origins sets out[i] to the origin of rows[i].
 	Origins(rows []uint32, out []Origin)
 
+	// Position returns that of a batch.
+	Position(number uint32) line.Pos
+	// Before returns how many of the batches lie before a position. That is the number of the batch there, if there is one.
+	Before(pos line.Pos) int
 	// BatchID returns the ID of a batch.
 	BatchID(number uint32) line.BatchID
 	// Batch returns a batch without its payload.

@@ -17,12 +17,14 @@ type Cluster struct {
 	// Controller names the elected control member. It is empty when control
 	// cannot be reached; the gateway has then asked the nodes themselves.
 	Controller string `json:"controller"`
-	// Retention is how long lines are kept, such as "336h0m0s"; empty is forever.
+	// Retention is how long the default dataset's lines are kept, such as "336h0m0s"; empty is forever.
 	Retention string `json:"retention,omitempty"`
 	// Deletions is set once lines have been deleted with admin/delete.
 	Deletions *Deletions `json:"deletions,omitempty"`
-	// Horizon is the arrival time before which lines may have been deleted.
-	Horizon  time.Time       `json:"horizon,omitzero"`
+	// Horizon is the arrival time before which those may have been deleted.
+	Horizon time.Time `json:"horizon,omitzero"`
+	// Datasets are those that the caller may read.
+	Datasets []DatasetStatus `json:"datasets,omitempty"`
 	Problems []Problem       `json:"problems"`
 	Controls []ControlStatus `json:"controls"`
 	Gateways []GatewayStatus `json:"gateways"`
@@ -37,6 +39,26 @@ type Problem struct {
 	Message  string `json:"message"`
 	// Action says what to do or run. It is empty when waiting is enough.
 	Action string `json:"action,omitempty"`
+	// Dataset is set if the problem is one dataset's. Only those who may read that are told.
+	Dataset string `json:"dataset,omitempty"`
+}
+
+// DatasetStatus describes one dataset.
+type DatasetStatus struct {
+	Name string `json:"name"`
+	// Retention and Quota are as in the settings, such as "14d" and "200GB/d". Each is empty if it is off.
+	Retention string `json:"retention,omitempty"`
+	Quota     string `json:"quota,omitempty"`
+	// Horizon is the arrival time before which its lines may have been deleted.
+	Horizon time.Time `json:"horizon,omitzero"`
+	// Lines is about how many it holds, and StoredBytes about the room that all their copies take on the nodes that are up.
+	Lines       uint64 `json:"lines"`
+	StoredBytes uint64 `json:"stored_bytes"`
+	// These are what it has taken in over the last 10 seconds, in requests' decompressed bytes. They are 0 while control is down.
+	LinesPerSecond uint64 `json:"lines_per_second"`
+	BytesPerSecond uint64 `json:"bytes_per_second"`
+	// Slowed means that its quota is holding senders back.
+	Slowed bool `json:"slowed,omitempty"`
 }
 
 // ControlStatus describes one control member.

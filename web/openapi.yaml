@@ -792,17 +792,32 @@ components:
         retention: {type: string, description: How long lines are kept; absent for ever.}
         deletions: {$ref: "#/components/schemas/Deletions"}
         horizon: {type: string, format: date-time, description: Lines that arrived before this may have been deleted.}
+        datasets: {type: array, items: {$ref: "#/components/schemas/DatasetStatus"}, description: Those that the caller may read.}
         problems: {type: array, items: {$ref: "#/components/schemas/Problem"}}
         controls: {type: array, items: {$ref: "#/components/schemas/ControlStatus"}}
         gateways: {type: array, items: {$ref: "#/components/schemas/GatewayStatus"}}
         nodes: {type: array, items: {$ref: "#/components/schemas/NodeStatus"}}
         shards: {type: array, items: {$ref: "#/components/schemas/ShardStatus"}}
+    DatasetStatus:
+      type: object
+      required: [name, lines, stored_bytes, lines_per_second, bytes_per_second]
+      properties:
+        name: {type: string}
+        retention: {type: string, example: 14d, description: Absent if it is off.}
+        quota: {type: string, example: 200GB/d, description: Absent if it is off.}
+        horizon: {type: string, format: date-time, description: Its lines that arrived before this may have been deleted.}
+        lines: {type: integer, format: int64, description: About how many it holds.}
+        stored_bytes: {type: integer, format: int64, description: About the room that all their copies take on the nodes that are up.}
+        lines_per_second: {type: integer, format: int64, description: Over the last 10 seconds.}
+        bytes_per_second: {type: integer, format: int64, description: "Of requests, decompressed, over the last 10 seconds."}
+        slowed: {type: boolean, description: Its quota is holding senders back.}
     Problem:
       type: object
       required: [severity, message]
       properties:
         severity: {type: string, enum: [critical, warning, notice]}
         message: {type: string}
+        dataset: {type: string, description: "Set if the problem is one dataset's. Only those who may read that are told."}
         action: {type: string, description: What to do; absent when waiting is enough.}
     ControlStatus:
       type: object

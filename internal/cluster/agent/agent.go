@@ -48,6 +48,9 @@ type Config struct {
 	OnSettings func(settings.Set)
 	// Readers, if set, lists the tokens that have read through this gateway.
 	Readers func() []api.Token
+	// Intake, which a gateway may set, returns those parts of msg.Heartbeat. OnAllowances is then given the reply's.
+	Intake       func() ([]msg.Intake, []msg.Misdirected)
+	OnAllowances func([]msg.Allowance)
 	// OnNotice, which a gateway may set, is given the notices of other gateways. It must not block, and calls answer once.
 	OnNotice func(body []byte, answer func([]byte))
 
@@ -72,6 +75,8 @@ type Config struct {
 	SlowShards func() []line.ShardID
 	// Stored returns the sizes of those replicas, and their lines in an earlier format. It may wait for a disk.
 	Stored func() (sizes []msg.ReplicaSize, unconvertedLines uint64)
+	// Holdings, which a node may set, is as in msg.Heartbeat. It is called as Stored is.
+	Holdings func() []msg.Holding
 	// ScrubbedAt, which a node may set, is as in api.NodeStatus.
 	ScrubbedAt func() time.Time
 }

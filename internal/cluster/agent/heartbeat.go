@@ -82,6 +82,9 @@ func (a *Agent) beatUntilFailure(link *wire.Link) error {
 			if m := a.received.Load(); reply.WantMap && m != nil {
 				_ = conn.Send(0, &msg.MapUpdate{Delta: whole(m)}) // if lost, it is asked for again
 			}
+			if a.config.OnAllowances != nil {
+				a.config.OnAllowances(reply.Allowances)
+			}
 			if reply.Uncreated {
 				a.noteUncreated()
 			}
@@ -113,6 +116,7 @@ func (a *Agent) heartbeat(first bool) *msg.Heartbeat {
 		Gateway: a.isGateway(), Name: c.Name, Address: c.Address, Zone: c.Zone, Machine: c.Machine, Run: thisRun, Accepted: a.accepted.Load(),
 		Cluster: id.Cluster, Node: id.Node, Version: versionOf(m), Release: c.Release, Supports: shardmap.SupportedClusterVersion,
 		Clock: time.Now().UnixNano(), DiskUsed: disk.used, DiskTotal: disk.total, Stored: disk.stored, Sizes: disk.sizes, Unconverted: disk.unconverted,
+		Holdings: disk.holdings,
 	}
 	if m != nil {
 		beat.ClusterVersion, beat.CommonSum, beat.SavedSum = m.ClusterVersion, m.CommonSum(), a.savedSum.Load()
@@ -136,6 +140,9 @@ func (a *Agent) heartbeat(first bool) *msg.Heartbeat {
 	}
 	if c.Records != nil {
 		beat.Fetching, beat.Lacking = c.Records()
+	}
+	if c.Intake != nil {
+		beat.Intake, beat.Misdirected = c.Intake()
 	}
 	if c.SlowShards != nil {
 		beat.SlowShards = c.SlowShards()

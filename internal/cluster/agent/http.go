@@ -7,10 +7,12 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/auth/audit"
+	"github.com/shardlight/shardlight/internal/auth/guard"
 	"github.com/shardlight/shardlight/internal/base/sleep"
 	"github.com/shardlight/shardlight/internal/base/strictjson"
 	"github.com/shardlight/shardlight/internal/cluster/diagnose"
@@ -38,11 +40,14 @@ func (a *Agent) Routes(mux *http.ServeMux) {
 
 func (a *Agent) serveCluster(w http.ResponseWriter, r *http.Request) {
 	reply, err := a.askController(r.Context(), &msg.Admin{Operation: "status"}, statusTimeout)
-	if err == nil && reply.Status == http.StatusOK {
-		relay(w, reply)
-		return
+	var cluster api.Cluster
+	if err != nil || reply.Status != http.StatusOK || json.Unmarshal(reply.Body, &cluster) != nil {
+		surveyed, _, _ := a.surveys.Do("", func() (any, error) { return diagnose.Describe(a.survey(a.ctx)), nil })
+		cluster = surveyed.(api.Cluster)
 	}
-	cluster, _, _ := a.surveys.Do("", func() (any, error) { return diagnose.Describe(a.survey(a.ctx)), nil })
+	access := guard.Access(r.Context())
+	cluster.Datasets = slices.DeleteFunc(slices.Clone(cluster.Datasets), func(d api.DatasetStatus) bool { return !access.MayRead(d.Name) })
+	cluster.Problems = slices.DeleteFunc(slices.Clone(cluster.Problems), func(p api.Problem) bool { return p.Dataset != "" && !access.MayRead(p.Dataset) })
 	writeJSON(w, http.StatusOK, cluster)
 }
 

@@ -29,6 +29,7 @@ const (
 type diskSpace struct {
 	used, total, stored, unconverted uint64
 	sizes                            []msg.ReplicaSize
+	holdings                         []msg.Holding
 }
 
 // load reads the member's identity and map from its directory.
@@ -217,6 +218,9 @@ func (a *Agent) measureDisk() {
 		disk := &diskSpace{used: used, total: used + stat.Bavail*uint64(stat.Bsize)}
 		if a.config.Stored != nil {
 			disk.sizes, disk.unconverted = a.config.Stored()
+		}
+		if a.config.Holdings != nil {
+			disk.holdings = a.config.Holdings()
 		}
 		for _, size := range disk.sizes {
 			disk.stored += size.Bytes

@@ -181,6 +181,7 @@ func (c *controller) facts() diagnose.Facts {
 		facts.Gateways = append(facts.Gateways, api.GatewayStatus{Name: s.beat.Name, Address: s.beat.Address, Up: s.up, Release: s.beat.Release, Supports: int(s.beat.Supports)})
 		if s.up {
 			facts.SlowShards = append(facts.SlowShards, s.beat.SlowShards...)
+			facts.Intake, facts.Misdirected = append(facts.Intake, s.beat.Intake...), append(facts.Misdirected, s.beat.Misdirected...)
 		}
 	}
 	slices.SortFunc(facts.Gateways, func(a, b api.GatewayStatus) int { return strings.Compare(a.Name, b.Name) })

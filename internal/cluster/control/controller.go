@@ -45,6 +45,7 @@ type controller struct {
 	planner  *placement.Planner
 	grower   placement.Grower
 	horizon  horizonClock
+	quotas   quotas
 	heardAt  time.Duration // the last heartbeat while the controller was not cut off
 	requests []*adminCall  // waiting for the next tick
 	// storedSettings are the last that this controller wrote. Those that it loaded may have been in a map of an earlier format.

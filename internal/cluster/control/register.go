@@ -55,7 +55,11 @@ func (c *controller) hear(conn *wire.Conn, beat *msg.Heartbeat) *msg.HeartbeatRe
 		s.nextWant, s.ahead = c.roster.now+wantInterval, forked || c.isAhead(beat)
 		return &msg.HeartbeatReply{WantMap: true}
 	}
-	return &msg.HeartbeatReply{Uncreated: beat.Gateway && c.current == nil && c.formerCluster() == "", Unsure: beat.Gateway && c.mayHaveForgotten()}
+	reply := &msg.HeartbeatReply{Uncreated: beat.Gateway && c.current == nil && c.formerCluster() == "", Unsure: beat.Gateway && c.mayHaveForgotten()}
+	if beat.Gateway && c.current != nil {
+		reply.Allowances = c.quotas.hear(c.current.Settings, beat, c.roster.now)
+	}
+	return reply
 }
 
 // refusal says why the member may not be part of the cluster, if it may not.

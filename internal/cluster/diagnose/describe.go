@@ -28,6 +28,9 @@ type Facts struct {
 	Stranded   []int // shards that wait for a node or an operator
 	// SlowShards are those that hold up some gateway's searches. One may be listed often.
 	SlowShards []line.ShardID
+	// Intake and Misdirected are those of all the gateways that are up.
+	Intake      []msg.Intake
+	Misdirected []msg.Misdirected
 	// Outage means that replacing the nodes that are down is held back.
 	Outage bool
 	// WantsRoom means that a copy is due, and no disk can take it.
@@ -62,6 +65,7 @@ func Describe(f Facts) api.Cluster {
 		d.describeNodes()
 		d.describeShards()
 		d.describeDeletions()
+		d.describeDatasets()
 	} else {
 		for _, beat := range f.Heard {
 			d.out.Nodes = append(d.out.Nodes, api.NodeStatus{

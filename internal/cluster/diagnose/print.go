@@ -37,6 +37,7 @@ func Print(w io.Writer, c *api.Cluster, all bool) error {
 			fmt.Fprintf(&text, "  %s\n", p.Action)
 		}
 	}
+	printDatasets(&text, c)
 	printTable(&text, "NODE\tSTATE\tZONE\tREPLICAS\tDISK\tADDRESS", c.Nodes, all, func(n api.NodeStatus) (string, bool) {
 		state, disk := upOrDown(n.Up), "-"
 		if n.State != "active" {
@@ -109,9 +110,12 @@ func printSummary(w io.Writer, c *api.Cluster) {
 	}
 	fmt.Fprintf(w, "Control:   %s\nGateways:  %s\n", strings.Join(controls, ", "), strings.Join(gateways, ", "))
 	printReleases(w, c)
-	if c.Retention == "" {
+	switch {
+	case hasOtherDatasets(c):
+		fmt.Fprintln(w, "Retention: by dataset, as below")
+	case c.Retention == "":
 		fmt.Fprintln(w, "Retention: off, so nothing is deleted")
-	} else {
+	default:
 		fmt.Fprintln(w, "Retention:", spellRetention(c.Retention))
 	}
 	printDeletions(w, c)

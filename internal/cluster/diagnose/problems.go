@@ -42,6 +42,7 @@ func (d *description) findProblems() {
 		d.reachProblems()
 		d.diskProblems()
 		d.slowProblems()
+		d.datasetProblems()
 		d.clusterVersionProblems()
 	} else if d.Controller != "" {
 		d.out.Problems = append(d.out.Problems, d.Uncreated)

@@ -26,6 +26,8 @@ var Datasets = register(Kind[Dataset]{Name: datasetsKind, Max: maxDatasets, Buil
 // Dataset is how a dataset's lines are taken and kept.
 type Dataset struct {
 	Retention Retention `json:"retention,omitempty" yaml:"retention"`
+	// Quota is what the whole cluster takes in for it.
+	Quota Quota `json:"quota,omitzero" yaml:"quota,omitempty"`
 	// Aliases are other names by which senders and readers may call it.
 	Aliases []string `json:"aliases,omitempty" yaml:"aliases,omitempty,flow"`
 }

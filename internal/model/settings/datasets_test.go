@@ -44,3 +44,16 @@ func TestNamesAndAliasesLeadToOneDataset(t *testing.T) {
 		}
 	}
 }
+
+func TestAQuotaIsASizeForEachPeriod(t *testing.T) {
+	for text, want := range map[string]float64{"off": 0, "5MB/s": 5e6, "8.64GB/d": 1e5, "3.6kB/h": 1, "1048576001B/m": 1048576001.0 / 60} {
+		if q, err := ParseQuota(text); err != nil || q.BytesPerSecond() != want || q.String() != text {
+			t.Errorf("%s is read as %v, at %v bytes a second: %v", text, q, q.BytesPerSecond(), err)
+		}
+	}
+	for _, text := range []string{"", "0", "200GB", "200/d", "200Gb/d", "2,5GB/d", "200GB/week", "-1GB/d"} {
+		if q, err := ParseQuota(text); err == nil {
+			t.Errorf("%q is read as %v", text, q)
+		}
+	}
+}

@@ -22,22 +22,32 @@ const leastRate = 1000
 
 // ParseRate reads a rate such as "2.5MB/s".
 func ParseRate(text string) (Rate, error) {
-	// ParseBigBytes is exact, where ParseBytes takes a byte off 4.1MB. It takes a comma for a separator of thousands, and "Mb" for megabytes.
-	size := strings.TrimSuffix(text, "/s")
-	rate, err := humanize.ParseBigBytes(size)
-	if err != nil || !rate.IsUint64() || rate.Uint64() < leastRate || strings.Contains(size, ",") || strings.HasSuffix(size, "b") {
+	rate, ok := parseBytes(strings.TrimSuffix(text, "/s"))
+	if !ok || rate < leastRate {
 		return 0, fmt.Errorf("a rate is bytes a second from 1kB/s up, such as 2.5MB/s, and %q is not", text)
 	}
-	return Rate(rate.Uint64()), nil
+	return Rate(rate), nil
 }
 
 // String is the inverse of ParseRate.
-func (r Rate) String() string {
-	short := strings.ReplaceAll(humanize.SI(float64(r), "B/s"), " ", "")
-	if parsed, _ := ParseRate(short); parsed == r {
+func (r Rate) String() string { return formatBytes(uint64(r)) + "/s" }
+
+func parseBytes(size string) (_ uint64, ok bool) {
+	// ParseBigBytes is exact, where ParseBytes takes a byte off 4.1MB. It takes a comma for a separator of thousands, and "Mb" for megabytes.
+	bytes, err := humanize.ParseBigBytes(size)
+	if err != nil || !bytes.IsUint64() || strings.Contains(size, ",") || strings.HasSuffix(size, "b") {
+		return 0, false
+	}
+	return bytes.Uint64(), true
+}
+
+// formatBytes is the inverse of parseBytes.
+func formatBytes(bytes uint64) string {
+	short := strings.ReplaceAll(humanize.SI(float64(bytes), "B"), " ", "")
+	if parsed, _ := parseBytes(short); parsed == bytes {
 		return short
 	}
-	return fmt.Sprintf("%dB/s", uint64(r))
+	return fmt.Sprintf("%dB", bytes)
 }
 
 // MarshalYAML implements yaml.Marshaler.

@@ -78,6 +78,10 @@ type Heartbeat struct {
 	Followed uint64
 	// Counted is the member's own count of the map's Tally, or 0.
 	Counted int64
+	// Holdings come from a node, and the rest from a gateway.
+	Holdings    []Holding
+	Intake      []Intake
+	Misdirected []Misdirected
 }
 
 func (*Heartbeat) Kind() Kind { return 70 }
@@ -117,6 +121,9 @@ func (m *Heartbeat) Walk(c *pb.Codec) {
 	pb.Bool(c, 73, &m.Fetching)
 	pb.Structs(c, 80, &m.Sizes)
 	pb.Int(c, 81, &m.ScrubbedAt)
+	pb.Structs(c, 90, &m.Holdings)
+	pb.Structs(c, 91, &m.Intake)
+	pb.Structs(c, 92, &m.Misdirected)
 }
 
 // ReplicaSize is the bytes in one replica's files.
@@ -142,6 +149,8 @@ type HeartbeatReply struct {
 	Uncreated bool
 	// Unsure tells a gateway that control may have lost the record of a delete.
 	Unsure bool
+	// Allowances give a gateway its part of each quota.
+	Allowances []Allowance
 }
 
 func (*HeartbeatReply) Kind() Kind { return 71 }
@@ -151,6 +160,7 @@ func (m *HeartbeatReply) Walk(c *pb.Codec) {
 	pb.Bool(c, 3, &m.WantMap)
 	pb.Bool(c, 4, &m.Uncreated)
 	pb.Bool(c, 5, &m.Unsure)
+	pb.Structs(c, 6, &m.Allowances)
 }
 
 // MapUpdate carries a shardmap.Delta, encoded once for all who need it.

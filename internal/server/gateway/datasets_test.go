@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -199,4 +200,30 @@ func TestEachDatasetHasItsOwnRetention(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestStatusTellsOfEachDataset(t *testing.T) {
+	c := clustertest.Start(t, clustertest.Options{Shards: 2})
+	applySettings(t, c, "datasets: {payments: {retention: 400d}, noisy: {quota: 1MB/d}}", "--yes")
+	sendTo(c, "payments", "one key")
+	c.Ingest(client.IngestRequest{Body: bytes.Repeat([]byte("noise\n"), 10_000), Params: url.Values{"dataset": {"noisy"}}})
+	_, err := c.Client().Ingest(t.Context(), client.IngestRequest{Body: []byte("lost\n"), Params: url.Values{"dataset": {"paymnts"}}})
+	if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.StatusCode != http.StatusServiceUnavailable {
+		t.Errorf("an unknown dataset gets %v", err)
+	}
+	for _, want := range []string{
+		`The sender \S+ is told to try again, since there is no dataset "paymnts"`, `The dataset noisy is over its quota of 1MB/d`,
+		`default +off +0 +0 B `, `payments +400d +10 +[1-9]`, `noisy +off +10000 .* 1MB/d, slowed`,
+	} {
+		clustertest.Eventually(t, want, func() error {
+			if status := c.Run("status").Stdout; !regexp.MustCompile(want).MatchString(status) {
+				return errors.New(status)
+			}
+			return nil
+		})
+	}
+	sendTo(c, "default", "one key")
+
+	applySettings(t, c, "datasets: {payments: {retention: 400d}, noisy: {}}", "--yes")
+	sendTo(c, "noisy", "one key")
 }

@@ -80,12 +80,14 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	defer stopAgent()
 	var serving atomic.Pointer[search.Service] // Heartbeats start before the service can.
 	var senders *intake.Service
+	meter := intake.NewMeter(env.Metrics)
 	sendersMade := make(chan struct{})
 	maps, err := agent.Start(agentCtx, agent.Config{
 		Name: env.Name, Dir: env.Dir, Address: publicURL(env), Control: env.Control, Release: member.Version(),
 		Security: env.Security, Log: env.Log, Metrics: env.Metrics, OnSettings: env.Guard.SetSettings,
 		Readers:    func() []api.Token { return creds.Readers(env.Credentials.Verified()) },
 		SlowShards: func() []line.ShardID { return serving.Load().SlowShards() },
+		Intake:     meter.Report, OnAllowances: meter.Allow,
 		OnNotice: func(body []byte, answer func([]byte)) {
 			<-sendersMade
 			senders.Hear(body, answer)
@@ -116,7 +118,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	senders = intake.New(intake.Config{
 		Writer: writer, Pacer: senderPacer, Caller: guard.Caller, Metrics: env.Metrics, Log: env.Log, Dir: env.Dir,
 		Now: searches.ArrivalTime, SyslogZone: config.SyslogZone, ElasticVersion: config.ElasticVersion,
-		Token: guard.GrantName, Access: guard.Access, Peers: maps, Map: maps.Current, Informed: maps.Informed, CutOff: writer.CutOff,
+		Token: guard.GrantName, Access: guard.Access, Meter: meter, Peers: maps, Map: maps.Current, Informed: maps.Informed, CutOff: writer.CutOff,
 		Rate: func(token string) uint64 {
 			if m := maps.Current(); m != nil {
 				return m.RateOf(token)

@@ -100,7 +100,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	n.agent, err = agent.Start(ctx, agent.Config{
 		Name: env.Name, Dir: env.Dir, Address: env.Advertise, Control: env.Control, Release: member.Version(),
 		Security: env.Security, Log: env.Log, Metrics: env.Metrics,
-		Zone: config.Zone, Machine: config.Machine, Reports: n.fullReports, Stored: n.stored, Unreachable: n.unreachable,
+		Zone: config.Zone, Machine: config.Machine, Reports: n.fullReports, Stored: n.stored, Holdings: n.holdings, Unreachable: n.unreachable,
 		SlowDisk: disk.pace.Slow, Erased: func() int { return int(n.erased.Load()) }, Followed: n.followed.Load, Records: n.records,
 		ScrubbedAt: n.stores.ScrubbedAt,
 	})
@@ -160,6 +160,19 @@ func (n *Node) Read(shard line.ShardID, searches []*msg.Ask, budget time.Duratio
 		}
 		done(s, v)
 	})
+}
+
+func (n *Node) holdings() (all []msg.Holding) {
+	sums := map[line.Dataset]store.Holding{}
+	for _, s := range n.replicas.All() {
+		for d, own := range s.Store.Holdings() {
+			sums[d] = store.Holding{Lines: sums[d].Lines + own.Lines, Bytes: sums[d].Bytes + own.Bytes}
+		}
+	}
+	for d, sum := range sums {
+		all = append(all, msg.Holding{Dataset: d, Lines: uint64(sum.Lines), Bytes: uint64(sum.Bytes)})
+	}
+	return all
 }
 
 func (n *Node) stored() (sizes []msg.ReplicaSize, unconvertedLines uint64) {

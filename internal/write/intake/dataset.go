@@ -5,11 +5,13 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/write/ingest"
 )
 
@@ -47,7 +49,7 @@ func chooseDataset(known settings.Set, access settings.Access, named naming) (to
 	case !exists:
 		return to, fmt.Errorf("there is no dataset %.80q", asked)
 	case !access.MayWrite(name):
-		return to, fmt.Errorf("this sender may not write to the dataset %q", cmp.Or(asked, name))
+		return to, fmt.Errorf("its credentials may not write to the dataset %q", cmp.Or(asked, name))
 	}
 	to.dataset, to.tenant = name, to.tenant[:min(len(to.tenant), maxTenantBytes)]
 	return to, nil
@@ -57,12 +59,19 @@ func chooseDataset(known settings.Set, access settings.Access, named naming) (to
 // and an operator can mend it meanwhile.
 func (s *Service) direct(ctx context.Context, j *job) (err error) {
 	layout, err := s.awaitMap(ctx, j.hold)
-	if err == nil {
-		j.destination, err = chooseDataset(layout.Settings, s.config.Access(ctx), j.named)
-	}
 	if err != nil {
 		return retry(err)
 	}
+	to, err := chooseDataset(layout.Settings, s.config.Access(ctx), j.named)
+	if err != nil {
+		const shownBytes = 80
+		asked := cmp.Or(j.named.parameter, j.named.header, line.DefaultDataset)
+		s.config.Meter.noteMisdirected(msg.Misdirected{
+			Dataset: strings.Clone(asked[:min(len(asked), shownBytes)]), Sender: cmp.Or(s.config.Token(j.sender), j.sender), Reason: err.Error(),
+		})
+		return retry(err)
+	}
+	j.destination = to
 	return nil
 }
 

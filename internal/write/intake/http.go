@@ -55,13 +55,14 @@ func (s *Service) take(w http.ResponseWriter, r *http.Request, u upload, j *job)
 		err = s.direct(r.Context(), j)
 	}
 	if err == nil {
-		body := s.unread.hold(r, u, s.config.Token(u.sender))
+		body := s.unread.hold(r, u, j.scoped(s.config.Token(u.sender)))
 		defer body.close()
 		lines, err = s.receive(r.Context(), u, body, j, arrival)
 	}
 	if err == nil {
 		return lines, nil
 	}
+	s.settleQuota(j, 0)
 	if r.ProtoMajor == 2 {
 		r.Body.Close() // Otherwise its bytes take the connection's window until the reply has gone.
 	}
@@ -94,6 +95,9 @@ func (s *Service) receive(ctx context.Context, u upload, held *heldBody, j *job,
 	var memory *lease
 	err := held.await(waiting, func(ctx context.Context) (err error) {
 		j.charged, err = s.awaitRate(ctx, u.sender, max(u.length, 0))
+		if err == nil {
+			j.quotaCharged, err = s.awaitQuota(ctx, j.dataset, max(u.length, 0))
+		}
 		if err == nil {
 			memory, err = s.admit(ctx, u.flow(), expectedBytes(u.length, u.encoding, u.limit))
 		}

@@ -86,12 +86,15 @@ type job struct {
 	local bool
 	// charged is the bytes that have been counted against the rate of the sender's token.
 	charged int
+	// quotaCharged is the same for the quota of its dataset.
+	quotaCharged int
 }
 
 // save normalises and writes a body, and returns its number of lines.
 func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body string) (int, error) {
 	s.chargeRate(j.sender, len(body)-j.charged)
 	j.charged = len(body)
+	s.settleQuota(j, len(body))
 	if err := s.config.Pacer.Wait(ctx, flowOf(j.sender, len(body)), arrival, requestCost+time.Duration(len(body))*decodeCost); err != nil {
 		return 0, retry(err)
 	}
@@ -176,6 +179,7 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 	lines, err := normal.Run(options, decode, sink)
 	if err == nil {
 		s.metrics.saved(j.protocol, s.config.Token(j.sender), lines, len(body))
+		s.config.Meter.saved(j.dataset, lines, len(body))
 		s.metrics.guesses.WithLabelValues(j.protocol).Add(float64(guesses))
 		return lines, nil
 	}

@@ -45,6 +45,8 @@ type Config struct {
 	Token func(sender string) string
 	// Access returns the datasets that the sender behind a context may write. Nil allows all.
 	Access func(context.Context) settings.Access
+	// Meter counts each dataset's lines, and keeps it to its quota.
+	Meter *Meter
 	// Rate returns the bytes a second that tokens of that name may send, or 0 for any amount.
 	Rate func(token string) uint64
 	// ClusterID returns "" until the cluster's ID is known.
@@ -95,6 +97,9 @@ func New(config Config) *Service {
 	}
 	if config.Access == nil {
 		config.Access = settings.FullAccess
+	}
+	if config.Meter == nil {
+		config.Meter = NewMeter(nil)
 	}
 	if config.Rate == nil {
 		config.Rate = func(string) uint64 { return 0 }

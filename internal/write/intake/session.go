@@ -1,10 +1,12 @@
 package intake
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"os"
@@ -51,6 +53,8 @@ type session struct {
 	peer     Peer
 	host     string
 	sender   string // the name under which it shares memory and turns
+	// dataset is where the next round will probably go, or "".
+	dataset string
 	// stream and round keep the connection's lines in order. They also key
 	// each round, so that saving it again cannot repeat a line.
 	stream string
@@ -129,12 +133,16 @@ func (c *session) runRound(held []byte, size int, handle frameHandler) (_ []byte
 		return nil, 0, true, err
 	}
 	c.sender = sender
+	if layout := c.service.config.Map(); layout != nil {
+		to, _ := chooseDataset(layout.Settings, c.service.config.Access(c.saving), naming{}) // Saving reports any refusal.
+		c.dataset = to.dataset
+	}
 	if err := c.makeRoom(); err != nil {
 		return nil, 0, true, err
 	}
 	overRate := !c.keepToRate()
 	c.forced = overRate
-	if rate := c.service.config.Rate(c.service.config.Token(sender)); rate != 0 {
+	if rate := c.rate(); rate != 0 {
 		// The wait after a round is then short. A RELP sender that hears nothing for long sends its messages again.
 		size = min(size, bufferBytes(int(min(max(rate, 2*idleBufferBytes), busyBufferBytes))))
 	}
@@ -173,7 +181,7 @@ func (c *session) runRound(held []byte, size int, handle frameHandler) (_ []byte
 			return append(held[:0], data...), next, false, nil
 		}
 		if used > 0 {
-			overRate = c.service.isOverRate(sender)
+			overRate = c.isOverRate()
 			c.forced = c.forced && overRate
 			progress = time.Now()
 		}
@@ -194,16 +202,29 @@ func (c *session) runRound(held []byte, size int, handle frameHandler) (_ []byte
 	}
 }
 
-// keepToRate waits while the sender's token is over its rate. It reports false if a round must
+// rate returns the lower of the token's rate and the dataset's quota, in bytes a second, or 0 if there is neither.
+func (c *session) rate() uint64 {
+	own, quota := c.service.config.Rate(c.service.config.Token(c.sender)), uint64(math.Ceil(c.service.quotaOf(c.dataset).BytesPerSecond()))
+	return min(cmp.Or(own, quota), cmp.Or(quota, own))
+}
+
+func (c *session) isOverRate() bool {
+	return c.service.isOverRate(c.sender) || c.service.isOverQuota(c.dataset)
+}
+
+// keepToRate waits while the sender is over its rate or quota. It reports false if a round must
 // come all the same: the sender is owed a reply, or the gateway is stopping and saves what it has read.
 func (c *session) keepToRate() bool {
 	ctx := c.stopping
-	if c.linger.awaitsReplies && c.service.config.Rate(c.service.config.Token(c.sender)) != 0 {
+	if c.linger.awaitsReplies && c.rate() != 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, replyWithin)
 		defer cancel()
 	}
 	_, err := c.service.awaitRate(ctx, c.sender, 0)
+	if err == nil {
+		_, err = c.service.awaitQuota(ctx, c.dataset, 0)
+	}
 	return err == nil
 }
 
@@ -286,7 +307,7 @@ func (c *session) save(ctx context.Context, data string, decode func(*normal.Bui
 	clock := stamp.Context{Zone: c.service.config.SyslogZone, Near: now}
 	j := &job{protocol: c.protocol, sender: c.sender, params: params{key: c.stream, clock: clock, stream: c.stream, sequence: c.round}, local: true, hold: longHold, decode: decode}
 	if c.forced {
-		j.charged = len(data)
+		j.charged, j.quotaCharged = len(data), len(data)
 	}
 	for {
 		var err error

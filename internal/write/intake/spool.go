@@ -136,7 +136,7 @@ func (s *spool) close() {
 
 // makeRoom empties the socket of a RELP sender that is about to wait for its rate, if that is due.
 func (c *session) makeRoom() error {
-	if !c.linger.awaitsReplies || time.Since(c.spooled) < spoolEvery || c.stopping.Err() != nil || !c.service.isOverRate(c.sender) {
+	if !c.linger.awaitsReplies || time.Since(c.spooled) < spoolEvery || c.stopping.Err() != nil || !c.isOverRate() {
 		return nil
 	}
 	c.spooled = time.Now()

@@ -1,6 +1,7 @@
 // Starts the page.
 
 import { ClusterView } from '../cluster/view.js';
+import { everyRead } from '../lib/api.js';
 import { fill, h } from '../lib/dom.js';
 import { SearchView } from '../search/view.js';
 import { Header } from './header.js';
@@ -11,7 +12,10 @@ import { onChange, state } from './state.js';
 const search = new SearchView(() => cluster.watch());
 const header = new Header(() => search.redraw());
 /** @type {ClusterView} */
-const cluster = new ClusterView((status) => header.showHealth(status));
+const cluster = new ClusterView((status) => {
+  header.showHealth(status);
+  if (status) search.datasets.offer((status.datasets ?? []).map(({ name }) => name));
+});
 document.body.append(header.element, h('main', {}, search.element, cluster.element));
 
 /** @param {Set<string>} [changed] absent for everything */
@@ -19,6 +23,8 @@ function show(changed) {
   const onCluster = state.view === 'cluster';
   fill(/** @type {Element} */ (document.querySelector('title')), onCluster ? 'Cluster · ' : state.q && `${state.q} · `, 'Shardlight');
   header.update();
+  everyRead.dataset = state.dataset;
+  search.datasets.update();
   search.element.hidden = onCluster;
   cluster.element.hidden = !onCluster;
   if (!changed || changed.has('view')) cluster.watch();

@@ -6,6 +6,7 @@ import { recall, remember } from '../lib/stored.js';
  * @typedef {object} State
  * @property {string} view "search" or "cluster"
  * @property {string} q
+ * @property {string} dataset the datasets to read, with commas between; empty is all that may be read
  * @property {string} from
  * @property {string} to
  * @property {string} first which end the list starts at: "newest" or "oldest"
@@ -21,7 +22,7 @@ import { recall, remember } from '../lib/stored.js';
 
 /** @type {State} */
 const defaults = {
-  view: 'search', q: '', from: '30m', to: '', first: 'newest', size: '500', timeout: '2', columns: '', live: '', show: '', step: '', line: '', around: '',
+  view: 'search', q: '', dataset: '', from: '30m', to: '', first: 'newest', size: '500', timeout: '2', columns: '', live: '', show: '', step: '', line: '', around: '',
 };
 const names = /** @type {(keyof State)[]} */ (Object.keys(defaults));
 

@@ -80,6 +80,7 @@ export class ClusterView {
         overview(cluster, this.#error !== ''),
         ...cluster.problems.map(({ severity, message, action }) =>
           h('div', `banner ${severity === 'critical' ? 'bad' : severity === 'warning' ? 'caution' : ''}`, h('div', {}, h('strong', {}, message), action && h('p', {}, action)))),
+        datasets(cluster),
         this.#shards(cluster.shards),
         this.#nodes(cluster),
         h('div', 'zones', members('Gateways', cluster.gateways, ''), members('Control', cluster.controls, cluster.controller)),
@@ -166,8 +167,19 @@ function overview(cluster, outdated) {
   const verdict = outdated ? badge('caution', 'The present state is not known') : badge(...troubleOf(cluster));
   return h('section', 'stack', h('div', {}, verdict), h('div', 'tiles', [
     ['Healthy shards', `${grouped(healthy)} of ${grouped(shards.length)}`], ['Nodes up', upOf(nodes)], ['Gateways up', upOf(gateways)],
-    ['Control up', controller ? upOf(controls) : 'no quorum'], ['Lines are kept', retention?.replace(/(?<=h)0m0s$|(?<=m)0s$/, '') ?? 'forever'],
+    ['Control up', controller ? upOf(controls) : 'no quorum'], ['Lines are kept', cluster.datasets?.some(({ name }) => name !== 'default') ? 'by dataset' : retention?.replace(/(?<=h)0m0s$|(?<=m)0s$/, '') ?? 'forever'],
   ].map(([label, value]) => h('div', 'tile', h('span', 'muted', label), h('strong', {}, value)))));
+}
+
+/** @param {Cluster} cluster */
+function datasets({ datasets = [], controller }) {
+  return datasets.length > 0 && h('section', 'card datasets', h('h3', {}, 'Datasets'), h('table', {},
+    h('tr', {}, ['Dataset', 'Kept', 'Lines', 'Stored, with copies', 'Taking in', 'Quota'].map((title) => h('th', {}, title))),
+    datasets.map((dataset) => h('tr', {}, [
+      dataset.name, dataset.retention ?? 'forever', grouped(dataset.lines), bytes(dataset.stored_bytes),
+      controller ? `${counted(dataset.lines_per_second, 'line')}/s, ${bytes(dataset.bytes_per_second)}/s` : 'not known',
+      `${dataset.quota ?? 'none'}${dataset.slowed ? ', slowing senders' : ''}`,
+    ].map((text) => h('td', {}, text))))));
 }
 
 /**

@@ -22,6 +22,9 @@ export class Refusal extends Error {
   }
 }
 
+/** The parameters that every read has. */
+export const everyRead = { dataset: '' };
+
 /** Fires "unauthorized" when the gateway wants a token, or a better one. */
 export const session = new EventTarget();
 
@@ -31,7 +34,7 @@ export const session = new EventTarget();
  * @param {AbortSignal} [signal]
  */
 async function send(endpoint, params, signal) {
-  const given = Object.entries(params ?? {}).filter(([, value]) => value !== undefined && value !== '');
+  const given = Object.entries({ ...everyRead, ...params }).filter(([, value]) => value !== undefined && value !== '');
   // A gateway answers by the deadline. One that does not is frozen or cut off.
   const patience = AbortSignal.timeout(Math.ceil(parseDuration(String(params?.timeout ?? '2s'))) + graceMS);
   const token = currentToken();

@@ -1,6 +1,6 @@
 // The API's shapes. openapi.yaml describes each member.
 
-/** @typedef {{id: string, shard: number, time: string, message: string, fields: Record<string, string>, quoted?: Record<string, string>, quoted_names?: Record<string, string>}} Line */
+/** @typedef {{id: string, shard: number, dataset: string, time: string, message: string, fields: Record<string, string>, quoted?: Record<string, string>, quoted_names?: Record<string, string>}} Line */
 /** @typedef {{shard: number, reason: string, doubt?: boolean}} Missing */
 /** @typedef {{message: string, query?: string}} Hint */
 /** @typedef {{node: string, start_ms: number, end_ms: number, hedge?: boolean, outcome: string, reason?: string}} Attempt */
@@ -27,11 +27,15 @@
  * @typedef {{name: string, address: string, zone: string, machine: string, state: string, up: boolean, replicas: number,
  *   disk_used_bytes: number, disk_total_bytes: number}} NodeStatus
  */
+/**
+ * @typedef {{name: string, retention?: string, quota?: string, lines: number, stored_bytes: number,
+ *   lines_per_second: number, bytes_per_second: number, slowed?: boolean}} DatasetStatus
+ */
 /** @typedef {{shard: number, replicas: string[], healthy: boolean, available: boolean, copying?: string, doubt_until?: string, detail?: string}} ShardStatus */
 /** @typedef {{severity: string, message: string, action?: string}} Problem */
 /**
  * @typedef {{healthy: boolean, controller: string, retention?: string, problems: Problem[], controls: Member[],
- *   gateways: Member[], nodes: NodeStatus[], shards: ShardStatus[]}} Cluster
+ *   datasets?: DatasetStatus[], gateways: Member[], nodes: NodeStatus[], shards: ShardStatus[]}} Cluster
  */
 
 export {};

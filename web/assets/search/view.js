@@ -12,6 +12,7 @@ import { LineList } from '../lines/list.js';
 import { parseLineRef } from '../lines/row.js';
 import { addToHistory } from './completion.js';
 import { showFanout } from './fanout.js';
+import { DatasetPicker } from './datasets.js';
 import { FieldsPanel } from './fields.js';
 import { Histogram } from './histogram.js';
 import { PatternsView } from './patterns.js';
@@ -31,7 +32,7 @@ import { badge, lacksShards } from './verdict.js';
 const liveChartMS = 5000;
 
 /** The parts of the state that decide the answer. */
-const question = () => JSON.stringify([state.q, state.from, state.to, state.first, state.size, state.timeout, state.live, state.step]);
+const question = () => JSON.stringify([state.q, state.dataset, state.from, state.to, state.first, state.size, state.timeout, state.live, state.step]);
 
 /** @param {string} q */
 const oneLine = (q) => q.replace(/[\r\n]/g, ' ');
@@ -52,6 +53,7 @@ export class SearchView {
     this.#showStatus();
   });
   fields = new FieldsPanel();
+  datasets = new DatasetPicker((dataset) => this.#submit({ dataset }));
   #histogram = new Histogram(() => this.#showStatus());
   #patterns = new PatternsView(() => this.#showStatus());
   #table = new StatsTable((message, position) => this.#box.showMistake(message, position));
@@ -74,7 +76,7 @@ export class SearchView {
 
   element = h('div', 'search',
     h('div', { class: 'search-bar', role: 'search' },
-      this.#box.element, this.#picker.element, this.#live, button('Search', () => this.#submit(), { class: 'primary submit' })),
+      this.#box.element, this.datasets.element, this.#picker.element, this.#live, button('Search', () => this.#submit(), { class: 'primary submit' })),
     h('div', 'panes',
       this.fields.element,
       h('div', 'answer', this.#histogram.element, this.#toolbar.element, this.list.element, this.#patterns.element, this.#table.element),

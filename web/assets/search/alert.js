@@ -15,13 +15,14 @@ import { button, copy, dialog } from '../lib/widgets.js';
 const usualRange = '5m';
 
 /**
- * Names the job after its query and its range, so that two alerts in one Prometheus stay apart.
+ * Names the job after its query, datasets and range, so that two alerts in one Prometheus stay apart.
  * @param {string} q
  * @param {string} from
  */
 function jobName(q, from) {
   let hash = 0x811c9dc5; // FNV-1a
-  for (let i = 0; i < q.length; i++) hash = Math.imul(hash ^ q.charCodeAt(i), 0x01000193) >>> 0;
+  const text = q + state.dataset;
+  for (let i = 0; i < text.length; i++) hash = Math.imul(hash ^ text.charCodeAt(i), 0x01000193) >>> 0;
   return `logs-${hash.toString(36)}-${from}`;
 }
 
@@ -39,7 +40,7 @@ function scrapeJob(q, from) {
     metrics_path: ${safeJSON(new URL('api/v1/probe', location.href).pathname)}
     params:
       q: [${safeJSON(q)}]
-      from: [${safeJSON(from)}]
+${state.dataset && `      dataset: [${safeJSON(state.dataset)}]\n`}      from: [${safeJSON(from)}]
       timeout: [8s]
 ${secure ? `    scheme: https
     authorization: {credentials_file: search.token}

@@ -101,6 +101,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [A delete keeps its query](delete-rules.md)
 - [One lock on restores](restore-lock.md)
 - [One kind of setting, and one cluster version](settings.md)
+- [A dataset is a property of the batch](datasets.md)
 
 ## The page and the audit
 

@@ -78,11 +78,9 @@ All 14 planted bugs of these rules were found: 12 within 8 seeds, a salvage that
 - Replicas that took different arrivals under an earlier release keep them, until the batch is listed or written again.
 
 Of the batch index, there is the type and the mask. `store.Index` is the one place where positions, IDs, times, arrivals, tags and datasets are looked up. `segment.Mask` is any set of positions,
-and `Plan.Masking` applies one to scans and counts. A batch has a `Dataset`, which is stored and copied, and always 0. These remain:
+and `Plan.Masking` applies one to scans and counts. These remain:
 
-1. **A file of its own.** `Index` still reads entries from the segments' batch tables. So a segment is still a run of one replica's positions, and dropping lines leaves a hole among them.
+1. **A file of its own.** `Index` still reads entries from the segments' batch tables. So a segment is still a run of one replica's positions, though it [may have gaps](datasets.md).
    Adopting a shared segment needs entries that outlive their segment, and a map from positions to a segment's batch numbers, in `Index.part` and `Mask.rowsIn`.
-2. **A second mask.** There is one, and it means "replaced": `Index.Find` takes a masked batch for absent, and tails and field names ignore the mask. A dataset's mask must be joined to it in `Snapshot.Scan`
-   and `Count`, and also apply to tails, backups and field names, but not to `Find`. For names, a segment should list them by dataset.
-3. **Freeing masked copies early,** which follows from the first.
-4. `BatchTimes` and `LinesBefore` still walk the segments themselves, and `replica.recent` keeps its own copy of the last 4,096 entries.
+2. **Freeing masked copies early,** which follows from the first.
+3. `BatchTimes` and `LinesBefore` still walk the segments themselves, and `replica.recent` keeps its own copy of the last 4,096 entries.

@@ -54,7 +54,6 @@ does not charge, and a query may have a thousand of those. They became `Literal`
 
 - Counts, statistics and patterns share a request with one `Aggregate` and one `Outcome`, the counter's rounds, and `eachPart`, which gives each line once. They still sum the parts in three tables.
   A count's has dense arrays for histograms, and the patterns' folds templates. They should become one when states are merged as they arrive, since that rewrites all three. Samples are still a kind of count.
-- A list of datasets belongs in the plan, as its field 4. It is then part of each cache's key, and a node that does not know of datasets refuses the plan.
 - Hints from the data need the parsed text. A call whose plan comes from another language gets only those about left-out values.
 
 **Tests.** `TestADecodedPlanMeansTheSame`, `TestWhatANodeCannotRunIsRefused`, `TestThePlansBytesStayTheSame` and `FuzzDecode` in `internal/model/query`.

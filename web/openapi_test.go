@@ -163,7 +163,7 @@ func TestGatewayFollowsItsDescription(t *testing.T) {
 
 	const ok, bad = http.StatusOK, http.StatusBadRequest
 	tailed := c.read(ok, "tail", "q=*&timeout=1s")
-	c.check(ok, http.MethodPost, "/api/v1/ingest?zone=UTC&stream=s&sequence=1&sent_at="+client.Time(time.Now().Add(-time.Minute)),
+	c.check(ok, http.MethodPost, "/api/v1/ingest?dataset=default&zone=UTC&stream=s&sequence=1&sent_at="+client.Time(time.Now().Add(-time.Minute)),
 		api.ContentTypeLines, `{"message":"one","host":"web-1"}`+"\nplain text\n"+`{"message":"three","host":""}`)
 	c.check(bad, http.MethodPost, "/api/v1/ingest?sequence=1", api.ContentTypeLines, "{}")
 	c.check(ok, http.MethodGet, "/api/v1/ingest", "", "")
@@ -187,6 +187,9 @@ func TestGatewayFollowsItsDescription(t *testing.T) {
 	c.read(ok, "search", "q=*&newest=1&order=desc&cursor="+page.Next)
 	c.read(ok, "search", "q=nothing&oldest=5")
 	c.read(ok, "count", "q=nothing")
+	for _, endpoint := range []string{"search", "count", "stats", "probe", "patterns", "overview", "tail", "context", "fields"} {
+		c.read(bad, endpoint, "dataset=unknown")
+	}
 	c.read(ok, "count", "q=*&from=1h&to=now&step=1m&by=host&timeout=1m&trace=true")
 	for _, endpoint := range []string{"stats", "probe"} {
 		c.read(ok, endpoint, "q="+url.QueryEscape("* | stats count(), p50(n) by host")+"&from=1h&to=now&step=1m&timeout=1m&trace=true")

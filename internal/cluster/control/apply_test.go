@@ -56,7 +56,7 @@ func TestApplyShowsItsChangesAndThenMakesAllOrNone(t *testing.T) {
 		"would at once delete every line that arrived before", "(none now)", "add --yes")
 	for text, complaint := range map[string]string{
 		"rates: {}\ndatasets: {default: {retension: 1d}}": `line 2: unknown key "retension"`,
-		"rates: {}\ndatasets: {payments: {}}":             `line 2: this release has only the dataset "default"`,
+		"rates: {}\ndatasets: {pay ments: {}}":            "line 2: a dataset's name is",
 		"rates: {}\nalerts: []":                           `line 2: this release does not support "alerts"`,
 		"rates: {}\n# caf\xe9":                            "line 2: this is not UTF-8",
 		strings.Repeat("#", 1<<20):                        "at most 512 KiB",
@@ -107,7 +107,7 @@ func TestAConfirmedFileOutlivesControlAtOnce(t *testing.T) {
 
 	c.Nodes[0].Start()
 	clustertest.Eventually(t, "both changes to stand", func() error {
-		if got := c.Run("admin", "settings").Stdout; got != text+"  late: 1MB/s\n" {
+		if got := c.Run("admin", "settings").Stdout; got != text+"  late: 1MB/s\nroles: {}\n" {
 			return fmt.Errorf("the settings are:\n%s", got)
 		}
 		return nil

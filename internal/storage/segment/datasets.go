@@ -103,9 +103,15 @@ func (d *Datasets) keep(live rowset.Set, t table.Table, c table.Cursor, sets *ro
 		return
 	}
 	defer sets.Release(sets.Mark())
-	own := sets.New(int(t.Info().Lines))
-	c.InDatasets(d.numbers, own)
-	live.And(own)
+	key, lines := datasetRowsKey{t.ID(), d.list}, int(t.Info().Lines)
+	rows, known := recentDatasetRows.get(key, lines)
+	if !known {
+		own := sets.New(lines)
+		c.InDatasets(d.numbers, own)
+		rows = rowset.Freeze(own)
+		recentDatasetRows.put(key, datasetRows{rows, lines})
+	}
+	live.And(rows.Thaw(sets, lines))
 }
 
 // Within returns a Plan that matches only the lines of some datasets. Unless p is for the same ones, it starts with no memory of matches.

@@ -25,7 +25,7 @@ func (s source) Fields(from, to int64, visible Visible, pause query.Pause, names
 		return table.Use(s.table, pause, func(c table.Cursor, sets *rowset.Arena) {
 			span := table.Span{First: from, Last: to - 1}
 			if visible.Datasets.Cover(s.Info()) != CoversAll || visible.Hidden.examine(s.table, c, sets).haveFields {
-				visible.visitNames(s.table, c, sets, span, names.Add)
+				visible.visitNames(s.table, c, sets, span, func(name string) { names.Add(name) })
 			} else {
 				c.Names(span, names.Add)
 			}

@@ -109,15 +109,25 @@ func (h *Hidden) examine(t table.Table, c table.Cursor, sets *rowset.Arena) (kno
 		more, unerased := h.withRuledRows(h.deletedRows(c, sets, info, known.batches), c, sets, info, known.batches)
 		known.unerased = known.unerased || unerased
 		known.rows, known.batches = append(slices.Clip(known.rows), more...), info.Batches()
-		fieldsOfRows(c, t.Info(), more, func(string) bool {
-			known.haveFields = true
-			return false
-		})
+		known.haveFields = known.haveFields || anyHasField(c, sets, info, more)
 		h.remember(t.ID(), known)
 	}
 	end, _ := slices.BinarySearch(known.rows, uint32(info.Lines))
 	known.rows = known.rows[:end]
 	return known
+}
+
+func anyHasField(c table.Cursor, sets *rowset.Arena, info *Info, rows []uint32) (found bool) {
+	if len(rows) == 0 {
+		return false
+	}
+	defer sets.Release(sets.Mark())
+	set := sets.New(int(info.Lines))
+	for _, row := range rows {
+		set.Add(int(row))
+	}
+	fieldsOfSet(c, info, set, func(string) { found = true })
+	return found
 }
 
 func (h *Hidden) remember(id table.ID, found hiddenRows) {

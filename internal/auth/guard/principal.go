@@ -72,17 +72,18 @@ func (p *policy) check(who Principal) error {
 }
 
 func (p Principal) checkScope() error {
+	hasOwnRoles := len(p.grant.Roles) > 0
 	switch {
 	case p.All, p.scope == Known, slices.Contains(p.Roles, string(p.scope)),
 		p.scope == creds.Search && len(p.Read) > 0, p.scope == creds.Ingest && len(p.Write) > 0:
 		return nil
+	case p.scope == creds.Ingest && hasOwnRoles:
+		// The settings may yet be put right. Ingest refuses each dataset in a way that makes shippers keep their lines, and reports it.
+		return nil
 	}
 	roles := strings.Join(p.Roles, ", ")
-	mayChange := p.grant.IsSignIn() || slices.ContainsFunc(p.Roles, func(role string) bool { return !settings.IsBuiltinRole(role) })
 	switch {
-	case p.scope == creds.Ingest && mayChange: // Shippers discard their lines on a 4xx, and the settings may yet be put right.
-		return &Refusal{http.StatusServiceUnavailable, fmt.Sprintf("the settings let %s, with the roles [%s], write no dataset", p.Name, roles)}
-	case p.scope == creds.Search && mayChange:
+	case p.scope == creds.Search && (hasOwnRoles || p.grant.IsSignIn()):
 		return &Refusal{http.StatusForbidden, fmt.Sprintf("the settings let %s, with the roles [%s], read no dataset", p.Name, roles)}
 	case p.grant.IsSignIn():
 		return &Refusal{http.StatusForbidden, fmt.Sprintf("this needs the role %s, and %s has [%s]", p.scope, p.Name, roles)}

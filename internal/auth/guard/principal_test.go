@@ -46,9 +46,9 @@ func TestWhatEachRoleMayDo(t *testing.T) {
 		"ingest":         {403, 200, 403, 403},
 		"metrics":        {403, 403, 200, 403},
 		"admin":          {200, 200, 200, 200},
-		"reader":         {200, 503, 403, 403},
+		"reader":         {200, 200, 403, 403}, // Ingest itself refuses these two.
 		"writer":         {403, 200, 403, 403},
-		"unknown":        {403, 503, 403, 403},
+		"unknown":        {403, 200, 403, 403},
 		"reader writer":  {200, 200, 403, 403},
 		"writer metrics": {403, 200, 200, 403},
 	} {

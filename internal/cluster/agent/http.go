@@ -16,6 +16,7 @@ import (
 	"github.com/shardlight/shardlight/internal/base/sleep"
 	"github.com/shardlight/shardlight/internal/base/strictjson"
 	"github.com/shardlight/shardlight/internal/cluster/diagnose"
+	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
@@ -45,10 +46,21 @@ func (a *Agent) serveCluster(w http.ResponseWriter, r *http.Request) {
 		surveyed, _, _ := a.surveys.Do("", func() (any, error) { return diagnose.Describe(a.survey(a.ctx)), nil })
 		cluster = surveyed.(api.Cluster)
 	}
-	access := guard.Access(r.Context())
+	writeJSON(w, http.StatusOK, visibleTo(guard.Access(r.Context()), cluster))
+}
+
+// visibleTo leaves out of a status what it says of datasets that the caller may not read.
+func visibleTo(access settings.Access, cluster api.Cluster) api.Cluster {
+	all := len(cluster.Datasets)
 	cluster.Datasets = slices.DeleteFunc(slices.Clone(cluster.Datasets), func(d api.DatasetStatus) bool { return !access.MayRead(d.Name) })
 	cluster.Problems = slices.DeleteFunc(slices.Clone(cluster.Problems), func(p api.Problem) bool { return p.Dataset != "" && !access.MayRead(p.Dataset) })
-	writeJSON(w, http.StatusOK, cluster)
+	if len(cluster.Datasets) < all { // Deletes are counted for all datasets together.
+		cluster.Deletions = nil
+	}
+	if !access.MayRead(settings.DefaultDataset) {
+		cluster.Retention, cluster.Horizon = "", time.Time{}
+	}
+	return cluster
 }
 
 func (a *Agent) serveAdmin(w http.ResponseWriter, r *http.Request) {

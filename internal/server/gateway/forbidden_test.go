@@ -295,8 +295,12 @@ func TestNothingOfAForbiddenDatasetShows(t *testing.T) {
 	f.seal()
 	round("in segments")
 
+	f.MustRun("admin", "delete", "--dataset", "personnel", "--from", "24h", "--yes", "n:=200")
 	for _, r := range readers {
 		f.checkRefusals(r)
+		if status := r.read(http.MethodGet, f.URLs[0]+"/api/v1/cluster", nil); strings.Contains(status, `"deletions"`) {
+			t.Errorf("a reader of %v is told how many lines were deleted", r.may)
+		}
 		f.checkTails(r)
 	}
 	for _, v := range []*visitor{f.sender, with("--scope=ingest"), with("--scope=metrics"), with("--role=unknown")} {

@@ -42,6 +42,11 @@ So the first read of a segment by a list costs about 1.4 ms more. A field that i
 In `TestASmallDatasetThatIsKeptLongKeepsOnlyItsOwnBytes`, an eleventh of 4,000 batches outlives the rest, and ends in 73 kB and 15 segments. Stored by itself, it takes 78 kB and 10.
 
 With `-datasets`, no seed of the simulation failed of 400 each from 900,001,000, from 900,005,000 with `-rollbacks`, and from 900,009,000 with `-delete`.
+Its five planted bugs were each found within 10 seeds.
+
+On real processes, a cluster took 150,000 lines under the earlier release, and was then upgraded and given 50 more datasets. A keyed retry of those lines stored nothing twice.
+Five senders then flooded a dataset with a quota of 200 kB/s, four of them at one gateway and one at another. It took 447 kB/s in the first 10 s, with its burst, and then 202, 202 and 200,
+about half at each gateway. Every acknowledged line was found, and no request to 48 other datasets took over 30 ms. A dataset with a retention of 5 s had no line left 9 s after its last.
 
 ## What went wrong
 

@@ -159,6 +159,7 @@ paths:
         - {name: step, in: query, schema: {type: string, example: 1m}, description: "Give series for each interval of this length, aligned to the Unix epoch."}
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/trace"
+        - $ref: "#/components/parameters/dataset"
       responses: &probe
         "200":
           description: The gauge shardlight_query_value, with a series for each function of each row, and shardlight_query_hints, the number of hints that depend on the stored lines.

@@ -107,7 +107,7 @@ func TestAConfirmedFileOutlivesControlAtOnce(t *testing.T) {
 
 	c.Nodes[0].Start()
 	clustertest.Eventually(t, "both changes to stand", func() error {
-		if got := c.Run("admin", "settings").Stdout; got != text+"  late: 1MB/s\nroles: {}\n" {
+		if got := c.Run("admin", "settings").Stdout; got != strings.Replace(text, "roles:", "  late: 1MB/s\nroles:", 1) {
 			return fmt.Errorf("the settings are:\n%s", got)
 		}
 		return nil

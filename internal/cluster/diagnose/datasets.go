@@ -32,13 +32,13 @@ func (d *description) describeDatasets() {
 		number := line.DatasetNamed(name)
 		status := api.DatasetStatus{
 			Name: name, Horizon: timeOf(d.Map.HorizonOf(number)), Lines: uint64(math.Round(float64(held[number].Lines) / copies)), StoredBytes: held[number].Bytes,
-			LinesPerSecond: taken[name].LinesPerSecond, BytesPerSecond: taken[name].BytesPerSecond, Slowed: taken[name].Slowed,
+			LinesPerSecond: taken[name].LinesPerSecond, BytesPerSecond: taken[name].BytesPerSecond,
 		}
 		if dataset.Retention > 0 {
 			status.Retention = dataset.Retention.String()
 		}
 		if !dataset.Quota.IsZero() {
-			status.Quota = dataset.Quota.String()
+			status.Quota, status.Slowed = dataset.Quota.String(), taken[name].Slowed
 		}
 		d.out.Datasets = append(d.out.Datasets, status)
 	}

@@ -47,3 +47,14 @@ func TestRequestsThatArriveTogetherShareABarrier(t *testing.T) {
 		t.Errorf("barriers %v, replies %v", barriers, replies)
 	}
 }
+
+func TestARequestThatListsNoDatasetIsRefused(t *testing.T) {
+	barriers, reason := refusing{}, ""
+	s := New(Config{Replicas: barriers})
+	defer s.Close()
+	conn := wire.AcceptFake(s, func(_ uint64, m msg.Message) { reason = m.(*msg.ReadRefused).Reason })
+	conn.Deliver(1, &msg.Scan{Ask: msg.Ask{Budget: time.Hour}})
+	if len(barriers) > 0 || reason != "the request names no dataset" {
+		t.Errorf("barriers %v, reason %q", barriers, reason)
+	}
+}

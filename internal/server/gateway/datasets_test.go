@@ -69,6 +69,12 @@ func read(t *testing.T, c *clustertest.Cluster, path string) (status int, body s
 	return status, body
 }
 
+func cursorOf(t *testing.T, c *clustertest.Cluster, path string) string {
+	t.Helper()
+	_, body := read(t, c, path)
+	return regexp.MustCompile(`"next":"([^"]+)"`).FindStringSubmatch(body)[1]
+}
+
 func countsByDataset(t *testing.T, c *clustertest.Cluster) map[string]int {
 	t.Helper()
 	_, body := read(t, c, "search?q=*")
@@ -98,8 +104,7 @@ func TestAReadShowsNothingOfOtherDatasets(t *testing.T) {
 	const some = "&dataset=default,pay"
 	cursors := map[string]string{}
 	for _, datasets := range []string{"", some} {
-		_, body := read(t, c, "tail?q=*&timeout=1s"+datasets)
-		cursors[datasets] = regexp.MustCompile(`"next":"([^"]+)"`).FindStringSubmatch(body)[1]
+		cursors[datasets] = cursorOf(t, c, "tail?q=*&timeout=1s"+datasets)
 	}
 	for _, dataset := range []string{"default", "secret", "payments"} {
 		sendTo(c, dataset, "one key")
@@ -167,6 +172,8 @@ func TestBackupsAndDeletesKeepToTheirDatasets(t *testing.T) {
 func TestEachDatasetHasItsOwnRetention(t *testing.T) {
 	c := clustertest.Start(t, clustertest.Options{Shards: 1})
 	applySettings(t, c, "datasets: {payments: {retention: 400d}, debug: {}, unwanted: {}}", "--yes")
+	const tail = "tail?q=*&timeout=1s&dataset=payments"
+	cursor := cursorOf(t, c, tail)
 	for _, dataset := range []string{"default", "debug", "payments", "unwanted"} {
 		sendTo(c, dataset, "one key")
 	}
@@ -190,6 +197,9 @@ func TestEachDatasetHasItsOwnRetention(t *testing.T) {
 		}
 		return nil
 	})
+	if _, body := read(t, c, tail+"&cursor="+cursor); strings.Count(body, `"dataset":"payments"`) != 10 || strings.Contains(body, `"gaps"`) {
+		t.Errorf("a tail that crosses what other datasets have left gives %s", body)
+	}
 	c.Stop()
 	c.Reopen()
 	applySettings(t, c, "datasets: {payments: {}, unwanted: {}}", "--yes")

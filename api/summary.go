@@ -56,6 +56,8 @@ type Stats struct {
 	Hedged []int `json:"hedged,omitempty"`
 	// Slow lists the shards that took far longer than the others.
 	Slow []int `json:"slow,omitempty"`
+	// Path says what the answer waited for, if the request said trace=true.
+	Path *Path `json:"path,omitempty"`
 	// Shards has one entry for each shard, if the request said trace=true.
 	Shards []ShardTrace `json:"shards,omitempty"`
 }

@@ -530,7 +530,35 @@ components:
         lines_from_shards: {type: integer, format: int64}
         hedged: {type: array, items: {type: integer}, description: The shards that were raced against another replica.}
         slow: {type: array, items: {type: integer}, description: The shards that took far longer than the others.}
+        path: {$ref: "#/components/schemas/Path"}
         shards: {type: array, items: {$ref: "#/components/schemas/ShardTrace"}, description: Present with trace=true.}
+    Path:
+      type: object
+      description: The chain of steps that the answer waited for, up to this summary. Present with trace=true, except in a tail or a refusal.
+      required: [parts, rounds, node_cpu_ms]
+      properties:
+        parts: {type: array, items: {$ref: "#/components/schemas/PathPart"}, description: They add up to elapsed_ms. Those that took no time are left out.}
+        rounds: {type: array, items: {$ref: "#/components/schemas/PathRound"}, description: The first 16 on the path. All but the first make up later_rounds.}
+        node_cpu_ms: {type: number, description: "The processor time of all the shards' answers, on the path or not."}
+    PathPart:
+      type: object
+      required: [name, ms]
+      properties:
+        name:
+          type: string
+          enum: [request, admission, hedge, sending, network, relay_in, relay_network, barrier, queue, work, relay_held, wakeup, later_rounds, unanswered, merging, writing]
+        ms: {type: number}
+    PathRound:
+      type: object
+      required: [shard, node, ms, parts, cpu_ms]
+      properties:
+        shard: {type: integer}
+        node: {type: string}
+        relay: {type: string, description: Absent if the node was asked directly.}
+        reason: {type: string, enum: [lines, bytes, paused, values, diverted, put_off, hints, samples, next_step], description: Why a later round was needed.}
+        ms: {type: number}
+        parts: {type: array, items: {$ref: "#/components/schemas/PathPart"}, description: They add up to ms.}
+        cpu_ms: {type: number, description: The processor time of its work.}
     ShardTrace:
       type: object
       description: Times count from the request's arrival.

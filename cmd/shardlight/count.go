@@ -35,7 +35,7 @@ func newCountCommand() *cobra.Command {
 	durationVar(flags, &request.Step, "step", "count each interval of this length apart, as in 1m or 1d")
 	flags.Var(oneField{&request.By}, "by", "count each value of this `FIELD` apart")
 	durationVar(flags, &request.Timeout, "timeout", "the deadline (default 2s)")
-	flags.BoolVar(&request.Trace, "trace", false, "add each shard's attempts and timings to the json summary")
+	flags.BoolVar(&request.Trace, "trace", false, "show what the answer waited for, and add each shard's attempts to the json summary")
 	return cmd
 }
 

@@ -45,7 +45,7 @@ func newPatternsCommand() *cobra.Command {
 	flags.IntVar(&request.Limit, "limit", api.MaxPatterns, "list at most `N`")
 	flags.BoolVar(&queries, "queries", false, "print the query for each pattern's lines in place of the pattern")
 	durationVar(flags, &request.Timeout, "timeout", "the deadline (default 10s)")
-	flags.BoolVar(&request.Trace, "trace", false, "add each shard's attempts and timings to the json summary")
+	flags.BoolVar(&request.Trace, "trace", false, "show what the answer waited for, and add each shard's attempts to the json summary")
 	return cmd
 }
 

@@ -78,7 +78,7 @@ func newSearchCommand() *cobra.Command {
 	durationVar(flags, &table.Compare, "compare", "with stats, also give the values of the range this much earlier, as in 1d")
 	flags.StringVar(&table.Zone, "zone", "", "with stats, align steps to the days of a `PLACE`, such as America/New_York")
 	flags.StringVar(&request.Cursor, "cursor", "", "continue from the `NEXT` of an earlier summary")
-	flags.BoolVar(&request.Trace, "trace", false, "add each shard's attempts and timings to the json summary")
+	flags.BoolVar(&request.Trace, "trace", false, "show what the answer waited for, and add each shard's attempts to the json summary")
 	return cmd
 }
 

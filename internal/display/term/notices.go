@@ -89,6 +89,7 @@ func (n *Notices) VerdictOn(s *api.Summary, things int64, noun string) {
 		}
 		n.Warn("PARTIAL answer, %s. %s:%s", detail, heading, DescribeMissing(s.Missing))
 	}
+	n.path(&s.Stats)
 }
 
 // DescribeMissing lists shards by reason, each reason on a new, indented line.

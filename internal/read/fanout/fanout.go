@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/read/critpath"
 	"github.com/shardlight/shardlight/internal/read/scatter"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
@@ -56,12 +57,19 @@ type Fanout struct {
 	told  int // the most shards that a replica has said that there are
 
 	rangeInDoubt bool
+
+	// These two are as given to Record.
+	recorder *critpath.Recorder
+	reason   critpath.Reason
 }
 
 type shardState struct {
 	lines   int64
 	loss    msg.Loss
 	replied bool
+	// origin and reason are those of its latest round.
+	origin *critpath.Origin
+	reason critpath.Reason
 	// relayed is how the attempt with relayedSerial went, which its Cancel must follow.
 	relayed       path
 	relayedSerial uint32
@@ -101,6 +109,7 @@ func (f *Fanout) Close() {
 	clear(f.shards)
 	clear(f.entrusted)
 	f.ctx = nil
+	f.Record(nil, "")
 	c.spare.Put(f)
 }
 
@@ -139,19 +148,23 @@ func (f *Fanout) Ask(shards ...line.ShardID) {
 		return
 	}
 	now := Now()
+	origin := f.recorder.Begin(now)
 	for _, shard := range shards {
-		f.scatter.Begin(shard, now)
+		f.begin(shard, origin, now)
 	}
 	f.act()
+	f.recorder.Sent(origin, Now())
 }
 
 // AskAll is Ask for every shard.
 func (f *Fanout) AskAll() {
 	now := Now()
+	origin := f.recorder.Begin(now)
 	for i := range f.shards {
-		f.scatter.Begin(line.ShardID(i), now)
+		f.begin(line.ShardID(i), origin, now)
 	}
 	f.act()
+	f.recorder.Sent(origin, Now())
 }
 
 // Exclude gives up on shards.
@@ -179,9 +192,11 @@ func (f *Fanout) Wait(until scatter.Time) error {
 	for {
 		now := Now() // before the events, so that none that came by then is missed
 		f.events = f.inbox.take(f.events)
+		var taken answers
 		for i := range f.events {
-			f.handle(&f.events[i])
+			f.handle(&f.events[i], &taken)
 		}
+		f.recordAnswers(&taken, now)
 		if now >= f.budget.Stop() {
 			f.scatter.Abandon(now)
 			f.act()
@@ -210,7 +225,12 @@ func (f *Fanout) sleep(now, until scatter.Time) error {
 		return nil
 	}
 	f.timer.Reset(until - now)
-	defer func() { f.cluster.lag.Woke(until, Now()) }()
+	from := Now()
+	defer func() {
+		woke := Now()
+		f.cluster.lag.Woke(until, woke)
+		f.recordWait(from, woke)
+	}()
 	select {
 	case <-f.inbox.wake:
 	case <-f.timer.C:
@@ -220,7 +240,7 @@ func (f *Fanout) sleep(now, until scatter.Time) error {
 	return nil
 }
 
-func (f *Fanout) handle(e *event) {
+func (f *Fanout) handle(e *event, taken *answers) {
 	if e.broken != nil {
 		f.pathBroke(*e.broken, e.at)
 		return
@@ -238,10 +258,12 @@ func (f *Fanout) handle(e *event) {
 			f.scatter.Refused(a.Shard, a.Serial, reasonUninformed, e.at)
 			return
 		}
+		node, asked := f.scatter.Running(a.Shard, a.Serial)
 		if !f.scatter.Replied(a.Shard, a.Serial, a.Unproven, e.at) {
 			return
 		}
 		f.news, f.heard = true, e.at
+		taken.add(e, node, asked)
 		f.shards[a.Shard].loss = f.shards[a.Shard].loss.Join(a.Loss)
 		// Shards that are added after the first barrier hold nothing that the search owes.
 		if !f.shards[a.Shard].replied {

@@ -43,7 +43,7 @@ func (h handler) Handle(c *wire.Conn, id uint64, m msg.Message) {
 	}
 	switch m := m.(type) {
 	case msg.Reply:
-		h.deliver(from, id, m)
+		h.deliver(from, id, event{reply: m})
 	case *msg.Relayed:
 		routeTo(from).quietSince.Store(0)
 		h.unwrap(c, from, id, m)
@@ -69,7 +69,7 @@ func (h handler) unwrap(c *wire.Conn, relay *scatter.Node, id uint64, m *msg.Rel
 	}
 	opened, _ := opaque.Open()
 	if reply, ok := opened.(msg.Reply); ok {
-		h.deliver(node, id, reply)
+		h.deliver(node, id, event{reply: reply, relay: relay, relayTimes: m.Times})
 	} else {
 		c.Close() // as for a malformed frame
 	}
@@ -82,12 +82,12 @@ func noteReply(node *scatter.Node, reply msg.Message, now scatter.Time) {
 	}
 }
 
-func (h handler) deliver(node *scatter.Node, id uint64, reply msg.Reply) {
-	now := Now()
-	noteReply(node, reply, now)
-	_, refusal := reply.(*msg.ReadRefused)
+func (h handler) deliver(node *scatter.Node, id uint64, e event) {
+	e.at = Now()
+	noteReply(node, e.reply, e.at)
+	_, refusal := e.reply.(*msg.ReadRefused)
 	if in, ok := h.inboxes.Load(id); ok {
-		in.(*inbox).put(id, event{reply: reply, at: now}, refusal)
+		in.(*inbox).put(id, e, refusal)
 	}
 }
 

@@ -12,6 +12,9 @@ type event struct {
 	reply  msg.Reply
 	broken *path
 	at     scatter.Time
+	// relay is set if the reply came through one.
+	relay      *scatter.Node
+	relayTimes msg.RelayTimes
 }
 
 // inbox carries events from the connections' readers to one search. Credit

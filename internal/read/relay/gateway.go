@@ -1,10 +1,13 @@
 package relay
 
 import (
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
 )
 
@@ -14,27 +17,50 @@ type gateway struct {
 	number uint64
 	debts  map[*wire.Conn]*debt // by the connection to a node
 	open   map[uint64]int       // unanswered requests, by search
-	unsent []*wire.Conn         // These hold requests. Only conn's reader uses the list.
+	unsent []*handover          // Only conn's reader uses the list.
 	bundle bundle
+
+	// heldMu guards held. It is taken after the Relay's mutex.
+	heldMu sync.Mutex
+	held   []heldReply
+}
+
+// handover is the requests for one node that came from a gateway together.
+type handover struct {
+	to      *wire.Conn
+	arrived time.Time
+	// in is how long they stayed, in nanoseconds.
+	in atomic.Int64
+}
+
+// heldReply waits for its bundle. It is encoded only as that leaves, so that it can say how long it was held.
+type heldReply struct {
+	search  uint64
+	arrived time.Time
+	relayed msg.Relayed
 }
 
 // debt is what one node has yet to answer.
 type debt struct {
 	node     shardmap.NodeID
 	requests map[uint64]int // by search
+	// handovers has that of each search's latest request.
+	handovers map[uint64]*handover
 }
 
 func newGateway(conn *wire.Conn, number uint64) *gateway {
 	g := &gateway{conn: conn, number: number, debts: map[*wire.Conn]*debt{}, open: map[uint64]int{}}
-	g.bundle.send = conn.FlushNow
+	g.bundle.send = g.sendReplies
 	return g
 }
 
-func (g *gateway) asked(to *wire.Conn, node shardmap.NodeID, search uint64) {
+func (g *gateway) asked(h *handover, node shardmap.NodeID, search uint64) {
+	to := h.to
 	if g.debts[to] == nil {
-		g.debts[to] = &debt{node, map[uint64]int{}}
+		g.debts[to] = &debt{node, map[uint64]int{}, map[uint64]*handover{}}
 	}
 	g.debts[to].requests[search]++
+	g.debts[to].handovers[search] = h
 	g.open[search]++
 }
 
@@ -47,6 +73,9 @@ func (g *gateway) answered(from *wire.Conn, search uint64, requests int) {
 	debt := g.debts[from]
 	subtract(debt.requests, search, requests)
 	subtract(g.open, search, requests)
+	if debt.requests[search] == 0 {
+		delete(debt.handovers, search)
+	}
 	if len(debt.requests) == 0 {
 		delete(g.debts, from)
 	}
@@ -59,11 +88,62 @@ func subtract(counts map[uint64]int, search uint64, n int) {
 	}
 }
 
+// handoverTo returns the handover that a message for a node joins. Requests
+// that came together must reach a node together, to share a barrier.
+func (g *gateway) handoverTo(to *wire.Conn) *handover {
+	if i := slices.IndexFunc(g.unsent, func(h *handover) bool { return h.to == to }); i >= 0 {
+		return g.unsent[i]
+	}
+	h := &handover{to: to}
+	if g.unsent == nil {
+		h.arrived = time.Now()
+		g.conn.Defer(g.sendRequests)
+	} else {
+		h.arrived = g.unsent[0].arrived
+	}
+	g.unsent = append(g.unsent, h)
+	return h
+}
+
 func (g *gateway) sendRequests() {
-	for _, to := range g.unsent {
-		to.FlushNow()
+	for _, h := range g.unsent {
+		h.in.Store(int64(time.Since(h.arrived)))
+		h.to.FlushNow()
 	}
 	g.unsent = nil
+}
+
+// hold takes over a reply that a node owes.
+func (g *gateway) hold(from *wire.Conn, search uint64, m msg.Message) {
+	debt, now := g.debts[from], time.Now()
+	h := debt.handovers[search]
+	in := time.Duration(h.in.Load())
+	times := msg.RelayTimes{In: in, RoundTrip: now.Sub(h.arrived) - in}
+	g.heldMu.Lock()
+	defer g.heldMu.Unlock()
+	g.held = append(g.held, heldReply{search, now, msg.Relayed{Node: debt.node, Message: m, Times: times}})
+}
+
+// sendReplies sends those that are held, in the order that they came.
+func (g *gateway) sendReplies() {
+	g.heldMu.Lock()
+	now := time.Now()
+	for i := range g.held {
+		reply := &g.held[i]
+		reply.relayed.Times.Held = now.Sub(reply.arrived)
+		_ = g.conn.Hold(reply.search, &reply.relayed) // The gateway sees a closed connection.
+		release(reply.relayed.Message)
+	}
+	clear(g.held)
+	g.held = g.held[:0]
+	g.heldMu.Unlock()
+	g.conn.FlushNow()
+}
+
+// sendLoss says that a node will answer nothing more, after the answers that it has given.
+func (g *gateway) sendLoss(node shardmap.NodeID) {
+	g.sendReplies()
+	_ = g.conn.Send(0, &msg.RelayLost{Node: node}) // The gateway sees a closed connection.
 }
 
 // A search cannot end before its last reply, so early ones lose nothing by

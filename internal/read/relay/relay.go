@@ -106,20 +106,14 @@ func (r *Relay) Handle(c *wire.Conn, search uint64, m msg.Message) {
 	}
 	if to == nil || to.Hold(g.number<<searchBits|search, relayed.Message) != nil {
 		if request {
-			_ = c.Send(0, &msg.RelayLost{Node: relayed.Node}) // The gateway sees a closed connection.
+			g.sendLoss(relayed.Node)
 		}
 		return
 	}
+	h := g.handoverTo(to)
 	if request {
 		r.relayed.Inc()
-		g.asked(to, relayed.Node, search)
-	}
-	// Requests that came together must reach a node together, to share a barrier.
-	if g.unsent == nil {
-		c.Defer(g.sendRequests)
-	}
-	if !slices.Contains(g.unsent, to) {
-		g.unsent = append(g.unsent, to)
+		g.asked(h, relayed.Node, search)
 	}
 }
 
@@ -168,27 +162,26 @@ func (r *Relay) idle(node *wire.Conn) bool {
 type replies struct{ *Relay }
 
 func (r replies) Handle(from *wire.Conn, id uint64, m msg.Message) {
-	due := r.hold(from, id, m)
-	release(m)
-	if due != nil {
-		due.FlushNow()
+	if due := r.hold(from, id, m); due != nil {
+		due.sendReplies()
 	}
 }
 
-// hold queues a reply for its gateway, whose connection it returns if the bundle should leave now.
-func (r replies) hold(from *wire.Conn, id uint64, m msg.Message) *wire.Conn {
+// hold queues a reply for its gateway, which it returns if the bundle should leave now.
+func (r replies) hold(from *wire.Conn, id uint64, m msg.Message) *gateway {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	g, search := r.byNumber[id>>searchBits], id&maxSearch
 	if g == nil || !g.awaits(from, search) {
+		release(m)
 		return nil
 	}
-	_ = g.conn.Hold(search, &msg.Relayed{Node: g.debts[from].node, Message: m}) // The gateway sees a closed connection.
+	g.hold(from, search, m)
 	if m.Kind() != workingKind {
 		g.answered(from, search, 1)
 	}
 	if g.bundle.add(g.open[search]) {
-		return g.conn
+		return g
 	}
 	return nil
 }
@@ -202,7 +195,7 @@ func (r replies) Closed(from *wire.Conn) {
 			for search, requests := range debt.requests {
 				g.answered(from, search, requests)
 			}
-			_ = g.conn.Send(0, &msg.RelayLost{Node: debt.node}) // The gateway sees a closed connection.
+			g.sendLoss(debt.node)
 		}
 	}
 }

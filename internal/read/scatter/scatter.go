@@ -150,6 +150,14 @@ func (s *Scatter) Replied(id line.ShardID, serial uint32, unproven bool, now Tim
 	return true
 }
 
+// Running returns the node of an attempt that is still running, and when it began, or else nil.
+func (s *Scatter) Running(id line.ShardID, serial uint32) (*Node, Time) {
+	if _, a := s.running(id, serial); a != nil {
+		return a.node, a.start
+	}
+	return nil, 0
+}
+
 // Working notes that an attempt is making progress.
 func (s *Scatter) Working(id line.ShardID, serial uint32, now Time) {
 	if sh, a := s.running(id, serial); a != nil {

@@ -59,9 +59,6 @@ func (c *Call) advise(summary *api.Summary) {
 			summary.Hints = append(summary.Hints, hint)
 		}
 	}
-	if a.until != 0 {
-		summary.Stats.ElapsedMS = c.elapsedMS()
-	}
 }
 
 // tryOtherReading offers the reading of a habit that looks like plain text, if that finds a line.

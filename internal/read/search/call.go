@@ -13,6 +13,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/read/admit"
+	"github.com/shardlight/shardlight/internal/read/critpath"
 	"github.com/shardlight/shardlight/internal/read/fanout"
 	"github.com/shardlight/shardlight/internal/read/scatter"
 )
@@ -72,6 +73,8 @@ type Call struct {
 	trace   bool
 	permit  *permit
 	out     output
+	// path is nil for a call that has been renewed, which has no one answer to wait for.
+	path *critpath.Recorder
 	// namesDatasets says that Datasets came from the parameter.
 	namesDatasets bool
 	// work is how much has been done since overdue last looked at the clock.
@@ -120,7 +123,7 @@ func (s *Service) Run(ctx context.Context, request Request, sink Sink, serve fun
 }
 
 func (s *Service) newCall(ctx context.Context, request Request) *Call {
-	return &Call{Form: request.Form, Budget: request.Budget, service: s, name: request.Name, ctx: ctx}
+	return &Call{Form: request.Form, Budget: request.Budget, service: s, name: request.Name, ctx: ctx, path: critpath.New(request.Budget.Arrival)}
 }
 
 // open reads the parameters that every call has.
@@ -150,6 +153,7 @@ func (c *Call) open() (err error) {
 // A call is bulk if it may run long or move many lines.
 func (c *Call) Admit(leastBytes int, bulk bool) (err error) {
 	ctx := c.ctx
+	c.path.Spent(critpath.Request, fanout.Now())
 	c.permit, err = c.service.admission.enter(ctx, admit.Request{
 		Flow: fair.Flow{Caller: c.service.config.Caller(ctx), Bulk: bulk}, Shards: c.Shards,
 		LeastBytes: leastBytes + c.questionBytes(), IdleBytes: outputBytes,
@@ -165,6 +169,8 @@ func (c *Call) Admit(leastBytes int, bulk bool) (err error) {
 		c.service.yielding.sawNarrow(fanout.Now())
 	}
 	c.Fanout = c.service.cluster.Start(ctx, c.Datasets, c.Shards, c.Budget, c.trace)
+	c.Fanout.Record(c.path, "")
+	c.path.Spent(critpath.Admission, fanout.Now())
 	if c.rangeInDoubt {
 		c.Fanout.DoubtRange()
 	}
@@ -190,6 +196,7 @@ func (c *Call) awaitProcessor(ctx context.Context) error {
 // asks the shards again and again. It also brings Shards up to date.
 func (c *Call) Renew(budget scatter.Budget) {
 	c.Fanout.Close()
+	c.path = nil
 	c.Shards = c.service.cluster.Map().Searched()
 	c.Fanout = c.service.cluster.Start(c.ctx, c.Datasets, c.Shards, budget, false)
 }
@@ -293,6 +300,7 @@ func (c *Call) complete(summary *api.Summary) {
 	summary.Hints = append(c.Hints, summary.Hints...)
 	c.hintAtRetention(summary)
 	c.advise(summary)
+	c.addTimes(&summary.Stats)
 }
 
 // release notes that the shards' work for the call has ended.
@@ -320,6 +328,7 @@ func (c *Call) record(s *api.Summary) {
 	c.auditAnswer(s)
 	took, service := fanout.Now()-c.Budget.Arrival+c.spent, c.service
 	service.metrics.observe(c.name, s, took)
+	service.metrics.observePath(c.path)
 	if slow := took >= service.config.SlowAfter && c.name != "tail"; !slow && s.Status == api.Complete || !service.slowLog.Allow() {
 		return
 	}
@@ -328,5 +337,6 @@ func (c *Call) record(s *api.Summary) {
 	service.config.Log.Warn("slow or partial "+c.name,
 		"caller", service.config.Caller(c.ctx), "q", q[:min(len(q), queryBytes)], "from", s.From, "to", s.To,
 		"status", s.Status, "took", took, "lines", s.Lines, "shard_requests", s.Stats.ShardRequests, "hedges", s.Stats.Hedges,
-		"slow", s.Stats.Slow[:min(len(s.Stats.Slow), shown)], "shards_missing", len(s.Missing), "missing", s.Missing[:min(len(s.Missing), shown)])
+		"slow", s.Stats.Slow[:min(len(s.Stats.Slow), shown)], "shards_missing", len(s.Missing), "missing", s.Missing[:min(len(s.Missing), shown)],
+		pathAttr(c.path))
 }

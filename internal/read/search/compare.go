@@ -13,6 +13,8 @@ import (
 	"github.com/shardlight/shardlight/internal/model/agg"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/read/critpath"
+	"github.com/shardlight/shardlight/internal/read/fanout"
 )
 
 // A comparison asks the query of both ranges, as far as its last stats stage, and joins the rows by group and step.
@@ -54,7 +56,9 @@ func (c *Call) compared(whole tableQuestion, shift time.Duration) (*tableAnswer,
 	if err != nil {
 		inner.cancel()
 	}
+	c.path.Spent(critpath.Merging, fanout.Now())
 	running.Wait()
+	c.path.Join(inner.path)
 	if err := cmp.Or(err, earlierErr); err != nil {
 		return nil, err
 	}

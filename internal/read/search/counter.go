@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/read/critpath"
 	"github.com/shardlight/shardlight/internal/read/fanout"
 	"github.com/shardlight/shardlight/internal/read/scatter"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
@@ -128,6 +129,16 @@ func (n *counter) Request(shard line.ShardID) msg.Request {
 		r.Bytes = n.limits.firstBytes(len(n.shards))
 	}
 	return r
+}
+
+func (n *counter) Reason(shard line.ShardID) critpath.Reason {
+	switch s := &n.shards[shard]; {
+	case s.asked.secondPass && !s.answered.secondPass:
+		return critpath.Values
+	case s.reply != nil || s.lacksLists || len(s.omitted) > 0:
+		return critpath.Diverted
+	}
+	return ""
 }
 
 func (n *counter) Reply(shard line.ShardID, reply msg.Reply) error {

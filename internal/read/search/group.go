@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/read/critpath"
 	"github.com/shardlight/shardlight/internal/read/fanout"
 	"github.com/shardlight/shardlight/internal/read/scatter"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
@@ -43,6 +44,8 @@ const maxParts = 16
 type groupShard struct {
 	// wanted are the parts to be asked, and open those of the round under way.
 	wanted, open partSet
+	// putOff are those that its node has left out of a reply, and has yet to answer.
+	putOff partSet
 	// asked is set by its first round, listed while it is in waiting, and ended once it will answer no more.
 	asked, listed, ended bool
 }
@@ -212,6 +215,18 @@ func (g *Group) Request(shard line.ShardID) msg.Request {
 
 func (s partSet) first() int { return bits.TrailingZeros16(uint16(s)) }
 
+// Reason implements fanout.Explainer. Of several parts, the first speaks for the round.
+func (g *Group) Reason(shard line.ShardID) critpath.Reason {
+	s := &g.shards[shard]
+	if s.open&s.putOff != 0 {
+		return critpath.PutOff
+	}
+	if part, ok := g.parts[s.open.first()].(fanout.Explainer); ok {
+		return part.Reason(shard)
+	}
+	return ""
+}
+
 // Reply implements fanout.Asker.
 func (g *Group) Reply(shard line.ShardID, reply msg.Reply) error {
 	s := &g.shards[shard]
@@ -228,8 +243,12 @@ func (g *Group) Reply(shard line.ShardID, reply msg.Reply) error {
 		s.open &^= 1 << part
 		g.owed[part]--
 		if _, putOff := reply.(*msg.ReadRefused); putOff {
+			s.putOff |= 1 << part
 			g.want(part, shard)
-		} else if err := g.parts[part].Reply(shard, reply); err != nil {
+			continue
+		}
+		s.putOff &^= 1 << part
+		if err := g.parts[part].Reply(shard, reply); err != nil {
 			return err
 		}
 	}

@@ -20,6 +20,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/read/relay"
@@ -90,6 +91,7 @@ type rigConfig struct {
 	stall      serve.Stall
 	config     Config
 	wrap       func(wire.Handler) wire.Handler
+	jobs       func(msg.Request, *store.Snapshot, replica.LogMapping, query.Pause) serve.Job
 	editMap    func(*shardmap.Map)
 	bubble     *bubble // set by onFakeClock
 }
@@ -123,7 +125,7 @@ func newRig(t fatal, c rigConfig) *rig {
 		m.Nodes = append(m.Nodes, shardmap.Node{
 			ID: shardmap.NodeID(i + 1), Name: fmt.Sprint("n", i), Machine: cmp.Or(c.machine, fmt.Sprint("m", i%3)), Address: address,
 		})
-		config := serve.Config{Replicas: rigNode{r, i}, Stall: c.stall}
+		config := serve.Config{Replicas: rigNode{r, i}, Stall: c.stall, Jobs: c.jobs}
 		r.relays = append(r.relays, relay.New(security, nil))
 		r.relays[i].SectorSize = c.config.Tree.SectorSize
 		config.Relay = r.relays[i]

@@ -7,11 +7,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/read/critpath"
 )
 
 type metrics struct {
-	calls   *prometheus.CounterVec
-	seconds *prometheus.HistogramVec
+	calls       *prometheus.CounterVec
+	seconds     *prometheus.HistogramVec
+	parts       [len(api.PathParts)]prometheus.Observer
+	laterRounds *prometheus.HistogramVec
 
 	requests, hedges, failovers, missing, bytes, lines prometheus.Counter
 }
@@ -32,7 +35,13 @@ func newMetrics(r prometheus.Registerer, s *Service) *metrics {
 	gauge("seats", "How many searches' shard requests may be open at once, at present.", func() float64 { return a.stats().WindowSearches })
 	gauge("open_shard_requests", "Shard requests that await a reply, and count against that limit.", func() float64 { return float64(a.stats().OpenRequests) })
 	gauge("clock_skew_seconds", "How far this gateway's clock is ahead of the nodes'.", func() float64 { return s.cluster.Skew().Seconds() })
-	return &metrics{
+	buckets := prometheus.ExponentialBuckets(0.00025, 2, 15)
+	m := &metrics{
+		laterRounds: with.NewHistogramVec(prometheus.HistogramOpts{
+			Name:    "shardlight_search_later_round_seconds",
+			Help:    "Time of each later round on a search's critical path, by why it was needed.",
+			Buckets: buckets,
+		}, []string{"reason"}),
 		calls: with.NewCounterVec(prometheus.CounterOpts{
 			Name: "shardlight_searches_total",
 			Help: "Searches by endpoint and status: complete, partial, busy, invalid, unavailable or abandoned.",
@@ -48,6 +57,30 @@ func newMetrics(r prometheus.Registerer, s *Service) *metrics {
 		missing:   counter("missing_shards_total", "Shards listed as missing, over all partial answers."),
 		bytes:     counter("shard_bytes_total", "Bytes of lines and counts received from shards."),
 		lines:     counter("lines_total", "Lines delivered to clients."),
+	}
+	parts := with.NewHistogramVec(prometheus.HistogramOpts{
+		Name:    "shardlight_search_path_seconds",
+		Help:    "Time that each search's critical path spent in each part. A search's parts add up to its time.",
+		Buckets: buckets,
+	}, []string{"part"})
+	for i, name := range api.PathParts {
+		m.parts[i] = parts.WithLabelValues(name)
+	}
+	return m
+}
+
+// observePath counts every part of a path, even one that took no time, so that the parts' quantiles are of the same searches.
+func (m *metrics) observePath(r *critpath.Recorder) {
+	if r == nil {
+		return
+	}
+	for part, d := range r.Parts() {
+		m.parts[part].Observe(d.Seconds())
+	}
+	for _, round := range r.Rounds() {
+		if round.Reason != "" {
+			m.laterRounds.WithLabelValues(string(round.Reason)).Observe(round.Parts.Total().Seconds())
+		}
 	}
 }
 

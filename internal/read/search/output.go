@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/read/critpath"
 	"github.com/shardlight/shardlight/internal/read/fanout"
 	"github.com/shardlight/shardlight/internal/read/scatter"
 )
@@ -112,6 +113,8 @@ func (c *Call) Flush() error {
 		o.buf = o.pooled[:0]
 	}
 	end := fanout.Now()
+	c.path.Spent(critpath.Merging, start)
+	c.path.Spent(critpath.Writing, end)
 	o.late = end >= c.Budget.Stop()
 	if end-start > time.Millisecond && c.Fanout != nil {
 		c.Fanout.Suspended(end - start)

@@ -92,7 +92,7 @@ func (o *Overview) Write(record api.Trailer) error {
 	return err
 }
 
-// Summary gives the verdict on one of the other questions. Only that of the lines has a trace and hints.
+// Summary gives the verdict on one of the other questions. Only that of the lines has hints, and each shard's trace.
 func (o *Overview) Summary(missing func(line.ShardID) string) api.Summary {
 	c := o.call
 	if c.gaveUp {
@@ -101,5 +101,6 @@ func (o *Overview) Summary(missing func(line.ShardID) string) api.Summary {
 	summary := c.Fanout.Verdict(c.From, missing)
 	summary.Hints = nil
 	c.describe(&summary)
+	c.addTimes(&summary.Stats)
 	return summary
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/read/critpath"
 	"github.com/shardlight/shardlight/internal/read/fanout"
 	"github.com/shardlight/shardlight/internal/read/scatter"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
@@ -55,7 +56,7 @@ func (t *patternTable) addSamples(rows []*patternRow) {
 	for shard, own := range s.rows {
 		s.requests[shard] = t.sampleRequest(own)
 	}
-	asking := c.service.cluster.Start(c.ctx, c.Datasets, c.Shards, budget, false)
+	asking := c.startAside(budget, critpath.Samples)
 	defer asking.Close()
 	asking.Use(s)
 	asking.Ask(slices.Sorted(maps.Keys(s.requests))...)

@@ -12,6 +12,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/model/query/syntax"
+	"github.com/shardlight/shardlight/internal/read/critpath"
 	"github.com/shardlight/shardlight/internal/read/fanout"
 	"github.com/shardlight/shardlight/internal/read/merge"
 	"github.com/shardlight/shardlight/internal/read/scatter"
@@ -59,7 +60,7 @@ func (p *prober) start() bool {
 		return false
 	}
 	p.own, p.began = c.Fanout, now
-	c.Fanout = c.service.cluster.Start(c.ctx, c.Datasets, c.Shards, budget, false)
+	c.Fanout = c.startAside(budget, critpath.Hints)
 	p.until = budget.Stop()
 	return true
 }

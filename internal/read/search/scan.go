@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/read/critpath"
 	"github.com/shardlight/shardlight/internal/read/fanout"
 	"github.com/shardlight/shardlight/internal/read/merge"
 	"github.com/shardlight/shardlight/internal/read/scatter"
@@ -48,6 +49,8 @@ type scanner struct {
 	writeTime time.Duration
 	// stopping is set once an export has lost a shard that it will not pass over.
 	stopping bool
+	// stoppedFor says what ended each shard's latest reply.
+	stoppedFor []critpath.Reason
 }
 
 var scanners = sync.Pool{New: func() any { return new(scanner) }}
@@ -65,6 +68,7 @@ func (g *Group) newScanner(plan query.Encoded, config merge.Config) *scanner {
 	s.request = msg.Scan{Plan: plan, Descending: bool(config.Order)}
 	s.merge.Reset(config, c.permit)
 	s.export, s.writeTime = false, 0
+	s.stoppedFor = append(s.stoppedFor[:0], make([]critpath.Reason, c.Shards)...)
 	s.group, s.part = g, g.add(s)
 	g.scanners = append(g.scanners, s)
 	g.scans |= 1 << s.part
@@ -96,10 +100,21 @@ func (s *scanner) Reply(shard line.ShardID, reply msg.Reply) error {
 	if !ok {
 		return fmt.Errorf("a scan was answered with a %T", reply)
 	}
+	credit := s.merge.Grant(shard).Lines
 	lines, err := s.merge.Add(shard, merge.Frame{Data: m.Data, Done: m.Done, Watermark: m.Watermark, NextBytes: m.NextBytes, Buffer: m.Buffer})
 	s.call.Fanout.Received(shard, lines, len(m.Data))
+	switch {
+	case m.NextBytes > 0:
+		s.stoppedFor[shard] = critpath.MoreBytes
+	case lines >= credit:
+		s.stoppedFor[shard] = critpath.MoreLines
+	default:
+		s.stoppedFor[shard] = critpath.Paused
+	}
 	return err
 }
+
+func (s *scanner) Reason(shard line.ShardID) critpath.Reason { return s.stoppedFor[shard] }
 
 func (s *scanner) Excluded(shard line.ShardID) {
 	if s.export && (s.resumed || s.merge.Watermark(shard) != s.start) {

@@ -27,6 +27,7 @@ func (c *Call) inner(from, to int64) (_ innerCall, end func()) {
 	own := c.service.newCall(ctx, Request{c.name, url.Values{}, c.Budget})
 	own.Datasets, own.Shards = c.Datasets, c.Shards
 	own.From, own.To, own.ranged, own.rangeInDoubt = from, to, true, c.rangeInDoubt
+	own.path = c.path.Fork()
 	return innerCall{own, cancel}, func() { own.close(); cancel() }
 }
 
@@ -60,7 +61,7 @@ func newEmptyAnswer(summary api.Summary) error {
 // sendEmpty sends an answer that has only its summary.
 func (c *Call) sendEmpty(e *emptyAnswerError) error {
 	c.describe(&e.summary)
-	e.summary.Stats.ElapsedMS = c.elapsedMS()
+	c.addTimes(&e.summary.Stats)
 	switch c.name {
 	case "search", "overview":
 	case scrapeName:
@@ -120,6 +121,7 @@ func (c *Call) valuesOf(sub *query.Plan) (values []string, err error) {
 		missing = allMissing(missing, fanout.ReasonDeadline)
 	}
 	summary := inner.conclude(missing)
+	c.path.Join(inner.path)
 	if summary.Status != api.Complete {
 		return nil, newEmptyAnswer(summary)
 	}

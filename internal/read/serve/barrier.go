@@ -53,7 +53,12 @@ func (s *Server) barrier(group []*request, budget time.Duration) {
 	for i, r := range group {
 		searches[i] = r.message.Asking()
 	}
+	began := time.Now()
 	s.config.Replicas.Read(group[0].id.shard, searches, budget, func(st *store.Store, verdict replica.Verdict) {
+		took := time.Since(began)
+		for _, r := range group {
+			r.barrierTime = took
+		}
 		s.workers.add(slices.DeleteFunc(group, func(r *request) bool { return !r.open(st, verdict) })...)
 	})
 }

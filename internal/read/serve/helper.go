@@ -26,8 +26,7 @@ func (s *session) Offer(help func(segment.Worker), long bool) {
 // helper is a goroutine that searches one segment ahead of a long search. Its work counts as the search's.
 type helper struct {
 	session *session
-	// began is when the current turn started.
-	began time.Time
+	turn    turn
 }
 
 // runHelper runs an offer. After a panic the search does that segment itself, and is refused if it meets the same bug.
@@ -37,31 +36,31 @@ func (s *session) runHelper(help func(segment.Worker)) {
 			s.server.config.Log.Error("a search hit a bug", "panic", p, "stack", string(debug.Stack()))
 		}
 	}()
-	h := &helper{session: s, began: time.Now()}
+	h := &helper{session: s, turn: newTurn()}
 	help(h)
-	s.charge(h.began)
+	s.charge(h.turn)
 }
 
 func (h *helper) Pause() error {
 	if h.session.unwanted.Load() {
 		return errUnwanted
 	}
-	if time.Since(h.began) < yieldEvery {
+	if time.Since(h.turn.began) < yieldEvery {
 		return nil
 	}
 	workers := &h.session.server.workers
-	h.session.charge(h.began)
+	h.session.charge(h.turn)
 	workers.yield()
 	return h.beginTurn(workers.giveWay(h.session))
 }
 
 func (h *helper) WaitForDisk(read func()) error {
-	h.session.charge(h.began)
+	h.session.charge(h.turn)
 	return h.beginTurn(h.session.withoutPermit(afterOthers(read)))
 }
 
 func (h *helper) beginTurn(open bool) error {
-	h.began = time.Now()
+	h.turn = newTurn()
 	if !open || h.session.unwanted.Load() {
 		return errUnwanted
 	}

@@ -47,8 +47,9 @@ type request struct {
 	job     Job
 	// reportAt is how long after its arrival the request next reports that it is still working.
 	reportAt time.Duration
-	// began is when the current turn started.
-	began time.Time
+	// barrierTime and workTime are as in msg.NodeTimes.
+	barrierTime, workTime time.Duration
+	turn                  turn
 	// yielded is when the request last yielded, or when its turn started if that is later.
 	yielded time.Time
 	// maySuspend is set while the current step holds the server's semaphore of that name.
@@ -86,6 +87,7 @@ func (r *request) step() (ended bool) {
 	case reply != nil:
 		answer, session := reply.Answering(), r.session
 		answer.Unproven, answer.Loss, answer.Shards = session.unproven, session.loss, session.shards
+		answer.Times = r.times(now)
 		if session.park { // before the reply, which the next round follows closely
 			r.session = nil
 			r.served.Store(nil)
@@ -105,12 +107,16 @@ func (r *request) step() (ended bool) {
 
 // beginTurn reports whether the work is still wanted.
 func (r *request) beginTurn() bool {
-	r.began = time.Now()
-	r.yielded = r.began
-	return r.wanted(r.began)
+	r.turn = newTurn()
+	r.yielded = r.turn.began
+	return r.wanted(r.turn.began)
 }
 
-func (r *request) endTurn() (now time.Time) { return r.session.charge(r.began) }
+func (r *request) endTurn() (now time.Time) {
+	now = r.session.charge(r.turn)
+	r.workTime += now.Sub(r.turn.began)
+	return now
+}
 
 // report tells the gateway that the request is alive, if that is due.
 func (r *request) report(now time.Time) {

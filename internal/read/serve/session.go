@@ -39,8 +39,9 @@ type session struct {
 
 	// Helpers and the queue read these too.
 	workedNanos atomic.Int64
-	bulk        atomic.Bool // The search is known to be long.
-	unwanted    atomic.Bool // The search will get no more replies.
+	cpuNanos    atomic.Int64 // the processor time that no answer has reported yet
+	bulk        atomic.Bool  // The search is known to be long.
+	unwanted    atomic.Bool  // The search will get no more replies.
 }
 
 // serve makes r the session's current round.
@@ -69,9 +70,10 @@ func (s *session) present(to int64) int64 {
 }
 
 // charge counts a turn that ends now.
-func (s *session) charge(began time.Time) (now time.Time) {
-	now = time.Now()
-	s.workedNanos.Add(int64(now.Sub(began)))
+func (s *session) charge(t turn) time.Time {
+	now, cpu := t.end()
+	s.workedNanos.Add(int64(now.Sub(t.began)))
+	s.cpuNanos.Add(int64(cpu))
 	return now
 }
 

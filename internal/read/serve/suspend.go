@@ -31,7 +31,7 @@ func (r *request) pause() error {
 		r.server.workers.yield()
 		r.yielded = now
 	}
-	if now.Sub(r.began) < r.turnTime() {
+	if now.Sub(r.turn.began) < r.turnTime() {
 		return nil
 	}
 	r.beginSuspending()
@@ -59,7 +59,7 @@ func (r *request) waitForDisk(read func()) error {
 		read()
 		return nil
 	}
-	return r.suspend(func() bool { return r.session.withoutPermit(afterOthers(read)) })
+	return r.suspend(func() bool { return r.withoutPermit(afterOthers(read)) })
 }
 
 // await waits for a helper, which may need this request's permit. The request
@@ -78,7 +78,7 @@ func (r *request) await(done <-chan struct{}) error {
 			}
 		}
 	}
-	return r.suspend(func() bool { return r.session.withoutPermit(wait) })
+	return r.suspend(func() bool { return r.withoutPermit(wait) })
 }
 
 // suspend ends a turn, calls wait, and begins another. wait reports false if the workers have been closed.

@@ -38,6 +38,8 @@ type Relayed struct {
 	Node shardmap.NodeID
 	// Message is an *Opaque in a Relayed that was received.
 	Message Message
+	// Times comes with a Reply.
+	Times RelayTimes
 }
 
 func (*Relayed) Kind() Kind { return 48 }
@@ -52,6 +54,9 @@ func (m *Relayed) Walk(c *pb.Codec) {
 		m.Message = &Opaque{Of: kind}
 	}
 	pb.Struct(c, 3, m.Message)
+	pb.Uint(c, 4, &m.Times.In)
+	pb.Uint(c, 5, &m.Times.RoundTrip)
+	pb.Uint(c, 6, &m.Times.Held)
 }
 
 // GiveBuffer tells a received message what memory it lies in, if it can reuse that.

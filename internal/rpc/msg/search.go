@@ -90,6 +90,8 @@ type Answer struct {
 	Shards int
 	// Backlog is how long searches have been waiting for a processor on the node.
 	Backlog time.Duration
+	// Times is set in the reply that answers a request, and not in its parts.
+	Times NodeTimes
 }
 
 // Answering returns a itself.
@@ -101,6 +103,9 @@ func (a *Answer) WalkAnswer(c *pb.Codec) {
 	pb.Bool(c, 3, &a.Unproven)
 	pb.Nested(c, 4, func() { a.Loss.walk(c) })
 	pb.Uint(c, 5, &a.Backlog)
+	if c.Decoding() || a.Times != (NodeTimes{}) {
+		pb.Struct(c, 6, &a.Times)
+	}
 	pb.Uint(c, 7, &a.Shards)
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
 )
 
@@ -56,6 +57,8 @@ type Answer struct {
 
 	ShardRequests, Hedges int
 	BytesFromShards       int64
+	// Path is nil unless the store told what the answer waited for.
+	Path *api.Path
 }
 
 // Bucket is one count of a reply.

@@ -120,6 +120,9 @@ func (r *Report) addJob(job *drive.Job) {
 	if job.Kind != drive.FloodKind && job.Kind != drive.SlowReaderKind {
 		for p := range r.periods(job.Due) {
 			p.Jobs.add(job)
+			if path, ok := pathOf(job); ok {
+				p.paths = append(p.paths, path)
+			}
 		}
 		if job.Long {
 			r.addTo(LongJobs, job)

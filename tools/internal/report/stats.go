@@ -90,6 +90,8 @@ type Period struct {
 	Ingest  Ingest          `json:"ingest"`
 	Roles   map[string]Role `json:"roles,omitempty"`
 	Events  []string        `json:"events,omitempty"`
+	Paths   *Paths          `json:"critical_paths,omitempty"`
+	paths   []jobPath
 	samples []procs.Sample
 }
 
@@ -98,6 +100,7 @@ func (p *Period) holds(unix int64) bool { return unix >= p.Unix && unix < p.Unix
 func (p *Period) finish() {
 	p.Jobs.finish()
 	p.Ingest.finish()
+	p.Paths = newPaths(p.paths)
 	p.Roles = map[string]Role{}
 	for _, sample := range p.samples {
 		for i, usage := range sample.Roles {

@@ -47,6 +47,7 @@ func (r *Report) Print(out io.Writer) {
 		}
 		fmt.Fprintln(table)
 	}
+	printPaths(table, periods)
 	if r.Overall.Ingest.Requests > 0 {
 		fmt.Fprint(table, "ingest\trequests\tunacknowledged\tdue lines/s\tsaved lines/s\tp50 ms\tp99 ms\tworst ms\t\n")
 		for _, p := range periods {

@@ -5,9 +5,12 @@
 /** @typedef {{message: string, query?: string}} Hint */
 /** @typedef {{node: string, start_ms: number, end_ms: number, hedge?: boolean, outcome: string, reason?: string}} Attempt */
 /** @typedef {{shard: number, elapsed_ms: number, lines: number, attempts: Attempt[]}} ShardTrace */
+/** @typedef {{name: string, ms: number}} PathPart */
+/** @typedef {{shard: number, node: string, relay?: string, reason?: string, ms: number, parts: PathPart[], cpu_ms: number}} PathRound */
+/** @typedef {{parts: PathPart[], rounds: PathRound[], node_cpu_ms: number}} Path */
 /**
  * @typedef {{elapsed_ms: number, shard_requests: number, hedges: number, failovers: number, bytes_from_shards: number,
- *   lines_from_shards: number, hedged?: number[], slow?: number[], shards?: ShardTrace[]}} Stats
+ *   lines_from_shards: number, hedged?: number[], slow?: number[], path?: Path, shards?: ShardTrace[]}} Stats
  */
 /**
  * @typedef {{status: 'complete' | 'partial' | 'busy', lines: number, answered: number[], missing: Missing[],

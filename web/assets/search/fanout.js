@@ -3,6 +3,7 @@
 import { h, styled } from '../lib/dom.js';
 import { bytes, counted, elapsed, groupBy, grouped } from '../lib/format.js';
 import { dialog } from '../lib/widgets.js';
+import { criticalPath } from './path.js';
 import { missingList, verdictOf } from './verdict.js';
 
 /** @import {Attempt, ShardTrace, Summary} from '../lib/types.js' */
@@ -36,6 +37,7 @@ export function showFanout(summary, page) {
       ['Requests to shards', grouped(stats.shard_requests)], ['Hedges', grouped(stats.hedges)], ['Failovers', grouped(stats.failovers)],
       ['Lines moved', grouped(stats.lines_from_shards)], ['Bytes moved', bytes(stats.bytes_from_shards)],
     ].map(([label, value]) => h('div', 'tile', h('span', 'muted', label), h('strong', {}, value)))),
+    stats.path && criticalPath(stats.path, stats.elapsed_ms),
     h('section', {},
       h('h3', {}, counted(shards.length, 'shard'), key(['prompt', 'slow', 'hedged', 'missing'].map((kind) =>
         [kind, `${kind} ${grouped(shards.filter((shard) => kindOf(shard) === kind).length)}`]))),

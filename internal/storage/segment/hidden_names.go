@@ -39,6 +39,9 @@ func fieldsOfSet(c table.Cursor, info *Info, rows rowset.Set, visit func(name st
 		if code[0] != 0 {
 			return true
 		}
+		if prober, ok := c.(table.Prober); ok {
+			return prober.AnyHas(column, rows)
+		}
 		streams, ok := c.(table.Streams)
 		if !ok || !streams.ByStream(column) {
 			return slices.ContainsFunc(tally(column), isPositive)

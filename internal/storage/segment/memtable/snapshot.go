@@ -115,6 +115,22 @@ func (c *cursor) Tally(column int, rows rowset.Set, counts []uint32) {
 	}
 }
 
+// AnyHas is much quicker than Tally here, since it can stop at the first such row.
+func (c *cursor) AnyHas(column int, rows rowset.Set) bool {
+	codes := c.columns[column].codes
+	for lane := 0; lane < len(rows) && 64*lane < len(codes); lane++ {
+		if rows[lane] == 0 {
+			continue
+		}
+		for i, code := range codes[64*lane : min(64*lane+64, len(codes))] {
+			if code != 0 && rows[lane]>>i&1 != 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 func (c *cursor) Sections(int, func(from, to int, code uint32)) bool { return false }
 
 func (c *cursor) Values(column int, codes []uint32, out []string, _ *[]byte) {

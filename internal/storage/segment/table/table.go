@@ -153,6 +153,11 @@ type Cursor interface {
 	Close()
 }
 
+// Prober is a Cursor that can tell whether any of some rows has a value in a column, without a tally.
+type Prober interface {
+	AnyHas(column int, rows rowset.Set) bool
+}
+
 // Steps divides rows by time.
 type Steps interface {
 	// Split appends the steps of those rows of a lane that are in the mask.

@@ -39,6 +39,13 @@ Only the choices in bold were built. The others were rejected by reasoning, unle
 
 So the first read of a segment by a list costs about 1.4 ms more. A field that is not stored by stream still costs a tally, if the list's first row lacks it.
 
+`BenchmarkShard/container` does one shard's whole work for the main job. With its batches dealt among 50 datasets in turn, these were its CPU times for 1,000 jobs, in ms a job.
+The datasets then have the same fields, which is the easier case for a list of names. Ingest, the barrier and the gateway are not in it.
+
+| only `default` | all of 50 | 25 of 50 | 1 of 50 |
+| --- | --- | --- | --- |
+| 2.67 to 2.78 | 2.63 to 2.64 | 2.37. It was 5.6 while the memory table's columns were tallied for the names | 1.59 |
+
 In `TestASmallDatasetThatIsKeptLongKeepsOnlyItsOwnBytes`, an eleventh of 4,000 batches outlives the rest, and ends in 73 kB and 15 segments. Stored by itself, it takes 78 kB and 10.
 
 With `-datasets`, no seed of the simulation failed of 400 each from 900,001,000, from 900,005,000 with `-rollbacks`, and from 900,009,000 with `-delete`.

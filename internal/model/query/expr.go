@@ -113,6 +113,9 @@ func amountOf(text string, present bool) amount {
 	return amount{number: math.NaN()}
 }
 
+// IsAmount reports whether arithmetic takes a value.
+func IsAmount(text string) bool { return !math.IsNaN(amountOf(text, true).number) }
+
 // ParseTime reads an RFC 3339 time. It first rules out most text, as an error allocates.
 func ParseTime(text string) (time.Time, bool) {
 	if len(text) < len("2006-01-02T15:04:05Z") || text[10] != 'T' {

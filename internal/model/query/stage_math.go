@@ -73,6 +73,30 @@ func (s *Math) String() string {
 	return "math " + strings.Join(formulas, ", ")
 }
 
+// StoredOperands lists, each once, the fields that math or a bin reads in lines, and that no stage makes.
+func (p *Plan) StoredOperands() (names []string) {
+	add := func(name string, before int) {
+		if !slices.Contains(names, name) && !(&Plan{Stages: p.Stages[:before]}).MayMake(name) {
+			names = append(names, name)
+		}
+	}
+	for i, stage := range p.Stages {
+		if s, ok := stage.(*Math); ok {
+			for _, name := range s.Reads().Names {
+				add(name, i)
+			}
+		}
+	}
+	if p.Aggregate != nil {
+		for _, g := range p.Aggregate.By {
+			if g.Width != "" {
+				add(g.Field, len(p.Stages))
+			}
+		}
+	}
+	return names
+}
+
 func (s *Math) evaluators() (each []*evaluator) {
 	for _, f := range s.Formulas {
 		each = append(each, f.Expr.evaluator())

@@ -45,6 +45,10 @@ func (c *Call) advise(summary *api.Summary) {
 	for _, amount := range a.query.Amounts(maxAdvisedFields) {
 		a.checkSpellings(amount)
 	}
+	operands := a.query.StoredOperands()
+	for _, field := range operands[:min(len(operands), maxAdvisedFields)] {
+		a.checkOperand(field)
+	}
 	if a.empty {
 		a.hints = append(a.hints, a.query.HintsIfEmpty()...)
 		a.tryOtherReading(summary.Hints)
@@ -213,6 +217,17 @@ func (a *advisor) checkValues(comparison *query.Node) {
 	isUnreadable := func(value string) bool { return !comparison.Reads(value) }
 	if example := a.example(subject{comparison.Field, comparison.Kind, unreadableValues}, probe, isUnreadable); example != "" {
 		a.explainValue(comparison, example)
+	}
+}
+
+// checkOperand is checkValues for a field that math or bin reads.
+func (a *advisor) checkOperand(field string) {
+	name := query.Quote(field)
+	probe := name + `:/\d/ -` + name + ":(>=0 OR <0 OR >=0s OR <0s)"
+	isUnreadable := func(value string) bool { return !query.IsAmount(value) }
+	if example := a.example(subject{field, query.Untyped, unreadableValues}, probe, isUnreadable); example != "" {
+		a.hints = append(a.hints, api.Hint{Message: fmt.Sprintf(
+			"The field %s has values, such as %s, that are neither numbers nor durations. math and bin give nothing for those.", name, query.Quote(example))})
 	}
 }
 

@@ -24,19 +24,19 @@ import (
 const maxComparedRows = 100_000
 
 // compared is resolvedTable, with each row's values from the range that lies so long before.
-func (c *Call) compared(whole tableQuestion, shift time.Duration) (*tableAnswer, error) {
+func (c *Call) compared(q tableQuestion, shift time.Duration) (*tableAnswer, error) {
 	if c.From < math.MinInt64+int64(shift) {
 		return nil, errors.New("compare reaches back before the year 1678: give a later from")
 	}
-	last, grouping, rest := splitAtLastStats(whole.plan)
-	now, earlier := whole, whole
-	now.plan, now.rows, now.everyGroup = withTable(whole.plan, grouping), max(whole.rows, maxComparedRows), true
-	earlier.plan, earlier.rows, earlier.everyGroup, earlier.steps.shift = now.plan, now.rows, true, shift
+	last, grouping, rest := splitAtLastStats(q.plan)
+	now, earlier := q, q
+	now.plan, now.rows, now.whole = withTable(q.plan, grouping), max(q.rows, maxComparedRows), true
+	earlier.plan, earlier.rows, earlier.whole, earlier.steps.shift = now.plan, now.rows, true, shift
 	// A top straight after the only stats picks its groups where they are summed.
-	top, afterTop := whole.plan.Leading()
+	top, afterTop := q.plan.Leading()
 	picked := top > 0 && len(grouping) == 0
 	if picked {
-		now.plan, rest = withTable(whole.plan, rest[:len(rest)-len(afterTop)]), afterTop
+		now.plan, rest = withTable(q.plan, rest[:len(rest)-len(afterTop)]), afterTop
 	}
 
 	// Both ranges are asked at once, so that a shard which is down does not use up the time of one on the other.
@@ -59,18 +59,20 @@ func (c *Call) compared(whole tableQuestion, shift time.Duration) (*tableAnswer,
 	c.path.Spent(critpath.Merging, fanout.Now())
 	running.Wait()
 	c.path.Join(inner.path)
-	if err := cmp.Or(err, earlierErr); err != nil {
-		return nil, err
-	}
-	if answer.cut || before.cut {
+	switch err := cmp.Or(err, earlierErr); {
+	case errors.Is(err, errManyRows):
 		return nil, fmt.Errorf("compare takes at most %d rows in each range: go by fewer values, or use a longer step", now.rows)
+	case err != nil:
+		return nil, err
+	case answer.truncated && len(rest) > 0 && answer.missing(0) == "": // Rows that are left out for any other reason make every shard missing.
+		return nil, errTooManyTopSteps
 	}
 	for _, hint := range verdict.Hints {
 		if !slices.Contains(c.valueHints, hint) {
 			c.valueHints = append(c.valueHints, api.Hint{Message: "In the earlier range: " + hint.Message})
 		}
 	}
-	run := newTableRun(rest, whole.steps, whole.rows)
+	run := c.newTableRun(rest, q)
 	for _, row := range join(last, answer.rows, before.rows, !picked) {
 		_ = run.add(row) // finish returns the error.
 	}

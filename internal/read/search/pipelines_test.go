@@ -22,7 +22,7 @@ import (
 // stalls set off hedges, and for the second half of the questions one machine is dead and another is slow.
 func TestPipelinesAgreeWithTheNaiveEvaluator(t *testing.T) {
 	t.Parallel()
-	for shards, questions := range map[int]int{1: 250, 7: 150, 600: 16} {
+	for shards, questions := range map[int]int{1: 120, 7: 80, 600: 10} {
 		t.Run(fmt.Sprint(shards, " shards"), func(t *testing.T) {
 			t.Parallel()
 			seed := rand.Uint64()

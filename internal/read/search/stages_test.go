@@ -156,6 +156,10 @@ func TestStepsFollowAPlacesDays(t *testing.T) {
 			}
 		}
 	}
+	always := r.stats("from", "1000-01-01T00:00:00Z", "to", "3000-01-01T00:00:00Z", "step", "1d", "zone", "Europe/Amsterdam")
+	if want := int(last.Sub(first)/day) + 1; len(always.Rows) != want {
+		t.Errorf("over all time there are %d days, want %d", len(always.Rows), want)
+	}
 	r.refuses("stats", "zone must be", "zone", "Mars/Olympus")
 	r.refuses("stats", "must fit a day", "zone", "UTC", "step", "7h")
 }
@@ -207,4 +211,16 @@ func TestComparingTheHighestGroups(t *testing.T) {
 	if slices.Sort(got); !slices.Equal(got, []string{"2a0 1", "2b3 0", "3a1 1", "3b1 1"}) {
 		t.Errorf("%q", got)
 	}
+}
+
+func TestValuesThatArithmeticCannotReadGetAHint(t *testing.T) {
+	t.Parallel()
+	onFakeClock(t, rigConfig{shards: 1}, func(t *testing.T, r *rig) {
+		r.save([]line.Record{{Time: at(1), Fields: fieldsOf("v", "12 ms", "w", "-")}, {Time: at(2), Fields: fieldsOf("v", "3", "w", "1.5s")}}, 0, 0)
+		for q, hints := range map[string]int{"math v * 2 as x | stats sum(x)": 1, "stats count() by bin(v, 10)": 1, "math w * 2 as x | stats sum(x) by bin(w, 1s)": 0} {
+			if got := r.stats("q", "* | "+q).Summary.Hints; len(got) != hints || hints > 0 && !strings.Contains(got[0].Message, `"12 ms"`) {
+				t.Errorf("%s: %+v", q, got)
+			}
+		}
+	})
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/agg"
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/read/fanout"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
@@ -30,9 +29,6 @@ const groupByteTime, allGroupsTime = 300 * time.Nanosecond, 8 * time.Second
 // maxThoroughShards is how many shards could send all their groups, if each had enough to be sieved.
 const maxThoroughShards = 32
 
-// errManyGroups ends a question with fewGroups.
-var errManyGroups = errors.New("there are more groups than the question takes")
-
 // table admits the call, sums its groups, and runs the plan's table stages on them.
 func (c *Call) table(q tableQuestion) (*tableAnswer, error) {
 	job, request, err := c.statsRequest(q)
@@ -51,9 +47,6 @@ func (c *Call) table(q tableQuestion) (*tableAnswer, error) {
 	t, err := group.statsTable(job, request, values)
 	if err != nil {
 		return nil, err
-	}
-	if q.fewGroups && (t.run.Cut || t.unlisted > 0 && len(t.only) >= query.MaxMembers) {
-		return nil, errManyGroups
 	}
 	if t.mayLackHigherRows() && (request.Thorough != fewShards || values < MaxValues) && t.hasTimeForAllGroups() {
 		request.Thorough = fewShards
@@ -125,8 +118,8 @@ func (c *Call) statsRequest(q tableQuestion) (job *statsJob, request msg.Count, 
 		plan.Top = q.plan.LeadingRows()
 	}
 	job = &statsJob{
-		plan: plan, stepper: q.steps.stepper(), streams: plan.Top == 0 && (len(stages) > 0 || q.everyGroup),
-		newRun: func() *tableRun { return newTableRun(stages, q.steps, q.rows) },
+		plan: plan, stepper: q.steps.stepper(), streams: plan.Top == 0 && (len(stages) > 0 || q.whole),
+		newRun: func() *tableRun { return c.newTableRun(stages, q) },
 	}
 	sent := q.plan
 	if plan.IsPlainCount() { // Nodes then share what they have found with a search for the same lines.

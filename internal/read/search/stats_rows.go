@@ -65,7 +65,7 @@ func (t *statsTable) answer() (*tableAnswer, error) {
 	}
 	c := t.call
 	c.matched, c.valueHints = int64(t.lines), slices.Concat(c.valueHints, t.plan.Hints(t.census), t.run.hints())
-	answer := &tableAnswer{rows: t.run.Rows, truncated: t.truncated() || t.run.Cut, cut: t.run.Cut, missing: t.missing}
+	answer := &tableAnswer{rows: t.run.Rows, truncated: t.truncated() || t.run.Cut, missing: t.missing}
 	_, afterTop := t.plan.Query.Leading()
 	switch {
 	case t.mayLackHigherRows():

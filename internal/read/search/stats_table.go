@@ -139,7 +139,7 @@ func (t *statsTable) addRow(id rowID, span time.Duration, parts ...rowLines) err
 		return err
 	}
 	if t.streams {
-		t.call.overdue(4 * valueWork) // The next row heeds that.
+		t.call.overdue(rowWork) // The next row heeds that.
 		return t.pass(row)
 	}
 	t.rows = append(t.rows, row)

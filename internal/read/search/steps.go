@@ -60,7 +60,11 @@ func (s steps) part() time.Duration {
 		if offsetAt(end) != offsetAt(t) { // A step may start where the clocks change.
 			part = gcd(gcd(part, day), time.Duration(end.Unix()%86400)*time.Second)
 		}
-		t = end.Add(time.Second) // The bounds of a year may not move on by themselves.
+		if end.After(t) {
+			t = end
+		} else { // Where a rule gives the changes, package time ends a leap year a day early, and then does not move on.
+			t = t.Add(day)
+		}
 	}
 }
 

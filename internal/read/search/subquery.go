@@ -151,8 +151,9 @@ func (c innerCall) valuesOfRows(sub *query.Plan) (values []string, missing func(
 		plan.Aggregate, plan.Table = sub.Aggregate, append(sub.Table[:len(sub.Table):len(sub.Table)], byField)
 	}
 	// One row may be of those that lack the field.
-	answer, err := c.table(tableQuestion{plan: plan, steps: steps{from: time.Unix(0, c.From), to: time.Unix(0, c.To)}, rows: query.MaxMembers + 1, everyGroup: true, fewGroups: sub.Aggregate == nil})
-	if errors.Is(err, errManyGroups) || err == nil && answer.cut {
+	span := steps{from: time.Unix(0, c.From), to: time.Unix(0, c.To)}
+	answer, err := c.table(tableQuestion{plan: plan, steps: span, rows: query.MaxMembers + 1, whole: true})
+	if errors.Is(err, errManyRows) {
 		return nil, nil, errTooManyMembers
 	} else if err != nil {
 		return nil, nil, err

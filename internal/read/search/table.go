@@ -16,19 +16,17 @@ type tableQuestion struct {
 	// plan has no subqueries left. Without an Aggregate it means count().
 	plan  *query.Plan
 	steps steps
-	// rows is the most to give. everyGroup says that all must be read, even with no table stage.
-	rows       int
-	everyGroup bool
-	// fewGroups allows errManyGroups in place of a long search for more groups than a subquery can give.
-	fewGroups bool
+	// rows is the most to give. whole says that none may be left out, so that any more are errManyRows.
+	rows  int
+	whole bool
 }
 
 // tableAnswer is the rows that a question's table stages gave.
 type tableAnswer struct {
 	rows []*query.Row
-	// truncated says that rows are left out, and cut that some of those were past the question's limit, having been read.
-	truncated, cut bool
-	missing        func(line.ShardID) string
+	// truncated says that rows are left out.
+	truncated bool
+	missing   func(line.ShardID) string
 }
 
 // stats serves /api/v1/stats.

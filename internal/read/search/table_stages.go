@@ -2,6 +2,7 @@ package search
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"slices"
 
@@ -13,10 +14,14 @@ import (
 
 // This file knows nothing of shards. Whatever sums their states gives each finished row to a tableRun, once, in any order.
 
+// errManyRows ends a question that must have its rows whole.
+var errManyRows = errors.New("there are more rows than the question takes")
+
 // tableRun runs some table stages on the rows of one try at an answer, and keeps the first rows that they give.
 type tableRun struct {
 	first query.RowSink
 	query.FirstRows
+	whole bool
 	// censuses has those of each later stats stage.
 	censuses map[*agg.Plan]*[]agg.Census
 	// err is the first error of a stage, and outOfRange says that some result was beyond a float64.
@@ -24,35 +29,60 @@ type tableRun struct {
 	outOfRange bool
 }
 
-// newTableRun keeps at most so many rows.
-func newTableRun(stages []query.TableStage, s steps, rows int) *tableRun {
-	run := &tableRun{FirstRows: query.FirstRows{N: rows}, censuses: map[*agg.Plan]*[]agg.Census{}}
-	var own []query.TableStage
-	for _, stage := range stages {
-		regroup, ok := stage.(*agg.Regroup)
-		if !ok {
-			own = append(own, stage)
-			continue
+func (c *Call) newTableRun(stages []query.TableStage, q tableQuestion) *tableRun {
+	run := &tableRun{FirstRows: query.FirstRows{N: q.rows}, whole: q.whole, censuses: map[*agg.Plan]*[]agg.Census{}}
+	sink := query.RowSink(&run.FirstRows)
+	for _, stage := range slices.Backward(stages) {
+		if regroup, ok := stage.(*agg.Regroup); ok {
+			run.censuses[regroup.Plan] = new([]agg.Census)
+			stage, sink = regroup.Over(q.steps.length > 0, q.steps.to.Sub(q.steps.from), run.censuses[regroup.Plan]), inTime{run.watching(sink), c}
 		}
-		run.censuses[regroup.Plan] = new([]agg.Census)
-		own = append(own, regroup.Over(s.length > 0, s.to.Sub(s.from), run.censuses[regroup.Plan]), rangeCheck{&run.outOfRange})
+		sink = stage.Feed(sink)
 	}
-	run.first = rangeCheck{&run.outOfRange}.Feed(query.Feed(own, &run.FirstRows))
+	run.first = run.watching(sink)
 	return run
 }
 
+// inTime is a sink that gives up at a call's deadline.
+type inTime struct {
+	query.RowSink
+	call *Call
+}
+
+func (s inTime) Add(row *query.Row) error {
+	if s.call.overdue(rowWork) {
+		return errOverdue
+	}
+	return s.RowSink.Add(row)
+}
+
+// rowWork is what a row costs in the table stages.
+const rowWork = 4 * valueWork
+
 func (r *tableRun) add(row *query.Row) error {
 	if r.err == nil {
-		r.err = r.first.Add(row)
+		r.note(r.first.Add(row))
 	}
 	return r.err
 }
 
+// finish returns no error if the call has given up, since its answer then has no rows.
 func (r *tableRun) finish() error {
 	if r.err == nil {
-		r.err = r.first.Close()
+		r.note(r.first.Close())
+	}
+	if errors.Is(r.err, errOverdue) {
+		r.Rows = nil
+		return nil
 	}
 	return r.err
+}
+
+func (r *tableRun) note(err error) {
+	r.err = err
+	if r.whole && r.Cut {
+		r.err = errManyRows
+	}
 }
 
 func (r *tableRun) hints() (hints []api.Hint) {
@@ -65,18 +95,14 @@ func (r *tableRun) hints() (hints []api.Hint) {
 
 const reasonOutOfRange = "a result is null, since it lies beyond ±1.79e308, or a number is too long to add: filter out the lines with such values"
 
-// rangeCheck is a table stage that notes a result which no reply can give, since a later stage may hide that.
-type rangeCheck struct{ found *bool }
-
-func (rangeCheck) String() string                          { return "" }
-func (rangeCheck) Columns(c query.Columns) query.Columns   { return c }
-func (s rangeCheck) Feed(next query.RowSink) query.RowSink { return query.EachRow(next, s.note) }
-
-func (s rangeCheck) note(row *query.Row) bool {
-	for _, result := range row.Values {
-		*s.found = *s.found || math.IsInf(result.Number, 0)
-	}
-	return true
+// watching returns a sink that notes a result which no reply can give, since a later stage may hide that.
+func (r *tableRun) watching(next query.RowSink) query.RowSink {
+	return query.EachRow(next, func(row *query.Row) bool {
+		for _, result := range row.Values {
+			r.outOfRange = r.outOfRange || math.IsInf(result.Number, 0)
+		}
+		return true
+	})
 }
 
 // maxRows is the most rows that a reply with so many functions gives.

@@ -119,7 +119,8 @@ func (d *drawer) filter(names []string) (string, func(map[string]any) bool) {
 		return v != nil && !strings.HasSuffix(naiveText(v), "s") && naiveNumber(v) > bound
 	}
 	return fmt.Sprint(name, ":>", bound), func(v map[string]any) bool {
-		if list, ok := v[name].([]string); ok {
+		var list []string // A filter tests each element of a list, or of a group's text that spells one.
+		if v[name] != nil && json.Unmarshal([]byte(naiveText(v[name])), &list) == nil {
 			return slices.ContainsFunc(list, func(element string) bool { return above(element) })
 		}
 		return above(v[name])

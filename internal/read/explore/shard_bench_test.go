@@ -142,9 +142,9 @@ func askAgain(b *testing.B, first *msg.Count, reply *msg.Counts) *msg.Count {
 	if reply.NeedBytes > 0 && reply.NeedBytes*fleetShards <= limits.SecondBytes {
 		return &again
 	}
-	var cells []msg.Cell
+	// Any of the listed values cost a shard about as much as the fleet's leaders would.
 	again.Only = make([]string, 0, limits.Candidates)
-	must(b, reply.Table.Rows(&cells, func(value []byte, present bool, _ []msg.Cell) { // The largest come first.
+	must(b, reply.Table.Rows(new([]msg.Cell), func(value []byte, present bool, _ []msg.Cell) {
 		if present && len(again.Only) < limits.Candidates {
 			again.Only = append(again.Only, string(value))
 		}
@@ -160,20 +160,15 @@ func (s *benchShard) run(b *testing.B, job shardJob) (secondRound bool) {
 // runAndShow is run, and shows each part with its reply.
 func (s *benchShard) runAndShow(b *testing.B, job shardJob, show func(msg.Request, msg.Reply)) (secondRound bool) {
 	s.lastID++
-	parts, matches := s.firstRound(job), uint64(0)
-	for round := 0; len(parts) > 0; round++ {
+	var totals []uint64
+	for parts := s.firstRound(job); len(parts) > 0; {
 		var next []msg.Request
 		for i, reply := range s.round(b, s.lastID, parts...) {
 			show(parts[i], reply)
 			switch reply := reply.(type) {
 			case *msg.Counts:
-				if round+i == 0 {
-					matches = reply.Total
-				}
-				if reply.Total != matches {
-					b.Fatalf("%s: one count has %d lines, and another %d", job.text, matches, reply.Total)
-				}
-				if round == 0 && reply.MaxUndercount > 0 {
+				totals = append(totals, reply.Total)
+				if reply.MaxUndercount > 0 {
 					next, secondRound = append(next, askAgain(b, parts[i].(*msg.Count), reply)), true
 				}
 			case *msg.FieldNames:
@@ -185,6 +180,9 @@ func (s *benchShard) runAndShow(b *testing.B, job shardJob, show func(msg.Reques
 			}
 		}
 		parts = next
+	}
+	if slices.Min(totals) != slices.Max(totals) {
+		b.Fatalf("%s: the counts have %v lines", job.text, totals)
 	}
 	return secondRound
 }

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 	"sort"
+	"sync/atomic"
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
@@ -17,6 +18,8 @@ import (
 type Snapshot struct {
 	table *Table
 	info  table.Info
+	// blank is what all its cursors start as, once one has been opened. A job opens about six.
+	blank atomic.Pointer[cursor]
 }
 
 // Snapshot returns the batches added so far.
@@ -59,10 +62,21 @@ type column struct {
 
 // Open starts a piece of work.
 func (s *Snapshot) Open(sets *rowset.Arena, meter *query.Meter) table.Cursor {
+	blank := s.blank.Load()
+	if blank == nil {
+		blank = s.newCursor()
+		s.blank.Store(blank)
+	}
+	c := *blank
+	c.sets, c.meter = sets, meter
+	return &c
+}
+
+func (s *Snapshot) newCursor() *cursor {
 	t := s.table
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	c := &cursor{rows: t.rows, lines: int(s.info.Lines), names: &t.names, words: &t.words, sets: sets, meter: meter}
+	c := &cursor{rows: t.rows, lines: int(s.info.Lines), names: &t.names, words: &t.words}
 	c.about, c.columns = make([]table.Column, len(t.columns)), make([]column, len(t.columns))
 	for i, w := range t.columns {
 		c.about[i] = table.Column{Name: w.name, Rows: w.rows, Entries: w.values.Len()}
@@ -110,8 +124,15 @@ func (c *cursor) LaneCodes(column, lane int, mask uint64, out *packed.Values) (s
 }
 
 func (c *cursor) Tally(column int, rows rowset.Set, counts []uint32) {
-	for row := range rows.All {
-		counts[c.code(column, row)]++
+	codes := c.columns[column].codes
+	for lane, mask := range rows {
+		for ; mask != 0; mask &= mask - 1 {
+			if row := lane*packed.LaneValues + bits.TrailingZeros64(mask); row < len(codes) {
+				counts[codes[row]]++
+			} else {
+				counts[0]++
+			}
+		}
 	}
 }
 

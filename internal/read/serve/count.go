@@ -66,6 +66,14 @@ type countJob struct {
 }
 
 func newCountJob(m *msg.Count, plan *segment.Plan, stats *agg.Plan, known *diversions, s *session, largeCounts *semaphore) Job {
+	byBuckets := func() largeJob { return newBucketCount(m, plan, stats, known, s, largeCounts) }
+	if countsValues(m) {
+		return newCountOrList(newValuesJob(m, plan, known, s, byBuckets), m, plan, s)
+	}
+	return newCountOrList(byBuckets(), m, plan, s)
+}
+
+func newBucketCount(m *msg.Count, plan *segment.Plan, stats *agg.Plan, known *diversions, s *session, largeCounts *semaphore) *countJob {
 	j := &countJob{request: m, session: s, plan: plan, stats: stats, known: known, largeCounts: largeCounts, prefix: query.Fold(m.Prefix)}
 	j.sieve = j.sieveOfWanted()
 	j.begin()
@@ -75,7 +83,7 @@ func newCountJob(m *msg.Count, plan *segment.Plan, stats *agg.Plan, known *diver
 			j.only[value] = true
 		}
 	}
-	return newCountOrList(j, m, plan, s)
+	return j
 }
 
 // begin starts from nothing.
@@ -84,19 +92,19 @@ func (j *countJob) begin() {
 	j.counts, j.reply, j.sifted = segment.Counts{Step: j.request.Step, By: j.request.By, Stats: j.stats, Sieve: j.sieve}, msg.Counts{}, 0
 	j.pruned = 0
 	j.holdings = holdings{snapshot: j.session.snapshot, asked: j.request.Holds, known: j.known}
-	if j.known != nil && j.request.Fold {
-		j.counts.Folded = j.known.folded
-	}
-	j.counts.Omitted = j.omitted()
+	j.counts.Folded, j.counts.Omitted = foldedAndOmitted(j.request, j.known)
 	j.counter = j.session.snapshot.Count(j.plan, j.request.From, j.request.To, &j.counts)
 }
 
-// omitted returns the batches that the request leaves out, or nil.
-func (j *countJob) omitted() *segment.Folded {
-	if len(j.request.Omit) == 0 {
-		return nil
+// foldedAndOmitted returns the diverted batches that a request counts as ordinary ones, and those that it leaves out. Either may be nil.
+func foldedAndOmitted(m *msg.Count, known *diversions) (folded, omitted *segment.Folded) {
+	if known != nil && m.Fold {
+		folded = known.folded
 	}
-	return segment.NewFolded(j.request.Omit)
+	if len(m.Omit) > 0 {
+		omitted = segment.NewFolded(m.Omit)
+	}
+	return folded, omitted
 }
 
 // size is the count's memory, in cells.

@@ -79,7 +79,10 @@ type Server struct {
 	largeCounts, maySuspend semaphore
 	// scanBytes is the memory of the lines that open scans hold.
 	scanBytes atomic.Int64
-	strayless segment.Strayless
+	// tallyBytes is the memory of the tallies that sessions keep.
+	tallyBytes atomic.Int64
+	numberings segment.Numberings
+	strayless  segment.Strayless
 }
 
 // maxPending bounds the unanswered requests. A node that is this far behind

@@ -28,6 +28,8 @@ type session struct {
 	loss     msg.Loss
 	shards   int       // as in shardmap.Fence
 	scan     *openScan // or nil
+	// tallies are for later parts and rounds.
+	tallies []keptTally
 	// park is set by a job that expects another round.
 	park bool
 	age  int // sweeps since it was parked
@@ -95,6 +97,7 @@ func (s *session) forgetScan() {
 func (s *session) close() {
 	s.unwanted.Store(true)
 	s.closeScan()
+	s.releaseTallies()
 	s.snapshot.Release()
 }
 

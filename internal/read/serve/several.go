@@ -122,7 +122,7 @@ func (j *severalJob) Close() {
 
 // shrink gives back the permit that a large count holds.
 func (j *severalJob) shrink() {
-	if count, ok := j.current.(*countJob); ok {
+	if count, ok := j.current.(largeJob); ok {
 		count.shrink()
 	}
 }

@@ -53,10 +53,8 @@ func (j *templatesJob) begin() {
 func (j *templatesJob) beginRange(from, to, step int64, cell int) {
 	j.closeCounter()
 	j.templates.FirstCell = cell
-	counts := &segment.Counts{Step: step, Templates: &j.templates, Omitted: j.omitted()}
-	if j.known != nil && j.request.Fold {
-		counts.Folded = j.known.folded
-	}
+	counts := &segment.Counts{Step: step, Templates: &j.templates}
+	counts.Folded, counts.Omitted = foldedAndOmitted(j.request, j.known)
 	j.counter = j.session.snapshot.Count(j.plan, from, to, counts)
 }
 

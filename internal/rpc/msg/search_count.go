@@ -2,6 +2,7 @@ package msg
 
 import (
 	"encoding/binary"
+	"math/bits"
 
 	"github.com/shardlight/shardlight/internal/model/agg"
 	"github.com/shardlight/shardlight/internal/model/line"
@@ -215,6 +216,13 @@ func (t Table) AppendRow(value string, present bool, cells []Cell) Table {
 		step = c.Step
 	}
 	return t
+}
+
+// CountRowBytes returns the size of a value's row in a count that has no steps.
+func CountRowBytes(valueBytes int, count uint64) int {
+	varintBytes := func(x uint64) int { return (bits.Len64(x|1) + 6) / 7 }
+	const cellsAndStep = 2
+	return varintBytes(uint64(valueBytes+1)) + valueBytes + cellsAndStep + varintBytes(count)
 }
 
 // Largest checks the table, and returns the most lines that one of its values has.

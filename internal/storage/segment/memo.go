@@ -24,7 +24,12 @@ const maxMemoBytes, memoEntryBytes = 3 << 20, 320
 type memoEntry struct {
 	findings
 	used uint64
+	// counted is set once the table's values have been counted. values is nil until they have been again.
+	counted bool
+	values  *rememberedValues
 }
+
+func (e *memoEntry) bytes() int64 { return e.findings.bytes() + int64(e.values.bytes()) }
 
 // findings are about a table's first lines. A copy may be changed, but not what it points to.
 type findings struct {
@@ -79,15 +84,45 @@ func (m *memo) get(id table.ID) (findings, bool) {
 func (m *memo) put(id table.ID, found findings) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.change(id, func(e *memoEntry) { e.findings = found })
+}
+
+// takeUpValues begins a count of a table's values. It returns what is remembered of those, and whether this count is not the first.
+func (m *memo) takeUpValues(id table.ID) (earlier *rememberedValues, repeated bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	e := m.tables[id]
+	if e == nil {
+		return nil, false
+	}
+	repeated, e.counted = e.counted, true
+	return e.values, repeated
+}
+
+func (m *memo) putValues(id table.ID, values *rememberedValues) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.tables[id] != nil {
+		m.change(id, func(e *memoEntry) { e.values = values })
+	}
+}
+
+// change edits a table's entry, which may be new, and keeps the memo within its bound. The caller holds mu.
+func (m *memo) change(id table.ID, edit func(*memoEntry)) {
 	if m.tables == nil {
 		m.tables = map[table.ID]*memoEntry{}
 	}
-	if old := m.tables[id]; old != nil {
-		m.bytes.Add(-old.bytes())
+	e := m.tables[id]
+	if e == nil {
+		e = new(memoEntry)
+		m.tables[id] = e
+	} else {
+		m.bytes.Add(-e.bytes())
 	}
+	edit(e)
 	m.clock++
-	m.tables[id] = &memoEntry{found, m.clock}
-	m.bytes.Add(found.bytes())
+	e.used = m.clock
+	m.bytes.Add(e.bytes())
 	for m.bytes.Load() > maxMemoBytes && len(m.tables) > 1 {
 		m.dropOlderHalf()
 	}

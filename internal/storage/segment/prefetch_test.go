@@ -86,12 +86,12 @@ func longUnion(t *testing.T, batches []*line.Batch) (u Union, scheduler *eagerSc
 }
 
 func TestHelpersChangeNoAnswer(t *testing.T) {
-	for seed := range uint64(3) {
+	for seed := range uint64(4) {
 		w, m := newWorld(seed), new(model)
 		for number := range uint64(2 * longSources) {
 			records := w.batch()
 			b := newBatch(number, records)
-			b.Diverted = number%9 == 0
+			b.Diverted = number%9 == 0 && seed < 3 // Those end a count by number.
 			m.add(b, records)
 		}
 		m.sort()

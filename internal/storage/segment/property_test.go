@@ -273,6 +273,7 @@ func checkCount(t *testing.T, about string, s Source, p *Plan, matches []modelLi
 	if len(all) != 1+len(got.Diverted) || !maps.EqualFunc(all, want, maps.Equal) {
 		t.Fatalf("%s: count by %q in steps of %d:\n got %v\nwant %v", about, got.By, got.Step, all, want)
 	}
+	checkValues(t, about, s, p, matches, from, to)
 }
 
 // checkBatches checks everything that does not depend on a query.

@@ -63,6 +63,7 @@ func checkShown(t *testing.T, s *Store, batches []int, left string) {
 			if counted != len(want) {
 				t.Fatalf("%s: a count by %q has %d lines, want %d", q, by, counted, len(want))
 			}
+			must(t, checkTally(n, plan, line.MinKey.Time, line.MaxKey.Time, len(want)))
 		}
 		tailed := 0
 		must(t, n.MatchBatches(plan, (&segment.Info{First: 1, Last: n.End()}).Positions(), func(line.Pos, uint32, *line.Record) bool {

@@ -215,6 +215,7 @@ func (m *copyModel) search(t *rapid.T, n *Snapshot, batches []int) {
 	if !maps.Equal(got.Buckets, want) {
 		t.Fatalf("%s: counted %v, want %v", q.Source, got.Buckets, want)
 	}
+	must(t, checkTally(n, m.plans[q.Source], 0, 1000, len(filterAndSort(batches, q, everything, false))))
 }
 
 // Whatever is sent again, and whatever then happens to the files, each batch shows once until its last copy expires.

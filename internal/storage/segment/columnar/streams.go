@@ -1,6 +1,9 @@
 package columnar
 
 import (
+	"slices"
+	"sync"
+
 	"github.com/shardlight/shardlight/internal/storage/segment/packed"
 	"github.com/shardlight/shardlight/internal/storage/segment/page"
 	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
@@ -9,24 +12,42 @@ import (
 
 func (c *cursor) ByStream(column int) bool { return c.segment.columns[column].byStream }
 
-func (c *cursor) TallyStreams(rows rowset.Set) []table.StreamCount {
-	counts, used := c.tallyStreams(rows), 0
-	for _, n := range counts {
-		used += int(min(n, 1))
+// streamCounts has arrays of maxStreams counts, which are all 0.
+var streamCounts = sync.Pool{New: func() any { return new([maxStreams]uint32) }}
+
+// AppendStreams looks up few rows one by one, which spares a pass over all the streams.
+func (c *cursor) AppendStreams(dst []table.StreamCount, rows rowset.Frozen) []table.StreamCount {
+	if listed := rows.Listed(); listed != nil && len(listed) < c.segment.streamCount/4 {
+		for _, row := range listed {
+			dst = append(dst, table.StreamCount{Stream: uint32(c.streams.Get(int(row))), Rows: 1})
+		}
+		return dst
 	}
-	streams := make([]table.StreamCount, used+1)
-	used = 0
-	for stream, n := range counts {
-		streams[used] = table.StreamCount{Stream: uint32(stream), Rows: n}
-		used += int(min(n, 1))
-	}
-	return streams[:used]
+	defer c.sets.Release(c.sets.Mark())
+	return c.appendTallied(dst, rows.Thaw(c.sets, c.lines))
 }
 
-// tallyStreams returns how many of the rows each stream has. If they are most of
+func (c *cursor) TallyStreams(rows rowset.Set) []table.StreamCount {
+	return slices.Clone(c.appendTallied(nil, rows))
+}
+
+// appendTallied appends each stream that has some of the rows, in ascending order.
+func (c *cursor) appendTallied(dst []table.StreamCount, rows rowset.Set) []table.StreamCount {
+	pooled := streamCounts.Get().(*[maxStreams]uint32)
+	counts, used := c.tallyStreams(rows, pooled[:c.segment.streamCount]), len(dst)
+	dst = slices.Grow(dst, len(counts))[:used+len(counts)]
+	for stream, n := range counts {
+		dst[used] = table.StreamCount{Stream: uint32(stream), Rows: n}
+		used += int(min(n, 1))
+	}
+	clear(counts)
+	streamCounts.Put(pooled) // It is not deferred, since a read that fails leaves some counts.
+	return dst[:used]
+}
+
+// tallyStreams fills in counts, which are 0, with how many of the rows each stream has. If they are most of
 // the segment, it counts the other rows, and takes those from the stored totals.
-func (c *cursor) tallyStreams(rows rowset.Set) []uint32 {
-	counts := make([]uint32, c.segment.streamCount)
+func (c *cursor) tallyStreams(rows rowset.Set, counts []uint32) []uint32 {
 	if rows.Count() <= c.lines/2 {
 		c.streams.Tally(rows, counts)
 		return counts

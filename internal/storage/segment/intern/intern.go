@@ -93,6 +93,34 @@ func (t *Table) AddHashed(s string, hash uint32) (number int, fresh bool) {
 	return t.add(s, uint64(hash))
 }
 
+// FindAll sets found[i] to one more than the number of values[i], or to 0 if the table lacks it.
+// Like AddAll, it waits for the memory of them all at once.
+func (t *Table) FindAll(values []string, found []uint32) {
+	if len(t.slots) == 0 {
+		clear(found)
+		return
+	}
+	for i, s := range values {
+		found[i] = Hash(s)
+	}
+	var touched uint64
+	for _, hash := range found {
+		if likely := uint32(t.Touch(hash)); likely > 0 && t.Ends[likely-1] > 0 {
+			touched += uint64(t.Text[t.Ends[likely-1]-1])
+		}
+	}
+	Keep(touched)
+	mask := uint64(len(t.slots) - 1)
+	for i, s := range values {
+		hash := uint64(found[i])
+		at := hash & mask
+		for t.slots[at] != 0 && (t.slots[at]>>32 != hash || t.At(int(uint32(t.slots[at]))-1) != s) {
+			at = (at + 1) & mask
+		}
+		found[i] = uint32(t.slots[at])
+	}
+}
+
 // Touch reads the slot of a hash, and returns something to Keep.
 func (t *Table) Touch(hash uint32) uint64 {
 	if len(t.slots) == 0 {

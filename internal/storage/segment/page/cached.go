@@ -83,6 +83,8 @@ const (
 	SlotWords
 	// Hashes is the hashes of a column's entries, by its number.
 	Hashes
+	// Numbers is the numbers of a column's values, by the column and the numbering.
+	Numbers
 )
 
 // Derived returns something that is worked out from the file, and that nobody may change. ok is

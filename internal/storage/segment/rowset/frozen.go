@@ -53,6 +53,15 @@ func Freeze(s Set) Frozen {
 // Count returns how many numbers the set has.
 func (f Frozen) Count() int { return f.count }
 
+// Listed returns the numbers in ascending order if they are so few that the copy is a list, and otherwise nil. The caller must not change them.
+func (f Frozen) Listed() []uint32 { return f.sparse }
+
+// SameCopy reports whether both come from one call of Freeze, which shows that they are equal. It is false for empty sets.
+func (f Frozen) SameCopy(other Frozen) bool {
+	return len(f.sparse) > 0 && len(other.sparse) > 0 && &f.sparse[0] == &other.sparse[0] ||
+		len(f.words) > 0 && len(other.words) > 0 && &f.words[0] == &other.words[0]
+}
+
 // Bytes returns the memory that the copy takes.
 func (f Frozen) Bytes() int { return 8*(len(f.words)+cap(f.stretches)) + 4*len(f.sparse) }
 

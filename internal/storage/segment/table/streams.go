@@ -12,6 +12,8 @@ type Streams interface {
 	ByStream(column int) bool
 	// TallyStreams returns the streams that have some of the rows, in ascending order.
 	TallyStreams(rows rowset.Set) []StreamCount
+	// AppendStreams appends the streams that have some of the rows, in any order. It may name a stream more than once.
+	AppendStreams(dst []StreamCount, rows rowset.Frozen) []StreamCount
 	// StreamCodes returns each stream's code in such a column.
 	StreamCodes(column int, streams []StreamCount) []uint32
 }

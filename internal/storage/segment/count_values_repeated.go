@@ -1,0 +1,133 @@
+package segment
+
+import (
+	"slices"
+
+	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
+	"github.com/shardlight/shardlight/internal/storage/segment/table"
+)
+
+// A query that is asked again has nearly the same matches in each table: its range has moved on
+// a little, or the memory table has grown. So a Plan remembers the tally of some earlier matches,
+// and counts only the rows that have come or gone. A row's values never change, so that is
+// exact whatever made the difference: time, a delete, a mask or a diverted batch.
+const (
+	// Finding the difference takes about as long as counting one row in rememberOneIn of the table.
+	rememberOneIn = 128
+	// A difference of more rows than this is worth a new memory.
+	maxDifference = 512
+)
+
+// rememberedValues is the tallies of some of a table's first lines. It is immutable.
+type rememberedValues struct {
+	lines  int
+	rows   rowset.Frozen
+	fields []rememberedField
+}
+
+type rememberedField struct {
+	// numbering is an ID, so that the memory keeps no numbering alive.
+	numbering int
+	cells     []numberCell
+}
+
+type numberCell struct {
+	number table.Number
+	lines  uint32
+}
+
+func (r *rememberedValues) bytes() int {
+	if r == nil {
+		return 0
+	}
+	bytes := r.rows.Bytes()
+	for _, f := range r.fields {
+		bytes += 8 * (4 + len(f.cells))
+	}
+	return bytes
+}
+
+// cellsOf returns nil unless the field is remembered, with the tally's numbers.
+func (r *rememberedValues) cellsOf(t *ValueTally) []numberCell {
+	for _, f := range r.fields {
+		if f.numbering == t.Numbering.ID() {
+			return f.cells
+		}
+	}
+	return nil
+}
+
+// rememberValues copies the tallies of some rows. It leaves out those that have failed.
+func rememberValues(lines int, rows rowset.Frozen, tallies []*ValueTally) *rememberedValues {
+	r := &rememberedValues{lines: lines, rows: rows}
+	for _, t := range tallies {
+		if t.Failed {
+			continue
+		}
+		used := 0
+		for _, lines := range t.Lines {
+			used += int(min(lines, 1))
+		}
+		cells := make([]numberCell, 0, used)
+		for number, lines := range t.Lines {
+			if lines > 0 {
+				cells = append(cells, numberCell{table.Number(number), uint32(lines)})
+			}
+		}
+		r.fields = append(r.fields, rememberedField{t.Numbering.ID(), cells})
+	}
+	return r
+}
+
+// addRepeated is add for a table whose values the Plan has counted before. earlier may be nil.
+// It returns what to remember in place of that, or nil.
+func (m *tableValues) addRepeated(tallies []*ValueTally, rows rowset.Frozen, earlier *rememberedValues) (next *rememberedValues) {
+	own := blankTallies(tallies)
+	if came, gone, ok := m.difference(own, rows, earlier); !ok {
+		m.add(own, rows)
+		next = rememberValues(m.lines, rows, own)
+	} else {
+		m.addDifference(own, earlier, came, gone)
+		if came.Count()+gone.Count() > maxDifference {
+			next = rememberValues(m.lines, rows, own)
+		}
+	}
+	absorb(tallies, own)
+	return next
+}
+
+// difference returns the rows that have come and gone, unless it is better to count all the rows.
+func (m *tableValues) difference(tallies []*ValueTally, rows rowset.Frozen, earlier *rememberedValues) (came, gone rowset.Frozen, ok bool) {
+	lacks := func(t *ValueTally) bool { return !t.Failed && earlier.cellsOf(t) == nil }
+	if earlier == nil || earlier.lines > m.lines || slices.ContainsFunc(tallies, lacks) {
+		return came, gone, false
+	}
+	if rows.SameCopy(earlier.rows) {
+		return came, gone, true
+	}
+	defer m.sets.Release(m.sets.Mark())
+	now, left := rows.Thaw(m.sets, m.lines), m.sets.New(m.lines)
+	earlier.rows.AddTo(left)
+	added := m.sets.Clone(now)
+	added.AndNot(left)
+	left.AndNot(now)
+	if added.Count()+left.Count() > rows.Count()/2 {
+		return came, gone, false
+	}
+	return rowset.Freeze(added), rowset.Freeze(left), true
+}
+
+// addDifference fills empty tallies with the earlier ones, plus the rows that have come, less those that have gone.
+func (m *tableValues) addDifference(tallies []*ValueTally, earlier *rememberedValues, came, gone rowset.Frozen) {
+	m.add(tallies, gone)
+	for _, t := range tallies {
+		for number, lines := range t.Lines {
+			t.Lines[number] = -lines // The earlier tally has them all, so the sum is not negative.
+		}
+		t.reachAll()
+		for _, cell := range earlier.cellsOf(t) {
+			t.Lines[cell.number] += uint64(cell.lines)
+		}
+	}
+	m.add(tallies, came)
+}

@@ -1,0 +1,144 @@
+package segment
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
+	"github.com/shardlight/shardlight/internal/storage/segment/table"
+)
+
+// tableValues counts rows of one table by value. It is pooled for the sake of its memory.
+type tableValues struct {
+	cursor table.Cursor
+	sets   *rowset.Arena
+	lines  int
+	// found is the rows that are being added. rows and streams are worked out from those when they are first needed.
+	found   rowset.Frozen
+	rows    rowset.Set
+	streams []table.StreamCount
+
+	// byCode is all 0 between two fields.
+	byCode   []uint32
+	codes    []uint32
+	numbers  []table.Number
+	numberer table.Numberer
+}
+
+var tableValuesPool = sync.Pool{New: func() any { return new(tableValues) }}
+
+// add adds some rows to each tally that has not failed.
+func (m *tableValues) add(tallies []*ValueTally, rows rowset.Frozen) {
+	m.found = rows
+	for _, t := range tallies {
+		if rows.Count() > 0 && !t.Failed {
+			t.Failed = !m.addTo(t)
+		}
+	}
+	m.found, m.rows, m.streams = rowset.Frozen{}, nil, m.streams[:0]
+}
+
+func (m *tableValues) thawed() rowset.Set {
+	if m.rows == nil {
+		m.rows = m.found.Thaw(m.sets, m.lines)
+	}
+	return m.rows
+}
+
+// addTo adds the rows to a tally, and reports whether all their values have numbers.
+func (m *tableValues) addTo(t *ValueTally) bool {
+	before := t.Lines[0]
+	column := columnOrNone(m.cursor, t.Field)
+	if column == noColumn {
+		t.Lines[0] += uint64(m.found.Count())
+	} else if !m.addColumn(t, column) {
+		return false
+	}
+	return t.Lines[0] == before || m.cursor.Columns()[table.Rare].Entries == 0 || m.addRare(t, column)
+}
+
+func (m *tableValues) addColumn(t *ValueTally, column int) bool {
+	c, entries := m.cursor, m.cursor.Columns()[column].Entries
+	if entries > table.MaxNumbers/2 {
+		return false
+	}
+	var numbers []table.Number
+	if keeper, ok := c.(table.Numbered); ok {
+		numbers = keeper.Numbers(column, t.Numbering)
+		t.reachAll()
+	}
+	m.byCode = slices.Grow(m.byCode[:0], entries+1)[:entries+1]
+	streams, ok := c.(table.Streams)
+	if !ok || !streams.ByStream(column) {
+		c.Tally(column, m.thawed(), m.byCode)
+		return m.addCodes(t, column, numbers)
+	}
+	if len(m.streams) == 0 {
+		m.streams = streams.AppendStreams(m.streams, m.found)
+	}
+	if numbers != nil {
+		lines := t.Lines
+		for _, s := range m.streams {
+			lines[numbers[s.Stream]] += uint64(s.Rows)
+		}
+		return true
+	}
+	for i, code := range streams.StreamCodes(column, m.streams) {
+		m.byCode[code] += m.streams[i].Rows
+	}
+	return m.addCodes(t, column, nil)
+}
+
+// addCodes moves byCode to the tally. known has the number of each code, or is nil.
+func (m *tableValues) addCodes(t *ValueTally, column int, known []table.Number) bool {
+	defer clear(m.byCode)
+	if known != nil {
+		for code, lines := range m.byCode {
+			t.Lines[known[code]] += uint64(lines)
+		}
+		return true
+	}
+	m.codes = m.codes[:0]
+	for code, lines := range m.byCode {
+		if lines > 0 {
+			m.codes = append(m.codes, uint32(code))
+		}
+	}
+	m.numbers = slices.Grow(m.numbers[:0], len(m.codes))[:len(m.codes)]
+	if !m.numberer.Number(m.cursor, column, m.codes, t.Numbering, m.numbers) {
+		return false
+	}
+	t.reachAll()
+	for i, code := range m.codes {
+		t.Lines[m.numbers[i]] += uint64(m.byCode[code])
+	}
+	return true
+}
+
+// addRare moves the rows that have the field among their rare ones from no value to their own.
+func (m *tableValues) addRare(t *ValueTally, column int) (hadRoom bool) {
+	const rowsAtOnce = 32
+	rare := m.sets.New(m.lines)
+	m.cursor.WithRare(t.Field, m.thawed(), rare)
+	hadRoom = true
+	for rows := range slices.Chunk(rare.AppendTo(nil), rowsAtOnce) {
+		var codes [rowsAtOnce]uint32
+		if column != noColumn {
+			m.cursor.Codes(column, rows, codes[:len(rows)])
+		}
+		table.ReadField(m.cursor, t.Field, rows, func(i int, value string) {
+			if codes[i] != 0 {
+				return
+			}
+			var number [1]table.Number
+			hadRoom = hadRoom && t.Numbering.Add([]string{value}, number[:])
+			t.reach(int(number[0]))
+			t.Lines[0]--
+			t.Lines[number[0]]++
+		})
+		if !hadRoom {
+			break
+		}
+	}
+	return hadRoom
+}

@@ -304,10 +304,10 @@ func (d *drawer) stats(names []string, functions ...string) (s statsStage) {
 // tableStages draws stages that keep the groups' names, so that a limit can follow a sort with no ties. shapes are those that change columns.
 func (d *drawer) tableStages(s *statsStage) (stages, shapes []naiveStage) {
 	for range d.IntN(4) {
-		switch d.IntN(4) {
-		case 0:
+		switch kind := d.IntN(4); {
+		case kind == 0:
 			stages = append(stages, d.where(s.names))
-		case 1:
+		case kind == 1 && strings.Count(spellAll(stages...), "sort by") < 2: // More could pass the limit on keys.
 			limit := pick(d, 1, 5, 100)
 			stages = append(stages, d.sort(slices.Concat([]string{pick(d, s.names...), "time"}, s.names[:len(s.groups)])...), naiveStage{fmt.Sprint("limit ", limit), naiveLimit(limit)})
 		default:

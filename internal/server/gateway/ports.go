@@ -52,8 +52,9 @@ func openSenderPorts(env *member.Env, config Config, senders *intake.Service) (s
 		}
 		port.Listener = connlimit.Bound(env.PaceAccepts(port.Listener), maxConnections)
 		opened = append(opened, port.Listener)
-		port.Watch = func(ctx context.Context, _ intake.Peer) (context.Context, func()) {
-			return env.Guard.Watch(ctx, guard.Principal{})
+		port.Watch = func(ctx context.Context, p intake.Peer) (context.Context, func()) {
+			who, _ := byToken(p) // Without credentials anybody may write, and a refusal leaves no access.
+			return env.Guard.Watch(ctx, who)
 		}
 		if env.Credentials != nil {
 			port.TLS = env.PaceHandshakes(protocol.tls(env.Credentials))

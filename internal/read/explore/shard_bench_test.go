@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"runtime/pprof"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -27,7 +28,7 @@ var (
 	shardWarm    = flag.Int("shard-warm", 600, "how many other jobs fill the node's caches first")
 	shardSlow    = flag.Duration("shard-slow", time.Hour, "log each job that takes more CPU than this")
 	shardProfile = flag.String("shard-profile", "", "write a CPU profile of the timed jobs alone to this name, with the shape and .prof added")
-	shardValue   = flag.Bool("shard-values", true, "count the values of service and host; the difference is what those cost")
+	shardFields  = flag.String("shard-fields", "service host", "list the values of these fields; with none, the difference is what values cost")
 )
 
 // The main job, and the fleet that it is asked of.
@@ -35,8 +36,6 @@ const (
 	fleetShards, jobLines, jobSteps, jobValues = 600, 500, 60, 50
 	jobRange                                   = 30 * time.Minute
 )
-
-var jobFields = []string{"service", "host"}
 
 // BenchmarkShard measures all that one shard of 600 does for the main job, from its requests to its encoded
 // replies, in both rounds. The queries are the workload's mix. Each range ends 2 ms after the last, as at
@@ -124,10 +123,8 @@ func (s *benchShard) firstRound(job shardJob) []msg.Request {
 		&msg.Count{Plan: job.plan, From: job.from, To: job.to, Step: int64(jobRange / jobSteps), By: "level", Bytes: search.FullLimits(0).FirstBytes / fleetShards},
 		&msg.ListFields{From: job.from, To: job.to, Limit: api.DefaultFieldsLimit, Known: s.knownNames},
 	}
-	for _, field := range jobFields {
-		if *shardValue {
-			parts = append(parts, &msg.Count{Plan: job.plan, From: job.from, To: job.to, By: field, Bytes: search.BriefLimits(jobValues).FirstBytes / fleetShards})
-		}
+	for _, field := range strings.Fields(*shardFields) {
+		parts = append(parts, &msg.Count{Plan: job.plan, From: job.from, To: job.to, By: field, Bytes: search.BriefLimits(jobValues).FirstBytes / fleetShards})
 	}
 	return append(parts, &msg.Scan{
 		Plan: job.plan, Start: line.FirstKey(job.to), End: line.FirstKey(job.from), Descending: true,

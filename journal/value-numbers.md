@@ -52,11 +52,14 @@ A row's values never change, so an earlier tally plus the rows that came, less t
 
 | what | at most | past that |
 | --- | --- | --- |
-| a field's numbering | 32,768 values and 1 MiB of them | the next 64 counts go by buckets, and then it starts empty |
-| numbered fields | 16 a node, so about 35 MiB. 4,000 hosts take 200 KB | the least recently used is dropped |
+| a field's numbering | 65,535 values and 3 MiB of them | the next 64 counts go by buckets, and then it starts empty |
+| numbered fields | 16 a node, so about 85 MiB. 4,000 hosts take 200 KB | the least recently used is dropped |
 | a segment's numbers | 2 bytes a stream and field, in the cache of pages | matched values are spelled and looked up |
 | kept tallies | 64 MiB a node, for as long as a session is parked | the part counts again |
 | remembered tallies | within a plan's 3 MiB | all rows are counted |
+
+The first bound was half as many values and 1 MiB, which the names of the fleet's pods outgrew. A job that lists those took 5.8 ms by buckets, 5.6 with that bound, and 2.5 with this one.
+For `trace_id`, the attempt wastes 0.13 ms of 30.
 
 A count by number either succeeds or is done again by buckets, so the limits, sieves and pruning of [large counts](top-values.md) are untouched. It gives up at a column of over 16,384 values,
 a full numbering, a segment of format 1, or a diverted batch that must be counted apart. Such a count can cost up to twice, but mostly meets its reason in the newest segments, and its matches are remembered.

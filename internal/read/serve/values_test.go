@@ -19,6 +19,7 @@ import (
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
 	"github.com/shardlight/shardlight/internal/storage/segment"
+	"github.com/shardlight/shardlight/internal/storage/segment/table"
 	"github.com/shardlight/shardlight/internal/storage/store"
 	"github.com/shardlight/shardlight/internal/storage/vfs"
 )
@@ -111,11 +112,11 @@ func (r *valuesRig) ask(counts ...msg.Count) (replies []*msg.Counts) {
 
 // sortedRows takes the tables out of a reply, and returns their rows.
 func sortedRows(reply *msg.Counts) (rows []string) {
-	take := func(of any, table *msg.Table) {
-		must(0, table.Rows(new([]msg.Cell), func(value []byte, present bool, cells []msg.Cell) {
+	take := func(of any, rowsOf *msg.Table) {
+		must(0, rowsOf.Rows(new([]msg.Cell), func(value []byte, present bool, cells []msg.Cell) {
 			rows = append(rows, fmt.Sprintf("%v %q %v %v", of, value, present, cells))
 		}))
-		*table = nil
+		*rowsOf = nil
 	}
 	take("", &reply.Table)
 	for i := range reply.Diverted {
@@ -147,7 +148,7 @@ func TestCountsByNumberEqualCountsByBucket(t *testing.T) {
 	for _, cacheBytes := range []int{0, 64 << 20} {
 		r := newValuesRig(t, cacheBytes)
 		var diverted []line.BatchRef
-		for r.lines < 45_000 { // That merges some segments, and fills the numbering of id.
+		for r.lines < 45_000 { // That merges some segments.
 			if isDiverted := r.lines == 38_000; isDiverted {
 				diverted = append(diverted, r.addBatch(true))
 			}
@@ -181,6 +182,28 @@ func TestCountsByNumberEqualCountsByBucket(t *testing.T) {
 		r.Close()
 		if bytes := r.tallyBytes.Load(); bytes != 0 {
 			t.Errorf("%d bytes of tallies are still charged", bytes)
+		}
+	}
+}
+
+func TestACountWhoseNumberingFillsUpGoesByBuckets(t *testing.T) {
+	r := newValuesRig(t, 64<<20)
+	for r.lines < 7000 {
+		r.addBatch(false)
+	}
+	plan := segment.NewPlan(syntax.MustParse("*").Plan)
+	numbering := r.numberings.NewTally(plan, "id").Numbering
+	for i := range table.MaxNumbers - 4000 {
+		numbering.Add([]string{fmt.Sprint("earlier ", i)}, make([]table.Number, 1))
+	}
+	id := msg.Count{Plan: syntax.MustEncode("*"), To: 7000, By: "id", Bytes: 100}
+	host := id
+	host.By = "host"
+	for range 2 { // The second is refused a tally.
+		r.search++
+		r.compare([]msg.Count{id, host})
+		if !numbering.Full() {
+			t.Fatal("the numbering had room")
 		}
 	}
 }
@@ -227,7 +250,7 @@ func TestTheLargestValuesAreFoundWhateverTheirCounts(t *testing.T) {
 		base := rng.Uint64() >> (8 + rng.IntN(57))
 		for _, n := range rng.Perm(rng.IntN(40)) {
 			value, lines := fmt.Sprint(n)+strings.Repeat("x", 200*(rng.IntN(20)/19)), base+rng.Uint64()>>(8+rng.IntN(57))*rng.Uint64N(2)
-			tally.Numbering.Add([]string{value}, make([]uint16, 1))
+			tally.Numbering.Add([]string{value}, make([]table.Number, 1))
 			tally.Lines = append(tally.Lines, lines)
 			if lines > 0 {
 				j.counts.Buckets[segment.Bucket{Value: value}] = lines

@@ -8,6 +8,9 @@ import (
 	"github.com/shardlight/shardlight/internal/storage/segment/table"
 )
 
+// A column with more entries than this is of a field like an ID, which would soon fill any numbering.
+const maxNumberedEntries = 16 << 10
+
 // tableValues counts rows of one table by value. It is pooled for the sake of its memory.
 type tableValues struct {
 	cursor table.Cursor
@@ -59,7 +62,7 @@ func (m *tableValues) addTo(t *ValueTally) bool {
 
 func (m *tableValues) addColumn(t *ValueTally, column int) bool {
 	c, entries := m.cursor, m.cursor.Columns()[column].Entries
-	if entries > table.MaxNumbers/2 {
+	if entries > maxNumberedEntries {
 		return false
 	}
 	var numbers []table.Number

@@ -18,7 +18,7 @@ func TestAFullNumberingIsReplacedAfterAWhile(t *testing.T) {
 		for first.Add([]string{fmt.Sprint(values, strings.Repeat("x", padding))}, make([]table.Number, 1)) {
 			values++
 		}
-		if values > table.MaxNumbers || first.Bytes() > 3<<20 {
+		if values > table.MaxNumbers || first.Bytes() > 6<<20 {
 			t.Errorf("a numbering took %d values, in %d bytes", values, first.Bytes())
 		}
 		for range refusalsWhenFull {

@@ -12,10 +12,10 @@ import (
 // Number stands for a value within one Numbering. 0 stands for no value.
 type Number = uint16
 
-// A Numbering takes no more than so many values, or bytes of them. It then takes about 2 MiB.
+// A Numbering takes no more than so many values, or bytes of them. It then takes about 5 MiB.
 const (
-	MaxNumbers       = 1 << 15
-	maxNumberedBytes = 1 << 20
+	MaxNumbers       = 1<<16 - 1
+	maxNumberedBytes = 3 << 20
 )
 
 // Numbering gives each value of a field one number for all tables, where a code holds for only one.
@@ -146,7 +146,7 @@ func (r *Numberer) Number(c Cursor, column int, codes []uint32, n *Numbering, ou
 	}
 	defer func() { // The values may be a table's memory, or very long.
 		clear(r.values[:])
-		if cap(r.text) > maxNumberedBytes/16 {
+		if cap(r.text) > 64<<10 {
 			r.text = nil
 		}
 	}()

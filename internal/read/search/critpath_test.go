@@ -21,6 +21,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/read/admit"
+	"github.com/shardlight/shardlight/internal/read/critpath"
 	"github.com/shardlight/shardlight/internal/read/fanout"
 	"github.com/shardlight/shardlight/internal/read/scatter"
 	"github.com/shardlight/shardlight/internal/read/serve"
@@ -352,4 +353,33 @@ func TestTheMetricsAndTheLogHaveThePath(t *testing.T) {
 	if diff := cmp.Diff(want, got); diff != "" {
 		t.Error(diff)
 	}
+}
+
+// BenchmarkReportingAPath is the cost of one summary's path in a trace, and of a call's path in the metrics.
+func BenchmarkReportingAPath(b *testing.B) {
+	r := critpath.New(0)
+	for now := time.Duration(0); now < 2*time.Second; now += time.Second {
+		origin := r.Begin(now + 1234)
+		r.Sent(origin, now+12345)
+		r.Waited(critpath.Unanswered, now+12345, now+time.Second)
+		r.Took(&critpath.Answer{
+			Origin: origin, Node: "node-17", Relay: "node-4", Asked: now + 1234, Arrived: now + 123456789,
+			NodeTimes:  msg.NodeTimes{Barrier: 1234567, Queue: 12345, Work: 2345678, CPU: 2123456},
+			RelayTimes: msg.RelayTimes{In: 12345, RoundTrip: 12345678, Held: 123456},
+		}, 0, now+time.Second)
+	}
+	b.Run("trace", func(b *testing.B) {
+		var out output
+		for b.Loop() {
+			if _, err := out.encode(r.Report()); err != nil {
+				b.Fatal(err)
+			}
+		}
+	})
+	b.Run("metrics", func(b *testing.B) {
+		m := newMetrics(nil, new(Service))
+		for b.Loop() {
+			m.observePath(r)
+		}
+	})
 }

@@ -47,7 +47,8 @@ func serveOverview(c *search.Call, known *knownNames) error {
 		records = append(records, o.askValues(field, limits))
 	}
 	return o.Run(func() error {
-		for _, await := range records {
+		for i, await := range records {
+			o.Last = i == len(records)-1
 			answer, err := await()
 			if err != nil {
 				return err

@@ -112,3 +112,14 @@ func TestNamesThatHaveNotChangedAreNotSentAgain(t *testing.T) {
 	list("first", "second")
 	list("first", "second")
 }
+
+func TestATracedOverviewHasAPathToItsLinesAndOneToItsEnd(t *testing.T) {
+	t.Parallel()
+	asker := clustertest.Start(t, clustertest.Options{}).Client()
+	o, err := asker.Overview(t.Context(), client.OverviewRequest{Step: time.Minute, Fields: []string{"host"}, Timeout: time.Minute, Trace: true})
+	must(t, err)
+	lines, between, last := o.Summary.Stats, o.Histogram.Summary.Stats, o.Values[0].Summary.Stats
+	if lines.Path == nil || between.Path != nil || last.Path == nil || last.ElapsedMS < lines.ElapsedMS {
+		t.Errorf("the summaries have %+v, %+v and %+v", lines, between, last)
+	}
+}

@@ -300,7 +300,7 @@ func (c *Call) complete(summary *api.Summary) {
 	summary.Hints = append(c.Hints, summary.Hints...)
 	c.hintAtRetention(summary)
 	c.advise(summary)
-	c.addTimes(&summary.Stats)
+	c.addTimes(&summary.Stats, c.trace)
 }
 
 // release notes that the shards' work for the call has ended.

@@ -18,14 +18,14 @@ func (c *Call) startAside(budget scatter.Budget, reason critpath.Reason) *fanout
 	return f
 }
 
-// addTimes gives a summary the call's time so far, and divides that if the request asked for a trace.
-func (c *Call) addTimes(stats *api.Stats) {
+// addTimes gives a summary the call's time so far, and divides that if it is traced.
+func (c *Call) addTimes(stats *api.Stats, traced bool) {
 	if c.path == nil {
 		return
 	}
 	c.path.Spent(critpath.Merging, fanout.Now())
 	stats.ElapsedMS = critpath.Milliseconds(c.path.Parts().Total())
-	if c.trace {
+	if traced {
 		stats.Path = c.path.Report()
 	}
 }

@@ -16,6 +16,8 @@ type Overview struct {
 	*Group
 	// Plan is that of the q parameter.
 	Plan query.Encoded
+	// Last is set before the last question is awaited. Its summary has the whole critical path, which is too costly to repeat in each.
+	Last bool
 
 	page    Page
 	cursor  cursor
@@ -101,6 +103,6 @@ func (o *Overview) Summary(missing func(line.ShardID) string) api.Summary {
 	summary := c.Fanout.Verdict(c.From, missing)
 	summary.Hints = nil
 	c.describe(&summary)
-	c.addTimes(&summary.Stats)
+	c.addTimes(&summary.Stats, c.trace && o.Last)
 	return summary
 }

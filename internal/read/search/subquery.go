@@ -61,7 +61,7 @@ func newEmptyAnswer(summary api.Summary) error {
 // sendEmpty sends an answer that has only its summary.
 func (c *Call) sendEmpty(e *emptyAnswerError) error {
 	c.describe(&e.summary)
-	c.addTimes(&e.summary.Stats)
+	c.addTimes(&e.summary.Stats, c.trace)
 	switch c.name {
 	case "search", "overview":
 	case scrapeName:

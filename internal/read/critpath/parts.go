@@ -95,3 +95,6 @@ const (
 	// NextStep is any other question that had to wait for an earlier answer.
 	NextStep Reason = "next_step"
 )
+
+// Reasons lists them all.
+var Reasons = []Reason{MoreLines, MoreBytes, Paused, Values, Diverted, PutOff, Hints, Samples, NextStep}

@@ -66,6 +66,9 @@ func newMetrics(r prometheus.Registerer, s *Service) *metrics {
 	for i, name := range api.PathParts {
 		m.parts[i] = parts.WithLabelValues(name)
 	}
+	for _, reason := range critpath.Reasons { // so that each is exported from the start
+		m.laterRounds.WithLabelValues(string(reason))
+	}
 	return m
 }
 

@@ -43,7 +43,9 @@ func (p *Parser) gather(head *entry, start, end int, next *entry) (_, after int,
 			blanks++
 			continue
 		}
-		if !event.sharesSource(next) || !p.takesBehindPrefix(&event, next) && !event.takes(next, blanks) {
+		if !event.sharesSource(next) && blanks == 0 && p.takeInterleaved(&event, end) {
+			after, _ = p.read(end, next)
+		} else if !event.sharesSource(next) || !p.continues(&event, next, blanks) {
 			break
 		}
 		added := next.written
@@ -97,6 +99,11 @@ type event struct {
 func (e *event) sharesSource(next *entry) bool {
 	otherSource := (e.head.prefixed || next.prefixed) && next.source != e.head.source
 	return !otherSource && !next.row && next.container.stream == e.head.container.stream
+}
+
+// continues reports whether a line of the event's source, which follows some blank lines, belongs to it.
+func (p *Parser) continues(e *event, next *entry, blanks int) bool {
+	return p.takesBehindPrefix(e, next) || e.takes(next, blanks)
 }
 
 func (e *event) takes(next *entry, blanks int) bool {

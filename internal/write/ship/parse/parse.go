@@ -194,7 +194,7 @@ func (p *Parser) Append(out []byte, limit int, in Input) (_ []byte, used, lines 
 		head.cut = head.cut || p.isCut(head, start, end)
 		p.emit(head, end)
 		if !p.insideRegrouped(end) {
-			done = p.mark(end)
+			done, p.marked = p.mark(end), end
 		}
 		start, end, head, next = end, after, next, head
 	}

@@ -19,12 +19,14 @@ const (
 )
 
 // regrouping is what one call knows about the stretches of its input in which
-// the cuts of a container's two streams alternate. It reads a copy in which
-// each line's cuts stand together. An offset inside such a stretch means
+// the cuts of a container's two streams, or the lines of several containers' events, alternate.
+// It reads a copy in which the parts of each stand together. An offset inside such a stretch means
 // nothing in the file, so the call takes the whole stretch or none of it.
 type regrouping struct {
 	copied    []byte
 	stretches []stretch // in order
+	// marked is the last offset at which the call can stop.
+	marked int
 }
 
 type stretch struct{ start, end int }
@@ -112,6 +114,9 @@ func (p *Parser) rewrite(cuts []cut) {
 	p.copied = p.copied[:max(end, len(p.copied))]
 	copy(p.copied[start:], sorted)
 	p.in.Data = scan.String(p.copied)
+	for n := len(p.stretches); n > 0 && p.stretches[n-1].end > start; n-- { // They overlap, and become one.
+		start, end, p.stretches = min(start, p.stretches[n-1].start), max(end, p.stretches[n-1].end), p.stretches[:n-1]
+	}
 	p.stretches = append(p.stretches, stretch{start, end})
 }
 

@@ -39,7 +39,21 @@ These were found by reasoning, and kept the design from replacing every old rule
 - Temperatures all have a sign. So offsets of two digits count as a majority only while they are within an hour of each other.
 - A layout with no level still takes `ERROR` from a message. Users expect that.
 
-The list of units, the rule on a host's capitals, and the separate rules for Python's loggers and for brackets are gone.
+## What votes could not replace
+
+The first version dropped the rules for a line alone. A comparison with the release before then sent 48 layouts, at three ages, by six routes, in requests of 1, 3, 100 and all lines. Loghub's 16 samples showed none of these faults.
+
+| fault | rule now |
+| --- | --- |
+| a steady `-12 C` had a majority, and a syslog header has no vote | a usual unit marks a quantity |
+| a lone line of `journalctl -o short-iso` lost its host | with no majority, the host's capitals decide |
+| `-- MARK --` lines outvoted the host of a syslog file | lines do not outvote a host that they repeat |
+| one program's JSON in a syslog file was outvoted, and lost its zone | a record's time that agrees with the head's clock, and is not round, needs no vote |
+| a lone old line lost its `+03`, or any offset if it was just that old | a leading zero, or more of a head, marks an offset |
+| a lone `[INFO] TIME` yielded to a collector's time | a time in a logger's usual place serves |
+| a lone `[Warn 77] DEBUG` was a debug line | a number there is a thread |
+
+One cost stays: among lines like `INFO text`, the rare `INFO TIME text` takes a neighbour's time.
 
 ## Retries
 

@@ -209,3 +209,15 @@ func TestLinesWithNoTagDoNotOutvoteTheHostThatTheyName(t *testing.T) {
 func TestANoBreakSpaceSetsALevelApart(t *testing.T) {
 	expectFields(t, map[string]string{at + "\u00a0ERROR\u00a0lost": "level=ERROR", at + " main\u00a0WARN\u00a0slow": "level=WARN", at + " voilàERROR x": ""})
 }
+
+func TestOneSendersLinesDoNotOutvoteAnothers(t *testing.T) {
+	for _, source := range []string{"job", "host", "service"} {
+		record := func(name, text string) string {
+			return timed + `"` + source + `":"` + name + `","message":"` + at + text + `"}` + "\n"
+		}
+		records, err := intaketest.Decode(t, jsonLines, record("a", " [warn] ERROR in upstream")+strings.Repeat(record("b", " [main] INFO up"), 3))
+		if level, _ := records[0].Field("level"); err != nil || level != "warn" {
+			t.Errorf("by %s, the level is %s (error: %v)", source, level, err)
+		}
+	}
+}

@@ -27,7 +27,7 @@ func (b *Builder) gatherEvidence(e *text.Evidence) {
 	}
 	for i := b.open; i < len(b.fields); i++ {
 		switch b.fields[i].Name {
-		case "log_file", "filename", "log.file.path", "container", "service", "app":
+		case "log_file", "filename", "log.file.path", "container", "service", "app", "job", "host":
 			e.Source = 31*e.Source + xxh3.HashString(b.fields[i].Value)
 		}
 	}

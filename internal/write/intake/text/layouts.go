@@ -44,7 +44,7 @@ type layout struct {
 	tallies [traits]tally
 	// lowest and highest bound the offsets of two digits. A zone's are at most an hour apart, unlike temperatures.
 	lowest, highest int8
-	// firstWord is a hash of the word after the last line's time.
+	// firstWord is a hash, for repeatsFirstWord.
 	firstWord uint64
 }
 

@@ -8,13 +8,8 @@ import (
 	"github.com/shardlight/shardlight/internal/model/unpack"
 )
 
-// readPairs adds the key=value pairs that text starts with, and returns what follows them.
-func (r *Reader) readPairs(text string) (rest string, pairs int) {
-	run, pairs := r.readRun(text)
-	return run.Rest, pairs
-}
-
-func (r *Reader) readRun(text string) (run unpack.Run, pairs int) {
+// readPairs adds the key=value pairs that text starts with.
+func (r *Reader) readPairs(text string) (run unpack.Run, pairs int) {
 	known := len(r.line.Fields)
 	r.line.Fields, run = unpack.AppendPairs(r.line.Fields, text, maxPairs, r.arena)
 	return run, len(r.line.Fields) - known
@@ -24,12 +19,12 @@ func (r *Reader) readRun(text string) (run unpack.Run, pairs int) {
 func (r *Reader) readLoosePairs(text string) {
 	l, previous := &r.line, ""
 	for words := 0; text != "" && words < maxPairs && len(l.Fields) < maxPairs; words++ {
-		rest, pairs := r.readPairs(skipBlank(text))
+		run, pairs := r.readPairs(skipBlank(text))
 		word := ""
-		if _, after, quoted := cutQuoted(rest); quoted {
+		if _, after, quoted := cutQuoted(run.Rest); quoted {
 			text = after
 		} else {
-			word, text = cutWord(rest)
+			word, text = cutWord(run.Rest)
 		}
 		if pairs == 1 && isProse(previous) && isProse(word) {
 			l.InProse = append(l.InProse, l.Fields[len(l.Fields)-1])
@@ -57,7 +52,7 @@ func (r *Reader) readLastPairs(text string) {
 			start--
 		}
 		if start == 0 || text[start-1] == ' ' || text[start-1] == '\t' {
-			run, pairs := r.readRun(text[start:])
+			run, pairs := r.readPairs(text[start:])
 			if pairs >= 2 && run.Rest == "" && (!run.Listed || !r.endsInBracket()) {
 				return
 			}

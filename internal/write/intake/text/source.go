@@ -51,7 +51,7 @@ func (r *Reader) cutSyslogTag(written, after string) (string, bool) {
 		return after, false
 	}
 	h, tagged := CutTag(after)
-	repeated := r.repeatsFirstWord(h.Host)
+	repeated := h.Process == "" && r.repeatsFirstWord(h.Host)
 	hasHost := tagged && isHost(h.Host) && !IsLevel(h.App) && r.hasHost(written, rfc3339, repeated, h)
 	if hasHost || h.Process != "" {
 		l.MessageAt = uint16(min(len(written)+len(after)-len(h.Text), headBytes*2))
@@ -68,7 +68,7 @@ func (r *Reader) cutSyslogTag(written, after string) (string, bool) {
 // withoutProcess are the usual programs whose tags have no process ID.
 var withoutProcess = []string{"kernel", "sudo", "su", "root", "logger", "rsyslogd", "systemd", "dhclient", "cron"}
 
-// repeatsFirstWord reports whether the word after the time is that of the layout's line before.
+// repeatsFirstWord reports whether the word after the time is that of the layout's last line with no process ID.
 func (r *Reader) repeatsFirstWord(word string) bool {
 	if r.layout == nil {
 		return false

@@ -173,12 +173,12 @@ func (r *Reader) readBody() {
 		first, more = first[:newline], first[newline+1:]
 	}
 	first = strings.TrimSuffix(first, "\r")
-	rest, pairs := r.readPairs(first)
+	run, pairs := r.readPairs(first)
 	if pairs >= 2 {
-		l.Whole = rest == "" && more == ""
+		l.Whole = run.Rest == "" && more == ""
 		l.Start = Marked
 		if pairs < maxPairs {
-			l.Aside = rest
+			l.Aside = run.Rest
 		}
 		return
 	}

@@ -41,7 +41,7 @@ These were found by reasoning, and kept the design from replacing every old rule
 
 ## What votes could not replace
 
-The first version dropped the rules for a line alone. A comparison with the release before then sent 48 layouts, at three ages, by six routes, in requests of 1, 3, 100 and all lines. Loghub's 16 samples showed none of these faults.
+The first version dropped the rules for a line alone. A comparison with the release before then sent 49 layouts, at three ages, by six routes, in requests of 1, 3, 100 and all lines. Loghub's 16 samples showed none of these faults.
 
 | fault | rule now |
 | --- | --- |

@@ -32,12 +32,17 @@ All were exact but for two groups. Undated logs under `copy` repeated, with a no
 
 ## Where the definition is narrower, or wider
 
-- A single time among other lines may be a banner's date of build. It counts only if it lies in the source's life.
+- Fewer than eight times may be a banner's. They count only if one is from after the source's text began.
 - Workers that start together write the same seconds. A named `worker-1` needs a fraction.
 - A copied directory is still known by the times of modification that `cp -a` keeps, or by one line from the old file's life.
 - A copy that an earlier release had skipped stays skipped, so an upgrade repeats nothing.
 
-A program that writes two fixed dates at each start, and nothing else, looks dated. Its equal generations count as copies.
+The first rule doubted only a single time among other lines, so a crash loop that printed two fixed dates, or only its time of build, lost generations: 12 of 18 histories failed.
+The file's birth is no measure either, since a log that is truncated is older than every build, and a copy is younger than its lines. So a cursor notes when the generation before it ended.
+Eight or more old times may be a fetched log, or a job that says the same in each run. They count only if copying explains the file, and its source has not been written again.
+To distrust all old times was rejected, since every copy of a fetched log would repeat.
+
+A log that is replaced or truncated, with no copy in sight, fails the run. An `olddir` that was never seen looks just like a job that overwrites its log, so both exit 1.
 
 ## What failed
 
@@ -52,5 +57,5 @@ A program that writes two fixed dates at each start, and nothing else, looks dat
 Continuing another run's packed stream took 173 lines of guesses, and still stored lines that nobody wrote. A run now looks into the pipe, and goes on only if a new text begins there.
 To read and drop the rest was rejected, since one read could hold both the old stream's end and a new writer's first lines. The price is that a supervisor's pipe must be made anew.
 
-Restarts inside gzip, which kept a spool small, were then of use only for the last second of a stream that cannot go on anyway. They went, and a packed spool is bounded at 256 MiB. Old spools are still read from theirs.
+Restarts inside gzip, which kept a spool small, were then of use only for the last second of a stream that cannot go on anyway. They went, and a packed spool is bounded at 256 MiB. Beyond that, a kill loses up to a second of lines, so the next run says so, and exits 1. Old spools are still read from theirs.
 The witness of a large named pipe went too: such a pipe is taken for the same, and the line that spans the restart is marked.

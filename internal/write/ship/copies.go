@@ -250,8 +250,7 @@ func (t *tracker) copiesOpenFile(a *openedFile) verdict {
 			}
 			continue
 		}
-		// A source that changed after the copy, and is no longer, was emptied and written again.
-		rewritten := source.info.ModTime().After(a.info.ModTime()) && source.isNoLongerThan(a, end.offset)
+		rewritten := source.isRewrittenSince(a, end.offset)
 		// Version 1 of the state skipped the copies of a live log, and kept no record of them.
 		skipped := slices.Contains(source.Copies, copied{a.id(), end.offset, end.sum}) || kin == likely && source.isLive() && changeOf(a.info).Before(t.batch.state.upgraded)
 		switch {
@@ -268,15 +267,13 @@ func (t *tracker) copiesOpenFile(a *openedFile) verdict {
 	return result
 }
 
-// isNoLongerThan reports whether a file ends with the text of a, which is its start and has some length.
-func (f *file) isNoLongerThan(a *openedFile, length int64) bool {
+// isRewrittenSince reports whether a file was emptied and written again: it has changed after a, which is its start and has some length, and is no longer.
+func (f *file) isRewrittenSince(a *openedFile, length int64) bool {
 	if f.packed && a.isNamedAfter(f.cursor) {
-		return a.info.Size() == f.info.Size()
+		length = a.info.Size()
 	}
-	return length == f.info.Size()
+	return length == f.info.Size() && f.info.ModTime().After(a.info.ModTime())
 }
-
-func (c *cursor) wasBornBy(l timedLine) bool { return c.Born != 0 && c.Born <= l.time }
 
 func (t *tracker) reportCopy(a *openedFile, source *file) {
 	if !t.follow && a.named != "" {

@@ -1,26 +1,73 @@
 package ship
 
 import (
+	"cmp"
 	"math"
 	"path/filepath"
 	"slices"
 	"time"
 )
 
-// Dated text has a time with a fraction, or two different times. It is written only once: no
-// banner has it, and no crash loop says it again. So a generation whose dated start fits a cursor
+// Dated text has a time with a fraction, or two different times, and they are not a banner's, which a
+// program prints at each start. It is written only once. So a generation whose dated start fits a cursor
 // is a copy of that cursor's file, in any directory or archive, and whatever has become of that file.
 
-// isDated reports whether a's text before an offset is dated. A time that stands alone among
-// other lines may be a banner's date of build, so it must also lie in the life of a cursor's file.
-func (t *tracker) isDated(a *openedFile, c *cursor, offset int64) bool {
-	times, lines := t.lineTimes(a, offset)
-	if len(times) == 1 && lines > 1 && !c.wasBornBy(times[0]) {
-		return false
+// stampLead is how long before a file begins its first line may have been stamped.
+const stampLead = time.Second
+
+// beginning stands in for Began in a cursor that lacks it.
+func (c *cursor) beginning() int64 { return cmp.Or(c.Began, c.Born, c.Seen) }
+
+// datesOf examines a's text before an offset. It is current if it is dated, and has a time from after a cursor's text began.
+// Otherwise it is backdated if it has more times than a banner: it may be a fetched log, or the output of a job that says the same in each run.
+func (t *tracker) datesOf(a *openedFile, c *cursor, offset int64) (current, backdated bool) {
+	lines, _ := t.lineTimes(a, offset)
+	times, began := map[int64]bool{}, c.beginning()
+	hasFraction := false
+	for _, l := range lines {
+		times[l.time] = true
+		hasFraction = hasFraction || l.time%int64(time.Second) != 0
+		current = current || began != 0 && !l.isBefore(began-int64(stampLead))
 	}
 	// Workers that run in step write the same seconds, each to its own file.
 	twin := a.isNumberedBeside(c) && !a.shaped && !extensionAndNumber.MatchString(withoutCompression(a.path))
-	return slices.ContainsFunc(times, func(l timedLine) bool { return l.time%int64(time.Second) != 0 || l.time != times[0].time && !twin })
+	if !hasFraction && (len(times) < 2 || twin) {
+		return false, false
+	}
+	return current, !current && len(times) >= manyLines
+}
+
+// isDated reports whether a's text before an offset, which a cursor's file has too, is dated.
+func (t *tracker) isDated(a *openedFile, c *cursor, offset int64) bool {
+	current, backdated := t.datesOf(a, c, offset)
+	return current || backdated
+}
+
+// isDatedCopy is isDated for a file that may be another generation. Backdated text counts only if copying explains the file.
+func (t *tracker) isDatedCopy(a *openedFile, c *cursor, offset int64) bool {
+	current, backdated := t.datesOf(a, c, offset)
+	if current || !backdated {
+		return current
+	}
+	isRewritten := func(f *file) bool { return f.cursor == c && f.isRewrittenSince(a, offset) }
+	return a.keptTimeOf(c) || (a.isRecordedIn(c) || t.couldBeMadeFrom(a, c)) && !slices.ContainsFunc(t.files, isRewritten)
+}
+
+// beginningOf returns a time before which none of a new file's text was written: the end of the generation before, or a birth.
+func (t *tracker) beginningOf(a *openedFile) int64 {
+	began := a.born
+	if logBorn := t.descriptors.birthAt(string(a.log)); a.file.packed || logBorn < a.born { // A copy is younger than its text.
+		began = min(began, cmp.Or(logBorn, began))
+		if a.since.Unix() > 0 {
+			began = min(began, a.since.UnixNano())
+		}
+	}
+	for earlier := range t.cursorsOf(a.log) {
+		if !earlier.Packed && earlier.Modified < a.info.ModTime().UnixNano() {
+			began = max(began, earlier.Modified)
+		}
+	}
+	return began
 }
 
 // mayCopy reports whether a starts as a cursor's text does, and is named as a generation of its log, in any directory.
@@ -51,7 +98,7 @@ func (t *tracker) byDates(a *openedFile) verdict {
 			continue
 		}
 		seen := max(p.sent.last().offset, int64(min(len(a.head), len(c.Head))))
-		if !t.isDated(a, c, seen) {
+		if !t.isDatedCopy(a, c, seen) {
 			a.repeats = max(a.repeats, seen)
 			if a.born >= c.Born && t.isSearchedFor(c) { // In an old directory, the rules for undated text apply.
 				t.learnOldDirectory(c, a.path)
@@ -81,7 +128,7 @@ func (t *tracker) copiesDatedFile(a *openedFile) verdict {
 			return revisit
 		}
 		isStart, end := a.file.isStartOf(source.content, math.MaxInt64)
-		if isStart && t.isDated(a, source.cursor, end.offset) {
+		if isStart && t.isDatedCopy(a, source.cursor, end.offset) {
 			t.learnOldDirectory(source.cursor, a.path)
 			return t.setAside(a, source, end)
 		} else if isStart {

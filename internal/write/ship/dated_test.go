@@ -69,9 +69,11 @@ func TestACopyIsSkippedIfDatedAndOtherwiseSentWithANotice(t *testing.T) {
 }
 
 func TestTwoWholeSecondsDateACopyButNotATwin(t *testing.T) {
-	lines := []string{"2026-03-17 09:00:00 starting", "2026-03-17 09:00:01 ready"}
 	for name, times := range map[string]int{"worker.log.1": 1, "worker-1.log": 2} {
 		r := newRig(t, "worker*")
+		r.appendText("worker.log", "")
+		now := time.Now().UTC()
+		lines := []string{now.Add(-time.Second).Format(time.DateTime) + " starting", now.Format(time.DateTime) + " ready"}
 		r.say("worker.log", lines...)
 		p := r.resting()
 		r.copy("worker.log", name)

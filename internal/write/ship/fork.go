@@ -25,7 +25,7 @@ func (t *tracker) fork(a *openedFile) {
 			continue
 		}
 		if t.mayCopy(a, old.cursor) && old.isAllIn(a.file) { // It is a later copy of the same file.
-			if shared := a.file.sharedWith(old.content); !t.isDated(a, old.cursor, shared) {
+			if shared := a.file.sharedWith(old.content); !t.isDatedCopy(a, old.cursor, shared) {
 				a.repeats = max(a.repeats, shared)
 			} else if shared > length {
 				source, length, equal = old, shared, shared

@@ -72,12 +72,17 @@ func TestACopiedDirectorysFilesMayBeYoungerThanTheirLines(t *testing.T) {
 			r.copy("logs/app.log", "logs/app.log.1")
 			r.truncate("logs/app.log")
 		},
-		"fetched": func(r *rig) { r.log("logs/app.log", numbers(manyLines)...) },
+		"fetched": func(r *rig) {
+			r.truncate("logs/app.log")
+			r.written = nil
+			r.say("logs/app.log", oldLines(manyLines)...)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, "logs/app.log")
 			r.must(os.Mkdir(r.path("logs"), 0o700))
-			r.say("logs/app.log", "2026-03-17 09:00:00 first", "2026-03-17 09:00:01 second")
+			r.appendText("logs/app.log", "")
+			r.logNow("logs/app.log", "first", "second")
 			tick()
 			story(r)
 			r.appendText("logs/app.log", "")

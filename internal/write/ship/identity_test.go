@@ -55,7 +55,7 @@ func runningOrStopped(t *testing.T, pattern string, story func(r *rig, poll func
 			poll()
 			r.sendOutbox()
 			r.checkInAnyOrder()
-			r.ship()
+			r.shipAfterDeletion()
 			r.checkInAnyOrder()
 		})
 	}
@@ -311,7 +311,7 @@ func TestGenerationsWithEqualTimesAreOrderedByNumber(t *testing.T) {
 		r.must(os.Chtimes(r.path(name), when, when))
 	}
 	r.log("app.log", "new")
-	r.ship()
+	r.shipAfterDeletion()
 	r.check()
 }
 

@@ -364,7 +364,7 @@ func (t *tracker) byElimination(a *openedFile) verdict {
 		return dismiss
 	}
 	// If it is not named, it was rotated before it was ever seen.
-	a.file.cursor = &cursor{Path: cmp.Or(a.named, a.owner), Log: a.log, Family: a.family, Seen: time.Now().UnixNano()}
+	a.file.cursor = &cursor{Path: cmp.Or(a.named, a.owner), Log: a.log, Family: a.family, Seen: time.Now().UnixNano(), Began: t.beginningOf(a)}
 	if a.original() && !a.file.packed {
 		a.file.since = max(a.born, t.lastScan)
 	}

@@ -2,6 +2,7 @@ package ship
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
@@ -226,7 +227,7 @@ const maxPackedBytes = 256 << 20
 func (p *pipe) limit(kept *spool) error {
 	if kept.isTooLarge() || p.config.short {
 		p.config.Notice("the disk has no room to keep a piped stream that is packed, so its last lines are lost if this run is killed")
-	} else if kept.end < maxPackedBytes {
+	} else if kept.end < cmp.Or(p.config.packedBytes, maxPackedBytes) {
 		return nil
 	}
 	return kept.drop()

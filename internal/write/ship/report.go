@@ -11,6 +11,7 @@ type reporter struct {
 	tell     func(string)
 	problems map[string]string
 	told     map[string]bool // the notices that are given only once
+	lost     bool            // lines may have gone unread, for good
 }
 
 func (r *reporter) notice(format string, args ...any) { r.tell(fmt.Sprintf(format, args...)) }
@@ -39,6 +40,12 @@ func (r *reporter) once(format string, args ...any) {
 		r.told[text] = true
 		r.tell(text)
 	}
+}
+
+// loss tells of lines that may be lost, and makes the run fail at its end.
+func (r *reporter) loss(format string, args ...any) {
+	r.lost = true
+	r.notice(format, args...)
 }
 
 func (r *reporter) resolved(path string) { delete(r.problems, path) }

@@ -186,7 +186,18 @@ func seeds(trials int) iter.Seq[uint64] {
 func (r *rig) ship() {
 	r.t.Helper()
 	_, err := Run(r.t.Context(), r.config)
-	r.must(err)
+	if err != nil {
+		r.t.Fatalf("%v, with notices %q", err, r.notices)
+	}
+}
+
+// shipAfterDeletion is ship for a log that may have been replaced unseen, which fails the run once.
+func (r *rig) shipAfterDeletion() {
+	r.t.Helper()
+	if _, err := Run(r.t.Context(), r.config); !r.noticed("no copy was found") {
+		r.must(err)
+	}
+	r.ship()
 }
 
 // sendOutbox runs without looking at any file.

@@ -98,7 +98,7 @@ func TestRotation(t *testing.T) {
 					poll()
 					r.sendOutbox()
 					r.check()
-					r.ship()
+					r.shipAfterDeletion()
 					r.check()
 				})
 			}
@@ -113,7 +113,7 @@ func TestAFileThatOnlyStartsTheSameIsNew(t *testing.T) {
 	r.ship()
 	r.remove("app.log")
 	r.log("app.log", banner, "new", "more")
-	r.ship()
+	r.shipAfterDeletion()
 	r.check()
 	if !r.noticed("can no longer be read") {
 		t.Errorf("notices: %q", r.notices)

@@ -82,6 +82,8 @@ type Config struct {
 	grace time.Duration
 	// short makes a test's disk count as too small for a spool that is kept whole.
 	short bool
+	// packedBytes is maxPackedBytes, unless a test lowers it.
+	packedBytes int64
 }
 
 // Progress is how far a run has come.
@@ -309,7 +311,7 @@ func (s *shipper) run(ctx context.Context) error {
 		return errors.New("stopped before the end: run the same command to go on")
 	case s.link.stuck.Load():
 		return errLineTooLarge
-	case len(s.report.problems) > 0:
+	case len(s.report.problems) > 0, s.report.lost:
 		return errors.New("some input could not be read")
 	}
 	return nil

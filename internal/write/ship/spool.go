@@ -18,6 +18,8 @@ import (
 const (
 	spoolPrefix = "spool-"
 	originFile  = "origin"
+	// droppedFile marks a spool that has stopped keeping its stream.
+	droppedFile = "dropped"
 	originKind  = "pipe 1"
 	// partBytes is the size at which a spool starts its next file, so that the last can be deleted.
 	partBytes = 1 << 20
@@ -227,6 +229,9 @@ func (s *spool) close() {
 
 // drop stops keeping the stream, but for the bytes that show it to be packed. They are cut first, so that a crash leaves no more to replay.
 func (s *spool) drop() error {
+	if err := os.WriteFile(filepath.Join(s.dir, droppedFile), nil, 0o600); err != nil {
+		return err
+	}
 	s.close()
 	s.dropped = true
 	starts, err := s.parts()
@@ -239,6 +244,8 @@ func (s *spool) drop() error {
 	}
 	return err
 }
+
+func (s *spool) wasDropped() bool { return !missing(filename(filepath.Join(s.dir, droppedFile))) }
 
 // trim deletes the files that end before a place. A failure only leaves them for later.
 func (s *spool) trim(before int64) {

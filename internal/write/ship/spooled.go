@@ -76,7 +76,12 @@ func (b *batch) sortSpools(pipes map[identity]bool) (resumed map[identity]*spool
 
 // drainSpools moves to the outbox what killed runs had taken from their pipes, but for those that are to be resumed.
 func (b *batch) drainSpools(pipes map[identity]bool) error {
-	_, rest, err := b.sortSpools(pipes)
+	resumed, rest, err := b.sortSpools(pipes)
+	for _, s := range slices.AppendSeq(slices.Clone(rest), maps.Values(resumed)) {
+		if !s.start.Ended && s.wasDropped() {
+			b.report.loss("an earlier run ended inside a packed stream from %s that was too large to keep, so the last lines that it took may be lost", s.origin.Name)
+		}
+	}
 	for _, s := range rest {
 		if s.start.Ended {
 			b.note(s, s.start)

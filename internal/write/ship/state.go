@@ -52,6 +52,8 @@ type cursor struct {
 	Modified int64 `json:"modified,omitempty"`
 	// Seen is when the cursor was made, in Unix nanoseconds.
 	Seen int64 `json:"seen,omitempty"`
+	// Began is a time before which none of the text was written, in Unix nanoseconds, or 0 if none is known.
+	Began int64 `json:"began,omitempty"`
 	// Rotated says that the file was no longer under the name that a program
 	// writes to, and Packed that it was compressed.
 	Rotated bool `json:"rotated,omitempty"`

@@ -239,7 +239,13 @@ func (t *tracker) hasSameLines(a, other *openedFile, length int64) bool {
 	if hasKeptTime(a.info, cmp.Or(a.born, math.MaxInt64), other.info) || hasKeptTime(other.info, other.born, a.info) {
 		return true
 	}
-	return t.isDated(a, &cursor{fileID: other.id()}, length)
+	began := other.born
+	if t.timedLines(a, length) > 0 { // Both files may be copies, which are younger than their lines.
+		for c := range t.cursorsOf(a.log) {
+			began = min(began, c.beginning())
+		}
+	}
+	return t.isDated(a, &cursor{Began: began}, length)
 }
 
 // isStranger reports whether a is in the directory that has replaced a cursor's, which is still there to be searched,

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"iter"
 	"os"
 	"slices"
 	"time"
@@ -83,6 +84,22 @@ func (t *tracker) cursors() []*cursor {
 		}
 	}
 	return all
+}
+
+// cursorsOf returns those of a log's generations.
+func (t *tracker) cursorsOf(log filename) iter.Seq[*cursor] {
+	return func(yield func(*cursor) bool) {
+		for _, c := range t.idle {
+			if c.Log == log && !yield(c) {
+				return
+			}
+		}
+		for _, f := range t.files {
+			if f.Log == log && !f.remnant && !yield(f.cursor) {
+				return
+			}
+		}
+	}
 }
 
 // describe brings up to date a state that is about to be saved.
@@ -283,17 +300,25 @@ func (t *tracker) settle() error {
 	return t.sendStaleCuts()
 }
 
+// reportLost tells of a file that cannot be found. The run fails if its log goes on without it, since rotation has then
+// hidden or destroyed whatever was unread. An old generation, or a log that has ended, is deleted as a matter of course.
 func (t *tracker) reportLost(c *cursor) {
 	advice := ". If rotation puts files into another directory, name those too"
 	if c.Rotated {
 		advice = ""
 	}
+	tell := t.report.notice
+	if !c.Rotated && !c.Deleted && !missing(c.Path) {
+		tell = t.report.loss
+	}
+	isLaterGeneration := func(f *file) bool { return f.Log == c.Log && f.Rotated && f.Seen > c.Seen }
 	switch {
-	case len(c.Head) == 0 && (c.Rotated || c.Deleted || c.Replaced):
+	// An empty file leaves no text to know its copy by, so that is read as a new generation.
+	case len(c.Head) == 0 && (c.Rotated || c.Deleted || c.Replaced || slices.ContainsFunc(t.files, isLaterGeneration)):
 	case c.Replaced:
-		t.report.notice("%s was truncated or replaced, and no copy was found: anything written after byte %d can no longer be read%s", c.Path, c.Offset, advice)
+		tell("%s was truncated or replaced, and no copy was found: anything written after byte %d can no longer be read%s", c.Path, c.Offset, advice)
 	default:
-		t.report.notice("%s is gone, and no copy was found: unless it comes back, anything written after byte %d can no longer be read%s", c.Path, c.Offset, advice)
+		tell("%s is gone, and no copy was found: unless it comes back, anything written after byte %d can no longer be read%s", c.Path, c.Offset, advice)
 	}
 }
 

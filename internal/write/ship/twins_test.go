@@ -50,7 +50,7 @@ func TestTwinsThatAreRewrittenBetweenRunsAreBothSent(t *testing.T) {
 		r.truncate(name)
 		r.logUntimed(name, "same")
 	}
-	r.ship()
+	r.shipAfterDeletion()
 	r.checkInAnyOrder()
 }
 

@@ -72,17 +72,12 @@ func TestACopiedDirectorysFilesMayBeYoungerThanTheirLines(t *testing.T) {
 			r.copy("logs/app.log", "logs/app.log.1")
 			r.truncate("logs/app.log")
 		},
-		"fetched": func(r *rig) {
-			r.truncate("logs/app.log")
-			r.written = nil
-			r.say("logs/app.log", oldLines(manyLines)...)
-		},
+		"fetched": func(*rig) {},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, "logs/app.log")
 			r.must(os.Mkdir(r.path("logs"), 0o700))
-			r.appendText("logs/app.log", "")
-			r.logNow("logs/app.log", "first", "second")
+			r.say("logs/app.log", oldLines(manyLines)...)
 			tick()
 			story(r)
 			r.appendText("logs/app.log", "")

@@ -108,6 +108,23 @@ func TestARunFailsOnceIfItsLogWasRotatedOutOfSight(t *testing.T) {
 	}
 }
 
+func TestAFollowingRunGoesOnAfterALossAndFailsWhenStopped(t *testing.T) {
+	r := newRig(t, "app.log")
+	r.logNow("app.log", "read")
+	r.ship()
+	r.truncate("app.log")
+	r.logNow("app.log", "new")
+	r.config.Follow = true
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	ended := make(chan error, 1)
+	go func() { _, err := Run(ctx, r.config); ended <- err }()
+	r.await()
+	if stop(); <-ended == nil {
+		t.Errorf("it succeeded, with notices %q", r.notices)
+	}
+}
+
 func TestALogThatWasEmptyWhenLastSeenIsNotLostByCompression(t *testing.T) {
 	r := newRig(t, "app.log")
 	r.appendText("app.log", "")

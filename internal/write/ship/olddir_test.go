@@ -33,3 +33,22 @@ func TestAGenerationInASubdirectoryMayBeAnotherLogs(t *testing.T) {
 	tick()
 	p.storesEachLineOnce()
 }
+
+func TestAnOpenLogShowsAnOldDirectoryAnywhere(t *testing.T) {
+	r := newRig(t, "logs/app.log")
+	r.must(os.Mkdir(r.path("logs"), 0o700))
+	r.must(os.Mkdir(r.path("old"), 0o700))
+	r.logNow("logs/app.log", "read")
+	p := r.resting()
+	r.rename("logs/app.log", "old/app.log.1")
+	r.appendText("logs/app.log", "")
+	p.rest()
+	p.s.tracker.close()
+	for _, name := range []string{"old/app.log.2", "old/app.log.3"} {
+		tick()
+		r.logNow("logs/app.log", "unread in "+name)
+		r.rename("logs/app.log", name)
+	}
+	r.logNow("logs/app.log", "new")
+	r.start().storesEachLineOnce()
+}

@@ -305,13 +305,15 @@ func (s *shipper) run(ctx context.Context) error {
 	switch {
 	case err != nil:
 		return err
+	case s.report.lost && (finished || s.Follow):
+		return errors.New("some lines may be lost, as reported above")
 	case s.Follow && !finished && !s.pipeFailed():
 		return nil
 	case !finished || s.unsent() > 0:
 		return errors.New("stopped before the end: run the same command to go on")
 	case s.link.stuck.Load():
 		return errLineTooLarge
-	case len(s.report.problems) > 0, s.report.lost:
+	case len(s.report.problems) > 0:
 		return errors.New("some input could not be read")
 	}
 	return nil

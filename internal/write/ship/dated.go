@@ -18,16 +18,20 @@ const stampLead = time.Second
 // beginning stands in for Began in a cursor that lacks it.
 func (c *cursor) beginning() int64 { return cmp.Or(c.Began, c.Born, c.Seen) }
 
+// isCurrent reports whether a line's time is from after a cursor's text began.
+func (c *cursor) isCurrent(l timedLine) bool {
+	return c.beginning() != 0 && !l.isBefore(c.beginning()-int64(stampLead))
+}
+
 // datesOf examines a's text before an offset. It is current if it is dated, and has a time from after a cursor's text began.
 // Otherwise it is backdated if it has more times than a banner: it may be a fetched log, or the output of a job that says the same in each run.
 func (t *tracker) datesOf(a *openedFile, c *cursor, offset int64) (current, backdated bool) {
 	lines, _ := t.lineTimes(a, offset)
-	times, began := map[int64]bool{}, c.beginning()
-	hasFraction := false
+	times, hasFraction := map[int64]bool{}, false
 	for _, l := range lines {
 		times[l.time] = true
 		hasFraction = hasFraction || l.time%int64(time.Second) != 0
-		current = current || began != 0 && !l.isBefore(began-int64(stampLead))
+		current = current || c.isCurrent(l)
 	}
 	// Workers that run in step write the same seconds, each to its own file.
 	twin := a.isNumberedBeside(c) && !a.shaped && !extensionAndNumber.MatchString(withoutCompression(a.path))
@@ -49,8 +53,22 @@ func (t *tracker) isDatedCopy(a *openedFile, c *cursor, offset int64) bool {
 	if current || !backdated {
 		return current
 	}
-	isRewritten := func(f *file) bool { return f.cursor == c && f.isRewrittenSince(a, offset) }
+	isRewritten := func(f *file) bool { return f.cursor == c && t.mayHaveBegunAgain(f, a, offset) }
 	return a.keptTimeOf(c) || (a.isRecordedIn(c) || t.couldBeMadeFrom(a, c)) && !slices.ContainsFunc(t.files, isRewritten)
+}
+
+// mayHaveBegunAgain reports whether a file has changed since a, its backdated start up to an offset, other than by going on to later old times.
+func (t *tracker) mayHaveBegunAgain(f *file, a *openedFile, offset int64) bool {
+	if !f.info.ModTime().After(a.info.ModTime()) {
+		return false
+	}
+	then, _ := t.lineTimes(a, offset)
+	now, _ := t.lineTimes(f.asOpenedFile(), f.info.Size())
+	if len(then) == 0 || len(now) == 0 {
+		return true
+	}
+	last := now[len(now)-1]
+	return last.time <= then[len(then)-1].time || f.isCurrent(last)
 }
 
 // beginningOf returns a time before which none of a new file's text was written: the end of the generation before, or a birth.

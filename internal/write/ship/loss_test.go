@@ -193,3 +193,29 @@ func readFile(t *testing.T, path string) []byte {
 	}
 	return data
 }
+
+// Only the text after the copy shows whether the log has gone on, or has been truncated and begun again.
+func TestABackdatedLogThatHasOutgrownItsCopy(t *testing.T) {
+	for how, then := range map[string]func(r *rig){
+		"has gone on": func(r *rig) { r.say("app.log", oldLines(2 * manyLines)[manyLines:]...) },
+		"has crashed twice": func(r *rig) {
+			r.truncate("app.log")
+			r.say("app.log", slices.Repeat(oldLines(manyLines), 2)...)
+		},
+		"has recovered": func(r *rig) {
+			r.truncate("app.log")
+			r.say("app.log", oldLines(manyLines)...)
+			r.logNow("app.log", "served")
+		},
+	} {
+		t.Run(how, func(t *testing.T) {
+			r := newRig(t, "app.log*")
+			r.say("app.log", oldLines(manyLines)...)
+			tick()
+			r.copy("app.log", "app.log.1")
+			tick()
+			then(r)
+			r.resting().storesEachLineOnce()
+		})
+	}
+}

@@ -17,5 +17,6 @@ To stop reading when the disk is full is the failure above: the pipe's writer wo
 
 **Safe behaviour.** A spool that is given up keeps its first 512 bytes. The next run on that pipe sees that it is packed, says that it cannot be resumed, and exits 1. No packed bytes are stored as lines.
 A stop loses nothing that was read. A kill loses what was not yet in the outbox, and the writer must start again in any case.
+The spool is marked when it is given up, for want of room or at 256 MiB, so the next run reports that loss and exits 1, whatever it reads.
 
-**Test.** `TestTheRestOfAStoppedRunsPackedPipeIsRefused` in `internal/write/ship`.
+**Test.** `TestTheRestOfAStoppedRunsPackedPipeIsRefused` and `TestAKillBeyondTheBoundOfAPackedSpoolIsReported` in `internal/write/ship`.

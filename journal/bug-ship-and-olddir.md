@@ -18,6 +18,6 @@ But it skipped `worker/app.log.1`, another program's generation that said the sa
 A file that was not open is sought one directory down, or among the named files, by its text. A directory that has a log of the same name is another program's.
 [Dated text](ship-dated-text.md) is a copy in any directory.
 
-**What is left.** A directory elsewhere that nobody named cannot be found by a stopped `ship`, or after a copy. It reports the loss, and says what to name.
+**What is left.** A directory elsewhere that nobody named cannot be found by a stopped `ship`, or after a copy. It reports the loss, says what to name, and exits 1.
 
-**Tests.** `TestRandomHistoriesOfDatedLines`, `TestRandomHistoriesOfUndatedLines`, `TestALogMayBeRotatedIntoAnotherDirectory` and `TestAGenerationInASubdirectoryMayBeAnotherLogs` in `internal/write/ship`.
+**Tests.** `TestRandomHistoriesOfDatedLines`, `TestRandomHistoriesOfUndatedLines`, `TestALogMayBeRotatedIntoAnotherDirectory`, `TestAnOpenLogShowsAnOldDirectoryAnywhere`, `TestARunFailsOnceIfItsLogWasRotatedOutOfSight` and `TestAGenerationInASubdirectoryMayBeAnotherLogs` in `internal/write/ship`.

@@ -432,6 +432,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` stores the random bytes of logrotate's `shred` as lines](bug-ship-stores-shredded-bytes.md)
 - [Lines that a second piped `ship` left in its outbox are never sent](bug-ship-strands-piped-lines.md)
 - [`ship` can swap two generations that were last written in one tick of the clock](bug-ship-swaps-tied-generations.md)
+- [`ship` skips a crash loop's generations if they hold only fixed dates](bug-ship-takes-fixed-dates-for-copies.md)
 - [`ship` stores a record in the future if it mentions a later date](bug-ship-takes-later-date.md)
 - [`ship` skips a numbered log that is rewritten with its neighbour's text](bug-ship-takes-numbered-twin-for-copy.md)
 - [`ship` stores a container's line as two if its rest comes late after a rotation](bug-ship-tears-container-line-at-rotation.md)

@@ -101,34 +101,61 @@ func TestAKilledShipLosesNoLineThatItReadFromAPipe(t *testing.T) {
 	}
 }
 
-// Each kill falls inside a line, after several requests' worth of text.
+func longMessage(n int) string { return fmt.Sprint(n, strings.Repeat(" filler", 80), " end") }
+
+func longRecords(count int) (text []byte) {
+	for n := range count {
+		text = fmt.Appendf(text, "{\"time\":\"2021-01-01T00:00:00Z\",\"message\":%q}\n", longMessage(n))
+	}
+	return text
+}
+
+func checkLongMessages(t *testing.T, got []string, count int) {
+	t.Helper()
+	for n := range max(count, len(got)) {
+		if n >= min(count, len(got)) || got[n] != longMessage(n) {
+			t.Fatalf("%d of %d lines are stored, and they go wrong at %d", len(got), count, n)
+		}
+	}
+}
+
+// Each kill falls after several requests' worth of text.
 func TestAPipeIsStoredOnceThroughKills(t *testing.T) {
 	const lines, kills = 20_000, 4
-	c := clustertest.Start(t, clustertest.Options{Shards: 1})
-	message := func(n int) string { return fmt.Sprint(n, strings.Repeat(" filler", 80), " end") }
-	var plain, packed bytes.Buffer
-	for n := range lines {
-		fmt.Fprintf(&plain, "{\"time\":\"2021-01-01T00:00:00Z\",\"message\":%q}\n", message(n))
+	c, data := clustertest.Start(t, clustertest.Options{Shards: 1}), longRecords(lines)
+	p, state := newShipPipe(t), t.TempDir()
+	args := []string{"ship", "--url", c.URL(), "--state", state}
+	for n := range kills {
+		p.feedAndKill(p.command(nil, args...), data[n*len(data)/kills:(n+1)*len(data)/kills])
 	}
+	p.must(p.writer.Close())
+	p.run(p.command(nil, args...))
+	checkLongMessages(t, shippedMessages(t, c, ""), lines)
+	if left, _ := filepath.Glob(filepath.Join(state, "spool-*")); len(left) > 0 {
+		t.Errorf("%q is left", left)
+	}
+}
+
+func TestAKilledShipsGzipPipeIsStoredAsFarAsItWasTakenAndThenRefused(t *testing.T) {
+	const taken = 5000
+	c, p := clustertest.Start(t, clustertest.Options{Shards: 1}), newShipPipe(t)
+	args := []string{"ship", "--url", c.URL(), "--state", t.TempDir()}
+	var packed bytes.Buffer
 	w := gzip.NewWriter(&packed)
-	_, _ = w.Write(plain.Bytes())
-	w.Close()
-	for name, data := range map[string][]byte{"plain": plain.Bytes(), "gzip": packed.Bytes()} {
-		p, state := newShipPipe(t), t.TempDir()
-		args := []string{"ship", "--url", c.URL(), "--state", state, "--field", "run=" + name}
-		for n := range kills {
-			p.feedAndKill(p.command(nil, args...), data[n*len(data)/kills:(n+1)*len(data)/kills])
+	_, _ = w.Write(longRecords(taken)) // A buffer does not fail.
+	p.must(w.Flush())
+	p.feedAndKill(p.command(nil, args...), packed.Bytes())
+	packed.Reset()
+	_, _ = w.Write(longRecords(100))
+	p.must(w.Close())
+	_, err := p.writer.Write(packed.Bytes())
+	p.must(err)
+	p.must(p.writer.Close())
+	for range 2 {
+		ship := p.command(nil, args...)
+		if out, err := ship.CombinedOutput(); ship.ProcessState.ExitCode() != 1 || !bytes.Contains(out, []byte("cannot be resumed")) {
+			t.Errorf("the next run: %v: %s", err, out)
 		}
-		p.must(p.writer.Close())
-		p.run(p.command(nil, args...))
-		got := shippedMessages(t, c, "run:"+name)
-		for n := range max(lines, len(got)) {
-			if n >= min(lines, len(got)) || got[n] != message(n) {
-				t.Fatalf("%s: %d of %d lines are stored, and they go wrong at %d", name, len(got), lines, n)
-			}
-		}
-		if left, _ := filepath.Glob(filepath.Join(state, "spool-*")); len(left) > 0 {
-			t.Errorf("%s: %q is left", name, left)
-		}
+		checkLongMessages(t, shippedMessages(t, c, ""), taken)
 	}
 }

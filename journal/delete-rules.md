@@ -61,6 +61,17 @@ On three nodes with 3 million lines, one run each, on a machine so busy that a f
 
 The first search pays for the rule once, and a delete that finds nothing is now committed. After a restart the first count took 0.04 s and 0.14 s, and a backup 0.9 s and 1.2 s.
 
+Many rules over one range add up. These are 200 deletes of one word each, a second apart, over the same 300,000 lines, again at 76fe31c and with rules, on a busy machine.
+
+| | list alone | with rules |
+| --- | --- | --- |
+| the first overview after them | 0.03 s | 0.03 s |
+| erased, after the last, in two runs | 6 s, 7 s | 30 s, 37 s |
+| every node's restart, until a complete answer | 0.2 s | 0.3 s |
+| a restore of two backups, from before and after them | 203 s | 243 s |
+
+Either restore spends about 200 s on committing the deletes one at a time. The rest is each line being tested against each rule, at the gateway and on each replica. No batch is yet passed over for lacking a rule's words.
+
 ## What remains
 
 A delete that has no query covers only its list, and a restore says to repeat it. A line that a restore renewed in a cluster that did not yet know of the delete is outside the rule, as a line that is sent anew is.

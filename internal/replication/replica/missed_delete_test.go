@@ -9,7 +9,7 @@ import (
 
 func TestAWriteThatMissedADeleteIsRefused(t *testing.T) {
 	w := filledWorld(t, 10)
-	r := w.nodes[1].process.replica
+	r := w.nodes[1].replica
 	r.config.Deletions = 2
 	for unless, wantRefusal := range map[int]bool{0: false, 1: true, 2: true, 3: false} {
 		var reply msg.Message

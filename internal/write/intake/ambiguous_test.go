@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/shardlight/shardlight/internal/write/intake"
+	"github.com/shardlight/shardlight/internal/write/intake/intaketest"
 )
 
 const tenOClock = "2027-01-05T10:00:00Z"
@@ -133,5 +134,54 @@ func TestOneProgramsRecordsKeepTheirTimesInASyslogFile(t *testing.T) {
 	times, _, _ := readAt(t, tenOClock, plain, plain, `Jan  5 11:00:07 alpha shop[8]: {"time":"2027-01-05T10:00:07Z","msg":"up"}`)
 	if !slices.Contains(times, "2027-01-05T10:00:07Z") {
 		t.Errorf("got %s", times)
+	}
+}
+
+func TestAMinoritysPlainOffsetServes(t *testing.T) {
+	for _, sent := range []string{tenOClock, "2027-01-05T11:00:00Z", "2027-01-09T00:00:00Z"} {
+		for _, plain := range []string{"2027-01-05 11:00:00 up", "2027-01-05 03:00:00 up"} {
+			for _, text := range []string{"2027-01-05 11:00:00 +0100 x", "2027-01-05 05:00:00 -0500 x", "2027-01-05 20:00:00 +10:00 [INF] x"} {
+				if times, texts, guesses := readAt(t, sent, plain, plain, text, plain); times[slices.Index(texts, text)] != tenOClock || guesses != 0 {
+					t.Errorf("sent at %s among %q, %q gives %s, with %d guesses", sent, plain, text, times, guesses)
+				}
+			}
+		}
+	}
+}
+
+func TestAMinoritysLiveTimeBehindItsLevelServes(t *testing.T) {
+	expectAtTen(t, "2027-01-05T10:05:00Z", "INFO up", "INFO up", "INFO 2027-01-05 10:00:00 x", "INFO down")
+}
+
+func TestOnlyHeadsOfTheSameShapeVoteOnALevel(t *testing.T) {
+	for _, c := range [][3]string{{"app.web INFO up", "[warn] ERROR x", "warn"}, {"INFO up", "[alert] INFO x", "info"}} {
+		g, usual := newGateway(t), "2027-01-05 10:00:00 "+c[0]+"\n"
+		g.expect(g.post(sentAt, usual+usual+usual+"2027-01-05 10:00:01 "+c[1]), http.StatusOK, "", 4)
+		if got := strings.ToLower(intaketest.Format(g.store.Records()[3])); !strings.Contains(got, "level="+c[2]) && !strings.Contains(got, `level="`+c[2]) {
+			t.Errorf("among %q: %s", c[0], got)
+		}
+	}
+}
+
+func TestAMajorityThatMayBeWrongIsCounted(t *testing.T) {
+	const ten = "2027-01-05 10:00:00 "
+	for _, c := range []struct {
+		usual, odd string
+		guesses    int
+	}{
+		{"INFO up", "INFO " + ten + "x", 1},
+		{ten + "[main] INFO up", ten + "[warn] ERROR x", 1},
+		{ten + "[info] up", ten + "[alert] INFO x", 1},
+		{"2027-01-05 03:00:00 up", ten + "+1000 x", 1},
+		{ten + "up", ten + "+01:00 x", 1},
+		{ten + "+12 pallets", ten + "+12 boxes", 4},
+		{ten + "+12 [7] LOG:  up", ten + "+12 [7] LOG:  down", 0},
+	} {
+		if _, _, guesses := readAt(t, "2027-01-09T00:00:00Z", c.usual, c.usual, c.odd, c.usual); guesses != c.guesses {
+			t.Errorf("%q among %q: %d guesses", c.odd, c.usual, guesses)
+		}
+	}
+	if _, _, guesses := readAt(t, "2027-01-05T13:00:00Z", "2027-01-05 13:00:00 +03 apples"); guesses != 1 {
+		t.Errorf("a lone line that is as old as its offset: %d guesses", guesses)
 	}
 }

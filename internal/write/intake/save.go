@@ -104,7 +104,7 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 		if err != nil {
 			return 0, retry(err)
 		}
-		options.Clock.Near = near
+		options.Clock.Near, options.Clock.Rough = near, j.identified != nil
 	}
 	digest := sync.OnceValue(func() [32]byte { return j.digest(body) })
 	decode := func(b *normal.Builder) error { return j.decode(b, body) }

@@ -61,7 +61,7 @@ type Options struct {
 	InputBytes int
 	// Keyed, if set, reports whether another release may get a retry of the
 	// input. Once it has returned false, it must go on doing so. It decides
-	// where chunks and batches are cut, and never how a line is read.
+	// where chunks and batches are cut, and how long Clock.Rough holds.
 	Keyed func() bool
 	// Guesses, if set, receives the number of readings of a time, level or host that had a rival and no support.
 	Guesses *int
@@ -253,9 +253,10 @@ func (b *Builder) End() {
 		return
 	}
 	b.closeExtra()
+	keyed := b.keyed != nil && b.keyed()
+	b.clock.Rough = b.clock.Rough && keyed
 	var s Survey
 	b.survey(&s)
-	keyed := b.keyed != nil && b.keyed()
 	var base measure
 	if keyed {
 		b.measure(&s, &base)

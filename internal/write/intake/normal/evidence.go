@@ -20,7 +20,7 @@ type neighbours struct {
 
 // gatherEvidence fills in what is known of the open record from outside its message.
 func (b *Builder) gatherEvidence(e *text.Evidence) {
-	e.Layouts, e.Source, e.Sent, e.Previous = &b.layouts, 0, b.clock.Near, b.previous
+	e.Layouts, e.Source, e.Sent, e.Previous = &b.layouts, 0, b.clock.Present(), b.previous
 	e.Observed, e.TimeKnown = b.timeObserved, b.hasTime && !b.timeObserved
 	if b.observed != 0 {
 		e.Sent = b.observed

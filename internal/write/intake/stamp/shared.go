@@ -36,11 +36,7 @@ func Close(nanos, other int64) bool {
 // settleZone gives a time in a zone such as CST the meaning that makes it the present, or else the one that its neighbours have shown.
 // Context.Zone prevails if it is one of the meanings, unless it puts the time in the future.
 func (c Context) settleZone(t *civil, s *Stamp) {
-	present := c.Near
-	if c.Written != 0 {
-		present = c.Written
-	}
-	zone := c.Zone
+	present, zone := c.Present(), c.Zone
 	c.Zone = nil
 	wall, _ := c.resolveDate(t)
 	name, chosen := meanings[t.firstMeaning].name, Meaning(0)

@@ -25,11 +25,21 @@ type Context struct {
 	Order Order
 	// Meaning is what a zone such as CST has meant in other lines. It serves where Written or Near shows none.
 	Meaning Meaning
+	// Rough says that Near is not the Present, since a retry would have a later one.
+	Rough bool
 	// Written is when the text was last written to, or 0. Without an Order,
 	// such a date is read only if one reading falls in the days around this.
 	Written int64
 	// Since, if not 0, is a moment at which the text had yet to be written. With Written, it settles the repeated hour too.
 	Since int64
+}
+
+// Present returns the time near which a line is live, or 0.
+func (c *Context) Present() int64 {
+	if c.Written != 0 || c.Rough {
+		return c.Written
+	}
+	return c.Near
 }
 
 // Stamp is a timestamp that was read.

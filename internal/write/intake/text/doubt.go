@@ -95,24 +95,24 @@ func (r *Reader) isSupported(t trait) bool {
 	return true
 }
 
-// readings says, for each verdict of a layout's lines, whether the line then has a trait.
+// readings says, for each verdict of a layout's lines, whether something then holds of the line.
 type readings [absent + 1]bool
 
-// decide picks the reading that the votes so far call for. isGuess says that nothing outside the line supports the reading for an undecided vote.
-func (r *Reader) decide(t trait, has readings, isGuess bool) bool {
+// decide picks the reading that the votes so far call for. has says when the line has the trait, and isGuess when that may well be wrong.
+func (r *Reader) decide(t trait, has, isGuess readings) bool {
 	if r.layout == nil {
 		return has[undecided]
 	}
 	votes, majority := &r.layout.tallies[t], r.layout.verdict(t)
 	for v := range has {
 		votes.overruledBy[v] = votes.overruledBy[v] || has[v] != has[majority]
+		if isGuess[v] && !r.Layouts.Closed {
+			votes.guesses[v]++
+		}
 	}
 	r.Layouts.Doubted = true
 	r.line.WantsVotes = r.line.WantsVotes || r.layout.lines < fewVoters
-	if isGuess && !r.Layouts.Closed {
-		votes.guesses++
-	}
-	r.line.GuessedTime = r.line.GuessedTime || isGuess && majority == undecided && t <= recordTime
+	r.line.GuessedTime = r.line.GuessedTime || isGuess[majority] && t <= recordTime
 	return has[majority]
 }
 
@@ -136,7 +136,8 @@ func (r *Reader) settleSuffix(head string, start, end int) int {
 		r.layout.lowest, r.layout.highest = min(r.layout.lowest, hours), max(r.layout.highest, hours)
 	}
 	isAhead := r.Sent != 0 && l.Stamp.Nanos > r.Sent && !stamp.Close(l.Stamp.Nanos, r.Sent)
-	if (!short || !isAhead) && r.isSupported(t) {
+	padded := len(suffix) >= len("+03") && !isDigit(suffix[0]) && suffix[1] == '0' // as few quantities are
+	if (!short || padded && !isAhead) && r.isSupported(t) {
 		return end
 	}
 	without, _, ok := r.clock.Prefix(head[start:bare])
@@ -147,7 +148,9 @@ func (r *Reader) settleSuffix(head string, start, end int) int {
 	level, _ := findLevel(after, 3, false)
 	headFollows := level != "" || strings.HasPrefix(after, " [") || len(after) > 1 && columnEdges[after[0]] && after[1] != ' '
 	byPrevious, bySending := closer(l.Stamp, without, r.Previous), closer(l.Stamp, without, r.Sent)
-	padded := len(suffix) >= len("+03") && !isDigit(suffix[0]) && suffix[1] == '0' // as few quantities are
+	if !short && (headFollows || padded && len(suffix) == len("+0100")) && (!isAhead || bySending != absent) {
+		return end // No quantity is written so, though -05:30 may be a duration.
+	}
 	if bySending == absent && !isAhead && (headFollows || padded && !short) {
 		bySending = undecided // A backlog as old as its offset would be live without it.
 	}
@@ -156,8 +159,15 @@ func (r *Reader) settleSuffix(head string, start, end int) int {
 	has := readings{present: !short || !isAhead || bySending != absent}
 	has[undecided] = evidence == present || evidence == undecided && (!short || padded || headFollows || head[bare] != ' ')
 	// A minority may be another program's lines.
-	has[absent] = byPrevious == present || headFollows && (evidence == present || evidence == undecided && (!short || padded))
-	if r.decide(t, has, evidence == undecided && !r.TimeKnown && (short || !headFollows)) {
+	has[absent] = byPrevious == present || headFollows && (evidence == present || evidence == undecided && padded)
+	unsettled := evidence == undecided || padded && bySending == absent && !isAhead
+	var isGuess readings
+	if !r.TimeKnown {
+		isGuess[undecided] = unsettled && (short || !headFollows)
+		isGuess[present] = has[present] && short && !padded && !headFollows && bySending != present
+		isGuess[absent] = !has[absent] && !short && (unsettled || padded)
+	}
+	if r.decide(t, has, isGuess) {
 		return end
 	}
 	l.Stamp = without
@@ -183,5 +193,6 @@ func closer(with, without stamp.Stamp, known int64) verdict {
 func (r *Reader) isOwnTime(t trait, nanos int64, inHead bool) bool {
 	r.vote(t, true)
 	isPresent := stamp.Close(nanos, r.Sent) // Then it is right enough, whether or not it is the line's own.
-	return r.TimeKnown || r.isSupported(t) || r.decide(t, readings{undecided: isPresent || inHead || !r.Observed, present: true}, !isPresent && !r.Observed)
+	has := readings{undecided: isPresent || inHead || !r.Observed, present: true, absent: isPresent && inHead}
+	return r.TimeKnown || r.isSupported(t) || r.decide(t, has, readings{undecided: !isPresent && !r.Observed, absent: !isPresent && inHead})
 }

@@ -7,6 +7,7 @@ package text
 // is a quantity among lines that have no offset, and an offset among lines that do. So each line votes in
 // the tally of its layout, which is the lines of one source whose heads have one shape, and the majority
 // decides. Where there is no majority, the line is read as it would be alone, and that is counted as a guess.
+// So is a majority's verdict on a line that may well have a layout of its own.
 
 // A trait is something that a layout may have, and that a message may mimic.
 type trait uint8
@@ -33,8 +34,8 @@ const (
 // tally is the votes on one trait. A line that neither has it nor abstains votes against.
 type tally struct {
 	have, abstain int32
-	// guesses counts the lines that are a guess if the vote is undecided.
-	guesses int32
+	// guesses counts, for each verdict, the lines that are then a guess.
+	guesses [absent + 1]int32
 	// overruledBy marks the verdicts under which some line would have been read otherwise than it was.
 	overruledBy [absent + 1]bool
 }
@@ -106,9 +107,7 @@ func (s *Layouts) Outcome() (overruled bool, guesses int) {
 		for t := range traits {
 			votes, majority := &s.all[i].tallies[t], s.all[i].verdict(t)
 			overruled = overruled || votes.overruledBy[majority]
-			if majority == undecided {
-				guesses += int(votes.guesses)
-			}
+			guesses += int(votes.guesses[majority])
 		}
 	}
 	return overruled, guesses

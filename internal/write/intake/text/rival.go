@@ -13,21 +13,21 @@ func (r *Reader) settleLevel(text, level string, at int) string {
 		r.vote(lateLevel, false)
 		return ""
 	}
-	for _, c := range []byte(text[:at]) {
-		if isLetter(c) {
-			r.vote(lateLevel, true)
-			return level
-		}
+	first := 0
+	for first < at && !isLetter(text[first]) {
+		first++
 	}
 	var closing string
-	switch before := text[:at]; {
+	switch before := text[:first]; {
 	case strings.HasSuffix(before, "["):
 		closing = "]"
 	case strings.HasSuffix(before, "- "):
 		closing = " -"
 	case strings.HasSuffix(before, "| "):
 		closing = "|"
-	default:
+	}
+	if first < at || closing == "" { // A line whose first word is bare has another layout, and abstains.
+		r.vote(lateLevel, closing != "")
 		return level
 	}
 	inside, rest, _ := strings.Cut(text[at:], closing)
@@ -40,7 +40,7 @@ func (r *Reader) settleLevel(text, level string, at int) string {
 	isWeaker := len(strings.TrimSpace(inside)) > len(level) && !namesThread(level, inside) || closing != "]" && strings.HasPrefix(after, closing)
 	alone := level != strings.ToUpper(level) && (isName || isWeaker && rival != "TRACE") // TRACE is a method of HTTP too.
 	r.vote(lateLevel, alone)
-	if r.decide(lateLevel, readings{undecided: alone, present: true}, true) {
+	if r.decide(lateLevel, readings{undecided: alone, present: true}, readings{undecided: true, present: !alone, absent: alone}) {
 		return rival
 	}
 	return level

@@ -2,6 +2,7 @@ package parse_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -192,16 +193,50 @@ func TestAnEndlessLineComesInPieces(t *testing.T) {
 	}
 }
 
+func isLineEnd(c rune) bool { return c == '\n' || c == '\r' }
+
+// isInterleaved reports whether some other line stands between two that start with one container's name.
+func isInterleaved(text string) bool {
+	named, previous := map[string]bool{}, ""
+	for l := range strings.FieldsFuncSeq(text, isLineEnd) {
+		name, _, _ := strings.Cut(strings.TrimLeft(l, "\x00\ufeff"), " ")
+		if named[name] && name != previous {
+			return true
+		}
+		named[name], previous = named[name] || strings.Contains(l, "|") || strings.Contains(l, "[pod/"), name
+	}
+	return false
+}
+
+// sortedLines returns the lines of the records' messages, less the blank ones.
+func sortedLines(records []line.Record) (lines []string) {
+	for _, r := range records {
+		lines = append(lines, strings.FieldsFunc(r.Message, isLineEnd)...)
+	}
+	slices.Sort(lines)
+	return slices.DeleteFunc(lines, normal.Blank)
+}
+
 func FuzzParse(f *testing.F) {
+	f.Add("a-1 | ERROR x\na-1 |  at y | z\n[pod/b/c] ERROR x\n[pod/b/c]  at y\n2027-01-05 10:00:00 | INFO | up\n\tat x\n", 4)
 	f.Add(at+" stdout P a\n"+at+" stdout F b=1 c=\"d\"\n{\"log\":\"x\\n\",\"stream\":\"stdout\",\"time\":\""+at+"\",\"attrs\":{}}\nw | {}\n{\n \"a\":1\n}\n", 5)
 	f.Add("a-1 | ERROR x\nb-1 | ERROR y\r\na-1 |  at z\nb-1 |  at z", 2)
 	f.Add("Jan  5 10:00:00 h a[1]: \x1b[1mERROR\n\tat x\npanic: y\n[t] 1/Jan/2027:1:00\n", 1)
 	f.Add(at+" stdout P a\n"+at+" stderr P b\r"+at+" stdout F c\r"+at+" stderr F d\n#Fields: a b\n[{},{}]\n3/4/26 1:00 x\n", 3)
 	f.Fuzz(func(t *testing.T, text string, step int) {
-		whole, stepped := convert(t, text, len(text)), convert(t, text, 1+step&31)
-		if strings.Count(text, "|")+strings.Count(text, "[pod/") > 1 {
-			stepped = whole // A container's lines among others are joined only within a read. Their own test checks that none is lost.
+		step = 1 + step&31
+		// A container's lines among others are joined only within a read. Only that may differ.
+		join := !isInterleaved(text)
+		if !join {
+			plain := strings.NewReplacer("{", "(", "=", "~").Replace(text) // A record's message is not its text.
+			if whole, stepped := sortedLines(convert(t, plain, len(plain))), sortedLines(convert(t, plain, step)); !slices.Equal(whole, stepped) {
+				t.Fatalf("read boundaries turned %q into %q", whole, stepped)
+			}
 		}
+		read := func(step int) []line.Record {
+			return convertWith(t, &parse.Parser{Zone: time.FixedZone("", 3600), Join: join}, text, step)
+		}
+		whole, stepped := read(len(text)), read(step)
 		if len(whole) != len(stepped) {
 			t.Fatalf("read boundaries turned %d lines into %d", len(whole), len(stepped))
 		}

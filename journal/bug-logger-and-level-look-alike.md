@@ -16,6 +16,6 @@ State: undecidable
 2. A logger named `ERROR` wrote a trace.
 
 **Safe behaviour.** The line's text is stored as it came, so a search for its words finds it. The guess is counted in `shardlight_intake_guesses_total`.
-A first level in capitals stands. A sender that gives the level as a field is not affected.
+So is a line that [a majority overrules](doubtful-readings.md#minorities). Alone, a first level in capitals stands. A sender that gives the level as a field is not affected.
 
 **Tests.** `TestNeighboursShowAHostAndALevel` in `internal/write/intake/normal`. `TestALoneOldLineWithTwoReadingsKeepsItsTextAndIsCounted` in `internal/write/intake` shows what remains.

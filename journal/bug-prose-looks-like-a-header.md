@@ -20,8 +20,9 @@ State: undecidable
 
 **Safe behaviour.** The line's text is stored as it came, so a search for its words finds it. The guess is counted in `shardlight_intake_guesses_total`, or by a notice of `ship`.
 
-**Limits.** If most lines of a layout start alike, as with a steady `+12 pallets`, that is taken for part of the layout, and is not counted, unless it puts a live line in the future. The same bytes come from a server at that offset.
-A lone `+03 up` that is just three hours old is taken for a live line with no offset. A sender's own `time`, or `--time-format`, settles it.
+**Limits.** If most lines of a layout start alike, as with a steady `+12 pallets`, that is taken for part of the layout, unless it puts a live line in the future. The same bytes come from a server at that offset.
+A lone `+03 up` that is just three hours old is taken for a live line with no offset. A [rare layout](doubtful-readings.md#minorities) may be outvoted. All three are counted.
+A lone `+12 up` that is just 12 hours old is not, since it equals a live quantity. A sender's own `time`, or `--time-format`, settles it.
 
 **Tests.** `TestNoMessageChangesWhatItsLayoutSays` in `internal/write/ship/parse`, and `TestNeighboursSettleAnOldLine` and `TestTheSendingSettlesALoneLiveLine` in `internal/write/intake`.
 `TestALoneOldLineWithTwoReadingsKeepsItsTextAndIsCounted` in `internal/write/intake` shows what remains.

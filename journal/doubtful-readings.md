@@ -53,12 +53,29 @@ The first version dropped the rules for a line alone. A comparison with the rele
 | a lone `[INFO] TIME` yielded to a collector's time | a time in a logger's usual place serves |
 | a lone `[Warn 77] DEBUG` was a debug line | a number there is a thread |
 
-One cost stays: among lines like `INFO text`, the rare `INFO TIME text` takes a neighbour's time.
+## Minorities
+
+A source may mix two layouts whose heads look alike, and the rarer one was outvoted. Three cases need no vote:
+
+- No quantity is written `+0100`, and no message has begun if a level or a column follows a zone.
+- A live time directly behind a level is right enough, whoever wrote it.
+- Only lines whose first word is in brackets or a column vote on a level. `TIME app INFO` says nothing about `TIME [warn] ERROR`.
+
+Taking every `-05:30` for an offset failed the property test, where it is a duration. So these stay with the majority, and are counted as guesses:
+an old `INFO TIME text` among `INFO text`, `[warn] ERROR` among `[main] INFO`, a bare `+01:00` or `+1000` among lines with no zone, and a steady `+12 pallets`.
+The same bytes come from a message that starts with a date, a thread named `warn`, a duration or a quantity, and a server at +12.
 
 ## Retries
 
-Votes depend only on the request's bytes. The sending is `sent_at`, or else the arrival of an unkeyed request, so a retry that comes over 15 minutes later may be read otherwise.
+Votes depend only on the request's bytes. The sending is `sent_at`, or else the arrival of an unkeyed request, so such a retry that comes over 15 minutes later may be read otherwise.
 It then has other times, and so other batch IDs: it may be stored twice, and never passes for the first try.
+
+Documents with `_id`s were first read by their arrival too. On a fake clock, one in `CST` was stored twice after 20 minutes. Now only `sent_at` makes them live, as with an `Idempotency-Key`.
+`ship` was safe, since it stores each request with its times before it sends it.
+
+The arrival still gives such a document its year, places it in autumn's repeated hour, chooses among its times if it has no `@timestamp`, and shows a time in its text to be over a day ahead.
+Without that, first tries would get wrong times to spare a rare retry. So a retry that the last three date otherwise is stored twice. A year changes only after six months.
+`TestAKeyedRetryIsStoredOnceHoweverLate` and `TestARetryThatItsArrivalDatesOtherwiseIsStoredAgain` in `internal/write/intake` show both sides.
 
 ## Cost
 

@@ -17,5 +17,6 @@ A stack trace continues the event. So does any line that starts none, if the fir
 
 **Other containers' lines** in the midst of an event are moved behind it (`ship/parse/interleaved.go`). Waiting for the event's next line was rejected by reasoning: a quiet container would hold up all the others.
 So an event is split where a read ends, or where events have overlapped for 256 KiB. Of 14,910 events of three containers that took turns at random, under 3% were split, and no line was lost.
+A notice counts the frames that start an event. It cannot see a split before any other line, which may as well be an event of its own.
 
 **Tests.** `TestATraceIsOneEventBehindAToolsPrefix`, `TestAContainersTraceIsOneEventAmongOthersLines`, `TestColumnsAfterATimeAreNoIndent` and `TestLinesWithTheirOwnTimesStayApart` in `internal/write/ship/parse`.

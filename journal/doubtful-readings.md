@@ -101,6 +101,9 @@ of a machine whose load average was 30 to 70. Repeats of the whole comparison di
 The votes alone cost the gateway 9 to 16% on plain lines, and with the search for [traces behind a prefix](bug-tools-time-splits-a-trace.md) cost `ship` up to 33%.
 Most was won back in reading the time: a short cut for `2027-01-05 10:00:00`, and a look at two letters before any search for a zone. Those two took Java's layout from 470 to 355. A request that is read again costs twice as much.
 
+A later check of `ship` counted instructions with callgrind, which load does not move: 3,838 a line before and 3,913 after for JSON, and 7,003 and 7,244 for a syslog file.
+In 60 alternating runs, JSON took the same time, and syslog 13 to 15% more. Its profile is flat, with no function over 5%, so that cost stays.
+
 ## Checks and limits
 
 On about 300 sample files, most of them from the tests of lnav, the times, levels, hosts and events of 76fe31c changed only in three ways: two groups of lines behind `docker compose`'s and `kubectl`'s times were joined, and a date behind `start=` no longer dated a file.

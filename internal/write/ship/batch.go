@@ -26,6 +26,7 @@ type batch struct {
 	report           *reporter
 	untimed, unzoned untimed
 	unread, guessed  untimed
+	split            untimed
 	zoneNamed        bool
 	// describe brings the state's cursors and watches up to date.
 	describe func(*state)
@@ -44,7 +45,7 @@ func newBatch(dir string, config *Config, report *reporter) (*batch, error) {
 	}
 	b := &batch{dir: dir, state: loaded, report: report, parser: config.parser(), zoneNamed: config.ZoneNamed, describe: func(*state) {}}
 	b.untimed.notice, b.unzoned.notice, b.unread.notice = untimedNotice, unzonedNotice, unreadNotice
-	b.guessed.notice = guessedNotice
+	b.guessed.notice, b.split.notice = guessedNotice, splitNotice
 	b.outbox, err = openOutbox(dir, loaded.Next, existed)
 	return b, err
 }
@@ -84,6 +85,7 @@ func (b *batch) add(t text, advance func(used int)) error {
 		b.untimed.add(t.name, b.parser.Untimed)
 		b.unread.add(t.name, b.parser.Unread)
 		b.guessed.add(t.name, b.parser.Guessed)
+		b.split.add(t.name, b.parser.Split)
 		if !b.zoneNamed {
 			b.unzoned.add(t.name, b.parser.Unzoned)
 		}

@@ -165,6 +165,7 @@ func Run(ctx context.Context, config Config) (Progress, error) {
 	s.batch.unzoned.tellTotals(s.report)
 	s.batch.unread.tellTotals(s.report)
 	s.batch.guessed.tellTotals(s.report)
+	s.batch.split.tellTotals(s.report)
 	return s.progress(), err
 }
 
@@ -381,6 +382,7 @@ func (s *shipper) read(ctx context.Context) error {
 			s.batch.unzoned.tellNew(s.report)
 			s.batch.unread.tellNew(s.report)
 			s.batch.guessed.tellNew(s.report)
+			s.batch.split.tellNew(s.report)
 			// Reading any sooner than the next commit would send nothing sooner.
 			s.wait(ctx, max(pollEvery, commitEvery-time.Since(s.batch.committed)), s.wake)
 		case len(s.tracker.abandoned) > 0, len(s.tracker.moving) > 0: // rotated while it was being read

@@ -12,11 +12,12 @@ const (
 		"Use --time-format to say how times are spelled, or --time-field to name their field"
 	guessedNotice = "%d %s of %s had a time that could be read in two ways, and no other line showed which is meant. " +
 		"Use --time-format to say how times are spelled"
+	splitNotice   = "at least %d %s of %s continued a container's stack trace, but came too far behind it to be stored as one with it"
 	unzonedNotice = "%d %s of %s named a zone that several places use, such as CST or IST, and took this machine's zone instead. " +
 		"Use --time-zone to say which is meant"
 )
 
-// untimed counts, for each input, the lines whose time had to be guessed. A
+// untimed counts, for each input, the lines whose time or event had to be guessed. A
 // search by the time they were written may miss them.
 type untimed struct {
 	notice string

@@ -1,6 +1,9 @@
 package ship
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 func TestLinesThatTakeTheShippingTimeAreReported(t *testing.T) {
 	r := newRig(t, "*.log")
@@ -20,6 +23,17 @@ func TestLinesWithAZoneOfSeveralPlacesAreCounted(t *testing.T) {
 		r.ship()
 		if r.noticed("2 lines of "+r.path("app.log")+" named a zone") == named {
 			t.Errorf("with a zone named: %t, the notices are %q", named, r.notices)
+		}
+	}
+}
+
+func TestATraceThatOtherContainersSplitIsReported(t *testing.T) {
+	for between, split := range map[int]bool{3: false, 150: true} {
+		r := newRig(t, "app.log")
+		r.appendText("app.log", "web-1  | 2026-01-05 10:00:00 ERROR no\n"+strings.Repeat("db-1   | 2026-01-05 10:00:00 INFO up\n", between)+"web-1  | \tat a.B.c(B.java:1)\n")
+		r.ship()
+		if stored := len(r.store.Records()); r.noticed("stack trace") != split || (stored == between+2) != split {
+			t.Errorf("with %d lines between, %d are stored, with the notices %q", between, stored, r.notices)
 		}
 	}
 }

@@ -43,6 +43,9 @@ func (p *Parser) recordFollows(at int) bool {
 
 func (p *Parser) emitLine(e *entry, end int) {
 	nanos, own := p.timeOf(e, end)
+	if e.prefixed && p.Join && isFrame(e.behind()) {
+		p.Split++
+	}
 	p.out = append(p.out, '{')
 	if !e.json {
 		p.out = append(p.appendTime(append(p.out, `"time":`...), nanos), ',')

@@ -92,7 +92,7 @@ type Input struct {
 	Torn bool
 }
 
-// Counts are the lines of the last call whose time may be wrong.
+// Counts are the lines of the last call whose time or bounds may be wrong.
 type Counts struct {
 	// Untimed counts those that took Input.Now.
 	Untimed int
@@ -102,6 +102,8 @@ type Counts struct {
 	Guessed int
 	// Unread counts those that took another line's time, in a run of lines that show times which could not be read.
 	Unread int
+	// Split counts those that are a frame of a container's stack trace, and yet start an event.
+	Split int
 }
 
 // Parser holds settings and scratch space.

@@ -49,7 +49,7 @@ func (t *trace) takes(text string, blanks int) bool {
 		return closes || len(text) > len(t.indent) && normal.Blank(text[:len(t.indent)+1])
 	}
 	if text[0] == ' ' || text[0] == '\t' {
-		t.frames = t.frames || hasAnyPrefix(strings.TrimLeft(text, " \t"), "at ", `File "`, "from /")
+		t.frames = t.frames || isFrame(text)
 		return t.frames || t.timed
 	}
 	switch {
@@ -70,6 +70,10 @@ func (t *trace) takes(text string, blanks int) bool {
 		return isGoCall(text) || hasAnyPrefix(text, "created by ", "[signal ", "exit status ", "runtime stack:", "...")
 	}
 	return t.timed && !t.frames && isException(text)
+}
+
+func isFrame(text string) bool {
+	return isIndented(text) && hasAnyPrefix(strings.TrimLeft(text, " \t"), "at ", `File "`, "from /")
 }
 
 // isGoCall recognises main.(*T).run(0x1, {0x2, 0x3}).

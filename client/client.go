@@ -5,6 +5,10 @@
 // to a second gateway only if repeating it is harmless: any read, an ingest
 // with a key, and any request that never reached the first.
 //
+// A read whose gateway shows no sign of life for a quarter of its timeout moves
+// to one that does. If none does, it fails a second after its timeout, or two
+// seconds with several gateways.
+//
 // A partial or busy answer is not an error. Look at the summary's Status.
 package client
 

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -40,21 +41,35 @@ type request struct {
 	patience time.Duration
 	// admission is how much longer the reply may take to begin.
 	admission time.Duration
+	// timeout is the deadline that the gateway gives a read, which a watchdog then keeps. Other requests have 0.
+	timeout time.Duration
 }
 
 // do sends the request to one gateway after another until accept takes a
 // successful reply. Accept owns the reply's body, whatever it returns.
 func (c *Client) do(ctx context.Context, req request, accept func(body io.ReadCloser) error) error {
 	var errs []error
-	first := int(c.current.Load())
-	for n := range c.gateways {
-		i := (first + n) % len(c.gateways)
-		sent, err := c.attempt(ctx, i, req, n < len(c.gateways)-1, accept)
+	// A gateway that was left for a spare may only have paused, so it gets a second turn if all the others fail.
+	untried, left := c.inTurn(), []int(nil)
+	for len(untried)+len(left) > 0 {
+		var i int
+		if len(untried) > 0 {
+			i, untried = untried[0], untried[1:]
+		} else {
+			i, left = left[0], left[1:]
+		}
+		sent, err := c.attempt(ctx, i, req, untried, accept)
 		if err == nil {
 			return nil
 		}
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
+		}
+		if moved, ok := errors.AsType[*movedError](err); ok {
+			at := slices.Index(untried, moved.to)
+			untried, left = slices.Concat(untried[at:], untried[:at]), append(left, i)
+			c.current.CompareAndSwap(int32(i), int32(moved.to))
+			continue
 		}
 		refusal, refused := errors.AsType[*Error](err)
 		if refused && refusal.StatusCode < 500 {
@@ -70,8 +85,20 @@ func (c *Client) do(ctx context.Context, req request, accept func(body io.ReadCl
 		if sent && !req.repeatable {
 			break
 		}
+		if req.timeout > 0 && errors.Is(err, errSilent) {
+			break // the watchdog has probed the spares
+		}
 	}
 	return errors.Join(errs...)
+}
+
+// inTurn lists the gateways in the order to try them.
+func (c *Client) inTurn() []int {
+	first, order := int(c.current.Load()), make([]int, len(c.gateways))
+	for n := range order {
+		order[n] = (first + n) % len(order)
+	}
+	return order
 }
 
 // moveOnFrom makes later requests start at the gateway after i.
@@ -81,10 +108,14 @@ func (c *Client) moveOnFrom(i int) {
 
 // attempt tries gateway i, and reports whether the request may have reached it.
 // If there is a spare gateway to go to, it gives up on a silent one early.
-func (c *Client) attempt(ctx context.Context, i int, req request, spare bool, accept func(io.ReadCloser) error) (sent bool, err error) {
+func (c *Client) attempt(ctx context.Context, i int, req request, spares []int, accept func(io.ReadCloser) error) (sent bool, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	var connected atomic.Bool
-	if spare {
+	var dog *watchdog
+	if req.timeout > 0 {
+		dog = &watchdog{client: c, gateway: i, timeout: req.timeout, ctx: ctx, cancel: cancel, spares: spares, deadline: time.Now().Add(req.timeout)}
+		defer dog.stay()
+	} else if len(spares) > 0 {
 		probeCtx, stopProbing := context.WithCancel(ctx)
 		defer stopProbing()
 		timer := time.AfterFunc(probeAfter, func() {
@@ -105,7 +136,17 @@ func (c *Client) attempt(ctx context.Context, i int, req request, spare bool, ac
 	})
 	context.AfterFunc(ctx, func() { last.Stop() })
 
-	traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }})
+	traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		ConnectDone: func(_, _ string, err error) {
+			if err == nil {
+				dog.connected()
+			}
+		},
+		GotConn: func(httptrace.GotConnInfo) {
+			connected.Store(true)
+			dog.connected()
+		},
+	})
 	httpReq, err := http.NewRequestWithContext(traced, req.method, c.gateways[i]+req.path, bytes.NewReader(req.body))
 	if err != nil {
 		cancel(nil)
@@ -121,10 +162,17 @@ func (c *Client) attempt(ctx context.Context, i int, req request, spare bool, ac
 		httpReq.Header.Set("Authorization", "Bearer "+c.token)
 	}
 
-	body := &watchedBody{cancel: cancel, patience: req.patience}
+	body := &watchedBody{cancel: cancel, patience: req.patience, dog: dog}
 	body.timer = time.AfterFunc(req.admission+req.patience, func() { cancel(fmt.Errorf("no reply for %v", req.patience)) })
+	dog.beginWait()
 	resp, err := c.http.Do(httpReq)
 	body.timer.Stop()
+	if verdict := dog.endWait(); verdict != nil {
+		if err == nil {
+			resp.Body.Close()
+		}
+		err = verdict
+	}
 	if err != nil {
 		cancel(nil)
 		if urlErr, ok := errors.AsType[*url.Error](err); ok {
@@ -195,12 +243,18 @@ type watchedBody struct {
 	cancel   context.CancelCauseFunc
 	timer    *time.Timer
 	patience time.Duration
+	dog      *watchdog
 }
 
 func (b *watchedBody) Read(p []byte) (int, error) {
 	b.timer.Reset(b.patience)
 	defer b.timer.Stop()
-	return b.body.Read(p)
+	b.dog.beginWait()
+	n, err := b.body.Read(p)
+	if verdict := b.dog.endWait(); verdict != nil {
+		return 0, verdict
+	}
+	return n, err
 }
 
 func (b *watchedBody) Close() error {

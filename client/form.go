@@ -16,7 +16,7 @@ import (
 const (
 	// defaultTimeout is the deadline that a gateway gives a read without one.
 	defaultTimeout = 2 * time.Second
-	// grace is how long past a read's deadline the client waits for its reply.
+	// grace is how long past a read's deadline the client waits for a gateway that answers probes.
 	grace = 5 * time.Second
 )
 
@@ -69,13 +69,15 @@ func queryForm(query, from, to string) form {
 // post makes the form a request. Reads are posted because a cursor can be too
 // long for a URL, and so that queries stay out of proxies' logs.
 func (f form) post(path string, timeout time.Duration) request {
+	allowed := cmp.Or(max(timeout, 0), defaultTimeout)
 	return request{
 		method:     http.MethodPost,
 		path:       path,
 		header:     http.Header{"Content-Type": {"application/x-www-form-urlencoded"}},
 		body:       []byte(url.Values(f.duration("timeout", timeout)).Encode()),
 		repeatable: true,
-		patience:   cmp.Or(max(timeout, 0), defaultTimeout) + grace,
+		patience:   allowed + grace,
+		timeout:    allowed,
 	}
 }
 

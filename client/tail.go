@@ -87,6 +87,7 @@ type tail struct {
 func (t *tail) follow(ctx context.Context) error {
 	req := queryForm(t.query, "", "").text("cursor", t.cursor).post("/api/v1/tail", tailTimeout)
 	req.patience, req.admission = tailPatience, tailAdmission
+	req.timeout = 0 // a tail has no deadline to keep
 	stream, err := t.client.openStream(ctx, req)
 	if err != nil {
 		return err

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/client"
-	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 const replyHead = "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n"
@@ -52,6 +51,7 @@ func scripted(t *testing.T, gateways ...script) *client.Client {
 		urls = append(urls, fmt.Sprintf("http://g%d", i))
 	}
 	c := newClient(t, urls...)
+	t.Cleanup(func() { time.Sleep(time.Minute) }) // for the scripts of abandoned probes to end
 	c.Transport().Proxy = nil
 	c.Transport().DialContext = func(_ context.Context, _, address string) (net.Conn, error) {
 		near, far := net.Pipe()
@@ -67,10 +67,6 @@ func scripted(t *testing.T, gateways ...script) *client.Client {
 }
 
 func TestAReadKeepsItsTimeoutBesideFrozenGateways(t *testing.T) {
-	known.Bug(t, "bug-client-outwaits-its-timeout.md", expectTimeoutKept)
-}
-
-func expectTimeoutKept(t *testing.T) {
 	const timeout = 500 * time.Millisecond
 	midway := deaf(func(w io.Writer, _ *http.Request) { fmt.Fprint(w, replyHead+lineJSON("a")) })
 	for name, test := range map[string]struct {

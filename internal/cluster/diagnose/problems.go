@@ -39,6 +39,7 @@ func (d *description) findProblems() {
 		d.growthProblems()
 		d.nodeProblems()
 		d.zoneProblems()
+		d.zoneLossProblems()
 		d.reachProblems()
 		d.diskProblems()
 		d.slowProblems()

@@ -11,6 +11,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
+	"github.com/shardlight/shardlight/internal/storage/store"
 )
 
 const (
@@ -242,8 +243,10 @@ func (r *roster) view() placement.View {
 			full := free < min(minFreeBytes, s.beat.DiskTotal*minFreePercent/100)
 			// A copy that filled the disk would stop the node's other replicas too.
 			margin := min(s.beat.DiskTotal*marginPercent/100, max(minFreeBytes, v.ReplicaBytes))
+			crowded := store.RefusesWrites(s.beat.DiskUsed+margin/4, s.beat.DiskTotal)
 			v.Nodes[s.node] = placement.Condition{
-				Up: true, Unfit: failing || full, Slow: s.beat.SlowDisk, Fetching: s.beat.Fetching, SpareBytes: free - min(free, margin),
+				Up: true, Unfit: failing || full, Slow: s.beat.SlowDisk, Fetching: s.beat.Fetching,
+				Crowded: crowded, SpareBytes: free - min(free, margin),
 			}
 		}
 	}

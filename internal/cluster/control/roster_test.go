@@ -200,3 +200,27 @@ func TestAShardIsAsLargeAsItsLargestMember(t *testing.T) {
 		}
 	}
 }
+
+func TestADiskIsCrowdedBeforeItRefusesWritesAndLongAfterItTakesNoCopy(t *testing.T) {
+	const gib = 1 << 30
+	for _, c := range []struct {
+		total, free uint64
+		crowded     bool
+	}{
+		{10 * gib, 3 * gib / 2, false},
+		{10 * gib, 3 * gib / 4, true},
+		{1000 * gib, 7 * gib / 2, false},
+		{1000 * gib, 5 * gib / 2, true},
+		{1000 * gib, 0, true},
+		{0, 0, false},
+	} {
+		m, r := formedMap(t, 3), newRoster()
+		r.adopt(m)
+		beat := heartbeats(m, "")[0]
+		beat.DiskTotal, beat.DiskUsed = c.total, c.total-c.free
+		r.record(new(wire.Conn), beat)
+		if got := r.view().Nodes[beat.Node]; got.Crowded != c.crowded || got.SpareBytes > 0 {
+			t.Errorf("%+v: got %+v", c, got)
+		}
+	}
+}

@@ -49,7 +49,8 @@ func (r *round) intended() *layout {
 	}
 	for i := range r.Map.Shards {
 		if s := &r.Map.Shards[i]; s.Learner != 0 && len(s.Members) == shardmap.Copies {
-			l.remove(i, l.surplus(s.Members, s.Learner, r.unwanted))
+			unwanted := func(n nodeID) bool { return r.unwanted(n) || r.mayShed(l, i, s.Members, n, s.Learner) }
+			l.remove(i, l.surplus(s.Members, s.Learner, unwanted))
 			l.add(i, s.Learner)
 		}
 	}
@@ -72,9 +73,10 @@ type copier struct {
 }
 
 // startCopies gives learners to the shards that need them: first those that are
-// short of members or of disks with room, then those on draining nodes, then the unbalanced.
+// short of members or of disks with room, then those on draining nodes, then the unbalanced and the crowded.
 func (r *round) startCopies() {
 	r.outage.observe(r.View, r.now, r.policy.ReplaceAfter)
+	r.observeChanges()
 	r.wantsRoom = false
 	c := copier{round: r, copies: make([]int, len(r.Nodes)), inbound: make([]uint64, len(r.Nodes)), nodes: r.Map.NodesInUse()}
 	for i := range r.Map.Shards {
@@ -97,6 +99,7 @@ func (r *round) startCopies() {
 	c.evacuate()
 	if r.calm() && r.disputes == 0 {
 		c.balance()
+		c.shed()
 	}
 }
 
@@ -162,10 +165,8 @@ func (c *copier) start(shard int, from, to nodeID) {
 // target returns the node that should join the shard, in place of the member from, if not 0. It returns 0 for none.
 // When the best is busy the shard waits for it, as a worse one would have to be moved from again.
 func (c *copier) target(shard int, from nodeID, limit int) nodeID {
-	l, set := c.intended(), without(c.Map.Shards[shard].Members, from)
-	n := l.best(set, func(n nodeID) ties {
-		return ties{count(c.busy(n, shard, limit)), l.newPairs(n, set), l.machineLoad(n), c.copies[n]}
-	}, c.tooSmallFor(shard)...)
+	set := without(c.Map.Shards[shard].Members, from)
+	n := c.bestFor(shard, set, limit)
 	if n == 0 && !c.wantsRoom {
 		c.wantsRoom = slices.ContainsFunc(c.Map.Nodes, func(n shardmap.Node) bool {
 			return c.Nodes[n.ID].Up && !c.draining(n.ID) && !slices.Contains(set, n.ID) && !c.sharesMachine(n.ID, set) && !c.fits(n.ID, c.need(n.ID, shard))
@@ -175,6 +176,14 @@ func (c *copier) target(shard int, from nodeID, limit int) nodeID {
 		return 0
 	}
 	return n
+}
+
+// bestFor returns the node with room that should join set in the shard, busy or not, or 0. It is none of except.
+func (c *copier) bestFor(shard int, set []nodeID, limit int, except ...nodeID) nodeID {
+	l := c.intended()
+	return l.best(set, func(n nodeID) ties {
+		return ties{count(c.busy(n, shard, limit)), l.newPairs(n, set), l.machineLoad(n), c.copies[n]}
+	}, append(c.tooSmallFor(shard), except...)...)
 }
 
 // tooSmallFor lists the nodes that have room for some copy, and not for one of the shard.
@@ -242,7 +251,8 @@ func (c *copier) evacuate() {
 }
 
 func (c *copier) balance() {
-	busy := func(shard int, n nodeID) bool { return c.busy(n, shard, movesPerNode) }
+	// Files that a node has of the shard count for nothing here. It may have just shed them for lack of room.
+	busy := func(shard int, n nodeID) bool { return c.busy(n, shard, movesPerNode) || !c.fits(n, c.sizeOf(shard)) }
 	shunned := func(n nodeID) bool { return c.avoided(n) || c.copies[n] >= movesPerNode }
 	for {
 		m, ok := c.intended().bestMove(c.movable, shunned, busy)

@@ -5,7 +5,7 @@
 //
 //  1. never puts two replicas of a shard on one machine;
 //  2. gives no node more than twice the mean number of replicas;
-//  3. spreads each shard over as many zones as there are;
+//  3. spreads each shard over as many zones as there are, unless that would fill one node's disk before the others;
 //  4. keeps the nodes' loads within one replica of each other;
 //  5. gives each node few peers, so that two failures seldom meet in one shard;
 //  6. spreads a lost machine's replicas over the others.

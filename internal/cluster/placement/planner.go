@@ -38,6 +38,8 @@ type Condition struct {
 	Slow bool
 	// Fetching nodes lack the record of a delete, and refuse searches until they have it.
 	Fetching bool
+	// Crowded nodes will soon refuse writes. Their disks are well inside the margin that a copy must leave free, so a replica that they give up does not come straight back.
+	Crowded bool
 	// SpareBytes is how much of its disk copies may take.
 	SpareBytes uint64
 }

@@ -3,8 +3,6 @@ package placement
 import (
 	"testing"
 	"time"
-
-	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 const diskBytes = 4000
@@ -31,6 +29,7 @@ func (w *world) fill(t *testing.T, size func(shard int) uint64) {
 			}
 			free := diskBytes - min(diskBytes, used[n.ID])
 			w.Nodes[n.ID].SpareBytes = free - min(free, margin)
+			w.Nodes[n.ID].Crowded = free < diskBytes/20+margin/4
 		}
 		w.run(time.Second)
 	}
@@ -83,15 +82,13 @@ func TestBalancingMovesNoReplicaToADiskThatIsTooSmall(t *testing.T) {
 
 // The disks hold four full-grown replicas.
 func TestRepairLeavesRoomForReplicasToGrow(t *testing.T) {
-	known.Bug(t, "bug-repair-fills-a-disk.md", func(t *testing.T) {
-		w := repairedWhileSmall(t)
-		for size := uint64(100); size <= diskBytes/4; size += 10 {
-			w.fill(t, sized(size))
-		}
-		if got := w.survey(); got.maxLoad != 4 || w.unhealthy() > 0 {
-			t.Errorf("%d shards are not healthy: %+v", w.unhealthy(), got)
-		}
-	})
+	w := repairedWhileSmall(t)
+	for size := uint64(100); size <= diskBytes/4; size += 10 {
+		w.fill(t, sized(size))
+	}
+	if got := w.survey(); got.maxLoad != 4 || w.unhealthy() > 0 {
+		t.Errorf("%d shards are not healthy: %+v", w.unhealthy(), got)
+	}
 }
 
 func TestAnInterruptedCopyNeedsRoomOnlyForTheRest(t *testing.T) {

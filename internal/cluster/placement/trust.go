@@ -23,6 +23,8 @@ type conduct struct {
 	failures []time.Duration // the latest, oldest first
 	blamed   bool            // the latest of them is its present silence
 	quickAt  time.Duration   // when it was last not slow
+	// changedAt is when one of its shards was last changing its members.
+	changedAt time.Duration
 }
 
 // observeNodes keeps each node's conduct. While many are silent, that is the fault of none

@@ -111,4 +111,6 @@ On about 300 sample files, most of them from the tests of lnav, the times, level
 `ship` settles a time and a host by the file's lines. The level is the gateway's to read, so it goes by the lines of that file in one request, and a line that is sent alone may be a guess.
 Such a line may also get an `app` from its message's second word.
 
+A container that has gone quiet may or may not have more of a trace to write, and waiting for it would hold up the others. So [an interleaved trace can be split](bug-tools-time-splits-a-trace.md).
+
 A fuzzer found that the text beside an inner record voted in a layout that was closed, and panicked. Its input is in `testdata`.

@@ -30,10 +30,11 @@ the peers of a shard all gave up that same shard, and it ended in one zone. That
 
 **What only real processes showed.** The planner's tests passed, but a real node got its replica back 0.7 s after shedding it, and filled.
 Control still heard of the old files, took them for an interrupted copy, and reckoned that the copy back needed no room.
+And a move of 0.1 s fell between two of the rounds that start copies, so the node shed a second replica 0.5 s later, where one was enough. Every round now notes changes.
 
 **Measured** once, on six processes with disks of 2.5 GB, one killed, and lines that grew the fullest disk by about 0.2% a second near its limit. That disk peaked at 92%, and went from six replicas to four.
 No shard was short of a member after the repair, and the count equalled the 315,600 lines sent.
 
 **Limit.** A move must end before the rest of the disk is used. On disks of 0.6 GB, where one went from empty to 94% in 30 s, it did not, and the node was dropped from its shards as before. No write was refused at that point.
 
-**Test.** `TestRepairLeavesRoomForReplicasToGrow` and `crowding_test.go` in `internal/cluster/placement`.
+**Test.** `TestRepairLeavesRoomForReplicasToGrow` and `crowding_test.go` in `internal/cluster/placement`. `TestSeedsWithACrowdedNode` in the simulation begins a storm during the move.

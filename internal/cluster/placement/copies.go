@@ -76,7 +76,6 @@ type copier struct {
 // short of members or of disks with room, then those on draining nodes, then the unbalanced and the crowded.
 func (r *round) startCopies() {
 	r.outage.observe(r.View, r.now, r.policy.ReplaceAfter)
-	r.observeChanges()
 	r.wantsRoom = false
 	c := copier{round: r, copies: make([]int, len(r.Nodes)), inbound: make([]uint64, len(r.Nodes)), nodes: r.Map.NodesInUse()}
 	for i := range r.Map.Shards {

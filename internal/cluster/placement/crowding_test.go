@@ -91,3 +91,24 @@ func TestAShedReplicaIsNotMovedBackOntoItsOwnFiles(t *testing.T) {
 		t.Errorf("%d shards have lost a zone, after %d copies", w.narrowShards(), w.copies-before)
 	}
 }
+
+// A small replica can move between two of the rounds that start copies.
+func TestSheddingIsPacedThoughMovesAreQuick(t *testing.T) {
+	w := repairedWhileSmall(t)
+	w.Nodes[4].Crowded, w.Nodes[4].SpareBytes = true, 0
+	for range diskLag / round100ms {
+		for range 10 { // a whole move, with no time passing
+			for i, s := range w.Map.Shards {
+				if s.Learner != 0 {
+					w.readyAt[i][s.Learner] = 0
+				}
+			}
+			w.run(round100ms)
+			w.now -= round100ms
+		}
+		w.now += round100ms
+	}
+	if n := w.narrowShards(); n != 1 {
+		t.Errorf("before the disk could show a change, %d shards have lost a zone", n)
+	}
+}

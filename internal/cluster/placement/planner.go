@@ -163,6 +163,7 @@ func (p *Planner) Plan(v View, now time.Duration) []shardmap.Shard {
 	r.disputes = v.disputed()
 	p.cutOff = many(r.disputes, holders)
 	r.observeNodes(many(down, holders))
+	r.observeChanges()
 	for i := range v.Map.Shards {
 		r.observe(i)
 	}

@@ -27,6 +27,8 @@ type control struct {
 	listened time.Duration
 	members  []*end     // those that are sent the map
 	sessions []*session // by node ID
+	// crowded is the node whose disk is nearly full, or 0.
+	crowded shardmap.NodeID
 }
 
 // session is what the controller last heard from a node.
@@ -73,6 +75,7 @@ func (c *control) view() placement.View {
 			v.Nodes[id].Unfit = v.Nodes[id].Unfit || report.Failing
 		}
 	}
+	c.w.describeCrowding(&v)
 	return v
 }
 

@@ -38,4 +38,7 @@ If nobody answers, the read ends 1 s after its timeout. While it has spares it g
 **Cost.** The last row. Until its first byte arrives, a gateway behind a proxy looks the same whether it is distant or frozen, so any rule that keeps a timeout fails some healthy gateway.
 This one does so when two round trips take longer than the timeout and a second. A gateway that answers probes and is late with the read is still waited for, for 5 s.
 
+The cheap search before an export now fails after 3 s, not 7. A pause of 4.5 s then left the export with the default deadline, and it was cut short.
+So that search is tried twice, and an export with no `--timeout` fails after 9 s beside its one frozen gateway, where it took 14 s.
+
 **Test.** `TestAReadKeepsItsTimeoutBesideFrozenGateways`, `TestAReadPastItsTimeoutIsNotCutWhileItCanGoOn` and `watchdog_test.go` in `client`.

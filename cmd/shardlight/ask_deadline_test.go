@@ -131,3 +131,24 @@ func TestATailThatTimesOutBehindIsNotComplete(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+// The gateway pauses for longer than the client waits for the first, cheap search.
+func TestAnExportKeepsItsDeadlineAfterAGatewaysPause(t *testing.T) {
+	t.Parallel()
+	var searches atomic.Int64
+	var deadline atomic.Value
+	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		timeout := r.FormValue("timeout")
+		if r.URL.Path != "/api/v1/search" || searches.Add(1) == 1 {
+			<-r.Context().Done()
+			return
+		}
+		deadline.Store(timeout)
+		fmt.Fprintln(w, `{"summary":{"status":"complete","answered":[0]}}`)
+	}))
+	t.Cleanup(gateway.Close)
+	got := clustertest.Run(t, nil, "search", "--url", gateway.URL, "hello")
+	if timeout, _ := time.ParseDuration(fmt.Sprint(deadline.Load())); got.Code != 0 || timeout != exportTimeout {
+		t.Errorf("with a deadline of %v, got %+v", timeout, got)
+	}
+}

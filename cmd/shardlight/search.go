@@ -123,8 +123,13 @@ func (a *asker) search(ctx context.Context, request client.SearchRequest) error 
 
 // allShardsAnswer makes the cheapest search there is, with the default deadline.
 // An export needs a long one, but should not spend it waiting for a dead shard.
+// A failure says nothing of the shards, and the gateway may only have paused, so it is asked once more.
 func (a *asker) allShardsAnswer(ctx context.Context) bool {
-	_, summary, err := a.client.SearchAll(ctx, client.SearchRequest{From: "1ms", Newest: 1})
+	cheapest := client.SearchRequest{From: "1ms", Newest: 1}
+	_, summary, err := a.client.SearchAll(ctx, cheapest)
+	if err != nil {
+		_, summary, err = a.client.SearchAll(ctx, cheapest)
+	}
 	return err == nil && summary.Status != api.Partial
 }
 

@@ -105,6 +105,9 @@ func TestCommandRemembersFilesThatAreAway(t *testing.T) {
 	s.ship(400, "logs*/*.log")
 	s.rename("logs", "away")
 	s.write("logs2/other.log", "other\n")
+	if result := clustertest.Run(t, nil, s.args("logs*/*.log")...); result.Code != 1 || len(s.store.Records()) != 401 {
+		t.Fatalf("with busy logs away, ship exits %d, and %d lines are stored", result.Code, len(s.store.Records()))
+	}
 	s.ship(401, "logs*/*.log")
 	s.rename("away", "logs")
 	s.ship(401, "logs*/*.log")

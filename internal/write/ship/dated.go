@@ -147,6 +147,9 @@ func (t *tracker) copiesDatedFile(a *openedFile) verdict {
 		}
 		isStart, end := a.file.isStartOf(source.content, math.MaxInt64)
 		if isStart && t.isDatedCopy(a, source.cursor, end.offset) {
+			if current, _ := t.datesOf(a, source.cursor, end.offset); !current && source.info.ModTime().After(a.info.ModTime()) {
+				t.report.once("skipping %s, whose old dates are the start of %s: if it is an earlier run of a job, ship it with another --state", a.path, source.Path)
+			}
 			t.learnOldDirectory(source.cursor, a.path)
 			return t.setAside(a, source, end)
 		} else if isStart {

@@ -171,6 +171,19 @@ func (f *file) noteEnd(offset int64) {
 	}
 }
 
+// notePending records whether lines may be lost if the file is never seen again.
+func (f *file) notePending() {
+	unread := f.info.Size() > f.Offset && (f.held > 0 || f.info.ModTime().UnixNano() != f.Paused) // A preallocated file is longer than its text.
+	if f.packed {
+		unread = f.Finished == 0
+	}
+	f.Pending = unread || !f.Rotated && !f.packed && !deleted(f.info) && time.Since(f.info.ModTime()) < restsAfter
+	f.Lost = time.Time{}
+	if deleted(f.info) && !unread { // It was held to its end, so the next run need not report it.
+		f.Lost = time.Now()
+	}
+}
+
 // wasSilent reports whether a file's next text may have been written long after
 // the last. It goes by the file's times, since ship may not have been running.
 func (f *file) wasSilent() bool {

@@ -55,7 +55,7 @@ func runningOrStopped(t *testing.T, pattern string, story func(r *rig, poll func
 			poll()
 			r.sendOutbox()
 			r.checkInAnyOrder()
-			r.shipAfterDeletion()
+			r.ship()
 			r.checkInAnyOrder()
 		})
 	}
@@ -179,7 +179,7 @@ func TestEqualDatedGenerationsUnderAGlobAreAllSent(t *testing.T) {
 	tick()
 	r.log("app.log-20270106", "crash")
 	r.remove("app.log-20270105")
-	r.ship()
+	r.failsOnce(true)
 	r.checkInAnyOrder()
 }
 
@@ -311,7 +311,7 @@ func TestGenerationsWithEqualTimesAreOrderedByNumber(t *testing.T) {
 		r.must(os.Chtimes(r.path(name), when, when))
 	}
 	r.log("app.log", "new")
-	r.shipAfterDeletion()
+	r.failsOnce(true)
 	r.check()
 }
 

@@ -83,13 +83,10 @@ func TestACopyOfAFetchedLogIsSkipped(t *testing.T) {
 }
 
 func TestARunFailsOnceIfItsLogWasRotatedOutOfSight(t *testing.T) {
-	for how, c := range map[string]struct {
-		rotate func(r *rig)
-		fails  bool
-	}{
-		"renamed":   {func(r *rig) { r.rename("logs/app.log", "old/app.log.1"); r.logNow("logs/app.log", "new") }, true},
-		"truncated": {func(r *rig) { r.copy("logs/app.log", "old/app.log.1"); r.truncate("logs/app.log") }, true},
-		"ended":     {func(r *rig) { r.remove("logs/app.log") }, false},
+	for how, rotate := range map[string]func(r *rig){
+		"renamed":   func(r *rig) { r.rename("logs/app.log", "old/app.log.1"); r.logNow("logs/app.log", "new") },
+		"truncated": func(r *rig) { r.copy("logs/app.log", "old/app.log.1"); r.truncate("logs/app.log") },
+		"ended":     func(r *rig) { r.remove("logs/app.log") },
 	} {
 		t.Run(how, func(t *testing.T) {
 			r := newRig(t, "logs/*.log")
@@ -99,11 +96,8 @@ func TestARunFailsOnceIfItsLogWasRotatedOutOfSight(t *testing.T) {
 			r.logNow("logs/app.log", "read")
 			r.ship()
 			r.logNow("logs/app.log", "unread")
-			c.rotate(r)
-			if _, err := Run(t.Context(), r.config); (err != nil) != c.fails || !r.noticed("no copy was found") {
-				t.Errorf("%v, with notices %q", err, r.notices)
-			}
-			r.ship()
+			rotate(r)
+			r.failsOnce(true)
 		})
 	}
 }

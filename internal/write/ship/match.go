@@ -72,7 +72,10 @@ func (t *tracker) match(candidates []candidate) {
 // apply runs rules over opened files, by rank and then the oldest first, and returns those that all rules passed.
 func (t *tracker) apply(opened []*openedFile, rank func(*openedFile) int, rules ...func(*openedFile) verdict) []*openedFile {
 	slices.SortStableFunc(opened, func(a, b *openedFile) int {
-		return cmp.Or(cmp.Compare(rank(a), rank(b)), a.info.ModTime().Compare(b.info.ModTime()), olderName(a.path, b.path, a.log))
+		if order := cmp.Or(cmp.Compare(rank(a), rank(b)), a.info.ModTime().Compare(b.info.ModTime())); order != 0 {
+			return order
+		}
+		return olderName(a.path, b.path, a.log)
 	})
 	for _, rule := range rules {
 		opened = slices.DeleteFunc(opened, func(a *openedFile) bool {
@@ -343,6 +346,9 @@ func (t *tracker) byShorterCopy(a *openedFile) verdict { return t.inherit(a, sho
 // byElimination deals with files that hold no cursor's place.
 func (t *tracker) byElimination(a *openedFile) verdict {
 	if len(a.head) == 0 && (!a.original() || slices.ContainsFunc(t.files, a.mayBeInOldDirectoryOf)) { // it may yet become a copy of anything
+		for _, c := range t.idle {
+			c.Rotated = c.Rotated || len(c.Head) == 0 && a.log == c.Log && a.keptTimeOf(c) // An empty log was compressed, so none of it is lost.
+		}
 		return dismiss
 	}
 	if len(a.head) > 0 && (a.named != "" || a.owner != "") {

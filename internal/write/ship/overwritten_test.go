@@ -54,7 +54,7 @@ func TestAnOlderGenerationThatIsWrittenLateIsNoCopy(t *testing.T) {
 	tick()
 	r.appendText("app.log.1", "starting\n")
 	r.truncate("app.log")
-	r.shipAfterDeletion()
+	r.failsOnce(true)
 	r.written = []string{"starting", "starting"}
 	r.check()
 }
@@ -71,7 +71,7 @@ func TestANamedLogThatIsRewrittenLikeItsNeighbourIsNoCopy(t *testing.T) {
 		r.truncate(name)
 		r.appendText(name, "same\n")
 	}
-	r.shipAfterDeletion()
+	r.failsOnce(true)
 	r.written = []string{"worker", "worker-1", "same", "same"}
 	r.checkInAnyOrder()
 }

@@ -191,11 +191,11 @@ func (r *rig) ship() {
 	}
 }
 
-// shipAfterDeletion is ship for a log that may have been replaced unseen, which fails the run once.
-func (r *rig) shipAfterDeletion() {
+// failsOnce runs twice. Only the first run may fail, and only for a file that it cannot find.
+func (r *rig) failsOnce(want bool) {
 	r.t.Helper()
-	if _, err := Run(r.t.Context(), r.config); !r.noticed("no copy was found") {
-		r.must(err)
+	if _, err := Run(r.t.Context(), r.config); (err != nil) != want || want && !r.noticed("no copy was found") {
+		r.t.Errorf("%v, with notices %q", err, r.notices)
 	}
 	r.ship()
 }

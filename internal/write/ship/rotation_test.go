@@ -98,7 +98,7 @@ func TestRotation(t *testing.T) {
 					poll()
 					r.sendOutbox()
 					r.check()
-					r.shipAfterDeletion()
+					r.ship()
 					r.check()
 				})
 			}
@@ -113,7 +113,7 @@ func TestAFileThatOnlyStartsTheSameIsNew(t *testing.T) {
 	r.ship()
 	r.remove("app.log")
 	r.log("app.log", banner, "new", "more")
-	r.shipAfterDeletion()
+	r.failsOnce(true)
 	r.check()
 	if !r.noticed("can no longer be read") {
 		t.Errorf("notices: %q", r.notices)

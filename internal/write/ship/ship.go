@@ -424,6 +424,10 @@ func (s *shipper) finish() error {
 				return err
 			}
 		}
+		was := f.Pending
+		_ = f.stat() // failing that, the last scan's look stands
+		f.notePending()
+		s.batch.dirty = s.batch.dirty || f.Pending != was || !f.Lost.IsZero()
 	}
 	return s.batch.commit()
 }

@@ -83,6 +83,8 @@ type cursor struct {
 	Paused int64 `json:"paused,omitempty"`
 	// Finished is the size on disk of a compressed file that was read to its end.
 	Finished int64 `json:"finished,omitempty"`
+	// Pending says that the file had unread text when last seen, or was a log that had not come to rest.
+	Pending bool `json:"pending,omitempty"`
 	// Replaced says that the inode was seen to hold something else.
 	Replaced bool `json:"replaced,omitempty"`
 	// Deleted says that the file was seen to lose its last name.

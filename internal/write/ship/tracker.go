@@ -106,6 +106,7 @@ func (t *tracker) cursorsOf(log filename) iter.Seq[*cursor] {
 func (t *tracker) describe(s *state) {
 	s.Cursors = t.cursors()
 	for _, f := range t.files {
+		f.notePending()
 		if f.unsynced >= recentLines && !f.packed && !f.remnant {
 			_ = f.handle.use((*os.File).Sync) // not every file system can, and the marks still bound a repeat
 			f.unsynced = 0
@@ -243,6 +244,7 @@ func (t *tracker) replaced(f *file) error {
 
 func (t *tracker) retire(f *file) {
 	f.handle.Close()
+	f.notePending()
 	t.files = slices.DeleteFunc(t.files, func(other *file) bool { return other == f })
 	if !f.remnant && (len(f.Head) > 0 || !f.Replaced && !f.Deleted) {
 		t.idle = append(t.idle, f.cursor)
@@ -300,15 +302,15 @@ func (t *tracker) settle() error {
 	return t.sendStaleCuts()
 }
 
-// reportLost tells of a file that cannot be found. The run fails if its log goes on without it, since rotation has then
-// hidden or destroyed whatever was unread. An old generation, or a log that has ended, is deleted as a matter of course.
+// reportLost tells of a file that cannot be found. The run fails if more was expected from it, or if its log goes on
+// without it. An old generation or a resting log that was read to its end is deleted as a matter of course.
 func (t *tracker) reportLost(c *cursor) {
 	advice := ". If rotation puts files into another directory, name those too"
 	if c.Rotated {
 		advice = ""
 	}
 	tell := t.report.notice
-	if !c.Rotated && !c.Deleted && !missing(c.Path) {
+	if c.Pending || !c.Rotated && !c.Deleted && !missing(c.Path) {
 		tell = t.report.loss
 	}
 	isLaterGeneration := func(f *file) bool { return f.Log == c.Log && f.Rotated && f.Seen > c.Seen }

@@ -156,7 +156,7 @@ func TestANeighbourThatStartsTheSameIsNotSent(t *testing.T) {
 	r.appendText("private.log", tied("private"))
 	r.remove("app.log")
 	r.log("app.log", "new")
-	r.shipAfterDeletion()
+	r.failsOnce(true)
 	r.check()
 }
 

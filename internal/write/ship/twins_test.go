@@ -50,7 +50,7 @@ func TestTwinsThatAreRewrittenBetweenRunsAreBothSent(t *testing.T) {
 		r.truncate(name)
 		r.logUntimed(name, "same")
 	}
-	r.shipAfterDeletion()
+	r.failsOnce(true)
 	r.checkInAnyOrder()
 }
 

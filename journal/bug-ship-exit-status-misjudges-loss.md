@@ -12,7 +12,6 @@ Nor did it say that a file had unread text.
 **Fix.** A cursor is `pending` if its file had unread text, or was a log that had changed within 10 minutes. To lose such a file fails the run.
 A deleted file that was read to its end is not reported. An empty archive with an empty log's time of modification is that log.
 
-**What is left.** Two of the 19 remain, both `copytruncate` with `rotate 0`: lines that came after the last read would leave no trace, so it exits 1. If the log was empty at both looks, nothing is reported.
-A log that had rested and then vanishes gets a notice, and exit 0. To fail there too was rejected, since every clean-up of daily files or finished jobs would fail a run from cron.
+**What is left.** Two of the 19, both `copytruncate` with `rotate 0`, where [a loss would leave no trace](bug-ship-cannot-see-unread-lines.md).
 
 **Tests.** `TestAFileThatVanishesFailsARunUnlessItWasFinished`, `TestADeletedLogThatWasHeldToItsEndIsNotLost` and `TestAnEmptyLogMayBeRotatedAndCompressed` in `internal/write/ship`.

@@ -54,6 +54,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A request with no key is stored twice if its reply is lost](bug-retry-after-a-lost-reply.md)
 - [Two disks that go back unseen give a complete answer without saved lines](bug-rollback-without-witness.md)
 - [A round date in a logged object moves a line that has only a clock](bug-round-payload-date-moves-a-line.md)
+- [`ship` cannot tell whether a log that left no copy had unread lines](bug-ship-cannot-see-unread-lines.md)
 - [`ship` repeats a copy that leaves the same files as new lines would](bug-ship-cannot-tell-some-copies.md)
 - [A new writer's text after an unfinished packed stream adds garbled lines](bug-ship-garbles-text-after-unfinished-stream.md)
 - [A named pipe that is kept open can change its writer while `ship` is down](bug-ship-joins-writers-of-kept-pipe.md)
@@ -61,6 +62,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` does not read a directory that came and went before it looked](bug-ship-loses-unseen-directory.md)
 - [`ship` repeats a generation if its directory is copied between two unseen rotations](bug-ship-repeats-copy-between-rotations.md)
 - [`ship` skips a new numbered log that repeats its neighbour](bug-ship-skips-new-numbered-twin.md)
+- [`ship` takes a replay that was cut short for a copy of the next](bug-ship-skips-shorter-replay.md)
 - [`ship` stores a line as two at every `copytruncate` of a buffered log](bug-ship-tears-line-at-truncation.md)
 - [A stop tears a pipe's line if its writer pauses inside it](bug-stopped-ship-tears-paused-line.md)
 - [A lost disk that is put back after a successor's backup was restored doubles unkeyed lines in counts](bug-successor-and-disk-double-a-count.md)
@@ -353,6 +355,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship --follow` repeats a generation when the logs' directory is replaced by a copy](bug-ship-directory-replaced-by-copy.md)
 - [`ship` takes `**` for `*`](bug-ship-double-star-is-one-level.md)
 - [`ship` stores rotated files with equal text as one](bug-ship-drops-equal-generations.md)
+- [`ship` exits 1 after ordinary rotation, and 0 when unread files vanish](bug-ship-exit-status-misjudges-loss.md)
 - [`ship --follow` exits 0 on a pipe that it cannot read](bug-ship-exits-0-on-unreadable-pipe.md)
 - [`ship` sends logs again if their folder is absent when it starts](bug-ship-forgets-absent-files.md)
 - [`ship` garbles one line in each read of ISO-2022-JP](bug-ship-garbles-shifting-encodings.md)

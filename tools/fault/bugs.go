@@ -8,8 +8,11 @@ var bugs = map[string][]rig.Patch{
 	"early-ack": {{File: "internal/write/ingest/router.go", Old: "f.quorum.Add(from, m)", New: "($0 || true)"}},
 	// A replica confirms a batch while its fsync is still running.
 	"unsynced-ack": {{File: "internal/storage/vfs/os_linux.go", Old: "knobs.Sleep(", New: "go knobs.Sleep("}},
-	// A record that is added to the log is not synced.
-	"no-fsync": {{File: "internal/storage/store/wal/wal.go", Old: "\tif err := w.file.Sync(); err != nil {\n", New: "if w.records > 8 { return nil }\n$0"}},
+	// A record that is added to the log is not synced. Gateways forget their marks, or else those would show the loss, and answers be partial.
+	"no-fsync": {
+		{File: "internal/storage/store/wal/wal.go", Old: "\tif err := w.file.Sync(); err != nil {\n", New: "if w.records > 8 { return nil }\n$0"},
+		{File: "internal/replication/replica/marks_file.go", Old: "f.Marks.byShard.Store(s.id, &s.confirmed)", New: "_ = s"},
+	},
 	// A replica answers from what it has, without asking a peer.
 	"skipped-barrier": {{File: "internal/replication/replica/barrier.go", Old: "\tr.sendBarriers()\n", New: "\tif r.settle(r.lastRead, 0); true { return }\n$0"}},
 	// A gateway forgets the key of a request, so that a retry is stored again.

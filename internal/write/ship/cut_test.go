@@ -193,6 +193,7 @@ func TestAPackedPipeThatIsCutAtAnyByteAddsNoLines(t *testing.T) {
 }
 
 func TestTheRestOfAStoppedRunsPackedPipeIsRefused(t *testing.T) {
+	SkipIfShort(t)
 	for name, pack := range map[string]func([]byte) []byte{"gzip": gzipped, "UTF-16": wide, "tar in gzip": packers["tar in gzip"]} {
 		for _, short := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, " on a full disk: ", short), func(t *testing.T) {

@@ -88,6 +88,7 @@ func TestAContainersLineIsJoinedAcrossARotation(t *testing.T) {
 }
 
 func TestALastLineWithNoNewlineStaysInItsEvent(t *testing.T) {
+	SkipIfShort(t)
 	const event = "2027-01-05 09:00:01 ERROR query failed:\nduplicate key"
 	record := func(message string) string { return strings.TrimSpace(tied(message)) }
 	for _, c := range []struct {

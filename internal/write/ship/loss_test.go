@@ -137,6 +137,7 @@ func TestALogThatWasEmptyWhenLastSeenIsNotLostByCompression(t *testing.T) {
 
 // The state is copied while a run reads, which is what a kill leaves.
 func TestAKillBeyondTheBoundOfAPackedSpoolIsReported(t *testing.T) {
+	SkipIfShort(t)
 	for _, samePipe := range []bool{true, false} {
 		t.Run(fmt.Sprint("same pipe: ", samePipe), func(t *testing.T) {
 			t.Parallel()

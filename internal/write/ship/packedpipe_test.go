@@ -23,6 +23,7 @@ func unfinished(text []byte) []byte {
 
 // A supervisor keeps the pipe, and restarts both the service and ship.
 func TestANewWritersTextIsReadAfterAStoppedRunsPackedStream(t *testing.T) {
+	SkipIfShort(t)
 	for name, packs := range map[string][2]func([]byte) []byte{
 		"gzip after unfinished gzip": {unfinished, gzipped},
 		"text after unfinished gzip": {unfinished, func(text []byte) []byte { return append([]byte("\n"), text...) }},

@@ -75,6 +75,7 @@ func TestEveryFreeOutboxIsSentByTheNextRun(t *testing.T) {
 }
 
 func TestAFollowedNamedPipeOutlivesItsWriters(t *testing.T) {
+	SkipIfShort(t)
 	for _, late := range []bool{false, true} {
 		t.Run(fmt.Sprint("late=", late), func(t *testing.T) {
 			t.Parallel()

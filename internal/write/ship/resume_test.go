@@ -136,6 +136,7 @@ func TestARunTakesNoDirectoryThatAnotherMayComeBackTo(t *testing.T) {
 
 // The supervisor keeps the pipe, and the writer leaves while no ship runs.
 func TestAResumedNamedPipeEndsWithItsWriter(t *testing.T) {
+	SkipIfShort(t)
 	for rest, want := range map[string]string{"": "cut sho", "rt": "cut short"} {
 		r := newRig(t, "fifo")
 		r.must(syscall.Mkfifo(r.path("fifo"), 0o600))

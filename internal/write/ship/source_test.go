@@ -13,6 +13,7 @@ import (
 )
 
 func TestALargeNamedPipeThatIsTooFullToMarkGoesOn(t *testing.T) {
+	SkipIfShort(t)
 	for _, reads := range []int{1, 2, 4, 6} {
 		r := newRig(t, "fifo")
 		r.must(syscall.Mkfifo(r.path("fifo"), 0o600))

@@ -129,6 +129,7 @@ func TestAWriterThatWaitsAtANamedPipeMayBeNew(t *testing.T) {
 }
 
 func TestANamedPipesOldWriterFinishesItsLine(t *testing.T) {
+	SkipIfShort(t)
 	r := newRig(t, "fifo")
 	r.written = []string{"cut short"}
 	r.restartOnNamedPipe("rt\n", false)

@@ -44,6 +44,7 @@ func TestAnEmptyFileIsFollowedToAnyName(t *testing.T) {
 }
 
 func TestEqualGenerationsAreAllSent(t *testing.T) {
+	SkipIfShort(t)
 	for _, pattern := range []string{"app.log", "app.log*"} {
 		for _, copyTruncate := range []bool{false, true} {
 			t.Run(fmt.Sprint(pattern, copyTruncate), func(t *testing.T) {

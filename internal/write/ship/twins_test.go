@@ -38,6 +38,7 @@ func TestAYoungerNamedLogWithItsNeighboursTextIsSent(t *testing.T) {
 }
 
 func TestTwinsThatAreRewrittenBetweenRunsAreBothSent(t *testing.T) {
+	SkipIfShort(t)
 	r := newRig(t, "worker*")
 	names := []string{"worker", "worker-1"}
 	for _, name := range names {

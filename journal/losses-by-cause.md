@@ -43,4 +43,6 @@ A p99 of 740 jobs is too noisy to rank them. The last row may be a cost of up to
 - **That a design with a property test is safe.** Testers who had not written the code found new losses in three of the eight, each in the design's own test of evidence:
   irregular tie-breakers passed for precise times, a banner's fixed dates passed for dated text, and a gateway that had missed a delete [swallowed a resend](bug-missed-delete-swallows-resend.md).
   The last showed only in a recorded history under faults. Several of those tests were also written beside the code, and not before it.
+- **That a planted bug stays a bug.** Three of the fault tool's fifteen were no longer caught. Stored marks turned two of those losses into partial answers. The third, `own-clock`, dates lines a month early, and they now stay
+  with the fresh lines of their segment. They probably went before only because a resend had that segment rewritten, which [masks](batch-index.md) have replaced. Each got one more edit, so that it loses lines again.
 - **That a script which holds shows a fix.** A load that sends 61 precisely timed bodies 3,600 times is now stored once. So the check of statistics on 600 shards passed, with a sixtieth of its lines, though nothing had been done for it.

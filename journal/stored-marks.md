@@ -47,5 +47,5 @@ while the wrong answer also takes an operator who gives up nodes that are still 
 - The hint first looked only at the nodes of the shards. Control drops a dead node from those within 3 s, so on real processes it never came if the node went before control did.
   Now any node that has not been removed counts. The gateway has no link to one without replicas, so it takes that one for out of reach.
 - The fault tool's planted bug `no-fsync` was no longer caught as a missing line, in seven scenes of seven. After every machine had lost power, the gateways' files showed the loss, and the shards were stranded.
-  That is the new promise at work on real disks. The planted bug now also has gateways forget their marks, so the checker must still see the lost lines by itself.
+  That is the new promise at work on real disks. The planted bug now also has gateways forget their marks, so the checker must still see the lost lines by itself. So does `torn-log`.
 - The age of the last scrub was first to be a duration since the node's start if no scrub had ended. That would show a node in a crash loop as freshly checked. It is absent instead.

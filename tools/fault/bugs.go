@@ -8,10 +8,10 @@ var bugs = map[string][]rig.Patch{
 	"early-ack": {{File: "internal/write/ingest/router.go", Old: "f.quorum.Add(from, m)", New: "($0 || true)"}},
 	// A replica confirms a batch while its fsync is still running.
 	"unsynced-ack": {{File: "internal/storage/vfs/os_linux.go", Old: "knobs.Sleep(", New: "go knobs.Sleep("}},
-	// A record that is added to the log is not synced. Gateways forget their marks, or else those would show the loss, and answers be partial.
+	// A record that is added to the log is not synced.
 	"no-fsync": {
 		{File: "internal/storage/store/wal/wal.go", Old: "\tif err := w.file.Sync(); err != nil {\n", New: "if w.records > 8 { return nil }\n$0"},
-		{File: "internal/replication/replica/marks_file.go", Old: "f.Marks.byShard.Store(s.id, &s.confirmed)", New: "_ = s"},
+		forgetMarks,
 	},
 	// A replica answers from what it has, without asking a peer.
 	"skipped-barrier": {{File: "internal/replication/replica/barrier.go", Old: "\tr.sendBarriers()\n", New: "\tif r.settle(r.lastRead, 0); true { return }\n$0"}},
@@ -31,7 +31,11 @@ var bugs = map[string][]rig.Patch{
 	}
 $0`}},
 	// Lines arrive by the gateway's own clock, however wrong that is.
-	"own-clock": {{File: "internal/read/fanout/clock.go", Old: "return c.clock.read(cmp.Or(c.clock.offset.Load(), c.clock.guess.Load())).arrival(), nil", New: "if true { return time.Now().UnixNano(), nil }\n$0"}},
+	// A memory table expires with its oldest batch, or else the fresh lines beside those would keep them for a day.
+	"own-clock": {
+		{File: "internal/read/fanout/clock.go", Old: "return c.clock.read(cmp.Or(c.clock.offset.Load(), c.clock.guess.Load())).arrival(), nil", New: "if true { return time.Now().UnixNano(), nil }\n$0"},
+		{File: "internal/storage/store/expire.go", Old: "\toldest := s.active.minArrival\n", New: "$0 if len(s.active.batches) > 0 && oldest < s.horizon { s.horizon = s.active.source.Info().MaxArrival + 1 }\n"},
+	},
 	// A restore skips the batches that retention has passed, and counts them as restored.
 	"expired-restore": {{File: "internal/cluster/backup/gateway.go", Old: "for _, write := range writes {", New: "for i, write := range writes { if write.Batch.Arrival != p.batches[i].Arrival { continue }"}},
 	// A delete also takes the line after each one that matches.
@@ -41,7 +45,7 @@ $0`}},
 	// Nobody copies what a given-up node holds when it returns.
 	"forgotten-node": {{File: "internal/replication/replica/transfer.go", Old: "\tt.stage, t.at = toLookUp, r.now\n", New: "$0\tif t.peer.givenUp { t.missing = nil }\n"}},
 	// A log that has lost synced bytes passes for one with a torn tail.
-	"torn-log": {{File: "internal/storage/store/wal/wal.go", Old: " || uint64(at) < h.synced", New: ""}},
+	"torn-log": {{File: "internal/storage/store/wal/wal.go", Old: " || uint64(at) < h.synced", New: ""}, forgetMarks},
 	// A replica goes on when it is shown that it has been rolled back, by a mark or by the lack of the saved batch that one names.
 	"unnoticed-rollback": {
 		{File: "internal/replication/replica/rollback.go", Old: "r.lost, r.hole, r.history = true, 0, milestones{}", New: "r.repaired = lacked + 1"},
@@ -56,3 +60,7 @@ $0`}},
 	}
 `}},
 }
+
+// forgetMarks has a gateway load no marks. It goes with a bug that loses lines from two disks, since
+// stored marks would show that loss and make answers partial, and the checker would have nothing to find.
+var forgetMarks = rig.Patch{File: "internal/replication/replica/marks_file.go", Old: "f.Marks.byShard.Store(s.id, &s.confirmed)", New: "_ = s"}

@@ -6,7 +6,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 ## Open
 
 - [A busy tail leaves out late lines around an outage or a loss, with a gap](bug-busy-tail-skips-late-lines.md)
-- [Beside frozen gateways, a read passes its timeout by many seconds](bug-client-outwaits-its-timeout.md)
 - [A shard with one dead node and one disk that stores nothing is not moved to empty nodes](bug-dead-beside-a-disk-that-stores-nothing.md)
 - [After a zone dies, shards stay on two copies for 15 minutes](bug-dead-zone-waits.md)
 - [A stolen `gateway.pem` stays valid after `credentials revoke`, if an earlier release made it or the client is Java](bug-earlier-gateway-certificate-outlives-revoke.md)
@@ -16,7 +15,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Costly searches over many hours do not finish in 2 s](bug-long-searches-run-out-of-time.md)
 - [After a change of controller, `accept-loss` doubts a survivor that holds everything](bug-new-controller-doubts-a-whole-survivor.md)
 - [In overload, some searches are partial where they should be refused as busy](bug-overload-answers-partial.md)
-- [Repair can give a node more replicas than its disk will hold](bug-repair-fills-a-disk.md)
 - [A restart just after another node has died leaves their shards missing](bug-restart-beside-dead-peer.md)
 - [Lines that are restored while senders write stay for up to twice the retention](bug-restored-lines-outlive-retention.md)
 - [Two recoveries of control from one old map can give two nodes one ID](bug-second-recovery-reuses-an-id.md)
@@ -56,6 +54,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A request with no key is stored twice if its reply is lost](bug-retry-after-a-lost-reply.md)
 - [Two disks that go back unseen give a complete answer without saved lines](bug-rollback-without-witness.md)
 - [A round date in a logged object moves a line that has only a clock](bug-round-payload-date-moves-a-line.md)
+- [`ship` cannot tell whether a log that left no copy had unread lines](bug-ship-cannot-see-unread-lines.md)
 - [`ship` repeats a copy that leaves the same files as new lines would](bug-ship-cannot-tell-some-copies.md)
 - [A new writer's text after an unfinished packed stream adds garbled lines](bug-ship-garbles-text-after-unfinished-stream.md)
 - [A named pipe that is kept open can change its writer while `ship` is down](bug-ship-joins-writers-of-kept-pipe.md)
@@ -63,6 +62,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` does not read a directory that came and went before it looked](bug-ship-loses-unseen-directory.md)
 - [`ship` repeats a generation if its directory is copied between two unseen rotations](bug-ship-repeats-copy-between-rotations.md)
 - [`ship` skips a new numbered log that repeats its neighbour](bug-ship-skips-new-numbered-twin.md)
+- [`ship` takes a replay that was cut short for a copy of the next](bug-ship-skips-shorter-replay.md)
 - [`ship` stores a line as two at every `copytruncate` of a buffered log](bug-ship-tears-line-at-truncation.md)
 - [A stop tears a pipe's line if its writer pauses inside it](bug-stopped-ship-tears-paused-line.md)
 - [A lost disk that is put back after a successor's backup was restored doubles unkeyed lines in counts](bug-successor-and-disk-double-a-count.md)
@@ -94,6 +94,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Syslog senders that are over their rate hold the memory that other senders need](bug-capped-syslog-holds-memory.md)
 - [A replica that catches up on large batches kills both of its peers](bug-catch-up-kills-peers.md)
 - [`restore --check` says nothing of a missing part, or of lines that expired between two backups](bug-check-misses-two-holes.md)
+- [Beside frozen gateways, a read passes its timeout by many seconds](bug-client-outwaits-its-timeout.md)
 - [One host a year ahead makes searches partial and rebuilds slow](bug-clock-a-year-ahead.md)
 - [A line loses its only date, if the object that has it has no message or level](bug-clock-head-loses-its-date.md)
 - [If every clock jumps ahead while control is down, retention deletes lines early](bug-clocks-jump-unseen.md)
@@ -282,6 +283,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A node that returns after a loss deletes the last copy of the lost lines](bug-released-replica-deletes-last-copy.md)
 - [`status --wait` waits for a control member that was removed](bug-removed-control-blocks-status-wait.md)
 - [A restore leaves out lines that had expired, had been sent again, and were live at a delete](bug-renewed-lines-are-left-out.md)
+- [Repair can give a node more replicas than its disk will hold](bug-repair-fills-a-disk.md)
 - [A repair counts though a gateway knows of a saved batch that no replica has](bug-repair-lacks-a-saved-batch.md)
 - [A wrapped record with its `body` or `line` twice loses the second](bug-repeated-body-is-dropped.md)
 - [A delete that is repeated after its record was given up awaits no node](bug-repeated-delete-is-not-fenced.md)
@@ -353,6 +355,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship --follow` repeats a generation when the logs' directory is replaced by a copy](bug-ship-directory-replaced-by-copy.md)
 - [`ship` takes `**` for `*`](bug-ship-double-star-is-one-level.md)
 - [`ship` stores rotated files with equal text as one](bug-ship-drops-equal-generations.md)
+- [`ship` exits 1 after ordinary rotation, and 0 when unread files vanish](bug-ship-exit-status-misjudges-loss.md)
 - [`ship --follow` exits 0 on a pipe that it cannot read](bug-ship-exits-0-on-unreadable-pipe.md)
 - [`ship` sends logs again if their folder is absent when it starts](bug-ship-forgets-absent-files.md)
 - [`ship` garbles one line in each read of ISO-2022-JP](bug-ship-garbles-shifting-encodings.md)
@@ -432,6 +435,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` stores the random bytes of logrotate's `shred` as lines](bug-ship-stores-shredded-bytes.md)
 - [Lines that a second piped `ship` left in its outbox are never sent](bug-ship-strands-piped-lines.md)
 - [`ship` can swap two generations that were last written in one tick of the clock](bug-ship-swaps-tied-generations.md)
+- [`ship` skips a crash loop's generations if they hold only fixed dates](bug-ship-takes-fixed-dates-for-copies.md)
 - [`ship` stores a record in the future if it mentions a later date](bug-ship-takes-later-date.md)
 - [`ship` skips a numbered log that is rewritten with its neighbour's text](bug-ship-takes-numbered-twin-for-copy.md)
 - [`ship` stores a container's line as two if its rest comes late after a rotation](bug-ship-tears-container-line-at-rotation.md)

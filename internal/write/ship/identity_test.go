@@ -179,7 +179,7 @@ func TestEqualDatedGenerationsUnderAGlobAreAllSent(t *testing.T) {
 	tick()
 	r.log("app.log-20270106", "crash")
 	r.remove("app.log-20270105")
-	r.ship()
+	r.failsOnce(true)
 	r.checkInAnyOrder()
 }
 
@@ -311,7 +311,7 @@ func TestGenerationsWithEqualTimesAreOrderedByNumber(t *testing.T) {
 		r.must(os.Chtimes(r.path(name), when, when))
 	}
 	r.log("app.log", "new")
-	r.ship()
+	r.failsOnce(true)
 	r.check()
 }
 

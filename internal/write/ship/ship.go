@@ -82,6 +82,8 @@ type Config struct {
 	grace time.Duration
 	// short makes a test's disk count as too small for a spool that is kept whole.
 	short bool
+	// packedBytes is maxPackedBytes, unless a test lowers it.
+	packedBytes int64
 }
 
 // Progress is how far a run has come.
@@ -163,6 +165,7 @@ func Run(ctx context.Context, config Config) (Progress, error) {
 	s.batch.unzoned.tellTotals(s.report)
 	s.batch.unread.tellTotals(s.report)
 	s.batch.guessed.tellTotals(s.report)
+	s.batch.split.tellTotals(s.report)
 	return s.progress(), err
 }
 
@@ -303,6 +306,8 @@ func (s *shipper) run(ctx context.Context) error {
 	switch {
 	case err != nil:
 		return err
+	case s.report.lost && (finished || s.Follow):
+		return errors.New("some lines may be lost, as reported above")
 	case s.Follow && !finished && !s.pipeFailed():
 		return nil
 	case !finished || s.unsent() > 0:
@@ -377,6 +382,7 @@ func (s *shipper) read(ctx context.Context) error {
 			s.batch.unzoned.tellNew(s.report)
 			s.batch.unread.tellNew(s.report)
 			s.batch.guessed.tellNew(s.report)
+			s.batch.split.tellNew(s.report)
 			// Reading any sooner than the next commit would send nothing sooner.
 			s.wait(ctx, max(pollEvery, commitEvery-time.Since(s.batch.committed)), s.wake)
 		case len(s.tracker.abandoned) > 0, len(s.tracker.moving) > 0: // rotated while it was being read
@@ -418,6 +424,10 @@ func (s *shipper) finish() error {
 				return err
 			}
 		}
+		was := f.Pending
+		_ = f.stat() // failing that, the last scan's look stands
+		f.notePending()
+		s.batch.dirty = s.batch.dirty || f.Pending != was || !f.Lost.IsZero()
 	}
 	return s.batch.commit()
 }

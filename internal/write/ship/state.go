@@ -52,6 +52,8 @@ type cursor struct {
 	Modified int64 `json:"modified,omitempty"`
 	// Seen is when the cursor was made, in Unix nanoseconds.
 	Seen int64 `json:"seen,omitempty"`
+	// Began is a time before which none of the text was written, in Unix nanoseconds, or 0 if none is known.
+	Began int64 `json:"began,omitempty"`
 	// Rotated says that the file was no longer under the name that a program
 	// writes to, and Packed that it was compressed.
 	Rotated bool `json:"rotated,omitempty"`
@@ -81,6 +83,8 @@ type cursor struct {
 	Paused int64 `json:"paused,omitempty"`
 	// Finished is the size on disk of a compressed file that was read to its end.
 	Finished int64 `json:"finished,omitempty"`
+	// Pending says that the file had unread text when last seen, or was a log that had not come to rest.
+	Pending bool `json:"pending,omitempty"`
 	// Replaced says that the inode was seen to hold something else.
 	Replaced bool `json:"replaced,omitempty"`
 	// Deleted says that the file was seen to lose its last name.

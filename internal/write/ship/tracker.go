@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"iter"
 	"os"
 	"slices"
 	"time"
@@ -85,10 +86,27 @@ func (t *tracker) cursors() []*cursor {
 	return all
 }
 
+// cursorsOf returns those of a log's generations.
+func (t *tracker) cursorsOf(log filename) iter.Seq[*cursor] {
+	return func(yield func(*cursor) bool) {
+		for _, c := range t.idle {
+			if c.Log == log && !yield(c) {
+				return
+			}
+		}
+		for _, f := range t.files {
+			if f.Log == log && !f.remnant && !yield(f.cursor) {
+				return
+			}
+		}
+	}
+}
+
 // describe brings up to date a state that is about to be saved.
 func (t *tracker) describe(s *state) {
 	s.Cursors = t.cursors()
 	for _, f := range t.files {
+		f.notePending()
 		if f.unsynced >= recentLines && !f.packed && !f.remnant {
 			_ = f.handle.use((*os.File).Sync) // not every file system can, and the marks still bound a repeat
 			f.unsynced = 0
@@ -226,6 +244,7 @@ func (t *tracker) replaced(f *file) error {
 
 func (t *tracker) retire(f *file) {
 	f.handle.Close()
+	f.notePending()
 	t.files = slices.DeleteFunc(t.files, func(other *file) bool { return other == f })
 	if !f.remnant && (len(f.Head) > 0 || !f.Replaced && !f.Deleted) {
 		t.idle = append(t.idle, f.cursor)
@@ -283,17 +302,25 @@ func (t *tracker) settle() error {
 	return t.sendStaleCuts()
 }
 
+// reportLost tells of a file that cannot be found. The run fails if more was expected from it, or if its log goes on
+// without it. An old generation or a resting log that was read to its end is deleted as a matter of course.
 func (t *tracker) reportLost(c *cursor) {
 	advice := ". If rotation puts files into another directory, name those too"
 	if c.Rotated {
 		advice = ""
 	}
+	tell := t.report.notice
+	if c.Pending || !c.Rotated && !c.Deleted && !missing(c.Path) {
+		tell = t.report.loss
+	}
+	isLaterGeneration := func(f *file) bool { return f.Log == c.Log && f.Rotated && f.Seen > c.Seen }
 	switch {
-	case len(c.Head) == 0 && (c.Rotated || c.Deleted || c.Replaced):
+	// An empty file leaves no text to know its copy by, so that is read as a new generation.
+	case len(c.Head) == 0 && (c.Rotated || c.Deleted || c.Replaced || slices.ContainsFunc(t.files, isLaterGeneration)):
 	case c.Replaced:
-		t.report.notice("%s was truncated or replaced, and no copy was found: anything written after byte %d can no longer be read%s", c.Path, c.Offset, advice)
+		tell("%s was truncated or replaced, and no copy was found: anything written after byte %d can no longer be read%s", c.Path, c.Offset, advice)
 	default:
-		t.report.notice("%s is gone, and no copy was found: unless it comes back, anything written after byte %d can no longer be read%s", c.Path, c.Offset, advice)
+		tell("%s is gone, and no copy was found: unless it comes back, anything written after byte %d can no longer be read%s", c.Path, c.Offset, advice)
 	}
 }
 

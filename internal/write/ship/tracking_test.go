@@ -44,6 +44,7 @@ func TestAnEmptyFileIsFollowedToAnyName(t *testing.T) {
 }
 
 func TestEqualGenerationsAreAllSent(t *testing.T) {
+	SkipIfShort(t)
 	for _, pattern := range []string{"app.log", "app.log*"} {
 		for _, copyTruncate := range []bool{false, true} {
 			t.Run(fmt.Sprint(pattern, copyTruncate), func(t *testing.T) {
@@ -156,7 +157,7 @@ func TestANeighbourThatStartsTheSameIsNotSent(t *testing.T) {
 	r.appendText("private.log", tied("private"))
 	r.remove("app.log")
 	r.log("app.log", "new")
-	r.ship()
+	r.failsOnce(true)
 	r.check()
 }
 

@@ -38,6 +38,7 @@ func TestAYoungerNamedLogWithItsNeighboursTextIsSent(t *testing.T) {
 }
 
 func TestTwinsThatAreRewrittenBetweenRunsAreBothSent(t *testing.T) {
+	SkipIfShort(t)
 	r := newRig(t, "worker*")
 	names := []string{"worker", "worker-1"}
 	for _, name := range names {
@@ -50,7 +51,7 @@ func TestTwinsThatAreRewrittenBetweenRunsAreBothSent(t *testing.T) {
 		r.truncate(name)
 		r.logUntimed(name, "same")
 	}
-	r.ship()
+	r.failsOnce(true)
 	r.checkInAnyOrder()
 }
 

@@ -20,14 +20,14 @@ type neighbours struct {
 
 // gatherEvidence fills in what is known of the open record from outside its message.
 func (b *Builder) gatherEvidence(e *text.Evidence) {
-	e.Layouts, e.Source, e.Sent, e.Previous = &b.layouts, 0, b.clock.Near, b.previous
+	e.Layouts, e.Source, e.Sent, e.Previous = &b.layouts, 0, b.clock.Present(), b.previous
 	e.Observed, e.TimeKnown = b.timeObserved, b.hasTime && !b.timeObserved
 	if b.observed != 0 {
 		e.Sent = b.observed
 	}
 	for i := b.open; i < len(b.fields); i++ {
 		switch b.fields[i].Name {
-		case "log_file", "filename", "log.file.path", "container", "service", "app":
+		case "log_file", "filename", "log.file.path", "container", "service", "app", "job", "host":
 			e.Source = 31*e.Source + xxh3.HashString(b.fields[i].Value)
 		}
 	}

@@ -34,7 +34,7 @@ $0`}},
 	// A memory table expires with its oldest batch, or else the fresh lines beside those would keep them for a day.
 	"own-clock": {
 		{File: "internal/read/fanout/clock.go", Old: "return c.clock.read(cmp.Or(c.clock.offset.Load(), c.clock.guess.Load())).arrival(), nil", New: "if true { return time.Now().UnixNano(), nil }\n$0"},
-		{File: "internal/storage/store/expire.go", Old: "\toldest := s.active.minArrival\n", New: "$0 if len(s.active.batches) > 0 && oldest < s.horizon { s.horizon = s.active.source.Info().MaxArrival + 1 }\n"},
+		{File: "internal/storage/store/expire.go", Old: "\tinfo, oldest := s.active.source.Info(), s.active.minArrival\n", New: "$0 if len(s.active.batches) > 0 && oldest < s.horizon { s.horizon = s.active.source.Info().MaxArrival + 1 }\n"},
 	},
 	// A restore skips the batches that retention has passed, and counts them as restored.
 	"expired-restore": {{File: "internal/cluster/backup/gateway.go", Old: "for _, write := range writes {", New: "for i, write := range writes { if write.Batch.Arrival != p.batches[i].Arrival { continue }"}},

@@ -12,7 +12,7 @@ import (
 
 // Version is the protocol's version. Both ends must have the same, so raising it means stopping
 // every member at once. A new message or field should wait for a cluster version instead: see shardmap.ClusterVersion.
-const Version = 3
+const Version = 4
 
 const (
 	magic = "SHLT"

@@ -15,8 +15,9 @@ import (
 
 // earlierProtocols has all that a member of each earlier version sends: to open the search lane, and to refuse a greeting.
 var earlierProtocols = []struct{ hello, refusal, complaint string }{
-	{"SHLT\x01\x01", "SHLT\x01\x00", "protocol version 1, and this one 3"},
-	{"SHLT\x02\x01\x00\x00", "SHLT\x02\x00\x00\x00", "protocol version 2, and this one 3"},
+	{"SHLT\x01\x01", "SHLT\x01\x00", "protocol version 1, and this one 4"},
+	{"SHLT\x02\x01\x00\x00", "SHLT\x02\x00\x00\x00", "protocol version 2, and this one 4"},
+	{"SHLT\x03\x01\x00\x00", "SHLT\x03\x00\x00\x00", "protocol version 3, and this one 4"},
 }
 
 func listen(t *testing.T) net.Listener {
@@ -88,7 +89,7 @@ func TestAnEarlierDiallerIsRefused(t *testing.T) {
 		conn.Close()
 		stop()
 		// Every version reads these six bytes, and reports the version in them.
-		if !strings.HasPrefix(string(answer), "SHLT\x03\x00") {
+		if !strings.HasPrefix(string(answer), "SHLT\x04\x00") {
 			t.Errorf("the answer is %q", answer)
 		}
 		if !strings.Contains(log.String(), earlier.complaint) {

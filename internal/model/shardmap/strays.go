@@ -95,7 +95,7 @@ func (s *Strays) Any() bool { return s.Until != 0 || s.Unsurveyed != 0 }
 
 // Strays returns the rule for every shard, with Shard yet to be set. All must apply it, so that the copies of a batch agree on its home.
 func (m *Map) Strays() Strays {
-	if s := m.StraysEver(); m.Horizon-int64(m.Retention()) <= s.Until {
+	if s := m.StraysEver(); s.Any() && m.EarliestHorizon()-int64(m.Retentions().Longest) <= s.Until {
 		return s
 	}
 	return Strays{}

@@ -2,8 +2,10 @@ package shardmap
 
 import (
 	"testing"
+	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/settings"
 )
 
 func TestALossThatMissedAGrowthIsFencedLate(t *testing.T) {
@@ -112,6 +114,22 @@ func TestOnlyABatchThatIsDatedAcrossAGrowthPassesForUnsurveyed(t *testing.T) {
 		}
 		if moves != c.moves {
 			t.Errorf("%+v: moves is %t", c, moves)
+		}
+	}
+}
+
+func TestStraysLastUntilEveryDatasetsHaveExpired(t *testing.T) {
+	const day = 24 * time.Hour
+	for retention, lasts := range map[time.Duration]bool{0: true, 400 * day: true, 2 * day: false} {
+		stages := growthStages()
+		m := stages[len(stages)-1]
+		m.Shards[0] = m.FenceLate(m.Shards[0], int64(1000*day))
+		m.Settings = settings.Of(
+			settings.Datasets.Put("default", settings.Dataset{Retention: settings.Retention(day)}),
+			settings.Datasets.Put("payments", settings.Dataset{Retention: settings.Retention(retention)}))
+		m.MovePresent(int64(1010 * day))
+		if rule := m.Strays(); rule.Any() != lasts {
+			t.Errorf("after 10 days of a retention of %v, the rule is %+v", retention, rule)
 		}
 	}
 }

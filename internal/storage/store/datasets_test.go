@@ -230,3 +230,25 @@ func TestASmallDatasetThatIsKeptLongKeepsOnlyItsOwnBytes(t *testing.T) {
 	}
 	t.Logf("%+v beside %+v", got, want)
 }
+
+// A removed dataset's horizon rises once and then stands, while the others go on taking lines during the rewrites.
+func TestARemovedDatasetLeavesTheDiskHoweverLateItIsRewritten(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		m := &datasetModel{fs: vfs.NewMem(), horizons: map[string]int64{}}
+		m.open(t)
+		m.send(t, 5)
+		must(t, m.store.Flush())
+		m.expire("debug", int64(1000+m.sent))
+		m.sent = 1100 // Much later, and for another dataset.
+		m.send(t, 1)
+		if restarts {
+			must(t, m.store.Close())
+			m.open(t)
+		}
+		settle(t, m.store)
+		if left := m.store.Holdings()[line.DatasetNamed("debug")].Lines; left != 0 {
+			t.Errorf("with a restart %v: %d lines are left", restarts, left)
+		}
+		must(t, m.store.Close())
+	}
+}

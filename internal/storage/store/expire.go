@@ -26,7 +26,9 @@ func (s *Store) Expire(horizon int64, others ...line.Horizon) {
 	if rose {
 		s.horizon = horizon
 	}
+	before := s.horizons
 	s.horizons = horizons
+	s.noteSlack(before)
 	latest := s.latestHorizon()
 	mayHaveExpired := func(sum *summary) bool { return sum.firstToExpire < latest }
 	if s.activeIsOld() || slices.ContainsFunc(s.view.summaries, mayHaveExpired) {

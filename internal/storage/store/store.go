@@ -87,7 +87,8 @@ type Store struct {
 	// horizon is the default dataset's, and horizons are the others'.
 	horizon  int64
 	horizons line.Horizons
-	mask     *segment.Mask // the copies that later ones have replaced, or nil
+	slack    map[line.Dataset]int64 // see noteSlack
+	mask     *segment.Mask          // the copies that later ones have replaced, or nil
 	nextFile uint64
 	closing  bool
 

@@ -23,7 +23,26 @@ func (s *Store) overdueBefore(d line.Dataset) int64 {
 	if horizon == noHorizon {
 		return noHorizon
 	}
-	return horizon - s.keptFor(d)/5
+	if d != 0 {
+		return horizon - s.slack[d]
+	}
+	return horizon - s.keptFor(d)/overdueShare
+}
+
+const overdueShare = 5
+
+// noteSlack records a fifth of the retention for each dataset whose horizon has just risen. Only then does a horizon tell the
+// retention: that of a removed dataset stands still, so its last batches would never be overdue by a later reckoning.
+// A horizon that has not risen since Open has no slack. The caller holds mu.
+func (s *Store) noteSlack(before line.Horizons) {
+	if s.slack == nil {
+		s.slack = map[line.Dataset]int64{}
+	}
+	for _, h := range s.horizons {
+		if h.Arrival > before.Of(h.Dataset) {
+			s.slack[h.Dataset] = s.keptFor(h.Dataset) / overdueShare
+		}
+	}
 }
 
 // nextToTrim returns the first file that has not expired, but may have a batch that is overdue, or nil. The caller holds mu.

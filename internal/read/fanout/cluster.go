@@ -7,7 +7,6 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -109,12 +108,12 @@ func (c *Cluster) adopt(m *shardmap.Map) {
 	defer c.nodesMu.Unlock()
 	v := &topology{Map: m, replicas: make([][]*scatter.Node, len(m.Shards)), byID: map[shardmap.NodeID]*scatter.Node{}}
 	nodes := map[wire.Target]*scatter.Node{}
-	preferred := map[*scatter.Node]int{}
-	for i, shard := range m.Shards {
+	for i, order := range preferences(m.Shards) {
 		var replicas []*scatter.Node
-		for _, id := range shard.Members {
+		for _, id := range order {
 			n := m.Node(id)
-			if n == nil || n.Address == "" {
+			if n == nil || n.Address == "" || !m.Shards[i].IsMember(id) {
+				replicas = append(replicas, new(scatter.Node)) // It keeps the place, and is never connected.
 				continue
 			}
 			target := wire.NodeTarget(m, id)
@@ -124,11 +123,6 @@ func (c *Cluster) adopt(m *shardmap.Map) {
 				v.machines = append(v.machines, cmp.Or(n.Machine, n.Name))
 			}
 			replicas, v.byID[id] = append(replicas, nodes[target]), nodes[target]
-		}
-		// Every gateway makes the same choice, which spreads the shards evenly.
-		slices.SortStableFunc(replicas, func(a, b *scatter.Node) int { return preferred[a] - preferred[b] })
-		if len(replicas) > 0 {
-			preferred[replicas[0]]++
 		}
 		v.replicas[i] = replicas
 	}

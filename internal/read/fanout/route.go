@@ -29,6 +29,7 @@ type route struct {
 	link        *wire.Link
 	sector      atomic.Pointer[sector]
 	directUntil atomic.Int64
+	echoing     atomic.Bool // an Echo awaits its answer
 
 	// These describe the node as a relay.
 	carried    sync.Map     // a path's heard, for each node that it has relayed to. Their requests end with its connection.

@@ -22,7 +22,8 @@ const (
 // usually takes. It is safe for concurrent use, and ready when zero.
 type Fleet struct {
 	debt, silentDebt debt
-	typical          atomic.Int64             // a moving average of the searches' median round
+	typical          atomic.Int64 // a moving average of the searches' median round
+	searches         atomic.Uint32
 	records          atomic.Pointer[[]record] // by shard
 }
 

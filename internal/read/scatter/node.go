@@ -24,6 +24,7 @@ type Node struct {
 	away         atomic.Bool // SetCold has yet to take effect
 	coldUntil    atomic.Int64
 	slowness     slowness
+	spell        slowSpell
 	backlog      backlog
 }
 

@@ -20,16 +20,8 @@ const (
 	forgetLossesAfter = 5 * time.Second
 )
 
-// A shard is slow once most of its first rounds, for slowFor, have ended minSlow
-// after the median and at three times it.
-const (
-	minSlow = 200 * time.Millisecond
-	slowFor = 10 * time.Second
-	// maxSlowScore is how many more timely rounds than late ones end a slow spell.
-	maxSlowScore = 4
-	// forgetSlowAfter ends a spell that no search has confirmed.
-	forgetSlowAfter = time.Minute
-)
+// A shard's first round is late if it ends minSlow after the median, and at three times it.
+const minSlow = 200 * time.Millisecond
 
 // record is what a gateway's searches know between them of one shard. Lost updates do no harm.
 type record struct {
@@ -37,8 +29,7 @@ type record struct {
 	debt     debt
 	hedgedAt atomic.Int64
 
-	slowScore         atomic.Int32
-	slowSince, slowAt atomic.Int64
+	spell slowSpell
 }
 
 func (f *Fleet) recordsOf(shards int) []record {
@@ -72,22 +63,6 @@ func (r *record) allows(losses int64, now Time) bool {
 	return r.debt.Load() <= (losses-1)*roundsPerLoss || r.lapsed(now)
 }
 
-// ended notes whether a first round was late.
-func (r *record) ended(late bool, now Time) {
-	score := r.slowScore.Load()
-	if !late {
-		if score > 0 {
-			r.slowScore.Store(score - 1)
-		}
-		return
-	}
-	if score == 0 || now-Time(r.slowAt.Load()) > forgetSlowAfter {
-		r.slowSince.Store(int64(now))
-	}
-	r.slowAt.Store(int64(now))
-	r.slowScore.Store(min(score+1, maxSlowScore))
-}
-
 // SlowShards lists the shards that keep holding searches up, whichever replica is asked.
 func (f *Fleet) SlowShards(now Time) (slow []line.ShardID) {
 	records := f.records.Load()
@@ -95,9 +70,7 @@ func (f *Fleet) SlowShards(now Time) (slow []line.ShardID) {
 		return nil
 	}
 	for i := range *records {
-		r := &(*records)[i]
-		last := Time(r.slowAt.Load())
-		if r.slowScore.Load() > maxSlowScore/2 && last-Time(r.slowSince.Load()) >= slowFor && now-last <= forgetSlowAfter {
+		if (*records)[i].spell.lasting(now) {
 			slow = append(slow, line.ShardID(i))
 		}
 	}

@@ -110,16 +110,23 @@ func (s *Scatter) running(id line.ShardID, serial uint32) (*shard, *attempt) {
 // round, or nil. It may be one that is already being asked, if repeat is set.
 func (s *Scatter) choose(sh *shard, repeat bool, now Time) (best *Node) {
 	var least time.Duration
+	second := 1 // Hedges keep to one replica.
+	if sh.inFlight() == 0 {
+		second = s.standIn
+	}
 	for rank, node := range s.config.Replicas(sh.id) {
 		tried, failed := sh.history(node)
 		if failed || tried > 0 && !repeat || !node.up.Load() {
 			continue
 		}
 		cost := node.Cost(now) + time.Duration(tried)*costTried
-		if node == sh.home {
+		switch {
+		case node == sh.home:
 			cost -= costReopen
-		} else if rank > 0 {
-			cost += costCold + time.Duration(rank-1)*costColder
+		case rank == second:
+			cost += costCold
+		case rank > 0:
+			cost += costCold + costColder
 		}
 		if best == nil || cost < least {
 			best, least = node, cost

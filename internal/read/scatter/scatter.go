@@ -92,6 +92,8 @@ type Scatter struct {
 	// same silent node raise it meanwhile, and that is no sign of overload.
 	typical time.Duration
 	warned  bool
+	// standIn is the rank of the replica that this search asks where the first is down or passed over. Searches alternate.
+	standIn int
 	serial  uint32
 	stats   Stats
 	actions []Action
@@ -109,6 +111,7 @@ func (s *Scatter) Reset(config Config) {
 	*s = Scatter{
 		config: config, shards: shards, actions: s.actions[:0],
 		records: config.Fleet.recordsOf(config.Shards), typical: time.Duration(config.Fleet.typical.Load()),
+		standIn: 2 - int(config.Fleet.searches.Add(1)%2),
 	}
 }
 

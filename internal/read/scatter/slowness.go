@@ -65,8 +65,11 @@ func (s *Scatter) learn(sh *shard, winner *attempt, now Time) {
 		if first == winner || first.running && sample > first.node.slowness.at(now) {
 			first.node.slowness.observe(sample, now)
 		}
+		if late := s.farBehind(now - first.start); first == winner || first.running && late {
+			first.node.spell.observe(late, now)
+		}
 	}
-	record.ended(s.medianReply != 0 && took > max(s.medianReply+minSlow, 3*s.medianReply), now)
+	record.spell.observe(s.medianReply != 0 && took > max(s.medianReply+minSlow, 3*s.medianReply), now)
 }
 
 // slownessOf compares a time with the search's median reply, once that is known.
@@ -76,4 +79,20 @@ func (s *Scatter) slownessOf(took time.Duration) float64 {
 		return 0
 	}
 	return min(math.Log2(float64(took+minDelay)/float64(s.medianReply+minDelay)), maxSlowness)
+}
+
+// farBehind reports whether a time is further beyond the search's median than healthy machines are.
+// Those differ in speed by up to two times, and zones are some milliseconds apart.
+func (s *Scatter) farBehind(took time.Duration) bool {
+	const distance = 10 * time.Millisecond
+	return s.medianReply != 0 && took > max(s.medianReply+distance, s.medianReply*9/4)
+}
+
+// Slow reports whether the node has lately, and for some time, been far behind in most of its searches.
+func (n *Node) Slow(now Time) bool { return n.spell.lasting(now) }
+
+// Compared reports whether a search has lately compared the node with others.
+func (n *Node) Compared(now Time) bool {
+	sampled := Time(n.slowness.sampled.Load())
+	return sampled != 0 && now-sampled <= forgetSlowAfter
 }

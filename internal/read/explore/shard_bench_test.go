@@ -62,6 +62,7 @@ func benchmarkShard(b *testing.B, shape gen.Shape) {
 	defer profile(b, shape)()
 	var spent []time.Duration
 	var secondRounds int
+	byKind := map[string]time.Duration{}
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	s.sentBytes = 0
@@ -74,6 +75,7 @@ func benchmarkShard(b *testing.B, shape gen.Shape) {
 		if now-last > *shardSlow {
 			b.Logf("%v: %.200s", now-last, job.text)
 		}
+		byKind[job.kind] += now - last
 		spent, last = append(spent, now-last), now
 	}
 	runtime.ReadMemStats(&after)
@@ -84,6 +86,9 @@ func benchmarkShard(b *testing.B, shape gen.Shape) {
 	slices.Sort(spent)
 	n := float64(len(spent))
 	b.ReportMetric(0, "ns/op")
+	for kind, share := range byKind { // These add up to the mean.
+		b.ReportMetric(share.Seconds()*1e6/n, "µs-"+kind)
+	}
 	b.ReportMetric(total.Seconds()*1000/n, "CPU-ms")
 	b.ReportMetric(spent[len(spent)/2].Seconds()*1000, "p50-CPU-ms")
 	b.ReportMetric(spent[len(spent)*99/100].Seconds()*1000, "p99-CPU-ms")
@@ -97,21 +102,23 @@ func benchmarkShard(b *testing.B, shape gen.Shape) {
 const maxJobs = 3000
 
 type shardJob struct {
-	text     string
-	plan     query.Encoded
-	from, to int64
+	kind, text string
+	plan       query.Encoded
+	from, to   int64
 }
 
 func newShardJob(text string, end time.Time) shardJob {
-	return shardJob{text, syntax.MustEncode(text), end.Add(-jobRange).UnixNano(), end.UnixNano()}
+	return shardJob{text: text, plan: syntax.MustEncode(text), from: end.Add(-jobRange).UnixNano(), to: end.UnixNano()}
 }
 
 func (s *benchShard) drawJobs(seed uint64, n int) (jobs []shardJob) {
 	const apart = 2 * time.Millisecond
 	queries, kinds := s.lines.Queries(seed), slices.DeleteFunc([]string{*shardKind}, func(kind string) bool { return kind == "" })
 	for i := range n {
-		text := queries.Next(shardEnd.Add(-jobRange), shardEnd, kinds...).Filter.String()
-		jobs = append(jobs, newShardJob(text, shardEnd.Add(-time.Duration(n-i)*apart)))
+		drawn := queries.Next(shardEnd.Add(-jobRange), shardEnd, kinds...)
+		job := newShardJob(drawn.Filter.String(), shardEnd.Add(-time.Duration(n-i)*apart))
+		job.kind = drawn.Kind
+		jobs = append(jobs, job)
 	}
 	return jobs
 }

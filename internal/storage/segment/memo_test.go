@@ -85,7 +85,7 @@ func TestExpressionsOverLargeGroupsAreSieved(t *testing.T) {
 
 func TestTheMemoKeepsWhatWasUsedLast(t *testing.T) {
 	var m memo
-	rows := rowset.Freeze(new(rowset.Arena).Full(MaxLines))
+	rows := rowset.Freeze(slices.Repeat(rowset.Set{0xff}, rowset.Words(MaxLines)))
 	for id := range table.ID(200) {
 		m.put(id, findings{exact: matches{Frozen: rows}})
 		_, hasFirst := m.get(0)

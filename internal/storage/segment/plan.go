@@ -211,8 +211,6 @@ func (n *node) filter(c table.Cursor, sets *rowset.Arena, live rowset.Set) {
 	case query.OrInName:
 		keepWithNames(c, sets, matchingNames(c, n.name), live)
 	default:
-		matched := sets.New(64 * len(live))
-		c.Match(n.leaf, live, matched)
-		copy(live, matched)
+		c.Match(n.leaf, live)
 	}
 }

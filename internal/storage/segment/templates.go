@@ -89,7 +89,9 @@ func rowsWithWordsInSlots(c table.Cursor, sets *rowset.Arena, live rowset.Set) r
 	among.AndNot(ungrouped)
 	for _, leaf := range slotWordLeaves() {
 		if c.MayMatch(leaf) {
-			c.Match(leaf, among, found)
+			matched := sets.Clone(among)
+			c.Match(leaf, matched)
+			found.Or(matched)
 		}
 	}
 	return found

@@ -1,9 +1,11 @@
 package columnar
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/segment/packed"
@@ -60,41 +62,91 @@ type leafMatch struct {
 	arrays, unsure rowset.Set
 }
 
-func (c *cursor) Match(leaf *table.Leaf, live, out rowset.Set) {
+func (c *cursor) Match(leaf *table.Leaf, live rowset.Set) {
 	defer c.sets.Release(c.sets.Mark())
-	m := leafMatch{cursor: c, leaf: leaf, patterns: c.groups.Matcher(leaf.Leaf, c.sets), live: c.sets.Clone(live)}
-	if leaf.Tests(table.Message, "") {
-		found := c.sets.New(c.lines)
-		m.matchEntries(table.Message, func() rowset.Set { return live }, found)
-		found.And(live)
-		out.Or(found)
-		m.live.AndNot(found)
-		m.counted = 0
+	m := leafMatches.Get().(*leafMatch)
+	m.cursor, m.leaf, m.live = c, leaf, live
+	m.patterns.Start(&c.groups, leaf.Leaf, c.groupsTestedBy(leaf), c.sets)
+	out := c.sets.New(c.lines)
+	if m.mayMatchIn(table.Message) {
+		m.matchEntries(table.Message, func() rowset.Set { return live }, out)
 	}
-	var streams rowset.Set
-	pending := !m.live.Empty()
-	for column := table.Rare; pending && column < len(c.segment.columns); column++ {
-		col := &c.segment.columns[column]
-		if col.Entries == 0 || !leaf.Tests(column, col.Name) {
+	m.matchFields(out)
+	live.And(out)
+	m.patterns.Close()
+	*m = leafMatch{}
+	leafMatches.Put(m)
+}
+
+var leafMatches = sync.Pool{New: func() any { return new(leafMatch) }}
+
+// groupsTestedBy returns a range with the groups of all the columns whose whole values a leaf tests.
+func (c *cursor) groupsTestedBy(leaf *table.Leaf) pattern.Range {
+	first, end := math.MaxInt, 0
+	for column := range c.segment.columns {
+		if col := &c.segment.columns[column]; col.groups.Count > 0 && testsWhole(leaf, column, col.Name) {
+			first, end = min(first, col.groups.First), max(end, col.groups.First+col.groups.Count)
+		}
+	}
+	return pattern.Range{First: min(first, end), Count: max(end-first, 0)}
+}
+
+// testsWhole reports whether a leaf tests a column's values as they are. A dotted
+// name reaches into another field only if that is an array, which is never in a group.
+func testsWhole(leaf *table.Leaf, column int, name string) bool {
+	if column == table.Message {
+		name = query.MessageField
+	}
+	return leaf.Field == "" || column != table.Rare && leaf.Field == name
+}
+
+// matchFields adds to out, which has the rows whose messages match, the other live rows with a field that does.
+func (m *leafMatch) matchFields(out rowset.Set) {
+	var pending, streams rowset.Set
+	for column := table.Rare; column < len(m.segment.columns); column++ {
+		if !m.mayMatchIn(column) {
 			continue
 		}
-		found := c.sets.New(col.Entries)
+		if pending == nil {
+			pending = m.sets.Clone(m.live)
+			pending.AndNot(out)
+			m.live, m.counted = pending, 0
+			if pending.Empty() {
+				return
+			}
+		}
+		col := &m.segment.columns[column]
+		found := m.sets.New(col.Entries)
 		m.matchEntries(column, m.wantedEntries(col), found)
 		switch {
 		case found.Empty():
 		case col.byStream:
 			if streams == nil {
-				streams = c.sets.New(c.segment.streamCount)
+				streams = m.sets.New(m.segment.streamCount)
 			}
-			c.withEntries(col, found, c.sets.Full(c.segment.streamCount), streams)
+			m.withEntries(col, found, m.sets.Full(m.segment.streamCount), streams)
 		default:
-			c.withEntries(col, found, m.live, out)
+			m.withEntries(col, found, pending, out)
 		}
 	}
 	if streams != nil {
-		c.streams.In(streams, m.live, out)
+		m.streams.In(streams, pending, out)
 	}
-	m.patterns.Close()
+}
+
+// mayMatchIn is false if the patterns and the index rule out every entry of a column. They mostly do.
+func (m *leafMatch) mayMatchIn(column int) bool {
+	col := &m.segment.columns[column]
+	if col.Entries == 0 || !m.leaf.Tests(column, col.Name) {
+		return false
+	}
+	if m.leaf.Field != "" || m.leaf.Op == query.Present || m.patterns.MayMatch(col.groups) {
+		return true
+	}
+	return slices.ContainsFunc(col.runs, func(r textRun) bool {
+		_, some := m.candidatesIn(column, r)
+		return some
+	})
 }
 
 func (m *leafMatch) liveRows() int {
@@ -205,8 +257,7 @@ func (c *cursor) entriesOf(col *column, rows rowset.Set) rowset.Set {
 // matchEntries adds to found the wanted entries of a column that match. It may add others that match.
 func (m *leafMatch) matchEntries(column int, wanted func() rowset.Set, found rowset.Set) {
 	col := &m.segment.columns[column]
-	// A dotted name reaches into another field only if that is an array, which is never in a group.
-	whole := column == table.Message || m.leaf.Field == "" || column != table.Rare && m.leaf.Field == col.Name
+	whole := testsWhole(m.leaf, column, col.Name)
 	if whole && m.leaf.Op == query.Present {
 		found.AddRange(0, col.Entries)
 		return
@@ -215,19 +266,25 @@ func (m *leafMatch) matchEntries(column int, wanted func() rowset.Set, found row
 		m.patterns.Match(col.groups, wanted, found)
 	}
 	for _, r := range col.runs {
-		candidates := text.Candidates{All: true}
-		switch {
-		case column == table.Rare && m.leaf.Field != "":
-			candidates = m.rareCandidates()
-		case !whole:
-			candidates = text.Candidates{Set: m.arrayTexts()}
-		case r.count > fewTexts || m.leaf.Field == "":
-			candidates = m.textCandidates()
-		}
-		if candidates.All || candidates.Set != nil && candidates.Set.AnyIn(r.text, r.text+r.count) {
+		if candidates, some := m.candidatesIn(column, r); some {
 			m.matchRun(column, r, candidates, m.wantedInRun(column, r, candidates, wanted()), found)
 		}
 	}
+}
+
+// candidatesIn returns the candidates for a run of a column, and whether some lie in it.
+func (m *leafMatch) candidatesIn(column int, r textRun) (candidates text.Candidates, some bool) {
+	switch {
+	case column == table.Rare && m.leaf.Field != "":
+		candidates = m.rareCandidates()
+	case !testsWhole(m.leaf, column, m.segment.columns[column].Name):
+		candidates = text.Candidates{Set: m.arrayTexts()}
+	case r.count > fewTexts || m.leaf.Field == "":
+		candidates = m.textCandidates()
+	default:
+		candidates.All = true
+	}
+	return candidates, candidates.All || candidates.Set != nil && candidates.Set.AnyIn(r.text, r.text+r.count)
 }
 
 func (c *cursor) WithRare(name string, live, out rowset.Set) {

@@ -26,9 +26,9 @@ const maxNeedleBytes = 64
 
 func (c *cursor) MayMatch(*table.Leaf) bool { return true }
 
-func (c *cursor) Match(leaf *table.Leaf, live, out rowset.Set) {
+func (c *cursor) Match(leaf *table.Leaf, live rowset.Set) {
 	defer c.sets.Release(c.sets.Mark())
-	pending := c.sets.Clone(live)
+	pending, out := c.sets.Clone(live), c.sets.New(c.lines)
 	count := pending.Count()
 	for column := 0; column < len(c.columns) && count > 0; column++ {
 		if !leaf.Tests(column, c.about[column].Name) {
@@ -41,6 +41,7 @@ func (c *cursor) Match(leaf *table.Leaf, live, out rowset.Set) {
 		}
 		c.sets.Release(mark)
 	}
+	copy(live, out)
 }
 
 // matchColumn adds to out the rows of live whose value in one column matches. It reports whether it may have added any.

@@ -3,7 +3,6 @@ package pattern
 import (
 	"bytes"
 	"math/bits"
-	"sort"
 
 	"github.com/shardlight/shardlight/internal/base/find"
 	"github.com/shardlight/shardlight/internal/model/query"
@@ -24,6 +23,9 @@ type Matcher struct {
 	words  map[string][]uint64
 	pieces map[query.Term]rowset.Set
 
+	// located has the groups whose patterns may fit. If settled is set, all their entries match.
+	located rowset.Set
+	settled bool
 	// wanted and found are those of the current call to Match.
 	wanted func() rowset.Set
 	found  rowset.Set
@@ -59,39 +61,29 @@ func (m *Matcher) hasRunner() bool {
 	return m.runner != nil
 }
 
-// Matcher returns a Matcher of the leaf. Its sets come from the arena.
-func (c *Cursor) Matcher(leaf *Leaf, sets *rowset.Arena) Matcher {
-	return Matcher{Cursor: c, leaf: leaf, sets: sets}
+// Start readies a blank Matcher for some of a cursor's groups. Its sets come from the arena.
+func (m *Matcher) Start(c *Cursor, leaf *Leaf, groups Range, sets *rowset.Arena) {
+	m.Cursor, m.leaf, m.sets = c, leaf, sets
+	m.locate(groups)
+}
+
+// MayMatch is false if the patterns of these groups show that no entry matches.
+func (m *Matcher) MayMatch(groups Range) bool {
+	return m.located.AnyIn(groups.First, groups.First+groups.Count)
 }
 
 // Match adds to found the wanted entries of these groups that match the leaf. It
 // may add other entries that match. wanted is called only once some pattern fits.
 func (m *Matcher) Match(groups Range, wanted func() rowset.Set, found rowset.Set) {
-	if groups.Count == 0 || m.leaf.impossible && m.leaf.Kind == query.Untyped {
-		return
-	}
 	m.wanted, m.found = wanted, found
-	needle := m.needle()
-	table := m.groups(groups)
-	if needle.Word == "" {
-		for i := range table.len() {
-			m.matchGroup(table.at(i))
+	end := groups.First + groups.Count
+	for i := m.located.Next(groups.First, end); i < end; i = m.located.Next(i+1, end) {
+		g := m.groups(Range{i, 1}).at(0)
+		if m.settled {
+			found.AddRange(g.first, g.first+g.entries)
+		} else {
+			m.matchGroup(g)
 		}
-		return
-	}
-	start, last := table.text(0), table.at(table.len()-1)
-	window := m.file.Window()
-	defer window.Close()
-	const bytesAtOnce = 60 << 10
-	for i := 0; i < table.len(); {
-		// The text is searched a few whole patterns at a time, so that it stays in the processor's cache.
-		end := i + 1 + sort.Search(table.len()-i-1, func(k int) bool { return table.text(i+1+k) > start+bytesAtOnce })
-		textEnd := last.text + last.textSize
-		if end < table.len() {
-			textEnd = table.text(end)
-		}
-		m.matchWithText(table[i*groupBytes:end*groupBytes], window.At(m.store.Text+int64(start), textEnd-start), needle)
-		i, start = end, textEnd
 	}
 }
 
@@ -114,42 +106,6 @@ func (m *Matcher) needle() query.Term {
 		}
 	}
 	return query.Term{}
-}
-
-// matchWithText matches those of the groups whose patterns, which are text, have the needle.
-func (m *Matcher) matchWithText(table groupTable, text []byte, needle query.Term) {
-	// If the needle is all of the leaf's text, and has no slot, the pattern settles the group.
-	settles := needle.Word == m.leaf.Folded
-	start := table.text(0)
-	for i, from := 0, 0; ; {
-		at := find.Index(text[from:], needle.Word)
-		if at < 0 {
-			return
-		}
-		at += from
-		m.file.Meter.Spend(len(needle.Word))
-		if needle.Starts && !isEdge(text, at) || needle.Ends && !isEdge(text, at+len(needle.Word)) {
-			from = at + 1
-			continue
-		}
-		i = table.groupAt(start+at, i)
-		g := table.at(i)
-		if settles {
-			m.found.AddRange(g.first, g.first+g.entries)
-		} else {
-			m.matchGroup(g)
-		}
-		from = g.text + g.textSize - start
-	}
-}
-
-// groupAt returns the group whose pattern holds an offset of the text. It is quickest if that is soon after group i.
-func (t groupTable) groupAt(offset, i int) int {
-	reach := 1
-	for i+reach < t.len() && t.text(i+reach) <= offset {
-		i, reach = i+reach, 2*reach
-	}
-	return i + sort.Search(min(reach, t.len()-i)-1, func(k int) bool { return t.text(i+1+k) > offset })
 }
 
 func (m *Matcher) matchGroup(g group) {

@@ -2,49 +2,60 @@ package rowset
 
 import "slices"
 
-// Frozen is an immutable copy of a set, which takes little memory if its numbers are few or lie close together.
+// Frozen is an immutable copy of a set, which takes little memory if its numbers are few, lie close together, or come in long runs.
 type Frozen struct {
-	// The numbers are listed in sparse. Or words has the set's stretches end to end, or all of it if there are no stretches.
+	// The numbers are listed in sparse. Or words has the stretches that are not full, end to end, or all of the set if there are no stretches.
 	sparse    []uint32
 	words     Set
 	stretches []stretch
 	count     int
 }
 
-// stretch is the words with from <= index < to.
-type stretch struct{ from, to int32 }
+// stretch is the words with from <= index < to. If it is full, all their bits are set.
+type stretch struct {
+	from, to int32
+	full     bool
+}
 
 // A stretch is whole groups of words.
 const groupWords = 16
 
 // Freeze copies s.
 func Freeze(s Set) Frozen {
-	f := Frozen{count: s.Count()}
-	if f.count < len(s)/32 || f.count == 0 {
-		f.sparse = s.AppendTo(make([]uint32, 0, f.count))
-		return f
-	}
-	words := 0
+	var room [256]stretch
+	stretches, count, words := room[:0], 0, 0
 	for i := s.NextWord(0); i < len(s); {
 		from := i - i%groupWords
 		to := min(from+groupWords, len(s))
-		words += to - from
-		if last := len(f.stretches) - 1; last >= 0 && int(f.stretches[last].to) == from {
-			f.stretches[last].to = int32(to)
+		numbers := s[from:to].Count()
+		full := numbers == 64*groupWords
+		count += numbers
+		if !full {
+			words += to - from
+		}
+		if last := len(stretches) - 1; last >= 0 && int(stretches[last].to) == from && stretches[last].full == full {
+			stretches[last].to = int32(to)
 		} else {
-			f.stretches = append(f.stretches, stretch{int32(from), int32(to)})
+			stretches = append(stretches, stretch{int32(from), int32(to), full})
 		}
 		i = s.NextWord(to)
 	}
+	f := Frozen{count: count}
 	switch {
-	case f.count < words/2:
-		f.sparse, f.stretches = s.AppendTo(make([]uint32, 0, f.count)), nil
+	case count <= 2*words:
+		f.sparse = make([]uint32, 0, count)
+		for _, t := range stretches {
+			f.sparse = s.appendWords(f.sparse, int(t.from), int(t.to))
+		}
 	case words > len(s)*3/4:
-		f.words, f.stretches = slices.Clone(s), nil
+		f.words = slices.Clone(s)
 	default:
-		f.words = make(Set, 0, words)
-		for _, t := range f.stretches {
-			f.words = append(f.words, s[t.from:t.to]...)
+		f.words, f.stretches = make(Set, 0, words), make([]stretch, len(stretches))
+		copy(f.stretches, stretches)
+		for _, t := range stretches {
+			if !t.full {
+				f.words = append(f.words, s[t.from:t.to]...)
+			}
 		}
 	}
 	return f
@@ -58,12 +69,13 @@ func (f Frozen) Listed() []uint32 { return f.sparse }
 
 // SameCopy reports whether both come from one call of Freeze, which shows that they are equal. It is false for empty sets.
 func (f Frozen) SameCopy(other Frozen) bool {
-	return len(f.sparse) > 0 && len(other.sparse) > 0 && &f.sparse[0] == &other.sparse[0] ||
-		len(f.words) > 0 && len(other.words) > 0 && &f.words[0] == &other.words[0]
+	return sameStart(f.sparse, other.sparse) || sameStart(f.words, other.words) || sameStart(f.stretches, other.stretches)
 }
 
+func sameStart[T any](a, b []T) bool { return len(a) > 0 && len(b) > 0 && &a[0] == &b[0] }
+
 // Bytes returns the memory that the copy takes.
-func (f Frozen) Bytes() int { return 8*(len(f.words)+cap(f.stretches)) + 4*len(f.sparse) }
+func (f Frozen) Bytes() int { return 8*len(f.words) + 12*len(f.stretches) + 4*len(f.sparse) }
 
 // Thaw returns the set, with room for the numbers below n. The caller must not change it.
 func (f Frozen) Thaw(a *Arena, n int) Set {
@@ -75,17 +87,66 @@ func (f Frozen) Thaw(a *Arena, n int) Set {
 	return s
 }
 
+// eachStretch calls visit with the index of each stretch's first word, that part of s, and the stretch's own words, which are nil if it is full.
+func (f Frozen) eachStretch(s Set, visit func(from int, part, words Set)) {
+	if f.stretches == nil && f.words != nil {
+		visit(0, s[:len(f.words)], f.words)
+	}
+	words := f.words
+	for _, t := range f.stretches {
+		if t.full {
+			visit(int(t.from), s[t.from:t.to], nil)
+			continue
+		}
+		visit(int(t.from), s[t.from:t.to], words)
+		words = words[t.to-t.from:]
+	}
+}
+
 // AddTo adds the numbers to a set that has at least the room of the one that was frozen.
 func (f Frozen) AddTo(s Set) {
 	for _, i := range f.sparse {
 		s.Add(int(i))
 	}
-	if f.stretches == nil {
-		s[:len(f.words)].Or(f.words)
+	f.eachStretch(s, func(_ int, part, words Set) {
+		if words == nil {
+			part.fill()
+		} else {
+			part.Or(words)
+		}
+	})
+}
+
+// RemoveFrom removes the numbers from such a set.
+func (f Frozen) RemoveFrom(s Set) {
+	s.RemoveAll(f.sparse)
+	f.eachStretch(s, func(_ int, part, words Set) {
+		if words == nil {
+			clear(part)
+		} else {
+			part.AndNot(words)
+		}
+	})
+}
+
+// Narrow removes all other numbers from such a set.
+func (f Frozen) Narrow(s Set) {
+	done := 0
+	for rest := f.sparse; len(rest) > 0; {
+		at, word := int(rest[0]>>6), uint64(0)
+		for ; len(rest) > 0 && int(rest[0]>>6) == at; rest = rest[1:] {
+			word |= 1 << (rest[0] & 63)
+		}
+		clear(s[done:at])
+		s[at] &= word
+		done = at + 1
 	}
-	words := f.words
-	for _, t := range f.stretches {
-		s[t.from:t.to].Or(words)
-		words = words[t.to-t.from:]
-	}
+	f.eachStretch(s, func(from int, part, words Set) {
+		clear(s[done:from])
+		if words != nil {
+			part.And(words)
+		}
+		done = from + len(part)
+	})
+	clear(s[done:])
 }

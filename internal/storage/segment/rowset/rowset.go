@@ -127,8 +127,33 @@ func (s Set) All(yield func(int) bool) {
 
 // AppendTo appends the numbers in ascending order.
 func (s Set) AppendTo(dst []uint32) []uint32 {
-	for i := range s.All {
-		dst = append(dst, uint32(i))
+	for i := s.NextWord(0); i < len(s); i = s.NextWord(i + groupWords) {
+		dst = s.appendWords(dst, i, min(i+groupWords, len(s)))
 	}
 	return dst
+}
+
+// appendWords appends the numbers of the words with from <= index < to.
+func (s Set) appendWords(dst []uint32, from, to int) []uint32 {
+	for ; from < to; from += 64 {
+		// The words that are not 0 are found first, since a branch on each would often be mispredicted.
+		var used uint64
+		for i, word := range s[from:min(from+64, to)] {
+			used |= (word | -word) >> 63 << (i & 63)
+		}
+		for ; used != 0; used &= used - 1 {
+			i := from + bits.TrailingZeros64(used)
+			for word := s[i]; word != 0; word &= word - 1 {
+				dst = append(dst, uint32(i<<6+bits.TrailingZeros64(word)))
+			}
+		}
+	}
+	return dst
+}
+
+// RemoveAll removes the listed numbers.
+func (s Set) RemoveAll(numbers []uint32) {
+	for _, i := range numbers {
+		s[i>>6] &^= 1 << (i & 63)
+	}
 }

@@ -14,7 +14,7 @@ func TestSetsAgreeWithBooleans(t *testing.T) {
 			set, has := New(n), make([]bool, n)
 			for range random.IntN(1 << random.IntN(8)) {
 				from := random.IntN(n)
-				to := min(n, from+1+random.IntN(1<<random.IntN(12))*(random.IntN(8)/7))
+				to := min(n, from+1+random.IntN(1<<random.IntN(14))*(random.IntN(8)/7))
 				set.AddRange(from, to)
 				copy(has[from:to], slices.Repeat([]bool{true}, to-from))
 			}
@@ -42,6 +42,9 @@ func TestSetsAgreeWithBooleans(t *testing.T) {
 		if frozen := Freeze(a); frozen.Count() != a.Count() || !slices.Equal(frozen.Thaw(new(Arena), n), a) {
 			t.Fatalf("%v changes when it is frozen", a.AppendTo(nil))
 		}
+		check("Narrow", func(s, other Set) { Freeze(other).Narrow(s) }, func(i int) bool { return inA[i] && inB[i] })
+		check("AddTo", func(s, other Set) { Freeze(other).AddTo(s) }, func(i int) bool { return inA[i] || inB[i] })
+		check("RemoveFrom", func(s, other Set) { Freeze(other).RemoveFrom(s) }, func(i int) bool { return inA[i] && !inB[i] })
 		check("And", Set.And, func(i int) bool { return inA[i] && inB[i] })
 		check("Or", Set.Or, func(i int) bool { return inA[i] || inB[i] })
 		check("AndNot", Set.AndNot, func(i int) bool { return inA[i] && !inB[i] })

@@ -111,8 +111,8 @@ type Cursor interface {
 
 	// MayMatch is false if the table surely has no match for the leaf. It reads very little.
 	MayMatch(leaf *Leaf) bool
-	// Match adds to out the rows of live that the leaf matches, and no others.
-	Match(leaf *Leaf, live, out rowset.Set)
+	// Match removes from live the rows that the leaf does not match.
+	Match(leaf *Leaf, live rowset.Set)
 	// WithRare adds to out at least the rows of live that have this field in the column Rare.
 	WithRare(name string, live, out rowset.Set)
 	// Names calls visit, in order and until it returns false, with the name of each field of the lines

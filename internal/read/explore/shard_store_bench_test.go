@@ -87,7 +87,7 @@ func (s *benchShard) fill(b *testing.B) {
 	must(b, err)
 }
 
-func (s *benchShard) Read(_ line.ShardID, _ []*msg.Ask, _ time.Duration, done func(*store.Store, replica.Verdict)) {
+func (s *benchShard) Read(_ line.ShardID, _ []*msg.Ask, _ time.Duration, _ func(*store.Store), done func(*store.Store, replica.Verdict)) {
 	verdict := replica.Verdict{}
 	verdict.Fence.Shards = fleetShards
 	done(s.store, verdict)

@@ -75,7 +75,7 @@ type rigNode struct {
 	node int
 }
 
-func (n rigNode) Read(shard line.ShardID, _ []*msg.Ask, _ time.Duration, done func(*store.Store, replica.Verdict)) {
+func (n rigNode) Read(shard line.ShardID, _ []*msg.Ask, _ time.Duration, _ func(*store.Store), done func(*store.Store, replica.Verdict)) {
 	pass := func(v replica.Verdict) { done(n.stores[shard], v) }
 	if b := n.barrier.Load(); b != nil {
 		(*b)(n.node, shard, pass)

@@ -54,13 +54,32 @@ func (s *Server) barrier(group []*request, budget time.Duration) {
 		searches[i] = r.message.Asking()
 	}
 	began := time.Now()
-	s.config.Replicas.Read(group[0].id.shard, searches, budget, func(st *store.Store, verdict replica.Verdict) {
-		took := time.Since(began)
-		for _, r := range group {
-			r.barrierTime = took
-		}
-		s.workers.add(slices.DeleteFunc(group, func(r *request) bool { return !r.open(st, verdict) })...)
+	waits := func(st *store.Store) {
+		s.addThose(group, func(r *request) bool { return r.startEarly(st) })
+	}
+	s.config.Replicas.Read(group[0].id.shard, searches, budget, waits, func(st *store.Store, verdict replica.Verdict) {
+		s.addThose(group, func(r *request) bool {
+			if r.early.store != nil {
+				return r.hearVerdict(st, verdict)
+			}
+			r.barrierTime, r.session = time.Since(began), r.open(st, verdict)
+			return r.session != nil
+		})
 	})
+}
+
+// addThose gives the workers those of the requests that turn out to be ready for them.
+func (s *Server) addThose(group []*request, ready func(*request) bool) {
+	var room [4]*request
+	those := room[:0]
+	for _, r := range group {
+		if ready(r) {
+			those = append(those, r)
+		}
+	}
+	if len(those) > 0 {
+		s.workers.add(those...)
+	}
 }
 
 // mayGoAlone reports whether the request is answered even if no peer vouches for the replica.
@@ -69,31 +88,49 @@ func (r *request) mayGoAlone() bool {
 	return aboutThePast || r.message.Asking().LastResort
 }
 
-// open takes the snapshot, or refuses. That must be in the same step as the
+// open takes the snapshot, or else refuses and returns nil. That must be in the same step as the
 // barrier's verdict: a later snapshot could follow the discarding of damaged data.
-func (r *request) open(st *store.Store, verdict replica.Verdict) bool {
+func (r *request) open(st *store.Store, verdict replica.Verdict) *session {
 	if st == nil || verdict.Refusal != 0 && !r.mayGoAlone() {
 		r.refuse(refused, fmt.Sprint(verdict.Refusal))
-		return false
+		return nil
 	}
-	snapshot, err := st.Snapshot()
+	s, err := r.newSession(st)
 	if err != nil {
 		r.refuse(failed, err.Error())
-		return false
+		return nil
 	}
-	if len(snapshot.Deleted()) < max(verdict.Deletions, r.message.Asking().Deletions) {
-		snapshot.Release()
+	if len(s.snapshot.Deleted()) < r.deletionsToHide(verdict) {
+		s.close()
 		r.refuse(refused, "the node has yet to learn which lines were deleted")
-		return false
+		return nil
 	}
-	r.session = &session{server: r.server, snapshot: snapshot, unproven: verdict.Refusal != 0, loss: verdict.Loss, shards: verdict.Fence.Shards}
-	snapshot.SetScheduler(r.session)
-	snapshot.Restrict(r.server.datasets.get(r.message.Asking().Datasets))
+	s.adopt(verdict)
 	switch r.message.(type) {
 	case *msg.Tail:
 		r.logs = verdict.LogMapping()
 	case *msg.FindPassed:
 		r.logs = verdict.LogMappingAlone()
 	}
-	return true
+	return s
+}
+
+func (r *request) deletionsToHide(verdict replica.Verdict) int {
+	return max(verdict.Deletions, r.message.Asking().Deletions)
+}
+
+func (r *request) newSession(st *store.Store) (*session, error) {
+	snapshot, err := st.Snapshot()
+	if err != nil {
+		return nil, err
+	}
+	s := &session{server: r.server, snapshot: snapshot}
+	snapshot.SetScheduler(s)
+	snapshot.Restrict(r.server.datasets.get(r.message.Asking().Datasets))
+	return s, nil
+}
+
+// adopt keeps what the session's answers must pass on of its verdict.
+func (s *session) adopt(verdict replica.Verdict) {
+	s.unproven, s.loss, s.shards = verdict.Refusal != 0, verdict.Loss, verdict.Fence.Shards
 }

@@ -27,7 +27,7 @@ func (b batching) Handle(c *wire.Conn, _ uint64, _ msg.Message) {
 // refusing counts each shard's barriers, and fails them.
 type refusing map[line.ShardID]int
 
-func (r refusing) Read(shard line.ShardID, _ []*msg.Ask, _ time.Duration, done func(*store.Store, replica.Verdict)) {
+func (r refusing) Read(shard line.ShardID, _ []*msg.Ask, _ time.Duration, _ func(*store.Store), done func(*store.Store, replica.Verdict)) {
 	r[shard]++
 	done(nil, replica.Verdict{Refusal: msg.ReasonAlone})
 }

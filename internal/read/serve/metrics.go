@@ -23,6 +23,7 @@ var outcomeNames = [...]string{"answered", "cancelled", "expired", "refused", "f
 type metrics struct {
 	requests [len(outcomeNames)]prometheus.Counter
 	seconds  prometheus.Histogram
+	restarts prometheus.Counter
 }
 
 func newMetrics(r prometheus.Registerer) *metrics {
@@ -31,6 +32,10 @@ func newMetrics(r prometheus.Registerer) *metrics {
 		Help:    "Time from a shard request's arrival to its answer, barrier included.",
 		Buckets: prometheus.ExponentialBuckets(0.00025, 2, 14),
 	})}
+	m.restarts = promauto.With(r).NewCounter(prometheus.CounterOpts{
+		Name: "shardlight_shard_request_restarts_total",
+		Help: "Shard requests that started over, since their barrier brought lines or deletes.",
+	})
 	requests := promauto.With(r).NewCounterVec(prometheus.CounterOpts{
 		Name: "shardlight_shard_requests_total",
 		Help: "Shard requests that this node has ended, by outcome.",

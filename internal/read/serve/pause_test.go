@@ -81,7 +81,7 @@ func newPauseRig(t *testing.T) *pauseRig {
 	return r
 }
 
-func (r *pauseRig) Read(_ line.ShardID, _ []*msg.Ask, _ time.Duration, done func(*store.Store, replica.Verdict)) {
+func (r *pauseRig) Read(_ line.ShardID, _ []*msg.Ask, _ time.Duration, _ func(*store.Store), done func(*store.Store, replica.Verdict)) {
 	done(r.store, replica.Verdict{})
 }
 

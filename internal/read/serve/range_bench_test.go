@@ -99,7 +99,7 @@ func (n *historyNode) close() {
 	}
 }
 
-func (n *historyNode) Read(shard line.ShardID, _ []*msg.Ask, _ time.Duration, done func(*store.Store, replica.Verdict)) {
+func (n *historyNode) Read(shard line.ShardID, _ []*msg.Ask, _ time.Duration, _ func(*store.Store), done func(*store.Store, replica.Verdict)) {
 	done(n.stores[shard], replica.Verdict{})
 }
 

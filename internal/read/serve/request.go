@@ -42,6 +42,10 @@ type request struct {
 	// served is the session, for goroutines that do not run the request. It is nil again once the session is parked.
 	served atomic.Pointer[session]
 
+	early earlyStart
+	// provisional is set while the session's snapshot may lack saved lines, as far as the request's worker has seen.
+	provisional bool
+
 	session *session
 	logs    replica.LogMapping
 	job     Job
@@ -77,6 +81,10 @@ func (r *request) step() (ended bool) {
 		r.release()
 		return true
 	}
+	if r.provisional && r.mustStartOver() {
+		r.server.workers.add(r)
+		return true
+	}
 	reply, err := r.work()
 	now := r.endTurn()
 	r.endSuspending()
@@ -85,15 +93,15 @@ func (r *request) step() (ended bool) {
 		r.session.park = false
 		r.refuse(failed, err.Error())
 	case reply != nil:
-		answer, session := reply.Answering(), r.session
-		answer.Unproven, answer.Loss, answer.Shards = session.unproven, session.loss, session.shards
-		answer.Times = r.times(now)
-		if session.park { // before the reply, which the next round follows closely
-			r.session = nil
-			r.served.Store(nil)
-			r.server.parking.put(r.id.sessionID, session)
+		if r.provisional && r.early.keep(reply, now) {
+			r.releaseIfOver()
+			return true
 		}
-		r.finish(answered, reply)
+		if r.provisional && r.mustStartOver() {
+			r.server.workers.add(r)
+			return true
+		}
+		r.answer(reply, now)
 	default:
 		r.report(now)
 		if err != nil {
@@ -103,6 +111,18 @@ func (r *request) step() (ended bool) {
 	}
 	r.release()
 	return true
+}
+
+func (r *request) answer(reply msg.Reply, now time.Time) {
+	answer, session := reply.Answering(), r.session
+	answer.Unproven, answer.Loss, answer.Shards = session.unproven, session.loss, session.shards
+	answer.Times = r.times(now)
+	if session.park { // before the reply, which the next round follows closely
+		r.session = nil
+		r.served.Store(nil)
+		r.server.parking.put(r.id.sessionID, session)
+	}
+	r.finish(answered, reply)
 }
 
 // beginTurn reports whether the work is still wanted.
@@ -118,8 +138,11 @@ func (r *request) endTurn() (now time.Time) {
 	return now
 }
 
-// report tells the gateway that the request is alive, if that is due.
+// report tells the gateway that the request is alive, if that is due. One whose barrier is stuck must be hedged, so it says nothing.
 func (r *request) report(now time.Time) {
+	if r.provisional && !r.notePassed() {
+		return
+	}
 	age := now.Sub(r.arrival)
 	if age >= max(r.reportAt, r.firstReport()) {
 		r.reportAt = age + progressEvery
@@ -205,9 +228,7 @@ func (r *request) refuse(how outcome, reason string) {
 // stop ends the work for good, and reports whether it was still going.
 func (r *request) stop() bool {
 	wasOver := r.over.Swap(true)
-	if s := r.served.Load(); s != nil {
-		s.unwanted.Store(true)
-	}
+	r.releaseIfOver()
 	return !wasOver
 }
 

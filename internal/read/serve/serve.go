@@ -1,8 +1,8 @@
 // Package serve is a storage node's side of a search.
 //
-// Each request stands alone and gets exactly one final reply. It passes the
-// read barrier, takes a snapshot, and becomes a Job, which workers run a
-// millisecond at a time, cheap searches first. A scan replies once it has
+// Each request stands alone and gets exactly one final reply. It takes a
+// snapshot and becomes a Job, which workers run a millisecond at a time, cheap
+// searches first. The read barrier runs meanwhile, and the reply waits for it. A scan replies once it has
 // spent its credit or its slice of time, so a node never works far ahead of a
 // gateway that has lost interest. A match that takes far longer than a step
 // pauses, to let others run, and stops there once no reply is wanted. A
@@ -36,8 +36,8 @@ import (
 type Replicas interface {
 	// Read runs a shard's barrier without blocking, and calls done once, within
 	// the budget. The barrier checks the searches' evidence of rollbacks. The store
-	// is nil if the node has none for the shard.
-	Read(shard line.ShardID, searches []*msg.Ask, budget time.Duration, done func(*store.Store, replica.Verdict))
+	// is nil if the node has none for the shard. If the verdict takes time, Read may call waits, which returns before done is called.
+	Read(shard line.ShardID, searches []*msg.Ask, budget time.Duration, waits func(*store.Store), done func(*store.Store, replica.Verdict))
 }
 
 // Job is the work of one request. Its methods run on one worker at a time.

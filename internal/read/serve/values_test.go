@@ -53,7 +53,7 @@ func newValuesRig(t *testing.T, cacheBytes int) *valuesRig {
 	return r
 }
 
-func (r *valuesRig) Read(_ line.ShardID, _ []*msg.Ask, _ time.Duration, done func(*store.Store, replica.Verdict)) {
+func (r *valuesRig) Read(_ line.ShardID, _ []*msg.Ask, _ time.Duration, _ func(*store.Store), done func(*store.Store, replica.Verdict)) {
 	done(r.store, replica.Verdict{})
 }
 

@@ -112,8 +112,8 @@ func (s *Set[D]) Witness(m *msg.Witness) {
 }
 
 // Read runs a shard's barrier, and calls done once, within budget. The store is nil if the shard's
-// replica is not open. Otherwise done runs within an event of the replica.
-func (s *Set[D]) Read(shard line.ShardID, searches []*msg.Ask, budget time.Duration, done func(*store.Store, replica.Verdict)) {
+// replica is not open. Otherwise done runs within an event of the replica. So does waits, before it, if the verdict takes time.
+func (s *Set[D]) Read(shard line.ShardID, searches []*msg.Ask, budget time.Duration, waits func(*store.Store), done func(*store.Store, replica.Verdict)) {
 	d, ok := s.find(shard)
 	if !ok {
 		done(nil, replica.Verdict{Refusal: s.Absence(shard)})
@@ -121,7 +121,14 @@ func (s *Set[D]) Read(shard line.ShardID, searches []*msg.Ask, budget time.Durat
 	}
 	r := d.Hosted()
 	d.Event(func() {
-		r.Core.Read(searches, budget, func(v replica.Verdict) { done(r.Store, v) })
+		ended := false
+		r.Core.Read(searches, budget, func(v replica.Verdict) {
+			ended = true
+			done(r.Store, v)
+		})
+		if !ended {
+			waits(r.Store)
+		}
 	})
 }
 

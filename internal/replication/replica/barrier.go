@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
@@ -16,6 +17,8 @@ type reads struct {
 	passed    uint64
 	overtaken []overtakenMark
 	roundTrip time.Duration // a barrier's, smoothed
+	// listedThrough is the last position in this log of any batch that a peer has listed while a read waited.
+	listedThrough line.Pos
 }
 
 type read struct {
@@ -23,6 +26,7 @@ type read struct {
 	deadline time.Time
 	searches []*msg.Ask
 	done     func(Verdict)
+	began    readStart
 }
 
 // Read runs the barrier, and calls done once, within budget. A snapshot of the
@@ -40,7 +44,7 @@ func (r *Replica) Read(searches []*msg.Ask, budget time.Duration, done func(Verd
 		done(r.verdict(msg.ReasonBusy))
 	} else {
 		r.lastRead++
-		r.waiting = append(r.waiting, read{r.lastRead, r.now.Add(budget), searches, done})
+		r.waiting = append(r.waiting, read{r.lastRead, r.now.Add(budget), searches, done, r.readStart()})
 	}
 	r.advance()
 }
@@ -143,7 +147,9 @@ func (r *Replica) waitingMarks() (saved []shardmap.Marks, others shardmap.Marks)
 func (r *Replica) settle(through uint64, refusal msg.Reason) {
 	n := 0
 	for ; n < len(r.waiting) && r.waiting[n].number <= through; n++ {
-		r.waiting[n].done(r.verdict(refusal))
+		verdict := r.verdict(refusal)
+		verdict.HadAll = refusal == 0 && r.hadAll(r.waiting[n].began)
+		r.waiting[n].done(verdict)
 	}
 	r.waiting = slices.Delete(r.waiting, 0, n)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/storage/store"
 )
 
 // recent remembers the end of the log, so that both sides of a barrier can
@@ -17,8 +18,8 @@ type recent struct {
 	// arrivals and stamps have one for each of refs.
 	arrivals []int64
 	stamps   []stamp
-	// ids gives the arrival of each batch's last copy, by its ID.
-	ids map[line.BatchID]int64
+	// ids gives each batch's last copy, by its ID.
+	ids map[line.BatchID]store.Held
 
 	allowance allowance
 }
@@ -32,11 +33,11 @@ type stamp struct {
 // add records a new batch. A gap in positions starts the list again.
 func (r *recent) add(pos line.Pos, b *line.Batch) {
 	if r.ids == nil || pos != r.after+line.Pos(len(r.refs))+1 {
-		*r = recent{after: pos - 1, ids: map[line.BatchID]int64{}, allowance: r.allowance}
+		*r = recent{after: pos - 1, ids: map[line.BatchID]store.Held{}, allowance: r.allowance}
 	}
 	r.allowance.note(b)
 	if len(r.refs) == recentBatches {
-		if id := r.refs[0].ID; r.ids[id] == r.arrivals[0] {
+		if id := r.refs[0].ID; r.ids[id].Arrival == r.arrivals[0] {
 			delete(r.ids, id)
 		}
 		r.refs, r.arrivals, r.stamps = r.refs[1:], r.arrivals[1:], r.stamps[1:]
@@ -44,7 +45,7 @@ func (r *recent) add(pos line.Pos, b *line.Batch) {
 	}
 	r.refs, r.arrivals = append(r.refs, b.BatchRef), append(r.arrivals, b.Arrival)
 	r.stamps = append(r.stamps, stamp{b.Tag, shardmap.Roughly(b.Arrival)})
-	r.ids[b.ID] = b.Arrival
+	r.ids[b.ID] = store.Held{Pos: pos, Arrival: b.Arrival}
 }
 
 // list puts the batches in (after, through] in a listing, and reports whether it has them all. The
@@ -87,6 +88,6 @@ func (r *recent) lastToOutlive(pos, end line.Pos) line.Pos {
 
 // has reports whether the batch is recent, with a copy that arrived from since on.
 func (r *recent) has(id line.BatchID, since int64) bool {
-	arrival, ok := r.ids[id]
-	return ok && arrival >= since
+	held, ok := r.ids[id]
+	return ok && held.Arrival >= since
 }

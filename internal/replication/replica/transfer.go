@@ -288,6 +288,7 @@ func (r *Replica) finish(t *transfer) {
 	p.noteEarlierRuns(t.listing)
 	r.passMilestone()
 	r.noteCopied(t)
+	r.noteListed(t.listing)
 	if t.urgent {
 		r.barrierPassed(t)
 	} else {

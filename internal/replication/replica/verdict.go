@@ -17,6 +17,9 @@ type Verdict struct {
 	Fence shardmap.Fence
 	// Deletions is how many deletes a snapshot must hide. One that hides fewer is of no use, even as a last resort.
 	Deletions int
+	// HadAll says that the barrier has passed, and that the store had every saved line already when the read began.
+	// A snapshot that was taken at any time since then will do.
+	HadAll bool
 
 	replica *Replica // for LogMapping
 }

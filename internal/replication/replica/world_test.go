@@ -257,7 +257,14 @@ func (w *world) startRead(id shardmap.NodeID, done func(Verdict)) {
 	p, owed := w.nodes[id].process, w.saved
 	searches := p.searches
 	p.searches = nil
+	lacked := slices.ContainsFunc(owed, func(batch *line.Batch) bool {
+		pos, err := p.store.Find(batch.BatchRef)
+		return pos == 0 && err == nil
+	})
 	p.replica.Read(searches, time.Second, func(v Verdict) {
+		if v.HadAll && v.Loss.Reason == "" && lacked {
+			w.t.Fatalf("node %d says that it had every saved batch before its barrier", id)
+		}
 		for _, batch := range owed {
 			if pos, err := p.store.Find(batch.BatchRef); v.Refusal == 0 && v.Loss.Reason == "" && pos == 0 && err == nil {
 				w.t.Fatalf("node %d passed a barrier without batch %d", id, batch.MinTime)

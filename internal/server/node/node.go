@@ -119,7 +119,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 		Replicas: n, Jobs: explore.Job, Relay: neighbours, Metrics: env.Metrics, Log: env.Log, Stall: config.Stall,
 	})
 	defer searches.Close()
-	backups := backup.NewSource(n, n.contacts, env.Credentials, n.deletions.Handler(n.withLineage(n.agent.Handler())))
+	backups := backup.NewSource(backupReplicas{n}, n.contacts, env.Credentials, n.deletions.Handler(n.withLineage(n.agent.Handler())))
 	defer backups.Close()
 
 	group.Go(n.agent.Wait)
@@ -152,14 +152,21 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 // Read runs a shard's barrier, and calls done once, within budget. The store is
 // nil if the node has none for the shard. done runs under the replica's lock: it
 // takes its snapshot there, and must neither block nor call the node.
-func (n *Node) Read(shard line.ShardID, searches []*msg.Ask, budget time.Duration, done func(*store.Store, replica.Verdict)) {
+func (n *Node) Read(shard line.ShardID, searches []*msg.Ask, budget time.Duration, waits func(*store.Store), done func(*store.Store, replica.Verdict)) {
 	start := time.Now()
-	n.replicas.Read(shard, searches, budget, func(s *store.Store, v replica.Verdict) {
+	n.replicas.Read(shard, searches, budget, waits, func(s *store.Store, v replica.Verdict) {
 		if s != nil {
 			n.metrics.barrierEnded(v.Refusal, time.Since(start))
 		}
 		done(s, v)
 	})
+}
+
+// backupReplicas is the node as a backup reads it, which does nothing before its barrier has passed.
+type backupReplicas struct{ *Node }
+
+func (b backupReplicas) Read(shard line.ShardID, searches []*msg.Ask, budget time.Duration, done func(*store.Store, replica.Verdict)) {
+	b.Node.Read(shard, searches, budget, func(*store.Store) {}, done)
 }
 
 func (n *Node) holdings() (all []msg.Holding) {

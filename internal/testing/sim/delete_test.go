@@ -39,7 +39,7 @@ var deleteMutants = []mutant{
 	plant("delete: a rule hides no stored line", "storage/segment/rules.go", "rule != nil && h.progress", "rule != nil && false && h.progress"),
 	plant("delete: a tombstone shows", "storage/segment/rules.go", "tombstones.mayMatch(c)", "false"),
 	plant("delete: a replica answers without the record", "read/serve/barrier.go",
-		"len(snapshot.Deleted()) < max(verdict.Deletions, r.message.Asking().Deletions)", "false"),
+		"return max(verdict.Deletions, r.message.Asking().Deletions)", "return 0"),
 	plant("delete: no epoch demands it", "replication/replica/verdict.go",
 		"Deletions: r.config.Deletions, ", ""),
 	plant("delete: a retry is stored with its text", "storage/store/store.go",

@@ -218,8 +218,8 @@ func (r *nodeRun) peer(id shardmap.NodeID, lane wire.Lane) *link {
 }
 
 // Read implements serve.Replicas.
-func (r *nodeRun) Read(shard line.ShardID, searches []*msg.Ask, budget time.Duration, done func(*store.Store, replica.Verdict)) {
-	r.replicas.Read(shard, searches, budget, func(d *store.Store, v replica.Verdict) {
+func (r *nodeRun) Read(shard line.ShardID, searches []*msg.Ask, budget time.Duration, waits func(*store.Store), done func(*store.Store, replica.Verdict)) {
+	r.replicas.Read(shard, searches, budget, waits, func(d *store.Store, v replica.Verdict) {
 		done(d, v)
 		if d != nil {
 			r.work()

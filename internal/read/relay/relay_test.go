@@ -30,17 +30,23 @@ func zones(addr string, sizes ...int) *shardmap.Map {
 
 func TestSectorsAreEvenAndLieWithinZones(t *testing.T) {
 	for _, c := range []struct {
-		zones                      []int
-		sectors, smallest, largest int
+		zones                                  []int
+		perMachine, sectors, smallest, largest int
 	}{
-		{[]int{200, 200, 200}, 21, 28, 29},
-		{[]int{1000}, 25, 40, 40},
-		{[]int{10, 10, 10}, 6, 5, 5},
-		{[]int{40, 1}, 6, 1, 8},
-		{[]int{9, 9, 9}, 27, 1, 1},
+		{[]int{200, 200, 200}, 1, 21, 28, 29},
+		{[]int{1000}, 1, 25, 40, 40},
+		{[]int{32, 32, 32}, 1, 9, 10, 11},
+		{[]int{10, 10, 10}, 1, 30, 1, 1},
+		{[]int{10, 10, 10}, 5, 6, 5, 5},
+		{[]int{40, 1}, 4, 6, 1, 8},
+		{[]int{9, 9, 9}, 3, 27, 1, 1},
 	} {
 		var sizes []int
-		for _, sector := range Sectors(zones("a", c.zones...), 0) {
+		m := zones("a", c.zones...)
+		for i := range m.Nodes {
+			m.Nodes[i].Machine = fmt.Sprint(i / c.perMachine)
+		}
+		for _, sector := range Sectors(m, 0) {
 			sizes = append(sizes, len(sector))
 			if slices.ContainsFunc(sector, func(n *shardmap.Node) bool { return n.Zone != sector[0].Zone }) {
 				t.Errorf("zones of %v: a sector spans two", c.zones)

@@ -8,8 +8,9 @@ import (
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
-// minNodes is the smallest cluster in which relays save enough packets to make up for the hop.
-const minNodes = 30
+// A relay adds a round trip to every search, and spares the gateway about 80 µs a node. That pays from minNodes.
+// Where nodes share machines the trip is mostly within one, and it pays from minNodesSharing. See journal/early-start.md.
+const minNodes, minNodesSharing = 96, 30
 
 // Sectors divides the nodes into sets that relay for each other. None has more
 // than size nodes. A size of 0 balances a gateway's packets against a relay's:
@@ -27,7 +28,7 @@ func Sectors(m *shardmap.Map, size int) (sectors [][]*shardmap.Node) {
 	slices.SortStableFunc(nodes, func(a, b *shardmap.Node) int {
 		return cmp.Or(cmp.Compare(a.Zone, b.Zone), cmp.Compare(a.Machine, b.Machine))
 	})
-	size = cmp.Or(size, usualSize(len(nodes)))
+	size = cmp.Or(size, usualSize(nodes))
 	for len(nodes) > 0 {
 		inZone := 1
 		for inZone < len(nodes) && nodes[inZone].Zone == nodes[0].Zone {
@@ -42,9 +43,12 @@ func Sectors(m *shardmap.Map, size int) (sectors [][]*shardmap.Node) {
 	return sectors
 }
 
-func usualSize(nodes int) int {
-	if nodes < minNodes {
+// usualSize takes nodes that are sorted by machine.
+func usualSize(nodes []*shardmap.Node) int {
+	machines := slices.CompactFunc(slices.Clone(nodes), func(a, b *shardmap.Node) bool { return a.Machine == b.Machine && a.Machine != "" })
+	sharing := 2*len(machines) <= len(nodes)
+	if len(nodes) < minNodesSharing || len(nodes) < minNodes && !sharing {
 		return 1
 	}
-	return int(math.Ceil(1.25 * math.Sqrt(float64(nodes))))
+	return int(math.Ceil(1.25 * math.Sqrt(float64(len(nodes)))))
 }

@@ -28,7 +28,7 @@ const (
 type roundTimes struct {
 	// begun and heard count the first rounds that have been sent, and those that have been heard from.
 	begun, heard int
-	// These are how long it took to hear from 50, 90 and 98% of them, or 0.
+	// These are how long it took to hear from 50, 90 and 98% of them, or 0. From fewShards up, all but one count as 98%.
 	half, most, nearlyAll time.Duration
 	later                 time.Duration // a moving average of the later rounds
 	laterHeard            int
@@ -47,7 +47,7 @@ func (p *roundTimes) observe(took time.Duration, first bool) (median bool) {
 	if p.most == 0 && p.unheard() <= p.begun/10 {
 		p.most = took
 	}
-	if p.nearlyAll == 0 && p.unheard() <= p.begun/50 {
+	if p.nearlyAll == 0 && p.unheard() <= max(p.begun/50, min(p.begun/fewShards, 1)) {
 		p.nearlyAll = took
 	}
 	if p.half == 0 && 2*p.heard >= p.begun {

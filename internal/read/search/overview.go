@@ -76,6 +76,9 @@ func (o *Overview) Run(rest func() error) error {
 		return err
 	}
 	defer c.record(&o.summary)
+	if err := c.Flush(); err != nil { // The lines wait neither for later rounds nor for sums.
+		return err
+	}
 	if err := rest(); err != nil {
 		return err
 	}
@@ -84,13 +87,14 @@ func (o *Overview) Run(rest func() error) error {
 	return c.Flush()
 }
 
-// Write adds a record to the reply.
+// Write adds a record to the reply. It leaves before the next wait for a shard, at the latest.
 func (o *Overview) Write(record api.Trailer) error {
 	text, err := o.call.out.encode(record)
 	if err != nil {
 		return err
 	}
 	_, err = o.call.Write(text)
+	o.call.out.since -= lingerTime
 	return err
 }
 

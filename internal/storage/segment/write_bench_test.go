@@ -54,9 +54,8 @@ func BenchmarkWrite(b *testing.B) {
 			b.Run("merge", func(b *testing.B) {
 				benchmarkStage(b, lines, func(pause func() error) error { return Write(io.Discard, pause, sealed...) })
 			})
-			b.Run("pile", func(b *testing.B) {
-				benchmarkStage(b, lines, func(pause func() error) error { return Write(io.Discard, pause, tables...) })
-			})
+			b.Run("check-seal", func(b *testing.B) { benchmarkDigest(b, sealed[0].Info().Lines, tables[0], sealed[0]) })
+			b.Run("check-merge", func(b *testing.B) { benchmarkDigest(b, lines, segmentOf(b, sealed...)) })
 			b.Run("compress", func(b *testing.B) {
 				merged := segmentOf(b, sealed...)
 				var dense bytes.Buffer
@@ -69,6 +68,14 @@ func BenchmarkWrite(b *testing.B) {
 			})
 		})
 	}
+}
+
+func benchmarkDigest(b *testing.B, lines int64, sources ...Source) {
+	benchmarkStage(b, lines, func(pause func() error) error {
+		_, err := Digest(pause, sources...)
+		return err
+	})
+	b.ReportMetric(float64(sources[len(sources)-1].Info().Bytes)/float64(lines), "B/line")
 }
 
 // largestMerge returns as many tables as one merge may take, their sealed files, and the batches of one more.

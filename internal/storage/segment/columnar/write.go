@@ -44,14 +44,14 @@ type builder struct {
 	byRow []uint32
 
 	// The rest is memory for reuse.
-	scanner  lex.Scanner
-	sorter   packed.Sorter[uint32]
-	scratch  []byte
-	rowCodes []uint32
+	scanner lex.Scanner
+	sorter  packed.Sorter[uint32]
+	scratch []byte
 	// numbers and stored are writeDictionary's.
 	numbers, stored []uint32
-	// sequence is the numbers from 0, which the inputs' rows share.
-	sequence []uint32
+	// few and fewValues hold some values in their split form.
+	few       intern.List
+	fewValues []string
 }
 
 // newList returns a zero for each line.
@@ -77,10 +77,14 @@ func (b *builder) pieces(n int) iter.Seq2[int, int] {
 type input struct {
 	table.Cursor
 	info *table.Info
-	// first is the input number of its row 0, and rows lists all its rows.
+	// first is the input number of its row 0.
 	first int
-	rows  []uint32
+	// firstStream is the place of its stream 0 in streams.ofInputs.
+	firstStream int
 }
+
+// part returns the input's items of a list that is by input number.
+func (in *input) part(list []uint32) []uint32 { return list[in.first:][:in.info.Lines] }
 
 // Write writes tables, which are in log order, as one file. w should be buffered.
 // pause, which may be nil, is called about every millisecond, and stops the work by returning an error.
@@ -96,7 +100,7 @@ func Write(w io.Writer, pause query.Pause, tables ...table.Table) (err error) {
 	b.arena = &intern.Arena{Meter: b.meter}
 	defer b.arena.Close()
 	b.out.Meter, b.sorter.Meter, b.sorter.Arena = b.meter, b.meter, b.arena
-	b.groupWriter, b.textWriter = pattern.NewWriter(b.out, b.meter), text.NewWriter(b.out, b.meter)
+	b.groupWriter, b.textWriter = pattern.NewWriter(b.out, &b.idWriter, b.meter), text.NewWriter(b.out, b.meter)
 	b.info = table.Info{First: tables[0].Info().First, Last: tables[0].Info().First - 1}
 	var sets rowset.Arena
 	for _, t := range tables {
@@ -140,10 +144,7 @@ func (b *builder) addInput(c table.Cursor, info *table.Info) error {
 	if info.First < b.info.Last+1 {
 		return fmt.Errorf("a source starts at position %d, and not after %d", info.First, b.info.Last)
 	}
-	for len(b.sequence) < int(info.Lines) {
-		b.sequence = append(intern.Grow(b.sequence, int(info.Lines)-len(b.sequence)), uint32(len(b.sequence)))
-	}
-	b.inputs = append(b.inputs, input{Cursor: c, info: info, first: b.lines, rows: b.sequence[:info.Lines]})
+	b.inputs = append(b.inputs, input{Cursor: c, info: info, first: b.lines})
 	b.lines += int(info.Lines)
 	gaps := int(info.First-b.info.Last-1) + info.Gaps
 	b.info.Append(info)

@@ -3,7 +3,6 @@ package columnar
 import (
 	"iter"
 	"slices"
-	"strings"
 
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/segment/intern"
@@ -17,55 +16,44 @@ import (
 
 // A pattern makes a group if it has minGroup entries, and one for each
 // patternBytesPerEntry of its text. Every search reads the groups' patterns,
-// and these two bound that to a few bytes a line. A longer pattern than
-// maxPatternBytes is mostly a stack trace that is seen once.
+// and these two bound that to a few bytes a line.
 const (
 	minGroup             = 32
 	patternBytesPerEntry = 8
-	maxPatternBytes      = 1024
 )
 
 // maxIndexBytes bounds the index of a merge's words. Text whose words all differ, such as base64, takes up to ten times its size there.
 const maxIndexBytes = 256 << 20
 
-// splitValues has the pattern of each value of a dictionary.
-type splitValues struct {
-	patterns  intern.Table
-	patternOf []uint32
+// readSplit calls visit with the split forms of the entries of an input's column, as Cursor.Entries does with the entries.
+func (b *builder) readSplit(in *input, column int, splitter *pattern.Splitter, visit func(values []string)) {
+	split := func(values []string) {
+		b.few.Reset()
+		splitter.Split(&b.few, values)
+		b.fewValues = b.few.AppendAll(b.fewValues[:0])
+		visit(b.fewValues)
+	}
+	if file, ok := in.Cursor.(*cursor); ok {
+		file.eachPart(column, func(s *pattern.Speller, group int) int { return s.Split(group, splitter, visit) }, split)
+	} else {
+		in.Entries(column, split)
+	}
 }
 
-// split notes the patterns of the next few values, and the IDs of those that are plain.
-func (b *builder) split(s *splitValues, values []string) {
-	var room [entriesAtOnce]string
-	patterns, text := room[:0], b.scratch[:0]
-	for _, v := range values {
-		b.meter.Spend(32 + len(v)/3)
-		b.noteEntry(v)
-		plain, start := b.scanner.Scan(v), len(text)
-		variables := b.scanner.Variables()
-		text = pattern.AppendSplit(text, v, variables)
-		if plain {
-			b.idWriter.AddPlain(b.scanner.Folded, variables)
-		}
-		if !plain || len(variables) > pattern.MaxSlots || len(text)-start > maxPatternBytes {
-			text = append(text[:min(len(text), start+sortedBytes)], ungrouped)
-		}
-		patterns = append(patterns, intern.String(text[start:]))
-	}
-	first := len(s.patternOf)
-	b.scratch, s.patternOf = text, slices.Grow(s.patternOf, len(values))[:first+len(values)]
-	s.patterns.AddAll(patterns, s.patternOf[first:])
+// reserveSplit returns room for the split forms of one column's values, which have up to so many bytes.
+func (b *builder) reserveSplit(bytes int64) []byte {
+	return intern.Reserve[byte](b.arena, int(bytes)+b.lines*pattern.MaxSplitGrowth)
 }
 
 // noteEntry counts one entry of the column that is being written.
-func (b *builder) noteEntry(v string) {
-	b.info.TextBytes += int64(len(v))
-	b.lengths.add(v)
+func (b *builder) noteEntry(bytes int) {
+	b.info.TextBytes += int64(bytes)
+	b.lengths.add(bytes)
 }
 
 // placesOf returns the place of each pattern in the order of their text. Text of one pattern, or of similar ones, compresses well together.
-func (b *builder) placesOf(s *splitValues) []uint32 {
-	return packed.Inverse(text.NewSorter(b.meter).Order(&s.patterns.List))
+func (b *builder) placesOf(s *pattern.Splitter) []uint32 {
+	return packed.Inverse(text.NewSorter(b.meter).Order(&s.Patterns.List))
 }
 
 // stretches yields the bounds of each stretch of equal keys.
@@ -83,12 +71,17 @@ func (b *builder) stretches(keys []uint32) iter.Seq2[int, int] {
 	}
 }
 
-// writeEntries adds the values with the given numbers to a column's dictionary. patternOf has the pattern at each place
+// writeEntries adds the split values with the given numbers to a column's dictionary. patternOf has the pattern at each place
 // of numbers, and equal ones are together. It puts the numbers in the order of their entries, which is with the groups first.
-func (b *builder) writeEntries(col *column, values *intern.Lists, patterns *intern.List, numbers, patternOf []uint32) {
+func (b *builder) writeEntries(col *column, values *intern.List, splitter *pattern.Splitter, numbers, patternOf []uint32) {
 	grouped, others := numbers[:0], intern.Reserve[uint32](b.arena, len(numbers))
 	for from, to := range b.stretches(patternOf) {
-		p, same := patterns.At(int(patternOf[from])), numbers[from:to]
+		p, same := splitter.Patterns.At(int(patternOf[from])), numbers[from:to]
+		omitted := pattern.Omitted(p)
+		for _, number := range same {
+			b.meter.Spend(1)
+			b.noteEntry(len(values.At(int(number))) + omitted)
+		}
 		if !makesGroup(p, len(same)) {
 			others = append(others, same...)
 			continue
@@ -99,19 +92,25 @@ func (b *builder) writeEntries(col *column, values *intern.Lists, patterns *inte
 	}
 	copy(numbers[len(grouped):], others)
 	col.groups.Count = b.groupWriter.Len() - col.groups.First
-	b.writeRun(col, values, others, func(v string) { b.indexValue(v) })
+	var room []byte
+	b.writeRun(col, values, others, func(split string) {
+		v := splitter.Join(split, &room)
+		b.textWriter.Add(v)
+		b.indexWithIDs(v)
+	})
 	intern.Free(b.arena, others)
 }
 
-// A value that cannot be in a group keeps only sortedBytes of its pattern, to be sorted by.
-// They are followed by ungrouped, a byte that no plain value's pattern has.
-const (
-	ungrouped   = 0xff
-	sortedBytes = 192
-)
-
 func makesGroup(p string, entries int) bool {
-	return entries >= max(minGroup, len(p)/patternBytesPerEntry) && strings.IndexByte(p, ungrouped) < 0
+	return entries >= max(minGroup, len(p)/patternBytesPerEntry) && pattern.MayGroup(p)
+}
+
+// indexWithIDs is indexValue, and notes the IDs of any value.
+func (b *builder) indexWithIDs(v string) {
+	b.meter.Spend(64 + len(v))
+	if b.indexValue(v) {
+		b.idWriter.AddPlain(b.scanner.Folded, b.scanner.Variables())
+	}
 }
 
 // indexValue makes the last string of the text a candidate for every leaf that matches v.
@@ -144,29 +143,26 @@ func (b *builder) indexFolded(folded []byte) {
 	b.idWriter.AddPairs(b.scanner.Folded, b.scanner.Variables())
 }
 
-// writeRun adds the values with the given numbers to a column's dictionary, as text.
-func (b *builder) writeRun(col *column, values *intern.Lists, numbers []uint32, index func(v string)) {
+// writeRun adds the values with the given numbers to a column's dictionary, as text. write stores and indexes one.
+func (b *builder) writeRun(col *column, values *intern.List, numbers []uint32, write func(v string)) {
 	if len(numbers) == 0 {
 		return
 	}
 	b.textWriter.EndBlock()
 	col.runs = append(col.runs, textRun{entry: col.Entries, text: b.textWriter.Len(), count: len(numbers)})
 	col.Entries += len(numbers)
-	for _, v := range values.Each(numbers) {
-		b.meter.Spend(64 + len(v))
-		b.textWriter.Add(v)
-		index(v)
+	for v := range values.Each(numbers) {
+		write(v)
 		if len(b.inputs) > 1 && b.textWriter.IndexBytes() > maxIndexBytes {
 			page.Fail(ErrTooLarge)
 		}
 	}
 }
 
-// writeDictionary writes the values that a field's rows have. It returns the stored
-// code of each row, in memory that the next field reuses.
-func (b *builder) writeDictionary(col *column, f *field, rare bool) []uint32 {
+// writeDictionary writes those of a field's values that the codes refer to, and changes the codes to the stored ones. They are by row, or by stream if the column is.
+func (b *builder) writeDictionary(col *column, f *field, codes []uint32) []uint32 {
 	defer b.lengths.endColumn()
-	codes := packed.PickInto(b.rowCodes, f.codes, b.byRow, b.meter)
+	rare := f.splitter == nil
 	// Values that seldom repeat go in the order of their rows, so that codes ascend and pack tightly.
 	b.numbers, b.stored = intern.Resize(b.arena, b.numbers, f.values.Len()), intern.Resize(b.arena, b.stored, f.values.Len()+1)
 	numbers, stored, rows := b.numbers[:0], b.stored, 0
@@ -185,9 +181,9 @@ func (b *builder) writeDictionary(col *column, f *field, rare bool) []uint32 {
 		return b.writeOrdered(col, &f.values.List, codes)
 	}
 	if rare {
-		b.writeRun(col, intern.ListsOf(f.values.List), numbers, b.indexRare)
+		b.writeRun(col, &f.values.List, numbers, b.writeRare)
 	} else {
-		b.writeValues(col, &f.values.List, numbers)
+		b.writeValues(col, f, numbers)
 	}
 	for entry, number := range numbers {
 		b.meter.Spend(1)
@@ -221,42 +217,48 @@ func (b *builder) writeOrdered(col *column, values *intern.List, codes []uint32)
 		}
 	}
 	col.ordered = true
-	b.writeRun(col, intern.ListsOf(*values), numbers, b.indexRare)
+	b.writeRun(col, values, numbers, b.writeRare)
 	return codes
 }
 
 // writeValues is writeEntries for a field.
-func (b *builder) writeValues(col *column, values *intern.List, numbers []uint32) {
-	if len(numbers) <= col.Rows/8 {
-		// Values that repeat are sorted by length and then as text, so that a comparison selects one range of codes.
-		lengths := make([]uint32, values.Len())
-		for _, number := range numbers {
-			lengths[number] = uint32(len(values.At(int(number))))
-		}
-		b.sorter.Sort(numbers, packed.Inverse(text.NewSorter(b.meter).Order(values)))
-		b.sorter.Sort(numbers, lengths)
+func (b *builder) writeValues(col *column, f *field, numbers []uint32) {
+	if col.byStream || len(numbers) <= col.Rows/8 {
+		b.sortValues(f, numbers)
 	}
-	split := splitValues{patterns: intern.Table{Meter: b.meter}, patternOf: intern.Make[uint32](b.arena, values.Len())[:0]}
-	eachFew(values, func(some []string) { b.split(&split, some) })
-	if split.patterns.Len() > 1 {
-		places := b.pick(b.placesOf(&split), split.patternOf)
+	byNumber := intern.Make[uint32](b.arena, f.values.Len())
+	if f.splitter.Patterns.Len() > 1 {
+		for number := range byNumber {
+			b.meter.Spend(1)
+			byNumber[number] = pattern.NumberOf(f.values.At(number))
+		}
+		places := b.pick(b.placesOf(f.splitter), byNumber)
 		b.sorter.Sort(numbers, places)
 		intern.Free(b.arena, places)
 	}
-	patternOf := b.pick(split.patternOf, numbers)
-	intern.Free(b.arena, split.patternOf)
-	b.writeEntries(col, intern.ListsOf(*values), &split.patterns.List, numbers, patternOf)
+	patternOf := b.pick(byNumber, numbers)
+	intern.Free(b.arena, byNumber)
+	b.writeEntries(col, &f.values.List, f.splitter, numbers, patternOf)
 	intern.Free(b.arena, patternOf)
 }
 
-func (b *builder) indexRare(v string) {
-	b.noteEntry(v)
+// sortValues sorts values that repeat by length and then as text, so that a comparison selects one range of codes.
+// Only the order within a pattern lasts, and there the split forms differ where the values do.
+func (b *builder) sortValues(f *field, numbers []uint32) {
+	lengths := make([]uint32, f.values.Len())
+	for _, number := range numbers {
+		lengths[number] = uint32(len(f.values.At(int(number))))
+	}
+	b.sorter.Sort(numbers, packed.Inverse(text.NewSorter(b.meter).Order(&f.values.List)))
+	b.sorter.Sort(numbers, lengths)
+}
+
+func (b *builder) writeRare(v string) {
+	b.noteEntry(len(v))
+	b.textWriter.Add(v)
 	for f := range table.RareFields(v).All {
 		b.textWriter.IndexName(f.Name)
-		plain := b.indexValue(f.Value)
-		if plain {
-			b.idWriter.AddPlain(b.scanner.Folded, b.scanner.Variables())
-		}
+		b.indexWithIDs(f.Value)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/storage/segment/intern"
 	"github.com/shardlight/shardlight/internal/storage/segment/packed"
+	"github.com/shardlight/shardlight/internal/storage/segment/pattern"
 	"github.com/shardlight/shardlight/internal/storage/segment/table"
 )
 
@@ -12,6 +13,8 @@ import (
 type field struct {
 	values intern.Table
 	codes  []uint32
+	// splitter has made the values, which are in their split form. It is nil for the column Rare, whose values are whole.
+	splitter *pattern.Splitter
 	// distinct says that the values come from one dictionary, so they need no hashing.
 	distinct bool
 }
@@ -35,43 +38,30 @@ type lineValue struct {
 	value  string
 }
 
-const entriesAtOnce = 256
-
-// readEntries calls visit with the entries of an input's column, in order and a few at a time. They are valid only during the call.
-func (in *input) readEntries(column int, visit func(first int, values []string)) {
-	var codes [entriesAtOnce]uint32
-	var values [entriesAtOnce]string
-	var text []byte
-	total := in.Columns()[column].Entries
-	if column == table.Message {
-		total = len(in.rows)
-	}
-	for first, atOnce := 0, in.info.AtOnce(entriesAtOnce); first < total; first += atOnce {
-		n := min(atOnce, total-first)
-		for i := range n {
-			codes[i] = uint32(first + i + 1)
+// readValues adds the entries of an input's column to f. It returns the code in f for each of the column's, in memory that writeDictionary reuses.
+func (b *builder) readValues(f *field, in *input, column int) (recoded []uint32) {
+	b.stored = intern.Resize(b.arena, b.stored, in.Columns()[column].Entries+1)
+	recoded = append(b.stored[:0], 0)
+	add := func(values []string) {
+		b.meter.Spend(24 * len(values))
+		numbers := recoded[len(recoded):][:len(values)]
+		f.add(values, numbers)
+		for _, number := range numbers {
+			recoded = append(recoded, number+1)
 		}
-		text = text[:0]
-		in.Values(column, codes[:n], values[:n], &text)
-		visit(first, values[:n])
 	}
+	if f.splitter == nil {
+		in.Entries(column, add)
+	} else {
+		b.readSplit(in, column, f.splitter, add)
+	}
+	return recoded
 }
 
 // readInto sets the codes of an input's lines in f to those of one of its columns.
 func (b *builder) readInto(f *field, in *input, column int) {
-	entries := in.Columns()[column].Entries
-	recoded := make([]uint32, entries+1)
-	in.readEntries(column, func(first int, values []string) {
-		b.meter.Spend(24 * len(values))
-		numbers := recoded[first+1:][:len(values)]
-		f.add(values, numbers)
-		for i := range numbers {
-			numbers[i]++
-		}
-	})
-	codes := f.codes[in.first:][:len(in.rows)]
-	in.Codes(column, in.rows, codes)
-	packed.PickInto(codes, recoded, codes, b.meter)
+	codes := in.part(f.codes)
+	packed.PickInto(codes, b.readValues(f, in, column), in.AllCodes(column, codes), b.meter)
 }
 
 // add sets numbers[i] to the number of values[i].
@@ -92,8 +82,18 @@ func (b *builder) newField(spare int64) *field {
 	for _, in := range b.inputs {
 		size += in.info.TextBytes - in.info.MessageBytes
 	}
-	if len(b.inputs) > 1 {
-		f.values.List = intern.List{Text: intern.Reserve[byte](b.arena, int(size+min(size, spare))), Ends: intern.Reserve[uint32](b.arena, b.lines)}
+	f.values.List = intern.List{Text: b.reserveSplit(size + min(size, spare)), Ends: intern.Reserve[uint32](b.arena, b.lines)}
+	return f
+}
+
+// startField returns a field with no values yet, and with any codes. The next call reuses its memory.
+func (b *builder) startField(plan *fieldPlan, name string) *field {
+	f := plan.current
+	f.values.Reset()
+	f.splitter.Patterns.Reset()
+	f.distinct = len(b.inputs) == 1 && len(plan.promoted[name]) == 0
+	if !f.distinct {
+		f.values.Reserve(b.entriesOf(name))
 	}
 	return f
 }
@@ -101,25 +101,20 @@ func (b *builder) newField(spare int64) *field {
 // readField returns a field that has a column in the plan. It has no values for any other.
 // The next call reuses its memory.
 func (b *builder) readField(plan *fieldPlan, name string) *field {
-	f := plan.current
-	clear(f.codes)
-	f.values.Free()
-	f.values.List = intern.List{Text: f.values.Text[:0], Ends: f.values.Ends[:0]}
-	promoted, ok := plan.promoted[name]
-	if !ok {
-		return f
-	}
-	f.distinct = len(b.inputs) == 1 && len(promoted) == 0
-	if !f.distinct {
-		f.values.Reserve(b.entriesOf(name))
-	}
+	f := b.startField(plan, name)
+	promoted, planned := plan.promoted[name]
 	for i := range b.inputs {
-		if column, ok := table.ColumnOf(b.inputs[i], name); ok {
-			b.readInto(f, &b.inputs[i], column)
+		in := &b.inputs[i]
+		if column, ok := table.ColumnOf(in, name); ok && planned {
+			b.readInto(f, in, column)
+		} else {
+			clear(in.part(f.codes))
 		}
 	}
 	for _, p := range promoted {
-		number, _ := f.values.Add(p.value)
+		b.few.Reset()
+		f.splitter.Split(&b.few, []string{p.value})
+		number, _ := f.values.Add(b.few.At(0))
 		f.codes[p.number] = uint32(number + 1)
 	}
 	return f
@@ -137,46 +132,32 @@ func (b *builder) entriesOf(name string) (entries int) {
 
 // writeFields writes every column but the message.
 func (b *builder) writeFields(plan *fieldPlan) {
-	rare := &b.columns[table.Rare]
-	b.rowCodes = b.newList()
-	rare.codes = b.writeCodes(b.writeDictionary(rare, plan.rare, true))
+	rare, rowCodes := &b.columns[table.Rare], b.newList()
+	byRow := func(f *field) []uint32 { return packed.PickInto(rowCodes, f.codes, b.byRow, b.meter) }
+	if plan.rare.values.Len() > 0 {
+		rare.codes = b.writeCodes(b.writeDictionary(rare, plan.rare, byRow(plan.rare)))
+	}
+	plan.rare.values.Free() // The promoted values lie in its text.
+	intern.Free(b.arena, plan.rare.codes)
 	plan.rare = nil
 
-	streams, major := &streams{of: b.newList(), spare: b.newList(), meter: b.meter, count: 1}, -1
+	streams := b.newStreams()
 	for _, name := range plan.columns {
-		f := b.readField(plan, name)
 		col := column{Column: table.Column{Name: strings.Clone(name)}} // The name may lie in the arena.
-		codes := b.writeDictionary(&col, f, false)
-		b.nameWriter.addColumn(name, codes)
-		b.meter.Spend(len(codes) / 2)
-		// The sort field's codes cost nothing by row, as they change only between sections.
-		col.byStream = name != sortField && streams.add(codes, col.Entries)
-		if col.byStream && name == innerField {
-			major = len(streams.codes) - 1
-		}
-		if !col.byStream {
-			col.sections = sectionsOfCodes(codes)
-			col.codes = b.writeCodes(codes)
+		f, joined := b.readOrJoin(plan, name, streams)
+		col.byStream = joined
+		if joined {
+			b.writeDictionary(&col, f, streams.codes[len(streams.codes)-1])
+		} else {
+			codes := b.writeDictionary(&col, f, byRow(f))
+			b.nameWriter.addColumn(name, codes)
+			b.meter.Spend(len(codes) / 2)
+			col.sections, col.codes = sectionsOfCodes(codes), b.writeCodes(codes)
 		}
 		b.columns = append(b.columns, col)
 	}
-	if len(streams.codes) == 0 {
-		return
-	}
-	streams.sort(major)
-	b.streams, b.streamCount = packed.Write(b.out, streams.of), streams.count
-	rows := make([]uint32, streams.count)
-	for from, to := range b.pieces(b.lines) {
-		for _, stream := range streams.of[from:to] {
-			rows[stream]++
-		}
-	}
-	b.streamRows = packed.Write(b.out, rows)
-	for i := range b.columns {
-		if col := &b.columns[i]; col.byStream {
-			col.codes = b.writeCodes(streams.codes[0])
-			streams.codes = streams.codes[1:]
-		}
+	if len(streams.codes) > 0 {
+		b.writeStreams(streams, rowCodes)
 	}
 }
 

@@ -14,10 +14,10 @@ type lengths struct {
 	most [17]int
 }
 
-func (l *lengths) add(entry string) {
-	class := &l.column[bits.Len(uint(len(entry)))]
+func (l *lengths) add(entryBytes int) {
+	class := &l.column[bits.Len(uint(entryBytes))]
 	class.entries++
-	class.bytes += len(entry)
+	class.bytes += entryBytes
 }
 
 func (l *lengths) endColumn() {

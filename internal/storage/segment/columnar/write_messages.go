@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/storage/segment/intern"
 	"github.com/shardlight/shardlight/internal/storage/segment/packed"
+	"github.com/shardlight/shardlight/internal/storage/segment/pattern"
 	"github.com/shardlight/shardlight/internal/storage/segment/table"
 )
 
@@ -26,35 +27,37 @@ func (b *builder) writeMessages(order []uint32, fields *fieldPlan) {
 	for _, in := range b.inputs {
 		size += in.info.MessageBytes
 	}
-	split := splitValues{patterns: intern.Table{Meter: b.meter, Arena: b.arena}, patternOf: b.newList()[:0]}
-	split.patterns.Text = intern.Reserve[byte](b.arena, int(size)+b.lines)
-	var messages intern.Lists
-	spelled := intern.Arena{Meter: b.meter}
-	defer spelled.Close()
+	splitter := &pattern.Splitter{Patterns: intern.Table{Meter: b.meter, Arena: b.arena}}
+	splitter.Patterns.Text = intern.Reserve[byte](b.arena, int(size)+b.lines)
+	messages := intern.List{Text: b.reserveSplit(size), Ends: b.newList()[:0]}
+	patternOf := b.newList()[:0]
 	for i := range b.inputs {
-		list := b.inputs[i].readMessages(&spelled, func(values []string) { b.split(&split, values) })
-		messages.Add(list)
-		b.info.MessageBytes += int64(len(list.Text))
+		b.readSplit(&b.inputs[i], table.Message, splitter, func(values []string) {
+			for _, split := range values {
+				messages.Append(split)
+				patternOf = append(patternOf, pattern.NumberOf(split))
+			}
+		})
 	}
 
 	sections := b.sectionsOf(b.readField(fields, sortField))
 	inner := b.readField(fields, innerField)
 	keys := inner.codes
-	innerBits, patternBits := bits.Len(uint(inner.values.Len())), bits.Len(uint(split.patterns.Len()))
+	innerBits, patternBits := bits.Len(uint(inner.values.Len())), bits.Len(uint(splitter.Patterns.Len()))
 	if innerBits+patternBits+bits.Len(maxSections-1) > 32 { // They do not fit one key.
 		b.sorter.Sort(order, keys)
 		clear(keys)
 		innerBits = 0
 	}
-	placeOf := b.placesOf(&split)
+	placeOf := b.placesOf(splitter)
 	for from, to := range b.pieces(b.lines) {
 		for i := from; i < to; i++ {
-			keys[i] |= (sections[i]<<patternBits | placeOf[split.patternOf[i]]) << innerBits
+			keys[i] |= (sections[i]<<patternBits | placeOf[patternOf[i]]) << innerBits
 		}
 	}
 	b.sorter.Sort(order, keys)
 	// From here on, sections and patterns are by place in the order.
-	patternOf, patternAt := split.patternOf, packed.Inverse(placeOf)
+	patternAt := packed.Inverse(placeOf)
 	for from, to := range b.pieces(b.lines) {
 		for i := from; i < to; i++ {
 			key := b.sorter.Key(i) >> innerBits
@@ -65,49 +68,16 @@ func (b *builder) writeMessages(order []uint32, fields *fieldPlan) {
 	col := &b.columns[table.Message]
 	col.groups.First = b.groupWriter.Len()
 	for from, to := range b.stretches(sections) {
-		b.writeEntries(col, &messages, &split.patterns.List, order[from:to], patternOf[from:to])
+		b.writeEntries(col, &messages, splitter, order[from:to], patternOf[from:to])
 	}
 	col.Rows, b.byRow = b.lines, order
-	spelled.FreeAll()
-	intern.Free(b.arena, split.patterns.Text)
+	b.info.MessageBytes = b.info.TextBytes // No other column is written yet.
+	intern.Free(b.arena, messages.Text)
+	intern.Free(b.arena, messages.Ends)
+	intern.Free(b.arena, splitter.Patterns.Text)
 	intern.Free(b.arena, patternOf)
 	intern.Free(b.arena, sections)
-	split.patterns.Free()
-}
-
-// messageHolder is a Cursor whose messages lie in memory already.
-type messageHolder interface {
-	Messages() intern.List
-}
-
-// readMessages returns the message of each row, and calls visit with them, in order and a few at a time.
-func (in *input) readMessages(arena *intern.Arena, visit func(values []string)) (list intern.List) {
-	holder, ok := in.Cursor.(messageHolder)
-	if ok {
-		list = holder.Messages()
-		eachFew(&list, visit)
-		return list
-	}
-	list = intern.List{Text: intern.Make[byte](arena, int(in.info.MessageBytes))[:0], Ends: make([]uint32, 0, len(in.rows))}
-	in.readEntries(table.Message, func(_ int, values []string) {
-		for _, v := range values {
-			list.Append(v)
-		}
-		visit(values)
-	})
-	return list
-}
-
-// eachFew calls visit with a list's strings, in order and a few at a time.
-func eachFew(list *intern.List, visit func(values []string)) {
-	var room [entriesAtOnce]string
-	for first := 0; first < list.Len(); first += entriesAtOnce {
-		some := room[:min(entriesAtOnce, list.Len()-first)]
-		for i := range some {
-			some[i] = list.At(first + i)
-		}
-		visit(some)
-	}
+	splitter.Patterns.Free()
 }
 
 // sectionsOf returns the section of each line, by input number.

@@ -17,44 +17,25 @@ import (
 // readOrigins returns every batch, and the origin of each line by input number.
 func (b *builder) readOrigins() ([]line.Batch, []table.Origin) {
 	batches, origins := make([]line.Batch, 0, b.info.Batches()), intern.Make[table.Origin](b.arena, b.lines)
+	var stored []table.Origin
+	var room []uint32
 	for _, in := range b.inputs {
-		own := origins[in.first:][:len(in.rows)]
-		if file, ok := in.Cursor.(*cursor); ok {
-			b.readAllOrigins(file, in.rows, own)
-		} else {
-			for from, to := range b.pieces(len(own)) {
-				in.Origins(in.rows[from:to], own[from:to])
+		stored, room = intern.Resize(b.arena, stored, int(in.info.Lines))[:0], intern.Resize(b.arena, room, int(in.info.Lines))
+		places := in.AllOrigins(room, func(some []table.Origin) {
+			for _, o := range some {
+				o.Batch += uint32(len(batches))
+				stored = append(stored, o)
 			}
-		}
-		for i := range own {
-			own[i].Batch += uint32(len(batches))
-		}
+		})
+		packed.PickInto(origins[in.first:], stored, places, b.meter)
 		for number := range in.info.Batches() {
 			batches = append(batches, in.Batch(uint32(number)))
 			b.meter.Spend(64)
 		}
 	}
+	intern.Free(b.arena, stored)
+	intern.Free(b.arena, room)
 	return batches, origins
-}
-
-// readAllOrigins is a file's Origins for all of its rows. It reads each array in order, and so sorts nothing.
-func (b *builder) readAllOrigins(c *cursor, all []uint32, out []table.Origin) {
-	byRank, batches := intern.Make[table.Origin](b.arena, len(all)), c.batchCursor()
-	var times [pieceItems]uint64
-	var numbers, indexes [pieceItems]uint32
-	for from, to := range b.pieces(len(all)) {
-		packed.Gather(&c.times, all[from:to], times[:to-from])
-		packed.Gather(&batches.batchOf, all[from:to], numbers[:to-from])
-		packed.Gather(&batches.indexOf, all[from:to], indexes[:to-from])
-		for i := range to - from {
-			byRank[from+i] = table.Origin{Time: c.segment.timeOf(times[i]), Batch: numbers[i], Index: indexes[i]}
-		}
-	}
-	for from, to := range b.pieces(len(all)) {
-		packed.Gather(&c.ranks, all[from:to], numbers[:to-from])
-		packed.PickInto(out[from:to], byRank, numbers[:to-from], nil)
-	}
-	intern.Free(b.arena, byRank)
 }
 
 // sortByKey returns the input numbers in order of time and then of line ID, and their origins in that order.

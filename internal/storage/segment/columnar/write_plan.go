@@ -12,6 +12,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/storage/segment/intern"
 	"github.com/shardlight/shardlight/internal/storage/segment/page"
+	"github.com/shardlight/shardlight/internal/storage/segment/pattern"
 	"github.com/shardlight/shardlight/internal/storage/segment/table"
 )
 
@@ -93,6 +94,7 @@ func (b *builder) planColumns(names []string, rare *field, limit int) *fieldPlan
 		demoted = demoted[gains:]
 	}
 	plan.current = b.newField(0)
+	plan.current.splitter = &pattern.Splitter{Patterns: intern.Table{Meter: b.meter}}
 	return plan
 }
 
@@ -202,15 +204,14 @@ func (b *builder) demote(plan *fieldPlan) (demoted []lineValue) {
 				continue
 			}
 			var fields intern.List
-			in.readEntries(column, func(_ int, values []string) {
+			in.Entries(column, func(values []string) {
 				for _, v := range values {
 					fields.Text = table.AppendRare(fields.Text, line.Field{Name: c.Name, Value: v})
 					fields.End()
 				}
 			})
-			codes = slices.Grow(codes[:0], len(in.rows))[:len(in.rows)]
-			in.Codes(column, in.rows, codes)
-			for row, code := range codes {
+			codes = slices.Grow(codes[:0], int(in.info.Lines))[:in.info.Lines]
+			for row, code := range in.AllCodes(column, codes) {
 				if code != 0 {
 					demoted = append(demoted, lineValue{uint32(in.first + row), fields.At(int(code - 1))})
 				}

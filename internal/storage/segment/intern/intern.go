@@ -24,6 +24,9 @@ func (l *List) Len() int { return len(l.Ends) }
 // Bytes returns the memory that the strings take.
 func (l *List) Bytes() int { return len(l.Text) + 4*len(l.Ends) }
 
+// Reset empties a list that nobody else has a copy of, and keeps its memory.
+func (l *List) Reset() { l.Text, l.Ends = l.Text[:0], l.Ends[:0] }
+
 // Start returns the offset of string i in Text.
 func (l *List) Start(i int) int {
 	if i == 0 {
@@ -191,4 +194,10 @@ func (t *Table) grow(slots int) {
 func (t *Table) Free() {
 	Free(t.Arena, t.slots)
 	t.slots = nil
+}
+
+// Reset empties the table. It keeps the memory of the strings, and gives back the hash table.
+func (t *Table) Reset() {
+	t.Free()
+	t.List.Reset()
 }

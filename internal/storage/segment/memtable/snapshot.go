@@ -162,12 +162,6 @@ func (c *cursor) Values(column int, codes []uint32, out []string, _ *[]byte) {
 	}
 }
 
-// Messages returns the message of each row, without copying any.
-func (c *cursor) Messages() intern.List {
-	all := &c.columns[table.Message].values
-	return intern.List{Text: all.Text[:all.Start(c.lines)], Ends: all.Ends[:c.lines]}
-}
-
 func (c *cursor) Origins(rows []uint32, out []table.Origin) {
 	for i, row := range rows {
 		number := c.batchOf[row]

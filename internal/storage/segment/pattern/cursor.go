@@ -152,20 +152,29 @@ func appendNumber(dst []byte, x uint64, digits int) []byte {
 	return dst
 }
 
-// appendHex appends up to 16 digits, the lowest first. It spells eight at a time, each in a byte of one word.
+// appendHex appends up to 16 digits, the lowest first.
 func appendHex(dst []byte, x uint64, digits int, k kind) []byte {
-	const lowBits = 0x0101010101010101
-	toLetter := uint64('a' - '0' - 10)
-	if k == kindUpperHex {
-		toLetter = 'A' - '0' - 10
-	}
 	end := len(dst) + digits
 	for ; len(dst) < end; x >>= 32 {
-		w := x & 0xffffffff
-		w = (w | w<<16) & 0x0000ffff0000ffff
-		w = (w | w<<8) & 0x00ff00ff00ff00ff
-		w = (w | w<<4) & (15 * lowBits)
-		dst = binary.LittleEndian.AppendUint64(dst, w+'0'*lowBits+((w+6*lowBits)>>4&lowBits)*toLetter)
+		dst = binary.LittleEndian.AppendUint64(dst, spellHex(x, k.toLetter()))
 	}
 	return dst[:end]
+}
+
+// toLetter returns how far the letter for ten lies beyond the character after 9.
+func (k kind) toLetter() uint64 {
+	if k == kindUpperHex {
+		return 'A' - '0' - 10
+	}
+	return 'a' - '0' - 10
+}
+
+// spellHex returns the lowest eight digits of x, each in a byte.
+func spellHex(x, toLetter uint64) uint64 {
+	const lowBits = 0x0101010101010101
+	x &= 0xffffffff
+	x = (x | x<<16) & 0x0000ffff0000ffff
+	x = (x | x<<8) & 0x00ff00ff00ff00ff
+	x = (x | x<<4) & (15 * lowBits)
+	return x + '0'*lowBits + ((x+6*lowBits)>>4&lowBits)*toLetter
 }

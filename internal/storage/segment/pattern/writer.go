@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/storage/segment/idfilter"
 	"github.com/shardlight/shardlight/internal/storage/segment/intern"
 	"github.com/shardlight/shardlight/internal/storage/segment/lex"
 	"github.com/shardlight/shardlight/internal/storage/segment/packed"
@@ -20,6 +21,7 @@ const maxGroupWords = 1 << 18
 type Writer struct {
 	out   *page.Writer
 	meter *query.Meter
+	ids   *idfilter.Builder
 
 	groups, slots, text []byte
 	words               intern.Table
@@ -40,17 +42,17 @@ type baseLimb struct {
 	base uint64
 }
 
-// NewWriter returns a Writer of no groups.
-func NewWriter(out *page.Writer, meter *query.Meter) *Writer {
-	return &Writer{out: out, meter: meter, words: intern.Table{Meter: meter}}
+// NewWriter returns a Writer of no groups. It will tell ids of the words that it stores.
+func NewWriter(out *page.Writer, ids *idfilter.Builder, meter *query.Meter) *Writer {
+	return &Writer{out: out, ids: ids, meter: meter, words: intern.Table{Meter: meter}}
 }
 
 // Len returns the number that the next group will get.
 func (w *Writer) Len() int { return len(w.groups) / groupBytes }
 
-// Add stores the values with the given numbers, which all have this pattern, as
+// Add stores the split values with the given numbers, which all have this pattern, as
 // the entries of a dictionary from first on. They make one group or several.
-func (w *Writer) Add(pattern string, values *intern.Lists, numbers []uint32, first int) {
+func (w *Writer) Add(pattern string, values *intern.List, numbers []uint32, first int) {
 	slots := Slots(pattern)
 	for some := range slices.Chunk(numbers, maxGroupWords/max(1, slots)&^63) {
 		w.takeWords(slots, values, some)
@@ -71,24 +73,38 @@ func (w *Writer) Add(pattern string, values *intern.Lists, numbers []uint32, fir
 const copiedAtOnce = 16
 
 // takeWords copies the values' variable words, so that the work on each slot finds them close together.
-func (w *Writer) takeWords(slots int, values *intern.Lists, numbers []uint32) {
+func (w *Writer) takeWords(slots int, values *intern.List, numbers []uint32) {
 	w.slotWords = slices.Grow(w.slotWords[:0], slots*len(numbers))[:slots*len(numbers)]
 	if slots == 0 {
 		return
 	}
-	source, words := w.source[:0], w.slotWords
-	for i, v := range values.Each(numbers) {
-		w.meter.Spend(16 + len(v)/4)
-		w.scanner.Scan(v)
-		source = intern.Grow(source, len(v)+copiedAtOnce)
-		for _, word := range w.scanner.Variables() {
-			start := uint32(len(source))
-			source = appendPart(source, v, word.Start, word.End)
-			words[i] = lex.Word{Start: start, End: uint32(len(source)), Class: word.Class}
-			i += len(numbers)
+	const bytesAtOnce = 4 << 10
+	source, scanned, entry := w.source[:0], 0, 0
+	for split := range values.Each(numbers) {
+		source = append(intern.Grow(source, len(split)), split[numberBytes:]...)
+		if len(source)-scanned >= bytesAtOnce {
+			entry, scanned = w.findWords(source, scanned, entry, slots), len(source)
 		}
 	}
+	w.findWords(source, scanned, entry, slots)
 	w.source = append(source, make([]byte, copiedAtOnce)...)
+}
+
+// findWords scans the source from an offset on, which is where an entry's words start. It returns the entry after the last.
+func (w *Writer) findWords(source []byte, from, entry, slots int) (next int) {
+	w.meter.Spend(len(source) - from)
+	w.scanner.Scan(intern.String(source[from:]))
+	words := w.scanner.Variables()
+	w.ids.AddPlain(w.scanner.Folded, words)
+	entries := len(words) / slots
+	for k := range slots {
+		own := w.slotWords[k*(len(w.slotWords)/slots)+entry:][:entries]
+		for i := range own {
+			word := &words[i*slots+k]
+			own[i] = lex.Word{Start: uint32(from) + word.Start, End: uint32(from) + word.End, Class: word.Class}
+		}
+	}
+	return entry + entries
 }
 
 func (w *Writer) spell(word lex.Word) string { return intern.String(w.source[word.Start:word.End]) }

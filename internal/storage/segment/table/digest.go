@@ -8,7 +8,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
-	"github.com/shardlight/shardlight/internal/storage/segment/packed"
+	"github.com/shardlight/shardlight/internal/storage/segment/intern"
 	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
 )
 
@@ -17,11 +17,13 @@ import (
 func Digest(t Table, pause query.Pause) (sum uint64, err error) {
 	err = Use(t, pause, func(c Cursor, _ *rowset.Arena) {
 		d := digester{Cursor: c, info: t.Info(), meter: query.Meter{Pause: pause}}
-		d.rows, d.lines = packed.Sequence(int(d.info.Lines)), make([]uint64, d.info.Lines)
+		arena := &intern.Arena{Meter: &d.meter}
+		defer arena.Close()
+		lines := int(d.info.Lines)
+		d.room, d.lines, d.hashes = intern.Make[uint32](arena, lines), intern.Make[uint64](arena, lines), intern.Make[uint64](arena, lines+1)
 		d.positions = PositionsOf(c, d.info)
-		for column := range c.Columns() {
-			d.addColumn(column)
-		}
+		d.lines = d.appendHashes(d.lines[:0], Message)
+		d.addFields()
 		sum = d.sumOfLines() + d.sumOfBatches()
 	})
 	return sum, err
@@ -31,11 +33,13 @@ type digester struct {
 	Cursor
 	info  *Info
 	meter query.Meter
-	rows  []uint32
 	// positions is by the batch's number.
 	positions []line.Pos
-	// lines has, by row, the sum of the hashes of the line's message and fields. values has those of a column, by code.
-	lines, values []uint64
+	// lines has, by row, the sum of the hashes of the line's message and fields.
+	lines []uint64
+	// These are memory for reuse.
+	room   []uint32
+	hashes []uint64
 }
 
 func hashNumbers(numbers ...uint64) uint64 {
@@ -47,62 +51,87 @@ func hashNumbers(numbers ...uint64) uint64 {
 	return xxh3.Hash(bytes)
 }
 
-func hashField(nameHash uint64, value string) uint64 { return xxh3.HashStringSeed(value, nameHash) }
+// scramble is a one-to-one hash of a number, in which each bit depends on all of the number's.
+func scramble(x uint64) uint64 {
+	const odd = 0x9e3779b97f4a7c15
+	x = (x ^ x>>32) * odd
+	x = (x ^ x>>29) * odd
+	return x ^ x>>32
+}
 
-func (d *digester) addColumn(column int) {
-	const rowsAtOnce = 4096
-	d.hashValues(column)
-	codes := make([]uint32, rowsAtOnce)
-	for rows := range slices.Chunk(d.rows, rowsAtOnce) {
-		d.Codes(column, rows, codes[:len(rows)])
-		for i, row := range rows {
-			d.lines[row] += d.values[codes[i]]
+func hashField(nameHash uint64, value string) uint64 {
+	return scramble(xxh3.HashString(value) + nameHash)
+}
+
+// addFields adds up the fields of each stream first, so that they take one pass over the rows between them.
+func (d *digester) addFields() {
+	var streams []uint64
+	for column := Rare; column < len(d.Columns()); column++ {
+		d.hashes = d.appendHashes(append(d.hashes[:0], 0), column)
+		codes := d.CodesByStream(column)
+		if codes == nil {
+			d.addPicked(d.lines, d.hashes, d.AllCodes(column, d.room))
+			continue
 		}
-		d.meter.Spend(len(rows))
+		if streams == nil {
+			streams = make([]uint64, len(codes))
+		}
+		d.addPicked(streams, d.hashes, codes)
+	}
+	if streams != nil {
+		d.addPicked(d.lines, streams, d.AllStreams(d.room))
 	}
 }
 
-func (d *digester) hashValues(column int) {
-	about := d.Columns()[column]
-	entries, nameHash := about.Entries, xxh3.HashString(about.Name)
-	if column == Message {
-		entries, nameHash = len(d.rows), 0
-	}
-	d.values = append(slices.Grow(d.values[:0], 1+entries), 0)
-	atOnce := d.info.AtOnce(256)
-	codes, values := make([]uint32, 0, atOnce), make([]string, atOnce)
-	var text []byte
-	for len(d.values) <= entries {
-		codes, text = codes[:min(atOnce, 1+entries-len(d.values))], text[:0]
-		for i := range codes {
-			codes[i] = uint32(len(d.values) + i)
+// addPicked adds hashes[codes[i]] to each sums[i].
+func (d *digester) addPicked(sums, hashes []uint64, codes []uint32) {
+	for some := range slices.Chunk(sums, rowsAtOnce) {
+		d.meter.Spend(len(some))
+		for i, code := range codes[:len(some)] {
+			some[i] += hashes[code]
 		}
-		d.Values(column, codes, values[:len(codes)], &text)
-		for _, value := range values[:len(codes)] {
-			d.meter.Spend(1 + len(value)/16)
+		codes = codes[len(some):]
+	}
+}
+
+const rowsAtOnce = 4096
+
+// appendHashes appends the hash of each entry of a column.
+func (d *digester) appendHashes(hashes []uint64, column int) []uint64 {
+	var nameHash uint64
+	if column >= FirstField {
+		nameHash = xxh3.HashString(d.Columns()[column].Name)
+	}
+	d.Entries(column, func(values []string) {
+		for _, value := range values {
+			d.meter.Spend(4 + len(value)/16)
 			if column != Rare {
-				d.values = append(d.values, hashField(nameHash, value))
+				hashes = append(hashes, hashField(nameHash, value))
 				continue
 			}
 			var sum uint64
 			for f := range RareFields(value).All {
 				sum += hashField(xxh3.HashString(f.Name), f.Value)
 			}
-			d.values = append(d.values, sum)
+			hashes = append(hashes, sum)
 		}
-	}
+	})
+	return hashes
 }
 
 func (d *digester) sumOfLines() (sum uint64) {
-	// Rows that are far apart in time share pages, so each call reads a part of all the times.
-	const rowsAtOnce = 32 << 10
-	origins := make([]Origin, min(rowsAtOnce, len(d.rows)))
-	for rows := range slices.Chunk(d.rows, rowsAtOnce) {
-		d.Origins(rows, origins[:len(rows)])
-		for i, o := range origins[:len(rows)] {
-			sum += hashNumbers(d.lines[rows[i]], uint64(o.Time), uint64(d.positions[o.Batch]), uint64(o.Index))
+	hashes := d.hashes[:0]
+	places := d.AllOrigins(d.room, func(origins []Origin) {
+		for _, o := range origins {
+			hashes = append(hashes, scramble(scramble(scramble(uint64(d.positions[o.Batch]))+uint64(o.Index))+uint64(o.Time)))
 		}
-		d.meter.Spend(4 * len(rows))
+	})
+	d.addPicked(d.lines, hashes, places)
+	for some := range slices.Chunk(d.lines, rowsAtOnce) {
+		d.meter.Spend(len(some))
+		for _, parts := range some {
+			sum += scramble(parts)
+		}
 	}
 	return sum
 }

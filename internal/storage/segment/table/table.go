@@ -95,6 +95,8 @@ type Range struct {
 // Sets of rows have room for exactly the table's rows. Lists of rows, codes and
 // batches are cheapest in ascending order.
 type Cursor interface {
+	Whole
+
 	Columns() []Column
 	// Codes sets out[i] to the code of rows[i].
 	Codes(column int, rows, out []uint32)

@@ -130,7 +130,7 @@ func connected(l *wire.Link) *wire.Link {
 func TestGatewaysGetTheirOwnRepliesOrWordOfTheLoss(t *testing.T) {
 	node, relay := make(mailbox, 8), New(wire.Security{}, nil)
 	t.Cleanup(relay.Close)
-	relay.Follow(zones(listen(t, node), 16, 16), "n1")
+	relay.Follow(zones(listen(t, node), 48, 48), "n1")
 	connected(relay.links[2])
 	addr := listen(t, relay)
 

@@ -113,7 +113,7 @@ func TestSlowShardIsHedgedAgainAndTheFirstReplyWins(t *testing.T) {
 	s := newScript(t, 10, new(Fleet))
 	s.expect(4 * ms)
 	s.replyFrom(1)
-	s.expect(35*ms, "8ms send 0b", "16ms send 0c", "32ms send 0a")
+	s.expect(35*ms, "6.5ms send 0b", "13ms send 0c", "26ms send 0a")
 	if !s.reply("0b") || s.reply("0c") {
 		t.Error("exactly the first reply should be taken")
 	}
@@ -127,7 +127,7 @@ func TestSlowShardIsHedgedAgainAndTheFirstReplyWins(t *testing.T) {
 
 	s.expect(time.Second) // without credit, it is not slow
 	s.Begin(0, s.now)
-	s.expect(1010*ms, "1s send 0b", "1.008s send 0a")
+	s.expect(1010*ms, "1s send 0b", "1.0065s send 0a")
 }
 
 func TestNoHedgesWhenEveryShardIsSlow(t *testing.T) {
@@ -285,7 +285,7 @@ func TestStallIsHedgedWhileTheOthersStillWork(t *testing.T) {
 	for i := 1; i < 10; i++ {
 		s.Working(line.ShardID(i), s.serials[fmt.Sprint(i, "a")], s.now)
 	}
-	s.expect(20*ms, "14ms send 0b")
+	s.expect(20*ms, "11ms send 0b")
 }
 
 func TestProgressAndSlowReadersDoNotCountAsSilence(t *testing.T) {

@@ -89,6 +89,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [Control](control.md)
 - [A gateway that sees a newer epoch asks every node for the map](stale-gateway-map.md)
 - [Whose word drops a member](silent-members.md)
+- [Telling a restart from an old disk](receipts.md)
 - [A planned move with no pair in it](swap.md)
 - [Placement](placement.md)
 - [What a recovered control may do](recovered-settings.md)

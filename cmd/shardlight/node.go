@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/shardlight/shardlight/internal/base/machine"
 	"github.com/shardlight/shardlight/internal/cluster/member"
 	"github.com/shardlight/shardlight/internal/server/node"
 )
@@ -41,6 +42,7 @@ func newNodeCommand() *cobra.Command {
 	flags.Register(set, member.Node)
 	set.StringVar(&config.Zone, "zone", "", "this node's zone; a shard's replicas go in different ones")
 	set.StringVar(&config.Machine, "machine", "", "this node's machine; no two replicas of a shard share one (default: the system's machine ID)")
+	set.StringVar(&config.RunDir, "run-dir", machine.RunDir(), "a private directory on a tmpfs, by which the node knows after a restart that its disk has lost nothing")
 	set.IntVar(&repairMiB, "repair-mib", 128, "most MiB a second to copy from peers when catching up")
 	set.Int("cache-mib", 0, "")
 	_ = set.MarkDeprecated("cache-mib", "a node now searches through the system's page cache") // The flag exists.

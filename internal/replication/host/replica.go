@@ -28,6 +28,8 @@ type Driver interface {
 type Replica struct {
 	Shard line.ShardID
 	Store *store.Store
+	// Memory may be nil.
+	Memory replica.Memory
 	// Core is nil until Start. Only an event may use it.
 	Core *replica.Replica
 
@@ -40,13 +42,13 @@ type Replica struct {
 // Hosted lets a Set reach the Replica that a Driver embeds.
 func (r *Replica) Hosted() *Replica { return r }
 
-// Start makes the Core, once the caller has set Shard and opened Store. The Core uses that through stored.
+// Start makes the Core, once the caller has set Shard and Memory, and opened Store. The Core uses that through stored.
 func (r *Replica) Start(driver Driver, stored replica.Log, a *Assignment, shard shardmap.Shard, random *rand.Rand, log *slog.Logger) (err error) {
 	r.driver = driver
 	r.Store.Delete(a.Deleted)
 	r.Store.Expire(a.Horizon, a.Horizons...)
 	r.Core, err = replica.New(replica.Config{
-		Self: a.Self, Shard: shard, Log: stored, Host: driver, Rand: random, Logger: log.With("shard", r.Shard),
+		Self: a.Self, Shard: shard, Log: stored, Host: driver, Memory: r.Memory, Rand: random, Logger: log.With("shard", r.Shard),
 	})
 	return err
 }

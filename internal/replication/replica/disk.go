@@ -22,6 +22,7 @@ type disk struct {
 	edits, storedEdits uint64
 	storedEpoch        shardmap.Epoch
 	storedRun          msg.Incarnation
+	storedSaves        uint64
 	storedWhole        map[shardmap.NodeID]msg.Cursor
 	waiters            []waiter
 	cursorsAt          time.Time // when moved cursors are due to be stored
@@ -97,6 +98,7 @@ func (r *Replica) sync(save bool) {
 	var record []byte
 	var whole map[shardmap.NodeID]msg.Cursor
 	if save {
+		r.saves++
 		record, whole = pb.Append(nil, &r.state), maps.Clone(r.whole)
 		r.cursorsAt = time.Time{}
 	}
@@ -120,6 +122,9 @@ func (r *Replica) sync(save bool) {
 		r.syncing = false
 		if err == nil {
 			r.durable, r.storedEdits, r.storedEpoch, r.storedRun = max(r.durable, durable), edits, epoch, run
+			if save {
+				r.storedSaves = r.saves
+			}
 			if save && !r.damaged {
 				r.storedWhole = whole
 			}
@@ -134,6 +139,7 @@ func (r *Replica) sync(save bool) {
 			r.boundLoss(hole, bounded)
 			r.begin() // there may be more
 		}
+		r.leaveReceipt()
 		r.wakeWaiters()
 		r.confirmDurable()
 	})

@@ -11,7 +11,7 @@
 // log, hears of x, fetches it, and answers. If A is paused, B does as well.
 //
 // A replica that starts cannot know that its disk is the one it left, so it is
-// unproven until it has pulled from every other member. Its old confirmations
+// unproven until it has pulled from every other member (but see Receipt). Its old confirmations
 // may still be in flight, so each start takes a higher incarnation, which peers
 // store before they serve its pull and put in their own confirmations: if A
 // confirms x, loses its disk and proves itself before B has x, then B's

@@ -20,7 +20,7 @@ func (r *Replica) enoughPeers(covered func(*peer) bool) bool {
 			total++
 		}
 	}
-	return total == len(r.peers) || total >= entrantPeers && r.entering()
+	return total == len(r.peers) || total >= entrantPeers && r.entering() || r.restsOnOnePeer(covered)
 }
 
 // caughtUp reports whether pulls from proven members have brought every batch of earlier

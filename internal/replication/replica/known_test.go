@@ -7,18 +7,6 @@ import (
 	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
-func TestARestartBesideADeadPeerLeavesTheShardAvailable(t *testing.T) {
-	known.Bug(t, "bug-restart-beside-dead-peer.md", func(t *testing.T) {
-		w := newWorld(t, 1)
-		w.save(a, b, c)
-		w.crash(c)
-		w.crash(a)
-		w.start(a)
-		w.run(time.Minute)
-		w.expectRead(b, 0)
-	})
-}
-
 // c has come back whole, but control has yet to add it.
 func TestAPairThatLosesAMemberUsesTheOneThatReturned(t *testing.T) {
 	known.Bug(t, "bug-pair-needs-both.md", func(t *testing.T) {

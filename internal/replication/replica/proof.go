@@ -59,7 +59,7 @@ func (r *Replica) adopt(s shardmap.Shard) {
 	r.proven = r.proven && stays(r.self)
 	if !stays(r.self) {
 		r.repaired, r.proofs = 0, nil // they excuse no mark of another membership
-		r.unannounced = r.lost
+		r.unannounced, r.footing = r.lost, unknownDisk
 	}
 	r.followLone(s)
 	r.followPooling(s, stays(r.self))
@@ -78,7 +78,7 @@ func (r *Replica) adopt(s shardmap.Shard) {
 // reincarnate takes an incarnation above floor, and begins a proof under it.
 func (r *Replica) reincarnate(floor msg.Incarnation) {
 	r.chain = r.chain.extend(floor, r.rand.Uint32(), r.end, r.config.Epoch)
-	r.proven = false
+	r.proven, r.footing = false, unknownDisk
 	r.changed()
 	r.startOver()
 }
@@ -250,7 +250,8 @@ func (r *Replica) advanceProof() {
 	if proven == r.proven && !synced {
 		return
 	}
-	if !r.proven && !byRecord {
+	withoutAPeer := r.intact() && slices.ContainsFunc(r.peers, func(p *peer) bool { return !p.pulled })
+	if !r.proven && !byRecord && !withoutAPeer {
 		r.noteProof()
 	}
 	if proven {
@@ -275,7 +276,7 @@ func (r *Replica) advanceProof() {
 			return
 		}
 		if proven && !r.proven {
-			r.logger.Info("replica is proven", "epoch", r.config.Epoch)
+			r.logger.Info("replica is proven", "epoch", r.config.Epoch, "by_receipt", withoutAPeer)
 		}
 		r.proven, r.synced = proven, synced
 	})

@@ -75,8 +75,10 @@ func (tr *trial) act() {
 		tr.run(time.Second)
 	case roll < 90:
 		n.cut = true
-	case roll < 93:
+	case roll < 91:
 		tr.crash(id)
+	case roll < 93:
+		tr.kill(id)
 	case roll < 95 && tr.hurt == 0:
 		tr.backups[id] = backup{n.disk.Clone(), n.replica.Shard()}
 	case tr.many && roll == 99:

@@ -19,6 +19,7 @@ type Config struct {
 	Shard  shardmap.Shard
 	Log    Log
 	Host   Host
+	Memory Memory // may be nil
 	Rand   *rand.Rand
 	Logger *slog.Logger // may be nil
 }
@@ -37,6 +38,7 @@ type Replica struct {
 	state
 	disk
 	proof
+	receipts
 	writes
 	reads
 	oldMarks
@@ -85,6 +87,8 @@ type peer struct {
 	unstored bool
 	// sound means that the peer was not lost when it last answered a replica that is withholding.
 	sound bool
+	// remembers means that the peer was proven or intact at its latest listing, and had stored all that it said.
+	remembers bool
 	// wasLost means that the peer was lost when it answered that pull.
 	wasLost bool
 	// unanswered means that the latest request got no answer from a proven replica.
@@ -128,7 +132,7 @@ func New(c Config) (*Replica, error) {
 		logger:    cmp.Or(c.Logger, slog.New(slog.DiscardHandler)),
 		request:   c.Rand.Uint64N(1 << 34), // so that no reply to an earlier run matches
 	}
-	r.now = r.host.Now()
+	r.now, r.memory = r.host.Now(), c.Memory
 	r.history.notAfter(r.now)
 	if r.end > r.log.End() {
 		r.lose("the log is shorter than its record says")
@@ -137,7 +141,7 @@ func New(c Config) (*Replica, error) {
 	if n := len(r.proofs); n > 0 {
 		r.provenFrom = r.proofs[n-1].From
 	}
-	r.reincarnate(0)
+	r.start()
 	r.Configure(c.Shard)
 	return r, nil
 }
@@ -266,6 +270,7 @@ func (r *Replica) advance() {
 	r.advanceOldMarks()
 	r.advanceDebts()
 	r.advanceReads()
+	r.advanceFooting()
 	r.advancePulls()
 	r.advanceRecovery()
 	r.advanceRelease()
@@ -274,6 +279,7 @@ func (r *Replica) advance() {
 	r.advanceProof()
 	r.advanceSurvey()
 	r.advanceDisk()
+	r.leaveReceipt()
 }
 
 // due reports whether a time has come. If not, it asks for a Tick then.

@@ -171,7 +171,7 @@ func (r *Replica) list(q peerRequest, cursor msg.Cursor, rebuilding bool) {
 	after := min(r.chain.resume(cursor), end)
 	r.notePeerHolds(q.route.Asker, after)
 	m := &msg.Listing{
-		Route: q.route, Known: r.incarnations(), Marks: r.marks(), Proven: r.proven, Lost: r.lost, Horizon: r.log.Horizon(), Horizons: r.log.Horizons(),
+		Route: q.route, Known: r.incarnations(), Marks: r.marks(), Proven: r.proven, Intact: !r.proven && r.intact(), Lost: r.lost, Horizon: r.log.Horizon(), Horizons: r.log.Horizons(),
 		Through: msg.Cursor{Incarnation: r.chain.last(), Pos: end}, Unstored: q.unstored, Charges: r.chargesAgainst(q.route.Asker),
 	}
 	m.Marks = r.withUnlisted(q.route.Asker, m.Marks)

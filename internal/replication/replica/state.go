@@ -56,6 +56,8 @@ type state struct {
 	// damagedIn is the last incarnation in which damage was found.
 	damagedIn msg.Incarnation
 	history   milestones
+	// saves counts the times that the record has been stored.
+	saves uint64
 }
 
 func (s *state) Walk(c *pb.Codec) {
@@ -87,6 +89,7 @@ func (s *state) Walk(c *pb.Codec) {
 	pb.Bool(c, 24, &s.unpooled)
 	pb.Uint(c, 25, &s.damagedIn)
 	s.history.walk(c)
+	pb.Uint(c, 28, &s.saves)
 }
 
 // CheckRecord returns why a stored record, which may be empty, cannot be read.

@@ -136,6 +136,7 @@ func (r *Replica) onListing(t *transfer, m *msg.Listing) {
 		return
 	}
 	t.peer.unanswered = !m.Proven && !r.config.Forming
+	t.peer.remembers = (m.Proven || m.Intact) && !m.Unstored
 	if !m.Lost {
 		t.peer.charges = nil
 	}

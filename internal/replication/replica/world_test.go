@@ -53,11 +53,17 @@ type event struct {
 
 // testNode is a machine, and process is one run on it, and a replica's Host.
 type testNode struct {
-	disk *vfs.Mem
-	pace time.Duration // the wait after each part that it copies
-	cut  bool          // its messages are lost, in both directions
+	disk   *vfs.Mem
+	pace   time.Duration // the wait after each part that it copies
+	cut    bool          // its messages are lost, in both directions
+	memory testMemory
 	*process
 }
+
+type testMemory struct{ receipt Receipt }
+
+func (m *testMemory) Load() Receipt   { return m.receipt }
+func (m *testMemory) Store(r Receipt) { m.receipt = r }
 
 type process struct {
 	w       *world
@@ -166,6 +172,13 @@ func (w *world) shrink(drop shardmap.NodeID) {
 // crash cuts a node's power.
 func (w *world) crash(id shardmap.NodeID) {
 	n := w.nodes[id]
+	w.kill(id)
+	n.memory = testMemory{}
+}
+
+// kill ends a node's process. What it had not synced may be lost, which is more than a real kill can do.
+func (w *world) kill(id shardmap.NodeID) {
+	n := w.nodes[id]
 	n.disk, n.process = n.disk.Crash(w.rand), nil
 }
 
@@ -179,7 +192,7 @@ func (w *world) startWith(id shardmap.NodeID, shard shardmap.Shard) {
 	if p.store, err = host.Open("shard", func() { p.after(0, func() { p.replica.Tick() }) }); err != nil {
 		w.t.Fatal(err)
 	}
-	if p.replica, err = New(Config{Self: id, Shard: shard, Log: p.store, Host: p, Rand: w.rand, Logger: w.logger(id)}); err != nil {
+	if p.replica, err = New(Config{Self: id, Shard: shard, Log: p.store, Host: p, Memory: &n.memory, Rand: w.rand, Logger: w.logger(id)}); err != nil {
 		w.t.Fatal(err)
 	}
 	p.arm()

@@ -159,6 +159,8 @@ type Listing struct {
 	Earlier []Cursor
 	// Arrivals has that of each of Refs. A copy that arrived earlier cannot stand for it.
 	Arrivals []int64
+	// Intact means that the sender has yet to be proven, but knows that its restart lost nothing.
+	Intact bool
 }
 
 // Kind implements Message.
@@ -185,6 +187,7 @@ func (m *Listing) Walk(c *pb.Codec) {
 	pb.Structs(c, 31, &m.Earlier)
 	pb.Uints(c, 32, &m.Arrivals)
 	pb.Horizons(c, 33, &m.Horizons)
+	pb.Bool(c, 40, &m.Intact)
 }
 
 // Fetch asks for listed batches, from the incarnation that listed them.

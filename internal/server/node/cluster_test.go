@@ -149,6 +149,19 @@ func TestRestartedReplicaBesideAPausedOne(t *testing.T) {
 	s.save(1000)
 	s.a.Pause()
 	s.c.Start()
+	s.expectComplete()
+	s.save(1000)
+}
+
+func TestRebootedReplicaBesideAPausedOne(t *testing.T) {
+	s := startShard(t)
+	s.control((*clustertest.Member).Pause)
+	s.c.Kill()
+	s.save(1000)
+	s.a.Pause()
+	s.c.Argv = append(s.c.Argv, "--run-dir=") // Its receipts have gone.
+	s.c.Start()
+	time.Sleep(2 * time.Second) // With one it would be proven by now.
 	s.expectMissing()
 	s.a.Resume()
 	s.expectComplete()

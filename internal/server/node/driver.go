@@ -41,7 +41,7 @@ func openReplica(n *Node, dir string, a *host.Assignment, shard shardmap.Shard) 
 	if err != nil {
 		return nil, err
 	}
-	d := &driver{Replica: host.Replica{Shard: shard.ID}, node: n, breaks: n.continuity.count()}
+	d := &driver{Replica: host.Replica{Shard: shard.ID, Memory: n.receipts.of(a, shard.ID)}, node: n, breaks: n.continuity.count()}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.timer = time.AfterFunc(time.Hour, d.tick)

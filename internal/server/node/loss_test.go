@@ -172,6 +172,8 @@ func TestTwoOldDisksAreNoticed(t *testing.T) {
 func (s *shard) giveUpAAndB() {
 	s.t.Helper()
 	s.control((*clustertest.Member).Pause)
+	s.c.Stop()
+	s.restart(s.c) // Two nodes may have saved the first lines without c, and its proof fetches them.
 	s.saveWithoutC(1000)
 	s.a.Pause()
 	s.b.Pause()

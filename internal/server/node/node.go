@@ -42,6 +42,8 @@ type Config struct {
 	// RepairBytes is how much the node may copy from its peers in a second.
 	RepairBytes int
 	Stall       serve.Stall
+	// RunDir is a directory in memory, for the replicas' receipts. If it is empty, none are kept.
+	RunDir string
 }
 
 // budgetBytes is what the collector holds the heap to, if it can. The rest of a GiB is for a merge's lists, which lie outside the heap.
@@ -62,6 +64,7 @@ type Node struct {
 	writeBytes   atomic.Int64
 	backpressure backpressure
 	continuity   *continuity
+	receipts     receipts
 	contacts     *backup.Contacts
 
 	deletions *deletes.Keeper
@@ -85,6 +88,8 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 		stores: store.NewShared(store.SharedConfig{FS: disk.files, Log: env.Log, Metrics: env.Metrics, CacheBytes: store.CacheBytes(), CheckState: replica.CheckRecord}),
 	}
 	defer n.stores.Close()
+	n.receipts.dir, n.receipts.log = config.RunDir, env.Log
+	defer n.receipts.close()
 	n.continuity = newContinuity(env.Log)
 	n.metrics, n.backpressure.sealing = newMetrics(n), n.stores.Sealing
 	n.urgent, n.bulk = n.newPool(wire.Peer), n.newPool(wire.Bulk)

@@ -89,6 +89,7 @@ func (w *world) cutPower(n *node) {
 		n.die(false)
 	}
 	n.files = n.files.Crash(w.rand)
+	clear(n.receipts[:])
 }
 
 func (w *world) backUp(n *node) { n.backups = append(n.backups, image{n.files.Clone(), n.savedMap}) }

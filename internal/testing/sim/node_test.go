@@ -23,7 +23,14 @@ type node struct {
 	whereabouts
 	id  shardmap.NodeID
 	run *nodeRun // the latest
+	// receipts are by shard. They last until the power is cut.
+	receipts [maxShards]receiptSlot
 }
+
+type receiptSlot struct{ receipt replica.Receipt }
+
+func (s *receiptSlot) Load() replica.Receipt   { return s.receipt }
+func (s *receiptSlot) Store(r replica.Receipt) { s.receipt = r }
 
 // nodeRun is one run of a node's program.
 type nodeRun struct {
@@ -99,7 +106,7 @@ func (r *nodeRun) follow(m *shardmap.Map) {
 }
 
 func (r *nodeRun) open(shard shardmap.Shard) {
-	d := &driver{Replica: host.Replica{Shard: shard.ID}, run: r}
+	d := &driver{Replica: host.Replica{Shard: shard.ID, Memory: &r.node.receipts[shard.ID]}, run: r}
 	r.drivers[shard.ID] = d
 	r.after(r.diskTime(), func() {
 		if err := d.open(shard); err != nil {

@@ -41,6 +41,7 @@ var rarePaths = []string{
 
 	"a disk is emptied", "a disk is rolled back", "a bit is flipped", "a node is destroyed",
 	"the power fails between two writes", "damage is found at a start", "damage is found while running",
+	"a replica is proven by its receipt",
 
 	"a shard shrinks", "a member is swapped", "a shrink is undone", "a former member is added back", "a new member is added",
 	"a retired replica is deleted", "two faults strike a move", "a forming shard changes members",
@@ -212,12 +213,15 @@ type traceHandler struct {
 }
 
 func (h traceHandler) Enabled(_ context.Context, level slog.Level) bool {
-	return *trace || level >= slog.LevelError
+	return *trace || level >= slog.LevelInfo
 }
 
 func (h traceHandler) Handle(_ context.Context, r slog.Record) error {
 	text, panicked := h.prefix+": "+r.Message, false
 	r.Attrs(func(a slog.Attr) bool {
+		if a.Equal(slog.Bool("by_receipt", true)) {
+			h.w.took("a replica is proven by its receipt")
+		}
 		text, panicked = text+" "+a.String(), panicked || a.Key == "panic"
 		return true
 	})

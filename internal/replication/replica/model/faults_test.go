@@ -30,6 +30,9 @@ func (m *protocol) restarts(w world, a int, emit emitter) {
 	old := w.nodes[a]
 	restart := func(w world, disk node, how string) {
 		disk.proven = disk.proven && !m.keeps(startUnproven)
+		disk.proven = disk.proven || disk.receipted && !m.keeps(receiptNeedsAPeer)
+		disk.intact, disk.receipted = disk.receipted, false
+		disk.heardOfMove = disk.heardOfMove || w.left.kept && int(w.left.of) == a // on any disk, it is a run that the copy lacks
 		disk.entrant = a == entrant && !m.keeps(entrantIsOneRun)
 		// A new incarnation is above the disk's, and anywhere among those it forgot.
 		for next := disk.known[a] + 1; next <= old.known[a]+1; next++ {
@@ -42,6 +45,9 @@ func (m *protocol) restarts(w world, a int, emit emitter) {
 		}
 	}
 	restart(w, old, "%a restarts")
+	if m.receipts {
+		m.intactRestarts(w, a, worst, restart)
+	}
 	for e, more := old.epoch, m.full.has(a); more; e, more = m.epochs[e].parent, e != 0 {
 		forgetful := old
 		forgetful.epoch, forgetful.known = e, incarnations{}

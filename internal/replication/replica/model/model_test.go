@@ -46,6 +46,11 @@ const (
 	oneUnstoredPeer         rule = "a proof rests on at most one peer that stores nothing"
 	peersHoldEachOthersLogs rule = "a proof fetches nothing only if its peers hold each other's logs"
 
+	receiptOnlyWhenProven  rule = "only a proven replica leaves a receipt"
+	receiptFollowsEachSync rule = "a receipt is renewed before each confirmation"
+	receiptNeedsAPeer      rule = "an intact replica still pulls from one peer"
+	receiptNeedsASoundPeer rule = "an intact replica's one peer is proven or intact"
+
 	lackingAMarkIsLoss rule = "a replica that lacks one of its marks is lost"
 	pullsShowMarks     rule = "a pull shows the peer the asker's marks"
 	searchesCarryMarks rule = "a search carries the gateway's marks"
@@ -84,6 +89,8 @@ func TestProtocolIsSafe(t *testing.T) {
 		{nodes: 4, script: wholeMove, faults: 1},
 		{nodes: 4, script: swap, faults: 1},
 		{nodes: 3, faults: 3, full: 1 << 2},
+		{nodes: 3, faults: 2, receipts: true},
+		{nodes: 4, script: wholeMove, faults: 1, receipts: true},
 		{nodes: 3, faults: 2, full: 1 << 2, noRoom: 1 << 2},
 	}
 	if *long {
@@ -103,6 +110,12 @@ func TestProtocolIsSafe(t *testing.T) {
 			size{nodes: 3, changes: 2, faults: 2, noRoom: 1 << 2},
 			size{nodes: 3, script: "drops C, commits, adds C", faults: 2, noRoom: 1<<3 - 1},
 			size{nodes: 4, script: swap, faults: 1, noRoom: 1<<3 - 1},
+			size{nodes: 3, faults: 3, receipts: true},
+			size{nodes: 3, faults: 2, receipts: true, rollbacks: true},
+			size{nodes: 3, faults: 2, receipts: true, ghosts: true},
+			size{nodes: 3, faults: 3, receipts: true, full: 1 << 2},
+			size{nodes: 3, script: "drops C, commits", faults: 2, receipts: true},
+			size{nodes: 4, script: swap, faults: 1, receipts: true},
 			size{nodes: 3, faults: 4},
 			size{nodes: 3, faults: 3, rollbacks: true},
 			size{nodes: 3, faults: 3, delays: true},
@@ -136,6 +149,10 @@ func TestEveryRuleIsNeeded(t *testing.T) {
 		oneLostPeer:             {nodes: 4, script: swap, faults: 3, afterwards: true},
 		oneUnstoredPeer:         {nodes: 3, faults: 4, full: 1<<1 | 1<<2},
 		peersHoldEachOthersLogs: {nodes: 3, faults: 1, noRoom: 1 << 2},
+		receiptOnlyWhenProven:   {nodes: 3, faults: 2, receipts: true},
+		receiptFollowsEachSync:  {nodes: 3, faults: 1, receipts: true},
+		receiptNeedsAPeer:       {nodes: 3, faults: 2, receipts: true},
+		receiptNeedsASoundPeer:  {nodes: 3, faults: 3, receipts: true},
 		lackingAMarkIsLoss:      rollbacks,
 		pullsShowMarks:          rollbacks,
 		searchesCarryMarks:      rollbacks,

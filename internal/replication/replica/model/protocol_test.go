@@ -31,6 +31,8 @@ type size struct {
 	full set
 	// noRoom are the nodes that may also prove themselves without fetching.
 	noRoom set
+	// receipts lets a restart find its disk intact, and then prove itself from one peer.
+	receipts bool
 }
 
 type protocol struct {
@@ -61,6 +63,8 @@ type node struct {
 	known                      incarnations
 	holds, lost, proven        bool
 	entrant                    bool // control has named this run for a swap
+	receipted, intact          bool // the disk that is starting meets a receipt; so did this run's
+	heardOfMove                bool // it knows of a run on the second machine
 	told, pulled, pulledProven set
 	pulledLost                 set  // those of pulled that were lost
 	listed, listedBatch        set  // the peers of a proof with no room, and those of them that had the batch
@@ -89,6 +93,7 @@ type world struct {
 	listing message
 	ghost   message
 	early   message // what a replica read before it had the batch
+	left    leftBehind
 }
 
 func (m *protocol) start() (w world) {
@@ -226,12 +231,13 @@ func (m *protocol) pulls(w world, a, b int, emit emitter) {
 	if m.keeps(pullsShowMarks) {
 		m.showMarks(&w, b, asker.marks)
 	}
+	m.tellOfMove(&w, b, asker)
 	m.learn(&w, b, known)
 	emit(w, "%b serves a pull from %a, whose reply is lost", a, b)
 	sender := w.nodes[b]
 	if m.delays && !w.listing.sent {
 		next := w
-		next.listing = message{true, uint8(b), uint8(a), node{known: sender.known, holds: sender.holds, lost: sender.lost, proven: sender.proven}, m.enough(asker, asker.told, m.epochs[asker.epoch].sources&^(1<<a))}
+		next.listing = message{true, uint8(b), uint8(a), node{known: sender.known, holds: sender.holds, lost: sender.lost, proven: sender.proven, intact: sender.intact, heardOfMove: sender.heardOfMove}, m.enough(asker, asker.told, m.epochs[asker.epoch].sources&^(1<<a))}
 		emit(next, "%b serves a pull from %a, whose reply is delayed", a, b)
 	}
 	if m.noRoom.has(a) {
@@ -247,6 +253,7 @@ func (m *protocol) pulls(w world, a, b int, emit emitter) {
 func (m *protocol) apply(w *world, a, b int, sender node, second bool) {
 	n := &w.nodes[a]
 	m.showMarks(w, a, sender.marks)
+	m.tellOfMove(w, a, sender)
 	known, own := sender.known, n.known[a]
 	if !m.keeps(pullsHandOnIncarnations) {
 		known = incarnations{}
@@ -263,6 +270,9 @@ func (m *protocol) apply(w *world, a, b int, sender node, second bool) {
 	}
 	if !m.keeps(proofFromEveryPeer) {
 		needed &= n.pulled | 1<<b
+	}
+	if m.resumes(*n, sender) {
+		needed = 1 << b
 	}
 	second = second && m.enough(*n, n.told, needed) || !m.keeps(proofHasTwoRounds)
 	stale := false // from before some restart that a has heard of
@@ -293,7 +303,7 @@ func (m *protocol) apply(w *world, a, b int, sender node, second bool) {
 			n.lost = false
 		}
 	} else if m.enough(*n, n.pulled, needed) && (n.hurt != reverted || n.holds) {
-		n.proven, n.lost, n.hurt = true, false, unhurt
+		n.proven, n.intact, n.lost, n.hurt = true, false, false, unhurt
 		w.excuse(a)
 	}
 }
@@ -318,7 +328,7 @@ func (m *protocol) skip(w *world, a, b int, sender node) {
 	n.told |= 1 << b
 	alike := n.listedBatch == 0 || n.listedBatch == peers || !m.keeps(peersHoldEachOthersLogs)
 	if n.listed == peers && alike {
-		n.proven, n.hurt = true, unhurt
+		n.proven, n.intact, n.hurt = true, false, unhurt
 	}
 }
 
@@ -348,7 +358,7 @@ func (m *protocol) learn(w *world, a int, known incarnations) {
 			}
 		case m.keeps(incarnationAbovePeers):
 			// Only the highest is tried: a lower one would soon be raised again.
-			n.known[a], n.proven, n.entrant = 15, false, false
+			n.known[a], n.proven, n.intact, n.entrant = 15, false, false, false
 			m.startOver(w, a)
 		}
 	}
@@ -357,7 +367,7 @@ func (m *protocol) learn(w *world, a int, known incarnations) {
 func (m *protocol) adopt(w *world, a int, to uint8) {
 	n, e := &w.nodes[a], &m.epochs[to]
 	if since, ok := e.Since[id(a)]; (!ok || since > m.epochs[n.epoch].Epoch) && m.keeps(addedUnproven) {
-		n.proven = false
+		n.proven, n.intact = false, false
 	} else if ok && since == e.Epoch && since > 1 && !m.keeps(addedUnproven) {
 		n.proven, n.lost = true, false
 	}
@@ -433,10 +443,10 @@ func (m *protocol) awaited(e uint8) (s set) {
 	return s
 }
 
-func (w *world) lists() [8]*incarnations {
+func (w *world) lists() [9]*incarnations {
 	return [...]*incarnations{
 		&w.nodes[0].known, &w.nodes[1].known, &w.nodes[2].known, &w.nodes[3].known,
-		&w.vote.sender.known, &w.listing.sender.known, &w.ghost.sender.known, &w.early.sender.known,
+		&w.vote.sender.known, &w.listing.sender.known, &w.ghost.sender.known, &w.early.sender.known, &w.left.disk.known,
 	}
 }
 

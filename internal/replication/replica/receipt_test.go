@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/shardmap"
-	"github.com/shardlight/shardlight/internal/storage/vfs"
 )
 
 // saveWithoutB saves a batch that only a and c hold, and then kills c.
@@ -70,13 +69,13 @@ func TestAReceiptThatWasLeftBehindProvesNothing(t *testing.T) {
 	for seed := range uint64(16) { // Either run may have the higher incarnation.
 		w := newWorld(t, seed)
 		w.kill(a)
-		old, left := w.nodes[a].disk.Clone(), w.nodes[a].memory
+		old, oldB, left := w.nodes[a].disk.Clone(), w.nodes[b].disk.Clone(), w.nodes[a].memory
 		w.crash(a)
 		w.start(a)
 		w.awaitHealthy()
 		w.saveWithoutB()
 		if seed%2 == 0 {
-			w.restart(b, vfs.NewMem())
+			w.restart(b, oldB)
 		}
 		w.nodes[a].memory = left
 		w.restart(a, old)

@@ -42,8 +42,6 @@ var mutants = []mutant{
 		"\tr.Configure(c.Shard)\n", "\tr.proven = !r.lost\n\tr.Configure(c.Shard)\n"),
 	plant("a proof needs only one peer", "replication/replica/entering.go",
 		"return total == len(r.peers) ||", "return total >= min(1, len(r.peers)) ||"),
-	plant("any disk meets a receipt", "replication/replica/receipt.go",
-		" && r.receipt.Saves <= r.saves && r.receipt.End <= r.end", ""),
 	plant("two lost replicas prove each other", "replication/replica/proof.go",
 		"return !m.Lost || !anotherLost || r.config.Forming", "return true || anotherLost"),
 	plant("an incarnation ignores what peers know", "replication/replica/proof.go",

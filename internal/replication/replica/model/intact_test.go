@@ -49,6 +49,7 @@ func (m *protocol) tellOfMove(w *world, a int, from node) {
 }
 
 // resumes reports whether n's proof may end with the second listing of one peer.
-func (m *protocol) resumes(n, peer node) bool {
-	return n.intact && (peer.proven || peer.intact || !m.keeps(receiptNeedsASoundPeer))
+func (m *protocol) resumes(n node, b int, peer node) bool {
+	stores := !m.full.has(b) || !m.keeps(receiptNeedsAStoringPeer)
+	return n.intact && stores && (peer.proven || peer.intact || !m.keeps(receiptNeedsASoundPeer))
 }

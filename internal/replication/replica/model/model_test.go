@@ -46,10 +46,11 @@ const (
 	oneUnstoredPeer         rule = "a proof rests on at most one peer that stores nothing"
 	peersHoldEachOthersLogs rule = "a proof fetches nothing only if its peers hold each other's logs"
 
-	receiptOnlyWhenProven  rule = "only a proven replica leaves a receipt"
-	receiptFollowsEachSync rule = "a receipt is renewed before each confirmation"
-	receiptNeedsAPeer      rule = "an intact replica still pulls from one peer"
-	receiptNeedsASoundPeer rule = "an intact replica's one peer is proven or intact"
+	receiptOnlyWhenProven    rule = "only a proven replica leaves a receipt"
+	receiptFollowsEachSync   rule = "a receipt is renewed before each confirmation"
+	receiptNeedsAPeer        rule = "an intact replica still pulls from one peer"
+	receiptNeedsASoundPeer   rule = "an intact replica's one peer is proven or intact"
+	receiptNeedsAStoringPeer rule = "an intact replica's one peer stores its incarnation"
 
 	lackingAMarkIsLoss rule = "a replica that lacks one of its marks is lost"
 	pullsShowMarks     rule = "a pull shows the peer the asker's marks"
@@ -143,44 +144,45 @@ func TestEveryRuleIsNeeded(t *testing.T) {
 	shrink := size{nodes: 3, script: "drops C, commits", faults: 1}
 	rollbacks := size{nodes: 3, faults: 2, rollbacks: true}
 	for without, z := range map[rule]size{
-		entrantIsOneRun:         {nodes: 4, script: swap, faults: 1},
-		entrantPullsFromTwo:     {nodes: 4, script: swap, faults: 1},
-		entrantTrustsProvenOnly: {nodes: 4, script: swap, faults: 1},
-		oneLostPeer:             {nodes: 4, script: swap, faults: 3, afterwards: true},
-		oneUnstoredPeer:         {nodes: 3, faults: 4, full: 1<<1 | 1<<2},
-		peersHoldEachOthersLogs: {nodes: 3, faults: 1, noRoom: 1 << 2},
-		receiptOnlyWhenProven:   {nodes: 3, faults: 2, receipts: true},
-		receiptFollowsEachSync:  {nodes: 3, faults: 1, receipts: true},
-		receiptNeedsAPeer:       {nodes: 3, faults: 2, receipts: true},
-		receiptNeedsASoundPeer:  {nodes: 3, faults: 3, receipts: true},
-		lackingAMarkIsLoss:      rollbacks,
-		pullsShowMarks:          rollbacks,
-		searchesCarryMarks:      rollbacks,
-		barriersCarryMarks:      rollbacks,
-		startUnproven:           still,
-		proofFromEveryPeer:      still,
-		lostPeersDoNotCount:     still,
-		incarnationAbovePeers:   still,
-		peersStoreIncarnation:   still,
-		pullsHandOnIncarnations: still,
-		confirmReadsLate:        still,
-		gatewayDropsSuperseded:  still,
-		peerDropsSuperseded:     {nodes: 3, faults: 1, ghosts: true},
-		readerDropsSuperseded:   {nodes: 3, faults: 1, ghosts: true},
-		quorumInOneEpoch:        {nodes: 4, script: wholeMove, faults: 1},
-		barrierInOneEpoch:       {nodes: 4, script: wholeMove, faults: 1},
-		lowerEpochRefused:       {nodes: 4, script: wholeMove, faults: 1},
-		pullAdoptsEpoch:         shrink,
-		proofRestartsWithEpoch:  shrink,
-		proofIncludesLeaving:    shrink,
-		syncFromProvenOnly:      shrink,
-		commitAwaitsSync:        shrink,
-		addedUnproven:           {nodes: 4, script: wholeMove, faults: 1},
-		restartVoidsPulls:       {nodes: 3, script: "drops C, commits, adds C", faults: 3},
-		learnerPullsFromAll:     {nodes: 4, script: wholeMove, faults: 2},
-		proofHasTwoRounds:       {nodes: 3, script: "drops C, commits, adds C", faults: 3},
-		pairNeedsBarrier:        {nodes: 3, script: "drops C, commits", faults: 1, ghosts: true},
-		pairNeverShrinks:        {nodes: 3, script: "drops C, commits, drops B, commits, adds C", faults: 1},
+		entrantIsOneRun:          {nodes: 4, script: swap, faults: 1},
+		entrantPullsFromTwo:      {nodes: 4, script: swap, faults: 1},
+		entrantTrustsProvenOnly:  {nodes: 4, script: swap, faults: 1},
+		oneLostPeer:              {nodes: 4, script: swap, faults: 3, afterwards: true},
+		oneUnstoredPeer:          {nodes: 3, faults: 4, full: 1<<1 | 1<<2},
+		peersHoldEachOthersLogs:  {nodes: 3, faults: 1, noRoom: 1 << 2},
+		receiptOnlyWhenProven:    {nodes: 3, faults: 2, receipts: true},
+		receiptFollowsEachSync:   {nodes: 3, faults: 1, receipts: true},
+		receiptNeedsAPeer:        {nodes: 3, faults: 2, receipts: true},
+		receiptNeedsASoundPeer:   {nodes: 3, faults: 3, receipts: true},
+		receiptNeedsAStoringPeer: {nodes: 3, faults: 3, receipts: true, full: 1 << 2},
+		lackingAMarkIsLoss:       rollbacks,
+		pullsShowMarks:           rollbacks,
+		searchesCarryMarks:       rollbacks,
+		barriersCarryMarks:       rollbacks,
+		startUnproven:            still,
+		proofFromEveryPeer:       still,
+		lostPeersDoNotCount:      still,
+		incarnationAbovePeers:    still,
+		peersStoreIncarnation:    still,
+		pullsHandOnIncarnations:  still,
+		confirmReadsLate:         still,
+		gatewayDropsSuperseded:   still,
+		peerDropsSuperseded:      {nodes: 3, faults: 1, ghosts: true},
+		readerDropsSuperseded:    {nodes: 3, faults: 1, ghosts: true},
+		quorumInOneEpoch:         {nodes: 4, script: wholeMove, faults: 1},
+		barrierInOneEpoch:        {nodes: 4, script: wholeMove, faults: 1},
+		lowerEpochRefused:        {nodes: 4, script: wholeMove, faults: 1},
+		pullAdoptsEpoch:          shrink,
+		proofRestartsWithEpoch:   shrink,
+		proofIncludesLeaving:     shrink,
+		syncFromProvenOnly:       shrink,
+		commitAwaitsSync:         shrink,
+		addedUnproven:            {nodes: 4, script: wholeMove, faults: 1},
+		restartVoidsPulls:        {nodes: 3, script: "drops C, commits, adds C", faults: 3},
+		learnerPullsFromAll:      {nodes: 4, script: wholeMove, faults: 2},
+		proofHasTwoRounds:        {nodes: 3, script: "drops C, commits, adds C", faults: 3},
+		pairNeedsBarrier:         {nodes: 3, script: "drops C, commits", faults: 1, ghosts: true},
+		pairNeverShrinks:         {nodes: 3, script: "drops C, commits, drops B, commits, adds C", faults: 1},
 	} {
 		t.Run(string(without), func(t *testing.T) {
 			if z.nodes+z.faults > 5 && !*long {

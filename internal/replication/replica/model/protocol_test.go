@@ -271,7 +271,7 @@ func (m *protocol) apply(w *world, a, b int, sender node, second bool) {
 	if !m.keeps(proofFromEveryPeer) {
 		needed &= n.pulled | 1<<b
 	}
-	if m.resumes(*n, sender) {
+	if m.resumes(*n, b, sender) {
 		needed = 1 << b
 	}
 	second = second && m.enough(*n, n.told, needed) || !m.keeps(proofHasTwoRounds)

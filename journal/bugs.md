@@ -15,7 +15,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Costly searches over many hours do not finish in 2 s](bug-long-searches-run-out-of-time.md)
 - [After a change of controller, `accept-loss` doubts a survivor that holds everything](bug-new-controller-doubts-a-whole-survivor.md)
 - [In overload, some searches are partial where they should be refused as busy](bug-overload-answers-partial.md)
-- [A restart just after another node has died leaves their shards missing](bug-restart-beside-dead-peer.md)
 - [Lines that are restored while senders write stay for up to twice the retention](bug-restored-lines-outlive-retention.md)
 - [Two recoveries of control from one old map can give two nodes one ID](bug-second-recovery-reuses-an-id.md)
 - [A gateway that is short of processors or network passes its deadline](bug-starved-gateway-is-late.md)
@@ -50,6 +49,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [If most nodes' clocks are wrong, "the last 30 minutes" are other minutes](bug-most-clocks-wrong.md)
 - [Two old disks revive an ended epoch, whose answers are complete without newer lines](bug-old-disks-revive-an-epoch.md)
 - [Prose that has the shape of a header gives a plain line a wrong time](bug-prose-looks-like-a-header.md)
+- [A machine that reboots just after another has died leaves their shards missing](bug-reboot-beside-dead-peer.md)
 - [A retry is stored twice if the gateway that knows of its first try is out of reach](bug-refusal-is-out-of-reach.md)
 - [A request with no key is stored twice if its reply is lost](bug-retry-after-a-lost-reply.md)
 - [Two disks that go back unseen give a complete answer without saved lines](bug-rollback-without-witness.md)
@@ -294,6 +294,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A diverted request with old or future times goes early, if it is resent both before and after the retention](bug-resend-after-diversion-goes-early.md)
 - [On one or two shards, a resend waits for a lagging horizon](bug-resends-use-up-a-small-cluster.md)
 - [Lines that are resent after their retention never reach a replica that missed the write](bug-resent-lines-miss-a-replica.md)
+- [A restart just after another node has died leaves their shards missing](bug-restart-beside-dead-peer.md)
 - [Two restores at once can store a batch twice if nodes restart while a gateway is stalled](bug-restart-forgets-a-restores-intent.md)
 - [After all of a shard's replicas restart, a tail leaves out late lines that it had not read](bug-restart-makes-tail-drop-late-lines.md)
 - [A node that restarts on a full disk cannot answer](bug-restart-on-full-disk.md)

@@ -41,6 +41,12 @@ func (p *Plan) Encode() (Encoded, error) {
 	return Encoded(encoded), nil
 }
 
+// Key returns a string that two leaves share only if they match the same values. It is empty if the leaf cannot be encoded.
+func (n *Node) Key() string {
+	encoded, _ := (&Plan{Filter: n}).Encode()
+	return string(encoded)
+}
+
 func (p *Plan) encode() ([]byte, *codec) {
 	c := &codec{plan: p}
 	return pb.Append(append(make([]byte, 0, 128), planVersion), c), c

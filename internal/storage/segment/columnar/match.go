@@ -62,7 +62,8 @@ type leafMatch struct {
 	arrays, unsure rowset.Set
 }
 
-func (c *cursor) Match(leaf *table.Leaf, live rowset.Set) {
+// match is Match without the cache.
+func (c *cursor) match(leaf *table.Leaf, live rowset.Set) {
 	defer c.sets.Release(c.sets.Mark())
 	m := leafMatches.Get().(*leafMatch)
 	m.cursor, m.leaf, m.live = c, leaf, live

@@ -34,6 +34,28 @@ const (
 	victimChoices = 6
 )
 
+// When says how soon an item that is missed earns a place.
+type When int
+
+const (
+	// Soon is for an item that takes little more to make than a miss does.
+	Soon When = iota
+	// Late is for one that takes many times as long.
+	Late
+	// Never is for a miss that should not count.
+	Never
+)
+
+// misses returns how many pieces of work must miss an item. A search misses the like item in
+// each of its segments. So the number varies, lest one search make all those of a costly kind.
+func (w When) misses(hash uint64) int {
+	const spread = 8
+	if w == Late {
+		return 2*admitAfter + int(hash>>32%spread)
+	}
+	return admitAfter
+}
+
 // key names some pages of a file, or, if pages is negative, something that is derived from the file.
 type key struct {
 	file         uint64
@@ -126,7 +148,7 @@ func (c *Cache) Forget(file uint64) {
 
 // get returns an item, and makes slot, which may be nil, point to it until it is evicted.
 // If there is none, it reports whether the caller should put one of about this size.
-func (c *Cache) get(k key, bytes int, now uint64, slot *atomic.Pointer[item]) (found *item, admit bool) {
+func (c *Cache) get(k key, bytes int, when When, now uint64, slot *atomic.Pointer[item]) (found *item, admit bool) {
 	hash := k.hash()
 	s := &c.shards[hash%cacheShards]
 	s.mu.Lock()
@@ -137,11 +159,11 @@ func (c *Cache) get(k key, bytes int, now uint64, slot *atomic.Pointer[item]) (f
 		found.link(slot)
 		return found, false
 	}
-	return nil, bytes <= s.room/4 && s.noteMiss(hash, bytes, now)
+	return nil, when != Never && bytes <= s.room/4 && s.noteMiss(hash, bytes, when.misses(hash), now)
 }
 
 // noteMiss reports whether this miss earns the item a place.
-func (s *cacheShard) noteMiss(hash uint64, bytes int, now uint64) bool {
+func (s *cacheShard) noteMiss(hash uint64, bytes, needed int, now uint64) bool {
 	if s.misses == nil {
 		s.misses = make([]miss, 1+s.room/bytesPerMiss)
 	}
@@ -157,7 +179,7 @@ func (s *cacheShard) noteMiss(hash uint64, bytes int, now uint64) bool {
 		s.credit = min(s.credit+int(now-s.credited)*creditPerWork/cacheShards, maxCredit/cacheShards)
 		s.credited = now
 	}
-	if m.count < admitAfter || s.credit <= 0 {
+	if m.count < needed || s.credit <= 0 {
 		return false
 	}
 	since := m.first

@@ -1,6 +1,11 @@
 package page
 
-import "sync/atomic"
+import (
+	"strings"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
+)
 
 // The cache holds a file in chunks, which overlap so that no short read lies across two.
 // A longer read that does is cached by itself, as exactly its pages.
@@ -61,7 +66,7 @@ func (f *File) find(k key, bytes int, slot *atomic.Pointer[item]) (found *item, 
 		found = slot.Load()
 	}
 	if found == nil {
-		return f.cache.get(k, bytes, f.now, slot)
+		return f.cache.get(k, bytes, Soon, f.now, slot)
 	}
 	found.used.Store(f.now)
 	return found, false
@@ -85,17 +90,39 @@ const (
 	Hashes
 	// Numbers is the numbers of a column's values, by the column and the numbering.
 	Numbers
+	// LeafRows is all the rows that a leaf of a query matches, by the leaf's key.
+	LeafRows
+	// NeedleGroups is the groups whose patterns have some words, by those words.
+	NeedleGroups
 )
 
 // Derived returns something that is worked out from the file, and that nobody may change. ok is
 // false if the cache neither has it nor wants it. build returns the thing and its size, of which bytes is a guess.
 func Derived[T any](f *File, kind Kind, number, bytes int, build func() (T, int)) (_ T, ok bool) {
+	return DerivedWhen(f, kind, number, bytes, Soon, build)
+}
+
+// DerivedByName is DerivedWhen for a thing that has a name in place of a number.
+func DerivedByName[T any](f *File, kind Kind, name string, bytes int, when When, build func() (T, int)) (_ T, ok bool) {
+	type named struct {
+		name  string
+		thing T
+	}
+	found, ok := DerivedWhen(f, kind, int(xxh3.HashString(name)), len(name)+bytes, when, func() (named, int) {
+		thing, size := build()
+		return named{strings.Clone(name), thing}, len(name) + size
+	})
+	return found.thing, ok && found.name == name
+}
+
+// DerivedWhen is Derived for a thing that may be costly to build.
+func DerivedWhen[T any](f *File, kind Kind, number, bytes int, when When, build func() (T, int)) (_ T, ok bool) {
 	var none T
 	if f.cache == nil {
 		return none, false
 	}
 	k := key{f.id, int64(number), -int64(kind)}
-	found, admit := f.cache.get(k, bytes, f.now, nil)
+	found, admit := f.cache.get(k, bytes, when, f.now, nil)
 	if admit {
 		found = &item{key: k}
 		found.derived, found.bytes = build()

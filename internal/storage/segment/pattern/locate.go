@@ -1,10 +1,15 @@
 package pattern
 
 import (
+	"encoding/binary"
+	"slices"
 	"sort"
 
 	"github.com/shardlight/shardlight/internal/base/find"
 	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/storage/segment/intern"
+	"github.com/shardlight/shardlight/internal/storage/segment/page"
+	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
 )
 
 // locate finds the groups whose patterns have the needle, in all columns at once.
@@ -21,7 +26,25 @@ func (m *Matcher) locate(groups Range) {
 	}
 	// If the needle is all of the leaf's text, and has no slot, the pattern settles the group.
 	m.settled = needle.Word == m.leaf.Folded
-	m.search(groups, needle)
+	if listed, ok := m.cachedGroups(groups, needle); ok {
+		copy(m.located, listed)
+	} else {
+		m.search(groups, needle)
+	}
+}
+
+// cachedGroups returns the result of search if it is cached. Texts that differ only in their numbers, such as two orders' IDs, have one needle.
+func (m *Matcher) cachedGroups(groups Range, needle query.Term) (_ rowset.Set, ok bool) {
+	const fewGroups, maxNeedleBytes = 32, 256
+	if groups.Count <= fewGroups || !needle.Whole() || len(needle.Word) > maxNeedleBytes {
+		return nil, false
+	}
+	var room [8 + maxNeedleBytes]byte
+	name := append(binary.LittleEndian.AppendUint64(room[:0], uint64(groups.First)<<32|uint64(groups.Count)), needle.Word...)
+	return page.DerivedByName(m.file, page.NeedleGroups, intern.String(name), 8*len(m.located), page.Soon, func() (rowset.Set, int) {
+		m.search(groups, needle)
+		return slices.Clone(m.located), 8 * len(m.located)
+	})
 }
 
 // search adds to located the groups whose patterns have the needle.

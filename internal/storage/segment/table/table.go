@@ -225,10 +225,19 @@ func StepStart(time, length int64) int64 {
 type Leaf struct {
 	*pattern.Leaf
 	IDs idfilter.Test
+	// Key is the node's Key, or is empty if that is long.
+	Key string
 }
 
 // NewLeaf prepares a leaf.
-func NewLeaf(node *query.Node) *Leaf { return &Leaf{pattern.NewLeaf(node), idfilter.NewTest(node)} }
+func NewLeaf(node *query.Node) *Leaf {
+	const maxKeyBytes = 1 << 10
+	l := &Leaf{Leaf: pattern.NewLeaf(node), IDs: idfilter.NewTest(node)}
+	if node.Op != query.In && len(node.Field)+len(node.Value) <= maxKeyBytes {
+		l.Key = node.Key()
+	}
+	return l
+}
 
 // Tests reports whether the leaf can match a value of a column.
 func (l *Leaf) Tests(column int, name string) bool {

@@ -125,12 +125,12 @@ func (m *leafMatch) matchFields(out rowset.Set) {
 			if streams == nil {
 				streams = m.sets.New(m.segment.streamCount)
 			}
-			m.withEntries(col, found, m.sets.Full(m.segment.streamCount), streams)
+			m.withEntries(column, found, m.sets.Full(m.segment.streamCount), streams)
 		default:
-			m.withEntries(col, found, pending, out)
+			m.withEntries(column, found, pending, out)
 		}
 	}
-	if streams != nil {
+	if streams != nil && !m.withInverted(streamsColumn, streams, pending, out) {
 		m.streams.In(streams, pending, out)
 	}
 }
@@ -158,7 +158,8 @@ func (m *leafMatch) liveRows() int {
 }
 
 // withEntries adds to out those rows of live, or streams if the column's codes are theirs, whose entry is in the set.
-func (c *cursor) withEntries(col *column, entries, live, out rowset.Set) {
+func (c *cursor) withEntries(column int, entries, live, out rowset.Set) {
+	col := &c.segment.columns[column]
 	defer c.sets.Release(c.sets.Mark())
 	if col.sections != nil {
 		from := 0
@@ -174,6 +175,9 @@ func (c *cursor) withEntries(col *column, entries, live, out rowset.Set) {
 	if col.ordered {
 		codes.withOrderedEntries(entries, live, out)
 		c.file.Meter.Spend(4 * len(live))
+		return
+	}
+	if !col.byStream && c.withInverted(column, entries, live, out) {
 		return
 	}
 	if codes.present.Len() > 0 {
@@ -300,5 +304,5 @@ func (c *cursor) WithRare(name string, live, out rowset.Set) {
 	defer c.sets.Release(c.sets.Mark())
 	entries, first := c.sets.New(col.Entries), col.runs[0].text
 	c.texts.Runs(postings, func(from, to int) { entries.AddRange(from-first, to-first) })
-	c.withEntries(col, entries, live, out)
+	c.withEntries(table.Rare, entries, live, out)
 }

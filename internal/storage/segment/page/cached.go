@@ -94,6 +94,8 @@ const (
 	LeafRows
 	// NeedleGroups is the groups whose patterns have some words, by those words.
 	NeedleGroups
+	// Inverted is the rows of each entry of a column, by its number, or of each stream.
+	Inverted
 )
 
 // Derived returns something that is worked out from the file, and that nobody may change. ok is

@@ -27,26 +27,36 @@ func (p *Plan) matchStored(t table.Table, c table.Cursor, sets *rowset.Arena, sp
 		return found.exact.Frozen
 	}
 	defer sets.Release(sets.Mark())
-	var rows rowset.Set
-	covered := found.covered
-	if current {
-		rows = sets.Clone(found.all(sets))
-	} else {
-		rows, covered = p.search(t, c, sets, span, &found)
+	switch {
+	case !current:
+		rows, covered := p.search(t, c, sets, span, &found)
+		found = findings{lines: lines, covered: covered}
+		if exact && !rows.Empty() {
+			found.divide(c, sets, rows, span)
+		} else {
+			found.exact = matches{rowset.Freeze(rows), span}
+		}
+	case exact:
+		found.divide(c, sets, found.all(sets), span)
+	default:
+		return rowset.Freeze(found.all(sets))
 	}
-	if current && !exact {
-		return rowset.Freeze(rows)
-	}
-	found = findings{lines: lines, covered: covered}
-	if exact && !rows.Empty() {
-		during := sets.New(lines)
-		c.During(span, rows, during)
-		rows.AndNot(during)
-		rows, found.others, found.hasExact = during, rowset.Freeze(rows), true
-	}
-	found.exact = matches{rowset.Freeze(rows), span}
 	p.memo.put(t.ID(), found)
 	return found.exact.Frozen
+}
+
+// divide makes the exact matches those of a span, given all the matches, which it may change.
+func (f *findings) divide(c table.Cursor, sets *rowset.Arena, all rowset.Set, span table.Span) {
+	during := sets.New(f.lines)
+	c.During(span, all, during)
+	// A range that has moved a little has often lost or gained no match, and then the tallies hold too.
+	nested := f.hasExact && (f.exact.span.Contains(span) || span.Contains(f.exact.span))
+	if nested && during.Count() == f.exact.Count() {
+		f.exact.span = span
+		return
+	}
+	all.AndNot(during)
+	*f = findings{lines: f.lines, covered: f.covered, hasExact: true, exact: matches{rowset.Freeze(during), span}, others: rowset.Freeze(all)}
 }
 
 // allTime is the span of a search that has looked at every row.

@@ -50,11 +50,8 @@ type matches struct {
 	span table.Span
 }
 
-// all returns all the matches. The caller must not change them.
+// all returns a new set of all the matches.
 func (f *findings) all(sets *rowset.Arena) rowset.Set {
-	if f.others.Count() == 0 {
-		return f.exact.Thaw(sets, f.lines)
-	}
 	rows := sets.New(f.lines)
 	f.exact.AddTo(rows)
 	f.others.AddTo(rows)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/storage/segment/packed"
-	"github.com/shardlight/shardlight/internal/storage/segment/page"
 	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
 	"github.com/shardlight/shardlight/internal/storage/segment/table"
 )
@@ -79,9 +78,6 @@ func (c *cursor) withRanks(from, to int, live, out rowset.Set) {
 		cut |= 1 << last
 		last--
 	}
-	if cut == 0 && c.withoutStrays(first, last, live, out) {
-		return
-	}
 	if first <= last {
 		c.intervalOf.Between(uint64(first), uint64(last), live, out)
 	}
@@ -93,38 +89,11 @@ func (c *cursor) withRanks(from, to int, live, out rowset.Set) {
 	}
 }
 
-// withoutStrays is withRanks for whole intervals, if the cache lists the few other rows. It reports whether it does.
-// One host whose clock is wrong puts such rows in every segment, and every search leaves out the same ones.
-func (c *cursor) withoutStrays(first, last int, live, out rowset.Set) bool {
-	s := c.segment
-	others := c.lines - (s.intervals[last].end - s.firstRank(first))
-	if others > c.lines/fewRows {
-		return false
-	}
-	strays, ok := page.Derived(&c.file, page.Strays, first*maxIntervals+last, 4*others, func() ([]uint32, int) {
-		defer c.sets.Release(c.sets.Mark())
-		rows, within := c.sets.Full(c.lines), c.sets.New(c.lines)
-		c.intervalOf.Between(uint64(first), uint64(last), rows, within)
-		rows.AndNot(within)
-		return rows.AppendTo(make([]uint32, 0, others)), 4 * others
-	})
-	if !ok {
-		return false
-	}
-	from := 0
-	for _, row := range strays {
-		if live.Has(int(row)) {
-			out.OrRange(live, from, int(row))
-			from = int(row) + 1
-		}
-	}
-	out.OrRange(live, from, c.lines)
-	return true
-}
-
 func (c *cursor) During(span table.Span, live, out rowset.Set) {
 	from, to := c.ranksDuring(span)
-	c.withRanks(from, to, live, out)
+	if !c.withRanksByEdges(from, to, live, out) {
+		c.withRanks(from, to, live, out)
+	}
 }
 
 // The rows of one time are spread over all the groups. So a search of only

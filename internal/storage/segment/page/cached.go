@@ -78,8 +78,8 @@ type Kind int
 // These are the things that are derived from a segment.
 const (
 	chunkIndex Kind = 1 + iota
-	// Strays is the rows outside some intervals, by the first and the last of those.
-	Strays
+	// Edge is the rows before, at and after some ranks, by the first of those.
+	Edge
 	// Dictionary is the values of a column, by its number.
 	Dictionary
 	// StreamCodes is a column's code for each stream, by its number.

@@ -36,19 +36,5 @@ func (c *cursor) cachedRows(leaf *table.Leaf, live rowset.Set) (_ rowset.Frozen,
 	if rows, ok := get(page.Never); ok {
 		return rows, true
 	}
-	return get(c.whenToCache(leaf, live))
-}
-
-// whenToCache weighs what it takes to match a leaf against all the rows, where the search needs only the live ones.
-func (c *cursor) whenToCache(leaf *table.Leaf, live rowset.Set) page.When {
-	oneWord := leaf.IsOneTerm() && leaf.Words[0].Whole()
-	switch {
-	case oneWord && leaf.Variables() == 0: // The patterns and the index settle it.
-		return page.Soon
-	case 2*live.Count() >= c.lines:
-		return page.Soon
-	case oneWord: // It is compared with every slot, but no text is read.
-		return page.Late
-	}
-	return page.Never
+	return get(leaf.WhenToCache(live, c.lines))
 }

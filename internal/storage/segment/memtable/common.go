@@ -54,9 +54,9 @@ func (c *commonWords) find(word string, hash uint64) *uint16 {
 	return &c.places[at]
 }
 
-// add notes that an entry has a word. The entries must come in ascending order.
+// add notes that an entry has a word that may be common. The entries must come in ascending order.
 func (c *commonWords) add(word string, hash uint64, entry int) {
-	if c.lanes > maxCommonLanes || !mayBeCommon(word) {
+	if c.lanes > maxCommonLanes {
 		return
 	}
 	if c.places == nil {
@@ -83,7 +83,7 @@ func (c *commonWords) add(word string, hash uint64, entry int) {
 
 // keepHaving removes from wanted the entries that lack a word, if it knows them. It reports whether it does.
 func (c *commonWords) keepHaving(word string, wanted rowset.Set) bool {
-	if c.places == nil {
+	if c.places == nil || !mayBeCommon(word) {
 		return false
 	}
 	place := *c.find(word, xxh3.HashString(word))

@@ -21,18 +21,23 @@ const bytesPerCheck = 512
 // fewChecks is how many values are quicker to test than to narrow down first.
 const fewChecks = 16
 
+// fewRows is how many rows' codes are quicker to read than a column's words are to look up.
+const fewRows = 64
+
 // maxNeedleBytes bounds what is scanned for. A longer text is hardly rarer, and could be compared at length at every offset.
 const maxNeedleBytes = 64
 
 func (c *cursor) MayMatch(*table.Leaf) bool { return true }
 
-func (c *cursor) Match(leaf *table.Leaf, live rowset.Set) {
+// match is Match without the cache.
+func (c *cursor) match(leaf *table.Leaf, live rowset.Set) {
 	defer c.sets.Release(c.sets.Mark())
 	pending, out := c.sets.Clone(live), c.sets.New(c.lines)
 	count := pending.Count()
-	for column := 0; column < len(c.columns) && count > 0; column++ {
-		if !leaf.Tests(column, c.about[column].Name) {
-			continue
+	columns := c.columnsFor(leaf)
+	for column := range rowset.Set(columns[:]).All {
+		if count == 0 {
+			break
 		}
 		mark := c.sets.Mark()
 		if c.matchColumn(leaf, column, pending, count, out) {
@@ -53,7 +58,7 @@ func (c *cursor) matchColumn(leaf *table.Leaf, column int, live rowset.Set, live
 	case column == table.Message:
 		wanted = c.sets.New(entries)
 		copy(wanted, live)
-	case liveRows < entries/4:
+	case liveRows < min(entries/4, fewRows) || liveRows < entries/4 && !slices.ContainsFunc(leaf.Terms, query.Term.Whole):
 		wanted = c.sets.New(entries)
 		for row := range live.All {
 			if code := c.code(column, row); code != 0 {
@@ -92,7 +97,7 @@ func (c *cursor) matchColumn(leaf *table.Leaf, column int, live rowset.Set, live
 func (c *cursor) keepCandidates(leaf *table.Leaf, column int, wanted, sure rowset.Set) {
 	col := &c.columns[column]
 	if len(leaf.Terms) > 0 {
-		exactLanes := c.words.keepHaving(column, &col.values, leaf.Words, wanted)
+		exactLanes := c.words.keepHaving(column, leaf.Words, wanted)
 		if leaf.IsOneTerm() && c.isSettledByText(leaf, column) {
 			col.movePlain(wanted[:exactLanes], sure)
 		}

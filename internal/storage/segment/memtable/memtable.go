@@ -21,6 +21,7 @@ type Table struct {
 	current atomic.Pointer[Snapshot]
 	names   nameIndex
 	words   wordFilters
+	leaves  leafCache
 
 	// mu guards the lengths of what follows. The contents up to those lengths never change.
 	mu      sync.Mutex

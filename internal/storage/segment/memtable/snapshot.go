@@ -46,13 +46,15 @@ func (s *Snapshot) Find(id line.BatchID, among int) (number int, found bool, err
 // reach past the snapshot's rows, into those of later batches.
 type cursor struct {
 	rows
-	lines   int
-	about   []table.Column
-	columns []column
-	names   *nameIndex
-	words   *wordFilters
-	sets    *rowset.Arena
-	meter   *query.Meter
+	lines     int
+	textBytes int
+	about     []table.Column
+	columns   []column
+	names     *nameIndex
+	leaves    *leafCache
+	words     *wordFilters
+	sets      *rowset.Arena
+	meter     *query.Meter
 }
 
 type column struct {
@@ -76,7 +78,7 @@ func (s *Snapshot) newCursor() *cursor {
 	t := s.table
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	c := &cursor{rows: t.rows, lines: int(s.info.Lines), names: &t.names, words: &t.words}
+	c := &cursor{rows: t.rows, lines: int(s.info.Lines), names: &t.names, words: &t.words, leaves: &t.leaves, textBytes: int(s.info.TextBytes)}
 	c.about, c.columns = make([]table.Column, len(t.columns)), make([]column, len(t.columns))
 	for i, w := range t.columns {
 		c.about[i] = table.Column{Name: w.name, Rows: w.rows, Entries: w.values.Len()}

@@ -1,6 +1,7 @@
 package memtable
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/zeebo/xxh3"
@@ -13,123 +14,195 @@ import (
 	"github.com/shardlight/shardlight/internal/storage/segment/table"
 )
 
-// wordFilters tell which lanes of a large column's entries may have a word, so that a search
+// wordFilters tell which columns may have a word, and which lanes of a large column's entries, so that a search
 // scans only those. Searches build them, a little each, so a table that nobody searches pays nothing.
 type wordFilters struct {
 	// mu is never held across a pause.
-	mu       sync.Mutex
-	byColumn [table.FirstField + table.MaxFields]*wordFilter
-	scanner  lex.Scanner
-	scratch  []byte
-}
-
-// wordFilter has a Bloom filter of the words in each of a column's first lanes of entries.
-type wordFilter struct {
-	lanes int
-	tiles []*wordTile
-	// common knows the very entries that have the commonest words, in the same lanes.
-	common commonWords
-	// seenBytes is the column's text at the last search, and idle is how many more searches will add nothing.
+	mu sync.Mutex
+	// covered is how many of each column's first entries are in the filters.
+	covered [maxColumns]int
+	// usual and ids are Bloom filters of each column's words. usual has those that may be common, and the lengths
+	// of the others, which are in ids. So a column of IDs is ruled out for most words, though it fills its part of ids.
+	usual, ids *filters
+	// large has the filters of each column that has had minFilteredBytes.
+	large [maxColumns]*laneFilters
+	// seenBytes is the table's text at the last search, and idle is how many more searches will add nothing.
 	seenBytes, idle int
+	scanner         lex.Scanner
+	scratch         []byte
 }
 
-// wordTile has the filters of 64 lanes on their side: bit i of each number belongs to lane i.
-type wordTile [filterBits]uint64
+// laneFilters has a Bloom filter of the words in each lane of a column's entries.
+type laneFilters struct {
+	// tiles each have the filters of 64 lanes.
+	tiles []*filters
+	// common knows the very entries that have the commonest words.
+	common commonWords
+}
+
+// filters is 64 Bloom filters on their side: bit i of each number belongs to filter i.
+type filters [filterBits]uint64
 
 const (
-	filterBits = 1 << 13
-	tileLanes  = 64
-	// A column with less text than minFilteredBytes is quick enough to scan.
+	maxColumns  = table.FirstField + table.MaxFields
+	filterBits  = 1 << 13
+	tileEntries = 64 * packed.LaneValues
+	// A column with less text than minFilteredBytes is quick enough to scan, and so is a table.
 	minFilteredBytes = 128 << 10
-	// One search adds about bytesPerSearch of a column to its filter, which takes 0.3 ms.
+	// One search adds about bytesPerSearch of the messages, which takes 0.3 ms, and as much of the fields.
 	bytesPerSearch = 64 << 10
 )
 
-// bitsOfWord returns the two bits that a word with this hash sets.
-func bitsOfWord(hash uint64) (first, second uint64) {
-	return hash % filterBits, hash >> 32 % filterBits
+// add adds a hash to one of the filters. Numbers that differ by 64 share a filter.
+func (f *filters) add(hash uint64, number int) {
+	f[hash%filterBits] |= 1 << (number & 63)
+	f[hash>>32%filterBits] |= 1 << (number & 63)
 }
 
-// keepHaving removes from wanted some entries of a column that have no word for one of the terms.
-// In as many of the first lanes as it returns, the entries that are left all have a word for the first term, if they are plain.
-func (w *wordFilters) keepHaving(column int, values *intern.List, terms []query.Term, wanted rowset.Set) (exactLanes int) {
-	var hashes []uint64
-	for _, t := range terms {
-		if t.Whole() {
-			hashes = append(hashes, xxh3.HashString(t.Word))
+// having returns a bit for each filter that may have a hash.
+func (f *filters) having(hash uint64) uint64 { return f[hash%filterBits] & f[hash>>32%filterBits] }
+
+// columnSet has a bit for each column.
+type columnSet [(maxColumns + 63) / 64]uint64
+
+// columnsFor returns the columns in which a leaf may match. It first extends their filters.
+func (c *cursor) columnsFor(leaf *table.Leaf) (columns columnSet) {
+	set := rowset.Set(columns[:])
+	for column := range c.about {
+		if leaf.Tests(column, c.about[column].Name) {
+			set.Add(column)
 		}
 	}
-	if len(hashes) == 0 || len(values.Text) < minFilteredBytes {
-		return 0
+	if len(leaf.Terms) == 0 || !slices.ContainsFunc(leaf.Words, query.Term.Whole) || c.textBytes < minFilteredBytes {
+		return columns
 	}
+	w := c.words
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.byColumn[column] == nil {
-		w.byColumn[column] = new(wordFilter)
+	if w.isWorthExtending(c.textBytes) {
+		budget := bytesPerSearch
+		for column := range set.All {
+			if left := w.extend(column, &c.columns[column].values, budget); column != table.Message {
+				budget = left
+			}
+		}
 	}
-	f := w.byColumn[column]
-	if f.isWorthExtending(len(values.Text)) {
-		w.extend(f, values, column == table.Rare)
+	if w.usual == nil {
+		return columns
 	}
-	for number, tile := range f.tiles {
+	passed := ^uint64(0)
+	for _, t := range leaf.Words {
+		switch {
+		case !t.Whole():
+		case mayBeCommon(t.Word):
+			passed &= w.usual.having(xxh3.HashString(t.Word))
+		default:
+			passed &= w.usual.having(hashOfLength(t.Word)) & w.ids.having(xxh3.HashString(t.Word))
+		}
+	}
+	for column := range c.about {
+		if passed>>(column&63)&1 == 0 && w.covered[column] >= c.about[column].Entries {
+			set[column/64] &^= 1 << (column & 63)
+		}
+	}
+	return columns
+}
+
+func hashOfLength(word string) uint64 { return uint64(len(word)) * 0x9e3779b97f4a7c15 }
+
+// keepHaving removes from wanted some of a column's entries that have no word for one of the terms.
+// In as many of the first lanes as it returns, the entries that are left all have a word for the first term, if they are plain.
+func (w *wordFilters) keepHaving(column int, terms []query.Term, wanted rowset.Set) (exactLanes int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	f := w.large[column]
+	covered := min(w.covered[column], packed.LaneValues*len(wanted))
+	if f == nil || covered == 0 {
+		return 0
+	}
+	wanted = wanted[:rowset.Words(covered)]
+	last := len(wanted) - 1
+	uncovered := wanted[last] &^ rowset.Below(covered-last*packed.LaneValues)
+	hashes := make([]uint64, 0, 8)
+	for i, t := range terms {
+		switch {
+		case !t.Whole():
+		case !f.common.keepHaving(t.Word, wanted):
+			hashes = append(hashes, xxh3.HashString(t.Word))
+		case i == 0:
+			exactLanes = covered / packed.LaneValues
+		}
+	}
+	for first := 0; first < len(wanted) && len(hashes) > 0; first += 64 {
 		passed := ^uint64(0)
 		for _, hash := range hashes {
-			first, second := bitsOfWord(hash)
-			passed &= tile[first] & tile[second]
+			passed &= f.tiles[first/64].having(hash)
 		}
-		for lane := number * tileLanes; lane < min((number+1)*tileLanes, f.lanes, len(wanted)); lane++ {
-			wanted[lane] &= -(passed >> (lane % tileLanes) & 1)
-		}
-	}
-	lanes := min(f.lanes, len(wanted))
-	for i, t := range terms {
-		known := t.Whole() && f.common.keepHaving(t.Word, wanted[:lanes])
-		if known && i == 0 {
-			exactLanes = lanes
+		lanes := wanted[first:min(first+64, len(wanted))]
+		for i := range lanes {
+			lanes[i] &= -(passed >> (i & 63) & 1)
 		}
 	}
+	wanted[last] |= uncovered
 	return exactLanes
 }
 
-// isWorthExtending notes a search of the column. Where searches are too few to keep up with its
-// growth, as on a replica that gets only hedges, the filter would cost each of them more than it saves.
-func (f *wordFilter) isWorthExtending(textBytes int) bool {
+// isWorthExtending notes a search. Where searches are too few to keep up with the table's
+// growth, as on a replica that gets only hedges, the filters would cost each of them more than they save.
+func (w *wordFilters) isWorthExtending(textBytes int) bool {
 	// That many cover the terms of one query.
 	const idleSearches = 6
-	if textBytes > f.seenBytes+4*bytesPerSearch {
-		f.idle = idleSearches
+	if textBytes > w.seenBytes+8*bytesPerSearch {
+		w.idle = idleSearches
 	}
-	f.seenBytes = max(f.seenBytes, textBytes)
-	f.idle = max(f.idle-1, 0)
-	return f.idle == 0
+	w.seenBytes = max(w.seenBytes, textBytes)
+	w.idle = max(w.idle-1, 0)
+	return w.idle == 0
 }
 
-// extend adds some full lanes to a filter.
-func (w *wordFilters) extend(f *wordFilter, values *intern.List, rare bool) {
-	for bytes := 0; bytes < bytesPerSearch && (f.lanes+1)*packed.LaneValues <= values.Len(); f.lanes++ {
-		if f.lanes%tileLanes == 0 {
-			f.tiles = append(f.tiles, new(wordTile))
+// extend adds about so many bytes of a column's entries to the filters, and returns how many are left over.
+func (w *wordFilters) extend(column int, values *intern.List, bytes int) (left int) {
+	if w.covered[column] >= values.Len() || bytes <= 0 {
+		return bytes
+	}
+	if w.usual == nil {
+		w.usual, w.ids = new(filters), new(filters)
+	}
+	if w.large[column] == nil && len(values.Text) >= minFilteredBytes {
+		w.large[column], w.covered[column] = new(laneFilters), 0
+	}
+	add := func(word []byte) { w.add(column, intern.String(word)) }
+	for ; bytes > 0 && w.covered[column] < values.Len(); w.covered[column]++ {
+		if f := w.large[column]; f != nil && w.covered[column]%tileEntries == 0 {
+			f.tiles = append(f.tiles, new(filters))
 		}
-		tile, bit := f.tiles[f.lanes/tileLanes], uint64(1)<<(f.lanes%tileLanes)
-		var entry int
-		add := func(word []byte) {
-			hash := xxh3.Hash(word)
-			f.common.add(intern.String(word), hash, entry)
-			first, second := bitsOfWord(hash)
-			tile[first] |= bit
-			tile[second] |= bit
+		v := values.At(w.covered[column])
+		bytes -= len(v)
+		if column != table.Rare {
+			w.eachWord(v, add)
+			continue
 		}
-		for entry = f.lanes * packed.LaneValues; entry < (f.lanes+1)*packed.LaneValues; entry++ {
-			v := values.At(entry)
-			bytes += len(v)
-			if !rare {
-				w.eachWord(v, add)
-				continue
-			}
-			for field := range table.RareFields(v).All {
-				w.eachWord(field.Value, add)
-			}
+		for field := range table.RareFields(v).All {
+			w.eachWord(field.Value, add)
 		}
+	}
+	return bytes
+}
+
+// add notes a word of a column's first entry that is not yet covered.
+func (w *wordFilters) add(column int, word string) {
+	hash, entry, f := xxh3.HashString(word), w.covered[column], w.large[column]
+	if f != nil {
+		f.tiles[entry/tileEntries].add(hash, entry/packed.LaneValues)
+	}
+	if !mayBeCommon(word) {
+		w.usual.add(hashOfLength(word), column)
+		w.ids.add(hash, column)
+		return
+	}
+	w.usual.add(hash, column)
+	if f != nil {
+		f.common.add(word, hash, entry)
 	}
 }
 

@@ -22,6 +22,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/segment/idfilter"
 	"github.com/shardlight/shardlight/internal/storage/segment/packed"
+	"github.com/shardlight/shardlight/internal/storage/segment/page"
 	"github.com/shardlight/shardlight/internal/storage/segment/pattern"
 	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
 )
@@ -264,4 +265,18 @@ func (l *Leaf) MatchEntry(column int, name, value string, meter *query.Meter) bo
 		return false
 	}
 	return l.MatchField(name, value, meter)
+}
+
+// WhenToCache weighs what it takes to match the leaf against all of so many rows, where the search needs only the live ones.
+func (l *Leaf) WhenToCache(live rowset.Set, lines int) page.When {
+	oneWord := l.IsOneTerm() && l.Words[0].Whole()
+	switch {
+	case oneWord && l.Variables() == 0: // The patterns and the index settle it.
+		return page.Soon
+	case 2*live.Count() >= lines:
+		return page.Soon
+	case oneWord: // It is compared with every slot, but no text is read.
+		return page.Late
+	}
+	return page.Never
 }

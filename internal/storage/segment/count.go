@@ -145,6 +145,12 @@ func (n *counter) addCells(c table.Cursor) {
 	if n.addCellsByDictionary(c) {
 		return
 	}
+	if n.counts.Buckets == nil && n.counts.Step > 0 {
+		// The other tables will mostly have the same few values, at the range's other steps.
+		const usualSteps, usualValues = 64, 4
+		steps := min(uint64(n.span.Last-n.span.First)/uint64(n.counts.Step), usualSteps)
+		n.counts.expect(int(steps) * min(int(n.cells[len(n.cells)-1].code-n.cells[0].code)+1, usualValues, len(n.cells)/2))
+	}
 	const valuesAtOnce = 16
 	var codes [valuesAtOnce]uint32
 	var values [valuesAtOnce]string

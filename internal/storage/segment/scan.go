@@ -16,7 +16,7 @@ import (
 // Each window costs a pass over the matches, and each chunk a few reads for
 // every column. So both grow, unless the caller says what it expects.
 const (
-	minWindow, maxWindow = 256, 1 << 14
+	minWindow, maxWindow = 32, 1 << 14
 	minChunk, maxChunk   = 8, 2048
 	// maxChunkBytes shortens the chunks of long lines.
 	maxChunkBytes = 2 << 20

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/bits"
 	"slices"
+	"sync"
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/storage/segment/packed"
@@ -65,13 +66,15 @@ type steps struct {
 	length  int64
 	starts  []int64
 	numbers map[int64]int
-	latest  int
+	// latest is the number of the step that was met last, and span its times.
+	latest int
+	span   table.Span
 }
 
 func (c *cursor) Steps(_ table.Span, length int64) table.Steps {
 	s := &steps{cursor: c, length: length, numbers: map[int64]int{}}
 	if s.Single() {
-		s.numberOf(0)
+		s.enter(0)
 	}
 	return s
 }
@@ -80,17 +83,18 @@ func (s *steps) Single() bool { return s.length == 0 }
 
 func (s *steps) Start(step int) int64 { return s.starts[step] }
 
-func (s *steps) numberOf(start int64) int {
-	if s.latest < len(s.starts) && s.starts[s.latest] == start {
-		return s.latest
+// enter makes the step of a time the latest.
+func (s *steps) enter(time int64) {
+	if len(s.starts) > 0 && s.span.First <= time && time <= s.span.Last {
+		return
 	}
+	start := table.StepStart(time, s.length)
 	number, known := s.numbers[start]
 	if !known {
 		number = len(s.starts)
 		s.numbers[start], s.starts = number, append(s.starts, start)
 	}
-	s.latest = number
-	return number
+	s.latest, s.span = number, table.StepOf(time, s.length)
 }
 
 func (s *steps) Count(rows rowset.Set, add func(step int, lines uint32)) {
@@ -98,12 +102,13 @@ func (s *steps) Count(rows rowset.Set, add func(step int, lines uint32)) {
 }
 
 func (s *steps) Split(dst []table.Part, lane int, mask uint64) []table.Part {
+	if mask != 0 && len(s.starts) > 0 && s.span.Contains(s.laneSpan(lane)) { // Then no row's time is read.
+		return append(dst, table.Part{Step: s.latest, Mask: mask})
+	}
 	for mask != 0 {
-		time := s.times[lane*packed.LaneValues+bits.TrailingZeros64(mask)]
-		start := table.StepStart(time, s.length)
-		number := s.numberOf(start)
-		part := s.laneDuring(lane, mask, table.StepOf(time, s.length))
-		dst = append(dst, table.Part{Step: number, Mask: part})
+		s.enter(s.times[lane*packed.LaneValues+bits.TrailingZeros64(mask)])
+		part := s.laneDuring(lane, mask, s.span)
+		dst = append(dst, table.Part{Step: s.latest, Mask: part})
 		mask &^= part
 	}
 	return dst
@@ -114,10 +119,58 @@ func (c *cursor) key(row uint32) line.Key {
 	return line.Key{Time: c.times[row], ID: line.ID{Batch: b.ID, Index: row - b.firstRow}}
 }
 
-// laneReach is how far towards a scan's start the times of a lane go.
+// laneReach is how far towards a scan's start the times of a lane go. That is its first
+// time, or for a descending scan the complement of its last, so the least reaches furthest.
 type laneReach struct {
-	lane int
-	time int64
+	lane  int
+	reach int64
+}
+
+// laneHeap has the least reach on top. A scan mostly needs a few of a thousand lanes, so it does not sort them.
+type laneHeap []laneReach
+
+var laneHeaps = sync.Pool{New: func() any { return new(laneHeap) }}
+
+func (h laneHeap) siftDown(i int) {
+	for child := 2*i + 1; child < len(h); i, child = child, 2*child+1 {
+		if child+1 < len(h) && h[child+1].reach < h[child].reach {
+			child++
+		}
+		if h[i].reach <= h[child].reach {
+			return
+		}
+		h[i], h[child] = h[child], h[i]
+	}
+}
+
+// pop moves the top to just past the end of the heap that it returns.
+func (h laneHeap) pop() laneHeap {
+	last := len(h) - 1
+	h[0], h[last] = h[last], h[0]
+	h[:last].siftDown(0)
+	return h[:last]
+}
+
+// lanesByReach returns a heap of the lanes that may have matches in a span, in the memory of an old one.
+func (c *cursor) lanesByReach(lanes laneHeap, matches rowset.Set, span table.Span, descending bool) laneHeap {
+	lanes = lanes[:0]
+	for lane, mask := range matches {
+		if mask == 0 {
+			continue
+		}
+		if times, overlaps := span.Clip(c.laneSpan(lane)); overlaps && descending {
+			lanes = append(lanes, laneReach{lane, ^times.Last})
+		} else if overlaps {
+			lanes = append(lanes, laneReach{lane, times.First})
+		}
+	}
+	if descending {
+		slices.Reverse(lanes) // That is nearly a heap already.
+	}
+	for i := len(lanes)/2 - 1; i >= 0; i-- {
+		lanes.siftDown(i)
+	}
+	return lanes
 }
 
 // Order takes the lanes that reach furthest towards the start. It sorts only
@@ -127,32 +180,24 @@ func (c *cursor) Order(matches rowset.Set, keys table.Range, descending bool, wa
 	if descending {
 		direction = -1
 	}
-	var lanes []laneReach
-	for lane, mask := range matches {
-		if mask == 0 {
-			continue
-		}
-		if times, overlaps := span.Clip(c.laneSpan(lane)); overlaps && descending {
-			lanes = append(lanes, laneReach{lane, times.Last})
-		} else if overlaps {
-			lanes = append(lanes, laneReach{lane, times.First})
-		}
-	}
-	slices.SortFunc(lanes, func(a, b laneReach) int { return direction * cmp.Compare(a.time, b.time) })
-	for taken, most := 0, 0; len(rows) < (want+1)/2 && !all; {
+	lanes := laneHeaps.Get().(*laneHeap)
+	defer laneHeaps.Put(lanes)
+	*lanes = c.lanesByReach(*lanes, matches, span, descending)
+	for left, most := *lanes, 0; len(rows) < (want+1)/2 && !all; {
 		// Take lanes that could make up twice as many rows as were tried before.
-		for goal := max(want, 2*most); taken < len(lanes) && (most < goal || lanes[taken].time == lanes[taken-1].time); taken++ {
-			most += bits.OnesCount64(matches[lanes[taken].lane])
+		var reach int64
+		for goal := max(want, 2*most); len(left) > 0 && (most < goal || left[0].reach == reach); left = left.pop() {
+			most, reach = most+bits.OnesCount64(matches[left[0].lane]), left[0].reach
 		}
-		all = taken == len(lanes)
+		all = len(left) == 0
 		window := span
 		if !all && descending {
-			window.First = lanes[taken].time + 1
+			window.First = ^left[0].reach + 1
 		} else if !all {
-			window.Last = lanes[taken].time - 1
+			window.Last = left[0].reach - 1
 		}
-		rows = rows[:0]
-		for _, l := range lanes[:taken] {
+		rows = slices.Grow(rows[:0], min(most, 2*want))
+		for _, l := range (*lanes)[len(left):] {
 			rows = c.appendRows(rows, l.lane, c.laneDuring(l.lane, matches[l.lane], window), keys)
 		}
 	}

@@ -73,21 +73,35 @@ type item struct {
 	data    []byte
 	derived any
 	bytes   int
-	// used is what the cache's clock read when the item was last used.
+	// used is what the cache's clock read when the item was last looked up. It is under the shard's mu.
+	used uint64
+	// slot, if set, is the item's place in a file's index. It is under the shard's mu.
+	slot *slot
+}
+
+// slot has all that a reader needs of a chunk, since a look at its item would wait for memory once more.
+type slot struct {
+	data atomic.Pointer[[chunkBytes]byte]
 	used atomic.Uint64
-	// slot, if set, is where a file's index points to the item. It is under the shard's mu.
-	slot *atomic.Pointer[item]
 }
 
 // link moves the item from its slot to another. Either may be nil.
-func (i *item) link(slot *atomic.Pointer[item]) {
+func (i *item) link(to *slot) {
 	if i.slot != nil {
-		i.slot.Store(nil)
+		i.slot.data.Store(nil)
 	}
-	i.slot = slot
-	if slot != nil {
-		slot.Store(i)
+	i.slot = to
+	if to != nil {
+		to.data.Store((*[chunkBytes]byte)(i.data[:chunkBytes]))
 	}
+}
+
+// lastUsed returns what the cache's clock read when the item was last used.
+func (i *item) lastUsed() uint64 {
+	if i.slot == nil {
+		return i.used
+	}
+	return max(i.used, i.slot.used.Load())
 }
 
 // miss has when an item was first and last missed, and by how many pieces of work.
@@ -148,14 +162,14 @@ func (c *Cache) Forget(file uint64) {
 
 // get returns an item, and makes slot, which may be nil, point to it until it is evicted.
 // If there is none, it reports whether the caller should put one of about this size.
-func (c *Cache) get(k key, bytes int, when When, now uint64, slot *atomic.Pointer[item]) (found *item, admit bool) {
+func (c *Cache) get(k key, bytes int, when When, now uint64, slot *slot) (found *item, admit bool) {
 	hash := k.hash()
 	s := &c.shards[hash%cacheShards]
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	found = s.byKey[k]
 	if found != nil {
-		found.used.Store(now)
+		found.used = now
 		found.link(slot)
 		return found, false
 	}
@@ -186,7 +200,7 @@ func (s *cacheShard) noteMiss(hash uint64, bytes, needed int, now uint64) bool {
 	*m = miss{}
 	for s.bytes+bytes > s.room {
 		victim := s.victim()
-		if s.items[victim].used.Load() >= since {
+		if s.items[victim].lastUsed() >= since {
 			return false
 		}
 		s.remove(victim)
@@ -196,7 +210,7 @@ func (s *cacheShard) noteMiss(hash uint64, bytes, needed int, now uint64) bool {
 }
 
 func (c *Cache) put(added *item, now uint64) {
-	added.used.Store(now)
+	added.used = now
 	s := &c.shards[added.key.hash()%cacheShards]
 	added.bytes += itemOverhead
 	s.mu.Lock()
@@ -217,7 +231,7 @@ func (s *cacheShard) victim() int {
 	oldest := s.hand % len(s.items)
 	for range victimChoices {
 		s.hand = (s.hand + 1) % len(s.items)
-		if s.items[s.hand].used.Load() < s.items[oldest].used.Load() {
+		if s.items[s.hand].lastUsed() < s.items[oldest].lastUsed() {
 			oldest = s.hand
 		}
 	}

@@ -2,7 +2,6 @@ package page
 
 import (
 	"strings"
-	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 )
@@ -10,6 +9,8 @@ import (
 // The cache holds a file in chunks, which overlap so that no short read lies across two.
 // A longer read that does is cached by itself, as exactly its pages.
 const chunkPages, overlapPages = 16, 2
+
+const chunkBytes = (chunkPages + overlapPages) * Payload
 
 // cachedBytesPerWork converts the bytes of a chunk, which is seldom used whole, to a Meter's units.
 const cachedBytesPerWork = 128
@@ -28,31 +29,24 @@ func (f *File) cached(first, last int64) (data []byte, start int64) {
 		return nil, 0
 	}
 	k := key{f.id, first - first%chunkPages, chunkPages + overlapPages}
-	var slot *atomic.Pointer[item]
+	var slot *slot
 	if last >= k.first+k.pages {
 		k.first, k.pages = first, last+1-first
-	} else {
+	} else if k.first+k.pages <= f.Pages {
 		slot = f.slotOf(first / chunkPages)
 	}
 	size := int(min(k.pages, f.Pages-k.first)) * Size
-	found, admit := f.find(k, size, slot)
-	if admit {
-		found = &item{key: k, data: f.read(make([]byte, size), k.first), bytes: size}
-		f.cache.put(found, f.now)
-	}
-	if found == nil {
-		return nil, 0
-	}
-	f.Meter.Spend(size / cachedBytesPerWork)
-	return found.data, k.first
+	data = f.find(k, size, slot)
+	f.Meter.Spend(len(data) / cachedBytesPerWork)
+	return data, k.first
 }
 
 // slotOf returns a chunk's place in the file's index, or nil if the file is too seldom used to have one.
 // The index only spares the cache's lock and map. It is an item of the cache itself.
-func (f *File) slotOf(chunk int64) *atomic.Pointer[item] {
+func (f *File) slotOf(chunk int64) *slot {
 	if !f.indexSought {
 		chunks := int(f.Pages/chunkPages + 1)
-		f.index, _ = Derived(f, chunkIndex, 0, 8*chunks, func() ([]atomic.Pointer[item], int) { return make([]atomic.Pointer[item], chunks), 8 * chunks })
+		f.index, _ = Derived(f, chunkIndex, 0, 16*chunks, func() ([]slot, int) { return make([]slot, chunks), 16 * chunks })
 		f.indexSought = true
 	}
 	if f.index == nil {
@@ -61,15 +55,25 @@ func (f *File) slotOf(chunk int64) *atomic.Pointer[item] {
 	return &f.index[chunk]
 }
 
-func (f *File) find(k key, bytes int, slot *atomic.Pointer[item]) (found *item, admit bool) {
+// find returns the bytes of some pages, of which the file has size, or nil.
+func (f *File) find(k key, size int, slot *slot) []byte {
 	if slot != nil {
-		found = slot.Load()
+		if data := slot.data.Load(); data != nil {
+			if slot.used.Load() < f.now {
+				slot.used.Store(f.now)
+			}
+			return data[:]
+		}
+	}
+	found, admit := f.cache.get(k, size, Soon, f.now, slot)
+	if admit {
+		found = &item{key: k, data: f.read(make([]byte, size), k.first), bytes: size}
+		f.cache.put(found, f.now)
 	}
 	if found == nil {
-		return f.cache.get(k, bytes, Soon, f.now, slot)
+		return nil
 	}
-	found.used.Store(f.now)
-	return found, false
+	return found.data
 }
 
 // Kind tells apart the things that are derived from one file.

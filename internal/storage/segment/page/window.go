@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"sync"
-	"sync/atomic"
 
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/segment/codec"
@@ -26,7 +25,7 @@ type File struct {
 	cache   *Cache
 	id, now uint64
 	// index has the cached chunks, if it has been sought and found.
-	index       []atomic.Pointer[item]
+	index       []slot
 	indexSought bool
 }
 

@@ -1,0 +1,129 @@
+package segment
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
+	"github.com/shardlight/shardlight/internal/storage/segment/table"
+)
+
+// fleetRecord is a line of some minutes of a small fleet, in which one host's clock is behind and another's a year ahead.
+func fleetRecord(w *world, i int) line.Record {
+	host, at := w.IntN(300), time.Duration(i)*5*time.Millisecond
+	switch host {
+	case 0:
+		at += 365 * 24 * time.Hour
+	case 1, 2:
+		at -= 3 * time.Minute
+	}
+	service := []string{"orders", "billing", "web", "Routing"}[host%4]
+	r := line.Record{Time: int64(at), Fields: []line.Field{
+		{Name: "host", Value: fmt.Sprintf("%s-%d", service, host)}, {Name: "service", Value: service},
+		{Name: "level", Value: []string{"error", "warn", "info"}[min(w.IntN(12), 2)]},
+	}}
+	r.Message = []string{
+		"no route for " + w.Letters("ghijkl", 5), "é billing is slow", fmt.Sprintf("retry %d for orders", w.IntN(4)),
+		fmt.Sprintf("%s has %d routes, %s", w.Letters("ghi", 3), w.IntN(9), []string{"slow", "7"}[w.IntN(2)]),
+		fmt.Sprintf("order %d-%d took %d ms", w.IntN(20), 1000+w.IntN(50), w.IntN(300)),
+	}[[]int{0, 1, 2, 3, 3, 3, 4, 4, 4, 4}[w.IntN(10)]]
+	if w.IntN(4) > 0 {
+		r.Fields = append(r.Fields, line.Field{Name: "trace", Value: fmt.Sprintf("%016x", uint64(i/9+w.IntN(3))*0x9e3779b97f4a7c15)})
+	}
+	if w.IntN(500) == 0 || i > 20000 && w.IntN(3) == 0 {
+		r.Fields = append(r.Fields, line.Field{Name: "note", Value: []string{"late web", `["slow"]`, "7", "a\\nroute"}[w.IntN(4)]})
+	}
+	return r
+}
+
+// Different queries share a few terms and nearly one range, so they come to use all that is cached for those: a leaf's
+// rows, a needle's groups, inverted lists and edges. They meet a growing memory table's snapshots in any order, and its segment.
+func TestWhatQueriesShareChangesNoAnswer(t *testing.T) {
+	w, m, memory := newWorld(1), new(model), NewMemtable(1)
+	var snapshots []Source
+	for len(m.lines) < 27000 {
+		records := make([]line.Record, 1+w.IntN(900))
+		for i := range records {
+			records[i] = fleetRecord(w, len(m.lines)+i)
+		}
+		m.add(newBatch(uint64(len(m.batches)), records), records)
+		if err := memory.Add(line.Pos(len(m.batches)), m.batches[len(m.batches)-1]); err != nil {
+			t.Fatal(err)
+		}
+		snapshots = append(snapshots, memory.Snapshot())
+		// A snapshot sees the entries that there were at its first search.
+		if err := finish(memory.Snapshot().Count(NewPlan(syntax.MustParse("late").Plan), 0, 1<<62, new(Counts))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	m.sort()
+	sealed := segmentOf(t, memory.Snapshot())
+	UseCache(sealed, NewCache(64<<20))
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(seed)
+			const queries = 120
+			for i := range queries {
+				source := sharedQuery(w, m)
+				parsed := syntax.MustParse(source)
+				all := slices.DeleteFunc(slices.Clone(m.lines), func(l modelLine) bool { return !parsed.Filter.Match(&l.Record) })
+				plan := NewPlan(parsed.Plan)
+				growing := snapshots[min(i*len(snapshots)/queries+w.IntN(6), len(snapshots)-1)]
+				for _, s := range []Source{sealed, growing} {
+					matches := slices.DeleteFunc(slices.Clone(all), func(l modelLine) bool { return l.batch.Arrival >= int64(s.Info().Batches()) })
+					for range 1 + 2*(i%4/3) {
+						from := int64([]time.Duration{-time.Minute, 50 * time.Second, 90 * time.Second}[seed]) + w.Int64N(1e9)
+						to := int64([]time.Duration{time.Hour, 70 * time.Second, 1 << 60}[seed]) + w.Int64N(1e9)
+						checkPage(t, source, s, plan, matches, from, to)
+					}
+				}
+			}
+		})
+	}
+}
+
+func sharedQuery(w *world, m *model) string {
+	term := func() string {
+		l := m.lines[w.IntN(len(m.lines))]
+		f := l.Fields[w.IntN(len(l.Fields))]
+		terms := []string{
+			"orders", "message:orders", "service:orders", "routing", "service:=routing", "slow", "route", "route*", "7", "note:7", `"for orders"`, "level:info",
+			f.Name + ":=" + query.Quote(f.Value), "host:=" + l.Fields[0].Value, query.Quote(l.Fields[len(l.Fields)-1].Value), query.Quote(l.Message),
+		}
+		return terms[max(w.IntN(len(terms)), w.IntN(len(terms)))]
+	}
+	return []string{term(), term(), term() + " " + term(), term() + " OR " + term(), term() + " NOT " + term()}[w.IntN(5)]
+}
+
+// checkPage checks a histogram by level, the lists of values, and the newest lines.
+func checkPage(t *testing.T, about string, s Source, p *Plan, all []modelLine, from, to int64) {
+	t.Helper()
+	matches := slices.DeleteFunc(slices.Clone(all), func(l modelLine) bool { return l.Time < from || l.Time >= to })
+	got, want := Counts{Step: int64(30 * time.Second), By: "level"}, map[Bucket]uint64{}
+	for _, l := range matches {
+		want[Bucket{Time: table.StepStart(l.Time, got.Step), Value: l.Fields[1].Value}]++
+	}
+	if err := finish(s.Count(p, from, to, &got)); err != nil || !maps.Equal(got.Buckets, want) {
+		t.Fatalf("%s: the histogram is %v (%v), want %v", about, got.Buckets, err, want)
+	}
+	checkValues(t, about, s, p, matches, from, to)
+	scanner := s.Scan(p, Range{After: line.FirstKey(from), Before: line.FirstKey(to)}, true)
+	defer scanner.Close()
+	for found := 0; found < 100; {
+		step, err := scanner.Next()
+		switch {
+		case err == nil && step == Done && found == len(matches):
+			return
+		case err != nil || step == Done || step == Found && (found == len(matches) || scanner.Key() != matches[len(matches)-1-found].Key()):
+			t.Fatalf("%s: after %d of %d lines the scan gives %v, %v (%v)", about, found, len(matches), step, scanner.Key(), err)
+		case step == Found:
+			found++
+		}
+	}
+}

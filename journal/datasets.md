@@ -61,6 +61,11 @@ about half at each gateway. Every acknowledged line was found, and no request to
 - A line's new member `dataset` came back as a field when an export was shipped in again.
 - The mask kept the positions that a rewrite had dropped, so a store's count of lines was too low. It is pruned after a rewrite, and at a start.
 - A removed dataset's horizon was first the present, which would leave the lines that gateways were still sending. It lies 10 s ahead, and replicas refuse those.
+- A store reckoned a retention as its newest arrival less the horizon. A removed dataset's horizon stands still, so that grew with time: after rewrites of an hour, the last
+  12 minutes of lines would never be overdue. The slack is now fixed when a horizon rises. One that has not risen since a start has none, which brings at most a minute's rewrites forward while control is up.
+  Trimming as soon as a dataset's part of a segment has expired needs no state, but would rewrite nearly every segment of two datasets with one retention.
+- The rule that counts a stray once ended by `default`'s horizon, while a longer-lived dataset still had strays. It goes by the earliest horizon and the longest retention.
+- An open tail kept its first list, and so passed a new dataset's lines with no gap. The fault tool's `retention/datasets` found 1,023 such batches in its first two rounds. A tail now lists them anew each round.
 
 ## What is left
 

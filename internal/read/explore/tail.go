@@ -160,6 +160,7 @@ func (t *tail) renew(budget scatter.Budget) {
 // round asks the shards that are behind, and in a poll the others too.
 func (t *tail) round(poll bool) error {
 	c := t.call
+	c.AddNewDatasets()
 	t.renew(t.roundBudget())
 	t.now = c.Now() / millisecond
 	backlog := leastBacklogBytes

@@ -33,13 +33,24 @@ func (c *Call) chooseDatasets(known settings.Set) error {
 	}
 	c.namesDatasets = names != nil
 	if !c.namesDatasets {
-		names = slices.DeleteFunc(settings.Datasets.Names(known), func(name string) bool { return !access.MayRead(name) })
+		names = readable(known, access)
 	}
 	if len(names) == 0 {
 		return fmt.Errorf("%w: you may read no dataset", ErrForbidden)
 	}
 	c.Datasets = line.ListDatasets(names...)
 	return nil
+}
+
+func readable(known settings.Set, access settings.Access) []string {
+	return slices.DeleteFunc(settings.Datasets.Names(known), func(name string) bool { return !access.MayRead(name) })
+}
+
+// AddNewDatasets has a call that named none read those that were added since it began, from its next Renew.
+func (c *Call) AddNewDatasets() {
+	if known := c.service.cluster.Map().Settings; !c.namesDatasets && known.HasOtherDatasets() {
+		c.Datasets = line.ListDatasets(append(c.Datasets.Names(), readable(known, c.service.config.Access(c.ctx))...)...)
+	}
 }
 
 // CursorSubject returns what a cursor must be sent again with: the query, and the datasets if the caller named any.

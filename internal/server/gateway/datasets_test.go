@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/json"
 	"errors"
@@ -236,4 +237,34 @@ func TestStatusTellsOfEachDataset(t *testing.T) {
 
 	applySettings(t, c, "datasets: {payments: {retention: 400d}, noisy: {}}", "--yes")
 	sendTo(c, "noisy", "one key")
+}
+
+func TestAnOpenTailFollowsADatasetThatIsAdded(t *testing.T) {
+	c := clustertest.Start(t, clustertest.Options{Shards: 1})
+	tails := map[int]*bufio.Scanner{} // by the lines of payments that each owes
+	for want, datasets := range map[int]string{10: "", 0: "default"} {
+		response, err := http.Get(c.URL() + "/api/v1/tail?timeout=2m&dataset=" + datasets)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer response.Body.Close()
+		tails[want] = bufio.NewScanner(response.Body)
+		for tails[want].Scan() && strings.Contains(tails[want].Text(), `"missing"`) { // until it has its place in the shard
+			continue
+		}
+	}
+	applySettings(t, c, "datasets: {payments: {}}", "--yes")
+	sendTo(c, "payments", "one key")
+	sendTo(c, "default", "one key")
+	for want, tail := range tails {
+		got := map[string]int{}
+		for got["default"]+got["payments"] < 10+want && tail.Scan() {
+			var l api.Line
+			_ = json.Unmarshal(tail.Bytes(), &l) // A checkpoint has no dataset.
+			got[l.Dataset]++
+		}
+		if got["payments"] != want || got["default"] != 10 {
+			t.Errorf("a tail that owes %d lines of payments shows %v", want, got)
+		}
+	}
 }

@@ -36,6 +36,8 @@ $0`}},
 		{File: "internal/read/fanout/clock.go", Old: "return c.clock.read(cmp.Or(c.clock.offset.Load(), c.clock.guess.Load())).arrival(), nil", New: "if true { return time.Now().UnixNano(), nil }\n$0"},
 		{File: "internal/storage/store/expire.go", Old: "\tinfo, oldest := s.active.source.Info(), s.active.minArrival\n", New: "$0 if len(s.active.batches) > 0 && oldest < s.horizon { s.horizon = s.active.source.Info().MaxArrival + 1 }\n"},
 	},
+	// A segment goes as soon as one of its datasets has expired.
+	"shared-horizon": {{File: "internal/storage/store/expire.go", Old: "share.MaxArrival >= s.horizonOf(share.Dataset)", New: "share.MaxArrival >= s.latestHorizon()"}},
 	// A restore skips the batches that retention has passed, and counts them as restored.
 	"expired-restore": {{File: "internal/cluster/backup/gateway.go", Old: "for _, write := range writes {", New: "for i, write := range writes { if write.Batch.Arrival != p.batches[i].Arrival { continue }"}},
 	// A delete also takes the line after each one that matches.

@@ -37,6 +37,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		"lone-observer":   {"spreading-cut/controllers-zone", judge.Available},
 
 		"own-clock":          {"retention/wrong-clock", judge.Present},
+		"shared-horizon":     {"retention/datasets", judge.Present},
 		"expired-restore":    {"restore/after-retention", judge.Present},
 		"greedy-delete":      {"delete/old-disk", judge.Present},
 		"no-doubt":           {"lose/two-disks", judge.Present},

@@ -24,6 +24,8 @@ type Batch struct {
 	// Bulk batches are too large to follow line by line, so they form a run of
 	// their own, which is only counted. All their lines have the time Base.
 	Bulk bool `json:",omitempty"`
+	// Dataset is empty for the default one.
+	Dataset string `json:",omitempty"`
 }
 
 // Line is one log line, before it is spelled out.

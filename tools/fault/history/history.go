@@ -110,6 +110,8 @@ type Span struct {
 	Gateway int `json:",omitempty"`
 	// Limit goes with SlowSync, Recovery and Retention.
 	Limit time.Duration `json:",omitempty"`
+	// Dataset goes with Retention, and is as in Batch.
+	Dataset string `json:",omitempty"`
 	// Shards goes with Growth.
 	Shards int `json:",omitempty"`
 	// Filter and Until go with Deletion. Until is in Unix nanoseconds.
@@ -146,7 +148,7 @@ const (
 	SlowSync Kind = "slow-sync"
 	// Recovery: the wait for What, which may last Limit.
 	Recovery Kind = "recovery"
-	// Retention: lines could be deleted Limit after they were first sent.
+	// Retention: the lines of Dataset could be deleted Limit after they were first sent.
 	Retention Kind = "retention"
 	// Doubt: a loss or a restore had yet to be acknowledged, so no answer may be complete.
 	Doubt Kind = "doubt"

@@ -52,7 +52,7 @@ func (j *judge) kept(f *fate, p history.Period) bool {
 
 // expires reports whether a retention may have passed the batch by that time.
 func expires(retention history.Span, f *fate, at time.Duration) bool {
-	return retention.From < at && f.sent < min(at, retention.To)-retention.Limit+clockSlack
+	return retention.Dataset == f.dataset && retention.From < at && f.sent < min(at, retention.To)-retention.Limit+clockSlack
 }
 
 // arrivedAnew reports whether the batch may have expired, and been sent again, or restored within p.

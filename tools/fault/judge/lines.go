@@ -89,6 +89,7 @@ func (j *judge) identify(raw json.RawMessage, s *sighting) error {
 	var got struct {
 		ID      string
 		Shard   *int
+		Dataset string
 		Time    time.Time
 		Message string
 		Fields  map[string]string
@@ -113,6 +114,9 @@ func (j *judge) identify(raw json.RawMessage, s *sighting) error {
 	}
 	if got.Time.UnixNano() != s.Time || got.Message != s.Message() || !maps.Equal(got.Fields, fields) {
 		return errors.New("it differs from what was sent")
+	}
+	if cmp.Or(got.Dataset, "default") != cmp.Or(j.Batches[batch].Dataset, "default") {
+		return errors.New("it was sent to another dataset")
 	}
 	return nil
 }

@@ -17,6 +17,7 @@ const maxAck = 10 * time.Second
 
 // fate is what became of a batch.
 type fate struct {
+	dataset string
 	// sent is the start of the first attempt, and saved the first acknowledgement.
 	sent, saved time.Duration
 	attempts    int
@@ -45,6 +46,7 @@ func (j *judge) checkWrites(available bool) {
 	j.fates = slices.Repeat([]fate{{sent: never, saved: never}}, len(j.Batches))
 	for _, w := range j.Writes {
 		f := &j.fates[w.Batch]
+		f.dataset = j.Batches[w.Batch].Dataset
 		f.attempts++
 		f.sent = min(f.sent, w.From)
 		saved := w.OK()

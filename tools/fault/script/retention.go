@@ -1,6 +1,7 @@
 package script
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/shardlight/shardlight/api"
@@ -14,6 +15,7 @@ func retentionScenes() []Scene {
 	return []Scene{
 		{Name: "retention/node", weight: 6, isolated: true, play: func(d *Director) { d.expireBeside(d.hurtOneNode) }},
 		{Name: "retention/storm", weight: 8, isolated: true, play: func(d *Director) { d.expireBeside(d.stormAnywhere) }},
+		{Name: "retention/datasets", weight: 8, isolated: true, play: (*Director).expireByDataset},
 		{Name: "retention/wrong-clock", weight: 3, isolated: true, play: (*Director).expireAfterWrongClock},
 		{Name: "retention/forgotten", weight: 4, play: (*Director).forgetRetention},
 	}
@@ -54,6 +56,29 @@ func (d *Director) expireBeside(faults func()) {
 		d.recover("healthy after the last fault")
 	}
 	d.endRetention()
+}
+
+// expireByDataset deals the lines among two datasets that expire and the default one, which does not. So
+// segments are rewritten with gaps while faults come. The datasets stay, since their batches may be sent again.
+func (d *Director) expireByDataset() {
+	const brief, longer = 4 * time.Second, 10 * time.Second
+	apply := func(brief, longer any) {
+		text := fmt.Sprintf("datasets: {brief: {retention: %v}, longer: {retention: %v}}", brief, longer)
+		d.note("  %s", text)
+		d.insist("apply", api.AdminRequest{Settings: text, Confirm: true})
+		d.sleep(spreadsWithin)
+	}
+	defer d.t.Begin(history.Span{Kind: history.Retention, Dataset: "brief", Limit: brief})()
+	defer d.t.Begin(history.Span{Kind: history.Retention, Dataset: "longer", Limit: longer})()
+	apply(brief, longer)
+	d.t.SendTo("", "brief", "longer")
+	d.sleep(brief)
+	for _, faults := range []func(){d.hurtOneNode, d.stormAnywhere} {
+		faults()
+		d.recover("healthy after the last fault")
+	}
+	d.t.SendTo()
+	apply("off", "off")
 }
 
 // expireAfterWrongClock saves lines through a gateway whose clock is a month

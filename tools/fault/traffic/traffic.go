@@ -36,8 +36,16 @@ type Traffic struct {
 	requests sync.WaitGroup
 	chains   atomic.Int64
 
-	mu    sync.Mutex
-	keyed []history.Batch // those acknowledged, which may be sent again
+	mu       sync.Mutex
+	keyed    []history.Batch // those acknowledged, which may be sent again
+	datasets []string        // those among which new batches are dealt
+}
+
+// SendTo deals new batches among datasets, of which "" is the default one. With none, all go to that.
+func (t *Traffic) SendTo(datasets ...string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.datasets = datasets
 }
 
 // Open checks that the cluster is there, and starts a record in dir.

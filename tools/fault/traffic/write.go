@@ -60,6 +60,11 @@ func (t *Traffic) send(ctx context.Context, r *rand.Rand) {
 func (t *Traffic) newBatch(r *rand.Rand, size int, keyed, bulk bool) *history.Batch {
 	const grain = int64(50 * time.Millisecond) // so that batches share timestamps
 	b := &history.Batch{Sender: r.IntN(senders), Size: size, Base: t.Wall(t.Now()) / grain * grain, Keyed: keyed, Bulk: bulk}
+	t.mu.Lock()
+	if len(t.datasets) > 0 {
+		b.Dataset = t.datasets[r.IntN(len(t.datasets))]
+	}
+	t.mu.Unlock()
 	t.AddBatch(b)
 	return b
 }
@@ -113,6 +118,9 @@ func (t *Traffic) write(b *history.Batch, body []byte, gateway int) history.Exch
 	}}
 	if b.Keyed {
 		r.key = t.Run + "-" + strconv.Itoa(b.Number)
+	}
+	if b.Dataset != "" {
+		r.url += "?dataset=" + b.Dataset
 	}
 	x := t.exchange(r)
 	t.AddWrite(history.Write{Exchange: x, Batch: b.Number, Accepted: reply.Accepted})

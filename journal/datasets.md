@@ -66,6 +66,9 @@ about half at each gateway. Every acknowledged line was found, and no request to
   Trimming as soon as a dataset's part of a segment has expired needs no state, but would rewrite nearly every segment of two datasets with one retention.
 - The rule that counts a stray once ended by `default`'s horizon, while a longer-lived dataset still had strays. It goes by the earliest horizon and the longest retention.
 - An open tail kept its first list, and so passed a new dataset's lines with no gap. The fault tool's `retention/datasets` found 1,023 such batches in its first two rounds. A tail now lists them anew each round.
+- A gateway that started on a map from before a dataset counted 7 lines of 19, and called that complete: the same scene, 80 ms after an `old-disk`. Waiting for control at a start would only narrow
+  the window, and comparing maps would refuse reads whenever a node's came first. So a list now says that it is meant to be every dataset, and a replica that holds another refuses it.
+  The list names the removed ones too, or one late batch of theirs would fail every such read for good. A role's reads still go by the settings that the gateway has.
 
 ## What is left
 
@@ -75,6 +78,7 @@ about half at each gateway. Every acknowledged line was found, and no request to
 - A line is rewritten once for each shorter retention that is more than a fifth from the next. Classes of segments would bound that, and need the [batch index](batch-index.md).
 - A delete that forgets its query is refused where another dataset has a horizon. It would need a horizon for each in its record.
 - A gateway that is cut off from control does not know of a new dataset. If it knows of no other, it puts that header's lines in `default`.
+- A gateway that is over 10 s late in hearing of a removal can save lines past that dataset's horizon. They stay on the disks, unread, until it is added and removed again.
 - A tail's cursor has positions in the log, which show how busy other datasets are. It jumps ahead once it is 2 million lines behind, counting theirs.
 - Rules that route lines will have to charge each part of a request to its own dataset.
 

@@ -24,6 +24,9 @@ func DatasetNamed(name string) Dataset {
 
 // DatasetList is the names of some datasets, sorted and joined by commas. So equal lists are equal strings,
 // and a list can be part of a cache's key.
+//
+// A list that is meant to have every dataset ends with a semicolon, and then those that were removed: "default,payments;trial".
+// A node that holds any other can then tell that the list is out of date.
 type DatasetList string
 
 // ListDatasets returns the list of some names, none of which has a comma.
@@ -31,9 +34,24 @@ func ListDatasets(names ...string) DatasetList {
 	return DatasetList(strings.Join(slices.Compact(slices.Sorted(slices.Values(names))), ","))
 }
 
+// AsEvery returns the list, marked as having every dataset but the removed ones.
+func (l DatasetList) AsEvery(removed DatasetList) DatasetList { return l.Plain() + ";" + removed }
+
+// Every reports whether the list is from AsEvery, and what that was given.
+func (l DatasetList) Every() (removed DatasetList, isEvery bool) {
+	_, after, isEvery := strings.Cut(string(l), ";")
+	return DatasetList(after), isEvery
+}
+
+// Plain undoes AsEvery.
+func (l DatasetList) Plain() DatasetList {
+	before, _, _ := strings.Cut(string(l), ";")
+	return DatasetList(before)
+}
+
 // All yields each name.
 func (l DatasetList) All(yield func(name string) bool) {
-	if l != "" {
+	if l = l.Plain(); l != "" {
 		strings.SplitSeq(string(l), ",")(yield)
 	}
 }

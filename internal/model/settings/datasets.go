@@ -99,6 +99,16 @@ func (s Set) HasOtherDatasets() bool {
 	return slices.ContainsFunc(s.ofKind(datasetsKind), func(e Entry) bool { return e.Name != DefaultDataset && !e.removed() })
 }
 
+// RemovedDatasets returns the names of those that there once were.
+func (s Set) RemovedDatasets() (names []string) {
+	for _, e := range s.ofKind(datasetsKind) {
+		if e.removed() {
+			names = append(names, e.Name)
+		}
+	}
+	return names
+}
+
 // NumberedDataset returns the name of the dataset with a number, or "" if there has never been one. It may have been removed since.
 func (s Set) NumberedDataset(number line.Dataset) (name string, exists bool) {
 	if number == 0 {

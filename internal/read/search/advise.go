@@ -34,7 +34,7 @@ func (c *Call) advise(summary *api.Summary) {
 	if !c.wantsAdvice || c.parsed == nil || summary.Status != api.Complete {
 		return
 	}
-	a := advisor{prober: prober{call: c}, query: c.parsed, seen: c.service.sightings.of(c.Datasets), empty: c.matched == 0}
+	a := advisor{prober: prober{call: c}, query: c.parsed, seen: c.service.sightings.of(c.Datasets.Plain()), empty: c.matched == 0}
 	defer a.close()
 	fields := a.query.Fields()
 	for _, field := range fields[:min(len(fields), maxAdvisedFields)] {

@@ -38,8 +38,19 @@ func (c *Call) chooseDatasets(known settings.Set) error {
 	if len(names) == 0 {
 		return fmt.Errorf("%w: you may read no dataset", ErrForbidden)
 	}
-	c.Datasets = line.ListDatasets(names...)
+	c.listDatasets(known, access, names)
 	return nil
+}
+
+// maxRemovedListed keeps requests small. Past it, nodes do not check that a list has every dataset.
+const maxRemovedListed = 256
+
+// listDatasets sets Datasets. If those should be all that there are, nodes are to check that, since the gateway's map may be stale.
+func (c *Call) listDatasets(known settings.Set, access settings.Access, names []string) {
+	c.Datasets = line.ListDatasets(names...)
+	if removed := known.RemovedDatasets(); access.All && !c.namesDatasets && len(removed) <= maxRemovedListed {
+		c.Datasets = c.Datasets.AsEvery(line.ListDatasets(removed...))
+	}
 }
 
 func readable(known settings.Set, access settings.Access) []string {
@@ -49,7 +60,8 @@ func readable(known settings.Set, access settings.Access) []string {
 // AddNewDatasets has a call that named none read those that were added since it began, from its next Renew.
 func (c *Call) AddNewDatasets() {
 	if known := c.service.cluster.Map().Settings; !c.namesDatasets && known.HasOtherDatasets() {
-		c.Datasets = line.ListDatasets(append(c.Datasets.Names(), readable(known, c.service.config.Access(c.ctx))...)...)
+		access := c.service.config.Access(c.ctx)
+		c.listDatasets(known, access, append(c.Datasets.Names(), readable(known, access)...))
 	}
 }
 

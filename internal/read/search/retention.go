@@ -16,7 +16,7 @@ func (c *Call) hintAtRetention(summary *api.Summary) {
 		return
 	}
 	of := ""
-	if c.Datasets != line.DefaultDataset {
+	if c.Datasets.Plain() != line.DefaultDataset {
 		of = " of the dataset " + dataset
 	}
 	summary.Hints = append(summary.Hints, api.Hint{Message: fmt.Sprintf(

@@ -79,7 +79,7 @@ func (s *Selection) settle(c *Call) (err error) {
 	if err := c.Range(); err != nil {
 		return err
 	}
-	s.From, s.To, s.Datasets = c.From, c.To, c.Datasets
+	s.From, s.To, s.Datasets = c.From, c.To, c.Datasets.Plain()
 	// A delete is stored as text, so its filter must be what some text means.
 	withLevels, _ := c.parsed.WithStoredLevels()
 	s.Filter.Query, err = syntax.Parse(withLevels.String())

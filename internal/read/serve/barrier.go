@@ -2,6 +2,7 @@ package serve
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -23,7 +24,7 @@ func (s *Server) begin(arrived []*request) {
 			return true
 		}
 		r.session = s.parking.take(r.id.sessionID)
-		if r.session != nil && r.session.snapshot.Datasets().List() != r.message.Asking().Datasets {
+		if r.session != nil && r.session.snapshot.Datasets().List() != r.message.Asking().Datasets.Plain() {
 			r.session.close()
 			r.session = nil
 		}
@@ -96,6 +97,10 @@ func (r *request) open(st *store.Store, verdict replica.Verdict) *session {
 		return nil
 	}
 	s, err := r.newSession(st)
+	if errors.Is(err, errOldDatasets) {
+		r.refuse(refused, err.Error())
+		return nil
+	}
 	if err != nil {
 		r.refuse(failed, err.Error())
 		return nil
@@ -124,9 +129,13 @@ func (r *request) newSession(st *store.Store) (*session, error) {
 	if err != nil {
 		return nil, err
 	}
+	if r.server.datasets.isOutOfDate(r.message.Asking().Datasets, snapshot) {
+		snapshot.Release()
+		return nil, errOldDatasets
+	}
 	s := &session{server: r.server, snapshot: snapshot}
 	snapshot.SetScheduler(s)
-	snapshot.Restrict(r.server.datasets.get(r.message.Asking().Datasets))
+	snapshot.Restrict(r.server.datasets.get(r.message.Asking().Datasets.Plain()))
 	return s, nil
 }
 

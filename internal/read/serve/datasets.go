@@ -1,10 +1,12 @@
 package serve
 
 import (
+	"errors"
 	"sync"
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/storage/segment"
+	"github.com/shardlight/shardlight/internal/storage/store"
 )
 
 // maxDatasetLists is far more than the roles that search at once. At that many, all are forgotten.
@@ -26,4 +28,16 @@ func (c *datasetCache) get(list line.DatasetList) *segment.Datasets {
 		c.lists[list] = segment.Only(list)
 	}
 	return c.lists[list]
+}
+
+var errOldDatasets = errors.New("the gateway had yet to learn of a dataset: ask again, or name the datasets")
+
+// isOutOfDate reports whether a list is meant to have every dataset, and knows nothing of one in the snapshot.
+func (c *datasetCache) isOutOfDate(list line.DatasetList, snapshot *store.Snapshot) bool {
+	removed, isEvery := list.Every()
+	if !isEvery {
+		return false
+	}
+	listed := c.get(list.Plain())
+	return snapshot.HasDataset(func(d line.Dataset) bool { return !listed.Has(d) && !c.get(removed).Has(d) })
 }

@@ -268,3 +268,32 @@ func TestAnOpenTailFollowsADatasetThatIsAdded(t *testing.T) {
 		}
 	}
 }
+
+// With control down, the gateway goes by its saved map until it has asked the nodes.
+func TestAGatewayThatHasMissedADatasetIsNotCompleteWithoutIt(t *testing.T) {
+	c := clustertest.Start(t, clustertest.Options{Shards: 1, Gateways: 2})
+	stale := c.Gateways[1]
+	stale.Stop()
+	applySettings(t, c, "datasets: {payments: {}}", "--yes")
+	sendTo(c, "payments", "one key")
+	clustertest.KillAll(c.Controls)
+	stale.Start()
+	var count struct {
+		Total   int
+		Summary api.Summary
+	}
+	clustertest.Eventually(t, "a complete count", func() error {
+		response, err := http.Get(stale.URL + "/api/v1/count?from=2000-01-01T00:00:00Z&to=2200-01-01T00:00:00Z")
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		if json.NewDecoder(response.Body).Decode(&count) != nil || count.Summary.Status != api.Complete {
+			return fmt.Errorf("%s: %+v", response.Status, count)
+		}
+		return nil
+	})
+	if count.Total != 10 {
+		t.Errorf("a complete count has %d lines, of %v", count.Total, count.Summary.Datasets)
+	}
+}

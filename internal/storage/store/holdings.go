@@ -32,6 +32,25 @@ func (s *Store) Holdings() map[line.Dataset]Holding {
 	return holdings
 }
 
+// HasDataset reports, without I/O, whether any batch is of a dataset that matches. Restrict has no effect on it.
+func (x *Index) HasDataset(matches func(line.Dataset) bool) bool {
+	for _, sum := range x.view.summaries {
+		for _, share := range sum.Datasets {
+			if matches(share.Dataset) {
+				return true
+			}
+		}
+	}
+	for i := len(x.view.files); i < x.parts(); i++ {
+		for share := range x.part(i).Info().Shares {
+			if matches(share.Dataset) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // weightOf returns about what part of a source's size a share takes.
 func weightOf(of segment.Share, info *segment.Info) float64 {
 	const lineBytes = 16 // beside its text

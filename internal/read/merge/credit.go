@@ -133,7 +133,7 @@ func (m *Merge) issue(s *stream, end line.Key, share int, blocking bool) bool {
 		size = s.gaveBytes/s.gaveLines*5/4 + 1
 	}
 	window := s.window
-	spent := s.gaveLines >= s.grant.Lines || s.nextBytes > 0
+	spent := s.gaveLines >= s.grant.Lines || s.nextBytes > 0 || s.heldBack
 	switch {
 	case !m.config.Narrow():
 		// Where memory is ample, a shard works some frames ahead of the reader.
@@ -153,6 +153,9 @@ func (m *Merge) issue(s *stream, end line.Key, share int, blocking bool) bool {
 		g.Lines = s.grant.Lines - s.gaveLines
 	case m.unheard > len(m.streams)/8 && !m.hurried: // too early to know who matters
 		return false
+	case s.heldBack && (s.gaveLines == 0 || m.cutoff.key() == nil): // Every shard may have guessed wrong alike.
+		window *= broadGrowth
+		g.Lines = window
 	default:
 		window = min(max(window, s.gaveLines)*narrowGrowth, maxWindowLines)
 		room := m.cutoff.room(&s.watermark)

@@ -27,6 +27,8 @@ type Frame struct {
 	Watermark line.Key
 	// NextBytes is the size of a line that did not fit the credit, or 0.
 	NextBytes int
+	// HeldBack says that the shard left credit unused, since it expects its next line not to be needed.
+	HeldBack bool
 	// Buffer, if set, is the memory that Data lies in. The merge gives it to
 	// scratch.Free once it has done with the lines.
 	Buffer []byte

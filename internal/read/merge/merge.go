@@ -131,7 +131,7 @@ func (m *Merge) Add(shard line.ShardID, f Frame) (lines int, err error) {
 		m.unheard--
 	}
 	s.asked, s.replied = false, true
-	s.gaveLines, s.gaveBytes, s.nextBytes = lines, len(fresh), f.NextBytes
+	s.gaveLines, s.gaveBytes, s.nextBytes, s.heldBack = lines, len(fresh), f.NextBytes, f.HeldBack
 
 	for ; len(fresh) > 0; fresh = fresh[lineBytes(fresh):] {
 		if key := line.KeyFromBytes(fresh); !m.cutoff.offer(&key) {

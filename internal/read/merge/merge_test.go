@@ -72,6 +72,7 @@ func (s fakeShard) answer(g Grant, order Order, most int) (f Frame) {
 			if tooLarge {
 				f.NextBytes = len(data) - start
 			}
+			f.HeldBack = !tooLarge && k.ID.Index%2 == 0
 			return f
 		}
 		EndLine(data, start)

@@ -26,6 +26,7 @@ type stream struct {
 	gaveLines int
 	gaveBytes int
 	nextBytes int
+	heldBack  bool
 	// window is how many lines the shard's next grant allows.
 	window int
 }

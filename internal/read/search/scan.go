@@ -101,12 +101,12 @@ func (s *scanner) Reply(shard line.ShardID, reply msg.Reply) error {
 		return fmt.Errorf("a scan was answered with a %T", reply)
 	}
 	credit := s.merge.Grant(shard).Lines
-	lines, err := s.merge.Add(shard, merge.Frame{Data: m.Data, Done: m.Done, Watermark: m.Watermark, NextBytes: m.NextBytes, Buffer: m.Buffer})
+	lines, err := s.merge.Add(shard, merge.Frame{Data: m.Data, Done: m.Done, Watermark: m.Watermark, NextBytes: m.NextBytes, HeldBack: m.HeldBack, Buffer: m.Buffer})
 	s.call.Fanout.Received(shard, lines, len(m.Data))
 	switch {
 	case m.NextBytes > 0:
 		s.stoppedFor[shard] = critpath.MoreBytes
-	case lines >= credit:
+	case lines >= credit || m.HeldBack:
 		s.stoppedFor[shard] = critpath.MoreLines
 	default:
 		s.stoppedFor[shard] = critpath.Paused

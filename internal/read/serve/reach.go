@@ -1,10 +1,10 @@
 package serve
 
 import (
-	"iter"
 	"math"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
@@ -13,11 +13,11 @@ const inFlight = 150 * time.Millisecond
 
 // present returns the time up to which lines have been written, for a range that ends at to. That is the clock's, unless
 // the shard's recent batches end at about to while the clock is further on, as where senders lag or logs are replayed.
-func present(clock, to int64, recent iter.Seq[int64]) int64 {
+func present(clock, to int64, recent []*line.Batch) int64 {
 	const near = 2 * time.Second // Batches that end further away are from hosts with bad clocks, or say nothing of this range.
 	newest := int64(math.MinInt64)
-	for t := range recent {
-		if math.Abs(float64(t)-float64(to)) < float64(near) {
+	for _, b := range recent[max(0, len(recent)-leastBatches):] {
+		if t := b.MaxTime; math.Abs(float64(t)-float64(to)) < float64(near) {
 			newest = max(newest, t, to)
 		}
 	}
@@ -34,26 +34,49 @@ type reach struct {
 	// Lines with times from first to last are given, and there are about so many.
 	first, last int64
 	lines       int
+	// Lines from before oldest are held back, whatever the credit, unless the first is from before stale.
+	// Those since oldest get more credit, unless the first is later than fresh, and so from a quicker sender than most.
+	oldest, stale, fresh int64
+}
+
+// holdsBack reports whether a scan that has given so many lines ends before one with this time. It is called for each line in turn.
+func (r *reach) holdsBack(time int64, given, credit int) bool {
+	if given == 0 && time < r.stale {
+		r.oldest, r.fresh = math.MinInt64, math.MinInt64
+	}
+	if time > r.fresh {
+		r.fresh = math.MinInt64
+	} else {
+		credit *= creditsWithinLimit
+	}
+	return time < r.oldest || given >= credit && !r.covers(time)
 }
 
 func (r *reach) covers(time int64) bool { return r.first <= time && time <= r.last }
 
-// estimateReach returns the reach of a scan, given this shard's histogram of the same range.
-func estimateReach(scan *msg.Scan, count *msg.Count, counts *msg.Counts, now int64) *reach {
+// estimateReach returns the reach of a scan, given this shard's histogram of the same range, and its last batches.
+func estimateReach(scan *msg.Scan, count *msg.Count, counts *msg.Counts, clock int64, recent []*line.Batch) *reach {
 	edge := count.From
 	if scan.Descending {
 		edge = count.To
-		if settled := now - int64(inFlight); settled > count.From {
+		if settled := present(clock, count.To, recent) - int64(inFlight); settled > count.From {
 			edge = min(edge, settled)
 		}
 	}
 	// The steps at the edge count if they are busier than the rest, as at the start of an incident.
 	var nearEdge uint64
 	var scratch []msg.Cell
+	// whole has the last steps that the range covers in full, the latest first.
+	const maxWhole = 128
+	lastWhole := count.To/count.Step - 1
+	whole := make([]float64, min(max(lastWhole-count.From/count.Step, 0), maxWhole), maxWhole)
 	_ = counts.Table.Rows(&scratch, func(_ []byte, _ bool, cells []msg.Cell) { // This node has just written the table.
 		for _, c := range cells {
 			if away := c.Step - edge/count.Step; -1 <= away && away <= 1 {
 				nearEdge += c.Count
+			}
+			if back := uint64(lastWhole - c.Step); back < uint64(len(whole)) {
+				whole[back] += float64(c.Count)
 			}
 		}
 	})
@@ -63,7 +86,10 @@ func estimateReach(scan *msg.Scan, count *msg.Count, counts *msg.Counts, now int
 	// The fewer lines are a shard's share, the less its own rate says, and the wider the margin.
 	margin := 1 + math.Sqrt(float64(scan.Shards))/3.5
 	lines := margin * float64(scan.Limit) / float64(scan.Shards)
-	r := &reach{first: math.MinInt64, last: math.MaxInt64, lines: int(lines)}
+	r := &reach{first: math.MinInt64, last: math.MaxInt64, lines: int(lines), oldest: math.MinInt64, fresh: math.MinInt64}
+	if scan.Descending {
+		r.limit(scan, steadyRateOf(whole, count.Step), count.To, clock, recent)
+	}
 	switch distance := lines / rate; {
 	case distance >= min(span, math.MaxInt64/2) || math.Abs(float64(edge)) >= math.MaxInt64/2:
 		r.lines = min(r.lines, int(counts.Total))

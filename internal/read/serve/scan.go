@@ -173,7 +173,8 @@ func (j *scanJob) expected() int {
 // credit is spent.
 func (j *scanJob) add(key line.Key) (full bool, err error) {
 	scan, m := j.session.scan, j.request
-	if j.reach != nil && j.lines >= m.Lines && !j.reach.covers(key.Time) {
+	if j.reach != nil && j.reach.holdsBack(key.Time, j.lines, m.Lines) {
+		j.reply.HeldBack = j.lines < m.Lines
 		scan.stopBefore(key)
 		return true, nil
 	}

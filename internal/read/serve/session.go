@@ -66,11 +66,6 @@ func (s *session) stopwatch() func() time.Duration {
 	return func() time.Duration { return s.worked() - before }
 }
 
-func (s *session) present(to int64) int64 {
-	const batches = 4
-	return present(time.Now().UnixNano(), to, s.snapshot.RecentTimes(batches))
-}
-
 // charge counts a turn that ends now.
 func (s *session) charge(t turn) time.Time {
 	now, cpu := t.end()

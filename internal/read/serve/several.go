@@ -3,6 +3,7 @@ package serve
 import (
 	"time"
 
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
@@ -23,8 +24,8 @@ type severalJob struct {
 	began time.Time
 	// worked is how long the request has held permits.
 	worked func() time.Duration
-	// present is the function of that name, for this shard.
-	present func(to int64) int64
+	// recent has the snapshot's last batches.
+	recent []*line.Batch
 	// countBytes is the size of the counts in reply.
 	countBytes int
 	reply      msg.SeveralReplies
@@ -108,7 +109,7 @@ func (j *severalJob) reachOf(scan *msg.Scan) *reach {
 	if !isCount || !answered || count.Step <= 0 || count.From >= count.To {
 		return nil
 	}
-	return estimateReach(scan, count, counts, j.present(count.To))
+	return estimateReach(scan, count, counts, time.Now().UnixNano(), j.recent)
 }
 
 func (j *severalJob) Close() {

@@ -3,11 +3,11 @@ package serve
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
@@ -68,7 +68,7 @@ func TestReachFollowsTheRateAtTheEdge(t *testing.T) {
 	scan := &msg.Scan{Descending: true, Limit: 500, Shards: 600}
 	reachOf := func(step, now int64) time.Duration {
 		counts := &msg.Counts{Total: 600, Table: msg.Table{}.AppendRow("", false, []msg.Cell{{Step: step, Count: 600}})}
-		return time.Duration(to - estimateReach(scan, count, counts, now).first).Round(50 * time.Millisecond)
+		return time.Duration(to - estimateReach(scan, count, counts, now, nil).first).Round(50 * time.Millisecond)
 	}
 	got := fmt.Sprint(reachOf(10, 2*to), reachOf(59, 2*to), reachOf(59, to))
 	if want := "19.95s 650ms 800ms"; got != want {
@@ -107,7 +107,11 @@ func TestThePresentFollowsBatchesThatEndWithTheRange(t *testing.T) {
 		{[]int64{to - 300*ms, 100 * clock}, to},
 		{[]int64{0, to + 400*ms, to - ms}, to + 400*ms},
 	} {
-		if got := present(clock, to, slices.Values(c.recent)); got != c.want {
+		var batches []*line.Batch
+		for _, end := range c.recent {
+			batches = append(batches, &line.Batch{MaxTime: end})
+		}
+		if got := present(clock, to, batches); got != c.want {
 			t.Errorf("after batches that end at %v, the present is %d", c.recent, got)
 		}
 	}

@@ -131,7 +131,7 @@ type Scan struct {
 	// Keep says that another round is likely, so the scan is worth keeping open.
 	Keep bool
 	// Limit, if set, is how many lines are wanted of so many Shards in all. A Scan that
-	// follows a histogram in a Several may then go beyond Lines, to give its likely share.
+	// follows a histogram in a Several may then give more or fewer than Lines, for its likely share.
 	Limit, Shards int
 }
 
@@ -163,6 +163,8 @@ type Lines struct {
 	Watermark line.Key
 	// NextBytes is the size of a line that did not fit the credit, or 0.
 	NextBytes int
+	// HeldBack says that the scan left credit unused, since its next line is unlikely to be within the Limit.
+	HeldBack bool
 	// Buffer is not sent. In a message that was received, it is the memory that
 	// Data lies in, which the one user of Data may give to scratch.Free.
 	Buffer []byte
@@ -177,6 +179,7 @@ func (m *Lines) Walk(c *pb.Codec) {
 		pb.Key(c, 10, &m.Watermark)
 	}
 	pb.Uint(c, 11, &m.NextBytes)
+	pb.Bool(c, 12, &m.HeldBack)
 }
 
 // ReadRefused is the final reply of a replica that will not answer.

@@ -1,16 +1,9 @@
 package store
 
-import "iter"
+import "github.com/shardlight/shardlight/internal/model/line"
 
-// RecentTimes gives the newest timestamp in each of the last batches, latest first, without I/O.
-// It gives at most limit, and none of those that have left the active table.
-func (n *Snapshot) RecentTimes(limit int) iter.Seq[int64] {
-	return func(yield func(int64) bool) {
-		batches := n.active.batches
-		for i := len(batches) - 1; i >= max(len(batches)-limit, 0); i-- {
-			if !yield(batches[i].MaxTime) {
-				return
-			}
-		}
-	}
+// RecentBatches returns the last batches in the log's order, without I/O. It gives at most
+// limit, and none of those that have left the active table. The caller must not change them.
+func (n *Snapshot) RecentBatches(limit int) []*line.Batch {
+	return n.active.batches[max(len(n.active.batches)-limit, 0):]
 }

@@ -1,0 +1,115 @@
+package serve
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+)
+
+// Of 600 shards' first credits, five lines in six are not needed. A shard whose matches come steadily can tell which:
+// it works out an age within which the other shards almost surely have enough, and holds back what is older.
+// A wrong guess costs a round, and never a line. journal/first-round-bytes.md has the measurements.
+const (
+	// The shards are to send at least limitMargin times the limit, at a rate that is sureDeviations below this one's.
+	limitMargin, sureDeviations = 1.6, 3
+	// A shard whose first match is as late as staleClumps of them should take distrusts its estimate.
+	staleClumps = 4
+	// It takes leastSteps of a histogram, leastClumps of matches, and leastBatches of the last recentBatches, to tell anything.
+	leastSteps, leastClumps, leastBatches, recentBatches = 8, 50, 4, 32
+	// storing is about the longest that a batch takes from a gateway into a snapshot.
+	storing = 20 * time.Millisecond
+	// Batches that take over maxUsualLag are a backlog, and say nothing of the newest lines.
+	maxUsualLag = 10 * time.Second
+	// Within its limit a shard gives up to creditsWithinLimit times its credit.
+	creditsWithinLimit = 8
+)
+
+// steadyRate describes a shard's matches as clumps, such as batches, that come at random.
+type steadyRate struct {
+	// lines and clumps are for a nanosecond. There are almost surely more lines.
+	lines, clumps float64
+}
+
+// steadyRateOf takes the counts of whole steps, the latest first. The rate is 0 unless they are many, and steady.
+func steadyRateOf(steps []float64, step int64) steadyRate {
+	var sum, squares, jumps, lately float64
+	for i, count := range steps {
+		jump := count - steps[max(i-1, 0)]
+		sum, squares, jumps = sum+count, squares+count*count, jumps+jump*jump
+		if i == leastSteps-1 {
+			lately = sum / leastSteps
+		}
+	}
+	// If clumps come at random, neighbouring steps differ as much as any do. In a burst or a trend they differ less.
+	n := float64(len(steps))
+	mean, variance, localVariance := sum/n, (squares-sum*sum/n)/(n-1), jumps/(2*(n-1))
+	if lately == 0 || variance > 1.5*localVariance {
+		return steadyRate{}
+	}
+	clumps := sum / max(1, variance/mean)
+	if clumps < leastClumps {
+		return steadyRate{}
+	}
+	sure := 1 - sureDeviations/math.Sqrt(clumps)
+	return steadyRate{lines: min(sure*mean, lately) / float64(step), clumps: clumps / (n * float64(step))}
+}
+
+// delivery is how lines usually reach a shard: in batches that cover span, and arrive lag after their last line.
+type delivery struct{ lag, span float64 }
+
+func deliveryOf(recent []*line.Batch) delivery {
+	return delivery{
+		lag:  usual(recent, func(b *line.Batch) float64 { return float64(b.Arrival) - float64(b.MaxTime) }) + float64(storing),
+		span: usual(recent, func(b *line.Batch) float64 { return float64(b.MaxTime) - float64(b.MinTime) }),
+	}
+}
+
+// usual returns the least value that two thirds of the batches' lines do not exceed.
+func usual(batches []*line.Batch, value func(*line.Batch) float64) float64 {
+	sorted := append(make([]*line.Batch, 0, recentBatches), batches...)
+	slices.SortFunc(sorted, func(a, b *line.Batch) int { return cmp.Compare(value(a), value(b)) })
+	left := 0
+	for _, b := range sorted {
+		left += 2 * int(b.Lines)
+	}
+	for _, b := range sorted {
+		if left -= 3 * int(b.Lines); left <= 0 {
+			return value(b)
+		}
+	}
+	return 0
+}
+
+// limit sets the time before which a scan of the newest lines is unlikely to need any, if it can tell.
+func (r *reach) limit(scan *msg.Scan, rate steadyRate, to, clock int64, recent []*line.Batch) {
+	if rate.lines == 0 || len(recent) < leastBatches {
+		return
+	}
+	// Ages count back from the newest lines that are stored. The share that is stored grows evenly, to all at an age of span.
+	d := deliveryOf(recent)
+	newest := float64(clock) - d.lag
+	firstAge := max(0, newest-float64(to))
+	// worth is for how long lines would have to be stored in full, for enough of them.
+	worth := limitMargin * float64(scan.Limit) / float64(scan.Shards) / rate.lines
+	timeOf := func(worth float64) int64 { return int64(max(newest-d.ageAfter(firstAge, worth), math.MinInt64)) }
+	r.oldest, r.stale = timeOf(worth), timeOf(max(worth, staleClumps/rate.clumps))
+	if float64(to)-newest < float64(maxUsualLag) {
+		r.fresh = int64(min(newest+float64(2*storing), float64(clock)))
+	}
+}
+
+// ageAfter returns the age by which the lines that are stored, from the age first on, are worth so long a time in full.
+func (d delivery) ageAfter(first, worth float64) float64 {
+	if first >= d.span {
+		return first + worth
+	}
+	rest := (d.span*d.span - first*first) / (2 * d.span)
+	if worth >= rest {
+		return d.span + worth - rest
+	}
+	return math.Sqrt(first*first + 2*d.span*worth)
+}

@@ -26,6 +26,9 @@ const firstRoundPatience = 100 * time.Millisecond
 // approached, so it is not reserved: what passes the credit overdraws the pool.
 const reachBytes, maxShardReachBytes = 64 << 20, 1 << 20
 
+// From compressFromShards, a page's lines are compressed. Each node then has few enough for that to cost it little.
+const compressFromShards = 10
+
 // runLines take about a tenth of a millisecond to write.
 const runLines = 256
 
@@ -65,7 +68,7 @@ func (g *Group) newScanner(plan query.Encoded, config merge.Config) *scanner {
 	c, s := g.call, scanners.Get().(*scanner)
 	s.call, s.narrow, s.askAt, s.stopping = c, config.Narrow(), 0, false
 	s.reachLimit, s.began = 0, fanout.Now()
-	s.request = msg.Scan{Plan: plan, Descending: bool(config.Order)}
+	s.request = msg.Scan{Plan: plan, Descending: bool(config.Order), Compress: s.narrow && c.Shards >= compressFromShards}
 	s.merge.Reset(config, c.permit)
 	s.export, s.writeTime = false, 0
 	s.stoppedFor = append(s.stoppedFor[:0], make([]critpath.Reason, c.Shards)...)
@@ -100,9 +103,12 @@ func (s *scanner) Reply(shard line.ShardID, reply msg.Reply) error {
 	if !ok {
 		return fmt.Errorf("a scan was answered with a %T", reply)
 	}
-	credit := s.merge.Grant(shard).Lines
+	credit, bytes := s.merge.Grant(shard).Lines, len(m.Data)
+	if err := m.Expand(); err != nil {
+		return fmt.Errorf("the replica's lines cannot be read: %w", err)
+	}
 	lines, err := s.merge.Add(shard, merge.Frame{Data: m.Data, Done: m.Done, Watermark: m.Watermark, NextBytes: m.NextBytes, HeldBack: m.HeldBack, Buffer: m.Buffer})
-	s.call.Fanout.Received(shard, lines, len(m.Data))
+	s.call.Fanout.Received(shard, lines, bytes)
 	switch {
 	case m.NextBytes > 0:
 		s.stoppedFor[shard] = critpath.MoreBytes

@@ -113,6 +113,9 @@ func (j *scanJob) Step() (msg.Reply, error) {
 	if s := j.session; s.scan != nil {
 		s.scan.settle(&s.server.scanBytes)
 	}
+	if reply != nil && j.request.Compress {
+		j.reply.Compress()
+	}
 	return reply, err
 }
 

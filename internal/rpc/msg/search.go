@@ -133,6 +133,8 @@ type Scan struct {
 	// Limit, if set, is how many lines are wanted of so many Shards in all. A Scan that
 	// follows a histogram in a Several may then give more or fewer than Lines, for its likely share.
 	Limit, Shards int
+	// Compress allows the reply to be Compressed.
+	Compress bool
 }
 
 func (*Scan) Kind() Kind { return 40 }
@@ -149,6 +151,7 @@ func (m *Scan) Walk(c *pb.Codec) {
 	pb.Bool(c, 16, &m.Keep)
 	pb.Uint(c, 17, &m.Limit)
 	pb.Uint(c, 18, &m.Shards)
+	pb.Bool(c, 19, &m.Compress)
 }
 
 // Lines answers a Scan.
@@ -156,6 +159,8 @@ type Lines struct {
 	Answer
 	// Data is lines in the scan's order, packed as package merge describes.
 	Data []byte
+	// Compressed says that Data is an S2 block of those. Credit counts the lines' own bytes.
+	Compressed bool
 	// Done means that no other match lies before the Scan's End.
 	Done bool
 	// Watermark, unless Done, is a key up to which, itself included, Data has
@@ -180,6 +185,7 @@ func (m *Lines) Walk(c *pb.Codec) {
 	}
 	pb.Uint(c, 11, &m.NextBytes)
 	pb.Bool(c, 12, &m.HeldBack)
+	pb.Bool(c, 13, &m.Compressed)
 }
 
 // ReadRefused is the final reply of a replica that will not answer.

@@ -79,6 +79,8 @@ type GatewayStatus struct {
 	Name    string `json:"name"`
 	Address string `json:"address"`
 	Up      bool   `json:"up"`
+	// Slow means that it is far slower than the other gateways, and leaves reads to them.
+	Slow bool `json:"slow,omitempty"`
 	// Release is the version of the member's program, if that is known.
 	Release string `json:"release,omitempty"`
 	// Supports is the highest cluster version that the program does, if that is known.

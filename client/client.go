@@ -1,7 +1,7 @@
 // Package client is the Go client of a Shardlight cluster.
 //
 // A Client knows one or more gateways. It keeps to one for as long as that one
-// works, and moves to the next when it dies or falls silent. A request is sent
+// works, and moves to the next when it dies, falls silent or is far slower. A request is sent
 // to a second gateway only if repeating it is harmless: any read, an ingest
 // with a key, and any request that never reached the first.
 //
@@ -13,6 +13,7 @@
 package client
 
 import (
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
@@ -24,6 +25,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/shardlight/shardlight/internal/base/failover"
 )
 
 // DefaultURL is where "shardlight up" puts its first gateway.
@@ -49,6 +52,7 @@ type Client struct {
 	dataset  string
 	http     *http.Client
 	current  atomic.Int32 // the index of the gateway to try first
+	speeds   *failover.Servers
 
 	lastProbeTimeout time.Duration
 }
@@ -72,6 +76,8 @@ func New(config Config) (*Client, error) {
 		}
 		c.gateways = append(c.gateways, strings.TrimRight(u.String(), "/"))
 	}
+
+	c.speeds = failover.New(len(c.gateways), func(ctx context.Context, i int) (time.Duration, error) { return c.probe(ctx, c.gateways[i]) })
 
 	transport := &http.Transport{
 		Proxy:               http.ProxyFromEnvironment,

@@ -27,6 +27,7 @@ type Error struct {
 	RetryAfter time.Duration
 
 	busy *api.Summary // the summary that came with a 429
+	slow bool         // a 429 came from a gateway that leaves reads to the others
 }
 
 func (e *Error) Error() string { return e.Message }
@@ -46,6 +47,7 @@ const needsTLS = "HTTP request to an HTTPS server"
 func readRefusal(gateway string, resp *http.Response) *Error {
 	defer resp.Body.Close()
 	e := &Error{StatusCode: resp.StatusCode, Message: fmt.Sprintf("%s replied %s", gateway, resp.Status), Position: -1}
+	e.slow = resp.StatusCode == http.StatusTooManyRequests && resp.Header.Get(api.SlowHeader) != ""
 	if seconds, err := strconv.Atoi(resp.Header.Get("Retry-After")); err == nil && seconds > 0 {
 		e.RetryAfter = time.Duration(seconds) * time.Second
 	}

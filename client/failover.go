@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/shardlight/shardlight/api"
 )
 
 // A long search and a slowed ingest are rightly quiet, so quiet alone says
@@ -43,16 +45,21 @@ type request struct {
 	admission time.Duration
 	// timeout is the deadline that the gateway gives a read, which a watchdog then keeps. Other requests have 0.
 	timeout time.Duration
+	// lastResort is set once there is no other gateway to try.
+	lastResort bool
+	// moved is set once the read has left a gateway for a spare. It leaves no second one for being slow.
+	moved bool
 }
 
 // do sends the request to one gateway after another until accept takes a
 // successful reply. Accept owns the reply's body, whatever it returns.
 func (c *Client) do(ctx context.Context, req request, accept func(body io.ReadCloser) error) error {
 	var errs []error
-	// A gateway that was left for a spare may only have paused, so it gets a second turn if all the others fail.
+	// A gateway that was left for a spare may only have paused, and a slow one still works, so each gets a second turn if all the others fail.
 	untried, left := c.inTurn(), []int(nil)
 	for len(untried)+len(left) > 0 {
 		var i int
+		req.lastResort = len(untried) == 0 || len(untried)+len(left) == 1
 		if len(untried) > 0 {
 			i, untried = untried[0], untried[1:]
 		} else {
@@ -69,9 +76,14 @@ func (c *Client) do(ctx context.Context, req request, accept func(body io.ReadCl
 			at := slices.Index(untried, moved.to)
 			untried, left = slices.Concat(untried[at:], untried[:at]), append(left, i)
 			c.current.CompareAndSwap(int32(i), int32(moved.to))
+			req.moved = true
 			continue
 		}
 		refusal, refused := errors.AsType[*Error](err)
+		if refused && refusal.slow && req.repeatable && !req.lastResort {
+			left = append(left, i)
+			continue
+		}
 		if refused && refusal.StatusCode < 500 {
 			return err // every gateway would say the same, or the cluster needs less load
 		}
@@ -129,6 +141,15 @@ func (c *Client) attempt(ctx context.Context, i int, req request, spares []int, 
 		})
 		defer timer.Stop()
 	}
+	watching, stopWatching := context.WithCancel(ctx)
+	defer stopWatching()
+	c.speeds.Watch(watching, i, func(better int) {
+		// Only a read moves at once. A write is left to finish, since sending it again would cost the cluster more than the wait.
+		c.current.CompareAndSwap(int32(i), int32(better))
+		if !req.moved {
+			dog.move(better)
+		}
+	})
 	last := time.AfterFunc(c.lastProbeTimeout/3, func() {
 		if c.fallsSilent(ctx, c.gateways[i], c.lastProbeTimeout) {
 			cancel(errSilent)
@@ -158,6 +179,9 @@ func (c *Client) attempt(ctx context.Context, i int, req request, spares []int, 
 	if req.repeatable && httpReq.Header.Get("Idempotency-Key") == "" {
 		httpReq.Header["Idempotency-Key"] = nil // not sent: lets net/http retry on a stale idle connection
 	}
+	if req.lastResort {
+		httpReq.Header.Set(api.LastResortHeader, "true")
+	}
 	if c.token != "" {
 		httpReq.Header.Set("Authorization", "Bearer "+c.token)
 	}
@@ -181,6 +205,9 @@ func (c *Client) attempt(ctx context.Context, i int, req request, spares []int, 
 		return connected.Load(), err
 	}
 	body.body, resp.Body = resp.Body, body
+	if resp.Header.Get(api.SlowHeader) != "" {
+		c.moveOnFrom(i)
+	}
 	if resp.StatusCode/100 != 2 {
 		return true, readRefusal(c.gateways[i], resp)
 	}
@@ -206,7 +233,7 @@ func (c *Client) repliesWithin(ctx context.Context, gateway string, timeout time
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for ctx.Err() == nil {
-		err := c.probe(ctx, gateway)
+		_, err := c.probe(ctx, gateway)
 		if err == nil || ctx.Err() == nil && !unanswered(err) {
 			return true
 		}
@@ -218,16 +245,17 @@ func (c *Client) repliesWithin(ctx context.Context, gateway string, timeout time
 	return false
 }
 
-func (c *Client) probe(ctx context.Context, gateway string) error {
+// probe returns the delay that the gateway reports.
+func (c *Client) probe(ctx context.Context, gateway string) (time.Duration, error) {
 	req, err := http.NewRequestWithContext(ctx, http.MethodHead, gateway+probePath, nil)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	resp, err := c.http.Do(req)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	return resp.Body.Close()
+	return api.GatewayDelay(resp.Header), resp.Body.Close()
 }
 
 // unanswered reports whether a request failed with no word from the gateway's machine.

@@ -3,13 +3,14 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/base/sleep"
 )
 
-// movedError ends an attempt whose gateway was silent while another answered a probe.
+// movedError ends an attempt whose gateway was silent or slow while another answered a probe.
 type movedError struct{ to int }
 
 func (*movedError) Error() string { return errSilent.Error() }
@@ -95,6 +96,19 @@ func (w *watchdog) endWait() error { return w.update(func() { w.waiting = false 
 // stay notes that the caller has some of the answer, so that the read can no longer move.
 func (w *watchdog) stay() { _ = w.update(func() { w.spares = nil }) }
 
+// move ends the attempt in favour of a spare, unless the caller may have some of the answer.
+func (w *watchdog) move(to int) {
+	if w == nil {
+		return
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.waiting && w.verdict == nil && slices.Contains(w.spares, to) {
+		w.verdict = &movedError{to: to}
+		w.cancel(w.verdict)
+	}
+}
+
 // inquire probes the gateways during one silence, and ends the attempt unless a sign of life comes first.
 func (w *watchdog) inquire() {
 	ctx, cancel := context.WithCancel(w.ctx)
@@ -143,7 +157,10 @@ func (c *Client) firstToAnswer(ctx context.Context, gateways []int) (gateway int
 	answered := make(chan int, len(gateways))
 	for _, i := range gateways {
 		go func() {
-			for c.probe(ctx, c.gateways[i]) != nil {
+			for {
+				if _, err := c.probe(ctx, c.gateways[i]); err == nil {
+					break
+				}
 				if !sleep.For(ctx, probeAfter) {
 					return
 				}

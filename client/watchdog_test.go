@@ -71,23 +71,27 @@ func TestAnAnswerComesWholeFromOneGateway(t *testing.T) {
 			fmt.Fprint(w, completeSummary)
 		})
 	}
-	seen := map[string]bool{}
-	for i := range 100 {
-		synctest.Test(t, func(t *testing.T) {
-			pause := time.Duration(499+i%3) * time.Millisecond
-			lines, _, err := scripted(t, deaf(delayed(pause, sending("a"))), sending("b")).SearchAll(t.Context(), client.SearchRequest{})
-			ids := ""
-			for _, l := range lines {
-				ids += l.ID
-			}
-			seen[ids] = true
-			if err != nil || ids != "a0a1a2" && ids != "b0b1b2" {
-				t.Errorf("after a pause of %v, got %q, %v", pause, ids, err)
-			}
-		})
-	}
-	if len(seen) != 2 {
-		t.Errorf("got only %v", seen)
+	// Beside frozen spares the move comes from the watchdog, and otherwise from the first check of the gateway's speed.
+	for moveAt, spares := range map[int][]script{100: {sending("b")}, 500: {frozen, frozen, sending("b")}} {
+		seen := map[string]bool{}
+		for i := range 100 {
+			synctest.Test(t, func(t *testing.T) {
+				pause := time.Duration(moveAt-1+i%3) * time.Millisecond
+				c := scripted(t, append([]script{deaf(delayed(pause, sending("a")))}, spares...)...)
+				lines, _, err := c.SearchAll(t.Context(), client.SearchRequest{})
+				ids := ""
+				for _, l := range lines {
+					ids += l.ID
+				}
+				seen[ids] = true
+				if err != nil || ids != "a0a1a2" && ids != "b0b1b2" {
+					t.Errorf("after a pause of %v, got %q, %v", pause, ids, err)
+				}
+			})
+		}
+		if len(seen) != 2 {
+			t.Errorf("around %d ms, got only %v", moveAt, seen)
+		}
 	}
 }
 

@@ -90,6 +90,13 @@ groups:
         annotations:
           summary: "The slowest 1% of searches take over a second"
           runbook_url: https://github.com/shardlight/shardlight/blob/main/docs/runbook.md#shardlightsearchesslow
+      - alert: ShardlightGatewaySlow
+        expr: avg_over_time(shardlight_gateway_slow[5m]) > 0.5
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is far slower than the other gateways, and leaves searches to them"
+          runbook_url: https://github.com/shardlight/shardlight/blob/main/docs/runbook.md#shardlightgatewayslow
       - alert: ShardlightQueryInDoubt
         # A busy gateway may withhold a hint, so one scrape without it does not end the alert.
         expr: max_over_time(shardlight_query_hints[5m]) > 0

@@ -862,6 +862,7 @@ components:
       type: object
       required: [name, address, up]
       properties:
+        slow: {type: boolean, description: "It is far slower than the other gateways, and leaves reads to them."}
         name: {type: string}
         address: {type: string}
         up: {type: boolean}

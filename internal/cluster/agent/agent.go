@@ -24,7 +24,6 @@ import (
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/cluster/identity"
 	"github.com/shardlight/shardlight/internal/model/deletion"
-	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
@@ -51,6 +50,9 @@ type Config struct {
 	// Intake, which a gateway may set, returns those parts of msg.Heartbeat. OnAllowances is then given the reply's.
 	Intake       func() ([]msg.Intake, []msg.Misdirected)
 	OnAllowances func([]msg.Allowance)
+	// Pace, which a gateway may set, fills in what it finds slow, and its own delay. OnSlow is then given the reply's verdict.
+	Pace   func(*msg.Heartbeat)
+	OnSlow func(bool)
 	// OnNotice, which a gateway may set, is given the notices of other gateways. It must not block, and calls answer once.
 	OnNotice func(body []byte, answer func([]byte))
 
@@ -71,8 +73,6 @@ type Config struct {
 	Records func() (fetching bool, lacking []deletion.ID)
 	// Followed is as in msg.Heartbeat. It is called just before Reports.
 	Followed func() uint64
-	// SlowShards, which a gateway may set, lists the shards that hold up its searches.
-	SlowShards func() []line.ShardID
 	// Stored returns the sizes of those replicas, and their lines in an earlier format. It may wait for a disk.
 	Stored func() (sizes []msg.ReplicaSize, unconvertedLines uint64)
 	// Holdings, which a node may set, is as in msg.Heartbeat. It is called as Stored is.

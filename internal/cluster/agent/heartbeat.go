@@ -85,6 +85,9 @@ func (a *Agent) beatUntilFailure(link *wire.Link) error {
 			if a.config.OnAllowances != nil {
 				a.config.OnAllowances(reply.Allowances)
 			}
+			if a.config.OnSlow != nil {
+				a.config.OnSlow(reply.Slow)
+			}
 			if reply.Uncreated {
 				a.noteUncreated()
 			}
@@ -144,8 +147,8 @@ func (a *Agent) heartbeat(first bool) *msg.Heartbeat {
 	if c.Intake != nil {
 		beat.Intake, beat.Misdirected = c.Intake()
 	}
-	if c.SlowShards != nil {
-		beat.SlowShards = c.SlowShards()
+	if c.Pace != nil {
+		c.Pace(beat)
 	}
 	return beat
 }

@@ -178,7 +178,10 @@ func (c *controller) facts() diagnose.Facts {
 		facts.Controls[i].Voting = facts.Controls[i].Voting && c.offered == nil
 	}
 	for _, s := range c.roster.gateways {
-		facts.Gateways = append(facts.Gateways, api.GatewayStatus{Name: s.beat.Name, Address: s.beat.Address, Up: s.up, Release: s.beat.Release, Supports: int(s.beat.Supports)})
+		facts.Gateways = append(facts.Gateways, api.GatewayStatus{
+			Name: s.beat.Name, Address: s.beat.Address, Up: s.up, Slow: s.up && c.roster.slowGateways.isSlow(gatewayKey(s.beat)),
+			Release: s.beat.Release, Supports: int(s.beat.Supports),
+		})
 		if s.up {
 			facts.SlowShards = append(facts.SlowShards, s.beat.SlowShards...)
 			facts.Intake, facts.Misdirected = append(facts.Intake, s.beat.Intake...), append(facts.Misdirected, s.beat.Misdirected...)

@@ -68,11 +68,13 @@ type roster struct {
 	byConn   map[*wire.Conn]*session
 	reports  []shardmap.Reports // by shard, from the nodes that are up
 	lastUp   []time.Duration    // by node ID, on the calm clock
+
+	slowGateways slowGateways
 }
 
 func newRoster() *roster {
 	return &roster{
-		doubtUntil: regroupTime, mostlySilent: true,
+		doubtUntil: regroupTime, mostlySilent: true, slowGateways: slowGateways{},
 		nodes: map[string]*session{}, gateways: map[string]*session{}, byConn: map[*wire.Conn]*session{},
 	}
 }
@@ -108,7 +110,7 @@ func (r *roster) record(conn *wire.Conn, beat *msg.Heartbeat) (s *session, fresh
 	if s == nil {
 		sessions, key := r.nodes, beat.Name
 		if beat.Gateway {
-			sessions, key = r.gateways, beat.Name+" "+beat.Address
+			sessions, key = r.gateways, gatewayKey(beat)
 		}
 		if old := sessions[key]; old != nil && old.conn != nil {
 			old.conn.Close()
@@ -129,6 +131,8 @@ func (r *roster) record(conn *wire.Conn, beat *msg.Heartbeat) (s *session, fresh
 	}
 	return s, fresh
 }
+
+func gatewayKey(beat *msg.Heartbeat) string { return beat.Name + " " + beat.Address }
 
 // silence marks the member as not up, and withdraws its reports.
 func (r *roster) silence(s *session) {

@@ -103,7 +103,11 @@ func printSummary(w io.Writer, c *api.Cluster) {
 		controls = append(controls, fmt.Sprintf("%s (%s)", m.Name, state))
 	}
 	for _, g := range c.Gateways {
-		gateways = append(gateways, fmt.Sprintf("%s (%s)", g.Name, upOrDown(g.Up)))
+		state := upOrDown(g.Up)
+		if g.Slow {
+			state = "slow"
+		}
+		gateways = append(gateways, fmt.Sprintf("%s (%s)", g.Name, state))
 	}
 	if len(controls) == 0 {
 		controls = []string{"out of reach"}

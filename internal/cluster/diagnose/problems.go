@@ -43,6 +43,7 @@ func (d *description) findProblems() {
 		d.reachProblems()
 		d.diskProblems()
 		d.slowProblems()
+		d.slowGatewayProblems()
 		d.datasetProblems()
 		d.clusterVersionProblems()
 	} else if d.Controller != "" {

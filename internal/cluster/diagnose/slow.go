@@ -28,3 +28,14 @@ func (d *description) slowProblems() {
 		"keeps answering searches far later than the others.", "keep answering searches far later than the others.",
 		"Check the processors and disks of "+lower(Subject("node", nodes))+". To move a node's shards, run: shardlight admin drain NODE")
 }
+
+func (d *description) slowGatewayProblems() {
+	var names []string
+	for _, g := range d.Gateways {
+		if g.Slow {
+			names = append(names, g.Name)
+		}
+	}
+	d.report(Warning, "gateway", names, "is far slower than the others, and leaves searches to them.", "are far slower than the others, and leave searches to them.",
+		"Check the machine's processors and network. A gateway returns by itself once it keeps up.")
+}

@@ -37,6 +37,10 @@ func (s *Service) Endpoint(name string, serve func(*Call) error) http.Handler {
 			refuse(w, name, &Refusal{Err: err})
 			return
 		}
+		serve := serve
+		if leftToOthers(name, w.Header(), r) {
+			serve = refuseAsBusy
+		}
 		if refusal := s.Run(r.Context(), Request{name, r.Form, budget}, httpSink{w}, serve); refusal != nil {
 			refuse(w, name, refusal)
 		}

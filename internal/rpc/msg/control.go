@@ -1,6 +1,8 @@
 package msg
 
 import (
+	"time"
+
 	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/pb"
@@ -64,6 +66,11 @@ type Heartbeat struct {
 	SlowDisk bool
 	// SlowShards are those that keep holding up a gateway's searches.
 	SlowShards []line.ShardID
+	// SlowNodes keep answering a gateway far later than the others. Searching says that it has had searches to tell by.
+	SlowNodes []shardmap.NodeID
+	Searching bool
+	// Delay is a gateway's slower round trips to the nodes, or 0 if it is not to be compared.
+	Delay time.Duration
 	// Release is the version of the member's program.
 	Release string
 	// Supports is the highest cluster version that the program does.
@@ -104,6 +111,9 @@ func (m *Heartbeat) Walk(c *pb.Codec) {
 	pb.Bool(c, 16, &m.SlowDisk)
 	pb.Uint(c, 25, &m.Unconverted)
 	pb.Uints(c, 26, &m.SlowShards)
+	pb.Uints(c, 27, &m.SlowNodes)
+	pb.Bool(c, 28, &m.Searching)
+	pb.Uint(c, 29, &m.Delay)
 	pb.Uint(c, 30, &m.ClusterVersion)
 	pb.Uint(c, 31, &m.CommonSum)
 	pb.Int(c, 32, &m.Horizon)
@@ -151,6 +161,8 @@ type HeartbeatReply struct {
 	Unsure bool
 	// Allowances give a gateway its part of each quota.
 	Allowances []Allowance
+	// Slow tells a gateway that it is far slower than the others, which can do without it.
+	Slow bool
 }
 
 func (*HeartbeatReply) Kind() Kind { return 71 }
@@ -161,6 +173,7 @@ func (m *HeartbeatReply) Walk(c *pb.Codec) {
 	pb.Bool(c, 4, &m.Uncreated)
 	pb.Bool(c, 5, &m.Unsure)
 	pb.Structs(c, 6, &m.Allowances)
+	pb.Bool(c, 7, &m.Slow)
 }
 
 // MapUpdate carries a shardmap.Delta, encoded once for all who need it.

@@ -19,8 +19,8 @@ import (
 	"github.com/shardlight/shardlight/internal/base/gosched"
 	"github.com/shardlight/shardlight/internal/cluster/agent"
 	"github.com/shardlight/shardlight/internal/cluster/member"
-	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/read/search"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/write/ingest"
 	"github.com/shardlight/shardlight/internal/write/intake"
 	"github.com/shardlight/shardlight/internal/write/intake/normal"
@@ -45,6 +45,9 @@ type Config struct {
 	// It is off because it fails every search while control and any one node are down. Turn it on where
 	// accept-loss may be run for nodes that are still running. See journal/stored-marks.md.
 	PartialWhenCutOff bool
+	// Distant keeps the gateway from being compared with the others, so it is never taken out as slow. It is off because a sick machine
+	// then goes unnoticed. Turn it on for a gateway that is meant to be 50 ms or more further from the nodes. See journal/sick-machines.md.
+	Distant bool
 
 	// Zero means the default.
 	UserHeader        string
@@ -81,13 +84,23 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	var serving atomic.Pointer[search.Service] // Heartbeats start before the service can.
 	var senders *intake.Service
 	meter := intake.NewMeter(env.Metrics)
+	health := newHealth(env.Log, env.Metrics)
 	sendersMade := make(chan struct{})
 	maps, err := agent.Start(agentCtx, agent.Config{
 		Name: env.Name, Dir: env.Dir, Address: publicURL(env), Control: env.Control, Release: member.Version(),
 		Security: env.Security, Log: env.Log, Metrics: env.Metrics, OnSettings: env.Guard.SetSettings,
-		Readers:    func() []api.Token { return creds.Readers(env.Credentials.Verified()) },
-		SlowShards: func() []line.ShardID { return serving.Load().SlowShards() },
-		Intake:     meter.Report, OnAllowances: meter.Allow,
+		Readers: func() []api.Token { return creds.Readers(env.Credentials.Verified()) },
+		Pace: func(beat *msg.Heartbeat) {
+			if searches := serving.Load(); searches != nil {
+				beat.SlowShards = searches.SlowShards()
+				beat.SlowNodes, beat.Searching = searches.SlowNodes()
+			}
+			if !config.Distant {
+				beat.Delay = health.delay()
+			}
+		},
+		OnSlow: health.hear,
+		Intake: meter.Report, OnAllowances: meter.Allow,
 		OnNotice: func(body []byte, answer func([]byte)) {
 			<-sendersMade
 			senders.Hear(body, answer)
@@ -146,12 +159,19 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 		if maps.Current() == nil {
 			return errors.New("waiting for the shard map")
 		}
+		if health.slow() {
+			return errors.New("this gateway is far slower than the others")
+		}
 		return nil
 	})
 
 	trail := audit.NewLog(env.Log.Handler())
 	defer trail.Close()
-	server, stopped := env.ServeHTTP(env.Listener, maxConnections, routes(env, maps, searches, senders, signIns, trail))
+	server, stopped := env.ServeHTTP(env.Listener, maxConnections, health.announce(routes(env, maps, searches, senders, signIns, trail)))
+	group.Go(func() error {
+		health.measure(agentCtx, searches.Echo)
+		return nil
+	})
 	group.Go(maps.Wait)
 	group.Go(func() error {
 		gosched.KeepWithin(ctx, config.budgetBytes())

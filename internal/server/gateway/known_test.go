@@ -12,7 +12,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/shardlight/shardlight/internal/auth/creds"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
@@ -107,23 +106,4 @@ func TestACertificateThatTheFirstReleaseReplacedCanBeShutOut(t *testing.T) {
 		t.Errorf("etcd answers the old certificate with %q", reply)
 	}
 	s.awaitHealthy()
-}
-
-// The pause stands for other programs that take the gateway's cores.
-func TestAGatewayThatIsNotRunKeepsItsDeadline(t *testing.T) {
-	known.Bug(t, "bug-starved-gateway-is-late.md", func(t *testing.T) {
-		const timeout, allowance = 100 * time.Millisecond, 100 * time.Millisecond
-		gateway := clustertest.Start(t, clustertest.Options{Shards: 1}).Gateways[0]
-		gateway.Pause()
-		asked := time.Now()
-		defer time.AfterFunc(2*(timeout+allowance), gateway.Resume).Stop()
-		reply, err := http.Get(fmt.Sprint(gateway.URL, "/api/v1/search?q=*&timeout=", timeout))
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer reply.Body.Close()
-		if took := time.Since(asked); took > timeout+allowance {
-			t.Errorf("a search with a timeout of %v took %v", timeout, took)
-		}
-	})
 }

@@ -21,6 +21,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/shardlight/shardlight/internal/base/failover"
 	"github.com/shardlight/shardlight/internal/base/sleep"
 	"github.com/shardlight/shardlight/tools/internal/oracle"
 )
@@ -31,8 +32,6 @@ const (
 	sendTimeout = 15 * time.Second
 	// replyGrace is how long past its timeout a reply may take before it is given up.
 	replyGrace = time.Second
-	// avoidFor is how long searches avoid a gateway that did not answer.
-	avoidFor = 10 * time.Second
 )
 
 // Access says how to reach a store.
@@ -63,6 +62,7 @@ type HTTPStore struct {
 	client     *http.Client
 	turn       atomic.Uint64
 	avoidUntil []atomic.Int64
+	speeds     *failover.Servers
 }
 
 func newHTTPStore(access Access, d dialect) (*HTTPStore, error) {
@@ -70,6 +70,7 @@ func newHTTPStore(access Access, d dialect) (*HTTPStore, error) {
 		return nil, errors.New("no gateway address")
 	}
 	s := &HTTPStore{Access: access, dialect: d, avoidUntil: make([]atomic.Int64, len(access.URLs))}
+	s.speeds = failover.New(len(access.URLs), s.probe)
 	if access.CAFile != "" {
 		pem, err := os.ReadFile(access.CAFile)
 		if err != nil {
@@ -115,16 +116,7 @@ func refusal(response *http.Response) error {
 	return fmt.Errorf("%s: %q", response.Status, bytes.TrimSpace(text))
 }
 
-// jobGateway is the key of a gatewayChoice in a job's context. A job's requests
-// share a gateway, as those of an engineer's page do.
-type jobGateway struct{}
-
-type gatewayChoice struct {
-	sync.Once
-	gateway int
-}
-
-// Ask gives the gateways a job each in turn, and goes on to the next if one cannot be reached.
+// Ask gives the gateways a job each in turn, and goes on to the next if one cannot be reached, or is slow.
 func (s *HTTPStore) Ask(run context.Context, q oracle.Question, bytesPerSecond int) oracle.Answer {
 	return s.askIn(run, s.dialect, q, bytesPerSecond)
 }
@@ -150,46 +142,22 @@ func (s *HTTPStore) askIn(run context.Context, d dialect, q oracle.Question, byt
 
 func (s *HTTPStore) ask(ctx context.Context, d dialect, a *oracle.Answer, bytesPerSecond int) error {
 	path, form := d.request(&a.Question)
-	gateway := s.firstGateway(ctx)
-	for tries := 1; ; tries, gateway = tries+1, s.nextGateway() {
-		response, err := s.do(ctx, s.client, http.MethodGet, gateway, path+"?"+form.Encode(), http.Header{}, nil)
-		if err != nil {
-			s.avoidUntil[gateway].Store(now() + int64(avoidFor))
-			if tries < len(s.URLs) && ctx.Err() == nil {
-				continue
-			}
-			return errors.Unwrap(err) // without the URL, so that equal failures read the same
-		}
-		defer response.Body.Close()
-		if response.StatusCode == http.StatusTooManyRequests {
-			a.Status = oracle.Busy
-			_, err = io.Copy(io.Discard, response.Body) // so that the connection is kept
-			return err
-		}
-		if response.StatusCode != http.StatusOK {
-			return refusal(response)
-		}
-		return d.read(a, &timedReader{ctx, response.Body, a, bytesPerSecond})
+	response, err := s.get(ctx, path+"?"+form.Encode(), a)
+	if failure, ok := errors.AsType[*url.Error](err); ok {
+		return failure.Err // without the URL, so that equal failures read the same
+	} else if err != nil {
+		return err
 	}
-}
-
-func (s *HTTPStore) firstGateway(ctx context.Context) int {
-	choice, ok := ctx.Value(jobGateway{}).(*gatewayChoice)
-	if !ok {
-		return s.nextGateway()
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusTooManyRequests {
+		a.Status = oracle.Busy
+		_, err = io.Copy(io.Discard, response.Body) // so that the connection is kept
+		return err
 	}
-	choice.Do(func() { choice.gateway = s.nextGateway() })
-	return choice.gateway
-}
-
-func (s *HTTPStore) nextGateway() (gateway int) {
-	for range s.URLs {
-		gateway = int(s.turn.Add(1) % uint64(len(s.URLs)))
-		if s.avoidUntil[gateway].Load() < now() {
-			break
-		}
+	if response.StatusCode != http.StatusOK {
+		return refusal(response)
 	}
-	return gateway
+	return d.read(a, &timedReader{ctx, response.Body, a, bytesPerSecond})
 }
 
 // timedReader notes the times of the first and last byte, and paces a slow reader.
@@ -259,7 +227,12 @@ func (s *httpSender) attempt(ctx context.Context, header http.Header, body []byt
 	const shortPause = 20 * time.Millisecond
 	ctx, cancel := context.WithTimeout(ctx, sendTimeout)
 	defer cancel()
-	response, err := s.store.do(inFullPackets(ctx), s.client, http.MethodPost, s.gateway, s.store.dialect.ingestPath(), header, bytes.NewReader(body))
+	gateway := s.gateway
+	if s.store.speeds.Avoided(gateway) {
+		gateway = s.store.nextGateway()
+	}
+	s.store.speeds.Watch(ctx, gateway, func(int) {}) // A write is left to finish.
+	response, err := s.store.do(inFullPackets(ctx), s.client, http.MethodPost, gateway, s.store.dialect.ingestPath(), header, bytes.NewReader(body))
 	if _, distrusted := errors.AsType[*tls.CertificateVerificationError](err); distrusted {
 		return 0, err
 	} else if err != nil {

@@ -29,6 +29,9 @@ type Answer struct {
 	// Clock is that of the process that asked, if there were several.
 	Clock  *Clock
 	Status Status
+	// Gateway is the URL of the last one that was asked. Moves is how many were left before it.
+	Gateway string
+	Moves   int
 	// Rules are those of the store that answered.
 	Rules Rules
 	// Detail says why the status is not Complete.

@@ -25,6 +25,9 @@ type Report struct {
 	Kinds   map[string]*Jobs `json:"kinds"`
 	Retries int64            `json:"ingest_retries"`
 	Clocks  *Clocks          `json:"clocks,omitempty"`
+	// Gateways has the main jobs by the gateway that took them. Moves counts the times that they left another.
+	Gateways map[string]*Jobs `json:"gateways,omitempty"`
+	Moves    int              `json:"gateway_moves"`
 	// Misses counts the answers that were not complete, by their reason.
 	Misses map[string]int `json:"misses,omitempty"`
 
@@ -38,7 +41,7 @@ type Report struct {
 
 // New works out the figures. Jobs and requests belong to the second in which they were due.
 func New(record drive.Record, phases []Phase) *Report {
-	r := &Report{Kinds: map[string]*Jobs{}, Misses: map[string]int{}, Wrong: []string{}, Clocks: newClocks(record)}
+	r := &Report{Kinds: map[string]*Jobs{}, Gateways: map[string]*Jobs{}, Misses: map[string]int{}, Wrong: []string{}, Clocks: newClocks(record)}
 	r.layOut(record, phases)
 	for _, job := range record.Jobs {
 		r.addJob(job)
@@ -64,6 +67,9 @@ func New(record drive.Record, phases []Phase) *Report {
 		r.seconds[i].finish()
 	}
 	for _, jobs := range r.Kinds {
+		jobs.finish()
+	}
+	for _, jobs := range r.Gateways {
 		jobs.finish()
 	}
 	return r
@@ -124,6 +130,7 @@ func (r *Report) addJob(job *drive.Job) {
 				p.paths = append(p.paths, path)
 			}
 		}
+		r.addToGateway(job)
 		if job.Long {
 			r.addTo(LongJobs, job)
 		} else {
@@ -145,6 +152,15 @@ func (r *Report) addTo(kind string, job *drive.Job) {
 		r.Kinds[kind] = new(Jobs)
 	}
 	r.Kinds[kind].add(job)
+}
+
+func (r *Report) addToGateway(job *drive.Job) {
+	lines := &job.Answers[0]
+	if r.Gateways[lines.Gateway] == nil {
+		r.Gateways[lines.Gateway] = new(Jobs)
+	}
+	r.Gateways[lines.Gateway].add(job)
+	r.Moves += lines.Moves
 }
 
 func (r *Report) addLedger(l *oracle.Ledger) {

@@ -45,6 +45,11 @@ func (r *Report) Print(out io.Writer) {
 		for _, kind := range append([]string{ShortJobs, ShortJobsWithoutFields, LongJobs}, gen.QueryKinds()...) {
 			row(kind, r.Kinds[kind])
 		}
+		if len(r.Gateways) > 1 {
+			for _, gateway := range slices.Sorted(maps.Keys(r.Gateways)) {
+				row(gateway, r.Gateways[gateway])
+			}
+		}
 		fmt.Fprintln(table)
 	}
 	printPaths(table, periods)
@@ -79,6 +84,9 @@ func (r *Report) printNotes(out io.Writer) {
 	}
 	if c := r.Clocks; c != nil {
 		fmt.Fprintf(out, "clocks: the reference was %.1f to %.1f ms ahead of the machines; each time is known within %.1f ms\n", c.Least, c.Most, c.Doubt)
+	}
+	if r.Moves > 0 {
+		fmt.Fprintf(out, "%d moves to another gateway\n", r.Moves)
 	}
 	if r.Retries > 0 {
 		fmt.Fprintf(out, "%d ingest retries\n", r.Retries)

@@ -41,8 +41,9 @@ async function send(endpoint, params, signal) {
   const response = await fetch(`api/v1/${endpoint}`, {
     method: params ? 'POST' : 'GET',
     body: params && new URLSearchParams(given.flatMap(([name, values]) => [values].flat().map((value) => [name, String(value)]))),
-    // Only the gateway's own page can send this header, which shows it behind a proxy too.
-    headers: { 'X-Requested-With': 'shardlight', ...(token && { Authorization: `Bearer ${token}` }) },
+    // Only the gateway's own page can send the first header, which shows it behind a proxy too.
+    // The page has no other gateway to go to, so a slow answer is better than none.
+    headers: { 'X-Requested-With': 'shardlight', 'Shardlight-Last-Resort': 'true', ...(token && { Authorization: `Bearer ${token}` }) },
     signal: signal ? AbortSignal.any([signal, patience]) : patience,
   }).catch((error) => {
     throw signal?.aborted ? error : new Error('The gateway cannot be reached.');

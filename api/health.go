@@ -1,0 +1,25 @@
+package api
+
+import (
+	"net/http"
+	"time"
+)
+
+// These headers let a client with several gateways leave one that is slow.
+const (
+	// DelayHeader, on a gateway's reply from /healthz, is how long its slower round trips to the nodes have lately taken, such as "2.5ms".
+	DelayHeader = "Shardlight-Delay"
+	// SlowHeader is on every reply of a gateway that is far slower than the others. Such a gateway refuses reads as busy.
+	SlowHeader = "Shardlight-Slow"
+	// LastResortHeader, on a read, says that the client has no other gateway to try. A slow gateway then serves it.
+	LastResortHeader = "Shardlight-Last-Resort"
+)
+
+// GatewayDelay reads the headers of a reply from /healthz. A gateway that is known to be slow counts as taking a minute.
+func GatewayDelay(h http.Header) time.Duration {
+	if h.Get(SlowHeader) != "" {
+		return time.Minute
+	}
+	delay, _ := time.ParseDuration(h.Get(DelayHeader)) // 0 if a proxy has answered in its place
+	return min(max(delay, 0), time.Minute)
+}

@@ -1,0 +1,144 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/read/fanout"
+)
+
+const (
+	// The delay is the delayRank'th slowest of the last echoesKept echoes. One pause does not move it, and a lossy link does.
+	echoesKept, delayRank = 40, 3
+	echoTimeout           = 2 * time.Second
+	// If no echo has come back for silentAfter, the delay is at least that silence.
+	silentAfter = 5 * fanout.EchoEvery
+	// verdictLasts lets a gateway serve again when control, which knows how the others fare, has gone.
+	verdictLasts = 5 * time.Second
+)
+
+// health measures what this gateway adds to a search, and keeps control's verdict on that. The measure is an echo from
+// a node, timed from when it was due. It grows with a wait for a processor and with a slow or lossy network,
+// and not with the cost of queries or the nodes' queues. See journal/sick-machines.md.
+type health struct {
+	log *slog.Logger
+	// judgedSlow is when control last said that the gateway is slow. It is nil if control has since said otherwise.
+	judgedSlow atomic.Pointer[time.Time]
+
+	mu       sync.Mutex
+	echoes   []echo // the oldest first
+	lastEcho time.Time
+}
+
+type echo struct {
+	node shardmap.NodeID
+	took time.Duration
+}
+
+func newHealth(log *slog.Logger, metrics prometheus.Registerer) *health {
+	h := &health{log: log}
+	with := promauto.With(metrics)
+	with.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "shardlight_gateway_delay_seconds", Help: "This gateway's slower round trips to the nodes, with its waits for a processor.",
+	}, func() float64 { return h.delay().Seconds() })
+	with.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "shardlight_gateway_slow", Help: "1 while this gateway is far slower than the others, and so refuses reads.",
+	}, func() float64 {
+		if h.slow() {
+			return 1
+		}
+		return 0
+	})
+	return h
+}
+
+// measure sends echoes until ctx ends.
+func (h *health) measure(ctx context.Context, send func(context.Context) shardmap.NodeID) {
+	var sending sync.WaitGroup
+	defer sending.Wait()
+	ticks := time.Tick(fanout.EchoEvery)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case due := <-ticks:
+			sending.Go(func() {
+				ctx, cancel := context.WithTimeout(ctx, echoTimeout)
+				defer cancel()
+				if node := send(ctx); node != 0 {
+					h.add(echo{node, time.Since(due)})
+				}
+			})
+		}
+	}
+}
+
+func (h *health) add(e echo) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.echoes, h.lastEcho = append(h.echoes[max(0, len(h.echoes)+1-echoesKept):], e), time.Now()
+}
+
+// delay is 0 until it is known. It leaves out the node with the slowest echo, which may be the one at fault.
+func (h *health) delay() (delay time.Duration) {
+	h.mu.Lock()
+	echoes, silence := slices.Clone(h.echoes), time.Since(h.lastEcho)
+	h.mu.Unlock()
+	if len(echoes) == 0 {
+		return 0
+	}
+	slices.SortFunc(echoes, func(a, b echo) int { return cmp.Compare(b.took, a.took) })
+	slowest := echoes[0].node
+	echoes = slices.DeleteFunc(echoes, func(e echo) bool { return e.node == slowest })
+	if len(echoes) >= delayRank {
+		delay = echoes[delayRank-1].took
+	}
+	if silence >= silentAfter {
+		return max(delay, silence)
+	}
+	return delay
+}
+
+// hear takes control's verdict.
+func (h *health) hear(slow bool) {
+	var judged *time.Time
+	if slow {
+		judged = new(time.Now())
+	}
+	switch wasSlow := h.judgedSlow.Swap(judged) != nil; {
+	case slow && !wasSlow:
+		h.log.Warn("this gateway is far slower than the others, so it refuses reads: check its processors and its network", "delay", h.delay())
+	case wasSlow && !slow:
+		h.log.Info("this gateway serves reads again")
+	}
+}
+
+func (h *health) slow() bool {
+	judged := h.judgedSlow.Load()
+	return judged != nil && time.Since(*judged) < verdictLasts
+}
+
+// announce adds the headers by which clients choose a gateway.
+func (h *health) announce(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if h.slow() {
+			w.Header().Set(api.SlowHeader, "true")
+		}
+		if r.URL.Path == "/healthz" {
+			w.Header().Set(api.DelayHeader, strconv.FormatFloat(h.delay().Seconds()*1000, 'f', 1, 64)+"ms")
+		}
+		next.ServeHTTP(w, r)
+	})
+}

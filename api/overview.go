@@ -10,7 +10,8 @@ package api
 //   - names, the most to list: a Trailer with the Fields' names
 //   - each field, with values the most to list: a Trailer with its Fields' values
 //
-// All cover one range, and each has a summary of its own.
+// All cover one range, and each has a summary of its own. A cluster that is past
+// its capacity leaves out the names and values: their records are then empty, and Busy.
 const (
 	DefaultOverviewLines  = 500
 	MaxOverviewLines      = 10_000

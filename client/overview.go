@@ -30,6 +30,7 @@ type OverviewRequest struct {
 
 // Overview answers an OverviewRequest. Each part has a summary of its own.
 // If the gateway is busy, Summary says so and the other parts are absent.
+// It may also answer only the lines and the histogram. Names and Values are then empty, with the status api.Busy.
 type Overview struct {
 	// Lines start at the chosen end.
 	Lines     []api.Line

@@ -177,6 +177,7 @@ paths:
       description: |
         The lines start at the chosen end, and their summary follows them. Then come
         the histogram, the names, and each field's values, each with its own summary.
+        Past its capacity, a cluster leaves the names and values empty, with the status busy.
       parameters:
         - $ref: "#/components/parameters/q"
         - $ref: "#/components/parameters/from"

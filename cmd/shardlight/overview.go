@@ -80,13 +80,22 @@ func (a *asker) overview(ctx context.Context, request client.OverviewRequest) er
 			return err
 		}
 	}
+	leftOut := false
 	for _, fields := range o.Values {
-		judge(&fields.Summary)
+		if fields.Summary.Status == api.Busy {
+			leftOut = true
+		} else {
+			judge(&fields.Summary)
+		}
 		if err := a.printPart(api.Trailer{Fields: fields}, valueCount(fields, fields.Field+"="), 0, fields.Field); err != nil {
 			return err
 		}
 	}
-	return a.conclude(&verdict, int64(len(o.Lines)))
+	err = a.conclude(&verdict, int64(len(o.Lines)))
+	if _, partial := errors.AsType[exitError](err); leftOut && (err == nil || partial) {
+		return exitError{code: exitPartial, err: errors.New("the fields' values were left out, since the cluster is busy")}
+	}
+	return err
 }
 
 // printPart writes a record as it is in JSON, and otherwise as its count, unless that is empty.

@@ -2,16 +2,18 @@
 // machine with no clock, lock or goroutine: events and the time go in, and Decisions come out.
 //
 // Searches are admitted whole, since shedding shard by shard makes every answer
-// partial. One that is refused has cost no packet. A search needs two things:
+// partial. One that is refused has cost no packet. A search needs three things:
 //
+//   - Time on the nodes. Each reports its backlog, and the slowest shard's must be short enough
+//     for a search of this cost to end. Type costs learns the cost, and type gate decides.
 //   - Room in the window, which bounds the shard requests that await a reply. That is
-//     what loads the nodes, the network and the gateway's own processors. A search
+//     what loads the network and the gateway's own processors. A search
 //     counts one request for each shard at first, and fewer as the last shards answer.
 //     So a few slow shards take up little of the window, and hold up nobody else.
 //   - Its least memory, from the pool.
 //
-// The others wait in a fair queue, and are refused when their patience ends. A caller
-// with nothing running may overdraw the window, so one person does not wait for a script.
+// The others wait in a fair queue, and are refused when their patience ends, which type excess shortens in a lasting
+// overload. A caller with nothing running may overdraw the gate and the window, so one person does not wait for a script.
 //
 // For example, there are 600 shards, and the window has shrunk to 1,200 requests:
 //
@@ -30,6 +32,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/base/fair"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
 // Time is a reading of a monotonic clock.
@@ -39,11 +42,14 @@ const (
 	// MaxWaiting bounds the queue. Its last quarter is closed to backlogged flows.
 	MaxWaiting = 4096
 	// A flow with backloggedFrom searches waiting is a program that asks again at once, so
-	// refusing it only takes time from its answers. Its searches have twice the patience.
+	// refusing it only takes time from its answers. Unless the nodes are the limit, its searches have twice the patience.
 	backloggedFrom = 256
-	// In the queue, a bulk search costs as much as bulkCost interactive ones. A
-	// caller that has been quiet may put burstCost of those ahead of the backlog.
-	bulkCost, burstCost = 8, 8
+	// In the queue a search counts for its expected cost, but for leastCost at the least, or bulkCost if it is bulk.
+	// A caller that has been quiet may put burstCost ahead of the others.
+	leastCost, bulkCost, burstCost = unknownCost, 8 * leastCost, 8 * leastCost
+	// These are values of the gate's fullness. From nodesLimitFrom, a wait is put down to the nodes. From pastCapacityFrom,
+	// a search saves what it can while others are being refused. A caller with nothing running starts up to overdrawnAt.
+	nodesLimitFrom, pastCapacityFrom, overdrawnAt = 0.125, 0.75, 1.5
 	// A search that awaits wholeFrom shards or more counts as if it awaited all. The
 	// slowest nodes are the limit, and they have yet to do its work.
 	wholeFrom = 12
@@ -53,13 +59,16 @@ const (
 type Request struct {
 	// Flow.Bulk says that the search may run long or move many lines.
 	Flow   fair.Flow
+	Kind   Kind
 	Shards int
 	// LeastBytes is the memory without which it cannot start. IdleBytes is
 	// what must stay reserved once most shards have answered.
 	LeastBytes, IdleBytes int
-	// The search is refused if it has not started Patience after its Arrival.
+	// The search is refused if it has not started Patience after its Arrival. Arrive may shorten that.
 	Arrival  Time
 	Patience time.Duration
+	// Timeout is how long after its Arrival it must have ended.
+	Timeout time.Duration
 }
 
 // Search is a Request's passage through a Controller. It goes from waiting to
@@ -69,7 +78,16 @@ type Search[T any] struct {
 	Owner T
 	// Memory may be used once the search has started, by the goroutine that reports its events.
 	Memory Lease
+	// Expected is the search's likely cost. Arrive sets it.
+	Expected time.Duration
+	// PastCapacity is set at the start, if others will be refused unless the search leaves out what it can.
+	PastCapacity bool
 
+	tier   msg.Tier
+	excess *excess
+	worked time.Duration
+	// asking is set while the search counts at the gate.
+	asking  bool
 	entry   fair.Entry[*Search[T]]
 	running bool
 	started Time
@@ -102,19 +120,24 @@ type Decision[T any] struct {
 
 // Controller admits searches. Every Search that has arrived must Leave.
 type Controller[T any] struct {
-	pool      pool
-	window    window
-	queue     fair.Queue[*Search[T]]
-	holders   list.List           // of *Search[T], oldest first
-	running   map[string]*account // by caller
-	decisions []Decision[T]
+	pool   pool
+	window window
+	gate   gate
+	costs  costs
+	// Searches that face different limits are refused at different rates.
+	excess, overdraftExcess [msg.Tiers]excess
+	queue                   fair.Queue[*Search[T]]
+	holders                 list.List           // of *Search[T], oldest first
+	running                 map[string]*account // by caller
+	decisions               []Decision[T]
 }
 
-// New returns a Controller whose searches share so much memory.
-func New[T any](memoryBytes int) *Controller[T] {
+// New returns a Controller whose searches share so much memory. backlog returns that of the slowest shard.
+func New[T any](memoryBytes int, backlog func(Time) msg.Backlog) *Controller[T] {
 	c := &Controller[T]{window: window{searches: firstSearches}, running: map[string]*account{}}
 	c.pool.size = int64(memoryBytes)
-	c.queue.Burst = burstCost
+	c.gate.read, c.costs = backlog, costs{}
+	c.queue.Burst = int64(burstCost)
 	return c
 }
 
@@ -127,18 +150,31 @@ func (c *Controller[T]) Decisions() []Decision[T] {
 
 // Arrive takes a new search. If no Decision follows at once, the driver calls Overdue when its patience ends.
 func (c *Controller[T]) Arrive(now Time, s *Search[T]) {
+	c.estimate(s)
+	s.Patience = s.excess.shorten(s.Patience, now)
 	waiting := c.queue.Len()
 	if waiting >= MaxWaiting || waiting >= MaxWaiting/4*3 && c.backlogged(s) {
 		c.decisions = append(c.decisions, Decision[T]{Search: s})
 		return
 	}
 	c.window.shards = s.Shards
-	s.entry = fair.Entry[*Search[T]]{Value: s, Flow: s.Flow, Cost: 1}
-	if s.Flow.Bulk {
-		s.entry.Cost = bulkCost
-	}
 	c.queue.Push(&s.entry)
 	c.Tick(now)
+}
+
+// estimate sets all that follows from a search's likely cost. Costly searches
+// wait in their caller's bulk flow, so that its cheap ones can pass them.
+func (c *Controller[T]) estimate(s *Search[T]) {
+	s.entry = fair.Entry[*Search[T]]{Value: s, Flow: s.Flow, Cost: int64(bulkCost)}
+	if !s.Flow.Bulk { // Nodes give bulk searches only the time that others leave.
+		s.Expected = c.costs.expected(s.Kind)
+		s.tier = msg.TierOf(s.Expected)
+		s.entry.Cost, s.entry.Flow.Bulk = int64(max(s.Expected, leastCost)), s.tier > 0
+	}
+	s.excess = &c.excess[s.tier]
+	if c.running[s.Flow.Caller] == nil {
+		s.excess = &c.overdraftExcess[s.tier]
+	}
 }
 
 // Overdue refuses a search that is still waiting, or else returns when to call again.
@@ -147,7 +183,10 @@ func (c *Controller[T]) Overdue(now Time, s *Search[T]) (again Time) {
 	if !s.entry.Queued() {
 		return 0
 	}
-	if last := s.Arrival + 2*s.Patience; now < last && c.backlogged(s) {
+	c.gate.advance(now)
+	if c.fullness(s) >= nodesLimitFrom {
+		s.excess.refused(now, s.Expected)
+	} else if last := s.Arrival + 2*s.Patience; now < last && c.backlogged(s) {
 		return last
 	}
 	c.queue.Remove(&s.entry)
@@ -173,8 +212,19 @@ func (c *Controller[T]) Progress(now Time, s *Search[T], open int) {
 	c.Tick(now)
 }
 
-// Congested says that a running search has met long queues on the nodes.
-func (c *Controller[T]) Congested(now Time) { c.window.congest(now) }
+// Worked says what a running search has cost so far.
+func (c *Controller[T]) Worked(s *Search[T], cost time.Duration) {
+	if !s.Flow.Bulk {
+		s.worked = cost
+		c.costs.observeRunning(s.Kind, cost)
+	}
+}
+
+// TurnedDown says that a search which had started is refused after all, since a shard had no time for it.
+func (c *Controller[T]) TurnedDown(now Time, s *Search[T]) {
+	s.excess.refused(now, s.Expected)
+	c.gate.readAt = now
+}
 
 // Blocked says that a running search goes at its client's pace from now on. It keeps only its memory.
 func (c *Controller[T]) Blocked(now Time, s *Search[T]) {
@@ -189,6 +239,7 @@ func (c *Controller[T]) Finish(now Time, s *Search[T], complete bool) {
 	}
 	c.observe(now, s, ran)
 	c.release(s)
+	c.stopAsking(now, s, complete)
 	c.Progress(now, s, 0)
 }
 
@@ -198,6 +249,7 @@ func (c *Controller[T]) Leave(now Time, s *Search[T]) {
 	if s.running {
 		s.running = false
 		c.release(s)
+		c.stopAsking(now, s, false)
 		s.Memory.close()
 		caller := c.running[s.Flow.Caller]
 		caller.searches--
@@ -210,6 +262,7 @@ func (c *Controller[T]) Leave(now Time, s *Search[T]) {
 
 // Tick starts as many waiting searches as there is room for. Every event ends with it.
 func (c *Controller[T]) Tick(now Time) {
+	c.gate.advance(now)
 	c.expireHolds(now)
 	for c.queue.Len() > 0 && c.window.hasRoom(true) {
 		next := c.queue.Peek(c.fits)
@@ -223,10 +276,10 @@ func (c *Controller[T]) Tick(now Time) {
 
 // NextTick returns when a Tick is due if no other event comes first, or 0.
 func (c *Controller[T]) NextTick() Time {
-	if c.queue.Len() == 0 || c.holders.Len() == 0 {
+	if c.queue.Len() == 0 {
 		return 0
 	}
-	return c.holders.Front().Value.(*Search[T]).started + c.window.holdTime()
+	return c.gate.readAt
 }
 
 // expireHolds stops counting the searches that have run for the hold time, so that
@@ -245,6 +298,10 @@ func (c *Controller[T]) expireHolds(now Time) {
 }
 
 func (c *Controller[T]) start(now Time, s *Search[T]) {
+	s.PastCapacity = c.pastCapacity(now, s)
+	s.excess.started(s.Expected)
+	s.asking = true
+	c.gate.count(s.tier, 1)
 	s.running, s.started, s.measured = true, now, !s.Flow.Bulk
 	s.holder, s.open = c.holders.PushBack(s), s.Shards
 	c.window.open += s.weight()
@@ -253,6 +310,35 @@ func (c *Controller[T]) start(now Time, s *Search[T]) {
 	c.running[s.Flow.Caller] = caller
 	s.Memory = c.pool.lease(s.LeastBytes, s.Flow.Bulk, caller)
 	c.decisions = append(c.decisions, Decision[T]{Search: s, Start: true})
+}
+
+// pastCapacity reports whether a search that starts now has nearly been refused, or others like it are being refused.
+func (c *Controller[T]) pastCapacity(now Time, s *Search[T]) bool {
+	const someRefused = 0.1
+	fullness := c.fullness(s)
+	return fullness >= nodesLimitFrom && now-s.Arrival > s.Patience*3/4 || fullness >= pastCapacityFrom && s.excess.at(now) > someRefused
+}
+
+// stopAsking takes a search out of the gate, and learns its cost. Of one that was cut short, that is only a lower bound.
+func (c *Controller[T]) stopAsking(now Time, s *Search[T], complete bool) {
+	if !s.asking {
+		return
+	}
+	s.asking = false
+	c.gate.advance(now)
+	c.gate.count(s.tier, -1)
+	if s.worked > 0 && (complete || s.stuck()) || s.worked > s.Expected {
+		c.costs.observe(s.Kind, s.worked)
+	}
+}
+
+// fullness is the gate's, by the limit of the search's caller. The search may start below 1.
+func (c *Controller[T]) fullness(s *Search[T]) float64 {
+	fullness := c.gate.fullness(s.tier, s.Expected, s.Timeout)
+	if c.running[s.Flow.Caller] == nil {
+		return fullness / overdrawnAt
+	}
+	return fullness
 }
 
 // observe gives the window one running time for each interactive search.
@@ -273,6 +359,9 @@ func (c *Controller[T]) release(s *Search[T]) {
 }
 
 func (c *Controller[T]) fits(s *Search[T]) bool {
+	if c.fullness(s) >= 1 {
+		return false
+	}
 	if len(c.running) == 0 {
 		return true // However small the pool, one search runs.
 	}
@@ -281,7 +370,7 @@ func (c *Controller[T]) fits(s *Search[T]) bool {
 }
 
 func (c *Controller[T]) backlogged(s *Search[T]) bool {
-	return c.queue.Waiting(s.Flow) >= backloggedFrom
+	return c.queue.Waiting(s.entry.Flow) >= backloggedFrom
 }
 
 // Stats is a Controller's state, for metrics.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/base/fair"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
 const ms = time.Millisecond
@@ -17,8 +18,10 @@ type script struct {
 	shards int
 }
 
+func noBacklog(Time) msg.Backlog { return msg.Backlog{} }
+
 func newScript(t *testing.T, shards, memoryBytes int) *script {
-	return &script{t, New[string](memoryBytes), shards}
+	return &script{t, New[string](memoryBytes, noBacklog), shards}
 }
 
 func (s *script) arrive(now Time, name string, flow fair.Flow, leastBytes int) *Search[string] {
@@ -61,7 +64,7 @@ func TestThePackagesExample(t *testing.T) {
 	s.expect()
 	s.Finish(32*ms, b, true)
 	s.expect("C")
-	if s.window.open != 1350 || s.NextTick() != 500*ms {
+	if s.window.open != 1350 || s.NextTick() != 30*ms+readEvery {
 		t.Fatalf("%d requests are open, and a tick is due at %v", s.window.open, s.NextTick())
 	}
 	size := s.window.searches

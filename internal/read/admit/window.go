@@ -12,8 +12,6 @@ const (
 	targetTime = 250 * time.Millisecond
 	// From dangerTime, searches are about to miss their deadlines, so even a window that is not full is too large.
 	dangerTime = 4 * targetTime
-	// Where nodes report long queues, the window shrinks to congestedShare, and grows only slowly for congestedFor.
-	congestedShare, congestedFor = 0.7, time.Second
 	// A search's requests count for minHold, or for maxHold while most searches are slow.
 	minHold, maxHold = 2 * targetTime, 8 * targetTime
 )
@@ -21,15 +19,13 @@ const (
 // window bounds the open shard requests, as TCP's does packets. While it is full, it grows
 // by one search for each window of quick ones, and shrinks by a share if most are slow.
 // A queue anywhere on the way adds to their running time. A slow minority, such as searches
-// over days, is no sign of one. But nodes run cheap searches first, so those stay quick while
-// the others miss their deadlines. Hence it also shrinks when the nodes report long queues.
+// over days, is no sign of one. The window guards the gateway and the network, which report no backlog.
 type window struct {
-	searches      float64
-	shards        int
-	open          int     // the requests that count against the window
-	slowShare     float64 // a moving average over the last searches
-	shrunk        Time
-	cautiousUntil Time
+	searches  float64
+	shards    int
+	open      int     // the requests that count against the window
+	slowShare float64 // a moving average over the last searches
+	shrunk    Time
 }
 
 func (w *window) most() float64 {
@@ -72,12 +68,6 @@ func (w *window) observe(now Time, ran time.Duration) {
 	}
 }
 
-// congest takes a search's report of long queues on the nodes.
-func (w *window) congest(now Time) {
-	w.cautiousUntil = now + congestedFor
-	w.shrink(now, congestedShare)
-}
-
 // shrink acts once for the searches that end together, since they all report the same queue.
 func (w *window) shrink(now Time, share float64) {
 	if now-w.shrunk > targetTime {
@@ -89,7 +79,7 @@ func (w *window) shrink(now Time, share float64) {
 func (w *window) grow(now Time) {
 	const calmShare = 0.25
 	switch {
-	case w.searches < firstSearches && w.slowShare < calmShare && now >= w.cautiousUntil: // An overload has passed.
+	case w.searches < firstSearches && w.slowShare < calmShare: // An overload has passed.
 		w.searches++
 	case w.limiting():
 		w.searches = min(w.searches+1/w.searches, w.most())

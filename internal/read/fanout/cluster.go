@@ -16,6 +16,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/read/scatter"
 	"github.com/shardlight/shardlight/internal/replication/replica"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
 )
 
@@ -102,6 +103,14 @@ func (c *Cluster) Map() *shardmap.Map {
 
 // SlowShards is scatter.Fleet.SlowShards.
 func (c *Cluster) SlowShards() []line.ShardID { return c.fleet.SlowShards(Now()) }
+
+// Backlog is scatter.SlowestBacklog.
+func (c *Cluster) Backlog(now scatter.Time) msg.Backlog {
+	if v := c.topology.Load(); v != nil {
+		return scatter.SlowestBacklog(v.replicas, now)
+	}
+	return msg.Backlog{}
+}
 
 func (c *Cluster) adopt(m *shardmap.Map) {
 	c.nodesMu.Lock()

@@ -136,8 +136,14 @@ func (f *Fanout) Shards() int { return len(f.shards) }
 // Open returns the number of rounds that await an answer.
 func (f *Fanout) Open() int { return f.scatter.Open() }
 
-// Congested reports whether the search has found the nodes to be overloaded.
-func (f *Fanout) Congested() bool { return f.scatter.Congested() }
+// Expect tells the nodes what the search is likely to cost each of them.
+func (f *Fanout) Expect(cost time.Duration) { f.scatter.Expect(cost) }
+
+// NoRoom is scatter.Scatter.NoRoom.
+func (f *Fanout) NoRoom() bool { return f.scatter.NoRoom() }
+
+// Worked is scatter.Scatter.Worked.
+func (f *Fanout) Worked() time.Duration { return f.scatter.Worked() }
 
 // Heard returns when a shard last answered or reported progress, or 0.
 func (f *Fanout) Heard() scatter.Time { return f.heard }
@@ -246,12 +252,17 @@ func (f *Fanout) handle(e *event, taken *answers) {
 		return
 	}
 	a := e.reply.Answering()
-	f.scatter.Backlog(a.Shard, a.Serial, a.Backlog, e.at)
+	f.scatter.Load(a.Shard, a.Serial, a.Load, e.at)
 	switch reply := e.reply.(type) {
 	case *msg.Working:
 		f.heard = e.at
 		f.scatter.Working(a.Shard, a.Serial, e.at)
 	case *msg.ReadRefused:
+		if reply.Full {
+			f.scatter.Full(a.Shard, a.Serial, reply.Reason, e.at)
+			f.news = f.news || f.NoRoom()
+			return
+		}
 		f.scatter.Refused(a.Shard, a.Serial, reply.Reason, e.at)
 	default:
 		if a.Unproven && f.shards[a.Shard].uninformed {

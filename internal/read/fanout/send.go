@@ -15,6 +15,7 @@ func (f *Fanout) send(a scatter.Action, now scatter.Time) bool {
 	ask.Attempt, ask.Budget, ask.LastResort = msg.Attempt{Shard: a.Shard, Serial: a.Serial}, max(0, f.budget.Stop()-now), a.LastResort
 	sh.uninformed = sh.uninformed || a.LastResort && f.cluster.mayShowDeleted(request)
 	ask.Deletions, ask.Datasets = len(f.cluster.Map().Deletions), f.datasets
+	ask.Expected, ask.Refusable = f.scatter.Expected(), a.Refusable
 	f.cluster.addEvidence(ask)
 	p := f.choose(a, ask.Broad, now)
 	if p.relay != nil {

@@ -121,7 +121,7 @@ func (s *Scatter) promising(sh *shard, node *Node, now Time) bool {
 // stuck tells a shard in trouble from a cluster in overload, where free
 // attempts would only add to the load.
 func (s *Scatter) stuck(sh *shard, silence time.Duration, now Time) bool {
-	if sh.silent(silence, now) && s.fewNodesAwaited() {
+	if sh.silent(silence, now) && (s.fewNodesAwaited() || s.otherReplicaSpeaks(sh, silence, now)) {
 		return true
 	}
 	if s.roundTimes.known() {

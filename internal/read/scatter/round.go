@@ -16,7 +16,9 @@ type shard struct {
 	rounds   int
 	home     *Node // the last to answer
 
-	excluded, unproven, hedged, slow, congested bool
+	excluded, unproven, hedged, slow bool
+	// worked is the most work that a replica has reported.
+	worked time.Duration
 
 	trouble string
 	ended   Time
@@ -119,7 +121,7 @@ func (s *Scatter) choose(sh *shard, repeat bool, now Time) (best *Node) {
 		if failed || tried > 0 && !repeat || !node.up.Load() {
 			continue
 		}
-		cost := node.Cost(now) + time.Duration(tried)*costTried
+		cost := node.Cost(now) + s.costlyWait(node, now) + time.Duration(tried)*costTried
 		switch {
 		case node == sh.home:
 			cost -= costReopen
@@ -152,7 +154,10 @@ func (s *Scatter) launch(sh *shard, node *Node, now Time) {
 	}
 	sh.attempts = append(sh.attempts, attempt{node: node, serial: s.serial, running: true, hedge: hedge, start: now})
 	node.asked(now)
-	s.actions = append(s.actions, Action{Verb: Send, Shard: sh.id, Serial: s.serial, Node: node, LastResort: sh.lastResort, First: first})
+	node.backlog.add(s.expected, now)
+	s.actions = append(s.actions, Action{
+		Verb: Send, Shard: sh.id, Serial: s.serial, Node: node, LastResort: sh.lastResort, First: first, Refusable: s.refusable(sh, now),
+	})
 }
 
 // failOver tries an untried replica, or else arranges to start over.

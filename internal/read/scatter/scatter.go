@@ -56,10 +56,12 @@ type Action struct {
 	Verb       Verb
 	LastResort bool
 	// First marks the Send that opens a round.
-	First  bool
-	Shard  line.ShardID
-	Serial uint32
-	Node   *Node
+	First bool
+	// Refusable is as in msg.Ask.
+	Refusable bool
+	Shard     line.ShardID
+	Serial    uint32
+	Node      *Node
 }
 
 // Stats counts a search's attempts.
@@ -84,9 +86,11 @@ type Scatter struct {
 	replied int
 	// medianReply is how long it took for half of the first rounds to be answered, or 0 until then.
 	medianReply time.Duration
-	blind       int // hedges sent before roundTimes knew what is slow
-	congested   int // shards that have reported a long backlog
-	earned      int // requests not yet credited to the Fleet
+	blind       int           // hedges sent before roundTimes knew what is slow
+	worked      time.Duration // the sum of the shards'
+	earned      int           // requests not yet credited to the Fleet
+	expected    time.Duration
+	noRoom      bool
 	// typical is the Fleet's, when this search began or when it warned the Fleet that
 	// most of its shards are slow, whichever is less. Searches that wait for the
 	// same silent node raise it meanwhile, and that is no sign of overload.
@@ -142,6 +146,7 @@ func (s *Scatter) Replied(id line.ShardID, serial uint32, unproven bool, now Tim
 	s.learn(sh, a, now)
 	s.finish(sh, a, Answered, "", now)
 	a.node.won()
+	a.node.backlog.refusing.Store(false)
 	for i := range sh.attempts {
 		if loser := &sh.attempts[i]; loser.running && loser.serial < serial {
 			loser.node.lost(now)
@@ -187,6 +192,7 @@ func (s *Scatter) heard(sh *shard, a *attempt, now Time) {
 func (s *Scatter) Refused(id line.ShardID, serial uint32, reason string, now Time) {
 	if sh, a := s.running(id, serial); a != nil {
 		a.node.refused(now)
+		a.node.backlog.refusing.Store(true)
 		s.fail(sh, a, reason, now)
 	}
 }

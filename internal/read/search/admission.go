@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/read/admit"
 	"github.com/shardlight/shardlight/internal/read/fanout"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
 // admission drives an admit.Controller with real goroutines and time.
@@ -17,8 +18,8 @@ type admission struct {
 	timerDue   admit.Time // 0 while the timer is stopped
 }
 
-func newAdmission(memoryBytes int) *admission {
-	a := &admission{controller: admit.New[chan bool](memoryBytes)}
+func newAdmission(memoryBytes int, backlog func(admit.Time) msg.Backlog) *admission {
+	a := &admission{controller: admit.New[chan bool](memoryBytes, backlog)}
 	a.timer = time.AfterFunc(time.Hour, func() { a.apply(a.controller.Tick) })
 	a.timer.Stop()
 	return a
@@ -58,9 +59,9 @@ type permit struct {
 	admission *admission
 	search    admit.Search[chan bool]
 	open      int // the shard requests that were last reported
-	// congested is set once the Controller has been told that the search met congestion.
-	congested bool
-	released  bool // the search has left the window
+	// worked is the cost so far, and reported what the Controller was last told of it.
+	worked, reported time.Duration
+	released         bool // the search has left the window
 }
 
 // enter waits for a permit, which the caller must leave.
@@ -95,11 +96,12 @@ func (t *permit) awaitStart(ctx context.Context) bool {
 	return <-s.Owner
 }
 
-// congest reports, once, that the search has found the nodes to be overloaded, if it has.
-func (t *permit) congest(congested bool) {
-	if congested && !t.congested {
-		t.congested = true
-		t.admission.apply(t.admission.controller.Congested)
+// work notes the search's cost so far. The Controller hears of it each time that it doubles, and at the end.
+func (t *permit) work(cost time.Duration) {
+	t.worked = cost
+	if cost > 2*max(t.reported, t.search.Expected) && !t.released {
+		t.reported = cost
+		t.admission.apply(func(admit.Time) { t.admission.controller.Worked(&t.search, cost) })
 	}
 }
 
@@ -115,15 +117,25 @@ func (t *permit) progress(open int) {
 func (t *permit) mayBlock(large bool) {
 	if !t.released && (large || t.search.Flow.Bulk) {
 		t.released = true
-		t.admission.apply(func(now admit.Time) { t.admission.controller.Blocked(now, &t.search) })
+		t.admission.apply(func(now admit.Time) {
+			t.admission.controller.Worked(&t.search, t.worked)
+			t.admission.controller.Blocked(now, &t.search)
+		})
 	}
 }
 
 func (t *permit) finish(complete bool) {
 	if !t.released {
 		t.released = true
-		t.admission.apply(func(now admit.Time) { t.admission.controller.Finish(now, &t.search, complete) })
+		t.admission.apply(func(now admit.Time) {
+			t.admission.controller.Worked(&t.search, t.worked)
+			t.admission.controller.Finish(now, &t.search, complete)
+		})
 	}
+}
+
+func (t *permit) turnedDown() {
+	t.admission.apply(func(now admit.Time) { t.admission.controller.TurnedDown(now, &t.search) })
 }
 
 func (t *permit) leave() {

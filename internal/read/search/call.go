@@ -155,11 +155,12 @@ func (c *Call) Admit(leastBytes int, bulk bool) (err error) {
 	ctx := c.ctx
 	c.path.Spent(critpath.Request, fanout.Now())
 	c.permit, err = c.service.admission.enter(ctx, admit.Request{
-		Flow: fair.Flow{Caller: c.service.config.Caller(ctx), Bulk: bulk}, Shards: c.Shards,
+		Flow: fair.Flow{Caller: c.service.config.Caller(ctx), Bulk: bulk}, Kind: c.kind(), Shards: c.Shards,
 		LeastBytes: leastBytes + c.questionBytes(), IdleBytes: outputBytes,
-		Arrival: c.Budget.Arrival, Patience: c.Budget.Admit() - c.Budget.Arrival,
+		Arrival: c.Budget.Arrival, Patience: c.Budget.Admit() - c.Budget.Arrival, Timeout: c.Budget.Timeout,
 	})
 	if err != nil {
+		c.paceRefusal()
 		return err
 	}
 	if err := c.awaitProcessor(ctx); err != nil {
@@ -169,6 +170,7 @@ func (c *Call) Admit(leastBytes int, bulk bool) (err error) {
 		c.service.yielding.sawNarrow(fanout.Now())
 	}
 	c.Fanout = c.service.cluster.Start(ctx, c.Datasets, c.Shards, c.Budget, c.trace)
+	c.Fanout.Expect(c.permit.search.Expected)
 	c.Fanout.Record(c.path, "")
 	c.path.Spent(critpath.Admission, fanout.Now())
 	if c.rangeInDoubt {
@@ -214,9 +216,14 @@ func (c *Call) Wait(until scatter.Time) error {
 			return err
 		}
 	}
-	c.permit.congest(c.Fanout.Congested())
+	c.permit.work(c.Fanout.Worked())
 	c.permit.progress(c.Fanout.Open())
-	return c.Fanout.Wait(until)
+	err := c.Fanout.Wait(until)
+	if err == nil && c.Fanout.NoRoom() && !c.out.started {
+		c.permit.turnedDown()
+		return ErrBusy
+	}
+	return err
 }
 
 func (c *Call) close() {
@@ -248,14 +255,17 @@ func (c *Call) fail(err error) *Refusal {
 	return refusal
 }
 
-func (c *Call) busy() any {
+func (c *Call) busy() any { return c.emptyReply(c.busySummary("the gateway is busy")) }
+
+// busySummary lists every shard as missing.
+func (c *Call) busySummary(reason string) api.Summary {
 	s := api.Summary{Status: api.Busy, Answered: []int{}, Missing: make([]api.Missing, c.Shards)}
 	for i := range s.Missing {
-		s.Missing[i] = api.Missing{Shard: i, Reason: "the gateway is busy"}
+		s.Missing[i] = api.Missing{Shard: i, Reason: reason}
 	}
 	c.describe(&s)
 	s.Stats.ElapsedMS = c.elapsedMS()
-	return c.emptyReply(s)
+	return s
 }
 
 // emptyReply returns the call's kind of reply, with nothing but a summary.
@@ -305,7 +315,7 @@ func (c *Call) complete(summary *api.Summary) {
 
 // release notes that the shards' work for the call has ended.
 func (c *Call) release(summary *api.Summary) {
-	c.permit.congest(c.Fanout.Congested())
+	c.permit.work(c.Fanout.Worked())
 	c.Fanout.Use(nil)
 	c.permit.finish(summary.Status == api.Complete)
 }

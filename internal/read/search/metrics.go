@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/read/critpath"
+	"github.com/shardlight/shardlight/internal/read/fanout"
 )
 
 type metrics struct {
@@ -16,7 +17,7 @@ type metrics struct {
 	parts       [len(api.PathParts)]prometheus.Observer
 	laterRounds *prometheus.HistogramVec
 
-	requests, hedges, failovers, missing, bytes, lines prometheus.Counter
+	requests, hedges, failovers, missing, bytes, lines, listsLeftOut prometheus.Counter
 }
 
 func newMetrics(r prometheus.Registerer, s *Service) *metrics {
@@ -34,6 +35,7 @@ func newMetrics(r prometheus.Registerer, s *Service) *metrics {
 	gauge("broad", "Running searches that have no small limit.", func() float64 { return float64(a.stats().Bulk) })
 	gauge("seats", "How many searches' shard requests may be open at once, at present.", func() float64 { return a.stats().WindowSearches })
 	gauge("open_shard_requests", "Shard requests that await a reply, and count against that limit.", func() float64 { return float64(a.stats().OpenRequests) })
+	gauge("backlog_seconds", "Work that a cheap search would find waiting on the slowest shard.", func() float64 { return s.cluster.Backlog(fanout.Now())[0].Seconds() })
 	gauge("clock_skew_seconds", "How far this gateway's clock is ahead of the nodes'.", func() float64 { return s.cluster.Skew().Seconds() })
 	buckets := prometheus.ExponentialBuckets(0.00025, 2, 15)
 	m := &metrics{
@@ -51,12 +53,13 @@ func newMetrics(r prometheus.Registerer, s *Service) *metrics {
 			Help:    "Time from a search's arrival to its summary.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 2, 16),
 		}, []string{"endpoint"}),
-		requests:  counter("shard_requests_total", "Requests sent to shards, hedges and failovers included."),
-		hedges:    counter("hedges_total", "Requests that raced a slow one."),
-		failovers: counter("failovers_total", "Requests that replaced a failed one."),
-		missing:   counter("missing_shards_total", "Shards listed as missing, over all partial answers."),
-		bytes:     counter("shard_bytes_total", "Bytes of lines and counts received from shards."),
-		lines:     counter("lines_total", "Lines delivered to clients."),
+		requests:     counter("shard_requests_total", "Requests sent to shards, hedges and failovers included."),
+		hedges:       counter("hedges_total", "Requests that raced a slow one."),
+		failovers:    counter("failovers_total", "Requests that replaced a failed one."),
+		missing:      counter("missing_shards_total", "Shards listed as missing, over all partial answers."),
+		bytes:        counter("shard_bytes_total", "Bytes of lines and counts received from shards."),
+		listsLeftOut: counter("field_lists_left_out_total", "Field lists that overviews left out, since the cluster was past its capacity."),
+		lines:        counter("lines_total", "Lines delivered to clients."),
 	}
 	parts := with.NewHistogramVec(prometheus.HistogramOpts{
 		Name:    "shardlight_search_path_seconds",

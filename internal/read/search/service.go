@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/shardlight/shardlight/internal/base/gosched"
 	"github.com/shardlight/shardlight/internal/base/throttle"
@@ -61,6 +62,7 @@ type Service struct {
 	config    Config
 	cluster   *fanout.Cluster
 	admission *admission
+	refusals  *rate.Limiter
 	yielding  yielding
 	metrics   *metrics
 	// slowLog limits the log of slow searches, since in an outage every search is slow.
@@ -92,11 +94,12 @@ func New(config Config) *Service {
 	s := &Service{
 		config:       config,
 		cluster:      fanout.NewCluster(config.Maps, config.Security, config.Tree, config.Log),
-		admission:    newAdmission(config.MemoryBytes),
+		refusals:     newRefusalLimiter(),
 		slowLog:      throttle.New(2, 20),
 		largeTallies: make(chan struct{}, maxLargeTallies), sweeps: make(chan struct{}, maxSweeps),
 		probers: make(chan struct{}, maxProbers),
 	}
+	s.admission = newAdmission(config.MemoryBytes, s.cluster.Backlog)
 	s.cluster.SetInformed(config.Informed)
 	s.cluster.FailWhenCutOff(config.PartialWhenCutOff)
 	s.cluster.ShowMarks(config.Saved)

@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/base/fair"
@@ -53,21 +54,23 @@ type modelGateway struct {
 
 type modelSearch struct {
 	scatter.Scatter
-	serial                admit.Search[*modelSearch]
-	gateway               *modelGateway
-	budget                scatter.Budget
-	cost                  time.Duration
-	requests              map[uint32]*modelRequest
-	tickAt                scatter.Time
-	answered              int
-	done, congested, long bool
-	tally                 *modelTally
+	serial     admit.Search[*modelSearch]
+	gateway    *modelGateway
+	budget     scatter.Budget
+	cost       time.Duration
+	requests   map[uint32]*modelRequest
+	tickAt     scatter.Time
+	answered   int
+	done, long bool
+	tally      *modelTally
 }
 
 // modelTally is what became of the searches that arrived in one stretch of time.
 type modelTally struct {
 	waits            []time.Duration // of the complete ones
 	partial, refused int
+	pastCapacity     int           // searches that were told to save work, which the model's do not
+	refusing         time.Duration // the refused ones' waits
 	work             time.Duration // the complete ones' costs
 	requests, hedges int
 }
@@ -78,16 +81,19 @@ type model struct {
 	agenda   agenda.Agenda
 	nodes    []*modelNode
 	gateways []*modelGateway
+	// The callers take turns.
+	callers, arrivals int
 }
 
 // newModel makes groups of three nodes, which hold three shards. The slowest nodes take twice as long as the quickest.
 func newModel(nodes, gateways int, seed uint64) *model {
-	m := &model{rng: rand.New(rand.NewPCG(seed, 0)), now: time.Second}
+	m := &model{rng: rand.New(rand.NewPCG(seed, 0)), now: time.Second, callers: 1}
 	for range nodes {
 		m.nodes = append(m.nodes, &modelNode{slowness: 1 + math.Pow(m.rng.Float64(), 2), requests: map[*session]*modelRequest{}})
 	}
 	for range gateways {
-		g, known := &modelGateway{admission: admit.New[*modelSearch](160 << 20)}, make([]scatter.Node, nodes)
+		g, known := new(modelGateway), make([]scatter.Node, nodes)
+		g.admission = admit.New[*modelSearch](160<<20, func(now admit.Time) msg.Backlog { return scatter.SlowestBacklog(g.replicas, now) })
 		for i := range known {
 			known[i].Link = m.nodes[i]
 			known[i].SetUp(true)
@@ -123,16 +129,19 @@ func (m *model) vary(mean time.Duration, spread float64) time.Duration {
 }
 
 // arrive offers a search to a gateway.
-func (m *model) arrive(g *modelGateway, cost time.Duration, tally *modelTally) *modelSearch {
-	s := &modelSearch{gateway: g, cost: cost, tally: tally, budget: scatter.Budget{Arrival: m.now, Timeout: modelTimeout}}
+func (m *model) arrive(g *modelGateway, cost time.Duration, long bool, tally *modelTally) {
+	s := &modelSearch{gateway: g, cost: cost, long: long, tally: tally, budget: scatter.Budget{Arrival: m.now, Timeout: modelTimeout}}
 	s.serial.Owner = s
 	s.serial.Request = admit.Request{
-		Flow: fair.Flow{Caller: "page"}, Shards: len(m.nodes), LeastBytes: 1 << 20, Arrival: m.now, Patience: s.budget.Admit() - m.now,
+		Flow: fair.Flow{Caller: strconv.Itoa(m.arrivals % m.callers)}, Shards: len(m.nodes), LeastBytes: 1 << 20, Arrival: m.now, Patience: s.budget.Admit() - m.now, Timeout: modelTimeout,
+	}
+	m.arrivals++
+	if long {
+		s.serial.Kind.Range = 1
 	}
 	g.admission.Arrive(m.now, &s.serial)
 	m.decide(g)
 	m.after(s.serial.Patience, func() { m.overdue(s) })
-	return s
 }
 
 func (m *model) overdue(s *modelSearch) {
@@ -149,7 +158,7 @@ func (m *model) decide(g *modelGateway) {
 		if d.Start {
 			m.start(d.Search.Owner)
 		} else {
-			d.Search.Owner.tally.refused++
+			m.refuse(d.Search.Owner)
 		}
 	}
 	due := g.admission.NextTick()
@@ -162,13 +171,22 @@ func (m *model) decide(g *modelGateway) {
 	}
 }
 
+func (m *model) refuse(s *modelSearch) {
+	s.tally.refused++
+	s.tally.refusing += m.now - s.budget.Arrival
+}
+
 func (m *model) start(s *modelSearch) {
 	g := s.gateway
+	if s.serial.PastCapacity {
+		s.tally.pastCapacity++
+	}
 	s.requests = map[uint32]*modelRequest{}
 	s.Reset(scatter.Config{
 		Fleet: &g.fleet, Shards: len(m.nodes), Budget: s.budget,
 		Replicas: func(shard line.ShardID) []*scatter.Node { return g.replicas[shard] },
 	})
+	s.Expect(s.serial.Expected)
 	for shard := range m.nodes {
 		s.Begin(line.ShardID(shard), m.now)
 	}
@@ -191,7 +209,7 @@ func (m *model) tickAfter(s *modelSearch, d time.Duration) {
 
 // tick is a search's goroutine, when it wakes.
 func (m *model) tick(s *modelSearch) {
-	if m.now >= s.budget.Stop() {
+	if m.now >= s.budget.Stop() || s.NoRoom() {
 		s.Abandon(m.now)
 	}
 	next := min(s.Tick(m.now), s.budget.Stop())
@@ -205,16 +223,19 @@ func (m *model) tick(s *modelSearch) {
 	}
 	defer m.decide(s.gateway)
 	admission := s.gateway.admission
-	if s.Congested() && !s.congested {
-		s.congested = true
-		admission.Congested(m.now)
-	}
+	admission.Worked(&s.serial, s.Worked())
 	if s.Open() > 0 {
 		admission.Progress(m.now, &s.serial, s.Open())
 		m.tickAfter(s, next-m.now)
 		return
 	}
 	s.done = true
+	if s.NoRoom() {
+		admission.TurnedDown(m.now, &s.serial)
+		admission.Leave(m.now, &s.serial)
+		m.refuse(s)
+		return
+	}
 	complete := s.answered == len(m.nodes)
 	admission.Finish(m.now, &s.serial, complete)
 	admission.Leave(m.now, &s.serial)
@@ -231,7 +252,7 @@ func (m *model) tick(s *modelSearch) {
 func (m *model) send(s *modelSearch, a scatter.Action) {
 	r, node := &modelRequest{search: s, Action: a}, a.Node.Link.(*modelNode)
 	s.requests[a.Serial] = r
-	delay := m.hop()
+	delay, ask := m.hop(), msg.Ask{Budget: s.budget.Stop() - m.now, Expected: s.serial.Expected, Refusable: a.Refusable}
 	if m.rng.Float64() < modelStalls {
 		delay += modelStall
 	}
@@ -239,10 +260,17 @@ func (m *model) send(s *modelSearch, a scatter.Action) {
 		if node.cut {
 			return
 		}
+		if node.queue.full(&ask) && !r.session.unwanted.Swap(true) {
+			m.reply(r, true, func() { s.Full(r.Shard, r.Serial, "full", m.now) })
+			return
+		}
 		r.left, r.reportAt = m.vary(time.Duration(float64(s.cost)*node.slowness), shardSpread), m.now+firstProgress
 		node.overhead += modelPacket
+		if msg.TierOf(ask.Expected) > 0 {
+			r.reportAt = m.now + earlyProgress
+		}
 		node.requests[&r.session] = r
-		r.session.serve(&request{message: new(msg.Scan)}, m.clock())
+		r.session.serve(&request{message: &msg.Scan{Ask: ask}}, m.clock())
 		r.session.bulk.Store(s.long)
 		node.queue.push(task{session: &r.session})
 		m.work(node)
@@ -267,6 +295,7 @@ func (m *model) work(node *modelNode) {
 			t.session.workedNanos.Add(int64(step))
 			if r.left == 0 {
 				m.finish(r, true)
+				node.queue.pace.observe(t.session)
 			} else {
 				m.report(r)
 			}
@@ -303,10 +332,10 @@ func (m *model) reply(r *modelRequest, final bool, deliver func()) {
 		return
 	}
 	node.overhead += modelPacket
-	backlog := node.queue.backlog()
+	load := msg.Load{Worked: r.session.worked(), Backlog: node.queue.backlog()}
 	m.after(m.hop(), func() {
 		r.Node.Heard(m.now, final)
-		r.search.Backlog(r.Shard, r.Serial, backlog, m.now)
+		r.search.Load(r.Shard, r.Serial, load, m.now)
 		deliver()
 		m.tickAfter(r.search, time.Millisecond)
 	})

@@ -15,6 +15,7 @@ import (
 type scene struct {
 	name            string
 	nodes, gateways int
+	callers         int           // 1 unless set
 	cost            time.Duration // a search's mean, on the quickest node
 	load            float64       // as a share of what the slowest healthy group can serve
 	cutZone         bool          // during the flood
@@ -35,16 +36,20 @@ const (
 type sceneResult struct {
 	flood, after, long modelTally
 	capacity           float64 // searches, in the time of the flood
+	capacityOfTwoZones float64
 }
 
 func (c scene) run(seed uint64) (r *sceneResult) {
 	m := newModel(c.nodes, c.gateways, seed)
-	slowest := 0.0
+	m.callers = max(c.callers, 1)
+	slowest, slowestPair := 0.0, 0.0
 	for group := range slices.Chunk(m.nodes, 3) {
 		slowest = max(slowest, 3/(1/group[0].slowness+1/group[1].slowness+1/group[2].slowness))
+		slowestPair = max(slowestPair, 3/(1/group[1].slowness+1/group[2].slowness))
 	}
 	perSearch := float64(c.cost)*slowest + float64(3*modelPacket)
 	r = &sceneResult{capacity: float64(sceneFlood) / perSearch}
+	r.capacityOfTwoZones = r.capacity * slowest / slowestPair
 	for _, node := range m.nodes[:3] {
 		node.slowness = cmp.Or(c.sickGroup, node.slowness)
 	}
@@ -63,12 +68,12 @@ func (c scene) run(seed uint64) (r *sceneResult) {
 			tally = &r.after
 		}
 		cost := m.vary(c.cost, searchSpread)
-		m.after(at, func() { m.arrive(m.gateways[i%c.gateways], cost, tally) })
+		m.after(at, func() { m.arrive(m.gateways[i%c.gateways], cost, false, tally) })
 		at += time.Duration(m.rng.ExpFloat64() * perSearch / load)
 	}
 	for at, i := time.Duration(0), 0; c.longLoad > 0 && at < sceneFlood; i++ {
 		cost := m.vary(longCost*c.cost, searchSpread/2)
-		m.after(at, func() { m.arrive(m.gateways[i%c.gateways], cost, &r.long).long = true })
+		m.after(at, func() { m.arrive(m.gateways[i%c.gateways], cost, true, &r.long) })
 		at += time.Duration(m.rng.ExpFloat64() * longCost * perSearch / c.longLoad)
 	}
 	m.run()
@@ -97,14 +102,15 @@ func (t *modelTally) wait(share float64) time.Duration {
 }
 
 func (t *modelTally) String() string {
-	return fmt.Sprintf("%d complete (p50 %v, p99 %v), %d partial, %d busy, %.1f%% hedges",
-		len(t.waits), t.wait(0.5), t.wait(0.99), t.partial, t.refused, 100*float64(t.hedges)/float64(t.requests))
+	return fmt.Sprintf("%d complete (p50 %v, p99 %v), %d partial, %d busy, %d past capacity, %.1f%% hedges",
+		len(t.waits), t.wait(0.5), t.wait(0.99), t.partial, t.refused, t.pastCapacity, 100*float64(t.hedges)/float64(t.requests))
 }
 
 func (r *sceneResult) served() float64 { return float64(len(r.flood.waits)) / r.capacity }
 
 func (r *sceneResult) String() string {
-	return fmt.Sprintf("%.0f%% of capacity: %v; afterwards %v", 100*r.served(), &r.flood, &r.after)
+	return fmt.Sprintf("%.0f%% of capacity (%.0f%% of two zones'): %v; afterwards %v",
+		100*r.served(), 100*float64(len(r.flood.waits))/r.capacityOfTwoZones, &r.flood, &r.after)
 }
 
 // check runs a scene, which must end with a fleet that is back to normal.
@@ -144,6 +150,51 @@ func TestLongSearchesGetNoShortOneRefused(t *testing.T) {
 	})
 }
 
+func TestOverloadIsRefusedAndNotAnsweredInPart(t *testing.T) {
+	race.Skip(t, race.LongModel)
+	for _, c := range []scene{
+		{name: "too many searches", nodes: 30, gateways: 9, cost: cheapCost, load: 3},
+		{name: "a crowd of costly ones", nodes: 3, gateways: 1, cost: cheapCost, load: 0.3, longLoad: 3},
+	} {
+		t.Run(c.name, c.expectNoPartial)
+	}
+}
+
+// Two zones have room for this load: their slowest group would be 87% busy.
+func TestAFleetAtHalfItsCapacitySurvivesAZoneCut(t *testing.T) {
+	scene{nodes: 60, gateways: 9, cost: cheapCost, load: 0.5, cutZone: true}.check(t, func(r *sceneResult) bool {
+		return r.flood.partial == 0 && 20*r.flood.refused < len(r.flood.waits)
+	})
+}
+
+// The zone goes as the flood begins, which is over 3 times what the other two can serve.
+func TestAFloodWithAZoneDownIsServedWholeOrRefusedAtOnce(t *testing.T) {
+	for _, c := range []scene{
+		{name: "one caller", nodes: 30, gateways: 9, cost: cheapCost},
+		{name: "200 engineers", nodes: 30, gateways: 9, callers: 200, cost: cheapCost},
+		{name: "three nodes", nodes: 3, gateways: 1, cost: cheapCost},
+		{name: "cheaper searches", nodes: 3, gateways: 9, cost: cheapCost / 4},
+	} {
+		c.load, c.cutZone = 2, true
+		t.Run(c.name, func(t *testing.T) {
+			c.check(t, func(r *sceneResult) bool {
+				complete, meanRefusal := len(r.flood.waits), r.flood.refusing/time.Duration(r.flood.refused)
+				return float64(complete) >= 0.9*r.capacityOfTwoZones && 1000*r.flood.partial < complete && meanRefusal < 100*time.Millisecond &&
+					2*r.flood.pastCapacity > complete && r.after.pastCapacity == 0
+			})
+		})
+	}
+}
+
+func TestNothingIsRefusedOrLeftOutBelowCapacity(t *testing.T) {
+	for _, c := range []scene{{name: "a fleet", nodes: 30, gateways: 9}, {name: "three nodes", nodes: 3, gateways: 1}} {
+		c.cost, c.load = cheapCost, 0.8
+		t.Run(c.name, func(t *testing.T) {
+			c.check(t, func(r *sceneResult) bool { return r.flood.partial+r.flood.refused+r.flood.pastCapacity == 0 })
+		})
+	}
+}
+
 // BenchmarkFleet logs what the model shows at full size. Run it with -benchtime 1x.
 func BenchmarkFleet(b *testing.B) {
 	for _, c := range []scene{
@@ -152,6 +203,7 @@ func BenchmarkFleet(b *testing.B) {
 		{name: "overload", nodes: 600, gateways: 9, cost: cheapCost, load: 3},
 		{name: "costly", nodes: 600, gateways: 9, cost: dearCost, load: 3},
 		{name: "zone", nodes: 600, gateways: 9, cost: cheapCost, load: 0.5, cutZone: true},
+		{name: "zone-overload", nodes: 600, gateways: 9, callers: 200, cost: cheapCost, load: 1.5, cutZone: true},
 		{name: "sick", nodes: 600, gateways: 9, cost: cheapCost, load: 0.4, sickGroup: 10},
 		{name: "small", nodes: 3, gateways: 1, cost: cheapCost, load: 3},
 	} {

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 )
 
@@ -21,6 +22,11 @@ const (
 	bulkClass = 3
 	// One turn in fairEvery goes to the task that has waited longest, so that none starves.
 	fairEvery = 8
+	// A round is late once it has been here for one part in lateAfter of its budget. Cheaper searches might leave it no time,
+	// so the round that was late first takes three turns in four from those of its own tier, and one in four from those
+	// of a cheaper tier. It takes none from quick searches until they have a backlog of standingFrom.
+	lateAfter    = 6
+	standingFrom = 20 * time.Millisecond
 )
 
 func (s *session) class() int {
@@ -64,15 +70,17 @@ type queue struct {
 	tasks   []task // in the order that they came
 	turns   int
 	permits int
-	// backlogNanos is as of the last pop, and may be read without the workers' mutex.
-	backlogNanos atomic.Int64
+	pace    pace
+	// These are as of the last pop, and may be read without the workers' mutex.
+	aheadNanos  [msg.Tiers]atomic.Int64
+	waitedNanos atomic.Int64
 }
 
 func (q *queue) push(t task) { q.tasks = append(q.tasks, t) }
 
 // pop removes the task whose turn it is, if there is one. It passes over offers unless mayHelp is set.
 func (q *queue) pop(mayHelp bool, now time.Time) (task, bool) {
-	q.backlogNanos.Store(int64(q.estimateBacklog(now)))
+	backlog := q.estimateBacklog(now)
 	fair := q.turns%fairEvery == fairEvery-1
 	best, bestRank := -1, 0
 	for i := range q.tasks {
@@ -92,6 +100,9 @@ func (q *queue) pop(mayHelp bool, now time.Time) (task, bool) {
 	if best < 0 {
 		return task{}, false
 	}
+	if !fair && bestRank >= 0 && (backlog[0] >= standingFrom || bestRank >= 2*bulkClass) {
+		best = q.promoteLate(now, best)
+	}
 	t := q.tasks[best]
 	q.tasks = slices.Delete(q.tasks, best, best+1)
 	q.turns++
@@ -99,22 +110,20 @@ func (q *queue) pop(mayHelp bool, now time.Time) (task, bool) {
 	return t, true
 }
 
-// backlog is about how long the work that is waiting would take, without that of long searches.
-func (q *queue) backlog() time.Duration { return time.Duration(q.backlogNanos.Load()) }
-
-// estimateBacklog expects a search to need as much again as it has had. It leaves out the
-// costliest, since one search is no queue. Those that have yet to start count by how long they have waited.
-func (q *queue) estimateBacklog(now time.Time) time.Duration {
-	var sum, most, waited time.Duration
+// promoteLate returns the index of the late task that takes this turn from the one at index first, or else first.
+func (q *queue) promoteLate(now time.Time, first int) int {
+	costliest := msg.TierOf(q.tasks[first].session.expected)
+	switch q.turns % 4 {
+	case 0:
+		return first
+	case 1:
+		costliest = msg.Tiers
+	}
+	best, since := first, now
 	for i := range q.tasks {
-		t := &q.tasks[i]
-		switch s := t.session; {
-		case t.help != nil || s.unwanted.Load():
-		case s.opening:
-			waited = max(waited, now.Sub(s.queued))
-		case s.class() < bulkClass:
-			sum, most = sum+s.worked(), max(most, s.worked())
+		if t := &q.tasks[i]; t.promised() && t.session.lateAt.Before(since) && msg.TierOf(t.session.expected) <= costliest {
+			best, since = i, t.session.lateAt
 		}
 	}
-	return waited + (sum-most)/time.Duration(max(q.permits, 1))
+	return best
 }

@@ -46,11 +46,11 @@ func TestTheEarliestRequestOfAClassRunsToItsEnd(t *testing.T) {
 func TestTheBacklogLeavesOutLongSearchesAndALoneOne(t *testing.T) {
 	const ms = time.Millisecond
 	q, now := queue{permits: 2}, time.Now()
-	for _, c := range []struct{ worked, want time.Duration }{{50 * ms, 0}, {time.Second, 0}, {30 * ms, 15 * ms}} {
+	for _, c := range []struct{ worked, want time.Duration }{{32 * ms, 0}, {time.Second, 0}, {30 * ms, 15 * ms}} {
 		s := new(session)
 		s.workedNanos.Store(int64(c.worked))
 		q.push(task{session: s})
-		if got := q.estimateBacklog(now); got != c.want {
+		if got := q.estimateBacklog(now)[0]; got != c.want {
 			t.Errorf("with a search that has worked for %v, the backlog is %v", c.worked, got)
 		}
 	}

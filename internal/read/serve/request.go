@@ -21,7 +21,7 @@ const (
 	firstProgress = 8 * time.Millisecond
 	progressEvery = 25 * time.Millisecond
 	// A gateway hedges soon after the first reports, so a stall costs about as long as those take to come.
-	// With under fewShards it can afford one from nearly every request.
+	// With under fewShards it can afford one from nearly every request, and so it can for a costly search, which is dear to race.
 	fewShards, earlyProgress = 10, time.Millisecond
 )
 
@@ -41,6 +41,8 @@ type request struct {
 
 	// served is the session, for goroutines that do not run the request. It is nil again once the session is parked.
 	served atomic.Pointer[session]
+	// workedNanos is the session's, as of the request's last turn.
+	workedNanos atomic.Int64
 
 	early earlyStart
 	// provisional is set while the session's snapshot may lack saved lines, as far as the request's worker has seen.
@@ -49,6 +51,8 @@ type request struct {
 	session *session
 	logs    replica.LogMapping
 	job     Job
+	// jobEnded is set once the job has run to its end.
+	jobEnded atomic.Bool
 	// reportAt is how long after its arrival the request next reports that it is still working.
 	reportAt time.Duration
 	// barrierTime and workTime are as in msg.NodeTimes.
@@ -93,6 +97,7 @@ func (r *request) step() (ended bool) {
 		r.session.park = false
 		r.refuse(failed, err.Error())
 	case reply != nil:
+		r.jobEnded.Store(true)
 		if r.provisional && r.early.keep(reply, now) {
 			r.releaseIfOver()
 			return true
@@ -135,6 +140,7 @@ func (r *request) beginTurn() bool {
 func (r *request) endTurn() (now time.Time) {
 	now = r.session.charge(r.turn)
 	r.workTime += now.Sub(r.turn.began)
+	r.workedNanos.Store(int64(r.session.worked()))
 	return now
 }
 
@@ -151,7 +157,7 @@ func (r *request) report(now time.Time) {
 }
 
 func (r *request) firstReport() time.Duration {
-	if r.session.shards < fewShards {
+	if r.session.shards < fewShards || msg.TierOf(r.message.Asking().Expected) > 0 {
 		return earlyProgress
 	}
 	return firstProgress
@@ -247,7 +253,8 @@ func (r *request) finish(how outcome, reply msg.Reply) {
 
 func (r *request) hold(reply msg.Reply) {
 	answer := reply.Answering()
-	answer.Attempt, answer.Backlog = r.message.Asking().Attempt, r.server.workers.queue.backlog()
+	answer.Attempt = r.message.Asking().Attempt
+	answer.Load = msg.Load{Worked: time.Duration(r.workedNanos.Load()), Backlog: r.server.workers.queue.backlog()}
 	_ = r.id.conn.Hold(r.id.search, reply) // the gateway sees a closed connection
 }
 

@@ -151,6 +151,9 @@ func (s *Server) accept(c *wire.Conn, id uint64, m msg.Request) {
 	switch {
 	case full:
 		r.refuse(refused, "too many searches are waiting")
+	case s.workers.queue.full(ask):
+		r.finish(refused, &msg.ReadRefused{Reason: "the node has no time for the search", Full: true})
+		c.FlushNow()
 	case ask.Datasets == "":
 		r.refuse(refused, "the request names no dataset")
 	case s.config.Stall.strikes():

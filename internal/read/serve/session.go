@@ -34,10 +34,14 @@ type session struct {
 	park bool
 	age  int // sweeps since it was parked
 
-	// The workers' mutex guards these two. queued is when the current round joined the queue. opening is set until its
+	// The workers' mutex guards these. queued is when the current round joined the queue. opening is set until its
 	// first turn, unless it is broad. That turn is in class 0, since a costly search's later rounds mostly want only a few lines.
 	queued  time.Time
 	opening bool
+	// broad and expected are as in the round's msg.Ask. lateAt is when the round becomes late.
+	broad    bool
+	expected time.Duration
+	lateAt   time.Time
 
 	// Helpers and the queue read these too.
 	workedNanos atomic.Int64
@@ -50,9 +54,10 @@ type session struct {
 func (s *session) serve(r *request, now time.Time) {
 	s.request = r
 	r.served.Store(s)
-	broad := r.message.Asking().Broad
-	s.queued, s.opening = now, !broad && r.job == nil
-	if broad {
+	ask := r.message.Asking()
+	s.queued, s.opening = now, !ask.Broad && r.job == nil
+	s.broad, s.expected, s.lateAt = ask.Broad, ask.Expected, now.Add(ask.Budget/lateAfter)
+	if s.broad {
 		s.bulk.Store(true)
 	}
 }

@@ -214,6 +214,8 @@ func (w *workers) next(last task, ended bool) (task, bool) {
 	}
 	if !ended {
 		w.queue.push(last)
+	} else if last.request != nil && last.request.jobEnded.Load() {
+		w.queue.pace.observe(last.session)
 	}
 	if w.closed {
 		return task{}, false

@@ -49,6 +49,10 @@ type Ask struct {
 	Datasets line.DatasetList
 	// Broad work yields to narrow work.
 	Broad bool
+	// Expected is how long the whole search is likely to hold a worker. It counts towards the node's Backlog.
+	Expected time.Duration
+	// Refusable says that the search has only begun, and can still be refused as busy if the node has no time for it.
+	Refusable bool
 	// Marks are as in Witness.
 	Marks shardmap.Marks
 	// Seen are the marks in the gateway's map, unless Marks imply them, and then any as in Witness's WithEnded.
@@ -69,6 +73,8 @@ func (a *Ask) WalkAsk(c *pb.Codec) {
 		a.Seen.Field(c, 7)
 		pb.Uint(c, 8, &a.Deletions)
 		pb.String(c, 9, &a.Datasets)
+		pb.Uint(c, 10, &a.Expected)
+		pb.Bool(c, 11, &a.Refusable)
 	})
 }
 
@@ -88,8 +94,8 @@ type Answer struct {
 	Loss Loss
 	// Shards is as in shardmap.Fence.
 	Shards int
-	// Backlog is how long searches have been waiting for a processor on the node.
-	Backlog time.Duration
+	// Load is set in every reply, and not in its parts.
+	Load Load
 	// Times is set in the reply that answers a request, and not in its parts.
 	Times NodeTimes
 }
@@ -102,7 +108,9 @@ func (a *Answer) WalkAnswer(c *pb.Codec) {
 	a.walk(c)
 	pb.Bool(c, 3, &a.Unproven)
 	pb.Nested(c, 4, func() { a.Loss.walk(c) })
-	pb.Uint(c, 5, &a.Backlog)
+	if c.Decoding() || a.Load != (Load{}) {
+		pb.Struct(c, 5, &a.Load)
+	}
 	if c.Decoding() || a.Times != (NodeTimes{}) {
 		pb.Struct(c, 6, &a.Times)
 	}
@@ -192,12 +200,15 @@ func (m *Lines) Walk(c *pb.Codec) {
 type ReadRefused struct {
 	Answer
 	Reason string
+	// Full says that the node has no time for a refusable request.
+	Full bool
 }
 
 func (*ReadRefused) Kind() Kind { return 42 }
 func (m *ReadRefused) Walk(c *pb.Codec) {
 	m.WalkAnswer(c)
 	pb.String(c, 8, &m.Reason)
+	pb.Bool(c, 9, &m.Full)
 }
 
 // Working is the one reply that is not final: long work is making progress.

@@ -82,7 +82,7 @@ func (j *judge) parse(r *history.Read) *answer {
 
 func (j *judge) checkSummary(a *answer) {
 	s := &a.summary
-	if refused := s.Status == busy; refused != (a.Code == http.StatusTooManyRequests) || refused && (a.RetryAfter == "" || len(a.Lines) > 0) {
+	if refused := s.Status == busy && a.part == ""; refused != (a.Code == http.StatusTooManyRequests) || refused && (a.RetryAfter == "" || len(a.Lines) > 0) {
 		j.wrong(Protocol, a, "HTTP %d with Retry-After %q and %d lines", a.Code, a.RetryAfter, len(a.Lines))
 	}
 	if !a.Count && s.Lines != len(a.Lines) {

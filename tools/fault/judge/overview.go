@@ -37,10 +37,14 @@ func (j *judge) checkOverview(page *answer, available bool) {
 		}
 		a := j.asCount(page, p)
 		j.checkComplete(a, available)
-		switch i {
-		case 0:
+		switch {
+		case p.Summary.Status == busy:
+			if i == 0 || len(p.Names)+len(p.Values)+len(p.Summary.Answered) > 0 {
+				j.wrong(Protocol, a, "only a field list may be left out, and it must be empty: %s", raw)
+			}
+		case i == 0:
 			j.checkCount(a)
-		case 1:
+		case i == 1:
 			j.checkNames(a, p.Names)
 		default:
 			j.checkValues(a, p)
@@ -54,7 +58,7 @@ func (j *judge) asCount(page *answer, p *part) *answer {
 	read.Count, read.Lines = true, nil
 	a := &answer{Read: &read, summary: p.Summary, counts: p.counts, beyondCut: page.beyondCut, part: "after the lines, "}
 	j.report.Tally["parts of overviews "+a.summary.Status]++
-	if !a.judged() || !a.summary.From.Equal(page.summary.From) || !a.summary.To.Equal(page.summary.To) {
+	if !a.judged() && a.summary.Status != busy || !a.summary.From.Equal(page.summary.From) || !a.summary.To.Equal(page.summary.To) {
 		j.wrong(Range, a, "it covers %v to %v, and the lines %v to %v", a.summary.From, a.summary.To, page.summary.From, page.summary.To)
 	}
 	j.checkSummary(a)

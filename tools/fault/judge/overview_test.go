@@ -31,8 +31,21 @@ func (s *sample) overview(record int, changed changes) *history.Read {
 		{"field": "batch", "total": 2 * batchSize, "values": []counted{{Value: "0", Count: batchSize}, {Value: "1", Count: batchSize}}},
 	}
 	maps.Copy(parts[record], changed)
+	if changed["summary"] == busy {
+		var leftOut summary
+		if err := json.Unmarshal(last.Summary, &leftOut); err != nil {
+			panic(err)
+		}
+		for _, shard := range leftOut.Answered {
+			leftOut.Missing = append(leftOut.Missing, missingShard{Shard: shard, Reason: "left out"})
+		}
+		leftOut.Status, leftOut.Answered = busy, nil
+		parts[record]["summary"] = leftOut
+	}
 	for i, kind := range []string{"histogram", "fields", "fields"} {
-		parts[i]["summary"] = last.Summary
+		if parts[i]["summary"] == nil {
+			parts[i]["summary"] = last.Summary
+		}
 		r.Parts = append(r.Parts, marshal(changes{kind: parts[i]}))
 	}
 	return r
@@ -51,11 +64,14 @@ func TestEachRecordOfAnOverviewIsJudged(t *testing.T) {
 		"a bound too low": {Exact, func(s *sample) {
 			s.overview(2, changes{"values": firstValue, "truncated": true, "unlisted_at_most": 1})
 		}},
-		"a value left out":    {Exact, func(s *sample) { s.overview(2, changes{"values": firstValue}) }},
-		"a wrong step":        {Exact, func(s *sample) { s.overview(0, changes{"buckets": []counted{{Time: s.Start, Count: 2 * batchSize}}}) }},
-		"a name left out":     {Present, func(s *sample) { s.overview(1, changes{"names": []string{"host"}}) }},
-		"another field":       {Protocol, func(s *sample) { s.overview(2, changes{"field": "host"}) }},
-		"only the lines came": {Protocol, func(s *sample) { s.overview(0, nil).Parts = nil }},
+		"a value left out":            {Exact, func(s *sample) { s.overview(2, changes{"values": firstValue}) }},
+		"a wrong step":                {Exact, func(s *sample) { s.overview(0, changes{"buckets": []counted{{Time: s.Start, Count: 2 * batchSize}}}) }},
+		"a name left out":             {Present, func(s *sample) { s.overview(1, changes{"names": []string{"host"}}) }},
+		"another field":               {Protocol, func(s *sample) { s.overview(2, changes{"field": "host"}) }},
+		"a list left out":             {"", func(s *sample) { s.overview(2, changes{"summary": busy, "values": nil}).Timeout = time.Second }},
+		"a busy list that has values": {Protocol, func(s *sample) { s.overview(2, changes{"summary": busy}) }},
+		"a busy histogram":            {Protocol, func(s *sample) { s.overview(0, changes{"summary": busy}) }},
+		"only the lines came":         {Protocol, func(s *sample) { s.overview(0, nil).Parts = nil }},
 	} {
 		s := newSample()
 		c.spoil(s)

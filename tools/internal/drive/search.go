@@ -37,6 +37,12 @@ func (j *Job) Complete() bool {
 	return true
 }
 
+// LacksOnlyLists says whether the lines and the histogram were complete, and the field lists busy.
+func (j *Job) LacksOnlyLists() bool {
+	a := j.Answers
+	return len(a) > histogramAnswer+1 && a[linesAnswer].Status == oracle.Complete && a[histogramAnswer].Status == oracle.Complete && a[len(a)-1].Status == oracle.Busy
+}
+
 // Wait is the time from the intended start to the last byte. An answer that is
 // not complete counts as taking at least its timeout, so failing fast gains nothing.
 func (j *Job) Wait() (wait time.Duration) {

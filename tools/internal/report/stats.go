@@ -36,6 +36,8 @@ type Jobs struct {
 	Jobs     int `json:"jobs"`
 	Complete int `json:"complete"`
 	Busy     int `json:"busy"`
+	// NoLists counts those whose lines and histogram were complete, and whose field lists were left out. They are among the Busy.
+	NoLists int `json:"no_lists"`
 	Latency
 	Lines           int64 `json:"lines"`
 	ShardRequests   int   `json:"shard_requests"`
@@ -51,6 +53,9 @@ func (s *Jobs) add(job *drive.Job) {
 	}
 	if slices.ContainsFunc(job.Answers, func(a oracle.Answer) bool { return a.Status == oracle.Busy }) {
 		s.Busy++
+	}
+	if job.LacksOnlyLists() {
+		s.NoLists++
 	}
 	for i := range job.Answers {
 		a := &job.Answers[i]

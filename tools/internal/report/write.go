@@ -77,6 +77,9 @@ func (r *Report) Print(out io.Writer) {
 }
 
 func (r *Report) printNotes(out io.Writer) {
+	if n := r.Overall.Jobs.NoLists; n > 0 {
+		fmt.Fprintf(out, "%d of the busy jobs got their lines and histogram, and lacked only the field lists\n", n)
+	}
 	for _, kind := range []string{drive.FloodKind, drive.SlowReaderKind} {
 		if j := r.Kinds[kind]; j != nil {
 			fmt.Fprintf(out, "%s: %d begun, %d complete, %d busy, %.0f lines/s in all\n", kind, j.Jobs, j.Complete, j.Busy, ratio(j.Lines, r.Overall.Seconds))

@@ -43,6 +43,8 @@ export class FieldsPanel {
   #counting = new Set();
   /** Whether the range is this search's. No values are counted before that. */
   #ready = false;
+  /** A busy cluster left the lists out of the overview. Asking for them apart would cost it more, so that takes a click. */
+  #leftOut = false;
   #request = new Latest();
   #signal = this.#request.next();
 
@@ -73,6 +75,8 @@ export class FieldsPanel {
     this.#values.clear();
     this.#counting.clear();
     this.#ready = false;
+    if (this.#leftOut) fill(this.#note);
+    this.#leftOut = false;
     this.element.classList.add('stale');
   }
 
@@ -105,8 +109,23 @@ export class FieldsPanel {
     else this.#takeNames(fields);
   }
 
+  /** Notes that the overview has no lists. The last search's names stay. */
+  leaveOut() {
+    const load = () => {
+      this.#leftOut = false;
+      fill(this.#note);
+      this.load(this.#range);
+    };
+    this.#leftOut = true;
+    fill(this.#note, 'The cluster is busy, so the fields were left out. ', button('Load fields', load, { class: 'quiet small' }));
+  }
+
   /** @param {Fields} fields */
   #takeNames({ names = [], truncated, summary }) {
+    if (summary.status === 'busy') {
+      this.leaveOut();
+      return;
+    }
     this.#shardsMissing = summary.status === 'partial';
     this.names = [...leading.filter((name) => names.includes(name)), ...names.filter((name) => !leading.includes(name))];
     fill(this.#note, caveat(summary) || (truncated ? 'There are more fields than can be listed.' : names.length === 0 && 'No fields in this time range.'));
@@ -121,7 +140,7 @@ export class FieldsPanel {
     this.#range = range;
     try {
       // Names do not depend on the query, so they are not cut at its newest line.
-      if (!hasNames) this.#takeNames(await ask('fields', { from: range.from, to: state.to && range.to }, signal));
+      if (!hasNames && !this.#leftOut) this.#takeNames(await ask('fields', { from: range.from, to: state.to && range.to }, signal));
     } catch (error) {
       if (signal.aborted) return;
       fill(this.#note, messageOf(error));
@@ -134,7 +153,7 @@ export class FieldsPanel {
   async #loadValues() {
     const signal = this.#signal;
     const waited = setTimeout(() => this.#settle(signal), 300);
-    for (const name of this.names) {
+    for (const name of this.#leftOut ? [] : this.names) {
       if (this.#open.has(name) && !this.#values.has(name) && this.element.offsetWidth > 0 && !signal.aborted) await this.#loadField(name);
     }
     clearTimeout(waited);
@@ -188,7 +207,7 @@ export class FieldsPanel {
   /** @param {string} name */
   #topValues(name) {
     const reply = this.#values.get(name);
-    if (typeof reply !== 'object') return h('p', 'muted', reply ?? 'Counting…');
+    if (typeof reply !== 'object') return h('p', 'muted', reply ?? (this.#leftOut && !this.#counting.has(name) ? 'Left out: the cluster is busy' : 'Counting…'));
     const { values = [], total = 0, truncated, unlisted_at_most: unlisted = 0, summary } = reply;
     const extent = unlisted > (values.at(-1)?.count ?? 0) ? `Others may have up to ${compact(unlisted)} each.` : `Only the commonest ${values.length}.`;
     const shown = this.#expanded.has(name) ? values : values.slice(0, fewValues);

@@ -287,6 +287,10 @@ export class SearchView {
     const got = { histogram: false, names: false };
     try {
       for await (const { histogram, fields } of this.results.rest ?? []) {
+        if (fields?.summary.status === 'busy') {
+          this.fields.leaveOut();
+          continue;
+        }
         if (!shardsMissing && lacksShards((histogram ?? fields)?.summary ?? null)) continue;
         if (histogram) this.#histogram.show(histogram, step, range);
         if (fields) this.fields.take(fields, range);

@@ -1,0 +1,44 @@
+package msg
+
+import (
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/pb"
+)
+
+// Tier sorts searches by their expected cost. Those of tier 0 are cheap, and the others costly.
+type Tier int
+
+// Tiers is the number of tiers.
+const Tiers Tier = 3
+
+// TierCosts is the work, on one shard, that admission allows for in each tier.
+var TierCosts = [Tiers]time.Duration{64 * time.Millisecond, 256 * time.Millisecond, 1024 * time.Millisecond}
+
+// TierOf leaves room for a search to cost several times what is expected.
+func TierOf(expected time.Duration) Tier {
+	const margin = 4
+	t := Tier(0)
+	for t < Tiers-1 && expected > TierCosts[t]/margin {
+		t++
+	}
+	return t
+}
+
+// Backlog is how long a node needs for the waiting work, of all gateways, that would
+// go before a new search. Cheap searches go first, so that depends on the new one's tier.
+type Backlog [Tiers]time.Duration
+
+// Load is what every reply tells admission.
+type Load struct {
+	// Worked is how long the search has held the node's workers for this shard, so far.
+	Worked  time.Duration
+	Backlog Backlog
+}
+
+func (l *Load) Walk(c *pb.Codec) {
+	pb.Uint(c, 1, &l.Worked)
+	for i := range l.Backlog {
+		pb.Uint(c, pb.Number(2+i), &l.Backlog[i])
+	}
+}

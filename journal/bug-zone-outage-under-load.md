@@ -1,6 +1,6 @@
 # With a zone down, a busy cluster gives partial answers
 
-State: open
+State: fixed
 
 **Found by** a run on 600 machines.
 
@@ -10,8 +10,11 @@ cut off. An earlier build had completed about half. On 30 machines with plain li
 **Cause.** Two replicas take the work of three, and the slowest pair becomes [an overloaded group](bug-overload-answers-partial.md). One gateway's
 machine was also faulty in that run.
 
-**What a fix needs.** Refusing the excess, or cheaper searches. In the model, a fleet under about 40% of its capacity loses a zone with every answer
-complete.
+A second cause showed in the model. A request that had gone to a node just cut off was never moved, if the other shards were slow: that passed for overload.
+
+**Fix.** Admission goes by the slowest shard's backlog, on the replicas that answer. So the excess is refused, from the first reports after the cut.
+A silent node now counts as gone whenever another replica of the shard still speaks. In the model, a cut at half of the capacity gives no partial answer,
+and 1 to 3% are refused. It has not been run on 600 machines.
 
 **What failed or was guessed wrong.** [Three causes of the earlier collapse](fleet-overload.md) were removed. The model's test of a cut failed at half
 of the capacity, and its load was lowered to 0.4. This test has the load that failed.
@@ -27,7 +30,7 @@ two minutes of history, no field lists, and no check of the answers' lines. The 
 | a zone and the controller cut off: a fifth of the links each second, and those within control last | 10 | 513 of 649 | 608 of 608 |
 | the stretches after each of those | 4 to 7 | 877 of 877 | 875 of 875 |
 
-This does not clear the bug. The load was 10 to 15% of what the cluster completed in overload, and a shard held about 12,000 lines, against 3.6 million on the 600 machines.
+Those runs came before the fix, and did not show the bug. The load was 10 to 15% of what the cluster completed in overload, and a shard held about 12,000 lines, against 3.6 million on the 600 machines.
 When calm, the nodes used 4.4 to 5.7 cores in all, and those of 0.1.0 used 3.0 to 3.5, so they may have less room to lose a zone. And since all nodes shared the cores,
 losing a zone took no processors away.
 
@@ -41,6 +44,6 @@ they completed in overload:
 | killed | 574, 27, 0 | 583, 0, 0 |
 | cut off link by link, with the controller | 982, 18, 0 | 976, 0, 0 |
 
-The cut began while 603db3e was [still recovering from loading the history](bug-overload-answers-partial.md), which may explain its four. No fix was tried after these runs.
+The cut began while 603db3e was [still recovering from loading the history](bug-overload-answers-partial.md), which may explain its four.
 
-**Test.** `TestAFleetAtHalfItsCapacitySurvivesAZoneCut` in `internal/read/serve`.
+**Test.** `TestAFleetAtHalfItsCapacitySurvivesAZoneCut` and `TestAFloodWithAZoneDownIsServedWholeOrRefusedAtOnce` in `internal/read/serve`.

@@ -21,7 +21,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Beside a sender whose clock is ahead, a tail leaves out lines that are on time, with a gap](bug-tail-skips-beside-wrong-clock.md)
 - [Two control members that go back to old copies crash](bug-two-old-control-disks-crash.md)
 - [A node that reaches control but not its peers is never replaced](bug-unreachable-node-is-kept.md)
-- [With a zone down, a busy cluster gives partial answers](bug-zone-outage-under-load.md)
 
 ## Cannot be fixed
 
@@ -536,3 +535,4 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Words after escapes, Hangul, accents, numbers and arrays match wrongly](bug-wrong-matches.md)
 - [The test of a yield fails when one thread loses its processor](bug-yield-test-counts-one-stall.md)
 - [After a click on the time zone, statistics keep the other zone's times](bug-zone-button-leaves-old-times.md)
+- [With a zone down, a busy cluster gives partial answers](bug-zone-outage-under-load.md)

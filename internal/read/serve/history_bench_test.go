@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"flag"
+	"iter"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -64,18 +65,11 @@ func fillHistory(b *testing.B, g *gen.Generator, stores []*store.Store) {
 func makeSegment(g *gen.Generator, pos line.Pos, end time.Time) []byte {
 	var tables []segment.Source
 	table := segment.NewMemtable(pos)
-	for generated := range g.Batches(end.Add(-min(*historyKept, *historyWindow)), end) {
-		records := generated.Records
-		if len(records) == 0 {
-			continue
-		}
+	for batch := range historyBatches(g, end.Add(-min(*historyKept, *historyWindow)), end) {
 		if table.Full() {
 			tables = append(tables, table.Snapshot())
 			table = segment.NewMemtable(pos)
 		}
-		byTime := func(a, b line.Record) int { return cmp.Compare(a.Time, b.Time) }
-		batch := line.Batch{Lines: uint32(len(records)), Arrival: end.UnixNano(), Payload: segment.EncodeBatch(records)}
-		batch.MinTime, batch.MaxTime = slices.MinFunc(records, byTime).Time, slices.MaxFunc(records, byTime).Time
 		binary.BigEndian.PutUint64(batch.ID[:], uint64(pos)*0x9e3779b97f4a7c15)
 		must(0, table.Add(pos, &batch))
 		pos++
@@ -83,6 +77,24 @@ func makeSegment(g *gen.Generator, pos line.Pos, end time.Time) []byte {
 	var file bytes.Buffer
 	must(0, segment.Write(&file, nil, append(tables, table.Snapshot())...))
 	return file.Bytes()
+}
+
+// historyBatches yields the batches of a range of time, without IDs.
+func historyBatches(g *gen.Generator, start, end time.Time) iter.Seq[line.Batch] {
+	byTime := func(a, b line.Record) int { return cmp.Compare(a.Time, b.Time) }
+	return func(yield func(line.Batch) bool) {
+		for generated := range g.Batches(start, end) {
+			records := generated.Records
+			if len(records) == 0 {
+				continue
+			}
+			batch := line.Batch{Lines: uint32(len(records)), Arrival: end.UnixNano(), Payload: segment.EncodeBatch(records)}
+			batch.MinTime, batch.MaxTime = slices.MinFunc(records, byTime).Time, slices.MaxFunc(records, byTime).Time
+			if !yield(batch) {
+				return
+			}
+		}
+	}
 }
 
 // evict drops the files of some replicas from the page cache.

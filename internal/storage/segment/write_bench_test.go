@@ -39,6 +39,7 @@ func BenchmarkWrite(b *testing.B) {
 				lines += sealed[len(sealed)-1].Info().Lines
 			}
 			last := memtableOf(b, 1, batches)
+			b.Run("encode", func(b *testing.B) { benchmarkEncode(b, last.Info().Lines, batches) })
 			b.Run("append", func(b *testing.B) {
 				benchmarkStage(b, last.Info().Lines, func(func() error) (err error) {
 					table := last.Next(1)
@@ -68,6 +69,23 @@ func BenchmarkWrite(b *testing.B) {
 			})
 		})
 	}
+}
+
+func benchmarkEncode(b *testing.B, lines int64, batches []*line.Batch) {
+	var decoded [][]line.Record
+	for _, batch := range batches {
+		records, err := DecodeBatch(batch.Payload)
+		if err != nil {
+			b.Fatal(err)
+		}
+		decoded = append(decoded, records)
+	}
+	benchmarkStage(b, lines, func(func() error) error {
+		for _, records := range decoded {
+			EncodeBatch(records)
+		}
+		return nil
+	})
 }
 
 func benchmarkDigest(b *testing.B, lines int64, sources ...Source) {

@@ -25,6 +25,23 @@ const (
 // maxIndexBytes bounds the index of a merge's words. Text whose words all differ, such as base64, takes up to ten times its size there.
 const maxIndexBytes = 256 << 20
 
+// splitValues is a column's values in their split form.
+type splitValues struct {
+	*intern.List
+	splitter *pattern.Splitter
+	// whole, if it is not nil, has the same values as they were, which spares joining those that make no group.
+	whole *intern.List
+}
+
+// wholeValues returns a column's dictionary if the only input is a memory table, and otherwise nil.
+func (b *builder) wholeValues(column int) *intern.List {
+	holder, ok := b.inputs[0].Cursor.(interface{ EntryList(column int) *intern.List })
+	if !ok || len(b.inputs) > 1 {
+		return nil
+	}
+	return holder.EntryList(column)
+}
+
 // readSplit calls visit with the split forms of the entries of an input's column, as Cursor.Entries does with the entries.
 func (b *builder) readSplit(in *input, column int, splitter *pattern.Splitter, visit func(values []string)) {
 	split := func(values []string) {
@@ -73,31 +90,35 @@ func (b *builder) stretches(keys []uint32) iter.Seq2[int, int] {
 
 // writeEntries adds the split values with the given numbers to a column's dictionary. patternOf has the pattern at each place
 // of numbers, and equal ones are together. It puts the numbers in the order of their entries, which is with the groups first.
-func (b *builder) writeEntries(col *column, values *intern.List, splitter *pattern.Splitter, numbers, patternOf []uint32) {
+func (b *builder) writeEntries(col *column, values splitValues, numbers, patternOf []uint32) {
 	grouped, others := numbers[:0], intern.Reserve[uint32](b.arena, len(numbers))
 	for from, to := range b.stretches(patternOf) {
-		p, same := splitter.Patterns.At(int(patternOf[from])), numbers[from:to]
+		p, same := values.splitter.Patterns.At(int(patternOf[from])), numbers[from:to]
 		omitted := pattern.Omitted(p)
 		for _, number := range same {
 			b.meter.Spend(1)
-			b.noteEntry(len(values.At(int(number))) + omitted)
+			b.noteEntry(values.Size(int(number)) + omitted)
 		}
 		if !makesGroup(p, len(same)) {
 			others = append(others, same...)
 			continue
 		}
-		b.groupWriter.Add(p, values, same, col.Entries)
+		b.groupWriter.Add(p, values.List, same, col.Entries)
 		col.Entries += len(same)
 		grouped = append(grouped, same...)
 	}
 	copy(numbers[len(grouped):], others)
 	col.groups.Count = b.groupWriter.Len() - col.groups.First
-	var room []byte
-	b.writeRun(col, values, others, func(split string) {
-		v := splitter.Join(split, &room)
+	write := func(v string) {
 		b.textWriter.Add(v)
 		b.indexWithIDs(v)
-	})
+	}
+	if values.whole != nil {
+		b.writeRun(col, values.whole, others, write)
+	} else {
+		var room []byte
+		b.writeRun(col, values.List, others, func(split string) { write(values.splitter.Join(split, &room)) })
+	}
 	intern.Free(b.arena, others)
 }
 
@@ -238,7 +259,7 @@ func (b *builder) writeValues(col *column, f *field, numbers []uint32) {
 	}
 	patternOf := b.pick(byNumber, numbers)
 	intern.Free(b.arena, byNumber)
-	b.writeEntries(col, &f.values.List, f.splitter, numbers, patternOf)
+	b.writeEntries(col, splitValues{&f.values.List, f.splitter, f.whole}, numbers, patternOf)
 	intern.Free(b.arena, patternOf)
 }
 

@@ -17,6 +17,8 @@ type field struct {
 	splitter *pattern.Splitter
 	// distinct says that the values come from one dictionary, so they need no hashing.
 	distinct bool
+	// whole is that dictionary, if it lies in memory.
+	whole *intern.List
 }
 
 // fieldPlan says which fields get columns.
@@ -49,6 +51,9 @@ func (b *builder) readValues(f *field, in *input, column int) (recoded []uint32)
 		for _, number := range numbers {
 			recoded = append(recoded, number+1)
 		}
+	}
+	if f.distinct {
+		f.whole = b.wholeValues(column)
 	}
 	if f.splitter == nil {
 		in.Entries(column, add)
@@ -91,7 +96,7 @@ func (b *builder) startField(plan *fieldPlan, name string) *field {
 	f := plan.current
 	f.values.Reset()
 	f.splitter.Patterns.Reset()
-	f.distinct = len(b.inputs) == 1 && len(plan.promoted[name]) == 0
+	f.whole, f.distinct = nil, len(b.inputs) == 1 && len(plan.promoted[name]) == 0
 	if !f.distinct {
 		f.values.Reserve(b.entriesOf(name))
 	}

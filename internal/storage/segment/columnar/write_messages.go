@@ -68,7 +68,7 @@ func (b *builder) writeMessages(order []uint32, fields *fieldPlan) {
 	col := &b.columns[table.Message]
 	col.groups.First = b.groupWriter.Len()
 	for from, to := range b.stretches(sections) {
-		b.writeEntries(col, &messages, splitter, order[from:to], patternOf[from:to])
+		b.writeEntries(col, splitValues{&messages, splitter, b.wholeValues(table.Message)}, order[from:to], patternOf[from:to])
 	}
 	col.Rows, b.byRow = b.lines, order
 	b.info.MessageBytes = b.info.TextBytes // No other column is written yet.

@@ -110,10 +110,16 @@ func (s *streams) add(f *field, codes, before, after []uint32) bool {
 	latest := make([]uint32, f.values.Len()+1) // the last new stream of each code, which spares most look-ups
 	for from := 0; from < len(codes); from += pieceItems {
 		s.meter.Spend(pieceItems)
-		for i := from; i < min(from+pieceItems, len(codes)); i++ {
-			stream, code := before[i], codes[i]
-			if codeOf[stream] == code || codeOf[stream] == unseen {
-				codeOf[stream], after[i] = code, stream
+		some := after[from:min(from+pieceItems, len(codes))]
+		copy(some, before[from:])
+		for i := 0; ; i++ {
+			i += agreeing(codeOf, some[i:], codes[from+i:])
+			if i == len(some) {
+				break
+			}
+			stream, code := some[i], codes[from+i]
+			if codeOf[stream] == unseen {
+				codeOf[stream] = code
 				continue
 			}
 			child, known := latest[code], true
@@ -128,7 +134,7 @@ func (s *streams) add(f *field, codes, before, after []uint32) bool {
 				split[pair{stream, code}] = child
 				codeOf, parents = append(codeOf, code), append(parents, stream)
 			}
-			after[i], latest[code] = child, child
+			some[i], latest[code] = child, child
 		}
 	}
 	for i := range s.codes {
@@ -136,6 +142,18 @@ func (s *streams) add(f *field, codes, before, after []uint32) bool {
 	}
 	s.count, s.codes = len(parents), append(s.codes, codeOf)
 	return true
+}
+
+// agreeing returns how many of the first codes are those that their streams have.
+//
+//go:noinline
+func agreeing(codeOf, streams, codes []uint32) int {
+	for i, code := range codes[:len(streams)] {
+		if codeOf[streams[i]] != code {
+			return i
+		}
+	}
+	return len(streams)
 }
 
 // sort numbers the streams so that those which share a value are mostly neighbours, and returns the new number of each.

@@ -110,7 +110,9 @@ func (b *Builder) Write(out *page.Writer, meter *query.Meter) Filter {
 	filter := make([]byte, f.Buckets*bucketBytes)
 	for _, keys := range b.keys.Chunks() {
 		meter.Spend(4 * len(keys))
-		for _, key := range keys {
+		for k, key := range keys {
+			const ahead = 16
+			intern.Prefetch(&filter[bucketOf(keys[min(k+ahead, len(keys)-1)], f.Buckets)*bucketBytes])
 			bucket := (*[bucketBytes]byte)(filter[bucketOf(key, f.Buckets)*bucketBytes:])
 			for i, places := 0, bitsOf(key); i < probes; i, places = i+1, places>>9 {
 				bucket[places>>3&63] |= 1 << (places & 7)

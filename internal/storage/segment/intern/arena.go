@@ -16,9 +16,9 @@ type Arena struct {
 	mapped [][]byte
 }
 
-// LeastMappedBytes is more than the lists of one memory table take, which the heap reuses from one to the next.
-// Tests lower it, so that a small list is also gone once it is freed.
-var LeastMappedBytes = 1 << 20
+// LeastMappedBytes is the size from which a list lies outside the heap.
+// Tests lower it, so that a small list is gone once it is freed.
+var LeastMappedBytes = leastSpareBytes
 
 // bytesAtOnce is how much memory is cleared or given back between two reports to the Meter, each of workAtOnce.
 // In a virtual machine whose host takes back free memory, clearing that much can take over 2 ms.
@@ -26,26 +26,45 @@ const bytesAtOnce, workAtOnce = 256 << 10, 1 << 16
 
 // Make returns n zeros, which must not be used after Free or Close. T may have no pointers.
 func Make[T any](a *Arena, n int) []T {
-	list := Reserve[T](a, n)[:n]
-	for some := range slices.Chunk(a.memoryOf(unsafe.Pointer(unsafe.SliceData(list))), bytesAtOnce) {
-		fillPages(some)
+	memory, used := a.take(n * int(unsafe.Sizeof(*new(T))))
+	if memory == nil {
+		return make([]T, n)
+	}
+	for some := range slices.Chunk(memory, bytesAtOnce) {
+		if used {
+			clear(some)
+		} else {
+			fillPages(some)
+		}
 		a.Meter.Spend(workAtOnce)
 	}
-	return list
+	return unsafe.Slice((*T)(unsafe.Pointer(&memory[0])), n)
 }
 
-// Reserve returns an empty list with room for n items. It is like one from Make, but takes memory only as it grows.
+// Reserve returns an empty list with room for n items, which have any values. It is like one from Make, but takes memory only as it grows.
 func Reserve[T any](a *Arena, n int) []T {
-	size := n * int(unsafe.Sizeof(*new(T)))
-	if a == nil || size < LeastMappedBytes {
-		return make([]T, 0, n)
-	}
-	memory := mapMemory(size)
+	memory, _ := a.take(n * int(unsafe.Sizeof(*new(T))))
 	if memory == nil {
 		return make([]T, 0, n)
 	}
-	a.mapped = append(a.mapped, memory)
 	return unsafe.Slice((*T)(unsafe.Pointer(&memory[0])), n)[:0]
+}
+
+// take returns so many bytes, and whether they have been used before. It returns nil if the heap is to give them.
+func (a *Arena) take(size int) (_ []byte, used bool) {
+	if a == nil || size < LeastMappedBytes {
+		return nil, false
+	}
+	memory := spares.take(size)
+	used = memory != nil
+	if !used {
+		memory = mapMemory(size + size/8) // The next table may be a little larger.
+	}
+	if memory == nil {
+		return nil, false
+	}
+	a.mapped = append(a.mapped, memory)
+	return memory[:size], used
 }
 
 // memoryOf returns the mapped memory that starts at an address, or nil.
@@ -67,12 +86,21 @@ func Free[T any](a *Arena, list []T) {
 	if memory == nil {
 		return
 	}
-	for some := range slices.Chunk(memory, bytesAtOnce) {
-		dropPages(some)
-		a.Meter.Spend(workAtOnce / 8)
+	a.forget(memory)
+	unwanted := spares.put(memory)
+	a.mapped = append(a.mapped, unwanted...) // Close sees to them if the Meter stops the work.
+	for _, memory := range unwanted {
+		for some := range slices.Chunk(memory, bytesAtOnce) {
+			dropPages(some)
+			a.Meter.Spend(workAtOnce / 8)
+		}
+		a.forget(memory)
+		unmapMemory(memory)
 	}
+}
+
+func (a *Arena) forget(memory []byte) {
 	a.mapped = slices.DeleteFunc(a.mapped, func(other []byte) bool { return &other[0] == &memory[0] })
-	unmapMemory(memory)
 }
 
 // Resize returns a list of n items in place of another, whose memory it reuses if that is large enough. The items have any values.
@@ -94,7 +122,9 @@ func (a *Arena) FreeAll() {
 // Close gives back every list at once. It does not use the Meter, so it may be deferred.
 func (a *Arena) Close() {
 	for _, memory := range a.mapped {
-		unmapMemory(memory)
+		for _, unwanted := range spares.put(memory) {
+			unmapMemory(unwanted)
+		}
 	}
 	a.mapped = nil
 }

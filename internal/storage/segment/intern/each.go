@@ -27,7 +27,7 @@ func (l *List) Each(numbers []uint32) iter.Seq[string] {
 			}
 			for i, s := range some[:min(atOnce, len(some))] {
 				if i+ahead < len(some) {
-					prefetch(unsafe.StringData(some[i+ahead]))
+					Prefetch(unsafe.StringData(some[i+ahead]))
 				}
 				if !yield(s) {
 					return

@@ -35,6 +35,9 @@ func (l *List) Start(i int) int {
 	return int(l.Ends[i-1])
 }
 
+// Size returns the length of string i.
+func (l *List) Size(i int) int { return int(l.Ends[i]) - l.Start(i) }
+
 // At returns string i, without copying it.
 func (l *List) At(i int) string { return String(l.Text[l.Start(i):l.Ends[i]]) }
 

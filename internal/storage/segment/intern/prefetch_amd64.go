@@ -2,7 +2,7 @@
 
 package intern
 
-// prefetch starts to fetch the first few cache lines from an address, which need not be valid.
+// Prefetch starts to fetch the first few cache lines from an address, which need not be valid.
 //
 //go:noescape
-func prefetch(p *byte)
+func Prefetch(p *byte)

@@ -2,4 +2,4 @@
 
 package intern
 
-func prefetch(*byte) {}
+func Prefetch(*byte) {}

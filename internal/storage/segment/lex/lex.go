@@ -50,9 +50,10 @@ func (c *chunk) word() uint64 { return c.digit | c.lowerHex | c.upperHex | c.oth
 // Scanner holds the value that was scanned last. The zero value is ready to use.
 type Scanner struct {
 	// Folded is the value, with its ASCII letters in lower case.
-	Folded []byte
-	chunks []chunk
-	words  []Word
+	Folded   []byte
+	chunks   []chunk
+	words    []Word
+	partings []parting
 }
 
 // Scan reads a value, and reports whether it is query.Plain.
@@ -121,6 +122,13 @@ func (s *Scanner) Words() []Word {
 	return s.words
 }
 
+// variableEnds returns the bit just past each variable word that ends in a chunk. word and before have the letters and digits
+// of that chunk and the one before. digit and other have the bit just past each word with such a character.
+func variableEnds(word, before, digit, other uint64) uint64 {
+	long := (word<<1 | before>>63) & (word<<2 | before>>62) & (word<<3 | before>>61) & (word<<MinHexLetters | before>>(64-MinHexLetters))
+	return digit | long&^word&^other
+}
+
 // Variables returns the words that have a digit, or are MinHexLetters or more
 // hexadecimal letters. They are valid until the next call on the Scanner.
 func (s *Scanner) Variables() []Word {
@@ -135,8 +143,7 @@ func (s *Scanner) Variables() []Word {
 		starts := word &^ follows
 		digit, other := digits.next(word, c.digit), others.next(word, c.otherLetter)
 		lower, upper := lowers.next(word, c.lowerHex), uppers.next(word, c.upperHex)
-		long := follows & (word<<2 | before>>62) & (word<<3 | before>>61) & (word<<MinHexLetters | before>>(64-MinHexLetters))
-		for ends := digit | long&^word&^other; ends != 0; ends &= ends - 1 {
+		for ends := variableEnds(word, before, digit, other); ends != 0; ends &= ends - 1 {
 			at, start := bits.TrailingZeros64(ends)&63, lastStart
 			if earlier := starts & (1<<at - 1); earlier != 0 {
 				start = base + bits.Len64(earlier) - 1

@@ -27,8 +27,8 @@ type appender struct {
 	// cells and hashes are by the batch's pairs.
 	cells  []cell
 	hashes []uint32
-	// codes has, by column, the codes of the batch's rows.
-	codes [][]uint32
+	// codes has the codes of the batch's rows in one column, then in the next, and so on.
+	codes []uint32
 
 	rare    intern.List
 	scratch []byte
@@ -170,46 +170,59 @@ func (t *Table) addValues(a *appender, b *payload.Batch) {
 	}
 }
 
-// addCodes gives the batch's rows, which start at firstRow, their codes.
+// addCodes gives the batch's rows, which start at firstRow, their codes. It gathers them in one place first,
+// since the ends of the columns all have the same offset in a page, and so compete for one set of the processor's cache.
 func (t *Table) addCodes(a *appender, b *payload.Batch, firstRow int) {
-	a.codes = resized(a.codes, len(t.columns))
-	defer clear(a.codes)
-	for _, column := range a.columnOf {
-		a.codes[column] = t.columns[column].extend(firstRow, b.Len())
+	const lineCodes = 16
+	stride := (b.Len()/lineCodes + 1 | 1) * lineCodes
+	a.codes = resized(a.codes, len(t.columns)*stride)
+	slices.Sort(a.columnOf)
+	columns, all, cells := slices.Compact(a.columnOf), a.codes, a.cells
+	for _, column := range columns {
+		clear(all[column*stride:][:b.Len()])
 	}
-	a.rare = intern.List{Text: a.rare.Text[:0], Ends: a.rare.Ends[:0]}
+	var start uint32
+	for row, end := range b.FieldEnds {
+		// A record should not repeat a name. If one does, its first value stands.
+		for _, pair := range slices.Backward(b.Fields[start:end]) {
+			all[int(cells[pair].column)*stride+row] = cells[pair].code
+		}
+		start = end
+	}
+	for _, column := range columns {
+		codes, rows := all[column*stride:][:b.Len()], 0
+		if column == table.Rare {
+			a.listRare(b)
+			t.addRare(a, codes)
+		}
+		for _, code := range codes {
+			rows += int(min(code, 1))
+		}
+		t.columns[column].rows += rows
+		copy(t.columns[column].extend(firstRow, len(codes)), codes)
+	}
+}
+
+// listRare sets a.rare to each row's value in the column Rare.
+func (a *appender) listRare(b *payload.Batch) {
+	a.rare.Reset()
 	a.rareUntil = resized(a.rareUntil, len(b.Names))
 	clear(a.rareUntil)
 	var start uint32
-	// A record should not repeat a name. If one does, its first value stands.
 	for row, end := range b.FieldEnds {
 		for _, pair := range b.Fields[start:end] {
-			c := a.cells[pair]
-			switch codes := a.codes[c.column]; {
-			case c.column == table.Rare:
-				if p := b.Pairs[pair]; a.rareUntil[p.Name] <= row {
-					a.rare.Text, a.rareUntil[p.Name] = table.AppendRare(a.rare.Text, line.Field{Name: b.Names[p.Name], Value: p.Value}), row+1
-				}
-			case codes[row] == 0:
-				codes[row] = c.code
+			if p := &b.Pairs[pair]; a.cells[pair].column == table.Rare && a.rareUntil[p.Name] <= row {
+				a.rare.Text, a.rareUntil[p.Name] = table.AppendRare(a.rare.Text, line.Field{Name: b.Names[p.Name], Value: p.Value}), row+1
 			}
 		}
 		start = end
 		a.rare.End()
 	}
-	if len(a.rare.Text) > 0 {
-		t.addRare(a)
-	}
-	for column, codes := range a.codes {
-		for _, code := range codes {
-			t.columns[column].rows += int(min(code, 1))
-		}
-	}
 }
 
-// addRare gives each row its value in the column Rare.
-func (t *Table) addRare(a *appender) {
-	column, codes := t.columns[table.Rare], a.codes[table.Rare]
+// addRare sets the code of each row's value in the column Rare.
+func (t *Table) addRare(a *appender, codes []uint32) {
+	column := t.columns[table.Rare]
 	a.hashes = resized(a.hashes, len(codes))
 	for row := range codes {
 		a.hashes[row] = intern.Hash(a.rare.At(row))

@@ -25,6 +25,9 @@ func (c *cursor) Entries(column int, visit func(values []string)) {
 	}
 }
 
+// EntryList returns a column's entries, without copying any. There may be some of later rows.
+func (c *cursor) EntryList(column int) *intern.List { return &c.columns[column].values }
+
 func (c *cursor) AllCodes(column int, room []uint32) []uint32 {
 	codes := c.columns[column].codes
 	if len(codes) == c.lines {

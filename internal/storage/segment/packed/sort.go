@@ -140,8 +140,9 @@ func PickInto[T any](picked, values []T, items []uint32, meter *query.Meter) []T
 	for first := 0; first < len(items); first += sortedAtOnce {
 		some := items[first:min(first+sortedAtOnce, len(items))]
 		meter.Spend(len(some))
+		out := picked[first:][:len(some)]
 		for i, item := range some {
-			picked[first+i] = values[item]
+			out[i] = values[item]
 		}
 	}
 	return picked[:len(items)]

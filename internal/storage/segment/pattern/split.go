@@ -15,16 +15,14 @@
 package pattern
 
 import (
-	"slices"
 	"strings"
 
-	"github.com/shardlight/shardlight/internal/storage/segment/intern"
 	"github.com/shardlight/shardlight/internal/storage/segment/lex"
 )
 
 // A plain value is ASCII, so other bytes are free to mark a slot and a pattern's end.
 const (
-	slotMark = 0x80
+	slotMark = lex.SlotMark
 	endMark  = 0x81
 	// oneSlot is the pattern of a variable word.
 	oneSlot = "\x80"
@@ -92,27 +90,9 @@ func isVariable(size int, class Class) bool {
 func Append(dst []byte, v string) []byte {
 	var s lex.Scanner
 	s.Scan(v)
-	return AppendSplit(dst, v, s.Variables())
-}
-
-// AppendSplit appends the pattern of v, whose variable words are known.
-func AppendSplit(dst []byte, v string, variables []lex.Word) []byte {
-	var copied uint32
-	dst = slices.Grow(dst, len(v)+copiedAtOnce)
-	for _, w := range variables {
-		dst = append(appendPart(dst, v, copied, w.Start), slotMark)
-		copied = w.End
-	}
-	return append(dst, v[copied:]...)
-}
-
-// appendPart appends v[from:to], for which dst must have room and copiedAtOnce more. A short part takes no call.
-func appendPart(dst []byte, v string, from, to uint32) []byte {
-	if to-from > copiedAtOnce || int(from)+copiedAtOnce > len(v) {
-		return append(dst, v[from:to]...)
-	}
-	*(*[copiedAtOnce]byte)(dst[len(dst):cap(dst)]) = [copiedAtOnce]byte(intern.Bytes(v)[from:])
-	return dst[:len(dst)+int(to-from)]
+	var words []byte
+	s.Split(v, &dst, &words)
+	return dst
 }
 
 // isEdge reports whether a word of a pattern may start or end at an offset.

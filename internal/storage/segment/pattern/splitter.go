@@ -10,9 +10,8 @@ import (
 
 // Splitter puts values in their split form, in which a segment's builder holds them.
 //
-// That form is the number of the value's pattern, in four bytes, and then its variable words.
-// A space follows each word, unless just one byte parts it from the next. Then that byte does,
-// so that a pair of numbers can still be seen:
+// That form is the number of the value's pattern, in four bytes, and then its variable words
+// as lex.Scanner.Split gives them, in which a pair of numbers can still be seen:
 //
 //	value  payment failed for order 88-4123 after 30ms
 //	split  <7>88-4123 30ms␣
@@ -63,13 +62,10 @@ func (s *Splitter) Split(list *intern.List, values []string) {
 	for _, v := range values {
 		s.Patterns.Meter.Spend(32 + len(v)/3)
 		plain, start, wordsStart := s.scanner.Scan(v), len(text), len(list.Text)+numberBytes
-		variables := s.scanner.Variables()
-		text = AppendSplit(text, v, variables)
-		list.Text = intern.Grow(list.Text, len(v)+MaxSplitGrowth+copiedAtOnce)[:wordsStart]
-		if plain && len(variables) <= MaxSlots && len(text)-start <= maxPatternBytes {
-			list.Text = appendWords(list.Text, v, variables)
-		} else {
-			text, list.Text = append(text[:min(len(text), start+sortedBytes)], wholeMark...), append(list.Text, v...)
+		list.Text = intern.Grow(list.Text, numberBytes+len(v)+lex.SplitRoom)[:wordsStart]
+		slots := s.scanner.Split(v, &text, &list.Text)
+		if !plain || slots > MaxSlots || len(text)-start > maxPatternBytes {
+			text, list.Text = append(text[:min(len(text), start+sortedBytes)], wholeMark...), append(list.Text[:wordsStart], v...)
 		}
 		list.End()
 		patterns = append(patterns, intern.String(text[start:]))
@@ -79,17 +75,6 @@ func (s *Splitter) Split(list *intern.List, values []string) {
 	for i, number := range s.numbers {
 		binary.LittleEndian.PutUint32(list.Text[list.Start(first+i):], number)
 	}
-}
-
-func appendWords(dst []byte, v string, variables []lex.Word) []byte {
-	for i, w := range variables {
-		after := byte(' ')
-		if i+1 < len(variables) && variables[i+1].Start == w.End+1 {
-			after = v[w.End]
-		}
-		dst = append(appendPart(dst, v, w.Start, w.End), after)
-	}
-	return dst
 }
 
 // separator returns the byte that follows a word in the split form, given the pattern after the word's slot.

@@ -55,8 +55,8 @@ func (b *Batch) Records() []line.Record {
 type Lister struct {
 	batch   Batch
 	numbers map[string]uint32
-	// recent has the number of the name last seen with each nameHash. It spares most map lookups.
-	recent [256]uint32
+	// next has, for each name, the two that followed it last. Records mostly list theirs in one order, so that spares most map lookups.
+	next [][2]uint32
 	// latest has the number of each name's latest pair.
 	latest []uint32
 	// slots is a hash table of 1 more than the pairs' numbers.
@@ -73,14 +73,18 @@ func (l *Lister) List(records []line.Record) *Batch {
 	size := 1 << bits.Len(uint(fields+fields/2))
 	l.slots = slices.Grow(l.slots[:0], size)[:size]
 	clear(l.slots)
+	b.Fields = slices.Grow(b.Fields, fields)[:fields]
+	var name, listed uint32
 	for i := range records {
 		r := &records[i]
 		b.Times = append(b.Times, r.Time)
 		b.Messages.Append(r.Message)
 		for _, f := range r.Fields {
-			b.Fields = append(b.Fields, l.pairOf(l.nameOf(f.Name), f.Value))
+			name = l.nameAfter(name, f.Name)
+			b.Fields[listed] = l.pairOf(name, f.Value)
+			listed++
 		}
-		b.FieldEnds = append(b.FieldEnds, uint32(len(b.Fields)))
+		b.FieldEnds = append(b.FieldEnds, listed)
 	}
 	return b
 }
@@ -89,22 +93,20 @@ func (l *Lister) List(records []line.Record) *Batch {
 func (l *Lister) Reset() {
 	l.batch.reset()
 	clear(l.numbers)
-	l.latest = l.latest[:0]
-}
-
-func nameHash(name string) uint8 {
-	if name == "" {
-		return 0
-	}
-	return uint8(len(name)*29) + name[0]*7 + name[len(name)-1]*3 + name[len(name)/2]*11
+	l.next, l.latest = l.next[:0], l.latest[:0]
 }
 
 const noPair = ^uint32(0)
 
-func (l *Lister) nameOf(name string) uint32 {
-	b, recent := &l.batch, &l.recent[nameHash(name)]
-	if int(*recent) < len(b.Names) && b.Names[*recent] == name {
-		return *recent
+// nameAfter returns the number of a name, given that of the field before, which is 0 for the batch's first.
+func (l *Lister) nameAfter(before uint32, name string) uint32 {
+	b := &l.batch
+	if len(b.Names) > 0 {
+		for _, number := range &l.next[before] {
+			if b.Names[number] == name {
+				return number
+			}
+		}
 	}
 	number, known := l.numbers[name]
 	if !known {
@@ -112,9 +114,10 @@ func (l *Lister) nameOf(name string) uint32 {
 			l.numbers = map[string]uint32{}
 		}
 		number = uint32(len(b.Names))
-		l.numbers[name], b.Names, l.latest = number, append(b.Names, name), append(l.latest, noPair)
+		l.numbers[name], b.Names = number, append(b.Names, name)
+		l.next, l.latest = append(l.next, [2]uint32{}), append(l.latest, noPair)
 	}
-	*recent = number
+	l.next[before] = [2]uint32{number, l.next[before][0]}
 	return number
 }
 

@@ -153,16 +153,17 @@ func (b *Batch) readFields(r *codec.Reader, used int) int {
 	first := len(b.Fields)
 	b.Fields = r.AppendUints(b.Fields, r.Count())
 	fields := b.Fields[first:]
-	for i, reference := range fields {
-		switch {
-		case reference == 0:
-			fields[i] = uint32(used)
-			used++
-		case int64(reference) <= int64(used):
-			fields[i] = reference - 1
-		default:
+	for i, reference := range fields { // New and repeated pairs alternate at random, so this has no branch on that.
+		var fresh int
+		if reference == 0 {
+			fresh = 1
+		}
+		used += fresh
+		number := int(reference) + used&-fresh - 1
+		if number >= used {
 			r.Fail()
 		}
+		fields[i] = uint32(number)
 	}
 	return used
 }

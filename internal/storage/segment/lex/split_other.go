@@ -1,0 +1,7 @@
+//go:build !amd64 || purego
+
+package lex
+
+const hasCompress = false
+
+func compress([]parting, string, *byte, *byte) (patternBytes, wordBytes int) { panic("no vectors") }

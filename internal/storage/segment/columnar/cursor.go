@@ -124,7 +124,13 @@ func (c *codesCursor) lane(lane int, mask uint64, out *packed.Values) (same bool
 // gather sets out[k] to the code at indexes[k].
 func (c *codesCursor) gather(indexes, out []uint32) {
 	var codes packed.Values
-	for k := 0; k < len(indexes); {
+	for k, asked := 0, 0; k < len(indexes); {
+		if k >= asked && c.column.Entries > 0 {
+			asked = k + c.entries.Prefetch(indexes[k:])
+			if c.present.Len() > 0 {
+				c.present.Prefetch(indexes[k:])
+			}
+		}
 		lane, mask, n := packed.NextLane(indexes[k:])
 		same := c.lane(lane, mask, &codes)
 		for end := k + n; k < end; k++ {
@@ -232,6 +238,7 @@ func (c *cursor) Values(column int, codes []uint32, out []string, text *[]byte) 
 		packed.SortBy(order, codes)
 	}
 	col := &c.segment.columns[column]
+	c.groups.Prefetch(col.groups, codes)
 	var previous uint32
 	var value string
 	for _, i := range order {

@@ -18,8 +18,12 @@ var streamCounts = sync.Pool{New: func() any { return new([maxStreams]uint32) }}
 // AppendStreams looks up few rows one by one, which spares a pass over all the streams.
 func (c *cursor) AppendStreams(dst []table.StreamCount, rows rowset.Frozen) []table.StreamCount {
 	if listed := rows.Listed(); listed != nil && len(listed) < c.segment.streamCount/4 {
-		for _, row := range listed {
-			dst = append(dst, table.StreamCount{Stream: uint32(c.streams.Get(int(row))), Rows: 1})
+		var streams [256]uint32
+		for some := range slices.Chunk(listed, len(streams)) {
+			packed.Gather(&c.streams, some, streams[:])
+			for _, stream := range streams[:len(some)] {
+				dst = append(dst, table.StreamCount{Stream: stream, Rows: 1})
+			}
 		}
 		return dst
 	}

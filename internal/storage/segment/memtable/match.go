@@ -10,6 +10,7 @@ import (
 	"github.com/shardlight/shardlight/internal/storage/segment/codec"
 	"github.com/shardlight/shardlight/internal/storage/segment/intern"
 	"github.com/shardlight/shardlight/internal/storage/segment/packed"
+	"github.com/shardlight/shardlight/internal/storage/segment/page"
 	"github.com/shardlight/shardlight/internal/storage/segment/pattern"
 	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
 	"github.com/shardlight/shardlight/internal/storage/segment/table"
@@ -76,11 +77,7 @@ func (c *cursor) matchColumn(leaf *table.Leaf, column int, live rowset.Set, live
 		c.keepCandidates(leaf, column, wanted, sure)
 	}
 	wanted.AndNot(sure)
-	for entry := range wanted.All {
-		if leaf.MatchEntry(column, name, col.values.At(entry), c.meter) {
-			sure.Add(entry)
-		}
-	}
+	c.test(leaf, column, wanted, sure)
 	switch {
 	case sure.Empty():
 		return false
@@ -90,6 +87,36 @@ func (c *cursor) matchColumn(leaf *table.Leaf, column int, live rowset.Set, live
 		col.addRows(sure, live, out)
 	}
 	return true
+}
+
+// entriesAtOnce is how many scattered values the processor is asked to load before one is used.
+const entriesAtOnce = 32
+
+// prefetch has the processor start to load the start of a value.
+func (col *column) prefetch(entry int) {
+	const mostBytes = 256
+	start := col.values.Start(entry)
+	page.Prefetch(col.values.Text[start:min(start+mostBytes, int(col.values.Ends[entry]))])
+}
+
+// test adds to found those of a column's wanted entries that match.
+func (c *cursor) test(leaf *table.Leaf, column int, wanted, found rowset.Set) {
+	col, name := &c.columns[column], c.about[column].Name
+	var room [entriesAtOnce]int
+	for next, end := 0, col.values.Len(); next < end; {
+		entries := room[:0]
+		for next = wanted.Next(next, end); next < end && len(entries) < len(room); next = wanted.Next(next+1, end) {
+			entries = append(entries, next)
+		}
+		for _, entry := range entries {
+			col.prefetch(entry)
+		}
+		for _, entry := range entries {
+			if leaf.MatchEntry(column, name, col.values.At(entry), c.meter) {
+				found.Add(entry)
+			}
+		}
+	}
 }
 
 // keepCandidates removes from wanted the entries that lack some text which every match has.

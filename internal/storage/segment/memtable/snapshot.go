@@ -162,6 +162,13 @@ func (c *cursor) Values(column int, codes []uint32, out []string, _ *[]byte) {
 			out[i] = c.columns[column].values.At(int(code - 1))
 		}
 	}
+	if len(codes) <= entriesAtOnce {
+		for _, code := range codes {
+			if code != 0 {
+				c.columns[column].prefetch(int(code - 1))
+			}
+		}
+	}
 }
 
 func (c *cursor) Origins(rows []uint32, out []table.Origin) {

@@ -113,9 +113,14 @@ func (c *Cursor) Len() int { return c.array.Len }
 
 func (c *Cursor) load(block int) {
 	header := c.headers.At(c.array.Headers+int64(block)*headerBytes, headerBytes)
-	place := binary.LittleEndian.Uint32(header[8:])
 	c.block, c.base = block, binary.LittleEndian.Uint64(header)
-	c.width, c.offset = int(place&(1<<widthBits-1)), c.array.Lanes+8*int64(place>>widthBits)
+	c.width, c.offset = c.placeOf(header)
+}
+
+// placeOf returns the width of a block, and where its lanes are.
+func (c *Cursor) placeOf(header []byte) (width int, offset int64) {
+	place := binary.LittleEndian.Uint32(header[8:])
+	return int(place & (1<<widthBits - 1)), c.array.Lanes + 8*int64(place>>widthBits)
 }
 
 // Bounds returns two numbers between which all the values of a lane lie, both included.

@@ -26,8 +26,7 @@ type pass struct {
 }
 
 // beginPass tells the windows whether a pass will use most of what it goes over, and returns what undoes that.
-func (c *Cursor) beginPass(live rowset.Set) (end func()) {
-	scanning := live.Count() > len(live)/4
+func (c *Cursor) beginPass(scanning bool) (end func()) {
 	c.headers.Scanning, c.lanes.Scanning = scanning, scanning
 	return c.endPass
 }

@@ -54,8 +54,12 @@ func (c *Cursor) keepWithin(r run, masks *Masks) {
 
 // Between adds to out each index in live whose value has low <= value <= high.
 func (c *Cursor) Between(low, high uint64, live, out rowset.Set) {
+	if isSparse(live) {
+		c.betweenSparse(low, high, live, out)
+		return
+	}
 	var masks Masks
-	defer c.beginPass(live)()
+	defer c.beginPass(true)()
 	p := pass{low: low, high: high}
 	for number := c.nextBlock(live, 0, &masks); number >= 0; number = c.nextBlock(live, number+1, &masks) {
 		c.keepWithin(run{low, high}, &masks)
@@ -96,7 +100,7 @@ func (c *Cursor) In(set, live, out rowset.Set) {
 	}
 	work := workOf(runs)
 	var masks Masks
-	defer c.beginPass(live)()
+	defer c.beginPass(!isSparse(live))()
 	p := pass{low: whole.low, high: whole.high, set: &set[0], last: uint64(64*len(set) - 1)}
 	for number := c.nextBlock(live, 0, &masks); number >= 0; number = c.nextBlock(live, number+1, &masks) {
 		switch {
@@ -144,18 +148,6 @@ func runsOf(set rowset.Set) (runs []run) {
 		from = set.Next(to, end)
 	}
 	return runs
-}
-
-// Gather sets out[k] to the value at indexes[k]. Ascending indexes are the cheapest.
-func Gather[T uint32 | uint64](c *Cursor, indexes []uint32, out []T) {
-	var values Values
-	for k := 0; k < len(indexes); {
-		lane, mask, n := NextLane(indexes[k:])
-		c.Values(lane, mask, &values)
-		for end := k + n; k < end; k++ {
-			out[k] = T(values[indexes[k]%LaneValues])
-		}
-	}
 }
 
 // NextLane returns the lane of the first index, and the mask of the n indexes at the start that lie in it.

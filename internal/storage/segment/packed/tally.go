@@ -8,6 +8,10 @@ import (
 
 // Tally adds to counts[value] how many of the indexes in live have each value.
 func (c *Cursor) Tally(live rowset.Set, counts []uint32) {
+	if isSparse(live) {
+		c.tallySparse(live, counts)
+		return
+	}
 	if hasVectors && len(counts) <= 1<<vectorBits {
 		c.tallyByVectors(live, counts)
 		return
@@ -42,7 +46,7 @@ func (c *Cursor) tallyBlock(m *Masks, counts []uint32) {
 func (c *Cursor) tallyByVectors(live rowset.Set, counts []uint32) {
 	var listed [16 * blockValues]uint16
 	var m Masks
-	defer c.beginPass(live)()
+	defer c.beginPass(true)()
 	p := pass{listed: &listed[0], full: len(listed) - blockValues}
 	for number := c.nextBlock(live, 0, &m); number >= 0; number = c.nextBlock(live, number+1, &m) {
 		if c.width <= 1 || c.width > vectorBits {

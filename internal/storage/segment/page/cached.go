@@ -41,18 +41,41 @@ func (f *File) cached(first, last int64) (data []byte, start int64) {
 	return data, k.first
 }
 
+// Prefetch has the processor start to load a few bytes, if the file's index has them, and returns those or nil. It never reads the file.
+func (w *Window) Prefetch(offset int64, n int) []byte {
+	const stride = chunkPages * Payload
+	chunk, at := uint64(offset)/stride, int(uint64(offset)%stride)
+	if n == 0 || at+n > chunkBytes || w.file.cache == nil || chunk > uint64(w.file.Pages)/chunkPages {
+		return nil
+	}
+	slot := w.file.slotOf(int64(chunk))
+	if slot == nil {
+		return nil
+	}
+	data := slot.data.Load()
+	if data == nil {
+		return nil
+	}
+	Prefetch(data[at:][:n])
+	return data[at:][:n]
+}
+
 // slotOf returns a chunk's place in the file's index, or nil if the file is too seldom used to have one.
 // The index only spares the cache's lock and map. It is an item of the cache itself.
 func (f *File) slotOf(chunk int64) *slot {
 	if !f.indexSought {
-		chunks := int(f.Pages/chunkPages + 1)
-		f.index, _ = Derived(f, chunkIndex, 0, 16*chunks, func() ([]slot, int) { return make([]slot, chunks), 16 * chunks })
-		f.indexSought = true
+		f.seekIndex()
 	}
 	if f.index == nil {
 		return nil
 	}
 	return &f.index[chunk]
+}
+
+func (f *File) seekIndex() {
+	chunks := int(f.Pages/chunkPages + 1)
+	f.index, _ = Derived(f, chunkIndex, 0, 16*chunks, func() ([]slot, int) { return make([]slot, chunks), 16 * chunks })
+	f.indexSought = true
 }
 
 // find returns the bytes of some pages, of which the file has size, or nil.

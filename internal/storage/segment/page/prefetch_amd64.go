@@ -2,7 +2,7 @@
 
 package page
 
-// prefetch has the processor start to load some memory.
+// Prefetch has the processor start to load some memory.
 //
 //go:noescape
-func prefetch(data []byte)
+func Prefetch(data []byte)

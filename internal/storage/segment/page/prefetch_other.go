@@ -2,4 +2,5 @@
 
 package page
 
-func prefetch([]byte) {}
+// Prefetch does nothing here.
+func Prefetch([]byte) {}

@@ -111,7 +111,7 @@ func (w *Window) move(offset int64, n int) []byte {
 	if data != nil {
 		w.data, w.start = data, start*Payload
 		if w.Scanning {
-			prefetch(data[offset-w.start : min(len(data), chunkPages*Payload)])
+			Prefetch(data[offset-w.start : min(len(data), chunkPages*Payload)])
 		}
 		return w.data[offset-w.start:][:n]
 	}

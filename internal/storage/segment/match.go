@@ -21,7 +21,7 @@ func (p *Plan) matchStored(t table.Table, c table.Cursor, sets *rowset.Arena, sp
 	current := known && found.lines == lines && found.covered.Contains(span)
 	switch {
 	case !current:
-	case found.others.Count() == 0 && (!exact || found.exact.Count() == 0):
+	case found.others.Count()+len(found.trimmed) == 0 && (!exact || found.exact.Count() == 0):
 		return found.exact.Frozen
 	case found.hasExact && (found.exact.span == span || !exact && found.exact.span.Contains(span)):
 		return found.exact.Frozen
@@ -47,16 +47,27 @@ func (p *Plan) matchStored(t table.Table, c table.Cursor, sets *rowset.Arena, sp
 
 // divide makes the exact matches those of a span, given all the matches, which it may change.
 func (f *findings) divide(c table.Cursor, sets *rowset.Arena, all rowset.Set, span table.Span) {
-	during := sets.New(f.lines)
-	c.During(span, all, during)
+	next := findings{lines: f.lines, covered: f.covered, hasExact: true}
+	during, trimmed := all, false
+	if trimmer, ok := c.(table.Trimmer); ok {
+		next.trimmed, trimmed = trimmer.Trim(span, all)
+	}
+	if !trimmed {
+		during = sets.New(f.lines)
+		c.During(span, all, during)
+	}
 	// A range that has moved a little has often lost or gained no match, and then the tallies hold too.
 	nested := f.hasExact && (f.exact.span.Contains(span) || span.Contains(f.exact.span))
 	if nested && during.Count() == f.exact.Count() {
 		f.exact.span = span
 		return
 	}
-	all.AndNot(during)
-	*f = findings{lines: f.lines, covered: f.covered, hasExact: true, exact: matches{rowset.Freeze(during), span}, others: rowset.Freeze(all)}
+	if !trimmed {
+		all.AndNot(during)
+		next.others = rowset.Freeze(all)
+	}
+	next.exact = matches{rowset.Freeze(during), span}
+	*f = next
 }
 
 // allTime is the span of a search that has looked at every row.

@@ -34,11 +34,12 @@ func (e *memoEntry) bytes() int64 { return e.findings.bytes() + int64(e.values.b
 // findings are about a table's first lines. A copy may be changed, but not what it points to.
 type findings struct {
 	lines int
-	// The matches are exact and others together. They include all those in the span covered.
+	// The matches are exact, others and trimmed together. They include all those in the span covered.
 	exact   matches
 	others  rowset.Frozen
+	trimmed []uint32
 	covered table.Span
-	// hasExact says that exact has just the matches in its own span. Otherwise others is empty.
+	// hasExact says that exact has just the matches in its own span. Otherwise it has them all.
 	hasExact bool
 	// tallies and streams are of all the rows in exact.
 	tallies []storedTally
@@ -55,11 +56,14 @@ func (f *findings) all(sets *rowset.Arena) rowset.Set {
 	rows := sets.New(f.lines)
 	f.exact.AddTo(rows)
 	f.others.AddTo(rows)
+	for _, row := range f.trimmed {
+		rows.Add(int(row))
+	}
 	return rows
 }
 
 func (f *findings) bytes() int64 {
-	bytes := memoEntryBytes + f.exact.Bytes() + f.others.Bytes() + 8*len(f.streams)
+	bytes := memoEntryBytes + f.exact.Bytes() + f.others.Bytes() + 4*len(f.trimmed) + 8*len(f.streams)
 	for _, t := range f.tallies {
 		bytes += cellBytes * (4 + len(t.cells))
 	}

@@ -112,13 +112,26 @@ func (c *cursor) FewDuring(span table.Span, out rowset.Set) bool {
 	return true
 }
 
+// The ranks of fewMatches are quicker to read than a window is to find.
+const fewMatches = 1024
+
 // Order looks for matches in a window of ranks at the starting end. It sizes the
 // window as if the matches were spread evenly, and corrects that by what it finds.
 func (c *cursor) Order(matches rowset.Set, keys table.Range, descending bool, want int) (rows []uint32, all bool) {
 	defer c.sets.Release(c.sets.Mark())
 	from, to := c.linesBefore(keys.After, true), c.linesBefore(keys.Before, false)
+	if from >= to {
+		return nil, true
+	}
+	total := matches.Count()
+	if total <= fewMatches {
+		return c.inOrder(matches, from, to, descending), true
+	}
 	found := c.sets.New(c.lines)
-	width := want * c.lines / max(1, matches.Count())
+	// Each try costs a pass, so the first aims for more rows than a page wants of one shard.
+	const leastRows = 128
+	want = max(want, leastRows)
+	width := want * c.lines / total
 	for count := 0; count == 0 || count > 8*want; {
 		if from >= to {
 			return nil, true
@@ -140,13 +153,25 @@ func (c *cursor) Order(matches rowset.Set, keys table.Range, descending bool, wa
 			from, width = end, 8*width
 		}
 	}
-	rows = found.AppendTo(nil)
-	ranks := make([]uint32, len(rows))
+	return c.inOrder(found, from, to, descending), all
+}
+
+// inOrder returns, in order of rank or in reverse, the matches with from <= rank < to.
+func (c *cursor) inOrder(matches rowset.Set, from, to int, descending bool) []uint32 {
+	count := matches.Count()
+	rows, ranks := matches.AppendTo(make([]uint32, 0, count)), make([]uint32, count)
 	packed.Gather(&c.ranks, rows, ranks)
-	order := packed.Sequence(len(rows))
-	packed.SortBy(order, ranks)
+	kept := 0
+	for i, rank := range ranks {
+		if from <= int(rank) && int(rank) < to {
+			rows[kept], ranks[kept] = rows[i], rank
+			kept++
+		}
+	}
+	order := packed.Sequence(kept)
+	packed.SortBy(order, ranks[:kept])
 	if descending {
 		slices.Reverse(order)
 	}
-	return packed.Pick(rows, order), all
+	return packed.Pick(rows, order)
 }

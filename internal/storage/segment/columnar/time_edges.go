@@ -3,6 +3,7 @@ package columnar
 import (
 	"github.com/shardlight/shardlight/internal/storage/segment/page"
 	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
+	"github.com/shardlight/shardlight/internal/storage/segment/table"
 )
 
 // Most searches of one moment end their ranges at nearly the same ranks: half an hour ago, and
@@ -25,29 +26,61 @@ func (c *cursor) withRanksByEdges(from, to int, live, out rowset.Set) bool {
 	if from >= to || to-from == c.lines || live.Count() <= fewLive {
 		return false
 	}
-	var first, last *edge
-	if from > 0 {
-		first = c.edgeAt(from)
-	}
-	if to < c.lines {
-		last = c.edgeAt(to)
-	}
-	if from > 0 && first == nil || to < c.lines && last == nil {
+	first, last, ok := c.edgesAt(from, to)
+	if !ok {
 		return false
 	}
 	defer c.sets.Release(c.sets.Mark())
 	rows := c.sets.Clone(live)
-	if first != nil {
-		first.before.RemoveFrom(rows)
-		rows.RemoveAll(first.rows[:from%edgeRanks])
-	}
-	if last != nil {
-		last.after.RemoveFrom(rows)
-		rows.RemoveAll(last.rows[to%edgeRanks:])
-	}
+	first.before.RemoveFrom(rows)
+	rows.RemoveAll(first.rows)
+	rows.RemoveAll(last.rows)
+	last.after.RemoveFrom(rows)
 	out.Or(rows)
 	c.file.Meter.Spend(len(live) / 8)
 	return true
+}
+
+// Trim implements table.Trimmer.
+func (c *cursor) Trim(span table.Span, live rowset.Set) (removed []uint32, ok bool) {
+	from, to := c.ranksDuring(span)
+	if from >= to || from+c.lines-to > 2*edgeRanks {
+		return nil, false
+	}
+	first, last, ok := c.edgesAt(from, to)
+	lists := [...][]uint32{first.before.Listed(), first.rows, last.rows, last.after.Listed()}
+	if !ok || len(lists[0]) < first.before.Count() || len(lists[3]) < last.after.Count() {
+		return nil, false
+	}
+	var room [256]uint32
+	found := room[:0]
+	for _, rows := range lists {
+		for _, row := range rows {
+			if live.Has(int(row)) {
+				found = append(found, row)
+			}
+		}
+	}
+	live.RemoveAll(found)
+	return append(removed, found...), true
+}
+
+// edgesAt returns the edges at both ends of some ranks, each with only those of its own rows that lie outside. ok is false unless both are cached.
+func (c *cursor) edgesAt(from, to int) (first, last edge, ok bool) {
+	var start, end *edge
+	if from > 0 {
+		start = c.edgeAt(from)
+	}
+	if to < c.lines {
+		end = c.edgeAt(to)
+	}
+	if start != nil {
+		first = edge{rows: start.rows[:from%edgeRanks], before: start.before}
+	}
+	if end != nil {
+		last = edge{rows: end.rows[to%edgeRanks:], after: end.after}
+	}
+	return first, last, (from == 0 || start != nil) && (to == c.lines || end != nil)
 }
 
 // edgeAt returns the edge that has a rank, or nil if that is not cached.

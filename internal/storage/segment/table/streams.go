@@ -32,3 +32,9 @@ type Dictionary struct {
 	intern.List
 	Hashes []uint64
 }
+
+// Trimmer is a Cursor that may have a list of the few rows outside a span.
+type Trimmer interface {
+	// Trim removes from live the rows outside the span, and returns them in any order. If it has no list, it changes nothing.
+	Trim(span Span, live rowset.Set) (removed []uint32, ok bool)
+}

@@ -99,7 +99,7 @@ func (n *valueCounter) countTable(t table.Table, c table.Cursor, sets *rowset.Ar
 	m.cursor, m.sets, m.lines = c, sets, lines
 	var earlier *rememberedValues
 	repeated := false
-	if found.Count() > lines/rememberOneIn {
+	if found.Count() > min(fewRemembered, lines/rememberOneIn) {
 		earlier, repeated = n.plan.memo.takeUpValues(t.ID())
 	}
 	if !repeated {

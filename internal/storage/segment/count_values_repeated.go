@@ -13,7 +13,9 @@ import (
 // exact whatever made the difference: time, a delete, a mask or a diverted batch.
 const (
 	// Finding the difference takes about as long as counting one row in rememberOneIn of the table.
-	rememberOneIn = 128
+	rememberOneIn = 2048
+	// Rows that have not changed need no difference, so any more than fewRemembered are remembered.
+	fewRemembered = 32
 	// A difference of more rows than this is worth a new memory.
 	maxDifference = 512
 )
@@ -57,6 +59,21 @@ func (r *rememberedValues) cellsOf(t *ValueTally) []numberCell {
 	return nil
 }
 
+// serves reports whether r, which may be nil, has all the fields, for at most so many of the table's lines.
+func (r *rememberedValues) serves(tallies []*ValueTally, lines int) bool {
+	lacks := func(t *ValueTally) bool { return !t.Failed && r.cellsOf(t) == nil }
+	return r != nil && r.lines <= lines && !slices.ContainsFunc(tallies, lacks)
+}
+
+func (r *rememberedValues) addTo(tallies []*ValueTally) {
+	for _, t := range tallies {
+		t.reachAll()
+		for _, cell := range r.cellsOf(t) {
+			t.Lines[cell.number] += uint64(cell.lines)
+		}
+	}
+}
+
 // rememberValues copies the tallies of some rows. It leaves out those that have failed.
 func rememberValues(lines int, rows rowset.Frozen, tallies []*ValueTally) *rememberedValues {
 	r := &rememberedValues{lines: lines, rows: rows}
@@ -82,6 +99,10 @@ func rememberValues(lines int, rows rowset.Frozen, tallies []*ValueTally) *remem
 // addRepeated is add for a table whose values the Plan has counted before. earlier may be nil.
 // It returns what to remember in place of that, or nil.
 func (m *tableValues) addRepeated(tallies []*ValueTally, rows rowset.Frozen, earlier *rememberedValues) (next *rememberedValues) {
+	if earlier.serves(tallies, m.lines) && rows.SameCopy(earlier.rows) {
+		earlier.addTo(tallies)
+		return nil
+	}
 	own := blankTallies(tallies)
 	if came, gone, ok := m.difference(own, rows, earlier); !ok {
 		m.add(own, rows)
@@ -98,12 +119,8 @@ func (m *tableValues) addRepeated(tallies []*ValueTally, rows rowset.Frozen, ear
 
 // difference returns the rows that have come and gone, unless it is better to count all the rows.
 func (m *tableValues) difference(tallies []*ValueTally, rows rowset.Frozen, earlier *rememberedValues) (came, gone rowset.Frozen, ok bool) {
-	lacks := func(t *ValueTally) bool { return !t.Failed && earlier.cellsOf(t) == nil }
-	if earlier == nil || earlier.lines > m.lines || slices.ContainsFunc(tallies, lacks) {
+	if !earlier.serves(tallies, m.lines) || rows.Count() <= m.lines/rememberOneIn {
 		return came, gone, false
-	}
-	if rows.SameCopy(earlier.rows) {
-		return came, gone, true
 	}
 	defer m.sets.Release(m.sets.Mark())
 	now, left := rows.Thaw(m.sets, m.lines), m.sets.New(m.lines)
@@ -124,10 +141,7 @@ func (m *tableValues) addDifference(tallies []*ValueTally, earlier *rememberedVa
 		for number, lines := range t.Lines {
 			t.Lines[number] = -lines // The earlier tally has them all, so the sum is not negative.
 		}
-		t.reachAll()
-		for _, cell := range earlier.cellsOf(t) {
-			t.Lines[cell.number] += uint64(cell.lines)
-		}
 	}
+	earlier.addTo(tallies)
 	m.add(tallies, came)
 }

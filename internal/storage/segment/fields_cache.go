@@ -3,7 +3,9 @@ package segment
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/segment/nameset"
 	"github.com/shardlight/shardlight/internal/storage/segment/table"
@@ -18,14 +20,28 @@ type NameCache struct {
 	lists []*nameList
 }
 
-// maxNameLists, of up to nameset.MaxBytes each, serve so many different ranges at once.
+// maxNameLists, of up to twice nameset.MaxBytes each, serve so many different ranges at once.
 const maxNameLists = 4
 
-// nameList is immutable.
+// nameList is immutable, but for latest.
 type nameList struct {
 	nameKey
 	names     []string
 	truncated bool
+	// latest adds the names of the memory tables, as the last search found those. It holds until the next batch comes.
+	latest atomic.Pointer[wholeNames]
+}
+
+type wholeNames struct {
+	tables    []snapshotID
+	names     []string
+	truncated bool
+}
+
+// snapshotID names a snapshot of a memory table.
+type snapshotID struct {
+	id   table.ID
+	last line.Pos
 }
 
 type nameKey struct {
@@ -71,25 +87,52 @@ func (c *NameCache) Fields(u Union, from, to int64, visible Visible, pause query
 			others = append(others, i)
 		}
 	}
-	rest := u.part(others).Fields(from, to, visible, pause, names)
 	if len(sealed) == 0 {
-		return rest
+		return u.Fields(from, to, visible, pause, names)
 	}
-	found := c.get(&key)
-	if found != nil {
-		names.AddList(found.names, found.truncated)
-		return rest
+	// Another range with this key may reach further into the half minutes at its ends.
+	widely := func(indexes []int, names *nameset.Set) Counter {
+		return u.part(indexes).Fields(key.span.First, max(key.span.Last, key.span.Last+1), visible, pause, names)
 	}
-	own := names.Blank()
+	own, found := names.Blank(), c.get(&key)
+	if found == nil {
+		keep := oneStep(func() error {
+			list := &nameList{nameKey: key}
+			list.names, list.truncated = own.List()
+			c.put(list)
+			names.Adopt(list.names, list.truncated)
+			return nil
+		})
+		return &inTurn{widely(sealed, own), keep, widely(others, names)}
+	}
+	tables, inMemory := u.snapshotsAt(others)
+	if whole := found.latest.Load(); whole != nil && inMemory && slices.Equal(whole.tables, tables) {
+		names.Adopt(whole.names, whole.truncated)
+		return oneStep(func() error { return nil })
+	}
+	own.Adopt(found.names, found.truncated)
 	keep := oneStep(func() error {
-		list := &nameList{nameKey: key}
-		list.names, list.truncated = own.List()
-		c.put(list)
-		names.AddList(list.names, list.truncated)
+		whole := &wholeNames{tables: tables}
+		whole.names, whole.truncated = own.List()
+		if inMemory {
+			found.latest.Store(whole)
+		}
+		names.Adopt(whole.names, whole.truncated)
 		return nil
 	})
-	// Another range with this key may reach further into the half minutes at its ends.
-	return &inTurn{u.part(sealed).Fields(key.span.First, max(key.span.Last, key.span.Last+1), visible, pause, own), keep, rest}
+	return &inTurn{widely(others, own), keep}
+}
+
+// snapshotsAt names the sources with these indexes, if they are all memory tables.
+func (u Union) snapshotsAt(indexes []int) (tables []snapshotID, inMemory bool) {
+	for _, i := range indexes {
+		s, ok := u.Sources[i].(source)
+		if !ok {
+			return nil, false
+		}
+		tables = append(tables, snapshotID{s.table.ID(), s.Info().Last})
+	}
+	return tables, true
 }
 
 // part returns the Union of the sources with these indexes.

@@ -28,6 +28,9 @@ type Set struct {
 	places []int
 	spare  intern.List
 
+	// adopted, unless nil, is the Set's names in place of all the above.
+	adopted []string
+
 	// Once truncated, the set has no name from end on, since that would follow a hole.
 	truncated bool
 	end       string
@@ -47,6 +50,9 @@ func (s *Set) HasPrefix() bool { return s.prefix != "" }
 
 // Add copies a name into the set, if it belongs there. It returns false if no name that sorts after this one does.
 func (s *Set) Add(name string) (wantsMore bool) {
+	if s.adopted != nil {
+		s.copyAdopted()
+	}
 	if s.passed < s.merged.Len() && s.merged.At(s.passed) == name {
 		s.passed++
 		return true
@@ -142,6 +148,9 @@ func appendRange(dst, src *intern.List, from, to int) {
 
 // AddList adds the result of another Set. Nothing is known of what follows a truncated list.
 func (s *Set) AddList(names []string, truncated bool) {
+	if s.adopted != nil {
+		s.copyAdopted()
+	}
 	for _, name := range names {
 		if !s.Add(name) {
 			return
@@ -155,8 +164,35 @@ func (s *Set) AddList(names []string, truncated bool) {
 	}
 }
 
-// List returns the names, which are never nil, and whether more follow them.
+// Adopt is AddList for the result of a Set with the same limit and prefix, which nobody will change. An empty Set copies it only if more is added.
+func (s *Set) Adopt(names []string, truncated bool) {
+	if len(names) == 0 || s.adopted != nil || s.truncated || s.merged.Len()+s.fresh.Len() > 0 {
+		s.AddList(names, truncated)
+		return
+	}
+	s.adopted, s.truncated = names, truncated
+}
+
+func (s *Set) copyAdopted() {
+	bytes := 0
+	for _, name := range s.adopted {
+		bytes += len(name)
+	}
+	room := func() intern.List {
+		return intern.List{Text: make([]byte, 0, bytes+bytes/4), Ends: make([]uint32, 0, len(s.adopted)*5/4)}
+	}
+	s.merged, s.spare = room(), room()
+	for _, name := range s.adopted {
+		s.merged.Append(name)
+	}
+	s.end, s.adopted = s.adopted[len(s.adopted)-1]+"\x00", nil
+}
+
+// List returns the names, which are never nil, and whether more follow them. The caller must not change them.
 func (s *Set) List() (names []string, truncated bool) {
+	if s.adopted != nil {
+		return s.adopted, s.truncated
+	}
 	s.endList()
 	own := intern.List{Text: append([]byte(nil), s.merged.Text...), Ends: s.merged.Ends}
 	names = make([]string, own.Len())

@@ -41,6 +41,8 @@ type Trailer struct {
 // Accepted is the reply to an ingest request whose every line is saved.
 type Accepted struct {
 	Accepted int `json:"accepted"`
+	// Dropped counts the other lines, which a rule kept from being saved.
+	Dropped int `json:"dropped,omitempty"`
 }
 
 // Error is the body of a refusal.

@@ -65,6 +65,7 @@ func newApplyCommand() *cobra.Command {
 					warnOfSettings(cmd, "cannot name every token that would stop seeing lines: "+err.Error())
 				}
 			}
+			trial := tryRules(cmd.Context(), c, string(file))
 			ctx, cancel := context.WithTimeout(cmd.Context(), adminTimeout)
 			defer cancel()
 			reply, err := c.Apply(ctx, file, confirm, creds.Readers(issued)...)
@@ -72,7 +73,7 @@ func newApplyCommand() *cobra.Command {
 				return err
 			}
 			warnOfSettings(cmd, reply.Warning)
-			_, err = io.WriteString(cmd.OutOrStdout(), term.SafeLines(describeChanges(reply)))
+			_, err = io.WriteString(cmd.OutOrStdout(), term.SafeLines(trial+describeChanges(reply)))
 			return err
 		},
 	}

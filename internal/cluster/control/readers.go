@@ -39,6 +39,11 @@ func readersOf(before, after settings.Set, tokens []api.Token) (readers []reader
 // reroutes returns, for each dataset, the others that may get lines which it gets today.
 func reroutes(before, after settings.Set) map[string][]string {
 	to := map[string][]string{}
+	add := func(from, name string) {
+		if from != name && !slices.Contains(to[from], name) {
+			to[from] = append(to[from], name)
+		}
+	}
 	for _, name := range settings.Datasets.Names(after) {
 		dataset, _ := settings.Datasets.Get(after, name)
 		for _, called := range append([]string{name}, dataset.Aliases...) {
@@ -46,9 +51,22 @@ func reroutes(before, after settings.Set) map[string][]string {
 			if !known && called == name { // A new dataset's senders may be writing to the default one.
 				from, known = settings.DefaultDataset, true
 			}
-			if known && from != name && !slices.Contains(to[from], name) {
-				to[from] = append(to[from], name)
+			if known {
+				add(from, name)
 			}
+		}
+	}
+	// A new rule may take lines from any dataset. Those that an old one took go back to their senders', most likely the default one.
+	for _, rule := range after.Rules() {
+		if rule.Dataset != "" && !slices.Contains(before.Rules(), rule) {
+			for _, from := range settings.Datasets.Names(before) {
+				add(from, rule.Dataset)
+			}
+		}
+	}
+	for _, rule := range before.Rules() {
+		if rule.Dataset != "" && !slices.Contains(after.Rules(), rule) {
+			add(rule.Dataset, settings.DefaultDataset)
 		}
 	}
 	return to

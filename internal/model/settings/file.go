@@ -22,7 +22,7 @@ type File struct {
 }
 
 // notBuilt are the keys that are reserved for features which this release lacks.
-var notBuilt = []string{"archive", "rules", "alerts", "notify", "hot"}
+var notBuilt = []string{"archive", "alerts", "notify", "hot"}
 
 // ParseFile reads a settings file. An error names its line.
 func ParseFile(text string) (*File, error) {
@@ -113,6 +113,9 @@ func (f *File) Apply(s Set, now int64) (Set, error) {
 				change = append(change, e)
 			}
 		}
+	}
+	if list, stated := f.Rules(); stated {
+		change = append(change, s.historyBefore(list, now))
 	}
 	next := s.With(now, change...)
 	for i, e := range f.entries {

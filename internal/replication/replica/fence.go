@@ -26,7 +26,7 @@ type survey struct {
 func (r *Replica) Take(m *msg.Write, reply func(msg.Message)) {
 	keyed := m.GrowthStep != 0
 	switch {
-	case m.UnlessDeletes != 0 && r.config.Deletions >= m.UnlessDeletes:
+	case m.Unless.Deletes != 0 && r.config.Deletions >= m.Unless.Deletes:
 		reply(&msg.Refuse{Reason: msg.ReasonDeletes})
 	case keyed && m.GrowthStep < r.config.Fence.Step:
 		reply(&msg.Refuse{Reason: msg.ReasonBusy}) // until the gateway has the new map

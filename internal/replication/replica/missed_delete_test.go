@@ -13,7 +13,7 @@ func TestAWriteThatMissedADeleteIsRefused(t *testing.T) {
 	r.config.Deletions = 2
 	for unless, wantRefusal := range map[int]bool{0: false, 1: true, 2: true, 3: false} {
 		var reply msg.Message
-		r.Take(&msg.Write{Batch: *w.newBatch(), UnlessDeletes: unless}, func(m msg.Message) { reply = m })
+		r.Take(&msg.Write{Batch: *w.newBatch(), Unless: msg.Unless{Deletes: unless}}, func(m msg.Message) { reply = m })
 		w.run(time.Second)
 		_, confirmed := reply.(*msg.Confirm)
 		refusal, refused := reply.(*msg.Refuse)

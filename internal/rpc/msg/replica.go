@@ -3,6 +3,7 @@ package msg
 import (
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/pb"
+	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
@@ -29,8 +30,16 @@ type Write struct {
 	Since int64
 	// GrowthStep is that of the map by which the batch was given its home.
 	GrowthStep uint64
-	// UnlessDeletes, unless 0, has a replica refuse the batch if its epoch demands that many deletes, or more.
-	UnlessDeletes int
+	Unless     Unless
+}
+
+// Unless has a node refuse a batch that its gateway made in ignorance of something.
+type Unless struct {
+	// Deletes, unless 0, refuses it if the replica's epoch demands that many deletes, or more.
+	Deletes int
+	// Ruled refuses it if the node has later rules at ingest than Rules.
+	Ruled bool
+	Rules settings.Revision
 }
 
 // Kind implements Message.
@@ -43,7 +52,10 @@ func (m *Write) Walk(c *pb.Codec) {
 	m.Marks.Field(c, 8)
 	pb.Int(c, 15, &m.Since)
 	pb.Uint(c, 16, &m.GrowthStep)
-	pb.Uint(c, 17, &m.UnlessDeletes)
+	pb.Uint(c, 17, &m.Unless.Deletes)
+	pb.Bool(c, 18, &m.Unless.Ruled)
+	pb.Uint(c, 19, &m.Unless.Rules.Era)
+	pb.Int(c, 20, &m.Unless.Rules.At)
 }
 
 // Witness shows a replica the marks of those that confirmed the gateway's latest
@@ -142,6 +154,8 @@ const (
 	ReasonInvalid
 	// ReasonDeletes means that the batch was named without knowledge of a delete, which may list that name.
 	ReasonDeletes
+	// ReasonRules means that the batch was made by earlier rules than the node knows of.
+	ReasonRules
 )
 
 var reasonText = [...]string{
@@ -158,6 +172,7 @@ var reasonText = [...]string{
 	ReasonStopping:   "shutting down",
 	ReasonInvalid:    "malformed batch",
 	ReasonDeletes:    "the gateway has missed a delete",
+	ReasonRules:      "the gateway has missed a change of the rules",
 }
 
 func (r Reason) String() string {

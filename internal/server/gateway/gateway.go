@@ -129,7 +129,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	})
 	defer writer.Close()
 	senders = intake.New(intake.Config{
-		Writer: writer, Pacer: senderPacer, Caller: guard.Caller, Metrics: env.Metrics, Log: env.Log, Dir: env.Dir,
+		Writer: writer, Stored: writer.Stored, Pacer: senderPacer, Caller: guard.Caller, Metrics: env.Metrics, Log: env.Log, Dir: env.Dir,
 		Now: searches.ArrivalTime, SyslogZone: config.SyslogZone, ElasticVersion: config.ElasticVersion,
 		Token: guard.GrantName, Access: guard.Access, Meter: meter, Peers: maps, Map: maps.Current, Informed: maps.Informed, CutOff: writer.CutOff,
 		Rate: func(token string) uint64 {

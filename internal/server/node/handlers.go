@@ -23,14 +23,30 @@ const (
 type ingestHandler struct{ *Node }
 
 func (h ingestHandler) Handle(c *wire.Conn, id uint64, m msg.Message) {
-	if witness, ok := m.(*msg.Witness); ok {
-		h.replicas.Witness(witness)
-		return
+	switch m := m.(type) {
+	case *msg.Witness:
+		h.replicas.Witness(m)
+	case *msg.Write:
+		h.write(c, id, m)
+	case *msg.AskHeld:
+		go func() { _ = c.SendNow(id, h.held(m)) }() // It may read the disk. The gateway sees a closed connection.
 	}
-	w, ok := m.(*msg.Write)
-	if !ok {
-		return
+}
+
+func (h ingestHandler) held(m *msg.AskHeld) *msg.Held {
+	d := h.replicas.Get(m.Shard)
+	if d == nil {
+		return new(msg.Held)
 	}
+	answer := &msg.Held{Proven: d.Report().Proven}
+	for _, ref := range m.Refs {
+		entry, err := d.Store.Lookup(ref)
+		answer.Any, answer.Proven = answer.Any || entry.Pos != 0, answer.Proven && err == nil
+	}
+	return answer
+}
+
+func (h ingestHandler) write(c *wire.Conn, id uint64, w *msg.Write) {
 	h.noticeSlowDisk(c)
 	size, start := int64(len(w.Batch.Payload)), time.Now()
 	reply := func(m msg.Message) {
@@ -44,6 +60,8 @@ func (h ingestHandler) Handle(c *wire.Conn, id uint64, m msg.Message) {
 	switch d, queued := h.replicas.Get(w.Shard), h.writeBytes.Add(size); {
 	case d == nil:
 		reply(&msg.Refuse{Reason: h.replicas.Absence(w.Shard)})
+	case w.Unless.Ruled && w.Unless.Rules.Compare(h.replicas.Assignment().Settings.RulesRevision()) < 0:
+		reply(&msg.Refuse{Reason: msg.ReasonRules})
 	case queued > maxWriteBytes:
 		reply(&msg.Refuse{Reason: msg.ReasonBusy})
 	default:

@@ -26,8 +26,8 @@ func TestALineThatIsSentAfterADeleteArrivesAfterIt(t *testing.T) {
 // Another replica's confirmation could be for the deleted lines.
 func TestAWriteFailsAtOnceIfItsGatewayMissedADelete(t *testing.T) {
 	s := newScene(t)
-	s.router.StartUnless(3, 0, time.Second, &line.Batch{Lines: 1}, func(err error) { s.outcome = err })
-	if got := s.inbox[2].write.UnlessDeletes; got != 3 {
+	s.router.StartUnless(msg.Unless{Deletes: 3}, 0, time.Second, &line.Batch{Lines: 1}, func(err error) { s.outcome = err })
+	if got := s.inbox[2].write.Unless.Deletes; got != 3 {
 		t.Errorf("the write holds unless there are %d deletes, want 3", got)
 	}
 	s.confirm(1, 1, 1, 1)

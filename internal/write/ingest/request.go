@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/settings"
 )
 
 // These errors mean "send it again later". Part of the request may be stored.
@@ -13,6 +14,7 @@ var (
 	ErrBusy         = errors.New("the cluster is busy")
 	ErrUnavailable  = errors.New("too few replicas are reachable and able to write")
 	ErrMissedDelete = errors.New("this gateway has yet to hear of a delete")
+	ErrMissedRules  = errors.New("this gateway has yet to hear of the latest rules")
 )
 
 // Unsent is the failure of a write that no node was sent any part of.
@@ -38,12 +40,47 @@ type Request struct {
 	Digest *[32]byte
 	// Dataset takes the records. Unless it is the default one, the Digest must cover it.
 	Dataset line.Dataset
+	// Parts, if there are any, take the place of Records, Sizes and Dataset.
+	Parts []Part
 	// Stream, if set, makes equal timestamps sort by Sequence across requests.
 	Stream   string
 	Sequence uint64
+	// StreamIsHash says that Stream is a hash of the request, and no name of its sender's.
+	StreamIsHash bool
 	// Attempt, if set, records what Write does with a request that has no
 	// Digest. Writing the same records with it again stores no second copy.
 	Attempt *Attempt
 	// UnlessDeletes, unless 0, fails the write with ErrMissedDelete once the cluster has had that many deletes.
 	UnlessDeletes int
+	// Rules, if set, fails the write with ErrMissedRules if a node knows of later ones.
+	Rules *settings.Revision
+}
+
+// Part is those of a request's records that go to one dataset.
+type Part struct {
+	Records []line.Record
+	Sizes   []int
+	Dataset line.Dataset
+	// Salt goes into the IDs of its batches. It must differ between any two parts that a request can ever have.
+	Salt [8]byte
+}
+
+// AllParts returns the request's Parts, or else its one.
+func (r *Request) AllParts() []Part {
+	if r.Parts != nil {
+		return r.Parts
+	}
+	return []Part{r.whole()}
+}
+
+func (r *Request) whole() Part { return Part{Records: r.Records, Sizes: r.Sizes, Dataset: r.Dataset} }
+
+// SizeOf returns the size of one of the Records, for the purpose of cutting batches.
+func (r *Request) SizeOf(i int) int { return new(r.whole()).sizeOf(i) }
+
+func (p *Part) sizeOf(i int) int {
+	if p.Sizes != nil {
+		return p.Sizes[i]
+	}
+	return p.Records[i].Size()
 }

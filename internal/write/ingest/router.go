@@ -33,6 +33,9 @@ var (
 
 var errInvalidBatch = errors.New("two replicas found the batch malformed")
 
+// outOfDate has the refusals after which a batch must be made again.
+var outOfDate = map[msg.Reason]error{msg.ReasonDeletes: ErrMissedDelete, msg.ReasonRules: ErrMissedRules}
+
 // Network is a Router's view of the nodes.
 type Network interface {
 	// Alive reports whether the node is connected and has been heard lately.
@@ -121,12 +124,12 @@ func (r *Router) InFlight() int { return len(r.flights) }
 // Start sends a batch. done is called once, from a method of r: with nil when
 // the batch is saved, or with an error at the first Tick past the deadline.
 func (r *Router) Start(now, deadline time.Duration, b *line.Batch, done func(error)) {
-	r.StartUnless(0, now, deadline, b, done)
+	r.StartUnless(msg.Unless{}, now, deadline, b, done)
 }
 
-// StartUnless is Start with a Request's UnlessDeletes.
-func (r *Router) StartUnless(deletes int, now, deadline time.Duration, b *line.Batch, done func(error)) {
-	write := msg.Write{Shard: b.Home, Batch: *b, UnlessDeletes: deletes}
+// StartUnless is Start for a batch that the nodes may find to be out of date.
+func (r *Router) StartUnless(unless msg.Unless, now, deadline time.Duration, b *line.Batch, done func(error)) {
+	write := msg.Write{Shard: b.Home, Batch: *b, Unless: unless}
 	f := &flight{write: write, deadline: deadline, beginBy: deadline - min(replyTime, (deadline-now)/8*7), done: done}
 	f.write.Batch.Arrival = max(b.Arrival, r.earliest)
 	r.launch(f)
@@ -164,8 +167,8 @@ func (r *Router) Reply(now time.Duration, from shardmap.NodeID, id uint64, m msg
 			f.attempt(node).backOff(now)
 		}
 	case *msg.Refuse:
-		if m.Reason == msg.ReasonDeletes {
-			r.finish(f, ErrMissedDelete)
+		if err := outOfDate[m.Reason]; err != nil {
+			r.finish(f, err)
 			return
 		}
 		a.invalid = m.Reason == msg.ReasonInvalid

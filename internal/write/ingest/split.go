@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"crypto/sha256"
+	"crypto/subtle"
 	"encoding/binary"
 	"iter"
 
@@ -16,51 +17,61 @@ import (
 // A retry of a keyed request may reach any later release, and must come out as
 // the same batches. So this function's splitting and IDs never change.
 func Batches(req Request, fresh line.BatchID) iter.Seq[*line.Batch] {
-	id := fresh
-	if req.Digest != nil {
-		id = line.BatchID(req.Digest[:])
-	}
-	if req.Stream != "" {
-		stream := sha256.Sum256([]byte(req.Stream))
-		copy(id[:8], stream[:])
-		binary.BigEndian.PutUint64(id[8:], req.Sequence<<16)
-	}
 	return func(yield func(*line.Batch) bool) {
-		for part, start := uint16(0), 0; start < len(req.Records); part++ {
-			end := req.batchEnd(start)
-			binary.BigEndian.PutUint16(id[14:], part)
-			if req.Digest == nil && req.Attempt != nil {
-				id = req.Attempt.pastFence(id)
-			}
-			b := newBatch(id, req.Records[start:end])
-			b.Dataset = req.Dataset
+		for b, records := range req.cut(fresh) {
+			b.Payload = segment.EncodeBatch(records)
 			if !yield(b) {
 				return
 			}
-			start = end
+		}
+	}
+}
+
+// cut is Batches, with each batch's records in place of its payload.
+func (r *Request) cut(fresh line.BatchID) iter.Seq2[*line.Batch, []line.Record] {
+	first := fresh
+	if r.Digest != nil {
+		first = line.BatchID(r.Digest[:])
+	}
+	if r.Stream != "" {
+		stream := sha256.Sum256([]byte(r.Stream))
+		copy(first[:8], stream[:])
+		binary.BigEndian.PutUint64(first[8:], r.Sequence<<16)
+	}
+	return func(yield func(*line.Batch, []line.Record) bool) {
+		for _, part := range r.AllParts() {
+			id := first
+			subtle.XORBytes(id[16:], id[16:], part.Salt[:])
+			for number, start := uint16(0), 0; start < len(part.Records); number++ {
+				end := part.batchEnd(start)
+				binary.BigEndian.PutUint16(id[14:], number)
+				if r.Digest == nil && r.Attempt != nil {
+					id = r.Attempt.pastFence(id)
+				}
+				if records := part.Records[start:end]; !yield(newBatch(id, part.Dataset, records), records) {
+					return
+				}
+				start = end
+			}
 		}
 	}
 }
 
 // batchEnd returns the end of the batch that starts at the given record.
-func (r *Request) batchEnd(start int) int {
+func (p *Part) batchEnd(start int) int {
 	end, size := start, 0
-	for ; end < len(r.Records) && end-start < line.MaxBatchLines && size < line.MaxBatchBytes; end++ {
-		if r.Sizes != nil {
-			size += r.Sizes[end]
-		} else {
-			size += r.Records[end].Size()
-		}
+	for ; end < len(p.Records) && end-start < line.MaxBatchLines && size < line.MaxBatchBytes; end++ {
+		size += p.sizeOf(end)
 	}
 	return end
 }
 
-func newBatch(id line.BatchID, records []line.Record) *line.Batch {
+func newBatch(id line.BatchID, dataset line.Dataset, records []line.Record) *line.Batch {
 	b := &line.Batch{
 		BatchRef: line.BatchRef{ID: id, MinTime: records[0].Time},
 		MaxTime:  records[0].Time,
 		Lines:    uint32(len(records)),
-		Payload:  segment.EncodeBatch(records),
+		Dataset:  dataset,
 	}
 	for i := range records {
 		b.MinTime, b.MaxTime = min(b.MinTime, records[i].Time), max(b.MaxTime, records[i].Time)

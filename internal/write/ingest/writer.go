@@ -151,12 +151,15 @@ func (w *Writer) write(ctx context.Context, req Request, start time.Time) error 
 	}
 	req.Attempt = cmp.Or(req.Attempt, new(Attempt))
 	req.Attempt.begin(w.freshID(), w.layout.Load())
-	part := 0
+	part, unless := 0, msg.Unless{Deletes: req.UnlessDeletes}
+	if req.Rules != nil {
+		unless.Ruled, unless.Rules = true, *req.Rules
+	}
 	for b := range Batches(req, req.Attempt.ID) {
 		b.Arrival = arrival
 		w.mu.Lock()
 		pending++
-		w.router.StartUnless(req.UnlessDeletes, time.Since(w.began), deadline.Sub(w.began), b, done)
+		w.router.StartUnless(unless, time.Since(w.began), deadline.Sub(w.began), b, done)
 		part++
 		w.mu.Unlock()
 	}

@@ -17,6 +17,7 @@ import (
 // documents writes the chunks of one request whose lines all have their sender's IDs.
 type documents struct {
 	service *Service
+	fates   *fates
 	// token is the name of the sender's, within its dataset.
 	token string
 	// seen counts the documents so far.
@@ -38,7 +39,7 @@ func (d *documents) write(ctx context.Context, request ingest.Request) error {
 		return err
 	}
 	if len(held) < len(request.Records) {
-		err = d.service.config.Writer.Write(ctx, without(request, held))
+		err = d.service.writeChunk(ctx, without(request, held), d.fates)
 	}
 	if !isUnsent(err) {
 		request.Records, request.Sizes = nil, nil
@@ -68,7 +69,7 @@ func (d *documents) saveEarlier(ctx context.Context, request ingest.Request) (he
 	}
 	here, writes := s.doubtful.find(d.token, rest)
 	s.doubtful.renew(writes)
-	if err := finishAll(ctx, s.config.Writer, writes); err != nil {
+	if err := finishAll(ctx, s.rewrite, writes); err != nil {
 		return nil, err
 	}
 	elsewhere, err := d.saveElsewhere(ctx, omit(rest, here))
@@ -162,7 +163,7 @@ func (s *Service) saveDocuments(question *notice) *notice {
 		return &notice{cutOff: true}
 	}
 	// A failure renews nothing, or a fault of this gateway's own could keep the others refusing for ever.
-	if finishAll(ctx, s.config.Writer, writes) != nil {
+	if finishAll(ctx, s.rewrite, writes) != nil {
 		return &notice{failed: true}
 	}
 	s.doubtful.renew(writes)

@@ -187,17 +187,19 @@ func (d *doubtfulWrites) renew(writes []*doubtfulWrite) {
 	}
 }
 
-func finishAll(ctx context.Context, writer Writer, writes []*doubtfulWrite) error {
+func finishAll(ctx context.Context, write writeFunc, writes []*doubtfulWrite) error {
 	for _, w := range writes {
-		if err := w.finish(ctx, writer); err != nil {
+		if err := w.finish(ctx, write); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+type writeFunc func(context.Context, ingest.Request) error
+
 // finish returns nil once the write has been saved since the call. Callers take turns, so its batches are in memory once.
-func (w *doubtfulWrite) finish(ctx context.Context, writer Writer) error {
+func (w *doubtfulWrite) finish(ctx context.Context, write writeFunc) error {
 	saves := w.saves.Load()
 	select {
 	case w.turn <- struct{}{}:
@@ -208,7 +210,7 @@ func (w *doubtfulWrite) finish(ctx context.Context, writer Writer) error {
 	if w.saves.Load() > saves {
 		return nil
 	}
-	if err := writer.Write(ctx, w.request); err != nil {
+	if err := write(ctx, w.request); err != nil {
 		return err
 	}
 	w.saves.Add(1)

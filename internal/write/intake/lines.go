@@ -20,12 +20,13 @@ const linesHold = 8 * time.Second
 
 // serveLines is the store's own protocol: one JSON object a line.
 func (s *Service) serveLines(w http.ResponseWriter, r *http.Request) {
-	lines, refused := s.take(w, r, s.uploadOf(w, r, MaxRequestBytes), &job{protocol: "json", hold: linesHold, decode: decodeLines})
+	j := &job{protocol: "json", hold: linesHold, decode: decodeLines}
+	lines, refused := s.take(w, r, s.uploadOf(w, r, MaxRequestBytes), j)
 	if refused != nil {
 		writeRefusal(w, refused)
 		return
 	}
-	writeJSON(w, http.StatusOK, api.Accepted{Accepted: lines})
+	writeJSON(w, http.StatusOK, api.Accepted{Accepted: lines, Dropped: j.dropped})
 }
 
 func decodeLines(b *normal.Builder, body string) error {

@@ -19,6 +19,7 @@ type metrics struct {
 	log                                 *slog.Logger
 	logged                              atomic.Int64 // when a refusal was last logged
 	requests, lines, bytes, guesses     *prometheus.CounterVec
+	dropped                             prometheus.Counter
 	tokenLines, tokenBytes, tokenSlowed *prometheus.CounterVec
 }
 
@@ -30,6 +31,7 @@ func newMetrics(registerer prometheus.Registerer, log *slog.Logger) *metrics {
 		log:      log,
 		requests: counter("requests_total", "Senders' requests, by outcome: saved, retry, invalid, denied or anonymous.", "protocol", "outcome"),
 		lines:    counter("lines_total", "Lines saved.", "protocol"),
+		dropped:  counter("dropped_lines_total", "Lines that a rule dropped.").WithLabelValues(),
 		bytes:    counter("bytes_total", "Size of the saved requests, decompressed.", "protocol"),
 		guesses:  counter("guesses_total", "Times, levels and hosts of saved lines that had two readings, and nothing to decide between them.", "protocol"),
 

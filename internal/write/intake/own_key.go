@@ -61,8 +61,10 @@ func byTime(a, b line.Record) int { return cmp.Compare(a.Time, b.Time) }
 // Lines with equal times sort by ID. So the digest starts with the chunk's earliest time, which
 // keeps the last lines of one request ahead of the first lines of the next.
 func nextOwnDigest(previous *[32]byte, chunk normal.Chunk) *[32]byte {
-	digest := chunkDigest(*previous, chunk.Number, chunk.Hash())
-	earliest := slices.MinFunc(chunk.Records, byTime)
-	binary.BigEndian.PutUint64(digest[:], uint64(earliest.Time))
+	return datedBy(chunk.Records, chunkDigest(*previous, chunk.Number, chunk.Hash()))
+}
+
+func datedBy(records []line.Record, digest *[32]byte) *[32]byte {
+	binary.BigEndian.PutUint64(digest[:], uint64(slices.MinFunc(records, byTime).Time))
 	return digest
 }

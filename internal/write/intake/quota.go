@@ -2,6 +2,7 @@ package intake
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/shardlight/shardlight/internal/model/settings"
 )
@@ -41,4 +42,44 @@ func (s *Service) settleQuota(j *job, bytes int) {
 		s.config.Meter.charge(j.dataset, s.quotaOf(j.dataset), bytes-j.quotaCharged)
 		j.quotaCharged = bytes
 	}
+}
+
+// maxOverQuotaBytes bounds the chunks that wait in awaitOtherQuotas, since they hold memory that every sender needs. One dataset gets half.
+const maxOverQuotaBytes = 16 << 20
+
+// awaitOtherQuotas holds a chunk back while a dataset to which the rules send some of it is over its quota.
+func (s *Service) awaitOtherQuotas(ctx context.Context, d division) error {
+	for dataset := range d.routed {
+		if !s.isOverQuota(dataset) {
+			continue
+		}
+		bytes := 0
+		for _, part := range d.request.Parts {
+			for _, size := range part.Sizes {
+				bytes = min(bytes+size, maxOverQuotaBytes/2)
+			}
+		}
+		if !s.overQuota.take(dataset, bytes, maxOverQuotaBytes/2, maxOverQuotaBytes) {
+			return fmt.Errorf("the dataset %s is over its quota of %v", dataset, s.quotaOf(dataset))
+		}
+		_, err := s.awaitQuota(ctx, dataset, 0)
+		s.overQuota.give(dataset, bytes)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// chargeDatasets divides a saved job's bytes among the datasets, by their numbers of its lines. Those that were dropped cost nothing.
+func (s *Service) chargeDatasets(j *job, lines, bytes int) {
+	own, ownBytes := lines-j.dropped, bytes-bytes*j.dropped/max(lines, 1)
+	for dataset, routed := range j.routed {
+		share := bytes * routed / lines
+		own, ownBytes = own-routed, ownBytes-share
+		s.config.Meter.charge(dataset, s.quotaOf(dataset), share)
+		s.config.Meter.saved(dataset, routed, share)
+	}
+	s.settleQuota(j, ownBytes)
+	s.config.Meter.saved(j.dataset, own, ownBytes)
 }

@@ -88,9 +88,11 @@ type job struct {
 	charged int
 	// quotaCharged is the same for the quota of its dataset.
 	quotaCharged int
+	// fates is set once the job is saved.
+	fates
 }
 
-// save normalises and writes a body, and returns its number of lines.
+// save normalises and writes a body, and returns the number of lines that it saved.
 func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body string) (int, error) {
 	s.chargeRate(j.sender, len(body)-j.charged)
 	j.charged = len(body)
@@ -122,7 +124,8 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 		attempts = s.redeem(ctx, refusedAs)
 	}
 	identified := func() bool { return j.key == "" && j.identified != nil && j.identified() }
-	docs := documents{service: s, token: j.scoped(s.config.Token(j.sender))}
+	j.fates = fates{}
+	docs := documents{service: s, fates: &j.fates, token: j.scoped(s.config.Token(j.sender))}
 	digestOf := func(chunk normal.Chunk) *[32]byte {
 		if j.key == "" && !chunk.OwnTimes { // The gateway's clock may give a retry other times, and then it needs other IDs.
 			return chunkDigest(digest(), chunk.Number, chunk.Hash())
@@ -139,7 +142,7 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 		request.Records, request.Dataset = j.addTenant(chunk.Records), line.DatasetNamed(j.dataset)
 		if request.Stream == "" && !chunk.Only {
 			whole := digest()
-			request.Stream = string(whole[:]) // keeps the chunks in order
+			request.Stream, request.StreamIsHash = string(whole[:]), true // keeps the chunks in order
 		}
 		keyed := j.key != "" || identified()
 		if !keyed && own == nil && ingest.CannotRecur(chunk.Records) && !s.heldByFence(chunk) {
@@ -163,11 +166,12 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 		// A request that was slow to admit or to upload still gets a fair try.
 		ctx, cancel := context.WithTimeout(ctx, max(j.hold-time.Since(arrival), j.hold/5))
 		defer cancel()
-		write := s.config.Writer.Write
+		var err error
 		if identified() {
-			write = docs.write
+			err = docs.write(ctx, request)
+		} else {
+			err = s.writeChunk(ctx, request, &j.fates)
 		}
-		err := write(ctx, request)
 		if attempt != nil && !isUnsent(err) {
 			attempt.sent = true
 		}
@@ -178,10 +182,11 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 	}
 	lines, err := normal.Run(options, decode, sink)
 	if err == nil {
-		s.metrics.saved(j.protocol, s.config.Token(j.sender), lines, len(body))
-		s.config.Meter.saved(j.dataset, lines, len(body))
+		s.metrics.saved(j.protocol, s.config.Token(j.sender), lines-j.dropped, len(body))
+		s.metrics.dropped.Add(float64(j.dropped))
+		s.chargeDatasets(j, lines, len(body))
 		s.metrics.guesses.WithLabelValues(j.protocol).Add(float64(guesses))
-		return lines, nil
+		return lines - j.dropped, nil
 	}
 	var hints []uint64
 	if attempts.anySent() {

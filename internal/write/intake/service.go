@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -37,6 +38,8 @@ const DefaultElasticVersion = "8.19.0"
 // Config wires a Service. Only Writer is required.
 type Config struct {
 	Writer Writer
+	// Stored is ingest.Writer's. It is required once the cluster has had rules.
+	Stored func(context.Context, ingest.Request) (bool, error)
 	// Pacer paces the reading and decoding, so that searches do not wait behind them.
 	Pacer *gosched.Pacer
 	// Caller names the sender of an HTTP request, for fair sharing.
@@ -74,17 +77,19 @@ type Config struct {
 // Service takes logs by every protocol. It is the http.Handler of the requests
 // that Handles reports.
 type Service struct {
-	config   Config
-	mux      *http.ServeMux
-	reserve  *reserve
-	unread   unreadBodies
-	spooled  tally // by token
-	refused  refusedWrites
-	doubtful doubtfulWrites
-	hints    hints
-	merges   merges
-	rates    tokenRates
-	metrics  *metrics
+	config    Config
+	mux       *http.ServeMux
+	reserve   *reserve
+	unread    unreadBodies
+	spooled   tally // by token
+	refused   refusedWrites
+	doubtful  doubtfulWrites
+	hints     hints
+	merges    merges
+	rates     tokenRates
+	book      atomic.Pointer[rulebook]
+	overQuota tally // the bytes that wait in awaitOtherQuotas, by dataset
+	metrics   *metrics
 }
 
 // New returns a service. It starts nothing.

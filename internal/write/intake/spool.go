@@ -2,6 +2,9 @@ package intake
 
 import (
 	"cmp"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/rand"
 	"errors"
 	"io"
 	"os"
@@ -14,6 +17,7 @@ import (
 // rsyslog heeds no reply while its socket is full, and after 90 s of that it sends its messages again. A low rate would take longer
 // to make room. So a RELP connection that waits for its rate is read ahead now and then, into a file, since it must hold no memory.
 // Nothing there has been acknowledged, so the file needs no sync and no name.
+// Nor has it been masked, so it is encrypted, with a key that is only in memory.
 
 const (
 	// A connection is read ahead for spoolFor, in its first wait after spoolEvery. With replyWithin, that is well under 90 s.
@@ -30,8 +34,9 @@ type spool struct {
 	all   *tally
 	token string
 
-	file       *os.File // nil while it would be empty
-	start, end int64    // of the unread bytes. All up to end are counted in the tally.
+	file             *os.File // nil while it would be empty
+	start, end       int64    // of the unread bytes. All up to end are counted in the tally.
+	encrypt, decrypt cipher.Stream
 	// unwritten follows those bytes. The disk or the tally had no room for it.
 	unwritten []byte
 }
@@ -64,11 +69,12 @@ func (s *spool) flush() bool {
 		s.unwritten = nil
 		return true
 	}
-	if s.end+int64(size) > spoolBytes || !s.diskCanSpare(size) || !s.all.take(s.token, size, allSpoolBytes/4*3, allSpoolBytes) {
+	if s.file != nil && s.encrypt == nil || s.end+int64(size) > spoolBytes || !s.diskCanSpare(size) || !s.all.take(s.token, size, allSpoolBytes/4*3, allSpoolBytes) {
 		return false
 	}
 	if s.write() != nil {
 		s.all.give(s.token, size)
+		s.encrypt = nil // It has gone past the file's end, so this file takes no more.
 		if s.start == s.end {
 			s.close()
 		}
@@ -94,8 +100,14 @@ func (s *spool) write() error {
 		if err := os.Remove(file.Name()); err != nil {
 			return err
 		}
+		var key, counter [aes.BlockSize]byte
+		rand.Read(key[:])
+		block, _ := aes.NewCipher(key[:]) // The key has a right size.
+		s.encrypt, s.decrypt = cipher.NewCTR(block, counter[:]), cipher.NewCTR(block, counter[:])
 	}
-	_, err := s.file.WriteAt(s.unwritten, s.end)
+	encrypted := make([]byte, len(s.unwritten))
+	s.encrypt.XORKeyStream(encrypted, s.unwritten)
+	_, err := s.file.WriteAt(encrypted, s.end)
 	return err
 }
 
@@ -118,6 +130,7 @@ func (s *spool) Read(p []byte) (int, error) {
 		return n, nil
 	}
 	n, err := s.file.ReadAt(p[:min(int64(len(p)), s.end-s.start)], s.start)
+	s.decrypt.XORKeyStream(p[:n], p[:n])
 	s.start += int64(n)
 	if s.start == s.end {
 		s.close()

@@ -77,7 +77,7 @@ func (*shardlight) ingestPath() string { return "/api/v1/ingest" }
 
 func (*shardlight) checkAccepted(reply []byte, lines int) error {
 	var got api.Accepted
-	if err := json.Unmarshal(reply, &got); err != nil || got.Accepted != lines {
+	if err := json.Unmarshal(reply, &got); err != nil || got.Accepted+got.Dropped != lines {
 		return fmt.Errorf("sent %d lines, and the reply was %.200q", lines, reply)
 	}
 	return nil

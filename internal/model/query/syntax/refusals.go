@@ -53,13 +53,18 @@ func (q *Query) RefuseSteps() error {
 }
 
 // RefuseForDelete is for a delete, which takes whole lines, and each by what it says itself.
-func (q *Query) RefuseForDelete() error {
+func (q *Query) RefuseForDelete() error { return q.refuseAllButFilters("a delete") }
+
+// RefuseForRule is the same for a rule at ingest.
+func (q *Query) RefuseForRule() error { return q.refuseAllButFilters("a rule") }
+
+func (q *Query) refuseAllButFilters(taker string) error {
 	for _, s := range q.typed {
 		if stages[s.word].shape != nil || s.word == "stats" {
-			return q.errorAt(s.at, "a delete takes every line that matches, and takes it whole, so it has no stage %s", s.word)
+			return q.errorAt(s.at, "%s takes every line that matches, and takes it whole, so it has no stage %s", taker, s.word)
 		}
 	}
-	return q.RefuseSubqueries("a delete")
+	return q.RefuseSubqueries(taker)
 }
 
 // ParseRule reads the stored query of a delete. That has none of what RefuseForDelete refuses, so text that looks like it stays text.

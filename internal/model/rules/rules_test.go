@@ -1,0 +1,129 @@
+package rules
+
+import (
+	"reflect"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+)
+
+var card = Rule{Mask: `\b\d{16}\b`, With: new("[card]")}
+
+func runOf(t rapid.TB, list ...Rule) *Run {
+	program, err := Compile(list)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return program.NewRun()
+}
+
+func record(message string, fields ...string) (r line.Record) {
+	r.Message = message
+	for pair := range slices.Chunk(fields, 2) {
+		r.Fields = append(r.Fields, line.Field{Name: pair[0], Value: pair[1]})
+	}
+	return r
+}
+
+func TestMasks(t *testing.T) {
+	const n, other = "4111111111111111", "5500000000000004"
+	for name, c := range map[string][2]line.Record{
+		"everywhere":      {record("a "+n+" b "+other, "k", n, "by."+n, "v"), record("a [card] b [card]", "k", "[card]", "by.[card]", "v")},
+		"a longer number": {record(n + "1"), record(n + "1")},
+		"names that meet": {record("", n, "a", other, "b"), record("", "[card]", "a", "[card]_2", "b")},
+		"after a colour":  {record("\x1b[31m" + n + "\x1b[0m"), record("\x1b[31m[card]\x1b[0m")},
+		"inside JSON":     {record("", "list", `["a\n`+n+`","b\u003d`+n+`"]`), record("", "list", `["a\n[card]","b\u003d[card]"]`)},
+	} {
+		got, before := c[0], slices.Clone(c[0].Fields)
+		if runOf(t, card).Apply(&got); !reflect.DeepEqual(got, c[1]) || !slices.Equal(before, c[0].Fields) {
+			t.Errorf("%s: got %q, and the original has %q", name, got, c[0].Fields)
+		}
+	}
+}
+
+func TestRulesRunInOrder(t *testing.T) {
+	run := runOf(t,
+		Rule{Match: "path:=/healthz", Drop: true},
+		Rule{Match: "service:=shop", Mask: `secret`},
+		Rule{Match: "masked OR service:=payments", Dataset: "payments"},
+		Rule{Match: "* | logfmt | where audit:=yes", Dataset: "audit"},
+	)
+	for _, c := range []struct {
+		line line.Record
+		want Fate
+	}{
+		{record("secret", "path", "/healthz", "service", "payments"), Fate{Dropped: true}},
+		{record("secret", "service", "web"), Fate{}},
+		{record("secret", "service", "shop"), Fate{Dataset: "payments"}},
+		{record("audit=yes", "service", "payments"), Fate{Dataset: "audit"}},
+	} {
+		if got := run.Apply(&c.line); got != c.want {
+			t.Errorf("%q: got %+v", c.line, got)
+		}
+	}
+	if !slices.Equal(run.Hits, []int{1, 1, 2, 1}) {
+		t.Errorf("the hits are %v", run.Hits)
+	}
+}
+
+func TestMasksAgreeWithPlainReplacement(t *testing.T) {
+	expressions := []string{`\b\d{3}\b`, `(?i)AB+`, `^x`, `1$`, `é\w`, `[#]{2}`, `k=\S+`}
+	text := rapid.StringOfN(rapid.RuneFrom([]rune("aAb12x =ké\n")), 0, 12, -1)
+	rapid.Check(t, func(t *rapid.T) {
+		var list []Rule
+		for _, expression := range rapid.SliceOfN(rapid.SampledFrom(expressions), 1, 4).Draw(t, "masks") {
+			list = append(list, Rule{Mask: expression, With: new("#")})
+		}
+		run, values := runOf(t, list...), rapid.SliceOfN(text, 3, 3).Draw(t, "values")
+		for range 20 {
+			got := record(text.Draw(t, "message"), "f", rapid.SampledFrom(values).Draw(t, "value"))
+			message, value := got.Message, got.Fields[0].Value
+			for _, rule := range list {
+				re := regexp.MustCompile(rule.Mask)
+				message, value = re.ReplaceAllString(message, "#"), re.ReplaceAllString(value, "#")
+			}
+			if run.Apply(&got); !reflect.DeepEqual(got, record(message, "f", value)) {
+				t.Fatalf("got %q, want %q and %q", got, message, value)
+			}
+		}
+	})
+}
+
+func TestAMaskedLineStaysWithinItsLimits(t *testing.T) {
+	for _, size := range []int{1000, line.MaxLineBytes} {
+		r := record(strings.Repeat("x", size))
+		runOf(t, Rule{Mask: "x"}).Apply(&r)
+		if r.Size() > min(2*size+growthBytes, line.MaxLineBytes) || strings.Contains(r.Message, "x") {
+			t.Errorf("%d bytes became %d", size, r.Size())
+		}
+	}
+	r := record("", "x", "a", "timex", "b")
+	if runOf(t, Rule{Mask: "x", With: new("")}).Apply(&r); !reflect.DeepEqual(r, record("", "_2", "a", "time_2", "b")) {
+		t.Errorf("got %q", r)
+	}
+}
+
+func TestMistakesAreNamed(t *testing.T) {
+	for complaint, rule := range map[string]Rule{
+		"exactly one":     {Match: "a", Drop: true, Dataset: "d"},
+		"needs exactly":   {Match: "a"},
+		"needs a match":   {Drop: true},
+		"only a mask":     {Match: "a", Drop: true, With: new("x")},
+		"no stage stats":  {Match: "a | stats count()", Drop: true},
+		"no subquery":     {Match: "a:in(b | fields a)", Drop: true},
+		"bad expression":  {Mask: `(`},
+		"empty text":      {Mask: `\d*`},
+		"single quotes":   {Mask: "\b1"},
+		"cannot name a g": {Mask: `(a)b`, With: new("$1")},
+		"at most 64":      {Mask: `a`, With: new(strings.Repeat("x", 65))},
+	} {
+		if _, err := Compile([]Rule{card, rule}); err == nil || !strings.Contains(err.Error(), complaint) || !strings.HasPrefix(err.Error(), "rule 2: ") {
+			t.Errorf("%+v: got %v", rule, err)
+		}
+	}
+}

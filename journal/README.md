@@ -104,6 +104,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [One lock on restores](restore-lock.md)
 - [One kind of setting, and one cluster version](settings.md)
 - [A dataset is a property of the batch](datasets.md)
+- [Rules at ingest, and retries that cross a change](ingest-rules.md)
 
 ## The page and the audit
 

@@ -118,21 +118,10 @@ func (k *masking) apply(m *mask, r *line.Record) (found bool) {
 
 // suspects reports whether any mask finds anything in r.
 func (run *Run) suspects(r *line.Record) bool {
-	anyMask := run.program.anyMask
-	if finds(anyMask, r.Message) {
-		return true
-	}
-	for i, f := range r.Fields {
-		var known line.Field
-		if i < len(run.clean.Fields) {
-			known = run.clean.Fields[i]
-		}
-		if f.Value != known.Value && finds(anyMask, f.Value) || f.Name != known.Name && finds(anyMask, f.Name) {
-			return true
-		}
-	}
-	run.clean = *r
-	return false
+	masks := func(text string) bool { return finds(run.program.anyMask, text) }
+	return masks(r.Message) || slices.ContainsFunc(r.Fields, func(f line.Field) bool {
+		return run.masked.answer(f.Value, masks) || run.masked.answer(f.Name, masks)
+	})
 }
 
 func (k *masking) replace(m *mask, text *string) (found bool) {

@@ -29,12 +29,16 @@ type Program struct {
 	steps []step
 	// anyMask finds the texts that some mask would change. It is nil if there is none.
 	anyMask *query.Node
+	// named are the fields that the narrow steps read.
+	named query.Fields
 }
 
 type step struct {
 	Rule
 	match *query.Plan // nil for every line
 	mask  *mask
+	// narrow says that match reads only fields that it names.
+	narrow bool
 }
 
 // Compile checks a list of rules. An error names the rule, from 1.
@@ -52,6 +56,9 @@ func Compile(list []Rule) (*Program, error) {
 		s, err := compile(rule, &budget)
 		if err != nil {
 			return nil, fmt.Errorf("rule %d: %w", i+1, err)
+		}
+		if s.narrow {
+			p.named.Names = append(p.named.Names, s.match.Filter.Fields().Names...)
 		}
 		p.steps = append(p.steps, s)
 		if s.mask != nil {
@@ -83,6 +90,7 @@ func compile(rule Rule, budget *query.Budget) (s step, err error) {
 		if s.match, err = parseMatch(rule.Match); err != nil {
 			return s, fmt.Errorf("match: %w", err)
 		}
+		s.narrow = len(s.match.Stages) == 0 && !s.match.Filter.Fields().All
 	}
 	if rule.Mask != "" {
 		s.mask, err = newMask(rule, budget)
@@ -110,9 +118,10 @@ type Run struct {
 	// Hits counts the lines that each rule has dropped, routed or changed.
 	Hits []int
 
-	program *Program
-	// clean is the last line in which no mask found anything. Lines mostly repeat its fields.
-	clean line.Record
+	program       *Program
+	masked, named memo
+	// narrowed is the present line with only the named fields, so that twenty rules do not each pass over all the others.
+	narrowed line.Record
 }
 
 // NewRun returns a run with no hits.
@@ -126,9 +135,10 @@ func (run *Run) Mask(r *line.Record) { run.apply(r, true) }
 
 func (run *Run) apply(r *line.Record, onlyMasks bool) (fate Fate) {
 	masking := masking{run: run}
+	run.narrow(r)
 	for i := range run.program.steps {
 		s := &run.program.steps[i]
-		if onlyMasks && s.mask == nil || s.match != nil && !s.match.Match(r) || s.mask != nil && !masking.apply(s.mask, r) {
+		if onlyMasks && s.mask == nil || !run.matches(s, r) || s.mask != nil && !masking.apply(s.mask, r) {
 			continue
 		}
 		run.Hits[i]++
@@ -137,7 +147,25 @@ func (run *Run) apply(r *line.Record, onlyMasks bool) (fate Fate) {
 		}
 		if s.Dataset != "" {
 			fate.Dataset = s.Dataset
+		} else {
+			run.narrow(r)
 		}
 	}
 	return fate
+}
+
+func (run *Run) matches(s *step, r *line.Record) bool {
+	if s.narrow {
+		r = &run.narrowed
+	}
+	return s.match == nil || s.match.Match(r)
+}
+
+func (run *Run) narrow(r *line.Record) {
+	run.narrowed = line.Record{Time: r.Time, Message: r.Message, Fields: run.narrowed.Fields[:0]}
+	for _, f := range r.Fields {
+		if run.named.answer(f.Name, run.program.named.DependOn) {
+			run.narrowed.Fields = append(run.narrowed.Fields, f)
+		}
+	}
 }

@@ -41,7 +41,7 @@ func TestMasks(t *testing.T) {
 	} {
 		got, before := c[0], slices.Clone(c[0].Fields)
 		if runOf(t, card).Apply(&got); !reflect.DeepEqual(got, c[1]) || !slices.Equal(before, c[0].Fields) {
-			t.Errorf("%s: got %q, and the original has %q", name, got, c[0].Fields)
+			t.Errorf("%s: got %+v, and the original has %q", name, got, c[0].Fields)
 		}
 	}
 }
@@ -63,7 +63,7 @@ func TestRulesRunInOrder(t *testing.T) {
 		{record("audit=yes", "service", "payments"), Fate{Dataset: "audit"}},
 	} {
 		if got := run.Apply(&c.line); got != c.want {
-			t.Errorf("%q: got %+v", c.line, got)
+			t.Errorf("%+v: got %+v", c.line, got)
 		}
 	}
 	if !slices.Equal(run.Hits, []int{1, 1, 2, 1}) {
@@ -88,7 +88,7 @@ func TestMasksAgreeWithPlainReplacement(t *testing.T) {
 				message, value = re.ReplaceAllString(message, "#"), re.ReplaceAllString(value, "#")
 			}
 			if run.Apply(&got); !reflect.DeepEqual(got, record(message, "f", value)) {
-				t.Fatalf("got %q, want %q and %q", got, message, value)
+				t.Fatalf("got %+v, want %q and %q", got, message, value)
 			}
 		}
 	})
@@ -104,7 +104,7 @@ func TestAMaskedLineStaysWithinItsLimits(t *testing.T) {
 	}
 	r := record("", "x", "a", "timex", "b")
 	if runOf(t, Rule{Mask: "x", With: new("")}).Apply(&r); !reflect.DeepEqual(r, record("", "_2", "a", "time_2", "b")) {
-		t.Errorf("got %q", r)
+		t.Errorf("got %+v", r)
 	}
 }
 

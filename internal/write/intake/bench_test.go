@@ -16,9 +16,12 @@ import (
 
 // requests returns a function that posts the fleet's lines, and how many lines that is.
 func requests(t testing.TB, p intaketest.Protocol, rate float64, shape gen.Shape, key string) (post func(), lines int) {
+	return requestsTo(t, intake.New(intake.Config{Writer: writerFunc(func(ingest.Request) {})}), p, rate, shape, key)
+}
+
+func requestsTo(t testing.TB, service *intake.Service, p intaketest.Protocol, rate float64, shape gen.Shape, key string) (post func(), lines int) {
 	const senders = 16
 	generator := gen.New(gen.Config{Seed: 1, Rate: senders * rate, Senders: senders, Shape: shape})
-	service := intake.New(intake.Config{Writer: writerFunc(func(ingest.Request) {})})
 	var bodies [][]byte
 	for sender := range senders {
 		var batch gen.Batch

@@ -57,3 +57,15 @@ func TestASpoolLeavesRoomForNodesOnItsDisk(t *testing.T) {
 		t.Errorf("it took %d bytes of %d: %v", s.end, free, err)
 	}
 }
+
+func TestASpoolsFileHasNoPlainText(t *testing.T) {
+	s := spool{dir: t.TempDir(), space: vfs.OS.Space, all: new(tally)}
+	defer s.close()
+	text := bytes.Repeat([]byte("card 4111111111111111 "), 1000)
+	if err := s.fill(bytes.NewReader(text).Read); !errors.Is(err, io.EOF) {
+		t.Fatal(err)
+	}
+	if stored, err := io.ReadAll(s.file); err != nil || len(stored) != len(text) || bytes.Contains(stored, []byte("41111111")) {
+		t.Errorf("the file has %.40q (%v)", stored, err)
+	}
+}

@@ -686,6 +686,7 @@ components:
       required: [accepted]
       properties:
         accepted: {type: integer}
+        dropped: {type: integer, description: "The other lines, which a rule dropped."}
     IngestInfo:
       type: object
       required: [cluster, max_request_bytes]

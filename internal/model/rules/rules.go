@@ -50,7 +50,8 @@ func Compile(list []Rule) (*Program, error) {
 	var budget query.Budget
 	var masks []string
 	for i, rule := range list {
-		if textBytes += len(rule.Match) + len(rule.Mask); textBytes > maxTextBytes {
+		textBytes += len(rule.Match) + len(rule.Mask)
+		if textBytes > maxTextBytes {
 			return nil, fmt.Errorf("the rules' queries and expressions can have %d KiB in all", maxTextBytes>>10)
 		}
 		s, err := compile(rule, &budget)
@@ -87,7 +88,8 @@ func compile(rule Rule, budget *query.Budget) (s step, err error) {
 	}
 	s.Rule = rule
 	if rule.Match != "" {
-		if s.match, err = parseMatch(rule.Match); err != nil {
+		s.match, err = parseMatch(rule.Match)
+		if err != nil {
 			return s, fmt.Errorf("match: %w", err)
 		}
 		s.narrow = len(s.match.Stages) == 0 && !s.match.Filter.Fields().All

@@ -53,7 +53,8 @@ func (r *receipts) open(name string) (err error) {
 	if err := machine.MakeRunDir(r.dir); err != nil {
 		return err
 	}
-	if r.file, err = vfs.OpenLocked(filepath.Join(r.dir, name), os.O_RDWR|os.O_CREATE); err == nil {
+	r.file, err = vfs.OpenLocked(filepath.Join(r.dir, name), os.O_RDWR|os.O_CREATE)
+	if err == nil {
 		r.removeAbandoned()
 	}
 	return err

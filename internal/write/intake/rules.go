@@ -45,7 +45,8 @@ func (s *Service) writeChunk(ctx context.Context, request ingest.Request, fates 
 			return err
 		}
 		for s.config.Map().Settings.RulesRevision() == book.revision {
-			if sleep.For(ctx, rulesRecheck); ctx.Err() != nil {
+			sleep.For(ctx, rulesRecheck)
+			if ctx.Err() != nil {
 				return err
 			}
 		}

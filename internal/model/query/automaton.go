@@ -128,6 +128,15 @@ func newAutomaton(program *syntax.Prog) *Automaton {
 // Len returns a number above every state so far.
 func (a *Automaton) Len() int { return len(a.states) }
 
+// Anywhere returns the states in which no match is under way, after each kind of character and after none.
+// Text that is accepted from all of them is accepted wherever it stands in a value.
+func (a *Automaton) Anywhere() []State {
+	if a.prefix != "" {
+		return []State{Initial}
+	}
+	return []State{Initial, a.stateOf(nil, 'a'), a.stateOf(nil, ' '), a.stateOf(nil, '\n')}
+}
+
 // Step returns the state after one character.
 func (a *Automaton) Step(s State, r rune) State {
 	if s < Initial {

@@ -36,8 +36,8 @@ func EscapeLen(s string) int {
 	return 0
 }
 
-// shown returns s without its terminal escapes.
-func shown(s string) string {
+// Shown returns s without its terminal escapes.
+func Shown(s string) string {
 	at := strings.IndexByte(s, escape)
 	if at < 0 {
 		return s
@@ -77,7 +77,7 @@ func appendFold(dst []byte, s string, meter *Meter) []byte {
 			return dst
 		case s[0] != escape:
 			// An escape may lie among a character's marks, which are sorted together.
-			return appendFoldUnicode(dst, origin, shown(s), meter)
+			return appendFoldUnicode(dst, origin, Shown(s), meter)
 		case length == 0:
 			dst, length = append(dst, escape), 1
 		}
@@ -125,7 +125,7 @@ func HasSelector(v string) bool {
 	if IsASCII(v) {
 		return false
 	}
-	v = shown(v)
+	v = Shown(v)
 	return strings.Contains(v, "\xef\xb8") || strings.Contains(v, "\xf3\xa0")
 }
 

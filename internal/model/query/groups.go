@@ -91,7 +91,7 @@ func (e *expression) findAfresh(text string, meter *Meter) (string, []int) {
 		return "", nil
 	}
 	if !e.seesEscapes {
-		text = shown(text)
+		text = Shown(text)
 	}
 	if work := len(text) * e.cost; work <= maxUnbroken {
 		meter.Spend(work)

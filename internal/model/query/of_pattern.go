@@ -12,9 +12,9 @@ import (
 // AppendTemplate appends the template of a line. It needs the line's fields only if the message is empty.
 func AppendTemplate(dst []byte, r *line.Record) []byte {
 	if r.Message == "" {
-		return template.Append(dst, shown(inPlaceOfMessage(r.Fields)))
+		return template.Append(dst, Shown(inPlaceOfMessage(r.Fields)))
 	}
-	return template.Append(dst, shown(r.Message))
+	return template.Append(dst, Shown(r.Message))
 }
 
 var (

@@ -87,7 +87,7 @@ func (e *expression) match(v string, meter *Meter) bool {
 		return false
 	}
 	if !e.seesEscapes {
-		v = shown(v)
+		v = Shown(v)
 	}
 	a, ok := e.automata.Get().(*Automaton)
 	if !ok {

@@ -80,6 +80,8 @@ func (n *Node) requireLiterals(parts []*syntax.Regexp) {
 		n.require(folded, starts, ends)
 		if folded != "" && asciiWord[folded[len(folded)-1]] {
 			n.requireDigits(parts[i+1:])
+		} else if folded != "" && i+1 < len(parts) && isDigit(parts[i+1]) {
+			noteDigits(&n.Phrases[len(n.Phrases)-1], parts[i+1:])
 		}
 	}
 }
@@ -90,15 +92,25 @@ func (n *Node) requireDigits(parts []*syntax.Regexp) {
 	if !t.Starts || t.Ends {
 		return
 	}
+	noteDigits(&t, parts)
+	n.Terms[len(n.Terms)-1], n.TextTerms[len(n.TextTerms)-1] = t, t
+	noteDigits(&n.Phrases[len(n.Phrases)-1], parts)
+}
+
+// noteDigits sets what a term or a phrase knows of the digits in the parts that follow it.
+func noteDigits(t *Term, parts []*syntax.Regexp) {
 	for t.Digits < len(parts) && isDigit(parts[t.Digits]) {
 		t.Digits++
+	}
+	if t.Digits > 0 {
+		t.notNext = math.MaxUint16
+		for r := range slices.Chunk(parts[0].Rune, 2) {
+			t.notNext &^= 2<<(r[1]-'0') - 1<<(r[0]-'0')
+		}
 	}
 	// After a letter, folding may remove more than selectors: the dot above an i.
 	endsWithDigit := t.Digits > 0 || t.Word[len(t.Word)-1]-'0' <= 9
 	t.NoMoreDigits = endsWithDigit && t.Digits < len(parts) && rulesOutDigit(parts[t.Digits])
-	n.Terms[len(n.Terms)-1], n.TextTerms[len(n.TextTerms)-1] = t, t
-	phrase := &n.Phrases[len(n.Phrases)-1]
-	phrase.Digits, phrase.NoMoreDigits = t.Digits, t.NoMoreDigits
 }
 
 // isDigit reports whether a part is one ASCII digit.
@@ -106,7 +118,7 @@ func isDigit(re *syntax.Regexp) bool {
 	return re != nil && re.Op == syntax.OpCharClass && len(re.Rune) > 0 && re.Rune[0] >= '0' && re.Rune[len(re.Rune)-1] <= '9'
 }
 
-// rulesOutDigit reports whether no ASCII digit can come where a part does.
+// rulesOutDigit reports whether no ASCII digit can come where a part does, after a digit.
 func rulesOutDigit(re *syntax.Regexp) bool {
 	switch {
 	case re == nil:
@@ -114,7 +126,7 @@ func rulesOutDigit(re *syntax.Regexp) bool {
 	case re.Op == syntax.OpLiteral:
 		return re.Rune[0] < '0' || re.Rune[0] > '9'
 	case re.Op != syntax.OpCharClass:
-		return separates(re)
+		return separates(re) || re.Op == syntax.OpWordBoundary
 	}
 	for i := 0; i < len(re.Rune); i += 2 {
 		if re.Rune[i] <= '9' && re.Rune[i+1] >= '0' {

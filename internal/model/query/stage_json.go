@@ -27,7 +27,7 @@ func (s *JSON) String() string { return "json" + spellSource(s.From) }
 
 func (s *JSON) start(p *Pipeline) func(*line.Record) bool {
 	return p.reading(s.From, func(r *line.Record, text string) {
-		text = shown(text)
+		text = Shown(text)
 		start := strings.IndexByte(text, '{')
 		if start < 0 {
 			return

@@ -26,7 +26,7 @@ func (s *Logfmt) String() string { return "logfmt" + spellSource(s.From) }
 
 func (s *Logfmt) start(p *Pipeline) func(*line.Record) bool {
 	return p.reading(s.From, func(r *line.Record, text string) {
-		text, p.found = shown(text), p.found[:0]
+		text, p.found = Shown(text), p.found[:0]
 		for text != "" && len(p.found) < maxStageFields {
 			var run unpack.Run
 			p.found, run = unpack.AppendPairs(p.found, text, maxStageFields, &p.arena)

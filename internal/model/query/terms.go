@@ -14,10 +14,12 @@ type Term struct {
 	// Starts and Ends report whether the value's word is known to start and to
 	// end where Word does.
 	Starts, Ends bool
-	// Digits is how many digits at least follow Word, in a term that starts its word, as in /5\d\d/.
+	// Digits is how many digits at least follow Word, in a phrase or in a term that starts its word, as in /5\d\d/.
 	Digits int
 	// NoMoreDigits says that no digit follows those, unless HasSelector is true of the value.
 	NoMoreDigits bool
+	// notNext has bit i set if the first of those digits cannot be i.
+	notNext uint16
 }
 
 // AllowsAfter reports whether a word that starts with the term may go on so.
@@ -28,6 +30,9 @@ func (t Term) AllowsAfter(rest string) bool {
 	}
 	return digits == t.Digits || digits > t.Digits && !t.NoMoreDigits
 }
+
+// AllowsNext reports whether an ASCII digit may follow Word.
+func (t Term) AllowsNext(digit byte) bool { return t.notNext>>(digit-'0')&1 == 0 }
 
 // Whole reports whether the term is a whole word of every matching value.
 func (t Term) Whole() bool { return t.Starts && t.Ends }
@@ -101,6 +106,9 @@ func (n *Node) require(folded string, starts, ends bool) {
 		n.Needles = append(n.Needles, folded)
 	}
 }
+
+// IsOneTerm reports whether a value matches as text exactly when one of its words fits the leaf's one term.
+func (n *Node) IsOneTerm() bool { return len(n.TextTerms) == 1 && n.TextTerms[0].Word == n.Folded }
 
 // MatchesByLine reports whether the leaf matches every value of which it matches one Plain line, unless that value is an array or has an ESC.
 func (n *Node) MatchesByLine() bool {

@@ -77,8 +77,10 @@ func ParseDuration(s string) (time.Duration, bool) {
 }
 
 func parseAddress(s string) (netip.Addr, bool) {
-	host, _, _ := strings.Cut(s, "%")
-	if !allIn(host, "0123456789abcdefABCDEF.:") || strings.Count(host, ".") != 3 && strings.Count(host, ":") < 2 {
+	// No address, before its zone, is longer.
+	const maxAddressBytes = 45
+	host, _, _ := strings.Cut(s[:min(len(s), maxAddressBytes+1)], "%")
+	if len(host) > maxAddressBytes || !allIn(host, "0123456789abcdefABCDEF.:") || strings.Count(host, ".") != 3 && strings.Count(host, ":") < 2 {
 		return netip.Addr{}, false
 	}
 	a, err := netip.ParseAddr(s)

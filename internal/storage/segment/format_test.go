@@ -65,17 +65,16 @@ func readSample(t testing.TB, name string) []byte {
 func TestSamplesOpen(t *testing.T) {
 	if *writeSample {
 		err := errors.Join(
-			os.WriteFile("testdata/payload-v2", EncodeBatch(sampleRecords()[0]), 0o600),
-			os.WriteFile("testdata/segment-v2-dense", denseFileOf(t, sampleSource(t)), 0o600),
-			os.WriteFile("testdata/segment-v2", fileOf(t, sampleSource(t)), 0o600))
+			os.WriteFile("testdata/segment-v3-dense", denseFileOf(t, sampleSource(t)), 0o600),
+			os.WriteFile("testdata/segment-v3", fileOf(t, sampleSource(t)), 0o600))
 		if err != nil {
 			t.Fatal(err)
 		}
 	}
-	for _, version := range []string{"v1", "v2", "v2-dense"} {
+	for version, payload := range map[string]string{"v1": "v1", "v2": "v2", "v2-dense": "v2", "v3": "v2", "v3-dense": "v2"} {
 		t.Run(version, func(t *testing.T) {
 			batches := sampleRecords()
-			records, err := DecodeBatch(readSample(t, "payload-"+strings.TrimSuffix(version, "-dense")))
+			records, err := DecodeBatch(readSample(t, "payload-"+payload))
 			if err != nil || !slices.EqualFunc(records, batches[0], func(a, b line.Record) bool { return sameRecord(canonical(a), b) }) {
 				t.Errorf("the payload has other records: %v", err)
 			}
@@ -162,12 +161,6 @@ func textSampleRecords() []line.Record {
 // A search trusts the filters, so a change to their hashes would lose the matches in stored files.
 func TestTheSampleOfTextIsSearchedRightly(t *testing.T) {
 	records := textSampleRecords()
-	if *writeSample {
-		file := fileOf(t, tableOf(t, len(records), func(i int) line.Record { return records[i] }))
-		if err := os.WriteFile("testdata/segment-v2-text", file, 0o600); err != nil {
-			t.Fatal(err)
-		}
-	}
 	s := openBytes(t, readSample(t, "segment-v2-text"))
 	for i := 0; i < len(records); i += 7 {
 		words := strings.Fields(records[i].Message)

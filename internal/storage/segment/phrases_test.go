@@ -10,7 +10,6 @@ import (
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/model/query/querytest"
-	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/storage/segment/page"
 	"github.com/shardlight/shardlight/internal/testing/race"
 )
@@ -26,7 +25,7 @@ func freeText(r querytest.Random, words int) string {
 	return b.String()
 }
 
-// The property test's tables are too small to have a filter of joints, or refrains.
+// The property test's tables are too small to have refrains.
 func TestPhrasesInALargeText(t *testing.T) {
 	r := querytest.NewRandom(1)
 	frames := []string{`["a b", 12]`, "10.20.30.40", "1500.000ms"}
@@ -60,18 +59,7 @@ func TestPhrasesInALargeText(t *testing.T) {
 		quoted := query.Quote(piece)
 		forms := []string{quoted, quoted, quoted, "*" + quoted + "*", "*" + quoted, quoted + "*", "/" + expression + "/", "/^" + expression + "/", "/" + expression + "$/"}
 		source := []string{"", "", "a:", "message:"}[r.IntN(4)] + forms[r.IntN(len(forms))]
-		var want uint64
-		q := syntax.MustParse(source)
-		for i := range records {
-			if q.Match(&records[i]) {
-				want++
-			}
-		}
-		for name, s := range sources {
-			if got := countOf(t, s, source); got != want {
-				t.Errorf("%s, query %s: %d lines, want %d", name, source, got, want)
-			}
-		}
+		checkCountIn(t, sources, records, source)
 	}
 }
 

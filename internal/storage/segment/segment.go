@@ -56,7 +56,7 @@ func Open(r io.ReaderAt, size int64) (Segment, error) {
 	if trailer.Version == v1.Version {
 		return openOld(r, size, trailer)
 	}
-	if trailer.Version != columnar.Version {
+	if trailer.Version < columnar.OldestVersion || trailer.Version > columnar.Version {
 		return nil, fmt.Errorf("segment has version %d, and this release reads only up to %d", trailer.Version, columnar.Version)
 	}
 	file, err := columnar.Open(r, size, trailer)

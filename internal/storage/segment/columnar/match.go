@@ -57,9 +57,8 @@ type leafMatch struct {
 	// counted is how many they are, or 0 if that has not been needed.
 	counted int
 	// candidates, once looked up, are the strings of the text that may match.
-	// If they are exact, all do but perhaps the unsure ones.
-	candidates     *text.Candidates
-	arrays, unsure rowset.Set
+	candidates *text.Candidates
+	arrays     rowset.Set
 }
 
 // match is Match without the cache.

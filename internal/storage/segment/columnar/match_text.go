@@ -18,12 +18,15 @@ func (m *leafMatch) wantedInRun(column int, r textRun, candidates text.Candidate
 	// Testing a string takes about as long as looking up this many rows' entries.
 	const rowsPerTest = 100
 	col := &m.segment.columns[column]
-	if column == table.Message || col.byStream || candidates.Exact || m.hasFewRowsFor(col) || 2*m.liveRows() > m.lines {
+	if column == table.Message || col.byStream || m.hasFewRowsFor(col) || 2*m.liveRows() > m.lines {
 		return wanted
 	}
 	tests := r.count
 	if !candidates.All {
 		tests = candidates.Set[r.text/64 : rowset.Words(r.text+r.count)].Count()
+	}
+	if candidates.Sure != nil {
+		tests -= candidates.Sure[r.text/64 : rowset.Words(r.text+r.count)].Count()
 	}
 	if tests*rowsPerTest < m.liveRows() {
 		return wanted
@@ -34,13 +37,18 @@ func (m *leafMatch) wantedInRun(column int, r textRun, candidates text.Candidate
 func (m *leafMatch) matchRun(column int, r textRun, candidates text.Candidates, wanted, found rowset.Set) {
 	name := m.segment.columns[column].Name
 	for i := 0; i < r.count; i += packed.LaneValues {
-		mask := wanted.WordAt(r.entry+i) & rowset.Below(min(packed.LaneValues, r.count-i))
+		mask := ^uint64(0)
 		if !candidates.All {
-			mask &= candidates.Set.WordAt(r.text + i)
+			i = candidates.Set.Next(r.text+i, r.text+r.count) - r.text
+			if i == r.count {
+				return
+			}
+			mask = candidates.Set.WordAt(r.text + i)
 		}
+		mask &= wanted.WordAt(r.entry+i) & rowset.Below(min(packed.LaneValues, r.count-i))
 		unsure := mask
-		if candidates.Exact && mask != 0 {
-			unsure &= m.unsureTexts().WordAt(r.text + i)
+		if candidates.Sure != nil {
+			unsure &^= candidates.Sure.WordAt(r.text + i)
 		}
 		for ; unsure != 0; unsure &= unsure - 1 {
 			if !m.leaf.MatchEntry(column, name, m.texts.Get(r.text+i+bits.TrailingZeros64(unsure)), m.file.Meter) {
@@ -57,21 +65,6 @@ func (m *leafMatch) arrayTexts() rowset.Set {
 		m.texts.AddTo(m.arrays, m.texts.Arrays())
 	}
 	return m.arrays
-}
-
-// unsureTexts returns the strings that must be tested even though the candidates are exact.
-func (m *leafMatch) unsureTexts() rowset.Set {
-	if m.unsure == nil {
-		m.unsure = m.sets.New(m.texts.Len())
-		if m.leaf.Field != "" && m.leaf.Field != query.MessageField {
-			// A filter does not test an array's own text, such as the names of its members.
-			m.unsure.Or(m.arrayTexts())
-		}
-		if m.candidates.Unsure != nil {
-			m.unsure.Or(m.candidates.Unsure)
-		}
-	}
-	return m.unsure
 }
 
 // wantedTexts guesses how many strings of the text the live rows have, in the columns that the leaf tests.
@@ -102,14 +95,14 @@ func (m *leafMatch) textCandidates() text.Candidates {
 	var found text.Candidates
 	wanted := m.wantedTexts()
 	if m.leaf.Op != query.Compare {
-		found = m.texts.Candidates(m.leaf.Words, &m.leaf.Joints, wanted, m.sets)
+		found = m.texts.Candidates(m.leaf.Search, wanted, m.sets)
 	}
 	if len(m.leaf.Choices) > 0 && (found.All || found.Set != nil) {
 		found = m.narrowByChoices(found, wanted)
 	}
-	found.Exact = found.Exact && m.leaf.IsOneTerm() && m.leaf.Kind == query.Untyped
-	if !found.Exact && found.Set != nil && m.leaf.MatchesByLine() {
-		found = m.settleByRefrains(found)
+	if found.Sure != nil && query.IsFilterField(m.leaf.Field) {
+		// A filter does not test an array's own text, such as the names of its members.
+		found.Sure.AndNot(m.arrayTexts())
 	}
 	if m.leaf.Kind != query.Untyped && !found.All {
 		// A number, a duration or an address may match without having the leaf's words.
@@ -123,18 +116,6 @@ func (m *leafMatch) textCandidates() text.Candidates {
 	return found
 }
 
-// settleByRefrains takes the candidates that have a matching refrain as sure.
-func (m *leafMatch) settleByRefrains(found text.Candidates) text.Candidates {
-	matches := func(line string) bool { return m.leaf.MatchMetered(line, m.file.Meter) }
-	sure := m.texts.Refrained(found.Set, matches, m.sets)
-	if sure == nil {
-		return found
-	}
-	unsure := m.sets.Clone(found.Set)
-	unsure.AndNot(sure)
-	return text.Candidates{Set: found.Set, Exact: true, Unsure: unsure}
-}
-
 // narrowByChoices keeps the candidates that may have the words of one of the leaf's choices.
 func (m *leafMatch) narrowByChoices(found text.Candidates, wanted int) text.Candidates {
 	if !found.All {
@@ -145,7 +126,7 @@ func (m *leafMatch) narrowByChoices(found text.Candidates, wanted int) text.Cand
 	defer m.sets.Release(mark)
 	for _, terms := range m.leaf.Choices {
 		m.sets.Release(mark)
-		some := m.texts.Candidates(pattern.Telling(terms), nil, wanted/len(m.leaf.Choices), m.sets)
+		some := m.texts.Candidates(text.NewSearch(nil, pattern.Telling(terms)), wanted/len(m.leaf.Choices), m.sets)
 		if some.All {
 			return found
 		}
@@ -156,7 +137,7 @@ func (m *leafMatch) narrowByChoices(found text.Candidates, wanted int) text.Cand
 	if !found.All {
 		chosen.And(found.Set)
 	}
-	return text.Candidates{Set: chosen}
+	return text.Candidates{Set: chosen, Sure: found.Sure}
 }
 
 // rareCandidates returns the values of the column Rare that have the leaf's field, and may match.

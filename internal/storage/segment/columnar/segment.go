@@ -22,8 +22,8 @@ const (
 	magic = "SLSG"
 	// TrailerBytes is the size of a trailer.
 	TrailerBytes = 16
-	// Version is that of the files that this package reads and writes.
-	Version = 2
+	// Version is that of the files that this package writes. It reads those from OldestVersion on.
+	Version, OldestVersion = 3, 2
 )
 
 // Trailer is the end of a segment file of any version.

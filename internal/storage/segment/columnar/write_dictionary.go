@@ -4,9 +4,7 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/segment/intern"
-	"github.com/shardlight/shardlight/internal/storage/segment/lex"
 	"github.com/shardlight/shardlight/internal/storage/segment/packed"
 	"github.com/shardlight/shardlight/internal/storage/segment/page"
 	"github.com/shardlight/shardlight/internal/storage/segment/pattern"
@@ -141,27 +139,11 @@ func (b *builder) indexValue(v string) (plain bool) {
 	b.textWriter.IndexKind(v, plain)
 	b.textWriter.IndexLines(v)
 	if plain {
-		b.textWriter.IndexScanned(&b.scanner)
+		b.textWriter.IndexScanned(&b.scanner, v)
 		return true
 	}
-	if lex.SpellsItsWords(v) {
-		b.textWriter.IndexEscaped(&b.scanner, b.idWriter.AddWord)
-		b.idWriter.AddPairs(b.scanner.Folded, b.scanner.Variables())
-	} else {
-		query.IndexTexts(v, &b.scratch, b.indexFolded)
-	}
+	b.textWriter.IndexOdd(&b.scanner, v, b.idWriter.AddWord, func() { b.idWriter.AddPairs(b.scanner.Folded, b.scanner.Variables()) })
 	return false
-}
-
-// indexFolded indexes one of the query.IndexTexts of a value.
-func (b *builder) indexFolded(folded []byte) {
-	query.FoldedWords(folded, func(word []byte) {
-		b.textWriter.IndexWord(word)
-		b.idWriter.AddWord(word)
-	})
-	b.scanner.Scan(intern.String(folded))
-	b.textWriter.IndexFolded(&b.scanner)
-	b.idWriter.AddPairs(b.scanner.Folded, b.scanner.Variables())
 }
 
 // writeRun adds the values with the given numbers to a column's dictionary, as text. write stores and indexes one.

@@ -6,3 +6,8 @@ package intern
 //
 //go:noescape
 func Prefetch(p *byte)
+
+// PrefetchAll starts to fetch the cache line at each of some addresses, which need not be valid.
+//
+//go:noescape
+func PrefetchAll(addresses []uintptr)

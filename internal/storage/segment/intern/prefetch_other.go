@@ -3,3 +3,6 @@
 package intern
 
 func Prefetch(*byte) {}
+
+// PrefetchAll does nothing on this processor.
+func PrefetchAll([]uintptr) {}

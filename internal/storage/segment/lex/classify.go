@@ -39,3 +39,11 @@ func between(w, low, high uint64) uint64 {
 
 // gather moves the high bit of each byte to one bit of the lowest byte.
 func gather(w uint64) uint64 { return w >> 7 * 0x0102040810204080 >> 56 }
+
+// EightHexDigits packs the hexadecimal digits in the bytes of w, in their order. One that is no digit spoils only its own four bits.
+func EightHexDigits(w uint64) uint64 {
+	w = (w&(15*lowBits) + 9*(w>>6&lowBits)) & (15 * lowBits)
+	w = (w | w>>4) & 0x00ff00ff00ff00ff
+	w = (w | w>>8) & 0x0000ffff0000ffff
+	return (w | w>>16) & 0xffffffff
+}

@@ -38,7 +38,7 @@ type Word struct {
 }
 
 // Padding is how many zeros at least follow the text in Scanner.Folded's array, so that a word can be loaded whole.
-const Padding = 16
+const Padding = 32
 
 const chunkBytes = 64
 

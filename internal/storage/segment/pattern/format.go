@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/shardlight/shardlight/internal/model/pb"
+	"github.com/shardlight/shardlight/internal/storage/segment/lex"
 )
 
 // Store says where the groups of a segment are. A group is consecutive entries
@@ -174,18 +175,9 @@ func hexValue(digits string) (x uint64) {
 		x = x<<4 | uint64(digits[i]&15+9*(digits[i]>>6))
 	}
 	for i := eights - 8; i >= 0; i -= 8 {
-		x = x<<32 | eightHexDigits(binary.LittleEndian.Uint64([]byte(digits[i:i+8])))
+		x = x<<32 | lex.EightHexDigits(binary.LittleEndian.Uint64([]byte(digits[i:i+8])))
 	}
 	return x
-}
-
-// eightHexDigits packs the bytes of w. One that is no digit spoils only its own four bits.
-func eightHexDigits(w uint64) uint64 {
-	const lowBits = 0x0101010101010101
-	w = (w&(15*lowBits) + 9*(w>>6&lowBits)) & (15 * lowBits)
-	w = (w | w>>4) & 0x00ff00ff00ff00ff
-	w = (w | w>>8) & 0x0000ffff0000ffff
-	return (w | w>>16) & 0xffffffff
 }
 
 func decimalValue(digits string) (x uint64) {

@@ -15,8 +15,8 @@ type Leaf struct {
 	*query.Node
 	// Words are the leaf's TextTerms, each once, with the most telling first.
 	Words []query.Term
-	// Joints are those of the leaf's Phrases.
-	Joints text.Joints
+	// Search looks for the Words in the index of the text.
+	Search *text.Search
 
 	// impossible says that no plain value matches as text.
 	impossible bool
@@ -37,7 +37,8 @@ const maxWords = 8
 
 // NewLeaf prepares a leaf.
 func NewLeaf(node *query.Node) *Leaf {
-	l := &Leaf{Node: node, Words: Telling(node.TextTerms), Joints: text.NewJoints(node.Phrases)}
+	l := &Leaf{Node: node, Words: Telling(node.TextTerms)}
+	l.Search = text.NewSearch(node, l.Words)
 	for _, t := range l.Words {
 		l.impossible = l.impossible || !query.IsASCII(t.Word)
 		if !couldBeVariable(t) && len(t.Word) > len(l.literal) {
@@ -104,11 +105,6 @@ func weight(t query.Term) int {
 // couldBeVariable reports whether the word that fits a term may be in a slot.
 func couldBeVariable(t query.Term) bool {
 	return !t.Whole() || isVariable(len(t.Word), ClassOf(t.Word))
-}
-
-// IsOneTerm reports whether a value matches as text exactly when one of its words fits the leaf's one term.
-func (l *Leaf) IsOneTerm() bool {
-	return len(l.TextTerms) == 1 && l.TextTerms[0].Word == l.Folded
 }
 
 // MatchesAt reports whether the leaf's text, which starts at this offset of a plain value, lies inside it and between the edges that it asks for.

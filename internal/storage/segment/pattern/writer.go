@@ -172,9 +172,9 @@ func paddedDecimalValue(text []byte, digits int) uint64 {
 
 // paddedHexValue is hexValue for the first digits of a text that has at least sixteen bytes.
 func paddedHexValue(text []byte, digits int) uint64 {
-	x := eightHexDigits(binary.LittleEndian.Uint64(text))
+	x := lex.EightHexDigits(binary.LittleEndian.Uint64(text))
 	if digits > 8 {
-		x |= eightHexDigits(binary.LittleEndian.Uint64(text[8:])) << 32
+		x |= lex.EightHexDigits(binary.LittleEndian.Uint64(text[8:])) << 32
 	}
 	return x & (^uint64(0) >> ((64 - 4*digits) & 63))
 }

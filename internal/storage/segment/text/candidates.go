@@ -7,18 +7,19 @@ import (
 	"strings"
 
 	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/storage/segment/codec"
+	"github.com/shardlight/shardlight/internal/storage/segment/page"
 	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
 )
 
-// Candidates are the strings that may have some words.
+// Candidates are the strings that may match a leaf.
 type Candidates struct {
 	// Set is nil if there is no candidate, or if All is set.
 	Set rowset.Set
 	// All says that nothing is ruled out.
 	All bool
-	// Exact says that every candidate has what was asked for, but perhaps those in Unsure, which may be nil.
-	Exact  bool
-	Unsure rowset.Set
+	// Sure, which may be nil, has strings that need no test: a value of theirs matches, if an array is taken as text.
+	Sure rowset.Set
 }
 
 // cost is about a nanosecond. It weighs reading more of the index against testing more strings.
@@ -37,39 +38,46 @@ const (
 )
 
 // costOfTesting returns what it takes to read and test those of the candidates that are wanted, if so many of all strings are.
-func (c *Cursor) costOfTesting(found Candidates, wanted int) cost {
+func (c *Cursor) costOfTesting(found Candidates, wanted int, sets *rowset.Arena) cost {
 	if found.All {
 		return cost(wanted)*costOfString + cost(min(wanted, c.firsts.Len()))*costOfBlock
 	}
+	defer sets.Release(sets.Mark())
+	unsure := sets.Clone(found.Set)
+	unsure.AndNot(found.Sure)
 	count, words := 0, 0
-	for _, word := range found.Set {
-		ones := bits.OnesCount64(word)
-		count, words = count+ones, words+min(ones, 1)
+	for i := unsure.NextWord(0); i < len(unsure); i = unsure.NextWord(i + 1) {
+		count, words = count+bits.OnesCount64(unsure[i]), words+1
 	}
 	count = (count*wanted + c.store.Len - 1) / c.store.Len
 	blocks := words * max(1, c.firsts.Len()/len(found.Set))
 	return cost(count)*costOfString + cost(min(count, blocks))*costOfBlock
 }
 
-// source is a way to the strings that have one term.
+// source is a way to the strings that have one term, or a label, or some joints.
 type source struct {
-	term query.Term
+	term *wantedTerm
 	cost cost
 	// postings and exact are for a whole word.
 	postings Postings
 	exact    bool
 	// chunks are for a piece that need not start its word.
 	chunks []run
-	// joints, if set, stands in place of a term.
-	joints *Joints
+	// partial says that the source may leave out strings that match. It serves to make others sure.
+	partial bool
+	// addTo is for what is no term.
+	addTo func(rowset.Set)
 }
 
-func (c *Cursor) sourceOf(t query.Term) source {
+func (c *Cursor) sourceOf(t *wantedTerm) source {
 	s := source{term: t}
 	switch {
 	case t.Whole():
 		s.postings, s.exact = c.Word(t.Word)
 		s.cost = cost(s.postings.size) * costOfPostingByte
+		if s.postings.divided && len(t.after) > 1 { // Few of its contexts will fit, and those may spare every test.
+			s.cost /= 4
+		}
 	case t.Starts:
 		s.cost = c.chunksStarting(t.Word) * costOfPrefixChunk
 		if isHex(t.Word) {
@@ -81,7 +89,7 @@ func (c *Cursor) sourceOf(t query.Term) source {
 		if len(t.Word) < tellingPieceBytes {
 			perChunk = costOfPrefixChunk
 		}
-		s.chunks = c.chunksFor(t)
+		s.chunks = c.chunksFor(t.Term)
 		for _, r := range s.chunks {
 			s.cost += costOfRead + cost(r.to-r.from)*perChunk
 		}
@@ -93,70 +101,169 @@ func (c *Cursor) chunksStarting(prefix string) cost {
 	return cost(1 + c.starts.Search(sortKey(prefix+"\xff")) - c.starts.Search(sortKey(prefix)))
 }
 
-// Candidates returns the strings that may have a word for each of the terms, and the joints, which may be nil.
-// The caller wants to know of about so many strings, and tests the candidates
-// among them. So a term is left out if it would cost more than those tests.
-func (c *Cursor) Candidates(terms []query.Term, joints *Joints, wanted int, sets *rowset.Arena) Candidates {
-	sources := make([]source, len(terms), len(terms)+1)
-	for i, t := range terms {
-		sources[i] = c.sourceOf(t)
-		if t.Whole() && sources[i].postings.Empty() {
-			return Candidates{}
-		}
+// Candidates returns the strings that may match. The caller wants to know of about so many strings, and tests
+// the candidates among them that are not sure. So a term is left out if it would cost more than those tests.
+func (c *Cursor) Candidates(search *Search, wanted int, sets *rowset.Arena) Candidates {
+	sources, possible := c.sourcesOf(search)
+	if !possible {
+		return Candidates{}
 	}
-	if joints != nil && len(joints.rows) > 0 && c.store.Joints.exists() {
-		sources = append(sources, source{joints: joints, cost: cost(len(joints.rows)+4) * costOfRead})
-	}
-	slices.SortStableFunc(sources, func(a, b source) int { return cmp.Compare(a.cost, b.cost) })
 	found := Candidates{All: true}
-	for _, s := range sources {
-		if s.cost >= c.costOfTesting(found, wanted) {
-			break
-		}
-		more := c.read(s, sets)
-		if found.All {
-			found = more
-		} else {
-			found.Set.And(more.Set)
-		}
-	}
-	found.Exact = found.Exact && len(terms) == 1
-	return found
-}
-
-func (c *Cursor) read(s source, sets *rowset.Arena) Candidates {
-	if s.joints != nil {
-		return Candidates{Set: c.stringsWith(s.joints, sets)}
-	}
-	found := Candidates{Set: sets.New(c.store.Len)}
-	if s.term.Whole() {
-		c.AddTo(found.Set, s.postings)
-		found.Exact = s.exact
+	if len(sources) == 0 || sources[0].cost >= c.costOfTesting(found, wanted, sets) {
 		return found
 	}
-	found.Exact, found.Unsure = true, sets.New(c.store.Len)
-	if s.term.Starts {
-		c.addPrefix(found.Set, found.Unsure, s.term)
-	} else {
-		c.addPiece(found.Set, found.Unsure, s.term, s.chunks)
+	found = Candidates{Set: sets.New(c.store.Len), Sure: sets.New(c.store.Len)}
+	r := termReader{Cursor: c, search: search}
+	r.read(sources[0], found)
+	if search.oneTerm {
+		return found
 	}
+	testing := c.costOfTesting(found, wanted, sets)
+	narrow := func(s source) {
+		defer sets.Release(sets.Mark())
+		more := sets.New(c.store.Len)
+		r.read(s, Candidates{Set: more, Sure: found.Sure})
+		if !s.partial {
+			found.Set.And(more)
+		}
+		testing = c.costOfTesting(found, wanted, sets)
+	}
+	sources = sources[1:]
+	if testing > costOfRead {
+		sources = byCost(c.appendWholeWords(sources, search))
+	}
+	// What is far cheaper than the tests comes before the refrains, and leaves fewer of those to try.
+	const farCheaper = 256
+	for ; len(sources) > 0 && farCheaper*sources[0].cost < testing; sources = sources[1:] {
+		narrow(sources[0])
+	}
+	if search.leaf != nil && search.leaf.MatchesByLine() && c.addRefrained(found, search.leaf, testing) {
+		testing = c.costOfTesting(found, wanted, sets)
+	}
+	for ; len(sources) > 0 && sources[0].cost < testing; sources = sources[1:] {
+		narrow(sources[0])
+	}
+	search.release(r.prover)
 	return found
 }
 
-// addPrefix adds to set the strings that may have a word that starts with the term, and to unsure those of them that may not.
-func (c *Cursor) addPrefix(set, unsure rowset.Set, t query.Term) {
+// sourcesOf returns a search's sources, with the cheapest first, unless one shows that no match is possible.
+func (c *Cursor) sourcesOf(search *Search) (sources []source, possible bool) {
+	sources = make([]source, len(search.terms), len(search.terms)+len(search.labels)+1)
+	for i := range search.terms {
+		sources[i] = c.sourceOf(&search.terms[i])
+		if search.terms[i].Whole() && sources[i].postings.Empty() {
+			return nil, false
+		}
+	}
+	for i := 0; i < len(search.labels) && c.store.Vocabulary.Contexts; i++ {
+		sources = append(sources, c.labelSource(search.labels[i]))
+	}
+	if c.store.Joints.exists() && len(search.joints().rows) > 0 {
+		addTo := func(set rowset.Set) { c.addWithJoints(set, search.joints()) }
+		sources = append(sources, source{cost: cost(len(search.joints().rows)+4) * costOfRead, addTo: addTo})
+	}
+	return byCost(sources), true
+}
+
+// appendWholeWords appends a partial source for each term that is only known to end its word. Mostly it is the whole word.
+func (c *Cursor) appendWholeWords(sources []source, search *Search) []source {
+	for i := range search.terms {
+		if t := &search.terms[i]; t.Starts || t.after == "" || !search.mayProve() {
+			continue
+		}
+		whole := search.terms[i]
+		whole.Starts = true
+		if s := c.sourceOf(&whole); s.postings.divided {
+			s.partial = true
+			sources = append(sources, s)
+		}
+	}
+	return sources
+}
+
+func byCost(sources []source) []source {
+	slices.SortStableFunc(sources, func(a, b source) int { return cmp.Compare(a.cost, b.cost) })
+	return sources
+}
+
+// termReader reads the postings of a Search's terms in one store.
+type termReader struct {
+	*Cursor
+	search *Search
+	// prover is nil until a context fits, and if there is none.
+	prover *prover
+
+	term  *wantedTerm
+	found Candidates
+}
+
+// read adds the strings of a source to both sets. Set also gets all of Sure.
+func (r *termReader) read(s source, found Candidates) {
+	r.term, r.found = s.term, found
+	switch {
+	case s.term == nil:
+		s.addTo(found.Set)
+	case s.term.Whole():
+		r.addWord(len(s.term.Word), s.postings, s.exact)
+	case s.term.Starts:
+		r.addPrefix(s.term.Term)
+	default:
+		r.addPiece(s.term.Term, s.chunks)
+	}
+	if s.term != nil && (s.term.NoMoreDigits || s.term.phrase.NoMoreDigits) {
+		r.AddTo(found.Set, r.lookup(selectorsKey))
+	}
+	found.Set.Or(found.Sure)
+}
+
+// addWord adds the strings of a word of some size. exact says that it surely fits the term.
+func (r *termReader) addWord(size int, p Postings, exact bool) {
+	if r.search.oneTerm && exact {
+		r.AddTo(r.found.Sure, p)
+		return
+	}
+	r.eachList(p, func(c context, list Postings) {
+		switch {
+		case c == nil:
+			r.eachRun(list, r.found.Set, nil)
+		case c.before()+size > len(c.text()):
+			page.Fail(codec.Unreadable("a word's contexts"))
+		case !r.term.allows(c, size):
+		case r.proves(c):
+			r.eachRun(list, r.found.Sure, nil)
+		default:
+			r.eachRun(list, r.found.Set, nil)
+		}
+	})
+}
+
+func (r *termReader) proves(c context) bool {
+	if r.prover == nil {
+		r.prover = r.search.newProver(r.file.Meter)
+	}
+	return r.prover.proves(c)
+}
+
+// addKey adds the strings of a key that has some piece. In a word beyond ASCII, the piece may end inside a character.
+func (r *termReader) addKey(key string, p Postings) {
+	r.addWord(len(strings.TrimPrefix(key, hexMark)), p, query.IsASCII(key) && !isShortenedKey(key))
+}
+
+// addPrefix adds the strings that may have a word that starts with the term.
+func (r *termReader) addPrefix(t query.Term) {
 	prefix := t.Word
 	add := func(start string) {
 		var skips func(string) bool
 		if t.Digits > 0 || t.NoMoreDigits {
 			skips = func(common string) bool { return lacksDigits(t, start, common) }
 		}
-		c.walk(start, skips, func(key string, p Postings) bool {
+		r.walk(start, skips, func(key string, p Postings) bool {
 			if !strings.HasPrefix(key, start) {
 				return false
 			}
 			if isShortenedKey(key) || t.AllowsAfter(key[len(start):]) {
-				c.addKey(set, unsure, key, p)
+				r.addKey(key, p)
 			}
 			return true
 		})
@@ -168,10 +275,6 @@ func (c *Cursor) addPrefix(set, unsure rowset.Set, t query.Term) {
 	if len(prefix) > keptBytes {
 		add(prefix[:keptBytes] + hashMark)
 	}
-	if t.NoMoreDigits {
-		c.AddTo(unsure, c.lookup(selectorsKey))
-	}
-	set.Or(unsure)
 }
 
 // lacksDigits reports whether no key with this common start is the term's start and then the digits that it asks for.

@@ -19,10 +19,10 @@ type Cursor struct {
 	// blocks are the last few that were decoded, the latest first. One pattern's slots take words from several.
 	blocks [16]*block
 
-	starts, offsets  packed.Cursor
-	chunks, postings page.Window
-	// key is memory for walkChunk.
-	key []byte
+	starts, offsets          packed.Cursor
+	chunks, tables, postings page.Window
+	// key is memory for walkChunk, and context for eachList.
+	key, context []byte
 }
 
 // block is a decoded block. String first+i is text[bounds[i].from:bounds[i].to].
@@ -39,7 +39,7 @@ func (s *Store) Open(f *page.File) Cursor {
 	return Cursor{
 		store: s, file: f,
 		firsts: s.Firsts.Open(f), places: f.Window(), compressed: f.Window(),
-		starts: s.Vocabulary.Starts.Open(f), offsets: s.Vocabulary.Offsets.Open(f), chunks: f.Window(), postings: f.Window(),
+		starts: s.Vocabulary.Starts.Open(f), offsets: s.Vocabulary.Offsets.Open(f), chunks: f.Window(), tables: f.Window(), postings: f.Window(),
 	}
 }
 
@@ -48,7 +48,7 @@ func (c *Cursor) Close() {
 	for _, array := range [...]*packed.Cursor{&c.firsts, &c.starts, &c.offsets} {
 		array.Close()
 	}
-	for _, window := range [...]*page.Window{&c.places, &c.compressed, &c.chunks, &c.postings} {
+	for _, window := range [...]*page.Window{&c.places, &c.compressed, &c.chunks, &c.tables, &c.postings} {
 		window.Close()
 	}
 	for i, b := range c.blocks {

@@ -13,7 +13,9 @@ import (
 // Vocabulary says where the index is. Its keys are sorted, in chunks of chunkKeys:
 //
 //	chunk     offset of its first postings, then its keys
-//	key       bytes shared with the key before, size of the rest, the rest, size of its postings
+//	key       bytes shared with the key before, size of the rest, the rest, 2 * size of its postings + (1 if they are divided)
+//	divided   size of the table, the table, the postings of each context, and the postings with no context
+//	table     for each context: bytes shared with the one before, size of the rest, the rest, size of its postings
 //	postings  for each run of consecutive strings: 2 * gap + (1 if the run is longer than one),
 //	          and for a longer run its length - 2
 //
@@ -22,6 +24,8 @@ type Vocabulary struct {
 	// Starts has the sortKey of each chunk's first key. Offsets has each chunk's offset, and then the end.
 	Starts, Offsets packed.Array
 	Grams           Sieve
+	// Contexts is false in version 2, which has no labels or divided postings. Its keys end with just the size of their postings.
+	Contexts bool
 }
 
 const chunkKeys = 32
@@ -31,26 +35,27 @@ func (v *Vocabulary) Walk(c *pb.Codec) {
 	pb.Struct(c, 1, &v.Starts)
 	pb.Struct(c, 2, &v.Offsets)
 	pb.Struct(c, 3, &v.Grams)
+	pb.Bool(c, 4, &v.Contexts)
 }
 
 // indexWriter gathers each key's postings.
 type indexWriter struct {
-	words wordIndex
-	ids   idIndex
-	room  [keptBytes + 4]byte
-	keys  []shortKey
+	words       wordQueue
+	ids         idIndex
+	room        [keptBytes + 4]byte
+	frequencies *frequencies
 }
 
 // isID reports whether a word or a name belongs in the idIndex, and not in the wordIndex.
 func isID(size int, hasDigit bool) bool {
-	const minIDBytes = 5
-	return size > maxShortBytes || hasDigit && size >= minIDBytes
+	const minIDBytes, maxWordBytes = 5, 24
+	return size > maxWordBytes || hasDigit && size >= minIDBytes
 }
 
 // addWord lists a string under a folded word.
 func (x *indexWriter) addWord(word []byte, number uint32) {
 	if !isID(len(word), hasDigit(intern.String(word))) {
-		x.words.add(word, number)
+		x.addShort(word, number)
 		return
 	}
 	mark, rest := keyOf(word, &x.room)
@@ -62,42 +67,45 @@ func (x *indexWriter) addName(key []byte, number uint32) {
 	if isID(len(key), hasDigit(intern.String(key))) {
 		x.ids.add(nameMark, key[len(nameMark):], number)
 	} else {
-		x.words.add(key, number)
+		x.addShort(key, number)
 	}
 }
 
-// addScanned is addWord for each word of a plain value. It loads the short ones straight from the padded text.
-func (x *indexWriter) addScanned(s *lex.Scanner, words []lex.Word, number uint32) {
-	keys := x.keys[:0]
-	for _, w := range words {
-		switch size := w.End - w.Start; {
-		case !isID(int(size), w.Class&lex.Digit != 0):
-			keys = append(keys, loadShortKey((*[lex.Padding]byte)(s.Folded[w.Start:][:lex.Padding]), size))
-		case w.Class&lex.OtherLetter == 0 && size <= maxKeyBytes:
-			x.ids.add(hexMark, s.Folded[w.Start:w.End], number)
-		default:
-			x.addWord(s.Folded[w.Start:w.End], number)
-		}
+// addShort lists a string under a word or a marked key, of up to maxKeyText bytes.
+func (x *indexWriter) addShort(key []byte, number uint32) { *x.words.nextKey(number) = keyOfWord(key) }
+
+// addScanned is addWord for v.words[i] from start on, with its context if it is frequent.
+func (x *indexWriter) addScanned(v *scanned, i int, start uint32, class lex.Class, number uint32) {
+	switch word := v.folded[start:v.words[i].End]; {
+	case !isID(len(word), class&lex.Digit != 0):
+		x.frequencies.setKey(x.words.nextKey(number), v, i, start)
+	case class&lex.OtherLetter == 0 && len(word) <= maxKeyBytes:
+		x.ids.add(hexMark, word, number)
+	default:
+		x.addWord(word, number)
 	}
-	x.keys = keys
-	x.words.addAll(keys, number)
 }
 
 // write merges the two kinds of key, and no key is of both.
 func (x *indexWriter) write(out *page.Writer, meter *query.Meter) Vocabulary {
+	x.words.flush()
 	v := vocabularyWriter{out: out}
-	wordPostings := x.words.finish(meter)
-	order := NewSorter(meter).Order(&x.words.keys)
+	words := x.words.finish()
+	order := NewSorter(meter).Order(&words.keys)
 	addWord := func() {
-		number := int(order[0])
-		v.add(x.words.keys.At(number), wordPostings.Text[wordPostings.Start(number):wordPostings.Ends[number]], meter)
+		const keysAtOnce = 64
+		if len(order)%keysAtOnce == 0 {
+			words.touch(order[:keysAtOnce])
+		}
+		postings, divided := words.postingsOf(int(order[0]))
+		v.add(words.keys.At(int(order[0])), postings, divided, meter)
 		order = order[1:]
 	}
 	x.ids.each(meter, func(key, postings []byte) {
-		for len(order) > 0 && x.words.keys.At(int(order[0])) < intern.String(key) {
+		for len(order) > 0 && words.keys.At(int(order[0])) < intern.String(key) {
 			addWord()
 		}
-		v.add(intern.String(key), postings, meter)
+		v.add(intern.String(key), postings, false, meter)
 	})
 	for len(order) > 0 {
 		addWord()
@@ -115,16 +123,19 @@ type vocabularyWriter struct {
 	grams           sieveWriter
 }
 
-func (v *vocabularyWriter) add(key string, postings []byte, meter *query.Meter) {
+func (v *vocabularyWriter) add(key string, postings []byte, divided bool, meter *query.Meter) {
 	if v.keys%chunkKeys == 0 {
-		v.grams.start(len(v.starts), 0, gramZoneBits)
+		v.grams.start(len(v.starts))
 		v.starts, v.offsets = append(v.starts, sortKey(key)), append(v.offsets, uint64(len(v.chunks)))
 		v.chunks, v.previous = codec.AppendInt(intern.Grow(v.chunks, chunkKeys*maxKeyBytes), v.out.Offset()), v.previous[:0]
 	}
-	shared := sharedBytes(intern.String(v.previous), key)
+	size := 2 * len(postings)
+	if divided {
+		size++
+	}
+	var shared int
+	v.chunks, shared = appendKey(v.chunks, intern.String(v.previous), key, size)
 	addGrams(&v.grams, key, shared)
-	v.chunks = codec.AppendInt(codec.AppendInt(v.chunks, shared), len(key)-shared)
-	v.chunks = codec.AppendInt(append(v.chunks, key[shared:]...), len(postings))
 	v.out.Write(postings)
 	v.previous = append(v.previous[:0], key...)
 	v.keys++
@@ -138,7 +149,14 @@ func (v *vocabularyWriter) finish() Vocabulary {
 		v.offsets[i] += base
 	}
 	grams := v.grams.finish(v.out, len(v.starts))
-	return Vocabulary{Starts: packed.Write(v.out, v.starts), Offsets: packed.Write(v.out, v.offsets), Grams: grams}
+	return Vocabulary{Starts: packed.Write(v.out, v.starts), Offsets: packed.Write(v.out, v.offsets), Grams: grams, Contexts: true}
+}
+
+// appendKey appends a key of a chunk, or a context of a table, and the number that follows it.
+func appendKey(dst []byte, previous, key string, number int) (_ []byte, shared int) {
+	shared = sharedBytes(previous, key)
+	dst = codec.AppendInt(codec.AppendInt(dst, shared), len(key)-shared)
+	return codec.AppendInt(append(dst, key[shared:]...), number), shared
 }
 
 func sharedBytes(a, b string) int {

@@ -1,58 +1,127 @@
 package text
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
 
+	"github.com/shardlight/shardlight/internal/base/find"
 	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/storage/segment/codec"
 	"github.com/shardlight/shardlight/internal/storage/segment/intern"
+	"github.com/shardlight/shardlight/internal/storage/segment/lex"
 )
 
-// wordIndex gathers the postings of keys that are likely to repeat.
+// wordIndex gathers the postings of words that are likely to repeat, and of their contexts.
 //
-// It is a hash table whose slots hold both a key and the key's latest run, so a
-// word costs one look at memory. Strings of one pattern are written together, so
-// most words only extend that run.
+// An entry holds both a key and the key's latest run. Strings of one pattern are
+// written together, so most words only extend that run.
 type wordIndex struct {
-	slots []wordSlot
-	seed  shortKey
-	// keys has each key under its number.
-	keys intern.List
+	// slots is a hash table. Each used slot is half of a hash above its entry's number.
+	slots []uint64
+	seed  wordKey
+	// entries are numbered from 1. They lie in pages, so that none is ever moved.
+	entries         [][]wordEntry
+	count, contexts int
 	// closed has the postings of the runs that have ended, in the order that they did.
 	closed intern.Chunked[posting]
 	meter  *query.Meter
 }
 
-// shortKey is a word or a marked key of up to maxShortBytes, with its length in the last byte.
-type shortKey struct{ low, high uint64 }
+const (
+	pageEntries = 1 << 9
+	// Past maxContexts, a word in a new context is listed without it. That bounds the memory.
+	maxContexts = 1 << 19
+)
 
-const maxShortBytes = 15
-
-// loadShortKey returns the key in the first bytes of text.
-func loadShortKey(text *[16]byte, size uint32) shortKey {
-	mask := &shortKeyMasks[size&maxShortBytes]
-	return shortKey{binary.LittleEndian.Uint64(text[:]) & mask.low, binary.LittleEndian.Uint64(text[8:])&mask.high | uint64(size)<<56}
+type wordEntry struct {
+	key  wordKey
+	open run
+	// closedTo is the end of the run before the open one.
+	closedTo uint32
+	// word is the entry of a context's word. For a word, it is how many contexts that has.
+	word uint32
 }
 
-var shortKeyMasks = func() (masks [maxShortBytes + 1]shortKey) {
+// wordKey is a word, a marked key or a context.
+//
+//	0      30                                31           32
+//	| text | its size + 32 * a context's head | 1 + a context's tail, or else 0 |
+type wordKey [4]uint64
+
+const maxKeyText = 30
+
+// load sets the key to some of a text that has lex.Padding.
+func (k *wordKey) load(text []byte, from, size uint32) {
+	window, mask := (*[lex.Padding]byte)(text[from:][:lex.Padding]), &keyMasks[size%32]
+	k[0] = binary.LittleEndian.Uint64(window[:]) & mask[0]
+	k[1] = binary.LittleEndian.Uint64(window[8:]) & mask[1]
+	k[2] = binary.LittleEndian.Uint64(window[16:]) & mask[2]
+	k[3] = binary.LittleEndian.Uint64(window[24:])&mask[3] | uint64(size)<<48
+}
+
+// keyMasks[n] has the first n bytes.
+var keyMasks = func() (masks [32]wordKey) {
 	for size := range masks {
-		masks[size] = shortKey{1<<(8*size) - 1, 1<<(8*max(0, size-8)) - 1}
+		for i := range masks[size] {
+			masks[size][i] = 1<<(8*max(0, size-8*i)) - 1
+		}
 	}
 	return masks
 }()
 
-type wordSlot struct {
-	key  shortKey // zero if the slot is free
-	open run
-	// closedTo is the end of the run before the open one.
-	closedTo uint32
-	number   uint32
+func keyOfWord(word []byte) (k wordKey) {
+	var padded [lex.Padding]byte
+	k.load(padded[:], 0, uint32(copy(padded[:], word)))
+	return k
 }
 
-// posting is one of the varints of a key's postings.
-type posting struct{ key, value uint32 }
+func (k *wordKey) markContext(head uint32, t tail) { k[3] |= uint64(head)<<53 | uint64(1+t)<<56 }
+
+func (k *wordKey) isContext() bool { return k[3]>>56 != 0 }
+
+func (k *wordKey) equals(other *wordKey) bool {
+	return (k[0]^other[0])|(k[1]^other[1])|(k[2]^other[2])|(k[3]^other[3]) == 0
+}
+
+func (k *wordKey) appendText(dst []byte) []byte {
+	end := len(dst) + int(k[3]>>48%32)
+	for _, eight := range k {
+		dst = binary.LittleEndian.AppendUint64(dst, eight)
+	}
+	return dst[:end]
+}
+
+func (k *wordKey) appendContext(dst []byte) context {
+	return append(k.appendText(append(dst, byte(k[3]>>53%8))), byte(k[3]>>56)-1)
+}
+
+// word returns the key of a context's word.
+func (k *wordKey) word() wordKey {
+	var room, folded [2 * lex.Padding]byte
+	c := k.appendContext(room[:0])
+	word, size := find.AppendLower(folded[:0], c.text()[c.before():]), 0
+	for size < len(word) && isLetterOrDigit(word[size]) {
+		size++
+	}
+	return keyOfWord(word[:size])
+}
+
+// fixedHash is good only in its high bits.
+func (k *wordKey) fixedHash() uint64 {
+	return k[0]*0x9e3779b97f4a7c15 + k[1]*0xc2b2ae3d27d4eb4f + k[2]*0xa0761d6478bd642f + k[3]*0xe7037ed1a0b428db
+}
+
+func (x *wordIndex) hash(k *wordKey) uint32 {
+	a, b := bits.Mul64(k[0]^x.seed[0], k[1]^x.seed[1])
+	c, d := bits.Mul64(k[2]^x.seed[2], k[3]^x.seed[3])
+	return uint32((a ^ b ^ c ^ d) * 0x9e3779b97f4a7c15 >> 32)
+}
+
+// posting is one of the varints of an entry's postings.
+type posting struct{ entry, value uint32 }
 
 // run is the strings with from <= number < to.
 type run struct{ from, to uint32 }
@@ -66,150 +135,217 @@ func (r run) values(end uint32) (step, length uint32, long bool) {
 }
 
 func newWordIndex(meter *query.Meter) wordIndex {
-	return wordIndex{meter: meter, slots: make([]wordSlot, 1<<8), seed: shortKey{rand.Uint64(), rand.Uint64()}}
-}
-
-// add lists a string under a word or a marked key, of up to maxShortBytes.
-func (x *wordIndex) add(word []byte, number uint32) {
-	var text [16]byte
-	copy(text[:], word)
-	x.addShort(loadShortKey(&text, uint32(len(word))), number)
-}
-
-// addAll lists a string under several keys. It waits for the memory of all their slots at once.
-func (x *wordIndex) addAll(keys []shortKey, number uint32) {
-	const atOnce = 64
-	var homes [atOnce]*wordSlot
-	for some := range slices.Chunk(keys, atOnce) {
-		var touched uint32
-		for i, key := range some {
-			homes[i%atOnce] = &x.slots[x.home(key)]
-			touched += homes[i%atOnce].number
-		}
-		intern.Keep(uint64(touched))
-		size := len(x.slots)
-		for i, key := range some {
-			slot := homes[i%atOnce]
-			// Most words are in their first slot, and were in the string before.
-			if slot.key.low == key.low && slot.key.high == key.high && slot.open.to >= number && len(x.slots) == size {
-				slot.open.to = number + 1
-			} else {
-				x.addShort(key, number)
-			}
-		}
+	return wordIndex{
+		meter: meter, slots: make([]uint64, 1<<8), seed: wordKey{rand.Uint64(), rand.Uint64(), rand.Uint64(), rand.Uint64()},
+		entries: [][]wordEntry{make([]wordEntry, pageEntries)}, count: 1,
 	}
 }
 
-// home returns the first slot that a key may be in.
-func (x *wordIndex) home(key shortKey) int {
-	high, low := bits.Mul64(key.low^x.seed.low, key.high^x.seed.high)
-	return int((high^low)*0x9e3779b97f4a7c15>>32) & (len(x.slots) - 1)
+func (x *wordIndex) entry(number uint32) *wordEntry {
+	return &x.entries[number/pageEntries][number%pageEntries]
 }
 
-// find returns the slot that has a key, or else the free one that it belongs in.
-func (x *wordIndex) find(key shortKey) *wordSlot {
-	for at := x.home(key); ; at = (at + 1) & (len(x.slots) - 1) {
-		slot := &x.slots[at]
-		if slot.key.low == key.low && slot.key.high == key.high || slot.key.high == 0 {
-			return slot
+// entryOf returns the number of a key's entry, which it makes if need be.
+func (x *wordIndex) entryOf(k *wordKey, hash uint32) uint32 {
+	at := int(hash) & (len(x.slots) - 1)
+	for ; x.slots[at] != 0; at = (at + 1) & (len(x.slots) - 1) {
+		if slot := x.slots[at]; uint32(slot>>32) == hash && x.entry(uint32(slot)).key.equals(k) {
+			return uint32(slot)
 		}
 	}
-}
-
-// spell adds a new key to keys, and returns its number.
-func (x *wordIndex) spell(key shortKey) uint32 {
-	var text [16]byte
-	binary.LittleEndian.PutUint64(text[:], key.low)
-	binary.LittleEndian.PutUint64(text[8:], key.high)
-	word := text[:text[maxShortBytes]]
-	x.keys.Text = intern.Grow(x.keys.Text, len(text))
-	if isHex(string(word)) {
-		x.keys.Text = append(x.keys.Text, hexMark...)
+	if k.isContext() && x.contexts == maxContexts {
+		return x.entryOfWordIn(k)
 	}
-	x.keys.Text = append(x.keys.Text, word...)
-	return uint32(x.keys.End())
+	number := uint32(x.count)
+	if x.count%pageEntries == 0 {
+		x.entries = append(x.entries, make([]wordEntry, pageEntries))
+	}
+	x.count++
+	x.slots[at], x.entry(number).key = uint64(hash)<<32|uint64(number), *k
+	if 2*x.count > len(x.slots) {
+		x.grow()
+	}
+	if k.isContext() {
+		word := x.entryOfWordIn(k)
+		x.entry(number).word = word
+		x.entry(word).word++
+		x.contexts++
+	}
+	return number
 }
 
-func (x *wordIndex) addShort(key shortKey, number uint32) {
-	slot := x.find(key)
-	switch {
-	case slot.key.high == 0:
-		*slot = wordSlot{key: key, open: run{number, number + 1}, number: x.spell(key)}
-		if 8*x.keys.Len() > 5*len(x.slots) {
-			x.grow()
-		}
+func (x *wordIndex) entryOfWordIn(context *wordKey) uint32 {
+	word := context.word()
+	return x.entryOf(&word, x.hash(&word))
+}
+
+func (x *wordIndex) closeRun(e *wordEntry, number uint32) {
+	if e.open.to == 0 {
 		return
-	case slot.open.to < number:
-		x.closeRun(slot)
-		slot.open.from = number
 	}
-	slot.open.to = number + 1
-}
-
-func (x *wordIndex) closeRun(slot *wordSlot) {
-	step, length, long := slot.open.values(slot.closedTo)
-	x.closed.Append(posting{slot.number, step})
+	step, length, long := e.open.values(e.closedTo)
+	x.closed.Append(posting{number, step})
 	if long {
-		x.closed.Append(posting{slot.number, length})
+		x.closed.Append(posting{number, length})
 	}
-	slot.closedTo = slot.open.to
+	e.closedTo = e.open.to
 }
 
-// grownSlots grows a small table by more, which spares most of the moving.
-func grownSlots(slots int) int {
-	const large = 1 << 20
-	if slots >= large {
-		return 2 * slots
-	}
-	return 4 * slots
-}
-
-// bytes is the index's memory, and that of sorting its keys at the end.
+// bytes is the index's memory, and that of sorting its words at the end.
 func (x *wordIndex) bytes() int {
-	const slotBytes, postingBytes, sortBytes = 32, 10, 32
-	return len(x.slots)*slotBytes + x.closed.Len()*postingBytes + x.keys.Bytes() + x.keys.Len()*sortBytes
+	const slotBytes, entryBytes, postingBytes, sortBytes = 8, 52, 10, 48
+	return len(x.slots)*slotBytes + x.count*entryBytes + x.closed.Len()*postingBytes + (x.count-x.contexts)*sortBytes
 }
 
+// grow grows a small table by more, which spares most of the moving.
 func (x *wordIndex) grow() {
+	const large = 1 << 20
 	old := x.slots
-	x.slots = make([]wordSlot, grownSlots(len(old)))
-	for i := range old {
-		if old[i].key.high != 0 {
-			*x.find(old[i].key) = old[i]
-			x.meter.Spend(16)
+	x.slots = make([]uint64, max(2*len(old), min(4*len(old), large)))
+	for _, slot := range old {
+		if slot == 0 {
+			continue
 		}
+		at := int(slot>>32) & (len(x.slots) - 1)
+		for x.slots[at] != 0 {
+			at = (at + 1) & (len(x.slots) - 1)
+		}
+		x.slots[at] = slot
+		x.meter.Spend(4)
 	}
 }
 
-// finish returns the postings of each key, under the key's number.
-func (x *wordIndex) finish(meter *query.Meter) intern.List {
-	for i := range x.slots {
-		if x.slots[i].key.high != 0 {
-			x.closeRun(&x.slots[i])
-		}
-		meter.Spend(1)
-	}
+// finishedWords is what a wordIndex has gathered.
+type finishedWords struct {
+	*wordIndex
+	// keys has the vocabulary's key of each word.
+	keys intern.List
+	// grouped has each word's entry, after those of its contexts. Those of a key are from bounds[key] up to bounds[key+1].
+	grouped, bounds []uint32
+	// lists has the postings of each entry.
+	lists intern.List
+
+	// The rest is memory for postingsOf.
+	parts                  []part
+	spelled, table, joined []byte
+}
+
+// part is the postings of a word in one context.
+type part struct {
+	context  context
+	postings string
+}
+
+func (x *wordIndex) finish() *finishedWords {
 	x.slots = nil
-	// Each key's place starts as its size, becomes its start, and is filled up to its end.
-	places := make([]uint32, x.keys.Len())
+	f := &finishedWords{wordIndex: x, grouped: make([]uint32, x.count-1), bounds: make([]uint32, 1, x.count-x.contexts)}
+	var room [lex.Padding]byte
+	for number := uint32(1); int(number) < x.count; number++ {
+		x.meter.Spend(8)
+		e := x.entry(number)
+		x.closeRun(e, number)
+		if e.key.isContext() {
+			continue
+		}
+		word := e.key.appendText(room[:0])
+		f.keys.Text = intern.Grow(f.keys.Text, len(room))
+		if isHex(string(word)) {
+			f.keys.Text = append(f.keys.Text, hexMark...)
+		}
+		f.keys.Text = append(f.keys.Text, word...)
+		f.keys.End()
+		// From here on, a word's entry says where its next context goes.
+		from := f.bounds[len(f.bounds)-1]
+		f.grouped[from+e.word], f.bounds = number, append(f.bounds, from+e.word+1)
+		e.word = from
+	}
+	for number := uint32(1); int(number) < x.count; number++ {
+		x.meter.Spend(4)
+		if e := x.entry(number); e.key.isContext() {
+			word := x.entry(e.word)
+			f.grouped[word.word] = number
+			word.word++
+		}
+	}
+	f.lists = x.sortPostings()
+	return f
+}
+
+// sortPostings returns the postings of each entry.
+func (x *wordIndex) sortPostings() intern.List {
+	// Each entry's place starts as its size, becomes its start, and is filled up to its end.
+	places := make([]uint32, x.count)
 	for _, chunk := range x.closed.Chunks() {
-		meter.Spend(len(chunk))
+		x.meter.Spend(len(chunk))
 		for _, p := range chunk {
-			places[p.key] += uint32(bits.Len32(p.value|1)+6) / 7
+			places[p.entry] += uint32(bits.Len32(p.value|1)+6) / 7
 		}
 	}
 	var total uint32
-	for key, size := range places {
-		places[key] = total
+	for entry, size := range places {
+		places[entry] = total
 		total += size
 	}
 	postings := make([]byte, total)
 	for _, chunk := range x.closed.Chunks() {
-		meter.Spend(2 * len(chunk))
+		x.meter.Spend(2 * len(chunk))
 		for _, p := range chunk {
-			places[p.key] += uint32(binary.PutUvarint(postings[places[p.key]:], uint64(p.value)))
+			at := places[p.entry]
+			if p.value >= 1<<14 {
+				places[p.entry] += uint32(binary.PutUvarint(postings[at:], uint64(p.value)))
+				continue
+			}
+			// Sizes of one byte and of two come in no order, so there is no branch between them.
+			long := (0x7f - p.value) >> 31
+			postings[at+long] = byte(p.value >> 7)
+			postings[at], places[p.entry] = byte(p.value|long<<7), at+1+long
 		}
 	}
 	x.closed = intern.Chunked[posting]{}
 	return intern.List{Text: postings, Ends: places}
+}
+
+// touch waits for the memory that postingsOf needs for several keys at once.
+func (f *finishedWords) touch(keys []uint32) {
+	var touched uint64
+	for _, key := range keys {
+		touched += uint64(f.grouped[f.bounds[key]]) + uint64(f.keys.Text[f.keys.Ends[key]-1])
+	}
+	for _, key := range keys {
+		entries := f.grouped[f.bounds[key]:f.bounds[key+1]]
+		touched += uint64(f.lists.Text[max(f.lists.Ends[entries[len(entries)-1]], 1)-1])
+		for _, number := range entries[:len(entries)-1] {
+			touched += f.entry(number).key[0] + f.entry(number).key[3] + uint64(f.lists.Text[f.lists.Ends[number]-1])
+		}
+	}
+	intern.Keep(touched)
+}
+
+// postingsOf returns the postings of one of the keys, which are valid until the next call.
+func (f *finishedWords) postingsOf(key int) (postings []byte, divided bool) {
+	entries := f.grouped[f.bounds[key]:f.bounds[key+1]]
+	own := intern.Bytes(f.lists.At(int(entries[len(entries)-1])))
+	f.parts, f.spelled = f.parts[:0], f.spelled[:0]
+	for _, number := range entries[:len(entries)-1] {
+		f.meter.Spend(64)
+		start := len(f.spelled)
+		f.spelled = f.entry(number).key.appendContext(f.spelled)
+		f.parts = append(f.parts, part{f.spelled[start:], f.lists.At(int(number))})
+	}
+	if len(f.parts) == 0 {
+		return own, false
+	}
+	slices.SortFunc(f.parts, func(a, b part) int { return bytes.Compare(a.context, b.context) })
+	f.table = f.table[:0]
+	var previous context
+	for _, p := range f.parts {
+		f.table, _ = appendKey(f.table, intern.String(previous), intern.String(p.context), len(p.postings))
+		previous = p.context
+	}
+	f.joined = append(codec.AppendInt(f.joined[:0], len(f.table)), f.table...)
+	for _, p := range f.parts {
+		f.joined = append(f.joined, p.postings...)
+	}
+	f.joined = append(f.joined, own...)
+	return f.joined, true
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
 )
 
-// This file is the Sieve that tells which strings may have two words side by side.
+// This file reads the Sieve by which a segment of version 2 tells which strings may have two words side by side.
 // The postings of "not" and "the" meet in nearly every block, but "not the" is in few.
 //
 // A joint is the gap between two runs of ASCII letters and digits in folded text,
@@ -27,10 +27,8 @@ import (
 
 const (
 	jointBytes = 3
-	// Each joint sets jointProbes bits, and a zone takes no more strings once it has
-	// set jointZoneBits. That is nine bits a joint, and lets one zone in 65 pass by chance.
-	jointProbes   = 4
-	jointZoneBits = sieveRows * 35 / 100
+	// Each joint sets jointProbes bits.
+	jointProbes = 4
 	// someID stands for either side of a joint. No letters or digits have this value.
 	someID = 1
 )
@@ -71,75 +69,30 @@ func loadPadded(text []byte, at uint32) uint64 { return binary.LittleEndian.Uint
 
 // jointOf returns the hash of a joint. It has a row of the Sieve in each twelve of its high bits.
 func jointOf(text []byte, left uint64, gapStart uint32, right lex.Word) uint64 {
-	return hashJoint(text, left|rightOf(text, right)<<24, gapStart, right.Start)
-}
-
-func hashJoint(text []byte, sides uint64, gapStart, gapEnd uint32) uint64 {
-	gap := uint64(text[gapStart]) | uint64(gapEnd-gapStart)<<8
-	hash := (sides | gap<<48) * 0x9e3779b97f4a7c15
+	gap := uint64(text[gapStart]) | uint64(right.Start-gapStart)<<8
+	hash := (left | rightOf(text, right)<<24 | gap<<48) * 0x9e3779b97f4a7c15
 	return (hash ^ hash>>32) * 0x9e3779b97f4a7c15
 }
 
 func jointRow(joint uint64, probe int) uint32 { return uint32(joint>>(52-12*probe)) % sieveRows }
 
-// addJoints sets the rows of some joints. Strings of one pattern come together, so most have them set already.
-func (w *sieveWriter) addJoints(joints []uint64) {
-	tile, bit := w.tile, byte(1)<<(w.place&7)
-	for _, joint := range joints {
-		if tile[jointRow(joint, 0)]&tile[jointRow(joint, 1)]&tile[jointRow(joint, 2)]&tile[jointRow(joint, 3)]&bit != 0 {
-			continue
-		}
-		for probe := range jointProbes {
-			w.set(jointRow(joint, probe))
-		}
-	}
-}
-
-// addJoints takes the words of a lex.Scanner's text.
-func addJoints(w *sieveWriter, text []byte, words []lex.Word) {
-	const atOnce = 64
-	var joints [atOnce]uint64
-	for len(words) > 1 {
-		n := min(atOnce, len(words)-1)
-		for i, right := range words[1 : n+1] {
-			left := words[i]
-			joints[i%atOnce] = hashJoint(text, leftOf(text, left.End, left.End-left.Start)|rightOf(text, right)<<24, left.End, right.Start)
-		}
-		w.addJoints(joints[:n])
-		words = words[n:]
-	}
-}
-
-// addJointsAfterEscapes adds the joints of short words that may start after a written-out escape, as "to" does in "%20to".
-func addJointsAfterEscapes(w *sieveWriter, text []byte, words []lex.Word) {
-	const maxEscapeBytes = len("012")
-	for i := 1; i < len(words); i++ {
-		left := words[i-1]
-		size := left.End - left.Start
-		if left.Start == 0 || int(size) >= maxEscapeBytes+jointBytes || !lex.StartsEscape(text[left.Start-1]) {
-			continue
-		}
-		for kept := uint32(1); kept < min(size, jointBytes); kept++ {
-			w.addJoints([]uint64{jointOf(text, leftOf(text, left.End, kept), left.End, words[i])})
-		}
-	}
-}
-
-// Joints is what the phrases of one leaf ask of the filter.
-type Joints struct {
+// joints is what the phrases of one leaf ask of the filter.
+type joints struct {
 	rows []uint32
 	// countsDigits says that a joint relies on a phrase's NoMoreDigits.
 	countsDigits bool
 }
 
-// NewJoints returns the joints that every string with all of the phrases has.
-func NewJoints(phrases []query.Term) Joints {
+// jointsOf returns the joints that every string with all of the phrases has.
+func jointsOf(phrases []query.Term) (j joints) {
 	// More would leave hardly fewer zones.
 	const maxJoints = 4
-	var j Joints
 	var joints []uint64
 	var s lex.Scanner
 	for _, p := range phrases {
+		if p.Digits > 0 && !isLetterOrDigit(p.Word[len(p.Word)-1]) { // The first digit is not known.
+			p.Digits, p.NoMoreDigits = 0, false
+		}
 		s.Scan(p.Word + strings.Repeat("0", p.Digits))
 		text, words := s.Folded, s.Words()
 		for i := 1; i < len(words); i++ {
@@ -171,9 +124,9 @@ func settlesRight(start []byte) bool {
 	return len(start) >= maxLeadingDigits || slices.Max(start) > '9'
 }
 
-// stringsWith returns the strings that may have the joints.
-func (c *Cursor) stringsWith(j *Joints, sets *rowset.Arena) rowset.Set {
-	sieve, set := &c.store.Joints, sets.New(c.store.Len)
+// addWithJoints adds to set the strings that may have the joints.
+func (c *Cursor) addWithJoints(set rowset.Set, j joints) {
+	sieve := &c.store.Joints
 	for _, r := range sieve.thingsOf(c.file, sieve.zonesIn(c.file, j.rows...)) {
 		if int(r.to) > c.store.Len {
 			page.Fail(codec.Unreadable("the filter of joints"))
@@ -183,5 +136,4 @@ func (c *Cursor) stringsWith(j *Joints, sets *rowset.Arena) rowset.Set {
 	if j.countsDigits {
 		c.AddTo(set, c.lookup(selectorsKey))
 	}
-	return set
 }

@@ -17,6 +17,8 @@ const (
 	arraysKey = "\x01"
 	// typedKey lists the strings with a value that is a number, a duration or an address.
 	typedKey = "\x02"
+	// labelMark starts the key of a label. By itself it is typedKey.
+	labelMark = "\x02"
 	// selectorsKey lists the strings with a value for which query.HasSelector is true.
 	selectorsKey = "\x03"
 	// hashMark stands between the start of a shortened word and its hash.

@@ -14,6 +14,8 @@ import (
 type Postings struct {
 	offset int64
 	size   int
+	// divided says that there is a list for each of the key's contexts.
+	divided bool
 }
 
 // Empty reports whether no string is listed.
@@ -47,15 +49,11 @@ func (c *Cursor) walkChunk(chunk []byte, from string, visit func(key string, p P
 	}
 	p, key := Postings{offset: int64(offset)}, c.key[:0]
 	for at < len(chunk) {
-		var shared, size int
-		shared, at = varint(chunk, at)
-		size, at = varint(chunk, at)
-		if shared > len(key) || size > len(chunk)-at {
-			page.Fail(codec.Unreadable("the vocabulary"))
-		}
-		key = append(key[:shared], chunk[at:at+size]...)
 		p.offset += int64(p.size)
-		p.size, at = varint(chunk, at+size)
+		key, p.size, at = nextKey(chunk, at, key)
+		if c.store.Vocabulary.Contexts {
+			p.size, p.divided = p.size>>1, p.size&1 != 0
+		}
 		if from != "" && intern.String(key) < from {
 			continue
 		}
@@ -65,6 +63,38 @@ func (c *Cursor) walkChunk(chunk []byte, from string, visit func(key string, p P
 		}
 	}
 	return true
+}
+
+// nextKey undoes appendKey. It returns the key in the memory of the one before, its number, and the offset after that.
+func nextKey(b []byte, at int, previous []byte) (key []byte, number, next int) {
+	shared, at := varint(b, at)
+	size, at := varint(b, at)
+	if shared > len(previous) || size > len(b)-at {
+		page.Fail(codec.Unreadable("the vocabulary"))
+	}
+	number, next = varint(b, at+size)
+	return append(previous[:shared], b[at:at+size]...), number, next
+}
+
+// eachList calls visit with each undivided list of a key, and its context or else nil.
+func (c *Cursor) eachList(p Postings, visit func(context, Postings)) {
+	if !p.divided {
+		visit(nil, p)
+		return
+	}
+	size, at := varint(c.postings.At(p.offset, min(p.size, binary.MaxVarintLen32)), 0)
+	c.file.Meter.Spend(4 * size)
+	table, list := c.tables.At(p.offset+int64(at), size), Postings{offset: p.offset + int64(at+size)}
+	c.context = c.context[:0]
+	for at = 0; at < len(table); list.offset += int64(list.size) {
+		c.context, list.size, at = nextKey(table, at, c.context)
+		if len(c.context) < 2 {
+			page.Fail(codec.Unreadable("a word's contexts"))
+		}
+		visit(c.context, list)
+	}
+	list.size = p.size - int(list.offset-p.offset)
+	visit(nil, list)
 }
 
 func (c *Cursor) lookup(key string) (found Postings) {
@@ -93,17 +123,19 @@ func (c *Cursor) Typed() Postings { return c.lookup(typedKey) }
 // Name returns the strings that are listed under the name of a field.
 func (c *Cursor) Name(name string) Postings { return c.lookup(intern.String(appendNameKey(nil, name))) }
 
-// eachRun decodes postings. It adds the strings to set, or else calls visit with their runs.
+// eachRun decodes undivided postings. It adds the strings to set, or else calls visit with their runs.
 func (c *Cursor) eachRun(p Postings, set rowset.Set, visit func(from, to int)) {
 	c.file.Meter.Spend(p.size)
 	list := c.postings.At(p.offset, p.size)
 	for at, end := 0, 0; at < len(list); {
-		var step, length int
-		if list[at] < 0x80 {
-			step, at = int(list[at]), at+1
-		} else {
-			step, at = varint(list, at)
+		if visit == nil {
+			at, end = addShortRuns(set, list, at, end)
+			if at == len(list) && end <= c.store.Len {
+				return
+			}
 		}
+		var step, length int
+		step, at = varint(list, at)
 		from := end + step>>1
 		end = from + 1
 		if step&1 != 0 {
@@ -123,8 +155,31 @@ func (c *Cursor) eachRun(p Postings, set rowset.Set, visit func(from, to int)) {
 	}
 }
 
-// Runs calls visit with each run of listed strings, from <= number < to, in order.
-func (c *Cursor) Runs(p Postings, visit func(from, to int)) { c.eachRun(p, nil, visit) }
+// addShortRuns adds runs to a set for as long as each lies within one word of that. It takes and returns an offset
+// in the postings, and the end of the run before. It has no branch on the size of a varint or the length of a run.
+func addShortRuns(set rowset.Set, list []byte, at, end int) (_, _ int) {
+	// Bytes past the list are loaded, but never used.
+	for padded := list[:cap(list)]; at < len(list) && at+4 <= len(padded); {
+		four := uint64(binary.LittleEndian.Uint32(padded[at:]))
+		second := four >> 7 & 1
+		third := four >> 15 & second
+		step := four&0x7f | four>>1&0x3f80&-second | four>>2&0x3fc000&-third
+		size, long := 1+second+third, four&1
+		length := 1 + long + four>>(8*size&63)&0xff&-long
+		from, next := uint64(end)+step>>1, at+int(size+long)
+		if step >= 1<<21 || from%64+length > 63 || from/64 >= uint64(len(set)) || next > len(list) {
+			break
+		}
+		set[from/64] |= (1<<(length&63) - 1) << (from % 64)
+		at, end = next, int(from+length)
+	}
+	return at, end
+}
+
+// Runs calls visit with each run of listed strings, from <= number < to. Those of a word may overlap, and come in any order. Others come in order.
+func (c *Cursor) Runs(p Postings, visit func(from, to int)) {
+	c.eachList(p, func(_ context, list Postings) { c.eachRun(list, nil, visit) })
+}
 
 // varint returns the number at an offset of the index, and the offset after it.
 func varint(b []byte, at int) (x, next int) {
@@ -144,4 +199,6 @@ func varint(b []byte, at int) (x, next int) {
 }
 
 // AddTo adds the listed strings to a set.
-func (c *Cursor) AddTo(set rowset.Set, p Postings) { c.eachRun(p, set, nil) }
+func (c *Cursor) AddTo(set rowset.Set, p Postings) {
+	c.eachList(p, func(_ context, list Postings) { c.eachRun(list, set, nil) })
+}

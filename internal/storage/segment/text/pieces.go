@@ -35,39 +35,28 @@ func (c *Cursor) chunksFor(t query.Term) []run {
 	return c.chunksWith(needleOf(t), max(0, c.starts.Search(sortKey(from))-1))
 }
 
-// addPiece adds to set the strings that may have a word with a term that need not
-// start it, and to unsure those of them that may not.
-func (c *Cursor) addPiece(set, unsure rowset.Set, t query.Term, chunks []run) {
+// addPiece adds the strings that may have a word with a term that need not start it.
+func (r *termReader) addPiece(t query.Term, chunks []run) {
 	add := func(key string, p Postings) bool {
 		switch {
 		case isShortenedKey(key):
-			c.AddTo(unsure, p)
+			r.addKey(key, p)
 		case strings.HasSuffix(key, t.Word) || !t.Ends && strings.Contains(key, t.Word):
-			c.addKey(set, unsure, key, p)
+			r.addKey(key, p)
 		}
 		return true
 	}
 	speller, needle := spellers.Get().(*chunkSpeller), needleOf(t)
 	defer spellers.Put(speller)
-	c.eachChunk(chunks, func(chunk []byte) {
+	r.eachChunk(chunks, func(chunk []byte) {
 		keys, ok := speller.spell(chunk)
 		if !ok || find.Index(keys, needle) >= 0 || bytes.IndexByte(keys, hashMark[0]) >= 0 {
-			c.walkChunk(chunk, hexMark, add)
+			r.walkChunk(chunk, hexMark, add)
 		}
 	})
-	set.Or(unsure)
 }
 
 func isShortenedKey(key string) bool { return len(key) == keptBytes+4 && key[keptBytes] == hashMark[0] }
-
-// addKey adds the strings of a key that has some piece. In a word beyond ASCII, the piece may end inside a character.
-func (c *Cursor) addKey(set, unsure rowset.Set, key string, p Postings) {
-	if query.IsASCII(key) && !isShortenedKey(key) {
-		c.AddTo(set, p)
-	} else {
-		c.AddTo(unsure, p)
-	}
-}
 
 // eachChunk calls visit with each chunk of some runs.
 func (c *Cursor) eachChunk(runs []run, visit func(chunk []byte)) {
@@ -164,16 +153,16 @@ func (c *Cursor) Fitting(from, to int, t query.Term, sets *rowset.Arena) rowset.
 		findFitting(words, t, fitting.Add)
 		return fitting
 	}
-	s := c.sourceOf(t)
+	s := c.sourceOf(&wantedTerm{Term: t})
 	if s.cost > cost(to-from)*costOfBlock/blockStrings {
 		c.readFitting(from, to, t, add)
 		return fitting
 	}
 	defer sets.Release(sets.Mark())
-	found := c.read(s, sets)
+	found, r := Candidates{Set: sets.New(c.store.Len), Sure: sets.New(c.store.Len)}, termReader{Cursor: c, search: &Search{oneTerm: true}}
+	r.read(s, found)
 	for number := found.Set.Next(from, to); number < to; number = found.Set.Next(number+1, to) {
-		sure := found.Exact && (found.Unsure == nil || !found.Unsure.Has(number))
-		if sure || fits(t, []byte(c.Get(number))) {
+		if found.Sure.Has(number) || fits(t, []byte(c.Get(number))) {
 			add(number)
 		}
 	}

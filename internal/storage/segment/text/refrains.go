@@ -10,7 +10,6 @@ import (
 	"github.com/shardlight/shardlight/internal/storage/segment/intern"
 	"github.com/shardlight/shardlight/internal/storage/segment/lex"
 	"github.com/shardlight/shardlight/internal/storage/segment/packed"
-	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
 )
 
 // Refrains says where the lines are that many strings of several lines repeat, such as the frames of stack traces.
@@ -96,7 +95,7 @@ func (w *Writer) writeRefrains() Refrains {
 		}
 		w.Add(line)
 		w.scanner.Scan(line)
-		w.IndexScanned(&w.scanner)
+		w.IndexScanned(&w.scanner, line)
 		w.meter.Spend(len(numbers))
 		runs = runs[:0]
 		for _, number := range numbers {
@@ -116,22 +115,22 @@ func (w *Writer) writeRefrains() Refrains {
 	return r
 }
 
-// Refrained returns some of the strings with a line that passes the test, or nil.
-// It tests only the refrains that are among the candidates.
-func (c *Cursor) Refrained(candidates rowset.Set, test func(line string) bool, sets *rowset.Arena) (found rowset.Set) {
+// addRefrained makes sure of some candidates that have a line which the leaf matches, and reports whether it has.
+// It tests the refrains that are among the candidates, unless that is a good part of what testing all of those costs.
+func (c *Cursor) addRefrained(found Candidates, leaf *query.Node, testing cost) (added bool) {
 	r := &c.store.Refrains
+	end := min(r.First+r.Offsets.Len-1, c.store.Len)
+	if end <= r.First || cost(found.Set[r.First/64:].Count())*costOfBlock >= testing {
+		return false
+	}
 	offsets := r.Offsets.Open(c.file)
 	defer offsets.Close()
-	end := min(r.First+offsets.Len()-1, c.store.Len)
-	for number := candidates.Next(r.First, end); number < end; number = candidates.Next(number+1, end) {
-		if !test(c.Get(number)) {
-			continue
+	for number := found.Set.Next(r.First, end); number < end; number = found.Set.Next(number+1, end) {
+		if leaf.MatchMetered(c.Get(number), c.file.Meter) {
+			start := offsets.Get(number - r.First)
+			c.AddTo(found.Sure, Postings{offset: int64(start), size: int(offsets.Get(number-r.First+1) - start)})
+			added = true
 		}
-		if found == nil {
-			found = sets.New(c.store.Len)
-		}
-		start := offsets.Get(number - r.First)
-		c.AddTo(found, Postings{int64(start), int(offsets.Get(number-r.First+1) - start)})
 	}
-	return found
+	return added
 }

@@ -24,8 +24,6 @@ const (
 	sieveRows = 4096
 	// Fewer zones get no filter.
 	minZones = 4
-	// Text that repeats itself sets few bits. One true key would otherwise have a search read very much of it.
-	maxZoneBytes = 40 << 10
 )
 
 // Walk encodes or decodes the filter's description.
@@ -41,14 +39,13 @@ type sieveWriter struct {
 	tiles []*[sieveRows]byte
 	tile  *[sieveRows]byte
 	place uint
-	// filled counts the bits of the latest zone, and bytes adds up the sizes of its things.
-	filled, bytes int
+	// filled counts the bits of the latest zone.
+	filled int
 }
 
-// start begins a thing of some size. It begins a zone too, if the latest has set so many bits or has maxZoneBytes.
-func (w *sieveWriter) start(number, bytes, zoneBits int) {
-	if len(w.zones) > 0 && w.filled < zoneBits && w.bytes < maxZoneBytes {
-		w.bytes += bytes
+// start begins a thing. It begins a zone too, if the latest has set gramZoneBits.
+func (w *sieveWriter) start(number int) {
+	if len(w.zones) > 0 && w.filled < gramZoneBits {
 		return
 	}
 	w.place = uint(len(w.zones) % 8)
@@ -56,7 +53,7 @@ func (w *sieveWriter) start(number, bytes, zoneBits int) {
 		w.tile = new([sieveRows]byte)
 		w.tiles = append(w.tiles, w.tile)
 	}
-	w.zones, w.filled, w.bytes = append(w.zones, uint32(number)), 0, bytes
+	w.zones, w.filled = append(w.zones, uint32(number)), 0
 }
 
 // set sets the latest zone's bit in a row.

@@ -5,12 +5,15 @@
 // blocks, so that reading one decodes few others. The vocabulary is the sorted
 // list of their words, and each word's postings are the numbers of its strings.
 // A search for a word so reads only that word's postings, and a search for a
-// phrase only the strings that have all of its words.
+// phrase mostly only those of its words in the contexts that fit.
 package text
 
 import (
+	"slices"
+
 	"github.com/minio/minlz"
 
+	"github.com/shardlight/shardlight/internal/base/find"
 	"github.com/shardlight/shardlight/internal/model/pb"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/segment/codec"
@@ -42,7 +45,7 @@ type Store struct {
 	Vocabulary Vocabulary
 	// Dense says that the blocks are larger, and are zstd.
 	Dense bool
-	// Joints tells which strings may have two words side by side.
+	// Joints, which only version 2 has, tells which strings may have two words side by side.
 	Joints   Sieve
 	Refrains Refrains
 }
@@ -66,18 +69,21 @@ type Writer struct {
 	closeAt int
 
 	block, compressed []byte
-	key               []byte
+	key, folded       []byte
 	firsts            []uint32
 	places            []byte
 	index             indexWriter
-	joints            sieveWriter
+	value             scanned
+	padded            []byte
 	refrains          refrainWriter
 	scanner           lex.Scanner
 }
 
 // NewWriter returns a Writer of no strings.
 func NewWriter(out *page.Writer, meter *query.Meter) *Writer {
-	return &Writer{closeAt: minBlockBytes, out: out, meter: meter, index: indexWriter{words: newWordIndex(meter)}}
+	words := wordQueue{newWordIndex(meter), new(keyBatch), new(keyBatch), new(keyBatch)}
+	index := indexWriter{words: words, frequencies: new(frequencies)}
+	return &Writer{closeAt: minBlockBytes, out: out, meter: meter, index: index}
 }
 
 // Len returns the number that the next string will get.
@@ -89,7 +95,6 @@ func (w *Writer) IndexBytes() int { return w.index.words.bytes() + w.index.ids.b
 // Add stores a string. It is found by the words, kinds and names that are indexed next.
 func (w *Writer) Add(s string) {
 	w.meter.Spend(1 + len(s))
-	w.joints.start(w.count, len(s), jointZoneBits)
 	if len(w.block) == 0 {
 		w.firsts = append(w.firsts, uint32(w.count))
 	}
@@ -101,43 +106,104 @@ func (w *Writer) Add(s string) {
 }
 
 // To make the last string a candidate for every leaf that matches a value, index the value's
-// kind and lines. If it is plain, index it as scanned. If not, index each of its query.IndexTexts and query.IndexWords.
+// kind and lines. Then index it as scanned if it is plain, and otherwise as odd.
 
 // IndexWord lists the last string under a folded word.
 func (w *Writer) IndexWord(word []byte) { w.index.addWord(word, uint32(w.count-1)) }
 
-// IndexScanned lists the last string under each word of the plain value that was just scanned.
-func (w *Writer) IndexScanned(s *lex.Scanner) {
-	words := s.Words()
-	w.index.addScanned(s, words, uint32(w.count-1))
-	addJoints(&w.joints, s.Folded, words)
+// IndexScanned lists the last string under each word of v, which is plain and was just scanned.
+func (w *Writer) IndexScanned(s *lex.Scanner, v string) {
+	w.take(s, v)
+	for i, word := range w.value.words {
+		w.index.addScanned(&w.value, i, word.Start, word.Class, uint32(w.count-1))
+	}
 }
 
-// IndexEscaped is IndexScanned for a value that only written-out escapes keep from being plain.
-// It calls visit at least with each of the value's query.IndexWords that has a digit.
-func (w *Writer) IndexEscaped(s *lex.Scanner, visit func(word []byte)) {
-	words := s.Words()
-	w.index.addScanned(s, words, uint32(w.count-1))
-	addJoints(&w.joints, s.Folded, words)
-	addJointsAfterEscapes(&w.joints, s.Folded, words)
-	for _, word := range words {
-		switch {
-		case word.Start > 0 && lex.StartsEscape(s.Folded[word.Start-1]):
-			query.IndexWords(intern.String(s.Folded[word.Start-1:word.End]), &w.key, func(folded []byte) {
-				w.IndexWord(folded)
-				visit(folded)
-			})
-		case word.Class&lex.Digit != 0:
-			visit(s.Folded[word.Start:word.End])
+// take sets w.value to what was just scanned, and lists its labels. shown is the same text in its own letter case, or else empty.
+func (w *Writer) take(s *lex.Scanner, shown string) {
+	v := &w.value
+	v.folded, v.words, v.source, v.flags, v.sampled = s.Folded, s.Words(), s.Folded, foldedFlag, 0
+	if shown != "" {
+		w.padded = append(slices.Grow(w.padded[:0], len(shown)+lex.Padding), shown...)
+		v.source, v.flags = w.padded, 0
+	}
+	if w.count%sampledStrings == 0 {
+		v.sampled = 1
+	}
+	for i := 0; i+1 < len(v.words); i++ {
+		if isLabel(v.folded, int(v.words[i].End), int(v.words[i+1].Start)) {
+			v.setLabel(w.index.words.nextKey(uint32(w.count-1)), i)
 		}
 	}
 }
 
-// IndexFolded notes which words stand side by side in one of the query.IndexTexts of a value, which was just scanned.
-func (w *Writer) IndexFolded(s *lex.Scanner) {
-	words := s.Words()
-	addJoints(&w.joints, s.Folded, words)
-	addJointsAfterEscapes(&w.joints, s.Folded, words)
+// IndexOdd is IndexScanned for a value that is not plain. It calls word at least with each of the value's
+// query.IndexWords that has a digit, and text while the scanner holds each of its query.IndexTexts.
+func (w *Writer) IndexOdd(s *lex.Scanner, v string, word func([]byte), text func()) {
+	if lex.SpellsItsWords(v) {
+		w.indexASCII(s, v, word)
+		text()
+		return
+	}
+	shown := query.Shown(v)
+	if find.BareASCII(intern.Bytes(shown)) < len(shown) {
+		shown = ""
+	}
+	query.IndexTexts(v, &w.folded, func(folded []byte) {
+		s.Scan(intern.String(folded))
+		if query.IsASCII(intern.String(folded)) {
+			w.indexASCII(s, shown, word)
+		} else {
+			w.indexUnicode(s, word)
+		}
+		text()
+		shown = "" // The other texts are an array's elements.
+	})
+}
+
+// indexASCII is IndexScanned for a text in which words may also start after written-out escapes.
+func (w *Writer) indexASCII(s *lex.Scanner, shown string, visit func(word []byte)) {
+	w.IndexScanned(s, shown)
+	for i, word := range w.value.words {
+		if word.Class&lex.Digit != 0 {
+			visit(s.Folded[word.Start:word.End])
+		}
+		if word.Start == 0 || !lex.StartsEscape(s.Folded[word.Start-1]) {
+			continue
+		}
+		query.FoldedWords(s.Folded[word.Start-1:word.End], func(part []byte) {
+			if len(part) < int(word.End-word.Start) {
+				w.indexEndOf(i, part)
+				visit(part)
+			}
+		})
+	}
+}
+
+// indexUnicode takes any folded text. Only its words in ASCII can have contexts.
+func (w *Writer) indexUnicode(s *lex.Scanner, visit func(word []byte)) {
+	w.take(s, "")
+	i := 0
+	query.FoldedWords(s.Folded, func(word []byte) {
+		visit(word)
+		if !query.IsASCII(intern.String(word)) {
+			w.IndexWord(word)
+			return
+		}
+		for end := cap(s.Folded) - cap(word) + len(word); int(w.value.words[i].End) < end; {
+			i++
+		}
+		w.indexEndOf(i, word)
+	})
+}
+
+// indexEndOf lists the last string under a word that is the end, or all, of w.value.words[i].
+func (w *Writer) indexEndOf(i int, word []byte) {
+	class := lex.OtherLetter
+	if hasDigit(intern.String(word)) {
+		class |= lex.Digit
+	}
+	w.index.addScanned(&w.value, i, w.value.words[i].End-uint32(len(word)), class, uint32(w.count-1))
 }
 
 // IndexLines notes the lines of a value, if it has several.
@@ -146,13 +212,13 @@ func (w *Writer) IndexLines(v string) { w.refrains.add(v, uint32(w.count-1)) }
 // IndexKind lists the last string as an array, as typed or as having a variation selector, if v may be so. plain must be query.Plain(v).
 func (w *Writer) IndexKind(v string, plain bool) {
 	if !plain && query.HasSelector(v) {
-		w.index.words.add([]byte(selectorsKey), uint32(w.count-1))
+		w.index.addShort([]byte(selectorsKey), uint32(w.count-1))
 	}
 	switch {
 	case !plain && lex.MayBeArray(v):
-		w.index.words.add([]byte(arraysKey), uint32(w.count-1))
+		w.index.addShort([]byte(arraysKey), uint32(w.count-1))
 	case query.KindOf(v) != query.Untyped:
-		w.index.words.add([]byte(typedKey), uint32(w.count-1))
+		w.index.addShort([]byte(typedKey), uint32(w.count-1))
 	}
 }
 
@@ -183,8 +249,6 @@ func (w *Writer) Finish() Store {
 	refrains := w.writeRefrains()
 	w.EndBlock()
 	s := Store{Len: w.count, Firsts: packed.Write(w.out, w.firsts), Refrains: refrains}
-	s.Joints = w.joints.finish(w.out, w.count)
-	w.joints = sieveWriter{}
 	s.Places = w.out.Write(w.places)
 	s.Vocabulary = w.index.write(w.out, w.meter)
 	return s

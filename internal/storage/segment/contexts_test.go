@@ -1,0 +1,115 @@
+package segment
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/querytest"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
+	"github.com/shardlight/shardlight/internal/testing/race"
+)
+
+// frequentRecords have so few words that most get contexts, and some phrases too. Those of seed 1 are stored as samples, and must never change.
+func frequentRecords(seed uint64) []line.Record {
+	// below favours small numbers.
+	below := func(n int) int {
+		seed = seed*6364136223846793005 + 1442695040888963407
+		return int((seed >> 48) * (seed >> 32 & 0xffff) * (seed >> 16 & 0xffff) * uint64(2*n) >> 48 % uint64(n))
+	}
+	words := strings.Fields("not the 15 id Not a 503 1 traceID 7ms knot 20id 123456 12345678901234567 abcdef aVeryLongWordOfManyBytes x1 é")
+	gaps := []string{" ", "=", ", ", ".", "%20", "_", "': '", `":"`, `\n`, "\n", " ------ ", "\x00", "#012", " é ", "\u0301 ", "\x1b[31m ", "\x1b[0m", "\ufe0f", "\u212a"}
+	value := func() string {
+		v := []string{"", "(", " '", `["`}[below(4)] + words[below(len(words))]
+		for range 7 - below(8) {
+			v += gaps[below(len(gaps))] + words[below(len(words))]
+		}
+		if v[0] == '[' {
+			return v + `"]`
+		}
+		return v + []string{"", ".", "')"}[below(3)]
+	}
+	records := make([]line.Record, 4000)
+	for i := range records {
+		records[i] = line.Record{Message: value(), Fields: []line.Field{{Name: []string{"a", fmt.Sprint("r", i%500)}[i%2], Value: value()}}}
+	}
+	return records
+}
+
+var digitRuns = regexp.MustCompile(`\d+`)
+
+// queryAbout returns a phrase or an expression that is made from a piece of some value.
+func queryAbout(r querytest.Random, v string) string {
+	piece := v[r.IntN(len(v)):]
+	piece = strings.ToValidUTF8(piece[:min(len(piece), 2+r.IntN(1+r.IntN(36)))], "")
+	expression := digitRuns.ReplaceAllStringFunc(regexp.QuoteMeta(piece), func(digits string) string {
+		others := strings.Repeat(`\d`, len(digits)-1)
+		return []string{digits, digits[:1] + others, digits[:1] + others, `\d` + others, `[1-4]` + others, `\d+`}[r.IntN(6)]
+	})
+	expression = strings.NewReplacer("\n", `\n`, "\x00", `\x00`).Replace(expression)
+	expression = []string{"", "", "", "", "^", `\b`, `\B`, "(?i)", "(?m)^", `\s`, "."}[r.IntN(11)] + expression + []string{"", "", `\D`, `\D`, "$", `\b`, `\d`, `\W`, "."}[r.IntN(9)]
+	quoted := query.Quote(piece)
+	forms := []string{quoted, quoted, "*" + quoted + "*", "*" + quoted, quoted + "*", "/(" + expression + ")/"}
+	return []string{"", "", "a:", "message:"}[r.IntN(4)] + forms[min(r.IntN(10), len(forms)-1)]
+}
+
+// The stored samples show that no change to the index loses the matches in older files.
+func TestPhrasesOfFrequentWords(t *testing.T) {
+	for seed := uint64(1); seed <= 2; seed++ {
+		records, r := frequentRecords(seed), querytest.NewRandom(seed)
+		table := tableOf(t, len(records), func(i int) line.Record { return records[i] })
+		sources := map[string]Source{"sealed": segmentOf(t, table)}
+		if seed == 1 {
+			if *writeSample {
+				if err := os.WriteFile("testdata/segment-v3-frequent", denseFileOf(t, table), 0o600); err != nil {
+					t.Fatal(err)
+				}
+			}
+			for _, name := range []string{"segment-v2-frequent", "segment-v3-frequent"} {
+				sources[name] = openBytes(t, readSample(t, name))
+			}
+		}
+		for range race.Trials(500) {
+			checkCountIn(t, sources, records, queryAbout(r, records[r.IntN(len(records))].Message))
+		}
+	}
+}
+
+// checkCountIn compares a query's count in each of the sources with a plain count of their records.
+func checkCountIn(t *testing.T, sources map[string]Source, records []line.Record, source string) {
+	var want uint64
+	q := syntax.MustParse(source)
+	for i := range records {
+		if q.Match(&records[i]) {
+			want++
+		}
+	}
+	for name, s := range sources {
+		if got := countOf(t, s, source); got != want {
+			t.Errorf("%s, query %q: %d lines, want %d", name, source, got, want)
+		}
+	}
+}
+
+func TestMatchesInEveryBlockAreFoundWithoutReadingTheText(t *testing.T) {
+	r := querytest.NewRandom(1)
+	const lines = 30_000
+	file := fileOf(t, tableOf(t, lines, func(i int) line.Record {
+		return line.Record{Message: r.Letters("ghijklmnopqrstuvwxyz", 100) + []string{"?ids=123,45 ('Lyon', x", "?ids=45,123 'Lyon')", " ids 1234 Lyon"}[i%3]}
+	}))
+	for _, source := range []string{`/ids=1\d\d\D/`, `/ids \d{4}/`, `"Lyon',"`, `"('lyon"`, `/ids=[3-5]\d\b/`} {
+		reader := &countingReader{ReaderAt: bytes.NewReader(file)}
+		s, err := Open(reader, int64(len(file)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := countOf(t, s, source); got != lines/3 || reader.bytes > len(file)/20 {
+			t.Errorf("%s found %d lines, and read %d bytes of %d", source, got, reader.bytes, len(file))
+		}
+	}
+}

@@ -1,0 +1,114 @@
+package text
+
+import (
+	"strings"
+
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
+)
+
+// A label is the end of a word that a number follows. An expression such as /took=5\d\d\D/ does not know where
+// its first word starts, and thousands of numbers fit its second. The key of its label finds it in one look-up:
+//
+//	took=512ms    labelMark, "=", 1, "k", "o", "o", "5", 3
+//
+// That is the gap's first byte and its size, the last three letters backward, the first digit and how many digits lead.
+// A word that does not end with two letters is no label. If the third is no letter, 0 stands for it.
+
+const (
+	// maxLabelDigits is the most digits that a label's key counts.
+	maxLabelDigits = 16
+	labelKeyBytes  = 8
+)
+
+// setLabel sets the key of the label v.words[i].
+func (v *scanned) setLabel(k *wordKey, i int) {
+	end, next := v.words[i].End, v.words[i+1].Start
+	var third byte
+	if end > 2 && isLetter(v.folded[end-3]) {
+		third = v.folded[end-3]
+	}
+	*k = wordKey{
+		uint64(labelMark[0]) | uint64(v.folded[end])<<8 | uint64(byte(next-end))<<16 | uint64(v.folded[end-1])<<24 |
+			uint64(v.folded[end-2])<<32 | uint64(third)<<40 | uint64(v.folded[next])<<48 | uint64(v.leadingDigits(v.words[i+1]))<<56,
+		3: labelKeyBytes << 48,
+	}
+}
+
+// isLabel reports whether the word that ends at one offset of a folded text is a label of the next, which starts at another.
+func isLabel[T string | []byte](text T, end, next int) bool {
+	return isDigit(text[next]) && end >= 2 && isLetter(text[end-1]) && isLetter(text[end-2])
+}
+
+// wantedLabel is what a phrase knows of the key of one of its labels.
+type wantedLabel struct {
+	// start is as much of the key as is known: up to the second letter, the third, or the first digit.
+	start       string
+	allowsFirst func(digit byte) bool
+	digits      int
+	// noMoreDigits is as a query.Term's.
+	noMoreDigits bool
+}
+
+// labelsOf returns the first few labels of some phrases.
+func labelsOf(phrases []query.Term) (labels []wantedLabel) {
+	const maxLabels = 2
+	for _, p := range phrases {
+		text, end := p.Word+strings.Repeat("0", p.Digits), 0
+		for at := 0; at < len(text) && len(labels) < maxLabels; at++ {
+			if !isLetterOrDigit(text[at]) {
+				continue
+			}
+			if end < at && isLabel(text, end, at) {
+				labels = append(labels, newWantedLabel(p, text, end, at))
+			}
+			end = at + 1
+		}
+	}
+	return labels
+}
+
+// newWantedLabel takes the arguments of isLabel. The text is the phrase's, and a 0 for each digit that follows it.
+func newWantedLabel(p query.Term, text string, end, next int) (l wantedLabel) {
+	start := append([]byte(labelMark), text[end], byte(next-end), text[end-1], text[end-2])
+	switch {
+	case end > 2 && isLetter(text[end-3]):
+		start = append(start, text[end-3])
+	case end > 2:
+		start = append(start, 0)
+	}
+	l.allowsFirst = p.AllowsNext
+	if next < len(p.Word) {
+		l.allowsFirst = func(digit byte) bool { return digit == text[next] }
+		if end > 2 {
+			start = append(start, text[next])
+		}
+	}
+	rest := strings.TrimLeft(text[next:], "0123456789")
+	l.start, l.digits, l.noMoreDigits = string(start), min(len(text)-next-len(rest), maxLabelDigits), rest != "" || p.Ends || p.NoMoreDigits
+	return l
+}
+
+// labelSource returns the way to the strings that may have a label.
+func (c *Cursor) labelSource(l wantedLabel) source {
+	var lists []Postings
+	var bytes int
+	c.walk(l.start, nil, func(key string, p Postings) bool {
+		if len(key) != labelKeyBytes || !strings.HasPrefix(key, l.start) {
+			return false
+		}
+		first, digits := key[labelKeyBytes-2], int(key[labelKeyBytes-1])
+		if l.allowsFirst(first) && (digits == l.digits || digits > l.digits && !l.noMoreDigits) {
+			lists, bytes = append(lists, p), bytes+p.size
+		}
+		return true
+	})
+	if l.noMoreDigits {
+		lists = append(lists, c.lookup(selectorsKey))
+	}
+	return source{cost: cost(bytes) * costOfPostingByte, addTo: func(set rowset.Set) {
+		for _, p := range lists {
+			c.AddTo(set, p)
+		}
+	}}
+}

@@ -13,6 +13,7 @@
 package pb
 
 import (
+	"encoding/binary"
 	"errors"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -67,11 +68,24 @@ func (c *Codec) Raw(fields *[]byte) {
 }
 
 func (c *Codec) tag(num protowire.Number, typ protowire.Type) {
-	c.buf = protowire.AppendTag(c.buf, num, typ)
+	c.buf = binary.AppendUvarint(c.buf, protowire.EncodeTag(num, typ))
 }
 
 // seek skips to field num and consumes its tag, if that field comes next.
 func (c *Codec) seek(num protowire.Number, typ protowire.Type) bool {
+	return len(c.buf) > 0 && c.seekInRest(num, typ) // This much is inlined, and most fields are absent.
+}
+
+func (c *Codec) seekInRest(num protowire.Number, typ protowire.Type) bool {
+	if next := c.buf[0]; next < 0x80 { // a tag of one byte
+		if uint64(next) == protowire.EncodeTag(num, typ) {
+			c.buf = c.buf[1:]
+			return true
+		}
+		if protowire.Number(next>>3) > num {
+			return false
+		}
+	}
 	for len(c.buf) > 0 {
 		foundNum, foundType, n := protowire.ConsumeTag(c.buf)
 		if n > 0 && foundNum > num {
@@ -125,10 +139,13 @@ func (c *Codec) writeNested(num protowire.Number, body func()) {
 	start := len(c.buf)
 	body()
 	size := len(c.buf) - start
-	if extra := protowire.SizeVarint(uint64(size)) - 1; extra > 0 {
-		c.buf = append(c.buf, make([]byte, extra)...)
-		copy(c.buf[start+extra:], c.buf[start:start+size])
+	if size < 0x80 {
+		c.buf[start-1] = byte(size)
+		return
 	}
+	extra := protowire.SizeVarint(uint64(size)) - 1
+	c.buf = append(c.buf, make([]byte, extra)...)
+	copy(c.buf[start+extra:], c.buf[start:start+size])
 	protowire.AppendVarint(c.buf[:start-1], uint64(size))
 }
 

@@ -64,7 +64,8 @@ type nameAsker struct {
 	answered []bool
 	known    *knownNames
 	// offered has the lists that each shard was told of.
-	offered [][]*nameList
+	offered   [][]*nameList
+	lastAdded *nameList
 }
 
 func listNames(c *search.Call, known *knownNames, request msg.ListFields) error {
@@ -100,11 +101,12 @@ func (a *nameAsker) missing(shard line.ShardID) string {
 }
 
 func (a *nameAsker) Request(shard line.ShardID) msg.Request {
-	request := a.request
+	request := &a.request
+	request.Known = request.Known[:0]
 	for _, list := range a.offered[shard] {
 		request.Known = append(request.Known, list.digest)
 	}
-	return &request
+	return request
 }
 
 func (a *nameAsker) Excluded(line.ShardID) {}
@@ -119,7 +121,10 @@ func (a *nameAsker) Reply(shard line.ShardID, reply msg.Reply) error {
 	case m.Same < 0 || m.Same > len(offered):
 		return fmt.Errorf("a shard's field names are said to be list %d of %d", m.Same, len(offered))
 	case m.Same > 0:
-		a.names.AddList(offered[m.Same-1].names, offered[m.Same-1].truncated)
+		if list := offered[m.Same-1]; a.lastAdded == nil || list.digest != a.lastAdded.digest { // Most shards have the same.
+			a.names.AddList(list.names, list.truncated)
+			a.lastAdded = list
+		}
 	default:
 		for _, name := range m.Names {
 			a.fanout.Received(shard, 0, len(name))

@@ -107,7 +107,9 @@ func (a *Answer) Answering() *Answer { return a }
 func (a *Answer) WalkAnswer(c *pb.Codec) {
 	a.walk(c)
 	pb.Bool(c, 3, &a.Unproven)
-	pb.Nested(c, 4, func() { a.Loss.walk(c) })
+	if c.Decoding() || a.Loss != (Loss{}) {
+		pb.Nested(c, 4, func() { a.Loss.walk(c) })
+	}
 	if c.Decoding() || a.Load != (Load{}) {
 		pb.Struct(c, 5, &a.Load)
 	}

@@ -51,7 +51,8 @@ func (l DatasetList) Plain() DatasetList {
 
 // All yields each name.
 func (l DatasetList) All(yield func(name string) bool) {
-	if l = l.Plain(); l != "" {
+	l = l.Plain()
+	if l != "" {
 		strings.SplitSeq(string(l), ",")(yield)
 	}
 }

@@ -81,6 +81,8 @@ type Server struct {
 	scanBytes atomic.Int64
 	// tallyBytes is the memory of the tallies that sessions keep.
 	tallyBytes atomic.Int64
+	// searchedAt is when the last request came that somebody waits for, as nobody does for a tail's or a stream's.
+	searchedAt atomic.Pointer[time.Time]
 	numberings segment.Numberings
 	strayless  segment.Strayless
 }
@@ -101,6 +103,12 @@ func New(config Config) *Server {
 func (s *Server) Close() {
 	s.workers.close()
 	s.parking.close()
+}
+
+// Searched reports whether somebody has waited for a search in the last second.
+func (s *Server) Searched() bool {
+	at := s.searchedAt.Load()
+	return at != nil && time.Since(*at) < time.Second
 }
 
 // Handle takes one message from a gateway.
@@ -144,6 +152,9 @@ func (s *Server) Closed(c *wire.Conn) {
 func (s *Server) accept(c *wire.Conn, id uint64, m msg.Request) {
 	ask := m.Asking()
 	r := &request{server: s, id: requestID{sessionID{c, id, ask.Shard}, ask.Serial}, message: m, arrival: time.Now()}
+	if ask.Expected > 0 {
+		s.searchedAt.Store(new(r.arrival))
+	}
 	s.mu.Lock()
 	s.pending[r.id] = r
 	full := len(s.pending) > maxPending

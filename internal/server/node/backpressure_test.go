@@ -23,7 +23,7 @@ func TestRepliesWaitForSealing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var behind, sealing atomic.Bool
 		var replies, notices atomic.Int32
-		gateway, b := new(opened), backpressure{sealing: sealing.Load}
+		gateway, b := new(opened), backpressure{sealing: sealing.Load, headroom: newHeadroom(2, func() bool { return false }, func() time.Duration { return 0 })}
 		wire.AcceptFake(gateway, func(id uint64, m msg.Message) {
 			if notice, ok := m.(*msg.Throttled); !ok || id != 0 || notice.SlowDisk {
 				t.Errorf("the notice is %d, %+v", id, m)

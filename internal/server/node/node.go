@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shardlight/shardlight/internal/base/gosched"
+	"github.com/shardlight/shardlight/internal/base/machine"
 	"github.com/shardlight/shardlight/internal/base/throttle"
 	"github.com/shardlight/shardlight/internal/cluster/agent"
 	"github.com/shardlight/shardlight/internal/cluster/backup"
@@ -124,6 +126,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 		Replicas: n, Jobs: explore.Job, Relay: neighbours, Metrics: env.Metrics, Log: env.Log, Stall: config.Stall,
 	})
 	defer searches.Close()
+	n.backpressure.headroom = newHeadroom(runtime.GOMAXPROCS(0), searches.Searched, machine.ProcessCPU)
 	backups := backup.NewSource(backupReplicas{n}, n.contacts, env.Credentials, n.deletions.Handler(n.withLineage(n.agent.Handler())))
 	defer backups.Close()
 

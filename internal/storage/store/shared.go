@@ -130,16 +130,16 @@ func (h *Shared) sleep(d time.Duration) error {
 }
 
 // newPause returns what long work calls to let searches and writes go first. It yields, as Go looks
-// at the sockets only every 10 ms while every processor has work. It does not while tables queue
-// to be sealed: then senders are about to be held back, and searches slowed by the tables.
+// at the sockets only every 10 ms while every processor has work. While tables queue to be sealed,
+// senders are held back, so it yields only if the node is being searched.
 func (h *Shared) newPause(urgent bool) func() {
 	const workFor = time.Millisecond
 	rested := time.Now()
 	return func() {
-		if urgent || h.manual || time.Since(rested) < workFor {
+		if h.manual || time.Since(rested) < workFor {
 			return
 		}
-		if !h.behind.recent() {
+		if h.searched.recent() || !urgent && !h.behind.recent() {
 			gosched.GiveWay()
 		}
 		rested = time.Now()
